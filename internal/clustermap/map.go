@@ -1,0 +1,136 @@
+// Package clustermap defines the cluster map, the cluster settings, their state
+// transitions and the planner. It performs no I/O.
+package clustermap
+
+import "time"
+
+// Identifiers are assigned by the control group, start at 1 and are never reused.
+type (
+	// NodeID identifies one server process.
+	NodeID uint32
+	// DriveID identifies one formatted drive.
+	DriveID uint32
+	// SetID identifies one erasure set.
+	SetID uint32
+	// PoolID identifies one pool.
+	PoolID uint32
+	// BucketID identifies one bucket. A recreated bucket has a new ID.
+	BucketID uint32
+	// RunID identifies one rebalance or decommission.
+	RunID uint64
+)
+
+// Epoch numbers the cluster maps. A slot's ownership epoch is the epoch of the
+// map that assigned the slot to its owner.
+type Epoch uint32
+
+// Slot is the unit of ownership: the keyed hash of a bucket ID and a key.
+type Slot uint16
+
+// SlotCount is the number of slots in a cluster.
+const SlotCount = 1 << 16
+
+// SlotRange is the slots from First to Last, inclusive.
+type SlotRange struct{ First, Last Slot }
+
+// Contains reports whether slot is in the range.
+func (r SlotRange) Contains(slot Slot) bool { return r.First <= slot && slot <= r.Last }
+
+// Len returns the number of slots in the range.
+func (r SlotRange) Len() int { return int(r.Last) - int(r.First) + 1 }
+
+// PoolState is the lifecycle state of a pool.
+type PoolState string
+
+// The pool states.
+const (
+	PoolActive      PoolState = "active"
+	PoolRebalancing PoolState = "rebalancing"
+	PoolDraining    PoolState = "draining"
+	PoolRetired     PoolState = "retired"
+)
+
+// Node is one member process. Address is its node-to-node host:port.
+type Node struct {
+	ID      NodeID
+	Name    string
+	Pool    PoolID
+	Address string
+	Evicted bool
+}
+
+// Pool is a group of erasure sets with one erasure code.
+type Pool struct {
+	ID           PoolID
+	Name         string
+	State        PoolState
+	DataShards   int
+	ParityShards int
+}
+
+// Member is one drive of an erasure set.
+type Member struct {
+	Node  NodeID
+	Drive DriveID
+}
+
+// Set is DataShards+ParityShards drives, each on a different node.
+type Set struct {
+	ID      SetID
+	Pool    PoolID
+	Members []Member
+}
+
+// Assignment gives a range of slots to a set from an ownership epoch on.
+type Assignment struct {
+	Slots SlotRange
+	Owner SetID
+	Epoch Epoch
+}
+
+// Source is a former owner that may still hold records of a slot.
+type Source struct {
+	Set       SetID
+	SealEpoch Epoch
+}
+
+// RunKind distinguishes a rebalance from a decommission.
+type RunKind string
+
+// The run kinds.
+const (
+	RunRebalance    RunKind = "rebalance"
+	RunDecommission RunKind = "decommission"
+)
+
+// Run is an active migration run. Every start has a new ID, also after a stop.
+type Run struct {
+	ID        RunID
+	Kind      RunKind
+	Pool      PoolID // the draining pool of a decommission
+	Epoch     Epoch  // the map epoch that started the run
+	StartTime time.Time
+}
+
+// Map is one immutable version of the cluster's topology and slot ownership.
+type Map struct {
+	ClusterID   string
+	Epoch       Epoch
+	SlotHashKey uint64
+	Nodes       []Node       // sorted by ID
+	Pools       []Pool       // sorted by ID
+	Sets        []Set        // sorted by ID
+	Assignments []Assignment // sorted by slot, covering every slot
+	Run         *Run         // nil unless the walk must run
+}
+
+// View is a node's copy of the activated map and settings. It may be stale: use
+// it for routing, never for safety. Returned values must not be modified.
+type View interface {
+	GetMap() *Map
+	GetSettings() *Settings
+	// Changed returns a channel that is closed when either value is next replaced.
+	Changed() <-chan struct{}
+	// RequestRefresh starts a background fetch of newer values. It does not block.
+	RequestRefresh()
+}

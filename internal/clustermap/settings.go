@@ -1,0 +1,130 @@
+package clustermap
+
+import "time"
+
+// Settings is one immutable revision of the buckets, credentials and tiers.
+// Every set applies a revision in its log before the change is acknowledged.
+type Settings struct {
+	Revision uint64
+	Buckets  map[string]*Bucket    // by name
+	Keys     map[string]*AccessKey // by access key ID
+	Tiers    map[string]*Tier      // by name, which is also the S3 storage class
+	Throttle Throttle
+	// An operator starts a scan or a scrub by incrementing its generation.
+	LifecycleScanGeneration uint64
+	ScrubGeneration         uint64
+}
+
+// Versioning is the versioning state of a bucket.
+type Versioning uint8
+
+// The versioning states.
+const (
+	VersioningOff Versioning = iota
+	VersioningEnabled
+	VersioningSuspended
+)
+
+// RetentionMode is an Object Lock mode.
+type RetentionMode uint8
+
+// The retention modes.
+const (
+	RetentionNone RetentionMode = iota
+	RetentionGovernance
+	RetentionCompliance
+)
+
+// Pair is a tag, a header or an item of user metadata.
+type Pair struct{ Name, Value string }
+
+// Bucket holds the settings of one bucket.
+type Bucket struct {
+	ID           BucketID
+	Name         string
+	CreationTime time.Time
+	Versioning   Versioning
+	Frozen       bool // DeleteBucket is checking emptiness; sets reject writes
+	ObjectLock   ObjectLock
+	Tags         []Pair
+	Lifecycle    []LifecycleRule
+	CORS         []CORSRule
+}
+
+// ObjectLock is a bucket's Object Lock configuration.
+type ObjectLock struct {
+	Enabled      bool
+	DefaultMode  RetentionMode
+	DefaultDays  int
+	DefaultYears int
+}
+
+// CORSRule is one rule of a bucket's CORS configuration.
+type CORSRule struct {
+	ID             string
+	AllowedOrigins []string
+	AllowedMethods []string
+	AllowedHeaders []string
+	ExposeHeaders  []string
+	MaxAgeSeconds  *int
+}
+
+// LifecycleRule is one rule of a bucket's lifecycle configuration.
+type LifecycleRule struct {
+	ID                    string
+	Enabled               bool
+	Prefix                string
+	Tags                  []Pair
+	SizeGreaterThan       *int64
+	SizeLessThan          *int64
+	Expiration            *LifecycleAction
+	NoncurrentExpiration  *LifecycleAction
+	Transitions           []LifecycleAction
+	NoncurrentTransitions []LifecycleAction
+	ExpireDeleteMarkers   bool
+	AbortUploadDays       *int
+}
+
+// LifecycleAction says when an expiration or a transition is due.
+type LifecycleAction struct {
+	Days                    int
+	Date                    time.Time // replaces Days unless zero
+	NewerNoncurrentVersions int
+	Tier                    string // transitions only
+}
+
+// Permission is an access level. Each level includes the lower ones.
+type Permission uint8
+
+// The access levels.
+const (
+	PermissionRead Permission = iota + 1
+	PermissionWrite
+	PermissionAdmin
+)
+
+// AccessKey is a credential for S3 and the admin API.
+type AccessKey struct {
+	ID           string
+	Secret       string
+	Permission   Permission
+	Buckets      []string // empty means every bucket
+	CreationTime time.Time
+}
+
+// Tier is a remote S3 location that holds transitioned bodies.
+type Tier struct {
+	Name      string
+	Endpoint  string
+	Region    string
+	Bucket    string
+	Prefix    string
+	AccessKey string
+	SecretKey string
+}
+
+// Throttle limits the walk. The zero value selects the feedback controller.
+type Throttle struct {
+	Unlimited      bool
+	BytesPerSecond int64 // for the whole cluster, if positive
+}

@@ -1,0 +1,47 @@
+// Package extent stores version bodies in append-only, erasure-coded logs with
+// one writer and one file per drive.
+package extent
+
+import (
+	"context"
+
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/record"
+)
+
+// Layout is fixed when an extent is opened.
+type Layout struct {
+	Slots        clustermap.SlotRange // every body in the extent belongs to one of these slots
+	DataShards   int
+	ParityShards int
+	CellBytes    int // logical bytes of one shard in one stripe
+	// Members holds, for each shard, an index into the set's members. A replacement
+	// drive takes the index of the drive that it replaces.
+	Members []uint8
+}
+
+// Descriptor is the catalog's entry for an extent.
+type Descriptor struct {
+	ID     record.ExtentID
+	Layout Layout
+	Closed bool
+	// Length is the final logical length if Closed, otherwise the end of the
+	// highest range that a record has referenced.
+	Length    int64
+	LiveBytes int64 // logical bytes that records reference now
+}
+
+// CloseAtReferencedLength makes CloseExtent use the end of the highest range that
+// a record has referenced. It closes the extent of a writer that has failed.
+const CloseAtReferencedLength = -1
+
+// Registry is the extent table in each set's log. The catalog client implements it.
+type Registry interface {
+	OpenExtent(ctx context.Context, set clustermap.SetID, layout Layout) (record.ExtentID, error)
+	// RenewExtents keeps extents open and returns those that are already closed or dropped.
+	RenewExtents(ctx context.Context, set clustermap.SetID, ids []record.ExtentID) (closed []record.ExtentID, err error)
+	// CloseExtent is idempotent: the first close decides the returned length.
+	CloseExtent(ctx context.Context, set clustermap.SetID, id record.ExtentID, length int64) (Descriptor, error)
+	// GetExtent reads linearizably. found is false for a dropped extent.
+	GetExtent(ctx context.Context, set clustermap.SetID, id record.ExtentID) (descriptor Descriptor, found bool, err error)
+}

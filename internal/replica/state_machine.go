@@ -1,0 +1,41 @@
+// Package replica runs a state machine on a Raft group. The control group and
+// the catalog of every erasure set use it.
+package replica
+
+import "io"
+
+// Command is one committed proposal. Proposals are batched, so several commands
+// can have the same Index.
+type Command struct {
+	Index uint64
+	Data  []byte // must not be modified
+	// Local is set if a proposer on this replica waits for Result.
+	Local bool
+	// Result is set by Apply and returned to the proposer.
+	Result any
+}
+
+// StateMachine is deterministic replicated state. Apply, OpenSnapshot and Restore
+// are never called concurrently. An error from any method stops the replica.
+type StateMachine interface {
+	// Apply atomically applies the commands of whole log entries and records
+	// lastIndex as applied. commands may be empty. It need not be durable.
+	Apply(commands []Command, lastIndex uint64) error
+	// GetAppliedIndex returns the last applied index. At start-up, the log is
+	// replayed from the next one.
+	GetAppliedIndex() uint64
+	// Flush makes the applied state durable and returns the index up to which the
+	// log may be truncated. It runs concurrently with Apply.
+	Flush() (durableIndex uint64, err error)
+	// OpenSnapshot captures the state at the applied index, without copying it.
+	OpenSnapshot() (Snapshot, error)
+	// Restore replaces the state with a snapshot's stream, atomically and durably.
+	// If stream fails, the previous state remains and the replica continues.
+	Restore(stream io.Reader) error
+}
+
+// Snapshot is a consistent view of a state machine. It is streamed while Apply continues.
+type Snapshot interface {
+	io.WriterTo
+	io.Closer
+}

@@ -1,0 +1,67 @@
+// Package rpc carries all node-to-node traffic: multiplexed requests and one-way
+// messages over mutually authenticated connections that are dialled on demand.
+package rpc
+
+import (
+	"context"
+	"errors"
+	"net"
+
+	"github.com/poolstore/poolstore/internal/clustermap"
+)
+
+// Network opens connections. Tests substitute one that injects faults.
+type Network interface {
+	Listen(address string) (net.Listener, error)
+	Dial(ctx context.Context, address string) (net.Conn, error)
+}
+
+// Method selects a handler. Each package numbers its methods from its base.
+type Method uint16
+
+// The first method number of each package.
+const (
+	MethodBaseReplica Method = (iota + 1) << 8
+	MethodBaseExtent
+	MethodBaseCatalog
+	MethodBaseControl
+	MethodBaseObjects
+	MethodBaseMigration
+	MethodBaseRepair
+	MethodBaseLifecycle
+	MethodBaseNode
+	MethodBaseAdmin
+)
+
+// Class selects a connection, so that bulk transfers never delay small messages.
+type Class uint8
+
+// The traffic classes.
+const (
+	ClassInteractive Class = iota // consensus and small client requests
+	ClassBulk                     // large bodies, snapshots and background work
+)
+
+// MaxPayloadBytes is the size limit of one request, reply or message.
+const MaxPayloadBytes = 32 << 20
+
+// Handler serves one request and may block. It owns request. from is zero for a
+// node that has not joined a cluster. The caller receives the text of a
+// returned error, and errors.Is works there for errors made by NewError.
+type Handler func(ctx context.Context, from clustermap.NodeID, request []byte) (reply []byte, err error)
+
+// AsyncHandler serves one request on the connection's read loop and must not
+// block. It owns request and calls respond exactly once, from any goroutine.
+// respond does not block.
+type AsyncHandler func(from clustermap.NodeID, request []byte, respond func(reply []byte, err error))
+
+// MessageHandler receives a one-way message on the connection's read loop and
+// must not block. It owns message.
+type MessageHandler func(from clustermap.NodeID, message []byte)
+
+var (
+	// ErrNotSent means that the peer certainly did not receive the request.
+	ErrNotSent = errors.New("request was not sent")
+	// ErrConnectionLost means that the peer may have executed the request.
+	ErrConnectionLost = errors.New("connection was lost before the reply")
+)
