@@ -43,6 +43,11 @@ const (
 	ChecksumCRC64NVME
 	ChecksumSHA1
 	ChecksumSHA256
+	ChecksumSHA512
+	ChecksumMD5
+	ChecksumXXHash64
+	ChecksumXXHash3
+	ChecksumXXHash128
 )
 
 // Checksum is a client-visible checksum. Value is binary.
