@@ -1,0 +1,38 @@
+package record
+
+import (
+	"encoding/hex"
+	"strconv"
+)
+
+// VersionID returns the S3 version ID.
+func (r *Record) VersionID() string { return FormatVersionID(r.Sequence, r.Null) }
+
+// FormatVersionID returns the S3 version ID of a version.
+func FormatVersionID(sequence Sequence, isNull bool) string {
+	if isNull {
+		return NullVersionID
+	}
+	return sequence.FormatID()
+}
+
+// ETag returns the entity tag, without quotes.
+func (i *Immutable) ETag() string {
+	var buffer [40]byte
+	return string(AppendETag(buffer[:0], i.MD5, len(i.Parts)))
+}
+
+// AppendETag appends an entity tag, without quotes.
+func AppendETag(dst []byte, md5 [16]byte, partCount int) []byte {
+	dst = hex.AppendEncode(dst, md5[:])
+	if partCount > 0 {
+		dst = strconv.AppendInt(append(dst, '-'), int64(partCount), 10)
+	}
+	return dst
+}
+
+// IsTiered reports whether the body was transitioned to a remote tier.
+func (m *Mutable) IsTiered() bool { return m.Remote != Remote{} }
+
+// IsRestored reports whether a temporary local copy of a tiered body exists.
+func (m *Mutable) IsRestored() bool { return m.RestoreExpiry != 0 && !m.RestoreOngoing }

@@ -1,0 +1,212 @@
+package record
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/codec"
+)
+
+const (
+	modTimeBytes      = 8
+	typicalValueBytes = 160
+)
+
+// ErrCorrupt means that a record does not match the digest that it was written with.
+var ErrCorrupt = errors.New("record does not match its digest")
+
+// Encode returns the record's Value. Of the identity, it uses only the slot.
+func (r *Record) Encode() Value { return mustParse(r.AppendValue(make([]byte, 0, typicalValueBytes))) }
+
+// AppendValue appends the bytes of Encode to dst.
+func (r *Record) AppendValue(dst []byte) []byte {
+	if r.Tombstone {
+		return codec.AppendUint16(append(dst, valueFormatVersion, flagTombstone), uint16(r.Slot))
+	}
+	dst = append(dst, valueFormatVersion, selectFlag(r.Marker, flagMarker)|selectFlag(r.Null, flagNull))
+	dst = codec.AppendUint16(dst, uint16(r.Slot))
+	header := dst[len(dst)-headerBytes:]
+	var scratch [typicalValueBytes]byte
+	dst = appendSection(dst, header, appendImmutableFields(scratch[:0], &r.Immutable))
+	dst = appendSection(dst, header, appendMutableFields(scratch[:0], &r.Mutable))
+	return appendRanges(dst, r.Location)
+}
+
+// Decode checks a record's digests and returns its fields. The result aliases nothing.
+func Decode(key Key, value Value) (Record, error) {
+	decoded, err := value.Decode()
+	decoded.Identity = key.DecodeIdentity(value.Slot())
+	return decoded, err
+}
+
+// Decode is like the function Decode, but sets only the slot of the identity.
+func (v Value) Decode() (Record, error) {
+	decoded := Record{Identity: Identity{Slot: v.Slot()}, Tombstone: v.IsTombstone(), Location: v.Location()}
+	if decoded.Tombstone {
+		return decoded, nil
+	}
+	var err error
+	if decoded.Mutable, err = v.DecodeMutable(); err != nil {
+		return decoded, err
+	}
+	reader := codec.NewReader(v.getImmutableSection()[digestBytes:])
+	decoded.Immutable = readImmutableFields(reader, v.IsMarker())
+	decoded.Null = v.IsNull()
+	return decoded, reader.Finish()
+}
+
+// Summary holds the immutable fields that decode without allocation.
+type Summary struct {
+	ModTime   int64
+	Size      int64
+	BodyCRC   uint64
+	MD5       [16]byte
+	PartCount int
+	Algorithm ChecksumAlgorithm
+	Composite bool
+}
+
+// DecodeSummary returns the summary of a live value.
+func (v Value) DecodeSummary() Summary {
+	return readSummary(codec.NewReader(v.getImmutableSection()[digestBytes:]), v.IsMarker())
+}
+
+// DecodeMutable checks the value's digests and returns its mutable part.
+func (v Value) DecodeMutable() (Mutable, error) {
+	if !v.IsIntact() {
+		return Mutable{}, ErrCorrupt
+	}
+	section := v.getMutableSection()
+	if len(section) == 0 {
+		return Mutable{}, nil
+	}
+	reader := codec.NewReader(section[digestBytes:])
+	flags := reader.Byte()
+	mutable := Mutable{
+		Revision:       ReadSequence(reader),
+		Tags:           ReadPairs(reader),
+		RetentionMode:  clustermap.RetentionMode(reader.Byte()),
+		RetainUntil:    reader.Varint(),
+		Remote:         Remote{reader.String(), reader.String()},
+		RestoreExpiry:  reader.Varint(),
+		LegalHold:      flags&flagLegalHold != 0,
+		RestoreOngoing: flags&flagRestoreOngoing != 0,
+	}
+	return mutable, reader.Finish()
+}
+
+// WithMutable returns a copy of a live value with another mutable part. The
+// location is dropped if the new part says that no local body should exist.
+func (v Value) WithMutable(mutable *Mutable) Value {
+	data := append(make([]byte, 0, len(v.data)+typicalValueBytes), v.data[:v.immutableEnd]...)
+	changed := mustParse(appendSection(data, v.data, appendMutableFields(nil, mutable)))
+	if changed.NeedsBody() {
+		changed.data = append(changed.data, v.data[v.locationStart:]...)
+	}
+	return changed
+}
+
+// AppendPairs appends a count-prefixed list of pairs.
+func AppendPairs(dst []byte, pairs []clustermap.Pair) []byte {
+	dst = codec.AppendUvarint(dst, len(pairs))
+	for _, pair := range pairs {
+		dst = codec.AppendString(codec.AppendString(dst, pair.Name), pair.Value)
+	}
+	return dst
+}
+
+// ReadPairs reads what AppendPairs wrote.
+func ReadPairs(reader *codec.Reader) (pairs []clustermap.Pair) {
+	for range reader.Count() {
+		pairs = append(pairs, clustermap.Pair{Name: reader.String(), Value: reader.String()})
+	}
+	return pairs
+}
+
+func mustParse(data []byte) Value {
+	value, err := ParseValue(data)
+	if err != nil {
+		panic(fmt.Sprintf("record encoder produced an invalid value: %v", err))
+	}
+	return value
+}
+
+func selectFlag(isSet bool, flag byte) byte {
+	if isSet {
+		return flag
+	}
+	return 0
+}
+
+func appendSection(dst, header, fields []byte) []byte {
+	if len(fields) == 0 {
+		return append(dst, 0)
+	}
+	dst = codec.AppendUvarint(dst, digestBytes+len(fields))
+	return append(codec.AppendUint64(dst, hashSection(header, fields)), fields...)
+}
+
+func appendImmutableFields(dst []byte, immutable *Immutable) []byte {
+	dst = codec.AppendUint64(dst, uint64(immutable.ModTime))
+	dst = codec.AppendUvarint(dst, immutable.Size)
+	if immutable.Marker {
+		return dst
+	}
+	dst = codec.AppendUint64(dst, immutable.BodyCRC)
+	dst = append(dst, immutable.MD5[:]...)
+	dst = codec.AppendUvarint(dst, len(immutable.Parts))
+	dst = codec.AppendBool(append(dst, byte(immutable.Checksum.Algorithm)), immutable.Checksum.Composite)
+	dst = codec.AppendBytes(dst, immutable.Checksum.Value)
+	dst = AppendPairs(dst, immutable.Headers)
+	for _, part := range immutable.Parts {
+		dst = codec.AppendUvarint(codec.AppendUint16(dst, part.Number), part.Size)
+		dst = codec.AppendBytes(dst, part.Checksum)
+	}
+	return AppendSequence(dst, immutable.CompletedUpload)
+}
+
+func readSummary(reader *codec.Reader, isMarker bool) Summary {
+	summary := Summary{ModTime: int64(reader.Uint64()), Size: reader.Size()}
+	if !isMarker {
+		summary.BodyCRC = reader.Uint64()
+		copy(summary.MD5[:], reader.Raw(len(summary.MD5)))
+		summary.PartCount = reader.Count()
+		summary.Algorithm, summary.Composite = ChecksumAlgorithm(reader.Byte()), reader.Bool()
+	}
+	return summary
+}
+
+func readImmutableFields(reader *codec.Reader, isMarker bool) Immutable {
+	summary := readSummary(reader, isMarker)
+	immutable := Immutable{ModTime: summary.ModTime, Marker: isMarker, Size: summary.Size, BodyCRC: summary.BodyCRC, MD5: summary.MD5}
+	if isMarker {
+		return immutable
+	}
+	immutable.Checksum = Checksum{summary.Algorithm, summary.Composite, readByteCopy(reader)}
+	immutable.Headers = ReadPairs(reader)
+	for range summary.PartCount {
+		immutable.Parts = append(immutable.Parts, Part{reader.Uint16(), reader.Size(), readByteCopy(reader)})
+	}
+	immutable.CompletedUpload = ReadSequence(reader)
+	return immutable
+}
+
+func readByteCopy(reader *codec.Reader) []byte { return append([]byte(nil), reader.Bytes()...) }
+
+// appendMutableFields appends nothing if every field is zero.
+func appendMutableFields(dst []byte, mutable *Mutable) []byte {
+	start := len(dst)
+	dst = append(dst, selectFlag(mutable.IsTiered(), flagTiered)|selectFlag(mutable.IsRestored(), flagRestored)|
+		selectFlag(mutable.RestoreOngoing, flagRestoreOngoing)|selectFlag(mutable.LegalHold, flagLegalHold))
+	dst = AppendPairs(AppendSequence(dst, mutable.Revision), mutable.Tags)
+	dst = codec.AppendVarint(append(dst, byte(mutable.RetentionMode)), mutable.RetainUntil)
+	dst = codec.AppendString(codec.AppendString(dst, mutable.Remote.Tier), mutable.Remote.Object)
+	dst = codec.AppendVarint(dst, mutable.RestoreExpiry)
+	for _, encoded := range dst[start:] {
+		if encoded != 0 {
+			return dst
+		}
+	}
+	return dst[:start]
+}

@@ -1,0 +1,222 @@
+package record
+
+import (
+	"encoding/binary"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/codec"
+)
+
+const (
+	valueFormatVersion = 1
+	headerBytes        = 4
+	digestBytes        = 8
+)
+
+// Header flags.
+const (
+	flagTombstone = 1 << iota
+	flagMarker
+	flagNull
+	knownFlags = flagTombstone | flagMarker | flagNull
+)
+
+// Flags of the mutable section.
+const (
+	flagTiered = 1 << iota
+	flagRestored
+	flagRestoreOngoing
+	flagLegalHold
+)
+
+// Value is a parsed view of an encoded record, without its identity. It aliases the
+// bytes that it was parsed from. The zero Value means that there is no record.
+//
+//	version(1) flags(1) slot(2)          a tombstone ends here
+//	length digest(8) immutable fields
+//	length digest(8) mutable fields      length is 0 if all of them are zero
+//	ranges                               to the end of the value
+//
+// Each digest is computed when its section is first encoded and is then copied
+// with it, so it covers every later hop, log and table.
+type Value struct {
+	data           []byte
+	size           int64
+	immutableStart uint32
+	immutableEnd   uint32
+	mutableStart   uint32
+	locationStart  uint32
+}
+
+// ParseValue checks the structure of data. It does not check digests: see IsIntact.
+func ParseValue(data []byte) (Value, error) {
+	reader := codec.NewReader(data)
+	reader.ExpectVersion("record", valueFormatVersion)
+	flags := reader.Byte()
+	reader.Uint16()
+	if flags&^knownFlags != 0 {
+		reader.Failf("unknown record flags %#x", flags)
+	}
+	value := Value{data, 0, headerBytes, headerBytes, headerBytes, headerBytes}
+	if flags&flagTombstone == 0 {
+		immutable := reader.Bytes()
+		value.immutableEnd = uint32(len(data) - reader.Len())
+		value.immutableStart = value.immutableEnd - uint32(len(immutable))
+		mutable := reader.Bytes()
+		value.locationStart = uint32(len(data) - reader.Len())
+		value.mutableStart = value.locationStart - uint32(len(mutable))
+		fields := codec.NewReader(immutable)
+		fields.Raw(digestBytes + modTimeBytes)
+		value.size = fields.Size()
+		if fields.Err() != nil || len(mutable) > 0 && len(mutable) <= digestBytes {
+			reader.Failf("record sections of %d and %d bytes are truncated", len(immutable), len(mutable))
+		}
+		for reader.Len() > 0 {
+			readRange(reader)
+		}
+	}
+	if err := reader.Finish(); err != nil {
+		return Value{}, err
+	}
+	return value, nil
+}
+
+// NewTombstone returns the tombstone of a record in slot.
+func NewTombstone(slot clustermap.Slot) Value {
+	return (&Record{Identity: Identity{Slot: slot}, Tombstone: true}).Encode()
+}
+
+// Bytes returns the encoding. It is nil for the zero Value.
+func (v Value) Bytes() []byte { return v.data }
+
+// Clone returns a Value that does not alias v.
+func (v Value) Clone() Value {
+	v.data = append([]byte(nil), v.data...)
+	return v
+}
+
+// Exists reports whether v is a record or a tombstone.
+func (v Value) Exists() bool { return len(v.data) > 0 }
+
+// IsLive reports whether v exists and is not a tombstone.
+func (v Value) IsLive() bool { return v.Exists() && !v.IsTombstone() }
+
+// IsTombstone reports whether v is the trace of a permanent delete.
+func (v Value) IsTombstone() bool { return v.hasFlag(flagTombstone) }
+
+// IsMarker reports whether v is a delete marker.
+func (v Value) IsMarker() bool { return v.hasFlag(flagMarker) }
+
+// IsNull reports whether v is a null version.
+func (v Value) IsNull() bool { return v.hasFlag(flagNull) }
+
+// IsTiered reports whether v names a remote object.
+func (v Value) IsTiered() bool { return v.getMutableFlags()&flagTiered != 0 }
+
+// Slot returns the slot of an existing value.
+func (v Value) Slot() clustermap.Slot { return clustermap.Slot(binary.BigEndian.Uint16(v.data[2:])) }
+
+// Size returns the size of the body, local or not.
+func (v Value) Size() int64 { return v.size }
+
+// NeedsBody reports whether a body for v must exist in the extents of some set.
+func (v Value) NeedsBody() bool {
+	return v.size > 0 && v.getMutableFlags()&(flagTiered|flagRestored) != flagTiered
+}
+
+// HasLocation reports whether v points into extents. A value that needs a body and
+// has no location is the owner's revision of a version whose body is on a source.
+func (v Value) HasLocation() bool { return int(v.locationStart) < len(v.data) }
+
+// Location returns the ranges that hold the body.
+func (v Value) Location() Location { return v.AppendRanges(nil) }
+
+// AppendRanges appends the ranges of Location to dst.
+func (v Value) AppendRanges(dst Location) Location {
+	for reader := codec.NewReader(v.data[v.locationStart:]); reader.Len() > 0; {
+		dst = append(dst, readRange(reader))
+	}
+	return dst
+}
+
+// WithoutLocation returns v as another set may store it. It does not copy.
+func (v Value) WithoutLocation() Value {
+	v.data = v.data[:v.locationStart:v.locationStart]
+	return v
+}
+
+// WithLocation returns a copy of a live value with another location.
+func (v Value) WithLocation(location Location) Value {
+	const typicalRangeBytes = 16
+	v.data = v.AppendWithLocation(make([]byte, 0, int(v.locationStart)+typicalRangeBytes*len(location)), location)
+	return v
+}
+
+// AppendWithLocation appends the encoding of WithLocation to dst.
+func (v Value) AppendWithLocation(dst []byte, location Location) []byte {
+	return appendRanges(append(dst, v.data[:v.locationStart]...), location)
+}
+
+// Revision returns the revision of the mutable part.
+func (v Value) Revision() Sequence {
+	section := v.getMutableSection()
+	if len(section) == 0 {
+		return Sequence{}
+	}
+	return ReadSequence(codec.NewReader(section[digestBytes+1:]))
+}
+
+// IsIntact reports whether both sections match the digests that they were written with.
+func (v Value) IsIntact() bool {
+	return !v.IsLive() || matchesDigest(v.data, v.getImmutableSection()) && matchesDigest(v.data, v.getMutableSection())
+}
+
+// ComputeDigest hashes a record's identity and immutable part. Equivalent copies
+// in different sets have the same digest; sums of digests compare sets of records.
+func ComputeDigest(key Key, value Value) uint64 {
+	return xxh3.HashSeed(value.data[:value.immutableEnd], xxh3.Hash(key))
+}
+
+// ComputeMutableDigest hashes the mutable part.
+func (v Value) ComputeMutableDigest() uint64 { return xxh3.Hash(v.getMutableSection()) }
+
+// Tally returns what the record adds to the counters of the set that stores it.
+func (v Value) Tally(kind Kind) (tally clustermap.Tally) {
+	if v.HasLocation() {
+		tally.Bytes = v.size
+	}
+	// A revision without its body is counted by the set that holds the body.
+	if kind != KindVersion || !v.IsLive() || v.NeedsBody() && !v.HasLocation() {
+		return tally
+	}
+	tally.Versions = 1
+	if v.IsMarker() {
+		tally.Markers = 1
+	}
+	if v.IsTiered() {
+		tally.Tiered = 1
+	}
+	return tally
+}
+
+func (v Value) hasFlag(flag byte) bool      { return v.Exists() && v.data[1]&flag != 0 }
+func (v Value) getImmutableSection() []byte { return v.data[v.immutableStart:v.immutableEnd] }
+func (v Value) getMutableSection() []byte   { return v.data[v.mutableStart:v.locationStart] }
+
+func (v Value) getMutableFlags() byte {
+	if v.mutableStart == v.locationStart {
+		return 0
+	}
+	return v.data[v.mutableStart+digestBytes]
+}
+
+// hashSection hashes a section's fields, seeded with the value's header.
+func hashSection(header, fields []byte) uint64 {
+	return xxh3.HashSeed(fields, uint64(binary.BigEndian.Uint32(header)))
+}
+
+func matchesDigest(header, section []byte) bool {
+	return len(section) == 0 || binary.BigEndian.Uint64(section) == hashSection(header, section[digestBytes:])
+}
