@@ -1,0 +1,160 @@
+package record
+
+import (
+	"bytes"
+	"cmp"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"github.com/poolstore/poolstore/internal/clustermap"
+)
+
+const exampleCount = 500
+
+var sequenceGenerator = rapid.Custom(func(t *rapid.T) Sequence {
+	return Sequence{clustermap.Epoch(rapid.Uint32Min(1).Draw(t, "epoch")), rapid.Uint64().Draw(t, "position")}
+})
+
+var identityGenerator = rapid.Custom(func(t *rapid.T) Identity {
+	key := rapid.SliceOfN(rapid.SampledFrom([]byte{0, 1, '/', 'a', 0xff}), 1, 4).Draw(t, "key")
+	return Identity{Slot: 7, Kind: KindVersion, Bucket: 3, Key: string(key), Sequence: sequenceGenerator.Draw(t, "sequence")}
+})
+
+func newFullRecord() Record {
+	return Record{
+		Identity: Identity{Slot: 40000, Kind: KindPart, Bucket: 9, Key: "a\x00/b", Upload: Sequence{2, 5}, PartNumber: 10000, Sequence: Sequence{3, 1 << 40}},
+		Immutable: Immutable{
+			ModTime: 1e18, Null: true, Size: 30, BodyCRC: 77, MD5: [16]byte{1, 2},
+			Checksum:        Checksum{ChecksumSHA1, true, []byte{4, 5}},
+			Headers:         []clustermap.Pair{{Name: "content-type", Value: "video/mp4"}},
+			Parts:           []Part{{1, 20, []byte{6}}, {3, 10, nil}},
+			CompletedUpload: Sequence{1, 1},
+		},
+		Mutable: Mutable{
+			Revision: Sequence{4, 2}, Tags: []clustermap.Pair{{Name: "k", Value: "v"}}, RetentionMode: clustermap.RetentionCompliance,
+			RetainUntil: 99, LegalHold: true, Remote: Remote{"COLD", "object"}, RestoreExpiry: 5,
+		},
+		Location: Location{{1, 100, 20}, {2, 0, 10}},
+	}
+}
+
+func TestEncodeRoundTrip(t *testing.T) {
+	identity := Identity{Slot: 1, Kind: KindVersion, Bucket: 1, Key: "k", Sequence: Sequence{1, 1}}
+	for _, expected := range []Record{
+		newFullRecord(),
+		{Identity: identity, Tombstone: true},
+		{Identity: identity, Immutable: Immutable{ModTime: 5, Marker: true}},
+		{Identity: identity},
+	} {
+		key := expected.AppendKey(nil)
+		require.NoError(t, key.Validate())
+		actual, err := Decode(key, expected.Encode())
+		require.NoError(t, err)
+		require.Equal(t, expected, actual)
+	}
+}
+
+func TestKeysSortByObjectKeyThenNewestFirst(t *testing.T) {
+	for seed := range exampleCount {
+		a, b := identityGenerator.Example(2*seed), identityGenerator.Example(2*seed+1)
+		expected := cmp.Or(cmp.Compare(a.Key, b.Key), b.Sequence.Compare(a.Sequence))
+		require.Equal(t, expected, bytes.Compare(a.AppendKey(nil), b.AppendKey(nil)), "%+v %+v", a, b)
+	}
+}
+
+func TestParseIDRejectsMistypedID(t *testing.T) {
+	for seed := range exampleCount {
+		expected := sequenceGenerator.Example(seed)
+		id := []byte(expected.FormatID())
+		actual, ok := ParseID(string(id))
+		require.True(t, ok)
+		require.Equal(t, expected, actual)
+		id[seed%len(id)] ^= 1
+		_, ok = ParseID(string(id))
+		require.False(t, ok)
+	}
+}
+
+func TestEveryBitFlipBeforeTheLocationIsDetected(t *testing.T) {
+	original := newFullRecord()
+	data := original.Encode().WithoutLocation().Bytes()
+	for bit := range 8 * len(data) {
+		damaged := bytes.Clone(data)
+		damaged[bit/8] ^= 1 << (bit % 8)
+		value, err := ParseValue(damaged)
+		require.True(t, err != nil || !value.IsIntact(), "bit %d", bit)
+	}
+}
+
+func TestParseValueNamesUnknownFormatVersion(t *testing.T) {
+	_, err := ParseValue([]byte{2, flagTombstone, 0, 0})
+	require.ErrorContains(t, err, "record format version 2 is not supported")
+}
+
+func TestMerge(t *testing.T) {
+	stored := (&Record{Immutable: Immutable{Size: 10, MD5: [16]byte{1}}, Location: Location{{1, 0, 10}}}).Encode()
+	other := (&Record{Immutable: Immutable{Size: 10, MD5: [16]byte{2}}}).Encode()
+	tagged := stored.WithMutable(&Mutable{Revision: Sequence{2, 1}, Tags: []clustermap.Pair{{Name: "a"}}})
+	held := stored.WithMutable(&Mutable{Revision: Sequence{2, 1}, LegalHold: true})
+	tiered := stored.WithMutable(&Mutable{Revision: Sequence{2, 2}, Remote: Remote{"COLD", "x"}})
+	corrupt := stored.Clone()
+	corrupt.Bytes()[30] ^= 1
+	for name, test := range map[string]struct {
+		a, b, expected Value
+		expectedError  error
+	}{
+		"both absent":                   {},
+		"one absent":                    {a: stored, expected: stored},
+		"equal":                         {a: stored, b: stored, expected: stored},
+		"tombstone wins":                {a: tagged, b: NewTombstone(0), expected: NewTombstone(0)},
+		"newer revision takes the body": {a: tagged.WithoutLocation(), b: stored, expected: tagged},
+		"transition drops the body":     {a: tiered, b: stored, expected: tiered},
+		"corrupt copy loses":            {a: corrupt, b: stored, expected: stored},
+		"only copy is corrupt":          {a: corrupt, expectedError: ErrCorrupt},
+		"immutable parts differ":        {a: other, b: stored, expectedError: ErrConflict},
+		"one revision differs":          {a: held, b: tagged, expectedError: ErrConflict},
+	} {
+		t.Run(name, func(t *testing.T) {
+			for _, operands := range [][2]Value{{test.a, test.b}, {test.b, test.a}} {
+				merged, err := Merge(operands[0], operands[1])
+				require.ErrorIs(t, err, test.expectedError)
+				require.Equal(t, test.expected, merged)
+			}
+		})
+	}
+	merged, err := Merge(stored, stored.WithLocation(Location{{2, 0, 10}}))
+	require.NoError(t, err)
+	require.Equal(t, stored.Location(), merged.Location())
+}
+
+func TestLocationSlice(t *testing.T) {
+	location := Location{{1, 100, 20}, {2, 0, 10}}
+	require.Equal(t, Location{{1, 115, 5}, {2, 0, 3}}, location.Slice(15, 8))
+	require.Equal(t, Location{{2, 0, 10}}, location.Slice(20, 10))
+	require.Empty(t, location.Slice(5, 0))
+}
+
+func FuzzDecode(f *testing.F) {
+	seed := newFullRecord()
+	f.Add([]byte(seed.AppendKey(nil)), seed.Encode().Bytes())
+	f.Fuzz(func(t *testing.T, key, data []byte) {
+		value, err := ParseValue(data)
+		if err != nil || Key(key).Validate() != nil {
+			return
+		}
+		value.Revision()
+		value.Tally(Key(key).Kind())
+		if value.IsLive() {
+			require.Equal(t, value.Size(), value.DecodeSummary().Size)
+		}
+		decoded, err := Decode(key, value)
+		if err != nil {
+			return
+		}
+		again, err := Decode(key, decoded.Encode())
+		require.NoError(t, err)
+		require.Equal(t, decoded, again)
+	})
+}
