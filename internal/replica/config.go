@@ -1,0 +1,99 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/drive"
+)
+
+// GroupID identifies a Raft group: ControlGroup, or the ID of an erasure set.
+type GroupID uint32
+
+// ControlGroup is the ID of the control group.
+const ControlGroup GroupID = 0
+
+// MaxProposalBytes is the size limit of one proposal.
+const MaxProposalBytes = 16 << 20
+
+// A proposal that fails with ErrOutcomeUnknown may still be applied. One that
+// fails with any other error is certainly not applied.
+var (
+	// ErrNotLeader means that the replica does not lead, has stopped or, for a
+	// read barrier, cannot reach a leader. GetLeader may name another node.
+	ErrNotLeader = errors.New("replica is not the leader")
+	// ErrOverloaded means that the proposal queue is full.
+	ErrOverloaded = errors.New("proposal queue is full")
+	// ErrTooLarge means that a proposal exceeds MaxProposalBytes.
+	ErrTooLarge = errors.New("proposal exceeds 16 MiB")
+	// ErrOutcomeUnknown means that the leader changed, the replica stopped or the
+	// context ended after the proposal was accepted.
+	ErrOutcomeUnknown = errors.New("outcome of the proposal is unknown")
+)
+
+// HostConfig configures a Host.
+type HostConfig struct {
+	Transport  any
+	Logger     *slog.Logger          // may be nil
+	Registerer prometheus.Registerer // may be nil
+}
+
+// GroupConfig configures the local replica of one group. Callbacks run on the
+// group's goroutines, possibly before StartGroup returns.
+type GroupConfig struct {
+	ID           GroupID
+	Node         clustermap.NodeID // the local node
+	FS           drive.FS
+	Directory    string // holds the log and nothing else; created if missing
+	StateMachine StateMachine
+
+	// GetVoters returns the nodes that should vote, the preferred leader first.
+	// The leader calls it twice a second and changes the membership to match; an
+	// empty result changes nothing. A replica on any other node stays idle. It
+	// must not block.
+	GetVoters func() []clustermap.NodeID
+	// MayBootstrap lets the first of GetVoters create the group, once every one
+	// of GetVoters reports that it has never held any of the group's state.
+	MayBootstrap bool
+	// GetWitnessedCommit, if set, returns the highest commit index of this group
+	// that was recorded outside it. A cold start without some voter waits while
+	// it fails or exceeds the best log.
+	GetWitnessedCommit func(ctx context.Context) (uint64, error)
+	// Lead, if set, runs in a new goroutine for each term in which this replica
+	// leads, after all entries of earlier terms are applied. ctx ends with the
+	// leadership. Calls never overlap, and Close waits for the last one.
+	Lead func(ctx context.Context)
+	// LogBytes is the size above which the state machine is flushed and the log
+	// truncated. The default is 64 MiB.
+	LogBytes int64
+}
+
+// Role is a replica's part in its group.
+type Role string
+
+// The roles.
+const (
+	RoleIdle       Role = "idle"       // not a member
+	RoleRecovering Role = "recovering" // restarted and not yet caught up
+	RoleLearner    Role = "learner"
+	RoleFollower   Role = "follower"
+	RoleLeader     Role = "leader"
+	RoleStopped    Role = "stopped"
+)
+
+// Status describes a replica. Its slices must not be modified.
+type Status struct {
+	Role         Role
+	Leader       clustermap.NodeID // zero if unknown
+	Term         uint64
+	CommitIndex  uint64
+	AppliedIndex uint64
+	Voters       []clustermap.NodeID // sorted
+	Learners     []clustermap.NodeID // sorted
+	// WaitReason says what a recovering replica waits for.
+	WaitReason string
+}
