@@ -50,13 +50,28 @@ const (
 	PoolRetired     PoolState = "retired"
 )
 
-// Node is one member process. Address is its node-to-node host:port.
+// Node is one server process.
 type Node struct {
-	ID      NodeID
-	Name    string
-	Pool    PoolID
-	Address string
-	Evicted bool
+	ID       NodeID
+	Name     string
+	Pool     PoolID
+	Address  string // node-to-node host:port
+	Endpoint string // S3 host:port
+	Evicted  bool   // the identity is fenced for good
+}
+
+// Drive binds a formatted drive to a set. A replaced drive leaves the map.
+type Drive struct {
+	ID   DriveID
+	UUID string // written when the drive was formatted
+	Node NodeID
+	Set  SetID
+	Path string
+	// Founder is set if the set was created with this drive. Any other drive
+	// joins the set's existing Raft group as a learner.
+	Founder      bool
+	TotalBytes   int64 // of the filesystem, when the drive joined
+	FilesystemID uint64
 }
 
 // Pool is a group of erasure sets with one erasure code.
@@ -66,6 +81,8 @@ type Pool struct {
 	State        PoolState
 	DataShards   int
 	ParityShards int
+	// FormerAssignments is what a draining pool owned. Stopping the decommission restores it.
+	FormerAssignments []Assignment `json:",omitempty"`
 }
 
 // Member is one drive of an erasure set.
@@ -120,8 +137,23 @@ type Map struct {
 	Nodes       []Node       // sorted by ID
 	Pools       []Pool       // sorted by ID
 	Sets        []Set        // sorted by ID
+	Drives      []Drive      // sorted by ID
 	Assignments []Assignment // sorted by slot, covering every slot
 	Run         *Run         // nil unless the walk must run
+	// ControlVoters is the desired membership of the control group.
+	ControlVoters []Member
+	// ControlFounders equals ControlVoters until these first change, and is empty afterwards.
+	ControlFounders []Member
+	LastIDs         LastIDs
+}
+
+// LastIDs holds the highest identifiers ever assigned, so that none is reused.
+type LastIDs struct {
+	Node  NodeID
+	Drive DriveID
+	Set   SetID
+	Pool  PoolID
+	Run   RunID
 }
 
 // View is a node's copy of the activated map and settings. It may be stale: use

@@ -1,0 +1,25 @@
+package clustermap
+
+// SetSummary is what a set's leader reports to the control group. Its size is constant.
+type SetSummary struct {
+	Epoch            Epoch // the newest map epoch applied in the set's log
+	Run              RunID // the run applied with that epoch, or zero
+	SettingsRevision uint64
+	Leader           NodeID
+	AppliedIndex     uint64
+	Stored           Tally // every record in the set, sealed slots included
+	Sealed           Tally // the part of Stored that is in sealed slots
+	Walk             WalkReport
+}
+
+// SlotTally counts the records that one set holds for one slot.
+type SlotTally struct {
+	Slot Slot
+	Tally
+}
+
+// SetUsage is a set's input to the planner.
+type SetUsage struct {
+	Slots  []SlotTally // owned and sealed slots that are not empty
+	Sealed []SlotRange // slots for which the set is a source
+}
