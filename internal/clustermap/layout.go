@@ -1,0 +1,248 @@
+package clustermap
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+)
+
+// MaxSetSize is the largest number of drives in one erasure set.
+const MaxSetSize = 32
+
+var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._:-]{0,252}$`)
+
+// ValidateName checks the name of a node or a pool. kind appears in the error.
+func ValidateName(kind, name string) error {
+	if !namePattern.MatchString(name) {
+		return fmt.Errorf("%s name %q is invalid: use up to 253 letters, digits and . _ : -, starting with a letter or digit", kind, name)
+	}
+	return nil
+}
+
+// DriveSpec describes a formatted drive that is not in the map.
+type DriveSpec struct {
+	UUID         string
+	Path         string
+	TotalBytes   int64
+	FilesystemID uint64
+}
+
+// NodeSpec describes a server that is not in the map.
+type NodeSpec struct {
+	Name     string
+	Address  string
+	Endpoint string
+	Drives   []DriveSpec
+}
+
+// PoolSpec describes a new pool. A zero Name, SetSize or Parity selects a default.
+type PoolSpec struct {
+	Name    string
+	Nodes   []NodeSpec
+	SetSize int
+	Parity  int
+}
+
+// New returns the first map of a cluster, in which one pool owns every slot.
+func New(clusterID string, slotHashKey uint64, spec PoolSpec) (*Map, error) {
+	m := &Map{ClusterID: clusterID, Epoch: 1, SlotHashKey: slotHashKey}
+	if _, err := m.AddPool(spec); err != nil {
+		return nil, err
+	}
+	m.Assignments = planInitialAssignments(m)
+	m.ControlVoters = m.ChooseControlVoters(func(Member) bool { return true })
+	m.ControlFounders = m.ControlVoters
+	return m, nil
+}
+
+// AddPool adds an active pool that owns no slots.
+func (m *Map) AddPool(spec PoolSpec) (PoolID, error) {
+	if err := m.completePoolSpec(&spec); err != nil {
+		return 0, err
+	}
+	m.LastIDs.Pool++
+	pool := Pool{ID: m.LastIDs.Pool, Name: spec.Name, State: PoolActive, DataShards: spec.SetSize - spec.Parity, ParityShards: spec.Parity}
+	m.Pools = append(m.Pools, pool)
+
+	hosts := map[string]*hostLoad{}
+	nodes := make([]*nodeLoad, len(spec.Nodes))
+	for index, nodeSpec := range spec.Nodes {
+		hostName := getHost(nodeSpec.Address)
+		if hosts[hostName] == nil {
+			hosts[hostName] = &hostLoad{}
+		}
+		hosts[hostName].freeDriveCount += len(nodeSpec.Drives)
+		nodes[index] = &nodeLoad{id: m.addNode(pool.ID, nodeSpec), host: hosts[hostName], freeDrives: nodeSpec.Drives}
+	}
+	for remainingSets := countDrives(spec.Nodes) / spec.SetSize; remainingSets > 0; remainingSets-- {
+		m.LastIDs.Set++
+		set := Set{ID: m.LastIDs.Set, Pool: pool.ID}
+		chosen := chooseSetNodes(nodes, spec.SetSize, remainingSets)
+		orderByRole(chosen, 2*spec.Parity+1)
+		for _, node := range chosen {
+			set.Members = append(set.Members, m.addDrive(set.ID, node.id, node.freeDrives[0], true))
+			node.freeDrives = node.freeDrives[1:]
+			node.host.freeDriveCount--
+		}
+		m.Sets = append(m.Sets, set)
+	}
+	return pool.ID, nil
+}
+
+func (m *Map) addNode(pool PoolID, spec NodeSpec) NodeID {
+	m.LastIDs.Node++
+	m.Nodes = append(m.Nodes, Node{ID: m.LastIDs.Node, Name: spec.Name, Pool: pool, Address: spec.Address, Endpoint: spec.Endpoint})
+	return m.LastIDs.Node
+}
+
+func (m *Map) addDrive(set SetID, node NodeID, spec DriveSpec, founder bool) Member {
+	m.LastIDs.Drive++
+	m.Drives = append(m.Drives, Drive{ID: m.LastIDs.Drive, UUID: spec.UUID, Node: node, Set: set, Path: spec.Path,
+		Founder: founder, TotalBytes: spec.TotalBytes, FilesystemID: spec.FilesystemID})
+	return Member{Node: node, Drive: m.LastIDs.Drive}
+}
+
+func countDrives(nodes []NodeSpec) (driveCount int) {
+	for _, node := range nodes {
+		driveCount += len(node.Drives)
+	}
+	return driveCount
+}
+
+// completePoolSpec fills in the defaults of spec and validates it.
+func (m *Map) completePoolSpec(spec *PoolSpec) error {
+	for number := m.LastIDs.Pool + 1; spec.Name == ""; number++ {
+		if name := fmt.Sprintf("pool-%d", number); m.GetPoolByName(name) == nil {
+			spec.Name = name
+		}
+	}
+	if err := ValidateName("pool", spec.Name); err != nil {
+		return err
+	}
+	if m.GetPoolByName(spec.Name) != nil {
+		return fmt.Errorf("pool %s already exists; choose another name", spec.Name)
+	}
+	if err := m.validateNewNodes(spec.Nodes); err != nil {
+		return err
+	}
+	for setSize := 16; spec.SetSize == 0; setSize-- {
+		if setSize == 3 || validateSetSize(spec.Nodes, setSize) == nil {
+			spec.SetSize = setSize
+		}
+	}
+	if err := validateSetSize(spec.Nodes, spec.SetSize); err != nil {
+		return err
+	}
+	maxParity := (spec.SetSize - 1) / 2
+	if spec.Parity == 0 {
+		spec.Parity = min(max(2, spec.SetSize/4), maxParity)
+	}
+	if spec.Parity < 1 || spec.Parity > maxParity {
+		return fmt.Errorf("parity %d is out of range for set size %d: use 1 to %d, because a set's catalog needs 2*parity+1 voters",
+			spec.Parity, spec.SetSize, maxParity)
+	}
+	return nil
+}
+
+func validateSetSize(nodes []NodeSpec, setSize int) error {
+	driveCount := countDrives(nodes)
+	switch {
+	case setSize < 3 || setSize > MaxSetSize:
+		return fmt.Errorf("set size %d is out of range: use 3 to %d", setSize, MaxSetSize)
+	case len(nodes) < setSize:
+		return fmt.Errorf("set size %d needs at least %d nodes, and the pool has %d; start more servers or lower --set-size", setSize, setSize, len(nodes))
+	case driveCount%setSize != 0:
+		return fmt.Errorf("the pool's %d drives do not divide into sets of %d; change the number of drives or --set-size", driveCount, setSize)
+	}
+	for _, node := range nodes {
+		if setCount := driveCount / setSize; len(node.Drives) > setCount {
+			return fmt.Errorf("node %s has %d drives, but the pool has %d sets and each takes one drive from a node; add nodes or lower --set-size",
+				node.Name, len(node.Drives), setCount)
+		}
+	}
+	return nil
+}
+
+// validateNewNodes checks that no name, address or drive is used twice.
+func (m *Map) validateNewNodes(nodes []NodeSpec) error {
+	if len(nodes) == 0 {
+		return errors.New("no server is waiting to join; start `poolstore server` with --join on the new machines first")
+	}
+	users := map[string]string{}
+	for _, node := range m.ListMemberNodes() {
+		users["name "+strings.ToLower(node.Name)] = node.Name
+		users["address "+node.Address] = node.Name
+	}
+	for _, drive := range m.Drives {
+		users["drive "+drive.UUID] = m.GetNode(drive.Node).Name
+	}
+	for _, node := range nodes {
+		if err := ValidateName("node", node.Name); err != nil {
+			return err
+		}
+		if len(node.Drives) == 0 {
+			return fmt.Errorf("node %s has no working drive", node.Name)
+		}
+		resources := []string{"name " + strings.ToLower(node.Name), "address " + node.Address}
+		for _, drive := range node.Drives {
+			resources = append(resources, "drive "+drive.UUID)
+		}
+		for _, resource := range resources {
+			if user, isUsed := users[resource]; isUsed {
+				return fmt.Errorf("server %s at %s cannot join: node %s already uses %s", node.Name, node.Address, user, resource)
+			}
+			users[resource] = node.Name
+		}
+	}
+	return nil
+}
+
+type hostLoad struct{ freeDriveCount, leaderCount, voterCount int }
+
+type nodeLoad struct {
+	id                      NodeID
+	host                    *hostLoad
+	freeDrives              []DriveSpec
+	leaderCount, voterCount int
+}
+
+// chooseSetNodes picks setSize distinct nodes on as many hosts as possible. A node
+// with one free drive per remaining set must be picked, or a later set could not be formed.
+func chooseSetNodes(nodes []*nodeLoad, setSize, remainingSets int) []*nodeLoad {
+	candidates := slices.DeleteFunc(slices.Clone(nodes), func(node *nodeLoad) bool { return len(node.freeDrives) == 0 })
+	membersByHost := map[*hostLoad]int{}
+	chosen := make([]*nodeLoad, 0, setSize)
+	for range setSize {
+		best := slices.MinFunc(candidates, func(a, b *nodeLoad) int {
+			return cmp.Or(
+				len(b.freeDrives)/remainingSets-len(a.freeDrives)/remainingSets,
+				membersByHost[a.host]-membersByHost[b.host],
+				b.host.freeDriveCount-a.host.freeDriveCount,
+				len(b.freeDrives)-len(a.freeDrives))
+		})
+		candidates = slices.DeleteFunc(candidates, func(node *nodeLoad) bool { return node == best })
+		membersByHost[best.host]++
+		chosen = append(chosen, best)
+	}
+	return chosen
+}
+
+// orderByRole puts the preferred leader first and the other voters next, giving
+// each role to the nodes and hosts that hold it least often.
+func orderByRole(members []*nodeLoad, voterCount int) {
+	slices.SortStableFunc(members, func(a, b *nodeLoad) int {
+		return cmp.Or(a.leaderCount-b.leaderCount, a.host.leaderCount-b.host.leaderCount)
+	})
+	members[0].leaderCount++
+	members[0].host.leaderCount++
+	slices.SortStableFunc(members[1:], func(a, b *nodeLoad) int {
+		return cmp.Or(a.voterCount-b.voterCount, a.host.voterCount-b.host.voterCount)
+	})
+	for _, voter := range members[:voterCount] {
+		voter.voterCount++
+		voter.host.voterCount++
+	}
+}

@@ -1,0 +1,128 @@
+package clustermap
+
+import (
+	"fmt"
+	"slices"
+)
+
+// FindNode returns the named node, or an error that says how to list the nodes.
+func (m *Map) FindNode(name string) (*Node, error) {
+	if node := m.GetNodeByName(name); node != nil {
+		return node, nil
+	}
+	return nil, fmt.Errorf("node %q does not exist; `poolstore node list` shows the nodes", name)
+}
+
+// EvictNodes fences the named nodes. It is refused if one of their sets would lose
+// its data or its catalog's quorum. isHealthy reports whether a drive works now.
+func (m *Map) EvictNodes(names []string, isHealthy func(Member) bool) error {
+	evicted := map[NodeID]bool{}
+	for _, name := range names {
+		node, err := m.FindNode(name)
+		if err != nil {
+			return err
+		}
+		if !m.IsMember(node.ID) {
+			return fmt.Errorf("node %s is already evicted or retired; leave it out of the list", node.Name)
+		}
+		evicted[node.ID] = true
+	}
+	countSurvivors := func(members []Member) (survivorCount int) {
+		for _, member := range members {
+			if !evicted[member.Node] && m.IsMember(member.Node) && isHealthy(member) {
+				survivorCount++
+			}
+		}
+		return survivorCount
+	}
+	for _, set := range m.Sets {
+		if !slices.ContainsFunc(set.Members, func(member Member) bool { return evicted[member.Node] }) {
+			continue
+		}
+		pool, voters := m.GetPool(set.Pool), m.GetVoters(set.ID)
+		if count := countSurvivors(set.Members); count < pool.DataShards {
+			return fmt.Errorf("set %d of %s would lose data: %d working drives would remain and it needs %d; restart or replace a node of that set first",
+				set.ID, pool.Name, count, pool.DataShards)
+		}
+		if count := countSurvivors(voters); count <= len(voters)/2 {
+			return fmt.Errorf("set %d of %s would lose quorum: %d of its %d voters would remain; restart or replace a node of that set first",
+				set.ID, pool.Name, count, len(voters))
+		}
+	}
+	if count := countSurvivors(m.ControlVoters); count <= len(m.ControlVoters)/2 {
+		return fmt.Errorf("the control group would lose quorum: %d of its %d voters would remain; evict fewer nodes at a time", count, len(m.ControlVoters))
+	}
+	for id := range evicted {
+		m.GetNode(id).Evicted = true
+	}
+	m.SetControlVoters(m.ChooseControlVoters(isHealthy))
+	return nil
+}
+
+// ReplaceNode evicts the named node if it is a member, and gives its position in
+// each set to a drive of replacement.
+func (m *Map) ReplaceNode(name string, replacement NodeSpec, isHealthy func(Member) bool) error {
+	node, err := m.FindNode(name)
+	if err != nil {
+		return err
+	}
+	drives := slices.DeleteFunc(slices.Clone(m.Drives), func(drive Drive) bool { return drive.Node != node.ID })
+	switch {
+	case m.GetPool(node.Pool).State == PoolRetired:
+		return fmt.Errorf("node %s is in a retired pool and needs no replacement", node.Name)
+	case len(drives) == 0:
+		return fmt.Errorf("node %s has already been replaced", node.Name)
+	case len(replacement.Drives) < len(drives):
+		return fmt.Errorf("server %s has %d drives and node %s had %d; restart it with at least as many", replacement.Name, len(replacement.Drives), node.Name, len(drives))
+	}
+	if !node.Evicted {
+		if err := m.EvictNodes([]string{name}, isHealthy); err != nil {
+			return err
+		}
+	}
+	if err := m.validateNewNodes([]NodeSpec{replacement}); err != nil {
+		return err
+	}
+	newNode := m.addNode(node.Pool, replacement)
+	for index, drive := range drives {
+		if err := m.ReplaceDrive(drive.ID, newNode, replacement.Drives[index]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// ReplaceDrive gives the position of an existing drive in its set to an empty drive on node.
+func (m *Map) ReplaceDrive(id DriveID, node NodeID, replacement DriveSpec) error {
+	set := m.GetSet(m.GetDrive(id).Set)
+	if user := m.GetDriveByUUID(replacement.UUID); user != nil {
+		return fmt.Errorf("drive %s already belongs to set %d", replacement.Path, user.Set)
+	}
+	if m.GetNode(node).Pool != set.Pool {
+		return fmt.Errorf("node %s is not in %s; use a drive of that pool", m.GetNode(node).Name, m.GetPool(set.Pool).Name)
+	}
+	if slices.ContainsFunc(set.Members, func(member Member) bool { return member.Node == node && member.Drive != id }) {
+		return fmt.Errorf("node %s already has a drive in set %d; use a drive of another node", m.GetNode(node).Name, set.ID)
+	}
+	index := slices.IndexFunc(set.Members, func(member Member) bool { return member.Drive == id })
+	m.Drives = slices.DeleteFunc(m.Drives, func(drive Drive) bool { return drive.ID == id })
+	set.Members[index] = m.addDrive(set.ID, node, replacement, false)
+	return nil
+}
+
+// RemovePool deletes a retired pool with its nodes, sets and drives.
+func (m *Map) RemovePool(name string) error {
+	pool, err := m.FindPool(name)
+	if err != nil {
+		return err
+	}
+	if pool.State != PoolRetired {
+		return fmt.Errorf("%[1]s is %[2]s and only a retired pool can be removed; run `poolstore decommission start %[1]s --wait` first", pool.Name, pool.State)
+	}
+	id := pool.ID
+	m.Drives = slices.DeleteFunc(m.Drives, func(drive Drive) bool { return m.GetSet(drive.Set).Pool == id })
+	m.Sets = slices.DeleteFunc(m.Sets, func(set Set) bool { return set.Pool == id })
+	m.Nodes = slices.DeleteFunc(m.Nodes, func(node Node) bool { return node.Pool == id })
+	m.Pools = slices.DeleteFunc(m.Pools, func(pool Pool) bool { return pool.ID == id })
+	return nil
+}

@@ -1,0 +1,73 @@
+package clustermap
+
+import (
+	"cmp"
+	"slices"
+)
+
+// Flow is the data that a run moves from one pool to another, or between the sets of one pool.
+type Flow struct {
+	From, To PoolID
+	Tally
+}
+
+// PoolFill is a pool's stored bytes before and after a run, without parity.
+type PoolFill struct {
+	Pool                                   PoolID
+	CapacityBytes, BeforeBytes, AfterBytes int64
+}
+
+// Plan describes what a run will move, including what earlier runs left on sources.
+type Plan struct {
+	Flows []Flow
+	Fill  []PoolFill
+	// SourceDriveCount and TargetDriveCount count the drives that read and write the data.
+	SourceDriveCount, TargetDriveCount int
+}
+
+// SumFlows returns the total of the plan's flows.
+func (p Plan) SumFlows() (total Tally) {
+	for _, flow := range p.Flows {
+		total.Add(flow.Tally)
+	}
+	return total
+}
+
+func (p *planner) describePlan() Plan {
+	flows := map[[2]PoolID]Tally{}
+	beforeBytes, afterBytes, capacityBytes := map[PoolID]int64{}, map[PoolID]int64{}, map[PoolID]int64{}
+	isSource, isTarget := map[SetID]bool{}, map[SetID]bool{}
+	space := p.m.ComputeSetSpace(p.measured.Space)
+	for _, set := range p.sets {
+		from := p.m.GetSet(set).Pool
+		capacityBytes[from] += space[set].CapacityBytes
+		for _, tally := range p.measured.Usage[set].Slots {
+			owner := p.owners[tally.Slot]
+			to := p.m.GetSet(owner).Pool
+			beforeBytes[from] += tally.GetStoredBytes()
+			afterBytes[to] += tally.GetStoredBytes()
+			if owner != set {
+				flow := flows[[2]PoolID{from, to}]
+				flow.Add(tally.Tally)
+				flows[[2]PoolID{from, to}], isSource[set], isTarget[owner] = flow, true, true
+			}
+		}
+	}
+	var plan Plan
+	for pools, tally := range flows {
+		plan.Flows = append(plan.Flows, Flow{From: pools[0], To: pools[1], Tally: tally})
+	}
+	slices.SortFunc(plan.Flows, func(a, b Flow) int { return cmp.Or(cmp.Compare(a.From, b.From), cmp.Compare(a.To, b.To)) })
+	for _, pool := range p.m.Pools {
+		if pool.State != PoolRetired {
+			plan.Fill = append(plan.Fill, PoolFill{pool.ID, capacityBytes[pool.ID], beforeBytes[pool.ID], afterBytes[pool.ID]})
+		}
+	}
+	for set := range isSource {
+		plan.SourceDriveCount += len(p.m.GetSet(set).Members)
+	}
+	for set := range isTarget {
+		plan.TargetDriveCount += len(p.m.GetSet(set).Members)
+	}
+	return plan
+}

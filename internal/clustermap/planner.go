@@ -1,0 +1,255 @@
+package clustermap
+
+import (
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/dustin/go-humanize"
+)
+
+const (
+	// clusterTolerance bounds the error of one cut, as a fraction of all data.
+	// Errors are carried from cut to cut, so they do not accumulate over a pool.
+	clusterTolerance = 0.002
+	// setTolerance bounds the error of one cut, as a fraction of the average set.
+	setTolerance = 0.03
+)
+
+// Measurements is the planner's input besides the map. A missing set counts as empty.
+type Measurements struct {
+	Usage map[SetID]SetUsage
+	Space map[DriveID]DriveSpace
+}
+
+// planner computes new slot owners. A slot's weight is its stored bytes over all
+// sets, because after the walk its owner holds all of them.
+type planner struct {
+	m        *Map
+	measured Measurements
+	sets     []SetID // the live sets
+	owners   []SetID // by slot; the result
+	// weights is indexed by slot. An empty slot weighs 1, so that an empty cluster is divided by slot count.
+	weights     []float64
+	totalWeight float64
+	tolerance   float64
+	storedBytes map[SetID]float64 // what each set holds now
+}
+
+func newPlanner(m *Map, measured Measurements) *planner {
+	p := &planner{m: m, measured: measured, sets: m.ListLiveSets(), owners: m.listOwners(),
+		weights: slices.Repeat([]float64{1}, SlotCount), totalWeight: SlotCount, storedBytes: map[SetID]float64{}}
+	for _, set := range p.sets {
+		for _, tally := range measured.Usage[set].Slots {
+			weight := float64(max(tally.GetStoredBytes(), 0))
+			p.weights[tally.Slot] += weight
+			p.storedBytes[set] += weight
+			p.totalWeight += weight
+		}
+	}
+	p.tolerance = max(p.totalWeight*min(clusterTolerance, setTolerance/float64(len(p.sets))), 1)
+	return p
+}
+
+// share is an amount of weight that a set should give or receive.
+type share struct {
+	set    SetID
+	weight float64
+}
+
+// planInitialAssignments divides the slots among the sets by capacity.
+func planInitialAssignments(m *Map) []Assignment {
+	unowned := m.Derive(m.Epoch)
+	unowned.Assignments = []Assignment{{Slots: SlotRange{First: 0, Last: SlotCount - 1}}}
+	p := newPlanner(unowned, Measurements{})
+	space := m.ComputeSetSpace(nil)
+	var shares []share
+	for _, set := range p.sets {
+		shares = append(shares, share{set, float64(max(space[set].CapacityBytes, 1))})
+	}
+	p.distributeSlots(p.groupSlotsByOwner()[0], shares)
+	unowned.assignOwners(p.owners)
+	return unowned.Assignments
+}
+
+func (p *planner) groupSlotsByOwner() map[SetID][]Slot {
+	slots := map[SetID][]Slot{}
+	for slot, owner := range p.owners {
+		slots[owner] = append(slots[owner], Slot(slot))
+	}
+	return slots
+}
+
+func (p *planner) sumWeightsByOwner() map[SetID]float64 {
+	owned := map[SetID]float64{}
+	for slot, owner := range p.owners {
+		owned[owner] += p.weights[slot]
+	}
+	return owned
+}
+
+// computeTargets divides the total weight among sets at one common fill level.
+// A set gets at least its minimum and, if the others have room, no more than fits.
+func (p *planner) computeTargets(sets []SetID, space map[SetID]SetSpace, minimum map[SetID]float64) map[SetID]float64 {
+	targets := map[SetID]float64{}
+	fillTo := func(level float64) (sum float64) {
+		for _, set := range sets {
+			limit := p.storedBytes[set] + float64(space[set].AvailableBytes) + 1
+			targets[set] = max(min(level*float64(max(space[set].CapacityBytes, 1)), limit), minimum[set])
+			sum += targets[set]
+		}
+		return sum
+	}
+	low, high := 0.0, 1.0
+	for range 80 {
+		if middle := (low + high) / 2; fillTo(middle) < p.totalWeight {
+			low = middle
+		} else {
+			high = middle
+		}
+	}
+	scale := p.totalWeight / fillTo(high)
+	for set := range targets {
+		targets[set] *= scale
+	}
+	return targets
+}
+
+// equalizeFill plans a rebalance. It changes nothing if every pool and set is
+// already as close to its target as a plan would bring it.
+func (p *planner) equalizeFill() {
+	targets := p.computeTargets(p.sets, p.m.ComputeSetSpace(p.measured.Space), nil)
+	owned := p.sumWeightsByOwner()
+	poolErrors := map[PoolID]float64{}
+	isBalanced := true
+	for _, set := range p.sets {
+		poolErrors[p.m.GetSet(set).Pool] += owned[set] - targets[set]
+		isBalanced = isBalanced && math.Abs(owned[set]-targets[set]) <= 3*p.tolerance && owned[set] > 0
+	}
+	for _, poolError := range poolErrors {
+		isBalanced = isBalanced && math.Abs(poolError) <= 3*clusterTolerance*p.totalWeight
+	}
+	if !isBalanced {
+		p.moveToTargets(targets)
+	}
+}
+
+// drainPool plans a decommission: only the pool's own slots move, to the emptiest sets first.
+func (p *planner) drainPool(pool *Pool) error {
+	receivers := slices.DeleteFunc(slices.Clone(p.sets), func(set SetID) bool { return !p.m.GetSetPool(set).AcceptsSlots() })
+	space := p.m.computeSpaceAfterDrain(receivers, pool, p.storedBytes, p.measured.Space)
+	var neededBytes, availableBytes float64
+	for _, set := range p.m.ListPoolSets(pool.ID) {
+		neededBytes += p.storedBytes[set]
+	}
+	for _, set := range receivers {
+		availableBytes += float64(space[set].AvailableBytes)
+	}
+	if requiredBytes := neededBytes * (1 + fullFraction); requiredBytes > availableBytes {
+		return fmt.Errorf("%s does not fit: it holds %s, which needs %s of free space with a %.0f%% margin, and the other pools have %s after parity; add a pool or delete data first",
+			pool.Name, humanize.IBytes(uint64(neededBytes)), humanize.IBytes(uint64(requiredBytes)), 100*fullFraction, humanize.IBytes(uint64(availableBytes)))
+	}
+	owned := p.sumWeightsByOwner()
+	targets := p.computeTargets(receivers, space, owned)
+	for _, set := range receivers {
+		targets[set] = max(targets[set], owned[set]) // rounding must not turn a receiver into a donor
+	}
+	p.moveToTargets(targets)
+	return nil
+}
+
+// moveToTargets takes slots from the sets above their targets and gives them to
+// the sets below. A set without a target loses every slot.
+func (p *planner) moveToTargets(targets map[SetID]float64) {
+	p.returnSlotsToSources(targets)
+	owned, slotsByOwner := p.sumWeightsByOwner(), p.groupSlotsByOwner()
+	var released []Slot
+	var deficits []share
+	var carriedError float64
+	for _, set := range p.sets {
+		target, staysInUse := targets[set]
+		switch surplus := owned[set] - target; {
+		case !staysInUse:
+			released = append(released, slotsByOwner[set]...)
+		case surplus > 0:
+			taken, _ := p.cutSlots(slotsByOwner[set], surplus+carriedError)
+			carriedError += surplus - p.sumWeights(taken)
+			released = append(released, taken...)
+		default:
+			deficits = append(deficits, share{set, -surplus})
+		}
+	}
+	if len(deficits) == 0 { // rounding only: slots of a draining set must still get an owner
+		for _, set := range p.sets {
+			if target, staysInUse := targets[set]; staysInUse {
+				deficits = append(deficits, share{set, target})
+			}
+		}
+	}
+	p.distributeSlots(released, deficits)
+}
+
+// returnSlotsToSources gives a set below its target the sealed slots whose data it
+// still holds, from owners above theirs. Such slots need not be copied.
+func (p *planner) returnSlotsToSources(targets map[SetID]float64) {
+	owned := p.sumWeightsByOwner()
+	for _, source := range p.sets {
+		if _, staysInUse := targets[source]; !staysInUse {
+			continue
+		}
+		for _, sealed := range p.measured.Usage[source].Sealed {
+			for slot := int(sealed.First); slot <= int(sealed.Last); slot++ {
+				owner, weight := p.owners[slot], p.weights[slot]
+				if min(targets[source]-owned[source], owned[owner]-targets[owner]) < weight {
+					break
+				}
+				p.owners[slot] = source
+				owned[source] += weight
+				owned[owner] -= weight
+			}
+		}
+	}
+}
+
+// distributeSlots assigns every slot in slots, in proportion to shares, which must not be empty.
+func (p *planner) distributeSlots(slots []Slot, shares []share) {
+	var shareSum, carriedError float64
+	for _, share := range shares {
+		shareSum += share.weight
+	}
+	scale := p.sumWeights(slots) / max(shareSum, 1e-9)
+	for index, share := range shares {
+		taken := slots
+		if index < len(shares)-1 {
+			taken, slots = p.cutSlots(slots, share.weight*scale+carriedError)
+			carriedError += share.weight*scale - p.sumWeights(taken)
+		}
+		for _, slot := range taken {
+			p.owners[slot] = share.set
+		}
+	}
+}
+
+// relieveFullSets moves every slot of a nearly full set, because any slot can
+// receive writes. A receiver needs more than twice the donor's free fraction, so
+// slots do not oscillate while the whole cluster fills.
+func (p *planner) relieveFullSets() []SetID {
+	space, slotsByOwner := p.m.ComputeSetSpace(p.measured.Space), p.groupSlotsByOwner()
+	var relieved []SetID
+	for _, donor := range p.sets {
+		if !space[donor].IsNearlyFull() || len(slotsByOwner[donor]) == 0 {
+			continue
+		}
+		var shares []share
+		for _, set := range p.sets {
+			if p.m.GetSetPool(set).AcceptsSlots() && space[set].CanRelieve(space[donor]) {
+				shares = append(shares, share{set, float64(space[set].AvailableBytes)})
+			}
+		}
+		if len(shares) > 0 {
+			p.distributeSlots(slotsByOwner[donor], shares)
+			relieved = append(relieved, donor)
+		}
+	}
+	return relieved
+}

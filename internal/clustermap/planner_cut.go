@@ -1,0 +1,96 @@
+package clustermap
+
+import (
+	"cmp"
+	"math"
+	"math/bits"
+	"slices"
+)
+
+// maxAlignmentBits is log2 of the widest slot group that shares an extent. A cut
+// inside a group leaves extents partly live, which compaction must then rewrite.
+const maxAlignmentBits = 10
+
+func (p *planner) sumWeights(slots []Slot) (sum float64) {
+	for _, slot := range slots {
+		sum += p.weights[slot]
+	}
+	return sum
+}
+
+// cutSlots splits slots into a part that weighs about target and the rest.
+//
+// New writes follow slot counts, while fill follows weights, so a cut should be
+// proportional in both. Slots heavier than the tolerance (huge objects, hot keys)
+// are therefore picked one by one, and the light slots are cut once, at the most
+// aligned boundary within the tolerance.
+func (p *planner) cutSlots(slots []Slot, target float64) (taken, rest []Slot) {
+	if target <= 0 || len(slots) == 0 {
+		return nil, slots
+	}
+	var heavy, light []Slot
+	for _, slot := range slots {
+		if p.weights[slot] > 2*p.tolerance {
+			heavy = append(heavy, slot)
+		} else {
+			light = append(light, slot)
+		}
+	}
+	fraction, lightWeight := min(target/p.sumWeights(slots), 1), p.sumWeights(light)
+	heavyDeficit := fraction * p.sumWeights(heavy)
+	isTaken := map[Slot]bool{}
+	slices.SortStableFunc(heavy, func(a, b Slot) int { return cmp.Compare(p.weights[b], p.weights[a]) })
+	for index, slot := range heavy {
+		// Only the lightest slot may overshoot, if that ends closer to the target.
+		if weight := p.weights[slot]; weight <= heavyDeficit+p.tolerance || index == len(heavy)-1 && weight < 2*heavyDeficit {
+			isTaken[slot] = true
+			heavyDeficit -= weight
+		}
+	}
+	// The light slots make up for the heavy ones' error, up to half of the smaller side.
+	correction := 0.0
+	if limit := min(fraction, 1-fraction) * lightWeight / 2; lightWeight > p.tolerance {
+		correction = max(-limit, min(heavyDeficit, limit))
+	}
+	tolerance := min(p.tolerance, setTolerance*lightWeight)
+	for _, slot := range light[:p.findAlignedCut(light, fraction*lightWeight+correction, tolerance)] {
+		isTaken[slot] = true
+	}
+	for _, slot := range slots {
+		if isTaken[slot] {
+			taken = append(taken, slot)
+		} else {
+			rest = append(rest, slot)
+		}
+	}
+	return taken, rest
+}
+
+// findAlignedCut returns the length of the prefix of slots that ends at the most
+// aligned boundary within tolerance of target, or else the closest one.
+func (p *planner) findAlignedCut(slots []Slot, target, tolerance float64) int {
+	bestLength, bestAlignment, bestError := 0, -1, math.Inf(1)
+	var sum float64
+	for length := 0; ; length++ {
+		cutError, alignment := math.Abs(sum-target), -1
+		if cutError <= tolerance {
+			alignment = getCutAlignment(slots, length)
+		}
+		if alignment > bestAlignment || alignment == bestAlignment && cutError < bestError {
+			bestLength, bestAlignment, bestError = length, alignment, cutError
+		}
+		if length == len(slots) || sum > target+tolerance {
+			return bestLength
+		}
+		sum += p.weights[slots[length]]
+	}
+}
+
+// getCutAlignment returns log2 of the widest aligned slot group that a cut before
+// slots[index] leaves whole.
+func getCutAlignment(slots []Slot, index int) int {
+	if index == 0 || index == len(slots) {
+		return maxAlignmentBits
+	}
+	return min(bits.Len16(uint16(slots[index-1]^slots[index]))-1, maxAlignmentBits)
+}

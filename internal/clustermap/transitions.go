@@ -1,0 +1,205 @@
+package clustermap
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+)
+
+// Derive returns a copy of the map with a new epoch. Transitions modify their
+// receiver, so they are called on a derived map, which is discarded after an error.
+func (m *Map) Derive(epoch Epoch) *Map {
+	next := *m
+	next.Epoch = epoch
+	next.Nodes = slices.Clone(m.Nodes)
+	next.Pools = slices.Clone(m.Pools)
+	next.Drives = slices.Clone(m.Drives)
+	next.Sets = slices.Clone(m.Sets)
+	for index := range next.Sets {
+		next.Sets[index].Members = slices.Clone(next.Sets[index].Members)
+	}
+	return &next
+}
+
+// AcceptsSlots reports whether the pool's sets may be given slots.
+func (p *Pool) AcceptsSlots() bool { return p.State == PoolActive || p.State == PoolRebalancing }
+
+// FindPool returns the named pool, or an error that lists the existing pools.
+func (m *Map) FindPool(name string) (*Pool, error) {
+	if pool := m.GetPoolByName(name); pool != nil {
+		return pool, nil
+	}
+	names := make([]string, len(m.Pools))
+	for index, pool := range m.Pools {
+		names[index] = pool.Name
+	}
+	return nil, fmt.Errorf("pool %q does not exist; the pools are %s", name, strings.Join(names, ", "))
+}
+
+// checkNoOtherRun refuses a start while a run is active or a pool other than
+// resumedPool is left draining by a failed run.
+func (m *Map) checkNoOtherRun(resumedPool PoolID) error {
+	if m.Run != nil && m.Run.Kind == RunRebalance {
+		return fmt.Errorf("rebalance run %d is active; wait for it with `poolstore rebalance status --wait` or end it with `poolstore rebalance stop`", m.Run.ID)
+	}
+	for _, pool := range m.Pools {
+		switch {
+		case pool.State != PoolDraining:
+		case m.Run != nil:
+			return fmt.Errorf("decommission run %d of %[2]s is active; wait for it with `poolstore decommission status %[2]s --wait` or end it with `poolstore decommission stop %[2]s`", m.Run.ID, pool.Name)
+		case pool.ID != resumedPool:
+			return fmt.Errorf("%[1]s is draining after a failed run; retry with `poolstore decommission start %[1]s` or cancel with `poolstore decommission stop %[1]s`", pool.Name)
+		}
+	}
+	return nil
+}
+
+func (m *Map) startRun(kind RunKind, pool PoolID, startTime time.Time) {
+	m.LastIDs.Run++
+	m.Run = &Run{ID: m.LastIDs.Run, Kind: kind, Pool: pool, Epoch: m.Epoch, StartTime: startTime}
+}
+
+// StartRebalance reassigns slots to equalize fill and starts a run.
+func (m *Map) StartRebalance(measured Measurements, startTime time.Time) (Plan, error) {
+	if err := m.checkNoOtherRun(0); err != nil {
+		return Plan{}, err
+	}
+	planner := newPlanner(m, measured)
+	planner.equalizeFill()
+	m.assignOwners(planner.owners)
+	plan := planner.describePlan()
+	for _, flow := range plan.Flows {
+		m.GetPool(flow.From).State = PoolRebalancing
+		m.GetPool(flow.To).State = PoolRebalancing
+	}
+	m.startRun(RunRebalance, 0, startTime)
+	return plan, nil
+}
+
+// StopRebalance halts the walk. Ownership is unchanged, so a later start resumes.
+func (m *Map) StopRebalance() error {
+	if m.Run == nil || m.Run.Kind != RunRebalance {
+		return errors.New("no rebalance is running; `poolstore rebalance status` shows the last one")
+	}
+	m.EndRun(false)
+	return nil
+}
+
+// StartDecommission gives every slot of the named pool to the other pools and starts a run.
+func (m *Map) StartDecommission(poolName string, measured Measurements, startTime time.Time) (Plan, error) {
+	pool, err := m.FindPool(poolName)
+	if err != nil {
+		return Plan{}, err
+	}
+	if pool.State == PoolRetired {
+		return Plan{}, fmt.Errorf("%[1]s is already retired; `poolstore pool remove %[1]s` deletes it from the pool list", pool.Name)
+	}
+	if err := m.checkNoOtherRun(pool.ID); err != nil {
+		return Plan{}, err
+	}
+	if pool.State != PoolDraining {
+		pool.State = PoolDraining
+		pool.FormerAssignments = slices.DeleteFunc(slices.Clone(m.Assignments), func(assignment Assignment) bool {
+			return m.GetSet(assignment.Owner).Pool != pool.ID
+		})
+	}
+	if findFirst(m.Pools, (*Pool).AcceptsSlots) == nil {
+		return Plan{}, fmt.Errorf("%s is the only active pool; add another with `poolstore pool add` first", pool.Name)
+	}
+	planner := newPlanner(m, measured)
+	if err := planner.drainPool(pool); err != nil {
+		return Plan{}, err
+	}
+	m.assignOwners(planner.owners)
+	m.startRun(RunDecommission, pool.ID, startTime)
+	return planner.describePlan(), nil
+}
+
+// StopDecommission halts the walk and gives the pool its slots back.
+func (m *Map) StopDecommission(poolName string) error {
+	pool, err := m.FindPool(poolName)
+	if err != nil {
+		return err
+	}
+	if pool.State != PoolDraining {
+		return fmt.Errorf("%[1]s is %[2]s, not draining; `poolstore decommission status %[1]s` shows its last run", pool.Name, pool.State)
+	}
+	owners := m.listOwners()
+	for _, assignment := range pool.FormerAssignments {
+		fillSlots(owners, assignment.Slots, assignment.Owner)
+	}
+	m.assignOwners(owners)
+	pool.State, pool.FormerAssignments, m.Run = PoolActive, nil, nil
+	return nil
+}
+
+// EndRun ends the active run. A draining pool is retired only if the run is complete.
+func (m *Map) EndRun(isComplete bool) {
+	for index := range m.Pools {
+		switch pool := &m.Pools[index]; {
+		case pool.State == PoolRebalancing:
+			pool.State = PoolActive
+		case pool.State == PoolDraining && isComplete:
+			pool.State, pool.FormerAssignments = PoolRetired, nil
+		}
+	}
+	m.Run = nil
+}
+
+// RelieveFullSets gives the slots of nearly full sets to sets with room, and
+// returns the sets that lost their slots.
+func (m *Map) RelieveFullSets(space map[DriveID]DriveSpace) []SetID {
+	planner := newPlanner(m, Measurements{Space: space})
+	relieved := planner.relieveFullSets()
+	m.assignOwners(planner.owners)
+	return relieved
+}
+
+// listOwners returns the owner of every slot, indexed by slot.
+func (m *Map) listOwners() []SetID {
+	owners := make([]SetID, SlotCount)
+	for _, assignment := range m.Assignments {
+		fillSlots(owners, assignment.Slots, assignment.Owner)
+	}
+	return owners
+}
+
+func fillSlots(owners []SetID, slots SlotRange, owner SetID) {
+	for slot := int(slots.First); slot <= int(slots.Last); slot++ {
+		owners[slot] = owner
+	}
+}
+
+// assignOwners replaces the assignments. A slot whose owner changes gets the map's epoch.
+func (m *Map) assignOwners(owners []SetID) {
+	var assignments []Assignment
+	for index, owner := range owners {
+		slot, epoch := Slot(index), m.Epoch
+		if previous := m.GetAssignment(slot); previous.Owner == owner {
+			epoch = previous.Epoch
+		}
+		if last := len(assignments) - 1; last >= 0 && assignments[last].Owner == owner && assignments[last].Epoch == epoch {
+			assignments[last].Slots.Last = slot
+			continue
+		}
+		assignments = append(assignments, Assignment{Slots: SlotRange{First: slot, Last: slot}, Owner: owner, Epoch: epoch})
+	}
+	m.Assignments = assignments
+}
+
+// ListLostSlots returns, for each set that loses slots from m to next, the
+// assignments of those slots in next.
+func (m *Map) ListLostSlots(next *Map) map[SetID][]Assignment {
+	lost := map[SetID][]Assignment{}
+	for first := 0; first < SlotCount; {
+		before, after := m.GetAssignment(Slot(first)), next.GetAssignment(Slot(first))
+		after.Slots = SlotRange{First: Slot(first), Last: min(before.Slots.Last, after.Slots.Last)}
+		if before.Owner != after.Owner {
+			lost[before.Owner] = append(lost[before.Owner], after)
+		}
+		first += after.Slots.Len()
+	}
+	return lost
+}
