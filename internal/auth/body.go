@@ -1,0 +1,124 @@
+package auth
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"hash"
+	"io"
+	"net/http"
+	"strconv"
+	"strings"
+)
+
+// Values of the x-amz-content-sha256 header.
+const (
+	// UnsignedPayload excludes the body from the signature.
+	UnsignedPayload = "UNSIGNED-PAYLOAD"
+	// EmptyPayloadHash is the payload hash of an empty body.
+	EmptyPayloadHash = "e3b0c44298fc1c149afbf4c8996fb92427ae41e4649b934ca495991b7852b855"
+
+	streamingSigned          = "STREAMING-AWS4-HMAC-SHA256-PAYLOAD"
+	streamingSignedTrailer   = "STREAMING-AWS4-HMAC-SHA256-PAYLOAD-TRAILER"
+	streamingUnsignedTrailer = "STREAMING-UNSIGNED-PAYLOAD-TRAILER"
+)
+
+// Body is a decoded request body. It streams in constant memory, and returns its last
+// byte only after the length and every signature have been verified: a caller that has
+// received Size > 0 bytes, or io.EOF, has the authentic body.
+type Body struct {
+	// Size is the declared length after decoding.
+	Size int64
+
+	source       io.Reader
+	chunks       *chunkReader // nil unless the body is aws-chunked
+	digest       hash.Hash    // nil unless the signature covers one hash of the whole body
+	expectedHash string
+	remaining    int64
+	err          error
+	scratch      [sha256.Size]byte
+}
+
+// OpenBody returns the body of the request that produced the identity. It reads nothing.
+func (i *Identity) OpenBody(request *http.Request) (*Body, error) {
+	body := &Body{Size: request.ContentLength, source: request.Body}
+	switch i.payloadHash {
+	case UnsignedPayload:
+	case streamingSigned, streamingSignedTrailer, streamingUnsignedTrailer:
+		size, err := strconv.ParseUint(getHeader(request.Header, "X-Amz-Decoded-Content-Length"), 10, 63)
+		if err != nil {
+			return nil, fmt.Errorf("%w: an aws-chunked body requires a numeric x-amz-decoded-content-length", ErrMissingLength)
+		}
+		body.chunks = newChunkReader(request.Body, *i)
+		body.Size, body.source = int64(size), body.chunks
+	default:
+		if !isHexDigest(i.payloadHash) {
+			return nil, fmt.Errorf("%w: x-amz-content-sha256 must be a SHA-256 digest, %s or a STREAMING-* value", ErrInvalidArgument, UnsignedPayload)
+		}
+		body.digest, body.expectedHash = sha256.New(), strings.ToLower(i.payloadHash)
+	}
+	if body.Size < 0 {
+		return nil, ErrMissingLength
+	}
+	body.remaining = body.Size
+	return body, nil
+}
+
+// Read implements io.Reader.
+func (b *Body) Read(buffer []byte) (int, error) {
+	if b.err != nil {
+		return 0, b.err
+	}
+	var count int
+	var err error
+	if b.remaining > 0 {
+		count, err = b.source.Read(buffer[:min(int64(len(buffer)), b.remaining)])
+		b.remaining -= int64(count)
+		if b.digest != nil {
+			b.digest.Write(buffer[:count])
+		}
+	}
+	switch {
+	case b.remaining == 0 && (err == nil || err == io.EOF):
+		if b.err = b.verifyEnd(); b.err == nil {
+			b.err = io.EOF
+			return count, io.EOF
+		}
+	case err == nil:
+		return count, nil
+	case err == io.EOF || errors.Is(err, io.ErrUnexpectedEOF):
+		b.err = fmt.Errorf("%w: received %d of %d bytes", ErrIncompleteBody, b.Size-b.remaining, b.Size)
+	default:
+		b.err = err
+	}
+	return 0, b.err
+}
+
+func (b *Body) verifyEnd() error {
+	if b.digest != nil {
+		if actual := encodeDigest(b.digest.Sum(b.scratch[:0])); !actual.equals(b.expectedHash) {
+			return ErrPayloadMismatch
+		}
+	}
+	if b.chunks == nil {
+		return nil
+	}
+	switch _, err := io.ReadFull(b.chunks, b.scratch[:1]); err {
+	case io.EOF:
+		return nil
+	case nil:
+		return fmt.Errorf("%w: chunks exceed x-amz-decoded-content-length %d", ErrIncompleteBody, b.Size)
+	case io.ErrUnexpectedEOF:
+		return fmt.Errorf("%w: the final chunk is missing", ErrIncompleteBody)
+	default:
+		return err
+	}
+}
+
+// GetTrailers returns the aws-chunked trailers. They are available once the last byte has been read.
+func (b *Body) GetTrailers() http.Header {
+	if b.chunks == nil {
+		return nil
+	}
+	return b.chunks.trailers
+}

@@ -1,0 +1,131 @@
+package auth
+
+import (
+	"cmp"
+	"crypto/hmac"
+	"crypto/sha1"
+	"encoding/base64"
+	"fmt"
+	"maps"
+	"net/http"
+	"net/url"
+	"slices"
+	"strconv"
+	"strings"
+)
+
+// subresourcesV2 lists, sorted, the query parameters that a SigV2 signature covers.
+// It must contain every parameter that selects an operation on an object or a bucket's
+// settings, or a presigned URL could be extended into another operation.
+var subresourcesV2 = [...]string{
+	"accelerate", "acl", "analytics", "attributes", "cors", "delete", "encryption", "inventory", "legal-hold",
+	"lifecycle", "location", "logging", "metrics", "notification", "object-lock", "ownershipControls",
+	"partNumber", "policy", "policyStatus", "publicAccessBlock", "replication", "requestPayment",
+	"response-cache-control", "response-content-disposition", "response-content-encoding",
+	"response-content-language", "response-content-type", "response-expires", "restore", "retention",
+	"select", "select-type", "tagging", "torrent", "uploadId", "uploads", "versionId", "versioning",
+	"versions", "website",
+}
+
+func (v *Verifier) verifyHeaderV2(request *http.Request, query url.Values, hostBucket, parameters string) (Identity, error) {
+	keyID, signature, found := strings.Cut(parameters, ":")
+	if !found {
+		return Identity{}, fmt.Errorf("%w: the Authorization header must have the form AWS KEY:SIGNATURE", ErrInvalidArgument)
+	}
+	requestTime, _, err := parseRequestTime(request.Header)
+	if err != nil {
+		return Identity{}, err
+	}
+	if err := v.checkClockSkew(requestTime); err != nil {
+		return Identity{}, err
+	}
+	date := getHeader(request.Header, "Date")
+	if getHeader(request.Header, "X-Amz-Date") != "" {
+		date = ""
+	}
+	return v.verifySignatureV2(keyID, signature, formatStringsToSignV2(request, request.Header, query, hostBucket, date)...)
+}
+
+func (v *Verifier) verifyQueryV2(request *http.Request, query url.Values, hostBucket string) (Identity, error) {
+	expiry, err := strconv.ParseInt(query.Get("Expires"), 10, 64)
+	if err != nil || !query.Has("Signature") {
+		return Identity{}, fmt.Errorf("%w: query authentication requires Signature, AWSAccessKeyId and a numeric Expires", ErrAccessDenied)
+	}
+	if v.config.Now().Unix() > expiry {
+		return Identity{}, ErrExpired
+	}
+	candidates := formatStringsToSignV2(request, MergeQueryHeaders(request.Header, query), query, hostBucket, query.Get("Expires"))
+	identity, err := v.verifySignatureV2(query.Get("AWSAccessKeyId"), query.Get("Signature"), candidates...)
+	identity.Presigned = true
+	return identity, err
+}
+
+// MergeQueryHeaders returns a copy of header with the headers that a presigned URL
+// carries as query parameters. The URL's signature covers all of them.
+func MergeQueryHeaders(header http.Header, query url.Values) http.Header {
+	merged := header.Clone()
+	for _, parameter := range slices.Sorted(maps.Keys(query)) {
+		name := http.CanonicalHeaderKey(parameter)
+		if strings.HasPrefix(name, "X-Amz-") || (name == "Content-Type" || name == "Content-Md5") && header[name] == nil {
+			merged[name] = query[parameter]
+		}
+	}
+	return merged
+}
+
+// verifySignatureV2 accepts a signature of any of the equivalent stringsToSign.
+func (v *Verifier) verifySignatureV2(keyID, signature string, stringsToSign ...string) (Identity, error) {
+	key, err := v.findKey(keyID)
+	if err != nil {
+		return Identity{}, err
+	}
+	for _, stringToSign := range stringsToSign {
+		mac := hmac.New(sha1.New, []byte(key.Secret))
+		mac.Write([]byte(stringToSign))
+		if hmac.Equal(base64.StdEncoding.AppendEncode(nil, mac.Sum(nil)), []byte(signature)) {
+			return Identity{Key: key, payloadHash: UnsignedPayload}, nil
+		}
+	}
+	return Identity{}, ErrSignatureMismatch
+}
+
+// formatStringsToSignV2 returns the string to sign. For the path "/bucket" it also
+// returns the one for "/bucket/", which botocore signs in its place.
+func formatStringsToSignV2(request *http.Request, header http.Header, query url.Values, hostBucket, date string) []string {
+	prefix := appendLines(nil, request.Method, getHeader(header, "Content-Md5"), getHeader(header, "Content-Type"), date)
+	for _, name := range listAmzHeaders(header) {
+		prefix = appendStrings(prefix, name, ":", strings.Join(header.Values(name), ","), "\n")
+	}
+	if hostBucket != "" {
+		prefix = appendStrings(prefix, "/", hostBucket)
+	}
+	var suffix []byte
+	separator := "?"
+	for _, name := range subresourcesV2 {
+		if !query.Has(name) {
+			continue
+		}
+		suffix, separator = appendStrings(suffix, separator, name), "&"
+		if value := query.Get(name); value != "" {
+			suffix = appendStrings(suffix, "=", value)
+		}
+	}
+	path := cmp.Or(request.URL.EscapedPath(), "/")
+	candidates := []string{string(prefix) + path + string(suffix)}
+	if hostBucket == "" && path != "/" && strings.Count(path, "/") == 1 {
+		candidates = append(candidates, string(prefix)+path+"/"+string(suffix))
+	}
+	return candidates
+}
+
+// listAmzHeaders returns the sorted lowercase names of the x-amz-* headers.
+func listAmzHeaders(header http.Header) []string {
+	names := make([]string, 0, len(header))
+	for name := range header {
+		if strings.HasPrefix(name, "X-Amz-") {
+			names = append(names, strings.ToLower(name))
+		}
+	}
+	slices.Sort(names)
+	return names
+}
