@@ -1,0 +1,233 @@
+package rpc
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/rpc/internal/frame"
+)
+
+// Callback receives the result of CallAsync and owns reply. It may run on a
+// connection's read loop and must not block.
+type Callback = func(reply []byte, err error)
+
+// Call sends the concatenation of parts and waits for the reply, which the caller
+// owns. parts are copied and may be reused when Call returns. An error that
+// matches ErrNotSent means that the handler did not run; after ErrConnectionLost
+// or the context's error, it may have run or may still run.
+func (t *Transport) Call(ctx context.Context, node clustermap.NodeID, class Class, method Method, parts ...[]byte) ([]byte, error) {
+	client, err := t.connectNode(node, class)
+	if err != nil {
+		return nil, err
+	}
+	return t.callClient(ctx, client, method, parts)
+}
+
+// CallAddress is Call for whichever node listens on address. Neither node needs an ID.
+func (t *Transport) CallAddress(ctx context.Context, address string, class Class, method Method, parts ...[]byte) ([]byte, error) {
+	if address == t.address {
+		return t.callClient(ctx, nil, method, parts)
+	}
+	client, err := t.getClient(destination{address: address, class: class})
+	if err != nil {
+		return nil, err
+	}
+	return t.callClient(ctx, client, method, parts)
+}
+
+// CallAsync is Call without a waiting goroutine. It does not block: a full queue
+// fails the call with ErrOverloaded. callback runs exactly once, on another
+// goroutine. A peer that stops responding fails the call after about 5 seconds;
+// a slow handler on a live peer does not.
+func (t *Transport) CallAsync(node clustermap.NodeID, class Class, method Method, callback Callback, parts ...[]byte) {
+	client, err := t.connectWithoutWaiting(node, class, parts)
+	if err == nil && client != nil {
+		_, err = client.startCall(method, callback, parts)
+	}
+	if err != nil {
+		t.runTask(func() { callback(nil, err) })
+	} else if client == nil {
+		request := joinParts(parts...)
+		t.runTask(func() { t.startLocalCall(t.ctx, method, callback, request) })
+	}
+}
+
+// Send queues a one-way message, copying parts, and does not block. It returns
+// false if the message was dropped because the peer is down or the queue is full.
+// A queued message can be lost too.
+func (t *Transport) Send(node clustermap.NodeID, class Class, method Method, parts ...[]byte) bool {
+	client, err := t.connectWithoutWaiting(node, class, parts)
+	if err != nil {
+		return false
+	}
+	if client != nil {
+		client.sendFrame(frame.Header{Kind: frame.Message, Method: uint16(method)}, parts)
+	} else if handler := t.getHandler(method).message; handler != nil && t.ctx.Err() == nil {
+		message := joinParts(parts...)
+		t.runTask(func() { handler(node, message) })
+	}
+	return true
+}
+
+func checkPayloadSize(size int) error {
+	if size > MaxPayloadBytes {
+		return fmt.Errorf("payload of %d bytes exceeds the limit of %d", size, MaxPayloadBytes)
+	}
+	return nil
+}
+
+// callClient makes a call through client, or to this node if client is nil.
+func (t *Transport) callClient(ctx context.Context, client *clientConn, method Method, parts [][]byte) ([]byte, error) {
+	if err := ctx.Err(); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrNotSent, err)
+	}
+	if err := checkPayloadSize(sumLengths(parts)); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrNotSent, err)
+	}
+	result := &callResult{done: make(chan struct{})}
+	if client == nil {
+		t.startLocalCall(ctx, method, result.complete, joinParts(parts...))
+		return result.await(ctx, t.ctx.Done())
+	}
+	if err := client.waitForSpace(ctx); err != nil {
+		if ctx.Err() != nil {
+			return nil, fmt.Errorf("%w: %w", ErrNotSent, ctx.Err())
+		}
+		return nil, client.wrapError(ErrNotSent, err)
+	}
+	id, err := client.startCall(method, result.complete, parts)
+	if err != nil {
+		return nil, err
+	}
+	reply, err := result.await(ctx, nil)
+	if err != nil && client.takeCall(id) != nil {
+		client.queueFrame(frame.Header{Kind: frame.Cancel, CallID: id})
+	}
+	return reply, err
+}
+
+type callResult struct {
+	done  chan struct{}
+	reply []byte
+	err   error
+}
+
+func (r *callResult) complete(reply []byte, err error) {
+	r.reply, r.err = reply, err
+	close(r.done)
+}
+
+func (r *callResult) await(ctx context.Context, closed <-chan struct{}) ([]byte, error) {
+	select {
+	case <-r.done:
+		return r.reply, r.err
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	case <-closed:
+		return nil, fmt.Errorf("%w: %w", ErrConnectionLost, errClosed)
+	}
+}
+
+// startLocalCall gives a call to this node the same ownership and error semantics
+// as a remote one. In particular, a handler's own ErrNotSent loses its identity.
+func (t *Transport) startLocalCall(ctx context.Context, method Method, callback Callback, request []byte) {
+	handler, err := t.getRequestHandler(method)
+	if t.ctx.Err() != nil {
+		err = errClosed
+	}
+	if err != nil {
+		callback(nil, fmt.Errorf("%w: %w", ErrNotSent, err))
+		return
+	}
+	respond := func(reply []byte, err error) {
+		if err == nil {
+			err = checkPayloadSize(len(reply))
+		}
+		if err != nil {
+			callback(nil, decodeError(encodeError(err)))
+		} else {
+			callback(joinParts(reply), nil)
+		}
+	}
+	if handler.async != nil {
+		handler.async(t.GetNodeID(), request, respond)
+		return
+	}
+	t.runTask(func() {
+		handlerContext, cancel := context.WithCancel(t.ctx)
+		defer cancel()
+		defer context.AfterFunc(ctx, cancel)()
+		respond(handler.blocking(handlerContext, t.GetNodeID(), request))
+	})
+}
+
+// connectNode returns the connection to node, or nil if that is this node.
+func (t *Transport) connectNode(node clustermap.NodeID, class Class) (*clientConn, error) {
+	self := t.identity.Load()
+	if node == self.node && node != 0 {
+		return nil, nil
+	}
+	address, err := self.resolveAddress(node)
+	if err != nil {
+		return nil, err
+	}
+	return t.getClient(destination{address: address, node: node, class: class})
+}
+
+func (t *Transport) connectWithoutWaiting(node clustermap.NodeID, class Class, parts [][]byte) (*clientConn, error) {
+	if err := checkPayloadSize(sumLengths(parts)); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrNotSent, err)
+	}
+	client, err := t.connectNode(node, class)
+	if client != nil && client.isFull() {
+		return nil, client.wrapError(ErrNotSent, ErrOverloaded)
+	}
+	return client, err
+}
+
+// getClient returns an open or opening connection, or the reason why the peer is down.
+func (t *Transport) getClient(target destination) (*clientConn, error) {
+	client := t.loadClient(target)
+	if client == nil || client.failure.Load() != nil {
+		var err error
+		if client, err = t.replaceClient(target); err != nil {
+			return nil, err
+		}
+	}
+	if failure := client.unreachable.Load(); failure != nil {
+		return nil, failure.err
+	}
+	return client, nil
+}
+
+func (t *Transport) loadClient(target destination) *clientConn {
+	value, _ := t.clients.Load(target)
+	client, _ := value.(*clientConn)
+	return client
+}
+
+func (t *Transport) replaceClient(target destination) (*clientConn, error) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.ctx.Err() != nil {
+		return nil, fmt.Errorf("%w: %w", ErrNotSent, errClosed)
+	}
+	var failure *connFailure
+	if previous := t.loadClient(target); previous != nil {
+		if failure = previous.failure.Load(); failure == nil {
+			return previous, nil
+		}
+		if failure.dialFailed && time.Since(failure.time) < redialDelay {
+			return nil, failure.err
+		}
+	}
+	client := &clientConn{stream: newStream(t.metrics), transport: t, destination: target, pending: map[uint64]Callback{}}
+	if failure != nil && failure.timedOut {
+		client.unreachable.Store(failure)
+	}
+	t.clients.Store(target, client)
+	t.goroutines.Go(client.runConnection)
+	return client, nil
+}

@@ -1,0 +1,193 @@
+package rpc
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/rpc/internal/frame"
+)
+
+var (
+	errPeerSilent = errors.New("peer stopped responding")
+	errIdle       = errors.New("connection was idle")
+)
+
+// destination identifies an outgoing connection. node is zero for CallAddress.
+type destination struct {
+	address string
+	node    clustermap.NodeID
+	class   Class
+}
+
+// clientConn is one attempt to connect and, if that succeeds, the connection.
+type clientConn struct {
+	*stream
+	transport   *Transport
+	destination destination
+	// unreachable holds the previous attempt's timeout until this attempt
+	// succeeds. Calls fail at once meanwhile instead of waiting for the dial.
+	unreachable atomic.Pointer[connFailure]
+	failure     atomic.Pointer[connFailure] // set under callMutex; final
+	used        atomic.Bool                 // a frame was queued since the last monitor tick
+
+	callMutex  sync.Mutex
+	lastCallID uint64
+	pending    map[uint64]Callback
+
+	lastReadCount          uint64 // these belong to the monitor
+	silentTicks, idleTicks int
+}
+
+type connFailure struct {
+	err        error // matches ErrNotSent
+	time       time.Time
+	dialFailed bool
+	timedOut   bool
+}
+
+func (c *clientConn) encodeHello() []byte {
+	self := c.transport.identity.Load()
+	return hello{from: self.node, to: c.destination.node, clusterID: self.clusterID}.encode()
+}
+
+func (c *clientConn) runConnection() {
+	start := time.Now()
+	if err := c.dialPeer(); err != nil {
+		c.metrics.dialFailures.Inc()
+		c.failCalls(c.closeWithCause(err), connFailure{dialFailed: true, timedOut: time.Since(start) >= slowDialDuration})
+		return
+	}
+	c.unreachable.Store(nil)
+	c.metrics.connections.Inc()
+	defer c.metrics.connections.Dec()
+	c.transport.goroutines.Go(c.runWriteLoop)
+	c.failCalls(c.closeWithCause(c.readReplies()), connFailure{})
+}
+
+func (c *clientConn) dialPeer() error {
+	ctx, cancel := context.WithTimeout(c.transport.ctx, handshakeTimeout)
+	defer cancel()
+	conn, err := c.transport.network.Dial(ctx, c.destination.address)
+	if err != nil {
+		return err
+	}
+	c.attachConn(conn)
+	defer context.AfterFunc(ctx, func() { _ = c.closeWithCause(errPeerSilent) })()
+	if err := c.writeFrame(frame.Hello, c.encodeHello()); err != nil {
+		return err
+	}
+	header, payload, err := c.readFrame()
+	if err == nil && header.Kind != frame.Reply {
+		return decodeError(payload)
+	}
+	return err
+}
+
+func (c *clientConn) readReplies() error {
+	for {
+		header, payload, err := c.readFrame()
+		if err != nil {
+			return err
+		}
+		switch header.Kind {
+		case frame.Keepalive:
+			continue
+		case frame.Reply:
+		case frame.Failure:
+			payload, err = nil, decodeError(payload)
+		case frame.Refusal:
+			payload, err = nil, c.wrapError(ErrNotSent, decodeError(payload))
+		default:
+			return fmt.Errorf("%w: kind %d", errMalformedFrame, header.Kind)
+		}
+		if callback := c.takeCall(header.CallID); callback != nil {
+			callback(payload, err)
+		}
+	}
+}
+
+// wrapError keeps the identity only of this package's causes. A caller must not
+// mistake the connection's io.EOF or dial deadline for its own.
+func (c *clientConn) wrapError(outcome, cause error) error {
+	if _, coded := errors.AsType[*codedError](cause); !coded && !errors.Is(cause, ErrWrongSecret) {
+		cause = errors.New(cause.Error())
+	}
+	return fmt.Errorf("%w: %s: %w", outcome, c.destination.address, cause)
+}
+
+// failCalls fails the pending calls and all later ones.
+func (c *clientConn) failCalls(cause error, failure connFailure) {
+	failure.err, failure.time = c.wrapError(ErrNotSent, cause), time.Now()
+	c.callMutex.Lock()
+	c.failure.Store(&failure)
+	pending := c.pending
+	c.pending = nil
+	c.callMutex.Unlock()
+	err := failure.err
+	if !failure.dialFailed {
+		err = c.wrapError(ErrConnectionLost, cause)
+	}
+	c.transport.logger.Debug("outgoing connection ended", "address", c.destination.address, "cause", cause)
+	for _, callback := range pending {
+		callback(nil, err)
+	}
+}
+
+// startCall queues a request. Unless it returns an error, callback runs exactly
+// once, or is removed by takeCall.
+func (c *clientConn) startCall(method Method, callback Callback, parts [][]byte) (uint64, error) {
+	c.callMutex.Lock()
+	if failure := c.failure.Load(); failure != nil {
+		c.callMutex.Unlock()
+		return 0, failure.err
+	}
+	c.lastCallID++
+	id := c.lastCallID
+	c.pending[id] = callback
+	c.callMutex.Unlock()
+	c.sendFrame(frame.Header{Kind: frame.Request, Method: uint16(method), CallID: id}, parts)
+	return id, nil
+}
+
+func (c *clientConn) sendFrame(header frame.Header, parts [][]byte) {
+	if !c.used.Load() {
+		c.used.Store(true)
+	}
+	c.metrics.countMessage(Method(header.Method))
+	c.queueFrame(header, parts...)
+}
+
+func (c *clientConn) takeCall(id uint64) Callback {
+	c.callMutex.Lock()
+	defer c.callMutex.Unlock()
+	callback := c.pending[id]
+	delete(c.pending, id)
+	return callback
+}
+
+// checkLiveness closes a dead or idle connection. A live peer sends a frame in
+// every tick in which it has received bytes or has a handler running.
+func (c *clientConn) checkLiveness() {
+	c.callMutex.Lock()
+	defer c.callMutex.Unlock()
+	c.silentTicks++
+	if count := c.readCount.Load(); count != c.lastReadCount || len(c.pending) == 0 && !c.wroteLast.Load() && c.queuedBytes.Load() == 0 {
+		c.lastReadCount, c.silentTicks = count, 0
+	}
+	c.idleTicks++
+	if c.used.Swap(false) || len(c.pending) > 0 {
+		c.idleTicks = 0
+	}
+	switch {
+	case c.silentTicks >= maxSilentTicks:
+		_ = c.closeWithCause(errPeerSilent)
+	case c.idleTicks >= maxIdleTicks:
+		c.failure.Store(&connFailure{err: c.wrapError(ErrNotSent, errIdle), time: time.Now()})
+		_ = c.closeWithCause(errIdle)
+	}
+}

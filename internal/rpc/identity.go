@@ -1,0 +1,111 @@
+package rpc
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/rpc/internal/frame"
+)
+
+const protocolVersion = 1
+
+// Directory supplies the cluster ID and the nodes' addresses. A clustermap.View is one.
+type Directory interface {
+	// GetMap is called for every frame and must not block. It may return nil.
+	GetMap() *clustermap.Map
+	RequestRefresh()
+}
+
+// identity is zero until the node joins a cluster.
+type identity struct {
+	clusterID string
+	node      clustermap.NodeID
+	directory Directory
+}
+
+func (i *identity) getMap() *clustermap.Map {
+	if i.directory == nil {
+		return nil
+	}
+	return i.directory.GetMap()
+}
+
+// SetIdentity makes the transport a member of a cluster. Before this call, only
+// CallAddress works, and peers of every cluster with the same secret are accepted.
+func (t *Transport) SetIdentity(clusterID string, node clustermap.NodeID, directory Directory) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.identity.Store(&identity{clusterID: clusterID, node: node, directory: directory})
+	for client := range t.iterateClients {
+		client.queueFrame(frame.Header{Kind: frame.Hello}, client.encodeHello())
+	}
+}
+
+// GetNodeID returns this node's ID, or zero before SetIdentity.
+func (t *Transport) GetNodeID() clustermap.NodeID { return t.identity.Load().node }
+
+// hello is | version u16 | from u32 | to u32 | cluster ID |.
+type hello struct {
+	from, to  clustermap.NodeID // to is zero if the dialler accepts any node
+	clusterID string
+}
+
+func (h hello) encode() []byte {
+	encoded := binary.LittleEndian.AppendUint16(nil, protocolVersion)
+	encoded = binary.LittleEndian.AppendUint32(encoded, uint32(h.from))
+	encoded = binary.LittleEndian.AppendUint32(encoded, uint32(h.to))
+	return append(encoded, h.clusterID...)
+}
+
+func decodeHello(encoded []byte) (hello, error) {
+	if len(encoded) < 10 {
+		return hello{}, errMalformedFrame
+	}
+	if version := binary.LittleEndian.Uint16(encoded); version != protocolVersion {
+		return hello{}, fmt.Errorf("%w %d: the called node speaks version %d", ErrProtocolVersion, version, protocolVersion)
+	}
+	return hello{
+		from:      clustermap.NodeID(binary.LittleEndian.Uint32(encoded[2:])),
+		to:        clustermap.NodeID(binary.LittleEndian.Uint32(encoded[6:])),
+		clusterID: string(encoded[10:]),
+	}, nil
+}
+
+// checkPeer returns the reason to refuse a peer, if there is one.
+func (i *identity) checkPeer(peer hello, current *clustermap.Map) error {
+	switch {
+	case i.clusterID != "" && peer.clusterID != "" && i.clusterID != peer.clusterID:
+		return fmt.Errorf("%w: %s and %s", ErrForeignCluster, peer.clusterID, i.clusterID)
+	case peer.to != 0 && peer.to != i.node:
+		return fmt.Errorf("%w: expected node %d, found node %d", ErrWrongNode, peer.to, i.node)
+	case peer.from != 0 && current != nil && isFenced(current, peer.from):
+		return fmt.Errorf("%w: node %d", ErrEvicted, peer.from)
+	}
+	return nil
+}
+
+// isFenced reports whether a node was evicted or removed. IDs only increase, so an
+// ID above all known ones belongs to a node of a newer map.
+func isFenced(current *clustermap.Map, id clustermap.NodeID) bool {
+	if node := current.GetNode(id); node != nil {
+		return node.Evicted
+	}
+	return len(current.Nodes) > 0 && id < current.Nodes[len(current.Nodes)-1].ID
+}
+
+func (i *identity) resolveAddress(id clustermap.NodeID) (string, error) {
+	current := i.getMap()
+	if current == nil {
+		return "", fmt.Errorf("%w: this node has not joined a cluster", ErrNotSent)
+	}
+	node := current.GetNode(id)
+	if node == nil {
+		i.directory.RequestRefresh()
+		return "", fmt.Errorf("%w: node %d is not in the cluster map of epoch %d", ErrNotSent, id, current.Epoch)
+	}
+	if node.Evicted {
+		return "", fmt.Errorf("%w: node %s is evicted", ErrNotSent, node.Name)
+	}
+	return node.Address, nil
+}

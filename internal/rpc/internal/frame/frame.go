@@ -1,0 +1,53 @@
+// Package frame defines the header that precedes every payload on a connection.
+//
+//	| payload length u32 | kind u8 | reserved u8 | method u16 | call ID u64 |
+//
+// Integers are little-endian.
+package frame
+
+import "encoding/binary"
+
+// HeaderBytes is the encoded size of a Header.
+const HeaderBytes = 16
+
+// Kind is the type of a frame.
+type Kind uint8
+
+// The frame kinds. Only the side that dialled sends requests and messages.
+const (
+	Hello     Kind = iota + 1 // dialler: its identity, first and whenever that changes
+	Request                   // dialler: a call
+	Message                   // dialler: a one-way message
+	Cancel                    // dialler: the caller has stopped waiting
+	Reply                     // acceptor: the result of a call, or the acceptance of the first Hello
+	Failure                   // acceptor: the handler's error
+	Refusal                   // acceptor: the request or Hello was not executed
+	Keepalive                 // acceptor: it is receiving or working
+)
+
+// Header describes the payload that follows it.
+type Header struct {
+	Length int
+	Kind   Kind
+	Method uint16
+	CallID uint64
+}
+
+// Encode returns the wire form of the header.
+func (h Header) Encode() (encoded [HeaderBytes]byte) {
+	binary.LittleEndian.PutUint32(encoded[:], uint32(h.Length))
+	encoded[4] = byte(h.Kind)
+	binary.LittleEndian.PutUint16(encoded[6:], h.Method)
+	binary.LittleEndian.PutUint64(encoded[8:], h.CallID)
+	return encoded
+}
+
+// DecodeHeader parses the first HeaderBytes of encoded.
+func DecodeHeader(encoded []byte) Header {
+	return Header{
+		Length: int(binary.LittleEndian.Uint32(encoded)),
+		Kind:   Kind(encoded[4]),
+		Method: binary.LittleEndian.Uint16(encoded[6:]),
+		CallID: binary.LittleEndian.Uint64(encoded[8:]),
+	}
+}

@@ -1,0 +1,50 @@
+package rpc
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+
+	"github.com/poolstore/poolstore/internal/clustermap"
+)
+
+// HandleJSON registers a blocking handler whose request and reply are JSON.
+func HandleJSON[Request, Reply any](t *Transport, method Method, handler func(context.Context, clustermap.NodeID, Request) (Reply, error)) {
+	t.Handle(method, func(ctx context.Context, from clustermap.NodeID, encoded []byte) ([]byte, error) {
+		var request Request
+		if err := json.Unmarshal(encoded, &request); err != nil {
+			return nil, fmt.Errorf("decode request of method %#x: %w", method, err)
+		}
+		reply, err := handler(ctx, from, request)
+		if err != nil {
+			return nil, err
+		}
+		return json.Marshal(reply)
+	})
+}
+
+// CallJSON calls a handler that HandleJSON registered on node.
+func CallJSON[Reply any](ctx context.Context, t *Transport, node clustermap.NodeID, class Class, method Method, request any) (Reply, error) {
+	return exchangeJSON[Reply](request, func(encoded []byte) ([]byte, error) {
+		return t.Call(ctx, node, class, method, encoded)
+	})
+}
+
+// CallAddressJSON is CallJSON for whichever node listens on address.
+func CallAddressJSON[Reply any](ctx context.Context, t *Transport, address string, class Class, method Method, request any) (Reply, error) {
+	return exchangeJSON[Reply](request, func(encoded []byte) ([]byte, error) {
+		return t.CallAddress(ctx, address, class, method, encoded)
+	})
+}
+
+func exchangeJSON[Reply any](request any, call func([]byte) ([]byte, error)) (reply Reply, err error) {
+	encoded, err := json.Marshal(request)
+	if err != nil {
+		return reply, fmt.Errorf("%w: %w", ErrNotSent, err)
+	}
+	if encoded, err = call(encoded); err != nil {
+		return reply, err
+	}
+	err = json.Unmarshal(encoded, &reply)
+	return reply, err
+}

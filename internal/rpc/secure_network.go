@@ -1,0 +1,182 @@
+package rpc
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/pbkdf2"
+	"crypto/rand"
+	"crypto/sha256"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"math/big"
+	"net"
+	"sync"
+)
+
+// MinSecretLength is the length of the shortest accepted cluster secret.
+const MinSecretLength = 16
+
+// ErrWrongSecret means that a peer's key was not derived from the same cluster secret.
+var ErrWrongSecret = errors.New("peer has a different cluster secret")
+
+// SecureNetwork is TCP with mutual TLS 1.3. Every node derives the same key pair
+// from the cluster secret, and accepts a peer that proves possession of that key.
+// Certificate names and dates are not used, so a wrong clock cannot isolate a node.
+type SecureNetwork struct{ config *tls.Config }
+
+// NewSecureNetwork derives the TLS credentials from secret.
+func NewSecureNetwork(secret string) (*SecureNetwork, error) {
+	if len(secret) < MinSecretLength {
+		return nil, fmt.Errorf("cluster secret has %d characters; at least %d are required (generate one with `openssl rand -hex 32`)", len(secret), MinSecretLength)
+	}
+	seed, err := pbkdf2.Key(sha256.New, secret, []byte("poolstore node-to-node key v1"), 20_000, ed25519.SeedSize)
+	if err != nil {
+		return nil, fmt.Errorf("derive node key: %w", err)
+	}
+	privateKey := ed25519.NewKeyFromSeed(seed)
+	publicKey := privateKey.Public().(ed25519.PublicKey)
+	template := &x509.Certificate{SerialNumber: big.NewInt(1)}
+	certificate, err := x509.CreateCertificate(rand.Reader, template, template, publicKey, privateKey)
+	if err != nil {
+		return nil, fmt.Errorf("create node certificate: %w", err)
+	}
+	return &SecureNetwork{config: &tls.Config{
+		MinVersion:                  tls.VersionTLS13,
+		Certificates:                []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: privateKey}},
+		ClientAuth:                  tls.RequireAnyClientCert,
+		InsecureSkipVerify:          true, // VerifyConnection pins the key instead of verifying a chain
+		SessionTicketsDisabled:      true,
+		DynamicRecordSizingDisabled: true,
+		VerifyConnection: func(state tls.ConnectionState) error {
+			if len(state.PeerCertificates) == 0 || !publicKey.Equal(state.PeerCertificates[0].PublicKey) {
+				return ErrWrongSecret
+			}
+			return nil
+		},
+	}}, nil
+}
+
+// Listen implements Network. The handshake runs on a connection's first read.
+func (n *SecureNetwork) Listen(address string) (net.Listener, error) {
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	return &secureListener{Listener: listener, config: n.config}, nil
+}
+
+// Dial implements Network.
+func (n *SecureNetwork) Dial(ctx context.Context, address string) (net.Conn, error) {
+	raw, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	socket := &batchingSocket{Conn: raw}
+	conn := &secureConn{Conn: tls.Client(socket, n.config), socket: socket}
+	if err := conn.HandshakeContext(ctx); err != nil {
+		_ = raw.Close()
+		return nil, err
+	}
+	return conn, nil
+}
+
+type secureListener struct {
+	net.Listener
+	config *tls.Config
+}
+
+func (l *secureListener) Accept() (net.Conn, error) {
+	raw, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	socket := &batchingSocket{Conn: raw}
+	return &secureConn{Conn: tls.Server(socket, l.config), socket: socket}, nil
+}
+
+type secureConn struct {
+	*tls.Conn
+	socket *batchingSocket
+}
+
+// Close omits the TLS close alert, which blocks if the peer is paused. Frame
+// lengths already reveal a truncated stream.
+func (c *secureConn) Close() error { return c.socket.Close() }
+
+// writeChunks encrypts chunks and writes the records with few system calls.
+func (c *secureConn) writeChunks(chunks chunkList) error {
+	c.socket.beginBatch()
+	var err error
+	for _, chunk := range chunks {
+		if _, err = c.Write(chunk); err != nil {
+			break
+		}
+	}
+	return errors.Join(err, c.socket.endBatch())
+}
+
+const (
+	minSocketBufferBytes = 4 << 10
+	maxSocketBufferBytes = 256 << 10
+)
+
+// batchingSocket lies below crypto/tls, which by itself makes one system call for
+// each 16 KiB record.
+type batchingSocket struct {
+	net.Conn
+	readBuffer []byte // grows while reads fill it
+	readFilled bool
+	unread     []byte
+
+	writeMutex sync.Mutex // crypto/tls also writes alerts from Read
+	batch      []byte     // nil outside a batch
+}
+
+func (s *batchingSocket) Read(destination []byte) (int, error) {
+	if len(s.unread) == 0 {
+		if s.readBuffer == nil || s.readFilled && len(s.readBuffer) < maxSocketBufferBytes {
+			s.readBuffer = make([]byte, max(minSocketBufferBytes, 2*len(s.readBuffer)))
+		}
+		count, err := s.Conn.Read(s.readBuffer)
+		if count == 0 {
+			return 0, err
+		}
+		s.unread, s.readFilled = s.readBuffer[:count], count == len(s.readBuffer)
+	}
+	count := copy(destination, s.unread)
+	s.unread = s.unread[count:]
+	return count, nil
+}
+
+func (s *batchingSocket) Write(record []byte) (int, error) {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	if s.batch == nil {
+		return s.Conn.Write(record)
+	}
+	if len(s.batch)+len(record) > cap(s.batch) {
+		if _, err := s.Conn.Write(s.batch); err != nil {
+			return 0, err
+		}
+		s.batch = s.batch[:0]
+	}
+	s.batch = append(s.batch, record...)
+	return len(record), nil
+}
+
+func (s *batchingSocket) beginBatch() {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	s.batch = GetBuffer(maxSocketBufferBytes)[:0]
+}
+
+func (s *batchingSocket) endBatch() error {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	_, err := s.Conn.Write(s.batch)
+	ReleaseBuffer(s.batch)
+	s.batch = nil
+	return err
+}

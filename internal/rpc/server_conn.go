@@ -1,0 +1,196 @@
+package rpc
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/rpc/internal/frame"
+)
+
+const (
+	// maxActiveBytes bounds the requests that a node's handlers hold at one time.
+	// Large requests may use three quarters, so they cannot starve consensus.
+	maxActiveBytes = 1 << 30
+	// requestOverheadBytes approximates the goroutine and bookkeeping of a request.
+	requestOverheadBytes = 4 << 10
+	largeRequestBytes    = 128 << 10
+)
+
+// serverConn is an accepted connection.
+type serverConn struct {
+	*stream
+	transport   *Transport
+	activeCount atomic.Int64 // requests without a reply
+
+	// The read loop checks the peer again whenever the identity or the map changes.
+	peer            hello
+	checkedIdentity *identity
+	checkedMap      *clustermap.Map
+	refusal         error
+
+	cancelMutex sync.Mutex
+	cancels     map[uint64]context.CancelFunc
+
+	lastReadCount uint64 // these belong to the monitor
+	idleTicks     int
+}
+
+func (t *Transport) serveConn(conn net.Conn) {
+	c := &serverConn{stream: newStream(t.metrics), transport: t, cancels: map[uint64]context.CancelFunc{}}
+	c.attachConn(conn)
+	defer context.AfterFunc(t.ctx, func() { _ = c.closeWithCause(errClosed) })()
+	if err := c.acceptHello(); err != nil {
+		t.metrics.refusedConnections.Inc()
+		t.logger.Debug("refused a node-to-node connection", "remote", conn.RemoteAddr().String(), "cause", c.closeWithCause(err))
+		return
+	}
+	t.servers.Store(c, nil)
+	defer t.servers.Delete(c)
+	t.metrics.connections.Inc()
+	defer t.metrics.connections.Dec()
+	t.goroutines.Go(c.runWriteLoop)
+	_ = c.closeWithCause(c.readRequests())
+	c.cancelMutex.Lock()
+	defer c.cancelMutex.Unlock()
+	for _, cancel := range c.cancels {
+		cancel()
+	}
+}
+
+func (c *serverConn) acceptHello() error {
+	defer time.AfterFunc(handshakeTimeout, func() { _ = c.closeWithCause(errPeerSilent) }).Stop()
+	header, payload, err := c.readFrame()
+	if err != nil {
+		return err
+	}
+	if header.Kind != frame.Hello {
+		return fmt.Errorf("%w: first frame has kind %d", errMalformedFrame, header.Kind)
+	}
+	if c.peer, err = decodeHello(payload); err == nil {
+		err = c.checkPeer()
+	}
+	if err != nil {
+		_ = c.writeFrame(frame.Refusal, encodeError(err)) // the connection closes in any case
+		return err
+	}
+	return c.writeFrame(frame.Reply, nil)
+}
+
+func (c *serverConn) checkPeer() error {
+	self := c.transport.identity.Load()
+	if current := self.getMap(); self != c.checkedIdentity || current != c.checkedMap {
+		c.checkedIdentity, c.checkedMap, c.refusal = self, current, self.checkPeer(c.peer, current)
+	}
+	return c.refusal
+}
+
+func (c *serverConn) readRequests() error {
+	for {
+		// A peer that does not read its replies gets no more requests executed.
+		if err := c.waitForSpace(c.transport.ctx); err != nil {
+			return err
+		}
+		header, payload, err := c.readFrame()
+		if err != nil {
+			return err
+		}
+		switch header.Kind {
+		case frame.Request:
+			if err := c.startRequest(header, payload); err != nil {
+				c.queueFrame(frame.Header{Kind: frame.Refusal, CallID: header.CallID}, encodeError(err))
+			}
+		case frame.Message:
+			if handler := c.transport.getHandler(Method(header.Method)); handler.message != nil && c.checkPeer() == nil {
+				handler.message(c.peer.from, payload)
+			}
+		case frame.Cancel:
+			c.cancelRequest(header.CallID)
+		case frame.Hello:
+			if c.peer, err = decodeHello(payload); err != nil {
+				return err
+			}
+			c.checkedIdentity = nil
+		default:
+			return fmt.Errorf("%w: kind %d", errMalformedFrame, header.Kind)
+		}
+	}
+}
+
+// startRequest runs the handler, or returns the reason to refuse the request.
+func (c *serverConn) startRequest(header frame.Header, request []byte) error {
+	if err := c.checkPeer(); err != nil {
+		return err
+	}
+	handler, err := c.transport.getRequestHandler(Method(header.Method))
+	if err != nil {
+		return err
+	}
+	cost, limit := int64(len(request)+requestOverheadBytes), int64(maxActiveBytes)
+	if len(request) >= largeRequestBytes {
+		limit -= limit / 4
+	}
+	if c.transport.activeBytes.Add(cost) > limit {
+		c.transport.activeBytes.Add(-cost)
+		return ErrOverloaded
+	}
+	c.activeCount.Add(1)
+	from, id := c.peer.from, header.CallID
+	if handler.async != nil {
+		handler.async(from, request, func(reply []byte, err error) { c.finishRequest(id, cost, reply, err) })
+		return nil
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	c.cancelMutex.Lock()
+	c.cancels[id] = cancel
+	c.cancelMutex.Unlock()
+	c.transport.runTask(func() {
+		reply, err := handler.blocking(ctx, from, request)
+		c.finishRequest(id, cost, reply, err)
+		c.cancelRequest(id)
+	})
+	return nil
+}
+
+func (c *serverConn) finishRequest(id uint64, cost int64, reply []byte, err error) {
+	if err == nil {
+		err = checkPayloadSize(len(reply))
+	}
+	if err != nil {
+		c.queueFrame(frame.Header{Kind: frame.Failure, CallID: id}, encodeError(err))
+	} else {
+		c.queueFrame(frame.Header{Kind: frame.Reply, CallID: id}, reply)
+	}
+	c.activeCount.Add(-1)
+	c.transport.activeBytes.Add(-cost)
+}
+
+func (c *serverConn) cancelRequest(id uint64) {
+	c.cancelMutex.Lock()
+	cancel := c.cancels[id]
+	delete(c.cancels, id)
+	c.cancelMutex.Unlock()
+	if cancel != nil {
+		cancel()
+	}
+}
+
+// checkLiveness sends the keepalive that the dialler expects, and closes a
+// connection that a live dialler would have closed as idle.
+func (c *serverConn) checkLiveness() {
+	active := c.activeCount.Load() > 0
+	if (active || !c.wroteLast.Load()) && !c.isFull() {
+		c.queueFrame(frame.Header{Kind: frame.Keepalive})
+	}
+	c.idleTicks++
+	if count := c.readCount.Load(); count != c.lastReadCount || active {
+		c.lastReadCount, c.idleTicks = count, 0
+	}
+	if c.idleTicks >= 2*maxIdleTicks {
+		_ = c.closeWithCause(errIdle)
+	}
+}

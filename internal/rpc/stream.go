@@ -1,0 +1,202 @@
+package rpc
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net"
+	"runtime"
+	"sync"
+	"sync/atomic"
+
+	"github.com/poolstore/poolstore/internal/rpc/internal/frame"
+)
+
+// maxQueuedBytes is the size at which a stream's write queue counts as full.
+const maxQueuedBytes = 32 << 20
+
+// stream reads frames from a connection and coalesces the frames of many
+// goroutines into few writes. Frames may be queued before the connection exists.
+type stream struct {
+	metrics *metrics
+	wakeup  chan struct{} // signals the write loop that the queue is no longer empty
+	closed  chan struct{}
+	// wroteLast is true if the last I/O on the connection was a write, and
+	// readCount counts reads. The monitor derives liveness from them.
+	wroteLast atomic.Bool
+	readCount atomic.Uint64
+	header    [frame.HeaderBytes]byte // scratch space of the read loop
+
+	mutex       sync.Mutex
+	conn        net.Conn
+	closeCause  error
+	queue       chunkList
+	queuedBytes atomic.Int64  // includes the bytes being written
+	drained     chan struct{} // if not nil, closed after the next write
+}
+
+func newStream(metrics *metrics) *stream {
+	return &stream{metrics: metrics, wakeup: make(chan struct{}, 1), closed: make(chan struct{})}
+}
+
+// attachConn makes the stream the owner of conn.
+func (s *stream) attachConn(conn net.Conn) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.conn = conn
+	if s.closeCause != nil {
+		_ = conn.Close()
+	}
+}
+
+// closeWithCause ends both loops and returns the cause given to its first call.
+func (s *stream) closeWithCause(cause error) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.closeCause == nil {
+		s.closeCause = cause
+		close(s.closed)
+		s.queue.releaseChunks()
+		if s.conn != nil {
+			_ = s.conn.Close()
+		}
+	}
+	return s.closeCause
+}
+
+func (s *stream) isFull() bool { return s.queuedBytes.Load() >= maxQueuedBytes }
+
+func (s *stream) waitForSpace(ctx context.Context) error {
+	for s.isFull() {
+		s.mutex.Lock()
+		if s.drained == nil {
+			s.drained = make(chan struct{})
+		}
+		drained := s.drained
+		s.mutex.Unlock()
+		if !s.isFull() {
+			break
+		}
+		select {
+		case <-drained:
+		case <-s.closed:
+			return s.closeCause
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+// queueFrame copies a frame into the write queue, even if that is full.
+func (s *stream) queueFrame(header frame.Header, parts ...[]byte) {
+	header.Length = sumLengths(parts)
+	var large chunkList
+	if header.Length >= chunkBytes {
+		appendFrame(&large, header, parts) // copy outside the mutex
+	}
+	s.mutex.Lock()
+	if s.closeCause != nil {
+		s.mutex.Unlock()
+		return
+	}
+	wasEmpty := len(s.queue) == 0
+	if large != nil {
+		s.queue = append(s.queue, large...)
+	} else {
+		appendFrame(&s.queue, header, parts)
+	}
+	s.queuedBytes.Add(int64(frame.HeaderBytes + header.Length))
+	s.mutex.Unlock()
+	if wasEmpty {
+		select {
+		case s.wakeup <- struct{}{}:
+		default:
+		}
+	}
+}
+
+func appendFrame(chunks *chunkList, header frame.Header, parts [][]byte) {
+	encoded := header.Encode()
+	chunks.appendBytes(encoded[:])
+	for _, part := range parts {
+		chunks.appendBytes(part)
+	}
+}
+
+// writeFrame bypasses the queue. Only the handshake uses it.
+func (s *stream) writeFrame(kind frame.Kind, payload []byte) error {
+	header := frame.Header{Kind: kind, Length: len(payload)}.Encode()
+	_, err := s.conn.Write(append(header[:], payload...))
+	return err
+}
+
+func (s *stream) runWriteLoop() {
+	var batch chunkList
+	for {
+		select {
+		case <-s.wakeup:
+		case <-s.closed:
+			return
+		}
+		if s.queuedBytes.Load() < chunkBytes {
+			// Runnable goroutines add their frames first. An idle process does not wait.
+			runtime.Gosched()
+		}
+		s.mutex.Lock()
+		batch, s.queue = s.queue, batch
+		s.mutex.Unlock()
+		size := sumLengths(batch)
+		if size == 0 {
+			continue
+		}
+		if err := s.writeChunks(batch); err != nil {
+			_ = s.closeWithCause(err)
+			return
+		}
+		batch.releaseChunks()
+		s.metrics.writes.Inc()
+		s.metrics.sentBytes.Add(float64(size))
+		s.mutex.Lock()
+		s.queuedBytes.Add(-int64(size))
+		if s.drained != nil {
+			close(s.drained)
+			s.drained = nil
+		}
+		s.mutex.Unlock()
+	}
+}
+
+func (s *stream) writeChunks(chunks chunkList) error {
+	s.wroteLast.Store(true)
+	if secure, ok := s.conn.(*secureConn); ok {
+		return secure.writeChunks(chunks)
+	}
+	for _, chunk := range chunks {
+		if _, err := s.conn.Write(chunk); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Read records progress, so that a large frame on a slow link counts as activity.
+func (s *stream) Read(destination []byte) (int, error) {
+	count, err := s.conn.Read(destination)
+	s.readCount.Add(1)
+	s.wroteLast.Store(false)
+	return count, err
+}
+
+func (s *stream) readFrame() (frame.Header, []byte, error) {
+	if _, err := io.ReadFull(s, s.header[:]); err != nil {
+		return frame.Header{}, nil, err
+	}
+	header := frame.DecodeHeader(s.header[:])
+	if header.Length > MaxPayloadBytes {
+		return header, nil, fmt.Errorf("%w: payload of %d bytes", errMalformedFrame, header.Length)
+	}
+	payload := GetBuffer(header.Length)
+	_, err := io.ReadFull(s, payload)
+	return header, payload, err
+}

@@ -1,0 +1,224 @@
+package rpc
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+)
+
+const (
+	handshakeTimeout = 5 * time.Second
+	// redialDelay is the time for which a failed dial fails further calls.
+	redialDelay = 50 * time.Millisecond
+	// After a dial that took slowDialDuration to fail, calls do not wait for the
+	// next dial. That failure is forgotten after failureLifetime.
+	slowDialDuration = time.Second
+	failureLifetime  = 2 * time.Second
+
+	// The monitor counts ticks, not time, so a process that resumes from a pause
+	// does not declare its peers dead.
+	monitorInterval = time.Second
+	maxSilentTicks  = 5
+	maxIdleTicks    = 120
+
+	maxIdleWorkers = 256
+	methodCount    = 16 << 8
+)
+
+// Config configures a Transport.
+type Config struct {
+	// Network is a *SecureNetwork in production.
+	Network       Network
+	ListenAddress string
+	// Address is the host:port at which peers reach this node. It defaults to the listener's.
+	Address    string
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
+}
+
+// Transport is one node's endpoint. All methods are safe for concurrent use.
+type Transport struct {
+	network  Network
+	listener net.Listener
+	address  string
+	logger   *slog.Logger
+	metrics  *metrics
+
+	identity    atomic.Pointer[identity]
+	handlers    [methodCount]atomic.Pointer[registration]
+	activeBytes atomic.Int64
+	tasks       chan func()
+	idleWorkers atomic.Int32
+
+	ctx        context.Context
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
+
+	mutex   sync.Mutex // orders new clients and workers against SetIdentity and Close
+	clients sync.Map   // destination to *clientConn
+	servers sync.Map   // keys are *serverConn
+}
+
+// registration has exactly one field set.
+type registration struct {
+	blocking Handler
+	async    AsyncHandler
+	message  MessageHandler
+}
+
+// NewTransport starts listening. Handlers may be registered at any time; until
+// then, calls to their methods fail with ErrNotSent.
+func NewTransport(config Config) (*Transport, error) {
+	listener, err := config.Network.Listen(config.ListenAddress)
+	if err != nil {
+		return nil, fmt.Errorf("listen for node-to-node traffic: %w", err)
+	}
+	t := &Transport{
+		network:  config.Network,
+		listener: listener,
+		address:  cmp.Or(config.Address, listener.Addr().String()),
+		logger:   cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
+		metrics:  newMetrics(config.Registerer),
+		tasks:    make(chan func()),
+	}
+	t.identity.Store(&identity{})
+	t.ctx, t.cancel = context.WithCancel(context.Background())
+	t.goroutines.Go(t.acceptConnections)
+	t.goroutines.Go(t.monitorConnections)
+	return t, nil
+}
+
+// GetAddress returns the address at which peers reach this node.
+func (t *Transport) GetAddress() string { return t.address }
+
+// Close fails all calls, cancels the handlers' contexts and waits for the handlers.
+func (t *Transport) Close() error {
+	t.mutex.Lock()
+	t.cancel()
+	t.mutex.Unlock()
+	err := t.listener.Close()
+	for client := range t.iterateClients {
+		_ = client.closeWithCause(errClosed)
+	}
+	t.goroutines.Wait()
+	if errors.Is(err, net.ErrClosed) {
+		return nil
+	}
+	return err
+}
+
+// Handle registers a handler that may block. Its context is cancelled when the
+// caller stops waiting, the connection is lost or the handler returns.
+func (t *Transport) Handle(method Method, handler Handler) {
+	t.handlers[method].Store(&registration{blocking: handler})
+}
+
+// HandleAsync registers a handler that does not block. The reply is copied before
+// respond returns, so the handler may then reuse it.
+func (t *Transport) HandleAsync(method Method, handler AsyncHandler) {
+	t.handlers[method].Store(&registration{async: handler})
+}
+
+// HandleMessage registers the receiver of a one-way message.
+func (t *Transport) HandleMessage(method Method, handler MessageHandler) {
+	t.handlers[method].Store(&registration{message: handler})
+}
+
+func (t *Transport) getHandler(method Method) registration {
+	if method < methodCount {
+		if registered := t.handlers[method].Load(); registered != nil {
+			return *registered
+		}
+	}
+	return registration{}
+}
+
+func (t *Transport) getRequestHandler(method Method) (registration, error) {
+	handler := t.getHandler(method)
+	if handler.blocking == nil && handler.async == nil {
+		return handler, fmt.Errorf("%w for method %#x", ErrUnknownMethod, method)
+	}
+	return handler, nil
+}
+
+// runTask runs task on another goroutine. Workers are reused because growing a
+// new goroutine's stack costs more than a small request.
+func (t *Transport) runTask(task func()) {
+	select {
+	case t.tasks <- task:
+		return
+	default:
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.ctx.Err() != nil {
+		go task() // Close may have returned; the task still owes its caller a result
+		return
+	}
+	t.goroutines.Go(func() { t.runWorker(task) })
+}
+
+func (t *Transport) runWorker(task func()) {
+	defer t.idleWorkers.Add(-1)
+	for {
+		task()
+		if t.idleWorkers.Add(1) > maxIdleWorkers {
+			return
+		}
+		select {
+		case task = <-t.tasks:
+			t.idleWorkers.Add(-1)
+		case <-t.ctx.Done():
+			return
+		}
+	}
+}
+
+func (t *Transport) acceptConnections() {
+	for {
+		conn, err := t.listener.Accept()
+		switch {
+		case err == nil:
+			t.goroutines.Go(func() { t.serveConn(conn) })
+		case errors.Is(err, net.ErrClosed):
+			return
+		default:
+			t.logger.Warn("cannot accept a node-to-node connection", "error", err)
+			time.Sleep(monitorInterval)
+		}
+	}
+}
+
+func (t *Transport) iterateClients(yield func(*clientConn) bool) {
+	t.clients.Range(func(_, client any) bool { return yield(client.(*clientConn)) })
+}
+
+func (t *Transport) monitorConnections() {
+	ticker := time.NewTicker(monitorInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ticker.C:
+		case <-t.ctx.Done():
+			return
+		}
+		for client := range t.iterateClients {
+			if failure := client.failure.Load(); failure == nil {
+				client.checkLiveness()
+			} else if time.Since(failure.time) > failureLifetime {
+				t.clients.CompareAndDelete(client.destination, client)
+			}
+		}
+		for server := range t.servers.Range {
+			server.(*serverConn).checkLiveness()
+		}
+	}
+}
