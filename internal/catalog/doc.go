@@ -1,0 +1,23 @@
+// Package catalog is the replicated state of an erasure set: its records, the
+// slots that it owns or has sealed, its copy of the settings and its extent table.
+//
+// A Server hosts the catalog replicas of one node, a Set is the handle of one
+// replica, and a Client routes requests to the leader of the right set.
+//
+// Operations are of three types, all listed by opcode in opcodes.go:
+//
+//   - A command changes one set. It is decided when its log entry is applied.
+//   - A query reads one set.
+//   - A key operation reads or changes the records of one object key at the key's
+//     owner. It sees the merge of the owner's records and those of the slot's sources.
+//
+// Invariants:
+//
+//   - Only the owner of a slot changes its keys. Ownership, the run and the
+//     settings are checked at apply, never against a node's copy of the map.
+//   - Sources are read first and the owner last, so a record that moves meanwhile
+//     is seen at least once. An unreachable source is an error, never "not found".
+//   - A tombstone stays until its slot has no sources.
+//   - A client request is applied at most once.
+//   - A record references only extents of its own set that are not dropped.
+package catalog
