@@ -1,0 +1,54 @@
+package catalog
+
+import (
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/record"
+)
+
+// ListMode selects what a listing returns.
+type ListMode uint8
+
+// The listing modes.
+const (
+	ListLatest   ListMode = iota + 1 // each key's latest version, unless it is a marker
+	ListVersions                     // all versions and markers, each key's newest first
+	ListUploads                      // open multipart uploads, each key's newest first
+)
+
+// ListRequest asks for one page of a bucket's listing.
+type ListRequest struct {
+	Mode      ListMode
+	Bucket    clustermap.BucketID
+	AccessKey string // as in Target
+	Prefix    string
+	Delimiter string
+	// The page starts after AfterKey, and after the common prefix that AfterKey rolls up to.
+	AfterKey string
+	// AfterVersion, unless zero, starts the page after that version or upload of AfterKey.
+	AfterVersion Selector
+	// MaxEntries limits the entries and common prefixes together. Zero gives an empty page.
+	MaxEntries int
+}
+
+// ListEntry is a version, a marker or an upload in a listing.
+type ListEntry struct {
+	Key      string
+	Sequence record.Sequence
+	record.Summary
+	Marker   bool
+	Null     bool
+	IsLatest bool
+	// Tiering is the mutable part of a tiered version, otherwise nil.
+	Tiering *record.Mutable
+}
+
+// ListPage is one page of a listing.
+type ListPage struct {
+	Entries        []ListEntry
+	CommonPrefixes []string
+	IsTruncated    bool
+	// NextKey and NextSequence name the last entry of a truncated page. NextSequence is
+	// zero if that is a common prefix. It stays valid after its version is deleted.
+	NextKey      string
+	NextSequence record.Sequence
+}

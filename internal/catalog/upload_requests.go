@@ -1,0 +1,59 @@
+package catalog
+
+import (
+	"github.com/poolstore/poolstore/internal/record"
+	"github.com/poolstore/poolstore/internal/rpc"
+)
+
+// MinPartBytes is the minimum size of every part of a multipart version except the last.
+const MinPartBytes = 5 << 20
+
+// Errors of multipart uploads. The operation had no effect.
+var (
+	ErrNoSuchUpload     = rpc.NewError(rpc.MethodBaseCatalog+100, "multipart upload does not exist")
+	ErrInvalidPart      = rpc.NewError(rpc.MethodBaseCatalog+101, "part does not exist or does not match its ETag or checksum")
+	ErrInvalidPartOrder = rpc.NewError(rpc.MethodBaseCatalog+102, "part numbers are not in ascending order")
+	ErrPartTooSmall     = rpc.NewError(rpc.MethodBaseCatalog+103, "a part other than the last is smaller than 5 MiB")
+	ErrChecksumMismatch = rpc.NewError(rpc.MethodBaseCatalog+104, "checksum of the request differs from that of the parts")
+	ErrSizeMismatch     = rpc.NewError(rpc.MethodBaseCatalog+105, "object size of the request differs from that of the parts")
+)
+
+// CompletedPart names one part of a CompleteRequest.
+type CompletedPart struct {
+	Number   uint16
+	ETag     string          // quoted or not
+	Checksum record.Checksum // compared unless zero
+}
+
+// CompleteRequest turns the listed parts of an upload into a version.
+type CompleteRequest struct {
+	Target
+	Upload     record.Sequence
+	Parts      []CompletedPart
+	Checksum   record.Checksum // of the whole object; Algorithm and Value are compared unless zero
+	Size       *int64          // compared unless nil
+	Conditions Conditions
+}
+
+// PutResult describes a new version or part.
+type PutResult struct {
+	WriteResult
+	ETag     string // without quotes
+	Size     int64
+	Checksum record.Checksum
+}
+
+// ListPartsRequest asks for an upload's record and up to MaxParts of its parts.
+type ListPartsRequest struct {
+	Target
+	Upload    record.Sequence
+	AfterPart int
+	MaxParts  int
+}
+
+// PartsPage is one page of an upload's parts.
+type PartsPage struct {
+	Upload      record.Record
+	Parts       []record.Record // in PartNumber order
+	IsTruncated bool
+}
