@@ -1,0 +1,101 @@
+package check
+
+import (
+	"slices"
+
+	"github.com/anishathalye/porcupine"
+
+	"github.com/poolstore/poolstore/internal/bench/history"
+)
+
+// maxSearchOperations bounds the memory of one search, which is quadratic.
+const maxSearchOperations = 5000
+
+// versionList is the sequential specification's state: a key's versions, oldest first.
+type versionList []*version
+
+// transition applies one operation, and reports whether its recorded result is possible.
+type transition func(versionList) (bool, versionList)
+
+// checkLinearizability searches for one order of a key's writes, deletes and
+// reads that respects real time and ends in the final listing.
+//
+// Writes with unknown outcomes that no response ever showed are left out: no
+// client could delete them, so they never took effect. The same holds for
+// unknown deletes of versions that are still listed.
+func (c *checker) checkLinearizability(key history.Key, final *history.Event) {
+	state := c.keys[key]
+	var operations []porcupine.Operation
+	add := func(start, end int64, step transition) {
+		operations = append(operations, porcupine.Operation{Input: step, Call: start, Return: end})
+	}
+	listedCount := 0
+	for _, known := range state.versions {
+		add(known.start, known.end, known.applyWrite)
+		if known.deleteEnd != never {
+			add(known.deleteStart, known.deleteEnd, known.applyDelete)
+		}
+		if known.rank != 0 {
+			listedCount++
+		}
+	}
+	for _, current := range state.reads {
+		add(current.Start, current.End, current.apply)
+	}
+	add(final.Start, final.End, func(list versionList) (bool, versionList) {
+		return len(list) == listedCount && !slices.ContainsFunc(list, func(v *version) bool { return v.rank == 0 }), list
+	})
+
+	verdict := porcupine.Unknown
+	if len(operations) <= maxSearchOperations {
+		verdict = porcupine.CheckOperationsTimeout(porcupine.Model{
+			Init:  func() any { return versionList(nil) },
+			Step:  func(list, step, _ any) (bool, any) { return step.(transition)(list.(versionList)) },
+			Equal: func(a, b any) bool { return slices.Equal(a.(versionList), b.(versionList)) },
+		}, operations, c.options.Linearizability)
+	}
+	switch verdict {
+	case porcupine.Ok:
+		c.result.LinearizableKeys++
+	case porcupine.Unknown:
+		c.result.UndecidedKeys++
+	default:
+		c.report(NotLinearizable, history.Identity{Key: key}, final, "no order explains the key's %d operations", len(operations))
+	}
+}
+
+// applyWrite admits versions of the final listing only in that listing's order,
+// without gaps. This checks the order, and keeps the search from trying every
+// permutation of concurrent writes.
+func (v *version) applyWrite(list versionList) (bool, versionList) {
+	for _, previous := range slices.Backward(list) {
+		if v.rank == 0 || previous.rank == v.rank-1 && previous.rank != 0 {
+			break
+		}
+		if previous.rank != 0 {
+			return false, list
+		}
+	}
+	return true, append(slices.Clip(list), v)
+}
+
+func (v *version) applyDelete(list versionList) (bool, versionList) {
+	index := slices.Index(list, v)
+	if index < 0 {
+		return false, list
+	}
+	return true, slices.Concat(list[:index], list[index+1:])
+}
+
+func (r read) apply(list versionList) (bool, versionList) {
+	switch {
+	case r.Kind == history.ReadVersion:
+		return slices.Contains(list, r.version) == (r.Outcome == history.OK), list
+	case len(list) == 0:
+		return r.version == nil, list
+	case r.version == nil:
+		return list[len(list)-1].write.Flags.Has(history.Marker), list
+	default:
+		return list[len(list)-1] == r.version, list
+	}
+}

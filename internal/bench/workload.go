@@ -1,0 +1,133 @@
+package bench
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"strings"
+)
+
+// Operation names a kind of request in a Mix and in results.
+type Operation string
+
+// The operations of a workload.
+const (
+	Put           Operation = "put"
+	PutMultipart  Operation = "put-multipart"
+	PutMarker     Operation = "marker"
+	DeleteVersion Operation = "delete-version"
+	Copy          Operation = "copy"
+	PutTags       Operation = "put-tags"
+	Get           Operation = "get"
+	GetVersion    Operation = "get-version"
+	GetRange      Operation = "get-range"
+	GetTags       Operation = "get-tags"
+	Head          Operation = "head"
+	List          Operation = "list"
+)
+
+// Mix gives the relative frequency of each operation.
+type Mix map[Operation]float64
+
+// Sizes is a log-normal distribution of body sizes in bytes, clamped to
+// [Min, Max]. With Sigma 0 every body has the size Median.
+type Sizes struct {
+	Median, Min, Max int64
+	Sigma            float64
+}
+
+func (s Sizes) draw(random *rand.Rand) int64 {
+	if s.Sigma == 0 {
+		return s.Median
+	}
+	return min(max(int64(float64(s.Median)*math.Exp(s.Sigma*random.NormFloat64())), s.Min), s.Max)
+}
+
+// Workload describes the stored versions and the traffic. Shares are between 0 and 1.
+type Workload struct {
+	Name         string
+	StoredSizes  Sizes
+	TrafficSizes Sizes
+	Mix          Mix
+
+	// VersionsPerKey, if not 0, replaces the heavy-tailed distribution (mean 3) of Load.
+	VersionsPerKey int64
+	MarkerShare    float64 // of stored versions
+	MultipartShare float64 // of stored versions, besides all above 64 MiB
+	TaggedShare    float64
+	LockedShare    float64
+	TieredShare    float64 // has an effect only with Config.TierName
+
+	// HotShare of the traffic goes to Zipf(1.1) keys, the rest to uniform keys.
+	HotShare float64
+	// KeyCount, if not 0, limits the traffic to the first so many keys. Otherwise
+	// it covers the stored keys and a quarter as many new ones.
+	KeyCount uint32
+}
+
+// Small is 1 KiB bodies, with 80% writes and deletes in the traffic.
+func Small() Workload {
+	return Workload{
+		Name: "small", StoredSizes: Sizes{Median: 1 << 10}, TrafficSizes: Sizes{Median: 1 << 10},
+		MarkerShare: 0.1, TieredShare: 0.01, HotShare: 0.3,
+		Mix: Mix{Put: 56, PutMarker: 10, DeleteVersion: 14, Get: 12, GetVersion: 4, Head: 3.97, List: 0.03},
+	}
+}
+
+// Archive is log-normal sizes with a mean of about 760 KB, under small writes and range reads.
+func Archive() Workload {
+	return Workload{
+		Name:         "archive",
+		StoredSizes:  Sizes{Median: 43_000, Sigma: 2.4, Min: 1 << 10, Max: 4 << 30},
+		TrafficSizes: Sizes{Median: 4 << 10, Sigma: 1.2, Min: 1 << 10, Max: 1 << 20},
+		MarkerShare:  0.02, MultipartShare: 0.005, TieredShare: 0.1, HotShare: 0.3,
+		Mix: Mix{Put: 48, PutMarker: 4, DeleteVersion: 4, GetRange: 38, Head: 5.9, List: 0.1},
+	}
+}
+
+// Mixed has every kind of version and operation, with a mean size of about 12 KB.
+func Mixed() Workload {
+	sizes := Sizes{Median: 2 << 10, Sigma: 1.6, Min: 16, Max: 2 << 20}
+	return Workload{
+		Name: "mixed", StoredSizes: sizes, TrafficSizes: sizes,
+		MarkerShare: 0.1, MultipartShare: 0.02, TaggedShare: 0.1, LockedShare: 0.05, TieredShare: 0.05, HotShare: 0.3,
+		Mix: Mix{
+			Put: 30, PutMultipart: 2, Copy: 3, PutMarker: 8, DeleteVersion: 14, PutTags: 4,
+			Get: 16, GetVersion: 8, GetRange: 4, GetTags: 4, Head: 6, List: 1,
+		},
+	}
+}
+
+// FindWorkload returns the predefined workload with the given name.
+func FindWorkload(name string) (Workload, error) {
+	bodiless := Small()
+	bodiless.Name, bodiless.MarkerShare, bodiless.TieredShare = "bodiless", 0.5, 1
+	deep := Small()
+	deep.Name, deep.VersionsPerKey = "deep", 100_000
+	var names []string
+	for _, workload := range []Workload{Small(), Archive(), Mixed(), bodiless, deep} {
+		if strings.EqualFold(strings.TrimSpace(name), workload.Name) {
+			return workload, nil
+		}
+		names = append(names, workload.Name)
+	}
+	return Workload{}, fmt.Errorf("unknown workload %q, expected one of %s", name, strings.Join(names, ", "))
+}
+
+// drawVersionCount is a Pareto distribution that has mean 3 when capped at 1,000.
+func (w *Workload) drawVersionCount(random *rand.Rand) int64 {
+	if w.VersionsPerKey > 0 {
+		return w.VersionsPerKey
+	}
+	return int64(min(math.Pow(1-random.Float64(), -1/1.39), 1000))
+}
+
+// drawKeyIndex inverts the continuous Zipf distribution, which needs no table.
+func (w *Workload) drawKeyIndex(random *rand.Rand, keyCount uint32) uint32 {
+	if random.Float64() >= w.HotShare {
+		return random.Uint32N(keyCount)
+	}
+	const exponent = 1 - 1.1
+	tail := math.Pow(float64(keyCount)+1, exponent)
+	return min(uint32(math.Pow(1-random.Float64()*(1-tail), 1/exponent)), keyCount) - 1
+}
