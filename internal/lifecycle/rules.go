@@ -1,0 +1,176 @@
+package lifecycle
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/record"
+)
+
+const calendarDay = 24 * time.Hour
+
+type actionKind uint8
+
+const (
+	actionNone             actionKind = iota
+	actionExpireCurrent               // add a marker or, without versioning, delete the version
+	actionExpireNoncurrent            // delete the version
+	actionExpireMarker                // delete a marker that is the key's only version
+	actionTransition
+)
+
+type action struct {
+	kind actionKind
+	tier string // for actionTransition
+}
+
+// versionState is what the rules need to know about one version.
+type versionState struct {
+	key      string
+	sequence record.Sequence
+	modTime  int64
+	size     int64
+	isMarker bool
+	record.Mutable
+
+	newerCount       int   // newer versions and markers of the key; 0 for the current one
+	successorModTime int64 // when a noncurrent version became noncurrent
+	isOldest         bool
+}
+
+// policy evaluates a bucket's rules at one time. It performs no I/O.
+type policy struct {
+	rules     []clustermap.LifecycleRule
+	now       time.Time
+	dayLength time.Duration
+}
+
+// selectAction returns the action that is due. As in S3, a permanent delete
+// precedes a transition, which precedes the creation of a marker.
+func (p *policy) selectAction(version *versionState, versioning clustermap.Versioning) action {
+	expiration := actionNone
+	var tier string
+	var tierDueTime time.Time
+	for index := range p.rules {
+		rule := &p.rules[index]
+		if !matchesVersion(rule, version) {
+			continue
+		}
+		expiration = max(expiration, p.selectExpiration(rule, version))
+		transitions := rule.Transitions
+		if version.newerCount > 0 {
+			transitions = rule.NoncurrentTransitions
+		}
+		for _, transition := range transitions {
+			// A version transitions once, so it goes to the last tier that is due.
+			if dueTime, isDue := p.checkDue(&transition, version); isDue && dueTime.After(tierDueTime) {
+				tier, tierDueTime = transition.Tier, dueTime
+			}
+		}
+	}
+	addsMarker := expiration == actionExpireCurrent && versioning != clustermap.VersioningOff
+	if tier != "" && !version.isMarker && !version.IsTiered() && (expiration == actionNone || addsMarker) {
+		return action{actionTransition, tier}
+	}
+	return action{kind: expiration}
+}
+
+func (p *policy) selectExpiration(rule *clustermap.LifecycleRule, version *versionState) actionKind {
+	if version.newerCount > 0 {
+		isLocked := version.LegalHold || version.RetainUntil > p.now.UnixMilli()
+		if _, isDue := p.checkDue(rule.NoncurrentExpiration, version); isDue && !isLocked {
+			return actionExpireNoncurrent
+		}
+		return actionNone
+	}
+	_, isDue := p.checkDue(rule.Expiration, version)
+	switch {
+	case !version.isMarker && isDue:
+		return actionExpireCurrent
+	case version.isMarker && version.isOldest && (isDue || rule.ExpireDeleteMarkers):
+		return actionExpireMarker
+	}
+	return actionNone
+}
+
+// checkDue returns when a nil or configured action applies to version, and whether that time has come.
+func (p *policy) checkDue(configured *clustermap.LifecycleAction, version *versionState) (dueTime time.Time, isDue bool) {
+	if configured == nil {
+		return time.Time{}, false
+	}
+	startTime := version.modTime
+	if version.newerCount > 0 {
+		if version.newerCount-1 < configured.NewerNoncurrentVersions {
+			return time.Time{}, false
+		}
+		startTime = version.successorModTime
+	}
+	if dueTime = configured.Date; dueTime.IsZero() {
+		dueTime = AddDays(time.Unix(0, startTime), configured.Days, p.dayLength)
+	}
+	// Days 0 must not depend on the clock skew between the writer and the scanner.
+	return dueTime, configured.Date.IsZero() && configured.Days == 0 || !dueTime.After(p.now)
+}
+
+// isUploadExpired reports whether a rule aborts an upload that was created at modTime.
+func (p *policy) isUploadExpired(key string, modTime int64) bool {
+	return slices.ContainsFunc(p.rules, func(rule clustermap.LifecycleRule) bool {
+		return matchesKey(&rule, key) && rule.AbortUploadDays != nil &&
+			!AddDays(time.Unix(0, modTime), *rule.AbortUploadDays, p.dayLength).After(p.now)
+	})
+}
+
+// listPrefixes returns the fewest key prefixes that cover all enabled rules.
+func (p *policy) listPrefixes() (prefixes []string) {
+	var sorted []string
+	for _, rule := range p.rules {
+		if rule.Enabled {
+			sorted = append(sorted, rule.Prefix)
+		}
+	}
+	slices.Sort(sorted)
+	for _, prefix := range sorted {
+		if len(prefixes) == 0 || !strings.HasPrefix(prefix, prefixes[len(prefixes)-1]) {
+			prefixes = append(prefixes, prefix)
+		}
+	}
+	return prefixes
+}
+
+func matchesKey(rule *clustermap.LifecycleRule, key string) bool {
+	return rule.Enabled && strings.HasPrefix(key, rule.Prefix)
+}
+
+func matchesVersion(rule *clustermap.LifecycleRule, version *versionState) bool {
+	if !matchesKey(rule, version.key) ||
+		rule.SizeGreaterThan != nil && version.size <= *rule.SizeGreaterThan ||
+		rule.SizeLessThan != nil && version.size >= *rule.SizeLessThan {
+		return false
+	}
+	return !slices.ContainsFunc(rule.Tags, func(tag clustermap.Pair) bool { return !slices.Contains(version.Tags, tag) })
+}
+
+// AddDays returns the end of a period of days. As in S3, a positive number of
+// calendar days is rounded up to midnight UTC. A zero dayLength means a calendar day.
+func AddDays(start time.Time, days int, dayLength time.Duration) time.Time {
+	if days == 0 || dayLength != 0 && dayLength != calendarDay {
+		return start.Add(time.Duration(days) * dayLength)
+	}
+	return start.UTC().Add(calendarDay-1).Truncate(calendarDay).AddDate(0, 0, days)
+}
+
+// PredictExpiration returns the earliest time at which rules expire a key's current
+// version, and the ID of that rule, for the x-amz-expiration header.
+func PredictExpiration(rules []clustermap.LifecycleRule, current *record.Record) (expiry time.Time, ruleID string, ok bool) {
+	version := versionState{key: current.Key, modTime: current.ModTime, size: current.Size, Mutable: current.Mutable}
+	for index := range rules {
+		if rule := &rules[index]; rule.Expiration != nil && matchesVersion(rule, &version) {
+			if dueTime, _ := new(policy).checkDue(rule.Expiration, &version); !ok || dueTime.Before(expiry) {
+				expiry, ruleID, ok = dueTime, rule.ID, true
+			}
+		}
+	}
+	return expiry, ruleID, ok
+}

@@ -1,0 +1,69 @@
+package tier
+
+import (
+	"context"
+	"strings"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+)
+
+// Delete frees all storage of an object: its unfinished uploads and, in a versioned
+// bucket, all its versions. It succeeds if the object does not exist.
+func (c *Client) Delete(ctx context.Context, object string) error {
+	key := c.formatKey(object)
+	if strings.HasSuffix(object, multipartSuffix) {
+		if err := c.abortUploads(ctx, key); err != nil {
+			return c.wrapError("abort uploads of", object, err)
+		}
+	}
+	output, err := c.s3.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: &c.config.Bucket, Key: key})
+	if err == nil && aws.ToBool(output.DeleteMarker) {
+		err = c.deleteVersions(ctx, key)
+	}
+	return c.wrapError("delete", object, ignoreCode(err, "NoSuchKey"))
+}
+
+func (c *Client) abortUploads(ctx context.Context, key *string) error {
+	pages := s3.NewListMultipartUploadsPaginator(c.s3, &s3.ListMultipartUploadsInput{Bucket: &c.config.Bucket, Prefix: key})
+	for pages.HasMorePages() {
+		page, err := pages.NextPage(ctx)
+		if err != nil {
+			return err
+		}
+		for _, upload := range page.Uploads {
+			_, err := c.s3.AbortMultipartUpload(ctx, &s3.AbortMultipartUploadInput{Bucket: &c.config.Bucket, Key: key, UploadId: upload.UploadId})
+			if err = ignoreCode(err, "NoSuchUpload"); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (c *Client) deleteVersions(ctx context.Context, key *string) error {
+	var versionIDs []*string
+	pages := s3.NewListObjectVersionsPaginator(c.s3, &s3.ListObjectVersionsInput{Bucket: &c.config.Bucket, Prefix: key})
+	for pages.HasMorePages() {
+		page, err := pages.NextPage(ctx)
+		if err != nil {
+			return err
+		}
+		for _, version := range page.Versions {
+			if aws.ToString(version.Key) == *key {
+				versionIDs = append(versionIDs, version.VersionId)
+			}
+		}
+		for _, marker := range page.DeleteMarkers {
+			if aws.ToString(marker.Key) == *key {
+				versionIDs = append(versionIDs, marker.VersionId)
+			}
+		}
+	}
+	for _, versionID := range versionIDs {
+		if _, err := c.s3.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: &c.config.Bucket, Key: key, VersionId: versionID}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
