@@ -5,21 +5,19 @@ import (
 	"errors"
 	"math"
 	"slices"
-)
 
-// ErrorCode identifies a sentinel error on the wire. Each package numbers its
-// codes from its method base.
-type ErrorCode = Method
+	"github.com/zeebo/xxh3"
+)
 
 // The causes of a refusal. The caller's error also matches ErrNotSent.
 var (
-	ErrProtocolVersion = NewError(1, "unsupported protocol version")
-	ErrForeignCluster  = NewError(2, "nodes belong to different clusters")
+	ErrProtocolVersion = NewError("rpc.protocol_version", "unsupported protocol version")
+	ErrForeignCluster  = NewError("rpc.foreign_cluster", "nodes belong to different clusters")
 	// ErrEvicted means that the peer's map no longer has the calling node as a member.
-	ErrEvicted       = NewError(3, "calling node was evicted or removed from the cluster")
-	ErrWrongNode     = NewError(4, "another node listens on this address")
-	ErrUnknownMethod = NewError(5, "no handler is registered")
-	ErrOverloaded    = NewError(6, "request queue is full")
+	ErrEvicted       = NewError("rpc.evicted", "calling node was evicted or removed from the cluster")
+	ErrWrongNode     = NewError("rpc.wrong_node", "another node listens on this address")
+	ErrUnknownMethod = NewError("rpc.unknown_method", "no handler is registered")
+	ErrOverloaded    = NewError("rpc.overloaded", "request queue is full")
 )
 
 var (
@@ -30,14 +28,15 @@ var (
 // codedError is a sentinel, with one code, or a decoded error, with the code of
 // every sentinel that the original wrapped.
 type codedError struct {
-	codes []ErrorCode
+	codes []uint64
 	text  string
 }
 
 // NewError returns a sentinel for which errors.Is also works at the caller of a
 // handler that returned or wrapped it. No other error keeps its identity.
-func NewError(code ErrorCode, text string) error {
-	return &codedError{codes: []ErrorCode{code}, text: text}
+// code is unique and stable, for example "catalog.no_such_key".
+func NewError(code string, text string) error {
+	return &codedError{codes: []uint64{xxh3.HashString(code)}, text: text}
 }
 
 func (e *codedError) Error() string { return e.text }
@@ -47,7 +46,7 @@ func (e *codedError) Is(target error) bool {
 	return ok && len(sentinel.codes) == 1 && slices.Contains(e.codes, sentinel.codes[0])
 }
 
-func collectCodes(codes []ErrorCode, err error) []ErrorCode {
+func collectCodes(codes []uint64, err error) []uint64 {
 	switch err := err.(type) {
 	case *codedError:
 		return append(codes, err.codes...)
@@ -61,7 +60,7 @@ func collectCodes(codes []ErrorCode, err error) []ErrorCode {
 	return codes
 }
 
-// encodeError returns | code count u8 | codes u16... | text |.
+// encodeError returns | code count u8 | code hashes u64... | text |.
 func encodeError(err error) []byte {
 	const maxTextBytes = 1 << 20
 	codes := collectCodes(nil, err)
@@ -70,19 +69,19 @@ func encodeError(err error) []byte {
 	codes = codes[:min(len(codes), math.MaxUint8)]
 	encoded := []byte{byte(len(codes))}
 	for _, code := range codes {
-		encoded = binary.LittleEndian.AppendUint16(encoded, uint16(code))
+		encoded = binary.LittleEndian.AppendUint64(encoded, code)
 	}
 	text := err.Error()
 	return append(encoded, text[:min(len(text), maxTextBytes)]...)
 }
 
 func decodeError(encoded []byte) error {
-	if len(encoded) == 0 || len(encoded) < 1+2*int(encoded[0]) {
+	if len(encoded) == 0 || len(encoded) < 1+8*int(encoded[0]) {
 		return errMalformedFrame
 	}
-	codes := make([]ErrorCode, encoded[0])
+	codes := make([]uint64, encoded[0])
 	for index := range codes {
-		codes[index] = ErrorCode(binary.LittleEndian.Uint16(encoded[1+2*index:]))
+		codes[index] = binary.LittleEndian.Uint64(encoded[1+8*index:])
 	}
-	return &codedError{codes: codes, text: string(encoded[1+2*len(codes):])}
+	return &codedError{codes: codes, text: string(encoded[1+8*len(codes):])}
 }
