@@ -10,12 +10,12 @@ const MinPartBytes = 5 << 20
 
 // Errors of multipart uploads. The operation had no effect.
 var (
-	ErrNoSuchUpload     = rpc.NewError(rpc.MethodBaseCatalog+100, "multipart upload does not exist")
-	ErrInvalidPart      = rpc.NewError(rpc.MethodBaseCatalog+101, "part does not exist or does not match its ETag or checksum")
-	ErrInvalidPartOrder = rpc.NewError(rpc.MethodBaseCatalog+102, "part numbers are not in ascending order")
-	ErrPartTooSmall     = rpc.NewError(rpc.MethodBaseCatalog+103, "a part other than the last is smaller than 5 MiB")
-	ErrChecksumMismatch = rpc.NewError(rpc.MethodBaseCatalog+104, "checksum of the request differs from that of the parts")
-	ErrSizeMismatch     = rpc.NewError(rpc.MethodBaseCatalog+105, "object size of the request differs from that of the parts")
+	ErrNoSuchUpload     = rpc.NewError("catalog.no_such_upload", "multipart upload does not exist")
+	ErrInvalidPart      = rpc.NewError("catalog.invalid_part", "part does not exist or does not match its ETag or checksum")
+	ErrInvalidPartOrder = rpc.NewError("catalog.invalid_part_order", "part numbers are not in ascending order")
+	ErrPartTooSmall     = rpc.NewError("catalog.part_too_small", "a part other than the last is smaller than 5 MiB")
+	ErrChecksumMismatch = rpc.NewError("catalog.checksum_mismatch", "checksum of the request differs from that of the parts")
+	ErrSizeMismatch     = rpc.NewError("catalog.size_mismatch", "object size of the request differs from that of the parts")
 )
 
 // CompletedPart names one part of a CompleteRequest.

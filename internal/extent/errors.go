@@ -8,15 +8,15 @@ import (
 
 var (
 	// ErrDropped means that the extent no longer exists. Look the version up again.
-	ErrDropped = rpc.NewError(rpc.MethodBaseExtent, "extent was dropped")
+	ErrDropped = rpc.NewError("extent.dropped", "extent was dropped")
 	// ErrUnavailable means that too few drives responded. A retry may succeed.
-	ErrUnavailable = rpc.NewError(rpc.MethodBaseExtent+1, "too few drives are available")
+	ErrUnavailable = rpc.NewError("extent.unavailable", "too few drives are available")
 	// ErrUnrecoverable means that more shards are missing or corrupt than parity can restore.
-	ErrUnrecoverable = rpc.NewError(rpc.MethodBaseExtent+2, "too many shards are missing or corrupt")
+	ErrUnrecoverable = rpc.NewError("extent.unrecoverable", "too many shards are missing or corrupt")
 	// ErrVerificationFailed means that a drive read back other bytes than were written.
-	ErrVerificationFailed = rpc.NewError(rpc.MethodBaseExtent+3, "stored data differs from the written data")
+	ErrVerificationFailed = rpc.NewError("extent.verification_failed", "stored data differs from the written data")
 	// ErrNoSpace means that a drive of the set is full.
-	ErrNoSpace = rpc.NewError(rpc.MethodBaseExtent+4, "drive is full")
+	ErrNoSpace = rpc.NewError("extent.no_space", "drive is full")
 	// ErrClosed means that the Client, Packer, Writer or Reader was closed.
 	ErrClosed = errors.New("extent client is closed")
 )

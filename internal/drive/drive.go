@@ -1,0 +1,144 @@
+package drive
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"syscall"
+)
+
+const (
+	identityName    = "drive.id"
+	identityVersion = 1
+	lockName        = "drive.lock"
+)
+
+// ErrFailed is wrapped by the errors of a drive that was taken out of service.
+var ErrFailed = errors.New("drive has failed")
+
+// Drive is a locked FS with an identity. A device error during a write or sync
+// takes it out of service until it is opened again, because the kernel may have
+// discarded the dirty pages and would report the next sync as a success. A read
+// error does not: it affects only that data, which repair rewrites. Nor does a
+// full filesystem.
+type Drive struct {
+	FS
+	uuid    string
+	lock    io.Closer
+	failure context.Context
+	fail    context.CancelCauseFunc
+}
+
+// Open locks filesystem against other processes, and gives it a random UUID if it has none.
+func Open(filesystem FS) (*Drive, error) {
+	pebbleFS, root := filesystem.GetPebbleFS(".")
+	lock, err := pebbleFS.Lock(pebbleFS.PathJoin(root, lockName))
+	if errors.Is(err, syscall.EAGAIN) {
+		return nil, errors.New("another poolstore process is using the drive")
+	} else if err != nil {
+		return nil, fmt.Errorf("lock drive: %w", err)
+	}
+	uuid, err := ReadFile(filesystem, identityName, identityVersion)
+	if errors.Is(err, fs.ErrNotExist) {
+		uuid = []byte(rand.Text())
+		err = WriteFile(filesystem, identityName, identityVersion, uuid)
+	}
+	if err != nil {
+		return nil, errors.Join(err, lock.Close())
+	}
+	d := &Drive{FS: filesystem, uuid: string(uuid), lock: lock}
+	d.failure, d.fail = context.WithCancelCause(context.Background())
+	return d, nil
+}
+
+// GetUUID returns the identity that the drive received when it was first opened.
+func (d *Drive) GetUUID() string { return d.uuid }
+
+// Close releases the lock.
+func (d *Drive) Close() error { return d.lock.Close() }
+
+// MarkFailed takes the drive out of service.
+func (d *Drive) MarkFailed(cause error) { d.fail(fmt.Errorf("%w: %w", ErrFailed, cause)) }
+
+// Failed returns a channel that is closed when the drive fails.
+func (d *Drive) Failed() <-chan struct{} { return d.failure.Done() }
+
+// Err returns the first cause of failure, or nil.
+func (d *Drive) Err() error {
+	if d.failure.Err() == nil {
+		return nil
+	}
+	return context.Cause(d.failure)
+}
+
+// guardWrite runs an operation that changes the drive, unless the drive has failed.
+func (d *Drive) guardWrite(operation func() error) error {
+	if err := d.Err(); err != nil {
+		return err
+	}
+	err := operation()
+	if err == nil {
+		return d.Err() // a concurrent sync may have consumed this operation's error
+	}
+	if IsDeviceError(err) {
+		d.MarkFailed(err)
+	}
+	return err
+}
+
+// IsDeviceError reports whether err comes from failing hardware or from a
+// filesystem that the kernel has shut down.
+func IsDeviceError(err error) bool {
+	errno, _ := errors.AsType[syscall.Errno](err)
+	return errno == syscall.EIO || errno == syscall.EROFS || errno == syscall.ENODEV || errno == syscall.ENXIO
+}
+
+// Open implements FS.
+func (d *Drive) Open(name string, flags OpenFlags) (File, error) {
+	guarded := &guardedFile{drive: d}
+	if err := d.Err(); err != nil {
+		return nil, err
+	}
+	var err error
+	if guarded.File, err = d.FS.Open(name, flags); err != nil {
+		return nil, d.guardWrite(func() error { return err })
+	}
+	return guarded, nil
+}
+
+// Rename implements FS.
+func (d *Drive) Rename(oldName, newName string) error {
+	return d.guardWrite(func() error { return d.FS.Rename(oldName, newName) })
+}
+
+// MkdirAll implements FS.
+func (d *Drive) MkdirAll(name string) error {
+	return d.guardWrite(func() error { return d.FS.MkdirAll(name) })
+}
+
+// SyncDirectory implements FS.
+func (d *Drive) SyncDirectory(directory string) error {
+	return d.guardWrite(func() error { return d.FS.SyncDirectory(directory) })
+}
+
+type guardedFile struct {
+	File
+	drive *Drive
+}
+
+func (f *guardedFile) WriteAt(data []byte, offset int64) (count int, err error) {
+	err = f.drive.guardWrite(func() error {
+		count, err = f.File.WriteAt(data, offset)
+		return err
+	})
+	return count, err
+}
+
+func (f *guardedFile) Sync() error { return f.drive.guardWrite(f.File.Sync) }
+
+func (f *guardedFile) Truncate(size int64) error {
+	return f.drive.guardWrite(func() error { return f.File.Truncate(size) })
+}

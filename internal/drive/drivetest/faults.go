@@ -1,0 +1,102 @@
+package drivetest
+
+import (
+	"maps"
+	"math/rand/v2"
+	"path"
+	"slices"
+	"syscall"
+)
+
+// Operation is a kind of filesystem call.
+type Operation string
+
+// The operations that a FaultHook sees.
+const (
+	OperationOpen     Operation = "open"
+	OperationRead     Operation = "read"
+	OperationWrite    Operation = "write"
+	OperationSync     Operation = "sync"
+	OperationMetadata Operation = "metadata" // rename, remove, link and mkdir
+)
+
+// FaultHook runs before each operation, with no lock held. It may sleep or block.
+// If it returns an error, the operation fails with that error and has no effect.
+type FaultHook func(operation Operation, name string) error
+
+// SetFaultHook replaces the hook. nil removes it.
+func (f *FS) SetFaultHook(hook FaultHook) { f.hook.Store(&hook) }
+
+// FailOperations makes the given operations, or all if none is given, fail with EIO.
+func (f *FS) FailOperations(operations ...Operation) {
+	f.SetFaultHook(func(operation Operation, _ string) error {
+		if len(operations) == 0 || slices.Contains(operations, operation) {
+			return syscall.EIO
+		}
+		return nil
+	})
+}
+
+// SetCapacity makes writes fail with ENOSPC if they would grow usage past capacityBytes.
+func (f *FS) SetCapacity(capacityBytes int64) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.capacityBytes = capacityBytes
+}
+
+// CrashClone returns what the disk would hold after a power loss now. Each unsynced
+// write is kept, dropped or torn at random; with a nil random, all are dropped.
+// f itself keeps working, so the crashed process can be closed normally once it is
+// disconnected. To roll a disk back, restart on an earlier clone.
+func (f *FS) CrashClone(random *rand.Rand) *FS {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	clones := map[*inode]*inode{}
+	clone := &FS{id: f.id, root: f.root.cloneAfterCrash(random, clones), locks: map[string]bool{}, capacityBytes: f.capacityBytes}
+	for _, node := range clones {
+		clone.usedBytes += int64(len(node.data))
+	}
+	return clone
+}
+
+// ListFiles returns the sorted paths of the non-empty files below directory.
+func (f *FS) ListFiles(directory string) []string {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return appendFiles(nil, directory, f.findInode(directory))
+}
+
+func appendFiles(names []string, name string, node *inode) []string {
+	if node == nil {
+		return names
+	}
+	if len(node.data) > 0 {
+		return append(names, name)
+	}
+	for _, child := range slices.Sorted(maps.Keys(node.entries)) {
+		names = appendFiles(names, path.Join(name, child), node.entries[child])
+	}
+	return names
+}
+
+// FlipBit durably corrupts the byte at offset, modulo the file's size. It returns
+// false if the file is missing or empty.
+func (f *FS) FlipBit(name string, offset int64) bool {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	node := f.findInode(name)
+	if node == nil || len(node.data) == 0 {
+		return false
+	}
+	index, mask := int(offset%int64(len(node.data))), byte(1)<<(offset%8)
+	node.data[index] ^= mask
+	if index < len(node.durableData) {
+		node.durableData[index] ^= mask
+	}
+	for _, unsynced := range node.writes {
+		if relative := index - unsynced.offset; relative >= 0 && relative < len(unsynced.data) {
+			unsynced.data[relative] ^= mask
+		}
+	}
+	return true
+}

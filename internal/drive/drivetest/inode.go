@@ -1,0 +1,105 @@
+package drivetest
+
+import (
+	"maps"
+	"math/rand/v2"
+	"slices"
+)
+
+// sectorBytes is the unit in which a power loss tears writes.
+const sectorBytes = 512
+
+// inode is a file or a directory. It holds its visible state, its durable state
+// and the unsynced changes that lead from the second to the first.
+type inode struct {
+	linkCount int
+
+	data, durableData []byte
+	writes            []write
+
+	entries, durableEntries map[string]*inode // nil for a file
+	// Each element is one atomic change of entries. A nil inode removes the name.
+	entryChanges []map[string]*inode
+}
+
+// write truncates the file to offset if data is nil.
+type write struct {
+	offset int
+	data   []byte
+}
+
+func (w write) applyTo(content []byte) []byte {
+	if end := w.offset + len(w.data); end > len(content) {
+		content = append(content, make([]byte, end-len(content))...)
+	}
+	if w.data == nil {
+		return content[:w.offset]
+	}
+	copy(content[w.offset:], w.data)
+	return content
+}
+
+// applyTornTo applies a random subset of the write's sectors.
+func (w write) applyTornTo(content []byte, random *rand.Rand) []byte {
+	for len(w.data) > 0 {
+		count := min(len(w.data), sectorBytes-w.offset%sectorBytes)
+		if random.IntN(2) == 0 {
+			content = write{w.offset, w.data[:count]}.applyTo(content)
+		}
+		w = write{w.offset + count, w.data[count:]}
+	}
+	return content
+}
+
+func newDirectory() *inode {
+	return &inode{entries: map[string]*inode{}, durableEntries: map[string]*inode{}}
+}
+
+func applyEntryChange(entries, change map[string]*inode) {
+	for name, child := range change {
+		if child == nil {
+			delete(entries, name)
+		} else {
+			entries[name] = child
+		}
+	}
+}
+
+func (n *inode) syncChanges() {
+	for _, unsynced := range n.writes {
+		n.durableData = unsynced.applyTo(n.durableData)
+	}
+	for _, change := range n.entryChanges {
+		applyEntryChange(n.durableEntries, change)
+	}
+	n.writes, n.entryChanges = nil, nil
+}
+
+// cloneAfterCrash returns the durable state plus, unless random is nil, a random
+// part of the unsynced changes. clones preserves hard links.
+func (n *inode) cloneAfterCrash(random *rand.Rand, clones map[*inode]*inode) *inode {
+	if clone := clones[n]; clone != nil {
+		clone.linkCount++
+		return clone
+	}
+	clone := &inode{linkCount: 1, data: slices.Clone(n.durableData), entries: maps.Clone(n.durableEntries)}
+	clones[n] = clone
+	if random != nil {
+		for _, unsynced := range n.writes {
+			switch random.IntN(3) {
+			case 0:
+				clone.data = unsynced.applyTo(clone.data)
+			case 1:
+				clone.data = unsynced.applyTornTo(clone.data, random)
+			}
+		}
+		for _, change := range n.entryChanges[:random.IntN(len(n.entryChanges)+1)] {
+			applyEntryChange(clone.entries, change)
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(clone.entries)) {
+		clone.entries[name] = clone.entries[name].cloneAfterCrash(random, clones)
+	}
+	clone.durableData, clone.durableEntries = slices.Clone(clone.data), maps.Clone(clone.entries)
+	return clone
+}

@@ -1,0 +1,119 @@
+package drive
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
+)
+
+type osFS struct{ root string }
+
+// NewOSFS returns the FS rooted at a directory, which it creates if necessary.
+func NewOSFS(root string) (FS, error) {
+	root, err := filepath.Abs(root)
+	if err != nil {
+		return nil, err
+	}
+	return osFS{root}, makeDirectory(root)
+}
+
+func (o osFS) joinPath(name string) string { return filepath.Join(o.root, name) }
+
+func (o osFS) Open(name string, flags OpenFlags) (File, error) {
+	mode := unix.O_RDWR | unix.O_CLOEXEC
+	if flags&Create != 0 {
+		mode |= unix.O_CREAT
+	}
+	// os.OpenFile would spend four more system calls on the network poller.
+	path := o.joinPath(name)
+	var descriptor int
+	err := retryInterrupted("open", path, func() (err error) {
+		descriptor, err = openDescriptor(path, mode, flags&Direct != 0)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return osFile{os.NewFile(uintptr(descriptor), path)}, nil
+}
+
+func (o osFS) Remove(name string) error    { return os.Remove(o.joinPath(name)) }
+func (o osFS) RemoveAll(name string) error { return os.RemoveAll(o.joinPath(name)) }
+func (o osFS) MkdirAll(name string) error  { return makeDirectory(o.joinPath(name)) }
+
+func (o osFS) Rename(oldName, newName string) error {
+	return os.Rename(o.joinPath(oldName), o.joinPath(newName))
+}
+
+func (o osFS) List(directory string) ([]string, error) {
+	entries, err := os.ReadDir(o.joinPath(directory))
+	names := make([]string, len(entries))
+	for index, entry := range entries {
+		names[index] = entry.Name()
+	}
+	return names, err
+}
+
+func (o osFS) SyncDirectory(directory string) error { return syncDirectory(o.joinPath(directory)) }
+
+func (o osFS) GetUsage() (Usage, error) {
+	usage, err := vfs.Default.GetDiskUsage(o.root)
+	if err != nil {
+		return Usage{}, &fs.PathError{Op: "statfs", Path: o.root, Err: err}
+	}
+	var status unix.Stat_t
+	err = retryInterrupted("stat", o.root, func() error { return unix.Stat(o.root, &status) })
+	return Usage{TotalBytes: int64(usage.TotalBytes), AvailableBytes: int64(usage.AvailBytes), FilesystemID: uint64(status.Dev)}, err
+}
+
+func (o osFS) GetPebbleFS(directory string) (vfs.FS, string) {
+	return vfs.Default, o.joinPath(directory)
+}
+
+func makeDirectory(path string) error {
+	err := os.Mkdir(path, 0o700)
+	if errors.Is(err, fs.ErrNotExist) {
+		if err = makeDirectory(filepath.Dir(path)); err == nil {
+			err = os.Mkdir(path, 0o700)
+		}
+	}
+	if err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	// An existing directory is synced too: its creator may have crashed before syncing it.
+	return syncDirectory(filepath.Dir(path))
+}
+
+func syncDirectory(path string) error {
+	directory, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}
+
+func retryInterrupted(operation, path string, call func() error) error {
+	for {
+		err := call()
+		if err == nil {
+			return nil
+		}
+		if !errors.Is(err, unix.EINTR) {
+			return &fs.PathError{Op: operation, Path: path, Err: err}
+		}
+	}
+}
+
+type osFile struct{ *os.File }
+
+func (f osFile) Size() (int64, error) {
+	info, err := f.Stat()
+	if err != nil {
+		return 0, err
+	}
+	return info.Size(), nil
+}

@@ -1,0 +1,16 @@
+package drive
+
+import "golang.org/x/sys/unix"
+
+func openDescriptor(path string, mode int, direct bool) (int, error) {
+	descriptor, err := unix.Open(path, mode, 0o600)
+	if err == nil && direct {
+		if _, err = unix.FcntlInt(uintptr(descriptor), unix.F_NOCACHE, 1); err != nil {
+			_ = unix.Close(descriptor)
+		}
+	}
+	return descriptor, err
+}
+
+// Preallocate does nothing: macOS is supported for development only.
+func (osFile) Preallocate(_, _ int64) error { return nil }

@@ -1,0 +1,61 @@
+package rpctest
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/rpc"
+)
+
+// ClusterID is the cluster ID of a Cluster's transports.
+const ClusterID = "test"
+
+// Cluster is a Network with connected transports whose node IDs start at 1.
+type Cluster struct {
+	*Network
+	// Transports holds the transport of node ID at index ID-1.
+	Transports []*rpc.Transport
+	test       testing.TB
+	nodes      *clustermap.Map
+}
+
+// GetAddress returns the address of a Cluster's node, which names it in faults.
+func GetAddress(node clustermap.NodeID) string { return fmt.Sprintf("node-%d:9001", node) }
+
+// NewCluster starts nodeCount transports, which are closed when the test ends.
+func NewCluster(test testing.TB, nodeCount int) *Cluster {
+	c := &Cluster{Network: NewNetwork(1), test: test, nodes: &clustermap.Map{ClusterID: ClusterID}}
+	for index := range nodeCount {
+		id := clustermap.NodeID(index + 1)
+		c.nodes.Nodes = append(c.nodes.Nodes, clustermap.Node{ID: id, Name: fmt.Sprintf("node-%d", id), Address: GetAddress(id)})
+	}
+	for _, node := range c.nodes.Nodes {
+		c.Transports = append(c.Transports, c.startTransport(node.ID))
+	}
+	return c
+}
+
+func (c *Cluster) startTransport(node clustermap.NodeID) *rpc.Transport {
+	transport, err := rpc.NewTransport(rpc.Config{Network: c.NewHost(GetAddress(node))})
+	require.NoError(c.test, err)
+	c.test.Cleanup(func() { require.NoError(c.test, transport.Close()) })
+	transport.SetIdentity(ClusterID, node, staticDirectory{c.nodes})
+	return transport
+}
+
+// GetTransport returns the current transport of node.
+func (c *Cluster) GetTransport(node clustermap.NodeID) *rpc.Transport { return c.Transports[node-1] }
+
+// RestartNode disconnects the node's transport and returns a new one without handlers.
+func (c *Cluster) RestartNode(node clustermap.NodeID) *rpc.Transport {
+	c.Transports[node-1] = c.startTransport(node)
+	return c.Transports[node-1]
+}
+
+type staticDirectory struct{ nodes *clustermap.Map }
+
+func (d staticDirectory) GetMap() *clustermap.Map { return d.nodes }
+func (d staticDirectory) RequestRefresh()         {}
