@@ -32,7 +32,7 @@ type PutRequest struct {
 	Conditions catalog.Conditions // ignored for a part
 	Upload     record.Sequence
 	PartNumber uint16
-	Size       int64
+	Size       int64 // negative if unknown
 	Body       BodyReader
 }
 

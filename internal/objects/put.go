@@ -1,0 +1,91 @@
+package objects
+
+import (
+	"context"
+	"crypto/md5"
+	"errors"
+	"fmt"
+	"hash"
+	"io"
+
+	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/checksum"
+	"github.com/poolstore/poolstore/internal/record"
+)
+
+// Put stores a body and commits it as a version or a part.
+func (s *Service) Put(ctx context.Context, request *PutRequest) (result catalog.PutResult, err error) {
+	err = s.storeBody(ctx, request.Target, request.Body, request.Size, func(body storedBody) (err error) {
+		put := catalog.PutRequest{Target: request.Target, Body: body.Body}
+		put.Immutable = record.Immutable{Size: body.size, BodyCRC: body.crc}
+		put.Immutable.MD5, put.Immutable.Checksum = request.Body.GetDigests()
+		result = catalog.PutResult{ETag: put.Immutable.ETag(), Size: body.size, Checksum: put.Immutable.Checksum}
+		if !request.Upload.IsZero() {
+			result.WriteResult, err = s.PutPart(ctx, &put, request.Upload, request.PartNumber)
+			return err
+		}
+		put.Immutable.Headers, put.Mutable, put.Conditions = request.Headers, request.Mutable, request.Conditions
+		result.WriteResult, err = s.PutVersion(ctx, &put)
+		return err
+	})
+	return result, err
+}
+
+// Copy is Put with a body read from another version. The new version shares no
+// bytes with its source, because the two keys move independently.
+func (s *Service) Copy(ctx context.Context, request *CopyRequest) (catalog.PutResult, error) {
+	source, err := s.OpenBody(ctx, request.Source, request.Offset, request.Size)
+	if err != nil {
+		return catalog.PutResult{}, err
+	}
+	put := request.PutRequest
+	put.Body = NewBodyReader(source, request.Algorithm)
+	result, err := s.Put(ctx, &put)
+	return result, errors.Join(err, source.Close())
+}
+
+// CopyToOwner stores the body of a version or a part in the set that owns its key,
+// checks it against the CRC taken at upload, and then calls commit. It calls commit
+// again, with another body, if the owner has changed.
+func (s *Service) CopyToOwner(ctx context.Context, version *catalog.Version, commit func(catalog.Body) error) error {
+	source, err := s.OpenBody(ctx, version, 0, version.Size)
+	if err != nil {
+		return err
+	}
+	target := catalog.Target{Bucket: version.Bucket, Key: version.Key}
+	err = s.storeBody(ctx, target, source, version.Size, func(body storedBody) error { return commit(body.Body) })
+	return errors.Join(err, source.Close())
+}
+
+func checkCRC(actual, expected uint64) error {
+	if actual != expected {
+		return fmt.Errorf("%w: CRC %016x, expected %016x", ErrCorruptBody, actual, expected)
+	}
+	return nil
+}
+
+type digestReader struct {
+	io.Reader
+	algorithm record.ChecksumAlgorithm
+	md5       hash.Hash
+	checksum  hash.Hash // nil for record.ChecksumNone
+}
+
+// NewBodyReader returns a BodyReader that computes the digests of a trusted source.
+func NewBodyReader(source io.Reader, algorithm record.ChecksumAlgorithm) BodyReader {
+	reader := &digestReader{algorithm: algorithm, md5: md5.New()}
+	reader.Reader = io.TeeReader(source, reader.md5)
+	if algorithm != record.ChecksumNone {
+		reader.checksum = checksum.New(algorithm)
+		reader.Reader = io.TeeReader(reader.Reader, reader.checksum)
+	}
+	return reader
+}
+
+func (r *digestReader) GetDigests() (md5Sum [16]byte, value record.Checksum) {
+	r.md5.Sum(md5Sum[:0])
+	if r.checksum != nil {
+		value = record.Checksum{Algorithm: r.algorithm, Value: r.checksum.Sum(nil)}
+	}
+	return md5Sum, value
+}

@@ -1,0 +1,158 @@
+package objects
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/checksum"
+	"github.com/poolstore/poolstore/internal/record"
+)
+
+// maxReadFailures limits consecutive failures at one offset of one location.
+const maxReadFailures = 2
+
+// OpenBody streams length bytes of a version's body from offset, from its extents
+// or its tier. If the body is moved, compacted or transitioned meanwhile, the
+// reader looks the version up again and continues at the same offset. A read of the
+// whole body withholds its last bytes unless it matches the CRC taken at upload.
+func (s *Service) OpenBody(ctx context.Context, version *catalog.Version, offset, length int64) (io.ReadCloser, error) {
+	if offset < 0 || length < 0 || length > version.Size-offset {
+		return nil, fmt.Errorf("%w: offset %d and length %d exceed a body of %d bytes", catalog.ErrInvalidRequest, offset, length, version.Size)
+	}
+	return &bodyReader{service: s, ctx: ctx, version: version, offset: offset, end: offset + length, isWhole: length == version.Size}, nil
+}
+
+type bodyReader struct {
+	service      *Service
+	ctx          context.Context
+	version      *catalog.Version
+	stream       io.ReadCloser // positioned at offset; nil until needed
+	offset, end  int64
+	isWhole      bool
+	crc          uint64
+	failureCount int
+	err          error // ends the read; no other location can help
+}
+
+func (r *bodyReader) Read(dst []byte) (count int, _ error) {
+	for r.err == nil && r.offset < r.end && count == 0 && len(dst) > 0 {
+		err := r.openStream()
+		if err == nil {
+			count, err = r.stream.Read(dst[:min(int64(len(dst)), r.end-r.offset)])
+			if r.err = r.advanceOffset(dst[:count]); r.err != nil {
+				return 0, r.err
+			}
+		}
+		if err != nil && r.offset < r.end {
+			r.err = r.prepareRetry(err)
+		}
+	}
+	if r.err == nil && r.offset == r.end && count == 0 {
+		return 0, io.EOF
+	}
+	return count, r.err
+}
+
+// WriteTo lets an extent reader pass its buffers to dst without a copy.
+func (r *bodyReader) WriteTo(dst io.Writer) (written int64, _ error) {
+	sink := writerFunc(func(data []byte) (count int, _ error) {
+		if r.err = r.advanceOffset(data); r.err == nil {
+			count, r.err = dst.Write(data)
+			written += int64(count)
+		}
+		return count, r.err
+	})
+	for r.err == nil && r.offset < r.end {
+		err := r.openStream()
+		if err == nil {
+			_, err = io.Copy(sink, r.stream)
+		}
+		if r.err == nil && r.offset < r.end {
+			r.err = r.prepareRetry(err)
+		}
+	}
+	return written, r.err
+}
+
+func (r *bodyReader) Close() error {
+	stream := r.stream
+	if r.stream = nil; stream == nil {
+		return nil
+	}
+	return stream.Close()
+}
+
+func (r *bodyReader) advanceOffset(data []byte) error {
+	if len(data) == 0 {
+		return nil
+	}
+	r.offset += int64(len(data))
+	r.failureCount = 0
+	if r.offset > r.end {
+		return fmt.Errorf("%w: read past offset %d", ErrCorruptBody, r.end)
+	}
+	if r.isWhole {
+		if r.crc = checksum.UpdateCRC64(r.crc, data); r.offset == r.end {
+			return checkCRC(r.crc, r.version.BodyCRC)
+		}
+	}
+	return nil
+}
+
+func (r *bodyReader) isRemote() bool { return r.version.IsTiered() && len(r.version.Location) == 0 }
+
+func (r *bodyReader) openStream() error {
+	version, length := r.version, r.end-r.offset
+	switch {
+	case r.stream != nil:
+	case version.Body != nil:
+		r.stream = io.NopCloser(bytes.NewReader(version.Body[r.offset:r.end]))
+	case r.isRemote():
+		client, err := r.service.tiers.GetClient(version.Remote.Tier)
+		if err == nil {
+			r.stream, err = client.Open(r.ctx, version.Remote.Object, r.offset, length)
+		}
+		return err
+	default:
+		r.stream = r.service.extents.NewReader(r.ctx, version.BodySet, version.Location.Slice(r.offset, length))
+	}
+	return nil
+}
+
+// prepareRetry looks the version up again after its stream has ended early because
+// of cause. It returns an error if the read must fail.
+func (r *bodyReader) prepareRetry(cause error) error {
+	if cause == nil || cause == io.EOF {
+		cause = fmt.Errorf("body ended at offset %d, expected %d", r.offset, r.end)
+	}
+	if cause = errors.Join(cause, r.Close()); r.isRemote() {
+		cause = fmt.Errorf("%w: %w", ErrTierUnavailable, cause)
+	}
+	if r.ctx.Err() != nil || r.version.Kind == record.KindPart {
+		return cause
+	}
+	previous := r.version
+	current, err := r.service.GetVersion(r.ctx, &catalog.GetRequest{
+		Target:  catalog.Target{Bucket: previous.Bucket, Key: previous.Key},
+		Version: catalog.Selector{Sequence: previous.Sequence},
+	})
+	if err != nil {
+		return fmt.Errorf("look the version up after a failed read (%v): %w", cause, err)
+	}
+	if r.version = current; current.BodySet == previous.BodySet && slices.Equal(current.Location, previous.Location) {
+		r.failureCount++
+	}
+	if r.failureCount >= maxReadFailures {
+		return cause
+	}
+	return nil
+}
+
+type writerFunc func([]byte) (int, error)
+
+func (f writerFunc) Write(data []byte) (int, error) { return f(data) }

@@ -1,0 +1,176 @@
+package objects
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/checksum"
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/extent"
+	"github.com/poolstore/poolstore/internal/rpc"
+)
+
+const (
+	maxMediumBodyBytes = 8 << 20
+	maxBufferedBytes   = 256 << 20
+	// After bufferWaitTimeout a medium body is streamed, so slow clients that hold
+	// all buffers cannot block other writes.
+	bufferWaitTimeout = 2 * time.Second
+	copyBufferBytes   = 256 << 10
+	// Each further attempt follows a handoff of the key or the loss of an extent.
+	maxStoreAttempts = 16
+)
+
+type storedBody struct {
+	catalog.Body
+	size int64
+	crc  uint64
+}
+
+// storeBody reads source to its end, stores it in the set that owns target and
+// calls commit. size is negative if unknown. There are three paths:
+//
+//   - A small body travels with its record to the owner's leader.
+//   - A medium body is appended to a shared extent by a member of the set.
+//   - A large body streams into an extent of its own, in constant memory.
+//
+// If commit rejects the location, the body is stored again and commit is repeated.
+func (s *Service) storeBody(ctx context.Context, target catalog.Target, source io.Reader, size int64, commit func(storedBody) error) error {
+	if size >= 0 && size <= catalog.MaxSmallBodyBytes {
+		return s.bufferAndStore(ctx, target, source, size, size, commit)
+	}
+	capacity := size
+	if size < 0 {
+		capacity = maxMediumBodyBytes
+	}
+	if capacity > maxMediumBodyBytes || !s.reserveBuffer(ctx, capacity) {
+		return s.streamAndCommit(ctx, target, source, size, commit)
+	}
+	defer s.bufferBytes.Release(capacity)
+	return s.bufferAndStore(ctx, target, source, size, capacity, commit)
+}
+
+func (s *Service) reserveBuffer(ctx context.Context, capacity int64) bool {
+	ctx, cancel := context.WithTimeout(ctx, bufferWaitTimeout)
+	defer cancel()
+	return s.bufferBytes.Acquire(ctx, capacity) == nil
+}
+
+func (s *Service) bufferAndStore(ctx context.Context, target catalog.Target, source io.Reader, size, capacity int64, commit func(storedBody) error) error {
+	// The extra byte lets the last Read return io.EOF, which proves the body valid.
+	buffer := rpc.GetBuffer(int(capacity) + 1)
+	length, isEnd, err := fillBuffer(source, buffer)
+	switch {
+	case err != nil:
+		return err
+	case size >= 0 && int64(length) != size:
+		return fmt.Errorf("%w of %d bytes", ErrIncompleteBody, size)
+	case !isEnd:
+		return s.streamAndCommit(ctx, target, io.MultiReader(bytes.NewReader(buffer), source), size, commit)
+	}
+	data := buffer[:length]
+	body := storedBody{size: int64(length), crc: checksum.ComputeCRC64(data)}
+	if length <= catalog.MaxSmallBodyBytes {
+		body.Data = data
+		err = commit(body)
+	} else {
+		err = s.packAndCommit(ctx, target, data, body, commit)
+	}
+	if err == nil { // after a cancellation, a packer may still read the buffer
+		rpc.ReleaseBuffer(buffer)
+	}
+	return err
+}
+
+func (s *Service) packAndCommit(ctx context.Context, target catalog.Target, data []byte, body storedBody, commit func(storedBody) error) error {
+	for attempt := 1; ; attempt++ {
+		slot, owner := s.GetOwner(target.Bucket, target.Key)
+		location, node, err := s.packers.appendBody(ctx, owner, slot, data)
+		if err == nil {
+			body.Set, body.Location = owner, location
+			if err = commit(body); !isBodyRejected(err) {
+				return err
+			}
+			if errors.Is(err, catalog.ErrInvalidLocation) {
+				s.packers.abandonLocation(ctx, node, owner, location)
+			}
+		} else if _, currentOwner := s.GetOwner(target.Bucket, target.Key); currentOwner == owner {
+			return err
+		}
+		if attempt == maxStoreAttempts {
+			return fmt.Errorf("%w: %d attempts to store the body failed: %w", catalog.ErrUnavailable, attempt, err)
+		}
+	}
+}
+
+func (s *Service) streamAndCommit(ctx context.Context, target catalog.Target, source io.Reader, size int64, commit func(storedBody) error) error {
+	writer, body, err := s.writeExtent(ctx, target, source, size)
+	// An open writer keeps its extent, and so its pool, readable until the record is committed.
+	defer func() { writer.Close() }()
+	for attempt := 1; err == nil; attempt++ {
+		if err = commit(body); !isBodyRejected(err) {
+			return err
+		}
+		if attempt == maxStoreAttempts {
+			return fmt.Errorf("%w: %d attempts to store the body failed: %w", catalog.ErrUnavailable, attempt, err)
+		}
+		rejectedWriter, rejected := writer, body
+		reader := s.extents.NewReader(ctx, rejected.Set, rejected.Location)
+		writer, body, err = s.writeExtent(ctx, target, reader, rejected.size)
+		err = errors.Join(err, reader.Close())
+		rejectedWriter.Close()
+		if err != nil {
+			return fmt.Errorf("%w: copy the body from set %d: %w", catalog.ErrUnavailable, rejected.Set, err)
+		}
+		err = checkCRC(body.crc, rejected.crc)
+	}
+	return err
+}
+
+// writeExtent streams source into the owner's extents. The caller closes the writer, also after an error.
+func (s *Service) writeExtent(ctx context.Context, target catalog.Target, source io.Reader, size int64) (writer *extent.Writer, body storedBody, err error) {
+	slot, owner := s.GetOwner(target.Bucket, target.Key)
+	writer = s.extents.NewWriter(ctx, owner, clustermap.SlotRange{First: slot, Last: slot}, max(size, 0))
+	buffer := rpc.GetBuffer(copyBufferBytes)
+	defer rpc.ReleaseBuffer(buffer)
+	for length, isEnd := 0, false; !isEnd; {
+		if length, isEnd, err = fillBuffer(source, buffer); err != nil {
+			return writer, body, err
+		}
+		body.size += int64(length)
+		body.crc = checksum.UpdateCRC64(body.crc, buffer[:length])
+		if _, err = writer.Write(buffer[:length]); err != nil {
+			return writer, body, err
+		}
+	}
+	if size >= 0 && body.size != size {
+		return writer, body, fmt.Errorf("%w of %d bytes", ErrIncompleteBody, size)
+	}
+	body.Set = owner
+	body.Location, err = writer.Finish()
+	return writer, body, err
+}
+
+// fillBuffer differs from io.ReadFull in that it passes on source's own io.ErrUnexpectedEOF.
+func fillBuffer(source io.Reader, buffer []byte) (length int, isEnd bool, err error) {
+	for length < len(buffer) {
+		count, err := source.Read(buffer[length:])
+		length += count
+		if err == io.EOF {
+			return length, true, nil
+		}
+		if err != nil {
+			return length, false, fmt.Errorf("read body: %w", err)
+		}
+	}
+	return length, false, nil
+}
+
+func isBodyRejected(err error) bool {
+	return errors.Is(err, catalog.ErrBodyInWrongSet) || errors.Is(err, catalog.ErrInvalidLocation)
+}
