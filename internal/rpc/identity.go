@@ -86,12 +86,12 @@ func (i *identity) checkPeer(peer hello, current *clustermap.Map) error {
 }
 
 // isFenced reports whether a node was evicted or removed. IDs only increase, so an
-// ID above all known ones belongs to a node of a newer map.
+// ID above the last assigned one belongs to a node of a newer map.
 func isFenced(current *clustermap.Map, id clustermap.NodeID) bool {
 	if node := current.GetNode(id); node != nil {
 		return node.Evicted
 	}
-	return len(current.Nodes) > 0 && id < current.Nodes[len(current.Nodes)-1].ID
+	return id <= current.LastIDs.Node
 }
 
 func (i *identity) resolveAddress(id clustermap.NodeID) (string, error) {

@@ -1,0 +1,119 @@
+package drive_test
+
+import (
+	"bytes"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/stretchr/testify/require"
+
+	"github.com/poolstore/poolstore/internal/drive"
+	"github.com/poolstore/poolstore/internal/drive/drivetest"
+)
+
+func TestBothFilesystemsBehaveAlike(t *testing.T) {
+	disk, err := drive.NewOSFS(t.TempDir() + "/new/drive")
+	require.NoError(t, err)
+	for _, filesystem := range []drive.FS{disk, drivetest.NewFS()} {
+		_, err := filesystem.Open("a/b/file", drive.Create)
+		require.ErrorIs(t, err, fs.ErrNotExist)
+		require.NoError(t, filesystem.MkdirAll("a/b"))
+		file, err := filesystem.Open("a/b/file", drive.Create|drive.Direct)
+		require.NoError(t, err)
+		written, read := drive.AllocateAligned(drive.BlockSize), drive.GetBuffer(drive.BlockSize)
+		copy(written, "content")
+		require.NoError(t, file.Preallocate(0, 1<<20))
+		_, err = file.WriteAt(written, drive.BlockSize)
+		require.NoError(t, err)
+		require.NoError(t, file.Sync())
+		_, err = file.ReadAt(read, drive.BlockSize)
+		require.NoError(t, err)
+		require.Equal(t, written, read)
+		size, err := file.Size()
+		require.NoError(t, err)
+		require.EqualValues(t, 2*drive.BlockSize, size)
+		require.NoError(t, file.Close())
+
+		require.NoError(t, filesystem.Rename("a/b/file", "a/moved"))
+		names, err := filesystem.List("a")
+		require.NoError(t, err)
+		require.Equal(t, []string{"b", "moved"}, names)
+		require.NoError(t, filesystem.RemoveAll("a"))
+		require.ErrorIs(t, filesystem.Remove("a/moved"), fs.ErrNotExist)
+	}
+}
+
+func TestWriteFileIsAtomicAtEveryCrashPoint(t *testing.T) {
+	filesystem, random := drivetest.NewFS(), rand.New(rand.NewPCG(1, 2))
+	oldContent, newContent := bytes.Repeat([]byte("old"), 900), bytes.Repeat([]byte("new"), 700)
+	require.NoError(t, drive.WriteFile(filesystem, "state/file", 1, oldContent))
+	filesystem.SetFaultHook(func(drivetest.Operation, string) error {
+		for range 20 {
+			content, err := drive.ReadFile(filesystem.CrashClone(random), "state/file", 1)
+			require.NoError(t, err)
+			require.Contains(t, [][]byte{oldContent, newContent}, content)
+		}
+		return nil
+	})
+	require.NoError(t, drive.WriteFile(filesystem, "state/file", 1, newContent))
+
+	filesystem = filesystem.CrashClone(nil)
+	content, err := drive.ReadFile(filesystem, "state/file", 1)
+	require.NoError(t, err)
+	require.Equal(t, newContent, content)
+	_, err = drive.ReadFile(filesystem, "state/file", 2)
+	require.ErrorIs(t, err, drive.ErrUnknownVersion)
+	require.True(t, filesystem.FlipBit("state/file", 1000))
+	_, err = drive.ReadFile(filesystem, "state/file", 1)
+	require.ErrorIs(t, err, drive.ErrCorrupt)
+}
+
+func TestDriveIsLockedAndKeepsItsIdentity(t *testing.T) {
+	filesystem := drivetest.NewFS()
+	first, err := drive.Open(filesystem)
+	require.NoError(t, err)
+	_, err = drive.Open(filesystem)
+	require.ErrorContains(t, err, "another poolstore process")
+	second, err := drive.Open(filesystem.CrashClone(nil))
+	require.NoError(t, err)
+	require.Equal(t, first.GetUUID(), second.GetUUID())
+}
+
+func TestFailedSyncFailsTheDriveButAFullDiskDoesNot(t *testing.T) {
+	filesystem := drivetest.NewFS()
+	opened, err := drive.Open(filesystem)
+	require.NoError(t, err)
+	filesystem.SetCapacity(1000)
+	require.ErrorIs(t, drive.WriteFile(opened, "file", 1, make([]byte, 2000)), syscall.ENOSPC)
+	require.NoError(t, drive.WriteFile(opened, "file", 1, nil))
+
+	filesystem.FailOperations(drivetest.OperationSync)
+	require.ErrorIs(t, drive.WriteFile(opened, "file", 1, nil), syscall.EIO)
+	filesystem.SetFaultHook(nil)
+	require.ErrorIs(t, drive.WriteFile(opened, "file", 1, nil), drive.ErrFailed)
+}
+
+func TestPebbleKeepsExactlyItsFlushedDataAfterPowerLoss(t *testing.T) {
+	filesystem, random := drivetest.NewFS(), rand.New(rand.NewPCG(3, 4))
+	for round := range 20 {
+		pebbleFS, directory := filesystem.GetPebbleFS("catalog/db")
+		database, err := pebble.Open(directory, &pebble.Options{FS: pebbleFS, DisableWAL: true})
+		require.NoError(t, err)
+		for earlier := range round {
+			_, closer, err := database.Get(fmt.Append(nil, earlier))
+			require.NoError(t, err)
+			require.NoError(t, closer.Close())
+		}
+		_, _, err = database.Get([]byte("unflushed"))
+		require.ErrorIs(t, err, pebble.ErrNotFound)
+		require.NoError(t, database.Set(fmt.Append(nil, round), nil, pebble.NoSync))
+		require.NoError(t, database.Flush())
+		require.NoError(t, database.Set([]byte("unflushed"), nil, pebble.NoSync))
+		filesystem = filesystem.CrashClone(random)
+		require.NoError(t, database.Close())
+	}
+}
