@@ -112,6 +112,9 @@ func (v *Verifier) ReadSignedRequest(request *http.Request, maxBodyBytes int64) 
 	if err != nil {
 		return nil, nil, err
 	}
+	if body.Size < 0 {
+		return nil, nil, ErrMissingLength
+	}
 	if body.Size > maxBodyBytes {
 		return nil, nil, fmt.Errorf("%w: body of %d bytes exceeds the limit of %d", ErrInvalidArgument, body.Size, maxBodyBytes)
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"hash"
 	"io"
+	"math"
 	"net/http"
 	"strconv"
 	"strings"
@@ -27,7 +28,7 @@ const (
 // byte only after the length and every signature have been verified: a caller that has
 // received Size > 0 bytes, or io.EOF, has the authentic body.
 type Body struct {
-	// Size is the declared length after decoding.
+	// Size is the declared length after decoding, or -1 for a chunked transfer that declares none.
 	Size int64
 
 	source       io.Reader
@@ -57,10 +58,9 @@ func (i *Identity) OpenBody(request *http.Request) (*Body, error) {
 		}
 		body.digest, body.expectedHash = sha256.New(), strings.ToLower(i.payloadHash)
 	}
-	if body.Size < 0 {
-		return nil, ErrMissingLength
+	if body.remaining = body.Size; body.Size < 0 {
+		body.remaining = math.MaxInt64
 	}
-	body.remaining = body.Size
 	return body, nil
 }
 
@@ -79,14 +79,14 @@ func (b *Body) Read(buffer []byte) (int, error) {
 		}
 	}
 	switch {
-	case b.remaining == 0 && (err == nil || err == io.EOF):
+	case b.remaining == 0 && (err == nil || err == io.EOF), b.Size < 0 && err == io.EOF:
 		if b.err = b.verifyEnd(); b.err == nil {
 			b.err = io.EOF
 			return count, io.EOF
 		}
 	case err == nil:
 		return count, nil
-	case err == io.EOF || errors.Is(err, io.ErrUnexpectedEOF):
+	case b.Size >= 0 && (err == io.EOF || errors.Is(err, io.ErrUnexpectedEOF)):
 		b.err = fmt.Errorf("%w: received %d of %d bytes", ErrIncompleteBody, b.Size-b.remaining, b.Size)
 	default:
 		b.err = err

@@ -74,6 +74,7 @@ type LifecycleRule struct {
 	ID                    string
 	Enabled               bool
 	Prefix                string
+	LegacyPrefix          bool // the client gave Prefix without a Filter element
 	Tags                  []Pair
 	SizeGreaterThan       *int64
 	SizeLessThan          *int64

@@ -1,0 +1,78 @@
+package s3api
+
+import (
+	"cmp"
+	"context"
+	"sync/atomic"
+
+	"golang.org/x/sync/semaphore"
+)
+
+const (
+	// unreservedBytes is the memory that every admitted request may use without a reservation.
+	// Small requests therefore never wait behind large ones.
+	unreservedBytes = 64 << 10
+	// streamBufferBytes estimates the memory of one streamed body, whatever its size.
+	streamBufferBytes = 16 << 20
+	// listEntryBytes estimates the memory of one entry of a listing.
+	listEntryBytes = 2 << 10
+)
+
+// admission bounds the memory of the requests in progress at
+// maxRequests*unreservedBytes + maxBufferBytes.
+type admission struct {
+	maxRequests    int64
+	maxBufferBytes int64
+	requestCount   atomic.Int64
+	buffers        *semaphore.Weighted
+}
+
+func newAdmission(maxRequests int, maxBufferBytes int64) *admission {
+	maxBufferBytes = cmp.Or(maxBufferBytes, defaultMaxBufferBytes)
+	return &admission{
+		maxRequests:    int64(cmp.Or(maxRequests, defaultMaxRequests)),
+		maxBufferBytes: maxBufferBytes,
+		buffers:        semaphore.NewWeighted(maxBufferBytes),
+	}
+}
+
+// admitRequest counts a request. Unless it fails, the caller must call releaseRequest.
+func (a *admission) admitRequest() error {
+	if a.requestCount.Add(1) > a.maxRequests {
+		a.requestCount.Add(-1)
+		return errSlowDown
+	}
+	return nil
+}
+
+// reserveMemory reserves byteCount bytes until the request ends.
+func (a *admission) reserveMemory(r *request, byteCount int64) error {
+	if byteCount <= unreservedBytes {
+		return nil
+	}
+	byteCount = min(byteCount, a.maxBufferBytes-r.reservedBytes)
+	if !a.buffers.TryAcquire(byteCount) {
+		ctx, cancel := context.WithTimeout(r.Context(), bufferWaitTimeout)
+		defer cancel()
+		if a.buffers.Acquire(ctx, byteCount) != nil {
+			return errSlowDown
+		}
+	}
+	r.reservedBytes += byteCount
+	return nil
+}
+
+// reserveStream reserves the memory to transfer a body of size bytes; a negative size is unknown.
+func (a *admission) reserveStream(r *request, size int64) error {
+	if size < 0 {
+		size = streamBufferBytes
+	}
+	return a.reserveMemory(r, min(size, streamBufferBytes))
+}
+
+func (a *admission) releaseRequest(r *request) {
+	if r.reservedBytes > 0 {
+		a.buffers.Release(r.reservedBytes)
+	}
+	a.requestCount.Add(-1)
+}

@@ -1,0 +1,99 @@
+package s3api
+
+import (
+	"net/http"
+	"slices"
+	"strings"
+
+	"golang.org/x/net/http/httpguts"
+
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/objects"
+)
+
+const (
+	userMetadataPrefix   = "x-amz-meta-"
+	standardStorageClass = "STANDARD"
+	defaultContentType   = "binary/octet-stream"
+)
+
+// standardHeaders are the headers that a version keeps in addition to its user metadata.
+var standardHeaders = [...]string{
+	"Cache-Control", "Content-Disposition", "Content-Encoding", "Content-Language", "Content-Type", "Expires",
+	"X-Amz-Website-Redirect-Location",
+}
+
+// parseAttributes returns the headers, tags and locks that a request attaches to a new version.
+func (h *Handler) parseAttributes(r *request) (attributes objects.Attributes, err error) {
+	if class := r.getHeader("X-Amz-Storage-Class"); class != "" && class != standardStorageClass {
+		return attributes, errInvalidStorageClass.withMessage("New versions are STANDARD, not %q; a lifecycle rule moves them to a tier.", class)
+	}
+	if attributes.Headers, err = parseStoredHeaders(r.Header); err != nil {
+		return attributes, err
+	}
+	if attributes.Mutable.Tags, err = parseTaggingHeader(r.getHeader("X-Amz-Tagging")); err != nil {
+		return attributes, err
+	}
+	err = h.parseLockHeaders(r, &attributes.Mutable)
+	return attributes, err
+}
+
+func parseStoredHeaders(header http.Header) ([]clustermap.Pair, error) {
+	var pairs []clustermap.Pair
+	var userBytes, totalBytes int
+	for canonicalName, values := range header {
+		if !strings.HasPrefix(canonicalName, "X-Amz-Meta-") && !slices.Contains(standardHeaders[:], canonicalName) {
+			continue
+		}
+		name, value := strings.ToLower(canonicalName), strings.Join(values, ",")
+		// Query strings and forms can carry bytes that no header can.
+		if !httpguts.ValidHeaderFieldName(name) || !httpguts.ValidHeaderFieldValue(value) {
+			return nil, errInvalidArgument.withMessage("The name or value of %q is not valid in an HTTP header.", name)
+		}
+		if name == "content-encoding" {
+			value = removeChunkedEncoding(value)
+		}
+		if strings.HasPrefix(name, userMetadataPrefix) {
+			userBytes += len(name) - len(userMetadataPrefix) + len(value)
+		} else if value == "" {
+			continue
+		}
+		totalBytes += len(name) + len(value)
+		pairs = append(pairs, clustermap.Pair{Name: name, Value: value})
+	}
+	if userBytes > maxUserMetadataBytes || totalBytes > maxStoredHeaderBytes {
+		return nil, errMetadataTooLarge.withMessage("The user metadata has %d bytes and all stored headers have %d; the limits are %d and %d.",
+			userBytes, totalBytes, maxUserMetadataBytes, maxStoredHeaderBytes)
+	}
+	slices.SortFunc(pairs, comparePairNames)
+	return pairs, nil
+}
+
+func comparePairNames(left, right clustermap.Pair) int { return strings.Compare(left.Name, right.Name) }
+
+func removeChunkedEncoding(contentEncoding string) string {
+	encodings := splitList(contentEncoding)
+	if !slices.Contains(encodings, "aws-chunked") {
+		return contentEncoding
+	}
+	return strings.Join(slices.DeleteFunc(encodings, func(encoding string) bool { return encoding == "aws-chunked" }), ", ")
+}
+
+// setStoredHeaders returns a version's headers, with the overrides of the response-* query parameters.
+func (r *request) setStoredHeaders(pairs []clustermap.Pair) {
+	r.setHeader("Content-Type", defaultContentType)
+	for _, pair := range pairs {
+		// Metadata names stay lowercase, because boto3 reports them in the case that it receives.
+		if !strings.HasPrefix(pair.Name, userMetadataPrefix) {
+			pair.Name = http.CanonicalHeaderKey(pair.Name)
+		}
+		r.setHeader(pair.Name, pair.Value)
+	}
+	for parameter, values := range r.query {
+		if name, found := strings.CutPrefix(parameter, "response-"); found {
+			if name = http.CanonicalHeaderKey(name); slices.Contains(standardHeaders[:], name) {
+				r.setHeader(name, values[0])
+			}
+		}
+	}
+}

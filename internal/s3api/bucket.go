@@ -1,0 +1,158 @@
+package s3api
+
+import (
+	"maps"
+	"net/http"
+	"net/netip"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/poolstore/poolstore/internal/auth"
+	"github.com/poolstore/poolstore/internal/clustermap"
+)
+
+var bucketNamePattern = regexp.MustCompile(`^[a-z0-9]([a-z0-9-]*[a-z0-9])?(\.[a-z0-9]([a-z0-9-]*[a-z0-9])?)*$`)
+
+func validateBucketName(name string) error {
+	if _, err := netip.ParseAddr(name); err == nil || len(name) < 3 || len(name) > 63 || !bucketNamePattern.MatchString(name) {
+		return errInvalidBucketName
+	}
+	return nil
+}
+
+func (h *Handler) listBuckets(r *request) error {
+	type bucketXML struct{ Name, CreationDate, BucketRegion string }
+	var result struct {
+		Owner             ownerXML
+		Buckets           struct{ Bucket []bucketXML }
+		ContinuationToken string `xml:",omitempty"`
+		Prefix            string `xml:",omitempty"`
+	}
+	result.Owner, result.Prefix = newOwnerXML(), r.query.Get("prefix")
+	maxBuckets, err := parseCount("max-buckets", r.query.Get("max-buckets"), maxListedBuckets)
+	if err != nil || maxBuckets < 1 || maxBuckets > maxListedBuckets {
+		return errInvalidArgument.withMessage("max-buckets must be an integer from 1 to %d.", maxListedBuckets)
+	}
+	region := r.query.Get("bucket-region")
+	var buckets []bucketXML
+	for _, name := range slices.Sorted(maps.Keys(r.settings.Buckets)) {
+		if name <= r.query.Get("continuation-token") || !strings.HasPrefix(name, result.Prefix) || region != "" && region != h.region ||
+			auth.Authorize(r.identity.Key, name, clustermap.PermissionRead) != nil {
+			continue
+		}
+		if len(buckets) == maxBuckets {
+			result.ContinuationToken = buckets[maxBuckets-1].Name
+			break
+		}
+		buckets = append(buckets, bucketXML{name, r.settings.Buckets[name].CreationTime.UTC().Format(xmlTimeLayout), h.region})
+	}
+	result.Buckets.Bucket = buckets
+	return r.writeXML("ListAllMyBucketsResult", &result)
+}
+
+func (h *Handler) createBucket(r *request) error {
+	if err := validateBucketName(r.bucketName); err != nil {
+		return err
+	}
+	content, err := h.readDocument(r, maxSmallDocumentBytes)
+	if err != nil {
+		return err
+	}
+	// rclone sends CreateBucket before it uploads, so the write permission suffices to get this answer.
+	if r.settings.Buckets[r.bucketName] != nil {
+		return errBucketAlreadyOwned
+	}
+	if err := auth.Authorize(r.identity.Key, r.bucketName, clustermap.PermissionAdmin); err != nil {
+		return err
+	}
+	if !r.settingsAreCurrent {
+		return errServiceUnavailable.withMessage("The control group is unavailable; retry the request.")
+	}
+	var configuration struct {
+		LocationConstraint string
+		Tags               []tagXML `xml:"Tags>Tag"`
+	}
+	if len(content) > 0 {
+		if err := decodeXML(content, "CreateBucketConfiguration", &configuration); err != nil {
+			return err
+		}
+	}
+	if location := configuration.LocationConstraint; location != "" && location != h.region {
+		return errInvalidLocation.withMessage("The location constraint %q differs from this cluster's region %q.", location, h.region)
+	}
+	bucket := clustermap.Bucket{Name: r.bucketName, CreationTime: h.now()}
+	if bucket.Tags, err = convertTags(configuration.Tags, maxBucketTags); err != nil {
+		return err
+	}
+	if bucket.ObjectLock.Enabled, err = parseBooleanHeader(r, "X-Amz-Bucket-Object-Lock-Enabled"); err != nil {
+		return err
+	}
+	if bucket.ObjectLock.Enabled {
+		bucket.Versioning = clustermap.VersioningEnabled
+	}
+	if err := h.cluster.CreateBucket(r.Context(), bucket); err != nil {
+		return err
+	}
+	r.setHeader("Location", "/"+r.bucketName)
+	return r.writeStatus(http.StatusOK)
+}
+
+func (h *Handler) headBucket(r *request) error {
+	r.setHeader("X-Amz-Bucket-Region", h.region)
+	return r.writeStatus(http.StatusOK)
+}
+
+func (h *Handler) deleteBucket(r *request) error {
+	if err := h.cluster.DeleteBucket(r.Context(), r.bucketName); err != nil {
+		return err
+	}
+	return r.writeStatus(http.StatusNoContent)
+}
+
+func (h *Handler) getBucketLocation(r *request) error {
+	if h.region == defaultRegion {
+		return r.writeXML("LocationConstraint", "")
+	}
+	return r.writeXML("LocationConstraint", h.region)
+}
+
+// updateBucket changes the request's bucket and responds with status. update may run more than once.
+func (h *Handler) updateBucket(r *request, status int, update func(*clustermap.Bucket) error) error {
+	if err := h.cluster.UpdateBucket(r.Context(), r.bucketName, update); err != nil {
+		return err
+	}
+	return r.writeStatus(status)
+}
+
+type versioningXML struct {
+	Status    string `xml:",omitempty"`
+	MfaDelete string `xml:",omitempty"`
+}
+
+var versioningNames = []string{clustermap.VersioningEnabled: "Enabled", clustermap.VersioningSuspended: "Suspended"}
+
+func (h *Handler) getBucketVersioning(r *request) error {
+	return r.writeXML("VersioningConfiguration", versioningXML{Status: versioningNames[r.bucket.Versioning]})
+}
+
+func (h *Handler) putBucketVersioning(r *request) error {
+	var document versioningXML
+	if err := h.readXML(r, maxSmallDocumentBytes, "VersioningConfiguration", &document); err != nil {
+		return err
+	}
+	if document.MfaDelete != "" && document.MfaDelete != "Disabled" {
+		return errNotImplemented.withMessage("MFA delete is not implemented.")
+	}
+	index := slices.Index(versioningNames, document.Status)
+	if index <= 0 {
+		return errMalformedXML.withMessage("Status must be Enabled or Suspended, not %q.", document.Status)
+	}
+	return h.updateBucket(r, http.StatusOK, func(bucket *clustermap.Bucket) error {
+		bucket.Versioning = clustermap.Versioning(index)
+		if bucket.ObjectLock.Enabled && bucket.Versioning != clustermap.VersioningEnabled {
+			return errInvalidBucketState.withMessage("Versioning cannot be suspended on a bucket with Object Lock.")
+		}
+		return nil
+	})
+}

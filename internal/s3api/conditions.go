@@ -1,0 +1,83 @@
+package s3api
+
+import (
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/poolstore/poolstore/internal/catalog"
+)
+
+// readConditions holds the conditional headers of a read or of a copy's source.
+type readConditions struct {
+	ifMatch, ifNoneMatch, ifModifiedSince, ifUnmodifiedSince string
+}
+
+// parseReadConditions reads the headers whose canonical names are prefix followed by the standard name.
+func parseReadConditions(r *request, prefix string) readConditions {
+	return readConditions{
+		r.getHeader(prefix + "If-Match"), r.getHeader(prefix + "If-None-Match"),
+		r.getHeader(prefix + "If-Modified-Since"), r.getHeader(prefix + "If-Unmodified-Since"),
+	}
+}
+
+// evaluate returns status 200, 304 or 412. As in RFC 9110, a condition on the
+// entity tag overrides the corresponding date, and an invalid date is ignored.
+func (c readConditions) evaluate(etag string, modTime int64) int {
+	if c.ifMatch != "" {
+		if !matchesETag(c.ifMatch, etag) {
+			return http.StatusPreconditionFailed
+		}
+	} else if modified, valid := isModifiedSince(c.ifUnmodifiedSince, modTime); valid && modified {
+		return http.StatusPreconditionFailed
+	}
+	if c.ifNoneMatch != "" {
+		if matchesETag(c.ifNoneMatch, etag) {
+			return http.StatusNotModified
+		}
+	} else if modified, valid := isModifiedSince(c.ifModifiedSince, modTime); valid && !modified {
+		return http.StatusNotModified
+	}
+	return http.StatusOK
+}
+
+func matchesETag(list, etag string) bool {
+	return slices.ContainsFunc(splitList(list), func(element string) bool {
+		return element == "*" || strings.Trim(strings.TrimPrefix(element, "W/"), `"`) == etag
+	})
+}
+
+func isModifiedSince(date string, modTime int64) (modified, valid bool) {
+	if date == "" {
+		return false, false
+	}
+	since, err := http.ParseTime(date)
+	return time.Unix(0, modTime).Unix() > since.Unix(), err == nil
+}
+
+// parseWriteConditions returns the conditions that the owner of the key decides when it applies a write.
+func parseWriteConditions(r *request) catalog.Conditions {
+	return catalog.Conditions{IfMatch: r.getHeader("If-Match"), IfNoneMatch: r.getHeader("If-None-Match")}
+}
+
+// parseDeleteConditions parses the conditions of a delete. An empty one is not tested.
+func parseDeleteConditions(etag, size, modTime string) (catalog.Conditions, error) {
+	conditions := catalog.Conditions{IfMatch: etag}
+	if size != "" {
+		byteCount, err := strconv.ParseInt(size, 10, 64)
+		if err != nil {
+			return conditions, errInvalidArgument.withMessage("The size condition %q is not an integer.", size)
+		}
+		conditions.IfSize = &byteCount
+	}
+	if modTime != "" {
+		instant, err := http.ParseTime(modTime)
+		if err != nil {
+			return conditions, errInvalidArgument.withMessage("The modification time condition %q is not an HTTP date.", modTime)
+		}
+		conditions.IfModTime = new(instant.Unix())
+	}
+	return conditions, nil
+}

@@ -1,0 +1,117 @@
+package s3api
+
+import (
+	"cmp"
+	"context"
+	"encoding/xml"
+	"errors"
+	"log/slog"
+	"net/http"
+
+	"github.com/poolstore/poolstore/internal/auth"
+	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/objects"
+)
+
+// translations maps the errors of other packages to S3 errors. The first match wins.
+// A response without a message gets the text of its cause.
+var translations = []struct {
+	cause    error
+	response apiError
+}{
+	{catalog.ErrNoSuchKey, errNoSuchKey},
+	{catalog.ErrNoSuchVersion, apiError{http.StatusNotFound, "NoSuchVersion", "The specified version does not exist."}},
+	{catalog.ErrPreconditionFailed, errPreconditionFailed},
+	{catalog.ErrOverloaded, errSlowDown},
+	{catalog.ErrNoSuchBucket, errNoSuchBucket},
+	{catalog.ErrBucketFrozen, errServiceUnavailable.withMessage("A DeleteBucket request is in progress; retry the request.")},
+	{catalog.ErrAccessKeyRevoked, apiError{status: http.StatusForbidden, code: "InvalidAccessKeyId"}},
+	{catalog.ErrDeleteMarker, errMethodNotAllowed},
+	{catalog.ErrObjectLocked, errAccessDenied},
+	{catalog.ErrObjectLockDisabled, errInvalidRequest},
+	{catalog.ErrFull, apiError{status: http.StatusInsufficientStorage, code: "InsufficientStorage"}},
+	{catalog.ErrNoSuchUpload, apiError{status: http.StatusNotFound, code: "NoSuchUpload"}},
+	{catalog.ErrInvalidPart, errInvalidPart},
+	{catalog.ErrInvalidPartOrder, apiError{status: http.StatusBadRequest, code: "InvalidPartOrder"}},
+	{catalog.ErrPartTooSmall, errEntityTooSmall},
+	{catalog.ErrChecksumMismatch, errBadDigest.withMessage("")},
+	{catalog.ErrSizeMismatch, errInvalidRequest},
+	{catalog.ErrNotTiered, apiError{status: http.StatusForbidden, code: "InvalidObjectState"}},
+	{catalog.ErrRestoreInProgress, apiError{status: http.StatusConflict, code: "RestoreAlreadyInProgress"}},
+	{catalog.ErrUnavailable, errServiceUnavailable},
+	{catalog.ErrOutcomeUnknown, errServiceUnavailable.withMessage("The write may or may not have been applied; retry the request.")},
+	{catalog.ErrNotOwner, errServiceUnavailable},
+	{catalog.ErrStaleSettings, errServiceUnavailable},
+
+	{auth.ErrMissingCredentials, errAccessDenied},
+	{auth.ErrAccessDenied, errAccessDenied},
+	{auth.ErrExpired, errAccessDenied},
+	{auth.ErrUnknownAccessKey, apiError{status: http.StatusForbidden, code: "InvalidAccessKeyId"}},
+	{auth.ErrSignatureMismatch, apiError{status: http.StatusForbidden, code: "SignatureDoesNotMatch"}},
+	{auth.ErrClockSkew, apiError{status: http.StatusForbidden, code: "RequestTimeTooSkewed"}},
+	{auth.ErrMalformedHeader, apiError{status: http.StatusBadRequest, code: "AuthorizationHeaderMalformed"}},
+	{auth.ErrMalformedQuery, apiError{status: http.StatusBadRequest, code: "AuthorizationQueryParametersError"}},
+	{auth.ErrMalformedPolicy, apiError{status: http.StatusBadRequest, code: "InvalidPolicyDocument"}},
+	{auth.ErrPayloadMismatch, apiError{status: http.StatusBadRequest, code: "XAmzContentSHA256Mismatch"}},
+	{auth.ErrInvalidArgument, errInvalidArgument},
+	{auth.ErrMissingLength, errMissingContentLength},
+	{auth.ErrIncompleteBody, errIncompleteBody},
+	{auth.ErrMalformedChunk, errInvalidRequest},
+
+	{objects.ErrIncompleteBody, errIncompleteBody},
+	{objects.ErrTierUnavailable, errServiceUnavailable.withMessage("The remote tier that holds this version is unavailable.")},
+	{context.DeadlineExceeded, errServiceUnavailable},
+}
+
+func translateError(err error) apiError {
+	if response, found := errors.AsType[apiError](err); found {
+		return response
+	}
+	for _, translation := range translations {
+		if errors.Is(err, translation.cause) {
+			translation.response.message = cmp.Or(translation.response.message, err.Error())
+			return translation.response
+		}
+	}
+	return errInternal
+}
+
+// recordError translates, counts and logs an error of the request.
+func (h *Handler) recordError(r *request, err error) apiError {
+	response := translateError(err)
+	level := slog.LevelDebug
+	if response.status == http.StatusInternalServerError || response.status > http.StatusNotImplemented {
+		if r.Context().Err() != nil {
+			response = errClientDisconnected
+		} else if h.warningLimiter.Allow() {
+			level = slog.LevelWarn
+		}
+	}
+	h.metrics.errors.WithLabelValues(response.code).Inc()
+	if h.logger.Enabled(r.Context(), level) {
+		h.logger.Log(r.Context(), level, "S3 request failed", "request_id", r.id, "operation", r.route.operation,
+			"bucket", r.bucketName, "key", r.key, "client", r.RemoteAddr, "code", response.code, "error", err)
+	}
+	return response
+}
+
+// reportError records err and sends it, unless the response has started.
+func (h *Handler) reportError(r *request, err error) {
+	response := h.recordError(r, err)
+	defer func() { r.status = response.status }()
+	if r.status != 0 && !r.keepAliveStarted {
+		return
+	}
+	if response.status == http.StatusServiceUnavailable {
+		r.setHeader("Retry-After", "1")
+	}
+	document := struct {
+		Code       string
+		Message    string
+		BucketName string `xml:",omitempty"`
+		Key        string `xml:",omitempty"`
+		RequestID  string `xml:"RequestId"`
+	}{response.code, response.message, r.bucketName, r.key, r.id}
+	// A client that cannot receive the error needs no further report.
+	_ = r.writeXMLWithStatus(response.status, xml.Name{Local: "Error"}, document)
+}

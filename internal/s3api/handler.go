@@ -1,0 +1,213 @@
+// Package s3api serves the S3 protocol over HTTP. It parses and authorizes each
+// request, calls the object service or the control group, and encodes the result.
+package s3api
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net/http"
+	"strconv"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
+
+	"github.com/poolstore/poolstore/internal/auth"
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/objects"
+)
+
+const (
+	defaultRegion = "us-east-1"
+	// syncTimeout covers an election in the control group.
+	syncTimeout         = 5 * time.Second
+	optionalSyncTimeout = time.Second
+)
+
+// Cluster reads and changes the cluster's settings. *control.Agent implements it.
+type Cluster interface {
+	GetSettings() *clustermap.Settings
+	// Sync returns when GetSettings includes every change acknowledged before the call.
+	Sync(ctx context.Context) error
+	CreateBucket(ctx context.Context, bucket clustermap.Bucket) error
+	UpdateBucket(ctx context.Context, name string, update func(*clustermap.Bucket) error) error
+	DeleteBucket(ctx context.Context, name string) error
+}
+
+// Config configures a Handler. Only Cluster and Objects are required.
+type Config struct {
+	Cluster Cluster
+	Objects *objects.Service
+	Region  string
+	// Domains are the host names under which BUCKET.DOMAIN addresses a bucket, in addition to localhost.
+	Domains []string
+	// MaxRequests limits the requests in progress. Further requests get 503 SlowDown.
+	MaxRequests int
+	// MaxBufferBytes limits the memory for bodies and listings. Requests wait briefly for it, then get 503 SlowDown.
+	MaxBufferBytes int64
+	Logger         *slog.Logger
+	Registerer     prometheus.Registerer
+	Now            func() time.Time
+}
+
+// Handler is the S3 endpoint of one node. It must not be placed behind an
+// http.ServeMux, which redirects paths that are legal object keys.
+type Handler struct {
+	cluster        Cluster
+	objects        *objects.Service
+	region         string
+	hostSuffixes   []string
+	logger         *slog.Logger
+	warningLimiter *rate.Limiter // an outage fails thousands of requests a second
+	now            func() time.Time
+	verifier       *auth.Verifier
+	routes         routeTable
+	admission      *admission
+	metrics        *metrics
+	lastRequestID  atomic.Uint64
+}
+
+// NewHandler returns a Handler.
+func NewHandler(config Config) *Handler {
+	if config.Now == nil {
+		config.Now = time.Now
+	}
+	handler := &Handler{
+		cluster:        config.Cluster,
+		objects:        config.Objects,
+		region:         cmp.Or(config.Region, defaultRegion),
+		hostSuffixes:   buildHostSuffixes(config.Domains),
+		logger:         cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
+		warningLimiter: rate.NewLimiter(10, 100),
+		now:            config.Now,
+		verifier:       auth.NewVerifier(auth.Config{GetSettings: config.Cluster.GetSettings, Now: config.Now}),
+		routes:         newRouteTable(),
+		admission:      newAdmission(config.MaxRequests, config.MaxBufferBytes),
+	}
+	handler.metrics = newMetrics(config.Registerer, handler.admission)
+	// A random start keeps the IDs of different nodes apart; the top bit fixes their width.
+	handler.lastRequestID.Store(1<<63 | rand.Uint64()>>2)
+	return handler
+}
+
+// ServeHTTP implements http.Handler.
+func (h *Handler) ServeHTTP(writer http.ResponseWriter, httpRequest *http.Request) {
+	startTime := time.Now()
+	r := &request{Request: httpRequest, writer: writer, route: h.routes.unknown}
+	r.id = strconv.FormatUint(h.lastRequestID.Add(1), 16)
+	r.setHeader("X-Amz-Request-Id", r.id)
+
+	err := h.serveRequest(r)
+	responseStarted := r.status != 0 && !r.keepAliveStarted
+	if err != nil {
+		h.reportError(r, err)
+	}
+	h.metrics.observeRequest(r, time.Since(startTime))
+	if err != nil && responseStarted {
+		// Closing the connection is the only way left to tell the client that the body is incomplete.
+		panic(http.ErrAbortHandler)
+	}
+}
+
+func (h *Handler) serveRequest(r *request) error {
+	if err := h.parseTarget(r); err != nil {
+		return err
+	}
+	r.route = h.routes.findRoute(r)
+	if err := h.admission.admitRequest(); err != nil {
+		return err
+	}
+	defer h.admission.releaseRequest(r)
+	if r.settings = h.cluster.GetSettings(); r.settings == nil {
+		return errServiceUnavailable.withMessage("This node has not joined a cluster; run 'poolstore cluster init' or 'poolstore pool add'.")
+	}
+	if r.getHeader("Origin") != "" && r.Method != http.MethodOptions {
+		setCORSHeaders(r, r.settings.Buckets[r.bucketName], cmp.Or(r.getHeader("Access-Control-Request-Method"), r.Method), nil)
+	}
+	if r.route.permission != permissionCheckedByOperation {
+		if err := h.authenticateRequest(r); err != nil {
+			return err
+		}
+		if err := h.authorizeRequest(r, r.route.permission); err != nil {
+			return err
+		}
+	}
+	return r.route.serve(h, r)
+}
+
+func (h *Handler) authenticateRequest(r *request) error {
+	err := h.retryUnknownKey(r, func() (err error) {
+		r.identity, err = h.verifier.Authenticate(r.Request, r.query, r.hostBucket)
+		return err
+	})
+	if err == nil && r.identity.Presigned {
+		r.Header = auth.MergeQueryHeaders(r.Header, r.query)
+	}
+	return err
+}
+
+// retryUnknownKey repeats authenticate with current settings, because another node may have just created the key.
+func (h *Handler) retryUnknownKey(r *request, authenticate func() error) error {
+	if err := authenticate(); !errors.Is(err, auth.ErrUnknownAccessKey) {
+		return err
+	}
+	if err := h.syncSettings(r, syncTimeout); err != nil {
+		return err
+	}
+	return authenticate()
+}
+
+// authorizeRequest checks the authenticated key's permission and resolves the bucket.
+func (h *Handler) authorizeRequest(r *request, permission clustermap.Permission) (err error) {
+	if r.route.consistency != checkedBySets {
+		if r.route.consistency == currentIfAvailable {
+			// The cached settings answer while the control group is down.
+			_ = h.syncSettings(r, optionalSyncTimeout)
+		} else if err := h.syncSettings(r, syncTimeout); err != nil {
+			return err
+		}
+		if r.settings.Keys[r.identity.Key.ID] == nil {
+			return auth.ErrUnknownAccessKey
+		}
+	}
+	if r.bucketName == "" {
+		return nil
+	}
+	if err := auth.Authorize(r.identity.Key, r.bucketName, permission); err != nil {
+		return err
+	}
+	if err := refuseUnsupportedProtections(r.Header); err != nil {
+		return err
+	}
+	if r.route.operation != operationCreateBucket {
+		r.bucket, err = h.findBucket(r, r.bucketName)
+	}
+	return err
+}
+
+func (h *Handler) findBucket(r *request, name string) (*clustermap.Bucket, error) {
+	if r.settings.Buckets[name] == nil && !r.settingsAreCurrent {
+		if err := h.syncSettings(r, syncTimeout); err != nil {
+			return nil, err
+		}
+	}
+	if bucket := r.settings.Buckets[name]; bucket != nil {
+		return bucket, nil
+	}
+	return nil, errNoSuchBucket
+}
+
+func (h *Handler) syncSettings(r *request, timeout time.Duration) error {
+	ctx, cancel := context.WithTimeout(r.Context(), timeout)
+	defer cancel()
+	if err := h.cluster.Sync(ctx); err != nil {
+		return fmt.Errorf("%w: read the cluster settings: %w", errServiceUnavailable, err)
+	}
+	r.settings, r.settingsAreCurrent = h.cluster.GetSettings(), true
+	return nil
+}

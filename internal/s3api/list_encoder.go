@@ -1,0 +1,162 @@
+package s3api
+
+import (
+	"encoding/xml"
+	"net/http"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/poolstore/poolstore/internal/auth"
+	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/checksum"
+	"github.com/poolstore/poolstore/internal/record"
+)
+
+const (
+	ownerFields  = "<ID>" + ownerID + "</ID><DisplayName>" + ownerID + "</DisplayName>"
+	ownerElement = "<Owner>" + ownerFields + "</Owner>"
+)
+
+// listEncoder appends the XML of a listing directly, because encoding/xml would
+// cost more than reading the entries. See journal/s3-http-layer.md.
+type listEncoder struct {
+	page      *catalog.ListPage
+	rootName  string
+	urlEncode bool
+	buffer    []byte
+}
+
+var listEncoders = sync.Pool{New: func() any { return new(listEncoder) }}
+
+func newListEncoder(page *catalog.ListPage, rootName string, urlEncode bool) *listEncoder {
+	encoder := listEncoders.Get().(*listEncoder)
+	*encoder = listEncoder{page: page, rootName: rootName, urlEncode: urlEncode, buffer: encoder.buffer[:0]}
+	encoder.appendMarkup(xml.Header+"<", rootName, ` xmlns="`+xmlNamespace+`">`)
+	return encoder
+}
+
+// writeResponse appends the common prefixes, sends the document and releases the encoder.
+func (e *listEncoder) writeResponse(r *request) error {
+	for _, prefix := range e.page.CommonPrefixes {
+		e.appendMarkup("<CommonPrefixes>")
+		e.appendKey("Prefix", prefix)
+		e.appendMarkup("</CommonPrefixes>")
+	}
+	e.appendMarkup("</", e.rootName, ">")
+	e.page = nil
+	defer listEncoders.Put(e)
+	return r.writeDocument(http.StatusOK, e.buffer)
+}
+
+func (e *listEncoder) appendMarkup(fragments ...string) {
+	for _, fragment := range fragments {
+		e.buffer = append(e.buffer, fragment...)
+	}
+}
+
+// appendText appends an element. Control characters become character references, as on
+// AWS; xml.EscapeText would replace them, and so list a key that does not exist.
+func (e *listEncoder) appendText(name, text string) {
+	e.appendMarkup("<", name, ">")
+	start := 0
+	for index := range len(text) {
+		if char := text[index]; char < ' ' || char == '<' || char == '>' || char == '&' {
+			e.appendMarkup(text[start:index], "&#", strconv.Itoa(int(char)), ";")
+			start = index + 1
+		}
+	}
+	e.appendMarkup(text[start:], "</", name, ">")
+}
+
+// appendKey appends an element to which encoding-type applies.
+func (e *listEncoder) appendKey(name, key string) {
+	if !e.urlEncode {
+		e.appendText(name, key)
+		return
+	}
+	e.appendMarkup("<", name, ">")
+	e.buffer = auth.AppendEscapedPath(e.buffer, key)
+	e.appendMarkup("</", name, ">")
+}
+
+func (e *listEncoder) appendTime(name string, nanoseconds int64) {
+	e.appendMarkup("<", name, ">")
+	e.buffer = appendModTime(e.buffer, nanoseconds)
+	e.appendMarkup("</", name, ">")
+}
+
+func (e *listEncoder) appendContents(withOwner bool) {
+	for index := range e.page.Entries {
+		entry := &e.page.Entries[index]
+		e.appendMarkup("<Contents>")
+		e.appendKey("Key", entry.Key)
+		e.appendTime("LastModified", entry.ModTime)
+		e.appendBodyElements(entry)
+		if withOwner {
+			e.appendMarkup(ownerElement)
+		}
+		e.appendMarkup("</Contents>")
+	}
+}
+
+func (e *listEncoder) appendVersions() {
+	for index := range e.page.Entries {
+		entry, name := &e.page.Entries[index], "Version"
+		if entry.Marker {
+			name = "DeleteMarker"
+		}
+		e.appendMarkup("<", name, ">")
+		e.appendKey("Key", entry.Key)
+		e.appendMarkup("<VersionId>")
+		if entry.Null {
+			e.appendMarkup(record.NullVersionID)
+		} else {
+			e.buffer = entry.Sequence.AppendID(e.buffer)
+		}
+		e.appendMarkup("</VersionId><IsLatest>", strconv.FormatBool(entry.IsLatest), "</IsLatest>")
+		e.appendTime("LastModified", entry.ModTime)
+		if !entry.Marker {
+			e.appendBodyElements(entry)
+		}
+		e.appendMarkup(ownerElement+"</", name, ">")
+	}
+}
+
+func (e *listEncoder) appendUploads() {
+	for index := range e.page.Entries {
+		entry := &e.page.Entries[index]
+		e.appendMarkup("<Upload>")
+		e.appendKey("Key", entry.Key)
+		e.appendText("UploadId", entry.Sequence.FormatID())
+		e.appendTime("Initiated", entry.ModTime)
+		e.appendText("StorageClass", standardStorageClass)
+		e.appendChecksumElements(entry)
+		e.appendMarkup("<Initiator>" + ownerFields + "</Initiator>" + ownerElement + "</Upload>")
+	}
+}
+
+func (e *listEncoder) appendBodyElements(entry *catalog.ListEntry) {
+	e.appendMarkup(`<ETag>"`)
+	e.buffer = record.AppendETag(e.buffer, entry.MD5, entry.PartCount)
+	e.appendMarkup(`"</ETag><Size>`)
+	e.buffer = strconv.AppendInt(e.buffer, entry.Size, 10)
+	e.appendMarkup("</Size>")
+	e.appendText("StorageClass", getStorageClass(entry.Tiering))
+	e.appendChecksumElements(entry)
+	if tiering := entry.Tiering; tiering != nil && (tiering.RestoreOngoing || tiering.IsRestored()) {
+		e.appendMarkup("<RestoreStatus>")
+		e.appendText("IsRestoreInProgress", strconv.FormatBool(tiering.RestoreOngoing))
+		if !tiering.RestoreOngoing {
+			e.appendTime("RestoreExpiryDate", tiering.RestoreExpiry*int64(time.Millisecond))
+		}
+		e.appendMarkup("</RestoreStatus>")
+	}
+}
+
+func (e *listEncoder) appendChecksumElements(entry *catalog.ListEntry) {
+	if entry.Algorithm != record.ChecksumNone {
+		e.appendText("ChecksumAlgorithm", checksum.GetName(entry.Algorithm))
+		e.appendText("ChecksumType", formatChecksumType(record.Checksum{Algorithm: entry.Algorithm, Composite: entry.Composite}))
+	}
+}

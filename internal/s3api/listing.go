@@ -1,0 +1,145 @@
+package s3api
+
+import (
+	"encoding/base64"
+	"strconv"
+
+	"github.com/poolstore/poolstore/internal/catalog"
+)
+
+// startListing reads a page and encodes the elements that all listings have.
+// sizeParameter names the query parameter with the page size.
+func (h *Handler) startListing(r *request, list *catalog.ListRequest, rootName, sizeParameter string) (*listEncoder, error) {
+	encodingType := r.query.Get("encoding-type")
+	if encodingType != "" && encodingType != "url" {
+		return nil, errInvalidArgument.withMessage("encoding-type must be url, not %q.", encodingType)
+	}
+	var err error
+	if list.MaxEntries, err = parsePageSize(sizeParameter, r.query.Get(sizeParameter)); err != nil {
+		return nil, err
+	}
+	if err := h.admission.reserveMemory(r, int64(list.MaxEntries)*listEntryBytes); err != nil {
+		return nil, err
+	}
+	list.Bucket, list.AccessKey = r.bucket.ID, r.identity.Key.ID
+	list.Prefix, list.Delimiter = r.query.Get("prefix"), r.query.Get("delimiter")
+	page, err := h.objects.List(r.Context(), list)
+	if err != nil {
+		return nil, err
+	}
+	encoder := newListEncoder(page, rootName, encodingType == "url")
+	if list.Mode == catalog.ListUploads {
+		encoder.appendText("Bucket", r.bucketName)
+		encoder.appendText("MaxUploads", strconv.Itoa(list.MaxEntries))
+	} else {
+		encoder.appendText("Name", r.bucketName)
+		encoder.appendText("MaxKeys", strconv.Itoa(list.MaxEntries))
+	}
+	if r.route.operation == operationListObjects {
+		// botocore decodes every key in this response except this one.
+		encoder.appendText("Prefix", list.Prefix)
+	} else {
+		encoder.appendKey("Prefix", list.Prefix)
+	}
+	if list.Delimiter != "" {
+		encoder.appendKey("Delimiter", list.Delimiter)
+	}
+	if encodingType != "" {
+		encoder.appendText("EncodingType", encodingType)
+	}
+	encoder.appendText("IsTruncated", strconv.FormatBool(page.IsTruncated))
+	return encoder, nil
+}
+
+func (h *Handler) listObjectsV1(r *request) error {
+	list := catalog.ListRequest{Mode: catalog.ListLatest, AfterKey: r.query.Get("marker")}
+	encoder, err := h.startListing(r, &list, "ListBucketResult", "max-keys")
+	if err != nil {
+		return err
+	}
+	encoder.appendKey("Marker", r.query.Get("marker"))
+	if encoder.page.IsTruncated {
+		encoder.appendKey("NextMarker", encoder.page.NextKey)
+	}
+	encoder.appendContents(true)
+	return encoder.writeResponse(r)
+}
+
+func (h *Handler) listObjectsV2(r *request) error {
+	if listType := r.query.Get("list-type"); listType != "2" {
+		return errInvalidArgument.withMessage("list-type must be 2, not %q.", listType)
+	}
+	startAfter, token := r.query.Get("start-after"), r.query.Get("continuation-token")
+	list := catalog.ListRequest{Mode: catalog.ListLatest, AfterKey: startAfter}
+	if token != "" {
+		afterKey, err := base64.RawURLEncoding.DecodeString(token)
+		if err != nil {
+			return errInvalidArgument.withMessage("The continuation token is invalid.")
+		}
+		list.AfterKey = string(afterKey)
+	}
+	encoder, err := h.startListing(r, &list, "ListBucketResult", "max-keys")
+	if err != nil {
+		return err
+	}
+	page := encoder.page
+	encoder.appendText("KeyCount", strconv.Itoa(len(page.Entries)+len(page.CommonPrefixes)))
+	if startAfter != "" {
+		encoder.appendKey("StartAfter", startAfter)
+	}
+	if r.query.Has("continuation-token") {
+		encoder.appendText("ContinuationToken", token)
+	}
+	if page.IsTruncated {
+		encoder.appendText("NextContinuationToken", base64.RawURLEncoding.EncodeToString([]byte(page.NextKey)))
+	}
+	encoder.appendContents(r.query.Get("fetch-owner") == "true")
+	return encoder.writeResponse(r)
+}
+
+// startSequenceListing is startListing for versions and uploads, whose pages
+// resume at a key and the ID in the query parameter idParameter.
+func (h *Handler) startSequenceListing(r *request, mode catalog.ListMode, rootName, sizeParameter, idParameter, idElement string) (*listEncoder, error) {
+	keyMarker, idMarker := r.query.Get("key-marker"), r.query.Get(idParameter)
+	list := catalog.ListRequest{Mode: mode, AfterKey: keyMarker}
+	if keyMarker != "" {
+		var ok bool
+		if list.AfterVersion, ok = catalog.ParseSelector(idMarker); !ok {
+			return nil, errInvalidArgument.withMessage("The %s %q is invalid.", idParameter, idMarker)
+		}
+	} else if idMarker != "" && mode == catalog.ListVersions {
+		return nil, errInvalidArgument.withMessage("version-id-marker requires key-marker.")
+	}
+	encoder, err := h.startListing(r, &list, rootName, sizeParameter)
+	if err != nil {
+		return nil, err
+	}
+	encoder.appendKey("KeyMarker", keyMarker)
+	encoder.appendText(idElement, idMarker)
+	if page := encoder.page; page.IsTruncated {
+		encoder.appendKey("NextKeyMarker", page.NextKey)
+		// A null version is named by its sequence here, which stays valid after the version is replaced.
+		if !page.NextSequence.IsZero() {
+			encoder.appendText("Next"+idElement, page.NextSequence.FormatID())
+		}
+	}
+	return encoder, nil
+}
+
+func (h *Handler) listObjectVersions(r *request) error {
+	encoder, err := h.startSequenceListing(r, catalog.ListVersions, "ListVersionsResult", "max-keys", "version-id-marker", "VersionIdMarker")
+	if err != nil {
+		return err
+	}
+	encoder.appendVersions()
+	return encoder.writeResponse(r)
+}
+
+func (h *Handler) listMultipartUploads(r *request) error {
+	encoder, err := h.startSequenceListing(r, catalog.ListUploads, "ListMultipartUploadsResult", "max-uploads", "upload-id-marker", "UploadIdMarker")
+	if err != nil {
+		return err
+	}
+	encoder.appendUploads()
+	return encoder.writeResponse(r)
+}

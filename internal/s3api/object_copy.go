@@ -1,0 +1,151 @@
+package s3api
+
+import (
+	"cmp"
+	"net/http"
+	"net/url"
+	"strings"
+
+	"github.com/poolstore/poolstore/internal/auth"
+	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/objects"
+)
+
+type copySource struct {
+	bucketName string
+	key        string
+	selector   catalog.Selector
+}
+
+type copyResultXML struct {
+	LastModified string
+	ETag         string
+	Checksum     *elementXML
+	ChecksumType string `xml:",omitempty"`
+}
+
+// parseCopySource parses "[/]BUCKET/KEY[?versionId=ID]", in which the path is percent-encoded.
+func parseCopySource(text string) (source copySource, err error) {
+	escapedPath, versionID, _ := strings.Cut(text, "?versionId=")
+	path, err := url.PathUnescape(escapedPath)
+	source.bucketName, source.key, _ = strings.Cut(strings.TrimPrefix(path, "/"), "/")
+	if err != nil || source.bucketName == "" || source.key == "" {
+		return source, errInvalidArgument.withMessage("x-amz-copy-source must be the URL-encoded BUCKET/KEY, not %q.", text)
+	}
+	source.selector, err = parseVersionID(versionID)
+	return source, cmp.Or(err, validateKey(source.key))
+}
+
+// findCopySource authorizes and reads the source version of a copy, and checks its conditions.
+func (h *Handler) findCopySource(r *request, source copySource) (*catalog.Version, error) {
+	if err := auth.Authorize(r.identity.Key, source.bucketName, clustermap.PermissionRead); err != nil {
+		return nil, err
+	}
+	bucket, err := h.findBucket(r, source.bucketName)
+	if err != nil {
+		return nil, err
+	}
+	target := catalog.Target{Bucket: bucket.ID, Key: source.key, AccessKey: r.identity.Key.ID}
+	version, err := h.objects.GetVersion(r.Context(), &catalog.GetRequest{Target: target, Version: source.selector, WithBody: true})
+	switch {
+	case err != nil:
+		return nil, err
+	case version.Marker && source.selector.IsLatest():
+		return nil, errNoSuchKey
+	case version.Marker:
+		return nil, errInvalidRequest.withMessage("The source version of the copy is a delete marker.")
+	case parseReadConditions(r, "X-Amz-Copy-Source-").evaluate(version.ETag(), version.ModTime) != http.StatusOK:
+		return nil, errPreconditionFailed
+	}
+	r.setVersionIDHeader("X-Amz-Copy-Source-Version-Id", bucket, version)
+	return version, nil
+}
+
+// parseDirective reports whether a directive header is REPLACE.
+func parseDirective(r *request, canonicalName string) (bool, error) {
+	directive := r.getHeader(canonicalName)
+	if directive != "" && directive != "COPY" && directive != "REPLACE" {
+		return false, errInvalidArgument.withMessage("%s must be COPY or REPLACE, not %q.", canonicalName, directive)
+	}
+	return directive == "REPLACE", nil
+}
+
+func (h *Handler) copyObject(r *request) error {
+	source, sourceErr := parseCopySource(r.getHeader("X-Amz-Copy-Source"))
+	replaceMetadata, metadataErr := parseDirective(r, "X-Amz-Metadata-Directive")
+	replaceTags, taggingErr := parseDirective(r, "X-Amz-Tagging-Directive")
+	algorithm, algorithmErr := parseAlgorithmHeader(r.Header)
+	put, putErr := h.parsePutRequest(r)
+	if err := cmp.Or(sourceErr, metadataErr, taggingErr, algorithmErr, putErr); err != nil {
+		return err
+	}
+	version, err := h.findCopySource(r, source)
+	if err != nil {
+		return err
+	}
+	algorithm = cmp.Or(algorithm, version.Checksum.Algorithm)
+	changesVersion := replaceMetadata || replaceTags || algorithm != version.Checksum.Algorithm || r.getHeader("X-Amz-Storage-Class") != ""
+	if source == (copySource{bucketName: r.bucketName, key: r.key}) && !changesVersion {
+		return errInvalidRequest.withMessage("A copy of an object to itself must change its metadata, tags, checksum algorithm or storage class.")
+	}
+	if !replaceMetadata {
+		put.Headers = version.Headers
+	}
+	if !replaceTags {
+		put.Mutable.Tags = version.Tags
+	}
+	put.Size = version.Size
+	result, err := h.copyBody(r, &objects.CopyRequest{PutRequest: *put, Source: version, Algorithm: algorithm})
+	if err != nil {
+		return err
+	}
+	r.setNewVersionHeaders(&result)
+	return r.writeCopyResult("CopyObjectResult", &result, formatChecksumType(result.Checksum))
+}
+
+func (h *Handler) uploadPartCopy(r *request) error {
+	source, err := parseCopySource(r.getHeader("X-Amz-Copy-Source"))
+	if err != nil {
+		return err
+	}
+	put, algorithm, err := h.parsePartRequest(r)
+	if err != nil {
+		return err
+	}
+	version, err := h.findCopySource(r, source)
+	if err != nil {
+		return err
+	}
+	copyRequest := objects.CopyRequest{PutRequest: *put, Source: version, Algorithm: algorithm}
+	copyRequest.Size = version.Size
+	if text := r.getHeader("X-Amz-Copy-Source-Range"); text != "" {
+		first, last, valid := parseRange(text)
+		if !valid || first < 0 || last < 0 {
+			return errInvalidArgument.withMessage("x-amz-copy-source-range must have the form bytes=FIRST-LAST, not %q.", text)
+		}
+		if last >= version.Size {
+			return errInvalidRange.withMessage("The range %q exceeds the source's size of %d bytes.", text, version.Size)
+		}
+		copyRequest.Offset, copyRequest.Size = first, last-first+1
+	}
+	result, err := h.copyBody(r, &copyRequest)
+	if err != nil {
+		return err
+	}
+	return r.writeCopyResult("CopyPartResult", &result, "")
+}
+
+func (h *Handler) copyBody(r *request, copyRequest *objects.CopyRequest) (catalog.PutResult, error) {
+	if copyRequest.Size > maxPutBytes {
+		return catalog.PutResult{}, errInvalidRequest.withMessage("One copy is limited to 5 GiB, not %d bytes; copy ranges with UploadPartCopy.", copyRequest.Size)
+	}
+	if err := h.admission.reserveMemory(r, 2*min(copyRequest.Size, streamBufferBytes)); err != nil {
+		return catalog.PutResult{}, err
+	}
+	return runWithKeepAlive(r, func() (catalog.PutResult, error) { return h.objects.Copy(r.Context(), copyRequest) })
+}
+
+func (r *request) writeCopyResult(rootName string, result *catalog.PutResult, checksumType string) error {
+	return r.writeXML(rootName, copyResultXML{formatModTime(result.ModTime), quoteETag(result.ETag), newChecksumElement(result.Checksum, 0), checksumType})
+}

@@ -1,0 +1,114 @@
+package s3api
+
+import (
+	"cmp"
+	"net/http"
+
+	"github.com/poolstore/poolstore/internal/catalog"
+)
+
+func (h *Handler) deleteObject(r *request) error {
+	selector, selectorErr := r.parseVersionParameter()
+	bypass, bypassErr := parseGovernanceBypass(r)
+	conditions, conditionsErr := parseDeleteConditions(
+		r.getHeader("If-Match"), r.getHeader("X-Amz-If-Match-Size"), r.getHeader("X-Amz-If-Match-Last-Modified-Time"))
+	if err := cmp.Or(selectorErr, bypassErr, conditionsErr); err != nil {
+		return err
+	}
+	conditions.IfNoneMatch = r.getHeader("If-None-Match")
+	result, err := h.objects.DeleteVersion(r.Context(),
+		&catalog.DeleteRequest{Target: r.getTarget(), Version: selector, Conditions: conditions, BypassGovernance: bypass})
+	if err != nil {
+		return err
+	}
+	if result.Marker {
+		r.setHeader("X-Amz-Delete-Marker", "true")
+		r.setHeader("X-Amz-Version-Id", result.VersionID())
+	} else if !selector.IsLatest() {
+		r.setHeader("X-Amz-Version-Id", r.query.Get("versionId"))
+	}
+	return r.writeStatus(http.StatusNoContent)
+}
+
+type versionNameXML struct {
+	Key       string
+	VersionID string `xml:"VersionId,omitempty"`
+}
+
+type deleteEntryXML struct {
+	versionNameXML
+	ETag             string
+	Size             string
+	LastModifiedTime string
+	Unknown          *unknownElement `xml:",any"`
+}
+
+type deleteXML struct {
+	Quiet  bool
+	Object []deleteEntryXML
+}
+
+type deletedXML struct {
+	versionNameXML
+	DeleteMarker          bool   `xml:",omitempty"`
+	DeleteMarkerVersionID string `xml:"DeleteMarkerVersionId,omitempty"`
+}
+
+type deleteErrorXML struct {
+	versionNameXML
+	Code    string
+	Message string
+}
+
+type deleteResultXML struct {
+	Deleted []deletedXML
+	Error   []deleteErrorXML
+}
+
+func (d *deleteResultXML) addError(name versionNameXML, response apiError) {
+	d.Error = append(d.Error, deleteErrorXML{name, response.code, response.message})
+}
+
+func (h *Handler) deleteObjects(r *request) error {
+	bypass, err := parseGovernanceBypass(r)
+	if err != nil {
+		return err
+	}
+	var document deleteXML
+	if err := h.readXML(r, maxBatchDocumentBytes, "Delete", &document); err != nil {
+		return err
+	}
+	if len(document.Object) == 0 || len(document.Object) > maxDeleteEntries {
+		return errMalformedXML.withMessage("DeleteObjects takes 1 to %d objects, not %d.", maxDeleteEntries, len(document.Object))
+	}
+	var response deleteResultXML
+	deletes := make([]catalog.DeleteRequest, 0, len(document.Object))
+	names := make([]versionNameXML, 0, len(document.Object))
+	for _, entry := range document.Object {
+		if entry.Key == "" {
+			return errMalformedXML.withMessage("Every Object needs a Key.")
+		}
+		selector, selectorErr := parseVersionID(entry.VersionID)
+		conditions, conditionsErr := parseDeleteConditions(entry.ETag, entry.Size, entry.LastModifiedTime)
+		if err := cmp.Or(validateKey(entry.Key), selectorErr, conditionsErr); err != nil {
+			response.addError(entry.versionNameXML, h.recordError(r, err))
+			continue
+		}
+		target := r.getTarget()
+		target.Key = entry.Key
+		deletes = append(deletes, catalog.DeleteRequest{Target: target, Version: selector, Conditions: conditions, BypassGovernance: bypass})
+		names = append(names, entry.versionNameXML)
+	}
+	for index, result := range h.objects.DeleteVersions(r.Context(), deletes) {
+		switch {
+		case result.Err != nil:
+			response.addError(names[index], h.recordError(r, result.Err))
+		case document.Quiet:
+		case result.Marker:
+			response.Deleted = append(response.Deleted, deletedXML{names[index], true, result.VersionID()})
+		default:
+			response.Deleted = append(response.Deleted, deletedXML{versionNameXML: names[index]})
+		}
+	}
+	return r.writeXML("DeleteResult", &response)
+}

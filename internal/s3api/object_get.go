@@ -1,0 +1,250 @@
+package s3api
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/record"
+)
+
+// selection is the part of a body that a request reads.
+type selection struct {
+	offset, length int64
+	isPartial      bool         // the response is 206, even if it has the whole body
+	part           *record.Part // set if the request named a part of a multipart version
+}
+
+// getObject serves GetObject and HeadObject.
+func (h *Handler) getObject(r *request) error {
+	version, err := h.findRequestedVersion(r)
+	if err != nil {
+		return err
+	}
+	etag := version.ETag()
+	r.setHeader("ETag", quoteETag(etag))
+	r.setHeader("Last-Modified", formatHTTPTime(time.Unix(0, version.ModTime)))
+	switch parseReadConditions(r, "").evaluate(etag, version.ModTime) {
+	case http.StatusPreconditionFailed:
+		return errPreconditionFailed
+	case http.StatusNotModified:
+		r.setStoredHeaders(version.Headers)
+		return r.writeStatus(http.StatusNotModified)
+	}
+	selected, err := selectBytes(r, version, etag)
+	if err != nil {
+		return err
+	}
+	if r.Method == http.MethodHead || selected.length == 0 {
+		h.startObjectResponse(r, version, selected)
+		return nil
+	}
+	if version.Body == nil {
+		return h.streamBody(r, version, selected)
+	}
+	h.startObjectResponse(r, version, selected)
+	_, err = r.Write(version.Body[selected.offset:][:selected.length])
+	return err
+}
+
+func (h *Handler) streamBody(r *request, version *catalog.Version, selected selection) error {
+	if err := h.admission.reserveStream(r, selected.length); err != nil {
+		return err
+	}
+	body, err := h.objects.OpenBody(r.Context(), version, selected.offset, selected.length)
+	if err != nil {
+		return err
+	}
+	// Close only releases buffers; io.Copy reports every failure of the read.
+	defer func() { _ = body.Close() }()
+	_, err = io.Copy(writerFunc(func(data []byte) (int, error) {
+		// The response starts with the first byte, so that an unreadable body gets an error status.
+		if r.status == 0 {
+			h.startObjectResponse(r, version, selected)
+		}
+		return r.Write(data)
+	}), body)
+	return err
+}
+
+type writerFunc func(data []byte) (int, error)
+
+func (write writerFunc) Write(data []byte) (int, error) { return write(data) }
+
+func (h *Handler) startObjectResponse(r *request, version *catalog.Version, selected selection) {
+	r.setHeader("Accept-Ranges", "bytes")
+	r.setHeader("Content-Length", strconv.FormatInt(selected.length, 10))
+	r.setStoredHeaders(version.Headers)
+	r.setMutableHeaders(&version.Mutable)
+	if strings.EqualFold(r.getHeader("X-Amz-Checksum-Mode"), "ENABLED") {
+		if selected.part != nil && len(selected.part.Checksum) > 0 && version.Checksum.Algorithm != record.ChecksumNone {
+			r.setChecksumHeaders(record.Checksum{Algorithm: version.Checksum.Algorithm, Value: selected.part.Checksum}, 0)
+			r.setHeader("X-Amz-Checksum-Type", formatChecksumType(version.Checksum))
+		} else if selected.length == version.Size {
+			r.setChecksumHeaders(getVersionChecksum(&version.Immutable), len(version.Parts))
+		}
+	}
+	if selected.part != nil {
+		r.setHeader("X-Amz-Mp-Parts-Count", strconv.Itoa(len(version.Parts)))
+	}
+	if !selected.isPartial {
+		r.startResponse(http.StatusOK)
+		return
+	}
+	r.setHeader("Content-Range", fmt.Sprintf("bytes %d-%d/%d", selected.offset, selected.offset+selected.length-1, version.Size))
+	r.startResponse(http.StatusPartialContent)
+}
+
+func selectBytes(r *request, version *catalog.Version, etag string) (selection, error) {
+	rangeHeader := r.getHeader("Range")
+	if r.query.Has("partNumber") {
+		if rangeHeader != "" {
+			return selection{}, errInvalidRequest.withMessage("The Range header and the partNumber parameter exclude each other.")
+		}
+		return selectPart(r, version)
+	}
+	first, last, valid := parseRange(rangeHeader)
+	// An If-Range date never matches: several versions can have the same second.
+	if ifRange := r.getHeader("If-Range"); !valid || ifRange != "" && ifRange != quoteETag(etag) {
+		return selection{length: version.Size}, nil
+	}
+	if first < 0 {
+		first, last = max(version.Size-last, 0), version.Size-1
+	} else if last < 0 || last >= version.Size {
+		last = version.Size - 1
+	}
+	if first > last {
+		r.setHeader("Content-Range", "bytes */"+strconv.FormatInt(version.Size, 10))
+		return selection{}, errInvalidRange
+	}
+	return selection{offset: first, length: last - first + 1, isPartial: true}, nil
+}
+
+// parseRange parses "bytes=FIRST-LAST". One of the bounds may be omitted, which gives -1.
+func parseRange(text string) (first, last int64, valid bool) {
+	bounds, hasUnit := strings.CutPrefix(text, "bytes=")
+	firstText, lastText, hasHyphen := strings.Cut(bounds, "-")
+	first, firstValid := parseRangeBound(firstText)
+	last, lastValid := parseRangeBound(lastText)
+	return first, last, hasUnit && hasHyphen && firstValid && lastValid && max(first, last) >= 0 && (last < 0 || first <= last)
+}
+
+func parseRangeBound(text string) (int64, bool) {
+	if text == "" {
+		return -1, true
+	}
+	bound, err := strconv.ParseUint(text, 10, 63)
+	return int64(bound), err == nil
+}
+
+// selectPart counts parts from 1 to the parts count, whatever numbers they were uploaded with.
+func selectPart(r *request, version *catalog.Version) (selection, error) {
+	number, err := parsePartNumber(r.query.Get("partNumber"))
+	if err != nil {
+		return selection{}, err
+	}
+	if partCount := max(len(version.Parts), 1); int(number) > partCount {
+		return selection{}, errInvalidPart.withMessage("Part %d does not exist; the version has %d.", number, partCount)
+	}
+	selected := selection{length: version.Size}
+	if len(version.Parts) > 0 {
+		for _, part := range version.Parts[:number-1] {
+			selected.offset += part.Size
+		}
+		selected.part = &version.Parts[number-1]
+		selected.length = selected.part.Size
+	}
+	selected.isPartial = selected.length > 0
+	return selected, nil
+}
+
+type objectChecksumXML struct {
+	Value        *elementXML
+	ChecksumType string
+}
+
+type objectPartXML struct {
+	PartNumber uint16
+	Size       int64
+	Checksum   *elementXML
+}
+
+type objectPartsXML struct {
+	PartsCount           int
+	PartNumberMarker     int
+	NextPartNumberMarker uint16
+	MaxParts             int
+	IsTruncated          bool
+	Part                 []objectPartXML
+}
+
+func (h *Handler) getObjectAttributes(r *request) error {
+	names := splitList(r.Header["X-Amz-Object-Attributes"]...)
+	if len(names) == 0 {
+		return errInvalidRequest.withMessage("The x-amz-object-attributes header is missing or empty.")
+	}
+	version, err := h.findRequestedVersion(r)
+	if err != nil {
+		return err
+	}
+	var result struct {
+		ETag         string `xml:",omitempty"`
+		Checksum     *objectChecksumXML
+		ObjectParts  *objectPartsXML
+		StorageClass string `xml:",omitempty"`
+		ObjectSize   *int64
+	}
+	slices.Sort(names)
+	for _, name := range slices.Compact(names) {
+		switch name {
+		case "ETag":
+			result.ETag = version.ETag()
+		case "Checksum":
+			value := getVersionChecksum(&version.Immutable)
+			result.Checksum = &objectChecksumXML{newChecksumElement(value, len(version.Parts)), formatChecksumType(value)}
+		case "ObjectParts":
+			if result.ObjectParts, err = newObjectPartsXML(r, version); err != nil {
+				return err
+			}
+		case "StorageClass":
+			result.StorageClass = getStorageClass(&version.Mutable)
+		case "ObjectSize":
+			result.ObjectSize = &version.Size
+		default:
+			return errInvalidArgument.withMessage("%q is not an object attribute.", name)
+		}
+	}
+	r.setHeader("Last-Modified", formatHTTPTime(time.Unix(0, version.ModTime)))
+	return r.writeXML("GetObjectAttributesResponse", &result)
+}
+
+// newObjectPartsXML returns nil unless version is multipart.
+func newObjectPartsXML(r *request, version *catalog.Version) (page *objectPartsXML, err error) {
+	if len(version.Parts) == 0 {
+		return nil, nil
+	}
+	page = &objectPartsXML{PartsCount: len(version.Parts)}
+	if page.MaxParts, err = parsePageSize("x-amz-max-parts", r.getHeader("X-Amz-Max-Parts")); err != nil {
+		return nil, err
+	}
+	if page.PartNumberMarker, err = parseCount("x-amz-part-number-marker", r.getHeader("X-Amz-Part-Number-Marker"), 0); err != nil {
+		return nil, err
+	}
+	for _, part := range version.Parts {
+		if int(part.Number) <= page.PartNumberMarker {
+			continue
+		}
+		if page.IsTruncated = len(page.Part) == page.MaxParts; page.IsTruncated {
+			break
+		}
+		value := record.Checksum{Algorithm: version.Checksum.Algorithm, Value: part.Checksum}
+		page.Part = append(page.Part, objectPartXML{part.Number, part.Size, newChecksumElement(value, 0)})
+		page.NextPartNumberMarker = part.Number
+	}
+	return page, nil
+}

@@ -1,0 +1,142 @@
+package s3api
+
+import (
+	"cmp"
+	"encoding/xml"
+	"errors"
+	"io"
+	"math"
+	"mime/multipart"
+	"net/http"
+	"net/url"
+	"strings"
+
+	"github.com/poolstore/poolstore/internal/auth"
+	"github.com/poolstore/poolstore/internal/clustermap"
+)
+
+// postObject serves an upload from an HTML form, whose fields carry a signed policy and replace the headers.
+func (h *Handler) postObject(r *request) error {
+	if err := refuseUnsupportedProtections(r.Header); err != nil {
+		return err
+	}
+	body := &requestBody{size: -1}
+	r.wrapBody(&body.connection)
+	fields, file, err := readFormFields(r)
+	if err != nil {
+		return err
+	}
+	r.key = strings.ReplaceAll(fields.Get("Key"), "${filename}", file.FileName())
+	if r.key == "" {
+		return errInvalidArgument.withMessage("The form needs the field key before the field file.")
+	}
+	fields.Set("Key", r.key)
+	fields.Set("Bucket", r.bucketName)
+	if err := h.retryUnknownKey(r, func() (err error) {
+		r.identity, body.allowedSizes, err = h.verifier.AuthenticateForm(fields)
+		return err
+	}); err != nil {
+		return err
+	}
+	body.source, body.allowedSizes.Max = formFile{file}, min(body.allowedSizes.Max, maxPutBytes)
+	r.Header = fields
+	if err := cmp.Or(validateKey(r.key), convertFormFields(fields), body.parseContentMD5(fields), body.parseChecksumHeaders(fields, nil)); err != nil {
+		return err
+	}
+	if err := h.authorizeRequest(r, clustermap.PermissionWrite); err != nil {
+		return err
+	}
+	put, err := h.parsePutRequest(r)
+	if err != nil {
+		return err
+	}
+	result, err := h.storeBody(r, put, body)
+	if err != nil {
+		return err
+	}
+	r.setNewVersionHeaders(&result)
+	return r.writePostResponse(quoteETag(result.ETag))
+}
+
+// readFormFields reads the fields that precede the file, which it returns unread.
+func readFormFields(r *request) (http.Header, *multipart.Part, error) {
+	limited := &io.LimitedReader{R: r.Body, N: maxFormFieldBytes}
+	r.Body = io.NopCloser(limited)
+	form, err := r.MultipartReader()
+	fields := make(http.Header)
+	for err == nil {
+		var part *multipart.Part
+		if part, err = form.NextRawPart(); err != nil {
+			break
+		}
+		if strings.EqualFold(part.FormName(), "file") {
+			limited.N = math.MaxInt64
+			return fields, part, nil
+		}
+		var value []byte
+		value, err = io.ReadAll(part)
+		fields.Set(part.FormName(), string(value))
+	}
+	return nil, nil, errMalformedPOST.withMessage("The body must be multipart/form-data with the field file in its first %d bytes: %v.", maxFormFieldBytes, err)
+}
+
+// formFile attributes the errors of a form's file to the client.
+type formFile struct{ part *multipart.Part }
+
+func (f formFile) Read(buffer []byte) (int, error) {
+	count, err := f.part.Read(buffer)
+	if errors.Is(err, io.ErrUnexpectedEOF) {
+		err = errMalformedPOST.withMessage("The form ends inside the field file.")
+	}
+	return count, err
+}
+
+// convertFormFields adds the headers whose form fields have another name and syntax.
+func convertFormFields(fields http.Header) error {
+	if acl := fields.Get("Acl"); acl != "" {
+		fields.Set("X-Amz-Acl", acl)
+	}
+	if text := fields.Get("Tagging"); text != "" {
+		var document taggingXML
+		if err := decodeXML([]byte(text), "Tagging", &document); err != nil {
+			return err
+		}
+		tags := make(url.Values)
+		for _, tag := range document.TagSet.Tag {
+			tags.Add(tag.Key, tag.Value)
+		}
+		fields.Set("X-Amz-Tagging", tags.Encode())
+	}
+	return nil
+}
+
+func (r *request) writePostResponse(etag string) error {
+	if redirect, err := url.Parse(r.Header.Get("success_action_redirect")); err == nil && redirect.IsAbs() {
+		if redirect.RawQuery != "" {
+			redirect.RawQuery += "&"
+		}
+		redirect.RawQuery += "bucket=" + r.bucketName + "&key=" + url.QueryEscape(r.key) + "&etag=" + url.QueryEscape(etag)
+		r.setHeader("Location", redirect.String())
+		return r.writeStatus(http.StatusSeeOther)
+	}
+	r.setHeader("Location", r.formatObjectURL())
+	switch r.Header.Get("success_action_status") {
+	case "200":
+		return r.writeStatus(http.StatusOK)
+	case "201":
+		document := struct{ Location, Bucket, Key, ETag string }{r.formatObjectURL(), r.bucketName, r.key, etag}
+		return r.writeXMLWithStatus(http.StatusCreated, xml.Name{Local: "PostResponse"}, document)
+	}
+	return r.writeStatus(http.StatusNoContent)
+}
+
+func (r *request) formatObjectURL() string {
+	prefix := "http://" + r.Host + "/"
+	if r.TLS != nil {
+		prefix = "https://" + r.Host + "/"
+	}
+	if r.hostBucket == "" {
+		prefix += r.bucketName + "/"
+	}
+	return string(auth.AppendEscapedPath([]byte(prefix), r.key))
+}

@@ -1,0 +1,67 @@
+package s3api
+
+import (
+	"net/http"
+
+	"github.com/poolstore/poolstore/internal/auth"
+	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/objects"
+	"github.com/poolstore/poolstore/internal/record"
+)
+
+// parsePutRequest returns everything that PutObject, CopyObject and PostObject store, except the body.
+func (h *Handler) parsePutRequest(r *request) (*objects.PutRequest, error) {
+	if r.query.Has("partNumber") || r.query.Has("versionId") {
+		return nil, errInvalidArgument.withMessage("%s accepts neither versionId nor, without uploadId, partNumber.", r.route.operation)
+	}
+	attributes, err := h.parseAttributes(r)
+	return &objects.PutRequest{Target: r.getTarget(), Attributes: attributes, Conditions: parseWriteConditions(r)}, err
+}
+
+func (h *Handler) putObject(r *request) error {
+	put, err := h.parsePutRequest(r)
+	if err != nil {
+		return err
+	}
+	result, err := h.storeRequestBody(r, put, record.ChecksumNone)
+	if err != nil {
+		return err
+	}
+	r.setNewVersionHeaders(&result)
+	return r.writeStatus(http.StatusOK)
+}
+
+// storeRequestBody stores the request's body, with a checksum of algorithm if one is given.
+func (h *Handler) storeRequestBody(r *request, put *objects.PutRequest, algorithm record.ChecksumAlgorithm) (catalog.PutResult, error) {
+	if r.ContentLength == 0 && r.ProtoMajor == 1 && r.getHeader("Content-Length") == "" {
+		return catalog.PutResult{}, auth.ErrMissingLength
+	}
+	body, err := openBody(r, maxPutBytes)
+	if err != nil {
+		return catalog.PutResult{}, err
+	}
+	if err := body.requireAlgorithm(algorithm); err != nil {
+		return catalog.PutResult{}, err
+	}
+	return h.storeBody(r, put, body)
+}
+
+// storeBody stores body as a version or a part, and sets the response headers that describe it.
+func (h *Handler) storeBody(r *request, put *objects.PutRequest, body *requestBody) (catalog.PutResult, error) {
+	if err := h.admission.reserveStream(r, body.size); err != nil {
+		return catalog.PutResult{}, err
+	}
+	put.Size, put.Body = body.size, body
+	result, err := h.objects.Put(r.Context(), put)
+	if err == nil {
+		r.setHeader("ETag", quoteETag(result.ETag))
+		r.setChecksumHeaders(result.Checksum, 0)
+	}
+	return result, err
+}
+
+func (r *request) setNewVersionHeaders(result *catalog.PutResult) {
+	if !result.Null {
+		r.setHeader("X-Amz-Version-Id", result.VersionID())
+	}
+}

@@ -1,0 +1,73 @@
+package s3api
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"time"
+)
+
+// Connection deadlines use the real clock. A ResponseWriter without deadlines, as in tests, needs none.
+
+func (r *request) extendReadDeadline() {
+	_ = http.NewResponseController(r.writer).SetReadDeadline(time.Now().Add(transferIdleTimeout))
+}
+
+func (r *request) extendWriteDeadline() {
+	_ = http.NewResponseController(r.writer).SetWriteDeadline(time.Now().Add(transferIdleTimeout))
+}
+
+// Write sends a part of the response body, after startResponse.
+func (r *request) Write(data []byte) (written int, err error) {
+	// The deadline applies to each segment, so a slow client that makes progress is not cut off.
+	const segmentBytes = 1 << 20
+	for written < len(data) {
+		if r.sentBytes > 0 {
+			r.extendWriteDeadline()
+		}
+		count, err := r.writer.Write(data[written:min(written+segmentBytes, len(data))])
+		written += count
+		r.sentBytes += int64(count)
+		if err != nil {
+			return written, fmt.Errorf("%w: %w", errClientDisconnected, err)
+		}
+	}
+	return written, nil
+}
+
+// connectionReader reads a request's undecoded body, and attributes read errors to the client.
+type connectionReader struct {
+	io.ReadCloser
+	request *request
+	ended   bool
+}
+
+func (c *connectionReader) Read(buffer []byte) (int, error) {
+	// After the body, a deadline would end net/http's background read and cancel the request.
+	if c.ended {
+		return 0, io.EOF
+	}
+	c.request.extendReadDeadline()
+	count, err := c.ReadCloser.Read(buffer)
+	c.request.receivedBytes += int64(count)
+	switch {
+	case err == nil:
+	case err == io.EOF:
+		c.ended = true
+	case errors.Is(err, os.ErrDeadlineExceeded):
+		err = errRequestTimeout
+	default:
+		err = errIncompleteBody.withMessage("The body ended after %d bytes: %v.", c.request.receivedBytes, err)
+	}
+	return count, err
+}
+
+// wrapBody replaces the request's body with reader.
+func (r *request) wrapBody(reader *connectionReader) {
+	*reader = connectionReader{ReadCloser: r.Body, request: r, ended: r.ContentLength == 0}
+	shallowCopy := *r.Request
+	shallowCopy.Body = reader
+	r.Request = &shallowCopy
+}

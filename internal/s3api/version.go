@@ -1,0 +1,141 @@
+package s3api
+
+import (
+	"cmp"
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/record"
+)
+
+func (r *request) getTarget() catalog.Target {
+	return catalog.Target{Bucket: r.bucket.ID, Key: r.key, AccessKey: r.identity.Key.ID}
+}
+
+func parseVersionID(versionID string) (catalog.Selector, error) {
+	selector, ok := catalog.ParseSelector(versionID)
+	if !ok {
+		return selector, errInvalidArgument.withMessage("The version ID %.64q is invalid.", versionID)
+	}
+	return selector, nil
+}
+
+// parseVersionParameter refuses an empty versionId, which would turn a version delete into a marker.
+func (r *request) parseVersionParameter() (catalog.Selector, error) {
+	versionID := r.query.Get("versionId")
+	if versionID == "" && r.query.Has("versionId") {
+		return catalog.Selector{}, errInvalidArgument.withMessage("The version ID is empty.")
+	}
+	return parseVersionID(versionID)
+}
+
+// findRequestedVersion returns the version that the request names, which must not
+// be a delete marker, and sets the response headers that identify it.
+func (h *Handler) findRequestedVersion(r *request) (*catalog.Version, error) {
+	selector, err := r.parseVersionParameter()
+	if err != nil {
+		return nil, err
+	}
+	lookup := catalog.GetRequest{Target: r.getTarget(), Version: selector, WithBody: r.route.operation == operationGetObject}
+	version, err := h.objects.GetVersion(r.Context(), &lookup)
+	if err != nil {
+		return nil, err
+	}
+	r.setVersionIDHeader("X-Amz-Version-Id", r.bucket, version)
+	if !version.Marker {
+		return version, nil
+	}
+	r.setHeader("X-Amz-Delete-Marker", "true")
+	if selector.IsLatest() {
+		return nil, errNoSuchKey
+	}
+	r.setHeader("Last-Modified", formatHTTPTime(time.Unix(0, version.ModTime)))
+	r.setHeader("Allow", http.MethodDelete)
+	return nil, errMethodNotAllowed
+}
+
+// updateVersion applies update to the version that the request names and responds with status.
+func (h *Handler) updateVersion(r *request, status int, update *catalog.UpdateRequest) (err error) {
+	update.Target = r.getTarget()
+	if update.Version, err = r.parseVersionParameter(); err != nil {
+		return err
+	}
+	result, err := h.objects.UpdateVersion(r.Context(), update)
+	if err != nil {
+		return err
+	}
+	if result.Versioning != clustermap.VersioningOff {
+		r.setHeader("X-Amz-Version-Id", result.VersionID())
+	}
+	return r.writeStatus(status)
+}
+
+func (r *request) setVersionIDHeader(name string, bucket *clustermap.Bucket, version *catalog.Version) {
+	if !version.Null || bucket.Versioning != clustermap.VersioningOff {
+		r.setHeader(name, version.VersionID())
+	}
+}
+
+func (r *request) setMutableHeaders(mutable *record.Mutable) {
+	if len(mutable.Tags) > 0 {
+		r.setHeader("X-Amz-Tagging-Count", strconv.Itoa(len(mutable.Tags)))
+	}
+	if mutable.RetentionMode != clustermap.RetentionNone {
+		r.setHeader(lockModeHeader, retentionModeNames[mutable.RetentionMode])
+		r.setHeader(retainUntilHeader, formatRetainUntil(mutable.RetainUntil))
+	}
+	if mutable.LegalHold {
+		r.setHeader(legalHoldHeader, legalHoldOn)
+	}
+	if mutable.IsTiered() {
+		r.setHeader("X-Amz-Storage-Class", mutable.Remote.Tier)
+	}
+	if mutable.RestoreOngoing {
+		r.setHeader("X-Amz-Restore", `ongoing-request="true"`)
+	} else if mutable.IsRestored() {
+		r.setHeader("X-Amz-Restore", `ongoing-request="false", expiry-date="`+formatHTTPTime(time.UnixMilli(mutable.RestoreExpiry))+`"`)
+	}
+}
+
+// getStorageClass accepts a nil mutable part, which stands for a local version.
+func getStorageClass(mutable *record.Mutable) string {
+	if mutable == nil {
+		return standardStorageClass
+	}
+	return cmp.Or(mutable.Remote.Tier, standardStorageClass)
+}
+
+func formatHTTPTime(instant time.Time) string { return instant.UTC().Format(http.TimeFormat) }
+
+func quoteETag(etag string) string { return `"` + etag + `"` }
+
+func (h *Handler) restoreObject(r *request) error {
+	var document struct {
+		Days int
+		Type string
+	}
+	if err := h.readXML(r, maxSmallDocumentBytes, "RestoreRequest", &document); err != nil {
+		return err
+	}
+	if document.Type != "" {
+		return errNotImplemented.withMessage("The restore type %q is not implemented.", document.Type)
+	}
+	if document.Days < 1 || document.Days > maxDays {
+		return errInvalidArgument.withMessage("Days must be from 1 to %d, not %d.", maxDays, document.Days)
+	}
+	selector, err := r.parseVersionParameter()
+	if err != nil {
+		return err
+	}
+	isStarted, err := h.objects.Restore(r.Context(), &catalog.RestoreRequest{Target: r.getTarget(), Version: selector, Days: document.Days})
+	if err != nil {
+		return err
+	}
+	if isStarted {
+		return r.writeStatus(http.StatusAccepted)
+	}
+	return r.writeStatus(http.StatusOK)
+}
