@@ -1,0 +1,58 @@
+package catalog
+
+import (
+	"bytes"
+	"encoding/binary"
+
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/codec"
+	"github.com/poolstore/poolstore/internal/record"
+)
+
+// The first byte of each database key that is not a record. See docs/formats/catalog.md.
+const (
+	prefixNullIndex = record.PartitionCount + iota
+	prefixTombstoneIndex
+	prefixExtent
+	prefixOpenExtent
+	prefixSlotCounters
+	prefixCounterJournal
+	prefixRequestJournal
+	prefixCancelledRequest
+	prefixOwnership
+	prefixSettings
+	prefixWalk
+	prefixProgress
+)
+
+// encodeNumberedKey returns a key that sorts by number within prefix.
+func encodeNumberedKey(prefix byte, number uint64) []byte {
+	return codec.AppendUint64(append(make([]byte, 0, 9), prefix), number)
+}
+
+func decodeKeyNumber(key []byte) uint64 { return binary.BigEndian.Uint64(key[1:]) }
+
+func encodeNullIndexKey(versionPrefix []byte) []byte {
+	return append([]byte{prefixNullIndex}, versionPrefix...)
+}
+
+func encodeTombstoneIndexKey(slot clustermap.Slot, key record.Key) []byte {
+	return append(codec.AppendUint16([]byte{prefixTombstoneIndex}, uint16(slot)), key...)
+}
+
+// getPrefixEnd returns the smallest key above every key that starts with prefix.
+func getPrefixEnd(prefix []byte) []byte {
+	end := bytes.Clone(prefix)
+	for end[len(end)-1] == 0xff { // no key starts with 0xff
+		end = end[:len(end)-1]
+	}
+	end[len(end)-1]++
+	return end
+}
+
+// getSuccessor returns the smallest key above key.
+func getSuccessor(key []byte) []byte { return append(key[:len(key):len(key)], 0) }
+
+func decodeTombstoneIndexKey(indexKey []byte) (clustermap.Slot, record.Key) {
+	return clustermap.Slot(binary.BigEndian.Uint16(indexKey[1:])), indexKey[3:]
+}

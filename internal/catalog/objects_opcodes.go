@@ -1,0 +1,3 @@
+package catalog
+
+func getObjectsOperation(opcode) operation { return operation{} }

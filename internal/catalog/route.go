@@ -1,0 +1,219 @@
+package catalog
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/codec"
+	"github.com/poolstore/poolstore/internal/replica"
+	"github.com/poolstore/poolstore/internal/rpc"
+)
+
+const (
+	// silenceInterval is how long a leader may send no reply before the route looks for another.
+	silenceInterval = 100 * time.Millisecond
+	// hedgeDelay is how long a node may take to answer before others are asked too.
+	hedgeDelay   = 30 * time.Millisecond
+	probeTimeout = time.Second
+)
+
+var errLeaderReplaced = errors.New("another node became the leader before the reply")
+
+// route tracks the leader of one set. Calls have no timers of their own: one
+// watchdog per route notices a silent leader, and finding its successor ends them all.
+type route struct {
+	client   *Client
+	set      clustermap.SetID
+	leader   atomic.Pointer[leaderHint]
+	position atomic.Uint64 // a position that the set has reached
+
+	pendingCalls atomic.Int64
+	hasReplied   atomic.Bool
+	isWatched    atomic.Bool
+	isSilent     atomic.Bool // the hinted leader did not answer the last probe
+
+	mu        sync.Mutex
+	probeDone chan struct{} // non-nil during a probe
+}
+
+type leaderHint struct {
+	node     clustermap.NodeID // zero if unknown
+	replaced chan struct{}
+}
+
+type callResult struct {
+	node  clustermap.NodeID
+	reply []byte
+	err   error
+}
+
+func (c *Client) getRoute(set clustermap.SetID) *route {
+	if existing, found := c.routes.Load(set); found {
+		return existing.(*route)
+	}
+	hint := &leaderHint{replaced: make(chan struct{})}
+	if voters := getVoters(c.view.GetMap(), set); len(voters) > 0 {
+		hint.node = voters[0]
+	}
+	created := &route{client: c, set: set}
+	created.leader.Store(hint)
+	existing, _ := c.routes.LoadOrStore(set, created)
+	return existing.(*route)
+}
+
+// send starts a call. results must have room for its result.
+func (r *route) send(results chan<- callResult, node clustermap.NodeID, class rpc.Class, method rpc.Method, parts ...[]byte) {
+	r.client.transport.CallAsync(node, class, method, func(reply []byte, err error) { results <- callResult{node, reply, err} }, parts...)
+}
+
+// callLeader makes one call to the probable leader. If that node does not lead or
+// does not answer, it looks for the leader before it returns the error.
+func (r *route) callLeader(ctx context.Context, class rpc.Class, method rpc.Method, parts ...[]byte) ([]byte, error) {
+	leader, results := r.leader.Load(), make(chan callResult, 1)
+	r.pendingCalls.Add(1)
+	r.startWatchdog()
+	r.send(results, leader.node, class, method, parts...)
+	var result callResult
+	select {
+	case result = <-results:
+		if !r.hasReplied.Load() {
+			r.hasReplied.Store(true)
+		}
+	case <-leader.replaced:
+		result.err = errLeaderReplaced
+	case <-ctx.Done():
+		result.err = ctx.Err()
+	}
+	r.pendingCalls.Add(-1)
+	if result.err != nil && r.leader.Load() == leader &&
+		matchesAny(result.err, replica.ErrNotLeader, replica.ErrOutcomeUnknown, errNoReplica, errRequestExpired, rpc.ErrNotSent, rpc.ErrConnectionLost) {
+		select {
+		case <-r.startProbe():
+		case <-ctx.Done():
+		}
+	}
+	return result.reply, result.err
+}
+
+func (r *route) startWatchdog() {
+	if !r.isWatched.Load() && r.isWatched.CompareAndSwap(false, true) {
+		time.AfterFunc(silenceInterval, r.checkSilence)
+	}
+}
+
+func (r *route) checkSilence() {
+	if !r.hasReplied.Swap(false) && r.pendingCalls.Load() > 0 {
+		r.startProbe()
+	}
+	if r.isWatched.Store(false); r.pendingCalls.Load() > 0 {
+		r.startWatchdog()
+	}
+}
+
+// startProbe starts a search for the leader, or joins the current one. The returned
+// channel is closed when it ends.
+func (r *route) startProbe() <-chan struct{} {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.probeDone == nil {
+		r.probeDone = make(chan struct{})
+		go func() {
+			r.findLeader()
+			r.mu.Lock()
+			defer r.mu.Unlock()
+			close(r.probeDone)
+			r.probeDone = nil
+		}()
+	}
+	return r.probeDone
+}
+
+// findLeader follows hints from the last known leader, and asks all voters only if
+// that fails, so that a gateway normally holds connections to leaders only.
+func (r *route) findLeader() {
+	voters, previous := getVoters(r.client.view.GetMap(), r.set), r.leader.Load()
+	results := make(chan callResult, len(voters)+3)
+	var asked []clustermap.NodeID
+	ask := func(nodes ...clustermap.NodeID) {
+		for _, node := range nodes {
+			if node != 0 && len(asked) < cap(results) && !slices.Contains(asked, node) {
+				asked = append(asked, node)
+				r.send(results, node, rpc.ClassInteractive, methodGetLeader, appendRequestHeader(nil, 0, r.set))
+			}
+		}
+	}
+	if ask(previous.node); len(asked) == 0 {
+		r.client.view.RequestRefresh()
+		ask(voters...)
+	}
+	hedge, timeout := time.After(hedgeDelay), time.After(probeTimeout)
+	for answerCount := 0; answerCount < len(asked); {
+		select {
+		case result := <-results:
+			fields := codec.NewReader(result.reply)
+			isLeader, hint, position := fields.Bool(), clustermap.NodeID(fields.Uvarint()), fields.Uvarint()
+			if isLeader {
+				r.setLeader(previous, result.node, position)
+				return
+			}
+			ask(hint)
+			if answerCount++; answerCount == len(asked) {
+				ask(voters...)
+			}
+			if answerCount == len(voters)/2+1 {
+				timeout = time.After(hedgeDelay) // an election is probably in progress
+			}
+		case <-hedge:
+			r.isSilent.Store(true)
+			ask(voters...)
+		case <-timeout:
+			return
+		}
+	}
+}
+
+func (r *route) setLeader(previous *leaderHint, node clustermap.NodeID, position uint64) {
+	r.position.Store(position)
+	r.isSilent.Store(false)
+	if node != previous.node {
+		r.leader.Store(&leaderHint{node, make(chan struct{})})
+		close(previous.replaced)
+	}
+}
+
+// callAnyReplica asks the leader, which is the least likely to lag, and then one
+// more voter after each failure or hedgeDelay. It returns the first success.
+func (r *route) callAnyReplica(ctx context.Context, class rpc.Class, parts ...[]byte) ([]byte, error) {
+	leader := r.leader.Load().node
+	nodes := slices.DeleteFunc(getVoters(r.client.view.GetMap(), r.set), func(node clustermap.NodeID) bool { return node == leader })
+	if r.isSilent.Load() || leader == 0 {
+		r.startProbe()
+		nodes = append(nodes, leader)
+	} else {
+		nodes = slices.Insert(nodes, 0, leader)
+	}
+	results, hedge := make(chan callResult, len(nodes)), time.NewTimer(hedgeDelay)
+	defer hedge.Stop()
+	for sentCount, failedCount := 0, 0; ; {
+		if sentCount < len(nodes) {
+			r.send(results, nodes[sentCount], class, methodSetOperation, parts...)
+			hedge.Reset(hedgeDelay << sentCount)
+			sentCount++
+		}
+		select {
+		case result := <-results:
+			if failedCount++; result.err == nil || failedCount == len(nodes) || !isTransient(result.err) {
+				return result.reply, result.err
+			}
+		case <-hedge.C:
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+		r.startProbe()
+	}
+}

@@ -1,0 +1,182 @@
+package catalog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/codec"
+	"github.com/poolstore/poolstore/internal/record"
+	"github.com/poolstore/poolstore/internal/replica"
+	"github.com/poolstore/poolstore/internal/rpc"
+)
+
+const defaultCacheBytes = 192 << 20
+
+// Packer appends small bodies to shared extents. *extent.Packer implements it.
+type Packer interface {
+	AppendAsync(set clustermap.SetID, slot clustermap.Slot, body []byte, done func(record.Location, error))
+	Abandon(set clustermap.SetID, location record.Location)
+}
+
+// BodyReader reads small bodies. *extent.Client implements it.
+type BodyReader interface {
+	ReadBody(ctx context.Context, set clustermap.SetID, location record.Location) ([]byte, error)
+}
+
+// ServerConfig configures a Server.
+type ServerConfig struct {
+	Transport *rpc.Transport
+	Host      *replica.Host
+	View      clustermap.View
+	Client    *Client
+	Packer    Packer
+	Bodies    BodyReader
+	// IsSlotUndecided, if set, reports whether the node holds an undecided map, past its
+	// acknowledgement deadline, that takes slot from set. It must not block.
+	IsSlotUndecided func(set clustermap.SetID, slot clustermap.Slot) bool
+	// IsFull, if set, reports whether set must refuse new bodies. It must not block.
+	IsFull     func(set clustermap.SetID) bool
+	CacheBytes int64                 // memtables and cached blocks of all replicas; zero selects 192 MiB
+	Now        func() time.Time      // may be nil
+	Logger     *slog.Logger          // may be nil
+	Registerer prometheus.Registerer // may be nil
+}
+
+// Server hosts the catalog replicas of one node.
+type Server struct {
+	config        ServerConfig
+	cache         *pebble.Cache
+	releaseCache  sync.Once
+	admittedBytes atomic.Int64
+
+	refusedRequests prometheus.Counter
+	sourceReads     prometheus.Counter
+
+	mu   sync.RWMutex
+	sets map[clustermap.SetID]*Set
+}
+
+// NewServer registers the package's handlers on the transport.
+func NewServer(config ServerConfig) *Server {
+	if config.CacheBytes == 0 {
+		config.CacheBytes = defaultCacheBytes
+	}
+	if config.Now == nil {
+		config.Now = time.Now
+	}
+	if config.Logger == nil {
+		config.Logger = slog.New(slog.DiscardHandler)
+	}
+	s := &Server{
+		config:          config,
+		cache:           pebble.NewCache(config.CacheBytes),
+		sets:            map[clustermap.SetID]*Set{},
+		refusedRequests: newCounter(config.Registerer, "refused_requests_total", "Key operations refused because of overload."),
+		sourceReads:     newCounter(config.Registerer, "source_reads_total", "Reads of a slot's sources for key operations."),
+	}
+	config.Transport.Handle(methodSetOperation, s.handleSetOperation)
+	config.Transport.HandleAsync(methodKeyOperation, s.handleKeyOperation)
+	config.Transport.Handle(methodGetLeader, s.handleGetLeader)
+	return s
+}
+
+func newCounter(registerer prometheus.Registerer, name, help string) prometheus.Counter {
+	return promauto.With(registerer).NewCounter(prometheus.CounterOpts{Namespace: "poolstore", Subsystem: "catalog", Name: name, Help: help})
+}
+
+// GetSet returns the local replica of a set, or nil.
+func (s *Server) GetSet(id clustermap.SetID) *Set {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.sets[id]
+}
+
+// Close closes every replica. OpenSet must not be called afterwards.
+func (s *Server) Close() (err error) {
+	s.mu.RLock()
+	sets := slices.Collect(maps.Values(s.sets))
+	s.mu.RUnlock()
+	for _, set := range sets {
+		err = errors.Join(err, set.Close())
+	}
+	s.releaseCache.Do(s.cache.Unref)
+	return err
+}
+
+func appendRequestHeader(dst []byte, op opcode, set clustermap.SetID) []byte {
+	return codec.AppendUvarint(append(dst, formatVersion, byte(op)), set)
+}
+
+// enterSet reads a request's header. On success, the caller must leave the set's requests gate.
+func (s *Server) enterSet(r *codec.Reader) (*Set, opcode, error) {
+	r.ExpectVersion("catalog request", formatVersion)
+	op, id := opcode(r.Byte()), clustermap.SetID(r.Uvarint())
+	if r.Err() != nil {
+		return nil, 0, r.Err()
+	}
+	set := s.GetSet(id)
+	if set == nil || set.store.health.Err() != nil || !set.requests.enter() {
+		return nil, 0, fmt.Errorf("%w: set %d", errNoReplica, id)
+	}
+	return set, op, nil
+}
+
+func (s *Server) handleSetOperation(ctx context.Context, _ clustermap.NodeID, request []byte) ([]byte, error) {
+	r := codec.NewReader(request)
+	set, op, err := s.enterSet(r)
+	if err != nil {
+		return nil, err
+	}
+	defer set.requests.leave()
+	operation := getOperation(op)
+	if operation.replicaQuery != nil {
+		return operation.replicaQuery(ctx, set, r.Rest())
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(set.ctx, cancel)()
+	reply, err := set.serveAsLeader(ctx, op, operation, r.Rest())
+	if set.ctx.Err() != nil && errors.Is(err, context.Canceled) {
+		err = fmt.Errorf("%w: %w", errNoReplica, err)
+	}
+	return reply, err
+}
+
+func (s *Set) serveAsLeader(ctx context.Context, op opcode, operation operation, payload []byte) ([]byte, error) {
+	switch {
+	case !s.group.IsLeader():
+		return nil, replica.ErrNotLeader
+	case operation.command != nil:
+		return s.propose(ctx, op, payload)
+	case operation.leaderQuery != nil:
+		return operation.leaderQuery(ctx, s, payload)
+	case operation.query == nil:
+		return nil, newOpcodeError(op)
+	}
+	if err := s.group.ReadBarrier(ctx); err != nil {
+		return nil, err
+	}
+	return operation.query(ctx, s, payload)
+}
+
+func (s *Server) handleGetLeader(_ context.Context, _ clustermap.NodeID, request []byte) ([]byte, error) {
+	set, _, err := s.enterSet(codec.NewReader(request))
+	if err != nil {
+		return nil, err
+	}
+	defer set.requests.leave()
+	reply := codec.AppendUvarint(codec.AppendBool(nil, set.group.IsLeader()), set.group.GetLeader())
+	return codec.AppendUvarint(reply, set.store.position.Load()), nil
+}

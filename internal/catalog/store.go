@@ -1,0 +1,207 @@
+package catalog
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/codec"
+	"github.com/poolstore/poolstore/internal/record"
+)
+
+const memTableBytes = 32 << 20
+
+// store is the state machine of one set. Its database has no write-ahead log: each
+// Apply is one atomic batch, and the Raft log replays the batches after the last flush.
+type store struct {
+	set       clustermap.SetID
+	db        *pebble.DB
+	options   *pebble.Options
+	directory string
+	readers   *gate
+
+	// health is cancelled, with its cause, by the first storage error.
+	health context.Context
+	fail   context.CancelCauseFunc
+
+	// These are published after the batch that changes them is in the database.
+	state        atomic.Pointer[setState]
+	stateChanged atomic.Pointer[chan struct{}]
+	appliedIndex atomic.Uint64
+	position     atomic.Uint64
+	counters     counters
+
+	readerGaps gapCache
+	results    resultIndex
+
+	// applier belongs to the goroutine that calls Apply and Restore.
+	applier applyContext
+}
+
+// progress is written by every batch.
+type progress struct {
+	appliedIndex uint64
+	position     uint64 // the number of commands applied
+	lastTime     int64  // the time of the last key write
+	nextExtent   record.ExtentID
+	journalBytes int64 // the size of the counter journal
+}
+
+func (p *progress) encode() []byte {
+	data := append(make([]byte, 0, 48), formatVersion)
+	data = codec.AppendUvarint(codec.AppendUvarint(data, p.appliedIndex), p.position)
+	data = codec.AppendUvarint(codec.AppendVarint(data, p.lastTime), p.nextExtent)
+	return codec.AppendUvarint(data, p.journalBytes)
+}
+
+func decodeProgress(data []byte) (progress, error) {
+	if data == nil {
+		return progress{nextExtent: 1}, nil
+	}
+	r := codec.NewReader(data)
+	r.ExpectVersion("catalog database", formatVersion)
+	p := progress{r.Uvarint(), r.Uvarint(), r.Varint(), record.ExtentID(r.Uvarint()), r.Size()}
+	return p, r.Finish()
+}
+
+func openStore(set clustermap.SetID, fs vfs.FS, directory string, cache *pebble.Cache, logger *slog.Logger) (*store, error) {
+	s := &store{set: set, directory: directory, readers: newGate(), results: newResultIndex()}
+	s.health, s.fail = context.WithCancelCause(context.Background())
+	s.stateChanged.Store(new(make(chan struct{})))
+	s.options = newPebbleOptions(fs, cache, pebbleLogger{logger, s.fail})
+	if err := fs.RemoveAll(s.getRestoreDirectory()); err != nil {
+		return nil, fmt.Errorf("remove the partial snapshot of set %d: %w", set, err)
+	}
+	var err error
+	if s.db, err = pebble.Open(directory, s.options); err != nil {
+		return nil, fmt.Errorf("open the catalog of set %d: %w", set, err)
+	}
+	if err := errors.Join(s.load(), context.Cause(s.health)); err != nil {
+		return nil, errors.Join(fmt.Errorf("load the catalog of set %d: %w", set, err), s.db.Close())
+	}
+	return s, nil
+}
+
+func newPebbleOptions(fs vfs.FS, cache *pebble.Cache, logger pebbleLogger) *pebble.Options {
+	options := &pebble.Options{
+		FS:                          fs,
+		Cache:                       cache,
+		Logger:                      logger,
+		DisableWAL:                  true,
+		FormatMajorVersion:          pebble.FormatColumnarBlocks,
+		MemTableSize:                memTableBytes,
+		MemTableStopWritesThreshold: 4,
+		L0CompactionThreshold:       4,
+		L0StopWritesThreshold:       100,
+		LBaseMaxBytes:               256 << 20,
+		CompactionConcurrencyRange:  func() (int, int) { return 1, 3 },
+		EventListener: &pebble.EventListener{
+			BackgroundError: logger.handleBackgroundError,
+			DataCorruption:  func(info pebble.DataCorruptionInfo) { logger.fail(info.Details) },
+		},
+	}
+	options.TargetFileSizes[0] = 8 << 20
+	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	// An ingestion that is queued behind a memtable is durable only through the WAL.
+	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
+	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
+	options.EnsureDefaults()
+	return options
+}
+
+// pebbleLogger turns Pebble's fatal errors into a failure of one store.
+type pebbleLogger struct {
+	logger *slog.Logger
+	fail   context.CancelCauseFunc
+}
+
+func (l pebbleLogger) Infof(format string, args ...any)  { l.logger.Debug(fmt.Sprintf(format, args...)) }
+func (l pebbleLogger) Errorf(format string, args ...any) { l.logger.Warn(fmt.Sprintf(format, args...)) }
+func (l pebbleLogger) Fatalf(format string, args ...any) { l.fail(fmt.Errorf(format, args...)) }
+
+func (l pebbleLogger) handleBackgroundError(err error) {
+	// Restoring a snapshot cancels the compactions that are in progress.
+	if !errors.Is(err, pebble.ErrCancelledCompaction) {
+		l.fail(err)
+	}
+}
+
+// load derives everything that is kept in memory from the database.
+func (s *store) load() error {
+	r := &reader{store: s}
+	var err error
+	if r.base, err = s.db.NewIter(nil); err != nil {
+		return err
+	}
+	loaded, err := decodeProgress(r.get([]byte{prefixProgress}))
+	if err != nil {
+		return errors.Join(err, r.base.Close())
+	}
+	state := &setState{Slots: slotTable{{Slots: getAllSlots()}}, settings: &setSettings{}}
+	r.getJSON([]byte{prefixOwnership}, state)
+	r.getJSON([]byte{prefixSettings}, state.settings)
+	s.counters.load(r)
+	s.applier = newApplyContext(s, loaded, loadCancelledRequests(r))
+	if err := errors.Join(r.err, r.base.Close()); err != nil {
+		return err
+	}
+	s.readerGaps.clear()
+	s.appliedIndex.Store(loaded.appliedIndex)
+	s.position.Store(loaded.position)
+	s.state.Store(state)
+	return nil
+}
+
+// changeState runs write, which changes the database and publishes the matching
+// state, and keeps new views from pairing one with the other's predecessor.
+func (s *store) changeState(write func() error) error {
+	previous := s.state.Load()
+	blocking := *previous
+	blocking.committed = make(chan struct{})
+	s.state.Store(&blocking)
+	defer close(blocking.committed)
+	err := write()
+	if err != nil {
+		s.fail(err)
+		s.state.Store(previous)
+	}
+	close(*s.stateChanged.Swap(new(make(chan struct{}))))
+	return err
+}
+
+// GetAppliedIndex implements replica.StateMachine.
+func (s *store) GetAppliedIndex() uint64 { return s.appliedIndex.Load() }
+
+// Flush implements replica.StateMachine.
+func (s *store) Flush() (uint64, error) {
+	index := s.appliedIndex.Load()
+	flushed, err := s.db.AsyncFlush()
+	if err != nil {
+		return 0, err
+	}
+	select {
+	case <-flushed:
+	case <-s.health.Done():
+	}
+	return index, context.Cause(s.health)
+}
+
+// close must be called after the replica has stopped.
+func (s *store) close() error {
+	s.readers.closeAndWait()
+	return s.db.Close()
+}
+
+func (r *reader) getJSON(key []byte, value any) {
+	if data := r.get(key); data != nil {
+		r.check(json.Unmarshal(data, value))
+	}
+}

@@ -1,0 +1,3 @@
+package catalog
+
+func getWalkOperation(opcode) operation { return operation{} }
