@@ -2,13 +2,13 @@ package replica
 
 import (
 	"context"
-	"errors"
 	"log/slog"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/drive"
+	"github.com/poolstore/poolstore/internal/rpc"
 )
 
 // GroupID identifies a Raft group: ControlGroup, or the ID of an erasure set.
@@ -25,19 +25,19 @@ const MaxProposalBytes = 16 << 20
 var (
 	// ErrNotLeader means that the replica does not lead, has stopped or, for a
 	// read barrier, cannot reach a leader. GetLeader may name another node.
-	ErrNotLeader = errors.New("replica is not the leader")
+	ErrNotLeader = rpc.NewError("replica.not_leader", "replica is not the leader")
 	// ErrOverloaded means that the proposal queue is full.
-	ErrOverloaded = errors.New("proposal queue is full")
+	ErrOverloaded = rpc.NewError("replica.overloaded", "proposal queue is full")
 	// ErrTooLarge means that a proposal exceeds MaxProposalBytes.
-	ErrTooLarge = errors.New("proposal exceeds 16 MiB")
+	ErrTooLarge = rpc.NewError("replica.too_large", "proposal exceeds 16 MiB")
 	// ErrOutcomeUnknown means that the leader changed, the replica stopped or the
 	// context ended after the proposal was accepted.
-	ErrOutcomeUnknown = errors.New("outcome of the proposal is unknown")
+	ErrOutcomeUnknown = rpc.NewError("replica.outcome_unknown", "outcome of the proposal is unknown")
 )
 
 // HostConfig configures a Host.
 type HostConfig struct {
-	Transport  any
+	Transport  *rpc.Transport
 	Logger     *slog.Logger          // may be nil
 	Registerer prometheus.Registerer // may be nil
 }

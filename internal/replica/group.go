@@ -1,64 +1,183 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
 )
 
-// Host routes the Raft traffic of one node to its groups.
-type Host struct{}
+const (
+	defaultLogBytes       = 64 << 20
+	maxQueuedMessageBytes = 128 << 20
+	resignTimeout         = 3 * time.Second
+)
 
-// NewHost registers the package's handlers on the transport.
-func NewHost(HostConfig) *Host { return &Host{} }
-
-// StartGroup opens the log and starts the replica. It does not wait for peers.
-func (h *Host) StartGroup(GroupConfig) (*Group, error) { return nil, errors.ErrUnsupported }
-
-// ForceRecovery is the operator's override for a group that cannot recover.
-func (h *Host) ForceRecovery(context.Context, GroupID, []clustermap.NodeID) error {
-	return errors.ErrUnsupported
-}
+var errClosed = errors.New("replica is closed")
 
 // Group is the local replica of one Raft group. It is safe for concurrent use.
-type Group struct{}
+//
+// Four goroutines run it. The Raft loop (loop.go) owns all protocol state. The
+// appender (appender.go) writes the log, the applier (applier.go) calls the state
+// machine, and the supervisor (supervisor.go) polls peers for bootstrap, recovery
+// and membership changes.
+type Group struct {
+	host   *Host
+	config GroupConfig
+	logger *slog.Logger
 
-// Propose replicates data and returns the Result that Apply set for it.
-func (g *Group) Propose(context.Context, []byte) (any, error) { return nil, ErrNotLeader }
+	ctx        context.Context // ends when the replica fails or is closed
+	cancel     context.CancelCauseFunc
+	goroutines sync.WaitGroup
+	loopDone   chan struct{}
 
-// ProposeAsync is Propose with a callback. It copies data and does not block.
-// done is called exactly once, possibly before ProposeAsync returns, and must not block.
-func (g *Group) ProposeAsync(_ []byte, done func(result any, err error)) { done(nil, ErrNotLeader) }
+	loop               *raftLoop      // only for use by events
+	events             *queue[func()] // run on the Raft loop
+	queuedMessageBytes atomic.Int64
+	proposals          proposalQueue
+	readers            readerQueue
+	applier            *applier
+	snapshots          sync.Map // the latest *snapshotSession of each follower, by replica ID
 
-// ReadBarrier returns once the local state machine has applied every command
-// that was committed before the call. It works on followers too.
-func (g *Group) ReadBarrier(context.Context) error { return ErrNotLeader }
+	published    atomic.Pointer[publishedStatus]
+	commitIndex  atomic.Uint64
+	appliedIndex atomic.Uint64
+}
 
-// ReadBarrierAsync is ReadBarrier with a callback, which is called exactly once.
-// The callbacks of a batch run in turn on a goroutine of their own, so they may read the state machine.
-func (g *Group) ReadBarrierAsync(done func(err error)) { done(ErrNotLeader) }
+type publishedStatus struct {
+	Status
+	changed chan struct{}
+}
+
+func newGroup(host *Host, config GroupConfig) (*Group, error) {
+	config.LogBytes = cmp.Or(config.LogBytes, defaultLogBytes)
+	storage, err := openLogStorage(logDirectory{config.FS, config.Directory})
+	if err != nil {
+		return nil, err
+	}
+	g := &Group{host: host, config: config, logger: host.logger.With("group", config.ID), events: newQueue[func()]()}
+	g.ctx, g.cancel = context.WithCancelCause(context.Background())
+	g.loopDone = make(chan struct{})
+	g.published.Store(&publishedStatus{changed: make(chan struct{})})
+	g.loop = newRaftLoop(g, storage)
+	g.applier = &applier{
+		group:      g,
+		tasks:      newQueue[applyTask](),
+		applied:    storage.getPosition(storage.appliedIndex),
+		membership: storage.state.membership,
+	}
+	g.loop.publishStatus()
+	return g, nil
+}
+
+func (g *Group) start() {
+	g.goroutines.Go(g.loop.appender.run)
+	g.goroutines.Go(g.applier.run)
+	g.goroutines.Go(g.loop.run)
+	g.goroutines.Go((&supervisor{group: g, startTime: time.Now()}).run)
+}
+
+// fail stops the replica because of a disk or state machine error.
+func (g *Group) fail(err error) {
+	if g.ctx.Err() == nil {
+		g.logger.Error("replica stopped", "error", err)
+	}
+	g.cancel(err)
+}
+
+func (g *Group) enqueueMessage(message *raftpb.Message, encodedBytes int) {
+	size := int64(encodedBytes) + 256
+	if g.queuedMessageBytes.Load() > maxQueuedMessageBytes {
+		return
+	}
+	g.queuedMessageBytes.Add(size)
+	g.events.push(func() {
+		g.queuedMessageBytes.Add(-size)
+		g.loop.receiveMessage(message)
+	})
+}
+
+// queryLoop runs query on the Raft loop and waits for the value that it passes to reply.
+func queryLoop[T any](ctx context.Context, g *Group, query func(l *raftLoop, reply func(T))) (T, error) {
+	result := make(chan T, 1)
+	g.events.push(func() { query(g.loop, func(value T) { result <- value }) })
+	return receiveResult(ctx, g, result)
+}
+
+func receiveResult[T any](ctx context.Context, g *Group, result <-chan T) (value T, err error) {
+	select {
+	case value = <-result:
+		return value, nil
+	case <-ctx.Done():
+		return value, ctx.Err()
+	case <-g.ctx.Done():
+		return value, context.Cause(g.ctx)
+	}
+}
 
 // GetLeader returns the node that probably leads, or zero.
-func (g *Group) GetLeader() clustermap.NodeID { return 0 }
+func (g *Group) GetLeader() clustermap.NodeID { return g.published.Load().Leader }
 
 // IsLeader reports whether this replica leads and has applied all earlier terms.
-func (g *Group) IsLeader() bool { return false }
+// A deposed leader may not know it yet: only ReadBarrier makes a read linearizable.
+func (g *Group) IsLeader() bool { return g.published.Load().Role == RoleLeader }
 
 // GetStatus returns the replica's status.
-func (g *Group) GetStatus() Status { return Status{} }
+func (g *Group) GetStatus() Status {
+	status := g.published.Load().Status
+	status.AppliedIndex = g.appliedIndex.Load()
+	status.CommitIndex = max(g.commitIndex.Load(), status.AppliedIndex)
+	return status
+}
 
 // Changed returns a channel that is closed when the role, leader, term or membership next changes.
-func (g *Group) Changed() <-chan struct{} { return nil }
+func (g *Group) Changed() <-chan struct{} { return g.published.Load().changed }
 
 // Done returns a channel that is closed when the replica has failed or is closed.
-func (g *Group) Done() <-chan struct{} { return nil }
+func (g *Group) Done() <-chan struct{} { return g.ctx.Done() }
 
 // Err returns the disk or state machine error that stopped the replica, or nil.
-func (g *Group) Err() error { return nil }
+func (g *Group) Err() error {
+	if err := context.Cause(g.ctx); !errors.Is(err, errClosed) {
+		return err
+	}
+	return nil
+}
 
-// Resign transfers the leadership, if this replica has it, and declines it from now on.
-func (g *Group) Resign(context.Context) error { return nil }
+// Resign transfers the leadership, if this replica has it and another voter is
+// fit for it, and declines transfers from now on.
+func (g *Group) Resign(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, resignTimeout)
+	defer cancel()
+	transferring, err := queryLoop(ctx, g, func(l *raftLoop, reply func(bool)) {
+		l.resigned = true
+		reply(l.transferToBestVoter())
+	})
+	for err == nil && transferring {
+		status := g.published.Load()
+		if status.Leader != g.config.Node && status.Leader != 0 {
+			break
+		}
+		_, err = receiveResult(ctx, g, status.changed)
+	}
+	if g.ctx.Err() != nil {
+		return nil // a stopped replica does not lead
+	}
+	return err
+}
 
-// Close stops the replica without a leadership transfer; call Resign first for a graceful stop.
-func (g *Group) Close() error { return nil }
+// Close stops the replica and waits for its goroutines. It neither transfers the
+// leadership nor flushes the state machine; call Resign first for a graceful stop.
+func (g *Group) Close() error {
+	g.cancel(errClosed)
+	g.goroutines.Wait()
+	g.host.removeGroup(g)
+	return g.loop.appender.closeErr
+}

@@ -1,0 +1,185 @@
+package replica
+
+import (
+	"fmt"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// maxQueuedResponses bounds the acknowledgements that wait for a stuck disk.
+const maxQueuedResponses = 4096
+
+// logWrite collects what the Raft loop produces while the previous write is in flight.
+type logWrite struct {
+	hasFrame  bool
+	frame     frame
+	responses []*raftpb.Message // delivered after the write
+	callbacks []func()          // run on the Raft loop after the write
+
+	released   []uint64 // segments that are no longer needed
+	spareLimit int
+
+	locations []entryLocation // set by the appender
+	segment   uint64          // set by the appender
+}
+
+// appender performs one log write at a time on a goroutine of its own.
+type appender struct {
+	group    *Group
+	writer   logWriter
+	closeErr error
+	requests chan *logWrite
+	results  chan *logWrite
+
+	// The Raft loop owns these fields.
+	pending   *logWrite
+	busy      bool
+	startTime time.Time
+}
+
+func newAppender(g *Group, storage *logStorage) *appender {
+	a := &appender{
+		group:    g,
+		writer:   logWriter{directory: storage.directory, segmentBytes: g.config.LogBytes / targetSegmentCount},
+		requests: make(chan *logWrite, 1),
+		results:  make(chan *logWrite, 1),
+		pending:  &logWrite{},
+	}
+	if count := len(storage.segments); count > 0 {
+		a.writer.segment = storage.segments[count-1]
+	}
+	return a
+}
+
+func (a *appender) run() {
+	defer func() { a.closeErr = a.writer.close() }()
+	for {
+		select {
+		case write := <-a.requests:
+			if err := a.performWrite(write); err != nil {
+				a.group.fail(fmt.Errorf("write the Raft log: %w", err))
+				return
+			}
+			a.results <- write
+		case <-a.group.ctx.Done():
+			return
+		}
+	}
+}
+
+func (a *appender) performWrite(write *logWrite) (err error) {
+	if write.hasFrame {
+		start := time.Now()
+		if write.locations, err = a.writer.writeFrame(&write.frame); err != nil {
+			return err
+		}
+		write.segment = a.writer.segment
+		a.group.host.metrics.writeSeconds.Observe(time.Since(start).Seconds())
+	}
+	if len(write.released) > 0 {
+		return a.writer.releaseSegments(write.released, write.spareLimit)
+	}
+	return nil
+}
+
+// appendToLog replaces the entries after previous, in storage and in the pending write.
+func (l *raftLoop) appendToLog(previous position, entries []*raftpb.Entry) {
+	write := l.appender.pending
+	f := &write.frame
+	if write.hasFrame && previous.Index >= f.previous.Index && l.storage.contains(previous) {
+		f.entries = f.entries[:previous.Index-f.previous.Index]
+	} else {
+		write.hasFrame, f.previous, f.entries = true, previous, nil
+	}
+	f.entries = append(f.entries, entries...)
+	l.storage.appendEntries(previous, entries)
+}
+
+// saveState includes the durable state in the pending write.
+func (l *raftLoop) saveState() { l.appendToLog(l.storage.getLast(), nil) }
+
+// runWhenDurable calls callback once everything queued so far is written.
+func (l *raftLoop) runWhenDurable(callback func()) {
+	if a := l.appender; a.busy || a.pending.hasFrame {
+		a.pending.callbacks = append(a.pending.callbacks, callback)
+	} else {
+		callback()
+	}
+}
+
+// queueAppend handles MsgStorageAppend. A new commit index alone is not worth a write.
+func (l *raftLoop) queueAppend(m *raftpb.Message, mustSync bool) {
+	if len(m.Entries) > 0 {
+		l.appendToLog(l.storage.getPosition(m.Entries[0].GetIndex()-1), m.Entries)
+	} else if mustSync {
+		l.saveState()
+	}
+	if a := l.appender; a.busy || a.pending.hasFrame || len(a.pending.responses) > 0 {
+		a.pending.responses = append(a.pending.responses, m.Responses...)
+	} else {
+		l.deliverResponses(m.Responses)
+	}
+}
+
+func (l *raftLoop) deliverResponses(responses []*raftpb.Message) {
+	for _, response := range responses {
+		if response.GetTo() == l.state.id {
+			l.step(response)
+		} else {
+			l.sendMessage(response)
+		}
+	}
+}
+
+func (l *raftLoop) startWrite() {
+	a := l.appender
+	if write := a.pending; !a.busy && (write.hasFrame || len(write.released) > 0) {
+		write.frame.state = *l.state
+		a.pending, a.busy, a.startTime = &logWrite{}, true, l.now
+		a.requests <- write
+	}
+}
+
+func (l *raftLoop) finishWrite(write *logWrite) {
+	a := l.appender
+	l.detectStall()
+	a.busy = false
+	if write.hasFrame {
+		l.storage.setLocations(write.frame.entries, write.locations)
+		l.recordSegmentWrite(write.segment)
+	}
+	if next := a.pending; !next.hasFrame { // its responses waited only for this write
+		write.responses, next.responses = append(write.responses, next.responses...), nil
+		write.callbacks, next.callbacks = append(write.callbacks, next.callbacks...), nil
+	}
+	l.startWrite()
+	l.deliverResponses(write.responses)
+	l.processReady()
+	for _, callback := range write.callbacks {
+		callback()
+	}
+}
+
+// restartRaft applies a change to storage that Raft cannot follow, and creates a
+// new Raft instance from the result. It blocks the loop for a log write or two.
+func (l *raftLoop) restartRaft(change func()) {
+	l.processReady()
+	l.waitForWrites()
+	change()
+	l.saveState()
+	l.waitForWrites()
+	l.createRawNode()
+}
+
+func (l *raftLoop) waitForWrites() {
+	for l.startWrite(); l.appender.busy; l.startWrite() {
+		select {
+		case write := <-l.appender.results:
+			l.finishWrite(write)
+		case <-l.group.ctx.Done():
+			l.recovery.polling = true // the state is not durable, so accept no further message
+			return
+		}
+	}
+}

@@ -1,0 +1,121 @@
+package replica
+
+import (
+	"fmt"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/poolstore/poolstore/internal/codec"
+)
+
+// applyTask is either committed entries or, if exclusive is set, a snapshot operation.
+type applyTask struct {
+	entries    []*raftpb.Entry
+	batches    []*proposalBatch // the entries that were proposed here, in order
+	membership membership       // after the entries
+	onApplied  func()           // runs on the Raft loop
+	exclusive  func() error
+}
+
+// applier makes all calls to the state machine except Flush.
+type applier struct {
+	group      *Group
+	tasks      *queue[applyTask]
+	applied    position
+	membership membership
+	commands   []Command
+	callbacks  []func(any, error) // one for each local command
+}
+
+func (a *applier) run() {
+	g := a.group
+	for stopped := false; !stopped; {
+		select {
+		case <-a.tasks.ready:
+		case <-g.loopDone:
+			stopped = true
+		}
+		for _, task := range a.tasks.popAll() {
+			err := g.ctx.Err()
+			if err == nil {
+				err = a.runTask(task)
+			}
+			if err != nil {
+				g.fail(err)
+				failBatches(task.batches, ErrOutcomeUnknown)
+			}
+		}
+	}
+}
+
+func (a *applier) runTask(task applyTask) error {
+	if task.exclusive != nil {
+		return task.exclusive()
+	}
+	if err := a.decodeCommands(task); err != nil {
+		return err
+	}
+	last := task.entries[len(task.entries)-1]
+	if err := a.group.config.StateMachine.Apply(a.commands, last.GetIndex()); err != nil {
+		return fmt.Errorf("apply entries up to index %d: %w", last.GetIndex(), err)
+	}
+	a.applied, a.membership = position{last.GetTerm(), last.GetIndex()}, task.membership
+	a.group.appliedIndex.Store(a.applied.Index)
+	a.group.events.push(task.onApplied)
+	callbacks := a.callbacks
+	for i := range a.commands {
+		if command := &a.commands[i]; command.Local {
+			callbacks[0](command.Result, nil)
+			callbacks = callbacks[1:]
+		}
+	}
+	clear(a.commands)
+	clear(a.callbacks)
+	return nil
+}
+
+func (a *applier) decodeCommands(task applyTask) error {
+	a.commands, a.callbacks = a.commands[:0], a.callbacks[:0]
+	batches := task.batches
+	for _, entry := range task.entries {
+		if entry.GetType() != raftpb.EntryNormal {
+			continue
+		}
+		isLocal := len(batches) > 0 && batches[0].index == entry.GetIndex()
+		if isLocal {
+			a.callbacks, batches = append(a.callbacks, batches[0].callbacks...), batches[1:]
+		}
+		for reader := codec.NewReader(entry.Data); reader.Len() > 0; {
+			a.commands = append(a.commands, Command{Index: entry.GetIndex(), Data: reader.Bytes(), Local: isLocal})
+			if err := reader.Err(); err != nil {
+				return fmt.Errorf("decode the entry at index %d: %w", entry.GetIndex(), err)
+			}
+		}
+	}
+	return nil
+}
+
+// dispatchEntries handles MsgStorageApply.
+func (l *raftLoop) dispatchEntries(m *raftpb.Message) {
+	for _, entry := range m.Entries {
+		if entry.GetType() != raftpb.EntryNormal {
+			l.applyMembershipEntry(entry)
+		}
+	}
+	if l.dispatchedIndex == l.storage.appliedIndex {
+		l.applyStartTime = l.now
+	}
+	node, lastIndex := l.raft, m.Entries[len(m.Entries)-1].GetIndex()
+	l.dispatchedIndex = lastIndex
+	l.group.applier.tasks.push(applyTask{
+		entries:    m.Entries,
+		batches:    l.popProposedBatches(lastIndex),
+		membership: l.state.membership,
+		onApplied: func() {
+			l.storage.appliedIndex, l.applyStartTime = min(lastIndex, l.dispatchedIndex), l.now
+			if node == l.raft {
+				l.deliverResponses(m.Responses)
+			}
+		},
+	})
+}

@@ -1,0 +1,225 @@
+package replica
+
+import (
+	"context"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+const (
+	// A replica whose log write or apply call takes longer than this gives up the
+	// leadership and declines transfers for stallCooldown.
+	writeStallTimeout = 800 * time.Millisecond
+	applyStallTimeout = 1500 * time.Millisecond
+	stallCooldown     = 20 * time.Second
+	// transferTimeout bounds how long proposals are held back for a transfer.
+	transferTimeout = 500 * time.Millisecond
+)
+
+// leadership is the state of one term as leader.
+type leadership struct {
+	firstIndex      uint64             // of the term's empty entry
+	cancel          context.CancelFunc // of Lead's context; nil until firstIndex is applied
+	membershipIndex uint64             // of the last membership entry
+	nextTickTime    time.Time
+	followers       map[uint64]*follower
+
+	proposed      []*proposalBatch // in the log and not yet with the applier
+	proposedBytes int
+	pacer         pacer
+
+	commitNotices        map[uint64]*raftpb.Message // delayed empty appends, by follower
+	commitNoticeDeadline time.Time
+
+	transferTarget   uint64
+	transferStarted  bool
+	transferDeadline time.Time
+}
+
+type follower struct {
+	matchIndex  uint64
+	isFitToLead bool
+	contactTime time.Time
+	// snapshotIndex is the index of the last snapshot that was opened for the follower.
+	snapshotIndex uint64
+}
+
+func (s *leadership) getFollower(id uint64) *follower {
+	if s.followers[id] == nil {
+		s.followers[id] = &follower{}
+	}
+	return s.followers[id]
+}
+
+func (f *follower) recordResponse(m *raftpb.Message, now time.Time) {
+	f.contactTime = now
+	if m.GetType() == raftpb.MsgHeartbeatResp {
+		f.isFitToLead = m.GetIndex() == 1
+	} else if !m.GetReject() {
+		f.matchIndex = max(f.matchIndex, m.GetIndex())
+	}
+}
+
+// updateLeader handles a change of Raft's role or leader.
+func (l *raftLoop) updateLeader(state *raft.SoftState) {
+	l.leaderID, l.raftState = state.Lead, state.RaftState
+	l.failReads()
+	if state.Lead != 0 {
+		l.election.failureCount = 0
+	}
+	if old := l.leadership; old != nil {
+		l.leadership = nil
+		l.resetElectionTimer(electionTimeout)
+		if old.cancel != nil {
+			old.cancel()
+		}
+		l.publishStatus() // before callers ask for the new leader
+		failBatches(old.proposed, ErrOutcomeUnknown)
+		failBatches(l.group.proposals.setOpen(false), ErrNotLeader)
+	}
+	if state.RaftState == raft.StateLeader {
+		l.leadership = &leadership{
+			firstIndex:    l.storage.getLast().Index + 1,
+			nextTickTime:  l.now,
+			followers:     make(map[uint64]*follower),
+			commitNotices: make(map[uint64]*raftpb.Message),
+		}
+		l.group.proposals.setOpen(true)
+		l.group.host.metrics.elections.Inc()
+		l.group.logger.Info("replica became leader", "term", l.state.term)
+	}
+}
+
+func (l *raftLoop) advanceLeadership() time.Time {
+	s := l.leadership
+	if s == nil {
+		return time.Time{}
+	}
+	if s.cancel == nil && l.storage.appliedIndex >= s.firstIndex {
+		l.startLeading()
+	}
+	isTickDue := !l.now.Before(s.nextTickTime)
+	if isTickDue && (l.detectStall() || l.resigned) && l.now.Sub(s.transferDeadline) > transferTimeout {
+		l.transferToBestVoter()
+	}
+	l.advanceTransfer()
+	if isTickDue {
+		s.nextTickTime = l.now.Add(heartbeatInterval)
+		l.raft.Tick()
+	}
+	return s.nextTickTime
+}
+
+func (l *raftLoop) startLeading() {
+	g := l.group
+	ctx, cancel := context.WithCancel(g.ctx)
+	l.leadership.cancel = cancel
+	l.publishStatus()
+	if g.config.Lead == nil {
+		return
+	}
+	previousDone, done := l.leadDone, make(chan struct{})
+	l.leadDone = done
+	g.goroutines.Go(func() {
+		defer close(done)
+		if previousDone != nil {
+			<-previousDone
+		}
+		g.config.Lead(ctx)
+	})
+}
+
+// detectStall reports, and records, whether the disk or the state machine is stuck.
+func (l *raftLoop) detectStall() bool {
+	isStalled := l.appender.busy && l.now.Sub(l.appender.startTime) > writeStallTimeout ||
+		l.dispatchedIndex > l.storage.appliedIndex && l.now.Sub(l.applyStartTime) > applyStallTimeout
+	if isStalled {
+		l.slowTime = l.now
+	}
+	return isStalled
+}
+
+func (l *raftLoop) isFitToLead() bool {
+	return l.mayCampaign() && !l.resigned && l.now.Sub(l.slowTime) > stallCooldown &&
+		l.state.commit < l.storage.appliedIndex+maxApplyLag/4
+}
+
+// getTransferCandidate returns the state of a voter that could take over now, or nil.
+func (l *raftLoop) getTransferCandidate(id uint64) *follower {
+	if l.leadership == nil || !l.state.membership.isVoter(id) {
+		return nil
+	}
+	f := l.leadership.followers[id]
+	if f == nil || !f.isFitToLead || l.now.Sub(f.contactTime) > 2*heartbeatInterval ||
+		f.matchIndex+maxApplyLag/4 < l.state.commit {
+		return nil
+	}
+	return f
+}
+
+// transferToBestVoter starts a transfer to the fit voter with the longest log, if there is one.
+func (l *raftLoop) transferToBestVoter() bool {
+	var best *follower
+	var bestID uint64
+	for _, id := range l.state.membership.Voters {
+		f := l.getTransferCandidate(id)
+		if f != nil && (best == nil || f.matchIndex > best.matchIndex ||
+			f.matchIndex == best.matchIndex && f.contactTime.After(best.contactTime)) {
+			best, bestID = f, id
+		}
+	}
+	return l.startTransfer(bestID)
+}
+
+func (l *raftLoop) startTransfer(id uint64) bool {
+	if l.getTransferCandidate(id) == nil {
+		return false
+	}
+	if s := l.leadership; s.transferTarget == 0 {
+		l.group.logger.Info("transferring leadership", "to", getNode(id), "stalled", l.detectStall())
+		s.transferTarget, s.transferStarted, s.transferDeadline = id, false, l.now.Add(transferTimeout)
+	}
+	return true
+}
+
+// advanceTransfer hands over once all entries are with the applier, so that no
+// proposal ends with an unknown outcome. A stalled leader cannot wait for that.
+func (l *raftLoop) advanceTransfer() {
+	switch s := l.leadership; {
+	case s.transferTarget == 0:
+	case !l.now.Before(s.transferDeadline):
+		s.transferTarget = 0
+		l.raft.TransferLeader(l.state.id) // aborts the transfer
+	case !s.transferStarted && (len(s.proposed) == 0 || l.detectStall()):
+		s.transferStarted = true
+		l.raft.TransferLeader(s.transferTarget)
+	}
+}
+
+// getReplicatedIndex returns the highest index that is applied here and stored by
+// every follower that has answered within timeout.
+func (l *raftLoop) getReplicatedIndex(timeout time.Duration) uint64 {
+	index := l.storage.appliedIndex
+	if l.leadership != nil {
+		for _, f := range l.leadership.followers {
+			if f.matchIndex < index && f.matchIndex >= l.storage.base.Index && l.now.Sub(f.contactTime) < timeout {
+				index = f.matchIndex
+			}
+		}
+	}
+	return index
+}
+
+// isNeededAfterSnapshot reports whether a follower that catches up from a snapshot still needs the entry at index.
+func (l *raftLoop) isNeededAfterSnapshot(index uint64) bool {
+	if l.leadership != nil {
+		for _, f := range l.leadership.followers {
+			if f.snapshotIndex != 0 && index > max(f.snapshotIndex, f.matchIndex) && l.now.Sub(f.contactTime) < snapshotTimeout {
+				return true
+			}
+		}
+	}
+	return false
+}

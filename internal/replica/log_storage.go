@@ -1,0 +1,212 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"sort"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/poolstore/poolstore/internal/drive"
+)
+
+// maxCachedBytes bounds the data of written entries that stays in memory.
+const maxCachedBytes = 32 << 20
+
+type entrySlot struct {
+	term     uint64
+	kind     raftpb.EntryType
+	length   int
+	location entryLocation
+	cached   *raftpb.Entry // set at least until the entry is written
+}
+
+// logStorage is the in-memory index of the log. It implements raft.Storage and
+// belongs to the Raft loop. It includes entries whose write is still in flight.
+type logStorage struct {
+	directory logDirectory
+	state     durableState
+	base      position // the entry before slots[0]
+	slots     []entrySlot
+	segments  []uint64 // written and not released, ascending
+
+	appliedIndex uint64
+	evictedIndex uint64 // no entry up to this index is cached
+	cachedBytes  int
+}
+
+// openLogStorage replays the directory. A segment ends at its first damaged
+// frame. Damage therefore looks like a rollback, which every start assumes, or
+// like a truncation, which the caller checks against the state machine.
+func openLogStorage(directory logDirectory) (*logStorage, error) {
+	if err := directory.fs.MkdirAll(directory.name); err != nil {
+		return nil, err
+	}
+	segments, err := directory.listSegments()
+	if err != nil {
+		return nil, err
+	}
+	s := &logStorage{directory: directory, segments: segments}
+	for _, segment := range segments {
+		if err := s.replaySegment(segment); err != nil {
+			return nil, fmt.Errorf("replay %s: %w", directory.getPath(segment), err)
+		}
+	}
+	return s, nil
+}
+
+func (s *logStorage) replaySegment(segment uint64) error {
+	contents, err := s.directory.readRange(segment, 0, -1)
+	if err != nil {
+		return err
+	}
+	for offset := 0; ; {
+		body := findFrameBody(contents, segment, offset)
+		if body == nil {
+			return nil
+		}
+		f, locations, err := decodeFrame(body, segment, offset)
+		if err != nil {
+			return err
+		}
+		s.state = f.state
+		s.appendEntries(f.previous, f.entries)
+		s.setLocations(f.entries, locations)
+		s.evictEntries(s.getLast().Index)
+		offset += drive.AlignUp(frameHeaderBytes + len(body))
+	}
+}
+
+func (s *logStorage) getSlot(index uint64) *entrySlot { return &s.slots[index-s.base.Index-1] }
+
+// getPosition returns a position with term zero if the log does not contain index.
+func (s *logStorage) getPosition(index uint64) position {
+	switch {
+	case index == s.base.Index:
+		return s.base
+	case index < s.base.Index || index > s.base.Index+uint64(len(s.slots)):
+		return position{Index: index}
+	}
+	return position{s.getSlot(index).term, index}
+}
+
+func (s *logStorage) getLast() position { return s.getPosition(s.base.Index + uint64(len(s.slots))) }
+
+func (s *logStorage) contains(p position) bool { return p.Term != 0 && s.getPosition(p.Index) == p }
+
+// appendEntries has the effect of a frame with the same previous and entries.
+func (s *logStorage) appendEntries(previous position, entries []*raftpb.Entry) {
+	if !s.contains(previous) {
+		s.base, s.evictedIndex = previous, previous.Index
+	}
+	keptCount := previous.Index - s.base.Index
+	s.clearSlots(s.slots[keptCount:])
+	s.slots = s.slots[:keptCount]
+	s.evictedIndex = min(s.evictedIndex, previous.Index)
+	for _, entry := range entries {
+		s.slots = append(s.slots, entrySlot{term: entry.GetTerm(), kind: entry.GetType(), length: len(entry.Data), cached: entry})
+		s.cachedBytes += len(entry.Data)
+	}
+}
+
+func (s *logStorage) clearSlots(slots []entrySlot) {
+	for i := range slots {
+		s.cachedBytes -= len(slots[i].cached.GetData())
+	}
+	clear(slots)
+}
+
+func (s *logStorage) setLocations(entries []*raftpb.Entry, locations []entryLocation) {
+	for i, entry := range entries {
+		if entry.GetIndex() > s.base.Index && s.contains(position{entry.GetTerm(), entry.GetIndex()}) {
+			s.getSlot(entry.GetIndex()).location = locations[i]
+		}
+	}
+}
+
+// evictEntries drops the data of written entries up to index, and further while the cache is too large.
+func (s *logStorage) evictEntries(index uint64) {
+	for last := s.getLast().Index; s.evictedIndex < last && (s.evictedIndex < index || s.cachedBytes > maxCachedBytes); {
+		slot := s.getSlot(s.evictedIndex + 1)
+		if slot.location.segment == 0 {
+			return
+		}
+		s.cachedBytes -= slot.length
+		slot.cached = nil
+		s.evictedIndex++
+	}
+}
+
+// getSegmentEnd returns the highest index that is stored in segment or an older one.
+func (s *logStorage) getSegmentEnd(segment uint64) uint64 {
+	return s.base.Index + uint64(sort.Search(len(s.slots), func(i int) bool {
+		location := s.slots[i].location
+		return location.segment == 0 || location.segment > segment
+	}))
+}
+
+// truncatePrefix forgets the entries up to index.
+func (s *logStorage) truncatePrefix(index uint64) {
+	count, base := index-s.base.Index, s.getPosition(index)
+	s.clearSlots(s.slots[:count])
+	s.base, s.slots, s.evictedIndex = base, s.slots[count:], max(s.evictedIndex, index)
+}
+
+// InitialState implements raft.Storage.
+func (s *logStorage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
+	state := s.state
+	return &raftpb.HardState{Term: &state.term, Vote: &state.vote, Commit: &state.commit},
+		&raftpb.ConfState{Voters: state.membership.Voters, Learners: state.membership.Learners, AutoLeave: new(false)}, nil
+}
+
+// Entries implements raft.Storage.
+func (s *logStorage) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, error) {
+	if low <= s.base.Index {
+		return nil, raft.ErrCompacted
+	}
+	var entries []*raftpb.Entry
+	for index, size := low, uint64(0); index < high; index++ {
+		slot := s.getSlot(index)
+		if size += uint64(slot.length); size > maxBytes && index > low {
+			break
+		}
+		entry := slot.cached
+		if entry == nil {
+			data, err := s.directory.readEntryData(slot.location, slot.length)
+			if errors.Is(err, errCorruptEntry) && index <= s.appliedIndex {
+				s.truncatePrefix(index) // the follower that needs it gets a snapshot
+				return nil, raft.ErrCompacted
+			}
+			if err != nil {
+				return nil, err
+			}
+			entry = &raftpb.Entry{Term: new(slot.term), Index: new(index), Type: new(slot.kind), Data: data}
+		}
+		entries = append(entries, entry)
+	}
+	return entries, nil
+}
+
+// Term implements raft.Storage.
+func (s *logStorage) Term(index uint64) (uint64, error) {
+	switch {
+	case index < s.base.Index:
+		return 0, raft.ErrCompacted
+	case index > s.getLast().Index:
+		return 0, raft.ErrUnavailable
+	}
+	return s.getPosition(index).Term, nil
+}
+
+// LastIndex implements raft.Storage.
+func (s *logStorage) LastIndex() (uint64, error) { return s.getLast().Index, nil }
+
+// FirstIndex implements raft.Storage.
+func (s *logStorage) FirstIndex() (uint64, error) { return s.base.Index + 1, nil }
+
+// Snapshot implements raft.Storage. It only names the start of the log: a
+// follower that is behind it fetches a snapshot by itself.
+func (s *logStorage) Snapshot() (*raftpb.Snapshot, error) {
+	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{Index: new(s.base.Index), Term: new(s.base.Term)}}, nil
+}

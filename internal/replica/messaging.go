@@ -1,0 +1,130 @@
+package replica
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/poolstore/poolstore/internal/rpc"
+)
+
+const (
+	// commitNoticeDelay is how long an append without entries waits for one with
+	// entries to replace it. Under load this halves the number of messages.
+	commitNoticeDelay = 10 * time.Millisecond
+	// maxApplyLag bounds, in entries, how far a follower's applier may fall behind.
+	// A new leader serves only after it has applied them.
+	maxApplyLag = 512
+)
+
+// sendMessage adds this package's fields to a message and sends it.
+func (l *raftLoop) sendMessage(m *raftpb.Message) {
+	leadership := l.leadership
+	switch m.GetType() {
+	case raftpb.MsgApp:
+		if leadership == nil {
+			break
+		}
+		if len(m.Entries) == 0 {
+			if len(leadership.commitNotices) == 0 {
+				leadership.commitNoticeDeadline = l.now.Add(commitNoticeDelay)
+			}
+			leadership.commitNotices[m.GetTo()] = m
+			return
+		}
+		delete(leadership.commitNotices, m.GetTo())
+	case raftpb.MsgReadIndexResp:
+		if leadership != nil {
+			leadership.commitNoticeDeadline = l.now // the follower waits for the commit index
+		}
+	case raftpb.MsgHeartbeat:
+		if leadership != nil && m.GetTerm() == l.state.term {
+			match := l.storage.getPosition(leadership.getFollower(m.GetTo()).matchIndex)
+			m.Index, m.LogTerm = &match.Index, &match.Term
+		}
+	case raftpb.MsgHeartbeatResp:
+		if l.isFitToLead() {
+			m.Index = new(uint64(1))
+		}
+	case raftpb.MsgVoteResp:
+		m.Context = l.bootID
+		if !m.GetReject() {
+			l.resetElectionTimer(electionTimeout)
+		}
+	case raftpb.MsgSnap:
+		m.Index, m.LogTerm = m.Snapshot.Metadata.Index, m.Snapshot.Metadata.Term
+		m.Context = appendMembership(nil, l.state.membership)
+	}
+	l.transmit(m)
+}
+
+func (l *raftLoop) transmit(m *raftpb.Message) {
+	g := l.group
+	g.host.transport.Send(getNode(m.GetTo()), rpc.ClassInteractive, methodMessage, encodeMessage(g.config.ID, m)...)
+}
+
+func (l *raftLoop) advanceCommitNotices() time.Time {
+	if l.leadership == nil || len(l.leadership.commitNotices) == 0 {
+		return time.Time{}
+	}
+	if l.now.Before(l.leadership.commitNoticeDeadline) {
+		return l.leadership.commitNoticeDeadline
+	}
+	for _, m := range l.leadership.commitNotices {
+		l.transmit(m)
+	}
+	clear(l.leadership.commitNotices)
+	return time.Time{}
+}
+
+func (l *raftLoop) receiveMessage(m *raftpb.Message) {
+	if m.GetTo() != l.state.id || l.recovery.polling {
+		return
+	}
+	switch m.GetType() {
+	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgSnap:
+		l.receiveLeaderMessage(m)
+	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
+		if l.leadership != nil && m.GetTerm() == l.state.term && l.state.membership.contains(m.GetFrom()) {
+			l.leadership.getFollower(m.GetFrom()).recordResponse(m, l.now)
+		}
+		l.step(m)
+	case raftpb.MsgPreVote, raftpb.MsgVote:
+		l.receiveVoteRequest(m)
+	case raftpb.MsgVoteResp:
+		l.receiveVote(m)
+	case msgConfirmVote:
+		l.confirmVote(m)
+	case msgConfirmVoteResp:
+		l.receiveVoteConfirmation(m)
+	case raftpb.MsgTimeoutNow:
+		if l.mayCampaign() {
+			l.step(m)
+		}
+	case raftpb.MsgPreVoteResp, raftpb.MsgReadIndex, raftpb.MsgReadIndexResp:
+		l.step(m)
+	}
+}
+
+func (l *raftLoop) receiveLeaderMessage(m *raftpb.Message) {
+	if m.GetTerm() < l.state.term {
+		l.step(m) // tells the sender that it is deposed
+		return
+	}
+	l.election.leaderContactTime = l.now
+	l.resetElectionTimer(electionTimeout)
+	switch m.GetType() {
+	case raftpb.MsgHeartbeat:
+		if l.checkAcknowledgedEntry(m) {
+			l.step(m)
+		}
+	case raftpb.MsgSnap:
+		l.receiveSnapshotOffer(m)
+	default:
+		// A dropped append is sent again after a later heartbeat.
+		isBacklogged := l.state.commit > l.dispatchedIndex+maxApplyLag && l.dispatchedIndex > l.storage.appliedIndex
+		if !l.restoring && !isBacklogged && len(l.appender.pending.responses) < maxQueuedResponses {
+			l.step(m)
+		}
+	}
+}

@@ -1,0 +1,34 @@
+package replica
+
+import "sync"
+
+// queue passes items to one consumer without blocking the producers, who bound its size.
+type queue[T any] struct {
+	mutex sync.Mutex
+	items []T
+	ready chan struct{}
+}
+
+func newQueue[T any]() *queue[T] { return &queue[T]{ready: make(chan struct{}, 1)} }
+
+func (q *queue[T]) push(item T) {
+	q.mutex.Lock()
+	q.items = append(q.items, item)
+	q.mutex.Unlock()
+	q.wakeConsumer()
+}
+
+func (q *queue[T]) wakeConsumer() {
+	select {
+	case q.ready <- struct{}{}:
+	default:
+	}
+}
+
+func (q *queue[T]) popAll() []T {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	items := q.items
+	q.items = nil
+	return items
+}

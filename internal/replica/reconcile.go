@@ -1,0 +1,188 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/codec"
+)
+
+// preferredTransferInterval is the least time between an election, or a failed
+// attempt, and a transfer to the preferred leader.
+const preferredTransferInterval = 5 * time.Second
+
+// reconcileMembership takes one step toward the desired voters and the preferred leader.
+func (s *supervisor) reconcileMembership(self report) {
+	g := s.group
+	nodes := g.config.GetVoters()
+	if len(nodes) == 0 {
+		return
+	}
+	target := membershipTarget{nodes: nodes, currentIDs: make(map[clustermap.NodeID]uint64)}
+	responsive, err := queryLoop(g.ctx, g, func(l *raftLoop, reply func([]uint64)) { reply(l.getResponsiveMembers(0)) })
+	if err != nil {
+		return
+	}
+	for _, id := range responsive {
+		target.currentIDs[getNode(id)] = id
+	}
+	silent := slices.DeleteFunc(slices.Clone(nodes), func(node clustermap.NodeID) bool { return target.currentIDs[node] != 0 })
+	if len(silent) > 0 {
+		for node, r := range s.pollPeers(self, silent, 0).reports {
+			target.currentIDs[node] = r.ID
+		}
+	}
+	if nodes[0] == g.config.Node && len(silent) == 0 && len(self.Membership.Learners) == 0 && len(self.Membership.Voters) == len(nodes) {
+		return
+	}
+	mayTransfer := time.Since(s.roleTime) > preferredTransferInterval && time.Now().After(s.nextTransferTime)
+	if mayTransfer {
+		s.nextTransferTime = time.Now().Add(preferredTransferInterval)
+	}
+	s.update(self, func(l *raftLoop) {
+		if l.leadership != nil && !l.changeMembership(target) && mayTransfer {
+			l.startTransfer(target.currentIDs[nodes[0]])
+		}
+	})
+}
+
+// getResponsiveMembers returns the leader and the members that answer it and store minimumIndex.
+func (l *raftLoop) getResponsiveMembers(minimumIndex uint64) []uint64 {
+	ids := []uint64{l.state.id}
+	if l.leadership != nil {
+		for id, f := range l.leadership.followers {
+			if l.state.membership.contains(id) && l.now.Sub(f.contactTime) < 2*heartbeatInterval && f.matchIndex >= minimumIndex {
+				ids = append(ids, id)
+			}
+		}
+	}
+	return ids
+}
+
+// membershipTarget is the desired voters, with the replica ID of each node that has answered.
+type membershipTarget struct {
+	nodes      []clustermap.NodeID
+	currentIDs map[clustermap.NodeID]uint64
+}
+
+// isObsolete reports whether the node of id is not desired or now has another replica.
+func (t membershipTarget) isObsolete(id uint64) bool {
+	current := t.currentIDs[getNode(id)]
+	return current != 0 && current != id || !slices.Contains(t.nodes, getNode(id))
+}
+
+// planChange returns the next single change; id is zero if there is none.
+// healthy lists the members that answer and are caught up. A voter is removed only
+// if its successor is ready, and no change leaves the group without a healthy quorum.
+func (t membershipTarget) planChange(members membership, leaderID uint64, healthy []uint64) (kind raftpb.ConfChangeType, id uint64) {
+	if i := slices.IndexFunc(members.Learners, t.isObsolete); i >= 0 {
+		return raftpb.ConfChangeRemoveNode, members.Learners[i]
+	}
+	for _, node := range t.nodes {
+		if id := t.currentIDs[node]; id != 0 && !members.contains(id) {
+			return raftpb.ConfChangeAddLearnerNode, id
+		}
+	}
+	var ready []uint64
+	for _, id := range members.Learners {
+		if slices.Contains(healthy, id) {
+			ready = append(ready, id)
+		}
+	}
+	// A dead voter goes before its successor is promoted, so that the quorum does not grow.
+	obsolete, surplus := t.findRemovableVoter(members, leaderID, healthy), len(members.Voters)-len(t.nodes)
+	if obsolete != 0 && (surplus > 0 || surplus == 0 && len(ready) > 0 && !slices.Contains(healthy, obsolete)) {
+		return raftpb.ConfChangeRemoveNode, obsolete
+	}
+	for _, learner := range ready {
+		i := slices.Index(getNodes(members.Voters), getNode(learner))
+		if i < 0 {
+			return raftpb.ConfChangeAddNode, learner
+		}
+		kind, id = raftpb.ConfChangeRemoveNode, members.Voters[i] // a node never has two voters
+	}
+	return kind, id
+}
+
+// findRemovableVoter returns a voter outside the desired nodes without which a
+// healthy quorum remains, or zero. An unhealthy voter goes first, and the leader last.
+func (t membershipTarget) findRemovableVoter(members membership, leaderID uint64, healthy []uint64) uint64 {
+	var found uint64
+	healthyCount := 0
+	for _, id := range members.Voters {
+		isHealthy := slices.Contains(healthy, id)
+		if !slices.Contains(t.nodes, getNode(id)) && (found == 0 || found == leaderID || !isHealthy) {
+			found = id
+		}
+		if isHealthy {
+			healthyCount++
+		}
+	}
+	if slices.Contains(healthy, found) {
+		healthyCount--
+	}
+	if healthyCount <= (len(members.Voters)-1)/2 {
+		return 0
+	}
+	return found
+}
+
+// changeMembership proposes the next change and reports whether there was one.
+func (l *raftLoop) changeMembership(target membershipTarget) bool {
+	s := l.leadership
+	if l.storage.appliedIndex < s.membershipIndex {
+		return true
+	}
+	minimumIndex := max(s.firstIndex, s.membershipIndex, l.state.commit-min(l.state.commit, maxApplyLag))
+	kind, id := target.planChange(l.state.membership, l.state.id, l.getResponsiveMembers(minimumIndex))
+	switch id {
+	case 0:
+		return false
+	case l.state.id:
+		return l.startTransfer(target.currentIDs[target.nodes[0]]) || l.transferToBestVoter()
+	}
+	next := appendMembership(nil, l.state.membership.applyChange(kind, id))
+	if err := l.raft.ProposeConfChange(&raftpb.ConfChange{Type: &kind, NodeId: &id, Context: next}); err == nil {
+		l.processReady()
+		s.membershipIndex = l.storage.getLast().Index
+		l.group.logger.Info("changing the membership", "change", kind.String(), "node", getNode(id))
+	}
+	return true
+}
+
+// applyMembershipEntry switches to the membership in a committed entry, unless it is an old one.
+func (l *raftLoop) applyMembershipEntry(entry *raftpb.Entry) {
+	var change raftpb.ConfChange
+	err := proto.Unmarshal(entry.Data, &change)
+	reader := codec.NewReader(change.Context)
+	previous, next := l.state.membership, readMembership(reader)
+	if err := errors.Join(err, reader.Finish()); err != nil {
+		panic(fmt.Errorf("decode the membership at index %d: %w", entry.GetIndex(), err))
+	}
+	if !next.isNewerThan(previous) {
+		return
+	}
+	applyDifference := func(kind raftpb.ConfChangeType, ids, excluded []uint64) {
+		for _, id := range ids {
+			if !slices.Contains(excluded, id) {
+				l.raft.ApplyConfChange(&raftpb.ConfChange{Type: &kind, NodeId: &id})
+			}
+		}
+	}
+	applyDifference(raftpb.ConfChangeAddNode, next.Voters, previous.Voters)
+	applyDifference(raftpb.ConfChangeAddLearnerNode, next.Learners, previous.Learners)
+	applyDifference(raftpb.ConfChangeRemoveNode,
+		slices.Concat(previous.Voters, previous.Learners), slices.Concat(next.Voters, next.Learners))
+	l.state.membership = next
+	l.saveState()
+	if l.leadership != nil {
+		maps.DeleteFunc(l.leadership.followers, func(id uint64, _ *follower) bool { return !next.contains(id) })
+	}
+}

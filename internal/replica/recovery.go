@@ -1,0 +1,194 @@
+package replica
+
+import (
+	"context"
+	"encoding/json"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// bootstrapIndex is the index, and the term, at which a new group's log starts.
+const bootstrapIndex = 1
+
+// overrideDuration is how long an operator's override stays in effect.
+const overrideDuration = 15 * time.Second
+
+// recovery is the Raft loop's part of the recovery protocol, which
+// recovery_rules.go explains.
+type recovery struct {
+	// polling is set from a restart until the floor is known. All Raft messages are dropped.
+	polling          bool
+	floor            recoveryFloor
+	waitReason       string
+	overrideDeadline time.Time
+	isIdentitySaved  bool
+}
+
+// isRecovered reports whether the log holds all that the replica may ever have acknowledged.
+func (l *raftLoop) isRecovered() bool {
+	return !l.recovery.polling && !l.storage.getLast().isBehind(l.recovery.floor.last)
+}
+
+// reconcileWithStateMachine decides at start-up whether the log continues the state machine.
+func (l *raftLoop) reconcileWithStateMachine() {
+	g, storage, state := l.group, l.storage, l.state
+	applied := g.config.StateMachine.GetAppliedIndex()
+	g.appliedIndex.Store(applied)
+	if snapshot := state.restoring; snapshot.Index != 0 && snapshot.Index == applied && !storage.contains(snapshot) {
+		l.appendToLog(snapshot, nil)
+	}
+	state.restoring = position{}
+	if storage.base.Index == bootstrapIndex {
+		applied = max(applied, bootstrapIndex)
+	}
+	switch {
+	case state.id == 0 && applied == 0:
+		state.id = newReplicaID(g.config.Node)
+	case getNode(state.id) != g.config.Node || applied < storage.base.Index || applied > storage.getLast().Index:
+		l.discardLog()
+		l.replaceIdentity("the log does not continue the state machine")
+		l.saveState()
+	default:
+		state.commit = max(min(state.commit, storage.getLast().Index), applied)
+		storage.appliedIndex, l.dispatchedIndex = applied, applied
+		l.recovery = recovery{polling: true, isIdentitySaved: true, waitReason: "polling the other voters"}
+	}
+}
+
+// discardLog makes the replica need a snapshot. It must take a new ID as well.
+func (l *raftLoop) discardLog() {
+	l.appendToLog(position{}, nil)
+	l.state.commit, l.storage.appliedIndex, l.dispatchedIndex, l.truncation.flushedIndex = 0, 0, 0, 0
+	l.state.membership = membership{Generation: max(l.state.membership.Generation, 1)}
+}
+
+// replaceIdentity takes an ID that has promised nothing, and so needs no recovery.
+// The leader adds it as a learner and removes the old one.
+func (l *raftLoop) replaceIdentity(reason string) {
+	l.group.logger.Warn("replica takes a new ID", "reason", reason)
+	l.group.host.metrics.rejoins.Inc()
+	l.state.id, l.state.vote = newReplicaID(l.group.config.Node), 0
+	l.recovery = recovery{}
+}
+
+func (l *raftLoop) rejoin(reason string, keepLog bool) {
+	l.restartRaft(func() {
+		if !keepLog {
+			l.discardLog()
+		}
+		l.replaceIdentity(reason)
+	})
+}
+
+// checkAcknowledgedEntry reports whether a heartbeat is safe to step. Raft trusts
+// its commit index, and never again sends an entry that it has seen acknowledged.
+// A follower that has lost such an entry can only continue under a new ID.
+func (l *raftLoop) checkAcknowledgedEntry(heartbeat *raftpb.Message) bool {
+	match := position{heartbeat.GetLogTerm(), heartbeat.GetIndex()}
+	local := l.storage.getPosition(match.Index)
+	if match.Index > l.storage.getLast().Index || match.Term != 0 && local.Term != 0 && local != match {
+		l.rejoin("the log has lost acknowledged entries", match.Index > l.state.commit)
+		return false
+	}
+	if match.Term == 0 || l.restoring {
+		heartbeat.Commit = nil
+	}
+	return true
+}
+
+// raiseTerm makes the replica ignore leaders below term.
+func (l *raftLoop) raiseTerm(term uint64) {
+	if term > l.state.term {
+		l.stepLocal(raftpb.MsgForgetLeader, term)
+		l.processReady()
+	}
+}
+
+func (l *raftLoop) setRecoveryFloor(floor recoveryFloor) {
+	if l.recovery.polling {
+		l.resetElectionTimer(electionRetryTimeout / 2)
+	}
+	l.raiseTerm(floor.term)
+	floor.term = max(floor.term, l.recovery.floor.term)
+	l.recovery.polling, l.recovery.floor, l.recovery.waitReason = false, floor, ""
+}
+
+// observeGeneration discards a log that an override has left behind.
+func (l *raftLoop) observeGeneration(generation uint64) {
+	if generation <= l.state.membership.Generation {
+		return
+	}
+	if l.storage.getLast().Index > 0 {
+		l.rejoin("an override has replaced the membership", false)
+	}
+	l.state.membership.Generation = generation
+	l.saveState()
+}
+
+// startGeneration installs a membership without consensus, at bootstrap or for an override.
+func (l *raftLoop) startGeneration(voters []uint64) {
+	l.restartRaft(func() {
+		state := l.state
+		if l.storage.getLast().Index == 0 {
+			l.resetLog(position{bootstrapIndex, bootstrapIndex})
+		}
+		state.membership = membership{Generation: state.membership.Generation + 1, Version: 1, Voters: voters}
+		l.recovery = recovery{isIdentitySaved: true}
+	})
+	l.election.deadline = l.now
+}
+
+// pollRequest asks a replica for its report.
+type pollRequest struct {
+	Generation  uint64 // the highest that the caller knows
+	MinimumTerm uint64 // the replica raises its term to this first
+	Override    bool
+}
+
+// report is a replica's answer to a poll.
+type report struct {
+	ID           uint64
+	Term         uint64
+	Last         position
+	Commit       uint64 // the highest index that the replica knows to be committed
+	Membership   membership
+	IsRecovered  bool
+	IsLeader     bool
+	IsOverridden bool
+}
+
+func (l *raftLoop) getReport() report {
+	return report{
+		ID: l.state.id, Term: l.state.term, Last: l.storage.getLast(),
+		Commit:      max(l.state.commit, l.group.appliedIndex.Load()),
+		Membership:  l.state.membership,
+		IsRecovered: l.isRecovered(), IsLeader: l.getRole() == RoleLeader,
+		IsOverridden: l.now.Before(l.recovery.overrideDeadline),
+	}
+}
+
+func (g *Group) servePoll(ctx context.Context, request pollRequest) ([]byte, error) {
+	result, err := queryLoop(ctx, g, func(l *raftLoop, reply func(report)) {
+		if request.Override && l.leaderID == 0 {
+			g.logger.Warn("operator override: recovering without the absent voters; acknowledged writes may be lost")
+			l.recovery.overrideDeadline = l.now.Add(overrideDuration)
+		}
+		l.observeGeneration(request.Generation)
+		if l.recovery.isIdentitySaved && request.MinimumTerm == 0 {
+			reply(l.getReport())
+			return
+		}
+		if l.raiseTerm(request.MinimumTerm); !l.recovery.isIdentitySaved {
+			l.saveState()
+		}
+		l.runWhenDurable(func() {
+			l.recovery.isIdentitySaved = true
+			reply(l.getReport())
+		})
+	})
+	if err != nil {
+		return nil, err
+	}
+	return json.Marshal(result)
+}

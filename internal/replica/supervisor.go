@@ -1,0 +1,268 @@
+package replica
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/poolstore/poolstore/internal/clustermap"
+)
+
+const (
+	pollTimeout     = time.Second
+	minPollInterval = 20 * time.Millisecond
+	maxPollInterval = 500 * time.Millisecond
+	// coldStartGracePeriod is how long a cold start waits for all voters.
+	coldStartGracePeriod = 10 * time.Second
+	// leaderlessPollDelay is how long a member is without a leader before it
+	// checks whether it has been removed.
+	leaderlessPollDelay = 2 * time.Second
+)
+
+// supervisor does the work that needs replies from peers, off the Raft loop.
+type supervisor struct {
+	group     *Group
+	startTime time.Time
+	roleTime  time.Time // when the role or the leader last changed
+	// fenceTerm is the term to which a cold start raises the voters. It is above
+	// the term of any leader that this replica can have acknowledged.
+	fenceTerm uint64
+	// knownVoters are the voters of the newest membership that a poll has shown.
+	knownVoters      []uint64
+	nextTransferTime time.Time
+}
+
+func (s *supervisor) run() {
+	g := s.group
+	var previous Status
+	interval := minPollInterval
+	for g.ctx.Err() == nil {
+		status := g.published.Load()
+		if status.Role != previous.Role || status.Leader != previous.Leader {
+			s.roleTime, interval = time.Now(), minPollInterval
+		}
+		previous = status.Status
+		var timeout <-chan time.Time
+		if s.runStep(status.Status) {
+			timeout = time.After(interval)
+			interval = min(interval*3/2, maxPollInterval)
+		}
+		select {
+		case <-status.changed:
+			interval = minPollInterval
+		case <-timeout:
+		case <-g.ctx.Done():
+		}
+	}
+}
+
+// runStep reports whether it must be repeated even if the status does not change.
+func (s *supervisor) runStep(status Status) (repeat bool) {
+	g := s.group
+	self, err := queryLoop(g.ctx, g, func(l *raftLoop, reply func(report)) { reply(l.getReport()) })
+	switch {
+	case err != nil:
+		return false
+	case self.IsLeader:
+		s.reconcileMembership(self)
+	case g.config.MayBootstrap && isEmpty(self) && s.tryBootstrap(self):
+	case !self.IsRecovered:
+		s.recover(self)
+	case status.Leader != 0:
+		return false
+	case status.Role == RoleIdle:
+		return g.config.MayBootstrap && isEmpty(self)
+	case time.Since(s.roleTime) > leaderlessPollDelay:
+		s.recover(self)
+	}
+	return true
+}
+
+func isEmpty(r report) bool { return r.Membership.Generation == 0 && r.Commit == 0 }
+
+// update runs change on the Raft loop, unless the replica has taken another ID.
+func (s *supervisor) update(self report, change func(l *raftLoop)) {
+	// The only error is that the replica has stopped, which ends the supervisor too.
+	_, _ = queryLoop(s.group.ctx, s.group, func(l *raftLoop, reply func(struct{})) {
+		if l.state.id == self.ID {
+			change(l)
+		}
+		reply(struct{}{})
+	})
+}
+
+// pollNodes returns the reports of the nodes that answer in time.
+func (h *Host) pollNodes(ctx context.Context, group GroupID, nodes []clustermap.NodeID, request pollRequest) map[clustermap.NodeID]report {
+	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
+	defer cancel()
+	var mutex sync.Mutex
+	var calls sync.WaitGroup
+	reports := make(map[clustermap.NodeID]report)
+	for _, node := range slices.Compact(slices.Sorted(slices.Values(nodes))) {
+		calls.Go(func() {
+			var r report
+			if err := (peer{h.transport, group, node}).callJSON(ctx, methodPoll, request, &r); err == nil && getNode(r.ID) == node {
+				mutex.Lock()
+				defer mutex.Unlock()
+				reports[node] = r
+			}
+		})
+	}
+	calls.Wait()
+	return reports
+}
+
+func (s *supervisor) pollPeers(self report, nodes []clustermap.NodeID, minimumTerm uint64) poll {
+	g := s.group
+	nodes = slices.DeleteFunc(slices.Clone(nodes), func(node clustermap.NodeID) bool { return node == g.config.Node })
+	request := pollRequest{Generation: self.Membership.Generation, MinimumTerm: minimumTerm}
+	p := poll{self, g.host.pollNodes(g.ctx, g.config.ID, nodes, request)}
+	p.reports[g.config.Node] = self
+	return p
+}
+
+// tryBootstrap creates the group if this is its first voter and no voter has ever held its state.
+func (s *supervisor) tryBootstrap(self report) bool {
+	nodes := s.group.config.GetVoters()
+	if len(nodes) == 0 || nodes[0] != s.group.config.Node {
+		return false
+	}
+	p := s.pollPeers(self, nodes, 0)
+	if generation := p.getMembership().Generation; generation > 0 {
+		s.update(self, func(l *raftLoop) { l.observeGeneration(generation) })
+		return false
+	}
+	var voters []uint64
+	for _, node := range nodes {
+		r, answered := p.reports[node]
+		if !answered || !isEmpty(r) {
+			return false
+		}
+		voters = append(voters, r.ID)
+	}
+	// The witness protects a group whose voters have all been emptied.
+	if commit, err := s.getWitnessedCommit(); err != nil || commit > 0 && !self.IsOverridden {
+		return false
+	}
+	slices.Sort(voters)
+	s.update(self, func(l *raftLoop) {
+		if isEmpty(l.getReport()) {
+			l.startGeneration(slices.Compact(voters))
+		}
+	})
+	return true
+}
+
+func (s *supervisor) getWitnessedCommit() (uint64, error) {
+	if s.group.config.GetWitnessedCommit == nil {
+		return 0, nil
+	}
+	ctx, cancel := context.WithTimeout(s.group.ctx, 2*pollTimeout)
+	defer cancel()
+	return s.group.config.GetWitnessedCommit(ctx)
+}
+
+func (s *supervisor) pollVoters(self report, minimumTerm uint64) poll {
+	nodes := slices.Concat(s.group.config.GetVoters(), getNodes(self.Membership.Voters), getNodes(s.knownVoters))
+	p := s.pollPeers(self, nodes, minimumTerm)
+	s.knownVoters = p.getMembership().Voters
+	return p
+}
+
+// recover polls the voters for a replica that has restarted or has no leader.
+func (s *supervisor) recover(self report) {
+	p := s.pollVoters(self, 0)
+	members := p.getMembership()
+	leader, hasLeader := p.findConfirmedLeader()
+	switch {
+	case members.Generation > self.Membership.Generation:
+		s.update(self, func(l *raftLoop) { l.observeGeneration(members.Generation) })
+	case hasLeader && !members.contains(self.ID):
+		s.update(self, func(l *raftLoop) { l.rejoin("it is not a member", true) })
+	case hasLeader:
+		s.setFloor(self, recoveryFloor{leader.Term, leader.Last})
+	case len(members.Voters) == 0:
+		s.setWaitReason(self, "waiting for a replica that has the group's state")
+	case self.IsOverridden:
+		s.recoverByOverride(p)
+	case self.IsRecovered:
+	case len(p.getRecoveredVoters()) >= members.getQuorum() && time.Since(s.startTime) < coldStartGracePeriod:
+		s.setWaitReason(self, "waiting for the other voters to elect a leader")
+	default:
+		s.setWaitReason(self, s.recoverCold(p))
+	}
+}
+
+// setFloor replaces an earlier floor only by a lower one. Each is sufficient by
+// itself, and the log of an earlier one may have been lost with its only holder.
+func (s *supervisor) setFloor(self report, floor recoveryFloor) {
+	s.update(self, func(l *raftLoop) {
+		if l.recovery.polling || !l.isRecovered() && floor.last.isBehind(l.recovery.floor.last) {
+			l.setRecoveryFloor(floor)
+		}
+	})
+}
+
+func (s *supervisor) setWaitReason(self report, reason string) {
+	s.update(self, func(l *raftLoop) {
+		if l.recovery.polling && l.recovery.waitReason != reason {
+			l.recovery.waitReason = reason
+			l.group.logger.Info("replica is recovering", "state", reason)
+		}
+	})
+}
+
+// recoverCold applies the cold rule and returns why it must wait, if it must.
+func (s *supervisor) recoverCold(p poll) (waitReason string) {
+	isGracePeriodOver := time.Since(s.startTime) >= coldStartGracePeriod
+	summary := p.summarizeColdStart()
+	var witnessed uint64
+	if summary.getWaitReason(isGracePeriodOver) == "" && len(summary.absent)+len(summary.lost) > 0 {
+		var err error
+		if witnessed, err = s.getWitnessedCommit(); err != nil {
+			return "waiting for the control group to confirm the commit index"
+		}
+	}
+	summary.commit = max(summary.commit, witnessed)
+	if reason := summary.getWaitReason(isGracePeriodOver); reason != "" {
+		return reason
+	}
+	if s.fenceTerm == 0 {
+		s.fenceTerm = summary.floor.term + 1
+	}
+	summary = s.pollVoters(p.self, s.fenceTerm).summarizeColdStart()
+	summary.commit, summary.floor.term = max(summary.commit, witnessed), max(summary.floor.term, s.fenceTerm)
+	if waitReason = summary.getWaitReason(isGracePeriodOver); waitReason == "" {
+		s.setFloor(p.self, summary.floor)
+	}
+	return waitReason
+}
+
+// recoverByOverride continues with the voters that answer. If they are no quorum,
+// the one with the best log becomes the only voter, and the others rejoin it.
+func (s *supervisor) recoverByOverride(p poll) {
+	summary := p.summarizeColdStart()
+	if summary.presentCount >= summary.quorum && summary.floor.last.Index >= summary.commit {
+		s.setFloor(p.self, summary.floor)
+	} else if summary.bestID == p.self.ID {
+		s.group.logger.Warn("operator override: this replica becomes the only voter",
+			"lastIndex", summary.floor.last.Index, "absent", summary.absent, "lost", summary.lost)
+		s.update(p.self, func(l *raftLoop) {
+			l.raiseTerm(summary.floor.term)
+			l.startGeneration([]uint64{p.self.ID})
+		})
+	}
+}
+
+// ForceRecovery is the operator's override for a group that cannot recover. The
+// replicas on nodes continue from the best log among those that answer, and log a
+// warning. Acknowledged writes that only absent voters hold are lost. It has no
+// effect on a group with a leader.
+func (h *Host) ForceRecovery(ctx context.Context, group GroupID, nodes []clustermap.NodeID) error {
+	if len(h.pollNodes(ctx, group, nodes, pollRequest{Override: true})) == 0 {
+		return fmt.Errorf("no replica of group %d answered on nodes %v", group, nodes)
+	}
+	return nil
+}

@@ -1,0 +1,89 @@
+package replica
+
+import (
+	"fmt"
+	"time"
+)
+
+const (
+	// The log is truncated to targetSegmentCount segments, which hold LogBytes.
+	targetSegmentCount = 8
+	// A leader keeps more for a follower that lags, and still more while one
+	// restores a snapshot, which it would otherwise have to do again.
+	laggingSegmentCount   = 4 * targetSegmentCount
+	restoringSegmentCount = 64 * targetSegmentCount
+	// After idleLogTimeout without a write, the log is truncated to one segment.
+	idleLogTimeout = 30 * time.Second
+)
+
+type truncation struct {
+	flushedIndex  uint64 // the state machine is durable up to here
+	flushing      bool
+	lastWriteTime time.Time
+	nextCheckTime time.Time
+}
+
+func (l *raftLoop) recordSegmentWrite(segment uint64) {
+	l.truncation.lastWriteTime = l.now
+	if segments := l.storage.segments; len(segments) == 0 || segments[len(segments)-1] != segment {
+		l.storage.segments = append(segments, segment)
+		l.truncation.nextCheckTime = l.now
+	}
+}
+
+// advanceTruncation evicts cached entries and releases old segments.
+func (l *raftLoop) advanceTruncation() time.Time {
+	storage, t := l.storage, &l.truncation
+	storage.evictEntries(l.getReplicatedIndex(checkQuorumInterval))
+	if len(storage.segments) <= 1 {
+		return time.Time{}
+	}
+	if l.now.Before(t.nextCheckTime) {
+		return t.nextCheckTime
+	}
+	t.nextCheckTime = l.now.Add(idleLogTimeout / 4)
+	limit, spareLimit := targetSegmentCount, maxSpareSegments
+	if l.now.Sub(t.lastWriteTime) >= idleLogTimeout {
+		limit, spareLimit = 1, 0
+	}
+	for len(storage.segments) > limit {
+		count, end := len(storage.segments), storage.getSegmentEnd(storage.segments[0])
+		if end > storage.appliedIndex ||
+			count <= laggingSegmentCount && end > l.getReplicatedIndex(10*time.Minute) ||
+			count <= restoringSegmentCount && l.isNeededAfterSnapshot(end) {
+			break
+		}
+		if end > max(t.flushedIndex, bootstrapIndex) {
+			l.startFlush()
+			break
+		}
+		storage.truncatePrefix(end)
+		write := l.appender.pending
+		write.released, write.spareLimit = append(write.released, storage.segments[0]), spareLimit
+		storage.segments = storage.segments[1:]
+		l.saveState() // the segments that remain from an earlier process may hold no intact frame
+	}
+	return t.nextCheckTime
+}
+
+func (l *raftLoop) startFlush() {
+	g, t := l.group, &l.truncation
+	if t.flushing || l.restoring {
+		return
+	}
+	t.flushing = true
+	node := l.raft
+	g.goroutines.Go(func() {
+		index, err := g.config.StateMachine.Flush()
+		if err != nil {
+			g.fail(fmt.Errorf("flush the state machine: %w", err))
+			return
+		}
+		g.events.push(func() {
+			t.flushing = false
+			if node == l.raft && index > t.flushedIndex {
+				t.flushedIndex, t.nextCheckTime = index, l.now
+			}
+		})
+	})
+}
