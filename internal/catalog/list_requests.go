@@ -12,7 +12,7 @@ type ListMode uint8
 const (
 	ListLatest   ListMode = iota + 1 // each key's latest version, unless it is a marker
 	ListVersions                     // all versions and markers, each key's newest first
-	ListUploads                      // open multipart uploads, each key's newest first
+	ListUploads                      // open multipart uploads, each key's oldest first
 )
 
 // ListRequest asks for one page of a bucket's listing.
@@ -32,13 +32,13 @@ type ListRequest struct {
 
 // ListEntry is a version, a marker or an upload in a listing.
 type ListEntry struct {
-	Key      string
-	Sequence record.Sequence
-	record.Summary
-	Marker   bool
-	Null     bool
-	IsLatest bool
-	// Tiering is the mutable part of a tiered version, otherwise nil.
+	Key            string
+	Sequence       record.Sequence
+	record.Summary // without BodyCRC
+	Marker         bool
+	Null           bool
+	IsLatest       bool
+	// Tiering has the remote object and the restore state of a tiered version, otherwise nil.
 	Tiering *record.Mutable
 }
 

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/record"
 	"github.com/poolstore/poolstore/internal/rpc"
 )
@@ -16,7 +17,14 @@ var (
 	ErrPartTooSmall     = rpc.NewError("catalog.part_too_small", "a part other than the last is smaller than 5 MiB")
 	ErrChecksumMismatch = rpc.NewError("catalog.checksum_mismatch", "checksum of the request differs from that of the parts")
 	ErrSizeMismatch     = rpc.NewError("catalog.size_mismatch", "object size of the request differs from that of the parts")
+	ErrPartNotLocal     = rpc.NewError("catalog.part_not_local", "the body of a part is still on a source")
 )
+
+// Attributes is what a client attaches to a new version.
+type Attributes struct {
+	Headers []clustermap.Pair // as in record.Immutable
+	Mutable record.Mutable    // tags, retention and legal hold
+}
 
 // CompletedPart names one part of a CompleteRequest.
 type CompletedPart struct {
@@ -54,6 +62,6 @@ type ListPartsRequest struct {
 // PartsPage is one page of an upload's parts.
 type PartsPage struct {
 	Upload      record.Record
-	Parts       []record.Record // in PartNumber order
+	Parts       []Version // in PartNumber order
 	IsTruncated bool
 }

@@ -6,10 +6,9 @@ import (
 	"time"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/objects"
 	"github.com/poolstore/poolstore/internal/record"
 )
-
-const calendarDay = 24 * time.Hour
 
 type actionKind uint8
 
@@ -108,7 +107,7 @@ func (p *policy) checkDue(configured *clustermap.LifecycleAction, version *versi
 		startTime = version.successorModTime
 	}
 	if dueTime = configured.Date; dueTime.IsZero() {
-		dueTime = AddDays(time.Unix(0, startTime), configured.Days, p.dayLength)
+		dueTime = objects.AddDays(time.Unix(0, startTime), configured.Days, p.dayLength)
 	}
 	// Days 0 must not depend on the clock skew between the writer and the scanner.
 	return dueTime, configured.Date.IsZero() && configured.Days == 0 || !dueTime.After(p.now)
@@ -118,7 +117,7 @@ func (p *policy) checkDue(configured *clustermap.LifecycleAction, version *versi
 func (p *policy) isUploadExpired(key string, modTime int64) bool {
 	return slices.ContainsFunc(p.rules, func(rule clustermap.LifecycleRule) bool {
 		return matchesKey(&rule, key) && rule.AbortUploadDays != nil &&
-			!AddDays(time.Unix(0, modTime), *rule.AbortUploadDays, p.dayLength).After(p.now)
+			!objects.AddDays(time.Unix(0, modTime), *rule.AbortUploadDays, p.dayLength).After(p.now)
 	})
 }
 
@@ -150,15 +149,6 @@ func matchesVersion(rule *clustermap.LifecycleRule, version *versionState) bool 
 		return false
 	}
 	return !slices.ContainsFunc(rule.Tags, func(tag clustermap.Pair) bool { return !slices.Contains(version.Tags, tag) })
-}
-
-// AddDays returns the end of a period of days. As in S3, a positive number of
-// calendar days is rounded up to midnight UTC. A zero dayLength means a calendar day.
-func AddDays(start time.Time, days int, dayLength time.Duration) time.Time {
-	if days == 0 || dayLength != 0 && dayLength != calendarDay {
-		return start.Add(time.Duration(days) * dayLength)
-	}
-	return start.UTC().Add(calendarDay-1).Truncate(calendarDay).AddDate(0, 0, days)
 }
 
 // PredictExpiration returns the earliest time at which rules expire a key's current

@@ -44,19 +44,6 @@ func (s *Service) Copy(ctx context.Context, request *CopyRequest) (catalog.PutRe
 	return result, errors.Join(err, source.Close())
 }
 
-// CopyToOwner stores the body of a version or a part in the set that owns its key,
-// checks it against the CRC taken at upload, and then calls commit. It calls commit
-// again, with another body, if the owner has changed.
-func (s *Service) CopyToOwner(ctx context.Context, version *catalog.Version, commit func(catalog.Body) error) error {
-	source, err := s.OpenBody(ctx, version, 0, version.Size)
-	if err != nil {
-		return err
-	}
-	target := catalog.Target{Bucket: version.Bucket, Key: version.Key}
-	err = s.storeBody(ctx, target, source, version.Size, func(body storedBody) error { return commit(body.Body) })
-	return errors.Join(err, source.Close())
-}
-
 func checkCRC(actual, expected uint64) error {
 	if actual != expected {
 		return fmt.Errorf("%w: CRC %016x, expected %016x", ErrCorruptBody, actual, expected)

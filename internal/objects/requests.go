@@ -5,7 +5,6 @@ import (
 	"io"
 
 	"github.com/poolstore/poolstore/internal/catalog"
-	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/record"
 )
 
@@ -37,10 +36,7 @@ type PutRequest struct {
 }
 
 // Attributes is what a client attaches to a new version.
-type Attributes struct {
-	Headers []clustermap.Pair // as in record.Immutable
-	Mutable record.Mutable    // tags, retention and legal hold
-}
+type Attributes = catalog.Attributes
 
 // CopyRequest creates a version or a part from Size bytes of Source, starting at Offset.
 type CopyRequest struct {

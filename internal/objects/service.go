@@ -6,6 +6,8 @@
 package objects
 
 import (
+	"time"
+
 	"golang.org/x/sync/semaphore"
 
 	"github.com/poolstore/poolstore/internal/catalog"
@@ -23,6 +25,9 @@ type Config struct {
 	Extents   *extent.Client
 	Packer    *extent.Packer
 	Tiers     *tier.Registry
+	// DayLength replaces the calendar day in restores and lifecycle rules unless zero. It is for tests.
+	DayLength time.Duration
+	Now       func() time.Time // may be nil
 }
 
 // Service performs object operations. It is safe for concurrent use. Operations
@@ -34,10 +39,15 @@ type Service struct {
 	packers     *packerRouter
 	tiers       *tier.Registry
 	bufferBytes *semaphore.Weighted
+	dayLength   time.Duration
+	now         func() time.Time
 }
 
 // New returns a Service and registers its handlers on the transport.
 func New(config Config) *Service {
+	if config.Now == nil {
+		config.Now = time.Now
+	}
 	return &Service{
 		Client:      config.Catalog,
 		view:        config.View,
@@ -45,5 +55,7 @@ func New(config Config) *Service {
 		packers:     newPackerRouter(config),
 		tiers:       config.Tiers,
 		bufferBytes: semaphore.NewWeighted(maxBufferedBytes),
+		dayLength:   config.DayLength,
+		now:         config.Now,
 	}
 }

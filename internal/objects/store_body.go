@@ -28,8 +28,9 @@ const (
 
 type storedBody struct {
 	catalog.Body
-	size int64
-	crc  uint64
+	size   int64
+	crc    uint64
+	writer *extent.Writer // of a body that has an extent of its own
 }
 
 // storeBody reads source to its end, stores it in the set that owns target and
@@ -151,7 +152,7 @@ func (s *Service) writeExtent(ctx context.Context, target catalog.Target, source
 	if size >= 0 && body.size != size {
 		return writer, body, fmt.Errorf("%w of %d bytes", ErrIncompleteBody, size)
 	}
-	body.Set = owner
+	body.Set, body.writer = owner, writer
 	body.Location, err = writer.Finish()
 	return writer, body, err
 }

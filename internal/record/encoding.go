@@ -163,7 +163,7 @@ func appendImmutableFields(dst []byte, immutable *Immutable) []byte {
 		dst = codec.AppendUvarint(codec.AppendUint16(dst, part.Number), part.Size)
 		dst = codec.AppendBytes(dst, part.Checksum)
 	}
-	return AppendSequence(dst, immutable.CompletedUpload)
+	return AppendSequence(dst, immutable.Origin)
 }
 
 func readSummary(reader *codec.Reader, isMarker bool) Summary {
@@ -188,7 +188,7 @@ func readImmutableFields(reader *codec.Reader, isMarker bool) Immutable {
 	for range summary.PartCount {
 		immutable.Parts = append(immutable.Parts, Part{reader.Uint16(), reader.Size(), readByteCopy(reader)})
 	}
-	immutable.CompletedUpload = ReadSequence(reader)
+	immutable.Origin = ReadSequence(reader)
 	return immutable
 }
 

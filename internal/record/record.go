@@ -19,6 +19,7 @@ const (
 	KindPart                          // a part of an open upload
 	KindIntent                        // a transition that may have written a remote object
 	KindPendingDelete                 // a remote object that must be deleted
+	KindRestore                       // a local copy of a tiered body that must be made or freed
 )
 
 // Identity names a record. Upload and PartNumber are set only for KindPart.
@@ -75,8 +76,8 @@ type Immutable struct {
 	Checksum Checksum
 	Headers  []clustermap.Pair // lowercase names, user metadata (x-amz-meta-*) included
 	Parts    []Part
-	// CompletedUpload is the upload that produced a multipart version.
-	CompletedUpload Sequence
+	// Origin is the upload that produced a multipart version, or the version of an intent or a restore.
+	Origin Sequence
 }
 
 // Remote names an object in a tier. The zero value means no object.

@@ -27,10 +27,10 @@ func newFullRecord() Record {
 		Identity: Identity{Slot: 40000, Kind: KindPart, Bucket: 9, Key: "a\x00/b", Upload: Sequence{2, 5}, PartNumber: 10000, Sequence: Sequence{3, 1 << 40}},
 		Immutable: Immutable{
 			ModTime: 1e18, Null: true, Size: 30, BodyCRC: 77, MD5: [16]byte{1, 2},
-			Checksum:        Checksum{ChecksumSHA1, true, []byte{4, 5}},
-			Headers:         []clustermap.Pair{{Name: "content-type", Value: "video/mp4"}},
-			Parts:           []Part{{1, 20, []byte{6}}, {3, 10, nil}},
-			CompletedUpload: Sequence{1, 1},
+			Checksum: Checksum{ChecksumSHA1, true, []byte{4, 5}},
+			Headers:  []clustermap.Pair{{Name: "content-type", Value: "video/mp4"}},
+			Parts:    []Part{{1, 20, []byte{6}}, {3, 10, nil}},
+			Origin:   Sequence{1, 1},
 		},
 		Mutable: Mutable{
 			Revision: Sequence{4, 2}, Tags: []clustermap.Pair{{Name: "k", Value: "v"}}, RetentionMode: clustermap.RetentionCompliance,

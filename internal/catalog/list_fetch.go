@@ -1,0 +1,207 @@
+package catalog
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/rpc"
+)
+
+const (
+	listHandoffTimeout = 10 * time.Second
+	minListRetryDelay  = 2 * time.Millisecond
+	maxListRetryDelay  = 200 * time.Millisecond
+)
+
+var errOwnershipChanged = errors.New("slot ownership changed during the listing")
+
+// listPages holds the unconsumed rows of every set during one listing request.
+//
+// The pages are valid if the owners' pages cover every slot exactly once, and every
+// source that an owner lists was read, at that seal epoch, before that owner. A record
+// that moves meanwhile is then in at least one page. The map only says whom to ask.
+type listPages struct {
+	client          *Client
+	owners, sources map[clustermap.SetID]*setPage
+}
+
+// refill discards the rows before query.start and reads again from each set that has few left.
+func (p *listPages) refill(ctx context.Context, query listQuery) error {
+	deadline := time.Now().Add(listHandoffTimeout)
+	for delay := minListRetryDelay; ; delay = min(2*delay, maxListRetryDelay) {
+		clusterMap := p.client.view.GetMap()
+		err := p.readPages(ctx, clusterMap, query)
+		// A set of a pool that was retired meanwhile may never answer.
+		isMapReplaced := errors.Is(err, ErrUnavailable) && p.client.view.GetMap() != clusterMap
+		if !errors.Is(err, errOwnershipChanged) && !isMapReplaced {
+			return err
+		}
+		p.owners = nil
+		p.client.view.RequestRefresh()
+		if !isMapReplaced && time.Now().After(deadline) {
+			return fmt.Errorf("%w: %w", ErrUnavailable, err)
+		}
+		if err := sleep(ctx, delay); err != nil {
+			return err
+		}
+	}
+}
+
+func (p *listPages) readPages(ctx context.Context, clusterMap *clustermap.Map, query listQuery) error {
+	lowOwners, lowSources := trimPages(p.owners, &query, SlotOwned), trimPages(p.sources, &query, SlotSealed)
+	if p.owners == nil {
+		p.owners, p.sources = map[clustermap.SetID]*setPage{}, map[clustermap.SetID]*setPage{}
+		for _, assignment := range clusterMap.Assignments {
+			p.owners[assignment.Owner] = &setPage{}
+		}
+		lowOwners = slices.Sorted(maps.Keys(p.owners))
+	}
+	hasSources := func(set clustermap.SetID) bool { return p.owners[set].slots.hasSources() }
+	query.status = SlotOwned
+	if err := p.querySets(ctx, slices.DeleteFunc(slices.Clone(lowOwners), hasSources), query, p.owners); err != nil {
+		return err
+	}
+	if len(lowSources) > 0 || slices.ContainsFunc(lowOwners, hasSources) {
+		owners, sources := p.listMovingSets()
+		clear(p.sources)
+		query.status = SlotSealed
+		if err := p.querySets(ctx, sources, query, p.sources); err != nil {
+			return err
+		}
+		query.status, query.hasReadSources = SlotOwned, true
+		if err := p.querySets(ctx, owners, query, p.owners); err != nil {
+			return err
+		}
+	}
+	return p.validate()
+}
+
+// trimPages discards the rows before query.start. It returns the sets whose truncated
+// pages then hold no more than their share of the needed entries.
+func trimPages(pages map[clustermap.SetID]*setPage, query *listQuery, status SlotStatus) (low []clustermap.SetID) {
+	for set, page := range pages {
+		for len(page.rows) > 0 && query.mode.comparePositions(&page.rows[0].listPosition, &query.start) <= 0 {
+			page.rows = page.rows[1:]
+		}
+		if page.isTruncated && float64(len(page.rows)) <= page.slots.computeShare(status)*float64(query.entryCount) {
+			low = append(low, set)
+		}
+	}
+	slices.Sort(low)
+	return low
+}
+
+// listMovingSets returns the owners that have sources, and those sources.
+func (p *listPages) listMovingSets() (owners, sources []clustermap.SetID) {
+	for owner, page := range p.owners {
+		for _, state := range page.slots {
+			for _, source := range state.Sources {
+				if state.Status == SlotOwned {
+					owners, sources = append(owners, owner), append(sources, source.Set)
+				}
+			}
+		}
+	}
+	slices.Sort(owners)
+	slices.Sort(sources)
+	return slices.Compact(owners), slices.Compact(sources)
+}
+
+func (p *listPages) querySets(ctx context.Context, sets []clustermap.SetID, query listQuery, pages map[clustermap.SetID]*setPage) error {
+	payload, results := query.encode(), make([]*setPage, len(sets))
+	group, groupCtx := errgroup.WithContext(ctx)
+	for index, set := range sets {
+		group.Go(func() error {
+			reply, err := p.client.callSet(groupCtx, set, rpc.ClassInteractive, opList, payload)
+			if err == nil {
+				results[index], err = decodeSetPage(reply)
+				rpc.ReleaseBuffer(reply)
+			}
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	for index, set := range sets {
+		pages[set] = results[index]
+	}
+	return nil
+}
+
+func (p *listPages) validate() error {
+	var owned []clustermap.SlotRange
+	for _, page := range p.owners {
+		for _, state := range page.slots {
+			if state.Status != SlotOwned {
+				continue
+			}
+			owned = append(owned, state.Slots)
+			for _, source := range state.Sources {
+				isOtherState := func(read SlotState) bool { return read.Status != SlotSealed || read.Epoch != source.SealEpoch }
+				if read := p.sources[source.Set]; read == nil || slices.ContainsFunc(read.slots.getStates(state.Slots), isOtherState) {
+					return fmt.Errorf("%w: set %d was not read at seal epoch %d", errOwnershipChanged, source.Set, source.SealEpoch)
+				}
+			}
+		}
+	}
+	slices.SortFunc(owned, func(a, b clustermap.SlotRange) int { return cmp.Compare(a.First, b.First) })
+	next := 0
+	for _, slots := range owned {
+		if int(slots.First) != next {
+			return fmt.Errorf("%w: slot %d has no owner or two", errOwnershipChanged, min(next, int(slots.First)))
+		}
+		next += slots.Len()
+	}
+	if next != clustermap.SlotCount {
+		return fmt.Errorf("%w: slot %d has no owner", errOwnershipChanged, next)
+	}
+	return nil
+}
+
+// collectRows returns the sorted rows up to the smallest end of a truncated page,
+// and that end, which is nil if the listing is complete.
+func (p *listPages) collectRows(mode ListMode) (rows []*listRow, end *listPosition) {
+	rowCount := 0
+	for _, pages := range []map[clustermap.SetID]*setPage{p.owners, p.sources} {
+		for _, page := range pages {
+			if rowCount += len(page.rows); page.isTruncated && (end == nil || mode.comparePositions(&page.end, end) < 0) {
+				end = &page.end
+			}
+		}
+	}
+	rows = make([]*listRow, 0, rowCount)
+	appendRows := func(page *setPage, isRelevant func(*listRow) bool) {
+		for index := range page.rows {
+			if row := &page.rows[index]; (end == nil || mode.comparePositions(&row.listPosition, end) <= 0) && isRelevant(row) {
+				rows = append(rows, row)
+			}
+		}
+	}
+	var owned slotTable
+	for _, page := range p.owners {
+		appendRows(page, func(*listRow) bool { return true })
+		if len(p.sources) > 0 {
+			owned = append(owned, page.slots...)
+		}
+	}
+	owned = slices.DeleteFunc(owned, func(state SlotState) bool { return state.Status != SlotOwned })
+	slices.SortFunc(owned, func(a, b SlotState) int { return cmp.Compare(a.Slots.First, b.Slots.First) })
+	for set, page := range p.sources {
+		// An owner that has dropped this source may have purged the tombstones of its rows.
+		appendRows(page, func(row *listRow) bool {
+			row.isSealed = true
+			return slices.ContainsFunc(owned.getState(row.slot).Sources, func(source clustermap.Source) bool { return source.Set == set })
+		})
+	}
+	slices.SortFunc(rows, func(a, b *listRow) int { return mode.comparePositions(&a.listPosition, &b.listPosition) })
+	return rows, end
+}

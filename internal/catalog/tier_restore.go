@@ -1,0 +1,91 @@
+package catalog
+
+import (
+	"context"
+	"time"
+
+	"github.com/poolstore/poolstore/internal/codec"
+	"github.com/poolstore/poolstore/internal/record"
+)
+
+// RequestRestore queues the creation of a local copy of a tiered version that lasts until
+// expiry. If the copy exists, it changes only the expiry, and isStarted is false.
+func (c *Client) RequestRestore(ctx context.Context, target Target, selector Selector, expiry time.Time) (isStarted bool, err error) {
+	payload := codec.AppendVarint(selector.appendTo(nil), expiry.UnixMilli())
+	reply, err := c.callKey(ctx, &keyCall{op: opRequestRestore, target: target, payload: payload})
+	return codec.NewReader(reply).Bool(), err
+}
+
+func evaluateRequestRestore(k *keyContext, payload []byte) ([]byte, error) {
+	r := codec.NewReader(payload)
+	selector, expiry := readSelector(r), r.Varint()
+	if err := r.Finish(); err != nil {
+		return nil, err
+	}
+	version, err := k.requireVersion(selector)
+	if err != nil {
+		return nil, err
+	}
+	mutable, err := version.value.DecodeMutable()
+	switch {
+	case err != nil:
+		return nil, err
+	case version.value.IsMarker():
+		return nil, ErrDeleteMarker
+	case !mutable.IsTiered():
+		return nil, ErrNotTiered
+	case mutable.RestoreOngoing:
+		return nil, ErrRestoreInProgress
+	case mutable.RestoreExpiry == expiry:
+		return codec.AppendBool(nil, false), nil
+	}
+	mutable.RestoreOngoing, mutable.RestoreExpiry = !mutable.IsRestored(), expiry
+	k.replaceMutable(version, &mutable, nil)
+	k.insertRestoreTask(version, &mutable)
+	return codec.AppendBool(nil, mutable.RestoreOngoing), nil
+}
+
+// insertRestoreTask queues the next step of a version's restore: the copy, or else its expiry.
+func (k *keyContext) insertRestoreTask(version *mergedRecord, mutable *record.Mutable) {
+	k.insertTask(&Task{Kind: record.KindRestore, Version: version.key.Sequence(), Remote: mutable.Remote, DueTime: getRestoreDueTime(mutable)})
+}
+
+func getRestoreDueTime(mutable *record.Mutable) int64 {
+	if !mutable.IsRestored() {
+		return 0
+	}
+	// Sub saturates where a multiplication would overflow.
+	return int64(time.UnixMilli(mutable.RestoreExpiry).Sub(time.Unix(0, 0)))
+}
+
+// CommitRestore makes body the local copy of a task's version. It does nothing if
+// the task is finished or the version is deleted.
+func (c *Client) CommitRestore(ctx context.Context, task *Task, body Body) error {
+	_, err := c.callKey(ctx, &keyCall{op: opCommitRestore, target: task.Target, payload: task.encode(), body: body})
+	return err
+}
+
+func evaluateCommitRestore(k *keyContext, payload []byte) ([]byte, error) {
+	task, stored, err := k.findTask(codec.NewReader(payload))
+	if stored == nil {
+		return nil, err
+	}
+	k.remove(stored)
+	version, mutable, err := k.findMutable(Selector{Sequence: task.Version})
+	if err != nil || !mutable.RestoreOngoing {
+		return nil, err
+	}
+	mutable.RestoreOngoing = false
+	k.replaceMutable(version, &mutable, k.location)
+	k.insertRestoreTask(version, &mutable)
+	return nil, k.checkBodySize(version.value.Size())
+}
+
+func (k *keyContext) expireRestoredCopy(task *Task) error {
+	version, mutable, err := k.findMutable(Selector{Sequence: task.Version})
+	if err == nil && mutable.IsRestored() && getRestoreDueTime(&mutable) == task.DueTime {
+		mutable.RestoreExpiry = 0
+		k.replaceMutable(version, &mutable, nil)
+	}
+	return err
+}

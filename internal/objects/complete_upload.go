@@ -1,0 +1,77 @@
+package objects
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/poolstore/poolstore/internal/catalog"
+)
+
+const (
+	pullConcurrency = 4
+	// Parts are listed in small pages, so that those which the walk moves meanwhile are not copied again.
+	pullPageParts   = 32
+	maxPullAttempts = 8
+)
+
+// CompleteUpload creates a version from an upload's parts, without copying those
+// that the owner holds. A version's body lies in one set, so parts that are still
+// on a source are first pulled to the owner, also while no run is active.
+func (s *Service) CompleteUpload(ctx context.Context, request *catalog.CompleteRequest) (catalog.PutResult, error) {
+	var pullErr error
+	for attempt := 0; ; attempt++ {
+		result, err := s.CommitUpload(ctx, request)
+		if !errors.Is(err, catalog.ErrPartNotLocal) {
+			return result, err
+		}
+		if attempt == maxPullAttempts {
+			return result, fmt.Errorf("%w: %w", catalog.ErrUnavailable, errors.Join(err, pullErr))
+		}
+		// A pull also fails if the walk moves the part meanwhile, so the next commit decides.
+		pullErr = s.pullParts(ctx, request)
+	}
+}
+
+func (s *Service) pullParts(ctx context.Context, request *catalog.CompleteRequest) error {
+	isListed := make(map[uint16]bool, len(request.Parts))
+	for _, part := range request.Parts {
+		isListed[part.Number] = true
+	}
+	var group errgroup.Group
+	group.SetLimit(pullConcurrency)
+	listRequest := catalog.ListPartsRequest{Target: request.Target, Upload: request.Upload, MaxParts: pullPageParts}
+	for {
+		page, err := s.ListParts(ctx, &listRequest)
+		if err != nil {
+			return errors.Join(err, group.Wait())
+		}
+		_, owner := s.GetOwner(request.Bucket, request.Key)
+		for _, part := range page.Parts {
+			if listRequest.AfterPart = int(part.PartNumber); isListed[part.PartNumber] && part.Size > 0 && part.BodySet != owner {
+				group.Go(func() error { return s.pullPart(ctx, &part) })
+			}
+		}
+		if !page.IsTruncated {
+			return group.Wait()
+		}
+	}
+}
+
+// pullPart verifies its copy as the walk does: the reader checks the CRC taken at
+// upload, and each target drive reads back what it stored.
+func (s *Service) pullPart(ctx context.Context, part *catalog.Version) error {
+	source, err := s.OpenBody(ctx, part, 0, part.Size)
+	if err != nil {
+		return err
+	}
+	err = s.streamAndCommit(ctx, catalog.Target{Bucket: part.Bucket, Key: part.Key}, source, part.Size, func(body storedBody) error {
+		if err := body.writer.Verify(); err != nil {
+			return err
+		}
+		return s.PullPart(ctx, &part.Identity, body.Body)
+	})
+	return errors.Join(err, source.Close())
+}
