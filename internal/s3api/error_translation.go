@@ -10,6 +10,7 @@ import (
 
 	"github.com/poolstore/poolstore/internal/auth"
 	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/extent"
 	"github.com/poolstore/poolstore/internal/objects"
 )
 
@@ -29,7 +30,7 @@ var translations = []struct {
 	{catalog.ErrDeleteMarker, errMethodNotAllowed},
 	{catalog.ErrObjectLocked, errAccessDenied},
 	{catalog.ErrObjectLockDisabled, errInvalidRequest},
-	{catalog.ErrFull, apiError{status: http.StatusInsufficientStorage, code: "InsufficientStorage"}},
+	{catalog.ErrFull, errInsufficientStorage},
 	{catalog.ErrNoSuchUpload, apiError{status: http.StatusNotFound, code: "NoSuchUpload"}},
 	{catalog.ErrInvalidPart, errInvalidPart},
 	{catalog.ErrInvalidPartOrder, apiError{status: http.StatusBadRequest, code: "InvalidPartOrder"}},
@@ -60,6 +61,9 @@ var translations = []struct {
 
 	{objects.ErrIncompleteBody, errIncompleteBody},
 	{objects.ErrTierUnavailable, errServiceUnavailable.withMessage("The remote tier that holds this version is unavailable.")},
+	{extent.ErrUnavailable, errServiceUnavailable},
+	{extent.ErrClosed, errServiceUnavailable},
+	{extent.ErrNoSpace, errInsufficientStorage},
 	{context.DeadlineExceeded, errServiceUnavailable},
 }
 

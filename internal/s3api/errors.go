@@ -63,8 +63,9 @@ var (
 	// errClientDisconnected uses nginx's status 499, so that metrics do not count it as a server error.
 	errClientDisconnected = apiError{499, "ClientDisconnected", "The client closed the connection."}
 
-	errInternal           = apiError{http.StatusInternalServerError, "InternalError", "An internal error occurred; the node's log has its cause under the request ID."}
-	errNotImplemented     = apiError{status: http.StatusNotImplemented, code: "NotImplemented"}
-	errServiceUnavailable = apiError{http.StatusServiceUnavailable, "ServiceUnavailable", "A part of the cluster that this request needs is unavailable; retry the request."}
-	errSlowDown           = apiError{http.StatusServiceUnavailable, "SlowDown", "Reduce the request rate."}
+	errInternal            = apiError{http.StatusInternalServerError, "InternalError", "An internal error occurred; the node's log has its cause under the request ID."}
+	errNotImplemented      = apiError{status: http.StatusNotImplemented, code: "NotImplemented"}
+	errServiceUnavailable  = apiError{http.StatusServiceUnavailable, "ServiceUnavailable", "A part of the cluster that this request needs is unavailable; retry the request."}
+	errInsufficientStorage = apiError{http.StatusInsufficientStorage, "InsufficientStorage", "The cluster has no space for this body; delete versions or add a pool."}
+	errSlowDown            = apiError{http.StatusServiceUnavailable, "SlowDown", "Reduce the request rate."}
 )

@@ -18,6 +18,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/poolstore/poolstore/internal/auth"
+	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/objects"
 )
@@ -136,6 +137,24 @@ func (h *Handler) serveRequest(r *request) error {
 		if err := h.authorizeRequest(r, r.route.permission); err != nil {
 			return err
 		}
+	}
+	err := r.route.serve(h, r)
+	if errors.Is(err, catalog.ErrNoSuchBucket) && !r.settingsAreCurrent {
+		return h.retryRecreatedBucket(r)
+	}
+	return err
+}
+
+// retryRecreatedBucket handles a bucket ID that the sets no longer know: the name may have a new ID.
+func (h *Handler) retryRecreatedBucket(r *request) (err error) {
+	if err := h.syncSettings(r, syncTimeout); err != nil {
+		return err
+	}
+	if r.bucket, err = h.findBucket(r, r.bucketName); err != nil {
+		return err
+	}
+	if r.receivedBytes > 0 || r.status != 0 {
+		return errServiceUnavailable.withMessage("The bucket was recreated during the request; retry it.")
 	}
 	return r.route.serve(h, r)
 }

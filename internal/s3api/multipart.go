@@ -220,7 +220,7 @@ func (h *Handler) completeMultipartUpload(r *request) error {
 	if err != nil {
 		return err
 	}
-	r.setNewVersionHeaders(&result)
+	r.setNewVersionHeaders(&result, nil)
 	return r.writeXML("CompleteMultipartUploadResult", struct {
 		Location, Bucket, Key, ETag string
 		Checksum                    *elementXML

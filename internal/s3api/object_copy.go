@@ -100,7 +100,7 @@ func (h *Handler) copyObject(r *request) error {
 	if err != nil {
 		return err
 	}
-	r.setNewVersionHeaders(&result)
+	r.setNewVersionHeaders(&result, put.Mutable.Tags)
 	return r.writeCopyResult("CopyObjectResult", &result, formatChecksumType(result.Checksum))
 }
 

@@ -81,6 +81,9 @@ func (h *Handler) startObjectResponse(r *request, version *catalog.Version, sele
 	r.setHeader("Content-Length", strconv.FormatInt(selected.length, 10))
 	r.setStoredHeaders(version.Headers)
 	r.setMutableHeaders(&version.Mutable)
+	if !r.query.Has("versionId") {
+		r.setExpirationHeader(&version.Record)
+	}
 	if strings.EqualFold(r.getHeader("X-Amz-Checksum-Mode"), "ENABLED") {
 		if selected.part != nil && len(selected.part.Checksum) > 0 && version.Checksum.Algorithm != record.ChecksumNone {
 			r.setChecksumHeaders(record.Checksum{Algorithm: version.Checksum.Algorithm, Value: selected.part.Checksum}, 0)

@@ -54,7 +54,7 @@ func (h *Handler) postObject(r *request) error {
 	if err != nil {
 		return err
 	}
-	r.setNewVersionHeaders(&result)
+	r.setNewVersionHeaders(&result, put.Mutable.Tags)
 	return r.writePostResponse(quoteETag(result.ETag))
 }
 

@@ -5,6 +5,7 @@ import (
 
 	"github.com/poolstore/poolstore/internal/auth"
 	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/objects"
 	"github.com/poolstore/poolstore/internal/record"
 )
@@ -27,7 +28,7 @@ func (h *Handler) putObject(r *request) error {
 	if err != nil {
 		return err
 	}
-	r.setNewVersionHeaders(&result)
+	r.setNewVersionHeaders(&result, put.Mutable.Tags)
 	return r.writeStatus(http.StatusOK)
 }
 
@@ -60,8 +61,13 @@ func (h *Handler) storeBody(r *request, put *objects.PutRequest, body *requestBo
 	return result, err
 }
 
-func (r *request) setNewVersionHeaders(result *catalog.PutResult) {
+func (r *request) setNewVersionHeaders(result *catalog.PutResult, tags []clustermap.Pair) {
 	if !result.Null {
 		r.setHeader("X-Amz-Version-Id", result.VersionID())
+	}
+	if len(r.bucket.Lifecycle) > 0 {
+		var version record.Record
+		version.Key, version.Size, version.ModTime, version.Tags = r.key, result.Size, result.ModTime, tags
+		r.setExpirationHeader(&version)
 	}
 }

@@ -1,0 +1,107 @@
+package s3api
+
+import (
+	"errors"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/poolstore/poolstore/internal/auth"
+	"github.com/poolstore/poolstore/internal/clustermap"
+)
+
+func newRouteRequest(target targetKind, selected *route) *http.Request {
+	path := [...]string{"/", "/videos", "/videos/key"}[target]
+	if selected.operation == operationCreateBucket {
+		path = "/new-bucket"
+	}
+	if selected.method == methodCopy {
+		return newTestRequest(http.MethodPut, path+"?"+selected.selector, "", "X-Amz-Copy-Source", "other/key")
+	}
+	return newTestRequest(selected.method, path+"?"+selected.selector, "")
+}
+
+// listInsufficientKeys states the documented permissions independently of the route table.
+func listInsufficientKeys(target targetKind, selected *route) []string {
+	switch {
+	case target == targetService:
+		return nil
+	case selected.method == http.MethodGet || selected.method == http.MethodHead:
+		return []string{"other-admin"}
+	case target == targetObject || selected.operation == "DeleteObjects":
+		return []string{"other-admin", "reader"}
+	}
+	return []string{"other-admin", "reader", "writer"}
+}
+
+func TestEveryRouteRefusesInvalidCredentials(t *testing.T) {
+	gateway := newTestGateway(Config{})
+	admin, hourAgo := auth.NewSigner("admin", testSecret, defaultRegion), time.Now().Add(-time.Hour)
+	credentials := []struct {
+		expectedCode string
+		sign         func(*http.Request)
+	}{
+		{"AccessDenied", func(*http.Request) {}},
+		{"SignatureDoesNotMatch", func(r *http.Request) {
+			auth.NewSigner("admin", "wrong", defaultRegion).Sign(r, auth.UnsignedPayload, time.Now())
+		}},
+		{"InvalidAccessKeyId", func(r *http.Request) {
+			auth.NewSigner("revoked", testSecret, defaultRegion).Presign(r, time.Hour, time.Now())
+		}},
+		{"RequestTimeTooSkewed", func(r *http.Request) { admin.Sign(r, auth.UnsignedPayload, hourAgo) }},
+		{"AccessDenied", func(r *http.Request) { admin.Presign(r, time.Minute, hourAgo) }},
+	}
+	var unsignedOperations []string
+	for target, routes := range gateway.handler.routes.byTarget {
+		for _, selected := range routes {
+			if selected.permission == permissionCheckedByOperation {
+				unsignedOperations = append(unsignedOperations, selected.operation)
+				continue
+			}
+			parsed := &request{Request: newRouteRequest(targetKind(target), &selected)}
+			require.NoError(t, gateway.handler.parseTarget(parsed))
+			require.Equal(t, selected.operation, gateway.handler.routes.findRoute(parsed).operation)
+			for _, credential := range credentials {
+				httpRequest := newRouteRequest(targetKind(target), &selected)
+				credential.sign(httpRequest)
+				require.Equal(t, credential.expectedCode, getErrorCode(t, gateway.sendRequest(httpRequest)), selected.operation)
+			}
+			for _, keyID := range listInsufficientKeys(targetKind(target), &selected) {
+				response := gateway.sendAs(keyID, newRouteRequest(targetKind(target), &selected))
+				require.Equal(t, "AccessDenied", getErrorCode(t, response), "%s by %s", selected.operation, keyID)
+			}
+		}
+	}
+	require.Equal(t, []string{"PostObject", "Preflight", "Preflight"}, unsignedOperations)
+}
+
+func TestScopedKeySeesOnlyItsBuckets(t *testing.T) {
+	gateway := newTestGateway(Config{})
+	listing := gateway.sendAs("other-admin", newTestRequest(http.MethodGet, "/", "")).Body.String()
+	require.Contains(t, listing, "<Name>other</Name>")
+	require.NotContains(t, listing, "videos")
+	for _, httpRequest := range []*http.Request{
+		newTestRequest(http.MethodPut, "/other/key", "", "X-Amz-Copy-Source", "videos/key"),
+		newTestRequest(http.MethodGet, "/absent-bucket", ""),
+	} {
+		require.Equal(t, "AccessDenied", getErrorCode(t, gateway.sendAs("other-admin", httpRequest)))
+	}
+	require.Equal(t, "BucketAlreadyOwnedByYou", getErrorCode(t, gateway.sendAs("writer", newTestRequest(http.MethodPut, "/videos", ""))))
+}
+
+func TestStaleGatewayUsesCommittedSettings(t *testing.T) {
+	gateway := newTestGateway(Config{})
+	gateway.commitChange(func(settings *clustermap.Settings) {
+		settings.Keys["new"] = &clustermap.AccessKey{ID: "new", Secret: testSecret, Permission: clustermap.PermissionAdmin}
+	})
+	require.Equal(t, http.StatusOK, gateway.sendAs("new", newTestRequest(http.MethodHead, "/videos", "")).Code)
+	gateway.commitChange(func(settings *clustermap.Settings) { delete(settings.Keys, "new") })
+	require.Equal(t, "InvalidAccessKeyId", getErrorCode(t, gateway.sendAs("new", newTestRequest(http.MethodDelete, "/videos", ""))))
+
+	gateway.syncErr = errors.New("no quorum")
+	require.Equal(t, http.StatusOK, gateway.sendAsAdmin(http.MethodGet, "/videos?location", "").Code)
+	require.Equal(t, "ServiceUnavailable", getErrorCode(t, gateway.sendAsAdmin(http.MethodGet, "/videos?versioning", "")))
+	require.Equal(t, "ServiceUnavailable", getErrorCode(t, gateway.sendAsAdmin(http.MethodGet, "/unknown/key", "")))
+}

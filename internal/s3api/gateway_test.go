@@ -1,0 +1,138 @@
+package s3api
+
+import (
+	"context"
+	"encoding/xml"
+	"io"
+	"maps"
+	"net/http"
+	"net/http/httptest"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/poolstore/poolstore/internal/auth"
+	"github.com/poolstore/poolstore/internal/clustermap"
+)
+
+// testGateway is a Handler with in-memory settings and no object service, so a request
+// that must be refused before it reaches storage panics if it does not.
+type testGateway struct {
+	handler           *Handler
+	cached, committed atomic.Pointer[clustermap.Settings]
+	syncErr           error
+}
+
+const testSecret = "secret"
+
+func newTestGateway(config Config) *testGateway {
+	settings := &clustermap.Settings{
+		Buckets: map[string]*clustermap.Bucket{"videos": {ID: 1, Name: "videos"}, "other": {ID: 2, Name: "other"}},
+		Keys:    map[string]*clustermap.AccessKey{},
+		Tiers:   map[string]*clustermap.Tier{"COLD": {Name: "COLD"}},
+	}
+	for _, key := range []clustermap.AccessKey{
+		{ID: "admin", Permission: clustermap.PermissionAdmin},
+		{ID: "writer", Permission: clustermap.PermissionWrite},
+		{ID: "reader", Permission: clustermap.PermissionRead},
+		{ID: "other-admin", Permission: clustermap.PermissionAdmin, Buckets: []string{"other"}},
+	} {
+		key.Secret = testSecret
+		settings.Keys[key.ID] = &key
+	}
+	gateway := &testGateway{}
+	gateway.cached.Store(settings)
+	gateway.committed.Store(settings)
+	config.Cluster = gateway
+	gateway.handler = NewHandler(config)
+	return gateway
+}
+
+func (g *testGateway) GetSettings() *clustermap.Settings { return g.cached.Load() }
+
+func (g *testGateway) Sync(context.Context) error {
+	if g.syncErr == nil {
+		g.cached.Store(g.committed.Load())
+	}
+	return g.syncErr
+}
+
+// commitChange changes the settings as another node would: the gateway sees it after Sync.
+func (g *testGateway) commitChange(change func(*clustermap.Settings)) {
+	settings := *g.committed.Load()
+	settings.Buckets, settings.Keys = maps.Clone(settings.Buckets), maps.Clone(settings.Keys)
+	change(&settings)
+	g.committed.Store(&settings)
+}
+
+func (g *testGateway) CreateBucket(_ context.Context, bucket clustermap.Bucket) error {
+	g.commitChange(func(settings *clustermap.Settings) { settings.Buckets[bucket.Name] = &bucket })
+	return nil
+}
+
+func (g *testGateway) UpdateBucket(ctx context.Context, name string, update func(*clustermap.Bucket) error) error {
+	bucket := *g.committed.Load().Buckets[name]
+	if err := update(&bucket); err != nil {
+		return err
+	}
+	return g.CreateBucket(ctx, bucket)
+}
+
+func (g *testGateway) DeleteBucket(_ context.Context, name string) error {
+	g.commitChange(func(settings *clustermap.Settings) { delete(settings.Buckets, name) })
+	return nil
+}
+
+// newTestRequest returns an unsigned request. headers alternates names and values.
+func newTestRequest(method, target, body string, headers ...string) *http.Request {
+	httpRequest := httptest.NewRequest(method, target, strings.NewReader(body))
+	httpRequest.Header.Set("Content-Length", strconv.Itoa(len(body)))
+	for index := 0; index < len(headers); index += 2 {
+		httpRequest.Header.Set(headers[index], headers[index+1])
+	}
+	return httpRequest
+}
+
+func (g *testGateway) sendRequest(httpRequest *http.Request) *httptest.ResponseRecorder {
+	response := httptest.NewRecorder()
+	g.handler.ServeHTTP(response, httpRequest)
+	return response
+}
+
+func (g *testGateway) sendAs(keyID string, httpRequest *http.Request) *httptest.ResponseRecorder {
+	auth.NewSigner(keyID, testSecret, defaultRegion).Sign(httpRequest, auth.UnsignedPayload, time.Now())
+	return g.sendRequest(httpRequest)
+}
+
+func (g *testGateway) sendAsAdmin(method, target, body string, headers ...string) *httptest.ResponseRecorder {
+	return g.sendAs("admin", newTestRequest(method, target, body, headers...))
+}
+
+// getErrorCode returns "" for a response that is not an error.
+func getErrorCode(t *testing.T, response *httptest.ResponseRecorder) string {
+	t.Helper()
+	if response.Code < http.StatusBadRequest {
+		return ""
+	}
+	var document struct {
+		Code, Message string
+		RequestID     string `xml:"RequestId"`
+	}
+	require.NoError(t, xml.Unmarshal(response.Body.Bytes(), &document))
+	require.NotEmpty(t, document.Message, document.Code)
+	require.Equal(t, response.Header().Get("X-Amz-Request-Id"), document.RequestID)
+	return document.Code
+}
+
+// startStalledRequest starts a request whose body of size bytes does not arrive until the returned Closer is closed.
+func (g *testGateway) startStalledRequest(size int64, responses chan<- *httptest.ResponseRecorder) io.Closer {
+	reader, writer := io.Pipe()
+	httpRequest := httptest.NewRequest(http.MethodPost, "/videos?delete", reader)
+	httpRequest.ContentLength = size
+	go func() { responses <- g.sendAs("admin", httpRequest) }()
+	return writer
+}

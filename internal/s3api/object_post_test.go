@@ -1,0 +1,54 @@
+package s3api
+
+import (
+	"bytes"
+	"mime/multipart"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/credentials"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/stretchr/testify/require"
+)
+
+// newFormRequest returns an upload form that the AWS SDK has signed, with one field set afterwards.
+func newFormRequest(t *testing.T, keyID, secret, field, value string) *http.Request {
+	client := s3.New(s3.Options{
+		Region: defaultRegion, BaseEndpoint: new("http://127.0.0.1"),
+		Credentials: credentials.NewStaticCredentialsProvider(keyID, secret, ""),
+	})
+	form, err := s3.NewPresignClient(client).PresignPostObject(t.Context(), &s3.PutObjectInput{Bucket: new("videos"), Key: new("key")})
+	require.NoError(t, err)
+	form.Values[field] = value
+	var body bytes.Buffer
+	writer := multipart.NewWriter(&body)
+	for name, value := range form.Values {
+		require.NoError(t, writer.WriteField(name, value))
+	}
+	require.NoError(t, writer.WriteField("file", "content"))
+	require.NoError(t, writer.Close())
+	return newTestRequest(http.MethodPost, "/videos", body.String(), "Content-Type", writer.FormDataContentType())
+}
+
+func TestPostObjectRefusesInvalidForms(t *testing.T) {
+	gateway := newTestGateway(Config{})
+	for _, test := range []struct{ keyID, secret, field, value, expectedCode string }{
+		{"writer", testSecret, "policy", "", "AccessDenied"},
+		{"writer", "wrong", "key", "key", "SignatureDoesNotMatch"},
+		{"revoked", testSecret, "key", "key", "InvalidAccessKeyId"},
+		{"reader", testSecret, "key", "key", "AccessDenied"},
+		{"other-admin", testSecret, "key", "key", "AccessDenied"},
+		{"writer", testSecret, "key", "another-key", "AccessDenied"},
+		{"writer", testSecret, "x-amz-meta-extra", "1", "AccessDenied"},
+		{"writer", testSecret, "x-ignore-padding", strings.Repeat("a", maxFormFieldBytes), "MalformedPOSTRequest"},
+		// This error follows authentication, so it shows that the unmodified form is valid.
+		{"writer", testSecret, "x-amz-checksum-algorithm", "CRC16", "InvalidRequest"},
+	} {
+		response := gateway.sendRequest(newFormRequest(t, test.keyID, test.secret, test.field, test.value))
+		require.Equal(t, test.expectedCode, getErrorCode(t, response), "%s by %s: %s", test.field, test.keyID, response.Body)
+	}
+	gateway = newTestGateway(Config{Now: func() time.Time { return time.Now().Add(time.Hour) }})
+	require.Contains(t, gateway.sendRequest(newFormRequest(t, "writer", testSecret, "key", "key")).Body.String(), "expired")
+}
