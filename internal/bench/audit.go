@@ -245,3 +245,24 @@ func readBack(ctx context.Context, workers []*worker, reads []auditRead) ([]hist
 	}
 	return responses, group.Wait()
 }
+
+// ReadStoredKeys reads the latest version of each key that Load stored, once,
+// and fails unless each is intact.
+func (s *Session) ReadStoredKeys(ctx context.Context) error {
+	workers := make([]*worker, s.config.Connections)
+	for index := range workers {
+		workers[index] = s.newWorker(index)
+		defer workers[index].close()
+	}
+	reads := make([]auditRead, s.manifest.KeyCount)
+	for index := range reads {
+		reads[index] = auditRead{method: http.MethodGet, Identity: history.Identity{Key: getKey(uint32(index))}}
+	}
+	responses, err := readBack(ctx, workers, reads)
+	for _, response := range responses {
+		if response.Outcome == history.NotFound || response.Flags.Has(history.BadBody|history.BadMetadata) {
+			return fmt.Errorf("key %s is absent or differs from what was written", s.formatKey(response.Key))
+		}
+	}
+	return err
+}

@@ -16,6 +16,10 @@ import (
 func (s *Session) CreateBucket(ctx context.Context) error {
 	w := s.newWorker(0)
 	defer w.close()
+	// Many clients may start at once, and a change of settings is costly in a large cluster.
+	if w.hasSetting("versioning", "Status", "Enabled") && (s.config.TierName == "" || w.hasSetting("lifecycle", "StorageClass", s.config.TierName)) {
+		return nil
+	}
 	put := func(subresource, document string, headers ...field) error {
 		request := s3client.Request{Method: http.MethodPut, Bucket: s.config.Bucket, Headers: headers}
 		if subresource != "" {
@@ -48,4 +52,9 @@ func (s *Session) CreateBucket(ctx context.Context) error {
 		return fmt.Errorf("create bucket %q: %w", s.config.Bucket, err)
 	}
 	return nil
+}
+
+func (w *worker) hasSetting(subresource, element, expected string) bool {
+	document, err := w.conn.Exchange(s3client.Request{Method: http.MethodGet, Bucket: w.config.Bucket, Query: []field{{Name: subresource}}}, "")
+	return err == nil && s3client.FindText(document, element) == expected
 }

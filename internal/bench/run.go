@@ -17,6 +17,7 @@ const maxExampleCount = 20
 type Result struct {
 	Start        time.Time `json:"start"`
 	End          time.Time `json:"end"`
+	LastResponse time.Time `json:"-"`
 	RequestCount int64     `json:"request_count"`
 	ErrorCount   int64     `json:"error_count"`
 	// RefusalCount is the number of errors with a 4xx status, which no fault excuses.
@@ -64,7 +65,7 @@ type run struct {
 	seed         uint64
 	keyCount     uint32 // keys stored when the run began
 	recorder     latency.Recorder
-	requestCount atomic.Int64
+	lastResponse atomic.Int64 // nanoseconds after result.Start
 
 	mutex         sync.Mutex
 	result        Result
@@ -87,7 +88,7 @@ func (r *run) recordRequest(operation Operation, due time.Time, units int64, err
 	if err != nil {
 		units = 0
 	}
-	r.requestCount.Add(1)
+	r.lastResponse.Store(int64(time.Since(r.result.Start)))
 	r.recorder.Record(string(operation), due, time.Since(due), units, err != nil)
 	if err == nil {
 		return
@@ -107,7 +108,9 @@ func (r *run) recordRequest(operation Operation, due time.Time, units int64, err
 }
 
 func (r *run) finish() *Result {
-	r.result.End, r.result.RequestCount, r.result.Timeline = time.Now(), r.requestCount.Load(), r.recorder.GetTimeline()
+	r.result.End, r.result.LastResponse = time.Now(), r.result.Start.Add(time.Duration(r.lastResponse.Load()))
+	r.result.Timeline = r.recorder.GetTimeline()
+	r.result.RequestCount = r.result.Timeline.Summarize(nil).GetTotal().Count
 	if r.result.Failure = r.session.log.Flush(); r.result.Failure == nil {
 		_, r.result.Failure = r.session.updateManifest(func(m *manifest) { m.ActiveRuns-- })
 	}

@@ -3,7 +3,6 @@ package bench
 import (
 	"context"
 	"errors"
-	"fmt"
 	"maps"
 	"net/http"
 	"slices"
@@ -75,21 +74,14 @@ func (s *Session) StartTraffic(ctx context.Context, options TrafficOptions) *Tra
 func (t *Traffic) Stop() *Result { return t.stop() }
 
 func (t *Traffic) setMix() error {
-	known := []Operation{Put, PutMultipart, PutMarker, DeleteVersion, Copy, PutTags, Get, GetVersion, GetRange, GetTags, Head, List}
 	total := 0.0
 	for _, operation := range slices.Sorted(maps.Keys(t.workload.Mix)) {
-		if !slices.Contains(known, operation) {
-			return fmt.Errorf("unknown operation %q, expected one of %v", operation, known)
-		}
 		if weight := t.workload.Mix[operation]; weight > 0 {
 			total += weight
 			t.operations, t.thresholds = append(t.operations, operation), append(t.thresholds, total)
 		}
 	}
-	if total == 0 {
-		return errors.New("the mix has no operation with a positive weight")
-	}
-	return nil
+	return t.workload.Mix.Validate()
 }
 
 // startWorkers needs no scheduler: a free worker claims the next operation and

@@ -1,9 +1,11 @@
 package bench
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"strings"
 )
 
@@ -28,6 +30,24 @@ const (
 
 // Mix gives the relative frequency of each operation.
 type Mix map[Operation]float64
+
+// Validate rejects unknown operations and unusable weights.
+func (m Mix) Validate() error {
+	known := []Operation{Put, PutMultipart, PutMarker, DeleteVersion, Copy, PutTags, Get, GetVersion, GetRange, GetTags, Head, List}
+	total := 0.0
+	for operation, weight := range m {
+		if !slices.Contains(known, operation) {
+			return fmt.Errorf("unknown operation %q, expected one of %v", operation, known)
+		}
+		if total += weight; weight < 0 || math.IsNaN(total) || math.IsInf(total, 0) {
+			return fmt.Errorf("operation %s has weight %v, expected a finite number that is not negative", operation, weight)
+		}
+	}
+	if total == 0 {
+		return errors.New("the mix has no operation with a positive weight")
+	}
+	return nil
+}
 
 // Sizes is a log-normal distribution of body sizes in bytes, clamped to
 // [Min, Max]. With Sigma 0 every body has the size Median.

@@ -1,0 +1,125 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log"
+	"math/rand/v2"
+	"os"
+	"strconv"
+	"strings"
+	"time"
+	"unicode"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/poolstore/poolstore/internal/bench"
+	"github.com/poolstore/poolstore/internal/bench/target"
+)
+
+const progressInterval = 10 * time.Second
+
+// clientFlags describe the clients of any command.
+type clientFlags struct {
+	config   bench.Config
+	workload string
+	mix      map[string]string
+}
+
+func (c *clientFlags) register(flags *pflag.FlagSet, connections int, timeout time.Duration) {
+	flags.Uint64Var(&c.config.Seed, "seed", 0, "seed of all random choices (default: a fresh one, which is printed)")
+	flags.IntVar(&c.config.Connections, "connections", connections, "number of connections, each with one request at a time")
+	flags.DurationVar(&c.config.Timeout, "timeout", timeout, "a request fails after making no progress for this long")
+}
+
+func (c *clientFlags) registerWorkload(flags *pflag.FlagSet, name string) {
+	flags.StringVar(&c.workload, "workload", name, "small, archive, mixed (every kind of version), bodiless (markers and tiered versions) or deep (100,000 versions per key)")
+	flags.StringToStringVar(&c.mix, "mix", nil, "replace the workload's traffic, for example put=8,get=2,list=0.01")
+}
+
+func (c *clientFlags) buildConfig(progress *log.Logger) (config bench.Config, err error) {
+	config = c.config
+	if config.Workload, err = bench.FindWorkload(cmp.Or(c.workload, "small")); err != nil {
+		return config, err
+	}
+	if c.mix != nil {
+		config.Workload.Mix = bench.Mix{}
+	}
+	for name, weight := range c.mix {
+		operation := bench.Operation(strings.ToLower(strings.TrimSpace(name)))
+		if config.Workload.Mix[operation], err = strconv.ParseFloat(strings.TrimSpace(weight), 64); err != nil {
+			return config, fmt.Errorf("--mix: weight of %s: %w", name, err)
+		}
+	}
+	if config.Seed == 0 {
+		config.Seed = uint64(rand.Uint32()) + 1
+		progress.Printf("seed %d", config.Seed)
+	}
+	return config, config.Workload.Mix.Validate()
+}
+
+// remoteFlags describe a session with a store that is already running.
+type remoteFlags struct {
+	clientFlags
+	endpoints string
+}
+
+const remoteHelp = `
+
+Credentials come from POOLSTORE_ACCESS_KEY and POOLSTORE_SECRET_KEY. Several
+machines can share a bucket: give each its own --shard and --record.`
+
+func (r *remoteFlags) register(command *cobra.Command) {
+	flags := command.Flags()
+	r.clientFlags.register(flags, 256, 30*time.Second)
+	flags.StringVar(&r.endpoints, "endpoint", "", "S3 endpoints, separated by commas or white space (default $POOLSTORE_ENDPOINT)")
+	flags.StringVar(&r.config.Credentials.Region, "region", "us-east-1", "region of the signature")
+	flags.StringVar(&r.config.Bucket, "bucket", "poolbench", "bucket name")
+	flags.StringVar(&r.config.Directory, "record", "", "`directory` of this client's record (required)")
+	flags.IntVar(&r.config.Shard, "shard", 0, "number of this client's key prefix")
+	cobra.CheckErr(command.MarkFlagRequired("record"))
+	command.Long = cmp.Or(command.Long, command.Short+".") + remoteHelp
+}
+
+func (r *remoteFlags) openSession(command *cobra.Command) (*bench.Session, error) {
+	progress := newProgressLog(command)
+	config, err := r.buildConfig(progress)
+	if err != nil {
+		return nil, err
+	}
+	config.Endpoints = strings.FieldsFunc(cmp.Or(r.endpoints, os.Getenv("POOLSTORE_ENDPOINT")), func(c rune) bool { return c == ',' || unicode.IsSpace(c) })
+	config.Credentials.AccessKey, config.Credentials.SecretKey = os.Getenv("POOLSTORE_ACCESS_KEY"), os.Getenv("POOLSTORE_SECRET_KEY")
+	if len(config.Endpoints) == 0 {
+		return nil, errors.New("no endpoint: pass --endpoint or set POOLSTORE_ENDPOINT")
+	}
+	if config.Credentials.AccessKey == "" || config.Credentials.SecretKey == "" {
+		return nil, errors.New("no credentials: set POOLSTORE_ACCESS_KEY and POOLSTORE_SECRET_KEY")
+	}
+	return openLoggedSession(command.Context(), config, progress)
+}
+
+// openLoggedSession opens a session whose progress is logged until ctx ends.
+func openLoggedSession(ctx context.Context, config bench.Config, progress *log.Logger) (*bench.Session, error) {
+	session, err := bench.Open(config)
+	if err != nil {
+		return nil, err
+	}
+	go func() {
+		for previous := int64(0); target.Sleep(ctx, progressInterval) == nil; {
+			if current := session.GetProgress(); current != previous {
+				progress.Printf("  %d versions and requests so far, %.0f per second", current, float64(current-previous)/progressInterval.Seconds())
+				previous = current
+			}
+		}
+	}()
+	return session, nil
+}
+
+func registerAuditFlags(flags *pflag.FlagSet, options *bench.AuditOptions, sampleShare float64) {
+	flags.Float64Var(&options.SampleShare, "sample", sampleShare, "share, above 0, of the loaded versions whose metadata and body are read back; all are listed, and all written by traffic are read back")
+	flags.BoolVar(&options.Linearizability, "linearizability", false, "also search exhaustively for a valid order of each key's operations")
+	flags.DurationVar(&options.ClockTolerance, "clock-tolerance", 2*time.Second, "largest difference between this machine's clock and the servers'")
+}

@@ -1,0 +1,109 @@
+package main
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log"
+	"os"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/poolstore/poolstore/internal/bench"
+	"github.com/poolstore/poolstore/internal/bench/job"
+	"github.com/poolstore/poolstore/internal/bench/target"
+)
+
+const rooflineByteCount = 4 << 30
+
+// localFlags describe a cluster that a command starts, uses and deletes.
+type localFlags struct {
+	clientFlags
+	cluster         target.Config
+	parentDirectory string
+	keep            bool
+	roofline        bool
+}
+
+func (l *localFlags) registerShape(flags *pflag.FlagSet, poolCount int) {
+	flags.StringVar(&l.cluster.Binary, "binary", "", "the store's program (default: poolstore beside poolbench; otherwise found on PATH)")
+	flags.StringVar(&l.parentDirectory, "dir", os.TempDir(), "the run's data goes in a new subdirectory of this `directory`")
+	flags.BoolVar(&l.keep, "keep", false, "keep the data, logs and record")
+	flags.IntVar(&l.cluster.Pools, "pools", poolCount, "number of pools at the start")
+	flags.IntVar(&l.cluster.Nodes, "nodes", 6, "processes per pool")
+	flags.IntVar(&l.cluster.SetSize, "set-size", 0, "drives per erasure set (default --nodes)")
+	flags.IntVar(&l.cluster.Parity, "parity", 2, "parity shards per set")
+	flags.IntVar(&l.cluster.BasePort, "base-port", 19000, "first loopback port")
+}
+
+func (l *localFlags) registerStore(flags *pflag.FlagSet, choices string) {
+	flags.StringVar(&l.cluster.Store, "store", "poolstore", choices)
+	flags.BoolVar(&l.roofline, "roofline", false, "first measure the disk's bandwidth with 4 GiB")
+}
+
+// runInDirectory calls action with a client configuration whose record, like
+// l.cluster's data, is in a new directory.
+func (l *localFlags) runInDirectory(command *cobra.Command, action func(bench.Config, *log.Logger) error) (err error) {
+	progress := newProgressLog(command)
+	config, err := l.buildConfig(progress)
+	if err != nil {
+		return err
+	}
+	directory, err := filepath.Abs(l.parentDirectory)
+	if err = errors.Join(err, os.MkdirAll(directory, 0o755)); err != nil {
+		return err
+	}
+	if directory, err = os.MkdirTemp(directory, "poolbench"); err != nil {
+		return err
+	}
+	if !l.keep {
+		defer func() { err = errors.Join(err, os.RemoveAll(directory)) }()
+	}
+	config.Directory, l.cluster.Directory = filepath.Join(directory, "record"), filepath.Join(directory, "cluster")
+	l.cluster.SetSize = cmp.Or(l.cluster.SetSize, l.cluster.Nodes)
+	progress.Printf("starting %d pools of %d processes in %s", l.cluster.Pools, l.cluster.Nodes, l.cluster.Directory)
+	return action(config, progress)
+}
+
+// runOnCluster calls action with a new cluster, and a client configuration that points to it.
+func (l *localFlags) runOnCluster(command *cobra.Command, action func(target.Cluster, bench.Config, *log.Logger) error) error {
+	return l.runInDirectory(command, func(config bench.Config, progress *log.Logger) (err error) {
+		cluster, err := target.Start(command.Context(), l.cluster)
+		if err != nil {
+			return err
+		}
+		defer func() { err = errors.Join(err, cluster.Close()) }()
+		if l.roofline {
+			if err := l.printRoofline(command); err != nil {
+				return err
+			}
+		}
+		config.Endpoints, config.Credentials = target.ListEndpoints(cluster, ""), cluster.GetCredentials()
+		return action(cluster, config, progress)
+	})
+}
+
+func (l *localFlags) printRoofline(command *cobra.Command) error {
+	if l.cluster.Parity >= l.cluster.SetSize {
+		return fmt.Errorf("--parity %d must be less than --set-size %d", l.cluster.Parity, l.cluster.SetSize)
+	}
+	roofline, err := job.MeasureRoofline(command.Context(), l.parentDirectory, rooflineByteCount)
+	if err == nil {
+		_, err = fmt.Fprint(command.OutOrStdout(), roofline.Format(l.cluster.SetSize, l.cluster.Parity))
+	}
+	return err
+}
+
+func newDiskCommand() *cobra.Command {
+	var local localFlags
+	command := &cobra.Command{
+		Use: "disk", Short: "Measure a disk's bandwidth with 4 GiB, and print the limits that it sets", Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return local.printRoofline(command) },
+	}
+	command.Flags().StringVar(&local.parentDirectory, "dir", os.TempDir(), "a `directory` on the disk")
+	command.Flags().IntVar(&local.cluster.SetSize, "set-size", 6, "drives per erasure set")
+	command.Flags().IntVar(&local.cluster.Parity, "parity", 2, "parity shards per set")
+	return command
+}

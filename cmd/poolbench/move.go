@@ -1,0 +1,66 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"log"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/poolstore/poolstore/internal/bench"
+	"github.com/poolstore/poolstore/internal/bench/job"
+	"github.com/poolstore/poolstore/internal/bench/target"
+)
+
+type moveCommand struct {
+	*cobra.Command
+	local    localFlags
+	output   outputFlags
+	move     job.Move
+	throttle string
+}
+
+func newMoveCommand() *cobra.Command {
+	m := &moveCommand{}
+	m.Command = &cobra.Command{
+		Use: "move", Short: "Start a local cluster, add a pool, rebalance, decommission the oldest pool, stop its nodes and audit", Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return m.local.runOnCluster(command, m.runJob) },
+	}
+	flags := m.Flags()
+	m.local.register(flags, 1024, 30*time.Second)
+	m.local.registerWorkload(flags, "small")
+	m.local.registerShape(flags, 2)
+	m.local.registerStore(flags, "poolstore or minio")
+	m.output.registerWithPlot(flags)
+	registerAuditFlags(flags, &m.move.Audit, 0.05)
+	flags.Int64Var(&m.move.VersionCount, "versions", 1_000_000, "number of versions stored before the moves")
+	flags.Float64Var(&m.move.Rate, "rate", 5000, "operations per second during the moves; 0 for an idle cluster")
+	flags.DurationVar(&m.move.Baseline, "baseline", 15*time.Second, "duration of the traffic with no move that latency is compared with")
+	flags.BoolVar(&m.move.ColdCache, "cold", false, "evict the cluster's files from the page cache before each move")
+	flags.StringVar(&m.throttle, "throttle", "", "poolstore's migration throttle: auto, max or a rate such as 50MiB/s")
+	return m.Command
+}
+
+func (m *moveCommand) runJob(cluster target.Cluster, config bench.Config, progress *log.Logger) (err error) {
+	ctx := m.Context()
+	var hasPools bool
+	if m.move.Cluster, hasPools = cluster.(target.PooledCluster); !hasPools {
+		return fmt.Errorf("store %s has no pools to move between", m.local.cluster.Store)
+	}
+	poolstore, isPoolstore := cluster.(*target.Poolstore)
+	if m.throttle != "" {
+		if !isPoolstore {
+			return errors.New("--throttle needs --store poolstore")
+		}
+		if _, err := poolstore.Run(ctx, "migration", "throttle", m.throttle); err != nil {
+			return err
+		}
+	}
+	m.move.Log = progress
+	if m.move.Session, err = openLoggedSession(ctx, config, progress); err != nil {
+		return err
+	}
+	document, err := m.move.Run(ctx)
+	return errors.Join(err, m.output.publish(m.Command, document))
+}

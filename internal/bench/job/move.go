@@ -1,0 +1,140 @@
+// Package job runs whole benchmarks on a local cluster: the main job of adding
+// and retiring a pool, single-operation throughput, and the disk's roofline.
+package job
+
+import (
+	"context"
+	"errors"
+	"log"
+	"time"
+
+	"github.com/poolstore/poolstore/internal/bench"
+	"github.com/poolstore/poolstore/internal/bench/report"
+	"github.com/poolstore/poolstore/internal/bench/target"
+)
+
+const oldestPool = "pool-1"
+
+// Move is the main job: store versions, add a pool, and under traffic rebalance,
+// decommission the oldest pool and stop its nodes; then audit.
+type Move struct {
+	Cluster      target.PooledCluster
+	Session      *bench.Session
+	Log          *log.Logger
+	VersionCount int64
+	Rate         float64       // operations per second; 0 moves an idle cluster
+	Baseline     time.Duration // traffic with no move, to compare latency with
+	ColdCache    bool
+	Audit        bench.AuditOptions
+	// AfterLoad, if not nil, runs between the load and the snapshot.
+	AfterLoad func(context.Context) error
+
+	document report.Document
+	baseline usage
+}
+
+// Run returns what was measured, also after a failure.
+func (m *Move) Run(ctx context.Context) (*report.Document, error) {
+	for _, step := range []func(context.Context) error{m.prepare, m.moveUnderTraffic, m.audit} {
+		if err := step(ctx); err != nil {
+			return &m.document, err
+		}
+	}
+	return &m.document, nil
+}
+
+func (m *Move) prepare(ctx context.Context) (err error) {
+	m.Log.Printf("storing %d versions", m.VersionCount)
+	if err := m.Session.CreateBucket(ctx); err != nil {
+		return err
+	}
+	if m.document.Load, err = m.Session.Load(ctx, m.VersionCount); err != nil {
+		return err
+	}
+	if m.AfterLoad != nil {
+		if err := m.AfterLoad(ctx); err != nil {
+			return err
+		}
+	}
+	m.Log.Print("listing every version")
+	if err := m.Session.Snapshot(ctx); err != nil {
+		return err
+	}
+	m.Log.Print("adding a pool")
+	if err := m.Cluster.AddPool(ctx); err != nil {
+		return err
+	}
+	return m.Session.SetEndpoints(target.ListEndpoints(m.Cluster, ""))
+}
+
+func (m *Move) moveUnderTraffic(ctx context.Context) (err error) {
+	stopTraffic := func() {}
+	if m.Rate > 0 {
+		m.Log.Printf("sending %.0f operations per second with no move", m.Rate)
+		traffic := m.Session.StartTraffic(ctx, bench.TrafficOptions{Rate: m.Rate})
+		stopTraffic = func() { m.document.Traffic = traffic.Stop() }
+		defer stopTraffic()
+		if m.baseline, err = measureUsage(m.Cluster, func() error { return target.Sleep(ctx, report.WarmUp+m.Baseline) }); err != nil {
+			return err
+		}
+	}
+	for _, move := range []target.Move{{}, {Pool: oldestPool}} {
+		if err := m.runPhase(ctx, move); errors.Is(err, errors.ErrUnsupported) {
+			m.Log.Printf("skipped: %v", err)
+		} else if err != nil {
+			return err
+		}
+	}
+	m.Log.Printf("stopping the nodes of %s", oldestPool)
+	if _, staysOnline := m.Cluster.(*target.Poolstore); !staysOnline {
+		stopTraffic()
+	}
+	if err := m.Session.SetEndpoints(target.ListEndpoints(m.Cluster, oldestPool)); err != nil {
+		return err
+	}
+	return errors.Join(m.Cluster.StopPool(ctx, oldestPool), target.Sleep(ctx, 2*time.Second))
+}
+
+func (m *Move) runPhase(ctx context.Context, move target.Move) error {
+	spaceBefore, err := measureDiskSpace(m.Cluster)
+	if err == nil && m.ColdCache {
+		err = evictPageCache(m.Cluster)
+	}
+	if err != nil {
+		return err
+	}
+	m.Log.Printf("starting the %s", move.GetName())
+	var phase report.Phase
+	used, err := measureUsage(m.Cluster, func() (err error) {
+		phase, err = target.RunMove(ctx, m.Cluster, move)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	if m.baseline.seconds > 0 {
+		used = used.subtract(m.baseline, used.seconds/m.baseline.seconds)
+	}
+	spaceAfter, err := measureDiskSpace(m.Cluster)
+	for pool, before := range spaceBefore {
+		used.FreedBytes += max(before-spaceAfter[pool], 0)
+	}
+	phase.Cost = &used.Cost
+	m.document.Phases = append(m.document.Phases, phase)
+	m.Log.Printf("moved %d versions in %.1f s", phase.GetMoved().Versions, phase.GetSeconds())
+	if poolstore, ok := m.Cluster.(*target.Poolstore); ok && err == nil {
+		var pools []byte
+		pools, err = poolstore.Run(ctx, "pool", "list")
+		m.Log.Printf("pools:\n%s", pools)
+	}
+	return err
+}
+
+func (m *Move) audit(ctx context.Context) error {
+	m.Log.Print("auditing")
+	verdict, err := m.Session.Audit(ctx, m.Audit)
+	if err == nil {
+		m.document.Audit = verdict
+	}
+	return err
+}

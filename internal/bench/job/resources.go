@@ -1,0 +1,103 @@
+package job
+
+import (
+	"errors"
+	"io/fs"
+	"path/filepath"
+	"syscall"
+	"time"
+
+	"github.com/prometheus/procfs"
+
+	"github.com/poolstore/poolstore/internal/bench/report"
+	"github.com/poolstore/poolstore/internal/bench/target"
+)
+
+// usage is resource consumption over a number of seconds.
+type usage struct {
+	report.Cost
+	seconds float64
+}
+
+// readUsage sums the kernel's counters of the cluster's running processes.
+// Network bytes are those of the loopback interface, whoever sent them. Without
+// Linux's /proc, all counters are zero.
+func readUsage(cluster target.Cluster) usage {
+	total := usage{seconds: float64(time.Now().UnixMicro()) / 1e6}
+	for _, node := range cluster.GetNodes() {
+		process, err := procfs.NewProc(node.PID)
+		if err != nil {
+			continue
+		}
+		if stat, err := process.Stat(); err == nil {
+			total.CPUSeconds += stat.CPUTime()
+		}
+		if counters, err := process.IO(); err == nil {
+			total.DiskReadBytes += float64(counters.ReadBytes)
+			total.DiskWriteBytes += float64(counters.WriteBytes)
+		}
+		if status, err := process.NewStatus(); err == nil {
+			total.PeakMemoryBytes = max(total.PeakMemoryBytes, status.VmHWM)
+		}
+		if devices, err := process.NetDev(); err == nil {
+			total.NetworkBytes = float64(devices["lo"].TxBytes)
+		}
+	}
+	return total
+}
+
+// subtract returns u without factor times the counters of other.
+func (u usage) subtract(other usage, factor float64) usage {
+	u.seconds -= factor * other.seconds
+	u.CPUSeconds -= factor * other.CPUSeconds
+	u.DiskReadBytes -= factor * other.DiskReadBytes
+	u.DiskWriteBytes -= factor * other.DiskWriteBytes
+	u.NetworkBytes -= factor * other.NetworkBytes
+	return u
+}
+
+func measureUsage(cluster target.Cluster, action func() error) (usage, error) {
+	before := readUsage(cluster)
+	err := action()
+	return readUsage(cluster).subtract(before, 1), err
+}
+
+// visitDriveFiles ignores files that the servers delete meanwhile.
+func visitDriveFiles(cluster target.Cluster, visit func(pool, path string, info fs.FileInfo) error) error {
+	for _, node := range cluster.GetNodes() {
+		for _, drive := range node.Drives {
+			err := filepath.Walk(drive, func(path string, info fs.FileInfo, err error) error {
+				if err == nil {
+					err = visit(node.Pool, path, info)
+				}
+				if errors.Is(err, fs.ErrNotExist) {
+					return nil
+				}
+				return err
+			})
+			if err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// measureDiskSpace returns the allocated bytes of each pool.
+func measureDiskSpace(cluster target.Cluster) (map[string]int64, error) {
+	space := map[string]int64{}
+	return space, visitDriveFiles(cluster, func(pool, _ string, info fs.FileInfo) error {
+		space[pool] += info.Sys().(*syscall.Stat_t).Blocks * 512
+		return nil
+	})
+}
+
+// evictPageCache makes the next read of any of the cluster's files go to the disk.
+func evictPageCache(cluster target.Cluster) error {
+	return visitDriveFiles(cluster, func(_, path string, info fs.FileInfo) error {
+		if !info.Mode().IsRegular() {
+			return nil
+		}
+		return evictFile(path)
+	})
+}

@@ -1,0 +1,133 @@
+// Package report merges, prints and plots the results of benchmark runs.
+package report
+
+import (
+	"bytes"
+	"compress/gzip"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/poolstore/poolstore/internal/bench"
+)
+
+const documentFormat = 1
+
+// Document is everything that one process measured. Any part may be absent.
+type Document struct {
+	Format  int           `json:"format"`
+	Load    *bench.Result `json:"load,omitempty"`
+	Traffic *bench.Result `json:"traffic,omitempty"`
+	Audit   *bench.Report `json:"audit,omitempty"`
+	Phases  []Phase       `json:"phases,omitempty"`
+	Faults  []Interval    `json:"faults,omitempty"`
+}
+
+// Interval is a named span of time.
+type Interval struct {
+	Name  string    `json:"name"`
+	Start time.Time `json:"start"`
+	End   time.Time `json:"end"`
+}
+
+// GetSeconds returns the interval's duration.
+func (i Interval) GetSeconds() float64 { return i.End.Sub(i.Start).Seconds() }
+
+// Progress is what a rebalance or decommission had moved at one time.
+type Progress struct {
+	Time     time.Time `json:"time"`
+	Versions int64     `json:"versions"`
+	Bytes    int64     `json:"bytes"`
+}
+
+// Phase is one rebalance or decommission, from the start command to completion.
+type Phase struct {
+	Interval
+	// StartLatency is how long the start command took to be acknowledged.
+	StartLatency time.Duration `json:"start_latency"`
+	Samples      []Progress    `json:"samples"`
+	Cost         *Cost         `json:"cost,omitempty"`
+}
+
+// GetMoved returns the last sample.
+func (p *Phase) GetMoved() Progress {
+	if len(p.Samples) == 0 {
+		return Progress{}
+	}
+	return p.Samples[len(p.Samples)-1]
+}
+
+// Cost is what the server processes used during a phase, beyond what the same
+// traffic used without a move.
+type Cost struct {
+	CPUSeconds     float64 `json:"cpu_seconds"`
+	DiskReadBytes  float64 `json:"disk_read_bytes"`
+	DiskWriteBytes float64 `json:"disk_write_bytes"`
+	NetworkBytes   float64 `json:"network_bytes"`
+	// PeakMemoryBytes is the largest resident set of any one process so far.
+	PeakMemoryBytes uint64 `json:"peak_memory_bytes"`
+	// FreedBytes is the decrease of disk usage, summed over the pools that shrank.
+	FreedBytes int64 `json:"freed_bytes"`
+}
+
+// Merge adds what another process measured.
+func (d *Document) Merge(other *Document) {
+	mergePart(&d.Load, other.Load, (*bench.Result).Merge)
+	mergePart(&d.Traffic, other.Traffic, (*bench.Result).Merge)
+	mergePart(&d.Audit, other.Audit, (*bench.Report).Merge)
+	d.Phases, d.Faults = append(d.Phases, other.Phases...), append(d.Faults, other.Faults...)
+	slices.SortFunc(d.Phases, func(a, b Phase) int { return a.Start.Compare(b.Start) })
+	slices.SortFunc(d.Faults, func(a, b Interval) int { return a.Start.Compare(b.Start) })
+}
+
+func mergePart[T any](total **T, part *T, merge func(*T, *T)) {
+	if part == nil {
+		return
+	}
+	if *total == nil {
+		*total = new(T)
+	}
+	merge(*total, part)
+}
+
+// Save writes the document as JSON, compressed if path ends in ".gz".
+func (d *Document) Save(path string) error {
+	d.Format = documentFormat
+	file, err := os.Create(path)
+	if err != nil {
+		return err
+	}
+	if !strings.HasSuffix(path, ".gz") {
+		return errors.Join(json.NewEncoder(file).Encode(d), file.Close())
+	}
+	compressor := gzip.NewWriter(file)
+	return errors.Join(json.NewEncoder(compressor).Encode(d), compressor.Close(), file.Close())
+}
+
+// Load reads a file that Save wrote.
+func Load(path string) (*Document, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	var source io.Reader = bytes.NewReader(data)
+	if strings.HasSuffix(path, ".gz") {
+		source, err = gzip.NewReader(source)
+	}
+	var document Document
+	if err == nil {
+		err = json.NewDecoder(source).Decode(&document)
+	}
+	if err == nil && document.Format != documentFormat {
+		err = fmt.Errorf("format %d, expected %d", document.Format, documentFormat)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s is not a poolbench result: %w", path, err)
+	}
+	return &document, nil
+}

@@ -1,0 +1,153 @@
+package target
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/poolstore/poolstore/internal/bench"
+	"github.com/poolstore/poolstore/internal/bench/s3client"
+)
+
+const peerStartTimeout = 2 * time.Minute
+
+// minIO is a MinIO cluster, tuned for decommissioning. Changing its pools restarts every node.
+type minIO struct {
+	processGroup
+	config Config
+	pools  [][]Node
+}
+
+func generateCredentials() bench.Credentials {
+	return bench.Credentials{AccessKey: rand.Text()[:20], SecretKey: rand.Text()}
+}
+
+func startMinIO(ctx context.Context, config Config) (Cluster, error) {
+	m := &minIO{config: config, processGroup: processGroup{credentials: generateCredentials()}}
+	for range config.Pools {
+		m.appendPool()
+	}
+	if err := m.restart(ctx); err != nil {
+		return nil, errors.Join(err, m.Close())
+	}
+	return m, nil
+}
+
+func (m *minIO) appendPool() {
+	nodes := make([]Node, m.config.Nodes)
+	for index := range nodes {
+		number := len(m.pools)*m.config.Nodes + index
+		name := fmt.Sprintf("minio-%d", number+1)
+		nodes[index] = Node{
+			Name: name, Pool: fmt.Sprintf("pool-%d", len(m.pools)+1),
+			Endpoint: fmt.Sprintf("127.0.0.1:%d", m.config.BasePort+number), Drives: []string{filepath.Join(m.config.Directory, name)},
+		}
+	}
+	m.pools = append(m.pools, nodes)
+}
+
+func (m *minIO) restart(ctx context.Context) error {
+	settings := "version: v2\npools:\n"
+	for _, nodes := range m.pools {
+		settings += fmt.Sprintf("  - set-drive-count: %d\n    args:\n", m.config.SetSize)
+		for _, node := range nodes {
+			settings += fmt.Sprintf("      - %q\n", "http://"+node.Endpoint+node.Drives[0])
+		}
+	}
+	path := filepath.Join(m.config.Directory, "config.yaml")
+	if err := errors.Join(m.Close(), os.MkdirAll(m.config.Directory, 0o755), os.WriteFile(path, []byte(settings), 0o600)); err != nil {
+		return err
+	}
+	for _, node := range slices.Concat(m.pools...) {
+		command := exec.Command(cmp.Or(m.config.Binary, "minio"), "server", "--config", path, "--address", node.Endpoint,
+			"--certs-dir", filepath.Join(m.config.Directory, "certs"))
+		command.Env = []string{
+			"MINIO_ROOT_USER=" + m.credentials.AccessKey, "MINIO_ROOT_PASSWORD=" + m.credentials.SecretKey,
+			"MINIO_UPDATE=off", "MINIO_BROWSER=off", "MINIO_CI_CD=1", "MINIO_STORAGE_CLASS_STANDARD=EC:" + strconv.Itoa(m.config.Parity),
+			"_MINIO_SERVER_LOCAL=" + node.Endpoint, "_MINIO_DECOMMISSION_WORKERS=128",
+		}
+		if err := m.startProcess(node, node.Drives[0]+".log", command); err != nil {
+			return err
+		}
+	}
+	return waitUntilWritable(ctx, m)
+}
+
+// waitUntilWritable stores an object through every endpoint: the peers refuse
+// writes for some time after they report that they are ready.
+func waitUntilWritable(ctx context.Context, cluster Cluster) error {
+	for _, address := range ListEndpoints(cluster, "") {
+		conn := s3client.NewConn(s3client.Endpoint{Address: address}, cluster.GetCredentials(), 10*time.Second)
+		err := RetryUntil(ctx, peerStartTimeout, func() error {
+			_, bucketErr := conn.Exchange(s3client.Request{Method: http.MethodPut, Bucket: "readiness"}, "")
+			if _, err := conn.Exchange(s3client.Request{Method: http.MethodPut, Bucket: "readiness", Key: "probe"}, "probe"); err != nil {
+				return errors.Join(bucketErr, err)
+			}
+			return nil
+		})
+		if conn.Close(); err != nil {
+			return fmt.Errorf("%s accepts no writes: %w", address, err)
+		}
+	}
+	return nil
+}
+
+func (m *minIO) AddPool(ctx context.Context) error {
+	m.appendPool()
+	return m.restart(ctx)
+}
+
+func (m *minIO) StopPool(ctx context.Context, pool string) error {
+	m.pools = slices.DeleteFunc(m.pools, func(nodes []Node) bool { return nodes[0].Pool == pool })
+	return m.restart(ctx)
+}
+
+func (m *minIO) callPoolAPI(method, name, pool string) ([]byte, error) {
+	index := slices.IndexFunc(m.pools, func(nodes []Node) bool { return nodes[0].Pool == pool })
+	conn := s3client.NewConn(s3client.Endpoint{Address: m.pools[index][0].Endpoint}, m.credentials, time.Minute)
+	defer conn.Close()
+	return conn.Exchange(s3client.Request{
+		Method: method, Bucket: "minio", Key: "admin/v3/pools/" + name,
+		Query: []s3client.Field{{Name: "by-id", Value: "true"}, {Name: "pool", Value: strconv.Itoa(index)}},
+	}, "")
+}
+
+func (m *minIO) StartMove(_ context.Context, move Move) error {
+	if move.Pool == "" {
+		return fmt.Errorf("MinIO rebalances by free space, which is equal for pools on one filesystem: %w", errors.ErrUnsupported)
+	}
+	_, err := m.callPoolAPI(http.MethodPost, "decommission", move.Pool)
+	return err
+}
+
+func (m *minIO) GetMoveStatus(_ context.Context, move Move) (MoveStatus, error) {
+	document, err := m.callPoolAPI(http.MethodGet, "status", move.Pool)
+	if err != nil {
+		return MoveStatus{}, err
+	}
+	var reply struct {
+		DecommissionInfo struct {
+			Complete, Failed                                                        bool
+			ObjectsDecommissioned, ObjectsDecommissionedFailed, BytesDecommissioned int64
+		}
+	}
+	err = json.Unmarshal(document, &reply)
+	info := reply.DecommissionInfo
+	status := MoveStatus{"running", info.ObjectsDecommissioned, info.BytesDecommissioned, info.ObjectsDecommissionedFailed}
+	if info.Complete {
+		status.State = "completed"
+	} else if info.Failed {
+		status.State = "failed"
+	}
+	return status, err
+}
