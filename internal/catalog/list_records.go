@@ -12,10 +12,14 @@ import (
 
 const maxReadRecordsBytes = 4 << 20
 
-// ScanRange visits the records and tombstones that this replica stores in [lower, upper)
-// until visit returns false. isAtRest means that no other set holds records of the
-// key. The arguments of visit are valid only during the call.
-func (s *Set) ScanRange(lower, upper []byte, visit func(key record.Key, value record.Value, isAtRest bool) bool) error {
+// ScanPrefix visits the records and tombstones that this replica stores under prefix, after
+// the key after (nil for all), until visit returns false. isAtRest means that no other set
+// holds records of the object key. The arguments of visit are valid only during the call.
+func (s *Set) ScanPrefix(prefix []byte, after record.Key, visit func(key record.Key, value record.Value, isAtRest bool) bool) error {
+	lower, upper := prefix, getPrefixEnd(prefix)
+	if after != nil {
+		lower = getSuccessor(after)
+	}
 	return s.store.readView(func(view *reader) error {
 		view.scanStored(lower, upper, func(key record.Key, value record.Value) bool {
 			return visit(key, value, view.state.Slots.getState(value.Slot()).isAtRest())
@@ -26,6 +30,13 @@ func (s *Set) ScanRange(lower, upper []byte, visit func(key record.Key, value re
 
 // HasSources reports whether records may still move into this set.
 func (s *Set) HasSources() bool { return s.store.state.Load().Slots.hasSources() }
+
+// HasBucket reports whether a bucket exists in this replica's settings. Unlike a node's
+// settings, these are never older than a stored record of the bucket.
+func (s *Set) HasBucket(id clustermap.BucketID) bool {
+	_, exists := s.store.state.Load().settings.Buckets[id]
+	return exists
+}
 
 // ListHistory returns up to limit versions and markers of a key, newest first, that are
 // older than after (zero for all). The result is empty only if there are none.

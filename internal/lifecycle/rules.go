@@ -37,6 +37,7 @@ type versionState struct {
 	newerCount       int   // newer versions and markers of the key; 0 for the current one
 	successorModTime int64 // when a noncurrent version became noncurrent
 	isOldest         bool
+	isBodyElsewhere  bool // another set holds the body, and its scan transitions it
 }
 
 // policy evaluates a bucket's rules at one time. It performs no I/O.

@@ -1,0 +1,86 @@
+package lifecycle
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/poolstore/poolstore/internal/catalog"
+)
+
+const (
+	// An action weighs 1, plus 1 for each MiB that it transfers, up to maxActionWeight.
+	maxTotalWeight  = 64
+	maxActionWeight = 16
+	// maxTierFailures consecutive failures make a pass skip a tier's other actions.
+	maxTierFailures = 16
+)
+
+// executor runs the actions of one pass concurrently.
+type executor struct {
+	ctx     context.Context
+	actions *prometheus.CounterVec
+	weights *semaphore.Weighted
+	group   errgroup.Group
+
+	mutex        sync.Mutex
+	tierFailures map[string]int
+}
+
+// job is one action. tier and bodyBytes are zero if it involves no tier or no body.
+type job struct {
+	name, key, tier string
+	bodyBytes       int64
+	run             func(context.Context) error
+}
+
+func (s *Service) newExecutor(ctx context.Context) *executor {
+	return &executor{ctx: ctx, actions: s.actions, weights: semaphore.NewWeighted(maxTotalWeight), tierFailures: map[string]int{}}
+}
+
+// startJob blocks until the job can start.
+func (e *executor) startJob(j job) {
+	weight := min(1+j.bodyBytes>>20, maxActionWeight)
+	if e.isTierDown(j.tier) || e.weights.Acquire(e.ctx, weight) != nil {
+		return
+	}
+	e.group.Go(func() error {
+		defer e.weights.Release(weight)
+		err, result := j.run(e.ctx), "done"
+		if isObsolete(err) {
+			err, result = nil, "obsolete"
+		} else if err != nil {
+			err, result = fmt.Errorf("%s %q: %w", j.name, j.key, err), "failed"
+		}
+		e.actions.WithLabelValues(j.name, result).Inc()
+		e.mutex.Lock()
+		defer e.mutex.Unlock()
+		if e.tierFailures[j.tier]++; err == nil {
+			e.tierFailures[j.tier] = 0
+		}
+		return err
+	})
+}
+
+func (e *executor) isTierDown(tier string) bool {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return tier != "" && e.tierFailures[tier] >= maxTierFailures
+}
+
+// waitForJobs returns the first failure.
+func (e *executor) waitForJobs() error { return errors.Join(e.group.Wait(), e.ctx.Err()) }
+
+// isObsolete reports whether an action was refused because its key has changed since the scan.
+func isObsolete(err error) bool {
+	return slices.ContainsFunc([]error{
+		catalog.ErrPreconditionFailed, catalog.ErrObjectLocked, catalog.ErrNoSuchBucket,
+		catalog.ErrNoSuchKey, catalog.ErrNoSuchVersion, catalog.ErrNoSuchUpload,
+	}, func(sentinel error) bool { return errors.Is(err, sentinel) })
+}

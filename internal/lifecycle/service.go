@@ -1,0 +1,141 @@
+// Package lifecycle applies the buckets' lifecycle rules and performs the tiering
+// work that is queued in the catalog: remote deletes, restores and their expiry.
+//
+// Each set's leader finds work among the records that the set stores, owned or
+// sealed. What it reads may be stale, so every action is a conditional write at the
+// key's owner, and two sets that act on one key do no harm.
+package lifecycle
+
+import (
+	"context"
+	"log/slog"
+	"reflect"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/objects"
+	"github.com/poolstore/poolstore/internal/tier"
+)
+
+const (
+	scansPerDay   = 24
+	minRetryDelay = 2 * time.Second
+	maxRetryDelay = time.Minute
+)
+
+// Config configures a Service.
+type Config struct {
+	View       clustermap.View
+	Objects    *objects.Service
+	Tiers      *tier.Registry
+	DayLength  time.Duration         // as in objects.Config
+	Now        func() time.Time      // may be nil
+	Logger     *slog.Logger          // may be nil
+	Registerer prometheus.Registerer // may be nil
+}
+
+// Service performs the lifecycle work of the sets that a node leads.
+type Service struct {
+	config  Config
+	actions *prometheus.CounterVec
+	scans   prometheus.Counter
+}
+
+// New returns a Service.
+func New(config Config) *Service {
+	if config.Now == nil {
+		config.Now = time.Now
+	}
+	if config.Logger == nil {
+		config.Logger = slog.New(slog.DiscardHandler)
+	}
+	metrics := promauto.With(config.Registerer)
+	return &Service{
+		config: config,
+		actions: metrics.NewCounterVec(prometheus.CounterOpts{
+			Name: "poolstore_lifecycle_actions_total", Help: "Lifecycle and tiering actions, by result.",
+		}, []string{"action", "result"}),
+		scans: metrics.NewCounter(prometheus.CounterOpts{
+			Name: "poolstore_lifecycle_scans_total", Help: "Lifecycle scans of one set that ended without a failure.",
+		}),
+	}
+}
+
+// RunSet performs a set's lifecycle work until ctx ends.
+func (s *Service) RunSet(ctx context.Context, set *catalog.Set) {
+	var workers sync.WaitGroup
+	workers.Go(func() { s.runTasks(ctx, set) })
+	s.runScans(ctx, set)
+	workers.Wait()
+}
+
+// runScans scans all buckets at the start of a term, periodically, on an operator's
+// request and after a failure. It scans one bucket when its rules change.
+func (s *Service) runScans(ctx context.Context, set *catalog.Set) {
+	interval := time.Hour
+	if s.config.DayLength != 0 {
+		interval = s.config.DayLength / scansPerDay
+	}
+	timer := time.NewTimer(interval)
+	defer timer.Stop()
+	var scanned *clustermap.Settings // nil if all buckets need a scan
+	// A record that moves during a scan can be missed by both sets, so the owner scans again afterwards.
+	overlapsMove, retryDelay := false, minRetryDelay
+	for {
+		settingsChanged, stateChanged := s.config.View.Changed(), set.StateChanged()
+		if overlapsMove && !set.HasSources() {
+			scanned, overlapsMove = nil, false
+		}
+		if settings := s.config.View.GetSettings(); scanned == nil || settings.Revision != scanned.Revision {
+			buckets := selectBuckets(settings, scanned)
+			scanned, overlapsMove = settings, overlapsMove || len(buckets) > 0 && set.HasSources()
+			if err := s.scanSet(ctx, set, buckets); err == nil {
+				s.scans.Inc()
+				retryDelay = minRetryDelay
+			} else if ctx.Err() == nil {
+				s.config.Logger.Warn("lifecycle scan failed", "set", set.ID(), "retry_in", retryDelay, "error", err)
+				timer.Reset(min(retryDelay, interval))
+				retryDelay = min(2*retryDelay, maxRetryDelay)
+			}
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-settingsChanged:
+		case <-stateChanged:
+		case <-timer.C:
+			scanned = nil
+			timer.Reset(interval)
+		}
+	}
+}
+
+// selectBuckets returns the buckets that need a scan, given the settings of the last one, or nil.
+func selectBuckets(settings, scanned *clustermap.Settings) (buckets []*clustermap.Bucket) {
+	isRequested := scanned == nil || scanned.LifecycleScanGeneration != settings.LifecycleScanGeneration
+	for _, bucket := range settings.Buckets {
+		if len(bucket.Lifecycle) > 0 && (isRequested || !hasSameRules(bucket, scanned)) {
+			buckets = append(buckets, bucket)
+		}
+	}
+	return buckets
+}
+
+func hasSameRules(bucket *clustermap.Bucket, settings *clustermap.Settings) bool {
+	other := settings.Buckets[bucket.Name]
+	return other == bucket || other != nil && other.ID == bucket.ID && reflect.DeepEqual(other.Lifecycle, bucket.Lifecycle)
+}
+
+func sleep(ctx context.Context, duration time.Duration) error {
+	select {
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-time.After(duration):
+		return nil
+	}
+}

@@ -1,0 +1,54 @@
+package lifecycle
+
+import (
+	"context"
+	"errors"
+	"io"
+	"time"
+
+	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/tier"
+)
+
+// An upload may take uploadBaseTimeout plus its duration at minUploadBytesPerSecond.
+// After intentGracePeriod more, any leader abandons its intent.
+const (
+	uploadBaseTimeout       = 20 * time.Second
+	minUploadBytesPerSecond = 64 << 10
+	intentGracePeriod       = 10 * time.Second
+)
+
+// transitionVersion logs an intent, uploads and verifies the body, and commits the remote pointer.
+func (s *Service) transitionVersion(ctx context.Context, transition *catalog.Transition) error {
+	intent, service := &transition.Intent, s.config.Objects
+	client, err := s.config.Tiers.GetClient(intent.Remote.Tier)
+	if err != nil {
+		return err
+	}
+	version, err := service.GetVersion(ctx, &catalog.GetRequest{Target: intent.Target, Version: catalog.Selector{Sequence: intent.Version}, WithBody: true})
+	if err != nil {
+		return err
+	}
+	timeout := uploadBaseTimeout + time.Duration(version.Size/minUploadBytesPerSecond)*time.Second
+	uploadCtx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	intent.Remote.Object = client.NewObjectName(s.config.View.GetMap().ClusterID, version.Size)
+	intent.DueTime = s.config.Now().Add(timeout + intentGracePeriod).UnixNano()
+	if err := service.BeginTransition(ctx, transition); err != nil {
+		return err
+	}
+	err = client.Upload(uploadCtx, intent.Remote.Object, tier.Source{
+		Size: version.Size, CRC: version.BodyCRC,
+		Open: func(offset, length int64) (io.ReadCloser, error) {
+			return service.OpenBody(uploadCtx, version, offset, length)
+		},
+	})
+	if err == nil {
+		err = service.CommitTransition(ctx, transition)
+	}
+	if err == nil {
+		return nil
+	}
+	// This is safe after a commit with an unknown outcome: the two exclude each other at apply.
+	return errors.Join(err, service.AbandonTransition(ctx, intent))
+}
