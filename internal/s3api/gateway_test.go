@@ -69,9 +69,9 @@ func (g *testGateway) commitChange(change func(*clustermap.Settings)) {
 	g.committed.Store(&settings)
 }
 
-func (g *testGateway) CreateBucket(_ context.Context, bucket clustermap.Bucket) error {
+func (g *testGateway) CreateBucket(ctx context.Context, bucket clustermap.Bucket) error {
 	g.commitChange(func(settings *clustermap.Settings) { settings.Buckets[bucket.Name] = &bucket })
-	return nil
+	return g.Sync(ctx)
 }
 
 func (g *testGateway) UpdateBucket(ctx context.Context, name string, update func(*clustermap.Bucket) error) error {
