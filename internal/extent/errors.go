@@ -2,6 +2,7 @@ package extent
 
 import (
 	"errors"
+	"fmt"
 
 	"github.com/poolstore/poolstore/internal/rpc"
 )
@@ -19,4 +20,11 @@ var (
 	ErrNoSpace = rpc.NewError("extent.no_space", "drive is full")
 	// ErrClosed means that the Client, Packer, Writer or Reader was closed.
 	ErrClosed = errors.New("extent client is closed")
+
+	// errShuttingDown fails an append that another node can serve.
+	errShuttingDown = fmt.Errorf("%w: %w", ErrUnavailable, ErrClosed)
+	// errFenced refuses an append to a shard that repair has taken over, or whose drive has restarted.
+	errFenced = rpc.NewError(rpc.MethodBaseExtent+5, "shard no longer accepts appends")
+	// errNoDrive means that the node has no working drive of the set.
+	errNoDrive = rpc.NewError(rpc.MethodBaseExtent+6, "drive is not available")
 )

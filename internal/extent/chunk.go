@@ -1,0 +1,117 @@
+package extent
+
+import (
+	"fmt"
+	"io"
+
+	"github.com/poolstore/poolstore/internal/rpc"
+)
+
+// ioBytes is the size of a bulk read or write on one drive. At this size a disk
+// that does 150 operations a second still moves 150 MiB a second.
+const (
+	ioBytes  = 1 << 20
+	ioFrames = ioBytes / frameBytes
+)
+
+// chunk holds consecutive stripes in their on-disk form, so that logical bytes
+// are copied once between the caller and the transport.
+type chunk struct {
+	extent   *extentHandle
+	start    int64 // logical offset, at a stripe boundary
+	length   int64
+	capacity int64
+	buffer   []byte
+	shards   [][]byte
+}
+
+// getMaxChunkBytes returns the logical size of a chunk that gives each drive ioBytes.
+func (l *Layout) getMaxChunkBytes() int64 {
+	return int64(max(ioFrames/l.getCellFrames(), 1)) * l.getStripeBytes()
+}
+
+// getChunkMemory returns the buffer size of a chunk of capacity logical bytes.
+func (l *Layout) getChunkMemory(capacity int64) int64 {
+	return divideRoundingUp(capacity, l.getStripeBytes()) * int64(l.getCellFrames()*frameBytes*len(l.Members))
+}
+
+// newChunk returns an empty chunk whose capacity is rounded up to whole stripes.
+func newChunk(extent *extentHandle, start, capacity int64) *chunk {
+	c := &chunk{
+		extent:   extent,
+		start:    start,
+		capacity: divideRoundingUp(capacity, extent.getStripeBytes()) * extent.getStripeBytes(),
+		buffer:   rpc.GetBuffer(int(extent.getChunkMemory(capacity))),
+		shards:   make([][]byte, len(extent.Members)),
+	}
+	shardBytes := len(c.buffer) / len(c.shards)
+	for shard := range c.shards {
+		c.shards[shard] = c.buffer[shard*shardBytes:][:shardBytes]
+	}
+	return c
+}
+
+func (c *chunk) release() {
+	rpc.ReleaseBuffer(c.buffer)
+	c.buffer, c.shards = nil, nil
+}
+
+// getPayload returns the rest of the frame payload at an offset relative to the chunk.
+func (c *chunk) getPayload(offset int64) []byte {
+	shard, position, _ := c.extent.locateOffset(offset)
+	return c.shards[shard][position/payloadBytes*frameBytes:][position%payloadBytes : payloadBytes]
+}
+
+// appendData copies as much of data as fits and returns that length.
+func (c *chunk) appendData(data []byte) (copied int) {
+	for copied < len(data) && c.length < c.capacity {
+		count := copy(c.getPayload(c.length), data[copied:])
+		copied += count
+		c.length += int64(count)
+	}
+	return copied
+}
+
+// copyData writes the chunk's logical bytes to dst.
+func (c *chunk) copyData(dst io.Writer) error {
+	for offset := int64(0); offset < c.length; offset += payloadBytes {
+		if _, err := dst.Write(c.getPayload(offset)[:min(payloadBytes, c.length-offset)]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// getFrames returns the frames of shard, which are complete after encode.
+func (c *chunk) getFrames(shard int) []byte {
+	return c.shards[shard][:c.extent.GetShardBytes(shard, c.length)]
+}
+
+func (c *chunk) getFirstFrame() int64 { return c.extent.countFrames(0, c.start) }
+
+// encode computes parity and trailers, one stripe at a time so that it stays in the CPU cache.
+func (c *chunk) encode() error {
+	extent := c.extent
+	stripeBytes, cellFrames, firstFrame := extent.getStripeBytes(), extent.getCellFrames(), c.getFirstFrame()
+	for offset := c.length; offset%stripeBytes != 0; {
+		padding := c.getPayload(offset)
+		clear(padding)
+		offset += int64(len(padding))
+	}
+	cells := make([][]byte, len(c.shards))
+	for offset, row := int64(0), 0; offset < c.length; offset, row = offset+stripeBytes, row+cellFrames {
+		fill := int(min(c.length-offset, stripeBytes))
+		for shard := range cells {
+			cells[shard] = c.shards[shard][row*frameBytes:][:extent.countStripeFrames(0, fill)*frameBytes]
+		}
+		if err := extent.code.Encode(cells); err != nil {
+			return fmt.Errorf("encode %v at offset %d: %w", extent, c.start+offset, err)
+		}
+		for shard, cell := range cells {
+			for frame := range extent.countStripeFrames(shard, fill) {
+				extent.getShardID(shard).sealFrame(cell[frame*frameBytes:], firstFrame+int64(row+frame), fill)
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,136 @@
+package extent
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/rpc"
+)
+
+const (
+	// maxStreamBufferBytes bounds the full-size buffers of all Writers and Readers.
+	// Beyond it a stream continues with small buffers, so slow clients never block others.
+	maxStreamBufferBytes = 384 << 20
+	smallBufferBytes     = 256 << 10
+
+	mapRefreshTimeout = 2 * time.Second
+	// operationTimeout bounds one request to a drive or to the registry.
+	operationTimeout = 30 * time.Second
+	// shutdownTimeout bounds the wait for extents to be closed. Repair closes the rest.
+	shutdownTimeout = time.Second
+)
+
+// ClientConfig configures a Client.
+type ClientConfig struct {
+	Transport  *rpc.Transport
+	View       clustermap.View
+	Registry   Registry
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
+}
+
+// Client reads and writes the extents of any set. A node has one.
+type Client struct {
+	config        ClientConfig
+	metrics       clientMetrics
+	streamBuffers *semaphore.Weighted
+	sets          sync.Map // clustermap.SetID to *setClient
+	codes         sync.Map // [2]int{k, m} to reedsolomon.Encoder
+
+	ctx    context.Context
+	cancel context.CancelFunc
+	// closing is closed under mutex, after which no task starts.
+	closing chan struct{}
+	mutex   sync.Mutex
+	tasks   sync.WaitGroup
+}
+
+// NewClient returns a Client. It starts goroutines only while it has work.
+func NewClient(config ClientConfig) *Client {
+	if config.Logger == nil {
+		config.Logger = slog.New(slog.DiscardHandler)
+	}
+	c := &Client{
+		config:        config,
+		metrics:       newClientMetrics(config.Registerer),
+		streamBuffers: semaphore.NewWeighted(maxStreamBufferBytes),
+		closing:       make(chan struct{}),
+	}
+	c.ctx, c.cancel = context.WithCancel(context.Background())
+	return c
+}
+
+// Close ends the background work. Close the Packer and all Writers first.
+func (c *Client) Close() {
+	c.mutex.Lock()
+	if !isDone(c.closing) {
+		close(c.closing)
+	}
+	c.mutex.Unlock()
+	defer c.cancel()
+	defer time.AfterFunc(shutdownTimeout, c.cancel).Stop()
+	c.tasks.Wait()
+}
+
+func isDone(done <-chan struct{}) bool {
+	select {
+	case <-done:
+		return true
+	default:
+		return false
+	}
+}
+
+// startTask runs task in the background and reports true, unless the Client is closed.
+func (c *Client) startTask(task func()) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if isDone(c.closing) {
+		return false
+	}
+	c.tasks.Go(task)
+	return true
+}
+
+// findSet returns the client of a set that is in this node's map.
+func (c *Client) findSet(id clustermap.SetID) (*setClient, error) {
+	if found, exists := c.sets.Load(id); exists {
+		return found.(*setClient), nil
+	}
+	if clusterMap := c.config.View.GetMap(); clusterMap != nil {
+		if set := clusterMap.GetSet(id); set != nil {
+			created, _ := c.sets.LoadOrStore(id, newSetClient(c, set, clusterMap.GetPool(set.Pool)))
+			return created.(*setClient), nil
+		}
+	}
+	c.config.View.RequestRefresh()
+	return nil, fmt.Errorf("%w: set %d is not in this node's cluster map", ErrUnavailable, id)
+}
+
+// awaitSet is findSet, but gives a stale map time to be refreshed.
+func (c *Client) awaitSet(ctx context.Context, id clustermap.SetID) (*setClient, error) {
+	if set, err := c.findSet(id); err == nil {
+		return set, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, mapRefreshTimeout)
+	defer cancel()
+	for {
+		changed := c.config.View.Changed()
+		set, err := c.findSet(id)
+		if err == nil {
+			return set, nil
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return nil, err
+		}
+	}
+}

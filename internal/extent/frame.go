@@ -1,0 +1,90 @@
+package extent
+
+import (
+	"encoding/binary"
+	"hash/crc32"
+	"unsafe"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/drive"
+	"github.com/poolstore/poolstore/internal/record"
+	"github.com/poolstore/poolstore/internal/rpc"
+)
+
+// A shard file is a sequence of frames:
+//
+//	| payload (4088) | format version (1) | stripe fill (3) | CRC32C (4) |
+//
+// The stripe fill is the number of logical bytes in the frame's stripe.
+const (
+	formatVersion = 1
+	frameBytes    = drive.BlockSize
+	trailerBytes  = 8
+	payloadBytes  = frameBytes - trailerBytes
+	maxStripeFill = 1<<24 - 1
+)
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// shardID names one shard of one extent.
+type shardID struct {
+	set    clustermap.SetID
+	extent record.ExtentID
+	shard  int
+}
+
+// computeChecksum binds a frame to its position, so that a misdirected write fails the check.
+func (s shardID) computeChecksum(frame []byte, frameIndex int64) uint32 {
+	var position [24]byte
+	binary.BigEndian.PutUint32(position[0:], uint32(s.set))
+	binary.BigEndian.PutUint64(position[4:], uint64(s.extent))
+	binary.BigEndian.PutUint32(position[12:], uint32(s.shard))
+	binary.BigEndian.PutUint64(position[16:], uint64(frameIndex))
+	return crc32.Update(uint32(xxh3.Hash(position[:])), castagnoli, frame[:frameBytes-4])
+}
+
+// sealFrame writes the trailer of the frame at the start of frame.
+func (s shardID) sealFrame(frame []byte, frameIndex int64, fill int) {
+	binary.BigEndian.PutUint32(frame[payloadBytes:], formatVersion<<24|uint32(fill))
+	binary.BigEndian.PutUint32(frame[frameBytes-4:], s.computeChecksum(frame, frameIndex))
+}
+
+// checkFrame returns the stripe fill of the frame at the start of frame, or 0 if
+// that frame is truncated or corrupt.
+func (s shardID) checkFrame(frame []byte, frameIndex int64) int {
+	if len(frame) < frameBytes || frame[payloadBytes] != formatVersion ||
+		binary.BigEndian.Uint32(frame[frameBytes-4:]) != s.computeChecksum(frame, frameIndex) {
+		return 0
+	}
+	return int(binary.BigEndian.Uint32(frame[payloadBytes:]) & maxStripeFill)
+}
+
+// digestFrames summarizes sealed frames. The digests of adjacent spans add up.
+func digestFrames(frames []byte) (digest uint64) {
+	for ; len(frames) >= frameBytes; frames = frames[frameBytes:] {
+		digest += xxh3.Hash(frames[payloadBytes:frameBytes])
+	}
+	return digest
+}
+
+func divideRoundingUp[T int | int64](dividend, divisor T) T {
+	return (dividend + divisor - 1) / divisor
+}
+
+func getMisalignment(buffer []byte) int {
+	return int(uintptr(unsafe.Pointer(unsafe.SliceData(buffer))) % drive.BlockSize)
+}
+
+// getAlignedBuffer returns a buffer for direct I/O, to be recycled with rpc.ReleaseBuffer.
+func getAlignedBuffer(size int) []byte {
+	buffer := rpc.GetBuffer(size)
+	if getMisalignment(buffer) == 0 {
+		return buffer
+	}
+	rpc.ReleaseBuffer(buffer)
+	buffer = make([]byte, size+drive.BlockSize)
+	start := drive.BlockSize - getMisalignment(buffer)
+	return buffer[start : start+size : start+size]
+}

@@ -1,0 +1,230 @@
+package extent
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/poolstore/poolstore/internal/codec"
+	"github.com/poolstore/poolstore/internal/rpc"
+)
+
+const (
+	// A paused node is given up after about stragglerInterval + probeTimeout.
+	stragglerInterval = 100 * time.Millisecond
+	probeTimeout      = 600 * time.Millisecond
+	probeInterval     = 200 * time.Millisecond
+	// A new extent waits up to staleProbeTimeout for a member last seen down more than staleProbeAge ago.
+	staleProbeAge     = 2 * time.Second
+	staleProbeTimeout = 100 * time.Millisecond
+	// A drive is slow if one write takes minStallTime and stallFactor times as long as the other drives needed.
+	minStallTime = 700 * time.Millisecond
+	stallFactor  = 4
+	// slowPenalty is how long a slow drive gets no new extents.
+	slowPenalty = 10 * time.Second
+)
+
+// memberHealth is one node's opinion of a drive. It steers traffic and never affects safety.
+type memberHealth struct {
+	isDown atomic.Bool
+	// writeAge is the age of the drive's oldest write at the last probe.
+	writeAge atomic.Int64
+
+	mutex          sync.Mutex
+	probeTime      time.Time     // when the last probe ended
+	probeDone      chan struct{} // set while a probe runs
+	penaltyEnd     time.Time
+	isUnresponsive bool
+}
+
+// markDown steers traffic away from a member that is unresponsive, or slow if penalty is positive.
+func (s *setClient) markDown(member uint8, cause error, penalty time.Duration) {
+	health := &s.health[member]
+	health.mutex.Lock()
+	defer health.mutex.Unlock()
+	health.probeTime = time.Now()
+	if penalty > 0 {
+		health.penaltyEnd = time.Now().Add(penalty)
+	} else {
+		health.isUnresponsive = true
+	}
+	if !health.isDown.Swap(true) {
+		s.client.config.Logger.Info("avoiding a drive", "set", s.id, "member", member, "cause", cause)
+	}
+}
+
+// isDown reports whether member is to be avoided, and keeps probing it while it is.
+func (s *setClient) isDown(member uint8) bool {
+	if !s.health[member].isDown.Load() {
+		return false
+	}
+	s.startProbe(member)
+	return true
+}
+
+// isUnresponsive reports whether member is down for another reason than being slow.
+func (s *setClient) isUnresponsive(member uint8) bool {
+	health := &s.health[member]
+	health.mutex.Lock()
+	defer health.mutex.Unlock()
+	return health.isUnresponsive
+}
+
+// startProbe probes member unless that was just done. It returns the running
+// probe's completion channel, or nil, and the age of the last result.
+func (s *setClient) startProbe(member uint8) (done chan struct{}, age time.Duration) {
+	health := &s.health[member]
+	health.mutex.Lock()
+	defer health.mutex.Unlock()
+	age = time.Since(health.probeTime)
+	if health.probeDone == nil && age >= probeInterval && s.client.startTask(func() { s.runProbe(member) }) {
+		health.probeDone = make(chan struct{})
+	}
+	return health.probeDone, age
+}
+
+func (s *setClient) runProbe(member uint8) {
+	ctx, cancel := context.WithTimeout(s.client.ctx, probeTimeout)
+	defer cancel()
+	reply, err := s.callMember(ctx, member, rpc.ClassInteractive, methodProbe, nil, nil)
+	if err != nil && !errors.Is(err, rpc.ErrOverloaded) {
+		s.markDown(member, err, 0)
+	}
+	health := &s.health[member]
+	health.mutex.Lock()
+	defer health.mutex.Unlock()
+	if err == nil {
+		writeAge := codec.NewReader(reply).Size()
+		health.writeAge.Store(writeAge)
+		health.isUnresponsive = false
+		if time.Duration(writeAge) < minStallTime && !time.Now().Before(health.penaltyEnd) {
+			health.isDown.Store(false)
+		}
+	}
+	close(health.probeDone)
+	health.probeTime, health.probeDone = time.Now(), nil
+}
+
+// selectWritableMembers returns the members that are up. If those are too few for a
+// narrow extent, the fault may be this node's own, and it returns all members.
+func (s *setClient) selectWritableMembers(ctx context.Context) []uint8 {
+	ctx, cancel := context.WithTimeout(ctx, staleProbeTimeout)
+	defer cancel()
+	all := s.listMembers()
+	var available []uint8
+	for _, member := range all {
+		if s.health[member].isDown.Load() {
+			if done, age := s.startProbe(member); done != nil && age > staleProbeAge {
+				select {
+				case <-done:
+				case <-ctx.Done():
+				}
+			}
+		}
+		if !s.health[member].isDown.Load() {
+			available = append(available, member)
+		}
+	}
+	if len(available) <= s.parityShards || len(available) < len(all)-s.parityShards {
+		return all
+	}
+	return available
+}
+
+type shardResult struct {
+	shard int
+	err   error
+}
+
+// runOnShards runs operation for every shard at once and succeeds if all do. It
+// gives up early when only a few members are outstanding and one is down or slow.
+// Overload slows all members alike, and is waited out.
+func (s *setClient) runOnShards(parent context.Context, members []uint8, operation func(ctx context.Context, shard int) error) error {
+	ctx, cancel := context.WithTimeout(parent, operationTimeout)
+	defer cancel()
+	results := make(chan shardResult, len(members))
+	outstanding := make(map[int]uint8, len(members))
+	for shard, member := range members {
+		outstanding[shard] = member
+		go func() { results <- shardResult{shard, operation(ctx, shard)} }()
+	}
+	ticker := time.NewTicker(stragglerInterval)
+	defer ticker.Stop()
+	startTime := time.Now()
+	var quorumTime time.Duration
+	var failure error
+	for len(outstanding) > 0 {
+		var err error
+		select {
+		case result := <-results:
+			if delete(outstanding, result.shard); len(outstanding) == s.parityShards {
+				quorumTime = time.Since(startTime)
+			}
+			err = result.err
+		case <-ticker.C:
+			if failure == nil && len(outstanding) <= s.parityShards {
+				err = s.checkStragglers(outstanding, time.Since(startTime), max(minStallTime, stallFactor*quorumTime))
+			}
+		}
+		if err != nil && failure == nil {
+			failure = err
+			cancel()
+		}
+	}
+	return classifyFailure(parent, failure)
+}
+
+// classifyFailure wraps ErrUnavailable around an error that has no more specific meaning.
+func classifyFailure(ctx context.Context, err error) error {
+	switch {
+	case err == nil, errors.Is(err, ErrNoSpace), errors.Is(err, ErrVerificationFailed):
+		return err
+	case ctx.Err() != nil:
+		return ctx.Err()
+	default:
+		return fmt.Errorf("%w: %w", ErrUnavailable, err)
+	}
+}
+
+func (s *setClient) checkStragglers(outstanding map[int]uint8, elapsed, stallTime time.Duration) (failure error) {
+	for _, member := range outstanding {
+		s.startProbe(member)
+		health := &s.health[member]
+		if writeAge := time.Duration(health.writeAge.Load()); elapsed > stallTime && writeAge > stallTime {
+			failure = fmt.Errorf("member %d of set %d has not finished a write in %v", member, s.id, writeAge)
+			s.markDown(member, failure, slowPenalty)
+		} else if health.isDown.Load() && s.countDownMembers() <= s.parityShards {
+			failure = fmt.Errorf("member %d of set %d does not respond", member, s.id)
+		}
+	}
+	return failure
+}
+
+func (s *setClient) countDownMembers() (count int) {
+	for member := range s.health {
+		if s.health[member].isDown.Load() {
+			count++
+		}
+	}
+	return count
+}
+
+// latencyEstimate is a moving average that rises quickly and falls slowly.
+// Concurrent samples may overwrite each other.
+type latencyEstimate struct{ nanoseconds atomic.Int64 }
+
+func (e *latencyEstimate) addSample(sample time.Duration) {
+	estimate, weight := e.nanoseconds.Load(), int64(32)
+	if int64(sample) > estimate {
+		weight = 8
+	}
+	e.nanoseconds.Store(estimate + (int64(sample)-estimate)/weight)
+}
+
+// getHedgeDelay returns how long to wait for one drive before involving others.
+func (e *latencyEstimate) getHedgeDelay(minimum time.Duration) time.Duration {
+	return min(max(minimum, 3*time.Duration(e.nanoseconds.Load())), operationTimeout)
+}

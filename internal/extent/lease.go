@@ -1,0 +1,75 @@
+package extent
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+)
+
+const (
+	// LeaseDuration is how long an extent stays open without a renewal. It affects
+	// only how soon repair takes over from a failed writer, never safety.
+	LeaseDuration = 15 * time.Second
+	renewInterval = 3 * time.Second
+)
+
+func (s *setClient) addLease(extent *extentHandle) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.leased[extent.id] = extent
+	if !s.isRenewing {
+		s.isRenewing = s.client.startTask(s.runRenewals)
+	}
+}
+
+// runRenewals returns when no extent is leased.
+func (s *setClient) runRenewals() {
+	ticker := time.NewTicker(renewInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ticker.C:
+		case <-s.client.closing:
+			return
+		}
+		s.mutex.Lock()
+		ids := slices.Sorted(maps.Keys(s.leased))
+		s.isRenewing = len(ids) > 0
+		s.mutex.Unlock()
+		if len(ids) == 0 {
+			return
+		}
+		ctx, cancel := context.WithTimeout(s.client.ctx, 2*renewInterval)
+		closed, err := s.client.config.Registry.RenewExtents(ctx, s.id, ids)
+		cancel()
+		if err != nil {
+			s.client.config.Logger.Debug("extent renewal failed", "set", s.id, "error", err)
+		}
+		for _, id := range closed {
+			if extent := s.findCachedExtent(id); extent != nil {
+				extent.isRevoked.Store(true)
+			}
+		}
+	}
+}
+
+// closeExtent closes an extent in the log after delay, in the background. If that
+// fails, the lease expires and repair closes the extent.
+func (s *setClient) closeExtent(extent *extentHandle, length int64, delay time.Duration) {
+	s.client.startTask(func() {
+		select {
+		case <-time.After(delay):
+		case <-s.client.closing:
+		}
+		ctx, cancel := context.WithTimeout(s.client.ctx, LeaseDuration)
+		defer cancel()
+		if _, err := s.client.config.Registry.CloseExtent(ctx, s.id, extent.id, length); err != nil {
+			s.client.config.Logger.Debug("closing an extent failed", "set", s.id, "extent", extent.id, "error", err)
+		}
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		delete(s.leased, extent.id)
+		s.cacheExtent(extent)
+	})
+}

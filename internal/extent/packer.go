@@ -1,0 +1,168 @@
+package extent
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/record"
+	"github.com/poolstore/poolstore/internal/rpc"
+)
+
+const (
+	// MaxPackedBytes is the size limit of a body given to a Packer.
+	MaxPackedBytes = 16 << 20
+	// maxSmallBodyBytes is the largest body that is acknowledged from the journals alone.
+	// A larger one waits for its full stripes, and only its remainder is journaled.
+	maxSmallBodyBytes = 64 << 10
+	maxPendingBytes   = 256 << 20
+	// appendOverheadBytes is charged to each pending append for its bookkeeping.
+	appendOverheadBytes = 256
+)
+
+// Packer appends bodies to shared extents, one per slot group. A node has one.
+type Packer struct {
+	client  *Client
+	pending *semaphore.Weighted
+	ctx     context.Context
+	cancel  context.CancelFunc
+	running sync.WaitGroup
+
+	// mutex is held for reading while a request is queued, so none is queued after Close.
+	mutex   sync.RWMutex
+	lanes   map[laneKey]*lane
+	closing chan struct{}
+}
+
+// laneKey keeps small bodies apart, so that they never wait for the stripes of large ones.
+type laneKey struct {
+	set     clustermap.SetID
+	isSmall bool
+}
+
+type appendRequest struct {
+	slot      clustermap.Slot
+	body      []byte
+	done      func(record.Location, error)
+	failovers int
+
+	offset int64
+	// The request is durable when its extent is flushed up to flushEnd and journaled up to journalEnd.
+	flushEnd, journalEnd int64
+}
+
+// NewPacker returns a Packer. It starts a goroutine for each set that it writes to.
+func NewPacker(client *Client) *Packer {
+	p := &Packer{client: client, pending: semaphore.NewWeighted(maxPendingBytes), lanes: map[laneKey]*lane{}, closing: make(chan struct{})}
+	p.ctx, p.cancel = context.WithCancel(client.ctx)
+	return p
+}
+
+func getAppendCost(body []byte) int64 {
+	return int64(min(len(body), MaxPackedBytes) + appendOverheadBytes)
+}
+
+// Append returns when body would survive the loss of any m drives of set. If ctx
+// ends first, the Packer may still be reading body, which must then not be reused.
+func (p *Packer) Append(ctx context.Context, set clustermap.SetID, slot clustermap.Slot, body []byte) (record.Location, error) {
+	if _, err := p.client.awaitSet(ctx, set); err != nil {
+		return nil, err
+	}
+	if err := p.pending.Acquire(ctx, getAppendCost(body)); err != nil {
+		return nil, err
+	}
+	var location record.Location
+	result := make(chan error, 1)
+	p.submitRequest(set, &appendRequest{slot: slot, body: body, done: func(appended record.Location, err error) {
+		location = appended
+		result <- err
+	}})
+	select {
+	case err := <-result:
+		return location, err
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+// AppendAsync is Append without blocking: a full queue gives rpc.ErrOverloaded. body
+// must not change until done runs. done must not block, and may run before AppendAsync returns.
+func (p *Packer) AppendAsync(set clustermap.SetID, slot clustermap.Slot, body []byte, done func(record.Location, error)) {
+	if !p.pending.TryAcquire(getAppendCost(body)) {
+		done(nil, fmt.Errorf("%w: %w: %d bytes are waiting to be packed", ErrUnavailable, rpc.ErrOverloaded, maxPendingBytes))
+		return
+	}
+	p.submitRequest(set, &appendRequest{slot: slot, body: body, done: done})
+}
+
+// Abandon stops appending to the extents of a location that the catalog rejected. Then append again.
+func (p *Packer) Abandon(set clustermap.SetID, location record.Location) {
+	target, err := p.client.findSet(set)
+	if err != nil {
+		return
+	}
+	for _, rejected := range location {
+		if extent := target.findCachedExtent(rejected.Extent); extent != nil {
+			extent.isRevoked.Store(true)
+		}
+	}
+}
+
+// Close writes the last stripes of the open extents. Repair does that for those that take too long.
+func (p *Packer) Close() {
+	p.mutex.Lock()
+	if !isDone(p.closing) {
+		close(p.closing)
+	}
+	p.mutex.Unlock()
+	defer p.cancel()
+	defer time.AfterFunc(shutdownTimeout, p.cancel).Stop()
+	p.running.Wait()
+}
+
+func (p *Packer) submitRequest(set clustermap.SetID, request *appendRequest) {
+	var err error
+	if size := len(request.body); size > MaxPackedBytes {
+		err = fmt.Errorf("body of %d bytes exceeds the packing limit of %d bytes", size, MaxPackedBytes)
+	} else if size > 0 {
+		if err = p.queueRequest(laneKey{set, size <= maxSmallBodyBytes}, request); err == nil {
+			return
+		}
+	}
+	p.completeRequest(request, nil, err)
+}
+
+func (p *Packer) queueRequest(key laneKey, request *appendRequest) error {
+	p.mutex.RLock()
+	if target := p.lanes[key]; target != nil && !isDone(p.closing) {
+		target.queueRequest(request)
+		p.mutex.RUnlock()
+		return nil
+	}
+	p.mutex.RUnlock()
+
+	set, err := p.client.findSet(key.set)
+	if err != nil {
+		return err
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if isDone(p.closing) {
+		return errShuttingDown
+	}
+	if p.lanes[key] == nil {
+		p.lanes[key] = newLane(p, set, key.isSmall)
+		p.running.Go(p.lanes[key].run)
+	}
+	p.lanes[key].queueRequest(request)
+	return nil
+}
+
+func (p *Packer) completeRequest(request *appendRequest, location record.Location, err error) {
+	p.pending.Release(getAppendCost(request.body))
+	request.done(location, err)
+}

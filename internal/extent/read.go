@@ -1,0 +1,236 @@
+package extent
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/codec"
+	"github.com/poolstore/poolstore/internal/record"
+	"github.com/poolstore/poolstore/internal/rpc"
+)
+
+const (
+	// maxInteractiveBytes is the largest transfer on the interactive connection.
+	maxInteractiveBytes   = 128 << 10
+	minInteractiveHedge   = 30 * time.Millisecond
+	minBulkHedge          = 700 * time.Millisecond
+	maxConcurrentLookups  = 32
+	maxConcurrentRequests = 32
+)
+
+// piece is the part of a requested range that lies in one cell.
+type piece struct {
+	extent     *extentHandle
+	offset     int64 // logical
+	dst        []byte
+	rangeIndex int
+}
+
+// rangeRead is one call of ReadRanges.
+type rangeRead struct {
+	set        *setClient
+	rangeCount int
+
+	mutex  sync.Mutex
+	missed []piece // not returned by their data shard
+	errors []error
+}
+
+// ReadBody returns the bytes at location.
+func (c *Client) ReadBody(ctx context.Context, set clustermap.SetID, location record.Location) ([]byte, error) {
+	body := make([]byte, location.Size())
+	if err := getFirstError(c.ReadRanges(ctx, set, location, body)); err != nil {
+		return nil, err
+	}
+	return body, nil
+}
+
+func getFirstError(errs []error) error {
+	for _, err := range errs {
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// ReadRanges fills dst with the concatenation of ranges, which may be in any order.
+// It returns nil if every range was read, otherwise one error (or nil) per range.
+// Each drive gets one request per 8 MiB, and reads neighbouring ranges with one I/O.
+func (c *Client) ReadRanges(ctx context.Context, set clustermap.SetID, ranges []record.Range, dst []byte) []error {
+	target, err := c.awaitSet(ctx, set)
+	if size := record.Location(ranges).Size(); size > int64(len(dst)) {
+		err = fmt.Errorf("ranges of %d bytes do not fit in dst of %d bytes", size, len(dst))
+	}
+	if err != nil {
+		return slices.Repeat([]error{err}, len(ranges))
+	}
+	read := &rangeRead{set: target, rangeCount: len(ranges)}
+	requests := read.planRequests(read.resolveExtents(ctx, ranges), ranges, dst)
+	runConcurrently(len(requests), maxConcurrentRequests, func(index int) { read.fetchPieces(ctx, requests[index]) })
+	if len(read.missed) > 0 {
+		read.recoverMissed(ctx)
+	}
+	return read.errors
+}
+
+// runConcurrently calls task for each index below count. A lone task runs on the caller's goroutine.
+func runConcurrently(count, limit int, task func(index int)) {
+	if count <= 1 {
+		for index := range count {
+			task(index)
+		}
+		return
+	}
+	var group errgroup.Group
+	group.SetLimit(limit)
+	for index := range count {
+		group.Go(func() error { task(index); return nil })
+	}
+	_ = group.Wait() // No task returns an error.
+}
+
+func (r *rangeRead) failRange(index int, err error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.errors == nil {
+		r.errors = make([]error, r.rangeCount)
+	}
+	r.errors[index] = err
+}
+
+// resolveExtents returns each range's extent, or nil for a range that is empty or has failed.
+func (r *rangeRead) resolveExtents(ctx context.Context, ranges []record.Range) []*extentHandle {
+	extents := make([]*extentHandle, len(ranges))
+	var uncachedIDs []record.ExtentID
+	var uncachedRanges map[record.ExtentID][]int
+	var extent *extentHandle
+	for index, requested := range ranges {
+		if requested.Length == 0 {
+			continue
+		}
+		if extent == nil || extent.id != requested.Extent {
+			extent = r.set.findCachedExtent(requested.Extent)
+		}
+		if extents[index] = extent; extent != nil {
+			continue
+		}
+		if uncachedRanges == nil {
+			uncachedRanges = map[record.ExtentID][]int{}
+		}
+		if uncachedRanges[requested.Extent] == nil {
+			uncachedIDs = append(uncachedIDs, requested.Extent)
+		}
+		uncachedRanges[requested.Extent] = append(uncachedRanges[requested.Extent], index)
+	}
+	runConcurrently(len(uncachedIDs), maxConcurrentLookups, func(lookup int) {
+		extent, err := r.set.getExtent(ctx, uncachedIDs[lookup])
+		for _, index := range uncachedRanges[uncachedIDs[lookup]] {
+			if extents[index] = extent; err != nil {
+				r.failRange(index, err)
+			}
+		}
+	})
+	return extents
+}
+
+// pieceRequest is the pieces that one request asks of one member.
+type pieceRequest struct {
+	member uint8
+	pieces []piece
+	size   int
+}
+
+func (r *rangeRead) planRequests(extents []*extentHandle, ranges []record.Range, dst []byte) (requests []*pieceRequest) {
+	latest := make([]*pieceRequest, len(r.set.health))
+	for index, requested := range ranges {
+		extent, offset, remaining := extents[index], requested.Offset, dst[:requested.Length]
+		if dst = dst[requested.Length:]; extent == nil {
+			continue
+		}
+		remaining = extent.tail.readSuffix(remaining, offset)
+		for len(remaining) > 0 {
+			shard, _, length := extent.locateOffset(offset)
+			length = min(length, len(remaining))
+			member := extent.Members[shard]
+			request := latest[member]
+			if request == nil || request.size+length > maxReadRequestBytes {
+				request = &pieceRequest{member: member}
+				latest[member], requests = request, append(requests, request)
+			}
+			request.pieces = append(request.pieces, piece{extent, offset, remaining[:length], index})
+			request.size += length + pieceOverheadBytes
+			offset, remaining = offset+int64(length), remaining[length:]
+		}
+	}
+	return requests
+}
+
+// pieceOverheadBytes is about what a piece adds to a request.
+const pieceOverheadBytes = 16
+
+func chooseClass(size int) rpc.Class {
+	if size > maxInteractiveBytes {
+		return rpc.ClassBulk
+	}
+	return rpc.ClassInteractive
+}
+
+// fetchPieces reads pieces from their data shard, and adds to missed those that it does not get in time.
+func (r *rangeRead) fetchPieces(ctx context.Context, request *pieceRequest) {
+	missed := request.pieces
+	if reply := r.set.requestPieces(ctx, request); reply != nil {
+		missed = nil
+		data := reply[len(request.pieces):]
+		for index, requested := range request.pieces {
+			if reply[index] == 1 {
+				copy(requested.dst, data)
+			} else {
+				missed = append(missed, requested)
+			}
+			data = data[len(requested.dst):]
+		}
+		rpc.ReleaseBuffer(reply)
+	}
+	if len(missed) > 0 {
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		r.missed = append(r.missed, missed...)
+	}
+}
+
+// requestPieces returns a well-formed reply, or nil if the member is down, fails or is late.
+func (s *setClient) requestPieces(ctx context.Context, request *pieceRequest) []byte {
+	if s.isDown(request.member) {
+		return nil
+	}
+	encoded := codec.AppendUvarint(make([]byte, 0, pieceOverheadBytes*len(request.pieces)), len(request.pieces))
+	replyBytes := len(request.pieces)
+	for _, requested := range request.pieces {
+		shard, position, _ := requested.extent.locateOffset(requested.offset)
+		encoded = append(codec.AppendUvarint(encoded, requested.extent.id), byte(shard))
+		encoded = codec.AppendUvarint(codec.AppendUvarint(encoded, position), len(requested.dst))
+		replyBytes += len(requested.dst)
+	}
+	// Many pieces may mean many seeks, however small they are.
+	class, minHedge := chooseClass(request.size+len(request.pieces)*frameBytes), minInteractiveHedge
+	if class == rpc.ClassBulk {
+		minHedge = minBulkHedge
+	}
+	ctx, cancel := context.WithTimeout(ctx, s.readLatency[class].getHedgeDelay(minHedge))
+	defer cancel()
+	startTime := time.Now()
+	reply, err := s.callMember(ctx, request.member, class, methodReadPieces, nil, encoded)
+	if err != nil || len(reply) != replyBytes {
+		s.startProbe(request.member)
+		return nil
+	}
+	s.readLatency[class].addSample(time.Since(startTime))
+	return reply
+}

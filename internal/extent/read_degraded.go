@@ -1,0 +1,114 @@
+package extent
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+)
+
+const (
+	maxConcurrentWindows = 8
+	// maxWindowGapFrames is small because every shard sends a window's gaps over the network.
+	maxWindowGapFrames = 8
+	// maxRecoveryAttempts allows for a stripe that moves from the journals to the shard files during a read.
+	maxRecoveryAttempts = 3
+)
+
+// getRows returns the span of frame indexes that holds the piece in its shard.
+func (p piece) getRows() (first, end int64) {
+	_, position, _ := p.extent.locateOffset(p.offset)
+	return position / payloadBytes, divideRoundingUp(position+int64(len(p.dst)), payloadBytes)
+}
+
+// recoverMissed reads the missed pieces from the other shards or the tail journals.
+func (r *rangeRead) recoverMissed(ctx context.Context) {
+	slices.SortFunc(r.missed, func(a, b piece) int {
+		aRow, _ := a.getRows()
+		bRow, _ := b.getRows()
+		return cmp.Or(cmp.Compare(a.extent.id, b.extent.id), cmp.Compare(aRow, bRow))
+	})
+	var spans []windowSpan
+	var groups [][]piece
+	for pieces := r.missed; len(pieces) > 0; {
+		span, count := findWindowSpan(pieces)
+		spans, groups, pieces = append(spans, span), append(groups, pieces[:count]), pieces[count:]
+	}
+	runConcurrently(len(groups), maxConcurrentWindows, func(index int) {
+		failed, err := groups[index][0].extent.recoverPieces(ctx, spans[index], groups[index])
+		for _, lost := range failed {
+			r.failRange(lost.rangeIndex, err)
+		}
+	})
+}
+
+// findWindowSpan returns a span that covers the first count of the sorted pieces.
+func findWindowSpan(pieces []piece) (span windowSpan, count int) {
+	span.firstRow, span.endRow = pieces[0].getRows()
+	span.start = pieces[0].offset
+	for ; count < len(pieces); count++ {
+		next := pieces[count]
+		firstRow, endRow := next.getRows()
+		if next.extent.id != pieces[0].extent.id || firstRow > span.endRow+maxWindowGapFrames || firstRow-span.firstRow > ioFrames {
+			break
+		}
+		span.endRow = max(span.endRow, endRow)
+		span.start, span.end = min(span.start, next.offset), max(span.end, next.offset+int64(len(next.dst)))
+	}
+	return span, count
+}
+
+// recoverPieces returns the pieces that it could not fill, and the reason.
+func (e *extentHandle) recoverPieces(ctx context.Context, span windowSpan, pieces []piece) ([]piece, error) {
+	var unreachable error
+	for range maxRecoveryAttempts {
+		loaded := newWindow(e, span)
+		startTime := time.Now()
+		unreachable = loaded.load(ctx, e.set.listMembers(), func() bool {
+			pieces = slices.DeleteFunc(pieces, loaded.fillPiece)
+			return len(pieces) == 0
+		})
+		loaded.release()
+		if len(pieces) == 0 {
+			// This sample raises the hedge delay if all drives are slow, but not if only one is.
+			e.set.readLatency[span.getClass()].addSample(time.Since(startTime))
+			return nil, nil
+		}
+		if ctx.Err() != nil {
+			return pieces, ctx.Err()
+		}
+		if _, err := e.set.fetchDescriptor(ctx, e.id); err != nil {
+			return pieces, err
+		}
+		if errors.Is(unreachable, context.DeadlineExceeded) {
+			break
+		}
+	}
+	if unreachable != nil {
+		return pieces, fmt.Errorf("%w: read %v at offset %d: %w", ErrUnavailable, e, pieces[0].offset, unreachable)
+	}
+	return pieces, fmt.Errorf("%w: %v at offset %d", ErrUnrecoverable, e, pieces[0].offset)
+}
+
+func (s *setClient) listMembers() []uint8 {
+	members := make([]uint8, len(s.health))
+	for index := range members {
+		members[index] = uint8(index)
+	}
+	return members
+}
+
+// fillPiece fills a piece if the window has enough, and reports whether it did.
+func (w *window) fillPiece(missed piece) bool {
+	firstRow, _ := missed.getRows()
+	minFill := int(missed.offset%w.extent.getStripeBytes()) + len(missed.dst)
+	isFilled := slices.ContainsFunc(w.listFills(firstRow, minFill), func(fill int) bool {
+		return w.readCell(missed.dst, missed.offset, fill)
+	}) || readFromFragments(w.fragments, missed.dst, missed.offset)
+	if isFilled {
+		w.extent.set.client.metrics.recoveredBytes.Add(float64(len(missed.dst)))
+	}
+	return isFilled
+}

@@ -1,0 +1,159 @@
+package extent
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"sync"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/codec"
+	"github.com/poolstore/poolstore/internal/drive"
+	"github.com/poolstore/poolstore/internal/rpc"
+)
+
+// ServerConfig configures a Server.
+type ServerConfig struct {
+	Transport *rpc.Transport
+	// OnDriveFailure, if set, is called once after a drive's first write error. It must not block.
+	OnDriveFailure func(set clustermap.SetID, err error)
+	Logger         *slog.Logger
+	Registerer     prometheus.Registerer
+}
+
+// Server serves the shard files and tail journals of a node's drives.
+type Server struct {
+	config  ServerConfig
+	metrics serverMetrics
+
+	mutex  sync.RWMutex
+	stores map[clustermap.SetID]*store
+}
+
+// storeHandler serves one request. Both request and reply are recycled afterwards.
+type storeHandler func(s *store, ctx context.Context, request []byte) (reply []byte, err error)
+
+// NewServer registers the extent handlers on the transport.
+func NewServer(config ServerConfig) *Server {
+	if config.Logger == nil {
+		config.Logger = slog.New(slog.DiscardHandler)
+	}
+	s := &Server{config: config, metrics: newServerMetrics(config.Registerer), stores: map[clustermap.SetID]*store{}}
+	for method, handler := range map[rpc.Method]storeHandler{
+		methodWrite:      (*store).handleWrite,
+		methodReadPieces: (*store).handleReadPieces,
+		methodReadWindow: (*store).handleReadWindow,
+		methodVerify:     (*store).handleVerify,
+		methodProbe:      (*store).handleProbe,
+		methodFence:      (*store).handleFence,
+		methodDelete:     (*store).handleDelete,
+		methodGetStatus:  (*store).handleGetStatus,
+		methodListShards: (*store).handleListShards,
+	} {
+		config.Transport.HandleAsync(method, func(_ clustermap.NodeID, request []byte, respond func([]byte, error)) {
+			s.dispatchRequest(handler, request, respond)
+		})
+	}
+	config.Transport.HandleAsync(methodAppendTails, s.handleAppendTails)
+	config.Transport.HandleMessage(methodReleaseTail, s.handleReleaseTail)
+	return s
+}
+
+// AttachDrive recovers the tail journal in fs and serves the drive as a member of
+// set. It replaces a drive that is already attached for set.
+func (s *Server) AttachDrive(set clustermap.SetID, fs drive.FS) error {
+	s.DetachDrive(set)
+	opened, err := openStore(s, set, fs)
+	if err != nil {
+		return fmt.Errorf("open the extents of set %d: %w", set, err)
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.stores[set] = opened
+	return nil
+}
+
+// DetachDrive stops serving the drive of set and waits for its requests.
+func (s *Server) DetachDrive(set clustermap.SetID) {
+	s.mutex.Lock()
+	detached := s.stores[set]
+	delete(s.stores, set)
+	s.mutex.Unlock()
+	if detached != nil {
+		detached.close()
+	}
+}
+
+// Close detaches every drive.
+func (s *Server) Close() {
+	s.mutex.Lock()
+	stores := s.stores
+	s.stores = map[clustermap.SetID]*store{}
+	s.mutex.Unlock()
+	for _, detached := range stores {
+		detached.close()
+	}
+}
+
+// admitRequest finds the store that request addresses. The caller must pass request to its finishRequest.
+func (s *Server) admitRequest(request []byte) (target *store, body []byte, err error) {
+	body, reader := splitSuffix(request, requestSuffixBytes)
+	reader.ExpectVersion("extent request", wireVersion)
+	set := clustermap.SetID(reader.Uint32())
+	if err := reader.Finish(); err != nil {
+		return nil, nil, err
+	}
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	if target = s.stores[set]; target == nil {
+		return nil, nil, fmt.Errorf("%w: none is attached for set %d", errNoDrive, set)
+	}
+	return target, body, target.beginRequest(request)
+}
+
+func (s *Server) dispatchRequest(handler storeHandler, request []byte, respond func([]byte, error)) {
+	target, body, err := s.admitRequest(request)
+	if err != nil {
+		respond(nil, err)
+		return
+	}
+	go func() {
+		defer target.finishRequest(request)
+		reply, err := handler(target, target.ctx, body)
+		respond(reply, err)
+		rpc.ReleaseBuffer(reply)
+	}()
+}
+
+func (s *Server) handleAppendTails(_ clustermap.NodeID, request []byte, respond func([]byte, error)) {
+	target, body, err := s.admitRequest(request)
+	if err != nil {
+		respond(nil, err)
+		return
+	}
+	done := func(err error) {
+		respond(nil, err)
+		target.finishRequest(request)
+	}
+	reader := codec.NewReader(body)
+	fragments := readFragments(reader)
+	if err := reader.Finish(); err != nil {
+		done(err)
+		return
+	}
+	target.journal.appendFragments(fragments, done)
+}
+
+func (s *Server) handleReleaseTail(_ clustermap.NodeID, request []byte) {
+	target, body, err := s.admitRequest(request)
+	if err != nil {
+		return // Releases are cumulative, and repair repeats the last one.
+	}
+	defer target.finishRequest(request)
+	reader := codec.NewReader(body)
+	if id, end := readExtentID(reader), reader.Size(); reader.Finish() == nil {
+		target.journal.releaseTail(id, end)
+	}
+}

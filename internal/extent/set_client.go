@@ -1,0 +1,223 @@
+package extent
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/klauspost/reedsolomon"
+
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/record"
+	"github.com/poolstore/poolstore/internal/rpc"
+)
+
+const maxCachedExtents = 8192
+
+// setClient is a Client's state for one set. A member is an index into the set's members.
+type setClient struct {
+	client        *Client
+	id            clustermap.SetID
+	parityShards  int
+	requestSuffix []byte
+	health        []memberHealth
+	readLatency   [2]latencyEstimate // by rpc.Class
+
+	mutex      sync.RWMutex
+	cached     map[record.ExtentID]*extentHandle
+	leased     map[record.ExtentID]*extentHandle // the extents that this node is writing
+	isRenewing bool
+}
+
+// extentHandle is what a client knows about one extent.
+type extentHandle struct {
+	Layout
+	set  *setClient
+	id   record.ExtentID
+	code reedsolomon.Encoder
+	// tail has the bytes that this node's Packer has not written as stripes yet.
+	tail memoryTail
+	// isRevoked tells this node's writer that the catalog has closed the extent.
+	isRevoked atomic.Bool
+}
+
+func (e *extentHandle) String() string { return fmt.Sprintf("extent %d of set %d", e.id, e.set.id) }
+
+func (e *extentHandle) getShardID(shard int) shardID { return shardID{e.set.id, e.id, shard} }
+
+func newSetClient(client *Client, set *clustermap.Set, pool *clustermap.Pool) *setClient {
+	return &setClient{
+		client: client, id: set.ID, parityShards: pool.ParityShards,
+		requestSuffix: encodeRequestSuffix(set.ID),
+		health:        make([]memberHealth, len(set.Members)),
+		cached:        map[record.ExtentID]*extentHandle{},
+		leased:        map[record.ExtentID]*extentHandle{},
+	}
+}
+
+// getNode returns the node of member, or 0 if it has left the cluster.
+func (s *setClient) getNode(member uint8) clustermap.NodeID {
+	clusterMap := s.client.config.View.GetMap()
+	if set := clusterMap.GetSet(s.id); set != nil {
+		if node := clusterMap.GetNode(set.Members[member].Node); node != nil && !node.Evicted {
+			return node.ID
+		}
+	}
+	return 0
+}
+
+// callMember sends data and parameters to the drive of member, and notes an unreachable drive.
+func (s *setClient) callMember(ctx context.Context, member uint8, class rpc.Class, method rpc.Method, data, parameters []byte) (reply []byte, err error) {
+	node := s.getNode(member)
+	if node == 0 {
+		err = fmt.Errorf("%w: its node has left the cluster", errNoDrive)
+	} else if reply, err = s.client.config.Transport.Call(ctx, node, class, method, data, parameters, s.requestSuffix); err == nil {
+		return reply, nil
+	}
+	return nil, s.recordFailure(member, err)
+}
+
+func (s *setClient) recordFailure(member uint8, err error) error {
+	isUnreachable := errors.Is(err, rpc.ErrNotSent) || errors.Is(err, rpc.ErrConnectionLost) || errors.Is(err, errNoDrive)
+	isTransient := errors.Is(err, rpc.ErrOverloaded) || errors.Is(err, context.Canceled) || errors.Is(err, context.DeadlineExceeded)
+	if isUnreachable && !isTransient {
+		s.markDown(member, err, 0)
+	}
+	return fmt.Errorf("member %d of set %d: %w", member, s.id, err)
+}
+
+func (s *setClient) newHandle(id record.ExtentID, layout Layout) (*extentHandle, error) {
+	if err := layout.validate(len(s.health)); err != nil {
+		return nil, err
+	}
+	shape := [2]int{layout.DataShards, layout.ParityShards}
+	code, exists := s.client.codes.Load(shape)
+	if !exists {
+		created, err := reedsolomon.New(layout.DataShards, layout.ParityShards, reedsolomon.WithMaxGoroutines(1))
+		if err != nil {
+			return nil, fmt.Errorf("create a %d+%d code: %w", layout.DataShards, layout.ParityShards, err)
+		}
+		code, _ = s.client.codes.LoadOrStore(shape, created)
+	}
+	return &extentHandle{Layout: layout, set: s, id: id, code: code.(reedsolomon.Encoder)}, nil
+}
+
+func (s *setClient) findCachedExtent(id record.ExtentID) *extentHandle {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	if extent := s.leased[id]; extent != nil {
+		return extent
+	}
+	return s.cached[id]
+}
+
+// cacheExtent evicts at random. The caller holds mutex.
+func (s *setClient) cacheExtent(extent *extentHandle) {
+	for id := range s.cached {
+		if len(s.cached) < maxCachedExtents {
+			break
+		}
+		delete(s.cached, id)
+	}
+	s.cached[extent.id] = extent
+}
+
+// getExtent returns an extent's layout. Layouts never change, so the cache is never stale.
+func (s *setClient) getExtent(ctx context.Context, id record.ExtentID) (*extentHandle, error) {
+	if extent := s.findCachedExtent(id); extent != nil {
+		return extent, nil
+	}
+	descriptor, err := s.fetchDescriptor(ctx, id)
+	if err != nil {
+		return nil, err
+	}
+	extent, err := s.newHandle(id, descriptor.Layout)
+	if err != nil {
+		return nil, err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.cacheExtent(extent)
+	return extent, nil
+}
+
+func (s *setClient) fetchDescriptor(ctx context.Context, id record.ExtentID) (Descriptor, error) {
+	descriptor, found, err := s.client.config.Registry.GetExtent(ctx, s.id, id)
+	if err != nil {
+		return descriptor, fmt.Errorf("%w: look up extent %d of set %d: %w", ErrUnavailable, id, s.id, err)
+	}
+	if !found {
+		return descriptor, fmt.Errorf("%w: extent %d of set %d", ErrDropped, id, s.id)
+	}
+	return descriptor, nil
+}
+
+// openExtent opens an extent on the available members, with full parity, and keeps renewing it.
+func (s *setClient) openExtent(ctx context.Context, slots clustermap.SlotRange) (*extentHandle, error) {
+	members := s.selectWritableMembers(ctx)
+	// Rotation spreads the data shards, and so the reads, over all drives.
+	rotation := rand.IntN(len(members))
+	layout := Layout{
+		Slots: slots, DataShards: len(members) - s.parityShards, ParityShards: s.parityShards,
+		Members: slices.Concat(members[rotation:], members[:rotation]),
+	}
+	layout.CellBytes = chooseCellBytes(layout.DataShards)
+	ctx, cancel := context.WithTimeout(ctx, operationTimeout)
+	defer cancel()
+	id, err := s.client.config.Registry.OpenExtent(ctx, s.id, layout)
+	if err != nil {
+		return nil, fmt.Errorf("open an extent in set %d: %w", s.id, err)
+	}
+	extent, err := s.newHandle(id, layout)
+	if err != nil {
+		return nil, err
+	}
+	if len(members) < len(s.health) {
+		s.client.metrics.narrowExtents.Inc()
+	}
+	s.addLease(extent)
+	return extent, nil
+}
+
+// writeChunk encodes a chunk and appends it to every shard file.
+func (e *extentHandle) writeChunk(ctx context.Context, data *chunk, flags writeFlags) error {
+	if err := data.encode(); err != nil {
+		return err
+	}
+	request := writeRequest{extent: e.id, offset: data.getFirstFrame() * frameBytes, flags: flags}
+	parameters := request.encodeSuffix()
+	return e.set.runOnShards(ctx, e.Members, func(ctx context.Context, shard int) error {
+		frames := data.getFrames(shard)
+		if len(frames) == 0 && request.offset == 0 {
+			return nil
+		}
+		for delay := 5 * time.Millisecond; ; delay = min(2*delay, 200*time.Millisecond) {
+			_, err := e.set.callMember(ctx, e.Members[shard], rpc.ClassBulk, methodWrite, frames, parameters)
+			if !errors.Is(err, rpc.ErrOverloaded) || !sleep(ctx, delay) {
+				return err
+			}
+		}
+	})
+}
+
+// releaseTail tells member that it no longer needs the journaled bytes below end.
+func (e *extentHandle) releaseTail(member uint8, end int64) {
+	if node := e.set.getNode(member); node != 0 {
+		e.set.client.config.Transport.Send(node, rpc.ClassInteractive, methodReleaseTail, encodeIntegers(int64(e.id), end), e.set.requestSuffix)
+	}
+}
+
+// sleep reports whether duration elapsed before ctx ended.
+func sleep(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-time.After(duration):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}

@@ -1,0 +1,222 @@
+package extent
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"io/fs"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/poolstore/poolstore/internal/codec"
+	"github.com/poolstore/poolstore/internal/drive"
+	"github.com/poolstore/poolstore/internal/record"
+	"github.com/poolstore/poolstore/internal/rpc"
+)
+
+const (
+	// maxGapFrames is the longest unrequested gap that is read to save an I/O.
+	maxGapFrames = 32
+	// minDirectBytes is the least requested size of a span that bypasses the page cache.
+	minDirectBytes      = 128 << 10
+	maxConcurrentSpans  = 8
+	maxReadRequestBytes = 8 << 20
+)
+
+// storedPiece is a requested span of a shard's payload.
+type storedPiece struct {
+	extent   record.ExtentID
+	shard    int
+	position int64
+	length   int
+	// index and replyOffset locate the piece's status byte and data in the reply.
+	index, replyOffset int
+}
+
+func (p storedPiece) getEndFrame() int64 {
+	return divideRoundingUp(p.position+int64(p.length), payloadBytes)
+}
+
+// readFrames returns the frames that the shard file has in the given span, unchecked.
+// The caller releases the buffer.
+func (s *store) readFrames(id record.ExtentID, firstFrame int64, frameCount int, mode drive.OpenFlags) []byte {
+	file, err := s.files.acquireFile(id, mode)
+	if err != nil {
+		if !errors.Is(err, fs.ErrNotExist) {
+			s.reportDamage(id)
+		}
+		return nil
+	}
+	defer s.files.releaseFile(file)
+	// Spare capacity lets handleReadWindow append to a bulk read without copying it.
+	size := frameCount * frameBytes
+	frames := getAlignedBuffer(size + min(size/minDirectBytes, 1)*frameBytes)[:size]
+	length, err := file.ReadAt(frames, firstFrame*frameBytes)
+	if err != nil && !errors.Is(err, io.EOF) {
+		s.reportDamage(id)
+	}
+	s.server.metrics.readBytes.Add(float64(length))
+	return frames[:length-length%frameBytes]
+}
+
+func chooseReadMode(requestedBytes int) drive.OpenFlags {
+	if requestedBytes >= minDirectBytes {
+		return drive.Direct
+	}
+	return 0
+}
+
+// handleReadPieces replies with one byte per piece, 1 if it was read and checked,
+// followed by the payload of every piece.
+func (s *store) handleReadPieces(ctx context.Context, request []byte) ([]byte, error) {
+	pieces, replyBytes, err := decodePieces(request)
+	if err != nil {
+		return nil, err
+	}
+	if err := s.readBuffers.Acquire(ctx, int64(replyBytes)); err != nil {
+		return nil, err
+	}
+	defer s.readBuffers.Release(int64(replyBytes))
+	reply := rpc.GetBuffer(replyBytes)
+	slices.SortFunc(pieces, func(a, b storedPiece) int {
+		return cmp.Or(cmp.Compare(a.extent, b.extent), cmp.Compare(a.position, b.position))
+	})
+	if count, endFrame := findSpan(pieces); count == len(pieces) {
+		s.readSpan(pieces, endFrame, reply)
+		return reply, nil
+	}
+	var group errgroup.Group
+	group.SetLimit(maxConcurrentSpans)
+	for len(pieces) > 0 {
+		count, endFrame := findSpan(pieces)
+		span := pieces[:count]
+		pieces = pieces[count:]
+		group.Go(func() error { s.readSpan(span, endFrame, reply); return nil })
+	}
+	return reply, group.Wait()
+}
+
+func decodePieces(request []byte) (pieces []storedPiece, replyBytes int, err error) {
+	reader := codec.NewReader(request)
+	pieces = make([]storedPiece, reader.Count())
+	if len(pieces) == 0 {
+		reader.Failf("read request has no pieces")
+	}
+	replyBytes = len(pieces)
+	for index := range pieces {
+		piece := storedPiece{readExtentID(reader), int(reader.Byte()), reader.Size(), int(reader.Size()), index, replyBytes}
+		if replyBytes += piece.length; piece.length == 0 || replyBytes > rpc.MaxPayloadBytes {
+			reader.Failf("piece %d has an invalid length of %d bytes", index, piece.length)
+			break
+		}
+		pieces[index] = piece
+	}
+	return pieces, replyBytes, reader.Finish()
+}
+
+// findSpan returns how many of the sorted pieces one I/O serves, and where that I/O ends.
+func findSpan(pieces []storedPiece) (count int, endFrame int64) {
+	firstFrame, endFrame := pieces[0].position/payloadBytes, pieces[0].getEndFrame()
+	for count = 1; count < len(pieces); count++ {
+		next := pieces[count]
+		if next.extent != pieces[0].extent || next.position/payloadBytes > endFrame+maxGapFrames ||
+			next.getEndFrame()-firstFrame > 2*ioFrames {
+			break
+		}
+		endFrame = max(endFrame, next.getEndFrame())
+	}
+	return count, endFrame
+}
+
+func (s *store) readSpan(pieces []storedPiece, endFrame int64, reply []byte) {
+	shard := shardID{s.set, pieces[0].extent, pieces[0].shard}
+	firstFrame, requestedBytes := pieces[0].position/payloadBytes, 0
+	for _, piece := range pieces {
+		requestedBytes += piece.length
+	}
+	frames := s.readFrames(shard.extent, firstFrame, int(endFrame-firstFrame), chooseReadMode(requestedBytes))
+	defer rpc.ReleaseBuffer(frames)
+	checkedFrame := int64(-1)
+	for _, piece := range pieces {
+		dst, position := reply[piece.replyOffset:][:piece.length], piece.position
+		for len(dst) > 0 {
+			frameIndex := position / payloadBytes
+			frame := frames[min(int(frameIndex-firstFrame)*frameBytes, len(frames)):]
+			if len(frame) == 0 {
+				s.reportAbsence(shard.extent)
+				break
+			}
+			if frameIndex != checkedFrame && shard.checkFrame(frame, frameIndex) == 0 {
+				s.reportDamage(shard.extent)
+				break
+			}
+			checkedFrame = frameIndex
+			copied := copy(dst, frame[position%payloadBytes:payloadBytes])
+			dst, position = dst[copied:], position+int64(copied)
+		}
+		reply[piece.index] = 0
+		if len(dst) == 0 {
+			reply[piece.index] = 1
+		}
+	}
+}
+
+// handleReadWindow replies with a span of unchecked frames, the journal's fragments
+// that overlap a logical span, and the length of the frames.
+func (s *store) handleReadWindow(ctx context.Context, request []byte) ([]byte, error) {
+	reader := codec.NewReader(request)
+	id, firstFrame, frameCount, start, end := readExtentID(reader), reader.Size(), reader.Size(), reader.Size(), reader.Size()
+	if frameCount > maxReadRequestBytes/frameBytes {
+		reader.Failf("window of %d frames exceeds the limit of %d bytes", frameCount, maxReadRequestBytes)
+	}
+	if err := reader.Finish(); err != nil {
+		return nil, err
+	}
+	if err := s.readBuffers.Acquire(ctx, frameCount*frameBytes); err != nil {
+		return nil, err
+	}
+	defer s.readBuffers.Release(frameCount * frameBytes)
+	// A tail is released after its stripes are written, so reading in this order misses nothing.
+	fragments := s.journal.readFragments(id, start, end)
+	var reply []byte
+	if frameCount > 0 {
+		reply = s.readFrames(id, firstFrame, int(frameCount), chooseReadMode(int(frameCount*frameBytes)))
+	}
+	framesLength := len(reply)
+	for _, stored := range fragments {
+		reply = appendFragment(reply, stored)
+	}
+	return codec.AppendUint32(reply, uint32(framesLength)), nil
+}
+
+// handleVerify reads a span of frames past the page cache. It replies with the
+// number of leading frames that are intact, and their digest.
+func (s *store) handleVerify(ctx context.Context, request []byte) ([]byte, error) {
+	reader := codec.NewReader(request)
+	shard := shardID{s.set, readExtentID(reader), int(reader.Size())}
+	firstFrame, frameCount := reader.Size(), reader.Size()
+	if err := reader.Finish(); err != nil {
+		return nil, err
+	}
+	var intactCount int64
+	var digest uint64
+	for isIntact := true; isIntact && intactCount < frameCount; {
+		if err := s.readBuffers.Acquire(ctx, ioBytes); err != nil {
+			return nil, err
+		}
+		count := int(min(frameCount-intactCount, ioFrames))
+		frames := s.readFrames(shard.extent, firstFrame+intactCount, count, drive.Direct)
+		length := 0
+		for shard.checkFrame(frames[length:], firstFrame+intactCount) != 0 {
+			length += frameBytes
+			intactCount++
+		}
+		digest += digestFrames(frames[:length])
+		isIntact = length == count*frameBytes
+		rpc.ReleaseBuffer(frames)
+		s.readBuffers.Release(ioBytes)
+	}
+	return codec.AppendUint64(encodeIntegers(intactCount), digest), nil
+}

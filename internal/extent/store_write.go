@@ -1,0 +1,193 @@
+package extent
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+
+	"github.com/poolstore/poolstore/internal/codec"
+	"github.com/poolstore/poolstore/internal/drive"
+	"github.com/poolstore/poolstore/internal/record"
+	"github.com/poolstore/poolstore/internal/rpc"
+)
+
+// appendState is guarded by its extent's lock.
+type appendState struct {
+	size         int64
+	isNameSynced bool
+}
+
+func (s *store) handleWrite(_ context.Context, encoded []byte) ([]byte, error) {
+	request, err := decodeWriteRequest(encoded)
+	if err != nil {
+		return nil, err
+	}
+	if err := s.claimSpace(len(request.frames), request.flags&writeReserved != 0); err != nil {
+		return nil, err
+	}
+	defer s.lockExtent(request.extent)()
+	if request.flags&writeRepair != 0 {
+		return nil, s.runWrite(func() error { return s.writeFrames(request, &appendState{}) })
+	}
+	state, err := s.getAppendState(request)
+	if err != nil {
+		return nil, err
+	}
+	if err := s.runWrite(func() error { return s.writeFrames(request, state) }); err != nil {
+		return nil, err
+	}
+	state.size += int64(len(request.frames))
+	if request.flags&writeFinal != 0 {
+		s.mutex.Lock()
+		delete(s.appends, request.extent)
+		delete(s.absent, request.extent)
+		s.mutex.Unlock()
+	}
+	return nil, nil
+}
+
+// getAppendState admits only the append that continues the file, so a file has no holes.
+func (s *store) getAppendState(request writeRequest) (*appendState, error) {
+	s.mutex.Lock()
+	state := s.appends[request.extent]
+	s.mutex.Unlock()
+	if state == nil && request.offset == 0 {
+		if _, err := s.getShardSize(request.extent); errors.Is(err, fs.ErrNotExist) {
+			state = &appendState{}
+			s.mutex.Lock()
+			s.appends[request.extent] = state
+			s.mutex.Unlock()
+		} else if err != nil {
+			return nil, s.runWrite(func() error { return err })
+		}
+	}
+	if state == nil || state.size != request.offset {
+		return nil, fmt.Errorf("%w: extent %d, offset %d", errFenced, request.extent, request.offset)
+	}
+	return state, nil
+}
+
+func (s *store) getShardSize(id record.ExtentID) (int64, error) {
+	file, err := s.fs.Open(getShardPath(id), 0)
+	if err != nil {
+		return 0, err
+	}
+	size, err := file.Size()
+	return size, errors.Join(err, file.Close())
+}
+
+func (s *store) createFile(id record.ExtentID, mode drive.OpenFlags) (*cachedFile, error) {
+	directory := getShardDirectory(id)
+	s.mutex.Lock()
+	exists := s.directories[directory]
+	s.mutex.Unlock()
+	if exists {
+		if file, err := s.files.acquireFile(id, mode|drive.Create); !errors.Is(err, fs.ErrNotExist) {
+			return file, err
+		}
+	}
+	if err := s.fs.MkdirAll(directory); err != nil {
+		return nil, err
+	}
+	s.mutex.Lock()
+	s.directories[directory] = true
+	s.mutex.Unlock()
+	return s.files.acquireFile(id, mode|drive.Create)
+}
+
+func (s *store) writeFrames(request writeRequest, state *appendState) error {
+	mode, frames := drive.Direct, request.frames
+	if request.flags&writeBuffered != 0 {
+		mode = 0
+	} else if len(frames) > 0 && getMisalignment(frames) != 0 {
+		frames = getAlignedBuffer(len(frames))
+		defer rpc.ReleaseBuffer(frames)
+		copy(frames, request.frames)
+	}
+	file, err := s.createFile(request.extent, mode)
+	if err != nil {
+		return err
+	}
+	defer s.files.releaseFile(file)
+	if len(frames) > 0 {
+		if _, err := file.WriteAt(frames, request.offset); err != nil {
+			return err
+		}
+		s.server.metrics.writtenBytes.Add(float64(len(frames)))
+	}
+	if request.flags&writeSync == 0 {
+		return nil
+	}
+	s.server.metrics.syncs.Inc()
+	if err := file.Sync(); err != nil || state.isNameSynced {
+		return err
+	}
+	state.isNameSynced = true
+	return s.fs.SyncDirectory(getShardDirectory(request.extent))
+}
+
+// handleFence durably ends the appends to a closed extent's shard, and cuts off
+// what its writer wrote past the last stripe.
+func (s *store) handleFence(_ context.Context, request []byte) ([]byte, error) {
+	reader := codec.NewReader(request)
+	id, maxSize := readExtentID(reader), reader.Size()
+	if err := reader.Finish(); err != nil {
+		return nil, err
+	}
+	defer s.lockExtent(id)()
+	s.forgetExtent(id)
+	var size int64
+	err := s.runWrite(func() error {
+		file, err := s.createFile(id, drive.Direct)
+		if err != nil {
+			return err
+		}
+		defer s.files.releaseFile(file)
+		if size, err = file.Size(); err != nil {
+			return err
+		}
+		if size > maxSize {
+			if err := file.Truncate(maxSize); err != nil {
+				return err
+			}
+		}
+		if size > 0 {
+			if err := file.Sync(); err != nil {
+				return err
+			}
+		}
+		return s.fs.SyncDirectory(getShardDirectory(id))
+	})
+	return encodeIntegers(min(size, maxSize), s.journal.index.getTailStart(id)), err
+}
+
+// forgetExtent discards what is in memory about a shard. The caller holds its lock.
+func (s *store) forgetExtent(id record.ExtentID) {
+	s.mutex.Lock()
+	delete(s.appends, id)
+	delete(s.damaged, id)
+	delete(s.absent, id)
+	s.mutex.Unlock()
+	s.files.invalidateExtent(id)
+}
+
+// handleDelete removes dropped extents. It does not sync: a file that comes back is deleted again.
+func (s *store) handleDelete(_ context.Context, request []byte) ([]byte, error) {
+	reader := codec.NewReader(request)
+	ids := readExtentIDs(reader)
+	if err := reader.Finish(); err != nil {
+		return nil, err
+	}
+	for _, id := range ids {
+		unlock := s.lockExtent(id)
+		err := s.fs.Remove(getShardPath(id))
+		s.forgetExtent(id)
+		unlock()
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return nil, s.runWrite(func() error { return err })
+		}
+		s.journal.releaseTail(id, endOfExtent)
+	}
+	return nil, nil
+}

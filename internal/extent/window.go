@@ -1,0 +1,192 @@
+package extent
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/poolstore/poolstore/internal/codec"
+	"github.com/poolstore/poolstore/internal/rpc"
+)
+
+// windowSpan selects rows of an extent, and the logical span to look for in the
+// tail journals. A row is the frames that have the same index in every shard.
+type windowSpan struct {
+	firstRow, endRow int64
+	start, end       int64
+}
+
+func (s windowSpan) getClass() rpc.Class { return chooseClass(int(s.endRow-s.firstRow) * frameBytes) }
+
+// window is what the drives hold of one span of an extent.
+type window struct {
+	windowSpan
+	extent    *extentHandle
+	frames    [][]byte // by shard
+	fills     [][]int  // by shard and row; 0 for a corrupt frame
+	fragments []fragment
+	replies   [][]byte
+
+	// Scratch space of decodeFrame.
+	row          [][]byte
+	required     []bool
+	decodedFrame []byte
+}
+
+type windowReply struct {
+	member uint8
+	data   []byte
+	err    error
+}
+
+var zeroFrame [frameBytes]byte
+
+func newWindow(extent *extentHandle, span windowSpan) *window {
+	shardCount := len(extent.Members)
+	return &window{
+		windowSpan: span, extent: extent,
+		frames: make([][]byte, shardCount), fills: make([][]int, shardCount),
+		row: make([][]byte, shardCount), required: make([]bool, shardCount),
+	}
+}
+
+func (w *window) release() {
+	for _, reply := range w.replies {
+		rpc.ReleaseBuffer(reply)
+	}
+}
+
+// load asks members for the window until isComplete reports true after a reply,
+// or only members that are down remain. It returns the error of a member that did not reply.
+func (w *window) load(ctx context.Context, members []uint8, isComplete func() bool) (unreachable error) {
+	set := w.extent.set
+	ctx, cancel := context.WithTimeout(ctx, operationTimeout)
+	defer cancel()
+	replies := make(chan windowReply, len(members))
+	for _, member := range members {
+		rowCount := w.endRow - w.firstRow
+		if !slices.Contains(w.extent.Members, member) {
+			rowCount = 0
+		}
+		request := encodeIntegers(int64(w.extent.id), w.firstRow, rowCount, w.start, w.end)
+		go func() {
+			data, err := set.callMember(ctx, member, w.getClass(), methodReadWindow, nil, request)
+			replies <- windowReply{member, data, err}
+		}()
+	}
+	ticker := time.NewTicker(probeTimeout)
+	defer ticker.Stop()
+	for outstanding := slices.Clone(members); len(outstanding) > 0; {
+		select {
+		case reply := <-replies:
+			outstanding = slices.DeleteFunc(outstanding, func(member uint8) bool { return member == reply.member })
+			if reply.err == nil {
+				reply.err = w.addReply(reply)
+			}
+			if reply.err != nil {
+				unreachable = reply.err
+			} else if isComplete() {
+				return unreachable
+			}
+		case <-ticker.C:
+			isAnyUp := false
+			for _, member := range outstanding {
+				set.startProbe(member)
+				isAnyUp = isAnyUp || !set.isUnresponsive(member)
+			}
+			if !isAnyUp && len(outstanding) <= set.parityShards {
+				return fmt.Errorf("members %v of set %d do not respond", outstanding, set.id)
+			}
+		}
+	}
+	return unreachable
+}
+
+func (w *window) addReply(reply windowReply) error {
+	w.replies = append(w.replies, reply.data)
+	content, suffix := splitSuffix(reply.data, 4)
+	reader := codec.NewReader(content)
+	frames := reader.Raw(int(suffix.Uint32()))
+	fragments := readFragments(reader)
+	if err := cmp.Or(suffix.Finish(), reader.Finish()); err != nil {
+		return err
+	}
+	if len(fragments) > 0 {
+		w.fragments = append(w.fragments, fragments...)
+		slices.SortFunc(w.fragments, func(a, b fragment) int { return cmp.Compare(a.offset, b.offset) })
+		w.fragments = slices.CompactFunc(w.fragments, func(a, b fragment) bool { return a.offset == b.offset })
+	}
+	if shard := slices.Index(w.extent.Members, reply.member); shard >= 0 {
+		w.frames[shard], w.fills[shard] = frames, make([]int, len(frames)/frameBytes)
+		for index := range w.fills[shard] {
+			w.fills[shard][index] = w.extent.getShardID(shard).checkFrame(frames[index*frameBytes:], w.firstRow+int64(index))
+		}
+	}
+	return nil
+}
+
+// getFill returns the stripe fill of a frame, or 0 if the frame is missing or corrupt.
+func (w *window) getFill(shard int, row int64) int {
+	if index := int(row - w.firstRow); index < len(w.fills[shard]) {
+		return w.fills[shard][index]
+	}
+	return 0
+}
+
+// listFills returns the versions of a row's stripe that hold at least minFill bytes.
+func (w *window) listFills(row int64, minFill int) (fills []int) {
+	for shard := range w.fills {
+		if fill := w.getFill(shard, row); fill >= minFill && !slices.Contains(fills, fill) {
+			fills = append(fills, fill)
+		}
+	}
+	return fills
+}
+
+// getFrame returns a frame of the stripe version fill, or nil if that is not at hand.
+func (w *window) getFrame(shard int, row int64, fill int) []byte {
+	if int(row%int64(w.extent.getCellFrames())) >= w.extent.countStripeFrames(shard, fill) {
+		return zeroFrame[:] // A short stripe does not store its padding.
+	}
+	if w.getFill(shard, row) != fill {
+		return nil
+	}
+	return w.frames[shard][(row-w.firstRow)*frameBytes:][:frameBytes]
+}
+
+// decodeFrame is getFrame for a data shard, but reconstructs a missing frame. The
+// result is valid until the next call.
+func (w *window) decodeFrame(target int, row int64, fill int) []byte {
+	if frame := w.getFrame(target, row, fill); frame != nil {
+		return frame
+	}
+	presentCount := 0
+	for shard := range w.row {
+		w.required[shard] = shard == target
+		if w.row[shard] = w.getFrame(shard, row, fill); w.row[shard] != nil {
+			presentCount++
+		}
+	}
+	w.row[target] = w.decodedFrame[:0]
+	if presentCount < w.extent.DataShards || w.extent.code.ReconstructSome(w.row, w.required) != nil {
+		return nil
+	}
+	w.decodedFrame = w.row[target]
+	return w.decodedFrame
+}
+
+// readCell fills dst, which must not cross a cell, from the stripe version fill. It reports whether it could.
+func (w *window) readCell(dst []byte, offset int64, fill int) bool {
+	shard, position, _ := w.extent.locateOffset(offset)
+	for len(dst) > 0 {
+		frame := w.decodeFrame(shard, position/payloadBytes, fill)
+		if frame == nil {
+			return false
+		}
+		copied := copy(dst, frame[position%payloadBytes:payloadBytes])
+		dst, position = dst[copied:], position+int64(copied)
+	}
+	return true
+}

@@ -1,0 +1,285 @@
+package extent
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/codec"
+	"github.com/poolstore/poolstore/internal/record"
+	"github.com/poolstore/poolstore/internal/rpc"
+)
+
+const (
+	// syncIntervalBytes bounds what a Writer copies to a new extent after a drive failure.
+	syncIntervalBytes = 96 << 20
+	// maxFailovers bounds the extents that a writer may leave without making progress.
+	maxFailovers = 6
+	// maxVerifiedFrames bounds the work of one verification request.
+	maxVerifiedFrames = 16 * ioFrames
+)
+
+// Writer streams bytes into extents of its own. It is not safe for concurrent use.
+//
+// Call Write, Finish and optionally Verify; commit the records that reference the
+// location; then Close.
+type Writer struct {
+	ctx      context.Context
+	client   *Client
+	setID    clustermap.SetID
+	slots    clustermap.SlotRange
+	sizeHint int64
+	flags    writeFlags
+
+	segments []*writerSegment
+	current  *writerSegment // the last segment, or nil if the next byte needs a new extent
+	// One chunk is filled while the one before it is written.
+	filling, inFlight *writerChunk
+	failovers         int
+	isFinished        bool
+	err               error
+}
+
+// writerSegment is the part of a Writer's stream that is in one extent.
+type writerSegment struct {
+	extent    *extentHandle
+	submitted int64
+	synced    int64 // durable on every member
+	// digests and syncedDigests cover, per shard, the written and the synced frames.
+	digests, syncedDigests []uint64
+}
+
+type writerChunk struct {
+	*chunk
+	reservedBytes int64 // taken from Client.streamBuffers
+	flags         writeFlags
+	result        chan error
+}
+
+// NewWriter returns a Writer of bodies that belong to slots. It does no I/O.
+// sizeHint is the expected total size, or 0 if that is unknown.
+func (c *Client) NewWriter(ctx context.Context, set clustermap.SetID, slots clustermap.SlotRange, sizeHint int64) *Writer {
+	return &Writer{ctx: ctx, client: c, setID: set, slots: slots, sizeHint: sizeHint}
+}
+
+// AllowReservedSpace lets the Writer continue on a nearly full drive. It is for
+// compaction, which frees more than it writes.
+func (w *Writer) AllowReservedSpace() { w.flags |= writeReserved }
+
+// Write implements io.Writer.
+func (w *Writer) Write(data []byte) (written int, err error) {
+	if w.isFinished {
+		return 0, ErrClosed
+	}
+	for w.err == nil && written < len(data) {
+		switch {
+		case w.filling == nil:
+			w.err = w.startChunk()
+		case w.filling.length == w.filling.capacity:
+			w.err = w.submitChunk(0)
+		default:
+			written += w.filling.appendData(data[written:])
+		}
+	}
+	return written, w.err
+}
+
+// Finish makes the stream durable with full parity and returns its location.
+func (w *Writer) Finish() (record.Location, error) {
+	for w.err == nil && (w.filling != nil || w.inFlight != nil) {
+		if w.filling != nil {
+			w.err = w.submitChunk(writeSync | writeFinal)
+		} else {
+			w.err = w.awaitChunk()
+		}
+	}
+	if w.err != nil {
+		return nil, w.err
+	}
+	w.isFinished = true
+	var location record.Location
+	for _, segment := range w.segments {
+		if segment.synced > 0 {
+			location = append(location, record.Range{Extent: segment.extent.id, Length: segment.synced})
+		}
+	}
+	return location, nil
+}
+
+// Verify has every drive read its data or parity back past the page cache, and
+// compares the checksums with those computed from the bytes given to Write.
+func (w *Writer) Verify() error {
+	if !w.isFinished {
+		return errors.New("extent.Writer.Verify requires a successful Finish")
+	}
+	for _, segment := range w.segments {
+		if err := segment.verify(w.ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *writerSegment) verify(ctx context.Context) error {
+	extent := s.extent
+	digests := make([]uint64, len(extent.Members))
+	for firstFrame := int64(0); firstFrame < extent.countFrames(0, s.synced); firstFrame += maxVerifiedFrames {
+		err := extent.set.runOnShards(ctx, extent.Members, func(ctx context.Context, shard int) error {
+			digest, err := extent.verifyFrames(ctx, shard, firstFrame, min(extent.countFrames(shard, s.synced)-firstFrame, maxVerifiedFrames))
+			digests[shard] += digest
+			return err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	for shard, digest := range digests {
+		if digest != s.syncedDigests[shard] {
+			return fmt.Errorf("%w: shard %d of %v has digest %016x, expected %016x", ErrVerificationFailed, shard, extent, digest, s.syncedDigests[shard])
+		}
+	}
+	return nil
+}
+
+// verifyFrames has a drive check a span of its frames, and returns their digest.
+func (e *extentHandle) verifyFrames(ctx context.Context, shard int, firstFrame, frameCount int64) (uint64, error) {
+	if frameCount <= 0 {
+		return 0, nil
+	}
+	request := encodeIntegers(int64(e.id), int64(shard), firstFrame, frameCount)
+	reply, err := e.set.callMember(ctx, e.Members[shard], rpc.ClassInteractive, methodVerify, nil, request)
+	if err != nil {
+		return 0, err
+	}
+	reader := codec.NewReader(reply)
+	intactCount, digest := reader.Size(), reader.Uint64()
+	if err := reader.Finish(); err != nil {
+		return 0, err
+	}
+	if intactCount != frameCount {
+		return 0, fmt.Errorf("%w: frame %d of shard %d of %v is missing or corrupt", ErrVerificationFailed, firstFrame+intactCount, shard, e)
+	}
+	return digest, nil
+}
+
+// Close releases the Writer, and closes its extents in the background. An extent
+// that no record references by then is dropped.
+func (w *Writer) Close() {
+	if inFlight := w.inFlight; inFlight != nil {
+		w.client.startTask(func() {
+			<-inFlight.result
+			w.releaseChunk(inFlight)
+		})
+	}
+	w.releaseChunk(w.filling)
+	for _, segment := range w.segments {
+		length := int64(CloseAtReferencedLength)
+		if w.isFinished {
+			length = segment.synced
+		}
+		segment.extent.set.closeExtent(segment.extent, length, 0)
+	}
+	w.segments, w.filling, w.inFlight, w.isFinished, w.err = nil, nil, nil, false, ErrClosed
+}
+
+func (w *Writer) startChunk() error {
+	if w.current == nil {
+		set, err := w.client.awaitSet(w.ctx, w.setID)
+		if err != nil {
+			return err
+		}
+		extent, err := set.openExtent(w.ctx, w.slots)
+		if err != nil {
+			return err
+		}
+		shardCount := len(extent.Members)
+		w.current = &writerSegment{extent: extent, digests: make([]uint64, shardCount), syncedDigests: make([]uint64, shardCount)}
+		w.segments = append(w.segments, w.current)
+	}
+	extent := w.current.extent
+	capacity := extent.getMaxChunkBytes()
+	if remaining := w.sizeHint - w.current.submitted; remaining > 0 {
+		capacity = min(capacity, remaining)
+	}
+	reservedBytes := extent.getChunkMemory(capacity)
+	if !w.client.streamBuffers.TryAcquire(reservedBytes) {
+		capacity, reservedBytes = min(capacity, smallBufferBytes), 0
+	}
+	w.filling = &writerChunk{chunk: newChunk(extent, w.current.submitted, capacity), reservedBytes: reservedBytes}
+	return nil
+}
+
+func (w *Writer) releaseChunk(released *writerChunk) {
+	if released != nil {
+		released.release()
+		w.client.streamBuffers.Release(released.reservedBytes)
+	}
+}
+
+// submitChunk takes one step towards writing the filling chunk: it waits for the
+// chunk in flight if there is one, which may replace both chunks.
+func (w *Writer) submitChunk(flags writeFlags) error {
+	if w.inFlight != nil {
+		return w.awaitChunk()
+	}
+	segment, submitted := w.current, w.filling
+	if segment.submitted += submitted.length; segment.submitted-segment.synced >= syncIntervalBytes {
+		flags |= writeSync
+	}
+	submitted.flags, submitted.result = flags|w.flags, make(chan error, 1)
+	if !w.client.startTask(func() {
+		ctx, cancel := context.WithCancel(w.ctx)
+		defer cancel()
+		defer context.AfterFunc(w.client.ctx, cancel)()
+		submitted.result <- segment.extent.writeChunk(ctx, submitted.chunk, submitted.flags)
+	}) {
+		return ErrClosed
+	}
+	w.filling, w.inFlight = nil, submitted
+	return nil
+}
+
+func (w *Writer) awaitChunk() error {
+	segment, written := w.current, w.inFlight
+	err := <-written.result
+	w.inFlight = nil
+	defer w.releaseChunk(written)
+	if err != nil {
+		return w.failOver(written, err)
+	}
+	for shard := range segment.digests {
+		segment.digests[shard] += digestFrames(written.getFrames(shard))
+	}
+	if written.flags&writeSync != 0 {
+		segment.synced, w.failovers = written.start+written.length, 0
+		copy(segment.syncedDigests, segment.digests)
+	}
+	return nil
+}
+
+// failOver ends the current segment at its synced length, the last point at which
+// it had full parity, and writes everything after that point to a new extent.
+func (w *Writer) failOver(failed *writerChunk, cause error) error {
+	if w.failovers++; w.failovers > maxFailovers || !errors.Is(cause, ErrUnavailable) || errors.Is(cause, context.DeadlineExceeded) {
+		return cause
+	}
+	w.client.metrics.failovers.Inc()
+	segment, filling := w.current, w.filling
+	w.current, w.filling = nil, nil
+	w.sizeHint -= segment.synced
+	defer w.releaseChunk(filling)
+	unsynced := record.Range{Extent: segment.extent.id, Offset: segment.synced, Length: failed.start - segment.synced}
+	reader := w.client.NewReader(w.ctx, w.setID, record.Location{unsynced})
+	_, err := reader.WriteTo(w)
+	if err = errors.Join(err, reader.Close()); err != nil {
+		if w.err != nil {
+			return w.err
+		}
+		return fmt.Errorf("%w; reading the unsynced bytes back also failed: %v", cause, err)
+	}
+	if err := failed.copyData(w); err != nil || filling == nil {
+		return err
+	}
+	return filling.copyData(w)
+}
