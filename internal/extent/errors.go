@@ -24,7 +24,7 @@ var (
 	// errShuttingDown fails an append that another node can serve.
 	errShuttingDown = fmt.Errorf("%w: %w", ErrUnavailable, ErrClosed)
 	// errFenced refuses an append to a shard that repair has taken over, or whose drive has restarted.
-	errFenced = rpc.NewError(rpc.MethodBaseExtent+5, "shard no longer accepts appends")
+	errFenced = rpc.NewError("extent.fenced", "shard no longer accepts appends")
 	// errNoDrive means that the node has no working drive of the set.
-	errNoDrive = rpc.NewError(rpc.MethodBaseExtent+6, "drive is not available")
+	errNoDrive = rpc.NewError("extent.no_drive", "drive is not available")
 )
