@@ -67,10 +67,3 @@ func (m *Map) ChooseControlVoters(isHealthy func(Member) bool) []Member {
 	}
 	return voters
 }
-
-// SetControlVoters changes the desired membership of the control group.
-func (m *Map) SetControlVoters(voters []Member) {
-	if !slices.Equal(voters, m.ControlVoters) {
-		m.ControlVoters, m.ControlFounders = voters, nil
-	}
-}

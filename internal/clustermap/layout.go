@@ -54,7 +54,6 @@ func New(clusterID string, slotHashKey uint64, spec PoolSpec) (*Map, error) {
 	}
 	m.Assignments = planInitialAssignments(m)
 	m.ControlVoters = m.ChooseControlVoters(func(Member) bool { return true })
-	m.ControlFounders = m.ControlVoters
 	return m, nil
 }
 

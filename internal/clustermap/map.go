@@ -142,9 +142,7 @@ type Map struct {
 	Run         *Run         // nil unless the walk must run
 	// ControlVoters is the desired membership of the control group.
 	ControlVoters []Member
-	// ControlFounders equals ControlVoters until these first change, and is empty afterwards.
-	ControlFounders []Member
-	LastIDs         LastIDs
+	LastIDs       LastIDs
 }
 
 // LastIDs holds the highest identifiers ever assigned, so that none is reused.

@@ -13,6 +13,37 @@ func (m *Map) FindNode(name string) (*Node, error) {
 	return nil, fmt.Errorf("node %q does not exist; `poolstore node list` shows the nodes", name)
 }
 
+func (m *Map) countSurvivors(members []Member, survives func(Member) bool) (survivorCount int) {
+	for _, member := range members {
+		if m.IsMember(member.Node) && survives(member) {
+			survivorCount++
+		}
+	}
+	return survivorCount
+}
+
+// CheckSetSurvives returns an error unless the surviving members hold the set's data and quorum.
+func (m *Map) CheckSetSurvives(id SetID, survives func(Member) bool) error {
+	pool, voters := m.GetSetPool(id), m.GetVoters(id)
+	if count := m.countSurvivors(m.GetSet(id).Members, survives); count < pool.DataShards {
+		return fmt.Errorf("set %d of %s would lose access to its data: %d working drives would remain and it needs %d; bring back or replace its other nodes first",
+			id, pool.Name, count, pool.DataShards)
+	}
+	if count := m.countSurvivors(voters, survives); count <= len(voters)/2 {
+		return fmt.Errorf("set %d of %s would lose quorum: %d of its %d voters would remain; bring back or replace its other nodes first",
+			id, pool.Name, count, len(voters))
+	}
+	return nil
+}
+
+// CheckControlSurvives returns an error unless a quorum of the control voters survives.
+func (m *Map) CheckControlSurvives(survives func(Member) bool) error {
+	if count := m.countSurvivors(m.ControlVoters, survives); count <= len(m.ControlVoters)/2 {
+		return fmt.Errorf("the control group would lose quorum: %d of its %d voters would remain; take fewer nodes at a time", count, len(m.ControlVoters))
+	}
+	return nil
+}
+
 // EvictNodes fences the named nodes. It is refused if one of their sets would lose
 // its data or its catalog's quorum. isHealthy reports whether a drive works now.
 func (m *Map) EvictNodes(names []string, isHealthy func(Member) bool) error {
@@ -27,35 +58,21 @@ func (m *Map) EvictNodes(names []string, isHealthy func(Member) bool) error {
 		}
 		evicted[node.ID] = true
 	}
-	countSurvivors := func(members []Member) (survivorCount int) {
-		for _, member := range members {
-			if !evicted[member.Node] && m.IsMember(member.Node) && isHealthy(member) {
-				survivorCount++
+	survives := func(member Member) bool { return !evicted[member.Node] && isHealthy(member) }
+	for _, set := range m.Sets {
+		if slices.ContainsFunc(set.Members, func(member Member) bool { return evicted[member.Node] }) {
+			if err := m.CheckSetSurvives(set.ID, survives); err != nil {
+				return err
 			}
 		}
-		return survivorCount
 	}
-	for _, set := range m.Sets {
-		if !slices.ContainsFunc(set.Members, func(member Member) bool { return evicted[member.Node] }) {
-			continue
-		}
-		pool, voters := m.GetPool(set.Pool), m.GetVoters(set.ID)
-		if count := countSurvivors(set.Members); count < pool.DataShards {
-			return fmt.Errorf("set %d of %s would lose data: %d working drives would remain and it needs %d; restart or replace a node of that set first",
-				set.ID, pool.Name, count, pool.DataShards)
-		}
-		if count := countSurvivors(voters); count <= len(voters)/2 {
-			return fmt.Errorf("set %d of %s would lose quorum: %d of its %d voters would remain; restart or replace a node of that set first",
-				set.ID, pool.Name, count, len(voters))
-		}
-	}
-	if count := countSurvivors(m.ControlVoters); count <= len(m.ControlVoters)/2 {
-		return fmt.Errorf("the control group would lose quorum: %d of its %d voters would remain; evict fewer nodes at a time", count, len(m.ControlVoters))
+	if err := m.CheckControlSurvives(survives); err != nil {
+		return err
 	}
 	for id := range evicted {
 		m.GetNode(id).Evicted = true
 	}
-	m.SetControlVoters(m.ChooseControlVoters(isHealthy))
+	m.ControlVoters = m.ChooseControlVoters(isHealthy)
 	return nil
 }
 

@@ -148,10 +148,25 @@ func (m *Map) EndRun(isComplete bool) {
 	m.Run = nil
 }
 
+// HasRelievableSet is a cheap test of whether RelieveFullSets may change anything.
+func (m *Map) HasRelievableSet(driveSpace map[DriveID]DriveSpace) bool {
+	space := m.ComputeSetSpace(driveSpace)
+	var emptiest SetSpace
+	for set, candidate := range space {
+		if m.GetSetPool(set).AcceptsSlots() && candidate.GetFreeFraction() > emptiest.GetFreeFraction() {
+			emptiest = candidate
+		}
+	}
+	return slices.ContainsFunc(m.Assignments, func(assignment Assignment) bool {
+		return space[assignment.Owner].IsNearlyFull() && emptiest.CanRelieve(space[assignment.Owner])
+	})
+}
+
 // RelieveFullSets gives the slots of nearly full sets to sets with room, and
-// returns the sets that lost their slots.
-func (m *Map) RelieveFullSets(space map[DriveID]DriveSpace) []SetID {
+// returns the sets that lost their slots. Only available sets take part.
+func (m *Map) RelieveFullSets(space map[DriveID]DriveSpace, isAvailable func(SetID) bool) []SetID {
 	planner := newPlanner(m, Measurements{Space: space})
+	planner.sets = slices.DeleteFunc(planner.sets, func(set SetID) bool { return !isAvailable(set) })
 	relieved := planner.relieveFullSets()
 	m.assignOwners(planner.owners)
 	return relieved

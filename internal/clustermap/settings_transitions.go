@@ -1,0 +1,157 @@
+package clustermap
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"net/url"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/dustin/go-humanize"
+)
+
+var (
+	accessKeyPattern = regexp.MustCompile(`^[A-Za-z0-9._-]{3,128}$`)
+	secretKeyPattern = regexp.MustCompile(`^[!-~]{8,128}$`)
+	tierNamePattern  = regexp.MustCompile(`^[A-Z0-9][A-Z0-9_-]{0,63}$`)
+)
+
+// Derive returns the next revision. Its maps may be modified, but the buckets, keys
+// and tiers in them are shared and must be replaced instead.
+func (s *Settings) Derive() *Settings {
+	next := *s
+	next.Revision++
+	next.Buckets, next.Keys, next.Tiers = maps.Collect(maps.All(s.Buckets)), maps.Collect(maps.All(s.Keys)), maps.Collect(maps.All(s.Tiers))
+	return &next
+}
+
+// SetBucketFrozen freezes or unfreezes an existing bucket.
+func (s *Settings) SetBucketFrozen(name string, isFrozen bool) {
+	bucket := *s.Buckets[name]
+	bucket.Frozen = isFrozen
+	s.Buckets[name] = &bucket
+}
+
+// AddKey validates and adds an access key.
+func (s *Settings) AddKey(key AccessKey) error {
+	switch {
+	case !accessKeyPattern.MatchString(key.ID):
+		return fmt.Errorf("access key %q is invalid: use 3 to 128 letters, digits, dots, underscores and hyphens", key.ID)
+	case !secretKeyPattern.MatchString(key.Secret):
+		return errors.New("secret key is invalid: use 8 to 128 printable ASCII characters without spaces")
+	case key.Permission < PermissionRead || key.Permission > PermissionAdmin:
+		return fmt.Errorf("permission %d is invalid: use read, write or admin", key.Permission)
+	case slices.Contains(key.Buckets, ""):
+		return errors.New("a bucket name in the key's scope is empty")
+	case s.Keys[key.ID] != nil:
+		return fmt.Errorf("access key %s already exists", key.ID)
+	}
+	s.Keys[key.ID] = &key
+	return nil
+}
+
+// RevokeKey removes an access key, unless no cluster administrator would remain.
+func (s *Settings) RevokeKey(id string) error {
+	if s.Keys[id] == nil {
+		return fmt.Errorf("access key %q does not exist; `poolstore key list` shows the keys", id)
+	}
+	delete(s.Keys, id)
+	for _, key := range s.Keys {
+		if key.Permission == PermissionAdmin && len(key.Buckets) == 0 {
+			return nil
+		}
+	}
+	return fmt.Errorf("%s is the last key that can administer the cluster; run `poolstore key create --permission admin` first", id)
+}
+
+// NormalizeTierName returns a tier's name as it appears in S3 storage classes.
+func NormalizeTierName(name string) string { return strings.ToUpper(strings.TrimSpace(name)) }
+
+// ValidateTier checks the fields of a tier without contacting it.
+func ValidateTier(tier Tier) error {
+	name := NormalizeTierName(tier.Name)
+	endpoint, err := url.Parse(tier.Endpoint)
+	switch {
+	case !tierNamePattern.MatchString(name) || name == "STANDARD":
+		return fmt.Errorf("tier name %q is invalid: use up to 64 letters, digits, underscores and hyphens, other than STANDARD", tier.Name)
+	case err != nil || endpoint.Host == "" || endpoint.Scheme != "http" && endpoint.Scheme != "https":
+		return fmt.Errorf("tier endpoint %q is invalid: use an http:// or https:// URL", tier.Endpoint)
+	case tier.Bucket == "" || tier.AccessKey == "" || tier.SecretKey == "":
+		return errors.New("a tier needs a bucket, an access key and a secret key")
+	}
+	return nil
+}
+
+// AddTier validates and adds a tier. Adding the same location again replaces its credentials.
+func (s *Settings) AddTier(tier Tier) error {
+	if err := ValidateTier(tier); err != nil {
+		return err
+	}
+	tier.Name = NormalizeTierName(tier.Name)
+	if old := s.Tiers[tier.Name]; old != nil && (old.Endpoint != tier.Endpoint || old.Bucket != tier.Bucket || old.Prefix != tier.Prefix) {
+		return fmt.Errorf("tier %s already exists with another endpoint, bucket or prefix; choose another name", tier.Name)
+	}
+	s.Tiers[tier.Name] = &tier
+	return nil
+}
+
+// RemoveTier removes a tier that no lifecycle rule names.
+func (s *Settings) RemoveTier(name string) error {
+	if s.Tiers[name] == nil {
+		return fmt.Errorf("tier %q does not exist; `poolstore tier list` shows the tiers", name)
+	}
+	for _, bucket := range s.Buckets {
+		for _, rule := range bucket.Lifecycle {
+			if slices.ContainsFunc(slices.Concat(rule.Transitions, rule.NoncurrentTransitions), func(action LifecycleAction) bool { return action.Tier == name }) {
+				return fmt.Errorf("tier %s is used by lifecycle rule %q of bucket %s; remove that rule first", name, rule.ID, bucket.Name)
+			}
+		}
+	}
+	delete(s.Tiers, name)
+	return nil
+}
+
+// String returns read, write or admin.
+func (p Permission) String() string {
+	if p < PermissionRead || p > PermissionAdmin {
+		return "none"
+	}
+	return [...]string{"read", "write", "admin"}[p-PermissionRead]
+}
+
+// ParsePermission parses read, write or admin in any letter case.
+func ParsePermission(text string) (Permission, error) {
+	for permission := PermissionRead; permission <= PermissionAdmin; permission++ {
+		if strings.EqualFold(strings.TrimSpace(text), permission.String()) {
+			return permission, nil
+		}
+	}
+	return 0, fmt.Errorf("permission %q is invalid: use read, write or admin", text)
+}
+
+// String returns auto, max or a rate such as "50 MiB/s".
+func (t Throttle) String() string {
+	switch {
+	case t.Unlimited:
+		return "max"
+	case t.BytesPerSecond > 0:
+		return humanize.IBytes(uint64(t.BytesPerSecond)) + "/s"
+	}
+	return "auto"
+}
+
+// ParseThrottle parses auto, max or a byte rate in any letter case. The "/s" is optional.
+func ParseThrottle(text string) (Throttle, error) {
+	normalized := strings.ToLower(strings.TrimSpace(text))
+	if normalized == "auto" || normalized == "max" {
+		return Throttle{Unlimited: normalized == "max"}, nil
+	}
+	rate, err := humanize.ParseBytes(strings.TrimSuffix(normalized, "/s"))
+	if err != nil || rate == 0 || rate > math.MaxInt64 || strings.Contains(text, ",") { // a comma may be a decimal point
+		return Throttle{}, fmt.Errorf("throttle %q is invalid: use auto, max or a positive rate such as 50MiB/s", text)
+	}
+	return Throttle{BytesPerSecond: int64(rate)}, nil
+}

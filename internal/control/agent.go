@@ -1,0 +1,272 @@
+package control
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/poolstore/poolstore/internal/clustermap"
+)
+
+const (
+	// acknowledgementTimeout is how long the coordinator waits for every node to fsync a pending map.
+	acknowledgementTimeout = 5 * time.Second
+	// undecidedTimeout is how long a node holds a pending map before it blocks writes to
+	// the slots that would move. The margin lets the news of an abort arrive first.
+	undecidedTimeout = acknowledgementTimeout + 2*time.Second
+)
+
+// Agent is one node's part of the control plane. It implements clustermap.View.
+type Agent struct {
+	config  Config
+	ctx     context.Context // ends on Close
+	cancel  context.CancelFunc
+	workers sync.WaitGroup
+
+	// adoptLock serializes changes of the identity and the view, and the writes of the state file.
+	adoptLock        channelLock
+	persistedVersion uint64
+	persistedDrives  []string // UUIDs of the drives that were working at the last write
+	undecidedTimer   *time.Timer
+
+	nodeID        atomic.Uint32
+	view          atomic.Pointer[viewState]
+	undecided     atomic.Pointer[undecidedSlots]
+	settledEpoch  atomic.Uint32 // the last epoch at which the leader reported VotersSettled
+	leaderAddress atomic.Pointer[string]
+	isContacted   atomic.Bool // the leader has published since the refresh loop last looked
+	changed       broadcaster
+	voterWakeup   broadcaster
+	services      Services      // set before joined is closed
+	joined        chan struct{} // closed once OnJoin has succeeded
+
+	refresher   refresher
+	waiting     waitingList
+	reservation reservation
+	voter       atomic.Pointer[voter]
+	coordinator atomic.Pointer[coordinator] // set while this node leads
+}
+
+// undecidedSlots lists the slots that an overdue pending map would move.
+type undecidedSlots struct {
+	epoch clustermap.Epoch
+	lost  map[clustermap.SetID][]clustermap.Assignment
+}
+
+// NewAgent returns an agent that does nothing until Start.
+func NewAgent(config Config) (*Agent, error) {
+	if err := clustermap.ValidateName("node", config.Name); err != nil {
+		return nil, err
+	}
+	config.Address = cmp.Or(config.Address, config.Transport.GetAddress())
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	if config.Now == nil {
+		config.Now = time.Now
+	}
+	a := &Agent{config: config, adoptLock: newChannelLock(), joined: make(chan struct{})}
+	a.refresher.wakeup = make(chan struct{}, 1)
+	a.ctx, a.cancel = context.WithCancel(context.Background())
+	a.view.Store(&viewState{})
+	if config.Registerer != nil {
+		if err := config.Registerer.Register(metricsCollector{a}); err != nil {
+			return nil, err
+		}
+	}
+	return a, nil
+}
+
+// Start loads the node's identity, map and settings from its drives, if they hold
+// any, and begins to serve. It does not wait for other nodes.
+func (a *Agent) Start() error {
+	stored, err := a.loadPublication()
+	if err != nil {
+		return err
+	}
+	if stored != nil {
+		if err := a.adoptStored(stored); err != nil {
+			return err
+		}
+	}
+	a.registerHandlers()
+	a.workers.Go(func() {
+		if a.announceUntilJoined() {
+			a.workers.Go(a.runVoterLoop)
+			a.runRefreshLoop()
+		}
+	})
+	return nil
+}
+
+func (a *Agent) registerHandlers() {
+	transport := a.config.Transport
+	handleMethod(transport, methodPublish, a.handlePublish)
+	handleMethod(transport, methodDescribe, a.handleDescribe)
+	handleMethod(transport, methodAnnounce, a.handleAnnounce)
+	handleMethod(transport, methodListWaiting, func(context.Context, struct{}) ([]string, error) { return a.waiting.listAddresses(), nil })
+	handleMethod(transport, methodProbeLeader, a.handleProbeLeader)
+	handleOnLeader(a, methodSync, (*coordinator).handleSync)
+	handleOnLeader(a, methodRegisterWaiting, (*coordinator).handleRegisterWaiting)
+	handleOnLeader(a, methodExecute, (*coordinator).handleExecute)
+	handleOnLeader(a, methodPlan, (*coordinator).handlePlan)
+	handleOnLeader(a, methodGetStatus, (*coordinator).handleGetStatus)
+	handleOnLeader(a, methodListRuns, (*coordinator).handleListRuns)
+	handleOnLeader(a, methodListOperations, (*coordinator).handleListOperations)
+	handleOnLeader(a, methodGetWitnessedCommit, (*coordinator).handleGetWitnessedCommit)
+}
+
+// Close stops the agent and its replica. Call it before closing the transport.
+func (a *Agent) Close() error {
+	a.cancel()
+	a.workers.Wait()
+	a.adoptLock.lock()
+	defer a.adoptLock.unlock()
+	if a.undecidedTimer != nil {
+		a.undecidedTimer.Stop()
+	}
+	return nil
+}
+
+// GetNodeID returns the node's ID, or zero before it has joined.
+func (a *Agent) GetNodeID() clustermap.NodeID { return clustermap.NodeID(a.nodeID.Load()) }
+
+// Joined returns a channel that is closed once Config.OnJoin has succeeded.
+func (a *Agent) Joined() <-chan struct{} { return a.joined }
+
+// GetMap implements clustermap.View. It returns nil before the node has joined.
+func (a *Agent) GetMap() *clustermap.Map { return a.view.Load().active.value }
+
+// GetSettings implements clustermap.View. It returns nil before the node has joined.
+func (a *Agent) GetSettings() *clustermap.Settings { return a.view.Load().settings.value }
+
+// Changed implements clustermap.View.
+func (a *Agent) Changed() <-chan struct{} { return a.changed.getChannel() }
+
+// IsSlotUndecided reports whether set would lose slot under a pending map whose
+// outcome is overdue. That map may be active elsewhere, so the set must not take the write.
+func (a *Agent) IsSlotUndecided(set clustermap.SetID, slot clustermap.Slot) bool {
+	undecided := a.undecided.Load()
+	if undecided == nil || undecided.epoch != a.view.Load().stamp.PendingEpoch {
+		return false
+	}
+	return slices.ContainsFunc(undecided.lost[set], func(lost clustermap.Assignment) bool { return lost.Slots.Contains(slot) })
+}
+
+func (a *Agent) adoptStored(stored *publication) error {
+	a.adoptLock.lock()
+	defer a.adoptLock.unlock()
+	view, err := a.view.Load().deriveFromPublication(stored)
+	if err != nil {
+		return fmt.Errorf("load %s: %w", nodeStateFile, err)
+	}
+	if node := view.active.value.GetNode(stored.Recipient); node != nil && !strings.EqualFold(node.Name, a.config.Name) {
+		return fmt.Errorf("these drives belong to node %s, but the server is named %s; restart it with --name %[1]s", node.Name, a.config.Name)
+	}
+	a.installView(view)
+	return a.assumeIdentity(stored.Recipient)
+}
+
+// adoptPublication installs p if it is newer than the node's view, and makes the
+// view durable. After a disk error the node still uses the view, but the error
+// withholds its acknowledgement.
+func (a *Agent) adoptPublication(p *publication) error {
+	a.adoptLock.lock()
+	defer a.adoptLock.unlock()
+	if err := a.ctx.Err(); err != nil {
+		return err
+	}
+	current, id := a.view.Load(), a.GetNodeID()
+	if id != 0 && (p.ClusterID != current.active.value.ClusterID || p.Recipient != id) {
+		return fmt.Errorf("the server at %s is %s (node %d of cluster %s), not node %d of cluster %s",
+			a.config.Address, a.config.Name, id, current.active.value.ClusterID, p.Recipient, p.ClusterID)
+	}
+	if id == 0 || p.Stamp.Version > current.stamp.Version {
+		next, err := current.deriveFromPublication(p)
+		if err != nil {
+			return err
+		}
+		if node := next.active.value.GetNode(p.Recipient); id == 0 && (!next.active.value.IsMember(p.Recipient) || !strings.EqualFold(node.Name, a.config.Name)) {
+			return fmt.Errorf("the server at %s is %s and is waiting to join", a.config.Address, a.config.Name)
+		}
+		a.installView(next)
+	}
+	if p.LeaderAddress != "" {
+		a.leaderAddress.Store(&p.LeaderAddress)
+		a.isContacted.Store(true)
+	}
+	if p.VotersSettled && a.settledEpoch.Swap(uint32(p.Stamp.MapEpoch)) != uint32(p.Stamp.MapEpoch) {
+		a.voterWakeup.notifyAll()
+	}
+	if err := a.persistView(p.Recipient); err != nil || id != 0 {
+		return err
+	}
+	return a.assumeIdentity(p.Recipient)
+}
+
+func (a *Agent) installView(next *viewState) {
+	previous := a.view.Swap(next)
+	if next.stamp.PendingEpoch != previous.stamp.PendingEpoch {
+		if a.undecidedTimer != nil {
+			a.undecidedTimer.Stop()
+		}
+		a.undecided.Store(nil)
+		if next.stamp.PendingEpoch != 0 {
+			a.undecidedTimer = time.AfterFunc(undecidedTimeout, func() {
+				a.undecided.Store(&undecidedSlots{next.stamp.PendingEpoch, next.active.value.ListLostSlots(next.pending.value)})
+				a.RequestRefresh()
+			})
+		}
+	}
+	if next.active.value != previous.active.value || next.settings.value != previous.settings.value {
+		a.changed.notifyAll()
+		a.voterWakeup.notifyAll()
+	}
+}
+
+func (a *Agent) assumeIdentity(id clustermap.NodeID) error {
+	a.nodeID.Store(uint32(id))
+	a.config.Transport.SetIdentity(a.GetMap().ClusterID, id, a)
+	services, err := a.config.OnJoin(id)
+	if err != nil {
+		a.config.Logger.Error("cannot start the node's services", "error", err)
+		return fmt.Errorf("start the services of node %s: %w", a.config.Name, err)
+	}
+	a.services = services
+	close(a.joined)
+	return nil
+}
+
+func (a *Agent) hasJoined() bool {
+	select {
+	case <-a.joined:
+		return true
+	default:
+		return false
+	}
+}
+
+// nodeReport is a node's reply to a publication.
+type nodeReport struct {
+	Stamp stamp
+	// Problem says why the node does not acknowledge Stamp. It is empty if Stamp is durable.
+	Problem string `json:",omitempty"`
+	Drives  []driveReport
+}
+
+func (a *Agent) handlePublish(_ context.Context, p *publication) (nodeReport, error) {
+	err := a.adoptPublication(p)
+	if err == nil && !a.hasJoined() {
+		err = errors.New("the node's services failed to start; see its log")
+	}
+	report := nodeReport{Stamp: a.view.Load().stamp, Drives: a.measureDrives()}
+	if errors.Is(err, errDocumentMissing) || errors.Is(err, errNotPersisted) {
+		report.Problem, err = err.Error(), nil
+	}
+	return report, err
+}

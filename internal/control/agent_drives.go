@@ -1,0 +1,86 @@
+package control
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+
+	"github.com/poolstore/poolstore/internal/clustermap"
+)
+
+// nodeStateFile holds a complete publication. Every drive has a copy, so the node
+// keeps its identity and its newest map while any one drive survives.
+const nodeStateFile = "control/node"
+
+var errNotPersisted = errors.New("cannot store the cluster map on any drive")
+
+// driveReport is the measured state of one local drive.
+type driveReport struct {
+	clustermap.DriveSpec
+	AvailableBytes int64
+	Failed         bool `json:",omitempty"`
+}
+
+func (a *Agent) listWorkingDrives() []LocalDrive {
+	return slices.DeleteFunc(slices.Clone(a.config.GetDrives()), func(drive LocalDrive) bool { return drive.Failed })
+}
+
+func (a *Agent) measureDrives() []driveReport {
+	var reports []driveReport
+	for _, drive := range a.config.GetDrives() {
+		report := driveReport{DriveSpec: clustermap.DriveSpec{UUID: drive.UUID, Path: drive.Path}, Failed: drive.Failed}
+		if !drive.Failed {
+			usage, err := drive.FS.GetUsage()
+			report.TotalBytes, report.AvailableBytes, report.FilesystemID = usage.TotalBytes, usage.AvailableBytes, usage.FilesystemID
+			report.Failed = err != nil
+		}
+		reports = append(reports, report)
+	}
+	return reports
+}
+
+// loadPublication returns the newest readable copy of the state file, or nil if no drive has one.
+func (a *Agent) loadPublication() (*publication, error) {
+	var newest *publication
+	var newestPath string
+	for _, drive := range a.listWorkingDrives() {
+		stored := &publication{}
+		switch err := readDocumentFile(drive.FS, nodeStateFile, stored); {
+		case errors.Is(err, fs.ErrNotExist):
+		case errors.Is(err, errFormatVersion):
+			return nil, fmt.Errorf("drive %s: %w", drive.Path, err)
+		case err != nil:
+			a.config.Logger.Warn("ignoring a damaged copy of the cluster map", "drive", drive.Path, "error", err)
+		case newest != nil && (stored.ClusterID != newest.ClusterID || stored.Recipient != newest.Recipient):
+			return nil, fmt.Errorf("drive %s belongs to node %d of cluster %s, but drive %s belongs to node %d of cluster %s; remove or erase the one that does not belong here",
+				drive.Path, stored.Recipient, stored.ClusterID, newestPath, newest.Recipient, newest.ClusterID)
+		case newest == nil || stored.Stamp.Version > newest.Stamp.Version:
+			newest, newestPath = stored, drive.Path
+		}
+	}
+	return newest, nil
+}
+
+// persistView writes the view to every working drive, and succeeds if one write
+// does. The caller holds adoptLock.
+func (a *Agent) persistView(id clustermap.NodeID) error {
+	view, drives := a.view.Load(), a.listWorkingDrives()
+	isNewDrive := func(drive LocalDrive) bool { return !slices.Contains(a.persistedDrives, drive.UUID) }
+	if view.stamp.Version == a.persistedVersion && a.persistedDrives != nil && !slices.ContainsFunc(drives, isNewDrive) {
+		return nil
+	}
+	encoded, err := encodeDocument(view.buildPublication(id, stamp{}))
+	if err != nil {
+		return err
+	}
+	uuids, errs := mapConcurrently(drives, func(drive LocalDrive) (string, error) {
+		return drive.UUID, writeFile(drive.FS, nodeStateFile, encoded)
+	})
+	if !slices.Contains(errs, nil) {
+		return fmt.Errorf("%w: %w", errNotPersisted, cmp.Or(cmp.Or(errs...), errors.New("every drive has failed")))
+	}
+	a.persistedVersion, a.persistedDrives = view.stamp.Version, uuids
+	return nil
+}

@@ -1,0 +1,127 @@
+package control
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/poolstore/poolstore/internal/clustermap"
+)
+
+const (
+	refreshTimeout = 3 * time.Second
+	// refreshSpacing limits one node's fetches, whatever its clients send.
+	refreshSpacing = 20 * time.Millisecond
+	// silenceTimeout is how long a node goes without a publication before it asks for one.
+	silenceTimeout = 30 * time.Second
+)
+
+// syncRequest asks the leader for whatever is newer than Held. It also carries the
+// node's addresses, which may have changed in a restart.
+type syncRequest struct {
+	Node              clustermap.NodeID
+	Address, Endpoint string
+	Held              stamp
+}
+
+// refresher coalesces requests for a fetch. A request is served by a fetch that begins after it.
+type refresher struct {
+	wakeup chan struct{}
+	mutex  sync.Mutex
+	next   *fetchResult
+}
+
+type fetchResult struct {
+	done chan struct{}
+	err  error
+}
+
+func (r *refresher) scheduleFetch() *fetchResult {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.next == nil {
+		r.next = &fetchResult{done: make(chan struct{})}
+		select {
+		case r.wakeup <- struct{}{}:
+		default:
+		}
+	}
+	return r.next
+}
+
+func (r *refresher) takeScheduled() *fetchResult {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	scheduled := r.next
+	r.next = nil
+	return scheduled
+}
+
+// RequestRefresh implements clustermap.View.
+func (a *Agent) RequestRefresh() { a.refresher.scheduleFetch() }
+
+// Sync returns once the node's view includes every change that was committed
+// before the call. Concurrent calls share one request to the leader.
+func (a *Agent) Sync(ctx context.Context) error {
+	if !a.hasJoined() {
+		return ErrNotJoined
+	}
+	result := a.refresher.scheduleFetch()
+	select {
+	case <-result.done:
+		return result.err
+	case <-ctx.Done():
+		return fmt.Errorf("%w: %w", ErrUnavailable, ctx.Err())
+	case <-a.ctx.Done():
+		return fmt.Errorf("%w: the node is stopping", ErrUnavailable)
+	}
+}
+
+// runRefreshLoop fetches on request. The leader pushes every change, so the loop
+// asks by itself only at start-up, while a map is undecided, and after a long silence.
+func (a *Agent) runRefreshLoop() {
+	a.RequestRefresh()
+	for {
+		timeout := silenceTimeout
+		isUrgent := a.undecided.Load() != nil || !a.isAddressCurrent()
+		if isUrgent {
+			timeout = time.Second
+		}
+		if !waitForSignal(a.ctx, a.refresher.wakeup, timeout) {
+			return
+		}
+		if !a.isContacted.Swap(false) || isUrgent {
+			a.RequestRefresh()
+		}
+		select {
+		case <-a.refresher.wakeup:
+		default:
+		}
+		if scheduled := a.refresher.takeScheduled(); scheduled != nil {
+			scheduled.err = a.fetchView()
+			close(scheduled.done)
+			waitForSignal(a.ctx, nil, refreshSpacing)
+		}
+	}
+}
+
+func (a *Agent) isAddressCurrent() bool {
+	node := a.GetMap().GetNode(a.GetNodeID())
+	return node == nil || node.Evicted || node.Address == a.config.Address
+}
+
+func (a *Agent) fetchView() error {
+	ctx, cancel := context.WithTimeout(a.ctx, refreshTimeout)
+	defer cancel()
+	request := syncRequest{Node: a.GetNodeID(), Address: a.config.Address, Endpoint: a.config.Endpoint, Held: a.view.Load().stamp}
+	p, err := queryLeader[*publication](ctx, a, methodSync, request)
+	if err != nil {
+		return err
+	}
+	if err := a.adoptPublication(p); err != nil && !errors.Is(err, errNotPersisted) {
+		return fmt.Errorf("%w: %w", ErrUnavailable, err)
+	}
+	return nil
+}

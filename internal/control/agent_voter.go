@@ -1,0 +1,138 @@
+package control
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/replica"
+)
+
+const (
+	voterLogBytes      = 4 << 20
+	voterRetryInterval = 10 * time.Second
+)
+
+// voter is the local replica of the control group.
+type voter struct {
+	drive   LocalDrive
+	machine *stateMachine
+	group   *replica.Group
+}
+
+func listVoterNodes(m *clustermap.Map) []clustermap.NodeID {
+	nodes := make([]clustermap.NodeID, len(m.ControlVoters))
+	for index, member := range m.ControlVoters {
+		nodes[index] = member.Node
+	}
+	return nodes
+}
+
+// Resign hands the control leadership to another voter, before a graceful stop.
+func (a *Agent) Resign(ctx context.Context) error {
+	if current := a.voter.Load(); current != nil {
+		return current.group.Resign(ctx)
+	}
+	return nil
+}
+
+func (a *Agent) runVoterLoop() {
+	defer a.closeVoter()
+	for {
+		wakeup := a.voterWakeup.getChannel()
+		if err := a.reconcileVoter(); err != nil {
+			a.config.Logger.Error("cannot run the control replica", "error", err)
+		}
+		if !waitForSignal(a.ctx, wakeup, voterRetryInterval) {
+			return
+		}
+	}
+}
+
+// reconcileVoter runs a replica while the map names this node as a voter. A former
+// voter keeps running until the leader reports that the membership change is done,
+// because the group may need its vote to make that change.
+func (a *Agent) reconcileVoter() error {
+	m, drives := a.GetMap(), a.listWorkingDrives()
+	if current := a.voter.Load(); current != nil && current.group.Err() != nil {
+		a.config.Logger.Error("control replica stopped", "drive", current.drive.Path, "error", current.group.Err())
+		a.closeVoter()
+	}
+	storedIndex := slices.IndexFunc(drives, func(drive LocalDrive) bool {
+		_, err := drive.FS.List(voterDirectory)
+		return err == nil
+	})
+	assignedIndex := slices.IndexFunc(drives, func(drive LocalDrive) bool {
+		member := m.GetDriveByUUID(drive.UUID)
+		return member != nil && slices.Contains(m.ControlVoters, clustermap.Member{Node: member.Node, Drive: member.ID})
+	})
+	isRemoved := !slices.Contains(listVoterNodes(m), a.GetNodeID()) && a.settledEpoch.Load() == uint32(m.Epoch)
+	switch {
+	case isRemoved:
+		a.closeVoter()
+		if storedIndex >= 0 {
+			return drives[storedIndex].FS.RemoveAll(voterDirectory)
+		}
+	case a.voter.Load() != nil:
+	case storedIndex >= 0:
+		return a.openVoter(drives[storedIndex], m)
+	case assignedIndex >= 0:
+		return a.openVoter(drives[assignedIndex], m)
+	}
+	return nil
+}
+
+func (a *Agent) openVoter(drive LocalDrive, m *clustermap.Map) error {
+	machine, err := openStateMachine(drive.FS)
+	if err != nil && !errors.Is(err, errFormatVersion) {
+		// An empty replica catches up from the others before it votes.
+		a.config.Logger.Warn("discarding a damaged control replica", "drive", drive.Path, "error", err)
+		if err = drive.FS.RemoveAll(voterDirectory); err == nil {
+			machine, err = openStateMachine(drive.FS)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	opened, started := &voter{drive: drive, machine: machine}, make(chan struct{})
+	defer close(started)
+	opened.group, err = a.services.Replicas.StartGroup(replica.GroupConfig{
+		ID: replica.ControlGroup, Node: a.GetNodeID(), FS: drive.FS, Directory: voterLogDirectory,
+		StateMachine: machine, LogBytes: voterLogBytes,
+		// Only the view that `cluster init` installed has version 0.
+		MayBootstrap: a.view.Load().stamp.Version == 0,
+		GetVoters:    func() []clustermap.NodeID { return a.listDesiredVoters(machine) },
+		Lead: func(ctx context.Context) {
+			<-started
+			a.leadControlGroup(ctx, opened)
+		},
+	})
+	if err == nil {
+		a.voter.Store(opened)
+	}
+	return err
+}
+
+// listDesiredVoters puts the current leader first. Any voter leads equally well,
+// and a transfer would interrupt the commands in progress.
+func (a *Agent) listDesiredVoters(machine *stateMachine) []clustermap.NodeID {
+	m := a.GetMap()
+	if logged := machine.getState().Map; logged != nil && logged.Epoch > m.Epoch {
+		m = logged
+	}
+	nodes := listVoterNodes(m)
+	if index := slices.Index(nodes, a.GetNodeID()); index > 0 && a.coordinator.Load() != nil {
+		nodes[0], nodes[index] = nodes[index], nodes[0]
+	}
+	return nodes
+}
+
+func (a *Agent) closeVoter() {
+	if current := a.voter.Swap(nil); current != nil {
+		if err := current.group.Close(); err != nil {
+			a.config.Logger.Warn("cannot close the control replica", "error", err)
+		}
+	}
+}

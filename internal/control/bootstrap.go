@@ -1,0 +1,115 @@
+package control
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/poolstore/poolstore/internal/clustermap"
+)
+
+const reservationLifetime = 15 * time.Second
+
+// reservation keeps two racing commands from splitting servers between two clusters.
+type reservation struct {
+	mutex     sync.Mutex
+	clusterID string
+	expiry    time.Time
+}
+
+func (r *reservation) reserveFor(clusterID string) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.clusterID != clusterID && time.Now().Before(r.expiry) {
+		return false
+	}
+	r.clusterID, r.expiry = clusterID, time.Now().Add(reservationLifetime)
+	return true
+}
+
+func (a *Agent) reserveServers(ctx context.Context, servers []clustermap.NodeSpec, clusterID string) error {
+	addresses := make([]string, len(servers))
+	for index, server := range servers {
+		addresses[index] = server.Address
+	}
+	_, errs := a.describeServers(ctx, addresses, clusterID)
+	return cmp.Or(errs...)
+}
+
+// createCluster installs the first map on the selected servers, whose voters then
+// form the control group. The request's ID becomes the cluster ID, so a retry is recognized.
+func (a *Agent) createCluster(ctx context.Context, request Request) error {
+	if a.GetNodeID() != 0 {
+		if a.GetMap().ClusterID == request.ID {
+			return nil
+		}
+		return errors.New("the cluster is already initialized; add servers with `poolstore pool add`")
+	}
+	settings := &clustermap.Settings{Revision: 1, Buckets: map[string]*clustermap.Bucket{},
+		Keys: map[string]*clustermap.AccessKey{}, Tiers: map[string]*clustermap.Tier{}}
+	key := clustermap.AccessKey{ID: request.Key.ID, Secret: request.Key.Secret, Permission: clustermap.PermissionAdmin, CreationTime: a.config.Now().UTC()}
+	if err := settings.AddKey(key); err != nil {
+		return err
+	}
+	spec, err := a.selectServers(ctx, request.Pool)
+	if err != nil {
+		return err
+	}
+	// Clients know neither input, so they cannot choose keys that share a slot.
+	hashKey := sha256.Sum256([]byte(request.ID + key.Secret))
+	m, err := clustermap.New(request.ID, binary.LittleEndian.Uint64(hashKey[:]), spec)
+	if err != nil {
+		return err
+	}
+	view, err := (&viewState{}).deriveFromState(&state{Map: m, Settings: settings})
+	if err != nil {
+		return err
+	}
+	if m.GetNodeByName(a.config.Name) == nil {
+		return fmt.Errorf("server %s is not in the first pool; send `cluster init` to a server that is", a.config.Name)
+	}
+	if err := a.reserveServers(ctx, spec.Nodes, m.ClusterID); err != nil {
+		return err
+	}
+	// From here on the caller's cancellation is ignored. The leader delivers the map to a server that misses it.
+	ctx, cancel := context.WithTimeout(a.ctx, reservationLifetime)
+	defer cancel()
+	_, errs := mapConcurrently(m.Nodes, func(node clustermap.Node) (nodeReport, error) {
+		return callNode[nodeReport](ctx, a.config.Transport, node.Address, methodPublish, view.buildPublication(node.ID, stamp{}))
+	})
+	if err := cmp.Or(errs...); err != nil {
+		a.config.Logger.Warn("a server did not receive the first map", "error", err)
+	}
+	return nil
+}
+
+// deliverFirstMap gives the first map to a founding server that missed it. No
+// leader can do so yet, because the control group forms only when all its voters run.
+func (a *Agent) deliverFirstMap(ctx context.Context, address string) error {
+	view := a.view.Load()
+	if !a.hasJoined() || view.stamp.Version != 0 {
+		return nil
+	}
+	for _, node := range view.active.value.Nodes {
+		if node.Address == address {
+			_, err := callNode[nodeReport](ctx, a.config.Transport, address, methodPublish, view.buildPublication(node.ID, stamp{}))
+			return err
+		}
+	}
+	return nil
+}
+
+// buildFirstCommand returns the entry that puts the first map and settings into an empty log.
+func (a *Agent) buildFirstCommand() command {
+	m, settings := a.GetMap(), a.GetSettings()
+	operation := Operation{ID: m.ClusterID, Kind: KindClusterInit, Subject: m.Pools[0].Name, Time: a.config.Now().UTC()}
+	for id := range settings.Keys {
+		operation.Actor = id
+	}
+	return command{Propose: &mapChange{Map: m, Operation: operation}, Activate: true, Settings: settings}
+}

@@ -1,0 +1,142 @@
+package control
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/replica"
+)
+
+// Execute runs an operator's command. A refusal is an Operation, not an error.
+// The error is ErrOutcomeUnknown if the command may have been executed.
+func (a *Agent) Execute(ctx context.Context, request Request) (Operation, error) {
+	if request.ID == "" || len(request.ID) > 64 {
+		return Operation{}, fmt.Errorf("operation_id %q must have 1 to 64 characters", request.ID)
+	}
+	if request.Kind.isBucketChange() {
+		return Operation{}, fmt.Errorf("command %q is unknown", request.Kind)
+	}
+	if request.Kind == KindClusterInit {
+		if err := a.createCluster(ctx, request); err != nil {
+			return Operation{ID: request.ID, Kind: request.Kind, Time: a.config.Now().UTC(), State: OperationRefused, Message: err.Error()}, nil
+		}
+	}
+	return callLeader[Operation](ctx, a, methodExecute, leaderRequest{Request: request})
+}
+
+func (a *Agent) changeBucket(ctx context.Context, kind OperationKind, name string, bucket, expected *clustermap.Bucket) error {
+	request := leaderRequest{Request: Request{ID: NewOperationID(), Kind: kind, Name: name}, Bucket: bucket, ExpectedBucket: expected}
+	_, err := callLeader[Operation](ctx, a, methodExecute, request)
+	if errors.Is(err, ErrOutcomeUnknown) {
+		return fmt.Errorf("%w: %w", ErrUnavailable, err) // S3 clients retry both alike
+	}
+	return err
+}
+
+// CreateBucket creates a bucket, assigning its ID and creation time. Like every
+// bucket change, it returns after every set has applied it.
+func (a *Agent) CreateBucket(ctx context.Context, bucket clustermap.Bucket) error {
+	return a.changeBucket(ctx, kindBucketCreate, bucket.Name, &bucket, nil)
+}
+
+// UpdateBucket changes a bucket atomically. update receives a private copy, and
+// runs again if another change came first. Its error is returned unchanged.
+func (a *Agent) UpdateBucket(ctx context.Context, name string, update func(*clustermap.Bucket) error) error {
+	for {
+		if err := a.Sync(ctx); err != nil {
+			return err
+		}
+		current := a.GetSettings().Buckets[name]
+		if current == nil {
+			return ErrNoSuchBucket
+		}
+		updated, err := cloneBucket(current)
+		if err == nil {
+			err = update(updated)
+		}
+		if err == nil {
+			err = a.changeBucket(ctx, kindBucketUpdate, name, updated, current)
+		}
+		if !errors.Is(err, errBucketChanged) {
+			return err
+		}
+	}
+}
+
+func cloneBucket(bucket *clustermap.Bucket) (*clustermap.Bucket, error) {
+	encoded, err := encodeMessage(bucket)
+	if err != nil {
+		return nil, err
+	}
+	clone := &clustermap.Bucket{}
+	return clone, decodeMessage(encoded, clone)
+}
+
+// DeleteBucket deletes a bucket if it is empty.
+func (a *Agent) DeleteBucket(ctx context.Context, name string) error {
+	return a.changeBucket(ctx, kindBucketDelete, name, nil, nil)
+}
+
+// PlanRun returns what a start request would move, without changing anything.
+func (a *Agent) PlanRun(ctx context.Context, request Request) (RunPlan, error) {
+	return queryLeader[RunPlan](ctx, a, methodPlan, request)
+}
+
+// GetStatus returns the state of every pool, set, node and drive.
+func (a *Agent) GetStatus(ctx context.Context) (ClusterStatus, error) {
+	return queryLeader[ClusterStatus](ctx, a, methodGetStatus, struct{}{})
+}
+
+// ListRuns returns the runs that match query, newest first.
+func (a *Agent) ListRuns(ctx context.Context, query RunQuery) ([]RunStatus, error) {
+	return queryLeader[[]RunStatus](ctx, a, methodListRuns, query)
+}
+
+// ListOperations returns the history, oldest first, or only the operation with a non-empty id.
+func (a *Agent) ListOperations(ctx context.Context, id string) ([]Operation, error) {
+	return queryLeader[[]Operation](ctx, a, methodListOperations, id)
+}
+
+// GetWitnessedCommit returns a log index that set is known to have committed.
+func (a *Agent) GetWitnessedCommit(ctx context.Context, set clustermap.SetID) (uint64, error) {
+	return queryLeader[uint64](ctx, a, methodGetWitnessedCommit, set)
+}
+
+// ListWaitingServers returns the servers that `cluster init` would find from this node.
+func (a *Agent) ListWaitingServers(ctx context.Context) []WaitingServer {
+	servers := []WaitingServer{}
+	for _, server := range a.discoverServers(ctx, nil) {
+		servers = append(servers, WaitingServer{Name: server.Name, Address: server.Address, DriveCount: len(server.Drives)})
+	}
+	return servers
+}
+
+// ForceRecovery makes a group that waits for absent voters after a cold start go on
+// without them. Set zero means the control group. It needs no control leader.
+func (a *Agent) ForceRecovery(ctx context.Context, set clustermap.SetID, actor string) error {
+	if !a.hasJoined() {
+		return ErrNotJoined
+	}
+	m := a.GetMap()
+	members, subject := m.ControlVoters, "control group"
+	if set != 0 {
+		if m.GetSet(set) == nil {
+			return fmt.Errorf("set %d does not exist", set)
+		}
+		members, subject = m.GetSet(set).Members, fmt.Sprintf("set %d", set)
+	}
+	var nodes []clustermap.NodeID
+	for _, member := range members {
+		nodes = append(nodes, member.Node)
+	}
+	a.config.Logger.Warn("operator forced a recovery", "group", subject, "access_key", actor)
+	if err := a.services.Replicas.ForceRecovery(ctx, replica.GroupID(set), nodes); err != nil {
+		return err
+	}
+	if _, err := a.Execute(ctx, Request{ID: NewOperationID(), Kind: kindForcedRecovery, Actor: actor, Name: subject}); err != nil {
+		a.config.Logger.Warn("cannot add the forced recovery to the history", "error", err)
+	}
+	return nil
+}

@@ -1,0 +1,100 @@
+// Package control keeps the cluster map and the settings in a Raft group and
+// brings every node and every erasure set up to date with them.
+//
+// An Agent runs on every node. It stores the node's copy durably, joins the
+// cluster, runs the local replica if the node is a control voter, and forwards
+// commands to the leader. The leader runs the coordinator, which computes every
+// transition and logs its result.
+//
+// Invariants:
+//
+//   - An operator's map change is logged as pending, and activated only after every
+//     member node has fsynced it. Otherwise it is aborted. Nothing routes by, seals
+//     for or walks under a pending map, so an abort has no effect anywhere.
+//   - A slot's new owner acquires it only with the logged output of the old owner's seal.
+//   - A change of ownership begins only when the previous one's handoffs are done.
+//   - A set learns a run's ID only after it has sealed the slots that it loses.
+//   - All progress is in the log, so a new leader continues from any point.
+//   - The data path never waits for this package, except to learn a newer map.
+package control
+
+import (
+	"context"
+	"log/slog"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/drive"
+	"github.com/poolstore/poolstore/internal/replica"
+	"github.com/poolstore/poolstore/internal/rpc"
+)
+
+// Errors of bucket changes and of calls to the control leader.
+var (
+	ErrBucketExists   = rpc.NewError(rpc.MethodBaseControl+0, "bucket already exists")
+	ErrNoSuchBucket   = rpc.NewError(rpc.MethodBaseControl+1, "bucket does not exist")
+	ErrBucketNotEmpty = rpc.NewError(rpc.MethodBaseControl+2, "bucket is not empty")
+	ErrTooManyBuckets = rpc.NewError(rpc.MethodBaseControl+3, "cluster has the maximum number of buckets")
+	// ErrUnavailable means that a request was certainly not executed.
+	ErrUnavailable = rpc.NewError(rpc.MethodBaseControl+4, "control group is unavailable")
+	// ErrOutcomeUnknown means that a change may have been made, or may still be.
+	ErrOutcomeUnknown = rpc.NewError(rpc.MethodBaseControl+5, "outcome is unknown")
+	// ErrNotJoined means that the node is waiting for `cluster init` or `pool add`.
+	ErrNotJoined = rpc.NewError(rpc.MethodBaseControl+6,
+		"this server is not in a cluster; run `poolstore cluster init`, or `poolstore pool add` against a member")
+
+	errNotLeader     = rpc.NewError(rpc.MethodBaseControl+7, "node does not lead the control group")
+	errInterrupted   = rpc.NewError(rpc.MethodBaseControl+8, "control leader changed during the request")
+	errBucketChanged = rpc.NewError(rpc.MethodBaseControl+9, "bucket was changed concurrently")
+)
+
+// LocalDrive is one drive of this node.
+type LocalDrive struct {
+	UUID   string   // random, written at format time; empty if the drive could not be opened
+	Path   string   // as configured
+	FS     drive.FS // the agent keeps its files under control/; unused if Failed
+	Failed bool
+}
+
+// SetClient is what the coordinator needs from the sets. *catalog.Client implements it.
+type SetClient interface {
+	Seal(context.Context, clustermap.SetID, clustermap.Epoch, []clustermap.SlotRange) ([]catalog.Handoff, error)
+	Acquire(context.Context, clustermap.SetID, clustermap.Epoch, []catalog.Handoff) error
+	ApplyEpoch(context.Context, clustermap.SetID, clustermap.Epoch, clustermap.RunID) error
+	ApplySettings(context.Context, clustermap.SetID, *clustermap.Settings) error
+	GetSummary(context.Context, clustermap.SetID) (clustermap.SetSummary, error)
+	GetUsage(context.Context, clustermap.SetID) (clustermap.SetUsage, error)
+	// CheckEmpty returns why the set cannot be retired, or "".
+	CheckEmpty(context.Context, clustermap.SetID) (string, error)
+}
+
+// Services are the parts of a node that exist once it has an identity.
+type Services struct {
+	Replicas *replica.Host
+	Catalog  SetClient
+	// IsBucketEmpty reports whether no set holds a version of the bucket.
+	IsBucketEmpty func(context.Context, clustermap.BucketID) (bool, error)
+	// IsTierInUse reports whether any record refers to an object in the named tier.
+	IsTierInUse func(context.Context, string) (bool, error)
+}
+
+// Config configures an Agent.
+type Config struct {
+	Name      string
+	Address   string   // node-to-node host:port; defaults to the transport's
+	Endpoint  string   // S3 host:port
+	Join      []string // node-to-node addresses of other servers
+	Transport *rpc.Transport
+	// GetDrives returns the node's drives. It must not block.
+	GetDrives func() []LocalDrive
+	// OnJoin runs once, when the node has an identity: in Start if the drives hold
+	// one, otherwise when the node joins. The agent has called
+	// Transport.SetIdentity by then, and GetMap and GetSettings no longer return nil.
+	OnJoin     func(clustermap.NodeID) (Services, error)
+	Now        func() time.Time      // may be nil
+	Logger     *slog.Logger          // may be nil
+	Registerer prometheus.Registerer // may be nil
+}

@@ -1,0 +1,220 @@
+package control
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/replica"
+)
+
+// coordinator runs on the control leader. Commands only log the desired state and
+// wait; one worker per node and one per set make the cluster match that state.
+// A new leader therefore needs no recovery beyond starting the same workers.
+type coordinator struct {
+	agent   *Agent
+	machine *stateMachine
+	group   *replica.Group
+	sets    SetClient
+	logger  *slog.Logger
+	token   string
+	ctx     context.Context // ends with the leadership, or when a proposal's outcome is unknown
+	cancel  context.CancelFunc
+	workers sync.WaitGroup
+
+	mapLock      channelLock // held from reading the map until its successor is decided
+	settingsLock channelLock // likewise for the settings
+	progressLock channelLock // keeps logged reports in the order in which they were observed
+
+	view       atomic.Pointer[viewState] // what every node should hold
+	observed   broadcaster               // the state or an observation has changed
+	nodeWakeup broadcaster
+	setWakeup  broadcaster
+
+	mutex           sync.Mutex
+	nodes           map[clustermap.NodeID]nodeObservation
+	setObservations map[clustermap.SetID]setObservation
+	// An observation that began before its deadline is repeated at once.
+	nodePollTime, setPollTime time.Time
+	movedNodes                map[clustermap.NodeID]syncRequest // nodes whose addresses differ from the map's
+	progress                  progressTracker
+}
+
+// leadControlGroup runs coordinators until the term ends.
+func (a *Agent) leadControlGroup(ctx context.Context, v *voter) {
+	for {
+		c := &coordinator{agent: a, machine: v.machine, group: v.group, sets: a.services.Catalog, logger: a.config.Logger,
+			token: NewOperationID(), mapLock: newChannelLock(), settingsLock: newChannelLock(), progressLock: newChannelLock(),
+			nodes: map[clustermap.NodeID]nodeObservation{}, setObservations: map[clustermap.SetID]setObservation{},
+			movedNodes: map[clustermap.NodeID]syncRequest{}}
+		c.ctx, c.cancel = context.WithCancel(ctx)
+		if err := c.coordinateCluster(); err != nil && !errors.Is(err, errInterrupted) {
+			c.logger.Error("control coordinator stopped", "error", err)
+		}
+		a.coordinator.Store(nil)
+		c.cancel()
+		c.workers.Wait()
+		if !waitForSignal(ctx, nil, 100*time.Millisecond) {
+			return
+		}
+	}
+}
+
+func (c *coordinator) coordinateCluster() error {
+	if err := c.commitCommand(command{TakeOver: true}); err != nil {
+		return err
+	}
+	if c.getState().Map == nil {
+		if err := c.commitCommand(c.agent.buildFirstCommand()); err != nil {
+			return err
+		}
+	}
+	c.logger.Info("leading the control group", "epoch", c.getState().Map.Epoch)
+	c.view.Store(&viewState{})
+	changed := c.machine.changed.getChannel()
+	if err := c.distributeState(); err != nil {
+		return err
+	}
+	// The predecessor's unfinished changes are decided before any new command.
+	c.mapLock.lock()
+	c.settingsLock.lock()
+	c.workers.Go(c.resumePendingChange)
+	c.workers.Go(c.unfreezeAbandonedBuckets)
+	c.workers.Go(c.runMaintenanceLoop)
+	c.workers.Go(c.runProgressLoop)
+	c.agent.coordinator.Store(c)
+	for {
+		select {
+		case <-changed:
+		case <-c.ctx.Done():
+			return nil
+		}
+		changed = c.machine.changed.getChannel()
+		if err := c.distributeState(); err != nil {
+			return err
+		}
+	}
+}
+
+// distributeState wakes the workers after a state change, and starts those of new nodes and sets.
+func (c *coordinator) distributeState() error {
+	s := c.getState()
+	if previous := c.view.Load(); previous.stamp.Version != s.Version {
+		view, err := previous.deriveFromState(s)
+		if err != nil {
+			return err
+		}
+		c.view.Store(view)
+		c.startMissingWorkers(s.Map)
+		c.nodeWakeup.notifyAll()
+	}
+	c.setWakeup.notifyAll()
+	c.observed.notifyAll()
+	return nil
+}
+
+func (c *coordinator) startMissingWorkers(m *clustermap.Map) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	initial := contact{lastSuccess: time.Now(), err: errNotContacted}
+	for _, node := range m.Nodes {
+		if _, exists := c.nodes[node.ID]; !exists {
+			c.nodes[node.ID] = nodeObservation{contact: initial}
+			c.workers.Go(func() { c.runNodeWorker(node.ID) })
+		}
+	}
+	for _, set := range m.ListLiveSets() {
+		if _, exists := c.setObservations[set]; !exists {
+			c.setObservations[set] = setObservation{contact: initial}
+			c.workers.Go(func() { c.runSetWorker(set) })
+		}
+	}
+}
+
+func (c *coordinator) getState() *state { return c.machine.getState() }
+
+func (c *coordinator) getTime() time.Time { return c.agent.config.Now().UTC() }
+
+// commitCommand logs entry and waits until it is applied. If that fails, the entry
+// might still be applied later, so the coordinator ends and its successor fences it.
+func (c *coordinator) commitCommand(entry command) error {
+	entry.Coordinator = c.token
+	encoded, err := encodeMessage(entry)
+	if err != nil {
+		return err
+	}
+	if c.ctx.Err() == nil {
+		if isApplied, err := c.group.Propose(c.ctx, encoded); err == nil && isApplied == true {
+			return nil
+		}
+	}
+	c.cancel()
+	return errInterrupted
+}
+
+// areVotersSettled reports whether the Raft membership equals m's control voters.
+func (c *coordinator) areVotersSettled(m *clustermap.Map) bool {
+	status := c.group.GetStatus()
+	return len(status.Learners) == 0 && slices.Equal(status.Voters, slices.Sorted(slices.Values(listVoterNodes(m))))
+}
+
+var errNotContacted = errors.New("no reply yet")
+
+// contact is the result of the last completed attempt to reach a node or a set.
+type contact struct {
+	startTime   time.Time
+	lastSuccess time.Time // initially, when the worker started
+	err         error
+}
+
+func (c *contact) recordAttempt(startTime time.Time, err error) {
+	if c.startTime, c.err = startTime, err; err == nil {
+		c.lastSuccess = time.Now()
+	}
+}
+
+func (c *contact) isDown() bool { return c.err != nil && !errors.Is(c.err, errNotContacted) }
+
+// isAwaited reports whether a peer that is not known to be down has yet to answer a poll.
+func (c *contact) isAwaited(pollTime time.Time) bool {
+	return c.startTime.Before(pollTime) && !c.isDown()
+}
+
+// refreshObservations polls every node and set and waits briefly for their answers.
+// It returns the times since which a working node and set must have answered.
+// In a large cluster, it reuses recent observations of nodes.
+func (c *coordinator) refreshObservations(ctx context.Context) (nodePollTime, setPollTime time.Time) {
+	const pollTimeout, recoveryTimeout = 1500 * time.Millisecond, 100 * time.Millisecond
+	m := c.getState().Map
+	nodes, sets := m.ListMemberNodes(), m.ListLiveSets()
+	c.mutex.Lock()
+	c.setPollTime = time.Now()
+	if len(nodes) <= 100 || time.Since(c.nodePollTime) > time.Duration(len(nodes))*2*time.Millisecond {
+		c.nodePollTime = c.setPollTime
+		c.nodeWakeup.notifyAll()
+	}
+	nodePollTime, setPollTime = c.nodePollTime, c.setPollTime
+	c.mutex.Unlock()
+	c.setWakeup.notifyAll()
+	waitForAll := func(timeout time.Duration, isAwaited func(*contact, time.Time) bool) {
+		c.observed.waitUntil(ctx, timeout, func() bool {
+			c.mutex.Lock()
+			defer c.mutex.Unlock()
+			return !slices.ContainsFunc(nodes, func(node clustermap.Node) bool {
+				observation := c.nodes[node.ID]
+				return isAwaited(&observation.contact, nodePollTime)
+			}) && !slices.ContainsFunc(sets, func(set clustermap.SetID) bool {
+				observation := c.setObservations[set]
+				return isAwaited(&observation.contact, setPollTime)
+			})
+		})
+	}
+	waitForAll(recoveryTimeout, func(peer *contact, pollTime time.Time) bool { return peer.startTime.Before(pollTime) })
+	waitForAll(pollTimeout, (*contact).isAwaited)
+	return nodePollTime, setPollTime
+}

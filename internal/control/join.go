@@ -1,0 +1,181 @@
+package control
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/rpc"
+)
+
+const (
+	announceInterval     = time.Second
+	announceFanOut       = 3
+	announcementLifetime = 15 * time.Second
+	// discoveryTimeout is how long a command waits for servers that it names or counts.
+	discoveryTimeout = 15 * time.Second
+	describeTimeout  = 3 * time.Second
+)
+
+// waitingList holds the addresses of servers that have announced that they are in
+// no cluster. It is only a hint: each is asked again before it is added.
+type waitingList struct {
+	mutex    sync.Mutex
+	lastSeen map[string]time.Time
+}
+
+func (w *waitingList) addAddress(address string) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.lastSeen == nil {
+		w.lastSeen = map[string]time.Time{}
+	}
+	w.lastSeen[address] = time.Now()
+}
+
+func (w *waitingList) listAddresses() []string {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	maps.DeleteFunc(w.lastSeen, func(_ string, seen time.Time) bool { return time.Since(seen) > announcementLifetime })
+	return slices.Sorted(maps.Keys(w.lastSeen))
+}
+
+// announceUntilJoined announces the node until it joins, and returns false if the
+// agent is closed first. Each round reaches the first few join addresses, where
+// `cluster init` looks, and a few of the others in turn, to find a member.
+func (a *Agent) announceUntilJoined() bool {
+	join, memberAddress := a.config.Join, ""
+	for round, delay := 0, announceInterval/16; !a.hasJoined(); round, delay = round+1, min(2*delay, announceInterval) {
+		targets := []string{memberAddress}
+		if memberAddress == "" {
+			targets = nil
+			for index := range min(announceFanOut, len(join)) {
+				targets = append(targets, join[index], join[(round*announceFanOut+index)%len(join)])
+			}
+			targets = slices.Compact(slices.Sorted(slices.Values(targets)))
+		}
+		ctx, cancel := context.WithTimeout(a.ctx, announceInterval)
+		isMember, errs := mapConcurrently(targets, func(address string) (bool, error) {
+			return callNode[bool](ctx, a.config.Transport, address, methodAnnounce, a.config.Address)
+		})
+		cancel()
+		memberAddress = ""
+		for index, address := range targets {
+			if isMember[index] {
+				memberAddress = address
+			} else if errors.Is(errs[index], rpc.ErrWrongSecret) && round%30 == 0 {
+				a.config.Logger.Error("cannot join: the cluster secrets differ", "peer", address)
+			}
+		}
+		if !waitForSignal(a.ctx, a.joined, delay) {
+			return false
+		}
+	}
+	return true
+}
+
+// handleAnnounce reports whether the announcement reached a control leader. It
+// does not wait for an election, which would delay the caller's own start-up.
+func (a *Agent) handleAnnounce(ctx context.Context, address string) (bool, error) {
+	a.waiting.addAddress(address)
+	leader := a.leaderAddress.Load()
+	if leader == nil {
+		return false, a.deliverFirstMap(ctx, address)
+	}
+	return callNode[bool](ctx, a.config.Transport, *leader, methodRegisterWaiting, address)
+}
+
+func (c *coordinator) handleRegisterWaiting(_ context.Context, address string) (bool, error) {
+	c.agent.waiting.addAddress(address)
+	return true, nil
+}
+
+// handleDescribe describes a waiting server. A non-empty clusterID also reserves it.
+func (a *Agent) handleDescribe(_ context.Context, clusterID string) (clustermap.NodeSpec, error) {
+	spec := clustermap.NodeSpec{Name: a.config.Name, Address: a.config.Address, Endpoint: a.config.Endpoint}
+	if a.GetNodeID() != 0 {
+		return spec, fmt.Errorf("server %s already belongs to a cluster; erase its drives to reuse it", a.config.Name)
+	}
+	if clusterID != "" && !a.reservation.reserveFor(clusterID) {
+		return spec, fmt.Errorf("server %s is being added to another cluster; retry in %s", a.config.Name, reservationLifetime)
+	}
+	for _, report := range a.measureDrives() {
+		if !report.Failed {
+			spec.Drives = append(spec.Drives, report.DriveSpec)
+		}
+	}
+	return spec, nil
+}
+
+func (a *Agent) describeServers(ctx context.Context, addresses []string, reserveFor string) ([]clustermap.NodeSpec, []error) {
+	ctx, cancel := context.WithTimeout(ctx, describeTimeout+time.Duration(len(addresses))*20*time.Millisecond)
+	defer cancel()
+	return mapConcurrently(addresses, func(address string) (clustermap.NodeSpec, error) {
+		return callNode[clustermap.NodeSpec](ctx, a.config.Transport, address, methodDescribe, reserveFor)
+	})
+}
+
+// discoverServers returns the servers that are waiting now, in natural name order.
+func (a *Agent) discoverServers(ctx context.Context, extraAddresses []string) []clustermap.NodeSpec {
+	addresses := slices.Concat(a.waiting.listAddresses(), extraAddresses)
+	if a.GetNodeID() == 0 {
+		listCtx, cancel := context.WithTimeout(ctx, describeTimeout)
+		lists, _ := mapConcurrently(a.config.Join[:min(len(a.config.Join), announceFanOut)], func(address string) ([]string, error) {
+			return callNode[[]string](listCtx, a.config.Transport, address, methodListWaiting, struct{}{})
+		})
+		cancel()
+		addresses = slices.Concat(append(lists, addresses, a.config.Join, []string{a.config.Address})...)
+	}
+	slices.Sort(addresses)
+	servers, _ := a.describeServers(ctx, slices.Compact(addresses), "")
+	servers = slices.DeleteFunc(servers, func(server clustermap.NodeSpec) bool { return server.Name == "" })
+	slices.SortFunc(servers, func(a, b clustermap.NodeSpec) int {
+		return cmp.Or(len(a.Name)-len(b.Name), cmp.Compare(a.Name, b.Name), cmp.Compare(a.Address, b.Address))
+	})
+	return slices.CompactFunc(servers, func(a, b clustermap.NodeSpec) bool { return a.Name == b.Name && a.Address == b.Address })
+}
+
+// selectServers waits for the servers that request names or counts.
+func (a *Agent) selectServers(ctx context.Context, request PoolRequest) (clustermap.PoolSpec, error) {
+	spec := clustermap.PoolSpec{Name: request.Name, SetSize: request.SetSize, Parity: request.Parity}
+	if len(request.Nodes) == 0 && request.NodeCount == 0 {
+		waitForSignal(ctx, nil, announceInterval*3/2) // every running server announces once
+	}
+	addresses := slices.DeleteFunc(slices.Clone(request.Nodes), func(selector string) bool { return !strings.Contains(selector, ":") })
+	for deadline, delay := time.Now().Add(discoveryTimeout), announceInterval/16; ; delay = min(2*delay, announceInterval/2) {
+		var err error
+		spec.Nodes, err = filterServers(a.discoverServers(ctx, addresses), request)
+		if err == nil || time.Now().After(deadline) || !waitForSignal(ctx, nil, delay) {
+			return spec, err
+		}
+	}
+}
+
+func filterServers(servers []clustermap.NodeSpec, request PoolRequest) ([]clustermap.NodeSpec, error) {
+	var selected []clustermap.NodeSpec
+	var names []string
+	missing := slices.Clone(request.Nodes)
+	for _, server := range servers {
+		matches := func(selector string) bool {
+			return strings.EqualFold(selector, server.Name) || selector == server.Address
+		}
+		if len(request.Nodes) == 0 || slices.ContainsFunc(request.Nodes, matches) {
+			selected, names, missing = append(selected, server), append(names, server.Name), slices.DeleteFunc(missing, matches)
+		}
+	}
+	const advice = "check that each server runs with empty drives, this cluster's secret and --join"
+	if len(missing) > 0 {
+		return nil, fmt.Errorf("these servers are not waiting to join: %s; %s", formatList(missing), advice)
+	}
+	if request.NodeCount != 0 && len(selected) != request.NodeCount {
+		return nil, fmt.Errorf("expected %d waiting servers and found %d (%s); %s", request.NodeCount, len(selected), formatList(names), advice)
+	}
+	return selected, nil
+}

@@ -1,0 +1,161 @@
+package control
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/poolstore/poolstore/internal/rpc"
+)
+
+const (
+	// electionTimeout is how long a call waits while no voter leads.
+	electionTimeout    = 10 * time.Second
+	probeTimeout       = time.Second
+	probeInterval      = 500 * time.Millisecond
+	probeRetryInterval = 100 * time.Millisecond
+)
+
+// handleOnLeader registers a method that the coordinator serves, after confirming
+// that it still leads, so that a deposed leader never answers from old state.
+func handleOnLeader[Request, Reply any](a *Agent, method rpc.Method, handler func(*coordinator, context.Context, Request) (Reply, error)) {
+	handleMethod(a.config.Transport, method, func(ctx context.Context, request Request) (reply Reply, err error) {
+		c := a.coordinator.Load()
+		if c == nil {
+			return reply, errNotLeader
+		}
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		defer context.AfterFunc(c.ctx, cancel)()
+		if c.group.ReadBarrier(ctx) != nil || c.getState().Coordinator != c.token {
+			return reply, errNotLeader
+		}
+		if reply, err = handler(c, ctx, request); err != nil && ctx.Err() != nil {
+			err = errInterrupted
+		}
+		return reply, err
+	})
+}
+
+// probeReply is a voter's answer to the question of whether it leads.
+type probeReply struct {
+	IsLeader   bool
+	WaitReason string `json:",omitempty"`
+}
+
+func (a *Agent) handleProbeLeader(context.Context, struct{}) (probeReply, error) {
+	reply := probeReply{IsLeader: a.coordinator.Load() != nil}
+	if current := a.voter.Load(); current != nil {
+		reply.WaitReason = current.group.GetStatus().WaitReason
+	}
+	return reply, nil
+}
+
+// findLeader asks every voter at once and returns the address of the first that leads.
+func (a *Agent) findLeader(ctx context.Context) (string, error) {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	type probeResult struct {
+		probeReply
+		name, address string
+		err           error
+	}
+	m := a.GetMap()
+	results := make(chan probeResult, len(m.ControlVoters))
+	for _, member := range m.ControlVoters {
+		node := m.GetNode(member.Node)
+		go func() {
+			reply, err := callNode[probeReply](ctx, a.config.Transport, node.Address, methodProbeLeader, struct{}{})
+			results <- probeResult{reply, node.Name, node.Address, err}
+		}()
+	}
+	var unreachable []string
+	advice := "an election is in progress"
+	for range m.ControlVoters {
+		switch result := <-results; {
+		case result.IsLeader:
+			a.leaderAddress.Store(&result.address)
+			return result.address, nil
+		case errors.Is(result.err, rpc.ErrEvicted):
+			return "", result.err
+		case result.err != nil:
+			unreachable = append(unreachable, result.name)
+		case result.WaitReason != "":
+			advice = result.WaitReason
+		}
+	}
+	if len(unreachable) > 0 {
+		slices.Sort(unreachable)
+		advice = fmt.Sprintf("%d of its %d voters do not answer (%s); start them", len(unreachable), len(m.ControlVoters), formatList(unreachable))
+	}
+	return "", fmt.Errorf("node %s finds no leader: %s", a.config.Name, advice)
+}
+
+// callLeader sends an idempotent request to the control leader, following leader
+// changes. When it gives up, the error is ErrOutcomeUnknown if a leader may have
+// received the request, and ErrUnavailable otherwise.
+func callLeader[Reply any](ctx context.Context, a *Agent, method rpc.Method, request any) (Reply, error) {
+	return retryOnLeader[Reply](ctx, a, method, request, ErrOutcomeUnknown)
+}
+
+// queryLeader is callLeader for a request that changes nothing.
+func queryLeader[Reply any](ctx context.Context, a *Agent, method rpc.Method, request any) (Reply, error) {
+	return retryOnLeader[Reply](ctx, a, method, request, ErrUnavailable)
+}
+
+func retryOnLeader[Reply any](ctx context.Context, a *Agent, method rpc.Method, request any, errIfDelivered error) (reply Reply, err error) {
+	if !a.hasJoined() {
+		return reply, ErrNotJoined
+	}
+	failure, deadline := ErrUnavailable, time.Now().Add(electionTimeout)
+	var address string
+	if hint := a.leaderAddress.Load(); hint != nil {
+		address = *hint
+	}
+	for {
+		if address == "" {
+			address, err = a.findLeader(ctx)
+		}
+		if address != "" {
+			reply, err = callWhileLeading[Reply](ctx, a, address, method, request)
+			switch {
+			case errors.Is(err, errNotLeader) || errors.Is(err, rpc.ErrNotSent):
+			case errors.Is(err, errInterrupted) || errors.Is(err, rpc.ErrConnectionLost):
+				failure, deadline = errIfDelivered, time.Now().Add(electionTimeout)
+			default:
+				return reply, err
+			}
+			a.leaderAddress.Store(nil)
+		} else {
+			waitForSignal(ctx, a.ctx.Done(), probeRetryInterval)
+		}
+		if address = ""; ctx.Err() != nil || a.ctx.Err() != nil || time.Now().After(deadline) || errors.Is(err, rpc.ErrEvicted) {
+			return reply, fmt.Errorf("%w: %s", failure, err.Error())
+		}
+	}
+}
+
+// callWhileLeading abandons a call when its server ceases to lead. A command may
+// take many seconds, so a fixed timeout could not tell it from a paused leader.
+func callWhileLeading[Reply any](ctx context.Context, a *Agent, address string, method rpc.Method, request any) (Reply, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		defer cancel()
+		for failureCount := 0; failureCount < 3 && waitForSignal(ctx, nil, probeInterval); {
+			switch leader, err := a.findLeader(ctx); {
+			case err != nil:
+				failureCount++
+			case leader != address:
+				return
+			}
+		}
+	}()
+	reply, err := callNode[Reply](ctx, a.config.Transport, address, method, request)
+	if err != nil && ctx.Err() != nil && !errors.Is(err, rpc.ErrNotSent) {
+		err = errInterrupted
+	}
+	return reply, err
+}

@@ -1,0 +1,179 @@
+package control
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/poolstore/poolstore/internal/clustermap"
+)
+
+const (
+	// The leader polls each node once a second, but no more than 50 nodes a second in all.
+	minNodePollInterval = time.Second
+	nodePollSpacing     = 20 * time.Millisecond
+	// pendingRetryInterval applies while a command waits for the node's acknowledgement.
+	pendingRetryInterval = 200 * time.Millisecond
+	// deliveryTimeout is how long a command waits for working nodes to learn its outcome.
+	deliveryTimeout = time.Second
+)
+
+// nodeObservation is what the leader last learned from a node.
+type nodeObservation struct {
+	contact
+	report nodeReport // from the last successful contact
+}
+
+// runNodeWorker publishes every change to one node, and polls its health in between.
+func (c *coordinator) runNodeWorker(id clustermap.NodeID) {
+	var attemptedVersion uint64
+	var attemptTime, dueTime time.Time
+	held := c.view.Load().stamp // a wrong guess costs one round trip; a right one saves sending the map
+	for {
+		wakeup, view := c.nodeWakeup.getChannel(), c.view.Load()
+		m := view.active.value
+		node := m.GetNode(id)
+		if node == nil || node.Evicted {
+			return
+		}
+		c.mutex.Lock()
+		isPollRequested := attemptTime.Before(c.nodePollTime)
+		c.mutex.Unlock()
+		if now := time.Now(); isPollRequested || view.stamp.Version != attemptedVersion || !now.Before(dueTime) {
+			attemptedVersion, attemptTime = view.stamp.Version, now
+			report, err := c.publishToNode(node, view, held)
+			if err == nil {
+				held = report.Stamp
+			}
+			c.recordNodeReport(node, attemptTime, report, err)
+			dueTime = time.Now().Add(max(minNodePollInterval, time.Duration(len(m.Nodes))*nodePollSpacing))
+			if (err != nil || report.Problem != "") && m.IsMember(id) {
+				dueTime = time.Now().Add(minNodePollInterval)
+				if view.stamp.PendingEpoch != 0 {
+					dueTime = time.Now().Add(pendingRetryInterval)
+				}
+			}
+		}
+		if !waitForSignal(c.ctx, wakeup, time.Until(dueTime)) {
+			return
+		}
+	}
+}
+
+func (c *coordinator) buildPublication(view *viewState, recipient clustermap.NodeID, held stamp) *publication {
+	p := view.buildPublication(recipient, held)
+	p.LeaderAddress, p.VotersSettled = c.agent.config.Address, c.areVotersSettled(view.active.value)
+	return p
+}
+
+func (c *coordinator) publishToNode(node *clustermap.Node, view *viewState, held stamp) (nodeReport, error) {
+	ctx, cancel := context.WithTimeout(c.ctx, acknowledgementTimeout)
+	defer cancel()
+	transport := c.agent.config.Transport
+	report, err := callNode[nodeReport](ctx, transport, node.Address, methodPublish, c.buildPublication(view, node.ID, held))
+	if err == nil && report.Stamp.Version < view.stamp.Version {
+		return callNode[nodeReport](ctx, transport, node.Address, methodPublish, c.buildPublication(view, node.ID, report.Stamp))
+	}
+	return report, err
+}
+
+func (c *coordinator) recordNodeReport(node *clustermap.Node, startTime time.Time, report nodeReport, err error) {
+	if c.ctx.Err() != nil {
+		return
+	}
+	c.mutex.Lock()
+	observation := c.nodes[node.ID]
+	wasUp := observation.err == nil
+	if observation.recordAttempt(startTime, err); err == nil {
+		observation.report = report
+	}
+	c.nodes[node.ID] = observation
+	c.mutex.Unlock()
+	if wasUp && err != nil {
+		c.logger.Warn("node does not answer", "peer", node.Name, "error", err)
+	}
+	c.observed.notifyAll()
+}
+
+func (c *coordinator) getNodeObservation(id clustermap.NodeID) nodeObservation {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	observation, exists := c.nodes[id]
+	if !exists {
+		observation.contact = contact{lastSuccess: time.Now(), err: errNotContacted}
+	}
+	return observation
+}
+
+// waitForNodes returns those of nodes for which isDone did not become true in time.
+func (c *coordinator) waitForNodes(nodes []clustermap.Node, timeout time.Duration, isDone func(nodeObservation) bool) []clustermap.Node {
+	c.observed.waitUntil(c.ctx, timeout, func() bool {
+		for len(nodes) > 0 && isDone(c.getNodeObservation(nodes[0].ID)) {
+			nodes = nodes[1:]
+		}
+		return len(nodes) == 0
+	})
+	return slices.DeleteFunc(slices.Clone(nodes), func(node clustermap.Node) bool { return isDone(c.getNodeObservation(node.ID)) })
+}
+
+// waitForDelivery gives the nodes that are up time to receive the current state,
+// so that a client's next request sees a change through any node. Safety never depends on it.
+func (c *coordinator) waitForDelivery(timeout time.Duration) {
+	s := c.getState()
+	c.waitForNodes(s.Map.ListMemberNodes(), timeout, func(observation nodeObservation) bool {
+		return observation.isDown() || observation.report.Stamp.Version >= s.Version
+	})
+}
+
+func (c *coordinator) handleSync(ctx context.Context, request syncRequest) (*publication, error) {
+	version := c.getState().Version
+	if !c.observed.waitUntil(ctx, refreshTimeout, func() bool { return c.view.Load().stamp.Version >= version }) {
+		return nil, errInterrupted
+	}
+	view := c.view.Load()
+	node := view.active.value.GetNode(request.Node)
+	if node == nil {
+		return nil, fmt.Errorf("%w: node %d was removed from the cluster", ErrUnavailable, request.Node)
+	}
+	if node.Address != request.Address || node.Endpoint != request.Endpoint {
+		c.mutex.Lock()
+		c.movedNodes[node.ID] = request
+		c.mutex.Unlock()
+	}
+	return c.buildPublication(view, node.ID, request.Held), nil
+}
+
+// findDriveReport returns the node's last report on drive, or nil if the node did not list it.
+func (o *nodeObservation) findDriveReport(drive *clustermap.Drive) *driveReport {
+	index := slices.IndexFunc(o.report.Drives, func(report driveReport) bool { return report.UUID == drive.UUID })
+	if index < 0 {
+		return nil
+	}
+	return &o.report.Drives[index]
+}
+
+// newHealthCheck returns a predicate for whether a drive of m works and its node is up.
+func (c *coordinator) newHealthCheck(m *clustermap.Map) func(clustermap.Member) bool {
+	return func(member clustermap.Member) bool {
+		drive, observation := m.GetDrive(member.Drive), c.getNodeObservation(member.Node)
+		if drive == nil || observation.err != nil {
+			return false
+		}
+		report := observation.findDriveReport(drive)
+		return report != nil && !report.Failed
+	}
+}
+
+// collectDriveSpace returns the last measurement of every drive that has one.
+func (c *coordinator) collectDriveSpace(m *clustermap.Map) map[clustermap.DriveID]clustermap.DriveSpace {
+	space := make(map[clustermap.DriveID]clustermap.DriveSpace, len(m.Drives))
+	for index := range m.Drives {
+		drive := &m.Drives[index]
+		observation := c.getNodeObservation(drive.Node)
+		if report := observation.findDriveReport(drive); report != nil && !report.Failed {
+			space[drive.ID] = clustermap.DriveSpace{TotalBytes: report.TotalBytes, AvailableBytes: report.AvailableBytes}
+		}
+	}
+	return space
+}

@@ -1,0 +1,129 @@
+package control
+
+import (
+	"crypto/rand"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/poolstore/poolstore/internal/clustermap"
+)
+
+// OperationKind names a command as an operator types it.
+type OperationKind string
+
+// The commands that change the map.
+const (
+	KindClusterInit       OperationKind = "cluster init"
+	KindPoolAdd           OperationKind = "pool add"
+	KindPoolRemove        OperationKind = "pool remove"
+	KindRebalanceStart    OperationKind = "rebalance start"
+	KindRebalanceStop     OperationKind = "rebalance stop"
+	KindDecommissionStart OperationKind = "decommission start"
+	KindDecommissionStop  OperationKind = "decommission stop"
+	KindNodeEvict         OperationKind = "node evict"
+	KindNodeReplace       OperationKind = "node replace"
+	KindDriveReplace      OperationKind = "drive replace"
+)
+
+// The commands that change the settings.
+const (
+	KindKeyCreate     OperationKind = "key create"
+	KindKeyRevoke     OperationKind = "key revoke"
+	KindTierAdd       OperationKind = "tier add"
+	KindTierRemove    OperationKind = "tier remove"
+	KindThrottle      OperationKind = "migration throttle"
+	KindScrubStart    OperationKind = "scrub start"
+	KindLifecycleScan OperationKind = "lifecycle scan"
+	kindBucketCreate  OperationKind = "bucket create"
+	kindBucketUpdate  OperationKind = "bucket update"
+	kindBucketDelete  OperationKind = "bucket delete"
+)
+
+// The map changes that only the cluster itself makes.
+const (
+	kindRunEnd         OperationKind = "run end"
+	kindFullSetHandoff OperationKind = "full set handoff"
+	kindVoterChange    OperationKind = "control voter change"
+	kindAddressChange  OperationKind = "node address change"
+)
+
+// kindForcedRecovery only adds an entry to the history.
+const kindForcedRecovery OperationKind = "cluster recover"
+
+func (k OperationKind) isBucketChange() bool { return strings.HasPrefix(string(k), "bucket ") }
+
+// ClusterActor is the Actor of automatic changes.
+const ClusterActor = "(cluster)"
+
+// PoolRequest describes a pool to create from waiting servers. Zero fields select defaults.
+type PoolRequest struct {
+	Name string `json:"name,omitempty"`
+	// Nodes selects servers by name or node-to-node address. Empty means every waiting server.
+	Nodes []string `json:"nodes,omitempty"`
+	// NodeCount, if positive, is how many servers must be selected.
+	NodeCount int `json:"node_count,omitempty"`
+	SetSize   int `json:"set_size,omitempty"`
+	Parity    int `json:"parity,omitempty"`
+}
+
+// Request is a command with its arguments. Sending the same ID again returns the
+// first outcome instead of executing the command twice.
+type Request struct {
+	ID    string        `json:"operation_id"`
+	Kind  OperationKind `json:"command"`
+	Actor string        `json:"actor,omitempty"` // the access key ID
+	// Name is the pool, node, drive ID, key ID or tier that the command acts on.
+	Name        string               `json:"name,omitempty"`
+	Nodes       []string             `json:"nodes,omitempty"`       // node evict
+	Replacement string               `json:"replacement,omitempty"` // a waiting server, or [NODE:]PATH of a spare drive
+	Pool        PoolRequest          `json:"pool,omitzero"`
+	Key         clustermap.AccessKey `json:"key,omitzero"`
+	Tier        clustermap.Tier      `json:"tier,omitzero"`
+	Throttle    clustermap.Throttle  `json:"throttle,omitzero"`
+}
+
+// leaderRequest extends Request with the arguments that only gateways may send.
+type leaderRequest struct {
+	Request
+	Bucket         *clustermap.Bucket `json:",omitempty"`
+	ExpectedBucket *clustermap.Bucket `json:",omitempty"` // an update applies only to this value
+}
+
+// OperationState is the outcome of a command.
+type OperationState string
+
+// The outcomes. A refused command has changed nothing.
+const (
+	OperationPending OperationState = "pending"
+	OperationApplied OperationState = "applied"
+	OperationRefused OperationState = "refused"
+)
+
+// Operation is the durable record of a command.
+type Operation struct {
+	ID      string           `json:"operation_id"`
+	Kind    OperationKind    `json:"command"`
+	Subject string           `json:"subject,omitempty"`
+	Actor   string           `json:"access_key"`
+	Time    time.Time        `json:"time"`
+	State   OperationState   `json:"outcome"`
+	Message string           `json:"message,omitempty"` // the reason for a refusal, or a note
+	RunID   clustermap.RunID `json:"run_id,omitempty"`
+}
+
+// NewOperationID returns a random operation ID.
+func NewOperationID() string { return strings.ToLower(rand.Text()[:20]) }
+
+// formatList joins items for a message, abbreviating a long list.
+func formatList[T any](items []T) string {
+	const limit = 20
+	texts := make([]string, 0, limit+1)
+	for _, item := range items[:min(len(items), limit)] {
+		texts = append(texts, fmt.Sprint(item))
+	}
+	if len(items) > limit {
+		texts = append(texts, fmt.Sprintf("and %d more", len(items)-limit))
+	}
+	return strings.Join(texts, ", ")
+}

@@ -1,0 +1,122 @@
+package control
+
+import (
+	"errors"
+
+	"github.com/poolstore/poolstore/internal/clustermap"
+)
+
+// stamp identifies what a node holds. Epochs and revisions are never reused, so
+// equal numbers mean equal content.
+type stamp struct {
+	Version          uint64
+	MapEpoch         clustermap.Epoch
+	PendingEpoch     clustermap.Epoch // zero if no map is undecided
+	SettingsRevision uint64
+}
+
+// publication carries the control group's state to one node, and is also that
+// node's disk format. On the wire, the documents that the node holds are omitted.
+type publication struct {
+	ClusterID string
+	Recipient clustermap.NodeID
+	Stamp     stamp
+	Map       []byte `json:",omitempty"`
+	Pending   []byte `json:",omitempty"`
+	Settings  []byte `json:",omitempty"`
+	// LeaderAddress is the sender's address, if the sender leads the control group.
+	LeaderAddress string `json:",omitempty"`
+	// VotersSettled is set if the control group consists of exactly the map's
+	// ControlVoters, so any other node may delete its replica.
+	VotersSettled bool `json:",omitempty"`
+}
+
+// document is a value with its encoding, which is computed once however many nodes receive it.
+type document[T any] struct {
+	value   *T
+	encoded []byte
+}
+
+// viewState is one immutable version of what nodes hold.
+type viewState struct {
+	stamp           stamp
+	active, pending document[clustermap.Map]
+	settings        document[clustermap.Settings]
+}
+
+// errDocumentMissing means that the sender assumed a document that the node does not hold.
+var errDocumentMissing = errors.New("publication omits a document that the node does not hold")
+
+func (v *viewState) findMap(epoch clustermap.Epoch) document[clustermap.Map] {
+	switch epoch {
+	case v.stamp.MapEpoch:
+		return v.active
+	case v.stamp.PendingEpoch:
+		return v.pending
+	}
+	return document[clustermap.Map]{}
+}
+
+func (v *viewState) findSettings(revision uint64) document[clustermap.Settings] {
+	if revision == v.stamp.SettingsRevision {
+		return v.settings
+	}
+	return document[clustermap.Settings]{}
+}
+
+// deriveFromState returns the view of s, reusing the receiver's encodings.
+func (v *viewState) deriveFromState(s *state) (*viewState, error) {
+	next := &viewState{stamp: stamp{Version: s.Version, MapEpoch: s.Map.Epoch, SettingsRevision: s.Settings.Revision},
+		active: v.findMap(s.Map.Epoch), settings: v.findSettings(s.Settings.Revision)}
+	err := errors.Join(next.active.fillFromValue(s.Map), next.settings.fillFromValue(s.Settings))
+	if s.Pending != nil {
+		next.stamp.PendingEpoch, next.pending = s.Pending.Map.Epoch, v.findMap(s.Pending.Map.Epoch)
+		err = errors.Join(err, next.pending.fillFromValue(s.Pending.Map))
+	}
+	return next, err
+}
+
+// deriveFromPublication returns the view that p describes, taking omitted documents from the receiver.
+func (v *viewState) deriveFromPublication(p *publication) (*viewState, error) {
+	next := &viewState{stamp: p.Stamp, active: v.findMap(p.Stamp.MapEpoch), settings: v.findSettings(p.Stamp.SettingsRevision)}
+	err := errors.Join(next.active.fillFromEncoding(p.Map), next.settings.fillFromEncoding(p.Settings))
+	if p.Stamp.PendingEpoch != 0 {
+		next.pending = v.findMap(p.Stamp.PendingEpoch)
+		err = errors.Join(err, next.pending.fillFromEncoding(p.Pending))
+	}
+	return next, err
+}
+
+func (d *document[T]) fillFromValue(value *T) (err error) {
+	if d.value == nil {
+		d.value = value
+		d.encoded, err = encodeDocument(value)
+	}
+	return err
+}
+
+func (d *document[T]) fillFromEncoding(encoded []byte) error {
+	if d.value != nil {
+		return nil
+	}
+	if encoded == nil {
+		return errDocumentMissing
+	}
+	d.value, d.encoded = new(T), encoded
+	return decodeDocument(encoded, d.value)
+}
+
+// buildPublication returns the view for a recipient that holds held.
+func (v *viewState) buildPublication(recipient clustermap.NodeID, held stamp) *publication {
+	p := &publication{ClusterID: v.active.value.ClusterID, Recipient: recipient, Stamp: v.stamp}
+	if v.stamp.MapEpoch != held.MapEpoch && v.stamp.MapEpoch != held.PendingEpoch {
+		p.Map = v.active.encoded
+	}
+	if v.stamp.PendingEpoch != held.PendingEpoch {
+		p.Pending = v.pending.encoded
+	}
+	if v.stamp.SettingsRevision != held.SettingsRevision {
+		p.Settings = v.settings.encoded
+	}
+	return p
+}

@@ -1,0 +1,218 @@
+package control
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"reflect"
+	"time"
+
+	"github.com/poolstore/poolstore/internal/clustermap"
+)
+
+const (
+	// MaxBuckets is the largest number of buckets in a cluster.
+	MaxBuckets = 10000
+	// maxSettingsBytes keeps one revision within one log entry.
+	maxSettingsBytes = 8 << 20
+	emptinessTimeout = 20 * time.Second
+)
+
+// executeSettingsChange logs a change unless an earlier attempt has, and waits until
+// it is in effect. A refused bucket change is an error and is not recorded.
+func (c *coordinator) executeSettingsChange(ctx context.Context, request leaderRequest, operation Operation) (Operation, error) {
+	if err := c.decideSettingsChange(ctx, request, operation); err != nil {
+		return Operation{}, err
+	}
+	operation, _ = c.getState().findOperation(request.ID)
+	if operation.State == OperationRefused {
+		return operation, nil
+	}
+	// The owner's copy decides about buckets and revoked keys, so these need every set.
+	if err := c.waitForSettings(request.Kind.isBucketChange() || request.Kind == KindKeyRevoke); err != nil {
+		return Operation{}, err
+	}
+	c.waitForDelivery(deliveryTimeout)
+	return operation, nil
+}
+
+func (c *coordinator) waitForSettings(needsEverySet bool) error {
+	revision := c.getState().Settings.Revision
+	lagging, err := c.waitForSets(func(_ clustermap.SetID, observation setObservation) bool {
+		return observation.summary.SettingsRevision >= revision || !needsEverySet && observation.isDown()
+	})
+	if err == nil && needsEverySet && len(lagging) > 0 {
+		return fmt.Errorf("%w: the change is logged but not yet applied in %s", ErrOutcomeUnknown, c.describeSets(c.getState().Map, lagging))
+	}
+	return err
+}
+
+func (c *coordinator) decideSettingsChange(ctx context.Context, request leaderRequest, operation Operation) error {
+	c.settingsLock.lock()
+	defer c.settingsLock.unlock()
+	if ctx.Err() != nil {
+		return errInterrupted
+	}
+	if previous, exists := c.getState().findOperation(request.ID); exists {
+		return checkSameCommand(previous, request.Kind)
+	}
+	operation.State = OperationApplied
+	if request.Kind == kindBucketDelete {
+		return c.deleteBucket(request.Name, operation)
+	}
+	next := c.getState().Settings.Derive()
+	err := c.modifySettings(ctx, next, request, &operation)
+	if err == nil {
+		err = checkSettingsSize(next)
+	}
+	switch {
+	case err == nil:
+		return c.commitCommand(command{Settings: next, Operation: &operation})
+	case request.Kind.isBucketChange():
+		return err
+	}
+	return c.commitCommand(command{Operation: c.refuseOperation(operation, err)})
+}
+
+func checkSettingsSize(settings *clustermap.Settings) error {
+	encoded, err := encodeMessage(settings)
+	if err == nil && len(encoded) > maxSettingsBytes {
+		return fmt.Errorf("%w: the settings of all buckets, keys and tiers would exceed %d MiB", ErrTooManyBuckets, maxSettingsBytes>>20)
+	}
+	return err
+}
+
+func (c *coordinator) modifySettings(ctx context.Context, settings *clustermap.Settings, request leaderRequest, operation *Operation) error {
+	switch request.Kind {
+	case kindBucketCreate:
+		return c.createBucket(settings, *request.Bucket)
+	case kindBucketUpdate:
+		return updateBucket(settings, request)
+	case KindKeyCreate:
+		operation.Subject, request.Key.CreationTime = request.Key.ID, operation.Time
+		return settings.AddKey(request.Key)
+	case KindKeyRevoke:
+		return settings.RevokeKey(request.Name)
+	case KindTierAdd:
+		operation.Subject = clustermap.NormalizeTierName(request.Tier.Name)
+		return settings.AddTier(request.Tier)
+	case KindTierRemove:
+		operation.Subject = clustermap.NormalizeTierName(request.Name)
+		if err := settings.RemoveTier(operation.Subject); err != nil {
+			return err
+		}
+		return c.checkTierUnused(ctx, operation.Subject)
+	case KindThrottle:
+		if request.Throttle.BytesPerSecond < 0 {
+			return fmt.Errorf("throttle rate %d must be positive", request.Throttle.BytesPerSecond)
+		}
+		operation.Subject, settings.Throttle = request.Throttle.String(), request.Throttle
+	case KindScrubStart:
+		settings.ScrubGeneration++
+	case KindLifecycleScan:
+		settings.LifecycleScanGeneration++
+	default:
+		return fmt.Errorf("command %q is unknown", request.Kind)
+	}
+	return nil
+}
+
+func (c *coordinator) checkTierUnused(ctx context.Context, name string) error {
+	isInUse, err := c.agent.services.IsTierInUse(ctx, name)
+	if err != nil {
+		return fmt.Errorf("cannot check whether tier %s holds versions: %w", name, err)
+	}
+	if isInUse {
+		return fmt.Errorf("tier %s still holds versions or has remote deletes pending; delete those versions first", name)
+	}
+	return nil
+}
+
+func (c *coordinator) createBucket(settings *clustermap.Settings, bucket clustermap.Bucket) error {
+	if settings.Buckets[bucket.Name] != nil {
+		return ErrBucketExists
+	}
+	if len(settings.Buckets) >= MaxBuckets {
+		return ErrTooManyBuckets
+	}
+	bucket.ID, bucket.CreationTime, bucket.Frozen = c.getState().LastBucketID+1, c.getTime(), false
+	settings.Buckets[bucket.Name] = &bucket
+	return nil
+}
+
+func updateBucket(settings *clustermap.Settings, request leaderRequest) error {
+	current := settings.Buckets[request.Name]
+	if current == nil {
+		return ErrNoSuchBucket
+	}
+	if !reflect.DeepEqual(current, request.ExpectedBucket) { // both were decoded from JSON
+		return errBucketChanged
+	}
+	updated := *request.Bucket
+	updated.ID, updated.Name, updated.CreationTime, updated.Frozen = current.ID, current.Name, current.CreationTime, false
+	settings.Buckets[request.Name] = &updated
+	return nil
+}
+
+// deleteBucket freezes the bucket in every set, so that no write can follow the
+// emptiness check, and then deletes or unfreezes it. The first check spares a
+// bucket that is in use from the freeze. The caller holds settingsLock.
+func (c *coordinator) deleteBucket(name string, operation Operation) error {
+	bucket := c.getState().Settings.Buckets[name]
+	if bucket == nil {
+		return ErrNoSuchBucket
+	}
+	if err := c.waitForSettings(true); err != nil {
+		return fmt.Errorf("%w: %s", ErrUnavailable, err.Error())
+	}
+	if err := c.checkBucketEmpty(bucket.ID); err != nil {
+		return err
+	}
+	frozen := c.getState().Settings.Derive()
+	frozen.SetBucketFrozen(name, true)
+	if err := c.commitCommand(command{Settings: frozen}); err != nil {
+		return err
+	}
+	err := c.waitForSettings(true)
+	if err == nil {
+		err = c.checkBucketEmpty(bucket.ID)
+	}
+	next := frozen.Derive()
+	if err == nil {
+		delete(next.Buckets, name)
+		return c.commitCommand(command{Settings: next, Operation: &operation})
+	}
+	next.SetBucketFrozen(name, false)
+	if err := c.commitCommand(command{Settings: next}); err != nil {
+		return err
+	}
+	return errors.Join(err, c.waitForSettings(false))
+}
+
+func (c *coordinator) checkBucketEmpty(bucket clustermap.BucketID) error {
+	ctx, cancel := context.WithTimeout(c.ctx, emptinessTimeout)
+	defer cancel()
+	isEmpty, err := c.agent.services.IsBucketEmpty(ctx, bucket)
+	if err != nil {
+		return fmt.Errorf("%w: cannot check whether the bucket is empty: %s", ErrUnavailable, err.Error())
+	}
+	if !isEmpty {
+		return ErrBucketNotEmpty
+	}
+	return nil
+}
+
+// unfreezeAbandonedBuckets undoes a freeze that the previous leader left, and releases settingsLock.
+func (c *coordinator) unfreezeAbandonedBuckets() {
+	defer c.settingsLock.unlock()
+	next, isChanged := c.getState().Settings.Derive(), false
+	for name, bucket := range next.Buckets {
+		if bucket.Frozen {
+			next.SetBucketFrozen(name, false)
+			isChanged = true
+		}
+	}
+	if isChanged {
+		c.logBackgroundError("unfreeze buckets", c.commitCommand(command{Settings: next}))
+	}
+}

@@ -1,0 +1,161 @@
+package control
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/poolstore/poolstore/internal/clustermap"
+)
+
+// Retention limits of the replicated state. The oldest entries are dropped first.
+const (
+	maxOperations = 2000
+	maxRuns       = 500
+)
+
+// state is the control group's replicated state. A published value is immutable:
+// applying a command copies whatever it changes.
+type state struct {
+	// Coordinator is the token of the only coordinator whose commands are applied.
+	// The coordinator computes every transition from the state that it has read, so
+	// a command of a deposed one must have no effect.
+	Coordinator string
+	// Version increases whenever Map, Pending or Settings changes.
+	Version      uint64
+	Map          *clustermap.Map
+	Pending      *mapChange       // logged, and neither activated nor aborted
+	LastEpoch    clustermap.Epoch // includes aborted epochs, which are never reused
+	Handoffs     []handoff        // unfinished
+	Settings     *clustermap.Settings
+	LastBucketID clustermap.BucketID
+	Operations   []Operation // operator commands and automatic changes
+	// BucketOperations only deduplicates retries. It is separate so that S3
+	// traffic cannot push operator commands out of the history.
+	BucketOperations []Operation
+	Runs             []RunRecord
+	// WitnessedCommits is a log index that each set is known to have committed.
+	WitnessedCommits map[clustermap.SetID]uint64
+}
+
+// mapChange is a new map with everything that its activation records, so that a
+// new leader can decide a change that its predecessor logged.
+type mapChange struct {
+	Map       *clustermap.Map
+	Operation Operation
+	Run       *RunRecord `json:",omitempty"` // the run that starts
+	RunEnd    *runEnd    `json:",omitempty"`
+}
+
+// command is one log entry. Every field that is set is applied, atomically.
+type command struct {
+	Coordinator string
+	TakeOver    bool                                       `json:",omitempty"`
+	Propose     *mapChange                                 `json:",omitempty"`
+	Activate    bool                                       `json:",omitempty"`
+	Abort       bool                                       `json:",omitempty"`
+	Sealed      *sealOutcome                               `json:",omitempty"`
+	Acquired    *acquireOutcome                            `json:",omitempty"`
+	Settings    *clustermap.Settings                       `json:",omitempty"`
+	Operation   *Operation                                 `json:",omitempty"`
+	Progress    map[clustermap.SetID]clustermap.WalkReport `json:",omitempty"`
+	Commits     map[clustermap.SetID]uint64                `json:",omitempty"`
+}
+
+// applyCommand returns the state after c, and false if c's coordinator is deposed.
+func (s *state) applyCommand(c *command) (*state, bool) {
+	if !c.TakeOver && c.Coordinator != s.Coordinator {
+		return s, false
+	}
+	next := *s
+	next.Coordinator = c.Coordinator
+	if c.Propose != nil {
+		next.Pending, next.LastEpoch = c.Propose, c.Propose.Map.Epoch
+		next.recordOperation(c.Propose.Operation)
+	}
+	if c.Activate {
+		next.activatePending()
+	}
+	if c.Abort {
+		next.Pending = nil
+	}
+	if c.Settings != nil {
+		next.Settings = c.Settings
+		for _, bucket := range c.Settings.Buckets {
+			next.LastBucketID = max(next.LastBucketID, bucket.ID)
+		}
+	}
+	if next.Map != s.Map || next.Pending != s.Pending || next.Settings != s.Settings {
+		next.Version++
+	}
+	if c.Sealed != nil {
+		next.Handoffs = c.Sealed.applyTo(next.Handoffs)
+	}
+	if c.Acquired != nil {
+		next.Handoffs = c.Acquired.applyTo(next.Handoffs)
+	}
+	if c.Operation != nil {
+		next.recordOperation(*c.Operation)
+	}
+	if c.Progress != nil {
+		next.updateLastRun(func(run *RunRecord) { run.mergeReports(c.Progress) })
+	}
+	if c.Commits != nil {
+		next.WitnessedCommits = maps.Clone(c.Commits)
+	}
+	return &next, true
+}
+
+func (s *state) activatePending() {
+	change := s.Pending
+	s.Handoffs = slices.Concat(s.Handoffs, listHandoffs(s.Map, change.Map))
+	s.Map, s.Pending = change.Map, nil
+	if end := change.RunEnd; end != nil {
+		s.updateLastRun(func(run *RunRecord) {
+			run.State, run.Message, run.EndTime, run.EndedBy = end.State, end.Message, change.Operation.Time, change.Operation.Actor
+		})
+	}
+	if change.Run != nil {
+		s.updateLastRun(func(run *RunRecord) { run.Reports = nil })
+		s.Runs = appendBounded(s.Runs, *change.Run, maxRuns)
+	}
+	operation := change.Operation
+	operation.State = OperationApplied
+	s.recordOperation(operation)
+}
+
+func (s *state) updateLastRun(update func(*RunRecord)) {
+	if len(s.Runs) > 0 {
+		s.Runs = slices.Clone(s.Runs)
+		update(&s.Runs[len(s.Runs)-1])
+	}
+}
+
+func (s *state) getLastRun() *RunRecord {
+	if len(s.Runs) == 0 {
+		return nil
+	}
+	return &s.Runs[len(s.Runs)-1]
+}
+
+func (s *state) recordOperation(operation Operation) {
+	list := &s.Operations
+	if operation.Kind.isBucketChange() {
+		list = &s.BucketOperations
+	}
+	others := slices.DeleteFunc(slices.Clone(*list), func(other Operation) bool { return other.ID == operation.ID })
+	*list = appendBounded(others, operation, maxOperations)
+}
+
+func (s *state) findOperation(id string) (Operation, bool) {
+	for _, list := range [][]Operation{s.Operations, s.BucketOperations} {
+		if index := slices.IndexFunc(list, func(operation Operation) bool { return operation.ID == id }); index >= 0 {
+			return list[index], true
+		}
+	}
+	return Operation{}, false
+}
+
+// appendBounded returns a new slice of the last limit items of list and item.
+func appendBounded[T any](list []T, item T, limit int) []T {
+	return slices.Concat(list[max(0, len(list)+1-limit):], []T{item})
+}

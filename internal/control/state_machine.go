@@ -1,0 +1,106 @@
+package control
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"sync/atomic"
+
+	"github.com/poolstore/poolstore/internal/drive"
+	"github.com/poolstore/poolstore/internal/replica"
+)
+
+const (
+	voterDirectory    = "control/voter"
+	voterLogDirectory = "control/voter/log"
+	voterStateFile    = "control/voter/state"
+)
+
+// checkpoint is the state at one log index: the unit of flushes and snapshots.
+type checkpoint struct {
+	AppliedIndex uint64
+	State        *state
+}
+
+// WriteTo implements replica.Snapshot.
+func (c *checkpoint) WriteTo(writer io.Writer) (int64, error) {
+	encoded, err := encodeDocument(c)
+	if err != nil {
+		return 0, err
+	}
+	byteCount, err := writer.Write(encoded)
+	return int64(byteCount), err
+}
+
+// Close implements replica.Snapshot.
+func (*checkpoint) Close() error { return nil }
+
+// stateMachine keeps the whole state in memory and flushes it as one file.
+type stateMachine struct {
+	fs       drive.FS
+	current  atomic.Pointer[checkpoint]
+	changed  broadcaster
+	fileLock channelLock // Flush may run concurrently with Restore
+}
+
+func openStateMachine(filesystem drive.FS) (*stateMachine, error) {
+	loaded := &checkpoint{State: &state{}}
+	if err := readDocumentFile(filesystem, voterStateFile, loaded); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	machine := &stateMachine{fs: filesystem, fileLock: newChannelLock()}
+	machine.current.Store(loaded)
+	return machine, nil
+}
+
+func (m *stateMachine) getState() *state { return m.current.Load().State }
+
+// Apply implements replica.StateMachine. A command's result is whether it was applied.
+func (m *stateMachine) Apply(commands []replica.Command, lastIndex uint64) error {
+	next := m.getState()
+	for index := range commands {
+		var decoded command
+		if err := decodeMessage(commands[index].Data, &decoded); err != nil {
+			return fmt.Errorf("decode control log entry %d: %w", commands[index].Index, err)
+		}
+		next, commands[index].Result = next.applyCommand(&decoded)
+	}
+	m.current.Store(&checkpoint{AppliedIndex: lastIndex, State: next})
+	m.changed.notifyAll()
+	return nil
+}
+
+// GetAppliedIndex implements replica.StateMachine.
+func (m *stateMachine) GetAppliedIndex() uint64 { return m.current.Load().AppliedIndex }
+
+// Flush implements replica.StateMachine.
+func (m *stateMachine) Flush() (uint64, error) {
+	m.fileLock.lock()
+	defer m.fileLock.unlock()
+	current := m.current.Load()
+	return current.AppliedIndex, writeDocumentFile(m.fs, voterStateFile, current)
+}
+
+// OpenSnapshot implements replica.StateMachine.
+func (m *stateMachine) OpenSnapshot() (replica.Snapshot, error) { return m.current.Load(), nil }
+
+// Restore implements replica.StateMachine.
+func (m *stateMachine) Restore(stream io.Reader) error {
+	encoded, err := io.ReadAll(stream)
+	if err != nil {
+		return err
+	}
+	restored := &checkpoint{}
+	if err := decodeDocument(encoded, restored); err != nil {
+		return fmt.Errorf("decode control snapshot: %w", err)
+	}
+	m.fileLock.lock()
+	defer m.fileLock.unlock()
+	if err := writeDocumentFile(m.fs, voterStateFile, restored); err != nil {
+		return err
+	}
+	m.current.Store(restored)
+	m.changed.notifyAll()
+	return nil
+}
