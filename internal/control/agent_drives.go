@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/drive"
 )
 
 // nodeStateFile holds a complete publication. Every drive has a copy, so the node
@@ -21,18 +22,19 @@ type driveReport struct {
 	clustermap.DriveSpec
 	AvailableBytes int64
 	Failed         bool `json:",omitempty"`
+	Recovering     bool `json:",omitempty"`
 }
 
 func (a *Agent) listWorkingDrives() []LocalDrive {
-	return slices.DeleteFunc(slices.Clone(a.config.GetDrives()), func(drive LocalDrive) bool { return drive.Failed })
+	return slices.DeleteFunc(slices.Clone(a.config.GetDrives()), func(local LocalDrive) bool { return local.Failed })
 }
 
 func (a *Agent) measureDrives() []driveReport {
 	var reports []driveReport
-	for _, drive := range a.config.GetDrives() {
-		report := driveReport{DriveSpec: clustermap.DriveSpec{UUID: drive.UUID, Path: drive.Path}, Failed: drive.Failed}
-		if !drive.Failed {
-			usage, err := drive.FS.GetUsage()
+	for _, local := range a.config.GetDrives() {
+		report := driveReport{DriveSpec: clustermap.DriveSpec{UUID: local.UUID, Path: local.Path}, Failed: local.Failed, Recovering: local.Recovering}
+		if !local.Failed {
+			usage, err := local.FS.GetUsage()
 			report.TotalBytes, report.AvailableBytes, report.FilesystemID = usage.TotalBytes, usage.AvailableBytes, usage.FilesystemID
 			report.Failed = err != nil
 		}
@@ -45,19 +47,19 @@ func (a *Agent) measureDrives() []driveReport {
 func (a *Agent) loadPublication() (*publication, error) {
 	var newest *publication
 	var newestPath string
-	for _, drive := range a.listWorkingDrives() {
+	for _, local := range a.listWorkingDrives() {
 		stored := &publication{}
-		switch err := readDocumentFile(drive.FS, nodeStateFile, stored); {
+		switch err := readDocumentFile(local.FS, nodeStateFile, stored); {
 		case errors.Is(err, fs.ErrNotExist):
-		case errors.Is(err, errFormatVersion):
-			return nil, fmt.Errorf("drive %s: %w", drive.Path, err)
+		case errors.Is(err, drive.ErrUnknownVersion):
+			return nil, fmt.Errorf("drive %s: %w", local.Path, err)
 		case err != nil:
-			a.config.Logger.Warn("ignoring a damaged copy of the cluster map", "drive", drive.Path, "error", err)
+			a.config.Logger.Warn("ignoring a damaged copy of the cluster map", "drive", local.Path, "error", err)
 		case newest != nil && (stored.ClusterID != newest.ClusterID || stored.Recipient != newest.Recipient):
 			return nil, fmt.Errorf("drive %s belongs to node %d of cluster %s, but drive %s belongs to node %d of cluster %s; remove or erase the one that does not belong here",
-				drive.Path, stored.Recipient, stored.ClusterID, newestPath, newest.Recipient, newest.ClusterID)
+				local.Path, stored.Recipient, stored.ClusterID, newestPath, newest.Recipient, newest.ClusterID)
 		case newest == nil || stored.Stamp.Version > newest.Stamp.Version:
-			newest, newestPath = stored, drive.Path
+			newest, newestPath = stored, local.Path
 		}
 	}
 	return newest, nil
@@ -67,7 +69,7 @@ func (a *Agent) loadPublication() (*publication, error) {
 // does. The caller holds adoptLock.
 func (a *Agent) persistView(id clustermap.NodeID) error {
 	view, drives := a.view.Load(), a.listWorkingDrives()
-	isNewDrive := func(drive LocalDrive) bool { return !slices.Contains(a.persistedDrives, drive.UUID) }
+	isNewDrive := func(local LocalDrive) bool { return !slices.Contains(a.persistedDrives, local.UUID) }
 	if view.stamp.Version == a.persistedVersion && a.persistedDrives != nil && !slices.ContainsFunc(drives, isNewDrive) {
 		return nil
 	}
@@ -75,8 +77,8 @@ func (a *Agent) persistView(id clustermap.NodeID) error {
 	if err != nil {
 		return err
 	}
-	uuids, errs := mapConcurrently(drives, func(drive LocalDrive) (string, error) {
-		return drive.UUID, writeFile(drive.FS, nodeStateFile, encoded)
+	uuids, errs := mapConcurrently(drives, func(local LocalDrive) (string, error) {
+		return local.UUID, drive.WriteFile(local.FS, nodeStateFile, formatVersion, encoded)
 	})
 	if !slices.Contains(errs, nil) {
 		return fmt.Errorf("%w: %w", errNotPersisted, cmp.Or(cmp.Or(errs...), errors.New("every drive has failed")))

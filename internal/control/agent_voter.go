@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/drive"
 	"github.com/poolstore/poolstore/internal/replica"
 )
 
@@ -60,12 +61,12 @@ func (a *Agent) reconcileVoter() error {
 		a.config.Logger.Error("control replica stopped", "drive", current.drive.Path, "error", current.group.Err())
 		a.closeVoter()
 	}
-	storedIndex := slices.IndexFunc(drives, func(drive LocalDrive) bool {
-		_, err := drive.FS.List(voterDirectory)
+	storedIndex := slices.IndexFunc(drives, func(local LocalDrive) bool {
+		_, err := local.FS.List(voterDirectory)
 		return err == nil
 	})
-	assignedIndex := slices.IndexFunc(drives, func(drive LocalDrive) bool {
-		member := m.GetDriveByUUID(drive.UUID)
+	assignedIndex := slices.IndexFunc(drives, func(local LocalDrive) bool {
+		member := m.GetDriveByUUID(local.UUID)
 		return member != nil && slices.Contains(m.ControlVoters, clustermap.Member{Node: member.Node, Drive: member.ID})
 	})
 	isRemoved := !slices.Contains(listVoterNodes(m), a.GetNodeID()) && a.settledEpoch.Load() == uint32(m.Epoch)
@@ -77,29 +78,29 @@ func (a *Agent) reconcileVoter() error {
 		}
 	case a.voter.Load() != nil:
 	case storedIndex >= 0:
-		return a.openVoter(drives[storedIndex], m)
+		return a.openVoter(drives[storedIndex])
 	case assignedIndex >= 0:
-		return a.openVoter(drives[assignedIndex], m)
+		return a.openVoter(drives[assignedIndex])
 	}
 	return nil
 }
 
-func (a *Agent) openVoter(drive LocalDrive, m *clustermap.Map) error {
-	machine, err := openStateMachine(drive.FS)
-	if err != nil && !errors.Is(err, errFormatVersion) {
+func (a *Agent) openVoter(local LocalDrive) error {
+	machine, err := openStateMachine(local.FS)
+	if errors.Is(err, drive.ErrCorrupt) {
 		// An empty replica catches up from the others before it votes.
-		a.config.Logger.Warn("discarding a damaged control replica", "drive", drive.Path, "error", err)
-		if err = drive.FS.RemoveAll(voterDirectory); err == nil {
-			machine, err = openStateMachine(drive.FS)
+		a.config.Logger.Warn("discarding a damaged control replica", "drive", local.Path, "error", err)
+		if err = local.FS.RemoveAll(voterDirectory); err == nil {
+			machine, err = openStateMachine(local.FS)
 		}
 	}
 	if err != nil {
 		return err
 	}
-	opened, started := &voter{drive: drive, machine: machine}, make(chan struct{})
+	opened, started := &voter{drive: local, machine: machine}, make(chan struct{})
 	defer close(started)
 	opened.group, err = a.services.Replicas.StartGroup(replica.GroupConfig{
-		ID: replica.ControlGroup, Node: a.GetNodeID(), FS: drive.FS, Directory: voterLogDirectory,
+		ID: replica.ControlGroup, Node: a.GetNodeID(), FS: local.FS, Directory: voterLogDirectory,
 		StateMachine: machine, LogBytes: voterLogBytes,
 		// Only the view that `cluster init` installed has version 0.
 		MayBootstrap: a.view.Load().stamp.Version == 0,

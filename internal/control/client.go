@@ -23,7 +23,11 @@ func (a *Agent) Execute(ctx context.Context, request Request) (Operation, error)
 			return Operation{ID: request.ID, Kind: request.Kind, Time: a.config.Now().UTC(), State: OperationRefused, Message: err.Error()}, nil
 		}
 	}
-	return callLeader[Operation](ctx, a, methodExecute, leaderRequest{Request: request})
+	operation, err := callLeader[Operation](ctx, a, methodExecute, leaderRequest{Request: request})
+	if err != nil && request.Kind == KindClusterInit { // the servers already hold the first map
+		err = fmt.Errorf("%w: %s", ErrOutcomeUnknown, err.Error())
+	}
+	return operation, err
 }
 
 func (a *Agent) changeBucket(ctx context.Context, kind OperationKind, name string, bucket, expected *clustermap.Bucket) error {

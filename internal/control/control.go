@@ -34,21 +34,21 @@ import (
 
 // Errors of bucket changes and of calls to the control leader.
 var (
-	ErrBucketExists   = rpc.NewError(rpc.MethodBaseControl+0, "bucket already exists")
-	ErrNoSuchBucket   = rpc.NewError(rpc.MethodBaseControl+1, "bucket does not exist")
-	ErrBucketNotEmpty = rpc.NewError(rpc.MethodBaseControl+2, "bucket is not empty")
-	ErrTooManyBuckets = rpc.NewError(rpc.MethodBaseControl+3, "cluster has the maximum number of buckets")
+	ErrBucketExists   = rpc.NewError("control.bucket_exists", "bucket already exists")
+	ErrNoSuchBucket   = rpc.NewError("control.no_such_bucket", "bucket does not exist")
+	ErrBucketNotEmpty = rpc.NewError("control.bucket_not_empty", "bucket is not empty")
+	ErrTooManyBuckets = rpc.NewError("control.too_many_buckets", "cluster has the maximum number of buckets")
 	// ErrUnavailable means that a request was certainly not executed.
-	ErrUnavailable = rpc.NewError(rpc.MethodBaseControl+4, "control group is unavailable")
+	ErrUnavailable = rpc.NewError("control.unavailable", "control group is unavailable")
 	// ErrOutcomeUnknown means that a change may have been made, or may still be.
-	ErrOutcomeUnknown = rpc.NewError(rpc.MethodBaseControl+5, "outcome is unknown")
+	ErrOutcomeUnknown = rpc.NewError("control.outcome_unknown", "outcome is unknown")
 	// ErrNotJoined means that the node is waiting for `cluster init` or `pool add`.
-	ErrNotJoined = rpc.NewError(rpc.MethodBaseControl+6,
+	ErrNotJoined = rpc.NewError("control.not_joined",
 		"this server is not in a cluster; run `poolstore cluster init`, or `poolstore pool add` against a member")
 
-	errNotLeader     = rpc.NewError(rpc.MethodBaseControl+7, "node does not lead the control group")
-	errInterrupted   = rpc.NewError(rpc.MethodBaseControl+8, "control leader changed during the request")
-	errBucketChanged = rpc.NewError(rpc.MethodBaseControl+9, "bucket was changed concurrently")
+	errNotLeader     = rpc.NewError("control.not_leader", "node does not lead the control group")
+	errInterrupted   = rpc.NewError("control.interrupted", "control leader changed during the request")
+	errBucketChanged = rpc.NewError("control.bucket_changed", "bucket was changed concurrently")
 )
 
 // LocalDrive is one drive of this node.
@@ -57,6 +57,8 @@ type LocalDrive struct {
 	Path   string   // as configured
 	FS     drive.FS // the agent keeps its files under control/; unused if Failed
 	Failed bool
+	// Recovering is set while the drive's catalog replica is catching up after a restart.
+	Recovering bool
 }
 
 // SetClient is what the coordinator needs from the sets. *catalog.Client implements it.

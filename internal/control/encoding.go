@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"path"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/drive"
@@ -17,8 +16,6 @@ import (
 
 // formatVersion is the first byte of every message, log entry and file of this package.
 const formatVersion = 1
-
-var errFormatVersion = errors.New("unsupported control format version")
 
 // Methods served by every node.
 const (
@@ -46,7 +43,7 @@ func stripVersion(encoded []byte) ([]byte, error) {
 		return nil, io.ErrUnexpectedEOF
 	}
 	if encoded[0] != formatVersion {
-		return nil, fmt.Errorf("%w %d: this build reads version %d", errFormatVersion, encoded[0], formatVersion)
+		return nil, fmt.Errorf("%w %d: this build reads version %d", drive.ErrUnknownVersion, encoded[0], formatVersion)
 	}
 	return encoded[1:], nil
 }
@@ -94,7 +91,7 @@ func decodeDocument(encoded []byte, value any) error {
 }
 
 func readDocumentFile(filesystem drive.FS, name string, value any) error {
-	encoded, err := drive.ReadFile(filesystem, name)
+	encoded, err := drive.ReadFile(filesystem, name, formatVersion)
 	if err == nil {
 		err = decodeDocument(encoded, value)
 	}
@@ -109,15 +106,7 @@ func writeDocumentFile(filesystem drive.FS, name string, value any) error {
 	if err != nil {
 		return err
 	}
-	return writeFile(filesystem, name, encoded)
-}
-
-// writeFile replaces a file atomically and durably.
-func writeFile(filesystem drive.FS, name string, content []byte) error {
-	if err := filesystem.MkdirAll(path.Dir(name)); err != nil {
-		return err
-	}
-	return drive.WriteFileAtomic(filesystem, name, content)
+	return drive.WriteFile(filesystem, name, formatVersion, encoded)
 }
 
 // callNode addresses a node by host:port, because a waiting or wiped node has no ID.

@@ -36,7 +36,7 @@ func (m metricsCollector) Collect(metrics chan<- prometheus.Metric) {
 	emitStateCounts("cluster_nodes", "Nodes by state.", countStates(status.Nodes, func(node NodeStatus) Health { return node.State }),
 		HealthUp, HealthDown, HealthEvicted, HealthRetired)
 	emitStateCounts("cluster_drives", "Drives by state.", countStates(status.Drives, func(drive DriveStatus) Health { return drive.State }),
-		HealthUp, HealthDown, HealthFailed, HealthSpare, HealthEvicted, HealthRetired)
+		HealthUp, HealthDown, HealthFailed, HealthRecovering, HealthSpare, HealthEvicted, HealthRetired)
 	emitStateCounts("cluster_sets", "Erasure sets by state.", countStates(status.Sets, func(set SetStatus) Health { return set.State }),
 		Healthy, Degraded, Unavailable)
 	for _, pool := range status.Pools {

@@ -21,12 +21,13 @@ const (
 
 // The conditions of nodes and drives.
 const (
-	HealthUp      Health = "up"
-	HealthDown    Health = "down"
-	HealthFailed  Health = "failed" // a drive that is broken or missing on a running node
-	HealthSpare   Health = "spare"  // a working drive that belongs to no set
-	HealthEvicted Health = "evicted"
-	HealthRetired Health = "retired"
+	HealthUp         Health = "up"
+	HealthDown       Health = "down"
+	HealthFailed     Health = "failed"     // a drive that is broken or missing on a running node
+	HealthRecovering Health = "recovering" // a drive whose catalog replica is catching up
+	HealthSpare      Health = "spare"      // a working drive that belongs to no set
+	HealthEvicted    Health = "evicted"
+	HealthRetired    Health = "retired"
 )
 
 // PoolStatus describes a pool. Its byte counts exclude parity.
@@ -166,6 +167,9 @@ func (c *coordinator) describeDrives(m *clustermap.Map, nodes []NodeStatus) []Dr
 			status := DriveStatus{ID: drive.ID, Node: node.Name, Path: drive.Path, Pool: node.Pool, Set: drive.Set, State: node.State, TotalBytes: drive.TotalBytes}
 			if report := observation.findDriveReport(&drive); report != nil && !report.Failed {
 				status.Path, status.TotalBytes, status.AvailableBytes = report.Path, report.TotalBytes, report.AvailableBytes
+				if report.Recovering && node.State == HealthUp {
+					status.State = HealthRecovering
+				}
 			} else if node.State == HealthUp {
 				status.State = HealthFailed
 			}
@@ -230,7 +234,7 @@ func (c *coordinator) describePoolsAndSets(m *clustermap.Map, pollTime time.Time
 
 // summarizeHealth sets Health and Problems from the other fields.
 func (s *ClusterStatus) summarizeHealth() {
-	var downNodes, failedDrives, evictedDrives, unavailableSets, fullSets []string
+	var downNodes, failedDrives, recoveringDrives, evictedDrives, unavailableSets, fullSets []string
 	isLiveSet := map[clustermap.SetID]bool{}
 	for _, set := range s.Sets {
 		isLiveSet[set.ID] = true
@@ -247,9 +251,12 @@ func (s *ClusterStatus) summarizeHealth() {
 		}
 	}
 	for _, drive := range s.Drives {
-		if drive.State == HealthFailed {
+		switch {
+		case drive.State == HealthFailed:
 			failedDrives = append(failedDrives, drive.Node+":"+drive.Path)
-		} else if drive.State == HealthEvicted && isLiveSet[drive.Set] {
+		case drive.State == HealthRecovering:
+			recoveringDrives = append(recoveringDrives, drive.Node+":"+drive.Path)
+		case drive.State == HealthEvicted && isLiveSet[drive.Set]:
 			evictedDrives = append(evictedDrives, drive.Node)
 		}
 	}
@@ -262,6 +269,7 @@ func (s *ClusterStatus) summarizeHealth() {
 	addProblem("unavailable sets: %s; requests for their keys fail until enough of their nodes run", unavailableSets)
 	addProblem("nodes down: %s; runs cannot start or stop until they are back or evicted", downNodes)
 	addProblem("failed drives: %s; see `poolstore drive replace --help`", failedDrives)
+	addProblem("drives catching up after a restart: %s; wait before restarting other nodes of their sets", recoveringDrives)
 	addProblem("evicted nodes leave their sets short of drives: %s; run `poolstore node replace` or decommission the pool", slices.Compact(evictedDrives))
 	addProblem("nearly full sets: %s; add a pool or delete data", fullSets)
 	if len(unavailableSets) > 0 {

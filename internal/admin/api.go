@@ -1,0 +1,123 @@
+// Package admin serves the operator's JSON API on the S3 port, and is its Go client.
+//
+// Every route is a POST with a JSON body under PathPrefix, signed with SigV4 by a
+// key that has the admin permission on the whole cluster. Before a cluster exists
+// there is no such key, so `cluster init` is signed with one derived from the cluster secret.
+package admin
+
+import (
+	"crypto/hmac"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/hex"
+	"time"
+
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/control"
+)
+
+// PathPrefix cannot collide with a path-style S3 request, because no bucket name starts with an underscore.
+const PathPrefix = "/_poolstore/admin/"
+
+const (
+	versionedPrefix    = PathPrefix + "v1/"
+	maxRequestBytes    = 1 << 20
+	bootstrapAccessKey = "cluster-secret"
+)
+
+// The routes, relative to versionedPrefix.
+const (
+	routeInit       = "init"
+	routeExecute    = "execute"
+	routePlan       = "plan"
+	routeStatus     = "status"
+	routeRuns       = "runs"
+	routeOperations = "operations"
+	routeFailures   = "failures"
+	routeKeys       = "keys"
+	routeTiers      = "tiers"
+	routeCheckNodes = "check-nodes"
+	routeRecover    = "recover"
+	routeScrub      = "scrub"
+	routeInspect    = "inspect"
+)
+
+// The types of the control plane that callers of Client need most.
+type (
+	// PoolRequest describes a pool to create from waiting servers.
+	PoolRequest = control.PoolRequest
+	// RunStatus describes a rebalance or decommission.
+	RunStatus = control.RunStatus
+)
+
+// ErrorCode classifies an Error.
+type ErrorCode string
+
+// The error codes. Only after CodeOutcomeUnknown may a command have taken effect.
+const (
+	CodeRefused        ErrorCode = "Refused"
+	CodeAccessDenied   ErrorCode = "AccessDenied"
+	CodeInvalidRequest ErrorCode = "InvalidRequest"
+	CodeNotJoined      ErrorCode = "NotJoined"
+	CodeUnavailable    ErrorCode = "Unavailable"
+	CodeOutcomeUnknown ErrorCode = "OutcomeUnknown"
+)
+
+// Error is the body of every failed response, and the error type of Client.
+type Error struct {
+	Code        ErrorCode `json:"code"`
+	Message     string    `json:"error"`
+	OperationID string    `json:"operation_id,omitempty"`
+}
+
+// Error implements error.
+func (e *Error) Error() string { return e.Message }
+
+// ExitCode returns the exit status of a command that fails with e.
+func (e *Error) ExitCode() int {
+	if e.Code == CodeOutcomeUnknown {
+		return 3
+	}
+	return 1
+}
+
+// isTransient reports whether another node, or a later attempt, may succeed.
+func (e *Error) isTransient() bool {
+	return e.Code == CodeUnavailable || e.Code == CodeOutcomeUnknown || e.Code == CodeNotJoined
+}
+
+// KeyInfo describes an access key without its secret.
+type KeyInfo struct {
+	AccessKey    string    `json:"access_key"`
+	Permission   string    `json:"permission"`
+	Buckets      []string  `json:"buckets"` // empty means every bucket
+	CreationTime time.Time `json:"creation_time"`
+}
+
+// TierInfo describes a tier without its secret.
+type TierInfo struct {
+	Name      string `json:"name"`
+	Endpoint  string `json:"endpoint"`
+	Region    string `json:"region"`
+	Bucket    string `json:"bucket"`
+	Prefix    string `json:"prefix"`
+	AccessKey string `json:"access_key"`
+}
+
+// NodeCheck says whether nodes can be stopped together without interrupting service.
+type NodeCheck struct {
+	Nodes   []string `json:"nodes"`
+	Safe    bool     `json:"safe"`
+	Reasons []string `json:"reasons"` // why not
+}
+
+// GenerateCredentials returns a random access key ID and secret.
+func GenerateCredentials() (accessKey, secretKey string) {
+	return "PS" + rand.Text()[:18], (rand.Text() + rand.Text())[:40]
+}
+
+func deriveBootstrapKey(clusterSecret string) *clustermap.AccessKey {
+	mac := hmac.New(sha256.New, []byte(clusterSecret))
+	mac.Write([]byte("poolstore admin bootstrap key v1"))
+	return &clustermap.AccessKey{ID: bootstrapAccessKey, Secret: hex.EncodeToString(mac.Sum(nil)), Permission: clustermap.PermissionAdmin}
+}

@@ -1,0 +1,174 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/poolstore/poolstore/internal/auth"
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/control"
+)
+
+const runPollInterval = 200 * time.Millisecond
+
+// Execute runs a command, giving it an operation ID if it has none. A refusal is an
+// *Error with CodeRefused. After CodeOutcomeUnknown, ListOperations has the outcome.
+func (c *Client) Execute(ctx context.Context, request control.Request) (control.Operation, error) {
+	return c.executeSigned(ctx, c.signer, routeExecute, request)
+}
+
+func (c *Client) executeSigned(ctx context.Context, signer *auth.Signer, route string, request control.Request) (control.Operation, error) {
+	request.ID = cmp.Or(request.ID, control.NewOperationID())
+	operation, err := callRoute[control.Operation](ctx, c, signer, route, request)
+	if failure, ok := errors.AsType[*Error](err); ok && failure.Code == CodeOutcomeUnknown {
+		failure.OperationID = request.ID
+		failure.Message = fmt.Sprintf("%s may or may not have taken effect (%s); its operation ID is %s, and `poolstore operation status %[3]s` shows the outcome",
+			request.Kind, failure.Message, request.ID)
+	}
+	if err == nil && operation.State == control.OperationRefused {
+		err = &Error{Code: CodeRefused, Message: fmt.Sprintf("%s refused: %s", request.Kind, operation.Message), OperationID: request.ID}
+	}
+	return operation, err
+}
+
+// InitCluster creates a cluster from waiting servers. The client's credentials become its first admin key.
+func (c *Client) InitCluster(ctx context.Context, clusterSecret string, pool PoolRequest) (control.Operation, error) {
+	bootstrapKey := deriveBootstrapKey(clusterSecret)
+	request := control.Request{Kind: control.KindClusterInit, Pool: pool, Key: clustermap.AccessKey{ID: c.config.AccessKey, Secret: c.config.SecretKey}}
+	return c.executeSigned(ctx, auth.NewSigner(bootstrapKey.ID, bootstrapKey.Secret, signingRegion), routeInit, request)
+}
+
+// AddPool creates a pool from waiting servers. The operation's Subject is the pool's name.
+func (c *Client) AddPool(ctx context.Context, pool PoolRequest) (control.Operation, error) {
+	return c.Execute(ctx, control.Request{Kind: control.KindPoolAdd, Pool: pool})
+}
+
+// StartRebalance starts a rebalance. The operation's RunID identifies it.
+func (c *Client) StartRebalance(ctx context.Context) (control.Operation, error) {
+	return c.Execute(ctx, control.Request{Kind: control.KindRebalanceStart})
+}
+
+// StopRebalance stops the active rebalance.
+func (c *Client) StopRebalance(ctx context.Context) (control.Operation, error) {
+	return c.Execute(ctx, control.Request{Kind: control.KindRebalanceStop})
+}
+
+// StartDecommission starts to drain a pool. The operation's RunID identifies the run.
+func (c *Client) StartDecommission(ctx context.Context, pool string) (control.Operation, error) {
+	return c.Execute(ctx, control.Request{Kind: control.KindDecommissionStart, Name: pool})
+}
+
+// StopDecommission makes a draining pool active again.
+func (c *Client) StopDecommission(ctx context.Context, pool string) (control.Operation, error) {
+	return c.Execute(ctx, control.Request{Kind: control.KindDecommissionStop, Name: pool})
+}
+
+// SetThrottle limits the speed of every run.
+func (c *Client) SetThrottle(ctx context.Context, throttle clustermap.Throttle) (control.Operation, error) {
+	return c.Execute(ctx, control.Request{Kind: control.KindThrottle, Throttle: throttle})
+}
+
+// PlanRun returns what a start request would move.
+func (c *Client) PlanRun(ctx context.Context, request control.Request) (control.RunPlan, error) {
+	return queryRoute[control.RunPlan](ctx, c, routePlan, request)
+}
+
+// GetStatus returns the state of every pool, set, node and drive.
+func (c *Client) GetStatus(ctx context.Context) (control.ClusterStatus, error) {
+	return queryRoute[control.ClusterStatus](ctx, c, routeStatus, struct{}{})
+}
+
+// ListRuns returns the runs that match query, newest first.
+func (c *Client) ListRuns(ctx context.Context, query control.RunQuery) ([]RunStatus, error) {
+	return queryRoute[[]RunStatus](ctx, c, routeRuns, query)
+}
+
+// GetRun returns the newest run that matches query, or a refusal if there is none.
+func (c *Client) GetRun(ctx context.Context, query control.RunQuery) (RunStatus, error) {
+	query.Limit = 1
+	runs, err := c.ListRuns(ctx, query)
+	message := "no rebalance or decommission has been started"
+	switch {
+	case err != nil:
+		return RunStatus{}, err
+	case len(runs) > 0:
+		return runs[0], nil
+	case query.ID != 0:
+		message = fmt.Sprintf("run %d does not exist; `poolstore migration history` shows the runs", query.ID)
+	case query.Pool != "":
+		message = fmt.Sprintf("no decommission of %[1]s has been started; `poolstore decommission start %[1]s` starts one", query.Pool)
+	case query.Kind == clustermap.RunRebalance:
+		message = "no rebalance has been started; `poolstore rebalance start` starts one"
+	}
+	return RunStatus{}, &Error{Code: CodeRefused, Message: message}
+}
+
+// WaitForRun follows a run to its end, through any outage, and returns its last
+// status. onPoll, if not nil, receives each status, or the previous one with the
+// error of a failed poll. The error is a refusal unless the run completed.
+func (c *Client) WaitForRun(ctx context.Context, run clustermap.RunID, onPoll func(RunStatus, error)) (RunStatus, error) {
+	return c.FollowRun(ctx, control.RunQuery{ID: run}, onPoll)
+}
+
+// FollowRun is WaitForRun for the newest run that matches query when the cluster first answers.
+func (c *Client) FollowRun(ctx context.Context, query control.RunQuery, onPoll func(RunStatus, error)) (RunStatus, error) {
+	var last RunStatus
+	for {
+		status, err := c.GetRun(ctx, query)
+		if failure, ok := errors.AsType[*Error](err); err != nil && (!ok || !failure.isTransient()) {
+			return last, err
+		}
+		if err == nil {
+			last, query.ID = status, status.RunID
+		}
+		if onPoll != nil && ctx.Err() == nil {
+			onPoll(last, err)
+		}
+		if err == nil && !status.State.IsActive() {
+			return status, CheckRunCompleted(status)
+		}
+		if !sleepFor(ctx, runPollInterval) {
+			return last, fmt.Errorf("stopped waiting for the run, which continues: %w", ctx.Err())
+		}
+	}
+}
+
+// CheckRunCompleted returns an error that describes the run unless it has completed.
+func CheckRunCompleted(status RunStatus) error {
+	switch status.State {
+	case control.RunCompleted:
+		return nil
+	case control.RunStopped:
+		return &Error{Code: CodeRefused, Message: fmt.Sprintf("%s run %d was stopped by %s before it completed", status.Kind, status.RunID, status.EndedBy)}
+	}
+	return &Error{Code: CodeRefused, Message: fmt.Sprintf("%s run %d %s: %s", status.Kind, status.RunID, status.State, status.Message)}
+}
+
+// ListOperations returns the history, oldest first, or only the operation with a non-empty id.
+func (c *Client) ListOperations(ctx context.Context, id string) ([]control.Operation, error) {
+	return queryRoute[[]control.Operation](ctx, c, routeOperations, operationQuery{ID: id})
+}
+
+// ListKeys returns the access keys.
+func (c *Client) ListKeys(ctx context.Context) ([]KeyInfo, error) {
+	return queryRoute[[]KeyInfo](ctx, c, routeKeys, struct{}{})
+}
+
+// ListTiers returns the tiers.
+func (c *Client) ListTiers(ctx context.Context) ([]TierInfo, error) {
+	return queryRoute[[]TierInfo](ctx, c, routeTiers, struct{}{})
+}
+
+// CheckNodes reports whether the named nodes can be stopped together.
+func (c *Client) CheckNodes(ctx context.Context, nodes []string) (NodeCheck, error) {
+	return queryRoute[NodeCheck](ctx, c, routeCheckNodes, nodeQuery{Nodes: nodes})
+}
+
+// ForceRecovery makes a set, or the control group if set is zero, recover without its absent voters.
+func (c *Client) ForceRecovery(ctx context.Context, set clustermap.SetID) error {
+	_, err := callRoute[recoverRequest](ctx, c, c.signer, routeRecover, recoverRequest{Set: set})
+	return err
+}

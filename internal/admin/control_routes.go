@@ -1,0 +1,120 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/control"
+	"github.com/poolstore/poolstore/internal/tier"
+)
+
+const tierCheckTimeout = 20 * time.Second
+
+type operationQuery struct {
+	ID string `json:"operation_id,omitempty"`
+}
+
+type nodeQuery struct {
+	Nodes []string `json:"nodes"`
+}
+
+type recoverRequest struct {
+	Set clustermap.SetID `json:"set"` // zero for the control group
+}
+
+func (h *Handler) initCluster(ctx context.Context, _ string, request control.Request) (control.Operation, error) {
+	request.Kind, request.Actor = control.KindClusterInit, request.Key.ID
+	return h.config.Agent.Execute(ctx, request)
+}
+
+func (h *Handler) executeCommand(ctx context.Context, actor string, request control.Request) (control.Operation, error) {
+	request.Actor = actor
+	if request.Kind == control.KindTierAdd {
+		if err := checkTier(ctx, request.Tier); err != nil {
+			return control.Operation{}, err
+		}
+	}
+	return h.config.Agent.Execute(ctx, request)
+}
+
+func checkTier(ctx context.Context, config clustermap.Tier) error {
+	if err := clustermap.ValidateTier(config); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, tierCheckTimeout)
+	defer cancel()
+	if err := tier.Check(ctx, config); err != nil {
+		return fmt.Errorf("the tier is not usable: %w; check its endpoint, bucket and credentials", err)
+	}
+	return nil
+}
+
+func (h *Handler) forceRecovery(ctx context.Context, actor string, request recoverRequest) (recoverRequest, error) {
+	return request, h.config.Agent.ForceRecovery(ctx, request.Set, actor)
+}
+
+func (h *Handler) getStatus(ctx context.Context, _ struct{}) (control.ClusterStatus, error) {
+	return h.config.Agent.GetStatus(ctx)
+}
+
+func (h *Handler) listOperations(ctx context.Context, query operationQuery) ([]control.Operation, error) {
+	return h.config.Agent.ListOperations(ctx, query.ID)
+}
+
+func (h *Handler) listKeys(context.Context, struct{}) ([]KeyInfo, error) {
+	keys, infos := h.config.Agent.GetSettings().Keys, []KeyInfo{}
+	for _, id := range slices.Sorted(maps.Keys(keys)) {
+		key := keys[id]
+		infos = append(infos, KeyInfo{AccessKey: id, Permission: key.Permission.String(), Buckets: append([]string{}, key.Buckets...), CreationTime: key.CreationTime})
+	}
+	return infos, nil
+}
+
+func (h *Handler) listTiers(context.Context, struct{}) ([]TierInfo, error) {
+	tiers, infos := h.config.Agent.GetSettings().Tiers, []TierInfo{}
+	for _, name := range slices.Sorted(maps.Keys(tiers)) {
+		remote := tiers[name]
+		infos = append(infos, TierInfo{Name: name, Endpoint: remote.Endpoint, Region: remote.Region, Bucket: remote.Bucket, Prefix: remote.Prefix, AccessKey: remote.AccessKey})
+	}
+	return infos, nil
+}
+
+// checkNodes counts only drives that are up and caught up as survivors.
+func (h *Handler) checkNodes(ctx context.Context, query nodeQuery) (NodeCheck, error) {
+	if len(query.Nodes) == 0 {
+		return NodeCheck{}, errors.New("name at least one node to check")
+	}
+	status, err := h.config.Agent.GetStatus(ctx)
+	if err != nil {
+		return NodeCheck{}, err
+	}
+	m, check := h.config.Agent.GetMap(), NodeCheck{Reasons: []string{}}
+	isStopped, isUp := map[clustermap.NodeID]bool{}, map[clustermap.DriveID]bool{}
+	for _, name := range query.Nodes {
+		node, err := m.FindNode(name)
+		if err != nil {
+			return NodeCheck{}, err
+		}
+		isStopped[node.ID], check.Nodes = true, append(check.Nodes, node.Name)
+	}
+	for _, drive := range status.Drives {
+		isUp[drive.ID] = drive.State == control.HealthUp
+	}
+	isAffected := func(member clustermap.Member) bool { return isStopped[member.Node] }
+	survives := func(member clustermap.Member) bool { return isUp[member.Drive] && !isStopped[member.Node] }
+	for _, set := range m.ListLiveSets() {
+		if err := m.CheckSetSurvives(set, survives); err != nil && slices.ContainsFunc(m.GetSet(set).Members, isAffected) {
+			check.Reasons = append(check.Reasons, err.Error())
+		}
+	}
+	if err := m.CheckControlSurvives(survives); err != nil && slices.ContainsFunc(m.ControlVoters, isAffected) {
+		check.Reasons = append(check.Reasons, err.Error())
+	}
+	check.Safe = len(check.Reasons) == 0
+	return check, nil
+}

@@ -1,0 +1,4 @@
+package admin
+
+// DataServices are the parts of the data path that admin routes read.
+type DataServices struct{}

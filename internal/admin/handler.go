@@ -1,0 +1,160 @@
+package admin
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/poolstore/poolstore/internal/auth"
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/control"
+)
+
+// keyRefreshTimeout bounds the fetch of the newest keys before authentication.
+// Without a control leader, the node's own copy decides.
+const keyRefreshTimeout = 2 * time.Second
+
+// Config configures a Handler. The functions are called only after the node has joined.
+type Config struct {
+	Agent         *control.Agent
+	ClusterSecret string
+	// GetDataServices returns the node's data path, for the routes that read it.
+	GetDataServices func() DataServices
+	Now             func() time.Time // may be nil
+	Logger          *slog.Logger     // may be nil
+}
+
+// routeHandler serves an authenticated request. actor is its access key ID.
+type routeHandler func(ctx context.Context, actor string, body []byte) (any, error)
+
+// Handler serves the admin API. It works before the node has joined a cluster.
+type Handler struct {
+	config                      Config
+	verifier, bootstrapVerifier *auth.Verifier
+	routes                      map[string]routeHandler
+}
+
+// NewHandler returns the handler of every path under PathPrefix.
+func NewHandler(config Config) *Handler {
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	bootstrap := &clustermap.Settings{}
+	if config.ClusterSecret != "" {
+		bootstrap.Keys = map[string]*clustermap.AccessKey{bootstrapAccessKey: deriveBootstrapKey(config.ClusterSecret)}
+	}
+	h := &Handler{
+		config:            config,
+		verifier:          auth.NewVerifier(auth.Config{GetSettings: config.Agent.GetSettings, Now: config.Now}),
+		bootstrapVerifier: auth.NewVerifier(auth.Config{GetSettings: func() *clustermap.Settings { return bootstrap }, Now: config.Now}),
+	}
+	h.routes = map[string]routeHandler{
+		routeInit:       newCommandRoute(h.initCluster),
+		routeExecute:    newCommandRoute(h.executeCommand),
+		routeRecover:    newCommandRoute(h.forceRecovery),
+		routePlan:       newQueryRoute(config.Agent.PlanRun),
+		routeRuns:       newQueryRoute(config.Agent.ListRuns),
+		routeOperations: newQueryRoute(h.listOperations),
+		routeStatus:     newQueryRoute(h.getStatus),
+		routeKeys:       newQueryRoute(h.listKeys),
+		routeTiers:      newQueryRoute(h.listTiers),
+		routeCheckNodes: newQueryRoute(h.checkNodes),
+	}
+	return h
+}
+
+func newCommandRoute[Request, Reply any](serve func(context.Context, string, Request) (Reply, error)) routeHandler {
+	return func(ctx context.Context, actor string, body []byte) (any, error) {
+		var request Request
+		decoder := json.NewDecoder(bytes.NewReader(body))
+		decoder.DisallowUnknownFields()
+		if err := decoder.Decode(&request); err != nil && len(body) > 0 {
+			return nil, &Error{Code: CodeInvalidRequest, Message: "invalid JSON body: " + err.Error()}
+		}
+		return serve(ctx, actor, request)
+	}
+}
+
+func newQueryRoute[Request, Reply any](serve func(context.Context, Request) (Reply, error)) routeHandler {
+	return newCommandRoute(func(ctx context.Context, _ string, request Request) (Reply, error) { return serve(ctx, request) })
+}
+
+// ServeHTTP implements http.Handler.
+func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	reply, err := h.serveRequest(request)
+	writer.Header().Set("Content-Type", "application/json")
+	writer.Header().Set("Cache-Control", "no-store")
+	if err != nil {
+		failure := classifyError(err)
+		writer.WriteHeader(failure.Code.getHTTPStatus())
+		reply = failure
+	}
+	if err := json.NewEncoder(writer).Encode(reply); err != nil {
+		h.config.Logger.Debug("cannot write an admin response", "path", request.URL.Path, "error", err)
+	}
+}
+
+func (h *Handler) serveRequest(request *http.Request) (any, error) {
+	name := strings.TrimPrefix(request.URL.Path, versionedPrefix)
+	key, body, err := h.authenticateRequest(request, name)
+	if err != nil {
+		return nil, err
+	}
+	route := h.routes[name]
+	if route == nil || request.Method != http.MethodPost {
+		return nil, &Error{Code: CodeInvalidRequest, Message: fmt.Sprintf("%s %q is not a route of version 1 of the admin API", request.Method, request.URL.Path)}
+	}
+	return route(request.Context(), key.ID, body)
+}
+
+func (h *Handler) authenticateRequest(request *http.Request, route string) (*clustermap.AccessKey, []byte, error) {
+	verifier, advice := h.verifier, "check POOLSTORE_ACCESS_KEY and POOLSTORE_SECRET_KEY"
+	if route == routeInit {
+		verifier, advice = h.bootstrapVerifier, "check that the cluster secret is the one that the servers use"
+	} else if request.Header.Get("Authorization") != "" {
+		ctx, cancel := context.WithTimeout(request.Context(), keyRefreshTimeout)
+		defer cancel()
+		if err := h.config.Agent.Sync(ctx); errors.Is(err, control.ErrNotJoined) {
+			return nil, nil, err
+		}
+	}
+	key, body, err := verifier.ReadSignedRequest(request, maxRequestBytes)
+	if err == nil {
+		err, advice = auth.Authorize(key, "", clustermap.PermissionAdmin), "use an admin key that is not limited to buckets"
+	}
+	if err != nil {
+		return nil, nil, &Error{Code: CodeAccessDenied, Message: fmt.Sprintf("%v; %s", err, advice)}
+	}
+	return key, body, nil
+}
+
+func classifyError(err error) *Error {
+	failure := &Error{Code: CodeRefused, Message: err.Error()}
+	switch {
+	case errors.As(err, &failure):
+	case errors.Is(err, control.ErrOutcomeUnknown):
+		failure.Code = CodeOutcomeUnknown
+	case errors.Is(err, control.ErrUnavailable):
+		failure.Code = CodeUnavailable
+	case errors.Is(err, control.ErrNotJoined):
+		failure.Code = CodeNotJoined
+	}
+	return failure
+}
+
+func (c ErrorCode) getHTTPStatus() int {
+	switch c {
+	case CodeAccessDenied:
+		return http.StatusForbidden
+	case CodeInvalidRequest:
+		return http.StatusBadRequest
+	case CodeRefused:
+		return http.StatusConflict
+	}
+	return http.StatusServiceUnavailable
+}

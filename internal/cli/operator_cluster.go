@@ -1,0 +1,223 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"github.com/poolstore/poolstore/internal/admin"
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/control"
+)
+
+func newStatusCommand() *cobra.Command {
+	return newOperatorCommand("status", "Show the cluster's health, pools and current run", func(s *operatorSession) error {
+		status, err := s.client.GetStatus(s.ctx)
+		if err != nil {
+			return err
+		}
+		return s.printResult(status, func() {
+			s.printLine("Cluster %s is %s.", status.ClusterID, status.Health)
+			for _, problem := range status.Problems {
+				s.printLine("  - %s", problem)
+			}
+			s.printLine("Map epoch: %d. Control leader: %s. Buckets: %d. Throttle: %s.\n", status.Epoch, status.ControlLeader, status.BucketCount, status.Throttle)
+			s.printPools(status.Pools)
+			if status.Run != nil {
+				s.printLine("")
+				s.printRun(*status.Run)
+			}
+			if count := len(status.WaitingServers); count > 0 {
+				s.printLine("\nServers waiting to join: %d. `poolstore node list` names them, and `poolstore pool add` makes them a pool.", count)
+			}
+		})
+	})
+}
+
+func (p *printer) printPools(pools []control.PoolStatus) {
+	printTable(p, "POOL\tSTATE\tNODES UP\tSETS\tCODE\tVERSIONS\tUSED\tCAPACITY\tFILL\tNEW WRITES", pools, func(pool control.PoolStatus) []any {
+		nodesUp := fmt.Sprintf("%d/%d", pool.NodesUp, pool.NodeCount)
+		if pool.State == clustermap.PoolRetired {
+			nodesUp = ""
+		}
+		return []any{pool.Name, pool.State, nodesUp, pool.SetCount, fmt.Sprintf("%d+%d", pool.DataShards, pool.ParityShards),
+			humanize.Comma(pool.VersionCount), formatBytes(pool.UsedBytes), formatBytes(pool.CapacityBytes),
+			formatPercent(pool.UsedBytes, pool.CapacityBytes), formatPercent(int64(pool.SlotCount), clustermap.SlotCount)}
+	})
+}
+
+func addPoolFlags(command *cobra.Command, pool *admin.PoolRequest) {
+	flags := command.Flags()
+	flags.StringVar(&pool.Name, "name", "", "pool `name` (default pool-N)")
+	flags.IntVar(&pool.NodeCount, "nodes", 0, "wait for exactly this `number` of servers, and refuse any other")
+	flags.IntVar(&pool.SetSize, "set-size", 0, "`drives` per erasure set (default: the largest that fits, up to 16)")
+	flags.IntVar(&pool.Parity, "parity", 0, "parity `drives` per set (default: a quarter of the set, at least 2 where the set allows)")
+}
+
+func completePoolRequest(s *operatorSession, pool *admin.PoolRequest) error {
+	pool.Nodes = splitNames(s.arguments)
+	for name, value := range map[string]int{"nodes": pool.NodeCount, "set-size": pool.SetSize, "parity": pool.Parity} {
+		if s.command.Flags().Changed(name) && value < 1 {
+			return operatorUsageError{fmt.Errorf("--%s must be at least 1, not %d", name, value)}
+		}
+	}
+	return nil
+}
+
+func newClusterInitCommand() *cobra.Command {
+	var pool admin.PoolRequest
+	var secretFile string
+	command := newUnconnectedCommand("init [SERVER...]", "Create a cluster whose first pool is the waiting servers", func(s *operatorSession) error {
+		secret, err := readSecretInput(secretFile, "cluster-secret-file", "POOLSTORE_CLUSTER_SECRET")
+		if err = errors.Join(err, completePoolRequest(s, &pool)); err != nil {
+			return err
+		}
+		return initCluster(s, secret, pool)
+	})
+	command.Long = `Create a cluster whose first pool is the waiting servers: all of them, or those named.
+
+The command proves itself with the cluster secret. POOLSTORE_ACCESS_KEY and POOLSTORE_SECRET_KEY
+become the first admin key. If they are unset, a key is generated and printed once.`
+	addPoolFlags(command, &pool)
+	command.Flags().StringVar(&secretFile, "cluster-secret-file", "", "`file` that holds the cluster secret (default: the value of $POOLSTORE_CLUSTER_SECRET)")
+	return command
+}
+
+func initCluster(s *operatorSession, clusterSecret string, pool admin.PoolRequest) error {
+	var result struct {
+		control.Operation
+		SecretKey string `json:"secret_key,omitempty"` // only if it was generated
+	}
+	accessKey, secretKey := readCredentials()
+	if accessKey == "" && secretKey == "" {
+		accessKey, secretKey = admin.GenerateCredentials()
+		result.SecretKey = secretKey
+	}
+	if accessKey == "" || secretKey == "" {
+		return operatorUsageError{errors.New("set both POOLSTORE_ACCESS_KEY and POOLSTORE_SECRET_KEY, or neither")}
+	}
+	err := s.createClient(accessKey, secretKey)
+	if err != nil {
+		return err
+	}
+	exports := fmt.Sprintf("export POOLSTORE_ACCESS_KEY=%s\nexport POOLSTORE_SECRET_KEY=%s", accessKey, secretKey)
+	if result.Operation, err = s.client.InitCluster(s.ctx, clusterSecret, pool); err != nil {
+		if failure, ok := errors.AsType[*admin.Error](err); ok && failure.Code == admin.CodeOutcomeUnknown && result.SecretKey != "" {
+			s.printWarning("if the cluster was created, this is its only admin key:\n" + exports)
+		}
+		return err
+	}
+	s.printWarning(result.Message)
+	return s.printResult(result, func() {
+		s.printLine("Created cluster %s with %s.", result.ID, result.Subject)
+		s.printNewPool(result.Subject)
+		if result.SecretKey != "" {
+			s.printLine("This is its admin key. Store it now; the secret is not shown again.\n\n%s\n", exports)
+		}
+		s.printLine("Next: `poolstore status`, then `poolstore key create` for each S3 client.")
+	})
+}
+
+// printNewPool shows the layout that the cluster chose. The pool exists even if that fails.
+func (s *operatorSession) printNewPool(name string) {
+	status, err := s.client.GetStatus(s.ctx)
+	if err != nil {
+		s.printWarning("cannot show the new pool: " + err.Error())
+	}
+	for _, pool := range status.Pools {
+		if pool.Name == name {
+			s.printLine("Nodes: %d. Erasure sets: %d, each %d+%d. Usable capacity: %s.", pool.NodeCount, pool.SetCount, pool.DataShards, pool.ParityShards, formatBytes(pool.CapacityBytes))
+		}
+	}
+}
+
+func newClusterRecoverCommand() *cobra.Command {
+	command := newOperatorCommand("recover control|SET", "Restart a group without voters that will never return", func(s *operatorSession) error {
+		group := strings.ToLower(s.getArgument(0))
+		set, err := strconv.ParseUint(group, 10, 32)
+		if group != "control" && (err != nil || set == 0) {
+			return operatorUsageError{fmt.Errorf("group %q is invalid: use control or a set number from `poolstore status`", group)}
+		}
+		if err := s.askConfirmation("Writes that only the absent voters hold will be lost."); err != nil {
+			return err
+		}
+		if err := s.client.ForceRecovery(s.ctx, clustermap.SetID(set)); err != nil {
+			return err
+		}
+		return s.printResult(map[string]string{"recovered": group}, func() { s.printLine("Forced the recovery of group %s. Next: `poolstore status`.", group) })
+	})
+	command.Long = `Restart the control group or an erasure set from the best log among its running members.
+
+This is the last resort after more drives than the parity were lost or rolled back. Acknowledged
+writes that only the absent voters hold are lost. The override is logged and appears in the history.`
+	return addConfirmationFlag(command)
+}
+
+func newPoolListCommand() *cobra.Command {
+	return newOperatorCommand("list", "List the pools", func(s *operatorSession) error {
+		status, err := s.client.GetStatus(s.ctx)
+		if err != nil {
+			return err
+		}
+		return s.printResult(status.Pools, func() { s.printPools(status.Pools) })
+	})
+}
+
+func newPoolAddCommand() *cobra.Command {
+	var pool admin.PoolRequest
+	command := newOperatorCommand("add [SERVER...]", "Create a pool from the waiting servers: all of them, or those named", func(s *operatorSession) error {
+		if err := completePoolRequest(s, &pool); err != nil {
+			return err
+		}
+		operation, err := s.client.AddPool(s.ctx, pool)
+		if err != nil {
+			return err
+		}
+		s.printWarning(operation.Message)
+		return s.printResult(operation, func() {
+			s.printLine("Added %s.", operation.Subject)
+			s.printNewPool(operation.Subject)
+			s.printLine(`It receives no data until you run one of these:
+  poolstore rebalance start --wait           # spread data and new writes over all pools
+  poolstore decommission start POOL --wait   # replace an old pool; moves less than rebalancing first
+Add --dry-run to see the plan.`)
+		})
+	})
+	addPoolFlags(command, &pool)
+	return command
+}
+
+func newPoolRemoveCommand() *cobra.Command {
+	return newOperatorCommand("remove POOL", "Delete a retired pool and its nodes from the cluster map", func(s *operatorSession) error {
+		return s.executeCommand(control.Request{Kind: control.KindPoolRemove, Name: s.getArgument(0)},
+			"Removed {subject}. Erase its drives before you reuse them.")
+	})
+}
+
+func newOperationCommand() *cobra.Command {
+	return newParentCommand("operation", "Look up the outcome of a command",
+		newOperatorCommand("status ID", "Show the outcome of a command whose reply was lost", func(s *operatorSession) error {
+			id := s.getArgument(0)
+			operations, err := s.client.ListOperations(s.ctx, id)
+			if err != nil {
+				return err
+			}
+			if len(operations) == 0 {
+				return fmt.Errorf("the cluster has no record of operation %q, so it has not been executed; run the command again", id)
+			}
+			if err := s.printResult(operations[0], func() { s.printOperations(operations) }); err != nil {
+				return err
+			}
+			switch operations[0].State {
+			case control.OperationRefused:
+				return errors.New("the operation was refused and changed nothing")
+			case control.OperationPending:
+				return &admin.Error{Code: admin.CodeOutcomeUnknown, Message: "the operation is not decided yet; ask again in a few seconds"}
+			}
+			return nil
+		}))
+}

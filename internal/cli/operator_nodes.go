@@ -1,0 +1,116 @@
+package cli
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/poolstore/poolstore/internal/control"
+)
+
+func newNodeCommand() *cobra.Command {
+	replace := newOperatorCommand("replace NODE [SERVER]", "Give a dead node's positions in its sets to a waiting server", replaceNode)
+	replace.Long = `Evict NODE and give its position in each erasure set to a drive of SERVER.
+
+SERVER is the name or address of a server that was started with --join and with at least as many
+empty drives. It may be left out if exactly one server is waiting. Its drives are rebuilt automatically.
+A machine that returns with the same name, address and drive paths needs no command, even with empty drives.`
+	return newParentCommand("node", "List, check, evict and replace nodes",
+		newOperatorCommand("list", "List the nodes, and the servers that are waiting to join", listNodes),
+		newOperatorCommand("check NODE...", "Exit 0 if these nodes can be stopped now without interrupting service", checkNodes),
+		addConfirmationFlag(newOperatorCommand("evict NODE...", "Remove dead nodes permanently, so that runs can start and stop", evictNodes)),
+		addConfirmationFlag(replace))
+}
+
+func listNodes(s *operatorSession) error {
+	status, err := s.client.GetStatus(s.ctx)
+	if err != nil {
+		return err
+	}
+	nodes := status.Nodes
+	for _, server := range status.WaitingServers {
+		nodes = append(nodes, control.NodeStatus{Name: server.Name, Address: server.Address, State: "waiting"})
+	}
+	return s.printResult(nodes, func() {
+		printTable(s.printer, "NODE\tPOOL\tSTATE\tADDRESS\tENDPOINT\tCONTROL\tPROBLEM", nodes, func(node control.NodeStatus) []any {
+			role := ""
+			if node.ControlVoter {
+				role = "voter"
+			}
+			if node.Name == status.ControlLeader && node.State == control.HealthUp {
+				role = "leader"
+			}
+			return []any{node.Name, node.Pool, node.State, node.Address, node.Endpoint, role, node.Problem}
+		})
+	})
+}
+
+func checkNodes(s *operatorSession) error {
+	check, err := s.client.CheckNodes(s.ctx, splitNames(s.arguments))
+	if err != nil {
+		return err
+	}
+	names := strings.Join(check.Nodes, ", ")
+	err = s.printResult(check, func() {
+		if check.Safe {
+			s.printLine("%s can be stopped: every set keeps its quorum and its data.", names)
+		}
+	})
+	if err == nil && !check.Safe {
+		return fmt.Errorf("do not stop %s now:\n  %s", names, strings.Join(check.Reasons, "\n  "))
+	}
+	return err
+}
+
+func evictNodes(s *operatorSession) error {
+	if err := s.askConfirmation("An evicted node can never rejoin with its data."); err != nil {
+		return err
+	}
+	return s.executeCommand(control.Request{Kind: control.KindNodeEvict, Nodes: splitNames(s.arguments)},
+		"Evicted {subject}. The affected sets have less redundancy.\nNext: `poolstore node replace`, or `poolstore decommission start` for the pool.")
+}
+
+func replaceNode(s *operatorSession) error {
+	if err := s.askConfirmation("The replaced node can never rejoin with its data."); err != nil {
+		return err
+	}
+	return s.executeCommand(control.Request{Kind: control.KindNodeReplace, Name: s.getArgument(0), Replacement: s.getArgument(1)},
+		"Replaced {subject}. Its drives are being rebuilt; `poolstore scrub status` shows the progress.")
+}
+
+func newDriveCommand() *cobra.Command {
+	replace := newOperatorCommand("replace DRIVE [SPARE]", "Give a drive's position in its set to a spare drive", replaceDrive)
+	replace.Long = `Give a drive's position in its erasure set to a spare drive, which is then rebuilt.
+
+DRIVE is an ID or NODE:PATH from "poolstore drive list". SPARE is a PATH on the same node, or a
+NODE:PATH in the same pool; the default is any spare of the same node. A spare is an empty drive
+that was added to a member's configuration.
+
+An empty drive that is mounted at the failed drive's path needs no command: restart the server.`
+	return newParentCommand("drive", "List and replace drives",
+		newOperatorCommand("list", "List the drives", func(s *operatorSession) error {
+			status, err := s.client.GetStatus(s.ctx)
+			if err != nil {
+				return err
+			}
+			return s.printResult(status.Drives, func() {
+				printTable(s.printer, "ID\tNODE\tPATH\tPOOL\tSET\tSTATE\tSIZE\tFREE", status.Drives, func(drive control.DriveStatus) []any {
+					cells := []any{drive.ID, drive.Node, drive.Path, drive.Pool, drive.Set, drive.State, formatBytes(drive.TotalBytes), formatBytes(drive.AvailableBytes)}
+					if drive.State == control.HealthSpare {
+						cells[0], cells[4] = "", ""
+					}
+					return cells
+				})
+			})
+		}),
+		addConfirmationFlag(replace))
+}
+
+func replaceDrive(s *operatorSession) error {
+	if err := s.askConfirmation("The replaced drive's data is never read again."); err != nil {
+		return err
+	}
+	return s.executeCommand(control.Request{Kind: control.KindDriveReplace, Name: s.getArgument(0), Replacement: s.getArgument(1)},
+		"Replaced {subject}. It is being rebuilt; `poolstore scrub status` shows the progress.")
+}

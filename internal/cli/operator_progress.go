@@ -1,0 +1,103 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"math"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/poolstore/poolstore/internal/control"
+)
+
+const (
+	eraseLine   = "\r\x1b[K"
+	maxBarWidth = 40
+)
+
+// progressDisplay shows a run's progress: one redrawn line on a terminal, and plain lines elsewhere.
+type progressDisplay struct {
+	output       io.Writer
+	startTime    time.Time
+	lastLineTime time.Time
+	lastNotice   string
+}
+
+func newProgressDisplay(output io.Writer) *progressDisplay {
+	return &progressDisplay{output: output, startTime: time.Now()}
+}
+
+// writeText ignores errors: losing the progress display must not end the wait.
+func (d *progressDisplay) writeText(text string) { _, _ = io.WriteString(d.output, text) }
+
+// showStatus displays the result of one poll. pollErr is set if the cluster did not answer.
+func (d *progressDisplay) showStatus(run control.RunStatus, pollErr error) {
+	width, notice := getTerminalWidth(d.output), ""
+	if pollErr != nil {
+		notice = "waiting for the cluster: " + pollErr.Error()
+	} else if run.State == control.RunStalled {
+		notice = "stalled: " + run.Message
+	}
+	// Plain lines become rarer as the run goes on, so that a log of several days stays readable.
+	isLineDue := time.Since(d.lastLineTime) >= min(max(time.Since(d.startTime)/20, time.Second), time.Minute)
+	if width > 0 {
+		d.writeText(eraseLine)
+	}
+	if notice != d.lastNotice && (isLineDue || d.lastNotice == "") {
+		if d.lastNotice = notice; notice != "" {
+			d.writeText(quoteIfUnprintable(notice) + "\n")
+			d.lastLineTime = time.Now()
+		}
+	}
+	switch {
+	case run.RunID == 0:
+	case width > 0:
+		d.writeText(formatProgressBar(run, width-1))
+	case isLineDue && pollErr == nil && run.State.IsActive():
+		d.writeText(formatProgress(run) + "\n")
+		d.lastLineTime = time.Now()
+	}
+}
+
+func (d *progressDisplay) endDisplay() {
+	if getTerminalWidth(d.output) > 0 {
+		d.writeText("\n")
+	}
+}
+
+func getProgressFraction(run control.RunStatus) float64 {
+	if run.State == control.RunCompleted {
+		return 1
+	}
+	return min(float64(run.MovedVersions+run.DeletedVersions)/float64(max(run.TotalVersions, 1)), 1)
+}
+
+func formatETA(run control.RunStatus) string {
+	if run.ETASeconds == nil {
+		return "unknown"
+	}
+	return formatSeconds(*run.ETASeconds)
+}
+
+func formatProgress(run control.RunStatus) string {
+	failures := ""
+	if run.FailedVersions > 0 {
+		failures = fmt.Sprintf("  %s failed", humanize.Comma(run.FailedVersions))
+	}
+	return fmt.Sprintf("%5.1f%%  %s/%s versions%s  %s/s  ETA %s  %s/s", math.Floor(1000*getProgressFraction(run))/10,
+		humanize.Comma(run.MovedVersions+run.DeletedVersions), humanize.Comma(run.TotalVersions), failures,
+		humanize.Comma(int64(run.VersionsPerSecond)), formatETA(run), formatBytes(int64(run.BytesPerSecond)))
+}
+
+// formatProgressBar returns at most width characters, because a wrapped line cannot be redrawn.
+func formatProgressBar(run control.RunStatus, width int) string {
+	text := formatProgress(run)
+	reservedWidth := 58 + 2*len(humanize.Comma(run.TotalVersions)) // constant during a run, so the bar keeps its size
+	if barWidth := min(width-reservedWidth, maxBarWidth); barWidth >= 5 {
+		filledWidth := int(getProgressFraction(run) * float64(barWidth))
+		text = "[" + strings.Repeat("#", filledWidth) + strings.Repeat("-", barWidth-filledWidth) + "] " + text
+	}
+	return text[:min(len(text), width)]
+}

@@ -1,0 +1,155 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"github.com/poolstore/poolstore/internal/admin"
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/control"
+)
+
+func newRebalanceCommand() *cobra.Command {
+	return newParentCommand("rebalance", "Equalize the fill of all pools",
+		newRunStartCommand("start", "Start or resume a rebalance", control.KindRebalanceStart),
+		newOperatorCommand("stop", "Stop moving data; a later start resumes", func(s *operatorSession) error {
+			return s.executeCommand(control.Request{Kind: control.KindRebalanceStop},
+				"Stopped the rebalance. Every version stays readable; `poolstore rebalance start` resumes it.")
+		}),
+		newRunStatusCommand("status", clustermap.RunRebalance))
+}
+
+func newDecommissionCommand() *cobra.Command {
+	return newParentCommand("decommission", "Move all data off a pool and retire it",
+		newRunStartCommand("start POOL", "Start to drain a pool, or retry after a failure", control.KindDecommissionStart),
+		newOperatorCommand("stop POOL", "Stop draining a pool and make it active again", func(s *operatorSession) error {
+			return s.executeCommand(control.Request{Kind: control.KindDecommissionStop, Name: s.getArgument(0)},
+				"Stopped the decommission; {subject} is active and takes writes again.\nVersions that have already moved stay readable; `poolstore rebalance start` moves them back.")
+		}),
+		newRunStatusCommand("status POOL", clustermap.RunDecommission))
+}
+
+func newRunStartCommand(usage, summary string, kind control.OperationKind) *cobra.Command {
+	var isDryRun, shouldWait bool
+	command := newOperatorCommand(usage, summary, func(s *operatorSession) error {
+		request := control.Request{Kind: kind, Name: s.getArgument(0)}
+		if !isDryRun {
+			return s.startRun(request, shouldWait)
+		}
+		plan, err := s.client.PlanRun(s.ctx, request)
+		if err != nil {
+			return err
+		}
+		return s.printResult(plan, func() { s.printPlan(plan) })
+	})
+	command.Flags().BoolVar(&isDryRun, "dry-run", false, "show what would move, and change nothing")
+	command.Flags().BoolVar(&shouldWait, "wait", false, "follow the run to its end")
+	return command
+}
+
+func (s *operatorSession) startRun(request control.Request, shouldWait bool) error {
+	operation, err := s.client.Execute(s.ctx, request)
+	if err != nil {
+		return err
+	}
+	s.printWarning(operation.Message)
+	kind := strings.TrimSuffix(string(request.Kind), " start")
+	if !s.isJSON {
+		s.printLine("Started %s run %d. Every node has acknowledged it.", kind, operation.RunID)
+	}
+	if shouldWait {
+		return s.followRun(control.RunQuery{ID: operation.RunID})
+	}
+	return s.printResult(operation, func() {
+		s.printLine("Next: `poolstore %s --wait` follows it.", strings.TrimSpace(kind+" status "+operation.Subject))
+	})
+}
+
+func newRunStatusCommand(usage string, kind clustermap.RunKind) *cobra.Command {
+	var shouldWait bool
+	command := newOperatorCommand(usage, fmt.Sprintf("Show the current or last %s", kind), func(s *operatorSession) error {
+		query := control.RunQuery{Kind: kind, Pool: s.getArgument(0)}
+		if shouldWait {
+			return s.followRun(query)
+		}
+		status, err := s.client.GetRun(s.ctx, query)
+		if err != nil {
+			return err
+		}
+		if err := s.printResult(status, func() { s.printRun(status) }); err != nil || status.State != control.RunFailed {
+			return err
+		}
+		return admin.CheckRunCompleted(status)
+	})
+	command.Flags().BoolVar(&shouldWait, "wait", false, "follow the run to its end")
+	return command
+}
+
+func (s *operatorSession) followRun(query control.RunQuery) error {
+	progressOutput := s.output
+	if s.isJSON {
+		progressOutput = s.command.ErrOrStderr()
+	}
+	display := newProgressDisplay(progressOutput)
+	status, err := s.client.FollowRun(s.ctx, query, display.showStatus)
+	display.endDisplay()
+	if status.RunID == 0 || status.State.IsActive() {
+		return err
+	}
+	return errors.Join(err, s.printResult(status, func() { s.printRun(status) }))
+}
+
+func formatRunTitle(run control.RunStatus) string {
+	if run.Kind == clustermap.RunDecommission {
+		return fmt.Sprintf("Decommission of %s (run %d)", run.Pool, run.RunID)
+	}
+	return fmt.Sprintf("Rebalance (run %d)", run.RunID)
+}
+
+func (p *printer) printRun(run control.RunStatus) {
+	p.printLine("%s: %s", formatRunTitle(run), run.State)
+	p.printLine("  Versions: %s of %s moved, %s deleted by clients, %s failed", humanize.Comma(run.MovedVersions),
+		humanize.Comma(run.TotalVersions), humanize.Comma(run.DeletedVersions), humanize.Comma(run.FailedVersions))
+	p.printLine("  Bytes:    %s of %s moved", formatBytes(run.MovedBytes), formatBytes(run.TotalBytes))
+	p.printLine("  Rate:     %s versions/s, %s/s", humanize.Comma(int64(run.VersionsPerSecond)), formatBytes(int64(run.BytesPerSecond)))
+	p.printLine("  Elapsed:  %s", formatSeconds(run.ElapsedSeconds))
+	if run.State == control.RunRunning {
+		p.printLine("  ETA:      %s", formatETA(run))
+	}
+	if run.Message != "" {
+		p.printLine("  Reason:   %s", quoteIfUnprintable(run.Message))
+	}
+	if run.SafeToPowerOff {
+		p.printLine("%s is empty, retired and safe to power off. `poolstore migration report` shows the proof.", run.Pool)
+	}
+}
+
+func (p *printer) printPlan(plan control.RunPlan) {
+	if len(plan.Flows) == 0 {
+		p.printLine("No version would move.")
+	} else {
+		p.printLine("%s versions (%s) would move in about %s, at %s.\n", humanize.Comma(plan.TotalVersions), formatBytes(plan.TotalBytes),
+			formatSeconds(plan.EstimatedSeconds), plan.EstimateBasis)
+		printTable(p, "FROM\tTO\tVERSIONS\tMARKERS\tTIERED\tBYTES", plan.Flows, func(flow control.PlannedFlow) []any {
+			return append([]any{flow.From, flow.To}, formatCounts(flow.Counts)...)
+		})
+	}
+	var totalBytes int64
+	for _, pool := range plan.Pools {
+		totalBytes += pool.UsedBytesAfter
+	}
+	p.printLine("")
+	printTable(p, "POOL\tCAPACITY\tUSED BEFORE\tUSED AFTER\tFILL BEFORE\tFILL AFTER\tSHARE AFTER", plan.Pools, func(pool control.PlannedFill) []any {
+		return []any{pool.Name, formatBytes(pool.CapacityBytes), formatBytes(pool.UsedBytesBefore), formatBytes(pool.UsedBytesAfter),
+			formatPercent(pool.UsedBytesBefore, pool.CapacityBytes), formatPercent(pool.UsedBytesAfter, pool.CapacityBytes), formatPercent(pool.UsedBytesAfter, totalBytes)}
+	})
+	p.printLine("\nThis was a dry run: nothing was changed.")
+}
+
+func formatCounts(counts control.Counts) []any {
+	return []any{humanize.Comma(counts.Versions), humanize.Comma(counts.Markers), humanize.Comma(counts.Tiered), humanize.Comma(counts.Bytes)}
+}
