@@ -10,6 +10,7 @@ import (
 
 	"github.com/poolstore/poolstore/internal/auth"
 	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/control"
 	"github.com/poolstore/poolstore/internal/extent"
 	"github.com/poolstore/poolstore/internal/objects"
 )
@@ -40,7 +41,7 @@ var translations = []struct {
 	{catalog.ErrNotTiered, apiError{status: http.StatusForbidden, code: "InvalidObjectState"}},
 	{catalog.ErrRestoreInProgress, apiError{status: http.StatusConflict, code: "RestoreAlreadyInProgress"}},
 	{catalog.ErrUnavailable, errServiceUnavailable},
-	{catalog.ErrOutcomeUnknown, errServiceUnavailable.withMessage("The write may or may not have been applied; retry the request.")},
+	{catalog.ErrOutcomeUnknown, errOutcomeUnknown},
 	{catalog.ErrNotOwner, errServiceUnavailable},
 	{catalog.ErrStaleSettings, errServiceUnavailable},
 
@@ -58,6 +59,13 @@ var translations = []struct {
 	{auth.ErrMissingLength, errMissingContentLength},
 	{auth.ErrIncompleteBody, errIncompleteBody},
 	{auth.ErrMalformedChunk, errInvalidRequest},
+
+	{control.ErrBucketExists, errBucketAlreadyOwned},
+	{control.ErrNoSuchBucket, errNoSuchBucket},
+	{control.ErrBucketNotEmpty, apiError{status: http.StatusConflict, code: "BucketNotEmpty"}},
+	{control.ErrTooManyBuckets, apiError{status: http.StatusBadRequest, code: "TooManyBuckets"}},
+	{control.ErrUnavailable, errServiceUnavailable},
+	{control.ErrOutcomeUnknown, errOutcomeUnknown},
 
 	{objects.ErrIncompleteBody, errIncompleteBody},
 	{objects.ErrTierUnavailable, errServiceUnavailable.withMessage("The remote tier that holds this version is unavailable.")},

@@ -67,5 +67,6 @@ var (
 	errNotImplemented      = apiError{status: http.StatusNotImplemented, code: "NotImplemented"}
 	errServiceUnavailable  = apiError{http.StatusServiceUnavailable, "ServiceUnavailable", "A part of the cluster that this request needs is unavailable; retry the request."}
 	errInsufficientStorage = apiError{http.StatusInsufficientStorage, "InsufficientStorage", "The cluster has no space for this body; delete versions or add a pool."}
+	errOutcomeUnknown      = errServiceUnavailable.withMessage("The write may or may not have been applied; retry the request.")
 	errSlowDown            = apiError{http.StatusServiceUnavailable, "SlowDown", "Reduce the request rate."}
 )
