@@ -14,6 +14,7 @@ const (
 	opRequestRestore
 	opCommitRestore
 	opFinishTask
+	opFindTierRecord
 )
 
 func getObjectsOperation(op opcode) operation {
@@ -44,6 +45,8 @@ func getObjectsOperation(op opcode) operation {
 		return operation{keyWrite: evaluateCommitRestore}
 	case opFinishTask:
 		return operation{keyWrite: evaluateFinishTask, ignoresBucket: true}
+	case opFindTierRecord:
+		return operation{query: newJSONQuery(serveFindTierRecord)}
 	}
 	return operation{}
 }

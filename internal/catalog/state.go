@@ -22,9 +22,10 @@ type setState struct {
 // setSettings is the part of the cluster settings that decides key operations.
 // It holds no secrets.
 type setSettings struct {
-	Revision   uint64
-	Buckets    map[clustermap.BucketID]bucketSettings
-	AccessKeys map[string]bool
+	Revision        uint64
+	Buckets         map[clustermap.BucketID]bucketSettings
+	AccessKeys      map[string]bool
+	TransitionTiers []string
 }
 
 type bucketSettings struct {
@@ -34,7 +35,7 @@ type bucketSettings struct {
 }
 
 func newSetSettings(settings *clustermap.Settings) *setSettings {
-	result := &setSettings{settings.Revision, map[clustermap.BucketID]bucketSettings{}, map[string]bool{}}
+	result := &setSettings{settings.Revision, map[clustermap.BucketID]bucketSettings{}, map[string]bool{}, listTransitionTiers(settings)}
 	for _, bucket := range settings.Buckets {
 		result.Buckets[bucket.ID] = bucketSettings{bucket.Versioning, bucket.Frozen, bucket.ObjectLock}
 	}

@@ -3,6 +3,7 @@ package catalog
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/poolstore/poolstore/internal/codec"
 	"github.com/poolstore/poolstore/internal/record"
@@ -35,6 +36,9 @@ func evaluateBeginTransition(k *keyContext, payload []byte) ([]byte, error) {
 	intent := readTask(r)
 	if _, _, err := k.checkTransition(&intent, r); err != nil {
 		return nil, err
+	}
+	if !slices.Contains(k.reader.state.settings.TransitionTiers, intent.Remote.Tier) {
+		return nil, fmt.Errorf("%w: no lifecycle rule names tier %q", ErrPreconditionFailed, intent.Remote.Tier)
 	}
 	k.insertTask(&intent)
 	return k.describeInsert(), nil

@@ -1,0 +1,73 @@
+package tier
+
+import (
+	"io"
+	"math/rand/v2"
+	"strconv"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/poolstore/poolstore/internal/tier/tiertest"
+)
+
+const testPartBytes = 1000
+
+func newTestClient() (*Client, *tiertest.Store) {
+	store := tiertest.NewStore()
+	client := newClient(*tiertest.NewConfig("COLD"), newHTTPClient(store))
+	client.partBytes = testPartBytes
+	return client, store
+}
+
+func generateBytes(size int) []byte {
+	data := make([]byte, size)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(data) // never fails
+	return data
+}
+
+func TestUploadReadDelete(t *testing.T) {
+	for _, size := range []int{0, 1, testPartBytes, testPartBytes + 1, 5 * testPartBytes} {
+		t.Run(strconv.Itoa(size), func(t *testing.T) {
+			client, store := newTestClient()
+			data, object := generateBytes(size), client.NewObjectName("cluster", int64(size))
+			require.NoError(t, client.Upload(t.Context(), object, newBytesSource(data)))
+			require.Equal(t, []string{"cold/" + object}, store.ListKeys())
+
+			body, err := client.Open(t.Context(), object, int64(size/3), int64(size/2))
+			require.NoError(t, err)
+			actual, err := io.ReadAll(body)
+			require.NoError(t, err)
+			require.NoError(t, body.Close())
+			require.Equal(t, data[size/3:][:size/2], actual)
+
+			require.NoError(t, client.Delete(t.Context(), object))
+			require.Empty(t, store.ListKeys())
+			require.NoError(t, client.Delete(t.Context(), object), "Delete is idempotent")
+		})
+	}
+}
+
+func TestUploadDetectsCorruption(t *testing.T) {
+	client, store := newTestClient()
+	store.CorruptsWrites.Store(true)
+	require.ErrorContains(t, client.Upload(t.Context(), "object", newBytesSource(generateBytes(10))), "read back 10 bytes with CRC")
+}
+
+func TestDeleteAbortsUnfinishedUpload(t *testing.T) {
+	client, store := newTestClient()
+	store.RefusesCompletion.Store(true)
+	object := client.NewObjectName("cluster", 2*testPartBytes)
+	require.ErrorContains(t, client.Upload(t.Context(), object, newBytesSource(generateBytes(2*testPartBytes))), "InvalidPart")
+	require.Len(t, store.ListKeys(), 1)
+	require.NoError(t, client.Delete(t.Context(), object))
+	require.Empty(t, store.ListKeys())
+}
+
+func TestErrorsOmitCredentials(t *testing.T) {
+	client, store := newTestClient()
+	store.IsDown.Store(true)
+	err := client.Delete(t.Context(), "object")
+	require.ErrorContains(t, err, "Credential=[redacted]")
+	require.NotContains(t, err.Error(), client.config.AccessKey)
+}
