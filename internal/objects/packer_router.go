@@ -2,7 +2,6 @@ package objects
 
 import (
 	"context"
-	"math/bits"
 	"slices"
 	"sync"
 	"time"
@@ -24,10 +23,9 @@ const (
 	wireVersion = 1
 	// A member that is slow to append is pinged. Only one that does not answer is
 	// bypassed: repeating slow appends would double the load of a busy set.
-	pingInterval    = 200 * time.Millisecond
-	pingTimeout     = 300 * time.Millisecond
-	bypassDuration  = 5 * time.Second
-	slotGroupsInSet = 16
+	pingInterval   = 200 * time.Millisecond
+	pingTimeout    = 300 * time.Millisecond
+	bypassDuration = 5 * time.Second
 )
 
 // packerRouter appends medium bodies through the Packer of a member of the set, so
@@ -71,8 +69,8 @@ func (r *packerRouter) selectNode(id clustermap.SetID, slot clustermap.Slot) clu
 	if set == nil || slices.ContainsFunc(set.Members, func(member clustermap.Member) bool { return member.Node == self }) {
 		return self
 	}
-	groupSlots := min(record.PartitionSlots, max(1, clustermap.SlotCount/len(clusterMap.Sets)/slotGroupsInSet))
-	group := int(slot) >> (bits.Len(uint(groupSlots)) - 1)
+	slots := extent.GetSlotGroup(clusterMap, id, slot)
+	group := int(slots.First) / slots.Len()
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for offset := range set.Members {
