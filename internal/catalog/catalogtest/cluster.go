@@ -1,0 +1,197 @@
+// Package catalogtest runs erasure sets, with real catalogs and extents, on an
+// in-memory network and in-memory drives. The test takes the place of the control group.
+package catalogtest
+
+import (
+	"maps"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/drive/drivetest"
+	"github.com/poolstore/poolstore/internal/extent"
+	"github.com/poolstore/poolstore/internal/replica"
+	"github.com/poolstore/poolstore/internal/rpc"
+	"github.com/poolstore/poolstore/internal/rpc/rpctest"
+)
+
+// SetSize is the number of nodes of each set, whose erasure code is 2+1.
+const SetSize = 3
+
+// Node is one simulated process.
+type Node struct {
+	ID           clustermap.NodeID
+	FS           *drivetest.FS
+	Transport    *rpc.Transport
+	Client       *catalog.Client
+	Server       *catalog.Server
+	Set          *catalog.Set // nil on the gateway
+	Extents      *extent.Client
+	ExtentServer *extent.Server
+	Packer       *extent.Packer
+}
+
+// Cluster has one pool per set, and a gateway node without a drive. Set 1 starts as
+// the owner of every slot. Its methods must be called by the test's goroutine.
+type Cluster struct {
+	Network *rpctest.Cluster
+	View    *View
+	Gateway *Node
+	Nodes   map[clustermap.NodeID]*Node // those that are running
+
+	test testing.TB
+}
+
+// NewCluster starts setCount sets, which are stopped when the test ends.
+func NewCluster(test testing.TB, setCount int) *Cluster {
+	c := &Cluster{Network: rpctest.NewCluster(test, setCount*SetSize+1), View: &View{}, Nodes: map[clustermap.NodeID]*Node{}, test: test}
+	clusterMap := buildMap(setCount)
+	c.View.Publish(clusterMap, &clustermap.Settings{Buckets: map[string]*clustermap.Bucket{}, Keys: map[string]*clustermap.AccessKey{}, Tiers: map[string]*clustermap.Tier{}})
+	test.Cleanup(func() {
+		for id := range c.Nodes {
+			c.CrashNode(id)
+		}
+	})
+	for _, node := range clusterMap.Nodes {
+		c.Gateway = c.StartNode(node.ID, drivetest.NewFS())
+	}
+	require.NoError(test, c.Gateway.Client.Acquire(test.Context(), 1, 1, []catalog.Handoff{{Slots: clusterMap.Assignments[0].Slots}}))
+	return c
+}
+
+func buildMap(setCount int) *clustermap.Map {
+	clusterMap := &clustermap.Map{ClusterID: rpctest.ClusterID, Epoch: 1, SlotHashKey: 1}
+	clusterMap.Assignments = []clustermap.Assignment{{Slots: GetAllSlots(), Owner: 1, Epoch: 1}}
+	addNode := func(pool clustermap.PoolID) clustermap.Member {
+		id := clustermap.NodeID(len(clusterMap.Nodes) + 1)
+		clusterMap.Nodes = append(clusterMap.Nodes, clustermap.Node{ID: id, Pool: pool, Address: rpctest.GetAddress(id)})
+		return clustermap.Member{Node: id, Drive: clustermap.DriveID(id)}
+	}
+	for index := range setCount {
+		set := clustermap.Set{ID: clustermap.SetID(index + 1), Pool: clustermap.PoolID(index + 1)}
+		for range SetSize {
+			set.Members = append(set.Members, addNode(set.Pool))
+		}
+		clusterMap.Sets = append(clusterMap.Sets, set)
+		clusterMap.Pools = append(clusterMap.Pools, clustermap.Pool{ID: set.Pool, State: clustermap.PoolActive, DataShards: SetSize - 1, ParityShards: 1})
+	}
+	addNode(1)
+	return clusterMap
+}
+
+// GetAllSlots returns the range of every slot.
+func GetAllSlots() clustermap.SlotRange { return clustermap.SlotRange{Last: clustermap.SlotCount - 1} }
+
+// StartNode starts a node that is not running, on fs.
+func (c *Cluster) StartNode(id clustermap.NodeID, fs *drivetest.FS) *Node {
+	node := &Node{ID: id, FS: fs, Transport: c.Network.RestartNode(id)}
+	node.Client = catalog.NewClient(catalog.ClientConfig{Transport: node.Transport, View: c.View})
+	node.Extents = extent.NewClient(extent.ClientConfig{Transport: node.Transport, View: c.View, Registry: node.Client})
+	node.ExtentServer = extent.NewServer(extent.ServerConfig{Transport: node.Transport})
+	node.Packer = extent.NewPacker(node.Extents)
+	node.Server = catalog.NewServer(catalog.ServerConfig{
+		Transport: node.Transport,
+		Host:      replica.NewHost(replica.HostConfig{Transport: node.Transport}),
+		View:      c.View,
+		Client:    node.Client,
+		Packer:    node.Packer,
+		Bodies:    node.Extents,
+	})
+	c.Nodes[id] = node
+	if set := c.View.GetMap().GetSet(clustermap.SetID((id-1)/SetSize + 1)); set != nil {
+		require.NoError(c.test, node.ExtentServer.AttachDrive(set.ID, fs))
+		var err error
+		node.Set, err = node.Server.OpenSet(catalog.SetConfig{ID: set.ID, Node: id, FS: fs, Directory: "catalog", MayBootstrap: true})
+		require.NoError(c.test, err)
+	}
+	return node
+}
+
+// CrashNode stops a node as a power loss does, and returns what its drive holds afterwards.
+func (c *Cluster) CrashNode(id clustermap.NodeID) *drivetest.FS {
+	node := c.Nodes[id]
+	delete(c.Nodes, id)
+	c.Network.Crash(rpctest.GetAddress(id))
+	durable := node.FS.CrashClone(nil)
+	require.NoError(c.test, node.Transport.Close())
+	node.Packer.Close()
+	node.Extents.Close()
+	if err := node.Server.Close(); err != nil {
+		c.test.Logf("close the catalog of node %d: %v", id, err)
+	}
+	node.ExtentServer.Close()
+	return durable
+}
+
+// WaitForLeader returns the running node that leads a set.
+func (c *Cluster) WaitForLeader(set clustermap.SetID) *Node {
+	for deadline := time.Now().Add(time.Minute); time.Now().Before(deadline); time.Sleep(10 * time.Millisecond) {
+		for _, node := range c.Nodes {
+			if node.Set != nil && node.Set.ID() == set && node.Set.Group().IsLeader() {
+				return node
+			}
+		}
+	}
+	c.test.Fatalf("set %d has no leader after one minute", set)
+	return nil
+}
+
+// UpdateSettings applies a new revision in every set. update may change the maps, but not their values.
+func (c *Cluster) UpdateSettings(update func(*clustermap.Settings)) {
+	settings := *c.View.GetSettings()
+	settings.Buckets, settings.Keys, settings.Tiers = maps.Clone(settings.Buckets), maps.Clone(settings.Keys), maps.Clone(settings.Tiers)
+	settings.Revision++
+	update(&settings)
+	for _, set := range c.View.GetMap().Sets {
+		require.NoError(c.test, c.Gateway.Client.ApplySettings(c.test.Context(), set.ID, &settings))
+	}
+	c.View.Publish(c.View.GetMap(), &settings)
+}
+
+// PutBucket creates or replaces a bucket's settings.
+func (c *Cluster) PutBucket(bucket clustermap.Bucket) {
+	c.UpdateSettings(func(settings *clustermap.Settings) { settings.Buckets[bucket.Name] = &bucket })
+}
+
+// HandOff gives slots to a set in a new epoch. It moves no records.
+func (c *Cluster) HandOff(slots clustermap.SlotRange, owner clustermap.SetID) {
+	previous := c.View.GetMap()
+	next := *previous
+	next.Epoch, next.Assignments = previous.Epoch+1, nil
+	for slot := range clustermap.SlotCount {
+		assignment := previous.GetAssignment(clustermap.Slot(slot))
+		assignment.Slots = clustermap.SlotRange{First: clustermap.Slot(slot), Last: clustermap.Slot(slot)}
+		if slots.Contains(clustermap.Slot(slot)) && assignment.Owner != owner {
+			assignment.Owner, assignment.Epoch = owner, next.Epoch
+		}
+		if last := len(next.Assignments) - 1; last >= 0 && next.Assignments[last].Owner == assignment.Owner && next.Assignments[last].Epoch == assignment.Epoch {
+			next.Assignments[last].Slots.Last++
+		} else {
+			next.Assignments = append(next.Assignments, assignment)
+		}
+	}
+	for _, assignment := range next.Assignments {
+		if assignment.Epoch == next.Epoch {
+			sealer := previous.GetAssignment(assignment.Slots.First).Owner
+			handoffs, err := c.Gateway.Client.Seal(c.test.Context(), sealer, next.Epoch, []clustermap.SlotRange{assignment.Slots})
+			require.NoError(c.test, err)
+			require.NoError(c.test, c.Gateway.Client.Acquire(c.test.Context(), owner, next.Epoch, handoffs))
+		}
+	}
+	c.View.Publish(&next, c.View.GetSettings())
+}
+
+// SetRun starts a run in a new epoch or, if id is zero, ends the current one.
+func (c *Cluster) SetRun(id clustermap.RunID) {
+	next := *c.View.GetMap()
+	if next.Epoch, next.Run = next.Epoch+1, nil; id != 0 {
+		next.Run = &clustermap.Run{ID: id, Kind: clustermap.RunRebalance, Epoch: next.Epoch, StartTime: time.Now()}
+	}
+	c.View.Publish(&next, c.View.GetSettings())
+	for _, set := range next.Sets {
+		require.NoError(c.test, c.Gateway.Client.ApplyEpoch(c.test.Context(), set.ID, next.Epoch, id))
+	}
+}
