@@ -12,8 +12,9 @@ const (
 	// unreservedBytes is the memory that every admitted request may use without a reservation.
 	// Small requests therefore never wait behind large ones.
 	unreservedBytes = 64 << 10
-	// streamBufferBytes estimates the memory of one streamed body, whatever its size.
-	streamBufferBytes = 16 << 20
+	// streamBufferBytes estimates the memory of one streamed body, whatever its size. Its
+	// larger buffers come from the fixed budgets of packages objects and extent, while those last.
+	streamBufferBytes = 1 << 20
 	// listEntryBytes estimates the memory of one entry of a listing.
 	listEntryBytes = 2 << 10
 )

@@ -53,7 +53,11 @@ func (h *Handler) readDocument(r *request, maxBytes int64) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := h.admission.reserveStream(r, 4*body.size); err != nil {
+	if body.size >= 0 {
+		maxBytes = body.size
+	}
+	// The factor covers the text, its decoded form and the response.
+	if err := h.admission.reserveMemory(r, 4*maxBytes); err != nil {
 		return nil, err
 	}
 	return io.ReadAll(body)
