@@ -1,0 +1,300 @@
+package catalog
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/codec"
+	"github.com/poolstore/poolstore/internal/drive/drivetest"
+	"github.com/poolstore/poolstore/internal/extent"
+	"github.com/poolstore/poolstore/internal/record"
+	"github.com/poolstore/poolstore/internal/replica"
+)
+
+// testStore drives a state machine without Raft.
+type testStore struct {
+	*store
+	t  testing.TB
+	fs *drivetest.FS
+}
+
+func openTestStore(t testing.TB, fs *drivetest.FS) *testStore {
+	require.NoError(t, fs.MkdirAll("db"))
+	pebbleFS, directory := fs.GetPebbleFS("db")
+	opened, err := openStore(1, pebbleFS, directory, nil, slog.New(slog.DiscardHandler))
+	require.NoError(t, err)
+	t.Cleanup(func() {
+		if err := opened.close(); opened.health.Err() == nil {
+			require.NoError(t, err)
+		}
+	})
+	return &testStore{opened, t, fs}
+}
+
+// newOwnerStore returns a store that owns every slot and has the versioned bucket 1.
+func newOwnerStore(t testing.TB, sources ...clustermap.Source) *testStore {
+	s := openTestStore(t, drivetest.NewFS())
+	buckets := map[clustermap.BucketID]bucketSettings{1: {Versioning: clustermap.VersioningEnabled}}
+	require.NoError(t, s.applyJSON(opApplySettings, setSettings{Revision: 1, Buckets: buckets}).err)
+	require.NoError(t, s.applyJSON(opAcquire, acquireCommand{2, []Handoff{{Slots: getAllSlots(), Sources: sources}}}).err)
+	return s
+}
+
+func (s *testStore) applyAll(entries ...[]byte) (results []commandResult) {
+	commands := make([]replica.Command, len(entries))
+	for i, data := range entries {
+		commands[i] = replica.Command{Data: data, Local: true}
+	}
+	require.NoError(s.t, s.Apply(commands, s.GetAppliedIndex()+1))
+	for _, command := range commands {
+		results = append(results, command.Result.(commandResult))
+	}
+	return results
+}
+
+func (s *testStore) applyPayload(op opcode, payload []byte) commandResult {
+	return s.applyAll(append(encodeCommandHeader(op, 0), payload...))[0]
+}
+
+func (s *testStore) applyJSON(op opcode, request any) commandResult {
+	payload, err := json.Marshal(request)
+	require.NoError(s.t, err)
+	return s.applyPayload(op, payload)
+}
+
+func (s *testStore) newHeader(key string, payload []byte) *keyHeader {
+	slot := (&clustermap.Map{}).HashSlot(1, key)
+	return &keyHeader{Target: Target{Bucket: 1, Key: key}, slot: slot, id: requestID{rand.Uint64(), s.position.Load()}, payload: payload}
+}
+
+func (s *testStore) encodePut(key string, location ...record.Range) []byte {
+	version := record.Record{Immutable: record.Immutable{Size: record.Location(location).Size()}}
+	return encodeKeyWrite(opPutVersion, 1, s.newHeader(key, version.AppendValue(new(Conditions).appendTo(nil))), location, &evidence{})
+}
+
+func encodeDeletePayload(selector Selector) []byte {
+	return codec.AppendBool(new(Conditions).appendTo(selector.appendTo(nil)), false)
+}
+
+func (s *testStore) encodeDelete(key string, position uint64) []byte {
+	selector := Selector{Sequence: record.Sequence{Epoch: 2, Position: position}}
+	return encodeKeyWrite(opDeleteVersion, 1, s.newHeader(key, encodeDeletePayload(selector)), nil, &evidence{})
+}
+
+func (s *testStore) restart() *testStore {
+	_, err := s.Flush()
+	require.NoError(s.t, err)
+	return openTestStore(s.t, s.fs.CrashClone(nil))
+}
+
+// requireCountersMatchRecords recomputes every counter from a scan and returns the record count.
+func (s *testStore) requireCountersMatchRecords() (recordCount int) {
+	expected, actual := map[clustermap.Slot]slotCounters{}, map[clustermap.Slot]slotCounters{}
+	liveBytes := map[record.ExtentID]int64{}
+	require.NoError(s.t, (&Set{store: s.store}).ScanRecords(getAllSlots(), nil, func(key record.Key, value record.Value) bool {
+		sum := expected[value.Slot()]
+		if sum.add(slotCounters{Tally: value.Tally(key.Kind()), Records: 1}); value.IsTombstone() {
+			sum.Tombstones++
+		}
+		expected[value.Slot()] = sum
+		for _, span := range value.Location() {
+			liveBytes[span.Extent] += span.Length
+		}
+		recordCount++
+		return true
+	}))
+	s.counters.visitSlots(getAllSlots(), func(slot clustermap.Slot, value slotCounters) { actual[slot] = value })
+	require.Equal(s.t, expected, actual)
+	page, err := s.listExtents(listExtentsQuery{Limit: 100})
+	require.NoError(s.t, err)
+	for _, descriptor := range page.Extents {
+		require.Equal(s.t, liveBytes[descriptor.ID], descriptor.LiveBytes)
+	}
+	return recordCount
+}
+
+func TestCountersSurviveRestartsAndCheckpoints(t *testing.T) {
+	s := newOwnerStore(t)
+	s.applyJSON(opOpenExtent, extent.Layout{})
+	s.applyJSON(opOpenExtent, extent.Layout{})
+	for round := range int64(8) {
+		var puts, deletes [][]byte
+		for i := range int64(200) {
+			key := fmt.Sprint(round, "/", i)
+			puts = append(puts, s.encodePut(key, record.Range{Extent: record.ExtentID(1 + round%2), Offset: 1000*round + i, Length: 1}))
+			deletes = append(deletes, s.encodeDelete(key, s.position.Load()+uint64(i)+1))
+		}
+		if s.applyAll(puts...); round%3 == 1 {
+			s.applier.journalBytes = counterJournalBytes
+		}
+		if s.applyAll(deletes[:50]...); round%2 == 0 {
+			s = s.restart()
+		}
+		require.EqualValues(t, 150*(round+1), s.requireCountersMatchRecords())
+	}
+}
+
+func TestRestoreReplacesStateOnlyWithIntactSnapshot(t *testing.T) {
+	source, target := newOwnerStore(t), newOwnerStore(t)
+	source.applyJSON(opOpenExtent, extent.Layout{})
+	for i := range int64(100) {
+		source.applyAll(source.encodePut(fmt.Sprint(i), record.Range{Extent: 1, Offset: i, Length: 1}))
+	}
+	target.applyAll(target.encodePut("stale"))
+	snapshot, err := source.OpenSnapshot()
+	require.NoError(t, err)
+	snapshotIndex := source.GetAppliedIndex()
+	source.applyAll(source.encodePut("later"))
+	var stream bytes.Buffer
+	_, err = snapshot.WriteTo(&stream)
+	require.NoError(t, err)
+	require.NoError(t, snapshot.Close())
+
+	corrupted := bytes.Clone(stream.Bytes())
+	corrupted[100] ^= 1
+	require.ErrorContains(t, target.Restore(bytes.NewReader(corrupted)), "checksum")
+	require.Error(t, target.Restore(bytes.NewReader(stream.Bytes()[:stream.Len()-chunkHeaderBytes])))
+	require.Equal(t, 1, target.requireCountersMatchRecords())
+
+	require.NoError(t, target.Restore(&stream))
+	for _, restored := range []*testStore{target, openTestStore(t, target.fs.CrashClone(nil))} {
+		require.Equal(t, snapshotIndex, restored.GetAppliedIndex())
+		require.Equal(t, 100, restored.requireCountersMatchRecords())
+	}
+}
+
+func TestExtentTableGuardsLocations(t *testing.T) {
+	s := newOwnerStore(t)
+	s.applyJSON(opOpenExtent, extent.Layout{})
+	s.applyJSON(opOpenExtent, extent.Layout{})
+	first, second := record.Range{Extent: 1, Length: 10}, record.Range{Extent: 2, Length: 10}
+	require.NoError(t, s.applyAll(s.encodePut("key", first))[0].err)
+	identity := record.Identity{Slot: s.newHeader("key", nil).slot, Kind: record.KindVersion, Bucket: 1, Key: "key"}
+	identity.Sequence = record.Sequence{Epoch: 2, Position: s.position.Load()}
+
+	require.ErrorIs(t, s.applyJSON(opCloseExtent, closeExtentCommand{1, 9}).err, ErrInvalidRequest)
+	require.NoError(t, s.applyJSON(opCloseExtent, closeExtentCommand{1, extent.CloseAtReferencedLength}).err)
+	require.ErrorIs(t, s.applyAll(s.encodePut("late", record.Range{Extent: 1, Offset: 10, Length: 1}))[0].err, ErrInvalidLocation)
+	require.JSONEq(t, "null", string(s.applyJSON(opDropExtents, []int{1, 2, 3}).reply))
+
+	relocation := record.AppendLocation(record.AppendLocation(codec.AppendBytes(nil, identity.AppendKey(nil)), record.Location{first}), record.Location{second})
+	require.Equal(t, []byte{1, 0}, s.applyPayload(opRelocate, bytes.Repeat(relocation, 2)).reply)
+	require.JSONEq(t, "[1]", string(s.applyJSON(opDropExtents, []int{1, 2, 3}).reply))
+	s = s.restart()
+	require.ErrorIs(t, s.applyAll(s.encodePut("late", first))[0].err, ErrInvalidLocation)
+
+	s.applyAll(s.encodeDelete("key", identity.Sequence.Position))
+	require.Equal(t, []byte{0}, s.applyPayload(opRelocate, relocation).reply)
+	require.Zero(t, s.requireCountersMatchRecords())
+}
+
+func TestCancelledRequestIsRejectedAfterRestart(t *testing.T) {
+	s := newOwnerStore(t)
+	applied, delayed := s.newHeader("key", encodeDeletePayload(Selector{})), s.newHeader("key", encodeDeletePayload(Selector{}))
+	expected := s.applyAll(encodeKeyWrite(opDeleteVersion, 1, applied, nil, &evidence{}))[0].reply
+	s.applyPayload(opCancelRequest, delayed.id.appendTo(nil))
+	s = s.restart()
+	require.ErrorIs(t, s.applyAll(encodeKeyWrite(opDeleteVersion, 1, delayed, nil, &evidence{}))[0].err, errRequestExpired)
+
+	reply, found, err := s.findResult(applied.id)
+	require.NoError(t, err)
+	require.True(t, found)
+	require.Equal(t, expected, reply)
+	_, found, err = s.findResult(delayed.id)
+	require.NoError(t, err)
+	require.False(t, found)
+}
+
+func TestTombstonesStayUntilSlotHasNoSources(t *testing.T) {
+	s := newOwnerStore(t, clustermap.Source{Set: 2, SealEpoch: 2})
+	const tombstoneCount = purgeBatchSize + 10
+	for i := range tombstoneCount {
+		old := record.Sequence{Epoch: 1, Position: 1}
+		header := s.newHeader(fmt.Sprint(i), encodeDeletePayload(Selector{Sequence: old}))
+		version := record.Record{Identity: record.Identity{Slot: header.slot, Kind: record.KindVersion, Bucket: 1, Key: header.Key, Sequence: old}}
+		key := version.AppendKey(nil)
+		page := sourcePage{lower: key, upper: getSuccessor(key), entries: []sourceEntry{{2, key, version.Encode()}}}
+		stale := s.applyAll(encodeKeyWrite(opDeleteVersion, 1, header, nil, &evidence{epoch: 1, sourceCount: 1, pages: []sourcePage{page}}))
+		require.ErrorAs(t, stale[0].err, new(*missingEvidence))
+		s.applyAll(encodeKeyWrite(opDeleteVersion, 1, header, nil, &evidence{epoch: 2, sourceCount: 1, pages: []sourcePage{page}}))
+	}
+	s.applyJSON(opPurgeTombstones, getAllSlots())
+	require.Equal(t, tombstoneCount, s.requireCountersMatchRecords())
+
+	s.applyJSON(opAcquire, acquireCommand{3, []Handoff{{Slots: getAllSlots()}}})
+	require.JSONEq(t, "true", string(s.applyJSON(opPurgeTombstones, getAllSlots()).reply))
+	require.JSONEq(t, "false", string(s.applyJSON(opPurgeTombstones, getAllSlots()).reply))
+	require.Zero(t, s.requireCountersMatchRecords())
+}
+
+func TestLatestVersionSearchSkipsBoundedNumberOfRecords(t *testing.T) {
+	s := newOwnerStore(t)
+	var puts [][]byte
+	for range 3000 {
+		puts = append(puts, s.encodePut("key"))
+	}
+	s.applyAll(puts...)
+	var gaps gapList
+	for position := s.position.Load(); position > 10; position-- {
+		s.applyAll(s.encodeDelete("key", position))
+		header := s.newHeader("key", nil)
+		k := keyContext{Target: header.Target, slot: header.slot, gaps: gaps}
+		require.NoError(t, s.readView(func(view *reader) error {
+			require.NoError(t, k.bind(view, header, getOperation(opGetVersion), s.position.Load()+1, &evidence{}))
+			latest, err := k.findLatestVersion()
+			require.Equal(t, position-1, latest.key.Sequence().Position)
+			return err
+		}))
+		require.LessOrEqual(t, k.skippedCount, 2*minGapRecords)
+		gaps = k.gaps
+	}
+	require.Len(t, gaps, 1)
+}
+
+func TestDiskErrorFailsOnlyTheStore(t *testing.T) {
+	s := newOwnerStore(t)
+	s.fs.FailOperations()
+	_, err := s.Flush()
+	require.Error(t, err)
+	require.Error(t, s.Apply(nil, 9))
+	require.ErrorIs(t, s.readView(func(*reader) error { return nil }), errNoReplica)
+}
+
+func TestUnknownCommandVersionStopsTheReplica(t *testing.T) {
+	err := newOwnerStore(t).Apply([]replica.Command{{Data: []byte{formatVersion + 1, byte(opNothing)}}}, 9)
+	require.ErrorContains(t, err, "is not supported")
+}
+
+func FuzzApplyKeyWrite(f *testing.F) {
+	s := newOwnerStore(f, clustermap.Source{Set: 2, SealEpoch: 2})
+	f.Add(byte(0), s.encodePut("key")[2:])
+	f.Add(byte(1), s.encodeDelete("key", 3)[2:])
+	carried := &evidence{epoch: 2, sourceCount: 1, hasReadNull: true, pages: []sourcePage{{lower: []byte{0}, upper: []byte{64}}}, gaps: gapList{{}}}
+	f.Add(byte(1), encodeKeyWrite(opDeleteVersion, 1, s.newHeader("key", encodeDeletePayload(Selector{Null: true})), nil, carried)[2:])
+	f.Fuzz(func(t *testing.T, op byte, payload []byte) {
+		data := append(encodeCommandHeader(opPutVersion+opcode(op%3), 0), payload...)
+		require.NoError(t, s.Apply([]replica.Command{{Data: data}}, s.GetAppliedIndex()+1))
+	})
+}
+
+func BenchmarkApplyPut(b *testing.B) {
+	s := newOwnerStore(b)
+	s.applyJSON(opOpenExtent, extent.Layout{})
+	commands := make([]replica.Command, 32)
+	b.ReportAllocs()
+	for done := 0; done < b.N; done += len(commands) {
+		b.StopTimer()
+		for i := range commands {
+			commands[i].Data = s.encodePut(fmt.Sprint("videos/", rand.Uint64()), record.Range{Extent: 1, Length: 1024})
+		}
+		b.StartTimer()
+		require.NoError(b, s.Apply(commands, s.GetAppliedIndex()+1))
+	}
+}
