@@ -7,6 +7,7 @@ import (
 	"log"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -25,6 +26,8 @@ type localFlags struct {
 	parentDirectory string
 	keep            bool
 	roofline        bool
+	useTier         bool
+	tier            *target.Tier
 }
 
 func (l *localFlags) registerShape(flags *pflag.FlagSet, poolCount int) {
@@ -41,6 +44,10 @@ func (l *localFlags) registerShape(flags *pflag.FlagSet, poolCount int) {
 func (l *localFlags) registerStore(flags *pflag.FlagSet, choices string) {
 	flags.StringVar(&l.cluster.Store, "store", "poolstore", choices)
 	flags.BoolVar(&l.roofline, "roofline", false, "first measure the disk's bandwidth with 4 GiB")
+}
+
+func (l *localFlags) registerTier(flags *pflag.FlagSet, enabled bool) {
+	flags.BoolVar(&l.useTier, "tier", enabled, "transition the workload's tiered share to a second poolstore cluster first")
 }
 
 // runInDirectory calls action with a client configuration whose record, like
@@ -63,6 +70,15 @@ func (l *localFlags) runInDirectory(command *cobra.Command, action func(bench.Co
 	}
 	config.Directory, l.cluster.Directory = filepath.Join(directory, "record"), filepath.Join(directory, "cluster")
 	l.cluster.SetSize = cmp.Or(l.cluster.SetSize, l.cluster.Nodes)
+	config.AllowSkippedMarkers = strings.EqualFold(l.cluster.Store, "minio")
+	if l.useTier {
+		l.tier, err = target.StartTier(command.Context(), target.Config{Binary: l.cluster.Binary, Directory: filepath.Join(directory, "tier"), BasePort: l.cluster.BasePort})
+		if err != nil {
+			return err
+		}
+		defer func() { err = errors.Join(err, l.tier.Close()) }()
+		config.TierName, l.cluster.BasePort = target.TierName, l.cluster.BasePort+target.TierPortCount
+	}
 	progress.Printf("starting %d pools of %d processes in %s", l.cluster.Pools, l.cluster.Nodes, l.cluster.Directory)
 	return action(config, progress)
 }

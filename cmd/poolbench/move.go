@@ -15,10 +15,9 @@ import (
 
 type moveCommand struct {
 	*cobra.Command
-	local    localFlags
-	output   outputFlags
-	move     job.Move
-	throttle string
+	local  localFlags
+	output outputFlags
+	move   job.Move
 }
 
 func newMoveCommand() *cobra.Command {
@@ -32,13 +31,14 @@ func newMoveCommand() *cobra.Command {
 	m.local.registerWorkload(flags, "small")
 	m.local.registerShape(flags, 2)
 	m.local.registerStore(flags, "poolstore or minio")
+	m.local.registerTier(flags, false)
 	m.output.registerWithPlot(flags)
 	registerAuditFlags(flags, &m.move.Audit, 0.05)
 	flags.Int64Var(&m.move.VersionCount, "versions", 1_000_000, "number of versions stored before the moves")
 	flags.Float64Var(&m.move.Rate, "rate", 5000, "operations per second during the moves; 0 for an idle cluster")
 	flags.DurationVar(&m.move.Baseline, "baseline", 15*time.Second, "duration of the traffic with no move that latency is compared with")
 	flags.BoolVar(&m.move.ColdCache, "cold", false, "evict the cluster's files from the page cache before each move")
-	flags.StringVar(&m.throttle, "throttle", "", "poolstore's migration throttle: auto, max or a rate such as 50MiB/s")
+	flags.StringVar(&m.move.Throttle, "throttle", "", "poolstore's migration throttle: auto, max or a rate such as 50MiB/s")
 	return m.Command
 }
 
@@ -48,16 +48,7 @@ func (m *moveCommand) runJob(cluster target.Cluster, config bench.Config, progre
 	if m.move.Cluster, hasPools = cluster.(target.PooledCluster); !hasPools {
 		return fmt.Errorf("store %s has no pools to move between", m.local.cluster.Store)
 	}
-	poolstore, isPoolstore := cluster.(*target.Poolstore)
-	if m.throttle != "" {
-		if !isPoolstore {
-			return errors.New("--throttle needs --store poolstore")
-		}
-		if _, err := poolstore.Run(ctx, "migration", "throttle", m.throttle); err != nil {
-			return err
-		}
-	}
-	m.move.Log = progress
+	m.move.Log, m.move.Tier = progress, m.local.tier
 	if m.move.Session, err = openLoggedSession(ctx, config, progress); err != nil {
 		return err
 	}

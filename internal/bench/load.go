@@ -82,6 +82,9 @@ func (r *run) storeVersions(ctx context.Context, w *worker, task loadTask) error
 			if !errors.Is(err, s3client.ErrNotSent) {
 				r.recordRequest(operation, start, version.Size, err)
 			}
+			if err == nil && version.Flags.Has(history.Tiered) {
+				r.tieredCount.Add(1)
+			}
 			return err
 		})
 		if err != nil {

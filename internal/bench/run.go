@@ -21,7 +21,9 @@ type Result struct {
 	RequestCount int64     `json:"request_count"`
 	ErrorCount   int64     `json:"error_count"`
 	// RefusalCount is the number of errors with a 4xx status, which no fault excuses.
-	RefusalCount  int64            `json:"refusal_count"`
+	RefusalCount int64 `json:"refusal_count"`
+	// TieredCount is the number of versions that Load selected for transition.
+	TieredCount   int64            `json:"-"`
 	ErrorExamples []string         `json:"error_examples,omitempty"`
 	Timeline      latency.Timeline `json:"timeline"`
 	// Failure is set if the run could not start or its record is incomplete.
@@ -65,6 +67,7 @@ type run struct {
 	seed         uint64
 	keyCount     uint32 // keys stored when the run began
 	recorder     latency.Recorder
+	tieredCount  atomic.Int64
 	lastResponse atomic.Int64 // nanoseconds after result.Start
 
 	mutex         sync.Mutex
@@ -109,7 +112,7 @@ func (r *run) recordRequest(operation Operation, due time.Time, units int64, err
 
 func (r *run) finish() *Result {
 	r.result.End, r.result.LastResponse = time.Now(), r.result.Start.Add(time.Duration(r.lastResponse.Load()))
-	r.result.Timeline = r.recorder.GetTimeline()
+	r.result.Timeline, r.result.TieredCount = r.recorder.GetTimeline(), r.tieredCount.Load()
 	r.result.RequestCount = r.result.Timeline.Summarize(nil).GetTotal().Count
 	if r.result.Failure = r.session.log.Flush(); r.result.Failure == nil {
 		_, r.result.Failure = r.session.updateManifest(func(m *manifest) { m.ActiveRuns-- })

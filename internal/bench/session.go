@@ -51,6 +51,8 @@ type Config struct {
 	// TierName, if set, makes CreateBucket add a lifecycle rule that transitions
 	// the workload's TieredShare of versions to that tier at the next scan.
 	TierName string
+	// AllowSkippedMarkers accepts a store that adds no delete marker to an absent key.
+	AllowSkippedMarkers bool
 }
 
 // manifest is the part of a session's state that outlives its process.

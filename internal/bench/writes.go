@@ -66,6 +66,9 @@ func (w *worker) commitVersion(event *history.Event, request *s3client.Request) 
 		document, err = response.ReadDocument()
 	}
 	if err == nil && response.GetHeader(versionIDHeader) == nil {
+		if event.Flags.Has(history.Marker) && w.config.AllowSkippedMarkers {
+			return nil
+		}
 		err = errors.New("the response to a write has no version ID")
 	}
 	if err != nil {

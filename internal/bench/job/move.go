@@ -26,8 +26,8 @@ type Move struct {
 	Baseline     time.Duration // traffic with no move, to compare latency with
 	ColdCache    bool
 	Audit        bench.AuditOptions
-	// AfterLoad, if not nil, runs between the load and the snapshot.
-	AfterLoad func(context.Context) error
+	Tier         *target.Tier // if not nil, receives the workload's tiered share
+	Throttle     string       // if not empty, the argument of `migration throttle`
 
 	document report.Document
 	baseline usage
@@ -45,19 +45,18 @@ func (m *Move) Run(ctx context.Context) (*report.Document, error) {
 
 func (m *Move) prepare(ctx context.Context) (err error) {
 	m.Log.Printf("storing %d versions", m.VersionCount)
-	if err := m.Session.CreateBucket(ctx); err != nil {
-		return err
+	var cli *target.CLI
+	if poolstore, ok := m.Cluster.(*target.Poolstore); ok {
+		cli = poolstore.CLI
+	} else if m.Tier != nil || m.Throttle != "" {
+		return errors.New("a tier or a throttle can be set only for poolstore")
 	}
-	if m.document.Load, err = m.Session.Load(ctx, m.VersionCount); err != nil {
-		return err
-	}
-	if m.AfterLoad != nil {
-		if err := m.AfterLoad(ctx); err != nil {
+	if m.Throttle != "" {
+		if _, err := cli.Run(ctx, "migration", "throttle", m.Throttle); err != nil {
 			return err
 		}
 	}
-	m.Log.Print("listing every version")
-	if err := m.Session.Snapshot(ctx); err != nil {
+	if m.document.Load, err = target.StoreVersions(ctx, m.Session, m.VersionCount, cli, m.Tier); err != nil {
 		return err
 	}
 	m.Log.Print("adding a pool")

@@ -33,7 +33,7 @@ func TestSignatureEqualsThatOfTheAWSSDK(t *testing.T) {
 		require.NoError(t, err)
 		actual := request.Header.Get("Authorization")
 		require.NoError(t, v4.NewSigner(func(options *v4.SignerOptions) { options.DisableURIPathEscaping = true }).SignHTTP(
-			t.Context(), aws.Credentials{AccessKeyID: "access", SecretAccessKey: "secret"}, request, unsignedPayload, "s3", "us-east-1", now))
+			t.Context(), aws.Credentials{AccessKeyID: "access", SecretAccessKey: "secret"}, request, getPayloadHash(&Request{}), "s3", "us-east-1", now))
 		require.Equal(t, request.Header.Get("Authorization"), actual)
 	}
 }

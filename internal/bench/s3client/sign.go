@@ -13,7 +13,13 @@ import (
 	"time"
 )
 
-const unsignedPayload = "UNSIGNED-PAYLOAD"
+// getPayloadHash leaves bodies unsigned, so that they can be generated while they are sent.
+func getPayloadHash(request *Request) string {
+	if request.BodyLength > 0 {
+		return "UNSIGNED-PAYLOAD"
+	}
+	return "e3b0c44298fc1c149afbf4c8996fb92427ae41e4649b934ca495991b7852b855" // SHA-256 of no bytes
+}
 
 // signer writes SigV4 request heads. It allocates once per second, not per request.
 type signer struct {
@@ -47,7 +53,7 @@ func (s *signer) setTime(now time.Time) {
 // appendSignedHead appends the request line, the headers and the empty line.
 func (s *signer) appendSignedHead(head []byte, request *Request, host string, now time.Time) []byte {
 	s.setTime(now)
-	s.headers = append(s.headers[:0], Field{"host", host}, Field{"x-amz-content-sha256", unsignedPayload}, Field{"x-amz-date", s.timestamp})
+	s.headers = append(s.headers[:0], Field{"host", host}, Field{"x-amz-content-sha256", getPayloadHash(request)}, Field{"x-amz-date", s.timestamp})
 	s.headers = append(s.headers, request.Headers...)
 	slices.SortFunc(s.headers, func(a, b Field) int { return strings.Compare(a.Name, b.Name) })
 
@@ -74,7 +80,7 @@ func (s *signer) computeSignature(request *Request) []byte {
 	for _, header := range s.headers {
 		text = appendStrings(text, header.Name, ":", header.Value, "\n")
 	}
-	text = appendStrings(s.appendHeaderNames(append(text, '\n')), "\n", unsignedPayload)
+	text = appendStrings(s.appendHeaderNames(append(text, '\n')), "\n", getPayloadHash(request))
 	digest := sha256.Sum256(text)
 	text = hex.AppendEncode(appendStrings(text[:0], "AWS4-HMAC-SHA256\n", s.timestamp, "\n", s.scope, "\n"), digest[:])
 	s.mac.Reset()

@@ -90,8 +90,10 @@ func waitUntilWritable(ctx context.Context, cluster Cluster) error {
 		conn := s3client.NewConn(s3client.Endpoint{Address: address}, cluster.GetCredentials(), 10*time.Second)
 		err := RetryUntil(ctx, peerStartTimeout, func() error {
 			_, bucketErr := conn.Exchange(s3client.Request{Method: http.MethodPut, Bucket: "readiness"}, "")
-			if _, err := conn.Exchange(s3client.Request{Method: http.MethodPut, Bucket: "readiness", Key: "probe"}, "probe"); err != nil {
-				return errors.Join(bucketErr, err)
+			for range 16 { // Several keys, to reach every pool.
+				if _, err := conn.Exchange(s3client.Request{Method: http.MethodPut, Bucket: "readiness", Key: rand.Text()}, "probe"); err != nil {
+					return errors.Join(bucketErr, err)
+				}
 			}
 			return nil
 		})

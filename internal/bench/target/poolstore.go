@@ -42,6 +42,21 @@ func NewCLI(binary string) (*CLI, error) {
 	return &CLI{binary: path}, nil
 }
 
+// GetBinary returns the path of the poolstore program.
+func (c *CLI) GetBinary() string { return c.binary }
+
+// SetCluster directs later commands to the given plain HTTP endpoints.
+func (c *CLI) SetCluster(endpoints []string, credentials bench.Credentials) {
+	urls := make([]string, len(endpoints))
+	for index, endpoint := range endpoints {
+		urls[index] = "http://" + strings.TrimPrefix(endpoint, "http://")
+	}
+	c.environment.Store(&[]string{
+		"POOLSTORE_ENDPOINT=" + strings.Join(urls, ","),
+		"POOLSTORE_ACCESS_KEY=" + credentials.AccessKey, "POOLSTORE_SECRET_KEY=" + credentials.SecretKey,
+	})
+}
+
 // Run runs one command and returns its standard output.
 func (c *CLI) Run(ctx context.Context, arguments ...string) ([]byte, error) {
 	return c.runWithEnvironment(ctx, nil, arguments...)
@@ -137,10 +152,7 @@ func (p *Poolstore) runDevCommand(ctx context.Context, name string, arguments ..
 		return fmt.Errorf("cluster.json: %w", err)
 	}
 	p.state.Store(&state)
-	p.environment.Store(&[]string{
-		"POOLSTORE_ENDPOINT=http://" + strings.Join(ListEndpoints(p, ""), ",http://"),
-		"POOLSTORE_ACCESS_KEY=" + state.AccessKey, "POOLSTORE_SECRET_KEY=" + state.SecretKey,
-	})
+	p.SetCluster(ListEndpoints(p, ""), p.GetCredentials())
 	return nil
 }
 
