@@ -36,7 +36,11 @@ func (c *Client) ApplyEpoch(ctx context.Context, set clustermap.SetID, epoch clu
 
 func applyEpoch(a *applyContext, command epochCommand) (struct{}, error) {
 	if command.Epoch > a.state.Epoch {
+		isOtherRun := command.Run != a.state.Run
 		a.updateState(func(state *setState) { state.Epoch, state.Run = command.Epoch, command.Run })
+		if isOtherRun {
+			a.beginWalkReport()
+		}
 	}
 	return struct{}{}, nil
 }
@@ -75,7 +79,7 @@ func applySeal(a *applyContext, command sealCommand) (handoffs []Handoff, err er
 	if err != nil {
 		return nil, err
 	}
-	a.updateState(func(state *setState) { state.Slots = table })
+	a.handOffSlots(table)
 	return handoffs, nil
 }
 
@@ -109,7 +113,7 @@ func applyAcquire(a *applyContext, command acquireCommand) (struct{}, error) {
 			}
 		})
 	}
-	a.updateState(func(state *setState) { state.Slots = table })
+	a.handOffSlots(table)
 	return struct{}{}, nil
 }
 

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"path"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
@@ -39,6 +40,8 @@ type Set struct {
 	logger *slog.Logger
 	leases leaseTable
 	nonces nonceFilter
+
+	walkStallReason atomic.Pointer[string]
 
 	ctx      context.Context // ends when Close begins
 	requests *gate

@@ -28,6 +28,7 @@ func (s *Set) GetSummary() clustermap.SetSummary {
 		SettingsRevision: state.settings.Revision,
 		Leader:           s.group.GetLeader(),
 		AppliedIndex:     s.store.GetAppliedIndex(),
+		Walk:             s.GetWalkReport(),
 	}
 	for _, slots := range state.Slots {
 		tally := s.store.counters.sumSlots(slots.Slots).Tally

@@ -97,6 +97,16 @@ func (v Value) Clone() Value {
 	return v
 }
 
+// CloneInto appends v to arena and returns the arena and a Value that aliases it.
+func (v Value) CloneInto(arena []byte) ([]byte, Value) {
+	return v.adoptSuffix(append(arena, v.data...), len(arena))
+}
+
+func (v Value) adoptSuffix(arena []byte, start int) ([]byte, Value) {
+	v.data = arena[start:len(arena):len(arena)]
+	return arena, v
+}
+
 // Exists reports whether v is a record or a tombstone.
 func (v Value) Exists() bool { return len(v.data) > 0 }
 
@@ -150,13 +160,13 @@ func (v Value) WithoutLocation() Value {
 // WithLocation returns a copy of a live value with another location.
 func (v Value) WithLocation(location Location) Value {
 	const typicalRangeBytes = 16
-	v.data = v.AppendWithLocation(make([]byte, 0, int(v.locationStart)+typicalRangeBytes*len(location)), location)
+	_, v = v.RelocateInto(make([]byte, 0, int(v.locationStart)+typicalRangeBytes*len(location)), location)
 	return v
 }
 
-// AppendWithLocation appends the encoding of WithLocation to dst.
-func (v Value) AppendWithLocation(dst []byte, location Location) []byte {
-	return appendRanges(append(dst, v.data[:v.locationStart]...), location)
+// RelocateInto is CloneInto for a live value with another location.
+func (v Value) RelocateInto(arena []byte, location Location) ([]byte, Value) {
+	return v.adoptSuffix(appendRanges(append(arena, v.data[:v.locationStart]...), location), len(arena))
 }
 
 // Revision returns the revision of the mutable part.

@@ -1,0 +1,160 @@
+package migration
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/codec"
+	"github.com/poolstore/poolstore/internal/rpc"
+	"github.com/poolstore/poolstore/internal/throttle"
+)
+
+// The batches that a source has in flight stay within all of these limits.
+const (
+	batchesPerMember        = 2
+	maxInFlightEncodedBytes = 48 << 20
+	maxInFlightDuration     = 3 * maxBatchDuration
+)
+
+const (
+	// largeBodyBytes is the mean body size from which the network limits a batch.
+	largeBodyBytes = 64 << 10
+	// workerPenalty is how long a worker is avoided after a failure.
+	workerPenalty = 10 * time.Second
+)
+
+// workerPool limits the batches in flight of one source and picks their workers.
+type workerPool struct {
+	view     clustermap.View
+	source   clustermap.SetID
+	limiter  *throttle.Limiter
+	released chan struct{}
+
+	mu           sync.Mutex
+	batchCount   int
+	encodedBytes int
+	work         throttle.Work
+	workers      map[clustermap.NodeID]workerState
+}
+
+type workerState struct {
+	activeCount int
+	totalCount  int
+	lastFailure time.Time
+}
+
+func newWorkerPool(view clustermap.View, source clustermap.SetID, limiter *throttle.Limiter) *workerPool {
+	return &workerPool{view: view, source: source, limiter: limiter, released: make(chan struct{}, 1), workers: map[clustermap.NodeID]workerState{}}
+}
+
+// admit waits until b may be in flight. One goroutine calls it.
+func (w *workerPool) admit(ctx context.Context, b *batch) error {
+	for ctx.Err() == nil && !w.tryAdmit(b) {
+		select {
+		case <-w.released:
+		case <-time.After(maxBatchDuration / 4): // the rate may have risen
+		case <-ctx.Done():
+		}
+	}
+	return context.Cause(ctx)
+}
+
+func (w *workerPool) tryAdmit(b *batch) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.batchCount >= batchesPerMember*len(w.view.GetMap().GetSet(w.source).Members) ||
+		w.encodedBytes >= maxInFlightEncodedBytes || w.limiter.EstimateDuration(w.work) >= maxInFlightDuration {
+		return false
+	}
+	w.countLocked(b, 1)
+	return true
+}
+
+func (w *workerPool) release(b *batch) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.countLocked(b, -1)
+	select {
+	case w.released <- struct{}{}:
+	default:
+	}
+}
+
+func (w *workerPool) countLocked(b *batch, sign int) {
+	w.batchCount += sign
+	w.encodedBytes += sign * len(b.encoded)
+	w.work.Bytes += int64(sign) * b.work.Bytes
+	w.work.Records += int64(sign) * b.work.Records
+}
+
+// acquireWorker picks the least busy node that has not failed recently. A worker
+// receives each body once and sends it with parity, so large bodies go to the side
+// that has more nodes: the sources of a rebalance, or the targets of a decommission.
+func (w *workerPool) acquireWorker(b *batch) clustermap.NodeID {
+	clusterMap := w.view.GetMap()
+	set := clusterMap.GetSet(w.source)
+	if clusterMap.GetPool(set.Pool).State == clustermap.PoolDraining && b.work.Bytes >= largeBodyBytes*b.work.Records {
+		set = clusterMap.GetSet(b.fence.Target)
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	penaltyStart := time.Now().Add(-workerPenalty)
+	node := slices.MinFunc(set.Members, func(left, right clustermap.Member) int {
+		l, r := w.workers[left.Node], w.workers[right.Node]
+		return cmp.Or(cmp.Compare(max(0, l.lastFailure.Sub(penaltyStart)), max(0, r.lastFailure.Sub(penaltyStart))),
+			cmp.Compare(l.activeCount, r.activeCount), cmp.Compare(l.totalCount, r.totalCount))
+	}).Node
+	state := w.workers[node]
+	state.activeCount++
+	state.totalCount++
+	w.workers[node] = state
+	return node
+}
+
+func (w *workerPool) releaseWorker(node clustermap.NodeID, err error) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	state := w.workers[node]
+	if state.activeCount--; err != nil {
+		state.lastFailure = time.Now()
+	}
+	w.workers[node] = state
+}
+
+// callWorker makes one attempt at a batch. If it succeeds, every record is either
+// removed or in one of the returned spans.
+func (p *pass) callWorker(b *batch) (failures []catalog.FailedSpan, err error) {
+	node := p.workers.acquireWorker(b)
+	header := b.appendHeader(codec.AppendUint64([]byte{formatVersion}, p.id))
+	reply, err := p.config.Transport.Call(p.ctx, node, rpc.ClassBulk, methodMoveBatch, header, b.encoded)
+	p.workers.releaseWorker(node, err)
+	if err != nil {
+		return nil, fmt.Errorf("worker on node %d: %w", node, err)
+	}
+	err = json.Unmarshal(reply, &failures)
+	return failures, err
+}
+
+type turnRequest struct {
+	Pass uint64
+	Work throttle.Work
+}
+
+// handleAwaitTurn admits a worker's next piece of work. Its error is also how a worker
+// learns that the pass has ended.
+func (s *Service) handleAwaitTurn(_ context.Context, _ clustermap.NodeID, request turnRequest) (struct{}, error) {
+	found, isActive := s.passes.Load(request.Pass)
+	if !isActive {
+		return struct{}{}, errors.New("pass of the walk has ended")
+	}
+	p := found.(*pass)
+	return struct{}{}, p.limiter.Wait(p.ctx, request.Work)
+}

@@ -1,0 +1,47 @@
+package migration
+
+import (
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+// step is one of the five steps of a batch.
+type step string
+
+const (
+	stepCopy          step = "copy"
+	stepVerifyData    step = "verify_data"
+	stepImport        step = "import"
+	stepVerifyRecords step = "verify_records"
+	stepRemove        step = "remove"
+)
+
+type metrics struct {
+	stepSeconds     *prometheus.CounterVec
+	stepRecords     *prometheus.CounterVec
+	copiedBytes     prometheus.Counter
+	retries         prometheus.Counter
+	recordsInFlight prometheus.Gauge
+}
+
+func newMetrics(registerer prometheus.Registerer) *metrics {
+	factory := promauto.With(registerer)
+	describe := func(name, help string) prometheus.CounterOpts {
+		return prometheus.CounterOpts{Namespace: "poolstore", Subsystem: "migration", Name: name, Help: help}
+	}
+	return &metrics{
+		stepSeconds:     factory.NewCounterVec(describe("step_seconds_total", "Time that this node's workers spent in each step."), []string{"step"}),
+		stepRecords:     factory.NewCounterVec(describe("step_records_total", "Records that this node's workers took through each step."), []string{"step"}),
+		copiedBytes:     factory.NewCounter(describe("copied_bytes_total", "Body bytes that this node's workers copied, repeated copies included.")),
+		retries:         factory.NewCounter(describe("retries_total", "Batches that this node dispatched again after a failure.")),
+		recordsInFlight: factory.NewGauge(prometheus.GaugeOpts(describe("records_in_flight", "Records in the unfinished batches that this node has dispatched."))),
+	}
+}
+
+// finishStep records that recordCount records have completed a step that began at start.
+func (m *metrics) finishStep(finished step, start time.Time, recordCount int) {
+	m.stepSeconds.WithLabelValues(string(finished)).Add(time.Since(start).Seconds())
+	m.stepRecords.WithLabelValues(string(finished)).Add(float64(recordCount))
+}

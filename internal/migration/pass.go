@@ -1,0 +1,224 @@
+package migration
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/record"
+	"github.com/poolstore/poolstore/internal/throttle"
+)
+
+const (
+	minRetryDelay = 20 * time.Millisecond
+	maxRetryDelay = time.Second
+	// maxSpansPerCommand bounds the size of a log entry of failures.
+	maxSpansPerCommand = 256
+)
+
+var (
+	errRunEnded         = errors.New("run was stopped")
+	errOwnershipChanged = errors.New("slot ownership changed")
+)
+
+// pass is one attempt of a source's leader to walk all sealed slots.
+type pass struct {
+	*Service
+	id       uint64
+	set      *catalog.Set
+	ctx      context.Context
+	cancel   context.CancelCauseFunc
+	limiter  *throttle.Limiter
+	workers  *workerPool
+	progress *progress
+	tasks    sync.WaitGroup
+
+	failedSlotCount atomic.Int64
+}
+
+func (s *Service) runPass(ctx context.Context, set *catalog.Set, run clustermap.RunID) error {
+	// BeginPass comes first: after it, a new leader has applied its predecessor's entries.
+	if err := set.BeginPass(ctx, run); err != nil {
+		return err
+	}
+	clusterMap := s.config.View.GetMap()
+	units, err := planUnits(clusterMap, set.ID(), run, set.GetSlotStates())
+	if err != nil {
+		s.config.View.RequestRefresh()
+		return err
+	}
+	p := &pass{Service: s, id: rand.Uint64(), set: set, progress: newProgress()}
+	p.ctx, p.cancel = context.WithCancelCause(ctx)
+	defer p.cancel(nil)
+	if len(units) > 0 {
+		p.limiter = s.config.Throttle.NewLimiter(p.ctx, run, set.ID())
+		p.workers = newWorkerPool(s.config.View, set.ID(), p.limiter)
+		s.passes.Store(p.id, p)
+		defer s.passes.Delete(p.id)
+		go p.watchState(run, clusterMap.Assignments)
+		p.walkUnits(units)
+	}
+	if err := context.Cause(p.ctx); err != nil {
+		return err
+	}
+	return set.FinishWalk(ctx, run, int(p.failedSlotCount.Load()))
+}
+
+// watchState publishes the stall reason, and ends the pass when its plan is outdated.
+func (p *pass) watchState(run clustermap.RunID, assignments []clustermap.Assignment) {
+	defer p.set.SetWalkStallReason("")
+	for p.ctx.Err() == nil {
+		stateChanged, viewChanged := p.set.StateChanged(), p.config.View.Changed()
+		if p.set.GetRun() != run {
+			p.cancel(errRunEnded)
+		} else if !slices.Equal(p.config.View.GetMap().Assignments, assignments) {
+			p.cancel(errOwnershipChanged)
+		}
+		p.set.SetWalkStallReason(p.progress.describeStall())
+		select {
+		case <-stateChanged:
+		case <-viewChanged:
+		case <-time.After(time.Second):
+		case <-p.ctx.Done():
+		}
+	}
+}
+
+// startTask runs task in the background. Its error ends the pass.
+func (p *pass) startTask(task func() error) {
+	p.tasks.Go(func() {
+		if err := task(); err != nil {
+			p.cancel(err)
+		}
+	})
+}
+
+func (p *pass) walkUnits(units []catalog.Fence) {
+	defer p.tasks.Wait()
+	for _, unit := range units {
+		if err := p.dispatchUnit(unit); err != nil {
+			p.cancel(err)
+			return
+		}
+	}
+}
+
+// dispatchUnit starts every batch of a unit, and the unit's release after them.
+func (p *pass) dispatchUnit(unit catalog.Fence) error {
+	var batches sync.WaitGroup
+	var after record.Key
+	for unreadCount := p.set.CountRecords(unit.Slots); unreadCount > 0; {
+		b, err := readBatch(p.set, unit, after, nil, p.isBatchFull)
+		if err != nil {
+			return err
+		}
+		if b == nil {
+			break
+		}
+		if err := p.workers.admit(p.ctx, b); err != nil {
+			return err
+		}
+		after, unreadCount = b.last, unreadCount-b.work.Records
+		batches.Add(1)
+		p.metrics.recordsInFlight.Add(float64(b.work.Records))
+		p.startTask(func() error {
+			defer batches.Done()
+			defer p.metrics.recordsInFlight.Sub(float64(b.work.Records))
+			defer p.workers.release(b)
+			return p.moveBatch(b)
+		})
+	}
+	p.startTask(func() error {
+		batches.Wait()
+		return p.releaseUnit(unit)
+	})
+	return nil
+}
+
+func (p *pass) isBatchFull(b *batch) bool {
+	return b.work.Records >= maxBatchRecords || len(b.encoded) >= maxBatchEncodedBytes || b.work.Bytes >= maxBatchBytes ||
+		p.limiter.EstimateDuration(b.work) >= maxBatchDuration
+}
+
+// moveBatch dispatches what is left of a batch until each record is removed or failed.
+func (p *pass) moveBatch(b *batch) error {
+	retry := p.progress.newRetry(b.fence.Target)
+	defer retry.close()
+	for b != nil {
+		if cause := retry.getFinalError(); cause != nil {
+			return p.recordFailures(b.fence, []catalog.FailedSpan{newFailedSpan(b.fence, b.first, b.last, int(b.work.Records), cause)})
+		}
+		failures, moveErr := p.callWorker(b)
+		if moveErr == nil {
+			retry.recordSuccess()
+			return p.recordFailures(b.fence, failures)
+		}
+		p.metrics.retries.Inc()
+		if err := p.waitForRetry(retry, moveErr); err != nil {
+			return err
+		}
+		var err error
+		if b, err = b.readRemainder(p.set); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (p *pass) waitForRetry(retry *retry, cause error) error {
+	if p.ctx.Err() != nil {
+		return context.Cause(p.ctx)
+	}
+	if errors.Is(cause, catalog.ErrFenced) {
+		p.config.View.RequestRefresh()
+	}
+	delay := retry.recordFailure(cause)
+	if delay == minRetryDelay {
+		p.config.Logger.Info("step of the walk failed and will be retried", "set", p.set.ID(), "error", cause)
+	}
+	return sleep(p.ctx, delay)
+}
+
+func (p *pass) recordFailures(fence catalog.Fence, failures []catalog.FailedSpan) error {
+	for spans := range slices.Chunk(failures, maxSpansPerCommand) {
+		p.config.Logger.Error("versions stay on their source", "source", fence.Source.Set, "target", fence.Target,
+			"first_key", spans[0].First.ObjectKey(), "cause", spans[0].Cause)
+		p.progress.markFailed(fence)
+		if err := p.set.RecordFailures(p.ctx, fence.Run, spans); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// releaseUnit has no deadline: a run must not end while an owner still reads an empty source.
+func (p *pass) releaseUnit(unit catalog.Fence) error {
+	if err := p.set.Group().ReadBarrier(p.ctx); err != nil {
+		return err
+	}
+	if count := p.set.CountRecords(unit.Slots); count > 0 {
+		if !p.progress.hasFailed(unit) {
+			return fmt.Errorf("slots %v hold %d records that are neither moved nor failed", unit.Slots, count)
+		}
+		p.failedSlotCount.Add(int64(unit.Slots.Len()))
+		return nil
+	}
+	retry := p.progress.newRetry(unit.Target)
+	defer retry.close()
+	for {
+		err := p.set.ReleaseSlots(p.ctx, unit)
+		if err == nil {
+			return nil
+		}
+		if err := p.waitForRetry(retry, err); err != nil {
+			return err
+		}
+	}
+}

@@ -1,0 +1,117 @@
+package migration
+
+import (
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/clustermap"
+)
+
+const (
+	// stallDelay is how long a step fails before the walk is reported as stalled.
+	stallDelay = 3 * time.Second
+	// retryDeadline is how long a batch fails before its records join the failure list.
+	// It outlasts the reboot of a set.
+	retryDeadline = 5 * time.Minute
+)
+
+// progress tracks the failing steps of a pass.
+type progress struct {
+	mu          sync.Mutex
+	failing     map[*retry]struct{}
+	lastSuccess map[clustermap.SetID]time.Time
+	// unreachable holds the targets that took no batch for a whole retryDeadline. Their
+	// later batches fail without a deadline of their own.
+	unreachable map[clustermap.SetID]error
+	failedUnits map[catalog.Fence]bool
+}
+
+// retry is the state of the attempts at one batch or release.
+type retry struct {
+	progress     *progress
+	target       clustermap.SetID
+	delay        time.Duration
+	firstFailure time.Time
+	lastError    error
+}
+
+func newProgress() *progress {
+	return &progress{
+		failing:     map[*retry]struct{}{},
+		lastSuccess: map[clustermap.SetID]time.Time{},
+		unreachable: map[clustermap.SetID]error{},
+		failedUnits: map[catalog.Fence]bool{},
+	}
+}
+
+func (p *progress) newRetry(target clustermap.SetID) *retry {
+	return &retry{progress: p, target: target}
+}
+
+// describeStall returns the error of the step that has failed for the longest time,
+// if that is more than stallDelay.
+func (p *progress) describeStall() (reason string) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	oldest := time.Now().Add(-stallDelay)
+	for r := range p.failing {
+		if r.firstFailure.Before(oldest) {
+			oldest, reason = r.firstFailure, fmt.Sprintf("moving to set %d: %v", r.target, r.lastError)
+		}
+	}
+	return reason
+}
+
+func (p *progress) markFailed(unit catalog.Fence) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.failedUnits[unit] = true
+}
+
+func (p *progress) hasFailed(unit catalog.Fence) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.failedUnits[unit]
+}
+
+// recordFailure returns the time to wait before the next attempt.
+func (r *retry) recordFailure(cause error) time.Duration {
+	r.progress.mu.Lock()
+	defer r.progress.mu.Unlock()
+	if r.lastError == nil {
+		r.firstFailure = time.Now()
+		r.progress.failing[r] = struct{}{}
+	}
+	r.lastError, r.delay = cause, min(max(2*r.delay, minRetryDelay), maxRetryDelay)
+	return r.delay
+}
+
+func (r *retry) recordSuccess() {
+	r.progress.mu.Lock()
+	defer r.progress.mu.Unlock()
+	r.progress.lastSuccess[r.target] = time.Now()
+	delete(r.progress.unreachable, r.target)
+}
+
+// getFinalError returns nil while another attempt should be made.
+func (r *retry) getFinalError() error {
+	p := r.progress
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if r.lastError == nil || time.Since(r.firstFailure) < retryDeadline {
+		return p.unreachable[r.target]
+	}
+	err := fmt.Errorf("outcome is unknown after retrying for %v: %w", retryDeadline, r.lastError)
+	if time.Since(p.lastSuccess[r.target]) >= retryDeadline {
+		p.unreachable[r.target] = err
+	}
+	return err
+}
+
+func (r *retry) close() {
+	r.progress.mu.Lock()
+	defer r.progress.mu.Unlock()
+	delete(r.progress.failing, r)
+}

@@ -1,0 +1,78 @@
+package migration
+
+import (
+	"context"
+	"time"
+
+	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/codec"
+	"github.com/poolstore/poolstore/internal/record"
+)
+
+const (
+	reclaimInterval = 5 * time.Second
+	// reclaimChunkDelay limits reclaiming to about 20,000 records a second.
+	reclaimChunkDelay = 50 * time.Millisecond
+)
+
+// reclaimer removes, while no run is active, the sealed records that clients have
+// deleted at their owner. It moves nothing.
+type reclaimer struct {
+	*Service
+	set *catalog.Set
+	// tombstoneCounts holds the owner's count when each unit was last reclaimed.
+	tombstoneCounts map[catalog.Fence]int64
+}
+
+func newReclaimer(s *Service, set *catalog.Set) *reclaimer {
+	return &reclaimer{s, set, map[catalog.Fence]int64{}}
+}
+
+func (r *reclaimer) reclaimDeleted(ctx context.Context) error {
+	units, err := planUnits(r.config.View.GetMap(), r.set.ID(), 0, r.set.GetSlotStates())
+	if len(units) == 0 {
+		clear(r.tombstoneCounts)
+		return err
+	}
+	for _, unit := range units {
+		if r.set.GetRun() != 0 {
+			return nil
+		}
+		count, err := r.config.Catalog.CountTombstones(ctx, unit.Target, unit.Slots)
+		if err != nil {
+			return err
+		}
+		if count != r.tombstoneCounts[unit] {
+			if err := r.reclaimUnit(ctx, unit); err != nil {
+				return err
+			}
+			r.tombstoneCounts[unit] = count
+		}
+	}
+	return nil
+}
+
+func (r *reclaimer) reclaimUnit(ctx context.Context, unit catalog.Fence) error {
+	isFull := func(b *batch) bool { return b.work.Records >= maxChunkRecords || len(b.encoded) >= maxChunkBytes }
+	for after := record.Key(nil); ; {
+		b, err := readBatch(r.set, unit, after, nil, isFull)
+		if b == nil {
+			return err
+		}
+		_, entries, err := decodeBatch(codec.NewReader(append(b.appendHeader(nil), b.encoded...)))
+		if err != nil {
+			return err
+		}
+		receipts, err := r.config.Catalog.ReadReceipts(ctx, unit, entries)
+		if err != nil {
+			return err
+		}
+		if err := r.config.Catalog.Remove(ctx, unit, entries, receipts); err != nil {
+			return err
+		}
+		if err := sleep(ctx, reclaimChunkDelay); err != nil {
+			return err
+		}
+		after = b.last
+	}
+}

@@ -1,0 +1,130 @@
+// Package migration walks the sealed slots of a source set and moves their records
+// to the slots' owners. Rebalance and decommission differ only in which slots the
+// control group seals.
+//
+// The source's leader cuts the records into batches and hands each to a worker on
+// another node. The worker takes the batch through five steps:
+//
+//  1. Copy the bodies into the target's extents, checking each against the CRC that
+//     was computed when the client uploaded it.
+//  2. Verify the data: every target drive reads its shards back from the device.
+//  3. Import the records, with the verified locations, in the target's log.
+//  4. Verify the records: the target reads them back and returns receipts.
+//  5. Remove the records that the receipts cover, in the source's log.
+//
+// # Why this is safe
+//
+// A reader merges a slot's sources with its owner and reads the sources first, so it
+// sees a version if, at every instant, a source holds it or the owner holds its
+// equivalent or its tombstone. That invariant survives each step:
+//
+//   - A sealed source never gains or changes a record, so a batch stays true without
+//     locks, and one pass finds every record.
+//   - Steps 1 and 2 write extents that nothing references. If the batch is abandoned,
+//     they are dropped as unreferenced.
+//   - Step 3 merges. It cannot undo a client's later delete or update, because the
+//     owner keeps tombstones while the slot has a source, and it refuses an import
+//     unless it still lists this source at this seal epoch.
+//   - Step 5 removes a record only if the owner's receipt shows a tombstone, or the
+//     same immutable part, no older mutable part, and a body in the owner's extents.
+//     The source refuses it unless the slots are still sealed at the batch's epoch,
+//     and its span still holds exactly the records that were verified.
+//   - The owner stops reading a source only after a scan has found the source empty.
+//
+// The sets check these conditions when they apply a log entry, so any step may be
+// repeated, delayed or run by two workers at once. The removal is also the
+// checkpoint: a new leader walks whatever is left.
+package migration
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/extent"
+	"github.com/poolstore/poolstore/internal/rpc"
+	"github.com/poolstore/poolstore/internal/throttle"
+)
+
+const formatVersion = 1
+
+const (
+	methodMoveBatch = rpc.MethodBaseMigration + iota
+	methodAwaitTurn
+)
+
+const (
+	// maxBatchesPerNode bounds the memory of a node's workers.
+	maxBatchesPerNode = 4
+	// passRetryDelay is the wait before a pass that failed is started again.
+	passRetryDelay = 250 * time.Millisecond
+)
+
+// Config configures a Service.
+type Config struct {
+	Transport  *rpc.Transport
+	View       clustermap.View
+	Catalog    *catalog.Client
+	Extents    *extent.Client
+	Throttle   *throttle.Service
+	Logger     *slog.Logger          // may be nil
+	Registerer prometheus.Registerer // may be nil
+}
+
+// Service is one node's part of every walk: it leads those of the sets that the node
+// leads, and moves batches for any set.
+type Service struct {
+	config     Config
+	metrics    *metrics
+	batchSlots chan struct{}
+	passes     sync.Map // of *pass by ID, while this node leads it
+}
+
+// New registers the package's handlers on the transport.
+func New(config Config) *Service {
+	if config.Logger == nil {
+		config.Logger = slog.New(slog.DiscardHandler)
+	}
+	s := &Service{config: config, metrics: newMetrics(config.Registerer), batchSlots: make(chan struct{}, maxBatchesPerNode)}
+	config.Transport.Handle(methodMoveBatch, s.handleMoveBatch)
+	rpc.HandleJSON(config.Transport, methodAwaitTurn, s.handleAwaitTurn)
+	return s
+}
+
+// RunSet walks the set's sealed slots while a run is active, and otherwise reclaims
+// their deleted versions. ctx must end when the local replica stops leading.
+func (s *Service) RunSet(ctx context.Context, set *catalog.Set) {
+	reclaimer := newReclaimer(s, set)
+	for ctx.Err() == nil {
+		changed, delay := set.StateChanged(), reclaimInterval
+		if run := set.GetRun(); run == 0 {
+			if err := reclaimer.reclaimDeleted(ctx); err != nil {
+				s.config.Logger.Debug("reclaiming deleted versions failed", "set", set.ID(), "error", err)
+			}
+		} else if !set.GetWalkReport().Finished {
+			if err := s.runPass(ctx, set, run); err != nil {
+				s.config.Logger.Info("walk was interrupted", "set", set.ID(), "run", run, "cause", err)
+				delay = passRetryDelay
+			}
+		}
+		select {
+		case <-changed:
+		case <-time.After(delay):
+		case <-ctx.Done():
+		}
+	}
+}
+
+func sleep(ctx context.Context, duration time.Duration) error {
+	select {
+	case <-time.After(duration):
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}

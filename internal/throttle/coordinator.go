@@ -1,0 +1,135 @@
+package throttle
+
+import (
+	"context"
+	"maps"
+	"math"
+	"sync"
+	"time"
+
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/codec"
+	"github.com/poolstore/poolstore/internal/rpc"
+)
+
+const (
+	stepInterval   = 500 * time.Millisecond
+	collectTimeout = 300 * time.Millisecond
+	// sourceTimeout is how long a source counts as active after its last request.
+	sourceTimeout = time.Second
+	// maxSampledNodes bounds the coordinator's connections in a large cluster.
+	maxSampledNodes = 256
+)
+
+// coordinator runs the controller while any source asks this node for a rate.
+type coordinator struct {
+	mu         sync.Mutex
+	run        clustermap.RunID
+	controller *controller // nil while no source is active
+	lastSeen   map[clustermap.SetID]time.Time
+	spentCost  float64
+}
+
+type rateRequest struct {
+	Run       clustermap.RunID
+	Source    clustermap.SetID
+	SpentCost float64 // since the previous request
+}
+
+type rateReply struct {
+	SourceCount   int
+	AutomaticRate float64 // zero means unlimited
+}
+
+func (s *Service) handleGetRate(_ context.Context, _ clustermap.NodeID, request rateRequest) (rateReply, error) {
+	c := &s.coordinator
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.lastSeen[request.Source] = time.Now()
+	c.spentCost += request.SpentCost
+	if request.Run > c.run {
+		c.run, c.controller = request.Run, nil
+	}
+	reply := rateReply{SourceCount: len(c.lastSeen), AutomaticRate: floorRate}
+	if c.controller == nil {
+		select {
+		case s.sourceArrived <- struct{}{}:
+		default:
+		}
+	} else if reply.AutomaticRate = c.controller.getRate(reply.SourceCount); math.IsInf(reply.AutomaticRate, 1) {
+		reply.AutomaticRate = 0
+	}
+	return reply, nil
+}
+
+func (s *Service) runCoordinator(ctx context.Context) {
+	for {
+		select {
+		case <-s.sourceArrived:
+		case <-ctx.Done():
+			return
+		}
+		s.coordinator.setController(newController(s.collectLatencies(ctx, true)))
+		for previous := time.Now(); sleep(ctx, stepInterval) == nil; previous = time.Now() {
+			if recent := s.collectLatencies(ctx, false); !s.coordinator.step(recent, time.Since(previous)) {
+				break
+			}
+		}
+	}
+}
+
+func (c *coordinator) setController(created *controller) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.controller = created
+}
+
+// step advances the controller. It returns false when the controller's run is over.
+func (c *coordinator) step(recent latencies, elapsed time.Duration) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	maps.DeleteFunc(c.lastSeen, func(_ clustermap.SetID, seen time.Time) bool { return time.Since(seen) > sourceTimeout })
+	if len(c.lastSeen) == 0 || c.controller == nil {
+		c.controller = nil
+		return false
+	}
+	c.controller.step(recent, c.spentCost/elapsed.Seconds(), len(c.lastSeen))
+	c.spentCost = 0
+	return true
+}
+
+// collectLatencies sums the histograms of the sampled nodes that answer in time.
+func (s *Service) collectLatencies(ctx context.Context, isBaseline bool) latencies {
+	nodes := listMembers(s.config.View.GetMap())
+	sampleCount := min(len(nodes), maxSampledNodes)
+	replies := make(chan []byte, sampleCount)
+	for i := range sampleCount {
+		s.config.Transport.CallAsync(nodes[i*len(nodes)/sampleCount], rpc.ClassInteractive, methodCollect,
+			func(reply []byte, _ error) { replies <- reply }, codec.AppendBool([]byte{formatVersion}, isBaseline))
+	}
+	ctx, cancel := context.WithTimeout(ctx, collectTimeout)
+	defer cancel()
+	sum := latencies{}
+	for range sampleCount {
+		select {
+		case reply := <-replies:
+			sum.addEncoded(codec.NewReader(reply))
+		case <-ctx.Done():
+			return sum
+		}
+	}
+	return sum
+}
+
+// listMembers returns the nodes that are neither evicted nor retired, in ID order.
+func listMembers(clusterMap *clustermap.Map) (members []clustermap.NodeID) {
+	if clusterMap == nil {
+		return nil
+	}
+	for _, node := range clusterMap.Nodes {
+		if pool := clusterMap.GetPool(node.Pool); !node.Evicted && pool != nil && pool.State != clustermap.PoolRetired {
+			members = append(members, node.ID)
+		}
+	}
+	return members
+}

@@ -1,0 +1,129 @@
+package throttle
+
+import (
+	"context"
+	"math"
+	"sync"
+	"time"
+
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/rpc"
+)
+
+const (
+	// recordCost is the number of body bytes that load the cluster as much as one record.
+	recordCost = 8 << 10
+
+	renewInterval = 200 * time.Millisecond
+	renewTimeout  = time.Second
+	// maxBurst is the longest idle time that a Limiter makes up for.
+	maxBurst = 50 * time.Millisecond
+	// maxSleep bounds the time in which a waiting caller notices a new rate.
+	maxSleep = 100 * time.Millisecond
+	// A source returns to the first candidate for coordinator after failbackRenewals.
+	failbackRenewals = 150
+)
+
+// Work is an amount of migration work.
+type Work struct {
+	Bytes   int64 // of bodies and encoded records
+	Records int64
+}
+
+// Limiter paces the walk of one source set.
+type Limiter struct {
+	service *Service
+	turn    chan struct{} // held by the caller that waits for credit
+
+	mu         sync.Mutex
+	grant      rateReply
+	credit     float64 // negative while earlier work is unpaid
+	creditTime time.Time
+	spentCost  float64
+}
+
+// NewLimiter returns a Limiter that follows the throttle setting until ctx ends.
+func (s *Service) NewLimiter(ctx context.Context, run clustermap.RunID, source clustermap.SetID) *Limiter {
+	l := &Limiter{service: s, turn: make(chan struct{}, 1), creditTime: time.Now()}
+	l.grant = rateReply{SourceCount: len(s.config.View.GetMap().Sets), AutomaticRate: floorRate}
+	go l.renewGrant(ctx, rateRequest{Run: run, Source: source})
+	return l
+}
+
+// renewGrant polls the coordinator: the newest member node that answers.
+func (l *Limiter) renewGrant(ctx context.Context, request rateRequest) {
+	config := &l.service.config
+	for candidate, renewalCount := 0, 1; ctx.Err() == nil; renewalCount++ {
+		if renewalCount%failbackRenewals == 0 {
+			candidate = 0
+		}
+		nodes := listMembers(config.View.GetMap())
+		callCtx, cancel := context.WithTimeout(ctx, renewTimeout)
+		grant, err := rpc.CallJSON[rateReply](callCtx, config.Transport, nodes[len(nodes)-1-candidate%len(nodes)], rpc.ClassInteractive, methodGetRate, request)
+		cancel()
+		l.mu.Lock()
+		if err == nil {
+			l.grant = grant
+		} else {
+			candidate++
+		}
+		request.SpentCost, l.spentCost = l.spentCost, 0
+		l.mu.Unlock()
+		// The first renewals come sooner, because the controller starts with the first.
+		_ = sleep(ctx, min(renewInterval, time.Duration(renewalCount)*renewInterval/8))
+	}
+}
+
+// getPriceLocked returns the cost of work and the cost that may be spent per second.
+func (l *Limiter) getPriceLocked(work Work) (cost, rate float64) {
+	setting := l.service.config.View.GetSettings().Throttle
+	switch {
+	case setting.BytesPerSecond > 0:
+		return float64(work.Bytes), float64(setting.BytesPerSecond) / float64(max(1, l.grant.SourceCount))
+	case setting.Unlimited || l.grant.AutomaticRate == 0:
+		return 0, math.MaxInt64
+	}
+	return work.getCost(), l.grant.AutomaticRate
+}
+
+func (w Work) getCost() float64 { return float64(w.Bytes + recordCost*w.Records) }
+
+// EstimateDuration returns how long work takes at the current rate: zero if it is unlimited.
+func (l *Limiter) EstimateDuration(work Work) time.Duration {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	cost, rate := l.getPriceLocked(work)
+	return time.Duration(min(cost/rate, time.Hour.Seconds()) * float64(time.Second))
+}
+
+// Wait returns when earlier work is paid for, and charges work. Callers proceed in order.
+func (l *Limiter) Wait(ctx context.Context, work Work) error {
+	select {
+	case l.turn <- struct{}{}:
+		defer func() { <-l.turn }()
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+	for delay := l.tryCharge(work); delay > 0; delay = l.tryCharge(work) {
+		l.service.waitSeconds.Add(delay.Seconds())
+		if err := sleep(ctx, delay); err != nil {
+			return err
+		}
+	}
+	return context.Cause(ctx)
+}
+
+// tryCharge charges work and returns zero, or returns the time until the next attempt.
+func (l *Limiter) tryCharge(work Work) time.Duration {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	cost, rate := l.getPriceLocked(work)
+	now := time.Now()
+	l.credit, l.creditTime = min(l.credit+rate*now.Sub(l.creditTime).Seconds(), rate*maxBurst.Seconds()), now
+	if l.credit < 0 {
+		return time.Duration(min(-l.credit/rate, maxSleep.Seconds())*float64(time.Second)) + time.Microsecond
+	}
+	l.credit -= cost
+	l.spentCost += work.getCost()
+	return 0
+}
