@@ -19,6 +19,11 @@ const (
 // ErrFailed is wrapped by the errors of a drive that was taken out of service.
 var ErrFailed = errors.New("drive has failed")
 
+// ErrLocked means that the drive is already open.
+var ErrLocked = errors.New("another poolstore process is using the drive")
+
+var errReplaced = errors.New("the drive was erased, unmounted or swapped")
+
 // Drive is a locked FS with an identity. A device error during a write or sync
 // takes it out of service until it is opened again, because the kernel may have
 // discarded the dirty pages and would report the next sync as a success. A read
@@ -37,7 +42,7 @@ func Open(filesystem FS) (*Drive, error) {
 	pebbleFS, root := filesystem.GetPebbleFS(".")
 	lock, err := pebbleFS.Lock(pebbleFS.PathJoin(root, lockName))
 	if errors.Is(err, syscall.EAGAIN) {
-		return nil, errors.New("another poolstore process is using the drive")
+		return nil, ErrLocked
 	} else if err != nil {
 		return nil, fmt.Errorf("lock drive: %w", err)
 	}
@@ -56,6 +61,25 @@ func Open(filesystem FS) (*Drive, error) {
 
 // GetUUID returns the identity that the drive received when it was first opened.
 func (d *Drive) GetUUID() string { return d.uuid }
+
+func (d *Drive) compareIdentity() error {
+	uuid, err := ReadFile(d.FS, identityName, identityVersion)
+	if errors.Is(err, fs.ErrNotExist) || err == nil && string(uuid) != d.uuid {
+		return errReplaced
+	}
+	return err
+}
+
+// IsReplaced reports whether the path now holds a blank or a different drive.
+func (d *Drive) IsReplaced() bool { return errors.Is(d.compareIdentity(), errReplaced) }
+
+// VerifyIdentity fails the drive if it was replaced or its device no longer answers.
+// Files that are already open would otherwise keep accepting writes.
+func (d *Drive) VerifyIdentity() {
+	if err := d.compareIdentity(); errors.Is(err, errReplaced) || IsDeviceError(err) {
+		d.MarkFailed(err)
+	}
+}
 
 // Close releases the lock.
 func (d *Drive) Close() error { return d.lock.Close() }

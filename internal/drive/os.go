@@ -13,11 +13,9 @@ import (
 type osFS struct{ root string }
 
 // NewOSFS returns the FS rooted at a directory, which it creates if necessary.
+// If that fails, the FS is returned too: it works once the directory exists.
 func NewOSFS(root string) (FS, error) {
-	root, err := filepath.Abs(root)
-	if err != nil {
-		return nil, err
-	}
+	root = filepath.Clean(root)
 	return osFS{root}, makeDirectory(root)
 }
 

@@ -1,0 +1,190 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"os"
+	"os/signal"
+	"runtime"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/spf13/cobra"
+
+	"github.com/poolstore/poolstore/internal/drive"
+	"github.com/poolstore/poolstore/internal/node"
+	"github.com/poolstore/poolstore/internal/rpc"
+)
+
+const (
+	resignTimeout = 3 * time.Second
+	drainTimeout  = 30 * time.Second
+	// heapReserveBytes are allocated and never touched, so they use no physical memory.
+	// They raise the heap goal: a node's live heap is so small that it would
+	// otherwise be collected many times a second under load.
+	heapReserveBytes = 64 << 20
+)
+
+func newServerCommand() *cobra.Command {
+	var options serverOptions
+	var printConfig bool
+	command := &cobra.Command{
+		Use:   "server",
+		Short: "Run one node",
+		Long: `Run one node. A new node waits for "poolstore cluster init" or "poolstore pool add".
+
+Each flag can also be set by an environment variable (--peer-listen is
+POOLSTORE_PEER_LISTEN) or in the --config file, in that order of precedence.`,
+		Example: "  poolstore server --drives /mnt/disk1,/mnt/disk2 --join node1,node2 --cluster-secret-file /etc/poolstore/secret",
+		Args:    cobra.NoArgs,
+		PreRunE: func(command *cobra.Command, _ []string) error {
+			if err := applyConfigSources(command.Flags()); err != nil {
+				return err
+			}
+			return options.resolveDefaults()
+		},
+		RunE: func(command *cobra.Command, _ []string) error {
+			if printConfig {
+				return printIndentedJSON(command, options)
+			}
+			return runServer(command.Context(), &options)
+		},
+	}
+	options.defineFlags(command.Flags())
+	command.Flags().BoolVar(&printConfig, "print-config", false, "validate and print the effective configuration, then exit")
+	return command
+}
+
+func printIndentedJSON(command *cobra.Command, value any) error {
+	encoder := json.NewEncoder(command.OutOrStdout())
+	encoder.SetIndent("", "  ")
+	return encoder.Encode(value)
+}
+
+func (o *serverOptions) newLogger() *slog.Logger {
+	handlerOptions := &slog.HandlerOptions{Level: o.LogLevel}
+	if o.LogJSON {
+		return slog.New(slog.NewJSONHandler(os.Stderr, handlerOptions))
+	}
+	return slog.New(slog.NewTextHandler(os.Stderr, handlerOptions))
+}
+
+func (o *serverOptions) buildNodeConfig() (config node.Config, err error) {
+	config = node.Config{
+		Name: o.Name, Join: o.Join, Region: o.Region, Domains: o.Domains, CacheBytes: int64(o.CacheBytes), DayLength: o.DayLength,
+		ListenAddress: o.PeerListen,
+		Address:       replaceHost(o.PeerListen, o.AdvertiseHost),
+		Endpoint:      replaceHost(o.Listen, cmp.Or(getSpecificHost(o.Listen), o.AdvertiseHost)),
+		Logger:        o.newLogger(),
+		Registry:      prometheus.NewRegistry(),
+	}
+	config.Registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	if config.Secret, err = readSecretInput(o.ClusterSecretFile, "cluster-secret-file", "POOLSTORE_CLUSTER_SECRET"); err != nil {
+		return config, err
+	}
+	if config.Network, err = rpc.NewSecureNetwork(config.Secret); err != nil {
+		return config, err
+	}
+	if o.CatalogDirectory != "" {
+		if config.CatalogFS, err = drive.NewOSFS(o.CatalogDirectory); err != nil {
+			return config, fmt.Errorf("catalog-dir: %w", err)
+		}
+	}
+	for _, path := range o.Drives {
+		filesystem, err := drive.NewOSFS(path)
+		if err != nil { // the node reports this drive as failed and serves with the others
+			config.Logger.Error("cannot create the drive's directory", "drive", path, "error", err)
+		}
+		config.Drives = append(config.Drives, node.DriveConfig{Path: path, FS: filesystem})
+	}
+	return config, nil
+}
+
+func runServer(ctx context.Context, options *serverOptions) error {
+	defer runtime.KeepAlive(make([]byte, heapReserveBytes))
+	config, err := options.buildNodeConfig()
+	if err != nil {
+		return err
+	}
+	slog.SetDefault(config.Logger)
+	listener, err := options.openListener(ctx, config.Logger)
+	if err != nil {
+		return err
+	}
+	started, err := node.Start(config)
+	if err != nil {
+		return errors.Join(err, listener.Close())
+	}
+	server := &http.Server{
+		Handler:           started,
+		ReadHeaderTimeout: 30 * time.Second,
+		IdleTimeout:       5 * time.Minute,
+		MaxHeaderBytes:    64 << 10,
+		ErrorLog:          slog.NewLogLogger(config.Logger.Handler(), slog.LevelWarn),
+	}
+	served := make(chan error, 1)
+	go func() { served <- server.Serve(listener) }()
+	config.Logger.Info("listening", "node", config.Name, "endpoint", config.Endpoint, "peer_address", config.Address, "tls", options.TLSKey != "", "version", getVersion())
+	select {
+	case err = <-served:
+	case <-ctx.Done():
+	}
+	config.Logger.Info("stopping")
+	resignContext, cancelResign := context.WithTimeout(context.Background(), resignTimeout)
+	defer cancelResign()
+	started.Resign(resignContext)
+	drainContext, cancelDrain := context.WithTimeout(context.Background(), drainTimeout)
+	defer cancelDrain()
+	if server.Shutdown(drainContext) != nil {
+		config.Logger.Warn("closing connections with unfinished requests", "timeout", drainTimeout)
+	}
+	return errors.Join(err, server.Close(), started.Close())
+}
+
+// openListener listens for HTTP or HTTPS. SIGHUP reloads the certificate until ctx ends.
+func (o *serverOptions) openListener(ctx context.Context, logger *slog.Logger) (net.Listener, error) {
+	reloads := make(chan os.Signal, 1)
+	signal.Notify(reloads, syscall.SIGHUP)
+	if o.TLSCertificate == "" {
+		return net.Listen("tcp", o.Listen)
+	}
+	var current atomic.Pointer[tls.Certificate]
+	loadCertificate := func() error {
+		certificate, err := tls.LoadX509KeyPair(o.TLSCertificate, o.TLSKey)
+		if err != nil {
+			return fmt.Errorf("tls-cert %s and tls-key %s: %w", o.TLSCertificate, o.TLSKey, err)
+		}
+		current.Store(&certificate)
+		logger.Info("loaded the TLS certificate", "expiry", certificate.Leaf.NotAfter)
+		return nil
+	}
+	if err := loadCertificate(); err != nil {
+		return nil, err
+	}
+	go func() {
+		for {
+			select {
+			case <-ctx.Done():
+				return
+			case <-reloads:
+				if err := loadCertificate(); err != nil {
+					logger.Error("keeping the previous TLS certificate", "error", err)
+				}
+			}
+		}
+	}()
+	return tls.Listen("tcp", o.Listen, &tls.Config{
+		MinVersion:     tls.VersionTLS12,
+		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return current.Load(), nil },
+	})
+}

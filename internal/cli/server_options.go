@@ -1,0 +1,144 @@
+package cli
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/spf13/pflag"
+
+	"github.com/poolstore/poolstore/internal/clustermap"
+)
+
+const defaultPeerPort = "9001"
+
+// serverOptions holds the flags of `poolstore server`.
+type serverOptions struct {
+	Name              string        `json:"name"`
+	Drives            []string      `json:"drives"`
+	CatalogDirectory  string        `json:"catalog-dir"`
+	Listen            string        `json:"listen"`
+	PeerListen        string        `json:"peer-listen"`
+	AdvertiseHost     string        `json:"advertise-host"`
+	Join              []string      `json:"join"`
+	ClusterSecretFile string        `json:"cluster-secret-file"`
+	TLSCertificate    string        `json:"tls-cert"`
+	TLSKey            string        `json:"tls-key"`
+	Region            string        `json:"region"`
+	Domains           []string      `json:"domains"`
+	CacheBytes        byteSizeFlag  `json:"cache-size"`
+	LogLevel          slog.Level    `json:"log-level"`
+	LogJSON           bool          `json:"json"`
+	DayLength         time.Duration `json:"lifecycle-day,omitempty"`
+}
+
+func (o *serverOptions) defineFlags(flags *pflag.FlagSet) {
+	flags.SortFlags = false
+	flags.String(configFlag, "", "YAML `file` whose fields are named like these flags")
+	flags.StringVar(&o.Name, "name", "", "node name, unique in the cluster (default: the host name)")
+	flags.StringSliceVar(&o.Drives, "drives", nil, "one `directory` on each drive, comma-separated or repeated")
+	flags.StringVar(&o.CatalogDirectory, "catalog-dir", "", "`directory` on an SSD for the catalogs (default: each drive holds its own)")
+	flags.StringVar(&o.Listen, "listen", ":9000", "`host:port` for S3, the admin API and the console")
+	flags.StringVar(&o.PeerListen, "peer-listen", ":"+defaultPeerPort, "`host:port` for node-to-node traffic")
+	flags.StringVar(&o.AdvertiseHost, "advertise-host", "", "`host` at which other nodes reach this one (default: that of --peer-listen, or the host name)")
+	flags.StringSliceVar(&o.Join, "join", nil, "node-to-node `host:port` of some other servers; used until this node is in a pool")
+	flags.StringVar(&o.ClusterSecretFile, "cluster-secret-file", "", "`file` that holds the cluster secret (or set POOLSTORE_CLUSTER_SECRET)")
+	flags.StringVar(&o.TLSCertificate, "tls-cert", "", "PEM certificate chain `file`; makes --listen serve HTTPS; reloaded on SIGHUP")
+	flags.StringVar(&o.TLSKey, "tls-key", "", "PEM private key `file` for --tls-cert")
+	flags.StringVar(&o.Region, "region", "us-east-1", "S3 region")
+	flags.StringSliceVar(&o.Domains, "domains", nil, "`domain` under which buckets are addressed as BUCKET.domain")
+	o.CacheBytes = 256 << 20
+	flags.Var(&o.CacheBytes, "cache-size", "memory limit of the catalog block cache")
+	flags.TextVar(&o.LogLevel, "log-level", slog.LevelInfo, "`level`: debug, info, warn or error")
+	flags.BoolVar(&o.LogJSON, "json", false, "log JSON instead of key=value text")
+	flags.DurationVar(&o.DayLength, "lifecycle-day", 0, "for tests: the length of a day in lifecycle rules and restores")
+	flags.Lookup("lifecycle-day").Hidden = true
+}
+
+// resolveDefaults validates the options and fills those that depend on others.
+func (o *serverOptions) resolveDefaults() error {
+	hostname, err := os.Hostname()
+	if err != nil {
+		return err
+	}
+	o.Name, o.Domains = cmp.Or(o.Name, hostname), trimItems(o.Domains)
+	if (o.TLSCertificate == "") != (o.TLSKey == "") {
+		return errors.New("tls-cert and tls-key must be set together")
+	}
+	return cmp.Or(clustermap.ValidateName("node", o.Name), o.resolveDrives(), o.resolveAddresses(hostname))
+}
+
+func trimItems(items []string) []string {
+	for index := range items {
+		items[index] = strings.TrimSpace(items[index])
+	}
+	return slices.DeleteFunc(items, func(item string) bool { return item == "" })
+}
+
+func (o *serverOptions) resolveDrives() error {
+	if o.Drives = trimItems(o.Drives); len(o.Drives) == 0 {
+		return errors.New("drives: at least one directory is required, for example --drives /mnt/disk1,/mnt/disk2")
+	}
+	for index := range o.Drives {
+		path, err := filepath.Abs(o.Drives[index])
+		if err != nil {
+			return fmt.Errorf("drives: %w", err)
+		}
+		for _, earlier := range o.Drives[:index] {
+			if strings.HasPrefix(path+"/", earlier+"/") || strings.HasPrefix(earlier, path+"/") {
+				return fmt.Errorf("drives: %s and %s overlap", earlier, path)
+			}
+		}
+		o.Drives[index] = path
+	}
+	return nil
+}
+
+func (o *serverOptions) resolveAddresses(hostname string) error {
+	o.Join = trimItems(o.Join)
+	for index, address := range o.Join {
+		if !strings.Contains(address, ":") {
+			o.Join[index] = net.JoinHostPort(address, defaultPeerPort)
+		}
+		if err := checkAddress("join", o.Join[index]); err != nil {
+			return err
+		}
+	}
+	if err := cmp.Or(checkAddress("listen", o.Listen), checkAddress("peer-listen", o.PeerListen)); err != nil {
+		return err
+	}
+	o.AdvertiseHost = cmp.Or(o.AdvertiseHost, getSpecificHost(o.PeerListen), hostname)
+	if ip := net.ParseIP(o.AdvertiseHost); ip.IsUnspecified() || ip == nil && strings.ContainsAny(o.AdvertiseHost, ":/ ") {
+		return fmt.Errorf("advertise-host: %q must be a host name or IP address that other nodes can reach, without a port", o.AdvertiseHost)
+	}
+	return nil
+}
+
+func checkAddress(field, address string) error {
+	host, port, _ := net.SplitHostPort(address)
+	if number, err := strconv.ParseUint(port, 10, 16); err != nil || number == 0 || strings.ContainsAny(host, "/ ;") {
+		return fmt.Errorf("%s: %q is not host:port with a port from 1 to 65535", field, address)
+	}
+	return nil
+}
+
+// getSpecificHost returns the host of a listen address, or "" if that means all interfaces.
+func getSpecificHost(address string) string {
+	if host, _, _ := net.SplitHostPort(address); !net.ParseIP(host).IsUnspecified() {
+		return host
+	}
+	return ""
+}
+
+func replaceHost(address, host string) string {
+	_, port, _ := net.SplitHostPort(address)
+	return net.JoinHostPort(host, port)
+}

@@ -1,0 +1,211 @@
+// Package devcluster runs a cluster of real `poolstore server` processes on
+// loopback. `poolstore dev`, the demo and the end-to-end tests use it.
+package devcluster
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/poolstore/poolstore/internal/admin"
+)
+
+const (
+	stateFileName  = "cluster.json"
+	secretFileName = "cluster.secret"
+)
+
+// Config says where a cluster lives and how its processes start.
+type Config struct {
+	Directory string
+	// Executable is the poolstore binary. It defaults to the running one.
+	Executable string
+	// BasePort is the first port of a new cluster; each node takes two. Zero picks free ports.
+	BasePort int
+	// Detach lets the nodes outlive the calling process.
+	Detach bool
+	// Environment holds further NAME=value settings for the nodes.
+	Environment []string
+}
+
+// Node is one server process.
+type Node struct {
+	Name     string   `json:"name"`
+	Pool     string   `json:"pool"`
+	PID      int      `json:"pid"`      // of the most recent start
+	Endpoint string   `json:"endpoint"` // S3 host:port
+	Address  string   `json:"address"`  // node-to-node host:port
+	Drives   []string `json:"drives"`
+	LogPath  string   `json:"log"`
+}
+
+// Cluster is the content of cluster.json. It is not safe for concurrent use.
+type Cluster struct {
+	AccessKey string  `json:"access_key"`
+	SecretKey string  `json:"secret_key"`
+	BasePort  int     `json:"base_port"`
+	Nodes     []*Node `json:"nodes"`
+	// PendingPool is set while the last pool's nodes exist but may not have joined.
+	PendingPool *PoolShape `json:"pending_pool,omitempty"`
+
+	config Config
+}
+
+// Load reads the cluster in config.Directory. If there is none, the error matches fs.ErrNotExist.
+func Load(config Config) (*Cluster, error) {
+	c, err := newCluster(config)
+	if err != nil {
+		return nil, err
+	}
+	content, err := os.ReadFile(c.joinPath(stateFileName))
+	if err != nil {
+		return nil, fmt.Errorf("no cluster in %s (create one with `poolstore dev up`): %w", config.Directory, err)
+	}
+	if err := json.Unmarshal(content, c); err != nil {
+		return nil, fmt.Errorf("%s: %w", c.joinPath(stateFileName), err)
+	}
+	if len(c.Nodes) == 0 || slices.Contains(c.Nodes, nil) {
+		return nil, fmt.Errorf("%s lists no nodes", c.joinPath(stateFileName))
+	}
+	for _, node := range c.Nodes {
+		c.assignPaths(node) // the directory may have been moved or copied
+	}
+	return c, nil
+}
+
+func newCluster(config Config) (c *Cluster, err error) {
+	if config.Directory, err = filepath.Abs(config.Directory); err == nil && config.Executable == "" {
+		config.Executable, err = os.Executable()
+	}
+	return &Cluster{config: config, BasePort: config.BasePort}, err
+}
+
+// Up creates a cluster of poolCount pools, or starts the stopped nodes of the
+// cluster that config.Directory already holds. It returns when the nodes serve.
+func Up(ctx context.Context, config Config, poolCount int, shape PoolShape) (*Cluster, error) {
+	c, err := Load(config)
+	if err == nil {
+		return c, c.restartNodes(ctx)
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	if c, err = newCluster(config); err != nil {
+		return nil, err
+	}
+	if err := os.MkdirAll(c.config.Directory, 0o700); err != nil {
+		return nil, err
+	}
+	if err := os.WriteFile(c.GetSecretPath(), []byte(rand.Text()+rand.Text()), 0o600); err != nil {
+		return nil, err
+	}
+	c.AccessKey, c.SecretKey = admin.GenerateCredentials()
+	for range poolCount {
+		if _, err := c.AddPool(ctx, shape); err != nil {
+			return nil, errors.Join(err, c.Down())
+		}
+	}
+	return c, nil
+}
+
+func (c *Cluster) restartNodes(ctx context.Context) error {
+	if err := c.launchNodes(ctx, c.Nodes); err != nil {
+		return err
+	}
+	if c.PendingPool != nil {
+		if _, err := c.AddPool(ctx, *c.PendingPool); err != nil {
+			return err
+		}
+	}
+	return waitForNodes(ctx, c.Nodes, readinessPath)
+}
+
+// Down stops every node and keeps the data.
+func (c *Cluster) Down() error { return StopNodes(c.Nodes...) }
+
+// StartNodes starts those of nodes that are not running, and returns when they serve.
+func (c *Cluster) StartNodes(ctx context.Context, nodes ...*Node) error {
+	if err := c.launchNodes(ctx, nodes); err != nil {
+		return err
+	}
+	hasStoppedPeer := slices.ContainsFunc(nodes, func(node *Node) bool {
+		return slices.ContainsFunc(c.GetPoolNodes(node.Pool), func(peer *Node) bool { return !peer.IsRunning() })
+	})
+	if !hasStoppedPeer {
+		return waitForNodes(ctx, nodes, readinessPath)
+	}
+	// The nodes' sets may lack a quorum until the caller starts those peers too.
+	quorumContext, cancel := context.WithTimeout(ctx, partialStartTimeout)
+	defer cancel()
+	if err := waitForNodes(quorumContext, nodes, readinessPath); quorumContext.Err() == nil {
+		return err
+	}
+	return ctx.Err()
+}
+
+// GetNode returns the node with the given name, in any letter case.
+func (c *Cluster) GetNode(name string) (*Node, error) {
+	for _, node := range c.Nodes {
+		if strings.EqualFold(node.Name, name) {
+			return node, nil
+		}
+	}
+	return nil, fmt.Errorf("no node is named %q; the nodes are %s to %s", name, c.Nodes[0].Name, c.Nodes[len(c.Nodes)-1].Name)
+}
+
+// GetPoolNodes returns the nodes of the named pools.
+func (c *Cluster) GetPoolNodes(pools ...string) []*Node {
+	return slices.DeleteFunc(slices.Clone(c.Nodes), func(node *Node) bool { return !slices.Contains(pools, node.Pool) })
+}
+
+// GetSecretPath returns the file that holds the cluster secret.
+func (c *Cluster) GetSecretPath() string { return c.joinPath(secretFileName) }
+
+// GetURLs returns the URLs of the running nodes, or of all if none runs. The newest
+// node is first, because its pool is the least likely to be retired.
+func (c *Cluster) GetURLs() []string {
+	urls := ListURLs(slices.DeleteFunc(slices.Clone(c.Nodes), func(node *Node) bool { return !node.IsRunning() }))
+	if len(urls) == 0 {
+		urls = ListURLs(c.Nodes)
+	}
+	slices.Reverse(urls)
+	return urls
+}
+
+// ListURLs returns the URL of each node.
+func ListURLs(nodes []*Node) []string {
+	urls := make([]string, len(nodes))
+	for index, node := range nodes {
+		urls[index] = node.GetURL()
+	}
+	return urls
+}
+
+// NewAdminClient returns a client of the running nodes with the cluster's admin key.
+func (c *Cluster) NewAdminClient() (*admin.Client, error) {
+	return c.newAdminClient(c.GetURLs())
+}
+
+func (c *Cluster) newAdminClient(urls []string) (*admin.Client, error) {
+	return admin.NewClient(admin.ClientConfig{Endpoints: urls, AccessKey: c.AccessKey, SecretKey: c.SecretKey})
+}
+
+func (c *Cluster) joinPath(elements ...string) string {
+	return filepath.Join(c.config.Directory, filepath.Join(elements...))
+}
+
+func (c *Cluster) saveState() error {
+	content, err := json.MarshalIndent(c, "", "  ")
+	path := c.joinPath(stateFileName)
+	if err := cmp.Or(err, os.WriteFile(path+".tmp", append(content, '\n'), 0o600)); err != nil {
+		return err
+	}
+	return os.Rename(path+".tmp", path)
+}

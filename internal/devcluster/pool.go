@@ -1,0 +1,156 @@
+package devcluster
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"os"
+	"slices"
+
+	"github.com/poolstore/poolstore/internal/admin"
+)
+
+// PoolShape describes the hardware and the erasure code of a pool.
+type PoolShape struct {
+	NodeCount  int `json:"nodes"`
+	DriveCount int `json:"drives"` // of each node
+	SetSize    int `json:"set_size"`
+	Parity     int `json:"parity"`
+}
+
+// DefaultShape is one 4+2 set on six nodes.
+var DefaultShape = PoolShape{NodeCount: 6, DriveCount: 1, SetSize: 6, Parity: 2}
+
+// Validate rejects a shape from which no pool can be built, before any process starts.
+func (s PoolShape) Validate() error {
+	switch {
+	case s.NodeCount < 1 || s.DriveCount < 1:
+		return fmt.Errorf("--nodes %d and --drives %d must be at least 1", s.NodeCount, s.DriveCount)
+	case s.Parity < 1 || s.SetSize < 2*s.Parity+1:
+		return fmt.Errorf("--parity %d must be at least 1 and less than half of --set-size %d", s.Parity, s.SetSize)
+	case s.SetSize > s.NodeCount:
+		return fmt.Errorf("--set-size %d exceeds --nodes %d: each drive of a set must be on a different node", s.SetSize, s.NodeCount)
+	case s.NodeCount*s.DriveCount%s.SetSize != 0:
+		return fmt.Errorf("--nodes %d times --drives %d must be a multiple of --set-size %d", s.NodeCount, s.DriveCount, s.SetSize)
+	}
+	return nil
+}
+
+// AddPool starts the nodes of a new pool, adds it to the cluster and returns its
+// name. After a failure, the next call continues with the same pool.
+func (c *Cluster) AddPool(ctx context.Context, shape PoolShape) (string, error) {
+	if c.PendingPool == nil {
+		if err := c.defineNodes(shape); err != nil {
+			return "", err
+		}
+	}
+	pool := c.Nodes[len(c.Nodes)-1].Pool
+	nodes := c.GetPoolNodes(pool)
+	if err := c.launchNodes(ctx, nodes); err != nil {
+		return "", err
+	}
+	// A pool that an interrupted call has already added is refused, but ready.
+	if err := c.joinPool(ctx, pool, nodes); err != nil && nodes[0].sendProbe(ctx, readinessPath) != nil {
+		return "", fmt.Errorf("add %s: %w", pool, err)
+	}
+	c.PendingPool = nil
+	if err := c.saveState(); err != nil {
+		return "", err
+	}
+	return pool, waitForNodes(ctx, nodes, readinessPath)
+}
+
+func (c *Cluster) defineNodes(shape PoolShape) error {
+	if err := shape.Validate(); err != nil {
+		return err
+	}
+	pools := map[string]bool{}
+	for _, node := range c.Nodes {
+		pools[node.Pool] = true
+	}
+	firstPort, err := c.findPorts(2 * shape.NodeCount)
+	if err != nil {
+		return err
+	}
+	for index := range shape.NodeCount {
+		node := &Node{
+			Name: fmt.Sprintf("node-%d", len(c.Nodes)+1), Pool: fmt.Sprintf("pool-%d", len(pools)+1),
+			Endpoint: formatAddress(firstPort + 2*index), Address: formatAddress(firstPort + 2*index + 1),
+			Drives: make([]string, shape.DriveCount),
+		}
+		c.assignPaths(node)
+		c.Nodes = append(c.Nodes, node)
+	}
+	c.PendingPool = &shape
+	return nil
+}
+
+func (c *Cluster) assignPaths(node *Node) {
+	node.LogPath = c.joinPath(node.Name + ".log")
+	for index := range node.Drives {
+		node.Drives[index] = c.joinPath(node.Name, fmt.Sprintf("drive-%d", index+1))
+	}
+}
+
+func formatAddress(port int) string { return fmt.Sprintf("127.0.0.1:%d", port) }
+
+// findPorts returns the first of count consecutive free ports. Random ones lie below
+// the ephemeral range, so no outgoing connection takes the port of a stopped node.
+func (c *Cluster) findPorts(count int) (first int, err error) {
+	const randomPortStart, randomPortCount, attemptCount = 21000, 9000, 100
+	if c.BasePort != 0 {
+		first = c.BasePort + 2*len(c.Nodes)
+		return first, c.checkPorts(first, count)
+	}
+	for range attemptCount {
+		first = randomPortStart + rand.IntN(randomPortCount)
+		if err = c.checkPorts(first, count); err == nil {
+			break
+		}
+	}
+	return first, err
+}
+
+func (c *Cluster) checkPorts(first, count int) error {
+	assigned := map[string]bool{}
+	for _, node := range c.Nodes {
+		assigned[node.Endpoint], assigned[node.Address] = true, true
+	}
+	for port := first; port < first+count; port++ {
+		if assigned[formatAddress(port)] {
+			return fmt.Errorf("port %d belongs to another node", port)
+		}
+		listener, err := net.Listen("tcp", formatAddress(port))
+		if err == nil {
+			err = listener.Close()
+		}
+		if err != nil {
+			return fmt.Errorf("the pool needs ports %d to %d (see --base-port): %w", first, first+count-1, err)
+		}
+	}
+	return nil
+}
+
+func (c *Cluster) joinPool(ctx context.Context, pool string, nodes []*Node) error {
+	request := admin.PoolRequest{Name: pool, SetSize: c.PendingPool.SetSize, Parity: c.PendingPool.Parity}
+	for _, node := range nodes {
+		request.Nodes = append(request.Nodes, node.Address)
+	}
+	members := slices.DeleteFunc(slices.Clone(c.Nodes), func(node *Node) bool { return node.Pool == pool })
+	urls := ListURLs(members)
+	slices.Reverse(urls)
+	client, err := c.newAdminClient(append(urls, nodes[0].GetURL()))
+	if err != nil {
+		return err
+	}
+	if len(members) == 0 {
+		secret, err := os.ReadFile(c.GetSecretPath())
+		if err == nil {
+			_, err = client.InitCluster(ctx, string(secret), request)
+		}
+		return err
+	}
+	_, err = client.AddPool(ctx, request)
+	return err
+}

@@ -1,0 +1,7 @@
+package devcluster
+
+import "syscall"
+
+func getProcessAttributes(detach bool) *syscall.SysProcAttr {
+	return &syscall.SysProcAttr{Setsid: detach}
+}

@@ -1,0 +1,126 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/drive"
+)
+
+const (
+	// Only the first catalog of a founding drive may create the set's Raft group.
+	// Otherwise a wrong --catalog-dir on every node would create an empty set, which
+	// would then delete its extents as garbage. The drive records that it has had a
+	// catalog in createdMarker, and that first catalog holds founderMarker.
+	createdMarker = "catalog.created"
+	founderMarker = "founder"
+	markerVersion = 1
+
+	minReopenDelay = time.Second
+	maxReopenDelay = 30 * time.Second
+)
+
+// catalogLocation is the directory of one replica's log and database.
+type catalogLocation struct {
+	filesystem drive.FS
+	directory  string
+}
+
+// superviseReplica keeps the drive's catalog replica running until ctx ends or the drive fails.
+func (d *localDrive) superviseReplica(ctx context.Context, opened *drive.Drive, assigned clustermap.Drive) {
+	location := catalogLocation{opened, "catalog"}
+	if external := d.node.config.CatalogFS; external != nil {
+		location = catalogLocation{external, "catalog-" + opened.GetUUID()}
+	}
+	for delay := minReopenDelay; ; delay = min(2*delay, maxReopenDelay) {
+		start := time.Now()
+		err := d.runReplica(ctx, opened, assigned, location)
+		if ctx.Err() != nil {
+			return
+		}
+		d.logger.Error("catalog replica stopped", "set", assigned.Set, "error", err)
+		if drive.IsDeviceError(err) && d.node.config.CatalogFS == nil {
+			opened.MarkFailed(err)
+			return
+		}
+		if errors.Is(err, drive.ErrCorrupt) || pebble.IsCorruptionError(err) {
+			d.discardReplica(ctx, assigned.Set, location)
+		}
+		if time.Since(start) > maxReopenDelay {
+			delay = minReopenDelay
+		}
+		select {
+		case <-time.After(delay):
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (d *localDrive) runReplica(ctx context.Context, opened *drive.Drive, assigned clustermap.Drive, location catalogLocation) error {
+	isFirst, err := location.prepareDirectory(opened)
+	if err != nil {
+		return err
+	}
+	services, agent := d.node.services.Load(), d.node.agent
+	set, err := services.CatalogServer.OpenSet(catalog.SetConfig{
+		ID: assigned.Set, Node: assigned.Node, FS: location.filesystem, Directory: location.directory,
+		MayBootstrap:       assigned.Founder && isFirst,
+		GetWitnessedCommit: func(ctx context.Context) (uint64, error) { return agent.GetWitnessedCommit(ctx, assigned.Set) },
+		Lead:               func(ctx context.Context, set *catalog.Set) { runTasks(ctx, services.leaderTasks, set) },
+	})
+	if err != nil {
+		return err
+	}
+	d.replica.Store(set)
+	defer d.replica.Store(nil)
+	select {
+	case <-ctx.Done():
+	case <-set.Group().Done():
+	}
+	if err := set.Close(); err != nil {
+		d.logger.Warn("cannot close the catalog replica", "set", assigned.Set, "error", err)
+	}
+	return set.Group().Err()
+}
+
+// prepareDirectory reports whether the location holds the drive's first catalog.
+func (l catalogLocation) prepareDirectory(opened *drive.Drive) (isFirst bool, err error) {
+	founderName := l.directory + "/" + founderMarker
+	if _, err := drive.ReadFile(opened, createdMarker, markerVersion); errors.Is(err, fs.ErrNotExist) {
+		if err := drive.WriteFile(l.filesystem, founderName, markerVersion, nil); err != nil {
+			return false, err
+		}
+		return true, drive.WriteFile(opened, createdMarker, markerVersion, nil)
+	}
+	_, err = drive.ReadFile(l.filesystem, founderName, markerVersion)
+	return err == nil, nil
+}
+
+// discardReplica deletes a corrupt replica, which then rejoins empty. It does so
+// only if the set has a quorum without this replica.
+func (d *localDrive) discardReplica(ctx context.Context, set clustermap.SetID, location catalogLocation) {
+	ctx, cancel := context.WithTimeout(ctx, maxReopenDelay)
+	defer cancel()
+	if _, err := d.node.services.Load().Catalog.GetSummary(ctx, set); err != nil {
+		d.logger.Error("keeping a corrupt catalog replica, because its set has no quorum", "set", set, "error", err)
+		return
+	}
+	// The rename makes the deletion atomic, so a crash cannot leave half a replica.
+	filesystem, discarded := location.filesystem, location.directory+".corrupt"
+	err := errors.Join(filesystem.RemoveAll(discarded), filesystem.Rename(location.directory, discarded), filesystem.SyncDirectory("."))
+	if err == nil {
+		err = filesystem.RemoveAll(discarded)
+	}
+	if err != nil {
+		d.logger.Error("cannot delete a corrupt catalog replica", "set", set, "error", err)
+		return
+	}
+	d.logger.Warn("deleted a corrupt catalog replica; it will be copied from the set's leader", "set", set)
+}

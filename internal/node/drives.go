@@ -1,0 +1,205 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/control"
+	"github.com/poolstore/poolstore/internal/drive"
+	"github.com/poolstore/poolstore/internal/replica"
+)
+
+const driveCheckInterval = 3 * time.Second
+
+// localDrive supervises one configured path, through the drives that it holds over time.
+type localDrive struct {
+	DriveConfig
+	node    *Node
+	logger  *slog.Logger
+	opened  atomic.Pointer[drive.Drive] // nil if the path has never been opened
+	set     atomic.Uint32               // the set that the drive is attached to, or zero
+	replica atomic.Pointer[catalog.Set]
+}
+
+// openDrives succeeds if any drive works, unless another process or release owns one.
+func (n *Node) openDrives() error {
+	var errs []error
+	for _, config := range n.config.Drives {
+		local := &localDrive{DriveConfig: config, node: n, logger: n.config.Logger.With("drive", config.Path)}
+		n.drives = append(n.drives, local)
+		local.registerMetrics()
+		opened, err := drive.Open(config.FS)
+		if errors.Is(err, drive.ErrLocked) || errors.Is(err, drive.ErrUnknownVersion) {
+			return fmt.Errorf("drive %s: %w", config.Path, err)
+		} else if err != nil {
+			local.logger.Error("cannot open the drive", "error", err)
+			errs = append(errs, fmt.Errorf("drive %s: %w", config.Path, err))
+		}
+		local.opened.Store(opened)
+	}
+	if len(errs) == len(n.drives) {
+		return errors.Join(append(errs, errors.New("the node has no working drive"))...)
+	}
+	return nil
+}
+
+// getWorkingDrive returns nil if the drive is missing or has failed.
+func (d *localDrive) getWorkingDrive() *drive.Drive {
+	if opened := d.opened.Load(); opened != nil && opened.Err() == nil {
+		return opened
+	}
+	return nil
+}
+
+func (n *Node) describeDrives() []control.LocalDrive {
+	described := make([]control.LocalDrive, len(n.drives))
+	for index, local := range n.drives {
+		described[index] = control.LocalDrive{Path: local.Path, Failed: true}
+		if opened := local.opened.Load(); opened != nil {
+			described[index] = control.LocalDrive{Path: local.Path, UUID: opened.GetUUID(), FS: opened, Failed: opened.Err() != nil}
+		}
+		described[index].Recovering = local.isRecovering()
+	}
+	return described
+}
+
+// isRecovering reports whether the drive should hold a voter of its set and does not yet.
+func (d *localDrive) isRecovering() bool {
+	if d.node.services.Load() == nil {
+		return false
+	}
+	assigned := d.getAssignment()
+	if assigned == nil || !slices.Contains(d.node.agent.GetMap().GetVoters(assigned.Set), clustermap.Member{Node: assigned.Node, Drive: assigned.ID}) {
+		return false
+	}
+	set := d.replica.Load()
+	return set == nil || !slices.Contains([]replica.Role{replica.RoleFollower, replica.RoleLeader}, set.Group().GetStatus().Role)
+}
+
+func (n *Node) failSetDrive(set clustermap.SetID, cause error) {
+	for _, local := range n.drives {
+		if opened := local.getWorkingDrive(); opened != nil && local.set.Load() == uint32(set) {
+			opened.MarkFailed(cause)
+		}
+	}
+}
+
+// getAssignment returns the map's entry for the drive, or nil if the drive must not serve.
+func (d *localDrive) getAssignment() *clustermap.Drive {
+	opened, current := d.getWorkingDrive(), d.node.agent.GetMap()
+	if opened == nil {
+		return nil
+	}
+	assigned := current.GetDriveByUUID(opened.GetUUID())
+	if assigned == nil || assigned.Node != d.node.agent.GetNodeID() || current.GetNode(assigned.Node).Evicted {
+		return nil
+	}
+	return assigned
+}
+
+// superviseDrive attaches the drive to its set whenever the map and its health allow.
+func (d *localDrive) superviseDrive() {
+	for d.node.ctx.Err() == nil {
+		changed := d.node.agent.Changed()
+		if assigned := d.getAssignment(); assigned != nil {
+			d.serveSet(d.opened.Load(), *assigned)
+		}
+		d.waitForChange(changed)
+		if d.getWorkingDrive() == nil {
+			d.openReplacement()
+		}
+	}
+}
+
+// waitForChange returns when the map changes, the drive fails or the node closes,
+// and otherwise after a periodic check that the same drive is still mounted.
+func (d *localDrive) waitForChange(mapChanged <-chan struct{}) {
+	var failed <-chan struct{}
+	opened := d.getWorkingDrive()
+	if opened != nil {
+		failed = opened.Failed()
+	}
+	select {
+	case <-mapChanged:
+	case <-failed:
+	case <-d.node.ctx.Done():
+	case <-time.After(driveCheckInterval):
+		if opened != nil {
+			opened.VerifyIdentity()
+		}
+	}
+}
+
+// openReplacement opens a different drive that has appeared at the path. The drive
+// that failed stays out of service until the process restarts.
+func (d *localDrive) openReplacement() {
+	if previous := d.opened.Load(); previous != nil {
+		if !previous.IsReplaced() {
+			return
+		}
+		_ = previous.Close() // its filesystem is gone
+	}
+	if opened, err := drive.Open(d.FS); err == nil {
+		d.logger.Info("opened a replacement drive", "uuid", opened.GetUUID())
+		d.opened.Store(opened)
+	}
+}
+
+// serveSet runs the drive's shard server, catalog replica and background tasks
+// until the drive loses its assignment.
+func (d *localDrive) serveSet(opened *drive.Drive, assigned clustermap.Drive) {
+	services := d.node.services.Load()
+	d.set.Store(uint32(assigned.Set))
+	defer d.set.Store(0)
+	if err := services.ExtentServer.AttachDrive(assigned.Set, opened); err != nil {
+		d.logger.Error("cannot attach the drive", "set", assigned.Set, "error", err)
+		return
+	}
+	defer services.ExtentServer.DetachDrive(assigned.Set)
+	d.logger.Info("attached the drive", "set", assigned.Set)
+
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	ctx, cancel := context.WithCancel(d.node.ctx)
+	defer cancel()
+	tasks.Go(func() { d.superviseReplica(ctx, opened, assigned) })
+	tasks.Go(func() { runTasks(ctx, services.memberTasks, assigned.Set) })
+	for ctx.Err() == nil {
+		changed := d.node.agent.Changed()
+		if current := d.getAssignment(); current == nil || current.ID != assigned.ID {
+			break
+		}
+		d.waitForChange(changed)
+	}
+	if err := opened.Err(); err != nil {
+		d.logger.Error("taking the drive out of service; replace it, or repair it and restart the node", "set", assigned.Set, "error", err)
+	}
+}
+
+func (d *localDrive) registerMetrics() {
+	registerGauge := func(name, help string, getValue func(usage drive.Usage) int64) {
+		options := prometheus.GaugeOpts{Name: name, Help: help, ConstLabels: prometheus.Labels{"drive": d.Path}}
+		promauto.With(d.node.config.Registry).NewGaugeFunc(options, func() float64 {
+			if opened := d.getWorkingDrive(); opened != nil {
+				if usage, err := opened.GetUsage(); err == nil {
+					return float64(getValue(usage))
+				}
+			}
+			return 0
+		})
+	}
+	registerGauge("poolstore_drive_up", "1 if the drive works, 0 if it has failed.", func(drive.Usage) int64 { return 1 })
+	registerGauge("poolstore_drive_size_bytes", "Size of the drive's filesystem.", func(usage drive.Usage) int64 { return usage.TotalBytes })
+	registerGauge("poolstore_drive_available_bytes", "Free space of the drive's filesystem.", func(usage drive.Usage) int64 { return usage.AvailableBytes })
+}

@@ -1,0 +1,132 @@
+package node
+
+import (
+	"context"
+	"crypto/subtle"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/pprof"
+	"strings"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/poolstore/poolstore/internal/admin"
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/control"
+)
+
+// The paths that a node serves besides S3. No bucket name starts with an underscore.
+const (
+	managementPrefix = "/_poolstore"
+	LivenessPath     = managementPrefix + "/health/live"
+	ReadinessPath    = managementPrefix + "/health/ready"
+	MetricsPath      = managementPrefix + "/metrics"
+	ProfilePath      = managementPrefix + "/debug/pprof/"
+)
+
+const readinessTimeout = 2 * time.Second
+
+var errNotMember = errors.New("node was evicted or its pool is retired")
+
+// ServeHTTP does not pass S3 requests through a ServeMux, which would rewrite keys such as "a//b".
+func (n *Node) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	services := n.services.Load()
+	switch {
+	case strings.HasPrefix(request.URL.Path, managementPrefix+"/") && !isS3Request(request):
+		n.management.ServeHTTP(writer, request)
+	case services != nil:
+		services.s3.ServeHTTP(writer, request)
+	default:
+		writer.Header().Set("Content-Type", "application/xml")
+		writer.WriteHeader(http.StatusServiceUnavailable)
+		_, _ = fmt.Fprintf(writer, "<Error><Code>ServiceUnavailable</Code><Message>%s</Message></Error>\n", control.ErrNotJoined)
+	}
+}
+
+// isS3Request recognizes a virtual-hosted request for a key that starts with "_poolstore/".
+func isS3Request(request *http.Request) bool {
+	const scope = "/s3/aws4_request"
+	if strings.HasPrefix(request.URL.Path, admin.PathPrefix) {
+		return false // the admin API is signed in the same way
+	}
+	return strings.Contains(request.Header.Get("Authorization"), scope) || strings.HasSuffix(request.URL.Query().Get("X-Amz-Credential"), scope)
+}
+
+func (n *Node) newManagementHandler() http.Handler {
+	profiles := http.NewServeMux()
+	profiles.HandleFunc("/debug/pprof/", pprof.Index)
+	profiles.HandleFunc("/debug/pprof/profile", pprof.Profile)
+	profiles.HandleFunc("/debug/pprof/trace", pprof.Trace)
+
+	mux := http.NewServeMux()
+	mux.Handle(admin.PathPrefix, admin.NewHandler(admin.Config{
+		Agent: n.agent, ClusterSecret: n.config.Secret, GetDataServices: n.getDataServices, Now: n.config.Now, Logger: n.config.Logger,
+	}))
+	mux.HandleFunc("GET "+LivenessPath, func(writer http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(writer, "live\n") })
+	mux.HandleFunc("GET "+ReadinessPath, n.serveReadiness)
+	mux.Handle("GET "+MetricsPath, n.requirePermission(clustermap.PermissionRead, promhttp.HandlerFor(n.config.Registry, promhttp.HandlerOpts{})))
+	mux.Handle("GET "+ProfilePath, n.requirePermission(clustermap.PermissionAdmin, http.StripPrefix(managementPrefix, profiles)))
+	return mux
+}
+
+// requirePermission checks an access key sent with HTTP basic authentication, which
+// Prometheus and `go tool pprof` support. The key must not be scoped to buckets.
+func (n *Node) requirePermission(permission clustermap.Permission, handler http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		var key *clustermap.AccessKey
+		id, secret, _ := request.BasicAuth()
+		if settings := n.agent.GetSettings(); settings != nil {
+			key = settings.Keys[id]
+		}
+		switch {
+		case key == nil || subtle.ConstantTimeCompare([]byte(key.Secret), []byte(secret)) != 1:
+			writer.Header().Set("WWW-Authenticate", `Basic realm="poolstore"`)
+			http.Error(writer, "send an access key and its secret with HTTP basic authentication", http.StatusUnauthorized)
+		case key.Permission < permission || len(key.Buckets) > 0:
+			http.Error(writer, "access key lacks the required cluster-wide permission", http.StatusForbidden)
+		default:
+			handler.ServeHTTP(writer, request)
+		}
+	})
+}
+
+func (n *Node) serveReadiness(writer http.ResponseWriter, request *http.Request) {
+	switch err := n.CheckReadiness(request.Context()); {
+	case errors.Is(err, errNotMember):
+		http.Error(writer, err.Error(), http.StatusGone)
+	case err != nil:
+		http.Error(writer, err.Error(), http.StatusServiceUnavailable)
+	default:
+		_, _ = io.WriteString(writer, "ready\n")
+	}
+}
+
+// CheckReadiness returns nil if this node can write to each set that it has a drive
+// in: it reaches the set's leader, and a quorum confirms that leader. Other sets are
+// not asked, so the cost is constant and one set's outage does not unready every node.
+func (n *Node) CheckReadiness(ctx context.Context) error {
+	services := n.services.Load()
+	current, id := n.agent.GetMap(), n.agent.GetNodeID()
+	switch {
+	case n.isStopping.Load():
+		return errors.New("node is stopping")
+	case services == nil:
+		return control.ErrNotJoined
+	case !current.IsMember(id):
+		return errNotMember
+	}
+	ctx, cancel := context.WithTimeout(ctx, readinessTimeout)
+	defer cancel()
+	for _, member := range current.Drives {
+		if member.Node != id {
+			continue
+		}
+		if _, err := services.Catalog.GetSummary(ctx, member.Set); err != nil {
+			return fmt.Errorf("erasure set %d has no reachable quorum", member.Set)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,151 @@
+// Package node wires the services of one server process together. It reaches the
+// network and the disks only through its Config, so a simulation can run a whole
+// cluster in one process.
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/poolstore/poolstore/internal/control"
+	"github.com/poolstore/poolstore/internal/drive"
+	"github.com/poolstore/poolstore/internal/rpc"
+)
+
+// Config configures a Node.
+type Config struct {
+	Name          string
+	Network       rpc.Network
+	ListenAddress string   // for node-to-node traffic
+	Address       string   // at which other nodes reach ListenAddress; defaults to the listener's
+	Endpoint      string   // the host:port on which the caller serves the node's HTTP handler
+	Join          []string // node-to-node addresses of other servers
+	Secret        string   // authorizes `cluster init`
+	Drives        []DriveConfig
+	CatalogFS     drive.FS // if not nil, holds the catalogs instead of the drives
+	CacheBytes    int64    // zero selects the default
+	Region        string
+	Domains       []string
+	DayLength     time.Duration        // if not zero, replaces the day of lifecycle rules and restores, for tests
+	Now           func() time.Time     // may be nil
+	Logger        *slog.Logger         // may be nil
+	Registry      *prometheus.Registry // may be nil
+}
+
+// DriveConfig is one drive. Path identifies it to the operator.
+type DriveConfig struct {
+	Path string
+	FS   drive.FS
+}
+
+// Node is a running server. It is the http.Handler for S3 and for everything under /_poolstore/.
+type Node struct {
+	config     Config
+	transport  *rpc.Transport
+	agent      *control.Agent
+	drives     []*localDrive
+	management http.Handler
+	services   atomic.Pointer[Services] // nil until the node joins a cluster
+	isStopping atomic.Bool
+
+	ctx     context.Context // ends on Close
+	cancel  context.CancelFunc
+	workers sync.WaitGroup
+}
+
+// Start opens the drives and starts the node. It does not wait for other nodes.
+func Start(config Config) (*Node, error) {
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	config.Registry = cmp.Or(config.Registry, prometheus.NewRegistry())
+	if config.Now == nil {
+		config.Now = time.Now
+	}
+	n := &Node{config: config}
+	n.ctx, n.cancel = context.WithCancel(context.Background())
+	if err := n.startAgent(); err != nil {
+		return nil, errors.Join(err, n.Close())
+	}
+	return n, nil
+}
+
+func (n *Node) startAgent() (err error) {
+	config := n.config
+	if err := n.openDrives(); err != nil {
+		return err
+	}
+	n.transport, err = rpc.NewTransport(rpc.Config{
+		Network: config.Network, ListenAddress: config.ListenAddress, Address: config.Address,
+		Logger: config.Logger, Registerer: config.Registry,
+	})
+	if err != nil {
+		return err
+	}
+	n.agent, err = control.NewAgent(control.Config{
+		Name: config.Name, Endpoint: config.Endpoint, Join: config.Join, Transport: n.transport,
+		GetDrives: n.describeDrives, OnJoin: n.startServices,
+		Now: config.Now, Logger: config.Logger, Registerer: config.Registry,
+	})
+	if err != nil {
+		return err
+	}
+	n.management = n.newManagementHandler()
+	return n.agent.Start()
+}
+
+// GetAgent returns the node's part of the control plane.
+func (n *Node) GetAgent() *control.Agent { return n.agent }
+
+// GetServices returns the node's data path, or nil before the node has joined a cluster.
+func (n *Node) GetServices() *Services { return n.services.Load() }
+
+// Resign begins a graceful stop: the node reports that it is not ready and hands
+// over its leaderships. It serves requests until Close.
+func (n *Node) Resign(ctx context.Context) {
+	n.isStopping.Store(true)
+	resignations := []func(context.Context) error{n.agent.Resign}
+	for _, local := range n.drives {
+		if set := local.replica.Load(); set != nil {
+			resignations = append(resignations, set.Group().Resign)
+		}
+	}
+	var group sync.WaitGroup
+	for _, resign := range resignations {
+		group.Go(func() {
+			if err := resign(ctx); err != nil {
+				n.config.Logger.Info("stopping without a leadership transfer", "cause", err)
+			}
+		})
+	}
+	group.Wait()
+}
+
+// Close stops the node and releases its drives. Without Resign, its groups fail over as after a crash.
+func (n *Node) Close() error {
+	n.isStopping.Store(true)
+	n.cancel()
+	var errs []error
+	if n.agent != nil {
+		errs = append(errs, n.agent.Close())
+	}
+	n.workers.Wait()
+	if services := n.services.Load(); services != nil {
+		errs = append(errs, services.closeAll())
+	}
+	if n.transport != nil {
+		errs = append(errs, n.transport.Close())
+	}
+	for _, local := range n.drives {
+		if opened := local.opened.Swap(nil); opened != nil {
+			errs = append(errs, opened.Close())
+		}
+	}
+	return errors.Join(errs...)
+}

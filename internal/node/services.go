@@ -1,0 +1,90 @@
+package node
+
+import (
+	"context"
+	"net/http"
+	"sync"
+
+	"github.com/poolstore/poolstore/internal/admin"
+	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/control"
+	"github.com/poolstore/poolstore/internal/extent"
+	"github.com/poolstore/poolstore/internal/lifecycle"
+	"github.com/poolstore/poolstore/internal/objects"
+	"github.com/poolstore/poolstore/internal/replica"
+	"github.com/poolstore/poolstore/internal/s3api"
+	"github.com/poolstore/poolstore/internal/tier"
+)
+
+// Services are the parts of a node that exist once it has joined a cluster.
+type Services struct {
+	Replicas      *replica.Host
+	Catalog       *catalog.Client
+	CatalogServer *catalog.Server
+	Extents       *extent.Client
+	ExtentServer  *extent.Server
+	Packer        *extent.Packer
+	Tiers         *tier.Registry
+	Objects       *objects.Service
+
+	s3 http.Handler
+	// leaderTasks run for as long as the local replica leads a set.
+	leaderTasks []func(context.Context, *catalog.Set)
+	// memberTasks run for as long as a local drive is attached to a set.
+	memberTasks []func(context.Context, clustermap.SetID)
+}
+
+// startServices runs once, when the node has an identity and a map.
+func (n *Node) startServices(id clustermap.NodeID) (control.Services, error) {
+	config, transport, view := n.config, n.transport, n.agent
+	logger, registry := config.Logger, config.Registry
+	s := &Services{}
+	s.Replicas = replica.NewHost(replica.HostConfig{Transport: transport, Logger: logger, Registerer: registry})
+	s.Catalog = catalog.NewClient(catalog.ClientConfig{Transport: transport, View: view, Logger: logger, Registerer: registry})
+	s.ExtentServer = extent.NewServer(extent.ServerConfig{Transport: transport, OnDriveFailure: n.failSetDrive, Logger: logger, Registerer: registry})
+	s.Extents = extent.NewClient(extent.ClientConfig{Transport: transport, View: view, Registry: s.Catalog, Logger: logger, Registerer: registry})
+	s.Packer = extent.NewPacker(s.Extents)
+	s.CatalogServer = catalog.NewServer(catalog.ServerConfig{
+		Transport: transport, Host: s.Replicas, View: view, Client: s.Catalog, Packer: s.Packer, Bodies: s.Extents,
+		IsSlotUndecided: view.IsSlotUndecided, CacheBytes: config.CacheBytes, Now: config.Now, Logger: logger, Registerer: registry,
+	})
+	s.Tiers = tier.NewRegistry(view, nil)
+	s.Objects = objects.New(objects.Config{
+		Transport: transport, View: view, Catalog: s.Catalog, Extents: s.Extents, Packer: s.Packer, Tiers: s.Tiers, DayLength: config.DayLength, Now: config.Now,
+	})
+	s.s3 = s3api.NewHandler(s3api.Config{
+		Cluster: view, Objects: s.Objects, Region: config.Region, Domains: config.Domains, Now: config.Now, Logger: logger, Registerer: registry,
+	})
+	scanner := lifecycle.New(lifecycle.Config{
+		View: view, Objects: s.Objects, Tiers: s.Tiers, DayLength: config.DayLength, Now: config.Now, Logger: logger, Registerer: registry,
+	})
+	s.leaderTasks = append(s.leaderTasks, scanner.RunSet)
+	n.services.Store(s)
+	for _, local := range n.drives {
+		n.workers.Go(local.superviseDrive)
+	}
+	logger.Info("joined the cluster", "cluster", view.GetMap().ClusterID, "node_id", id)
+	return control.Services{Replicas: s.Replicas, Catalog: s.Catalog, IsBucketEmpty: s.Catalog.IsBucketEmpty, IsTierInUse: s.Catalog.IsTierInUse}, nil
+}
+
+func (n *Node) getDataServices() admin.DataServices {
+	return admin.DataServices{}
+}
+
+func runTasks[T any](ctx context.Context, tasks []func(context.Context, T), argument T) {
+	var group sync.WaitGroup
+	for _, task := range tasks {
+		group.Go(func() { task(ctx, argument) })
+	}
+	group.Wait()
+}
+
+// closeAll runs after every drive has been detached.
+func (s *Services) closeAll() error {
+	s.Packer.Close()
+	s.Extents.Close()
+	s.ExtentServer.Close()
+	s.Tiers.Close()
+	return s.CatalogServer.Close()
+}
