@@ -1,0 +1,160 @@
+#!/usr/bin/env bash
+# Runs one host's part of one step of the main job on many machines.
+#
+#   step.sh PLAN HOST STEP
+#
+# PLAN is a shell file like example.plan, and HOST is this machine's name in it.
+# Run each step on all hosts at once; a host with no part in it exits with 0.
+# docs/benchmarking.md describes the steps.
+set -euo pipefail
+
+fail() { echo "step.sh: $*" >&2; exit 2; }
+[[ $# == 3 ]] || fail "usage: step.sh PLAN HOST STEP"
+host=$2 step=$3
+set -a
+# shellcheck source=scripts/scale/example.plan
+source <(tr -d '\r' <"$1")
+set +a
+: "${POOLSTORE_CLUSTER_SECRET:?}" "${POOLSTORE_ACCESS_KEY:?}" "${POOLSTORE_SECRET_KEY:?}"
+((POOL_NODES <= ${#SERVER_HOSTS[@]})) || fail "POOL_NODES=$POOL_NODES exceeds the ${#SERVER_HOSTS[@]} server hosts"
+[[ " ${SERVER_HOSTS[*]} ${CLIENT_HOSTS[*]} ${TIER_HOSTS[*]} " == *" $host "* ]] || fail "host $host is not in the plan"
+PATH=$BIN_DIRECTORY:$PATH
+mkdir -p "$DATA_DIRECTORY" "$RESULT_DIRECTORY"
+
+# Node N belongs to pool N / POOL_NODES + 1 and runs on host N modulo the host
+# count, so no two nodes of a pool share a machine.
+get_host() { echo "${SERVER_HOSTS[$1 % ${#SERVER_HOSTS[@]}]}"; }
+get_port() { echo $((BASE_PORT + 2 * ($1 / ${#SERVER_HOSTS[@]}))); }
+
+# list_addresses FIRST_POOL LAST_POOL PORT_OFFSET [STRIDE]; offset 0 is S3, and 1 is node-to-node.
+list_addresses() {
+  local node count=${#SERVER_HOSTS[@]}
+  for ((node = ($1 - 1) * POOL_NODES; node < $2 * POOL_NODES; node += ${4:-1})); do
+    echo "${SERVER_HOSTS[node % count]}:$((BASE_PORT + 2 * (node / count) + $3))"
+  done
+}
+
+is_running() { [[ -f $RESULT_DIRECTORY/$1.pid ]] && ! flock --nonblock "$RESULT_DIRECTORY/$1.pid" true; }
+
+# start_process NAME COMMAND...; the process holds a lock on its PID file while it runs.
+start_process() {
+  local path=$RESULT_DIRECTORY/$1
+  is_running "$1" && return
+  setsid flock --no-fork "$path.pid" "${@:2}" >>"$path.log" 2>&1 </dev/null &
+  echo $! >"$path.pid"
+}
+
+# stop_process NAME SIGNAL
+stop_process() {
+  is_running "$1" || return 0
+  kill "-$2" "$(<"$RESULT_DIRECTORY/$1.pid")"
+  flock "$RESULT_DIRECTORY/$1.pid" true
+}
+
+# start_server NAME PORT JOIN
+start_server() {
+  start_process "$1" poolstore server --name "$1" --drives "$DATA_DIRECTORY/$1" --join "$3" \
+    --listen "$LISTEN_HOST:$2" --peer-listen "$LISTEN_HOST:$(($2 + 1))" --advertise-host "$host" "${SERVER_FLAGS[@]}"
+}
+
+start_node() { start_server "node-$1" "$(get_port "$1")" "$(list_addresses 1 2 1 $(((POOL_NODES + 1) / 2)) | paste -sd,)"; }
+kill_node() { stop_process "node-$1" KILL; }
+
+print_node_usage() {
+  is_running "node-$1" || return 0
+  local process
+  process=/proc/$(<"$RESULT_DIRECTORY/node-$1.pid")
+  echo "$(date +%s) node-$1 $(awk -v ticks="$(getconf CLK_TCK)" '{print "cpu_seconds", ($14 + $15) / ticks}' "$process/stat")" \
+    "$(awk '/^Vm(HWM|RSS)/ {printf "%s %d MiB ", $1, $2 / 1024}' "$process/status")"
+}
+
+# for_local_nodes FIRST_POOL LAST_POOL FUNCTION
+for_local_nodes() {
+  local node
+  for ((node = ($1 - 1) * POOL_NODES; node < $2 * POOL_NODES; node++)); do
+    if [[ ${SERVER_HOSTS[node % ${#SERVER_HOSTS[@]}]} == "$host" ]]; then "$3" "$node"; fi
+  done
+}
+
+run_server_step() {
+  case $step in
+  start) for_local_nodes 1 "$POOLS" start_node ;;
+  start-new) for_local_nodes $((POOLS + 1)) $((POOLS + 1)) start_node ;;
+  stop-retired) for_local_nodes 1 1 kill_node ;;
+  usage) for_local_nodes 1 $((POOLS + 1)) print_node_usage | tee -a "$RESULT_DIRECTORY/usage.txt" ;;
+  stop) for_local_nodes 1 $((POOLS + 1)) kill_node ;;
+  esac
+}
+
+run_tier_step() {
+  case $step in
+  start) POOLSTORE_CLUSTER_SECRET=tier-$POOLSTORE_CLUSTER_SECRET start_server "tier-$1" "$BASE_PORT" "${TIER_HOSTS[0]}:$((BASE_PORT + 1))" ;;
+  stop) stop_process "tier-$1" KILL ;;
+  esac
+}
+
+# create_pool NUMBER COMMAND...
+create_pool() {
+  local addresses
+  mapfile -t addresses < <(list_addresses "$1" "$1" 1)
+  POOLSTORE_ENDPOINT=http://$(get_host 0):$BASE_PORT poolstore "${@:2}" --name "pool-$1" \
+    --nodes "$POOL_NODES" --set-size "$SET_SIZE" --parity "$PARITY" "${addresses[@]}"
+}
+
+create_tier() {
+  local url=http://${TIER_HOSTS[0]}:$BASE_PORT
+  POOLSTORE_ENDPOINT=$url POOLSTORE_CLUSTER_SECRET=tier-$POOLSTORE_CLUSTER_SECRET poolstore cluster init --nodes ${#TIER_HOSTS[@]}
+  poolbench load --endpoint "$url" --bucket cold --versions 0 --record "$DATA_DIRECTORY/tier-record" >/dev/null
+  POOLSTORE_TIER_ACCESS_KEY=$POOLSTORE_ACCESS_KEY POOLSTORE_TIER_SECRET_KEY=$POOLSTORE_SECRET_KEY poolstore tier add COLD --url "$url" --bucket cold
+}
+
+run_operator_step() {
+  case $step in
+  init)
+    create_pool 1 cluster init
+    for ((pool = 2; pool <= POOLS; pool++)); do create_pool "$pool" pool add; done
+    ((${#TIER_HOSTS[@]} == 0)) || create_tier
+    poolbench load --versions 0 --record "$DATA_DIRECTORY/record" --workload "$WORKLOAD" "${tier_flags[@]}" >/dev/null
+    ;;
+  transition) poolstore lifecycle scan ;;
+  add-pool) create_pool $((POOLS + 1)) pool add ;;
+  rebalance) poolbench phase rebalance --output "$RESULT_DIRECTORY/rebalance.json.gz" ;;
+  decommission) poolbench phase decommission pool-1 --output "$RESULT_DIRECTORY/decommission.json.gz" ;;
+  status) poolstore status ;;
+  esac
+}
+
+# The traffic goes to the pools that exist from its start to its end.
+run_client_step() {
+  local flags=(--record "$DATA_DIRECTORY/record" --shard "$1" --connections "$CONNECTIONS") output=$RESULT_DIRECTORY/$step-$1.json.gz
+  case $step in
+  load)
+    poolbench load "${flags[@]}" --endpoint "$(list_addresses 1 "$POOLS" 0)" --output "$output" \
+      --workload "$WORKLOAD" --versions $(((VERSIONS - 1) / ${#CLIENT_HOSTS[@]} + 1)) "${tier_flags[@]}"
+    ;;
+  snapshot) poolbench snapshot "${flags[@]}" --endpoint "$(list_addresses 1 "$POOLS" 0)" ;;
+  traffic)
+    start_process traffic poolbench run "${flags[@]}" --endpoint "$(list_addresses 2 "$POOLS" 0)" --output "$output" \
+      --workload "$WORKLOAD" --rate $(((RATE - 1) / ${#CLIENT_HOSTS[@]} + 1)) --duration 24h
+    ;;
+  stop-traffic) stop_process traffic TERM && tail -n 20 "$RESULT_DIRECTORY/traffic.log" ;;
+  audit) poolbench audit "${flags[@]}" --endpoint "$(list_addresses 2 $((POOLS + 1)) 0)" --output "$output" --sample 0.05 ;;
+  stop) stop_process traffic TERM ;;
+  esac
+}
+
+steps="start init load transition snapshot traffic start-new add-pool rebalance decommission stop-retired stop-traffic audit status usage stop"
+[[ " $steps " == *" $step "* ]] || fail "unknown step $step, expected one of: $steps"
+tier_flags=()
+((${#TIER_HOSTS[@]} == 0)) || tier_flags=(--tier COLD)
+POOLSTORE_ENDPOINT=$(list_addresses 2 "$POOLS" 0 "$POOL_NODES" | sed 's|^|http://|' | paste -sd,)
+export POOLSTORE_ENDPOINT
+
+run_server_step
+for index in "${!TIER_HOSTS[@]}"; do
+  if [[ ${TIER_HOSTS[index]} == "$host" ]]; then run_tier_step "$index"; fi
+done
+if [[ ${CLIENT_HOSTS[0]} == "$host" ]]; then run_operator_step; fi
+for index in "${!CLIENT_HOSTS[@]}"; do
+  if [[ ${CLIENT_HOSTS[index]} == "$host" ]]; then run_client_step "$index"; fi
+done
