@@ -140,6 +140,7 @@ func runServer(ctx context.Context, options *serverOptions) error {
 	case <-ctx.Done():
 	}
 	config.Logger.Info("stopping")
+	defer config.Logger.Info("stopped")
 	resignContext, cancelResign := context.WithTimeout(context.Background(), resignTimeout)
 	defer cancelResign()
 	started.Resign(resignContext)

@@ -90,6 +90,15 @@ func StopNodes(nodes ...*Node) error {
 	return group.Wait()
 }
 
+// KillNodes kills nodes at the same time and waits for them.
+func KillNodes(nodes ...*Node) error {
+	var group errgroup.Group
+	for _, n := range nodes {
+		group.Go(n.Kill)
+	}
+	return group.Wait()
+}
+
 // ReadLogTail returns the last lines of the node's log.
 func (n *Node) ReadLogTail(lineCount int) string {
 	content, err := os.ReadFile(n.LogPath)
