@@ -3,14 +3,12 @@ package extent
 import (
 	"encoding/binary"
 	"hash/crc32"
-	"unsafe"
 
 	"github.com/zeebo/xxh3"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/drive"
 	"github.com/poolstore/poolstore/internal/record"
-	"github.com/poolstore/poolstore/internal/rpc"
 )
 
 // A shard file is a sequence of frames:
@@ -71,20 +69,4 @@ func digestFrames(frames []byte) (digest uint64) {
 
 func divideRoundingUp[T int | int64](dividend, divisor T) T {
 	return (dividend + divisor - 1) / divisor
-}
-
-func getMisalignment(buffer []byte) int {
-	return int(uintptr(unsafe.Pointer(unsafe.SliceData(buffer))) % drive.BlockSize)
-}
-
-// getAlignedBuffer returns a buffer for direct I/O, to be recycled with rpc.ReleaseBuffer.
-func getAlignedBuffer(size int) []byte {
-	buffer := rpc.GetBuffer(size)
-	if getMisalignment(buffer) == 0 {
-		return buffer
-	}
-	rpc.ReleaseBuffer(buffer)
-	buffer = make([]byte, size+drive.BlockSize)
-	start := drive.BlockSize - getMisalignment(buffer)
-	return buffer[start : start+size : start+size]
 }

@@ -65,6 +65,25 @@ func (s *setClient) isDown(member uint8) bool {
 	return true
 }
 
+// confirmDown is isDown, but briefly waits for a probe if the last one is old.
+func (s *setClient) confirmDown(ctx context.Context, member uint8) bool {
+	if !s.health[member].isDown.Load() {
+		return false
+	}
+	if done, age := s.startProbe(member); done != nil && age > staleProbeAge {
+		select {
+		case <-done:
+		case <-time.After(staleProbeTimeout):
+		case <-ctx.Done():
+		}
+	}
+	return s.health[member].isDown.Load()
+}
+
+func (s *setClient) confirmUnresponsive(ctx context.Context, member uint8) bool {
+	return s.confirmDown(ctx, member) && s.isUnresponsive(member)
+}
+
 // isUnresponsive reports whether member is down for another reason than being slow.
 func (s *setClient) isUnresponsive(member uint8) bool {
 	health := &s.health[member]
@@ -111,20 +130,10 @@ func (s *setClient) runProbe(member uint8) {
 // selectWritableMembers returns the members that are up. If those are too few for a
 // narrow extent, the fault may be this node's own, and it returns all members.
 func (s *setClient) selectWritableMembers(ctx context.Context) []uint8 {
-	ctx, cancel := context.WithTimeout(ctx, staleProbeTimeout)
-	defer cancel()
 	all := s.listMembers()
 	var available []uint8
 	for _, member := range all {
-		if s.health[member].isDown.Load() {
-			if done, age := s.startProbe(member); done != nil && age > staleProbeAge {
-				select {
-				case <-done:
-				case <-ctx.Done():
-				}
-			}
-		}
-		if !s.health[member].isDown.Load() {
+		if !s.confirmDown(ctx, member) {
 			available = append(available, member)
 		}
 	}

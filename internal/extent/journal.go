@@ -181,7 +181,7 @@ func (j *journal) commitBatch(entries []journalEntry) error {
 	}
 	segment := j.segments[len(j.segments)-1]
 	batch := encodeBatch(entries, segment.salt)
-	defer rpc.ReleaseBuffer(batch)
+	defer drive.ReleaseBuffer(batch)
 	_, err := j.file.WriteAt(batch, segment.size)
 	if err == nil {
 		err = j.file.Sync()

@@ -44,7 +44,7 @@ func encodeBatch(entries []journalEntry, salt uint64) []byte {
 	for _, entry := range entries {
 		length += entryOverheadBytes + len(entry.data)
 	}
-	buffer := getAlignedBuffer(divideRoundingUp(batchHeaderBytes+length, drive.BlockSize) * drive.BlockSize)
+	buffer := drive.GetBuffer(drive.AlignUp(batchHeaderBytes + length))
 	batch := codec.AppendUint32(codec.AppendUint64(append(buffer[:0], formatVersion), salt), uint32(length))
 	batch = appendChecksum(batch, 0, salt)
 	for index, entry := range entries {

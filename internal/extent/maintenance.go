@@ -25,6 +25,8 @@ type Maintainer struct{ set *setClient }
 type DriveStatus struct {
 	// Incarnation is 0 if the drive did not respond. After it changes, any file may be missing or old.
 	Incarnation uint64
+	// ReadCount is the number of read requests since the previous report.
+	ReadCount uint64
 	// Unfinished lists the extents that have a journaled tail, accept appends, or
 	// were read past the end of their file. It may have duplicates.
 	Unfinished []record.ExtentID
@@ -32,9 +34,9 @@ type DriveStatus struct {
 	Damaged []record.ExtentID
 }
 
-// Pace is called after each step of a long operation with the bytes that the step
-// read from the drives. It may block to slow the operation down, or fail to end it.
-type Pace func(ctx context.Context, processedBytes int64) error
+// Pace is called after each step of a long operation. It may block to slow the
+// operation down, or fail to end it.
+type Pace func(ctx context.Context) error
 
 // NewMaintainer returns the Maintainer of set.
 func (c *Client) NewMaintainer(ctx context.Context, set clustermap.SetID) (*Maintainer, error) {
@@ -47,16 +49,13 @@ func (c *Client) NewMaintainer(ctx context.Context, set clustermap.SetID) (*Main
 
 // GetStatuses returns the status of every member.
 func (m *Maintainer) GetStatuses(ctx context.Context) []DriveStatus {
-	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
-	defer cancel()
 	statuses := make([]DriveStatus, len(m.set.health))
-	runConcurrently(len(statuses), len(statuses), func(member int) {
-		reply, err := m.set.callMember(ctx, uint8(member), rpc.ClassInteractive, methodGetStatus, nil, nil)
+	for member, reply := range m.callAllMembers(ctx, methodGetStatus, nil) {
 		reader := codec.NewReader(reply)
-		if status := (DriveStatus{reader.Uint64(), readExtentIDs(reader), readExtentIDs(reader)}); err == nil && reader.Finish() == nil {
+		if status := (DriveStatus{reader.Uint64(), reader.Uint64(), readExtentIDs(reader), readExtentIDs(reader)}); reader.Finish() == nil {
 			statuses[member] = status
 		}
-	})
+	}
 	return statuses
 }
 
@@ -83,13 +82,27 @@ func (m *Maintainer) ListShards(ctx context.Context, member int, first, last rec
 	return sizes, reader.Finish()
 }
 
-// DeleteShards removes member's files and tails of extents that the catalog has dropped.
-func (m *Maintainer) DeleteShards(ctx context.Context, member int, ids []record.ExtentID) error {
+// DeleteShards removes the files and tails of extents that the catalog has dropped.
+// A drive that fails keeps them until ListShards shows them to be orphans.
+func (m *Maintainer) DeleteShards(ctx context.Context, ids []record.ExtentID) {
+	if len(ids) == 0 {
+		return
+	}
 	ctx, cancel := context.WithTimeout(ctx, operationTimeout)
 	defer cancel()
-	_, err := m.set.callMember(ctx, uint8(member), rpc.ClassInteractive, methodDelete, nil, appendExtentIDs(nil, ids))
-	return err
+	request := appendExtentIDs(nil, ids)
+	runConcurrently(m.CountMembers(), m.CountMembers(), func(member int) {
+		if m.set.confirmUnresponsive(ctx, uint8(member)) {
+			return
+		}
+		if _, err := m.set.callMember(ctx, uint8(member), rpc.ClassInteractive, methodDelete, nil, request); err != nil {
+			m.set.client.config.Logger.Debug("deleting shards failed", "error", err)
+		}
+	})
 }
+
+// CountMembers returns the number of drives in the set.
+func (m *Maintainer) CountMembers() int { return len(m.set.health) }
 
 // ScrubExtent has each drive check its shard of a closed extent, which sends no
 // data over the network. It returns one error (or nil) per shard; that of a
@@ -101,28 +114,52 @@ func (m *Maintainer) ScrubExtent(ctx context.Context, descriptor Descriptor, pac
 	}
 	shardErrors := make([]error, len(extent.Members))
 	for firstFrame := int64(0); firstFrame < extent.countFrames(0, descriptor.Length); firstFrame += scrubFrames {
-		frameCounts, totalFrames := make([]int64, len(shardErrors)), int64(0)
-		for shard := range frameCounts {
-			if shardErrors[shard] == nil {
-				frameCounts[shard] = min(max(extent.countFrames(shard, descriptor.Length)-firstFrame, 0), scrubFrames)
-				totalFrames += frameCounts[shard]
-			}
-		}
 		stepCtx, cancel := context.WithTimeout(ctx, operationTimeout)
 		runConcurrently(len(shardErrors), len(shardErrors), func(shard int) {
 			if shardErrors[shard] != nil {
 				return
 			}
-			if member := extent.Members[shard]; m.set.isDown(member) && m.set.isUnresponsive(member) {
+			if m.set.confirmUnresponsive(stepCtx, extent.Members[shard]) {
 				shardErrors[shard] = errNoDrive
 				return
 			}
-			_, shardErrors[shard] = extent.verifyFrames(stepCtx, shard, firstFrame, frameCounts[shard])
+			_, shardErrors[shard] = extent.verifyFrames(stepCtx, shard, firstFrame, min(extent.countFrames(shard, descriptor.Length)-firstFrame, scrubFrames))
 		})
 		cancel()
-		if err := errors.Join(ctx.Err(), pace(ctx, totalFrames*frameBytes)); err != nil {
+		if err := errors.Join(ctx.Err(), pace(ctx)); err != nil {
 			return nil, err
 		}
 	}
 	return shardErrors, nil
+}
+
+// StoreCheckpoint saves the scrubber's state on the drives that respond. Losing it only repeats work.
+func (m *Maintainer) StoreCheckpoint(ctx context.Context, checkpoint []byte) {
+	m.callAllMembers(ctx, methodStoreCheckpoint, checkpoint)
+}
+
+// LoadCheckpoints returns each drive's copy of the scrubber's state, or nil.
+func (m *Maintainer) LoadCheckpoints(ctx context.Context) [][]byte {
+	return m.callAllMembers(ctx, methodLoadCheckpoint, nil)
+}
+
+// callAllMembers returns each member's reply, or nil if it fails or takes more than statusTimeout.
+func (m *Maintainer) callAllMembers(ctx context.Context, method rpc.Method, request []byte) [][]byte {
+	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	defer cancel()
+	replies := make([][]byte, len(m.set.health))
+	runConcurrently(len(replies), len(replies), func(member int) {
+		replies[member], _ = m.set.callMember(ctx, uint8(member), rpc.ClassInteractive, method, nil, request)
+	})
+	return replies
+}
+
+// RequestClose asks the Packers on the set's nodes to close their extents with IDs
+// from first to last, inclusive. The request may be lost.
+func (m *Maintainer) RequestClose(first, last record.ExtentID) {
+	for _, member := range m.set.listMembers() {
+		if node := m.set.getNode(member); node != 0 {
+			m.set.client.config.Transport.Send(node, rpc.ClassInteractive, methodRequestClose, encodeIntegers(int64(m.set.id), int64(first), int64(last)))
+		}
+	}
 }

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/codec"
 	"github.com/poolstore/poolstore/internal/record"
 	"github.com/poolstore/poolstore/internal/rpc"
 )
@@ -59,6 +60,7 @@ type appendRequest struct {
 func NewPacker(client *Client) *Packer {
 	p := &Packer{client: client, pending: semaphore.NewWeighted(maxPendingBytes), lanes: map[laneKey]*lane{}, closing: make(chan struct{})}
 	p.ctx, p.cancel = context.WithCancel(client.ctx)
+	client.config.Transport.HandleMessage(methodRequestClose, p.handleRequestClose)
 	return p
 }
 
@@ -165,4 +167,20 @@ func (p *Packer) queueRequest(key laneKey, request *appendRequest) error {
 func (p *Packer) completeRequest(request *appendRequest, location record.Location, err error) {
 	p.pending.Release(getAppendCost(request.body))
 	request.done(location, err)
+}
+
+func (p *Packer) handleRequestClose(_ clustermap.NodeID, request []byte) {
+	reader := codec.NewReader(request)
+	setID, first, last := clustermap.SetID(reader.Uvarint()), readExtentID(reader), readExtentID(reader)
+	set, err := p.client.findSet(setID)
+	if err != nil || reader.Finish() != nil {
+		return
+	}
+	set.mutex.RLock()
+	defer set.mutex.RUnlock()
+	for id, extent := range set.leased {
+		if first <= id && id <= last {
+			extent.isRevoked.Store(true)
+		}
+	}
 }

@@ -19,6 +19,9 @@ const (
 	methodDelete
 	methodGetStatus
 	methodListShards
+	methodStoreCheckpoint
+	methodLoadCheckpoint
+	methodRequestClose
 )
 
 // Every request ends with the wire version and the set ID. Parameters follow the
@@ -27,6 +30,7 @@ const (
 	wireVersion        = 1
 	requestSuffixBytes = 5
 	writeSuffixBytes   = 17
+	windowSuffixBytes  = 4
 )
 
 func encodeRequestSuffix(set clustermap.SetID) []byte {

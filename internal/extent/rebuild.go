@@ -70,7 +70,7 @@ func (r *rebuild) run(ctx context.Context, scope RepairScope, pace Pace) error {
 		} else if err != nil {
 			return err
 		}
-		if err := pace(ctx, r.extent.getChunkMemory(end-start)); err != nil {
+		if err := pace(ctx); err != nil {
 			return err
 		}
 	}
@@ -112,7 +112,7 @@ func (r *rebuild) countFailedShards(ctx context.Context) (count int, failure err
 func (r *rebuild) fenceShards(ctx context.Context) int64 {
 	extent, set := r.extent, r.extent.set
 	for _, member := range set.listMembers() {
-		if set.isDown(member) && set.isUnresponsive(member) {
+		if set.confirmUnresponsive(ctx, member) {
 			r.memberErrors[member] = fmt.Errorf("member %d: %w", member, errNoDrive)
 		}
 	}

@@ -42,15 +42,17 @@ func NewServer(config ServerConfig) *Server {
 	}
 	s := &Server{config: config, metrics: newServerMetrics(config.Registerer), stores: map[clustermap.SetID]*store{}}
 	for method, handler := range map[rpc.Method]storeHandler{
-		methodWrite:      (*store).handleWrite,
-		methodReadPieces: (*store).handleReadPieces,
-		methodReadWindow: (*store).handleReadWindow,
-		methodVerify:     (*store).handleVerify,
-		methodProbe:      (*store).handleProbe,
-		methodFence:      (*store).handleFence,
-		methodDelete:     (*store).handleDelete,
-		methodGetStatus:  (*store).handleGetStatus,
-		methodListShards: (*store).handleListShards,
+		methodWrite:           (*store).handleWrite,
+		methodReadPieces:      (*store).handleReadPieces,
+		methodReadWindow:      (*store).handleReadWindow,
+		methodVerify:          (*store).handleVerify,
+		methodProbe:           (*store).handleProbe,
+		methodFence:           (*store).handleFence,
+		methodDelete:          (*store).handleDelete,
+		methodGetStatus:       (*store).handleGetStatus,
+		methodListShards:      (*store).handleListShards,
+		methodStoreCheckpoint: (*store).handleStoreCheckpoint,
+		methodLoadCheckpoint:  (*store).handleLoadCheckpoint,
 	} {
 		config.Transport.HandleAsync(method, func(_ clustermap.NodeID, request []byte, respond func([]byte, error)) {
 			s.dispatchRequest(handler, request, respond)

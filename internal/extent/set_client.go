@@ -42,7 +42,7 @@ type extentHandle struct {
 	code reedsolomon.Encoder
 	// tail has the bytes that this node's Packer has not written as stripes yet.
 	tail memoryTail
-	// isRevoked tells this node's writer that the catalog has closed the extent.
+	// isRevoked tells this node's Packer to stop appending to the extent.
 	isRevoked atomic.Bool
 }
 

@@ -24,6 +24,7 @@ const (
 	versionName      = "v1"
 	shardsDirectory  = rootDirectory + "/" + versionName + "/shards"
 	journalDirectory = rootDirectory + "/" + versionName + "/journal"
+	checkpointPath   = rootDirectory + "/" + versionName + "/scrub"
 
 	// extentsPerDirectory bounds the size of a directory.
 	extentsPerDirectory = 4096
@@ -56,6 +57,7 @@ type store struct {
 	cancel      context.CancelFunc
 	requests    sync.WaitGroup
 	queuedBytes atomic.Int64
+	readCount   atomic.Uint64
 	failure     atomic.Pointer[error]
 
 	mutex sync.Mutex

@@ -28,7 +28,7 @@ func (s *store) handleGetStatus(context.Context, []byte) ([]byte, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	unfinished = slices.AppendSeq(slices.AppendSeq(unfinished, maps.Keys(s.appends)), maps.Keys(s.absent))
-	reply := appendExtentIDs(codec.AppendUint64(nil, s.incarnation), unfinished)
+	reply := appendExtentIDs(codec.AppendUint64(codec.AppendUint64(nil, s.incarnation), s.readCount.Swap(0)), unfinished)
 	return appendExtentIDs(reply, slices.Collect(maps.Keys(s.damaged))), nil
 }
 
@@ -79,4 +79,13 @@ func listNumberedNames[T ~uint64](driveFS drive.FS, directory string) ([]T, erro
 	}
 	slices.Sort(numbers)
 	return numbers, nil
+}
+
+func (s *store) handleStoreCheckpoint(_ context.Context, request []byte) ([]byte, error) {
+	defer s.lockExtent(0)() // No extent has this ID.
+	return nil, s.runWrite(func() error { return drive.WriteFile(s.fs, checkpointPath, formatVersion, request) })
+}
+
+func (s *store) handleLoadCheckpoint(context.Context, []byte) ([]byte, error) {
+	return drive.ReadFile(s.fs, checkpointPath, formatVersion)
 }

@@ -50,9 +50,7 @@ func (s *store) readFrames(id record.ExtentID, firstFrame int64, frameCount int,
 		return nil
 	}
 	defer s.files.releaseFile(file)
-	// Spare capacity lets handleReadWindow append to a bulk read without copying it.
-	size := frameCount * frameBytes
-	frames := getAlignedBuffer(size + min(size/minDirectBytes, 1)*frameBytes)[:size]
+	frames := drive.GetBuffer(frameCount * frameBytes)
 	length, err := file.ReadAt(frames, firstFrame*frameBytes)
 	if err != nil && !errors.Is(err, io.EOF) {
 		s.reportDamage(id)
@@ -71,6 +69,7 @@ func chooseReadMode(requestedBytes int) drive.OpenFlags {
 // handleReadPieces replies with one byte per piece, 1 if it was read and checked,
 // followed by the payload of every piece.
 func (s *store) handleReadPieces(ctx context.Context, request []byte) ([]byte, error) {
+	s.readCount.Add(1)
 	pieces, replyBytes, err := decodePieces(request)
 	if err != nil {
 		return nil, err
@@ -137,7 +136,7 @@ func (s *store) readSpan(pieces []storedPiece, endFrame int64, reply []byte) {
 		requestedBytes += piece.length
 	}
 	frames := s.readFrames(shard.extent, firstFrame, int(endFrame-firstFrame), chooseReadMode(requestedBytes))
-	defer rpc.ReleaseBuffer(frames)
+	defer drive.ReleaseBuffer(frames)
 	checkedFrame := int64(-1)
 	for _, piece := range pieces {
 		dst, position := reply[piece.replyOffset:][:piece.length], piece.position
@@ -182,7 +181,9 @@ func (s *store) handleReadWindow(ctx context.Context, request []byte) ([]byte, e
 	fragments := s.journal.readFragments(id, start, end)
 	var reply []byte
 	if frameCount > 0 {
-		reply = s.readFrames(id, firstFrame, int(frameCount), chooseReadMode(int(frameCount*frameBytes)))
+		frames := s.readFrames(id, firstFrame, int(frameCount), chooseReadMode(int(frameCount*frameBytes)))
+		reply = append(rpc.GetBuffer(len(frames) + windowSuffixBytes)[:0], frames...)
+		drive.ReleaseBuffer(frames)
 	}
 	framesLength := len(reply)
 	for _, stored := range fragments {
@@ -200,6 +201,9 @@ func (s *store) handleVerify(ctx context.Context, request []byte) ([]byte, error
 	if err := reader.Finish(); err != nil {
 		return nil, err
 	}
+	if firstFrame == 0 {
+		s.files.invalidateExtent(shard.extent) // A cached descriptor would hide that the file was unlinked.
+	}
 	var intactCount int64
 	var digest uint64
 	for isIntact := true; isIntact && intactCount < frameCount; {
@@ -215,7 +219,7 @@ func (s *store) handleVerify(ctx context.Context, request []byte) ([]byte, error
 		}
 		digest += digestFrames(frames[:length])
 		isIntact = length == count*frameBytes
-		rpc.ReleaseBuffer(frames)
+		drive.ReleaseBuffer(frames)
 		s.readBuffers.Release(ioBytes)
 	}
 	return codec.AppendUint64(encodeIntegers(intactCount), digest), nil

@@ -9,7 +9,6 @@ import (
 	"github.com/poolstore/poolstore/internal/codec"
 	"github.com/poolstore/poolstore/internal/drive"
 	"github.com/poolstore/poolstore/internal/record"
-	"github.com/poolstore/poolstore/internal/rpc"
 )
 
 // appendState is guarded by its extent's lock.
@@ -100,9 +99,9 @@ func (s *store) writeFrames(request writeRequest, state *appendState) error {
 	mode, frames := drive.Direct, request.frames
 	if request.flags&writeBuffered != 0 {
 		mode = 0
-	} else if len(frames) > 0 && getMisalignment(frames) != 0 {
-		frames = getAlignedBuffer(len(frames))
-		defer rpc.ReleaseBuffer(frames)
+	} else if !drive.IsAligned(frames) {
+		frames = drive.GetBuffer(len(frames))
+		defer drive.ReleaseBuffer(frames)
 		copy(frames, request.frames)
 	}
 	file, err := s.createFile(request.extent, mode)

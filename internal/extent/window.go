@@ -106,7 +106,7 @@ func (w *window) load(ctx context.Context, members []uint8, isComplete func() bo
 
 func (w *window) addReply(reply windowReply) error {
 	w.replies = append(w.replies, reply.data)
-	content, suffix := splitSuffix(reply.data, 4)
+	content, suffix := splitSuffix(reply.data, windowSuffixBytes)
 	reader := codec.NewReader(content)
 	frames := reader.Raw(int(suffix.Uint32()))
 	fragments := readFragments(reader)

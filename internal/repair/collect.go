@@ -1,0 +1,105 @@
+package repair
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/extent"
+	"github.com/poolstore/poolstore/internal/record"
+)
+
+const (
+	minCollectionInterval = time.Second
+	// collectionPauseFactor keeps the scans of a large extent table below 2% of a core.
+	collectionPauseFactor = 50
+	dropBatchSize         = 256
+)
+
+// DropUnreferenced drops the closed extents that no record references and deletes
+// their files. RunSet does so continually; this is for callers that must see the space free.
+func DropUnreferenced(ctx context.Context, set *catalog.Set, extents *extent.Client) error {
+	drives, err := extents.NewMaintainer(ctx, set.ID())
+	if err != nil {
+		return err
+	}
+	unreferenced, err := listUnreferenced(set, func(extent.Descriptor) {})
+	if err != nil {
+		return err
+	}
+	_, err = dropExtents(ctx, set, drives, unreferenced)
+	return err
+}
+
+// listUnreferenced returns the extents that can be dropped, and visits the others.
+func listUnreferenced(set *catalog.Set, visit func(extent.Descriptor)) (ids []record.ExtentID, err error) {
+	err = scanExtents(set, func(descriptor extent.Descriptor) {
+		if descriptor.Closed && descriptor.LiveBytes == 0 {
+			ids = append(ids, descriptor.ID)
+		} else {
+			visit(descriptor)
+		}
+	})
+	return ids, err
+}
+
+// dropExtents deletes the files of those of ids that the log confirms as dropped.
+func dropExtents(ctx context.Context, set *catalog.Set, drives *extent.Maintainer, ids []record.ExtentID) (droppedCount int, err error) {
+	for batch := range slices.Chunk(ids, dropBatchSize) {
+		dropped, err := set.DropExtents(ctx, batch)
+		if err != nil {
+			return droppedCount, err
+		}
+		drives.DeleteShards(ctx, dropped)
+		droppedCount += len(dropped)
+	}
+	return droppedCount, nil
+}
+
+// runCollections scans the extent table whenever the log has advanced.
+func (w *setWorker) runCollections(ctx context.Context) {
+	var scannedIndex uint64
+	for pause := time.Duration(0); sleep(ctx, pause); {
+		pause = minCollectionInterval
+		if appliedIndex := w.set.GetSummary().AppliedIndex; appliedIndex != scannedIndex {
+			scanTime, err := w.collectExtents(ctx)
+			if w.logFailure(ctx, "drop unreferenced extents", err); err == nil {
+				scannedIndex = appliedIndex
+			}
+			pause = max(pause, collectionPauseFactor*scanTime)
+		}
+	}
+}
+
+func (w *setWorker) collectExtents(ctx context.Context) (scanTime time.Duration, err error) {
+	var totals ExtentTotals
+	var candidates []extent.Descriptor
+	startTime, memberCount := time.Now(), w.drives.CountMembers()
+	candidateCounts := map[rewriteReason]int{}
+	unreferenced, err := listUnreferenced(w.set, func(descriptor extent.Descriptor) {
+		totals.Count++
+		totals.StoredBytes += descriptor.Length
+		totals.LiveBytes += descriptor.LiveBytes
+		if !descriptor.Closed {
+			totals.Open++
+		}
+		if len(descriptor.Layout.Members) < memberCount {
+			totals.Narrow++
+		}
+		if reason := getRewriteReason(descriptor, memberCount); reason != reasonNone && candidateCounts[reason] < maxCandidatesPerReason {
+			candidateCounts[reason]++
+			candidates = append(candidates, descriptor)
+		}
+	})
+	if scanTime = time.Since(startTime); err != nil {
+		return scanTime, err
+	}
+	w.compactor.setCandidates(candidates)
+	droppedCount, err := dropExtents(ctx, w.set, w.drives, unreferenced)
+	w.service.metrics.droppedExtents.Add(float64(droppedCount))
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.totals = totals
+	return scanTime, err
+}

@@ -1,0 +1,166 @@
+package repair
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/extent"
+	"github.com/poolstore/poolstore/internal/record"
+)
+
+// rewriteReason says why an extent's live bytes should move to a new extent.
+type rewriteReason uint8
+
+const (
+	reasonNone       rewriteReason = iota
+	reasonMostlyDead               // at least half is unreferenced
+	reasonPartlyDead               // at least a fifth is unreferenced
+	reasonNarrow                   // written without some drives, so parity takes a larger share
+	reasonSmall                    // the short last stripe and the files themselves take a large share
+)
+
+const (
+	maxCandidatesPerReason = 8192
+	smallExtentBytes       = 1 << 20
+	minMergedExtents       = 4
+	// maxRewriteBytes is the size at which a rewrite takes no further extents.
+	maxRewriteBytes = 128 << 20
+
+	// An extent is rewritten once its live bytes have been unchanged for a settle
+	// time, because deletes in progress may be about to empty it, or after maxWaitFactor times that.
+	shortSettleTime = 3 * time.Second
+	longSettleTime  = 30 * time.Second
+	maxWaitFactor   = 20
+	// rewriteRetryDelay applies to an extent that still exists after a rewrite, and doubles each time.
+	rewriteRetryDelay = 15 * time.Second
+)
+
+// getRewriteReason takes the number of drives that a new extent would have.
+func getRewriteReason(descriptor extent.Descriptor, memberCount int) rewriteReason {
+	switch deadBytes := descriptor.Length - descriptor.LiveBytes; {
+	case !descriptor.Closed:
+		return reasonNone
+	case 2*deadBytes >= descriptor.Length:
+		return reasonMostlyDead
+	case len(descriptor.Layout.Members) < memberCount:
+		return reasonNarrow
+	case 5*deadBytes >= descriptor.Length:
+		return reasonPartlyDead
+	case descriptor.Length < smallExtentBytes:
+		return reasonSmall
+	default:
+		return reasonNone
+	}
+}
+
+type candidate struct {
+	extent.Descriptor
+	// reasonTime is when the extent got its present reason, changeTime when its live bytes last changed.
+	reasonTime, changeTime time.Time
+	retryTime              time.Time
+	retryDelay             time.Duration
+}
+
+func (c *candidate) isDue(reason rewriteReason) bool {
+	settleTime := shortSettleTime
+	if reason == reasonPartlyDead {
+		settleTime = longSettleTime
+	}
+	return reason != reasonNone && !time.Now().Before(c.retryTime) &&
+		(time.Since(c.changeTime) >= settleTime || time.Since(c.reasonTime) >= maxWaitFactor*settleTime)
+}
+
+// compactor chooses the extents to rewrite.
+type compactor struct {
+	worker *setWorker
+
+	mutex      sync.Mutex
+	candidates map[record.ExtentID]*candidate
+}
+
+func newCompactor(worker *setWorker) *compactor { return &compactor{worker: worker} }
+
+func (c *compactor) setCandidates(descriptors []extent.Descriptor) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	previous, now, memberCount := c.candidates, time.Now(), c.worker.drives.CountMembers()
+	c.candidates = make(map[record.ExtentID]*candidate, len(descriptors))
+	for _, descriptor := range descriptors {
+		entry := cmp.Or(previous[descriptor.ID], &candidate{})
+		if entry.LiveBytes != descriptor.LiveBytes {
+			entry.changeTime = now
+		}
+		if getRewriteReason(entry.Descriptor, memberCount) != getRewriteReason(descriptor, memberCount) {
+			entry.reasonTime = now
+		}
+		entry.Descriptor, c.candidates[descriptor.ID] = descriptor, entry
+	}
+}
+
+func (c *compactor) run(ctx context.Context) {
+	for sleep(ctx, pollInterval) {
+		for _, planned := range c.planRewrites(c.worker.drives.CountWritableMembers(ctx)) {
+			if ctx.Err() == nil && !c.isMoving(planned.slots) {
+				c.worker.logFailure(ctx, "rewrite extents", planned.run(ctx))
+				c.deferExtents(planned.sources)
+			}
+		}
+	}
+}
+
+// isMoving reports whether the walk is moving any of slots away, which empties their extents at no extra cost.
+func (c *compactor) isMoving(slots clustermap.SlotRange) bool {
+	return c.worker.set.GetSummary().Run != 0 && slices.ContainsFunc(c.worker.set.GetSlotStates(), func(state catalog.SlotState) bool {
+		return state.Status == catalog.SlotSealed && state.Slots.First <= slots.Last && slots.First <= state.Slots.Last
+	})
+}
+
+// planRewrites groups the due extents by slot range, emptiest first.
+func (c *compactor) planRewrites(writableCount int) []*rewrite {
+	isRunActive := c.worker.set.GetSummary().Run != 0
+	isDegraded := min(writableCount, len(c.worker.listOnlineMembers())) < c.worker.drives.CountMembers()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	var due []*candidate
+	for _, entry := range c.candidates {
+		// What is rewritten without all drives must be widened later, so only a large gain justifies it.
+		reason := getRewriteReason(entry.Descriptor, writableCount)
+		if entry.isDue(reason) && (reason == reasonMostlyDead || !isDegraded && (reason != reasonSmall || !isRunActive)) {
+			due = append(due, entry)
+		}
+	}
+	slices.SortFunc(due, func(a, b *candidate) int {
+		return cmp.Or(cmp.Compare(float64(a.LiveBytes)/float64(a.Length), float64(b.LiveBytes)/float64(b.Length)), cmp.Compare(a.ID, b.ID))
+	})
+	var rewrites []*rewrite
+	latest, isWorthwhile := map[clustermap.SlotRange]*rewrite{}, map[*rewrite]bool{}
+	for _, entry := range due {
+		planned := latest[entry.Layout.Slots]
+		if planned == nil || planned.liveBytes+entry.LiveBytes > maxRewriteBytes {
+			planned = &rewrite{worker: c.worker, slots: entry.Layout.Slots, sources: map[record.ExtentID]bool{}}
+			latest[entry.Layout.Slots], rewrites = planned, append(rewrites, planned)
+		}
+		planned.sources[entry.ID] = true
+		planned.liveBytes += entry.LiveBytes
+		if getRewriteReason(entry.Descriptor, writableCount) != reasonSmall || len(planned.sources) >= minMergedExtents {
+			isWorthwhile[planned] = true
+		}
+	}
+	return slices.DeleteFunc(rewrites, func(planned *rewrite) bool { return !isWorthwhile[planned] })
+}
+
+func (c *compactor) deferExtents(ids map[record.ExtentID]bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for id := range ids {
+		if entry := c.candidates[id]; entry != nil {
+			entry.retryDelay = min(max(2*entry.retryDelay, rewriteRetryDelay), maxRetryDelay)
+			entry.retryTime = time.Now().Add(entry.retryDelay)
+		}
+	}
+}

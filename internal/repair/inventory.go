@@ -1,0 +1,98 @@
+package repair
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/poolstore/poolstore/internal/extent"
+	"github.com/poolstore/poolstore/internal/record"
+)
+
+// Drives that stay online are checked again after minInventoryInterval plus inventoryIntervalPerExtent for each extent.
+const (
+	minInventoryInterval       = 30 * time.Second
+	inventoryIntervalPerExtent = 50 * time.Millisecond
+)
+
+// runInventories compares the drives' files with the extent table. That finds
+// orphans, and the shards that an empty, rolled-back or replaced drive lacks.
+func (w *setWorker) runInventories(ctx context.Context) {
+	lastFullTime := time.Now()
+	for sleep(ctx, pollInterval/2) {
+		members := w.listMembers(memberState.needsInventory)
+		w.mutex.Lock()
+		states := slices.Clone(w.members)
+		interval := minInventoryInterval + time.Duration(w.totals.Count)*inventoryIntervalPerExtent
+		w.mutex.Unlock()
+		if time.Since(lastFullTime) > interval {
+			members, lastFullTime = w.listOnlineMembers(), time.Now()
+		}
+		if len(members) == 0 || len(states) == 0 {
+			continue
+		}
+		if err := w.checkMembers(ctx, members); err != nil {
+			w.logFailure(ctx, "list shard files", err)
+			continue
+		}
+		w.mutex.Lock()
+		for _, member := range members {
+			w.members[member].checkedCount = states[member].changeCount
+		}
+		w.mutex.Unlock()
+	}
+}
+
+func (w *setWorker) checkMembers(ctx context.Context, members []int) error {
+	for after := record.ExtentID(0); ; {
+		// The table is read first, so the files of its closed extents were complete before they are listed.
+		page, nextID, err := w.service.config.Catalog.ListExtents(ctx, w.set.ID(), after, extentPageSize)
+		if err != nil || nextID <= after+1 {
+			return err
+		}
+		last := nextID - 1
+		if len(page) == extentPageSize {
+			last = page[len(page)-1].ID
+		}
+		if err := w.checkPage(ctx, members, page, after+1, last); err != nil || len(page) < extentPageSize {
+			return err
+		}
+		after = last
+	}
+}
+
+// checkPage takes every extent that exists with an ID from first to last.
+func (w *setWorker) checkPage(ctx context.Context, members []int, page []extent.Descriptor, first, last record.ExtentID) error {
+	listings := make([]map[record.ExtentID]int64, len(members))
+	var group errgroup.Group
+	for index, member := range members {
+		group.Go(func() (err error) {
+			listings[index], err = w.drives.ListShards(ctx, member, first, last)
+			return err
+		})
+	}
+	listErr := group.Wait()
+	incomplete, orphans := map[record.ExtentID]extent.RepairScope{}, map[record.ExtentID]int64{}
+	for index, sizes := range listings {
+		if sizes == nil {
+			continue
+		}
+		for _, descriptor := range page {
+			shard := slices.Index(descriptor.Layout.Members, uint8(members[index]))
+			if descriptor.Closed && shard >= 0 && sizes[descriptor.ID] < descriptor.Layout.GetShardBytes(shard, descriptor.Length) {
+				incomplete[descriptor.ID] = extent.RepairEnds
+			}
+			delete(sizes, descriptor.ID)
+		}
+		maps.Copy(orphans, sizes)
+	}
+	w.drives.DeleteShards(ctx, slices.Collect(maps.Keys(orphans)))
+	if len(incomplete) > 0 {
+		w.logger.Info("rebuilding incomplete extents", "count", len(incomplete))
+		w.repairExtents(ctx, incomplete)
+	}
+	return listErr
+}

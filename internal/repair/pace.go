@@ -1,0 +1,40 @@
+package repair
+
+import (
+	"context"
+	"time"
+
+	"github.com/poolstore/poolstore/internal/extent"
+)
+
+// While a set serves clients, background work pauses after each step for a multiple
+// of the time that the step took. Steps take longer as the drives, network or CPU
+// get busier, so the work slows down with them, and it never stops.
+const (
+	repairPauseFactor     = 2
+	compactionPauseFactor = 3
+	scrubPauseFactor      = 9
+	maxPause              = 5 * time.Second
+
+	// minBusyRate is the rate of log entries and reads, per second, at which a set counts as serving clients.
+	minBusyRate = 100
+)
+
+func newPace(getPauseFactor func() int) extent.Pace {
+	stepStart := time.Now()
+	return func(ctx context.Context) error {
+		if pause := min(time.Since(stepStart)*time.Duration(getPauseFactor()), maxPause); pause > 0 {
+			sleep(ctx, pause)
+		}
+		stepStart = time.Now()
+		return ctx.Err()
+	}
+}
+
+// getPauseFactor returns busyFactor while the set serves clients, otherwise 0.
+func (w *setWorker) getPauseFactor(busyFactor int) int {
+	if w.isBusy.Load() {
+		return busyFactor
+	}
+	return 0
+}

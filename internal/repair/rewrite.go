@@ -1,0 +1,167 @@
+package repair
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/extent"
+	"github.com/poolstore/poolstore/internal/record"
+	"github.com/poolstore/poolstore/internal/rpc"
+)
+
+const (
+	maxRecordsPerCopy   = 1 << 17
+	maxRecordsPerScan   = 1 << 15
+	relocationBatchSize = 512
+	rewriteBufferBytes  = 8 << 20
+)
+
+// rewrite moves the live bytes of some extents of one slot range into a new
+// extent. The sources are then unreferenced, and get dropped.
+type rewrite struct {
+	worker    *setWorker
+	slots     clustermap.SlotRange
+	sources   map[record.ExtentID]bool
+	liveBytes int64
+
+	pace extent.Pace
+	// readErr is why a range could not be read. Such a range stays where it is.
+	readErr error
+}
+
+func (r *rewrite) run(ctx context.Context) error {
+	r.pace = newPace(func() int { return r.worker.getPauseFactor(compactionPauseFactor) })
+	var relocations []catalog.Relocation
+	for cursor, isDone := record.Key(nil), false; !isDone; {
+		var err error
+		if relocations, cursor, err = r.scanRecords(relocations, cursor); err != nil {
+			return err
+		}
+		if isDone = cursor == nil; isDone || len(relocations) >= maxRecordsPerCopy {
+			if err := r.moveRecords(ctx, relocations); err != nil {
+				return err
+			}
+			relocations = nil
+		}
+		if err := r.pace(ctx); err != nil {
+			return err
+		}
+	}
+	return r.readErr
+}
+
+// scanRecords appends the records that reference a source. It returns the key at which to resume, or nil at the end.
+func (r *rewrite) scanRecords(found []catalog.Relocation, after record.Key) (_ []catalog.Relocation, cursor record.Key, err error) {
+	var location record.Location
+	visitedCount := 0
+	err = r.worker.set.ScanRecords(r.slots, after, func(key record.Key, value record.Value) bool {
+		if value.HasLocation() {
+			location = value.AppendRanges(location[:0])
+			if slices.ContainsFunc(location, func(span record.Range) bool { return r.sources[span.Extent] }) {
+				found = append(found, catalog.Relocation{Key: slices.Clone(key), Old: slices.Clone(location)})
+			}
+		}
+		if visitedCount++; visitedCount == maxRecordsPerScan {
+			cursor = slices.Clone(key)
+		}
+		return cursor == nil
+	})
+	return found, cursor, err
+}
+
+func (r *rewrite) moveRecords(ctx context.Context, relocations []catalog.Relocation) error {
+	var ranges record.Location
+	for _, relocation := range relocations {
+		for _, span := range relocation.Old {
+			if r.sources[span.Extent] {
+				ranges = append(ranges, span)
+			}
+		}
+	}
+	slices.SortFunc(ranges, func(a, b record.Range) int {
+		return cmp.Or(cmp.Compare(a.Extent, b.Extent), cmp.Compare(a.Offset, b.Offset), cmp.Compare(a.Length, b.Length))
+	})
+	ranges = slices.Compact(ranges)
+
+	writer := r.worker.service.config.Extents.NewWriter(ctx, r.worker.set.ID(), r.slots, ranges.Size())
+	defer writer.Close()
+	writer.AllowReservedSpace()
+	offsets, err := r.copyRanges(ctx, ranges, writer)
+	if err != nil {
+		return err
+	}
+	written, err := writer.Finish()
+	if err != nil {
+		return err
+	}
+	if err := writer.Verify(); err != nil {
+		return err
+	}
+	r.worker.service.metrics.compactedBytes.Add(float64(written.Size()))
+
+	for index := range relocations {
+		relocation := &relocations[index]
+		for _, span := range relocation.Old {
+			if offset, isCopied := offsets[span]; isCopied {
+				relocation.New = written.AppendSlice(relocation.New, offset, span.Length)
+			} else {
+				relocation.New = append(relocation.New, span)
+			}
+		}
+	}
+	// A record that has changed meanwhile is left alone. If it still references a source, the next rewrite takes it.
+	for batch := range slices.Chunk(relocations, relocationBatchSize) {
+		if _, err := r.worker.set.Relocate(ctx, batch); err != nil {
+			return err
+		}
+		if err := r.pace(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// copyRanges writes ranges to writer, and returns the stream offset of each one that could be read.
+func (r *rewrite) copyRanges(ctx context.Context, ranges []record.Range, writer *extent.Writer) (map[record.Range]int64, error) {
+	offsets := make(map[record.Range]int64, len(ranges))
+	buffer := rpc.GetBuffer(int(min(record.Location(ranges).Size(), rewriteBufferBytes)))
+	defer rpc.ReleaseBuffer(buffer)
+	var streamOffset, consumed int64 // consumed counts the bytes of ranges[0] that were already read
+	for len(ranges) > 0 {
+		var parts, wholes []record.Range
+		for room := int64(len(buffer)); room > 0 && len(ranges) > 0; {
+			whole := ranges[0]
+			length := min(whole.Length-consumed, room)
+			parts, wholes = append(parts, record.Range{Extent: whole.Extent, Offset: whole.Offset + consumed, Length: length}), append(wholes, whole)
+			if room, consumed = room-length, consumed+length; consumed == whole.Length {
+				ranges, consumed = ranges[1:], 0
+			}
+		}
+		readErrors, data := r.worker.service.config.Extents.ReadRanges(ctx, r.worker.set.ID(), parts, buffer), buffer
+		for index, part := range parts {
+			if part.Offset == wholes[index].Offset {
+				offsets[wholes[index]] = streamOffset
+			}
+			if readErrors != nil && readErrors[index] != nil {
+				if delete(offsets, wholes[index]); !errors.Is(readErrors[index], extent.ErrDropped) {
+					r.readErr = readErrors[index]
+				}
+			}
+			if _, isIntact := offsets[wholes[index]]; isIntact {
+				if _, err := writer.Write(data[:part.Length]); err != nil {
+					return nil, err
+				}
+				streamOffset += part.Length
+			}
+			data = data[part.Length:]
+		}
+		if err := r.pace(ctx); err != nil {
+			return nil, err
+		}
+	}
+	return offsets, nil
+}

@@ -1,0 +1,197 @@
+package repair
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/poolstore/poolstore/internal/extent"
+	"github.com/poolstore/poolstore/internal/record"
+)
+
+const (
+	// scrubPeriod is the time from the end of one scrub to the start of the next.
+	scrubPeriod        = 7 * 24 * time.Hour
+	checkpointInterval = 30 * time.Second
+	scheduleInterval   = time.Hour
+)
+
+// scrubCheckpoint is kept on the set's drives, so that a new leader continues the scrub.
+type scrubCheckpoint struct {
+	ScrubStatus
+	// Revision orders the drives' copies.
+	Revision uint64
+	DueTime  time.Time
+	// The extents above Cursor, up to LastExtent, remain to be checked.
+	Cursor, LastExtent record.ExtentID
+}
+
+// scrubber reads every shard to find the damage that no client has run into.
+type scrubber struct {
+	worker *setWorker
+	wake   chan struct{}
+
+	mutex      sync.Mutex
+	checkpoint scrubCheckpoint
+	startCount int
+}
+
+func newScrubber(worker *setWorker) *scrubber {
+	return &scrubber{worker: worker, wake: make(chan struct{}, 1)}
+}
+
+func (s *scrubber) getCheckpoint() scrubCheckpoint {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.checkpoint
+}
+
+func (s *scrubber) loadCheckpoint(ctx context.Context) {
+	for _, encoded := range s.worker.drives.LoadCheckpoints(ctx) {
+		var stored scrubCheckpoint
+		if json.Unmarshal(encoded, &stored) == nil && stored.Revision > s.checkpoint.Revision {
+			s.checkpoint = stored
+		}
+	}
+	if latest := s.worker.service.config.Now().Add(scrubPeriod); s.checkpoint.Revision == 0 || s.checkpoint.DueTime.After(latest) {
+		s.checkpoint.DueTime = latest
+		s.storeCheckpoint(ctx)
+	}
+}
+
+func (s *scrubber) storeCheckpoint(ctx context.Context) {
+	s.mutex.Lock()
+	s.checkpoint.Revision++
+	encoded, err := json.Marshal(s.checkpoint)
+	s.mutex.Unlock()
+	if s.worker.logFailure(ctx, "encode the scrub checkpoint", err); err == nil {
+		s.worker.drives.StoreCheckpoint(ctx, encoded)
+	}
+}
+
+// start begins a scrub of the extents that exist now.
+func (s *scrubber) start(ctx context.Context, isRequested bool) {
+	status := ScrubStatus{IsRunning: true, IsRequested: isRequested, StartTime: s.worker.service.config.Now()}
+	var lastExtent record.ExtentID
+	s.worker.logFailure(ctx, "list extents", scanExtents(s.worker.set, func(descriptor extent.Descriptor) {
+		status.TotalBytes += descriptor.Length
+		lastExtent = descriptor.ID
+	}))
+	s.mutex.Lock()
+	if !s.checkpoint.IsRunning || !s.checkpoint.IsRequested {
+		s.checkpoint.ScrubStatus, s.checkpoint.Cursor, s.checkpoint.LastExtent = status, 0, lastExtent
+		s.startCount++
+	}
+	s.mutex.Unlock()
+	s.storeCheckpoint(ctx)
+	select {
+	case s.wake <- struct{}{}:
+	default:
+	}
+}
+
+func (s *scrubber) run(ctx context.Context) {
+	for {
+		if checkpoint := s.getCheckpoint(); !checkpoint.IsRunning && s.worker.service.config.Now().After(checkpoint.DueTime) {
+			s.start(ctx, false)
+		}
+		delay := scheduleInterval
+		if err := s.scrubRemaining(ctx); err != nil {
+			s.worker.logFailure(ctx, "scrub", err)
+			delay = pollInterval
+		}
+		select {
+		case <-s.wake:
+		case <-time.After(delay):
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (s *scrubber) scrubRemaining(ctx context.Context) error {
+	for storeTime := time.Now(); s.getCheckpoint().IsRunning; {
+		if err := s.scrubNextExtent(ctx); err != nil {
+			return err
+		}
+		if time.Since(storeTime) > checkpointInterval || !s.getCheckpoint().IsRunning {
+			s.storeCheckpoint(ctx)
+			storeTime = time.Now()
+		}
+	}
+	return nil
+}
+
+func (s *scrubber) scrubNextExtent(ctx context.Context) error {
+	s.mutex.Lock()
+	progress, startCount := s.checkpoint, s.startCount
+	s.mutex.Unlock()
+	page, err := s.worker.set.ListExtents(progress.Cursor, 1)
+	switch {
+	case err != nil:
+		return err
+	case len(page) == 0 || page[0].ID > progress.LastExtent:
+		progress.IsRunning, progress.EndTime, progress.TotalBytes = false, s.worker.service.config.Now(), progress.CheckedBytes
+		progress.DueTime = progress.EndTime.Add(scrubPeriod)
+		s.worker.logger.Info("scrub finished", "extents", progress.CheckedExtents, "corrupt_shards", progress.CorruptShards)
+	case !page[0].Closed && page[0].LiveBytes > 0:
+		// Only a closed extent has a known size on each drive. Its Packer is asked to close it now.
+		s.worker.drives.RequestClose(page[0].ID, progress.LastExtent)
+		sleep(ctx, pollInterval/4)
+		return ctx.Err()
+	default:
+		if err := s.scrubExtent(ctx, page[0], &progress.ScrubStatus); err != nil {
+			return err
+		}
+		progress.Cursor = page[0].ID
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.startCount == startCount {
+		progress.Revision = s.checkpoint.Revision
+		s.checkpoint = progress
+	}
+	return nil
+}
+
+func (s *scrubber) scrubExtent(ctx context.Context, descriptor extent.Descriptor, status *ScrubStatus) error {
+	if descriptor.LiveBytes == 0 {
+		return nil
+	}
+	shardErrors, err := s.worker.drives.ScrubExtent(ctx, descriptor, newPace(func() int {
+		if status.IsRequested {
+			return s.worker.getPauseFactor(compactionPauseFactor)
+		}
+		return scrubPauseFactor
+	}))
+	if err != nil {
+		return err
+	}
+	if _, exists, err := findExtent(s.worker.set, descriptor.ID); err != nil || !exists {
+		return err
+	}
+	status.CheckedExtents++
+	status.CheckedBytes += descriptor.Length
+	status.TotalBytes = max(status.TotalBytes, status.CheckedBytes)
+	s.worker.service.metrics.scrubbedBytes.Add(float64(descriptor.Length))
+	corruptCount := 0
+	for _, err := range shardErrors {
+		if errors.Is(err, extent.ErrVerificationFailed) {
+			corruptCount++
+		} else if err != nil {
+			status.SkippedShards++
+		}
+	}
+	if corruptCount == 0 {
+		return nil
+	}
+	status.CorruptShards += corruptCount
+	if err := s.worker.repairExtent(ctx, descriptor.ID, extent.RepairAll); err == nil {
+		status.RepairedShards += corruptCount
+	} else if errors.Is(err, extent.ErrUnrecoverable) {
+		status.UnrecoverableExtents++
+	}
+	return ctx.Err()
+}

@@ -1,0 +1,152 @@
+// Package repair maintains the extents of each set from the set's leader. It drops
+// unreferenced extents, rebuilds missing and corrupt shards, completes the extents
+// of failed writers, scrubs, and rewrites extents that are sparse, small or narrow.
+//
+// Every step may be repeated, or run by a deposed leader: only closed extents are
+// repaired, files are deleted only after the log has dropped their extent, and
+// records move only through a compare-and-swap.
+package repair
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/extent"
+	"github.com/poolstore/poolstore/internal/rpc"
+)
+
+const (
+	methodGetStatus = rpc.MethodBaseRepair + iota
+	methodStartScrub
+	methodRepairExtent
+)
+
+const (
+	// leaderTimeout is how long an operator's request waits for a set to have a leader.
+	leaderTimeout       = 5 * time.Second
+	leaderRetryInterval = 200 * time.Millisecond
+)
+
+var errNotLeader = rpc.NewError("repair.not_leader", "node does not lead the set")
+
+// Config configures a Service. Now, Logger and Registerer are optional.
+type Config struct {
+	Transport  *rpc.Transport
+	View       clustermap.View
+	Catalog    *catalog.Client
+	Extents    *extent.Client
+	Now        func() time.Time
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
+}
+
+// Service is a node's repair service. Every node needs one, because leaders share out rebuilds.
+type Service struct {
+	config  Config
+	metrics metrics
+	workers sync.Map // clustermap.SetID to *setWorker
+}
+
+// NewService registers the repair handlers on the transport.
+func NewService(config Config) *Service {
+	if config.Logger == nil {
+		config.Logger = slog.New(slog.DiscardHandler)
+	}
+	if config.Now == nil {
+		config.Now = time.Now
+	}
+	s := &Service{config: config, metrics: newMetrics(config.Registerer)}
+	s.handleOnLeader(methodGetStatus, func(context.Context, *setWorker) {})
+	s.handleOnLeader(methodStartScrub, func(ctx context.Context, worker *setWorker) { worker.scrubber.start(ctx, true) })
+	rpc.HandleJSON(config.Transport, methodRepairExtent, s.handleRepairExtent)
+	return s
+}
+
+// RunSet maintains a set until ctx ends. The local replica must lead the set.
+func (s *Service) RunSet(ctx context.Context, set *catalog.Set) {
+	drives, err := s.config.Extents.NewMaintainer(ctx, set.ID())
+	for ; err != nil; drives, err = s.config.Extents.NewMaintainer(ctx, set.ID()) {
+		if !sleep(ctx, pollInterval) {
+			return
+		}
+	}
+	worker := newSetWorker(s, set, drives)
+	worker.scrubber.loadCheckpoint(ctx)
+	s.workers.Store(set.ID(), worker)
+	defer s.workers.CompareAndDelete(set.ID(), worker)
+	defer s.metrics.forgetSet(set.ID())
+	worker.run(ctx)
+}
+
+// GetStatus returns the status of any set from its leader.
+func (s *Service) GetStatus(ctx context.Context, set clustermap.SetID) (Status, error) {
+	return s.callLeader(ctx, set, methodGetStatus)
+}
+
+// StartScrub starts a scrub of any set from its first extent. One that an operator has started continues instead.
+func (s *Service) StartScrub(ctx context.Context, set clustermap.SetID) error {
+	_, err := s.callLeader(ctx, set, methodStartScrub)
+	return err
+}
+
+func (s *Service) handleOnLeader(method rpc.Method, action func(context.Context, *setWorker)) {
+	rpc.HandleJSON(s.config.Transport, method, func(ctx context.Context, _ clustermap.NodeID, set clustermap.SetID) (Status, error) {
+		found, isLeader := s.workers.Load(set)
+		if !isLeader {
+			return Status{}, errNotLeader
+		}
+		worker := found.(*setWorker)
+		action(ctx, worker)
+		return worker.getStatus(), nil
+	})
+}
+
+// callLeader asks every member of a set and returns the reply of the one that leads it.
+func (s *Service) callLeader(ctx context.Context, id clustermap.SetID, method rpc.Method) (Status, error) {
+	set := s.config.View.GetMap().GetSet(id)
+	if set == nil {
+		return Status{}, fmt.Errorf("set %d does not exist", id)
+	}
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	ctx, cancel := context.WithTimeout(ctx, leaderTimeout)
+	defer cancel()
+	replies := make(chan Status, len(set.Members))
+	for _, member := range set.Members {
+		calls.Go(func() {
+			for {
+				status, err := rpc.CallJSON[Status](ctx, s.config.Transport, member.Node, rpc.ClassInteractive, method, id)
+				if err == nil {
+					replies <- status
+				}
+				if !errors.Is(err, errNotLeader) || !sleep(ctx, leaderRetryInterval) {
+					return
+				}
+			}
+		})
+	}
+	select {
+	case status := <-replies:
+		return status, nil
+	case <-ctx.Done():
+		return Status{}, fmt.Errorf("set %d has no reachable leader: %w", id, ctx.Err())
+	}
+}
+
+// sleep reports whether duration elapsed before ctx ended.
+func sleep(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-time.After(duration):
+		return ctx.Err() == nil
+	case <-ctx.Done():
+		return false
+	}
+}
