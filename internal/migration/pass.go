@@ -14,6 +14,7 @@ import (
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/record"
 	"github.com/poolstore/poolstore/internal/throttle"
+	"github.com/poolstore/poolstore/internal/wait"
 )
 
 const (
@@ -183,7 +184,7 @@ func (p *pass) waitForRetry(retry *retry, cause error) error {
 	if delay == minRetryDelay {
 		p.config.Logger.Info("step of the walk failed and will be retried", "set", p.set.ID(), "error", cause)
 	}
-	return sleep(p.ctx, delay)
+	return wait.Sleep(p.ctx, delay)
 }
 
 func (p *pass) recordFailures(fence catalog.Fence, failures []catalog.FailedSpan) error {

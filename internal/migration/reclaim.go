@@ -7,6 +7,7 @@ import (
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/codec"
 	"github.com/poolstore/poolstore/internal/record"
+	"github.com/poolstore/poolstore/internal/wait"
 )
 
 const (
@@ -70,7 +71,7 @@ func (r *reclaimer) reclaimUnit(ctx context.Context, unit catalog.Fence) error {
 		if err := r.config.Catalog.Remove(ctx, unit, entries, receipts); err != nil {
 			return err
 		}
-		if err := sleep(ctx, reclaimChunkDelay); err != nil {
+		if err := wait.Sleep(ctx, reclaimChunkDelay); err != nil {
 			return err
 		}
 		after = b.last

@@ -119,12 +119,3 @@ func (s *Service) RunSet(ctx context.Context, set *catalog.Set) {
 		}
 	}
 }
-
-func sleep(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-time.After(duration):
-		return nil
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	}
-}

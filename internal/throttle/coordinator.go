@@ -10,6 +10,7 @@ import (
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/codec"
 	"github.com/poolstore/poolstore/internal/rpc"
+	"github.com/poolstore/poolstore/internal/wait"
 )
 
 const (
@@ -70,7 +71,7 @@ func (s *Service) runCoordinator(ctx context.Context) {
 			return
 		}
 		s.coordinator.setController(newController(s.collectLatencies(ctx, true)))
-		for previous := time.Now(); sleep(ctx, stepInterval) == nil; previous = time.Now() {
+		for previous := time.Now(); wait.Sleep(ctx, stepInterval) == nil; previous = time.Now() {
 			if recent := s.collectLatencies(ctx, false); !s.coordinator.step(recent, time.Since(previous)) {
 				break
 			}

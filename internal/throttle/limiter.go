@@ -8,6 +8,7 @@ import (
 
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/rpc"
+	"github.com/poolstore/poolstore/internal/wait"
 )
 
 const (
@@ -70,7 +71,7 @@ func (l *Limiter) renewGrant(ctx context.Context, request rateRequest) {
 		request.SpentCost, l.spentCost = l.spentCost, 0
 		l.mu.Unlock()
 		// The first renewals come sooner, because the controller starts with the first.
-		_ = sleep(ctx, min(renewInterval, time.Duration(renewalCount)*renewInterval/8))
+		_ = wait.Sleep(ctx, min(renewInterval, time.Duration(renewalCount)*renewInterval/8))
 	}
 }
 
@@ -106,7 +107,7 @@ func (l *Limiter) Wait(ctx context.Context, work Work) error {
 	}
 	for delay := l.tryCharge(work); delay > 0; delay = l.tryCharge(work) {
 		l.service.waitSeconds.Add(delay.Seconds())
-		if err := sleep(ctx, delay); err != nil {
+		if err := wait.Sleep(ctx, delay); err != nil {
 			return err
 		}
 	}

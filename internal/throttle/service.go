@@ -66,12 +66,3 @@ func (s *Service) Close() {
 	s.cancel()
 	s.loops.Wait()
 }
-
-func sleep(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-time.After(duration):
-		return nil
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	}
-}
