@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"encoding/binary"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/codec"
 	"github.com/poolstore/poolstore/internal/record"
@@ -55,4 +57,25 @@ func getSuccessor(key []byte) []byte { return append(key[:len(key):len(key)], 0)
 
 func decodeTombstoneIndexKey(indexKey []byte) (clustermap.Slot, record.Key) {
 	return clustermap.Slot(binary.BigEndian.Uint16(indexKey[1:])), indexKey[3:]
+}
+
+// newComparer returns the bytewise order in which all records of one kind and object
+// key share a prefix. Bloom filters hold prefixes, so they also serve the search for
+// a key's latest version, whose sequence is unknown.
+func newComparer() *pebble.Comparer {
+	comparer := *pebble.DefaultComparer
+	comparer.Name = "poolstore.catalog.v1"
+	comparer.Split = func(key []byte) int {
+		if length := record.FindObjectPrefixEnd(key); length > 0 {
+			return length
+		}
+		return len(key)
+	}
+	comparer.ImmediateSuccessor = func(dst, prefix []byte) []byte {
+		if record.FindObjectPrefixEnd(prefix) > 0 {
+			return append(dst, getPrefixEnd(prefix)...)
+		}
+		return append(append(dst, prefix...), 0)
+	}
+	return &comparer
 }

@@ -56,7 +56,8 @@ func (k *keyContext) getRecord(key record.Key) (*mergedRecord, error) {
 }
 
 // scanRecords visits the key's live records in [lower, upper), in key order, until
-// visit returns false. expectedCount sizes the first read from the sources.
+// visit returns false. lower must start with the result of encodePrefix. expectedCount
+// sizes the first read from the sources.
 func (k *keyContext) scanRecords(lower, upper []byte, expectedCount int, visit func(*mergedRecord) bool) error {
 	if len(k.slotState.Sources) == 0 {
 		return k.scanOwnRecords(lower, upper, visit)
@@ -91,7 +92,7 @@ func (k *keyContext) mergeRange(lower, upper []byte, entries []sourceEntry, visi
 	iterator := k.reader.openIterator(lower, upper)
 	defer k.reader.closeIterator(iterator)
 	defer func() { k.skippedCount += countSkippedKeys(iterator) }()
-	for valid := iterator.First(); valid || len(entries) > 0; {
+	for valid := iterator.SeekPrefixGE(lower); valid || len(entries) > 0; {
 		var key record.Key
 		var stored record.Value
 		isStored := valid && (len(entries) == 0 || bytes.Compare(iterator.Key(), entries[0].key) <= 0)

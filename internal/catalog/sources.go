@@ -215,7 +215,7 @@ func (r *reader) encodeSourcePage(lower, upper []byte, limit int) []byte {
 	iterator := r.openIterator(lower, upper)
 	defer r.closeIterator(iterator)
 	var entries []byte
-	for valid := iterator.First(); valid; valid = iterator.Next() {
+	for valid := iterator.SeekPrefixGE(lower); valid; valid = iterator.Next() {
 		entries = codec.AppendBytes(codec.AppendBytes(entries, iterator.Key()), iterator.Value())
 		if limit--; limit <= 0 || len(entries) >= maxSourcePageBytes {
 			upper = getSuccessor(iterator.Key())

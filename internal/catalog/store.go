@@ -95,6 +95,7 @@ func newPebbleOptions(fs vfs.FS, cache *pebble.Cache, logger pebbleLogger) *pebb
 		FS:                          fs,
 		Cache:                       cache,
 		Logger:                      logger,
+		Comparer:                    newComparer(),
 		DisableWAL:                  true,
 		FormatMajorVersion:          pebble.FormatColumnarBlocks,
 		MemTableSize:                memTableBytes,

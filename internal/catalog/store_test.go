@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/stretchr/testify/require"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
@@ -28,7 +29,9 @@ type testStore struct {
 func openTestStore(t testing.TB, fs *drivetest.FS) *testStore {
 	require.NoError(t, fs.MkdirAll("db"))
 	pebbleFS, directory := fs.GetPebbleFS("db")
-	opened, err := openStore(1, pebbleFS, directory, nil, slog.New(slog.DiscardHandler))
+	cache := pebble.NewCache(defaultCacheBytes)
+	defer cache.Unref()
+	opened, err := openStore(1, pebbleFS, directory, cache, slog.New(slog.DiscardHandler))
 	require.NoError(t, err)
 	t.Cleanup(func() {
 		if err := opened.close(); opened.health.Err() == nil {
@@ -282,19 +285,4 @@ func FuzzApplyKeyWrite(f *testing.F) {
 		data := append(encodeCommandHeader(opPutVersion+opcode(op%3), 0), payload...)
 		require.NoError(t, s.Apply([]replica.Command{{Data: data}}, s.GetAppliedIndex()+1))
 	})
-}
-
-func BenchmarkApplyPut(b *testing.B) {
-	s := newOwnerStore(b)
-	s.applyJSON(opOpenExtent, extent.Layout{})
-	commands := make([]replica.Command, 32)
-	b.ReportAllocs()
-	for done := 0; done < b.N; done += len(commands) {
-		b.StopTimer()
-		for i := range commands {
-			commands[i].Data = s.encodePut(fmt.Sprint("videos/", rand.Uint64()), record.Range{Extent: 1, Length: 1024})
-		}
-		b.StartTimer()
-		require.NoError(b, s.Apply(commands, s.GetAppliedIndex()+1))
-	}
 }

@@ -142,3 +142,14 @@ func (k Key) DecodeIdentity(slot clustermap.Slot) Identity {
 	}
 	return id
 }
+
+// FindObjectPrefixEnd returns the length of the object prefix with which data starts,
+// or 0 if there is none. data may be any byte string.
+func FindObjectPrefixEnd(data []byte) int {
+	if len(data) > BucketPrefixBytes && data[0] < PartitionCount {
+		if index := bytes.Index(data[BucketPrefixBytes:], []byte(keyTerminator)); index >= 0 {
+			return BucketPrefixBytes + index + len(keyTerminator)
+		}
+	}
+	return 0
+}
