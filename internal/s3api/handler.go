@@ -51,6 +51,8 @@ type Config struct {
 	MaxRequests int
 	// MaxBufferBytes limits the memory for bodies and listings. Requests wait briefly for it, then get 503 SlowDown.
 	MaxBufferBytes int64
+	// ObserveLatency receives the duration of every authenticated request.
+	ObserveLatency func(operation string, latency time.Duration)
 	Logger         *slog.Logger
 	Registerer     prometheus.Registerer
 	Now            func() time.Time
@@ -70,6 +72,7 @@ type Handler struct {
 	routes         routeTable
 	admission      *admission
 	metrics        *metrics
+	observeLatency func(operation string, latency time.Duration)
 	lastRequestID  atomic.Uint64
 }
 
@@ -87,6 +90,7 @@ func NewHandler(config Config) *Handler {
 		warningLimiter: rate.NewLimiter(10, 100),
 		now:            config.Now,
 		verifier:       auth.NewVerifier(auth.Config{GetSettings: config.Cluster.GetSettings, Now: config.Now}),
+		observeLatency: config.ObserveLatency,
 		routes:         newRouteTable(),
 		admission:      newAdmission(config.MaxRequests, config.MaxBufferBytes),
 	}
@@ -108,7 +112,11 @@ func (h *Handler) ServeHTTP(writer http.ResponseWriter, httpRequest *http.Reques
 	if err != nil {
 		h.reportError(r, err)
 	}
-	h.metrics.observeRequest(r, time.Since(startTime))
+	latency := time.Since(startTime)
+	h.metrics.observeRequest(r, latency)
+	if h.observeLatency != nil && r.identity.Key != nil {
+		h.observeLatency(r.route.operation, latency)
+	}
 	if err != nil && responseStarted {
 		// Closing the connection is the only way left to tell the client that the body is incomplete.
 		panic(http.ErrAbortHandler)
