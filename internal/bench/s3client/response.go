@@ -3,6 +3,7 @@ package s3client
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -163,8 +164,9 @@ func (r *Response) ReadDocument() ([]byte, error) {
 }
 
 func (r *Response) readError() error {
-	if _, err := r.ReadDocument(); err != nil {
+	document, err := r.ReadDocument()
+	if err != nil {
 		return err
 	}
-	return &StatusError{Status: r.Status, Message: http.StatusText(r.Status)}
+	return &StatusError{Status: r.Status, Message: cmp.Or(string(document[:min(len(document), 512)]), http.StatusText(r.Status))}
 }
