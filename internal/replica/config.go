@@ -58,6 +58,8 @@ type GroupConfig struct {
 	GetVoters func() []clustermap.NodeID
 	// MayBootstrap lets the first of GetVoters create the group, once every one
 	// of GetVoters reports that it has never held any of the group's state.
+	// If GetVoters can later return only new nodes, it must be false on those
+	// nodes, or GetWitnessedCommit must be set.
 	MayBootstrap bool
 	// GetWitnessedCommit, if set, returns the highest commit index of this group
 	// that was recorded outside it. A cold start without some voter waits while

@@ -123,6 +123,7 @@ type testCluster struct {
 	witnessedCommit      atomic.Uint64
 	restoreCount         atomic.Int64
 	snapshotPaddingBytes int
+	initialVoterCount    int
 }
 
 // runCluster runs body in a synctest bubble, with nodes 1 to voterCount as the voters.
@@ -131,6 +132,7 @@ func runCluster(t *testing.T, nodeCount, voterCount int, body func(t *testing.T,
 		c := &testCluster{
 			test: t, network: rpctest.NewCluster(t, nodeCount), random: rand.New(rand.NewPCG(1, 1)),
 			disks: map[nodeID]*drivetest.FS{}, replicas: make([]atomic.Pointer[testReplica], nodeCount+1),
+			initialVoterCount: voterCount,
 		}
 		c.network.SetConditions(rpctest.Conditions{Delay: 200 * time.Microsecond})
 		c.setVoters(c.getNodes()[:voterCount]...)
@@ -165,7 +167,7 @@ func (c *testCluster) start(nodes ...nodeID) {
 		require.NoError(c.test, machine.load())
 		group, err := NewHost(config).StartGroup(GroupConfig{
 			ID: 7, Node: node, FS: c.disks[node], Directory: "log", StateMachine: machine,
-			MayBootstrap: true, LogBytes: 256 << 10,
+			MayBootstrap: int(node) <= c.initialVoterCount, LogBytes: 256 << 10,
 			GetVoters:          func() []nodeID { return *c.voters.Load() },
 			GetWitnessedCommit: func(context.Context) (uint64, error) { return c.witnessedCommit.Load(), nil },
 		})

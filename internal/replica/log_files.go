@@ -9,8 +9,6 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/zeebo/xxh3"
-
 	"github.com/poolstore/poolstore/internal/drive"
 )
 
@@ -20,8 +18,6 @@ const (
 	maxSpareSegments       = 4
 	maxRetainedBufferBytes = 4 << 20
 )
-
-var errCorruptEntry = errors.New("log entry fails its checksum")
 
 // logDirectory holds the segments of one log, numbered from 1.
 type logDirectory struct {
@@ -66,21 +62,6 @@ func (d logDirectory) readRange(segment uint64, offset int64, length int) (data 
 		err = nil
 	}
 	return data[:min(count, length)], err
-}
-
-func (d logDirectory) readEntryData(location entryLocation, length int) ([]byte, error) {
-	if length == 0 {
-		return nil, nil
-	}
-	skipped := int(location.offset % drive.BlockSize)
-	data, err := d.readRange(location.segment, location.offset-int64(skipped), skipped+length)
-	if err != nil {
-		return nil, err
-	}
-	if len(data) != skipped+length || xxh3.Hash(data[skipped:]) != location.checksum {
-		return nil, fmt.Errorf("%s, offset %d: %w", d.getPath(location.segment), location.offset, errCorruptEntry)
-	}
-	return data[skipped:], nil
 }
 
 // logWriter appends frames with direct I/O. A frame is padded to whole blocks,

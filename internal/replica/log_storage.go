@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"errors"
 	"fmt"
 	"sort"
 
@@ -34,6 +33,11 @@ type logStorage struct {
 	appliedIndex uint64
 	evictedIndex uint64 // no entry up to this index is cached
 	cachedBytes  int
+
+	windows         []readWindow // oldest first
+	missingWindow   readWindow
+	isReadDeferred  bool
+	isLoadingWindow bool
 }
 
 // openLogStorage replays the directory. A segment ends at its first damaged
@@ -165,6 +169,7 @@ func (s *logStorage) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, error
 	if low <= s.base.Index {
 		return nil, raft.ErrCompacted
 	}
+	s.isReadDeferred = false
 	var entries []*raftpb.Entry
 	for index, size := low, uint64(0); index < high; index++ {
 		slot := s.getSlot(index)
@@ -173,15 +178,13 @@ func (s *logStorage) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, error
 		}
 		entry := slot.cached
 		if entry == nil {
-			data, err := s.directory.readEntryData(slot.location, slot.length)
-			if errors.Is(err, errCorruptEntry) && index <= s.appliedIndex {
-				s.truncatePrefix(index) // the follower that needs it gets a snapshot
-				return nil, raft.ErrCompacted
-			}
-			if err != nil {
+			var err error
+			if entry, err = s.readEntry(index); s.isReadDeferred && index > low {
+				s.isReadDeferred, s.missingWindow = false, readWindow{}
+				break
+			} else if err != nil {
 				return nil, err
 			}
-			entry = &raftpb.Entry{Term: new(slot.term), Index: new(index), Type: new(slot.kind), Data: data}
 		}
 		entries = append(entries, entry)
 	}
@@ -208,5 +211,9 @@ func (s *logStorage) FirstIndex() (uint64, error) { return s.base.Index + 1, nil
 // Snapshot implements raft.Storage. It only names the start of the log: a
 // follower that is behind it fetches a snapshot by itself.
 func (s *logStorage) Snapshot() (*raftpb.Snapshot, error) {
+	if s.isReadDeferred {
+		s.isReadDeferred = false
+		return nil, raft.ErrSnapshotTemporarilyUnavailable
+	}
 	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{Index: new(s.base.Index), Term: new(s.base.Term)}}, nil
 }

@@ -125,6 +125,7 @@ func (l *raftLoop) runIteration() time.Time {
 		l.processReady()
 	}
 	l.startWrite()
+	l.startDeferredRead()
 	l.publishStatus()
 	return next
 }

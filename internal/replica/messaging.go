@@ -3,6 +3,7 @@ package replica
 import (
 	"time"
 
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/poolstore/poolstore/internal/rpc"
@@ -54,6 +55,7 @@ func (l *raftLoop) sendMessage(m *raftpb.Message) {
 	case raftpb.MsgSnap:
 		m.Index, m.LogTerm = m.Snapshot.Metadata.Index, m.Snapshot.Metadata.Term
 		m.Context = appendMembership(nil, l.state.membership)
+		l.raft.ReportSnapshot(m.GetTo(), raft.SnapshotFailure) // so that Raft repeats the offer
 	}
 	l.transmit(m)
 }

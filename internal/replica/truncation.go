@@ -35,13 +35,16 @@ func (l *raftLoop) recordSegmentWrite(segment uint64) {
 func (l *raftLoop) advanceTruncation() time.Time {
 	storage, t := l.storage, &l.truncation
 	storage.evictEntries(l.getReplicatedIndex(checkQuorumInterval))
-	if len(storage.segments) <= 1 {
+	if len(storage.segments) <= 1 && storage.windows == nil {
 		return time.Time{}
 	}
 	if l.now.Before(t.nextCheckTime) {
 		return t.nextCheckTime
 	}
 	t.nextCheckTime = l.now.Add(idleLogTimeout / 4)
+	if l.getReplicatedIndex(checkQuorumInterval) >= storage.evictedIndex {
+		storage.windows = nil
+	}
 	limit, spareLimit := targetSegmentCount, maxSpareSegments
 	if l.now.Sub(t.lastWriteTime) >= idleLogTimeout {
 		limit, spareLimit = 1, 0
