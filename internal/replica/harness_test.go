@@ -58,7 +58,7 @@ func (m *chainMachine) Apply(commands []Command, lastIndex uint64) error {
 		m.state.CommandCount++
 		m.state.Hash = xxh3.HashSeed(command.Data, m.state.Hash)
 		commands[i].Result = m.state.CommandCount
-		if hash, _ := m.cluster.hashes.LoadOrStore(m.state.CommandCount, m.state.Hash); hash != m.state.Hash {
+		if hash, _ := m.cluster.hashes.LoadOrStore(m.state.CommandCount, m.state.Hash); hash != m.state.Hash && !m.cluster.mayDiverge.Load() {
 			m.cluster.test.Errorf("replicas diverge at command %d, index %d", m.state.CommandCount, command.Index)
 			return errors.New("diverged")
 		}
@@ -121,6 +121,7 @@ type testCluster struct {
 	hashes               sync.Map // command count to hash
 	acknowledgedCount    atomic.Uint64
 	witnessedCommit      atomic.Uint64
+	mayDiverge           atomic.Bool
 	restoreCount         atomic.Int64
 	snapshotPaddingBytes int
 	initialVoterCount    int

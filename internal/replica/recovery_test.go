@@ -153,7 +153,7 @@ func TestDivergedMajorityDiscardsItsLogAfterAnOverride(t *testing.T) {
 		c.crash(3)
 		c.commitCommands(50)
 		c.crash(1, 2)
-		c.hashes.Clear() // the override gives these commands up
+		c.mayDiverge.Store(true) // the override gives these commands up, but nodes 1 and 2 replay them
 		c.acknowledgedCount.Store(0)
 		c.start(3)
 		require.NoError(t, c.getReplica(3).host.ForceRecovery(t.Context(), 7, c.getNodes()))
@@ -161,5 +161,6 @@ func TestDivergedMajorityDiscardsItsLogAfterAnOverride(t *testing.T) {
 		c.start(1, 2)
 		c.waitUntilSettled()
 		require.EqualValues(t, 3, c.getReplica(1).machine.getState().CommandCount)
+		require.Equal(t, c.getReplica(3).machine.getState().Hash, c.getReplica(2).machine.getState().Hash)
 	})
 }
