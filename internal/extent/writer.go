@@ -13,7 +13,7 @@ import (
 
 const (
 	// syncIntervalBytes bounds what a Writer copies to a new extent after a drive failure.
-	syncIntervalBytes = 96 << 20
+	syncIntervalBytes = 64 << 20
 	// maxFailovers bounds the extents that a writer may leave without making progress.
 	maxFailovers = 6
 	// maxVerifiedFrames bounds the work of one verification request.

@@ -1,0 +1,354 @@
+package extent
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/drive/drivetest"
+	"github.com/poolstore/poolstore/internal/record"
+	"github.com/poolstore/poolstore/internal/rpc/rpctest"
+)
+
+const testSet clustermap.SetID = 1
+
+var allSlots = clustermap.SlotRange{Last: clustermap.SlotCount - 1}
+
+// testView is a cluster map with one set, whose member i is on node i+1.
+type testView struct {
+	mutex   sync.Mutex
+	current *clustermap.Map
+	changed chan struct{}
+}
+
+func newTestView(dataShards, parityShards int) *testView {
+	clusterMap := &clustermap.Map{
+		Pools:       []clustermap.Pool{{ID: 1, DataShards: dataShards, ParityShards: parityShards}},
+		Sets:        []clustermap.Set{{ID: testSet, Pool: 1}},
+		Assignments: []clustermap.Assignment{{Slots: allSlots, Owner: testSet}},
+	}
+	for member := range dataShards + parityShards {
+		clusterMap.Nodes = append(clusterMap.Nodes, clustermap.Node{ID: getNodeID(member)})
+		clusterMap.Sets[0].Members = append(clusterMap.Sets[0].Members, clustermap.Member{Node: getNodeID(member)})
+	}
+	return &testView{current: clusterMap, changed: make(chan struct{})}
+}
+
+func getNodeID(member int) clustermap.NodeID { return clustermap.NodeID(member + 1) }
+
+func getAddress(member int) string { return rpctest.GetAddress(getNodeID(member)) }
+
+func (v *testView) GetMap() *clustermap.Map {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	return v.current
+}
+
+func (v *testView) Changed() <-chan struct{} {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	return v.changed
+}
+
+func (v *testView) GetSettings() *clustermap.Settings { return nil }
+
+func (v *testView) RequestRefresh() {}
+
+func (v *testView) setAssignments(assignments ...clustermap.Assignment) {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	v.current = &clustermap.Map{Nodes: v.current.Nodes, Pools: v.current.Pools, Sets: v.current.Sets, Assignments: assignments}
+	close(v.changed)
+	v.changed = make(chan struct{})
+}
+
+// testRegistry is an extent table with the catalog's rules, without leases.
+type testRegistry struct {
+	mutex   sync.Mutex
+	lastID  record.ExtentID
+	extents map[record.ExtentID]Descriptor
+}
+
+func newTestRegistry() *testRegistry { return &testRegistry{extents: map[record.ExtentID]Descriptor{}} }
+
+func (r *testRegistry) OpenExtent(_ context.Context, _ clustermap.SetID, layout Layout) (record.ExtentID, error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.lastID++
+	r.extents[r.lastID] = Descriptor{ID: r.lastID, Layout: layout}
+	return r.lastID, nil
+}
+
+func (r *testRegistry) RenewExtents(_ context.Context, _ clustermap.SetID, ids []record.ExtentID) ([]record.ExtentID, error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return slices.DeleteFunc(ids, func(id record.ExtentID) bool { return r.extents[id].ID != 0 && !r.extents[id].Closed }), nil
+}
+
+func (r *testRegistry) CloseExtent(_ context.Context, _ clustermap.SetID, id record.ExtentID, length int64) (Descriptor, error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if descriptor, exists := r.extents[id]; exists && !descriptor.Closed {
+		descriptor.Closed, descriptor.Length = true, max(descriptor.Length, length)
+		r.extents[id] = descriptor
+	}
+	return r.extents[id], nil
+}
+
+func (r *testRegistry) GetExtent(_ context.Context, _ clustermap.SetID, id record.ExtentID) (Descriptor, bool, error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	descriptor, exists := r.extents[id]
+	return descriptor, exists, nil
+}
+
+// commitLocation reports whether a record may reference location, and notes the reference.
+func (r *testRegistry) commitLocation(location record.Location) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, span := range location {
+		descriptor := r.extents[span.Extent]
+		if descriptor.Closed && span.End() > descriptor.Length {
+			return false
+		}
+		descriptor.Length = max(descriptor.Length, span.End())
+		r.extents[span.Extent] = descriptor
+	}
+	return true
+}
+
+func (r *testRegistry) listExtents() []Descriptor {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return slices.SortedFunc(maps.Values(r.extents), func(a, b Descriptor) int { return int(a.ID) - int(b.ID) })
+}
+
+func (r *testRegistry) dropExtent(id record.ExtentID) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	delete(r.extents, id)
+}
+
+type storedBody struct {
+	data     []byte
+	location record.Location
+}
+
+// testCluster is one set on in-memory drives, and two more nodes: one that writes and one that reads and repairs.
+type testCluster struct {
+	*rpctest.Cluster
+	test           *testing.T
+	view           *testView
+	registry       *testRegistry
+	drives         []*drivetest.FS
+	servers        []*Server
+	writer, reader *Client
+	packer         *Packer
+	maintainer     *Maintainer
+
+	mutex  sync.Mutex
+	source *rand.ChaCha8
+	bodies []storedBody
+}
+
+func runCluster(t *testing.T, dataShards, parityShards int, scenario func(*testing.T, *testCluster)) {
+	synctest.Test(t, func(t *testing.T) {
+		memberCount := dataShards + parityShards
+		c := &testCluster{
+			Cluster: rpctest.NewCluster(t, memberCount+2), test: t, view: newTestView(dataShards, parityShards),
+			registry: newTestRegistry(), source: rand.NewChaCha8([32]byte{}),
+			drives: make([]*drivetest.FS, memberCount), servers: make([]*Server, memberCount),
+		}
+		for member := range memberCount {
+			c.restartMember(member, drivetest.NewFS())
+		}
+		c.writer = NewClient(ClientConfig{Transport: c.GetTransport(getNodeID(memberCount)), View: c.view, Registry: c.registry})
+		c.reader = NewClient(ClientConfig{Transport: c.GetTransport(getNodeID(memberCount + 1)), View: c.view, Registry: c.registry})
+		c.packer = NewPacker(c.writer)
+		defer func() {
+			c.packer.Close()
+			c.writer.Close()
+			c.reader.Close()
+			for _, server := range c.servers {
+				server.Close()
+			}
+		}()
+		var err error
+		c.maintainer, err = c.reader.NewMaintainer(t.Context(), testSet)
+		require.NoError(t, err)
+		scenario(t, c)
+	})
+}
+
+// restartMember replaces a member's process with one that runs on disk.
+func (c *testCluster) restartMember(member int, disk *drivetest.FS) {
+	transport := c.RestartNode(getNodeID(member))
+	if c.servers[member] != nil {
+		c.servers[member].Close()
+	}
+	c.drives[member], c.servers[member] = disk, NewServer(ServerConfig{Transport: transport})
+	require.NoError(c.test, c.servers[member].AttachDrive(testSet, disk))
+}
+
+// cutPower restarts a member. random decides which unsynced writes survive; with nil, none does.
+func (c *testCluster) cutPower(member int, random *rand.Rand) {
+	c.Crash(getAddress(member))
+	c.restartMember(member, c.drives[member].CrashClone(random))
+}
+
+func (c *testCluster) getWriterAddress() string { return getAddress(len(c.drives)) }
+
+func (c *testCluster) generateData(size int) []byte {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	data := make([]byte, size)
+	_, _ = c.source.Read(data) // ChaCha8.Read never fails.
+	return data
+}
+
+func (c *testCluster) commitBody(data []byte, location record.Location) {
+	if !c.registry.commitLocation(location) {
+		c.packer.Abandon(testSet, location)
+		return
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.bodies = append(c.bodies, storedBody{data, location})
+}
+
+func (c *testCluster) packBody(slot clustermap.Slot, size int) error {
+	data := c.generateData(size)
+	borrowed := slices.Clone(data)
+	location, err := c.packer.Append(c.test.Context(), testSet, slot, borrowed)
+	if clear(borrowed); err == nil {
+		c.commitBody(data, location)
+	}
+	return err
+}
+
+// packBodies appends count bodies from 16 goroutines, spread over groupCount slot groups.
+func (c *testCluster) packBodies(count, size, groupCount int) {
+	errs := make([]error, count)
+	runConcurrently(count, 16, func(index int) {
+		errs[index] = c.packBody(clustermap.Slot(index%groupCount*maxSlotGroupWidth), size)
+	})
+	require.NoError(c.test, getFirstError(errs))
+}
+
+// streamBody writes a body through a Writer, and calls atMidpoint, if set, after half of it.
+func (c *testCluster) streamBody(size int, atMidpoint func()) (record.Location, error) {
+	data := c.generateData(size)
+	writer := c.writer.NewWriter(c.test.Context(), testSet, allSlots, int64(size))
+	defer writer.Close()
+	if _, err := writer.Write(data[:size/2]); err != nil {
+		return nil, err
+	}
+	if atMidpoint != nil {
+		atMidpoint()
+	}
+	if _, err := writer.Write(data[size/2:]); err != nil {
+		return nil, err
+	}
+	location, err := writer.Finish()
+	if err != nil {
+		return nil, err
+	}
+	c.commitBody(data, location)
+	return location, writer.Verify()
+}
+
+// requireBodies reads every committed body, by range and as one stream.
+func (c *testCluster) requireBodies(client *Client) {
+	c.test.Helper()
+	var expected []byte
+	var location record.Location
+	for _, body := range c.bodies {
+		expected, location = append(expected, body.data...), append(location, body.location...)
+	}
+	actual, err := client.ReadBody(c.test.Context(), testSet, location)
+	require.NoError(c.test, err)
+	require.True(c.test, bytes.Equal(expected, actual), "ReadBody returned other bytes than were written")
+
+	reader := client.NewReader(c.test.Context(), testSet, location)
+	clear(actual)
+	_, err = io.ReadFull(reader, actual)
+	require.NoError(c.test, err)
+	_, err = reader.Read(make([]byte, 1))
+	require.Equal(c.test, io.EOF, err)
+	require.NoError(c.test, reader.Close())
+	require.True(c.test, bytes.Equal(expected, actual), "Reader returned other bytes than were written")
+}
+
+// requireBodiesWithout checks the bodies while the given members have empty drives.
+func (c *testCluster) requireBodiesWithout(members ...int) {
+	c.test.Helper()
+	drives := slices.Clone(c.drives)
+	for _, member := range members {
+		require.NoError(c.test, c.servers[member].AttachDrive(testSet, drivetest.NewFS()))
+	}
+	c.requireBodies(c.reader)
+	for _, member := range members {
+		require.NoError(c.test, c.servers[member].AttachDrive(testSet, drives[member]))
+	}
+}
+
+// requireFullProtection cuts all power, and then checks the bodies without each pair of drives.
+func (c *testCluster) requireFullProtection() {
+	c.test.Helper()
+	for member := range c.drives {
+		c.cutPower(member, nil)
+	}
+	awaitReconnection()
+	for first := range c.drives {
+		for second := range first {
+			c.requireBodiesWithout(first, second)
+		}
+	}
+}
+
+// awaitReconnection outlasts the transport's redial delay and the clients' opinion of a drive.
+func awaitReconnection() { sleep(context.Background(), slowPenalty+staleProbeAge) }
+
+func skipPause(context.Context) error { return nil }
+
+// repairExtents closes every extent, as lease expiry does, repairs it, and returns the bytes written.
+func (c *testCluster) repairExtents(scope RepairScope) (writtenBytes int64, failure error) {
+	for _, listed := range c.registry.listExtents() {
+		descriptor, err := c.registry.CloseExtent(c.test.Context(), testSet, listed.ID, CloseAtReferencedLength)
+		require.NoError(c.test, err)
+		written, err := c.maintainer.RepairExtent(c.test.Context(), descriptor, scope, skipPause)
+		if writtenBytes += written; err != nil {
+			failure = err
+		}
+	}
+	return writtenBytes, failure
+}
+
+func (c *testCluster) requireRepair(scope RepairScope) int64 {
+	c.test.Helper()
+	writtenBytes, err := c.repairExtents(scope)
+	require.NoError(c.test, err)
+	return writtenBytes
+}
+
+// sumFileBytes returns the size of the files below directory on all drives.
+func (c *testCluster) sumFileBytes(directory string) (total int64) {
+	synctest.Wait()
+	for _, disk := range c.drives {
+		for _, path := range disk.ListFiles(directory) {
+			content, err := readFile(disk, path)
+			require.NoError(c.test, err)
+			total += int64(len(content))
+		}
+	}
+	return total
+}

@@ -1,0 +1,155 @@
+package extent
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/drive/drivetest"
+	"github.com/poolstore/poolstore/internal/record"
+	"github.com/poolstore/poolstore/internal/rpc/rpctest"
+)
+
+var seedCount = flag.Int("seeds", 20, "number of seeds of the random fault test")
+
+func TestRepairCompletesTheExtentsOfADeadWriterFromOneJournal(t *testing.T) {
+	runCluster(t, 4, 2, func(t *testing.T, c *testCluster) {
+		c.packBodies(1500, 1024, 2)
+		c.packBodies(3, 200_000, 1)
+		c.Crash(c.getWriterAddress())
+		c.restartMember(0, drivetest.NewFS())
+		c.restartMember(1, drivetest.NewFS())
+		require.Len(t, c.maintainer.GetStatuses(t.Context())[2].Damaged, 0)
+		require.Subset(t, c.maintainer.GetStatuses(t.Context())[2].Unfinished, []record.ExtentID{1, 2, 3})
+		require.Positive(t, c.requireRepair(RepairEnds))
+		require.Zero(t, c.sumFileBytes(journalDirectory))
+		for _, status := range c.maintainer.GetStatuses(t.Context()) {
+			require.Empty(t, status.Unfinished)
+		}
+		c.requireFullProtection()
+	})
+}
+
+func TestRepairRewritesOnlyCorruptFrames(t *testing.T) {
+	runCluster(t, 4, 2, func(t *testing.T, c *testCluster) {
+		location, err := c.streamBody(6<<20, nil)
+		require.NoError(t, err)
+		for member, disk := range c.drives {
+			require.True(t, disk.FlipBit(getShardPath(location[0].Extent), int64(member/2)*600_000))
+		}
+		c.requireBodies(c.reader)
+		descriptor := c.registry.listExtents()[0]
+		require.Equal(t, []record.ExtentID{descriptor.ID}, c.maintainer.GetStatuses(t.Context())[descriptor.Layout.Members[0]].Damaged)
+		shardErrors, err := c.maintainer.ScrubExtent(t.Context(), descriptor, skipPause)
+		require.NoError(t, err)
+		for _, err := range shardErrors {
+			require.ErrorIs(t, err, ErrVerificationFailed)
+		}
+
+		require.EqualValues(t, 6*frameBytes, c.requireRepair(RepairAll))
+		shardErrors, err = c.maintainer.ScrubExtent(t.Context(), descriptor, skipPause)
+		require.NoError(t, err)
+		require.NoError(t, getFirstError(shardErrors))
+		c.requireFullProtection()
+	})
+}
+
+func TestRepairReportsALostStripeAndRebuildsTheOthers(t *testing.T) {
+	runCluster(t, 4, 2, func(t *testing.T, c *testCluster) {
+		location, err := c.streamBody(1<<20, nil)
+		require.NoError(t, err)
+		c.restartMember(0, drivetest.NewFS())
+		c.restartMember(1, drivetest.NewFS())
+		require.True(t, c.drives[2].FlipBit(getShardPath(location[0].Extent), 0))
+		_, err = c.repairExtents(RepairEnds)
+		require.ErrorIs(t, err, ErrUnrecoverable)
+		_, err = c.reader.ReadBody(t.Context(), testSet, location)
+		require.ErrorIs(t, err, ErrUnrecoverable)
+
+		const intactStart = 200_000
+		c.bodies = []storedBody{{c.bodies[0].data[intactStart:], location.Slice(intactStart, 1<<20-intactStart)}}
+		c.requireFullProtection()
+	})
+}
+
+// TestRandomFaultsLoseNoCommittedBody runs writers against crashes, pauses and
+// repairs that take extents away from writers that are still alive.
+func TestRandomFaultsLoseNoCommittedBody(t *testing.T) {
+	for seed := range uint64(*seedCount) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			runCluster(t, 3+int(seed%2), 2, func(_ *testing.T, c *testCluster) {
+				random := rand.New(rand.NewPCG(seed, 0))
+				c.SetConditions(rpctest.Conditions{Jitter: 20 * time.Millisecond, DuplicateMessages: 0.1, DuplicateRequests: 0.01})
+				stopWriters := startRandomWriters(c, seed)
+				for range 12 {
+					time.Sleep(time.Duration(random.IntN(300)) * time.Millisecond)
+					injectRandomFault(c, random)
+				}
+				stopWriters()
+				c.Crash(c.getWriterAddress())
+				c.SetConditions(rpctest.Conditions{})
+				for member := range c.drives {
+					c.cutPower(member, random)
+				}
+				for range 2 {
+					for _, member := range random.Perm(len(c.drives))[:2] {
+						c.restartMember(member, drivetest.NewFS())
+					}
+					awaitReconnection()
+					c.requireBodies(c.reader)
+					c.requireRepair(RepairEnds)
+					require.Zero(c.test, c.requireRepair(RepairAll), "a repair of the ends left damage")
+				}
+				require.NotEmpty(c.test, c.bodies)
+			})
+		})
+	}
+}
+
+func startRandomWriters(c *testCluster, seed uint64) (stop func()) {
+	ctx, cancel := context.WithCancel(c.test.Context())
+	var writers sync.WaitGroup
+	for index, maxSize := range []int{2000, 60_000, 60_000, 60_000, 300_000, 400_000} {
+		random := rand.New(rand.NewPCG(seed, uint64(index+1)))
+		writers.Go(func() {
+			// A write may fail during a fault. Only those that succeed are committed.
+			for sleep(ctx, time.Duration(maxSize)*time.Microsecond/2) {
+				if index == 5 {
+					_, _ = c.streamBody(random.IntN(maxSize), nil)
+				} else {
+					_ = c.packBody(clustermap.Slot(random.IntN(2*maxSlotGroupWidth)), random.IntN(maxSize))
+				}
+			}
+		})
+	}
+	return func() { cancel(); writers.Wait() }
+}
+
+func injectRandomFault(c *testCluster, random *rand.Rand) {
+	defer c.Heal()
+	switch member := random.IntN(len(c.drives)); random.IntN(5) {
+	case 0:
+		c.cutPower(member, random)
+	case 1:
+		c.Pause(getAddress(member))
+		time.Sleep(time.Duration(random.IntN(1500)) * time.Millisecond)
+	case 2:
+		c.ResetConnections(c.getWriterAddress())
+	case 3:
+		// The writer's delayed appends reach a drive that repair could not fence.
+		c.Pause(c.getWriterAddress())
+		c.Block(getAddress(len(c.drives)+1), getAddress(member))
+		_, _ = c.repairExtents(RepairEnds)
+	case 4:
+		c.Pause(c.getWriterAddress())
+		_, _ = c.repairExtents(RepairEnds)
+	}
+}
