@@ -10,6 +10,7 @@ import (
 	"sync"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -316,7 +317,7 @@ func (c *testCluster) requireFullProtection() {
 }
 
 // awaitReconnection outlasts the transport's redial delay and the clients' opinion of a drive.
-func awaitReconnection() { sleep(context.Background(), slowPenalty+staleProbeAge) }
+func awaitReconnection() { time.Sleep(slowPenalty + staleProbeAge) }
 
 func skipPause(context.Context) error { return nil }
 

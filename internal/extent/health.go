@@ -10,6 +10,7 @@ import (
 
 	"github.com/poolstore/poolstore/internal/codec"
 	"github.com/poolstore/poolstore/internal/rpc"
+	"github.com/poolstore/poolstore/internal/wait"
 )
 
 const (
@@ -80,8 +81,21 @@ func (s *setClient) confirmDown(ctx context.Context, member uint8) bool {
 	return s.health[member].isDown.Load()
 }
 
-func (s *setClient) confirmUnresponsive(ctx context.Context, member uint8) bool {
-	return s.confirmDown(ctx, member) && s.isUnresponsive(member)
+// runOnMember runs operation, and cancels it after timeout or as soon as member stops answering probes.
+func (s *setClient) runOnMember(ctx context.Context, member uint8, timeout time.Duration, operation func(context.Context) error) error {
+	if s.confirmDown(ctx, member) && s.isUnresponsive(member) {
+		return fmt.Errorf("member %d of set %d: %w", member, s.id, errNoDrive)
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	go func() {
+		for wait.Sleep(ctx, probeTimeout) == nil {
+			if s.startProbe(member); s.isUnresponsive(member) {
+				cancel()
+			}
+		}
+	}()
+	return operation(ctx)
 }
 
 // isUnresponsive reports whether member is down for another reason than being slow.

@@ -15,6 +15,8 @@ const (
 	maxIdleTime         = 20 * time.Second
 	maxOpenTime         = 10 * time.Minute
 	maintenanceInterval = time.Second
+	// noSpaceBackoff keeps a full set from logging a new extent for every refused body.
+	noSpaceBackoff = 500 * time.Millisecond
 )
 
 // lane packs one size class of bodies into the extents of one set. Its goroutine
@@ -29,10 +31,12 @@ type lane struct {
 	mutex sync.Mutex
 	queue []*appendRequest
 
-	pending    []*appendRequest // not yet in an extent
-	groupWidth int
-	open       map[clustermap.SlotRange]*sharedExtent // the extents that take appends
-	taskCount  int
+	pending     []*appendRequest // not yet in an extent
+	groupWidth  int
+	open        map[clustermap.SlotRange]*sharedExtent // the extents that take appends
+	taskCount   int
+	noSpaceErr  error
+	noSpaceTime time.Time
 
 	// At most one journal batch is in flight. The next one collects meanwhile.
 	replicator *tailReplicator
@@ -138,6 +142,10 @@ func (l *lane) assignRequest(request *appendRequest) *sharedExtent {
 	if extent != nil && extent.extentHandle != nil && (extent.isRevoked.Load() || extent.isFull()) {
 		extent.retire()
 		extent = nil
+	}
+	if extent == nil && l.noSpaceErr != nil && time.Since(l.noSpaceTime) < noSpaceBackoff {
+		l.packer.completeRequest(request, nil, l.noSpaceErr)
+		return nil
 	}
 	if extent == nil {
 		extent = l.openExtent(group)

@@ -66,10 +66,12 @@ func (m *Maintainer) CountWritableMembers(ctx context.Context) int {
 
 // ListShards returns the sizes of member's shard files with IDs from first to last, inclusive.
 func (m *Maintainer) ListShards(ctx context.Context, member int, first, last record.ExtentID) (map[record.ExtentID]int64, error) {
-	ctx, cancel := context.WithTimeout(ctx, inventoryTimeout)
-	defer cancel()
-	request := codec.AppendUvarint(codec.AppendUvarint(nil, first), last)
-	reply, err := m.set.callMember(ctx, uint8(member), rpc.ClassBulk, methodListShards, nil, request)
+	var reply []byte
+	err := m.set.runOnMember(ctx, uint8(member), inventoryTimeout, func(ctx context.Context) (err error) {
+		request := codec.AppendUvarint(codec.AppendUvarint(nil, first), last)
+		reply, err = m.set.callMember(ctx, uint8(member), rpc.ClassBulk, methodListShards, nil, request)
+		return err
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -88,14 +90,13 @@ func (m *Maintainer) DeleteShards(ctx context.Context, ids []record.ExtentID) {
 	if len(ids) == 0 {
 		return
 	}
-	ctx, cancel := context.WithTimeout(ctx, operationTimeout)
-	defer cancel()
 	request := appendExtentIDs(nil, ids)
 	runConcurrently(m.CountMembers(), m.CountMembers(), func(member int) {
-		if m.set.confirmUnresponsive(ctx, uint8(member)) {
-			return
-		}
-		if _, err := m.set.callMember(ctx, uint8(member), rpc.ClassInteractive, methodDelete, nil, request); err != nil {
+		err := m.set.runOnMember(ctx, uint8(member), operationTimeout, func(ctx context.Context) error {
+			_, err := m.set.callMember(ctx, uint8(member), rpc.ClassInteractive, methodDelete, nil, request)
+			return err
+		})
+		if err != nil {
 			m.set.client.config.Logger.Debug("deleting shards failed", "error", err)
 		}
 	})
@@ -114,18 +115,14 @@ func (m *Maintainer) ScrubExtent(ctx context.Context, descriptor Descriptor, pac
 	}
 	shardErrors := make([]error, len(extent.Members))
 	for firstFrame := int64(0); firstFrame < extent.countFrames(0, descriptor.Length); firstFrame += scrubFrames {
-		stepCtx, cancel := context.WithTimeout(ctx, operationTimeout)
 		runConcurrently(len(shardErrors), len(shardErrors), func(shard int) {
-			if shardErrors[shard] != nil {
-				return
+			if shardErrors[shard] == nil {
+				shardErrors[shard] = m.set.runOnMember(ctx, extent.Members[shard], operationTimeout, func(ctx context.Context) error {
+					_, err := extent.verifyFrames(ctx, shard, firstFrame, min(extent.countFrames(shard, descriptor.Length)-firstFrame, scrubFrames))
+					return err
+				})
 			}
-			if m.set.confirmUnresponsive(stepCtx, extent.Members[shard]) {
-				shardErrors[shard] = errNoDrive
-				return
-			}
-			_, shardErrors[shard] = extent.verifyFrames(stepCtx, shard, firstFrame, min(extent.countFrames(shard, descriptor.Length)-firstFrame, scrubFrames))
 		})
-		cancel()
 		if err := errors.Join(ctx.Err(), pace(ctx)); err != nil {
 			return nil, err
 		}

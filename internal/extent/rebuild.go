@@ -89,11 +89,11 @@ func (r *rebuild) run(ctx context.Context, scope RepairScope, pace Pace) error {
 
 // forEachShard runs operation at once for the shards whose members have not failed.
 func (r *rebuild) forEachShard(ctx context.Context, operation func(ctx context.Context, shard int) error) {
-	ctx, cancel := context.WithTimeout(ctx, operationTimeout)
-	defer cancel()
 	runConcurrently(len(r.extent.Members), len(r.extent.Members), func(shard int) {
 		if member := r.extent.Members[shard]; r.memberErrors[member] == nil {
-			r.memberErrors[member] = operation(ctx, shard)
+			r.memberErrors[member] = r.extent.set.runOnMember(ctx, member, operationTimeout, func(ctx context.Context) error {
+				return operation(ctx, shard)
+			})
 		}
 	})
 }
@@ -111,11 +111,6 @@ func (r *rebuild) countFailedShards(ctx context.Context) (count int, failure err
 // is at most the last stripe, whose versions may differ although the sizes are right.
 func (r *rebuild) fenceShards(ctx context.Context) int64 {
 	extent, set := r.extent, r.extent.set
-	for _, member := range set.listMembers() {
-		if set.confirmUnresponsive(ctx, member) {
-			r.memberErrors[member] = fmt.Errorf("member %d: %w", member, errNoDrive)
-		}
-	}
 	cellBytes := int64(extent.getCellFrames() * frameBytes)
 	request := encodeIntegers(int64(extent.id), divideRoundingUp(r.length, extent.getStripeBytes())*cellBytes)
 	starts := slices.Repeat([]int64{max(r.length-1, 0)}, len(extent.Members))

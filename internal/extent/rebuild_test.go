@@ -15,6 +15,7 @@ import (
 	"github.com/poolstore/poolstore/internal/drive/drivetest"
 	"github.com/poolstore/poolstore/internal/record"
 	"github.com/poolstore/poolstore/internal/rpc/rpctest"
+	"github.com/poolstore/poolstore/internal/wait"
 )
 
 var seedCount = flag.Int("seeds", 20, "number of seeds of the random fault test")
@@ -121,7 +122,7 @@ func startRandomWriters(c *testCluster, seed uint64) (stop func()) {
 		random := rand.New(rand.NewPCG(seed, uint64(index+1)))
 		writers.Go(func() {
 			// A write may fail during a fault. Only those that succeed are committed.
-			for sleep(ctx, time.Duration(maxSize)*time.Microsecond/2) {
+			for wait.Sleep(ctx, time.Duration(maxSize)*time.Microsecond/2) == nil {
 				if index == 5 {
 					_, _ = c.streamBody(random.IntN(maxSize), nil)
 				} else {

@@ -15,6 +15,7 @@ import (
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/record"
 	"github.com/poolstore/poolstore/internal/rpc"
+	"github.com/poolstore/poolstore/internal/wait"
 )
 
 const maxCachedExtents = 8192
@@ -198,7 +199,7 @@ func (e *extentHandle) writeChunk(ctx context.Context, data *chunk, flags writeF
 		}
 		for delay := 5 * time.Millisecond; ; delay = min(2*delay, 200*time.Millisecond) {
 			_, err := e.set.callMember(ctx, e.Members[shard], rpc.ClassBulk, methodWrite, frames, parameters)
-			if !errors.Is(err, rpc.ErrOverloaded) || !sleep(ctx, delay) {
+			if !errors.Is(err, rpc.ErrOverloaded) || wait.Sleep(ctx, delay) != nil {
 				return err
 			}
 		}
@@ -209,15 +210,5 @@ func (e *extentHandle) writeChunk(ctx context.Context, data *chunk, flags writeF
 func (e *extentHandle) releaseTail(member uint8, end int64) {
 	if node := e.set.getNode(member); node != 0 {
 		e.set.client.config.Transport.Send(node, rpc.ClassInteractive, methodReleaseTail, encodeIntegers(int64(e.id), end), e.set.requestSuffix)
-	}
-}
-
-// sleep reports whether duration elapsed before ctx ended.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-		return true
-	case <-ctx.Done():
-		return false
 	}
 }

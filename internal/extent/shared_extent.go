@@ -189,6 +189,9 @@ func (e *sharedExtent) releaseTails(end int64) {
 func (e *sharedExtent) abort() {
 	e.tail.discardBelow(endOfExtent)
 	e.set.client.metrics.failovers.Inc()
+	if errors.Is(e.failure, ErrNoSpace) {
+		e.lane.noSpaceErr, e.lane.noSpaceTime = e.failure, time.Now()
+	}
 	isRetryable := errors.Is(e.failure, ErrUnavailable) && !errors.Is(e.failure, context.DeadlineExceeded)
 	for _, request := range e.waiting {
 		if request.failovers++; isRetryable && request.failovers <= maxFailovers {

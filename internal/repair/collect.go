@@ -8,6 +8,7 @@ import (
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/extent"
 	"github.com/poolstore/poolstore/internal/record"
+	"github.com/poolstore/poolstore/internal/wait"
 )
 
 const (
@@ -60,7 +61,7 @@ func dropExtents(ctx context.Context, set *catalog.Set, drives *extent.Maintaine
 // runCollections scans the extent table whenever the log has advanced.
 func (w *setWorker) runCollections(ctx context.Context) {
 	var scannedIndex uint64
-	for pause := time.Duration(0); sleep(ctx, pause); {
+	for pause := time.Duration(0); wait.Sleep(ctx, pause) == nil; {
 		pause = minCollectionInterval
 		if appliedIndex := w.set.GetSummary().AppliedIndex; appliedIndex != scannedIndex {
 			scanTime, err := w.collectExtents(ctx)

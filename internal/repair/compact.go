@@ -11,6 +11,7 @@ import (
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/extent"
 	"github.com/poolstore/poolstore/internal/record"
+	"github.com/poolstore/poolstore/internal/wait"
 )
 
 // rewriteReason says why an extent's live bytes should move to a new extent.
@@ -103,7 +104,7 @@ func (c *compactor) setCandidates(descriptors []extent.Descriptor) {
 }
 
 func (c *compactor) run(ctx context.Context) {
-	for sleep(ctx, pollInterval) {
+	for wait.Sleep(ctx, pollInterval) == nil {
 		for _, planned := range c.planRewrites(c.worker.drives.CountWritableMembers(ctx)) {
 			if ctx.Err() == nil && !c.isMoving(planned.slots) {
 				c.worker.logFailure(ctx, "rewrite extents", planned.run(ctx))

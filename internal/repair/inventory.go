@@ -10,6 +10,7 @@ import (
 
 	"github.com/poolstore/poolstore/internal/extent"
 	"github.com/poolstore/poolstore/internal/record"
+	"github.com/poolstore/poolstore/internal/wait"
 )
 
 // Drives that stay online are checked again after minInventoryInterval plus inventoryIntervalPerExtent for each extent.
@@ -22,7 +23,7 @@ const (
 // orphans, and the shards that an empty, rolled-back or replaced drive lacks.
 func (w *setWorker) runInventories(ctx context.Context) {
 	lastFullTime := time.Now()
-	for sleep(ctx, pollInterval/2) {
+	for wait.Sleep(ctx, pollInterval/2) == nil {
 		members := w.listMembers(memberState.needsInventory)
 		w.mutex.Lock()
 		states := slices.Clone(w.members)

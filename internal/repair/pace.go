@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/poolstore/poolstore/internal/extent"
+	"github.com/poolstore/poolstore/internal/wait"
 )
 
 // While a set serves clients, background work pauses after each step for a multiple
@@ -24,7 +25,9 @@ func newPace(getPauseFactor func() int) extent.Pace {
 	stepStart := time.Now()
 	return func(ctx context.Context) error {
 		if pause := min(time.Since(stepStart)*time.Duration(getPauseFactor()), maxPause); pause > 0 {
-			sleep(ctx, pause)
+			if err := wait.Sleep(ctx, pause); err != nil {
+				return err
+			}
 		}
 		stepStart = time.Now()
 		return ctx.Err()

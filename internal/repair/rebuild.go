@@ -11,6 +11,7 @@ import (
 	"github.com/poolstore/poolstore/internal/extent"
 	"github.com/poolstore/poolstore/internal/record"
 	"github.com/poolstore/poolstore/internal/rpc"
+	"github.com/poolstore/poolstore/internal/wait"
 )
 
 const maxConcurrentRepairs = 8
@@ -31,7 +32,7 @@ func (s *Service) handleRepairExtent(ctx context.Context, _ clustermap.NodeID, r
 }
 
 func (w *setWorker) runQueuedRepairs(ctx context.Context) {
-	for sleep(ctx, pollInterval/2) {
+	for wait.Sleep(ctx, pollInterval/2) == nil {
 		w.repairExtents(ctx, w.queue.listDue())
 	}
 }

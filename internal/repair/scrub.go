@@ -9,6 +9,7 @@ import (
 
 	"github.com/poolstore/poolstore/internal/extent"
 	"github.com/poolstore/poolstore/internal/record"
+	"github.com/poolstore/poolstore/internal/wait"
 )
 
 const (
@@ -139,8 +140,7 @@ func (s *scrubber) scrubNextExtent(ctx context.Context) error {
 	case !page[0].Closed && page[0].LiveBytes > 0:
 		// Only a closed extent has a known size on each drive. Its Packer is asked to close it now.
 		s.worker.drives.RequestClose(page[0].ID, progress.LastExtent)
-		sleep(ctx, pollInterval/4)
-		return ctx.Err()
+		return wait.Sleep(ctx, pollInterval/4)
 	default:
 		if err := s.scrubExtent(ctx, page[0], &progress.ScrubStatus); err != nil {
 			return err

@@ -21,6 +21,7 @@ import (
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/extent"
 	"github.com/poolstore/poolstore/internal/rpc"
+	"github.com/poolstore/poolstore/internal/wait"
 )
 
 const (
@@ -74,7 +75,7 @@ func NewService(config Config) *Service {
 func (s *Service) RunSet(ctx context.Context, set *catalog.Set) {
 	drives, err := s.config.Extents.NewMaintainer(ctx, set.ID())
 	for ; err != nil; drives, err = s.config.Extents.NewMaintainer(ctx, set.ID()) {
-		if !sleep(ctx, pollInterval) {
+		if wait.Sleep(ctx, pollInterval) != nil {
 			return
 		}
 	}
@@ -127,7 +128,7 @@ func (s *Service) callLeader(ctx context.Context, id clustermap.SetID, method rp
 				if err == nil {
 					replies <- status
 				}
-				if !errors.Is(err, errNotLeader) || !sleep(ctx, leaderRetryInterval) {
+				if !errors.Is(err, errNotLeader) || wait.Sleep(ctx, leaderRetryInterval) != nil {
 					return
 				}
 			}
@@ -138,15 +139,5 @@ func (s *Service) callLeader(ctx context.Context, id clustermap.SetID, method rp
 		return status, nil
 	case <-ctx.Done():
 		return Status{}, fmt.Errorf("set %d has no reachable leader: %w", id, ctx.Err())
-	}
-}
-
-// sleep reports whether duration elapsed before ctx ended.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-		return ctx.Err() == nil
-	case <-ctx.Done():
-		return false
 	}
 }

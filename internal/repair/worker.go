@@ -10,6 +10,7 @@ import (
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/extent"
 	"github.com/poolstore/poolstore/internal/record"
+	"github.com/poolstore/poolstore/internal/wait"
 )
 
 const (
@@ -104,7 +105,7 @@ func (w *setWorker) listOnlineMembers() []int {
 // runPolls collects the drives' reports.
 func (w *setWorker) runPolls(ctx context.Context) {
 	appliedIndex := w.set.GetSummary().AppliedIndex
-	for isRunning := true; isRunning; isRunning = sleep(ctx, pollInterval) {
+	for isRunning := true; isRunning; isRunning = wait.Sleep(ctx, pollInterval) == nil {
 		statuses := w.drives.GetStatuses(ctx)
 		if w.updateMembers(statuses) {
 			w.queue.retryAll()
