@@ -17,7 +17,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/poolstore/poolstore/internal/bench"
-	"github.com/poolstore/poolstore/internal/bench/target"
+	"github.com/poolstore/poolstore/internal/wait"
 )
 
 const progressInterval = 10 * time.Second
@@ -108,7 +108,7 @@ func openLoggedSession(ctx context.Context, config bench.Config, progress *log.L
 		return nil, err
 	}
 	go func() {
-		for previous := int64(0); target.Sleep(ctx, progressInterval) == nil; {
+		for previous := int64(0); wait.Sleep(ctx, progressInterval) == nil; {
 			if current := session.GetProgress(); current != previous {
 				progress.Printf("  %d versions and requests so far, %.0f per second", current, float64(current-previous)/progressInterval.Seconds())
 				previous = current

@@ -12,6 +12,7 @@ import (
 	"github.com/poolstore/poolstore/internal/bench"
 	"github.com/poolstore/poolstore/internal/bench/report"
 	"github.com/poolstore/poolstore/internal/bench/target"
+	"github.com/poolstore/poolstore/internal/wait"
 )
 
 func newLoadCommand() *cobra.Command {
@@ -72,7 +73,7 @@ func newRunCommand() *cobra.Command {
 				return err
 			}
 			traffic := session.StartTraffic(command.Context(), options)
-			_ = target.Sleep(command.Context(), duration) // A signal is a normal end.
+			_ = wait.Sleep(command.Context(), duration) // A signal is a normal end.
 			return output.publish(command, &report.Document{Traffic: traffic.Stop()})
 		},
 	}

@@ -22,6 +22,7 @@ import (
 	"github.com/poolstore/poolstore/internal/bench/report"
 	"github.com/poolstore/poolstore/internal/bench/target"
 	"github.com/poolstore/poolstore/internal/devcluster"
+	"github.com/poolstore/poolstore/internal/wait"
 )
 
 const (
@@ -235,7 +236,7 @@ func describeFault(kind fault, nodes []*devcluster.Node) string {
 
 // prepareRound replaces a pool that has been retired, and usually leaves a move running.
 func (r *runner) prepareRound(ctx context.Context) (clusterState, error) {
-	if err := errors.Join(target.Sleep(ctx, faultGap), r.checkProcesses()); err != nil || r.Throttle == "" {
+	if err := errors.Join(wait.Sleep(ctx, faultGap), r.checkProcesses()); err != nil || r.Throttle == "" {
 		return clusterState{}, err
 	}
 	state, err := r.readState(ctx)
@@ -247,7 +248,7 @@ func (r *runner) prepareRound(ctx context.Context) (clusterState, error) {
 	}
 	for commandCount := r.adaptive.IntN(3); err == nil && (commandCount > 0 || commandCount > -2 && !state.isMoving()); commandCount-- {
 		_ = r.sendCommand(ctx, r.chooseCommand(state)) // It is refused if the run has just ended.
-		if err = target.Sleep(ctx, time.Duration(r.adaptive.Int64N(int64(time.Second)))); err == nil {
+		if err = wait.Sleep(ctx, time.Duration(r.adaptive.Int64N(int64(time.Second)))); err == nil {
 			state, err = r.readState(ctx)
 		}
 		if !state.isMoving() && r.adaptive.IntN(4) == 0 {
@@ -293,7 +294,7 @@ func (r *runner) runRound(ctx context.Context, kind fault) error {
 			return err
 		}
 	}
-	if err := errors.Join(target.Sleep(ctx, time.Until(end)), r.endFault(ctx, nodes)); err != nil {
+	if err := errors.Join(wait.Sleep(ctx, time.Until(end)), r.endFault(ctx, nodes)); err != nil {
 		return fmt.Errorf("after %s: %w", interval.Name, err)
 	}
 	return checkUnchanged()

@@ -8,8 +8,8 @@ import (
 	"path/filepath"
 	"time"
 
-	"github.com/poolstore/poolstore/internal/bench/target"
 	"github.com/poolstore/poolstore/internal/devcluster"
+	"github.com/poolstore/poolstore/internal/wait"
 )
 
 const bitFlipCount = 8
@@ -110,9 +110,9 @@ func eraseDrives(node *devcluster.Node) error {
 func rollBackDrives(ctx context.Context, _ *runner, nodes []*devcluster.Node) error {
 	const signalDelay, forgottenTime = 100 * time.Millisecond, 3 * time.Second
 	err := applyToEach(nodes, func(node *devcluster.Node) error {
-		return errors.Join(node.Pause(), target.Sleep(ctx, signalDelay), os.CopyFS(node.Drives[0]+".old", os.DirFS(node.Drives[0])), node.Resume())
+		return errors.Join(node.Pause(), wait.Sleep(ctx, signalDelay), os.CopyFS(node.Drives[0]+".old", os.DirFS(node.Drives[0])), node.Resume())
 	})
-	if err = errors.Join(err, target.Sleep(ctx, forgottenTime)); err != nil {
+	if err = errors.Join(err, wait.Sleep(ctx, forgottenTime)); err != nil {
 		return err
 	}
 	return applyToEach(nodes, func(node *devcluster.Node) error {

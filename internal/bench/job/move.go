@@ -11,6 +11,7 @@ import (
 	"github.com/poolstore/poolstore/internal/bench"
 	"github.com/poolstore/poolstore/internal/bench/report"
 	"github.com/poolstore/poolstore/internal/bench/target"
+	"github.com/poolstore/poolstore/internal/wait"
 )
 
 const oldestPool = "pool-1"
@@ -73,7 +74,7 @@ func (m *Move) moveUnderTraffic(ctx context.Context) (err error) {
 		traffic := m.Session.StartTraffic(ctx, bench.TrafficOptions{Rate: m.Rate})
 		stopTraffic = func() { m.document.Traffic = traffic.Stop() }
 		defer stopTraffic()
-		if m.baseline, err = measureUsage(m.Cluster, func() error { return target.Sleep(ctx, report.WarmUp+m.Baseline) }); err != nil {
+		if m.baseline, err = measureUsage(m.Cluster, func() error { return wait.Sleep(ctx, report.WarmUp+m.Baseline) }); err != nil {
 			return err
 		}
 	}
@@ -91,7 +92,7 @@ func (m *Move) moveUnderTraffic(ctx context.Context) (err error) {
 	if err := m.Session.SetEndpoints(target.ListEndpoints(m.Cluster, oldestPool)); err != nil {
 		return err
 	}
-	return errors.Join(m.Cluster.StopPool(ctx, oldestPool), target.Sleep(ctx, 2*time.Second))
+	return errors.Join(m.Cluster.StopPool(ctx, oldestPool), wait.Sleep(ctx, 2*time.Second))
 }
 
 func (m *Move) runPhase(ctx context.Context, move target.Move) error {

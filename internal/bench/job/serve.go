@@ -12,6 +12,7 @@ import (
 	"github.com/poolstore/poolstore/internal/bench"
 	"github.com/poolstore/poolstore/internal/bench/report"
 	"github.com/poolstore/poolstore/internal/bench/target"
+	"github.com/poolstore/poolstore/internal/wait"
 )
 
 const (
@@ -113,7 +114,7 @@ func (s *Serve) measureSmall(ctx context.Context, mix bench.Mix, hotShare float6
 	var result *bench.Result
 	used, err := measureUsage(s.Cluster, func() error {
 		traffic := s.small.StartTraffic(ctx, bench.TrafficOptions{Workload: &workload})
-		err := target.Sleep(ctx, s.Duration)
+		err := wait.Sleep(ctx, s.Duration)
 		result = traffic.Stop()
 		return errors.Join(err, result.Err())
 	})

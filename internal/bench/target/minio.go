@@ -114,37 +114,48 @@ func (m *minIO) StopPool(ctx context.Context, pool string) error {
 	return m.restart(ctx)
 }
 
-func (m *minIO) callPoolAPI(method, name, pool string) ([]byte, error) {
-	index := slices.IndexFunc(m.pools, func(nodes []Node) bool { return nodes[0].Pool == pool })
-	conn := s3client.NewConn(s3client.Endpoint{Address: m.pools[index][0].Endpoint}, m.credentials, time.Minute)
+// minIOPool is an element of the admin API's pool list.
+type minIOPool struct {
+	CmdLine          string
+	DecommissionInfo struct {
+		Complete, Failed                                                        bool
+		ObjectsDecommissioned, ObjectsDecommissionedFailed, BytesDecommissioned int64
+	}
+}
+
+func (m *minIO) callPoolAPI(method, name string, query ...s3client.Field) ([]byte, error) {
+	conn := s3client.NewConn(s3client.Endpoint{Address: m.nodes[0].Endpoint}, m.credentials, time.Minute)
 	defer conn.Close()
-	return conn.Exchange(s3client.Request{
-		Method: method, Bucket: "minio", Key: "admin/v3/pools/" + name,
-		Query: []s3client.Field{{Name: "by-id", Value: "true"}, {Name: "pool", Value: strconv.Itoa(index)}},
-	}, "")
+	return conn.Exchange(s3client.Request{Method: method, Bucket: "minio", Key: "admin/v3/pools/" + name, Query: query}, "")
+}
+
+func (m *minIO) getPool(name string) (minIOPool, error) {
+	index := slices.IndexFunc(m.pools, func(nodes []Node) bool { return nodes[0].Pool == name })
+	document, err := m.callPoolAPI(http.MethodGet, "list")
+	var pools []minIOPool
+	if err == nil {
+		err = json.Unmarshal(document, &pools)
+	}
+	if index < 0 || index >= len(pools) {
+		return minIOPool{}, errors.Join(fmt.Errorf("no status for %s", name), err)
+	}
+	return pools[index], err
 }
 
 func (m *minIO) StartMove(_ context.Context, move Move) error {
 	if move.Pool == "" {
 		return fmt.Errorf("MinIO rebalances by free space, which is equal for pools on one filesystem: %w", errors.ErrUnsupported)
 	}
-	_, err := m.callPoolAPI(http.MethodPost, "decommission", move.Pool)
+	pool, err := m.getPool(move.Pool)
+	if err == nil {
+		_, err = m.callPoolAPI(http.MethodPost, "decommission", s3client.Field{Name: "pool", Value: pool.CmdLine})
+	}
 	return err
 }
 
 func (m *minIO) GetMoveStatus(_ context.Context, move Move) (MoveStatus, error) {
-	document, err := m.callPoolAPI(http.MethodGet, "status", move.Pool)
-	if err != nil {
-		return MoveStatus{}, err
-	}
-	var reply struct {
-		DecommissionInfo struct {
-			Complete, Failed                                                        bool
-			ObjectsDecommissioned, ObjectsDecommissionedFailed, BytesDecommissioned int64
-		}
-	}
-	err = json.Unmarshal(document, &reply)
-	info := reply.DecommissionInfo
+	pool, err := m.getPool(move.Pool)
+	info := pool.DecommissionInfo
 	status := MoveStatus{"running", info.ObjectsDecommissioned, info.BytesDecommissioned, info.ObjectsDecommissionedFailed}
 	if info.Complete {
 		status.State = "completed"

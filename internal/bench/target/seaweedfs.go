@@ -11,7 +11,7 @@ import (
 )
 
 // startSeaweedFS starts one master, config.Nodes volume servers that keep
-// Parity+1 copies, and one filer with the S3 gateway. Other settings are defaults.
+// Parity+1 copies, one filer and one S3 gateway. Other settings are defaults.
 func startSeaweedFS(ctx context.Context, config Config) (Cluster, error) {
 	group := &processGroup{credentials: generateCredentials()}
 	identities := fmt.Sprintf(`{"identities":[{"name":"poolbench","credentials":[{"accessKey":%q,"secretKey":%q}],"actions":["Admin","Read","Write","List","Tagging"]}]}`,
@@ -19,25 +19,29 @@ func startSeaweedFS(ctx context.Context, config Config) (Cluster, error) {
 	identitiesPath := filepath.Join(config.Directory, "s3.json")
 	err := errors.Join(os.MkdirAll(config.Directory, 0o755), os.WriteFile(identitiesPath, []byte(identities), 0o600))
 
-	startServer := func(role, directoryFlag, endpoint string, arguments ...string) {
-		if err != nil {
-			return
+	// startServer returns the server's address as HOST:PORT.GRPC_PORT.
+	startServer := func(role, directoryFlag string, arguments ...string) string {
+		name, port := fmt.Sprintf("%s-%d", role, len(group.nodes)), config.BasePort+2*len(group.nodes)
+		node, directory := Node{Name: name, Pool: "pool-1"}, filepath.Join(config.Directory, name)
+		if role == "s3" {
+			node.Endpoint = fmt.Sprint("127.0.0.1:", port)
+		} else {
+			node.Drives, arguments = []string{directory}, append(arguments, "-ip=127.0.0.1", directoryFlag+"="+directory)
 		}
-		name, port := fmt.Sprintf("%s-%d", role, len(group.nodes)), config.BasePort+1+2*len(group.nodes)
-		directory := filepath.Join(config.Directory, name)
 		command := exec.Command(cmp.Or(config.Binary, "weed"), append([]string{
-			"-logtostderr", role, "-ip=127.0.0.1", "-ip.bind=127.0.0.1", fmt.Sprint("-port=", port), fmt.Sprint("-port.grpc=", port+1), directoryFlag + "=" + directory,
+			"-logtostderr", role, "-ip.bind=127.0.0.1", fmt.Sprint("-port=", port), fmt.Sprint("-port.grpc=", port+1),
 		}, arguments...)...)
-		command.Dir = config.Directory
-		err = group.startProcess(Node{Name: name, Pool: "pool-1", Endpoint: endpoint, Drives: []string{directory}}, directory+".log", command)
+		if command.Dir = config.Directory; err == nil {
+			err = group.startProcess(node, directory+".log", command)
+		}
+		return fmt.Sprintf("127.0.0.1:%d.%d", port, port+1)
 	}
-	master := fmt.Sprintf("-master=127.0.0.1:%d.%d", config.BasePort+1, config.BasePort+2)
-	startServer("master", "-mdir", "", "-peers=none", "-telemetry=false", "-volumeSizeLimitMB=1024", fmt.Sprint("-defaultReplication=00", config.Parity))
+	master := startServer("master", "-mdir", "-peers=none", "-telemetry=false", "-volumeSizeLimitMB=1024", fmt.Sprint("-defaultReplication=00", config.Parity))
 	for range config.Nodes {
-		startServer("volume", "-dir", "", master, "-max=100")
+		startServer("volume", "-dir", "-master="+master, "-max=100")
 	}
-	startServer("filer", "-defaultStoreDir", fmt.Sprint("127.0.0.1:", config.BasePort), master, "-s3", "-s3.config="+identitiesPath,
-		fmt.Sprint("-s3.port=", config.BasePort), fmt.Sprint("-s3.port.grpc=", config.BasePort+2*config.Nodes+5), "-s3.port.iceberg=0")
+	filer := startServer("filer", "-defaultStoreDir", "-master="+master)
+	startServer("s3", "", "-filer="+filer, "-config="+identitiesPath, "-port.iceberg=0")
 	if err == nil {
 		err = waitUntilWritable(ctx, group)
 	}

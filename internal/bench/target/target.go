@@ -13,6 +13,7 @@ import (
 
 	"github.com/poolstore/poolstore/internal/bench"
 	"github.com/poolstore/poolstore/internal/bench/report"
+	"github.com/poolstore/poolstore/internal/wait"
 )
 
 // Config describes a local cluster.
@@ -133,19 +134,9 @@ func WaitForMove(ctx context.Context, mover Mover, move Move) ([]report.Progress
 		case "failed", "stopped":
 			return samples, fmt.Errorf("%s ended as %s with %d failed versions", move.GetName(), status.State, status.FailedVersions)
 		}
-		if err := Sleep(ctx, pollInterval); err != nil {
+		if err := wait.Sleep(ctx, pollInterval); err != nil {
 			return samples, fmt.Errorf("%s is %s after %d versions: %w", move.GetName(), status.State, status.MovedVersions, err)
 		}
-	}
-}
-
-// Sleep waits for duration, or fails when ctx ends.
-func Sleep(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-time.After(duration):
-		return nil
-	case <-ctx.Done():
-		return context.Cause(ctx)
 	}
 }
 
@@ -153,7 +144,7 @@ func Sleep(ctx context.Context, duration time.Duration) error {
 func RetryUntil(ctx context.Context, timeout time.Duration, attempt func() error) error {
 	for deadline := time.Now().Add(timeout); ; {
 		err := attempt()
-		if err == nil || time.Now().After(deadline) || Sleep(ctx, 250*time.Millisecond) != nil {
+		if err == nil || time.Now().After(deadline) || wait.Sleep(ctx, 250*time.Millisecond) != nil {
 			return err
 		}
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/poolstore/poolstore/internal/bench"
 	"github.com/poolstore/poolstore/internal/bench/s3client"
+	"github.com/poolstore/poolstore/internal/wait"
 )
 
 const (
@@ -67,7 +68,7 @@ func transitionVersions(ctx context.Context, session *bench.Session, cli *CLI, e
 	_, err := cli.Run(ctx, "lifecycle", "scan")
 	for tieredCount := int64(0); err == nil && tieredCount < expectedCount; {
 		err = RetryUntil(ctx, transitionTimeout, func() error {
-			if err := Sleep(ctx, 2*time.Second); err != nil {
+			if err := wait.Sleep(ctx, 2*time.Second); err != nil {
 				return err
 			}
 			counts, err := session.CountVersions(ctx)
