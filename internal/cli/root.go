@@ -48,7 +48,7 @@ func newRootCommand() *cobra.Command {
 		SilenceErrors: true,
 		SilenceUsage:  true,
 	}
-	addCommandGroup(root, "Run nodes:", newServerCommand(), newDevCommand())
+	addCommandGroup(root, "Run nodes:", newServerCommand(), newDevCommand(), newDemoCommand())
 	addCommandGroup(root, "Operate a cluster:", newOperatorCommands()...)
 	return root
 }

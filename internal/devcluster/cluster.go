@@ -188,6 +188,11 @@ func ListURLs(nodes []*Node) []string {
 	return urls
 }
 
+// GetCLIEnvironment returns the NAME=value settings that point the CLI at the cluster.
+func (c *Cluster) GetCLIEnvironment() []string {
+	return []string{"POOLSTORE_ENDPOINT=" + strings.Join(c.GetURLs(), ","), "POOLSTORE_ACCESS_KEY=" + c.AccessKey, "POOLSTORE_SECRET_KEY=" + c.SecretKey}
+}
+
 // NewAdminClient returns a client of the running nodes with the cluster's admin key.
 func (c *Cluster) NewAdminClient() (*admin.Client, error) {
 	return c.newAdminClient(c.GetURLs())

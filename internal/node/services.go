@@ -11,9 +11,11 @@ import (
 	"github.com/poolstore/poolstore/internal/control"
 	"github.com/poolstore/poolstore/internal/extent"
 	"github.com/poolstore/poolstore/internal/lifecycle"
+	"github.com/poolstore/poolstore/internal/migration"
 	"github.com/poolstore/poolstore/internal/objects"
 	"github.com/poolstore/poolstore/internal/replica"
 	"github.com/poolstore/poolstore/internal/s3api"
+	"github.com/poolstore/poolstore/internal/throttle"
 	"github.com/poolstore/poolstore/internal/tier"
 )
 
@@ -27,6 +29,7 @@ type Services struct {
 	Packer        *extent.Packer
 	Tiers         *tier.Registry
 	Objects       *objects.Service
+	Throttle      *throttle.Service
 
 	s3 http.Handler
 	// leaderTasks run for as long as the local replica leads a set.
@@ -53,6 +56,7 @@ func (n *Node) startServices(id clustermap.NodeID) (control.Services, error) {
 	s.Objects = objects.New(objects.Config{
 		Transport: transport, View: view, Catalog: s.Catalog, Extents: s.Extents, Packer: s.Packer, Tiers: s.Tiers, DayLength: config.DayLength, Now: config.Now,
 	})
+	s.Throttle = throttle.New(throttle.Config{Transport: transport, View: view, Registerer: registry})
 	s.s3 = s3api.NewHandler(s3api.Config{
 		Cluster: view, Objects: s.Objects, Region: config.Region, Domains: config.Domains, Now: config.Now, Logger: logger, Registerer: registry,
 	})
@@ -60,6 +64,10 @@ func (n *Node) startServices(id clustermap.NodeID) (control.Services, error) {
 		View: view, Objects: s.Objects, Tiers: s.Tiers, DayLength: config.DayLength, Now: config.Now, Logger: logger, Registerer: registry,
 	})
 	s.leaderTasks = append(s.leaderTasks, scanner.RunSet)
+	walker := migration.New(migration.Config{
+		Transport: transport, View: view, Catalog: s.Catalog, Extents: s.Extents, Throttle: s.Throttle, Logger: logger, Registerer: registry,
+	})
+	s.leaderTasks = append(s.leaderTasks, walker.RunSet)
 	n.services.Store(s)
 	for _, local := range n.drives {
 		n.workers.Go(local.superviseDrive)
@@ -82,6 +90,7 @@ func runTasks[T any](ctx context.Context, tasks []func(context.Context, T), argu
 
 // closeAll runs after every drive has been detached.
 func (s *Services) closeAll() error {
+	s.Throttle.Close()
 	s.Packer.Close()
 	s.Extents.Close()
 	s.ExtentServer.Close()

@@ -109,9 +109,7 @@ func (c *Cluster) killAndCheckLogs() {
 
 // RunCLI runs an operator command against the running nodes.
 func (c *Cluster) RunCLI(arguments ...string) Result {
-	return RunCLI(c.t, []string{
-		"POOLSTORE_ENDPOINT=" + strings.Join(c.GetURLs(), ","), "POOLSTORE_ACCESS_KEY=" + c.AccessKey, "POOLSTORE_SECRET_KEY=" + c.SecretKey,
-	}, arguments...)
+	return RunCLI(c.t, c.GetCLIEnvironment(), arguments...)
 }
 
 // MustRunCLI requires a command to succeed and returns its standard output.
