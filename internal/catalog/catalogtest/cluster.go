@@ -173,9 +173,8 @@ func (c *Cluster) HandOff(slots clustermap.SlotRange, owner clustermap.SetID) {
 			next.Assignments = append(next.Assignments, assignment)
 		}
 	}
-	for _, assignment := range next.Assignments {
-		if assignment.Epoch == next.Epoch {
-			sealer := previous.GetAssignment(assignment.Slots.First).Owner
+	for sealer, lost := range previous.ListLostSlots(&next) {
+		for _, assignment := range lost {
 			handoffs, err := c.Gateway.Client.Seal(c.test.Context(), sealer, next.Epoch, []clustermap.SlotRange{assignment.Slots})
 			require.NoError(c.test, err)
 			require.NoError(c.test, c.Gateway.Client.Acquire(c.test.Context(), owner, next.Epoch, handoffs))

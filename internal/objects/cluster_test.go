@@ -1,0 +1,97 @@
+package objects_test
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"math/rand/v2"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/catalog/catalogtest"
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/lifecycle"
+	"github.com/poolstore/poolstore/internal/objects"
+	"github.com/poolstore/poolstore/internal/record"
+	"github.com/poolstore/poolstore/internal/tier"
+	"github.com/poolstore/poolstore/internal/tier/tiertest"
+)
+
+const (
+	bucketID = 1
+	setCount = 3
+	tierName = "COLD"
+)
+
+// testCluster is an in-memory cluster with one versioned bucket and one tier. Its
+// embedded Service runs on a node without a drive.
+type testCluster struct {
+	*catalogtest.Cluster
+	*objects.Service
+	t      testing.TB
+	bucket clustermap.Bucket
+	remote *tiertest.Store
+}
+
+func newTestCluster(t testing.TB) *testCluster {
+	c := &testCluster{Cluster: catalogtest.NewCluster(t, setCount), t: t, remote: tiertest.NewStore()}
+	c.bucket = clustermap.Bucket{ID: bucketID, Name: "archive", Versioning: clustermap.VersioningEnabled}
+	c.UpdateSettings(func(settings *clustermap.Settings) { settings.Tiers[tierName] = tiertest.NewConfig(tierName) })
+	c.PutBucket(c.bucket)
+	tiers, services := tier.NewRegistry(c.View, c.remote), map[clustermap.NodeID]*objects.Service{}
+	for id, node := range c.Nodes {
+		services[id] = objects.New(objects.Config{
+			Transport: node.Transport, View: c.View, Catalog: node.Client, Extents: node.Extents, Packer: node.Packer, Tiers: tiers,
+		})
+	}
+	c.Service = services[c.Gateway.ID]
+	ctx, cancel := context.WithCancel(t.Context())
+	var workers sync.WaitGroup
+	t.Cleanup(func() { cancel(); workers.Wait() })
+	for _, set := range c.View.GetMap().Sets {
+		leader := c.WaitForLeader(set.ID)
+		workers.Go(func() {
+			lifecycle.New(lifecycle.Config{View: c.View, Objects: services[leader.ID], Tiers: tiers}).RunSet(ctx, leader.Set)
+		})
+	}
+	return c
+}
+
+func newTarget(key string) catalog.Target { return catalog.Target{Bucket: bucketID, Key: key} }
+
+func newPutRequest(key string, body []byte) *objects.PutRequest {
+	return &objects.PutRequest{
+		Target: newTarget(key), Size: int64(len(body)), Body: objects.NewBodyReader(bytes.NewReader(body), record.ChecksumCRC32),
+	}
+}
+
+func (c *testCluster) putObject(key string, body []byte) catalog.PutResult {
+	result, err := c.Put(c.t.Context(), newPutRequest(key, body))
+	require.NoError(c.t, err)
+	return result
+}
+
+func (c *testCluster) getVersion(key string, selector catalog.Selector) *catalog.Version {
+	version, err := c.GetVersion(c.t.Context(), &catalog.GetRequest{Target: newTarget(key), Version: selector, WithBody: true})
+	require.NoError(c.t, err)
+	return version
+}
+
+func (c *testCluster) readBody(version *catalog.Version, offset, length int64) []byte {
+	reader, err := c.OpenBody(c.t.Context(), version, offset, length)
+	require.NoError(c.t, err)
+	var body bytes.Buffer
+	_, err = io.Copy(&body, reader)
+	require.NoError(c.t, err)
+	require.NoError(c.t, reader.Close())
+	return body.Bytes()
+}
+
+func generateBody(seed, size int) []byte {
+	body := make([]byte, size)
+	_, _ = rand.NewChaCha8([32]byte{byte(seed), byte(seed >> 8)}).Read(body) // never fails
+	return body
+}
