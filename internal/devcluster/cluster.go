@@ -88,8 +88,8 @@ func newCluster(config Config) (c *Cluster, err error) {
 	return &Cluster{config: config, BasePort: config.BasePort}, err
 }
 
-// Up creates a cluster of poolCount pools, or starts the stopped nodes of the
-// cluster that config.Directory already holds. It returns when the nodes serve.
+// Up creates a cluster of poolCount pools that share the writes equally, or starts
+// the stopped nodes of the cluster in config.Directory. It returns when the nodes serve.
 func Up(ctx context.Context, config Config, poolCount int, shape PoolShape) (*Cluster, error) {
 	c, err := Load(config)
 	if err == nil {
@@ -107,12 +107,28 @@ func Up(ctx context.Context, config Config, poolCount int, shape PoolShape) (*Cl
 		return nil, err
 	}
 	c.AccessKey, c.SecretKey = admin.GenerateCredentials()
-	for range poolCount {
-		if _, err := c.AddPool(ctx, shape); err != nil {
-			return nil, errors.Join(err, c.Down())
-		}
+	if err := c.createPools(ctx, poolCount, shape); err != nil {
+		return nil, errors.Join(err, c.Down())
 	}
 	return c, nil
+}
+
+// createPools ends with a rebalance of the empty cluster, because an added pool owns no slots.
+func (c *Cluster) createPools(ctx context.Context, poolCount int, shape PoolShape) error {
+	for range poolCount {
+		if _, err := c.AddPool(ctx, shape); err != nil || poolCount == 1 {
+			return err
+		}
+	}
+	client, err := c.NewAdminClient()
+	if err != nil {
+		return err
+	}
+	operation, err := client.StartRebalance(ctx)
+	if err == nil {
+		_, err = client.WaitForRun(ctx, operation.RunID, nil)
+	}
+	return err
 }
 
 func (c *Cluster) restartNodes(ctx context.Context) error {

@@ -73,7 +73,7 @@ func (d *localDrive) runReplica(ctx context.Context, opened *drive.Drive, assign
 		ID: assigned.Set, Node: assigned.Node, FS: location.filesystem, Directory: location.directory,
 		MayBootstrap:       assigned.Founder && isFirst,
 		GetWitnessedCommit: func(ctx context.Context) (uint64, error) { return agent.GetWitnessedCommit(ctx, assigned.Set) },
-		Lead:               func(ctx context.Context, set *catalog.Set) { runTasks(ctx, services.leaderTasks, set) },
+		Lead:               services.leadSet,
 	})
 	if err != nil {
 		return err

@@ -174,7 +174,6 @@ func (d *localDrive) serveSet(opened *drive.Drive, assigned clustermap.Drive) {
 	ctx, cancel := context.WithCancel(d.node.ctx)
 	defer cancel()
 	tasks.Go(func() { d.superviseReplica(ctx, opened, assigned) })
-	tasks.Go(func() { runTasks(ctx, services.memberTasks, assigned.Set) })
 	for ctx.Err() == nil {
 		changed := d.node.agent.Changed()
 		if current := d.getAssignment(); current == nil || current.ID != assigned.ID {

@@ -13,6 +13,7 @@ import (
 	"github.com/poolstore/poolstore/internal/lifecycle"
 	"github.com/poolstore/poolstore/internal/migration"
 	"github.com/poolstore/poolstore/internal/objects"
+	"github.com/poolstore/poolstore/internal/repair"
 	"github.com/poolstore/poolstore/internal/replica"
 	"github.com/poolstore/poolstore/internal/s3api"
 	"github.com/poolstore/poolstore/internal/throttle"
@@ -29,13 +30,12 @@ type Services struct {
 	Packer        *extent.Packer
 	Tiers         *tier.Registry
 	Objects       *objects.Service
+	Repair        *repair.Service
 	Throttle      *throttle.Service
 
 	s3 http.Handler
 	// leaderTasks run for as long as the local replica leads a set.
 	leaderTasks []func(context.Context, *catalog.Set)
-	// memberTasks run for as long as a local drive is attached to a set.
-	memberTasks []func(context.Context, clustermap.SetID)
 }
 
 // startServices runs once, when the node has an identity and a map.
@@ -58,16 +58,19 @@ func (n *Node) startServices(id clustermap.NodeID) (control.Services, error) {
 	})
 	s.Throttle = throttle.New(throttle.Config{Transport: transport, View: view, Registerer: registry})
 	s.s3 = s3api.NewHandler(s3api.Config{
-		Cluster: view, Objects: s.Objects, Region: config.Region, Domains: config.Domains, Now: config.Now, Logger: logger, Registerer: registry,
+		Cluster: view, Objects: s.Objects, Region: config.Region, Domains: config.Domains,
+		ObserveLatency: s.Throttle.ObserveLatency, Now: config.Now, Logger: logger, Registerer: registry,
 	})
 	scanner := lifecycle.New(lifecycle.Config{
 		View: view, Objects: s.Objects, Tiers: s.Tiers, DayLength: config.DayLength, Now: config.Now, Logger: logger, Registerer: registry,
 	})
-	s.leaderTasks = append(s.leaderTasks, scanner.RunSet)
+	s.Repair = repair.NewService(repair.Config{
+		Transport: transport, View: view, Catalog: s.Catalog, Extents: s.Extents, Now: config.Now, Logger: logger, Registerer: registry,
+	})
 	walker := migration.New(migration.Config{
 		Transport: transport, View: view, Catalog: s.Catalog, Extents: s.Extents, Throttle: s.Throttle, Logger: logger, Registerer: registry,
 	})
-	s.leaderTasks = append(s.leaderTasks, walker.RunSet)
+	s.leaderTasks = append(s.leaderTasks, walker.RunSet, s.Repair.RunSet, scanner.RunSet)
 	n.services.Store(s)
 	for _, local := range n.drives {
 		n.workers.Go(local.superviseDrive)
@@ -80,10 +83,10 @@ func (n *Node) getDataServices() admin.DataServices {
 	return admin.DataServices{}
 }
 
-func runTasks[T any](ctx context.Context, tasks []func(context.Context, T), argument T) {
+func (s *Services) leadSet(ctx context.Context, set *catalog.Set) {
 	var group sync.WaitGroup
-	for _, task := range tasks {
-		group.Go(func() { task(ctx, argument) })
+	for _, task := range s.leaderTasks {
+		group.Go(func() { task(ctx, set) })
 	}
 	group.Wait()
 }
