@@ -10,6 +10,9 @@ import (
 	"github.com/poolstore/poolstore/internal/auth"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/control"
+	"github.com/poolstore/poolstore/internal/objects"
+	"github.com/poolstore/poolstore/internal/record"
+	"github.com/poolstore/poolstore/internal/wait"
 )
 
 const runPollInterval = 200 * time.Millisecond
@@ -130,7 +133,7 @@ func (c *Client) FollowRun(ctx context.Context, query control.RunQuery, onPoll f
 		if err == nil && !status.State.IsActive() {
 			return status, CheckRunCompleted(status)
 		}
-		if !sleepFor(ctx, runPollInterval) {
+		if wait.Sleep(ctx, runPollInterval) != nil {
 			return last, fmt.Errorf("stopped waiting for the run, which continues: %w", ctx.Err())
 		}
 	}
@@ -171,4 +174,36 @@ func (c *Client) CheckNodes(ctx context.Context, nodes []string) (NodeCheck, err
 func (c *Client) ForceRecovery(ctx context.Context, set clustermap.SetID) error {
 	_, err := callRoute[recoverRequest](ctx, c, c.signer, routeRecover, recoverRequest{Set: set})
 	return err
+}
+
+// ListFailures returns one page of the versions that the current or last run could not move.
+func (c *Client) ListFailures(ctx context.Context, cursor FailureCursor) (FailurePage, error) {
+	return queryRoute[FailurePage](ctx, c, routeFailures, cursor)
+}
+
+// ListScrubStatuses returns the scrub and repair status of every set.
+func (c *Client) ListScrubStatuses(ctx context.Context) ([]ScrubStatus, error) {
+	return queryRoute[[]ScrubStatus](ctx, c, routeScrub, struct{}{})
+}
+
+// InspectObject returns every version of a key, newest first, with the extents that hold them.
+func (c *Client) InspectObject(ctx context.Context, bucket, key string) (objects.Inspection, error) {
+	type extentName struct {
+		set clustermap.SetID
+		id  record.ExtentID
+	}
+	versions, extents, isListed := []objects.VersionReport{}, []objects.ExtentReport{}, map[extentName]bool{}
+	for query := (inspectQuery{Bucket: bucket, Key: key}); ; {
+		page, err := queryRoute[objects.Inspection](ctx, c, routeInspect, query)
+		versions = append(versions, page.Versions...)
+		for _, extent := range page.Extents {
+			if name := (extentName{extent.Set, extent.ID}); !isListed[name] {
+				extents, isListed[name] = append(extents, extent), true
+			}
+		}
+		if query.After = page.Next; err != nil || page.Next == (record.Sequence{}) {
+			page.Versions, page.Extents = versions, extents
+			return page, err
+		}
+	}
 }

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/poolstore/poolstore/internal/auth"
+	"github.com/poolstore/poolstore/internal/wait"
 )
 
 const (
@@ -95,7 +96,7 @@ func callRoute[Reply any](ctx context.Context, c *Client, signer *auth.Signer, r
 			deadline = time.Now().Add(failoverTimeout)
 		}
 		mayBeExecuted = mayBeExecuted || failure.Code == CodeOutcomeUnknown
-		if isExhausted && !mayBeExecuted || time.Now().After(deadline) || isExhausted && !sleepFor(ctx, retryInterval) {
+		if isExhausted && !mayBeExecuted || time.Now().After(deadline) || isExhausted && wait.Sleep(ctx, retryInterval) != nil {
 			if mayBeExecuted {
 				failure.Code = CodeOutcomeUnknown
 			}
@@ -111,15 +112,6 @@ func queryRoute[Reply any](ctx context.Context, c *Client, route string, request
 		failure.Code = CodeUnavailable
 	}
 	return reply, err
-}
-
-func sleepFor(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-		return true
-	case <-ctx.Done():
-		return false
-	}
 }
 
 // findEndpoint returns the first endpoint that answers. A command is never sent to
@@ -172,7 +164,7 @@ func (c *Client) sendRequest(ctx context.Context, signer *auth.Signer, endpoint,
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go func() {
-		for sleepFor(ctx, time.Second) {
+		for wait.Sleep(ctx, time.Second) == nil {
 			if c.pingEndpoint(ctx, endpoint) != nil {
 				cancel()
 			}

@@ -34,10 +34,15 @@ func (h *Handler) initCluster(ctx context.Context, _ string, request control.Req
 
 func (h *Handler) executeCommand(ctx context.Context, actor string, request control.Request) (control.Operation, error) {
 	request.Actor = actor
-	if request.Kind == control.KindTierAdd {
-		if err := checkTier(ctx, request.Tier); err != nil {
-			return control.Operation{}, err
-		}
+	var err error
+	switch request.Kind {
+	case control.KindTierAdd:
+		err = checkTier(ctx, request.Tier)
+	case control.KindScrubStart:
+		err = h.startScrub(ctx)
+	}
+	if err != nil {
+		return control.Operation{}, err
 	}
 	return h.config.Agent.Execute(ctx, request)
 }

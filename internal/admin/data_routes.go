@@ -1,4 +1,175 @@
 package admin
 
-// DataServices are the parts of the data path that admin routes read.
-type DataServices struct{}
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/objects"
+	"github.com/poolstore/poolstore/internal/record"
+	"github.com/poolstore/poolstore/internal/repair"
+)
+
+const (
+	failurePageSize    = 1000
+	setCallTimeout     = 10 * time.Second
+	maxConcurrentCalls = 32
+)
+
+// DataServices are the parts of the data path that admin routes use.
+type DataServices struct {
+	Catalog *catalog.Client
+	Objects *objects.Service
+	Repair  *repair.Service
+}
+
+// Failure names a version that the last run left on its source.
+type Failure struct {
+	Bucket     string           `json:"bucket"`
+	Key        string           `json:"key"`
+	VersionID  string           `json:"version_id"`
+	Cause      string           `json:"cause"`
+	SourcePool string           `json:"source_pool"`
+	SourceSet  clustermap.SetID `json:"source_set"`
+	TargetSet  clustermap.SetID `json:"target_set"`
+}
+
+// FailureCursor is a position in the failure list. The zero value is its start.
+type FailureCursor struct {
+	Set      clustermap.SetID `json:"set"`
+	Position string           `json:"position"`
+}
+
+// FailurePage is one page of the failure list. Next is nil on the last.
+type FailurePage struct {
+	Failures []Failure      `json:"failures"`
+	Next     *FailureCursor `json:"next"`
+}
+
+// ListFailures returns one page of the versions that the current or last run could not move.
+func (h *Handler) ListFailures(ctx context.Context, cursor FailureCursor) (FailurePage, error) {
+	m, page := h.config.Agent.GetMap(), FailurePage{Failures: []Failure{}}
+	bucketNames := map[clustermap.BucketID]string{}
+	for name, bucket := range h.config.Agent.GetSettings().Buckets {
+		bucketNames[bucket.ID] = name
+	}
+	for _, set := range slices.DeleteFunc(m.ListLiveSets(), func(set clustermap.SetID) bool { return set < cursor.Set }) {
+		if set > cursor.Set {
+			cursor = FailureCursor{Set: set}
+		}
+		if len(page.Failures) >= failurePageSize {
+			page.Next = &cursor
+			break
+		}
+		callCtx, cancel := context.WithTimeout(ctx, setCallTimeout)
+		failures, position, err := h.config.GetDataServices().Catalog.ListWalkFailures(callCtx, set, cursor.Position, failurePageSize-len(page.Failures))
+		cancel()
+		if err != nil {
+			return page, fmt.Errorf("cannot read the failures of set %d: %w", set, err)
+		}
+		for _, failure := range failures {
+			page.Failures = append(page.Failures, Failure{Bucket: cmp.Or(bucketNames[failure.Bucket], "(deleted)"), Key: failure.Key, VersionID: failure.VersionID,
+				Cause: failure.Cause, SourcePool: m.GetSetPool(set).Name, SourceSet: set, TargetSet: failure.Target})
+		}
+		if position != "" {
+			page.Next = &FailureCursor{Set: set, Position: position}
+			break
+		}
+	}
+	return page, nil
+}
+
+// ScrubStatus describes the running or last scrub of one set, and its repairs.
+type ScrubStatus struct {
+	Set  clustermap.SetID `json:"set"`
+	Pool string           `json:"pool"`
+	// State is never, running, completed, or unknown if the set did not answer.
+	State          string    `json:"state"`
+	StartTime      time.Time `json:"start_time,omitzero"`
+	EndTime        time.Time `json:"end_time,omitzero"`
+	CheckedBytes   int64     `json:"checked_bytes"`
+	TotalBytes     int64     `json:"total_bytes"`
+	CorruptShards  int       `json:"corrupt_shards"`
+	RepairedShards int       `json:"repaired_shards"`
+	SkippedShards  int       `json:"skipped_shards"` // on drives that did not answer
+	// Rebuilding is set while a new or restarted drive is checked, or extents wait for repair.
+	Rebuilding           bool  `json:"rebuilding"`
+	PendingExtents       int   `json:"pending_extents"`
+	RepairedBytes        int64 `json:"repaired_bytes"`
+	UnrecoverableExtents int   `json:"unrecoverable_extents"`
+	OfflineDrives        int   `json:"offline_drives"`
+}
+
+// callEverySet calls function for each of sets, with its index, and returns the first error.
+func callEverySet(ctx context.Context, sets []clustermap.SetID, function func(context.Context, int, clustermap.SetID) error) error {
+	var group errgroup.Group
+	group.SetLimit(maxConcurrentCalls)
+	for index, set := range sets {
+		group.Go(func() error {
+			ctx, cancel := context.WithTimeout(ctx, setCallTimeout)
+			defer cancel()
+			return function(ctx, index, set)
+		})
+	}
+	return group.Wait()
+}
+
+func (h *Handler) startScrub(ctx context.Context) error {
+	return callEverySet(ctx, h.config.Agent.GetMap().ListLiveSets(), func(ctx context.Context, _ int, set clustermap.SetID) error {
+		if err := h.config.GetDataServices().Repair.StartScrub(ctx, set); err != nil {
+			return fmt.Errorf("set %d did not start its scrub: %w; the sets that answered are scrubbing, and running the command again starts the rest", set, err)
+		}
+		return nil
+	})
+}
+
+func (h *Handler) listScrubStatuses(ctx context.Context, _ struct{}) ([]ScrubStatus, error) {
+	m := h.config.Agent.GetMap()
+	sets := m.ListLiveSets()
+	statuses := make([]ScrubStatus, len(sets))
+	return statuses, callEverySet(ctx, sets, func(ctx context.Context, index int, set clustermap.SetID) error {
+		status := ScrubStatus{State: "unknown"}
+		if reported, err := h.config.GetDataServices().Repair.GetStatus(ctx, set); err == nil {
+			status = convertScrubStatus(reported)
+		}
+		status.Set, status.Pool = set, m.GetSetPool(set).Name
+		statuses[index] = status
+		return nil
+	})
+}
+
+func convertScrubStatus(reported repair.Status) ScrubStatus {
+	scrub := reported.Scrub
+	status := ScrubStatus{State: "completed", StartTime: scrub.StartTime, EndTime: scrub.EndTime, CheckedBytes: scrub.CheckedBytes, TotalBytes: scrub.TotalBytes,
+		CorruptShards: scrub.CorruptShards, RepairedShards: scrub.RepairedShards, SkippedShards: scrub.SkippedShards,
+		Rebuilding: reported.IsChecking || reported.PendingExtents > 0, PendingExtents: reported.PendingExtents, RepairedBytes: reported.RepairedBytes,
+		UnrecoverableExtents: len(reported.UnrecoverableExtents), OfflineDrives: len(reported.OfflineMembers)}
+	if scrub.IsRunning {
+		status.State = "running"
+	} else if scrub.StartTime.IsZero() {
+		status.State = "never"
+	}
+	return status
+}
+
+type inspectQuery struct {
+	Bucket string          `json:"bucket"`
+	Key    string          `json:"key"`
+	After  record.Sequence `json:"after"`
+}
+
+func (h *Handler) inspectObject(ctx context.Context, query inspectQuery) (*objects.Inspection, error) {
+	bucket := h.config.Agent.GetSettings().Buckets[query.Bucket]
+	if bucket == nil {
+		return nil, fmt.Errorf("bucket %q does not exist", query.Bucket)
+	}
+	ctx, cancel := context.WithTimeout(ctx, time.Minute)
+	defer cancel()
+	return h.config.GetDataServices().Objects.Inspect(ctx, catalog.Target{Bucket: bucket.ID, Key: query.Key}, query.After)
+}

@@ -64,6 +64,9 @@ func NewHandler(config Config) *Handler {
 		routeKeys:       newQueryRoute(h.listKeys),
 		routeTiers:      newQueryRoute(h.listTiers),
 		routeCheckNodes: newQueryRoute(h.checkNodes),
+		routeFailures:   newQueryRoute(h.ListFailures),
+		routeScrub:      newQueryRoute(h.listScrubStatuses),
+		routeInspect:    newQueryRoute(h.inspectObject),
 	}
 	return h
 }

@@ -31,6 +31,7 @@ func newOperatorCommands() []*cobra.Command {
 		newTierCommand(),
 		newScrubCommand(),
 		newLifecycleCommand(),
+		newObjectCommand(),
 		newOperationCommand(),
 	}
 }
@@ -45,7 +46,7 @@ func newParentCommand(name, summary string, subcommands ...*cobra.Command) *cobr
 type operatorUsageError struct{ error }
 
 // ExitCode returns the exit status of usage errors.
-func (operatorUsageError) ExitCode() int { return 2 }
+func (operatorUsageError) ExitCode() int { return exitStatusUsage }
 
 // operatorSession is the state of one operator command.
 type operatorSession struct {

@@ -1,14 +1,133 @@
 package cli
 
 import (
+	"fmt"
+	"strings"
+
+	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
+	"github.com/poolstore/poolstore/internal/admin"
 	"github.com/poolstore/poolstore/internal/control"
+	"github.com/poolstore/poolstore/internal/objects"
 )
 
 func newScrubCommand() *cobra.Command {
 	return newParentCommand("scrub", "Verify every stored byte and repair what is damaged",
 		newOperatorCommand("start", "Start a scrub of every set now", func(s *operatorSession) error {
 			return s.executeCommand(control.Request{Kind: control.KindScrubStart}, "Started a scrub of every set. Next: `poolstore scrub status`.")
-		}))
+		}),
+		newOperatorCommand("status", "Show each set's scrub and repairs", showScrubStatus))
+}
+
+func showScrubStatus(s *operatorSession) error {
+	statuses, err := s.client.ListScrubStatuses(s.ctx)
+	if err != nil {
+		return err
+	}
+	return s.printResult(statuses, func() {
+		const header = "SET\tPOOL\tSCRUB\tSTARTED\tCHECKED\tBAD SHARDS\tREPAIRED\tSKIPPED\tREDUNDANCY"
+		printTable(s.printer, header, statuses, func(status admin.ScrubStatus) []any {
+			started := ""
+			if !status.StartTime.IsZero() {
+				started = formatTime(status.StartTime)
+			}
+			return []any{status.Set, status.Pool, status.State, started, formatBytes(status.CheckedBytes) + " of " + formatBytes(status.TotalBytes),
+				status.CorruptShards, status.RepairedShards, status.SkippedShards, describeRedundancy(status)}
+		})
+	})
+}
+
+func describeRedundancy(status admin.ScrubStatus) string {
+	switch {
+	case status.State == "unknown":
+		return "the set does not answer"
+	case status.UnrecoverableExtents > 0:
+		return fmt.Sprintf("%d extents are unrecoverable", status.UnrecoverableExtents)
+	case status.OfflineDrives > 0:
+		return fmt.Sprintf("%d drives offline", status.OfflineDrives)
+	case status.Rebuilding:
+		return fmt.Sprintf("rebuilding: %d extents queued, %s written", status.PendingExtents, formatBytes(status.RepairedBytes))
+	}
+	return "full"
+}
+
+func listFailures(s *operatorSession) error {
+	failures := []admin.Failure{}
+	for cursor := new(admin.FailureCursor); cursor != nil; {
+		page, err := s.client.ListFailures(s.ctx, *cursor)
+		if err != nil {
+			return err
+		}
+		failures, cursor = append(failures, page.Failures...), page.Next
+	}
+	return s.printResult(failures, func() {
+		if len(failures) == 0 {
+			s.printLine("No version has failed in the current or last run.")
+			return
+		}
+		printTable(s.printer, "BUCKET\tKEY\tVERSION ID\tSTAYS ON\tCAUSE", failures, func(failure admin.Failure) []any {
+			return []any{failure.Bucket, failure.Key, failure.VersionID, fmt.Sprintf("%s set %d", failure.SourcePool, failure.SourceSet), failure.Cause}
+		})
+		s.printLine("\nThese versions stay on their source. Examine one with `poolstore object inspect BUCKET/KEY`;\nstarting the run again retries them.")
+	})
+}
+
+func newObjectCommand() *cobra.Command {
+	return newParentCommand("object", "Examine stored objects",
+		newOperatorCommand("inspect BUCKET/KEY", "Show every version of a key, where it lives, and the health of its shards", inspectObject))
+}
+
+func inspectObject(s *operatorSession) error {
+	bucket, key, _ := strings.Cut(strings.TrimPrefix(s.arguments[0], "s3://"), "/") // white space belongs to the key
+	if bucket == "" || key == "" {
+		return operatorUsageError{fmt.Errorf("%q is not of the form BUCKET/KEY", s.arguments[0])}
+	}
+	inspection, err := s.client.InspectObject(s.ctx, bucket, key)
+	if err != nil {
+		return err
+	}
+	if len(inspection.Versions) == 0 {
+		return fmt.Errorf("key %q has no version in bucket %s", key, bucket)
+	}
+	return s.printResult(inspection, func() {
+		s.printLine("%s/%s is in slot %d, owned by set %d of %s.\n", bucket, quoteIfUnprintable(key), inspection.Slot, inspection.OwnerSet, inspection.OwnerPool)
+		printTable(s.printer, "VERSION ID\tMODIFIED\tSIZE\tETAG\tLOCATION", inspection.Versions, func(version objects.VersionReport) []any {
+			return []any{version.VersionID, formatTime(version.ModTime), humanize.Comma(version.Size), version.ETag, describeLocation(version)}
+		})
+		if len(inspection.Extents) > 0 {
+			s.printLine("")
+			printTable(s.printer, "SET\tEXTENT\tCODE\tSHARDS", inspection.Extents, func(extent objects.ExtentReport) []any {
+				return []any{extent.Set, extent.ID, fmt.Sprintf("%d+%d", extent.DataShards, extent.ParityShards), describeShards(extent.Shards)}
+			})
+		}
+	})
+}
+
+func describeLocation(version objects.VersionReport) string {
+	if version.IsMarker {
+		return "(delete marker)"
+	}
+	var locations []string
+	if len(version.Ranges) > 0 {
+		location := fmt.Sprintf("%s set %d extent %d", version.Pool, version.Set, version.Ranges[0].Extent)
+		if len(version.Ranges) > 1 {
+			location += fmt.Sprintf(" and %d more ranges", len(version.Ranges)-1)
+		}
+		locations = append(locations, location)
+	}
+	if version.Tier != "" {
+		locations = append(locations, fmt.Sprintf("tier %s as %s", version.Tier, version.RemoteObject))
+	}
+	return strings.Join(locations, "; ")
+}
+
+func describeShards(shards []objects.ShardReport) string {
+	var problems []string
+	for _, shard := range shards {
+		if shard.State != "ok" {
+			problems = append(problems, fmt.Sprintf("; %s on %s (drive %d)", shard.State, shard.Node, shard.Drive))
+		}
+	}
+	return fmt.Sprintf("%d of %d ok%s", len(shards)-len(problems), len(shards), strings.Join(problems, ""))
 }

@@ -14,6 +14,7 @@ import (
 func newMigrationCommand() *cobra.Command {
 	return newParentCommand("migration", "Control the speed of runs and examine their results",
 		newOperatorCommand("throttle auto|max|RATE", "Set the speed of runs: by client latency, unlimited, or a rate such as 50MiB/s", setThrottle),
+		newOperatorCommand("failures", "Name each version that the current or last run could not move, with the cause", listFailures),
 		newOperatorCommand("report [RUN|POOL]", "Show the account of a run (default: the last)", showRunReport),
 		newOperatorCommand("history", "Show which key ran which command, and when", func(s *operatorSession) error {
 			operations, err := s.client.ListOperations(s.ctx, "")

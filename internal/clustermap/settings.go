@@ -10,9 +10,8 @@ type Settings struct {
 	Keys     map[string]*AccessKey // by access key ID
 	Tiers    map[string]*Tier      // by name, which is also the S3 storage class
 	Throttle Throttle
-	// An operator starts a scan or a scrub by incrementing its generation.
+	// An operator starts a lifecycle scan by incrementing its generation.
 	LifecycleScanGeneration uint64
-	ScrubGeneration         uint64
 }
 
 // Versioning is the versioning state of a bucket.

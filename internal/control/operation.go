@@ -33,7 +33,6 @@ const (
 	KindTierAdd       OperationKind = "tier add"
 	KindTierRemove    OperationKind = "tier remove"
 	KindThrottle      OperationKind = "migration throttle"
-	KindScrubStart    OperationKind = "scrub start"
 	KindLifecycleScan OperationKind = "lifecycle scan"
 	kindBucketCreate  OperationKind = "bucket create"
 	kindBucketUpdate  OperationKind = "bucket update"
@@ -48,8 +47,11 @@ const (
 	kindAddressChange  OperationKind = "node address change"
 )
 
-// kindForcedRecovery only adds an entry to the history.
-const kindForcedRecovery OperationKind = "cluster recover"
+// The commands that are executed elsewhere, and only added to the history here.
+const (
+	KindScrubStart     OperationKind = "scrub start"
+	kindForcedRecovery OperationKind = "cluster recover"
+)
 
 func (k OperationKind) isBucketChange() bool { return strings.HasPrefix(string(k), "bucket ") }
 

@@ -107,8 +107,6 @@ func (c *coordinator) modifySettings(ctx context.Context, settings *clustermap.S
 			return fmt.Errorf("throttle rate %d must be positive", request.Throttle.BytesPerSecond)
 		}
 		operation.Subject, settings.Throttle = request.Throttle.String(), request.Throttle
-	case KindScrubStart:
-		settings.ScrubGeneration++
 	case KindLifecycleScan:
 		settings.LifecycleScanGeneration++
 	default:
