@@ -162,6 +162,7 @@ type testCluster struct {
 }
 
 func runCluster(t *testing.T, dataShards, parityShards int, scenario func(*testing.T, *testCluster)) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		memberCount := dataShards + parityShards
 		c := &testCluster{

@@ -17,12 +17,12 @@ const (
 	// A paused node is given up after about stragglerInterval + probeTimeout.
 	stragglerInterval = 100 * time.Millisecond
 	probeTimeout      = 600 * time.Millisecond
-	probeInterval     = 200 * time.Millisecond
+	probeInterval     = 100 * time.Millisecond
 	// A new extent waits up to staleProbeTimeout for a member last seen down more than staleProbeAge ago.
 	staleProbeAge     = 2 * time.Second
 	staleProbeTimeout = 100 * time.Millisecond
 	// A drive is slow if one write takes minStallTime and stallFactor times as long as the other drives needed.
-	minStallTime = 700 * time.Millisecond
+	minStallTime = 600 * time.Millisecond
 	stallFactor  = 4
 	// slowPenalty is how long a slow drive gets no new extents.
 	slowPenalty = 10 * time.Second
