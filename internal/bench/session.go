@@ -22,6 +22,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"net"
 	"os"
 	"path/filepath"
 	"sync"
@@ -53,6 +54,8 @@ type Config struct {
 	TierName string
 	// AllowSkippedMarkers accepts a store that adds no delete marker to an absent key.
 	AllowSkippedMarkers bool
+	// Dial, if not nil, replaces TCP and TLS, for a simulated network.
+	Dial func(network, address string) (net.Conn, error) `json:"-"`
 }
 
 // manifest is the part of a session's state that outlives its process.
@@ -161,6 +164,7 @@ func (s *Session) SetEndpoints(addresses []string) error {
 		if endpoints[index], err = s3client.ParseEndpoint(address); err != nil {
 			return err
 		}
+		endpoints[index].Dial = s.config.Dial
 	}
 	s.endpoints.Store(&endpoints)
 	for s.hasWorkerOnOldEndpoints() {

@@ -35,6 +35,7 @@ type Config struct {
 	Region        string
 	Domains       []string
 	DayLength     time.Duration        // if not zero, replaces the day of lifecycle rules and restores, for tests
+	TierTransport http.RoundTripper    // may be nil
 	Now           func() time.Time     // may be nil
 	Logger        *slog.Logger         // may be nil
 	Registry      *prometheus.Registry // may be nil

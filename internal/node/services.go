@@ -52,7 +52,7 @@ func (n *Node) startServices(id clustermap.NodeID) (control.Services, error) {
 		Transport: transport, Host: s.Replicas, View: view, Client: s.Catalog, Packer: s.Packer, Bodies: s.Extents,
 		IsSlotUndecided: view.IsSlotUndecided, CacheBytes: config.CacheBytes, Now: config.Now, Logger: logger, Registerer: registry,
 	})
-	s.Tiers = tier.NewRegistry(view, nil)
+	s.Tiers = tier.NewRegistry(view, config.TierTransport)
 	s.Objects = objects.New(objects.Config{
 		Transport: transport, View: view, Catalog: s.Catalog, Extents: s.Extents, Packer: s.Packer, Tiers: s.Tiers, DayLength: config.DayLength, Now: config.Now,
 	})

@@ -42,6 +42,8 @@ type Credentials struct {
 type Endpoint struct {
 	Address string // host:port
 	TLS     bool
+	// Dial, if not nil, replaces TCP and TLS.
+	Dial func(network, address string) (net.Conn, error)
 }
 
 // ParseEndpoint accepts "host:port", "http://host[:port]" and "https://host[:port]".
@@ -131,7 +133,9 @@ func (c *Conn) prepareSocket(now time.Time) error {
 	c.Close()
 	dialer := &net.Dialer{Timeout: dialTimeout}
 	dial := dialer.Dial
-	if c.endpoint.TLS {
+	if c.endpoint.Dial != nil {
+		dial = c.endpoint.Dial
+	} else if c.endpoint.TLS {
 		dial = (&tls.Dialer{NetDialer: dialer}).Dial
 	}
 	socket, err := dial("tcp", c.endpoint.Address)
