@@ -24,8 +24,9 @@ type applyContext struct {
 	gaps      *gapCache
 
 	// Buffers that are reused between commands.
-	key    keyContext
-	ranges record.Location
+	key             keyContext
+	carriedPrefetch prefetch
+	ranges          record.Location
 }
 
 // commandResult is what a proposer receives.
@@ -35,7 +36,13 @@ type commandResult struct {
 }
 
 func newApplyContext(s *store, loaded progress, cancelled map[uint64]uint64) applyContext {
-	return applyContext{reader: reader{store: s}, progress: loaded, changes: newCounterChanges(), cancelled: cancelled, gaps: &gapCache{}}
+	return applyContext{
+		reader:    reader{store: s, writes: &writeTracker{anyKey: loaded.position}},
+		progress:  loaded,
+		changes:   newCounterChanges(),
+		cancelled: cancelled,
+		gaps:      &gapCache{},
+	}
 }
 
 func encodeCommandHeader(op opcode, payloadBytes int) []byte {
@@ -112,10 +119,18 @@ func (a *applyContext) updateState(update func(*setState)) {
 }
 
 // set, setJSON, delete and deleteRange write keys without any accounting.
-func (a *applyContext) set(key, value []byte) { a.check(a.batch.Set(key, value, nil)) }
-func (a *applyContext) delete(key []byte)     { a.check(a.batch.Delete(key, nil)) }
+func (a *applyContext) set(key, value []byte) {
+	a.writes.recordWrite(key, a.position)
+	a.check(a.batch.Set(key, value, nil))
+}
+
+func (a *applyContext) delete(key []byte) {
+	a.writes.recordWrite(key, a.position)
+	a.check(a.batch.Delete(key, nil))
+}
 
 func (a *applyContext) deleteRange(lower, upper []byte) {
+	a.writes.anyKey = a.position
 	a.check(a.batch.DeleteRange(lower, upper, nil))
 }
 

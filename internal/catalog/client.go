@@ -19,6 +19,7 @@ import (
 	"github.com/poolstore/poolstore/internal/record"
 	"github.com/poolstore/poolstore/internal/replica"
 	"github.com/poolstore/poolstore/internal/rpc"
+	"github.com/poolstore/poolstore/internal/wait"
 )
 
 const (
@@ -103,7 +104,7 @@ func (c *Client) waitForRetry(ctx context.Context, b *backoff, set clustermap.Se
 		return fmt.Errorf("%w: set %d: %v", ErrUnavailable, set, cause)
 	}
 	b.delay = min(max(2*b.delay, minRetryDelay), maxRetryDelay)
-	if err := sleep(ctx, b.delay); err != nil {
+	if err := wait.Sleep(ctx, b.delay); err != nil {
 		return fmt.Errorf("%w: set %d: %v: %w", ErrUnavailable, set, cause, err)
 	}
 	return nil

@@ -170,6 +170,8 @@ func (a *applyContext) applyKeyWrite(op operation, r *codec.Reader) ([]byte, err
 	if err := a.checkRequest(header.id); err != nil {
 		return nil, err
 	}
+	a.carriedPrefetch, a.prefetch = carried.prefetch, &a.carriedPrefetch
+	defer func() { a.prefetch = nil }()
 	k := &a.key
 	*k = keyContext{Target: header.Target, slot: header.slot, now: a.advanceTime(now), location: location, writes: k.writes[:0]}
 	if err := k.bind(&a.reader, &header, op, a.position, &carried); err != nil {

@@ -26,8 +26,8 @@ const (
 //	write: append the body -> [dry run <-> read sources] -> propose
 //	read:  [dry run <-> read sources] -> read barrier -> evaluate -> read the body
 //
-// A dry run only discovers which source records the operation needs. If the final
-// evaluation needs more, the request returns to reading sources.
+// A dry run discovers which source records the operation needs, and prefetches the
+// owner's. If the final evaluation needs more, the request returns to reading sources.
 type keyRequest struct {
 	set         *Set
 	op          opcode
@@ -109,23 +109,23 @@ func (q *keyRequest) handleAppended(location record.Location, err error) {
 }
 
 func (q *keyRequest) start() {
-	if q.isLikelyToNeedSources() {
+	if q.needsDryRun() {
 		go q.collectEvidence(nil)
 	} else {
 		q.decide()
 	}
 }
 
-func (q *keyRequest) isLikelyToNeedSources() bool {
+func (q *keyRequest) needsDryRun() bool {
 	state := q.set.store.state.Load()
 	slot := state.Slots.getState(q.header.slot)
 	switch {
-	case len(slot.Sources) == 0:
-		return false
 	case q.oldestEpoch == readsNoVersion:
 		return state.settings.Buckets[q.header.Bucket].Versioning != clustermap.VersioningEnabled
+	case getOperation(q.op).keyWrite != nil:
+		return true
 	}
-	return q.oldestEpoch < slot.Epoch
+	return len(slot.Sources) > 0 && q.oldestEpoch < slot.Epoch
 }
 
 // collectEvidence reads missing, if it is not nil, and then whatever dry runs ask for.
@@ -176,8 +176,11 @@ func (q *keyRequest) evaluate(isCurrent bool) (reply []byte, attachedBody Body, 
 	// Neither the gaps nor the position may be newer than the view.
 	k.gaps = store.readerGaps.get(k.getVersionPrefix())
 	position := store.position.Load()
-	q.evidence.gaps = k.gaps
+	q.evidence.gaps, q.evidence.prefetch = k.gaps, prefetch{position: position}
 	err = store.readView(func(view *reader) (err error) {
+		if operation.keyWrite != nil {
+			view.prefetch = &q.evidence.prefetch
+		}
 		if err = k.bind(view, &q.header, operation, position+1, &q.evidence); err == nil {
 			reply, err = run(k, q.header.payload)
 		}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/rpc"
+	"github.com/poolstore/poolstore/internal/wait"
 )
 
 const (
@@ -49,7 +50,7 @@ func (p *listPages) refill(ctx context.Context, query listQuery) error {
 		if !isMapReplaced && time.Now().After(deadline) {
 			return fmt.Errorf("%w: %w", ErrUnavailable, err)
 		}
-		if err := sleep(ctx, delay); err != nil {
+		if err := wait.Sleep(ctx, delay); err != nil {
 			return err
 		}
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/record"
+	"github.com/poolstore/poolstore/internal/wait"
 )
 
 // Tombstones are purged in small, spaced commands, so that client writes behind
@@ -25,7 +26,7 @@ func (s *Set) purgeTombstones(ctx context.Context, duration time.Duration) error
 			if hasMore, err = proposeJSON[bool](ctx, s, opPurgeTombstones, state.Slots); err != nil {
 				return err
 			}
-			if err := sleep(ctx, purgeInterval); err != nil {
+			if err := wait.Sleep(ctx, purgeInterval); err != nil {
 				return err
 			}
 		}

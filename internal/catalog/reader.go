@@ -22,6 +22,10 @@ type reader struct {
 	batch     *pebble.Batch    // set during Apply
 	base      *pebble.Iterator // set in a view
 	baseInUse bool
+
+	// prefetch, if set, collects the point reads of a view or answers those of Apply.
+	prefetch *prefetch
+	writes   *writeTracker // set during Apply
 }
 
 // openView returns a reader of the locally applied state, for use by one goroutine.
@@ -111,8 +115,21 @@ func (r *reader) closeIterator(iterator *pebble.Iterator) {
 	r.check(iterator.Close())
 }
 
-// get returns a copy of the value of key, or nil.
-func (r *reader) get(key []byte) (value []byte) {
+// get returns the value of key, or nil. The value stays valid and must not be modified.
+func (r *reader) get(key []byte) []byte {
+	if r.prefetch != nil && r.batch != nil {
+		if value, found := r.prefetch.findCurrentValue(key, r.writes); found {
+			return value
+		}
+	}
+	value := r.getFromDatabase(key)
+	if r.prefetch != nil && r.batch == nil {
+		r.prefetch.addRead(key, value)
+	}
+	return value
+}
+
+func (r *reader) getFromDatabase(key []byte) (value []byte) {
 	if r.batch != nil {
 		stored, closer, err := r.batch.Get(key)
 		if err == nil {

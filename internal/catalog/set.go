@@ -179,12 +179,3 @@ func (s *Set) runMaintenance(ctx context.Context) error {
 	}
 	return errors.Join(s.closeExpiredExtents(ctx), s.purgeTombstones(ctx, maintenanceInterval))
 }
-
-func sleep(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-time.After(duration):
-		return nil
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	}
-}

@@ -29,6 +29,9 @@ type evidence struct {
 	// nullSequence is the newest null version on any source, if hasReadNull is set.
 	hasReadNull  bool
 	nullSequence record.Sequence
+
+	// prefetch holds reads of the owner itself, and has its own rule of validity.
+	prefetch prefetch
 }
 
 // sourcePage holds every record and tombstone that the sources store in [lower, upper).
@@ -70,7 +73,7 @@ func (e *evidence) findPage(key []byte) *sourcePage {
 // appendTo encodes the evidence for a proposal, without locations and without the
 // versions in gaps.
 func (e *evidence) appendTo(dst []byte) []byte {
-	if dst = codec.AppendUvarint(dst, e.sourceCount); e.sourceCount == 0 {
+	if dst = codec.AppendUvarint(e.prefetch.appendTo(dst), e.sourceCount); e.sourceCount == 0 {
 		return dst
 	}
 	dst = codec.AppendUvarint(dst, e.epoch)
@@ -93,7 +96,7 @@ func (e *evidence) appendTo(dst []byte) []byte {
 }
 
 func readEvidence(r *codec.Reader) (e evidence) {
-	if e.sourceCount = int(r.Size()); e.sourceCount == 0 {
+	if e.prefetch, e.sourceCount = readPrefetch(r), int(r.Size()); e.sourceCount == 0 {
 		return e
 	}
 	e.epoch, e.hasReadNull, e.nullSequence = clustermap.Epoch(r.Uvarint()), r.Bool(), record.ReadSequence(r)

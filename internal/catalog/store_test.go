@@ -282,7 +282,33 @@ func FuzzApplyKeyWrite(f *testing.F) {
 	carried := &evidence{epoch: 2, sourceCount: 1, hasReadNull: true, pages: []sourcePage{{lower: []byte{0}, upper: []byte{64}}}, gaps: gapList{{}}}
 	f.Add(byte(1), encodeKeyWrite(opDeleteVersion, 1, s.newHeader("key", encodeDeletePayload(Selector{Null: true})), nil, carried)[2:])
 	f.Fuzz(func(t *testing.T, op byte, payload []byte) {
+		s := newOwnerStore(t, clustermap.Source{Set: 2, SealEpoch: 2})
 		data := append(encodeCommandHeader(opPutVersion+opcode(op%3), 0), payload...)
-		require.NoError(t, s.Apply([]replica.Command{{Data: data}}, s.GetAppliedIndex()+1))
+		// A prefetched value is stored data, so a malformed one fails the store.
+		if err := s.Apply([]replica.Command{{Data: data}}, s.GetAppliedIndex()+1); err != nil {
+			require.NotEmpty(t, s.applier.carriedPrefetch.pairs, err)
+		}
 	})
+}
+
+func TestPrefetchedRecordIsIgnoredAfterAWrite(t *testing.T) {
+	s := newOwnerStore(t)
+	s.applyAll(s.encodePut("key"))
+	sequence := record.Sequence{Epoch: 2, Position: s.position.Load()}
+	header := s.newHeader("key", encodeDeletePayload(Selector{Sequence: sequence}))
+	carried := &evidence{prefetch: prefetch{position: s.position.Load()}}
+	require.NoError(t, s.readView(func(view *reader) error {
+		view.prefetch = &carried.prefetch
+		view.get((&keyContext{Target: header.Target, slot: header.slot}).encodeKey(record.KindVersion, sequence))
+		return nil
+	}))
+	entry := encodeKeyWrite(opDeleteVersion, 1, header, nil, carried)
+	var deleted []record.Sequence
+	for _, applied := range append(s.applyAll(entry, entry), s.restart().applyAll(entry)...) {
+		result, err := decodeWriteResult(applied.reply, applied.err)
+		require.NoError(t, err)
+		deleted = append(deleted, result.Sequence)
+	}
+	require.Equal(t, []record.Sequence{sequence, {}, {}}, deleted)
+	require.Zero(t, s.requireCountersMatchRecords())
 }
