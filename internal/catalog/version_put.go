@@ -27,39 +27,49 @@ func evaluatePut(k *keyContext, payload []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	version, err := value.Decode()
-	if err != nil {
-		return nil, err
-	}
-	version.Location = k.location
-	result, err := k.insertVersion(&version, &conditions)
+	result, err := k.insertEncodedVersion(value, k.location, &conditions)
 	return result.encode(), err
 }
 
 // insertVersion makes version, which may be a marker, the key's latest if conditions
-// hold. It sets the identity, ModTime and Null, applies the bucket's default
+// hold. It decides the identity, ModTime and Null, applies the bucket's default
 // retention, and deletes the previous null version if this one is null.
 func (k *keyContext) insertVersion(version *record.Record, conditions *Conditions) (WriteResult, error) {
-	if bodySize := version.Location.Size(); version.Tombstone || !version.IsTiered() && bodySize != version.Size {
-		return WriteResult{}, fmt.Errorf("%w: version of %d bytes has a body of %d bytes", ErrInvalidRequest, version.Size, bodySize)
+	return k.insertEncodedVersion(version.Encode(), version.Location, conditions)
+}
+
+func (k *keyContext) insertEncodedVersion(value record.Value, location record.Location, conditions *Conditions) (WriteResult, error) {
+	if bodySize := location.Size(); !value.IsLive() || !value.IsTiered() && bodySize != value.Size() {
+		return WriteResult{}, fmt.Errorf("%w: version of %d bytes has a body of %d bytes", ErrInvalidRequest, value.Size(), bodySize)
 	}
 	if err := k.checkConditions(Selector{}, conditions); err != nil {
 		return WriteResult{}, err
 	}
-	version.Identity = k.getIdentity(record.KindVersion, k.sequence)
-	version.ModTime, version.Null = k.now, k.bucket.Versioning != clustermap.VersioningEnabled
-	if !version.Marker {
-		if err := k.applyLockDefaults(&version.Mutable); err != nil {
-			return WriteResult{}, err
-		}
+	value, err := k.addDefaultRetention(value)
+	if err != nil {
+		return WriteResult{}, err
 	}
-	if version.Null {
+	isNull := k.bucket.Versioning != clustermap.VersioningEnabled
+	if isNull {
 		if _, err := k.deleteVersion(Selector{Null: true}, false); err != nil {
 			return WriteResult{}, err
 		}
 	}
-	k.insert(version)
-	return WriteResult{k.sequence, version.Null, version.Marker, version.ModTime, k.bucket.Versioning}, nil
+	k.writes = append(k.writes, stagedWrite{key: k.encodeKey(record.KindVersion, k.sequence), value: value.Stamp(k.slot, k.now, isNull, location)})
+	return WriteResult{k.sequence, isNull, value.IsMarker(), k.now, k.bucket.Versioning}, nil
+}
+
+// addDefaultRetention is applyLockDefaults for an encoded version. It also checks the value's digests.
+func (k *keyContext) addDefaultRetention(value record.Value) (record.Value, error) {
+	mutable, err := value.DecodeMutable()
+	if err != nil || value.IsMarker() {
+		return value, err
+	}
+	requestedMode := mutable.RetentionMode
+	if err := k.applyLockDefaults(&mutable); err != nil || mutable.RetentionMode == requestedMode {
+		return value, err
+	}
+	return value.WithMutable(&mutable), nil
 }
 
 // describeVersion returns the result of a write that changed or deleted version.

@@ -230,3 +230,18 @@ func hashSection(header, fields []byte) uint64 {
 func matchesDigest(header, section []byte) bool {
 	return len(section) == 0 || binary.BigEndian.Uint64(section) == hashSection(header, section[digestBytes:])
 }
+
+// Stamp returns a copy of an intact, live value with the fields that the owner decides
+// when it creates the record. It is equivalent to decoding, setting them and encoding.
+func (v Value) Stamp(slot clustermap.Slot, modTime int64, isNull bool, location Location) Value {
+	v = v.WithLocation(location)
+	v.data[1] = v.data[1]&^flagNull | selectFlag(isNull, flagNull)
+	binary.BigEndian.PutUint16(v.data[2:], uint16(slot))
+	binary.BigEndian.PutUint64(v.getImmutableSection()[digestBytes:], uint64(modTime))
+	for _, section := range [...][]byte{v.getImmutableSection(), v.getMutableSection()} {
+		if len(section) > 0 {
+			binary.BigEndian.PutUint64(section, hashSection(v.data, section[digestBytes:]))
+		}
+	}
+	return v
+}
