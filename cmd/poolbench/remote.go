@@ -137,9 +137,6 @@ func newPhaseCommand() *cobra.Command {
 			if len(phase.Samples) == 0 {
 				return err
 			}
-			if err != nil {
-				phase.Name += " (incomplete)"
-			}
 			return errors.Join(err, output.publish(command, &report.Document{Phases: []report.Phase{phase}}))
 		},
 	}

@@ -36,12 +36,14 @@ type Move struct {
 
 // Run returns what was measured, also after a failure.
 func (m *Move) Run(ctx context.Context) (*report.Document, error) {
-	for _, step := range []func(context.Context) error{m.prepare, m.moveUnderTraffic, m.audit} {
-		if err := step(ctx); err != nil {
-			return &m.document, err
-		}
+	if err := m.prepare(ctx); err != nil {
+		return &m.document, err
 	}
-	return &m.document, nil
+	err := m.moveUnderTraffic(ctx)
+	if ctx.Err() == nil { // A failed move must not damage anything either.
+		err = errors.Join(err, m.audit(ctx))
+	}
+	return &m.document, err
 }
 
 func (m *Move) prepare(ctx context.Context) (err error) {
@@ -109,13 +111,14 @@ func (m *Move) runPhase(ctx context.Context, move target.Move) error {
 		phase, err = target.RunMove(ctx, m.Cluster, move)
 		return err
 	})
-	if err != nil {
+	if len(phase.Samples) == 0 {
 		return err
 	}
 	if m.baseline.seconds > 0 {
 		used = used.subtract(m.baseline, used.seconds/m.baseline.seconds)
 	}
-	spaceAfter, err := measureDiskSpace(m.Cluster)
+	spaceAfter, spaceErr := measureDiskSpace(m.Cluster)
+	err = errors.Join(err, spaceErr)
 	for pool, before := range spaceBefore {
 		used.FreedBytes += max(before-spaceAfter[pool], 0)
 	}

@@ -110,7 +110,9 @@ func RunMove(ctx context.Context, mover Mover, move Move) (report.Phase, error) 
 	if phase.StartLatency = time.Since(phase.Start); err == nil {
 		phase.Samples, err = WaitForMove(ctx, mover, move)
 	}
-	phase.End = time.Now()
+	if phase.End = time.Now(); err != nil {
+		phase.Name += " (incomplete)"
+	}
 	return phase, err
 }
 
