@@ -2,6 +2,7 @@ package s3api
 
 import (
 	"cmp"
+	"errors"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -44,6 +45,9 @@ func (h *Handler) findRequestedVersion(r *request) (*catalog.Version, error) {
 	lookup := catalog.GetRequest{Target: r.getTarget(), Version: selector, WithBody: r.route.operation == operationGetObject}
 	version, err := h.objects.GetVersion(r.Context(), &lookup)
 	if err != nil {
+		if errors.Is(err, catalog.ErrNoSuchKey) {
+			r.setHeader("X-Amz-Delete-Marker", "false")
+		}
 		return nil, err
 	}
 	r.setVersionIDHeader("X-Amz-Version-Id", r.bucket, version)
