@@ -9,6 +9,7 @@ import (
 
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/drive"
+	"github.com/poolstore/poolstore/internal/extent"
 )
 
 // nodeStateFile holds a complete publication. Every drive has a copy, so the node
@@ -20,9 +21,9 @@ var errNotPersisted = errors.New("cannot store the cluster map on any drive")
 // driveReport is the measured state of one local drive.
 type driveReport struct {
 	clustermap.DriveSpec
-	AvailableBytes int64
-	Failed         bool `json:",omitempty"`
-	Recovering     bool `json:",omitempty"`
+	AvailableBytes int64 // for bodies, which leave a reserve to the catalog
+	Failed         bool  `json:",omitempty"`
+	Recovering     bool  `json:",omitempty"`
 }
 
 func (a *Agent) listWorkingDrives() []LocalDrive {
@@ -35,7 +36,8 @@ func (a *Agent) measureDrives() []driveReport {
 		report := driveReport{DriveSpec: clustermap.DriveSpec{UUID: local.UUID, Path: local.Path}, Failed: local.Failed, Recovering: local.Recovering}
 		if !local.Failed {
 			usage, err := local.FS.GetUsage()
-			report.TotalBytes, report.AvailableBytes, report.FilesystemID = usage.TotalBytes, usage.AvailableBytes, usage.FilesystemID
+			report.TotalBytes, report.FilesystemID = usage.TotalBytes, usage.FilesystemID
+			report.AvailableBytes = max(usage.AvailableBytes-extent.GetReservedBytes(usage.TotalBytes), 0)
 			report.Failed = err != nil
 		}
 		reports = append(reports, report)

@@ -80,7 +80,8 @@ func (n *Node) startServices(id clustermap.NodeID) (control.Services, error) {
 }
 
 func (n *Node) getDataServices() admin.DataServices {
-	return admin.DataServices{}
+	s := n.services.Load()
+	return admin.DataServices{Catalog: s.Catalog, Objects: s.Objects, Repair: s.Repair}
 }
 
 func (s *Services) leadSet(ctx context.Context, set *catalog.Set) {
