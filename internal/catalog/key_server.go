@@ -222,13 +222,7 @@ func (q *keyRequest) handleBarrier(err error) {
 		q.finishOrCollect(reply, err)
 		return
 	}
-	go func() {
-		// Without the body, the gateway reads the location itself and handles its errors.
-		if data, err := q.set.server.config.Bodies.ReadBody(q.set.ctx, body.Set, body.Location); err == nil {
-			reply = append(append(make([]byte, 0, len(reply)+len(data)+positionBytes), reply...), data...)
-		}
-		q.finish(reply, nil)
-	}()
+	q.set.queueBodyRead(body.Set, bodyRead{q, reply, body.Location})
 }
 
 func (q *keyRequest) finishOrCollect(reply []byte, err error) {

@@ -32,7 +32,7 @@ type Packer interface {
 
 // BodyReader reads small bodies. *extent.Client implements it.
 type BodyReader interface {
-	ReadBody(ctx context.Context, set clustermap.SetID, location record.Location) ([]byte, error)
+	ReadRanges(ctx context.Context, set clustermap.SetID, ranges []record.Range, dst []byte) []error
 }
 
 // ServerConfig configures a Server.

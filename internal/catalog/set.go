@@ -34,12 +34,13 @@ type SetConfig struct {
 
 // Set is the local replica of one set's catalog.
 type Set struct {
-	server *Server
-	store  *store
-	group  *replica.Group
-	logger *slog.Logger
-	leases leaseTable
-	nonces nonceFilter
+	server    *Server
+	store     *store
+	group     *replica.Group
+	logger    *slog.Logger
+	leases    leaseTable
+	nonces    nonceFilter
+	bodyReads bodyReadQueue
 
 	walkStallReason atomic.Pointer[string]
 
@@ -72,6 +73,7 @@ func (s *Server) OpenSet(config SetConfig) (*Set, error) {
 		MayBootstrap:       config.MayBootstrap,
 		GetWitnessedCommit: config.GetWitnessedCommit,
 		LogBytes:           config.LogBytes,
+		AfterReads:         set.startBodyReads,
 		Lead: func(ctx context.Context) {
 			<-started
 			set.lead(ctx, config.Lead)

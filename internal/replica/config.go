@@ -69,6 +69,9 @@ type GroupConfig struct {
 	// leads, after all entries of earlier terms are applied. ctx ends with the
 	// leadership. Calls never overlap, and Close waits for the last one.
 	Lead func(ctx context.Context)
+	// AfterReads, if set, runs after each run of ReadBarrierAsync callbacks, on their
+	// goroutine, so that they can batch further work. It must not block.
+	AfterReads func()
 	// LogBytes is the size above which the state machine is flushed and the log
 	// truncated. The default is 64 MiB.
 	LogBytes int64

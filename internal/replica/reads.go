@@ -99,6 +99,9 @@ func (l *raftLoop) notifyReaders(callbacks []func(error), err error) {
 			for _, done := range chunk {
 				done(err)
 			}
+			if afterReads := l.group.config.AfterReads; afterReads != nil {
+				afterReads()
+			}
 		})
 	}
 }
