@@ -1,0 +1,173 @@
+package migration
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/catalog/catalogtest"
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/drive/drivetest"
+	"github.com/poolstore/poolstore/internal/record"
+)
+
+func TestWalkKeepsChangesMadeAfterTheSeal(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		versions := f.putVersions(60)
+		f.HandOff(catalogtest.GetAllSlots(), 2)
+		f.deleteVersion(versions[59])
+		tags := []clustermap.Pair{{Name: "state", Value: "new"}}
+		_, err := f.client.UpdateVersion(t.Context(), &catalog.UpdateRequest{Target: versions[7].target, Version: versions[7].selector, Tags: &tags})
+		require.NoError(t, err)
+		f.startRun()
+
+		report := f.finishWalk(1)
+		require.EqualValues(t, 59, report.Moved.Versions)
+		require.EqualValues(t, 1, report.Deleted.Versions)
+		require.Zero(t, f.getSummary(1).Stored)
+		require.Equal(t, report.Moved, f.getSummary(2).Stored)
+		for id := range clustermap.NodeID(catalogtest.SetSize) {
+			f.CrashNode(id + 1)
+		}
+		f.requireStoredIn(2, versions[:59]...)
+		f.requireDeleted(versions[59])
+		tagged, err := f.getVersion(versions[7])
+		require.NoError(t, err)
+		require.Equal(t, tags, tagged.Tags)
+	})
+}
+
+func TestTombstoneMovesAheadOfTheVersionThatItDeletes(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		kept, deleted := f.putVersion("key", "kept"), f.putVersion("key", "deleted")
+		f.HandOff(catalogtest.GetAllSlots(), 2)
+		f.deleteVersion(deleted)
+		f.HandOff(catalogtest.GetAllSlots(), 3)
+		f.startRun()
+		require.Zero(t, f.finishWalk(2).FailedVersions)
+		f.requireDeleted(deleted)
+		require.Zero(t, f.finishWalk(1).FailedVersions)
+		f.requireDeleted(deleted)
+		f.requireStoredIn(3, kept)
+	})
+}
+
+func TestDifferingTargetRecordFailsOnlyThatVersion(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		others, version := f.putVersions(10), f.putVersion("conflict", "body")
+		f.HandOff(catalogtest.GetAllSlots(), 2)
+		f.startRun()
+		fence, entries := f.readEntries(1, version)
+		entries[0].Value = (&record.Record{Identity: record.Identity{Slot: fence.Slots.First}, Immutable: record.Immutable{ModTime: 1}}).Encode()
+		_, err := f.client.Import(t.Context(), fence, entries)
+		require.NoError(t, err)
+
+		require.EqualValues(t, 1, f.finishWalk(1).FailedVersions)
+		require.Equal(t, []clustermap.WalkFailure{{
+			Source: 1, Target: 2, Bucket: testBucket, Key: "conflict", VersionID: version.selector.Sequence.FormatID(),
+			Cause: "target record differs in its immutable part",
+		}}, f.listFailures(1))
+		f.requireStoredIn(1, version)
+		f.requireStoredIn(2, others...)
+	})
+}
+
+func TestCorruptedTargetShardFailsTheRunAndTheNextRunRetries(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		version := f.putVersion("key", "body")
+		f.HandOff(catalogtest.GetAllSlots(), 2)
+		members := f.View.GetMap().GetSet(2).Members
+		for _, member := range members {
+			fs := f.Nodes[member.Node].FS
+			fs.SetFaultHook(func(operation drivetest.Operation, name string) error {
+				if operation == drivetest.OperationRead && strings.HasPrefix(name, "extents") {
+					fs.FlipBit(name, 2)
+				}
+				return nil
+			})
+		}
+		f.startRun()
+		require.EqualValues(t, 1, f.finishWalk(1).FailedVersions)
+		require.Contains(t, f.listFailures(1)[0].Cause, "stored data differs")
+		f.requireStoredIn(1, version)
+
+		for _, member := range members {
+			f.Nodes[member.Node].FS.SetFaultHook(nil)
+		}
+		f.startRun()
+		require.Zero(t, f.finishWalk(1).FailedVersions)
+		require.Empty(t, f.listFailures(1))
+		f.requireStoredIn(2, version)
+	})
+}
+
+func TestBodyWithWrongChecksumStaysUntilItIsDeleted(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		before, damaged, after := f.putVersion("key", "before"), f.putVersionWithCRC("key", "damaged", 1), f.putVersion("key", "after")
+		f.HandOff(catalogtest.GetAllSlots(), 2)
+		f.startRun()
+		require.EqualValues(t, 1, f.finishWalk(1).FailedVersions)
+		require.Equal(t, errBodyChecksum.Error(), f.listFailures(1)[0].Cause)
+		f.requireStoredIn(1, damaged)
+		f.requireStoredIn(2, before, after)
+
+		f.deleteVersion(damaged)
+		f.startRun()
+		require.Zero(t, f.finishWalk(1).FailedVersions)
+	})
+}
+
+func TestUnreachableTargetStallsAndThenFailsEveryVersion(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		versions := []storedVersion{f.putVersion("key", "a"), f.putVersion("key", "b"), f.putVersion("key", "c")}
+		slot, _ := f.client.GetOwner(testBucket, "key")
+		f.HandOff(clustermap.SlotRange{First: slot, Last: slot}, 2)
+		f.startRun()
+		drives := map[clustermap.NodeID]*drivetest.FS{}
+		for _, member := range f.View.GetMap().GetSet(2).Members {
+			drives[member.Node] = f.CrashNode(member.Node)
+		}
+		stop := f.startWalk(1)
+		time.Sleep(time.Minute)
+		require.Contains(t, f.getSummary(1).Walk.StallReason, "moving to set 2")
+		stop()
+
+		require.EqualValues(t, 3, f.finishWalk(1).FailedVersions)
+		require.Len(t, f.listFailures(1), 3)
+		for id, fs := range drives {
+			f.StartNode(id, fs)
+		}
+		f.requireStoredIn(1, versions...)
+	})
+}
+
+func TestDeletesFreeTheSourceWhileNoRunIsActive(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		versions := f.putVersions(9)
+		f.HandOff(catalogtest.GetAllSlots(), 2)
+		f.deleteVersion(versions[8])
+		defer f.startWalk(1)()
+		time.Sleep(3 * reclaimInterval)
+		require.EqualValues(t, 8, f.getSummary(1).Stored.Versions)
+		f.requireStoredIn(1, versions[:8]...)
+		f.requireDeleted(versions[8])
+	})
+}
+
+func TestThrottleSettingAppliesToTheRunningWalk(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		versions := f.putVersions(90)
+		f.UpdateSettings(func(settings *clustermap.Settings) { settings.Throttle.BytesPerSecond = 2000 })
+		f.HandOff(catalogtest.GetAllSlots(), 2)
+		f.startRun()
+		defer f.startWalk(1)()
+		time.Sleep(time.Minute) // simulated
+		require.InEpsilon(t, 60*2000, f.getSummary(1).Walk.Moved.Bytes, 0.2)
+		f.UpdateSettings(func(settings *clustermap.Settings) { settings.Throttle = clustermap.Throttle{Unlimited: true} })
+		time.Sleep(2 * time.Second)
+		f.requireStoredIn(2, versions...)
+	})
+}
