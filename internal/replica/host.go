@@ -22,6 +22,8 @@ const (
 	methodReadSnapshot
 )
 
+var errNoReplica = rpc.NewError("replica.no_replica", "node has no replica of the group")
+
 // Host routes the Raft traffic of one node to its groups.
 type Host struct {
 	transport *rpc.Transport
@@ -125,8 +127,8 @@ func registerHandler[Request any](h *Host, method rpc.Method, serve func(*Group,
 			return nil, err
 		}
 		g := h.getGroup(id)
-		if g == nil {
-			return nil, fmt.Errorf("node has no replica of group %d", id)
+		if g == nil || g.Err() != nil {
+			return nil, fmt.Errorf("group %d: %w", id, errNoReplica)
 		}
 		return serve(g, ctx, request)
 	})

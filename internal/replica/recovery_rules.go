@@ -2,6 +2,7 @@ package replica
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
 )
@@ -31,6 +32,8 @@ type recoveryFloor struct {
 type poll struct {
 	self    report
 	reports map[clustermap.NodeID]report
+	// nodesWithoutReplica have answered, but their replica has failed or cannot be opened.
+	nodesWithoutReplica []clustermap.NodeID
 }
 
 // getMembership returns the newest membership that any replica has reported.
@@ -74,7 +77,7 @@ type coldStart struct {
 	quorum       int
 	presentCount int                 // voters that answered with their ID, the local one included
 	absent       []clustermap.NodeID // nodes of voters that did not answer
-	lost         []clustermap.NodeID // nodes of voters that answered with another ID
+	lost         []clustermap.NodeID // nodes of voters that answered with another ID or none
 }
 
 func (p poll) summarizeColdStart() coldStart {
@@ -89,7 +92,7 @@ func (p poll) summarizeColdStart() coldStart {
 	}
 	for _, id := range members.Voters {
 		switch r, answered := p.reports[getNode(id)]; {
-		case !answered:
+		case !answered && !slices.Contains(p.nodesWithoutReplica, getNode(id)):
 			summary.absent = append(summary.absent, getNode(id))
 		case r.ID != id:
 			summary.lost = append(summary.lost, getNode(id))

@@ -127,6 +127,16 @@ func TestColdStartWithAbsentVoters(t *testing.T) {
 	})
 }
 
+func TestColdStartDoesNotWaitForAReplicaThatCannotBeOpened(t *testing.T) {
+	runCluster(t, 3, 3, func(t *testing.T, c *testCluster) {
+		c.commitCommands(5)
+		c.crash(1, 2, 3)
+		NewHost(HostConfig{Transport: c.network.RestartNode(1)})
+		c.start(2, 3)
+		require.Greater(t, c.commitCommands(1), coldStartGracePeriod)
+	})
+}
+
 func TestColdStartWaitsIfTheBestLogIsBehindTheWitness(t *testing.T) {
 	runCluster(t, 5, 5, func(t *testing.T, c *testCluster) {
 		rolledBack, old := []nodeID{2, 3, 4, 5}, map[nodeID]*drivetest.FS{}

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -94,32 +95,38 @@ func (s *supervisor) update(self report, change func(l *raftLoop)) {
 }
 
 // pollNodes returns the reports of the nodes that answer in time.
-func (h *Host) pollNodes(ctx context.Context, group GroupID, nodes []clustermap.NodeID, request pollRequest) map[clustermap.NodeID]report {
+func (h *Host) pollNodes(ctx context.Context, group GroupID, nodes []clustermap.NodeID, request pollRequest) poll {
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
 	var mutex sync.Mutex
 	var calls sync.WaitGroup
-	reports := make(map[clustermap.NodeID]report)
+	p := poll{reports: make(map[clustermap.NodeID]report)}
 	for _, node := range slices.Compact(slices.Sorted(slices.Values(nodes))) {
 		calls.Go(func() {
 			var r report
-			if err := (peer{h.transport, group, node}).callJSON(ctx, methodPoll, request, &r); err == nil && getNode(r.ID) == node {
-				mutex.Lock()
-				defer mutex.Unlock()
-				reports[node] = r
+			err := peer{h.transport, group, node}.callJSON(ctx, methodPoll, request, &r)
+			mutex.Lock()
+			defer mutex.Unlock()
+			if err == nil && getNode(r.ID) == node {
+				p.reports[node] = r
+			} else if errors.Is(err, errNoReplica) {
+				p.nodesWithoutReplica = append(p.nodesWithoutReplica, node)
 			}
 		})
 	}
 	calls.Wait()
-	return reports
+	return p
 }
 
 func (s *supervisor) pollPeers(self report, nodes []clustermap.NodeID, minimumTerm uint64) poll {
 	g := s.group
 	nodes = slices.DeleteFunc(slices.Clone(nodes), func(node clustermap.NodeID) bool { return node == g.config.Node })
 	request := pollRequest{Generation: self.Membership.Generation, MinimumTerm: minimumTerm}
-	p := poll{self, g.host.pollNodes(g.ctx, g.config.ID, nodes, request)}
-	p.reports[g.config.Node] = self
+	p := g.host.pollNodes(g.ctx, g.config.ID, nodes, request)
+	p.self, p.reports[g.config.Node] = self, self
+	if time.Since(s.startTime) < coldStartGracePeriod {
+		p.nodesWithoutReplica = nil // they may still be opening theirs
+	}
 	return p
 }
 
@@ -261,7 +268,7 @@ func (s *supervisor) recoverByOverride(p poll) {
 // warning. Acknowledged writes that only absent voters hold are lost. It has no
 // effect on a group with a leader.
 func (h *Host) ForceRecovery(ctx context.Context, group GroupID, nodes []clustermap.NodeID) error {
-	if len(h.pollNodes(ctx, group, nodes, pollRequest{Override: true})) == 0 {
+	if len(h.pollNodes(ctx, group, nodes, pollRequest{Override: true}).reports) == 0 {
 		return fmt.Errorf("no replica of group %d answered on nodes %v", group, nodes)
 	}
 	return nil
