@@ -1,0 +1,182 @@
+package simulation
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"runtime/debug"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/control"
+	"github.com/poolstore/poolstore/internal/drive/drivetest"
+	"github.com/poolstore/poolstore/internal/node"
+	"github.com/poolstore/poolstore/internal/rpc/rpctest"
+	"github.com/poolstore/poolstore/internal/tier/tiertest"
+)
+
+const (
+	poolCount        = 3
+	normalSyncDelay  = 500 * time.Microsecond
+	normalLinkDelay  = 200 * time.Microsecond
+	conditionTimeout = 5 * time.Minute
+)
+
+// cluster is the simulated machines. Only the test's goroutine starts and stops them and uses random.
+type cluster struct {
+	test         *testing.T
+	ctx          context.Context
+	logger       *slog.Logger
+	random       *rand.Rand
+	network      *rpctest.Network
+	tier         *tiertest.Store
+	servers      []*server
+	parityShards int
+	outageCount  int64
+	background   sync.WaitGroup
+}
+
+// newCluster starts three pools of one set each: 2+1 or 3+1, or for every fourth seed 3+2.
+func newCluster(ctx context.Context, t *testing.T, seed uint64, logger *slog.Logger) *cluster {
+	c := &cluster{
+		test: t, ctx: ctx, logger: logger, random: rand.New(rand.NewPCG(seed, 0x51)),
+		network: rpctest.NewNetwork(seed), tier: tiertest.NewStore(), parityShards: 1,
+	}
+	if seed%4 == 0 {
+		c.parityShards = 2
+	}
+	c.network.SetConditions(rpctest.Conditions{Delay: normalLinkDelay})
+	for pool := range poolCount {
+		for range max(2*c.parityShards+1, 3+c.random.IntN(4)/3) {
+			s := &server{name: fmt.Sprint("node-", len(c.servers)+1), pool: getPoolName(pool), disk: drivetest.NewFS()}
+			s.syncDelay.Store(int64(normalSyncDelay))
+			c.servers = append(c.servers, s)
+		}
+	}
+	return c
+}
+
+func getPoolName(index int) string { return fmt.Sprint("pool-", index+1) }
+
+func (c *cluster) logf(format string, args ...any) {
+	c.logger.Warn("SIMULATION: " + fmt.Sprintf(format, args...))
+}
+
+func (c *cluster) getPoolServers(pool string) []*server {
+	return slices.DeleteFunc(slices.Clone(c.servers), func(s *server) bool { return s.pool != pool })
+}
+
+func (c *cluster) getServer(name string) *server {
+	return c.servers[slices.IndexFunc(c.servers, func(s *server) bool { return s.name == name })]
+}
+
+func (c *cluster) dialEndpoint(_, endpoint string) (net.Conn, error) {
+	name, _, err := net.SplitHostPort(endpoint)
+	if err != nil {
+		return nil, err
+	}
+	return c.getServer(name).process.Load().dial()
+}
+
+// start starts those of servers that are off.
+func (c *cluster) start(servers ...*server) {
+	for _, s := range servers {
+		if s.process.Load() != nil {
+			continue
+		}
+		s.outageID.Store(0)
+		c.network.Resume(s.getAddress())
+		p := &process{connections: make(chan net.Conn), stopped: make(chan struct{}), tier: c.tier}
+		logger := c.logger.With("server", s.name)
+		var err error
+		p.Node, err = node.Start(node.Config{
+			Name: s.name, Network: c.network.NewHost(s.getAddress()), ListenAddress: s.getAddress(), Endpoint: s.getEndpoint(),
+			Join:   []string{c.servers[0].getAddress(), c.servers[len(c.servers)-1].getAddress()},
+			Drives: []node.DriveConfig{{Path: "/drive", FS: serverFS{s.disk, s}}},
+			Secret: "simulation", CacheBytes: 1 << 20, TierTransport: p, Now: s.readClock, Logger: logger,
+		})
+		require.NoError(c.test, err, "start %s", s.name)
+		p.httpServer.Handler = http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			defer c.reportPanic()
+			p.ServeHTTP(writer, request)
+		})
+		c.background.Go(func() { _ = p.httpServer.Serve(p) }) // always returns the error of its closing
+		s.process.Store(p)
+	}
+}
+
+// reportPanic fails the test for a handler's panic, which net/http would only log.
+func (c *cluster) reportPanic() {
+	if cause := recover(); cause != nil {
+		if cause != http.ErrAbortHandler {
+			c.test.Errorf("HTTP handler panicked: %v\n%s", cause, debug.Stack())
+		}
+		panic(http.ErrAbortHandler)
+	}
+}
+
+// crash cuts the power of all given servers at once. Their goroutines end later,
+// disconnected and on a copy of the disk that is then discarded.
+func (c *cluster) crash(servers ...*server) {
+	var processes []*process
+	for _, s := range servers {
+		if p := s.process.Swap(nil); p != nil {
+			c.network.Crash(s.getAddress())
+			require.NoError(c.test, errors.Join(p.Close(), p.httpServer.Close()))
+			c.beginOutage(s)
+			processes = append(processes, p)
+		}
+	}
+	random := rand.New(rand.NewPCG(c.random.Uint64(), 0)) // keeps the schedule independent of the disks' contents
+	for _, s := range servers {
+		s.disk = s.disk.CrashClone(random)
+	}
+	for _, p := range processes {
+		c.background.Go(func() { _ = p.Node.Close() }) // reports injected I/O errors
+	}
+}
+
+func (c *cluster) beginOutage(s *server) {
+	c.outageCount++
+	s.outageID.Store(c.outageCount)
+}
+
+// findNewestNode returns a reachable member with the newest map, starting the search at index first, or nil.
+func (c *cluster) findNewestNode(first int) (newest *node.Node) {
+	for i := range c.servers {
+		s := c.servers[(first+i)%len(c.servers)]
+		if p := s.process.Load(); p != nil && s.outageID.Load() == 0 && p.GetServices() != nil {
+			agent := p.GetAgent()
+			if agent.GetMap().IsMember(agent.GetNodeID()) && (newest == nil || agent.GetMap().Epoch > newest.GetAgent().GetMap().Epoch) {
+				newest = p.Node
+			}
+		}
+	}
+	return newest
+}
+
+// getAgent and getMap require a running member.
+func (c *cluster) getAgent() *control.Agent { return c.findNewestNode(0).GetAgent() }
+func (c *cluster) getMap() *clustermap.Map  { return c.getAgent().GetMap() }
+
+// waitUntil fails the test unless check returns nil within conditionTimeout of simulated time.
+func (c *cluster) waitUntil(description string, check func() error) {
+	c.test.Helper()
+	c.logf("waiting until %s", description)
+	start := time.Now()
+	for err := check(); err != nil; err = check() {
+		if time.Since(start) > conditionTimeout {
+			c.test.Fatalf("timeout waiting until %s: %v", description, err)
+		}
+		time.Sleep(min(20*time.Millisecond+time.Since(start)/4, 2*time.Second))
+	}
+}

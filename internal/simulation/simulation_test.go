@@ -1,0 +1,172 @@
+package simulation
+
+import (
+	"bytes"
+	"context"
+	"flag"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"runtime"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/poolstore/poolstore/internal/bench"
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/control"
+	"github.com/poolstore/poolstore/internal/tier/tiertest"
+)
+
+var (
+	firstSeedFlag    = flag.Uint64("first-seed", 1, "first seed of TestSeeds")
+	seedCountFlag    = flag.Uint64("seeds", uint64(2*runtime.GOMAXPROCS(0)), "number of seeds of TestSeeds")
+	logDirectoryFlag = flag.String("log-dir", os.TempDir(), "directory for the logs of failed seeds")
+	keepLogsFlag     = flag.Bool("keep-logs", false, "write the logs of passing seeds too")
+)
+
+const (
+	tierName           = "COLD"
+	storedVersionCount = 120
+	requestsPerSecond  = 40
+	faultRoundCount    = 6
+)
+
+func TestSeeds(t *testing.T) {
+	for seed := *firstSeedFlag; seed < *firstSeedFlag+*seedCountFlag; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			var log bytes.Buffer
+			defer func() {
+				if t.Failed() || *keepLogsFlag {
+					name := filepath.Join(*logDirectoryFlag, fmt.Sprintf("simulation-%d.log", seed))
+					t.Logf("log of all nodes: %s", name)
+					require.NoError(t, os.WriteFile(name, log.Bytes(), 0o644))
+				}
+			}()
+			synctest.Test(t, func(t *testing.T) { runSeed(t, seed, slog.New(slog.NewTextHandler(&log, nil))) })
+		})
+	}
+}
+
+func runSeed(t *testing.T, seed uint64, logger *slog.Logger) {
+	ctx, cancel := context.WithCancel(t.Context())
+	o := &operator{cluster: newCluster(ctx, t, seed, logger)}
+	defer func() {
+		cancel()
+		o.crash(o.servers...)
+		o.inFlight.Wait()
+		o.background.Wait()
+		time.Sleep(time.Minute) // lets the handlers of closed HTTP connections return
+	}()
+	session := o.createCluster(seed)
+
+	traffic := session.StartTraffic(ctx, bench.TrafficOptions{Rate: requestsPerSecond})
+	defer traffic.Stop()
+	o.injectFaults(faultRoundCount)
+	result := traffic.Stop()
+	require.NoError(t, result.Failure)
+	require.Zero(t, result.RefusalCount, "no fault excuses a 4xx status: %v", result.Err())
+	o.inFlight.Wait()
+
+	o.waitUntilHealthy()
+	o.executeUntilApplied(control.Request{Kind: control.KindThrottle})
+	o.waitForRun()
+	o.scrubSets()
+	o.finishMoves(seed%3 == 0)
+	o.checkCommands()
+	var stored clustermap.Tally
+	o.waitUntil("nothing is leaked", func() (err error) {
+		stored, err = o.checkStorage()
+		return err
+	})
+
+	report := o.auditWithoutRedundancy(session)
+	require.Equal(t, report.VersionCount, stored.Versions, "the catalogs must hold each listed version once")
+	o.logf("passed with %d of %d requests failed: %s", result.ErrorCount, result.RequestCount, report)
+}
+
+// createCluster stores versions of every kind in the first pool, then adds the others.
+func (o *operator) createCluster(seed uint64) *bench.Session {
+	t, key := o.test, clustermap.AccessKey{ID: "SIMULATIONACCESSKEY", Secret: "simulation-secret-key-0123456789"}
+	o.start(o.servers...)
+	o.waitUntil("the cluster is created", func() error {
+		request := control.Request{Kind: control.KindClusterInit, Pool: o.getPoolRequest(getPoolName(0)), Key: key}
+		return o.send(o.servers[0].process.Load().GetAgent(), o.newCommand(request))
+	})
+	o.executeUntilApplied(control.Request{Kind: control.KindTierAdd, Name: tierName, Tier: *tiertest.NewConfig(tierName)})
+	for pool := 1; pool < poolCount; pool++ {
+		o.executeUntilApplied(control.Request{Kind: control.KindPoolAdd, Pool: o.getPoolRequest(getPoolName(pool))})
+	}
+
+	workload := bench.Mixed()
+	workload.StoredSizes.Max, workload.TrafficSizes.Max = 200<<10, 200<<10
+	workload.TieredShare, workload.MultipartShare, workload.Mix[bench.List] = 0.1, 0.05, 4
+	config := bench.Config{
+		Credentials: bench.Credentials{AccessKey: key.ID, SecretKey: key.Secret}, Dial: o.dialEndpoint,
+		Directory: t.TempDir(), Seed: seed, Workload: workload, Connections: len(o.servers), TierName: tierName,
+	}
+	for _, s := range o.servers {
+		config.Endpoints = append(config.Endpoints, s.getEndpoint())
+	}
+	session, err := bench.Open(config)
+	require.NoError(t, err)
+	require.NoError(t, session.CreateBucket(o.ctx))
+	_, err = session.Load(o.ctx, storedVersionCount)
+	require.NoError(t, err)
+	o.executeUntilApplied(control.Request{Kind: control.KindLifecycleScan})
+	require.NoError(t, session.Snapshot(o.ctx))
+	if o.random.IntN(3) > 0 { // a slow walk overlaps more faults and requests
+		o.executeUntilApplied(control.Request{Kind: control.KindThrottle, Throttle: clustermap.Throttle{BytesPerSecond: 100_000}})
+	}
+	return session
+}
+
+// finishMoves retires a pool, unless only one remains, and moves every record to its owner.
+func (o *operator) finishMoves(corruptFirstAttempt bool) {
+	if active := listPools(o.getMap(), clustermap.PoolActive); len(active) > 1 {
+		request := control.Request{Kind: control.KindDecommissionStart, Name: active[0]}
+		if !corruptFirstAttempt || !o.moveToCorruptingDrives(request) {
+			o.completeRun(request)
+		}
+	}
+	o.completeRun(control.Request{Kind: control.KindRebalanceStart})
+	o.executeUntilApplied(control.Request{Kind: control.KindLifecycleScan})
+}
+
+// moveToCorruptingDrives starts a run while every copy is damaged beyond its
+// parity. If the sources do not keep their versions, the audit cannot read them.
+func (o *operator) moveToCorruptingDrives(request control.Request) (isCompleted bool) {
+	setCorruption := func(isEnabled bool) {
+		o.logf("silent corruption of new shards: %t", isEnabled)
+		for _, s := range o.servers {
+			s.corruptsNewShards.Store(isEnabled && s.pool != request.Name)
+		}
+	}
+	setCorruption(true)
+	o.executeUntilApplied(request)
+	time.Sleep(3 * time.Second)
+	setCorruption(false)
+	return o.waitForRun().State == control.RunCompleted
+}
+
+// auditWithoutRedundancy switches off the retired pools, and as many servers of
+// another pool as it has parity shards, and checks the clients' history.
+func (o *operator) auditWithoutRedundancy(session *bench.Session) *bench.Report {
+	current := o.getMap()
+	for _, pool := range listPools(current, clustermap.PoolRetired) {
+		o.crash(o.getPoolServers(pool)...)
+	}
+	servers := o.getPoolServers(listPools(current, clustermap.PoolActive)[0])
+	for _, index := range o.random.Perm(len(servers))[:o.parityShards] {
+		o.logf("auditing without %s", servers[index].name)
+		o.crash(servers[index])
+	}
+	report, err := session.Audit(o.ctx, bench.AuditOptions{Linearizability: true, ClockTolerance: maxClockOffset + 2*time.Second})
+	require.NoError(o.test, err, "the audit could not read everything")
+	require.NoError(o.test, report.Err())
+	return report
+}

@@ -1,0 +1,149 @@
+package simulation
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"path"
+	"strconv"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/record"
+)
+
+const shardDirectory = "extents/v1/shards"
+
+// catalogScan is what a scan of one replica finds.
+type catalogScan struct {
+	digest          uint64
+	tally           clustermap.Tally
+	referencedBytes map[record.ExtentID]int64
+}
+
+// scanCatalog fails for any record that a cluster at rest must not have.
+func scanCatalog(current *clustermap.Map, set *catalog.Set) (catalogScan, error) {
+	scan := catalogScan{referencedBytes: map[record.ExtentID]int64{}}
+	var leak error
+	err := set.ScanRecords(clustermap.SlotRange{Last: clustermap.SlotCount - 1}, nil, func(key record.Key, value record.Value) bool {
+		switch kind := key.Kind(); {
+		case current.GetAssignment(value.Slot()).Owner != set.ID():
+			leak = fmt.Errorf("a record of key %q remains in a slot that another set owns", key.ObjectKey())
+		case value.IsTombstone() || kind == record.KindIntent || kind == record.KindPendingDelete:
+			leak = fmt.Errorf("a temporary record of key %q remains: kind %d, tombstone %t", key.ObjectKey(), kind, value.IsTombstone())
+		}
+		scan.digest = xxh3.HashSeed(value.Bytes(), xxh3.HashSeed(key, scan.digest))
+		scan.tally.Add(value.Tally(key.Kind()))
+		for _, span := range value.Location() {
+			scan.referencedBytes[span.Extent] += span.Length
+		}
+		return leak == nil
+	})
+	if counted := set.GetSummary().Stored; leak == nil && counted != scan.tally {
+		leak = fmt.Errorf("the counters show %+v, but the records sum to %+v", counted, scan.tally)
+	}
+	return scan, errors.Join(err, leak)
+}
+
+// checkExtents compares a set's extent table with its records and with the files on its drives.
+func (c *cluster) checkExtents(current *clustermap.Map, set *catalog.Set, scan catalogScan) error {
+	descriptors, err := set.ListExtents(0, math.MaxInt32)
+	if err != nil {
+		return err
+	}
+	for _, descriptor := range descriptors {
+		if referenced := scan.referencedBytes[descriptor.ID]; referenced != descriptor.LiveBytes || referenced == 0 {
+			return fmt.Errorf("records reference %d bytes of extent %+v", referenced, descriptor)
+		}
+	}
+	if len(descriptors) != len(scan.referencedBytes) {
+		return fmt.Errorf("records reference %d extents, but the table has %d", len(scan.referencedBytes), len(descriptors))
+	}
+	for _, member := range current.GetSet(set.ID()).Members {
+		s := c.getServer(current.GetNode(member.Node).Name)
+		for _, name := range s.disk.ListFiles(shardDirectory) {
+			if id, err := strconv.ParseUint(path.Base(name), 10, 64); err != nil || scan.referencedBytes[record.ExtentID(id)] == 0 {
+				return fmt.Errorf("%s keeps the unreferenced file %s", s.name, name)
+			}
+		}
+	}
+	return nil
+}
+
+func (c *cluster) listReplicas(current *clustermap.Map, id clustermap.SetID) ([]*catalog.Set, error) {
+	var replicas []*catalog.Set
+	for _, voter := range current.GetVoters(id) {
+		s := c.getServer(current.GetNode(voter.Node).Name)
+		services := s.process.Load().GetServices()
+		if services == nil || services.CatalogServer.GetSet(id) == nil {
+			return nil, fmt.Errorf("%s has no replica", s.name)
+		}
+		replicas = append(replicas, services.CatalogServer.GetSet(id))
+	}
+	return replicas, nil
+}
+
+func (c *cluster) checkSet(current *clustermap.Map, id clustermap.SetID) (clustermap.Tally, error) {
+	replicas, err := c.listReplicas(current, id)
+	var previous catalogScan
+	if err != nil {
+		return previous.tally, err
+	}
+	for i, replica := range replicas {
+		scan, err := scanCatalog(current, replica)
+		if err == nil && i > 0 && scan.digest != previous.digest {
+			err = errors.New("its records differ from those of the previous replica")
+		}
+		if err == nil {
+			err = c.checkExtents(current, replica, scan)
+		}
+		if err != nil {
+			return scan.tally, fmt.Errorf("replica %d: %w", i, err)
+		}
+		previous = scan
+	}
+	return previous.tally, nil
+}
+
+// checkStorage checks that a cluster at rest has identical replicas and has
+// leaked no record, extent, shard file or remote object. It returns what is stored.
+func (c *cluster) checkStorage() (total clustermap.Tally, err error) {
+	current := c.getMap()
+	for _, id := range current.ListLiveSets() {
+		tally, err := c.checkSet(current, id)
+		if err != nil {
+			return total, fmt.Errorf("set %d: %w", id, err)
+		}
+		total.Add(tally)
+	}
+	if remoteCount := len(c.tier.ListKeys()); int64(remoteCount) != total.Tiered {
+		return total, fmt.Errorf("the tier holds %d objects for %d tiered versions", remoteCount, total.Tiered)
+	}
+	return total, nil
+}
+
+// scrubSets returns once every set has been scrubbed and has nothing left to repair.
+func (c *cluster) scrubSets() {
+	c.test.Helper()
+	service, sets := c.findNewestNode(0).GetServices().Repair, c.getMap().ListLiveSets()
+	checkRepaired := func() error {
+		for _, id := range sets {
+			status, err := service.GetStatus(c.ctx, id)
+			if err != nil {
+				return err
+			}
+			if status.IsChecking || status.Scrub.IsRunning || status.Extents.Open+status.PendingExtents > 0 ||
+				len(status.OfflineMembers)+len(status.UnrecoverableExtents) > 0 {
+				return fmt.Errorf("set %d: %+v", id, status)
+			}
+		}
+		return nil
+	}
+	c.waitUntil("all extents are closed and repaired", checkRepaired)
+	for _, id := range sets {
+		c.waitUntil("a scrub starts", func() error { return service.StartScrub(c.ctx, id) })
+	}
+	c.waitUntil("the scrubs have ended", checkRepaired)
+}
