@@ -135,7 +135,7 @@ func (c *Cluster) checkPorts(first, count int) error {
 func (c *Cluster) joinPool(ctx context.Context, pool string, nodes []*Node) error {
 	request := admin.PoolRequest{Name: pool, SetSize: c.PendingPool.SetSize, Parity: c.PendingPool.Parity}
 	for _, node := range nodes {
-		request.Nodes = append(request.Nodes, node.Address)
+		request.Nodes = append(request.Nodes, node.Name)
 	}
 	members := slices.DeleteFunc(slices.Clone(c.Nodes), func(node *Node) bool { return node.Pool == pool })
 	urls := ListURLs(members)

@@ -16,14 +16,13 @@ import (
 // usage is resource consumption over a number of seconds.
 type usage struct {
 	report.Cost
-	seconds float64
+	seconds, messageCount float64
 }
 
 // readUsage sums the kernel's counters of the cluster's running processes.
-// Network bytes are those of the loopback interface, whoever sent them. Without
-// Linux's /proc, all counters are zero.
+// They are zero without Linux's /proc. Only poolstore reports node-to-node traffic.
 func readUsage(cluster target.Cluster) usage {
-	total := usage{seconds: float64(time.Now().UnixMicro()) / 1e6}
+	var total usage
 	for _, node := range cluster.GetNodes() {
 		process, err := procfs.NewProc(node.PID)
 		if err != nil {
@@ -39,9 +38,10 @@ func readUsage(cluster target.Cluster) usage {
 		if status, err := process.NewStatus(); err == nil {
 			total.PeakMemoryBytes = max(total.PeakMemoryBytes, status.VmHWM)
 		}
-		if devices, err := process.NetDev(); err == nil {
-			total.NetworkBytes = float64(devices["lo"].TxBytes)
-		}
+	}
+	if poolstore, ok := cluster.(*target.Poolstore); ok {
+		metrics := poolstore.SumMetrics()
+		total.NetworkBytes, total.messageCount = metrics["poolstore_rpc_sent_bytes_total"], metrics["poolstore_rpc_messages_total"]
 	}
 	return total
 }
@@ -49,6 +49,7 @@ func readUsage(cluster target.Cluster) usage {
 // subtract returns u without factor times the counters of other.
 func (u usage) subtract(other usage, factor float64) usage {
 	u.seconds -= factor * other.seconds
+	u.messageCount -= factor * other.messageCount
 	u.CPUSeconds -= factor * other.CPUSeconds
 	u.DiskReadBytes -= factor * other.DiskReadBytes
 	u.DiskWriteBytes -= factor * other.DiskWriteBytes
@@ -58,8 +59,12 @@ func (u usage) subtract(other usage, factor float64) usage {
 
 func measureUsage(cluster target.Cluster, action func() error) (usage, error) {
 	before := readUsage(cluster)
+	start := time.Now()
 	err := action()
-	return readUsage(cluster).subtract(before, 1), err
+	elapsed := time.Since(start)
+	used := readUsage(cluster).subtract(before, 1)
+	used.seconds = elapsed.Seconds()
+	return used, err
 }
 
 // visitDriveFiles ignores files that the servers delete meanwhile.

@@ -121,9 +121,9 @@ func (s *Serve) measureSmall(ctx context.Context, mix bench.Mix, hotShare float6
 	// Deletes can run out of versions before the duration ends.
 	total, seconds := result.Timeline.Summarize(nil).GetTotal(), result.LastResponse.Sub(result.Start).Seconds()
 	count := float64(total.Count - total.ErrorCount)
-	return fmt.Sprintf("%8.0f requests/s, p50 %.2f ms, p99 %.2f ms, max %.0f ms, %.0f us server CPU and %.0f B written each", count/seconds,
+	return fmt.Sprintf("%8.0f requests/s, p50 %.2f ms, p99 %.2f ms, max %.0f ms, each: %.0f us server CPU, %.0f B written, %.2f messages", count/seconds,
 		report.GetMilliseconds(total, 0.5), report.GetMilliseconds(total, 0.99), report.GetMilliseconds(total, 1),
-		used.CPUSeconds*1e6/count, used.DiskWriteBytes/count), err
+		used.CPUSeconds*1e6/count, used.DiskWriteBytes/count, used.messageCount/count), err
 }
 
 func (s *Serve) measureTotalSpace() (total float64, err error) {
