@@ -42,7 +42,7 @@ func (p *listPages) refill(ctx context.Context, query listQuery) error {
 		err := p.readPages(ctx, clusterMap, query)
 		// A set of a pool that was retired meanwhile may never answer.
 		isMapReplaced := errors.Is(err, ErrUnavailable) && p.client.view.GetMap() != clusterMap
-		if !errors.Is(err, errOwnershipChanged) && !isMapReplaced {
+		if !matchesAny(err, errOwnershipChanged, ErrStaleSettings) && !isMapReplaced {
 			return err
 		}
 		p.owners = nil
