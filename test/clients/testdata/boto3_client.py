@@ -1,0 +1,47 @@
+"""Runs one operation of the client test with boto3: boto3_client.py BUCKET FUNCTION [ARGUMENT...]."""
+
+import pathlib
+import sys
+
+import boto3
+
+bucket = boto3.resource("s3").Bucket(sys.argv[1])
+
+
+def create_versioned_bucket():
+    bucket.create()
+    bucket.Versioning().enable()
+
+
+def upload_tree(directory, prefix):
+    """Uploads the files whose size differs, and deletes the objects that have no file."""
+    remote_sizes = {summary.key: summary.size for summary in bucket.objects.filter(Prefix=prefix)}
+    for path in pathlib.Path(directory).rglob("*"):
+        key = prefix + str(path.relative_to(directory))
+        if path.is_file() and remote_sizes.pop(key, None) != path.stat().st_size:
+            bucket.upload_file(str(path), key)
+    if remote_sizes:
+        bucket.delete_objects(Delete={"Objects": [{"Key": key} for key in remote_sizes]})
+
+
+def download_tree(prefix, directory):
+    for summary in bucket.objects.filter(Prefix=prefix):
+        path = pathlib.Path(directory, summary.key.removeprefix(prefix))
+        path.parent.mkdir(parents=True, exist_ok=True)
+        bucket.download_file(summary.key, str(path))
+
+
+def copy_object(source_key, target_key):
+    bucket.copy({"Bucket": bucket.name, "Key": source_key}, target_key)
+
+
+def print_versions(key):
+    for version in bucket.object_versions.filter(Prefix=key):
+        print(version.get()["Body"].read().decode())
+
+
+def print_presigned_url(key):
+    print(bucket.meta.client.generate_presigned_url("get_object", {"Bucket": bucket.name, "Key": key}))
+
+
+globals()[sys.argv[2]](*sys.argv[3:])
