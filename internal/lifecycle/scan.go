@@ -10,6 +10,7 @@ import (
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/record"
+	"github.com/poolstore/poolstore/internal/wait"
 )
 
 const (
@@ -80,7 +81,7 @@ func (s *setScan) scanPrefix(prefix []byte, visit func(storedRecord) error) erro
 		if err != nil || len(chunk) < chunkRecords {
 			return err
 		}
-		if err := sleep(s.ctx, idleRatio*readDuration); err != nil {
+		if err := wait.Sleep(s.ctx, idleRatio*readDuration); err != nil {
 			return err
 		}
 	}

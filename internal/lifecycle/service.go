@@ -91,7 +91,9 @@ func (s *Service) runScans(ctx context.Context, set *catalog.Set) {
 		if overlapsMove && !set.HasSources() {
 			scanned, overlapsMove = nil, false
 		}
-		if settings := s.config.View.GetSettings(); scanned == nil || settings.Revision != scanned.Revision {
+		// A node can learn settings before its set applies them, and the set's copy decides.
+		settings := s.config.View.GetSettings()
+		if (scanned == nil || settings.Revision != scanned.Revision) && set.GetSummary().SettingsRevision >= settings.Revision {
 			buckets := selectBuckets(settings, scanned)
 			scanned, overlapsMove = settings, overlapsMove || len(buckets) > 0 && set.HasSources()
 			if err := s.scanSet(ctx, set, buckets); err == nil {
@@ -129,13 +131,4 @@ func selectBuckets(settings, scanned *clustermap.Settings) (buckets []*clusterma
 func hasSameRules(bucket *clustermap.Bucket, settings *clustermap.Settings) bool {
 	other := settings.Buckets[bucket.Name]
 	return other == bucket || other != nil && other.ID == bucket.ID && reflect.DeepEqual(other.Lifecycle, bucket.Lifecycle)
-}
-
-func sleep(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-ctx.Done():
-		return ctx.Err()
-	case <-time.After(duration):
-		return nil
-	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/record"
+	"github.com/poolstore/poolstore/internal/wait"
 )
 
 const (
@@ -34,7 +35,7 @@ func (s *Service) runTasks(ctx context.Context, set *catalog.Set) {
 		if retryDelay = min(max(2*retryDelay, minRetryDelay), maxTaskRetryDelay); err == nil {
 			retryDelay = 0
 		}
-		if sleep(ctx, max(minTaskPollInterval, retryDelay, taskPollIdleRatio*readDuration)) != nil {
+		if wait.Sleep(ctx, max(minTaskPollInterval, retryDelay, taskPollIdleRatio*readDuration)) != nil {
 			return
 		}
 	}

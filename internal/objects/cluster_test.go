@@ -14,8 +14,10 @@ import (
 	"github.com/poolstore/poolstore/internal/catalog/catalogtest"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/lifecycle"
+	"github.com/poolstore/poolstore/internal/migration"
 	"github.com/poolstore/poolstore/internal/objects"
 	"github.com/poolstore/poolstore/internal/record"
+	"github.com/poolstore/poolstore/internal/throttle"
 	"github.com/poolstore/poolstore/internal/tier"
 	"github.com/poolstore/poolstore/internal/tier/tiertest"
 )
@@ -42,7 +44,11 @@ func newTestCluster(t testing.TB) *testCluster {
 	c.UpdateSettings(func(settings *clustermap.Settings) { settings.Tiers[tierName] = tiertest.NewConfig(tierName) })
 	c.PutBucket(c.bucket)
 	tiers, services := tier.NewRegistry(c.View, c.remote), map[clustermap.NodeID]*objects.Service{}
+	walkers := map[clustermap.NodeID]*migration.Service{}
 	for id, node := range c.Nodes {
+		pacing := throttle.New(throttle.Config{Transport: node.Transport, View: c.View})
+		t.Cleanup(pacing.Close)
+		walkers[id] = migration.New(migration.Config{Transport: node.Transport, View: c.View, Catalog: node.Client, Extents: node.Extents, Throttle: pacing})
 		services[id] = objects.New(objects.Config{
 			Transport: node.Transport, View: c.View, Catalog: node.Client, Extents: node.Extents, Packer: node.Packer, Tiers: tiers,
 		})
@@ -53,6 +59,7 @@ func newTestCluster(t testing.TB) *testCluster {
 	t.Cleanup(func() { cancel(); workers.Wait() })
 	for _, set := range c.View.GetMap().Sets {
 		leader := c.WaitForLeader(set.ID)
+		workers.Go(func() { walkers[leader.ID].RunSet(ctx, leader.Set) })
 		workers.Go(func() {
 			lifecycle.New(lifecycle.Config{View: c.View, Objects: services[leader.ID], Tiers: tiers}).RunSet(ctx, leader.Set)
 		})

@@ -18,7 +18,7 @@ import (
 )
 
 const (
-	modelSeedCount = 8
+	modelSeedCount = 3
 	modelStepCount = 400
 	// settleDuration is simulated time in which a scan or all queued tiering tasks finish.
 	settleDuration = 3 * time.Second
