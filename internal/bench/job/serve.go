@@ -7,6 +7,7 @@ import (
 	"log"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/poolstore/poolstore/internal/bench"
@@ -26,8 +27,9 @@ type Serve struct {
 	Session      bench.Config // the template of each case's session
 	Output       *log.Logger  // receives one line per case
 	Duration     time.Duration
-	VersionCount int64 // 1 KiB objects stored first
-	LargeCount   int64 // 64 MiB objects
+	Rate         float64 // writes and deletes per second in the open-loop cases
+	VersionCount int64   // 1 KiB objects stored first
+	LargeCount   int64   // 64 MiB objects
 
 	small, large *bench.Session
 	sessionCount int
@@ -58,10 +60,13 @@ func listServeCases() []serveCase {
 		{"mix", func(s *Serve, ctx context.Context) (string, error) {
 			return s.measureSmall(ctx, bench.Small().Mix, bench.Small().HotShare, 0)
 		}},
+		{"steady", (*Serve).measureSteadyWrites},
 		{"marker", timeOperation(bench.PutMarker, 0, 0)},
 		{"delete-version", timeOperation(bench.DeleteVersion, 0, 0)},
 		{"put-large", (*Serve).measureLargePut},
 		{"get-large", (*Serve).measureLargeGet},
+		{"pause-leader", func(s *Serve, ctx context.Context) (string, error) { return s.measureFailover(ctx, syscall.SIGSTOP) }},
+		{"kill-leader", func(s *Serve, ctx context.Context) (string, error) { return s.measureFailover(ctx, syscall.SIGKILL) }},
 	}
 }
 
@@ -111,9 +116,13 @@ func (s *Serve) measureSmall(ctx context.Context, mix bench.Mix, hotShare float6
 		keyCount = uint32(s.VersionCount)
 	}
 	workload := bench.Workload{TrafficSizes: bench.Sizes{Median: 1 << 10}, Mix: mix, HotShare: hotShare, KeyCount: keyCount}
-	var result *bench.Result
+	line, _, err := s.measureTraffic(ctx, func() *bench.Traffic { return s.small.StartTraffic(ctx, bench.TrafficOptions{Workload: &workload}) })
+	return line, err
+}
+
+func (s *Serve) measureTraffic(ctx context.Context, startTraffic func() *bench.Traffic) (line string, result *bench.Result, err error) {
 	used, err := measureUsage(s.Cluster, func() error {
-		traffic := s.small.StartTraffic(ctx, bench.TrafficOptions{Workload: &workload})
+		traffic := startTraffic()
 		err := wait.Sleep(ctx, s.Duration)
 		result = traffic.Stop()
 		return errors.Join(err, result.Err())
@@ -121,9 +130,10 @@ func (s *Serve) measureSmall(ctx context.Context, mix bench.Mix, hotShare float6
 	// Deletes can run out of versions before the duration ends.
 	total, seconds := result.Timeline.Summarize(nil).GetTotal(), result.LastResponse.Sub(result.Start).Seconds()
 	count := float64(total.Count - total.ErrorCount)
-	return fmt.Sprintf("%8.0f requests/s, p50 %.2f ms, p99 %.2f ms, max %.0f ms, each: %.0f us server CPU, %.0f B written, %.2f messages", count/seconds,
+	line = fmt.Sprintf("%8.0f requests/s, p50 %.2f ms, p99 %.2f ms, max %.0f ms, each: %.0f us server CPU, %.0f B written, %.2f messages", count/seconds,
 		report.GetMilliseconds(total, 0.5), report.GetMilliseconds(total, 0.99), report.GetMilliseconds(total, 1),
-		used.CPUSeconds*1e6/count, used.DiskWriteBytes/count, used.messageCount/count), err
+		used.CPUSeconds*1e6/count, used.DiskWriteBytes/count, used.messageCount/count)
+	return line, result, err
 }
 
 func (s *Serve) measureTotalSpace() (total float64, err error) {

@@ -170,6 +170,11 @@ func (p *Poolstore) AddPool(ctx context.Context) error {
 	return p.runDevCommand(ctx, "add-pool", p.getShapeFlags()...)
 }
 
+// StartNode restarts a node that was killed.
+func (p *Poolstore) StartNode(ctx context.Context, name string) error {
+	return p.runDevCommand(ctx, "start-node", name)
+}
+
 // StopPool implements PooledCluster with SIGKILL.
 func (p *Poolstore) StopPool(_ context.Context, pool string) error {
 	for _, node := range p.GetNodes() {
