@@ -115,7 +115,7 @@ func (m *Move) runPhase(ctx context.Context, move target.Move) error {
 		return err
 	}
 	if m.baseline.seconds > 0 {
-		used = used.subtract(m.baseline, used.seconds/m.baseline.seconds)
+		used.TrafficCores = m.baseline.CPUSeconds / m.baseline.seconds
 	}
 	spaceAfter, spaceErr := measureDiskSpace(m.Cluster)
 	err = errors.Join(err, spaceErr)

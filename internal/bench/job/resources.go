@@ -46,14 +46,14 @@ func readUsage(cluster target.Cluster) usage {
 	return total
 }
 
-// subtract returns u without factor times the counters of other.
-func (u usage) subtract(other usage, factor float64) usage {
-	u.seconds -= factor * other.seconds
-	u.messageCount -= factor * other.messageCount
-	u.CPUSeconds -= factor * other.CPUSeconds
-	u.DiskReadBytes -= factor * other.DiskReadBytes
-	u.DiskWriteBytes -= factor * other.DiskWriteBytes
-	u.NetworkBytes -= factor * other.NetworkBytes
+// subtract returns u without the counters of other.
+func (u usage) subtract(other usage) usage {
+	u.seconds -= other.seconds
+	u.messageCount -= other.messageCount
+	u.CPUSeconds -= other.CPUSeconds
+	u.DiskReadBytes -= other.DiskReadBytes
+	u.DiskWriteBytes -= other.DiskWriteBytes
+	u.NetworkBytes -= other.NetworkBytes
 	return u
 }
 
@@ -62,7 +62,7 @@ func measureUsage(cluster target.Cluster, action func() error) (usage, error) {
 	start := time.Now()
 	err := action()
 	elapsed := time.Since(start)
-	used := readUsage(cluster).subtract(before, 1)
+	used := readUsage(cluster).subtract(before)
 	used.seconds = elapsed.Seconds()
 	return used, err
 }

@@ -62,13 +62,16 @@ func (p *Phase) GetMoved() Progress {
 	return p.Samples[len(p.Samples)-1]
 }
 
-// Cost is what the server processes used during a phase, beyond what the same
-// traffic used without a move.
+// Cost is what the server processes used during a phase, for the move and the
+// traffic together. Only an idle cluster gives the cost of the move alone: a
+// move changes the batching, and so the cost, of the traffic.
 type Cost struct {
 	CPUSeconds     float64 `json:"cpu_seconds"`
 	DiskReadBytes  float64 `json:"disk_read_bytes"`
 	DiskWriteBytes float64 `json:"disk_write_bytes"`
 	NetworkBytes   float64 `json:"network_bytes"`
+	// TrafficCores is the number of cores that the same traffic used with no move.
+	TrafficCores float64 `json:"traffic_cores"`
 	// PeakMemoryBytes is the largest resident set of any one process so far.
 	PeakMemoryBytes uint64 `json:"peak_memory_bytes"`
 	// FreedBytes is the decrease of disk usage, summed over the pools that shrank.

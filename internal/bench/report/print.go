@@ -142,4 +142,7 @@ func formatCost(text *strings.Builder, phase *Phase) {
 			cost.CPUSeconds*1e9/bytes, cost.DiskReadBytes/bytes, cost.DiskWriteBytes/bytes, cost.NetworkBytes/bytes, float64(cost.FreedBytes)/bytes)
 	}
 	fmt.Fprintf(text, "%s used %.1f cores; peak memory of one node %s\n", phase.Name, cost.CPUSeconds/phase.GetSeconds(), humanize.IBytes(cost.PeakMemoryBytes))
+	if cost.TrafficCores > 0 {
+		fmt.Fprintf(text, "%s costs include the traffic, which used %.1f cores with no move\n", phase.Name, cost.TrafficCores)
+	}
 }
