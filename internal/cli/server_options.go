@@ -92,6 +92,9 @@ func (o *serverOptions) resolveDrives() error {
 		if err != nil {
 			return fmt.Errorf("drives: %w", err)
 		}
+		if strings.Contains(path, " /") || strings.Contains(path, ";/") || strings.Contains(path, "...") {
+			return fmt.Errorf("drives: %q looks like several directories; name each one and separate them with commas", o.Drives[index])
+		}
 		for _, earlier := range o.Drives[:index] {
 			if strings.HasPrefix(path+"/", earlier+"/") || strings.HasPrefix(earlier, path+"/") {
 				return fmt.Errorf("drives: %s and %s overlap", earlier, path)

@@ -16,6 +16,9 @@ type osFS struct{ root string }
 // If that fails, the FS is returned too: it works once the directory exists.
 func NewOSFS(root string) (FS, error) {
 	root = filepath.Clean(root)
+	if _, err := os.Stat(root); err == nil { // its parent need not be readable
+		return osFS{root}, nil
+	}
 	return osFS{root}, makeDirectory(root)
 }
 
@@ -41,7 +44,14 @@ func (o osFS) Open(name string, flags OpenFlags) (File, error) {
 
 func (o osFS) Remove(name string) error    { return os.Remove(o.joinPath(name)) }
 func (o osFS) RemoveAll(name string) error { return os.RemoveAll(o.joinPath(name)) }
-func (o osFS) MkdirAll(name string) error  { return makeDirectory(o.joinPath(name)) }
+
+func (o osFS) MkdirAll(name string) error {
+	// The root of an unmounted drive must not be recreated on the filesystem below.
+	if _, err := os.Stat(o.root); err != nil {
+		return err
+	}
+	return makeDirectory(o.joinPath(name))
+}
 
 func (o osFS) Rename(oldName, newName string) error {
 	return os.Rename(o.joinPath(oldName), o.joinPath(newName))

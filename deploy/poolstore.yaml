@@ -1,0 +1,23 @@
+# Configuration of `poolstore server`. Fields are named like its flags.
+# Check it with: poolstore server --config /etc/poolstore/poolstore.yaml --print-config
+
+# One directory on each drive, writable by the poolstore user.
+drives:
+  - /var/lib/poolstore/drive
+
+# A few other servers, as HOST or HOST:PORT. Used only until this node is in a pool.
+join: []
+
+# The same secret on every node.
+cluster-secret-file: /etc/poolstore/secret
+
+listen: ":9000"
+peer-listen: ":9001"
+cache-size: 256MiB
+
+# If the drives are hard disks, keep the catalogs on an SSD:
+# catalog-dir: /var/lib/poolstore/catalog
+
+# To serve S3, the admin API and the console over HTTPS:
+# tls-cert: /etc/poolstore/tls.crt
+# tls-key: /etc/poolstore/tls.key
