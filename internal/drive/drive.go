@@ -5,8 +5,8 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
+	"sync"
 	"syscall"
 )
 
@@ -32,7 +32,7 @@ var errReplaced = errors.New("the drive was erased, unmounted or swapped")
 type Drive struct {
 	FS
 	uuid    string
-	lock    io.Closer
+	unlock  func() error
 	failure context.Context
 	fail    context.CancelCauseFunc
 }
@@ -54,7 +54,7 @@ func Open(filesystem FS) (*Drive, error) {
 	if err != nil {
 		return nil, errors.Join(err, lock.Close())
 	}
-	d := &Drive{FS: filesystem, uuid: string(uuid), lock: lock}
+	d := &Drive{FS: filesystem, uuid: string(uuid), unlock: sync.OnceValue(lock.Close)}
 	d.failure, d.fail = context.WithCancelCause(context.Background())
 	return d, nil
 }
@@ -81,8 +81,8 @@ func (d *Drive) VerifyIdentity() {
 	}
 }
 
-// Close releases the lock.
-func (d *Drive) Close() error { return d.lock.Close() }
+// Close releases the lock. It may be called again.
+func (d *Drive) Close() error { return d.unlock() }
 
 // MarkFailed takes the drive out of service.
 func (d *Drive) MarkFailed(cause error) { d.fail(fmt.Errorf("%w: %w", ErrFailed, cause)) }

@@ -64,6 +64,9 @@ func (d *localDrive) superviseReplica(ctx context.Context, opened *drive.Drive, 
 }
 
 func (d *localDrive) runReplica(ctx context.Context, opened *drive.Drive, assigned clustermap.Drive, location catalogLocation) error {
+	if opened.VerifyIdentity(); opened.Err() != nil { // a blank replacement is not this drive
+		return opened.Err()
+	}
 	isFirst, err := location.prepareDirectory(opened)
 	if err != nil {
 		return err

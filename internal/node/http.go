@@ -15,7 +15,9 @@ import (
 
 	"github.com/poolstore/poolstore/internal/admin"
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/console"
 	"github.com/poolstore/poolstore/internal/control"
+	"github.com/poolstore/poolstore/internal/throttle"
 )
 
 // The paths that a node serves besides S3. No bucket name starts with an underscore.
@@ -61,9 +63,15 @@ func (n *Node) newManagementHandler() http.Handler {
 	profiles.HandleFunc("/debug/pprof/profile", pprof.Profile)
 	profiles.HandleFunc("/debug/pprof/trace", pprof.Trace)
 
-	mux := http.NewServeMux()
-	mux.Handle(admin.PathPrefix, admin.NewHandler(admin.Config{
+	adminHandler := admin.NewHandler(admin.Config{
 		Agent: n.agent, ClusterSecret: n.config.Secret, GetDataServices: n.getDataServices, Now: n.config.Now, Logger: n.config.Logger,
+	})
+	sampler := throttle.NewSampler(throttle.Config{Transport: n.transport, View: n.agent})
+	mux := http.NewServeMux()
+	mux.Handle(admin.PathPrefix, adminHandler)
+	mux.Handle(console.PathPrefix, console.NewHandler(console.Config{
+		GetSettings: n.agent.GetSettings, GetStatus: n.agent.GetStatus, ListRuns: n.agent.ListRuns,
+		ListFailures: adminHandler.ListFailures, SampleLatency: sampler.TakeSample, Now: n.config.Now,
 	}))
 	mux.HandleFunc("GET "+LivenessPath, func(writer http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(writer, "live\n") })
 	mux.HandleFunc("GET "+ReadinessPath, n.serveReadiness)

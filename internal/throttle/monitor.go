@@ -20,6 +20,7 @@ type monitor struct {
 	mu       sync.Mutex
 	recent   latencies
 	baseline []latencies
+	total    histogram // of all operations, since the start
 }
 
 // ObserveLatency records one S3 request.
@@ -28,6 +29,7 @@ func (s *Service) ObserveLatency(operation string, latency time.Duration) {
 	s.monitor.mu.Lock()
 	defer s.monitor.mu.Unlock()
 	s.monitor.recent.getHistogram(operation)[index]++
+	s.monitor.total[index]++
 }
 
 // maintainBaseline turns the requests that arrive outside runs into the baseline.

@@ -24,6 +24,7 @@ const formatVersion = 1
 const (
 	methodCollect = rpc.MethodBaseMigration + 0x80 + iota
 	methodGetRate
+	methodGetTotal
 )
 
 // Config configures a Service.
@@ -56,6 +57,7 @@ func New(config Config) *Service {
 	})
 	config.Transport.Handle(methodCollect, s.monitor.handleCollect)
 	rpc.HandleJSON(config.Transport, methodGetRate, s.handleGetRate)
+	rpc.HandleJSON(config.Transport, methodGetTotal, s.monitor.handleGetTotal)
 	s.loops.Go(func() { s.maintainBaseline(ctx) })
 	s.loops.Go(func() { s.runCoordinator(ctx) })
 	return s

@@ -82,7 +82,7 @@ func TestServerWithAnotherSecretOrClusterCannotJoin(t *testing.T) {
 	}
 
 	server, addresses := startPool("wrong-secret-", "--cluster-secret-file", wrongSecretPath, "--join", cluster.Nodes[0].Address)
-	waitForLogText(t, server, "different cluster secret")
+	waitForLogText(t, server, "the cluster secrets differ")
 	result := cluster.RunCLI("pool", "add", addresses[0], addresses[1], addresses[2])
 	require.Equal(t, 1, result.ExitCode, result.Stderr)
 	require.Contains(t, result.Stderr, "different cluster secret")

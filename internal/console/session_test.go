@@ -1,0 +1,64 @@
+package console
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/control"
+)
+
+func TestStateNeedsTheSessionOfAnAdministrator(t *testing.T) {
+	now := time.Unix(1_800_000_000, 0)
+	keys := map[string]*clustermap.AccessKey{
+		"admin":  {ID: "admin", Secret: "secret", Permission: clustermap.PermissionAdmin},
+		"writer": {ID: "writer", Secret: "secret", Permission: clustermap.PermissionWrite},
+		"scoped": {ID: "scoped", Secret: "secret", Permission: clustermap.PermissionAdmin, Buckets: []string{"videos"}},
+	}
+	handler := NewHandler(Config{
+		GetSettings:   func() *clustermap.Settings { return &clustermap.Settings{Keys: keys} },
+		GetStatus:     func(context.Context) (control.ClusterStatus, error) { return control.ClusterStatus{}, nil },
+		ListRuns:      func(context.Context, control.RunQuery) ([]control.RunStatus, error) { return nil, nil },
+		SampleLatency: func(context.Context) (int64, time.Duration) { return 0, 0 },
+		Now:           func() time.Time { return now },
+	})
+	var session struct{ Token string }
+	sendLogin := func(accessKey, secretKey string) int {
+		response, body := httptest.NewRecorder(), fmt.Sprintf(`{"access_key": %q, "secret_key": %q}`, accessKey, secretKey)
+		handler.ServeHTTP(response, httptest.NewRequest(http.MethodPost, PathPrefix+"api/session", strings.NewReader(body)))
+		if response.Code == http.StatusOK {
+			require.NoError(t, json.Unmarshal(response.Body.Bytes(), &session))
+		}
+		return response.Code
+	}
+	fetchState := func(token string) int {
+		response, request := httptest.NewRecorder(), httptest.NewRequest(http.MethodGet, PathPrefix+"api/state", nil)
+		request.Header.Set("Authorization", "Bearer "+token)
+		handler.ServeHTTP(response, request)
+		return response.Code
+	}
+
+	require.Equal(t, http.StatusUnauthorized, sendLogin("admin", "wrong"))
+	require.Equal(t, http.StatusUnauthorized, sendLogin("", ""))
+	require.Equal(t, http.StatusForbidden, sendLogin("writer", "secret"))
+	require.Equal(t, http.StatusForbidden, sendLogin("scoped", "secret"))
+	require.Equal(t, http.StatusOK, sendLogin("admin", "secret"))
+	require.Equal(t, http.StatusOK, fetchState(session.Token))
+
+	require.Equal(t, http.StatusUnauthorized, fetchState(""), "missing")
+	require.Equal(t, http.StatusUnauthorized, fetchState(strings.Replace(session.Token, ".18", ".19", 1)), "extended")
+	require.Equal(t, http.StatusUnauthorized, fetchState(signToken(keys["writer"], now.Unix()+60)), "under-privileged")
+	now = now.Add(sessionLifetime)
+	require.Equal(t, http.StatusUnauthorized, fetchState(session.Token), "expired")
+	require.Equal(t, http.StatusOK, sendLogin("admin", "secret"))
+	delete(keys, "admin")
+	require.Equal(t, http.StatusUnauthorized, fetchState(session.Token), "revoked")
+}
