@@ -18,6 +18,10 @@ const (
 	stepRemove        step = "remove"
 )
 
+// TestHookAfterStep lets a test program hold a worker after a step, which it gets by
+// the name that the step has in metrics. It must be set before any Service exists.
+var TestHookAfterStep func(step string)
+
 type metrics struct {
 	stepSeconds     *prometheus.CounterVec
 	stepRecords     *prometheus.CounterVec
@@ -44,4 +48,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 func (m *metrics) finishStep(finished step, start time.Time, recordCount int) {
 	m.stepSeconds.WithLabelValues(string(finished)).Add(time.Since(start).Seconds())
 	m.stepRecords.WithLabelValues(string(finished)).Add(float64(recordCount))
+	if TestHookAfterStep != nil {
+		TestHookAfterStep(string(finished))
+	}
 }

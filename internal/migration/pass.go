@@ -13,6 +13,7 @@ import (
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/record"
+	"github.com/poolstore/poolstore/internal/repair"
 	"github.com/poolstore/poolstore/internal/throttle"
 	"github.com/poolstore/poolstore/internal/wait"
 )
@@ -68,6 +69,10 @@ func (s *Service) runPass(ctx context.Context, set *catalog.Set, run clustermap.
 	}
 	if err := context.Cause(p.ctx); err != nil {
 		return err
+	}
+	// Repair would do this within seconds; doing it now frees the space before the run ends.
+	if err := repair.DropUnreferenced(ctx, set, s.config.Extents); err != nil {
+		s.config.Logger.Info("emptied extents are not yet dropped", "set", set.ID(), "error", err)
 	}
 	return set.FinishWalk(ctx, run, int(p.failedSlotCount.Load()))
 }
