@@ -16,13 +16,13 @@ set -a
 source <(tr -d '\r' <"$1")
 set +a
 : "${POOLSTORE_CLUSTER_SECRET:?}" "${POOLSTORE_ACCESS_KEY:?}" "${POOLSTORE_SECRET_KEY:?}"
-((POOL_NODES <= ${#SERVER_HOSTS[@]})) || fail "POOL_NODES=$POOL_NODES exceeds the ${#SERVER_HOSTS[@]} server hosts"
+((SET_SIZE <= ${#SERVER_HOSTS[@]})) || fail "SET_SIZE=$SET_SIZE exceeds the ${#SERVER_HOSTS[@]} server hosts"
 [[ " ${SERVER_HOSTS[*]} ${CLIENT_HOSTS[*]} ${TIER_HOSTS[*]} " == *" $host "* ]] || fail "host $host is not in the plan"
 PATH=$BIN_DIRECTORY:$PATH
 mkdir -p "$DATA_DIRECTORY" "$RESULT_DIRECTORY"
 
 # Node N belongs to pool N / POOL_NODES + 1 and runs on host N modulo the host
-# count, so no two nodes of a pool share a machine.
+# count, so with POOL_NODES hosts or more, no two nodes of a pool share a machine.
 get_host() { echo "${SERVER_HOSTS[$1 % ${#SERVER_HOSTS[@]}]}"; }
 get_port() { echo $((BASE_PORT + 2 * ($1 / ${#SERVER_HOSTS[@]}))); }
 
