@@ -32,7 +32,7 @@ type recoveryFloor struct {
 type poll struct {
 	self    report
 	reports map[clustermap.NodeID]report
-	// nodesWithoutReplica have answered, but their replica has failed or cannot be opened.
+	// nodesWithoutReplica have answered, but their replica has failed or is gone with the node's identity.
 	nodesWithoutReplica []clustermap.NodeID
 }
 

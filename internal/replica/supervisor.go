@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/rpc"
 )
 
 const (
@@ -109,7 +110,7 @@ func (h *Host) pollNodes(ctx context.Context, group GroupID, nodes []clustermap.
 			defer mutex.Unlock()
 			if err == nil && getNode(r.ID) == node {
 				p.reports[node] = r
-			} else if errors.Is(err, errNoReplica) {
+			} else if errors.Is(err, errNoReplica) || errors.Is(err, rpc.ErrWrongNode) {
 				p.nodesWithoutReplica = append(p.nodesWithoutReplica, node)
 			}
 		})
