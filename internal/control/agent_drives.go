@@ -33,7 +33,7 @@ func (a *Agent) listWorkingDrives() []LocalDrive {
 func (a *Agent) measureDrives() []driveReport {
 	var reports []driveReport
 	for _, local := range a.config.GetDrives() {
-		report := driveReport{DriveSpec: clustermap.DriveSpec{UUID: local.UUID, Path: local.Path}, Failed: local.Failed, Recovering: local.Recovering}
+		report := driveReport{DriveSpec: clustermap.DriveSpec{UUID: local.UUID, Path: local.Path}, Failed: local.Failed, Recovering: local.Recovering || a.isVoterRecovering(local)}
 		if !local.Failed {
 			usage, err := local.FS.GetUsage()
 			report.TotalBytes, report.FilesystemID = usage.TotalBytes, usage.FilesystemID

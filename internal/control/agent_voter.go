@@ -31,6 +31,22 @@ func listVoterNodes(m *clustermap.Map) []clustermap.NodeID {
 	return nodes
 }
 
+func isVoterDrive(m *clustermap.Map, local LocalDrive) bool {
+	return m != nil && slices.ContainsFunc(m.ControlVoters, func(member clustermap.Member) bool {
+		assigned := m.GetDrive(member.Drive)
+		return assigned != nil && assigned.UUID == local.UUID
+	})
+}
+
+// isVoterRecovering reports whether the drive should vote in the control group and does not yet.
+func (a *Agent) isVoterRecovering(local LocalDrive) bool {
+	role := replica.RoleStopped
+	if current := a.voter.Load(); current != nil {
+		role = current.group.GetStatus().Role
+	}
+	return role != replica.RoleFollower && role != replica.RoleLeader && isVoterDrive(a.GetMap(), local)
+}
+
 // Resign hands the control leadership to another voter, before a graceful stop.
 func (a *Agent) Resign(ctx context.Context) error {
 	if current := a.voter.Load(); current != nil {
@@ -65,10 +81,7 @@ func (a *Agent) reconcileVoter() error {
 		_, err := local.FS.List(voterDirectory)
 		return err == nil
 	})
-	assignedIndex := slices.IndexFunc(drives, func(local LocalDrive) bool {
-		member := m.GetDriveByUUID(local.UUID)
-		return member != nil && slices.Contains(m.ControlVoters, clustermap.Member{Node: member.Node, Drive: member.ID})
-	})
+	assignedIndex := slices.IndexFunc(drives, func(local LocalDrive) bool { return isVoterDrive(m, local) })
 	isRemoved := !slices.Contains(listVoterNodes(m), a.GetNodeID()) && a.settledEpoch.Load() == uint32(m.Epoch)
 	switch {
 	case isRemoved:

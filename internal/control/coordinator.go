@@ -39,10 +39,11 @@ type coordinator struct {
 	mutex           sync.Mutex
 	nodes           map[clustermap.NodeID]nodeObservation
 	setObservations map[clustermap.SetID]setObservation
-	// An observation that began before its deadline is repeated at once.
-	nodePollTime, setPollTime time.Time
-	movedNodes                map[clustermap.NodeID]syncRequest // nodes whose addresses differ from the map's
-	progress                  progressTracker
+	// Incrementing a poll number makes every worker contact its node or set again.
+	nodePollNumber, setPollNumber uint64
+	nodePollTime                  time.Time
+	movedNodes                    map[clustermap.NodeID]syncRequest // nodes whose addresses differ from the map's
+	progress                      progressTracker
 }
 
 // leadControlGroup runs coordinators until the term ends.
@@ -168,12 +169,13 @@ var errNotContacted = errors.New("no reply yet")
 // contact is the result of the last completed attempt to reach a node or a set.
 type contact struct {
 	startTime   time.Time
+	pollNumber  uint64    // at startTime
 	lastSuccess time.Time // initially, when the worker started
 	err         error
 }
 
-func (c *contact) recordAttempt(startTime time.Time, err error) {
-	if c.startTime, c.err = startTime, err; err == nil {
+func (c *contact) recordAttempt(startTime time.Time, pollNumber uint64, err error) {
+	if c.startTime, c.pollNumber, c.err = startTime, pollNumber, err; err == nil {
 		c.lastSuccess = time.Now()
 	}
 }
@@ -181,40 +183,40 @@ func (c *contact) recordAttempt(startTime time.Time, err error) {
 func (c *contact) isDown() bool { return c.err != nil && !errors.Is(c.err, errNotContacted) }
 
 // isAwaited reports whether a peer that is not known to be down has yet to answer a poll.
-func (c *contact) isAwaited(pollTime time.Time) bool {
-	return c.startTime.Before(pollTime) && !c.isDown()
+func (c *contact) isAwaited(pollNumber uint64) bool {
+	return c.pollNumber < pollNumber && !c.isDown()
 }
 
 // refreshObservations polls every node and set and waits briefly for their answers.
-// It returns the times since which a working node and set must have answered.
+// It returns the poll numbers that a working node and set must have answered.
 // In a large cluster, it reuses recent observations of nodes.
-func (c *coordinator) refreshObservations(ctx context.Context) (nodePollTime, setPollTime time.Time) {
+func (c *coordinator) refreshObservations(ctx context.Context) (nodePollNumber, setPollNumber uint64) {
 	const pollTimeout, recoveryTimeout = 1500 * time.Millisecond, 100 * time.Millisecond
 	m := c.getState().Map
 	nodes, sets := m.ListMemberNodes(), m.ListLiveSets()
 	c.mutex.Lock()
-	c.setPollTime = time.Now()
+	c.setPollNumber++
 	if len(nodes) <= 100 || time.Since(c.nodePollTime) > time.Duration(len(nodes))*2*time.Millisecond {
-		c.nodePollTime = c.setPollTime
+		c.nodePollNumber, c.nodePollTime = c.nodePollNumber+1, time.Now()
 		c.nodeWakeup.notifyAll()
 	}
-	nodePollTime, setPollTime = c.nodePollTime, c.setPollTime
+	nodePollNumber, setPollNumber = c.nodePollNumber, c.setPollNumber
 	c.mutex.Unlock()
 	c.setWakeup.notifyAll()
-	waitForAll := func(timeout time.Duration, isAwaited func(*contact, time.Time) bool) {
+	waitForAll := func(timeout time.Duration, isAwaited func(*contact, uint64) bool) {
 		c.observed.waitUntil(ctx, timeout, func() bool {
 			c.mutex.Lock()
 			defer c.mutex.Unlock()
 			return !slices.ContainsFunc(nodes, func(node clustermap.Node) bool {
 				observation := c.nodes[node.ID]
-				return isAwaited(&observation.contact, nodePollTime)
+				return isAwaited(&observation.contact, nodePollNumber)
 			}) && !slices.ContainsFunc(sets, func(set clustermap.SetID) bool {
 				observation := c.setObservations[set]
-				return isAwaited(&observation.contact, setPollTime)
+				return isAwaited(&observation.contact, setPollNumber)
 			})
 		})
 	}
-	waitForAll(recoveryTimeout, func(peer *contact, pollTime time.Time) bool { return peer.startTime.Before(pollTime) })
+	waitForAll(recoveryTimeout, func(peer *contact, pollNumber uint64) bool { return peer.pollNumber < pollNumber })
 	waitForAll(pollTimeout, (*contact).isAwaited)
-	return nodePollTime, setPollTime
+	return nodePollNumber, setPollNumber
 }

@@ -97,10 +97,10 @@ func stopRun(_ context.Context, request Request, change *mapChange) error {
 
 // measureHealth polls the cluster and returns a predicate for whether a drive works now.
 func (c *coordinator) measureHealth(ctx context.Context) func(clustermap.Member) bool {
-	pollTime, _ := c.refreshObservations(ctx)
+	pollNumber, _ := c.refreshObservations(ctx)
 	isHealthy := c.newHealthCheck(c.getState().Map)
 	return func(member clustermap.Member) bool {
-		return isHealthy(member) && !c.getNodeObservation(member.Node).startTime.Before(pollTime)
+		return isHealthy(member) && c.getNodeObservation(member.Node).pollNumber >= pollNumber
 	}
 }
 

@@ -27,8 +27,8 @@ type nodeObservation struct {
 
 // runNodeWorker publishes every change to one node, and polls its health in between.
 func (c *coordinator) runNodeWorker(id clustermap.NodeID) {
-	var attemptedVersion uint64
-	var attemptTime, dueTime time.Time
+	var attemptedVersion, attemptedPoll uint64
+	var dueTime time.Time
 	held := c.view.Load().stamp // a wrong guess costs one round trip; a right one saves sending the map
 	for {
 		wakeup, view := c.nodeWakeup.getChannel(), c.view.Load()
@@ -38,15 +38,15 @@ func (c *coordinator) runNodeWorker(id clustermap.NodeID) {
 			return
 		}
 		c.mutex.Lock()
-		isPollRequested := attemptTime.Before(c.nodePollTime)
+		pollNumber := c.nodePollNumber
 		c.mutex.Unlock()
-		if now := time.Now(); isPollRequested || view.stamp.Version != attemptedVersion || !now.Before(dueTime) {
-			attemptedVersion, attemptTime = view.stamp.Version, now
+		if now := time.Now(); pollNumber != attemptedPoll || view.stamp.Version != attemptedVersion || !now.Before(dueTime) {
+			attemptedVersion, attemptedPoll = view.stamp.Version, pollNumber
 			report, err := c.publishToNode(node, view, held)
 			if err == nil {
 				held = report.Stamp
 			}
-			c.recordNodeReport(node, attemptTime, report, err)
+			c.recordNodeReport(node, now, pollNumber, report, err)
 			dueTime = time.Now().Add(max(minNodePollInterval, time.Duration(len(m.Nodes))*nodePollSpacing))
 			if (err != nil || report.Problem != "") && m.IsMember(id) {
 				dueTime = time.Now().Add(minNodePollInterval)
@@ -78,14 +78,14 @@ func (c *coordinator) publishToNode(node *clustermap.Node, view *viewState, held
 	return report, err
 }
 
-func (c *coordinator) recordNodeReport(node *clustermap.Node, startTime time.Time, report nodeReport, err error) {
+func (c *coordinator) recordNodeReport(node *clustermap.Node, startTime time.Time, pollNumber uint64, report nodeReport, err error) {
 	if c.ctx.Err() != nil {
 		return
 	}
 	c.mutex.Lock()
 	observation := c.nodes[node.ID]
 	wasUp := observation.err == nil
-	if observation.recordAttempt(startTime, err); err == nil {
+	if observation.recordAttempt(startTime, pollNumber, err); err == nil {
 		observation.report = report
 	}
 	c.nodes[node.ID] = observation

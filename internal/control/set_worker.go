@@ -40,13 +40,13 @@ func (c *coordinator) runSetWorker(set clustermap.SetID) {
 			return
 		}
 		c.mutex.Lock()
-		observation, pollTime := c.setObservations[set], c.setPollTime
+		observation, pollNumber := c.setObservations[set], c.setPollNumber
 		c.mutex.Unlock()
 		step := c.chooseSetStep(s, set, observation)
 		untilDue := getSetPollInterval(s.Map) - time.Since(observation.startTime)
-		if step == nil && untilDue > 0 && !observation.startTime.Before(pollTime) {
+		if step == nil && untilDue > 0 && observation.pollNumber == pollNumber {
 			waitForSignal(c.ctx, wakeup, untilDue)
-		} else if c.contactSet(set, s.Map.Epoch, step) != nil {
+		} else if c.contactSet(set, s.Map.Epoch, pollNumber, step) != nil {
 			c.setWakeup.notifyAll() // the set's sources stop waiting for it
 			waitForSignal(c.ctx, nil, setRetryInterval)
 		}
@@ -84,7 +84,7 @@ func (c *coordinator) chooseSetStep(s *state, set clustermap.SetID, observation 
 }
 
 // contactSet performs step, if it is not nil, and records the set's summary.
-func (c *coordinator) contactSet(set clustermap.SetID, epoch clustermap.Epoch, step func(context.Context) error) (err error) {
+func (c *coordinator) contactSet(set clustermap.SetID, epoch clustermap.Epoch, pollNumber uint64, step func(context.Context) error) (err error) {
 	// The catalog client routes by this node's own view, which may not have a new set yet.
 	c.agent.changed.waitUntil(c.ctx, setCallTimeout, func() bool {
 		m := c.agent.GetMap()
@@ -108,7 +108,7 @@ func (c *coordinator) contactSet(set clustermap.SetID, epoch clustermap.Epoch, s
 	if err != nil && !observation.isDown() {
 		c.logger.Warn("set does not answer", "set", set, "error", err)
 	}
-	if observation.recordAttempt(startTime, err); err == nil {
+	if observation.recordAttempt(startTime, pollNumber, err); err == nil {
 		observation.summary = summary
 	}
 	c.setObservations[set] = observation

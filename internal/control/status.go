@@ -118,21 +118,21 @@ func (c *coordinator) handleGetStatus(ctx context.Context, _ struct{}) (ClusterS
 }
 
 // describeCluster counts a node or set as working if it has answered since its poll time.
-func (c *coordinator) describeCluster(nodePollTime, setPollTime time.Time) ClusterStatus {
+func (c *coordinator) describeCluster(nodePollNumber, setPollNumber uint64) ClusterStatus {
 	s := c.getState()
 	status := ClusterStatus{ClusterID: s.Map.ClusterID, Epoch: s.Map.Epoch, ControlLeader: c.agent.config.Name,
 		BucketCount: len(s.Settings.Buckets), Throttle: s.Settings.Throttle.String()}
 	if run := s.getLastRun(); run != nil {
 		status.Run = new(c.describeRun(s.Map, run))
 	}
-	status.Nodes = c.describeNodes(s.Map, nodePollTime)
+	status.Nodes = c.describeNodes(s.Map, nodePollNumber)
 	status.Drives = c.describeDrives(s.Map, status.Nodes)
-	c.describePoolsAndSets(s.Map, setPollTime, &status)
+	c.describePoolsAndSets(s.Map, setPollNumber, &status)
 	status.summarizeHealth()
 	return status
 }
 
-func (c *coordinator) describeNodes(m *clustermap.Map, pollTime time.Time) []NodeStatus {
+func (c *coordinator) describeNodes(m *clustermap.Map, pollNumber uint64) []NodeStatus {
 	nodes, voters := make([]NodeStatus, len(m.Nodes)), listVoterNodes(m)
 	for index, node := range m.Nodes {
 		observation, pool := c.getNodeObservation(node.ID), m.GetPool(node.Pool)
@@ -145,7 +145,7 @@ func (c *coordinator) describeNodes(m *clustermap.Map, pollTime time.Time) []Nod
 			status.State = HealthRetired
 		case observation.err != nil:
 			status.State, status.Problem = HealthDown, observation.err.Error()
-		case observation.startTime.Before(pollTime):
+		case observation.pollNumber < pollNumber:
 			status.State, status.Problem = HealthDown, "no reply"
 		default:
 			status.State, status.Problem = HealthUp, observation.report.Problem
@@ -185,7 +185,7 @@ func (c *coordinator) describeDrives(m *clustermap.Map, nodes []NodeStatus) []Dr
 	return statuses
 }
 
-func (c *coordinator) describePoolsAndSets(m *clustermap.Map, pollTime time.Time, status *ClusterStatus) {
+func (c *coordinator) describePoolsAndSets(m *clustermap.Map, pollNumber uint64, status *ClusterStatus) {
 	status.Pools = make([]PoolStatus, len(m.Pools))
 	pools := map[string]*PoolStatus{}
 	for index, pool := range m.Pools {
@@ -223,7 +223,7 @@ func (c *coordinator) describePoolsAndSets(m *clustermap.Map, pollTime time.Time
 		if leader := m.GetNode(observation.summary.Leader); leader != nil && observation.err == nil {
 			set.Leader = leader.Name
 		}
-		if observation.err != nil || observation.startTime.Before(pollTime) || set.DrivesUp < pool.DataShards {
+		if observation.err != nil || observation.pollNumber < pollNumber || set.DrivesUp < pool.DataShards {
 			set.State = Unavailable
 		} else if set.DrivesUp < set.DriveCount {
 			set.State = Degraded

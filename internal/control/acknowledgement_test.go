@@ -1,0 +1,143 @@
+package control_test
+
+import (
+	"fmt"
+	"net/http"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/poolstore/poolstore/internal/control"
+	"github.com/poolstore/poolstore/internal/drive/drivetest"
+	"github.com/poolstore/poolstore/internal/rpc/rpctest"
+)
+
+var (
+	startRebalance    = control.Request{Kind: control.KindRebalanceStart}
+	startDecommission = control.Request{Kind: control.KindDecommissionStart, Name: "pool-1"}
+)
+
+// executeInBackground sends request through the current gateway.
+func (c *testCluster) executeInBackground(request control.Request) <-chan control.Operation {
+	agent, outcome := c.getAgent(), make(chan control.Operation, 1)
+	request.ID = control.NewOperationID()
+	go func() {
+		operation, err := agent.Execute(c.t.Context(), request)
+		assert.NoError(c.t, err)
+		outcome <- operation
+	}()
+	return outcome
+}
+
+func TestLeaderCrashAtEachStepOfAStart(t *testing.T) {
+	outcomes := map[control.OperationState]int{}
+	for delay := 5 * time.Millisecond; delay < 300*time.Millisecond; delay += 20 * time.Millisecond { // one round trip apart
+		t.Run(delay.String(), func(t *testing.T) {
+			runWithCluster(t, []int{5, 3}, func(t *testing.T, c *testCluster) {
+				leader, before := c.getLeader(), c.getAgent().GetMap()
+				c.SetConditions(rpctest.Conditions{Delay: 10 * time.Millisecond})
+				outcome := c.executeInBackground(startDecommission)
+				time.Sleep(delay)
+				c.crashServers(leader)
+				operation := <-outcome
+				outcomes[operation.State]++
+				if operation.State == control.OperationRefused {
+					require.Contains(t, operation.Message, leader.name)
+					c.requireUnchanged(before)
+					c.startServers(leader)
+					c.requireApplied(startDecommission)
+				}
+				c.putObjects(5, 100)
+				run := c.requireRunCompletes()
+				require.EqualValues(t, 1, run.RunID)
+				require.EqualValues(t, 20, run.MovedVersions, "no write after the start lands on the draining pool")
+			})
+		})
+	}
+	require.NotZero(t, outcomes[control.OperationApplied])
+	require.NotZero(t, outcomes[control.OperationRefused])
+}
+
+func TestNodeThatCannotStoreTheMapBlocksAStart(t *testing.T) {
+	runWithCluster(t, []int{5, 3}, func(_ *testing.T, c *testCluster) {
+		c.servers[5].drives[0].SetFaultHook(func(operation drivetest.Operation, name string) error {
+			if operation == drivetest.OperationWrite && strings.Contains(name, "control/") {
+				return syscall.ENOSPC
+			}
+			return nil
+		})
+		c.requireRefused(startRebalance, "node-6 (cannot store the cluster map")
+		c.putObjects(5, 100)
+		c.servers[5].drives[0].SetFaultHook(nil)
+		c.requireApplied(startRebalance)
+		c.requireRunCompletes()
+	})
+}
+
+func TestUndecidedMapBlocksWritesUntilItsOutcomeArrives(t *testing.T) {
+	runWithCluster(t, []int{5, 3, 3}, func(t *testing.T, c *testCluster) {
+		c.requireApplied(startRebalance)
+		c.requireRunCompletes()
+		draining, others, late := c.servers[5:8], append(listAddresses(c.servers[:5]), listAddresses(c.servers[8:])...), c.servers[8]
+		m, key := c.getAgent().GetMap(), "key"
+		for m.GetAssignment(m.HashSlot(1, key)).Owner != 2 {
+			key += "x"
+		}
+		path := fmt.Sprintf("/%s/%s", bucketName, key)
+
+		// pool-2 acknowledges the map and is then cut off, with its quorum, before the activation.
+		c.Pause(late.address)
+		outcome := c.executeInBackground(control.Request{Kind: control.KindDecommissionStart, Name: "pool-2"})
+		time.Sleep(4 * time.Second)
+		c.Partition(listAddresses(draining), others)
+		c.Resume(late.address)
+		operation := <-outcome
+		require.Equal(t, control.OperationApplied, operation.State, operation.Message)
+		require.Contains(t, operation.Message, "not yet applied in")
+		require.Equal(t, http.StatusServiceUnavailable, draining[0].sendS3Request(http.MethodPut, path, []byte("body")).Code)
+		run := c.getStatus().Run
+		require.Equal(t, control.RunStalled, run.State)
+		require.Contains(t, run.Message, "set 2 of pool-2 (down: node-6, node-7, node-8)")
+
+		c.Heal()
+		require.True(t, c.requireRunCompletes().SafeToPowerOff)
+		require.Equal(t, http.StatusOK, draining[0].sendS3Request(http.MethodPut, path, []byte("body")).Code)
+	})
+}
+
+func TestRepeatedOperationIDIsExecutedOnce(t *testing.T) {
+	runWithCluster(t, []int{5, 3}, func(t *testing.T, c *testCluster) {
+		request := control.Request{ID: "repeated", Kind: control.KindRebalanceStart, Actor: "operator"}
+		first := c.requireApplied(request)
+		c.requireRunCompletes()
+		c.crashServers(c.servers...)
+		c.startServers(c.servers...)
+		require.Equal(t, first, c.requireApplied(request))
+		runs, err := c.getAgent().ListRuns(t.Context(), control.RunQuery{})
+		require.NoError(t, err)
+		require.Len(t, runs, 1)
+		require.Equal(t, control.RunCompleted, runs[0].State)
+		require.Equal(t, "operator", runs[0].StartedBy)
+	})
+}
+
+func TestDataPathWorksWithoutTheControlGroup(t *testing.T) {
+	runWithCluster(t, []int{5, 5}, func(t *testing.T, c *testCluster) {
+		c.requireApplied(startRebalance)
+		c.requireRunCompletes()
+		c.crashServers(c.servers[:5]...)
+		_, err := c.getAgent().GetStatus(t.Context())
+		require.ErrorContains(t, err, "5 of its 5 voters do not answer")
+		_, err = c.getAgent().Execute(t.Context(), control.Request{ID: "refused", Kind: control.KindRebalanceStart})
+		require.ErrorIs(t, err, control.ErrUnavailable)
+		m, key := c.getAgent().GetMap(), "key"
+		for m.GetAssignment(m.HashSlot(1, key)).Owner != 2 {
+			key += "x"
+		}
+		require.Equal(t, http.StatusOK, c.getGateway().sendS3Request(http.MethodPut, "/"+bucketName+"/"+key, []byte("body")).Code)
+	})
+}
