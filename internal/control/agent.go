@@ -12,6 +12,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/singleflight"
+
 	"github.com/poolstore/poolstore/internal/clustermap"
 )
 
@@ -48,6 +50,7 @@ type Agent struct {
 	joined        chan struct{} // closed once OnJoin has succeeded
 
 	refresher   refresher
+	reliefCalls singleflight.Group
 	waiting     waitingList
 	reservation reservation
 	voter       atomic.Pointer[voter]
@@ -119,6 +122,7 @@ func (a *Agent) registerHandlers() {
 	handleOnLeader(a, methodListRuns, (*coordinator).handleListRuns)
 	handleOnLeader(a, methodListOperations, (*coordinator).handleListOperations)
 	handleOnLeader(a, methodGetWitnessedCommit, (*coordinator).handleGetWitnessedCommit)
+	handleOnLeader(a, methodRelieveFullSets, (*coordinator).handleRelieveFullSets)
 }
 
 // Close stops the agent and its replica. Call it before closing the transport.

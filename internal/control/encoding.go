@@ -36,6 +36,7 @@ const (
 	methodListRuns
 	methodListOperations
 	methodGetWitnessedCommit
+	methodRelieveFullSets
 )
 
 func stripVersion(encoded []byte) ([]byte, error) {

@@ -127,19 +127,6 @@ func (c *coordinator) updateControlVoters() error {
 	})
 }
 
-func (c *coordinator) relieveFullSets() error {
-	s := c.getState()
-	if len(s.Handoffs) > 0 || !s.Map.HasRelievableSet(c.collectDriveSpace(s.Map)) {
-		return nil
-	}
-	return c.changeMapAutomatically(kindFullSetHandoff, func(change *mapChange) bool {
-		space := c.collectDriveSpace(change.Map)
-		relieved := change.Map.RelieveFullSets(space, func(set clustermap.SetID) bool { return c.getSetObservation(set).err == nil })
-		change.Operation.Subject = c.describeSets(change.Map, relieved)
-		return len(relieved) > 0 && len(c.getState().Handoffs) == 0
-	})
-}
-
 // recordCommits logs each set's applied index. A set that restarts without some
 // voter compares its best log with it, to detect a rollback of the others.
 func (c *coordinator) recordCommits() error {

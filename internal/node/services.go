@@ -54,7 +54,8 @@ func (n *Node) startServices(id clustermap.NodeID) (control.Services, error) {
 	})
 	s.Tiers = tier.NewRegistry(view, config.TierTransport)
 	s.Objects = objects.New(objects.Config{
-		Transport: transport, View: view, Catalog: s.Catalog, Extents: s.Extents, Packer: s.Packer, Tiers: s.Tiers, DayLength: config.DayLength, Now: config.Now,
+		RelieveFullSets: view.RelieveFullSets,
+		Transport:       transport, View: view, Catalog: s.Catalog, Extents: s.Extents, Packer: s.Packer, Tiers: s.Tiers, DayLength: config.DayLength, Now: config.Now,
 	})
 	s.Throttle = throttle.New(throttle.Config{Transport: transport, View: view, Registerer: registry})
 	s.s3 = s3api.NewHandler(s3api.Config{

@@ -25,6 +25,8 @@ type Config struct {
 	Extents   *extent.Client
 	Packer    *extent.Packer
 	Tiers     *tier.Registry
+	// RelieveFullSets, if set, returns once full sets have handed off their slots, where another set has room.
+	RelieveFullSets func() error
 	// DayLength replaces the calendar day in restores and lifecycle rules unless zero. It is for tests.
 	DayLength time.Duration
 	Now       func() time.Time // may be nil
@@ -34,13 +36,14 @@ type Config struct {
 // that involve no body are those of the embedded catalog client.
 type Service struct {
 	*catalog.Client
-	view        clustermap.View
-	extents     *extent.Client
-	packers     *packerRouter
-	tiers       *tier.Registry
-	bufferBytes *semaphore.Weighted
-	dayLength   time.Duration
-	now         func() time.Time
+	view            clustermap.View
+	extents         *extent.Client
+	packers         *packerRouter
+	tiers           *tier.Registry
+	bufferBytes     *semaphore.Weighted
+	relieveFullSets func() error
+	dayLength       time.Duration
+	now             func() time.Time
 }
 
 // New returns a Service and registers its handlers on the transport.
@@ -49,13 +52,14 @@ func New(config Config) *Service {
 		config.Now = time.Now
 	}
 	return &Service{
-		Client:      config.Catalog,
-		view:        config.View,
-		extents:     config.Extents,
-		packers:     newPackerRouter(config),
-		tiers:       config.Tiers,
-		bufferBytes: semaphore.NewWeighted(maxBufferedBytes),
-		dayLength:   config.DayLength,
-		now:         config.Now,
+		Client:          config.Catalog,
+		view:            config.View,
+		extents:         config.Extents,
+		packers:         newPackerRouter(config),
+		tiers:           config.Tiers,
+		bufferBytes:     semaphore.NewWeighted(maxBufferedBytes),
+		relieveFullSets: config.RelieveFullSets,
+		dayLength:       config.DayLength,
+		now:             config.Now,
 	}
 }

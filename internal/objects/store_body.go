@@ -76,16 +76,30 @@ func (s *Service) bufferAndStore(ctx context.Context, target catalog.Target, sou
 	}
 	data := buffer[:length]
 	body := storedBody{size: int64(length), crc: checksum.ComputeCRC64(data)}
-	if length <= catalog.MaxSmallBodyBytes {
-		body.Data = data
-		err = commit(body)
-	} else {
-		err = s.packAndCommit(ctx, target, data, body, commit)
+	for isRetryable := true; isRetryable; {
+		_, owner := s.GetOwner(target.Bucket, target.Key)
+		if length <= catalog.MaxSmallBodyBytes {
+			body.Data = data
+			err = commit(body)
+		} else {
+			err = s.packAndCommit(ctx, target, data, body, commit)
+		}
+		isRetryable = s.hasLeftFullSet(target, owner, err)
 	}
 	if err == nil { // after a cancellation, a packer may still read the buffer
 		rpc.ReleaseBuffer(buffer)
 	}
 	return err
+}
+
+// hasLeftFullSet reports whether err says that owner is full, and the key now has another owner.
+func (s *Service) hasLeftFullSet(target catalog.Target, owner clustermap.SetID, err error) bool {
+	isFull := errors.Is(err, catalog.ErrFull) || errors.Is(err, extent.ErrNoSpace)
+	if !isFull || s.relieveFullSets == nil || s.relieveFullSets() != nil {
+		return false
+	}
+	_, currentOwner := s.GetOwner(target.Bucket, target.Key)
+	return currentOwner != owner
 }
 
 func (s *Service) packAndCommit(ctx context.Context, target catalog.Target, data []byte, body storedBody, commit func(storedBody) error) error {
@@ -110,7 +124,11 @@ func (s *Service) packAndCommit(ctx context.Context, target catalog.Target, data
 }
 
 func (s *Service) streamAndCommit(ctx context.Context, target catalog.Target, source io.Reader, size int64, commit func(storedBody) error) error {
+	_, owner := s.GetOwner(target.Bucket, target.Key)
 	writer, body, err := s.writeExtent(ctx, target, source, size)
+	if s.hasLeftFullSet(target, owner, err) { // source is consumed, so the client must send it again
+		err = fmt.Errorf("%w: set %d became full during the upload and has handed the key to another set", catalog.ErrUnavailable, owner)
+	}
 	// An open writer keeps its extent, and so its pool, readable until the record is committed.
 	defer func() { writer.Close() }()
 	for attempt := 1; err == nil; attempt++ {
