@@ -75,7 +75,7 @@ type writeFlags uint8
 const (
 	// writeSync makes the file durable before the reply.
 	writeSync writeFlags = 1 << iota
-	// writeFinal marks the writer's last append.
+	// writeFinal marks a writer's last append, or repair's last sync before it releases tails.
 	writeFinal
 	// writeBuffered keeps the frames in the page cache.
 	writeBuffered

@@ -32,6 +32,7 @@ type rebuild struct {
 	memberErrors []error
 	isUnsynced   []bool // by shard
 	writtenBytes []int64
+	hasTails     bool
 }
 
 // RepairExtent fences the writer of a closed extent, rewrites the missing and
@@ -74,6 +75,12 @@ func (r *rebuild) run(ctx context.Context, scope RepairScope, pace Pace) error {
 			return err
 		}
 	}
+	if r.hasTails && r.length > 0 {
+		// Frames that were found intact may be the writer's unsynced ones.
+		r.forEachShard(ctx, func(ctx context.Context, shard int) error {
+			return r.writeFrames(ctx, shard, 0, nil, writeSync|writeFinal)
+		})
+	}
 	r.syncShards(ctx)
 	if _, err := r.countFailedShards(ctx); err != nil {
 		return err
@@ -81,8 +88,10 @@ func (r *rebuild) run(ctx context.Context, scope RepairScope, pace Pace) error {
 	if unrecoverable != nil {
 		return unrecoverable
 	}
-	for _, member := range r.extent.set.listMembers() {
-		r.extent.releaseTail(member, endOfExtent)
+	for member, err := range r.memberErrors {
+		if r.hasTails && err == nil {
+			r.extent.releaseTail(uint8(member), endOfExtent)
+		}
 	}
 	return nil
 }
@@ -112,23 +121,29 @@ func (r *rebuild) countFailedShards(ctx context.Context) (count int, failure err
 func (r *rebuild) fenceShards(ctx context.Context) int64 {
 	extent, set := r.extent, r.extent.set
 	cellBytes := int64(extent.getCellFrames() * frameBytes)
-	request := encodeIntegers(int64(extent.id), divideRoundingUp(r.length, extent.getStripeBytes())*cellBytes)
-	starts := slices.Repeat([]int64{max(r.length-1, 0)}, len(extent.Members))
-	r.forEachShard(ctx, func(ctx context.Context, shard int) error {
-		reply, err := set.callMember(ctx, extent.Members[shard], rpc.ClassInteractive, methodFence, nil, request)
-		if err != nil {
-			return err
+	starts, tailStarts := make([]int64, len(r.memberErrors)), make([]int64, len(r.memberErrors))
+	runConcurrently(len(starts), len(starts), func(member int) {
+		starts[member], tailStarts[member] = max(r.length-1, 0), endOfExtent
+		var minSize, maxSize int64 // A member without a shard may still hold a tail.
+		if shard := slices.Index(extent.Members, uint8(member)); shard >= 0 {
+			minSize, maxSize = extent.GetShardBytes(shard, r.length), divideRoundingUp(r.length, extent.getStripeBytes())*cellBytes
 		}
-		reader := codec.NewReader(reply)
-		if size := reader.Size(); size < extent.GetShardBytes(shard, r.length) {
-			starts[shard] = size / cellBytes * extent.getStripeBytes()
-			// An interrupted rebuild may have left unsynced frames before the end of the file.
-			starts[shard] = max(starts[shard]-rebuildSyncWindows*extent.getMaxChunkBytes(), 0)
-		}
-		starts[shard] = min(starts[shard], reader.Size())
-		return reader.Finish()
+		r.memberErrors[member] = set.runOnMember(ctx, uint8(member), operationTimeout, func(ctx context.Context) error {
+			reply, err := set.callMember(ctx, uint8(member), rpc.ClassInteractive, methodFence, nil, encodeIntegers(int64(extent.id), maxSize))
+			if err != nil {
+				return err
+			}
+			reader := codec.NewReader(reply)
+			if size := reader.Size(); size < minSize {
+				// An interrupted rebuild may have left torn frames before the end of the file.
+				starts[member] = max(size/cellBytes*extent.getStripeBytes()-rebuildSyncWindows*extent.getMaxChunkBytes(), 0)
+			}
+			tailStarts[member] = reader.Size()
+			return reader.Finish()
+		})
 	})
-	return extent.getStripeStart(slices.Min(starts))
+	r.hasTails = slices.Min(tailStarts) != endOfExtent
+	return extent.getStripeStart(min(slices.Min(starts), slices.Min(tailStarts)))
 }
 
 func (r *rebuild) repairWindow(ctx context.Context, start, end int64) error {

@@ -38,6 +38,34 @@ func TestRepairCompletesTheExtentsOfADeadWriterFromOneJournal(t *testing.T) {
 	})
 }
 
+func TestRepairUsesATailOnADriveOutsideANarrowExtent(t *testing.T) {
+	runCluster(t, 4, 2, func(t *testing.T, c *testCluster) {
+		set, err := c.writer.findSet(testSet)
+		require.NoError(t, err)
+		set.markDown(0, errNoDrive, 0)
+		narrow, err := set.openExtent(t.Context(), allSlots)
+		require.NoError(t, err)
+		require.NotContains(t, narrow.Members, uint8(0))
+
+		// The files have their full size, but a power loss has torn their first stripe.
+		data := c.generateData(300_000)
+		_, err = set.callMember(t.Context(), 0, 0, methodAppendTails, appendFragment(nil, fragment{narrow.id, 0, data}), nil)
+		require.NoError(t, err)
+		c.commitBody(data, record.Location{{Extent: narrow.id, Length: 300_000}})
+		stripes := newChunk(narrow, 0, 300_000)
+		stripes.appendData(data)
+		require.NoError(t, narrow.writeChunk(t.Context(), stripes, 0))
+		for _, member := range narrow.Members[:3] {
+			require.True(t, c.drives[member].FlipBit(getShardPath(narrow.id), 0))
+		}
+
+		c.requireRepair(RepairEnds)
+		require.Zero(t, c.sumFileBytes(journalDirectory))
+		require.NoError(t, c.drives[0].SyncDirectory(journalDirectory))
+		c.requireFullProtection()
+	})
+}
+
 func TestRepairRewritesOnlyCorruptFrames(t *testing.T) {
 	runCluster(t, 4, 2, func(t *testing.T, c *testCluster) {
 		location, err := c.streamBody(6<<20, nil)

@@ -18,8 +18,8 @@ import (
 
 const (
 	// maxGapFrames is the longest unrequested gap that is read to save an I/O.
-	maxGapFrames = 32
-	// minDirectBytes is the least requested size of a span that bypasses the page cache.
+	maxGapFrames        = 32
+	minDirectPieceBytes = 8 << 10
 	minDirectBytes      = 128 << 10
 	maxConcurrentSpans  = 8
 	maxReadRequestBytes = 8 << 20
@@ -59,8 +59,10 @@ func (s *store) readFrames(id record.ExtentID, firstFrame int64, frameCount int,
 	return frames[:length-length%frameBytes]
 }
 
-func chooseReadMode(requestedBytes int) drive.OpenFlags {
-	if requestedBytes >= minDirectBytes {
+// chooseReadMode bypasses the page cache for large bodies. Small ones go through
+// it, because they are written through it and their neighbours are often read later.
+func chooseReadMode(requestedBytes, pieceCount int) drive.OpenFlags {
+	if requestedBytes >= max(minDirectBytes, pieceCount*minDirectPieceBytes) {
 		return drive.Direct
 	}
 	return 0
@@ -135,7 +137,7 @@ func (s *store) readSpan(pieces []storedPiece, endFrame int64, reply []byte) {
 	for _, piece := range pieces {
 		requestedBytes += piece.length
 	}
-	frames := s.readFrames(shard.extent, firstFrame, int(endFrame-firstFrame), chooseReadMode(requestedBytes))
+	frames := s.readFrames(shard.extent, firstFrame, int(endFrame-firstFrame), chooseReadMode(requestedBytes, len(pieces)))
 	defer drive.ReleaseBuffer(frames)
 	checkedFrame := int64(-1)
 	for _, piece := range pieces {
@@ -181,7 +183,7 @@ func (s *store) handleReadWindow(ctx context.Context, request []byte) ([]byte, e
 	fragments := s.journal.readFragments(id, start, end)
 	var reply []byte
 	if frameCount > 0 {
-		frames := s.readFrames(id, firstFrame, int(frameCount), chooseReadMode(int(frameCount*frameBytes)))
+		frames := s.readFrames(id, firstFrame, int(frameCount), chooseReadMode(int(frameCount*frameBytes), 1))
 		reply = append(rpc.GetBuffer(len(frames) + windowSuffixBytes)[:0], frames...)
 		drive.ReleaseBuffer(frames)
 	}

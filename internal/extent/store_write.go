@@ -27,7 +27,9 @@ func (s *store) handleWrite(_ context.Context, encoded []byte) ([]byte, error) {
 	}
 	defer s.lockExtent(request.extent)()
 	if request.flags&writeRepair != 0 {
-		return nil, s.runWrite(func() error { return s.writeFrames(request, &appendState{}) })
+		// A rebuilt file whose name is lost in a crash is rebuilt again, unless its source was a tail.
+		state := &appendState{isNameSynced: request.flags&writeFinal == 0}
+		return nil, s.runWrite(func() error { return s.writeFrames(request, state) })
 	}
 	state, err := s.getAppendState(request)
 	if err != nil {
@@ -126,8 +128,9 @@ func (s *store) writeFrames(request writeRequest, state *appendState) error {
 	return s.fs.SyncDirectory(getShardDirectory(request.extent))
 }
 
-// handleFence durably ends the appends to a closed extent's shard, and cuts off
-// what its writer wrote past the last stripe.
+// handleFence ends the appends to a closed extent's shard, and cuts off what its writer
+// wrote past the last stripe. It replies with the file's size and the start of the journaled tail.
+// It need not sync: a file that matters is synced before the tails are released.
 func (s *store) handleFence(_ context.Context, request []byte) ([]byte, error) {
 	reader := codec.NewReader(request)
 	id, maxSize := readExtentID(reader), reader.Size()
@@ -138,25 +141,18 @@ func (s *store) handleFence(_ context.Context, request []byte) ([]byte, error) {
 	s.forgetExtent(id)
 	var size int64
 	err := s.runWrite(func() error {
+		if maxSize == 0 {
+			return nil
+		}
 		file, err := s.createFile(id, drive.Direct)
 		if err != nil {
 			return err
 		}
 		defer s.files.releaseFile(file)
-		if size, err = file.Size(); err != nil {
+		if size, err = file.Size(); err != nil || size <= maxSize {
 			return err
 		}
-		if size > maxSize {
-			if err := file.Truncate(maxSize); err != nil {
-				return err
-			}
-		}
-		if size > 0 {
-			if err := file.Sync(); err != nil {
-				return err
-			}
-		}
-		return s.fs.SyncDirectory(getShardDirectory(id))
+		return file.Truncate(maxSize)
 	})
 	return encodeIntegers(min(size, maxSize), s.journal.index.getTailStart(id)), err
 }

@@ -168,7 +168,9 @@ func (e *extentHandle) verifyFrames(ctx context.Context, shard int, firstFrame, 
 func (w *Writer) Close() {
 	if inFlight := w.inFlight; inFlight != nil {
 		w.client.startTask(func() {
-			<-inFlight.result
+			if err := <-inFlight.result; err != nil {
+				w.client.config.Logger.Debug("last write of an abandoned stream failed", "error", err)
+			}
 			w.releaseChunk(inFlight)
 		})
 	}

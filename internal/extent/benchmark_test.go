@@ -1,0 +1,230 @@
+package extent
+
+import (
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/drive"
+	"github.com/poolstore/poolstore/internal/record"
+	"github.com/poolstore/poolstore/internal/rpc"
+)
+
+// The benchmarks run one set in one process, over TLS on loopback, on the disk of TMPDIR.
+
+const largeBodyBytes = 64 << 20
+
+// benchmarkFS can turn direct I/O into buffered I/O, or delay I/O as a hard disk does.
+type benchmarkFS struct {
+	drive.FS
+	mode     string // "direct", "buffered" or "hard-disk"
+	mutex    sync.Mutex
+	idleTime time.Time
+}
+
+type benchmarkFile struct {
+	drive.File
+	fs *benchmarkFS
+}
+
+func (f *benchmarkFS) Open(name string, flags drive.OpenFlags) (drive.File, error) {
+	if f.mode == "buffered" {
+		flags &^= drive.Direct
+	}
+	file, err := f.FS.Open(name, flags)
+	return benchmarkFile{file, f}, err
+}
+
+// delayOperation limits a hard disk to 150 operations and 150 MiB a second. A sync counts as three operations.
+func (f *benchmarkFS) delayOperation(operationCount, size int) {
+	if f.mode != "hard-disk" {
+		return
+	}
+	f.mutex.Lock()
+	cost := time.Duration(max(operationCount<<20, size)) * time.Second / (150 << 20)
+	delay := max(time.Until(f.idleTime), 0) + cost
+	f.idleTime = time.Now().Add(delay)
+	f.mutex.Unlock()
+	time.Sleep(delay)
+}
+
+func (f *benchmarkFS) SyncDirectory(name string) error {
+	f.delayOperation(3, 0)
+	return f.FS.SyncDirectory(name)
+}
+
+func (f benchmarkFile) Sync() error {
+	f.fs.delayOperation(3, 0)
+	return f.File.Sync()
+}
+
+func (f benchmarkFile) ReadAt(dst []byte, offset int64) (int, error) {
+	length, err := f.File.ReadAt(dst, offset)
+	f.fs.delayOperation(min(length, 1), length)
+	return length, err
+}
+
+func (f benchmarkFile) WriteAt(data []byte, offset int64) (int, error) {
+	f.fs.delayOperation(1, len(data))
+	return f.File.WriteAt(data, offset)
+}
+
+type benchmarkSet struct {
+	registry *testRegistry
+	servers  []*Server
+	client   *Client
+}
+
+func startBenchmarkSet(b *testing.B, dataShards, parityShards int, mode string) *benchmarkSet {
+	network, err := rpc.NewSecureNetwork("secret of the extent benchmarks")
+	require.NoError(b, err)
+	view, set := newTestView(dataShards, parityShards), &benchmarkSet{registry: newTestRegistry()}
+	clusterMap := view.GetMap()
+	clusterMap.Nodes = append(clusterMap.Nodes, clustermap.Node{ID: getNodeID(len(clusterMap.Nodes))})
+	var transport *rpc.Transport
+	for index := range clusterMap.Nodes {
+		created, err := rpc.NewTransport(rpc.Config{Network: network, ListenAddress: "127.0.0.1:0"})
+		require.NoError(b, err)
+		b.Cleanup(func() { require.NoError(b, created.Close()) })
+		created.SetIdentity("benchmark", getNodeID(index), view)
+		transport, clusterMap.Nodes[index].Address = created, created.GetAddress()
+		set.servers = append(set.servers, NewServer(ServerConfig{Transport: created}))
+		set.attachEmptyDrive(b, index, mode)
+	}
+	set.client = NewClient(ClientConfig{Transport: transport, View: view, Registry: set.registry})
+	b.Cleanup(set.client.Close)
+	return set
+}
+
+func (s *benchmarkSet) attachEmptyDrive(b *testing.B, member int, mode string) {
+	disk, err := drive.NewOSFS(b.TempDir())
+	require.NoError(b, err)
+	require.NoError(b, s.servers[member].AttachDrive(testSet, &benchmarkFS{FS: disk, mode: mode}))
+	b.Cleanup(s.servers[member].Close)
+}
+
+func (s *benchmarkSet) writeLargeBodies(b *testing.B, concurrency int) []record.Location {
+	data := make([]byte, 256<<10)
+	locations, errs := make([]record.Location, b.N), make([]error, b.N)
+	runConcurrently(b.N, concurrency, func(index int) {
+		writer := s.client.NewWriter(b.Context(), testSet, allSlots, largeBodyBytes)
+		defer writer.Close()
+		for range largeBodyBytes / len(data) {
+			_, _ = writer.Write(data) // Finish repeats the error.
+		}
+		locations[index], errs[index] = writer.Finish()
+	})
+	require.NoError(b, getFirstError(errs))
+	return locations
+}
+
+// measure times run, and reports the CPU time of the whole set.
+func measure(b *testing.B, bytesPerOperation int64, run func()) {
+	getCPUTime := func() int64 {
+		var usage syscall.Rusage
+		require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+		return usage.Utime.Nano() + usage.Stime.Nano()
+	}
+	b.SetBytes(bytesPerOperation)
+	startCPUTime := getCPUTime()
+	b.ResetTimer()
+	run()
+	b.StopTimer()
+	b.ReportMetric(float64(getCPUTime()-startCPUTime)/float64(int64(b.N)*bytesPerOperation), "CPU-ms/MB")
+}
+
+func runVariants(b *testing.B, run func(b *testing.B, set *benchmarkSet, mode string)) {
+	for _, shape := range [][2]int{{4, 2}, {12, 4}} {
+		for _, mode := range []string{"direct", "buffered", "hard-disk"} {
+			b.Run(fmt.Sprintf("%d_%d/%s", shape[0], shape[1], mode), func(b *testing.B) {
+				run(b, startBenchmarkSet(b, shape[0], shape[1], mode), mode)
+			})
+		}
+	}
+}
+
+func BenchmarkWriteOneStream(b *testing.B) {
+	runVariants(b, func(b *testing.B, set *benchmarkSet, _ string) {
+		measure(b, largeBodyBytes, func() { set.writeLargeBodies(b, 1) })
+	})
+}
+
+func BenchmarkWriteLarge(b *testing.B) {
+	runVariants(b, func(b *testing.B, set *benchmarkSet, _ string) {
+		measure(b, largeBodyBytes, func() { set.writeLargeBodies(b, 8) })
+	})
+}
+
+// BenchmarkReadLarge reads from the page cache in its buffered variant, otherwise from the disk.
+func BenchmarkReadLarge(b *testing.B) {
+	runVariants(b, func(b *testing.B, set *benchmarkSet, _ string) {
+		locations, errs := set.writeLargeBodies(b, 8), make([]error, b.N)
+		measure(b, largeBodyBytes, func() {
+			runConcurrently(b.N, 8, func(index int) {
+				reader := set.client.NewReader(b.Context(), testSet, locations[index])
+				_, errs[index] = reader.WriteTo(io.Discard)
+				_ = reader.Close() // It never fails.
+			})
+		})
+		require.NoError(b, getFirstError(errs))
+	})
+}
+
+// BenchmarkRebuild counts the bytes written to the empty drive.
+func BenchmarkRebuild(b *testing.B) {
+	runVariants(b, func(b *testing.B, set *benchmarkSet, mode string) {
+		set.writeLargeBodies(b, 8)
+		set.attachEmptyDrive(b, 0, mode)
+		maintainer, err := set.client.NewMaintainer(b.Context(), testSet)
+		require.NoError(b, err)
+		extents := set.registry.listExtents()
+		require.Len(b, extents, b.N)
+		errs := make([]error, b.N)
+		measure(b, extents[0].Layout.GetShardBytes(0, largeBodyBytes), func() {
+			runConcurrently(b.N, 8, func(index int) {
+				extents[index].Closed, extents[index].Length = true, largeBodyBytes
+				_, errs[index] = maintainer.RepairExtent(b.Context(), extents[index], RepairEnds, skipPause)
+			})
+		})
+		require.NoError(b, getFirstError(errs))
+	})
+}
+
+// BenchmarkPack appends 1 KiB bodies to random slots at a fixed rate.
+func BenchmarkPack(b *testing.B) {
+	for _, rate := range []time.Duration{300, 30_000} {
+		b.Run(fmt.Sprintf("%d_per_second", rate), func(b *testing.B) {
+			runVariants(b, func(b *testing.B, set *benchmarkSet, _ string) {
+				packer, body := NewPacker(set.client), make([]byte, 1024)
+				defer packer.Close()
+				latencies, errs := make([]time.Duration, b.N), make([]error, b.N)
+				measure(b, int64(len(body)), func() {
+					var pending sync.WaitGroup
+					pending.Add(b.N)
+					startTime := time.Now()
+					for index := range b.N {
+						time.Sleep(time.Duration(index)*time.Second/rate - time.Since(startTime))
+						sendTime := time.Now()
+						packer.AppendAsync(testSet, clustermap.Slot(rand.IntN(20*maxSlotGroupWidth)), body, func(_ record.Location, err error) {
+							latencies[index], errs[index] = time.Since(sendTime), err
+							pending.Done()
+						})
+					}
+					pending.Wait()
+				})
+				require.NoError(b, getFirstError(errs))
+				slices.Sort(latencies)
+				b.ReportMetric(latencies[b.N/2].Seconds()*1000, "p50-ms")
+				b.ReportMetric(latencies[b.N*99/100].Seconds()*1000, "p99-ms")
+			})
+		})
+	}
+}
