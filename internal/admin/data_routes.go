@@ -104,6 +104,9 @@ type ScrubStatus struct {
 	RepairedBytes        int64 `json:"repaired_bytes"`
 	UnrecoverableExtents int   `json:"unrecoverable_extents"`
 	OfflineDrives        int   `json:"offline_drives"`
+	// NarrowExtents were written without some drives. They have full parity, and take more space until they are widened.
+	NarrowExtents int `json:"narrow_extents"`
+	OpenExtents   int `json:"open_extents"`
 }
 
 // callEverySet calls function for each of sets, with its index, and returns the first error.
@@ -149,7 +152,8 @@ func convertScrubStatus(reported repair.Status) ScrubStatus {
 	status := ScrubStatus{State: "completed", StartTime: scrub.StartTime, EndTime: scrub.EndTime, CheckedBytes: scrub.CheckedBytes, TotalBytes: scrub.TotalBytes,
 		CorruptShards: scrub.CorruptShards, RepairedShards: scrub.RepairedShards, SkippedShards: scrub.SkippedShards,
 		Rebuilding: reported.IsChecking || reported.PendingExtents > 0, PendingExtents: reported.PendingExtents, RepairedBytes: reported.RepairedBytes,
-		UnrecoverableExtents: len(reported.UnrecoverableExtents), OfflineDrives: len(reported.OfflineMembers)}
+		UnrecoverableExtents: len(reported.UnrecoverableExtents), OfflineDrives: len(reported.OfflineMembers),
+		NarrowExtents: reported.Extents.Narrow, OpenExtents: reported.Extents.Open}
 	if scrub.IsRunning {
 		status.State = "running"
 	} else if scrub.StartTime.IsZero() {
