@@ -75,7 +75,7 @@ type writeFlags uint8
 const (
 	// writeSync makes the file durable before the reply.
 	writeSync writeFlags = 1 << iota
-	// writeFinal marks a writer's last append, or repair's last sync before it releases tails.
+	// writeFinal marks a writer's last append, or repair's last sync, which includes the file's name.
 	writeFinal
 	// writeBuffered keeps the frames in the page cache.
 	writeBuffered

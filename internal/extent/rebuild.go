@@ -75,13 +75,13 @@ func (r *rebuild) run(ctx context.Context, scope RepairScope, pace Pace) error {
 			return err
 		}
 	}
-	if r.hasTails && r.length > 0 {
-		// Frames that were found intact may be the writer's unsynced ones.
-		r.forEachShard(ctx, func(ctx context.Context, shard int) error {
-			return r.writeFrames(ctx, shard, 0, nil, writeSync|writeFinal)
-		})
-	}
-	r.syncShards(ctx)
+	r.forEachShard(ctx, func(ctx context.Context, shard int) error {
+		// If there are tails, frames that were found intact may be the writer's unsynced ones.
+		if r.writtenBytes[shard] == 0 && (!r.hasTails || r.length == 0) {
+			return nil
+		}
+		return r.writeFrames(ctx, shard, 0, nil, writeSync|writeFinal)
+	})
 	if _, err := r.countFailedShards(ctx); err != nil {
 		return err
 	}

@@ -27,7 +27,6 @@ func (s *store) handleWrite(_ context.Context, encoded []byte) ([]byte, error) {
 	}
 	defer s.lockExtent(request.extent)()
 	if request.flags&writeRepair != 0 {
-		// A rebuilt file whose name is lost in a crash is rebuilt again, unless its source was a tail.
 		state := &appendState{isNameSynced: request.flags&writeFinal == 0}
 		return nil, s.runWrite(func() error { return s.writeFrames(request, state) })
 	}
