@@ -25,18 +25,22 @@ func (w *setWorker) runInventories(ctx context.Context) {
 	lastFullTime := time.Now()
 	for wait.Sleep(ctx, pollInterval/2) == nil {
 		members := w.listMembers(memberState.needsInventory)
+		hasRestarted := len(members) > 0
 		w.mutex.Lock()
 		states := slices.Clone(w.members)
 		interval := minInventoryInterval + time.Duration(w.totals.Count)*inventoryIntervalPerExtent
 		w.mutex.Unlock()
-		if time.Since(lastFullTime) > interval {
+		if !hasRestarted && time.Since(lastFullTime) > interval {
 			members, lastFullTime = w.listOnlineMembers(), time.Now()
 		}
-		if len(members) == 0 || len(states) == 0 {
+		if len(members) == 0 {
 			continue
 		}
-		if err := w.checkMembers(ctx, members); err != nil {
+		if err := w.checkMembers(ctx, members, hasRestarted); err != nil {
 			w.logFailure(ctx, "list shard files", err)
+			continue
+		}
+		if !hasRestarted {
 			continue
 		}
 		w.mutex.Lock()
@@ -47,12 +51,17 @@ func (w *setWorker) runInventories(ctx context.Context) {
 	}
 }
 
-func (w *setWorker) checkMembers(ctx context.Context, members []int) error {
+func (w *setWorker) checkMembers(ctx context.Context, members []int, hasRestarted bool) error {
 	for after := record.ExtentID(0); ; {
 		// The table is read first, so the files of its closed extents were complete before they are listed.
 		page, nextID, err := w.service.config.Catalog.ListExtents(ctx, w.set.ID(), after, extentPageSize)
 		if err != nil || nextID <= after+1 {
 			return err
+		}
+		for _, descriptor := range page {
+			if hasRestarted && !descriptor.Closed && descriptor.LiveBytes > 0 {
+				w.queue.add(descriptor.ID, extent.RepairEnds) // The drive may have lost its stripes or its tail.
+			}
 		}
 		last := nextID - 1
 		if len(page) == extentPageSize {

@@ -52,8 +52,12 @@ func (w *setWorker) repairExtents(ctx context.Context, scopes map[record.ExtentI
 
 // repairExtent repairs a closed extent, and queues it for a retry if that fails.
 func (w *setWorker) repairExtent(ctx context.Context, id record.ExtentID, scope extent.RepairScope) (err error) {
-	defer func() { w.queue.recordResult(id, scope, err) }()
 	descriptor, exists, err := findExtent(w.set, id)
+	if exists && !descriptor.Closed {
+		w.drives.RequestClose(id, id)
+		return nil // It stays in the queue.
+	}
+	defer func() { w.queue.recordResult(id, scope, err) }()
 	if err != nil || !exists || descriptor.LiveBytes == 0 {
 		return err
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/catalog/catalogtest"
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/drive/drivetest"
 	"github.com/poolstore/poolstore/internal/record"
 	"github.com/poolstore/poolstore/internal/repair"
 )
@@ -204,6 +205,25 @@ func TestDriveThatLostItsShardsIsRebuilt(t *testing.T) {
 		f.newService(f.StartNode(follower, disk))
 		f.requireHealth()
 		require.Len(t, disk.ListFiles(shardsDirectory), 2)
+	})
+}
+
+func TestStatusShowsPendingWorkUntilOpenExtentsAreProtectedAgain(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		data := f.generateData(700_000)
+		for id := clustermap.NodeID(1); id <= catalogtest.SetSize; id++ {
+			require.NoError(t, f.Nodes[id].ExtentServer.AttachDrive(testSet, drivetest.NewFS()))
+			f.requireBodies()
+			require.Eventually(t, func() bool {
+				status, err := f.operator.GetStatus(t.Context(), testSet)
+				return err == nil && !status.IsChecking && status.PendingExtents == 0
+			}, 10*time.Second, 100*time.Millisecond)
+
+			key := fmt.Sprint("key", id)
+			location, err := f.Gateway.Packer.Append(t.Context(), testSet, f.View.GetMap().HashSlot(testBucket, key), data)
+			require.NoError(t, err)
+			f.putObject(key, data, catalog.Body{Set: testSet, Location: location})
+		}
 	})
 }
 

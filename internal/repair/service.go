@@ -65,7 +65,7 @@ func NewService(config Config) *Service {
 		config.Now = time.Now
 	}
 	s := &Service{config: config, metrics: newMetrics(config.Registerer)}
-	s.handleOnLeader(methodGetStatus, func(context.Context, *setWorker) {})
+	s.handleOnLeader(methodGetStatus, func(ctx context.Context, worker *setWorker) { worker.pollDrives(ctx) })
 	s.handleOnLeader(methodStartScrub, func(ctx context.Context, worker *setWorker) { worker.scrubber.start(ctx, true) })
 	rpc.HandleJSON(config.Transport, methodRepairExtent, s.handleRepairExtent)
 	return s

@@ -38,18 +38,19 @@ type setWorker struct {
 }
 
 type memberState struct {
-	// incarnation is 0 while the drive is offline.
+	isOnline    bool
 	incarnation uint64
 	// changeCount counts the changes of incarnation. checkedCount is its value when the last complete inventory began.
 	changeCount, checkedCount int
 }
 
 func (m memberState) needsInventory() bool {
-	return m.incarnation != 0 && m.checkedCount != m.changeCount
+	return m.isOnline && m.checkedCount != m.changeCount
 }
 
 func newSetWorker(service *Service, set *catalog.Set, drives *extent.Maintainer) *setWorker {
 	w := &setWorker{service: service, set: set, drives: drives, logger: service.config.Logger.With("set", set.ID())}
+	w.members = make([]memberState, drives.CountMembers())
 	w.queue, w.scrubber, w.compactor = newRepairQueue(), newScrubber(w), newCompactor(w)
 	return w
 }
@@ -76,9 +77,9 @@ func (w *setWorker) getStatus() Status {
 	status.PendingExtents, status.UnrecoverableExtents = w.queue.summarize()
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	status.Extents, status.IsChecking = w.totals, w.members == nil
+	status.Extents = w.totals
 	for member, state := range w.members {
-		if state.incarnation == 0 {
+		if !state.isOnline {
 			status.OfflineMembers = append(status.OfflineMembers, member)
 		}
 		status.IsChecking = status.IsChecking || state.needsInventory()
@@ -99,17 +100,14 @@ func (w *setWorker) listMembers(matches func(memberState) bool) (members []int) 
 }
 
 func (w *setWorker) listOnlineMembers() []int {
-	return w.listMembers(func(state memberState) bool { return state.incarnation != 0 })
+	return w.listMembers(func(state memberState) bool { return state.isOnline })
 }
 
 // runPolls collects the drives' reports.
 func (w *setWorker) runPolls(ctx context.Context) {
 	appliedIndex := w.set.GetSummary().AppliedIndex
 	for isRunning := true; isRunning; isRunning = wait.Sleep(ctx, pollInterval) == nil {
-		statuses := w.drives.GetStatuses(ctx)
-		if w.updateMembers(statuses) {
-			w.queue.retryAll()
-		}
+		statuses := w.pollDrives(ctx)
 		operationCount := w.set.GetSummary().AppliedIndex - appliedIndex
 		appliedIndex += operationCount
 		reported := map[record.ExtentID]extent.RepairScope{}
@@ -128,21 +126,29 @@ func (w *setWorker) runPolls(ctx context.Context) {
 	}
 }
 
-// updateMembers reports whether a drive has come online.
-func (w *setWorker) updateMembers(statuses []extent.DriveStatus) (hasReturned bool) {
+// pollDrives returns the drives' reports, and notes which drives are online or have restarted.
+func (w *setWorker) pollDrives(ctx context.Context) []extent.DriveStatus {
+	statuses := w.drives.GetStatuses(ctx)
+	if ctx.Err() != nil {
+		return nil
+	}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if w.members == nil {
-		w.members = make([]memberState, len(statuses))
-	}
 	for member, status := range statuses {
-		if state := &w.members[member]; state.incarnation != status.Incarnation {
-			state.incarnation = status.Incarnation
+		state := &w.members[member]
+		wasOnline := state.isOnline
+		if state.isOnline = status.Incarnation != 0; !state.isOnline {
+			continue
+		}
+		if state.incarnation != status.Incarnation {
+			state.incarnation, wasOnline = status.Incarnation, false
 			state.changeCount++
-			hasReturned = hasReturned || status.Incarnation != 0
+		}
+		if !wasOnline {
+			w.queue.retryAll()
 		}
 	}
-	return hasReturned
+	return statuses
 }
 
 // handleReports queues the reported extents that are closed, and deletes those that were dropped.
