@@ -220,7 +220,7 @@ func TestStatusShowsPendingWorkUntilOpenExtentsAreProtectedAgain(t *testing.T) {
 			}, 10*time.Second, 100*time.Millisecond)
 
 			key := fmt.Sprint("key", id)
-			location, err := f.Gateway.Packer.Append(t.Context(), testSet, f.View.GetMap().HashSlot(testBucket, key), data)
+			location, err := f.Nodes[id].Packer.Append(t.Context(), testSet, f.View.GetMap().HashSlot(testBucket, key), data)
 			require.NoError(t, err)
 			f.putObject(key, data, catalog.Body{Set: testSet, Location: location})
 		}
