@@ -127,6 +127,8 @@ type Run struct {
 	Pool      PoolID // the draining pool of a decommission
 	Epoch     Epoch  // the map epoch that started the run
 	StartTime time.Time
+	// CorrectionCount is how often a rebalance was extended by CorrectRebalance.
+	CorrectionCount int
 }
 
 // Map is one immutable version of the cluster's topology and slot ownership.

@@ -66,6 +66,11 @@ func (m *Map) StartRebalance(measured Measurements, startTime time.Time) (Plan, 
 	if err := m.checkNoOtherRun(0); err != nil {
 		return Plan{}, err
 	}
+	m.startRun(RunRebalance, 0, startTime)
+	return m.equalizeFill(measured), nil
+}
+
+func (m *Map) equalizeFill(measured Measurements) Plan {
 	planner := newPlanner(m, measured)
 	planner.equalizeFill()
 	m.assignOwners(planner.owners)
@@ -74,8 +79,23 @@ func (m *Map) StartRebalance(measured Measurements, startTime time.Time) (Plan, 
 		m.GetPool(flow.From).State = PoolRebalancing
 		m.GetPool(flow.To).State = PoolRebalancing
 	}
-	m.startRun(RunRebalance, 0, startTime)
-	return plan, nil
+	return plan
+}
+
+// CorrectRebalance extends a rebalance whose walk is finished, if writes to hot keys
+// have meanwhile taken a pool too far from its share. If it returns false, the map
+// must be discarded.
+func (m *Map) CorrectRebalance(measured Measurements) bool {
+	const maxCorrectionCount, maxShareError = 2, 0.015
+	run := *m.Run
+	run.CorrectionCount++
+	m.Run = &run
+	var totalBytes, largestChange int64
+	for _, fill := range m.equalizeFill(measured).Fill {
+		totalBytes += fill.BeforeBytes
+		largestChange = max(largestChange, fill.BeforeBytes-fill.AfterBytes, fill.AfterBytes-fill.BeforeBytes)
+	}
+	return run.CorrectionCount <= maxCorrectionCount && float64(largestChange) > maxShareError*float64(totalBytes)
 }
 
 // StopRebalance halts the walk. Ownership is unchanged, so a later start resumes.

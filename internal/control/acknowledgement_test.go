@@ -1,7 +1,6 @@
 package control_test
 
 import (
-	"fmt"
 	"net/http"
 	"strings"
 	"syscall"
@@ -83,11 +82,7 @@ func TestUndecidedMapBlocksWritesUntilItsOutcomeArrives(t *testing.T) {
 		c.requireApplied(startRebalance)
 		c.requireRunCompletes()
 		draining, others, late := c.servers[5:8], append(listAddresses(c.servers[:5]), listAddresses(c.servers[8:])...), c.servers[8]
-		m, key := c.getAgent().GetMap(), "key"
-		for m.GetAssignment(m.HashSlot(1, key)).Owner != 2 {
-			key += "x"
-		}
-		path := fmt.Sprintf("/%s/%s", bucketName, key)
+		path := c.listPathsOwnedBy(2, 1)[0]
 
 		// pool-2 acknowledges the map and is then cut off, with its quorum, before the activation.
 		c.Pause(late.address)
@@ -134,10 +129,6 @@ func TestDataPathWorksWithoutTheControlGroup(t *testing.T) {
 		require.ErrorContains(t, err, "5 of its 5 voters do not answer")
 		_, err = c.getAgent().Execute(t.Context(), control.Request{ID: "refused", Kind: control.KindRebalanceStart})
 		require.ErrorIs(t, err, control.ErrUnavailable)
-		m, key := c.getAgent().GetMap(), "key"
-		for m.GetAssignment(m.HashSlot(1, key)).Owner != 2 {
-			key += "x"
-		}
-		require.Equal(t, http.StatusOK, c.getGateway().sendS3Request(http.MethodPut, "/"+bucketName+"/"+key, []byte("body")).Code)
+		require.Equal(t, http.StatusOK, c.getGateway().sendS3Request(http.MethodPut, c.listPathsOwnedBy(2, 1)[0], []byte("body")).Code)
 	})
 }

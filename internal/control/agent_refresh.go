@@ -14,7 +14,7 @@ const (
 	refreshTimeout = 3 * time.Second
 	// refreshSpacing limits one node's fetches, whatever its clients send.
 	refreshSpacing = 20 * time.Millisecond
-	// silenceTimeout is how long a node goes without a publication before it asks for one.
+	// silenceTimeout is how late the leader's poll may be before a node asks by itself.
 	silenceTimeout = 30 * time.Second
 )
 
@@ -84,7 +84,7 @@ func (a *Agent) Sync(ctx context.Context) error {
 func (a *Agent) runRefreshLoop() {
 	a.RequestRefresh()
 	for {
-		timeout := silenceTimeout
+		timeout := getNodePollInterval(a.GetMap()) + silenceTimeout
 		isUrgent := a.undecided.Load() != nil || !a.isAddressCurrent()
 		if isUrgent {
 			timeout = time.Second

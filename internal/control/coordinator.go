@@ -125,7 +125,7 @@ func (c *coordinator) distributeState() error {
 func (c *coordinator) startMissingWorkers(m *clustermap.Map) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	initial := contact{lastSuccess: time.Now(), err: errNotContacted}
+	initial := newContact()
 	for _, node := range m.Nodes {
 		if _, exists := c.nodes[node.ID]; !exists {
 			c.nodes[node.ID] = nodeObservation{contact: initial}
@@ -171,17 +171,20 @@ var errNotContacted = errors.New("no reply yet")
 
 // contact is the result of the last completed attempt to reach a node or a set.
 type contact struct {
-	startTime   time.Time
-	pollNumber  uint64    // at startTime
-	lastSuccess time.Time // initially, when the worker started
-	err         error
+	startTime  time.Time
+	pollNumber uint64    // at startTime
+	downSince  time.Time // the start of the first of the failed attempts
+	err        error
 }
 
 func (c *contact) recordAttempt(startTime time.Time, pollNumber uint64, err error) {
-	if c.startTime, c.pollNumber, c.err = startTime, pollNumber, err; err == nil {
-		c.lastSuccess = time.Now()
+	if c.err == nil {
+		c.downSince = startTime
 	}
+	c.startTime, c.pollNumber, c.err = startTime, pollNumber, err
 }
+
+func newContact() contact { return contact{downSince: time.Now(), err: errNotContacted} }
 
 func (c *contact) isDown() bool { return c.err != nil && !errors.Is(c.err, errNotContacted) }
 
@@ -190,20 +193,28 @@ func (c *contact) isAwaited(pollNumber uint64) bool {
 	return c.pollNumber < pollNumber && !c.isDown()
 }
 
+// requestNodePoll starts a poll of every node and returns its number. A large
+// cluster reuses a poll that is younger than maxAge.
+func (c *coordinator) requestNodePoll(maxAge time.Duration) uint64 {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if len(c.nodes) <= largeClusterNodeCount || time.Since(c.nodePollTime) > maxAge {
+		c.nodePollNumber, c.nodePollTime = c.nodePollNumber+1, time.Now()
+		c.nodeWakeup.notifyAll()
+	}
+	return c.nodePollNumber
+}
+
 // refreshObservations polls every node and set and waits briefly for their answers.
 // It returns the poll numbers that a working node and set must have answered.
-// In a large cluster, it reuses recent observations of nodes.
 func (c *coordinator) refreshObservations(ctx context.Context) (nodePollNumber, setPollNumber uint64) {
 	const pollTimeout, recoveryTimeout = 1500 * time.Millisecond, 100 * time.Millisecond
 	m := c.getState().Map
 	nodes, sets := m.ListMemberNodes(), m.ListLiveSets()
+	nodePollNumber = c.requestNodePoll(time.Duration(len(nodes)) * 2 * time.Millisecond)
 	c.mutex.Lock()
 	c.setPollNumber++
-	if len(nodes) <= 100 || time.Since(c.nodePollTime) > time.Duration(len(nodes))*2*time.Millisecond {
-		c.nodePollNumber, c.nodePollTime = c.nodePollNumber+1, time.Now()
-		c.nodeWakeup.notifyAll()
-	}
-	nodePollNumber, setPollNumber = c.nodePollNumber, c.setPollNumber
+	setPollNumber = c.setPollNumber
 	c.mutex.Unlock()
 	c.setWakeup.notifyAll()
 	waitForAll := func(timeout time.Duration, isAwaited func(*contact, uint64) bool) {

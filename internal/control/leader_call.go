@@ -54,6 +54,7 @@ func (a *Agent) handleProbeLeader(context.Context, struct{}) (probeReply, error)
 }
 
 // findLeader asks every voter at once and returns the address of the first that leads.
+// It asks the last known leader too, which may be leading its own removal from the voters.
 func (a *Agent) findLeader(ctx context.Context) (string, error) {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
@@ -63,24 +64,30 @@ func (a *Agent) findLeader(ctx context.Context) (string, error) {
 		err           error
 	}
 	m := a.GetMap()
-	results := make(chan probeResult, len(m.ControlVoters))
+	namesByAddress := map[string]string{} // only voters have a name
+	if hint := a.leaderAddress.Load(); hint != nil {
+		namesByAddress[*hint] = ""
+	}
 	for _, member := range m.ControlVoters {
-		node := m.GetNode(member.Node)
+		namesByAddress[m.GetNode(member.Node).Address] = m.GetNode(member.Node).Name
+	}
+	results := make(chan probeResult, len(namesByAddress))
+	for address, name := range namesByAddress {
 		go func() {
-			reply, err := callNode[probeReply](ctx, a.config.Transport, node.Address, methodProbeLeader, struct{}{})
-			results <- probeResult{reply, node.Name, node.Address, err}
+			reply, err := callNode[probeReply](ctx, a.config.Transport, address, methodProbeLeader, struct{}{})
+			results <- probeResult{reply, name, address, err}
 		}()
 	}
 	var unreachable []string
 	advice := "an election is in progress"
-	for range m.ControlVoters {
+	for range namesByAddress {
 		switch result := <-results; {
 		case result.IsLeader:
 			a.leaderAddress.Store(&result.address)
 			return result.address, nil
 		case errors.Is(result.err, rpc.ErrEvicted):
 			return "", result.err
-		case result.err != nil:
+		case result.err != nil && result.name != "":
 			unreachable = append(unreachable, result.name)
 		case result.WaitReason != "":
 			advice = result.WaitReason
@@ -127,7 +134,6 @@ func retryOnLeader[Reply any](ctx context.Context, a *Agent, method rpc.Method, 
 			default:
 				return reply, err
 			}
-			a.leaderAddress.Store(nil)
 		} else {
 			waitForSignal(ctx, a.ctx.Done(), probeRetryInterval)
 		}

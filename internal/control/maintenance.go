@@ -73,15 +73,21 @@ func (c *coordinator) findSwappedDrives(m *clustermap.Map) map[clustermap.DriveI
 	return swapped
 }
 
+// adoptEmptyDrives leaves a set without quorum alone. Its drives are more likely
+// unmounted than lost, and nothing could rebuild them.
 func (c *coordinator) adoptEmptyDrives() error {
 	if len(c.findSwappedDrives(c.getState().Map)) == 0 {
 		return nil
 	}
+	_, setPollNumber := c.refreshObservations(c.ctx)
 	return c.changeMapAutomatically(KindDriveReplace, func(change *mapChange) bool {
 		var names []string
 		swapped := c.findSwappedDrives(change.Map)
 		for _, id := range slices.Sorted(maps.Keys(swapped)) {
 			old := *change.Map.GetDrive(id)
+			if set := c.getSetObservation(old.Set); set.err != nil || set.pollNumber < setPollNumber {
+				continue
+			}
 			if err := change.Map.ReplaceDrive(id, old.Node, swapped[id]); err != nil {
 				c.logBackgroundError("adopt an empty drive", err)
 				continue
@@ -98,7 +104,7 @@ func (c *coordinator) chooseControlVoters(m *clustermap.Map) []clustermap.Member
 	isHealthy := c.newHealthCheck(m)
 	return m.ChooseControlVoters(func(member clustermap.Member) bool {
 		if observation := c.getNodeObservation(member.Node); observation.err != nil && slices.Contains(m.ControlVoters, member) {
-			return time.Since(observation.lastSuccess) < voterDownTimeout
+			return time.Since(observation.downSince) < voterDownTimeout
 		}
 		return isHealthy(member)
 	})

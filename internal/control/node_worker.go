@@ -10,9 +10,11 @@ import (
 )
 
 const (
-	// The leader polls each node once a second, but no more than 50 nodes a second in all.
+	// The leader polls each node once a second, but no more than 25 nodes a second in all.
 	minNodePollInterval = time.Second
-	nodePollSpacing     = 20 * time.Millisecond
+	nodePollSpacing     = 40 * time.Millisecond
+	// Above largeClusterNodeCount, a command avoids polling every node where it can.
+	largeClusterNodeCount = 100
 	// pendingRetryInterval applies while a command waits for the node's acknowledgement.
 	pendingRetryInterval = 200 * time.Millisecond
 	// deliveryTimeout is how long a command waits for working nodes to learn its outcome.
@@ -23,6 +25,10 @@ const (
 type nodeObservation struct {
 	contact
 	report nodeReport // from the last successful contact
+}
+
+func getNodePollInterval(m *clustermap.Map) time.Duration {
+	return max(minNodePollInterval, time.Duration(len(m.Nodes))*nodePollSpacing)
 }
 
 // runNodeWorker publishes every change to one node, and polls its health in between.
@@ -47,7 +53,7 @@ func (c *coordinator) runNodeWorker(id clustermap.NodeID) {
 				held = report.Stamp
 			}
 			c.recordNodeReport(node, now, pollNumber, report, err)
-			dueTime = time.Now().Add(max(minNodePollInterval, time.Duration(len(m.Nodes))*nodePollSpacing))
+			dueTime = time.Now().Add(getNodePollInterval(m))
 			if (err != nil || report.Problem != "") && m.IsMember(id) {
 				dueTime = time.Now().Add(minNodePollInterval)
 				if view.stamp.PendingEpoch != 0 {
@@ -101,7 +107,7 @@ func (c *coordinator) getNodeObservation(id clustermap.NodeID) nodeObservation {
 	defer c.mutex.Unlock()
 	observation, exists := c.nodes[id]
 	if !exists {
-		observation.contact = contact{lastSuccess: time.Now(), err: errNotContacted}
+		observation.contact = newContact()
 	}
 	return observation
 }

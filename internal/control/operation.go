@@ -41,10 +41,11 @@ const (
 
 // The map changes that only the cluster itself makes.
 const (
-	kindRunEnd         OperationKind = "run end"
-	kindFullSetHandoff OperationKind = "full set handoff"
-	kindVoterChange    OperationKind = "control voter change"
-	kindAddressChange  OperationKind = "node address change"
+	kindRunEnd              OperationKind = "run end"
+	kindFullSetHandoff      OperationKind = "full set handoff"
+	kindRebalanceCorrection OperationKind = "rebalance correction"
+	kindVoterChange         OperationKind = "control voter change"
+	kindAddressChange       OperationKind = "node address change"
 )
 
 // The commands that are executed elsewhere, and only added to the history here.

@@ -2,6 +2,8 @@ package control
 
 import (
 	"errors"
+	"reflect"
+	"slices"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
 )
@@ -24,6 +26,8 @@ type publication struct {
 	Map       []byte `json:",omitempty"`
 	Pending   []byte `json:",omitempty"`
 	Settings  []byte `json:",omitempty"`
+	// PendingDelta replaces Pending by a map without the nodes, sets and drives, which equal the active map's.
+	PendingDelta []byte `json:",omitempty"`
 	// LeaderAddress is the sender's address, if the sender leads the control group.
 	LeaderAddress string `json:",omitempty"`
 	// VotersSettled is set if the control group consists of exactly the map's
@@ -42,6 +46,7 @@ type viewState struct {
 	stamp           stamp
 	active, pending document[clustermap.Map]
 	settings        document[clustermap.Settings]
+	pendingDelta    []byte // on the leader, if the pending map keeps the topology
 }
 
 // errDocumentMissing means that the sender assumed a document that the node does not hold.
@@ -71,7 +76,7 @@ func (v *viewState) deriveFromState(s *state) (*viewState, error) {
 	err := errors.Join(next.active.fillFromValue(s.Map), next.settings.fillFromValue(s.Settings))
 	if s.Pending != nil {
 		next.stamp.PendingEpoch, next.pending = s.Pending.Map.Epoch, v.findMap(s.Pending.Map.Epoch)
-		err = errors.Join(err, next.pending.fillFromValue(s.Pending.Map))
+		err = errors.Join(err, next.pending.fillFromValue(s.Pending.Map), next.encodePendingDelta())
 	}
 	return next, err
 }
@@ -80,11 +85,33 @@ func (v *viewState) deriveFromState(s *state) (*viewState, error) {
 func (v *viewState) deriveFromPublication(p *publication) (*viewState, error) {
 	next := &viewState{stamp: p.Stamp, active: v.findMap(p.Stamp.MapEpoch), settings: v.findSettings(p.Stamp.SettingsRevision)}
 	err := errors.Join(next.active.fillFromEncoding(p.Map), next.settings.fillFromEncoding(p.Settings))
-	if p.Stamp.PendingEpoch != 0 {
-		next.pending = v.findMap(p.Stamp.PendingEpoch)
-		err = errors.Join(err, next.pending.fillFromEncoding(p.Pending))
+	if err != nil || p.Stamp.PendingEpoch == 0 {
+		return next, err
 	}
-	return next, err
+	if next.pending = v.findMap(p.Stamp.PendingEpoch); p.PendingDelta != nil {
+		return next, next.decodePendingDelta(p.PendingDelta)
+	}
+	return next, next.pending.fillFromEncoding(p.Pending)
+}
+
+// encodePendingDelta keeps the leader's traffic for a start or stop from growing
+// with the square of the node count.
+func (v *viewState) encodePendingDelta() (err error) {
+	active, delta := v.active.value, *v.pending.value
+	if slices.Equal(delta.Nodes, active.Nodes) && slices.Equal(delta.Drives, active.Drives) && reflect.DeepEqual(delta.Sets, active.Sets) {
+		delta.Nodes, delta.Sets, delta.Drives = nil, nil, nil
+		v.pendingDelta, err = encodeDocument(delta)
+	}
+	return err
+}
+
+func (v *viewState) decodePendingDelta(encoded []byte) error {
+	active, pending := v.active.value, &clustermap.Map{}
+	if err := decodeDocument(encoded, pending); err != nil {
+		return err
+	}
+	pending.Nodes, pending.Sets, pending.Drives = active.Nodes, active.Sets, active.Drives
+	return v.pending.fillFromValue(pending)
 }
 
 func (d *document[T]) fillFromValue(value *T) (err error) {
@@ -113,7 +140,9 @@ func (v *viewState) buildPublication(recipient clustermap.NodeID, held stamp) *p
 		p.Map = v.active.encoded
 	}
 	if v.stamp.PendingEpoch != held.PendingEpoch {
-		p.Pending = v.pending.encoded
+		if p.PendingDelta = v.pendingDelta; p.PendingDelta == nil {
+			p.Pending = v.pending.encoded
+		}
 	}
 	if v.stamp.SettingsRevision != held.SettingsRevision {
 		p.Settings = v.settings.encoded

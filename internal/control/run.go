@@ -125,9 +125,7 @@ func (c *coordinator) isWalkFinished(s *state) bool {
 }
 
 func (c *coordinator) endRunIfFinished() error {
-	if run := c.getState().Map.Run; run == nil {
-		return nil
-	} else if run.Kind == clustermap.RunDecommission {
+	if run := c.getState().Map.Run; run != nil && run.Kind == clustermap.RunDecommission {
 		if err := c.updateControlVoters(); err != nil {
 			return err
 		}
@@ -138,6 +136,11 @@ func (c *coordinator) endRunIfFinished() error {
 	}
 	run := s.getLastRun()
 	end := judgeRun(run)
+	if end.State == RunCompleted && run.Kind == clustermap.RunRebalance {
+		if err := c.correctRebalance(s.Map); err != nil {
+			return err
+		}
+	}
 	if end.State == RunCompleted && run.Kind == clustermap.RunDecommission {
 		blocker := c.findRetirementBlocker(s.Map, run.Pool)
 		c.mutex.Lock()
@@ -152,6 +155,18 @@ func (c *coordinator) endRunIfFinished() error {
 		change.RunEnd = &end
 		change.Operation.Subject, change.Operation.RunID, change.Operation.Message = run.PoolName, run.ID, cmp.Or(end.Message, string(end.State))
 		return c.getState().Map == s.Map // otherwise the evidence is out of date
+	})
+}
+
+// correctRebalance replaces m, and so keeps its run active, if the pools are out of balance again.
+func (c *coordinator) correctRebalance(m *clustermap.Map) error {
+	measured, err := c.measureCluster(c.ctx, m)
+	if err != nil {
+		return err
+	}
+	return c.changeMapAutomatically(kindRebalanceCorrection, func(change *mapChange) bool {
+		change.Operation.RunID = m.Run.ID
+		return c.getState().Map == m && change.Map.CorrectRebalance(measured)
 	})
 }
 

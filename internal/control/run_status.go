@@ -65,14 +65,21 @@ type RunQuery struct {
 	Limit int                `json:"limit,omitempty"`
 }
 
-func (q RunQuery) matchesRun(run *RunRecord) bool {
-	return (q.ID == 0 || q.ID == run.ID) && (q.Kind == "" || q.Kind == run.Kind) && (q.Pool == "" || strings.EqualFold(q.Pool, run.PoolName))
+// isPoolNameReused reports whether the run's pool was removed and another now has its name.
+func (r *RunRecord) isPoolNameReused(m *clustermap.Map) bool {
+	pool := m.GetPoolByName(r.PoolName)
+	return pool != nil && pool.ID != r.Pool
+}
+
+func (q RunQuery) matchesRun(m *clustermap.Map, run *RunRecord) bool {
+	return (q.ID == 0 || q.ID == run.ID) && (q.Kind == "" || q.Kind == run.Kind) &&
+		(q.Pool == "" || strings.EqualFold(q.Pool, run.PoolName) && !run.isPoolNameReused(m))
 }
 
 func (c *coordinator) handleListRuns(_ context.Context, query RunQuery) ([]RunStatus, error) {
 	s, statuses := c.getState(), []RunStatus{}
 	for _, run := range slices.Backward(s.Runs) {
-		if query.matchesRun(&run) && (query.Limit == 0 || len(statuses) < query.Limit) {
+		if query.matchesRun(s.Map, &run) && (query.Limit == 0 || len(statuses) < query.Limit) {
 			statuses = append(statuses, c.describeRun(s.Map, &run))
 		}
 	}
@@ -92,7 +99,7 @@ func (c *coordinator) describeRun(m *clustermap.Map, run *RunRecord) RunStatus {
 		StartTime: run.StartTime, EndTime: run.EndTime, StartedBy: run.StartedBy, EndedBy: run.EndedBy,
 		Account: RunAccount{Sealed: Counts(total.Sealed), Moved: Counts(total.Moved), Deleted: Counts(total.Deleted), Remaining: Counts(total.Remaining),
 			SourceDigest: fmt.Sprintf("%016x", total.SourceDigest), TargetDigest: fmt.Sprintf("%016x", total.TargetDigest), Balanced: run.isBalanced()},
-		SafeToPowerOff: run.Kind == clustermap.RunDecommission && run.State == RunCompleted && run.isBalanced(),
+		SafeToPowerOff: run.Kind == clustermap.RunDecommission && run.State == RunCompleted && run.isBalanced() && !run.isPoolNameReused(m),
 	}
 	if !run.State.IsActive() {
 		status.ETASeconds, status.ElapsedSeconds = new(float64), max(run.EndTime.Sub(run.StartTime).Seconds(), 0)
@@ -128,7 +135,7 @@ func (c *coordinator) findStallReason(m *clustermap.Map, run clustermap.RunID, p
 	var reasons []string
 	for _, set := range m.ListLiveSets() {
 		switch observation := c.getSetObservation(set); {
-		case observation.isDown() && time.Since(observation.lastSuccess) >= stallTimeout:
+		case observation.isDown() && time.Since(observation.downSince) >= stallTimeout:
 			unavailable = append(unavailable, set)
 		case observation.summary.Walk.Run == run && observation.summary.Walk.StallReason != "" && len(reasons) < 3:
 			reasons = append(reasons, c.describeSets(m, []clustermap.SetID{set})+": "+observation.summary.Walk.StallReason)

@@ -122,7 +122,7 @@ func (c *coordinator) getSetObservation(set clustermap.SetID) setObservation {
 	defer c.mutex.Unlock()
 	observation, exists := c.setObservations[set]
 	if !exists {
-		observation.contact = contact{lastSuccess: time.Now(), err: errNotContacted}
+		observation.contact = newContact()
 	}
 	return observation
 }
@@ -163,9 +163,15 @@ func (c *coordinator) describeSets(m *clustermap.Map, sets []clustermap.SetID) s
 func (c *coordinator) measureCluster(ctx context.Context, m *clustermap.Map) (clustermap.Measurements, error) {
 	ctx, cancel := context.WithTimeout(ctx, setCallTimeout)
 	defer cancel()
+	var pollNumber uint64 // a large cluster fills slowly, so its periodic measurements suffice
+	if len(m.Nodes) <= largeClusterNodeCount {
+		pollNumber = c.requestNodePoll(0)
+	}
 	sets := m.ListLiveSets()
 	usages, errs := mapConcurrently(sets, func(set clustermap.SetID) (clustermap.SetUsage, error) { return c.sets.GetUsage(ctx, set) })
-	c.waitForNodes(m.ListMemberNodes(), deliveryTimeout, func(observation nodeObservation) bool { return !observation.startTime.IsZero() })
+	c.waitForNodes(m.ListMemberNodes(), deliveryTimeout, func(observation nodeObservation) bool {
+		return observation.isDown() || observation.err == nil && observation.pollNumber >= pollNumber
+	})
 	measured := clustermap.Measurements{Usage: map[clustermap.SetID]clustermap.SetUsage{}, Space: c.collectDriveSpace(m)}
 	var unavailable []clustermap.SetID
 	for index, set := range sets {
