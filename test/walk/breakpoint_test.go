@@ -122,7 +122,7 @@ func (f *fixture) finishAndKillSource() (run admin.RunStatus) {
 
 func (f *fixture) listShardFiles(pool string) (paths []string) {
 	for _, node := range f.GetPoolNodes(pool) {
-		matches, err := filepath.Glob(filepath.Join(node.Drives[0], "extents", "*", "*"))
+		matches, err := filepath.Glob(filepath.Join(node.Drives[0], "extents", "v1", "shards", "*", "*"))
 		require.NoError(f.t, err)
 		paths = append(paths, matches...)
 	}
