@@ -127,6 +127,11 @@ type setPageWriter struct {
 	rowCount   int
 }
 
+func newSetPageWriter(rowLimit int) setPageWriter {
+	const typicalKeyBytes, typicalRowBytes = 32, 48
+	return setPageWriter{keys: make([]byte, 0, rowLimit*typicalKeyBytes), rows: make([]byte, 0, rowLimit*typicalRowBytes)}
+}
+
 func (w *setPageWriter) appendRow(objectKey []byte, sequence record.Sequence, value record.Value, flags rowFlags) {
 	var mutable record.Mutable
 	var err error

@@ -94,6 +94,7 @@ func (s *listScan) scanRows() (end *listPosition) {
 	expected := share * float64(s.entryCount)
 	s.rowLimit = int(min(maxSetPageRows, (expected+4*math.Sqrt(expected*(1-share))+2)*float64(max(1, s.growth))))
 	s.recordBudget = s.rowLimit * scannedRecordsPerRow
+	s.page = newSetPageWriter(s.rowLimit)
 	for _, iterator := range s.openIterators() {
 		defer s.view.closeIterator(iterator)
 		if iterator.Valid() {

@@ -15,6 +15,7 @@ const (
 	opCommitRestore
 	opFinishTask
 	opFindTierRecord
+	opPinExtents
 )
 
 func getObjectsOperation(op opcode) operation {
@@ -47,6 +48,8 @@ func getObjectsOperation(op opcode) operation {
 		return operation{keyWrite: evaluateFinishTask, ignoresBucket: true}
 	case opFindTierRecord:
 		return operation{query: newJSONQuery(serveFindTierRecord)}
+	case opPinExtents:
+		return operation{leaderQuery: newJSONQuery(servePinExtents)}
 	}
 	return operation{}
 }

@@ -39,6 +39,7 @@ type Set struct {
 	group     *replica.Group
 	logger    *slog.Logger
 	leases    leaseTable
+	pins      pinTable
 	nonces    nonceFilter
 	bodyReads bodyReadQueue
 

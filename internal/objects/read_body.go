@@ -119,7 +119,7 @@ func (r *bodyReader) openStream() error {
 		}
 		return err
 	default:
-		r.stream = r.service.extents.NewReader(r.ctx, version.BodySet, version.Location.Slice(r.offset, length))
+		r.stream = r.service.openPinnedReader(r.ctx, version.BodySet, version.Location.Slice(r.offset, length))
 	}
 	return nil
 }
@@ -142,7 +142,8 @@ func (r *bodyReader) prepareRetry(cause error) error {
 		Version: catalog.Selector{Sequence: previous.Sequence},
 	})
 	if err != nil {
-		return fmt.Errorf("look the version up after a failed read (%v): %w", cause, err)
+		// err is not wrapped: "no such version" would be a false answer to a read of the latest version.
+		return fmt.Errorf("%w: %w; then the lookup of the version failed: %v", catalog.ErrUnavailable, cause, err)
 	}
 	if r.version = current; current.BodySet == previous.BodySet && slices.Equal(current.Location, previous.Location) {
 		r.failureCount++

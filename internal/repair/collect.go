@@ -64,8 +64,8 @@ func (w *setWorker) runCollections(ctx context.Context) {
 	for pause := time.Duration(0); wait.Sleep(ctx, pause) == nil; {
 		pause = minCollectionInterval
 		if appliedIndex := w.set.GetSummary().AppliedIndex; appliedIndex != scannedIndex {
-			scanTime, err := w.collectExtents(ctx)
-			if w.logFailure(ctx, "drop unreferenced extents", err); err == nil {
+			scanTime, hasPinned, err := w.collectExtents(ctx)
+			if w.logFailure(ctx, "drop unreferenced extents", err); err == nil && !hasPinned {
 				scannedIndex = appliedIndex
 			}
 			pause = max(pause, collectionPauseFactor*scanTime)
@@ -73,7 +73,7 @@ func (w *setWorker) runCollections(ctx context.Context) {
 	}
 }
 
-func (w *setWorker) collectExtents(ctx context.Context) (scanTime time.Duration, err error) {
+func (w *setWorker) collectExtents(ctx context.Context) (scanTime time.Duration, hasPinned bool, err error) {
 	var totals ExtentTotals
 	var candidates []extent.Descriptor
 	startTime, memberCount := time.Now(), w.drives.CountMembers()
@@ -94,13 +94,14 @@ func (w *setWorker) collectExtents(ctx context.Context) (scanTime time.Duration,
 		}
 	})
 	if scanTime = time.Since(startTime); err != nil {
-		return scanTime, err
+		return scanTime, false, err
 	}
 	w.compactor.setCandidates(candidates)
-	droppedCount, err := dropExtents(ctx, w.set, w.drives, unreferenced)
+	unpinned := w.set.SelectUnpinned(unreferenced)
+	droppedCount, err := dropExtents(ctx, w.set, w.drives, unpinned)
 	w.service.metrics.droppedExtents.Add(float64(droppedCount))
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.totals = totals
-	return scanTime, err
+	return scanTime, len(unpinned) < len(unreferenced), err
 }

@@ -34,6 +34,19 @@ func TestSlowReadSurvivesMoveAndOverwrite(t *testing.T) {
 	require.True(t, actual == body, "read %d bytes: %.100q", len(actual), actual)
 }
 
+func TestSlowReadSurvivesOverwriteWithoutVersioning(t *testing.T) {
+	t.Parallel()
+	const collectionDuration = 6 * time.Second // in which an extent without a reader is dropped
+	a, body := startArchive(t), generateBody(1, streamedBytes)
+	a.putVersion("master", body)
+	reply, err := a.openStream("GET", "master", nil, 0)
+	require.NoError(t, err)
+	a.putVersion("master", "overwritten")
+	time.Sleep(collectionDuration)
+	actual := readResponse(reply, nil).body
+	require.True(t, actual == body, "read %d bytes: %.100q", len(actual), actual)
+}
+
 func TestPausedGatewayReroutesItsWrite(t *testing.T) {
 	t.Parallel()
 	a := startVersionedArchive(t)

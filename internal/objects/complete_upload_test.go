@@ -1,0 +1,91 @@
+package objects_test
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+	"testing/synctest"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/catalog/catalogtest"
+	"github.com/poolstore/poolstore/internal/checksum"
+	"github.com/poolstore/poolstore/internal/record"
+)
+
+// uploadParts returns the request that completes an upload of bodies.
+func (c *testCluster) uploadParts(key string, bodies ...[]byte) catalog.CompleteRequest {
+	upload, err := c.CreateUpload(c.t.Context(), newTarget(key), catalog.Attributes{}, record.Checksum{Algorithm: record.ChecksumCRC32})
+	require.NoError(c.t, err)
+	complete := catalog.CompleteRequest{Target: newTarget(key), Upload: upload}
+	var group errgroup.Group
+	group.SetLimit(256)
+	for index, body := range bodies {
+		request := newPutRequest(key, body)
+		request.Upload, request.PartNumber = upload, uint16(index+1)
+		complete.Parts = append(complete.Parts, catalog.CompletedPart{Number: request.PartNumber, ETag: computeETag(body)})
+		group.Go(func() error {
+			_, err := c.Put(c.t.Context(), request)
+			return err
+		})
+	}
+	require.NoError(c.t, group.Wait())
+	return complete
+}
+
+func TestRefusedCompletionKeepsUpload(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, body := newTestCluster(t), generateBody(1, catalog.MinPartBytes+10)
+		c.putObject("key", nil)
+		valid := c.uploadParts("key", body[:catalog.MinPartBytes], body[catalog.MinPartBytes:], []byte("unlisted"))
+		parts := valid.Parts
+		valid.Parts = parts[:2]
+		valid.Checksum = record.Checksum{Algorithm: record.ChecksumCRC32, Value: checksum.Compute(record.ChecksumCRC32, body)}
+		c.HandOff(catalogtest.GetAllSlots(), 2)
+		for _, test := range []struct {
+			modify   func(*catalog.CompleteRequest)
+			expected error
+		}{
+			{func(r *catalog.CompleteRequest) { slices.Reverse(r.Parts) }, catalog.ErrInvalidPartOrder},
+			{func(r *catalog.CompleteRequest) { r.Parts = parts }, catalog.ErrPartTooSmall},
+			{func(r *catalog.CompleteRequest) { r.Parts = nil }, catalog.ErrInvalidPart},
+			{func(r *catalog.CompleteRequest) { r.Parts[1].Number = 9 }, catalog.ErrInvalidPart},
+			{func(r *catalog.CompleteRequest) { r.Parts[1].ETag = parts[2].ETag }, catalog.ErrInvalidPart},
+			{func(r *catalog.CompleteRequest) { r.Parts[1].Checksum = r.Checksum }, catalog.ErrInvalidPart},
+			{func(r *catalog.CompleteRequest) { r.Checksum.Value = []byte("1234") }, catalog.ErrChecksumMismatch},
+			{func(r *catalog.CompleteRequest) { r.Size = new(int64(1)) }, catalog.ErrSizeMismatch},
+			{func(r *catalog.CompleteRequest) { r.Conditions.IfNoneMatch = "*" }, catalog.ErrPreconditionFailed},
+			{func(r *catalog.CompleteRequest) { r.Key = "other" }, catalog.ErrNoSuchUpload},
+		} {
+			request := valid
+			request.Parts = slices.Clone(valid.Parts)
+			test.modify(&request)
+			_, err := c.CompleteUpload(t.Context(), &request)
+			require.ErrorIs(t, err, test.expected)
+		}
+		_, err := c.CompleteUpload(t.Context(), &valid)
+		require.NoError(t, err)
+		version := c.getVersion("key", catalog.Selector{})
+		require.EqualValues(t, 2, version.BodySet)
+		require.True(t, bytes.Equal(body, c.readBody(version, 0, version.Size)))
+	})
+}
+
+func TestUploadWithMostPartsAndLongestKeyEndsDuringMove(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, key := newTestCluster(t), string(bytes.Repeat([]byte("k"), 1024))
+		request := c.uploadParts(key, make([][]byte, 10000)...)
+		c.HandOff(catalogtest.GetAllSlots(), 2)
+		page, err := c.ListParts(t.Context(), &catalog.ListPartsRequest{Target: request.Target, Upload: request.Upload, MaxParts: 1000})
+		require.NoError(t, err)
+		require.Len(t, page.Parts, 1000)
+		require.True(t, page.IsTruncated)
+
+		request.Parts = request.Parts[len(request.Parts)-1:]
+		_, err = c.CompleteUpload(t.Context(), &request)
+		require.NoError(t, err)
+		require.ErrorIs(t, c.AbortUpload(t.Context(), request.Target, request.Upload), catalog.ErrNoSuchUpload)
+	})
+}

@@ -1,0 +1,62 @@
+package objects_test
+
+import (
+	"fmt"
+	"testing"
+	"testing/synctest"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/clustermap"
+)
+
+// longRunLength exceeds the records that one set examines for a small page.
+const longRunLength = 3000
+
+func (c *testCluster) requireDeletes(requests []catalog.DeleteRequest) []catalog.DeleteRequest {
+	byVersion := make([]catalog.DeleteRequest, len(requests))
+	for index, result := range c.DeleteVersions(c.t.Context(), requests) {
+		require.NoError(c.t, result.Err)
+		byVersion[index] = catalog.DeleteRequest{Target: requests[index].Target, Version: catalog.Selector{Sequence: result.Sequence}}
+	}
+	return byVersion
+}
+
+// addMarkers returns the requests that delete the new markers.
+func (c *testCluster) addMarkers(formatKey func(index int) string) []catalog.DeleteRequest {
+	requests := make([]catalog.DeleteRequest, longRunLength)
+	for index := range requests {
+		requests[index].Target = newTarget(formatKey(index))
+	}
+	return c.requireDeletes(requests)
+}
+
+func TestListingCrossesLongRunsOfHiddenRecords(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t)
+		for _, key := range []string{"a", "deep", "markers-then-live/z", "z"} {
+			c.putObject(key, nil)
+		}
+		c.addMarkers(func(index int) string { return fmt.Sprint("markers-only/", index) })
+		c.addMarkers(func(index int) string { return fmt.Sprint("markers-then-live/", index) })
+		deletes := c.addMarkers(func(index int) string { return fmt.Sprint("deleted/", index) })
+		deletes = append(deletes, c.addMarkers(func(int) string { return "deep" })...)
+		c.HandOff(clustermap.SlotRange{First: 10000, Last: 40000}, 2)
+		c.HandOff(clustermap.SlotRange{First: 30000, Last: clustermap.SlotCount - 1}, 3)
+		c.requireDeletes(deletes)
+
+		for _, pageSize := range []int{1, 1000} {
+			listNames := func(mode catalog.ListMode, delimiter string) (names []string) {
+				items, prefixes := c.listAllPages(catalog.ListRequest{Mode: mode, Bucket: bucketID, Delimiter: delimiter, MaxEntries: pageSize})
+				for _, item := range items {
+					names = append(names, item.key)
+				}
+				return append(names, prefixes...)
+			}
+			require.Equal(t, []string{"a", "deep", "markers-then-live/z", "z"}, listNames(catalog.ListLatest, ""))
+			require.Equal(t, []string{"a", "deep", "z", "markers-then-live/"}, listNames(catalog.ListLatest, "/"))
+			require.Equal(t, []string{"a", "deep", "z", "markers-only/", "markers-then-live/"}, listNames(catalog.ListVersions, "/"))
+		}
+	})
+}
