@@ -310,6 +310,10 @@ func (c *testCluster) requireFullProtection() {
 		c.cutPower(member, nil)
 	}
 	awaitReconnection()
+	if testing.Short() {
+		c.requireBodiesWithout(0, 2)
+		return
+	}
 	for first := range c.drives {
 		for second := range first {
 			c.requireBodiesWithout(first, second)

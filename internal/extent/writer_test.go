@@ -73,6 +73,9 @@ func TestWriterKeepsFullParityWhenADriveFails(t *testing.T) {
 }
 
 func TestWriterKeepsItsSyncedPrefixWhenADriveFails(t *testing.T) {
+	if testing.Short() {
+		t.Skip("writes 150 MiB")
+	}
 	runCluster(t, 4, 1, func(t *testing.T, c *testCluster) {
 		location, err := c.streamBody(2*syncIntervalBytes+24<<20, func() { c.cutPower(1, nil) })
 		require.NoError(t, err)
