@@ -2,12 +2,15 @@ package objects_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/catalog/catalogtest"
 	"github.com/poolstore/poolstore/internal/clustermap"
 )
 
@@ -57,6 +60,27 @@ func TestListingCrossesLongRunsOfHiddenRecords(t *testing.T) {
 			require.Equal(t, []string{"a", "deep", "markers-then-live/z", "z"}, listNames(catalog.ListLatest, ""))
 			require.Equal(t, []string{"a", "deep", "z", "markers-then-live/"}, listNames(catalog.ListLatest, "/"))
 			require.Equal(t, []string{"a", "deep", "z", "markers-only/", "markers-then-live/"}, listNames(catalog.ListVersions, "/"))
+		}
+	})
+}
+
+func TestLastWriteWinsDespiteClockSkew(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t)
+		var newestFirst []catalog.PutResult
+		for set := clustermap.SetID(1); set <= setCount; set++ {
+			c.WaitForLeader(set).ClockSkew.Store(-int64(set) * int64(time.Hour))
+			c.HandOff(catalogtest.GetAllSlots(), set)
+			newestFirst = slices.Insert(newestFirst, 0, c.putObject("key", []byte{byte(set)}))
+		}
+		require.Less(t, newestFirst[0].ModTime, newestFirst[1].ModTime)
+		for range 2 { // before and after the walk
+			require.Equal(t, []byte{setCount}, c.getVersion("key", catalog.Selector{}).Body)
+			items, _ := c.listAllPages(catalog.ListRequest{Mode: catalog.ListVersions, Bucket: bucketID, MaxEntries: 1})
+			require.True(t, slices.EqualFunc(newestFirst, items, func(put catalog.PutResult, item listItem) bool { return put.Sequence == item.sequence }))
+			c.SetRun(1)
+			time.Sleep(settleDuration)
+			require.False(t, c.WaitForLeader(setCount).Set.HasSources())
 		}
 	})
 }

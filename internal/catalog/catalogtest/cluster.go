@@ -4,6 +4,7 @@ package catalogtest
 
 import (
 	"maps"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -32,6 +33,7 @@ type Node struct {
 	Extents      *extent.Client
 	ExtentServer *extent.Server
 	Packer       *extent.Packer
+	ClockSkew    atomic.Int64 // nanoseconds added to the times that the node stamps
 }
 
 // Cluster has one pool per set, and a gateway node without a drive. Set 1 starts as
@@ -93,6 +95,7 @@ func (c *Cluster) StartNode(id clustermap.NodeID, fs *drivetest.FS) *Node {
 	node.ExtentServer = extent.NewServer(extent.ServerConfig{Transport: node.Transport})
 	node.Packer = extent.NewPacker(node.Extents)
 	node.Server = catalog.NewServer(catalog.ServerConfig{
+		Now:       func() time.Time { return time.Now().Add(time.Duration(node.ClockSkew.Load())) },
 		Transport: node.Transport,
 		Host:      replica.NewHost(replica.HostConfig{Transport: node.Transport}),
 		View:      c.View,
