@@ -90,6 +90,15 @@ func (h *Handler) listTiers(context.Context, struct{}) ([]TierInfo, error) {
 }
 
 // checkNodes counts only drives that are up and caught up as survivors.
+// checkShardsComplete returns an error while a drive of the set is up but may lack shards.
+func (h *Handler) checkShardsComplete(ctx context.Context, set clustermap.SetID) error {
+	status, err := h.config.GetDataServices().Repair.GetStatus(ctx, set)
+	if err == nil && (status.IsChecking || status.PendingExtents > 0) {
+		return fmt.Errorf("set %d is checking or rebuilding the shards of a drive; `poolstore scrub status` shows when that has ended", set)
+	}
+	return err
+}
+
 func (h *Handler) checkNodes(ctx context.Context, query nodeQuery) (NodeCheck, error) {
 	if len(query.Nodes) == 0 {
 		return NodeCheck{}, errors.New("name at least one node to check")
@@ -113,7 +122,14 @@ func (h *Handler) checkNodes(ctx context.Context, query nodeQuery) (NodeCheck, e
 	isAffected := func(member clustermap.Member) bool { return isStopped[member.Node] }
 	survives := func(member clustermap.Member) bool { return isUp[member.Drive] && !isStopped[member.Node] }
 	for _, set := range m.ListLiveSets() {
-		if err := m.CheckSetSurvives(set, survives); err != nil && slices.ContainsFunc(m.GetSet(set).Members, isAffected) {
+		if !slices.ContainsFunc(m.GetSet(set).Members, isAffected) {
+			continue
+		}
+		err := m.CheckSetSurvives(set, survives)
+		if err == nil {
+			err = h.checkShardsComplete(ctx, set)
+		}
+		if err != nil {
 			check.Reasons = append(check.Reasons, err.Error())
 		}
 	}

@@ -29,7 +29,7 @@ func TestConsoleFollowsADecommissionOnARealCluster(t *testing.T) {
 	b := startBrowser(t)
 	versionCount, rate, throttle, progress := int64(5000), 100.0, "512KiB/s", `[1-9]\.\d%`
 	if *screenshotDirectory != "" { // a longer run fills the charts
-		versionCount, rate, throttle, progress = 150_000, 2000, "10MiB/s", `[6-9]\d\.\d%`
+		versionCount, rate, throttle, progress = 90_000, 500, "6MiB/s", `[6-9]\d\.\d%`
 	}
 	cluster := harness.StartCluster(t, 3, devcluster.DefaultShape)
 	traffic := cluster.LoadVersions(bench.Mixed(), versionCount).StartTraffic(t.Context(), bench.TrafficOptions{Rate: rate})

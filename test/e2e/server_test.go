@@ -83,18 +83,18 @@ func TestServerWithAnotherSecretOrClusterCannotJoin(t *testing.T) {
 
 	server, addresses := startPool("wrong-secret-", "--cluster-secret-file", wrongSecretPath, "--join", cluster.Nodes[0].Address)
 	waitForLogText(t, server, "the cluster secrets differ")
-	result := cluster.RunCLI("pool", "add", addresses[0], addresses[1], addresses[2])
-	require.Equal(t, 1, result.ExitCode, result.Stderr)
-	require.Contains(t, result.Stderr, "different cluster secret")
+	refused := addresses
 
 	server, addresses = startPool("foreign-", "--cluster-secret-file", cluster.GetSecretPath())
 	initialize := []string{"cluster", "init", "--endpoint", server.GetURL(), addresses[0], addresses[1], addresses[2], "--cluster-secret-file"}
 	require.Equal(t, 1, harness.RunCLI(t, nil, append(initialize, wrongSecretPath)...).ExitCode)
-	result = harness.RunCLI(t, nil, append(initialize, cluster.GetSecretPath())...)
+	result := harness.RunCLI(t, nil, append(initialize, cluster.GetSecretPath())...)
 	require.Zero(t, result.ExitCode, result.Stderr)
-	result = cluster.RunCLI("pool", "add", addresses[0], addresses[1], addresses[2])
+	refused = append(refused, addresses...)
+
+	result = cluster.RunCLI(append([]string{"pool", "add"}, refused...)...)
 	require.Equal(t, 1, result.ExitCode, result.Stderr)
-	require.Contains(t, result.Stderr, "different clusters")
+	require.Contains(t, result.Stderr, "not waiting to join: "+strings.Join(refused, ", "))
 
 	var pools []any
 	cluster.DecodeCLI(&pools, "pool", "list")

@@ -52,7 +52,8 @@ export function renderReport(state, selection) {
   const { account } = run;
   const rows = [["At the seal", account.sealed], ["Moved and verified", account.moved],
     ["Deleted by clients", account.deleted_by_clients], ["Still on the sources", account.remaining]];
-  const countColumns = ["Versions", "Markers", "Tiered", "Bytes"].map((title) => [title, "number", ([, counts]) => formatCount(counts[title.toLowerCase()])]);
+  const countColumns = Object.entries({ Versions: "versions", Markers: "markers", Tiered: "tiered_versions", Bytes: "bytes" })
+    .map(([title, field]) => [title, "number", ([, counts]) => formatCount(counts[field])]);
   return [
     createHeading(`Report of run ${run.run_id}`),
     createTable(rows, [["", "", ([label]) => label], ...countColumns]),
