@@ -22,6 +22,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/poolstore/poolstore/internal/drive"
+	"github.com/poolstore/poolstore/internal/fastpath"
 	"github.com/poolstore/poolstore/internal/node"
 	"github.com/poolstore/poolstore/internal/rpc"
 )
@@ -125,13 +126,13 @@ func runServer(ctx context.Context, options *serverOptions) error {
 	if err != nil {
 		return errors.Join(err, listener.Close())
 	}
-	server := &http.Server{
+	server := fastpath.NewServer(&http.Server{
 		Handler:           started,
 		ReadHeaderTimeout: 30 * time.Second,
 		IdleTimeout:       5 * time.Minute,
 		MaxHeaderBytes:    64 << 10,
 		ErrorLog:          slog.NewLogLogger(config.Logger.Handler(), slog.LevelWarn),
-	}
+	}, node.IsBoundedRequest)
 	served := make(chan error, 1)
 	go func() { served <- server.Serve(listener) }()
 	config.Logger.Info("listening", "node", config.Name, "endpoint", config.Endpoint, "peer_address", config.Address, "tls", options.TLSKey != "", "version", getVersion())
