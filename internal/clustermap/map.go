@@ -74,6 +74,14 @@ type Drive struct {
 	FilesystemID uint64
 }
 
+// FormerDrive is a replaced drive. It may return to its position, where it is merely
+// out of date, but anywhere else its files would be taken for other shards.
+type FormerDrive struct {
+	UUID        string
+	Set         SetID
+	MemberIndex int
+}
+
 // Pool is a group of erasure sets with one erasure code.
 type Pool struct {
 	ID           PoolID
@@ -144,6 +152,7 @@ type Map struct {
 	Run         *Run         // nil unless the walk must run
 	// ControlVoters is the desired membership of the control group.
 	ControlVoters []Member
+	FormerDrives  []FormerDrive `json:",omitempty"`
 	LastIDs       LastIDs
 }
 

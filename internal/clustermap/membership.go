@@ -26,7 +26,7 @@ func (m *Map) countSurvivors(members []Member, survives func(Member) bool) (surv
 func (m *Map) CheckSetSurvives(id SetID, survives func(Member) bool) error {
 	pool, voters := m.GetSetPool(id), m.GetVoters(id)
 	if count := m.countSurvivors(m.GetSet(id).Members, survives); count < pool.DataShards {
-		return fmt.Errorf("set %d of %s would lose access to its data: %d working drives would remain and it needs %d; bring back or replace its other nodes first",
+		return fmt.Errorf("set %d of %s would lose access to its data: %d working drives would remain and it needs %d; bring back its other nodes, or wait for the rebuild that `poolstore scrub status` shows",
 			id, pool.Name, count, pool.DataShards)
 	}
 	if count := m.countSurvivors(voters, survives); count <= len(voters)/2 {
@@ -122,6 +122,12 @@ func (m *Map) ReplaceDrive(id DriveID, node NodeID, replacement DriveSpec) error
 		return fmt.Errorf("node %s already has a drive in set %d; use a drive of another node", m.GetNode(node).Name, set.ID)
 	}
 	index := slices.IndexFunc(set.Members, func(member Member) bool { return member.Drive == id })
+	for _, former := range m.FormerDrives {
+		if former.UUID == replacement.UUID && (former.Set != set.ID || former.MemberIndex != index) {
+			return fmt.Errorf("drive %s still holds shards of set %d; erase it and restart its server first", replacement.Path, former.Set)
+		}
+	}
+	m.FormerDrives = append(slices.Clip(m.FormerDrives), FormerDrive{UUID: m.GetDrive(id).UUID, Set: set.ID, MemberIndex: index})
 	m.Drives = slices.DeleteFunc(m.Drives, func(drive Drive) bool { return drive.ID == id })
 	set.Members[index] = m.addDrive(set.ID, node, replacement, false)
 	return nil

@@ -97,6 +97,7 @@ func TestEvictionKeepsDataAndQuorum(t *testing.T) {
 	require.Equal(t, Member{Node: 13, Drive: 13}, m.GetSet(1).Members[0])
 	require.ErrorContains(t, m.ReplaceNode("p1-n0", replacement, isAlwaysHealthy), "already been replaced")
 	require.ErrorContains(t, m.ReplaceDrive(2, 3, DriveSpec{UUID: "spare"}), "already has a drive in set 1")
+	require.ErrorContains(t, m.ReplaceDrive(2, 2, DriveSpec{UUID: "p1-n0/d0"}), "still holds shards of set 1")
 }
 
 func TestSettingsRefusals(t *testing.T) {

@@ -81,6 +81,8 @@ type Services struct {
 	IsBucketEmpty func(context.Context, clustermap.BucketID) (bool, error)
 	// IsTierInUse reports whether any record refers to an object in the named tier.
 	IsTierInUse func(context.Context, string) (bool, error)
+	// ListRebuildingMembers returns the indexes of the set's members that may still lack shards.
+	ListRebuildingMembers func(context.Context, clustermap.SetID) ([]int, error)
 }
 
 // Config configures an Agent.

@@ -95,12 +95,30 @@ func stopRun(_ context.Context, request Request, change *mapChange) error {
 	return change.Map.StopDecommission(request.Name)
 }
 
-// measureHealth polls the cluster and returns a predicate for whether a drive works now.
+// measureHealth polls the cluster and returns a predicate for whether a drive works
+// now and holds all its shards. No drive of a set that does not answer qualifies.
 func (c *coordinator) measureHealth(ctx context.Context) func(clustermap.Member) bool {
+	m := c.getState().Map
+	sets, isComplete := m.ListLiveSets(), map[clustermap.DriveID]bool{}
+	rebuilding, errs := mapConcurrently(sets, func(set clustermap.SetID) ([]int, error) {
+		ctx, cancel := context.WithTimeout(ctx, setApplyTimeout)
+		defer cancel()
+		for { // an election, and the new leader's check of every drive, usually take seconds
+			members, err := c.agent.services.ListRebuildingMembers(ctx, set)
+			if err == nil && len(members) == 0 || !waitForSignal(ctx, nil, setRetryInterval) {
+				return members, err
+			}
+		}
+	})
+	for setIndex, set := range sets {
+		for index, member := range m.GetSet(set).Members {
+			isComplete[member.Drive] = errs[setIndex] == nil && !slices.Contains(rebuilding[setIndex], index)
+		}
+	}
 	pollNumber, _ := c.refreshObservations(ctx)
-	isHealthy := c.newHealthCheck(c.getState().Map)
+	isHealthy := c.newHealthCheck(m)
 	return func(member clustermap.Member) bool {
-		return isHealthy(member) && c.getNodeObservation(member.Node).pollNumber >= pollNumber
+		return isComplete[member.Drive] && isHealthy(member) && c.getNodeObservation(member.Node).pollNumber >= pollNumber
 	}
 }
 

@@ -77,7 +77,13 @@ func (n *Node) startServices(id clustermap.NodeID) (control.Services, error) {
 		n.workers.Go(local.superviseDrive)
 	}
 	logger.Info("joined the cluster", "cluster", view.GetMap().ClusterID, "node_id", id)
-	return control.Services{Replicas: s.Replicas, Catalog: s.Catalog, IsBucketEmpty: s.Catalog.IsBucketEmpty, IsTierInUse: s.Catalog.IsTierInUse}, nil
+	return control.Services{Replicas: s.Replicas, Catalog: s.Catalog, IsBucketEmpty: s.Catalog.IsBucketEmpty, IsTierInUse: s.Catalog.IsTierInUse,
+		ListRebuildingMembers: s.listRebuildingMembers}, nil
+}
+
+func (s *Services) listRebuildingMembers(ctx context.Context, set clustermap.SetID) ([]int, error) {
+	status, err := s.Repair.GetStatus(ctx, set)
+	return status.CheckingMembers, err
 }
 
 func (n *Node) getDataServices() admin.DataServices {

@@ -82,7 +82,9 @@ func (w *setWorker) getStatus() Status {
 		if !state.isOnline {
 			status.OfflineMembers = append(status.OfflineMembers, member)
 		}
-		status.IsChecking = status.IsChecking || state.needsInventory()
+		if state.needsInventory() {
+			status.IsChecking, status.CheckingMembers = true, append(status.CheckingMembers, member)
+		}
 	}
 	return status
 }

@@ -1,0 +1,83 @@
+package admin_test
+
+import (
+	"context"
+	"encoding/json"
+	"net/http"
+	"net/http/httptest"
+	"syscall"
+	"testing"
+	"testing/synctest"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/poolstore/poolstore/internal/admin"
+	"github.com/poolstore/poolstore/internal/control"
+)
+
+// scriptedNodes answers as the host name of each request says, and records the commands that it receives.
+type scriptedNodes struct{ hosts, operationIDs []string }
+
+func (s *scriptedNodes) RoundTrip(request *http.Request) (*http.Response, error) {
+	recorder, host := httptest.NewRecorder(), request.URL.Host
+	switch {
+	case host == "down":
+		return nil, syscall.ECONNREFUSED
+	case host == "paused" && request.Method == http.MethodHead:
+		<-request.Context().Done()
+		return nil, context.Canceled
+	case request.Method == http.MethodHead:
+		return recorder.Result(), nil
+	}
+	var command control.Request
+	if err := json.NewDecoder(request.Body).Decode(&command); err != nil {
+		return nil, err
+	}
+	s.hosts, s.operationIDs = append(s.hosts, host), append(s.operationIDs, command.ID)
+	var reply any = control.Operation{ID: command.ID, State: control.OperationApplied}
+	switch host {
+	case "resets":
+		return nil, syscall.ECONNRESET
+	case "isolated":
+		recorder.WriteHeader(http.StatusServiceUnavailable)
+		reply = admin.Error{Code: admin.CodeUnavailable}
+	case "refuses":
+		reply = control.Operation{ID: command.ID, State: control.OperationRefused}
+	}
+	err := json.NewEncoder(recorder).Encode(reply)
+	return recorder.Result(), err
+}
+
+func TestClientFailoverAndExitStatus(t *testing.T) {
+	for _, test := range []struct {
+		endpoints      []string
+		expectedStatus int
+	}{
+		{[]string{"down", "paused", " isolated ", "", "HTTP://healthy/"}, 0},
+		{[]string{"resets", "healthy"}, 0},
+		{[]string{"resets", "refuses", "healthy"}, 1},
+		{[]string{"down", "paused", "isolated"}, 1},
+		{[]string{"resets", "isolated"}, 3},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			nodes := &scriptedNodes{}
+			client, err := admin.NewClient(admin.ClientConfig{Endpoints: test.endpoints, AccessKey: "key", SecretKey: "secret", HTTPClient: &http.Client{Transport: nodes}})
+			require.NoError(t, err)
+			_, err = client.StartRebalance(t.Context())
+			require.NotContains(t, nodes.hosts, "paused")
+			for _, id := range nodes.operationIDs {
+				require.Equal(t, nodes.operationIDs[0], id)
+			}
+			if test.expectedStatus == 0 {
+				require.NoError(t, err)
+				return
+			}
+			var failure *admin.Error
+			require.ErrorAs(t, err, &failure)
+			require.Equal(t, test.expectedStatus, failure.ExitCode(), test.endpoints)
+			if test.expectedStatus == 3 {
+				require.Contains(t, failure.Message, nodes.operationIDs[0])
+			}
+		})
+	}
+}
