@@ -41,6 +41,6 @@ func TestPlainProgressReportsEachConditionOnce(t *testing.T) {
 		require.NotContains(t, output.String(), "\r")
 		require.Equal(t, 1, strings.Count(output.String(), "no endpoint answers"))
 		require.Equal(t, 1, strings.Count(output.String(), "stalled: waiting for set 2"))
-		require.Equal(t, 3, strings.Count(output.String(), "versions"))
+		require.Equal(t, 4, strings.Count(output.String(), "versions"), "one line a second while the cluster answers")
 	})
 }

@@ -32,12 +32,16 @@ func (r *reservation) reserveFor(clusterID string) bool {
 	return true
 }
 
+// reserveServers takes the first server before the others, so that one of two racing commands gets them all.
 func (a *Agent) reserveServers(ctx context.Context, servers []clustermap.NodeSpec, clusterID string) error {
 	addresses := make([]string, len(servers))
 	for index, server := range servers {
 		addresses[index] = server.Address
 	}
-	_, errs := a.describeServers(ctx, addresses, clusterID)
+	_, errs := a.describeServers(ctx, addresses[:1], clusterID)
+	if errs[0] == nil {
+		_, errs = a.describeServers(ctx, addresses[1:], clusterID)
+	}
 	return cmp.Or(errs...)
 }
 

@@ -1,0 +1,12 @@
+# Bugs in the control plane
+
+| Found by | Symptom | Cause | Fix |
+|---|---|---|---|
+| `TestFullSetHandsOffItsSlots` | 507 while another pool was empty. | The set filled between two measurements. | A gateway that meets a full set asks the leader to measure and hand off now, then retries. A streamed body gets 503. |
+| `TestWipedNodeRejoinsWithoutAnOperator`, `TestNodeReplace`, `TestDriveReplace` | Objects were unreadable with m nodes down after the rebuild was reported done. | Extents that were open during the new drive's inventory were neither repaired nor counted. | Repair closes, counts and rebuilds them. |
+| `TestRacingInitsCreateOneCluster` | All three racing commands were refused. | Each reserved a different server first. | The first server is reserved before the others. |
+| `TestRolledBackNodeCatchesUpAfterEveryVoterItKnewIsGone` | `status` called a restarted node healthy without asking it. | Freshness compared timestamps, and two polls can share one. | Polls are numbered. |
+| Review | A set whose drives were all unmounted would have had them replaced by the empty mount points. | Automatic replacement did not look at the set. | It requires the set's quorum. |
+| Review | A new pool with a removed pool's name would have been "safe to power off". | Reports were found by name. | The name must still denote the same pool. |
+| Review | `node evict` and `node check` counted a drive under rebuild as a survivor. | Health meant only that the drive answers. | They ask the set's repair service. |
+| Review | A replaced drive could have joined another set with its old shard files. | The map forgot replaced drives. | It remembers them, and accepts one only at its old position. |

@@ -1,0 +1,46 @@
+# Control plane
+
+## Who computes a transition
+
+The planner needs measurements from every set, and floating point. Options:
+
+- Log the command and compute in Apply. Every voter then needs the same measurements (65,536 tallies) in the log and
+  bit-identical arithmetic across releases.
+- Compute on the leader and log the result, with a compare-and-swap on a state version. Handoff steps of 125 sets would then
+  commit one after another, while writes to their slots wait.
+- Compute on the leader and fence by a token that each coordinator logs first. Chosen: steps commit concurrently and share
+  fsyncs, and a proposal with an unknown outcome simply ends the coordinator.
+
+Commands only log the desired state. One worker per node and one per set reconcile towards it, so a new leader has no recovery
+code beyond deciding a pending map and unfreezing buckets. It repeats the acknowledgement round instead of aborting, because a
+decommission moves the control leadership just after it starts, and an abort would refuse a quick stop for no visible reason.
+`TestLeaderCrashAtEachStepOfAStart` cuts the leader's power at 15 points one round trip apart.
+
+## Health at 1,000 nodes
+
+Heartbeats to the leader would be a second mechanism next to publication, and cannot be asked for on demand. Instead the reply
+to a publication is the health report. The leader polls at most 25 nodes a second when idle, and `status` polls at once.
+
+Bytes per node for a start, on a map of 1,000 nodes (`TestStartSendsNoTopologyToAThousandNodes`):
+
+| Message | Bytes | For all nodes |
+|---|---|---|
+| Whole map, gzip (the first version) | 69,711 | 70 MB |
+| Pending map without the topology | 2,794 | 2.8 MB |
+| Activation, by epoch | 108 | 0.1 MB |
+
+On 80 processes, `decommission start` took 0.42 s and 1.0 s from the CLI's start to its exit, on a 32-core machine that
+other work kept at a load average of about 200.
+
+## Counters that never go backwards
+
+Each set's report is replicated, but a sum over the sets that answer drops when one is unreachable after a leader change. So the
+leader logs each changed report and shows only logged sums.
+
+The ETA divides the remaining cost (bytes plus 4 KiB a version) by the recent rate, without the oldest quarter of the samples.
+In simulated time under a fixed throttle it said 28.6 s at 20%, and 30.2 s remained.
+
+## Control voters
+
+Five voters survive two failures, but a 12+4 pool promises four, and the voters can all be in one set. The group therefore has
+2m+1 voters for the largest m. Voters are not spread to each new pool: that would move the leadership just when a run starts.
