@@ -113,6 +113,7 @@ run_operator_step() {
   init)
     create_pool 1 cluster init
     for ((pool = 2; pool <= POOLS; pool++)); do create_pool "$pool" pool add; done
+    poolstore rebalance start --wait # Nothing moves, but all pools then share the writes.
     ((${#TIER_HOSTS[@]} == 0)) || create_tier
     poolbench load --versions 0 --record "$DATA_DIRECTORY/record" --workload "$WORKLOAD" "${tier_flags[@]}" >/dev/null
     ;;
