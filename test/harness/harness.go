@@ -146,7 +146,7 @@ func (c *Cluster) LoadVersions(workload bench.Workload, versionCount int64) *ben
 	c.t.Helper()
 	session, err := bench.Open(bench.Config{
 		Endpoints: c.GetURLs(), Credentials: bench.Credentials{AccessKey: c.AccessKey, SecretKey: c.SecretKey},
-		Directory: c.t.TempDir(), Seed: 1, Workload: workload,
+		Directory: c.t.TempDir(), Seed: 1, Workload: workload, Connections: int(min(max(versionCount/200, 64), 1024)),
 	})
 	require.NoError(c.t, err)
 	require.NoError(c.t, session.CreateBucket(c.t.Context()))
