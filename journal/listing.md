@@ -33,3 +33,21 @@ proof. Otherwise the gateway reads that key, and if it is deleted lists the pref
 Sending all unproven rows, the simpler design, makes a delimiter listing linear during a decommission.
 
 **Rows carry a summary, not the record.** A record can have 2 KB of metadata and 10,000 parts.
+
+## Measurements
+
+3 pools of 6 processes, 4+2, 500,000 versions of 1 KiB on tmpfs, one client that does not parse the XML,
+2 seconds a case. The 32-vCPU machine had a load average of about 85 from other work, so the medians are
+mostly scheduling delay. `poolbench serve list` measures the first row.
+
+| Request | At rest: fastest / median page | During a decommission |
+|---|---|---|
+| ListObjectVersions, 1,000 entries | 2.4 / 7.4 ms (127,000 entries/s) | 6.9 / 15.4 ms (62,000/s) |
+| ListObjectsV2, 1,000 entries | 2.6 / 4.4 ms (218,000/s) | 6.2 / 11.1 ms (86,000/s) |
+| One common prefix that rolls up all 500,000 | 1.4 / 2.5 ms | 4.2 / 7.7 ms |
+| 256 common prefixes that roll up all 500,000 | 20 / 30 ms | 53 / 85 ms |
+
+In a profile at rest, the sets' scans take 3.2 s of CPU for each 0.7 s at the gateway, XML included. A third of
+a scan is the first seek in each of the set's 22 partitions. A common prefix costs that many seeks again, about
+80 µs. That is the price of the partitioned keys that the walk needs, and it falls as sets are added, since each
+then has fewer partitions. During a move the rounds are sequential by necessity, which doubles a page's latency.
