@@ -25,6 +25,7 @@ import (
 	"github.com/poolstore/poolstore/internal/fastpath"
 	"github.com/poolstore/poolstore/internal/node"
 	"github.com/poolstore/poolstore/internal/rpc"
+	"github.com/poolstore/poolstore/internal/socket"
 )
 
 const (
@@ -158,7 +159,7 @@ func (o *serverOptions) openListener(ctx context.Context, logger *slog.Logger) (
 	reloads := make(chan os.Signal, 1)
 	signal.Notify(reloads, syscall.SIGHUP)
 	if o.TLSCertificate == "" {
-		return net.Listen("tcp", o.Listen)
+		return socket.Listen(o.Listen)
 	}
 	var current atomic.Pointer[tls.Certificate]
 	loadCertificate := func() error {
@@ -185,8 +186,12 @@ func (o *serverOptions) openListener(ctx context.Context, logger *slog.Logger) (
 			}
 		}
 	}()
-	return tls.Listen("tcp", o.Listen, &tls.Config{
+	listener, err := socket.Listen(o.Listen)
+	if err != nil {
+		return nil, err
+	}
+	return tls.NewListener(listener, &tls.Config{
 		MinVersion:     tls.VersionTLS12,
 		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return current.Load(), nil },
-	})
+	}), nil
 }

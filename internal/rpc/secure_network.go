@@ -13,6 +13,8 @@ import (
 	"math/big"
 	"net"
 	"sync"
+
+	"github.com/poolstore/poolstore/internal/socket"
 )
 
 // MinSecretLength is the length of the shortest accepted cluster secret.
@@ -60,7 +62,7 @@ func NewSecureNetwork(secret string) (*SecureNetwork, error) {
 
 // Listen implements Network. The handshake runs on a connection's first read.
 func (n *SecureNetwork) Listen(address string) (net.Listener, error) {
-	listener, err := net.Listen("tcp", address)
+	listener, err := socket.Listen(address)
 	if err != nil {
 		return nil, err
 	}
@@ -69,12 +71,12 @@ func (n *SecureNetwork) Listen(address string) (net.Listener, error) {
 
 // Dial implements Network.
 func (n *SecureNetwork) Dial(ctx context.Context, address string) (net.Conn, error) {
-	raw, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	raw, err := socket.Dial(ctx, address)
 	if err != nil {
 		return nil, err
 	}
-	socket := &batchingSocket{Conn: raw}
-	conn := &secureConn{Conn: tls.Client(socket, n.config), socket: socket}
+	batching := &batchingSocket{Conn: raw}
+	conn := &secureConn{Conn: tls.Client(batching, n.config), socket: batching}
 	if err := conn.HandshakeContext(ctx); err != nil {
 		_ = raw.Close()
 		return nil, err
@@ -92,8 +94,8 @@ func (l *secureListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	socket := &batchingSocket{Conn: raw}
-	return &secureConn{Conn: tls.Server(socket, l.config), socket: socket}, nil
+	batching := &batchingSocket{Conn: raw}
+	return &secureConn{Conn: tls.Server(batching, l.config), socket: batching}, nil
 }
 
 type secureConn struct {

@@ -1,0 +1,7 @@
+//go:build !linux
+
+package socket
+
+import "net"
+
+func wrapConn(conn *net.TCPConn) (net.Conn, error) { return conn, nil }
