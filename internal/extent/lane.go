@@ -10,6 +10,10 @@ import (
 
 const (
 	maxJournalBatchBytes = 1 << 20
+	// A batch costs about 1 ms of CPU whatever its size. After one of minBusyBatchSize
+	// bodies or more, the next starts no sooner than busyBatchInterval later.
+	minBusyBatchSize  = 6
+	busyBatchInterval = 2 * time.Millisecond
 	// An extent is closed after maxIdleTime without appends, or after maxOpenTime,
 	// because only closed extents are repaired and compacted.
 	maxIdleTime         = 20 * time.Second
@@ -41,7 +45,8 @@ type lane struct {
 	// At most one journal batch is in flight. The next one collects meanwhile.
 	replicator *tailReplicator
 	batch      []byte
-	batched    []*sharedExtent // the extents with fragments in batch
+	batched    []*sharedExtent  // the extents with fragments in batch
+	batchDelay <-chan time.Time // set while the next batch must wait
 }
 
 func newLane(packer *Packer, set *setClient, isSmall bool) *lane {
@@ -77,6 +82,8 @@ func (l *lane) run() {
 		case event := <-l.events:
 			l.taskCount--
 			event()
+		case <-l.batchDelay:
+			l.batchDelay = nil
 		case <-maintenance:
 			maintenance = nil
 			l.retireExtents()
@@ -88,7 +95,7 @@ func (l *lane) run() {
 			closing = nil
 			l.retireExtents()
 		}
-		if len(l.batched) == 0 {
+		if len(l.batched) == 0 && (l.batchDelay == nil || closing == nil) {
 			l.startBatch()
 		}
 	}
@@ -125,6 +132,9 @@ func (l *lane) startBatch() {
 			recipients, err := l.replicator.replicateBatch(l.packer.ctx, l.batch)
 			return func() { l.finishBatch(recipients, err) }
 		})
+		if count >= minBusyBatchSize {
+			l.batchDelay = time.After(busyBatchInterval)
+		}
 	}
 	for _, extent := range touched {
 		extent.advance()
