@@ -59,7 +59,7 @@ func (v *Verifier) verifyHeaderV4(request *http.Request, query url.Values, param
 // parseRequestTime returns the time of a request and its form in a SigV4 string to sign.
 func parseRequestTime(header http.Header) (time.Time, string, error) {
 	text := getHeader(header, "X-Amz-Date")
-	if text == "" {
+	if header["X-Amz-Date"] == nil {
 		text = getHeader(header, "Date")
 	}
 	if requestTime, err := time.Parse(timestampLayout, text); err == nil {

@@ -2,8 +2,11 @@ package s3_test
 
 import (
 	"bytes"
+	"context"
+	"fmt"
 	"io"
 	"mime/multipart"
+	"net"
 	"net/http"
 	"slices"
 	"strings"
@@ -36,6 +39,23 @@ func TestAnyLegalKeyWorks(t *testing.T) {
 	}
 	f.requireSuccess(f.DeleteObjects(t.Context(), &s3.DeleteObjectsInput{Bucket: bucket, Delete: &types.Delete{Objects: entries}}))
 	require.Equal(t, []string{"copy"}, f.listKeys())
+}
+
+func TestVirtualHostedRequests(t *testing.T) {
+	f := newFixture(t)
+	transport := &http.Transport{DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
+		if address != "videos.localhost:80" {
+			return nil, fmt.Errorf("request to %s is not virtual-hosted", address)
+		}
+		return new(net.Dialer).DialContext(ctx, network, f.cluster.Nodes[0].Endpoint)
+	}}
+	keys := []string{"_poolstore/metrics", "a/b"}
+	for _, key := range keys {
+		f.requireSuccess(f.putText(key, key, func(options *s3.Options) {
+			options.BaseEndpoint, options.UsePathStyle, options.HTTPClient = new("http://localhost"), false, &http.Client{Transport: transport}
+		}))
+	}
+	require.Equal(t, keys, f.listKeys())
 }
 
 func TestNullVersionsAndMarkers(t *testing.T) {
