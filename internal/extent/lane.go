@@ -188,7 +188,7 @@ func (l *lane) openExtent(group clustermap.SlotRange) *sharedExtent {
 	extent.ownedSlots = extent.countOwnedSlots()
 	l.open[group] = extent
 	l.startTask(func() func() {
-		handle, err := l.set.openExtent(l.packer.ctx, group)
+		handle, err := l.set.openExtent(l.packer.ctx, group, 0)
 		return func() {
 			waiting := extent.waiting
 			if extent.waiting = nil; err != nil {

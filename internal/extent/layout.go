@@ -17,9 +17,14 @@ const (
 	minSlotGroupCount = 16
 )
 
-// chooseCellBytes aims at 128 KiB stripes: small enough to keep journaled tails
-// short, large enough that about 95% of 1 KiB bodies lie in one cell.
-func chooseCellBytes(dataShards int) int { return max(4, 32/dataShards) * payloadBytes }
+// chooseCellBytes aims at 128 KiB stripes: small enough to keep journaled tails and
+// upload buffers short, large enough that about 95% of 1 KiB bodies lie in one cell.
+// An extent that is written at once, from batchBytes of bodies, gets larger cells so
+// that reading one body takes fewer seeks. The parity of its last stripe stays below 1%.
+func chooseCellBytes(dataShards int, batchBytes int64) int {
+	const maxCellFrames, minCellCount = 64, 256
+	return max(4, 32/dataShards, 1<<bits.Len64(uint64(min(batchBytes/minCellCount/payloadBytes, maxCellFrames)))/2) * payloadBytes
+}
 
 func (l *Layout) validate(memberCount int) error {
 	if l.DataShards < 1 || l.ParityShards < 0 || len(l.Members) != l.DataShards+l.ParityShards ||

@@ -159,7 +159,7 @@ func (s *setClient) fetchDescriptor(ctx context.Context, id record.ExtentID) (De
 }
 
 // openExtent opens an extent on the available members, with full parity, and keeps renewing it.
-func (s *setClient) openExtent(ctx context.Context, slots clustermap.SlotRange) (*extentHandle, error) {
+func (s *setClient) openExtent(ctx context.Context, slots clustermap.SlotRange, batchBytes int64) (*extentHandle, error) {
 	members := s.selectWritableMembers(ctx)
 	// Rotation spreads the data shards, and so the reads, over all drives.
 	rotation := rand.IntN(len(members))
@@ -167,7 +167,7 @@ func (s *setClient) openExtent(ctx context.Context, slots clustermap.SlotRange) 
 		Slots: slots, DataShards: len(members) - s.parityShards, ParityShards: s.parityShards,
 		Members: slices.Concat(members[rotation:], members[:rotation]),
 	}
-	layout.CellBytes = chooseCellBytes(layout.DataShards)
+	layout.CellBytes = chooseCellBytes(layout.DataShards, batchBytes)
 	ctx, cancel := context.WithTimeout(ctx, operationTimeout)
 	defer cancel()
 	id, err := s.client.config.Registry.OpenExtent(ctx, s.id, layout)

@@ -191,7 +191,11 @@ func (w *Writer) startChunk() error {
 		if err != nil {
 			return err
 		}
-		extent, err := set.openExtent(w.ctx, w.slots)
+		var batchBytes int64
+		if w.slots.Len() > 1 {
+			batchBytes = max(w.sizeHint, 0)
+		}
+		extent, err := set.openExtent(w.ctx, w.slots, batchBytes)
 		if err != nil {
 			return err
 		}

@@ -15,7 +15,7 @@ func TestWriterRoundTripsEverySizeAndCode(t *testing.T) {
 	for _, shape := range [][2]int{{1, 0}, {1, 2}, {3, 1}, {4, 2}, {12, 4}} {
 		t.Run(fmt.Sprint(shape), func(t *testing.T) {
 			runCluster(t, shape[0], shape[1], func(t *testing.T, c *testCluster) {
-				layout := Layout{DataShards: shape[0], CellBytes: chooseCellBytes(shape[0])}
+				layout := Layout{DataShards: shape[0], CellBytes: chooseCellBytes(shape[0], 0)}
 				for _, boundary := range []int{1, payloadBytes, layout.CellBytes, int(layout.getStripeBytes()), int(layout.getMaxChunkBytes())} {
 					for size := boundary - 1; size <= boundary+1; size++ {
 						location, err := c.streamBody(size, nil)

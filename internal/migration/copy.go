@@ -15,10 +15,12 @@ import (
 	"github.com/poolstore/poolstore/internal/throttle"
 )
 
-// Bodies of any size stream through readAheadBlocks+2 buffers of blockBytes.
+// Bodies of any size stream through readAheadBlocks+2 blocks. A block has about
+// bytesPerDataShard for each data shard of the source, which keeps hard disks sequential.
 const (
-	blockBytes      = 4 << 20
-	readAheadBlocks = 1
+	bytesPerDataShard = 1 << 20
+	maxBlockBytes     = 8 << 20
+	readAheadBlocks   = 1
 )
 
 var errBodyChecksum = errors.New("source body does not match the checksum of its upload")
@@ -123,6 +125,10 @@ func (w *worker) copyBodies(ctx context.Context, writer *extent.Writer, bodies [
 
 // cutBlocks divides the stream of bodies into blocks, until emit returns false.
 func (w *worker) cutBlocks(bodies []bodyPosition, emit func(*block) bool) {
+	clusterMap, blockBytes := w.config.View.GetMap(), int64(maxBlockBytes)
+	if set := clusterMap.GetSet(w.fence.Source.Set); set != nil {
+		blockBytes = min(blockBytes, int64(clusterMap.GetPool(set.Pool).DataShards)*bytesPerDataShard)
+	}
 	b := &block{isRead: make(chan struct{})}
 	var location record.Location
 	for _, body := range bodies {

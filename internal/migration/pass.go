@@ -70,9 +70,9 @@ func (s *Service) runPass(ctx context.Context, set *catalog.Set, run clustermap.
 	if err := context.Cause(p.ctx); err != nil {
 		return err
 	}
-	// Repair would do this within seconds; doing it now frees the space before the run ends.
-	if err := repair.DropUnreferenced(ctx, set, s.config.Extents); err != nil {
-		s.config.Logger.Info("emptied extents are not yet dropped", "set", set.ID(), "error", err)
+	isThrottled := p.limiter != nil && p.limiter.EstimateDuration(throttle.Work{Bytes: maxBatchBytes}) > 0
+	if err := repair.FreeMovedBytes(ctx, set, s.config.Extents, set.GetWalkReport().Moved.Bytes, isThrottled); err != nil {
+		s.config.Logger.Info("space of the moved versions is not yet free", "set", set.ID(), "error", err)
 	}
 	return set.FinishWalk(ctx, run, int(p.failedSlotCount.Load()))
 }

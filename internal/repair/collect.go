@@ -18,21 +18,6 @@ const (
 	dropBatchSize         = 256
 )
 
-// DropUnreferenced drops the closed extents that no record references and deletes
-// their files. RunSet does so continually; this is for callers that must see the space free.
-func DropUnreferenced(ctx context.Context, set *catalog.Set, extents *extent.Client) error {
-	drives, err := extents.NewMaintainer(ctx, set.ID())
-	if err != nil {
-		return err
-	}
-	unreferenced, err := listUnreferenced(set, func(extent.Descriptor) {})
-	if err != nil {
-		return err
-	}
-	_, err = dropExtents(ctx, set, drives, unreferenced)
-	return err
-}
-
 // listUnreferenced returns the extents that can be dropped, and visits the others.
 func listUnreferenced(set *catalog.Set, visit func(extent.Descriptor)) (ids []record.ExtentID, err error) {
 	err = scanExtents(set, func(descriptor extent.Descriptor) {

@@ -107,7 +107,9 @@ func (c *compactor) run(ctx context.Context) {
 	for wait.Sleep(ctx, pollInterval) == nil {
 		for _, planned := range c.planRewrites(c.worker.drives.CountWritableMembers(ctx)) {
 			if ctx.Err() == nil && !c.isMoving(planned.slots) {
-				c.worker.logFailure(ctx, "rewrite extents", planned.run(ctx))
+				pace := newPace(func() int { return c.worker.getPauseFactor(compactionPauseFactor) })
+				c.worker.logFailure(ctx, "rewrite extents", planned.run(ctx, pace))
+				c.worker.service.metrics.compactedBytes.Add(float64(planned.writtenBytes))
 				c.deferExtents(planned.sources)
 			}
 		}
@@ -117,9 +119,11 @@ func (c *compactor) run(ctx context.Context) {
 // isMoving reports whether the walk is moving any of slots away, which empties their extents at no extra cost.
 func (c *compactor) isMoving(slots clustermap.SlotRange) bool {
 	return c.worker.set.GetSummary().Run != 0 && slices.ContainsFunc(c.worker.set.GetSlotStates(), func(state catalog.SlotState) bool {
-		return state.Status == catalog.SlotSealed && state.Slots.First <= slots.Last && slots.First <= state.Slots.Last
+		return state.Status == catalog.SlotSealed && overlaps(state.Slots, slots)
 	})
 }
+
+func overlaps(a, b clustermap.SlotRange) bool { return a.First <= b.Last && b.First <= a.Last }
 
 // planRewrites groups the due extents by slot range, emptiest first.
 func (c *compactor) planRewrites(writableCount int) []*rewrite {
@@ -127,32 +131,24 @@ func (c *compactor) planRewrites(writableCount int) []*rewrite {
 	isDegraded := min(writableCount, len(c.worker.listOnlineMembers())) < c.worker.drives.CountMembers()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	var due []*candidate
+	var due []extent.Descriptor
+	reasons := map[record.ExtentID]rewriteReason{}
 	for _, entry := range c.candidates {
 		// What is rewritten without all drives must be widened later, so only a large gain justifies it.
 		reason := getRewriteReason(entry.Descriptor, writableCount)
 		if entry.isDue(reason) && (reason == reasonMostlyDead || !isDegraded && (reason != reasonSmall || !isRunActive)) {
-			due = append(due, entry)
+			due, reasons[entry.ID] = append(due, entry.Descriptor), reason
 		}
 	}
-	slices.SortFunc(due, func(a, b *candidate) int {
-		return cmp.Or(cmp.Compare(float64(a.LiveBytes)/float64(a.Length), float64(b.LiveBytes)/float64(b.Length)), cmp.Compare(a.ID, b.ID))
+	sortEmptiestFirst(due)
+	return slices.DeleteFunc(groupRewrites(c.worker.set, c.worker.service.config.Extents, due), func(planned *rewrite) bool {
+		for id := range planned.sources {
+			if reasons[id] != reasonSmall {
+				return false
+			}
+		}
+		return len(planned.sources) < minMergedExtents
 	})
-	var rewrites []*rewrite
-	latest, isWorthwhile := map[clustermap.SlotRange]*rewrite{}, map[*rewrite]bool{}
-	for _, entry := range due {
-		planned := latest[entry.Layout.Slots]
-		if planned == nil || planned.liveBytes+entry.LiveBytes > maxRewriteBytes {
-			planned = &rewrite{worker: c.worker, slots: entry.Layout.Slots, sources: map[record.ExtentID]bool{}}
-			latest[entry.Layout.Slots], rewrites = planned, append(rewrites, planned)
-		}
-		planned.sources[entry.ID] = true
-		planned.liveBytes += entry.LiveBytes
-		if getRewriteReason(entry.Descriptor, writableCount) != reasonSmall || len(planned.sources) >= minMergedExtents {
-			isWorthwhile[planned] = true
-		}
-	}
-	return slices.DeleteFunc(rewrites, func(planned *rewrite) bool { return !isWorthwhile[planned] })
 }
 
 func (c *compactor) deferExtents(ids map[record.ExtentID]bool) {

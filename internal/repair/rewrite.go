@@ -23,18 +23,41 @@ const (
 // rewrite moves the live bytes of some extents of one slot range into a new
 // extent. The sources are then unreferenced, and get dropped.
 type rewrite struct {
-	worker    *setWorker
+	set       *catalog.Set
+	extents   *extent.Client
 	slots     clustermap.SlotRange
 	sources   map[record.ExtentID]bool
 	liveBytes int64
 
-	pace extent.Pace
+	pace         extent.Pace
+	writtenBytes int64
 	// readErr is why a range could not be read. Such a range stays where it is.
 	readErr error
 }
 
-func (r *rewrite) run(ctx context.Context) error {
-	r.pace = newPace(func() int { return r.worker.getPauseFactor(compactionPauseFactor) })
+// groupRewrites groups extents by slot range, keeping their order.
+func groupRewrites(set *catalog.Set, extents *extent.Client, descriptors []extent.Descriptor) (rewrites []*rewrite) {
+	latest := map[clustermap.SlotRange]*rewrite{}
+	for _, descriptor := range descriptors {
+		slots := descriptor.Layout.Slots
+		if latest[slots] == nil || latest[slots].liveBytes+descriptor.LiveBytes > maxRewriteBytes {
+			latest[slots] = &rewrite{set: set, extents: extents, slots: slots, sources: map[record.ExtentID]bool{}}
+			rewrites = append(rewrites, latest[slots])
+		}
+		latest[slots].sources[descriptor.ID] = true
+		latest[slots].liveBytes += descriptor.LiveBytes
+	}
+	return rewrites
+}
+
+func sortEmptiestFirst(descriptors []extent.Descriptor) {
+	slices.SortFunc(descriptors, func(a, b extent.Descriptor) int {
+		return cmp.Or(cmp.Compare(float64(a.LiveBytes)/float64(a.Length), float64(b.LiveBytes)/float64(b.Length)), cmp.Compare(a.ID, b.ID))
+	})
+}
+
+func (r *rewrite) run(ctx context.Context, pace extent.Pace) error {
+	r.pace = pace
 	var relocations []catalog.Relocation
 	for cursor, isDone := record.Key(nil), false; !isDone; {
 		var err error
@@ -58,7 +81,7 @@ func (r *rewrite) run(ctx context.Context) error {
 func (r *rewrite) scanRecords(found []catalog.Relocation, after record.Key) (_ []catalog.Relocation, cursor record.Key, err error) {
 	var location record.Location
 	visitedCount := 0
-	err = r.worker.set.ScanRecords(r.slots, after, func(key record.Key, value record.Value) bool {
+	err = r.set.ScanRecords(r.slots, after, func(key record.Key, value record.Value) bool {
 		if value.HasLocation() {
 			location = value.AppendRanges(location[:0])
 			if slices.ContainsFunc(location, func(span record.Range) bool { return r.sources[span.Extent] }) {
@@ -87,7 +110,7 @@ func (r *rewrite) moveRecords(ctx context.Context, relocations []catalog.Relocat
 	})
 	ranges = slices.Compact(ranges)
 
-	writer := r.worker.service.config.Extents.NewWriter(ctx, r.worker.set.ID(), r.slots, ranges.Size())
+	writer := r.extents.NewWriter(ctx, r.set.ID(), r.slots, ranges.Size())
 	defer writer.Close()
 	writer.AllowReservedSpace()
 	offsets, err := r.copyRanges(ctx, ranges, writer)
@@ -101,7 +124,7 @@ func (r *rewrite) moveRecords(ctx context.Context, relocations []catalog.Relocat
 	if err := writer.Verify(); err != nil {
 		return err
 	}
-	r.worker.service.metrics.compactedBytes.Add(float64(written.Size()))
+	r.writtenBytes += written.Size()
 
 	for index := range relocations {
 		relocation := &relocations[index]
@@ -115,7 +138,7 @@ func (r *rewrite) moveRecords(ctx context.Context, relocations []catalog.Relocat
 	}
 	// A record that has changed meanwhile is left alone. If it still references a source, the next rewrite takes it.
 	for batch := range slices.Chunk(relocations, relocationBatchSize) {
-		if _, err := r.worker.set.Relocate(ctx, batch); err != nil {
+		if _, err := r.set.Relocate(ctx, batch); err != nil {
 			return err
 		}
 		if err := r.pace(ctx); err != nil {
@@ -141,7 +164,7 @@ func (r *rewrite) copyRanges(ctx context.Context, ranges []record.Range, writer 
 				ranges, consumed = ranges[1:], 0
 			}
 		}
-		readErrors, data := r.worker.service.config.Extents.ReadRanges(ctx, r.worker.set.ID(), parts, buffer), buffer
+		readErrors, data := r.extents.ReadRanges(ctx, r.set.ID(), parts, buffer), buffer
 		for index, part := range parts {
 			if part.Offset == wholes[index].Offset {
 				offsets[wholes[index]] = streamOffset
