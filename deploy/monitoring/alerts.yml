@@ -1,0 +1,69 @@
+groups:
+  - name: poolstore
+    rules:
+      - alert: PoolstoreSetUnavailable
+        expr: max(poolstore_cluster_sets{state="unavailable"}) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "An erasure set cannot serve its keys. `poolstore status` names it."
+      - alert: PoolstoreDataUnrecoverable
+        expr: max by (set) (poolstore_repair_extents{state="unrecoverable"}) > 0
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "Set {{ $labels.set }} has extents that lost more shards than their parity."
+      - alert: PoolstoreNoControlLeader
+        expr: max(poolstore_control_leader) == 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "The control group has no leader. Bucket and pool changes are refused."
+      - alert: PoolstoreNodeDown
+        expr: up{job="poolstore"} == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is down. Runs cannot start or stop until it returns or is evicted."
+      - alert: PoolstoreDriveFailed
+        expr: poolstore_drive_up == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Drive {{ $labels.drive }} of {{ $labels.instance }} has failed. Replace it."
+      - alert: PoolstoreRepairBacklog
+        expr: max by (set) (poolstore_repair_extents{state="pending"}) > 0
+        for: 12h
+        labels: {severity: warning}
+        annotations:
+          summary: "Set {{ $labels.set }} has had extents waiting for repair for 12 hours."
+      - alert: PoolstorePoolNearlyFull
+        expr: max by (pool) (poolstore_pool_available_bytes / (poolstore_pool_capacity_bytes > 0)) < 0.15
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.pool }} has less than 15% free. Add a pool or rebalance."
+      - alert: PoolstoreRunStalled
+        expr: max(poolstore_run_state{state="stalled"}) == 1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "A rebalance or decommission is stalled. `poolstore status` says what it waits for."
+      - alert: PoolstoreRunFailed
+        expr: max(poolstore_run_state{state="failed"}) == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The last run failed. `poolstore migration failures` names the versions."
+      - alert: PoolstoreServerErrors
+        expr: sum(rate(poolstore_s3_requests_total{status=~"5..",status!="501"}[5m])) / sum(rate(poolstore_s3_requests_total[5m])) > 0.001
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "More than 0.1% of S3 requests fail with a server error."
+      - alert: PoolstoreSlowCatalogDisk
+        expr: histogram_quantile(0.99, sum by (instance, le) (rate(poolstore_raft_log_write_seconds_bucket[5m]))) > 0.25
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "Log writes on {{ $labels.instance }} take more than 250 ms at the 99th percentile."
