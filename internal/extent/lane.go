@@ -10,10 +10,6 @@ import (
 
 const (
 	maxJournalBatchBytes = 1 << 20
-	// A batch costs about 1 ms of CPU whatever its size. After one of minBusyBatchSize
-	// bodies or more, the next starts no sooner than busyBatchInterval later.
-	minBusyBatchSize  = 6
-	busyBatchInterval = 2 * time.Millisecond
 	// An extent is closed after maxIdleTime without appends, or after maxOpenTime,
 	// because only closed extents are repaired and compacted.
 	maxIdleTime         = 20 * time.Second
@@ -45,8 +41,7 @@ type lane struct {
 	// At most one journal batch is in flight. The next one collects meanwhile.
 	replicator *tailReplicator
 	batch      []byte
-	batched    []*sharedExtent  // the extents with fragments in batch
-	batchDelay <-chan time.Time // set while the next batch must wait
+	batched    []*sharedExtent // the extents with fragments in batch
 }
 
 func newLane(packer *Packer, set *setClient, isSmall bool) *lane {
@@ -82,8 +77,6 @@ func (l *lane) run() {
 		case event := <-l.events:
 			l.taskCount--
 			event()
-		case <-l.batchDelay:
-			l.batchDelay = nil
 		case <-maintenance:
 			maintenance = nil
 			l.retireExtents()
@@ -95,7 +88,7 @@ func (l *lane) run() {
 			closing = nil
 			l.retireExtents()
 		}
-		if len(l.batched) == 0 && (l.batchDelay == nil || closing == nil) {
+		if len(l.batched) == 0 {
 			l.startBatch()
 		}
 	}
@@ -132,9 +125,6 @@ func (l *lane) startBatch() {
 			recipients, err := l.replicator.replicateBatch(l.packer.ctx, l.batch)
 			return func() { l.finishBatch(recipients, err) }
 		})
-		if count >= minBusyBatchSize {
-			l.batchDelay = time.After(busyBatchInterval)
-		}
 	}
 	for _, extent := range touched {
 		extent.advance()
