@@ -27,6 +27,8 @@ type applyContext struct {
 	key             keyContext
 	carriedPrefetch prefetch
 	ranges          record.Location
+	spanEntries     []WalkEntry
+	spanArena       []byte
 }
 
 // commandResult is what a proposer receives.

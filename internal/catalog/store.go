@@ -113,6 +113,10 @@ func newPebbleOptions(fs vfs.FS, cache *pebble.Cache, logger pebbleLogger) *pebb
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	// An ingestion that is queued behind a memtable is durable only through the WAL.
 	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
+	// Listings and the walk read every version, so older ones stay in the blocks of their keys.
+	options.Experimental.SpanPolicyFunc = func([]byte) (pebble.SpanPolicy, []byte, error) {
+		return pebble.SpanPolicy{DisableValueSeparationBySuffix: true}, nil, nil
+	}
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
 	options.EnsureDefaults()
 	return options

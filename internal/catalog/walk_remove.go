@@ -112,10 +112,9 @@ func applyRemove(a *applyContext, payload []byte) ([]byte, error) {
 // readVerifiedSpan returns the stored record for each verdict of a command.
 // hasOtherRecords is set if the span holds any record that must stay.
 func (a *applyContext) readVerifiedSpan(command *removeCommand) (entries []WalkEntry, hasOtherRecords bool, err error) {
-	const typicalEntryBytes = 192
 	var spanDigest uint64
-	entries = make([]WalkEntry, 0, len(command.verdicts))
-	arena := make([]byte, 0, typicalEntryBytes*len(command.verdicts))
+	entries, arena := a.spanEntries[:0], a.spanArena[:0]
+	defer func() { a.spanEntries, a.spanArena = entries, arena }()
 	a.scanStored(command.lower, command.upper, func(key record.Key, value record.Value) bool {
 		if !command.fence.Slots.Contains(value.Slot()) {
 			hasOtherRecords = true

@@ -2,6 +2,7 @@ package migration
 
 import (
 	"bytes"
+	"slices"
 	"time"
 
 	"github.com/poolstore/poolstore/internal/catalog"
@@ -40,6 +41,9 @@ func readBatch(set *catalog.Set, fence catalog.Fence, after, through record.Key,
 			b.first = bytes.Clone(key)
 		}
 		b.last = append(b.last[:0], key...)
+		if size := len(key) + len(value.Bytes()) + 8; cap(b.encoded)-len(b.encoded) < size {
+			b.encoded = slices.Grow(b.encoded, len(b.encoded)+size) // append alone would grow it by a quarter
+		}
 		b.encoded = catalog.AppendWalkEntry(b.encoded, key, value)
 		b.work.Records++
 		b.work.Bytes += int64(len(key)+len(value.Bytes())) + value.Tally(key.Kind()).Bytes
