@@ -89,7 +89,6 @@ func (h *Handler) listTiers(context.Context, struct{}) ([]TierInfo, error) {
 	return infos, nil
 }
 
-// checkNodes counts only drives that are up and caught up as survivors.
 // checkShardsComplete returns an error while a drive of the set is up but may lack shards.
 func (h *Handler) checkShardsComplete(ctx context.Context, set clustermap.SetID) error {
 	status, err := h.config.GetDataServices().Repair.GetStatus(ctx, set)
@@ -99,6 +98,7 @@ func (h *Handler) checkShardsComplete(ctx context.Context, set clustermap.SetID)
 	return err
 }
 
+// checkNodes counts only drives that are up and caught up as survivors.
 func (h *Handler) checkNodes(ctx context.Context, query nodeQuery) (NodeCheck, error) {
 	if len(query.Nodes) == 0 {
 		return NodeCheck{}, errors.New("name at least one node to check")

@@ -2,6 +2,7 @@ package control_test
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -21,14 +22,10 @@ func (c *testCluster) listVoterNames() (names []string) {
 	return names
 }
 
-// requireRebuilt waits for the repair of set 1, and proves it by reading without two other nodes.
+// requireRebuilt waits until the cluster calls itself healthy, and proves it by reading without two other nodes.
 func (c *testCluster) requireRebuilt(others ...*server) {
 	c.t.Helper()
 	c.waitUntilHealthy()
-	c.waitUntil("set 1 is rebuilt", func() bool {
-		status, err := c.getGateway().GetServices().Repair.GetStatus(c.t.Context(), 1)
-		return err == nil && !status.IsChecking && status.PendingExtents == 0 && len(status.OfflineMembers) == 0 && status.RepairedBytes > 0
-	})
 	c.crashServers(others...)
 	c.requireObjectsReadable()
 }
@@ -188,5 +185,39 @@ func TestForcedRecoveryAfterLosingMostControlVoters(t *testing.T) {
 		require.True(t, slices.ContainsFunc(history, func(operation control.Operation) bool {
 			return operation.Kind == "cluster recover" && operation.Actor == "operator"
 		}))
+
+		require.NoError(t, c.getAgent().ForceRecovery(t.Context(), 1, "operator"))
+		for _, s := range c.servers[:3] {
+			s.drives[0] = drivetest.NewFS()
+		}
+		c.startServers(c.servers[:3]...)
+		c.waitUntil("the empty drives have joined", func() bool { return c.getAgent().GetMap().LastIDs.Drive == 13 })
+		time.Sleep(10 * time.Second)
+		c.putObjects(5, 100)
+		c.requireApplied(startDecommission)
+	})
+}
+
+func TestEvictionDoesNotCountADriveUnderRebuild(t *testing.T) {
+	runWithCluster(t, []int{6, 5}, func(t *testing.T, c *testCluster) {
+		c.putObjects(1, 9<<20)
+		wiped, release := c.servers[5], make(chan struct{})
+		defer close(release)
+		c.crashServers(wiped)
+		wiped.drives[0] = drivetest.NewFS()
+		wiped.drives[0].SetFaultHook(func(operation drivetest.Operation, name string) error {
+			if operation == drivetest.OperationWrite && strings.Contains(name, "shards") {
+				<-release
+			}
+			return nil
+		})
+		c.startServers(wiped)
+		time.Sleep(10 * time.Second)
+		require.Equal(t, control.Degraded, c.getStatus().Health)
+		request := control.Request{Kind: control.KindNodeEvict, Nodes: []string{"node-1", "node-2"}}
+		require.Contains(t, c.executeCommand(request).Message, "would lose access to its data")
+		c.crashServers(c.servers[:2]...)
+		time.Sleep(time.Minute)
+		require.Contains(t, c.executeCommand(request).Message, "would lose access to its data")
 	})
 }

@@ -24,7 +24,7 @@ const (
 	HealthUp         Health = "up"
 	HealthDown       Health = "down"
 	HealthFailed     Health = "failed"     // a drive that is broken or missing on a running node
-	HealthRecovering Health = "recovering" // a drive whose catalog replica is catching up
+	HealthRecovering Health = "recovering" // a drive whose replica is catching up, or whose shards are being rebuilt
 	HealthSpare      Health = "spare"      // a working drive that belongs to no set
 	HealthEvicted    Health = "evicted"
 	HealthRetired    Health = "retired"
@@ -110,15 +110,33 @@ type ClusterStatus struct {
 }
 
 func (c *coordinator) handleGetStatus(ctx context.Context, _ struct{}) (ClusterStatus, error) {
-	status := c.describeCluster(c.refreshObservations(ctx))
+	nodePollNumber, setPollNumber := c.refreshObservations(ctx)
+	status := c.describeCluster(nodePollNumber, setPollNumber, c.findRebuildingDrives(ctx))
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
 	status.WaitingServers = c.agent.ListWaitingServers(ctx)
 	return status, nil
 }
 
-// describeCluster counts a node or set as working if it has answered since its poll time.
-func (c *coordinator) describeCluster(nodePollNumber, setPollNumber uint64) ClusterStatus {
+// findRebuildingDrives returns the replacement drives that are not known to hold all their shards.
+func (c *coordinator) findRebuildingDrives(ctx context.Context) map[clustermap.DriveID]bool {
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	m := c.getState().Map
+	drives := slices.DeleteFunc(slices.Clone(m.Drives), func(drive clustermap.Drive) bool { return drive.Founder || !m.IsMember(drive.Node) })
+	rebuilding, errs := mapConcurrently(drives, func(drive clustermap.Drive) ([]int, error) {
+		return c.agent.services.ListRebuildingMembers(ctx, drive.Set)
+	})
+	isRebuilding := map[clustermap.DriveID]bool{}
+	for index, drive := range drives {
+		member := slices.Index(m.GetSet(drive.Set).Members, clustermap.Member{Node: drive.Node, Drive: drive.ID})
+		isRebuilding[drive.ID] = errs[index] != nil || slices.Contains(rebuilding[index], member)
+	}
+	return isRebuilding
+}
+
+// describeCluster counts a node or set as working if it has answered the given poll.
+func (c *coordinator) describeCluster(nodePollNumber, setPollNumber uint64, isRebuilding map[clustermap.DriveID]bool) ClusterStatus {
 	s := c.getState()
 	status := ClusterStatus{ClusterID: s.Map.ClusterID, Epoch: s.Map.Epoch, ControlLeader: c.agent.config.Name,
 		BucketCount: len(s.Settings.Buckets), Throttle: s.Settings.Throttle.String()}
@@ -126,7 +144,7 @@ func (c *coordinator) describeCluster(nodePollNumber, setPollNumber uint64) Clus
 		status.Run = new(c.describeRun(s.Map, run))
 	}
 	status.Nodes = c.describeNodes(s.Map, nodePollNumber)
-	status.Drives = c.describeDrives(s.Map, status.Nodes)
+	status.Drives = c.describeDrives(s.Map, status.Nodes, isRebuilding)
 	c.describePoolsAndSets(s.Map, setPollNumber, &status)
 	status.summarizeHealth()
 	return status
@@ -155,7 +173,7 @@ func (c *coordinator) describeNodes(m *clustermap.Map, pollNumber uint64) []Node
 	return nodes
 }
 
-func (c *coordinator) describeDrives(m *clustermap.Map, nodes []NodeStatus) []DriveStatus {
+func (c *coordinator) describeDrives(m *clustermap.Map, nodes []NodeStatus, isRebuilding map[clustermap.DriveID]bool) []DriveStatus {
 	drivesByNode := map[clustermap.NodeID][]clustermap.Drive{}
 	for _, drive := range m.Drives {
 		drivesByNode[drive.Node] = append(drivesByNode[drive.Node], drive)
@@ -167,7 +185,7 @@ func (c *coordinator) describeDrives(m *clustermap.Map, nodes []NodeStatus) []Dr
 			status := DriveStatus{ID: drive.ID, Node: node.Name, Path: drive.Path, Pool: node.Pool, Set: drive.Set, State: node.State, TotalBytes: drive.TotalBytes}
 			if report := observation.findDriveReport(&drive); report != nil && !report.Failed {
 				status.Path, status.TotalBytes, status.AvailableBytes = report.Path, report.TotalBytes, report.AvailableBytes
-				if report.Recovering && node.State == HealthUp {
+				if (report.Recovering || isRebuilding[drive.ID]) && node.State == HealthUp {
 					status.State = HealthRecovering
 				}
 			} else if node.State == HealthUp {
@@ -269,7 +287,7 @@ func (s *ClusterStatus) summarizeHealth() {
 	addProblem("unavailable sets: %s; requests for their keys fail until enough of their nodes run", unavailableSets)
 	addProblem("nodes down: %s; runs cannot start or stop until they are back or evicted", downNodes)
 	addProblem("failed drives: %s; see `poolstore drive replace --help`", failedDrives)
-	addProblem("drives catching up after a restart: %s; wait before restarting other nodes of their sets", recoveringDrives)
+	addProblem("drives catching up after a restart or replacement: %s; wait before restarting other nodes of their sets", recoveringDrives)
 	addProblem("evicted nodes leave their sets short of drives: %s; run `poolstore node replace` or decommission the pool", slices.Compact(evictedDrives))
 	addProblem("nearly full sets: %s; add a pool or delete data", fullSets)
 	if len(unavailableSets) > 0 {

@@ -78,11 +78,19 @@ func (n *Node) startServices(id clustermap.NodeID) (control.Services, error) {
 	}
 	logger.Info("joined the cluster", "cluster", view.GetMap().ClusterID, "node_id", id)
 	return control.Services{Replicas: s.Replicas, Catalog: s.Catalog, IsBucketEmpty: s.Catalog.IsBucketEmpty, IsTierInUse: s.Catalog.IsTierInUse,
-		ListRebuildingMembers: s.listRebuildingMembers}, nil
+		ListRebuildingMembers: n.listRebuildingMembers}, nil
 }
 
-func (s *Services) listRebuildingMembers(ctx context.Context, set clustermap.SetID) ([]int, error) {
-	status, err := s.Repair.GetStatus(ctx, set)
+// listRebuildingMembers attributes queued repairs to the replacement drives, unless an offline drive explains them.
+func (n *Node) listRebuildingMembers(ctx context.Context, set clustermap.SetID) ([]int, error) {
+	status, err := n.services.Load().Repair.GetStatus(ctx, set)
+	if m := n.agent.GetMap(); m.GetSet(set) != nil && status.PendingExtents > 0 && len(status.OfflineMembers) == 0 {
+		for index, member := range m.GetSet(set).Members {
+			if !m.GetDrive(member.Drive).Founder {
+				status.CheckingMembers = append(status.CheckingMembers, index)
+			}
+		}
+	}
 	return status.CheckingMembers, err
 }
 
