@@ -39,25 +39,28 @@ func (t *progressTracker) addSample(run *RunRecord, throttle clustermap.Throttle
 	}
 	sample := progressSample{time: now, processed: run.Total.Moved}
 	sample.processed.Add(run.Total.Deleted)
-	// Neither the rate under another throttle nor the time to fill the pipeline predicts the future.
-	if t.throttle != throttle || len(t.samples) == 1 && t.samples[0].processed == (clustermap.Tally{}) {
+	if t.throttle != throttle { // the rate under another throttle predicts nothing
 		t.throttle, t.samples = throttle, nil
 	}
-	for len(t.samples) > 0 && now.Sub(t.samples[0].time) > rateWindow {
+	for len(t.samples) > 1 && now.Sub(t.samples[1].time) > rateWindow {
 		t.samples = t.samples[1:]
 	}
-	t.samples = append(t.samples, sample)
+	if len(t.samples) == 0 || t.samples[len(t.samples)-1].processed != sample.processed {
+		t.samples = append(t.samples, sample)
+	}
 }
 
-// measureWindow returns the recent progress and the time that it took. It leaves
-// out the oldest quarter of the samples, in which the walk was still speeding up.
-func (t *progressTracker) measureWindow() (processed clustermap.Tally, seconds float64) {
+// measureWindow returns the recent progress, the time that it took, and the time since.
+// Batches finish in bursts, so the window ends at the last one: a rate measured up to
+// now would swing with each. A longer gap than stallTimeout does lower the rate.
+func (t *progressTracker) measureWindow(now time.Time) (processed clustermap.Tally, seconds, secondsSince float64) {
 	if len(t.samples) < 2 {
-		return processed, 0
+		return processed, 0, 0
 	}
-	first, last := t.samples[len(t.samples)/4], t.samples[len(t.samples)-1]
+	first, last := t.samples[0], t.samples[len(t.samples)-1]
 	last.processed.Subtract(first.processed)
-	return last.processed, last.time.Sub(first.time).Seconds()
+	since := min(now.Sub(last.time), stallTimeout)
+	return last.processed, (now.Sub(first.time) - since).Seconds(), since.Seconds()
 }
 
 func (t *progressTracker) setBlocker(blocker string, now time.Time) {

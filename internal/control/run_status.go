@@ -113,12 +113,12 @@ func (c *coordinator) describeRun(m *clustermap.Map, run *RunRecord) RunStatus {
 	if progress.run != run.ID {
 		progress = progressTracker{}
 	}
-	processed, seconds := progress.measureWindow()
+	processed, seconds, secondsSince := progress.measureWindow(time.Now())
 	status.setRates(processed, seconds)
 	if status.Message = c.findStallReason(m, run.ID, &progress); status.Message != "" {
 		status.State = RunStalled
 	} else if cost := getMoveCost(processed); cost > 0 {
-		status.ETASeconds = new(math.Round(10*getMoveCost(total.Remaining)/cost*seconds) / 10)
+		status.ETASeconds = new(math.Round(10*max(getMoveCost(total.Remaining)/cost*seconds-secondsSince, 0)) / 10)
 	}
 	return status
 }

@@ -87,11 +87,11 @@ func (n *Node) listRebuildingMembers(ctx context.Context, set clustermap.SetID) 
 	if m := n.agent.GetMap(); m.GetSet(set) != nil && status.PendingExtents > 0 && len(status.OfflineMembers) == 0 {
 		for index, member := range m.GetSet(set).Members {
 			if !m.GetDrive(member.Drive).Founder {
-				status.CheckingMembers = append(status.CheckingMembers, index)
+				status.IncompleteMembers = append(status.IncompleteMembers, index)
 			}
 		}
 	}
-	return status.CheckingMembers, err
+	return status.IncompleteMembers, err
 }
 
 func (n *Node) getDataServices() admin.DataServices {

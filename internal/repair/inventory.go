@@ -90,13 +90,18 @@ func (w *setWorker) checkPage(ctx context.Context, members []int, page []extent.
 		if sizes == nil {
 			continue
 		}
+		var missingShards []record.ExtentID
 		for _, descriptor := range page {
 			shard := slices.Index(descriptor.Layout.Members, uint8(members[index]))
 			if descriptor.Closed && shard >= 0 && sizes[descriptor.ID] < descriptor.Layout.GetShardBytes(shard, descriptor.Length) {
 				incomplete[descriptor.ID] = extent.RepairEnds
+				if descriptor.LiveBytes > 0 {
+					missingShards = append(missingShards, descriptor.ID)
+				}
 			}
 			delete(sizes, descriptor.ID)
 		}
+		w.recordMissingShards(members[index], first, last, missingShards)
 		maps.Copy(orphans, sizes)
 	}
 	w.drives.DeleteShards(ctx, slices.Collect(maps.Keys(orphans)))
@@ -105,4 +110,12 @@ func (w *setWorker) checkPage(ctx context.Context, members []int, page []extent.
 		w.repairExtents(ctx, incomplete)
 	}
 	return listErr
+}
+
+// recordMissingShards replaces what is known about a member's shards of the extents from first to last.
+func (w *setWorker) recordMissingShards(member int, first, last record.ExtentID, missing []record.ExtentID) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	state := &w.members[member]
+	state.missingShards = append(slices.DeleteFunc(state.missingShards, func(id record.ExtentID) bool { return first <= id && id <= last }), missing...)
 }

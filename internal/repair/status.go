@@ -17,8 +17,8 @@ type Status struct {
 	OfflineMembers []int
 	// IsChecking is true while the files of a new or restarted drive are being checked and rebuilt.
 	IsChecking bool
-	// CheckingMembers holds the indexes of those drives.
-	CheckingMembers []int
+	// IncompleteMembers holds the indexes of the members that are offline, unchecked or known to lack shards.
+	IncompleteMembers []int
 	// PendingExtents counts the extents that are known to need repair.
 	PendingExtents int
 	// UnrecoverableExtents lists extents with a stripe that has lost more than its parity.

@@ -42,6 +42,8 @@ type memberState struct {
 	incarnation uint64
 	// changeCount counts the changes of incarnation. checkedCount is its value when the last complete inventory began.
 	changeCount, checkedCount int
+	// missingShards lists the referenced extents whose shard the drive lacked when it was last listed.
+	missingShards []record.ExtentID
 }
 
 func (m memberState) needsInventory() bool {
@@ -82,8 +84,9 @@ func (w *setWorker) getStatus() Status {
 		if !state.isOnline {
 			status.OfflineMembers = append(status.OfflineMembers, member)
 		}
-		if state.needsInventory() {
-			status.IsChecking, status.CheckingMembers = true, append(status.CheckingMembers, member)
+		status.IsChecking = status.IsChecking || state.needsInventory()
+		if !state.isOnline || state.needsInventory() || len(state.missingShards) > 0 && status.PendingExtents > 0 {
+			status.IncompleteMembers = append(status.IncompleteMembers, member)
 		}
 	}
 	return status
