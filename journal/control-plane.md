@@ -37,8 +37,15 @@ other work kept at a load average of about 200.
 Each set's report is replicated, but a sum over the sets that answer drops when one is unreachable after a leader change. So the
 leader logs each changed report and shows only logged sums.
 
-The ETA divides the remaining cost (bytes plus 4 KiB a version) by the recent rate, without the oldest quarter of the samples.
-In simulated time under a fixed throttle it said 28.6 s at 20%, and 30.2 s remained.
+The ETA divides the remaining cost (bytes plus 4 KiB a version) by the recent rate. The first version dropped the time before the
+first batch and the oldest quarter of the samples, to skip the warm-up. That passed in simulated time and failed on real processes,
+where batches finish in bursts: it said 2.3 s at 18% and 51 s at 21%, with about 13 s left. The window now runs from the start
+(or 10 minutes back) to the last burst, and the ETA counts down between bursts. One run each, 600,000 versions, 1,000 requests/s:
+
+| Throttle | Duration | ETA and true remainder at 20% | At 50% |
+|---|---|---|---|
+| 20 MiB/s | 31.8 s | 23.5 s, 25.0 s | 15.9 s, 15.0 s |
+| max | 3.7 s | 3.1 s, 2.6 s | 0.8 s, 1.5 s |
 
 ## Control voters
 

@@ -5,11 +5,12 @@ import (
 	"slices"
 )
 
-// ChooseControlVoters returns an odd number of drives, on distinct nodes of pools
+// ChooseControlVoters returns drives, on distinct nodes of pools
 // that stay, enough to survive as many failures as the strongest erasure code.
 // It keeps the current voters that qualify, so membership changes only when it must.
-// If too few drives are healthy, it takes unhealthy ones instead of shrinking the group.
-func (m *Map) ChooseControlVoters(isHealthy func(Member) bool) []Member {
+// If too few drives are healthy, it keeps unhealthy ones that already vote. It adds
+// none, unless a majority needs it: the group could not finish that change.
+func (m *Map) ChooseControlVoters(isHealthy, isVoting func(Member) bool) []Member {
 	var candidates []Member
 	candidateNodes := map[NodeID]bool{}
 	voterCount := 5
@@ -46,20 +47,24 @@ func (m *Map) ChooseControlVoters(isHealthy func(Member) bool) []Member {
 		switch {
 		case isHealthy(member):
 			return 0
-		case slices.Contains(m.ControlVoters, member):
+		case isVoting(member):
 			return 1
 		}
 		return 2
 	}
 	for len(voters) < voterCount {
-		addVoter(slices.MinFunc(candidates, func(a, b Member) int {
+		best := slices.MinFunc(candidates, func(a, b Member) int {
 			nodeA, nodeB := m.GetNode(a.Node), m.GetNode(b.Node)
 			return cmp.Or(
 				getRank(a)-getRank(b),
 				votersByHost[getHost(nodeA.Address)]-votersByHost[getHost(nodeB.Address)],
 				votersByPool[nodeA.Pool]-votersByPool[nodeB.Pool],
 				leadersByNode[a.Node]-leadersByNode[b.Node])
-		}))
+		})
+		if !isHealthy(best) && !isVoting(best) && len(voters) > voterCount/2 {
+			break
+		}
+		addVoter(best)
 	}
 	isNew := func(voter Member) bool { return !slices.Contains(m.ControlVoters, voter) }
 	if len(voters) == len(m.ControlVoters) && !slices.ContainsFunc(voters, isNew) {
@@ -67,3 +72,5 @@ func (m *Map) ChooseControlVoters(isHealthy func(Member) bool) []Member {
 	}
 	return voters
 }
+
+func (m *Map) isControlVoter(member Member) bool { return slices.Contains(m.ControlVoters, member) }

@@ -53,7 +53,7 @@ func New(clusterID string, slotHashKey uint64, spec PoolSpec) (*Map, error) {
 		return nil, err
 	}
 	m.Assignments = planInitialAssignments(m)
-	m.ControlVoters = m.ChooseControlVoters(func(Member) bool { return true })
+	m.ControlVoters = m.ChooseControlVoters(func(Member) bool { return true }, m.isControlVoter)
 	return m, nil
 }
 

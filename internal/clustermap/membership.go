@@ -72,7 +72,7 @@ func (m *Map) EvictNodes(names []string, isHealthy func(Member) bool) error {
 	for id := range evicted {
 		m.GetNode(id).Evicted = true
 	}
-	m.ControlVoters = m.ChooseControlVoters(isHealthy)
+	m.ControlVoters = m.ChooseControlVoters(isHealthy, m.isControlVoter)
 	return nil
 }
 

@@ -101,13 +101,19 @@ func (c *coordinator) adoptEmptyDrives() error {
 
 // chooseControlVoters tolerates a short outage of a current voter, such as a restart.
 func (c *coordinator) chooseControlVoters(m *clustermap.Map) []clustermap.Member {
-	isHealthy := c.newHealthCheck(m)
+	isHealthy, votingNodes := c.newHealthCheck(m), c.group.GetStatus().Voters
+	isVoting := func(member clustermap.Member) bool {
+		return slices.Contains(m.ControlVoters, member) && slices.Contains(votingNodes, member.Node)
+	}
 	return m.ChooseControlVoters(func(member clustermap.Member) bool {
-		if observation := c.getNodeObservation(member.Node); observation.err != nil && slices.Contains(m.ControlVoters, member) {
-			return time.Since(observation.downSince) < voterDownTimeout
+		switch observation := c.getNodeObservation(member.Node); {
+		case observation.isDown():
+			return isVoting(member) && time.Since(observation.downSince) < voterDownTimeout
+		case observation.err != nil: // not contacted yet
+			return slices.Contains(m.ControlVoters, member)
 		}
 		return isHealthy(member)
-	})
+	}, isVoting)
 }
 
 // updateControlVoters moves votes off draining pools, failed drives and nodes that stay down.

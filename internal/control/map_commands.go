@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"time"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
 )
@@ -98,27 +99,35 @@ func stopRun(_ context.Context, request Request, change *mapChange) error {
 // measureHealth polls the cluster and returns a predicate for whether a drive works
 // now and holds all its shards. No drive of a set that does not answer qualifies.
 func (c *coordinator) measureHealth(ctx context.Context) func(clustermap.Member) bool {
+	pollNumber, _ := c.refreshObservations(ctx)
 	m := c.getState().Map
+	isHealthy := c.newHealthCheck(m)
+	isUp := func(member clustermap.Member) bool {
+		return isHealthy(member) && m.IsMember(member.Node) && c.getNodeObservation(member.Node).pollNumber >= pollNumber
+	}
 	sets, isComplete := m.ListLiveSets(), map[clustermap.DriveID]bool{}
 	rebuilding, errs := mapConcurrently(sets, func(set clustermap.SetID) ([]int, error) {
-		ctx, cancel := context.WithTimeout(ctx, setApplyTimeout)
-		defer cancel()
-		for { // an election, and the new leader's check of every drive, usually take seconds
-			members, err := c.agent.services.ListRebuildingMembers(ctx, set)
-			if err == nil && len(members) == 0 || !waitForSignal(ctx, nil, setRetryInterval) {
-				return members, err
-			}
-		}
+		return c.waitForDriveChecks(ctx, m.GetSet(set), isUp)
 	})
 	for setIndex, set := range sets {
 		for index, member := range m.GetSet(set).Members {
 			isComplete[member.Drive] = errs[setIndex] == nil && !slices.Contains(rebuilding[setIndex], index)
 		}
 	}
-	pollNumber, _ := c.refreshObservations(ctx)
-	isHealthy := c.newHealthCheck(m)
-	return func(member clustermap.Member) bool {
-		return isComplete[member.Drive] && isHealthy(member) && c.getNodeObservation(member.Node).pollNumber >= pollNumber
+	return func(member clustermap.Member) bool { return isComplete[member.Drive] && isUp(member) }
+}
+
+// waitForDriveChecks returns the members of set that may lack shards. It allows time
+// for an election, and for the new leader's check of the drives that are up.
+func (c *coordinator) waitForDriveChecks(ctx context.Context, set *clustermap.Set, isUp func(clustermap.Member) bool) ([]int, error) {
+	for deadline := time.Now().Add(setApplyTimeout); ; {
+		callCtx, cancel := context.WithTimeout(ctx, setApplyTimeout)
+		members, err := c.agent.services.ListRebuildingMembers(callCtx, set.ID)
+		cancel()
+		isSettled := err == nil && !slices.ContainsFunc(members, func(index int) bool { return isUp(set.Members[index]) })
+		if isSettled || time.Now().After(deadline) || !waitForSignal(ctx, nil, setRetryInterval) {
+			return members, err
+		}
 	}
 }
 

@@ -45,7 +45,7 @@ func (t *progressTracker) addSample(run *RunRecord, throttle clustermap.Throttle
 	for len(t.samples) > 1 && now.Sub(t.samples[1].time) > rateWindow {
 		t.samples = t.samples[1:]
 	}
-	if len(t.samples) == 0 || t.samples[len(t.samples)-1].processed != sample.processed {
+	if len(t.samples) == 0 || getMoveCost(sample.processed) > getMoveCost(t.samples[len(t.samples)-1].processed) {
 		t.samples = append(t.samples, sample)
 	}
 }

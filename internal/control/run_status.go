@@ -108,6 +108,9 @@ func (c *coordinator) describeRun(m *clustermap.Map, run *RunRecord) RunStatus {
 	}
 	status.ElapsedSeconds = max(c.getTime().Sub(run.StartTime).Seconds(), 0)
 	c.mutex.Lock()
+	if c.progress.run == run.ID { // the progress loop may not have sampled these counters yet
+		c.progress.addSample(run, c.progress.throttle, time.Now())
+	}
 	progress := c.progress
 	c.mutex.Unlock()
 	if progress.run != run.ID {

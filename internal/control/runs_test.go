@@ -12,6 +12,7 @@ import (
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/control"
 	"github.com/poolstore/poolstore/internal/drive/drivetest"
+	"github.com/poolstore/poolstore/internal/rpc/rpctest"
 )
 
 func (c *testCluster) setThrottle(bytesPerSecond int64) {
@@ -171,4 +172,19 @@ func TestUnmountedDrivesOfAWholeSetAreNotReplaced(t *testing.T) {
 		c.waitUntilHealthy()
 		c.requireObjectsReadable()
 	})
+}
+
+func TestDecommissionCompletesWithoutANodeThatWasToBecomeAVoter(t *testing.T) {
+	for _, nodeCount := range []int{3, 5, 6} {
+		runWithCluster(t, []int{5, nodeCount}, func(t *testing.T, c *testCluster) {
+			c.SetConditions(rpctest.Conditions{Delay: 5 * time.Millisecond})
+			c.requireApplied(startDecommission)
+			c.crashServers(c.servers[7])
+			require.Less(t, c.requireRunCompletes().ElapsedSeconds, 30.0)
+			c.crashServers(c.servers[:5]...)
+			c.startServers(c.servers[7])
+			c.waitUntil("the group has its full size", func() bool { return len(c.listVoterNames()) == min(nodeCount, 5) })
+			c.waitUntilHealthy()
+		})
+	}
 }
