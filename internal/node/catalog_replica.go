@@ -74,6 +74,7 @@ func (d *localDrive) runReplica(ctx context.Context, opened *drive.Drive, assign
 	services, agent := d.node.services.Load(), d.node.agent
 	set, err := services.CatalogServer.OpenSet(catalog.SetConfig{
 		ID: assigned.Set, Node: assigned.Node, FS: location.filesystem, Directory: location.directory,
+		LogBytes:           d.node.config.LogBytes,
 		MayBootstrap:       assigned.Founder && isFirst,
 		GetWitnessedCommit: func(ctx context.Context) (uint64, error) { return agent.GetWitnessedCommit(ctx, assigned.Set) },
 		Lead:               services.leadSet,

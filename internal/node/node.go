@@ -32,6 +32,7 @@ type Config struct {
 	Drives        []DriveConfig
 	CatalogFS     drive.FS // if not nil, holds the catalogs instead of the drives
 	CacheBytes    int64    // zero selects the default
+	LogBytes      int64    // of each catalog's Raft log; zero selects the default
 	Region        string
 	Domains       []string
 	DayLength     time.Duration        // if not zero, replaces the day of lifecycle rules and restores, for tests

@@ -41,22 +41,29 @@ type cluster struct {
 	tier         *tiertest.Store
 	servers      []*server
 	parityShards int
+	setSizes     map[string]int // by pool
+	logBytes     int64
 	outageCount  int64
 	background   sync.WaitGroup
 }
 
-// newCluster starts three pools of one set each: 2+1 or 3+1, or for every fourth seed 3+2.
+// newCluster lays out three pools of 2+1 or 3+1 sets or, for every fourth seed, 3+2. A few pools have two sets.
 func newCluster(ctx context.Context, t *testing.T, seed uint64, logger *slog.Logger) *cluster {
 	c := &cluster{
 		test: t, ctx: ctx, logger: logger, random: rand.New(rand.NewPCG(seed, 0x51)),
-		network: rpctest.NewNetwork(seed), tier: tiertest.NewStore(), parityShards: 1,
+		network: rpctest.NewNetwork(seed), tier: tiertest.NewStore(), parityShards: 1, setSizes: map[string]int{},
 	}
+	c.logBytes = 128 << 10 << (2 * c.random.IntN(4)) // short logs make replicas flush and need snapshots
 	if seed%4 == 0 {
 		c.parityShards = 2
 	}
 	c.network.SetConditions(rpctest.Conditions{Delay: normalLinkDelay})
 	for pool := range poolCount {
-		for range max(2*c.parityShards+1, 3+c.random.IntN(4)/3) {
+		setSize, setCount := max(2*c.parityShards+1, 3+c.random.IntN(4)/3), 1
+		if c.setSizes[getPoolName(pool)] = setSize; c.random.IntN(8) == 0 && setSize == 3 {
+			setCount = 2
+		}
+		for range setSize * setCount {
 			s := &server{name: fmt.Sprint("node-", len(c.servers)+1), pool: getPoolName(pool), disk: drivetest.NewFS()}
 			s.syncDelay.Store(int64(normalSyncDelay))
 			c.servers = append(c.servers, s)
@@ -102,7 +109,7 @@ func (c *cluster) start(servers ...*server) {
 			Name: s.name, Network: c.network.NewHost(s.getAddress()), ListenAddress: s.getAddress(), Endpoint: s.getEndpoint(),
 			Join:   []string{c.servers[0].getAddress(), c.servers[len(c.servers)-1].getAddress()},
 			Drives: []node.DriveConfig{{Path: "/drive", FS: serverFS{s.disk, s}}},
-			Secret: "simulation", CacheBytes: 1 << 20, TierTransport: p, Now: s.readClock, Logger: logger,
+			Secret: "simulation", CacheBytes: 1 << 20, LogBytes: c.logBytes, TierTransport: p, Now: s.readClock, Logger: logger,
 		})
 		require.NoError(c.test, err, "start %s", s.name)
 		p.httpServer.Handler = http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
@@ -162,6 +169,22 @@ func (c *cluster) findNewestNode(first int) (newest *node.Node) {
 		}
 	}
 	return newest
+}
+
+// drawServer returns a random server or, half of the time, a server that leads a set.
+func (c *cluster) drawServer() *server {
+	first, preferLeader := c.random.IntN(len(c.servers)), c.random.IntN(2) == 0
+	for i := 0; preferLeader && i < len(c.servers); i++ {
+		s := c.servers[(first+i)%len(c.servers)]
+		if p := s.process.Load(); p != nil && p.GetServices() != nil {
+			for _, set := range p.GetAgent().GetMap().Sets {
+				if local := p.GetServices().CatalogServer.GetSet(set.ID); local != nil && local.Group().IsLeader() {
+					return s
+				}
+			}
+		}
+	}
+	return c.servers[first]
 }
 
 // getAgent and getMap require a running member.

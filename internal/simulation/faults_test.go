@@ -13,6 +13,8 @@ import (
 // maxClockOffset is below the skew at which S3 signatures are refused.
 const maxClockOffset = 5 * time.Minute
 
+const diskBytes = 1 << 40
+
 // fault is one kind of failure. It lasts until endFaults, unless it says otherwise.
 type fault struct {
 	name string
@@ -48,6 +50,7 @@ func listFaults() []fault {
 				drivetest.OperationRead, drivetest.OperationWrite, drivetest.OperationSync, drivetest.OperationMetadata,
 			}[c.random.IntN(4)])
 		}},
+		{"full disk", false, func(_ *cluster, s *server) { s.disk.SetCapacity(1) }},
 		{"tier outage", false, func(c *cluster, _ *server) { c.tier.IsDown.Store(true) }},
 		{"disk image", true, func(_ *cluster, s *server) { s.oldDisk = s.disk.CrashClone(nil) }},
 		{"disk rollback", true, func(c *cluster, s *server) { c.replaceDisk(s, s.oldDisk.CrashClone(nil)) }},
@@ -127,6 +130,7 @@ func (c *cluster) endFaults() {
 			s.hasFailedDisk = false
 		}
 		s.outageID.Store(0)
+		s.disk.SetCapacity(diskBytes)
 	}
 	c.network.Heal()
 	c.network.SetConditions(rpctest.Conditions{Delay: normalLinkDelay})
@@ -148,9 +152,14 @@ func (o *operator) injectFaults(roundCount int) {
 		o.sendRandomCommand()
 		for range 1 + random.IntN(4) {
 			time.Sleep(o.drawDuration(3 * time.Second))
-			next, s := faults[random.IntN(len(faults))], o.servers[random.IntN(len(o.servers))]
+			next, s := faults[random.IntN(len(faults))], o.drawServer()
 			if next.losesData {
 				s = o.servers[damageable[random.IntN(len(damageable))]]
+			}
+			o.startBurst(5 * time.Millisecond)
+			time.Sleep(time.Duration(random.Int64N(int64(4 * time.Millisecond))))
+			if random.IntN(2) == 0 {
+				s.waitForSync()
 			}
 			o.logf("%s: %s", next.name, s.name)
 			if next.inject(o.cluster, s); random.IntN(3) == 0 {

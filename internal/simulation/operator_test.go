@@ -6,10 +6,13 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/poolstore/poolstore/internal/bench"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/control"
 )
@@ -17,8 +20,10 @@ import (
 // operator sends commands and records their outcomes.
 type operator struct {
 	*cluster
-	commands []*command
-	inFlight sync.WaitGroup
+	session    *bench.Session
+	commands   []*command
+	inFlight   sync.WaitGroup
+	burstCount atomic.Int64
 }
 
 // command is one request. Its ID is also its actor, so a run names the commands that started and stopped it.
@@ -84,12 +89,31 @@ func (o *operator) executeUntilApplied(request control.Request) {
 }
 
 func (o *operator) getPoolRequest(pool string) control.PoolRequest {
-	request := control.PoolRequest{Name: pool, Parity: o.parityShards}
+	request := control.PoolRequest{Name: pool, SetSize: o.setSizes[pool], Parity: o.parityShards}
 	for _, s := range o.getPoolServers(pool) {
 		request.Nodes = append(request.Nodes, s.name)
 	}
-	request.SetSize = len(request.Nodes)
 	return request
+}
+
+// startBurst keeps several requests in flight, so that they race with what happens next.
+func (o *operator) startBurst(duration time.Duration) {
+	if o.burstCount.Load() >= 2 { // earlier bursts wait for a fault to end
+		return
+	}
+	o.burstCount.Add(1)
+	traffic := o.session.StartTraffic(o.ctx, bench.TrafficOptions{Rate: 2000})
+	o.inFlight.Go(func() {
+		defer o.burstCount.Add(-1)
+		time.Sleep(duration)
+		o.stopTraffic(traffic)
+	})
+}
+
+func (o *operator) stopTraffic(traffic *bench.Traffic) {
+	result := traffic.Stop()
+	assert.NoError(o.test, result.Failure)
+	assert.Zero(o.test, result.RefusalCount, "no fault excuses a 4xx status: %v", result.Err())
 }
 
 // sendRandomCommand starts, stops or throttles a run, without waiting for the outcome.
@@ -99,6 +123,7 @@ func (o *operator) sendRandomCommand() {
 	if entry == nil {
 		return
 	}
+	o.startBurst(15 * time.Millisecond)
 	current := entry.GetAgent().GetMap()
 	request := control.Request{Kind: control.KindRebalanceStart}
 	switch run := current.Run; {

@@ -26,6 +26,7 @@ type server struct {
 	process     atomic.Pointer[process] // nil while the machine is off
 	clockOffset atomic.Int64            // nanoseconds
 	syncDelay   atomic.Int64            // nanoseconds
+	syncCount   atomic.Int64
 	// outageID is nonzero, and constant, while the machine is off or paused.
 	outageID atomic.Int64
 	// corruptsNewShards makes the disk silently damage all writes to shard files that are created meanwhile.
@@ -36,6 +37,14 @@ func (s *server) getAddress() string  { return s.name + ":7000" }
 func (s *server) getEndpoint() string { return s.name + ":9000" }
 func (s *server) readClock() time.Time {
 	return time.Now().Add(time.Duration(s.clockOffset.Load()))
+}
+
+// waitForSync returns while an fsync is in progress, or after a timeout.
+func (s *server) waitForSync() {
+	count, deadline := s.syncCount.Load(), time.Now().Add(20*time.Millisecond)
+	for s.syncCount.Load() == count && time.Now().Before(deadline) {
+		time.Sleep(normalSyncDelay / 2)
+	}
 }
 
 // process is one run of a node. It is the listener of the node's HTTP server and its transport to the tier.
@@ -127,6 +136,7 @@ func (f serverFS) Open(name string, flags drive.OpenFlags) (drive.File, error) {
 }
 
 func (f serverFile) Sync() error {
+	f.server.syncCount.Add(1)
 	time.Sleep(time.Duration(f.server.syncDelay.Load()))
 	return f.File.Sync()
 }

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -31,8 +32,8 @@ var (
 const (
 	tierName           = "COLD"
 	storedVersionCount = 120
-	requestsPerSecond  = 40
-	faultRoundCount    = 6
+	requestsPerSecond  = 10
+	faultRoundCount    = 5
 )
 
 func TestSeeds(t *testing.T) {
@@ -62,14 +63,12 @@ func runSeed(t *testing.T, seed uint64, logger *slog.Logger) {
 		o.background.Wait()
 		time.Sleep(time.Minute) // lets the handlers of closed HTTP connections return
 	}()
-	session := o.createCluster(seed)
+	o.createCluster(seed)
 
-	traffic := session.StartTraffic(ctx, bench.TrafficOptions{Rate: requestsPerSecond})
+	traffic := o.session.StartTraffic(ctx, bench.TrafficOptions{Rate: requestsPerSecond})
 	defer traffic.Stop()
 	o.injectFaults(faultRoundCount)
-	result := traffic.Stop()
-	require.NoError(t, result.Failure)
-	require.Zero(t, result.RefusalCount, "no fault excuses a 4xx status: %v", result.Err())
+	o.stopTraffic(traffic)
 	o.inFlight.Wait()
 
 	o.waitUntilHealthy()
@@ -84,13 +83,13 @@ func runSeed(t *testing.T, seed uint64, logger *slog.Logger) {
 		return err
 	})
 
-	report := o.auditWithoutRedundancy(session)
+	report := o.auditWithoutRedundancy()
 	require.Equal(t, report.VersionCount, stored.Versions, "the catalogs must hold each listed version once")
-	o.logf("passed with %d of %d requests failed: %s", result.ErrorCount, result.RequestCount, report)
+	o.logf("passed: %s", report)
 }
 
 // createCluster stores versions of every kind in the first pool, then adds the others.
-func (o *operator) createCluster(seed uint64) *bench.Session {
+func (o *operator) createCluster(seed uint64) {
 	t, key := o.test, clustermap.AccessKey{ID: "SIMULATIONACCESSKEY", Secret: "simulation-secret-key-0123456789"}
 	o.start(o.servers...)
 	o.waitUntil("the cluster is created", func() error {
@@ -105,6 +104,7 @@ func (o *operator) createCluster(seed uint64) *bench.Session {
 	workload := bench.Mixed()
 	workload.StoredSizes.Max, workload.TrafficSizes.Max = 200<<10, 200<<10
 	workload.TieredShare, workload.MultipartShare, workload.Mix[bench.List] = 0.1, 0.05, 4
+	workload.KeyCount = uint32(8 * o.random.IntN(2)) // half of the seeds contend for a few keys
 	config := bench.Config{
 		Credentials: bench.Credentials{AccessKey: key.ID, SecretKey: key.Secret}, Dial: o.dialEndpoint,
 		Directory: t.TempDir(), Seed: seed, Workload: workload, Connections: len(o.servers), TierName: tierName,
@@ -122,18 +122,34 @@ func (o *operator) createCluster(seed uint64) *bench.Session {
 	if o.random.IntN(3) > 0 { // a slow walk overlaps more faults and requests
 		o.executeUntilApplied(control.Request{Kind: control.KindThrottle, Throttle: clustermap.Throttle{BytesPerSecond: 100_000}})
 	}
-	return session
+	o.session = session
 }
 
-// finishMoves retires a pool, unless only one remains, and moves every record to its owner.
+// finishMoves retires a pool, unless only one remains, and moves every record to
+// its owner. There is no fault, so no client may see an error.
 func (o *operator) finishMoves(corruptFirstAttempt bool) {
+	requests := []control.Request{{Kind: control.KindRebalanceStart}}
 	if active := listPools(o.getMap(), clustermap.PoolActive); len(active) > 1 {
 		request := control.Request{Kind: control.KindDecommissionStart, Name: active[0]}
 		if !corruptFirstAttempt || !o.moveToCorruptingDrives(request) {
-			o.completeRun(request)
+			requests = slices.Insert(requests, 0, request)
 		}
 	}
-	o.completeRun(control.Request{Kind: control.KindRebalanceStart})
+	var endpoints []string
+	for _, s := range o.servers {
+		if o.isMemberEverywhere(s) {
+			endpoints = append(endpoints, s.getEndpoint())
+		}
+	}
+	require.NoError(o.test, o.session.SetEndpoints(endpoints))
+	ctx, cancel := context.WithTimeout(o.ctx, 60*time.Millisecond)
+	defer cancel()
+	traffic := o.session.StartTraffic(ctx, bench.TrafficOptions{Rate: 1500})
+	defer traffic.Stop()
+	for _, request := range requests {
+		o.completeRun(request)
+	}
+	require.NoError(o.test, traffic.Stop().Err(), "client errors without a fault")
 	o.executeUntilApplied(control.Request{Kind: control.KindLifecycleScan})
 }
 
@@ -155,7 +171,7 @@ func (o *operator) moveToCorruptingDrives(request control.Request) (isCompleted 
 
 // auditWithoutRedundancy switches off the retired pools, and as many servers of
 // another pool as it has parity shards, and checks the clients' history.
-func (o *operator) auditWithoutRedundancy(session *bench.Session) *bench.Report {
+func (o *operator) auditWithoutRedundancy() *bench.Report {
 	current := o.getMap()
 	for _, pool := range listPools(current, clustermap.PoolRetired) {
 		o.crash(o.getPoolServers(pool)...)
@@ -165,7 +181,7 @@ func (o *operator) auditWithoutRedundancy(session *bench.Session) *bench.Report 
 		o.logf("auditing without %s", servers[index].name)
 		o.crash(servers[index])
 	}
-	report, err := session.Audit(o.ctx, bench.AuditOptions{Linearizability: true, ClockTolerance: maxClockOffset + 2*time.Second})
+	report, err := o.session.Audit(o.ctx, bench.AuditOptions{Linearizability: true, ClockTolerance: maxClockOffset + 2*time.Second})
 	require.NoError(o.test, err, "the audit could not read everything")
 	require.NoError(o.test, report.Err())
 	return report

@@ -1,0 +1,110 @@
+package simulation
+
+import (
+	"cmp"
+	"encoding/json"
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+var mutationsFlag = flag.Bool("mutations", false, "build and simulate each mutation, instead of only checking that it applies")
+
+const maxMutationSeed = 100
+
+// edit replaces a pattern in the production files of a package under internal/.
+type edit struct{ directory, pattern, replacement string }
+
+// insertAtStart returns an edit that inserts a statement at the start of a method.
+func insertAtStart(directory, receiverType, method, statement string) edit {
+	return edit{directory, fmt.Sprintf(`(?m)^func \(\w+ \*?%s\) %s\(.*\{$`, receiverType, method), "$0\n" + statement}
+}
+
+// mutation is a deliberately broken build. symptom matches the failure of the checker that must catch it.
+type mutation struct {
+	name    string
+	edits   []edit
+	symptom string
+}
+
+func listMutations() []mutation {
+	const discrepancy, unreadable = `the audit found discrepancies.*`, `the audit could not read everything|UnrecoverableExtents:\[\d+`
+	return []mutation{
+		{"dropped marker", []edit{
+			{"catalog", `merged, err := record.Merge\(entry.Value, stored\)`, "if entry.Value.IsMarker() { return }\n$0"},
+			insertAtStart("catalog", "Receipt", "CheckCovers",
+				"if source.Value.IsMarker() { r.digest = record.ComputeDigest(source.Key, source.Value); return nil }"),
+		}, discrepancy + "lost"},
+		{"skipped verification", []edit{insertAtStart("extent", "Writer", "Verify", "return nil")}, unreadable},
+		{"missing ownership fence", []edit{{"catalog", `case slot.Status != SlotOwned:`, "case slot.Status != SlotOwned && slot.Status != SlotSealed:"}}, discrepancy + `|remains in a slot|unbalanced account`},
+		{"missing walk fence", []edit{
+			insertAtStart("catalog", "setState", "checkRun", "return nil"),
+			insertAtStart("catalog", "setState", "checkSlots", "return nil"),
+		}, discrepancy + `|remains in a slot|unbalanced account`},
+		{"missing log fsync", []edit{{"replica", `w.file.Sync\(\)`, "nil"}}, discrepancy + `|timeout waiting until the cluster is healthy`},
+		{"missing shard fsync", []edit{{"extent", `(\w+\.)*file.Sync\(\)`, "error(nil)"}}, unreadable},
+		{"missing acknowledgement", []edit{{"control", `if len\(missing\) == 0`, "if len(missing) <= 1"}}, `without the acknowledgement of \S+`},
+		{"missing read barrier", []edit{insertAtStart("replica", "Group", "ReadBarrierAsync", "if g.IsLeader() { go done(nil); return }"),
+			{"replica", `CheckQuorum: +true`, "CheckQuorum: false"}}, discrepancy},
+		{"leaked shards", []edit{insertAtStart("extent", "Maintainer", "DeleteShards", "return")}, `keeps the unreferenced file`},
+	}
+}
+
+// writeOverlay returns the name of a file for the -overlay flag of go test.
+func writeOverlay(t *testing.T, directory string, edits []edit) string {
+	replacements := map[string]string{}
+	for _, e := range edits {
+		packageDirectory, err := filepath.Abs(filepath.Join("..", e.directory))
+		require.NoError(t, err)
+		names, err := filepath.Glob(filepath.Join(packageDirectory, "*.go"))
+		require.NoError(t, err)
+		pattern, isApplied := regexp.MustCompile(e.pattern), false
+		for _, name := range names {
+			source, err := os.ReadFile(cmp.Or(replacements[name], name))
+			require.NoError(t, err)
+			if !strings.HasSuffix(name, "_test.go") && pattern.Match(source) {
+				replacements[name], isApplied = filepath.Join(directory, e.directory+"-"+filepath.Base(name)), true
+				require.NoError(t, os.WriteFile(replacements[name], pattern.ReplaceAll(source, []byte(e.replacement)), 0o644))
+			}
+		}
+		require.True(t, isApplied, "no file in internal/%s matches %s; update the mutation", e.directory, e.pattern)
+	}
+	overlay, err := json.Marshal(map[string]any{"Replace": replacements})
+	require.NoError(t, err)
+	name := filepath.Join(directory, "overlay.json")
+	require.NoError(t, os.WriteFile(name, overlay, 0o644))
+	return name
+}
+
+func TestCheckersCatchBrokenBuilds(t *testing.T) {
+	for _, m := range listMutations() {
+		t.Run(m.name, func(t *testing.T) {
+			directory := t.TempDir()
+			overlay, binary := writeOverlay(t, directory, m.edits), filepath.Join(directory, "simulation.test")
+			if !*mutationsFlag {
+				t.Skip("the mutation applies; -mutations simulates it")
+			}
+			t.Parallel()
+			output, err := exec.CommandContext(t.Context(), "go", "test", "-c", "-vet=off", "-overlay", overlay, "-o", binary).CombinedOutput()
+			require.NoError(t, err, "%s", output)
+			for seed := 1; seed <= maxMutationSeed; seed++ {
+				output, err := exec.CommandContext(t.Context(), binary, "-test.run=TestSeeds", "-test.cpu=1", "-test.timeout=5m",
+					"-seeds=1", fmt.Sprint("-first-seed=", seed), "-log-dir", directory).CombinedOutput()
+				if symptom := regexp.MustCompile(m.symptom).Find(output); err != nil && symptom != nil {
+					t.Logf("caught by seed %d: %s", seed, symptom)
+					return
+				} else if err != nil {
+					t.Logf("seed %d failed in another way: %.600s", seed, output)
+				}
+			}
+			t.Fatalf("none of %d seeds failed with %s", maxMutationSeed, m.symptom)
+		})
+	}
+}
