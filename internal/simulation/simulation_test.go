@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"bytes"
 	"context"
 	"flag"
 	"fmt"
@@ -40,15 +39,16 @@ func TestSeeds(t *testing.T) {
 	for seed := *firstSeedFlag; seed < *firstSeedFlag+*seedCountFlag; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			var log bytes.Buffer
+			log, err := os.Create(filepath.Join(*logDirectoryFlag, fmt.Sprintf("simulation-%d.log", seed)))
+			require.NoError(t, err)
 			defer func() {
-				if t.Failed() || *keepLogsFlag {
-					name := filepath.Join(*logDirectoryFlag, fmt.Sprintf("simulation-%d.log", seed))
-					t.Logf("log of all nodes: %s", name)
-					require.NoError(t, os.WriteFile(name, log.Bytes(), 0o644))
+				if require.NoError(t, log.Close()); t.Failed() || *keepLogsFlag {
+					t.Logf("log of all nodes: %s", log.Name())
+				} else {
+					require.NoError(t, os.RemoveAll(log.Name()))
 				}
 			}()
-			synctest.Test(t, func(t *testing.T) { runSeed(t, seed, slog.New(slog.NewTextHandler(&log, nil))) })
+			synctest.Test(t, func(t *testing.T) { runSeed(t, seed, slog.New(slog.NewTextHandler(log, nil))) })
 		})
 	}
 }
