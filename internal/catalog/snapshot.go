@@ -108,7 +108,7 @@ func (s *store) Restore(stream io.Reader) (err error) {
 		if _, err := s.db.IngestAndExcise(context.Background(), tables.paths, nil, nil, allKeys); err != nil {
 			return err
 		}
-		return s.load()
+		return errors.Join(s.load(), context.Cause(s.health))
 	})
 }
 

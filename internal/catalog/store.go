@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -76,13 +77,13 @@ func openStore(set clustermap.SetID, fs vfs.FS, directory string, cache *pebble.
 	s := &store{set: set, directory: directory, readers: newGate(), results: newResultIndex()}
 	s.health, s.fail = context.WithCancelCause(context.Background())
 	s.stateChanged.Store(new(make(chan struct{})))
-	s.options = newPebbleOptions(fs, cache, pebbleLogger{logger, s.fail})
+	s.options = newPebbleOptions(failStopFS{fs, s}, cache, pebbleLogger{logger, s.fail})
 	if err := fs.RemoveAll(s.getRestoreDirectory()); err != nil {
 		return nil, fmt.Errorf("remove the partial snapshot of set %d: %w", set, err)
 	}
 	var err error
 	if s.db, err = pebble.Open(directory, s.options); err != nil {
-		return nil, fmt.Errorf("open the catalog of set %d: %w", set, err)
+		return nil, fmt.Errorf("open the catalog of set %d: %w", set, cmp.Or(context.Cause(s.health), classifyOpenError(err)))
 	}
 	if err := errors.Join(s.load(), context.Cause(s.health)); err != nil {
 		return nil, errors.Join(fmt.Errorf("load the catalog of set %d: %w", set, err), s.db.Close())

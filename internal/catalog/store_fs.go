@@ -1,0 +1,89 @@
+package catalog
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"strings"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/poolstore/poolstore/internal/drive"
+)
+
+// classifyOpenError marks an error of pebble.Open as corruption unless the system
+// or a newer format caused it. Pebble marks neither a damaged OPTIONS file nor a
+// manifest that has lost its tail and so names deleted tables.
+func classifyOpenError(err error) error {
+	_, isSystemError := errors.AsType[syscall.Errno](err)
+	if isSystemError && !errors.Is(err, fs.ErrNotExist) || errors.Is(err, drive.ErrFailed) || strings.Contains(err.Error(), "format major version") {
+		return err
+	}
+	return fmt.Errorf("%w: %w", drive.ErrCorrupt, err)
+}
+
+// failStopFS fails its store at the first write error, hides that error from Pebble
+// and discards all later changes, as if the process had exited. Pebble expects that
+// exit after a manifest error, and it retries a failed flush in a busy loop, also
+// inside Open. Callers must check the store's health after a change.
+type failStopFS struct {
+	vfs.FS
+	store *store
+}
+
+type failStopFile struct {
+	vfs.File
+	store *store
+}
+
+// changeDisk always returns nil.
+func (s *store) changeDisk(change func() error) error {
+	if s.health.Err() == nil {
+		if err := change(); err != nil {
+			s.fail(err)
+		}
+	}
+	return nil
+}
+
+func (f failStopFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if f.store.health.Err() == nil {
+		file, err := f.FS.Create(name, category)
+		if err == nil {
+			return failStopFile{file, f.store}, nil
+		}
+		f.store.fail(err)
+	}
+	file, err := vfs.NewMem().Create("discarded", category)
+	return failStopFile{file, f.store}, err
+}
+
+func (f failStopFS) OpenDir(name string) (vfs.File, error) {
+	file, err := f.FS.OpenDir(name)
+	if err != nil {
+		return nil, err
+	}
+	return failStopFile{file, f.store}, nil
+}
+
+func (f failStopFS) Remove(name string) error {
+	if f.store.health.Err() != nil {
+		return nil
+	}
+	return f.FS.Remove(name)
+}
+
+func (f failStopFS) Rename(oldName, newName string) error {
+	return f.store.changeDisk(func() error { return f.FS.Rename(oldName, newName) })
+}
+
+func (f failStopFile) Write(data []byte) (int, error) {
+	return len(data), f.store.changeDisk(func() error {
+		_, err := f.File.Write(data)
+		return err
+	})
+}
+
+func (f failStopFile) Sync() error     { return f.store.changeDisk(f.File.Sync) }
+func (f failStopFile) SyncData() error { return f.store.changeDisk(f.File.SyncData) }
