@@ -66,7 +66,7 @@ func (m *Map) AddPool(spec PoolSpec) (PoolID, error) {
 	pool := Pool{ID: m.LastIDs.Pool, Name: spec.Name, State: PoolActive, DataShards: spec.SetSize - spec.Parity, ParityShards: spec.Parity}
 	m.Pools = append(m.Pools, pool)
 
-	hosts := map[string]*hostLoad{}
+	hosts := m.countHostRoles()
 	nodes := make([]*nodeLoad, len(spec.Nodes))
 	for index, nodeSpec := range spec.Nodes {
 		hostName := getHost(nodeSpec.Address)
@@ -201,6 +201,31 @@ func (m *Map) validateNewNodes(nodes []NodeSpec) error {
 
 type hostLoad struct{ freeDriveCount, leaderCount, voterCount int }
 
+// getRoleCost weighs a leader as three voters, because it also serves every request.
+func (h *hostLoad) getRoleCost() int { return h.voterCount + 2*h.leaderCount }
+
+// countHostRoles returns the leaders and voters that each host has in the
+// existing pools, so that pools which share hosts do not all lead from one.
+func (m *Map) countHostRoles() map[string]*hostLoad {
+	hosts := map[string]*hostLoad{}
+	for _, set := range m.Sets {
+		pool := m.GetPool(set.Pool)
+		if pool.State == PoolRetired {
+			continue
+		}
+		for index, voter := range set.Members[:2*pool.ParityShards+1] {
+			name := getHost(m.GetNode(voter.Node).Address)
+			if hosts[name] == nil {
+				hosts[name] = &hostLoad{}
+			}
+			if hosts[name].voterCount++; index == 0 {
+				hosts[name].leaderCount++
+			}
+		}
+	}
+	return hosts
+}
+
 type nodeLoad struct {
 	id                      NodeID
 	host                    *hostLoad
@@ -233,12 +258,12 @@ func chooseSetNodes(nodes []*nodeLoad, setSize, remainingSets int) []*nodeLoad {
 // each role to the nodes and hosts that hold it least often.
 func orderByRole(members []*nodeLoad, voterCount int) {
 	slices.SortStableFunc(members, func(a, b *nodeLoad) int {
-		return cmp.Or(a.leaderCount-b.leaderCount, a.host.leaderCount-b.host.leaderCount)
+		return cmp.Or(a.leaderCount-b.leaderCount, a.host.leaderCount-b.host.leaderCount, a.host.voterCount-b.host.voterCount)
 	})
 	members[0].leaderCount++
 	members[0].host.leaderCount++
 	slices.SortStableFunc(members[1:], func(a, b *nodeLoad) int {
-		return cmp.Or(a.voterCount-b.voterCount, a.host.voterCount-b.host.voterCount)
+		return cmp.Or(a.voterCount-b.voterCount, a.host.getRoleCost()-b.host.getRoleCost())
 	})
 	for _, voter := range members[:voterCount] {
 		voter.voterCount++
