@@ -2,6 +2,8 @@ package check
 
 import (
 	"slices"
+	"sync/atomic"
+	"time"
 
 	"github.com/anishathalye/porcupine"
 
@@ -10,6 +12,8 @@ import (
 
 // maxSearchOperations bounds the memory of one search, which is quadratic.
 const maxSearchOperations = 5000
+
+const maxSearchSteps = 2_000_000
 
 // versionList is the sequential specification's state: a key's versions, oldest first.
 type versionList []*version
@@ -46,15 +50,7 @@ func (c *checker) checkLinearizability(key history.Key, final *history.Event) {
 		return len(list) == listedCount && !slices.ContainsFunc(list, func(v *version) bool { return v.rank == 0 }), list
 	})
 
-	verdict := porcupine.Unknown
-	if len(operations) <= maxSearchOperations {
-		verdict = porcupine.CheckOperationsTimeout(porcupine.Model{
-			Init:  func() any { return versionList(nil) },
-			Step:  func(list, step, _ any) (bool, any) { return step.(transition)(list.(versionList)) },
-			Equal: func(a, b any) bool { return slices.Equal(a.(versionList), b.(versionList)) },
-		}, operations, c.options.Linearizability)
-	}
-	switch verdict {
+	switch searchOrder(operations, c.options.Linearizability) {
 	case porcupine.Ok:
 		c.result.LinearizableKeys++
 	case porcupine.Unknown:
@@ -62,6 +58,31 @@ func (c *checker) checkLinearizability(key history.Key, final *history.Event) {
 	default:
 		c.report(NotLinearizable, history.Identity{Key: key}, final, "no order explains the key's %d operations", len(operations))
 	}
+}
+
+// searchOrder is bounded in steps too, because a timeout does not expire in simulated time.
+func searchOrder(operations []porcupine.Operation, timeout time.Duration) porcupine.CheckResult {
+	if len(operations) > maxSearchOperations {
+		return porcupine.Unknown
+	}
+	var stepCount atomic.Int64
+	verdict := porcupine.CheckOperationsTimeout(porcupine.Model{
+		Init: func() any { return versionList(nil) },
+		Step: func(list, step, _ any) (bool, any) {
+			if stepCount.Add(1) > maxSearchSteps {
+				return false, list
+			}
+			return step.(transition)(list.(versionList))
+		},
+		Equal: func(a, b any) bool {
+			stepCount.Add(1)
+			return slices.Equal(a.(versionList), b.(versionList))
+		},
+	}, operations, timeout)
+	if verdict == porcupine.Illegal && stepCount.Load() > maxSearchSteps {
+		return porcupine.Unknown
+	}
+	return verdict
 }
 
 // applyWrite admits versions of the final listing only in that listing's order,
