@@ -114,6 +114,7 @@ func (o *serverOptions) buildNodeConfig() (config node.Config, err error) {
 
 func runServer(ctx context.Context, options *serverOptions) error {
 	defer runtime.KeepAlive(make([]byte, heapReserveBytes))
+	relaxTimers()
 	config, err := options.buildNodeConfig()
 	if err != nil {
 		return err
