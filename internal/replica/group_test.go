@@ -100,6 +100,20 @@ func TestIsolatedLeaderServesNoReadAndBoundsItsQueue(t *testing.T) {
 	})
 }
 
+func TestReadBarrierAvoidsAPausedFollowerAfterOneHedge(t *testing.T) {
+	runCluster(t, 5, 5, func(t *testing.T, c *testCluster) {
+		for paused := nodeID(2); paused <= 5; paused++ {
+			c.network.Heal()
+			c.network.Pause(rpctest.GetAddress(paused))
+			start := time.Now()
+			for range 10 {
+				require.NoError(t, c.getReplica(1).ReadBarrier(t.Context()))
+			}
+			require.Less(t, time.Since(start), 3*readHedgeDelay)
+		}
+	})
+}
+
 func TestLeadershipLeavesOnResignAndReturnsToThePreferredNode(t *testing.T) {
 	runCluster(t, 5, 5, func(t *testing.T, c *testCluster) {
 		time.Sleep(time.Second)

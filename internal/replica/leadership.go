@@ -29,6 +29,7 @@ type leadership struct {
 	proposed      []*proposalBatch // in the log and not yet with the applier
 	proposedBytes int
 	pacer         pacer
+	readQuorum    readQuorum
 
 	commitNotices        map[uint64]*raftpb.Message // delayed empty appends, by follower
 	commitNoticeDeadline time.Time

@@ -40,6 +40,9 @@ func (l *raftLoop) sendMessage(m *raftpb.Message) {
 		}
 	case raftpb.MsgHeartbeat:
 		if leadership != nil && m.GetTerm() == l.state.term {
+			if !leadership.readQuorum.admitHeartbeat(m) {
+				return
+			}
 			match := l.storage.getPosition(leadership.getFollower(m.GetTo()).matchIndex)
 			m.Index, m.LogTerm = &match.Index, &match.Term
 		}
@@ -89,6 +92,7 @@ func (l *raftLoop) receiveMessage(m *raftpb.Message) {
 	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
 		if l.leadership != nil && m.GetTerm() == l.state.term && l.state.membership.contains(m.GetFrom()) {
 			l.leadership.getFollower(m.GetFrom()).recordResponse(m, l.now)
+			l.leadership.readQuorum.recordResponse(m, l.state.membership)
 		}
 		l.step(m)
 	case raftpb.MsgPreVote, raftpb.MsgVote:

@@ -3,10 +3,10 @@ package replica
 import "time"
 
 // Pacing starts when batches hold minPacedBatchSize requests on average and
-// reaches its full interval at fullyPacedBatchSize. A few sequential clients are never delayed.
+// reaches its full interval at fullyPacedBatchSize. A sequential client is never delayed.
 const (
-	minPacedBatchSize   = 2
-	fullyPacedBatchSize = 16
+	minPacedBatchSize   = 1.5
+	fullyPacedBatchSize = 10
 )
 
 // pacer spaces batches apart under load, so that each amortizes more wake-ups.

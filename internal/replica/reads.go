@@ -153,7 +153,7 @@ func (l *raftLoop) advanceReads() time.Time {
 		r.batches = append(r.batches, readBatch{callbacks: callbacks, deadline: l.now.Add(readTimeout)})
 		r.pacer.recordBatch(l.now, len(callbacks))
 		r.sequence++
-		l.raft.ReadIndex(codec.AppendUint64(nil, r.sequence))
+		l.requestReadIndex(codec.AppendUint64(nil, r.sequence))
 	}
 	if len(r.batches) > 0 {
 		return r.batches[0].deadline
