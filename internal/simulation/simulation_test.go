@@ -29,6 +29,8 @@ var (
 )
 
 const (
+	accessKey          = "SIMULATIONACCESSKEY"
+	secretKey          = "simulation-secret-key-0123456789"
 	tierName           = "COLD"
 	storedVersionCount = 120
 	requestsPerSecond  = 10
@@ -67,7 +69,13 @@ func runSeed(t *testing.T, seed uint64, logger *slog.Logger) {
 
 	traffic := o.session.StartTraffic(ctx, bench.TrafficOptions{Rate: requestsPerSecond})
 	defer traffic.Stop()
+	overwriters := o.createOverwriters()
+	overwriteContext, stopOverwriters := context.WithCancel(ctx)
+	for _, w := range overwriters {
+		o.inFlight.Go(func() { w.run(overwriteContext) })
+	}
 	o.injectFaults(faultRoundCount)
+	stopOverwriters()
 	o.stopTraffic(traffic)
 	o.inFlight.Wait()
 
@@ -75,7 +83,7 @@ func runSeed(t *testing.T, seed uint64, logger *slog.Logger) {
 	o.executeUntilApplied(control.Request{Kind: control.KindThrottle})
 	o.waitForRun()
 	o.scrubSets()
-	o.finishMoves(seed%3 == 0)
+	o.finishMoves(seed)
 	o.checkCommands()
 	var stored clustermap.Tally
 	o.waitUntil("nothing is leaked", func() (err error) {
@@ -83,6 +91,9 @@ func runSeed(t *testing.T, seed uint64, logger *slog.Logger) {
 		return err
 	})
 
+	for _, w := range overwriters {
+		stored.Versions -= w.checkFinalState()
+	}
 	report := o.auditWithoutRedundancy()
 	require.Equal(t, report.VersionCount, stored.Versions, "the catalogs must hold each listed version once")
 	o.logf("passed: %s", report)
@@ -90,7 +101,7 @@ func runSeed(t *testing.T, seed uint64, logger *slog.Logger) {
 
 // createCluster stores versions of every kind in the first pool, then adds the others.
 func (o *operator) createCluster(seed uint64) {
-	t, key := o.test, clustermap.AccessKey{ID: "SIMULATIONACCESSKEY", Secret: "simulation-secret-key-0123456789"}
+	t, key := o.test, clustermap.AccessKey{ID: accessKey, Secret: secretKey}
 	o.start(o.servers...)
 	o.waitUntil("the cluster is created", func() error {
 		request := control.Request{Kind: control.KindClusterInit, Pool: o.getPoolRequest(getPoolName(0)), Key: key}
@@ -127,11 +138,14 @@ func (o *operator) createCluster(seed uint64) {
 
 // finishMoves retires a pool, unless only one remains, and moves every record to
 // its owner. There is no fault, so no client may see an error.
-func (o *operator) finishMoves(corruptFirstAttempt bool) {
+func (o *operator) finishMoves(seed uint64) {
 	requests := []control.Request{{Kind: control.KindRebalanceStart}}
-	if active := listPools(o.getMap(), clustermap.PoolActive); len(active) > 1 {
-		request := control.Request{Kind: control.KindDecommissionStart, Name: active[0]}
-		if !corruptFirstAttempt || !o.moveToCorruptingDrives(request) {
+	if pools := append(listPools(o.getMap(), clustermap.PoolDraining), listPools(o.getMap(), clustermap.PoolActive)...); len(pools) > 1 {
+		if seed%5 == 0 {
+			o.evictServers(o.getPoolServers(pools[0])[:o.parityShards])
+		}
+		request := control.Request{Kind: control.KindDecommissionStart, Name: pools[0]}
+		if seed%3 != 0 || !o.moveToCorruptingDrives(request) {
 			requests = slices.Insert(requests, 0, request)
 		}
 	}
@@ -151,6 +165,16 @@ func (o *operator) finishMoves(corruptFirstAttempt bool) {
 	}
 	require.NoError(o.test, traffic.Stop().Err(), "client errors without a fault")
 	o.executeUntilApplied(control.Request{Kind: control.KindLifecycleScan})
+}
+
+// evictServers destroys servers and evicts their nodes.
+func (o *operator) evictServers(servers []*server) {
+	o.crash(servers...)
+	request := control.Request{Kind: control.KindNodeEvict}
+	for _, s := range servers {
+		request.Nodes = append(request.Nodes, s.name)
+	}
+	o.executeUntilApplied(request)
 }
 
 // moveToCorruptingDrives starts a run while every copy is damaged beyond its

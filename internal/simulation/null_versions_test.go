@@ -1,0 +1,89 @@
+package simulation
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/poolstore/poolstore/internal/bench/s3client"
+	"github.com/poolstore/poolstore/internal/clustermap"
+)
+
+// overwriter is the only client of one key in a bucket whose versioning is off or
+// suspended. Each write replaces the null version, wherever a move has left it.
+type overwriter struct {
+	*cluster
+	bucket, key string
+	random      *rand.Rand
+	// acknowledged is the last acknowledged body, empty after a delete. A write
+	// with an unknown outcome may take effect at any later time.
+	acknowledged string
+	unknown      []string
+}
+
+func (c *cluster) createOverwriters() (overwriters []*overwriter) {
+	for index, versioning := range []clustermap.Versioning{clustermap.VersioningOff, clustermap.VersioningSuspended} {
+		bucket := fmt.Sprint("overwritten-", index)
+		require.NoError(c.test, c.getAgent().CreateBucket(c.ctx, clustermap.Bucket{Name: bucket, Versioning: versioning}))
+		for _, key := range []string{"a/", "b//c"} {
+			overwriters = append(overwriters, &overwriter{cluster: c, bucket: bucket, key: key, random: rand.New(rand.NewPCG(c.random.Uint64(), 0))})
+		}
+	}
+	return overwriters
+}
+
+func (w *overwriter) sendRequest(request s3client.Request, body string) ([]byte, error) {
+	endpoint := s3client.Endpoint{Address: w.servers[w.random.IntN(len(w.servers))].getEndpoint(), Dial: w.dialEndpoint}
+	conn := s3client.NewConn(endpoint, s3client.Credentials{AccessKey: accessKey, SecretKey: secretKey}, 30*time.Second)
+	defer conn.Close()
+	request.Bucket = w.bucket
+	return conn.Exchange(request, body)
+}
+
+func (w *overwriter) run(ctx context.Context) {
+	for sequence := 0; ctx.Err() == nil; sequence++ {
+		method, body := http.MethodPut, fmt.Sprint("write ", sequence)
+		if w.random.IntN(3) == 0 {
+			method, body = http.MethodDelete, ""
+		}
+		if _, err := w.sendRequest(s3client.Request{Method: method, Key: w.key}, body); err == nil {
+			w.acknowledged = body
+		} else if !errors.Is(err, s3client.ErrNotSent) {
+			w.unknown = append(w.unknown, body)
+		}
+		time.Sleep(time.Duration(w.random.Int64N(int64(2 * time.Second))))
+		_ = w.checkBody() // a fault may fail the read
+	}
+}
+
+// checkBody fails the test for a wrong body, and returns an error if it cannot read one.
+func (w *overwriter) checkBody() error {
+	body, err := w.sendRequest(s3client.Request{Method: http.MethodGet, Key: w.key}, "")
+	if s3client.GetStatus(err) == http.StatusNotFound {
+		body, err = nil, nil
+	}
+	if err == nil && string(body) != w.acknowledged && !slices.Contains(w.unknown, string(body)) {
+		w.test.Errorf("%s/%s has the body %q at %v, expected %q or one of %q", w.bucket, w.key, body, time.Now(), w.acknowledged, w.unknown)
+	}
+	return err
+}
+
+// checkFinalState returns the key's number of versions, which is at most one.
+func (w *overwriter) checkFinalState() int64 {
+	var listing []byte
+	w.waitUntil("an overwritten key is read", func() (err error) {
+		query := []s3client.Field{{Name: "prefix", Value: w.key}, {Name: "versions"}}
+		listing, err = w.sendRequest(s3client.Request{Method: http.MethodGet, Query: query}, "")
+		return errors.Join(err, w.checkBody())
+	})
+	versionCount := bytes.Count(listing, []byte("<VersionId>"))
+	require.LessOrEqual(w.test, versionCount, 1, "%s", listing)
+	return int64(versionCount)
+}
