@@ -37,6 +37,14 @@ type failStopFile struct {
 	store *store
 }
 
+// getCompactionConcurrency allows a failed store none, because Pebble would retry them in a busy loop.
+func (s *store) getCompactionConcurrency() (lower, upper int) {
+	if s.health.Err() != nil {
+		return 0, 0
+	}
+	return 1, 3
+}
+
 // changeDisk always returns nil.
 func (s *store) changeDisk(change func() error) error {
 	if s.health.Err() == nil {
