@@ -36,7 +36,7 @@ func newDemoCommand() *cobra.Command {
 			return err
 		},
 	}
-	command.Flags().Int64Var(&config.VersionCount, "versions", 20_000, "versions to store before the moves")
+	command.Flags().Int64Var(&config.VersionCount, "versions", 10_000, "versions to store before the moves")
 	command.Flags().Float64Var(&config.Rate, "rate", 300, "client requests per second during the moves")
 	command.Flags().BoolVar(&printJSON, "json", false, "print the result as JSON, and the progress on standard error")
 	return command

@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -43,6 +44,7 @@ func startServer(t *testing.T, name string, arguments ...string) *devcluster.Nod
 	command.Stderr = log
 	require.NoError(t, command.Start())
 	require.NoError(t, log.Close())
+	server.PID = command.Process.Pid
 	t.Cleanup(func() { _ = command.Wait() })
 	waitForLogText(t, server, "msg=listening")
 	return server
@@ -123,6 +125,11 @@ func TestClusterIsCreatedOverTLS(t *testing.T) {
 	require.Contains(t, harness.RunCLI(t, environment, "pool", "list").Stderr, "certificate")
 	status, _ := fetchURL(t, first.GetURL()+node.LivenessPath, "", "")
 	require.Equal(t, http.StatusBadRequest, status, "plain HTTP")
+
+	require.NoError(t, os.Rename(pemPath, pemPath+".moved"))
+	require.NoError(t, syscall.Kill(first.PID, syscall.SIGHUP))
+	waitForLogText(t, first, "keeping the previous TLS certificate")
+	require.Zero(t, harness.RunCLI(t, environment, "pool", "list", "--ca-file", pemPath+".moved").ExitCode)
 }
 
 func TestSecondServerCannotOpenADriveInUse(t *testing.T) {
