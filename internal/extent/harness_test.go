@@ -249,7 +249,7 @@ func (c *testCluster) packBodies(count, size, groupCount int) {
 // streamBody writes a body through a Writer, and calls atMidpoint, if set, after half of it.
 func (c *testCluster) streamBody(size int, atMidpoint func()) (record.Location, error) {
 	data := c.generateData(size)
-	writer := c.writer.NewWriter(c.test.Context(), testSet, allSlots, int64(size))
+	writer := c.writer.NewWriter(c.test.Context(), testSet, clustermap.SlotRange{}, int64(size))
 	defer writer.Close()
 	if _, err := writer.Write(data[:size/2]); err != nil {
 		return nil, err

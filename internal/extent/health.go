@@ -16,6 +16,7 @@ import (
 const (
 	// A paused node is given up after about stragglerInterval + probeTimeout.
 	stragglerInterval = 100 * time.Millisecond
+	watchInterval     = 200 * time.Millisecond
 	probeTimeout      = 600 * time.Millisecond
 	probeInterval     = 100 * time.Millisecond
 	// A new extent waits up to staleProbeTimeout for a member last seen down more than staleProbeAge ago.
@@ -24,6 +25,8 @@ const (
 	// A drive is slow if one write takes minStallTime and stallFactor times as long as the other drives needed.
 	minStallTime = 600 * time.Millisecond
 	stallFactor  = 4
+	// batchStallTime replaces minStallTime where no client waits, because a narrow extent is later written again.
+	batchStallTime = 5 * time.Second
 	// slowPenalty is how long a slow drive gets no new extents.
 	slowPenalty = 10 * time.Second
 )
@@ -89,7 +92,7 @@ func (s *setClient) runOnMember(ctx context.Context, member uint8, timeout time.
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	go func() {
-		for wait.Sleep(ctx, probeTimeout) == nil {
+		for wait.Sleep(ctx, watchInterval) == nil {
 			if s.startProbe(member); s.isUnresponsive(member) {
 				cancel()
 			}
@@ -165,7 +168,7 @@ type shardResult struct {
 // runOnShards runs operation for every shard at once and succeeds if all do. It
 // gives up early when only a few members are outstanding and one is down or slow.
 // Overload slows all members alike, and is waited out.
-func (s *setClient) runOnShards(parent context.Context, members []uint8, operation func(ctx context.Context, shard int) error) error {
+func (s *setClient) runOnShards(parent context.Context, members []uint8, stallTime time.Duration, operation func(ctx context.Context, shard int) error) error {
 	ctx, cancel := context.WithTimeout(parent, operationTimeout)
 	defer cancel()
 	results := make(chan shardResult, len(members))
@@ -189,7 +192,7 @@ func (s *setClient) runOnShards(parent context.Context, members []uint8, operati
 			err = result.err
 		case <-ticker.C:
 			if failure == nil && len(outstanding) <= s.parityShards {
-				err = s.checkStragglers(outstanding, time.Since(startTime), max(minStallTime, stallFactor*quorumTime))
+				err = s.checkStragglers(outstanding, time.Since(startTime), max(stallTime, stallFactor*quorumTime))
 			}
 		}
 		if err != nil && failure == nil {

@@ -19,7 +19,7 @@ const (
 	// maxInteractiveBytes is the largest transfer on the interactive connection.
 	maxInteractiveBytes   = 128 << 10
 	minInteractiveHedge   = 30 * time.Millisecond
-	minBulkHedge          = 700 * time.Millisecond
+	minBulkHedge          = 1500 * time.Millisecond
 	maxConcurrentLookups  = 32
 	maxConcurrentRequests = 32
 )
@@ -219,14 +219,20 @@ func (s *setClient) requestPieces(ctx context.Context, request *pieceRequest) []
 		replyBytes += len(requested.dst)
 	}
 	// Many pieces may mean many seeks, however small they are.
-	class, minHedge := chooseClass(request.size+len(request.pieces)*frameBytes), minInteractiveHedge
-	if class == rpc.ClassBulk {
-		minHedge = minBulkHedge
+	class, startTime := chooseClass(request.size+len(request.pieces)*frameBytes), time.Now()
+	var reply []byte
+	callMember := func(ctx context.Context) (err error) {
+		reply, err = s.callMember(ctx, request.member, class, methodReadPieces, nil, encoded)
+		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, s.readLatency[class].getHedgeDelay(minHedge))
-	defer cancel()
-	startTime := time.Now()
-	reply, err := s.callMember(ctx, request.member, class, methodReadPieces, nil, encoded)
+	var err error
+	if class == rpc.ClassBulk {
+		err = s.runOnMember(ctx, request.member, s.readLatency[class].getHedgeDelay(minBulkHedge), callMember)
+	} else {
+		ctx, cancel := context.WithTimeout(ctx, s.readLatency[class].getHedgeDelay(minInteractiveHedge))
+		defer cancel()
+		err = callMember(ctx)
+	}
 	if err != nil || len(reply) != replyBytes {
 		s.startProbe(request.member)
 		return nil

@@ -41,6 +41,8 @@ type extentHandle struct {
 	set  *setClient
 	id   record.ExtentID
 	code reedsolomon.Encoder
+	// stallTime is how long this node's writer waits for a drive that is slower than the others.
+	stallTime time.Duration
 	// tail has the bytes that this node's Packer has not written as stripes yet.
 	tail memoryTail
 	// isRevoked tells this node's Packer to stop appending to the extent.
@@ -159,6 +161,7 @@ func (s *setClient) fetchDescriptor(ctx context.Context, id record.ExtentID) (De
 }
 
 // openExtent opens an extent on the available members, with full parity, and keeps renewing it.
+// batchBytes is the expected size if background work writes the extent, otherwise 0.
 func (s *setClient) openExtent(ctx context.Context, slots clustermap.SlotRange, batchBytes int64) (*extentHandle, error) {
 	members := s.selectWritableMembers(ctx)
 	// Rotation spreads the data shards, and so the reads, over all drives.
@@ -181,6 +184,9 @@ func (s *setClient) openExtent(ctx context.Context, slots clustermap.SlotRange, 
 	if len(members) < len(s.health) {
 		s.client.metrics.narrowExtents.Inc()
 	}
+	if extent.stallTime = minStallTime; batchBytes > 0 {
+		extent.stallTime = batchStallTime
+	}
 	s.addLease(extent)
 	return extent, nil
 }
@@ -192,7 +198,7 @@ func (e *extentHandle) writeChunk(ctx context.Context, data *chunk, flags writeF
 	}
 	request := writeRequest{extent: e.id, offset: data.getFirstFrame() * frameBytes, flags: flags}
 	parameters := request.encodeSuffix()
-	return e.set.runOnShards(ctx, e.Members, func(ctx context.Context, shard int) error {
+	return e.set.runOnShards(ctx, e.Members, e.stallTime, func(ctx context.Context, shard int) error {
 		frames := data.getFrames(shard)
 		if len(frames) == 0 && request.offset == 0 {
 			return nil

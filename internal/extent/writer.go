@@ -58,7 +58,8 @@ type writerChunk struct {
 }
 
 // NewWriter returns a Writer of bodies that belong to slots. It does no I/O.
-// sizeHint is the expected total size, or 0 if that is unknown.
+// sizeHint is the expected total size, or 0 if that is unknown. A client's upload has one slot;
+// a stream of known size for more slots is taken for background work, and favours throughput over latency.
 func (c *Client) NewWriter(ctx context.Context, set clustermap.SetID, slots clustermap.SlotRange, sizeHint int64) *Writer {
 	return &Writer{ctx: ctx, client: c, setID: set, slots: slots, sizeHint: sizeHint}
 }
@@ -125,7 +126,7 @@ func (s *writerSegment) verify(ctx context.Context) error {
 	extent := s.extent
 	digests := make([]uint64, len(extent.Members))
 	for firstFrame := int64(0); firstFrame < extent.countFrames(0, s.synced); firstFrame += maxVerifiedFrames {
-		err := extent.set.runOnShards(ctx, extent.Members, func(ctx context.Context, shard int) error {
+		err := extent.set.runOnShards(ctx, extent.Members, extent.stallTime, func(ctx context.Context, shard int) error {
 			digest, err := extent.verifyFrames(ctx, shard, firstFrame, min(extent.countFrames(shard, s.synced)-firstFrame, maxVerifiedFrames))
 			digests[shard] += digest
 			return err

@@ -41,6 +41,24 @@ func TestLargeBodyIsFullyProtectedWithinTwoPercentOfTheCodeRate(t *testing.T) {
 	})
 }
 
+func TestBatchExtentHasLargeCellsAndCanBeRebuilt(t *testing.T) {
+	runCluster(t, 4, 2, func(t *testing.T, c *testCluster) {
+		writer, data := c.writer.NewWriter(t.Context(), testSet, allSlots, 128<<20), c.generateData(5<<20+4321)
+		defer writer.Close()
+		_, err := writer.Write(data)
+		require.NoError(t, err)
+		location, err := writer.Finish()
+		require.NoError(t, err)
+		require.NoError(t, writer.Verify())
+		require.Equal(t, 64*payloadBytes, c.registry.listExtents()[0].Layout.CellBytes)
+		c.commitBody(data, location)
+		c.restartMember(0, drivetest.NewFS())
+		awaitReconnection()
+		c.requireRepair(RepairEnds)
+		c.requireBodiesWithout(1, 2)
+	})
+}
+
 func stallWrites(operation drivetest.Operation, _ string) error {
 	if operation == drivetest.OperationWrite {
 		time.Sleep(5 * time.Second)
