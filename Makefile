@@ -1,6 +1,6 @@
 GO_TOOL := go tool -modfile=tools/go.mod
 
-.PHONY: build test test-race test-clients fuzz lint dist clean
+.PHONY: build test test-race test-clients simulate test-mutations fuzz lint dist clean
 
 build:
 	CGO_ENABLED=0 go build -trimpath -o bin/ ./cmd/...
@@ -15,6 +15,19 @@ test-race:
 # Needs aws, rclone, mc and a python3 with boto3 on PATH.
 test-clients:
 	CGO_ENABLED=0 go test -tags clients -count 1 -timeout 30m ./test/clients
+
+# Simulates SEEDS seeds, each in a single-threaded process, which is cheaper than threads.
+FIRST_SEED ?= 1
+SEEDS ?= 300
+JOBS ?= $(shell getconf _NPROCESSORS_ONLN)
+simulate:
+	go test -c -o bin/simulation.test ./internal/simulation
+	seq $(FIRST_SEED) $$(($(FIRST_SEED) + $(SEEDS) - 1)) | GOMAXPROCS=1 GOGC=300 xargs -n 1 -P $(JOBS) \
+		bin/simulation.test -test.run TestSeeds -test.timeout 5m -seeds 1 -first-seed
+
+# Shows that the simulation's checkers catch deliberately broken builds.
+test-mutations:
+	go test -count 1 -v -timeout 30m ./internal/simulation -run TestCheckersCatchBrokenBuilds -mutations
 
 # Runs every fuzz target for FUZZ_TIME. Go fuzzes one target at a time.
 FUZZ_TIME ?= 30s

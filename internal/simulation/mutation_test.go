@@ -47,7 +47,7 @@ func listMutations() []mutation {
 		{"missing walk fence", []edit{
 			insertAtStart("catalog", "setState", "checkRun", "return nil"),
 			insertAtStart("catalog", "setState", "checkSlots", "return nil"),
-		}, discrepancy + `|remains in a slot|unbalanced account`},
+		}, discrepancy + `|remains in a slot|unbalanced account|client errors without a fault`},
 		{"missing log fsync", []edit{{"replica", `w.file.Sync\(\)`, "nil"}}, discrepancy + `|timeout waiting until the cluster is healthy`},
 		{"missing shard fsync", []edit{{"extent", `(\w+\.)*file.Sync\(\)`, "error(nil)"}}, unreadable},
 		{"missing acknowledgement", []edit{{"control", `if len\(missing\) == 0`, "if len(missing) <= 1"}}, `without the acknowledgement of \S+`},

@@ -13,6 +13,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/poolstore/poolstore/internal/bench"
@@ -23,7 +24,7 @@ import (
 
 var (
 	firstSeedFlag    = flag.Uint64("first-seed", 1, "first seed of TestSeeds")
-	seedCountFlag    = flag.Uint64("seeds", uint64(2*runtime.GOMAXPROCS(0)), "number of seeds of TestSeeds")
+	seedCountFlag    = flag.Uint64("seeds", uint64(max(6, runtime.GOMAXPROCS(0)/2)), "number of seeds of TestSeeds")
 	logDirectoryFlag = flag.String("log-dir", os.TempDir(), "directory for the logs of failed seeds")
 	keepLogsFlag     = flag.Bool("keep-logs", false, "write the logs of passing seeds too")
 )
@@ -163,7 +164,7 @@ func (o *operator) finishMoves(seed uint64) {
 	for _, request := range requests {
 		o.completeRun(request)
 	}
-	require.NoError(o.test, traffic.Stop().Err(), "client errors without a fault")
+	assert.NoError(o.test, traffic.Stop().Err(), "client errors without a fault")
 	o.executeUntilApplied(control.Request{Kind: control.KindLifecycleScan})
 }
 
