@@ -78,7 +78,7 @@ func openStore(set clustermap.SetID, fs vfs.FS, directory string, cache *pebble.
 	s.health, s.fail = context.WithCancelCause(context.Background())
 	s.stateChanged.Store(new(make(chan struct{})))
 	s.options = newPebbleOptions(failStopFS{fs, s}, cache, pebbleLogger{logger, s.fail})
-	s.options.CompactionConcurrencyRange = s.getCompactionConcurrency
+	s.options.Experimental.CompactionScheduler = newFailStopScheduler(s)
 	if err := fs.RemoveAll(s.getRestoreDirectory()); err != nil {
 		return nil, fmt.Errorf("remove the partial snapshot of set %d: %w", set, err)
 	}
@@ -105,6 +105,7 @@ func newPebbleOptions(fs vfs.FS, cache *pebble.Cache, logger pebbleLogger) *pebb
 		L0CompactionThreshold:       4,
 		L0StopWritesThreshold:       100,
 		LBaseMaxBytes:               256 << 20,
+		CompactionConcurrencyRange:  func() (int, int) { return 1, 3 },
 		EventListener: &pebble.EventListener{
 			BackgroundError: logger.handleBackgroundError,
 			DataCorruption:  func(info pebble.DataCorruptionInfo) { logger.fail(info.Details) },

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"syscall"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/poolstore/poolstore/internal/drive"
@@ -35,14 +36,6 @@ type failStopFS struct {
 type failStopFile struct {
 	vfs.File
 	store *store
-}
-
-// getCompactionConcurrency allows a failed store none, because Pebble would retry them in a busy loop.
-func (s *store) getCompactionConcurrency() (lower, upper int) {
-	if s.health.Err() != nil {
-		return 0, 0
-	}
-	return 1, 3
 }
 
 // changeDisk always returns nil.
@@ -95,3 +88,28 @@ func (f failStopFile) Write(data []byte) (int, error) {
 
 func (f failStopFile) Sync() error     { return f.store.changeDisk(f.File.Sync) }
 func (f failStopFile) SyncData() error { return f.store.changeDisk(f.File.SyncData) }
+
+// failStopScheduler starts no compaction in a failed store, where Pebble would retry it in a busy loop.
+type failStopScheduler struct {
+	pebble.CompactionScheduler
+	pebble.DBForCompaction
+	store *store
+}
+
+// newFailStopScheduler wraps the only scheduler that Pebble exports. It grants
+// whenever a compaction ends, without the default's additional 100 ms ticker.
+func newFailStopScheduler(s *store) *failStopScheduler {
+	return &failStopScheduler{CompactionScheduler: pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest(), store: s}
+}
+
+func (s *failStopScheduler) Register(goroutinesPerCompaction int, db pebble.DBForCompaction) {
+	s.DBForCompaction = db
+	s.CompactionScheduler.Register(goroutinesPerCompaction, s)
+}
+
+func (s *failStopScheduler) GetAllowedWithoutPermission() int {
+	if s.store.health.Err() != nil {
+		return 0
+	}
+	return s.DBForCompaction.GetAllowedWithoutPermission()
+}
