@@ -1,0 +1,23 @@
+# Bugs found by the simulation and by the Raft fault test
+
+Seeds fix the fault schedule, not goroutine scheduling, and the schedule has changed since.
+
+## `internal/replica`, `TestRandomFaults` and the membership test
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| A follower stayed behind for ever after a snapshot (4 of 24 seeds, with the next) | Raft waited in its snapshot state for a report that never came | the leader repeats the offer after every heartbeat |
+| A leader with a slow disk froze and answered no poll | it read old entries for a lagging follower one by one, on the Raft loop | windows of 2 MiB are read on another goroutine |
+| Two groups with one ID | all desired voters were replaced at once by empty nodes that were allowed to bootstrap | the test broke a contract that was not written down; the node and the control group already kept it |
+
+## `internal/simulation`
+
+| Seeds | Symptom | Cause | Fix |
+|---|---|---|---|
+| 43, 47, 75 | a set stayed unavailable after a bit flip and a restart | the corrupt replica waited for a quorum before it was discarded, and the restarted voters waited for its answer | a node without a working replica answers polls as "lost" |
+| 54 | the control group stayed unavailable after an empty disk and a power loss | the emptied node had no identity to answer with, and `node replace` needs the control group | a server with another identity at the voter's address counts as "lost" |
+| 3, 20, 33 and others | a node with a full disk spun on a core and could not be closed | Pebble retries a failed flush without delay, also inside `Open`, and expects the process to exit after a manifest error | the catalog's filesystem fails the store at the first write error and discards later changes |
+| 165 | the same, in compactions | they failed on the discarded tables | a failed store allows no compaction |
+| 1015, 1031 and others | division by zero in Pebble | my first fix for that set the compaction concurrency to zero | a scheduler refuses the compactions instead |
+| 86 | a replica never came back after a bit flip | a manifest that lost its tail names deleted tables, which Pebble does not mark as corruption | errors of `Open` count as corruption unless the system or the format version caused them |
+| 93 | the linearizability check never ended | its timeout does not expire in simulated time | the search is bounded in steps too |
