@@ -8,6 +8,7 @@
 | `TestRolledBackNodeCatchesUpAfterEveryVoterItKnewIsGone` | `status` called a restarted node healthy without asking it. | Freshness compared timestamps, and two polls can share one. | Polls are numbered. |
 | `TestMoveToADegradedTargetSurvivesFurtherDriveLosses` | A decommission stalled at 100%. | A dead node was chosen as a new control voter, so the membership change never ended. | A node that is down is kept only if it already votes. The group is smaller until it returns. |
 | `TestEvictionDoesNotCountADriveUnderRebuild` | Two dead nodes were evicted although a third drive was still empty. | Its inventory had ended, with every rebuild failed. | Repair reports which members lack shards. |
+| Following the runbook | `status` called a serving set unavailable just after `node replace`. | Drives that were catching up counted as unreachable. | They count towards availability, not redundancy. |
 | Review | A set whose drives were all unmounted would have had them replaced by the empty mount points. | Automatic replacement did not look at the set. | It requires the set's quorum. |
 | Review | A new pool with a removed pool's name would have been "safe to power off". | Reports were found by name. | The name must still denote the same pool. |
 | Review | `node evict` and `node check` counted a drive under rebuild as a survivor. | Health meant only that the drive answers. | They ask the set's repair service. |

@@ -137,7 +137,10 @@ func retryOnLeader[Reply any](ctx context.Context, a *Agent, method rpc.Method, 
 		} else {
 			waitForSignal(ctx, a.ctx.Done(), probeRetryInterval)
 		}
-		if address = ""; ctx.Err() != nil || a.ctx.Err() != nil || time.Now().After(deadline) || errors.Is(err, rpc.ErrEvicted) {
+		if errors.Is(err, rpc.ErrEvicted) {
+			return reply, fmt.Errorf("%w: node %s was evicted or removed from the cluster; use the endpoint of another node", failure, a.config.Name)
+		}
+		if address = ""; ctx.Err() != nil || a.ctx.Err() != nil || time.Now().After(deadline) {
 			return reply, fmt.Errorf("%w: %s", failure, err.Error())
 		}
 	}

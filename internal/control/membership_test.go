@@ -63,6 +63,7 @@ func TestNodeReplace(t *testing.T) {
 		c.crashServers(dead)
 		c.addServers(1)
 		require.Equal(t, "node-1 with node-7", c.requireApplied(control.Request{Kind: control.KindNodeReplace, Name: "node-1"}).Subject)
+		require.Equal(t, control.Degraded, c.getStatus().Health)
 		c.startServers(dead)
 		require.ErrorContains(t, dead.GetAgent().Sync(t.Context()), "evicted")
 		c.requireRebuilt(c.servers[1], c.servers[2])

@@ -222,10 +222,13 @@ func (c *coordinator) describePoolsAndSets(m *clustermap.Map, pollNumber uint64,
 	for _, assignment := range m.Assignments {
 		pools[m.GetSetPool(assignment.Owner).Name].SlotCount += assignment.Slots.Len()
 	}
-	drivesUp := map[clustermap.SetID]int{}
+	drivesUp, drivesRecovering := map[clustermap.SetID]int{}, map[clustermap.SetID]int{}
 	for _, drive := range status.Drives {
-		if drive.State == HealthUp {
+		switch drive.State {
+		case HealthUp:
 			drivesUp[drive.Set]++
+		case HealthRecovering:
+			drivesRecovering[drive.Set]++
 		}
 	}
 	space := m.ComputeSetSpace(c.collectDriveSpace(m))
@@ -241,7 +244,7 @@ func (c *coordinator) describePoolsAndSets(m *clustermap.Map, pollNumber uint64,
 		if leader := m.GetNode(observation.summary.Leader); leader != nil && observation.err == nil {
 			set.Leader = leader.Name
 		}
-		if observation.err != nil || observation.pollNumber < pollNumber || set.DrivesUp < pool.DataShards {
+		if observation.err != nil || observation.pollNumber < pollNumber || set.DrivesUp+drivesRecovering[id] < pool.DataShards {
 			set.State = Unavailable
 		} else if set.DrivesUp < set.DriveCount {
 			set.State = Degraded
