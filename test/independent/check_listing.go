@@ -1,0 +1,116 @@
+package main
+
+import (
+	"math"
+	"slices"
+)
+
+// lifetime bounds when one written version existed.
+type lifetime struct {
+	version
+	write *operation
+	// The version was removed no earlier than earliestRemoval and no later than latestRemoval.
+	earliestRemoval, latestRemoval int64
+}
+
+// matchesListed reports whether listed can be v. An empty v.ID matches any ID but null.
+func (v version) matchesListed(listed version) bool {
+	return (v.ID == listed.ID || v.ID == "" && listed.ID != nullID) && v.IsMarker == listed.IsMarker && v.ETag == listed.ETag && v.Size == listed.Size
+}
+
+// removesVersion reports whether o, if applied, deletes or replaces the version with the given ID.
+func (o *operation) removesVersion(id string) bool {
+	if o.Kind == kindDeleteVersion {
+		return o.VersionID == id
+	}
+	return id == nullID && o.Versioning != versioningEnabled && (o.isUpload() || o.Kind == kindDelete)
+}
+
+func computeLifetimes(operations []*operation) []lifetime {
+	var lifetimes []lifetime
+	for _, write := range operations {
+		created, ok := write.getCreatedVersion()
+		if !ok || !write.mayHaveApplied() {
+			continue
+		}
+		l := lifetime{created, write, math.MaxInt64, math.MaxInt64}
+		for _, o := range operations {
+			if o == write || !o.mayHaveApplied() || !o.removesVersion(created.ID) || o.getDeadline() < write.Start {
+				continue
+			}
+			l.earliestRemoval = min(l.earliestRemoval, o.Start)
+			if o.Start > write.getDeadline() {
+				l.latestRemoval = min(l.latestRemoval, o.getDeadline())
+			}
+		}
+		lifetimes = append(lifetimes, l)
+	}
+	return lifetimes
+}
+
+// checkListings checks one key's version listings. A listing is not a snapshot, so each version is
+// judged by itself: it must appear if it existed throughout, and must not if it existed at no time.
+func checkListings(operations []*operation) (found violations) {
+	lifetimes := computeLifetimes(operations)
+	precedes := map[[2]string]bool{}
+	for _, o := range operations {
+		if o.Kind != kindListVersions || hasAmbiguousCursor(o, operations) {
+			continue
+		}
+		found = append(found, checkListing(o, lifetimes)...)
+		for index := 1; index < len(o.Entries); index++ {
+			newer, older := o.Entries[index-1].ID, o.Entries[index].ID
+			if newer != nullID && older != nullID && precedes[[2]string{older, newer}] {
+				found.addf("version-order", o.Key, "listings disagree on the order of %s and %s", newer, older)
+			}
+			precedes[[2]string{newer, older}] = true
+		}
+	}
+	return found
+}
+
+// hasAmbiguousCursor reports whether a page ended at a null version that was replaced or deleted
+// meanwhile. S3's version-id-marker "null" then no longer identifies a position.
+func hasAmbiguousCursor(listing *operation, operations []*operation) bool {
+	return slices.ContainsFunc(listing.Entries, func(e entry) bool { return e.EndsPage && e.ID == nullID }) &&
+		slices.ContainsFunc(operations, func(o *operation) bool { return o.removesVersion(nullID) && o.isWriteDuring(listing) })
+}
+
+func (o *operation) isWriteDuring(other *operation) bool {
+	return o.mayHaveApplied() && o.Start <= other.End && o.End >= other.Start
+}
+
+func checkListing(o *operation, lifetimes []lifetime) (found violations) {
+	isListed := map[string]bool{}
+	newerDeadline := int64(math.MaxInt64) // the earliest deadline of the writes listed so far
+	for index, listed := range o.Entries {
+		if isListed[listed.ID] {
+			found.addf("duplicate-version", o.Key, "the listing at %d repeats %s", o.Start, listed.ID)
+		}
+		isListed[listed.ID] = true
+		if index > 0 && listed.IsLatest {
+			found.addf("latest-flag", o.Key, "the listing at %d marks %s at index %d as latest", o.Start, listed.ID, index)
+		}
+		start, deadline := int64(math.MaxInt64), int64(0)
+		for _, l := range lifetimes {
+			if l.matchesListed(listed.version) && l.write.Start <= o.End && l.latestRemoval >= o.Start {
+				start, deadline = min(start, l.write.Start), max(deadline, l.write.getDeadline())
+			}
+		}
+		if deadline == 0 {
+			found.addf("unexpected-version", o.Key, "the listing at %d has %+v, which was deleted or never written", o.Start, listed.version)
+			continue
+		}
+		if start > newerDeadline {
+			found.addf("version-order", o.Key, "the listing at %d has %s below a version that was acknowledged before it was sent", o.Start, listed.ID)
+		}
+		newerDeadline = min(newerDeadline, deadline)
+	}
+	for _, l := range lifetimes {
+		existedThroughout := l.write.getDeadline() < o.Start && l.earliestRemoval > o.End
+		if existedThroughout && !slices.ContainsFunc(o.Entries, func(e entry) bool { return l.matchesListed(e.version) }) {
+			found.addf("lost-version", o.Key, "the listing at %d lacks %+v", o.Start, l.version)
+		}
+	}
+	return found
+}

@@ -1,0 +1,129 @@
+package main
+
+import (
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/anishathalye/porcupine"
+)
+
+const searchTimeout = 30 * time.Second
+
+// versionList is the sequential model of one S3 key: its versions, newest first. It is immutable.
+// A version whose write got no reply has an empty ID until a read reveals it.
+type versionList []version
+
+// checkLinearizability searches for one order of a key's operations that respects real time and
+// explains every reply. A write with an unknown outcome may apply at any later time, or never.
+// Version listings take part unless a write overlapped them; checkListings covers those.
+func checkLinearizability(operations []*operation) (found violations) {
+	var calls []porcupine.Operation
+	for _, o := range operations {
+		if o.Kind != kindListVersions || !slices.ContainsFunc(operations, func(write *operation) bool { return write.isWriteDuring(o) }) {
+			calls = append(calls, porcupine.Operation{Input: o, Call: o.Start, Return: o.getDeadline()})
+		}
+	}
+	model := porcupine.Model{
+		Init: func() any { return versionList(nil) },
+		Step: func(state, input, _ any) (bool, any) {
+			next, ok := state.(versionList).applyOperation(input.(*operation))
+			return ok, next
+		},
+		Equal: func(a, b any) bool { return slices.Equal(a.(versionList), b.(versionList)) },
+	}
+	switch porcupine.CheckOperationsTimeout(model, calls, searchTimeout) {
+	case porcupine.Illegal:
+		found.addf("not-linearizable", operations[0].Key, "no order of the %d operations explains the replies", len(calls))
+	case porcupine.Unknown:
+		found.addf("search-timeout", operations[0].Key, "the search over %d operations exceeded %s", len(calls), searchTimeout)
+	}
+	return found
+}
+
+// applyOperation returns the list after o, and whether o's reply is correct for l.
+func (l versionList) applyOperation(o *operation) (versionList, bool) {
+	switch o.Kind {
+	case kindPut, kindMultipart, kindDelete, kindDeleteVersion:
+		return l.applyWrite(o)
+	case kindListVersions:
+		return l.applyListing(o.Entries)
+	case kindListLatest:
+		if !l.hasObject() {
+			return l, len(o.Entries) == 0
+		}
+		return l, len(o.Entries) == 1 && o.Entries[0].ETag == l[0].ETag && o.Entries[0].Size == l[0].Size
+	default:
+		return l.applyVersionAccess(o)
+	}
+}
+
+func (l versionList) hasObject() bool { return len(l) > 0 && !l[0].IsMarker }
+
+func (l versionList) replaceVersion(index int, v version) versionList {
+	if l[index] == v {
+		return l
+	}
+	next := slices.Clone(l)
+	next[index] = v
+	return next
+}
+
+func (l versionList) applyWrite(o *operation) (versionList, bool) {
+	switch {
+	case o.IfMatch != "" && !l.hasObject():
+		return l, o.isUnknown() || o.Status == http.StatusNotFound
+	case o.IfMatch != "" && l[0].ETag != o.IfMatch, o.IfNoneMatch && l.hasObject():
+		return l, o.isUnknown() || o.Status == http.StatusPreconditionFailed
+	}
+	next := make(versionList, 0, len(l)+1)
+	if created, ok := o.getCreatedVersion(); ok {
+		next = append(next, created)
+	}
+	for _, v := range l {
+		if !o.removesVersion(v.ID) {
+			next = append(next, v)
+		}
+	}
+	return next, o.mayHaveApplied()
+}
+
+func (l versionList) applyListing(entries []entry) (versionList, bool) {
+	if len(entries) != len(l) {
+		return l, false
+	}
+	for index, listed := range entries {
+		v := l[index]
+		if !v.matchesListed(listed.version) || listed.IsLatest != (index == 0) {
+			return l, false
+		}
+		v.ID = listed.ID
+		l = l.replaceVersion(index, v)
+	}
+	return l, true
+}
+
+// applyVersionAccess applies a read or a tag change of the latest version or of o.VersionID.
+func (l versionList) applyVersionAccess(o *operation) (versionList, bool) {
+	index := slices.IndexFunc(l, func(v version) bool { return o.VersionID == "" || v.ID == o.VersionID })
+	if index < 0 {
+		return l, o.isUnknown() || o.Status == http.StatusNotFound && !o.Received.IsMarker
+	}
+	v := l[index]
+	isTagging := o.Kind == kindPutTag || o.Kind == kindGetTag
+	switch {
+	case v.IsMarker && isTagging:
+		return l, !o.isSuccess()
+	case v.IsMarker && o.VersionID != "":
+		return l, o.Status == http.StatusMethodNotAllowed
+	case o.Kind == kindPutTag:
+		v.Tag = o.Sent.Tag
+		return l.replaceVersion(index, v), o.mayHaveApplied()
+	case o.Kind == kindGetTag:
+		return l, o.isSuccess() && o.Received.Tag == v.Tag
+	}
+	isCorrect := o.isSuccess() != v.IsMarker && v.matchesListed(o.Received) && v.WriteID == o.Received.WriteID &&
+		(o.Kind == kindHead || o.HasTag == (v.Tag != ""))
+	v.ID = o.Received.ID
+	return l.replaceVersion(index, v), isCorrect
+}

@@ -1,0 +1,229 @@
+package main
+
+import (
+	"cmp"
+	"compress/gzip"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"math"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+)
+
+// Kinds of operation.
+const (
+	kindPut           = "put"
+	kindMultipart     = "multipart" // the CompleteMultipartUpload request
+	kindDelete        = "delete"
+	kindDeleteVersion = "delete-version"
+	kindPutTag        = "put-tag"
+	kindGetTag        = "get-tag"
+	kindGet           = "get"
+	kindHead          = "head"
+	kindListVersions  = "list-versions"
+	kindListLatest    = "list-latest"
+	kindUploadStep    = "upload-step" // CreateMultipartUpload or UploadPart
+)
+
+const (
+	versioningOff       = ""
+	versioningEnabled   = "Enabled"
+	versioningSuspended = "Suspended"
+	nullID              = "null"
+)
+
+// version is an object version or a delete marker, as written or as observed.
+type version struct {
+	ID       string `json:",omitempty"`
+	IsMarker bool   `json:",omitempty"`
+	ETag     string `json:",omitempty"`
+	Size     int64  `json:",omitempty"`
+	WriteID  uint64 `json:",omitempty"` // unique; determines the body and the stored headers
+	Tag      string `json:",omitempty"`
+}
+
+// entry is one element of a listing.
+type entry struct {
+	version
+	Key          string
+	ModifiedTime int64 // Unix milliseconds
+	IsLatest     bool  `json:",omitempty"`
+	EndsPage     bool  `json:",omitempty"`
+}
+
+// operation is one S3 request, or all pages of one listing. Times are Unix microseconds.
+type operation struct {
+	Kind        string
+	Endpoint    string
+	Key         string // BUCKET/KEY, or BUCKET/PREFIX for a listing
+	Start, End  int64
+	IsAudit     bool    `json:",omitempty"`
+	Versioning  string  `json:",omitempty"`
+	VersionID   string  `json:",omitempty"`
+	IfMatch     string  `json:",omitempty"`
+	IfNoneMatch bool    `json:",omitempty"`
+	Offset      int64   `json:",omitempty"` // start of the requested range
+	Sent        version `json:",omitzero"`
+
+	Status       int     // 0 without a reply
+	Error        string  `json:",omitempty"` // S3 error code or transport error
+	Message      string  `json:",omitempty"` // of a 5xx reply
+	IsUnsent     bool    `json:",omitempty"` // no connection was established
+	Received     version `json:",omitzero"`
+	HasTag       bool    `json:",omitempty"`
+	Headers      string  `json:",omitempty"`
+	ModifiedTime int64   `json:",omitempty"` // Unix seconds
+	BodyLength   int64   `json:",omitempty"`
+	BodyCRC      uint32  `json:",omitempty"`
+	Entries      []entry `json:",omitempty"`
+}
+
+func (o *operation) isSuccess() bool { return o.Status/100 == 2 }
+func (o *operation) isUnknown() bool {
+	return o.Status == 0 || o.Status >= http.StatusInternalServerError || o.Error == "RequestTimeout"
+}
+func (o *operation) isUpload() bool  { return o.Kind == kindPut || o.Kind == kindMultipart }
+func (o *operation) isListing() bool { return o.Kind == kindListVersions || o.Kind == kindListLatest }
+func (o *operation) isWrite() bool {
+	return o.isUpload() || o.Kind == kindDelete || o.Kind == kindDeleteVersion || o.Kind == kindPutTag
+}
+
+// mayHaveApplied reports whether o is a write that was acknowledged or has an unknown outcome.
+func (o *operation) mayHaveApplied() bool {
+	return o.isWrite() && !o.IsUnsent && (o.isSuccess() || o.isUnknown())
+}
+
+// getDeadline returns the latest time at which o can have taken effect.
+func (o *operation) getDeadline() int64 {
+	if o.isUnknown() {
+		return math.MaxInt64
+	}
+	return o.End
+}
+
+// getCreatedVersion returns the version that o adds. Its ID is empty if the reply was lost.
+func (o *operation) getCreatedVersion() (version, bool) {
+	created := o.Sent
+	created.IsMarker = o.Kind == kindDelete
+	if o.Versioning != versioningEnabled {
+		created.ID = nullID
+	} else if o.isSuccess() {
+		created.ID = o.Received.ID
+	}
+	return created, o.isUpload() || o.Kind == kindDelete && o.Versioning != versioningOff
+}
+
+// command is one invocation of the operator CLI.
+type command struct {
+	Line         string
+	Start, End   int64
+	ExitCode     int
+	Output       string
+	DrainingPool string `json:",omitempty"` // for `object inspect`: the key was written while this pool drained
+}
+
+// outageMark is written by node.sh after a node has become unreachable, and before it becomes reachable.
+type outageMark struct {
+	Node  string
+	Fault string // empty at the end of an outage
+	Time  int64
+}
+
+// event is one line of a history file. Exactly one field is set.
+type event struct {
+	Operation *operation  `json:",omitempty"`
+	Command   *command    `json:",omitempty"`
+	Outage    *outageMark `json:",omitempty"`
+}
+
+// history holds all events, each kind in order of its start time.
+type history struct {
+	operations []*operation
+	commands   []*command
+	marks      []*outageMark
+}
+
+func getTime() int64 { return time.Now().UnixMicro() }
+
+func compareStartTimes(a, b *operation) int { return cmp.Compare(a.Start, b.Start) }
+
+// recorder appends events to a compressed file. Any goroutine may use it.
+type recorder struct {
+	mutex      sync.Mutex
+	file       *os.File
+	compressor *gzip.Writer
+	err        error
+}
+
+func newRecorder(directory string) (*recorder, error) {
+	file, err := os.CreateTemp(directory, "history-*.jsonl.gz")
+	if err != nil {
+		return nil, err
+	}
+	return &recorder{file: file, compressor: gzip.NewWriter(file)}, nil
+}
+
+func (r *recorder) appendEvent(e event) {
+	line, err := json.Marshal(e)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	_, writeErr := r.compressor.Write(append(line, '\n'))
+	r.err = cmp.Or(r.err, err, writeErr)
+}
+
+func (r *recorder) close() error { return errors.Join(r.err, r.compressor.Close(), r.file.Close()) }
+
+// loadHistory reads every *.jsonl and *.jsonl.gz file below directory.
+func loadHistory(directory string) (*history, error) {
+	h := &history{}
+	err := filepath.WalkDir(directory, func(path string, _ fs.DirEntry, err error) error {
+		if err != nil || !strings.HasSuffix(strings.TrimSuffix(path, ".gz"), ".jsonl") {
+			return err
+		}
+		if err := h.readFile(path); err != nil {
+			return fmt.Errorf("read %s: %w", path, err)
+		}
+		return nil
+	})
+	slices.SortFunc(h.operations, compareStartTimes)
+	slices.SortFunc(h.commands, func(a, b *command) int { return cmp.Compare(a.Start, b.Start) })
+	slices.SortFunc(h.marks, func(a, b *outageMark) int { return cmp.Compare(a.Time, b.Time) })
+	return h, err
+}
+
+func (h *history) readFile(path string) (err error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, file.Close()) }()
+	var reader io.Reader = file
+	if strings.HasSuffix(path, ".gz") {
+		if reader, err = gzip.NewReader(file); err != nil {
+			return err
+		}
+	}
+	for decoder := json.NewDecoder(reader); ; {
+		var e event
+		switch err := decoder.Decode(&e); {
+		case errors.Is(err, io.EOF):
+			return nil
+		case err != nil:
+			return err
+		case e.Operation != nil:
+			h.operations = append(h.operations, e.Operation)
+		case e.Command != nil:
+			h.commands = append(h.commands, e.Command)
+		case e.Outage != nil:
+			h.marks = append(h.marks, e.Outage)
+		}
+	}
+}

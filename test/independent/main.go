@@ -1,0 +1,72 @@
+// Command independent records what S3 clients and an operator send to a cluster
+// and get back, and checks that history against the guarantees in docs/guarantees.md.
+//
+// It knows poolstore only through S3 and the CLI, and shares no code with the
+// server or with poolbench. It injects no faults: see node.sh and run-local.sh.
+package main
+
+import (
+	"errors"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+)
+
+// options holds the flags of all subcommands.
+type options struct {
+	outputDirectory string
+	endpoints       []string
+	executable      string
+	pools           []string
+	duration        time.Duration
+	rate            int
+	preloadCount    int
+	prefixCount     int
+}
+
+func main() {
+	var o options
+	root := &cobra.Command{Use: "independent", Short: "Check poolstore's guarantees from outside", SilenceUsage: true}
+	root.PersistentFlags().StringVar(&o.outputDirectory, "output", ".", "directory of the history and the outage logs")
+
+	record := &cobra.Command{
+		Use: "record", Args: cobra.NoArgs,
+		Short: "Create a cluster from waiting servers, then rebalance and decommission it under load",
+		RunE:  func(*cobra.Command, []string) error { return runRecorded(o, runScenario) },
+	}
+	record.Flags().StringVar(&o.executable, "poolstore", "poolstore", "the poolstore executable")
+	record.Flags().StringArrayVar(&o.pools, "pool", nil, "comma-separated server names of one pool; give three")
+	record.Flags().DurationVar(&o.duration, "duration", 6*time.Minute, "total duration of the three phases")
+	record.Flags().IntVar(&o.rate, "rate", 1500, "operations per second")
+	record.Flags().IntVar(&o.preloadCount, "preload", 120000, "writes before the first phase")
+	record.Flags().IntVar(&o.prefixCount, "prefixes", 1500, "prefixes per bucket, of 8 keys each")
+
+	audit := &cobra.Command{
+		Use: "audit", Args: cobra.NoArgs, Short: "List and read every version, and add the replies to the history",
+		RunE: func(*cobra.Command, []string) error { return runRecorded(o, runAudit) },
+	}
+	for _, command := range []*cobra.Command{record, audit} {
+		command.Flags().StringSliceVar(&o.endpoints, "endpoints", nil, "comma-separated URLs of the nodes")
+	}
+	root.AddCommand(record, audit, &cobra.Command{
+		Use: "check", Args: cobra.NoArgs, Short: "Check the history; exit with 1 on any violation",
+		RunE: func(*cobra.Command, []string) error { return runCheck(o.outputDirectory) },
+	})
+	if root.Execute() != nil {
+		os.Exit(1)
+	}
+}
+
+// runRecorded calls run with a client that writes to a new history file.
+func runRecorded(o options, run func(options, *client) error) error {
+	accessKey, secretKey := os.Getenv("POOLSTORE_ACCESS_KEY"), os.Getenv("POOLSTORE_SECRET_KEY")
+	if len(o.endpoints) == 0 || accessKey == "" || secretKey == "" {
+		return errors.New("--endpoints, POOLSTORE_ACCESS_KEY and POOLSTORE_SECRET_KEY are required")
+	}
+	recorder, err := newRecorder(o.outputDirectory)
+	if err != nil {
+		return err
+	}
+	return errors.Join(run(o, newClient(o.endpoints, accessKey, secretKey, recorder)), recorder.close())
+}

@@ -1,0 +1,41 @@
+#!/usr/bin/env bash
+# Starts one server with two drives, injects faults into it, and logs its outages for `independent check`.
+#
+#   node.sh DATA_DIRECTORY LOG_DIRECTORY ACTION...
+#
+# `poolstore` must be on PATH. POOLSTORE_NAME and the other POOLSTORE_* variables configure it.
+set -euo pipefail
+data_directory=$1 log_directory=$2
+shift 2
+drives=$data_directory/drives snapshot=$data_directory/snapshot pid_file=$log_directory/server.pid
+mkdir -p "$data_directory" "$log_directory"
+
+log_outage() {
+  printf '{"Outage":{"Node":"%s","Fault":"%s","Time":%s}}\n' "$POOLSTORE_NAME" "$1" "$(date +%s%6N)" >>"$log_directory/outages.jsonl"
+}
+is_running() { [[ -f $pid_file ]] && grep -qsF "$drives" "/proc/$(<"$pid_file")/cmdline"; }
+send_signal() {
+  is_running || { echo "$POOLSTORE_NAME is not running" >&2; exit 1; }
+  kill "-$1" "$(<"$pid_file")"
+}
+
+for action; do
+  case $action in
+    start) # also resumes a paused server
+      log_outage ""
+      if is_running; then
+        send_signal CONT
+      else
+        poolstore server --drives "$drives/1,$drives/2" >>"$log_directory/server.log" 2>&1 &
+        echo $! >"$pid_file"
+      fi ;;
+    kill) send_signal KILL; while is_running; do sleep 0.05; done; log_outage kill ;;
+    pause) send_signal STOP; log_outage pause ;;
+    snapshot) cp -a "$drives" "$snapshot"; sync -f "$snapshot" ;; # of a paused or killed server
+    old-disk) rm -r "$drives"; mv "$snapshot" "$drives"; log_outage old-disk ;;
+    empty-disk) rm -r "$drives"; log_outage empty-disk ;;
+    outage=*) log_outage "${action#*=}" ;; # after an external fault has begun; without a name, before it ends
+    sleep=*) sleep "${action#*=}" ;;
+    *) echo "unknown action: $action" >&2; exit 2 ;;
+  esac
+done

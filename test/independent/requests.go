@@ -1,0 +1,203 @@
+package main
+
+import (
+	"cmp"
+	"encoding/xml"
+	"fmt"
+	"hash/crc32"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+	"time"
+)
+
+// recordOperation times send and appends o to the history.
+func (c *client) recordOperation(o *operation, send func()) {
+	o.Start = getTime()
+	send()
+	o.End = getTime()
+	c.recorder.appendEvent(event{Operation: o})
+}
+
+// executeOperation sends and records an operation that takes one request.
+func (c *client) executeOperation(o *operation) {
+	r := request{method: http.MethodGet, path: o.Key, query: url.Values{}, header: http.Header{}}
+	if o.VersionID != "" {
+		r.query.Set("versionId", o.VersionID)
+	}
+	var tagging struct {
+		Values []string `xml:"TagSet>Tag>Value"`
+	}
+	switch o.Kind {
+	case kindPut:
+		r.method, r.header, r.body = http.MethodPut, buildUploadHeaders(o.Sent), generateBody(o.Sent.WriteID, o.Sent.Size)
+		o.Sent.ETag = computeETag(r.body)
+		addConditions(r.header, o)
+	case kindDelete, kindDeleteVersion:
+		r.method = http.MethodDelete
+	case kindPutTag:
+		r.method = http.MethodPut
+		r.query.Set("tagging", "")
+		r.body = fmt.Appendf(nil, "<Tagging><TagSet><Tag><Key>tag</Key><Value>%s</Value></Tag></TagSet></Tagging>", o.Sent.Tag)
+	case kindGetTag:
+		r.query.Set("tagging", "")
+		r.result = &tagging
+	case kindHead:
+		r.method = http.MethodHead
+	}
+	if o.Offset > 0 {
+		r.header.Set("Range", fmt.Sprintf("bytes=%d-", o.Offset))
+	}
+	c.recordOperation(o, func() {
+		header, body := c.sendRequest(o, r)
+		o.Received.Tag = strings.Join(tagging.Values, ",")
+		if o.isSuccess() && (o.Kind == kindGet || o.Kind == kindHead) {
+			parseObject(o, header, body)
+		}
+	})
+}
+
+func buildUploadHeaders(v version) http.Header {
+	header := generateHeaders(v.WriteID)
+	if v.Tag != "" {
+		header.Set("X-Amz-Tagging", "tag="+v.Tag)
+	}
+	return header
+}
+
+func addConditions(header http.Header, o *operation) {
+	if o.IfMatch != "" {
+		header.Set("If-Match", `"`+o.IfMatch+`"`)
+	}
+	if o.IfNoneMatch {
+		header.Set("If-None-Match", "*")
+	}
+}
+
+// parseObject stores a GET or HEAD reply in o. A malformed header leaves a zero value, which the checks reject.
+func parseObject(o *operation, header http.Header, body []byte) {
+	o.Received.ID = cmp.Or(o.Received.ID, nullID)
+	o.Received.WriteID, _ = strconv.ParseUint(header.Get(writeIDHeader), 10, 64)
+	contentLength, _ := strconv.ParseInt(header.Get("Content-Length"), 10, 64)
+	o.Received.Size = o.Offset + contentLength
+	if modifiedTime, err := http.ParseTime(header.Get("Last-Modified")); err == nil {
+		o.ModifiedTime = modifiedTime.Unix()
+	}
+	o.HasTag = header.Get("X-Amz-Tagging-Count") == "1"
+	o.Headers = formatHeaders(header)
+	o.BodyLength, o.BodyCRC = int64(len(body)), crc32.ChecksumIEEE(body)
+}
+
+// executeMultipart uploads o.Sent in two parts through random nodes. It sleeps for
+// delay after each part, so that the open upload lives through changes of ownership.
+func (c *client) executeMultipart(o *operation, delay time.Duration) {
+	const firstPartSize = 5<<20 + 1
+	var upload struct {
+		ID string `xml:"UploadId"`
+	}
+	if !c.executeUploadStep(request{method: http.MethodPost, path: o.Key, query: url.Values{"uploads": {""}}, header: buildUploadHeaders(o.Sent), result: &upload}) {
+		return
+	}
+	body := generateBody(o.Sent.WriteID, o.Sent.Size)
+	parts := [][]byte{body[:firstPartSize], body[firstPartSize:]}
+	o.Sent.ETag = computeMultipartETag(parts)
+	document := []byte("<CompleteMultipartUpload>")
+	for index, part := range parts {
+		query := url.Values{"uploadId": {upload.ID}, "partNumber": {strconv.Itoa(index + 1)}}
+		if !c.executeUploadStep(request{method: http.MethodPut, path: o.Key, query: query, body: part}) {
+			return
+		}
+		document = fmt.Appendf(document, `<Part><PartNumber>%d</PartNumber><ETag>"%s"</ETag></Part>`, index+1, computeETag(part))
+		time.Sleep(delay)
+	}
+	r := request{
+		method: http.MethodPost, path: o.Key, query: url.Values{"uploadId": {upload.ID}},
+		header: http.Header{}, body: append(document, "</CompleteMultipartUpload>"...),
+	}
+	addConditions(r.header, o)
+	c.recordOperation(o, func() { c.sendRequest(o, r) })
+}
+
+// executeUploadStep tries r, which creates no version, on up to three nodes and reports whether it succeeded.
+func (c *client) executeUploadStep(r request) bool {
+	for range 3 {
+		o := &operation{Kind: kindUploadStep, Endpoint: c.chooseEndpoint(), Key: r.path}
+		if c.recordOperation(o, func() { c.sendRequest(o, r) }); o.isSuccess() {
+			return true
+		}
+	}
+	return false
+}
+
+type listingPage struct {
+	IsTruncated           bool
+	NextKeyMarker         string
+	NextVersionIDMarker   string `xml:"NextVersionIdMarker"`
+	NextContinuationToken string
+	Elements              []struct { // one slice keeps the order of versions and markers
+		XMLName      xml.Name
+		Key, ETag    string
+		VersionID    string `xml:"VersionId"`
+		Size         int64
+		IsLatest     bool
+		LastModified time.Time
+	} `xml:",any"`
+}
+
+// executeListing reads every page of a listing and records them as one operation.
+func (c *client) executeListing(o *operation, pageSize int) {
+	bucket, prefix, _ := strings.Cut(o.Key, "/")
+	query := url.Values{"prefix": {prefix}, "max-keys": {strconv.Itoa(pageSize)}}
+	if o.Kind == kindListVersions {
+		query.Set("versions", "")
+	} else {
+		query.Set("list-type", "2")
+	}
+	c.recordOperation(o, func() {
+		for {
+			var page listingPage
+			if c.sendRequest(o, request{method: http.MethodGet, path: bucket, query: query, result: &page}); !o.isSuccess() {
+				o.Entries = nil
+				return
+			}
+			for _, element := range page.Elements {
+				if element.Key == "" {
+					continue
+				}
+				o.Entries = append(o.Entries, entry{
+					version: version{ID: element.VersionID, IsMarker: element.XMLName.Local == "DeleteMarker", ETag: strings.Trim(element.ETag, `"`), Size: element.Size},
+					Key:     bucket + "/" + element.Key, ModifiedTime: element.LastModified.UnixMilli(), IsLatest: element.IsLatest,
+					EndsPage: page.IsTruncated && element.Key == page.NextKeyMarker && element.VersionID == page.NextVersionIDMarker,
+				})
+			}
+			switch {
+			case !page.IsTruncated:
+				return
+			case o.Kind == kindListVersions:
+				query.Set("key-marker", page.NextKeyMarker)
+				query.Set("version-id-marker", page.NextVersionIDMarker)
+			default:
+				query.Set("continuation-token", page.NextContinuationToken)
+			}
+		}
+	})
+}
+
+// configureBucket creates the bucket if it is missing and sets its versioning state.
+func (c *client) configureBucket(bucket, versioning string) error {
+	o := &operation{Endpoint: c.endpoints[0]}
+	c.sendRequest(o, request{method: http.MethodPut, path: bucket})
+	exists := o.isSuccess() || o.Error == "BucketAlreadyOwnedByYou"
+	if exists && versioning == versioningOff {
+		return nil
+	}
+	if exists {
+		body := fmt.Appendf(nil, "<VersioningConfiguration><Status>%s</Status></VersioningConfiguration>", versioning)
+		c.sendRequest(o, request{method: http.MethodPut, path: bucket, query: url.Values{"versioning": {""}}, body: body})
+	}
+	if !o.isSuccess() {
+		return fmt.Errorf("configure bucket %s: status %d: %s %s", bucket, o.Status, o.Error, o.Message)
+	}
+	return nil
+}

@@ -1,0 +1,163 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"log"
+	"strings"
+	"sync"
+	"time"
+)
+
+const (
+	rebalanceStart = "rebalance start"
+	reversedStart  = "decommission start pool-2"
+	finalStart     = "decommission start pool-1"
+	finalReport    = "migration report pool-1"
+	runDuration    = 5 * time.Second
+)
+
+// phases lists the runs that each phase alternates between, and the time to completion that its throttle maintains.
+var phases = []struct {
+	starts           []string
+	remainingSeconds int64
+}{
+	{[]string{rebalanceStart}, 50},
+	{[]string{reversedStart, rebalanceStart}, 15},
+	{[]string{finalStart}, 50},
+}
+
+// scenario operates a cluster of three pools under the workload.
+type scenario struct {
+	operator
+	workload *workload
+}
+
+// runScenario stores data on two pools. Under load it then rebalances onto a third, repeatedly
+// decommissions pool-2 and reverses that, and finally decommissions pool-1.
+func runScenario(o options, c *client) error {
+	if len(o.pools) != 3 || o.prefixCount < 1 || o.rate < 1 {
+		return fmt.Errorf("expected 3 --pool flags and positive --prefixes and --rate, got %d, %d and %d", len(o.pools), o.prefixCount, o.rate)
+	}
+	s := scenario{operator{o.executable, c}, newWorkload(c, o.prefixCount)}
+	listServers := func(index int) string { return strings.ReplaceAll(o.pools[index], ",", " ") }
+	err := s.requireCommands("cluster init "+listServers(0), "pool add "+listServers(1), rebalanceStart, "rebalance status --wait",
+		"pool add "+listServers(2), "migration throttle 1MiB/s")
+	if err != nil {
+		return err
+	}
+	if err := s.workload.preload(o.preloadCount); err != nil {
+		return err
+	}
+	log.Print("preload finished")
+	stopLoad := startTask(func(ctx context.Context) { s.workload.runLoad(ctx, o.rate) })
+	defer stopLoad()
+	startTime := time.Now()
+	for index, phase := range phases {
+		log.Printf("phase %d: %s", index+1, strings.Join(phase.starts, ", "))
+		stopPacing := startTask(func(ctx context.Context) { s.paceRuns(ctx, phase.remainingSeconds) })
+		s.cycleRuns(phase.starts, startTime.Add(o.duration*time.Duration(index+1)/time.Duration(len(phases))))
+		stopPacing()
+	}
+	err = s.finishDecommission()
+	s.runCommand("migration failures")
+	s.runCommand("migration history")
+	return err
+}
+
+// startTask runs task in a goroutine. The returned function cancels it and waits for it.
+func startTask(task func(context.Context)) (stop func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	var group sync.WaitGroup
+	group.Go(func() { task(ctx) })
+	return func() { cancel(); group.Wait() }
+}
+
+func (s scenario) requireCommands(lines ...string) error {
+	for _, line := range lines {
+		if c := s.runCommand(line); c.ExitCode != 0 {
+			return fmt.Errorf("%s: exit status %d: %s", line, c.ExitCode, c.Output)
+		}
+	}
+	return nil
+}
+
+// paceRuns samples the status and sets the throttle in proportion to the remaining bytes,
+// so that a run is always moving data and does not complete.
+func (s scenario) paceRuns(ctx context.Context, remainingSeconds int64) {
+	for ; ctx.Err() == nil; time.Sleep(2 * time.Second) {
+		if run := s.runCommand("status").parseOutput().Run; run.State == "running" && run.TotalBytes > 0 {
+			s.runCommand(fmt.Sprintf("migration throttle %dKiB/s", max(64, run.Account.Remaining.Bytes/remainingSeconds>>10)))
+		}
+	}
+}
+
+// cycleRuns stops the current run and starts the next of starts, until deadline.
+func (s scenario) cycleRuns(starts []string, deadline time.Time) {
+	for index := 0; time.Now().Before(deadline); time.Sleep(500 * time.Millisecond) {
+		if !s.stopRun() {
+			continue
+		}
+		line := starts[index%len(starts)]
+		if s.runCommand(line).ExitCode != 0 {
+			continue
+		}
+		if pool, ok := strings.CutPrefix(line, "decommission start "); ok {
+			s.probePlacement(pool)
+		}
+		index++
+		time.Sleep(runDuration)
+	}
+}
+
+// stopRun reports whether no run is active afterwards.
+func (s scenario) stopRun() bool {
+	status := s.runCommand("status")
+	run := status.parseOutput().Run
+	if run.State == "failed" {
+		s.runCommand("migration failures")
+	}
+	if run.State == "running" || run.State == "stalled" || run.State == "failed" && run.Pool != "" {
+		return s.runCommand(strings.TrimSpace(run.Kind+" stop "+run.Pool)).ExitCode == 0
+	}
+	return status.ExitCode == 0
+}
+
+// probePlacement writes a new key through every node, and records which pool holds it.
+func (s scenario) probePlacement(drainingPool string) {
+	var group sync.WaitGroup
+	for _, endpoint := range s.client.endpoints {
+		group.Go(func() {
+			writeID := s.workload.lastWriteID.Add(1)
+			o := &operation{
+				Kind: kindPut, Endpoint: endpoint, Key: fmt.Sprintf("versioned/placement/%d", writeID),
+				Versioning: versioningEnabled, Sent: version{WriteID: writeID, Size: 100},
+			}
+			if s.client.executeOperation(o); o.isSuccess() {
+				s.executeCommand(&command{Line: "object inspect " + o.Key, DrainingPool: drainingPool})
+			}
+		})
+	}
+	group.Wait()
+}
+
+// finishDecommission evicts the nodes that are still down and drains pool-1 at full speed.
+func (s scenario) finishDecommission() error {
+	status := s.runCommand("status").parseOutput()
+	var lines, downNodes []string
+	for _, node := range status.Nodes {
+		if node.State == "down" {
+			downNodes = append(downNodes, node.Name)
+		}
+	}
+	if len(downNodes) > 0 {
+		lines = append(lines, "node evict "+strings.Join(downNodes, " "))
+	}
+	if status.Run.Pool != "pool-1" {
+		s.stopRun()
+	}
+	if status.Run.Pool != "pool-1" || status.Run.State == "stopped" {
+		lines = append(lines, finalStart)
+	}
+	return s.requireCommands(append(lines, "migration throttle max", "decommission status pool-1 --wait", finalReport, "status")...)
+}
