@@ -51,13 +51,13 @@ stop_process() {
   flock "$RESULT_DIRECTORY/$1.pid" true
 }
 
-# start_server NAME PORT JOIN
+# start_server NAME PORT JOIN DRIVE_COUNT
 start_server() {
-  start_process "$1" poolstore server --name "$1" --drives "$DATA_DIRECTORY/$1" --join "$3" \
+  start_process "$1" poolstore server --name "$1" --drives "$(seq -s, -f "$DATA_DIRECTORY/$1/%g" "$4")" --join "$3" \
     --listen "$LISTEN_HOST:$2" --peer-listen "$LISTEN_HOST:$(($2 + 1))" --advertise-host "$host" "${SERVER_FLAGS[@]}"
 }
 
-start_node() { start_server "node-$1" "$(get_port "$1")" "$(list_addresses 1 2 1 $(((POOL_NODES + 1) / 2)) | paste -sd,)"; }
+start_node() { start_server "node-$1" "$(get_port "$1")" "$(list_addresses 1 2 1 $(((POOL_NODES + 1) / 2)) | paste -sd,)" "$DRIVES"; }
 kill_node() { stop_process "node-$1" KILL; }
 
 print_node_usage() {
@@ -88,7 +88,7 @@ run_server_step() {
 
 run_tier_step() {
   case $step in
-  start) POOLSTORE_CLUSTER_SECRET=tier-$POOLSTORE_CLUSTER_SECRET start_server "tier-$1" "$BASE_PORT" "${TIER_HOSTS[0]}:$((BASE_PORT + 1))" ;;
+  start) POOLSTORE_CLUSTER_SECRET=tier-$POOLSTORE_CLUSTER_SECRET start_server "tier-$1" "$BASE_PORT" "${TIER_HOSTS[0]}:$((BASE_PORT + 1))" 1 ;;
   stop) stop_process "tier-$1" KILL ;;
   esac
 }
