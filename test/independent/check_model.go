@@ -19,7 +19,11 @@ type versionList []version
 // Version listings take part unless a write overlapped them; checkListings covers those.
 func checkLinearizability(operations []*operation) (found violations) {
 	var calls []porcupine.Operation
+	var finalListing *operation
 	for _, o := range operations {
+		if o.Kind == kindListVersions && o.IsAudit {
+			finalListing = o
+		}
 		if o.Kind != kindListVersions || !slices.ContainsFunc(operations, func(write *operation) bool { return write.isWriteDuring(o) }) {
 			calls = append(calls, porcupine.Operation{Input: o, Call: o.Start, Return: o.getDeadline()})
 		}
@@ -27,7 +31,11 @@ func checkLinearizability(operations []*operation) (found violations) {
 	model := porcupine.Model{
 		Init: func() any { return versionList(nil) },
 		Step: func(state, input, _ any) (bool, any) {
-			next, ok := state.(versionList).applyOperation(input.(*operation))
+			o := input.(*operation)
+			next, ok := state.(versionList).applyOperation(o)
+			if ok && o.isWrite() && finalListing != nil && !next.canLeadTo(finalListing.Entries) {
+				return o.isUnknown(), state // an unknown write that does not fit here counts as never applied
+			}
 			return ok, next
 		},
 		Equal: func(a, b any) bool { return slices.Equal(a.(versionList), b.(versionList)) },
@@ -39,6 +47,26 @@ func checkLinearizability(operations []*operation) (found violations) {
 		found.addf("search-timeout", operations[0].Key, "the search over %d operations exceeded %s", len(calls), searchTimeout)
 	}
 	return found
+}
+
+// canLeadTo reports whether the versions of l that survive are the oldest entries of the final listing.
+// It only prunes the search, which would otherwise learn the order of concurrent writes at the very end.
+// A version without an ID survives, because the workload deletes only acknowledged IDs.
+func (l versionList) canLeadTo(final []entry) bool {
+	index := len(final) - 1
+	for _, v := range slices.Backward(l) {
+		if index >= 0 && final[index].ID == nullID {
+			index--
+		}
+		switch {
+		case v.ID == nullID:
+		case index >= 0 && v.matchesListed(final[index].version):
+			index--
+		case v.ID == "" || slices.ContainsFunc(final, func(e entry) bool { return e.ID == v.ID }):
+			return false
+		}
+	}
+	return true
 }
 
 // applyOperation returns the list after o, and whether o's reply is correct for l.

@@ -111,12 +111,16 @@ func (c *client) executeMultipart(o *operation, delay time.Duration) {
 		document = fmt.Appendf(document, `<Part><PartNumber>%d</PartNumber><ETag>"%s"</ETag></Part>`, index+1, computeETag(part))
 		time.Sleep(delay)
 	}
+	var completion struct{ ETag string }
 	r := request{
-		method: http.MethodPost, path: o.Key, query: url.Values{"uploadId": {upload.ID}},
+		method: http.MethodPost, path: o.Key, query: url.Values{"uploadId": {upload.ID}}, result: &completion,
 		header: http.Header{}, body: append(document, "</CompleteMultipartUpload>"...),
 	}
 	addConditions(r.header, o)
-	c.recordOperation(o, func() { c.sendRequest(o, r) })
+	c.recordOperation(o, func() {
+		c.sendRequest(o, r)
+		o.Received.ETag = strings.Trim(completion.ETag, `"`)
+	})
 }
 
 // executeUploadStep tries r, which creates no version, on up to three nodes and reports whether it succeeded.
