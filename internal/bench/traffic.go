@@ -7,7 +7,6 @@ import (
 	"net/http"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/poolstore/poolstore/internal/bench/history"
@@ -84,33 +83,15 @@ func (t *Traffic) setMix() error {
 	return t.workload.Mix.Validate()
 }
 
-// startWorkers needs no scheduler: a free worker claims the next operation and
-// sleeps until it is due. If every worker is busy, the operation is claimed
-// late, and that delay is part of its latency.
 func (t *Traffic) startWorkers(ctx context.Context, rate float64) {
-	var nextSequence atomic.Uint64
-	session := t.run.session
+	session, operations := t.run.session, &schedule{start: t.run.result.Start, rate: rate}
+	t.group.Go(func() { operations.runDispatcher(ctx) })
 	for index := range session.config.Connections {
 		t.group.Go(func() {
-			w := session.newWorker(index)
+			w, inbox := session.newWorker(index), make(chan uint64, 1)
 			defer w.close()
-			timer := time.NewTimer(0)
-			defer timer.Stop()
-			// A context of its own spares the workers from contending for one channel's lock.
-			ctx, cancel := context.WithCancel(ctx)
-			defer cancel()
-			for ctx.Err() == nil {
-				sequence, due := nextSequence.Add(1), time.Now()
-				if rate > 0 {
-					due = t.run.result.Start.Add(time.Duration(float64(sequence) / rate * float64(time.Second)))
-					timer.Reset(time.Until(due))
-					select {
-					case <-timer.C:
-					case <-ctx.Done():
-						return
-					}
-				}
-				t.runOperation(w, sequence, due)
+			for sequence := operations.claimOperation(inbox); sequence != 0; sequence = operations.claimOperation(inbox) {
+				t.runOperation(w, sequence, operations.getDueTime(sequence))
 			}
 		})
 	}

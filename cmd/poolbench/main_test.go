@@ -1,0 +1,106 @@
+package main
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"os"
+	"path/filepath"
+	"runtime"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/poolstore/poolstore/test/harness"
+)
+
+func TestMain(m *testing.M) { harness.RunMain(m) }
+
+// requireExit runs a command line, and returns its standard output and error.
+func requireExit(t *testing.T, expectedStatus int, format string, values ...any) string {
+	t.Helper()
+	stderr, err := os.Create(filepath.Join(t.TempDir(), "stderr"))
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, stderr.Close()) })
+	var stdout bytes.Buffer
+	status := runCommand(t.Context(), strings.Fields(fmt.Sprintf(format, values...)), &stdout, stderr)
+	messages, err := os.ReadFile(stderr.Name())
+	require.NoError(t, err)
+	require.Equal(t, expectedStatus, status, "%s%s", &stdout, messages)
+	return stdout.String() + string(messages)
+}
+
+// getLocalFlags selects the smallest cluster, on free ports, with this binary as the server.
+func getLocalFlags(t *testing.T) string {
+	executable, err := os.Executable()
+	require.NoError(t, err)
+	first := 30100 + rand.IntN(2000)
+	for port := first; port < first+50; port++ {
+		if listener, err := net.Listen("tcp", "127.0.0.1:"+strconv.Itoa(port)); err != nil || listener.Close() != nil {
+			first = port + 1
+		}
+	}
+	return fmt.Sprintf("--binary %s --dir %s --base-port %d --nodes 3 --parity 1 --seed 1 --connections 32 --versions 1000", executable, t.TempDir(), first)
+}
+
+func TestMovePrintsBothRatesAndACleanAudit(t *testing.T) {
+	plot := filepath.Join(t.TempDir(), "plot.svg")
+	output := requireExit(t, 0, "move %s --pools 1 --workload mixed --tier --rate 100 --baseline 0s --plot %s", getLocalFlags(t), plot)
+	require.Regexp(t, `audit: 0 discrepancies .* [1-9]\d* tiered.*\nrebalance: [1-9].*versions/s.*\ndecommission: [1-9].*versions/s`, output)
+	require.FileExists(t, plot)
+}
+
+func TestServePrintsTheSelectedCases(t *testing.T) {
+	output := requireExit(t, 0, "serve put list get %s --pools 1 --duration 200ms", getLocalFlags(t))
+	require.Regexp(t, `^list: +[1-9].*\nget: +[1-9].*\nput: +[1-9]`, output)
+}
+
+func TestChaosPartitionsAClusterAndAuditsIt(t *testing.T) {
+	if runtime.GOOS != "linux" || testing.Short() {
+		t.Skip("needs Linux and about 20 seconds")
+	}
+	output := requireExit(t, 0, "chaos %s --tier=false --rate 50 --duration 1s --faults partition", getLocalFlags(t))
+	require.Regexp(t, `fault at .* partition node-.*\naudit: 0 discrepancies .*\nlinearizability: [1-9]`, output)
+}
+
+func TestShardsAreAuditedSeparatelyAndReportedTogether(t *testing.T) {
+	cluster, directory := harness.StartCluster(t, 1, harness.SmallShape), t.TempDir()
+	t.Setenv("POOLSTORE_ENDPOINT", strings.Join(cluster.GetURLs(), ",\r\n"))
+	t.Setenv("POOLSTORE_ACCESS_KEY", cluster.AccessKey)
+	t.Setenv("POOLSTORE_SECRET_KEY", cluster.SecretKey)
+	t.Chdir(directory)
+	for shard := range 2 {
+		requireExit(t, 0, "load --record record-%d --shard %[1]d --versions 300 --output load-%[1]d.json", shard)
+		requireExit(t, 0, "run --record record-%d --shard %[1]d --duration 300ms --mix get-version=1", shard)
+		requireExit(t, 0, "audit --record record-%d --shard %[1]d --output audit-%[1]d.json.gz", shard)
+	}
+	output := requireExit(t, 0, "report load-0.json load-1.json audit-0.json.gz audit-1.json.gz")
+	require.Regexp(t, `load: 600 versions.*\naudit: 0 discrepancies in 600 versions`, output)
+
+	requireExit(t, 0, "load --record other --shard 1 --versions 5")
+	requireExit(t, 0, "audit --record record-0 --shard 0")
+	require.Contains(t, requireExit(t, 1, "audit --record record-1 --shard 1"), "unexpected")
+}
+
+func TestBadArgumentsNameTheCause(t *testing.T) {
+	t.Chdir(t.TempDir())
+	for _, test := range []struct {
+		arguments string
+		status    int
+		message   string
+	}{
+		{"load", 2, `"record" not set`},
+		{"move --rate -1", 2, "--rate is -1"},
+		{"serve putt", 2, `invalid argument "putt"`},
+		{"phase decommission", 2, "decommission POOL"},
+		{"load --record r", 1, "no endpoint"},
+		{"load --record r --workload tiny", 1, `unknown workload "tiny"`},
+		{"run --record r --mix post=1", 1, `unknown operation "post"`},
+		{"report absent.json --fault 5,4,x", 1, "START <= END"},
+	} {
+		require.Contains(t, requireExit(t, test.status, "%s", test.arguments), test.message)
+	}
+}
