@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"net/http"
 	"slices"
 	"time"
@@ -144,6 +145,8 @@ func (l versionList) applyVersionAccess(o *operation) (versionList, bool) {
 		return l, !o.isSuccess()
 	case v.IsMarker && o.VersionID != "":
 		return l, o.Status == http.StatusMethodNotAllowed
+	case isTagging && o.isSuccess() && v.ID != "" && v.ID != cmp.Or(o.Received.ID, nullID):
+		return l, false
 	case o.Kind == kindPutTag:
 		v.Tag = o.Sent.Tag
 		return l.replaceVersion(index, v), o.mayHaveApplied()

@@ -92,9 +92,9 @@ func newFixture() *fixture {
 	f.addOperation("conditional put", operation{Kind: kindPut, Versioning: versioningEnabled, IfNoneMatch: true, Status: 412, Error: "PreconditionFailed"})
 	f.addOperation("", operation{Kind: kindDeleteVersion, VersionID: deleted.ID})
 	f.addOperation("latest listing", operation{Kind: kindListLatest, Entries: []entry{{version: first, Key: testKey}}})
-	f.addOperation("", operation{Kind: kindPutTag, Sent: version{Tag: "new"}})
-	f.addOperation("get tag", operation{Kind: kindGetTag, Received: version{Tag: "new"}})
-	f.addOperation("", operation{Kind: kindPutTag})
+	f.addOperation("", operation{Kind: kindPutTag, Sent: version{Tag: "new"}, Received: first})
+	f.addOperation("get tag", operation{Kind: kindGetTag, Received: version{ID: first.ID, Tag: "new"}})
+	f.addOperation("", operation{Kind: kindPutTag, Received: first})
 	f.addOperation("", operation{Kind: kindDelete, Versioning: versioningEnabled, Received: marker})
 	f.addOperation("unknown put", buildPut(later, versioningEnabled))
 	f.operation["unknown put"].Status = 503
