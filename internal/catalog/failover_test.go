@@ -111,3 +111,13 @@ func TestUnreachableSourceIsAnErrorOnlyWhereItMatters(t *testing.T) {
 		require.ErrorIs(t, err, catalog.ErrUnavailable)
 	})
 }
+
+func TestReadErrorInADryRunDoesNotHideTheVersionFromItsDelete(t *testing.T) {
+	runWithFixture(t, 1, func(t *testing.T, f *fixture) {
+		version, leader := f.putVersion("key", "body"), f.WaitForLeader(1)
+		require.NoError(t, leader.Set.FlushStore())
+		leader.FS.FailOperations(drivetest.OperationRead)
+		f.deleteVersion("key", version)
+		require.Zero(t, f.getTally(1).Versions)
+	})
+}

@@ -141,6 +141,10 @@ func (q *keyRequest) collectEvidence(missing *missingEvidence) {
 		// it may remember them as a gap, which keeps them out of the proposal too.
 		isCurrent := q.sourceRounds > 2 && q.set.group.ReadBarrier(q.set.ctx) == nil
 		_, _, err := q.evaluate(isCurrent)
+		if errors.Is(err, errNoReplica) { // what a failed store has prefetched must not reach the log
+			q.finish(nil, err)
+			return
+		}
 		var needsMore bool
 		if missing, needsMore = errors.AsType[*missingEvidence](err); !needsMore {
 			q.decide()

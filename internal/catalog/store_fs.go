@@ -3,6 +3,7 @@ package catalog
 import (
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"strings"
 	"syscall"
@@ -60,6 +61,14 @@ func (f failStopFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fil
 	return failStopFile{file, f.store}, err
 }
 
+func (f failStopFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := f.FS.Open(name, options...)
+	if err != nil {
+		return nil, err
+	}
+	return failStopFile{file, f.store}, nil
+}
+
 func (f failStopFS) OpenDir(name string) (vfs.File, error) {
 	file, err := f.FS.OpenDir(name)
 	if err != nil {
@@ -77,6 +86,15 @@ func (f failStopFS) Remove(name string) error {
 
 func (f failStopFS) Rename(oldName, newName string) error {
 	return f.store.changeDisk(func() error { return f.FS.Rename(oldName, newName) })
+}
+
+// ReadAt fails the store too, because an iterator forgets its error at the next seek.
+func (f failStopFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	count, err := f.File.ReadAt(buffer, offset)
+	if err != nil && !errors.Is(err, io.EOF) {
+		f.store.fail(err)
+	}
+	return count, err
 }
 
 func (f failStopFile) Write(data []byte) (int, error) {
