@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/poolstore/poolstore/internal/bench"
 	"github.com/poolstore/poolstore/internal/drive/drivetest"
 	"github.com/poolstore/poolstore/internal/rpc/rpctest"
 )
@@ -30,10 +31,7 @@ func listFaults() []fault {
 		{"graceful restart", false, (*cluster).restartGracefully},
 		{"power loss of the pool", false, func(c *cluster, s *server) { c.restart(c.getPoolServers(s.pool)...) }},
 		{"power loss of all", false, func(c *cluster, _ *server) { c.restart(c.servers...) }},
-		{"pause", false, func(c *cluster, s *server) {
-			c.network.Pause(s.getAddress())
-			c.beginOutage(s)
-		}},
+		{"pause", false, (*cluster).pause},
 		{"partition", false, func(c *cluster, s *server) { c.partition(s, true) }},
 		{"one-way partition", false, func(c *cluster, s *server) { c.partition(s, false) }},
 		{"connection reset", false, func(c *cluster, s *server) { c.network.ResetConnections(s.getAddress()) }},
@@ -65,6 +63,11 @@ func listFaults() []fault {
 // drawDuration returns a duration up to limit, spread over three orders of magnitude.
 func (c *cluster) drawDuration(limit time.Duration) time.Duration {
 	return time.Duration(1 + c.random.Int64N(int64(limit)>>c.random.IntN(10)))
+}
+
+func (c *cluster) pause(s *server) {
+	c.network.Pause(s.getAddress())
+	c.beginOutage(s)
 }
 
 func (c *cluster) restart(servers ...*server) {
@@ -156,7 +159,7 @@ func (o *operator) injectFaults(roundCount int) {
 			if next.losesData {
 				s = o.servers[damageable[random.IntN(len(damageable))]]
 			}
-			o.startBurst(5 * time.Millisecond)
+			o.startBurst(5*time.Millisecond, o.workload.Mix)
 			time.Sleep(time.Duration(random.Int64N(int64(4 * time.Millisecond))))
 			if random.IntN(2) == 0 {
 				s.waitForSync()
@@ -167,6 +170,11 @@ func (o *operator) injectFaults(roundCount int) {
 			}
 		}
 		time.Sleep(o.drawDuration(8*time.Second) + o.drawDuration(8*time.Second))
+		// Most clients are blocked by now. New ones write to the new leaders, then read from the deposed ones.
+		for _, operation := range []bench.Operation{bench.Put, bench.Head} {
+			o.startBurst(8*time.Millisecond, bench.Mix{operation: 1})
+			time.Sleep(300 * time.Millisecond)
+		}
 		o.endFaults()
 		time.Sleep(time.Duration(random.Int64N(int64(2 * time.Second))))
 		o.replaceEmptiedNodes()

@@ -35,7 +35,7 @@ type mutation struct {
 }
 
 func listMutations() []mutation {
-	const discrepancy, unreadable = `the audit found discrepancies.*`, `the audit could not read everything|UnrecoverableExtents:\[\d+`
+	const discrepancy, unreadable = `the audit found discrepancies.*`, `the audit could not read everything|UnrecoverableExtents:\[\d+|get\S*: "HTTP 500`
 	return []mutation{
 		{"dropped marker", []edit{
 			{"catalog", `merged, err := record.Merge\(entry.Value, stored\)`, "if entry.Value.IsMarker() { return }\n$0"},

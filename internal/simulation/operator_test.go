@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/stretchr/testify/assert"
@@ -20,10 +19,10 @@ import (
 // operator sends commands and records their outcomes.
 type operator struct {
 	*cluster
-	session    *bench.Session
-	commands   []*command
-	inFlight   sync.WaitGroup
-	burstCount atomic.Int64
+	session  *bench.Session
+	commands []*command
+	inFlight sync.WaitGroup
+	workload bench.Workload
 }
 
 // command is one request. Its ID is also its actor, so a run names the commands that started and stopped it.
@@ -97,14 +96,11 @@ func (o *operator) getPoolRequest(pool string) control.PoolRequest {
 }
 
 // startBurst keeps several requests in flight, so that they race with what happens next.
-func (o *operator) startBurst(duration time.Duration) {
-	if o.burstCount.Load() >= 2 { // earlier bursts wait for a fault to end
-		return
-	}
-	o.burstCount.Add(1)
-	traffic := o.session.StartTraffic(o.ctx, bench.TrafficOptions{Rate: 2000})
+func (o *operator) startBurst(duration time.Duration, mix bench.Mix) {
+	workload := o.workload
+	workload.Mix = mix
+	traffic := o.session.StartTraffic(o.ctx, bench.TrafficOptions{Rate: 2000, Workload: &workload})
 	o.inFlight.Go(func() {
-		defer o.burstCount.Add(-1)
 		time.Sleep(duration)
 		o.stopTraffic(traffic)
 	})
@@ -123,7 +119,7 @@ func (o *operator) sendRandomCommand() {
 	if entry == nil {
 		return
 	}
-	o.startBurst(15 * time.Millisecond)
+	o.startBurst(12*time.Millisecond, o.workload.Mix)
 	current := entry.GetAgent().GetMap()
 	request := control.Request{Kind: control.KindRebalanceStart}
 	switch run := current.Run; {
@@ -219,6 +215,18 @@ func (o *operator) completeRun(request control.Request) {
 	if run := o.waitForRun(); run.StartedBy == o.commands[len(o.commands)-1].ID {
 		require.Equal(o.test, control.RunCompleted, run.State, "%+v", run)
 	}
+}
+
+// sendCommandWithoutOneNode gives checkCommands a start that one paused member cannot have acknowledged.
+func (o *operator) sendCommandWithoutOneNode() {
+	servers := o.getPoolServers(listPools(o.getMap(), clustermap.PoolActive)[0])
+	paused := servers[o.random.IntN(len(servers))]
+	o.pause(paused)
+	time.Sleep(2 * time.Second)                                                            // for its groups to elect other leaders
+	_ = o.execute(control.Request{Kind: control.KindDecommissionStart, Name: paused.pool}) // checkCommands judges the outcome
+	o.endFaults()
+	o.waitUntilHealthy()
+	o.waitForRun()
 }
 
 // checkCommands checks that runs were started and stopped only with every node's

@@ -83,6 +83,7 @@ func runSeed(t *testing.T, seed uint64, logger *slog.Logger) {
 	o.waitUntilHealthy()
 	o.executeUntilApplied(control.Request{Kind: control.KindThrottle})
 	o.waitForRun()
+	o.sendCommandWithoutOneNode()
 	o.scrubSets()
 	o.finishMoves(seed)
 	o.checkCommands()
@@ -134,7 +135,7 @@ func (o *operator) createCluster(seed uint64) {
 	if o.random.IntN(3) > 0 { // a slow walk overlaps more faults and requests
 		o.executeUntilApplied(control.Request{Kind: control.KindThrottle, Throttle: clustermap.Throttle{BytesPerSecond: 100_000}})
 	}
-	o.session = session
+	o.session, o.workload = session, workload
 }
 
 // finishMoves retires a pool, unless only one remains, and moves every record to
