@@ -3,6 +3,9 @@ package features_test
 import (
 	"fmt"
 	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -121,4 +124,30 @@ func TestOverwrittenNullVersionsWaitForAnUnreachableTarget(t *testing.T) {
 		a.requireBody(fmt.Sprint("key", index), "overwritten")
 		a.requireStatus(404, "GET", fmt.Sprint("key", index+1), "")
 	}
+}
+
+// The source's catalog is the walk's checkpoint.
+func TestDrainResumesWithDamagedCatalogs(t *testing.T) {
+	t.Parallel()
+	a := startVersionedArchive(t)
+	for index := range 30 {
+		a.putVersion(fmt.Sprint("key", index), generateBody(index, 200<<10))
+	}
+	expected := a.captureReads()
+	a.beginDrain(256 << 10)
+	waitUntil(t, "the walk has moved a version", func() bool { return a.getRunStatus().MovedVersions > 0 })
+	require.NoError(t, devcluster.KillNodes(a.Nodes...))
+	for _, pool := range []string{oldPool, "pool-2"} {
+		directory := filepath.Join(a.GetPoolNodes(pool)[0].Drives[0], "catalog")
+		require.NoError(t, filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error {
+			if err != nil || entry.IsDir() {
+				return err
+			}
+			return os.WriteFile(path, []byte(generateBody(1, 4096)), 0o600)
+		}))
+	}
+	require.NoError(t, a.StartNodes(t.Context(), a.Nodes...))
+	requireSameReads(t, expected, a.captureReads())
+	a.finishDrain()
+	requireSameReads(t, expected, a.captureReads())
 }
