@@ -10,10 +10,14 @@ const (
 
 	// floorRate is the cost per second that each source set may always spend.
 	floorRate = 16 << 20
+	// The walk may also always spend floorCostPerRequest for each client request. Moving
+	// a version takes about a seventh of the CPU time of a request, so this adds a tenth
+	// to the clients' load, and a busy cluster's own noise cannot hold the walk back.
+	floorCostPerRequest = 6 << 10
 	// A step multiplies the rate by e^(gain*(1-pressure)), at least by minFactor. The
 	// rate is therefore steady when the mean pressure is 1, however bursty the tail is.
 	gain            = 0.12
-	minFactor       = 0.6
+	minFactor       = 0.7
 	slowStartFactor = 1.6
 	// maxHeadroom keeps the rate from growing while something else limits the walk.
 	maxHeadroom = 2
@@ -24,11 +28,11 @@ const (
 	minBaselineRequests = 50
 	// An operation counts by itself if it has minOperationRequests in one step.
 	minOperationRequests = 1000
-	// A calibration measures a new baseline at the floor rate. It recurs because the
+	// A calibration measures a new baseline at floorRate. It recurs because the
 	// clients' load changes, and comes early if the floor does not restore the latency.
-	calibrationSteps         = 8
+	calibrationSteps         = 10
 	calibrationIntervalSteps = 600
-	maxStepsAtFloor          = 10
+	maxStepsAtFloor          = 60
 )
 
 // controller computes the rate of the whole walk from client latency. It performs no I/O.
@@ -37,6 +41,7 @@ type controller struct {
 	calibration latencies // non-nil during a calibration
 	rate        float64
 	spentRate   float64 // smoothed
+	requestRate float64 // of clients, smoothed
 	isSlowStart bool
 
 	stepCount      int // since the baseline or the calibration began
@@ -55,15 +60,20 @@ func newController(baseline latencies) *controller {
 
 // getRate returns the cost per second that each of sourceCount sets may spend.
 func (c *controller) getRate(sourceCount int) float64 {
-	switch {
+	switch floor := c.getFloor(sourceCount); {
 	case c.idleStepCount >= idleSteps:
 		return math.Inf(1)
 	case c.calibration != nil:
 		return floorRate
 	case c.rate == 0:
-		return 4 * floorRate
+		return max(4*floorRate, floor)
+	default:
+		return max(c.rate/float64(sourceCount), floor)
 	}
-	return max(c.rate/float64(sourceCount), floorRate)
+}
+
+func (c *controller) getFloor(sourceCount int) float64 {
+	return max(floorRate, floorCostPerRequest*c.requestRate/float64(sourceCount))
 }
 
 // step takes the latencies and the cost per second of the last interval.
@@ -73,6 +83,7 @@ func (c *controller) step(recent latencies, spentRate float64, sourceCount int) 
 		return
 	}
 	c.idleStepCount = 0
+	c.requestRate = (c.requestRate + float64(recent.countRequests())/stepInterval.Seconds()) / 2
 	c.stepCount++
 	pressure, hasBaseline := c.computePressure(recent)
 	switch {
@@ -95,7 +106,7 @@ func (c *controller) continueCalibration(recent latencies) {
 }
 
 func (c *controller) adjustRate(pressure, spentRate float64, sourceCount int) {
-	floor := floorRate * float64(sourceCount)
+	floor := c.getFloor(sourceCount) * float64(sourceCount)
 	c.rate = c.getRate(sourceCount) * float64(sourceCount)
 	c.spentRate = max(spentRate, (3*c.spentRate+spentRate)/4)
 	factor := max(math.Exp(gain*(1-pressure)), minFactor)
@@ -105,7 +116,7 @@ func (c *controller) adjustRate(pressure, spentRate float64, sourceCount int) {
 	if factor < 1 || c.rate < maxHeadroom*c.spentRate {
 		c.rate = max(c.rate*factor, floor)
 	}
-	if c.floorStepCount++; c.rate > 1.5*floor {
+	if c.floorStepCount++; c.rate > 1.2*floor {
 		c.floorStepCount = 0
 	}
 }
