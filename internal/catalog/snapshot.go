@@ -100,7 +100,7 @@ func (s *store) Restore(stream io.Reader) (err error) {
 	if err := errors.Join(tables.copyChunks(bufio.NewReader(stream)), tables.finishTable()); err != nil {
 		return fmt.Errorf("receive the snapshot of set %d: %w", s.set, err)
 	}
-	if _, err := s.Flush(); err != nil {
+	if _, err := s.flushMemTables(); err != nil {
 		return err
 	}
 	return s.changeState(func() error {

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -18,7 +19,12 @@ import (
 	"github.com/poolstore/poolstore/internal/record"
 )
 
-const memTableBytes = 32 << 20
+// Each replica draws its memtable size from this range. Replicas get the same writes,
+// so with one size they would all flush and compact at the same time.
+const (
+	minMemTableBytes = 24 << 20
+	maxMemTableBytes = 40 << 20
+)
 
 // store is the state machine of one set. Its database has no write-ahead log: each
 // Apply is one atomic batch, and the Raft log replays the batches after the last flush.
@@ -40,8 +46,9 @@ type store struct {
 	position     atomic.Uint64
 	counters     counters
 
-	readerGaps gapCache
-	results    resultIndex
+	reportedIndex atomic.Uint64 // the last result of Flush
+	readerGaps    gapCache
+	results       resultIndex
 
 	// applier belongs to the goroutine that calls Apply and Restore.
 	applier applyContext
@@ -100,7 +107,7 @@ func newPebbleOptions(fs vfs.FS, cache *pebble.Cache, logger pebbleLogger) *pebb
 		Comparer:                    newComparer(),
 		DisableWAL:                  true,
 		FormatMajorVersion:          pebble.FormatColumnarBlocks,
-		MemTableSize:                memTableBytes,
+		MemTableSize:                minMemTableBytes + rand.Uint64N(maxMemTableBytes-minMemTableBytes),
 		MemTableStopWritesThreshold: 4,
 		L0CompactionThreshold:       4,
 		L0StopWritesThreshold:       100,
@@ -187,8 +194,27 @@ func (s *store) changeState(write func() error) error {
 // GetAppliedIndex implements replica.StateMachine.
 func (s *store) GetAppliedIndex() uint64 { return s.appliedIndex.Load() }
 
-// Flush implements replica.StateMachine.
-func (s *store) Flush() (uint64, error) {
+// Flush implements replica.StateMachine. If Pebble has flushed by itself since the last
+// call, it reports that progress, which usually spares the log a forced flush.
+func (s *store) Flush() (index uint64, err error) {
+	if index, err = s.getDurableIndex(); err == nil && index <= s.reportedIndex.Load() {
+		index, err = s.flushMemTables()
+	}
+	s.reportedIndex.Store(index)
+	return index, err
+}
+
+func (s *store) getDurableIndex() (uint64, error) {
+	iterator, err := s.db.NewIter(&pebble.IterOptions{OnlyReadGuaranteedDurable: true})
+	if err != nil {
+		return 0, err
+	}
+	r := &reader{store: s, base: iterator}
+	durable, err := decodeProgress(r.get([]byte{prefixProgress}))
+	return durable.appliedIndex, errors.Join(err, iterator.Close(), context.Cause(s.health))
+}
+
+func (s *store) flushMemTables() (uint64, error) {
 	index := s.appliedIndex.Load()
 	flushed, err := s.db.AsyncFlush()
 	if err != nil {

@@ -92,7 +92,7 @@ func (s *testStore) encodeDelete(key string, position uint64) []byte {
 }
 
 func (s *testStore) restart() *testStore {
-	_, err := s.Flush()
+	_, err := s.flushMemTables()
 	require.NoError(s.t, err)
 	return openTestStore(s.t, s.fs.CrashClone(nil))
 }
@@ -311,4 +311,17 @@ func TestPrefetchedRecordIsIgnoredAfterAWrite(t *testing.T) {
 	}
 	require.Equal(t, []record.Sequence{sequence, {}, {}}, deleted)
 	require.Zero(t, s.requireCountersMatchRecords())
+}
+
+func TestFlushReportsOnlyDurableProgress(t *testing.T) {
+	s := newOwnerStore(t)
+	flushedIndex, err := s.flushMemTables()
+	require.NoError(t, err)
+	s.applyAll(s.encodePut("key"))
+	for _, expected := range []uint64{flushedIndex, flushedIndex + 1} {
+		index, err := s.Flush()
+		require.NoError(t, err)
+		require.Equal(t, expected, index)
+		require.Equal(t, expected, openTestStore(t, s.fs.CrashClone(nil)).GetAppliedIndex())
+	}
 }

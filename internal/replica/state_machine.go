@@ -24,8 +24,8 @@ type StateMachine interface {
 	// GetAppliedIndex returns the last applied index. At start-up, the log is
 	// replayed from the next one.
 	GetAppliedIndex() uint64
-	// Flush makes the applied state durable and returns the index up to which the
-	// log may be truncated. It runs concurrently with Apply.
+	// Flush makes more of the applied state durable and returns the index up to which
+	// the log may be truncated. It runs concurrently with Apply.
 	Flush() (durableIndex uint64, err error)
 	// OpenSnapshot captures the state at the applied index, without copying it.
 	OpenSnapshot() (Snapshot, error)
