@@ -2,10 +2,19 @@ package replica
 
 import (
 	"fmt"
+	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/poolstore/poolstore/internal/codec"
+)
+
+// Nothing waits for a follower's state machine. Under load, it applies the entries of
+// followerApplyDelay together, which saves wake-ups and finds the CPU's caches warm.
+const (
+	followerApplyDelay = 30 * time.Millisecond
+	maxMergedBytes     = 1 << 20
 )
 
 // applyTask is either committed entries or, if exclusive is set, a snapshot operation.
@@ -35,7 +44,7 @@ func (a *applier) run() {
 		case <-g.loopDone:
 			stopped = true
 		}
-		for _, task := range a.tasks.popAll() {
+		for _, task := range mergeTasks(a.tasks.popAll()) {
 			err := g.ctx.Err()
 			if err == nil {
 				err = a.runTask(task)
@@ -46,6 +55,30 @@ func (a *applier) run() {
 			}
 		}
 	}
+}
+
+// mergeTasks combines adjacent tasks of entries, in place.
+func mergeTasks(tasks []applyTask) []applyTask {
+	merged, mergedBytes := tasks[:0], 0
+	for _, task := range tasks {
+		taskBytes := 0
+		for _, entry := range task.entries {
+			taskBytes += len(entry.Data)
+		}
+		last := len(merged) - 1
+		if mergedBytes += taskBytes; last < 0 || mergedBytes > maxMergedBytes || task.exclusive != nil || merged[last].exclusive != nil {
+			merged, mergedBytes = append(merged, task), taskBytes
+			continue
+		}
+		onEarlierApplied := merged[last].onApplied
+		merged[last] = applyTask{
+			entries:    slices.Concat(merged[last].entries, task.entries),
+			batches:    slices.Concat(merged[last].batches, task.batches),
+			membership: task.membership,
+			onApplied:  func() { onEarlierApplied(); task.onApplied() },
+		}
+	}
+	return merged
 }
 
 func (a *applier) runTask(task applyTask) error {
@@ -107,7 +140,7 @@ func (l *raftLoop) dispatchEntries(m *raftpb.Message) {
 	}
 	node, lastIndex := l.raft, m.Entries[len(m.Entries)-1].GetIndex()
 	l.dispatchedIndex = lastIndex
-	l.group.applier.tasks.push(applyTask{
+	task := applyTask{
 		entries:    m.Entries,
 		batches:    l.popProposedBatches(lastIndex),
 		membership: l.state.membership,
@@ -117,5 +150,11 @@ func (l *raftLoop) dispatchEntries(m *raftpb.Message) {
 				l.deliverResponses(m.Responses)
 			}
 		},
-	})
+	}
+	if l.leadership == nil && len(l.reads.batches) == 0 && l.now.Sub(l.dispatchTime) < followerApplyDelay {
+		l.group.applier.tasks.pushDelayed(task, followerApplyDelay)
+	} else {
+		l.group.applier.tasks.push(task)
+	}
+	l.dispatchTime = l.now
 }

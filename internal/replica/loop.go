@@ -23,6 +23,7 @@ type raftLoop struct {
 
 	appender        *appender
 	dispatchedIndex uint64 // the last index given to the applier
+	dispatchTime    time.Time
 	applyStartTime  time.Time
 	slowTime        time.Time // when the disk or the applier was last seen stuck
 	resigned        bool

@@ -1,6 +1,9 @@
 package replica
 
-import "sync"
+import (
+	"sync"
+	"time"
+)
 
 // queue passes items to one consumer without blocking the producers, who bound its size.
 type queue[T any] struct {
@@ -16,6 +19,15 @@ func (q *queue[T]) push(item T) {
 	q.items = append(q.items, item)
 	q.mutex.Unlock()
 	q.wakeConsumer()
+}
+
+// pushDelayed wakes the consumer within delay, unless something else does so first.
+func (q *queue[T]) pushDelayed(item T, delay time.Duration) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.items = append(q.items, item); len(q.items) == 1 {
+		time.AfterFunc(delay, q.wakeConsumer)
+	}
 }
 
 func (q *queue[T]) wakeConsumer() {

@@ -111,6 +111,8 @@ func (l *raftLoop) confirmRead(state raft.ReadState) {
 		r.batches[len(r.batches)-1].index = state.Index
 		if l.leadership != nil { // a sole voter answers before it has committed in its term
 			r.batches[len(r.batches)-1].index = max(state.Index, l.leadership.firstIndex)
+		} else {
+			l.group.applier.tasks.wakeConsumer()
 		}
 		l.completeReads()
 	}
