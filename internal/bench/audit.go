@@ -128,7 +128,7 @@ func (s *Session) Audit(ctx context.Context, options AuditOptions) (*Report, err
 		if err != nil {
 			return err
 		}
-		result := check.CheckPartition(append(events, responses...), final, checkOptions)
+		result := check.FindDiscrepancies(append(events, responses...), final, checkOptions)
 		report.LinearizableKeys, report.UndecidedKeys = result.LinearizableKeys, result.UndecidedKeys
 		for _, found := range result.Discrepancies {
 			if report.Discrepancies[found.Kind]++; report.Discrepancies[found.Kind] <= 2 {

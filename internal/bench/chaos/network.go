@@ -121,7 +121,7 @@ func (p *partition) scanSockets() {
 			}
 		}
 	}
-	sockets, _ := proc.NetTCP()
+	sockets, _ := proc.NetTCP() //nolint:staticcheck // Netlink is faster, but a few scans per partition do not justify a dependency.
 	for _, socket := range sockets {
 		if owned[fmt.Sprintf("socket:[%d]", socket.Inode)] {
 			p.dialled[portPair{int(socket.LocalPort), int(socket.RemPort)}] = true

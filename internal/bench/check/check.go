@@ -48,7 +48,7 @@ type Discrepancy struct {
 	Detail    string
 }
 
-// Options configure CheckPartition.
+// Options configure FindDiscrepancies.
 type Options struct {
 	// ClockTolerance bounds the difference between the client's and the servers' clocks.
 	ClockTolerance time.Duration
@@ -100,9 +100,9 @@ type checker struct {
 	result     Result
 }
 
-// CheckPartition checks the events of one partition, and the final listing of
+// FindDiscrepancies checks the events of one partition, and the final listing of
 // that partition, which must have begun after the last write or delete returned.
-func CheckPartition(events []history.Event, final *history.Event, options Options) Result {
+func FindDiscrepancies(events []history.Event, final *history.Event, options Options) Result {
 	c := &checker{options: options, keys: map[history.Key]*keyState{}, versions: make(map[history.Identity]*version, len(final.Entries))}
 	for index := range events {
 		if events[index].Kind == history.Write {

@@ -54,7 +54,7 @@ func withFlags(subject version, flags history.Flags) version {
 
 func findKinds(events []history.Event, final history.Event, searchTimeout time.Duration) []check.Kind {
 	var kinds []check.Kind
-	for _, found := range check.CheckPartition(events, &final, check.Options{ClockTolerance: time.Second, Linearizability: searchTimeout}).Discrepancies {
+	for _, found := range check.FindDiscrepancies(events, &final, check.Options{ClockTolerance: time.Second, Linearizability: searchTimeout}).Discrepancies {
 		kinds = append(kinds, found.Kind)
 	}
 	slices.Sort(kinds)
@@ -171,7 +171,7 @@ func TestCorrectStoreHasNoDiscrepancy(t *testing.T) {
 	for seed := range uint64(500) {
 		events, stored := simulateCorrectStore(rand.New(rand.NewPCG(seed, 0)))
 		final := newListing(1000, 1010, stored...)
-		result := check.CheckPartition(events, &final, check.Options{Linearizability: time.Minute})
+		result := check.FindDiscrepancies(events, &final, check.Options{Linearizability: time.Minute})
 		require.Equal(t, check.Result{LinearizableKeys: 1}, result, "seed %d", seed)
 	}
 }

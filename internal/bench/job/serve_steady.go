@@ -47,8 +47,9 @@ func (s *Serve) measureFailover(ctx context.Context, signal syscall.Signal) (str
 	}
 	leader := cluster.GetNodes()[slices.Index(proposals, slices.Max(proposals))]
 	endpoints := target.ListEndpoints(cluster, "")
-	s.small.SetEndpoints(slices.DeleteFunc(slices.Clone(endpoints), func(endpoint string) bool { return endpoint == leader.Endpoint }))
-	defer s.small.SetEndpoints(endpoints)
+	if err := s.small.SetEndpoints(slices.DeleteFunc(slices.Clone(endpoints), func(endpoint string) bool { return endpoint == leader.Endpoint })); err != nil {
+		return "", err
+	}
 
 	traffic := s.startSteadyWrites(ctx)
 	faultTime := time.Now().Add((secondsBefore + 2) * time.Second).Truncate(time.Second)
@@ -66,5 +67,5 @@ func (s *Serve) measureFailover(ctx context.Context, signal syscall.Signal) (str
 		}
 		line += fmt.Sprintf(" %.0f", report.GetMilliseconds(result.Timeline[faultTime.Unix()+offset].GetTotal(), 0.99))
 	}
-	return line, errors.Join(err, result.Err())
+	return line, errors.Join(err, result.Err(), s.small.SetEndpoints(endpoints))
 }
