@@ -14,6 +14,8 @@ log_outage() {
   printf '{"Outage":{"Node":"%s","Fault":"%s","Time":%s}}\n' "$POOLSTORE_NAME" "$1" "$(date +%s%6N)" >>"$log_directory/outages.jsonl"
 }
 is_running() { [[ -f $pid_file ]] && grep -qsF "$drives" "/proc/$(<"$pid_file")/cmdline"; }
+# A killed process keeps its sockets until its last thread has exited.
+wait_for_exit() { while grep -qsE '^State:\s+[^ZX[:space:]]' "/proc/$(<"$pid_file")"/task/*/status; do sleep 0.05; done; }
 send_signal() {
   is_running || { echo "$POOLSTORE_NAME is not running" >&2; exit 1; }
   kill "-$1" "$(<"$pid_file")"
@@ -29,7 +31,7 @@ for action; do
         poolstore server --drives "$drives/1,$drives/2" >>"$log_directory/server.log" 2>&1 &
         echo $! >"$pid_file"
       fi ;;
-    kill) send_signal KILL; while is_running; do sleep 0.05; done; log_outage kill ;;
+    kill) send_signal KILL; wait_for_exit; log_outage kill ;;
     pause) send_signal STOP; log_outage pause ;;
     snapshot) cp -a "$drives" "$snapshot"; sync -f "$snapshot" ;; # of a paused or killed server
     old-disk) rm -r "$drives"; mv "$snapshot" "$drives"; log_outage old-disk ;;
