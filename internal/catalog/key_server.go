@@ -85,8 +85,6 @@ func (q *keyRequest) admit(requestBytes int) error {
 		return errRequestExpired
 	case config.IsSlotUndecided != nil && config.IsSlotUndecided(q.set.ID(), q.header.slot):
 		return fmt.Errorf("%w: the map change that moves slot %d is undecided", ErrUnavailable, q.header.slot)
-	case config.IsFull != nil && len(q.body.Data)+len(q.body.Location) > 0 && config.IsFull(q.set.ID()):
-		return fmt.Errorf("%w: set %d", ErrFull, q.set.ID())
 	}
 	return nil
 }

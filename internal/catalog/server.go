@@ -46,12 +46,11 @@ type ServerConfig struct {
 	// IsSlotUndecided, if set, reports whether the node holds an undecided map, past its
 	// acknowledgement deadline, that takes slot from set. It must not block.
 	IsSlotUndecided func(set clustermap.SetID, slot clustermap.Slot) bool
-	// IsFull, if set, reports whether set must refuse new bodies. It must not block.
-	IsFull     func(set clustermap.SetID) bool
-	CacheBytes int64                 // memtables and cached blocks of all replicas; zero selects 192 MiB
-	Now        func() time.Time      // may be nil
-	Logger     *slog.Logger          // may be nil
-	Registerer prometheus.Registerer // may be nil
+	CacheBytes      int64                 // cached blocks of all replicas; zero selects 192 MiB
+	DriveCount      int                   // the number of replicas that may be open
+	Now             func() time.Time      // may be nil
+	Logger          *slog.Logger          // may be nil
+	Registerer      prometheus.Registerer // may be nil
 }
 
 // Server hosts the catalog replicas of one node.
@@ -79,6 +78,8 @@ func NewServer(config ServerConfig) *Server {
 	if config.Logger == nil {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}
+	// Pebble charges memtables, usually two per replica, to the block cache.
+	config.CacheBytes += int64(config.DriveCount) * (minMemTableBytes + maxMemTableBytes)
 	s := &Server{
 		config:          config,
 		cache:           pebble.NewCache(config.CacheBytes),

@@ -55,7 +55,7 @@ func (o *serverOptions) defineFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&o.TLSKey, "tls-key", "", "PEM private key `file` for --tls-cert")
 	flags.StringVar(&o.Region, "region", "us-east-1", "S3 region")
 	flags.StringSliceVar(&o.Domains, "domains", nil, "`domain` under which buckets are addressed as BUCKET.domain")
-	o.CacheBytes = 256 << 20
+	o.CacheBytes = 192 << 20
 	flags.Var(&o.CacheBytes, "cache-size", "memory limit of the catalog block cache")
 	flags.TextVar(&o.LogLevel, "log-level", slog.LevelInfo, "`level`: debug, info, warn or error")
 	flags.BoolVar(&o.LogJSON, "json", false, "log JSON instead of key=value text")

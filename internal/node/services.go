@@ -50,7 +50,8 @@ func (n *Node) startServices(id clustermap.NodeID) (control.Services, error) {
 	s.Packer = extent.NewPacker(s.Extents)
 	s.CatalogServer = catalog.NewServer(catalog.ServerConfig{
 		Transport: transport, Host: s.Replicas, View: view, Client: s.Catalog, Packer: s.Packer, Bodies: s.Extents,
-		IsSlotUndecided: view.IsSlotUndecided, CacheBytes: config.CacheBytes, Now: config.Now, Logger: logger, Registerer: registry,
+		IsSlotUndecided: view.IsSlotUndecided, CacheBytes: config.CacheBytes, DriveCount: len(config.Drives),
+		Now: config.Now, Logger: logger, Registerer: registry,
 	})
 	s.Tiers = tier.NewRegistry(view, config.TierTransport)
 	s.Objects = objects.New(objects.Config{
