@@ -31,3 +31,31 @@ order. The price is that a batch reads its extents with gaps when a unit has man
 - Failures are stored as spans. An unreachable target would otherwise add a row for each of millions of versions.
 - A verification mismatch fails its batch at once, although a second copy would probably succeed. The promise
   says that a differing target fails the run, and an operator should hear of a drive that returns other bytes.
+
+## Batches against table ingestion, point against range deletes
+
+The experiment is commit 038038a (`BenchmarkWalkStorage`): one replica's Pebble with production options,
+1,048,576 records in key order, CPU time including flushes and compactions. One run each on a busy machine.
+"With clients" adds one random write for every two records, and their cost is included.
+
+| Variant | CPU per record, idle | with clients | Log blocked per chunk, with clients |
+|---|---|---|---|
+| Import: batch of 1,024 | 1.7 us | 9.3 us | 0.5 ms |
+| Import: ingest 1,024 | 4.4 us | 34.5 us | 15 ms |
+| Import: ingest 32,768 | 1.3 us | 11.5 us | 76 ms |
+| Remove: 1,024 point deletes | 0.96 us | 7.0 us | 0.32 ms |
+| Remove: one range delete | 0.01 us | 3.2 us | 0.01 ms |
+
+We expected ingestion to win. It saves 0.4 us per record on an idle set, of about 60 us that a move costs on all
+nodes together, and loses under load. Pebble runs without its own log, so a table must not become durable before
+earlier entries, and each ingestion forces a flush, which client writes wait behind. Imports stay batches, and
+ingestion was not wired into the state machine.
+
+Range deletes win clearly. Remove uses one when its scan shows that the span holds nothing but verified records,
+and point deletes otherwise.
+
+## Value blocks
+
+With a comparer that gives all versions of a key one prefix, Pebble moves older versions into separate value
+blocks. The walk reads every version, and a profile showed 11% of its CPU time writing and fetching those blocks.
+Turning them off took the "batch with clients" case above from 9.3 to 6.9 us.
