@@ -13,6 +13,7 @@ import (
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/catalog/catalogtest"
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/drive"
 	"github.com/poolstore/poolstore/internal/drive/drivetest"
 	"github.com/poolstore/poolstore/internal/rpc/rpctest"
 )
@@ -119,5 +120,24 @@ func TestReadErrorInADryRunDoesNotHideTheVersionFromItsDelete(t *testing.T) {
 		leader.FS.FailOperations(drivetest.OperationRead)
 		f.deleteVersion("key", version)
 		require.Zero(t, f.getTally(1).Versions)
+	})
+}
+
+func TestScrubStopsOnlyTheReplicaWithADamagedTable(t *testing.T) {
+	runWithFixture(t, 1, func(t *testing.T, f *fixture) {
+		f.putVersion("key", "body")
+		leader := f.WaitForLeader(1)
+		require.NoError(t, leader.Set.FlushStore())
+		require.NoError(t, leader.Set.StartScrub(t.Context()))
+		time.Sleep(time.Second)
+		require.NoError(t, leader.Set.Group().Err())
+
+		for _, name := range leader.FS.ListFiles("catalog/db") {
+			leader.FS.FlipBit(name, 20)
+		}
+		_ = leader.Set.StartScrub(t.Context()) // the replica may stop before it replies
+		time.Sleep(time.Second)
+		require.ErrorIs(t, leader.Set.Group().Err(), drive.ErrCorrupt)
+		f.requireBody("key", catalog.Selector{}, "body")
 	})
 }

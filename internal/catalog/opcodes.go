@@ -43,6 +43,7 @@ const (
 	opPutVersion
 	opDeleteVersion
 	opUpdateVersion
+	opStartScrub
 )
 
 // The first opcode of each group of operations that has a table of its own.
@@ -124,6 +125,8 @@ func getCoreOperation(op opcode) operation {
 		return operation{command: newJSONCommand(applyDropExtents)}
 	case opListExtents:
 		return operation{query: newJSONQuery(serveListExtents)}
+	case opStartScrub:
+		return operation{command: applyStartScrub}
 	case opRelocate:
 		return operation{command: applyRelocate}
 	case opGetVersion:

@@ -45,9 +45,10 @@ type Set struct {
 
 	walkStallReason atomic.Pointer[string]
 
-	ctx      context.Context // ends when Close begins
-	requests *gate
-	close    func() error
+	ctx        context.Context // ends when Close begins
+	requests   *gate
+	supervisor sync.WaitGroup
+	close      func() error
 }
 
 // OpenSet opens and starts the local replica of a set.
@@ -85,6 +86,7 @@ func (s *Server) OpenSet(config SetConfig) (*Set, error) {
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	set.ctx, set.close = ctx, sync.OnceValue(func() error { cancel(); return set.stop() })
+	set.supervisor.Go(set.superviseStore)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.sets[config.ID] = set
@@ -122,6 +124,7 @@ func (s *Set) stop() error {
 	}
 	s.server.mu.Unlock()
 	err := s.group.Close()
+	s.supervisor.Wait()
 	s.requests.closeAndWait()
 	return errors.Join(err, s.store.close())
 }
@@ -161,10 +164,6 @@ func (s *Set) lead(ctx context.Context, runServices func(context.Context, *Set))
 		}
 		select {
 		case <-ctx.Done():
-			return
-		case <-s.store.health.Done():
-			// Applying any command reports the storage error, which stops the replica.
-			s.group.ProposeAsync(encodeCommandHeader(opNothing, 0), func(any, error) {})
 			return
 		case <-viewChanged:
 		case <-ticker.C:

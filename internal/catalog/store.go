@@ -49,6 +49,7 @@ type store struct {
 	reportedIndex atomic.Uint64 // the last result of Flush
 	readerGaps    gapCache
 	results       resultIndex
+	scrubRequests chan struct{}
 
 	// applier belongs to the goroutine that calls Apply and Restore.
 	applier applyContext
@@ -84,6 +85,7 @@ func openStore(set clustermap.SetID, fs vfs.FS, directory string, cache *pebble.
 	s := &store{set: set, directory: directory, readers: newGate(), results: newResultIndex()}
 	s.health, s.fail = context.WithCancelCause(context.Background())
 	s.stateChanged.Store(new(make(chan struct{})))
+	s.scrubRequests = make(chan struct{}, 1)
 	s.options = newPebbleOptions(failStopFS{fs, s}, cache, pebbleLogger{logger, s.fail})
 	s.options.Experimental.CompactionScheduler = newFailStopScheduler(s)
 	if err := fs.RemoveAll(s.getRestoreDirectory()); err != nil {

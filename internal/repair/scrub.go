@@ -72,9 +72,10 @@ func (s *scrubber) storeCheckpoint(ctx context.Context) {
 	}
 }
 
-// start begins a scrub of the extents that exist now.
+// start begins a scrub of the catalog and of the extents that exist now.
 func (s *scrubber) start(ctx context.Context, isRequested bool) {
 	status := ScrubStatus{IsRunning: true, IsRequested: isRequested, StartTime: s.worker.service.config.Now()}
+	s.worker.logFailure(ctx, "start the catalog scrub", s.worker.set.StartScrub(ctx))
 	var lastExtent record.ExtentID
 	s.worker.logFailure(ctx, "list extents", scanExtents(s.worker.set, func(descriptor extent.Descriptor) {
 		status.TotalBytes += descriptor.Length

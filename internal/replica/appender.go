@@ -58,7 +58,7 @@ func (a *appender) run() {
 		select {
 		case write := <-a.requests:
 			if err := a.performWrite(write); err != nil {
-				a.group.fail(fmt.Errorf("write the Raft log: %w", err))
+				a.group.Fail(fmt.Errorf("write the Raft log: %w", err))
 				return
 			}
 			a.results <- write

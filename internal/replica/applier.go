@@ -50,7 +50,7 @@ func (a *applier) run() {
 				err = a.runTask(task)
 			}
 			if err != nil {
-				g.fail(err)
+				g.Fail(err)
 				failBatches(task.batches, ErrOutcomeUnknown)
 			}
 		}

@@ -84,8 +84,8 @@ func (g *Group) start() {
 	g.goroutines.Go((&supervisor{group: g, startTime: time.Now()}).run)
 }
 
-// fail stops the replica because of a disk or state machine error.
-func (g *Group) fail(err error) {
+// Fail stops the replica because of a disk or state machine error. It does not block.
+func (g *Group) Fail(err error) {
 	if g.ctx.Err() == nil {
 		g.logger.Error("replica stopped", "error", err)
 	}

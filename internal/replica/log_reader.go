@@ -86,7 +86,7 @@ func (l *raftLoop) startDeferredRead() {
 			if storage.isLoadingWindow = false; !slices.Contains(storage.segments, window.segment) {
 				return
 			} else if err != nil {
-				g.fail(fmt.Errorf("read the Raft log: %w", err))
+				g.Fail(fmt.Errorf("read the Raft log: %w", err))
 				return
 			}
 			storage.addWindow(window)

@@ -140,7 +140,7 @@ func (l *raftLoop) shutDown() {
 			err = fmt.Errorf("%v", cause)
 		}
 		l.group.logger.Error("Raft loop panicked", "error", err, "stack", string(debug.Stack()))
-		l.group.fail(fmt.Errorf("raft: %w", err))
+		l.group.Fail(fmt.Errorf("raft: %w", err))
 	}
 	l.updateLeader(&raft.SoftState{})
 	l.notifyReaders(l.group.readers.popAll(true), ErrNotLeader)

@@ -36,7 +36,8 @@ func (l *raftLoop) sendMessage(m *raftpb.Message) {
 		delete(leadership.commitNotices, m.GetTo())
 	case raftpb.MsgReadIndexResp:
 		if leadership != nil {
-			leadership.commitNoticeDeadline = l.now // the follower waits for the commit index
+			leadership.commitNoticeDeadline = l.now                 // the follower waits for the commit index
+			m.Index = new(max(m.GetIndex(), leadership.firstIndex)) // see confirmRead
 		}
 	case raftpb.MsgHeartbeat:
 		if leadership != nil && m.GetTerm() == l.state.term {

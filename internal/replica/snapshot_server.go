@@ -117,7 +117,7 @@ func (g *Group) startSnapshotSession(replicaID uint64, snapshot Snapshot) uint64
 		defer g.snapshots.CompareAndDelete(replicaID, session)
 		defer session.cancel()
 		if err := errors.Join(session.stream(snapshot), snapshot.Close()); err != nil && session.ctx.Err() == nil {
-			g.fail(fmt.Errorf("read a snapshot: %w", err))
+			g.Fail(fmt.Errorf("read a snapshot: %w", err))
 		}
 	})
 	return session.id

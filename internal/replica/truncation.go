@@ -79,7 +79,7 @@ func (l *raftLoop) startFlush() {
 	g.goroutines.Go(func() {
 		index, err := g.config.StateMachine.Flush()
 		if err != nil {
-			g.fail(fmt.Errorf("flush the state machine: %w", err))
+			g.Fail(fmt.Errorf("flush the state machine: %w", err))
 			return
 		}
 		g.events.push(func() {

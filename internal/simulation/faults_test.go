@@ -6,7 +6,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/poolstore/poolstore/internal/bench"
 	"github.com/poolstore/poolstore/internal/drive/drivetest"
 	"github.com/poolstore/poolstore/internal/rpc/rpctest"
 )
@@ -159,7 +158,7 @@ func (o *operator) injectFaults(roundCount int) {
 			if next.losesData {
 				s = o.servers[damageable[random.IntN(len(damageable))]]
 			}
-			o.startBurst(5*time.Millisecond, o.workload.Mix)
+			o.startBurst(5*time.Millisecond, o.workload)
 			time.Sleep(time.Duration(random.Int64N(int64(4 * time.Millisecond))))
 			if random.IntN(2) == 0 {
 				s.waitForSync()
@@ -170,11 +169,7 @@ func (o *operator) injectFaults(roundCount int) {
 			}
 		}
 		time.Sleep(o.drawDuration(8*time.Second) + o.drawDuration(8*time.Second))
-		// Most clients are blocked by now. New ones write to the new leaders, then read from the deposed ones.
-		for _, operation := range []bench.Operation{bench.Put, bench.Head} {
-			o.startBurst(8*time.Millisecond, bench.Mix{operation: 1})
-			time.Sleep(300 * time.Millisecond)
-		}
+		o.probeDeposedLeaders()
 		o.endFaults()
 		time.Sleep(time.Duration(random.Int64N(int64(2 * time.Second))))
 		o.replaceEmptiedNodes()

@@ -96,14 +96,24 @@ func (o *operator) getPoolRequest(pool string) control.PoolRequest {
 }
 
 // startBurst keeps several requests in flight, so that they race with what happens next.
-func (o *operator) startBurst(duration time.Duration, mix bench.Mix) {
-	workload := o.workload
-	workload.Mix = mix
+func (o *operator) startBurst(duration time.Duration, workload bench.Workload) {
 	traffic := o.session.StartTraffic(o.ctx, bench.TrafficOptions{Rate: 2000, Workload: &workload})
 	o.inFlight.Go(func() {
 		time.Sleep(duration)
 		o.stopTraffic(traffic)
 	})
+}
+
+// probeDeposedLeaders writes a few keys and then reads them through every node. It
+// uses new clients, because a fault has blocked most others by now.
+func (o *operator) probeDeposedLeaders() {
+	workload := o.workload
+	workload.KeyCount = 8
+	for _, operation := range []bench.Operation{bench.PutMarker, bench.Head} {
+		workload.Mix = bench.Mix{operation: 1}
+		o.startBurst(10*time.Millisecond, workload)
+		time.Sleep(200 * time.Millisecond)
+	}
 }
 
 func (o *operator) stopTraffic(traffic *bench.Traffic) {
@@ -119,7 +129,7 @@ func (o *operator) sendRandomCommand() {
 	if entry == nil {
 		return
 	}
-	o.startBurst(12*time.Millisecond, o.workload.Mix)
+	o.startBurst(12*time.Millisecond, o.workload)
 	current := entry.GetAgent().GetMap()
 	request := control.Request{Kind: control.KindRebalanceStart}
 	switch run := current.Run; {
@@ -220,9 +230,10 @@ func (o *operator) completeRun(request control.Request) {
 // sendCommandWithoutOneNode gives checkCommands a start that one paused member cannot have acknowledged.
 func (o *operator) sendCommandWithoutOneNode() {
 	servers := o.getPoolServers(listPools(o.getMap(), clustermap.PoolActive)[0])
-	paused := servers[o.random.IntN(len(servers))]
+	paused := servers[o.random.IntN(2)] // the first is the preferred leader of a set
 	o.pause(paused)
-	time.Sleep(2 * time.Second)                                                            // for its groups to elect other leaders
+	time.Sleep(time.Second) // for its groups to elect other leaders
+	o.probeDeposedLeaders()
 	_ = o.execute(control.Request{Kind: control.KindDecommissionStart, Name: paused.pool}) // checkCommands judges the outcome
 	o.endFaults()
 	o.waitUntilHealthy()
