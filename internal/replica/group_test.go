@@ -70,6 +70,14 @@ func TestFailoverTakesUnderTwoSimulatedSeconds(t *testing.T) {
 	}
 }
 
+func TestLeaderThatCannotReceiveIsReplaced(t *testing.T) {
+	runCluster(t, 3, 3, func(t *testing.T, c *testCluster) {
+		c.network.Block(rpctest.GetAddress(2), rpctest.GetAddress(1))
+		c.network.Block(rpctest.GetAddress(3), rpctest.GetAddress(1))
+		require.Less(t, c.commitCommands(1), 2*time.Second)
+	})
+}
+
 func TestDiskErrorStopsOnlyThatReplica(t *testing.T) {
 	runCluster(t, 3, 3, func(t *testing.T, c *testCluster) {
 		c.disks[2].FailOperations(drivetest.OperationSync)

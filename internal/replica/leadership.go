@@ -11,9 +11,10 @@ import (
 const (
 	// A replica whose log write or apply call takes longer than this gives up the
 	// leadership and declines transfers for stallCooldown.
-	writeStallTimeout = 800 * time.Millisecond
-	applyStallTimeout = 1500 * time.Millisecond
-	stallCooldown     = 20 * time.Second
+	writeStallTimeout       = 800 * time.Millisecond
+	applyStallTimeout       = 1500 * time.Millisecond
+	stallCooldown           = 20 * time.Second
+	maxUnansweredHeartbeats = 4
 	// transferTimeout bounds how long proposals are held back for a transfer.
 	transferTimeout = 500 * time.Millisecond
 )
@@ -23,6 +24,7 @@ type leadership struct {
 	firstIndex      uint64             // of the term's empty entry
 	cancel          context.CancelFunc // of Lead's context; nil until firstIndex is applied
 	membershipIndex uint64             // of the last membership entry
+	tickCount       int
 	nextTickTime    time.Time
 	followers       map[uint64]*follower
 
@@ -43,6 +45,7 @@ type follower struct {
 	matchIndex  uint64
 	isFitToLead bool
 	contactTime time.Time
+	contactTick int // the leader's tickCount at contactTime
 	// snapshotIndex is the index of the last snapshot that was opened for the follower.
 	snapshotIndex uint64
 }
@@ -54,8 +57,8 @@ func (s *leadership) getFollower(id uint64) *follower {
 	return s.followers[id]
 }
 
-func (f *follower) recordResponse(m *raftpb.Message, now time.Time) {
-	f.contactTime = now
+func (f *follower) recordResponse(m *raftpb.Message, now time.Time, tickCount int) {
+	f.contactTime, f.contactTick = now, tickCount
 	if m.GetType() == raftpb.MsgHeartbeatResp {
 		f.isFitToLead = m.GetIndex() == 1
 	} else if !m.GetReject() {
@@ -108,9 +111,27 @@ func (l *raftLoop) advanceLeadership() time.Time {
 	l.advanceTransfer()
 	if isTickDue {
 		s.nextTickTime = l.now.Add(heartbeatInterval)
+		l.checkQuorum()
 		l.raft.Tick()
 	}
 	return s.nextTickTime
+}
+
+// checkQuorum deposes a leader that no quorum has answered for maxUnansweredHeartbeats.
+// Raft's own check takes up to two of its intervals, during which a leader that can
+// send but not receive keeps its followers from campaigning.
+func (l *raftLoop) checkQuorum() {
+	s, activeCount := l.leadership, 0
+	s.tickCount++
+	for _, id := range l.state.membership.Voters {
+		if id == l.state.id || s.tickCount-s.getFollower(id).contactTick <= maxUnansweredHeartbeats {
+			activeCount++
+		}
+	}
+	if activeCount < l.state.membership.getQuorum() {
+		l.stepLocal(raftpb.MsgCheckQuorum, 0) // clears Raft's record of activity
+		l.stepLocal(raftpb.MsgCheckQuorum, 0)
+	}
 }
 
 func (l *raftLoop) startLeading() {

@@ -92,7 +92,7 @@ func (l *raftLoop) receiveMessage(m *raftpb.Message) {
 		l.receiveLeaderMessage(m)
 	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
 		if l.leadership != nil && m.GetTerm() == l.state.term && l.state.membership.contains(m.GetFrom()) {
-			l.leadership.getFollower(m.GetFrom()).recordResponse(m, l.now)
+			l.leadership.getFollower(m.GetFrom()).recordResponse(m, l.now, l.leadership.tickCount)
 			l.leadership.readQuorum.recordResponse(m, l.state.membership)
 		}
 		l.step(m)
