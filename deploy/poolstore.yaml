@@ -13,7 +13,7 @@ cluster-secret-file: /etc/poolstore/secret
 
 listen: ":9000"
 peer-listen: ":9001"
-cache-size: 256MiB
+cache-size: 192MiB
 
 # If the drives are hard disks, keep the catalogs on an SSD:
 # catalog-dir: /var/lib/poolstore/catalog
