@@ -7,11 +7,14 @@ import (
 	"github.com/poolstore/poolstore/internal/rpc"
 )
 
-// ioBytes is the size of a bulk read or write on one drive. At this size a disk
-// that does 150 operations a second still moves 150 MiB a second.
+// ioBytes is the size of a bulk read or write on one drive. At this size a disk that
+// does 150 operations a second moves 145 MiB a second. A full MiB would halve that
+// on devices that take at most 254 pages per request, such as virtio.
 const (
-	ioBytes  = 1 << 20
-	ioFrames = ioBytes / frameBytes
+	ioFrames = 248
+	ioBytes  = ioFrames * frameBytes
+	// ShardReadBytes is how many logical bytes per data shard a bulk read should ask for.
+	ShardReadBytes = ioFrames * payloadBytes
 )
 
 // chunk holds consecutive stripes in their on-disk form, so that logical bytes

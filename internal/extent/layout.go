@@ -22,8 +22,13 @@ const (
 // An extent that is written at once, from batchBytes of bodies, gets larger cells so
 // that reading one body takes fewer seeks. The parity of its last stripe stays below 1%.
 func chooseCellBytes(dataShards int, batchBytes int64) int {
-	const maxCellFrames, minCellCount = 64, 256
-	return max(4, 32/dataShards, 1<<bits.Len64(uint64(min(batchBytes/minCellCount/payloadBytes, maxCellFrames)))/2) * payloadBytes
+	const minCellCount = 256
+	for _, cellFrames := range []int{ioFrames / 4, ioFrames / 8} {
+		if batchBytes >= int64(minCellCount*cellFrames*payloadBytes) {
+			return cellFrames * payloadBytes
+		}
+	}
+	return max(4, 32/dataShards) * payloadBytes
 }
 
 func (l *Layout) validate(memberCount int) error {

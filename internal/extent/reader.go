@@ -120,7 +120,7 @@ func (r *Reader) prefetchBlocks() error {
 			return err
 		}
 		dataShards := int64(len(set.health) - set.parityShards)
-		size := min(r.size-r.requested, dataShards*ioFrames*payloadBytes, maxBlockBytes)
+		size := min(r.size-r.requested, dataShards*ShardReadBytes, maxBlockBytes)
 		block := &readerBlock{reservedBytes: size, done: make(chan struct{})}
 		if !r.client.streamBuffers.TryAcquire(size) {
 			if len(r.blocks) > 0 {

@@ -50,7 +50,7 @@ func TestBatchExtentHasLargeCellsAndCanBeRebuilt(t *testing.T) {
 		location, err := writer.Finish()
 		require.NoError(t, err)
 		require.NoError(t, writer.Verify())
-		require.Equal(t, 64*payloadBytes, c.registry.listExtents()[0].Layout.CellBytes)
+		require.Equal(t, 62*payloadBytes, c.registry.listExtents()[0].Layout.CellBytes)
 		c.commitBody(data, location)
 		c.restartMember(0, drivetest.NewFS())
 		awaitReconnection()

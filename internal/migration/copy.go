@@ -16,11 +16,10 @@ import (
 )
 
 // Bodies of any size stream through readAheadBlocks+2 blocks. A block has about
-// bytesPerDataShard for each data shard of the source, which keeps hard disks sequential.
+// extent.ShardReadBytes for each data shard of the source, which keeps hard disks sequential.
 const (
-	bytesPerDataShard = 1 << 20
-	maxBlockBytes     = 8 << 20
-	readAheadBlocks   = 1
+	maxBlockBytes   = 8 << 20
+	readAheadBlocks = 1
 )
 
 var errBodyChecksum = errors.New("source body does not match the checksum of its upload")
@@ -127,7 +126,7 @@ func (w *worker) copyBodies(ctx context.Context, writer *extent.Writer, bodies [
 func (w *worker) cutBlocks(bodies []bodyPosition, emit func(*block) bool) {
 	clusterMap, blockBytes := w.config.View.GetMap(), int64(maxBlockBytes)
 	if set := clusterMap.GetSet(w.fence.Source.Set); set != nil {
-		blockBytes = min(blockBytes, int64(clusterMap.GetPool(set.Pool).DataShards)*bytesPerDataShard)
+		blockBytes = min(blockBytes, int64(clusterMap.GetPool(set.Pool).DataShards)*extent.ShardReadBytes)
 	}
 	b := &block{isRead: make(chan struct{})}
 	var location record.Location
