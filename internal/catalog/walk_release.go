@@ -14,6 +14,11 @@ func (s *Set) CountRecords(slots clustermap.SlotRange) int64 {
 	return s.store.counters.sumSlots(slots).Records
 }
 
+// CountBytes returns the size of the bodies that the locally applied records of slots reference.
+func (s *Set) CountBytes(slots clustermap.SlotRange) int64 {
+	return s.store.counters.sumSlots(slots).Bytes
+}
+
 // ReleaseSlots ends this set's role as a source of the fence's slots, if a scan finds
 // them empty at the fence's seal epoch: the owner drops it from their source list,
 // and then it forgets them. A sealed slot gains no record, so the scan needs no

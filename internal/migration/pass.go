@@ -65,6 +65,7 @@ func (s *Service) runPass(ctx context.Context, set *catalog.Set, run clustermap.
 		s.passes.Store(p.id, p)
 		defer s.passes.Delete(p.id)
 		go p.watchState(run, clusterMap.Assignments)
+		advanceHeavyUnits(units, set.CountBytes)
 		p.walkUnits(units)
 	}
 	if err := context.Cause(p.ctx); err != nil {
