@@ -111,7 +111,7 @@ func newPebbleOptions(fs vfs.FS, cache *pebble.Cache, logger pebbleLogger) *pebb
 		FormatMajorVersion:          pebble.FormatColumnarBlocks,
 		MemTableSize:                minMemTableBytes + rand.Uint64N(maxMemTableBytes-minMemTableBytes),
 		MemTableStopWritesThreshold: 4,
-		L0CompactionThreshold:       4,
+		L0CompactionThreshold:       12, // 6 sublevels, which halves the bytes that compactions write
 		L0StopWritesThreshold:       100,
 		LBaseMaxBytes:               256 << 20,
 		CompactionConcurrencyRange:  func() (int, int) { return 1, 3 },
@@ -128,6 +128,8 @@ func newPebbleOptions(fs vfs.FS, cache *pebble.Cache, logger pebbleLogger) *pebb
 	options.Experimental.SpanPolicyFunc = func([]byte) (pebble.SpanPolicy, []byte, error) {
 		return pebble.SpanPolicy{DisableValueSeparationBySuffix: true}, nil, nil
 	}
+	// Row blocks are smaller and cheaper to write than columnar ones for these keys.
+	options.Experimental.EnableColumnarBlocks = func() bool { return false }
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
 	options.EnsureDefaults()
 	return options
