@@ -46,9 +46,10 @@ type Group struct {
 	applier            *applier
 	snapshots          sync.Map // the latest *snapshotSession of each follower, by replica ID
 
-	published    atomic.Pointer[publishedStatus]
-	commitIndex  atomic.Uint64
-	appliedIndex atomic.Uint64
+	published       atomic.Pointer[publishedStatus]
+	heartbeatSender atomic.Uint64 // the last one while the replica was polling
+	commitIndex     atomic.Uint64
+	appliedIndex    atomic.Uint64
 }
 
 type publishedStatus struct {

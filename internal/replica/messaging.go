@@ -84,6 +84,9 @@ func (l *raftLoop) advanceCommitNotices() time.Time {
 }
 
 func (l *raftLoop) receiveMessage(m *raftpb.Message) {
+	if l.recovery.polling && m.GetType() == raftpb.MsgHeartbeat {
+		l.group.heartbeatSender.Store(m.GetFrom())
+	}
 	if m.GetTo() != l.state.id || l.recovery.polling {
 		return
 	}

@@ -174,6 +174,9 @@ func (s *supervisor) getWitnessedCommit() (uint64, error) {
 
 func (s *supervisor) pollVoters(self report, minimumTerm uint64) poll {
 	nodes := slices.Concat(s.group.config.GetVoters(), getNodes(self.Membership.Voters), getNodes(s.knownVoters))
+	if sender := s.group.heartbeatSender.Load(); sender != 0 { // a new learner may know no present voter
+		nodes = append(nodes, getNode(sender))
+	}
 	p := s.pollPeers(self, nodes, minimumTerm)
 	s.knownVoters = p.getMembership().Voters
 	return p
