@@ -51,8 +51,13 @@ func listMutations() []mutation {
 		{"missing log fsync", []edit{{"replica", `w.file.Sync\(\)`, "nil"}}, discrepancy + `|timeout waiting until the cluster is healthy`},
 		{"missing shard fsync", []edit{{"extent", `(\w+\.)*file.Sync\(\)`, "error(nil)"}}, unreadable},
 		{"missing acknowledgement", []edit{{"control", `if len\(missing\) == 0`, "if len(missing) <= 1"}}, `without the acknowledgement of \S+`},
-		{"missing read barrier", []edit{insertAtStart("replica", "Group", "ReadBarrierAsync", "if g.IsLeader() { go done(nil); return }"),
-			{"replica", `CheckQuorum: +true`, "CheckQuorum: false"}}, discrepancy},
+		{"reads from a deposed leader", []edit{
+			insertAtStart("replica", "raftLoop", "requestReadIndex",
+				"if l.leadership != nil { l.confirmRead(raft.ReadState{Index: l.state.commit, RequestCtx: requestContext}); return }"),
+			{"replica", `(?m)^// readHedgeDelay is`, "import \"go.etcd.io/raft/v3\"\n$0"},
+			insertAtStart("replica", "raftLoop", "checkQuorum", "return"),
+			{"replica", `CheckQuorum: +true`, "CheckQuorum: false"},
+		}, discrepancy + "stale-read|has the body .*"},
 		{"leaked shards", []edit{insertAtStart("extent", "Maintainer", "DeleteShards", "return")}, `keeps the unreferenced file`},
 	}
 }

@@ -109,10 +109,10 @@ func (o *operator) startBurst(duration time.Duration, workload bench.Workload) {
 func (o *operator) probeDeposedLeaders() {
 	workload := o.workload
 	workload.KeyCount = 8
-	for _, operation := range []bench.Operation{bench.PutMarker, bench.Head} {
+	for _, operation := range []bench.Operation{bench.Put, bench.Head} {
 		workload.Mix = bench.Mix{operation: 1}
 		o.startBurst(10*time.Millisecond, workload)
-		time.Sleep(200 * time.Millisecond)
+		time.Sleep(400 * time.Millisecond)
 	}
 }
 
