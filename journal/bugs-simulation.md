@@ -24,3 +24,13 @@ Seeds fix the fault schedule, not goroutine scheduling, and the schedule has cha
 | 1900 | a scrubbed set lost its quorum when m nodes were evicted | a third replica had a bit flip in a table that nothing had read; the scrub covered extents only | a scrub makes every catalog replica verify its tables |
 | 3280, 5252 | the control group never moved off a draining pool | the new voters restarted while still empty, and polled only each other; nothing told them who the old voters were | a recovering replica also polls the last node that sent it a heartbeat |
 | 93 | the linearizability check never ended | its timeout does not expire in simulated time | the search is bounded in steps too |
+
+## Errors of the simulation itself
+
+None of these changes relaxes a check.
+
+| Seeds | Error | Change |
+|---|---|---|
+| 24 | the fault-free traffic used an emptied node of a retired pool, which rightly answered 503 | it uses members only |
+| 133, 288 | a decommission had failed during the faults, and the final phase tried another pool | it retries the draining pool |
+| 6020 | it destroyed m nodes 14 ms after the scrub had discarded a third replica, which is m+1 faults | it waits until the cluster reports health |

@@ -85,6 +85,8 @@ func runSeed(t *testing.T, seed uint64, logger *slog.Logger) {
 	o.waitForRun()
 	o.sendCommandWithoutOneNode()
 	o.scrubSets()
+	time.Sleep(time.Second) // followers verify their tables in the background
+	o.waitUntilHealthy()    // a damaged replica is copied again before m more nodes may fail
 	o.finishMoves(seed)
 	o.checkCommands()
 	var stored clustermap.Tally
