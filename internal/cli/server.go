@@ -13,6 +13,7 @@ import (
 	"os"
 	"os/signal"
 	"runtime"
+	"runtime/debug"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -35,6 +36,10 @@ const (
 	// They raise the heap goal: a node's live heap is so small that it would
 	// otherwise be collected many times a second under load.
 	heapReserveBytes = 64 << 20
+	// The soft memory limit is the cache plus these amounts. Admission control bounds the
+	// live memory, and the limit keeps garbage from doubling it.
+	baseMemoryBytes  = 576 << 20
+	driveMemoryBytes = 128 << 20
 )
 
 func newServerCommand() *cobra.Command {
@@ -115,6 +120,9 @@ func (o *serverOptions) buildNodeConfig() (config node.Config, err error) {
 func runServer(ctx context.Context, options *serverOptions) error {
 	defer runtime.KeepAlive(make([]byte, heapReserveBytes))
 	relaxTimers()
+	if os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(int64(options.CacheBytes) + baseMemoryBytes + int64(len(options.Drives))*driveMemoryBytes)
+	}
 	config, err := options.buildNodeConfig()
 	if err != nil {
 		return err
@@ -131,6 +139,7 @@ func runServer(ctx context.Context, options *serverOptions) error {
 	server := fastpath.NewServer(&http.Server{
 		Handler:           started,
 		ReadHeaderTimeout: 30 * time.Second,
+		ReadTimeout:       time.Minute, // for bodies that nobody reads; S3 transfers extend it
 		IdleTimeout:       5 * time.Minute,
 		MaxHeaderBytes:    64 << 10,
 		ErrorLog:          slog.NewLogLogger(config.Logger.Handler(), slog.LevelWarn),

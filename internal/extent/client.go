@@ -17,8 +17,8 @@ import (
 const (
 	// maxStreamBufferBytes bounds the full-size buffers of all Writers and Readers.
 	// Beyond it a stream continues with small buffers, so slow clients never block others.
-	maxStreamBufferBytes = 384 << 20
-	smallBufferBytes     = 256 << 10
+	maxStreamBufferBytes = 192 << 20
+	smallBufferBytes     = 128 << 10
 
 	mapRefreshTimeout = 2 * time.Second
 	// operationTimeout bounds one request to a drive or to the registry.

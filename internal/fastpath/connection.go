@@ -14,6 +14,7 @@ import (
 
 type connection struct {
 	server   *Server
+	activity *activity
 	socket   lazySocket
 	reader   *bufio.Reader
 	parser   requestParser
@@ -23,8 +24,8 @@ type connection struct {
 	isClaimed atomic.Bool
 }
 
-func newConnection(server *Server, socket net.Conn) *connection {
-	c := &connection{server: server, socket: lazySocket{Conn: socket}}
+func newConnection(server *Server, socket net.Conn, tracked *activity) *connection {
+	c := &connection{server: server, activity: tracked, socket: lazySocket{Conn: socket}}
 	c.reader = bufio.NewReader(&c.socket)
 	c.response = response{connection: c, writer: bufio.NewWriter(&c.socket), header: http.Header{}}
 	return c
@@ -32,6 +33,7 @@ func newConnection(server *Server, socket net.Conn) *connection {
 
 func (c *connection) run() {
 	if !c.serveRequests() || !c.server.handOff(acceptResult{conn: c.detachSocket()}) {
+		c.server.table.removeSocket(c.socket.Conn)
 		c.closeSocket()
 	}
 }
@@ -50,7 +52,9 @@ func (c *connection) serveRequests() (needsHandoff bool) {
 		}
 	})()
 	for timeout := c.server.standard.ReadHeaderTimeout; c.server.draining.Err() == nil; timeout = c.server.standard.IdleTimeout {
-		c.socket.readDeadline.requested = time.Now().Add(timeout)
+		now := time.Now()
+		c.activity.markIdle(now)
+		c.socket.readDeadline.requested = now.Add(timeout)
 		if _, err := c.reader.Peek(1); err != nil {
 			// net/http reports a failed TLS handshake to the client and in the log.
 			secure, isTLS := c.socket.Conn.(*tls.Conn)
@@ -94,8 +98,12 @@ func (c *connection) serveRequest(ctx context.Context, request *http.Request) (i
 	c.body = requestBody{io.LimitedReader{R: c.reader, N: request.ContentLength}}
 	request.Body = &c.body
 	c.response.reset(request.Method)
-	c.server.standard.Handler.ServeHTTP(&c.response, request.WithContext(ctx))
+	c.activity.markActive()
+	c.server.handler.ServeHTTP(&c.response, request.WithContext(ctx))
 	isReusable = c.response.finish()
+	if c.body.limited.N > 0 {
+		c.activity.markIdle(time.Now())
+	}
 	// Closing a socket with unread data would reset it, and the client could lose the response.
 	_, err := c.reader.Discard(int(c.body.limited.N))
 	return isReusable && err == nil

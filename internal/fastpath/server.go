@@ -20,6 +20,8 @@ type Server struct {
 	standard   *http.Server
 	isEligible func(*http.Request) bool
 	handoffs   chan acceptResult
+	handler    http.Handler
+	table      connectionTable
 
 	// draining ends idle connections, and closed ends all.
 	draining, closed     context.Context
@@ -34,11 +36,15 @@ type acceptResult struct {
 }
 
 // NewServer returns a Server that uses the Handler, ReadHeaderTimeout, IdleTimeout and ErrorLog
-// of standard, all of which must be set. isEligible must be false for a request whose handler
+// of standard, all of which must be set, and replaces its connection hooks.
+// isEligible must be false for a request whose handler
 // flushes, hijacks, or waits without a timeout: on the fast path, a client that disconnects
 // makes reads and writes fail, but does not cancel the request's context.
 func NewServer(standard *http.Server, isEligible func(*http.Request) bool) *Server {
 	s := &Server{standard: standard, isEligible: isEligible, handoffs: make(chan acceptResult)}
+	s.table = connectionTable{maxCount: defaultMaxConnections, open: map[net.Conn]*activity{}}
+	s.handler = standard.Handler
+	s.table.trackServer(standard)
 	s.closed, s.closeAll = context.WithCancel(context.Background())
 	s.draining, s.startDrain = context.WithCancel(s.closed)
 	return s
@@ -60,8 +66,8 @@ func (s *Server) acceptConnections(listener net.Listener) {
 			continue
 		}
 		s.mutex.Lock()
-		if s.draining.Err() == nil {
-			s.connections.Go(newConnection(s, socket).run)
+		if tracked := s.table.addSocket(socket); tracked != nil && s.draining.Err() == nil {
+			s.connections.Go(newConnection(s, socket, tracked).run)
 		} else {
 			_ = socket.Close()
 		}

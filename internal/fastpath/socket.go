@@ -52,6 +52,8 @@ type replayConn struct {
 	unread []byte
 }
 
+func (c *replayConn) getSocket() net.Conn { return c.Conn }
+
 func (c *replayConn) Read(buffer []byte) (int, error) {
 	if len(c.unread) == 0 {
 		return c.Conn.Read(buffer)

@@ -17,7 +17,7 @@ import (
 
 const (
 	maxMediumBodyBytes = 8 << 20
-	maxBufferedBytes   = 256 << 20
+	maxBufferedBytes   = 96 << 20
 	// After bufferWaitTimeout a medium body is streamed, so slow clients that hold
 	// all buffers cannot block other writes.
 	bufferWaitTimeout = 2 * time.Second

@@ -25,6 +25,7 @@ type admission struct {
 	maxRequests    int64
 	maxBufferBytes int64
 	requestCount   atomic.Int64
+	formCount      atomic.Int64 // forms whose fields are being read
 	buffers        *semaphore.Weighted
 }
 

@@ -111,7 +111,7 @@ func (h *Handler) recordError(r *request, err error) apiError {
 func (h *Handler) reportError(r *request, err error) {
 	response := h.recordError(r, err)
 	defer func() { r.status = response.status }()
-	if r.status != 0 && !r.keepAliveStarted {
+	if r.status != 0 {
 		return
 	}
 	if response.status == http.StatusServiceUnavailable {

@@ -108,7 +108,7 @@ func (h *Handler) ServeHTTP(writer http.ResponseWriter, httpRequest *http.Reques
 	r.setHeader("X-Amz-Request-Id", r.id)
 
 	err := h.serveRequest(r)
-	responseStarted := r.status != 0 && !r.keepAliveStarted
+	responseStarted := r.status != 0
 	if err != nil {
 		h.reportError(r, err)
 	}

@@ -29,9 +29,12 @@ const (
 	maxDocumentDepth          = 16
 	maxFormFieldBytes         = 64 << 10
 
-	defaultMaxRequests    = 8192
-	defaultMaxBufferBytes = 1 << 30
+	defaultMaxRequests    = 2048
+	defaultMaxBufferBytes = 256 << 20
 	bufferWaitTimeout     = 10 * time.Second
+	// A form is authenticated by its fields, so anyone can make a node wait for them.
+	maxUnauthenticatedForms = 256
+	formFieldsTimeout       = 10 * time.Second
 	// transferIdleTimeout ends a request whose client stops sending or receiving.
 	transferIdleTimeout = time.Minute
 	// keepAliveInterval is below the 60 s read timeout of the AWS clients.

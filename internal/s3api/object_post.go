@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
+	"time"
 
 	"github.com/poolstore/poolstore/internal/auth"
 	"github.com/poolstore/poolstore/internal/clustermap"
@@ -22,7 +23,7 @@ func (h *Handler) postObject(r *request) error {
 	}
 	body := &requestBody{size: -1}
 	r.wrapBody(&body.connection)
-	fields, file, err := readFormFields(r)
+	fields, file, err := h.readUnauthenticatedForm(r, &body.connection)
 	if err != nil {
 		return err
 	}
@@ -58,6 +59,18 @@ func (h *Handler) postObject(r *request) error {
 	return r.writePostResponse(quoteETag(result.ETag))
 }
 
+// readUnauthenticatedForm limits the number and duration of the calls of readFormFields.
+func (h *Handler) readUnauthenticatedForm(r *request, connection *connectionReader) (http.Header, *multipart.Part, error) {
+	defer h.admission.formCount.Add(-1)
+	if h.admission.formCount.Add(1) > maxUnauthenticatedForms {
+		return nil, nil, errSlowDown
+	}
+	_ = http.NewResponseController(r.writer).SetReadDeadline(time.Now().Add(formFieldsTimeout)) // as in extendReadDeadline
+	connection.isDeadlineFixed = true
+	defer func() { connection.isDeadlineFixed = false }()
+	return readFormFields(r)
+}
+
 // readFormFields reads the fields that precede the file, which it returns unread.
 func readFormFields(r *request) (http.Header, *multipart.Part, error) {
 	limited := &io.LimitedReader{R: r.Body, N: maxFormFieldBytes}
@@ -76,6 +89,9 @@ func readFormFields(r *request) (http.Header, *multipart.Part, error) {
 		var value []byte
 		value, err = io.ReadAll(part)
 		fields.Set(part.FormName(), string(value))
+	}
+	if errors.Is(err, errRequestTimeout) {
+		return nil, nil, errRequestTimeout.withMessage("The fields of the form did not arrive within %s.", formFieldsTimeout)
 	}
 	return nil, nil, errMalformedPOST.withMessage("The body must be multipart/form-data with the field file in its first %d bytes: %v.", maxFormFieldBytes, err)
 }

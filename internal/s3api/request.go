@@ -33,8 +33,6 @@ type request struct {
 	receivedBytes int64
 	sentBytes     int64
 	status        int // zero until the response has started
-	// keepAliveStarted is set if the response has started but can still carry an error document.
-	keepAliveStarted bool
 
 	// headerValues backs the response header's value slices, which saves an allocation per header.
 	headerValues [10]string

@@ -42,6 +42,8 @@ type connectionReader struct {
 	io.ReadCloser
 	request *request
 	ended   bool
+	// isDeadlineFixed keeps reads from extending the connection's deadline.
+	isDeadlineFixed bool
 }
 
 func (c *connectionReader) Read(buffer []byte) (int, error) {
@@ -49,7 +51,9 @@ func (c *connectionReader) Read(buffer []byte) (int, error) {
 	if c.ended {
 		return 0, io.EOF
 	}
-	c.request.extendReadDeadline()
+	if !c.isDeadlineFixed {
+		c.request.extendReadDeadline()
+	}
 	count, err := c.ReadCloser.Read(buffer)
 	c.request.receivedBytes += int64(count)
 	switch {

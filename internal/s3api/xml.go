@@ -123,19 +123,16 @@ func (r *request) writeXMLWithStatus(status int, root xml.Name, document any) er
 
 // writeDocument sends content, which starts with xml.Header.
 func (r *request) writeDocument(status int, content []byte) error {
-	if r.keepAliveStarted {
-		content = content[len(xml.Header):]
-	} else {
-		r.setHeader("Content-Type", "application/xml")
-		r.setHeader("Content-Length", strconv.Itoa(len(content)))
-		r.startResponse(status)
-	}
+	r.setHeader("Content-Type", "application/xml")
+	r.setHeader("Content-Length", strconv.Itoa(len(content)))
+	r.startResponse(status)
 	_, err := r.Write(content)
 	return err
 }
 
 // runWithKeepAlive runs an operation whose duration grows with the object's size. If it is slow,
-// the response starts with status 200 and whitespace, and its document is a result or an error, as on AWS.
+// interim responses keep the client from timing out. AWS starts the final response instead, which
+// would lose x-amz-version-id here, because the commit assigns that ID.
 func runWithKeepAlive[T any](r *request, operation func() (T, error)) (T, error) {
 	finished, stopped := make(chan struct{}), make(chan struct{})
 	go func() {
@@ -156,14 +153,11 @@ func runWithKeepAlive[T any](r *request, operation func() (T, error)) (T, error)
 	return operation()
 }
 
+// sendKeepAlive uses status 100 because Python's http.client skips no other interim status.
+// HTTP/1.0 has none. A lost connection cancels the operation through the request's context.
 func (r *request) sendKeepAlive() {
-	padding := " "
-	if !r.keepAliveStarted {
-		r.setHeader("Content-Type", "application/xml")
-		r.startResponse(http.StatusOK)
-		r.keepAliveStarted, padding = true, xml.Header
+	if r.ProtoAtLeast(1, 1) {
+		r.extendWriteDeadline()
+		r.writer.WriteHeader(http.StatusContinue)
 	}
-	// A lost connection cancels the operation through the request's context.
-	_, _ = io.WriteString(r, padding)
-	_ = http.NewResponseController(r.writer).Flush()
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"path"
 	"regexp"
 	"strconv"
 	"strings"
@@ -56,21 +57,24 @@ func (f *fixture) readMetric(name string) float64 {
 
 func TestOverloadGivesSlowDownInBoundedMemory(t *testing.T) {
 	f := newFixture(t)
+	// Medium and large bodies have separate budgets, and these uploads exhaust both.
+	medium := f.startUploads(16, 6<<20)
+	require.Equal(t, map[int]int{http.StatusContinue: 16}, f.countStatuses(medium))
 	connections := f.startUploads(1500, 1<<30)
-	require.Equal(t, map[int]int{http.StatusContinue: 1024, http.StatusServiceUnavailable: 476}, f.countStatuses(connections))
-	partialBody := make([]byte, 600<<10)
+	require.Equal(t, map[int]int{http.StatusContinue: 240, http.StatusServiceUnavailable: 1260}, f.countStatuses(connections))
+	connections = append(connections, medium...)
+	partialBody := make([]byte, 3<<20)
 	for _, connection := range connections {
 		_, _ = connection.Write(partialBody) // the server has closed the refused connections
 	}
 	f.requireSuccess(f.putText("small", "does not wait for the large uploads"))
 
-	small := f.startUploads(8000, 64<<10)
-	require.Equal(t, map[int]int{http.StatusContinue: 8192 - 1024, http.StatusServiceUnavailable: 832}, f.countStatuses(small))
+	small := f.startUploads(6000, 64<<10)
+	require.Equal(t, map[int]int{http.StatusContinue: 2048 - 256, http.StatusServiceUnavailable: 4208}, f.countStatuses(small))
 	require.Equal(t, "SlowDown", getErrorCode(f.putText("refused", "")))
-	memoryBytes := f.readMetric("go_memstats_sys_bytes")
+	memoryBytes := f.readMetric("go_memstats_sys_bytes") - f.readMetric("go_memstats_heap_released_bytes")
 	t.Logf("the node has allocated %.0f MiB", memoryBytes/(1<<20))
-	// The limits add up to 2.1 GiB; the factor allows for size classes and garbage.
-	require.Less(t, memoryBytes, 2*2.1*(1<<30))
+	require.Less(t, memoryBytes, float64(1<<30))
 
 	for _, connection := range append(connections, small...) {
 		require.NoError(t, connection.Close())
@@ -78,4 +82,27 @@ func TestOverloadGivesSlowDownInBoundedMemory(t *testing.T) {
 	require.Eventually(t, func() bool { return f.readMetric("poolstore_s3_requests_in_flight") == 0 }, time.Minute, 50*time.Millisecond)
 	f.requireSuccess(f.putText("large", strings.Repeat("a", 9<<20)))
 	require.Equal(t, []string{"large", "small"}, f.listKeys())
+}
+
+func TestSlowUnauthenticatedFormsDoNotBlockOtherRequests(t *testing.T) {
+	f := newFixture(t)
+	target := f.newRawPut(nil, auth.UnsignedPayload, http.Header{})
+	connections := make([]net.Conn, 2100) // more than the limit of requests
+	for index := range connections {
+		connection, err := net.Dial("tcp", target.Host)
+		require.NoError(t, err)
+		defer func() { require.NoError(t, connection.Close()) }()
+		_, err = fmt.Fprintf(connection, "POST %s HTTP/1.1\r\nHost: %s\r\nContent-Type: multipart/form-data; boundary=b\r\nContent-Length: 1000000\r\n\r\n",
+			path.Dir(target.URL.Path), target.Host)
+		require.NoError(t, errors.Join(err, connection.SetDeadline(time.Now().Add(time.Minute))))
+		connections[index] = connection
+	}
+	f.requireSuccess(f.putText("small", "is not refused"))
+	require.Eventually(t, func() bool {
+		for _, connection := range connections {
+			_, _ = connection.Write([]byte("-")) // progress must not extend the timeout
+		}
+		return f.readMetric("poolstore_s3_requests_in_flight") == 0
+	}, 50*time.Second, 500*time.Millisecond)
+	require.NotZero(t, f.readMetric(`poolstore_s3_errors_total\{code="RequestTimeout"\}`))
 }
