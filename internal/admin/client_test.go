@@ -5,9 +5,11 @@ import (
 	"encoding/json"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"syscall"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -38,6 +40,9 @@ func (s *scriptedNodes) RoundTrip(request *http.Request) (*http.Response, error)
 	switch host {
 	case "resets":
 		return nil, syscall.ECONNRESET
+	case "leaderless":
+		time.Sleep(4 * time.Second)
+		fallthrough
 	case "isolated":
 		recorder.WriteHeader(http.StatusServiceUnavailable)
 		reply = admin.Error{Code: admin.CodeUnavailable}
@@ -80,4 +85,15 @@ func TestClientFailoverAndExitStatus(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestClientDoesNotAskEveryNodeOfALeaderlessCluster(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		nodes := &scriptedNodes{}
+		client, err := admin.NewClient(admin.ClientConfig{Endpoints: slices.Repeat([]string{"leaderless"}, 9), HTTPClient: &http.Client{Transport: nodes}})
+		require.NoError(t, err)
+		_, err = client.GetStatus(t.Context())
+		require.Error(t, err)
+		require.Len(t, nodes.hosts, 2)
+	})
 }

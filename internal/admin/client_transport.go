@@ -24,8 +24,10 @@ const (
 	pingHedgeDelay = 200 * time.Millisecond
 	// failoverTimeout is how long a call keeps trying after its first failure.
 	failoverTimeout = 15 * time.Second
-	retryInterval   = 250 * time.Millisecond
-	signingRegion   = "us-east-1"
+	// searchTimeout is how long a request that is certainly not executed tries further endpoints.
+	searchTimeout = 3 * time.Second
+	retryInterval = 250 * time.Millisecond
+	signingRegion = "us-east-1"
 )
 
 // ClientConfig configures a Client.
@@ -69,7 +71,7 @@ func NewClient(config ClientConfig) (*Client, error) {
 }
 
 // callRoute sends an idempotent request until a node gives a definite answer. While
-// the request is certainly not executed, each endpoint gets one attempt. Once it may
+// the request is certainly not executed, each endpoint gets at most one attempt. Once it may
 // have been, the client keeps asking, to learn the outcome.
 func callRoute[Reply any](ctx context.Context, c *Client, signer *auth.Signer, route string, request any) (Reply, error) {
 	var reply Reply
@@ -78,10 +80,10 @@ func callRoute[Reply any](ctx context.Context, c *Client, signer *auth.Signer, r
 		return reply, err
 	}
 	var deadline time.Time
-	mayBeExecuted := false
+	startTime, mayBeExecuted := time.Now(), false
 	for attemptCount := 1; ; attemptCount++ {
 		index, failure := c.findEndpoint(ctx)
-		isExhausted := failure != nil || attemptCount >= len(c.endpoints)
+		isExhausted := failure != nil || attemptCount >= len(c.endpoints) || attemptCount > 1 && time.Since(startTime) > searchTimeout
 		if failure == nil {
 			if failure = c.sendRequest(ctx, signer, c.endpoints[index], route, body, &reply); failure == nil {
 				c.preferred.Store(int64(index))

@@ -12,6 +12,7 @@ import (
 // with it, so neither a crash nor a decommission loses it. By Kind:
 //
 //   - KindIntent: a transition of Version to Remote has begun. At DueTime it is abandoned.
+//     Without a Version it was abandoned before, and Remote is deleted once more.
 //   - KindPendingDelete: Remote must be deleted. No version refers to it, or ever will.
 //   - KindRestore: Version needs its local copy, or that copy expires at DueTime.
 type Task struct {

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -53,15 +54,15 @@ func (k *keyContext) checkTransition(intent *Task, r *codec.Reader) (version *me
 	if err == nil {
 		version, mutable, err = k.findMutable(Selector{Sequence: intent.Version})
 	}
-	if err == nil && (version == nil || version.value.IsMarker() || mutable.IsTiered()) {
-		err = fmt.Errorf("%w: the version is deleted or already tiered", ErrPreconditionFailed)
+	if err == nil && (version == nil || version.value.IsMarker() || mutable.Remote.Tier == intent.Remote.Tier) {
+		err = fmt.Errorf("%w: the version is deleted or already in that tier", ErrPreconditionFailed)
 	}
 	return version, mutable, err
 }
 
 // CommitTransition points the version to its verified remote object and frees its
-// local body. It fails with ErrPreconditionFailed if the intent was abandoned or the
-// conditions no longer hold.
+// local body or its object in another tier. It fails with ErrPreconditionFailed if the
+// intent was abandoned or the conditions no longer hold.
 func (c *Client) CommitTransition(ctx context.Context, transition *Transition) error {
 	_, err := c.callKey(ctx, &keyCall{op: opCommitTransition, target: transition.Intent.Target, payload: transition.encode()})
 	return err
@@ -80,6 +81,9 @@ func evaluateCommitTransition(k *keyContext, payload []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
+	if mutable.IsTiered() {
+		k.insertPendingDelete(mutable.Remote)
+	}
 	mutable.Remote = intent.Remote
 	k.replaceMutable(version, &mutable, nil)
 	k.remove(stored)
@@ -89,14 +93,19 @@ func evaluateCommitTransition(k *keyContext, payload []byte) ([]byte, error) {
 // AbandonTransition queues the deletion of an intent's remote object, unless the
 // transition has committed. It does so even if the intent was abandoned before,
 // because a slow upload may have created the object after the first deletion.
-func (c *Client) AbandonTransition(ctx context.Context, intent *Task) error {
-	_, err := c.callKey(ctx, &keyCall{op: opAbandonTransition, target: intent.Target, payload: intent.encode()})
+//
+// If the upload may still create the object, repeatTime is the Unix nanoseconds after which
+// it cannot, and otherwise zero. An intent without a version repeats the deletion then.
+func (c *Client) AbandonTransition(ctx context.Context, intent *Task, repeatTime int64) error {
+	_, err := c.callKey(ctx, &keyCall{op: opAbandonTransition, target: intent.Target, payload: codec.AppendVarint(intent.encode(), repeatTime)})
 	return err
 }
 
 func evaluateAbandonTransition(k *keyContext, payload []byte) ([]byte, error) {
-	intent, stored, err := k.findTask(codec.NewReader(payload))
-	if err != nil {
+	r := codec.NewReader(payload)
+	intent, stored, err := k.findTask(r)
+	repeatTime := r.Varint()
+	if err = cmp.Or(err, r.Finish()); err != nil {
 		return nil, err
 	}
 	_, mutable, err := k.findMutable(Selector{Sequence: intent.Version})
@@ -104,7 +113,9 @@ func evaluateAbandonTransition(k *keyContext, payload []byte) ([]byte, error) {
 		return nil, err
 	}
 	if stored != nil {
-		k.remove(stored)
+		if k.remove(stored); repeatTime != 0 {
+			k.insertTask(&Task{Kind: record.KindIntent, Remote: intent.Remote, DueTime: repeatTime})
+		}
 	}
 	k.insertPendingDelete(intent.Remote)
 	return nil, nil

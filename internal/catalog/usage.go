@@ -15,6 +15,15 @@ func (c *Client) GetSummary(ctx context.Context, set clustermap.SetID) (clusterm
 	return callSetJSON[clustermap.SetSummary](ctx, c, set, opGetSummary, struct{}{})
 }
 
+// GetSlotStates reads a set's slot table linearizably.
+func (c *Client) GetSlotStates(ctx context.Context, set clustermap.SetID) ([]SlotState, error) {
+	return callSetJSON[[]SlotState](ctx, c, set, opGetSlotStates, struct{}{})
+}
+
+func serveGetSlotStates(_ context.Context, s *Set, _ struct{}) ([]SlotState, error) {
+	return s.GetSlotStates(), nil
+}
+
 func serveGetSummary(_ context.Context, s *Set, _ struct{}) (clustermap.SetSummary, error) {
 	return s.GetSummary(), nil
 }

@@ -12,6 +12,7 @@ const (
 	opRecordFailures
 	opFinishWalk
 	opListWalkFailures
+	opGetSlotStates
 )
 
 func getWalkOperation(op opcode) operation {
@@ -36,6 +37,8 @@ func getWalkOperation(op opcode) operation {
 		return operation{command: newJSONCommand(applyRecordFailures)}
 	case opFinishWalk:
 		return operation{command: newJSONCommand(applyFinishWalk)}
+	case opGetSlotStates:
+		return operation{query: newJSONQuery(serveGetSlotStates)}
 	case opListWalkFailures:
 		return operation{query: newJSONQuery(serveListWalkFailures)}
 	}

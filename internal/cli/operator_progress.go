@@ -39,6 +39,8 @@ func (d *progressDisplay) showStatus(run control.RunStatus, pollErr error) {
 		notice = "waiting for the cluster: " + pollErr.Error()
 	} else if run.State == control.RunStalled {
 		notice = "stalled: " + run.Message
+	} else if run.ExtensionCount > 0 {
+		notice = fmt.Sprintf("extension %d: writes during the run unbalanced the pools, so the total has grown", run.ExtensionCount)
 	}
 	// Plain lines become rarer as the run goes on, so that a log of several days stays readable.
 	isLineDue := time.Since(d.lastLineTime) >= min(max(time.Since(d.startTime)/20, time.Second), time.Minute)
@@ -67,13 +69,6 @@ func (d *progressDisplay) endDisplay() {
 	}
 }
 
-func getProgressFraction(run control.RunStatus) float64 {
-	if run.State == control.RunCompleted {
-		return 1
-	}
-	return min(float64(run.MovedVersions+run.DeletedVersions)/float64(max(run.TotalVersions, 1)), 1)
-}
-
 func formatETA(run control.RunStatus) string {
 	if run.ETASeconds == nil {
 		return "unknown"
@@ -86,7 +81,7 @@ func formatProgress(run control.RunStatus) string {
 	if run.FailedVersions > 0 {
 		failures = fmt.Sprintf("  %s failed", humanize.Comma(run.FailedVersions))
 	}
-	return fmt.Sprintf("%5.1f%%  %s/%s versions%s  %s/s  ETA %s  %s/s", math.Floor(1000*getProgressFraction(run))/10,
+	return fmt.Sprintf("%5.1f%%  %s/%s versions%s  %s/s  ETA %s  %s/s", math.Floor(1000*run.Progress)/10,
 		humanize.Comma(run.MovedVersions+run.DeletedVersions), humanize.Comma(run.TotalVersions), failures,
 		humanize.Comma(int64(run.VersionsPerSecond)), formatETA(run), formatBytes(int64(run.BytesPerSecond)))
 }
@@ -96,7 +91,7 @@ func formatProgressBar(run control.RunStatus, width int) string {
 	text := formatProgress(run)
 	reservedWidth := 58 + 2*len(humanize.Comma(run.TotalVersions)) // constant during a run, so the bar keeps its size
 	if barWidth := min(width-reservedWidth, maxBarWidth); barWidth >= 5 {
-		filledWidth := int(getProgressFraction(run) * float64(barWidth))
+		filledWidth := int(run.Progress * float64(barWidth))
 		text = "[" + strings.Repeat("#", filledWidth) + strings.Repeat("-", barWidth-filledWidth) + "] " + text
 	}
 	return text[:min(len(text), width)]

@@ -14,7 +14,7 @@ import (
 
 func buildRunningStatus() control.RunStatus {
 	return control.RunStatus{RunID: 1, State: control.RunRunning, TotalVersions: 40000, MovedVersions: 19000, DeletedVersions: 1000,
-		VersionsPerSecond: 250, BytesPerSecond: 5 << 20, ETASeconds: new(80.0)}
+		Progress: 0.5, VersionsPerSecond: 250, BytesPerSecond: 5 << 20, ETASeconds: new(80.0)}
 }
 
 func TestProgressBarFitsTheTerminal(t *testing.T) {

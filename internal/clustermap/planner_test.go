@@ -193,7 +193,7 @@ func TestRestartedDecommissionSendsSlotsWhereTheirDataIs(t *testing.T) {
 func fillDrives(m *Map, freeFractions map[PoolID]float64) map[DriveID]DriveSpace {
 	space := map[DriveID]DriveSpace{}
 	for _, drive := range m.Drives {
-		space[drive.ID] = DriveSpace{drive.TotalBytes, int64(float64(drive.TotalBytes) * freeFractions[m.GetSet(drive.Set).Pool])}
+		space[drive.ID] = DriveSpace{TotalBytes: drive.TotalBytes, AvailableBytes: int64(float64(drive.TotalBytes) * freeFractions[m.GetSet(drive.Set).Pool])}
 	}
 	return space
 }

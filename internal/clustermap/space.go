@@ -1,6 +1,9 @@
 package clustermap
 
-import "math"
+import (
+	"cmp"
+	"math"
+)
 
 const (
 	// recordBytes is the approximate cost of one version's replicated catalog record.
@@ -13,7 +16,10 @@ const (
 func (t Tally) GetStoredBytes() int64 { return t.Bytes + t.Versions*recordBytes }
 
 // DriveSpace is a recent measurement of the filesystem that holds a drive.
-type DriveSpace struct{ TotalBytes, AvailableBytes int64 }
+type DriveSpace struct {
+	TotalBytes, AvailableBytes int64
+	FilesystemID               uint64 // zero if unknown
+}
 
 // SetSpace is a set's space in usable bytes, which exclude parity.
 type SetSpace struct{ CapacityBytes, AvailableBytes int64 }
@@ -31,14 +37,26 @@ func (s SetSpace) CanRelieve(full SetSpace) bool {
 	return s.GetFreeFraction() > 2*full.GetFreeFraction()+0.01
 }
 
+// IsFull reports whether no set that may take writes has room for a few ordinary bodies.
+func (m *Map) IsFull(space map[DriveID]DriveSpace) bool {
+	const minAvailableBytes = 32 << 20
+	for set, candidate := range m.ComputeSetSpace(space) {
+		if m.GetSetPool(set).AcceptsSlots() && (candidate.AvailableBytes >= minAvailableBytes || !candidate.IsNearlyFull()) {
+			return false
+		}
+	}
+	return true
+}
+
 // filesystemKey identifies a filesystem in the cluster.
 type filesystemKey struct {
 	host string
 	id   uint64
 }
 
-func (m *Map) getFilesystemKey(drive *Drive) filesystemKey {
-	return filesystemKey{host: getHost(m.GetNode(drive.Node).Address), id: drive.FilesystemID}
+// getFilesystemKey prefers the measurement, because a drive's directory can move to another filesystem.
+func (m *Map) getFilesystemKey(drive *Drive, space map[DriveID]DriveSpace) filesystemKey {
+	return filesystemKey{host: getHost(m.GetNode(drive.Node).Address), id: cmp.Or(space[drive.ID].FilesystemID, drive.FilesystemID)}
 }
 
 // ComputeSetSpace returns the space of every live set. Drives that share a
@@ -54,7 +72,7 @@ func (m *Map) computeSpaceOfSets(sets []SetID, space map[DriveID]DriveSpace, fre
 	driveCounts := map[filesystemKey]int64{}
 	for _, id := range sets {
 		for _, member := range m.GetSet(id).Members {
-			driveCounts[m.getFilesystemKey(m.GetDrive(member.Drive))]++
+			driveCounts[m.getFilesystemKey(m.GetDrive(member.Drive), space)]++
 		}
 	}
 	result := make(map[SetID]SetSpace, len(sets))
@@ -66,7 +84,7 @@ func (m *Map) computeSpaceOfSets(sets []SetID, space map[DriveID]DriveSpace, fre
 			if !isMeasured {
 				measured = DriveSpace{TotalBytes: drive.TotalBytes, AvailableBytes: drive.TotalBytes}
 			}
-			key := m.getFilesystemKey(drive)
+			key := m.getFilesystemKey(drive, space)
 			capacity = min(capacity, measured.TotalBytes/driveCounts[key])
 			available = min(available, (measured.AvailableBytes+freedBytes[key])/driveCounts[key])
 		}
@@ -82,7 +100,7 @@ func (m *Map) computeSpaceAfterDrain(receivers []SetID, pool *Pool, storedBytes 
 	freedBytes := map[filesystemKey]int64{}
 	for _, id := range m.ListPoolSets(pool.ID) {
 		for _, member := range m.GetSet(id).Members {
-			freedBytes[m.getFilesystemKey(m.GetDrive(member.Drive))] += int64(storedBytes[id]) / int64(pool.DataShards)
+			freedBytes[m.getFilesystemKey(m.GetDrive(member.Drive), space)] += int64(storedBytes[id]) / int64(pool.DataShards)
 		}
 	}
 	return m.computeSpaceOfSets(receivers, space, freedBytes)

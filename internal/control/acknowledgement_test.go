@@ -2,6 +2,7 @@ package control_test
 
 import (
 	"net/http"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -130,5 +131,42 @@ func TestDataPathWorksWithoutTheControlGroup(t *testing.T) {
 		_, err = c.getAgent().Execute(t.Context(), control.Request{ID: "refused", Kind: control.KindRebalanceStart})
 		require.ErrorIs(t, err, control.ErrUnavailable)
 		require.Equal(t, http.StatusOK, c.getGateway().sendS3Request(http.MethodPut, c.listPathsOwnedBy(2, 1)[0], []byte("body")).Code)
+	})
+}
+
+func TestStopHaltsSetsThatAreCutOffAfterAcknowledgingIt(t *testing.T) {
+	runWithCluster(t, []int{5, 3}, func(t *testing.T, c *testCluster) {
+		c.requireApplied(startRebalance)
+		c.requireRunCompletes()
+		c.putObjects(1000, 10000)
+		c.addServers(3)
+		c.requireApplied(control.Request{Kind: control.KindPoolAdd, Pool: control.PoolRequest{NodeCount: 3}})
+		c.setThrottle(30 << 10)
+		c.requireApplied(control.Request{Kind: control.KindDecommissionStart, Name: "pool-2"})
+		time.Sleep(5 * time.Second)
+		getMovedCount := func() int64 {
+			summary, err := c.servers[5].GetServices().Catalog.GetSummary(t.Context(), 2)
+			require.NoError(t, err)
+			return summary.Walk.Moved.Versions
+		}
+
+		// The source and the target acknowledge the stop, and are cut off together before its activation.
+		gateway, late := c.servers[0], c.servers[slices.IndexFunc(c.servers[1:], func(s *server) bool { return s != c.getLeader() })+1]
+		c.Pause(late.address)
+		time.AfterFunc(4*time.Second, func() {
+			c.Partition(listAddresses(c.servers[:5]), listAddresses(c.servers[5:]))
+			c.Resume(late.address)
+		})
+		operation, err := gateway.GetAgent().Execute(t.Context(), control.Request{ID: "stop", Kind: control.KindDecommissionStop, Name: "pool-2"})
+		require.NoError(t, err)
+		require.Equal(t, control.OperationApplied, operation.State, operation.Message)
+		require.Contains(t, operation.Message, "set 2 of pool-2")
+		movedCount := getMovedCount()
+		require.NotZero(t, movedCount)
+		time.Sleep(time.Minute)
+		require.Equal(t, movedCount, getMovedCount())
+		c.Heal()
+		c.waitUntilHealthy()
+		c.requireObjectsReadable()
 	})
 }

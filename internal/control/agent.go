@@ -44,10 +44,13 @@ type Agent struct {
 	settledEpoch  atomic.Uint32 // the last epoch at which the leader reported VotersSettled
 	leaderAddress atomic.Pointer[string]
 	isContacted   atomic.Bool // the leader has published since the refresh loop last looked
-	changed       broadcaster
-	voterWakeup   broadcaster
-	services      Services      // set before joined is closed
-	joined        chan struct{} // closed once OnJoin has succeeded
+	isClusterFull atomic.Bool // as the leader last reported
+	// A replicated state below minTrustedVersion may have lost changes in a forced recovery.
+	minTrustedVersion atomic.Uint64
+	changed           broadcaster
+	voterWakeup       broadcaster
+	services          Services      // set before joined is closed
+	joined            chan struct{} // closed once OnJoin has succeeded
 
 	refresher   refresher
 	reliefCalls singleflight.Group
@@ -114,6 +117,8 @@ func (a *Agent) registerHandlers() {
 	handleMethod(transport, methodAnnounce, a.handleAnnounce)
 	handleMethod(transport, methodListWaiting, func(context.Context, struct{}) ([]string, error) { return a.waiting.listAddresses(), nil })
 	handleMethod(transport, methodProbeLeader, a.handleProbeLeader)
+	handleMethod(transport, methodGetView, a.handleGetView)
+	handleMethod(transport, methodPrepareRecovery, a.handlePrepareRecovery)
 	handleOnLeader(a, methodSync, (*coordinator).handleSync)
 	handleOnLeader(a, methodRegisterWaiting, (*coordinator).handleRegisterWaiting)
 	handleOnLeader(a, methodExecute, (*coordinator).handleExecute)
@@ -162,6 +167,14 @@ func (a *Agent) IsSlotUndecided(set clustermap.SetID, slot clustermap.Slot) bool
 	return slices.ContainsFunc(undecided.lost[set], func(lost clustermap.Assignment) bool { return lost.Slots.Contains(slot) })
 }
 
+// IsRunEnding reports whether the node has acknowledged a map, pending or active, that ends run.
+// The walk halts on that alone, because a partition may keep the stop out of its set's log.
+func (a *Agent) IsRunEnding(run clustermap.RunID) bool {
+	view := a.view.Load()
+	m := cmp.Or(view.pending.value, view.active.value)
+	return m.LastIDs.Run >= run && (m.Run == nil || m.Run.ID != run)
+}
+
 func (a *Agent) adoptStored(stored *publication) error {
 	a.adoptLock.lock()
 	defer a.adoptLock.unlock()
@@ -203,6 +216,7 @@ func (a *Agent) adoptPublication(p *publication) error {
 	if p.LeaderAddress != "" {
 		a.leaderAddress.Store(&p.LeaderAddress)
 		a.isContacted.Store(true)
+		a.isClusterFull.Store(p.IsClusterFull)
 	}
 	if p.VotersSettled && a.settledEpoch.Swap(uint32(p.Stamp.MapEpoch)) != uint32(p.Stamp.MapEpoch) {
 		a.voterWakeup.notifyAll()

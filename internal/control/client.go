@@ -123,6 +123,9 @@ func (a *Agent) ForceRecovery(ctx context.Context, set clustermap.SetID, actor s
 	if !a.hasJoined() {
 		return ErrNotJoined
 	}
+	if set == 0 {
+		a.prepareControlRecovery(ctx)
+	}
 	m := a.GetMap()
 	members, subject := m.ControlVoters, "control group"
 	if set != 0 {

@@ -25,6 +25,8 @@ const (
 	bucketName = "archive"
 	accessKey  = "root"
 	secretKey  = "root-secret"
+
+	lateUploadWindow = 5 * time.Minute
 )
 
 // server is one node with its drives. Node is nil while it is stopped.
@@ -39,6 +41,7 @@ type testCluster struct {
 	*rpctest.Network
 	t       *testing.T
 	servers []*server
+	tier    lateTier
 	objects map[string][]byte // the acknowledged writes
 }
 
@@ -81,7 +84,7 @@ func (c *testCluster) addServers(count int) []*server {
 func (c *testCluster) startServers(servers ...*server) {
 	for _, s := range servers {
 		config := node.Config{Name: s.name, Network: c.NewHost(s.address), Join: listAddresses(c.servers), Region: "us-east-1", CacheBytes: 1 << 20,
-			Logger: slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("node", s.name)}
+			TierTransport: &c.tier, LateUploadWindow: lateUploadWindow, Logger: slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("node", s.name)}
 		for index, filesystem := range s.drives {
 			config.Drives = append(config.Drives, node.DriveConfig{Path: fmt.Sprintf("/d%d", index+1), FS: filesystem})
 		}

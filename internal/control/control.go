@@ -69,6 +69,7 @@ type SetClient interface {
 	ApplySettings(context.Context, clustermap.SetID, *clustermap.Settings) error
 	GetSummary(context.Context, clustermap.SetID) (clustermap.SetSummary, error)
 	GetUsage(context.Context, clustermap.SetID) (clustermap.SetUsage, error)
+	GetSlotStates(context.Context, clustermap.SetID) ([]catalog.SlotState, error)
 	// CheckEmpty returns why the set cannot be retired, or "".
 	CheckEmpty(context.Context, clustermap.SetID) (string, error)
 }

@@ -34,10 +34,11 @@ type coordinator struct {
 	settingsLock channelLock // likewise for the settings
 	progressLock channelLock // keeps logged reports in the order in which they were observed
 
-	view       atomic.Pointer[viewState] // what every node should hold
-	observed   broadcaster               // the state or an observation has changed
-	nodeWakeup broadcaster
-	setWakeup  broadcaster
+	view          atomic.Pointer[viewState] // what every node should hold
+	isClusterFull atomic.Bool
+	observed      broadcaster // the state or an observation has changed
+	nodeWakeup    broadcaster
+	setWakeup     broadcaster
 
 	mutex           sync.Mutex
 	nodes           map[clustermap.NodeID]nodeObservation
@@ -71,6 +72,9 @@ func (a *Agent) leadControlGroup(ctx context.Context, v *voter) {
 
 func (c *coordinator) coordinateCluster() error {
 	if err := c.commitCommand(command{TakeOver: true}); err != nil {
+		return err
+	}
+	if err := c.restoreLostState(); err != nil {
 		return err
 	}
 	if c.getState().Map == nil {

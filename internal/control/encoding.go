@@ -24,6 +24,8 @@ const (
 	methodAnnounce
 	methodListWaiting
 	methodProbeLeader
+	methodGetView
+	methodPrepareRecovery
 )
 
 // Methods served by the control leader.

@@ -25,6 +25,9 @@ func (a *Agent) RelieveFullSets() error {
 	return err
 }
 
+// IsClusterFull reports whether the leader's last measurement found no room for new bodies.
+func (a *Agent) IsClusterFull() bool { return a.isClusterFull.Load() }
+
 func (c *coordinator) handleRelieveFullSets(context.Context, struct{}) (struct{}, error) {
 	_, err, _ := c.reliefCalls.Do("", func() (any, error) {
 		waitForSignal(c.ctx, nil, reliefDelay)
@@ -36,13 +39,13 @@ func (c *coordinator) handleRelieveFullSets(context.Context, struct{}) (struct{}
 
 func (c *coordinator) relieveFullSets() error {
 	s := c.getState()
-	if len(s.Handoffs) > 0 || !s.Map.HasRelievableSet(c.collectDriveSpace(s.Map)) {
+	if !s.isOwnershipSettled() || !s.Map.HasRelievableSet(c.collectDriveSpace(s.Map)) {
 		return nil
 	}
 	return c.changeMapAutomatically(kindFullSetHandoff, func(change *mapChange) bool {
 		space := c.collectDriveSpace(change.Map)
 		relieved := change.Map.RelieveFullSets(space, func(set clustermap.SetID) bool { return c.getSetObservation(set).err == nil })
 		change.Operation.Subject = c.describeSets(change.Map, relieved)
-		return len(relieved) > 0 && len(c.getState().Handoffs) == 0
+		return len(relieved) > 0 && c.getState().isOwnershipSettled()
 	})
 }

@@ -54,26 +54,41 @@ func listHandoffs(previous, next *clustermap.Map) []handoff {
 	if previous != nil {
 		lost = previous.ListLostSlots(next)
 	}
-	var handoffs []handoff
-	indexes := map[handoffID]int{}
+	var builder handoffBuilder
 	for _, source := range slices.Sorted(maps.Keys(lost)) {
 		for _, assignment := range lost[source] {
-			id := handoffID{Epoch: next.Epoch, Source: source, Target: assignment.Owner}
-			if _, exists := indexes[id]; !exists {
-				indexes[id], handoffs = len(handoffs), append(handoffs, handoff{ID: id})
-			}
-			h := &handoffs[indexes[id]]
-			if h.Slots = append(h.Slots, assignment.Slots); source == 0 {
-				h.Output = append(h.Output, catalog.Handoff{Slots: assignment.Slots})
-			}
+			builder.addSlots(handoffID{Epoch: next.Epoch, Source: source, Target: assignment.Owner}, assignment.Slots, nil)
 		}
 	}
-	return handoffs
+	return builder.handoffs
+}
+
+// handoffBuilder groups slot ranges by handoff. The zero value is ready.
+type handoffBuilder struct {
+	handoffs []handoff
+	indexes  map[handoffID]int
+}
+
+// addSlots adds slots to the handoff id. If id has no Source, they are acquired with sources.
+func (b *handoffBuilder) addSlots(id handoffID, slots clustermap.SlotRange, sources []clustermap.Source) {
+	if b.indexes == nil {
+		b.indexes = map[handoffID]int{}
+	}
+	if _, exists := b.indexes[id]; !exists {
+		b.indexes[id], b.handoffs = len(b.handoffs), append(b.handoffs, handoff{ID: id})
+	}
+	h := &b.handoffs[b.indexes[id]]
+	if h.Slots = append(h.Slots, slots); id.Source == 0 {
+		h.Output = append(h.Output, catalog.Handoff{Slots: slots, Sources: sources})
+	}
 }
 
 func filterHandoffs(handoffs []handoff, matches func(handoff) bool) []handoff {
 	return slices.DeleteFunc(slices.Clone(handoffs), func(h handoff) bool { return !matches(h) })
 }
+
+// isOwnershipSettled reports whether each set owns exactly the slots that the map assigns to it.
+func (s *state) isOwnershipSettled() bool { return len(s.Handoffs) == 0 && !s.AreHandoffsLost }
 
 func (s *state) listUnsealed(source clustermap.SetID) []handoff {
 	return filterHandoffs(s.Handoffs, func(h handoff) bool { return h.ID.Source == source && h.Output == nil })

@@ -79,7 +79,7 @@ func (a *Agent) findLeader(ctx context.Context) (string, error) {
 		}()
 	}
 	var unreachable []string
-	advice := "an election is in progress"
+	advice, recoveringCount := "an election is in progress", 0
 	for range namesByAddress {
 		switch result := <-results; {
 		case result.IsLeader:
@@ -91,11 +91,15 @@ func (a *Agent) findLeader(ctx context.Context) (string, error) {
 			unreachable = append(unreachable, result.name)
 		case result.WaitReason != "":
 			advice = result.WaitReason
+			recoveringCount++
 		}
 	}
 	if len(unreachable) > 0 {
 		slices.Sort(unreachable)
 		advice = fmt.Sprintf("%d of its %d voters do not answer (%s); start them", len(unreachable), len(m.ControlVoters), formatList(unreachable))
+		if recoveringCount > 0 {
+			advice += fmt.Sprintf(", because %d others have restarted and cannot vote until they have caught up", recoveringCount)
+		}
 	}
 	return "", fmt.Errorf("node %s finds no leader: %s", a.config.Name, advice)
 }

@@ -23,10 +23,13 @@ func (c *coordinator) runMaintenanceLoop() {
 		if !waitForSignal(c.ctx, nil, interval) {
 			return
 		}
+		c.logBackgroundError("rebuild the handoffs", c.rebuildHandoffs())
 		c.logBackgroundError("update addresses", c.updateAddresses())
 		c.logBackgroundError("adopt empty drives", c.adoptEmptyDrives())
 		c.logBackgroundError("update control voters", c.updateControlVoters())
 		c.logBackgroundError("relieve full sets", c.relieveFullSets())
+		m := c.getState().Map
+		c.isClusterFull.Store(m.IsFull(c.collectDriveSpace(m)))
 		if time.Since(witnessTime) >= witnessInterval {
 			witnessTime = time.Now()
 			c.logBackgroundError("record commit indexes", c.recordCommits())

@@ -99,9 +99,12 @@ func (c *coordinator) waitForHandoffs(next *clustermap.Map) error {
 	var s *state
 	if c.observed.waitUntil(c.ctx, setCallTimeout, func() bool {
 		s = c.getState()
-		return len(s.Handoffs) == 0 || slices.Equal(s.Map.Assignments, next.Assignments)
+		return s.isOwnershipSettled() || slices.Equal(s.Map.Assignments, next.Assignments)
 	}) {
 		return nil
+	}
+	if s.AreHandoffsLost {
+		return errors.New("the recovered control group must first hear from every set; `poolstore status` names those that are unavailable")
 	}
 	blockingSet := s.Handoffs[0].ID.Target
 	if s.Handoffs[0].Output == nil {

@@ -52,6 +52,10 @@ func (c *coordinator) runNodeWorker(id clustermap.NodeID) {
 			if err == nil {
 				held = report.Stamp
 			}
+			if report.Stamp.Version > c.getState().Version { // this leader is deposed, or its log has lost changes
+				c.agent.fetchViewFromNode(c.ctx, *node)
+				c.cancel()
+			}
 			c.recordNodeReport(node, now, pollNumber, report, err)
 			dueTime = time.Now().Add(getNodePollInterval(m))
 			if (err != nil || report.Problem != "") && m.IsMember(id) {
@@ -70,6 +74,7 @@ func (c *coordinator) runNodeWorker(id clustermap.NodeID) {
 func (c *coordinator) buildPublication(view *viewState, recipient clustermap.NodeID, held stamp) *publication {
 	p := view.buildPublication(recipient, held)
 	p.LeaderAddress, p.VotersSettled = c.agent.config.Address, c.areVotersSettled(view.active.value)
+	p.IsClusterFull = c.isClusterFull.Load()
 	return p
 }
 
@@ -178,7 +183,7 @@ func (c *coordinator) collectDriveSpace(m *clustermap.Map) map[clustermap.DriveI
 		drive := &m.Drives[index]
 		observation := c.getNodeObservation(drive.Node)
 		if report := observation.findDriveReport(drive); report != nil && !report.Failed {
-			space[drive.ID] = clustermap.DriveSpace{TotalBytes: report.TotalBytes, AvailableBytes: report.AvailableBytes}
+			space[drive.ID] = clustermap.DriveSpace{TotalBytes: report.TotalBytes, AvailableBytes: report.AvailableBytes, FilesystemID: report.FilesystemID}
 		}
 	}
 	return space

@@ -33,6 +33,8 @@ type publication struct {
 	// VotersSettled is set if the control group consists of exactly the map's
 	// ControlVoters, so any other node may delete its replica.
 	VotersSettled bool `json:",omitempty"`
+	// IsClusterFull is set by a leader that has found no set with room for new bodies.
+	IsClusterFull bool `json:",omitempty"`
 }
 
 // document is a value with its encoding, which is computed once however many nodes receive it.

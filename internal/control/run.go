@@ -36,6 +36,7 @@ type RunRecord struct {
 	StartedBy, EndedBy string
 	EndTime            time.Time
 	Total              clustermap.WalkReport
+	Progress           float64 // see RunStatus
 	// Reports holds the last report of each set, until the next run starts.
 	Reports map[clustermap.SetID]clustermap.WalkReport
 }
@@ -62,6 +63,16 @@ func (r *RunRecord) mergeReports(reports map[clustermap.SetID]clustermap.WalkRep
 		r.Total.FailedVersions += report.FailedVersions
 		r.Total.SourceDigest += report.SourceDigest
 		r.Total.TargetDigest += report.TargetDigest
+	}
+}
+
+// advanceProgress waits until all of setCount sets have reported, because the total is too
+// small before. It leaves the last percent to the end of the run, which may extend itself.
+func (r *RunRecord) advanceProgress(setCount int) {
+	const maxActiveProgress = 0.99
+	if total := r.Total; len(r.Reports) >= setCount && total.Sealed.Versions > 0 {
+		fraction := float64(total.Moved.Versions+total.Deleted.Versions) / float64(total.Sealed.Versions)
+		r.Progress = max(r.Progress, min(fraction, maxActiveProgress))
 	}
 }
 
@@ -117,7 +128,7 @@ func (c *coordinator) recordProgress() error {
 // isWalkFinished reports whether every set has logged a finished walk under the current map.
 func (c *coordinator) isWalkFinished(s *state) bool {
 	run := s.getLastRun()
-	return len(s.Handoffs) == 0 && !slices.ContainsFunc(s.Map.ListLiveSets(), func(set clustermap.SetID) bool {
+	return s.isOwnershipSettled() && !slices.ContainsFunc(s.Map.ListLiveSets(), func(set clustermap.SetID) bool {
 		summary := c.getSetObservation(set).summary
 		summary.Walk.StallReason = ""
 		return summary.Epoch < s.Map.Epoch || !summary.Walk.Finished || summary.Walk != run.Reports[set]

@@ -43,6 +43,10 @@ type RunStatus struct {
 	FailedVersions  int64              `json:"failed_versions"`
 	TotalBytes      int64              `json:"total_bytes"`
 	MovedBytes      int64              `json:"moved_bytes"`
+	// Progress is the fraction of the versions that are done. It never decreases, and is 1 only for a completed run.
+	Progress float64 `json:"progress"`
+	// ExtensionCount is how often an active rebalance has added versions to its total.
+	ExtensionCount int `json:"extension_count,omitempty"`
 	// ETASeconds is nil while an active run has no measurable rate, and zero once it has ended.
 	ETASeconds        *float64   `json:"eta_seconds"`
 	VersionsPerSecond float64    `json:"versions_per_second"` // recent, or the average of an ended run
@@ -100,6 +104,12 @@ func (c *coordinator) describeRun(m *clustermap.Map, run *RunRecord) RunStatus {
 		Account: RunAccount{Sealed: Counts(total.Sealed), Moved: Counts(total.Moved), Deleted: Counts(total.Deleted), Remaining: Counts(total.Remaining),
 			SourceDigest: fmt.Sprintf("%016x", total.SourceDigest), TargetDigest: fmt.Sprintf("%016x", total.TargetDigest), Balanced: run.isBalanced()},
 		SafeToPowerOff: run.Kind == clustermap.RunDecommission && run.State == RunCompleted && run.isBalanced() && !run.isPoolNameReused(m),
+	}
+	if status.Progress = run.Progress; run.State == RunCompleted {
+		status.Progress = 1
+	}
+	if m.Run != nil && m.Run.ID == run.ID {
+		status.ExtensionCount = m.Run.CorrectionCount
 	}
 	if !run.State.IsActive() {
 		status.ETASeconds, status.ElapsedSeconds = new(float64), max(run.EndTime.Sub(run.StartTime).Seconds(), 0)

@@ -38,7 +38,16 @@ func TestRebalanceCorrectsTheSkewOfWritesDuringIt(t *testing.T) {
 			c.objects[path] = make([]byte, 20000)
 			require.Equal(t, http.StatusOK, c.getGateway().sendS3Request(http.MethodPut, path, c.objects[path]).Code)
 		}
-		c.setThrottle(0)
+		var previous control.RunStatus
+		isExtended := false
+		c.waitUntil("the run ends", func() bool {
+			current := *c.getStatus().Run
+			require.GreaterOrEqual(t, current.Progress, previous.Progress)
+			require.Equal(t, current.State == control.RunCompleted, current.Progress == 1)
+			previous, isExtended = current, isExtended || current.ExtensionCount > 0
+			return !current.State.IsActive()
+		})
+		require.True(t, isExtended)
 		run, pools := c.requireRunCompletes(), c.getStatus().Pools
 		require.InDelta(t, 0.5, float64(pools[0].UsedBytes)/float64(pools[0].UsedBytes+pools[1].UsedBytes), 0.01)
 		require.EqualValues(t, 1, run.RunID)
@@ -187,4 +196,20 @@ func TestDecommissionCompletesWithoutANodeThatWasToBecomeAVoter(t *testing.T) {
 			c.waitUntilHealthy()
 		})
 	}
+}
+
+func TestStalledRunNamesARestartedNodeThatCannotVote(t *testing.T) {
+	runWithCluster(t, []int{3, 5}, func(_ *testing.T, c *testCluster) {
+		c.setThrottle(1)
+		c.requireApplied(startDecommission)
+		time.Sleep(10 * time.Second)
+		c.crashServers(c.servers[1:3]...)
+		c.startServers(c.servers[2])
+		c.waitUntil("the status explains the stall", func() bool {
+			return strings.Contains(c.getStatus().Run.Message, "(down: node-2) (restarted and not voting yet: node-3)")
+		})
+		c.startServers(c.servers[1])
+		c.setThrottle(0)
+		c.requireRunCompletes()
+	})
 }

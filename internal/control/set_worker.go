@@ -145,15 +145,24 @@ func (c *coordinator) waitForSets(isDone func(clustermap.SetID, setObservation) 
 func (c *coordinator) describeSets(m *clustermap.Map, sets []clustermap.SetID) string {
 	descriptions := make([]string, len(sets))
 	for index, set := range sets {
-		var downNodes []string
+		var downNodes, recoveringNodes []string
 		for _, member := range m.GetSet(set).Members {
-			if observation := c.getNodeObservation(member.Node); observation.isDown() && m.IsMember(member.Node) {
+			observation, drive := c.getNodeObservation(member.Node), m.GetDrive(member.Drive)
+			if drive == nil || !m.IsMember(member.Node) {
+				continue
+			}
+			if observation.isDown() {
 				downNodes = append(downNodes, m.GetNode(member.Node).Name)
+			} else if report := observation.findDriveReport(drive); report != nil && report.Recovering {
+				recoveringNodes = append(recoveringNodes, m.GetNode(member.Node).Name)
 			}
 		}
 		descriptions[index] = fmt.Sprintf("set %d of %s", set, m.GetSetPool(set).Name)
 		if len(downNodes) > 0 {
 			descriptions[index] += fmt.Sprintf(" (down: %s)", formatList(downNodes))
+		}
+		if len(recoveringNodes) > 0 {
+			descriptions[index] += fmt.Sprintf(" (restarted and not voting yet: %s)", formatList(recoveringNodes))
 		}
 	}
 	return formatList(descriptions)

@@ -33,6 +33,8 @@ type state struct {
 	// traffic cannot push operator commands out of the history.
 	BucketOperations []Operation
 	Runs             []RunRecord
+	// AreHandoffsLost is set from a restoration until Handoffs is rebuilt from the sets.
+	AreHandoffsLost bool `json:",omitempty"`
 	// WitnessedCommits is a log index that each set is known to have committed.
 	WitnessedCommits map[clustermap.SetID]uint64
 }
@@ -50,6 +52,8 @@ type mapChange struct {
 type command struct {
 	Coordinator string
 	TakeOver    bool                                       `json:",omitempty"`
+	Restore     *restoration                               `json:",omitempty"`
+	Rebuilt     *rebuiltHandoffs                           `json:",omitempty"`
 	Propose     *mapChange                                 `json:",omitempty"`
 	Activate    bool                                       `json:",omitempty"`
 	Abort       bool                                       `json:",omitempty"`
@@ -68,6 +72,12 @@ func (s *state) applyCommand(c *command) (*state, bool) {
 	}
 	next := *s
 	next.Coordinator = c.Coordinator
+	if c.Restore != nil {
+		next.applyRestoration(c.Restore)
+	}
+	if c.Rebuilt != nil {
+		next.Handoffs, next.AreHandoffsLost = c.Rebuilt.Handoffs, false
+	}
 	if c.Propose != nil {
 		next.Pending, next.LastEpoch = c.Propose, c.Propose.Map.Epoch
 		next.recordOperation(c.Propose.Operation)
@@ -97,7 +107,10 @@ func (s *state) applyCommand(c *command) (*state, bool) {
 		next.recordOperation(*c.Operation)
 	}
 	if c.Progress != nil {
-		next.updateLastRun(func(run *RunRecord) { run.mergeReports(c.Progress) })
+		next.updateLastRun(func(run *RunRecord) {
+			run.mergeReports(c.Progress)
+			run.advanceProgress(len(next.Map.ListLiveSets()))
+		})
 	}
 	if c.Commits != nil {
 		next.WitnessedCommits = maps.Clone(c.Commits)

@@ -287,7 +287,7 @@ func (s *ClusterStatus) summarizeHealth() {
 			s.Health, s.Problems = Degraded, append(s.Problems, fmt.Sprintf(format, formatList(items)))
 		}
 	}
-	addProblem("unavailable sets: %s; requests for their keys fail until enough of their nodes run", unavailableSets)
+	addProblem("unavailable sets: %s; requests for their keys fail until their nodes run again", unavailableSets)
 	addProblem("nodes down: %s; runs cannot start or stop until they are back or evicted", downNodes)
 	addProblem("failed drives: %s; see `poolstore drive replace --help`", failedDrives)
 	addProblem("drives catching up after a restart or replacement: %s; wait before restarting other nodes of their sets", recoveringDrives)

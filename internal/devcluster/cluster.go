@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -56,7 +57,8 @@ type Cluster struct {
 	// PendingPool is set while the last pool's nodes exist but may not have joined.
 	PendingPool *PoolShape `json:"pending_pool,omitempty"`
 
-	config Config
+	config           Config
+	portReservations []net.PacketConn
 }
 
 // Load reads the cluster in config.Directory. If there is none, the error matches fs.ErrNotExist.

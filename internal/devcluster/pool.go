@@ -105,11 +105,27 @@ func (c *Cluster) findPorts(count int) (first int, err error) {
 	}
 	for range attemptCount {
 		first = randomPortStart + rand.IntN(randomPortCount)
+		if err = c.reservePorts(first, count); err != nil {
+			continue
+		}
 		if err = c.checkPorts(first, count); err == nil {
 			break
 		}
 	}
 	return first, err
+}
+
+// reservePorts binds the UDP ports of the same numbers for the lifetime of c. That keeps
+// other clusters from choosing a TCP port whose node has not started yet or is stopped.
+func (c *Cluster) reservePorts(first, count int) error {
+	for port := first; port < first+count; port++ {
+		reservation, err := net.ListenPacket("udp", formatAddress(port))
+		if err != nil {
+			return err
+		}
+		c.portReservations = append(c.portReservations, reservation)
+	}
+	return nil
 }
 
 func (c *Cluster) checkPorts(first, count int) error {

@@ -20,7 +20,7 @@ import (
 
 const (
 	livenessPath        = node.LivenessPath
-	readinessPath       = node.ReadinessPath
+	readinessPath       = node.ServingPath // a full cluster must restart too
 	startTimeout        = 2 * time.Minute
 	partialStartTimeout = 5 * time.Second
 	stopTimeout         = 10 * time.Second

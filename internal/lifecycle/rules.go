@@ -52,7 +52,7 @@ type policy struct {
 func (p *policy) selectAction(version *versionState, versioning clustermap.Versioning) action {
 	expiration := actionNone
 	var tier string
-	var tierDueTime time.Time
+	var tierDueTime, presentTierDueTime time.Time
 	for index := range p.rules {
 		rule := &p.rules[index]
 		if !matchesVersion(rule, version) {
@@ -64,14 +64,18 @@ func (p *policy) selectAction(version *versionState, versioning clustermap.Versi
 			transitions = rule.NoncurrentTransitions
 		}
 		for _, transition := range transitions {
-			// A version transitions once, so it goes to the last tier that is due.
-			if dueTime, isDue := p.checkDue(&transition, version); isDue && dueTime.After(tierDueTime) {
+			dueTime, isDue := p.checkDue(&transition, version)
+			if isDue && dueTime.After(tierDueTime) {
 				tier, tierDueTime = transition.Tier, dueTime
+			}
+			if transition.Tier == version.Remote.Tier && dueTime.After(presentTierDueTime) {
+				presentTierDueTime = dueTime
 			}
 		}
 	}
 	addsMarker := expiration == actionExpireCurrent && versioning != clustermap.VersioningOff
-	if tier != "" && !version.isMarker && !version.IsTiered() && (expiration == actionNone || addsMarker) {
+	// A version goes to the last tier that is due, unless the rules schedule its present tier no earlier.
+	if tierDueTime.After(presentTierDueTime) && !version.isMarker && (expiration == actionNone || addsMarker) {
 		return action{actionTransition, tier}
 	}
 	return action{kind: expiration}

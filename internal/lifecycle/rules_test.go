@@ -39,6 +39,8 @@ func TestSelectAction(t *testing.T) {
 		"already tiered":               {rule{Transitions: toCold}, versionState{Mutable: record.Mutable{Remote: record.Remote{Tier: "COLD"}}}, none},
 		"marker does not transition":   {rule{Transitions: toCold}, versionState{isMarker: true}, none},
 		"last due tier":                {rule{Transitions: []schedule{{Days: 9, Tier: "COLD"}, {Days: 1, Tier: "WARM"}}}, versionState{}, transitioned},
+		"second tier":                  {rule{Transitions: []schedule{{Days: 1, Tier: "WARM"}, {Days: 9, Tier: "COLD"}}}, versionState{Mutable: record.Mutable{Remote: record.Remote{Tier: "WARM"}}}, transitioned},
+		"no return to an earlier tier": {rule{Transitions: []schedule{{Tier: "WARM"}, {Days: 9, Tier: "COLD"}}}, versionState{modTime: now.UnixNano(), Mutable: record.Mutable{Remote: record.Remote{Tier: "COLD"}}}, none},
 		"transition precedes marker":   {rule{Transitions: toCold, Expiration: oneDay}, versionState{}, transitioned},
 		"delete precedes transition":   {rule{NoncurrentTransitions: toCold, NoncurrentExpiration: oneDay}, versionState{newerCount: 1}, deleted},
 		"current rule, old version":    {rule{Transitions: toCold, Expiration: oneDay}, versionState{newerCount: 1}, none},

@@ -30,13 +30,14 @@ const (
 
 // Config configures a Service.
 type Config struct {
-	View       clustermap.View
-	Objects    *objects.Service
-	Tiers      *tier.Registry
-	DayLength  time.Duration         // as in objects.Config
-	Now        func() time.Time      // may be nil
-	Logger     *slog.Logger          // may be nil
-	Registerer prometheus.Registerer // may be nil
+	View             clustermap.View
+	Objects          *objects.Service
+	Tiers            *tier.Registry
+	DayLength        time.Duration         // as in objects.Config
+	LateUploadWindow time.Duration         // zero selects defaultLateUploadWindow
+	Now              func() time.Time      // may be nil
+	Logger           *slog.Logger          // may be nil
+	Registerer       prometheus.Registerer // may be nil
 }
 
 // Service performs the lifecycle work of the sets that a node leads.

@@ -64,7 +64,7 @@ func (s *Service) newTaskJob(task *catalog.Task) job {
 	j, perform := job{name: "expire_restored_copy", key: task.Key}, s.config.Objects.FinishTask
 	switch {
 	case task.Kind == record.KindIntent:
-		j.name, perform = "abandon_transition", s.config.Objects.AbandonTransition
+		j.name, perform = "abandon_transition", s.abandonUpload
 	case task.Kind == record.KindPendingDelete:
 		j.name, j.tier, perform = "delete_remote", task.Remote.Tier, s.deleteRemoteObject
 	case task.DueTime == 0:

@@ -1,6 +1,7 @@
 package lifecycle
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -17,6 +18,20 @@ const (
 	minUploadBytesPerSecond = 64 << 10
 	intentGracePeriod       = 10 * time.Second
 )
+
+// defaultLateUploadWindow is how long an upload without a reply may still create its object,
+// however long its node is paused: a tier refuses a signature that is 15 minutes old, and
+// closes a connection that stalls. The rest allows for clock skew.
+const defaultLateUploadWindow = time.Hour
+
+// abandonUpload abandons an intent whose upload has an unknown outcome.
+func (s *Service) abandonUpload(ctx context.Context, intent *catalog.Task) error {
+	var repeatTime int64
+	if !intent.Version.IsZero() {
+		repeatTime = s.config.Now().Add(cmp.Or(s.config.LateUploadWindow, defaultLateUploadWindow)).UnixNano()
+	}
+	return s.config.Objects.AbandonTransition(ctx, intent, repeatTime)
+}
 
 // transitionVersion logs an intent, uploads and verifies the body, and commits the remote pointer.
 func (s *Service) transitionVersion(ctx context.Context, transition *catalog.Transition) error {
@@ -43,12 +58,12 @@ func (s *Service) transitionVersion(ctx context.Context, transition *catalog.Tra
 			return service.OpenBody(uploadCtx, version, offset, length)
 		},
 	})
-	if err == nil {
-		err = service.CommitTransition(ctx, transition)
+	if err != nil {
+		return errors.Join(err, s.abandonUpload(ctx, intent))
 	}
-	if err == nil {
+	if err = service.CommitTransition(ctx, transition); err == nil {
 		return nil
 	}
 	// This is safe after a commit with an unknown outcome: the two exclude each other at apply.
-	return errors.Join(err, service.AbandonTransition(ctx, intent))
+	return errors.Join(err, service.AbandonTransition(ctx, intent, 0))
 }

@@ -83,7 +83,7 @@ func (p *pass) watchState(run clustermap.RunID, assignments []clustermap.Assignm
 	defer p.set.SetWalkStallReason("")
 	for p.ctx.Err() == nil {
 		stateChanged, viewChanged := p.set.StateChanged(), p.config.View.Changed()
-		if p.set.GetRun() != run {
+		if p.set.GetRun() != run || p.config.IsRunEnding(run) {
 			p.cancel(errRunEnded)
 		} else if !slices.Equal(p.config.View.GetMap().Assignments, assignments) {
 			p.cancel(errOwnershipChanged)

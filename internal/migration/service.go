@@ -67,13 +67,15 @@ const (
 
 // Config configures a Service.
 type Config struct {
-	Transport  *rpc.Transport
-	View       clustermap.View
-	Catalog    *catalog.Client
-	Extents    *extent.Client
-	Throttle   *throttle.Service
-	Logger     *slog.Logger          // may be nil
-	Registerer prometheus.Registerer // may be nil
+	Transport *rpc.Transport
+	View      clustermap.View
+	Catalog   *catalog.Client
+	Extents   *extent.Client
+	Throttle  *throttle.Service
+	// IsRunEnding reports whether this node has acknowledged the stop of a run. It may be nil.
+	IsRunEnding func(clustermap.RunID) bool
+	Logger      *slog.Logger          // may be nil
+	Registerer  prometheus.Registerer // may be nil
 }
 
 // Service is one node's part of every walk: it leads those of the sets that the node
@@ -89,6 +91,9 @@ type Service struct {
 func New(config Config) *Service {
 	if config.Logger == nil {
 		config.Logger = slog.New(slog.DiscardHandler)
+	}
+	if config.IsRunEnding == nil {
+		config.IsRunEnding = func(clustermap.RunID) bool { return false }
 	}
 	s := &Service{config: config, metrics: newMetrics(config.Registerer), batchSlots: make(chan struct{}, maxBatchesPerNode)}
 	config.Transport.Handle(methodMoveBatch, s.handleMoveBatch)
@@ -106,6 +111,8 @@ func (s *Service) RunSet(ctx context.Context, set *catalog.Set) {
 			if err := reclaimer.reclaimDeleted(ctx); err != nil {
 				s.config.Logger.Debug("reclaiming deleted versions failed", "set", set.ID(), "error", err)
 			}
+		} else if s.config.IsRunEnding(run) {
+			delay = passRetryDelay // the stop may yet be refused
 		} else if !set.GetWalkReport().Finished {
 			if err := s.runPass(ctx, set, run); err != nil {
 				s.config.Logger.Info("walk was interrupted", "set", set.ID(), "run", run, "cause", err)

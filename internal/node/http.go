@@ -25,6 +25,7 @@ const (
 	managementPrefix = "/_poolstore"
 	LivenessPath     = managementPrefix + "/health/live"
 	ReadinessPath    = managementPrefix + "/health/ready"
+	ServingPath      = managementPrefix + "/health/serving"
 	MetricsPath      = managementPrefix + "/metrics"
 	ProfilePath      = managementPrefix + "/debug/pprof/"
 )
@@ -81,6 +82,7 @@ func (n *Node) newManagementHandler() http.Handler {
 	}))
 	mux.HandleFunc("GET "+LivenessPath, func(writer http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(writer, "live\n") })
 	mux.HandleFunc("GET "+ReadinessPath, n.serveReadiness)
+	mux.HandleFunc("GET "+ServingPath, n.serveReadiness)
 	mux.Handle("GET "+MetricsPath, n.requirePermission(clustermap.PermissionRead, promhttp.HandlerFor(n.config.Registry, promhttp.HandlerOpts{})))
 	mux.Handle("GET "+ProfilePath, n.requirePermission(clustermap.PermissionAdmin, http.StripPrefix(managementPrefix, profiles)))
 	return mux
@@ -107,12 +109,15 @@ func (n *Node) requirePermission(permission clustermap.Permission, handler http.
 	})
 }
 
+// serveReadiness ignores free space at ServingPath, because a full cluster still reads and deletes.
 func (n *Node) serveReadiness(writer http.ResponseWriter, request *http.Request) {
 	switch err := n.CheckReadiness(request.Context()); {
 	case errors.Is(err, errNotMember):
 		http.Error(writer, err.Error(), http.StatusGone)
 	case err != nil:
 		http.Error(writer, err.Error(), http.StatusServiceUnavailable)
+	case request.URL.Path == ReadinessPath && n.agent.IsClusterFull():
+		http.Error(writer, "the cluster is full and refuses new bodies; delete versions or add a pool", http.StatusServiceUnavailable)
 	default:
 		_, _ = io.WriteString(writer, "ready\n")
 	}

@@ -22,24 +22,25 @@ import (
 
 // Config configures a Node.
 type Config struct {
-	Name          string
-	Network       rpc.Network
-	ListenAddress string   // for node-to-node traffic
-	Address       string   // at which other nodes reach ListenAddress; defaults to the listener's
-	Endpoint      string   // the host:port on which the caller serves the node's HTTP handler
-	Join          []string // node-to-node addresses of other servers
-	Secret        string   // authorizes `cluster init`
-	Drives        []DriveConfig
-	CatalogFS     drive.FS // if not nil, holds the catalogs instead of the drives
-	CacheBytes    int64    // zero selects the default
-	LogBytes      int64    // of each catalog's Raft log; zero selects the default
-	Region        string
-	Domains       []string
-	DayLength     time.Duration        // if not zero, replaces the day of lifecycle rules and restores, for tests
-	TierTransport http.RoundTripper    // may be nil
-	Now           func() time.Time     // may be nil
-	Logger        *slog.Logger         // may be nil
-	Registry      *prometheus.Registry // may be nil
+	Name             string
+	Network          rpc.Network
+	ListenAddress    string   // for node-to-node traffic
+	Address          string   // at which other nodes reach ListenAddress; defaults to the listener's
+	Endpoint         string   // the host:port on which the caller serves the node's HTTP handler
+	Join             []string // node-to-node addresses of other servers
+	Secret           string   // authorizes `cluster init`
+	Drives           []DriveConfig
+	CatalogFS        drive.FS // if not nil, holds the catalogs instead of the drives
+	CacheBytes       int64    // zero selects the default
+	LogBytes         int64    // of each catalog's Raft log; zero selects the default
+	Region           string
+	Domains          []string
+	DayLength        time.Duration        // if not zero, replaces the day of lifecycle rules and restores, for tests
+	LateUploadWindow time.Duration        // as in lifecycle.Config
+	TierTransport    http.RoundTripper    // may be nil
+	Now              func() time.Time     // may be nil
+	Logger           *slog.Logger         // may be nil
+	Registry         *prometheus.Registry // may be nil
 }
 
 // DriveConfig is one drive. Path identifies it to the operator.

@@ -64,13 +64,15 @@ func (n *Node) startServices(id clustermap.NodeID) (control.Services, error) {
 		ObserveLatency: s.Throttle.ObserveLatency, Now: config.Now, Logger: logger, Registerer: registry,
 	})
 	scanner := lifecycle.New(lifecycle.Config{
-		View: view, Objects: s.Objects, Tiers: s.Tiers, DayLength: config.DayLength, Now: config.Now, Logger: logger, Registerer: registry,
+		View: view, Objects: s.Objects, Tiers: s.Tiers, DayLength: config.DayLength, LateUploadWindow: config.LateUploadWindow,
+		Now: config.Now, Logger: logger, Registerer: registry,
 	})
 	s.Repair = repair.NewService(repair.Config{
 		Transport: transport, View: view, Catalog: s.Catalog, Extents: s.Extents, Now: config.Now, Logger: logger, Registerer: registry,
 	})
 	walker := migration.New(migration.Config{
-		Transport: transport, View: view, Catalog: s.Catalog, Extents: s.Extents, Throttle: s.Throttle, Logger: logger, Registerer: registry,
+		Transport: transport, View: view, Catalog: s.Catalog, Extents: s.Extents, Throttle: s.Throttle, IsRunEnding: view.IsRunEnding,
+		Logger: logger, Registerer: registry,
 	})
 	s.leaderTasks = append(s.leaderTasks, walker.RunSet, s.Repair.RunSet, scanner.RunSet)
 	n.services.Store(s)

@@ -109,7 +109,7 @@ func (c *cluster) start(servers ...*server) {
 			Name: s.name, Network: c.network.NewHost(s.getAddress()), ListenAddress: s.getAddress(), Endpoint: s.getEndpoint(),
 			Join:   []string{c.servers[0].getAddress(), c.servers[len(c.servers)-1].getAddress()},
 			Drives: []node.DriveConfig{{Path: "/drive", FS: serverFS{s.disk, s}}},
-			Secret: "simulation", CacheBytes: 1 << 20, LogBytes: c.logBytes, TierTransport: p, Now: s.readClock, Logger: logger,
+			Secret: "simulation", CacheBytes: 1 << 20, LogBytes: c.logBytes, TierTransport: p, LateUploadWindow: 10 * time.Second, Now: s.readClock, Logger: logger,
 		})
 		require.NoError(c.test, err, "start %s", s.name)
 		p.httpServer.Handler = http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {

@@ -1,6 +1,8 @@
 package e2e_test
 
 import (
+	"crypto/ed25519"
+	"crypto/rand"
 	"crypto/x509"
 	"encoding/pem"
 	"fmt"
@@ -104,13 +106,8 @@ func TestServerWithAnotherSecretOrClusterCannotJoin(t *testing.T) {
 }
 
 func TestClusterIsCreatedOverTLS(t *testing.T) {
-	issuer := httptest.NewTLSServer(nil) // only for its certificate, which is valid for 127.0.0.1
-	issuer.Close()
-	privateKey, err := x509.MarshalPKCS8PrivateKey(issuer.TLS.Certificates[0].PrivateKey)
-	require.NoError(t, err)
 	pemPath := filepath.Join(t.TempDir(), "tls.pem")
-	content := append(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: issuer.Certificate().Raw}), pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: privateKey})...)
-	require.NoError(t, os.WriteFile(pemPath, content, 0o600))
+	writeCertificate(t, pemPath)
 	t.Setenv("POOLSTORE_TLS_CERT", pemPath)
 	t.Setenv("POOLSTORE_TLS_KEY", pemPath)
 	t.Setenv("POOLSTORE_CLUSTER_SECRET", "the secret of this cluster")
@@ -130,6 +127,27 @@ func TestClusterIsCreatedOverTLS(t *testing.T) {
 	require.NoError(t, syscall.Kill(first.PID, syscall.SIGHUP))
 	waitForLogText(t, first, "keeping the previous TLS certificate")
 	require.Zero(t, harness.RunCLI(t, environment, "pool", "list", "--ca-file", pemPath+".moved").ExitCode)
+
+	writeCertificate(t, pemPath)
+	require.Contains(t, harness.RunCLI(t, environment, "pool", "list", "--ca-file", pemPath).Stderr, "certificate")
+	require.NoError(t, syscall.Kill(first.PID, syscall.SIGHUP))
+	require.Eventually(t, func() bool {
+		return harness.RunCLI(t, environment, "pool", "list", "--ca-file", pemPath).ExitCode == 0
+	}, serverWaitTimeout, serverPollInterval)
+	require.Contains(t, harness.RunCLI(t, environment, "pool", "list", "--ca-file", pemPath+".moved").Stderr, "certificate")
+}
+
+// writeCertificate writes a new self-signed certificate for 127.0.0.1 and its private key.
+func writeCertificate(t *testing.T, path string) {
+	publicKey, privateKey, err := ed25519.GenerateKey(nil)
+	require.NoError(t, err)
+	template := &x509.Certificate{NotAfter: time.Now().Add(time.Hour), IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1)}}
+	certificate, err := x509.CreateCertificate(rand.Reader, template, template, publicKey, privateKey)
+	require.NoError(t, err)
+	encodedKey, err := x509.MarshalPKCS8PrivateKey(privateKey)
+	require.NoError(t, err)
+	content := append(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate}), pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: encodedKey})...)
+	require.NoError(t, os.WriteFile(path, content, 0o600))
 }
 
 func TestSecondServerCannotOpenADriveInUse(t *testing.T) {

@@ -31,7 +31,9 @@ type remoteTier struct {
 	isDown       atomic.Bool
 }
 
-func (a *archive) addTier() *remoteTier {
+func (a *archive) addTier() *remoteTier { return a.addNamedTier(tierName) }
+
+func (a *archive) addNamedTier(name string) *remoteTier {
 	remote := &remoteTier{archive: startArchive(a.t)}
 	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: remote.Nodes[0].Endpoint})
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
@@ -42,7 +44,7 @@ func (a *archive) addTier() *remoteTier {
 	}))
 	a.t.Cleanup(server.Close)
 	result := harness.RunCLI(a.t, append(a.GetCLIEnvironment(), "POOLSTORE_TIER_SECRET_KEY="+remote.SecretKey),
-		"tier", "add", tierName, "--url", server.URL, "--bucket", bucketName, "--access-key", remote.AccessKey)
+		"tier", "add", name, "--url", server.URL, "--bucket", bucketName, "--access-key", remote.AccessKey)
 	require.Zero(a.t, result.ExitCode, result.Stderr)
 	return remote
 }
@@ -186,4 +188,30 @@ func TestFailedTransitionKeepsBodyAndIsRetried(t *testing.T) {
 	a.waitForTransitions("cold/")
 	remote.waitForObjectCount(2)
 	a.requireBody(target, "body")
+}
+
+func TestVersionsTransitionToASecondTierDuringDrain(t *testing.T) {
+	t.Parallel()
+	a := startVersionedArchive(t, shortDays)
+	warm, cold := a.addNamedTier("WARM"), a.addTier()
+	var targets []string
+	for index := range 10 {
+		targets = append(targets, a.putVersion(fmt.Sprint("clip", index), generateBody(index, index*50000)))
+	}
+	const toWarm = "<Transition><Days>0</Days><StorageClass>WARM</StorageClass></Transition>"
+	a.setLifecycleRule("clip", toWarm)
+	a.waitForTransitions("clip")
+	a.restoreVersion(targets[1], 1000)
+
+	a.beginDrain(stalledRate)
+	a.setLifecycleRule("clip", toWarm+"<Transition><Days>1</Days><StorageClass>COLD</StorageClass></Transition>")
+	warm.waitForObjectCount(0)
+	a.finishDrain()
+	cold.waitForObjectCount(len(targets))
+	for index, target := range targets {
+		a.requireBody(target, generateBody(index, index*50000))
+		require.Equal(t, tierName, a.requireSuccess("HEAD", target, "").header.Get("X-Amz-Storage-Class"))
+	}
+	cold.isDown.Store(true)
+	a.requireBody(targets[1], generateBody(1, 50000))
 }

@@ -10,7 +10,7 @@ const isActive = (run) => run.state === "running" || run.state === "stalled";
 export function renderRun({ run, throttle }) {
   if (!run) return [createHeading("No move has run", createNote("Start one with poolstore rebalance start or poolstore decommission start POOL."))];
   const doneCount = run.moved_versions + run.deleted_versions;
-  const fraction = run.state === "completed" ? 1 : doneCount / Math.max(run.total_versions, 1);
+  const fraction = run.progress;
   const remaining = run.eta_seconds === null ? "unknown" : formatDuration(run.eta_seconds);
   return [
     createHeading(formatTitle(run), createBadge(run.state),

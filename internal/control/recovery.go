@@ -1,0 +1,191 @@
+package control
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/clustermap"
+)
+
+// After a forced recovery, the control group's log may lack changes that nodes and sets
+// have applied. The coordinator then takes the map and the settings from the newest view
+// of any node, and derives the unfinished handoffs from the sets' own slot tables.
+
+// maxUnseenChanges is how far a restoration advances every counter, so that none of its
+// values is reused that only an unreachable node or a set has seen.
+const maxUnseenChanges = 10000
+
+// restoration replaces the map and the settings of a state that has lost changes.
+type restoration struct {
+	Stamp    stamp
+	Map      *clustermap.Map
+	Settings *clustermap.Settings
+	Time     time.Time
+}
+
+type rebuiltHandoffs struct{ Handoffs []handoff }
+
+// prepareControlRecovery gives the control voters the newest view of any reachable node.
+func (a *Agent) prepareControlRecovery(ctx context.Context) {
+	mapConcurrently(a.GetMap().ListMemberNodes(), func(node clustermap.Node) (struct{}, error) {
+		a.fetchViewFromNode(ctx, node)
+		return struct{}{}, nil
+	})
+	ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
+	defer cancel()
+	view := a.view.Load()
+	mapConcurrently(listVoterNodes(view.active.value), func(id clustermap.NodeID) (struct{}, error) {
+		return callNode[struct{}](ctx, a.config.Transport, view.active.value.GetNode(id).Address, methodPrepareRecovery, view.buildPublication(id, stamp{}))
+	})
+}
+
+// fetchViewFromNode adopts the view of node, if it answers and its view is newer.
+func (a *Agent) fetchViewFromNode(ctx context.Context, node clustermap.Node) {
+	ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
+	defer cancel()
+	p, err := callNode[*publication](ctx, a.config.Transport, node.Address, methodGetView, syncRequest{Node: a.GetNodeID(), Held: a.view.Load().stamp})
+	if err == nil && p != nil {
+		err = a.adoptPublication(p)
+	}
+	if err != nil {
+		a.config.Logger.Warn("cannot fetch a node's cluster map", "peer", node.Name, "error", err)
+	}
+}
+
+// handleGetView returns nil unless this node's view is newer than the caller's.
+func (a *Agent) handleGetView(_ context.Context, request syncRequest) (*publication, error) {
+	if view := a.view.Load(); view.stamp.Version > request.Held.Version {
+		return view.buildPublication(request.Node, stamp{}), nil
+	}
+	return nil, nil
+}
+
+func (a *Agent) handlePrepareRecovery(_ context.Context, p *publication) (struct{}, error) {
+	err := a.adoptPublication(p)
+	if err == nil {
+		a.minTrustedVersion.Store(p.Stamp.Version + 1)
+	}
+	return struct{}{}, err
+}
+
+// restoreLostState runs before the coordinator publishes or changes anything.
+func (c *coordinator) restoreLostState() error {
+	view := c.agent.view.Load()
+	if c.getState().Version >= max(view.stamp.Version, c.agent.minTrustedVersion.Load()) {
+		return nil
+	}
+	c.logger.Warn("restoring the control state from the nodes' map", "logged_version", c.getState().Version, "node_version", view.stamp.Version)
+	return c.commitCommand(command{Restore: &restoration{view.stamp, view.active.value, view.settings.value, c.getTime()}})
+}
+
+func (s *state) applyRestoration(r *restoration) {
+	const lostMessage = "its outcome was lost with the control group's log; `poolstore status` shows the current state"
+	if s.Pending != nil {
+		operation := s.Pending.Operation
+		if operation.State = OperationApplied; s.Pending.Map.Epoch != r.Map.Epoch {
+			operation.State, operation.Message = OperationRefused, lostMessage
+		}
+		s.recordOperation(operation)
+	}
+	s.LastBucketID += clustermap.BucketID(r.Stamp.Version - s.Version + maxUnseenChanges) // a change creates at most one bucket
+	s.Version = r.Stamp.Version + maxUnseenChanges
+	s.LastEpoch = max(s.LastEpoch, r.Stamp.MapEpoch, r.Stamp.PendingEpoch) + maxUnseenChanges
+	s.Map, s.Settings = r.Map.Derive(s.LastEpoch), r.Settings.Derive()
+	s.Settings.Revision += maxUnseenChanges
+	s.Pending, s.Handoffs, s.AreHandoffsLost = nil, nil, true
+
+	active, last := s.Map.Run, s.getLastRun()
+	if active != nil && last != nil && last.ID == active.ID {
+		return
+	}
+	if last != nil && last.State.IsActive() {
+		s.updateLastRun(func(run *RunRecord) {
+			run.State, run.Message, run.EndTime, run.EndedBy = RunStopped, lostMessage, r.Time, ClusterActor
+		})
+	}
+	if active != nil {
+		run := RunRecord{Run: *active, State: RunRunning, StartedBy: ClusterActor}
+		if pool := s.Map.GetPool(active.Pool); pool != nil {
+			run.PoolName = pool.Name
+		}
+		s.Runs = appendBounded(s.Runs, run, maxRuns)
+	}
+}
+
+// slotHolder is the set that last owned a slot.
+type slotHolder struct {
+	set   clustermap.SetID
+	state *catalog.SlotState
+}
+
+// rebuildHandoffs logs a handoff for each slot that the map's owner does not own.
+func (c *coordinator) rebuildHandoffs() error {
+	s := c.getState()
+	sets := s.Map.ListLiveSets()
+	if !s.AreHandoffsLost || slices.ContainsFunc(sets, func(set clustermap.SetID) bool { return c.getSetObservation(set).err != nil }) {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(c.ctx, setCallTimeout)
+	defer cancel()
+	tables, errs := mapConcurrently(sets, func(set clustermap.SetID) ([]catalog.SlotState, error) { return c.sets.GetSlotStates(ctx, set) })
+	if err := cmp.Or(errs...); err != nil {
+		return err
+	}
+	c.mapLock.lock()
+	defer c.mapLock.unlock()
+	change := c.newMapChange(Operation{ID: NewOperationID(), Kind: kindForcedRecovery, Actor: ClusterActor, Subject: "slot ownership"})
+	handoffs := reassignSlots(change.Map, findSlotHolders(sets, tables))
+	return c.commitCommand(command{Rebuilt: &rebuiltHandoffs{handoffs}, Propose: change, Activate: true})
+}
+
+// findSlotHolders returns the holder of each slot, given the slot table of each of sets.
+func findSlotHolders(sets []clustermap.SetID, tables [][]catalog.SlotState) []slotHolder {
+	holders := make([]slotHolder, clustermap.SlotCount)
+	for index, table := range tables {
+		for _, state := range table {
+			for slot := int(state.Slots.First); slot <= int(state.Slots.Last) && state.Status != catalog.SlotAbsent; slot++ {
+				if held := holders[slot].state; held == nil || state.Epoch > held.Epoch || state.Epoch == held.Epoch && state.Status == catalog.SlotOwned {
+					holders[slot] = slotHolder{sets[index], &state}
+				}
+			}
+		}
+	}
+	return holders
+}
+
+// reassignSlots returns the handoffs that lead from holders to m, and gives m's assignments the
+// resulting ownership epochs. Slots that no set owns need no seal, so their handoff has
+// no Source and already has its Output.
+func reassignSlots(m *clustermap.Map, holders []slotHolder) []handoff {
+	var builder handoffBuilder
+	var assignments []clustermap.Assignment
+	for _, assignment := range m.Assignments {
+		for first, end := int(assignment.Slots.First), 0; first <= int(assignment.Slots.Last); first = end {
+			holder := holders[first]
+			for end = first; end <= int(assignment.Slots.Last) && holders[end] == holder; {
+				end++
+			}
+			id := handoffID{Epoch: m.Epoch, Target: assignment.Owner}
+			slots := clustermap.SlotRange{First: clustermap.Slot(first), Last: clustermap.Slot(end - 1)}
+			part := assignment
+			part.Slots, part.Epoch = slots, m.Epoch
+			switch {
+			case holder.state == nil:
+				builder.addSlots(id, slots, nil)
+			case holder.state.Status == catalog.SlotSealed:
+				builder.addSlots(id, slots, append([]clustermap.Source{{Set: holder.set, SealEpoch: holder.state.Epoch}}, holder.state.Sources...))
+			case holder.set != assignment.Owner:
+				id.Source = holder.set
+				builder.addSlots(id, slots, nil)
+			default:
+				part.Epoch = holder.state.Epoch
+			}
+			assignments = append(assignments, part)
+		}
+	}
+	m.Assignments = assignments
+	return builder.handoffs
+}

@@ -1,0 +1,80 @@
+package control_test
+
+import (
+	"errors"
+	"io"
+	"net/http"
+	"path"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/drive"
+	"github.com/poolstore/poolstore/internal/drive/drivetest"
+)
+
+// rollBackControlFiles replaces the control state on a stopped server's drive with that of backup.
+func rollBackControlFiles(t *testing.T, s *server, backup *drivetest.FS) {
+	require.NoError(t, s.drives[0].RemoveAll("control"))
+	for _, name := range backup.ListFiles("control") {
+		source, err := backup.Open(name, 0)
+		require.NoError(t, err)
+		size, err := source.Size()
+		require.NoError(t, errors.Join(err, s.drives[0].MkdirAll(path.Dir(name))))
+		target, err := s.drives[0].Open(name, drive.Create)
+		require.NoError(t, err)
+		_, err = io.Copy(io.NewOffsetWriter(target, 0), io.NewSectionReader(source, 0, size))
+		require.NoError(t, errors.Join(err, target.Sync(), target.Close(), source.Close()))
+	}
+}
+
+func TestForcedRecoveryFromAnOldLogKeepsTheNewerMapAndSettings(t *testing.T) {
+	runWithCluster(t, []int{5, 5}, func(t *testing.T, c *testCluster) {
+		time.Sleep(5 * time.Second)
+		names := c.listVoterNames()
+		voters := slices.DeleteFunc(slices.Clone(c.servers), func(s *server) bool { return !slices.Contains(names, s.name) })
+		backups := []*drivetest.FS{voters[0].drives[0].CrashClone(nil), voters[1].drives[0].CrashClone(nil)}
+
+		c.setThrottle(1)
+		c.requireApplied(startRebalance)
+		require.NoError(t, c.getAgent().CreateBucket(t.Context(), clustermap.Bucket{Name: "newer"}))
+		c.objects["/newer/key"] = []byte("body")
+		require.Equal(t, http.StatusOK, c.getGateway().sendS3Request(http.MethodPut, "/newer/key", []byte("body")).Code)
+		c.putObjects(200, 100)
+
+		// The sets have also executed parts of a map that no node has seen.
+		sets, m := c.getGateway().GetServices().Catalog, c.getAgent().GetMap()
+		for _, assignment := range m.Assignments {
+			output, err := sets.Seal(t.Context(), assignment.Owner, m.Epoch+1, []clustermap.SlotRange{assignment.Slots})
+			require.NoError(t, err)
+			if assignment.Owner == 1 {
+				require.NoError(t, sets.Acquire(t.Context(), 2, m.Epoch+1, output))
+			}
+		}
+
+		c.crashServers(voters...)
+		for index, backup := range backups {
+			rollBackControlFiles(t, voters[index], backup)
+		}
+		c.startServers(voters[:2]...)
+		time.Sleep(5 * time.Second)
+		require.NoError(t, voters[0].GetAgent().ForceRecovery(t.Context(), 0, "operator"))
+		for _, s := range voters[2:] {
+			require.NoError(t, s.drives[0].RemoveAll("control/voter"))
+		}
+		c.startServers(voters[2:]...)
+		c.waitUntilHealthy()
+
+		require.Equal(t, m.Assignments, voters[0].GetAgent().GetMap().Assignments)
+		require.NoError(t, c.getAgent().CreateBucket(t.Context(), clustermap.Bucket{Name: "newest"}))
+		require.Equal(t, http.StatusNotFound, c.getGateway().sendS3Request(http.MethodGet, "/newest/key", nil).Code, "a bucket ID was reused")
+		c.setThrottle(0)
+		c.requireRunCompletes()
+		c.putObjects(20, 100)
+		c.requireApplied(startDecommission)
+		require.True(t, c.requireRunCompletes().SafeToPowerOff)
+	})
+}
