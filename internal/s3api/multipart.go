@@ -3,11 +3,13 @@ package s3api
 import (
 	"cmp"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/checksum"
+	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/objects"
 	"github.com/poolstore/poolstore/internal/record"
 )
@@ -220,7 +222,7 @@ func (h *Handler) completeMultipartUpload(r *request) error {
 	if err != nil {
 		return err
 	}
-	r.setNewVersionHeaders(&result, nil)
+	r.setNewVersionHeaders(&result, h.readTagsForExpiration(r, complete.Target, result.Sequence))
 	return r.writeXML("CompleteMultipartUploadResult", struct {
 		Location, Bucket, Key, ETag string
 		Checksum                    *elementXML
@@ -229,4 +231,17 @@ func (h *Handler) completeMultipartUpload(r *request) error {
 		r.formatObjectURL(), r.bucketName, r.key, quoteETag(result.ETag),
 		newChecksumElement(result.Checksum, len(complete.Parts)), formatChecksumType(result.Checksum),
 	})
+}
+
+// readTagsForExpiration returns a new version's tags if an expiration rule filters by tag.
+// A failed read only omits x-amz-expiration, because the version is already committed.
+func (h *Handler) readTagsForExpiration(r *request, target catalog.Target, sequence record.Sequence) []clustermap.Pair {
+	if !slices.ContainsFunc(r.bucket.Lifecycle, func(rule clustermap.LifecycleRule) bool { return rule.Expiration != nil && len(rule.Tags) > 0 }) {
+		return nil
+	}
+	version, err := h.objects.GetVersion(r.Context(), &catalog.GetRequest{Target: target, Version: catalog.Selector{Sequence: sequence}})
+	if err != nil {
+		return nil
+	}
+	return version.Tags
 }

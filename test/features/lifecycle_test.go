@@ -61,3 +61,12 @@ func TestUploadsOfDeletedBucketAreFreed(t *testing.T) {
 	a.requireSuccess("DELETE", "", "")
 	waitUntil(t, "the part is freed", func() bool { return getUsedBytes() < 1<<20 })
 }
+
+func TestCompletedUploadReportsTheExpirationOfATagRule(t *testing.T) {
+	t.Parallel()
+	a := startArchive(t)
+	a.requireSuccess("PUT", "?lifecycle", "<LifecycleConfiguration><Rule><ID>proxies</ID><Status>Enabled</Status>"+
+		"<Filter><Tag><Key>class</Key><Value>proxy</Value></Tag></Filter><Expiration><Days>9</Days></Expiration></Rule></LifecycleConfiguration>")
+	open := a.appendParts(a.createUpload("clip", "X-Amz-Tagging: class=proxy"), "body")
+	require.Contains(t, a.requireSuccess("POST", open.target, open.formatCompletion()).header.Get("X-Amz-Expiration"), "proxies")
+}
