@@ -137,7 +137,7 @@ func (p *pass) callWorker(b *batch) (failures []catalog.FailedSpan, err error) {
 	reply, err := p.config.Transport.Call(p.ctx, node, rpc.ClassBulk, methodMoveBatch, header, b.encoded)
 	p.workers.releaseWorker(node, err)
 	if err != nil {
-		return nil, fmt.Errorf("worker on node %d: %w", node, err)
+		return nil, fmt.Errorf("worker on %s: %w", cmp.Or(p.config.View.GetMap().GetNode(node), &clustermap.Node{Name: "a removed node"}).Name, err)
 	}
 	err = json.Unmarshal(reply, &failures)
 	return failures, err

@@ -34,6 +34,7 @@ type retry struct {
 	target       clustermap.SetID
 	delay        time.Duration
 	firstFailure time.Time
+	lastFailure  time.Time
 	lastError    error
 }
 
@@ -51,13 +52,14 @@ func (p *progress) newRetry(target clustermap.SetID) *retry {
 }
 
 // describeStall returns the error of the step that has failed for the longest time,
-// if that is more than stallDelay.
+// if that is more than stallDelay. A step that failed only briefly does not count: its
+// next attempt, on another worker, may just be waiting for the throttle.
 func (p *progress) describeStall() (reason string) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	oldest := time.Now().Add(-stallDelay)
 	for r := range p.failing {
-		if r.firstFailure.Before(oldest) {
+		if r.firstFailure.Before(oldest) && r.lastFailure.Sub(r.firstFailure) >= maxRetryDelay {
 			oldest, reason = r.firstFailure, fmt.Sprintf("moving to set %d: %v", r.target, r.lastError)
 		}
 	}
@@ -84,6 +86,7 @@ func (r *retry) recordFailure(cause error) time.Duration {
 		r.firstFailure = time.Now()
 		r.progress.failing[r] = struct{}{}
 	}
+	r.lastFailure = time.Now()
 	r.lastError, r.delay = cause, min(max(2*r.delay, minRetryDelay), maxRetryDelay)
 	return r.delay
 }
