@@ -87,6 +87,10 @@ func openStore(set clustermap.SetID, fs vfs.FS, directory string, cache *pebble.
 	s.stateChanged.Store(new(make(chan struct{})))
 	s.scrubRequests = make(chan struct{}, 1)
 	s.options = newPebbleOptions(failStopFS{fs, s}, cache, pebbleLogger{logger, s.fail})
+	// Pebble's row writer keeps channels in a global pool, which synctest bubbles cannot share.
+	if _, isSimulated := fs.(interface{ MarkSimulated() }); isSimulated {
+		s.options.Experimental.EnableColumnarBlocks = func() bool { return true }
+	}
 	s.options.Experimental.CompactionScheduler = newFailStopScheduler(s)
 	if err := fs.RemoveAll(s.getRestoreDirectory()); err != nil {
 		return nil, fmt.Errorf("remove the partial snapshot of set %d: %w", set, err)

@@ -212,3 +212,6 @@ func (f *FS) GetUsage() (drive.Usage, error) {
 
 // GetPebbleFS implements drive.FS.
 func (f *FS) GetPebbleFS(directory string) (vfs.FS, string) { return pebbleFS{f}, directory }
+
+// MarkSimulated tells the catalog that it may be running under testing/synctest.
+func (pebbleFS) MarkSimulated() {}
