@@ -83,20 +83,24 @@ func (o *operation) isWriteDuring(other *operation) bool {
 func checkListing(o *operation, lifetimes []lifetime) (found violations) {
 	isListed := map[string]bool{}
 	newerDeadline := int64(math.MaxInt64) // the earliest deadline of the writes listed so far
+	hasNewerVersion := false              // a version listed so far certainly still existed at o.End
 	for index, listed := range o.Entries {
 		if isListed[listed.ID] {
 			found.addf("duplicate-version", o.Key, "the listing at %d repeats %s", o.Start, listed.ID)
 		}
 		isListed[listed.ID] = true
-		if index > 0 && listed.IsLatest {
+		// Each page is a request of its own: its first entry is latest if all above it were deleted meanwhile.
+		if index > 0 && listed.IsLatest && (hasNewerVersion || !o.Entries[index-1].EndsPage) {
 			found.addf("latest-flag", o.Key, "the listing at %d marks %s at index %d as latest", o.Start, listed.ID, index)
 		}
-		start, deadline := int64(math.MaxInt64), int64(0)
+		start, deadline, earliestRemoval := int64(math.MaxInt64), int64(0), int64(math.MaxInt64)
 		for _, l := range lifetimes {
 			if l.matchesListed(listed.version) && l.write.Start <= o.End && l.latestRemoval >= o.Start {
 				start, deadline = min(start, l.write.Start), max(deadline, l.write.getDeadline())
+				earliestRemoval = min(earliestRemoval, l.earliestRemoval)
 			}
 		}
+		hasNewerVersion = hasNewerVersion || earliestRemoval > o.End
 		if deadline == 0 {
 			found.addf("unexpected-version", o.Key, "the listing at %d has %+v, which was deleted or never written", o.Start, listed.version)
 			continue

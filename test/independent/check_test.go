@@ -215,3 +215,21 @@ func TestEachWrongCommandOutcomeIsFound(t *testing.T) {
 		require.Contains(t, f.listViolatedRules(), test.rule, "case %d", index)
 	}
 }
+
+func TestSecondLatestFlagNeedsADeleteBetweenPages(t *testing.T) {
+	for _, endsPage := range []bool{false, true} {
+		for _, isDeleteConcurrent := range []bool{false, true} {
+			f := &fixture{operation: map[string]*operation{}}
+			f.addOperation("", buildPut(first, versioningEnabled))
+			f.addOperation("", buildPut(deleted, versioningEnabled))
+			f.addOperation("listing", buildListing(deleted, first))
+			f.addOperation("", operation{Kind: kindDeleteVersion, VersionID: deleted.ID})
+			listing := f.operation["listing"]
+			listing.Entries[0].EndsPage, listing.Entries[1].IsLatest = endsPage, true
+			if isDeleteConcurrent {
+				listing.End = f.advanceTime()
+			}
+			require.Equal(t, endsPage && isDeleteConcurrent, len(checkOperations(f.operations)) == 0)
+		}
+	}
+}

@@ -34,7 +34,7 @@ independent record --output "$output_directory" --endpoints "$(list_endpoints {0
   --pool server-0,server-1,server-2 --pool server-3,server-4,server-5 --pool server-6,server-7,server-8 2>"$output_directory/record.log" &
 recorder_pid=$!
 until grep -qs 'preload finished' "$output_directory/record.log"; do kill -0 $recorder_pid; sleep 0.2; done
-control_node 3 sleep=2 pause snapshot sleep=10 start
+control_node 3 sleep=2 pause snapshot sleep=13 start
 control_node 6 sleep=5 kill empty-disk sleep=2 start
 control_node 3 sleep=12 kill old-disk sleep=2 start
 control_node 0 sleep=20 kill sleep=8 start

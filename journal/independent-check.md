@@ -1,0 +1,63 @@
+# The independent check
+
+`poolbench` and the simulation share one checker, which was written beside the server. `test/independent` is a second
+one. A model that wrote no product code, and did not read that checker, wrote it from the documentation and S3's semantics.
+
+## What is promised
+
+| Source | Promise | Rules of `independent check` |
+|---|---|---|
+| Promise 1 | Acknowledged writes and deletes survive and stay visible | `lost-version`, `unexpected-version`, `body`, `etag` |
+| Promise 2 | Same IDs, order, times, metadata and marker status; no duplicate | `version-id`, `version-order`, `key-order`, `modification-time`, `metadata`, `latest-flag`, `duplicate-version` |
+| Promise 3 | Removal only after verification | `unbalanced-account`, `audit-failed`, `unreadable-version` |
+| Promise 4 | Start and stop need every node; a refusal changes nothing | `missing-acknowledgement`, `refusal-had-effect` |
+| Promise 5 | Reads return the latest version | `not-linearizable` |
+| Architecture | One request creates at most one version; conditions and tags hold across pools | `not-linearizable` |
+| Failure handling | 503, never an older version or a false "not found" | `not-linearizable`, `unexpected-status` |
+| Failure handling | Old and empty drives are rebuilt; any m drives may be lost | the audit runs with m other nodes of each set off |
+| Runbook | After a start, no version lands on the draining pool | `write-to-draining-pool` |
+| Runbook | A run completes despite failed nodes | `run-failed`, `decommission-incomplete` |
+| CLI | Exit status 0 is applied once, 1 is not applied; progress never decreases | `command-outcome`, `run-regressed` |
+
+Not covered here: tiering, lifecycle, Object Lock, copies, batch deletes, clock skew, bit flips, leaked space, and the half
+of promise 3 in which a target differs. [docs/guarantees.md](../docs/guarantees.md) and
+[docs/failure-scenarios.md](../docs/failure-scenarios.md) name other tests.
+
+## Workload
+
+Four buckets (versioned, suspended, resumed and unversioned) get PUTs from 0 bytes to 20 MiB, multipart uploads, markers,
+version deletes, tag changes, conditional writes, whole and ranged reads, and paged listings. Bursts send one key through four
+random nodes at once. No write is retried. The operator stops and starts a run every 5 s, in three phases: a rebalance onto pool-3;
+a decommission of pool-2 that a rebalance reverses each time; a decommission of pool-1, which then completes.
+
+## The checker can fail
+
+Unit tests modify a correct history and expect the matching rule. Two broken builds of 48a9388 also ran under `run-local.sh`:
+
+| Build | Reported |
+|---|---|
+| The walk drops delete markers | 1,447 `lost-version`, 453 `not-linearizable` |
+| A start or stop tolerates one missing node | 1 `missing-acknowledgement` |
+
+## Mistakes in the checker
+
+| Symptom | Cause | Change |
+|---|---|---|
+| 48 `etag`, 1 `command-outcome` | It looked for a multipart ETag in a header, and for an operation ID in the output of `start --wait`. | It reads the XML, and starts without `--wait`. |
+| 6 `search-timeout` | The order of concurrent writes was known only at the last listing, so the search was exponential. | The final listing prunes the search, and tag replies must name the right version. The same history then passed in 2 s. |
+| 1 `latest-flag` | Page 1 ended at the latest version, a client deleted it, and page 2 correctly began with the new latest. | A second flag is accepted only at the start of a page, and only if a delete was sent for every version above it. |
+| Three servers stayed down | `node.sh` restarted them before the killed processes had released their ports. Later faults then exceeded the fault model, and the run was abandoned unchecked. | It waits for every thread. |
+
+## Runs
+
+| Commit | Cluster | Faults | Operations | Acknowledged writes | Unknown writes | Starts and stops (refused) | Violations |
+|---|---|---|---|---|---|---|---|
+| b99c68a | 9 local processes, 2+1 | 3 each of: a pool paused below quorum, old disks, an empty disk, all killed | 116,116 | 52,165 | 136 | 41 (1) | 0 |
+| 38e924c | 18 local processes, 4+2 | in each phase: kills, pauses of the control leader and of up to a whole pool, 2 old disks, 2 empty disks, all killed; then 2 nodes evicted | 332,628 | 151,129 | 195 | 129 (13) | 0 |
+
+## Findings
+
+| Commit | Finding |
+|---|---|
+| b99c68a | Without a control leader, `status` took 36 s to fail with 9 endpoints, and a stop exited with 3 after 28 s instead of 15. |
+| 38e924c | With one source node killed, a run that kept moving was shown as `stalled`. The message gave the worker's numeric ID (`node 1`) for the node named `node0`. |
