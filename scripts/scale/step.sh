@@ -88,7 +88,7 @@ run_server_step() {
 
 run_tier_step() {
   case $step in
-  start) POOLSTORE_CLUSTER_SECRET=tier-$POOLSTORE_CLUSTER_SECRET start_server "tier-$1" "$BASE_PORT" "${TIER_HOSTS[0]}:$((BASE_PORT + 1))" 1 ;;
+  start) POOLSTORE_CLUSTER_SECRET=tier-$POOLSTORE_CLUSTER_SECRET start_server "tier-$1" "$BASE_PORT" "${TIER_HOSTS[0]}:$((BASE_PORT + 1))" 3 ;; # One 2+1 set per host.
   stop) stop_process "tier-$1" KILL ;;
   esac
 }
@@ -103,9 +103,9 @@ create_pool() {
 
 create_tier() {
   local url=http://${TIER_HOSTS[0]}:$BASE_PORT
-  POOLSTORE_ENDPOINT=$url POOLSTORE_CLUSTER_SECRET=tier-$POOLSTORE_CLUSTER_SECRET poolstore cluster init --nodes ${#TIER_HOSTS[@]}
+  POOLSTORE_ENDPOINT=$url POOLSTORE_CLUSTER_SECRET=tier-$POOLSTORE_CLUSTER_SECRET poolstore cluster init --nodes ${#TIER_HOSTS[@]} --set-size 3
   poolbench load --endpoint "$url" --bucket cold --versions 0 --record "$DATA_DIRECTORY/tier-record" >/dev/null
-  POOLSTORE_TIER_ACCESS_KEY=$POOLSTORE_ACCESS_KEY POOLSTORE_TIER_SECRET_KEY=$POOLSTORE_SECRET_KEY poolstore tier add COLD --url "$url" --bucket cold
+  POOLSTORE_TIER_ACCESS_KEY=$POOLSTORE_ACCESS_KEY POOLSTORE_TIER_SECRET_KEY=$POOLSTORE_SECRET_KEY poolstore tier add COLD --url "${TIER_URL:-$url}" --bucket cold
 }
 
 run_operator_step() {
