@@ -1,0 +1,10 @@
+# Bugs in extents and repair
+
+| Found by | Symptom | Cause | Fix |
+|---|---|---|---|
+| `TestRandomFaultsLoseNoCommittedBody` | repair took 30 s per extent while one drive was cut off, and never caught up | only writers and readers probed a silent drive; repair waited for each request's timeout | every repair request is cancelled when its drive stops answering probes |
+| `TestWriterKeepsFullParityWhenADriveFails` | a writer needed a full second to leave a stalled disk | the stall limit and the probe interval added up | both are shorter |
+| reading the code | repair could release the only good copy of a stripe | it asked only a narrow extent's own drives where the tail starts, but released the tail on all drives of the set | all members are fenced and asked |
+| `TestRepairReportsALostStripeAndRebuildsTheOthers` | a rebuilt shard vanished in a power loss | an optimization skipped the directory sync | the last sync of a rebuild includes the file's name |
+| `TestEmptyAndRolledBackDrivesAreRebuiltWithoutAnOperator`, and the drive replacement tests | the status showed full redundancy while shards were missing, so stopping m more nodes made objects unreadable | extents that were open when the drive returned were skipped until the next periodic inventory | they are closed, repaired, and counted as pending until then |
+| `poolbench serve put-large` | 1.52 to 1.53 bytes on disk per byte in two of six runs without faults | probably narrow extents, after a drive of the saturated disk was taken for slow | background writers wait 5 s for a slow drive; uploads still leave it after 0.6 s, and their extents are widened later |
