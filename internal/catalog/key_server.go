@@ -39,6 +39,7 @@ type keyRequest struct {
 	admittedBytes int64
 	evidence      evidence
 	sourceRounds  int
+	hasPassedGap  bool // an evaluation stepped over many deleted versions
 }
 
 func (s *Server) handleKeyOperation(_ clustermap.NodeID, request []byte, respond func([]byte, error)) {
@@ -137,14 +138,15 @@ func (q *keyRequest) collectEvidence(missing *missingEvidence) {
 		}
 		// A search that takes several rounds is passing deleted versions. After a barrier,
 		// it may remember them as a gap, which keeps them out of the proposal too.
-		isCurrent := q.sourceRounds > 2 && q.set.group.ReadBarrier(q.set.ctx) == nil
+		hadPassedGap := q.hasPassedGap
+		isCurrent := (hadPassedGap || q.sourceRounds > 2) && q.set.group.ReadBarrier(q.set.ctx) == nil
 		_, _, err := q.evaluate(isCurrent)
 		if errors.Is(err, errNoReplica) { // what a failed store has prefetched must not reach the log
 			q.finish(nil, err)
 			return
 		}
 		var needsMore bool
-		if missing, needsMore = errors.AsType[*missingEvidence](err); !needsMore {
+		if missing, needsMore = errors.AsType[*missingEvidence](err); !needsMore && q.hasPassedGap == hadPassedGap {
 			q.decide()
 			return
 		}
@@ -188,6 +190,11 @@ func (q *keyRequest) evaluate(isCurrent bool) (reply []byte, attachedBody Body, 
 		}
 		return err
 	})
+	if slot := k.slotState; slot != nil && !q.evidence.isValidFor(slot) {
+		// Gaps reach Apply only as part of valid evidence, even if no source was read.
+		q.evidence = evidence{epoch: slot.Epoch, sourceCount: len(slot.Sources), gaps: q.evidence.gaps, prefetch: q.evidence.prefetch}
+	}
+	q.hasPassedGap = q.hasPassedGap || k.hasNewGap
 	if k.hasNewGap && isCurrent {
 		store.readerGaps.put(k.getVersionPrefix(), k.gaps)
 		q.evidence.gaps = k.gaps

@@ -136,3 +136,18 @@ func TestCheckEmptyNamesWhatRemains(t *testing.T) {
 		require.Equal(t, []clustermap.SlotRange{catalogtest.GetAllSlots()}, usage.Sealed)
 	})
 }
+
+func TestConditionalWriteRemembersDeletedVersions(t *testing.T) {
+	runWithFixture(t, 1, func(t *testing.T, f *fixture) {
+		f.putVersion("key", "oldest")
+		for range 50 {
+			f.deleteVersion("key", f.putVersion("key", "deleted"))
+		}
+		request := newPutRequest("key", "refused")
+		request.Conditions.IfNoneMatch = "*"
+		_, err := f.client.PutVersion(t.Context(), request)
+		require.ErrorIs(t, err, catalog.ErrPreconditionFailed)
+		require.Equal(t, 1, f.WaitForLeader(1).Set.CountGapKeys())
+		f.requireBody("key", catalog.Selector{}, "oldest")
+	})
+}
