@@ -8,6 +8,7 @@ Seeds fix the fault schedule, not goroutine scheduling, and the schedule has cha
 |---|---|---|
 | A follower stayed behind for ever after a snapshot (4 of 24 seeds, with the next) | Raft waited in its snapshot state for a report that never came | the leader repeats the offer after every heartbeat |
 | A leader with a slow disk froze and answered no poll | it read old entries for a lagging follower one by one, on the Raft loop | windows of 2 MiB are read on another goroutine |
+| No quorum after two lost disks (1 of 1,500 seeds) | a departing voter that seemed unhealthy was removed before its successor was promoted, and four voters tolerate only one loss | the successor is promoted first; six voters tolerate two |
 | Two groups with one ID | all desired voters were replaced at once by empty nodes that were allowed to bootstrap | the test broke a contract that was not written down; the node and the control group already kept it |
 
 ## `internal/simulation`

@@ -171,3 +171,12 @@ func TestMembershipFollowsTheDesiredVoters(t *testing.T) {
 		c.commitCommands(1)
 	})
 }
+
+func TestSuccessorIsPromotedBeforeASilentVoterIsRemoved(t *testing.T) {
+	ids := []uint64{1 << 32, 2 << 32, 3 << 32, 4 << 32}
+	target, members := membershipTarget{nodes: []nodeID{2, 3, 4}}, membership{Voters: ids[:3], Learners: ids[3:]}
+	members = members.applyChange(target.planChange(members, ids[1], ids[1:]))
+	require.Equal(t, ids, members.Voters)
+	members = members.applyChange(target.planChange(members, ids[1], ids[1:]))
+	require.Equal(t, ids[1:], members.Voters)
+}

@@ -90,18 +90,14 @@ func (t membershipTarget) planChange(members membership, leaderID uint64, health
 			return raftpb.ConfChangeAddLearnerNode, id
 		}
 	}
-	var ready []uint64
-	for _, id := range members.Learners {
-		if slices.Contains(healthy, id) {
-			ready = append(ready, id)
-		}
-	}
-	// A dead voter goes before its successor is promoted, so that the quorum does not grow.
-	obsolete, surplus := t.findRemovableVoter(members, leaderID, healthy), len(members.Voters)-len(t.nodes)
-	if obsolete != 0 && (surplus > 0 || surplus == 0 && len(ready) > 0 && !slices.Contains(healthy, obsolete)) {
+	// A voter that seems dead may return, so its successor is promoted first.
+	if obsolete := t.findRemovableVoter(members, leaderID, healthy); obsolete != 0 && len(members.Voters) > len(t.nodes) {
 		return raftpb.ConfChangeRemoveNode, obsolete
 	}
-	for _, learner := range ready {
+	for _, learner := range members.Learners {
+		if !slices.Contains(healthy, learner) {
+			continue
+		}
 		i := slices.Index(getNodes(members.Voters), getNode(learner))
 		if i < 0 {
 			return raftpb.ConfChangeAddNode, learner
