@@ -111,6 +111,8 @@ func (c *connection) serveRequest(ctx context.Context, request *http.Request) (i
 
 // detachSocket returns the connection as it was before the current request was read.
 func (c *connection) detachSocket() net.Conn {
+	// net/http clears the write deadline only after its first response. It also reports a closed socket.
+	_ = c.socket.SetWriteDeadline(time.Time{})
 	replay := &replayConn{c.socket.Conn, c.peekBuffered()}
 	if secure, isTLS := c.socket.Conn.(*tls.Conn); len(replay.unread) == 0 {
 		return c.socket.Conn

@@ -161,3 +161,18 @@ func TestBothPathsReportTLS(t *testing.T) {
 	}
 	require.Contains(t, describeResponse(t, sendText(t, listener, formatRequest("GET", "/", "")), "GET"), "HTTP request to an HTTPS server")
 }
+
+func TestHandoffClearsTheWriteDeadlineOfThePreviousResponse(t *testing.T) {
+	listener, deadline := listen(t), make(chan time.Time, 1)
+	startServer(t, listener, testTimeout, func(writer http.ResponseWriter, request *http.Request) {
+		if expiry := time.Now().Add(time.Second); request.URL.Path == "/standard" {
+			time.Sleep(time.Until(<-deadline) + 10*time.Millisecond)
+		} else if http.NewResponseController(writer).SetWriteDeadline(expiry) == nil {
+			deadline <- expiry
+		}
+		echoRequest(writer, request)
+	})
+	reader := sendText(t, listener, formatRequest("GET", "/?status=200", "")+formatRequest("GET", "/standard?status=200", ""))
+	require.Equal(t, `200 fast=true,tls=false "" <nil>`, describeResponse(t, reader, "GET"))
+	require.Equal(t, `200 fast=false,tls=false "" <nil>`, describeResponse(t, reader, "GET"))
+}
