@@ -46,6 +46,9 @@ func (s *scriptedNodes) RoundTrip(request *http.Request) (*http.Response, error)
 	case "isolated":
 		recorder.WriteHeader(http.StatusServiceUnavailable)
 		reply = admin.Error{Code: admin.CodeUnavailable}
+	case "denies":
+		recorder.WriteHeader(http.StatusForbidden)
+		reply = admin.Error{Code: admin.CodeAccessDenied}
 	case "refuses":
 		reply = control.Operation{ID: command.ID, State: control.OperationRefused}
 	}
@@ -63,6 +66,8 @@ func TestClientFailoverAndExitStatus(t *testing.T) {
 		{[]string{"resets", "refuses", "healthy"}, 1},
 		{[]string{"down", "paused", "isolated"}, 1},
 		{[]string{"resets", "isolated"}, 3},
+		{[]string{"denies", "healthy"}, 1},
+		{[]string{"resets", "denies"}, 3},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			nodes := &scriptedNodes{}

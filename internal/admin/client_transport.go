@@ -92,6 +92,10 @@ func callRoute[Reply any](ctx context.Context, c *Client, signer *auth.Signer, r
 			c.preferred.Store(int64(index + 1))
 		}
 		if !failure.isTransient() {
+			// This says nothing about an earlier attempt, which may even have revoked the signing key.
+			if mayBeExecuted && route == routeExecute {
+				failure.Code = CodeOutcomeUnknown
+			}
 			return reply, failure
 		}
 		if attemptCount == 1 {
