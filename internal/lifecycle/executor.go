@@ -44,11 +44,11 @@ func (s *Service) newExecutor(ctx context.Context) *executor {
 	return &executor{ctx: ctx, actions: s.actions, weights: semaphore.NewWeighted(maxTotalWeight), tierFailures: map[string]int{}}
 }
 
-// startJob blocks until the job can start.
-func (e *executor) startJob(j job) {
+// startJob blocks until the job can start, and reports whether it has.
+func (e *executor) startJob(j job) bool {
 	weight := min(1+j.bodyBytes>>20, maxActionWeight)
 	if e.isTierDown(j.tier) || e.weights.Acquire(e.ctx, weight) != nil {
-		return
+		return false
 	}
 	e.group.Go(func() error {
 		defer e.weights.Release(weight)
@@ -66,6 +66,7 @@ func (e *executor) startJob(j job) {
 		}
 		return err
 	})
+	return true
 }
 
 func (e *executor) isTierDown(tier string) bool {

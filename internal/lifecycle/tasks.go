@@ -3,6 +3,7 @@ package lifecycle
 import (
 	"context"
 	"errors"
+	"maps"
 	"time"
 
 	"github.com/poolstore/poolstore/internal/catalog"
@@ -20,6 +21,7 @@ const (
 // runTasks polls for the set's due tasks while any tier is configured.
 func (s *Service) runTasks(ctx context.Context, set *catalog.Set) {
 	var retryDelay time.Duration
+	resumeIndexes := map[string]int{}
 	for ctx.Err() == nil {
 		if changed := s.config.View.Changed(); len(s.config.View.GetSettings().Tiers) == 0 {
 			select {
@@ -28,7 +30,7 @@ func (s *Service) runTasks(ctx context.Context, set *catalog.Set) {
 			}
 			continue
 		}
-		readDuration, err := s.performDueTasks(ctx, set)
+		readDuration, err := s.performDueTasks(ctx, set, resumeIndexes)
 		if err != nil && retryDelay == 0 && ctx.Err() == nil {
 			s.config.Logger.Warn("tiering task failed; it stays queued", "set", set.ID(), "error", err)
 		}
@@ -41,7 +43,12 @@ func (s *Service) runTasks(ctx context.Context, set *catalog.Set) {
 	}
 }
 
-func (s *Service) performDueTasks(ctx context.Context, set *catalog.Set) (readDuration time.Duration, err error) {
+// performDueTasks makes one pass. resumeIndexes holds, by tier, the index of the first due
+// task that the previous pass skipped after maxTierFailures. This pass starts there, so
+// tasks that always fail cannot starve those behind them.
+func (s *Service) performDueTasks(ctx context.Context, set *catalog.Set, resumeIndexes map[string]int) (readDuration time.Duration, err error) {
+	startIndexes, taskCounts := maps.Clone(resumeIndexes), map[string]int{}
+	clear(resumeIndexes)
 	jobs := s.newExecutor(ctx)
 	for resume := []byte{}; resume != nil && err == nil && ctx.Err() == nil; {
 		var due []*catalog.Task
@@ -54,7 +61,12 @@ func (s *Service) performDueTasks(ctx context.Context, set *catalog.Set) (readDu
 		})
 		readDuration += time.Since(startTime)
 		for _, task := range due {
-			jobs.startJob(s.newTaskJob(task))
+			j := s.newTaskJob(task)
+			index := taskCounts[j.tier]
+			taskCounts[j.tier]++
+			if index >= startIndexes[j.tier] && !jobs.startJob(j) && resumeIndexes[j.tier] == 0 {
+				resumeIndexes[j.tier] = index
+			}
 		}
 	}
 	return min(readDuration, maxRetryDelay/taskPollIdleRatio), errors.Join(err, jobs.waitForJobs())
