@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"strings"
+	"time"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/record"
@@ -17,7 +18,7 @@ const pageGrowth = 8
 // do not count: they are aborted in the background after the bucket is deleted.
 func (c *Client) IsBucketEmpty(ctx context.Context, bucket clustermap.BucketID) (bool, error) {
 	listing := lister{client: c, ListRequest: ListRequest{Mode: ListVersions, Bucket: bucket}}
-	items, err := listing.collectItems(ctx, listPosition{}, 1)
+	items, _, err := listing.collectItems(ctx, listPosition{}, 1)
 	return err == nil && len(items) == 0, err
 }
 
@@ -31,7 +32,7 @@ func (c *Client) List(ctx context.Context, request *ListRequest) (*ListPage, err
 	}
 	// One more item than the page holds tells whether the page is truncated.
 	limit := max(0, request.MaxEntries)
-	items, err := listing.collectItems(ctx, start, limit+1)
+	items, resumeKey, err := listing.collectItems(ctx, start, limit+1)
 	if err != nil {
 		return nil, err
 	}
@@ -39,6 +40,8 @@ func (c *Client) List(ctx context.Context, request *ListRequest) (*ListPage, err
 	items = items[:min(len(items), limit)]
 	if page.IsTruncated {
 		page.NextKey, page.NextSequence = items[limit-1].Key, items[limit-1].Sequence
+	} else if resumeKey != "" && limit > 0 {
+		page.IsTruncated, page.ResumeKey = true, resumeKey
 	}
 	page.Entries = items[:0]
 	for index := range items {
@@ -70,6 +73,8 @@ type lister struct {
 func (l *lister) findStart(ctx context.Context) (listPosition, error) {
 	commonPrefix := l.getCommonPrefix(l.AfterKey)
 	switch {
+	case l.ResumeKey != "":
+		return listPosition{key: l.ResumeKey}, nil
 	case l.AfterKey == "":
 		return listPosition{}, nil
 	case commonPrefix != "":
@@ -100,7 +105,8 @@ func (l *lister) getCommonPrefix(key string) string {
 }
 
 // collectItems returns the first itemCount items after start, or all if there are fewer.
-func (l *lister) collectItems(ctx context.Context, start listPosition, itemCount int) (items []ListEntry, err error) {
+// resumeKey is not empty if the deadline has ended the search.
+func (l *lister) collectItems(ctx context.Context, start listPosition, itemCount int) (items []ListEntry, resumeKey string, err error) {
 	pages := listPages{client: l.client}
 	query := listQuery{
 		mode: l.Mode, bucket: l.Bucket, accessKey: l.AccessKey, settingsRevision: l.client.view.GetSettings().Revision,
@@ -109,24 +115,27 @@ func (l *lister) collectItems(ctx context.Context, start listPosition, itemCount
 	for {
 		query.entryCount = itemCount - len(items)
 		if err := pages.refill(ctx, query); err != nil {
-			return nil, err
+			return nil, "", err
 		}
-		rows, end := pages.collectRows(l.Mode)
+		rows, end := pages.collectRows(l)
 		if items == nil {
 			items = make([]ListEntry, 0, min(itemCount, len(rows)))
 		}
 		for remaining := rows; len(remaining) > 0 && len(items) < itemCount; {
 			if items, remaining, err = l.appendItems(ctx, items, remaining, itemCount); err != nil {
-				return nil, err
+				return nil, "", err
 			}
 		}
 		if end == nil || len(items) == itemCount {
-			return items, nil
+			return items, "", nil
 		}
 		query.start, query.growth = *end, min(query.growth*pageGrowth, maxSetPageRows)
 		// A prefix with a row is decided as a whole, even if another set's page ends inside it.
 		if commonPrefix := l.getCommonPrefix(end.key); commonPrefix != "" && len(rows) > 0 && strings.HasPrefix(rows[len(rows)-1].key, commonPrefix) {
 			query.start = getPositionAfterPrefix(commonPrefix)
+		}
+		if l.Mode == ListLatest && !l.Deadline.IsZero() && !time.Now().Before(l.Deadline) {
+			return items, query.start.key, nil
 		}
 	}
 }

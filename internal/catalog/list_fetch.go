@@ -170,8 +170,8 @@ func (p *listPages) validate() error {
 
 // collectRows returns the sorted rows up to the smallest end of a truncated page,
 // and that end, which is nil if the listing is complete.
-func (p *listPages) collectRows(mode ListMode) (rows []*listRow, end *listPosition) {
-	rowCount := 0
+func (p *listPages) collectRows(listing *lister) (rows []*listRow, end *listPosition) {
+	mode, rowCount := listing.Mode, 0
 	for _, pages := range []map[clustermap.SetID]*setPage{p.owners, p.sources} {
 		for _, page := range pages {
 			if rowCount += len(page.rows); page.isTruncated && (end == nil || mode.comparePositions(&page.end, end) < 0) {
@@ -198,9 +198,11 @@ func (p *listPages) collectRows(mode ListMode) (rows []*listRow, end *listPositi
 	slices.SortFunc(owned, func(a, b SlotState) int { return cmp.Compare(a.Slots.First, b.Slots.First) })
 	for set, page := range p.sources {
 		// An owner that has dropped this source may have purged the tombstones of its rows.
+		// A rolled-up row stays: it proves nothing, and stands for the source's other keys under its prefix.
 		appendRows(page, func(row *listRow) bool {
 			row.isSealed = true
-			return slices.ContainsFunc(owned.getState(row.slot).Sources, func(source clustermap.Source) bool { return source.Set == set })
+			return listing.getCommonPrefix(row.key) != "" ||
+				slices.ContainsFunc(owned.getState(row.slot).Sources, func(source clustermap.Source) bool { return source.Set == set })
 		})
 	}
 	slices.SortFunc(rows, func(a, b *listRow) int { return mode.comparePositions(&a.listPosition, &b.listPosition) })

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -133,8 +134,8 @@ func (l *lister) resolveItem(ctx context.Context, rows []*listRow) (ListEntry, e
 		}
 	}
 	nested := *l
-	nested.Prefix, nested.Delimiter = commonPrefix, ""
-	items, err := nested.collectItems(ctx, listPosition{}, 1)
+	nested.Prefix, nested.Delimiter, nested.Deadline = commonPrefix, "", time.Time{}
+	items, _, err := nested.collectItems(ctx, listPosition{}, 1)
 	if len(items) == 0 {
 		return ListEntry{}, err
 	}

@@ -1,6 +1,8 @@
 package catalog
 
 import (
+	"time"
+
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/record"
 )
@@ -28,6 +30,11 @@ type ListRequest struct {
 	AfterVersion Selector
 	// MaxEntries limits the entries and common prefixes together. Zero gives an empty page.
 	MaxEntries int
+	// Deadline, unless zero, ends a ListLatest page that is still not full, even an empty
+	// one. Any number of keys whose latest version is a marker can lie between two entries.
+	Deadline time.Time
+	// ResumeKey, unless empty, is that of the previous page and replaces AfterKey.
+	ResumeKey string
 }
 
 // ListEntry is a version, a marker or an upload in a listing.
@@ -51,4 +58,6 @@ type ListPage struct {
 	// zero if that is a common prefix. It stays valid after its version is deleted.
 	NextKey      string
 	NextSequence record.Sequence
+	// ResumeKey replaces them if the deadline ended the page. It is the first key that was not examined.
+	ResumeKey string
 }

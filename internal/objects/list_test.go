@@ -8,10 +8,12 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/catalog/catalogtest"
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/rpc/rpctest"
 )
 
 // longRunLength exceeds the records that one set examines for a small page.
@@ -49,9 +51,15 @@ func TestListingCrossesLongRunsOfHiddenRecords(t *testing.T) {
 		c.HandOff(clustermap.SlotRange{First: 30000, Last: clustermap.SlotCount - 1}, 3)
 		c.requireDeletes(deletes)
 
-		for _, pageSize := range []int{1, 1000} {
+		page, err := c.List(t.Context(), &catalog.ListRequest{Mode: catalog.ListLatest, Bucket: bucketID, Prefix: "markers", MaxEntries: 1, Deadline: time.Now()})
+		require.NoError(t, err)
+		require.Empty(t, page.Entries)
+		require.True(t, page.IsTruncated)
+
+		for _, request := range []catalog.ListRequest{{MaxEntries: 1}, {MaxEntries: 1000}, {MaxEntries: 20, Deadline: time.Now()}} {
 			listNames := func(mode catalog.ListMode, delimiter string) (names []string) {
-				items, prefixes := c.listAllPages(catalog.ListRequest{Mode: mode, Bucket: bucketID, Delimiter: delimiter, MaxEntries: pageSize})
+				request.Mode, request.Bucket, request.Delimiter = mode, bucketID, delimiter
+				items, prefixes := c.listAllPages(request)
 				for _, item := range items {
 					names = append(names, item.key)
 				}
@@ -82,5 +90,37 @@ func TestLastWriteWinsDespiteClockSkew(t *testing.T) {
 			time.Sleep(settleDuration)
 			require.False(t, c.WaitForLeader(setCount).Set.HasSources())
 		}
+	})
+}
+
+// The source's only row for the prefix is of a deleted version, whose owner drops
+// the source before it is read. The prefix's other key moves to an owner that was read already.
+func TestCommonPrefixIsListedWhileAnOwnerDropsItsSource(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const delay = 150 * time.Millisecond
+		c := newTestCluster(t)
+		deleted := c.putObject("prefix/a", nil)
+		c.putObject("prefix/b", nil)
+		for index, key := range []string{"prefix/a", "prefix/b"} {
+			slot, _ := c.GetOwner(bucketID, key)
+			c.HandOff(clustermap.SlotRange{First: slot, Last: slot}, clustermap.SetID(2+index))
+		}
+		c.requireDeletes([]catalog.DeleteRequest{{Target: newTarget("prefix/a"), Version: catalog.Selector{Sequence: deleted.Sequence}}})
+		client := c.WaitForLeader(3)
+		_, err := client.Client.GetSummary(t.Context(), 2) // opens the connection
+		require.NoError(t, err)
+		for _, member := range c.View.GetMap().GetSet(2).Members {
+			c.Network.SetLinkConditions(client.Transport.GetAddress(), c.Nodes[member.Node].Transport.GetAddress(), rpctest.Conditions{Delay: delay})
+		}
+		var page *catalog.ListPage
+		var listing errgroup.Group
+		listing.Go(func() (err error) {
+			page, err = client.Client.List(t.Context(), &catalog.ListRequest{Mode: catalog.ListLatest, Bucket: bucketID, Delimiter: "/", MaxEntries: 10})
+			return err
+		})
+		time.Sleep(delay + time.Millisecond) // the second request to set 2 is in flight
+		c.SetRun(1)
+		require.NoError(t, listing.Wait())
+		require.Equal(t, []string{"prefix/"}, page.CommonPrefixes)
 	})
 }

@@ -115,6 +115,10 @@ func (c *testCluster) listAllPages(request catalog.ListRequest) (items []listIte
 		if prefixes = append(prefixes, page.CommonPrefixes...); !page.IsTruncated {
 			return items, prefixes
 		}
+		if request.ResumeKey = page.ResumeKey; page.ResumeKey != "" {
+			require.NotZero(c.t, request.Deadline)
+			continue
+		}
 		require.Equal(c.t, request.MaxEntries, len(page.Entries)+len(page.CommonPrefixes), "length of a truncated page")
 		request.AfterKey, request.AfterVersion = page.NextKey, catalog.Selector{Sequence: page.NextSequence}
 	}

@@ -37,6 +37,8 @@ const (
 	formFieldsTimeout       = 10 * time.Second
 	// transferIdleTimeout ends a request whose client stops sending or receiving.
 	transferIdleTimeout = time.Minute
+	// listPageTimeout ends a ListObjectsV2 page that is still skipping delete markers.
+	listPageTimeout = 10 * time.Second
 	// keepAliveInterval is below the 60 s read timeout of the AWS clients.
 	keepAliveInterval = 40 * time.Second
 )

@@ -1,11 +1,17 @@
 package s3api
 
 import (
+	"cmp"
 	"encoding/base64"
 	"strconv"
+	"strings"
+	"time"
 
 	"github.com/poolstore/poolstore/internal/catalog"
 )
+
+// resumeTokenPrefix marks a continuation token that holds a ResumeKey. No valid key contains this byte.
+const resumeTokenPrefix = "\xff"
 
 // startListing reads a page and encodes the elements that all listings have.
 // sizeParameter names the query parameter with the page size.
@@ -70,13 +76,17 @@ func (h *Handler) listObjectsV2(r *request) error {
 		return errInvalidArgument.withMessage("list-type must be 2, not %q.", listType)
 	}
 	startAfter, token := r.query.Get("start-after"), r.query.Get("continuation-token")
-	list := catalog.ListRequest{Mode: catalog.ListLatest, AfterKey: startAfter}
+	list := catalog.ListRequest{Mode: catalog.ListLatest, AfterKey: startAfter, Deadline: time.Now().Add(listPageTimeout)}
 	if token != "" {
 		afterKey, err := base64.RawURLEncoding.DecodeString(token)
 		if err != nil {
 			return errInvalidArgument.withMessage("The continuation token is invalid.")
 		}
-		list.AfterKey = string(afterKey)
+		if resumeKey, found := strings.CutPrefix(string(afterKey), resumeTokenPrefix); found {
+			list.ResumeKey = resumeKey
+		} else {
+			list.AfterKey = string(afterKey)
+		}
 	}
 	encoder, err := h.startListing(r, &list, "ListBucketResult", "max-keys")
 	if err != nil {
@@ -91,7 +101,8 @@ func (h *Handler) listObjectsV2(r *request) error {
 		encoder.appendText("ContinuationToken", token)
 	}
 	if page.IsTruncated {
-		encoder.appendText("NextContinuationToken", base64.RawURLEncoding.EncodeToString([]byte(page.NextKey)))
+		nextToken := cmp.Or(page.NextKey, resumeTokenPrefix+page.ResumeKey)
+		encoder.appendText("NextContinuationToken", base64.RawURLEncoding.EncodeToString([]byte(nextToken)))
 	}
 	encoder.appendContents(r.query.Get("fetch-owner") == "true")
 	return encoder.writeResponse(r)
