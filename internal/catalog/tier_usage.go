@@ -57,11 +57,7 @@ func serveFindTierRecord(ctx context.Context, s *Set, tier string) (isFound bool
 // listTransitionTiers returns the tiers that any lifecycle rule names.
 func listTransitionTiers(settings *clustermap.Settings) (tiers []string) {
 	for _, bucket := range settings.Buckets {
-		for _, rule := range bucket.Lifecycle {
-			for _, transition := range slices.Concat(rule.Transitions, rule.NoncurrentTransitions) {
-				tiers = append(tiers, transition.Tier)
-			}
-		}
+		tiers = append(tiers, bucket.ListTransitionTiers()...)
 	}
 	slices.Sort(tiers)
 	return slices.Compact(tiers)

@@ -12,6 +12,9 @@ type Settings struct {
 	Throttle Throttle
 	// An operator starts a lifecycle scan by incrementing its generation.
 	LifecycleScanGeneration uint64
+	// RevokedKeyIDs are never reused. A set checks only a key's ID, so it would
+	// accept the old secret through a gateway whose settings are stale.
+	RevokedKeyIDs []string `json:",omitempty"`
 }
 
 // Versioning is the versioning state of a bucket.

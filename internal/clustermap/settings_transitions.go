@@ -48,6 +48,8 @@ func (s *Settings) AddKey(key AccessKey) error {
 		return errors.New("a bucket name in the key's scope is empty")
 	case s.Keys[key.ID] != nil:
 		return fmt.Errorf("access key %s already exists", key.ID)
+	case slices.Contains(s.RevokedKeyIDs, key.ID):
+		return fmt.Errorf("access key %s was revoked and its ID cannot be reused; choose another", key.ID)
 	}
 	s.Keys[key.ID] = &key
 	return nil
@@ -59,12 +61,31 @@ func (s *Settings) RevokeKey(id string) error {
 		return fmt.Errorf("access key %q does not exist; `poolstore key list` shows the keys", id)
 	}
 	delete(s.Keys, id)
+	s.RevokedKeyIDs = append(slices.Clip(s.RevokedKeyIDs), id)
 	for _, key := range s.Keys {
 		if key.Permission == PermissionAdmin && len(key.Buckets) == 0 {
 			return nil
 		}
 	}
 	return fmt.Errorf("%s is the last key that can administer the cluster; run `poolstore key create --permission admin` first", id)
+}
+
+// CheckNotRevoked returns an error if the access key with the given ID was revoked.
+func (s *Settings) CheckNotRevoked(id string) error {
+	if slices.Contains(s.RevokedKeyIDs, id) {
+		return fmt.Errorf("access key %s was revoked", id)
+	}
+	return nil
+}
+
+// ListTransitionTiers returns the tier of each transition in the bucket's lifecycle rules.
+func (b *Bucket) ListTransitionTiers() (tiers []string) {
+	for _, rule := range b.Lifecycle {
+		for _, transition := range slices.Concat(rule.Transitions, rule.NoncurrentTransitions) {
+			tiers = append(tiers, transition.Tier)
+		}
+	}
+	return tiers
 }
 
 // NormalizeTierName returns a tier's name as it appears in S3 storage classes.

@@ -67,6 +67,20 @@ func (a *Agent) loadPublication() (*publication, error) {
 	return newest, nil
 }
 
+// CheckDriveOwner returns an error if a drive holds the state of another node or
+// cluster. Using it would overwrite that state and mistake its files for this set's.
+func (a *Agent) CheckDriveOwner(filesystem drive.FS) error {
+	var stored publication
+	switch err := readDocumentFile(filesystem, nodeStateFile, &stored); {
+	case errors.Is(err, fs.ErrNotExist):
+	case err != nil:
+		return err
+	case stored.ClusterID != a.GetMap().ClusterID || stored.Recipient != a.GetNodeID():
+		return fmt.Errorf("the drive belongs to node %d of cluster %s; remove or erase it", stored.Recipient, stored.ClusterID)
+	}
+	return nil
+}
+
 // persistView writes the view to every working drive, and succeeds if one write
 // does. The caller holds adoptLock.
 func (a *Agent) persistView(id clustermap.NodeID) error {

@@ -33,6 +33,8 @@ type coordinator struct {
 	mapLock      channelLock // held from reading the map until its successor is decided
 	settingsLock channelLock // likewise for the settings
 	progressLock channelLock // keeps logged reports in the order in which they were observed
+	// tierRuleRevisions is the last revision that stored a rule naming each tier. settingsLock guards it.
+	tierRuleRevisions map[string]uint64
 
 	view          atomic.Pointer[viewState] // what every node should hold
 	isClusterFull atomic.Bool
@@ -55,7 +57,8 @@ func (a *Agent) leadControlGroup(ctx context.Context, v *voter) {
 	for {
 		c := &coordinator{agent: a, machine: v.machine, group: v.group, sets: a.services.Catalog, logger: a.config.Logger,
 			token: NewOperationID(), mapLock: newChannelLock(), settingsLock: newChannelLock(), progressLock: newChannelLock(),
-			nodes: map[clustermap.NodeID]nodeObservation{}, setObservations: map[clustermap.SetID]setObservation{},
+			tierRuleRevisions: map[string]uint64{},
+			nodes:             map[clustermap.NodeID]nodeObservation{}, setObservations: map[clustermap.SetID]setObservation{},
 			movedNodes: map[clustermap.NodeID]syncRequest{}}
 		c.ctx, c.cancel = context.WithCancel(ctx)
 		if err := c.coordinateCluster(); err != nil && !errors.Is(err, errInterrupted) {

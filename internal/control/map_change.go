@@ -57,7 +57,10 @@ func (c *coordinator) decideMapChange(ctx context.Context, request Request, oper
 		return checkSameCommand(previous, request.Kind)
 	}
 	change := c.newMapChange(operation)
-	err := transition(ctx, request, change)
+	err := c.getState().Settings.CheckNotRevoked(request.Actor) // the gateway's keys may be stale
+	if err == nil {
+		err = transition(ctx, request, change)
+	}
 	if err == nil {
 		err = c.waitForHandoffs(change.Map)
 	}

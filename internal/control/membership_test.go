@@ -10,6 +10,7 @@ import (
 
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/control"
+	"github.com/poolstore/poolstore/internal/drive"
 	"github.com/poolstore/poolstore/internal/drive/drivetest"
 )
 
@@ -220,5 +221,27 @@ func TestEvictionDoesNotCountADriveUnderRebuild(t *testing.T) {
 		c.crashServers(c.servers[:2]...)
 		time.Sleep(time.Minute)
 		require.Contains(t, c.executeCommand(request).Message, "would lose access to its data")
+	})
+}
+
+func TestHotSwappedDriveOfAnotherClusterIsLeftAlone(t *testing.T) {
+	foreignFiles := map[string][]byte{"drive.id": nil, "control/node": nil}
+	runWithCluster(t, []int{3}, func(t *testing.T, c *testCluster) {
+		for name := range foreignFiles {
+			var err error
+			foreignFiles[name], err = drive.ReadFile(c.servers[0].drives[0], name, 1)
+			require.NoError(t, err)
+		}
+	})
+	runWithCluster(t, []int{6}, func(t *testing.T, c *testCluster) {
+		swapped := c.servers[5].drives[0]
+		for name, content := range foreignFiles {
+			require.NoError(t, drive.WriteFile(swapped, name, 1, content))
+		}
+		time.Sleep(20 * time.Second)
+		require.Nil(t, c.getAgent().GetMap().GetDriveByUUID(string(foreignFiles["drive.id"])))
+		content, err := drive.ReadFile(swapped, "control/node", 1)
+		require.NoError(t, err)
+		require.Equal(t, foreignFiles["control/node"], content)
 	})
 }

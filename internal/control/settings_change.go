@@ -48,6 +48,10 @@ func (c *coordinator) waitForSettings(needsEverySet bool) error {
 }
 
 func (c *coordinator) decideSettingsChange(ctx context.Context, request leaderRequest, operation Operation) error {
+	var scan tierScan
+	if request.Kind == KindTierRemove {
+		scan = c.scanTier(ctx, clustermap.NormalizeTierName(request.Name))
+	}
 	c.settingsLock.lock()
 	defer c.settingsLock.unlock()
 	if ctx.Err() != nil {
@@ -61,7 +65,10 @@ func (c *coordinator) decideSettingsChange(ctx context.Context, request leaderRe
 		return c.deleteBucket(request.Name, operation)
 	}
 	next := c.getState().Settings.Derive()
-	err := c.modifySettings(ctx, next, request, &operation)
+	err := next.CheckNotRevoked(request.Actor)
+	if err == nil {
+		err = c.modifySettings(next, request, scan, &operation)
+	}
 	if err == nil {
 		err = checkSettingsSize(next)
 	}
@@ -82,12 +89,12 @@ func checkSettingsSize(settings *clustermap.Settings) error {
 	return err
 }
 
-func (c *coordinator) modifySettings(ctx context.Context, settings *clustermap.Settings, request leaderRequest, operation *Operation) error {
+func (c *coordinator) modifySettings(settings *clustermap.Settings, request leaderRequest, scan tierScan, operation *Operation) error {
 	switch request.Kind {
 	case kindBucketCreate:
 		return c.createBucket(settings, *request.Bucket)
 	case kindBucketUpdate:
-		return updateBucket(settings, request)
+		return c.updateBucket(settings, request)
 	case KindKeyCreate:
 		operation.Subject, request.Key.CreationTime = request.Key.ID, operation.Time
 		return settings.AddKey(request.Key)
@@ -98,10 +105,7 @@ func (c *coordinator) modifySettings(ctx context.Context, settings *clustermap.S
 		return settings.AddTier(request.Tier)
 	case KindTierRemove:
 		operation.Subject = clustermap.NormalizeTierName(request.Name)
-		if err := settings.RemoveTier(operation.Subject); err != nil {
-			return err
-		}
-		return c.checkTierUnused(ctx, operation.Subject)
+		return c.removeTier(settings, operation.Subject, scan)
 	case KindThrottle:
 		if request.Throttle.BytesPerSecond < 0 {
 			return fmt.Errorf("throttle rate %d must be positive", request.Throttle.BytesPerSecond)
@@ -111,17 +115,6 @@ func (c *coordinator) modifySettings(ctx context.Context, settings *clustermap.S
 		settings.LifecycleScanGeneration++
 	default:
 		return fmt.Errorf("command %q is unknown", request.Kind)
-	}
-	return nil
-}
-
-func (c *coordinator) checkTierUnused(ctx context.Context, name string) error {
-	isInUse, err := c.agent.services.IsTierInUse(ctx, name)
-	if err != nil {
-		return fmt.Errorf("cannot check whether tier %s holds versions: %w", name, err)
-	}
-	if isInUse {
-		return fmt.Errorf("tier %s still holds versions or has remote deletes pending; delete those versions first", name)
 	}
 	return nil
 }
@@ -138,7 +131,7 @@ func (c *coordinator) createBucket(settings *clustermap.Settings, bucket cluster
 	return nil
 }
 
-func updateBucket(settings *clustermap.Settings, request leaderRequest) error {
+func (c *coordinator) updateBucket(settings *clustermap.Settings, request leaderRequest) error {
 	current := settings.Buckets[request.Name]
 	if current == nil {
 		return ErrNoSuchBucket
@@ -149,7 +142,7 @@ func updateBucket(settings *clustermap.Settings, request leaderRequest) error {
 	updated := *request.Bucket
 	updated.ID, updated.Name, updated.CreationTime, updated.Frozen = current.ID, current.Name, current.CreationTime, false
 	settings.Buckets[request.Name] = &updated
-	return nil
+	return c.recordTierRules(settings, &updated)
 }
 
 // deleteBucket freezes the bucket in every set, so that no write can follow the

@@ -30,6 +30,8 @@ type localDrive struct {
 	opened  atomic.Pointer[drive.Drive] // nil if the path has never been opened
 	set     atomic.Uint32               // the set that the drive is attached to, or zero
 	replica atomic.Pointer[catalog.Set]
+
+	isRefused bool // the last replacement was refused and logged; used by superviseDrive only
 }
 
 // openDrives succeeds if any drive works, unless another process or release owns one.
@@ -149,6 +151,13 @@ func (d *localDrive) openReplacement() {
 			return
 		}
 		_ = previous.Close() // its filesystem is gone
+	}
+	wasRefused, err := d.isRefused, d.node.agent.CheckDriveOwner(d.FS)
+	if d.isRefused = err != nil; d.isRefused {
+		if !wasRefused {
+			d.logger.Error("cannot use the replacement drive", "error", err)
+		}
+		return
 	}
 	if opened, err := drive.Open(d.FS); err == nil {
 		d.logger.Info("opened a replacement drive", "uuid", opened.GetUUID())

@@ -64,6 +64,7 @@ var translations = []struct {
 	{control.ErrNoSuchBucket, errNoSuchBucket},
 	{control.ErrBucketNotEmpty, apiError{status: http.StatusConflict, code: "BucketNotEmpty"}},
 	{control.ErrTooManyBuckets, apiError{status: http.StatusBadRequest, code: "TooManyBuckets"}},
+	{control.ErrNoSuchTier, errInvalidStorageClass},
 	{control.ErrUnavailable, errServiceUnavailable},
 	{control.ErrOutcomeUnknown, errOutcomeUnknown},
 

@@ -1,0 +1,26 @@
+# Review of the control plane and the S3 API
+
+A model that had written none of the code read `clustermap`, `control`, `admin`, `node`, `rpc`, `socket`, `objects`, `tier`,
+`lifecycle`, `s3api`, `fastpath`, `auth`, the console's server and the catalog's listings, uploads and tiering against the design's rules.
+
+## Defects
+
+| Defect | Fix | Test |
+|---|---|---|
+| A set checks only a key's ID. After `key revoke X` and `key create X`, a node cut off from the control leader accepted the old secret, and the set applied its writes. | A revoked ID is never reused. A creation revision in every request would allow reuse, at a cost on the hot path. | `TestRevokedSecretStaysInvalidOnAStaleNode` |
+| The admin API falls back to the node's own keys after 2 s, but a command waits 10 s for a leader. A revoked key could run commands through a stale node. | The leader checks the actor when it decides. | `TestLeaderRefusesTheCommandOfARevokedKey` |
+| A hot-swapped drive of another node or cluster was adopted as empty, and its identity overwritten. Only start-up checked the owner. | The check also runs before a replacement is opened. | `TestHotSwappedDriveOfAnotherClusterIsLeftAlone` |
+| A source returns one row for each common prefix. If that row's owner dropped the source during the listing, the row was discarded and the prefix omitted, although it had live keys. | A rolled-up row is kept and resolved by further reads. | `TestCommonPrefixIsListedWhileAnOwnerDropsItsSource` |
+| A listing skipped delete markers until its page was full. Behind enough of them, every attempt would outlast the client's timeout. | ListObjectsV2 returns a continuation token after 10 s. | `TestListingCrossesLongRunsOfHiddenRecords` (written with the fix) |
+| Tiering tasks ran in key order, and a pass gave up on a tier after 16 consecutive failures. Tasks that always fail starved all later restores and remote deletes. | The next pass starts at the first skipped task. | `TestTasksThatAlwaysFailDoNotStarveLaterOnes` |
+| `tier remove` read every record twice under the settings lock, which blocked revocations and bucket changes. | The scan runs outside the lock, after every set has the settings. It counts only if no rule has named the tier since. | `TestScanOfATierRemovalDoesNotBlockOtherSettings` |
+| Only the gateway checked that a rule's tier exists, so a rule could name a tier that was removed meanwhile. | The leader checks too. | `TestRuleCannotNameATierThatWasRemovedMeanwhile` |
+| The fast path left its last write deadline on a connection that it handed to `net/http`. After a minute of idleness, `100 Continue` or a management response failed. | The handoff clears it. | `TestHandoffClearsTheWriteDeadlineOfThePreviousResponse` |
+| The CLI reported a definite failure if its first attempt had an unknown outcome and the retry was denied, as when a key revokes itself. | The outcome stays unknown. | `TestClientFailoverAndExitStatus` |
+
+## Not changed
+
+- ListObjects (version 1) has no opaque token, so it still skips any number of markers in one request.
+- Lifecycle has no index by due time. It reads every record under a rule each hour, and again within a minute after any failed action.
+- `NewerNoncurrentVersions` is counted by the scan and not again at apply. If a client deletes a newer version in between, fewer are retained.
+- A restore whose remote object is lost stays ongoing and is retried without end.
