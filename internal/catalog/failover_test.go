@@ -2,11 +2,13 @@ package catalog_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
@@ -15,6 +17,7 @@ import (
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/drive"
 	"github.com/poolstore/poolstore/internal/drive/drivetest"
+	"github.com/poolstore/poolstore/internal/record"
 	"github.com/poolstore/poolstore/internal/rpc/rpctest"
 )
 
@@ -140,4 +143,25 @@ func TestScrubStopsOnlyTheReplicaWithADamagedTable(t *testing.T) {
 		require.ErrorIs(t, leader.Set.Group().Err(), drive.ErrCorrupt)
 		f.requireBody("key", catalog.Selector{}, "body")
 	})
+}
+
+// The older versions of a key are in value blocks, whose damage makes an iterator return an empty value.
+func TestEveryDamagedBlockIsReportedAsCorruption(t *testing.T) {
+	for offset := int64(0); offset < 3000; offset += 250 {
+		runWithFixture(t, 1, func(t *testing.T, f *fixture) {
+			for range 30 {
+				f.putVersion("key", "body")
+			}
+			leader := f.WaitForLeader(1)
+			require.NoError(t, leader.Set.FlushStore())
+			for _, name := range leader.FS.ListFiles("catalog/db") {
+				leader.FS.FlipBit(name, offset)
+			}
+			if leader.Set.ScanRecords(catalogtest.GetAllSlots(), nil, func(record.Key, record.Value) bool { return true }) != nil {
+				<-leader.Set.Group().Done()
+				err := leader.Set.Group().Err()
+				require.True(t, errors.Is(err, drive.ErrCorrupt) || pebble.IsCorruptionError(err), "offset %d: %v", offset, err)
+			}
+		})
+	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/poolstore/poolstore/internal/drive"
 	"github.com/poolstore/poolstore/internal/record"
 )
 
@@ -182,7 +183,9 @@ func (r *reader) scanStored(lower, upper []byte, visit func(record.Key, record.V
 
 func (r *reader) parseStored(data []byte) record.Value {
 	value, err := record.ParseValue(data)
-	r.check(err)
+	if err != nil { // an iterator returns an empty value from a damaged value block
+		r.check(fmt.Errorf("%w: %w", drive.ErrCorrupt, err))
+	}
 	return value
 }
 
