@@ -181,6 +181,22 @@ func (r *reader) scanStored(lower, upper []byte, visit func(record.Key, record.V
 	})
 }
 
+// visitStored is scanStored for those of keys, which must be sorted, that exist.
+func (r *reader) visitStored(keys []record.Key, visit func(record.Key, record.Value) bool) {
+	if len(keys) == 0 {
+		return
+	}
+	iterator := r.openIterator(keys[0], getSuccessor(keys[len(keys)-1]))
+	defer r.closeIterator(iterator)
+	for _, key := range keys {
+		if iterator.SeekPrefixGE(key) && bytes.Equal(iterator.Key(), key) {
+			if value := r.parseStored(iterator.Value()); r.err != nil || !visit(key, value) {
+				return
+			}
+		}
+	}
+}
+
 func (r *reader) parseStored(data []byte) record.Value {
 	value, err := record.ParseValue(data)
 	if err != nil { // an iterator returns an empty value from a damaged value block

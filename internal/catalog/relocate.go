@@ -30,6 +30,14 @@ func (s *Set) ScanRecords(slots clustermap.SlotRange, after record.Key, visit fu
 	})
 }
 
+// VisitRecords is ScanRecords for those of keys, which must be sorted, that exist.
+func (s *Set) VisitRecords(keys []record.Key, visit func(record.Key, record.Value) bool) error {
+	return s.store.readView(func(view *reader) error {
+		view.visitStored(keys, visit)
+		return nil
+	})
+}
+
 // Relocate applies relocations in one log entry and reports which took effect. It
 // never inserts a record. The replica must be the leader.
 func (s *Set) Relocate(ctx context.Context, relocations []Relocation) ([]bool, error) {

@@ -105,13 +105,19 @@ func (c *compactor) setCandidates(descriptors []extent.Descriptor) {
 
 func (c *compactor) run(ctx context.Context) {
 	for wait.Sleep(ctx, pollInterval) == nil {
-		for _, planned := range c.planRewrites(c.worker.drives.CountWritableMembers(ctx)) {
+		rewrites := c.planRewrites(c.worker.drives.CountWritableMembers(ctx))
+		for index, planned := range rewrites {
 			if ctx.Err() == nil && !c.isMoving(planned.slots) {
 				pace := newPace(func() int { return c.worker.getPauseFactor(compactionPauseFactor) })
-				c.worker.logFailure(ctx, "rewrite extents", planned.run(ctx, pace))
+				err := findReferences(ctx, rewrites[index:], pace)
+				if err == nil {
+					err = planned.run(ctx, pace)
+				}
+				c.worker.logFailure(ctx, "rewrite extents", err)
 				c.worker.service.metrics.compactedBytes.Add(float64(planned.writtenBytes))
 				c.deferExtents(planned.sources)
 			}
+			rewrites[index] = nil // frees its keys
 		}
 	}
 }

@@ -56,8 +56,12 @@ func FreeMovedBytes(ctx context.Context, set *catalog.Set, extents *extent.Clien
 		concurrency, pauseFactor = 1, compactionPauseFactor
 	}
 	group.SetLimit(concurrency)
-	for _, planned := range rewrites {
-		group.Go(func() error { return planned.run(ctx, newPace(func() int { return pauseFactor })) })
+	getPauseFactor := func() int { return pauseFactor }
+	for index, planned := range rewrites {
+		if err := findReferences(ctx, rewrites[index:], newPace(getPauseFactor)); err != nil {
+			return errors.Join(err, group.Wait())
+		}
+		group.Go(func() error { return planned.run(ctx, newPace(getPauseFactor)) })
 	}
 	rewriteErr := group.Wait()
 	_, err = dropEmptiedExtents(ctx, set, drives)

@@ -14,8 +14,6 @@ import (
 )
 
 const (
-	maxRecordsPerCopy   = 1 << 17
-	maxRecordsPerScan   = 1 << 15
 	relocationBatchSize = 512
 	rewriteBufferBytes  = 8 << 20
 )
@@ -28,6 +26,12 @@ type rewrite struct {
 	slots     clustermap.SlotRange
 	sources   map[record.ExtentID]bool
 	liveBytes int64
+
+	// Once isScanned is set, keys names the records that referenced a source. If there
+	// were too many, resumeKey is where the scan stopped.
+	isScanned bool
+	keys      []record.Key
+	resumeKey record.Key
 
 	pace         extent.Pace
 	writtenBytes int64
@@ -56,44 +60,32 @@ func sortEmptiestFirst(descriptors []extent.Descriptor) {
 	})
 }
 
+// run must follow findReferences.
 func (r *rewrite) run(ctx context.Context, pace extent.Pace) error {
 	r.pace = pace
-	var relocations []catalog.Relocation
-	for cursor, isDone := record.Key(nil), false; !isDone; {
-		var err error
-		if relocations, cursor, err = r.scanRecords(relocations, cursor); err != nil {
-			return err
+	for {
+		relocations, err := r.readLocations()
+		if r.keys = nil; err == nil {
+			err = r.moveRecords(ctx, relocations)
 		}
-		if isDone = cursor == nil; isDone || len(relocations) >= maxRecordsPerCopy {
-			if err := r.moveRecords(ctx, relocations); err != nil {
-				return err
-			}
-			relocations = nil
+		if err != nil || r.resumeKey == nil {
+			return cmp.Or(err, r.readErr)
 		}
-		if err := r.pace(ctx); err != nil {
+		if err := newReferenceScan([]*rewrite{r}, maxReferenceKeys).run(ctx, pace); err != nil {
 			return err
 		}
 	}
-	return r.readErr
 }
 
-// scanRecords appends the records that reference a source. It returns the key at which to resume, or nil at the end.
-func (r *rewrite) scanRecords(found []catalog.Relocation, after record.Key) (_ []catalog.Relocation, cursor record.Key, err error) {
-	var location record.Location
-	visitedCount := 0
-	err = r.set.ScanRecords(r.slots, after, func(key record.Key, value record.Value) bool {
-		if value.HasLocation() {
-			location = value.AppendRanges(location[:0])
-			if slices.ContainsFunc(location, func(span record.Range) bool { return r.sources[span.Extent] }) {
-				found = append(found, catalog.Relocation{Key: slices.Clone(key), Old: slices.Clone(location)})
-			}
+// readLocations returns the current location of each of r.keys that still references a source.
+func (r *rewrite) readLocations() (found []catalog.Relocation, err error) {
+	err = r.set.VisitRecords(r.keys, func(key record.Key, value record.Value) bool {
+		if location := value.Location(); slices.ContainsFunc(location, func(span record.Range) bool { return r.sources[span.Extent] }) {
+			found = append(found, catalog.Relocation{Key: key, Old: location})
 		}
-		if visitedCount++; visitedCount == maxRecordsPerScan {
-			cursor = slices.Clone(key)
-		}
-		return cursor == nil
+		return true
 	})
-	return found, cursor, err
+	return found, err
 }
 
 func (r *rewrite) moveRecords(ctx context.Context, relocations []catalog.Relocation) error {

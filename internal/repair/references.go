@@ -1,0 +1,108 @@
+package repair
+
+import (
+	"bytes"
+	"context"
+
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/extent"
+	"github.com/poolstore/poolstore/internal/record"
+)
+
+const (
+	// maxReferenceKeys bounds the keys of one copy, and those held for all later rewrites.
+	maxReferenceKeys = 1 << 17
+	// recordsPerScanStep is the number of records between two calls of a scan's Pace.
+	recordsPerScanStep = 1 << 15
+)
+
+// findReferences prepares the first of the pending rewrites to run. The catalog has no
+// index from extents to records, so that takes a scan of whole partitions. The same
+// scan prepares as many of the other rewrites as maxReferenceKeys allows.
+func findReferences(ctx context.Context, pending []*rewrite, pace extent.Pace) error {
+	if pending[0].isScanned {
+		return nil
+	}
+	return newReferenceScan(pending, maxReferenceKeys).run(ctx, pace)
+}
+
+// referenceScan collects the keys of the records that reference the sources of some rewrites.
+type referenceScan struct {
+	slots     clustermap.SlotRange
+	rewrites  []*rewrite
+	bySource  map[record.ExtentID]*rewrite
+	keyLimit  int
+	heldCount int // keys of the pending rewrites other than the first
+	location  record.Location
+}
+
+func newReferenceScan(pending []*rewrite, keyLimit int) *referenceScan {
+	s := &referenceScan{bySource: map[record.ExtentID]*rewrite{}, keyLimit: keyLimit}
+	s.slots.First = record.GetPartition(pending[0].slots.First).Slots().First
+	s.slots.Last = record.GetPartition(pending[0].slots.Last).Slots().Last
+	for _, planned := range pending {
+		if planned != pending[0] && planned.isScanned {
+			s.heldCount += len(planned.keys)
+		} else if s.slots.Contains(planned.slots.First) && s.slots.Contains(planned.slots.Last) {
+			s.rewrites, planned.keys = append(s.rewrites, planned), nil
+			for id := range planned.sources {
+				s.bySource[id] = planned
+			}
+		}
+	}
+	return s
+}
+
+func (s *referenceScan) run(ctx context.Context, pace extent.Pace) error {
+	first := s.rewrites[0]
+	for isDone := false; !isDone; isDone = first.resumeKey == nil || len(first.keys) >= s.keyLimit {
+		after, visitedCount := first.resumeKey, 0
+		first.resumeKey = nil
+		err := first.set.ScanRecords(s.slots, after, func(key record.Key, value record.Value) bool {
+			s.visitRecord(key, value)
+			if visitedCount++; visitedCount == recordsPerScanStep || len(first.keys) >= s.keyLimit {
+				first.resumeKey = bytes.Clone(key)
+			}
+			return first.resumeKey == nil
+		})
+		if err == nil {
+			err = pace(ctx)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	for first.resumeKey != nil && len(s.rewrites) > 1 {
+		s.excludeLastRewrite()
+	}
+	for _, planned := range s.rewrites {
+		planned.isScanned = true
+	}
+	return nil
+}
+
+func (s *referenceScan) visitRecord(key record.Key, value record.Value) {
+	s.location = value.AppendRanges(s.location[:0])
+	for _, span := range s.location {
+		planned := s.bySource[span.Extent]
+		if planned == nil || len(planned.keys) > 0 && bytes.Equal(planned.keys[len(planned.keys)-1], key) {
+			continue
+		}
+		if planned.keys = append(planned.keys, bytes.Clone(key)); planned != s.rewrites[0] {
+			s.heldCount++
+		}
+	}
+	for s.heldCount > s.keyLimit && len(s.rewrites) > 1 {
+		s.excludeLastRewrite()
+	}
+}
+
+// excludeLastRewrite leaves the rewrite that runs last to a later scan.
+func (s *referenceScan) excludeLastRewrite() {
+	last := s.rewrites[len(s.rewrites)-1]
+	for id := range last.sources {
+		delete(s.bySource, id)
+	}
+	s.heldCount -= len(last.keys)
+	s.rewrites, last.keys = s.rewrites[:len(s.rewrites)-1], nil
+}
