@@ -70,6 +70,7 @@ type keyContext struct {
 	versionPrefix []byte
 	gaps          gapList
 	hasNewGap     bool
+	hasFixedGaps  bool            // no gap may be added, because skippedCount differs between replicas
 	skippedCount  int             // deleted records that scans have stepped over
 	lastDeleted   record.Sequence // the last of them that was a tombstone
 
@@ -182,7 +183,8 @@ func (a *applyContext) applyKeyWrite(op operation, r *codec.Reader) ([]byte, err
 	}
 	// With sources, gaps decide whether the evidence suffices, so every replica must use
 	// the same ones. Without, they change only the cost.
-	if k.gaps = k.evidence.gaps; len(k.slotState.Sources) == 0 && len(a.gaps.lists) > 0 {
+	k.gaps, k.hasFixedGaps = k.evidence.gaps, len(k.slotState.Sources) > 0
+	if !k.hasFixedGaps && len(a.gaps.lists) > 0 {
 		k.gaps = a.gaps.get(k.getVersionPrefix())
 	}
 	reply, err := op.keyWrite(k, header.payload)

@@ -42,14 +42,17 @@ func encodeTombstoneIndexKey(slot clustermap.Slot, key record.Key) []byte {
 	return append(codec.AppendUint16([]byte{prefixTombstoneIndex}, uint16(slot)), key...)
 }
 
-// getPrefixEnd returns the smallest key above every key that starts with prefix.
+// getPrefixEnd returns the smallest key above every key that starts with prefix, or
+// nil if there is none. No database key starts with 0xff, so its prefixes have an end.
 func getPrefixEnd(prefix []byte) []byte {
-	end := bytes.Clone(prefix)
-	for end[len(end)-1] == 0xff { // no key starts with 0xff
-		end = end[:len(end)-1]
+	for length := len(prefix); length > 0; length-- {
+		if prefix[length-1] != 0xff {
+			end := bytes.Clone(prefix[:length])
+			end[length-1]++
+			return end
+		}
 	}
-	end[len(end)-1]++
-	return end
+	return nil
 }
 
 // getSuccessor returns the smallest key above key.

@@ -163,7 +163,7 @@ func (k *keyContext) findLatestVersion() (*mergedRecord, error) {
 	} else if latest != nil {
 		passed.floor = latest.key.Sequence()
 	}
-	if k.skippedCount >= minGapRecords && passed.floor.Compare(passed.top) < 0 {
+	if !k.hasFixedGaps && k.skippedCount >= minGapRecords && passed.floor.Compare(passed.top) < 0 {
 		k.gaps, k.hasNewGap = k.gaps.addNewest(passed), true
 	}
 	return latest, err

@@ -151,3 +151,14 @@ func TestConditionalWriteRemembersDeletedVersions(t *testing.T) {
 		f.requireBody("key", catalog.Selector{}, "oldest")
 	})
 }
+
+func TestListingAfterTheHighestCommonPrefixIsEmpty(t *testing.T) {
+	runWithFixture(t, 1, func(t *testing.T, f *fixture) {
+		f.putVersion("key", "body")
+		page, err := f.client.List(t.Context(), &catalog.ListRequest{
+			Mode: catalog.ListLatest, Bucket: testBucket, Delimiter: "\xff", AfterKey: "\xff", MaxEntries: 10,
+		})
+		require.NoError(t, err)
+		require.Empty(t, page.Entries)
+	})
+}

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
@@ -13,6 +14,12 @@ import (
 // ErrSpanChanged means that the source no longer stores exactly the entries of a
 // Remove, because an earlier attempt has removed some. Read the span again.
 var ErrSpanChanged = rpc.NewError("catalog.span_changed", "source records differ from those that were verified")
+
+// maxSkippedRecords bounds the records of other slots that one Remove scans, and so the
+// time for which it blocks the log. The span of a few slots can cover a whole partition.
+const maxSkippedRecords = 32 << 10
+
+var errSpanTooSparse = rpc.NewError("catalog.span_too_sparse", "span of a removal has too many records of other slots")
 
 // What a Remove does with each record of its span.
 const (
@@ -29,6 +36,8 @@ type removeCommand struct {
 	verdicts     []byte
 	spanDigest   uint64
 	targetDigest uint64 // the sum of the digests in the receipts of the moved records
+	// keys is empty unless the span is too sparse to scan.
+	keys []record.Key
 }
 
 // extendSpanDigest depends on the order of the records and on all of their bytes
@@ -41,6 +50,19 @@ func extendSpanDigest(digest uint64, key record.Key, value record.Value) uint64 
 // Remove removes from the source, in one log entry, exactly those entries that their
 // receipt covers. entries must be consecutive records of the fence's slots.
 func (c *Client) Remove(ctx context.Context, fence Fence, entries []WalkEntry, receipts []Receipt) error {
+	payload := encodeRemove(fence, entries, receipts)
+	if payload == nil {
+		return nil
+	}
+	_, err := c.callSet(ctx, fence.Source.Set, rpc.ClassInteractive, opRemove, payload)
+	if errors.Is(err, errSpanTooSparse) {
+		_, err = c.callSet(ctx, fence.Source.Set, rpc.ClassInteractive, opRemove, appendKeys(payload, entries))
+	}
+	return err
+}
+
+// encodeRemove returns nil if no receipt covers its entry.
+func encodeRemove(fence Fence, entries []WalkEntry, receipts []Receipt) []byte {
 	var spanDigest, targetDigest uint64
 	verdicts, removesAny := make([]byte, len(entries)), false
 	for i := range entries {
@@ -57,14 +79,22 @@ func (c *Client) Remove(ctx context.Context, fence Fence, entries []WalkEntry, r
 		return nil
 	}
 	payload := codec.AppendBytes(codec.AppendBytes(fence.AppendTo(nil), entries[0].Key), getSuccessor(entries[len(entries)-1].Key))
-	payload = codec.AppendUint64(codec.AppendUint64(codec.AppendBytes(payload, verdicts), spanDigest), targetDigest)
-	_, err := c.callSet(ctx, fence.Source.Set, rpc.ClassInteractive, opRemove, payload)
-	return err
+	return codec.AppendUint64(codec.AppendUint64(codec.AppendBytes(payload, verdicts), spanDigest), targetDigest)
+}
+
+func appendKeys(dst []byte, entries []WalkEntry) []byte {
+	for i := range entries {
+		dst = codec.AppendBytes(dst, entries[i].Key)
+	}
+	return dst
 }
 
 func applyRemove(a *applyContext, payload []byte) ([]byte, error) {
 	r := codec.NewReader(payload)
-	command := removeCommand{ReadFence(r), r.Bytes(), r.Bytes(), r.Bytes(), r.Uint64(), r.Uint64()}
+	command := removeCommand{ReadFence(r), r.Bytes(), r.Bytes(), r.Bytes(), r.Uint64(), r.Uint64(), nil}
+	for r.Len() > 0 {
+		command.keys = append(command.keys, r.Bytes())
+	}
 	if err := r.Finish(); err != nil {
 		return nil, err
 	}
@@ -110,15 +140,16 @@ func applyRemove(a *applyContext, payload []byte) ([]byte, error) {
 }
 
 // readVerifiedSpan returns the stored record for each verdict of a command.
-// hasOtherRecords is set if the span holds any record that must stay.
+// hasOtherRecords is set if the span may hold a record that must stay.
 func (a *applyContext) readVerifiedSpan(command *removeCommand) (entries []WalkEntry, hasOtherRecords bool, err error) {
 	var spanDigest uint64
 	entries, arena := a.spanEntries[:0], a.spanArena[:0]
 	defer func() { a.spanEntries, a.spanArena = entries, arena }()
-	a.scanStored(command.lower, command.upper, func(key record.Key, value record.Value) bool {
+	skippedCount := 0
+	visit := func(key record.Key, value record.Value) bool {
 		if !command.fence.Slots.Contains(value.Slot()) {
-			hasOtherRecords = true
-			return true
+			skippedCount++
+			return skippedCount <= maxSkippedRecords
 		}
 		spanDigest = extendSpanDigest(spanDigest, key, value)
 		arena = append(arena, key...)
@@ -126,10 +157,19 @@ func (a *applyContext) readVerifiedSpan(command *removeCommand) (entries []WalkE
 		arena, value = value.CloneInto(arena)
 		entries = append(entries, WalkEntry{key, value})
 		return len(entries) <= len(command.verdicts)
-	})
+	}
+	if len(command.keys) == 0 {
+		a.scanStored(command.lower, command.upper, visit)
+	} else {
+		a.visitStored(command.keys, visit)
+	}
+	if skippedCount > maxSkippedRecords {
+		return nil, false, errSpanTooSparse
+	}
 	if len(entries) != len(command.verdicts) || spanDigest != command.spanDigest {
 		return nil, false, fmt.Errorf("%w: set %d, %d records verified", ErrSpanChanged, a.store.set, len(command.verdicts))
 	}
+	hasOtherRecords = skippedCount > 0 || len(command.keys) > 0
 	for _, verdict := range command.verdicts {
 		hasOtherRecords = hasOtherRecords || verdict != verdictMoved && verdict != verdictDeleted
 	}
