@@ -29,6 +29,8 @@ const (
 	largeBodyBytes = 64 << 10
 	// workerPenalty is how long a worker is avoided after a failure.
 	workerPenalty = 10 * time.Second
+	// unreachablePenalty ranks an unreachable worker behind those whose batch failed.
+	unreachablePenalty = 3 * workerPenalty
 )
 
 // workerPool limits the batches in flight of one source and picks their workers.
@@ -48,7 +50,7 @@ type workerPool struct {
 type workerState struct {
 	activeCount int
 	totalCount  int
-	lastFailure time.Time
+	penaltyEnd  time.Time
 }
 
 func newWorkerPool(view clustermap.View, source clustermap.SetID, limiter *throttle.Limiter) *workerPool {
@@ -106,10 +108,10 @@ func (w *workerPool) acquireWorker(b *batch) clustermap.NodeID {
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	penaltyStart := time.Now().Add(-workerPenalty)
+	now := time.Now()
 	node := slices.MinFunc(set.Members, func(left, right clustermap.Member) int {
 		l, r := w.workers[left.Node], w.workers[right.Node]
-		return cmp.Or(cmp.Compare(max(0, l.lastFailure.Sub(penaltyStart)), max(0, r.lastFailure.Sub(penaltyStart))),
+		return cmp.Or(cmp.Compare(max(0, l.penaltyEnd.Sub(now)), max(0, r.penaltyEnd.Sub(now))),
 			cmp.Compare(l.activeCount, r.activeCount), cmp.Compare(l.totalCount, r.totalCount))
 	}).Node
 	state := w.workers[node]
@@ -123,8 +125,10 @@ func (w *workerPool) releaseWorker(node clustermap.NodeID, err error) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	state := w.workers[node]
-	if state.activeCount--; err != nil {
-		state.lastFailure = time.Now()
+	if state.activeCount--; errors.Is(err, rpc.ErrNotSent) || errors.Is(err, rpc.ErrConnectionLost) {
+		state.penaltyEnd = time.Now().Add(unreachablePenalty)
+	} else if err != nil {
+		state.penaltyEnd = time.Now().Add(workerPenalty)
 	}
 	w.workers[node] = state
 }
