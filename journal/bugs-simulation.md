@@ -24,7 +24,7 @@ Seeds fix the fault schedule, not goroutine scheduling, and the schedule has cha
 | 1565 | **an acknowledged delete of a version had no effect** | the leader's dry run hit a read error, which looks like an absent record; the error was ignored, and the prefetched "absent" went into the proposal, where the healthy replicas trusted it | a storage error ends the request before it proposes |
 | 1900 | a scrubbed set lost its quorum when m nodes were evicted | a third replica had a bit flip in a table that nothing had read; the scrub covered extents only | a scrub makes every catalog replica verify its tables |
 | 3280, 5252 | the control group never moved off a draining pool | the new voters restarted while still empty, and polled only each other; nothing told them who the old voters were | a recovering replica also polls the last node that sent it a heartbeat |
-| 7258 | a replica failed on the same entry after every restart | a damaged value block reads as an empty value; the decoding error hid the corruption, so the replica was not discarded | a stored record that does not decode counts as corruption |
+| 7258 | a replica failed on the same entry after every restart | only restored tables had value blocks, and a damaged one reads as an empty value; the decoding error hid the corruption, so the replica was not discarded | restored tables have none, and a stored record that does not decode counts as corruption |
 | 93 | the linearizability check never ended | its timeout does not expire in simulated time | the search is bounded in steps too |
 
 ## Errors of the simulation itself

@@ -145,15 +145,14 @@ func TestScrubStopsOnlyTheReplicaWithADamagedTable(t *testing.T) {
 	})
 }
 
-// The older versions of a key are in value blocks, whose damage makes an iterator return an empty value.
-func TestEveryDamagedBlockIsReportedAsCorruption(t *testing.T) {
+func TestEveryDamagedBlockOfARestoredTableIsReportedAsCorruption(t *testing.T) {
 	for offset := int64(0); offset < 3000; offset += 250 {
 		runWithFixture(t, 1, func(t *testing.T, f *fixture) {
 			for range 30 {
 				f.putVersion("key", "body")
 			}
 			leader := f.WaitForLeader(1)
-			require.NoError(t, leader.Set.FlushStore())
+			require.NoError(t, leader.Set.RestoreOwnSnapshot())
 			for _, name := range leader.FS.ListFiles("catalog/db") {
 				leader.FS.FlipBit(name, offset)
 			}

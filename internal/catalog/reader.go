@@ -199,7 +199,7 @@ func (r *reader) visitStored(keys []record.Key, visit func(record.Key, record.Va
 
 func (r *reader) parseStored(data []byte) record.Value {
 	value, err := record.ParseValue(data)
-	if err != nil { // an iterator returns an empty value from a damaged value block
+	if err != nil {
 		r.check(fmt.Errorf("%w: %w", drive.ErrCorrupt, err))
 	}
 	return value

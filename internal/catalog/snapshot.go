@@ -154,7 +154,9 @@ func (w *tableWriter) startTable() error {
 		return err
 	}
 	w.paths = append(w.paths, path)
-	w.table = sstable.NewWriter(objstorageprovider.NewFileWritable(file), options.MakeWriterOptions(bottomLevel, w.store.db.TableFormat()))
+	writerOptions := options.MakeWriterOptions(bottomLevel, w.store.db.TableFormat())
+	writerOptions.DisableValueBlocks = true // as in flushed tables, so that Iterator.Value cannot fail
+	w.table = sstable.NewWriter(objstorageprovider.NewFileWritable(file), writerOptions)
 	return nil
 }
 
