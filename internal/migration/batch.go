@@ -16,7 +16,7 @@ import (
 const (
 	maxBatchRecords      = 32 << 10
 	maxBatchEncodedBytes = 6 << 20
-	maxBatchBytes        = 128 << 20
+	maxBatchBytes        = 256 << 20
 	maxBatchDuration     = time.Second // at the throttle's rate
 )
 
