@@ -26,7 +26,8 @@ const (
 	minStallTime = 600 * time.Millisecond
 	stallFactor  = 4
 	// batchStallTime replaces minStallTime where no client waits, because a narrow extent is later written again.
-	batchStallTime = 5 * time.Second
+	batchStallTime   = 5 * time.Second
+	minFailoverDelay = 50 * time.Millisecond
 	// slowPenalty is how long a slow drive gets no new extents.
 	slowPenalty = 10 * time.Second
 )
@@ -201,6 +202,14 @@ func (s *setClient) runOnShards(parent context.Context, members []uint8, stallTi
 		}
 	}
 	return classifyFailure(parent, failure)
+}
+
+// awaitFailoverDelay spaces repeated failovers out. Otherwise a node that reaches the
+// catalog but too few drives would log new extents as fast as they fail.
+func awaitFailoverDelay(ctx context.Context, failovers int) {
+	if failovers > 1 {
+		_ = wait.Sleep(ctx, minFailoverDelay<<(failovers-2)) // The next request reports a cancellation.
+	}
 }
 
 // classifyFailure wraps ErrUnavailable around an error that has no more specific meaning.

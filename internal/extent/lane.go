@@ -148,7 +148,7 @@ func (l *lane) assignRequest(request *appendRequest) *sharedExtent {
 		return nil
 	}
 	if extent == nil {
-		extent = l.openExtent(group)
+		extent = l.openExtent(group, request.failovers)
 	}
 	if extent.extentHandle == nil {
 		extent.waiting = append(extent.waiting, request)
@@ -173,11 +173,12 @@ func (l *lane) finishBatch(recipients []uint8, err error) {
 	l.batch, l.batched = l.batch[:0], l.batched[:0]
 }
 
-func (l *lane) openExtent(group clustermap.SlotRange) *sharedExtent {
+func (l *lane) openExtent(group clustermap.SlotRange, failovers int) *sharedExtent {
 	extent := &sharedExtent{lane: l, group: group, holders: make([]bool, len(l.set.health))}
 	extent.ownedSlots = extent.countOwnedSlots()
 	l.open[group] = extent
 	l.startTask(func() func() {
+		awaitFailoverDelay(l.packer.ctx, failovers)
 		handle, err := l.set.openExtent(l.packer.ctx, group, 0)
 		return func() {
 			waiting := extent.waiting

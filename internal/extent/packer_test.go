@@ -89,6 +89,18 @@ func TestPackerKeepsFullParityWhenADriveFails(t *testing.T) {
 	}
 }
 
+func TestPackerWithoutDrivesOpensFewExtents(t *testing.T) {
+	runCluster(t, 4, 2, func(t *testing.T, c *testCluster) {
+		for member := range 4 {
+			c.Crash(getAddress(member))
+		}
+		for startTime := time.Now(); time.Since(startTime) < 3*time.Second; time.Sleep(time.Millisecond) {
+			require.ErrorIs(t, c.packBody(0, 1024), ErrUnavailable)
+		}
+		require.Less(t, len(c.registry.listExtents()), 20)
+	})
+}
+
 func TestPackerClosesTheExtentsOfSlotsThatTheSetLoses(t *testing.T) {
 	runCluster(t, 4, 2, func(t *testing.T, c *testCluster) {
 		require.NoError(t, c.packBody(0, 1024))

@@ -272,6 +272,7 @@ func (w *Writer) failOver(failed *writerChunk, cause error) error {
 		return cause
 	}
 	w.client.metrics.failovers.Inc()
+	awaitFailoverDelay(w.ctx, w.failovers)
 	segment, filling := w.current, w.filling
 	w.current, w.filling = nil, nil
 	w.sizeHint -= segment.synced
