@@ -7,7 +7,7 @@ A model that had not written them read `record`, `catalog`, `migration`, `thrott
 
 | Defect | Cause | Fix | Test |
 |---|---|---|---|
-| **A listing omitted a common prefix during a move** | A source returns one row per prefix. If that row's slot was released before the owner was read, the row was discarded, and the source's other keys under the prefix with it. | The row stays, and the prefix is decided by further reads. | `TestListingKeepsACommonPrefixWhoseFirstKeyIsReleasedMeanwhile` |
+| **A listing omitted a common prefix during a move** | A source returns one row per prefix. If that row's slot was released before the owner was read, the row was discarded, and the source's other keys under the prefix with it. | The row stays, and the prefix is decided by further reads (found twice; the fix is 5fbd9de). | `TestListingKeepsACommonPrefixWhoseFirstKeyIsReleasedMeanwhile` |
 | **Replicas diverged**: one applied a conditional delete, another refused it | Apply added a gap after stepping over 32 deleted Pebble keys, a count that depends on local compactions. With 16 gaps, the new one evicted a gap that the proposal relied on. | With sources, apply uses only the proposal's gaps. | `TestResultOfAWriteDoesNotDependOnCompaction` |
 | A listing with the delimiter and marker `\xff` panicked | `getPrefixEnd` assumed a database key; one caller passed a client's prefix. | It returns nil. | `TestListingAfterTheHighestCommonPrefixIsEmpty` |
 | One Remove could scan a whole partition inside apply, with client writes behind it | A span holds the records of all slots of its partition: 1,024 times a one-slot unit's, or all of them when a second run retries a few versions. | Apply gives up after 32,768 other records, and the worker sends the keys. | `TestRemoveScansABoundedNumberOfOtherRecords` |

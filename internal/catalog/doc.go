@@ -4,7 +4,7 @@
 // A Server hosts the catalog replicas of one node, a Set is the handle of one
 // replica, and a Client routes requests to the leader of the right set.
 //
-// Operations are of three types, all listed by opcode in opcodes.go:
+// Operations are of three types, listed by opcode in the *opcodes.go files:
 //
 //   - A command changes one set. It is decided when its log entry is applied.
 //   - A query reads one set.

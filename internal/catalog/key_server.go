@@ -202,7 +202,7 @@ func (q *keyRequest) evaluate(isCurrent bool) (reply []byte, attachedBody Body, 
 	return reply, k.attachedBody, err
 }
 
-// decide starts the step that gives the operation its place in the owner's history.
+// decide starts the step that linearizes the operation: a read barrier or a proposal.
 func (q *keyRequest) decide() {
 	if getOperation(q.op).keyRead != nil {
 		q.set.group.ReadBarrierAsync(q.handleBarrier)

@@ -12,32 +12,6 @@ import (
 
 const maxReadRecordsBytes = 4 << 20
 
-// ScanPrefix visits the records and tombstones that this replica stores under prefix, after
-// the key after (nil for all), until visit returns false. isAtRest means that no other set
-// holds records of the object key. The arguments of visit are valid only during the call.
-func (s *Set) ScanPrefix(prefix []byte, after record.Key, visit func(key record.Key, value record.Value, isAtRest bool) bool) error {
-	lower, upper := prefix, getPrefixEnd(prefix)
-	if after != nil {
-		lower = getSuccessor(after)
-	}
-	return s.store.readView(func(view *reader) error {
-		view.scanStored(lower, upper, func(key record.Key, value record.Value) bool {
-			return visit(key, value, view.state.Slots.getState(value.Slot()).isAtRest())
-		})
-		return nil
-	})
-}
-
-// HasSources reports whether records may still move into this set.
-func (s *Set) HasSources() bool { return s.store.state.Load().Slots.hasSources() }
-
-// HasBucket reports whether a bucket exists in this replica's settings. Unlike a node's
-// settings, these are never older than a stored record of the bucket.
-func (s *Set) HasBucket(id clustermap.BucketID) bool {
-	_, exists := s.store.state.Load().settings.Buckets[id]
-	return exists
-}
-
 // ListHistory returns up to limit versions and markers of a key, newest first, that are
 // older than after (zero for all). The result is empty only if there are none.
 func (c *Client) ListHistory(ctx context.Context, target Target, after record.Sequence, limit int) ([]Version, error) {

@@ -21,8 +21,7 @@ const (
 type opcode uint8
 
 const (
-	opNothing opcode = iota + 1
-	opApplySettings
+	opApplySettings opcode = iota + 2
 	opApplyEpoch
 	opSeal
 	opAcquire
@@ -91,8 +90,6 @@ func getOperation(op opcode) operation {
 
 func getCoreOperation(op opcode) operation {
 	switch op {
-	case opNothing:
-		return operation{command: func(*applyContext, []byte) ([]byte, error) { return nil, nil }}
 	case opApplySettings:
 		return operation{command: newJSONCommand(applySettings)}
 	case opApplyEpoch:

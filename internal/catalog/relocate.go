@@ -1,42 +1,13 @@
 package catalog
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"slices"
 
-	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/codec"
 	"github.com/poolstore/poolstore/internal/record"
 )
-
-// ScanRecords visits the locally applied records and tombstones of slots in key
-// order, starting after the key after (nil for all), until visit returns false.
-// The arguments of visit are valid only during the call.
-func (s *Set) ScanRecords(slots clustermap.SlotRange, after record.Key, visit func(record.Key, record.Value) bool) error {
-	lower, upper := []byte{byte(record.GetPartition(slots.First))}, []byte{byte(record.GetPartition(slots.Last)) + 1}
-	if bytes.Compare(after, upper) >= 0 {
-		return nil
-	}
-	if bytes.Compare(after, lower) >= 0 {
-		lower = getSuccessor(after)
-	}
-	return s.store.readView(func(view *reader) error {
-		view.scanStored(lower, upper, func(key record.Key, value record.Value) bool {
-			return !slots.Contains(value.Slot()) || visit(key, value)
-		})
-		return nil
-	})
-}
-
-// VisitRecords is ScanRecords for those of keys, which must be sorted, that exist.
-func (s *Set) VisitRecords(keys []record.Key, visit func(record.Key, record.Value) bool) error {
-	return s.store.readView(func(view *reader) error {
-		view.visitStored(keys, visit)
-		return nil
-	})
-}
 
 // Relocate applies relocations in one log entry and reports which took effect. It
 // never inserts a record. The replica must be the leader.

@@ -271,7 +271,7 @@ func TestDiskErrorFailsOnlyTheStore(t *testing.T) {
 }
 
 func TestUnknownCommandVersionStopsTheReplica(t *testing.T) {
-	err := newOwnerStore(t).Apply([]replica.Command{{Data: []byte{formatVersion + 1, byte(opNothing)}}}, 9)
+	err := newOwnerStore(t).Apply([]replica.Command{{Data: []byte{formatVersion + 1, byte(opStartScrub)}}}, 9)
 	require.ErrorContains(t, err, "is not supported")
 }
 

@@ -145,7 +145,7 @@ func (w *window) listFills(row int64, minFill int) (fills []int) {
 	return fills
 }
 
-// getFrame returns a frame of the stripe version fill, or nil if that is not at hand.
+// getFrame returns a frame of the stripe version fill, or nil if that is missing or corrupt.
 func (w *window) getFrame(shard int, row int64, fill int) []byte {
 	if int(row%int64(w.extent.getCellFrames())) >= w.extent.countStripeFrames(shard, fill) {
 		return zeroFrame[:] // A short stripe does not store its padding.

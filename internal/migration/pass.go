@@ -33,14 +33,14 @@ var (
 // pass is one attempt of a source's leader to walk all sealed slots.
 type pass struct {
 	*Service
-	id       uint64
-	set      *catalog.Set
-	ctx      context.Context
-	cancel   context.CancelCauseFunc
-	limiter  *throttle.Limiter
-	workers  *workerPool
-	progress *progress
-	tasks    sync.WaitGroup
+	id      uint64
+	set     *catalog.Set
+	ctx     context.Context
+	cancel  context.CancelCauseFunc
+	limiter *throttle.Limiter
+	workers *workerPool
+	retries *retryTracker
+	tasks   sync.WaitGroup
 
 	failedSlotCount atomic.Int64
 }
@@ -56,7 +56,7 @@ func (s *Service) runPass(ctx context.Context, set *catalog.Set, run clustermap.
 		s.config.View.RequestRefresh()
 		return err
 	}
-	p := &pass{Service: s, id: rand.Uint64(), set: set, progress: newProgress()}
+	p := &pass{Service: s, id: rand.Uint64(), set: set, retries: newRetryTracker()}
 	p.ctx, p.cancel = context.WithCancelCause(ctx)
 	defer p.cancel(nil)
 	if len(units) > 0 {
@@ -88,7 +88,7 @@ func (p *pass) watchState(run clustermap.RunID, assignments []clustermap.Assignm
 		} else if !slices.Equal(p.config.View.GetMap().Assignments, assignments) {
 			p.cancel(errOwnershipChanged)
 		}
-		p.set.SetWalkStallReason(p.progress.describeStall())
+		p.set.SetWalkStallReason(p.retries.describeStall())
 		select {
 		case <-stateChanged:
 		case <-viewChanged:
@@ -156,7 +156,7 @@ func (p *pass) isBatchFull(b *batch) bool {
 
 // moveBatch dispatches what is left of a batch until each record is removed or failed.
 func (p *pass) moveBatch(b *batch) error {
-	retry := p.progress.newRetry(b.fence.Target)
+	retry := p.retries.newRetry(b.fence.Target)
 	defer retry.close()
 	for b != nil {
 		if cause := retry.getFinalError(); cause != nil {
@@ -197,7 +197,7 @@ func (p *pass) recordFailures(fence catalog.Fence, failures []catalog.FailedSpan
 	for spans := range slices.Chunk(failures, maxSpansPerCommand) {
 		p.config.Logger.Error("versions stay on their source", "source", fence.Source.Set, "target", fence.Target,
 			"first_key", spans[0].First.ObjectKey(), "cause", spans[0].Cause)
-		p.progress.markFailed(fence)
+		p.retries.markFailed(fence)
 		if err := p.set.RecordFailures(p.ctx, fence.Run, spans); err != nil {
 			return err
 		}
@@ -211,13 +211,13 @@ func (p *pass) releaseUnit(unit catalog.Fence) error {
 		return err
 	}
 	if count := p.set.CountRecords(unit.Slots); count > 0 {
-		if !p.progress.hasFailed(unit) {
+		if !p.retries.hasFailed(unit) {
 			return fmt.Errorf("slots %v hold %d records that are neither moved nor failed", unit.Slots, count)
 		}
 		p.failedSlotCount.Add(int64(unit.Slots.Len()))
 		return nil
 	}
-	retry := p.progress.newRetry(unit.Target)
+	retry := p.retries.newRetry(unit.Target)
 	defer retry.close()
 	for {
 		err := p.set.ReleaseSlots(p.ctx, unit)

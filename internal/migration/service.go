@@ -3,7 +3,7 @@
 // control group seals.
 //
 // The source's leader cuts the records into batches and hands each to a worker on
-// another node. The worker takes the batch through five steps:
+// a node of the source or the target. The worker takes the batch through five steps:
 //
 //  1. Copy the bodies into the target's extents, checking each against the CRC that
 //     was computed when the client uploaded it.

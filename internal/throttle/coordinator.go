@@ -127,10 +127,8 @@ func listMembers(clusterMap *clustermap.Map) (members []clustermap.NodeID) {
 	if clusterMap == nil {
 		return nil
 	}
-	for _, node := range clusterMap.Nodes {
-		if pool := clusterMap.GetPool(node.Pool); !node.Evicted && pool != nil && pool.State != clustermap.PoolRetired {
-			members = append(members, node.ID)
-		}
+	for _, node := range clusterMap.ListMemberNodes() {
+		members = append(members, node.ID)
 	}
 	return members
 }

@@ -38,7 +38,7 @@ type Limiter struct {
 
 	mu         sync.Mutex
 	grant      rateReply
-	credit     float64 // negative while earlier work is unpaid
+	credit     float64 // tokens of the bucket; negative after work that exceeded them
 	creditTime time.Time
 	spentCost  float64
 }
@@ -75,8 +75,8 @@ func (l *Limiter) renewGrant(ctx context.Context, request rateRequest) {
 	}
 }
 
-// getPriceLocked returns the cost of work and the cost that may be spent per second.
-func (l *Limiter) getPriceLocked(work Work) (cost, rate float64) {
+// getCostAndRateLocked returns the cost of work and the cost that may be spent per second.
+func (l *Limiter) getCostAndRateLocked(work Work) (cost, rate float64) {
 	setting := l.service.config.View.GetSettings().Throttle
 	switch {
 	case setting.BytesPerSecond > 0:
@@ -93,11 +93,11 @@ func (w Work) getCost() float64 { return float64(w.Bytes + recordCost*w.Records)
 func (l *Limiter) EstimateDuration(work Work) time.Duration {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	cost, rate := l.getPriceLocked(work)
+	cost, rate := l.getCostAndRateLocked(work)
 	return time.Duration(min(cost/rate, time.Hour.Seconds()) * float64(time.Second))
 }
 
-// Wait returns when earlier work is paid for, and charges work. Callers proceed in order.
+// Wait returns when the credit is not negative, and subtracts the cost of work. Callers proceed in order.
 func (l *Limiter) Wait(ctx context.Context, work Work) error {
 	select {
 	case l.turn <- struct{}{}:
@@ -118,7 +118,7 @@ func (l *Limiter) Wait(ctx context.Context, work Work) error {
 func (l *Limiter) tryCharge(work Work) time.Duration {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	cost, rate := l.getPriceLocked(work)
+	cost, rate := l.getCostAndRateLocked(work)
 	now := time.Now()
 	l.credit, l.creditTime = min(l.credit+rate*now.Sub(l.creditTime).Seconds(), rate*maxBurst.Seconds()), now
 	if l.credit < 0 {

@@ -11,7 +11,7 @@ import (
 
 func TestOnlyRepeatedFailuresStallTheWalk(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		p := newProgress()
+		p := newRetryTracker()
 		attempts := p.newRetry(2)
 		attempts.recordFailure(errors.New("worker is down"))
 		time.Sleep(2 * stallDelay)

@@ -17,8 +17,8 @@ const (
 	retryDeadline = 5 * time.Minute
 )
 
-// progress tracks the failing steps of a pass.
-type progress struct {
+// retryTracker tracks the failing steps of a pass.
+type retryTracker struct {
 	mu          sync.Mutex
 	failing     map[*retry]struct{}
 	lastSuccess map[clustermap.SetID]time.Time
@@ -30,7 +30,7 @@ type progress struct {
 
 // retry is the state of the attempts at one batch or release.
 type retry struct {
-	progress     *progress
+	tracker      *retryTracker
 	target       clustermap.SetID
 	delay        time.Duration
 	firstFailure time.Time
@@ -38,8 +38,8 @@ type retry struct {
 	lastError    error
 }
 
-func newProgress() *progress {
-	return &progress{
+func newRetryTracker() *retryTracker {
+	return &retryTracker{
 		failing:     map[*retry]struct{}{},
 		lastSuccess: map[clustermap.SetID]time.Time{},
 		unreachable: map[clustermap.SetID]error{},
@@ -47,18 +47,18 @@ func newProgress() *progress {
 	}
 }
 
-func (p *progress) newRetry(target clustermap.SetID) *retry {
-	return &retry{progress: p, target: target}
+func (t *retryTracker) newRetry(target clustermap.SetID) *retry {
+	return &retry{tracker: t, target: target}
 }
 
 // describeStall returns the error of the step that has failed for the longest time,
 // if that is more than stallDelay. A step that failed only briefly does not count: its
 // next attempt, on another worker, may just be waiting for the throttle.
-func (p *progress) describeStall() (reason string) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
+func (t *retryTracker) describeStall() (reason string) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
 	oldest := time.Now().Add(-stallDelay)
-	for r := range p.failing {
+	for r := range t.failing {
 		if r.firstFailure.Before(oldest) && r.lastFailure.Sub(r.firstFailure) >= maxRetryDelay {
 			oldest, reason = r.firstFailure, fmt.Sprintf("moving to set %d: %v", r.target, r.lastError)
 		}
@@ -66,25 +66,25 @@ func (p *progress) describeStall() (reason string) {
 	return reason
 }
 
-func (p *progress) markFailed(unit catalog.Fence) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.failedUnits[unit] = true
+func (t *retryTracker) markFailed(unit catalog.Fence) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.failedUnits[unit] = true
 }
 
-func (p *progress) hasFailed(unit catalog.Fence) bool {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	return p.failedUnits[unit]
+func (t *retryTracker) hasFailed(unit catalog.Fence) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.failedUnits[unit]
 }
 
 // recordFailure returns the time to wait before the next attempt.
 func (r *retry) recordFailure(cause error) time.Duration {
-	r.progress.mu.Lock()
-	defer r.progress.mu.Unlock()
+	r.tracker.mu.Lock()
+	defer r.tracker.mu.Unlock()
 	if r.lastError == nil {
 		r.firstFailure = time.Now()
-		r.progress.failing[r] = struct{}{}
+		r.tracker.failing[r] = struct{}{}
 	}
 	r.lastFailure = time.Now()
 	r.lastError, r.delay = cause, min(max(2*r.delay, minRetryDelay), maxRetryDelay)
@@ -92,29 +92,29 @@ func (r *retry) recordFailure(cause error) time.Duration {
 }
 
 func (r *retry) recordSuccess() {
-	r.progress.mu.Lock()
-	defer r.progress.mu.Unlock()
-	r.progress.lastSuccess[r.target] = time.Now()
-	delete(r.progress.unreachable, r.target)
+	r.tracker.mu.Lock()
+	defer r.tracker.mu.Unlock()
+	r.tracker.lastSuccess[r.target] = time.Now()
+	delete(r.tracker.unreachable, r.target)
 }
 
 // getFinalError returns nil while another attempt should be made.
 func (r *retry) getFinalError() error {
-	p := r.progress
-	p.mu.Lock()
-	defer p.mu.Unlock()
+	t := r.tracker
+	t.mu.Lock()
+	defer t.mu.Unlock()
 	if r.lastError == nil || time.Since(r.firstFailure) < retryDeadline {
-		return p.unreachable[r.target]
+		return t.unreachable[r.target]
 	}
 	err := fmt.Errorf("outcome is unknown after retrying for %v: %w", retryDeadline, r.lastError)
-	if time.Since(p.lastSuccess[r.target]) >= retryDeadline {
-		p.unreachable[r.target] = err
+	if time.Since(t.lastSuccess[r.target]) >= retryDeadline {
+		t.unreachable[r.target] = err
 	}
 	return err
 }
 
 func (r *retry) close() {
-	r.progress.mu.Lock()
-	defer r.progress.mu.Unlock()
-	delete(r.progress.failing, r)
+	r.tracker.mu.Lock()
+	defer r.tracker.mu.Unlock()
+	delete(r.tracker.failing, r)
 }
