@@ -21,12 +21,12 @@ func newChaosCommand() *cobra.Command {
 			return local.runInDirectory(command, func(session bench.Config, progress *log.Logger) error {
 				config.Cluster, config.Session, config.Log, config.Tier = local.cluster, session, progress, local.tier
 				document, err := chaos.Run(command.Context(), config)
-				return errors.Join(err, output.publish(command, document))
+				return errors.Join(err, output.publishReport(command, document))
 			})
 		},
 	}
 	flags := command.Flags()
-	local.register(flags, 256, 15*time.Second)
+	local.registerFlags(flags, 256, 15*time.Second)
 	local.registerWorkload(flags, "mixed")
 	local.registerShape(flags, 2)
 	local.registerTier(flags, true)

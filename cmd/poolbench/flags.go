@@ -29,7 +29,7 @@ type clientFlags struct {
 	mix      map[string]string
 }
 
-func (c *clientFlags) register(flags *pflag.FlagSet, connections int, timeout time.Duration) {
+func (c *clientFlags) registerFlags(flags *pflag.FlagSet, connections int, timeout time.Duration) {
 	flags.Uint64Var(&c.config.Seed, "seed", 0, "seed of all random choices (default: a fresh one, which is printed)")
 	flags.IntVar(&c.config.Connections, "connections", connections, "number of connections, each with one request at a time")
 	flags.DurationVar(&c.config.Timeout, "timeout", timeout, "a request fails after making no progress for this long")
@@ -72,9 +72,9 @@ const remoteHelp = `
 Credentials come from POOLSTORE_ACCESS_KEY and POOLSTORE_SECRET_KEY. Several
 machines can share a bucket: give each its own --shard and --record.`
 
-func (r *remoteFlags) register(command *cobra.Command) {
+func (r *remoteFlags) registerFlags(command *cobra.Command) {
 	flags := command.Flags()
-	r.clientFlags.register(flags, 256, 30*time.Second)
+	r.clientFlags.registerFlags(flags, 256, 30*time.Second)
 	flags.StringVar(&r.endpoints, "endpoint", "", "S3 endpoints, separated by commas or white space (default $POOLSTORE_ENDPOINT)")
 	flags.StringVar(&r.config.Credentials.Region, "region", "us-east-1", "region of the signature")
 	flags.StringVar(&r.config.Bucket, "bucket", "poolbench", "bucket name")

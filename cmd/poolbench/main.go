@@ -68,17 +68,17 @@ func newProgressLog(command *cobra.Command) *log.Logger {
 // outputFlags select where results go, besides standard output.
 type outputFlags struct{ documentPath, plotPath string }
 
-func (o *outputFlags) register(flags *pflag.FlagSet) {
+func (o *outputFlags) registerFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&o.documentPath, "output", "", "save the results in this JSON `file` (compressed if it ends in .gz), for the report command")
 }
 
 func (o *outputFlags) registerWithPlot(flags *pflag.FlagSet) {
-	o.register(flags)
+	o.registerFlags(flags)
 	flags.StringVar(&o.plotPath, "plot", "", "draw the move rate and client latency in this SVG `file`")
 }
 
-// publish prints and saves the document, and fails if the run was not clean.
-func (o *outputFlags) publish(command *cobra.Command, document *report.Document) error {
+// publishReport prints and saves the document, and fails if the run was not clean.
+func (o *outputFlags) publishReport(command *cobra.Command, document *report.Document) error {
 	_, err := fmt.Fprint(command.OutOrStdout(), document)
 	if o.documentPath != "" {
 		err = errors.Join(err, document.Save(o.documentPath))

@@ -27,7 +27,7 @@ func newMoveCommand() *cobra.Command {
 		RunE: func(command *cobra.Command, _ []string) error { return m.local.runOnCluster(command, m.runJob) },
 	}
 	flags := m.Flags()
-	m.local.register(flags, 1024, 30*time.Second)
+	m.local.registerFlags(flags, 1024, 30*time.Second)
 	m.local.registerWorkload(flags, "small")
 	m.local.registerShape(flags, 2)
 	m.local.registerStore(flags, "poolstore or minio")
@@ -53,5 +53,5 @@ func (m *moveCommand) runJob(cluster target.Cluster, config bench.Config, progre
 		return err
 	}
 	document, err := m.move.Run(ctx)
-	return errors.Join(err, m.output.publish(m.Command, document))
+	return errors.Join(err, m.output.publishReport(m.Command, document))
 }

@@ -30,12 +30,12 @@ func newLoadCommand() *cobra.Command {
 				return err
 			}
 			result, err := session.Load(command.Context(), versionCount)
-			return errors.Join(err, output.publish(command, &report.Document{Load: result}))
+			return errors.Join(err, output.publishReport(command, &report.Document{Load: result}))
 		},
 	}
-	remote.register(command)
+	remote.registerFlags(command)
 	remote.registerWorkload(command.Flags(), "small")
-	output.register(command.Flags())
+	output.registerFlags(command.Flags())
 	command.Flags().Int64Var(&versionCount, "versions", 100_000, "number of versions, delete markers included")
 	command.Flags().StringVar(&remote.config.TierName, "tier", "", "`name` of the tier that a lifecycle rule sends the workload's tiered share to")
 	return command
@@ -53,7 +53,7 @@ func newSnapshotCommand() *cobra.Command {
 			return session.Snapshot(command.Context())
 		},
 	}
-	remote.register(command)
+	remote.registerFlags(command)
 	return command
 }
 
@@ -74,10 +74,10 @@ func newRunCommand() *cobra.Command {
 			}
 			traffic := session.StartTraffic(command.Context(), options)
 			_ = wait.Sleep(command.Context(), duration) // A signal is a normal end.
-			return output.publish(command, &report.Document{Traffic: traffic.Stop()})
+			return output.publishReport(command, &report.Document{Traffic: traffic.Stop()})
 		},
 	}
-	remote.register(command)
+	remote.registerFlags(command)
 	remote.registerWorkload(command.Flags(), "small")
 	output.registerWithPlot(command.Flags())
 	command.Flags().Float64Var(&options.Rate, "rate", 1000, "operations per second, open loop; 0 sends as fast as the connections allow")
@@ -103,11 +103,11 @@ func newAuditCommand() *cobra.Command {
 			if verdict.EventCount == 0 {
 				return fmt.Errorf("%s contains no record", remote.config.Directory)
 			}
-			return output.publish(command, &report.Document{Audit: verdict})
+			return output.publishReport(command, &report.Document{Audit: verdict})
 		},
 	}
-	remote.register(command)
-	output.register(command.Flags())
+	remote.registerFlags(command)
+	output.registerFlags(command.Flags())
 	registerAuditFlags(command.Flags(), &options, 1)
 	return command
 }
@@ -137,10 +137,10 @@ func newPhaseCommand() *cobra.Command {
 			if len(phase.Samples) == 0 {
 				return err
 			}
-			return errors.Join(err, output.publish(command, &report.Document{Phases: []report.Phase{phase}}))
+			return errors.Join(err, output.publishReport(command, &report.Document{Phases: []report.Phase{phase}}))
 		},
 	}
-	output.register(command.Flags())
+	output.registerFlags(command.Flags())
 	command.Flags().StringVar(&binary, "binary", "", "the poolstore program (default: beside poolbench, or on PATH)")
 	return command
 }
@@ -166,7 +166,7 @@ func newReportCommand() *cobra.Command {
 				}
 				merged.Merge(document)
 			}
-			return output.publish(command, &merged)
+			return output.publishReport(command, &merged)
 		},
 	}
 	output.registerWithPlot(command.Flags())

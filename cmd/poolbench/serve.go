@@ -36,7 +36,7 @@ func newServeCommand() *cobra.Command {
 		},
 	}
 	flags := command.Flags()
-	local.register(flags, 512, time.Minute)
+	local.registerFlags(flags, 512, time.Minute)
 	local.registerShape(flags, 3)
 	local.registerStore(flags, "poolstore, minio or seaweedfs")
 	flags.DurationVar(&serve.Duration, "duration", 10*time.Second, "duration of each case with 1 KiB objects")

@@ -145,8 +145,7 @@ func (v *Verifier) checkClockSkew(requestTime time.Time) error {
 // An empty bucket denotes the whole cluster, on which a key scoped to buckets has no permission.
 func Authorize(key *clustermap.AccessKey, bucket string, permission clustermap.Permission) error {
 	if key.Permission < permission {
-		names := [...]string{clustermap.PermissionRead: "read", clustermap.PermissionWrite: "write", clustermap.PermissionAdmin: "admin"}
-		return fmt.Errorf("%w: access key %s lacks the %s permission", ErrAccessDenied, key.ID, names[permission])
+		return fmt.Errorf("%w: access key %s lacks the %s permission", ErrAccessDenied, key.ID, permission)
 	}
 	if len(key.Buckets) > 0 && (bucket == "" || !slices.Contains(key.Buckets, bucket)) {
 		return fmt.Errorf("%w: access key %s is limited to the buckets %s", ErrAccessDenied, key.ID, strings.Join(key.Buckets, ", "))

@@ -1,8 +1,6 @@
 package auth
 
 import (
-	"bufio"
-	"bytes"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -119,17 +117,6 @@ func TestReadSignedRequestRequiresSignedBody(t *testing.T) {
 		require.ErrorIs(t, err, expected)
 		require.Equal(t, expected == nil, string(body) == "body")
 	}
-}
-
-func TestAppendRequestHead(t *testing.T) {
-	head := newTestSigner().AppendRequestHead(nil, &RawRequest{
-		Method: http.MethodGet, Host: "localhost:1", Path: "/bucket/a b+ü", Query: "tagging=&versionId=1",
-		Headers: []clustermap.Pair{{Name: "x-amz-meta-a", Value: "b  c"}, {Name: "if-match", Value: "*"}}, PayloadHash: EmptyPayloadHash,
-	}, testTime)
-	request, err := http.ReadRequest(bufio.NewReader(bytes.NewReader(append(head, "\r\n"...))))
-	require.NoError(t, err)
-	require.Equal(t, "/bucket/a b+ü", request.URL.Path)
-	require.NoError(t, authenticateAt(testTime, request))
 }
 
 func TestAuthorize(t *testing.T) {

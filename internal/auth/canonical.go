@@ -13,8 +13,8 @@ import (
 // every byte except slashes and RFC 3986's unreserved characters.
 func AppendEscapedPath(buffer []byte, path string) []byte { return appendEscaped(buffer, path, true) }
 
-// EscapeQueryValue is like AppendEscapedPath, but also escapes slashes.
-func EscapeQueryValue(value string) string {
+// escapeQueryValue is like AppendEscapedPath, but also escapes slashes.
+func escapeQueryValue(value string) string {
 	return string(appendEscaped(make([]byte, 0, 128), value, false))
 }
 
@@ -67,7 +67,7 @@ func appendCanonicalQuery(buffer []byte, query url.Values) []byte {
 			continue
 		}
 		for _, value := range values {
-			pairs = append(pairs, [2]string{EscapeQueryValue(name), EscapeQueryValue(value)})
+			pairs = append(pairs, [2]string{escapeQueryValue(name), escapeQueryValue(value)})
 		}
 	}
 	slices.SortFunc(pairs, func(left, right [2]string) int { return slices.Compare(left[:], right[:]) })

@@ -175,7 +175,7 @@ func scanPartition(ctx context.Context, workers []*worker, partition int, visit 
 	first, _ := history.GetKeyRange(partition)
 	listed := workers[0].beginListing(first)
 	for !listed.cursor.Done {
-		if err := workers[0].retry(ctx, func() error { return workers[0].readPage(listed) }); err != nil {
+		if err := workers[0].retryOperation(ctx, func() error { return workers[0].readPage(listed) }); err != nil {
 			return nil, fmt.Errorf("list versions: %w", err)
 		}
 	}
@@ -228,7 +228,7 @@ func readBack(ctx context.Context, workers []*worker, reads []auditRead) ([]hist
 		group.Go(func() error {
 			for index := nextIndex.Add(1) - 1; index < int64(len(reads)); index = nextIndex.Add(1) - 1 {
 				read := reads[index]
-				err := w.retry(ctx, func() (err error) {
+				err := w.retryOperation(ctx, func() (err error) {
 					if read.method == "" {
 						responses[index], err = w.readTags(read.Identity)
 					} else {

@@ -25,7 +25,7 @@ func (s *Session) CreateBucket(ctx context.Context) error {
 		if subresource != "" {
 			request.Query = []field{{Name: subresource}}
 		}
-		return w.retry(ctx, func() error {
+		return w.retryOperation(ctx, func() error {
 			_, err := w.conn.Exchange(request, document)
 			if refusal, ok := errors.AsType[*s3client.StatusError](err); ok && refusal.Code == "BucketAlreadyOwnedByYou" {
 				return nil

@@ -72,7 +72,7 @@ func (r *run) storeVersions(ctx context.Context, w *worker, task loadTask) error
 	workload := &w.config.Workload
 	r.seedWorker(w, uint64(task.sequence)+1)
 	for range task.count {
-		err := w.retry(ctx, func() error {
+		err := w.retryOperation(ctx, func() error {
 			start, operation, version := time.Now(), PutMarker, history.Version{Key: task.key, Flags: history.Marker}
 			if w.random.Float64() >= workload.MarkerShare {
 				operation, version = Put, w.drawVersion(task.key, workload, workload.StoredSizes, w.random.Float64() < workload.MultipartShare)

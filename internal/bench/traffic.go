@@ -102,7 +102,7 @@ func (t *Traffic) runOperation(w *worker, sequence uint64, due time.Time) {
 	index, _ := slices.BinarySearch(t.thresholds, w.random.Float64()*t.thresholds[len(t.thresholds)-1])
 	operation, key := t.operations[index], getKey(t.workload.drawKeyIndex(w.random, t.keyCount))
 	var units int64
-	err := w.send(func() (err error) {
+	err := w.sendOperation(func() (err error) {
 		units, err = t.sendOperation(w, operation, key)
 		return err
 	})

@@ -54,9 +54,9 @@ func (w *worker) reconnect() {
 	w.endpoints.Store(endpoints)
 }
 
-// send runs an operation. Like a load balancer, it moves to the next endpoint
+// sendOperation runs an operation. Like a load balancer, it moves to the next endpoint
 // after a connection failure, and repeats the operation only if nothing was sent.
-func (w *worker) send(operation func() error) error {
+func (w *worker) sendOperation(operation func() error) error {
 	w.busy.Store(true)
 	defer w.busy.Store(false)
 	if w.endpoints.Load() != w.Session.endpoints.Load() {
@@ -75,12 +75,12 @@ func (w *worker) send(operation func() error) error {
 	}
 }
 
-// retry repeats an idempotent operation until it succeeds, is refused, or has
+// retryOperation repeats an idempotent operation until it succeeds, is refused, or has
 // kept failing for the session's timeout. Measured traffic never uses it.
-func (w *worker) retry(ctx context.Context, operation func() error) error {
+func (w *worker) retryOperation(ctx context.Context, operation func() error) error {
 	var deadline time.Time
 	for ctx.Err() == nil {
-		err := w.send(operation)
+		err := w.sendOperation(operation)
 		if deadline.IsZero() {
 			deadline = time.Now().Add(w.config.Timeout)
 		}

@@ -3,7 +3,7 @@ package clustermap
 import "time"
 
 // Settings is one immutable revision of the buckets, credentials and tiers.
-// Every set applies a revision in its log before the change is acknowledged.
+// Every set applies a bucket change or a revocation in its log before it is acknowledged.
 type Settings struct {
 	Revision uint64
 	Buckets  map[string]*Bucket    // by name

@@ -145,9 +145,6 @@ func (a *Agent) Close() error {
 // GetNodeID returns the node's ID, or zero before it has joined.
 func (a *Agent) GetNodeID() clustermap.NodeID { return clustermap.NodeID(a.nodeID.Load()) }
 
-// Joined returns a channel that is closed once Config.OnJoin has succeeded.
-func (a *Agent) Joined() <-chan struct{} { return a.joined }
-
 // GetMap implements clustermap.View. It returns nil before the node has joined.
 func (a *Agent) GetMap() *clustermap.Map { return a.view.Load().active.value }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/drive"
+	"github.com/poolstore/poolstore/internal/wait"
 )
 
 const (
@@ -55,9 +56,7 @@ func (d *localDrive) superviseReplica(ctx context.Context, opened *drive.Drive, 
 		if time.Since(start) > maxReopenDelay {
 			delay = minReopenDelay
 		}
-		select {
-		case <-time.After(delay):
-		case <-ctx.Done():
+		if wait.Sleep(ctx, delay) != nil {
 			return
 		}
 	}

@@ -1,19 +1,17 @@
 package node
 
 import (
-	"context"
 	"crypto/subtle"
-	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"net/http/pprof"
 	"strings"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/poolstore/poolstore/internal/admin"
+	"github.com/poolstore/poolstore/internal/auth"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/console"
 	"github.com/poolstore/poolstore/internal/control"
@@ -29,10 +27,6 @@ const (
 	MetricsPath      = managementPrefix + "/metrics"
 	ProfilePath      = managementPrefix + "/debug/pprof/"
 )
-
-const readinessTimeout = 2 * time.Second
-
-var errNotMember = errors.New("node was evicted or its pool is retired")
 
 // ServeHTTP does not pass S3 requests through a ServeMux, which would rewrite keys such as "a//b".
 func (n *Node) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
@@ -58,7 +52,7 @@ func isS3Request(request *http.Request) bool {
 	return strings.Contains(request.Header.Get("Authorization"), scope) || strings.HasSuffix(request.URL.Query().Get("X-Amz-Credential"), scope)
 }
 
-// IsBoundedRequest reports whether a GET, HEAD, PUT or DELETE ends by itself soon after its client
+// IsBoundedRequest reports whether a GET, HEAD, PUT or DELETE ends by itself after its client
 // disconnects. A copy or a management request needs the cancellation of its context for that.
 func IsBoundedRequest(request *http.Request) bool {
 	return !strings.HasPrefix(request.URL.Path, managementPrefix) && request.Header["X-Amz-Copy-Source"] == nil
@@ -101,51 +95,10 @@ func (n *Node) requirePermission(permission clustermap.Permission, handler http.
 		case key == nil || subtle.ConstantTimeCompare([]byte(key.Secret), []byte(secret)) != 1:
 			writer.Header().Set("WWW-Authenticate", `Basic realm="poolstore"`)
 			http.Error(writer, "send an access key and its secret with HTTP basic authentication", http.StatusUnauthorized)
-		case key.Permission < permission || len(key.Buckets) > 0:
+		case auth.Authorize(key, "", permission) != nil:
 			http.Error(writer, "access key lacks the required cluster-wide permission", http.StatusForbidden)
 		default:
 			handler.ServeHTTP(writer, request)
 		}
 	})
-}
-
-// serveReadiness ignores free space at ServingPath, because a full cluster still reads and deletes.
-func (n *Node) serveReadiness(writer http.ResponseWriter, request *http.Request) {
-	switch err := n.CheckReadiness(request.Context()); {
-	case errors.Is(err, errNotMember):
-		http.Error(writer, err.Error(), http.StatusGone)
-	case err != nil:
-		http.Error(writer, err.Error(), http.StatusServiceUnavailable)
-	case request.URL.Path == ReadinessPath && n.agent.IsClusterFull():
-		http.Error(writer, "the cluster is full and refuses new bodies; delete versions or add a pool", http.StatusServiceUnavailable)
-	default:
-		_, _ = io.WriteString(writer, "ready\n")
-	}
-}
-
-// CheckReadiness returns nil if this node can write to each set that it has a drive
-// in: it reaches the set's leader, and a quorum confirms that leader. Other sets are
-// not asked, so the cost is constant and one set's outage does not unready every node.
-func (n *Node) CheckReadiness(ctx context.Context) error {
-	services := n.services.Load()
-	current, id := n.agent.GetMap(), n.agent.GetNodeID()
-	switch {
-	case n.isStopping.Load():
-		return errors.New("node is stopping")
-	case services == nil:
-		return control.ErrNotJoined
-	case !current.IsMember(id):
-		return errNotMember
-	}
-	ctx, cancel := context.WithTimeout(ctx, readinessTimeout)
-	defer cancel()
-	for _, member := range current.Drives {
-		if member.Node != id {
-			continue
-		}
-		if _, err := services.Catalog.GetSummary(ctx, member.Set); err != nil {
-			return fmt.Errorf("erasure set %d has no reachable quorum", member.Set)
-		}
-	}
-	return nil
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/poolstore/poolstore/internal/extent"
 	"github.com/poolstore/poolstore/internal/record"
 	"github.com/poolstore/poolstore/internal/rpc"
+	"github.com/poolstore/poolstore/internal/wait"
 )
 
 const (
@@ -103,13 +104,8 @@ func (r *packerRouter) pingUntilFailure(ctx context.Context, node clustermap.Nod
 		pingCtx, cancel := context.WithTimeout(ctx, pingTimeout)
 		_, err := r.transport.Call(pingCtx, node, rpc.ClassInteractive, methodPing)
 		cancel()
-		if err != nil {
+		if err != nil || wait.Sleep(ctx, pingInterval) != nil {
 			return
-		}
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(pingInterval):
 		}
 	}
 }

@@ -134,7 +134,7 @@ func FindDiscrepancies(events []history.Event, final *history.Event, options Opt
 	return c.result
 }
 
-func (c *checker) report(kind Kind, subject history.Identity, event *history.Event, format string, arguments ...any) {
+func (c *checker) reportViolation(kind Kind, subject history.Identity, event *history.Event, format string, arguments ...any) {
 	detail := fmt.Sprintf(format, arguments...) + "; request " + formatInterval(event.Start, event.End)
 	c.result.Discrepancies = append(c.result.Discrepancies, Discrepancy{kind, subject.Key, subject.VersionID, detail})
 }
@@ -147,7 +147,7 @@ func formatInterval(start, end int64) string {
 	return fmt.Sprintf("%s+%v", text, time.Duration(end-start).Round(time.Microsecond))
 }
 
-func (v *version) identify() history.Identity {
+func (v *version) getIdentity() history.Identity {
 	return history.Identity{Key: v.write.Key, VersionID: v.id}
 }
 
@@ -165,7 +165,7 @@ func (c *checker) addWrite(write *history.Event) {
 		}
 		state.unknownWrites = slices.Insert(state.unknownWrites, index, write)
 	case c.versions[write.Identify()] != nil:
-		c.report(Duplicate, write.Identify(), write, "two writes returned this version ID")
+		c.reportViolation(Duplicate, write.Identify(), write, "two writes returned this version ID")
 	default:
 		c.addVersion(write, write.VersionID, write.End)
 	}
@@ -175,7 +175,7 @@ func (c *checker) addVersion(write *history.Event, id string, end int64) *versio
 	added := &version{write: write, id: id, start: write.Start, end: end, deleteStart: never, deleteEnd: never, tieredBy: never}
 	state := c.keys[write.Key]
 	state.versions = append(state.versions, added)
-	c.versions[added.identify()] = added
+	c.versions[added.getIdentity()] = added
 	return added
 }
 
@@ -186,12 +186,12 @@ func (c *checker) addChange(event *history.Event) {
 	}
 	switch target := c.versions[event.Identify()]; {
 	case target == nil:
-		c.report(Unexpected, event.Identify(), event, "the history has a change of this version but not its write")
+		c.reportViolation(Unexpected, event.Identify(), event, "the history has a change of this version but not its write")
 	case event.Kind == history.WriteTags:
 		target.tagWrites = append(target.tagWrites, event)
 	case target.write.Flags.Has(history.Locked):
 		if event.Outcome == history.OK {
-			c.report(WrongLock, target.identify(), event, "a delete of a locked version succeeded")
+			c.reportViolation(WrongLock, target.getIdentity(), event, "a delete of a locked version succeeded")
 		}
 	default:
 		target.deleteStart = min(target.deleteStart, event.Start)

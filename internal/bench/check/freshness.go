@@ -50,7 +50,7 @@ func (c *checker) checkFreshness(state *keyState) {
 			existing = existing.merge(tree[index])
 		}
 		if isStale(current, existing, state) {
-			c.report(StaleRead, current.Identify(), current.Event, "a newer version existed throughout the read")
+			c.reportViolation(StaleRead, current.Identify(), current.Event, "a newer version existed throughout the read")
 		}
 	}
 }

@@ -56,7 +56,7 @@ func (c *checker) checkLinearizability(key history.Key, final *history.Event) {
 	case porcupine.Unknown:
 		c.result.UndecidedKeys++
 	default:
-		c.report(NotLinearizable, history.Identity{Key: key}, final, "no order explains the key's %d operations", len(operations))
+		c.reportViolation(NotLinearizable, history.Identity{Key: key}, final, "no order explains the key's %d operations", len(operations))
 	}
 }
 

@@ -11,17 +11,17 @@ import (
 func (c *checker) checkPresent(observed *history.Version, event *history.Event) *version {
 	known := c.findVersion(observed)
 	if known == nil || known.start > event.End {
-		c.report(Unexpected, observed.Identify(), event, "no request accounts for this version (marker=%t size=%d)",
+		c.reportViolation(Unexpected, observed.Identify(), event, "no request accounts for this version (marker=%t size=%d)",
 			observed.Flags.Has(history.Marker), observed.Size)
 		return nil
 	}
 	if known.deleteEnd < event.Start {
-		c.report(Resurrected, known.identify(), event, "present after its delete %s", formatInterval(known.deleteStart, known.deleteEnd))
+		c.reportViolation(Resurrected, known.getIdentity(), event, "present after its delete %s", formatInterval(known.deleteStart, known.deleteEnd))
 	}
 	known.end = min(known.end, event.End)
 	write := known.write
 	if (observed.Flags ^ write.Flags).Has(history.Marker) || observed.Size != write.Size || observed.ETag != write.ETag {
-		c.report(WrongAttributes, known.identify(), event, "marker=%t size=%d ETag hash=%x, expected marker=%t size=%d ETag hash=%x",
+		c.reportViolation(WrongAttributes, known.getIdentity(), event, "marker=%t size=%d ETag hash=%x, expected marker=%t size=%d ETag hash=%x",
 			observed.Flags.Has(history.Marker), observed.Size, observed.ETag, write.Flags.Has(history.Marker), write.Size, write.ETag)
 	}
 	return known
@@ -32,7 +32,7 @@ func (c *checker) checkAbsent(known *version, event *history.Event, requestName 
 	switch {
 	case known.end >= event.Start: // It may not have been created yet.
 	case known.deleteStart > event.End:
-		c.report(Lost, known.identify(), event, "absent from a %s (marker=%t); written %s",
+		c.reportViolation(Lost, known.getIdentity(), event, "absent from a %s (marker=%t); written %s",
 			requestName, known.write.Flags.Has(history.Marker), formatInterval(known.start, known.end))
 	default:
 		known.deleteEnd = min(known.deleteEnd, event.End)
@@ -62,16 +62,16 @@ func (c *checker) checkRead(event *history.Event) {
 
 func (c *checker) checkContent(known *version, event *history.Event) {
 	if event.Content != known.write.Content || event.Flags.Has(history.BadMetadata) {
-		c.report(WrongMetadata, known.identify(), event, "headers differ from those written (content %x, expected %x)", event.Content, known.write.Content)
+		c.reportViolation(WrongMetadata, known.getIdentity(), event, "headers differ from those written (content %x, expected %x)", event.Content, known.write.Content)
 	}
 	if event.Flags.Has(history.BadBody) {
-		c.report(WrongBody, known.identify(), event, "the body differs from the one written, or from its ETag")
+		c.reportViolation(WrongBody, known.getIdentity(), event, "the body differs from the one written, or from its ETag")
 	}
 	if (event.Flags ^ known.write.Flags).Has(history.Locked) {
-		c.report(WrongLock, known.identify(), event, "retention and legal hold: %t, expected the opposite", event.Flags.Has(history.Locked))
+		c.reportViolation(WrongLock, known.getIdentity(), event, "retention and legal hold: %t, expected the opposite", event.Flags.Has(history.Locked))
 	}
 	if known.modified != 0 && event.Modified/1000 != known.modified/1000 {
-		c.report(WrongTime, known.identify(), event, "Last-Modified is %d ms, but it was listed as %d ms", event.Modified, known.modified)
+		c.reportViolation(WrongTime, known.getIdentity(), event, "Last-Modified is %d ms, but it was listed as %d ms", event.Modified, known.modified)
 	}
 }
 
@@ -97,7 +97,7 @@ func (c *checker) checkTags(event *history.Event) {
 		return write.Outcome == history.OK && writeEnd < write.Start && write.End < event.Start
 	})
 	if !written || overwritten {
-		c.report(WrongTags, known.identify(), event, "tag %x: written=%t overwritten=%t", event.Content, written, overwritten)
+		c.reportViolation(WrongTags, known.getIdentity(), event, "tag %x: written=%t overwritten=%t", event.Content, written, overwritten)
 	}
 }
 
@@ -111,7 +111,7 @@ func (c *checker) assignRanks(final *history.Event) {
 			c.checkWriteTime(known, final)
 		}
 		if isFirst := index == 0 || final.Entries[index-1].Key != entry.Key; isFirst != entry.Flags.Has(history.Latest) {
-			c.report(WrongOrder, entry.Identify(), final, "IsLatest is %t, expected %t", !isFirst, isFirst)
+			c.reportViolation(WrongOrder, entry.Identify(), final, "IsLatest is %t, expected %t", !isFirst, isFirst)
 		}
 	}
 }
@@ -119,7 +119,7 @@ func (c *checker) assignRanks(final *history.Event) {
 func (c *checker) checkWriteTime(known *version, final *history.Event) {
 	modified, tolerance := known.modified*int64(time.Millisecond), int64(c.options.ClockTolerance)
 	if modified+tolerance < known.start || modified-tolerance > min(known.end, final.End) {
-		c.report(WrongTime, known.identify(), final, "modified at %v, but written %s",
+		c.reportViolation(WrongTime, known.getIdentity(), final, "modified at %v, but written %s",
 			time.UnixMilli(known.modified).UTC(), formatInterval(known.start, known.end))
 	}
 }
@@ -134,19 +134,19 @@ func (c *checker) checkListing(event *history.Event) {
 			earliestEnd, lowestRank = never, never
 		}
 		if entry.Key < event.Key || index > 0 && entry.Key < event.Entries[index-1].Key {
-			c.report(WrongOrder, entry.Identify(), event, "key listed out of order")
+			c.reportViolation(WrongOrder, entry.Identify(), event, "key listed out of order")
 		}
 		known := c.checkPresent(entry, event)
 		if known == nil {
 			continue
 		}
 		if known.listedIn == event {
-			c.report(Duplicate, known.identify(), event, "listed twice")
+			c.reportViolation(Duplicate, known.getIdentity(), event, "listed twice")
 			continue
 		}
 		known.listedIn = event
 		if earliestEnd < known.start || lowestRank < known.rank {
-			c.report(WrongOrder, known.identify(), event, "listed after an older version")
+			c.reportViolation(WrongOrder, known.getIdentity(), event, "listed after an older version")
 		}
 		if earliestEnd = min(earliestEnd, known.end); known.rank != 0 {
 			lowestRank = known.rank
@@ -171,14 +171,14 @@ func (c *checker) checkListedAttributes(known *version, entry *history.Version, 
 		known.modified = entry.Modified
 	}
 	if entry.Modified != known.modified {
-		c.report(WrongTime, known.identify(), event, "listed as modified at %d ms and at %d ms", entry.Modified, known.modified)
+		c.reportViolation(WrongTime, known.getIdentity(), event, "listed as modified at %d ms and at %d ms", entry.Modified, known.modified)
 	}
 	switch tiered := entry.Flags.Has(history.Tiered); {
 	case tiered && !known.write.Flags.Has(history.Tiered):
-		c.report(WrongTier, known.identify(), event, "in a tier, but no lifecycle rule selects it")
+		c.reportViolation(WrongTier, known.getIdentity(), event, "in a tier, but no lifecycle rule selects it")
 	case tiered:
 		known.tieredBy = min(known.tieredBy, event.End)
 	case known.tieredBy < event.Start:
-		c.report(WrongTier, known.identify(), event, "listed as STANDARD after its transition")
+		c.reportViolation(WrongTier, known.getIdentity(), event, "listed as STANDARD after its transition")
 	}
 }

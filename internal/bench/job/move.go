@@ -36,17 +36,17 @@ type Move struct {
 
 // Run returns what was measured, also after a failure.
 func (m *Move) Run(ctx context.Context) (*report.Document, error) {
-	if err := m.prepare(ctx); err != nil {
+	if err := m.prepareCluster(ctx); err != nil {
 		return &m.document, err
 	}
 	err := m.moveUnderTraffic(ctx)
 	if ctx.Err() == nil { // A failed move must not damage anything either.
-		err = errors.Join(err, m.audit(ctx))
+		err = errors.Join(err, m.auditHistory(ctx))
 	}
 	return &m.document, err
 }
 
-func (m *Move) prepare(ctx context.Context) (err error) {
+func (m *Move) prepareCluster(ctx context.Context) (err error) {
 	m.Log.Printf("storing %d versions", m.VersionCount)
 	var cli *target.CLI
 	if poolstore, ok := m.Cluster.(*target.Poolstore); ok {
@@ -133,7 +133,7 @@ func (m *Move) runPhase(ctx context.Context, move target.Move) error {
 	return err
 }
 
-func (m *Move) audit(ctx context.Context) error {
+func (m *Move) auditHistory(ctx context.Context) error {
 	m.Log.Print("auditing")
 	verdict, err := m.Session.Audit(ctx, m.Audit)
 	if err == nil {

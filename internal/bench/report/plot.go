@@ -60,7 +60,7 @@ func (d *Document) Plot() (string, error) {
 		drawInterval(fault, "#c22", 18+index%2*13)
 	}
 	for index, current := range panels {
-		current.draw(&svg, float64(marginTop+index*panelSpacing), toX)
+		current.writeSVG(&svg, float64(marginTop+index*panelSpacing), toX)
 	}
 	for seconds, step := 0.0, chooseTickStep(duration/2); seconds <= duration; seconds += step {
 		fmt.Fprintf(&svg, `<text x="%.1f" y="%d" text-anchor="middle">%.0f</text>`+"\n", toX(seconds), bottom+16, seconds)
@@ -104,7 +104,7 @@ func chooseTickStep(span float64) float64 {
 	}
 }
 
-func (p *panel) draw(svg *strings.Builder, top float64, toX func(float64) float64) {
+func (p *panel) writeSVG(svg *strings.Builder, top float64, toX func(float64) float64) {
 	highest := 1.0
 	for _, current := range p.points {
 		highest = max(highest, current.y)
