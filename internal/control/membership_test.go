@@ -87,6 +87,18 @@ func TestDriveReplace(t *testing.T) {
 	})
 }
 
+func TestWorkingDriveIsReplacedByASpareOfItsNode(t *testing.T) {
+	runWithCluster(t, []int{6}, func(_ *testing.T, c *testCluster) {
+		owner := c.servers[0]
+		c.crashServers(owner)
+		owner.drives = append(owner.drives, drivetest.NewFS())
+		c.startServers(owner)
+		c.waitUntilHealthy()
+		c.requireApplied(control.Request{Kind: control.KindDriveReplace, Name: "node-1:/d1"})
+		c.requireRebuilt(c.servers[1], c.servers[2])
+	})
+}
+
 func TestPoolWithDeadNodesIsDecommissionedAfterEviction(t *testing.T) {
 	runWithCluster(t, []int{6, 5}, func(t *testing.T, c *testCluster) {
 		c.crashServers(c.servers[0], c.servers[1])

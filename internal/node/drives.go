@@ -168,6 +168,12 @@ func (d *localDrive) openReplacement() {
 // serveSet runs the drive's shard server, catalog replica and background tasks
 // until the drive loses its assignment.
 func (d *localDrive) serveSet(opened *drive.Drive, assigned clustermap.Drive) {
+	// The services know a drive only by its set, so a spare waits until the drive that it replaces is detached.
+	stored, _ := d.node.attachLocks.LoadOrStore(assigned.Set, make(chan struct{}, 1))
+	lock := stored.(chan struct{})
+	lock <- struct{}{}
+	defer func() { <-lock }()
+
 	services := d.node.services.Load()
 	d.set.Store(uint32(assigned.Set))
 	defer d.set.Store(0)

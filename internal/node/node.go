@@ -51,13 +51,14 @@ type DriveConfig struct {
 
 // Node is a running server. It is the http.Handler for S3 and for everything under /_poolstore/.
 type Node struct {
-	config     Config
-	transport  *rpc.Transport
-	agent      *control.Agent
-	drives     []*localDrive
-	management http.Handler
-	services   atomic.Pointer[Services] // nil until the node joins a cluster
-	isStopping atomic.Bool
+	config      Config
+	transport   *rpc.Transport
+	agent       *control.Agent
+	drives      []*localDrive
+	management  http.Handler
+	services    atomic.Pointer[Services] // nil until the node joins a cluster
+	isStopping  atomic.Bool
+	attachLocks sync.Map // by SetID, a channel that holds a value while a drive serves that set
 
 	ctx     context.Context // ends on Close
 	cancel  context.CancelFunc
