@@ -44,3 +44,30 @@ In a profile of `BenchmarkWriteLarge` (4+2, direct I/O), 61% is the transport's 
 their copies), 10% the copy into its queue, 12% the disk writes, and 4% Reed-Solomon and CRC32C together. Each byte
 crosses TLS 1.5 times, and the S3 layer adds MD5 at 1.5 ms per MB. Halving MinIO's CPU per byte would need a transport without
 user-space encryption; no change to the extent code gets there.
+
+## Buffered against direct I/O
+
+`BenchmarkWriteLarge` has both. I expected buffered writes to cost about 4 ms more CPU per MB. They did not.
+
+| 4+2, eight streams of 64 MiB | Direct | Buffered |
+|---|---|---|
+| Machine at load 30, three runs | 676 to 705 MB/s, 5.0 to 5.5 ms CPU per MB | 835 to 1,109 MB/s, 4.5 to 5.3 ms |
+| Machine at load 200, one run | 540 MB/s, 5.8 ms | 541 MB/s, 6.8 ms |
+| The same, one stream | 159 MB/s, 4.1 ms | 88 MB/s, 7.8 ms |
+
+Large bodies stay on direct I/O. These runs wrote about 2 GB into an empty page cache; an archive would evict the catalog and the
+small bodies, and each 64 MiB sync would share a filesystem commit with the Raft log's. That effect on small requests was not
+measured, so the choice rests on the argument. Small bodies' stripes are written through the page cache, because they are read back
+in 4 KiB pieces.
+
+## Cost of the journal
+
+`BenchmarkPack`, one run each, CPU of the whole set:
+
+| Rate | 4+2 | 12+4 |
+|---|---|---|
+| 300 a second | p50 1.5 ms, p99 3.7 ms, 2.4 ms CPU each | p50 1.6 ms, p99 3.2 ms, 3.4 ms CPU each |
+| 30,000 a second | p50 1.8 ms, p99 13 ms, 74 us each | p50 8.7 ms, p99 200 ms, 73 us each |
+
+At 300 a second every body is its own batch, which costs 0.7 to 1 core per set on this VM, with 32 Go threads in one process. Carrying bodies in the
+Raft log would save that, and is the first thing to build if lightly loaded sets matter. The 12+4 p99 was not investigated.
