@@ -49,3 +49,5 @@ estimator can predict that, so it is unchanged.
 |---|---|---|
 | `address already in use` | Two test clusters chose the same ports before either had bound them. | A cluster holds the UDP ports of the same numbers. |
 | `send on synctest channel from outside bubble` | Pebble's row writer pools channels globally. | Simulated drives use columnar blocks. |
+| The overload test reached 1,230 MiB on a busy machine. | With slow drives an upload holds two stripes, and refused connections waited for bodies that were never sent. | An upload reserves 2 MiB, and those connections close at once: 841 to 864 MiB. |
+| A full set reset the connection instead of answering 507. | The server closed it while the client was still sending. | It first discards the rest of the body. |

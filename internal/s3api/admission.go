@@ -15,6 +15,8 @@ const (
 	// streamBufferBytes estimates the memory of one streamed body, whatever its size. Its
 	// larger buffers come from the fixed budgets of packages objects and extent, while those last.
 	streamBufferBytes = 1 << 20
+	// uploadBufferBytes is the same for an upload, which holds two stripes with their parity.
+	uploadBufferBytes = 2 << 20
 	// listEntryBytes estimates the memory of one entry of a listing.
 	listEntryBytes = 2 << 10
 )
@@ -64,12 +66,12 @@ func (a *admission) reserveMemory(r *request, byteCount int64) error {
 	return nil
 }
 
-// reserveStream reserves the memory to transfer a body of size bytes; a negative size is unknown.
-func (a *admission) reserveStream(r *request, size int64) error {
+// reserveStream reserves up to bufferBytes to transfer a body of size bytes; a negative size is unknown.
+func (a *admission) reserveStream(r *request, size, bufferBytes int64) error {
 	if size < 0 {
-		size = streamBufferBytes
+		size = bufferBytes
 	}
-	return a.reserveMemory(r, min(size, streamBufferBytes))
+	return a.reserveMemory(r, min(size, bufferBytes))
 }
 
 func (a *admission) releaseRequest(r *request) {

@@ -129,6 +129,9 @@ func (h *Handler) serveRequest(r *request) error {
 	}
 	r.route = h.routes.findRoute(r)
 	if err := h.admission.admitRequest(); err != nil {
+		if r.getHeader("Expect") != "" { // net/http would keep the connection, waiting for a body that is never sent
+			_ = http.NewResponseController(r.writer).SetReadDeadline(time.Now())
+		}
 		return err
 	}
 	defer h.admission.releaseRequest(r)

@@ -27,6 +27,7 @@ const (
 	maxBatchDocumentBytes     = 8 << 20 // DeleteObjects and CompleteMultipartUpload
 	maxDocumentElements       = 100000
 	maxDocumentDepth          = 16
+	maxDiscardedBytes         = 256 << 20 // of an upload that has failed
 	maxFormFieldBytes         = 64 << 10
 
 	defaultMaxRequests    = 2048

@@ -1,11 +1,14 @@
 package s3api
 
 import (
+	"errors"
+	"io"
 	"net/http"
 
 	"github.com/poolstore/poolstore/internal/auth"
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/extent"
 	"github.com/poolstore/poolstore/internal/objects"
 	"github.com/poolstore/poolstore/internal/record"
 )
@@ -49,7 +52,7 @@ func (h *Handler) storeRequestBody(r *request, put *objects.PutRequest, algorith
 
 // storeBody stores body as a version or a part, and sets the response headers that describe it.
 func (h *Handler) storeBody(r *request, put *objects.PutRequest, body *requestBody) (catalog.PutResult, error) {
-	if err := h.admission.reserveStream(r, body.size); err != nil {
+	if err := h.admission.reserveStream(r, body.size, uploadBufferBytes); err != nil {
 		return catalog.PutResult{}, err
 	}
 	put.Size, put.Body = body.size, body
@@ -57,6 +60,9 @@ func (h *Handler) storeBody(r *request, put *objects.PutRequest, body *requestBo
 	if err == nil {
 		r.setHeader("ETag", quoteETag(result.ETag))
 		r.setChecksumHeaders(result.Checksum, 0)
+	} else if errors.Is(err, extent.ErrNoSpace) || errors.Is(err, catalog.ErrUnavailable) {
+		// Closing the connection while the client still sends would reset it and hide the error.
+		_, _ = io.CopyN(io.Discard, &body.connection, maxDiscardedBytes)
 	}
 	return result, err
 }

@@ -61,7 +61,7 @@ func TestOverloadGivesSlowDownInBoundedMemory(t *testing.T) {
 	medium := f.startUploads(16, 6<<20)
 	require.Equal(t, map[int]int{http.StatusContinue: 16}, f.countStatuses(medium))
 	connections := f.startUploads(1500, 1<<30)
-	require.Equal(t, map[int]int{http.StatusContinue: 240, http.StatusServiceUnavailable: 1260}, f.countStatuses(connections))
+	require.Equal(t, map[int]int{http.StatusContinue: 112, http.StatusServiceUnavailable: 1388}, f.countStatuses(connections))
 	connections = append(connections, medium...)
 	partialBody := make([]byte, 3<<20)
 	for _, connection := range connections {
@@ -70,7 +70,7 @@ func TestOverloadGivesSlowDownInBoundedMemory(t *testing.T) {
 	f.requireSuccess(f.putText("small", "does not wait for the large uploads"))
 
 	small := f.startUploads(6000, 64<<10)
-	require.Equal(t, map[int]int{http.StatusContinue: 2048 - 256, http.StatusServiceUnavailable: 4208}, f.countStatuses(small))
+	require.Equal(t, map[int]int{http.StatusContinue: 2048 - 128, http.StatusServiceUnavailable: 4080}, f.countStatuses(small))
 	require.Equal(t, "SlowDown", getErrorCode(f.putText("refused", "")))
 	memoryBytes := f.readMetric("go_memstats_sys_bytes") - f.readMetric("go_memstats_heap_released_bytes")
 	t.Logf("the node has allocated %.0f MiB", memoryBytes/(1<<20))
