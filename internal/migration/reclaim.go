@@ -2,6 +2,7 @@ package migration
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/poolstore/poolstore/internal/catalog"
@@ -17,7 +18,8 @@ const (
 )
 
 // reclaimer removes, while no run is active, the sealed records that clients have
-// deleted at their owner. It moves nothing.
+// deleted at their owner. It moves only tombstones, whose versions may take space at
+// the owner, as after a reversed decommission, or on another source.
 type reclaimer struct {
 	*Service
 	set *catalog.Set
@@ -43,7 +45,11 @@ func (r *reclaimer) reclaimDeleted(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if count != r.tombstoneCounts[unit] {
+		sealedCount, err := r.config.Catalog.CountTombstones(ctx, unit.Source.Set, unit.Slots)
+		if err != nil {
+			return err
+		}
+		if count != r.tombstoneCounts[unit] || sealedCount > 0 {
 			if err := r.reclaimUnit(ctx, unit); err != nil {
 				return err
 			}
@@ -63,6 +69,12 @@ func (r *reclaimer) reclaimUnit(ctx context.Context, unit catalog.Fence) error {
 		_, entries, err := decodeBatch(codec.NewReader(append(b.appendHeader(nil), b.encoded...)))
 		if err != nil {
 			return err
+		}
+		tombstones := slices.DeleteFunc(slices.Clone(entries), func(entry catalog.WalkEntry) bool { return entry.Value.IsLive() })
+		if len(tombstones) > 0 {
+			if _, err := r.config.Catalog.Import(ctx, unit, tombstones); err != nil {
+				return err
+			}
 		}
 		receipts, err := r.config.Catalog.ReadReceipts(ctx, unit, entries)
 		if err != nil {

@@ -1,6 +1,7 @@
 package migration
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -169,5 +170,43 @@ func TestThrottleSettingAppliesToTheRunningWalk(t *testing.T) {
 		f.UpdateSettings(func(settings *clustermap.Settings) { settings.Throttle = clustermap.Throttle{Unlimited: true} })
 		time.Sleep(2 * time.Second)
 		f.requireStoredIn(2, versions...)
+	})
+}
+
+func TestDeletesMadeBeforeAReversalFreeTheOwnerWhileNoRunIsActive(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		deleted := f.putVersion("key", "deleted")
+		f.HandOff(catalogtest.GetAllSlots(), 2)
+		f.deleteVersion(deleted)
+		kept := f.putVersion("key", "kept")
+		f.HandOff(catalogtest.GetAllSlots(), 1)
+		defer f.startWalk(2)()
+		time.Sleep(3 * reclaimInterval)
+		require.Zero(t, f.getSummary(1).Stored)
+		f.requireStoredIn(2, kept)
+		f.requireDeleted(deleted)
+	})
+}
+
+func TestWalkRemovesASpanAmongManyRecordsOfOtherSlots(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		const otherCount = 40_000
+		f.HandOff(catalogtest.GetAllSlots(), 2)
+		var entries []catalog.WalkEntry
+		for index := range otherCount + 2 {
+			version := record.Record{Identity: record.Identity{Kind: record.KindVersion, Bucket: testBucket, Key: fmt.Sprintf("%06d", index)}}
+			if index > 0 && index <= otherCount {
+				version.Slot = 1
+			}
+			entries = append(entries, catalog.WalkEntry{Key: version.AppendKey(nil), Value: version.Encode()})
+		}
+		source := clustermap.Source{Set: 1, SealEpoch: f.View.GetMap().GetAssignment(0).Epoch}
+		_, err := f.client.Import(t.Context(), catalog.Fence{Source: source, Target: 2, Slots: clustermap.SlotRange{Last: 1}}, entries)
+		require.NoError(t, err)
+
+		f.HandOff(clustermap.SlotRange{}, 3)
+		f.startRun()
+		require.EqualValues(t, 2, f.finishWalk(2).Moved.Versions)
+		require.EqualValues(t, otherCount, f.getSummary(2).Stored.Versions)
 	})
 }
