@@ -1,7 +1,7 @@
 # Review of the control plane and the S3 API
 
 A model that had written none of the code read `clustermap`, `control`, `admin`, `node`, `rpc`, `socket`, `objects`, `tier`,
-`lifecycle`, `s3api`, `fastpath`, `auth`, the console's server and the catalog's listings, uploads and tiering against the design's rules.
+`lifecycle`, `s3api`, `fastpath`, `auth`, the console's server and the catalog's listings, uploads and tiering against the five promises and `docs/architecture.md`.
 
 ## Defects
 
@@ -17,10 +17,11 @@ A model that had written none of the code read `clustermap`, `control`, `admin`,
 | Only the gateway checked that a rule's tier exists, so a rule could name a tier that was removed meanwhile. | The leader checks too. | `TestRuleCannotNameATierThatWasRemovedMeanwhile` |
 | The fast path left its last write deadline on a connection that it handed to `net/http`. After a minute of idleness, `100 Continue` or a management response failed. | The handoff clears it. | `TestHandoffClearsTheWriteDeadlineOfThePreviousResponse` |
 | The CLI reported a definite failure if its first attempt had an unknown outcome and the retry was denied, as when a key revokes itself. | The outcome stays unknown. | `TestClientFailoverAndExitStatus` |
+| Only the scan counted `NewerNoncurrentVersions`. If a client deleted a newer version before the expiration was applied, a version that the rule retains was deleted. | The condition "noncurrent" became a minimum count of newer versions, checked at apply, also for transitions. The old encodings 0 and 1 keep their meaning. | `TestNewerVersionsAreCountedWhenTheDeleteIsApplied`, `TestActionRequiresTheNewerVersionsOfItsRule` (written with the fix) |
+| A restore whose remote object was lost stayed ongoing, was retried without end, and made every later RestoreObject return 409. | A missing, truncated or corrupt object cancels the restore. Any other error is still retried. | `TestRestoreOfALostRemoteObjectIsCancelled` (written with the fix) |
+| Any failed action caused a rescan of every record within a minute, so one bad version kept a large set scanning. | The rescan waits ten times the longest scan's reading time, at most the periodic interval. | `TestRescanDelayIsProportionalToScanDuration` (written with the fix) |
 
 ## Not changed
 
 - ListObjects (version 1) has no opaque token, so it still skips any number of markers in one request.
-- Lifecycle has no index by due time. It reads every record under a rule each hour, and again within a minute after any failed action.
-- `NewerNoncurrentVersions` is counted by the scan and not again at apply. If a client deletes a newer version in between, fewer are retained.
-- A restore whose remote object is lost stays ongoing and is retried without end.
+- Lifecycle has no index by due time. It reads every record under a rule each hour.

@@ -24,7 +24,7 @@ func (c *Conditions) appendTo(dst []byte) []byte {
 	dst = codec.AppendString(codec.AppendString(dst, c.IfMatch), c.IfNoneMatch)
 	dst = appendOptional(appendOptional(dst, c.IfSize, codec.AppendVarint), c.IfModTime, codec.AppendVarint)
 	dst = appendOptional(record.AppendSequence(dst, c.IfSequence), c.IfRevision, record.AppendSequence)
-	return codec.AppendBool(codec.AppendBool(dst, c.IfNoncurrent), c.IfOnlyVersion)
+	return codec.AppendBool(codec.AppendUvarint(dst, c.MinNewerCount), c.IfOnlyVersion)
 }
 
 func readConditions(r *codec.Reader) (c Conditions) {
@@ -41,7 +41,7 @@ func readConditions(r *codec.Reader) (c Conditions) {
 	if c.IfSequence = record.ReadSequence(r); r.Bool() {
 		c.IfRevision = new(record.ReadSequence(r))
 	}
-	c.IfNoncurrent, c.IfOnlyVersion = r.Bool(), r.Bool()
+	c.MinNewerCount, c.IfOnlyVersion = int(r.Size()), r.Bool()
 	return c
 }
 
@@ -97,25 +97,38 @@ func (c *Conditions) findViolation(version *mergedRecord) string {
 }
 
 func (k *keyContext) checkHistoryConditions(version *mergedRecord, conditions *Conditions) error {
-	if !conditions.IfNoncurrent && !conditions.IfOnlyVersion {
+	if conditions.MinNewerCount == 0 && !conditions.IfOnlyVersion {
 		return nil
 	}
 	latest, err := k.requireVersion(Selector{})
 	if err != nil {
 		return err
 	}
+	if err := k.checkNewerCount(latest, version, conditions.MinNewerCount); err != nil || !conditions.IfOnlyVersion {
+		return err
+	}
 	isLatest := latest.key.Sequence() == version.key.Sequence()
-	if conditions.IfNoncurrent && isLatest {
-		return fmt.Errorf("%w: the version is current", ErrPreconditionFailed)
-	}
-	if !conditions.IfOnlyVersion {
-		return nil
-	}
 	older, err := k.findNewestVersion(getSuccessor(version.key))
 	if err == nil && (!isLatest || older != nil) {
 		return fmt.Errorf("%w: the key has other versions", ErrPreconditionFailed)
 	}
 	return err
+}
+
+// checkNewerCount fails unless at least minCount live versions, starting at latest, are newer than version.
+func (k *keyContext) checkNewerCount(latest, version *mergedRecord, minCount int) (err error) {
+	next := latest
+	for count := range minCount {
+		if count > 0 {
+			if next, err = k.findNewestVersion(getSuccessor(next.key)); err != nil {
+				return err
+			}
+		}
+		if next == nil || next.key.Sequence() == version.key.Sequence() {
+			return fmt.Errorf("%w: the key has %d newer versions, expected at least %d", ErrPreconditionFailed, count, minCount)
+		}
+	}
+	return nil
 }
 
 // matchesETag reports whether a header's list of entity tags matches etag.

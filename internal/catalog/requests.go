@@ -44,7 +44,7 @@ type Conditions struct {
 
 	IfSequence    record.Sequence  // the version has this sequence
 	IfRevision    *record.Sequence // its mutable part has this revision
-	IfNoncurrent  bool             // the key has a newer version
+	MinNewerCount int              // the key has at least this many newer versions and markers
 	IfOnlyVersion bool             // the key has no other version
 }
 

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"github.com/poolstore/poolstore/internal/codec"
@@ -81,11 +82,16 @@ func evaluateCommitRestore(k *keyContext, payload []byte) ([]byte, error) {
 	return nil, k.checkBodySize(version.value.Size())
 }
 
-func (k *keyContext) expireRestoredCopy(task *Task) error {
+// endRestore frees a restored copy or cancels an ongoing restore, if task is the version's next step.
+func (k *keyContext) endRestore(task *Task) error {
 	version, mutable, err := k.findMutable(Selector{Sequence: task.Version})
-	if err == nil && mutable.IsRestored() && getRestoreDueTime(&mutable) == task.DueTime {
-		mutable.RestoreExpiry = 0
-		k.replaceMutable(version, &mutable, nil)
+	if err != nil || !mutable.IsRestored() && !mutable.RestoreOngoing || getRestoreDueTime(&mutable) != task.DueTime {
+		return err
 	}
-	return err
+	if mutable.RestoreOngoing && mutable.Remote != task.Remote {
+		return fmt.Errorf("%w: the version has moved to tier %q", ErrPreconditionFailed, mutable.Remote.Tier)
+	}
+	mutable.RestoreOngoing, mutable.RestoreExpiry = false, 0
+	k.replaceMutable(version, &mutable, nil)
+	return nil
 }

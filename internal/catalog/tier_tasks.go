@@ -68,7 +68,8 @@ func (c *Client) IsTaskPending(ctx context.Context, task *Task) (bool, error) {
 }
 
 // FinishTask removes a pending delete whose object is deleted, or a restore that is
-// due. It frees the restored copy unless a later request has changed its expiry.
+// due. It frees the restored copy unless a later request has changed its expiry. If the
+// copy is not made yet, it cancels the restore, provided that the version is still at task.Remote.
 func (c *Client) FinishTask(ctx context.Context, task *Task) error {
 	_, err := c.callKey(ctx, &keyCall{op: opFinishTask, target: task.Target, payload: task.encode()})
 	return err
@@ -80,7 +81,7 @@ func evaluateFinishTask(k *keyContext, payload []byte) ([]byte, error) {
 		return nil, err
 	}
 	if k.remove(stored); task.Kind == record.KindRestore {
-		err = k.expireRestoredCopy(&task)
+		err = k.endRestore(&task)
 	}
 	return nil, err
 }

@@ -162,3 +162,28 @@ func TestListingAfterTheHighestCommonPrefixIsEmpty(t *testing.T) {
 		require.Empty(t, page.Entries)
 	})
 }
+
+func TestNewerVersionsAreCountedWhenTheDeleteIsApplied(t *testing.T) {
+	runWithFixture(t, 2, func(t *testing.T, f *fixture) {
+		oldest, second := f.putVersion("key", "1"), f.putVersion("key", "2")
+		f.putVersion("key", "3")
+		deleteOldest := func(minNewerCount int) error {
+			_, err := f.client.DeleteVersion(t.Context(), &catalog.DeleteRequest{
+				Target: newTarget("key"), Version: oldest, Conditions: catalog.Conditions{MinNewerCount: minNewerCount},
+			})
+			return err
+		}
+		require.ErrorIs(t, deleteOldest(3), catalog.ErrPreconditionFailed)
+
+		f.HandOff(catalogtest.GetAllSlots(), 2)
+		f.putVersion("key", "4")
+		f.deleteVersion("key", second)
+		require.ErrorIs(t, deleteOldest(3), catalog.ErrPreconditionFailed)
+		f.requireBody("key", oldest, "1")
+
+		f.deleteVersion("key", catalog.Selector{}) // a marker counts
+		require.NoError(t, deleteOldest(3))
+		_, err := f.getVersion("key", oldest)
+		require.ErrorIs(t, err, catalog.ErrNoSuchVersion)
+	})
+}

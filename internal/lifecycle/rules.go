@@ -99,6 +99,31 @@ func (p *policy) selectExpiration(rule *clustermap.LifecycleRule, version *versi
 	return actionNone
 }
 
+// getMinNewerCount returns the fewest newer versions with which the rules still select
+// due for version. The catalog checks it at apply, because clients may delete newer versions.
+func (p *policy) getMinNewerCount(version *versionState, due action) int {
+	minCount := version.newerCount
+	lowerMinCount := func(configured *clustermap.LifecycleAction) {
+		if _, isDue := p.checkDue(configured, version); isDue {
+			minCount = min(minCount, 1+configured.NewerNoncurrentVersions)
+		}
+	}
+	for index := range p.rules {
+		switch rule := &p.rules[index]; {
+		case !matchesVersion(rule, version):
+		case due.kind == actionExpireNoncurrent:
+			lowerMinCount(rule.NoncurrentExpiration)
+		case due.kind == actionTransition:
+			for _, transition := range rule.NoncurrentTransitions {
+				if transition.Tier == due.tier {
+					lowerMinCount(&transition)
+				}
+			}
+		}
+	}
+	return minCount
+}
+
 // checkDue returns when a nil or configured action applies to version, and whether that time has come.
 func (p *policy) checkDue(configured *clustermap.LifecycleAction, version *versionState) (dueTime time.Time, isDue bool) {
 	if configured == nil {

@@ -74,3 +74,18 @@ func TestPredictExpirationSelectsEarliestRule(t *testing.T) {
 	require.Equal(t, "early", ruleID)
 	require.Equal(t, time.Date(2027, 1, 13, 0, 0, 0, 0, time.UTC), expiry)
 }
+
+func TestActionRequiresTheNewerVersionsOfItsRule(t *testing.T) {
+	p := policy{now: time.Unix(0, 0), rules: []clustermap.LifecycleRule{
+		{Enabled: true, NoncurrentExpiration: &clustermap.LifecycleAction{NewerNoncurrentVersions: 5}},
+		{Enabled: true, NoncurrentExpiration: &clustermap.LifecycleAction{NewerNoncurrentVersions: 3}},
+		{Enabled: true, NoncurrentExpiration: &clustermap.LifecycleAction{Days: 30}},
+		{Enabled: true, Prefix: "other/", NoncurrentExpiration: &clustermap.LifecycleAction{}},
+		{Enabled: true, NoncurrentTransitions: []clustermap.LifecycleAction{{Tier: "COLD", NewerNoncurrentVersions: 1}}},
+	}}
+	for newerCount, expected := range map[int]int{0: 0, 2: 2, 3: 2, 4: 4, 9: 4} {
+		version := &versionState{key: "key", newerCount: newerCount}
+		due := p.selectAction(version, clustermap.VersioningEnabled)
+		require.Equal(t, expected, p.getMinNewerCount(version, due), "newerCount %d", newerCount)
+	}
+}

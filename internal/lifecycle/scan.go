@@ -25,6 +25,8 @@ type setScan struct {
 	*Service
 	*executor
 	set *catalog.Set
+	// duration is the time spent on reading records, without that spent waiting for actions.
+	duration time.Duration
 }
 
 type storedRecord struct {
@@ -33,8 +35,9 @@ type storedRecord struct {
 	isAtRest bool
 }
 
-func (s *Service) scanSet(ctx context.Context, set *catalog.Set, buckets []*clustermap.Bucket) error {
-	scan := setScan{s, s.newExecutor(ctx), set}
+// scanSet makes one pass and returns its setScan.duration.
+func (s *Service) scanSet(ctx context.Context, set *catalog.Set, buckets []*clustermap.Bucket) (time.Duration, error) {
+	scan := setScan{Service: s, executor: s.newExecutor(ctx), set: set}
 	var err error
 	// In a fixed order, versions that always fail could hide the others behind maxTierFailures.
 	for _, partition := range rand.Perm(record.PartitionCount) {
@@ -42,7 +45,7 @@ func (s *Service) scanSet(ctx context.Context, set *catalog.Set, buckets []*clus
 			break
 		}
 	}
-	return errors.Join(err, scan.waitForJobs())
+	return scan.duration, errors.Join(err, scan.waitForJobs())
 }
 
 func (s *setScan) scanPartition(partition record.Partition, buckets []*clustermap.Bucket) error {
@@ -73,6 +76,7 @@ func (s *setScan) scanPrefix(prefix []byte, visit func(storedRecord) error) erro
 			return len(chunk) < chunkRecords
 		})
 		readDuration := time.Since(startTime)
+		s.duration += (1 + idleRatio) * readDuration
 		for index := 0; index < len(chunk) && err == nil; index++ {
 			if chunk[index].value.IsLive() {
 				err = visit(chunk[index])
@@ -143,9 +147,13 @@ func (h *historyScan) scanMergedHistory() error {
 		if h.pending != nil {
 			after = h.pending.sequence
 		}
+		startTime := time.Now()
 		versions, err := h.config.Objects.ListHistory(h.ctx, catalog.Target{Bucket: h.bucket.ID, Key: h.key}, after, chunkRecords)
-		if len(versions) == 0 {
+		if err != nil {
 			return err
+		}
+		if h.duration += time.Since(startTime); len(versions) == 0 {
+			return nil
 		}
 		for _, version := range versions {
 			h.addVersion(&versionState{
@@ -181,10 +189,10 @@ func (h *historyScan) applyRules(version *versionState) {
 	// The conditions are the facts from which the action was selected.
 	conditions := catalog.Conditions{
 		IfSequence: version.sequence, IfRevision: &version.Revision,
-		IfNoncurrent: version.newerCount > 0, IfOnlyVersion: due.kind == actionExpireMarker,
+		MinNewerCount: h.policy.getMinNewerCount(version, due), IfOnlyVersion: due.kind == actionExpireMarker,
 	}
 	var selector catalog.Selector
-	if conditions.IfNoncurrent || conditions.IfOnlyVersion {
+	if version.newerCount > 0 || conditions.IfOnlyVersion {
 		selector.Sequence = version.sequence
 	}
 	if due.kind != actionTransition {

@@ -26,6 +26,8 @@ const (
 	scansPerDay   = 24
 	minRetryDelay = 2 * time.Second
 	maxRetryDelay = time.Minute
+	// A rescan after a failure waits at least this many times the duration of a scan.
+	rescanIdleRatio = 10
 )
 
 // Config configures a Service.
@@ -86,7 +88,7 @@ func (s *Service) runScans(ctx context.Context, set *catalog.Set) {
 	defer timer.Stop()
 	var scanned *clustermap.Settings // nil if all buckets need a scan
 	// A record that moves during a scan can be missed by both sets, so the owner scans again afterwards.
-	overlapsMove, retryDelay := false, minRetryDelay
+	overlapsMove, backoff := false, rescanBackoff{interval: interval}
 	for {
 		settingsChanged, stateChanged := s.config.View.Changed(), set.StateChanged()
 		if overlapsMove && !set.HasSources() {
@@ -97,13 +99,12 @@ func (s *Service) runScans(ctx context.Context, set *catalog.Set) {
 		if (scanned == nil || settings.Revision != scanned.Revision) && set.GetSummary().SettingsRevision >= settings.Revision {
 			buckets := selectBuckets(settings, scanned)
 			scanned, overlapsMove = settings, overlapsMove || len(buckets) > 0 && set.HasSources()
-			if err := s.scanSet(ctx, set, buckets); err == nil {
+			duration, err := s.scanSet(ctx, set, buckets)
+			if retryDelay := backoff.recordScan(duration, err != nil); err == nil {
 				s.scans.Inc()
-				retryDelay = minRetryDelay
 			} else if ctx.Err() == nil {
 				s.config.Logger.Warn("lifecycle scan failed", "set", set.ID(), "retry_in", retryDelay, "error", err)
-				timer.Reset(min(retryDelay, interval))
-				retryDelay = min(2*retryDelay, maxRetryDelay)
+				timer.Reset(retryDelay)
 			}
 		}
 		select {
@@ -116,6 +117,25 @@ func (s *Service) runScans(ctx context.Context, set *catalog.Set) {
 			timer.Reset(interval)
 		}
 	}
+}
+
+// rescanBackoff spaces the scans that follow failures, so that an action which always
+// fails does not keep a large set scanning.
+type rescanBackoff struct {
+	interval time.Duration // of the periodic scans
+	delay    time.Duration // doubles with each consecutive failure
+	// A rescan reads every bucket, even if the failed scan read only one or ended early.
+	longestScan time.Duration
+}
+
+// recordScan returns the delay before the rescan, or zero if the scan has succeeded.
+func (b *rescanBackoff) recordScan(duration time.Duration, hasFailed bool) time.Duration {
+	if b.longestScan = max(b.longestScan, duration); !hasFailed {
+		b.delay = 0
+		return 0
+	}
+	b.delay = min(max(2*b.delay, minRetryDelay), maxRetryDelay)
+	return min(max(b.delay, rescanIdleRatio*b.longestScan), b.interval)
 }
 
 // selectBuckets returns the buckets that need a scan, given the settings of the last one, or nil.

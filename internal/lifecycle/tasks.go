@@ -7,7 +7,9 @@ import (
 	"time"
 
 	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/objects"
 	"github.com/poolstore/poolstore/internal/record"
+	"github.com/poolstore/poolstore/internal/tier"
 	"github.com/poolstore/poolstore/internal/wait"
 )
 
@@ -111,5 +113,16 @@ func (s *Service) restoreVersion(ctx context.Context, task *catalog.Task) error 
 	if err != nil {
 		return err
 	}
-	return s.config.Objects.FetchRestoredCopy(ctx, task, version)
+	err = s.config.Objects.FetchRestoredCopy(ctx, task, version)
+	if !errors.Is(err, tier.ErrObjectLost) && !errors.Is(err, objects.ErrCorruptBody) {
+		return err
+	}
+	// A retry cannot succeed. The version keeps its pointer, so it can be restored once the object is put back.
+	s.config.Logger.Error("cancelling a restore: the remote object is lost or corrupt",
+		"bucket_id", task.Bucket, "key", task.Key, "tier", version.Remote.Tier, "object", version.Remote.Object, "error", err)
+	task.Remote = version.Remote
+	if cancelErr := s.config.Objects.FinishTask(ctx, task); cancelErr != nil {
+		return cancelErr
+	}
+	return err
 }

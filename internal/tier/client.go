@@ -24,6 +24,9 @@ const defaultRegion = "us-east-1"
 // ErrUnknownTier means that the settings have no tier with the requested name.
 var ErrUnknownTier = errors.New("tier is not configured")
 
+// ErrObjectLost means that a tier has answered that an object is missing or shorter than its version.
+var ErrObjectLost = errors.New("remote object is missing or truncated")
+
 // Registry returns the client of each tier in a node's settings.
 type Registry struct {
 	view       clustermap.View
@@ -90,12 +93,15 @@ func (c *Client) Open(ctx context.Context, object string, offset, length int64) 
 		Bucket: &c.config.Bucket, Key: c.formatKey(object),
 		Range: aws.String(fmt.Sprintf("bytes=%d-%d", offset, offset+length-1)),
 	})
+	if hasCode(err, "NoSuchKey") || hasCode(err, "InvalidRange") {
+		return nil, fmt.Errorf("%w: %w", ErrObjectLost, c.wrapError("read", object, err))
+	}
 	if err != nil {
 		return nil, c.wrapError("read", object, err)
 	}
 	if output.ContentLength != nil && *output.ContentLength != length {
 		err := fmt.Errorf("response has %d bytes, expected %d at offset %d", *output.ContentLength, length, offset)
-		return nil, c.wrapError("read", object, errors.Join(err, output.Body.Close()))
+		return nil, fmt.Errorf("%w: %w", ErrObjectLost, c.wrapError("read", object, errors.Join(err, output.Body.Close())))
 	}
 	return output.Body, nil
 }
@@ -130,8 +136,13 @@ func streamBody(options *s3.Options) {
 
 // ignoreCode returns nil if err is the S3 error with the given code.
 func ignoreCode(err error, code string) error {
-	if apiError, ok := errors.AsType[smithy.APIError](err); ok && apiError.ErrorCode() == code {
+	if hasCode(err, code) {
 		return nil
 	}
 	return err
+}
+
+func hasCode(err error, code string) bool {
+	apiError, ok := errors.AsType[smithy.APIError](err)
+	return ok && apiError.ErrorCode() == code
 }

@@ -28,6 +28,8 @@ type Store struct {
 	CorruptsWrites atomic.Bool
 	// RefusesCompletion makes CompleteMultipartUpload fail.
 	RefusesCompletion atomic.Bool
+	// DeniedKeys holds the keys, with the tier's prefix, whose requests fail as with IsDown.
+	DeniedKeys sync.Map
 
 	mutex   sync.Mutex
 	objects map[string][]byte
@@ -77,8 +79,9 @@ func (s *Store) serveRequest(writer http.ResponseWriter, request *http.Request, 
 	defer s.mutex.Unlock()
 	key, query := strings.TrimPrefix(request.URL.Path, "/"+bucketName+"/"), request.URL.Query()
 	object, exists := s.objects[key]
+	_, isDenied := s.DeniedKeys.Load(key)
 	switch {
-	case s.IsDown.Load():
+	case s.IsDown.Load() || isDenied:
 		return http.StatusForbidden, formatError("AccessDenied", request.Header.Get("Authorization"))
 	case query.Has("uploads") || query.Has("uploadId"):
 		return s.serveMultipart(request, key, body)
