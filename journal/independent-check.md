@@ -46,6 +46,7 @@ Unit tests modify a correct history and expect the matching rule. Two broken bui
 | 48 `etag`, 1 `command-outcome` | It looked for a multipart ETag in a header, and for an operation ID in the output of `start --wait`. | It reads the XML, and starts without `--wait`. |
 | 6 `search-timeout` | The order of concurrent writes was known only at the last listing, so the search was exponential. | The final listing prunes the search, and tag replies must name the right version. The same history then passed in 2 s. |
 | 1 `latest-flag` | Page 1 ended at the latest version, a client deleted it, and page 2 correctly began with the new latest. | A second flag is accepted only at the start of a page, and only if a delete was sent for every version above it. |
+| 1 `latest-flag` at 16f71b0 | The same race on a null version. The recorder missed the page boundary, because it expected the marker `null` and the server sends the position. | It marks the last entry of each page. An exemption for the marker `null`, which never applied, is removed. |
 | Three servers stayed down | `node.sh` restarted them before the killed processes had released their ports. Later faults then exceeded the fault model, and the run was abandoned unchecked. | It waits for every thread. |
 
 ## Runs
@@ -54,6 +55,7 @@ Unit tests modify a correct history and expect the matching rule. Two broken bui
 |---|---|---|---|---|---|---|---|
 | b99c68a | 9 local processes, 2+1 | 3 each of: a pool paused below quorum, old disks, an empty disk, all killed | 116,116 | 52,165 | 136 | 41 (1) | 0 |
 | 38e924c | 18 local processes, 4+2 | in each phase: kills, pauses of the control leader and of up to a whole pool, 2 old disks, 2 empty disks, all killed; then 2 nodes evicted | 332,628 | 151,129 | 195 | 129 (13) | 0 |
+| 16f71b0 | the same | the same | 332,725 | 151,665 | 200 | 131 (11) | 1, the recorder's mistake above |
 
 ## Findings
 

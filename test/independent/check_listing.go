@@ -54,7 +54,7 @@ func checkListings(operations []*operation) (found violations) {
 	lifetimes := computeLifetimes(operations)
 	precedes := map[[2]string]bool{}
 	for _, o := range operations {
-		if o.Kind != kindListVersions || hasAmbiguousCursor(o, operations) {
+		if o.Kind != kindListVersions {
 			continue
 		}
 		found = append(found, checkListing(o, lifetimes)...)
@@ -67,13 +67,6 @@ func checkListings(operations []*operation) (found violations) {
 		}
 	}
 	return found
-}
-
-// hasAmbiguousCursor reports whether a page ended at a null version that was replaced or deleted
-// meanwhile. S3's version-id-marker "null" then no longer identifies a position.
-func hasAmbiguousCursor(listing *operation, operations []*operation) bool {
-	return slices.ContainsFunc(listing.Entries, func(e entry) bool { return e.EndsPage && e.ID == nullID }) &&
-		slices.ContainsFunc(operations, func(o *operation) bool { return o.removesVersion(nullID) && o.isWriteDuring(listing) })
 }
 
 func (o *operation) isWriteDuring(other *operation) bool {

@@ -172,8 +172,10 @@ func (c *client) executeListing(o *operation, pageSize int) {
 				o.Entries = append(o.Entries, entry{
 					version: version{ID: element.VersionID, IsMarker: element.XMLName.Local == "DeleteMarker", ETag: strings.Trim(element.ETag, `"`), Size: element.Size},
 					Key:     bucket + "/" + element.Key, ModifiedTime: element.LastModified.UnixMilli(), IsLatest: element.IsLatest,
-					EndsPage: page.IsTruncated && element.Key == page.NextKeyMarker && element.VersionID == page.NextVersionIDMarker,
 				})
+			}
+			if page.IsTruncated && len(o.Entries) > 0 {
+				o.Entries[len(o.Entries)-1].EndsPage = true
 			}
 			switch {
 			case !page.IsTruncated:
