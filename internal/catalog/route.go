@@ -15,8 +15,13 @@ import (
 )
 
 const (
-	// silenceInterval is how long a leader may send no reply before the route looks for another.
-	silenceInterval = 100 * time.Millisecond
+	// A route looks for another leader after maxSilentIntervals without a reply, which
+	// is just less than an election takes. Probing sooner finds no successor, and in a
+	// large cluster, where a route has one call at a time, it multiplies every slow call.
+	silenceInterval    = 100 * time.Millisecond
+	maxSilentIntervals = 7
+	// probeHedgeDelay is how long the probable leader may take before all voters are asked.
+	probeHedgeDelay = 250 * time.Millisecond
 	// hedgeDelay is how long a node may take to answer before others are asked too.
 	hedgeDelay   = 30 * time.Millisecond
 	probeTimeout = time.Second
@@ -32,10 +37,11 @@ type route struct {
 	leader   atomic.Pointer[leaderHint]
 	position atomic.Uint64 // a position that the set has reached
 
-	pendingCalls atomic.Int64
-	hasReplied   atomic.Bool
-	isWatched    atomic.Bool
-	isSilent     atomic.Bool // the hinted leader did not answer the last probe
+	pendingCalls    atomic.Int64
+	silentIntervals atomic.Int64 // since the last reply or successful probe
+	hasReplied      atomic.Bool
+	isWatched       atomic.Bool
+	isSilent        atomic.Bool // the hinted leader did not answer the last probe
 
 	mu        sync.Mutex
 	probeDone chan struct{} // non-nil during a probe
@@ -107,7 +113,9 @@ func (r *route) startWatchdog() {
 }
 
 func (r *route) checkSilence() {
-	if !r.hasReplied.Swap(false) && r.pendingCalls.Load() > 0 {
+	if r.hasReplied.Swap(false) || r.pendingCalls.Load() == 0 {
+		r.silentIntervals.Store(0)
+	} else if r.silentIntervals.Add(1) >= maxSilentIntervals || r.isSilent.Load() {
 		r.startProbe()
 	}
 	if r.isWatched.Store(false); r.pendingCalls.Load() > 0 {
@@ -151,7 +159,10 @@ func (r *route) findLeader() {
 		r.client.view.RequestRefresh()
 		ask(voters...)
 	}
-	hedge, timeout := time.After(hedgeDelay), time.After(probeTimeout)
+	hedge, timeout := time.After(probeHedgeDelay), time.After(probeTimeout)
+	if r.isSilent.Load() {
+		hedge = time.After(hedgeDelay)
+	}
 	for answerCount := 0; answerCount < len(asked); {
 		select {
 		case result := <-results:
@@ -180,6 +191,7 @@ func (r *route) findLeader() {
 func (r *route) setLeader(previous *leaderHint, node clustermap.NodeID, position uint64) {
 	r.position.Store(position)
 	r.isSilent.Store(false)
+	r.silentIntervals.Store(0)
 	if node != previous.node {
 		r.leader.Store(&leaderHint{node, make(chan struct{})})
 		close(previous.replaced)

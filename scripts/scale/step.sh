@@ -34,6 +34,8 @@ list_addresses() {
   done
 }
 
+list_client_endpoints() { echo "${CLIENT_ENDPOINTS:-$(list_addresses "$1" "$2" 0)}"; }
+
 is_running() { [[ -f $RESULT_DIRECTORY/$1.pid ]] && ! flock --nonblock "$RESULT_DIRECTORY/$1.pid" true; }
 
 # start_process NAME COMMAND...; the process holds a lock on its PID file while it runs.
@@ -130,16 +132,16 @@ run_client_step() {
   local flags=(--record "$DATA_DIRECTORY/record" --shard "$1" --connections "$CONNECTIONS") output=$RESULT_DIRECTORY/$step-$1.json.gz
   case $step in
   load)
-    poolbench load "${flags[@]}" --endpoint "$(list_addresses 1 "$POOLS" 0)" --output "$output" \
+    poolbench load "${flags[@]}" --endpoint "$(list_client_endpoints 1 "$POOLS")" --output "$output" \
       --workload "$WORKLOAD" --versions $(((VERSIONS - 1) / ${#CLIENT_HOSTS[@]} + 1)) "${tier_flags[@]}"
     ;;
-  snapshot) poolbench snapshot "${flags[@]}" --endpoint "$(list_addresses 1 "$POOLS" 0)" ;;
+  snapshot) poolbench snapshot "${flags[@]}" --endpoint "$(list_client_endpoints 1 "$POOLS")" ;;
   traffic)
-    start_process traffic poolbench run "${flags[@]}" --endpoint "$(list_addresses 2 "$POOLS" 0)" --output "$output" \
+    start_process traffic poolbench run "${flags[@]}" --endpoint "$(list_client_endpoints 2 "$POOLS")" --output "$output" \
       --workload "$WORKLOAD" --rate $(((RATE - 1) / ${#CLIENT_HOSTS[@]} + 1)) --duration 24h
     ;;
   stop-traffic) stop_process traffic TERM && tail -n 20 "$RESULT_DIRECTORY/traffic.log" ;;
-  audit) poolbench audit "${flags[@]}" --endpoint "$(list_addresses 2 $((POOLS + 1)) 0)" --output "$output" --sample 0.05 ;;
+  audit) poolbench audit "${flags[@]}" --endpoint "$(list_client_endpoints 2 $((POOLS + 1)))" --output "$output" --sample 0.05 ;;
   stop) stop_process traffic TERM ;;
   esac
 }
