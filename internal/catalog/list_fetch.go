@@ -36,7 +36,7 @@ type listPages struct {
 
 // refill discards the rows before query.start and reads again from each set that has few left.
 func (p *listPages) refill(ctx context.Context, query listQuery) error {
-	deadline := time.Now().Add(listHandoffTimeout)
+	var deadline time.Time // starts at the first failure, so that a slow first attempt is retried too
 	for delay := minListRetryDelay; ; delay = min(2*delay, maxListRetryDelay) {
 		clusterMap := p.client.view.GetMap()
 		err := p.readPages(ctx, clusterMap, query)
@@ -44,6 +44,9 @@ func (p *listPages) refill(ctx context.Context, query listQuery) error {
 		isMapReplaced := errors.Is(err, ErrUnavailable) && p.client.view.GetMap() != clusterMap
 		if !matchesAny(err, errOwnershipChanged, ErrStaleSettings) && !isMapReplaced {
 			return err
+		}
+		if deadline.IsZero() {
+			deadline = time.Now().Add(listHandoffTimeout)
 		}
 		p.owners = nil
 		p.client.view.RequestRefresh()
