@@ -28,6 +28,9 @@ decoding it. Each target drive receives the same bytes either way, and that is w
 - **Huge bodies.** On 18 machines each target drive wrote 290 MB/s for the first seconds, against 317 to 470 MB/s of plain TCP.
   The rate then fell steadily, to a mean of 526 MB/s in all. The likely cause is bodies of several GiB, each copied by one worker. Units that hold such bodies now start first; that
   was not measured again on separate machines. Splitting one body over several workers is not built.
+- **One machine, 33 GB, cold.** The rebalance reached 409 MB/s of the disk's 773, on 4.6 cores, so the target of 80% is missed. No
+  profile was taken; huge bodies are again the likely cause. The run's time limit ended its decommission. Two earlier runs hit
+  a shorter time limit and gave no figures.
 - **Seeks at production size.** Batches are cut in key order. In these runs a batch covers a large part of its slot group, so its
   reads are dense. With terabytes per slot group it will not be, and each body below about 1 MiB will cost a seek on up to k source
   drives. By count, that leaves a 4+2 hard-disk source near a quarter of its bandwidth. Extents that the walk writes have cells of up to 248 KiB
