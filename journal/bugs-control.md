@@ -9,6 +9,7 @@
 | `TestMoveToADegradedTargetSurvivesFurtherDriveLosses` | A decommission stalled at 100%. | A dead node was chosen as a new control voter, so the membership change never ended. | A node that is down is kept only if it already votes. The group is smaller until it returns. |
 | `TestEvictionDoesNotCountADriveUnderRebuild` | Two dead nodes were evicted although a third drive was still empty. | Its inventory had ended, with every rebuild failed. | Repair reports which members lack shards. |
 | Following the runbook | `status` called a serving set unavailable just after `node replace`. | Drives that were catching up counted as unreachable. | They count towards availability, not redundancy. |
+| Following the runbook | A stopped decommission of 2 versions reported "2 of 4 moved". | The sets entered the handoff back to the pool in the run's account. | A stopped decommission keeps each set's total (`TestStoppedDecommissionKeepsItsTotal`). |
 | Review | A set whose drives were all unmounted would have had them replaced by the empty mount points. | Automatic replacement did not look at the set. | It requires the set's quorum. |
 | Review | A new pool with a removed pool's name would have been "safe to power off". | Reports were found by name. | The name must still denote the same pool. |
 | Review | `node evict` and `node check` counted a drive under rebuild as a survivor. | Health meant only that the drive answers. | They ask the set's repair service. |

@@ -46,9 +46,17 @@ type runEnd struct {
 func (r *RunRecord) mergeReports(reports map[clustermap.SetID]clustermap.WalkReport) {
 	r.Reports = maps.Collect(maps.All(r.Reports))
 	for set, report := range reports {
-		if report.Run == r.ID {
-			r.Reports[set] = report
+		if report.Run != r.ID {
+			continue
 		}
+		// A stop hands a decommission's slots back before the sets learn that the run has
+		// ended, so they enter that handoff in its account. It is not part of the run.
+		if previous, exists := r.Reports[set]; exists && r.State == RunStopped && r.Kind == clustermap.RunDecommission {
+			report.Remaining.Add(previous.Sealed)
+			report.Remaining.Subtract(report.Sealed)
+			report.Sealed = previous.Sealed
+		}
+		r.Reports[set] = report
 	}
 	r.Total = clustermap.WalkReport{Run: r.ID}
 	for _, report := range r.Reports {

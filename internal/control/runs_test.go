@@ -213,3 +213,21 @@ func TestStalledRunNamesARestartedNodeThatCannotVote(t *testing.T) {
 		c.requireRunCompletes()
 	})
 }
+
+func TestStoppedDecommissionKeepsItsTotal(t *testing.T) {
+	runWithCluster(t, []int{3, 3}, func(t *testing.T, c *testCluster) {
+		c.putObjects(300, 1000)
+		c.setThrottle(10 << 10)
+		storedCount := c.getStatus().Pools[0].VersionCount
+		c.requireApplied(startDecommission)
+		c.waitUntil("some versions have moved", func() bool { return c.getStatus().Run.MovedVersions > 0 })
+		c.requireApplied(control.Request{Kind: control.KindDecommissionStop, Name: "pool-1"})
+		time.Sleep(time.Minute)
+
+		run := c.getStatus().Run
+		require.Equal(t, control.RunStopped, run.State)
+		require.Equal(t, storedCount, run.TotalVersions)
+		require.Equal(t, run.TotalVersions-run.MovedVersions, run.Account.Remaining.Versions)
+		require.True(t, run.Account.Balanced)
+	})
+}
