@@ -44,6 +44,15 @@ func TestConfigurationsRoundTrip(t *testing.T) {
 	require.Equal(t, http.StatusOK, gateway.sendAsAdmin(http.MethodPut, "/videos?acl", acl).Code)
 }
 
+func TestNewerNoncurrentVersionsIsLimited(t *testing.T) {
+	gateway := newTestGateway(Config{})
+	for count, expectedCode := range map[string]string{"100": "", "101": "InvalidArgument", "-1": "InvalidArgument"} {
+		document := "<LifecycleConfiguration><Rule><Filter/><Status>Enabled</Status><NoncurrentVersionExpiration><NoncurrentDays>1</NoncurrentDays>" +
+			"<NewerNoncurrentVersions>" + count + "</NewerNoncurrentVersions></NoncurrentVersionExpiration></Rule></LifecycleConfiguration>"
+		require.Equal(t, expectedCode, getErrorCode(t, gateway.sendAsAdmin(http.MethodPut, "/videos?lifecycle", document)), count)
+	}
+}
+
 // FuzzBucketConfiguration checks that an accepted document is returned in a form that is accepted and stable.
 func FuzzBucketConfiguration(f *testing.F) {
 	for index, example := range configurationExamples {

@@ -247,7 +247,8 @@ func (c *ruleConverter) convertAction(element lifecycleActionXML, noncurrent boo
 	action := clustermap.LifecycleAction{NewerNoncurrentVersions: element.NewerNoncurrentVersions, Tier: element.StorageClass}
 	if noncurrent {
 		c.require(element.NoncurrentDays != nil && element.Days == nil && element.Date == "", errMalformedXML, "an action on noncurrent versions needs NoncurrentDays")
-		c.require(action.NewerNoncurrentVersions >= 0, errInvalidArgument, "NewerNoncurrentVersions must not be negative")
+		c.require(action.NewerNoncurrentVersions >= 0 && action.NewerNoncurrentVersions <= maxNewerVersions,
+			errInvalidArgument, "NewerNoncurrentVersions must be from 0 to %d", maxNewerVersions)
 	} else {
 		c.require((element.Days == nil) != (element.Date == "") && element.NoncurrentDays == nil && action.NewerNoncurrentVersions == 0,
 			errMalformedXML, "an action on current versions needs either Days or Date")

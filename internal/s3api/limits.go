@@ -18,6 +18,7 @@ const (
 	maxTagValueLength    = 256
 	maxLifecycleRules    = 1000
 	maxCORSRules         = 100
+	maxNewerVersions     = 100 // a rule's NewerNoncurrentVersions, which the catalog counts at apply
 	maxRuleIDLength      = 255
 	maxRetentionYears    = 100
 	maxDays              = 365 * maxRetentionYears // of a retention, a lifecycle action or a restore
