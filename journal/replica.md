@@ -55,3 +55,10 @@ Five voters, one process, busy machine, one run each.
 A round costs about 1.8 ms of CPU over five voters whatever it carries, so the rate of rounds is what matters. The
 pacer follows the mean batch size, so that a sequential client is never delayed. The price is the first row: at about
 one proposal per round, the group is unpaced and costs more than at 40 times the load.
+
+## A slow new leader was never found
+
+On 80 saturated two-core machines, one set answered "not the leader" for 20 s although its logs show one stable leader.
+A gateway's search ended 30 ms after a majority had answered, which a busy leader can miss every time. It now waits its
+full second once a voter names a successor. A test with a 450 ms delay reproduces the error; the 80-machine run was not
+repeated for this change.

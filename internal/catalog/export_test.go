@@ -3,6 +3,8 @@ package catalog
 import (
 	"bytes"
 	"errors"
+
+	"github.com/poolstore/poolstore/internal/record"
 )
 
 // FlushStore moves the records out of the memtable, so that reading them needs the disk.
@@ -17,4 +19,14 @@ func (s *Set) RestoreOwnSnapshot() error {
 	var stream bytes.Buffer
 	_, err = snapshot.WriteTo(&stream)
 	return errors.Join(err, snapshot.Close(), s.store.Restore(&stream))
+}
+
+// FindFirstReadError scans all records and returns the error that Apply would report for them.
+func (s *Set) FindFirstReadError() (first error) {
+	_ = s.store.readView(func(view *reader) error { // its result is the store's error, not the reader's
+		view.scanStored([]byte{0}, []byte{64}, func(record.Key, record.Value) bool { return true })
+		first = view.err
+		return nil
+	})
+	return first
 }

@@ -17,7 +17,6 @@ import (
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/drive"
 	"github.com/poolstore/poolstore/internal/drive/drivetest"
-	"github.com/poolstore/poolstore/internal/record"
 	"github.com/poolstore/poolstore/internal/rpc/rpctest"
 )
 
@@ -146,21 +145,33 @@ func TestScrubStopsOnlyTheReplicaWithADamagedTable(t *testing.T) {
 }
 
 func TestEveryDamagedBlockOfARestoredTableIsReportedAsCorruption(t *testing.T) {
-	for offset := int64(0); offset < 3000; offset += 250 {
+	errorCount := 0
+	defer func() { require.Positive(t, errorCount) }()
+	for offset := int64(0); offset < 30_000; offset += 3000 {
 		runWithFixture(t, 1, func(t *testing.T, f *fixture) {
-			for range 30 {
-				f.putVersion("key", "body")
+			for index := range 300 {
+				f.putVersion("key", fmt.Sprint(index))
 			}
 			leader := f.WaitForLeader(1)
 			require.NoError(t, leader.Set.RestoreOwnSnapshot())
 			for _, name := range leader.FS.ListFiles("catalog/db") {
 				leader.FS.FlipBit(name, offset)
 			}
-			if leader.Set.ScanRecords(catalogtest.GetAllSlots(), nil, func(record.Key, record.Value) bool { return true }) != nil {
-				<-leader.Set.Group().Done()
-				err := leader.Set.Group().Err()
+			if err := leader.Set.FindFirstReadError(); err != nil {
+				errorCount++
 				require.True(t, errors.Is(err, drive.ErrCorrupt) || pebble.IsCorruptionError(err), "offset %d: %v", offset, err)
 			}
 		})
 	}
+}
+
+func TestGatewayFindsANewLeaderThatAnswersSlowly(t *testing.T) {
+	runWithFixture(t, 1, func(t *testing.T, f *fixture) {
+		f.putVersion("key", "body")
+		time.Sleep(time.Second)
+		require.NoError(t, f.WaitForLeader(1).Set.Group().Resign(t.Context()))
+		leader := rpctest.GetAddress(f.WaitForLeader(1).ID)
+		f.Network.SetLinkConditions(leader, rpctest.GetAddress(f.Gateway.ID), rpctest.Conditions{Delay: 450 * time.Millisecond})
+		f.requireBody("key", catalog.Selector{}, "body")
+	})
 }

@@ -163,6 +163,7 @@ func (r *route) findLeader() {
 	if r.isSilent.Load() {
 		hedge = time.After(hedgeDelay)
 	}
+	hasSuccessor, fullTimeout := false, timeout
 	for answerCount := 0; answerCount < len(asked); {
 		select {
 		case result := <-results:
@@ -176,7 +177,9 @@ func (r *route) findLeader() {
 			if answerCount++; answerCount == len(asked) {
 				ask(voters...)
 			}
-			if answerCount == len(voters)/2+1 {
+			if hint != 0 && hint != previous.node {
+				hasSuccessor, timeout = true, fullTimeout // a busy new leader answers long after its followers
+			} else if answerCount == len(voters)/2+1 && !hasSuccessor {
 				timeout = time.After(hedgeDelay) // an election is probably in progress
 			}
 		case <-hedge:
