@@ -1,8 +1,8 @@
 # The Raft runtime
 
-## Recovery: the design's rule was not enough
+## Recovery: the first rule was not enough
 
-The design: a restarted replica polls m+1 other recovered voters, ignores leaders below their term and casts no vote
+The first rule: a restarted replica polls m+1 other recovered voters, ignores leaders below their term and casts no vote
 that its lost state could have forbidden. I worked through it on paper before writing the code, and wrote the explorer
 (`models/recovery`) after the code. The explorer reproduces each of these three counterexamples.
 
@@ -24,7 +24,7 @@ because the log floor already excludes those candidates. The code keeps it.
 The search with two candidacies and two restarts has 13,487,381 states and no violation. It treats a poll as atomic and
 has no membership changes; `TestRandomFaults` covers both on the real code.
 
-A change to the design: a voter whose node answers "I have no state" counts as having answered a cold start. Otherwise
+A later change: a voter whose node answers "I have no state" counts as having answered a cold start. Otherwise
 one corrupt or emptied drive of a 3-voter group needed an override after every power loss (see `bugs-simulation.md`).
 The fault model is unchanged: that voter is one of the m.
 

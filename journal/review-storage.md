@@ -1,7 +1,7 @@
 # Review of the storage packages
 
 A model that had not written them read `record`, `catalog`, `migration`, `throttle`, `extent`, `repair` and
-`replica` against the design rules and the five promises.
+`replica` against `docs/architecture.md` and the five promises.
 
 ## Defects
 

@@ -19,7 +19,7 @@ Key order reads 1 KiB bodies at random; extent order imports and removes records
 it is cut in key order, its bodies are copied in extent order, and its records are imported and removed in key
 order. The price is that a batch reads its extents with gaps when a unit has many more records than a batch.
 
-## Departures from the starting design
+## Checkpoints, removal and failures
 
 - There is no stored cursor. Removed records are gone, so a new leader rescans and meets only what is left.
   Failed versions are retried by a new leader; that is harmless and keeps the failure list free of duplicates.

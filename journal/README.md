@@ -1,0 +1,43 @@
+# Journal
+
+Why poolstore is built as it is: the options, their numbers, and what failed. Each entry describes the code at the time
+of writing; [docs/](../docs) describes the current product.
+
+## Decisions
+
+| Entry | Subject |
+|---|---|
+| [archive-moves](archive-moves.md) | Repacking against shipping extents, and what limits a move of large bodies |
+| [catalog-design](catalog-design.md) | Merged key operations, request IDs, counters and long histories |
+| [control-plane](control-plane.md) | Map changes, health at 1,000 nodes, the ETA and the control voters |
+| [extents](extents.md) | The tail journal for small bodies; direct against buffered I/O |
+| [listing](listing.md) | Complete listing pages across sets and sources |
+| [planner](planner.md) | Where a rebalance cuts the slots |
+| [replica](replica.md) | Raft recovery after a rollback, the log and pacing |
+| [s3-http-layer](s3-http-layer.md) | The fast path in front of `net/http` |
+| [serving-speed](serving-speed.md) | The roofline of small requests, and each change's gain |
+| [throttle](throttle.md) | Controlling a move's rate by client latency |
+| [tiering](tiering.md) | Verified transitions that never lose track of a remote object |
+| [tiny-bodies](tiny-bodies.md) | Bodies in extents against bodies in the Raft log |
+| [transport](transport.md) | Thin frames against gRPC |
+| [walk](walk.md) | Key order, batches against ingestion, and range deletes |
+
+## Checks and reviews
+
+| Entry | Subject |
+|---|---|
+| [independent-check](independent-check.md) | A second client and checker for the promises, and its runs |
+| [new-user-trial](new-user-trial.md) | The runbook, followed from the docs alone |
+| [review-control-and-api](review-control-and-api.md) | Defects found by reading the control plane, lifecycle and the S3 API |
+| [review-storage](review-storage.md) | Defects found by reading the storage packages |
+
+## Bugs and their causes
+
+| Entry | Subject |
+|---|---|
+| [bugs-control](bugs-control.md) | The control plane |
+| [bugs-extent](bugs-extent.md) | Extents and repair |
+| [bugs-objects](bugs-objects.md) | Object operations and lifecycle |
+| [bugs-platform](bugs-platform.md) | Node wiring |
+| [bugs-s3](bugs-s3.md) | Those found by S3 clients and ceph/s3-tests |
+| [bugs-simulation](bugs-simulation.md) | Those found by the simulation and the Raft fault test |
