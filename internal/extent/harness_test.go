@@ -161,6 +161,12 @@ type testCluster struct {
 	bodies []storedBody
 }
 
+func skipIfShort(t *testing.T) {
+	if testing.Short() {
+		t.Skip("copies hundreds of MiB, which takes minutes under the race detector")
+	}
+}
+
 func runCluster(t *testing.T, dataShards, parityShards int, scenario func(*testing.T, *testCluster)) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {

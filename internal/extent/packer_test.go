@@ -117,6 +117,7 @@ func TestPackerClosesTheExtentsOfSlotsThatTheSetLoses(t *testing.T) {
 }
 
 func TestJournalStaysBoundedWhileOneExtentGrowsSlowly(t *testing.T) {
+	skipIfShort(t)
 	runCluster(t, 4, 2, func(t *testing.T, c *testCluster) {
 		for range 100 {
 			require.NoError(t, c.packBody(60_000, 100))

@@ -113,6 +113,9 @@ func TestRepairReportsALostStripeAndRebuildsTheOthers(t *testing.T) {
 func TestRandomFaultsLoseNoCommittedBody(t *testing.T) {
 	for seed := range uint64(*seedCount) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			if seed >= 2 {
+				skipIfShort(t)
+			}
 			runCluster(t, 3+int(seed%2), 2, func(_ *testing.T, c *testCluster) {
 				random := rand.New(rand.NewPCG(seed, 0))
 				c.SetConditions(rpctest.Conditions{Jitter: 20 * time.Millisecond, DuplicateMessages: 0.1, DuplicateRequests: 0.01})

@@ -12,6 +12,7 @@ import (
 )
 
 func TestWriterRoundTripsEverySizeAndCode(t *testing.T) {
+	skipIfShort(t)
 	for _, shape := range [][2]int{{1, 0}, {1, 2}, {3, 1}, {4, 2}, {12, 4}} {
 		t.Run(fmt.Sprint(shape), func(t *testing.T) {
 			runCluster(t, shape[0], shape[1], func(t *testing.T, c *testCluster) {
@@ -76,6 +77,7 @@ var driveFaults = map[string]func(*testCluster){
 }
 
 func TestWriterKeepsFullParityWhenADriveFails(t *testing.T) {
+	skipIfShort(t)
 	for name, injectFault := range driveFaults {
 		t.Run(name, func(t *testing.T) {
 			runCluster(t, 4, 2, func(t *testing.T, c *testCluster) {
@@ -91,9 +93,7 @@ func TestWriterKeepsFullParityWhenADriveFails(t *testing.T) {
 }
 
 func TestWriterKeepsItsSyncedPrefixWhenADriveFails(t *testing.T) {
-	if testing.Short() {
-		t.Skip("writes 150 MiB")
-	}
+	skipIfShort(t)
 	runCluster(t, 4, 1, func(t *testing.T, c *testCluster) {
 		location, err := c.streamBody(2*syncIntervalBytes+24<<20, func() { c.cutPower(1, nil) })
 		require.NoError(t, err)
