@@ -56,6 +56,7 @@ Unit tests modify a correct history and expect the matching rule. Two broken bui
 | b99c68a | 9 local processes, 2+1 | 3 each of: a pool paused below quorum, old disks, an empty disk, all killed | 116,116 | 52,165 | 136 | 41 (1) | 0 |
 | 38e924c | 18 local processes, 4+2 | in each phase: kills, pauses of the control leader and of up to a whole pool, 2 old disks, 2 empty disks, all killed; then 2 nodes evicted | 332,628 | 151,129 | 195 | 129 (13) | 0 |
 | 16f71b0 | the same | the same | 332,725 | 151,665 | 200 | 131 (11) | 1, the recorder's mistake above |
+| 4991145 | the same | the same | 330,998 | 150,572 | 230 | 123 (11) | 0 |
 
 ## Findings
 
