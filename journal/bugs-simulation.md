@@ -36,3 +36,10 @@ None of these changes relaxes a check.
 | 24 | the fault-free traffic used an emptied node of a retired pool, which rightly answered 503 | it uses members only |
 | 133, 288 | a decommission had failed during the faults, and the final phase tried another pool | it retries the draining pool |
 | 6020 | it destroyed m nodes 14 ms after the scrub had discarded a third replica, which is m+1 faults | it waits until the cluster reports health |
+
+## The run of 10,000 seeds
+
+Seeds 1,001 to 11,000 ran in batches of 250, each built from the newest commit, so that the speed work was tested as it
+landed. It is therefore not 10,000 passes of one build. 9,978 passed. The failures: 16 divisions by zero, then 1565,
+1900, 3280, 5252, 6020 and 7258. Only 1565 gave a client a wrong answer. The last 3,742 seeds all passed.
+`TestRandomFaults` passed 3,000 seeds after its last fix.
