@@ -13,8 +13,10 @@ of writing; [docs/](../docs) describes the current product.
 | [extents](extents.md) | The tail journal for small bodies; direct against buffered I/O |
 | [listing](listing.md) | Complete listing pages across sets and sources |
 | [planner](planner.md) | Where a rebalance cuts the slots |
+| [poolbench](poolbench.md) | Recording and auditing from many machines |
 | [replica](replica.md) | Raft recovery after a rollback, the log and pacing |
 | [s3-http-layer](s3-http-layer.md) | The fast path in front of `net/http` |
+| [scale](scale.md) | The bottlenecks met on 80 and 1,000 nodes |
 | [serving-speed](serving-speed.md) | The roofline of small requests, and each change's gain |
 | [throttle](throttle.md) | Controlling a move's rate by client latency |
 | [tiering](tiering.md) | Verified transitions that never lose track of a remote object |
