@@ -67,3 +67,13 @@ A full scan costs 0.5 µs per record before and after. The price is more levels 
 
 The p99 follows the time for which the host withheld the virtual CPUs. In 45-second runs of the final design it was
 17-21 ms when they waited at most 12 s in total, and 29-34 ms when they waited about 30 s.
+
+The peak rates in `docs/performance.md` are from `2f48e6d`, the slower repeat and the peers from `7413744`, and the
+10-minute run from `a3d1b3d`. In that run `kill-leader` saw no stall (longest request 73 ms). It picks the node with the
+most proposals since start-up, which had just been paused and probably no longer led, so the figure is not reported.
+
+## Open
+
+On 80 two-core machines with saturated leaders, a few reads of the latest version got no answer for 30 s during a
+rebalance. The server logs show no cause, and a local move under load did not reproduce it (longest GET 207 ms). One
+attempt has no time limit while the leader is alive, and may make 256 source reads.
