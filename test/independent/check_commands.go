@@ -138,8 +138,8 @@ func hasRegressed(earlier, later runStatus) bool {
 	return hasEnded && later.State != earlier.State || later.MovedVersions < earlier.MovedVersions || later.MovedBytes < earlier.MovedBytes
 }
 
-// checkReports requires that every completed run accounts for each version, that no run
-// fails within the fault model, and that the final decommission is safe to power off.
+// checkReports requires that every completed run accounts for each version, that no run or
+// eviction fails within the fault model, and that the final decommission is safe to power off.
 func checkReports(commands []*command) (found violations) {
 	isSafe := false
 	for _, c := range commands {
@@ -148,6 +148,9 @@ func checkReports(commands []*command) (found violations) {
 		if c.Line == finalReport {
 			run = output.runStatus
 			isSafe = run.State == "completed" && run.SafeToPowerOff
+		}
+		if strings.HasPrefix(c.Line, "node evict") && c.ExitCode != 0 {
+			found.addf("eviction-refused", "", "%q at %d: %s", c.Line, c.Start, c.Output)
 		}
 		a := run.Account
 		isBalanced := a.Remaining.Versions == 0 && a.SourceDigest == a.TargetDigest &&

@@ -115,6 +115,7 @@ func newFixture() *fixture {
 	f.addCommand("refused stop", command{Line: "decommission stop pool-1", ExitCode: exitRefused, Output: `{"operation_id": "b"}`})
 	f.marks = append(f.marks, &outageMark{Node: "server", Time: f.advanceTime()})
 	f.addCommand("status", command{Line: "status", Output: formatStatus(1, "running", 6)})
+	f.addCommand("evict", command{Line: "node evict other"})
 	f.addCommand("report", command{Line: finalReport, Output: `{"state": "completed", "safe_to_power_off": true}`})
 	f.addCommand("history", command{Line: "migration history", Output: `[{"operation_id": "a", "outcome": "applied"}, {"operation_id": "b", "outcome": "refused"}]`})
 	return f
@@ -205,6 +206,7 @@ func TestEachWrongCommandOutcomeIsFound(t *testing.T) {
 		{"refusal-had-effect", "status", 0, formatStatus(2, "running", 6)},
 		{"run-regressed", "status", 0, formatStatus(1, "running", 4)},
 		{"run-regressed", "status", 0, formatStatus(0, "running", 6)},
+		{"eviction-refused", "evict", exitRefused, `{}`},
 		{"run-failed", "status", 0, formatStatus(1, "failed", 6)},
 		{"unbalanced-account", "report", 0, `{"state": "completed", "account": {"sealed": {"versions": 1}}}`},
 		{"unbalanced-account", "report", 0, `{"state": "completed", "account": {"source_digest": "1"}}`},

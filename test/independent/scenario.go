@@ -151,7 +151,8 @@ func (s scenario) finishDecommission() error {
 		}
 	}
 	if len(downNodes) > 0 {
-		lines = append(lines, "node evict "+strings.Join(downNodes, " "))
+		s.runCommand("node evict " + strings.Join(downNodes, " ")) // checkReports judges the outcome
+		s.runCommand("scrub status")
 	}
 	if status.Run.Pool != "pool-1" {
 		s.stopRun()
