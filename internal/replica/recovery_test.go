@@ -178,9 +178,17 @@ func TestDivergedMajorityDiscardsItsLogAfterAnOverride(t *testing.T) {
 		c.start(3)
 		require.NoError(t, c.getReplica(3).host.ForceRecovery(t.Context(), 7, c.getNodes()))
 		c.commitCommands(3)
+		expectedHash := c.getReplica(3).machine.getState().Hash
 		c.start(1, 2)
 		c.waitUntilSettled()
 		require.EqualValues(t, 3, c.getReplica(1).machine.getState().CommandCount)
-		require.Equal(t, c.getReplica(3).machine.getState().Hash, c.getReplica(2).machine.getState().Hash)
+		for _, node := range c.getNodes() {
+			require.Equal(t, expectedHash, c.getReplica(node).machine.getState().Hash, "node %d", node)
+		}
+
+		c.hashes.Clear() // the old logs are gone, so every further command is compared again
+		c.mayDiverge.Store(false)
+		c.commitCommands(3)
+		c.waitUntilSettled()
 	})
 }
