@@ -212,5 +212,6 @@ func (o *operator) auditWithoutRedundancy() *bench.Report {
 	report, err := o.session.Audit(o.ctx, bench.AuditOptions{Linearizability: true, ClockTolerance: maxClockOffset + 2*time.Second})
 	require.NoError(o.test, err, "the audit could not read everything")
 	require.NoError(o.test, report.Err())
+	require.Zero(o.test, report.UndecidedKeys, "the linearizability search reached its limit; %d other keys were proven", report.LinearizableKeys)
 	return report
 }

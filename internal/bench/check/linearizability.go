@@ -1,11 +1,15 @@
 package check
 
 import (
+	"cmp"
+	"encoding/binary"
+	"math"
 	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/anishathalye/porcupine"
+	"github.com/zeebo/xxh3"
 
 	"github.com/poolstore/poolstore/internal/bench/history"
 )
@@ -66,6 +70,7 @@ func searchOrder(operations []porcupine.Operation, timeout time.Duration) porcup
 		return porcupine.Unknown
 	}
 	var stepCount atomic.Int64
+	deadline := time.Now().Add(timeout)
 	verdict := porcupine.CheckOperationsTimeout(porcupine.Model{
 		Init: func() any { return versionList(nil) },
 		Step: func(list, step, _ any) (bool, any) {
@@ -80,9 +85,58 @@ func searchOrder(operations []porcupine.Operation, timeout time.Duration) porcup
 		},
 	}, operations, timeout)
 	if verdict == porcupine.Illegal && stepCount.Load() > maxSearchSteps {
-		return porcupine.Unknown
+		return searchWithEagerReads(operations, deadline)
 	}
 	return verdict
+}
+
+// searchWithEagerReads branches on writes and deletes only, where porcupine also tries every
+// subset of the concurrent reads. A read changes nothing, so applying it at once loses no order.
+func searchWithEagerReads(operations []porcupine.Operation, deadline time.Time) porcupine.CheckResult {
+	operations = slices.SortedFunc(slices.Values(operations), func(a, b porcupine.Operation) int { return cmp.Compare(a.Call, b.Call) })
+	applied, visited, numbers := make([]byte, len(operations)), map[xxh3.Uint128]bool{}, map[*version]uint16{}
+	isLimitReached := func() bool { return len(visited) > maxSearchSteps || time.Now().After(deadline) }
+	var search func(list versionList, remainingCount int) bool
+	search = func(list versionList, remainingCount int) bool {
+		key := slices.Clone(applied)
+		for _, v := range list {
+			numbers[v] = cmp.Or(numbers[v], uint16(len(numbers)+1))
+			key = binary.BigEndian.AppendUint16(key, numbers[v])
+		}
+		hash := xxh3.Hash128(key)
+		if remainingCount == 0 || isLimitReached() || visited[hash] {
+			return remainingCount == 0
+		}
+		visited[hash] = true
+		var indexes []int
+		var successors []versionList
+		for index, firstReturn := 0, int64(math.MaxInt64); index < len(operations) && operations[index].Call <= firstReturn; index++ {
+			if applied[index] != 0 {
+				continue
+			}
+			firstReturn = min(firstReturn, operations[index].Return)
+			if isPossible, next := operations[index].Input.(transition)(list); isPossible && len(next) == len(list) {
+				indexes, successors = []int{index}, []versionList{next}
+				break
+			} else if isPossible {
+				indexes, successors = append(indexes, index), append(successors, next)
+			}
+		}
+		for i, index := range indexes {
+			if applied[index] = 1; search(successors[i], remainingCount-1) {
+				return true
+			}
+			applied[index] = 0
+		}
+		return false
+	}
+	switch {
+	case search(nil, len(operations)):
+		return porcupine.Ok
+	case isLimitReached():
+		return porcupine.Unknown
+	}
+	return porcupine.Illegal
 }
 
 // applyWrite admits versions of the final listing only in that listing's order,
