@@ -57,10 +57,31 @@ Unit tests modify a correct history and expect the matching rule. Two broken bui
 | 38e924c | 18 local processes, 4+2 | in each phase: kills, pauses of the control leader and of up to a whole pool, 2 old disks, 2 empty disks, all killed; then 2 nodes evicted | 332,628 | 151,129 | 195 | 129 (13) | 0 |
 | 16f71b0 | the same | the same | 332,725 | 151,665 | 200 | 131 (11) | 1, the recorder's mistake above |
 | 4991145 | the same | the same | 330,998 | 150,572 | 230 | 123 (11) | 0 |
+| 7413744 | separate machines | see below | 899,159 | 424,175 | 432 | 102 (8) | 1: `decommission-incomplete` |
+
+### Separate machines
+
+18 servers of 2 cores and 2 drives form three 4+2 pools. One client machine sends 1,500 operations a second for 450 s, and reaches both
+sides of every partition. Each phase has these faults:
+
+| Second | Fault |
+|---|---|
+| 3, 10 | two nodes of a set are paused for 3 to 6 s; two nodes are killed for 8 s |
+| 24 | the control leader is paused for 12 s |
+| 44 | a partition of 13 s: two nodes each of two pools, a whole source pool, or a whole target pool |
+| 64, 70 | one node loses power; one disk is limited to 30 IOPS for 12 s |
+| 90, 94 | two nodes of a set return with disks that are 87 s old, and two of another set with empty disks |
+| 104 | a one-way partition of two or four nodes for 13 s |
+| 122 | all 18 nodes lose power |
+
+Two machines of one target set are destroyed 23 s after the last power loss. The audit runs with pool-1 off and two nodes of every other set gone.
+
+At 7413744 the operator program gave up at a refused eviction (see below), so it never waited for the decommission or recorded its report. Every check of the data passed.
 
 ## Findings
 
 | Commit | Finding |
 |---|---|
-| b99c68a | Without a control leader, `status` took 36 s to fail with 9 endpoints, and a stop exited with 3 after 28 s instead of 15. |
-| 38e924c | With one source node killed, a run that kept moving was shown as `stalled`. The message gave the worker's numeric ID (`node 1`) for the node named `node0`. |
+| b99c68a | Without a control leader, `status` took 36 s to fail with 9 endpoints, and a stop exited with 3 after 28 s instead of 15. At 4991145 a failure still took 4 s for each live endpoint. |
+| 38e924c | With one source node killed, a run that kept moving was shown as `stalled`. The message gave the worker's numeric ID (`node 1`) for the node named `node0`. Gone at 4991145. |
+| 7413744 | With 2 of a set's 6 machines destroyed soon after a power loss of all nodes, `node evict` was refused: "0 working drives would remain". The other 4 were up and served every version. |
