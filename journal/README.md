@@ -22,6 +22,7 @@ of writing; [docs/](../docs) describes the current product.
 | [tiering](tiering.md) | Verified transitions that never lose track of a remote object |
 | [tiny-bodies](tiny-bodies.md) | Bodies in extents against bodies in the Raft log |
 | [transport](transport.md) | Thin frames against gRPC |
+| [baseline](baseline.md) | The commit that later versions are measured against |
 | [walk](walk.md) | Key order, batches against ingestion, and range deletes |
 
 ## Checks and reviews

@@ -30,3 +30,21 @@ minutes.
 Measuring the new baseline at the raised floor was wrong too: the queue model in the unit test reached a ratio
 of 1.30, because the tolerance was added to a latency that the floor had already raised. Calibration runs at the
 fixed floor.
+
+## What stops the 1.25 target
+
+The ratios of 1.0 above did not hold. Once serving had a p99 of 21 to 31 ms instead of 139, the same controller gave
+ratios of 2.4 to 3.8 at 23,000 to 30,000 versions a second (f18b582 and d03c28e; docs/performance.md).
+
+To separate the walk from the handoff, we ran a rebalance at 1 MiB/s, about 900 versions a second. The ratio was still 2.0.
+So about half of the increase comes from the state of a move, not from copying. The likely causes, which we did not
+separate: reads and version deletes make a round trip to a source; a third set starts taking writes, which makes every
+batch smaller on a machine whose cores are three quarters busy; and the catalogs grow during so short a run. The 1,000-node
+run, with ratios of 1.5 to 2 at the floor, points the same way. A profile under load put source reads at 3% of CPU time.
+
+The controller reads that step as its own effect and stays at its floor. The floor of 6 KiB per request therefore sets the rate,
+and it buys that rate with latency: a lower floor would give a ratio near 2, for a move many times longer.
+
+Smaller chunks (256 records) and batches (125 ms) were tried once, on a machine that was saturated with no move, so
+the result says nothing. Not tried: skipping a source for keys that the walk has passed, and handing slots over a few at a time,
+so that only a small share of requests has a source. The second is the most promising.
