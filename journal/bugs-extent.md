@@ -9,3 +9,10 @@
 | `TestEmptyAndRolledBackDrivesAreRebuiltWithoutAnOperator`, and the drive replacement tests | the status showed full redundancy while shards were missing, so stopping m more nodes made objects unreadable | extents that were open when the drive returned were skipped until the next periodic inventory | they are closed, repaired, and counted as pending until then |
 | `poolbench serve put-large` | 1.52 to 1.53 bytes on disk per byte in two of six runs without faults | probably narrow extents, after a drive of the saturated disk was taken for slow | background writers wait 5 s for a slow drive; uploads still leave it after 0.6 s, and their extents are widened later |
 | `TestRandomFaultsLoseNoCommittedBody` with 400 seeds | some seeds never ended | a writer that reached the catalog but too few drives opened seven extents for each refused body, without delay, faster than repair could close them | repeated failovers back off from 50 ms |
+
+## A rebuilt drive still counted as incomplete
+
+In the independent check, two of a set's six machines were destroyed shortly after a power loss of all nodes, and
+`node evict` was refused because "0 working drives would remain". A drive's list of missing shards was refreshed only by the
+next full inventory, so a drive that had been repaired counted as incomplete again whenever any other repair was pending.
+Such drives are now listed again within seconds. `TestRebuiltDriveIsCompleteWhileAnotherRepairIsPending` reproduces the stale list.

@@ -19,10 +19,18 @@ const (
 	inventoryIntervalPerExtent = 50 * time.Millisecond
 )
 
+// A drive that lacked shards counts as incomplete until it is listed again. That happens
+// after recheckDelayFactor times the duration of the last inventory, within these bounds.
+const (
+	minRecheckDelay    = 2 * time.Second
+	maxRecheckDelay    = time.Minute
+	recheckDelayFactor = 4
+)
+
 // runInventories compares the drives' files with the extent table. That finds
 // orphans, and the shards that an empty, rolled-back or replaced drive lacks.
 func (w *setWorker) runInventories(ctx context.Context) {
-	lastFullTime := time.Now()
+	lastFullTime, recheckTime := time.Now(), time.Now()
 	for wait.Sleep(ctx, pollInterval/2) == nil {
 		members := w.listMembers(memberState.needsInventory)
 		hasRestarted := len(members) > 0
@@ -33,10 +41,16 @@ func (w *setWorker) runInventories(ctx context.Context) {
 		if !hasRestarted && time.Since(lastFullTime) > interval {
 			members, lastFullTime = w.listOnlineMembers(), time.Now()
 		}
+		if len(members) == 0 && time.Now().After(recheckTime) {
+			members = w.listMembers(func(state memberState) bool { return state.isOnline && len(state.missingShards) > 0 })
+		}
 		if len(members) == 0 {
 			continue
 		}
-		if err := w.checkMembers(ctx, members, hasRestarted); err != nil {
+		startTime := time.Now()
+		err := w.checkMembers(ctx, members, hasRestarted)
+		recheckTime = time.Now().Add(min(max(recheckDelayFactor*time.Since(startTime), minRecheckDelay), maxRecheckDelay))
+		if err != nil {
 			w.logFailure(ctx, "list shard files", err)
 			continue
 		}

@@ -288,3 +288,22 @@ func TestReadOfACorruptShardTriggersItsRepair(t *testing.T) {
 		f.requireHealth()
 	})
 }
+
+// Eviction and replacement are refused if too many members are incomplete.
+func TestRebuiltDriveIsCompleteWhileAnotherRepairIsPending(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.putObjects("first", 1, 5<<20)
+		time.Sleep(5 * time.Second) // the extent closes
+		rebuilt, full := drivetest.NewFS(), drivetest.NewFS()
+		require.NoError(t, f.Nodes[2].ExtentServer.AttachDrive(testSet, rebuilt))
+		time.Sleep(5 * time.Second)
+		require.Len(t, rebuilt.ListFiles(shardsDirectory), 1)
+		full.SetCapacity(1 << 20)
+		require.NoError(t, f.Nodes[3].ExtentServer.AttachDrive(testSet, full))
+		time.Sleep(5 * time.Second)
+		status, err := f.operator.GetStatus(t.Context(), testSet)
+		require.NoError(t, err)
+		require.Positive(t, status.PendingExtents)
+		require.Equal(t, []int{2}, status.IncompleteMembers)
+	})
+}
