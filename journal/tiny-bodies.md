@@ -35,3 +35,5 @@ The guess was wrong because it assumed k+m shard fsyncs per PUT. The tail journa
 
 At the low rate, both designs spend their CPU on fixed costs per batch: about ten messages with their wake-ups, and five
 or eight fsyncs. Spacing batches 10 ms apart would cut that and add latency for every sequential client. It was not tried.
+
+The prototype is also kept as [tiny-bodies.patch](tiny-bodies.patch), which applies to `c380f11`.
