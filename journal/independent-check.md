@@ -58,6 +58,7 @@ Unit tests modify a correct history and expect the matching rule. Two broken bui
 | 16f71b0 | the same | the same | 332,725 | 151,665 | 200 | 131 (11) | 1, the recorder's mistake above |
 | 4991145 | the same | the same | 330,998 | 150,572 | 230 | 123 (11) | 0 |
 | 7413744 | separate machines | see below | 899,159 | 424,175 | 432 | 102 (8) | 1: `decommission-incomplete` |
+| abb1e25 | separate machines | the same | 874,470 | 413,243 | 432 | 97 (7) | 1 unreadable version: `audit-failed`, `unreadable-version` |
 
 ### Separate machines
 
@@ -77,6 +78,7 @@ sides of every partition. Each phase has these faults:
 Two machines of one target set are destroyed 23 s after the last power loss. The audit runs with pool-1 off and two nodes of every other set gone.
 
 At 7413744 the operator program gave up at a refused eviction (see below), so it never waited for the decommission or recorded its report. Every check of the data passed.
+abb1e25 has the same server code. It was run to cover the end of the decommission, and its eviction succeeded by timing.
 
 ## Findings
 
@@ -84,4 +86,19 @@ At 7413744 the operator program gave up at a refused eviction (see below), so it
 |---|---|
 | b99c68a | Without a control leader, `status` took 36 s to fail with 9 endpoints, and a stop exited with 3 after 28 s instead of 15. At 4991145 a failure still took 4 s for each live endpoint. |
 | 38e924c | With one source node killed, a run that kept moving was shown as `stalled`. The message gave the worker's numeric ID (`node 1`) for the node named `node0`. Gone at 4991145. |
-| 7413744 | With 2 of a set's 6 machines destroyed soon after a power loss of all nodes, `node evict` was refused: "0 working drives would remain". The other 4 were up and served every version. |
+| 7413744 | With 2 of a set's 6 machines destroyed soon after a power loss of all nodes, `node evict` was refused: "0 working drives would remain". The other 4 were up and served every version. Fixed in d5654c9. |
+| abb1e25 | One of 121,973 versions was unreadable with m nodes of its set destroyed. See below. |
+
+### The unreadable version
+
+| Time | Event in set 5 (4+2) |
+|---|---|
+| 04:41:10 | A PUT of 3,406,257 bytes is acknowledged. |
+| 04:41:27 | Two members are paused, and their disks are copied. |
+| 04:42:56 | They return with those copies. The leader starts rebuilding 173 extents at :58 and 65 at 04:43:03. |
+| 04:43:08 | A one-way partition separates those two and two others from the last two members. |
+| 04:43:27 | All nodes lose power, and again at 04:45:57. No further "rebuilding incomplete extents" is in the survivors' logs. |
+| 04:46:20 | The last two members are destroyed. Their eviction is accepted, and `scrub status` shows only "2 drives offline". |
+| 04:47:59 | The GET fails with 503 after 246 ms: `too few drives are available: read extent 807 of set 5 at offset 3662848`. |
+
+The read was not repeated and the disks were not kept, so the shards were never inspected. It counts as data loss.
