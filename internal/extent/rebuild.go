@@ -2,6 +2,7 @@ package extent
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -163,6 +164,10 @@ func (r *rebuild) repairWindow(ctx context.Context, start, end int64) error {
 		}
 	}
 	lostStripes := stored.decodeStripes(stripes, r.length)
+	if unreachable = cmp.Or(unreachable, cmp.Or(r.memberErrors...)); len(lostStripes) > 0 && unreachable != nil {
+		// Writing the stripes that did decode would leave a hole that no file size reveals.
+		return classifyFailure(ctx, fmt.Errorf("repair %v at offset %d: %w", extent, start, unreachable))
+	}
 	if err := stripes.encode(); err != nil {
 		return err
 	}
@@ -177,9 +182,6 @@ func (r *rebuild) repairWindow(ctx context.Context, start, end int64) error {
 		return nil
 	}
 	offset := start + int64(lostStripes[0])*extent.getStripeBytes()
-	if unreachable != nil {
-		return classifyFailure(ctx, fmt.Errorf("repair %v at offset %d: %w", extent, offset, unreachable))
-	}
 	return fmt.Errorf("%w: %v at offset %d", ErrUnrecoverable, extent, offset)
 }
 

@@ -108,6 +108,30 @@ func TestRepairReportsALostStripeAndRebuildsTheOthers(t *testing.T) {
 	})
 }
 
+// A short last stripe decodes from fewer shards than a full one. Writing it alone would
+// give a file its full size, and later repairs would not look at the hole before it.
+func TestRepairWithTooFewReachableDrivesLeavesNoHole(t *testing.T) {
+	runCluster(t, 4, 2, func(t *testing.T, c *testCluster) {
+		_, err := c.streamBody(1<<20, nil)
+		require.NoError(t, err)
+		members := c.registry.listExtents()[0].Layout.Members
+		c.restartMember(int(members[0]), drivetest.NewFS())
+		c.restartMember(int(members[4]), drivetest.NewFS())
+		awaitReconnection()
+		for _, member := range members[1:3] {
+			c.Crash(getAddress(int(member)))
+		}
+		_, err = c.repairExtents(RepairEnds)
+		require.ErrorIs(t, err, ErrUnavailable)
+		for _, member := range members[1:3] {
+			c.restartMember(int(member), c.drives[member].CrashClone(nil))
+		}
+		awaitReconnection()
+		c.requireRepair(RepairEnds)
+		c.requireFullProtection()
+	})
+}
+
 // TestRandomFaultsLoseNoCommittedBody runs writers against crashes, pauses and
 // repairs that take extents away from writers that are still alive.
 func TestRandomFaultsLoseNoCommittedBody(t *testing.T) {

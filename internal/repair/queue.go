@@ -48,6 +48,9 @@ func (q *repairQueue) update(id record.ExtentID, change func(*queuedRepair)) {
 
 // recordResult removes an extent after a repair that covered its scope, or schedules a retry after a failure.
 func (q *repairQueue) recordResult(id record.ExtentID, scope extent.RepairScope, err error) {
+	if errors.Is(err, extent.ErrUnrecoverable) {
+		scope = extent.RepairAll // The lost stripes may now be holes in files of the full size.
+	}
 	if err != nil {
 		q.update(id, func(entry *queuedRepair) {
 			entry.scope, entry.isUnrecoverable = max(entry.scope, scope), errors.Is(err, extent.ErrUnrecoverable)
