@@ -102,3 +102,9 @@ abb1e25 has the same server code. It was run to cover the end of the decommissio
 | 04:47:59 | The GET fails with 503 after 246 ms: `too few drives are available: read extent 807 of set 5 at offset 3662848`. |
 
 The read was not repeated and the disks were not kept, so the shards were never inspected. It counts as data loss.
+
+A defect that fits this timeline was then reproduced in `TestRepairWithTooFewReachableDrivesLeavesNoHole`. During the partition, the
+rebuild had two complete shards. That decodes no full stripe, but it can decode a short last stripe, whose empty cells count as known
+shards. The rebuild wrote that stripe, which gave the files their full size with a hole before it. Retries and inventories
+judge by size, so the hole stayed until the next two drives were lost. Since cb1945c, a repair writes nothing in a window with an
+undecodable stripe while any member is unreachable.
