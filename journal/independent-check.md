@@ -108,3 +108,5 @@ rebuild had two complete shards. That decodes no full stripe, but it can decode 
 shards. The rebuild wrote that stripe, which gave the files their full size with a hole before it. Retries and inventories
 judge by size, so the hole stayed until the next two drives were lost. Since cb1945c, a repair writes nothing in a window with an
 undecodable stripe while any member is unreachable.
+
+On cb1945c, `run-local.sh` found no violation. The check on separate machines has not been repeated since that fix.
