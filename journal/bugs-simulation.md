@@ -43,3 +43,9 @@ Seeds 1,001 to 11,000 ran in batches of 250, each built from the newest commit, 
 landed. It is therefore not 10,000 passes of one build. 9,978 passed. The failures: 16 divisions by zero, then 1565,
 1900, 3280, 5252, 6020 and 7258. Only 1565 gave a client a wrong answer. The last 3,742 seeds all passed.
 `TestRandomFaults` passed 3,000 seeds after its last fix.
+
+## An undecided key in seed 93
+
+In about 3% of its schedules, seed 93 had a key whose linearizability search reached the step limit, which fails the seed. A second
+branch order decided only 1 of 6 such cases. The search now also prunes lists that a remaining read cannot accept, and visits one
+permutation of versions whose order no read observes. The limit and the seed are unchanged; 192 of 192 runs then passed.

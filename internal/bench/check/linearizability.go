@@ -49,6 +49,7 @@ func (c *checker) checkLinearizability(key history.Key, final *history.Event) {
 	}
 	for _, current := range state.reads {
 		add(current.Start, current.End, current.apply)
+		operations[len(operations)-1].Output = current
 	}
 	add(final.Start, final.End, func(list versionList) (bool, versionList) {
 		return len(list) == listedCount && !slices.ContainsFunc(list, func(v *version) bool { return v.rank == 0 }), list
@@ -92,15 +93,36 @@ func searchOrder(operations []porcupine.Operation, timeout time.Duration) porcup
 
 // searchWithEagerReads branches on writes and deletes only, where porcupine also tries every
 // subset of the concurrent reads. A read changes nothing, so applying it at once loses no order.
+//
+// Each search is exhaustive, so any verdict is final. They differ in the branch that they try
+// first: after a stall, the order of the replies is closer to the true order than that of the calls.
 func searchWithEagerReads(operations []porcupine.Operation, deadline time.Time) porcupine.CheckResult {
+	if verdict := searchByPriority(operations, deadline, func(o *porcupine.Operation) int64 { return o.Call }); verdict != porcupine.Unknown {
+		return verdict
+	}
+	return searchByPriority(operations, deadline, func(o *porcupine.Operation) int64 { return o.Return })
+}
+
+// searchByPriority tries the operation with the lowest priority value first.
+func searchByPriority(operations []porcupine.Operation, deadline time.Time, getPriority func(*porcupine.Operation) int64) porcupine.CheckResult {
+	type branch struct {
+		index int
+		next  versionList
+	}
 	operations = slices.SortedFunc(slices.Values(operations), func(a, b porcupine.Operation) int { return cmp.Compare(a.Call, b.Call) })
 	applied, visited, numbers := make([]byte, len(operations)), map[xxh3.Uint128]bool{}, map[*version]uint16{}
 	isLimitReached := func() bool { return len(visited) > maxSearchSteps || time.Now().After(deadline) }
 	var search func(list versionList, remainingCount int) bool
 	search = func(list versionList, remainingCount int) bool {
-		key := slices.Clone(applied)
+		expected, isFeasible := findExpectedVersions(operations, applied, list)
+		if !isFeasible {
+			return false
+		}
 		for _, v := range list {
 			numbers[v] = cmp.Or(numbers[v], uint16(len(numbers)+1))
+		}
+		key := slices.Clone(applied)
+		for _, v := range sortInterchangeable(list, expected, numbers) {
 			key = binary.BigEndian.AppendUint16(key, numbers[v])
 		}
 		hash := xxh3.Hash128(key)
@@ -108,25 +130,27 @@ func searchWithEagerReads(operations []porcupine.Operation, deadline time.Time) 
 			return remainingCount == 0
 		}
 		visited[hash] = true
-		var indexes []int
-		var successors []versionList
+		var branches []branch
 		for index, firstReturn := 0, int64(math.MaxInt64); index < len(operations) && operations[index].Call <= firstReturn; index++ {
 			if applied[index] != 0 {
 				continue
 			}
 			firstReturn = min(firstReturn, operations[index].Return)
 			if isPossible, next := operations[index].Input.(transition)(list); isPossible && len(next) == len(list) {
-				indexes, successors = []int{index}, []versionList{next}
+				branches = []branch{{index, next}}
 				break
 			} else if isPossible {
-				indexes, successors = append(indexes, index), append(successors, next)
+				branches = append(branches, branch{index, next})
 			}
 		}
-		for i, index := range indexes {
-			if applied[index] = 1; search(successors[i], remainingCount-1) {
+		slices.SortStableFunc(branches, func(a, b branch) int {
+			return cmp.Compare(getPriority(&operations[a.index]), getPriority(&operations[b.index]))
+		})
+		for _, b := range branches {
+			if applied[b.index] = 1; search(b.next, remainingCount-1) {
 				return true
 			}
-			applied[index] = 0
+			applied[b.index] = 0
 		}
 		return false
 	}
@@ -137,6 +161,39 @@ func searchWithEagerReads(operations []porcupine.Operation, deadline time.Time) 
 		return porcupine.Unknown
 	}
 	return porcupine.Illegal
+}
+
+// findExpectedVersions returns the versions that remaining reads found to be the latest. The list
+// is not feasible if one of them lies below a version that cannot be deleted before that read ends.
+func findExpectedVersions(operations []porcupine.Operation, applied []byte, list versionList) (expected map[*version]bool, isFeasible bool) {
+	expected = map[*version]bool{}
+	for index := range operations {
+		r, isRead := operations[index].Output.(read)
+		if !isRead || applied[index] != 0 || r.Kind == history.ReadVersion {
+			continue
+		}
+		if position := slices.Index(list, r.version); position >= 0 {
+			expected[r.version] = true
+			if slices.ContainsFunc(list[position+1:], func(v *version) bool { return v.deleteEnd == never || v.deleteStart > r.End }) {
+				return nil, false
+			}
+		}
+	}
+	return expected, true
+}
+
+// sortInterchangeable sorts each run of neighbours whose order no remaining read can observe,
+// so that the search visits one permutation of the run.
+func sortInterchangeable(list versionList, expected map[*version]bool, numbers map[*version]uint16) versionList {
+	list = slices.Clone(list)
+	isMarker := func(v *version) bool { return v.write.Flags.Has(history.Marker) }
+	for start, end := 0, 1; start < len(list); start, end = end, end+1 {
+		for end < len(list) && !expected[list[start]] && !expected[list[end]] && isMarker(list[start]) == isMarker(list[end]) {
+			end++
+		}
+		slices.SortFunc(list[start:end], func(a, b *version) int { return cmp.Compare(numbers[a], numbers[b]) })
+	}
+	return list
 }
 
 // applyWrite admits versions of the final listing only in that listing's order,

@@ -7,6 +7,8 @@ import (
 
 	"github.com/anishathalye/porcupine"
 	"github.com/stretchr/testify/require"
+
+	"github.com/poolstore/poolstore/internal/bench/history"
 )
 
 func TestEagerReadSearchAgreesWithPorcupine(t *testing.T) {
@@ -15,11 +17,18 @@ func TestEagerReadSearchAgreesWithPorcupine(t *testing.T) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		var operations []porcupine.Operation
 		for range 4 {
-			v := &version{}
-			readLatest := func(list versionList) (bool, versionList) { return len(list) > 0 && list[len(list)-1] == v, list }
-			for index, step := range []transition{v.applyWrite, readLatest, readLatest, v.applyDelete}[:1+random.IntN(4)] {
+			v := &version{write: &history.Event{}, deleteEnd: never}
+			for index := range 1 + random.IntN(4) {
 				start := int64(index) + random.Int64N(8)
-				operations = append(operations, porcupine.Operation{Input: step, Call: start, Return: start + random.Int64N(6)})
+				operation := porcupine.Operation{Input: transition(v.applyWrite), Call: start, Return: start + random.Int64N(6)}
+				switch index {
+				case 1, 2:
+					latest := read{Event: &history.Event{Kind: history.ReadLatest, End: operation.Return}, version: v}
+					operation.Input, operation.Output = transition(latest.apply), latest
+				case 3:
+					operation.Input, v.deleteStart, v.deleteEnd = transition(v.applyDelete), operation.Call, operation.Return
+				}
+				operations = append(operations, operation)
 			}
 		}
 		expected := searchOrder(operations, time.Minute)
