@@ -28,21 +28,28 @@ const (
 	restoredTableBytes = 64 << 20
 )
 
+// snapshot holds an iterator, not a pebble.Snapshot: the excise of a later Restore
+// removes keys from open snapshots, but an iterator retains its tables.
 type snapshot struct {
-	*pebble.Snapshot
-	store *store
+	iterator *pebble.Iterator
+	store    *store
 }
 
 // OpenSnapshot implements replica.StateMachine.
-func (s *store) OpenSnapshot() (replica.Snapshot, error) { return snapshot{s.db.NewSnapshot(), s}, nil }
+func (s *store) OpenSnapshot() (replica.Snapshot, error) {
+	iterator, err := s.db.NewIter(nil)
+	if err != nil {
+		return nil, err
+	}
+	return snapshot{iterator, s}, nil
+}
+
+// Close implements io.Closer.
+func (s snapshot) Close() error { return s.iterator.Close() }
 
 // WriteTo implements io.WriterTo.
 func (s snapshot) WriteTo(stream io.Writer) (written int64, err error) {
-	iterator, err := s.NewIter(nil)
-	if err != nil {
-		return 0, err
-	}
-	defer func() { err = errors.Join(err, iterator.Close()) }()
+	iterator := s.iterator
 	chunk := make([]byte, chunkHeaderBytes, 2*snapshotChunkBytes)
 	for valid := iterator.First(); ; {
 		for chunk = chunk[:chunkHeaderBytes]; valid && len(chunk) < snapshotChunkBytes; valid = iterator.Next() {
