@@ -193,6 +193,8 @@ func (r *reader) visitStored(keys []record.Key, visit func(record.Key, record.Va
 			if value := r.parseStored(iterator.Value()); r.err != nil || !visit(key, value) {
 				return
 			}
+		} else if iterator.Error() != nil { // the next seek would clear it
+			return
 		}
 	}
 }

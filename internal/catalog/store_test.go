@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -324,4 +325,26 @@ func TestFlushReportsOnlyDurableProgress(t *testing.T) {
 		require.Equal(t, expected, index)
 		require.Equal(t, expected, openTestStore(t, s.fs.CrashClone(nil)).GetAppliedIndex())
 	}
+}
+
+func TestReadErrorSurvivesALaterSeek(t *testing.T) {
+	s := newOwnerStore(t)
+	s.applyAll(s.encodePut("key"), s.encodePut("key"))
+	var keys []record.Key
+	require.NoError(t, (&Set{store: s.store}).ScanRecords(getAllSlots(), nil, func(key record.Key, _ record.Value) bool {
+		keys = append(keys, bytes.Clone(key))
+		return true
+	}))
+	s = s.restart()
+	view, err := s.openView()
+	require.NoError(t, err)
+	s.options.Cache.Reserve(defaultCacheBytes)() // evicts every block
+	s.fs.SetFaultHook(func(drivetest.Operation, string) error {
+		s.fs.SetFaultHook(nil)
+		return syscall.EIO
+	})
+	view.visitStored(keys, func(record.Key, record.Value) bool { return true })
+	readErr := view.err // Apply returns results unless this is set
+	require.Error(t, view.close())
+	require.ErrorIs(t, readErr, syscall.EIO)
 }
