@@ -24,6 +24,7 @@ type localFlags struct {
 	clientFlags
 	cluster         target.Config
 	parentDirectory string
+	poolParents     []string
 	keep            bool
 	roofline        bool
 	useTier         bool
@@ -50,6 +51,14 @@ func (l *localFlags) registerTier(flags *pflag.FlagSet, enabled bool) {
 	flags.BoolVar(&l.useTier, "tier", enabled, "transition the workload's tiered share to a second poolstore cluster first")
 }
 
+func createRunDirectory(parent string) (string, error) {
+	parent, err := filepath.Abs(parent)
+	if err = errors.Join(err, os.MkdirAll(parent, 0o755)); err != nil {
+		return "", err
+	}
+	return os.MkdirTemp(parent, "poolbench")
+}
+
 // runInDirectory calls action with a client configuration whose record, like
 // l.cluster's data, is in a new directory.
 func (l *localFlags) runInDirectory(command *cobra.Command, action func(bench.Config, *log.Logger) error) (err error) {
@@ -58,16 +67,18 @@ func (l *localFlags) runInDirectory(command *cobra.Command, action func(bench.Co
 	if err != nil {
 		return err
 	}
-	directory, err := filepath.Abs(l.parentDirectory)
-	if err = errors.Join(err, os.MkdirAll(directory, 0o755)); err != nil {
-		return err
+	var directories []string
+	for _, parent := range append([]string{l.parentDirectory}, l.poolParents...) {
+		directory, createErr := createRunDirectory(parent)
+		if createErr != nil {
+			return createErr
+		}
+		if directories = append(directories, directory); !l.keep {
+			defer func() { err = errors.Join(err, os.RemoveAll(directory)) }()
+		}
 	}
-	if directory, err = os.MkdirTemp(directory, "poolbench"); err != nil {
-		return err
-	}
-	if !l.keep {
-		defer func() { err = errors.Join(err, os.RemoveAll(directory)) }()
-	}
+	directory := directories[0]
+	l.cluster.PoolDirectories = directories[1:]
 	config.Directory, l.cluster.Directory = filepath.Join(directory, "record"), filepath.Join(directory, "cluster")
 	l.cluster.SetSize = cmp.Or(l.cluster.SetSize, l.cluster.Nodes)
 	config.AllowSkippedMarkers = strings.EqualFold(l.cluster.Store, "minio")

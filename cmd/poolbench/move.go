@@ -39,6 +39,7 @@ func newMoveCommand() *cobra.Command {
 	flags.DurationVar(&m.move.Baseline, "baseline", 15*time.Second, "duration of the traffic with no move that latency is compared with")
 	flags.BoolVar(&m.move.ColdCache, "cold", false, "evict the cluster's files from the page cache before each move")
 	flags.StringVar(&m.move.Throttle, "throttle", "", "poolstore's migration throttle: auto, max or a rate such as 50MiB/s")
+	flags.StringSliceVar(&m.local.poolParents, "minio-pool-dirs", nil, "a `directory` for each MinIO pool, the added one included; its rebalance needs a filesystem for each")
 	return m.Command
 }
 

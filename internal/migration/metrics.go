@@ -26,6 +26,7 @@ type metrics struct {
 	stepSeconds     *prometheus.CounterVec
 	stepRecords     *prometheus.CounterVec
 	copiedBytes     prometheus.Counter
+	rewrittenBytes  prometheus.Counter
 	retries         prometheus.Counter
 	recordsInFlight prometheus.Gauge
 }
@@ -39,6 +40,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		stepSeconds:     factory.NewCounterVec(describe("step_seconds_total", "Time that this node's workers spent in each step."), []string{"step"}),
 		stepRecords:     factory.NewCounterVec(describe("step_records_total", "Records that this node's workers took through each step."), []string{"step"}),
 		copiedBytes:     factory.NewCounter(describe("copied_bytes_total", "Body bytes that this node's workers copied, repeated copies included.")),
+		rewrittenBytes:  factory.NewCounter(describe("rewritten_bytes_total", "Body bytes that stay on a source and were rewritten to free the space of moved ones.")),
 		retries:         factory.NewCounter(describe("retries_total", "Batches that this node dispatched again after a failure.")),
 		recordsInFlight: factory.NewGauge(prometheus.GaugeOpts(describe("records_in_flight", "Records in the unfinished batches that this node has dispatched."))),
 	}

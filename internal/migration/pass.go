@@ -72,7 +72,8 @@ func (s *Service) runPass(ctx context.Context, set *catalog.Set, run clustermap.
 		return err
 	}
 	isThrottled := p.limiter != nil && p.limiter.EstimateDuration(throttle.Work{Bytes: maxBatchBytes}) > 0
-	if err := repair.FreeMovedBytes(ctx, set, s.config.Extents, set.GetWalkReport().Moved.Bytes, isThrottled); err != nil {
+	rewrittenBytes, err := repair.FreeMovedBytes(ctx, set, s.config.Extents, set.GetWalkReport().Moved.Bytes, isThrottled)
+	if s.metrics.rewrittenBytes.Add(float64(rewrittenBytes)); err != nil {
 		s.config.Logger.Info("space of the moved versions is not yet free", "set", set.ID(), "error", err)
 	}
 	return set.FinishWalk(ctx, run, int(p.failedSlotCount.Load()))

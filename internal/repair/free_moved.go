@@ -31,10 +31,10 @@ const (
 // Extents are packed by slot group, so a walk empties most of them. Only those of a
 // group that the new ownership cuts through may have to be rewritten. With isThrottled,
 // that yields to clients as compaction does.
-func FreeMovedBytes(ctx context.Context, set *catalog.Set, extents *extent.Client, movedBytes int64, isThrottled bool) error {
+func FreeMovedBytes(ctx context.Context, set *catalog.Set, extents *extent.Client, movedBytes int64, isThrottled bool) (rewrittenBytes int64, err error) {
 	drives, err := extents.NewMaintainer(ctx, set.ID())
 	if err != nil {
-		return err
+		return 0, err
 	}
 	remaining, err := dropEmptiedExtents(ctx, set, drives)
 	// Packers close the extents of a sealed slot about a second after their last append.
@@ -44,11 +44,11 @@ func FreeMovedBytes(ctx context.Context, set *catalog.Set, extents *extent.Clien
 		}
 	}
 	if err != nil {
-		return err
+		return 0, err
 	}
 	rewrites := groupRewrites(set, extents, selectRewrites(remaining, movedBytes))
 	if len(rewrites) == 0 {
-		return nil
+		return 0, nil
 	}
 	var group errgroup.Group
 	concurrency, pauseFactor := maxConcurrentRewrites, 0
@@ -59,13 +59,16 @@ func FreeMovedBytes(ctx context.Context, set *catalog.Set, extents *extent.Clien
 	getPauseFactor := func() int { return pauseFactor }
 	for index, planned := range rewrites {
 		if err := findReferences(ctx, rewrites[index:], newPace(getPauseFactor)); err != nil {
-			return errors.Join(err, group.Wait())
+			return 0, errors.Join(err, group.Wait())
 		}
 		group.Go(func() error { return planned.run(ctx, newPace(getPauseFactor)) })
 	}
 	rewriteErr := group.Wait()
 	_, err = dropEmptiedExtents(ctx, set, drives)
-	return errors.Join(rewriteErr, err)
+	for _, planned := range rewrites {
+		rewrittenBytes += planned.writtenBytes
+	}
+	return rewrittenBytes, errors.Join(rewriteErr, err)
 }
 
 // dropEmptiedExtents considers the extents that have a slot which set no longer owns.

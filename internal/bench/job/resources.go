@@ -42,6 +42,7 @@ func readUsage(cluster target.Cluster) usage {
 	if poolstore, ok := cluster.(*target.Poolstore); ok {
 		metrics := poolstore.SumMetrics()
 		total.NetworkBytes, total.messageCount = metrics["poolstore_rpc_sent_bytes_total"], metrics["poolstore_rpc_messages_total"]
+		total.RewrittenBytes = metrics["poolstore_migration_rewritten_bytes_total"] + metrics["poolstore_repair_compacted_bytes_total"]
 	}
 	return total
 }
@@ -54,6 +55,7 @@ func (u usage) subtract(other usage) usage {
 	u.DiskReadBytes -= other.DiskReadBytes
 	u.DiskWriteBytes -= other.DiskWriteBytes
 	u.NetworkBytes -= other.NetworkBytes
+	u.RewrittenBytes -= other.RewrittenBytes
 	return u
 }
 

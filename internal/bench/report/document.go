@@ -70,6 +70,8 @@ type Cost struct {
 	DiskReadBytes  float64 `json:"disk_read_bytes"`
 	DiskWriteBytes float64 `json:"disk_write_bytes"`
 	NetworkBytes   float64 `json:"network_bytes"`
+	// RewrittenBytes counts the bodies that were copied within their set to free space.
+	RewrittenBytes float64 `json:"rewritten_bytes"`
 	// TrafficCores is the number of cores that the same traffic used with no move.
 	TrafficCores float64 `json:"traffic_cores"`
 	// PeakMemoryBytes is the largest resident set of any one process so far.

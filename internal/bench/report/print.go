@@ -138,8 +138,8 @@ func formatCost(text *strings.Builder, phase *Phase) {
 	fmt.Fprintf(text, "%s per version: %.1f us CPU, %.0f B read, %.0f B written, %.0f B on the network\n",
 		phase.Name, cost.CPUSeconds*1e6/versions, cost.DiskReadBytes/versions, cost.DiskWriteBytes/versions, cost.NetworkBytes/versions)
 	if bytes > 0 {
-		fmt.Fprintf(text, "%s per byte: %.2f ns CPU, %.2f read, %.2f written, %.2f on the network, %.2f freed on disk\n", phase.Name,
-			cost.CPUSeconds*1e9/bytes, cost.DiskReadBytes/bytes, cost.DiskWriteBytes/bytes, cost.NetworkBytes/bytes, float64(cost.FreedBytes)/bytes)
+		fmt.Fprintf(text, "%s per byte: %.2f ns CPU, %.2f read, %.2f written, %.2f on the network, %.2f freed on disk, %.2f rewritten\n", phase.Name,
+			cost.CPUSeconds*1e9/bytes, cost.DiskReadBytes/bytes, cost.DiskWriteBytes/bytes, cost.NetworkBytes/bytes, float64(cost.FreedBytes)/bytes, cost.RewrittenBytes/bytes)
 	}
 	fmt.Fprintf(text, "%s used %.1f cores; peak memory of one node %s\n", phase.Name, cost.CPUSeconds/phase.GetSeconds(), humanize.IBytes(cost.PeakMemoryBytes))
 	if cost.TrafficCores > 0 {

@@ -21,7 +21,7 @@ import (
 
 const peerStartTimeout = 2 * time.Minute
 
-// minIO is a MinIO cluster, tuned for decommissioning. Changing its pools restarts every node.
+// minIO is a MinIO cluster, tuned for moves. Changing its pools restarts every node.
 type minIO struct {
 	processGroup
 	config Config
@@ -44,13 +44,16 @@ func startMinIO(ctx context.Context, config Config) (Cluster, error) {
 }
 
 func (m *minIO) appendPool() {
-	nodes := make([]Node, m.config.Nodes)
+	nodes, directory := make([]Node, m.config.Nodes), m.config.Directory
+	if len(m.pools) < len(m.config.PoolDirectories) {
+		directory = m.config.PoolDirectories[len(m.pools)]
+	}
 	for index := range nodes {
 		number := len(m.pools)*m.config.Nodes + index
 		name := fmt.Sprintf("minio-%d", number+1)
 		nodes[index] = Node{
 			Name: name, Pool: fmt.Sprintf("pool-%d", len(m.pools)+1),
-			Endpoint: fmt.Sprintf("127.0.0.1:%d", m.config.BasePort+number), Drives: []string{filepath.Join(m.config.Directory, name)},
+			Endpoint: fmt.Sprintf("127.0.0.1:%d", m.config.BasePort+number), Drives: []string{filepath.Join(directory, name)},
 		}
 	}
 	m.pools = append(m.pools, nodes)
@@ -74,9 +77,9 @@ func (m *minIO) restart(ctx context.Context) error {
 		command.Env = []string{
 			"MINIO_ROOT_USER=" + m.credentials.AccessKey, "MINIO_ROOT_PASSWORD=" + m.credentials.SecretKey,
 			"MINIO_UPDATE=off", "MINIO_BROWSER=off", "MINIO_CI_CD=1", "MINIO_STORAGE_CLASS_STANDARD=EC:" + strconv.Itoa(m.config.Parity),
-			"_MINIO_SERVER_LOCAL=" + node.Endpoint, "_MINIO_DECOMMISSION_WORKERS=128",
+			"_MINIO_SERVER_LOCAL=" + node.Endpoint, "_MINIO_DECOMMISSION_WORKERS=128", "_MINIO_REBALANCE_WORKERS=128",
 		}
-		if err := m.startProcess(node, node.Drives[0]+".log", command); err != nil {
+		if err := m.startProcess(node, filepath.Join(m.config.Directory, node.Name+".log"), command); err != nil {
 			return err
 		}
 	}
@@ -123,15 +126,15 @@ type minIOPool struct {
 	}
 }
 
-func (m *minIO) callPoolAPI(method, name string, query ...s3client.Field) ([]byte, error) {
+func (m *minIO) callAdminAPI(method, name string, query ...s3client.Field) ([]byte, error) {
 	conn := s3client.NewConn(s3client.Endpoint{Address: m.nodes[0].Endpoint}, m.credentials, time.Minute)
 	defer conn.Close()
-	return conn.Exchange(s3client.Request{Method: method, Bucket: "minio", Key: "admin/v3/pools/" + name, Query: query}, "")
+	return conn.Exchange(s3client.Request{Method: method, Bucket: "minio", Key: "admin/v3/" + name, Query: query}, "")
 }
 
 func (m *minIO) getPool(name string) (minIOPool, error) {
 	index := slices.IndexFunc(m.pools, func(nodes []Node) bool { return nodes[0].Pool == name })
-	document, err := m.callPoolAPI(http.MethodGet, "list")
+	document, err := m.callAdminAPI(http.MethodGet, "pools/list")
 	var pools []minIOPool
 	if err == nil {
 		err = json.Unmarshal(document, &pools)
@@ -144,16 +147,48 @@ func (m *minIO) getPool(name string) (minIOPool, error) {
 
 func (m *minIO) StartMove(_ context.Context, move Move) error {
 	if move.Pool == "" {
-		return fmt.Errorf("MinIO rebalances by free space, which is equal for pools on one filesystem: %w", errors.ErrUnsupported)
+		if len(m.config.PoolDirectories) < len(m.pools) {
+			return fmt.Errorf("MinIO rebalances by free space, so --minio-pool-dirs must name %d filesystems: %w", len(m.pools), errors.ErrUnsupported)
+		}
+		_, err := m.callAdminAPI(http.MethodPost, "rebalance/start")
+		return err
 	}
 	pool, err := m.getPool(move.Pool)
 	if err == nil {
-		_, err = m.callPoolAPI(http.MethodPost, "decommission", s3client.Field{Name: "pool", Value: pool.CmdLine})
+		_, err = m.callAdminAPI(http.MethodPost, "pools/decommission", s3client.Field{Name: "pool", Value: pool.CmdLine})
 	}
 	return err
 }
 
+func (m *minIO) getRebalanceStatus() (MoveStatus, error) {
+	var rebalance struct {
+		Pools []struct {
+			Status   string
+			Progress struct{ Versions, Bytes int64 }
+		}
+	}
+	document, err := m.callAdminAPI(http.MethodGet, "rebalance/status")
+	if err == nil {
+		err = json.Unmarshal(document, &rebalance)
+	}
+	status := MoveStatus{State: "completed"}
+	for _, pool := range rebalance.Pools {
+		status.MovedVersions += pool.Progress.Versions
+		// Unlike a decommission, a rebalance counts parity.
+		status.MovedBytes += pool.Progress.Bytes * int64(m.config.SetSize-m.config.Parity) / int64(m.config.SetSize)
+		if pool.Status == "Failed" || pool.Status == "Stopped" {
+			status.State = "failed"
+		} else if pool.Status == "Started" && status.State != "failed" {
+			status.State = "running"
+		}
+	}
+	return status, err
+}
+
 func (m *minIO) GetMoveStatus(_ context.Context, move Move) (MoveStatus, error) {
+	if move.Pool == "" {
+		return m.getRebalanceStatus()
+	}
 	pool, err := m.getPool(move.Pool)
 	info := pool.DecommissionInfo
 	status := MoveStatus{"running", info.ObjectsDecommissioned, info.BytesDecommissioned, info.ObjectsDecommissionedFailed}

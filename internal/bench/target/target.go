@@ -26,6 +26,8 @@ type Config struct {
 	Nodes     int // per pool
 	SetSize   int
 	Parity    int
+	// PoolDirectories replaces Directory for the drives of each MinIO pool, the added one included.
+	PoolDirectories []string
 }
 
 // Node is one server process.
