@@ -16,7 +16,7 @@ import (
 // usage is resource consumption over a number of seconds.
 type usage struct {
 	report.Cost
-	seconds, messageCount float64
+	seconds, messageCount, clientCPUSeconds float64
 }
 
 // readUsage sums the kernel's counters of the cluster's running processes.
@@ -39,6 +39,11 @@ func readUsage(cluster target.Cluster) usage {
 			total.PeakMemoryBytes = max(total.PeakMemoryBytes, status.VmHWM)
 		}
 	}
+	if self, err := procfs.Self(); err == nil {
+		if stat, err := self.Stat(); err == nil {
+			total.clientCPUSeconds = stat.CPUTime()
+		}
+	}
 	if poolstore, ok := cluster.(*target.Poolstore); ok {
 		metrics := poolstore.SumMetrics()
 		total.NetworkBytes, total.messageCount = metrics["poolstore_rpc_sent_bytes_total"], metrics["poolstore_rpc_messages_total"]
@@ -51,6 +56,7 @@ func readUsage(cluster target.Cluster) usage {
 func (u usage) subtract(other usage) usage {
 	u.seconds -= other.seconds
 	u.messageCount -= other.messageCount
+	u.clientCPUSeconds -= other.clientCPUSeconds
 	u.CPUSeconds -= other.CPUSeconds
 	u.DiskReadBytes -= other.DiskReadBytes
 	u.DiskWriteBytes -= other.DiskWriteBytes

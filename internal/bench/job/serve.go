@@ -7,7 +7,6 @@ import (
 	"log"
 	"path/filepath"
 	"slices"
-	"syscall"
 	"time"
 
 	"github.com/poolstore/poolstore/internal/bench"
@@ -60,13 +59,22 @@ func listServeCases() []serveCase {
 		{"mix", func(s *Serve, ctx context.Context) (string, error) {
 			return s.measureSmall(ctx, bench.Small().Mix, bench.Small().HotShare, 0)
 		}},
-		{"steady", (*Serve).measureSteadyWrites},
+		{"steady", func(s *Serve, ctx context.Context) (string, error) { return s.measureSteady(ctx, s.startSteadyWrites) }},
+		{"steady-mix", func(s *Serve, ctx context.Context) (string, error) { return s.measureSteady(ctx, s.startSteadyMix) }},
 		{"marker", timeOperation(bench.PutMarker, 0, 0)},
 		{"delete-version", timeOperation(bench.DeleteVersion, 0, 0)},
 		{"put-large", (*Serve).measureLargePut},
 		{"get-large", (*Serve).measureLargeGet},
-		{"pause-leader", func(s *Serve, ctx context.Context) (string, error) { return s.measureFailover(ctx, syscall.SIGSTOP) }},
-		{"kill-leader", func(s *Serve, ctx context.Context) (string, error) { return s.measureFailover(ctx, syscall.SIGKILL) }},
+		{"slow-follower", newFaultCase(fault{inject: slowProcess, hitsFollower: true})},
+		{"slow-leader", newFaultCase(fault{inject: slowProcess})},
+		{"pause-follower", newFaultCase(fault{inject: pauseProcess, hitsFollower: true})},
+		{"pause-leader", newFaultCase(fault{inject: pauseProcess})},
+		{"pause-follower-peak", newFaultCase(fault{inject: pauseProcess, hitsFollower: true, atPeak: true})},
+		{"pause-leader-peak", newFaultCase(fault{inject: pauseProcess, atPeak: true})},
+		{"kill-follower", newFaultCase(fault{inject: killProcess, hitsFollower: true})},
+		{"kill-leader", newFaultCase(fault{inject: killProcess})},
+		{"kill-follower-peak", newFaultCase(fault{inject: killProcess, hitsFollower: true, atPeak: true})},
+		{"kill-leader-peak", newFaultCase(fault{inject: killProcess, atPeak: true})},
 	}
 }
 
@@ -98,7 +106,7 @@ func (s *Serve) Run(ctx context.Context, names []string) (err error) {
 		if caseErr != nil {
 			line, err = line+" FAILED", errors.Join(err, fmt.Errorf("%s: %w", current.name, caseErr))
 		}
-		s.Output.Printf("%-15s %s", current.name+":", line)
+		s.Output.Printf("%-20s %s", current.name+":", line)
 	}
 	return errors.Join(err, ctx.Err())
 }
@@ -130,9 +138,9 @@ func (s *Serve) measureTraffic(ctx context.Context, startTraffic func() *bench.T
 	// Deletes can run out of versions before the duration ends.
 	total, seconds := result.Timeline.Summarize(nil).GetTotal(), result.LastResponse.Sub(result.Start).Seconds()
 	count := float64(total.Count - total.ErrorCount)
-	line = fmt.Sprintf("%8.0f requests/s, p50 %.2f ms, p99 %.2f ms, max %.0f ms, each: %.0f us server CPU, %.0f B written, %.2f messages", count/seconds,
+	line = fmt.Sprintf("%8.0f requests/s, p50 %.2f ms, p99 %.2f ms, max %.0f ms, each: %.0f us server CPU, %.0f us client CPU, %.0f B written, %.2f messages", count/seconds,
 		report.GetMilliseconds(total, 0.5), report.GetMilliseconds(total, 0.99), report.GetMilliseconds(total, 1),
-		used.CPUSeconds*1e6/count, used.DiskWriteBytes/count, used.messageCount/count)
+		used.CPUSeconds*1e6/count, used.clientCPUSeconds*1e6/count, used.DiskWriteBytes/count, used.messageCount/count)
 	return line, result, err
 }
 
