@@ -12,6 +12,12 @@ import (
 	"github.com/poolstore/poolstore/internal/bench/s3client"
 )
 
+// Retries back off exponentially, with jitter, as those of the AWS SDKs do.
+const (
+	minRetryDelay = 100 * time.Millisecond
+	maxRetryDelay = 2 * time.Second
+)
+
 // worker sends one request at a time on its own connection.
 type worker struct {
 	*Session
@@ -79,7 +85,7 @@ func (w *worker) sendOperation(operation func() error) error {
 // kept failing for the session's timeout. Measured traffic never uses it.
 func (w *worker) retryOperation(ctx context.Context, operation func() error) error {
 	var deadline time.Time
-	for ctx.Err() == nil {
+	for delay := minRetryDelay; ctx.Err() == nil; delay = min(2*delay, maxRetryDelay) {
 		err := w.sendOperation(operation)
 		if deadline.IsZero() {
 			deadline = time.Now().Add(w.config.Timeout)
@@ -87,7 +93,7 @@ func (w *worker) retryOperation(ctx context.Context, operation func() error) err
 		if err == nil || isRefusal(err) || errors.Is(err, errForeignKey) || time.Now().After(deadline) {
 			return err
 		}
-		time.Sleep(100 * time.Millisecond)
+		time.Sleep(delay/2 + rand.N(delay/2))
 	}
 	return context.Cause(ctx)
 }

@@ -48,6 +48,8 @@ type Client struct {
 
 	retries          prometheus.Counter
 	resolvedRequests prometheus.Counter
+	repeatedReads    prometheus.Counter
+	refusedCalls     prometheus.Counter
 }
 
 // NewClient returns a Client. Its background work ends when the transport is closed.
@@ -61,6 +63,8 @@ func NewClient(config ClientConfig) *Client {
 		logger:           config.Logger,
 		retries:          newCounter(config.Registerer, "retries_total", "Catalog requests sent again after a transient failure."),
 		resolvedRequests: newCounter(config.Registerer, "resolved_requests_total", "Writes whose outcome was looked up after a lost reply."),
+		repeatedReads:    newCounter(config.Registerer, "repeated_reads_total", "Reads sent again because a reachable leader had not answered for seconds."),
+		refusedCalls:     newCounter(config.Registerer, "refused_calls_total", "Key operations not sent because their set's queueing time was too long."),
 	}
 }
 
@@ -126,7 +130,7 @@ func (c *Client) retryTransient(ctx context.Context, set clustermap.SetID, call 
 // outcome too, so a command must be idempotent.
 func (c *Client) callSet(ctx context.Context, set clustermap.SetID, class rpc.Class, op opcode, payload []byte) ([]byte, error) {
 	return c.retryTransient(ctx, set, func() ([]byte, error) {
-		return c.getRoute(set).callLeader(ctx, class, methodSetOperation, appendRequestHeader(nil, op, set), payload)
+		return c.getRoute(set).callLeader(ctx, leaderCall{class, methodSetOperation, op == opList}, appendRequestHeader(nil, op, set), payload)
 	})
 }
 
@@ -167,11 +171,18 @@ func (c *Client) callKey(ctx context.Context, call *keyCall) ([]byte, error) {
 		if len(call.body.Location) > 0 && call.body.Set != owner {
 			return nil, ErrBodyInWrongSet
 		}
-		reply, err := c.attemptKeyCall(ctx, call, slot, c.getRoute(owner))
+		route := c.getRoute(owner)
+		// Refusing a retry or the commit of a stored body would discard finished work.
+		if b.deadline.IsZero() && len(call.body.Location) == 0 {
+			if err := route.admitCall(ctx); err != nil {
+				return nil, err
+			}
+		}
+		reply, err := c.attemptKeyCall(ctx, call, slot, route)
 		switch {
 		case err == nil:
 			return reply, nil
-		case errors.Is(err, ErrOutcomeUnknown):
+		case matchesAny(err, ErrOutcomeUnknown, errReadTimeout):
 			return nil, err
 		case matchesAny(err, rpc.ErrOverloaded, replica.ErrOverloaded):
 			return nil, fmt.Errorf("%w: %v", ErrOverloaded, err)
@@ -192,7 +203,8 @@ func (c *Client) attemptKeyCall(ctx context.Context, call *keyCall, slot cluster
 	header := keyHeader{call.target, slot, c.view.GetSettings().Revision, requestID{rand.Uint64(), route.position.Load()}, call.payload}
 	request := header.appendTo(appendRequestHeader(make([]byte, 0, header.estimateSize()), call.op, route.set))
 	request = record.AppendLocation(codec.AppendUvarint(request, call.oldestEpoch), call.body.Location)
-	reply, err := route.callLeader(ctx, rpc.ClassInteractive, methodKeyOperation, request, call.body.Data)
+	isRead := getOperation(call.op).keyWrite == nil
+	reply, err := route.callLeader(ctx, leaderCall{rpc.ClassInteractive, methodKeyOperation, isRead}, request, call.body.Data)
 	switch {
 	case err == nil && len(reply) >= positionBytes:
 		end := len(reply) - positionBytes
@@ -200,7 +212,7 @@ func (c *Client) attemptKeyCall(ctx context.Context, call *keyCall, slot cluster
 		return reply[:end], nil
 	case err == nil:
 		return nil, fmt.Errorf("%w: reply of %d bytes", codec.ErrMalformed, len(reply))
-	case getOperation(call.op).keyWrite == nil:
+	case isRead:
 		return nil, err
 	case ctx.Err() != nil:
 		return nil, fmt.Errorf("%w: %w", ErrOutcomeUnknown, ctx.Err())

@@ -3,6 +3,7 @@ package catalog
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -20,6 +21,12 @@ const (
 	// large cluster, where a route has one call at a time, it multiplies every slow call.
 	silenceInterval    = 100 * time.Millisecond
 	maxSilentIntervals = 7
+	// The watchdog updates the call limit and wakes the pending calls once per period.
+	ticksPerPeriod = 10
+	// A read is sent a second time after repeatReadPeriods, because the first may wait behind
+	// a blocked one in its barrier's batch. maxReadPeriods exceeds the leader's retries of a source.
+	repeatReadPeriods = 4
+	maxReadPeriods    = 13
 	// probeHedgeDelay is how long the probable leader may take before all voters are asked.
 	probeHedgeDelay = 250 * time.Millisecond
 	// hedgeDelay is how long a node may take to answer before others are asked too.
@@ -27,7 +34,10 @@ const (
 	probeTimeout = time.Second
 )
 
-var errLeaderReplaced = errors.New("another node became the leader before the reply")
+var (
+	errLeaderReplaced = errors.New("another node became the leader before the reply")
+	errReadTimeout    = errors.New("leader is reachable but has not answered the read")
+)
 
 // route tracks the leader of one set. Calls have no timers of their own: one
 // watchdog per route notices a silent leader, and finding its successor ends them all.
@@ -39,9 +49,13 @@ type route struct {
 
 	pendingCalls    atomic.Int64
 	silentIntervals atomic.Int64 // since the last reply or successful probe
-	hasReplied      atomic.Bool
+	replyCount      atomic.Int64 // since the last tick
 	isWatched       atomic.Bool
 	isSilent        atomic.Bool // the hinted leader did not answer the last probe
+
+	limit callLimit
+
+	tickCount, periodReplyCount int64 // these belong to the watchdog
 
 	mu        sync.Mutex
 	probeDone chan struct{} // non-nil during a probe
@@ -49,7 +63,14 @@ type route struct {
 
 type leaderHint struct {
 	node     clustermap.NodeID // zero if unknown
-	replaced chan struct{}
+	replaced chan struct{}     // also closed once per period, when a hint with the same node follows
+}
+
+// leaderCall describes a call to a set's leader.
+type leaderCall struct {
+	class  rpc.Class
+	method rpc.Method
+	isRead bool // the call is short and has no effect, so it is repeated and has a timeout
 }
 
 type callResult struct {
@@ -79,24 +100,13 @@ func (r *route) send(results chan<- callResult, node clustermap.NodeID, class rp
 
 // callLeader makes one call to the probable leader. If that node does not lead or
 // does not answer, it looks for the leader before it returns the error.
-func (r *route) callLeader(ctx context.Context, class rpc.Class, method rpc.Method, parts ...[]byte) ([]byte, error) {
-	leader, results := r.leader.Load(), make(chan callResult, 1)
+func (r *route) callLeader(ctx context.Context, call leaderCall, parts ...[]byte) ([]byte, error) {
+	leader := r.leader.Load()
 	r.pendingCalls.Add(1)
 	r.startWatchdog()
-	r.send(results, leader.node, class, method, parts...)
-	var result callResult
-	select {
-	case result = <-results:
-		if !r.hasReplied.Load() {
-			r.hasReplied.Store(true)
-		}
-	case <-leader.replaced:
-		result.err = errLeaderReplaced
-	case <-ctx.Done():
-		result.err = ctx.Err()
-	}
+	result := r.awaitReply(ctx, leader, call, parts)
 	r.pendingCalls.Add(-1)
-	if result.err != nil && r.leader.Load() == leader &&
+	if result.err != nil && r.leader.Load().node == leader.node &&
 		matchesAny(result.err, replica.ErrNotLeader, replica.ErrOutcomeUnknown, errNoReplica, errRequestExpired, rpc.ErrNotSent, rpc.ErrConnectionLost) {
 		select {
 		case <-r.startProbe():
@@ -106,6 +116,30 @@ func (r *route) callLeader(ctx context.Context, class rpc.Class, method rpc.Meth
 	return result.reply, result.err
 }
 
+func (r *route) awaitReply(ctx context.Context, hint *leaderHint, call leaderCall, parts [][]byte) callResult {
+	node, results := hint.node, make(chan callResult, 2)
+	r.send(results, node, call.class, call.method, parts...)
+	for periodCount := 1; ; periodCount++ {
+		select {
+		case result := <-results:
+			r.replyCount.Add(1)
+			return result
+		case <-ctx.Done():
+			return callResult{err: ctx.Err()}
+		case <-hint.replaced:
+		}
+		switch hint = r.leader.Load(); {
+		case hint.node != node:
+			return callResult{err: errLeaderReplaced}
+		case call.isRead && periodCount == repeatReadPeriods:
+			r.client.repeatedReads.Inc()
+			r.send(results, node, call.class, call.method, parts...)
+		case call.isRead && periodCount == maxReadPeriods:
+			return callResult{err: fmt.Errorf("%w: set %d: %w", ErrUnavailable, r.set, errReadTimeout)}
+		}
+	}
+}
+
 func (r *route) startWatchdog() {
 	if !r.isWatched.Load() && r.isWatched.CompareAndSwap(false, true) {
 		time.AfterFunc(silenceInterval, r.checkSilence)
@@ -113,10 +147,19 @@ func (r *route) startWatchdog() {
 }
 
 func (r *route) checkSilence() {
-	if r.hasReplied.Swap(false) || r.pendingCalls.Load() == 0 {
+	replyCount := r.replyCount.Swap(0)
+	if replyCount > 0 || r.pendingCalls.Load() == 0 {
 		r.silentIntervals.Store(0)
 	} else if r.silentIntervals.Add(1) >= maxSilentIntervals || r.isSilent.Load() {
 		r.startProbe()
+	}
+	r.periodReplyCount += replyCount
+	if r.tickCount++; r.tickCount%ticksPerPeriod == 0 {
+		r.limit.finishPeriod(r.pendingCalls.Load(), r.periodReplyCount)
+		r.periodReplyCount = 0
+		if hint := r.leader.Load(); r.leader.CompareAndSwap(hint, &leaderHint{hint.node, make(chan struct{})}) {
+			close(hint.replaced)
+		}
 	}
 	if r.isWatched.Store(false); r.pendingCalls.Load() > 0 {
 		r.startWatchdog()
@@ -196,8 +239,7 @@ func (r *route) setLeader(previous *leaderHint, node clustermap.NodeID, position
 	r.isSilent.Store(false)
 	r.silentIntervals.Store(0)
 	if node != previous.node {
-		r.leader.Store(&leaderHint{node, make(chan struct{})})
-		close(previous.replaced)
+		close(r.leader.Swap(&leaderHint{node, make(chan struct{})}).replaced)
 	}
 }
 
