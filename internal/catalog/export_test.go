@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"errors"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"github.com/poolstore/poolstore/internal/record"
 )
 
@@ -29,4 +31,15 @@ func (s *Set) FindFirstReadError() (first error) {
 		return nil
 	})
 	return first
+}
+
+// FlipRecordBits damages every record of this replica at offset, as faulty memory would.
+func (s *Set) FlipRecordBits(offset int) (err error) {
+	scanErr := s.ScanRecords(getAllSlots(), nil, func(key record.Key, value record.Value) bool {
+		data := bytes.Clone(value.Bytes())
+		data[offset] ^= 1
+		err = s.store.db.Set(key, data, pebble.NoSync)
+		return err == nil
+	})
+	return errors.Join(err, scanErr)
 }

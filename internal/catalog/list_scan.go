@@ -156,7 +156,7 @@ func (s *listScan) scanKey(iterator *pebble.Iterator) (end *listPosition) {
 	if index := bytes.Index(objectKey[len(s.prefix):], s.delimiterBytes); index >= 0 && s.delimiter != "" {
 		commonPrefix = objectKey[:len(s.prefix)+index+len(s.delimiter)]
 	}
-	value, previousRowCount := s.view.parseStored(iterator.Value()), s.page.rowCount
+	value, previousRowCount := s.view.parseStored(iterator.Key(), iterator.Value()), s.page.rowCount
 	if s.view.err != nil {
 		return nil
 	}
@@ -199,7 +199,7 @@ func (s *listScan) appendNewestRow(iterator *pebble.Iterator, objectKey []byte, 
 func (s *listScan) appendHistoryRows(iterator *pebble.Iterator, objectKey []byte, state *SlotState, isRolledUp bool) *listPosition {
 	advance := s.seekHistoryStart(iterator, objectKey)
 	for s.isInKey(iterator) && s.view.err == nil {
-		sequence, value := record.Key(iterator.Key()).Sequence(), s.view.parseStored(iterator.Value())
+		sequence, value := record.Key(iterator.Key()).Sequence(), s.view.parseStored(iterator.Key(), iterator.Value())
 		if value.IsLive() || value.IsTombstone() && !isRolledUp && !state.isAtRest() {
 			s.page.appendRow(objectKey, sequence, value, selectRowFlag(isFinal(state, sequence), rowIsFinal))
 			if isRolledUp {

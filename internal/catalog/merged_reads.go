@@ -28,7 +28,7 @@ func (k *keyContext) mergeRecord(key record.Key, stored record.Value, copies []s
 			value, merged.bodySet = entry.value, entry.set
 		case err != nil:
 			return nil, fmt.Errorf("key %q: %w", k.Key, err)
-		case !merged.value.HasLocation() || !merged.value.IsIntact():
+		case !merged.value.HasLocation() || !merged.value.IsIntact() || merged.value.IsPlaceholder() && !value.IsPlaceholder():
 			merged.bodySet = entry.set
 		}
 		merged.value = value
@@ -97,7 +97,7 @@ func (k *keyContext) mergeRange(lower, upper []byte, entries []sourceEntry, visi
 		var stored record.Value
 		isStored := valid && (len(entries) == 0 || bytes.Compare(iterator.Key(), entries[0].key) <= 0)
 		if isStored {
-			key, stored = bytes.Clone(iterator.Key()), k.reader.parseStored(bytes.Clone(iterator.Value()))
+			key, stored = bytes.Clone(iterator.Key()), k.reader.parseStored(iterator.Key(), bytes.Clone(iterator.Value()))
 		} else {
 			key = entries[0].key
 		}

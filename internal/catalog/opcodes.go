@@ -43,6 +43,8 @@ const (
 	opDeleteVersion
 	opUpdateVersion
 	opStartScrub
+	opReadCopy
+	opStorePlaceholder
 )
 
 // The first opcode of each group of operations that has a table of its own.
@@ -124,6 +126,10 @@ func getCoreOperation(op opcode) operation {
 		return operation{query: newJSONQuery(serveListExtents)}
 	case opStartScrub:
 		return operation{command: applyStartScrub}
+	case opReadCopy:
+		return operation{replicaQuery: newJSONQuery(serveReadCopy)}
+	case opStorePlaceholder:
+		return operation{command: newJSONCommand(applyStorePlaceholder)}
 	case opRelocate:
 		return operation{command: applyRelocate}
 	case opGetVersion:

@@ -119,7 +119,7 @@ func (r *reader) closeIterator(iterator *pebble.Iterator) {
 // get returns the value of key, or nil. The value stays valid and must not be modified.
 func (r *reader) get(key []byte) []byte {
 	if r.prefetch != nil && r.batch != nil {
-		if value, found := r.prefetch.findCurrentValue(key, r.writes); found {
+		if value, found := r.prefetch.findCurrentValue(key, r.writes); found && !isCorruptRecord(key, value) {
 			return value
 		}
 	}
@@ -170,13 +170,13 @@ func (r *reader) getStored(key record.Key) record.Value {
 	if data == nil {
 		return record.Value{}
 	}
-	return r.parseStored(data)
+	return r.parseStored(key, data)
 }
 
 // scanStored is scan for this set's records and tombstones.
 func (r *reader) scanStored(lower, upper []byte, visit func(record.Key, record.Value) bool) {
 	r.scan(lower, upper, func(key, data []byte) bool {
-		value := r.parseStored(data)
+		value := r.parseStored(key, data)
 		return r.err == nil && visit(key, value)
 	})
 }
@@ -190,7 +190,7 @@ func (r *reader) visitStored(keys []record.Key, visit func(record.Key, record.Va
 	defer r.closeIterator(iterator)
 	for _, key := range keys {
 		if iterator.SeekPrefixGE(key) && bytes.Equal(iterator.Key(), key) {
-			if value := r.parseStored(iterator.Value()); r.err != nil || !visit(key, value) {
+			if value := r.parseStored(iterator.Key(), iterator.Value()); r.err != nil || !visit(key, value) {
 				return
 			}
 		} else if iterator.Error() != nil { // the next seek would clear it
@@ -199,10 +199,13 @@ func (r *reader) visitStored(keys []record.Key, visit func(record.Key, record.Va
 	}
 }
 
-func (r *reader) parseStored(data []byte) record.Value {
+// parseStored parses the value of key, and reports it for repair if it fails its digest.
+func (r *reader) parseStored(key record.Key, data []byte) record.Value {
 	value, err := record.ParseValue(data)
 	if err != nil {
 		r.check(fmt.Errorf("%w: %w", drive.ErrCorrupt, err))
+	} else if !value.IsIntact() {
+		r.store.reportCorruptRecord(key, value)
 	}
 	return value
 }

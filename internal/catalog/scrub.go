@@ -10,13 +10,17 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/sstable"
 
+	"github.com/poolstore/poolstore/internal/record"
 	"github.com/poolstore/poolstore/internal/wait"
 )
 
-// scrubPauseFactor makes a scrub read for a tenth of the time.
-const scrubPauseFactor = 9
+const (
+	// scrubPauseFactor makes a scrub read for a tenth of the time.
+	scrubPauseFactor  = 9
+	scrubChunkRecords = 16 << 10
+)
 
-// StartScrub makes every replica verify the checksums of its tables in the
+// StartScrub makes every replica verify its tables and records in the
 // background. A replica that finds damage stops, and its node copies a new one.
 // Followers read few of their blocks otherwise, so damage could accumulate unseen.
 func (s *Set) StartScrub(ctx context.Context) error {
@@ -37,7 +41,7 @@ func (s *Set) superviseStore() {
 	for {
 		select {
 		case <-s.store.scrubRequests:
-			if err := s.store.verifyTables(s.ctx); err != nil && s.ctx.Err() == nil {
+			if err := s.scrub(); err != nil && s.ctx.Err() == nil {
 				s.store.fail(fmt.Errorf("scrub the catalog of set %d: %w", s.ID(), err))
 			}
 		case <-s.store.health.Done():
@@ -45,6 +49,28 @@ func (s *Set) superviseStore() {
 			return
 		case <-s.ctx.Done():
 			return
+		}
+	}
+}
+
+// scrub checks the tables' checksums, and then reads every record, which checks its digests.
+func (s *Set) scrub() error {
+	if err := s.store.verifyTables(s.ctx); err != nil {
+		return err
+	}
+	for after := record.Key(nil); ; {
+		start, recordCount := time.Now(), 0
+		err := s.ScanRecords(getAllSlots(), after, func(key record.Key, _ record.Value) bool {
+			if recordCount++; recordCount == scrubChunkRecords {
+				after = slices.Clone(key)
+			}
+			return recordCount < scrubChunkRecords
+		})
+		if err != nil || recordCount < scrubChunkRecords {
+			return err
+		}
+		if err := wait.Sleep(s.ctx, scrubPauseFactor*time.Since(start)); err != nil {
+			return err
 		}
 	}
 }

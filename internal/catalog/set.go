@@ -87,6 +87,7 @@ func (s *Server) OpenSet(config SetConfig) (*Set, error) {
 	ctx, cancel := context.WithCancel(context.Background())
 	set.ctx, set.close = ctx, sync.OnceValue(func() error { cancel(); return set.stop() })
 	set.supervisor.Go(set.superviseStore)
+	set.supervisor.Go(set.repairCorruptRecords)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.sets[config.ID] = set

@@ -15,6 +15,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/poolstore/poolstore/internal/codec"
+	"github.com/poolstore/poolstore/internal/record"
 	"github.com/poolstore/poolstore/internal/replica"
 )
 
@@ -49,13 +50,16 @@ func (s snapshot) Close() error { return s.iterator.Close() }
 
 // WriteTo implements io.WriterTo.
 func (s snapshot) WriteTo(stream io.Writer) (written int64, err error) {
-	iterator := s.iterator
+	iterator, checker := s.iterator, reader{store: s.store}
 	chunk := make([]byte, chunkHeaderBytes, 2*snapshotChunkBytes)
 	for valid := iterator.First(); ; {
 		for chunk = chunk[:chunkHeaderBytes]; valid && len(chunk) < snapshotChunkBytes; valid = iterator.Next() {
 			chunk = codec.AppendBytes(codec.AppendBytes(chunk, iterator.Key()), iterator.Value())
+			if iterator.Key()[0] < record.PartitionCount {
+				checker.parseStored(iterator.Key(), iterator.Value()) // so that damage does not spread unreported
+			}
 		}
-		if err := iterator.Error(); err != nil {
+		if err := errors.Join(iterator.Error(), checker.err); err != nil {
 			s.store.fail(err)
 			return written, err
 		}

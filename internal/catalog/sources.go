@@ -219,7 +219,7 @@ func (r *reader) encodeSourcePage(lower, upper []byte, limit int) []byte {
 	defer r.closeIterator(iterator)
 	var entries []byte
 	for valid := iterator.SeekPrefixGE(lower); valid; valid = iterator.Next() {
-		entries = codec.AppendBytes(codec.AppendBytes(entries, iterator.Key()), iterator.Value())
+		entries = codec.AppendBytes(codec.AppendBytes(entries, iterator.Key()), r.parseStored(iterator.Key(), iterator.Value()).Bytes())
 		if limit--; limit <= 0 || len(entries) >= maxSourcePageBytes {
 			upper = getSuccessor(iterator.Key())
 			break

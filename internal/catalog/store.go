@@ -49,7 +49,9 @@ type store struct {
 	reportedIndex atomic.Uint64 // the last result of Flush
 	readerGaps    gapCache
 	results       resultIndex
-	scrubRequests chan struct{}
+
+	scrubRequests  chan struct{}
+	corruptReports chan corruptReport
 
 	// applier belongs to the goroutine that calls Apply and Restore.
 	applier applyContext
@@ -85,7 +87,7 @@ func openStore(set clustermap.SetID, fs vfs.FS, directory string, cache *pebble.
 	s := &store{set: set, directory: directory, readers: newGate(), results: newResultIndex()}
 	s.health, s.fail = context.WithCancelCause(context.Background())
 	s.stateChanged.Store(new(make(chan struct{})))
-	s.scrubRequests = make(chan struct{}, 1)
+	s.scrubRequests, s.corruptReports = make(chan struct{}, 1), make(chan corruptReport, maxCorruptReports)
 	s.options = newPebbleOptions(failStopFS{fs, s}, cache, pebbleLogger{logger, s.fail})
 	// Pebble's row writer keeps channels in a global pool, which synctest bubbles cannot share.
 	if _, isSimulated := fs.(interface{ MarkSimulated() }); isSimulated {

@@ -129,7 +129,7 @@ func (r *reader) joinStored(entries []WalkEntry, visit func(entry *WalkEntry, st
 			valid = iterator.SeekGE(entry.Key)
 		}
 		if valid && bytes.Equal(iterator.Key(), entry.Key) {
-			visit(entry, r.parseStored(iterator.Value()))
+			visit(entry, r.parseStored(iterator.Key(), iterator.Value()))
 			valid = iterator.Next()
 		} else {
 			visit(entry, record.Value{})

@@ -114,31 +114,45 @@ type historyScan struct {
 	bucket *clustermap.Bucket
 	policy *policy
 
-	key      string
-	isMerged bool          // the key's whole history has been read from its owner
-	pending  *versionState // the key's last version so far, which may be its oldest
+	key       string
+	isSkipped bool          // the key's remaining records need no visit
+	pending   *versionState // the key's last version so far, which may be its oldest
 }
 
 func (h *historyScan) visitRecord(stored storedRecord) error {
 	if key := stored.key.ObjectKey(); key != h.key {
 		h.finishKey()
-		h.key, h.isMerged = key, false
+		h.key, h.isSkipped = key, false
 	}
-	if h.isMerged {
+	if h.isSkipped {
 		return nil
 	}
 	// One set's part of a history would make a marker look alone and an old version current.
-	if h.isMerged = !stored.isAtRest; h.isMerged {
-		return h.scanMergedHistory()
+	if h.isSkipped = !stored.isAtRest; h.isSkipped {
+		return h.skipCorruptKey(h.scanMergedHistory())
 	}
 	mutable, err := stored.value.DecodeMutable()
+	if stored.value.IsPlaceholder() {
+		err = record.ErrCorrupt
+	}
 	if err == nil {
 		h.addVersion(&versionState{
 			sequence: stored.key.Sequence(), modTime: stored.value.DecodeSummary().ModTime,
 			size: stored.value.Size(), isMarker: stored.value.IsMarker(), Mutable: mutable,
 		})
 	}
-	return err
+	return h.skipCorruptKey(err)
+}
+
+// skipCorruptKey returns err unless it is record.ErrCorrupt. No rule applies to the
+// versions older than a corrupt one, because they may be the key's only readable ones.
+func (h *historyScan) skipCorruptKey(err error) error {
+	if !errors.Is(err, record.ErrCorrupt) {
+		return err
+	}
+	h.config.Logger.Warn("lifecycle rules skip a key with a corrupt record", "bucket", h.bucket.Name, "key", h.key)
+	h.isSkipped, h.pending = true, nil
+	return nil
 }
 
 func (h *historyScan) scanMergedHistory() error {

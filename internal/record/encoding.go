@@ -24,7 +24,11 @@ func (r *Record) AppendValue(dst []byte) []byte {
 	if r.Tombstone {
 		return codec.AppendUint16(append(dst, valueFormatVersion, flagTombstone), uint16(r.Slot))
 	}
-	dst = append(dst, valueFormatVersion, selectFlag(r.Marker, flagMarker)|selectFlag(r.Null, flagNull))
+	return r.appendLiveValue(dst, 0)
+}
+
+func (r *Record) appendLiveValue(dst []byte, flags byte) []byte {
+	dst = append(dst, valueFormatVersion, flags|selectFlag(r.Marker, flagMarker)|selectFlag(r.Null, flagNull))
 	dst = codec.AppendUint16(dst, uint16(r.Slot))
 	header := dst[len(dst)-headerBytes:]
 	var scratch [typicalValueBytes]byte
@@ -45,6 +49,9 @@ func (v Value) Decode() (Record, error) {
 	decoded := Record{Identity: Identity{Slot: v.Slot()}, Tombstone: v.IsTombstone(), Location: v.Location()}
 	if decoded.Tombstone {
 		return decoded, nil
+	}
+	if v.IsPlaceholder() {
+		return decoded, ErrCorrupt
 	}
 	var err error
 	if decoded.Mutable, err = v.DecodeMutable(); err != nil {
@@ -77,6 +84,10 @@ func (v Value) DecodeMutable() (Mutable, error) {
 	if !v.IsIntact() {
 		return Mutable{}, ErrCorrupt
 	}
+	return v.readMutableFields()
+}
+
+func (v Value) readMutableFields() (Mutable, error) {
 	section := v.getMutableSection()
 	if len(section) == 0 {
 		return Mutable{}, nil

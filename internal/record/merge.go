@@ -12,7 +12,7 @@ var ErrConflict = errors.New("records conflict")
 // Merge combines a set's own record with another set's record of the same identity.
 // Either may be the zero Value. A tombstone wins; otherwise the higher revision's
 // mutable part wins and decides whether a body should exist. A copy that fails
-// its own digest loses.
+// its own digest loses, and so does a placeholder.
 //
 // If a body should exist, the result has local's location, or else incoming's. A
 // caller that stores the result must first remove or replace incoming's location.
@@ -26,9 +26,9 @@ func Merge(local, incoming Value) (Value, error) {
 	}
 	hasLocal, hasIncoming := local.Exists() && local.IsIntact(), incoming.Exists() && incoming.IsIntact()
 	switch {
-	case hasLocal && hasIncoming:
+	case hasLocal && hasIncoming && local.IsPlaceholder() == incoming.IsPlaceholder():
 		return mergeIntact(local, incoming)
-	case hasLocal:
+	case hasLocal && (!hasIncoming || incoming.IsPlaceholder()):
 		return local, nil
 	case hasIncoming:
 		return incoming, nil

@@ -101,6 +101,7 @@ func TestMerge(t *testing.T) {
 	tiered := stored.WithMutable(&Mutable{Revision: Sequence{2, 2}, Remote: Remote{"COLD", "x"}})
 	corrupt := stored.Clone()
 	corrupt.Bytes()[30] ^= 1
+	placeholder := NewPlaceholder(corrupt, PlaceholderFields{})
 	for name, test := range map[string]struct {
 		a, b, expected Value
 		expectedError  error
@@ -112,6 +113,8 @@ func TestMerge(t *testing.T) {
 		"newer revision takes the body": {a: tagged.WithoutLocation(), b: stored, expected: tagged},
 		"transition drops the body":     {a: tiered, b: stored, expected: tiered},
 		"corrupt copy loses":            {a: corrupt, b: stored, expected: stored},
+		"placeholder loses":             {a: placeholder, b: stored, expected: stored},
+		"placeholder moves":             {a: placeholder, b: placeholder, expected: placeholder},
 		"only copy is corrupt":          {a: corrupt, expectedError: ErrCorrupt},
 		"immutable parts differ":        {a: other, b: stored, expectedError: ErrConflict},
 		"one revision differs":          {a: held, b: tagged, expectedError: ErrConflict},

@@ -20,7 +20,8 @@ const (
 	flagTombstone = 1 << iota
 	flagMarker
 	flagNull
-	knownFlags = flagTombstone | flagMarker | flagNull
+	flagPlaceholder
+	knownFlags = flagTombstone | flagMarker | flagNull | flagPlaceholder
 )
 
 // Flags of the mutable section.
