@@ -8,6 +8,8 @@
 // Only a last, short stripe can exist in two versions (the writer's and repair's);
 // its frames state their version, and versions are never decoded together.
 //
+// A shard counts as present only up to the prefix that its drive has recorded as synced (see syncTable).
+//
 // docs/formats/extent.md describes the files.
 package extent
 

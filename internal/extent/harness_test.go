@@ -337,8 +337,8 @@ func (c *testCluster) repairExtents(scope RepairScope) (writtenBytes int64, fail
 	for _, listed := range c.registry.listExtents() {
 		descriptor, err := c.registry.CloseExtent(c.test.Context(), testSet, listed.ID, CloseAtReferencedLength)
 		require.NoError(c.test, err)
-		written, err := c.maintainer.RepairExtent(c.test.Context(), descriptor, scope, skipPause)
-		if writtenBytes += written; err != nil {
+		result, err := c.maintainer.RepairExtent(c.test.Context(), descriptor, scope, skipPause)
+		if writtenBytes += result.WrittenBytes; err != nil {
 			failure = err
 		}
 	}

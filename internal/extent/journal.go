@@ -84,8 +84,8 @@ func readFile(fs drive.FS, path string) (content []byte, err error) {
 		return nil, err
 	}
 	content = rpc.GetBuffer(int(size))
-	_, err = io.ReadFull(io.NewSectionReader(file, 0, size), content)
-	return content, err
+	length, err := io.ReadFull(io.NewSectionReader(file, 0, size), content)
+	return content[:length], err
 }
 
 // notify wakes the receiver of a channel of capacity 1.

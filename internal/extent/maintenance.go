@@ -64,7 +64,8 @@ func (m *Maintainer) CountWritableMembers(ctx context.Context) int {
 	return len(m.set.selectWritableMembers(ctx))
 }
 
-// ListShards returns the sizes of member's shard files with IDs from first to last, inclusive.
+// ListShards returns member's shard files with IDs from first to last, inclusive, each with
+// the logical length up to which it is known to be complete and durable.
 func (m *Maintainer) ListShards(ctx context.Context, member int, first, last record.ExtentID) (map[record.ExtentID]int64, error) {
 	var reply []byte
 	err := m.set.runOnMember(ctx, uint8(member), inventoryTimeout, func(ctx context.Context) (err error) {
@@ -75,13 +76,48 @@ func (m *Maintainer) ListShards(ctx context.Context, member int, first, last rec
 	if err != nil {
 		return nil, err
 	}
-	sizes := map[record.ExtentID]int64{}
+	lengths := map[record.ExtentID]int64{}
 	reader := codec.NewReader(reply)
 	for reader.Len() > 0 {
 		id := readExtentID(reader)
-		sizes[id] = reader.Size()
+		lengths[id] = reader.Size()
 	}
-	return sizes, reader.Finish()
+	return lengths, reader.Finish()
+}
+
+// FindIncompleteMembers returns the members that lack their shard of a closed extent.
+// listings has the result of ListShards for each member. A member with a nil listing is not judged.
+func FindIncompleteMembers(descriptor Descriptor, listings []map[record.ExtentID]int64) (incomplete MemberSet) {
+	layout := &descriptor.Layout
+	stripeEnd := layout.getStripeStart(descriptor.Length + layout.getStripeBytes() - 1)
+	getLength := func(member uint8) int64 { return min(listings[member][descriptor.ID], stripeEnd) }
+	// Only shards with the same version of the last stripe protect each other. The most frequent one counts.
+	storedLength, storedCount := descriptor.Length, 0
+	for _, candidate := range layout.Members {
+		length, count := getLength(candidate), 0
+		if length < descriptor.Length || length == storedLength && storedCount > 0 {
+			continue
+		}
+		for _, member := range layout.Members {
+			if getLength(member) == length {
+				count++
+			}
+		}
+		if count > storedCount {
+			storedLength, storedCount = length, count
+		}
+	}
+	lastStripe := layout.getStripeStart(storedLength)
+	for shard, member := range layout.Members {
+		isComplete := getLength(member) == storedLength
+		if layout.countStripeFrames(shard, int(storedLength-lastStripe)) == 0 {
+			isComplete = getLength(member) >= lastStripe
+		}
+		if listings[member] != nil && !isComplete {
+			incomplete.Add(int(member))
+		}
+	}
+	return incomplete
 }
 
 // DeleteShards removes the files and tails of extents that the catalog has dropped.

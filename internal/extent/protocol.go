@@ -22,6 +22,8 @@ const (
 	methodStoreCheckpoint
 	methodLoadCheckpoint
 	methodRequestClose
+	methodRewrite
+	methodCommitRepair
 )
 
 // Every request ends with the wire version and the set ID. Parameters follow the
@@ -29,7 +31,8 @@ const (
 const (
 	wireVersion        = 1
 	requestSuffixBytes = 5
-	writeSuffixBytes   = 17
+	writeSuffixBytes   = 25
+	tokenBytes         = 8
 	windowSuffixBytes  = 4
 )
 
@@ -75,12 +78,10 @@ type writeFlags uint8
 const (
 	// writeSync makes the file durable before the reply.
 	writeSync writeFlags = 1 << iota
-	// writeFinal marks a writer's last append, or repair's last sync, which includes the file's name.
+	// writeFinal marks a writer's last append.
 	writeFinal
 	// writeBuffered keeps the frames in the page cache.
 	writeBuffered
-	// writeRepair writes at any offset of a closed extent.
-	writeRepair
 	// writeReserved may use half of the reserved space, because it leads to space being freed.
 	writeReserved
 )
@@ -88,18 +89,20 @@ const (
 type writeRequest struct {
 	extent record.ExtentID
 	offset int64 // in the file
+	// length is the logical length of the extent up to the end of these frames.
+	length int64
 	flags  writeFlags
 	frames []byte
 }
 
 func (r writeRequest) encodeSuffix() []byte {
 	suffix := codec.AppendUint64(make([]byte, 0, writeSuffixBytes), uint64(r.extent))
-	return append(codec.AppendUint64(suffix, uint64(r.offset)), byte(r.flags))
+	return append(codec.AppendUint64(codec.AppendUint64(suffix, uint64(r.offset)), uint64(r.length)), byte(r.flags))
 }
 
 func decodeWriteRequest(encoded []byte) (writeRequest, error) {
 	frames, reader := splitSuffix(encoded, writeSuffixBytes)
-	request := writeRequest{record.ExtentID(reader.Uint64()), int64(reader.Uint64()), writeFlags(reader.Byte()), frames}
+	request := writeRequest{record.ExtentID(reader.Uint64()), int64(reader.Uint64()), int64(reader.Uint64()), writeFlags(reader.Byte()), frames}
 	if request.offset < 0 || request.offset%frameBytes != 0 || len(frames)%frameBytes != 0 {
 		reader.Failf("write of %d bytes at offset %d is not aligned to frames", len(frames), request.offset)
 	}

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 
 	"github.com/poolstore/poolstore/internal/codec"
@@ -16,7 +17,7 @@ import (
 type RepairScope uint8
 
 const (
-	// RepairEnds starts at the first stripe that a shard file lacks or a journal still holds.
+	// RepairEnds starts at the first stripe that a drive has not recorded as synced, or that a journal still holds.
 	RepairEnds RepairScope = iota
 	// RepairAll checks every stripe.
 	RepairAll
@@ -25,50 +26,73 @@ const (
 // rebuildSyncWindows is how many windows a rebuild writes between two syncs.
 const rebuildSyncWindows = 16
 
+// RepairResult describes a call of RepairExtent, whether or not it failed.
+type RepairResult struct {
+	WrittenBytes int64
+	// Incomplete has the members that did not confirm their shard as complete and durable.
+	Incomplete MemberSet
+}
+
 // rebuild is one call of RepairExtent.
 type rebuild struct {
 	extent *extentHandle
 	length int64
+	// storedLength is length, or more if the writer's longer version of the last stripe is kept.
+	storedLength int64
+	// token identifies this repair to the drives. They accept only the one that fenced them last.
+	token int64
 	// memberErrors is set for the members that have failed a request. They get no further ones.
 	memberErrors []error
-	isUnsynced   []bool // by shard
-	writtenBytes []int64
-	hasTails     bool
+	// These are indexed by shard.
+	isComplete                  []bool
+	syncedLengths, writtenBytes []int64
+	hasTails                    bool
 }
 
-// RepairExtent fences the writer of a closed extent, rewrites the missing and
+// RepairExtent fences the writer of a closed extent, and rewrites the missing and
 // corrupt frames on every reachable drive from the other shards and the tail
-// journals, and returns the bytes written. It succeeds, and releases the tails,
-// only if every shard is then complete.
-func (m *Maintainer) RepairExtent(ctx context.Context, descriptor Descriptor, scope RepairScope, pace Pace) (writtenBytes int64, err error) {
+// journals. It succeeds, and releases the tails, only if every shard is then complete.
+func (m *Maintainer) RepairExtent(ctx context.Context, descriptor Descriptor, scope RepairScope, pace Pace) (RepairResult, error) {
+	result := RepairResult{Incomplete: NewMemberSet(descriptor.Layout.Members)}
 	if !descriptor.Closed {
-		return 0, fmt.Errorf("extent %d of set %d cannot be repaired while it is open", descriptor.ID, m.set.id)
+		return result, fmt.Errorf("extent %d of set %d cannot be repaired while it is open", descriptor.ID, m.set.id)
 	}
 	extent, err := m.set.newHandle(descriptor.ID, descriptor.Layout)
 	if err != nil {
-		return 0, err
+		return result, err
 	}
+	shardCount := len(extent.Members)
 	r := &rebuild{
-		extent: extent, length: descriptor.Length, memberErrors: make([]error, len(m.set.health)),
-		isUnsynced: make([]bool, len(extent.Members)), writtenBytes: make([]int64, len(extent.Members)),
+		extent: extent, length: descriptor.Length, storedLength: descriptor.Length, token: rand.Int64(),
+		memberErrors:  make([]error, len(m.set.health)),
+		syncedLengths: make([]int64, shardCount), isComplete: make([]bool, shardCount), writtenBytes: make([]int64, shardCount),
 	}
 	err = r.run(ctx, scope, pace)
-	for _, written := range r.writtenBytes {
-		writtenBytes += written
+	for shard, member := range extent.Members {
+		if result.WrittenBytes += r.writtenBytes[shard]; r.isComplete[shard] {
+			result.Incomplete.Remove(int(member))
+		}
 	}
-	return writtenBytes, err
+	return result, err
 }
 
 func (r *rebuild) run(ctx context.Context, scope RepairScope, pace Pace) error {
-	start := r.fenceShards(ctx)
+	// The last stripe is always checked, because complete shards may have different versions of it.
+	start := r.extent.getStripeStart(max(r.length-1, 0))
 	if scope == RepairAll {
 		start = 0
 	}
-	var unrecoverable error
-	for step := r.extent.getMaxChunkBytes(); start < r.length; start += step {
-		end := min(start+step, r.length)
-		if err := r.repairWindow(ctx, start, end); errors.Is(err, ErrUnrecoverable) {
-			unrecoverable = err // The other windows still gain from repair.
+	var lostErr error
+	step := r.extent.getMaxChunkBytes()
+	for start = r.fenceShards(ctx, start); start < r.length; start += step {
+		if count, err := r.countFailedShards(ctx); count > r.extent.ParityShards {
+			return err
+		}
+		if start/step%rebuildSyncWindows == 0 && lostErr == nil {
+			r.commitShards(ctx, start)
+		}
+		if err := r.repairWindow(ctx, start, min(start+step, r.length)); errors.Is(err, ErrUnrecoverable) {
+			lostErr = err // The other windows still gain from repair.
 		} else if err != nil {
 			return err
 		}
@@ -76,18 +100,16 @@ func (r *rebuild) run(ctx context.Context, scope RepairScope, pace Pace) error {
 			return err
 		}
 	}
-	r.forEachShard(ctx, func(ctx context.Context, shard int) error {
-		// If there are tails, frames that were found intact may be the writer's unsynced ones.
-		if r.writtenBytes[shard] == 0 && (!r.hasTails || r.length == 0) {
-			return nil
-		}
-		return r.writeFrames(ctx, shard, 0, nil, writeSync|writeFinal)
-	})
+	r.commitShards(ctx, r.storedLength)
 	if _, err := r.countFailedShards(ctx); err != nil {
 		return err
 	}
-	if unrecoverable != nil {
-		return unrecoverable
+	if lostErr != nil {
+		// A member without a shard may have the stripe in its journal.
+		return cmp.Or(classifyFailure(ctx, cmp.Or(r.memberErrors...)), lostErr)
+	}
+	if shard := slices.Index(r.isComplete, false); shard >= 0 {
+		return fmt.Errorf("%w: shard %d of %v is incomplete after its repair", ErrVerificationFailed, shard, r.extent)
 	}
 	for member, err := range r.memberErrors {
 		if r.hasTails && err == nil {
@@ -117,27 +139,27 @@ func (r *rebuild) countFailedShards(ctx context.Context) (count int, failure err
 	return count, failure
 }
 
-// fenceShards returns the offset of the first stripe that may be incomplete. That
-// is at most the last stripe, whose versions may differ although the sizes are right.
-func (r *rebuild) fenceShards(ctx context.Context) int64 {
+// fenceShards returns the offset of the first stripe that may be incomplete, at most limit.
+func (r *rebuild) fenceShards(ctx context.Context, limit int64) int64 {
 	extent, set := r.extent, r.extent.set
-	cellBytes := int64(extent.getCellFrames() * frameBytes)
 	starts, tailStarts := make([]int64, len(r.memberErrors)), make([]int64, len(r.memberErrors))
 	runConcurrently(len(starts), len(starts), func(member int) {
-		starts[member], tailStarts[member] = max(r.length-1, 0), endOfExtent
-		var minSize, maxSize int64 // A member without a shard may still hold a tail.
-		if shard := slices.Index(extent.Members, uint8(member)); shard >= 0 {
-			minSize, maxSize = extent.GetShardBytes(shard, r.length), divideRoundingUp(r.length, extent.getStripeBytes())*cellBytes
+		starts[member], tailStarts[member] = limit, endOfExtent
+		var maxSize int64 // A member without a shard may still hold a tail.
+		shard := slices.Index(extent.Members, uint8(member))
+		if shard >= 0 {
+			maxSize = divideRoundingUp(r.length, extent.getStripeBytes()) * int64(extent.getCellFrames()*frameBytes)
 		}
+		request := encodeIntegers(int64(extent.id), r.token, maxSize, extent.GetShardBytes(0, limit))
 		r.memberErrors[member] = set.runOnMember(ctx, uint8(member), operationTimeout, func(ctx context.Context) error {
-			reply, err := set.callMember(ctx, uint8(member), rpc.ClassInteractive, methodFence, nil, encodeIntegers(int64(extent.id), maxSize))
+			reply, err := set.callMember(ctx, uint8(member), rpc.ClassInteractive, methodFence, nil, request)
 			if err != nil {
 				return err
 			}
 			reader := codec.NewReader(reply)
-			if size := reader.Size(); size < minSize {
-				// An interrupted rebuild may have left torn frames before the end of the file.
-				starts[member] = max(size/cellBytes*extent.getStripeBytes()-rebuildSyncWindows*extent.getMaxChunkBytes(), 0)
+			if syncedLength := reader.Size(); shard >= 0 {
+				starts[member] = min(syncedLength, limit)
+				r.syncedLengths[shard] = starts[member]
 			}
 			tailStarts[member] = reader.Size()
 			return reader.Finish()
@@ -147,11 +169,9 @@ func (r *rebuild) fenceShards(ctx context.Context) int64 {
 	return extent.getStripeStart(min(slices.Min(starts), slices.Min(tailStarts)))
 }
 
+// repairWindow returns ErrUnrecoverable if the members that respond cannot restore one of the stripes.
 func (r *rebuild) repairWindow(ctx context.Context, start, end int64) error {
 	extent := r.extent
-	if count, err := r.countFailedShards(ctx); count > extent.ParityShards {
-		return err
-	}
 	stripes := newChunk(extent, start, end-start)
 	defer stripes.release()
 	stored := newWindow(extent, windowSpan{stripes.getFirstFrame(), extent.countFrames(0, start+stripes.capacity), start, end})
@@ -164,16 +184,9 @@ func (r *rebuild) repairWindow(ctx context.Context, start, end int64) error {
 		}
 	}
 	lostStripes := stored.decodeStripes(stripes, r.length)
-	if unreachable = cmp.Or(unreachable, cmp.Or(r.memberErrors...)); len(lostStripes) > 0 && unreachable != nil {
-		// Writing the stripes that did decode would leave a hole that no file size reveals.
-		return classifyFailure(ctx, fmt.Errorf("repair %v at offset %d: %w", extent, start, unreachable))
-	}
+	r.storedLength = max(r.length, start+stripes.length)
 	if err := stripes.encode(); err != nil {
 		return err
-	}
-	// A file reaches its full size only after the rest is durable, so its size shows whether it is complete.
-	if end == r.length || start/extent.getMaxChunkBytes()%rebuildSyncWindows == 0 {
-		r.syncShards(ctx)
 	}
 	r.forEachShard(ctx, func(ctx context.Context, shard int) error {
 		return r.writeDifferences(ctx, shard, stripes, stored.frames[shard], lostStripes)
@@ -195,6 +208,7 @@ func (w *window) decodeStripes(dst *chunk, length int64) (lostStripes []int) {
 		// A stored version is preferred to the journals' bytes, which may be the only copy that is left.
 		stripe := buffer[:min(length-offset, stripeBytes)]
 		fills := w.listFills(w.extent.countFrames(0, offset), len(stripe))
+		slices.Sort(fills) // Every repair chooses the same one of two versions.
 		if index := slices.IndexFunc(fills, func(fill int) bool { return fill <= len(buffer) && w.readStripe(buffer[:fill], offset) }); index >= 0 {
 			stripe = buffer[:fills[index]]
 		} else if !readFromFragments(w.fragments, stripe, offset) {
@@ -232,7 +246,7 @@ func (r *rebuild) writeDifferences(ctx context.Context, shard int, stripes *chun
 		if end == start {
 			continue
 		}
-		if err := r.writeFrames(ctx, shard, stripes.getFirstFrame()*frameBytes+int64(start), expected[start:end], 0); err != nil {
+		if err := r.writeFrames(ctx, shard, stripes.getFirstFrame()*frameBytes+int64(start), expected[start:end]); err != nil {
 			return err
 		}
 		start = end
@@ -240,25 +254,29 @@ func (r *rebuild) writeDifferences(ctx context.Context, shard int, stripes *chun
 	return nil
 }
 
-func (r *rebuild) writeFrames(ctx context.Context, shard int, offset int64, frames []byte, flags writeFlags) error {
-	request := writeRequest{extent: r.extent.id, offset: offset, flags: flags | writeRepair | writeReserved}
-	if _, err := r.extent.set.callMember(ctx, r.extent.Members[shard], rpc.ClassBulk, methodWrite, frames, request.encodeSuffix()); err != nil {
+func (r *rebuild) writeFrames(ctx context.Context, shard int, offset int64, frames []byte) error {
+	parameters := codec.AppendUint64(writeRequest{extent: r.extent.id, offset: offset}.encodeSuffix(), uint64(r.token))
+	if _, err := r.extent.set.callMember(ctx, r.extent.Members[shard], rpc.ClassBulk, methodRewrite, frames, parameters); err != nil {
 		return err
 	}
-	r.isUnsynced[shard] = flags&writeSync == 0
 	r.writtenBytes[shard] += int64(len(frames))
 	r.extent.set.client.metrics.repairedBytes.Add(float64(len(frames)))
 	return nil
 }
 
-func (r *rebuild) syncShards(ctx context.Context) {
-	if !slices.Contains(r.isUnsynced, true) {
-		return
-	}
+// commitShards has the drives record their shards as synced up to length. Before the
+// extent's end that saves progress, and bounds what the next commit has to read.
+func (r *rebuild) commitShards(ctx context.Context, length int64) {
+	extent, isFinal := r.extent, length >= r.length
 	r.forEachShard(ctx, func(ctx context.Context, shard int) error {
-		if !r.isUnsynced[shard] {
+		if !isFinal && r.syncedLengths[shard] >= length {
 			return nil
 		}
-		return r.writeFrames(ctx, shard, 0, nil, writeSync)
+		request := commitRequest{extent.id, r.token, shard, Layout{DataShards: extent.DataShards, CellBytes: extent.CellBytes}, length, isFinal}
+		_, err := extent.set.callMember(ctx, extent.Members[shard], rpc.ClassInteractive, methodCommitRepair, nil, request.encode())
+		if r.isComplete[shard] = isFinal && err == nil; errors.Is(err, ErrVerificationFailed) {
+			return nil // The drive works, but its shard has a gap.
+		}
+		return err
 	})
 }

@@ -159,6 +159,7 @@ func TestRandomFaultsLoseNoCommittedBody(t *testing.T) {
 						c.restartMember(member, drivetest.NewFS())
 					}
 					awaitReconnection()
+					c.requireSoundInventory()
 					c.requireBodies(c.reader)
 					c.requireRepair(RepairEnds)
 					require.Zero(c.test, c.requireRepair(RepairAll), "a repair of the ends left damage")

@@ -48,6 +48,8 @@ func NewServer(config ServerConfig) *Server {
 		methodVerify:          (*store).handleVerify,
 		methodProbe:           (*store).handleProbe,
 		methodFence:           (*store).handleFence,
+		methodRewrite:         (*store).handleRewrite,
+		methodCommitRepair:    (*store).handleCommitRepair,
 		methodDelete:          (*store).handleDelete,
 		methodGetStatus:       (*store).handleGetStatus,
 		methodListShards:      (*store).handleListShards,

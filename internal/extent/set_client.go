@@ -196,7 +196,7 @@ func (e *extentHandle) writeChunk(ctx context.Context, data *chunk, flags writeF
 	if err := data.encode(); err != nil {
 		return err
 	}
-	request := writeRequest{extent: e.id, offset: data.getFirstFrame() * frameBytes, flags: flags}
+	request := writeRequest{extent: e.id, offset: data.getFirstFrame() * frameBytes, length: data.start + data.length, flags: flags}
 	parameters := request.encodeSuffix()
 	return e.set.runOnShards(ctx, e.Members, e.stallTime, func(ctx context.Context, shard int) error {
 		frames := data.getFrames(shard)

@@ -17,6 +17,7 @@ import (
 	"github.com/poolstore/poolstore/internal/drive"
 	"github.com/poolstore/poolstore/internal/record"
 	"github.com/poolstore/poolstore/internal/rpc"
+	"github.com/poolstore/poolstore/internal/wait"
 )
 
 const (
@@ -24,6 +25,7 @@ const (
 	versionName      = "v1"
 	shardsDirectory  = rootDirectory + "/" + versionName + "/shards"
 	journalDirectory = rootDirectory + "/" + versionName + "/journal"
+	syncedDirectory  = rootDirectory + "/" + versionName + "/synced"
 	checkpointPath   = rootDirectory + "/" + versionName + "/scrub"
 
 	// extentsPerDirectory bounds the size of a directory.
@@ -40,6 +42,8 @@ const (
 	minReserveBytes = 64 << 20
 	maxReserveBytes = 2 << 30
 	usageCacheTime  = 100 * time.Millisecond
+
+	tableSyncInterval = 5 * time.Second
 )
 
 // store is one drive's shard files and tail journal.
@@ -51,6 +55,7 @@ type store struct {
 	incarnation uint64
 	files       *fileCache
 	journal     *journal
+	synced      *syncTable
 	readBuffers *semaphore.Weighted
 
 	ctx         context.Context
@@ -64,6 +69,7 @@ type store struct {
 	// appends has the shards that accept appends. It is not persistent, so a file
 	// without an entry is fenced, also after a restart.
 	appends     map[record.ExtentID]*appendState
+	repairs     map[record.ExtentID]*repairState
 	locks       map[record.ExtentID]chan struct{}
 	damaged     map[record.ExtentID]struct{}
 	absent      map[record.ExtentID]struct{}
@@ -81,8 +87,10 @@ func openStore(server *Server, set clustermap.SetID, fs drive.FS) (*store, error
 		server: server, set: set, fs: fs,
 		incarnation: rand.Uint64() | 1,
 		files:       newFileCache(fs),
+		synced:      newSyncTable(fs),
 		readBuffers: semaphore.NewWeighted(maxReadBufferBytes),
 		appends:     map[record.ExtentID]*appendState{},
+		repairs:     map[record.ExtentID]*repairState{},
 		locks:       map[record.ExtentID]chan struct{}{},
 		damaged:     map[record.ExtentID]struct{}{},
 		absent:      map[record.ExtentID]struct{}{},
@@ -93,7 +101,14 @@ func openStore(server *Server, set clustermap.SetID, fs drive.FS) (*store, error
 		return nil, err
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
+	s.requests.Go(s.runTableSyncs)
 	return s, nil
+}
+
+func (s *store) runTableSyncs() {
+	for wait.Sleep(s.ctx, tableSyncInterval) == nil && s.failure.Load() == nil {
+		_ = s.runWrite(s.synced.syncDirtyFiles) // runWrite reports a drive failure.
+	}
 }
 
 func prepareDirectories(fs drive.FS) error {
@@ -109,7 +124,7 @@ func prepareDirectories(fs drive.FS) error {
 			return fmt.Errorf("extent format %q is not supported; this build reads %q", version, versionName)
 		}
 	}
-	return errors.Join(fs.MkdirAll(shardsDirectory), fs.MkdirAll(journalDirectory))
+	return errors.Join(fs.MkdirAll(shardsDirectory), fs.MkdirAll(journalDirectory), fs.MkdirAll(syncedDirectory))
 }
 
 func getShardDirectory(id record.ExtentID) string {

@@ -11,10 +11,11 @@ import (
 	"github.com/poolstore/poolstore/internal/codec"
 	"github.com/poolstore/poolstore/internal/drive"
 	"github.com/poolstore/poolstore/internal/record"
+	"github.com/poolstore/poolstore/internal/rpc"
 )
 
 // reportAbsence notes a read past the end of a shard file. That is normal for the
-// tail of an open extent; repair checks the file's size once the extent is closed.
+// tail of an open extent; repair checks the shard once the extent is closed.
 func (s *store) reportAbsence(id record.ExtentID) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -32,7 +33,7 @@ func (s *store) handleGetStatus(context.Context, []byte) ([]byte, error) {
 	return appendExtentIDs(reply, slices.Collect(maps.Keys(s.damaged))), nil
 }
 
-// handleListShards replies with the ID and size of each shard file in a span of IDs.
+// handleListShards replies with the ID and synced logical length of each shard file in a span of IDs.
 func (s *store) handleListShards(_ context.Context, request []byte) ([]byte, error) {
 	reader := codec.NewReader(request)
 	first, last := readExtentID(reader), readExtentID(reader)
@@ -52,17 +53,30 @@ func (s *store) handleListShards(_ context.Context, request []byte) ([]byte, err
 		if err != nil {
 			return nil, err
 		}
+		table, _ := readFile(s.fs, getTablePath(directory*extentsPerDirectory)) // Without it, no shard has a synced prefix.
 		for _, id := range ids {
 			if id < first || id > last {
 				continue
 			}
 			// An unreadable file is listed as empty, so that it is rebuilt or deleted.
 			if size, err := s.getShardSize(id); !errors.Is(err, fs.ErrNotExist) {
-				reply = codec.AppendUvarint(codec.AppendUvarint(reply, id), size)
+				prefix := decodePrefix(id, table[min(getSlotOffset(id), int64(len(table))):])
+				reply = codec.AppendUvarint(codec.AppendUvarint(reply, id), s.confirmPrefix(id, prefix, size).length)
 			}
 		}
+		rpc.ReleaseBuffer(table)
 	}
 	return reply, nil
+}
+
+// confirmPrefix returns prefix, or the empty prefix if the file's size or a read has contradicted it.
+func (s *store) confirmPrefix(id record.ExtentID, prefix syncedPrefix, size int64) syncedPrefix {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if _, isDamaged := s.damaged[id]; isDamaged || size < prefix.fileBytes {
+		return syncedPrefix{}
+	}
+	return prefix
 }
 
 // listNumberedNames returns the names in directory that are decimal numbers, sorted.

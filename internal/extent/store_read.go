@@ -220,7 +220,9 @@ func (s *store) handleVerify(ctx context.Context, request []byte) ([]byte, error
 			intactCount++
 		}
 		digest += digestFrames(frames[:length])
-		isIntact = length == count*frameBytes
+		if isIntact = length == count*frameBytes; length < len(frames) {
+			s.reportDamage(shard.extent)
+		}
 		drive.ReleaseBuffer(frames)
 		s.readBuffers.Release(ioBytes)
 	}

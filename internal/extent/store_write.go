@@ -26,15 +26,12 @@ func (s *store) handleWrite(_ context.Context, encoded []byte) ([]byte, error) {
 		return nil, err
 	}
 	defer s.lockExtent(request.extent)()
-	if request.flags&writeRepair != 0 {
-		state := &appendState{isNameSynced: request.flags&writeFinal == 0}
-		return nil, s.runWrite(func() error { return s.writeFrames(request, state) })
-	}
 	state, err := s.getAppendState(request)
 	if err != nil {
 		return nil, err
 	}
-	if err := s.runWrite(func() error { return s.writeFrames(request, state) }); err != nil {
+	if err := s.runWrite(func() error { return s.appendFrames(request, state) }); err != nil {
+		state.size = -1 // A failed sync may have discarded earlier appends, so none may follow.
 		return nil, err
 	}
 	state.size += int64(len(request.frames))
@@ -96,7 +93,21 @@ func (s *store) createFile(id record.ExtentID, mode drive.OpenFlags) (*cachedFil
 	return s.files.acquireFile(id, mode|drive.Create)
 }
 
-func (s *store) writeFrames(request writeRequest, state *appendState) error {
+func (s *store) appendFrames(request writeRequest, state *appendState) error {
+	if err := s.writeFrames(request); err != nil || request.flags&writeSync == 0 {
+		return err
+	}
+	if !state.isNameSynced {
+		if err := s.fs.SyncDirectory(getShardDirectory(request.extent)); err != nil {
+			return err
+		}
+		state.isNameSynced = true
+	}
+	return s.synced.storePrefix(request.extent, syncedPrefix{request.length, request.offset + int64(len(request.frames))})
+}
+
+// writeFrames writes to a shard file and, with writeSync, syncs its data but not its name.
+func (s *store) writeFrames(request writeRequest) error {
 	mode, frames := drive.Direct, request.frames
 	if request.flags&writeBuffered != 0 {
 		mode = 0
@@ -120,46 +131,14 @@ func (s *store) writeFrames(request writeRequest, state *appendState) error {
 		return nil
 	}
 	s.server.metrics.syncs.Inc()
-	if err := file.Sync(); err != nil || state.isNameSynced {
-		return err
-	}
-	state.isNameSynced = true
-	return s.fs.SyncDirectory(getShardDirectory(request.extent))
-}
-
-// handleFence ends the appends to a closed extent's shard, and cuts off what its writer
-// wrote past the last stripe. It replies with the file's size and the start of the journaled tail.
-// It need not sync: a file that matters is synced before the tails are released.
-func (s *store) handleFence(_ context.Context, request []byte) ([]byte, error) {
-	reader := codec.NewReader(request)
-	id, maxSize := readExtentID(reader), reader.Size()
-	if err := reader.Finish(); err != nil {
-		return nil, err
-	}
-	defer s.lockExtent(id)()
-	s.forgetExtent(id)
-	var size int64
-	err := s.runWrite(func() error {
-		if maxSize == 0 {
-			return nil
-		}
-		file, err := s.createFile(id, drive.Direct)
-		if err != nil {
-			return err
-		}
-		defer s.files.releaseFile(file)
-		if size, err = file.Size(); err != nil || size <= maxSize {
-			return err
-		}
-		return file.Truncate(maxSize)
-	})
-	return encodeIntegers(min(size, maxSize), s.journal.index.getTailStart(id)), err
+	return file.Sync()
 }
 
 // forgetExtent discards what is in memory about a shard. The caller holds its lock.
 func (s *store) forgetExtent(id record.ExtentID) {
 	s.mutex.Lock()
 	delete(s.appends, id)
+	delete(s.repairs, id)
 	delete(s.damaged, id)
 	delete(s.absent, id)
 	s.mutex.Unlock()

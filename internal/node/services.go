@@ -84,16 +84,8 @@ func (n *Node) startServices(id clustermap.NodeID) (control.Services, error) {
 		ListRebuildingMembers: n.listRebuildingMembers}, nil
 }
 
-// listRebuildingMembers attributes queued repairs to the replacement drives, unless an offline drive explains them.
 func (n *Node) listRebuildingMembers(ctx context.Context, set clustermap.SetID) ([]int, error) {
 	status, err := n.services.Load().Repair.GetStatus(ctx, set)
-	if m := n.agent.GetMap(); m.GetSet(set) != nil && status.PendingExtents > 0 && len(status.OfflineMembers) == 0 {
-		for index, member := range m.GetSet(set).Members {
-			if !m.GetDrive(member.Drive).Founder {
-				status.IncompleteMembers = append(status.IncompleteMembers, index)
-			}
-		}
-	}
 	return status.IncompleteMembers, err
 }
 

@@ -2,6 +2,7 @@ package repair
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"time"
@@ -10,7 +11,6 @@ import (
 
 	"github.com/poolstore/poolstore/internal/extent"
 	"github.com/poolstore/poolstore/internal/record"
-	"github.com/poolstore/poolstore/internal/wait"
 )
 
 // Drives that stay online are checked again after minInventoryInterval plus inventoryIntervalPerExtent for each extent.
@@ -19,69 +19,73 @@ const (
 	inventoryIntervalPerExtent = 50 * time.Millisecond
 )
 
-// A drive that lacked shards counts as incomplete until it is listed again. That happens
-// after recheckDelayFactor times the duration of the last inventory, within these bounds.
-const (
-	minRecheckDelay    = 2 * time.Second
-	maxRecheckDelay    = time.Minute
-	recheckDelayFactor = 4
-)
+// inventory is one comparison of the online drives' shards with the extent table. That
+// finds orphans, and the shards that an empty, rolled-back or replaced drive lacks.
+type inventory struct {
+	worker            *setWorker
+	online, restarted extent.MemberSet
+	// unqueued has the members that lack shards for which the queue had no room.
+	unqueued extent.MemberSet
+}
 
-// runInventories compares the drives' files with the extent table. That finds
-// orphans, and the shards that an empty, rolled-back or replaced drive lacks.
 func (w *setWorker) runInventories(ctx context.Context) {
-	lastFullTime, recheckTime := time.Now(), time.Now()
-	for wait.Sleep(ctx, pollInterval/2) == nil {
-		members := w.listMembers(memberState.needsInventory)
-		hasRestarted := len(members) > 0
+	for lastEndTime := time.Now(); ; {
+		select {
+		case <-w.driveRestarted:
+		case <-time.After(pollInterval / 2):
+		case <-ctx.Done():
+			return
+		}
 		w.mutex.Lock()
-		states := slices.Clone(w.members)
+		states, unqueued := slices.Clone(w.members), w.unqueued
 		interval := minInventoryInterval + time.Duration(w.totals.Count)*inventoryIntervalPerExtent
 		w.mutex.Unlock()
-		if !hasRestarted && time.Since(lastFullTime) > interval {
-			members, lastFullTime = w.listOnlineMembers(), time.Now()
+		run := inventory{worker: w}
+		for member, state := range states {
+			if state.isOnline {
+				run.online.Add(member)
+			}
+			if state.needsInventory() {
+				run.restarted.Add(member)
+			}
 		}
-		if len(members) == 0 && time.Now().After(recheckTime) {
-			members = w.listMembers(func(state memberState) bool { return state.isOnline && len(state.missingShards) > 0 })
+		if unqueued&run.online != 0 {
+			interval = minInventoryInterval
 		}
-		if len(members) == 0 {
+		if run.restarted == 0 && time.Since(lastEndTime) < interval {
 			continue
 		}
-		startTime := time.Now()
-		err := w.checkMembers(ctx, members, hasRestarted)
-		recheckTime = time.Now().Add(min(max(recheckDelayFactor*time.Since(startTime), minRecheckDelay), maxRecheckDelay))
-		if err != nil {
-			w.logFailure(ctx, "list shard files", err)
-			continue
-		}
-		if !hasRestarted {
-			continue
-		}
+		err := run.checkExtents(ctx)
+		w.logFailure(ctx, "list shard files", err)
+		lastEndTime = time.Now()
 		w.mutex.Lock()
-		for _, member := range members {
-			w.members[member].checkedCount = states[member].changeCount
+		if err == nil {
+			w.unqueued &^= run.online
+			for _, member := range run.restarted.ListMembers() {
+				w.members[member].checkedCount = states[member].changeCount
+			}
 		}
+		w.unqueued |= run.unqueued
 		w.mutex.Unlock()
 	}
 }
 
-func (w *setWorker) checkMembers(ctx context.Context, members []int, hasRestarted bool) error {
+func (i *inventory) checkExtents(ctx context.Context) error {
+	w := i.worker
 	for after := record.ExtentID(0); ; {
-		// The table is read first, so the files of its closed extents were complete before they are listed.
+		if i.restarted == 0 && len(w.listMembers(memberState.needsInventory)) > 0 {
+			return errors.New("a drive has restarted, and its inventory comes first")
+		}
+		// The table is read first, so the shards of its closed extents were complete before they are listed.
 		page, nextID, err := w.service.config.Catalog.ListExtents(ctx, w.set.ID(), after, extentPageSize)
 		if err != nil || nextID <= after+1 {
 			return err
-		}
-		for _, descriptor := range page {
-			if hasRestarted && !descriptor.Closed && descriptor.LiveBytes > 0 {
-				w.queue.add(descriptor.ID, extent.RepairEnds) // The drive may have lost its stripes or its tail.
-			}
 		}
 		last := nextID - 1
 		if len(page) == extentPageSize {
 			last = page[len(page)-1].ID
 		}
-		if err := w.checkPage(ctx, members, page, after+1, last); err != nil || len(page) < extentPageSize {
+		if err := i.checkPage(ctx, page, after+1, last); err != nil || len(page) < extentPageSize {
 			return err
 		}
 		after = last
@@ -89,47 +93,46 @@ func (w *setWorker) checkMembers(ctx context.Context, members []int, hasRestarte
 }
 
 // checkPage takes every extent that exists with an ID from first to last.
-func (w *setWorker) checkPage(ctx context.Context, members []int, page []extent.Descriptor, first, last record.ExtentID) error {
-	listings := make([]map[record.ExtentID]int64, len(members))
+func (i *inventory) checkPage(ctx context.Context, page []extent.Descriptor, first, last record.ExtentID) error {
+	w := i.worker
+	listings := make([]map[record.ExtentID]int64, w.drives.CountMembers())
 	var group errgroup.Group
-	for index, member := range members {
+	for _, member := range i.online.ListMembers() {
 		group.Go(func() (err error) {
-			listings[index], err = w.drives.ListShards(ctx, member, first, last)
+			listings[member], err = w.drives.ListShards(ctx, member, first, last)
 			return err
 		})
 	}
 	listErr := group.Wait()
-	incomplete, orphans := map[record.ExtentID]extent.RepairScope{}, map[record.ExtentID]int64{}
-	for index, sizes := range listings {
-		if sizes == nil {
-			continue
+	orphans := map[record.ExtentID]int64{}
+	for _, listing := range listings {
+		maps.Copy(orphans, listing)
+	}
+	var excess []record.ExtentID
+	for _, descriptor := range page {
+		delete(orphans, descriptor.ID)
+		// A restarted drive may have lost the stripes or the tail of an open extent.
+		found := damage{members: i.restarted}
+		if descriptor.Closed {
+			found.members = extent.FindIncompleteMembers(descriptor, listings)
 		}
-		var missingShards []record.ExtentID
-		for _, descriptor := range page {
-			shard := slices.Index(descriptor.Layout.Members, uint8(members[index]))
-			if descriptor.Closed && shard >= 0 && sizes[descriptor.ID] < descriptor.Layout.GetShardBytes(shard, descriptor.Length) {
-				incomplete[descriptor.ID] = extent.RepairEnds
-				if descriptor.LiveBytes > 0 {
-					missingShards = append(missingShards, descriptor.ID)
-				}
-			}
-			delete(sizes, descriptor.ID)
+		switch {
+		case found.members == 0 || w.queue.add(descriptor, found, false):
+		case !descriptor.Closed:
+			w.queue.add(descriptor, found, true)
+		case i.restarted != 0:
+			// Restarted drives count as incomplete until this inventory ends, so it waits for no repair.
+			i.unqueued |= found.members
+		default:
+			w.queue.add(descriptor, found, true)
+			excess = append(excess, descriptor.ID)
 		}
-		w.recordMissingShards(members[index], first, last, missingShards)
-		maps.Copy(orphans, sizes)
 	}
 	w.drives.DeleteShards(ctx, slices.Collect(maps.Keys(orphans)))
-	if len(incomplete) > 0 {
-		w.logger.Info("rebuilding incomplete extents", "count", len(incomplete))
-		w.repairExtents(ctx, incomplete)
-	}
-	return listErr
-}
-
-// recordMissingShards replaces what is known about a member's shards of the extents from first to last.
-func (w *setWorker) recordMissingShards(member int, first, last record.ExtentID, missing []record.ExtentID) {
+	w.repairExtents(ctx, excess)
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	state := &w.members[member]
-	state.missingShards = append(slices.DeleteFunc(state.missingShards, func(id record.ExtentID) bool { return first <= id && id <= last }), missing...)
+	i.unqueued |= w.queue.trimExcess(excess)
+	w.unqueued |= i.unqueued
+	return listErr
 }

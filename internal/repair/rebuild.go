@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -14,7 +15,16 @@ import (
 	"github.com/poolstore/poolstore/internal/wait"
 )
 
-const maxConcurrentRepairs = 8
+const (
+	maxConcurrentRepairs = 8
+	// repairBatchSize bounds how many repairs precede a more urgent one that is queued meanwhile.
+	repairBatchSize   = 256
+	postponementDelay = 500 * time.Millisecond
+	// forcedCloseDelay is how long a writer has to close a referenced extent on request. A Packer needs up to 2 s.
+	forcedCloseDelay = 4 * time.Second
+)
+
+var errPostponed = errors.New("extent is open, unreferenced or being repaired")
 
 type repairRequest struct {
 	Set         clustermap.SetID
@@ -23,56 +33,117 @@ type repairRequest struct {
 	PauseFactor int
 }
 
-func (s *Service) handleRepairExtent(ctx context.Context, _ clustermap.NodeID, request repairRequest) (writtenBytes int64, err error) {
+// repairReply carries a result together with the error, which a failed call would not.
+type repairReply struct {
+	extent.RepairResult
+	Failure *repairFailure
+}
+
+type repairFailure struct {
+	Message                        string
+	IsUnavailable, IsUnrecoverable bool
+}
+
+func (f *repairFailure) Error() string { return f.Message }
+
+func (f *repairFailure) Is(target error) bool {
+	return f.IsUnavailable && target == extent.ErrUnavailable || f.IsUnrecoverable && target == extent.ErrUnrecoverable
+}
+
+func (s *Service) handleRepairExtent(ctx context.Context, _ clustermap.NodeID, request repairRequest) (reply repairReply, err error) {
 	drives, err := s.config.Extents.NewMaintainer(ctx, request.Set)
 	if err != nil {
-		return 0, err
+		return reply, err
 	}
-	return drives.RepairExtent(ctx, request.Extent, request.Scope, newPace(func() int { return request.PauseFactor }))
+	pace := newPace(func() int { return request.PauseFactor })
+	if reply.RepairResult, err = drives.RepairExtent(ctx, request.Extent, request.Scope, pace); err != nil {
+		reply.Failure = &repairFailure{err.Error(), errors.Is(err, extent.ErrUnavailable), errors.Is(err, extent.ErrUnrecoverable)}
+	}
+	return reply, nil
 }
 
 func (w *setWorker) runQueuedRepairs(ctx context.Context) {
-	for wait.Sleep(ctx, pollInterval/2) == nil {
-		w.repairExtents(ctx, w.queue.listDue())
+	for isRunning := true; isRunning; {
+		due := w.queue.listDue()
+		w.repairExtents(ctx, due[:min(len(due), repairBatchSize)])
+		isRunning = len(due) > repairBatchSize && ctx.Err() == nil || wait.Sleep(ctx, postponementDelay) == nil
 	}
 }
 
-func (w *setWorker) repairExtents(ctx context.Context, scopes map[record.ExtentID]extent.RepairScope) {
+// repairExtents repairs those of ids that are queued and due.
+func (w *setWorker) repairExtents(ctx context.Context, ids []record.ExtentID) {
 	var group errgroup.Group
 	group.SetLimit(maxConcurrentRepairs)
-	for id, scope := range scopes {
-		if ctx.Err() == nil {
-			group.Go(func() error { return w.repairExtent(ctx, id, scope) })
+	for _, id := range ids {
+		if ctx.Err() != nil {
+			break
 		}
+		group.Go(func() error {
+			if err := w.repairExtent(ctx, id); !errors.Is(err, errPostponed) {
+				return err
+			}
+			return nil
+		})
 	}
 	if err := group.Wait(); !errors.Is(err, extent.ErrUnavailable) || len(w.listOnlineMembers()) == w.drives.CountMembers() {
 		w.logFailure(ctx, "repair an extent", err)
 	}
 }
 
-// repairExtent repairs a closed extent, and queues it for a retry if that fails.
-func (w *setWorker) repairExtent(ctx context.Context, id record.ExtentID, scope extent.RepairScope) (err error) {
-	descriptor, exists, err := findExtent(w.set, id)
-	if exists && !descriptor.Closed {
-		w.drives.RequestClose(id, id)
-		return nil // It stays in the queue.
+// repairExtent repairs a queued extent, and schedules a retry if that fails.
+func (w *setWorker) repairExtent(ctx context.Context, id record.ExtentID) (err error) {
+	attempt, isDue := w.queue.startRepair(id)
+	if !isDue {
+		return errPostponed
 	}
-	defer func() { w.queue.recordResult(id, scope, err) }()
-	if err != nil || !exists || descriptor.LiveBytes == 0 {
+	defer func() { w.queue.finishRepair(id, attempt, err) }()
+	descriptor, exists, err := findExtent(w.set, id)
+	if err != nil || !exists {
 		return err
 	}
-	request := repairRequest{w.set.ID(), descriptor, scope, w.getPauseFactor(repairPauseFactor)}
-	writtenBytes, repairErr := rpc.CallJSON[int64](ctx, w.service.config.Transport, w.chooseRepairNode(), rpc.ClassInteractive, methodRepairExtent, request)
-	w.repairedBytes.Add(writtenBytes)
+	if attempt.isUnreferenced = descriptor.LiveBytes == 0; attempt.isUnreferenced {
+		return errPostponed
+	}
+	if !descriptor.Closed {
+		if attempt.closeRequestTime.IsZero() {
+			attempt.closeRequestTime = time.Now()
+		}
+		if w.drives.RequestClose(id, id); time.Since(attempt.closeRequestTime) < forcedCloseDelay {
+			return errPostponed
+		}
+		if descriptor, err = w.service.config.Catalog.CloseExtent(ctx, w.set.ID(), id, extent.CloseAtReferencedLength); err != nil {
+			return err
+		}
+	}
+	request := repairRequest{w.set.ID(), descriptor, attempt.scope, w.getPauseFactor(repairPauseFactor)}
+	reply, repairErr := rpc.CallJSON[repairReply](ctx, w.service.config.Transport, w.chooseRepairNode(), rpc.ClassInteractive, methodRepairExtent, request)
+	w.repairedBytes.Add(reply.WrittenBytes)
 	if _, exists, err := findExtent(w.set, id); err == nil && !exists {
 		// The extent was dropped meanwhile, and the repair may have created its files again.
 		w.drives.DeleteShards(ctx, []record.ExtentID{id})
 		return nil
 	}
-	if errors.Is(repairErr, extent.ErrUnrecoverable) {
-		w.logger.Error("extent has lost more shards than parity can restore", "extent", id, "error", repairErr)
+	if repairErr != nil || reply.Failure == nil {
+		return repairErr
 	}
-	return repairErr
+	if attempt.members = reply.Incomplete; reply.Failure.IsUnrecoverable {
+		w.logger.Error("extent has lost more shards than parity can restore", "extent", id, "error", reply.Failure)
+	}
+	return reply.Failure
+}
+
+// repairNow repairs every stripe of an extent, whatever its retry delay.
+func (w *setWorker) repairNow(ctx context.Context, descriptor extent.Descriptor, corrupt extent.MemberSet) error {
+	w.queue.add(descriptor, damage{extent.RepairAll, corrupt}, true)
+	for w.queue.retryNow(descriptor.ID) {
+		if err := w.repairExtent(ctx, descriptor.ID); !errors.Is(err, errPostponed) {
+			return err
+		}
+		if err := wait.Sleep(ctx, postponementDelay); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // chooseRepairNode spreads rebuilds over the set, because each byte written takes k bytes of network input.

@@ -24,6 +24,7 @@ const (
 	testBucket       clustermap.BucketID = 1
 	shardsDirectory                      = "extents/v1/shards"
 	journalDirectory                     = "extents/v1/journal"
+	queueCapacity                        = 4
 	// settleTime outlasts idle extents, leases and the compactor's delays.
 	settleTime = 70 * time.Second
 )
@@ -34,8 +35,10 @@ type fixture struct {
 	t          *testing.T
 	operator   *repair.Service
 	stopRepair func()
-	source     *rand.ChaCha8
-	bodies     map[string][]byte
+	// restartRepair discards the leader's in-memory state, as a leader change does.
+	restartRepair func()
+	source        *rand.ChaCha8
+	bodies        map[string][]byte
 }
 
 func runWithFixture(t *testing.T, test func(*testing.T, *fixture)) {
@@ -51,22 +54,27 @@ func runWithFixture(t *testing.T, test func(*testing.T, *fixture)) {
 }
 
 func (f *fixture) newService(node *catalogtest.Node) *repair.Service {
-	return repair.NewService(repair.Config{Transport: node.Transport, View: f.View, Catalog: node.Client, Extents: node.Extents})
+	return repair.NewService(repair.Config{Transport: node.Transport, View: f.View, Catalog: node.Client, Extents: node.Extents, MaxQueuedExtents: queueCapacity})
 }
 
 func (f *fixture) startRepair() {
 	leader := f.WaitForLeader(testSet)
-	ctx, cancel := context.WithCancel(f.t.Context())
-	stopped := make(chan struct{})
 	for _, node := range f.Nodes {
 		if service := f.newService(node); node == leader {
-			go func() {
-				defer close(stopped)
-				service.RunSet(ctx, leader.Set)
-			}()
+			f.runSet(service, leader.Set)
 		}
 	}
+}
+
+func (f *fixture) runSet(service *repair.Service, set *catalog.Set) {
+	ctx, cancel := context.WithCancel(f.t.Context())
+	stopped := make(chan struct{})
+	go func() {
+		defer close(stopped)
+		service.RunSet(ctx, set)
+	}()
 	f.stopRepair = func() { cancel(); <-stopped }
+	f.restartRepair = func() { f.stopRepair(); f.runSet(service, set) }
 }
 
 func (f *fixture) getFollower() clustermap.NodeID {

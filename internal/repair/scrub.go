@@ -177,20 +177,20 @@ func (s *scrubber) scrubExtent(ctx context.Context, descriptor extent.Descriptor
 	status.CheckedBytes += descriptor.Length
 	status.TotalBytes = max(status.TotalBytes, status.CheckedBytes)
 	s.worker.service.metrics.scrubbedBytes.Add(float64(descriptor.Length))
-	corruptCount := 0
-	for _, err := range shardErrors {
+	var corrupt extent.MemberSet
+	for shard, err := range shardErrors {
 		if errors.Is(err, extent.ErrVerificationFailed) {
-			corruptCount++
+			corrupt.Add(int(descriptor.Layout.Members[shard]))
 		} else if err != nil {
 			status.SkippedShards++
 		}
 	}
-	if corruptCount == 0 {
+	if corrupt == 0 {
 		return nil
 	}
-	status.CorruptShards += corruptCount
-	if err := s.worker.repairExtent(ctx, descriptor.ID, extent.RepairAll); err == nil {
-		status.RepairedShards += corruptCount
+	status.CorruptShards += corrupt.CountMembers()
+	if err := s.worker.repairNow(ctx, descriptor, corrupt); err == nil {
+		status.RepairedShards += corrupt.CountMembers()
 	} else if errors.Is(err, extent.ErrUnrecoverable) {
 		status.UnrecoverableExtents++
 	}

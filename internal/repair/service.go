@@ -38,7 +38,7 @@ const (
 
 var errNotLeader = rpc.NewError("repair.not_leader", "node does not lead the set")
 
-// Config configures a Service. Now, Logger and Registerer are optional.
+// Config configures a Service. The fields from Now on are optional.
 type Config struct {
 	Transport  *rpc.Transport
 	View       clustermap.View
@@ -47,6 +47,8 @@ type Config struct {
 	Now        func() time.Time
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
+	// MaxQueuedExtents overrides the capacity of each set's repair queue.
+	MaxQueuedExtents int
 }
 
 // Service is a node's repair service. Every node needs one, because leaders share out rebuilds.
@@ -65,7 +67,7 @@ func NewService(config Config) *Service {
 		config.Now = time.Now
 	}
 	s := &Service{config: config, metrics: newMetrics(config.Registerer)}
-	s.handleOnLeader(methodGetStatus, func(ctx context.Context, worker *setWorker) { worker.pollDrives(ctx) })
+	s.handleOnLeader(methodGetStatus, func(ctx context.Context, worker *setWorker) { worker.refreshStatus(ctx) })
 	s.handleOnLeader(methodStartScrub, func(ctx context.Context, worker *setWorker) { worker.scrubber.start(ctx, true) })
 	rpc.HandleJSON(config.Transport, methodRepairExtent, s.handleRepairExtent)
 	return s

@@ -17,7 +17,8 @@ type Status struct {
 	OfflineMembers []int
 	// IsChecking is true while the files of a new or restarted drive are being checked and rebuilt.
 	IsChecking bool
-	// IncompleteMembers holds the indexes of the members that are offline, unchecked or known to lack shards.
+	// IncompleteMembers holds the indexes of the members that are offline or unchecked, or
+	// that have not recorded their shard of a referenced extent as complete and synced.
 	IncompleteMembers []int
 	// PendingExtents counts the extents that are known to need repair.
 	PendingExtents int

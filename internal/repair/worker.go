@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"sync"
@@ -25,9 +26,10 @@ type setWorker struct {
 	drives  *extent.Maintainer
 	logger  *slog.Logger
 
-	queue     *repairQueue
-	scrubber  *scrubber
-	compactor *compactor
+	queue          *repairQueue
+	scrubber       *scrubber
+	compactor      *compactor
+	driveRestarted chan struct{}
 
 	isBusy        atomic.Bool
 	repairedBytes atomic.Int64
@@ -35,6 +37,8 @@ type setWorker struct {
 	mutex   sync.Mutex
 	members []memberState
 	totals  ExtentTotals
+	// unqueued has the members that lack shards for which the queue had no room.
+	unqueued extent.MemberSet
 }
 
 type memberState struct {
@@ -42,8 +46,6 @@ type memberState struct {
 	incarnation uint64
 	// changeCount counts the changes of incarnation. checkedCount is its value when the last complete inventory began.
 	changeCount, checkedCount int
-	// missingShards lists the referenced extents whose shard the drive lacked when it was last listed.
-	missingShards []record.ExtentID
 }
 
 func (m memberState) needsInventory() bool {
@@ -52,8 +54,9 @@ func (m memberState) needsInventory() bool {
 
 func newSetWorker(service *Service, set *catalog.Set, drives *extent.Maintainer) *setWorker {
 	w := &setWorker{service: service, set: set, drives: drives, logger: service.config.Logger.With("set", set.ID())}
+	w.driveRestarted = make(chan struct{}, 1)
 	w.members = make([]memberState, drives.CountMembers())
-	w.queue, w.scrubber, w.compactor = newRepairQueue(), newScrubber(w), newCompactor(w)
+	w.queue, w.scrubber, w.compactor = newRepairQueue(cmp.Or(service.config.MaxQueuedExtents, maxQueuedExtents)), newScrubber(w), newCompactor(w)
 	return w
 }
 
@@ -76,19 +79,29 @@ func (w *setWorker) logFailure(ctx context.Context, step string, err error) {
 
 func (w *setWorker) getStatus() Status {
 	status := Status{RepairedBytes: w.repairedBytes.Load(), Scrub: w.scrubber.getCheckpoint().ScrubStatus}
-	status.PendingExtents, status.UnrecoverableExtents = w.queue.summarize()
+	// Damage passes between an inventory, the queue and unqueued, so all are read under one lock.
 	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	status.Extents = w.totals
+	queued := w.queue.summarize()
+	incomplete := queued.incomplete | w.unqueued
+	status.Extents, status.IsChecking = w.totals, w.unqueued != 0
 	for member, state := range w.members {
 		if !state.isOnline {
 			status.OfflineMembers = append(status.OfflineMembers, member)
 		}
 		status.IsChecking = status.IsChecking || state.needsInventory()
-		if !state.isOnline || state.needsInventory() || len(state.missingShards) > 0 && status.PendingExtents > 0 {
-			status.IncompleteMembers = append(status.IncompleteMembers, member)
+		if !state.isOnline || state.needsInventory() {
+			incomplete.Add(member)
 		}
 	}
+	w.mutex.Unlock()
+	status.PendingExtents, status.UnrecoverableExtents = queued.pendingCount, queued.unrecoverable
+	for id, members := range queued.unreferenced {
+		if descriptor, _, err := findExtent(w.set, id); err != nil || descriptor.LiveBytes > 0 {
+			status.PendingExtents++
+			incomplete |= members
+		}
+	}
+	status.IncompleteMembers = incomplete.ListMembers()
 	return status
 }
 
@@ -115,18 +128,11 @@ func (w *setWorker) runPolls(ctx context.Context) {
 		statuses := w.pollDrives(ctx)
 		operationCount := w.set.GetSummary().AppliedIndex - appliedIndex
 		appliedIndex += operationCount
-		reported := map[record.ExtentID]extent.RepairScope{}
 		for _, status := range statuses {
 			operationCount += status.ReadCount
-			for _, id := range status.Unfinished {
-				reported[id] = max(reported[id], extent.RepairEnds)
-			}
-			for _, id := range status.Damaged {
-				reported[id] = extent.RepairAll
-			}
 		}
 		w.isBusy.Store(float64(operationCount) >= minBusyRate*pollInterval.Seconds())
-		w.logFailure(ctx, "handle drive reports", w.handleReports(ctx, reported))
+		w.logFailure(ctx, "handle drive reports", w.handleReports(ctx, statuses))
 		w.service.metrics.recordStatus(w.set.ID(), w.getStatus())
 	}
 }
@@ -148,6 +154,10 @@ func (w *setWorker) pollDrives(ctx context.Context) []extent.DriveStatus {
 		if state.incarnation != status.Incarnation {
 			state.incarnation, wasOnline = status.Incarnation, false
 			state.changeCount++
+			select {
+			case w.driveRestarted <- struct{}{}:
+			default:
+			}
 		}
 		if !wasOnline {
 			w.queue.retryAll()
@@ -156,22 +166,46 @@ func (w *setWorker) pollDrives(ctx context.Context) []extent.DriveStatus {
 	return statuses
 }
 
-// handleReports queues the reported extents that are closed, and deletes those that were dropped.
-func (w *setWorker) handleReports(ctx context.Context, reported map[record.ExtentID]extent.RepairScope) error {
-	var unknown []record.ExtentID
-	for id, scope := range reported {
+// queueReports queues the reported extents that are closed or damaged, and returns those that do not exist.
+func (w *setWorker) queueReports(statuses []extent.DriveStatus) (unknown []record.ExtentID, err error) {
+	reported := map[record.ExtentID]damage{}
+	for member, status := range statuses {
+		for _, id := range status.Unfinished {
+			if _, exists := reported[id]; !exists {
+				reported[id] = damage{}
+			}
+		}
+		for _, id := range status.Damaged {
+			reported[id] = damage{extent.RepairAll, reported[id].members | extent.NewMemberSet([]int{member})}
+		}
+	}
+	for id, found := range reported {
 		descriptor, exists, err := findExtent(w.set, id)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		if !exists {
 			unknown = append(unknown, id)
-		} else if descriptor.Closed && descriptor.LiveBytes > 0 {
-			w.queue.add(id, scope)
+		} else if descriptor.Closed && descriptor.LiveBytes > 0 || found.members != 0 {
+			w.queue.add(descriptor, found, false)
 		}
 	}
-	_, err := dropExtents(ctx, w.set, w.drives, unknown)
+	return unknown, nil
+}
+
+// handleReports also deletes the files of reported extents that were dropped.
+func (w *setWorker) handleReports(ctx context.Context, statuses []extent.DriveStatus) error {
+	unknown, err := w.queueReports(statuses)
+	if err == nil {
+		_, err = dropExtents(ctx, w.set, w.drives, unknown)
+	}
 	return err
+}
+
+// refreshStatus lets a status reflect what the drives know now.
+func (w *setWorker) refreshStatus(ctx context.Context) {
+	_, err := w.queueReports(w.pollDrives(ctx))
+	w.logFailure(ctx, "handle drive reports", err)
 }
 
 // findExtent looks an extent up in the locally applied state.

@@ -1,0 +1,183 @@
+package extent
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/poolstore/poolstore/internal/drive/drivetest"
+	"github.com/poolstore/poolstore/internal/record"
+)
+
+// Each of these tests leaves a shard file that has its full size and invalid frames.
+
+// interruptRebuild empties the drive of member 0, and calls interrupt after the first window of its rebuild.
+func (c *testCluster) interruptRebuild(bodyBytes int, interrupt func()) {
+	_, err := c.streamBody(bodyBytes, nil)
+	require.NoError(c.test, err)
+	c.restartMember(0, drivetest.NewFS())
+	awaitReconnection()
+	isInterrupted := false
+	_, err = c.maintainer.RepairExtent(c.test.Context(), c.registry.listExtents()[0], RepairEnds, func(context.Context) error {
+		if !isInterrupted {
+			isInterrupted = true
+			interrupt()
+			awaitReconnection()
+		}
+		return nil
+	})
+	require.ErrorIs(c.test, err, ErrUnavailable)
+}
+
+func (c *testCluster) requireCompleteAfterRepair() {
+	c.test.Helper()
+	c.requireRepair(RepairEnds)
+	require.Zero(c.test, c.requireRepair(RepairAll), "a successful repair left invalid frames")
+}
+
+func TestDriveReplacedDuringItsRebuildIsRebuiltFromTheStart(t *testing.T) {
+	runCluster(t, 4, 2, func(_ *testing.T, c *testCluster) {
+		c.interruptRebuild(6<<20, func() { c.restartMember(0, drivetest.NewFS()) })
+		c.requireCompleteAfterRepair()
+	})
+}
+
+func TestPowerLossDuringARebuildLeavesNoUndetectedHole(t *testing.T) {
+	for seed := range uint64(12) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			runCluster(t, 4, 2, func(_ *testing.T, c *testCluster) {
+				c.interruptRebuild(5<<20, func() { c.cutPower(0, rand.New(rand.NewPCG(seed, 0))) })
+				c.requireCompleteAfterRepair()
+			})
+		})
+	}
+}
+
+func TestStripesThatWereUnrecoverableAreRebuiltByALaterRepair(t *testing.T) {
+	runCluster(t, 4, 2, func(t *testing.T, c *testCluster) {
+		location, err := c.streamBody(1<<20, nil)
+		require.NoError(t, err)
+		c.restartMember(0, drivetest.NewFS())
+		c.restartMember(1, drivetest.NewFS())
+		require.True(t, c.drives[2].FlipBit(getShardPath(location[0].Extent), 0))
+		_, err = c.repairExtents(RepairEnds)
+		require.ErrorIs(t, err, ErrUnrecoverable)
+		require.True(t, c.drives[2].FlipBit(getShardPath(location[0].Extent), 0)) // The read error was transient.
+		c.requireCompleteAfterRepair()
+	})
+}
+
+func TestRebuiltShardThatWasNeverSyncedIsSyncedByTheNextRepair(t *testing.T) {
+	runCluster(t, 4, 2, func(t *testing.T, c *testCluster) {
+		_, err := c.streamBody(1<<20, nil)
+		require.NoError(t, err)
+		c.restartMember(0, drivetest.NewFS())
+		c.failShardOperations(0, drivetest.OperationSync)
+		_, err = c.repairExtents(RepairEnds)
+		require.ErrorIs(t, err, ErrNoSpace)
+		c.drives[0].SetFaultHook(nil)
+		c.requireCompleteAfterRepair()
+		c.requireFullProtection()
+	})
+}
+
+func TestDamageIsRememberedAfterAFailedRepairAndARestart(t *testing.T) {
+	runCluster(t, 4, 2, func(t *testing.T, c *testCluster) {
+		location, err := c.streamBody(1<<20, nil)
+		require.NoError(t, err)
+		member := int(c.registry.listExtents()[0].Layout.Members[0])
+		require.True(t, c.drives[member].FlipBit(getShardPath(location[0].Extent), 0))
+		c.requireBodies(c.reader)
+		c.failShardOperations(member, drivetest.OperationWrite)
+		_, err = c.repairExtents(RepairAll)
+		require.ErrorIs(t, err, ErrNoSpace)
+		c.cutPower(member, nil)
+		awaitReconnection()
+		c.requireCompleteAfterRepair()
+	})
+}
+
+// failShardOperations uses ENOSPC, which does not take the drive out of service.
+func (c *testCluster) failShardOperations(member int, failing drivetest.Operation) {
+	c.drives[member].SetFaultHook(func(operation drivetest.Operation, name string) error {
+		if operation == failing && strings.HasPrefix(name, shardsDirectory) {
+			return syscall.ENOSPC
+		}
+		return nil
+	})
+}
+
+func (c *testCluster) findIncompleteMembers(descriptor Descriptor) []int {
+	listings := make([]map[record.ExtentID]int64, len(c.drives))
+	for member := range listings {
+		var err error
+		listings[member], err = c.maintainer.ListShards(c.test.Context(), member, descriptor.ID, descriptor.ID)
+		require.NoError(c.test, err)
+	}
+	return FindIncompleteMembers(descriptor, listings).ListMembers()
+}
+
+// requireSoundInventory checks that a scrub passes on every shard that an inventory takes as complete.
+func (c *testCluster) requireSoundInventory() {
+	for _, descriptor := range c.registry.listExtents() {
+		incomplete := c.findIncompleteMembers(descriptor)
+		shardErrors, err := c.maintainer.ScrubExtent(c.test.Context(), descriptor, skipPause)
+		require.NoError(c.test, err)
+		for shard, err := range shardErrors {
+			if err != nil {
+				require.Contains(c.test, incomplete, int(descriptor.Layout.Members[shard]), "%v", err)
+			}
+		}
+	}
+}
+
+func TestInventoryIgnoresAppendsThatWereNotSynced(t *testing.T) {
+	runCluster(t, 4, 2, func(t *testing.T, c *testCluster) {
+		set, err := c.writer.findSet(testSet)
+		require.NoError(t, err)
+		extent, err := set.openExtent(t.Context(), allSlots, 0)
+		require.NoError(t, err)
+		stripeBytes := extent.getStripeBytes()
+		for index, flags := range []writeFlags{writeSync, 0} {
+			stripe := newChunk(extent, int64(index)*stripeBytes, stripeBytes)
+			stripe.appendData(c.generateData(int(stripeBytes)))
+			require.NoError(t, extent.writeChunk(t.Context(), stripe, flags))
+		}
+		require.Empty(t, c.findIncompleteMembers(Descriptor{ID: extent.id, Layout: extent.Layout, Length: stripeBytes}))
+		require.Len(t, c.findIncompleteMembers(Descriptor{ID: extent.id, Layout: extent.Layout, Length: 2 * stripeBytes}), 6)
+	})
+}
+
+// The writer's last append reaches one drive late, after repair has written a shorter last stripe to the others.
+func TestInventoryFindsAStaleLastStripe(t *testing.T) {
+	runCluster(t, 4, 2, func(t *testing.T, c *testCluster) {
+		require.NoError(t, c.packBody(0, 50_000))
+		descriptor := c.registry.listExtents()[0]
+		late := descriptor.Layout.Members[4]
+		c.Block(getAddress(len(c.drives)+1), getAddress(int(late)))
+		_, err := c.repairExtents(RepairEnds)
+		require.ErrorIs(t, err, ErrUnavailable)
+		c.Heal()
+
+		set, err := c.writer.findSet(testSet)
+		require.NoError(t, err)
+		stripe := newChunk(set.findCachedExtent(descriptor.ID), 0, 60_000)
+		stripe.appendData(append(c.bodies[0].data, c.generateData(10_000)...))
+		require.NoError(t, stripe.encode())
+		request := writeRequest{extent: descriptor.ID, length: stripe.length, flags: writeSync | writeFinal}
+		_, err = set.callMember(t.Context(), late, 0, methodWrite, stripe.getFrames(4), request.encodeSuffix())
+		require.NoError(t, err)
+		c.Crash(c.getWriterAddress())
+		awaitReconnection()
+
+		require.Equal(t, []int{int(late)}, c.findIncompleteMembers(descriptor))
+		c.requireCompleteAfterRepair()
+		require.Empty(t, c.findIncompleteMembers(descriptor))
+		c.requireFullProtection()
+	})
+}

@@ -1,0 +1,40 @@
+package extent
+
+import (
+	"math/bits"
+
+	"github.com/poolstore/poolstore/internal/clustermap"
+)
+
+// MemberSet is a bit set of indexes into a set's members.
+type MemberSet uint64
+
+// NewMemberSet returns the set of members.
+func NewMemberSet[T int | uint8](members []T) (set MemberSet) {
+	for _, member := range members {
+		set.Add(int(member))
+	}
+	return set
+}
+
+// Add inserts member.
+func (s *MemberSet) Add(member int) { *s |= 1 << member }
+
+// Remove deletes member.
+func (s *MemberSet) Remove(member int) { *s &^= 1 << member }
+
+// Contains reports whether member is in the set.
+func (s MemberSet) Contains(member int) bool { return s&(1<<member) != 0 }
+
+// CountMembers returns the size of the set.
+func (s MemberSet) CountMembers() int { return bits.OnesCount64(uint64(s)) }
+
+// ListMembers returns the members in ascending order.
+func (s MemberSet) ListMembers() (members []int) {
+	for member := range clustermap.MaxSetSize {
+		if s.Contains(member) {
+			members = append(members, member)
+		}
+	}
+	return members
+}

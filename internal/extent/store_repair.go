@@ -1,0 +1,189 @@
+package extent
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+
+	"github.com/poolstore/poolstore/internal/codec"
+	"github.com/poolstore/poolstore/internal/drive"
+	"github.com/poolstore/poolstore/internal/record"
+)
+
+// A repair fences a shard, rewrites frames at any offsets, and commits. The drive itself
+// decides whether the shard is then complete, so no interruption or error of the node
+// that runs the repair can make a file with a hole count as present.
+
+// repairState belongs to the repair that fenced a shard last. It is guarded by the
+// extent's lock. It is not persistent, so a repair ends when the drive restarts or is replaced.
+type repairState struct {
+	token int64
+	// validBytes is the prefix of the file that was synced before the fence or has been rewritten since.
+	validBytes int64
+}
+
+// handleFence ends the appends to a closed extent's shard, and earlier repairs. It cuts off
+// what the writer wrote past maxSize. Frames from maxValidBytes on must pass a check before the next commit.
+// It replies with the synced logical length and the start of the journaled tail.
+func (s *store) handleFence(_ context.Context, request []byte) ([]byte, error) {
+	reader := codec.NewReader(request)
+	id, token, maxSize, maxValidBytes := readExtentID(reader), int64(reader.Uvarint()), reader.Size(), reader.Size()
+	if err := reader.Finish(); err != nil {
+		return nil, err
+	}
+	defer s.lockExtent(id)()
+	// A file or prefix that cannot be read counts as empty.
+	size, _ := s.getShardSize(id)
+	recorded, _ := s.synced.loadPrefix(id)
+	prefix := s.confirmPrefix(id, recorded, size)
+	if prefix != recorded {
+		if err := s.runWrite(func() error { return s.synced.clearPrefixAbove(id, 0) }); err != nil {
+			return nil, err
+		}
+	}
+	s.forgetExtent(id)
+	if size > maxSize && maxSize > 0 {
+		if err := s.runWrite(func() error { return s.truncateShard(id, maxSize) }); err != nil {
+			return nil, err
+		}
+	}
+	if maxSize > 0 {
+		s.mutex.Lock()
+		s.repairs[id] = &repairState{token, min(prefix.fileBytes, maxValidBytes)}
+		s.mutex.Unlock()
+	}
+	return encodeIntegers(prefix.length, s.journal.index.getTailStart(id)), nil
+}
+
+func (s *store) truncateShard(id record.ExtentID, size int64) error {
+	file, err := s.createFile(id, drive.Direct)
+	if err != nil {
+		return err
+	}
+	defer s.files.releaseFile(file)
+	return file.Truncate(size)
+}
+
+// runRepairStep runs step under the extent's lock, if token is that of the last fence.
+// The repair ends if step fails, because a failed sync may have discarded its earlier writes.
+func (s *store) runRepairStep(id record.ExtentID, token int64, isFinal bool, step func(*repairState) error) error {
+	defer s.lockExtent(id)()
+	s.mutex.Lock()
+	state := s.repairs[id]
+	s.mutex.Unlock()
+	if state == nil || state.token != token {
+		return fmt.Errorf("%w: the drive has restarted, or another repair has taken over extent %d", errFenced, id)
+	}
+	err := step(state)
+	if err != nil || isFinal {
+		s.mutex.Lock()
+		delete(s.repairs, id)
+		s.mutex.Unlock()
+	}
+	return err
+}
+
+// handleRewrite takes a write request that is followed by the repair's token.
+func (s *store) handleRewrite(_ context.Context, encoded []byte) ([]byte, error) {
+	encoded, suffix := splitSuffix(encoded, tokenBytes)
+	token := int64(suffix.Uint64())
+	request, err := decodeWriteRequest(encoded)
+	if err := cmp.Or(suffix.Finish(), err); err != nil {
+		return nil, err
+	}
+	if err := s.claimSpace(len(request.frames), true); err != nil {
+		return nil, err
+	}
+	return nil, s.runRepairStep(request.extent, token, false, func(state *repairState) error {
+		if request.offset <= state.validBytes {
+			state.validBytes = max(state.validBytes, request.offset+int64(len(request.frames)))
+		}
+		return s.runWrite(func() error {
+			if err := s.synced.clearPrefixAbove(request.extent, request.offset); err != nil {
+				return err
+			}
+			return s.writeFrames(request)
+		})
+	})
+}
+
+type commitRequest struct {
+	extent  record.ExtentID
+	token   int64
+	shard   int
+	layout  Layout // DataShards and CellBytes only
+	length  int64
+	isFinal bool
+}
+
+func (r commitRequest) encode() []byte {
+	return codec.AppendBool(encodeIntegers(int64(r.extent), r.token, int64(r.shard), int64(r.layout.DataShards), int64(r.layout.CellBytes), r.length), r.isFinal)
+}
+
+func decodeCommitRequest(encoded []byte) (commitRequest, error) {
+	reader := codec.NewReader(encoded)
+	request := commitRequest{
+		readExtentID(reader), int64(reader.Uvarint()), int(reader.Size()),
+		Layout{DataShards: int(reader.Size()), CellBytes: int(reader.Size())}, reader.Size(), reader.Bool(),
+	}
+	if stripeBytes := request.layout.getStripeBytes(); request.layout.CellBytes < payloadBytes || stripeBytes < 1 || stripeBytes > maxStripeFill {
+		reader.Failf("layout %+v is invalid", request.layout)
+	}
+	return request, reader.Finish()
+}
+
+// handleCommitRepair syncs a shard and records its prefix. It fails with
+// ErrVerificationFailed if a frame is missing, corrupt or of another stripe version.
+func (s *store) handleCommitRepair(_ context.Context, encoded []byte) ([]byte, error) {
+	request, err := decodeCommitRequest(encoded)
+	if err != nil || request.length == 0 {
+		return nil, err
+	}
+	id, prefix := request.extent, syncedPrefix{request.length, request.layout.GetShardBytes(request.shard, request.length)}
+	return nil, s.runRepairStep(id, request.token, request.isFinal, func(state *repairState) error {
+		invalidErr := s.checkFrames(request, state.validBytes/frameBytes)
+		if recorded, _ := s.synced.loadPrefix(id); recorded == prefix && invalidErr == nil {
+			return nil // No frame in the prefix was rewritten.
+		}
+		state.validBytes = max(state.validBytes, prefix.fileBytes)
+		return cmp.Or(s.runWrite(func() error {
+			// The stripes that could be rebuilt are synced even if others could not.
+			if err := s.writeFrames(writeRequest{extent: id, flags: writeSync}); err != nil {
+				return err
+			}
+			if err := s.fs.SyncDirectory(getShardDirectory(id)); err != nil {
+				return err
+			}
+			if invalidErr != nil {
+				return s.synced.clearPrefixAbove(id, 0)
+			}
+			return s.raisePrefix(id, prefix, request.isFinal)
+		}), invalidErr)
+	})
+}
+
+// raisePrefix stores prefix, unless it marks the progress of a check within a longer one.
+func (s *store) raisePrefix(id record.ExtentID, prefix syncedPrefix, isFinal bool) error {
+	if recorded, _ := s.synced.loadPrefix(id); !isFinal && recorded.length > prefix.length {
+		return nil
+	}
+	return s.synced.storePrefix(id, prefix)
+}
+
+// checkFrames reads the frames of a commit, from firstFrame on, past the page cache.
+func (s *store) checkFrames(request commitRequest, firstFrame int64) error {
+	layout, shard := &request.layout, shardID{s.set, request.extent, request.shard}
+	for endFrame := layout.countFrames(request.shard, request.length); firstFrame < endFrame; firstFrame += ioFrames {
+		count := int(min(endFrame-firstFrame, ioFrames))
+		frames := s.readFrames(request.extent, firstFrame, count, drive.Direct)
+		for index := range count {
+			frameIndex := firstFrame + int64(index)
+			fill := min(request.length-frameIndex/int64(layout.getCellFrames())*layout.getStripeBytes(), layout.getStripeBytes())
+			if shard.checkFrame(frames[min(index*frameBytes, len(frames)):], frameIndex) != int(fill) {
+				return fmt.Errorf("%w: frame %d of shard %d of extent %d", ErrVerificationFailed, frameIndex, request.shard, request.extent)
+			}
+		}
+		drive.ReleaseBuffer(frames)
+	}
+	return nil
+}

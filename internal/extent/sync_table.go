@@ -1,0 +1,136 @@
+package extent
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"sync"
+
+	"github.com/poolstore/poolstore/internal/codec"
+	"github.com/poolstore/poolstore/internal/drive"
+	"github.com/poolstore/poolstore/internal/record"
+)
+
+// A table file has one slot for each extent of a shard directory:
+//
+//	| format version (1) | logical length (8) | file bytes (8) | CRC32C (4) | zeros (11) |
+const (
+	prefixSlotBytes    = 32
+	encodedPrefixBytes = 21
+)
+
+// syncedPrefix states that the first fileBytes of a shard file are durable, and hold
+// every frame that the shard has in an extent of length logical bytes.
+type syncedPrefix struct{ length, fileBytes int64 }
+
+// syncTable stores the synced prefix of each shard of a drive. It is the only evidence
+// that a shard is present: a file's size says nothing about holes or unsynced writes.
+//
+// A prefix is raised after its frames and the file's name are synced. Losing that update
+// only makes repair check the shard. A prefix is durably cleared before a frame in it is overwritten.
+type syncTable struct {
+	fs drive.FS
+
+	mutex sync.Mutex
+	// Both maps are indexed by path. A file is dirty if it has an unsynced update, and
+	// trusted if every prefix that reads as cleared is also cleared on the disk.
+	isDirty, isTrusted map[string]bool
+}
+
+func newSyncTable(fs drive.FS) *syncTable {
+	return &syncTable{fs: fs, isDirty: map[string]bool{}, isTrusted: map[string]bool{}}
+}
+
+func getTablePath(id record.ExtentID) string {
+	return fmt.Sprintf("%s/%d", syncedDirectory, id/extentsPerDirectory)
+}
+
+func getSlotOffset(id record.ExtentID) int64 { return int64(id%extentsPerDirectory) * prefixSlotBytes }
+
+func encodePrefix(id record.ExtentID, prefix syncedPrefix) []byte {
+	slot := append(make([]byte, 0, prefixSlotBytes), formatVersion)
+	slot = codec.AppendUint64(codec.AppendUint64(slot, uint64(prefix.length)), uint64(prefix.fileBytes))
+	return appendChecksum(slot, 0, uint64(id))[:prefixSlotBytes]
+}
+
+// decodePrefix returns the empty prefix for a slot that is absent or corrupt.
+func decodePrefix(id record.ExtentID, slot []byte) syncedPrefix {
+	if len(slot) < encodedPrefixBytes || slot[0] != formatVersion || !hasValidChecksum(slot[:encodedPrefixBytes], uint64(id)) {
+		return syncedPrefix{}
+	}
+	reader := codec.NewReader(slot[1:])
+	return syncedPrefix{int64(reader.Uint64()), int64(reader.Uint64())}
+}
+
+func (t *syncTable) loadPrefix(id record.ExtentID) (syncedPrefix, error) {
+	table, err := t.fs.Open(getTablePath(id), 0)
+	if errors.Is(err, fs.ErrNotExist) {
+		return syncedPrefix{}, nil
+	} else if err != nil {
+		return syncedPrefix{}, err
+	}
+	slot := make([]byte, prefixSlotBytes)
+	length, err := table.ReadAt(slot, getSlotOffset(id))
+	if errors.Is(err, io.EOF) {
+		err = nil
+	}
+	return decodePrefix(id, slot[:length]), errors.Join(err, table.Close())
+}
+
+// storePrefix does not sync. The caller holds the extent's lock.
+func (t *syncTable) storePrefix(id record.ExtentID, prefix syncedPrefix) error {
+	path := getTablePath(id)
+	table, err := t.fs.Open(path, drive.Create)
+	if err != nil {
+		return err
+	}
+	_, err = table.WriteAt(encodePrefix(id, prefix), getSlotOffset(id))
+	t.mutex.Lock()
+	t.isDirty[path] = true
+	t.mutex.Unlock()
+	return errors.Join(err, table.Close())
+}
+
+// clearPrefixAbove durably clears a prefix that extends past fileOffset. The caller holds the extent's lock.
+func (t *syncTable) clearPrefixAbove(id record.ExtentID, fileOffset int64) error {
+	path := getTablePath(id)
+	prefix, err := t.loadPrefix(id)
+	needsClearing := err != nil || prefix.fileBytes > fileOffset
+	t.mutex.Lock()
+	isTrusted := t.isTrusted[path]
+	t.mutex.Unlock()
+	if isTrusted && !needsClearing {
+		return nil
+	}
+	if needsClearing {
+		err = t.storePrefix(id, syncedPrefix{})
+	}
+	if err == nil {
+		err = t.syncFile(path)
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.isTrusted[path] = err == nil
+	return err
+}
+
+func (t *syncTable) syncFile(path string) error {
+	table, err := t.fs.Open(path, drive.Create)
+	if err != nil {
+		return err
+	}
+	return errors.Join(table.Sync(), table.Close(), t.fs.SyncDirectory(syncedDirectory))
+}
+
+// syncDirtyFiles limits how many shards repair has to read after a power loss.
+func (t *syncTable) syncDirtyFiles() (err error) {
+	t.mutex.Lock()
+	dirty := t.isDirty
+	t.isDirty = map[string]bool{}
+	t.mutex.Unlock()
+	for path := range dirty {
+		err = errors.Join(err, t.syncFile(path))
+	}
+	return err
+}

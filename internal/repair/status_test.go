@@ -1,0 +1,108 @@
+package repair_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/catalog/catalogtest"
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/drive/drivetest"
+	"github.com/poolstore/poolstore/internal/repair"
+)
+
+func (f *fixture) getStatusAfter(delay time.Duration) repair.Status {
+	time.Sleep(delay)
+	status, err := f.operator.GetStatus(f.t.Context(), testSet)
+	require.NoError(f.t, err)
+	return status
+}
+
+// attachFullDrive gives a node an empty drive that has no room for a rebuild.
+func (f *fixture) attachFullDrive(id clustermap.NodeID) *drivetest.FS {
+	disk := drivetest.NewFS()
+	disk.SetCapacity(100_000)
+	require.NoError(f.t, f.Nodes[id].ExtentServer.AttachDrive(testSet, disk))
+	return disk
+}
+
+func TestNewLeaderFindsAnUnrecoverableExtentAgain(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.putObjects("key", 1, 2<<20)
+		require.True(t, f.Nodes[1].FS.FlipBit(f.Nodes[1].FS.ListFiles(shardsDirectory)[0], 0))
+		require.NoError(t, f.Nodes[2].ExtentServer.AttachDrive(testSet, drivetest.NewFS()))
+		require.Len(t, f.getStatusAfter(10*time.Second).UnrecoverableExtents, 1)
+		f.restartRepair()
+		require.Len(t, f.getStatusAfter(10*time.Second).UnrecoverableExtents, 1)
+	})
+}
+
+func TestDriveEmptiedBetweenAnUploadAndItsCommitIsIncomplete(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		data := f.generateData(2 << 20)
+		writer := f.Gateway.Extents.NewWriter(t.Context(), testSet, catalogtest.GetAllSlots(), 0)
+		_, err := writer.Write(data)
+		require.NoError(t, err)
+		location, err := writer.Finish()
+		require.NoError(t, err)
+		disk := f.attachFullDrive(2)
+		require.Zero(t, f.getStatusAfter(8*time.Second).PendingExtents)
+		f.putObject("key", data, catalog.Body{Set: testSet, Location: location})
+		writer.Close()
+		require.Equal(t, []int{1}, f.getStatusAfter(0).IncompleteMembers)
+		disk.SetCapacity(1 << 40)
+		require.Empty(t, f.getStatusAfter(5*time.Second).IncompleteMembers)
+		require.Len(t, disk.ListFiles(shardsDirectory), 1)
+	})
+}
+
+func TestDriveThatLostTheShardOfAnOpenExtentIsIncomplete(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		time.Sleep(3 * time.Second) // The first inventory ends.
+		data := f.generateData(700_000)
+		location, err := f.Nodes[1].Packer.Append(t.Context(), testSet, f.View.GetMap().HashSlot(testBucket, "key"), data)
+		require.NoError(t, err)
+		f.putObject("key", data, catalog.Body{Set: testSet, Location: location})
+		f.attachFullDrive(2)
+		for range 20 {
+			require.Equal(t, []int{1}, f.getStatusAfter(500*time.Millisecond).IncompleteMembers)
+		}
+	})
+}
+
+func TestFailingRepairIsRetriedWithBackoff(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.putObjects("key", 1, 1<<20)
+		f.attachFullDrive(2)
+		time.Sleep(130 * time.Second)
+		path, reads := f.Nodes[1].FS.ListFiles(shardsDirectory)[0], make(chan struct{}, 1000)
+		f.Nodes[1].FS.SetFaultHook(func(operation drivetest.Operation, name string) error {
+			if operation == drivetest.OperationRead && name == path {
+				reads <- struct{}{}
+			}
+			return nil
+		})
+		require.Equal(t, 1, f.getStatusAfter(200*time.Second).PendingExtents)
+		require.NotEmpty(t, reads)
+		require.LessOrEqual(t, len(reads), 2)
+	})
+}
+
+func TestDriveStaysIncompleteUntilTheShardsBeyondTheQueueCapacityAreRebuilt(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		const extentCount = 3 * queueCapacity
+		for index := range extentCount {
+			f.putObjects(fmt.Sprint(index, "-"), 1, 1<<20)
+		}
+		disk := f.attachFullDrive(2)
+		status := f.getStatusAfter(settleTime)
+		require.Equal(t, []int{1}, status.IncompleteMembers)
+		require.Equal(t, queueCapacity, status.PendingExtents)
+		disk.SetCapacity(1 << 40)
+		require.Eventually(t, func() bool { return len(f.getStatusAfter(0).IncompleteMembers) == 0 }, 2*settleTime, 100*time.Millisecond)
+		require.Len(t, disk.ListFiles(shardsDirectory), extentCount)
+	})
+}
