@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/codec"
@@ -31,6 +32,9 @@ type Writer struct {
 	slots    clustermap.SlotRange
 	sizeHint int64
 	flags    writeFlags
+	// stepBytes and paceVerification are set by LimitSteps.
+	stepBytes        int64
+	paceVerification Pace
 
 	segments []*writerSegment
 	current  *writerSegment // the last segment, or nil if the next byte needs a new extent
@@ -61,12 +65,18 @@ type writerChunk struct {
 // sizeHint is the expected total size, or 0 if that is unknown. A client's upload has one slot;
 // a stream of known size for more slots is taken for background work, and favours throughput over latency.
 func (c *Client) NewWriter(ctx context.Context, set clustermap.SetID, slots clustermap.SlotRange, sizeHint int64) *Writer {
-	return &Writer{ctx: ctx, client: c, setID: set, slots: slots, sizeHint: sizeHint}
+	return &Writer{ctx: ctx, client: c, setID: set, slots: slots, sizeHint: sizeHint, stepBytes: math.MaxInt32}
 }
 
 // AllowReservedSpace lets the Writer continue on a nearly full drive. It is for
 // compaction, which frees more than it writes.
 func (w *Writer) AllowReservedSpace() { w.flags |= writeReserved }
+
+// LimitSteps divides writing and verification into steps of about stepBytes, so that
+// other requests wait only briefly for a drive. pace follows each step of verification.
+func (w *Writer) LimitSteps(stepBytes int64, pace Pace) {
+	w.stepBytes, w.paceVerification = stepBytes, pace
+}
 
 // Write implements io.Writer.
 func (w *Writer) Write(data []byte) (written int, err error) {
@@ -115,22 +125,26 @@ func (w *Writer) Verify() error {
 		return errors.New("extent.Writer.Verify requires a successful Finish")
 	}
 	for _, segment := range w.segments {
-		if err := segment.verify(w.ctx); err != nil {
+		if err := w.verifySegment(segment); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (s *writerSegment) verify(ctx context.Context) error {
+func (w *Writer) verifySegment(s *writerSegment) error {
 	extent := s.extent
 	digests := make([]uint64, len(extent.Members))
-	for firstFrame := int64(0); firstFrame < extent.countFrames(0, s.synced); firstFrame += maxVerifiedFrames {
-		err := extent.set.runOnShards(ctx, extent.Members, extent.stallTime, func(ctx context.Context, shard int) error {
-			digest, err := extent.verifyFrames(ctx, shard, firstFrame, min(extent.countFrames(shard, s.synced)-firstFrame, maxVerifiedFrames))
+	stepFrames := min(divideRoundingUp(w.stepBytes, int64(extent.DataShards)*payloadBytes), maxVerifiedFrames)
+	for firstFrame := int64(0); firstFrame < extent.countFrames(0, s.synced); firstFrame += stepFrames {
+		err := extent.set.runOnShards(w.ctx, extent.Members, extent.stallTime, func(ctx context.Context, shard int) error {
+			digest, err := extent.verifyFrames(ctx, shard, firstFrame, min(extent.countFrames(shard, s.synced)-firstFrame, stepFrames))
 			digests[shard] += digest
 			return err
 		})
+		if err == nil && w.paceVerification != nil {
+			err = w.paceVerification(w.ctx)
+		}
 		if err != nil {
 			return err
 		}
@@ -205,7 +219,7 @@ func (w *Writer) startChunk() error {
 		w.segments = append(w.segments, w.current)
 	}
 	extent := w.current.extent
-	capacity := extent.getMaxChunkBytes()
+	capacity := min(extent.getMaxChunkBytes(), w.stepBytes)
 	if remaining := w.sizeHint - w.current.submitted; remaining > 0 {
 		capacity = min(capacity, remaining)
 	}

@@ -72,6 +72,7 @@ func (w *worker) orderBodies() (bodies []bodyPosition, byteCount int64) {
 // copyAndVerifyBodies sets w.copied, and the failure of each body that is unreadable
 // or differs. An error means that the attempt should be repeated.
 func (w *worker) copyAndVerifyBodies(ctx context.Context, writer *extent.Writer, bodies []bodyPosition) (err error) {
+	w.limitWriterSteps(writer, bodies)
 	start := time.Now()
 	if err := w.copyBodies(ctx, writer, bodies); err != nil {
 		return err
@@ -100,7 +101,7 @@ func (w *worker) copyBodies(ctx context.Context, writer *extent.Writer, bodies [
 	go func() {
 		defer close(blocks)
 		w.cutBlocks(bodies, func(b *block) bool {
-			if err := w.awaitTurn(ctx, throttle.Work{Bytes: b.size}); err != nil {
+			if err := w.awaitTurn(ctx, throttle.Work{Bytes: b.size, Records: int64(len(b.ranges))}, copyCostShare); err != nil {
 				cancel(err)
 				return false
 			}
@@ -138,7 +139,7 @@ func (w *worker) cutBlocks(bodies []bodyPosition, emit func(*block) bool) {
 				b.ranges = append(b.ranges, record.Range{Extent: span.Extent, Offset: span.Offset, Length: length})
 				b.entryIndexes = append(b.entryIndexes, body.entryIndex)
 				span.Offset, span.Length = span.Offset+length, span.Length-length
-				if b.size += length; b.size == blockBytes {
+				if b.size += length; b.size == blockBytes || len(b.ranges) == w.stepRecords {
 					if !emit(b) {
 						return
 					}

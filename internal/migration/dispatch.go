@@ -146,19 +146,3 @@ func (p *pass) callWorker(b *batch) (failures []catalog.FailedSpan, err error) {
 	err = json.Unmarshal(reply, &failures)
 	return failures, err
 }
-
-type turnRequest struct {
-	Pass uint64
-	Work throttle.Work
-}
-
-// handleAwaitTurn admits a worker's next piece of work. Its error is also how a worker
-// learns that the pass has ended.
-func (s *Service) handleAwaitTurn(_ context.Context, _ clustermap.NodeID, request turnRequest) (struct{}, error) {
-	found, isActive := s.passes.Load(request.Pass)
-	if !isActive {
-		return struct{}{}, errors.New("pass of the walk has ended")
-	}
-	p := found.(*pass)
-	return struct{}{}, p.limiter.Wait(p.ctx, request.Work)
-}

@@ -71,7 +71,7 @@ func (s *Service) runPass(ctx context.Context, set *catalog.Set, run clustermap.
 	if err := context.Cause(p.ctx); err != nil {
 		return err
 	}
-	isThrottled := p.limiter != nil && p.limiter.EstimateDuration(throttle.Work{Bytes: maxBatchBytes}) > 0
+	isThrottled := p.limiter != nil && p.limiter.IsLimited()
 	rewrittenBytes, err := repair.FreeMovedBytes(ctx, set, s.config.Extents, set.GetWalkReport().Moved.Bytes, isThrottled)
 	if s.metrics.rewrittenBytes.Add(float64(rewrittenBytes)); err != nil {
 		s.config.Logger.Info("space of the moved versions is not yet free", "set", set.ID(), "error", err)

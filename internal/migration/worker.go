@@ -13,7 +13,6 @@ import (
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/codec"
 	"github.com/poolstore/poolstore/internal/record"
-	"github.com/poolstore/poolstore/internal/rpc"
 	"github.com/poolstore/poolstore/internal/throttle"
 )
 
@@ -32,6 +31,8 @@ type worker struct {
 	pass    uint64
 	fence   catalog.Fence
 	entries []catalog.WalkEntry
+	// stepRecords is the most records that one step may handle.
+	stepRecords int
 	// failures holds, for each entry, why it must stay on the source, or nil.
 	failures []error
 	// The verified copy of the body of entry i is at bodyOffsets[i] of copied.
@@ -61,6 +62,9 @@ func (s *Service) handleMoveBatch(ctx context.Context, from clustermap.NodeID, r
 }
 
 func (w *worker) moveEntries(ctx context.Context) error {
+	if err := w.chooseStepSize(ctx); err != nil {
+		return err
+	}
 	for i := range w.entries {
 		if !w.entries[i].Value.IsIntact() {
 			w.failures[i] = fmt.Errorf("source %w", record.ErrCorrupt)
@@ -78,25 +82,19 @@ func (w *worker) moveEntries(ctx context.Context) error {
 	group.SetLimit(chunkConcurrency)
 	for next := 0; next < len(w.entries); {
 		start, work := next, throttle.Work{}
-		for ; next < len(w.entries) && work.Records < maxChunkRecords && work.Bytes < maxChunkBytes; next++ {
+		for ; next < len(w.entries) && next-start < min(maxChunkRecords, w.stepRecords) && work.Bytes < maxChunkBytes; next++ {
 			work.Records++
 			work.Bytes += int64(len(w.entries[next].Key) + len(w.entries[next].Value.Bytes()))
 		}
 		end := next
 		group.Go(func() error {
-			if err := w.awaitTurn(ctx, work); err != nil {
+			if err := w.awaitTurn(ctx, work, catalogCostShare); err != nil {
 				return err
 			}
 			return w.moveChunk(ctx, start, end)
 		})
 	}
 	return group.Wait()
-}
-
-// awaitTurn returns when the source's leader admits work.
-func (w *worker) awaitTurn(ctx context.Context, work throttle.Work) error {
-	_, err := rpc.CallJSON[struct{}](ctx, w.config.Transport, w.leader, rpc.ClassInteractive, methodAwaitTurn, turnRequest{w.pass, work})
-	return err
 }
 
 // moveChunk imports, verifies and removes the entries in [start, end).

@@ -18,7 +18,7 @@ const (
 	renewInterval = 200 * time.Millisecond
 	renewTimeout  = time.Second
 	// maxBurst is the longest idle time that a Limiter makes up for.
-	maxBurst = 50 * time.Millisecond
+	maxBurst = 10 * time.Millisecond
 	// maxSleep bounds the time in which a waiting caller notices a new rate.
 	maxSleep = 100 * time.Millisecond
 	// A source returns to the first candidate for coordinator after failbackRenewals.
@@ -96,6 +96,9 @@ func (l *Limiter) EstimateDuration(work Work) time.Duration {
 	cost, rate := l.getCostAndRateLocked(work)
 	return time.Duration(min(cost/rate, time.Hour.Seconds()) * float64(time.Second))
 }
+
+// IsLimited reports whether the walk currently has a finite rate.
+func (l *Limiter) IsLimited() bool { return l.EstimateDuration(Work{Bytes: 1 << 30}) > 0 }
 
 // Wait returns when the credit is not negative, and subtracts the cost of work. Callers proceed in order.
 func (l *Limiter) Wait(ctx context.Context, work Work) error {

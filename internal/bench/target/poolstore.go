@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -14,15 +13,18 @@ import (
 	"sync/atomic"
 	"syscall"
 
+	"github.com/poolstore/poolstore/internal/admin"
 	"github.com/poolstore/poolstore/internal/bench"
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/control"
 )
 
 // CLI operates a poolstore cluster by running the poolstore program, so that
 // one poolbench can measure any build of it.
 type CLI struct {
 	binary string
-	// environment overrides the POOLSTORE_* variables of this process.
-	environment atomic.Pointer[[]string]
+	// cluster comes from the POOLSTORE_* variables until SetCluster is called.
+	cluster atomic.Pointer[admin.ClientConfig]
 }
 
 // NewCLI uses binary, or else the poolstore beside this program, or else the one on PATH.
@@ -39,22 +41,18 @@ func NewCLI(binary string) (*CLI, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%w; build it with `make build` or pass --binary", err)
 	}
-	return &CLI{binary: path}, nil
+	c := &CLI{binary: path}
+	c.SetCluster(strings.Split(os.Getenv("POOLSTORE_ENDPOINT"), ","),
+		bench.Credentials{AccessKey: os.Getenv("POOLSTORE_ACCESS_KEY"), SecretKey: os.Getenv("POOLSTORE_SECRET_KEY")})
+	return c, nil
 }
 
 // GetBinary returns the path of the poolstore program.
 func (c *CLI) GetBinary() string { return c.binary }
 
-// SetCluster directs later commands to the given plain HTTP endpoints.
+// SetCluster directs later commands to the given endpoints. A bare host:port means HTTP.
 func (c *CLI) SetCluster(endpoints []string, credentials bench.Credentials) {
-	urls := make([]string, len(endpoints))
-	for index, endpoint := range endpoints {
-		urls[index] = "http://" + strings.TrimPrefix(endpoint, "http://")
-	}
-	c.environment.Store(&[]string{
-		"POOLSTORE_ENDPOINT=" + strings.Join(urls, ","),
-		"POOLSTORE_ACCESS_KEY=" + credentials.AccessKey, "POOLSTORE_SECRET_KEY=" + credentials.SecretKey,
-	})
+	c.cluster.Store(&admin.ClientConfig{Endpoints: endpoints, AccessKey: credentials.AccessKey, SecretKey: credentials.SecretKey})
 }
 
 // Run runs one command and returns its standard output.
@@ -65,9 +63,9 @@ func (c *CLI) Run(ctx context.Context, arguments ...string) ([]byte, error) {
 func (c *CLI) runWithEnvironment(ctx context.Context, extra []string, arguments ...string) ([]byte, error) {
 	command := exec.CommandContext(ctx, c.binary, arguments...)
 	command.Env = append(os.Environ(), extra...)
-	if environment := c.environment.Load(); environment != nil {
-		command.Env = append(command.Env, *environment...)
-	}
+	cluster := c.cluster.Load()
+	command.Env = append(command.Env, "POOLSTORE_ENDPOINT="+strings.Join(cluster.Endpoints, ","),
+		"POOLSTORE_ACCESS_KEY="+cluster.AccessKey, "POOLSTORE_SECRET_KEY="+cluster.SecretKey)
 	var stderr bytes.Buffer
 	command.Stderr = &stderr
 	output, err := command.Output()
@@ -96,15 +94,19 @@ func (c *CLI) StopMove(ctx context.Context, move Move) error {
 	return err
 }
 
-// GetMoveStatus implements Mover.
+// GetMoveStatus implements Mover. It calls the admin API, because starting a
+// process for each poll measurably raises the latency of the clients on this machine.
 func (c *CLI) GetMoveStatus(ctx context.Context, move Move) (MoveStatus, error) {
-	var status MoveStatus
-	output, err := c.runMoveCommand(ctx, move, "status", "--json")
-	// The status of a failed run comes with a non-zero exit status.
-	if decodeErr := json.Unmarshal(output, &status); status.State == "" {
-		return status, errors.Join(fmt.Errorf("no state in the %s status", move.GetName()), err, decodeErr)
+	client, err := admin.NewClient(*c.cluster.Load())
+	if err != nil {
+		return MoveStatus{}, err
 	}
-	return status, nil
+	query := control.RunQuery{Kind: clustermap.RunRebalance}
+	if move.Pool != "" {
+		query = control.RunQuery{Kind: clustermap.RunDecommission, Pool: move.Pool}
+	}
+	run, err := client.GetRun(ctx, query)
+	return MoveStatus{string(run.State), run.MovedVersions, run.MovedBytes, run.FailedVersions}, err
 }
 
 // Poolstore is a cluster started by `poolstore dev up`.

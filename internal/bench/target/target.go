@@ -60,10 +60,10 @@ func (m Move) GetName() string {
 
 // MoveStatus is the state of a move.
 type MoveStatus struct {
-	State          string `json:"state"` // running, stalled, stopped, completed or failed
-	MovedVersions  int64  `json:"moved_versions"`
-	MovedBytes     int64  `json:"moved_bytes"`
-	FailedVersions int64  `json:"failed_versions"`
+	State          string // running, stalled, stopped, completed or failed
+	MovedVersions  int64
+	MovedBytes     int64
+	FailedVersions int64
 }
 
 // Mover starts and observes moves. StartMove may return errors.ErrUnsupported.
