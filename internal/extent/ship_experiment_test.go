@@ -74,7 +74,7 @@ func shipExtent(ctx context.Context, client *Client, whole record.Range) error {
 		request := shipRequest{source.id, id, shard, set.getNode(layout.Members[shard]), layout.countFrames(shard, whole.Length)}
 		copied.syncedDigests[shard], errs[shard] = rpc.CallJSON[uint64](ctx, client.config.Transport, set.getNode(source.Members[shard]), rpc.ClassInteractive, methodShipShard, request)
 	})
-	return errors.Join(getFirstError(errs), copied.verify(ctx))
+	return errors.Join(getFirstError(errs), (&Writer{ctx: ctx, stepBytes: 1 << 30}).verifySegment(&copied))
 }
 
 func repackExtent(ctx context.Context, client *Client, whole record.Range) error {
