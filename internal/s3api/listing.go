@@ -13,6 +13,9 @@ import (
 // resumeTokenPrefix marks a continuation token that holds a ResumeKey. No valid key contains this byte.
 const resumeTokenPrefix = "\xff"
 
+// resumeMarkerPadding is not in the base64 alphabet and needs no escaping in a URL or in XML.
+const resumeMarkerPadding = "."
+
 // startListing reads a page and encodes the elements that all listings have.
 // sizeParameter names the query parameter with the page size.
 func (h *Handler) startListing(r *request, list *catalog.ListRequest, rootName, sizeParameter string) (*listEncoder, error) {
@@ -58,17 +61,37 @@ func (h *Handler) startListing(r *request, list *catalog.ListRequest, rootName, 
 }
 
 func (h *Handler) listObjectsV1(r *request) error {
-	list := catalog.ListRequest{Mode: catalog.ListLatest, AfterKey: r.query.Get("marker")}
+	marker := r.query.Get("marker")
+	list := catalog.ListRequest{Mode: catalog.ListLatest, AfterKey: marker, ResumeKey: decodeResumeMarker(marker), Deadline: time.Now().Add(listPageTimeout)}
 	encoder, err := h.startListing(r, &list, "ListBucketResult", "max-keys")
 	if err != nil {
 		return err
 	}
-	encoder.appendKey("Marker", r.query.Get("marker"))
-	if encoder.page.IsTruncated {
-		encoder.appendKey("NextMarker", encoder.page.NextKey)
+	encoder.appendKey("Marker", marker)
+	if page := encoder.page; page.ResumeKey != "" {
+		encoder.appendKey("NextMarker", encodeResumeMarker(page.ResumeKey))
+	} else if page.IsTruncated {
+		encoder.appendKey("NextMarker", page.NextKey)
 	}
 	encoder.appendContents(true)
 	return encoder.writeResponse(r)
+}
+
+// encodeResumeMarker returns the NextMarker of a page that its deadline has ended. A key
+// cannot serve, because a marker inside a common prefix skips that prefix. The padding
+// makes the marker longer than any key, so no key is mistaken for one.
+func encodeResumeMarker(resumeKey string) string {
+	return strings.Repeat(resumeMarkerPadding, maxKeyBytes) + base64.RawURLEncoding.EncodeToString([]byte(resumeKey))
+}
+
+// decodeResumeMarker returns "" unless marker is a result of encodeResumeMarker.
+func decodeResumeMarker(marker string) string {
+	encoded := strings.TrimLeft(marker, resumeMarkerPadding)
+	resumeKey, err := base64.RawURLEncoding.DecodeString(encoded)
+	if err != nil || len(marker)-len(encoded) != maxKeyBytes {
+		return ""
+	}
+	return string(resumeKey)
 }
 
 func (h *Handler) listObjectsV2(r *request) error {
