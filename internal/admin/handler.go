@@ -9,8 +9,11 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/poolstore/poolstore/internal/auth"
 	"github.com/poolstore/poolstore/internal/clustermap"
@@ -19,7 +22,7 @@ import (
 
 // keyRefreshTimeout bounds the fetch of the newest keys before authentication.
 // Without a control leader, the node's own copy decides.
-const keyRefreshTimeout = 2 * time.Second
+const keyRefreshTimeout = 3 * time.Second
 
 // Config configures a Handler. The functions are called only after the node has joined.
 type Config struct {
@@ -104,6 +107,12 @@ func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 
 func (h *Handler) serveRequest(request *http.Request) (any, error) {
 	name := strings.TrimPrefix(request.URL.Path, versionedPrefix)
+	var quorumErr error
+	if name != routeInit && request.Header.Get("Authorization") != "" {
+		if quorumErr = h.refreshKeys(request.Context()); errors.Is(quorumErr, control.ErrNotJoined) {
+			return nil, quorumErr
+		}
+	}
 	key, body, err := h.authenticateRequest(request, name)
 	if err != nil {
 		return nil, err
@@ -112,19 +121,37 @@ func (h *Handler) serveRequest(request *http.Request) (any, error) {
 	if route == nil || request.Method != http.MethodPost {
 		return nil, &Error{Code: CodeInvalidRequest, Message: fmt.Sprintf("%s %q is not a route of version 1 of the admin API", request.Method, request.URL.Path)}
 	}
+	if quorumErr != nil && needsControlLeader(name) {
+		return nil, quorumErr // instead of waiting for an election that cannot succeed
+	}
 	return route(request.Context(), key.ID, body)
+}
+
+func needsControlLeader(route string) bool {
+	return slices.Contains([]string{routeExecute, routePlan, routeRuns, routeOperations, routeStatus, routeCheckNodes}, route)
+}
+
+// refreshKeys tries to fetch the newest keys. It fails only with control.ErrNotJoined,
+// or with control.ErrUnavailable if the node reaches no quorum of the control group.
+func (h *Handler) refreshKeys(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, keyRefreshTimeout)
+	defer cancel()
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return h.config.Agent.WaitForQuorumLoss(ctx) })
+	group.Go(func() error {
+		defer cancel()
+		if err := h.config.Agent.Sync(ctx); errors.Is(err, control.ErrNotJoined) {
+			return err
+		}
+		return nil
+	})
+	return group.Wait()
 }
 
 func (h *Handler) authenticateRequest(request *http.Request, route string) (*clustermap.AccessKey, []byte, error) {
 	verifier, advice := h.verifier, "check POOLSTORE_ACCESS_KEY and POOLSTORE_SECRET_KEY"
 	if route == routeInit {
 		verifier, advice = h.bootstrapVerifier, "check that the cluster secret is the one that the servers use"
-	} else if request.Header.Get("Authorization") != "" {
-		ctx, cancel := context.WithTimeout(request.Context(), keyRefreshTimeout)
-		defer cancel()
-		if err := h.config.Agent.Sync(ctx); errors.Is(err, control.ErrNotJoined) {
-			return nil, nil, err
-		}
 	}
 	key, body, err := verifier.ReadSignedRequest(request, maxRequestBytes)
 	if err == nil {

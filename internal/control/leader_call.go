@@ -12,10 +12,11 @@ import (
 
 const (
 	// electionTimeout is how long a call waits while no voter leads.
-	electionTimeout    = 10 * time.Second
-	probeTimeout       = time.Second
-	probeInterval      = 500 * time.Millisecond
-	probeRetryInterval = 100 * time.Millisecond
+	electionTimeout     = 10 * time.Second
+	probeTimeout        = time.Second
+	probeInterval       = 500 * time.Millisecond
+	probeRetryInterval  = 100 * time.Millisecond
+	quorumProbeInterval = 250 * time.Millisecond
 )
 
 // handleOnLeader registers a method that the coordinator serves, after confirming
@@ -101,7 +102,28 @@ func (a *Agent) findLeader(ctx context.Context) (string, error) {
 			advice += fmt.Sprintf(", because %d others have restarted and cannot vote until they have caught up", recoveringCount)
 		}
 	}
-	return "", fmt.Errorf("node %s finds no leader: %s", a.config.Name, advice)
+	err := fmt.Errorf("node %s finds no leader: %s", a.config.Name, advice)
+	if 2*len(unreachable) >= len(m.ControlVoters) {
+		err = noQuorumError{err}
+	}
+	return "", err
+}
+
+// noQuorumError means that too few voters answer for an election to succeed.
+type noQuorumError struct{ error }
+
+// WaitForQuorumLoss returns ErrUnavailable once consecutive probes have reached no
+// majority of the voters, or nil when ctx ends. It sends nothing at first.
+func (a *Agent) WaitForQuorumLoss(ctx context.Context) error {
+	for failureCount := 0; waitForSignal(ctx, nil, quorumProbeInterval) && a.hasJoined(); {
+		_, err := a.findLeader(ctx)
+		if _, hasNoQuorum := errors.AsType[noQuorumError](err); !hasNoQuorum || ctx.Err() != nil {
+			failureCount = 0
+		} else if failureCount++; failureCount == 2 {
+			return fmt.Errorf("%w: %w", ErrUnavailable, err)
+		}
+	}
+	return nil
 }
 
 // callLeader sends an idempotent request to the control leader, following leader

@@ -1,0 +1,26 @@
+package control_test
+
+import (
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/poolstore/poolstore/internal/admin"
+)
+
+func TestAdminRequestsFailQuicklyWithoutAControlQuorum(t *testing.T) {
+	runWithCluster(t, []int{5, 3}, func(t *testing.T, c *testCluster) {
+		c.crashServers(c.servers[:3]...)
+		for route, expectedStatus := range map[string]int{"status": http.StatusServiceUnavailable, "execute": http.StatusServiceUnavailable, "keys": http.StatusOK} {
+			startTime := time.Now() // simulated
+			response := c.getGateway().sendS3Request(http.MethodPost, admin.PathPrefix+"v1/"+route, nil)
+			require.Less(t, time.Since(startTime), time.Second, route)
+			require.Equal(t, expectedStatus, response.Code, response.Body.String())
+			if expectedStatus != http.StatusOK {
+				require.Regexp(t, `"code":"Unavailable".*3 of its 5 voters do not answer`, response.Body.String())
+			}
+		}
+	})
+}
