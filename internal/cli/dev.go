@@ -92,9 +92,13 @@ func (o *devOptions) startCluster(command *cobra.Command, _ []string) error {
 	if err != nil {
 		return err
 	}
-	return o.printResult(command, cluster.Nodes,
+	members := cluster.ListMembers(command.Context())
+	if len(members) == 0 {
+		return fmt.Errorf("no node in %s is serving", o.config.Directory)
+	}
+	return o.printResult(command, members,
 		"%d nodes are serving.\n  S3:          %s\n  Console:     %[2]s/_poolstore/console/\n  Credentials: eval \"$(poolstore dev env --dir %[3]q)\"\n  Stop:        poolstore dev down --dir %[3]q",
-		len(cluster.Nodes), cluster.Nodes[0].GetURL(), o.config.Directory)
+		len(members), members[0].GetURL(), o.config.Directory)
 }
 
 func (o *devOptions) addPool(command *cobra.Command, cluster *devcluster.Cluster, _ []*devcluster.Node) error {
@@ -128,6 +132,9 @@ func (o *devOptions) stopCluster(command *cobra.Command, cluster *devcluster.Clu
 }
 
 func (o *devOptions) printEnvironment(command *cobra.Command, cluster *devcluster.Cluster, _ []*devcluster.Node) error {
+	if members := cluster.ListMembers(command.Context()); len(members) > 0 {
+		cluster.Nodes = members // not saved
+	}
 	urls := cluster.GetURLs()
 	variables := map[string]string{
 		"POOLSTORE_ENDPOINT": strings.Join(urls, ","), "POOLSTORE_ACCESS_KEY": cluster.AccessKey, "POOLSTORE_SECRET_KEY": cluster.SecretKey,

@@ -15,6 +15,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/poolstore/poolstore/internal/admin"
 )
@@ -181,6 +182,23 @@ func (c *Cluster) GetNode(name string) (*Node, error) {
 // GetPoolNodes returns the nodes of the named pools.
 func (c *Cluster) GetPoolNodes(pools ...string) []*Node {
 	return slices.DeleteFunc(slices.Clone(c.Nodes), func(node *Node) bool { return !slices.Contains(pools, node.Pool) })
+}
+
+// ListMembers returns the running nodes that are neither retired nor evicted.
+func (c *Cluster) ListMembers(ctx context.Context) []*Node {
+	members := slices.Clone(c.Nodes)
+	var probes sync.WaitGroup
+	for index, node := range c.Nodes {
+		probes.Go(func() {
+			ctx, cancel := context.WithTimeout(ctx, membershipTimeout)
+			defer cancel()
+			if !node.IsRunning() || errors.Is(node.sendProbe(ctx, readinessPath), errNotMember) {
+				members[index] = nil
+			}
+		})
+	}
+	probes.Wait()
+	return slices.DeleteFunc(members, func(node *Node) bool { return node == nil })
 }
 
 // GetSecretPath returns the file that holds the cluster secret.

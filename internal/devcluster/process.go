@@ -23,9 +23,13 @@ const (
 	readinessPath       = node.ServingPath // a full cluster must restart too
 	startTimeout        = 2 * time.Minute
 	partialStartTimeout = 5 * time.Second
+	membershipTimeout   = time.Second
 	stopTimeout         = 10 * time.Second
 	pollInterval        = 25 * time.Millisecond
 )
+
+// errNotMember is the probe result of a retired or evicted node, which will never be ready.
+var errNotMember = errors.New("node is not a member of the cluster")
 
 // GetURL returns the node's S3 and admin URL.
 func (n *Node) GetURL() string { return "http://" + n.Endpoint }
@@ -197,7 +201,7 @@ func (n *Node) waitForProbe(ctx context.Context, path string) error {
 		switch {
 		case !n.IsRunning():
 			return fmt.Errorf("%s has exited; %s ends with:\n%s", n.Name, n.LogPath, n.ReadLogTail(5))
-		case err == nil:
+		case err == nil || errors.Is(err, errNotMember):
 			return nil
 		case ctx.Err() != nil:
 			return fmt.Errorf("%s is not ready (see %s): %w", n.Name, n.LogPath, errors.Join(lastErr, ctx.Err()))
@@ -218,8 +222,9 @@ func (n *Node) sendProbe(ctx context.Context, path string) error {
 	}
 	defer func() { _ = response.Body.Close() }()
 	body, err := io.ReadAll(response.Body)
-	// A retired or evicted node answers 410 and will never be ready.
-	if response.StatusCode != http.StatusOK && response.StatusCode != http.StatusGone {
+	if response.StatusCode == http.StatusGone {
+		return errNotMember
+	} else if response.StatusCode != http.StatusOK {
 		return errors.New(strings.TrimSpace(string(body)))
 	}
 	return err

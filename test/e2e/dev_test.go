@@ -44,4 +44,15 @@ func TestDevCommandsManageALocalCluster(t *testing.T) {
 	runDev("up")
 	environment := strings.Fields(strings.ReplaceAll(runDev("env"), "export ", ""))
 	require.Regexp(t, `pool-2 +active +3/3 +2 +2\+1`, harness.RunCLI(t, environment, "pool", "list").Stdout)
+
+	for _, arguments := range [][]string{{"decommission", "start", "pool-1", "--wait"}, {"pool", "remove", "pool-1"}} {
+		result := harness.RunCLI(t, environment, arguments...)
+		require.Zero(t, result.ExitCode, result.Stderr)
+	}
+	runDev("down")
+	output := runDev("up") + runDev("env")
+	require.Contains(t, output, "3 nodes are serving")
+	for _, removed := range loadNodes()[:3] {
+		require.NotContains(t, output, removed.Endpoint)
+	}
 }
