@@ -18,10 +18,11 @@ import (
 type applyContext struct {
 	reader
 	progress
-	changes   counterChanges
-	requests  []byte            // this batch's entry of the request journal
-	cancelled map[uint64]uint64 // the last valid position of each cancelled request, by nonce
-	gaps      *gapCache
+	changes     counterChanges
+	requests    []byte            // this batch's entry of the request journal
+	cancelled   map[uint64]uint64 // the last valid position of each cancelled request, by nonce
+	gaps        *gapCache
+	tierChanges []tierChange
 
 	// Buffers that are reused between commands.
 	key             keyContext
@@ -70,6 +71,7 @@ func (s *store) Apply(commands []replica.Command, lastIndex uint64) (err error) 
 	}
 	a.appliedIndex = lastIndex
 	a.writeRequestJournal()
+	a.writeTierCounts()
 	isCheckpoint := a.writeCounters()
 	a.set([]byte{prefixProgress}, a.encode())
 	switch {

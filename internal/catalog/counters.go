@@ -196,7 +196,9 @@ func (a *applyContext) countRecord(key record.Key, value record.Value, sign int6
 	if slot == nil {
 		slot = a.changes.slots.insert(value.Slot(), a.store.counters.getSlot(value.Slot()))
 	}
-	slot.Records += sign
+	if slot.Records += sign; value.IsTiered() {
+		a.countTierRecord(value.TierName(), sign)
+	}
 	switch {
 	case value.IsTombstone():
 		slot.Tombstones += sign

@@ -25,6 +25,7 @@ const (
 	prefixSettings
 	prefixWalk
 	prefixProgress
+	prefixTierCount
 )
 
 // encodeNumberedKey returns a key that sorts by number within prefix.

@@ -14,7 +14,7 @@ const (
 	opRequestRestore
 	opCommitRestore
 	opFinishTask
-	opFindTierRecord
+	opCountTierRecords
 	opPinExtents
 )
 
@@ -46,8 +46,8 @@ func getObjectsOperation(op opcode) operation {
 		return operation{keyWrite: evaluateCommitRestore}
 	case opFinishTask:
 		return operation{keyWrite: evaluateFinishTask, ignoresBucket: true}
-	case opFindTierRecord:
-		return operation{query: newJSONQuery(serveFindTierRecord)}
+	case opCountTierRecords:
+		return operation{query: newJSONQuery(serveCountTierRecords)}
 	case opPinExtents:
 		return operation{leaderQuery: newJSONQuery(servePinExtents)}
 	}

@@ -348,3 +348,18 @@ func TestReadErrorSurvivesALaterSeek(t *testing.T) {
 	require.Error(t, view.close())
 	require.ErrorIs(t, readErr, syscall.EIO)
 }
+
+func TestTierCountsFollowVersionsAndPendingDeletes(t *testing.T) {
+	s := newOwnerStore(t)
+	var puts [][]byte
+	for _, tier := range []string{"COLD", "WARM", "COLD"} {
+		version := record.Record{Mutable: record.Mutable{Tags: []clustermap.Pair{{Name: "name"}}, Remote: record.Remote{Tier: tier, Object: "object"}}}
+		puts = append(puts, encodeKeyWrite(opPutVersion, 1, s.newHeader("key", version.AppendValue(new(Conditions).appendTo(nil))), nil, &evidence{}))
+	}
+	s.applyAll(puts...)
+	s.applyAll(s.encodeDelete("key", s.position.Load()))
+	require.NoError(t, s.restart().readView(func(view *reader) error {
+		require.Equal(t, []int64{2, 1, 0}, []int64{view.getTierCount("COLD"), view.getTierCount("WARM"), view.getTierCount("OTHER")})
+		return nil
+	}))
+}

@@ -8,7 +8,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
-	"github.com/poolstore/poolstore/internal/record"
 )
 
 // IsTierInUse reports whether any version or task names an object in a tier. The
@@ -28,8 +27,8 @@ func (c *Client) IsTierInUse(ctx context.Context, tier string) (bool, error) {
 		group, groupCtx := errgroup.WithContext(ctx)
 		for _, set := range clusterMap.ListLiveSets() {
 			group.Go(func() error {
-				isFound, err := callSetJSON[bool](groupCtx, c, set, opFindTierRecord, tier)
-				isInUse.CompareAndSwap(false, isFound)
+				recordCount, err := callSetJSON[int64](groupCtx, c, set, opCountTierRecords, tier)
+				isInUse.CompareAndSwap(false, recordCount != 0)
 				return err
 			})
 		}
@@ -40,19 +39,47 @@ func (c *Client) IsTierInUse(ctx context.Context, tier string) (bool, error) {
 	return true, nil
 }
 
-func serveFindTierRecord(ctx context.Context, s *Set, tier string) (isFound bool, err error) {
+func serveCountTierRecords(_ context.Context, s *Set, tier string) (recordCount int64, err error) {
 	err = s.store.readView(func(view *reader) error {
-		view.scanStored(nil, []byte{record.PartitionCount}, func(_ record.Key, value record.Value) bool {
-			if value.IsTiered() {
-				mutable, err := value.DecodeMutable()
-				isFound = err != nil || mutable.Remote.Tier == tier
-			}
-			return !isFound && ctx.Err() == nil
-		})
-		return ctx.Err()
+		recordCount = view.getTierCount(tier)
+		return nil
 	})
-	return isFound, err
+	return recordCount, err
 }
+
+// tierChange is a batch's change of the number of records, of any kind, that name a tier.
+type tierChange struct {
+	tier  string
+	delta int64
+}
+
+func (a *applyContext) countTierRecord(tier []byte, sign int64) {
+	for index := range a.tierChanges {
+		if a.tierChanges[index].tier == string(tier) {
+			a.tierChanges[index].delta += sign
+			return
+		}
+	}
+	a.tierChanges = append(a.tierChanges, tierChange{string(tier), sign})
+}
+
+func (a *applyContext) writeTierCounts() {
+	for _, change := range a.tierChanges {
+		if recordCount := a.getTierCount(change.tier) + change.delta; recordCount == 0 {
+			a.delete(encodeTierCountKey(change.tier))
+		} else {
+			a.setJSON(encodeTierCountKey(change.tier), recordCount)
+		}
+	}
+	a.tierChanges = a.tierChanges[:0]
+}
+
+func (r *reader) getTierCount(tier string) (recordCount int64) {
+	r.getJSON(encodeTierCountKey(tier), &recordCount)
+	return recordCount
+}
+
+func encodeTierCountKey(tier string) []byte { return append([]byte{prefixTierCount}, tier...) }
 
 // listTransitionTiers returns the tiers that any lifecycle rule names.
 func listTransitionTiers(settings *clustermap.Settings) (tiers []string) {

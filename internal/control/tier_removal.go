@@ -7,8 +7,8 @@ import (
 	"github.com/poolstore/poolstore/internal/clustermap"
 )
 
-// tierScan is the result of searching every set for records that name a tier. That
-// reads every record, so it runs without settingsLock.
+// tierScan is the result of asking every set whether a record names a tier. That
+// waits for every set, so it runs without settingsLock.
 type tierScan struct {
 	revision uint64 // of the settings when the scan began
 	refusal  error  // nil if the tier was unused

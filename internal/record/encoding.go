@@ -107,6 +107,18 @@ func (v Value) readMutableFields() (Mutable, error) {
 	return mutable, reader.Finish()
 }
 
+// TierName returns the tier of a value for which IsTiered holds. It aliases v.
+func (v Value) TierName() []byte {
+	reader := codec.NewReader(v.getMutableSection()[digestBytes+1:])
+	ReadSequence(reader)
+	for range 2 * reader.Count() { // tags
+		reader.Bytes()
+	}
+	reader.Byte()   // retention mode
+	reader.Varint() // retain-until time
+	return reader.Bytes()
+}
+
 // WithMutable returns a copy of a live value with another mutable part. The
 // location is dropped if the new part says that no local body should exist.
 func (v Value) WithMutable(mutable *Mutable) Value {
