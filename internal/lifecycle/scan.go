@@ -56,7 +56,9 @@ func (s *setScan) scanPartition(partition record.Partition, buckets []*clusterma
 			if err := s.scanPrefix(keyPrefix, history.visitRecord); err != nil {
 				return err
 			}
-			history.finishKey()
+			if err := history.finishKey(); err != nil {
+				return err
+			}
 		}
 	}
 	return s.scanPrefix([]byte{byte(partition), byte(record.KindUpload)}, s.visitUpload)
@@ -106,118 +108,4 @@ func (s *setScan) visitUpload(upload storedRecord) error {
 		}})
 	}
 	return nil
-}
-
-// historyScan applies a bucket's rules to a stream of version records.
-type historyScan struct {
-	*setScan
-	bucket *clustermap.Bucket
-	policy *policy
-
-	key       string
-	isSkipped bool          // the key's remaining records need no visit
-	pending   *versionState // the key's last version so far, which may be its oldest
-}
-
-func (h *historyScan) visitRecord(stored storedRecord) error {
-	if key := stored.key.ObjectKey(); key != h.key {
-		h.finishKey()
-		h.key, h.isSkipped = key, false
-	}
-	if h.isSkipped {
-		return nil
-	}
-	// One set's part of a history would make a marker look alone and an old version current.
-	if h.isSkipped = !stored.isAtRest; h.isSkipped {
-		return h.skipCorruptKey(h.scanMergedHistory())
-	}
-	mutable, err := stored.value.DecodeMutable()
-	if stored.value.IsPlaceholder() {
-		err = record.ErrCorrupt
-	}
-	if err == nil {
-		h.addVersion(&versionState{
-			sequence: stored.key.Sequence(), modTime: stored.value.DecodeSummary().ModTime,
-			size: stored.value.Size(), isMarker: stored.value.IsMarker(), Mutable: mutable,
-		})
-	}
-	return h.skipCorruptKey(err)
-}
-
-// skipCorruptKey returns err unless it is record.ErrCorrupt. No rule applies to the
-// versions older than a corrupt one, because they may be the key's only readable ones.
-func (h *historyScan) skipCorruptKey(err error) error {
-	if !errors.Is(err, record.ErrCorrupt) {
-		return err
-	}
-	h.config.Logger.Warn("lifecycle rules skip a key with a corrupt record", "bucket", h.bucket.Name, "key", h.key)
-	h.isSkipped, h.pending = true, nil
-	return nil
-}
-
-func (h *historyScan) scanMergedHistory() error {
-	for {
-		var after record.Sequence
-		if h.pending != nil {
-			after = h.pending.sequence
-		}
-		startTime := time.Now()
-		versions, err := h.config.Objects.ListHistory(h.ctx, catalog.Target{Bucket: h.bucket.ID, Key: h.key}, after, chunkRecords)
-		if err != nil {
-			return err
-		}
-		if h.duration += time.Since(startTime); len(versions) == 0 {
-			return nil
-		}
-		for _, version := range versions {
-			h.addVersion(&versionState{
-				sequence: version.Sequence, modTime: version.ModTime, size: version.Size, isMarker: version.Marker,
-				Mutable: version.Mutable, isBodyElsewhere: version.BodySet != 0 && version.BodySet != h.set.ID(),
-			})
-		}
-	}
-}
-
-func (h *historyScan) addVersion(version *versionState) {
-	if version.key = h.key; h.pending != nil {
-		version.newerCount, version.successorModTime = h.pending.newerCount+1, h.pending.modTime
-		h.applyRules(h.pending)
-	}
-	h.pending = version
-}
-
-func (h *historyScan) finishKey() {
-	if h.pending != nil {
-		h.pending.isOldest = true
-		h.applyRules(h.pending)
-		h.pending = nil
-	}
-}
-
-func (h *historyScan) applyRules(version *versionState) {
-	due := h.policy.selectAction(version, h.bucket.Versioning)
-	if due.kind == actionNone || !hasSameRules(h.bucket, h.config.View.GetSettings()) {
-		return
-	}
-	target := catalog.Target{Bucket: h.bucket.ID, Key: version.key}
-	// The conditions are the facts from which the action was selected.
-	conditions := catalog.Conditions{
-		IfSequence: version.sequence, IfRevision: &version.Revision,
-		MinNewerCount: h.policy.getMinNewerCount(version, due), IfOnlyVersion: due.kind == actionExpireMarker,
-	}
-	var selector catalog.Selector
-	if version.newerCount > 0 || conditions.IfOnlyVersion {
-		selector.Sequence = version.sequence
-	}
-	if due.kind != actionTransition {
-		h.startJob(job{name: "expire", key: target.Key, run: func(ctx context.Context) error {
-			_, err := h.config.Objects.DeleteVersion(ctx, &catalog.DeleteRequest{Target: target, Version: selector, Conditions: conditions})
-			return err
-		}})
-	} else if !version.isBodyElsewhere {
-		intent := catalog.Task{Target: target, Version: version.sequence, Remote: record.Remote{Tier: due.tier}}
-		h.startJob(job{name: "transition", key: target.Key, tier: due.tier, bodyBytes: version.size, run: func(ctx context.Context) error {
-			return h.transitionVersion(ctx, &catalog.Transition{Intent: intent, Selector: selector, Conditions: conditions})
-		}})
-	}
 }

@@ -28,6 +28,8 @@ const (
 	maxRetryDelay = time.Minute
 	// A rescan after a failure waits at least this many times the duration of a scan.
 	rescanIdleRatio = 10
+	// The same for a periodic scan, which then uses at most 1% of a core.
+	periodicIdleRatio = 100 / (1 + idleRatio)
 )
 
 // Config configures a Service.
@@ -97,11 +99,13 @@ func (s *Service) runScans(ctx context.Context, set *catalog.Set) {
 		// A node can learn settings before its set applies them, and the set's copy decides.
 		settings := s.config.View.GetSettings()
 		if (scanned == nil || settings.Revision != scanned.Revision) && set.GetSummary().SettingsRevision >= settings.Revision {
-			buckets := selectBuckets(settings, scanned)
+			buckets, isPeriodic, startTime := selectBuckets(settings, scanned), scanned == nil, s.config.Now()
 			scanned, overlapsMove = settings, overlapsMove || len(buckets) > 0 && set.HasSources()
 			duration, err := s.scanSet(ctx, set, buckets)
 			if retryDelay := backoff.recordScan(duration, err != nil); err == nil {
-				s.scans.Inc()
+				if s.scans.Inc(); isPeriodic {
+					timer.Reset(s.computePeriodicDelay(interval, startTime, duration))
+				}
 			} else if ctx.Err() == nil {
 				s.config.Logger.Warn("lifecycle scan failed", "set", set.ID(), "retry_in", retryDelay, "error", err)
 				timer.Reset(retryDelay)
@@ -117,6 +121,15 @@ func (s *Service) runScans(ctx context.Context, set *catalog.Set) {
 			timer.Reset(interval)
 		}
 	}
+}
+
+// computePeriodicDelay returns the delay after a scan of all buckets. It exceeds interval
+// for a large set, but not past the end of the day on which the scan started: actions with
+// a number of days or a date become due only then.
+func (s *Service) computePeriodicDelay(interval time.Duration, startTime time.Time, duration time.Duration) time.Duration {
+	dayLength := scansPerDay * interval
+	untilNextDay := startTime.Truncate(dayLength).Add(dayLength).Sub(s.config.Now())
+	return max(interval, min(periodicIdleRatio*duration, untilNextDay))
 }
 
 // rescanBackoff spaces the scans that follow failures, so that an action which always

@@ -19,3 +19,13 @@ func TestRescanDelayIsProportionalToScanDuration(t *testing.T) {
 	require.Equal(t, 20*time.Minute, backoff.recordScan(time.Second, true), "a short scan fails after a long one")
 	require.Equal(t, time.Hour, backoff.recordScan(30*time.Minute, true))
 }
+
+func TestLargeSetIsScannedOnceADay(t *testing.T) {
+	startTime := time.Date(2030, time.March, 1, 1, 0, 0, 0, time.UTC)
+	for duration, expectedDelay := range map[time.Duration]time.Duration{
+		time.Second: time.Hour, 15 * time.Minute: 5 * time.Hour, 2 * time.Hour: 21 * time.Hour, 30 * time.Hour: time.Hour,
+	} {
+		service := New(Config{Now: func() time.Time { return startTime.Add(duration) }})
+		require.Equal(t, expectedDelay, service.computePeriodicDelay(time.Hour, startTime, duration))
+	}
+}

@@ -1,0 +1,155 @@
+package lifecycle
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/record"
+)
+
+// historyScan applies a bucket's rules to a stream of version records.
+type historyScan struct {
+	*setScan
+	bucket *clustermap.Bucket
+	policy *policy
+
+	key       string
+	isSkipped bool          // the key's remaining records need no visit
+	pending   *versionState // the key's last version so far, which may be its oldest
+	// isPartial means that other sets may hold records of the key. One set's part can make a
+	// marker look alone and an old version current, so an action that is due only sets needsMerge.
+	isPartial, needsMerge bool
+}
+
+func (h *historyScan) visitRecord(stored storedRecord) error {
+	if key := stored.key.ObjectKey(); key != h.key {
+		if err := h.finishKey(); err != nil {
+			return err
+		}
+		h.key, h.isSkipped = key, false
+	}
+	if !stored.isAtRest {
+		h.isPartial, h.needsMerge = true, h.needsMerge || !h.canWaitForRun(stored)
+	}
+	if h.isSkipped || h.needsMerge {
+		return nil
+	}
+	mutable, err := stored.value.DecodeMutable()
+	if stored.value.IsPlaceholder() {
+		err = record.ErrCorrupt
+	}
+	if err == nil {
+		h.addVersion(&versionState{
+			sequence: stored.key.Sequence(), modTime: stored.value.DecodeSummary().ModTime,
+			size: stored.value.Size(), isMarker: stored.value.IsMarker(), Mutable: mutable,
+		})
+	}
+	return h.skipCorruptKey(err)
+}
+
+// canWaitForRun reports whether a record that is not at rest needs no merged read unless it
+// is due by itself. Reading every moving key from its owner would take longer than the run,
+// and the owner scans again afterwards. A key that has changed since its handoff does not wait.
+func (h *historyScan) canWaitForRun(stored storedRecord) bool {
+	clusterMap := h.config.View.GetMap()
+	changeEpoch := max(stored.key.Sequence().Epoch, stored.value.Revision().Epoch)
+	return clusterMap.Run != nil && changeEpoch < clusterMap.GetAssignment(stored.value.Slot()).Epoch
+}
+
+// skipCorruptKey returns err unless it is record.ErrCorrupt. No rule applies to the
+// versions older than a corrupt one, because they may be the key's only readable ones.
+func (h *historyScan) skipCorruptKey(err error) error {
+	if !errors.Is(err, record.ErrCorrupt) {
+		return err
+	}
+	h.config.Logger.Warn("lifecycle rules skip a key with a corrupt record", "bucket", h.bucket.Name, "key", h.key)
+	h.isSkipped, h.pending = true, nil
+	return nil
+}
+
+func (h *historyScan) scanMergedHistory() error {
+	for {
+		var after record.Sequence
+		if h.pending != nil {
+			after = h.pending.sequence
+		}
+		startTime := time.Now()
+		versions, err := h.config.Objects.ListHistory(h.ctx, catalog.Target{Bucket: h.bucket.ID, Key: h.key}, after, chunkRecords)
+		if err != nil {
+			return err
+		}
+		if h.duration += time.Since(startTime); len(versions) == 0 {
+			return nil
+		}
+		for _, version := range versions {
+			h.addVersion(&versionState{
+				sequence: version.Sequence, modTime: version.ModTime, size: version.Size, isMarker: version.Marker,
+				Mutable: version.Mutable, isBodyElsewhere: version.BodySet != 0 && version.BodySet != h.set.ID(),
+			})
+		}
+	}
+}
+
+func (h *historyScan) addVersion(version *versionState) {
+	if version.key = h.key; h.pending != nil {
+		version.newerCount, version.successorModTime = h.pending.newerCount+1, h.pending.modTime
+		h.applyRules(h.pending)
+	}
+	h.pending = version
+}
+
+func (h *historyScan) finishKey() error {
+	h.finishHistory()
+	needsMerge := h.needsMerge
+	if h.isPartial, h.needsMerge = false, false; !needsMerge {
+		return nil
+	}
+	if err := h.scanMergedHistory(); err != nil {
+		return h.skipCorruptKey(err)
+	}
+	h.finishHistory()
+	return nil
+}
+
+func (h *historyScan) finishHistory() {
+	if h.pending != nil {
+		h.pending.isOldest = true
+		h.applyRules(h.pending)
+		h.pending = nil
+	}
+}
+
+func (h *historyScan) applyRules(version *versionState) {
+	due := h.policy.selectAction(version, h.bucket.Versioning)
+	if due.kind == actionNone || !hasSameRules(h.bucket, h.config.View.GetSettings()) {
+		return
+	}
+	if h.isPartial {
+		h.needsMerge = true
+		return
+	}
+	target := catalog.Target{Bucket: h.bucket.ID, Key: version.key}
+	// The conditions are the facts from which the action was selected.
+	conditions := catalog.Conditions{
+		IfSequence: version.sequence, IfRevision: &version.Revision,
+		MinNewerCount: h.policy.getMinNewerCount(version, due), IfOnlyVersion: due.kind == actionExpireMarker,
+	}
+	var selector catalog.Selector
+	if version.newerCount > 0 || conditions.IfOnlyVersion {
+		selector.Sequence = version.sequence
+	}
+	if due.kind != actionTransition {
+		h.startJob(job{name: "expire", key: target.Key, run: func(ctx context.Context) error {
+			_, err := h.config.Objects.DeleteVersion(ctx, &catalog.DeleteRequest{Target: target, Version: selector, Conditions: conditions})
+			return err
+		}})
+	} else if !version.isBodyElsewhere {
+		intent := catalog.Task{Target: target, Version: version.sequence, Remote: record.Remote{Tier: due.tier}}
+		h.startJob(job{name: "transition", key: target.Key, tier: due.tier, bodyBytes: version.size, run: func(ctx context.Context) error {
+			return h.transitionVersion(ctx, &catalog.Transition{Intent: intent, Selector: selector, Conditions: conditions})
+		}})
+	}
+}
