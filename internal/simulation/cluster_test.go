@@ -64,7 +64,7 @@ func newCluster(ctx context.Context, t *testing.T, seed uint64, logger *slog.Log
 			setCount = 2
 		}
 		for range setSize * setCount {
-			s := &server{name: fmt.Sprint("node-", len(c.servers)+1), pool: getPoolName(pool), disk: drivetest.NewFS()}
+			s := &server{name: fmt.Sprint("node-", len(c.servers)+1), pool: getPoolName(pool), disk: drivetest.NewFS(), shardAccesses: make(chan struct{})}
 			s.syncDelay.Store(int64(normalSyncDelay))
 			c.servers = append(c.servers, s)
 		}

@@ -116,6 +116,7 @@ func (c *cluster) partition(s *server, isSymmetric bool) {
 // flipBits damages files in subdirectories. The root holds the drive's identity, whose loss equals an empty disk.
 func (c *cluster) flipBits(s *server) {
 	names := slices.DeleteFunc(s.disk.ListFiles("."), func(name string) bool { return !strings.Contains(name, "/") })
+	s.hasFlippedBits = true
 	for range 8 {
 		if index, offset := c.random.Int(), c.random.Int64(); len(names) > 0 {
 			c.logf("flipping a bit in %s", names[index%len(names)])
@@ -173,5 +174,6 @@ func (o *operator) injectFaults(roundCount int) {
 		o.endFaults()
 		time.Sleep(time.Duration(random.Int64N(int64(2 * time.Second))))
 		o.replaceEmptiedNodes()
+		o.sendLateRequests(lateRequestsPerRound)
 	}
 }

@@ -36,6 +36,7 @@ type mutation struct {
 
 func listMutations() []mutation {
 	const discrepancy, unreadable = `the audit found discrepancies.*`, `the audit could not read everything|UnrecoverableExtents:\[\d+|get\S*: "HTTP 500`
+	const lacksRedundancy = `without the members in mask \d+`
 	return []mutation{
 		{"dropped marker", []edit{
 			{"catalog", `merged, err := record.Merge\(entry.Value, stored\)`, "if entry.Value.IsMarker() { return }\n$0"},
@@ -47,9 +48,10 @@ func listMutations() []mutation {
 		{"missing walk fence", []edit{
 			insertAtStart("catalog", "setState", "checkRun", "return nil"),
 			insertAtStart("catalog", "setState", "checkSlots", "return nil"),
-		}, discrepancy + `|remains in a slot|unbalanced account|client errors without a fault`},
-		{"missing log fsync", []edit{{"replica", `w.file.Sync\(\)`, "nil"}}, discrepancy + `|timeout waiting until the cluster is healthy`},
-		{"missing shard fsync", []edit{{"extent", `(\w+\.)*file.Sync\(\)`, "error(nil)"}}, unreadable},
+		}, discrepancy + "(lost|resurrected)"},
+		{"missing log fsync", []edit{{"replica", `w.file.Sync\(\)`, "nil"}}, discrepancy + `lost|has the body "" .* expected "before the power loss"`},
+		{"missing shard fsync", []edit{{"extent", `(\w+\.)*file.Sync\(\)`, "error(nil)"}}, unreadable + "|" + lacksRedundancy},
+		{"hole in a rebuilt shard", []edit{{"extent", `len\(lostStripes\) > 0 && unreachable != nil`, "false"}}, lacksRedundancy},
 		{"missing acknowledgement", []edit{{"control", `if len\(missing\) == 0`, "if len(missing) <= 1"}}, `without the acknowledgement of \S+`},
 		{"reads from a deposed leader", []edit{
 			insertAtStart("replica", "raftLoop", "requestReadIndex",

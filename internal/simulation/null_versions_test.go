@@ -47,17 +47,21 @@ func (w *overwriter) sendRequest(request s3client.Request, body string) ([]byte,
 	return conn.Exchange(request, body)
 }
 
+func (w *overwriter) sendWrite(method, body string) {
+	if _, err := w.sendRequest(s3client.Request{Method: method, Key: w.key}, body); err == nil {
+		w.acknowledged = body
+	} else if !errors.Is(err, s3client.ErrNotSent) {
+		w.unknown = append(w.unknown, body)
+	}
+}
+
 func (w *overwriter) run(ctx context.Context) {
 	for sequence := 0; ctx.Err() == nil; sequence++ {
 		method, body := http.MethodPut, fmt.Sprint("write ", sequence)
 		if w.random.IntN(3) == 0 {
 			method, body = http.MethodDelete, ""
 		}
-		if _, err := w.sendRequest(s3client.Request{Method: method, Key: w.key}, body); err == nil {
-			w.acknowledged = body
-		} else if !errors.Is(err, s3client.ErrNotSent) {
-			w.unknown = append(w.unknown, body)
-		}
+		w.sendWrite(method, body)
 		time.Sleep(time.Duration(w.random.Int64N(int64(2 * time.Second))))
 		_ = w.checkBody() // a fault may fail the read
 	}

@@ -23,6 +23,7 @@ type operator struct {
 	commands []*command
 	inFlight sync.WaitGroup
 	workload bench.Workload
+	requests requestRecorder
 }
 
 // command is one request. Its ID is also its actor, so a run names the commands that started and stopped it.

@@ -11,6 +11,8 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/poolstore/poolstore/internal/drive"
 	"github.com/poolstore/poolstore/internal/drive/drivetest"
 	"github.com/poolstore/poolstore/internal/node"
@@ -22,6 +24,10 @@ type server struct {
 	disk          *drivetest.FS
 	oldDisk       *drivetest.FS // the state to which a rollback returns
 	hasFailedDisk bool
+	// hasFlippedBits is set from a bit flip, of which the cluster need not know, until the next scrub.
+	hasFlippedBits bool
+	// shardAccesses gets a value for each access to a shard file, if a receiver is waiting.
+	shardAccesses chan struct{}
 
 	process     atomic.Pointer[process] // nil while the machine is off
 	clockOffset atomic.Int64            // nanoseconds
@@ -44,6 +50,27 @@ func (s *server) waitForSync() {
 	count, deadline := s.syncCount.Load(), time.Now().Add(20*time.Millisecond)
 	for s.syncCount.Load() == count && time.Now().Before(deadline) {
 		time.Sleep(normalSyncDelay / 2)
+	}
+}
+
+// waitForShardAccesses returns after count accesses to the server's shard files, or after a timeout.
+func (s *server) waitForShardAccesses(count int) {
+	timeout := time.After(6 * time.Second)
+	for range count {
+		select {
+		case <-s.shardAccesses:
+		case <-timeout:
+			return
+		}
+	}
+}
+
+func (s *server) reportAccess(name string) {
+	if strings.HasPrefix(name, shardDirectory) {
+		select {
+		case s.shardAccesses <- struct{}{}:
+		default:
+		}
 	}
 }
 
@@ -120,10 +147,18 @@ type serverFS struct {
 type serverFile struct {
 	drive.File
 	server     *server
+	name       string
 	isNewShard bool
 }
 
+// GetPebbleFS hides the mark for which the catalog would write columnar blocks. TestSeeds makes row blocks safe.
+func (f serverFS) GetPebbleFS(directory string) (vfs.FS, string) {
+	marked, path := f.FS.GetPebbleFS(directory)
+	return struct{ vfs.FS }{marked}, path
+}
+
 func (f serverFS) Open(name string, flags drive.OpenFlags) (drive.File, error) {
+	f.server.reportAccess(name)
 	file, err := f.FS.Open(name, flags&^drive.Create)
 	isNew := errors.Is(err, fs.ErrNotExist)
 	if isNew {
@@ -132,7 +167,7 @@ func (f serverFS) Open(name string, flags drive.OpenFlags) (drive.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return serverFile{file, f.server, isNew && strings.HasPrefix(name, shardDirectory) && f.server.corruptsNewShards.Load()}, nil
+	return serverFile{file, f.server, name, isNew && strings.HasPrefix(name, shardDirectory) && f.server.corruptsNewShards.Load()}, nil
 }
 
 func (f serverFile) Sync() error {
@@ -142,6 +177,7 @@ func (f serverFile) Sync() error {
 }
 
 func (f serverFile) WriteAt(data []byte, offset int64) (int, error) {
+	f.server.reportAccess(f.name)
 	if f.isNewShard && f.server.corruptsNewShards.Load() {
 		data = append(drive.AllocateAligned(len(data))[:0], data...)
 		for i := 0; i < len(data); i += 64 {

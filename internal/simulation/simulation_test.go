@@ -5,6 +5,7 @@ import (
 	"flag"
 	"fmt"
 	"log/slog"
+	"net/http"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -24,7 +25,7 @@ import (
 
 var (
 	firstSeedFlag    = flag.Uint64("first-seed", 1, "first seed of TestSeeds")
-	seedCountFlag    = flag.Uint64("seeds", uint64(max(6, runtime.GOMAXPROCS(0)/2)), "number of seeds of TestSeeds")
+	seedCountFlag    = flag.Uint64("seeds", 4, "number of seeds of TestSeeds")
 	logDirectoryFlag = flag.String("log-dir", os.TempDir(), "directory for the logs of failed seeds")
 	keepLogsFlag     = flag.Bool("keep-logs", false, "write the logs of passing seeds too")
 )
@@ -38,10 +39,13 @@ const (
 	faultRoundCount    = 5
 )
 
+// TestSeeds runs one seed at a time. Pebble's row writer keeps channels in a global sync.Pool,
+// which synctest bubbles cannot share; two garbage collections empty it.
 func TestSeeds(t *testing.T) {
 	for seed := *firstSeedFlag; seed < *firstSeedFlag+*seedCountFlag; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			t.Parallel()
+			runtime.GC()
+			runtime.GC()
 			log, err := os.Create(filepath.Join(*logDirectoryFlag, fmt.Sprintf("simulation-%d.log", seed)))
 			require.NoError(t, err)
 			defer func() {
@@ -67,10 +71,14 @@ func runSeed(t *testing.T, seed uint64, logger *slog.Logger) {
 		time.Sleep(time.Minute) // lets the handlers of closed HTTP connections return
 	}()
 	o.createCluster(seed)
+	o.network.SetRequestObserver(o.requests.record)
+	overwriters := o.createOverwriters()
+	if seed%3 == 1 {
+		o.losePowerAfterWrites(overwriters)
+	}
 
 	traffic := o.session.StartTraffic(ctx, bench.TrafficOptions{Rate: requestsPerSecond})
 	defer traffic.Stop()
-	overwriters := o.createOverwriters()
 	overwriteContext, stopOverwriters := context.WithCancel(ctx)
 	for _, w := range overwriters {
 		o.inFlight.Go(func() { w.run(overwriteContext) })
@@ -80,14 +88,16 @@ func runSeed(t *testing.T, seed uint64, logger *slog.Logger) {
 	o.stopTraffic(traffic)
 	o.inFlight.Wait()
 
-	o.waitUntilHealthy()
+	o.waitUntilRedundant()
 	o.executeUntilApplied(control.Request{Kind: control.KindThrottle})
 	o.waitForRun()
 	o.sendCommandWithoutOneNode()
 	o.scrubSets()
 	time.Sleep(time.Second) // followers verify their tables in the background
-	o.waitUntilHealthy()    // a damaged replica is copied again before m more nodes may fail
+	o.waitUntilRedundant()  // a damaged replica is copied again before m more nodes may fail
+	o.interruptRepair(seed)
 	o.finishMoves(seed)
+	o.sendLateRequests(finalLateRequests)
 	o.checkCommands()
 	var stored clustermap.Tally
 	o.waitUntil("nothing is leaked", func() (err error) {
@@ -145,14 +155,33 @@ func (o *operator) createCluster(seed uint64) {
 func (o *operator) finishMoves(seed uint64) {
 	requests := []control.Request{{Kind: control.KindRebalanceStart}}
 	if pools := append(listPools(o.getMap(), clustermap.PoolDraining), listPools(o.getMap(), clustermap.PoolActive)...); len(pools) > 1 {
+		hasCorruption := seed%3 == 0
+		if hasCorruption { // It would also hit the stripes of the clients' open extents, which nothing reads back.
+			o.waitUntil("all extents are closed and repaired", o.checkExtentsClosed)
+		}
 		if seed%5 == 0 {
 			o.evictServers(o.getPoolServers(pools[0])[:o.parityShards])
 		}
 		request := control.Request{Kind: control.KindDecommissionStart, Name: pools[0]}
-		if seed%3 != 0 || !o.moveToCorruptingDrives(request) {
+		if !hasCorruption || !o.moveToCorruptingDrives(request) {
 			requests = slices.Insert(requests, 0, request)
 		}
 	}
+	o.useMemberEndpoints()
+	ctx, cancel := context.WithTimeout(o.ctx, 75*time.Millisecond)
+	defer cancel()
+	traffic := o.session.StartTraffic(ctx, bench.TrafficOptions{Rate: 1500})
+	defer traffic.Stop()
+	time.Sleep(time.Duration(o.random.Int64N(int64(15 * time.Millisecond))))
+	o.checkRedundancy() // of the writes that have just been acknowledged
+	for _, request := range requests {
+		o.completeRun(request)
+	}
+	assert.NoError(o.test, traffic.Stop().Err(), "client errors without a fault")
+	o.executeUntilApplied(control.Request{Kind: control.KindLifecycleScan})
+}
+
+func (o *operator) useMemberEndpoints() {
 	var endpoints []string
 	for _, s := range o.servers {
 		if o.isMemberEverywhere(s) {
@@ -160,15 +189,23 @@ func (o *operator) finishMoves(seed uint64) {
 		}
 	}
 	require.NoError(o.test, o.session.SetEndpoints(endpoints))
-	ctx, cancel := context.WithTimeout(o.ctx, 60*time.Millisecond)
-	defer cancel()
-	traffic := o.session.StartTraffic(ctx, bench.TrafficOptions{Rate: 1500})
-	defer traffic.Stop()
-	for _, request := range requests {
-		o.completeRun(request)
+}
+
+// losePowerAfterWrites drops what all nodes have not synced of the last few writes. Everything
+// older is written back first, so a missing fsync loses those writes and not the whole cluster.
+func (o *operator) losePowerAfterWrites(overwriters []*overwriter) {
+	for _, s := range o.servers {
+		s.disk.SyncAll()
 	}
-	assert.NoError(o.test, traffic.Stop().Err(), "client errors without a fault")
-	o.executeUntilApplied(control.Request{Kind: control.KindLifecycleScan})
+	o.startBurst(20*time.Millisecond, o.workload)
+	for _, w := range overwriters {
+		w.sendWrite(http.MethodPut, "before the power loss")
+	}
+	o.logf("power loss of all after writes")
+	o.restart(o.servers...)
+	for _, w := range overwriters {
+		o.waitUntil("an overwritten key is read", w.checkBody)
+	}
 }
 
 // evictServers destroys servers and evicts their nodes.

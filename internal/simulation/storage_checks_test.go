@@ -16,6 +16,8 @@ import (
 
 const shardDirectory = "extents/v1/shards"
 
+var allSlots = clustermap.SlotRange{Last: clustermap.SlotCount - 1}
+
 // catalogScan is what a scan of one replica finds.
 type catalogScan struct {
 	digest          uint64
@@ -27,7 +29,7 @@ type catalogScan struct {
 func scanCatalog(current *clustermap.Map, set *catalog.Set) (catalogScan, error) {
 	scan := catalogScan{referencedBytes: map[record.ExtentID]int64{}}
 	var leak error
-	err := set.ScanRecords(clustermap.SlotRange{Last: clustermap.SlotCount - 1}, nil, func(key record.Key, value record.Value) bool {
+	err := set.ScanRecords(allSlots, nil, func(key record.Key, value record.Value) bool {
 		switch kind := key.Kind(); {
 		case current.GetAssignment(value.Slot()).Owner != set.ID():
 			leak = fmt.Errorf("a record of key %q remains in a slot that another set owns", key.ObjectKey())
@@ -124,26 +126,31 @@ func (c *cluster) checkStorage() (total clustermap.Tally, err error) {
 	return total, nil
 }
 
+// checkExtentsClosed returns an error while a set has an open extent or anything to repair.
+func (c *cluster) checkExtentsClosed() error {
+	for _, id := range c.getMap().ListLiveSets() {
+		status, err := c.findNewestNode(0).GetServices().Repair.GetStatus(c.ctx, id)
+		if err != nil {
+			return err
+		}
+		if status.IsChecking || status.Scrub.IsRunning || status.Extents.Open+status.PendingExtents > 0 ||
+			len(status.OfflineMembers)+len(status.UnrecoverableExtents) > 0 {
+			return fmt.Errorf("set %d: %+v", id, status)
+		}
+	}
+	return nil
+}
+
 // scrubSets returns once every set has been scrubbed and has nothing left to repair.
 func (c *cluster) scrubSets() {
 	c.test.Helper()
-	service, sets := c.findNewestNode(0).GetServices().Repair, c.getMap().ListLiveSets()
-	checkRepaired := func() error {
-		for _, id := range sets {
-			status, err := service.GetStatus(c.ctx, id)
-			if err != nil {
-				return err
-			}
-			if status.IsChecking || status.Scrub.IsRunning || status.Extents.Open+status.PendingExtents > 0 ||
-				len(status.OfflineMembers)+len(status.UnrecoverableExtents) > 0 {
-				return fmt.Errorf("set %d: %+v", id, status)
-			}
-		}
-		return nil
-	}
-	c.waitUntil("all extents are closed and repaired", checkRepaired)
-	for _, id := range sets {
+	service := c.findNewestNode(0).GetServices().Repair
+	c.waitUntil("all extents are closed and repaired", c.checkExtentsClosed)
+	for _, id := range c.getMap().ListLiveSets() {
 		c.waitUntil("a scrub starts", func() error { return service.StartScrub(c.ctx, id) })
 	}
-	c.waitUntil("the scrubs have ended", checkRepaired)
+	c.waitUntil("the scrubs have ended", c.checkExtentsClosed)
+	for _, s := range c.servers {
+		s.hasFlippedBits = false
+	}
 }

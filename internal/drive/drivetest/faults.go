@@ -59,6 +59,13 @@ func (f *FS) CrashClone(random *rand.Rand) *FS {
 	return clone
 }
 
+// SyncAll makes every change durable, as the kernel's writeback eventually does.
+func (f *FS) SyncAll() {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.root.syncTree()
+}
+
 // ListFiles returns the sorted paths of the non-empty files below directory.
 func (f *FS) ListFiles(directory string) []string {
 	f.mutex.Lock()

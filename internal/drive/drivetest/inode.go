@@ -75,6 +75,13 @@ func (n *inode) syncChanges() {
 	n.writes, n.entryChanges = nil, nil
 }
 
+func (n *inode) syncTree() {
+	n.syncChanges()
+	for _, child := range n.entries {
+		child.syncTree()
+	}
+}
+
 // cloneAfterCrash returns the durable state plus, unless random is nil, a random
 // part of the unsynced changes. clones preserves hard links.
 func (n *inode) cloneAfterCrash(random *rand.Rand, clones map[*inode]*inode) *inode {

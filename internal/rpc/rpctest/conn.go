@@ -8,6 +8,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/poolstore/poolstore/internal/rpc"
 	"github.com/poolstore/poolstore/internal/rpc/internal/frame"
 )
 
@@ -88,6 +89,9 @@ func (c *conn) Write(data []byte) (int, error) {
 		size := frame.HeaderBytes + header.Length
 		if len(p.partial) < size {
 			break
+		}
+		if observe := p.network.observer; observe != nil && header.Kind == frame.Request {
+			observe(p.link.to, rpc.Method(header.Method), p.partial[frame.HeaderBytes:size])
 		}
 		p.queueFrame(header.Kind, p.partial[:size])
 		p.partial = p.partial[size:]

@@ -9,6 +9,8 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"github.com/poolstore/poolstore/internal/rpc"
 )
 
 // Conditions describes one direction of a link. A connection keeps its frames in
@@ -35,6 +37,15 @@ type Network struct {
 	paused         map[string]bool
 	conditions     Conditions
 	linkConditions map[link]Conditions
+	observer       RequestObserver
+}
+
+// RequestObserver sees each request that is sent to an address. It may keep payload, but must not change it or block.
+type RequestObserver func(address string, method rpc.Method, payload []byte)
+
+// SetRequestObserver replaces the observer. nil removes it.
+func (n *Network) SetRequestObserver(observer RequestObserver) {
+	n.applyChange(func() { n.observer = observer })
 }
 
 // NewNetwork returns a network without faults or delay.

@@ -1,0 +1,177 @@
+package simulation
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"math/bits"
+	"slices"
+	"testing/synctest"
+
+	"github.com/stretchr/testify/require"
+	"github.com/zeebo/xxh3"
+
+	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/control"
+	"github.com/poolstore/poolstore/internal/drive/drivetest"
+	"github.com/poolstore/poolstore/internal/extent"
+	"github.com/poolstore/poolstore/internal/record"
+	"github.com/poolstore/poolstore/internal/rpc"
+	"github.com/poolstore/poolstore/internal/rpc/rpctest"
+)
+
+// setImage is what a set references, and what its drives have synced, at one instant.
+// It is also the view and the registry of the extent clients that read it.
+type setImage struct {
+	clustermap.View
+	extent.Registry
+
+	clusterMap  *clustermap.Map
+	set         *clustermap.Set
+	descriptors []extent.Descriptor
+	ranges      []record.Range
+	disks       []*drivetest.FS // by member
+	// lostMembers is a bit mask of the members that count as lost already.
+	lostMembers uint
+}
+
+func (i *setImage) GetMap() *clustermap.Map { return i.clusterMap }
+func (i *setImage) RequestRefresh()         {}
+
+func (i *setImage) GetExtent(_ context.Context, _ clustermap.SetID, id record.ExtentID) (extent.Descriptor, bool, error) {
+	index := slices.IndexFunc(i.descriptors, func(descriptor extent.Descriptor) bool { return descriptor.ID == id })
+	if index < 0 {
+		return extent.Descriptor{}, false, nil
+	}
+	return i.descriptors[index], true, nil
+}
+
+// waitUntilRedundant waits until the cluster reports full health, and fails the test if that report is false.
+func (o *operator) waitUntilRedundant() {
+	o.test.Helper()
+	o.waitUntil("the cluster reports full health", func() error {
+		status, err := o.getAgent().GetStatus(o.ctx)
+		if err != nil {
+			return err
+		}
+		if status.Health != control.Healthy {
+			o.replaceEmptiedNodes()
+			return fmt.Errorf("%s: %v", status.Health, status.Problems)
+		}
+		for _, id := range o.getMap().ListLiveSets() {
+			repairs, err := o.findNewestNode(0).GetServices().Repair.GetStatus(o.ctx, id)
+			if err != nil || repairs.IsChecking || repairs.PendingExtents+len(repairs.OfflineMembers) > 0 {
+				return cmp.Or(err, fmt.Errorf("set %d: %+v", id, repairs))
+			}
+		}
+		return nil
+	})
+	o.checkRedundancy()
+}
+
+// checkRedundancy requires that every referenced byte would survive a power loss that destroys any
+// m drives of its set. It reads copies of the disks, so the cluster learns of no damage from it.
+func (c *cluster) checkRedundancy() {
+	c.test.Helper()
+	c.logf("checking redundancy")
+	synctest.Wait()
+	var images []*setImage
+	for _, id := range c.getMap().ListLiveSets() {
+		images = append(images, c.captureSet(c.getMap(), id))
+	}
+	for _, image := range images {
+		require.NoError(c.test, image.checkEveryLoss(), "set %d lacks redundancy although the cluster has reported full health", image.set.ID)
+	}
+}
+
+// captureSet must not block, so that no simulated time passes.
+func (c *cluster) captureSet(current *clustermap.Map, id clustermap.SetID) *setImage {
+	image := &setImage{clusterMap: current, set: current.GetSet(id)}
+	var newest *catalog.Set
+	for index, member := range image.set.Members {
+		s := c.getServer(current.GetNode(member.Node).Name)
+		image.disks = append(image.disks, s.disk.CrashClone(nil))
+		p := s.process.Load()
+		if p == nil || s.hasFlippedBits {
+			image.lostMembers |= 1 << index
+		} else if replica := p.GetServices().CatalogServer.GetSet(id); replica != nil &&
+			(newest == nil || replica.GetSummary().AppliedIndex > newest.GetSummary().AppliedIndex) {
+			newest = replica
+		}
+	}
+	require.NotNil(c.test, newest, "set %d has no replica", id)
+	var err error
+	image.descriptors, err = newest.ListExtents(0, math.MaxInt32)
+	require.NoError(c.test, err)
+	require.NoError(c.test, newest.ScanRecords(allSlots, nil, func(_ record.Key, value record.Value) bool {
+		image.ranges = value.AppendRanges(image.ranges)
+		return true
+	}))
+	return image
+}
+
+// checkEveryLoss serves the disks on a network of their own, and reads all ranges without each choice of m of them.
+func (i *setImage) checkEveryLoss() (err error) {
+	network := rpctest.NewNetwork(0)
+	var servers []*extent.Server
+	var clientTransport *rpc.Transport
+	for _, member := range i.set.Members {
+		transport, transportErr := rpc.NewTransport(rpc.Config{Network: network.NewHost(i.clusterMap.GetNode(member.Node).Address)})
+		if transportErr != nil {
+			return transportErr
+		}
+		defer func() { err = errors.Join(err, transport.Close()) }()
+		transport.SetIdentity(i.clusterMap.ClusterID, member.Node, i)
+		server := extent.NewServer(extent.ServerConfig{Transport: transport})
+		defer server.Close()
+		servers, clientTransport = append(servers, server), transport
+	}
+	buffer, digests := make([]byte, record.Location(i.ranges).Size()), map[uint64]bool{}
+	for lost := range uint(1) << len(servers) {
+		if bits.OnesCount(lost) != i.clusterMap.GetPool(i.set.Pool).ParityShards || lost&i.lostMembers != i.lostMembers {
+			continue
+		}
+		if err := i.readWithout(lost, servers, clientTransport, buffer); err != nil {
+			return fmt.Errorf("without the members in mask %b: %w", lost, err)
+		}
+		if digests[xxh3.Hash(buffer)] = true; len(digests) > 1 {
+			return fmt.Errorf("without the members in mask %b, the drives return other bytes", lost)
+		}
+	}
+	return nil
+}
+
+func (i *setImage) readWithout(lostMembers uint, servers []*extent.Server, transport *rpc.Transport, dst []byte) error {
+	for index, server := range servers {
+		if lostMembers>>index&1 == 1 {
+			server.DetachDrive(i.set.ID)
+		} else if err := server.AttachDrive(i.set.ID, i.disks[index]); err != nil {
+			return err
+		}
+	}
+	client := extent.NewClient(extent.ClientConfig{Transport: transport, View: i, Registry: i})
+	defer client.Close()
+	for index, err := range client.ReadRanges(context.Background(), i.set.ID, i.ranges, dst) {
+		if err != nil {
+			return fmt.Errorf("%w; %s", err, i.describeExtent(i.ranges[index].Extent))
+		}
+	}
+	return nil
+}
+
+func (i *setImage) describeExtent(id record.ExtentID) string {
+	descriptor, _, _ := i.GetExtent(context.Background(), i.set.ID, id)
+	sizes := make([]int64, len(i.disks))
+	for member, disk := range i.disks {
+		files, _ := disk.GetPebbleFS("")
+		for _, name := range disk.ListFiles(shardDirectory) {
+			if info, err := files.Stat(name); err == nil && info.Name() == fmt.Sprint(id) {
+				sizes[member] = info.Size()
+			}
+		}
+	}
+	return fmt.Sprintf("extent %+v has synced files of %v bytes, by member", descriptor, sizes)
+}
