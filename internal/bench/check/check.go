@@ -103,6 +103,18 @@ type checker struct {
 // FindDiscrepancies checks the events of one partition, and the final listing of
 // that partition, which must have begun after the last write or delete returned.
 func FindDiscrepancies(events []history.Event, final *history.Event, options Options) Result {
+	c := checkResponses(events, final, options)
+	for _, key := range c.sortedKeys {
+		c.checkFreshness(c.keys[key])
+		if options.Linearizability > 0 {
+			c.checkLinearizability(key, final)
+		}
+	}
+	return c.result
+}
+
+// checkResponses checks each response by itself, and collects what is known about each key.
+func checkResponses(events []history.Event, final *history.Event, options Options) *checker {
 	c := &checker{options: options, keys: map[history.Key]*keyState{}, versions: make(map[history.Identity]*version, len(final.Entries))}
 	for index := range events {
 		if events[index].Kind == history.Write {
@@ -125,13 +137,7 @@ func FindDiscrepancies(events []history.Event, final *history.Event, options Opt
 		}
 	}
 	c.checkListing(final)
-	for _, key := range c.sortedKeys {
-		c.checkFreshness(c.keys[key])
-		if options.Linearizability > 0 {
-			c.checkLinearizability(key, final)
-		}
-	}
-	return c.result
+	return c
 }
 
 func (c *checker) reportViolation(kind Kind, subject history.Identity, event *history.Event, format string, arguments ...any) {

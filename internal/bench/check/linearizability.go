@@ -27,12 +27,24 @@ type transition func(versionList) (bool, versionList)
 
 // checkLinearizability searches for one order of a key's writes, deletes and
 // reads that respects real time and ends in the final listing.
+func (c *checker) checkLinearizability(key history.Key, final *history.Event) {
+	operations := c.keys[key].listOperations(final)
+	switch searchOrder(operations, c.options.Linearizability) {
+	case porcupine.Ok:
+		c.result.LinearizableKeys++
+	case porcupine.Unknown:
+		c.result.UndecidedKeys++
+	default:
+		c.reportViolation(NotLinearizable, history.Identity{Key: key}, final, "no order explains the key's %d operations", len(operations))
+	}
+}
+
+// listOperations returns the key's history. The Input of each operation is its transition.
 //
 // Writes with unknown outcomes that no response ever showed are left out: no
 // client could delete them, so they never took effect. The same holds for
 // unknown deletes of versions that are still listed.
-func (c *checker) checkLinearizability(key history.Key, final *history.Event) {
-	state := c.keys[key]
+func (state *keyState) listOperations(final *history.Event) []porcupine.Operation {
 	var operations []porcupine.Operation
 	add := func(start, end int64, step transition) {
 		operations = append(operations, porcupine.Operation{Input: step, Call: start, Return: end})
@@ -54,15 +66,7 @@ func (c *checker) checkLinearizability(key history.Key, final *history.Event) {
 	add(final.Start, final.End, func(list versionList) (bool, versionList) {
 		return len(list) == listedCount && !slices.ContainsFunc(list, func(v *version) bool { return v.rank == 0 }), list
 	})
-
-	switch searchOrder(operations, c.options.Linearizability) {
-	case porcupine.Ok:
-		c.result.LinearizableKeys++
-	case porcupine.Unknown:
-		c.result.UndecidedKeys++
-	default:
-		c.reportViolation(NotLinearizable, history.Identity{Key: key}, final, "no order explains the key's %d operations", len(operations))
-	}
+	return operations
 }
 
 // searchOrder is bounded in steps too, because a timeout does not expire in simulated time.
