@@ -51,7 +51,7 @@ func listMutations() []mutation {
 		}, discrepancy + "(lost|resurrected)"},
 		{"missing log fsync", []edit{{"replica", `w.file.Sync\(\)`, "nil"}}, discrepancy + `lost|has the body "" .* expected "before the power loss"`},
 		{"missing shard fsync", []edit{{"extent", `(\w+\.)*file.Sync\(\)`, "error(nil)"}}, unreadable + "|" + lacksRedundancy},
-		{"hole in a rebuilt shard", []edit{{"extent", `len\(lostStripes\) > 0 && unreachable != nil`, "false"}}, lacksRedundancy},
+		{"hole in a rebuilt shard", []edit{insertAtStart("extent", "store", "checkFrames", "return nil")}, lacksRedundancy},
 		{"missing acknowledgement", []edit{{"control", `if len\(missing\) == 0`, "if len(missing) <= 1"}}, `without the acknowledgement of \S+`},
 		{"reads from a deposed leader", []edit{
 			insertAtStart("replica", "raftLoop", "requestReadIndex",
