@@ -20,6 +20,8 @@ import (
 const (
 	modelSeedCount = 3
 	modelStepCount = 400
+	// fuzzStepCount keeps one input far below the 10 seconds after which Go's fuzzer reports a hang.
+	fuzzStepCount = 60
 	// settleDuration is simulated time in which a scan or all queued tiering tasks finish.
 	settleDuration = 3 * time.Second
 )
@@ -33,7 +35,7 @@ func TestAnswersDoNotDependOnMoves(t *testing.T) {
 		for _, hasMoves := range []bool{false, true} {
 			t.Run(fmt.Sprintf("seed=%d/moves=%t", seed, hasMoves), func(t *testing.T) {
 				t.Parallel()
-				synctest.Test(t, func(t *testing.T) { runModel(t, seed, hasMoves) })
+				synctest.Test(t, func(t *testing.T) { runModel(t, seed, modelStepCount, hasMoves) })
 			})
 		}
 	}
@@ -41,11 +43,11 @@ func TestAnswersDoNotDependOnMoves(t *testing.T) {
 
 func FuzzAnswersDoNotDependOnMoves(f *testing.F) {
 	f.Fuzz(func(t *testing.T, seed uint64) {
-		synctest.Test(t, func(t *testing.T) { runModel(t, seed, true) })
+		synctest.Test(t, func(t *testing.T) { runModel(t, seed, fuzzStepCount, true) })
 	})
 }
 
-func runModel(t *testing.T, seed uint64, hasMoves bool) {
+func runModel(t *testing.T, seed uint64, stepCount int, hasMoves bool) {
 	m := &model{testCluster: newTestCluster(t), random: rand.New(rand.NewPCG(seed, 1)), histories: map[string][]*modelVersion{}}
 	transitions := []clustermap.LifecycleAction{{Tier: tierName}}
 	m.rules = []clustermap.LifecycleRule{{Enabled: true, Tags: coldTags, Transitions: transitions, NoncurrentTransitions: transitions}}
@@ -54,7 +56,7 @@ func runModel(t *testing.T, seed uint64, hasMoves bool) {
 		m.replaceTags, m.toggleVersioning, m.createUpload, m.putPart, m.putPart, m.endUpload, m.transitionOrRestore,
 	}
 	moveRandom := rand.New(rand.NewPCG(seed, 2))
-	for range modelStepCount {
+	for range stepCount {
 		if hasMoves {
 			m.moveRandomly(moveRandom)
 		}
