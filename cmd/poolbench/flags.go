@@ -84,6 +84,17 @@ func (r *remoteFlags) registerFlags(command *cobra.Command) {
 	command.Long = cmp.Or(command.Long, command.Short+".") + remoteHelp
 }
 
+// bindSession returns a RunE that opens the session and passes it to run.
+func (r *remoteFlags) bindSession(run func(*cobra.Command, *bench.Session) error) func(*cobra.Command, []string) error {
+	return func(command *cobra.Command, _ []string) error {
+		session, err := r.openSession(command)
+		if err != nil {
+			return err
+		}
+		return run(command, session)
+	}
+}
+
 func (r *remoteFlags) openSession(command *cobra.Command) (*bench.Session, error) {
 	progress := newProgressLog(command)
 	config, err := r.buildConfig(progress)

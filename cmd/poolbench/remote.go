@@ -21,17 +21,13 @@ func newLoadCommand() *cobra.Command {
 	var versionCount int64
 	command := &cobra.Command{
 		Use: "load", Short: "Create the bucket and store versions in a running store", Args: cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error {
-			session, err := remote.openSession(command)
-			if err != nil {
-				return err
-			}
+		RunE: remote.bindSession(func(command *cobra.Command, session *bench.Session) error {
 			if err := session.CreateBucket(command.Context()); err != nil {
 				return err
 			}
 			result, err := session.Load(command.Context(), versionCount)
 			return errors.Join(err, output.publishReport(command, &report.Document{Load: result}))
-		},
+		}),
 	}
 	remote.registerFlags(command)
 	remote.registerWorkload(command.Flags(), "small")
@@ -45,13 +41,9 @@ func newSnapshotCommand() *cobra.Command {
 	var remote remoteFlags
 	command := &cobra.Command{
 		Use: "snapshot", Short: "Record a listing of every version, so that the audit requires the same times and order", Args: cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error {
-			session, err := remote.openSession(command)
-			if err != nil {
-				return err
-			}
+		RunE: remote.bindSession(func(command *cobra.Command, session *bench.Session) error {
 			return session.Snapshot(command.Context())
-		},
+		}),
 	}
 	remote.registerFlags(command)
 	return command
@@ -64,18 +56,14 @@ func newRunCommand() *cobra.Command {
 	var duration time.Duration
 	command := &cobra.Command{
 		Use: "run", Short: "Send and record traffic, until the duration ends or SIGINT or SIGTERM arrives", Args: cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error {
-			session, err := remote.openSession(command)
-			if err != nil {
-				return err
-			}
+		RunE: remote.bindSession(func(command *cobra.Command, session *bench.Session) error {
 			if err := session.CreateBucket(command.Context()); err != nil {
 				return err
 			}
 			traffic := session.StartTraffic(command.Context(), options)
 			_ = wait.Sleep(command.Context(), duration) // A signal is a normal end.
 			return output.publishReport(command, &report.Document{Traffic: traffic.Stop()})
-		},
+		}),
 	}
 	remote.registerFlags(command)
 	remote.registerWorkload(command.Flags(), "small")
@@ -91,11 +79,7 @@ func newAuditCommand() *cobra.Command {
 	var options bench.AuditOptions
 	command := &cobra.Command{
 		Use: "audit", Short: "Check the store and every recorded response against the recorded writes and deletes", Args: cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error {
-			session, err := remote.openSession(command)
-			if err != nil {
-				return err
-			}
+		RunE: remote.bindSession(func(command *cobra.Command, session *bench.Session) error {
 			verdict, err := session.Audit(command.Context(), options)
 			if err != nil {
 				return err
@@ -104,7 +88,7 @@ func newAuditCommand() *cobra.Command {
 				return fmt.Errorf("%s contains no record", remote.config.Directory)
 			}
 			return output.publishReport(command, &report.Document{Audit: verdict})
-		},
+		}),
 	}
 	remote.registerFlags(command)
 	output.registerFlags(command.Flags())
