@@ -1,6 +1,6 @@
 GO_TOOL := go tool -modfile=tools/go.mod
 
-.PHONY: build test test-race test-clients simulate test-mutations fuzz lint dist clean
+.PHONY: build test test-race test-clients simulate test-mutations fuzz format-fixture lint dist clean
 
 build:
 	CGO_ENABLED=0 go build -trimpath -o bin/ ./cmd/...
@@ -35,6 +35,12 @@ fuzz:
 	grep -r -o --include '*_test.go' '^func Fuzz[A-Za-z0-9]*' internal | while IFS=': ' read -r file _ target; do \
 		echo "$$target"; go test "./$${file%/*}" -run '^$$' -fuzz "^$$target$$" -fuzztime $(FUZZ_TIME) -fuzzminimizetime 100x || exit; \
 	done
+
+# Writes the drives of a small cluster to a test fixture, which later versions must open.
+FIXTURE_NAME ?= $(error name the release, as in: make format-fixture FIXTURE_NAME=0.1.0)
+format-fixture:
+	go test -count 1 ./test/features -run TestWriteFormatFixture -format-fixture $(FIXTURE_NAME)
+	go test -count 1 ./test/features -run TestFormatFixtures
 
 lint:
 	go mod tidy -diff

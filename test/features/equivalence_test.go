@@ -30,7 +30,9 @@ func TestAnswersAreIdenticalWithAndWithoutMoves(t *testing.T) {
 			transcripts[index] = append(transcripts[index], fmt.Sprint("step ", step, ": ", s.runRandomOperation().status))
 			if step%captureInterval == 0 {
 				s.transitionAndRestore()
-				transcripts[index] = append(transcripts[index], s.captureReads()...)
+				for _, read := range s.captureReads() {
+					transcripts[index] = append(transcripts[index], fmt.Sprint(read))
+				}
 			}
 		}
 	}

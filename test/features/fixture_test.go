@@ -5,6 +5,7 @@ package features_test
 import (
 	"crypto/md5"
 	"fmt"
+	"net/http"
 	"testing"
 	"time"
 
@@ -110,23 +111,36 @@ func waitUntil(t *testing.T, description string, condition func() bool) {
 	}
 }
 
+// capturedRead is a request and the part of its answer that does not vary between requests.
+type capturedRead struct {
+	Method, Target string
+	Headers        []string
+	Status         int
+	ReplyHeader    http.Header
+	Body           string // an XML document, an error code or the MD5 of an object
+}
+
+func (c bucketClient) captureRead(method, target string, headers ...string) capturedRead {
+	reply := c.sendRequest(method, target, "", append(headers, "X-Amz-Checksum-Mode: ENABLED")...)
+	require.Contains(c.t, []int{2, 4}, reply.status/100, "%s %s: %d %s", method, target, reply.status, reply.body)
+	for _, name := range []string{"Date", "X-Amz-Request-Id", "X-Amz-Id-2"} {
+		reply.header.Del(name)
+	}
+	if reply.status >= 400 && reply.body != "" {
+		var failure struct{ Code string }
+		c.decodeXML(reply, &failure)
+		reply.body = failure.Code
+		reply.header.Del("Content-Length")
+	} else if reply.header.Get("Content-Type") != "application/xml" {
+		reply.body = fmt.Sprintf("MD5 %X", md5.Sum([]byte(reply.body)))
+	}
+	return capturedRead{method, target, headers, reply.status, reply.header, reply.body}
+}
+
 // captureReads returns the answer of every read API about every version and upload.
-func (c bucketClient) captureReads() (transcript []string) {
+func (c bucketClient) captureReads() (transcript []capturedRead) {
 	capture := func(method, target string, headers ...string) {
-		reply := c.sendRequest(method, target, "", append(headers, "X-Amz-Checksum-Mode: ENABLED")...)
-		require.Contains(c.t, []int{2, 4}, reply.status/100, "%s %s: %d %s", method, target, reply.status, reply.body)
-		for _, name := range []string{"Date", "X-Amz-Request-Id", "X-Amz-Id-2"} {
-			reply.header.Del(name)
-		}
-		if reply.status >= 400 && reply.body != "" {
-			var failure struct{ Code string }
-			c.decodeXML(reply, &failure)
-			reply.body = failure.Code
-			reply.header.Del("Content-Length")
-		} else if reply.header.Get("Content-Type") != "application/xml" {
-			reply.body = fmt.Sprintf("MD5 %X", md5.Sum([]byte(reply.body)))
-		}
-		transcript = append(transcript, fmt.Sprintln(method, target, headers, reply))
+		transcript = append(transcript, c.captureRead(method, target, headers...))
 	}
 	for _, query := range []string{"", "?list-type=2", "?list-type=2&delimiter=%2F", "?versions", "?versions&delimiter=%2F", "?uploads"} {
 		capture("GET", query)
@@ -160,7 +174,7 @@ func (c bucketClient) listUploads() (targets []string) {
 	return targets
 }
 
-func requireSameReads(t *testing.T, expected, actual []string) {
+func requireSameReads[Read any](t *testing.T, expected, actual []Read) {
 	t.Helper()
 	for index := range min(len(expected), len(actual)) {
 		require.Equal(t, expected[index], actual[index])

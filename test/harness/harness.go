@@ -85,6 +85,11 @@ func StartCluster(t testing.TB, poolCount int, shape devcluster.PoolShape, envir
 	t.Helper()
 	cluster, err := devcluster.Up(t.Context(), devcluster.Config{Directory: t.TempDir(), Environment: environment}, poolCount, shape)
 	require.NoError(t, err)
+	return WrapCluster(t, cluster)
+}
+
+// WrapCluster is StartCluster for a cluster that exists.
+func WrapCluster(t testing.TB, cluster *devcluster.Cluster) *Cluster {
 	c := &Cluster{Cluster: cluster, t: t}
 	t.Cleanup(c.killAndCheckLogs)
 	return c

@@ -53,6 +53,20 @@ func (s *Store) ListKeys() []string {
 	return slices.AppendSeq(slices.Sorted(maps.Keys(s.objects)), maps.Keys(s.uploads))
 }
 
+// GetObjects returns the body of each object, by key.
+func (s *Store) GetObjects() map[string][]byte {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return maps.Clone(s.objects)
+}
+
+// SetObjects replaces all objects.
+func (s *Store) SetObjects(objects map[string][]byte) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.objects = maps.Clone(objects)
+}
+
 // RoundTrip implements http.RoundTripper.
 func (s *Store) RoundTrip(request *http.Request) (_ *http.Response, err error) {
 	var body []byte
