@@ -4,9 +4,16 @@ import "golang.org/x/sync/errgroup"
 
 // runAudit lists every bucket and reads the body and the tag of every version.
 // It does not retry: the checks count any failed audit request as a violation.
-func runAudit(_ options, c *client) error {
+// A member node must be down meanwhile, so the starts that it sends must be refused and have no effect.
+func runAudit(o options, c *client) error {
 	var group errgroup.Group
 	group.SetLimit(192)
+	group.Go(func() error {
+		for _, line := range []string{rebalanceStart, "decommission start pool-3", "status", "migration history"} {
+			operator{o.executable, c}.runCommand(line)
+		}
+		return nil
+	})
 	for _, bucket := range buckets {
 		c.executeListing(&operation{Kind: kindListLatest, Endpoint: c.chooseEndpoint(), Key: bucket.name + "/", IsAudit: true}, 1000)
 		listing := &operation{Kind: kindListVersions, Endpoint: c.chooseEndpoint(), Key: bucket.name + "/", IsAudit: true}

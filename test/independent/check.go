@@ -32,6 +32,11 @@ func (o *operation) String() string {
 	return string(text)
 }
 
+// checkHistory applies every check.
+func checkHistory(h *history, requiredFaults []string) violations {
+	return slices.Concat(checkCommands(h), checkAudit(h.operations), checkOperations(h.operations), checkAvailability(h), checkCoverage(h, requiredFaults))
+}
+
 // checkOperations applies every check of single replies and of one key's history.
 func checkOperations(operations []*operation) violations {
 	found := checkStatuses(operations)

@@ -7,13 +7,16 @@ import (
 	"strings"
 )
 
-// outage is an interval throughout which a member node could not acknowledge anything.
+// outage is an interval throughout which a member node had a fault. Unless isReachable, it could not acknowledge anything.
 type outage struct {
 	node, fault string
 	start, end  int64
+	isReachable bool
 }
 
-func (o outage) coversCommand(c *command) bool { return o.start < c.Start && c.End < o.end }
+func (o outage) coversCommand(c *command) bool {
+	return !o.isReachable && o.start < c.Start && c.End < o.end
+}
 
 // listOutages pairs the marks. An outage also ends when its node is evicted.
 func (h *history) listOutages() []outage {
@@ -23,7 +26,7 @@ func (h *history) listOutages() []outage {
 		if mark.Fault == "" {
 			continue
 		}
-		o := outage{mark.Node, mark.Fault, mark.Time + clockTolerance, math.MaxInt64}
+		o := outage{mark.Node, mark.Fault, mark.Time + clockTolerance, math.MaxInt64, mark.IsReachable}
 		for _, later := range h.marks[index+1:] {
 			if later.Node == mark.Node {
 				o.end = min(o.end, later.Time-clockTolerance)
@@ -40,7 +43,7 @@ func (h *history) listOutages() []outage {
 }
 
 func checkCommands(h *history) violations {
-	return slices.Concat(checkAcknowledgements(h), checkOutcomes(h.commands), checkRunStates(h.commands), checkReports(h.commands))
+	return slices.Concat(checkAcknowledgements(h), checkOutcomes(h.commands), checkRunStates(h.commands), checkReports(h.commands), checkScrubs(h.commands))
 }
 
 // checkAcknowledgements requires that no start or stop succeeds without a node,
@@ -68,8 +71,13 @@ func checkAcknowledgements(h *history) (found violations) {
 // checkOutcomes compares the exit status of each start and stop with the cluster's final history.
 func checkOutcomes(commands []*command) (found violations) {
 	var entries []commandOutput
-	index := slices.IndexFunc(commands, func(c *command) bool { return c.Line == "migration history" })
-	if index < 0 || json.Unmarshal([]byte(commands[index].Output), &entries) != nil {
+	var lastOutput string
+	for _, c := range commands {
+		if c.Line == "migration history" {
+			lastOutput = c.Output
+		}
+	}
+	if json.Unmarshal([]byte(lastOutput), &entries) != nil {
 		found.addf("history-missing", "", "`migration history` was not recorded")
 		return found
 	}
@@ -138,8 +146,8 @@ func hasRegressed(earlier, later runStatus) bool {
 	return hasEnded && later.State != earlier.State || later.MovedVersions < earlier.MovedVersions || later.MovedBytes < earlier.MovedBytes
 }
 
-// checkReports requires that every completed run accounts for each version, that no run or
-// eviction fails within the fault model, and that the final decommission is safe to power off.
+// checkReports requires that every completed run accounts for each version, that no run, eviction
+// or replacement fails within the fault model, and that the final decommission is safe to power off.
 func checkReports(commands []*command) (found violations) {
 	isSafe := false
 	for _, c := range commands {
@@ -152,9 +160,11 @@ func checkReports(commands []*command) (found violations) {
 		if strings.HasPrefix(c.Line, "node evict") && c.ExitCode != 0 {
 			found.addf("eviction-refused", "", "%q at %d: %s", c.Line, c.Start, c.Output)
 		}
+		if strings.HasPrefix(c.Line, "node replace") && c.ExitCode != 0 {
+			found.addf("replacement-refused", "", "%q at %d: %s", c.Line, c.Start, c.Output)
+		}
 		a := run.Account
-		isBalanced := a.Remaining.Versions == 0 && a.SourceDigest == a.TargetDigest &&
-			a.Sealed.Versions == a.Moved.Versions+a.Deleted.Versions && a.Sealed.Bytes == a.Moved.Bytes+a.Deleted.Bytes
+		isBalanced := a.Remaining.Versions == 0 && a.SourceDigest == a.TargetDigest && a.Sealed == a.Moved.add(a.Deleted)
 		if run.State == "completed" && !isBalanced {
 			found.addf("unbalanced-account", "", "%q at %d: %+v", c.Line, c.Start, run)
 		}

@@ -73,8 +73,10 @@ func (l versionList) canLeadTo(final []entry) bool {
 // applyOperation returns the list after o, and whether o's reply is correct for l.
 func (l versionList) applyOperation(o *operation) (versionList, bool) {
 	switch o.Kind {
-	case kindPut, kindMultipart, kindDelete, kindDeleteVersion:
+	case kindPut, kindMultipart, kindCopy, kindDelete, kindDeleteVersion:
 		return l.applyWrite(o)
+	case kindCopySource:
+		return l, o.isSuccess() == slices.ContainsFunc(l, func(v version) bool { return v.ID == o.VersionID })
 	case kindListVersions:
 		return l.applyListing(o.Entries)
 	case kindListLatest:

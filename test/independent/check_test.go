@@ -3,7 +3,6 @@ package main
 import (
 	"fmt"
 	"hash/crc32"
-	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -41,7 +40,7 @@ func (f *fixture) addCommand(name string, c command) {
 }
 
 func (f *fixture) listViolatedRules() (rules []string) {
-	for _, v := range slices.Concat(checkCommands(&f.history), checkAudit(f.operations), checkOperations(f.operations)) {
+	for _, v := range checkHistory(&f.history, nil) {
 		rules = append(rules, v.rule)
 	}
 	return rules
@@ -87,15 +86,18 @@ func newFixture() *fixture {
 	f.addOperation("", buildPut(oldNull, versioningOff))
 	f.addOperation("", buildPut(newNull, versioningOff))
 	f.addOperation("put", buildPut(first, versioningEnabled))
-	f.addOperation("", buildPut(deleted, versioningEnabled))
+	f.addOperation("copy", buildPut(deleted, versioningEnabled))
+	f.operation["copy"].Kind = kindCopy
 	f.addOperation("get", buildGet(deleted, ""))
 	f.addOperation("conditional put", operation{Kind: kindPut, Versioning: versioningEnabled, IfNoneMatch: true, Status: 412, Error: "PreconditionFailed"})
 	f.addOperation("", operation{Kind: kindDeleteVersion, VersionID: deleted.ID})
+	f.addOperation("copy source", operation{Kind: kindCopySource, VersionID: first.ID})
 	f.addOperation("latest listing", operation{Kind: kindListLatest, Entries: []entry{{version: first, Key: testKey}}})
 	f.addOperation("", operation{Kind: kindPutTag, Sent: version{Tag: "new"}, Received: first})
 	f.addOperation("get tag", operation{Kind: kindGetTag, Received: version{ID: first.ID, Tag: "new"}})
 	f.addOperation("", operation{Kind: kindPutTag, Received: first})
 	f.addOperation("", operation{Kind: kindDelete, Versioning: versioningEnabled, Received: marker})
+	f.marks = append(f.marks, &outageMark{Fault: "kill", Time: f.advanceTime()}, &outageMark{Time: f.advanceTime()})
 	f.addOperation("unknown put", buildPut(later, versioningEnabled))
 	f.operation["unknown put"].Status = 503
 	f.addOperation("", operation{Kind: kindDelete, Versioning: versioningEnabled, Status: 503}) // never applied
@@ -116,6 +118,8 @@ func newFixture() *fixture {
 	f.marks = append(f.marks, &outageMark{Node: "server", Time: f.advanceTime()})
 	f.addCommand("status", command{Line: "status", Output: formatStatus(1, "running", 6)})
 	f.addCommand("evict", command{Line: "node evict other"})
+	f.addCommand("replace", command{Line: "node replace other spare"})
+	f.addCommand("scrub", command{Line: scrubStatus, Output: `[{"state": "completed", "checked_bytes": 1}]`})
 	f.addCommand("report", command{Line: finalReport, Output: `{"state": "completed", "safe_to_power_off": true}`})
 	f.addCommand("history", command{Line: "migration history", Output: `[{"operation_id": "a", "outcome": "applied"}, {"operation_id": "b", "outcome": "refused"}]`})
 	return f
@@ -132,9 +136,12 @@ func TestCorrectHistoryPassesAfterARoundTrip(t *testing.T) {
 	for _, c := range f.commands {
 		recorder.appendEvent(event{Command: c})
 	}
+	for _, mark := range f.marks {
+		recorder.appendEvent(event{Outage: mark})
+	}
 	require.NoError(t, recorder.close())
-	require.NoError(t, runCheck(directory))
-	require.Error(t, runCheck(t.TempDir()), "an empty history must not pass")
+	require.NoError(t, runCheck(directory, nil))
+	require.Error(t, runCheck(t.TempDir(), nil), "an empty history must not pass")
 }
 
 func TestEachWrongListingIsFound(t *testing.T) {
@@ -172,6 +179,9 @@ func TestEachWrongReplyIsFound(t *testing.T) {
 		{"not-linearizable", "conditional put", func(o *operation) { o.IfNoneMatch, o.IfMatch = false, deleted.ETag }},
 		{"not-linearizable", "put", func(o *operation) { o.IfNoneMatch = true }},
 		{"not-linearizable", "put", func(o *operation) { o.IfMatch = oldNull.ETag }},
+		{"not-linearizable", "copy source", func(o *operation) { o.Status = 404 }},
+		{"not-linearizable", "copy source", func(o *operation) { o.VersionID = deleted.ID }},
+		{"not-linearizable", "copy", func(o *operation) { o.Sent.WriteID++ }},
 		{"unexpected-version", "unknown put", func(o *operation) { o.IsUnsent = true }},
 		{"body", "get", func(o *operation) { o.BodyCRC++ }},
 		{"metadata", "get", func(o *operation) { o.Headers = "" }},
@@ -207,6 +217,14 @@ func TestEachWrongCommandOutcomeIsFound(t *testing.T) {
 		{"run-regressed", "status", 0, formatStatus(1, "running", 4)},
 		{"run-regressed", "status", 0, formatStatus(0, "running", 6)},
 		{"eviction-refused", "evict", exitRefused, `{}`},
+		{"replacement-refused", "replace", exitRefused, `{}`},
+		{"damaged-shard", "scrub", 0, `[{"state": "completed", "checked_bytes": 1, "corrupt_shards": 1}]`},
+		{"damaged-shard", "scrub", 0, `[{"state": "completed", "checked_bytes": 1, "unrecoverable_extents": 1}]`},
+		{"scrub-incomplete", "scrub", 0, `[{"state": "running", "checked_bytes": 1}]`},
+		{"scrub-incomplete", "scrub", 0, `[{"state": "completed"}]`},
+		{"scrub-incomplete", "scrub", exitRefused, `{}`},
+		{"unbalanced-account", "report", 0, `{"state": "completed", "account": {"sealed": {"markers": 1}}}`},
+		{"unbalanced-account", "report", 0, `{"state": "completed", "account": {"sealed": {"tiered_versions": 1}}}`},
 		{"run-failed", "status", 0, formatStatus(1, "failed", 6)},
 		{"unbalanced-account", "report", 0, `{"state": "completed", "account": {"sealed": {"versions": 1}}}`},
 		{"unbalanced-account", "report", 0, `{"state": "completed", "account": {"source_digest": "1"}}`},

@@ -26,7 +26,7 @@ const (
 
 // client is an S3 client that records every operation and never retries a write.
 type client struct {
-	endpoints   []string
+	endpoints   atomic.Pointer[[]string] // replaced when nodes are evicted or added
 	credentials aws.Credentials
 	signer      *v4.Signer
 	transport   *http.Transport
@@ -34,16 +34,23 @@ type client struct {
 }
 
 func newClient(endpoints []string, accessKey, secretKey string, recorder *recorder) *client {
-	return &client{
-		endpoints:   endpoints,
+	c := &client{
 		credentials: aws.Credentials{AccessKeyID: accessKey, SecretAccessKey: secretKey},
 		signer:      v4.NewSigner(func(o *v4.SignerOptions) { o.DisableURIPathEscaping = true }),
 		transport:   &http.Transport{MaxIdleConnsPerHost: 64, DisableCompression: true},
 		recorder:    recorder,
 	}
+	c.endpoints.Store(&endpoints)
+	return c
 }
 
-func (c *client) chooseEndpoint() string { return c.endpoints[rand.IntN(len(c.endpoints))] }
+// getEndpoint returns the endpoint at index modulo the current number of endpoints.
+func (c *client) getEndpoint(index int) string {
+	endpoints := *c.endpoints.Load()
+	return endpoints[index%len(endpoints)]
+}
+
+func (c *client) chooseEndpoint() string { return c.getEndpoint(rand.Int()) }
 
 type request struct {
 	method string
@@ -83,8 +90,8 @@ func (c *client) sendRequest(o *operation, r request) (http.Header, []byte) {
 		o.Error = "truncated body: " + describeError(err)
 	case err != nil:
 		o.Status, o.Error = 0, describeError(err)
-	case (!o.isSuccess() || o.Kind == kindMultipart) && xml.Unmarshal(body, &failure) == nil:
-		if o.isSuccess() { // CompleteMultipartUpload may report an error after status 200
+	case (!o.isSuccess() || o.Kind == kindMultipart || o.Kind == kindCopy) && xml.Unmarshal(body, &failure) == nil:
+		if o.isSuccess() { // CompleteMultipartUpload and CopyObject may report an error after status 200
 			o.Status = http.StatusInternalServerError
 		}
 		if o.Error = failure.Code; o.isUnknown() {

@@ -22,6 +22,8 @@ import (
 const (
 	kindPut           = "put"
 	kindMultipart     = "multipart" // the CompleteMultipartUpload request
+	kindCopy          = "copy"
+	kindCopySource    = "copy-source" // the same request, as a read of its source version
 	kindDelete        = "delete"
 	kindDeleteVersion = "delete-version"
 	kindPutTag        = "put-tag"
@@ -38,6 +40,7 @@ const (
 	versioningEnabled   = "Enabled"
 	versioningSuspended = "Suspended"
 	nullID              = "null"
+	faultDestroy        = "destroy" // the machine and its disks are gone for good
 )
 
 // version is an object version or a delete marker, as written or as observed.
@@ -66,6 +69,7 @@ type operation struct {
 	Key         string // BUCKET/KEY, or BUCKET/PREFIX for a listing
 	Start, End  int64
 	IsAudit     bool    `json:",omitempty"`
+	IsBatched   bool    `json:",omitempty"` // one key of a DeleteObjects request
 	Versioning  string  `json:",omitempty"`
 	VersionID   string  `json:",omitempty"`
 	IfMatch     string  `json:",omitempty"`
@@ -90,11 +94,16 @@ func (o *operation) isSuccess() bool { return o.Status/100 == 2 }
 func (o *operation) isUnknown() bool {
 	return o.Status == 0 || o.Status >= http.StatusInternalServerError || o.Error == "RequestTimeout"
 }
-func (o *operation) isUpload() bool  { return o.Kind == kindPut || o.Kind == kindMultipart }
+func (o *operation) isUpload() bool {
+	return o.Kind == kindPut || o.Kind == kindMultipart || o.Kind == kindCopy
+}
 func (o *operation) isListing() bool { return o.Kind == kindListVersions || o.Kind == kindListLatest }
 func (o *operation) isWrite() bool {
 	return o.isUpload() || o.Kind == kindDelete || o.Kind == kindDeleteVersion || o.Kind == kindPutTag
 }
+
+// isFailure reports whether o got no answer or an incomplete one.
+func (o *operation) isFailure() bool { return o.isUnknown() || o.isSuccess() && o.Error != "" }
 
 // mayHaveApplied reports whether o is a write that was acknowledged or has an unknown outcome.
 func (o *operation) mayHaveApplied() bool {
@@ -135,6 +144,8 @@ type outageMark struct {
 	Node  string
 	Fault string // empty at the end of an outage
 	Time  int64
+	// IsReachable marks a fault during which the node may answer, such as a slow disk.
+	IsReachable bool
 }
 
 // event is one line of a history file. Exactly one field is set.

@@ -19,6 +19,9 @@ type options struct {
 	endpoints       []string
 	executable      string
 	pools           []string
+	spares          []string
+	tierEndpoint    string
+	requiredFaults  []string
 	duration        time.Duration
 	rate            int
 	preloadCount    int
@@ -35,8 +38,9 @@ func main() {
 		Short: "Create a cluster from waiting servers, then rebalance and decommission it under load",
 		RunE:  func(*cobra.Command, []string) error { return runRecorded(o, runScenario) },
 	}
-	record.Flags().StringVar(&o.executable, "poolstore", "poolstore", "the poolstore executable")
 	record.Flags().StringArrayVar(&o.pools, "pool", nil, "comma-separated server names of one pool; give three")
+	record.Flags().StringSliceVar(&o.spares, "spares", nil, "names of waiting servers that replace destroyed nodes")
+	record.Flags().StringVar(&o.tierEndpoint, "tier", "", "URL of another S3 store with the same credentials, to use as a tier")
 	record.Flags().DurationVar(&o.duration, "duration", 6*time.Minute, "total duration of the three phases")
 	record.Flags().IntVar(&o.rate, "rate", 1500, "operations per second")
 	record.Flags().IntVar(&o.preloadCount, "preload", 120000, "writes before the first phase")
@@ -46,13 +50,24 @@ func main() {
 		Use: "audit", Args: cobra.NoArgs, Short: "List and read every version, and add the replies to the history",
 		RunE: func(*cobra.Command, []string) error { return runRecorded(o, runAudit) },
 	}
-	for _, command := range []*cobra.Command{record, audit} {
+	scrub := &cobra.Command{
+		Use: "scrub", Args: cobra.NoArgs, Short: "Wait for all rebuilds, scrub every set, and add the results to the history",
+		RunE: func(*cobra.Command, []string) error { return runRecorded(o, runScrub) },
+	}
+	wait := &cobra.Command{
+		Use: "wait", Args: cobra.NoArgs, Short: "Return when versions are moving and no stop is due; call it before a fault",
+		RunE: func(*cobra.Command, []string) error { return runRecorded(o, waitForMove) },
+	}
+	for _, command := range []*cobra.Command{record, audit, scrub, wait} {
+		command.Flags().StringVar(&o.executable, "poolstore", "poolstore", "the poolstore executable")
 		command.Flags().StringSliceVar(&o.endpoints, "endpoints", nil, "comma-separated URLs of the nodes")
 	}
-	root.AddCommand(record, audit, &cobra.Command{
+	check := &cobra.Command{
 		Use: "check", Args: cobra.NoArgs, Short: "Check the history; exit with 1 on any violation",
-		RunE: func(*cobra.Command, []string) error { return runCheck(o.outputDirectory) },
-	})
+		RunE: func(*cobra.Command, []string) error { return runCheck(o.outputDirectory, o.requiredFaults) },
+	}
+	check.Flags().StringSliceVar(&o.requiredFaults, "faults", nil, "faults that must have begun while versions were moving, in every phase")
+	root.AddCommand(record, wait, audit, scrub, check)
 	if root.Execute() != nil {
 		os.Exit(1)
 	}

@@ -11,7 +11,8 @@ drives=$data_directory/drives snapshot=$data_directory/snapshot pid_file=$log_di
 mkdir -p "$data_directory" "$log_directory"
 
 log_outage() {
-  printf '{"Outage":{"Node":"%s","Fault":"%s","Time":%s}}\n' "$POOLSTORE_NAME" "$1" "$(date +%s%6N)" >>"$log_directory/outages.jsonl"
+  printf '{"Outage":{"Node":"%s","Fault":"%s","Time":%s,"IsReachable":%s}}\n' \
+    "$POOLSTORE_NAME" "$1" "$(date +%s%6N)" "${2:-false}" >>"$log_directory/outages.jsonl"
 }
 is_running() { [[ -f $pid_file ]] && grep -qsF "$drives" "/proc/$(<"$pid_file")/cmdline"; }
 # A killed process keeps its sockets until its last thread has exited.
@@ -37,6 +38,7 @@ for action; do
     old-disk) rm -r "$drives"; mv "$snapshot" "$drives"; log_outage old-disk ;;
     empty-disk) rm -r "$drives"; log_outage empty-disk ;;
     outage=*) log_outage "${action#*=}" ;; # after an external fault has begun; without a name, before it ends
+    degraded=*) log_outage "${action#*=}" true ;; # an external fault during which the node may answer; ends with outage=
     sleep=*) sleep "${action#*=}" ;;
     *) echo "unknown action: $action" >&2; exit 2 ;;
   esac

@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 	"log"
 	"math/rand/v2"
 	"os/exec"
@@ -17,22 +18,40 @@ const (
 	exitUnknown    = 3
 )
 
+type versionCounts struct {
+	Versions, Markers, Bytes int64
+	TieredVersions           int64 `json:"tiered_versions"`
+}
+
+func (c versionCounts) add(other versionCounts) versionCounts {
+	return versionCounts{c.Versions + other.Versions, c.Markers + other.Markers, c.Bytes + other.Bytes, c.TieredVersions + other.TieredVersions}
+}
+
 type runStatus struct {
-	RunID          int64  `json:"run_id"`
-	Kind           string `json:"kind"`
-	Pool           string `json:"pool"`
-	State          string `json:"state"`
-	TotalBytes     int64  `json:"total_bytes"`
-	MovedBytes     int64  `json:"moved_bytes"`
-	MovedVersions  int64  `json:"moved_versions"`
-	FailedVersions int64  `json:"failed_versions"`
-	SafeToPowerOff bool   `json:"safe_to_power_off"`
+	RunID          int64   `json:"run_id"`
+	Kind           string  `json:"kind"`
+	Pool           string  `json:"pool"`
+	State          string  `json:"state"`
+	ElapsedSeconds float64 `json:"elapsed_seconds"`
+	TotalBytes     int64   `json:"total_bytes"`
+	MovedBytes     int64   `json:"moved_bytes"`
+	MovedVersions  int64   `json:"moved_versions"`
+	FailedVersions int64   `json:"failed_versions"`
+	SafeToPowerOff bool    `json:"safe_to_power_off"`
 	Account        struct {
-		Sealed, Moved, Remaining struct{ Versions, Bytes int64 }
-		Deleted                  struct{ Versions, Bytes int64 } `json:"deleted_by_clients"`
-		SourceDigest             string                          `json:"source_digest"`
-		TargetDigest             string                          `json:"target_digest"`
+		Sealed, Moved, Remaining versionCounts
+		Deleted                  versionCounts `json:"deleted_by_clients"`
+		SourceDigest             string        `json:"source_digest"`
+		TargetDigest             string        `json:"target_digest"`
 	}
+}
+
+// hasMovedSince reports whether r is active and has moved a version since the status earlier.
+func (r runStatus) hasMovedSince(earlier runStatus) bool {
+	if earlier.RunID < r.RunID {
+		earlier = runStatus{RunID: r.RunID}
+	}
+	return r.State == "running" && r.RunID == earlier.RunID && r.MovedVersions > earlier.MovedVersions && r.Account.Remaining.Versions > 0
 }
 
 // commandOutput is the union of the JSON objects that the CLI prints.
@@ -42,8 +61,11 @@ type commandOutput struct {
 	Command, Outcome string
 	Health           string
 	Run              runStatus
-	Nodes            []struct{ Name, State string }
-	Versions         []struct{ Pool string }
+	Nodes            []struct{ Name, State, Endpoint string }
+	Pools            []struct {
+		ParityShards int `json:"parity_shards"`
+	}
+	Versions []struct{ Pool string }
 }
 
 // parseOutput returns the zero value if the output is not a JSON object.
@@ -55,7 +77,7 @@ func (c *command) parseOutput() commandOutput {
 	return output
 }
 
-func (c *command) isStart() bool { return strings.Contains(c.Line, " start") }
+func (c *command) isStart() bool { return strings.Contains(c.Line, " start") && c.Line != scrubStart }
 func (c *command) isStop() bool  { return strings.Contains(c.Line, " stop") }
 
 // operator runs and records CLI commands.
@@ -66,11 +88,20 @@ type operator struct {
 
 func (o operator) runCommand(line string) *command { return o.executeCommand(&command{Line: line}) }
 
+func (o operator) requireCommands(lines ...string) error {
+	for _, line := range lines {
+		if c := o.runCommand(line); c.ExitCode != 0 {
+			return fmt.Errorf("%s: exit status %d: %s", line, c.ExitCode, c.Output)
+		}
+	}
+	return nil
+}
+
 // executeCommand passes the endpoints in random order, so that every node handles commands.
 func (o operator) executeCommand(c *command) *command {
 	ctx, cancel := context.WithTimeout(context.Background(), commandTimeout)
 	defer cancel()
-	endpoints := slices.Clone(o.client.endpoints)
+	endpoints := slices.Clone(*o.client.endpoints.Load())
 	if !strings.HasPrefix(c.Line, "cluster init") && !strings.HasPrefix(c.Line, "pool add") {
 		rand.Shuffle(len(endpoints), func(i, j int) { endpoints[i], endpoints[j] = endpoints[j], endpoints[i] })
 	}

@@ -14,7 +14,7 @@ const examplesPerRule = 5
 
 // runCheck prints the counts and the violations of the history in directory.
 // It writes timeline.txt, and evidence.txt with the operations on each violating key.
-func runCheck(directory string) error {
+func runCheck(directory string, requiredFaults []string) error {
 	h, err := loadHistory(directory)
 	if err != nil {
 		return err
@@ -23,7 +23,7 @@ func runCheck(directory string) error {
 	if err := os.WriteFile(filepath.Join(directory, "timeline.txt"), formatTimeline(h), 0o644); err != nil {
 		return err
 	}
-	found := slices.Concat(checkCommands(h), checkAudit(h.operations), checkOperations(h.operations))
+	found := checkHistory(h, requiredFaults)
 	if len(found) == 0 {
 		fmt.Println("PASS: no violation")
 		return nil
@@ -59,7 +59,7 @@ func printCounts(h *history) {
 	answered, failed, totals := map[string]int64{}, map[string]int64{}, map[string]int64{"operations": int64(len(h.operations))}
 	for _, o := range h.operations {
 		switch {
-		case o.isUnknown() || o.isSuccess() && o.Error != "":
+		case o.isFailure():
 			failed[fmt.Sprintf("%d %.40s", o.Status, o.Error)]++
 			if o.mayHaveApplied() {
 				totals["writes with an unknown outcome"]++
@@ -69,17 +69,22 @@ func printCounts(h *history) {
 			totals["audited bytes"] += o.BodyLength
 		default:
 			answered[o.Kind]++
+			if o.IsBatched {
+				totals["deletes in batches"]++
+			}
 			if o.mayHaveApplied() {
 				totals["acknowledged writes"]++
 				totals["acknowledged bytes"] += o.Sent.Size
 			}
 		}
 	}
-	outages, commandCounts, movedVersions := h.listOutages(), map[string]int64{}, map[int64]int64{}
+	outages, commandCounts, movedCounts := h.listOutages(), map[string]int64{}, map[int64]versionCounts{}
 	for _, c := range h.commands {
-		if run := c.parseOutput().Run; run.MovedVersions > movedVersions[run.RunID] {
-			totals["versions moved by "+run.Kind+" "+run.Pool] += run.MovedVersions - movedVersions[run.RunID]
-			movedVersions[run.RunID] = run.MovedVersions
+		run := c.parseOutput().Run
+		if moved, previous := run.Account.Moved, movedCounts[run.RunID]; moved.Versions > previous.Versions {
+			totals["versions moved by "+run.Kind+" "+run.Pool] += moved.Versions - previous.Versions
+			totals["tiered versions moved"] += moved.TieredVersions - previous.TieredVersions
+			movedCounts[run.RunID] = moved
 		}
 		if c.DrainingPool != "" && c.ExitCode == 0 {
 			totals["placement probes"]++
@@ -95,6 +100,7 @@ func printCounts(h *history) {
 	printTable("Answered operations", answered)
 	printTable("Failed operations", failed)
 	printTable("Starts and stops", commandCounts)
+	printTable("Node faults that began while versions were moving", countFaultsDuringMoves(h))
 }
 
 // formatTimeline lists the outages, the run's progress and the clients' errors and latency, in order of time.

@@ -192,7 +192,7 @@ func (c *client) executeListing(o *operation, pageSize int) {
 
 // configureBucket creates the bucket if it is missing and sets its versioning state.
 func (c *client) configureBucket(bucket, versioning string) error {
-	o := &operation{Endpoint: c.endpoints[0]}
+	o := &operation{Endpoint: c.getEndpoint(0)}
 	c.sendRequest(o, request{method: http.MethodPut, path: bucket})
 	exists := o.isSuccess() || o.Error == "BucketAlreadyOwnedByYou"
 	if exists && versioning == versioningOff {

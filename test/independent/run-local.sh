@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Runs the independent check on nine local processes (three 2+1 pools) in about two minutes.
+# Runs the independent check on local processes (three 2+1 pools, a spare, and a second cluster as the tier) in about two minutes.
 #
 #   run-local.sh NEW_OUTPUT_DIRECTORY [BASE_PORT]
 set -euo pipefail
@@ -11,36 +11,45 @@ CGO_ENABLED=0 go build -o "$output_directory/bin/" . ../../cmd/poolstore
 generate_secret() { od -An -N16 -tx1 /dev/urandom | tr -d ' '; }
 POOLSTORE_SECRET_KEY=$(generate_secret) POOLSTORE_CLUSTER_SECRET=$(generate_secret)
 export PATH=$output_directory/bin:$PATH POOLSTORE_ACCESS_KEY=INDEPENDENTCHECK POOLSTORE_SECRET_KEY POOLSTORE_CLUSTER_SECRET
-export AWS_EC2_METADATA_DISABLED=true
+export POOLSTORE_TIER_ACCESS_KEY=$POOLSTORE_ACCESS_KEY POOLSTORE_TIER_SECRET_KEY=$POOLSTORE_SECRET_KEY AWS_EC2_METADATA_DISABLED=true
 
+# Servers 0 to 8 form the pools, 9 is the spare, and 10 to 12 are the tier.
 control_node() {
-  local name=server-$1 port=$((base_port + 2 * $1))
+  local name=server-$1 port=$((base_port + 2 * $1)) peers=127.0.0.1:$((base_port + 1)),127.0.0.1:$((base_port + 7))
+  if (($1 >= 10)); then peers=127.0.0.1:$((base_port + 21)); fi
   shift
   GOMAXPROCS=2 POOLSTORE_NAME=$name POOLSTORE_LISTEN=127.0.0.1:$port POOLSTORE_PEER_LISTEN=127.0.0.1:$((port + 1)) \
-    POOLSTORE_JOIN=127.0.0.1:$((base_port + 1)),127.0.0.1:$((base_port + 7)) \
-    ./node.sh "$output_directory/data/$name" "$output_directory/$name" "$@"
+    POOLSTORE_JOIN=$peers ./node.sh "$output_directory/data/$name" "$output_directory/$name" "$@"
 }
 list_endpoints() { for index; do echo "http://127.0.0.1:$((base_port + 2 * index))"; done | paste -sd,; }
 stop_cluster() {
   jobs -pr | xargs -r kill
-  for index in {0..8}; do control_node "$index" kill 2>/dev/null || true; done
+  for index in {0..12}; do control_node "$index" kill 2>/dev/null || true; done
   rm -r "$output_directory/data"
 }
 trap stop_cluster EXIT
 
-for index in {0..8}; do control_node "$index" start; done
+for index in {0..12}; do control_node "$index" start; done
 sleep 3
-independent record --output "$output_directory" --endpoints "$(list_endpoints {0..8})" --duration 75s --rate 400 --preload 4000 --prefixes 60 \
+poolstore cluster init --nodes 3 --endpoint "$(list_endpoints 10)" >/dev/null
+independent record --output "$output_directory" --endpoints "$(list_endpoints {0..8})" --duration 90s --rate 400 --preload 4000 --prefixes 60 \
+  --spares server-9 --tier "$(list_endpoints 10)" \
   --pool server-0,server-1,server-2 --pool server-3,server-4,server-5 --pool server-6,server-7,server-8 2>"$output_directory/record.log" &
 recorder_pid=$!
 until grep -qs 'preload finished' "$output_directory/record.log"; do kill -0 $recorder_pid; sleep 0.2; done
 control_node 3 sleep=2 pause snapshot sleep=13 start
 control_node 6 sleep=5 kill empty-disk sleep=2 start
 control_node 3 sleep=12 kill old-disk sleep=2 start
-control_node 0 sleep=20 kill sleep=8 start
+sleep 5
+until poolstore node check server-8 --endpoint "$(list_endpoints 0)"; do kill -0 $recorder_pid; sleep 1; done
+control_node 8 kill
+POOLSTORE_NAME=server-8 ./node.sh "$output_directory/data" "$output_directory" outage=destroy
+control_node 0 sleep=18 kill sleep=8 start
 wait $recorder_pid || tail -n 3 "$output_directory/record.log"
 
 # The audit runs without the retired pool and without one node of pool-2.
 for index in 0 1 2 4; do control_node $index kill; done
-independent audit --output "$output_directory" --endpoints "$(list_endpoints 3 5 6 7 8)"
+independent audit --output "$output_directory" --endpoints "$(list_endpoints 3 5 6 7 9)"
+control_node 4 start sleep=3
+independent scrub --output "$output_directory" --endpoints "$(list_endpoints 3 5 6 7 9)"
 independent check --output "$output_directory"

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log"
 	"strings"
@@ -19,12 +20,13 @@ const (
 
 // phases lists the runs that each phase alternates between, and the time to completion that its throttle maintains.
 var phases = []struct {
+	name             string
 	starts           []string
 	remainingSeconds int64
 }{
-	{[]string{rebalanceStart}, 50},
-	{[]string{reversedStart, rebalanceStart}, 15},
-	{[]string{finalStart}, 50},
+	{"rebalance", []string{rebalanceStart}, 50},
+	{"reversed decommission", []string{reversedStart, rebalanceStart}, 15},
+	{"decommission", []string{finalStart}, 50},
 }
 
 // scenario operates a cluster of three pools under the workload.
@@ -39,6 +41,9 @@ func runScenario(o options, c *client) error {
 	if len(o.pools) != 3 || o.prefixCount < 1 || o.rate < 1 {
 		return fmt.Errorf("expected 3 --pool flags and positive --prefixes and --rate, got %d, %d and %d", len(o.pools), o.prefixCount, o.rate)
 	}
+	if o.tierEndpoint == "" {
+		return errors.New("--tier is required")
+	}
 	s := scenario{operator{o.executable, c}, newWorkload(c, o.prefixCount)}
 	listServers := func(index int) string { return strings.ReplaceAll(o.pools[index], ",", " ") }
 	err := s.requireCommands("cluster init "+listServers(0), "pool add "+listServers(1), rebalanceStart, "rebalance status --wait",
@@ -49,7 +54,13 @@ func runScenario(o options, c *client) error {
 	if err := s.workload.preload(o.preloadCount); err != nil {
 		return err
 	}
+	if err := s.configureTier(o.tierEndpoint); err != nil {
+		return err
+	}
 	log.Print("preload finished")
+	stopScans := startTask(s.requestScans)
+	defer stopScans()
+	stopReplacing := startTask(func(ctx context.Context) { s.replaceDestroyedNodes(ctx, o.outputDirectory, o.spares) })
 	stopLoad := startTask(func(ctx context.Context) { s.workload.runLoad(ctx, o.rate) })
 	defer stopLoad()
 	startTime := time.Now()
@@ -59,6 +70,7 @@ func runScenario(o options, c *client) error {
 		s.cycleRuns(phase.starts, startTime.Add(o.duration*time.Duration(index+1)/time.Duration(len(phases))))
 		stopPacing()
 	}
+	stopReplacing()
 	err = s.finishDecommission()
 	s.runCommand("migration failures")
 	s.runCommand("migration history")
@@ -71,15 +83,6 @@ func startTask(task func(context.Context)) (stop func()) {
 	var group sync.WaitGroup
 	group.Go(func() { task(ctx) })
 	return func() { cancel(); group.Wait() }
-}
-
-func (s scenario) requireCommands(lines ...string) error {
-	for _, line := range lines {
-		if c := s.runCommand(line); c.ExitCode != 0 {
-			return fmt.Errorf("%s: exit status %d: %s", line, c.ExitCode, c.Output)
-		}
-	}
-	return nil
 }
 
 // paceRuns samples the status and sets the throttle in proportion to the remaining bytes,
@@ -110,6 +113,20 @@ func (s scenario) cycleRuns(starts []string, deadline time.Time) {
 	}
 }
 
+// waitForMove returns when a run has just moved versions, early enough that a fault can begin before cycleRuns stops it.
+func waitForMove(o options, c *client) error {
+	const timeout, maxElapsed = 18 * time.Second, runDuration - 1500*time.Millisecond
+	var previous runStatus
+	for startTime := time.Now(); time.Since(startTime) < timeout; time.Sleep(100 * time.Millisecond) {
+		run := operator{o.executable, c}.runCommand("status").parseOutput().Run
+		if previous.RunID != 0 && run.hasMovedSince(previous) && run.ElapsedSeconds < maxElapsed.Seconds() {
+			return nil
+		}
+		previous = run
+	}
+	return fmt.Errorf("no new run moved a version within %s; last status: %+v", timeout, previous)
+}
+
 // stopRun reports whether no run is active afterwards.
 func (s scenario) stopRun() bool {
 	status := s.runCommand("status")
@@ -126,7 +143,7 @@ func (s scenario) stopRun() bool {
 // probePlacement writes a new key through every node, and records which pool holds it.
 func (s scenario) probePlacement(drainingPool string) {
 	var group sync.WaitGroup
-	for _, endpoint := range s.client.endpoints {
+	for _, endpoint := range *s.client.endpoints.Load() {
 		group.Go(func() {
 			writeID := s.workload.lastWriteID.Add(1)
 			o := &operation{
@@ -151,8 +168,7 @@ func (s scenario) finishDecommission() error {
 		}
 	}
 	if len(downNodes) > 0 {
-		s.runCommand("node evict " + strings.Join(downNodes, " ")) // checkReports judges the outcome
-		s.runCommand("scrub status")
+		s.evictNodes(downNodes)
 	}
 	if status.Run.Pool != "pool-1" {
 		s.stopRun()

@@ -137,8 +137,17 @@ func (w *workload) runLoad(ctx context.Context, operationsPerSecond int) {
 			})
 		}
 	}
-	for _, endpoint := range w.client.endpoints {
-		startWorkers(workersPerNode, 2, func() { w.executeSequence(w.chooseKey(), endpoint, 2) })
+	for index := range *w.client.endpoints.Load() {
+		startWorkers(workersPerNode, 2, func() {
+			key, endpoint := w.chooseKey(), w.client.getEndpoint(index)
+			switch draw := rand.IntN(200); {
+			case draw == 0:
+				w.deleteBatch(key, endpoint)
+			case draw <= 8:
+				w.copyVersion(w.chooseKey(), key, endpoint)
+			}
+			w.executeSequence(key, endpoint, 2)
+		})
 	}
 	startWorkers(burstWorkerCount, burstWidth*burstLength, func() { // contention: one key through several nodes at once
 		var burst sync.WaitGroup
@@ -230,6 +239,10 @@ func (w *workload) executeOperation(key *keyState, o *operation) {
 	default:
 		w.client.executeOperation(o)
 	}
+	key.recordOutcome(o)
+}
+
+func (key *keyState) recordOutcome(o *operation) {
 	key.mutex.Lock()
 	defer key.mutex.Unlock()
 	if created, ok := o.getCreatedVersion(); ok && o.isSuccess() {

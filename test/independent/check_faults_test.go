@@ -1,0 +1,60 @@
+package main
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestFailureNeedsAFaultOfItsNodeOrOfMoreNodesThanTheParity(t *testing.T) {
+	for index, test := range []struct {
+		faultyNodes            []string
+		secondsSinceRecovery   int64
+		expectedViolationCount int
+	}{
+		{nil, 0, 1},
+		{[]string{"b"}, 0, 1},
+		{[]string{"a"}, 0, 0},
+		{[]string{"b", "c"}, 0, 0},
+		{[]string{"a", "b", "c"}, 20, 1},
+	} {
+		f := &fixture{operation: map[string]*operation{}, command: map[string]*command{}}
+		f.addCommand("", command{Line: "status", Output: `{"pools": [{"parity_shards": 1}], "nodes": [{"name": "a", "endpoint": "a:9000"}]}`})
+		for _, fault := range []string{"kill", ""} {
+			for _, node := range test.faultyNodes {
+				f.marks = append(f.marks, &outageMark{Node: node, Fault: fault, Time: f.advanceTime()})
+			}
+		}
+		f.time += test.secondsSinceRecovery * 1_000_000
+		f.addOperation("", operation{Kind: kindGet, Endpoint: "http://a:9000", Status: 503})
+		require.Len(t, checkAvailability(&f.history), test.expectedViolationCount, "case %d", index)
+	}
+}
+
+func TestOnlyFaultsDuringMovesAreCounted(t *testing.T) {
+	f := &fixture{command: map[string]*command{}}
+	addFault := func(fault string) { f.marks = append(f.marks, &outageMark{Fault: fault, Time: f.advanceTime()}) }
+	addStatus := func(runID, movedCount int) {
+		const format = `{"run": {"run_id": %d, "state": "running", "moved_versions": %d, "account": {"remaining": {"versions": 1}}}}`
+		f.addCommand("", command{Line: "status", Output: fmt.Sprintf(format, runID, movedCount)})
+	}
+	for index, phase := range phases {
+		require.Len(t, checkCoverage(&f.history, []string{"kill"}), len(phases)-index)
+		runID := index + 1
+		f.addCommand("", command{Line: phase.starts[0]})
+		addStatus(runID, 0)
+		addFault("before the first move")
+		addStatus(runID, 5)
+		addFault("kill")
+		addStatus(runID, 5)
+		addStatus(runID, 5)
+		addFault("without recent progress")
+		addStatus(runID, 6)
+		f.addCommand("", command{Line: "rebalance stop", Output: fmt.Sprintf(`{"run_id": %d}`, runID)})
+		addFault("after the stop")
+	}
+	expected := map[string]int64{"rebalance: kill": 1, "reversed decommission: kill": 1, "decommission: kill": 1}
+	require.Equal(t, expected, countFaultsDuringMoves(&f.history))
+	require.Empty(t, checkCoverage(&f.history, []string{"kill"}))
+}
