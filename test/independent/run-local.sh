@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Runs the independent check on local processes (three 2+1 pools, a spare, and a second cluster as the tier) in about two minutes.
+# Runs the independent check on local processes (three 2+1 pools, a spare, and a second cluster as the tier) in about three minutes.
 #
 #   run-local.sh NEW_OUTPUT_DIRECTORY [BASE_PORT]
 set -euo pipefail
@@ -22,6 +22,12 @@ control_node() {
     POOLSTORE_JOIN=$peers ./node.sh "$output_directory/data/$name" "$output_directory/$name" "$@"
 }
 list_endpoints() { for index; do echo "http://127.0.0.1:$((base_port + 2 * index))"; done | paste -sd,; }
+# Calls control_node once the cluster can lose that server and versions are moving.
+inject_fault() {
+  until poolstore node check "server-$1" --endpoint "$(list_endpoints 1)" &>/dev/null; do kill -0 "$recorder_pid"; sleep 1; done
+  independent wait --output "$output_directory" --endpoints "$(list_endpoints 1)"
+  control_node "$@"
+}
 stop_cluster() {
   jobs -pr | xargs -r kill
   for index in {0..12}; do control_node "$index" kill 2>/dev/null || true; done
@@ -32,19 +38,19 @@ trap stop_cluster EXIT
 for index in {0..12}; do control_node "$index" start; done
 sleep 3
 poolstore cluster init --nodes 3 --endpoint "$(list_endpoints 10)" >/dev/null
-independent record --output "$output_directory" --endpoints "$(list_endpoints {0..8})" --duration 90s --rate 400 --preload 4000 --prefixes 60 \
+independent record --output "$output_directory" --endpoints "$(list_endpoints {0..8})" --duration 105s --rate 400 --preload 4000 --prefixes 60 \
   --spares server-9 --tier "$(list_endpoints 10)" \
   --pool server-0,server-1,server-2 --pool server-3,server-4,server-5 --pool server-6,server-7,server-8 2>"$output_directory/record.log" &
 recorder_pid=$!
 until grep -qs 'preload finished' "$output_directory/record.log"; do kill -0 $recorder_pid; sleep 0.2; done
-control_node 3 sleep=2 pause snapshot sleep=13 start
-control_node 6 sleep=5 kill empty-disk sleep=2 start
-control_node 3 sleep=12 kill old-disk sleep=2 start
-sleep 5
-until poolstore node check server-8 --endpoint "$(list_endpoints 0)"; do kill -0 $recorder_pid; sleep 1; done
-control_node 8 kill
+inject_fault 3 pause snapshot sleep=13 start
+inject_fault 6 kill empty-disk sleep=2 start
+sleep 12
+inject_fault 3 kill old-disk sleep=2 start
+inject_fault 8 kill
 POOLSTORE_NAME=server-8 ./node.sh "$output_directory/data" "$output_directory" outage=destroy
-control_node 0 sleep=18 kill sleep=8 start
+sleep 20
+inject_fault 0 kill sleep=8 start
 wait $recorder_pid || tail -n 3 "$output_directory/record.log"
 
 # The audit runs without the retired pool and without one node of pool-2.

@@ -18,12 +18,18 @@ type setStatus struct {
 	Set                  int
 	State                string
 	IsRebuilding         bool  `json:"rebuilding"`
+	OfflineDrives        int   `json:"offline_drives"`
 	CheckedBytes         int64 `json:"checked_bytes"`
 	CorruptShards        int   `json:"corrupt_shards"`
 	UnrecoverableExtents int   `json:"unrecoverable_extents"`
 }
 
 func (s setStatus) lacksScrub() bool { return s.State != "completed" || s.CheckedBytes == 0 }
+
+// awaitsRebuild is false for a set with evicted drives, whose rebuild cannot end.
+func (s setStatus) awaitsRebuild() bool {
+	return s.State == "unknown" || s.IsRebuilding && s.OfflineDrives == 0
+}
 
 // parseSets returns nil if the command failed.
 func (c *command) parseSets() (sets []setStatus) {
@@ -37,7 +43,7 @@ func (c *command) parseSets() (sets []setStatus) {
 // that it needs, so it cannot find a shard that a rebuild left incomplete on another drive.
 func runScrub(o options, c *client) error {
 	cli := operator{o.executable, c}
-	if err := cli.waitForSets("rebuild", func(s setStatus) bool { return s.IsRebuilding || s.State == "unknown" }); err != nil {
+	if err := cli.waitForSets("rebuild", setStatus.awaitsRebuild); err != nil {
 		return err
 	}
 	if err := cli.requireCommands(scrubStart); err != nil {
