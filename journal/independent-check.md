@@ -15,19 +15,28 @@ one. A model that wrote no product code, and did not read that checker, wrote it
 | Architecture | One request creates at most one version; conditions and tags hold across pools | `not-linearizable` |
 | Failure handling | 503, never an older version or a false "not found" | `not-linearizable`, `unexpected-status` |
 | Failure handling | Old and empty drives are rebuilt; any m drives may be lost | the audit runs with m other nodes of each set off |
+| Failure handling | A set serves reads and writes with any m drives gone | `unavailable` |
+| Failure handling | Dead nodes can be evicted and replaced | `eviction-refused`, `replacement-refused`; the audit needs the replacements' shards |
+| Repair | Every shard is rebuilt without an operator | `damaged-shard`, `scrub-incomplete` |
+| Tiering | A tiered version keeps its ID, ETag, time, metadata, tags and body, and moves with its key | all rules above |
 | Runbook | After a start, no version lands on the draining pool | `write-to-draining-pool` |
 | Runbook | A run completes despite failed nodes | `run-failed`, `decommission-incomplete` |
 | CLI | Exit status 0 is applied once, 1 is not applied; progress never decreases | `command-outcome`, `run-regressed` |
 
-Not covered here: tiering, lifecycle, Object Lock, copies, batch deletes, clock skew, bit flips, leaked space, and the half
-of promise 3 in which a target differs. [docs/guarantees.md](../docs/guarantees.md) and
+`unavailable` exempts a request if its own node, or more than m nodes of the whole cluster, had a fault during it or in the
+10 s before (30 s after a lost or old disk). `fault-not-covered` judges the test: a fault counts only if a status showed new moved
+versions at most 5 s before it, and no stop had returned since.
+
+Not covered here: expiration, restores, Object Lock, delimiter listings, bit flips, full disks, the 2 s bound on stalls, leaked space
+(local or on the tier), and the half of promise 3 in which a target differs. [docs/guarantees.md](../docs/guarantees.md) and
 [docs/failure-scenarios.md](../docs/failure-scenarios.md) name other tests.
 
 ## Workload
 
 Four buckets (versioned, suspended, resumed and unversioned) get PUTs from 0 bytes to 20 MiB, multipart uploads, markers,
-version deletes, tag changes, conditional writes, whole and ranged reads, and paged listings. Bursts send one key through four
-random nodes at once. No write is retried. The operator stops and starts a run every 5 s, in three phases: a rebalance onto pool-3;
+version deletes, batch deletes, copies between keys, tag changes, conditional writes, whole and ranged reads, and paged listings. Bursts send one key through four
+random nodes at once. No write is retried. A lifecycle rule moves the versions under ten prefixes to a tier, which is a second cluster.
+The operator stops and starts a run every 5 s, in three phases: a rebalance onto pool-3;
 a decommission of pool-2 that a rebalance reverses each time; a decommission of pool-1, which then completes.
 
 ## The checker can fail
@@ -39,6 +48,8 @@ Unit tests modify a correct history and expect the matching rule. Two broken bui
 | The walk drops delete markers | 1,447 `lost-version`, 453 `not-linearizable` |
 | A start or stop tolerates one missing node | 1 `missing-acknowledgement` |
 
+In another run, 512 KiB of one shard file were zeroed on a node that was off during the audit. That gave 1 `damaged-shard`.
+
 ## Mistakes in the checker
 
 | Symptom | Cause | Change |
@@ -47,6 +58,8 @@ Unit tests modify a correct history and expect the matching rule. Two broken bui
 | 6 `search-timeout` | The order of concurrent writes was known only at the last listing, so the search was exponential. | The final listing prunes the search, and tag replies must name the right version. The same history then passed in 2 s. |
 | 1 `latest-flag` | Page 1 ended at the latest version, a client deleted it, and page 2 correctly began with the new latest. | A second flag is accepted only at the start of a page, and only if a delete was sent for every version above it. |
 | 1 `latest-flag` at 16f71b0 | The same race on a null version. The recorder missed the page boundary, because it expected the marker `null` and the server sends the position. | It marks the last entry of each page. An exemption for the marker `null`, which never applied, is removed. |
+| 1 `unavailable` when that new rule was tried on the history of abb1e25 | It allowed 10 s for any recovery. Two members of a set were cut off 14 s after two others had returned with old disks, which is more than m. | A lost or old disk counts for 30 s. |
+| 3 `missing-acknowledgement`, 1 `command-outcome` | It took the newly added `scrub start` for the start of a run. | It excludes that command. The same history then passed. |
 | Three servers stayed down | `node.sh` restarted them before the killed processes had released their ports. Later faults then exceeded the fault model, and the run was abandoned unchecked. | It waits for every thread. |
 
 ## Runs
@@ -59,6 +72,7 @@ Unit tests modify a correct history and expect the matching rule. Two broken bui
 | 4991145 | the same | the same | 330,998 | 150,572 | 230 | 123 (11) | 0 |
 | 7413744 | separate machines | see below | 899,159 | 424,175 | 432 | 102 (8) | 1: `decommission-incomplete` |
 | abb1e25 | separate machines | the same | 874,470 | 413,243 | 432 | 97 (7) | 1 unreadable version: `audit-failed`, `unreadable-version` |
+| e6b6ae0 | separate machines | the same | 869,735 | 410,709 | 455 | 98 (6) | 0 |
 
 ### Separate machines
 
@@ -109,4 +123,4 @@ shards. The rebuild wrote that stripe, which gave the files their full size with
 judge by size, so the hole stayed until the next two drives were lost. Since cb1945c, a repair writes nothing in a window with an
 undecodable stripe while any member is unreachable.
 
-On cb1945c, `run-local.sh` found no violation. The check on separate machines has not been repeated since that fix.
+The same plan on separate machines was clean at e6b6ae0: all 120,829 bodies were read back, and a scrub afterwards found no corrupt shard.
