@@ -236,6 +236,28 @@ func TestEvictionDoesNotCountADriveUnderRebuild(t *testing.T) {
 	})
 }
 
+func TestStatusIsDegradedWhileARolledBackDriveLacksShards(t *testing.T) {
+	runWithCluster(t, []int{6}, func(t *testing.T, c *testCluster) {
+		rolledBack, release := c.servers[5], make(chan struct{})
+		backup := rolledBack.drives[0].CrashClone(nil)
+		c.putObjects(1, 9<<20)
+		c.crashServers(rolledBack)
+		rolledBack.drives[0] = backup
+		backup.SetFaultHook(func(operation drivetest.Operation, name string) error {
+			if operation == drivetest.OperationWrite && strings.Contains(name, "shards") {
+				<-release
+			}
+			return nil
+		})
+		c.startServers(rolledBack)
+		time.Sleep(20 * time.Second)
+		health := c.getStatus().Health
+		close(release)
+		require.Equal(t, control.Degraded, health)
+		c.waitUntilHealthy()
+	})
+}
+
 func TestHotSwappedDriveOfAnotherClusterIsLeftAlone(t *testing.T) {
 	foreignFiles := map[string][]byte{"drive.id": nil, "control/node": nil}
 	runWithCluster(t, []int{3}, func(t *testing.T, c *testCluster) {

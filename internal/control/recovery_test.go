@@ -66,9 +66,11 @@ func TestForcedRecoveryFromAnOldLogKeepsTheNewerMapAndSettings(t *testing.T) {
 			require.NoError(t, s.drives[0].RemoveAll("control/voter"))
 		}
 		c.startServers(voters[2:]...)
+		// The rebalance plans again soon after this map, and before the restarted drives have been checked.
+		c.waitUntil("the recovered map is active", func() bool { return voters[0].GetAgent().GetMap().Epoch > m.Epoch })
+		require.Equal(t, m.Assignments, voters[0].GetAgent().GetMap().Assignments)
 		c.waitUntilHealthy()
 
-		require.Equal(t, m.Assignments, voters[0].GetAgent().GetMap().Assignments)
 		require.NoError(t, c.getAgent().CreateBucket(t.Context(), clustermap.Bucket{Name: "newest"}))
 		require.Equal(t, http.StatusNotFound, c.getGateway().sendS3Request(http.MethodGet, "/newest/key", nil).Code, "a bucket ID was reused")
 		c.setThrottle(0)

@@ -118,19 +118,24 @@ func (c *coordinator) handleGetStatus(ctx context.Context, _ struct{}) (ClusterS
 	return status, nil
 }
 
-// findRebuildingDrives returns the replacement drives that are not known to hold all their shards.
+// findRebuildingDrives returns the drives that are not known to hold all their shards.
 func (c *coordinator) findRebuildingDrives(ctx context.Context) map[clustermap.DriveID]bool {
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
 	m := c.getState().Map
-	drives := slices.DeleteFunc(slices.Clone(m.Drives), func(drive clustermap.Drive) bool { return drive.Founder || !m.IsMember(drive.Node) })
-	rebuilding, errs := mapConcurrently(drives, func(drive clustermap.Drive) ([]int, error) {
-		return c.agent.services.ListRebuildingMembers(ctx, drive.Set)
+	sets := m.ListLiveSets()
+	rebuilding, errs := mapConcurrently(sets, func(set clustermap.SetID) ([]int, error) {
+		return c.agent.services.ListRebuildingMembers(ctx, set)
 	})
-	isRebuilding := map[clustermap.DriveID]bool{}
-	for index, drive := range drives {
-		member := slices.Index(m.GetSet(drive.Set).Members, clustermap.Member{Node: drive.Node, Drive: drive.ID})
-		isRebuilding[drive.ID] = errs[index] != nil || slices.Contains(rebuilding[index], member)
+	isHealthy, isRebuilding := c.newHealthCheck(m), map[clustermap.DriveID]bool{}
+	for setIndex, set := range sets {
+		members := m.GetSet(set).Members
+		// A set that does not answer is never healthy. If a member is down, that is the problem to report.
+		isAnyDown := slices.ContainsFunc(members, func(member clustermap.Member) bool { return !isHealthy(member) })
+		for index, member := range members {
+			isUnknown := errs[setIndex] != nil && (!isAnyDown || !m.GetDrive(member.Drive).Founder)
+			isRebuilding[member.Drive] = isUnknown || slices.Contains(rebuilding[setIndex], index)
+		}
 	}
 	return isRebuilding
 }
