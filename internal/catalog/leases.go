@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -27,7 +28,7 @@ func (t *leaseTable) renew(ids []record.ExtentID) {
 }
 
 // findExpired forgets all extents except open, and returns those whose lease is over.
-func (t *leaseTable) findExpired(open []record.ExtentID) (expired []record.ExtentID) {
+func (t *leaseTable) findExpired(open []record.ExtentID, duration time.Duration) (expired []record.ExtentID) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	now, renewals := time.Now(), make(map[record.ExtentID]time.Time, len(open))
@@ -36,7 +37,7 @@ func (t *leaseTable) findExpired(open []record.ExtentID) (expired []record.Exten
 		if !found {
 			renewal = now
 		}
-		if renewals[id] = renewal; now.Sub(renewal) > extent.LeaseDuration {
+		if renewals[id] = renewal; now.Sub(renewal) > duration {
 			expired = append(expired, id)
 		}
 	}
@@ -67,7 +68,11 @@ func (s *Set) closeExpiredExtents(ctx context.Context) error {
 	if err := s.store.readView(func(view *reader) error { open = view.listOpenExtents(); return nil }); err != nil {
 		return err
 	}
-	for _, id := range s.leases.findExpired(open) {
+	duration := extent.DrainedLeaseDuration
+	if s.GetSummary().Stored.Versions > 0 || slices.ContainsFunc(s.GetSlotStates(), func(state SlotState) bool { return state.Status == SlotOwned }) {
+		duration = extent.LeaseDuration
+	}
+	for _, id := range s.leases.findExpired(open, duration) {
 		s.logger.Info("closing an extent whose lease expired", "extent", id)
 		if _, err := proposeJSON[extent.Descriptor](ctx, s, opCloseExtent, closeExtentCommand{id, extent.CloseAtReferencedLength}); err != nil {
 			return err

@@ -11,7 +11,10 @@ const (
 	// LeaseDuration is how long an extent stays open without a renewal. It affects
 	// only how soon repair takes over from a failed writer, never safety.
 	LeaseDuration = 15 * time.Second
-	renewInterval = 3 * time.Second
+	// DrainedLeaseDuration applies in a set that has no slot and no version, where an open extent delays the end of a run.
+	DrainedLeaseDuration = 4 * time.Second
+	renewInterval        = time.Second
+	renewTimeout         = 6 * time.Second
 )
 
 func (s *setClient) addLease(extent *extentHandle) {
@@ -40,7 +43,7 @@ func (s *setClient) runRenewals() {
 		if len(ids) == 0 {
 			return
 		}
-		ctx, cancel := context.WithTimeout(s.client.ctx, 2*renewInterval)
+		ctx, cancel := context.WithTimeout(s.client.ctx, renewTimeout)
 		closed, err := s.client.config.Registry.RenewExtents(ctx, s.id, ids)
 		cancel()
 		if err != nil {
