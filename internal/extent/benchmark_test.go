@@ -5,6 +5,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"syscall"
 	"testing"
@@ -28,11 +29,14 @@ type benchmarkFS struct {
 	mode     string // "direct", "buffered" or "hard-disk"
 	mutex    sync.Mutex
 	idleTime time.Time
+	busyTime time.Duration
 }
 
 type benchmarkFile struct {
 	drive.File
 	fs *benchmarkFS
+	// isCached is set for a sync table, which stays in the page cache. Only its syncs reach the disk.
+	isCached bool
 }
 
 func (f *benchmarkFS) Open(name string, flags drive.OpenFlags) (drive.File, error) {
@@ -40,7 +44,7 @@ func (f *benchmarkFS) Open(name string, flags drive.OpenFlags) (drive.File, erro
 		flags &^= drive.Direct
 	}
 	file, err := f.FS.Open(name, flags)
-	return benchmarkFile{file, f}, err
+	return benchmarkFile{file, f, strings.HasPrefix(name, syncedDirectory)}, err
 }
 
 // delayOperation limits a hard disk to 150 operations and 150 MiB a second. A sync counts as three operations.
@@ -51,7 +55,7 @@ func (f *benchmarkFS) delayOperation(operationCount, size int) {
 	f.mutex.Lock()
 	cost := time.Duration(max(operationCount<<20, size)) * time.Second / (150 << 20)
 	delay := max(time.Until(f.idleTime), 0) + cost
-	f.idleTime = time.Now().Add(delay)
+	f.idleTime, f.busyTime = time.Now().Add(delay), f.busyTime+cost
 	f.mutex.Unlock()
 	time.Sleep(delay)
 }
@@ -68,12 +72,16 @@ func (f benchmarkFile) Sync() error {
 
 func (f benchmarkFile) ReadAt(dst []byte, offset int64) (int, error) {
 	length, err := f.File.ReadAt(dst, offset)
-	f.fs.delayOperation(min(length, 1), length)
+	if !f.isCached {
+		f.fs.delayOperation(min(length, 1), length)
+	}
 	return length, err
 }
 
 func (f benchmarkFile) WriteAt(data []byte, offset int64) (int, error) {
-	f.fs.delayOperation(1, len(data))
+	if !f.isCached {
+		f.fs.delayOperation(1, len(data))
+	}
 	return f.File.WriteAt(data, offset)
 }
 
@@ -104,11 +112,13 @@ func startBenchmarkSet(b *testing.B, dataShards, parityShards int, mode string) 
 	return set
 }
 
-func (s *benchmarkSet) attachEmptyDrive(b *testing.B, member int, mode string) {
+func (s *benchmarkSet) attachEmptyDrive(b *testing.B, member int, mode string) *benchmarkFS {
 	disk, err := drive.NewOSFS(b.TempDir())
 	require.NoError(b, err)
-	require.NoError(b, s.servers[member].AttachDrive(testSet, &benchmarkFS{FS: disk, mode: mode}))
+	attached := &benchmarkFS{FS: disk, mode: mode}
+	require.NoError(b, s.servers[member].AttachDrive(testSet, attached))
 	b.Cleanup(s.servers[member].Close)
+	return attached
 }
 
 func (s *benchmarkSet) writeLargeBodies(b *testing.B, concurrency int) []record.Location {
@@ -182,18 +192,25 @@ func BenchmarkReadLarge(b *testing.B) {
 func BenchmarkRebuild(b *testing.B) {
 	runVariants(b, func(b *testing.B, set *benchmarkSet, mode string) {
 		set.writeLargeBodies(b, 8)
-		set.attachEmptyDrive(b, 0, mode)
+		empty := set.attachEmptyDrive(b, 0, mode)
 		maintainer, err := set.client.NewMaintainer(b.Context(), testSet)
 		require.NoError(b, err)
 		extents := set.registry.listExtents()
 		require.Len(b, extents, b.N)
 		errs := make([]error, b.N)
-		measure(b, extents[0].Layout.GetShardBytes(0, largeBodyBytes), func() {
-			runConcurrently(b.N, 8, func(index int) {
+		var shardBytes int64
+		for _, descriptor := range extents {
+			shardBytes += descriptor.Layout.GetShardBytes(slices.Index(descriptor.Layout.Members, 0), largeBodyBytes)
+		}
+		measure(b, shardBytes/int64(b.N), func() {
+			runConcurrently(b.N, MaxConcurrentRepairs, func(index int) {
 				extents[index].Closed, extents[index].Length = true, largeBodyBytes
-				_, errs[index] = maintainer.RepairExtent(b.Context(), extents[index], RepairEnds, skipPause)
+				_, errs[index] = maintainer.RepairExtent(b.Context(), extents[index], RepairEnds, skipRepairPause)
 			})
 		})
+		empty.mutex.Lock()
+		defer empty.mutex.Unlock()
+		b.ReportMetric(100*empty.busyTime.Seconds()/b.Elapsed().Seconds(), "%-busy")
 		require.NoError(b, getFirstError(errs))
 	})
 }

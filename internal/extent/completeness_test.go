@@ -23,7 +23,7 @@ func (c *testCluster) interruptRebuild(bodyBytes int, interrupt func()) {
 	c.restartMember(0, drivetest.NewFS())
 	awaitReconnection()
 	isInterrupted := false
-	_, err = c.maintainer.RepairExtent(c.test.Context(), c.registry.listExtents()[0], RepairEnds, func(context.Context) error {
+	_, err = c.maintainer.RepairExtent(c.test.Context(), c.registry.listExtents()[0], RepairEnds, func(context.Context, int64) error {
 		if !isInterrupted {
 			isInterrupted = true
 			interrupt()
@@ -42,7 +42,7 @@ func (c *testCluster) requireCompleteAfterRepair() {
 
 func TestDriveReplacedDuringItsRebuildIsRebuiltFromTheStart(t *testing.T) {
 	runCluster(t, 4, 2, func(_ *testing.T, c *testCluster) {
-		c.interruptRebuild(6<<20, func() { c.restartMember(0, drivetest.NewFS()) })
+		c.interruptRebuild(10<<20, func() { c.restartMember(0, drivetest.NewFS()) })
 		c.requireCompleteAfterRepair()
 	})
 }
@@ -51,7 +51,7 @@ func TestPowerLossDuringARebuildLeavesNoUndetectedHole(t *testing.T) {
 	for seed := range uint64(12) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			runCluster(t, 4, 2, func(_ *testing.T, c *testCluster) {
-				c.interruptRebuild(5<<20, func() { c.cutPower(0, rand.New(rand.NewPCG(seed, 0))) })
+				c.interruptRebuild(9<<20, func() { c.cutPower(0, rand.New(rand.NewPCG(seed, 0))) })
 				c.requireCompleteAfterRepair()
 			})
 		})

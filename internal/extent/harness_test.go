@@ -332,12 +332,14 @@ func awaitReconnection() { time.Sleep(slowPenalty + staleProbeAge) }
 
 func skipPause(context.Context) error { return nil }
 
+func skipRepairPause(context.Context, int64) error { return nil }
+
 // repairExtents closes every extent, as lease expiry does, repairs it, and returns the bytes written.
 func (c *testCluster) repairExtents(scope RepairScope) (writtenBytes int64, failure error) {
 	for _, listed := range c.registry.listExtents() {
 		descriptor, err := c.registry.CloseExtent(c.test.Context(), testSet, listed.ID, CloseAtReferencedLength)
 		require.NoError(c.test, err)
-		result, err := c.maintainer.RepairExtent(c.test.Context(), descriptor, scope, skipPause)
+		result, err := c.maintainer.RepairExtent(c.test.Context(), descriptor, scope, skipRepairPause)
 		if writtenBytes += result.WrittenBytes; err != nil {
 			failure = err
 		}

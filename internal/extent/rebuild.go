@@ -23,8 +23,17 @@ const (
 	RepairAll
 )
 
-// rebuildSyncWindows is how many windows a rebuild writes between two syncs.
-const rebuildSyncWindows = 16
+const (
+	// MaxConcurrentRepairs is how many repairs of one set keep an empty drive busy.
+	MaxConcurrentRepairs = 16
+	// rebuildWindowChunks makes each read and write about 2 MiB, because concurrent rebuilds make a disk seek between them.
+	rebuildWindowChunks = 2
+	// rebuildSyncWindows is how many windows a rebuild writes between two syncs.
+	rebuildSyncWindows = 16
+)
+
+// RepairPace is a Pace that is told how many bytes per drive the step has covered.
+type RepairPace func(ctx context.Context, shardBytes int64) error
 
 // RepairResult describes a call of RepairExtent, whether or not it failed.
 type RepairResult struct {
@@ -36,6 +45,7 @@ type RepairResult struct {
 // rebuild is one call of RepairExtent.
 type rebuild struct {
 	extent *extentHandle
+	scope  RepairScope
 	length int64
 	// storedLength is length, or more if the writer's longer version of the last stripe is kept.
 	storedLength int64
@@ -43,16 +53,20 @@ type rebuild struct {
 	token int64
 	// memberErrors is set for the members that have failed a request. They get no further ones.
 	memberErrors []error
-	// These are indexed by shard.
-	isComplete                  []bool
-	syncedLengths, writtenBytes []int64
-	hasTails                    bool
+	shards       []rebuiltShard
+	hasTails     bool
+}
+
+type rebuiltShard struct {
+	syncedLength, fileBytes int64 // at the time of the fence
+	writtenBytes            int64
+	isComplete              bool
 }
 
 // RepairExtent fences the writer of a closed extent, and rewrites the missing and
 // corrupt frames on every reachable drive from the other shards and the tail
 // journals. It succeeds, and releases the tails, only if every shard is then complete.
-func (m *Maintainer) RepairExtent(ctx context.Context, descriptor Descriptor, scope RepairScope, pace Pace) (RepairResult, error) {
+func (m *Maintainer) RepairExtent(ctx context.Context, descriptor Descriptor, scope RepairScope, pace RepairPace) (RepairResult, error) {
 	result := RepairResult{Incomplete: NewMemberSet(descriptor.Layout.Members)}
 	if !descriptor.Closed {
 		return result, fmt.Errorf("extent %d of set %d cannot be repaired while it is open", descriptor.ID, m.set.id)
@@ -61,42 +75,42 @@ func (m *Maintainer) RepairExtent(ctx context.Context, descriptor Descriptor, sc
 	if err != nil {
 		return result, err
 	}
-	shardCount := len(extent.Members)
 	r := &rebuild{
-		extent: extent, length: descriptor.Length, storedLength: descriptor.Length, token: rand.Int64(),
-		memberErrors:  make([]error, len(m.set.health)),
-		syncedLengths: make([]int64, shardCount), isComplete: make([]bool, shardCount), writtenBytes: make([]int64, shardCount),
+		extent: extent, scope: scope, length: descriptor.Length, storedLength: descriptor.Length, token: rand.Int64(),
+		memberErrors: make([]error, len(m.set.health)),
+		shards:       make([]rebuiltShard, len(extent.Members)),
 	}
-	err = r.run(ctx, scope, pace)
+	err = r.run(ctx, pace)
 	for shard, member := range extent.Members {
-		if result.WrittenBytes += r.writtenBytes[shard]; r.isComplete[shard] {
+		if result.WrittenBytes += r.shards[shard].writtenBytes; r.shards[shard].isComplete {
 			result.Incomplete.Remove(int(member))
 		}
 	}
 	return result, err
 }
 
-func (r *rebuild) run(ctx context.Context, scope RepairScope, pace Pace) error {
+func (r *rebuild) run(ctx context.Context, pace RepairPace) error {
 	// The last stripe is always checked, because complete shards may have different versions of it.
 	start := r.extent.getStripeStart(max(r.length-1, 0))
-	if scope == RepairAll {
+	if r.scope == RepairAll {
 		start = 0
 	}
 	var lostErr error
-	step := r.extent.getMaxChunkBytes()
+	step := rebuildWindowChunks * r.extent.getMaxChunkBytes()
 	for start = r.fenceShards(ctx, start); start < r.length; start += step {
 		if count, err := r.countFailedShards(ctx); count > r.extent.ParityShards {
 			return err
 		}
-		if start/step%rebuildSyncWindows == 0 && lostErr == nil {
+		if start >= step && start/step%rebuildSyncWindows == 0 && lostErr == nil {
 			r.commitShards(ctx, start)
 		}
-		if err := r.repairWindow(ctx, start, min(start+step, r.length)); errors.Is(err, ErrUnrecoverable) {
+		end := min(start+step, r.length)
+		if err := r.repairWindow(ctx, start, end); errors.Is(err, ErrUnrecoverable) {
 			lostErr = err // The other windows still gain from repair.
 		} else if err != nil {
 			return err
 		}
-		if err := pace(ctx); err != nil {
+		if err := pace(ctx, r.extent.GetShardBytes(0, end-start)); err != nil {
 			return err
 		}
 	}
@@ -108,7 +122,7 @@ func (r *rebuild) run(ctx context.Context, scope RepairScope, pace Pace) error {
 		// A member without a shard may have the stripe in its journal.
 		return cmp.Or(classifyFailure(ctx, cmp.Or(r.memberErrors...)), lostErr)
 	}
-	if shard := slices.Index(r.isComplete, false); shard >= 0 {
+	if shard := slices.IndexFunc(r.shards, func(state rebuiltShard) bool { return !state.isComplete }); shard >= 0 {
 		return fmt.Errorf("%w: shard %d of %v is incomplete after its repair", ErrVerificationFailed, shard, r.extent)
 	}
 	for member, err := range r.memberErrors {
@@ -157,9 +171,9 @@ func (r *rebuild) fenceShards(ctx context.Context, limit int64) int64 {
 				return err
 			}
 			reader := codec.NewReader(reply)
-			if syncedLength := reader.Size(); shard >= 0 {
+			if syncedLength, fileBytes := reader.Size(), reader.Size(); shard >= 0 {
 				starts[member] = min(syncedLength, limit)
-				r.syncedLengths[shard] = starts[member]
+				r.shards[shard] = rebuiltShard{syncedLength: syncedLength, fileBytes: fileBytes}
 			}
 			tailStarts[member] = reader.Size()
 			return reader.Finish()
@@ -171,6 +185,9 @@ func (r *rebuild) fenceShards(ctx context.Context, limit int64) int64 {
 
 // repairWindow returns ErrUnrecoverable if the members that respond cannot restore one of the stripes.
 func (r *rebuild) repairWindow(ctx context.Context, start, end int64) error {
+	if r.scope == RepairEnds && r.appendWindow(ctx, start, end) {
+		return nil
+	}
 	extent := r.extent
 	stripes := newChunk(extent, start, end-start)
 	defer stripes.release()
@@ -259,7 +276,7 @@ func (r *rebuild) writeFrames(ctx context.Context, shard int, offset int64, fram
 	if _, err := r.extent.set.callMember(ctx, r.extent.Members[shard], rpc.ClassBulk, methodRewrite, frames, parameters); err != nil {
 		return err
 	}
-	r.writtenBytes[shard] += int64(len(frames))
+	r.shards[shard].writtenBytes += int64(len(frames))
 	r.extent.set.client.metrics.repairedBytes.Add(float64(len(frames)))
 	return nil
 }
@@ -269,12 +286,12 @@ func (r *rebuild) writeFrames(ctx context.Context, shard int, offset int64, fram
 func (r *rebuild) commitShards(ctx context.Context, length int64) {
 	extent, isFinal := r.extent, length >= r.length
 	r.forEachShard(ctx, func(ctx context.Context, shard int) error {
-		if !isFinal && r.syncedLengths[shard] >= length {
+		if !isFinal && r.scope == RepairEnds && r.shards[shard].syncedLength >= length {
 			return nil
 		}
 		request := commitRequest{extent.id, r.token, shard, Layout{DataShards: extent.DataShards, CellBytes: extent.CellBytes}, length, isFinal}
 		_, err := extent.set.callMember(ctx, extent.Members[shard], rpc.ClassInteractive, methodCommitRepair, nil, request.encode())
-		if r.isComplete[shard] = isFinal && err == nil; errors.Is(err, ErrVerificationFailed) {
+		if r.shards[shard].isComplete = isFinal && err == nil; errors.Is(err, ErrVerificationFailed) {
 			return nil // The drive works, but its shard has a gap.
 		}
 		return err

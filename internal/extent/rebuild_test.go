@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"github.com/zeebo/xxh3"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/drive/drivetest"
@@ -208,4 +209,35 @@ func injectRandomFault(c *testCluster, random *rand.Rand) {
 		c.Pause(c.getWriterAddress())
 		_, _ = c.repairExtents(RepairEnds)
 	}
+}
+
+func TestEmptyDrivesGetTheOriginalShardsBack(t *testing.T) {
+	runCluster(t, 4, 2, func(t *testing.T, c *testCluster) {
+		for _, size := range []int{1, 5000, 40_000, 130_816, 131_000, 300_000, 9 << 20} {
+			_, err := c.streamBody(size, nil)
+			require.NoError(t, err)
+		}
+		readShards := func(member int) map[string]uint64 {
+			hashes := map[string]uint64{}
+			for _, path := range c.drives[member].ListFiles(shardsDirectory) {
+				content, err := readFile(c.drives[member], path)
+				require.NoError(t, err)
+				hashes[path] = xxh3.Hash(content)
+			}
+			return hashes
+		}
+		for emptied := range c.drives {
+			expected, absent := readShards(emptied), (emptied+2)%len(c.drives)
+			c.restartMember(emptied, drivetest.NewFS())
+			c.Crash(getAddress(absent))
+			awaitReconnection()
+			_, err := c.repairExtents(RepairEnds)
+			require.ErrorIs(t, err, ErrUnavailable)
+			c.cutPower(emptied, nil)
+			c.cutPower(absent, nil)
+			require.Equal(t, expected, readShards(emptied))
+			awaitReconnection()
+			require.Zero(t, c.requireRepair(RepairEnds))
+		}
+	})
 }

@@ -64,6 +64,9 @@ type store struct {
 	queuedBytes atomic.Int64
 	readCount   atomic.Uint64
 	failure     atomic.Pointer[error]
+	// nameRevision orders file creations and directory syncs. See syncName.
+	nameRevision atomic.Uint64
+	nameSyncTurn chan struct{}
 
 	mutex sync.Mutex
 	// appends has the shards that accept appends. It is not persistent, so a file
@@ -73,8 +76,9 @@ type store struct {
 	locks       map[record.ExtentID]chan struct{}
 	damaged     map[record.ExtentID]struct{}
 	absent      map[record.ExtentID]struct{}
-	directories map[string]bool // directories known to be durable
-	writeTimes  list.List       // start times of the writes in progress, oldest first
+	directories map[string]bool   // directories known to be durable
+	syncedNames map[string]uint64 // by directory, nameRevision at the start of its last sync
+	writeTimes  list.List         // start times of the writes in progress, oldest first
 	usage       drive.Usage
 	usageTime   time.Time
 }
@@ -85,16 +89,18 @@ func openStore(server *Server, set clustermap.SetID, fs drive.FS) (*store, error
 	}
 	s := &store{
 		server: server, set: set, fs: fs,
-		incarnation: rand.Uint64() | 1,
-		files:       newFileCache(fs),
-		synced:      newSyncTable(fs),
-		readBuffers: semaphore.NewWeighted(maxReadBufferBytes),
-		appends:     map[record.ExtentID]*appendState{},
-		repairs:     map[record.ExtentID]*repairState{},
-		locks:       map[record.ExtentID]chan struct{}{},
-		damaged:     map[record.ExtentID]struct{}{},
-		absent:      map[record.ExtentID]struct{}{},
-		directories: map[string]bool{},
+		incarnation:  rand.Uint64() | 1,
+		files:        newFileCache(fs),
+		synced:       newSyncTable(fs),
+		readBuffers:  semaphore.NewWeighted(maxReadBufferBytes),
+		appends:      map[record.ExtentID]*appendState{},
+		repairs:      map[record.ExtentID]*repairState{},
+		locks:        map[record.ExtentID]chan struct{}{},
+		damaged:      map[record.ExtentID]struct{}{},
+		absent:       map[record.ExtentID]struct{}{},
+		syncedNames:  map[string]uint64{},
+		nameSyncTurn: make(chan struct{}, 1),
+		directories:  map[string]bool{},
 	}
 	var err error
 	if s.journal, err = openJournal(s); err != nil {

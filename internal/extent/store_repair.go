@@ -20,11 +20,15 @@ type repairState struct {
 	token int64
 	// validBytes is the prefix of the file that was synced before the fence or has been rewritten since.
 	validBytes int64
+	// isPrefixTrusted lets a commit that only repeats the recorded prefix succeed without a read.
+	isPrefixTrusted bool
+	// nameRevision is store.nameRevision after the first rewrite, or 0.
+	nameRevision uint64
 }
 
 // handleFence ends the appends to a closed extent's shard, and earlier repairs. It cuts off
 // what the writer wrote past maxSize. Frames from maxValidBytes on must pass a check before the next commit.
-// It replies with the synced logical length and the start of the journaled tail.
+// It replies with the synced logical length, the file's size and the start of the journaled tail.
 func (s *store) handleFence(_ context.Context, request []byte) ([]byte, error) {
 	reader := codec.NewReader(request)
 	id, token, maxSize, maxValidBytes := readExtentID(reader), int64(reader.Uvarint()), reader.Size(), reader.Size()
@@ -49,10 +53,10 @@ func (s *store) handleFence(_ context.Context, request []byte) ([]byte, error) {
 	}
 	if maxSize > 0 {
 		s.mutex.Lock()
-		s.repairs[id] = &repairState{token, min(prefix.fileBytes, maxValidBytes)}
+		s.repairs[id] = &repairState{token: token, validBytes: min(prefix.fileBytes, maxValidBytes), isPrefixTrusted: maxValidBytes > 0}
 		s.mutex.Unlock()
 	}
-	return encodeIntegers(prefix.length, s.journal.index.getTailStart(id)), nil
+	return encodeIntegers(prefix.length, size, s.journal.index.getTailStart(id)), nil
 }
 
 func (s *store) truncateShard(id record.ExtentID, size int64) error {
@@ -102,7 +106,11 @@ func (s *store) handleRewrite(_ context.Context, encoded []byte) ([]byte, error)
 			if err := s.synced.clearPrefixAbove(request.extent, request.offset); err != nil {
 				return err
 			}
-			return s.writeFrames(request)
+			err := s.writeFrames(request)
+			if state.nameRevision == 0 {
+				state.nameRevision = s.nameRevision.Add(1)
+			}
+			return err
 		})
 	})
 }
@@ -141,17 +149,18 @@ func (s *store) handleCommitRepair(_ context.Context, encoded []byte) ([]byte, e
 	}
 	id, prefix := request.extent, syncedPrefix{request.length, request.layout.GetShardBytes(request.shard, request.length)}
 	return nil, s.runRepairStep(id, request.token, request.isFinal, func(state *repairState) error {
+		recorded, _ := s.synced.loadPrefix(id) // A rewrite within it would have cleared it.
+		if recorded == prefix && state.isPrefixTrusted {
+			return nil
+		}
 		invalidErr := s.checkFrames(request, state.validBytes/frameBytes)
-		if recorded, _ := s.synced.loadPrefix(id); recorded == prefix && invalidErr == nil {
-			return nil // No frame in the prefix was rewritten.
+		if recorded == prefix && invalidErr == nil {
+			return nil
 		}
 		state.validBytes = max(state.validBytes, prefix.fileBytes)
 		return cmp.Or(s.runWrite(func() error {
 			// The stripes that could be rebuilt are synced even if others could not.
-			if err := s.writeFrames(writeRequest{extent: id, flags: writeSync}); err != nil {
-				return err
-			}
-			if err := s.fs.SyncDirectory(getShardDirectory(id)); err != nil {
+			if err := s.syncShard(id, state); err != nil {
 				return err
 			}
 			if invalidErr != nil {
@@ -160,6 +169,18 @@ func (s *store) handleCommitRepair(_ context.Context, encoded []byte) ([]byte, e
 			return s.raisePrefix(id, prefix, request.isFinal)
 		}), invalidErr)
 	})
+}
+
+// syncShard creates a shard's file if it has none, and makes it durable. Concurrent repairs share the
+// directory sync. If that came last they would all end at once, and the drive would idle while the next ones read.
+func (s *store) syncShard(id record.ExtentID, state *repairState) error {
+	if err := s.writeFrames(writeRequest{extent: id}); err != nil {
+		return err
+	}
+	if err := s.syncName(id, state.nameRevision); err != nil {
+		return err
+	}
+	return s.writeFrames(writeRequest{extent: id, flags: writeSync})
 }
 
 // raisePrefix stores prefix, unless it marks the progress of a check within a longer one.

@@ -98,12 +98,36 @@ func (s *store) appendFrames(request writeRequest, state *appendState) error {
 		return err
 	}
 	if !state.isNameSynced {
-		if err := s.fs.SyncDirectory(getShardDirectory(request.extent)); err != nil {
+		if err := s.syncName(request.extent, 0); err != nil {
 			return err
 		}
 		state.isNameSynced = true
 	}
 	return s.synced.storePrefix(request.extent, syncedPrefix{request.length, request.offset + int64(len(request.frames))})
+}
+
+// syncName makes the name of a shard file durable. revision is 0, or a value that nameRevision
+// took after the file was created: a sync of the directory that began later has covered the name.
+func (s *store) syncName(id record.ExtentID, revision uint64) error {
+	directory := getShardDirectory(id)
+	if revision != 0 {
+		s.nameSyncTurn <- struct{}{}
+		defer func() { <-s.nameSyncTurn }()
+	}
+	s.mutex.Lock()
+	isSynced := revision != 0 && s.syncedNames[directory] > revision
+	s.mutex.Unlock()
+	if isSynced {
+		return nil
+	}
+	revision = s.nameRevision.Add(1)
+	if err := s.fs.SyncDirectory(directory); err != nil {
+		return err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.syncedNames[directory] = max(s.syncedNames[directory], revision)
+	return nil
 }
 
 // writeFrames writes to a shard file and, with writeSync, syncs its data but not its name.

@@ -32,14 +32,17 @@ type syncedPrefix struct{ length, fileBytes int64 }
 type syncTable struct {
 	fs drive.FS
 
-	mutex sync.Mutex
-	// Both maps are indexed by path. A file is dirty if it has an unsynced update, and
-	// trusted if every prefix that reads as cleared is also cleared on the disk.
-	isDirty, isTrusted map[string]bool
+	// clearingTurn guards isTrusted. A file is trusted if every prefix that reads as cleared is
+	// also cleared on the disk. That is unknown until this process has synced it.
+	clearingTurn chan struct{}
+	isTrusted    map[string]bool
+
+	mutex   sync.Mutex
+	isDirty map[string]bool // the files with an unsynced update
 }
 
 func newSyncTable(fs drive.FS) *syncTable {
-	return &syncTable{fs: fs, isDirty: map[string]bool{}, isTrusted: map[string]bool{}}
+	return &syncTable{fs: fs, clearingTurn: make(chan struct{}, 1), isDirty: map[string]bool{}, isTrusted: map[string]bool{}}
 }
 
 func getTablePath(id record.ExtentID) string {
@@ -96,22 +99,15 @@ func (t *syncTable) storePrefix(id record.ExtentID, prefix syncedPrefix) error {
 func (t *syncTable) clearPrefixAbove(id record.ExtentID, fileOffset int64) error {
 	path := getTablePath(id)
 	prefix, err := t.loadPrefix(id)
-	needsClearing := err != nil || prefix.fileBytes > fileOffset
-	t.mutex.Lock()
-	isTrusted := t.isTrusted[path]
-	t.mutex.Unlock()
-	if isTrusted && !needsClearing {
-		return nil
+	t.clearingTurn <- struct{}{}
+	defer func() { <-t.clearingTurn }()
+	if err != nil || prefix.fileBytes > fileOffset {
+		t.isTrusted[path], err = false, t.storePrefix(id, syncedPrefix{})
 	}
-	if needsClearing {
-		err = t.storePrefix(id, syncedPrefix{})
-	}
-	if err == nil {
+	if err == nil && !t.isTrusted[path] {
 		err = t.syncFile(path)
+		t.isTrusted[path] = err == nil
 	}
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	t.isTrusted[path] = err == nil
 	return err
 }
 

@@ -14,6 +14,7 @@ import (
 )
 
 // Drives that stay online are checked again after minInventoryInterval plus inventoryIntervalPerExtent for each extent.
+// The extents closed since the last inventory are checked after minInventoryInterval.
 const (
 	minInventoryInterval       = 30 * time.Second
 	inventoryIntervalPerExtent = 50 * time.Millisecond
@@ -24,12 +25,16 @@ const (
 type inventory struct {
 	worker            *setWorker
 	online, restarted extent.MemberSet
+	// The inventory covers the extents above after. It sets closedUpTo below the first open one.
+	after, closedUpTo record.ExtentID
+	hasSeenOpen       bool
 	// unqueued has the members that lack shards for which the queue had no room.
 	unqueued extent.MemberSet
 }
 
 func (w *setWorker) runInventories(ctx context.Context) {
-	for lastEndTime := time.Now(); ; {
+	var closedUpTo record.ExtentID
+	for lastEndTime, lastFullTime := time.Now(), time.Now(); ; {
 		select {
 		case <-w.driveRestarted:
 		case <-time.After(pollInterval / 2):
@@ -52,14 +57,21 @@ func (w *setWorker) runInventories(ctx context.Context) {
 		if unqueued&run.online != 0 {
 			interval = minInventoryInterval
 		}
-		if run.restarted == 0 && time.Since(lastEndTime) < interval {
+		if run.restarted == 0 && time.Since(lastEndTime) < minInventoryInterval {
 			continue
+		}
+		if run.restarted == 0 && time.Since(lastFullTime) < interval {
+			run.after = closedUpTo
 		}
 		err := run.checkExtents(ctx)
 		w.logFailure(ctx, "list shard files", err)
 		lastEndTime = time.Now()
 		w.mutex.Lock()
 		if err == nil {
+			closedUpTo = max(run.after, run.closedUpTo)
+		}
+		if err == nil && run.after == 0 {
+			lastFullTime = lastEndTime
 			w.unqueued &^= run.online
 			for _, member := range run.restarted.ListMembers() {
 				w.members[member].checkedCount = states[member].changeCount
@@ -72,7 +84,7 @@ func (w *setWorker) runInventories(ctx context.Context) {
 
 func (i *inventory) checkExtents(ctx context.Context) error {
 	w := i.worker
-	for after := record.ExtentID(0); ; {
+	for after := i.after; ; {
 		if i.restarted == 0 && len(w.listMembers(memberState.needsInventory)) > 0 {
 			return errors.New("a drive has restarted, and its inventory comes first")
 		}
@@ -111,6 +123,9 @@ func (i *inventory) checkPage(ctx context.Context, page []extent.Descriptor, fir
 	var excess []record.ExtentID
 	for _, descriptor := range page {
 		delete(orphans, descriptor.ID)
+		if i.hasSeenOpen = i.hasSeenOpen || !descriptor.Closed; !i.hasSeenOpen {
+			i.closedUpTo = descriptor.ID
+		}
 		// A restarted drive may have lost the stripes or the tail of an open extent.
 		found := damage{members: i.restarted}
 		if descriptor.Closed {

@@ -8,11 +8,10 @@ import (
 	"github.com/poolstore/poolstore/internal/wait"
 )
 
-// While a set serves clients, background work pauses after each step for a multiple
+// While a set serves clients, compaction and scrubbing pause after each step for a multiple
 // of the time that the step took. Steps take longer as the drives, network or CPU
 // get busier, so the work slows down with them, and it never stops.
 const (
-	repairPauseFactor     = 2
 	compactionPauseFactor = 3
 	scrubPauseFactor      = 9
 	maxPause              = 5 * time.Second

@@ -3,6 +3,7 @@ package repair
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"time"
 
@@ -16,9 +17,8 @@ import (
 )
 
 const (
-	maxConcurrentRepairs = 8
 	// repairBatchSize bounds how many repairs precede a more urgent one that is queued meanwhile.
-	repairBatchSize   = 256
+	repairBatchSize   = 1024
 	postponementDelay = 500 * time.Millisecond
 	// forcedCloseDelay is how long a writer has to close a referenced extent on request. A Packer needs up to 2 s.
 	forcedCloseDelay = 4 * time.Second
@@ -27,10 +27,11 @@ const (
 var errPostponed = errors.New("extent is open, unreferenced or being repaired")
 
 type repairRequest struct {
-	Set         clustermap.SetID
-	Extent      extent.Descriptor
-	Scope       extent.RepairScope
-	PauseFactor int
+	Set    clustermap.SetID
+	Extent extent.Descriptor
+	Scope  extent.RepairScope
+	// MapEpoch keeps a node with an older map from repairing a drive that has been replaced.
+	MapEpoch clustermap.Epoch
 }
 
 // repairReply carries a result together with the error, which a failed call would not.
@@ -50,16 +51,37 @@ func (f *repairFailure) Is(target error) bool {
 	return f.IsUnavailable && target == extent.ErrUnavailable || f.IsUnrecoverable && target == extent.ErrUnrecoverable
 }
 
-func (s *Service) handleRepairExtent(ctx context.Context, _ clustermap.NodeID, request repairRequest) (reply repairReply, err error) {
+func (s *Service) handleRepairExtent(ctx context.Context, leader clustermap.NodeID, request repairRequest) (reply repairReply, err error) {
 	drives, err := s.config.Extents.NewMaintainer(ctx, request.Set)
 	if err != nil {
 		return reply, err
 	}
-	pace := newPace(func() int { return request.PauseFactor })
+	if epoch := s.config.View.GetMap().Epoch; epoch < request.MapEpoch {
+		s.config.View.RequestRefresh()
+		return reply, fmt.Errorf("%w: this node has map epoch %d, and the set's leader has %d", extent.ErrUnavailable, epoch, request.MapEpoch)
+	}
+	pace := func(ctx context.Context, shardBytes int64) error {
+		_, err := rpc.CallJSON[struct{}](ctx, s.config.Transport, leader, rpc.ClassInteractive, methodAwaitCredit, creditRequest{request.Set, shardBytes})
+		return err
+	}
 	if reply.RepairResult, err = drives.RepairExtent(ctx, request.Extent, request.Scope, pace); err != nil {
 		reply.Failure = &repairFailure{err.Error(), errors.Is(err, extent.ErrUnavailable), errors.Is(err, extent.ErrUnrecoverable)}
 	}
 	return reply, nil
+}
+
+type creditRequest struct {
+	Set        clustermap.SetID
+	ShardBytes int64
+}
+
+// handleAwaitCredit paces a member's repair by the leader's limiter.
+func (s *Service) handleAwaitCredit(ctx context.Context, _ clustermap.NodeID, request creditRequest) (struct{}, error) {
+	found, isLeader := s.workers.Load(request.Set)
+	if !isLeader {
+		return struct{}{}, errNotLeader
+	}
+	return struct{}{}, found.(*setWorker).limiter.Wait(ctx, request.ShardBytes)
 }
 
 func (w *setWorker) runQueuedRepairs(ctx context.Context) {
@@ -73,7 +95,7 @@ func (w *setWorker) runQueuedRepairs(ctx context.Context) {
 // repairExtents repairs those of ids that are queued and due.
 func (w *setWorker) repairExtents(ctx context.Context, ids []record.ExtentID) {
 	var group errgroup.Group
-	group.SetLimit(maxConcurrentRepairs)
+	group.SetLimit(extent.MaxConcurrentRepairs)
 	for _, id := range ids {
 		if ctx.Err() != nil {
 			break
@@ -115,7 +137,7 @@ func (w *setWorker) repairExtent(ctx context.Context, id record.ExtentID) (err e
 			return err
 		}
 	}
-	request := repairRequest{w.set.ID(), descriptor, attempt.scope, w.getPauseFactor(repairPauseFactor)}
+	request := repairRequest{w.set.ID(), descriptor, attempt.scope, w.service.config.View.GetMap().Epoch}
 	reply, repairErr := rpc.CallJSON[repairReply](ctx, w.service.config.Transport, w.chooseRepairNode(), rpc.ClassInteractive, methodRepairExtent, request)
 	w.repairedBytes.Add(reply.WrittenBytes)
 	if _, exists, err := findExtent(w.set, id); err == nil && !exists {

@@ -28,6 +28,7 @@ const (
 	methodGetStatus = rpc.MethodBaseRepair + iota
 	methodStartScrub
 	methodRepairExtent
+	methodAwaitCredit
 )
 
 const (
@@ -70,6 +71,7 @@ func NewService(config Config) *Service {
 	s.handleOnLeader(methodGetStatus, func(ctx context.Context, worker *setWorker) { worker.refreshStatus(ctx) })
 	s.handleOnLeader(methodStartScrub, func(ctx context.Context, worker *setWorker) { worker.scrubber.start(ctx, true) })
 	rpc.HandleJSON(config.Transport, methodRepairExtent, s.handleRepairExtent)
+	rpc.HandleJSON(config.Transport, methodAwaitCredit, s.handleAwaitCredit)
 	return s
 }
 

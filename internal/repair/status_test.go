@@ -11,6 +11,8 @@ import (
 	"github.com/poolstore/poolstore/internal/catalog/catalogtest"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/drive/drivetest"
+	"github.com/poolstore/poolstore/internal/extent"
+	"github.com/poolstore/poolstore/internal/record"
 	"github.com/poolstore/poolstore/internal/repair"
 )
 
@@ -42,6 +44,7 @@ func TestNewLeaderFindsAnUnrecoverableExtentAgain(t *testing.T) {
 
 func TestDriveEmptiedBetweenAnUploadAndItsCommitIsIncomplete(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
+		time.Sleep(3 * time.Second) // The first inventory ends.
 		data := f.generateData(2 << 20)
 		writer := f.Gateway.Extents.NewWriter(t.Context(), testSet, catalogtest.GetAllSlots(), 0)
 		_, err := writer.Write(data)
@@ -104,5 +107,32 @@ func TestDriveStaysIncompleteUntilTheShardsBeyondTheQueueCapacityAreRebuilt(t *t
 		disk.SetCapacity(1 << 40)
 		require.Eventually(t, func() bool { return len(f.getStatusAfter(0).IncompleteMembers) == 0 }, 2*settleTime, 100*time.Millisecond)
 		require.Len(t, disk.ListFiles(shardsDirectory), extentCount)
+	})
+}
+
+func TestShardThatAnOnlineDriveNeverReceivedIsRebuiltSoon(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		time.Sleep(3 * time.Second) // The first inventory ends.
+		// These delay the full inventory by 100 s.
+		layout := extent.Layout{DataShards: 2, ParityShards: 1, CellBytes: 4088, Members: []uint8{0, 1, 2}}
+		var open []record.ExtentID
+		for range 2000 {
+			id, err := f.Gateway.Client.OpenExtent(t.Context(), testSet, layout)
+			require.NoError(t, err)
+			open = append(open, id)
+		}
+		renewFor := func(seconds int) {
+			for range seconds / 5 {
+				_, err := f.Gateway.Client.RenewExtents(t.Context(), testSet, open)
+				require.NoError(t, err)
+				time.Sleep(5 * time.Second)
+			}
+		}
+		renewFor(5)
+		f.putObjects("key", 1, 2<<20)
+		disk := f.Nodes[2].FS
+		require.NoError(t, disk.Remove(disk.ListFiles(shardsDirectory)[0]))
+		renewFor(35)
+		require.Len(t, disk.ListFiles(shardsDirectory), 1)
 	})
 }

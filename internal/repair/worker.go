@@ -11,6 +11,7 @@ import (
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/extent"
 	"github.com/poolstore/poolstore/internal/record"
+	"github.com/poolstore/poolstore/internal/throttle"
 	"github.com/poolstore/poolstore/internal/wait"
 )
 
@@ -27,6 +28,7 @@ type setWorker struct {
 	logger  *slog.Logger
 
 	queue          *repairQueue
+	limiter        *throttle.RepairLimiter
 	scrubber       *scrubber
 	compactor      *compactor
 	driveRestarted chan struct{}
@@ -54,6 +56,7 @@ func (m memberState) needsInventory() bool {
 
 func newSetWorker(service *Service, set *catalog.Set, drives *extent.Maintainer) *setWorker {
 	w := &setWorker{service: service, set: set, drives: drives, logger: service.config.Logger.With("set", set.ID())}
+	w.limiter = throttle.NewRepairLimiter(throttle.Config{Transport: service.config.Transport, View: service.config.View})
 	w.driveRestarted = make(chan struct{}, 1)
 	w.members = make([]memberState, drives.CountMembers())
 	w.queue, w.scrubber, w.compactor = newRepairQueue(cmp.Or(service.config.MaxQueuedExtents, maxQueuedExtents)), newScrubber(w), newCompactor(w)
@@ -63,7 +66,7 @@ func newSetWorker(service *Service, set *catalog.Set, drives *extent.Maintainer)
 func (w *setWorker) run(ctx context.Context) {
 	var loops sync.WaitGroup
 	for _, loop := range []func(context.Context){
-		w.runPolls, w.runCollections, w.runInventories, w.runQueuedRepairs, w.scrubber.run, w.compactor.run,
+		w.runPolls, w.runCollections, w.runInventories, w.runQueuedRepairs, w.limiter.Run, w.scrubber.run, w.compactor.run,
 	} {
 		loops.Go(func() { loop(ctx) })
 	}

@@ -101,17 +101,16 @@ func (c *coordinator) step(recent latencies, elapsed time.Duration) bool {
 
 // collectLatencies sums the histograms of the sampled nodes that answer in time.
 func (s *Service) collectLatencies(ctx context.Context, isBaseline bool) latencies {
-	nodes := listMembers(s.config.View.GetMap())
-	sampleCount := min(len(nodes), maxSampledNodes)
-	replies := make(chan []byte, sampleCount)
-	for i := range sampleCount {
-		s.config.Transport.CallAsync(nodes[i*len(nodes)/sampleCount], rpc.ClassInteractive, methodCollect,
+	nodes := selectSampledNodes(s.config.View.GetMap(), maxSampledNodes)
+	replies := make(chan []byte, len(nodes))
+	for _, node := range nodes {
+		s.config.Transport.CallAsync(node, rpc.ClassInteractive, methodCollect,
 			func(reply []byte, _ error) { replies <- reply }, codec.AppendBool([]byte{formatVersion}, isBaseline))
 	}
 	ctx, cancel := context.WithTimeout(ctx, collectTimeout)
 	defer cancel()
 	sum := latencies{}
-	for range sampleCount {
+	for range nodes {
 		select {
 		case reply := <-replies:
 			sum.addEncoded(codec.NewReader(reply))
@@ -120,6 +119,16 @@ func (s *Service) collectLatencies(ctx context.Context, isBaseline bool) latenci
 		}
 	}
 	return sum
+}
+
+// selectSampledNodes returns at most limit member nodes, evenly spaced.
+func selectSampledNodes(clusterMap *clustermap.Map, limit int) []clustermap.NodeID {
+	nodes := listMembers(clusterMap)
+	sampled := make([]clustermap.NodeID, min(len(nodes), limit))
+	for index := range sampled {
+		sampled[index] = nodes[index*len(nodes)/len(sampled)]
+	}
+	return sampled
 }
 
 // listMembers returns the nodes that are neither evicted nor retired, in ID order.

@@ -30,22 +30,27 @@ func (m *monitor) handleGetTotal(context.Context, clustermap.NodeID, struct{}) (
 // TakeSample returns the number and the 99th percentile latency of the requests
 // since the previous call, on the nodes that answered both times.
 func (s *Sampler) TakeSample(ctx context.Context) (requestCount int64, p99 time.Duration) {
-	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	sum := s.collectIncrease(ctx, listMembers(s.config.View.GetMap()), time.Second)
+	return sum.countFrom(0), time.Duration(float64(minLatency) * math.Exp2(float64(sum.findTailIndex(0.01)+1)/bucketsPerOctave))
+}
+
+// collectIncrease returns the requests since the previous call, on those of nodes that answered both times.
+func (s *Sampler) collectIncrease(ctx context.Context, nodes []clustermap.NodeID, timeout time.Duration) *histogram {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	nodes := s.config.View.GetMap().ListMemberNodes()
 	totals := make([]*histogram, len(nodes))
 	var calls sync.WaitGroup
 	for index, node := range nodes {
 		calls.Go(func() {
-			totals[index], _ = rpc.CallJSON[*histogram](ctx, s.config.Transport, node.ID, rpc.ClassInteractive, methodGetTotal, struct{}{})
+			totals[index], _ = rpc.CallJSON[*histogram](ctx, s.config.Transport, node, rpc.ClassInteractive, methodGetTotal, struct{}{})
 		})
 	}
 	calls.Wait()
 	var sum histogram
 	current := map[clustermap.NodeID]*histogram{}
 	for index, node := range nodes {
-		total, previous := totals[index], s.previous[node.ID]
-		if current[node.ID] = total; total == nil || previous == nil {
+		total, previous := totals[index], s.previous[node]
+		if current[node] = total; total == nil || previous == nil {
 			continue
 		}
 		for bucket := range sum {
@@ -53,5 +58,5 @@ func (s *Sampler) TakeSample(ctx context.Context) (requestCount int64, p99 time.
 		}
 	}
 	s.previous = current
-	return sum.countFrom(0), time.Duration(float64(minLatency) * math.Exp2(float64(sum.findTailIndex(0.01)+1)/bucketsPerOctave))
+	return &sum
 }

@@ -1,0 +1,97 @@
+package extent
+
+import (
+	"context"
+	"slices"
+
+	"github.com/poolstore/poolstore/internal/rpc"
+)
+
+// planAppend selects k shards that are synced past a window, and the shards whose files end before it.
+// It returns no targets if any shard that responds is of neither kind.
+func (r *rebuild) planAppend(start, end int64) (sources []uint8, targets []int) {
+	for shard, member := range r.extent.Members {
+		switch state := r.shards[shard]; {
+		case r.memberErrors[member] != nil:
+		case state.syncedLength == r.length || state.syncedLength >= end && end < r.length:
+			sources = append(sources, member)
+		case state.fileBytes <= r.extent.GetShardBytes(shard, start):
+			targets = append(targets, shard)
+		default:
+			return nil, nil
+		}
+	}
+	if len(sources) < r.extent.DataShards {
+		return nil, nil
+	}
+	return sources[:r.extent.DataShards], targets
+}
+
+// appendWindow is repairWindow for the usual case of an empty drive: it reads only k
+// shards and computes only the missing ones. It reports false, having written nothing,
+// if the case is another one or a source has an invalid frame.
+func (r *rebuild) appendWindow(ctx context.Context, start, end int64) bool {
+	extent := r.extent
+	sources, targets := r.planAppend(start, end)
+	if len(targets) == 0 {
+		return false
+	}
+	stored := newWindow(extent, windowSpan{firstRow: extent.countFrames(0, start), endRow: extent.countFrames(0, end)})
+	defer stored.release()
+	if stored.load(ctx, sources, func() bool { return false }) != nil {
+		return false
+	}
+	rebuilt := make([][]byte, len(extent.Members))
+	for _, shard := range targets {
+		rebuilt[shard] = rpc.GetBuffer(int(stored.endRow-stored.firstRow) * frameBytes)[:0]
+		defer rpc.ReleaseBuffer(rebuilt[shard])
+	}
+	for offset := start; offset < end; offset += extent.getStripeBytes() {
+		if !stored.appendStripe(rebuilt, extent.countFrames(0, offset), int(min(end-offset, extent.getStripeBytes()))) {
+			return false
+		}
+	}
+	r.forEachShard(ctx, func(ctx context.Context, shard int) error {
+		if len(rebuilt[shard]) == 0 {
+			return nil
+		}
+		return r.writeFrames(ctx, shard, stored.firstRow*frameBytes, rebuilt[shard])
+	})
+	return true
+}
+
+// appendStripe appends the sealed frames of the stripe at firstRow to each non-nil
+// element of rebuilt, within its capacity. It reports whether the loaded frames are valid.
+func (w *window) appendStripe(rebuilt [][]byte, firstRow int64, fill int) bool {
+	extent := w.extent
+	cellBytes := extent.countStripeFrames(0, fill) * frameBytes
+	needsParity := slices.ContainsFunc(rebuilt[extent.DataShards:], func(frames []byte) bool { return frames != nil })
+	for shard := range w.row {
+		w.required[shard] = rebuilt[shard] != nil || needsParity && shard < extent.DataShards
+		if w.row[shard] = rebuilt[shard][len(rebuilt[shard]):]; w.fills[shard] == nil {
+			continue
+		}
+		frameCount := extent.countStripeFrames(shard, fill)
+		for index := range int64(frameCount) {
+			if w.getFill(shard, firstRow+index) != fill {
+				return false
+			}
+		}
+		cell := w.frames[shard][(firstRow-w.firstRow)*frameBytes:][:frameCount*frameBytes]
+		w.row[shard] = append(slices.Clip(cell), make([]byte, cellBytes-len(cell))...)
+	}
+	if extent.code.ReconstructSome(w.row, w.required) != nil {
+		return false
+	}
+	for shard, frames := range rebuilt {
+		if frames == nil {
+			continue
+		}
+		cell := w.row[shard][:extent.countStripeFrames(shard, fill)*frameBytes]
+		for index := range len(cell) / frameBytes {
+			extent.getShardID(shard).sealFrame(cell[index*frameBytes:], firstRow+int64(index), fill)
+		}
+		rebuilt[shard] = append(frames, cell...) // The decoder has normally written it in place.
+	}
+	return true
+}
