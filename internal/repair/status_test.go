@@ -101,9 +101,9 @@ func TestDriveStaysIncompleteUntilTheShardsBeyondTheQueueCapacityAreRebuilt(t *t
 			f.putObjects(fmt.Sprint(index, "-"), 1, 1<<20)
 		}
 		disk := f.attachFullDrive(2)
-		status := f.getStatusAfter(settleTime)
-		require.Equal(t, []int{1}, status.IncompleteMembers)
-		require.Equal(t, queueCapacity, status.PendingExtents)
+		require.Equal(t, []int{1}, f.getStatusAfter(settleTime).IncompleteMembers)
+		// Inventories exceed the capacity while they run, which is at whole seconds.
+		require.Equal(t, queueCapacity, f.getStatusAfter(750*time.Millisecond).PendingExtents)
 		disk.SetCapacity(1 << 40)
 		require.Eventually(t, func() bool { return len(f.getStatusAfter(0).IncompleteMembers) == 0 }, 2*settleTime, 100*time.Millisecond)
 		require.Len(t, disk.ListFiles(shardsDirectory), extentCount)
