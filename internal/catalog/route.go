@@ -21,6 +21,9 @@ const (
 	// large cluster, where a route has one call at a time, it multiplies every slow call.
 	silenceInterval    = 100 * time.Millisecond
 	maxSilentIntervals = 7
+	// A busy set elects sooner, and one probe is cheap next to minBusyCalls calls.
+	maxBusySilentIntervals = 3
+	minBusyCalls           = 8
 	// The watchdog updates the call limit and wakes the pending calls once per period.
 	ticksPerPeriod = 10
 	// A read is sent a second time after repeatReadPeriods, because the first may wait behind
@@ -146,11 +149,18 @@ func (r *route) startWatchdog() {
 	}
 }
 
+func (r *route) getSilenceLimit() int64 {
+	if r.pendingCalls.Load() >= minBusyCalls {
+		return maxBusySilentIntervals
+	}
+	return maxSilentIntervals
+}
+
 func (r *route) checkSilence() {
 	replyCount := r.replyCount.Swap(0)
 	if replyCount > 0 || r.pendingCalls.Load() == 0 {
 		r.silentIntervals.Store(0)
-	} else if r.silentIntervals.Add(1) >= maxSilentIntervals || r.isSilent.Load() {
+	} else if r.silentIntervals.Add(1) >= r.getSilenceLimit() || r.isSilent.Load() {
 		r.startProbe()
 	}
 	r.periodReplyCount += replyCount
@@ -203,7 +213,7 @@ func (r *route) findLeader() {
 		ask(voters...)
 	}
 	hedge, timeout := time.After(probeHedgeDelay), time.After(probeTimeout)
-	if r.isSilent.Load() {
+	if r.isSilent.Load() || r.pendingCalls.Load() >= minBusyCalls {
 		hedge = time.After(hedgeDelay)
 	}
 	hasSuccessor, fullTimeout := false, timeout

@@ -157,4 +157,5 @@ func (l *raftLoop) dispatchEntries(m *raftpb.Message) {
 		l.group.applier.tasks.push(task)
 	}
 	l.dispatchTime = l.now
+	l.group.host.starvation.requestSample()
 }

@@ -15,9 +15,18 @@ import (
 const (
 	heartbeatInterval   = 200 * time.Millisecond
 	checkQuorumInterval = time.Second
-	// A voter that has heard from a leader within leaderContactTimeout ignores candidates.
-	leaderContactTimeout = 650 * time.Millisecond
-	electionTimeout      = 900 * time.Millisecond
+	electionTimeout     = 900 * time.Millisecond
+	// busyElectionTimeout applies while the mean gap between the leader's messages is below
+	// busyMessageGap: requests then pile up quickly, and silence is unusual. A gap above
+	// lateMessageGap, as a saturated machine causes, disables it for lateLeaderPenalty.
+	busyElectionTimeout = 450 * time.Millisecond
+	busyMessageGap      = 50 * time.Millisecond
+	lateMessageGap      = 300 * time.Millisecond
+	lateLeaderPenalty   = 15 * time.Second
+	// A voter ignores candidates until its own election timeout is at most candidateMargin away.
+	candidateMargin = 150 * time.Millisecond
+	// A follower whose timer fires maxTimerDelay late was paused itself. It waits that long again for queued messages.
+	maxTimerDelay        = 100 * time.Millisecond
 	electionRetryTimeout = 300 * time.Millisecond
 	electionStagger      = 40 * time.Millisecond
 )
@@ -31,11 +40,34 @@ const (
 type election struct {
 	deadline          time.Time
 	leaderContactTime time.Time
-	failureCount      int // consecutive candidacies that timed out
+	meanMessageGap    time.Duration
+	lateMessageTime   time.Time // the end of the last gap above lateMessageGap
+	isExtended        bool      // deadline was moved because its timer fired late
+	failureCount      int       // consecutive candidacies that timed out
 
 	term          uint64
 	votes         map[uint64]*raftpb.Message
 	confirmations map[uint64][]uint64 // the voters that have answered, by round
+}
+
+func (e *election) recordLeaderMessage(now time.Time) {
+	gap := now.Sub(e.leaderContactTime)
+	e.isExtended = false
+	if gap > lateMessageGap && !e.leaderContactTime.IsZero() {
+		e.lateMessageTime = now
+	}
+	e.meanMessageGap += (min(gap, heartbeatInterval) - e.meanMessageGap) / 4
+	if e.leaderContactTime = now; gap > 2*busyMessageGap {
+		e.meanMessageGap = heartbeatInterval
+	}
+}
+
+// getTimeout returns how long the leader may be silent after its last message.
+func (e *election) getTimeout() time.Duration {
+	if e.meanMessageGap < busyMessageGap && e.leaderContactTime.Sub(e.lateMessageTime) > lateLeaderPenalty {
+		return busyElectionTimeout
+	}
+	return electionTimeout
 }
 
 func (l *raftLoop) resetElectionTimer(timeout time.Duration) {
@@ -57,6 +89,10 @@ func (l *raftLoop) advanceElection() time.Time {
 		return time.Time{}
 	}
 	if l.now.Before(e.deadline) {
+		return e.deadline
+	}
+	if e.isExtended = !e.isExtended && l.leaderID != 0 && l.now.Sub(e.deadline) > maxTimerDelay; e.isExtended {
+		l.resetElectionTimer(maxTimerDelay)
 		return e.deadline
 	}
 	if l.raftState == raft.StateCandidate { // slow disks need longer for their votes
@@ -85,7 +121,7 @@ func (l *raftLoop) receiveVoteRequest(m *raftpb.Message) {
 		}
 		return
 	}
-	if l.now.Sub(l.election.leaderContactTime) > leaderContactTimeout {
+	if l.now.Sub(l.election.leaderContactTime) > l.election.getTimeout()-candidateMargin {
 		l.stepLocal(raftpb.MsgForgetLeader, 0)
 	}
 	l.step(m)

@@ -26,9 +26,10 @@ var errNoReplica = rpc.NewError("replica.no_replica", "node has no replica of th
 
 // Host routes the Raft traffic of one node to its groups.
 type Host struct {
-	transport *rpc.Transport
-	logger    *slog.Logger
-	metrics   metrics
+	transport  *rpc.Transport
+	logger     *slog.Logger
+	metrics    metrics
+	starvation starvationMonitor
 
 	mutex  sync.RWMutex
 	groups map[GroupID]*Group

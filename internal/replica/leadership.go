@@ -44,6 +44,7 @@ type leadership struct {
 type follower struct {
 	matchIndex  uint64
 	isFitToLead bool
+	isStarved   bool
 	contactTime time.Time
 	contactTick int // the leader's tickCount at contactTime
 	// snapshotIndex is the index of the last snapshot that was opened for the follower.
@@ -60,7 +61,7 @@ func (s *leadership) getFollower(id uint64) *follower {
 func (f *follower) recordResponse(m *raftpb.Message, now time.Time, tickCount int) {
 	f.contactTime, f.contactTick = now, tickCount
 	if m.GetType() == raftpb.MsgHeartbeatResp {
-		f.isFitToLead = m.GetIndex() == 1
+		f.isFitToLead, f.isStarved = m.GetIndex() == 1, m.GetLogTerm() == 1
 	} else if !m.GetReject() {
 		f.matchIndex = max(f.matchIndex, m.GetIndex())
 	}
@@ -105,8 +106,12 @@ func (l *raftLoop) advanceLeadership() time.Time {
 		l.startLeading()
 	}
 	isTickDue := !l.now.Before(s.nextTickTime)
-	if isTickDue && (l.detectStall() || l.resigned) && l.now.Sub(s.transferDeadline) > transferTimeout {
+	switch mustLeave := isTickDue && (l.detectStall() || l.resigned); {
+	case !isTickDue || l.now.Sub(s.transferDeadline) <= transferTimeout:
+	case mustLeave:
 		l.transferToBestVoter()
+	case l.wasStarvedWithin(2 * heartbeatInterval):
+		l.startOptionalTransfer(l.findBestVoter())
 	}
 	l.advanceTransfer()
 	if isTickDue {
@@ -181,18 +186,36 @@ func (l *raftLoop) getTransferCandidate(id uint64) *follower {
 	return f
 }
 
-// transferToBestVoter starts a transfer to the fit voter with the longest log, if there is one.
-func (l *raftLoop) transferToBestVoter() bool {
+func (l *raftLoop) wasStarvedWithin(period time.Duration) bool {
+	return l.group.host.starvation.wasStarvedSince(l.now.Add(-period))
+}
+
+// isBetterSuccessor prefers a follower that gets its CPU time, then the longer log, then the later response.
+func (f *follower) isBetterSuccessor(other *follower) bool {
+	if f.isStarved != other.isStarved {
+		return other.isStarved
+	}
+	return f.matchIndex > other.matchIndex || f.matchIndex == other.matchIndex && f.contactTime.After(other.contactTime)
+}
+
+// findBestVoter returns the best of the voters that could take over now, or zero.
+func (l *raftLoop) findBestVoter() (bestID uint64) {
 	var best *follower
-	var bestID uint64
 	for _, id := range l.state.membership.Voters {
-		f := l.getTransferCandidate(id)
-		if f != nil && (best == nil || f.matchIndex > best.matchIndex ||
-			f.matchIndex == best.matchIndex && f.contactTime.After(best.contactTime)) {
+		if f := l.getTransferCandidate(id); f != nil && (best == nil || f.isBetterSuccessor(best)) {
 			best, bestID = f, id
 		}
 	}
-	return l.startTransfer(bestID)
+	return bestID
+}
+
+func (l *raftLoop) transferToBestVoter() bool { return l.startTransfer(l.findBestVoter()) }
+
+// startOptionalTransfer is startTransfer for a leader that can continue. It skips a starved voter.
+func (l *raftLoop) startOptionalTransfer(id uint64) {
+	if f := l.getTransferCandidate(id); f != nil && !f.isStarved {
+		l.startTransfer(id)
+	}
 }
 
 func (l *raftLoop) startTransfer(id uint64) bool {
@@ -200,7 +223,7 @@ func (l *raftLoop) startTransfer(id uint64) bool {
 		return false
 	}
 	if s := l.leadership; s.transferTarget == 0 {
-		l.group.logger.Info("transferring leadership", "to", getNode(id), "stalled", l.detectStall())
+		l.group.logger.Info("transferring leadership", "to", getNode(id), "stalled", l.detectStall(), "starved", l.wasStarvedWithin(2*heartbeatInterval))
 		s.transferTarget, s.transferStarted, s.transferDeadline = id, false, l.now.Add(transferTimeout)
 	}
 	return true

@@ -51,6 +51,9 @@ func (l *raftLoop) sendMessage(m *raftpb.Message) {
 		if l.isFitToLead() {
 			m.Index = new(uint64(1))
 		}
+		if l.wasStarvedWithin(stallCooldown) {
+			m.LogTerm = new(uint64(1))
+		}
 	case raftpb.MsgVoteResp:
 		m.Context = l.bootID
 		if !m.GetReject() {
@@ -121,8 +124,8 @@ func (l *raftLoop) receiveLeaderMessage(m *raftpb.Message) {
 		l.step(m) // tells the sender that it is deposed
 		return
 	}
-	l.election.leaderContactTime = l.now
-	l.resetElectionTimer(electionTimeout)
+	l.election.recordLeaderMessage(l.now)
+	l.resetElectionTimer(l.election.getTimeout())
 	switch m.GetType() {
 	case raftpb.MsgHeartbeat:
 		if l.checkAcknowledgedEntry(m) {

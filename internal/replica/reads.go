@@ -154,6 +154,7 @@ func (l *raftLoop) advanceReads() time.Time {
 		callbacks := queue.popAll(false)
 		r.batches = append(r.batches, readBatch{callbacks: callbacks, deadline: l.now.Add(readTimeout)})
 		r.pacer.recordBatch(l.now, len(callbacks))
+		l.group.host.starvation.requestSample()
 		r.sequence++
 		l.requestReadIndex(codec.AppendUint64(nil, r.sequence))
 	}

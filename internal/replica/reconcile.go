@@ -48,7 +48,7 @@ func (s *supervisor) reconcileMembership(self report) {
 	}
 	s.update(self, func(l *raftLoop) {
 		if l.leadership != nil && !l.changeMembership(target) && mayTransfer {
-			l.startTransfer(target.currentIDs[nodes[0]])
+			l.startOptionalTransfer(target.currentIDs[nodes[0]])
 		}
 	})
 }
