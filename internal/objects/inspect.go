@@ -123,8 +123,9 @@ func (s *Service) inspectExtents(ctx context.Context, set *clustermap.Set, ids [
 			return nil, err
 		}
 		report := ExtentReport{Set: set.ID, ID: id, DataShards: descriptor.Layout.DataShards, ParityShards: descriptor.Layout.ParityShards}
+		states := listShardStates(ctx, maintainer, statuses, descriptor)
 		for shard, member := range descriptor.Layout.Members {
-			shardReport := ShardReport{Drive: set.Members[member].Drive, State: getShardState(ctx, maintainer, &statuses[member], &descriptor, shard)}
+			shardReport := ShardReport{Drive: set.Members[member].Drive, State: states[shard]}
 			if node := s.view.GetMap().GetNode(set.Members[member].Node); node != nil {
 				shardReport.Node = node.Name
 			}
@@ -135,21 +136,26 @@ func (s *Service) inspectExtents(ctx context.Context, set *clustermap.Set, ids [
 	return reports, nil
 }
 
-func getShardState(ctx context.Context, maintainer *extent.Maintainer, status *extent.DriveStatus, descriptor *extent.Descriptor, shard int) string {
-	switch {
-	case status.Incarnation == 0:
-		return "unreachable"
-	case slices.Contains(status.Damaged, descriptor.ID):
-		return "damaged"
-	case slices.Contains(status.Unfinished, descriptor.ID):
-		return "ok" // its file does not have its final size yet
+// listShardStates returns the ShardReport.State of each shard. statuses is indexed by member.
+func listShardStates(ctx context.Context, maintainer *extent.Maintainer, statuses []extent.DriveStatus, descriptor extent.Descriptor) (states []string) {
+	listings := make([]map[record.ExtentID]int64, len(statuses))
+	for _, member := range descriptor.Layout.Members {
+		if statuses[member].Incarnation != 0 {
+			listings[member], _ = maintainer.ListShards(ctx, int(member), descriptor.ID, descriptor.ID) // nil after a failure
+		}
 	}
-	sizes, err := maintainer.ListShards(ctx, int(descriptor.Layout.Members[shard]), descriptor.ID, descriptor.ID)
-	switch {
-	case err != nil:
-		return "unreachable"
-	case descriptor.Closed && sizes[descriptor.ID] < descriptor.Layout.GetShardBytes(shard, descriptor.Length):
-		return "missing"
+	incomplete := extent.FindIncompleteMembers(descriptor, listings)
+	for _, member := range descriptor.Layout.Members {
+		switch status := &statuses[member]; {
+		case listings[member] == nil:
+			states = append(states, "unreachable")
+		case slices.Contains(status.Damaged, descriptor.ID):
+			states = append(states, "damaged")
+		case descriptor.Closed && incomplete.Contains(int(member)) && !slices.Contains(status.Unfinished, descriptor.ID):
+			states = append(states, "missing")
+		default:
+			states = append(states, "ok")
+		}
 	}
-	return "ok"
+	return states
 }
