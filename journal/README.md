@@ -32,6 +32,7 @@ of writing; [docs/](../docs) describes the current product.
 | [independent-check](independent-check.md) | A second client and checker for the promises, and its runs |
 | [new-user-trial](new-user-trial.md) | The runbook, followed from the docs alone |
 | [review-control-and-api](review-control-and-api.md) | Defects found by reading the control plane, lifecycle and the S3 API |
+| [review-final](review-final.md) | The findings that the other reviews left open, corrupt records, and the last commits |
 | [review-storage](review-storage.md) | Defects found by reading the storage packages |
 | [review-tests-and-libraries](review-tests-and-libraries.md) | Whether corrected tests are as strict as before; the use of Raft and Pebble against their sources |
 

@@ -23,5 +23,7 @@ A model that had written none of the code read `clustermap`, `control`, `admin`,
 
 ## Not changed
 
+The [final review](review-final.md) took up both.
+
 - ListObjects (version 1) has no opaque token, so it still skips any number of markers in one request.
 - Lifecycle has no index by due time. It reads every record under a rule each hour.

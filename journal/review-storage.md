@@ -22,6 +22,8 @@ and 2 ms at the end, and a memtable flush resets that. It was left alone.
 
 ## Not fixed
 
+The [final review](review-final.md) fixed the third.
+
 - With bodies of about 1 KiB, 131,072 keys are only one rewrite, so each 128 MiB still costs a partition scan.
 - The walk scans a partition once for each unit in it, and again to release the unit.
 - A record that fails its own digest can be neither moved nor deleted, since its Object Lock state is unknown.

@@ -43,7 +43,7 @@ No defect was found.
 |---|---|---|
 | No WAL | A synced commit is an error. `OnlyReadGuaranteedDurable` ignores memtables, which flush in order. | The applied index is in the batch of its commands, and is read before `AsyncFlush`. Hidden write errors are checked after the flush. |
 | Ingestion | The caller syncs the tables. An ingestion can be queued as a flushable. | Closing the writer syncs, and flushable ingestion is off. |
-| Excise | It removes data from open snapshots, but not from open iterators. | **Latent race, not fixed:** `snapshot.WriteTo` opens its iterator on a new goroutine. If the leader were deposed and restored before that goroutine ran, it would stream the wrong state. Opening the iterator in `OpenSnapshot` would prevent that. |
+| Excise | It removes data from open snapshots, but not from open iterators. | **Latent race**, fixed in the [final review](review-final.md): `snapshot.WriteTo` opens its iterator on a new goroutine. If the leader were deposed and restored before that goroutine ran, it would stream the wrong state. Opening the iterator in `OpenSnapshot` would prevent that. |
 | Comparer | Prefixes order keys before suffixes. | The first terminator ends the prefix and zero bytes are escaped, so the three rules of `Split` hold. Prefixes do not stay valid without their leading bytes, which only synthetic prefixes need; those are unused. |
 | Iterators and batches | A seek clears the error. `Value` is valid until the next move. | Retained values are cloned, and the filesystem and the corruption listener fail the store. `Apply` checks that only at entry, so a read error in a sparse `Remove` can return `ErrSpanChanged` before the replica stops. The caller is told only to read again. |
 | Table format | | The simulation writes columnar blocks, and production writes row blocks. Its bit flips therefore do not exercise the row reader. |
