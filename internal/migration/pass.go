@@ -33,14 +33,15 @@ var (
 // pass is one attempt of a source's leader to walk all sealed slots.
 type pass struct {
 	*Service
-	id      uint64
-	set     *catalog.Set
-	ctx     context.Context
-	cancel  context.CancelCauseFunc
-	limiter *throttle.Limiter
-	workers *workerPool
-	retries *retryTracker
-	tasks   sync.WaitGroup
+	id        uint64
+	set       *catalog.Set
+	ctx       context.Context
+	cancel    context.CancelCauseFunc
+	limiter   *throttle.Limiter
+	workers   *workerPool
+	retries   *retryTracker
+	compactor *repair.SourceCompactor
+	tasks     sync.WaitGroup
 
 	failedSlotCount atomic.Int64
 }
@@ -59,6 +60,7 @@ func (s *Service) runPass(ctx context.Context, set *catalog.Set, run clustermap.
 	p := &pass{Service: s, id: rand.Uint64(), set: set, retries: newRetryTracker()}
 	p.ctx, p.cancel = context.WithCancelCause(ctx)
 	defer p.cancel(nil)
+	p.compactor = &repair.SourceCompactor{Set: set, Extents: s.config.Extents, IsThrottled: p.isThrottled, RewrittenBytes: s.metrics.rewrittenBytes}
 	if len(units) > 0 {
 		p.limiter = s.config.Throttle.NewLimiter(p.ctx, run, set.ID())
 		p.workers = newWorkerPool(s.config.View, set.ID(), p.limiter)
@@ -71,12 +73,18 @@ func (s *Service) runPass(ctx context.Context, set *catalog.Set, run clustermap.
 	if err := context.Cause(p.ctx); err != nil {
 		return err
 	}
-	isThrottled := p.limiter != nil && p.limiter.IsLimited()
-	rewrittenBytes, err := repair.FreeMovedBytes(ctx, set, s.config.Extents, set.GetWalkReport().Moved.Bytes, isThrottled)
-	if s.metrics.rewrittenBytes.Add(float64(rewrittenBytes)); err != nil {
-		s.config.Logger.Info("space of the moved versions is not yet free", "set", set.ID(), "error", err)
-	}
+	p.logCompactionFailure(p.compactor.Finish(ctx))
 	return set.FinishWalk(ctx, run, int(p.failedSlotCount.Load()))
+}
+
+func (p *pass) isThrottled() bool {
+	return p.limiter != nil && p.limiter.IsLimited()
+}
+
+func (p *pass) logCompactionFailure(err error) {
+	if err != nil {
+		p.config.Logger.Info("space of the moved versions is not yet free", "set", p.set.ID(), "error", err)
+	}
 }
 
 // watchState publishes the stall reason, and ends the pass when its plan is outdated.
@@ -110,16 +118,36 @@ func (p *pass) startTask(task func() error) {
 
 func (p *pass) walkUnits(units []catalog.Fence) {
 	defer p.tasks.Wait()
+	borderCount := advanceBorderUnits(units, p.set.GetSlotStates())
+	var releases []<-chan struct{}
 	for _, unit := range units {
-		if err := p.dispatchUnit(unit); err != nil {
+		released := make(chan struct{})
+		if err := p.dispatchUnit(unit, released); err != nil {
 			p.cancel(err)
 			return
+		}
+		if releases = append(releases, released); len(releases) == borderCount {
+			p.startCompaction(releases)
 		}
 	}
 }
 
-// dispatchUnit starts every batch of a unit, and the unit's release after them.
-func (p *pass) dispatchUnit(unit catalog.Fence) error {
+// startCompaction rewrites the extents that the border units leave partly dead, while the other units move.
+func (p *pass) startCompaction(borderReleases []<-chan struct{}) {
+	p.tasks.Go(func() {
+		for _, released := range borderReleases {
+			select {
+			case <-released:
+			case <-p.ctx.Done():
+				return
+			}
+		}
+		p.logCompactionFailure(p.compactor.CompactReleased(p.ctx))
+	})
+}
+
+// dispatchUnit starts every batch of a unit, and the unit's release after them, which closes released.
+func (p *pass) dispatchUnit(unit catalog.Fence, released chan<- struct{}) error {
 	var batches sync.WaitGroup
 	var after record.Key
 	for unreadCount := p.set.CountRecords(unit.Slots); unreadCount > 0; {
@@ -144,6 +172,7 @@ func (p *pass) dispatchUnit(unit catalog.Fence) error {
 		})
 	}
 	p.startTask(func() error {
+		defer close(released)
 		batches.Wait()
 		return p.releaseUnit(unit)
 	})

@@ -62,6 +62,24 @@ func advanceHeavyUnits(units []catalog.Fence, countBytes func(clustermap.SlotRan
 	})
 }
 
+// advanceBorderUnits moves the units that adjoin an owned slot to the front, and returns their
+// number. They may share extents with that slot, which can be rewritten only after they have moved.
+func advanceBorderUnits(units []catalog.Fence, states []catalog.SlotState) int {
+	var borders, others []catalog.Fence
+	for _, unit := range units {
+		if slices.ContainsFunc(states, func(state catalog.SlotState) bool {
+			return state.Status == catalog.SlotOwned &&
+				(int(state.Slots.Last)+1 == int(unit.Slots.First) || int(unit.Slots.Last)+1 == int(state.Slots.First))
+		}) {
+			borders = append(borders, unit)
+		} else {
+			others = append(others, unit)
+		}
+	}
+	copy(units, append(borders, others...))
+	return len(borders)
+}
+
 func computeUnitWidth(states []catalog.SlotState) int {
 	slotCount := 0
 	for _, state := range states {

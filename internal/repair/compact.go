@@ -79,12 +79,15 @@ func (c *candidate) isDue(reason rewriteReason) bool {
 // compactor chooses the extents to rewrite.
 type compactor struct {
 	worker *setWorker
+	scans  *scanBudget
 
 	mutex      sync.Mutex
 	candidates map[record.ExtentID]*candidate
 }
 
-func newCompactor(worker *setWorker) *compactor { return &compactor{worker: worker} }
+func newCompactor(worker *setWorker) *compactor {
+	return &compactor{worker: worker, scans: newScanBudget(worker.set.CountRecords)}
+}
 
 func (c *compactor) setCandidates(descriptors []extent.Descriptor) {
 	c.mutex.Lock()
@@ -124,7 +127,11 @@ func (c *compactor) run(ctx context.Context) {
 
 // isMoving reports whether the walk is moving any of slots away, which empties their extents at no extra cost.
 func (c *compactor) isMoving(slots clustermap.SlotRange) bool {
-	return c.worker.set.GetSummary().Run != 0 && slices.ContainsFunc(c.worker.set.GetSlotStates(), func(state catalog.SlotState) bool {
+	return c.worker.set.GetSummary().Run != 0 && hasSealedSlot(c.worker.set.GetSlotStates(), slots)
+}
+
+func hasSealedSlot(states []catalog.SlotState, slots clustermap.SlotRange) bool {
+	return slices.ContainsFunc(states, func(state catalog.SlotState) bool {
 		return state.Status == catalog.SlotSealed && overlaps(state.Slots, slots)
 	})
 }
@@ -133,7 +140,7 @@ func overlaps(a, b clustermap.SlotRange) bool { return a.First <= b.Last && b.Fi
 
 // planRewrites groups the due extents by slot range, emptiest first.
 func (c *compactor) planRewrites(writableCount int) []*rewrite {
-	isRunActive := c.worker.set.GetSummary().Run != 0
+	isRunActive, states := c.worker.set.GetSummary().Run != 0, c.worker.set.GetSlotStates()
 	isDegraded := min(writableCount, len(c.worker.listOnlineMembers())) < c.worker.drives.CountMembers()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -142,10 +149,12 @@ func (c *compactor) planRewrites(writableCount int) []*rewrite {
 	for _, entry := range c.candidates {
 		// What is rewritten without all drives must be widened later, so only a large gain justifies it.
 		reason := getRewriteReason(entry.Descriptor, writableCount)
-		if entry.isDue(reason) && (reason == reasonMostlyDead || !isDegraded && (reason != reasonSmall || !isRunActive)) {
+		isMoving := isRunActive && hasSealedSlot(states, entry.Layout.Slots)
+		if entry.isDue(reason) && !isMoving && (reason == reasonMostlyDead || !isDegraded && (reason != reasonSmall || !isRunActive)) {
 			due, reasons[entry.ID] = append(due, entry.Descriptor), reason
 		}
 	}
+	due = c.scans.admitExtents(due)
 	sortEmptiestFirst(due)
 	return slices.DeleteFunc(groupRewrites(c.worker.set, c.worker.service.config.Extents, due), func(planned *rewrite) bool {
 		for id := range planned.sources {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/poolstore/poolstore/internal/catalog"
@@ -17,7 +18,7 @@ import (
 const (
 	// A walk leaves at most maxRetainedShare of the bytes that it moved on its source,
 	// unless that takes rewriting more than maxRewrittenShare of them.
-	maxRetainedShare  = 0.08
+	maxRetainedShare  = 0.06
 	maxRewrittenShare = 0.28
 
 	maxConcurrentRewrites = 4
@@ -25,55 +26,83 @@ const (
 	closePollInterval     = 100 * time.Millisecond
 )
 
-// FreeMovedBytes frees the space of the movedBytes that a walk has just removed from
-// set. RunSet would do so within a minute; this lets a run end with the space free.
+// SourceCompactor frees the space of the bodies that one pass of a walk removes from
+// Set. RunSet would do so within minutes; this lets a run end with the space free.
 //
 // Extents are packed by slot group, so a walk empties most of them. Only those of a
-// group that the new ownership cuts through may have to be rewritten. With isThrottled,
-// that yields to clients as compaction does.
-func FreeMovedBytes(ctx context.Context, set *catalog.Set, extents *extent.Client, movedBytes int64, isThrottled bool) (rewrittenBytes int64, err error) {
-	drives, err := extents.NewMaintainer(ctx, set.ID())
+// group that the new ownership divides may have to be rewritten.
+type SourceCompactor struct {
+	Set     *catalog.Set
+	Extents *extent.Client
+	// While IsThrottled returns true, rewrites yield to clients as compaction does.
+	IsThrottled    func() bool
+	RewrittenBytes prometheus.Counter
+
+	spentBytes int64
+}
+
+// CompactReleased frees space in the slots that the walk has released so far, so that
+// little is left for Finish.
+func (c *SourceCompactor) CompactReleased(ctx context.Context) error {
+	return c.freeBytes(ctx, c.Set.GetWalkReport().Sealed.Bytes)
+}
+
+// Finish frees space after the walk. It must not overlap CompactReleased.
+func (c *SourceCompactor) Finish(ctx context.Context) error {
+	return c.freeBytes(ctx, c.Set.GetWalkReport().Moved.Bytes)
+}
+
+func (c *SourceCompactor) freeBytes(ctx context.Context, movedBytes int64) error {
+	drives, err := c.Extents.NewMaintainer(ctx, c.Set.ID())
 	if err != nil {
-		return 0, err
+		return err
 	}
-	remaining, err := dropEmptiedExtents(ctx, set, drives)
+	remaining, err := dropEmptiedExtents(ctx, c.Set, drives)
 	// Packers close the extents of a sealed slot about a second after their last append.
 	for deadline := time.Now().Add(closeTimeout); err == nil && time.Now().Before(deadline) && retainsOpenBytes(remaining, movedBytes); {
 		if err = wait.Sleep(ctx, closePollInterval); err == nil {
-			remaining, err = dropEmptiedExtents(ctx, set, drives)
+			remaining, err = dropEmptiedExtents(ctx, c.Set, drives)
 		}
 	}
 	if err != nil {
-		return 0, err
+		return err
 	}
-	rewrites := groupRewrites(set, extents, selectRewrites(remaining, movedBytes))
+	rewrites := groupRewrites(c.Set, c.Extents, c.selectRewrites(remaining, movedBytes))
 	if len(rewrites) == 0 {
-		return 0, nil
+		return nil
+	}
+	rewriteErr := c.runRewrites(ctx, rewrites)
+	_, err = dropEmptiedExtents(ctx, c.Set, drives)
+	return errors.Join(rewriteErr, err)
+}
+
+func (c *SourceCompactor) runRewrites(ctx context.Context, rewrites []*rewrite) error {
+	getPauseFactor := func() int {
+		if c.IsThrottled() {
+			return compactionPauseFactor
+		}
+		return 0
 	}
 	var group errgroup.Group
-	concurrency, pauseFactor := maxConcurrentRewrites, 0
-	if isThrottled {
-		concurrency, pauseFactor = 1, compactionPauseFactor
+	if group.SetLimit(maxConcurrentRewrites); c.IsThrottled() {
+		group.SetLimit(1)
 	}
-	group.SetLimit(concurrency)
-	getPauseFactor := func() int { return pauseFactor }
 	for index, planned := range rewrites {
 		if err := findReferences(ctx, rewrites[index:], newPace(getPauseFactor)); err != nil {
-			return 0, errors.Join(err, group.Wait())
+			return errors.Join(err, group.Wait())
 		}
-		group.Go(func() error { return planned.run(ctx, newPace(getPauseFactor)) })
+		c.spentBytes += planned.liveBytes
+		group.Go(func() error {
+			defer func() { c.RewrittenBytes.Add(float64(planned.writtenBytes)) }()
+			return planned.run(ctx, newPace(getPauseFactor))
+		})
 	}
-	rewriteErr := group.Wait()
-	_, err = dropEmptiedExtents(ctx, set, drives)
-	for _, planned := range rewrites {
-		rewrittenBytes += planned.writtenBytes
-	}
-	return rewrittenBytes, errors.Join(rewriteErr, err)
+	return group.Wait()
 }
 
 // dropEmptiedExtents considers the extents that have a slot which set no longer owns.
-// It drops the unreferenced ones and returns the others. It ignores read pins,
-// because a reader of a moved version continues at the new owner.
+// It drops the unreferenced ones, and returns those that the walk will not empty. It ignores
+// read pins, because a reader of a moved version continues at the new owner.
 func dropEmptiedExtents(ctx context.Context, set *catalog.Set, drives *extent.Maintainer) (remaining []extent.Descriptor, err error) {
 	lost := slices.DeleteFunc(slices.Clone(set.GetSlotStates()), func(state catalog.SlotState) bool {
 		return state.Status == catalog.SlotOwned || state.Epoch == 0
@@ -84,7 +113,7 @@ func dropEmptiedExtents(ctx context.Context, set *catalog.Set, drives *extent.Ma
 		case !slices.ContainsFunc(lost, func(state catalog.SlotState) bool { return overlaps(state.Slots, descriptor.Layout.Slots) }):
 		case descriptor.Closed && descriptor.LiveBytes == 0:
 			emptied = append(emptied, descriptor.ID)
-		default:
+		case !hasSealedSlot(lost, descriptor.Layout.Slots):
 			remaining = append(remaining, descriptor)
 		}
 	})
@@ -106,10 +135,10 @@ func retainsOpenBytes(descriptors []extent.Descriptor, movedBytes int64) bool {
 		slices.ContainsFunc(descriptors, func(d extent.Descriptor) bool { return !d.Closed && d.LiveBytes < d.Length })
 }
 
-func selectRewrites(descriptors []extent.Descriptor, movedBytes int64) (selected []extent.Descriptor) {
+func (c *SourceCompactor) selectRewrites(descriptors []extent.Descriptor, movedBytes int64) (selected []extent.Descriptor) {
 	sortEmptiestFirst(descriptors)
 	excessBytes := sumDeadBytes(descriptors) - int64(maxRetainedShare*float64(movedBytes))
-	budgetBytes := int64(maxRewrittenShare * float64(movedBytes))
+	budgetBytes := int64(maxRewrittenShare*float64(movedBytes)) - c.spentBytes
 	for _, descriptor := range descriptors {
 		if deadBytes := descriptor.Length - descriptor.LiveBytes; excessBytes > 0 && deadBytes > 0 && descriptor.Closed && descriptor.LiveBytes <= budgetBytes {
 			selected, excessBytes, budgetBytes = append(selected, descriptor), excessBytes-deadBytes, budgetBytes-descriptor.LiveBytes

@@ -37,9 +37,7 @@ type referenceScan struct {
 }
 
 func newReferenceScan(pending []*rewrite, keyLimit int) *referenceScan {
-	s := &referenceScan{bySource: map[record.ExtentID]*rewrite{}, keyLimit: keyLimit}
-	s.slots.First = record.GetPartition(pending[0].slots.First).Slots().First
-	s.slots.Last = record.GetPartition(pending[0].slots.Last).Slots().Last
+	s := &referenceScan{slots: getScannedSlots(pending[0].slots), bySource: map[record.ExtentID]*rewrite{}, keyLimit: keyLimit}
 	for _, planned := range pending {
 		if planned != pending[0] && planned.isScanned {
 			s.heldCount += len(planned.keys)

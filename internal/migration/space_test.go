@@ -1,0 +1,48 @@
+package migration
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/poolstore/poolstore/internal/clustermap"
+)
+
+func TestDividedSlotGroupIsCompactedWhileOtherUnitsMove(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		moved := clustermap.SlotRange{Last: 8*1024 - 100}
+		var kept []storedVersion
+		for index := range 4000 {
+			key := fmt.Sprint(index)
+			if slot, _ := f.client.GetOwner(testBucket, key); slot < 8*1024 {
+				if version := f.putVersion(key, strings.Repeat("x", 1000)+key); !moved.Contains(slot) {
+					kept = append(kept, version)
+				}
+			}
+		}
+		f.UpdateSettings(func(settings *clustermap.Settings) { settings.Throttle.BytesPerSecond = 5000 })
+		f.HandOff(moved, 2)
+		f.startRun()
+		defer f.startWalk(1)()
+		time.Sleep(time.Minute)
+
+		require.False(t, f.getSummary(1).Walk.Finished)
+		extents, err := f.WaitForLeader(1).Set.ListExtents(0, 100)
+		require.NoError(t, err)
+		var storedBytes, keptBytes int64
+		for _, descriptor := range extents {
+			if descriptor.Layout.Slots.Contains(moved.Last) {
+				storedBytes += descriptor.Length
+			}
+		}
+		for _, version := range kept {
+			keptBytes += int64(len(version.body))
+		}
+		require.Positive(t, keptBytes)
+		require.Equal(t, keptBytes, storedBytes)
+		f.requireStoredIn(1, kept...)
+	})
+}
