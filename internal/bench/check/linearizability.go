@@ -40,6 +40,7 @@ func (c *checker) checkLinearizability(key history.Key, final *history.Event) {
 }
 
 // listOperations returns the key's history. The Input of each operation is its transition.
+// The Output of a read is that read, and the Output of a delete is its version.
 //
 // Writes with unknown outcomes that no response ever showed are left out: no
 // client could delete them, so they never took effect. The same holds for
@@ -49,14 +50,15 @@ func (state *keyState) listOperations(final *history.Event) []porcupine.Operatio
 	add := func(start, end int64, step transition) {
 		operations = append(operations, porcupine.Operation{Input: step, Call: start, Return: end})
 	}
-	listedCount := 0
+	listedCount, lowestRank := 0, int64(never)
 	for _, known := range state.versions {
-		add(known.start, known.end, known.applyWrite)
+		add(known.start, known.end, func(list versionList) (bool, versionList) { return known.applyWrite(list, lowestRank) })
 		if known.deleteEnd != never {
 			add(known.deleteStart, known.deleteEnd, known.applyDelete)
+			operations[len(operations)-1].Output = known
 		}
 		if known.rank != 0 {
-			listedCount++
+			listedCount, lowestRank = listedCount+1, min(lowestRank, known.rank)
 		}
 	}
 	for _, current := range state.reads {
@@ -75,7 +77,6 @@ func searchOrder(operations []porcupine.Operation, timeout time.Duration) porcup
 		return porcupine.Unknown
 	}
 	var stepCount atomic.Int64
-	deadline := time.Now().Add(timeout)
 	verdict := porcupine.CheckOperationsTimeout(porcupine.Model{
 		Init: func() any { return versionList(nil) },
 		Step: func(list, step, _ any) (bool, any) {
@@ -89,26 +90,16 @@ func searchOrder(operations []porcupine.Operation, timeout time.Duration) porcup
 			return slices.Equal(a.(versionList), b.(versionList))
 		},
 	}, operations, timeout)
-	if verdict == porcupine.Illegal && stepCount.Load() > maxSearchSteps {
-		return searchWithEagerReads(operations, deadline)
+	if verdict == porcupine.Unknown || verdict == porcupine.Illegal && stepCount.Load() > maxSearchSteps {
+		return searchWithEagerReads(operations, time.Now().Add(timeout))
 	}
 	return verdict
 }
 
 // searchWithEagerReads branches on writes and deletes only, where porcupine also tries every
 // subset of the concurrent reads. A read changes nothing, so applying it at once loses no order.
-//
-// Each search is exhaustive, so any verdict is final. They differ in the branch that they try
-// first: after a stall, the order of the replies is closer to the true order than that of the calls.
+// It returns Ok only after it has applied every transition in a valid order, so its pruning can hide no violation.
 func searchWithEagerReads(operations []porcupine.Operation, deadline time.Time) porcupine.CheckResult {
-	if verdict := searchByPriority(operations, deadline, func(o *porcupine.Operation) int64 { return o.Call }); verdict != porcupine.Unknown {
-		return verdict
-	}
-	return searchByPriority(operations, deadline, func(o *porcupine.Operation) int64 { return o.Return })
-}
-
-// searchByPriority tries the operation with the lowest priority value first.
-func searchByPriority(operations []porcupine.Operation, deadline time.Time, getPriority func(*porcupine.Operation) int64) porcupine.CheckResult {
 	type branch struct {
 		index int
 		next  versionList
@@ -147,9 +138,6 @@ func searchByPriority(operations []porcupine.Operation, deadline time.Time, getP
 				branches = append(branches, branch{index, next})
 			}
 		}
-		slices.SortStableFunc(branches, func(a, b branch) int {
-			return cmp.Compare(getPriority(&operations[a.index]), getPriority(&operations[b.index]))
-		})
 		for _, b := range branches {
 			if applied[b.index] = 1; search(b.next, remainingCount-1) {
 				return true
@@ -167,20 +155,36 @@ func searchByPriority(operations []porcupine.Operation, deadline time.Time, getP
 	return porcupine.Illegal
 }
 
-// findExpectedVersions returns the versions that remaining reads found to be the latest. The list
-// is not feasible if one of them lies below a version that cannot be deleted before that read ends.
+// findExpectedVersions returns the listed versions that remaining reads found to be the latest.
+// The list is not feasible if a remaining read found a version that is already deleted, or
+// found one to be the latest that lies below a version that cannot be deleted before that read ends.
 func findExpectedVersions(operations []porcupine.Operation, applied []byte, list versionList) (expected map[*version]bool, isFeasible bool) {
-	expected = map[*version]bool{}
+	// uncoveredAt is when all versions above a version can have been deleted.
+	uncoveredAt, latestDelete := make(map[*version]int64, len(list)), int64(math.MinInt64)
+	for _, v := range slices.Backward(list) {
+		uncoveredAt[v] = latestDelete
+		if latestDelete = max(latestDelete, v.deleteStart); v.deleteEnd == never {
+			latestDelete = never
+		}
+	}
+	expected, isDeleted := map[*version]bool{}, map[*version]bool{}
+	for index := range operations {
+		if v, isDelete := operations[index].Output.(*version); isDelete && applied[index] != 0 {
+			isDeleted[v] = true
+		}
+	}
 	for index := range operations {
 		r, isRead := operations[index].Output.(read)
-		if !isRead || applied[index] != 0 || r.Kind == history.ReadVersion {
+		if !isRead || applied[index] != 0 || r.Outcome != history.OK {
 			continue
 		}
-		if position := slices.Index(list, r.version); position >= 0 {
+		earliest, isListed := uncoveredAt[r.version]
+		isExpected := isListed && r.Kind == history.ReadLatest
+		if isDeleted[r.version] || isExpected && earliest > r.End {
+			return nil, false
+		}
+		if isExpected {
 			expected[r.version] = true
-			if slices.ContainsFunc(list[position+1:], func(v *version) bool { return v.deleteEnd == never || v.deleteStart > r.End }) {
-				return nil, false
-			}
 		}
 	}
 	return expected, true
@@ -203,14 +207,16 @@ func sortInterchangeable(list versionList, expected map[*version]bool, numbers m
 // applyWrite admits versions of the final listing only in that listing's order,
 // without gaps. This checks the order, and keeps the search from trying every
 // permutation of concurrent writes.
-func (v *version) applyWrite(list versionList) (bool, versionList) {
+func (v *version) applyWrite(list versionList, lowestRank int64) (bool, versionList) {
+	nextRank := lowestRank
 	for _, previous := range slices.Backward(list) {
-		if v.rank == 0 || previous.rank == v.rank-1 && previous.rank != 0 {
+		if previous.rank != 0 {
+			nextRank = previous.rank + 1
 			break
 		}
-		if previous.rank != 0 {
-			return false, list
-		}
+	}
+	if v.rank != 0 && v.rank != nextRank {
+		return false, list
 	}
 	return true, append(slices.Clip(list), v)
 }

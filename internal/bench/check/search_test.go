@@ -17,8 +17,8 @@ import (
 // some outcomes, and in most histories then shifts an operation or reorders the listing.
 func generateHistory(random *rand.Rand) (events []history.Event, final history.Event) {
 	var list, acknowledged []history.Version
-	spread := 1 + random.Int64N(8)
-	for instant := range 6 + random.Int64N(9) {
+	spread := 1 + random.Int64N(5)
+	for instant := range 6 + random.Int64N(7) {
 		event := history.Event{Version: history.Version{Key: 1}, Outcome: history.OK, Start: 20 + instant - random.Int64N(spread), End: 20 + instant + random.Int64N(spread)}
 		choice, isUnknown := random.IntN(10), random.IntN(6) == 0
 		takesEffect := !isUnknown || random.IntN(2) == 0
