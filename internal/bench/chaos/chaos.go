@@ -12,6 +12,7 @@ import (
 	"errors"
 	"fmt"
 	"log"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -63,6 +64,8 @@ type runner struct {
 	// choices that depend on the cluster's state.
 	schedule, adaptive *rand.Rand
 	unreliable         map[string][]*devcluster.Node // by pool
+	flipped            []*devcluster.Node            // may have damage that no read has found yet
+	unwritable         []*devcluster.Node            // until the current fault ends
 	refusalCount       int
 	document           report.Document
 }
@@ -84,7 +87,7 @@ func Run(ctx context.Context, config Config) (_ *report.Document, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer func() {
-		if _ = r.healPartition(); r.cluster != nil {
+		if _ = r.healNetwork(); r.cluster != nil {
 			err = errors.Join(err, applyToEach(r.cluster.Nodes, (*devcluster.Node).Kill))
 		}
 	}()
@@ -186,12 +189,38 @@ func (r *runner) runTraffic(ctx context.Context, faults []fault) error {
 	if r.document.Traffic = traffic.Stop(); err != nil {
 		return err
 	}
-	r.Log.Print("auditing")
+	if err := r.removeRedundancy(ctx); err != nil {
+		return err
+	}
 	verdict, err := r.session.Audit(ctx, bench.AuditOptions{Linearizability: true})
 	if err == nil {
 		r.document.Audit = verdict
 	}
 	return errors.Join(err, r.checkProcesses())
+}
+
+// removeRedundancy kills as many nodes of each pool as it has parity shards, once the cluster
+// calls that safe. It spares the nodes whose drives were rebuilt, so the audit depends on them.
+func (r *runner) removeRedundancy(ctx context.Context) error {
+	var killed []*devcluster.Node
+	namesByPool := map[string][]string{}
+	reliable := r.listOtherNodes(slices.Concat(slices.Collect(maps.Values(r.unreliable))...))
+	for _, node := range slices.Concat(r.flipped, reliable) {
+		if len(namesByPool[node.Pool]) < r.Cluster.Parity && slices.Contains(r.nodes, node) && !slices.Contains(killed, node) {
+			killed, namesByPool[node.Pool] = append(killed, node), append(namesByPool[node.Pool], node.Name)
+		}
+	}
+	for _, names := range namesByPool {
+		if err := target.RetryUntil(ctx, completionTimeout, func() error {
+			_, err := r.cli.Run(ctx, append([]string{"node", "check"}, names...)...)
+			return err
+		}); err != nil {
+			return err
+		}
+	}
+	r.Log.Printf("auditing without %v", namesByPool)
+	r.nodes = r.listOtherNodes(killed)
+	return errors.Join(r.directClients(r.nodes), devcluster.KillNodes(killed...))
 }
 
 func (r *runner) checkProcesses() error {
@@ -301,5 +330,7 @@ func (r *runner) runRound(ctx context.Context, kind fault) error {
 }
 
 func (r *runner) endFault(ctx context.Context, nodes []*devcluster.Node) error {
-	return errors.Join(r.healPartition(), applyToEach(nodes, (*devcluster.Node).Resume), r.cluster.StartNodes(ctx, nodes...), r.directClients(r.nodes))
+	err := devcluster.KillNodes(r.unwritable...)
+	r.unwritable = nil
+	return errors.Join(err, r.healNetwork(), applyToEach(nodes, (*devcluster.Node).Resume), r.cluster.StartNodes(ctx, nodes...), r.directClients(r.nodes))
 }

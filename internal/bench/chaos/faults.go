@@ -12,7 +12,10 @@ import (
 	"github.com/poolstore/poolstore/internal/wait"
 )
 
-const bitFlipCount = 8
+const (
+	bitFlipCount = 8
+	maxLinkDelay = 100 * time.Millisecond
+)
 
 // scope selects the nodes that a fault hits.
 type scope int
@@ -27,8 +30,8 @@ const (
 	wholeCluster
 )
 
-// fault is one kind of failure. Every fault ends the same way: partitions heal,
-// paused nodes resume and stopped nodes start.
+// fault is one kind of failure. Every fault ends the same way: the network heals,
+// paused nodes resume, nodes with failed drives are killed, and stopped nodes start.
 type fault struct {
 	name  string
 	scope scope
@@ -49,9 +52,16 @@ func listFaults() []fault {
 		{"partition", toleratedNodes, true, newPartitionFault(true, true)},
 		{"block-inbound", toleratedNodes, true, newPartitionFault(true, false)},
 		{"block-outbound", toleratedNodes, true, newPartitionFault(false, true)},
+		{"delay", toleratedNodes, false, newLinkFault(linkFault{maxDelay: maxLinkDelay})},
+		{"reset", toleratedNodes, false, newLinkFault(linkFault{resetShare: 0.02})},
+		{"write-errors", toleratedNodes, false, func(_ context.Context, r *runner, nodes []*devcluster.Node) error {
+			r.unwritable = nodes
+			return applyToEach(nodes, failWrites)
+		}},
 		{"old-disk", unreliableNodes, true, rollBackDrives},
 		{"empty-disk", unreliableNodes, true, onEach(eraseDrives)},
 		{"bit-flips", unreliableNodes, false, func(_ context.Context, r *runner, nodes []*devcluster.Node) error {
+			r.flipped = append(r.flipped, nodes...)
 			return applyToEach(nodes, r.flipBits)
 		}},
 		{"kill-pool", wholePool, true, kill},
@@ -90,7 +100,19 @@ func newPartitionFault(inbound, outbound bool) func(context.Context, *runner, []
 	}
 }
 
-func (r *runner) healPartition() error {
+func newLinkFault(link linkFault) func(context.Context, *runner, []*devcluster.Node) error {
+	return func(_ context.Context, r *runner, nodes []*devcluster.Node) error {
+		active := link
+		for _, node := range nodes {
+			active.addresses = append(active.addresses, node.Address)
+		}
+		r.network.linkFault.Store(&active)
+		return nil
+	}
+}
+
+func (r *runner) healNetwork() error {
+	r.network.linkFault.Store(nil)
 	p := r.network.partition.Swap(nil)
 	if p == nil {
 		return nil

@@ -3,7 +3,9 @@ package chaos
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"net"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -21,7 +23,16 @@ const proxyHost = "127.0.0.2"
 // it delivers the bytes of surviving connections when the partition ends.
 type network struct {
 	partition atomic.Pointer[partition]
+	linkFault atomic.Pointer[linkFault]
 	proxies   map[string]bool
+}
+
+// linkFault impairs both directions of the connections to some nodes. A reset loses
+// replies to requests that were executed, so their senders' retries are duplicates.
+type linkFault struct {
+	addresses  []string
+	maxDelay   time.Duration // of each transfer
+	resetShare float64       // of the transfers
 }
 
 // partition separates some nodes from the others.
@@ -77,6 +88,11 @@ func (n *network) forwardConnection(client net.Conn, address string) {
 			if p := n.partition.Load(); p != nil {
 				isolated := map[net.Conn]bool{client: p.isDialledByIsolatedNode(ports, acceptedAt), server: p.addresses[address]}
 				p.waitIfBlocked(isolated[source], isolated[target])
+			}
+			if link := n.linkFault.Load(); link != nil && slices.Contains(link.addresses, address) {
+				if time.Sleep(rand.N(link.maxDelay + 1)); rand.Float64() < link.resetShare {
+					return
+				}
 			}
 			if _, err := target.Write(buffer[:count]); err != nil || readErr != nil {
 				return

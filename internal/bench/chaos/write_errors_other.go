@@ -1,0 +1,11 @@
+//go:build !linux
+
+package chaos
+
+import (
+	"errors"
+
+	"github.com/poolstore/poolstore/internal/devcluster"
+)
+
+func failWrites(*devcluster.Node) error { return errors.New("the fault write-errors needs Linux") }
