@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/drive"
@@ -65,6 +66,12 @@ func decodeMessage(encoded []byte, value any) error {
 	return json.Unmarshal(body, value)
 }
 
+// compressors saves an allocation of 1.2 MB for each document.
+var compressors = sync.Pool{New: func() any {
+	compressor, _ := gzip.NewWriterLevel(nil, gzip.BestSpeed) // fails only for an invalid level
+	return compressor
+}}
+
 // encodeDocument returns a gzip stream of a message. Its CRC detects damage.
 func encodeDocument(value any) ([]byte, error) {
 	message, err := encodeMessage(value)
@@ -72,10 +79,9 @@ func encodeDocument(value any) ([]byte, error) {
 		return nil, err
 	}
 	var buffer bytes.Buffer
-	compressor, err := gzip.NewWriterLevel(&buffer, gzip.BestSpeed)
-	if err != nil {
-		return nil, err
-	}
+	compressor := compressors.Get().(*gzip.Writer)
+	defer compressors.Put(compressor)
+	compressor.Reset(&buffer)
 	_, err = compressor.Write(message)
 	err = errors.Join(err, compressor.Close())
 	return buffer.Bytes(), err

@@ -54,7 +54,7 @@ func (f *FS) CrashClone(random *rand.Rand) *FS {
 	clones := map[*inode]*inode{}
 	clone := &FS{id: f.id, root: f.root.cloneAfterCrash(random, clones), locks: map[string]bool{}, capacityBytes: f.capacityBytes}
 	for _, node := range clones {
-		clone.usedBytes += int64(len(node.data))
+		clone.usedBytes += int64(node.data.size)
 	}
 	return clone
 }
@@ -77,7 +77,7 @@ func appendFiles(names []string, name string, node *inode) []string {
 	if node == nil {
 		return names
 	}
-	if len(node.data) > 0 {
+	if node.data.size > 0 {
 		return append(names, name)
 	}
 	for _, child := range slices.Sorted(maps.Keys(node.entries)) {
@@ -92,17 +92,16 @@ func (f *FS) FlipBit(name string, offset int64) bool {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	node := f.findInode(name)
-	if node == nil || len(node.data) == 0 {
+	if node == nil || node.data.size == 0 {
 		return false
 	}
-	index, mask := int(offset%int64(len(node.data))), byte(1)<<(offset%8)
-	node.data[index] ^= mask
-	if index < len(node.durableData) {
-		node.durableData[index] ^= mask
-	}
-	for _, unsynced := range node.writes {
+	index, mask := int(offset%int64(node.data.size)), byte(1)<<(offset%8)
+	node.data.flipBits(index, mask)
+	node.durableData.flipBits(index, mask)
+	for i, unsynced := range node.writes {
 		if relative := index - unsynced.offset; relative >= 0 && relative < len(unsynced.data) {
-			unsynced.data[relative] ^= mask
+			node.writes[i].data = slices.Clone(unsynced.data)
+			node.writes[i].data[relative] ^= mask
 		}
 	}
 	return true

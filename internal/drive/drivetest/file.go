@@ -41,7 +41,7 @@ func (f *file) ReadAt(destination []byte, offset int64) (count int, err error) {
 		if !f.isValidRange(destination, offset) {
 			return syscall.EINVAL
 		}
-		count = copy(destination, f.inode.data[min(int(offset), len(f.inode.data)):])
+		count = f.inode.data.readAt(destination, int(offset))
 		return nil
 	})
 	if err == nil && count < len(destination) {
@@ -71,7 +71,7 @@ func (f *file) Truncate(size int64) error {
 }
 
 func (f *file) checkSpace(end int64) error {
-	if growth := end - int64(len(f.inode.data)); growth > 0 && f.fs.usedBytes+growth > f.fs.capacityBytes {
+	if growth := end - int64(f.inode.data.size); growth > 0 && f.fs.usedBytes+growth > f.fs.capacityBytes {
 		return syscall.ENOSPC
 	}
 	return nil
@@ -81,11 +81,11 @@ func (f *file) applyWrite(change write) error {
 	if err := f.checkSpace(int64(change.offset + len(change.data))); err != nil {
 		return err
 	}
-	oldSize := len(f.inode.data)
-	f.inode.data = change.applyTo(f.inode.data)
+	oldSize := f.inode.data.size
+	change.applyTo(&f.inode.data)
 	f.inode.writes = append(f.inode.writes, change)
 	if f.inode.linkCount > 0 {
-		f.fs.usedBytes += int64(len(f.inode.data) - oldSize)
+		f.fs.usedBytes += int64(f.inode.data.size - oldSize)
 	}
 	return nil
 }
@@ -104,7 +104,7 @@ func (f *file) Sync() error {
 func (f *file) Size() (int64, error) {
 	f.fs.mutex.Lock()
 	defer f.fs.mutex.Unlock()
-	return int64(len(f.inode.data)), nil
+	return int64(f.inode.data.size), nil
 }
 
 func (f *file) Close() error {

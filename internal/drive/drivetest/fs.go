@@ -91,7 +91,7 @@ func (f *FS) addLinks(node *inode, delta int) {
 	}
 	node.linkCount += delta
 	if node.linkCount == max(delta, 0) {
-		f.usedBytes += int64(delta * len(node.data))
+		f.usedBytes += int64(delta * node.data.size)
 		for _, child := range node.entries {
 			f.addLinks(child, delta)
 		}

@@ -14,7 +14,7 @@ const sectorBytes = 512
 type inode struct {
 	linkCount int
 
-	data, durableData []byte
+	data, durableData content
 	writes            []write
 
 	entries, durableEntries map[string]*inode // nil for a file
@@ -28,27 +28,23 @@ type write struct {
 	data   []byte
 }
 
-func (w write) applyTo(content []byte) []byte {
-	if end := w.offset + len(w.data); end > len(content) {
-		content = append(content, make([]byte, end-len(content))...)
-	}
+func (w write) applyTo(target *content) {
 	if w.data == nil {
-		return content[:w.offset]
+		target.resize(w.offset)
+	} else {
+		target.writeAt(w.data, w.offset)
 	}
-	copy(content[w.offset:], w.data)
-	return content
 }
 
 // applyTornTo applies a random subset of the write's sectors.
-func (w write) applyTornTo(content []byte, random *rand.Rand) []byte {
+func (w write) applyTornTo(target *content, random *rand.Rand) {
 	for len(w.data) > 0 {
 		count := min(len(w.data), sectorBytes-w.offset%sectorBytes)
 		if random.IntN(2) == 0 {
-			content = write{w.offset, w.data[:count]}.applyTo(content)
+			target.writeAt(w.data[:count], w.offset)
 		}
 		w = write{w.offset + count, w.data[count:]}
 	}
-	return content
 }
 
 func newDirectory() *inode {
@@ -67,7 +63,7 @@ func applyEntryChange(entries, change map[string]*inode) {
 
 func (n *inode) syncChanges() {
 	for _, unsynced := range n.writes {
-		n.durableData = unsynced.applyTo(n.durableData)
+		unsynced.applyTo(&n.durableData)
 	}
 	for _, change := range n.entryChanges {
 		applyEntryChange(n.durableEntries, change)
@@ -89,15 +85,15 @@ func (n *inode) cloneAfterCrash(random *rand.Rand, clones map[*inode]*inode) *in
 		clone.linkCount++
 		return clone
 	}
-	clone := &inode{linkCount: 1, data: slices.Clone(n.durableData), entries: maps.Clone(n.durableEntries)}
+	clone := &inode{linkCount: 1, data: n.durableData.clone(), entries: maps.Clone(n.durableEntries)}
 	clones[n] = clone
 	if random != nil {
 		for _, unsynced := range n.writes {
 			switch random.IntN(3) {
 			case 0:
-				clone.data = unsynced.applyTo(clone.data)
+				unsynced.applyTo(&clone.data)
 			case 1:
-				clone.data = unsynced.applyTornTo(clone.data, random)
+				unsynced.applyTornTo(&clone.data, random)
 			}
 		}
 		for _, change := range n.entryChanges[:random.IntN(len(n.entryChanges)+1)] {
@@ -107,6 +103,6 @@ func (n *inode) cloneAfterCrash(random *rand.Rand, clones map[*inode]*inode) *in
 	for _, name := range slices.Sorted(maps.Keys(clone.entries)) {
 		clone.entries[name] = clone.entries[name].cloneAfterCrash(random, clones)
 	}
-	clone.durableData, clone.durableEntries = slices.Clone(clone.data), maps.Clone(clone.entries)
+	clone.durableData, clone.durableEntries = clone.data.clone(), maps.Clone(clone.entries)
 	return clone
 }

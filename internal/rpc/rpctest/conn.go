@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -88,6 +89,7 @@ func (c *conn) Write(data []byte) (int, error) {
 		header := frame.DecodeHeader(p.partial)
 		size := frame.HeaderBytes + header.Length
 		if len(p.partial) < size {
+			p.partial = slices.Grow(p.partial, size-len(p.partial))
 			break
 		}
 		if observe := p.network.observer; observe != nil && header.Kind == frame.Request {
