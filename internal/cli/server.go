@@ -24,6 +24,7 @@ import (
 
 	"github.com/poolstore/poolstore/internal/drive"
 	"github.com/poolstore/poolstore/internal/fastpath"
+	"github.com/poolstore/poolstore/internal/governor"
 	"github.com/poolstore/poolstore/internal/node"
 	"github.com/poolstore/poolstore/internal/rpc"
 	"github.com/poolstore/poolstore/internal/socket"
@@ -120,6 +121,7 @@ func (o *serverOptions) buildNodeConfig() (config node.Config, err error) {
 func runServer(ctx context.Context, options *serverOptions) error {
 	defer runtime.KeepAlive(make([]byte, heapReserveBytes))
 	relaxTimers()
+	go governor.Run(ctx)
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(int64(options.CacheBytes) + baseMemoryBytes + int64(len(options.Drives))*driveMemoryBytes)
 	}
@@ -169,7 +171,7 @@ func (o *serverOptions) openListener(ctx context.Context, logger *slog.Logger) (
 	reloads := make(chan os.Signal, 1)
 	signal.Notify(reloads, syscall.SIGHUP)
 	if o.TLSCertificate == "" {
-		return socket.Listen(o.Listen)
+		return socket.ListenBatching(o.Listen)
 	}
 	var current atomic.Pointer[tls.Certificate]
 	loadCertificate := func() error {
@@ -196,7 +198,7 @@ func (o *serverOptions) openListener(ctx context.Context, logger *slog.Logger) (
 			}
 		}
 	}()
-	listener, err := socket.Listen(o.Listen)
+	listener, err := socket.ListenBatching(o.Listen)
 	if err != nil {
 		return nil, err
 	}

@@ -6,11 +6,7 @@ import (
 	"os"
 	"sync"
 	"syscall"
-	"unsafe"
 )
-
-// maxTransferBytes bounds the time for which one system call delays a garbage collection.
-const maxTransferBytes = 256 << 10
 
 type conn struct {
 	*net.TCPConn
@@ -25,7 +21,7 @@ type direction struct {
 
 	mutex  sync.Mutex
 	buffer []byte
-	count  uintptr
+	count  int
 	errno  syscall.Errno
 }
 
@@ -35,8 +31,8 @@ func wrapConn(inner *net.TCPConn) (net.Conn, error) {
 		return nil, err
 	}
 	c := &conn{TCPConn: inner}
-	c.reader.bindSyscall("read", syscall.SYS_READ, raw.Read)
-	c.writer.bindSyscall("write", syscall.SYS_WRITE, raw.Write)
+	c.reader.bindSyscall("read", readTrap, raw.Read)
+	c.writer.bindSyscall("write", writeTrap, raw.Write)
 	return c, nil
 }
 
@@ -46,17 +42,14 @@ func (d *direction) bindSyscall(name string, trap uintptr, poll func(func(uintpt
 }
 
 func (d *direction) tryTransfer(descriptor uintptr) bool {
-	for d.errno = syscall.EINTR; d.errno == syscall.EINTR; {
-		d.count, _, d.errno = syscall.RawSyscall(d.trap, descriptor, uintptr(unsafe.Pointer(&d.buffer[0])), uintptr(len(d.buffer)))
-	}
+	d.count, d.errno = transferRaw(d.trap, descriptor, d.buffer)
 	return d.errno != syscall.EAGAIN
 }
 
-// transferBytes returns errors of the same form as package net, which net/http inspects.
 func (c *conn) transferBytes(d *direction, buffer []byte) (int, error) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	d.buffer = buffer[:min(len(buffer), maxTransferBytes)]
+	d.buffer = buffer
 	err := d.runAttempt()
 	d.buffer = nil
 	if wrapper, ok := err.(*net.OpError); ok {
@@ -65,9 +58,9 @@ func (c *conn) transferBytes(d *direction, buffer []byte) (int, error) {
 		err = os.NewSyscallError(d.name, d.errno)
 	}
 	if err != nil {
-		return 0, &net.OpError{Op: d.name, Net: "tcp", Source: c.LocalAddr(), Addr: c.RemoteAddr(), Err: err}
+		return 0, newTransferError(c, d.name, err)
 	}
-	return int(d.count), nil
+	return d.count, nil
 }
 
 func (c *conn) Read(destination []byte) (int, error) {

@@ -29,6 +29,16 @@ func Listen(address string) (net.Listener, error) {
 	return listener{inner}, nil
 }
 
+// ListenBatching is Listen for connections that carry one request at a time. While many have a request
+// in progress, it reports new requests in batches, which share their wake-ups and onward messages.
+func ListenBatching(address string) (net.Listener, error) {
+	inner, err := net.Listen("tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	return newBatchingListener(inner.(*net.TCPListener))
+}
+
 type listener struct{ net.Listener }
 
 func (l listener) Accept() (net.Conn, error) {

@@ -13,32 +13,41 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func connectPair(t *testing.T) (client, server net.Conn) {
-	listener, err := Listen("127.0.0.1:0")
+func connectPair(t *testing.T, listen func(string) (net.Listener, error)) (client, server net.Conn) {
+	listener, err := listen("127.0.0.1:0")
 	require.NoError(t, err)
-	client, err = Dial(t.Context(), listener.Addr().String())
+	defer func() { require.NoError(t, listener.Close()) }()
+	return connectToListener(t, listener)
+}
+
+func connectToListener(t *testing.T, listener net.Listener) (client, server net.Conn) {
+	client, err := Dial(t.Context(), listener.Addr().String())
 	require.NoError(t, err)
 	server, err = listener.Accept()
 	require.NoError(t, err)
-	t.Cleanup(func() { _, _, _ = listener.Close(), client.Close(), server.Close() })
+	t.Cleanup(func() { _, _ = client.Close(), server.Close() })
 	return client, server
 }
 
 func TestTransferLargerThanTheSocketBuffersArrivesIntact(t *testing.T) {
-	client, server := connectPair(t)
+	client, server := connectPair(t, Listen)
+	requireLargeTransfer(t, client, server)
+}
+
+func requireLargeTransfer(t *testing.T, sender, receiver net.Conn) {
 	expected := bytes.Repeat([]byte("0123456"), 3<<20)
 	go func() {
-		_, err := client.Write(expected)
+		_, err := sender.Write(expected)
 		assert.NoError(t, err)
-		assert.NoError(t, client.Close())
+		assert.NoError(t, sender.Close())
 	}()
-	actual, err := io.ReadAll(server)
+	actual, err := io.ReadAll(receiver)
 	require.NoError(t, err)
 	require.True(t, bytes.Equal(expected, actual))
 }
 
 func TestErrorsMatchThoseOfPackageNet(t *testing.T) {
-	client, server := connectPair(t)
+	client, server := connectPair(t, Listen)
 	require.NoError(t, client.SetDeadline(time.Now().Add(10*time.Millisecond)))
 	_, err := client.Read(make([]byte, 1))
 	require.ErrorIs(t, err, os.ErrDeadlineExceeded)

@@ -1,0 +1,107 @@
+// Package governor adapts the Go runtime's scheduler and garbage collector to a node's load.
+//
+// While the scheduler has an idle processor, every goroutine that becomes runnable wakes a
+// thread, which costs more than most steps of a request. So a node gets only a few more
+// processors than it uses. See journal/serving-speed.md for measurements.
+package governor
+
+import (
+	"context"
+	"math"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"runtime/metrics"
+	"syscall"
+	"time"
+
+	"github.com/poolstore/poolstore/internal/wait"
+)
+
+const (
+	busyInterval = 100 * time.Millisecond
+	idleInterval = time.Second
+	// A node that uses less than minBusyCores keeps all processors, ready for a burst.
+	minBusyCores = 0.1
+	// minProcessors leaves one for requests beside a compaction and an fsync.
+	minProcessors = 3
+	// processorsPerCore is the headroom that lets a saturated node's usage, and so its limit, grow.
+	processorsPerCore = 1.6
+	// shrinkMargin is the hysteresis, in processors: each change stops the world.
+	shrinkMargin = 0.3
+	// A collection delays requests, so a busy node collects less often. The memory limit bounds its heap.
+	idleGCPercent = 100
+	busyGCPercent = 200
+)
+
+// Run adjusts the runtime until ctx ends. The initial GOMAXPROCS is the upper limit, and
+// GOGC in the environment stays in effect.
+func Run(ctx context.Context) {
+	current := policy{maxProcessors: runtime.GOMAXPROCS(0)}
+	gcPercent, isGCFixed := idleGCPercent, os.Getenv("GOGC") != ""
+	previousTime, previousCPU := time.Now(), readCPUTime()
+	for wait.Sleep(ctx, current.getInterval()) == nil {
+		now, cpu := time.Now(), readCPUTime()
+		current.addSample(float64(cpu-previousCPU)/float64(now.Sub(previousTime)), countBlockedThreads())
+		previousTime, previousCPU = now, cpu
+		runtime.GOMAXPROCS(current.chooseProcessors(runtime.GOMAXPROCS(0)))
+		if percent := current.chooseGCPercent(); percent != gcPercent && !isGCFixed {
+			gcPercent = percent
+			debug.SetGCPercent(percent)
+		}
+	}
+}
+
+func readCPUTime() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // cannot fail with these arguments
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
+// countBlockedThreads counts the goroutines in system calls, except the one that waits for signals.
+func countBlockedThreads() float64 {
+	samples := []metrics.Sample{{Name: "/sched/goroutines/not-in-go:goroutines"}}
+	metrics.Read(samples)
+	return max(float64(samples[0].Value.Uint64())-1, 0)
+}
+
+// policy holds moving averages of the load.
+type policy struct {
+	maxProcessors int
+	isBusy        bool
+	usedCores     float64
+	// blockedThreads use no CPU, but each keeps its processor for the first milliseconds.
+	blockedThreads float64
+}
+
+func (p *policy) addSample(usedCores, blockedThreads float64) {
+	if usedCores > 1.5*p.usedCores {
+		p.usedCores = usedCores
+	}
+	p.usedCores += (usedCores - p.usedCores) / 8
+	p.blockedThreads += (blockedThreads - p.blockedThreads) / 16
+	p.isBusy = p.usedCores >= minBusyCores || p.isBusy && p.usedCores >= minBusyCores/2
+}
+
+func (p *policy) getInterval() time.Duration {
+	if p.isBusy {
+		return busyInterval
+	}
+	return idleInterval
+}
+
+func (p *policy) chooseGCPercent() int {
+	if p.isBusy {
+		return busyGCPercent
+	}
+	return idleGCPercent
+}
+
+func (p *policy) chooseProcessors(current int) int {
+	if !p.isBusy {
+		return p.maxProcessors
+	}
+	demand := processorsPerCore * (p.usedCores + p.blockedThreads)
+	count := max(int(math.Ceil(demand)), min(current, int(math.Ceil(demand+shrinkMargin))))
+	return min(max(count, minProcessors), p.maxProcessors)
+}
