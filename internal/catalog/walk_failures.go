@@ -86,6 +86,7 @@ func serveListWalkFailures(_ context.Context, s *Set, query listFailuresQuery) (
 			view.scanStored(lower, getSuccessor(span.Last), func(key record.Key, value record.Value) bool {
 				switch {
 				case !span.Slots.Contains(value.Slot()):
+				case !bytes.Equal(key, span.First) && view.get(encodeFailureKey(key)) != nil: // It has a span of its own.
 				case len(page.Failures) < max(1, query.Limit):
 					page.Failures = append(page.Failures, describeFailure(s.ID(), &span, key, value))
 				default:

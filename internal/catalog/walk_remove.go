@@ -36,7 +36,7 @@ type removeCommand struct {
 	verdicts     []byte
 	spanDigest   uint64
 	targetDigest uint64 // the sum of the digests in the receipts of the moved records
-	// keys is empty unless the span is too sparse to scan.
+	// keys is empty unless the records are scattered, or their span is too sparse to scan.
 	keys []record.Key
 }
 
@@ -56,6 +56,14 @@ func (c *Client) Remove(ctx context.Context, fence Fence, entries []WalkEntry, r
 	}
 	_, err := c.callSet(ctx, fence.Source.Set, rpc.ClassInteractive, opRemove, payload)
 	if errors.Is(err, errSpanTooSparse) {
+		_, err = c.callSet(ctx, fence.Source.Set, rpc.ClassInteractive, opRemove, appendKeys(payload, entries))
+	}
+	return err
+}
+
+// RemoveScattered is Remove for sorted entries that need not be consecutive.
+func (c *Client) RemoveScattered(ctx context.Context, fence Fence, entries []WalkEntry, receipts []Receipt) (err error) {
+	if payload := encodeRemove(fence, entries, receipts); payload != nil {
 		_, err = c.callSet(ctx, fence.Source.Set, rpc.ClassInteractive, opRemove, appendKeys(payload, entries))
 	}
 	return err

@@ -70,9 +70,13 @@ func (s *setClient) closeExtent(extent *extentHandle, length int64, delay time.D
 		if _, err := s.client.config.Registry.CloseExtent(ctx, s.id, extent.id, length); err != nil {
 			s.client.config.Logger.Debug("closing an extent failed", "set", s.id, "extent", extent.id, "error", err)
 		}
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
-		delete(s.leased, extent.id)
-		s.cacheExtent(extent)
+		s.removeLease(extent)
 	})
+}
+
+func (s *setClient) removeLease(extent *extentHandle) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	delete(s.leased, extent.id)
+	s.cacheExtent(extent)
 }

@@ -14,6 +14,7 @@ import (
 
 const (
 	// syncIntervalBytes bounds what a Writer copies to a new extent after a drive failure.
+	// For background work it applies to each shard, because a sync costs a hard disk several seeks.
 	syncIntervalBytes = 64 << 20
 	// maxFailovers bounds the extents that a writer may leave without making progress.
 	maxFailovers = 6
@@ -47,9 +48,10 @@ type Writer struct {
 
 // writerSegment is the part of a Writer's stream that is in one extent.
 type writerSegment struct {
-	extent    *extentHandle
-	submitted int64
-	synced    int64 // durable on every member
+	extent       *extentHandle
+	syncInterval int64
+	submitted    int64
+	synced       int64 // durable on every member
 	// digests and syncedDigests cover, per shard, the written and the synced frames.
 	digests, syncedDigests []uint64
 }
@@ -178,6 +180,40 @@ func (e *extentHandle) verifyFrames(ctx context.Context, shard int, firstFrame, 
 	return digest, nil
 }
 
+// DetachExtents stops renewing the extents of a finished Writer without closing them.
+// Pass the result to AdoptExtents, on any node, within LeaseDuration.
+func (w *Writer) DetachExtents() (detached []Descriptor) {
+	for _, segment := range w.segments {
+		extent := segment.extent
+		extent.set.removeLease(extent)
+		detached = append(detached, Descriptor{ID: extent.id, Layout: extent.Layout, Length: segment.synced})
+	}
+	w.segments = nil
+	return detached
+}
+
+// AdoptExtents keeps the result of DetachExtents open until closeExtents is called.
+func (c *Client) AdoptExtents(ctx context.Context, setID clustermap.SetID, detached []Descriptor) (closeExtents func(), err error) {
+	set, err := c.awaitSet(ctx, setID)
+	if err != nil {
+		return nil, err
+	}
+	extents := make([]*extentHandle, len(detached))
+	for index, descriptor := range detached {
+		if extents[index], err = set.newHandle(descriptor.ID, descriptor.Layout); err != nil {
+			return nil, err
+		}
+	}
+	for _, extent := range extents {
+		set.addLease(extent)
+	}
+	return func() {
+		for index, extent := range extents {
+			set.closeExtent(extent, detached[index].Length, 0)
+		}
+	}, nil
+}
+
 // Close releases the Writer, and closes its extents in the background. An extent
 // that no record references by then is dropped.
 func (w *Writer) Close() {
@@ -216,6 +252,9 @@ func (w *Writer) startChunk() error {
 		}
 		shardCount := len(extent.Members)
 		w.current = &writerSegment{extent: extent, digests: make([]uint64, shardCount), syncedDigests: make([]uint64, shardCount)}
+		if w.current.syncInterval = syncIntervalBytes; batchBytes > 0 {
+			w.current.syncInterval *= int64(extent.DataShards)
+		}
 		w.segments = append(w.segments, w.current)
 	}
 	extent := w.current.extent
@@ -245,7 +284,7 @@ func (w *Writer) submitChunk(flags writeFlags) error {
 		return w.awaitChunk()
 	}
 	segment, submitted := w.current, w.filling
-	if segment.submitted += submitted.length; segment.submitted-segment.synced >= syncIntervalBytes {
+	if segment.submitted += submitted.length; segment.submitted-segment.synced >= segment.syncInterval {
 		flags |= writeSync
 	}
 	submitted.flags, submitted.result = flags|w.flags, make(chan error, 1)

@@ -19,7 +19,7 @@ import (
 
 // The batches that a source has in flight stay within all of these limits.
 const (
-	batchesPerMember        = 2
+	segmentsPerMember       = 2
 	maxInFlightEncodedBytes = 48 << 20
 	maxInFlightDuration     = 3 * maxBatchDuration
 )
@@ -35,13 +35,15 @@ const (
 
 // workerPool limits the batches in flight of one source and picks their workers.
 type workerPool struct {
-	view     clustermap.View
-	source   clustermap.SetID
-	limiter  *throttle.Limiter
-	released chan struct{}
+	view        clustermap.View
+	source      clustermap.SetID
+	memberCount int
+	limiter     *throttle.Limiter
+	turn        chan struct{} // held by the caller of admit that is first in line
+	released    chan struct{}
 
 	mu           sync.Mutex
-	batchCount   int
+	segmentCount int
 	encodedBytes int
 	work         throttle.Work
 	workers      map[clustermap.NodeID]workerState
@@ -54,11 +56,19 @@ type workerState struct {
 }
 
 func newWorkerPool(view clustermap.View, source clustermap.SetID, limiter *throttle.Limiter) *workerPool {
-	return &workerPool{view: view, source: source, limiter: limiter, released: make(chan struct{}, 1), workers: map[clustermap.NodeID]workerState{}}
+	return &workerPool{
+		view: view, source: source, memberCount: len(view.GetMap().GetSet(source).Members), limiter: limiter,
+		turn: make(chan struct{}, 1), released: make(chan struct{}, 1), workers: map[clustermap.NodeID]workerState{},
+	}
 }
 
-// admit waits until b may be in flight. One goroutine calls it.
+// getCapacity returns the number of segments that may be in flight.
+func (w *workerPool) getCapacity() int { return segmentsPerMember * w.memberCount }
+
+// admit waits until b may be in flight. Callers proceed in order, and share ctx.
 func (w *workerPool) admit(ctx context.Context, b *batch) error {
+	w.turn <- struct{}{}
+	defer func() { <-w.turn }()
 	for ctx.Err() == nil && !w.tryAdmit(b) {
 		select {
 		case <-w.released:
@@ -72,7 +82,7 @@ func (w *workerPool) admit(ctx context.Context, b *batch) error {
 func (w *workerPool) tryAdmit(b *batch) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if w.batchCount >= batchesPerMember*len(w.view.GetMap().GetSet(w.source).Members) ||
+	if w.segmentCount >= w.getCapacity() ||
 		w.encodedBytes >= maxInFlightEncodedBytes || w.limiter.EstimateDuration(w.work) >= maxInFlightDuration {
 		return false
 	}
@@ -91,7 +101,7 @@ func (w *workerPool) release(b *batch) {
 }
 
 func (w *workerPool) countLocked(b *batch, sign int) {
-	w.batchCount += sign
+	w.segmentCount += sign * min(b.countSegments(b.work.Bytes), w.memberCount)
 	w.encodedBytes += sign * len(b.encoded)
 	w.work.Bytes += int64(sign) * b.work.Bytes
 	w.work.Records += int64(sign) * b.work.Records

@@ -86,7 +86,11 @@ func (f *fixture) requireStoredIn(set clustermap.SetID, versions ...storedVersio
 	for _, version := range versions {
 		found, err := f.getVersion(version)
 		require.NoError(f.t, err)
-		require.Equal(f.t, version.body, string(found.Body))
+		if found.Body == nil && len(found.Location) > 0 {
+			found.Body, err = f.Gateway.Extents.ReadBody(f.t.Context(), found.BodySet, found.Location)
+			require.NoError(f.t, err)
+		}
+		require.True(f.t, version.body == string(found.Body), "body of %q differs", version.target.Key)
 		if version.body != "" {
 			require.Equal(f.t, set, found.BodySet)
 		}

@@ -12,7 +12,6 @@ import (
 
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/clustermap"
-	"github.com/poolstore/poolstore/internal/record"
 	"github.com/poolstore/poolstore/internal/repair"
 	"github.com/poolstore/poolstore/internal/throttle"
 	"github.com/poolstore/poolstore/internal/wait"
@@ -43,7 +42,8 @@ type pass struct {
 	compactor *repair.SourceCompactor
 	tasks     sync.WaitGroup
 
-	failedSlotCount atomic.Int64
+	undispatchedBytes atomic.Int64 // of bodies
+	failedSlotCount   atomic.Int64
 }
 
 func (s *Service) runPass(ctx context.Context, set *catalog.Set, run clustermap.RunID) error {
@@ -67,7 +67,6 @@ func (s *Service) runPass(ctx context.Context, set *catalog.Set, run clustermap.
 		s.passes.Store(p.id, p)
 		defer s.passes.Delete(p.id)
 		go p.watchState(run, clusterMap.Assignments)
-		advanceHeavyUnits(units, set.CountBytes)
 		p.walkUnits(units)
 	}
 	if err := context.Cause(p.ctx); err != nil {
@@ -116,81 +115,13 @@ func (p *pass) startTask(task func() error) {
 	})
 }
 
-func (p *pass) walkUnits(units []catalog.Fence) {
-	defer p.tasks.Wait()
-	borderCount := advanceBorderUnits(units, p.set.GetSlotStates())
-	var releases []<-chan struct{}
-	for _, unit := range units {
-		released := make(chan struct{})
-		if err := p.dispatchUnit(unit, released); err != nil {
-			p.cancel(err)
-			return
-		}
-		if releases = append(releases, released); len(releases) == borderCount {
-			p.startCompaction(releases)
-		}
-	}
-}
-
-// startCompaction rewrites the extents that the border units leave partly dead, while the other units move.
-func (p *pass) startCompaction(borderReleases []<-chan struct{}) {
-	p.tasks.Go(func() {
-		for _, released := range borderReleases {
-			select {
-			case <-released:
-			case <-p.ctx.Done():
-				return
-			}
-		}
-		p.logCompactionFailure(p.compactor.CompactReleased(p.ctx))
-	})
-}
-
-// dispatchUnit starts every batch of a unit, and the unit's release after them, which closes released.
-func (p *pass) dispatchUnit(unit catalog.Fence, released chan<- struct{}) error {
-	var batches sync.WaitGroup
-	var after record.Key
-	for unreadCount := p.set.CountRecords(unit.Slots); unreadCount > 0; {
-		b, err := readBatch(p.set, unit, after, nil, p.isBatchFull)
-		if err != nil {
-			return err
-		}
-		if b == nil {
-			break
-		}
-		if err := p.workers.admit(p.ctx, b); err != nil {
-			return err
-		}
-		after, unreadCount = b.last, unreadCount-b.work.Records
-		batches.Add(1)
-		p.metrics.recordsInFlight.Add(float64(b.work.Records))
-		p.startTask(func() error {
-			defer batches.Done()
-			defer p.metrics.recordsInFlight.Sub(float64(b.work.Records))
-			defer p.workers.release(b)
-			return p.moveBatch(b)
-		})
-	}
-	p.startTask(func() error {
-		defer close(released)
-		batches.Wait()
-		return p.releaseUnit(unit)
-	})
-	return nil
-}
-
-func (p *pass) isBatchFull(b *batch) bool {
-	return b.work.Records >= maxBatchRecords || len(b.encoded) >= maxBatchEncodedBytes || b.work.Bytes >= maxBatchBytes ||
-		p.limiter.EstimateDuration(b.work) >= maxBatchDuration
-}
-
 // moveBatch dispatches what is left of a batch until each record is removed or failed.
 func (p *pass) moveBatch(b *batch) error {
 	retry := p.retries.newRetry(b.fence.Target)
 	defer retry.close()
 	for b != nil {
 		if cause := retry.getFinalError(); cause != nil {
-			return p.recordFailures(b.fence, []catalog.FailedSpan{newFailedSpan(b.fence, b.first, b.last, int(b.work.Records), cause)})
+			return p.recordFailures(b.fence, b.listFailedSpans(cause))
 		}
 		failures, moveErr := p.callWorker(b)
 		if moveErr == nil {

@@ -1,9 +1,7 @@
 package migration
 
 import (
-	"cmp"
 	"fmt"
-	"maps"
 	"math/bits"
 	"slices"
 
@@ -46,20 +44,6 @@ func planUnits(clusterMap *clustermap.Map, source clustermap.SetID, run clusterm
 		units = append(units, round...)
 	}
 	return units, nil
-}
-
-// advanceHeavyUnits moves the units that are much larger than the median to the front.
-// They hold huge bodies, and one worker would still be copying each when the others have finished.
-func advanceHeavyUnits(units []catalog.Fence, countBytes func(clustermap.SlotRange) int64) {
-	sizes := make(map[clustermap.SlotRange]int64, len(units))
-	for _, unit := range units {
-		sizes[unit.Slots] = countBytes(unit.Slots)
-	}
-	threshold := slices.Sorted(maps.Values(sizes))[(len(sizes)-1)/2] + maxBatchBytes/2
-	threshold += threshold / 8
-	slices.SortStableFunc(units, func(a, b catalog.Fence) int {
-		return cmp.Compare(max(sizes[b.Slots], threshold), max(sizes[a.Slots], threshold))
-	})
 }
 
 // advanceBorderUnits moves the units that adjoin an owned slot to the front, and returns their

@@ -60,7 +60,9 @@ func (r *reclaimer) reclaimDeleted(ctx context.Context) error {
 }
 
 func (r *reclaimer) reclaimUnit(ctx context.Context, unit catalog.Fence) error {
-	isFull := func(b *batch) bool { return b.work.Records >= maxChunkRecords || len(b.encoded) >= maxChunkBytes }
+	isFull := func(size batchSize) bool {
+		return size.work.Records >= maxChunkRecords || size.encodedBytes >= maxChunkBytes
+	}
 	for after := record.Key(nil); ; {
 		b, err := readBatch(r.set, unit, after, nil, isFull)
 		if b == nil {

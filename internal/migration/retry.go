@@ -66,6 +66,12 @@ func (t *retryTracker) describeStall() (reason string) {
 	return reason
 }
 
+func (t *retryTracker) isUnreachable(target clustermap.SetID) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.unreachable[target] != nil
+}
+
 func (t *retryTracker) markFailed(unit catalog.Fence) {
 	t.mu.Lock()
 	defer t.mu.Unlock()

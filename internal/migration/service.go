@@ -12,6 +12,9 @@
 //  4. Verify the records: the target reads them back and returns receipts.
 //  5. Remove the records that the receipts cover, in the source's log.
 //
+// Small records are batched in key order, and large bodies in extent order. The worker
+// shares steps 1 and 2 of a huge body with the other nodes of its set, and combines their CRCs.
+//
 // # Why this is safe
 //
 // A reader merges a slot's sources with its owner and reads the sources first, so it
@@ -43,6 +46,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/clustermap"
@@ -56,11 +60,13 @@ const formatVersion = 1
 const (
 	methodMoveBatch = rpc.MethodBaseMigration + iota
 	methodAwaitTurn
+	methodCopy
 )
 
 const (
-	// maxBatchesPerNode bounds the memory of a node's workers.
+	// These bound the memory that a node's workers take for records and for bodies.
 	maxBatchesPerNode = 4
+	maxCopiesPerNode  = 4
 	// passRetryDelay is the wait before a pass that failed is started again.
 	passRetryDelay = 250 * time.Millisecond
 )
@@ -83,8 +89,16 @@ type Config struct {
 type Service struct {
 	config     Config
 	metrics    *metrics
-	batchSlots chan struct{}
+	limits     limits
+	batchSlots *semaphore.Weighted
+	copySlots  *semaphore.Weighted
 	passes     sync.Map // of *pass by ID, while this node leads it
+}
+
+// limits holds the sizes that tests reduce.
+type limits struct {
+	batchShardBytes int64
+	sweepBytes      int
 }
 
 // New registers the package's handlers on the transport.
@@ -95,9 +109,13 @@ func New(config Config) *Service {
 	if config.IsRunEnding == nil {
 		config.IsRunEnding = func(clustermap.RunID) bool { return false }
 	}
-	s := &Service{config: config, metrics: newMetrics(config.Registerer), batchSlots: make(chan struct{}, maxBatchesPerNode)}
+	s := &Service{
+		config: config, metrics: newMetrics(config.Registerer), limits: limits{maxBatchShardBytes, maxSweepBytes},
+		batchSlots: semaphore.NewWeighted(maxBatchesPerNode), copySlots: semaphore.NewWeighted(maxCopiesPerNode),
+	}
 	config.Transport.Handle(methodMoveBatch, s.handleMoveBatch)
 	rpc.HandleJSON(config.Transport, methodAwaitTurn, s.handleAwaitTurn)
+	rpc.HandleJSON(config.Transport, methodCopy, s.handleCopy)
 	return s
 }
 

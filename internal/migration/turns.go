@@ -7,6 +7,7 @@ import (
 
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/extent"
+	"github.com/poolstore/poolstore/internal/record"
 	"github.com/poolstore/poolstore/internal/rpc"
 	"github.com/poolstore/poolstore/internal/throttle"
 )
@@ -38,31 +39,40 @@ func (s *Service) handleAwaitTurn(_ context.Context, _ clustermap.NodeID, reques
 	return p.limiter.IsLimited(), p.limiter.Wait(p.ctx, request.Work)
 }
 
-func (w *worker) requestTurn(ctx context.Context, work throttle.Work) (isThrottled bool, err error) {
-	return rpc.CallJSON[bool](ctx, w.config.Transport, w.leader, rpc.ClassInteractive, methodAwaitTurn, turnRequest{w.pass, work})
+// turnClient paces one node's work for a pass.
+type turnClient struct {
+	*Service
+	leader clustermap.NodeID
+	pass   uint64
+	// stepRecords is the most records that one step may handle.
+	stepRecords int
+}
+
+func (c *turnClient) requestTurn(ctx context.Context, work throttle.Work) (isThrottled bool, err error) {
+	return rpc.CallJSON[bool](ctx, c.config.Transport, c.leader, rpc.ClassInteractive, methodAwaitTurn, turnRequest{c.pass, work})
 }
 
 // awaitTurn returns when the source's leader admits a step.
-func (w *worker) awaitTurn(ctx context.Context, work throttle.Work, costShare float64) error {
+func (c *turnClient) awaitTurn(ctx context.Context, work throttle.Work, costShare float64) error {
 	work.Records = int64(costShare * float64(work.Records))
-	_, err := w.requestTurn(ctx, work)
+	_, err := c.requestTurn(ctx, work)
 	return err
 }
 
-func (w *worker) chooseStepSize(ctx context.Context) error {
-	isThrottled, err := w.requestTurn(ctx, throttle.Work{})
-	if w.stepRecords = math.MaxInt; isThrottled {
-		w.stepRecords = throttledStepRecords
+func (c *turnClient) chooseStepSize(ctx context.Context) error {
+	isThrottled, err := c.requestTurn(ctx, throttle.Work{})
+	if c.stepRecords = math.MaxInt; isThrottled {
+		c.stepRecords = throttledStepRecords
 	}
 	return err
 }
 
-// limitWriterSteps makes writer handle about w.stepRecords of bodies at a time.
-func (w *worker) limitWriterSteps(writer *extent.Writer, bodies []bodyPosition) {
-	if len(bodies) <= w.stepRecords {
+// limitWriterSteps makes writer handle about c.stepRecords of ranges at a time.
+func (c *turnClient) limitWriterSteps(writer *extent.Writer, ranges record.Location) {
+	if len(ranges) <= c.stepRecords {
 		return
 	}
-	meanBytes := w.bodyOffsets[bodies[len(bodies)-1].entryIndex] / int64(len(bodies)-1)
-	work := throttle.Work{Records: int64(w.stepRecords)}
-	writer.LimitSteps(meanBytes*work.Records, func(ctx context.Context) error { return w.awaitTurn(ctx, work, verifyCostShare) })
+	meanBytes := ranges.Size() / int64(len(ranges))
+	work := throttle.Work{Records: int64(c.stepRecords)}
+	writer.LimitSteps(meanBytes*work.Records, func(ctx context.Context) error { return c.awaitTurn(ctx, work, verifyCostShare) })
 }

@@ -26,13 +26,9 @@ const (
 
 // worker takes one batch through the five steps.
 type worker struct {
-	*Service
-	leader  clustermap.NodeID
-	pass    uint64
-	fence   catalog.Fence
+	turnClient
+	batchHeader
 	entries []catalog.WalkEntry
-	// stepRecords is the most records that one step may handle.
-	stepRecords int
 	// failures holds, for each entry, why it must stay on the source, or nil.
 	failures []error
 	// The verified copy of the body of entry i is at bodyOffsets[i] of copied.
@@ -41,17 +37,15 @@ type worker struct {
 }
 
 func (s *Service) handleMoveBatch(ctx context.Context, from clustermap.NodeID, request []byte) ([]byte, error) {
-	select {
-	case s.batchSlots <- struct{}{}:
-		defer func() { <-s.batchSlots }()
-	case <-ctx.Done():
-		return nil, ctx.Err()
+	if err := s.batchSlots.Acquire(ctx, 1); err != nil {
+		return nil, err
 	}
+	defer s.batchSlots.Release(1)
 	r := codec.NewReader(request)
 	r.ExpectVersion("migration batch", formatVersion)
-	w := &worker{Service: s, leader: from, pass: r.Uint64()}
+	w := &worker{turnClient: turnClient{Service: s, leader: from, pass: r.Uint64()}}
 	var err error
-	if w.fence, w.entries, err = decodeBatch(r); err != nil {
+	if w.batchHeader, w.entries, err = decodeBatch(r); err != nil {
 		return nil, err
 	}
 	w.failures, w.bodyOffsets = make([]error, len(w.entries)), make([]int64, len(w.entries))
@@ -70,14 +64,13 @@ func (w *worker) moveEntries(ctx context.Context) error {
 			w.failures[i] = fmt.Errorf("source %w", record.ErrCorrupt)
 		}
 	}
-	if bodies, byteCount := w.orderBodies(); byteCount > 0 {
-		// The extents stay open, and so cannot be dropped, until the imports reference them.
-		writer := w.config.Extents.NewWriter(ctx, w.fence.Target, w.fence.Slots, byteCount)
-		defer writer.Close()
-		if err := w.copyAndVerifyBodies(ctx, writer, bodies); err != nil {
-			return err
-		}
+	segments := w.cutSegments()
+	// The extents stay open, and so cannot be dropped, until the imports reference them.
+	defer closeSegments(segments)
+	if err := w.copySegments(ctx, segments); err != nil {
+		return err
 	}
+	w.checkSegments(segments)
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(chunkConcurrency)
 	for next := 0; next < len(w.entries); {
@@ -120,7 +113,11 @@ func (w *worker) moveChunk(ctx context.Context, start, end int) error {
 	w.metrics.finishStep(stepVerifyRecords, stepStart, end-start)
 
 	stepStart = time.Now()
-	if err := w.config.Catalog.Remove(ctx, w.fence, w.entries[start:end], receipts); err != nil {
+	remove := w.config.Catalog.Remove
+	if w.isScattered {
+		remove = w.config.Catalog.RemoveScattered
+	}
+	if err := remove(ctx, w.fence, w.entries[start:end], receipts); err != nil {
 		return fmt.Errorf("remove records: %w", err)
 	}
 	w.metrics.finishStep(stepRemove, stepStart, end-start)
@@ -171,7 +168,7 @@ func (w *worker) listFailedSpans() (spans []catalog.FailedSpan) {
 	for i, cause := range w.failures {
 		switch key := w.entries[i].Key; {
 		case cause == nil:
-		case i > 0 && w.failures[i-1] != nil && w.failures[i-1].Error() == cause.Error():
+		case i > 0 && !w.isScattered && w.failures[i-1] != nil && w.failures[i-1].Error() == cause.Error():
 			spans[len(spans)-1].Last = key
 			spans[len(spans)-1].RecordCount++
 		default:

@@ -33,6 +33,16 @@ func newPace(getPauseFactor func() int) extent.Pace {
 	}
 }
 
+// NewScanPace returns a Pace that uses half of a core while isThrottled returns true.
+func NewScanPace(isThrottled func() bool) extent.Pace {
+	return newPace(func() int {
+		if isThrottled() {
+			return 1
+		}
+		return 0
+	})
+}
+
 // getPauseFactor returns busyFactor while the set serves clients, otherwise 0.
 func (w *setWorker) getPauseFactor(busyFactor int) int {
 	if w.isBusy.Load() {
