@@ -24,6 +24,7 @@ const (
 	methodRequestClose
 	methodRewrite
 	methodCommitRepair
+	methodShip
 )
 
 // Every request ends with the wire version and the set ID. Parameters follow the

@@ -30,7 +30,8 @@ type copyRequest struct {
 	Fence       catalog.Fence
 	StepRecords int
 	Ranges      record.Location
-	BodyCount   int // the bodies that end in Ranges
+	BodyCount   int                // the bodies that end in Ranges
+	Whole       *extent.Descriptor // if not nil, the extent to ship
 }
 
 // copyResult describes a copy that is synced and has been read back.
@@ -68,6 +69,13 @@ func (s *Service) handleCopy(ctx context.Context, _ clustermap.NodeID, request c
 		result:     copyResult{CRCs: make([]uint64, len(request.Ranges)), Failures: map[int]string{}},
 	}
 	defer c.writer.Close()
+	if request.Whole != nil {
+		result, err := c.shipExtent(ctx)
+		if err == nil {
+			return result, nil
+		}
+		s.config.Logger.Info("repacking an extent that could not be shipped", "error", err)
+	}
 	c.limitWriterSteps(c.writer, request.Ranges)
 
 	start := time.Now()
