@@ -154,7 +154,7 @@ func (m *Maintainer) ScrubExtent(ctx context.Context, descriptor Descriptor, pac
 		runConcurrently(len(shardErrors), len(shardErrors), func(shard int) {
 			if shardErrors[shard] == nil {
 				shardErrors[shard] = m.set.runOnMember(ctx, extent.Members[shard], operationTimeout, func(ctx context.Context) error {
-					_, err := extent.verifyFrames(ctx, shard, firstFrame, min(extent.countFrames(shard, descriptor.Length)-firstFrame, scrubFrames))
+					_, err := extent.verifyFrames(ctx, shard, firstFrame, min(extent.countFrames(shard, descriptor.Length)-firstFrame, scrubFrames), 1)
 					return err
 				})
 			}

@@ -43,6 +43,7 @@ type shipRequest struct {
 // ShipExtent returns a finished Writer of the copy, and the CRC64NVME of each range.
 func (c *Client) ShipExtent(ctx context.Context, shipment Shipment) (*Writer, []uint64, error) {
 	w := c.NewWriter(ctx, shipment.TargetSet, shipment.Source.Layout.Slots, 0)
+	w.UseLargeIO()
 	segment, err := w.openShippedExtent(shipment.Source.Layout)
 	if err != nil {
 		return nil, nil, err

@@ -57,6 +57,8 @@ type store struct {
 	journal     *journal
 	synced      *syncTable
 	readBuffers *semaphore.Weighted
+	largeReads  largeIOQueue
+	largeWrites largeIOQueue
 
 	ctx         context.Context
 	cancel      context.CancelFunc
@@ -93,6 +95,8 @@ func openStore(server *Server, set clustermap.SetID, fs drive.FS) (*store, error
 		files:        newFileCache(fs),
 		synced:       newSyncTable(fs),
 		readBuffers:  semaphore.NewWeighted(maxReadBufferBytes),
+		largeReads:   make(largeIOQueue, maxLargeIOs),
+		largeWrites:  make(largeIOQueue, maxLargeIOs),
 		appends:      map[record.ExtentID]*appendState{},
 		repairs:      map[record.ExtentID]*repairState{},
 		locks:        map[record.ExtentID]chan struct{}{},

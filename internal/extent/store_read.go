@@ -51,7 +51,7 @@ func (s *store) readFrames(id record.ExtentID, firstFrame int64, frameCount int,
 	}
 	defer s.files.releaseFile(file)
 	frames := drive.GetBuffer(frameCount * frameBytes)
-	length, err := file.ReadAt(frames, firstFrame*frameBytes)
+	length, err := s.largeReads.runIO(len(frames), func() (int, error) { return file.ReadAt(frames, firstFrame*frameBytes) })
 	if err != nil && !errors.Is(err, io.EOF) {
 		s.reportDamage(id)
 	}
@@ -123,7 +123,7 @@ func findSpan(pieces []storedPiece) (count int, endFrame int64) {
 	for count = 1; count < len(pieces); count++ {
 		next := pieces[count]
 		if next.extent != pieces[0].extent || next.position/payloadBytes > endFrame+maxGapFrames ||
-			next.getEndFrame()-firstFrame > 2*ioFrames {
+			next.getEndFrame()-firstFrame > maxIOFactor*ioFrames+maxGapFrames {
 			break
 		}
 		endFrame = max(endFrame, next.getEndFrame())
@@ -199,7 +199,7 @@ func (s *store) handleReadWindow(ctx context.Context, request []byte) ([]byte, e
 func (s *store) handleVerify(ctx context.Context, request []byte) ([]byte, error) {
 	reader := codec.NewReader(request)
 	shard := shardID{s.set, readExtentID(reader), int(reader.Size())}
-	firstFrame, frameCount := reader.Size(), reader.Size()
+	firstFrame, frameCount, ioFactor := reader.Size(), reader.Size(), min(max(reader.Size(), 1), maxIOFactor)
 	if err := reader.Finish(); err != nil {
 		return nil, err
 	}
@@ -209,10 +209,10 @@ func (s *store) handleVerify(ctx context.Context, request []byte) ([]byte, error
 	var intactCount int64
 	var digest uint64
 	for isIntact := true; isIntact && intactCount < frameCount; {
-		if err := s.readBuffers.Acquire(ctx, ioBytes); err != nil {
+		if err := s.readBuffers.Acquire(ctx, ioFactor*ioBytes); err != nil {
 			return nil, err
 		}
-		count := int(min(frameCount-intactCount, ioFrames))
+		count := int(min(frameCount-intactCount, ioFactor*ioFrames))
 		frames := s.readFrames(shard.extent, firstFrame+intactCount, count, drive.Direct)
 		length := 0
 		for shard.checkFrame(frames[length:], firstFrame+intactCount) != 0 {
@@ -224,7 +224,7 @@ func (s *store) handleVerify(ctx context.Context, request []byte) ([]byte, error
 			s.reportDamage(shard.extent)
 		}
 		drive.ReleaseBuffer(frames)
-		s.readBuffers.Release(ioBytes)
+		s.readBuffers.Release(ioFactor * ioBytes)
 	}
 	return codec.AppendUint64(encodeIntegers(intactCount), digest), nil
 }

@@ -36,6 +36,7 @@ type Writer struct {
 	// stepBytes and paceVerification are set by LimitSteps.
 	stepBytes        int64
 	paceVerification Pace
+	usesLargeIO      bool
 
 	segments []*writerSegment
 	current  *writerSegment // the last segment, or nil if the next byte needs a new extent
@@ -79,6 +80,10 @@ func (w *Writer) AllowReservedSpace() { w.flags |= writeReserved }
 func (w *Writer) LimitSteps(stepBytes int64, pace Pace) {
 	w.stepBytes, w.paceVerification = stepBytes, pace
 }
+
+// UseLargeIO trades the latency of other requests for fewer seeks. The Writer then takes
+// up to 64 MiB outside the Client's limit, so the caller must limit the number of such Writers.
+func (w *Writer) UseLargeIO() { w.usesLargeIO = true }
 
 // Write implements io.Writer.
 func (w *Writer) Write(data []byte) (written int, err error) {
@@ -140,7 +145,7 @@ func (w *Writer) verifySegment(s *writerSegment) error {
 	stepFrames := min(divideRoundingUp(w.stepBytes, int64(extent.DataShards)*payloadBytes), maxVerifiedFrames)
 	for firstFrame := int64(0); firstFrame < extent.countFrames(0, s.synced); firstFrame += stepFrames {
 		err := extent.set.runOnShards(w.ctx, extent.Members, extent.stallTime, func(ctx context.Context, shard int) error {
-			digest, err := extent.verifyFrames(ctx, shard, firstFrame, min(extent.countFrames(shard, s.synced)-firstFrame, stepFrames))
+			digest, err := extent.verifyFrames(ctx, shard, firstFrame, min(extent.countFrames(shard, s.synced)-firstFrame, stepFrames), w.getVerificationIOFactor())
 			digests[shard] += digest
 			return err
 		})
@@ -159,12 +164,19 @@ func (w *Writer) verifySegment(s *writerSegment) error {
 	return nil
 }
 
+func (w *Writer) getVerificationIOFactor() int64 {
+	if w.usesLargeIO {
+		return maxIOFactor
+	}
+	return 1
+}
+
 // verifyFrames has a drive check a span of its frames, and returns their digest.
-func (e *extentHandle) verifyFrames(ctx context.Context, shard int, firstFrame, frameCount int64) (uint64, error) {
+func (e *extentHandle) verifyFrames(ctx context.Context, shard int, firstFrame, frameCount, ioFactor int64) (uint64, error) {
 	if frameCount <= 0 {
 		return 0, nil
 	}
-	request := encodeIntegers(int64(e.id), int64(shard), firstFrame, frameCount)
+	request := encodeIntegers(int64(e.id), int64(shard), firstFrame, frameCount, ioFactor)
 	reply, err := e.set.callMember(ctx, e.Members[shard], rpc.ClassInteractive, methodVerify, nil, request)
 	if err != nil {
 		return 0, err
@@ -259,11 +271,16 @@ func (w *Writer) startChunk() error {
 	}
 	extent := w.current.extent
 	capacity := min(extent.getMaxChunkBytes(), w.stepBytes)
+	if w.usesLargeIO {
+		capacity *= ChooseIOFactor(w.sizeHint, extent.DataShards, len(extent.Members))
+	}
 	if remaining := w.sizeHint - w.current.submitted; remaining > 0 {
 		capacity = min(capacity, remaining)
 	}
 	reservedBytes := extent.getChunkMemory(capacity)
-	if !w.client.streamBuffers.TryAcquire(reservedBytes) {
+	if w.usesLargeIO {
+		reservedBytes = 0
+	} else if !w.client.streamBuffers.TryAcquire(reservedBytes) {
 		capacity, reservedBytes = min(capacity, smallBufferBytes), 0
 	}
 	w.filling = &writerChunk{chunk: newChunk(extent, w.current.submitted, capacity), reservedBytes: reservedBytes}

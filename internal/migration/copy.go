@@ -16,19 +16,13 @@ import (
 	"github.com/poolstore/poolstore/internal/throttle"
 )
 
-// A segment streams through readAheadBlocks+2 blocks. A block has about
-// extent.ShardReadBytes for each data shard of the source, which keeps hard disks sequential.
-const (
-	maxBlockBytes   = 16 << 20
-	readAheadBlocks = 1
-)
-
 // copyRequest asks a node to copy ranges of the source into new extents of the target.
 type copyRequest struct {
 	Leader      clustermap.NodeID
 	Pass        uint64
 	Fence       catalog.Fence
 	StepRecords int
+	UsesLargeIO bool
 	Ranges      record.Location
 	BodyCount   int                // the bodies that end in Ranges
 	Whole       *extent.Descriptor // if not nil, the extent to ship
@@ -76,7 +70,9 @@ func (s *Service) handleCopy(ctx context.Context, _ clustermap.NodeID, request c
 		}
 		s.config.Logger.Info("repacking an extent that could not be shipped", "error", err)
 	}
-	c.limitWriterSteps(c.writer, request.Ranges)
+	if c.limitWriterSteps(c.writer, request.Ranges); request.UsesLargeIO {
+		c.writer.UseLargeIO()
+	}
 
 	start := time.Now()
 	if err := c.copyRanges(ctx); err != nil {
@@ -114,7 +110,11 @@ func (c *copier) copyRanges(ctx context.Context) (err error) {
 func (c *copier) streamBlocks(ctx context.Context) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	blocks := make(chan *block, readAheadBlocks)
+	// One block is read while another is written. Small blocks need a third to hide the latency.
+	blocks := make(chan *block, 1)
+	if c.request.UsesLargeIO {
+		blocks = make(chan *block)
+	}
 	go func() {
 		defer close(blocks)
 		c.cutBlocks(func(b *block) bool {
@@ -139,12 +139,21 @@ func (c *copier) streamBlocks(ctx context.Context) error {
 	return context.Cause(ctx)
 }
 
+// chooseBlockBytes returns the size that takes one I/O on each data drive of the source.
+func (c *copier) chooseBlockBytes() int64 {
+	dataShards, ioFactor := 1, int64(1)
+	if pool := c.config.View.GetMap().GetSetPool(c.request.Fence.Source.Set); pool != nil {
+		dataShards = pool.DataShards
+	}
+	if c.request.UsesLargeIO {
+		ioFactor = extent.ChooseIOFactor(c.request.Ranges.Size(), dataShards, dataShards)
+	}
+	return ioFactor * int64(dataShards) * extent.ShardReadBytes
+}
+
 // cutBlocks divides the ranges into blocks, until emit returns false.
 func (c *copier) cutBlocks(emit func(*block) bool) {
-	blockBytes := int64(maxBlockBytes)
-	if pool := c.config.View.GetMap().GetSetPool(c.request.Fence.Source.Set); pool != nil {
-		blockBytes = min(blockBytes, int64(pool.DataShards)*extent.ShardReadBytes)
-	}
+	blockBytes := c.chooseBlockBytes()
 	var b *block
 	for i, span := range c.request.Ranges {
 		for span.Length > 0 {

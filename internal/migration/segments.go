@@ -108,7 +108,10 @@ func (w *worker) cutSegments() (segments []*segment) {
 
 func (w *worker) newSegment(capacity int) *segment {
 	return &segment{
-		request:      copyRequest{Leader: w.leader, Pass: w.pass, Fence: w.fence, StepRecords: w.stepRecords, Ranges: make(record.Location, 0, capacity)},
+		request: copyRequest{
+			Leader: w.leader, Pass: w.pass, Fence: w.fence, Ranges: make(record.Location, 0, capacity),
+			StepRecords: w.stepRecords, UsesLargeIO: w.isScattered && w.stepRecords > throttledStepRecords,
+		},
 		entryIndexes: make([]int, 0, capacity),
 	}
 }

@@ -113,7 +113,7 @@ func (c *compactor) run(ctx context.Context) {
 			if ctx.Err() == nil && !c.isMoving(planned.slots) {
 				pace := newPace(func() int { return c.worker.getPauseFactor(compactionPauseFactor) })
 				err := findReferences(ctx, rewrites[index:], pace)
-				if err == nil {
+				if planned.yieldsToClients = c.worker.isBusy.Load(); err == nil {
 					err = planned.run(ctx, pace)
 				}
 				c.worker.logFailure(ctx, "rewrite extents", err)

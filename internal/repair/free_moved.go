@@ -91,6 +91,7 @@ func (c *SourceCompactor) runRewrites(ctx context.Context, rewrites []*rewrite) 
 		if err := findReferences(ctx, rewrites[index:], newPace(getPauseFactor)); err != nil {
 			return errors.Join(err, group.Wait())
 		}
+		planned.yieldsToClients = c.IsThrottled()
 		c.spentBytes += planned.liveBytes
 		group.Go(func() error {
 			defer func() { c.RewrittenBytes.Add(float64(planned.writtenBytes)) }()

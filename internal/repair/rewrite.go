@@ -14,8 +14,11 @@ import (
 )
 
 const (
-	relocationBatchSize = 512
-	rewriteBufferBytes  = 8 << 20
+	relocationBatchSize = 256
+	rewriteBufferBytes  = 16 << 20
+	// Each step of a rewrite that yields to clients stays within these limits.
+	yieldingStepRanges = 256
+	yieldingStepBytes  = 4 << 20
 )
 
 // rewrite moves the live bytes of some extents of one slot range into a new
@@ -33,8 +36,9 @@ type rewrite struct {
 	keys      []record.Key
 	resumeKey record.Key
 
-	pace         extent.Pace
-	writtenBytes int64
+	pace            extent.Pace
+	yieldsToClients bool
+	writtenBytes    int64
 	// readErr is why a range could not be read. Such a range stays where it is.
 	readErr error
 }
@@ -104,7 +108,11 @@ func (r *rewrite) moveRecords(ctx context.Context, relocations []catalog.Relocat
 
 	writer := r.extents.NewWriter(ctx, r.set.ID(), r.slots, ranges.Size())
 	defer writer.Close()
-	writer.AllowReservedSpace()
+	if writer.AllowReservedSpace(); !r.yieldsToClients {
+		writer.UseLargeIO()
+	} else if len(ranges) > yieldingStepRanges {
+		writer.LimitSteps(ranges.Size()/int64(len(ranges))*yieldingStepRanges, r.pace)
+	}
 	offsets, err := r.copyRanges(ctx, ranges, writer)
 	if err != nil {
 		return err
@@ -143,12 +151,16 @@ func (r *rewrite) moveRecords(ctx context.Context, relocations []catalog.Relocat
 // copyRanges writes ranges to writer, and returns the stream offset of each one that could be read.
 func (r *rewrite) copyRanges(ctx context.Context, ranges []record.Range, writer *extent.Writer) (map[record.Range]int64, error) {
 	offsets := make(map[record.Range]int64, len(ranges))
-	buffer := rpc.GetBuffer(int(min(record.Location(ranges).Size(), rewriteBufferBytes)))
+	stepRanges, stepBytes := len(ranges), int64(rewriteBufferBytes)
+	if r.yieldsToClients {
+		stepRanges, stepBytes = yieldingStepRanges, yieldingStepBytes
+	}
+	buffer := rpc.GetBuffer(int(min(record.Location(ranges).Size(), stepBytes)))
 	defer rpc.ReleaseBuffer(buffer)
 	var streamOffset, consumed int64 // consumed counts the bytes of ranges[0] that were already read
 	for len(ranges) > 0 {
 		var parts, wholes []record.Range
-		for room := int64(len(buffer)); room > 0 && len(ranges) > 0; {
+		for room := int64(len(buffer)); room > 0 && len(ranges) > 0 && len(parts) < stepRanges; {
 			whole := ranges[0]
 			length := min(whole.Length-consumed, room)
 			parts, wholes = append(parts, record.Range{Extent: whole.Extent, Offset: whole.Offset + consumed, Length: length}), append(wholes, whole)
