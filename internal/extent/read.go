@@ -228,10 +228,14 @@ func (s *setClient) requestPieces(ctx context.Context, request *pieceRequest) []
 	var err error
 	if class == rpc.ClassBulk {
 		err = s.runOnMember(ctx, request.member, s.readLatency[class].getHedgeDelay(minBulkHedge), callMember)
+	} else if s.lateReads.isAvoided(request.member) {
+		return nil
 	} else {
-		ctx, cancel := context.WithTimeout(ctx, s.readLatency[class].getHedgeDelay(minInteractiveHedge))
+		hedgeContext, cancel := context.WithTimeout(ctx, s.readLatency[class].getHedgeDelay(minInteractiveHedge))
 		defer cancel()
-		err = callMember(ctx)
+		if err = callMember(hedgeContext); err != nil && hedgeContext.Err() != nil && ctx.Err() == nil {
+			s.lateReads.recordLateRead(request.member)
+		}
 	}
 	if err != nil || len(reply) != replyBytes {
 		s.startProbe(request.member)

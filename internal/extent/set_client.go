@@ -28,6 +28,7 @@ type setClient struct {
 	requestSuffix []byte
 	health        []memberHealth
 	readLatency   [2]latencyEstimate // by rpc.Class
+	lateReads     lateReads
 
 	mutex      sync.RWMutex
 	cached     map[record.ExtentID]*extentHandle
