@@ -49,8 +49,10 @@ func newApplyContext(s *store, loaded progress, cancelled map[uint64]uint64) app
 }
 
 func encodeCommandHeader(op opcode, payloadBytes int) []byte {
-	return append(make([]byte, 0, 2+payloadBytes), formatVersion, byte(op))
+	return appendCommandHeader(make([]byte, 0, 2+payloadBytes), op)
 }
+
+func appendCommandHeader(dst []byte, op opcode) []byte { return append(dst, formatVersion, byte(op)) }
 
 // Apply implements replica.StateMachine.
 func (s *store) Apply(commands []replica.Command, lastIndex uint64) (err error) {

@@ -40,7 +40,7 @@ func TestResultOfAWriteDoesNotDependOnCompaction(t *testing.T) {
 			lower = record.AppendKeySequence(prefix, skipped.floor)
 		}
 		carried.pages = append(carried.pages, sourcePage{lower: lower, upper: getPrefixEnd(prefix)})
-		results = append(results, s.applyAll(encodeKeyWrite(opDeleteVersion, 1, header, nil, carried))...)
+		results = append(results, s.applyAll(appendKeyWrite(nil, opDeleteVersion, 1, header, nil, carried))...)
 	}
 	require.NoError(t, results[0].err)
 	require.Equal(t, results[0], results[1])

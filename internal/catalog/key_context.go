@@ -158,8 +158,8 @@ func (k *keyContext) mayBeOnSource(sequence record.Sequence) bool {
 	return len(k.slotState.Sources) > 0 && sequence.Epoch < k.slotState.Epoch
 }
 
-func encodeKeyWrite(op opcode, now int64, header *keyHeader, location record.Location, e *evidence) []byte {
-	data := codec.AppendUint64(encodeCommandHeader(op, header.estimateSize()), uint64(now))
+func appendKeyWrite(dst []byte, op opcode, now int64, header *keyHeader, location record.Location, e *evidence) []byte {
+	data := codec.AppendUint64(appendCommandHeader(dst, op), uint64(now))
 	return e.appendTo(record.AppendLocation(header.appendTo(data), location))
 }
 

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 
@@ -58,6 +59,9 @@ func (s *Server) handleKeyOperation(_ clustermap.NodeID, request []byte, respond
 	case err != nil:
 		q.finish(nil, err)
 	case len(q.body.Data) > 0:
+		if 2*len(q.body.Data) < cap(request) { // the Packer would keep the whole request in memory
+			q.body.Data = bytes.Clone(q.body.Data)
+		}
 		s.config.Packer.AppendAsync(set.ID(), q.header.slot, q.body.Data, q.handleAppended)
 	default:
 		q.start()
@@ -209,7 +213,8 @@ func (q *keyRequest) decide() {
 		return
 	}
 	now := q.set.server.config.Now().UnixNano()
-	q.set.group.ProposeAsync(encodeKeyWrite(q.op, now, &q.header, q.body.Location, &q.evidence), q.handleApplied)
+	var buffer [512]byte // stays on the stack, because ProposeAsync copies the command
+	q.set.group.ProposeAsync(appendKeyWrite(buffer[:0], q.op, now, &q.header, q.body.Location, &q.evidence), q.handleApplied)
 }
 
 func (q *keyRequest) handleApplied(result any, err error) {

@@ -29,7 +29,7 @@ func (s *testStore) encodeBenchmarkPuts(firstIndex int) []replica.Command {
 		}
 		header := s.newHeader(getBenchmarkKey(firstIndex+i), version.AppendValue(new(Conditions).appendTo(nil)))
 		header.id.position = uint64(firstIndex)
-		commands[i].Data = encodeKeyWrite(opPutVersion, int64(firstIndex), header, record.Location{{Extent: 1, Offset: int64(firstIndex+i) << 10, Length: 1024}}, &evidence{})
+		commands[i].Data = appendKeyWrite(nil, opPutVersion, int64(firstIndex), header, record.Location{{Extent: 1, Offset: int64(firstIndex+i) << 10, Length: 1024}}, &evidence{})
 	}
 	return commands
 }

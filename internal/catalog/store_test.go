@@ -80,7 +80,7 @@ func (s *testStore) newHeader(key string, payload []byte) *keyHeader {
 
 func (s *testStore) encodePut(key string, location ...record.Range) []byte {
 	version := record.Record{Immutable: record.Immutable{Size: record.Location(location).Size()}}
-	return encodeKeyWrite(opPutVersion, 1, s.newHeader(key, version.AppendValue(new(Conditions).appendTo(nil))), location, &evidence{})
+	return appendKeyWrite(nil, opPutVersion, 1, s.newHeader(key, version.AppendValue(new(Conditions).appendTo(nil))), location, &evidence{})
 }
 
 func encodeDeletePayload(selector Selector) []byte {
@@ -89,7 +89,7 @@ func encodeDeletePayload(selector Selector) []byte {
 
 func (s *testStore) encodeDelete(key string, position uint64) []byte {
 	selector := Selector{Sequence: record.Sequence{Epoch: 2, Position: position}}
-	return encodeKeyWrite(opDeleteVersion, 1, s.newHeader(key, encodeDeletePayload(selector)), nil, &evidence{})
+	return appendKeyWrite(nil, opDeleteVersion, 1, s.newHeader(key, encodeDeletePayload(selector)), nil, &evidence{})
 }
 
 func (s *testStore) restart() *testStore {
@@ -202,10 +202,10 @@ func TestExtentTableGuardsLocations(t *testing.T) {
 func TestCancelledRequestIsRejectedAfterRestart(t *testing.T) {
 	s := newOwnerStore(t)
 	applied, delayed := s.newHeader("key", encodeDeletePayload(Selector{})), s.newHeader("key", encodeDeletePayload(Selector{}))
-	expected := s.applyAll(encodeKeyWrite(opDeleteVersion, 1, applied, nil, &evidence{}))[0].reply
+	expected := s.applyAll(appendKeyWrite(nil, opDeleteVersion, 1, applied, nil, &evidence{}))[0].reply
 	s.applyPayload(opCancelRequest, delayed.id.appendTo(nil))
 	s = s.restart()
-	require.ErrorIs(t, s.applyAll(encodeKeyWrite(opDeleteVersion, 1, delayed, nil, &evidence{}))[0].err, errRequestExpired)
+	require.ErrorIs(t, s.applyAll(appendKeyWrite(nil, opDeleteVersion, 1, delayed, nil, &evidence{}))[0].err, errRequestExpired)
 
 	reply, found, err := s.findResult(applied.id)
 	require.NoError(t, err)
@@ -225,9 +225,9 @@ func TestTombstonesStayUntilSlotHasNoSources(t *testing.T) {
 		version := record.Record{Identity: record.Identity{Slot: header.slot, Kind: record.KindVersion, Bucket: 1, Key: header.Key, Sequence: old}}
 		key := version.AppendKey(nil)
 		page := sourcePage{lower: key, upper: getSuccessor(key), entries: []sourceEntry{{2, key, version.Encode()}}}
-		stale := s.applyAll(encodeKeyWrite(opDeleteVersion, 1, header, nil, &evidence{epoch: 1, sourceCount: 1, pages: []sourcePage{page}}))
+		stale := s.applyAll(appendKeyWrite(nil, opDeleteVersion, 1, header, nil, &evidence{epoch: 1, sourceCount: 1, pages: []sourcePage{page}}))
 		require.ErrorAs(t, stale[0].err, new(*missingEvidence))
-		s.applyAll(encodeKeyWrite(opDeleteVersion, 1, header, nil, &evidence{epoch: 2, sourceCount: 1, pages: []sourcePage{page}}))
+		s.applyAll(appendKeyWrite(nil, opDeleteVersion, 1, header, nil, &evidence{epoch: 2, sourceCount: 1, pages: []sourcePage{page}}))
 	}
 	s.applyJSON(opPurgeTombstones, getAllSlots())
 	require.Equal(t, tombstoneCount, s.requireCountersMatchRecords())
@@ -281,7 +281,7 @@ func FuzzApplyKeyWrite(f *testing.F) {
 	f.Add(byte(0), s.encodePut("key")[2:])
 	f.Add(byte(1), s.encodeDelete("key", 3)[2:])
 	carried := &evidence{epoch: 2, sourceCount: 1, hasReadNull: true, pages: []sourcePage{{lower: []byte{0}, upper: []byte{64}}}, gaps: gapList{{}}}
-	f.Add(byte(1), encodeKeyWrite(opDeleteVersion, 1, s.newHeader("key", encodeDeletePayload(Selector{Null: true})), nil, carried)[2:])
+	f.Add(byte(1), appendKeyWrite(nil, opDeleteVersion, 1, s.newHeader("key", encodeDeletePayload(Selector{Null: true})), nil, carried)[2:])
 	f.Fuzz(func(t *testing.T, op byte, payload []byte) {
 		s := newOwnerStore(t, clustermap.Source{Set: 2, SealEpoch: 2})
 		data := append(encodeCommandHeader(opPutVersion+opcode(op%3), 0), payload...)
@@ -303,7 +303,7 @@ func TestPrefetchedRecordIsIgnoredAfterAWrite(t *testing.T) {
 		view.get((&keyContext{Target: header.Target, slot: header.slot}).encodeKey(record.KindVersion, sequence))
 		return nil
 	}))
-	entry := encodeKeyWrite(opDeleteVersion, 1, header, nil, carried)
+	entry := appendKeyWrite(nil, opDeleteVersion, 1, header, nil, carried)
 	var deleted []record.Sequence
 	for _, applied := range append(s.applyAll(entry, entry), s.restart().applyAll(entry)...) {
 		result, err := decodeWriteResult(applied.reply, applied.err)
@@ -354,7 +354,7 @@ func TestTierCountsFollowVersionsAndPendingDeletes(t *testing.T) {
 	var puts [][]byte
 	for _, tier := range []string{"COLD", "WARM", "COLD"} {
 		version := record.Record{Mutable: record.Mutable{Tags: []clustermap.Pair{{Name: "name"}}, Remote: record.Remote{Tier: tier, Object: "object"}}}
-		puts = append(puts, encodeKeyWrite(opPutVersion, 1, s.newHeader("key", version.AppendValue(new(Conditions).appendTo(nil))), nil, &evidence{}))
+		puts = append(puts, appendKeyWrite(nil, opPutVersion, 1, s.newHeader("key", version.AppendValue(new(Conditions).appendTo(nil))), nil, &evidence{}))
 	}
 	s.applyAll(puts...)
 	s.applyAll(s.encodeDelete("key", s.position.Load()))

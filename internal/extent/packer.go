@@ -46,10 +46,11 @@ type laneKey struct {
 }
 
 type appendRequest struct {
-	slot      clustermap.Slot
-	body      []byte
-	done      func(record.Location, error)
-	failovers int
+	slot        clustermap.Slot
+	body        []byte
+	done        func(record.Location, error)
+	failovers   int
+	isBodyOwned bool // the extent may keep body after done has run
 
 	offset int64
 	// The request is durable when its extent is flushed up to flushEnd and journaled up to journalEnd.
@@ -91,14 +92,14 @@ func (p *Packer) Append(ctx context.Context, set clustermap.SetID, slot clusterm
 	}
 }
 
-// AppendAsync is Append without blocking: a full queue gives rpc.ErrOverloaded. body
-// must not change until done runs. done must not block, and may run before AppendAsync returns.
+// AppendAsync is Append without blocking: a full queue gives rpc.ErrOverloaded. The Packer
+// keeps body, which must never change. done must not block, and may run before AppendAsync returns.
 func (p *Packer) AppendAsync(set clustermap.SetID, slot clustermap.Slot, body []byte, done func(record.Location, error)) {
 	if !p.pending.TryAcquire(getAppendCost(body)) {
 		done(nil, fmt.Errorf("%w: %w: %d bytes are waiting to be packed", ErrUnavailable, rpc.ErrOverloaded, maxPendingBytes))
 		return
 	}
-	p.submitRequest(set, &appendRequest{slot: slot, body: body, done: done})
+	p.submitRequest(set, &appendRequest{slot: slot, body: body, done: done, isBodyOwned: true})
 }
 
 // Abandon stops appending to the extents of a location that the catalog rejected. Then append again.

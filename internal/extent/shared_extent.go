@@ -94,7 +94,10 @@ func (e *sharedExtent) addRequest(request *appendRequest) {
 		e.flushEnd, request.flushEnd = boundary, boundary
 	}
 	if len(remainder.data) > 0 {
-		e.tail.appendData(remainder.offset, bytes.Clone(remainder.data))
+		if !request.isBodyOwned {
+			remainder.data = bytes.Clone(remainder.data)
+		}
+		e.tail.appendData(remainder.offset, remainder.data)
 		e.lane.batch = appendFragment(e.lane.batch, remainder)
 		e.journalEnd, request.journalEnd = e.length, e.length
 	}

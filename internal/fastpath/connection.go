@@ -45,6 +45,7 @@ func (c *connection) closeSocket() { _ = c.socket.Close() }
 func (c *connection) serveRequests() (needsHandoff bool) {
 	ctx, cancel := context.WithCancel(c.server.closed)
 	defer cancel()
+	c.parser.request = *c.parser.request.WithContext(ctx)
 	defer context.AfterFunc(c.server.closed, c.closeSocket)()
 	defer context.AfterFunc(c.server.draining, func() {
 		if c.isClaimed.CompareAndSwap(false, true) {
@@ -67,7 +68,7 @@ func (c *connection) serveRequests() (needsHandoff bool) {
 		if request == nil || !c.server.isEligible(request) {
 			return true
 		}
-		if _, err := c.reader.Discard(headBytes); err != nil || !c.serveRequest(ctx, request) {
+		if _, err := c.reader.Discard(headBytes); err != nil || !c.serveRequest(request) {
 			return false
 		}
 		c.isClaimed.Store(false)
@@ -81,7 +82,7 @@ func (c *connection) peekBuffered() []byte {
 }
 
 // serveRequest reports whether the connection can carry another request.
-func (c *connection) serveRequest(ctx context.Context, request *http.Request) (isReusable bool) {
+func (c *connection) serveRequest(request *http.Request) (isReusable bool) {
 	if request.RemoteAddr == "" {
 		request.RemoteAddr = c.socket.RemoteAddr().String()
 		if secure, isTLS := c.socket.Conn.(*tls.Conn); isTLS {
@@ -93,13 +94,11 @@ func (c *connection) serveRequest(ctx context.Context, request *http.Request) (i
 			c.server.standard.ErrorLog.Printf("http: panic serving %s: %v\n%s", request.RemoteAddr, cause, debug.Stack())
 		}
 	}()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
 	c.body = requestBody{io.LimitedReader{R: c.reader, N: request.ContentLength}}
 	request.Body = &c.body
 	c.response.reset(request.Method)
 	c.activity.markActive()
-	c.server.handler.ServeHTTP(&c.response, request.WithContext(ctx))
+	c.server.handler.ServeHTTP(&c.response, request)
 	isReusable = c.response.finish()
 	if c.body.limited.N > 0 {
 		c.activity.markIdle(time.Now())

@@ -78,6 +78,9 @@ func (p *requestParser) parseHeaders(lines string) bool {
 
 // canonicalizeName returns "" for an invalid name.
 func (p *requestParser) canonicalizeName(index int, name string) string {
+	if canonical := findCommonName(name); canonical != "" {
+		return canonical
+	}
 	cached := &p.names[index]
 	if cached.received != name {
 		if !httpguts.ValidHeaderFieldName(name) {
@@ -87,6 +90,26 @@ func (p *requestParser) canonicalizeName(index int, name string) string {
 		cached.canonical = http.CanonicalHeaderKey(cached.received)
 	}
 	return cached.canonical
+}
+
+// findCommonName returns the canonical form of a header that most requests have, or "".
+// Unlike a connection's memory, these constants stay in the CPU's cache between requests.
+func findCommonName(name string) string {
+	switch name {
+	case "host", "Host":
+		return "Host"
+	case "authorization", "Authorization":
+		return "Authorization"
+	case "content-length", "Content-Length":
+		return "Content-Length"
+	case "content-type", "Content-Type":
+		return "Content-Type"
+	case "x-amz-date", "X-Amz-Date":
+		return "X-Amz-Date"
+	case "x-amz-content-sha256", "X-Amz-Content-Sha256", "X-Amz-Content-SHA256":
+		return "X-Amz-Content-Sha256"
+	}
+	return ""
 }
 
 // addHeader returns false for a repeated header and for one that changes how net/http treats the request.

@@ -39,7 +39,8 @@ type acceptResult struct {
 // of standard, all of which must be set, and replaces its connection hooks.
 // isEligible must be false for a request whose handler
 // flushes, hijacks, or waits without a timeout: on the fast path, a client that disconnects
-// makes reads and writes fail, but does not cancel the request's context.
+// makes reads and writes fail, and the request's context ends only with the connection.
+// The handler must neither modify the request nor use it after it returns.
 func NewServer(standard *http.Server, isEligible func(*http.Request) bool) *Server {
 	s := &Server{standard: standard, isEligible: isEligible, handoffs: make(chan acceptResult)}
 	s.table = connectionTable{maxCount: defaultMaxConnections, open: map[net.Conn]*activity{}}

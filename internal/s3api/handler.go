@@ -176,6 +176,7 @@ func (h *Handler) authenticateRequest(r *request) error {
 		return err
 	})
 	if err == nil && r.identity.Presigned {
+		r.Request = new(*r.Request) // the server reuses the original
 		r.Header = auth.MergeQueryHeaders(r.Header, r.query)
 	}
 	return err
