@@ -43,7 +43,7 @@ func runCommand(ctx context.Context, arguments []string, stdout, stderr io.Write
 	}
 	root.AddCommand(
 		newLoadCommand(), newSnapshotCommand(), newRunCommand(), newAuditCommand(), newPhaseCommand(), newReportCommand(),
-		newMoveCommand(), newServeCommand(), newDiskCommand(), newChaosCommand(),
+		newMoveCommand(), newServeCommand(), newSurveyCommand(), newDiskCommand(), newChaosCommand(),
 	)
 	root.SetArgs(arguments)
 	root.SetOut(stdout)

@@ -58,6 +58,11 @@ func TestServePrintsTheSelectedCases(t *testing.T) {
 	require.Regexp(t, `^list: +[1-9].*\nget: +[1-9].*\nput: +[1-9]`, output)
 }
 
+func TestSurveyTimesEveryOperationAtRestAndDuringAMove(t *testing.T) {
+	output := requireExit(t, 0, "survey %s --samples 1 --large-mib 2 --large-count 3", getLocalFlags(t))
+	require.Regexp(t, `(?s)PutObject, 2.0 MiB +[\d.]+ \(\d+\) +[\d.]+ \(\d+\)\n.*poolstore rebalance stop +\d`, output)
+}
+
 func TestChaosPartitionsAClusterAndAuditsIt(t *testing.T) {
 	if runtime.GOOS != "linux" || testing.Short() {
 		t.Skip("needs Linux and about 20 seconds")

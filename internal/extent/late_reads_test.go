@@ -12,18 +12,18 @@ func TestReadsStopWaitingForAMemberThatIsRepeatedlyLate(t *testing.T) {
 	runCluster(t, 4, 2, func(t *testing.T, c *testCluster) {
 		location, err := c.streamBody(1024, func() {})
 		require.NoError(t, err)
-		expected, err := c.client.ReadBody(t.Context(), testSet, location)
+		expected, err := c.reader.ReadBody(t.Context(), testSet, location)
 		require.NoError(t, err)
-		holder := getAddress(int(c.registry.listExtents()[0].Members[0]))
+		holder := getAddress(int(c.registry.listExtents()[0].Layout.Members[0]))
 		var durations []time.Duration
 		for range 2 * minLateReads {
-			c.network.Pause(holder)
+			c.Pause(holder)
 			start := time.Now()
-			actual, err := c.client.ReadBody(t.Context(), testSet, location)
+			actual, err := c.reader.ReadBody(t.Context(), testSet, location)
 			durations = append(durations, time.Since(start))
 			require.NoError(t, err)
 			require.Equal(t, expected, actual)
-			c.network.Resume(holder)
+			c.Resume(holder)
 			time.Sleep(20 * time.Millisecond)
 		}
 		require.GreaterOrEqual(t, durations[0], minInteractiveHedge)
