@@ -5,12 +5,14 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/poolstore/poolstore/internal/codec"
 	"github.com/poolstore/poolstore/internal/record"
 	"github.com/poolstore/poolstore/internal/replica"
+	"github.com/poolstore/poolstore/internal/wait"
 )
 
 // applyContext is the state machine while it applies a batch. Its reads see the
@@ -62,7 +64,12 @@ func (s *store) Apply(commands []replica.Command, lastIndex uint64) (err error) 
 	a := &s.applier
 	a.batch, a.state = s.db.NewIndexedBatch(), s.state.Load()
 	defer func() { err = errors.Join(err, a.batch.Close()) }()
+	var yielder wait.Yielder
+	mayYield := !isUrgent(commands)
 	for i := range commands {
+		if mayYield {
+			yielder.YieldIfDue()
+		}
 		reply, err := a.applyCommand(commands[i].Data)
 		if a.err != nil {
 			return fmt.Errorf("apply log entry %d: %w", commands[i].Index, a.err)
@@ -83,6 +90,16 @@ func (s *store) Apply(commands []replica.Command, lastIndex uint64) (err error) 
 		return s.changeState(func() error { return a.commit(isCheckpoint) })
 	}
 	return a.commit(isCheckpoint)
+}
+
+// isUrgent reports whether a proposer waits for commands, or they are a backlog.
+func isUrgent(commands []replica.Command) bool {
+	const backlogBytes = 512 << 10
+	byteCount := 0
+	return slices.ContainsFunc(commands, func(command replica.Command) bool {
+		byteCount += len(command.Data)
+		return command.Local || byteCount > backlogBytes
+	})
 }
 
 func (a *applyContext) applyCommand(data []byte) ([]byte, error) {

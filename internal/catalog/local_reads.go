@@ -5,6 +5,7 @@ import (
 
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/record"
+	"github.com/poolstore/poolstore/internal/wait"
 )
 
 // Background services read the locally applied state, without a barrier or the sources.
@@ -21,7 +22,9 @@ func (s *Set) ScanRecords(slots clustermap.SlotRange, after record.Key, visit fu
 		lower = getSuccessor(after)
 	}
 	return s.store.readView(func(view *reader) error {
+		var yielder wait.Yielder
 		view.scanStored(lower, upper, func(key record.Key, value record.Value) bool {
+			yielder.YieldIfDue()
 			return !slots.Contains(value.Slot()) || visit(key, value)
 		})
 		return nil

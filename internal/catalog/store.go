@@ -119,6 +119,7 @@ func newPebbleOptions(fs vfs.FS, cache *pebble.Cache, logger pebbleLogger) *pebb
 		MemTableStopWritesThreshold: 4,
 		L0CompactionThreshold:       12, // 6 sublevels, which halves the bytes that compactions write
 		L0StopWritesThreshold:       100,
+		TargetByteDeletionRate:      64 << 20, // a burst of discards stalls the drive
 		LBaseMaxBytes:               256 << 20,
 		CompactionConcurrencyRange:  func() (int, int) { return 1, 3 },
 		EventListener: &pebble.EventListener{

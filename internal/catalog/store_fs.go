@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/poolstore/poolstore/internal/drive"
+	"github.com/poolstore/poolstore/internal/wait"
 )
 
 // classifyOpenError marks an error of pebble.Open as corruption unless the system
@@ -53,6 +54,9 @@ func (f failStopFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fil
 	if f.store.health.Err() == nil {
 		file, err := f.FS.Create(name, category)
 		if err == nil {
+			if strings.HasSuffix(name, ".sst") {
+				file = &yieldingFile{File: file}
+			}
 			return failStopFile{file, f.store}, nil
 		}
 		f.store.fail(err)
@@ -106,6 +110,17 @@ func (f failStopFile) Write(data []byte) (int, error) {
 
 func (f failStopFile) Sync() error     { return f.store.changeDisk(f.File.Sync) }
 func (f failStopFile) SyncData() error { return f.store.changeDisk(f.File.SyncData) }
+
+// yieldingFile is the only code of this package that a flush or a compaction calls often.
+type yieldingFile struct {
+	vfs.File
+	yielder wait.Yielder
+}
+
+func (f *yieldingFile) Write(data []byte) (int, error) {
+	f.yielder.YieldIfDue()
+	return f.File.Write(data)
+}
 
 // failStopScheduler starts no compaction in a failed store, where Pebble would retry it in a busy loop.
 type failStopScheduler struct {

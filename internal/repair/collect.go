@@ -16,6 +16,8 @@ const (
 	// collectionPauseFactor keeps the scans of a large extent table below 2% of a core.
 	collectionPauseFactor = 50
 	dropBatchSize         = 256
+	// maxPacedDeletionTime applies to one batch, which an unresponsive drive would delay at every step.
+	maxPacedDeletionTime = 5 * time.Second
 )
 
 // listUnreferenced returns the extents that can be dropped, and visits the others.
@@ -31,16 +33,30 @@ func listUnreferenced(set *catalog.Set, visit func(extent.Descriptor)) (ids []re
 }
 
 // dropExtents deletes the files of those of ids that the log confirms as dropped.
-func dropExtents(ctx context.Context, set *catalog.Set, drives *extent.Maintainer, ids []record.ExtentID) (droppedCount int, err error) {
+func dropExtents(ctx context.Context, set *catalog.Set, drives *extent.Maintainer, ids []record.ExtentID, isBusy bool) (droppedCount int, err error) {
 	for batch := range slices.Chunk(ids, dropBatchSize) {
 		dropped, err := set.DropExtents(ctx, batch)
 		if err != nil {
 			return droppedCount, err
 		}
-		drives.DeleteShards(ctx, dropped)
+		deleteShards(ctx, drives, dropped, isBusy)
 		droppedCount += len(dropped)
 	}
 	return droppedCount, nil
+}
+
+// deleteShards takes small steps while the set serves clients, because a filesystem
+// that discards the blocks of many files at once stalls the syncs of the log.
+func deleteShards(ctx context.Context, drives *extent.Maintainer, ids []record.ExtentID, isBusy bool) {
+	if !isBusy {
+		drives.DeleteShards(ctx, ids)
+		return
+	}
+	deadline, pace := time.Now().Add(maxPacedDeletionTime), newPace(func() int { return compactionPauseFactor })
+	for ; len(ids) > 0 && time.Now().Before(deadline) && pace(ctx) == nil; ids = ids[1:] {
+		drives.DeleteShards(ctx, ids[:1])
+	}
+	drives.DeleteShards(ctx, ids)
 }
 
 // runCollections scans the extent table whenever the log has advanced.
@@ -83,7 +99,7 @@ func (w *setWorker) collectExtents(ctx context.Context) (scanTime time.Duration,
 	}
 	w.compactor.setCandidates(candidates)
 	unpinned := w.set.SelectUnpinned(unreferenced)
-	droppedCount, err := dropExtents(ctx, w.set, w.drives, unpinned)
+	droppedCount, err := dropExtents(ctx, w.set, w.drives, unpinned, w.isBusy.Load())
 	w.service.metrics.droppedExtents.Add(float64(droppedCount))
 	w.mutex.Lock()
 	defer w.mutex.Unlock()

@@ -57,11 +57,11 @@ func (c *SourceCompactor) freeBytes(ctx context.Context, movedBytes int64) error
 	if err != nil {
 		return err
 	}
-	remaining, err := dropEmptiedExtents(ctx, c.Set, drives)
+	remaining, err := dropEmptiedExtents(ctx, c.Set, drives, c.IsThrottled())
 	// Packers close the extents of a sealed slot about a second after their last append.
 	for deadline := time.Now().Add(closeTimeout); err == nil && time.Now().Before(deadline) && retainsOpenBytes(remaining, movedBytes); {
 		if err = wait.Sleep(ctx, closePollInterval); err == nil {
-			remaining, err = dropEmptiedExtents(ctx, c.Set, drives)
+			remaining, err = dropEmptiedExtents(ctx, c.Set, drives, c.IsThrottled())
 		}
 	}
 	if err != nil {
@@ -72,7 +72,7 @@ func (c *SourceCompactor) freeBytes(ctx context.Context, movedBytes int64) error
 		return nil
 	}
 	rewriteErr := c.runRewrites(ctx, rewrites)
-	_, err = dropEmptiedExtents(ctx, c.Set, drives)
+	_, err = dropEmptiedExtents(ctx, c.Set, drives, c.IsThrottled())
 	return errors.Join(rewriteErr, err)
 }
 
@@ -104,7 +104,7 @@ func (c *SourceCompactor) runRewrites(ctx context.Context, rewrites []*rewrite) 
 // dropEmptiedExtents considers the extents that have a slot which set no longer owns.
 // It drops the unreferenced ones, and returns those that the walk will not empty. It ignores
 // read pins, because a reader of a moved version continues at the new owner.
-func dropEmptiedExtents(ctx context.Context, set *catalog.Set, drives *extent.Maintainer) (remaining []extent.Descriptor, err error) {
+func dropEmptiedExtents(ctx context.Context, set *catalog.Set, drives *extent.Maintainer, isBusy bool) (remaining []extent.Descriptor, err error) {
 	lost := slices.DeleteFunc(slices.Clone(set.GetSlotStates()), func(state catalog.SlotState) bool {
 		return state.Status == catalog.SlotOwned || state.Epoch == 0
 	})
@@ -119,7 +119,7 @@ func dropEmptiedExtents(ctx context.Context, set *catalog.Set, drives *extent.Ma
 		}
 	})
 	if err == nil {
-		_, err = dropExtents(ctx, set, drives, emptied)
+		_, err = dropExtents(ctx, set, drives, emptied, isBusy)
 	}
 	return remaining, err
 }

@@ -200,7 +200,7 @@ func (w *setWorker) queueReports(statuses []extent.DriveStatus) (unknown []recor
 func (w *setWorker) handleReports(ctx context.Context, statuses []extent.DriveStatus) error {
 	unknown, err := w.queueReports(statuses)
 	if err == nil {
-		_, err = dropExtents(ctx, w.set, w.drives, unknown)
+		_, err = dropExtents(ctx, w.set, w.drives, unknown, false)
 	}
 	return err
 }

@@ -1,4 +1,4 @@
-// Package wait holds the waits that end early with their context.
+// Package wait holds the ways in which a goroutine pauses.
 package wait
 
 import (
