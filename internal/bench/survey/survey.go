@@ -74,7 +74,7 @@ func (s *Survey) Run(ctx context.Context, output io.Writer) error {
 	}
 	table += startRow
 	for _, command := range []string{
-		"decommission status", "migration failures", "migration throttle 2KiB/s", "decommission stop " + drainedPool, "migration report",
+		"decommission status " + drainedPool, "migration failures", "migration throttle 2KiB/s", "decommission stop " + drainedPool, "migration report",
 		"rebalance start --dry-run", "rebalance start", "rebalance status", "rebalance stop", "scrub start", "lifecycle scan",
 	} {
 		table += operator.timeCommand(command)
