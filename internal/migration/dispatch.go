@@ -110,7 +110,8 @@ func (w *workerPool) countLocked(b *batch, sign int) {
 // acquireWorker picks the least busy node that has not failed recently. A worker
 // receives each body once and sends it with parity, so large bodies go to the side
 // that has more nodes: the sources of a rebalance, or the targets of a decommission.
-func (w *workerPool) acquireWorker(b *batch) clustermap.NodeID {
+// A throttled walk spares the leader, which is the busiest node that clients wait for.
+func (w *workerPool) acquireWorker(b *batch, leader clustermap.NodeID) clustermap.NodeID {
 	clusterMap := w.view.GetMap()
 	set := clusterMap.GetSet(w.source)
 	if clusterMap.GetPool(set.Pool).State == clustermap.PoolDraining && b.work.Bytes >= largeBodyBytes*b.work.Records {
@@ -119,8 +120,16 @@ func (w *workerPool) acquireWorker(b *batch) clustermap.NodeID {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	now := time.Now()
+	isThrottled := w.limiter.IsLimited()
+	getState := func(node clustermap.NodeID) workerState {
+		state := w.workers[node]
+		if isThrottled && node == leader {
+			state.activeCount++
+		}
+		return state
+	}
 	node := slices.MinFunc(set.Members, func(left, right clustermap.Member) int {
-		l, r := w.workers[left.Node], w.workers[right.Node]
+		l, r := getState(left.Node), getState(right.Node)
 		return cmp.Or(cmp.Compare(max(0, l.penaltyEnd.Sub(now)), max(0, r.penaltyEnd.Sub(now))),
 			cmp.Compare(l.activeCount, r.activeCount), cmp.Compare(l.totalCount, r.totalCount))
 	}).Node
@@ -146,7 +155,7 @@ func (w *workerPool) releaseWorker(node clustermap.NodeID, err error) {
 // callWorker makes one attempt at a batch. If it succeeds, every record is either
 // removed or in one of the returned spans.
 func (p *pass) callWorker(b *batch) (failures []catalog.FailedSpan, err error) {
-	node := p.workers.acquireWorker(b)
+	node := p.workers.acquireWorker(b, p.config.Transport.GetNodeID())
 	header := b.appendHeader(codec.AppendUint64([]byte{formatVersion}, p.id))
 	reply, err := p.config.Transport.Call(p.ctx, node, rpc.ClassBulk, methodMoveBatch, header, b.encoded)
 	p.workers.releaseWorker(node, err)

@@ -33,6 +33,8 @@ const (
 	calibrationSteps         = 10
 	calibrationIntervalSteps = 600
 	maxStepsAtFloor          = 60
+	// Near floorRate a calibration costs the walk almost nothing, so it comes sooner.
+	maxStepsNearFloorRate = 8
 )
 
 // controller computes the rate of the whole walk from client latency. It performs no I/O.
@@ -88,20 +90,25 @@ func (c *controller) step(recent latencies, spentRate float64, sourceCount int) 
 	pressure, hasBaseline := c.computePressure(recent)
 	switch {
 	case c.calibration != nil:
-		c.continueCalibration(recent)
-	case !hasBaseline && c.stepCount == 1 && c.isSlowStart, c.stepCount > calibrationIntervalSteps, c.floorStepCount > maxStepsAtFloor:
+		c.continueCalibration(recent, sourceCount)
+	case !hasBaseline && c.stepCount == 1 && c.isSlowStart, c.stepCount > calibrationIntervalSteps, c.isHeldAtFloor(sourceCount):
 		c.calibration, c.stepCount, c.floorStepCount = latencies{}, 0, 0
 	default:
 		c.adjustRate(pressure, spentRate, sourceCount)
 	}
 }
 
-func (c *controller) continueCalibration(recent latencies) {
+func (c *controller) isHeldAtFloor(sourceCount int) bool {
+	return c.floorStepCount > maxStepsAtFloor || c.floorStepCount > maxStepsNearFloorRate && c.getFloor(sourceCount) < 1.5*floorRate
+}
+
+func (c *controller) continueCalibration(recent latencies, sourceCount int) {
 	if c.stepCount > 1 { // the first interval includes work admitted at the previous rate
 		c.calibration.add(recent)
 	}
 	if c.stepCount >= calibrationSteps {
 		c.baseline, c.calibration = c.calibration, nil
+		c.isSlowStart = c.rate <= 1.2*c.getFloor(sourceCount)*float64(sourceCount)
 	}
 }
 

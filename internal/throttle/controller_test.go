@@ -16,6 +16,7 @@ type queueModel struct {
 	random      *rand.Rand
 	meanLatency time.Duration
 	spareRate   float64
+	sourceCount int
 }
 
 func (m *queueModel) drawLatencies(walkRate float64) latencies {
@@ -31,9 +32,9 @@ func (m *queueModel) drawLatencies(walkRate float64) latencies {
 func (m *queueModel) runSteps(c *controller, stepCount int) (meanRate, p99Ratio float64) {
 	moving, resting := latencies{}, latencies{}
 	for range stepCount {
-		rate := c.getRate(1)
+		rate := c.getRate(m.sourceCount) * float64(m.sourceCount)
 		recent := m.drawLatencies(rate)
-		c.step(recent, rate, 1)
+		c.step(recent, rate, m.sourceCount)
 		moving.add(recent)
 		resting.add(m.drawLatencies(0))
 		meanRate += rate / float64(stepCount)
@@ -43,7 +44,7 @@ func (m *queueModel) runSteps(c *controller, stepCount int) (meanRate, p99Ratio 
 }
 
 func newQueueModel(spareRate float64) *queueModel {
-	return &queueModel{rand.New(rand.NewPCG(1, 2)), 2 * time.Millisecond, spareRate}
+	return &queueModel{rand.New(rand.NewPCG(1, 2)), 2 * time.Millisecond, spareRate, 1}
 }
 
 func TestControllerUsesSpareCapacityWithinTheLatencyLimit(t *testing.T) {
@@ -61,6 +62,16 @@ func TestControllerAdoptsANewBaselineWhenClientsChange(t *testing.T) {
 	model.meanLatency *= 3
 	model.runSteps(c, 80)
 	meanRate, p99Ratio := model.runSteps(c, 60)
+	require.LessOrEqual(t, p99Ratio, 1.25)
+	require.Greater(t, meanRate, 0.08*model.spareRate)
+}
+
+func TestControllerSoonLeavesTheFloorWhenLatencyDoesNotDependOnIt(t *testing.T) {
+	model := newQueueModel(200 * floorRate)
+	c := newController(model.drawLatencies(0))
+	model.meanLatency, model.sourceCount = 2*model.meanLatency, 4
+	model.runSteps(c, 32)
+	meanRate, p99Ratio := model.runSteps(c, 28)
 	require.LessOrEqual(t, p99Ratio, 1.25)
 	require.Greater(t, meanRate, 0.08*model.spareRate)
 }

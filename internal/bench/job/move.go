@@ -24,7 +24,7 @@ type Move struct {
 	Log          *log.Logger
 	VersionCount int64
 	Rate         float64       // operations per second; 0 moves an idle cluster
-	Baseline     time.Duration // traffic with no move, to compare latency with
+	Baseline     time.Duration // traffic with no move, before and after each, to compare latency with
 	ColdCache    bool
 	Audit        bench.AuditOptions
 	Tier         *target.Tier // if not nil, receives the workload's tiered share
@@ -85,6 +85,11 @@ func (m *Move) moveUnderTraffic(ctx context.Context) (err error) {
 			m.Log.Printf("skipped: %v", err)
 		} else if err != nil {
 			return err
+		}
+		if m.Rate > 0 {
+			if err := wait.Sleep(ctx, m.Baseline); err != nil {
+				return err
+			}
 		}
 	}
 	m.Log.Printf("stopping the nodes of %s", oldestPool)

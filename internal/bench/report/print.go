@@ -19,6 +19,8 @@ const (
 	WarmUp = 3 * time.Second
 	// recoveryTime is how long after its end a fault may still affect requests.
 	recoveryTime = 2 * time.Second
+	// minRestTime is the least traffic after a phase that serves as a reference.
+	minRestTime = 5 * time.Second
 	// minP99Count is the least number of requests whose p99 is not just their maximum or near it.
 	minP99Count = 500
 )
@@ -102,29 +104,46 @@ func (d *Document) formatTraffic(text *strings.Builder) {
 	}
 }
 
-// compareLatency writes each operation's p99 during the phase beside its p99
-// before the first phase, faults excluded, and returns a summary.
+// compareLatency writes each operation's p99 during the phase beside its p99 with no
+// move, faults excluded, and returns a summary. The reference is the traffic before the
+// first phase. The traffic after this phase is a second one: it has the same owners.
 func (d *Document) compareLatency(text *strings.Builder, phase *Phase) string {
 	if d.Traffic == nil {
 		return ""
 	}
-	before := d.Traffic.Timeline.Summarize(func(second int64) bool {
-		return second >= d.Traffic.Start.Add(WarmUp).Unix() && second < d.Phases[0].Start.Unix() && d.isFaultFree(second)
-	})
-	during := d.Traffic.Timeline.Summarize(func(second int64) bool { return phase.overlaps(second) && d.isFaultFree(second) })
-	summary, worst := "", 0.0
+	during := d.summarizeSeconds(phase.Start.Unix(), phase.End.Unix()+1)
+	summary := compareP99(text, phase.Name, during, d.summarizeSeconds(d.Traffic.Start.Add(WarmUp).Unix(), d.Phases[0].Start.Unix()), "")
+	restEnd := d.Traffic.End
+	if next := slices.IndexFunc(d.Phases, func(other Phase) bool { return other.Start.After(phase.Start) }); next >= 0 {
+		restEnd = d.Phases[next].Start
+	}
+	if restEnd.Sub(phase.End) >= minRestTime {
+		summary += compareP99(text, phase.Name, during, d.summarizeSeconds(phase.End.Unix()+1, restEnd.Unix()), " afterwards")
+	}
+	return summary
+}
+
+func (d *Document) summarizeSeconds(first, end int64) latency.Summary {
+	return d.Traffic.Timeline.Summarize(func(second int64) bool { return first <= second && second < end && d.isFaultFree(second) })
+}
+
+func compareP99(text *strings.Builder, phaseName string, during, reference latency.Summary, referenceName string) (summary string) {
+	worst := 0.0
 	for _, operation := range slices.Sorted(maps.Keys(during)) {
-		if before[operation] == nil {
+		if reference[operation] == nil {
 			continue
 		}
-		base, moving, note := GetMilliseconds(before[operation], 0.99), GetMilliseconds(during[operation], 0.99), ""
-		if count := min(before[operation].Count, during[operation].Count); count < minP99Count {
+		base, moving, note := GetMilliseconds(reference[operation], 0.99), GetMilliseconds(during[operation], 0.99), ""
+		if count := min(reference[operation].Count, during[operation].Count); count < minP99Count {
 			note = fmt.Sprintf(" (only %d requests)", count)
 		} else if moving/base > worst {
 			worst = moving / base
 			summary = fmt.Sprintf(", worst p99 ratio %.2f (%s)", worst, operation)
 		}
-		fmt.Fprintf(text, "%s p99: %-16s %9.2f ms, with no move %9.2f ms, ratio %.2f%s\n", phase.Name, operation, moving, base, moving/base, note)
+		fmt.Fprintf(text, "%s p99: %-16s %9.2f ms, with no move%s %9.2f ms, ratio %.2f%s\n", phaseName, operation, moving, referenceName, base, moving/base, note)
+	}
+	if summary != "" && referenceName != "" {
+		summary += " to that" + referenceName
 	}
 	return summary
 }
