@@ -14,7 +14,7 @@ import (
 type Callback = func(reply []byte, err error)
 
 // Call sends the concatenation of parts and waits for the reply, which the caller
-// owns. parts are copied and may be reused when Call returns. An error that
+// owns. parts may be reused when Call returns. An error that
 // matches ErrNotSent means that the handler did not run; after ErrConnectionLost
 // or the context's error, it may have run or may still run.
 func (t *Transport) Call(ctx context.Context, node clustermap.NodeID, class Class, method Method, parts ...[]byte) ([]byte, error) {
@@ -44,7 +44,10 @@ func (t *Transport) CallAddress(ctx context.Context, address string, class Class
 func (t *Transport) CallAsync(node clustermap.NodeID, class Class, method Method, callback Callback, parts ...[]byte) {
 	client, err := t.connectWithoutWaiting(node, class, parts)
 	if err == nil && client != nil {
-		_, err = client.startCall(method, callback, parts)
+		var header frame.Header
+		if header, err = client.registerCall(method, callback); err == nil {
+			client.sendFrame(header, parts)
+		}
 	}
 	if err != nil {
 		t.runTask(func() { callback(nil, err) })
@@ -97,13 +100,21 @@ func (t *Transport) callClient(ctx context.Context, client *clientConn, method M
 		}
 		return nil, client.wrapError(ErrNotSent, err)
 	}
-	id, err := client.startCall(method, result.complete, parts)
+	header, err := client.registerCall(method, result.complete)
 	if err != nil {
 		return nil, err
 	}
+	if sumLengths(parts) < minBorrowedBytes {
+		client.sendFrame(header, parts)
+	} else {
+		borrowed := newBorrowedFrame(header, parts)
+		defer borrowed.returnPayload()
+		client.recordUse(header)
+		client.queueBorrowed(borrowed)
+	}
 	reply, err := result.await(ctx, nil)
-	if err != nil && client.takeCall(id) != nil {
-		client.queueFrame(frame.Header{Kind: frame.Cancel, CallID: id})
+	if err != nil && client.takeCall(header.CallID) != nil {
+		client.queueFrame(frame.Header{Kind: frame.Cancel, CallID: header.CallID})
 	}
 	return reply, err
 }

@@ -140,26 +140,30 @@ func (c *clientConn) failCalls(cause error, failure connFailure) {
 
 // startCall queues a request. Unless it returns an error, callback runs exactly
 // once, or is removed by takeCall.
-func (c *clientConn) startCall(method Method, callback Callback, parts [][]byte) (uint64, error) {
+// registerCall returns the header of the request that the caller must send.
+func (c *clientConn) registerCall(method Method, callback Callback) (frame.Header, error) {
 	c.callMutex.Lock()
 	if failure := c.failure.Load(); failure != nil {
 		c.callMutex.Unlock()
-		return 0, failure.err
+		return frame.Header{}, failure.err
 	}
 	c.lastCallID++
 	id := c.lastCallID
 	c.pending[id] = callback
 	c.callMutex.Unlock()
-	c.sendFrame(frame.Header{Kind: frame.Request, Method: uint16(method), CallID: id}, parts)
-	return id, nil
+	return frame.Header{Kind: frame.Request, Method: uint16(method), CallID: id}, nil
 }
 
 func (c *clientConn) sendFrame(header frame.Header, parts [][]byte) {
+	c.recordUse(header)
+	c.queueFrame(header, parts...)
+}
+
+func (c *clientConn) recordUse(header frame.Header) {
 	if !c.used.Load() {
 		c.used.Store(true)
 	}
 	c.metrics.countMessage(Method(header.Method))
-	c.queueFrame(header, parts...)
 }
 
 func (c *clientConn) takeCall(id uint64) Callback {

@@ -107,18 +107,6 @@ type secureConn struct {
 // lengths already reveal a truncated stream.
 func (c *secureConn) Close() error { return c.socket.Close() }
 
-// writeChunks encrypts chunks and writes the records with few system calls.
-func (c *secureConn) writeChunks(chunks chunkList) error {
-	c.socket.beginBatch()
-	var err error
-	for _, chunk := range chunks {
-		if _, err = c.Write(chunk); err != nil {
-			break
-		}
-	}
-	return errors.Join(err, c.socket.endBatch())
-}
-
 const (
 	minSocketBufferBytes = 4 << 10
 	maxSocketBufferBytes = 256 << 10

@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -31,6 +32,7 @@ type stream struct {
 	conn        net.Conn
 	closeCause  error
 	queue       chunkList
+	borrowed    []*borrowedFrame
 	queuedBytes atomic.Int64  // includes the bytes being written
 	drained     chan struct{} // if not nil, closed after the next write
 }
@@ -109,10 +111,14 @@ func (s *stream) queueFrame(header frame.Header, parts ...[]byte) {
 	s.queuedBytes.Add(int64(frame.HeaderBytes + header.Length))
 	s.mutex.Unlock()
 	if wasEmpty {
-		select {
-		case s.wakeup <- struct{}{}:
-		default:
-		}
+		s.wakeWriteLoop()
+	}
+}
+
+func (s *stream) wakeWriteLoop() {
+	select {
+	case s.wakeup <- struct{}{}:
+	default:
 	}
 }
 
@@ -145,12 +151,16 @@ func (s *stream) runWriteLoop() {
 		}
 		s.mutex.Lock()
 		batch, s.queue = s.queue, batch
+		borrowed := s.takeBorrowedLocked()
 		s.mutex.Unlock()
 		size := sumLengths(batch)
+		if borrowed != nil {
+			size += borrowed.size
+		}
 		if size == 0 {
 			continue
 		}
-		if err := s.writeChunks(batch); err != nil {
+		if err := s.writeBatch(batch, borrowed); err != nil {
 			_ = s.closeWithCause(err)
 			return
 		}
@@ -167,17 +177,21 @@ func (s *stream) runWriteLoop() {
 	}
 }
 
-func (s *stream) writeChunks(chunks chunkList) error {
+func (s *stream) writeBatch(chunks chunkList, borrowed *borrowedFrame) (err error) {
 	s.wroteLast.Store(true)
 	if secure, ok := s.conn.(*secureConn); ok {
-		return secure.writeChunks(chunks)
+		secure.socket.beginBatch()
+		defer func() { err = errors.Join(err, secure.socket.endBatch()) }()
 	}
 	for _, chunk := range chunks {
 		if _, err := s.conn.Write(chunk); err != nil {
 			return err
 		}
 	}
-	return nil
+	if borrowed == nil {
+		return nil
+	}
+	return s.writeBorrowed(borrowed)
 }
 
 // Read records progress, so that a large frame on a slow link counts as activity.

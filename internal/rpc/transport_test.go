@@ -187,3 +187,31 @@ func TestEveryAsyncCallCompletesAcrossResets(t *testing.T) {
 		require.Positive(t, lostCount.Load())
 	})
 }
+
+func TestCancelledCallsNoLongerUseTheirPayload(t *testing.T) {
+	runWithPair(t, func(t *testing.T, cluster *rpctest.Cluster, call func() error) {
+		require.NoError(t, call())
+		var receivedCount, changedCount atomic.Int64
+		cluster.GetTransport(2).Handle(testMethod+1, func(_ context.Context, _ clustermap.NodeID, request []byte) ([]byte, error) {
+			if receivedCount.Add(1); bytes.IndexByte(request, 0) >= 0 {
+				changedCount.Add(1)
+			}
+			return nil, nil
+		})
+		// The connection buffers 4 MiB: the first call is written, the second started, and the third still queued.
+		cluster.Pause(rpctest.GetAddress(2))
+		for range 3 {
+			body := bytes.Repeat([]byte{1}, 3<<20)
+			ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
+			_, err := cluster.GetTransport(1).Call(ctx, 2, rpc.ClassInteractive, testMethod+1, body)
+			cancel()
+			require.ErrorIs(t, err, context.DeadlineExceeded)
+			clear(body)
+		}
+		cluster.Heal()
+		require.NoError(t, call())
+		synctest.Wait()
+		require.EqualValues(t, 2, receivedCount.Load())
+		require.Zero(t, changedCount.Load())
+	})
+}
