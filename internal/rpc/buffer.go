@@ -2,8 +2,14 @@ package rpc
 
 import (
 	"math/bits"
+	"os"
+	"strings"
 	"sync"
+	"syscall"
+	"unsafe"
 )
+
+var xHuge, xLowat = strings.Contains(os.Getenv("EXPERIMENT"), "huge"), strings.Contains(os.Getenv("EXPERIMENT"), "lowat")
 
 const minPooledBytes = 16 << 10
 
@@ -25,7 +31,12 @@ func GetBuffer(size int) []byte {
 	if buffer, ok := bufferPools[class].Get().(*[]byte); ok {
 		return (*buffer)[:size]
 	}
-	return make([]byte, size, capacity)
+	buffer := make([]byte, size, capacity)
+	if xHuge && capacity >= 512<<10 {
+		start := uintptr(unsafe.Pointer(&buffer[0]))
+		_, _, _ = syscall.Syscall(syscall.SYS_MADVISE, start&^(2<<20-1), (start+uintptr(capacity)+2<<20-1)&^(2<<20-1)-start&^(2<<20-1), 14)
+	}
+	return buffer
 }
 
 // ReleaseBuffer recycles a whole request, reply, message or result of GetBuffer
