@@ -16,3 +16,33 @@ In the independent check, two of a set's six machines were destroyed shortly aft
 `node evict` was refused because "0 working drives would remain". A drive's list of missing shards was refreshed only by the
 next full inventory, so a drive that had been repaired counted as incomplete again whenever any other repair was pending.
 Such drives are now listed again within seconds. `TestRebuiltDriveIsCompleteWhileAnotherRepairIsPending` reproduces the stale list.
+That recheck ignored the queue's backoff. It is gone: a repair now reports which drives confirmed their shard.
+
+## File sizes were taken as proof
+
+The version lost in the [independent check](independent-check.md) was one instance of a class: inventories and repairs took a
+file of the right size as a complete, durable shard. Looking for other ways to produce such a file gave these. Each test failed
+before the fix (21e00e9), except where marked.
+
+| Test | What happened |
+|---|---|
+| `TestDriveReplacedDuringItsRebuildIsRebuiltFromTheStart` | a running repair wrote its later windows to the new, empty drive and reported success |
+| `TestPowerLossDuringARebuildLeavesNoUndetectedHole` | the same, after a restart that dropped or tore the earlier windows |
+| `TestRebuiltShardThatWasNeverSyncedIsSyncedByTheNextRepair` | the retry found the frames in the page cache, wrote nothing, and so never synced |
+| `TestStripesThatWereUnrecoverableAreRebuiltByALaterRepair`, `TestNewLeaderFindsAnUnrecoverableExtentAgain` | only the leader's memory knew of the holes that lost stripes leave |
+| `TestDamageIsRememberedAfterAFailedRepairAndARestart` | a fence discarded the drive's damage report before the repair had succeeded |
+| `TestDriveEmptiedBetweenAnUploadAndItsCommitIsIncomplete` | an inventory skipped extents that no record referenced yet; with a million extents the next one comes 14 hours later |
+| `TestDriveThatLostTheShardOfAnOpenExtentIsIncomplete` | open extents were queued, but the drive counted as a survivor for `node evict` |
+| `TestInventoryFindsAStaleLastStripe` (written with the fix) | a late append can give one drive another version of the last stripe, in a file of the same size |
+| `TestStatusIsDegradedWhileARolledBackDriveLacksShards` (written with the fix) | `status` asked only about replacement drives |
+
+Two more came from reading. A node with an old map could repair a replaced drive and report success for its successor; the request now
+carries the leader's epoch (no test). A writer with an old map could do the same, so newly closed extents are checked every 30 s.
+
+Three designs for the proof were compared on paper:
+
+| Design | Why not, or why |
+|---|---|
+| Rename after fsync | The name cannot say which version of the last stripe the file has, or how much of an abandoned extent is synced. Readers would try two names. |
+| A footer in each shard file | An inventory would seek once per file: over two hours for a million files, after every leader change. |
+| A table of synced prefixes per directory (chosen) | One read covers 4,096 shards. A write needs no further sync, because losing an update is safe. |
