@@ -2,9 +2,6 @@ package drive
 
 import (
 	"errors"
-	"os"
-	"strings"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -40,17 +37,4 @@ func (f osFile) Preallocate(offset, length int64) error {
 		return nil
 	}
 	return err
-}
-
-var xRaw = strings.Contains(os.Getenv("EXPERIMENT"), "raw")
-
-func (f osFile) WriteAt(data []byte, offset int64) (int, error) {
-	if !xRaw || len(data) < 256<<10 {
-		return f.File.WriteAt(data, offset)
-	}
-	count, _, errno := unix.RawSyscall6(unix.SYS_PWRITE64, f.Fd(), uintptr(unsafe.Pointer(&data[0])), uintptr(len(data)), uintptr(offset), 0, 0)
-	if errno != 0 {
-		return 0, errno
-	}
-	return int(count), nil
 }

@@ -2,14 +2,8 @@ package rpc
 
 import (
 	"math/bits"
-	"os"
-	"strings"
 	"sync"
-	"syscall"
-	"unsafe"
 )
-
-var xHuge, xLowat = strings.Contains(os.Getenv("EXPERIMENT"), "huge"), strings.Contains(os.Getenv("EXPERIMENT"), "lowat")
 
 const minPooledBytes = 16 << 10
 
@@ -31,12 +25,7 @@ func GetBuffer(size int) []byte {
 	if buffer, ok := bufferPools[class].Get().(*[]byte); ok {
 		return (*buffer)[:size]
 	}
-	buffer := make([]byte, size, capacity)
-	if xHuge && capacity >= 512<<10 {
-		start := uintptr(unsafe.Pointer(&buffer[0]))
-		_, _, _ = syscall.Syscall(syscall.SYS_MADVISE, start&^(2<<20-1), (start+uintptr(capacity)+2<<20-1)&^(2<<20-1)-start&^(2<<20-1), 14)
-	}
-	return buffer
+	return make([]byte, size, capacity)
 }
 
 // ReleaseBuffer recycles a whole request, reply, message or result of GetBuffer

@@ -13,8 +13,6 @@ import (
 	"math/big"
 	"net"
 	"sync"
-	"syscall"
-	"unsafe"
 
 	"github.com/poolstore/poolstore/internal/socket"
 )
@@ -118,10 +116,9 @@ const (
 // each 16 KiB record.
 type batchingSocket struct {
 	net.Conn
-	readBuffer      []byte // grows while reads fill it
-	readFilled      bool
-	expected, lowat int
-	unread          []byte
+	readBuffer []byte // grows while reads fill it
+	readFilled bool
+	unread     []byte
 
 	writeMutex sync.Mutex // crypto/tls also writes alerts from Read
 	batch      []byte     // nil outside a batch
@@ -131,18 +128,6 @@ func (s *batchingSocket) Read(destination []byte) (int, error) {
 	if len(s.unread) == 0 {
 		if s.readBuffer == nil || s.readFilled && len(s.readBuffer) < maxSocketBufferBytes {
 			s.readBuffer = make([]byte, max(minSocketBufferBytes, 2*len(s.readBuffer)))
-		}
-		lowat := 0
-		if s.expected > 64<<10 {
-			lowat = s.expected - 48<<10
-		}
-		if lowat != s.lowat {
-			raw, _ := s.Conn.(syscall.Conn).SyscallConn()
-			s.lowat = lowat
-			value := int32(lowat)
-			_ = raw.Control(func(fd uintptr) {
-				_, _, _ = syscall.RawSyscall6(syscall.SYS_SETSOCKOPT, fd, syscall.SOL_SOCKET, syscall.SO_RCVLOWAT, uintptr(unsafe.Pointer(&value)), 4, 0)
-			})
 		}
 		count, err := s.Conn.Read(s.readBuffer)
 		if count == 0 {

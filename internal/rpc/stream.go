@@ -196,9 +196,6 @@ func (s *stream) writeBatch(chunks chunkList, borrowed *borrowedFrame) (err erro
 
 // Read records progress, so that a large frame on a slow link counts as activity.
 func (s *stream) Read(destination []byte) (int, error) {
-	if secure, ok := s.conn.(*secureConn); ok && xLowat {
-		secure.socket.expected = len(destination)
-	}
 	count, err := s.conn.Read(destination)
 	s.readCount.Add(1)
 	s.wroteLast.Store(false)
