@@ -35,8 +35,8 @@ type mutation struct {
 }
 
 func listMutations() []mutation {
-	const discrepancy, unreadable = `the audit found discrepancies.*`, `the audit could not read everything|UnrecoverableExtents:\[\d+|get\S*: "HTTP 500`
-	const lacksRedundancy = `without the members in mask \d+`
+	const discrepancy, lacksRedundancy = `the audit found discrepancies.*`, `without the members in mask \d+`
+	const unreadable = lacksRedundancy + `|the audit could not read everything|UnrecoverableExtents:\[\d+|get\S*: "HTTP 500`
 	return []mutation{
 		{"dropped marker", []edit{
 			{"catalog", `merged, err := record.Merge\(entry.Value, stored\)`, "if entry.Value.IsMarker() { return }\n$0"},
@@ -50,7 +50,7 @@ func listMutations() []mutation {
 			insertAtStart("catalog", "setState", "checkSlots", "return nil"),
 		}, discrepancy + "(lost|resurrected)"},
 		{"missing log fsync", []edit{{"replica", `w.file.Sync\(\)`, "nil"}}, discrepancy + `lost|has the body "" .* expected "before the power loss"`},
-		{"missing shard fsync", []edit{{"extent", `(\w+\.)*file.Sync\(\)`, "error(nil)"}}, unreadable + "|" + lacksRedundancy},
+		{"missing shard fsync", []edit{{"extent", `(\w+\.)*file.Sync\(\)`, "error(nil)"}}, unreadable},
 		{"hole in a rebuilt shard", []edit{insertAtStart("extent", "store", "checkFrames", "return nil")}, lacksRedundancy},
 		{"missing acknowledgement", []edit{{"control", `if len\(missing\) == 0`, "if len(missing) <= 1"}}, `without the acknowledgement of \S+`},
 		{"reads from a deposed leader", []edit{
