@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"bytes"
+	"context"
 	"errors"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -42,4 +43,10 @@ func (s *Set) FlipRecordBits(offset int) (err error) {
 		return err == nil
 	})
 	return errors.Join(err, scanErr)
+}
+
+// DropSource is the first of the two steps of ReleaseSlots.
+func (c *Client) DropSource(ctx context.Context, fence Fence) error {
+	_, err := callSetJSON[struct{}](ctx, c, fence.Target, opDropSource, fence)
+	return err
 }

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -64,13 +65,22 @@ func (s *setState) checkSlots(fence Fence, expectation string, isExpected func(S
 	return nil
 }
 
-// checkTargetFence is the fence of Import and of receipts.
-func (s *setState) checkTargetFence(fence Fence) error {
-	if err := s.checkRun(fence.Run); err != nil {
+// checkOwnedSinceSeal requires that this set has acquired the slots after the source sealed them.
+func (s *setState) checkOwnedSinceSeal(fence Fence) error {
+	return s.checkSlots(fence, "owned since that seal", func(state SlotState) bool {
+		return state.Status == SlotOwned && state.Epoch >= fence.Source.SealEpoch
+	})
+}
+
+// checkTargetFence is the fence of Import and of receipts. Only the slots of entries must list the
+// source: an interrupted ReleaseSlots leaves empty slots sealed at the source and dropped here.
+func (s *setState) checkTargetFence(fence Fence, entries []WalkEntry) error {
+	if err := cmp.Or(s.checkRun(fence.Run), s.checkOwnedSinceSeal(fence)); err != nil {
 		return err
 	}
 	return s.checkSlots(fence, "owned with that source", func(state SlotState) bool {
-		return state.Status == SlotOwned && slices.Contains(state.Sources, fence.Source)
+		return slices.Contains(state.Sources, fence.Source) ||
+			!slices.ContainsFunc(entries, func(entry WalkEntry) bool { return state.Slots.Contains(entry.Value.Slot()) })
 	})
 }
 

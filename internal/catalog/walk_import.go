@@ -79,7 +79,7 @@ func (c *Client) requestReceipts(ctx context.Context, op opcode, fence Fence, en
 }
 
 func serveImport(ctx context.Context, s *Set, payload []byte) ([]byte, error) {
-	if err := s.store.state.Load().checkTargetFence(ReadFence(codec.NewReader(payload))); err != nil {
+	if err := s.store.state.Load().checkTargetFence(ReadFence(codec.NewReader(payload)), nil); err != nil {
 		return nil, err
 	}
 	if _, err := s.propose(ctx, opImportRecords, payload); err != nil {
@@ -93,7 +93,7 @@ func applyImport(a *applyContext, payload []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := a.state.checkTargetFence(fence); err != nil {
+	if err := a.state.checkTargetFence(fence, entries); err != nil {
 		return nil, err
 	}
 	for i := range entries {

@@ -91,7 +91,7 @@ func serveReadReceipts(_ context.Context, s *Set, payload []byte) ([]byte, error
 	}
 	reply := make([]byte, 0, 24*len(entries))
 	err = s.store.readView(func(view *reader) error {
-		if err := view.state.checkTargetFence(fence); err != nil {
+		if err := view.state.checkTargetFence(fence, entries); err != nil {
 			return err
 		}
 		view.joinStored(entries, func(entry *WalkEntry, stored record.Value) { reply = appendReceipt(reply, entry.Key, stored) })

@@ -52,9 +52,7 @@ func newNotEmptyError(fence Fence) error {
 // applyDropSource succeeds only at a set that acquired the slots after the seal, so
 // success means that no present or future source list contains the source.
 func applyDropSource(a *applyContext, fence Fence) (struct{}, error) {
-	err := a.state.checkSlots(fence, "owned since that seal", func(state SlotState) bool {
-		return state.Status == SlotOwned && state.Epoch >= fence.Source.SealEpoch
-	})
+	err := a.state.checkOwnedSinceSeal(fence)
 	if err == nil {
 		a.updateSlots(fence.Slots, func(state *SlotState) {
 			state.Sources = slices.DeleteFunc(slices.Clone(state.Sources), func(source clustermap.Source) bool { return source == fence.Source })
