@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	pullConcurrency = 4
+	pullConcurrency = 16
 	// Parts are listed in small pages, so that those which the walk moves meanwhile are not copied again.
 	pullPageParts   = 32
 	maxPullAttempts = 8
