@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/wait"
 )
 
 const (
@@ -42,6 +43,7 @@ type lane struct {
 	replicator *tailReplicator
 	batch      []byte
 	batched    []*sharedExtent // the extents with fragments in batch
+	pacer      wait.Pacer
 }
 
 func newLane(packer *Packer, set *setClient, isSmall bool) *lane {
@@ -67,13 +69,15 @@ func (l *lane) run() {
 	view := l.set.client.config.View
 	mapChanged, closing := view.Changed(), l.packer.closing
 	l.groupWidth = chooseSlotGroupWidth(view.GetMap(), l.set.id)
-	var maintenance <-chan time.Time
+	var maintenance, batchDue <-chan time.Time
 	for closing != nil || l.taskCount > 0 {
 		if maintenance == nil && len(l.open) > 0 {
 			maintenance = time.After(maintenanceInterval)
 		}
 		select {
 		case <-l.wake:
+		case <-batchDue:
+			batchDue = nil
 		case event := <-l.events:
 			l.taskCount--
 			event()
@@ -88,8 +92,12 @@ func (l *lane) run() {
 			closing = nil
 			l.retireExtents()
 		}
-		if len(l.batched) == 0 {
+		switch delay := time.Until(l.pacer.GetNextTime(0)); {
+		case len(l.batched) > 0:
+		case delay <= 0 || closing == nil || len(l.pending) > 0 || !l.isSmall:
 			l.startBatch()
+		case batchDue == nil:
+			batchDue = time.After(delay)
 		}
 	}
 }
@@ -121,6 +129,7 @@ func (l *lane) startBatch() {
 		}
 	}
 	if len(l.batched) > 0 {
+		l.pacer.RecordBatch(time.Now(), count)
 		l.startTask(func() func() {
 			recipients, err := l.replicator.replicateBatch(l.packer.ctx, l.batch)
 			return func() { l.finishBatch(recipients, err) }
@@ -159,6 +168,7 @@ func (l *lane) assignRequest(request *appendRequest) *sharedExtent {
 }
 
 func (l *lane) finishBatch(recipients []uint8, err error) {
+	l.pacer.RecordRound(time.Since(l.pacer.GetLastTime()))
 	for _, extent := range l.batched {
 		for _, member := range recipients {
 			extent.holders[member] = true

@@ -117,7 +117,7 @@ func TestReadBarrierAvoidsAPausedFollowerAfterOneHedge(t *testing.T) {
 			for range 10 {
 				require.NoError(t, c.getReplica(1).ReadBarrier(t.Context()))
 			}
-			require.Less(t, time.Since(start), 3*readHedgeDelay)
+			require.Less(t, time.Since(start), 3*minReadHedgeDelay)
 		}
 	})
 }

@@ -6,6 +6,8 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/poolstore/poolstore/internal/wait"
 )
 
 const (
@@ -30,11 +32,9 @@ type leadership struct {
 
 	proposed      []*proposalBatch // in the log and not yet with the applier
 	proposedBytes int
-	pacer         pacer
+	pacer         wait.Pacer
+	eagerVoters   []uint64 // empty without load, when all followers are eager
 	readQuorum    readQuorum
-
-	commitNotices        map[uint64]*raftpb.Message // delayed empty appends, by follower
-	commitNoticeDeadline time.Time
 
 	transferTarget   uint64
 	transferStarted  bool
@@ -46,9 +46,10 @@ type follower struct {
 	isFitToLead bool
 	isStarved   bool
 	contactTime time.Time
-	contactTick int // the leader's tickCount at contactTime
+	contactTick int // the leader's tickCount at the last dialled response
 	// snapshotIndex is the index of the last snapshot that was opened for the follower.
 	snapshotIndex uint64
+	held          heldAppend
 }
 
 func (s *leadership) getFollower(id uint64) *follower {
@@ -59,7 +60,9 @@ func (s *leadership) getFollower(id uint64) *follower {
 }
 
 func (f *follower) recordResponse(m *raftpb.Message, now time.Time, tickCount int) {
-	f.contactTime, f.contactTick = now, tickCount
+	if f.contactTime = now; isDialledResponse(m) {
+		f.contactTick = tickCount
+	}
 	if m.GetType() == raftpb.MsgHeartbeatResp {
 		f.isFitToLead, f.isStarved = m.GetIndex() == 1, m.GetLogTerm() == 1
 	} else if !m.GetReject() {
@@ -86,10 +89,9 @@ func (l *raftLoop) updateLeader(state *raft.SoftState) {
 	}
 	if state.RaftState == raft.StateLeader {
 		l.leadership = &leadership{
-			firstIndex:    l.storage.getLast().Index + 1,
-			nextTickTime:  l.now,
-			followers:     make(map[uint64]*follower),
-			commitNotices: make(map[uint64]*raftpb.Message),
+			firstIndex:   l.storage.getLast().Index + 1,
+			nextTickTime: l.now,
+			followers:    make(map[uint64]*follower),
 		}
 		l.group.proposals.setOpen(true)
 		l.group.host.metrics.elections.Inc()

@@ -38,6 +38,7 @@ type raftLoop struct {
 	reads      readState
 	truncation truncation
 
+	dialledResponseTime time.Time // see isDialledResponse
 	publishedMembership membership
 }
 
@@ -118,7 +119,7 @@ func (l *raftLoop) runIteration() time.Time {
 	next := l.now.Add(time.Hour)
 	for _, advance := range [...]func(*raftLoop) time.Time{
 		(*raftLoop).advanceElection, (*raftLoop).advanceLeadership, (*raftLoop).advanceProposals,
-		(*raftLoop).advanceReads, (*raftLoop).advanceReadHedge, (*raftLoop).advanceCommitNotices, (*raftLoop).advanceTruncation,
+		(*raftLoop).advanceReads, (*raftLoop).advanceReadHedge, (*raftLoop).advanceHeldAppends, (*raftLoop).advanceTruncation,
 	} {
 		if deadline := advance(l); !deadline.IsZero() && deadline.Before(next) {
 			next = deadline

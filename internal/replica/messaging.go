@@ -9,35 +9,23 @@ import (
 	"github.com/poolstore/poolstore/internal/rpc"
 )
 
-const (
-	// commitNoticeDelay is how long an append without entries waits for one with
-	// entries to replace it. Under load this halves the number of messages.
-	commitNoticeDelay = 10 * time.Millisecond
-	// maxApplyLag bounds, in entries, how far a follower's applier may fall behind.
-	// A new leader serves only after it has applied them.
-	maxApplyLag = 512
-)
+// maxApplyLag bounds, in entries, how far a follower's applier may fall behind.
+// A new leader serves only after it has applied them.
+const maxApplyLag = 512
 
 // sendMessage adds this package's fields to a message and sends it.
 func (l *raftLoop) sendMessage(m *raftpb.Message) {
 	leadership := l.leadership
 	switch m.GetType() {
 	case raftpb.MsgApp:
-		if leadership == nil {
-			break
-		}
-		if len(m.Entries) == 0 {
-			if len(leadership.commitNotices) == 0 {
-				leadership.commitNoticeDeadline = l.now.Add(commitNoticeDelay)
-			}
-			leadership.commitNotices[m.GetTo()] = m
+		if leadership != nil && m.GetTerm() == l.state.term {
+			l.sendAppend(m)
 			return
 		}
-		delete(leadership.commitNotices, m.GetTo())
 	case raftpb.MsgReadIndexResp:
 		if leadership != nil {
-			leadership.commitNoticeDeadline = l.now                 // the follower waits for the commit index
-			m.Index = new(max(m.GetIndex(), leadership.firstIndex)) // see confirmRead
+			l.releaseAppend(&leadership.getFollower(m.GetTo()).held) // the follower waits for the commit index
+			m.Index = new(max(m.GetIndex(), leadership.firstIndex))  // see confirmRead
 		}
 	case raftpb.MsgHeartbeat:
 		if leadership != nil && m.GetTerm() == l.state.term {
@@ -54,6 +42,9 @@ func (l *raftLoop) sendMessage(m *raftpb.Message) {
 		if l.wasStarvedWithin(stallCooldown) {
 			m.LogTerm = new(uint64(1))
 		}
+		if l.now.Sub(l.dialledResponseTime) >= heartbeatInterval/2 {
+			l.dialledResponseTime, m.Commit = l.now, new(uint64(1))
+		}
 	case raftpb.MsgVoteResp:
 		m.Context = l.bootID
 		if !m.GetReject() {
@@ -67,23 +58,19 @@ func (l *raftLoop) sendMessage(m *raftpb.Message) {
 	l.transmit(m)
 }
 
-func (l *raftLoop) transmit(m *raftpb.Message) {
-	g := l.group
-	g.host.transport.Send(getNode(m.GetTo()), rpc.ClassInteractive, methodMessage, encodeMessage(g.config.ID, m)...)
+// isDialledResponse reports whether m travels on a connection that the follower has
+// opened. Only such a response shows that gateways can reach the leader.
+func isDialledResponse(m *raftpb.Message) bool {
+	return m.GetType() == raftpb.MsgHeartbeatResp && m.GetCommit() == 1
 }
 
-func (l *raftLoop) advanceCommitNotices() time.Time {
-	if l.leadership == nil || len(l.leadership.commitNotices) == 0 {
-		return time.Time{}
+func (l *raftLoop) transmit(m *raftpb.Message) {
+	transport, parts := l.group.host.transport, encodeMessage(l.group.config.ID, m)
+	if kind := m.GetType(); kind == raftpb.MsgAppResp || kind == raftpb.MsgHeartbeatResp && !isDialledResponse(m) {
+		transport.SendResponse(getNode(m.GetTo()), methodMessage, parts...)
+	} else {
+		transport.Send(getNode(m.GetTo()), rpc.ClassInteractive, methodMessage, parts...)
 	}
-	if l.now.Before(l.leadership.commitNoticeDeadline) {
-		return l.leadership.commitNoticeDeadline
-	}
-	for _, m := range l.leadership.commitNotices {
-		l.transmit(m)
-	}
-	clear(l.leadership.commitNotices)
-	return time.Time{}
 }
 
 func (l *raftLoop) receiveMessage(m *raftpb.Message) {

@@ -20,15 +20,16 @@ const (
 	// size. So the next entry waits for the last one to commit, for at most
 	// pipelineDelay, and under load it also waits for the pacer.
 	pipelineDelay       = 5 * time.Millisecond
-	maxProposalInterval = 3 * time.Millisecond
+	minProposalInterval = 3 * time.Millisecond
 )
 
 // proposalBatch is the commands of one log entry, each with a length prefix.
 type proposalBatch struct {
-	data      []byte
-	callbacks []func(any, error)
-	index     uint64
-	size      int
+	data        []byte
+	callbacks   []func(any, error)
+	index       uint64
+	size        int
+	proposeTime time.Time
 }
 
 func failBatches(batches []*proposalBatch, err error) {
@@ -133,10 +134,7 @@ func (g *Group) ProposeAsync(data []byte, done func(result any, err error)) {
 func (l *raftLoop) advanceProposals() time.Time {
 	leadership := l.leadership
 	for leadership != nil && leadership.transferTarget == 0 && leadership.proposedBytes < maxProposedBytes {
-		dueTime := leadership.pacer.getNextTime(maxProposalInterval)
-		if l.state.commit < l.storage.getLast().Index {
-			dueTime = leadership.pacer.lastTime.Add(pipelineDelay)
-		}
+		dueTime := l.getProposalDueTime()
 		batch, hasMore := l.group.proposals.pop(!l.now.Before(dueTime))
 		if batch == nil {
 			if hasMore {
@@ -144,19 +142,34 @@ func (l *raftLoop) advanceProposals() time.Time {
 			}
 			break
 		}
+		readers := l.takeReadersForEntry()
 		if err := l.raft.Propose(batch.data); err != nil {
+			l.notifyReaders(readers, ErrNotLeader)
 			failBatches([]*proposalBatch{batch}, ErrNotLeader)
 			continue
 		}
+		leadership.pacer.RecordBatch(l.now, len(batch.callbacks))
+		l.chooseEagerVoters()
 		l.processReady()
 		l.group.proposals.recycleBuffer(batch.data) // Raft has copied it
-		batch.data, batch.index = nil, l.storage.getLast().Index
+		batch.data, batch.index, batch.proposeTime = nil, l.storage.getLast().Index, l.now
 		leadership.proposed = append(leadership.proposed, batch)
 		leadership.proposedBytes += batch.size
-		leadership.pacer.recordBatch(l.now, len(batch.callbacks))
+		if len(readers) > 0 {
+			l.reads.batches = append(l.reads.batches, readBatch{readers, batch.index, l.now.Add(readTimeout)})
+		}
 		l.group.host.metrics.proposals.Add(float64(len(batch.callbacks)))
 	}
 	return time.Time{}
+}
+
+func (l *raftLoop) getProposalDueTime() time.Time {
+	pacer := &l.leadership.pacer
+	dueTime, pipelineTime := pacer.GetNextTime(minProposalInterval), pacer.GetLastTime().Add(pipelineDelay)
+	if l.state.commit < l.storage.getLast().Index && dueTime.Before(pipelineTime) {
+		return pipelineTime
+	}
+	return dueTime
 }
 
 // popProposedBatches returns this leader's batches up to index.
@@ -168,6 +181,7 @@ func (l *raftLoop) popProposedBatches(index uint64) []*proposalBatch {
 	count := 0
 	for ; count < len(leadership.proposed) && leadership.proposed[count].index <= index; count++ {
 		leadership.proposedBytes -= leadership.proposed[count].size
+		leadership.pacer.RecordRound(l.now.Sub(leadership.proposed[count].proposeTime))
 	}
 	batches := leadership.proposed[:count:count]
 	leadership.proposed = leadership.proposed[count:]

@@ -8,8 +8,8 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 )
 
-// readHedgeDelay is how long a read index waits for its quorum before all followers are asked.
-const readHedgeDelay = 4 * time.Millisecond
+// minReadHedgeDelay is how long a read index waits at least for its quorum before all followers are asked.
+const minReadHedgeDelay = 4 * time.Millisecond
 
 // readQuorum halves the messages of a read index: its heartbeats go only to the
 // voters that were the first to confirm the previous one.
@@ -41,7 +41,7 @@ func (l *raftLoop) requestReadIndex(requestContext []byte) {
 		return
 	}
 	q := &l.leadership.readQuorum
-	q.targets, q.responders, q.hedgeTime = q.responders, q.targets[:0], l.now.Add(readHedgeDelay)
+	q.targets, q.responders, q.hedgeTime = q.responders, q.targets[:0], l.now.Add(max(minReadHedgeDelay, l.reads.pacer.GetHedgeDelay()))
 	if len(q.targets)+1 < l.state.membership.getQuorum() {
 		q.targets, q.hedgeTime = q.targets[:0], time.Time{}
 	}

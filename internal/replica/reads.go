@@ -8,10 +8,13 @@ import (
 	"go.etcd.io/raft/v3"
 
 	"github.com/poolstore/poolstore/internal/codec"
+	"github.com/poolstore/poolstore/internal/wait"
 )
 
 const (
-	maxReadInterval = time.Millisecond
+	minReadInterval = time.Millisecond
+	// After maxEntryReadBatches, heartbeats confirm one batch, which measures their round again.
+	maxEntryReadBatches = 16
 	// readTimeout bounds a barrier whose request is lost or whose replica lags.
 	readTimeout = 3 * time.Second
 	// readersPerGoroutine spreads the callbacks of a large batch over several cores.
@@ -57,9 +60,10 @@ type readBatch struct {
 }
 
 type readState struct {
-	batches  []readBatch // only the last can be unconfirmed
-	sequence uint64      // identifies the last request; starts at random
-	pacer    pacer
+	batches         []readBatch // only the last can be unconfirmed
+	sequence        uint64      // identifies the last request; starts at random
+	pacer           wait.Pacer
+	entryBatchCount int // batches that entries have confirmed since heartbeats last did
 }
 
 func (r *readState) hasUnconfirmedBatch() bool {
@@ -109,6 +113,7 @@ func (l *raftLoop) notifyReaders(callbacks []func(error), err error) {
 func (l *raftLoop) confirmRead(state raft.ReadState) {
 	if r := &l.reads; r.hasUnconfirmedBatch() && codec.NewReader(state.RequestCtx).Uint64() == r.sequence {
 		r.batches[len(r.batches)-1].index = state.Index
+		r.pacer.RecordRound(l.now.Sub(r.pacer.GetLastTime()))
 		if l.leadership != nil { // a sole voter answers before it has committed in its term
 			r.batches[len(r.batches)-1].index = max(state.Index, l.leadership.firstIndex)
 		} else {
@@ -139,6 +144,24 @@ func (l *raftLoop) failReads() {
 	l.reads.batches = nil
 }
 
+// doEntriesConfirmReads reports whether barriers wait for the next entry and need no
+// messages. They do under write load, unless the disks make a commit much slower than heartbeats.
+func (l *raftLoop) doEntriesConfirmReads() bool {
+	s, r := l.leadership, &l.reads
+	return s != nil && s.pacer.IsLoaded() && s.pacer.GetBaseRound() < 2*r.pacer.GetBaseRound() &&
+		r.entryBatchCount < maxEntryReadBatches && !r.hasUnconfirmedBatch()
+}
+
+// takeReadersForEntry must be called before the entry is sent. Its commit then proves,
+// as heartbeats would, that no other leader had committed anything when the barriers began.
+func (l *raftLoop) takeReadersForEntry() []func(error) {
+	if !l.doEntriesConfirmReads() || l.group.readers.isEmpty() {
+		return nil
+	}
+	l.reads.entryBatchCount++
+	return l.group.readers.popAll(false)
+}
+
 // advanceReads completes the barriers that are satisfied and requests a read index for the queued ones.
 func (l *raftLoop) advanceReads() time.Time {
 	r, queue := &l.reads, &l.group.readers
@@ -148,13 +171,17 @@ func (l *raftLoop) advanceReads() time.Time {
 			l.notifyReaders(queue.popAll(false), ErrNotLeader)
 			return time.Time{}
 		}
-		if dueTime := r.pacer.getNextTime(maxReadInterval); l.now.Before(dueTime) {
+		dueTime := r.pacer.GetNextTime(minReadInterval)
+		if l.doEntriesConfirmReads() {
+			dueTime = l.getProposalDueTime()
+		}
+		if l.now.Before(dueTime) {
 			return dueTime
 		}
 		callbacks := queue.popAll(false)
 		r.batches = append(r.batches, readBatch{callbacks: callbacks, deadline: l.now.Add(readTimeout)})
-		r.pacer.recordBatch(l.now, len(callbacks))
 		l.group.host.starvation.requestSample()
+		r.pacer.RecordBatch(l.now, len(callbacks))
 		r.sequence++
 		l.requestReadIndex(codec.AppendUint64(nil, r.sequence))
 	}

@@ -74,6 +74,23 @@ func (t *Transport) Send(node clustermap.NodeID, class Class, method Method, par
 	return true
 }
 
+// SendResponse is Send on the connection that carried node's last message for method.
+// The response then carries TCP's acknowledgement of that message, and the next message
+// that of the response. With a connection per direction, each would be a packet of its own.
+func (t *Transport) SendResponse(node clustermap.NodeID, method Method, parts ...[]byte) bool {
+	value, found := t.responseConns.Load(messageOrigin{node, method})
+	if !found || sumLengths(parts) > MaxPayloadBytes {
+		return t.Send(node, ClassInteractive, method, parts...)
+	}
+	server := value.(*serverConn)
+	if server.isFull() {
+		return false
+	}
+	t.metrics.countMessage(method)
+	server.queueFrame(frame.Header{Kind: frame.Message, Method: uint16(method)}, parts...)
+	return true
+}
+
 func checkPayloadSize(size int) error {
 	if size > MaxPayloadBytes {
 		return fmt.Errorf("payload of %d bytes exceeds the limit of %d", size, MaxPayloadBytes)

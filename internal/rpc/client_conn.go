@@ -97,6 +97,9 @@ func (c *clientConn) readReplies() error {
 		switch header.Kind {
 		case frame.Keepalive:
 			continue
+		case frame.Message:
+			c.receiveResponse(Method(header.Method), payload)
+			continue
 		case frame.Reply:
 		case frame.Failure:
 			payload, err = nil, decodeError(payload)
@@ -108,6 +111,14 @@ func (c *clientConn) readReplies() error {
 		if callback := c.takeCall(header.CallID); callback != nil {
 			callback(payload, err)
 		}
+	}
+}
+
+// receiveResponse delivers a message that the peer sent with SendResponse.
+func (c *clientConn) receiveResponse(method Method, message []byte) {
+	handler, self, peer := c.transport.getHandler(method).message, c.transport.identity.Load(), hello{from: c.destination.node}
+	if handler != nil && peer.from != 0 && self.checkPeer(peer, self.getMap()) == nil {
+		handler(peer.from, message)
 	}
 }
 

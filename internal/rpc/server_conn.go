@@ -55,6 +55,9 @@ func (t *Transport) serveConn(conn net.Conn) {
 	defer t.metrics.connections.Dec()
 	t.goroutines.Go(c.runWriteLoop)
 	_ = c.closeWithCause(c.readRequests())
+	for origin := range t.responseConns.Range {
+		t.responseConns.CompareAndDelete(origin, c)
+	}
 	c.cancelMutex.Lock()
 	defer c.cancelMutex.Unlock()
 	for _, cancel := range c.cancels {
@@ -105,9 +108,7 @@ func (c *serverConn) readRequests() error {
 				c.queueFrame(frame.Header{Kind: frame.Refusal, CallID: header.CallID}, encodeError(err))
 			}
 		case frame.Message:
-			if handler := c.transport.getHandler(Method(header.Method)); handler.message != nil && c.checkPeer() == nil {
-				handler.message(c.peer.from, payload)
-			}
+			c.receiveMessage(Method(header.Method), payload)
 		case frame.Cancel:
 			c.cancelRequest(header.CallID)
 		case frame.Hello:
@@ -119,6 +120,17 @@ func (c *serverConn) readRequests() error {
 			return fmt.Errorf("%w: kind %d", errMalformedFrame, header.Kind)
 		}
 	}
+}
+
+func (c *serverConn) receiveMessage(method Method, message []byte) {
+	handler, origin := c.transport.getHandler(method).message, messageOrigin{c.peer.from, method}
+	if handler == nil || c.checkPeer() != nil {
+		return
+	}
+	if last, _ := c.transport.responseConns.Load(origin); last != c {
+		c.transport.responseConns.Store(origin, c)
+	}
+	handler(origin.node, message)
 }
 
 // startRequest runs the handler, or returns the reason to refuse the request.

@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/poolstore/poolstore/internal/clustermap"
 )
 
 const (
@@ -65,6 +67,13 @@ type Transport struct {
 	mutex   sync.Mutex // orders new clients and workers against SetIdentity and Close
 	clients sync.Map   // destination to *clientConn
 	servers sync.Map   // keys are *serverConn
+
+	responseConns sync.Map // messageOrigin to *serverConn
+}
+
+type messageOrigin struct {
+	node   clustermap.NodeID
+	method Method
 }
 
 // registration has exactly one field set.

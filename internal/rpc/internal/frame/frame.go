@@ -13,11 +13,11 @@ const HeaderBytes = 16
 // Kind is the type of a frame.
 type Kind uint8
 
-// The frame kinds. Only the side that dialled sends requests and messages.
+// The frame kinds. Only the side that dialled sends requests.
 const (
 	Hello     Kind = iota + 1 // dialler: its identity, first and whenever that changes
 	Request                   // dialler: a call
-	Message                   // dialler: a one-way message
+	Message                   // either side: a one-way message
 	Cancel                    // dialler: the caller has stopped waiting
 	Reply                     // acceptor: the result of a call, or the acceptance of the first Hello
 	Failure                   // acceptor: the handler's error
