@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -45,6 +46,8 @@ type Client struct {
 	view      clustermap.View
 	logger    *slog.Logger
 	routes    sync.Map // of *route by clustermap.SetID
+
+	listedSources atomic.Pointer[rememberedSources]
 
 	retries          prometheus.Counter
 	resolvedRequests prometheus.Counter
@@ -130,7 +133,7 @@ func (c *Client) retryTransient(ctx context.Context, set clustermap.SetID, call 
 // outcome too, so a command must be idempotent.
 func (c *Client) callSet(ctx context.Context, set clustermap.SetID, class rpc.Class, op opcode, payload []byte) ([]byte, error) {
 	return c.retryTransient(ctx, set, func() ([]byte, error) {
-		return c.getRoute(set).callLeader(ctx, leaderCall{class, methodSetOperation, op == opList}, appendRequestHeader(nil, op, set), payload)
+		return c.getRoute(set).callLeader(ctx, leaderCall{class, methodSetOperation, op == opList || op == opListSealed}, appendRequestHeader(nil, op, set), payload)
 	})
 }
 

@@ -17,9 +17,10 @@ import (
 )
 
 const (
-	listHandoffTimeout = 10 * time.Second
-	minListRetryDelay  = 2 * time.Millisecond
-	maxListRetryDelay  = 200 * time.Millisecond
+	listHandoffTimeout      = 10 * time.Second
+	rememberedSourceTimeout = time.Second
+	minListRetryDelay       = 2 * time.Millisecond
+	maxListRetryDelay       = 200 * time.Millisecond
 )
 
 var errOwnershipChanged = errors.New("slot ownership changed during the listing")
@@ -59,33 +60,69 @@ func (p *listPages) refill(ctx context.Context, query listQuery) error {
 	}
 }
 
+// rememberedSources are the sources of the last listing. Reading them first saves the
+// round that discovers them. They affect only the cost: validate checks the result.
+type rememberedSources struct {
+	run  clustermap.RunID
+	sets []clustermap.SetID
+}
+
 func (p *listPages) readPages(ctx context.Context, clusterMap *clustermap.Map, query listQuery) error {
-	lowOwners, lowSources := trimPages(p.owners, &query, SlotOwned), trimPages(p.sources, &query, SlotSealed)
-	if p.owners == nil {
-		p.owners, p.sources = map[clustermap.SetID]*setPage{}, map[clustermap.SetID]*setPage{}
-		for _, assignment := range clusterMap.Assignments {
-			p.owners[assignment.Owner] = &setPage{}
+	owners, sources := trimPages(p.owners, &query, SlotOwned), trimPages(p.sources, &query, SlotSealed)
+	if p.owners != nil {
+		if err := p.readSourcesThenOwners(ctx, query, sources, owners); err != nil {
+			return err
 		}
-		lowOwners = slices.Sorted(maps.Keys(p.owners))
-	}
-	hasSources := func(set clustermap.SetID) bool { return p.owners[set].slots.hasSources() }
-	query.status = SlotOwned
-	if err := p.querySets(ctx, slices.DeleteFunc(slices.Clone(lowOwners), hasSources), query, p.owners); err != nil {
+	} else if err := p.readFirstPages(ctx, clusterMap, query); err != nil {
 		return err
 	}
-	if len(lowSources) > 0 || slices.ContainsFunc(lowOwners, hasSources) {
-		owners, sources := p.listMovingSets()
-		clear(p.sources)
-		query.status = SlotSealed
-		if err := p.querySets(ctx, sources, query, p.sources); err != nil {
-			return err
-		}
-		query.status, query.hasReadSources = SlotOwned, true
-		if err := p.querySets(ctx, owners, query, p.owners); err != nil {
+	if unread := p.listUnreadSources(); len(unread) > 0 {
+		if err := p.readSourcesThenOwners(ctx, query, unread, nil); err != nil {
 			return err
 		}
 	}
+	listed := p.listSources(func(*SlotState, clustermap.Source) bool { return true })
+	maps.DeleteFunc(p.sources, func(set clustermap.SetID, _ *setPage) bool { return !slices.Contains(listed, set) })
+	if clusterMap.Run != nil {
+		p.client.listedSources.Store(&rememberedSources{clusterMap.Run.ID, listed})
+	}
 	return p.validate()
+}
+
+func (p *listPages) readFirstPages(ctx context.Context, clusterMap *clustermap.Map, query listQuery) error {
+	p.owners, p.sources = map[clustermap.SetID]*setPage{}, map[clustermap.SetID]*setPage{}
+	for _, assignment := range clusterMap.Assignments {
+		p.owners[assignment.Owner] = &setPage{}
+	}
+	if remembered := p.client.listedSources.Load(); remembered != nil && clusterMap.Run != nil && remembered.run == clusterMap.Run.ID {
+		// A set that has been emptied since may be down, which must not fail the listing.
+		sourceContext, cancel := context.WithTimeout(ctx, rememberedSourceTimeout)
+		defer cancel()
+		query.status = SlotSealed
+		query.hasReadSources = p.querySets(sourceContext, remembered.sets, query, p.sources) == nil && len(p.sources) > 0
+	}
+	query.status = SlotOwned
+	return p.querySets(ctx, slices.Sorted(maps.Keys(p.owners)), query, p.owners)
+}
+
+// readSourcesThenOwners also reads each owner that lists one of sources, so that no
+// owner's page is older than that of its source.
+func (p *listPages) readSourcesThenOwners(ctx context.Context, query listQuery, sources, owners []clustermap.SetID) error {
+	query.status = SlotSealed
+	if err := p.querySets(ctx, sources, query, p.sources); err != nil {
+		return err
+	}
+	isRead := func(source clustermap.Source) bool { return slices.Contains(sources, source.Set) }
+	for owner, page := range p.owners {
+		if slices.ContainsFunc(page.slots, func(state SlotState) bool {
+			return state.Status == SlotOwned && slices.ContainsFunc(state.Sources, isRead)
+		}) {
+			owners = append(owners, owner)
+		}
+	}
+	slices.Sort(owners)
+	query.status, query.hasReadSources = SlotOwned, true
+	return p.querySets(ctx, slices.Compact(owners), query, p.owners)
 }
 
 // trimPages discards the rows before query.start. It returns the sets whose truncated
@@ -103,28 +140,40 @@ func trimPages(pages map[clustermap.SetID]*setPage, query *listQuery, status Slo
 	return low
 }
 
-// listMovingSets returns the owners that have sources, and those sources.
-func (p *listPages) listMovingSets() (owners, sources []clustermap.SetID) {
-	for owner, page := range p.owners {
+// listSources returns the sets that match among the sources that the owners' pages list.
+func (p *listPages) listSources(matches func(*SlotState, clustermap.Source) bool) (sources []clustermap.SetID) {
+	for _, page := range p.owners {
 		for _, state := range page.slots {
 			for _, source := range state.Sources {
-				if state.Status == SlotOwned {
-					owners, sources = append(owners, owner), append(sources, source.Set)
+				if state.Status == SlotOwned && matches(&state, source) {
+					sources = append(sources, source.Set)
 				}
 			}
 		}
 	}
-	slices.Sort(owners)
 	slices.Sort(sources)
-	return slices.Compact(owners), slices.Compact(sources)
+	return slices.Compact(sources)
+}
+
+// listUnreadSources returns the sources that have no page at the seal epoch that their owner lists.
+func (p *listPages) listUnreadSources() []clustermap.SetID {
+	return p.listSources(func(state *SlotState, source clustermap.Source) bool {
+		isOtherState := func(read SlotState) bool { return read.Status != SlotSealed || read.Epoch != source.SealEpoch }
+		page := p.sources[source.Set]
+		return page == nil || slices.ContainsFunc(page.slots.getStates(state.Slots), isOtherState)
+	})
 }
 
 func (p *listPages) querySets(ctx context.Context, sets []clustermap.SetID, query listQuery, pages map[clustermap.SetID]*setPage) error {
 	payload, results := query.encode(), make([]*setPage, len(sets))
+	op := opList
+	if query.status == SlotSealed {
+		op = opListSealed
+	}
 	group, groupCtx := errgroup.WithContext(ctx)
 	for index, set := range sets {
 		group.Go(func() error {
-			reply, err := p.client.callSet(groupCtx, set, rpc.ClassInteractive, opList, payload)
+			reply, err := p.client.callSet(groupCtx, set, rpc.ClassInteractive, op, payload)
 			if err == nil {
 				results[index], err = decodeSetPage(reply)
 				rpc.ReleaseBuffer(reply)
@@ -142,18 +191,14 @@ func (p *listPages) querySets(ctx context.Context, sets []clustermap.SetID, quer
 }
 
 func (p *listPages) validate() error {
+	if unread := p.listUnreadSources(); len(unread) > 0 {
+		return fmt.Errorf("%w: set %d was not read at its seal epoch", errOwnershipChanged, unread[0])
+	}
 	var owned []clustermap.SlotRange
 	for _, page := range p.owners {
 		for _, state := range page.slots {
-			if state.Status != SlotOwned {
-				continue
-			}
-			owned = append(owned, state.Slots)
-			for _, source := range state.Sources {
-				isOtherState := func(read SlotState) bool { return read.Status != SlotSealed || read.Epoch != source.SealEpoch }
-				if read := p.sources[source.Set]; read == nil || slices.ContainsFunc(read.slots.getStates(state.Slots), isOtherState) {
-					return fmt.Errorf("%w: set %d was not read at seal epoch %d", errOwnershipChanged, source.Set, source.SealEpoch)
-				}
+			if state.Status == SlotOwned {
+				owned = append(owned, state.Slots)
 			}
 		}
 	}

@@ -18,6 +18,9 @@ const (
 	// A page examines at most this many records for each row that it may return, so
 	// one set does not scan far past the point at which the others fill the page.
 	scannedRecordsPerRow = 32
+	// A long history makes a set's part of a page larger than its share. So beyond the
+	// square root of that share, a key's rows extend the page, to at most maxPageExtension times its size.
+	maxPageExtension = 8
 	// stepsBeforeSeek is the history length above which a seek is cheaper than steps.
 	stepsBeforeSeek = 8
 )
@@ -76,14 +79,16 @@ func (t slotTable) computeShare(status SlotStatus) (share float64) {
 // listScan merges one iterator for each partition. All records of a key are in one partition.
 type listScan struct {
 	listQuery
-	view           *reader
-	delimiterBytes []byte
-	iterators      iteratorHeap
-	page           setPageWriter
-	rowLimit       int
-	recordBudget   int
-	objectPrefix   []byte // of the key that is being scanned
-	seekKey        []byte
+	view            *reader
+	delimiterBytes  []byte
+	iterators       iteratorHeap
+	page            setPageWriter
+	rowLimit        int
+	keyRowLimit     int // rows of one key that count towards rowLimit
+	extensionBudget int
+	recordBudget    int
+	objectPrefix    []byte // of the key that is being scanned
+	seekKey         []byte
 }
 
 // scanRows fills the page and returns its end, or nil if no row follows.
@@ -93,6 +98,8 @@ func (s *listScan) scanRows() (end *listPosition) {
 	share := s.view.state.Slots.computeShare(s.status)
 	expected := share * float64(s.entryCount)
 	s.rowLimit = int(min(maxSetPageRows, (expected+4*math.Sqrt(expected*(1-share))+2)*float64(max(1, s.growth))))
+	s.keyRowLimit = int(math.Sqrt(expected)) + 2
+	s.extensionBudget = min(maxPageExtension*s.rowLimit, s.entryCount, maxSetPageRows) - s.rowLimit
 	s.recordBudget = s.rowLimit * scannedRecordsPerRow
 	s.page = newSetPageWriter(s.rowLimit)
 	for _, iterator := range s.openIterators() {
@@ -197,13 +204,16 @@ func (s *listScan) appendNewestRow(iterator *pebble.Iterator, objectKey []byte, 
 
 // appendHistoryRows appends the records of a key or, if it is rolled up, its first live one.
 func (s *listScan) appendHistoryRows(iterator *pebble.Iterator, objectKey []byte, state *SlotState, isRolledUp bool) *listPosition {
-	advance := s.seekHistoryStart(iterator, objectKey)
+	advance, countedRows := s.seekHistoryStart(iterator, objectKey), s.page.rowCount+s.keyRowLimit
 	for s.isInKey(iterator) && s.view.err == nil {
 		sequence, value := record.Key(iterator.Key()).Sequence(), s.view.parseStored(iterator.Key(), iterator.Value())
 		if value.IsLive() || value.IsTombstone() && !isRolledUp && !state.isAtRest() {
 			s.page.appendRow(objectKey, sequence, value, selectRowFlag(isFinal(state, sequence), rowIsFinal))
 			if isRolledUp {
 				break
+			}
+			if s.page.rowCount > countedRows && s.extensionBudget > 0 {
+				s.rowLimit, s.extensionBudget = s.rowLimit+1, s.extensionBudget-1
 			}
 		}
 		s.recordBudget--

@@ -16,12 +16,15 @@ const (
 	opFinishTask
 	opCountTierRecords
 	opPinExtents
+	opListSealed
 )
 
 func getObjectsOperation(op opcode) operation {
 	switch op {
 	case opList:
 		return operation{query: serveList}
+	case opListSealed: // needs no barrier, because sealed records are only removed, and the page names its seal epochs
+		return operation{leaderQuery: serveList}
 	case opReadRecords:
 		return operation{keyRead: evaluateReadRecords, ignoresBucket: true}
 	case opCreateUpload:
