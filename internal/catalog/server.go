@@ -28,6 +28,7 @@ const defaultCacheBytes = 192 << 20
 type Packer interface {
 	AppendAsync(set clustermap.SetID, slot clustermap.Slot, body []byte, done func(record.Location, error))
 	Abandon(set clustermap.SetID, location record.Location)
+	SetAfterBatch(afterBatch func(clustermap.SetID))
 }
 
 // BodyReader reads small bodies. *extent.Client implements it.
@@ -87,6 +88,11 @@ func NewServer(config ServerConfig) *Server {
 		refusedRequests: newCounter(config.Registerer, "refused_requests_total", "Key operations refused because of overload."),
 		sourceReads:     newCounter(config.Registerer, "source_reads_total", "Reads of a slot's sources for key operations."),
 	}
+	config.Packer.SetAfterBatch(func(id clustermap.SetID) {
+		if set := s.GetSet(id); set != nil {
+			set.group.EndBurst()
+		}
+	})
 	config.Transport.Handle(methodSetOperation, s.handleSetOperation)
 	config.Transport.HandleAsync(methodKeyOperation, s.handleKeyOperation)
 	config.Transport.Handle(methodGetLeader, s.handleGetLeader)

@@ -181,6 +181,9 @@ func (l *lane) finishBatch(recipients []uint8, err error) {
 		extent.advance()
 	}
 	l.batch, l.batched = l.batch[:0], l.batched[:0]
+	if afterBatch := l.packer.afterBatch.Load(); afterBatch != nil && l.isSmall {
+		(*afterBatch)(l.set.id)
+	}
 }
 
 func (l *lane) openExtent(group clustermap.SlotRange, failovers int) *sharedExtent {

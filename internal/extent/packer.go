@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -32,6 +33,8 @@ type Packer struct {
 	ctx     context.Context
 	cancel  context.CancelFunc
 	running sync.WaitGroup
+
+	afterBatch atomic.Pointer[func(clustermap.SetID)]
 
 	// mutex is held for reading while a request is queued, so none is queued after Close.
 	mutex   sync.RWMutex
@@ -101,6 +104,9 @@ func (p *Packer) AppendAsync(set clustermap.SetID, slot clustermap.Slot, body []
 	}
 	p.submitRequest(set, &appendRequest{slot: slot, body: body, done: done, isBodyOwned: true})
 }
+
+// SetAfterBatch sets a function that runs after the callbacks of each batch of small bodies. It must not block.
+func (p *Packer) SetAfterBatch(afterBatch func(clustermap.SetID)) { p.afterBatch.Store(&afterBatch) }
 
 // Abandon stops appending to the extents of a location that the catalog rejected. Then append again.
 func (p *Packer) Abandon(set clustermap.SetID, location record.Location) {

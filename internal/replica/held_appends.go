@@ -12,7 +12,7 @@ import (
 // voters that have answered fastest, and merges several entries into one append for
 // the others. To Raft, a held append is one that the network has delayed.
 const (
-	maxAppendDelay = 50 * time.Millisecond
+	maxAppendDelay = 40 * time.Millisecond // below busyMessageGap
 	maxHeldBytes   = 256 << 10
 	// commitNoticeDelay is how long, without load, an append without entries waits to be merged.
 	commitNoticeDelay = 10 * time.Millisecond

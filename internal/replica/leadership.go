@@ -33,6 +33,7 @@ type leadership struct {
 	proposed      []*proposalBatch // in the log and not yet with the applier
 	proposedBytes int
 	pacer         wait.Pacer
+	followsBursts bool     // the last entry followed a call of EndBurst
 	eagerVoters   []uint64 // empty without load, when all followers are eager
 	readQuorum    readQuorum
 

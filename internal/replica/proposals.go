@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/poolstore/poolstore/internal/codec"
@@ -42,11 +43,12 @@ func failBatches(batches []*proposalBatch, err error) {
 
 // proposalQueue holds commands that are not in the log yet.
 type proposalQueue struct {
-	mutex       sync.Mutex
-	open        bool // the replica leads
-	batches     []*proposalBatch
-	size        int
-	spareBuffer []byte
+	mutex         sync.Mutex
+	open          bool // the replica leads
+	batches       []*proposalBatch
+	size          int
+	spareBuffer   []byte
+	hasBurstEnded atomic.Bool // since the last entry
 }
 
 // push reports whether the command has started a new batch.
@@ -130,6 +132,13 @@ func (g *Group) ProposeAsync(data []byte, done func(result any, err error)) {
 	}
 }
 
+// EndBurst reports that the caller has proposed a batch of its own. Paced entries then
+// follow the caller's batches, so that a command does not wait for two pacing intervals.
+func (g *Group) EndBurst() {
+	g.proposals.hasBurstEnded.Store(true)
+	g.events.wakeConsumer()
+}
+
 // advanceProposals moves queued batches into the log.
 func (l *raftLoop) advanceProposals() time.Time {
 	leadership := l.leadership
@@ -142,6 +151,7 @@ func (l *raftLoop) advanceProposals() time.Time {
 			}
 			break
 		}
+		leadership.followsBursts = l.group.proposals.hasBurstEnded.Swap(false)
 		readers := l.takeReadersForEntry()
 		if err := l.raft.Propose(batch.data); err != nil {
 			l.notifyReaders(readers, ErrNotLeader)
@@ -165,11 +175,16 @@ func (l *raftLoop) advanceProposals() time.Time {
 
 func (l *raftLoop) getProposalDueTime() time.Time {
 	pacer := &l.leadership.pacer
-	dueTime, pipelineTime := pacer.GetNextTime(minProposalInterval), pacer.GetLastTime().Add(pipelineDelay)
-	if l.state.commit < l.storage.getLast().Index && dueTime.Before(pipelineTime) {
-		return pipelineTime
+	interval := pacer.GetNextTime(minProposalInterval).Sub(pacer.GetLastTime())
+	if l.group.proposals.hasBurstEnded.Load() {
+		interval /= 2
+	} else if l.leadership.followsBursts {
+		interval += interval / 2
 	}
-	return dueTime
+	if l.state.commit < l.storage.getLast().Index {
+		interval = max(interval, pipelineDelay)
+	}
+	return pacer.GetLastTime().Add(interval)
 }
 
 // popProposedBatches returns this leader's batches up to index.

@@ -8,8 +8,8 @@ const (
 	minPacedBatchSize   = 1.5
 	fullyPacedBatchSize = 5
 	// The full interval is roundsPerInterval uncontended rounds, and at most maxPacingInterval.
-	roundsPerInterval = 3
-	maxPacingInterval = 10 * time.Millisecond
+	roundsPerInterval = 4
+	maxPacingInterval = 15 * time.Millisecond
 )
 
 // Pacer spaces batches apart under load, so that each amortizes more packets, fsyncs
