@@ -56,7 +56,7 @@ func listMutations() []mutation {
 		{"reads from a deposed leader", []edit{
 			insertAtStart("replica", "raftLoop", "requestReadIndex",
 				"if l.leadership != nil { l.confirmRead(raft.ReadState{Index: l.state.commit, RequestCtx: requestContext}); return }"),
-			{"replica", `(?m)^// readHedgeDelay is`, "import \"go.etcd.io/raft/v3\"\n$0"},
+			{"replica", `(?m)^// minReadHedgeDelay is`, "import \"go.etcd.io/raft/v3\"\n$0"},
 			insertAtStart("replica", "raftLoop", "checkQuorum", "return"),
 			{"replica", `CheckQuorum: +true`, "CheckQuorum: false"},
 		}, discrepancy + "stale-read|has the body .*"},
