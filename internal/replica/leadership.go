@@ -47,7 +47,8 @@ type follower struct {
 	isFitToLead bool
 	isStarved   bool
 	contactTime time.Time
-	contactTick int // the leader's tickCount at the last dialled response
+	contactTick int // the leader's tickCount at the last response that counts for checkQuorum
+	dialledTick int // the same at the last dialled response
 	// snapshotIndex is the index of the last snapshot that was opened for the follower.
 	snapshotIndex uint64
 	held          heldAppend
@@ -62,8 +63,9 @@ func (s *leadership) getFollower(id uint64) *follower {
 
 func (f *follower) recordResponse(m *raftpb.Message, now time.Time, tickCount int) {
 	if f.contactTime = now; isDialledResponse(m) {
-		f.contactTick = tickCount
+		f.dialledTick = tickCount
 	}
+	f.contactTick = min(tickCount, f.dialledTick+1) // a late heartbeat can take the next one's dialled response
 	if m.GetType() == raftpb.MsgHeartbeatResp {
 		f.isFitToLead, f.isStarved = m.GetIndex() == 1, m.GetLogTerm() == 1
 	} else if !m.GetReject() {

@@ -182,7 +182,7 @@ func (l *raftLoop) advanceReads() time.Time {
 		r.batches = append(r.batches, readBatch{callbacks: callbacks, deadline: l.now.Add(readTimeout)})
 		l.group.host.starvation.requestSample()
 		r.pacer.RecordBatch(l.now, len(callbacks))
-		r.sequence++
+		r.sequence, r.entryBatchCount = r.sequence+1, 0
 		l.requestReadIndex(codec.AppendUint64(nil, r.sequence))
 	}
 	if len(r.batches) > 0 {

@@ -215,3 +215,18 @@ func TestCancelledCallsNoLongerUseTheirPayload(t *testing.T) {
 		require.Zero(t, changedCount.Load())
 	})
 }
+
+func TestResponsesUseTheConnectionOfTheirMessage(t *testing.T) {
+	runWithPair(t, func(t *testing.T, cluster *rpctest.Cluster, _ func() error) {
+		responses, responder := make(chan string, 1), cluster.GetTransport(2)
+		responder.HandleMessage(testMethod, func(from clustermap.NodeID, message []byte) { responder.SendResponse(from, testMethod, message) })
+		// Without a map, the responder cannot dial.
+		responder.SetIdentity(rpctest.ClusterID, 2, &testDirectory{})
+		for _, message := range []string{"first", "after a restart"} {
+			sender := cluster.RestartNode(1)
+			sender.HandleMessage(testMethod, func(from clustermap.NodeID, response []byte) { responses <- fmt.Sprint(from, ":", string(response)) })
+			require.True(t, sender.Send(2, rpc.ClassInteractive, testMethod, []byte(message)))
+			require.Equal(t, "2:"+message, <-responses)
+		}
+	})
+}
