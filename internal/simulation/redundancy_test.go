@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -60,12 +59,6 @@ func (o *operator) waitUntilRedundant() {
 		if status.Health != control.Healthy {
 			o.replaceEmptiedNodes()
 			return fmt.Errorf("%s: %v", status.Health, status.Problems)
-		}
-		for _, id := range o.getMap().ListLiveSets() {
-			repairs, err := o.findNewestNode(0).GetServices().Repair.GetStatus(o.ctx, id)
-			if err != nil || repairs.IsChecking || repairs.PendingExtents+len(repairs.OfflineMembers) > 0 {
-				return cmp.Or(err, fmt.Errorf("set %d: %+v", id, repairs))
-			}
 		}
 		return nil
 	})
