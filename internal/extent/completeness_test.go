@@ -7,6 +7,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -178,6 +179,29 @@ func TestInventoryFindsAStaleLastStripe(t *testing.T) {
 		require.Equal(t, []int{int(late)}, c.findIncompleteMembers(descriptor))
 		c.requireCompleteAfterRepair()
 		require.Empty(t, c.findIncompleteMembers(descriptor))
+		c.requireFullProtection()
+	})
+}
+
+func TestListingRemovesTheTableOfAnEmptyDirectory(t *testing.T) {
+	runCluster(t, 4, 2, func(t *testing.T, c *testCluster) {
+		location, err := c.streamBody(1<<20, nil)
+		require.NoError(t, err)
+		c.registry.dropExtent(location[0].Extent)
+		c.maintainer.DeleteShards(t.Context(), []record.ExtentID{location[0].Extent})
+		_, err = c.maintainer.ListShards(t.Context(), 0, 1, 2*extentsPerDirectory)
+		require.NoError(t, err)
+		time.Sleep(2 * tableSyncInterval)
+		for _, directory := range []string{shardsDirectory, syncedDirectory} {
+			names, err := c.drives[0].List(directory)
+			require.NoError(t, err)
+			require.Empty(t, names)
+		}
+
+		c.bodies = nil
+		_, err = c.streamBody(1<<20, nil)
+		require.NoError(t, err)
+		require.Empty(t, c.findIncompleteMembers(c.registry.listExtents()[0]))
 		c.requireFullProtection()
 	})
 }

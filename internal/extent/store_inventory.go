@@ -53,6 +53,10 @@ func (s *store) handleListShards(_ context.Context, request []byte) ([]byte, err
 		if err != nil {
 			return nil, err
 		}
+		if len(ids) == 0 && directory < last/extentsPerDirectory {
+			s.removeDirectory(directory * extentsPerDirectory)
+			continue
+		}
 		table, _ := readFile(s.fs, getTablePath(directory*extentsPerDirectory)) // Without it, no shard has a synced prefix.
 		for _, id := range ids {
 			if id < first || id > last {
@@ -67,6 +71,17 @@ func (s *store) handleListShards(_ context.Context, request []byte) ([]byte, err
 		rpc.ReleaseBuffer(table)
 	}
 	return reply, nil
+}
+
+// removeDirectory removes the directory of an extent and its table, unless the directory has a file.
+func (s *store) removeDirectory(id record.ExtentID) {
+	s.mutex.Lock()
+	delete(s.directories, getShardDirectory(id))
+	delete(s.syncedNames, getShardDirectory(id))
+	s.mutex.Unlock()
+	if s.fs.Remove(getShardDirectory(id)) == nil {
+		s.synced.removeFile(getTablePath(id))
+	}
 }
 
 // confirmPrefix returns prefix, or the empty prefix if the file's size or a read has contradicted it.

@@ -183,7 +183,13 @@ func (s *store) handleReadWindow(ctx context.Context, request []byte) ([]byte, e
 	fragments := s.journal.readFragments(id, start, end)
 	var reply []byte
 	if frameCount > 0 {
-		frames := s.readFrames(id, firstFrame, int(frameCount), chooseReadMode(int(frameCount*frameBytes), 1))
+		mode := chooseReadMode(int(frameCount*frameBytes), 1)
+		s.mutex.Lock()
+		if s.repairs[id] != nil {
+			mode = drive.Direct // The page cache would hide damage on the disk from the repair.
+		}
+		s.mutex.Unlock()
+		frames := s.readFrames(id, firstFrame, int(frameCount), mode)
 		reply = append(rpc.GetBuffer(len(frames) + windowSuffixBytes)[:0], frames...)
 		drive.ReleaseBuffer(frames)
 	}

@@ -79,18 +79,21 @@ func (s *store) createFile(id record.ExtentID, mode drive.OpenFlags) (*cachedFil
 	s.mutex.Lock()
 	exists := s.directories[directory]
 	s.mutex.Unlock()
-	if exists {
-		if file, err := s.files.acquireFile(id, mode|drive.Create); !errors.Is(err, fs.ErrNotExist) {
+	// An inventory may remove the directory while it is empty, even just after its creation.
+	const maxAttempts = 4
+	for attempt := 1; ; attempt++ {
+		if !exists || attempt > 1 {
+			if err := s.fs.MkdirAll(directory); err != nil {
+				return nil, err
+			}
+			s.mutex.Lock()
+			s.directories[directory] = true
+			s.mutex.Unlock()
+		}
+		if file, err := s.files.acquireFile(id, mode|drive.Create); !errors.Is(err, fs.ErrNotExist) || attempt == maxAttempts {
 			return file, err
 		}
 	}
-	if err := s.fs.MkdirAll(directory); err != nil {
-		return nil, err
-	}
-	s.mutex.Lock()
-	s.directories[directory] = true
-	s.mutex.Unlock()
-	return s.files.acquireFile(id, mode|drive.Create)
 }
 
 func (s *store) appendFrames(request writeRequest, state *appendState) error {

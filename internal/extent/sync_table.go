@@ -111,6 +111,17 @@ func (t *syncTable) clearPrefixAbove(id record.ExtentID, fileOffset int64) error
 	return err
 }
 
+// removeFile may lose a concurrent update.
+func (t *syncTable) removeFile(path string) {
+	t.clearingTurn <- struct{}{}
+	defer func() { <-t.clearingTurn }()
+	delete(t.isTrusted, path)
+	t.mutex.Lock()
+	delete(t.isDirty, path)
+	t.mutex.Unlock()
+	_ = t.fs.Remove(path) // A file that remains describes only shards that do not exist.
+}
+
 func (t *syncTable) syncFile(path string) error {
 	table, err := t.fs.Open(path, drive.Create)
 	if err != nil {

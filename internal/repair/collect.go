@@ -89,7 +89,7 @@ func (w *setWorker) collectExtents(ctx context.Context) (scanTime time.Duration,
 		if len(descriptor.Layout.Members) < memberCount {
 			totals.Narrow++
 		}
-		if reason := getRewriteReason(descriptor, memberCount); reason != reasonNone && candidateCounts[reason] < maxCandidatesPerReason {
+		if reason := w.compactor.getRewriteReason(descriptor, memberCount); reason != reasonNone && candidateCounts[reason] < maxCandidatesPerReason {
 			candidateCounts[reason]++
 			candidates = append(candidates, descriptor)
 		}

@@ -18,11 +18,12 @@ import (
 type rewriteReason uint8
 
 const (
-	reasonNone       rewriteReason = iota
-	reasonMostlyDead               // at least half is unreferenced
-	reasonPartlyDead               // at least a fifth is unreferenced
-	reasonNarrow                   // written without some drives, so parity takes a larger share
-	reasonSmall                    // the short last stripe and the files themselves take a large share
+	reasonNone          rewriteReason = iota
+	reasonMostlyDead                  // at least half is unreferenced
+	reasonPartlyDead                  // at least a fifth is unreferenced
+	reasonNarrow                      // written without some drives, so parity takes a larger share
+	reasonUnrecoverable               // has a lost stripe, whose versions may have been deleted
+	reasonSmall                       // the short last stripe and the files themselves take a large share
 )
 
 const (
@@ -42,7 +43,7 @@ const (
 )
 
 // getRewriteReason takes the number of drives that a new extent would have.
-func getRewriteReason(descriptor extent.Descriptor, memberCount int) rewriteReason {
+func (c *compactor) getRewriteReason(descriptor extent.Descriptor, memberCount int) rewriteReason {
 	switch deadBytes := descriptor.Length - descriptor.LiveBytes; {
 	case !descriptor.Closed:
 		return reasonNone
@@ -50,6 +51,8 @@ func getRewriteReason(descriptor extent.Descriptor, memberCount int) rewriteReas
 		return reasonMostlyDead
 	case len(descriptor.Layout.Members) < memberCount:
 		return reasonNarrow
+	case deadBytes > 0 && c.worker.queue.isUnrecoverable(descriptor.ID):
+		return reasonUnrecoverable
 	case 5*deadBytes >= descriptor.Length:
 		return reasonPartlyDead
 	case descriptor.Length < smallExtentBytes:
@@ -99,7 +102,7 @@ func (c *compactor) setCandidates(descriptors []extent.Descriptor) {
 		if entry.LiveBytes != descriptor.LiveBytes {
 			entry.changeTime = now
 		}
-		if getRewriteReason(entry.Descriptor, memberCount) != getRewriteReason(descriptor, memberCount) {
+		if c.getRewriteReason(entry.Descriptor, memberCount) != c.getRewriteReason(descriptor, memberCount) {
 			entry.reasonTime = now
 		}
 		entry.Descriptor, c.candidates[descriptor.ID] = descriptor, entry
@@ -148,7 +151,7 @@ func (c *compactor) planRewrites(writableCount int) []*rewrite {
 	reasons := map[record.ExtentID]rewriteReason{}
 	for _, entry := range c.candidates {
 		// What is rewritten without all drives must be widened later, so only a large gain justifies it.
-		reason := getRewriteReason(entry.Descriptor, writableCount)
+		reason := c.getRewriteReason(entry.Descriptor, writableCount)
 		isMoving := isRunActive && hasSealedSlot(states, entry.Layout.Slots)
 		if entry.isDue(reason) && !isMoving && (reason == reasonMostlyDead || !isDegraded && (reason != reasonSmall || !isRunActive)) {
 			due, reasons[entry.ID] = append(due, entry.Descriptor), reason

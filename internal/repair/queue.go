@@ -141,6 +141,12 @@ func (q *repairQueue) retryNow(id record.ExtentID) bool {
 	return entry != nil
 }
 
+func (q *repairQueue) isUnrecoverable(id record.ExtentID) bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.entries[id] != nil && q.entries[id].isUnrecoverable
+}
+
 // listDue puts the extents that lack the most shards first.
 func (q *repairQueue) listDue() (due []record.ExtentID) {
 	q.mutex.Lock()

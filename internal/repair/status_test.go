@@ -136,3 +136,15 @@ func TestShardThatAnOnlineDriveNeverReceivedIsRebuiltSoon(t *testing.T) {
 		require.Len(t, disk.ListFiles(shardsDirectory), 1)
 	})
 }
+
+func TestDeletingTheLostVersionEndsTheUnrecoverableState(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.putObjects("key", 20, 200_000)
+		for id := clustermap.NodeID(1); id <= catalogtest.SetSize; id++ {
+			require.True(t, f.Nodes[id].FS.FlipBit(f.Nodes[id].FS.ListFiles(shardsDirectory)[0], 0))
+		}
+		require.Len(t, f.runScrub().UnrecoverableExtents, 1)
+		f.deleteObjects("key", 1)
+		f.requireHealth()
+	})
+}
