@@ -49,3 +49,34 @@ landed. It is therefore not 10,000 passes of one build. 9,978 passed. The failur
 In about 3% of its schedules, seed 93 had a key whose linearizability search reached the step limit, which fails the seed. A second
 branch order decided only 1 of 6 such cases. The search now also prunes lists that a remaining read cannot accept, and visits one
 permutation of versions whose order no read observes. The limit and the seed are unchanged; 192 of 192 runs then passed.
+
+## Why the simulation missed the holes in rebuilt shards
+
+The independent check lost a version to an interrupted rebuild (cb1945c). The simulation could not see that: it scrubbed, which repaired
+the holes, before it removed any drive; only 0.5% of its bodies filled a stripe; and no fault was aimed at a rebuild.
+
+It now reads every referenced byte from copies of the disks' synced state, without each choice of m drives, as soon as the cluster reports
+health. The reader is the production extent client on a network of its own, so the check knows no file format and triggers no repair. A new
+phase writes large bodies, rolls m drives back, and injects faults after a random number of accesses to their shard files.
+
+| Build | Seeds that fail the redundancy check |
+|---|---|
+| cb1945c reverted | 6 of 100, with files of full size |
+| e6b6ae0, which has that fix | 3 of about 55; not diagnosed, because the next build was ready |
+| with a recorded synced prefix per shard | 0 of 310 |
+
+## Broken builds that showed only as unavailability
+
+| Build | Why | Change | Result |
+|---|---|---|---|
+| No walk fence | TCP keeps order and a closed connection drops its frames, so no step ever arrived after a reversal | set operations are recorded and delivered again, up to minutes later | the audit finds lost or resurrected versions in at least 8 of 24 seeds |
+| No log fsync | a power loss took the whole log since the start, and recovery rightly refused to go on | a third of the seeds write everything back, acknowledge a few writes and cut all power | the acknowledged writes are gone |
+
+## Bugs found since
+
+| Seeds | Symptom | Cause | Fix |
+|---|---|---|---|
+| 20109, 20732 | some versions could never move, so their pool could not retire | a stop came between the two steps of a release, so empty slots stayed sealed at the source after the owner had dropped it; the next run planned a wider unit, and the fence refused all its imports | the fence requires the source only on the slots of the imported records; seed 20732 failed 4 of 10 runs before and 0 of 10 after |
+
+`FuzzAnswersDoNotDependOnMoves` ran 400 steps for each input: 2.1 s of CPU without coverage counters, against Go's limit of 10 s of wall time.
+It now runs 60 steps in 0.2 s. The seeded test keeps its 400.

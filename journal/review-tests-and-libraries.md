@@ -23,7 +23,30 @@ So about 2% of the 10,000 seeds probably passed with such a key. The audit's oth
 An undecided key now fails the seed. Where porcupine reaches the limit, a second search applies each possible read at once
 and branches only on writes and deletes. Its first form compared visited states one by one and decided 9 of 10 such keys.
 With hashed states it proved 6 of 6, in 35 runs of those seeds. It agrees with porcupine on 20,000 random histories.
-Seeds 1 to 300 then passed, with no undecided key. Nobody but its author has reviewed the second search.
+Seeds 1 to 300 then passed, with no undecided key.
+
+### The pruning of e6b6ae0
+
+A model that wrote none of the checker reviewed it. **It is exactly as strict as before.** The search returns "linearizable" only after
+it has applied every real transition in an order that respects real time, so a wrong pruning rule could raise a false alarm, but could
+not hide a violation. Neither rule is wrong. A version above an expected one must be deleted before the read ends. Neighbours that
+no remaining read expects differ only in marker status, which the rule keeps apart, and the applied set fixes the order of the listed ones.
+
+The commit's own test had no marker, no "not found", no read by ID, no unknown outcome and no final listing, and it shared its transitions
+with the search. `TestSearchesAgreeWithAnUnprunedSearch` replaces it. Its reference works on the raw events, shares no code with the checker,
+and lets each unknown operation happen or not. On e6b6ae0's search, all 40,000 histories agreed: 28,618 legal ones, and 2,796 illegal ones
+that only a search can refute. Four deliberate errors in the search each failed the test.
+
+The second branch order was still of use, because two kinds of dead end were not pruned: deleting a version that a remaining read found, and
+starting with a version that is not the oldest of the final listing. Undecided keys among 800 legal, stalled histories of 70 operations, with the
+limit lowered to 10,000 steps:
+
+| Search | By call | By reply | Either |
+|---|---|---|---|
+| e6b6ae0 | 73 | 101 | 30 |
+| with those two rules | 1 | 1 | 0 |
+
+So the rules were added and the second order was removed. The same test covers them, and fails for each of five deliberate errors.
 
 ## `go.etcd.io/raft/v3` v3.7.0 in `internal/replica`
 
@@ -46,4 +69,4 @@ No defect was found.
 | Excise | It removes data from open snapshots, but not from open iterators. | **Latent race**, fixed in the [final review](review-final.md): `snapshot.WriteTo` opens its iterator on a new goroutine. If the leader were deposed and restored before that goroutine ran, it would stream the wrong state. Opening the iterator in `OpenSnapshot` would prevent that. |
 | Comparer | Prefixes order keys before suffixes. | The first terminator ends the prefix and zero bytes are escaped, so the three rules of `Split` hold. Prefixes do not stay valid without their leading bytes, which only synthetic prefixes need; those are unused. |
 | Iterators and batches | A seek clears the error. `Value` is valid until the next move. | Retained values are cloned, and the filesystem and the corruption listener fail the store. `Apply` checks that only at entry, so a read error in a sparse `Remove` can return `ErrSpanChanged` before the replica stops. The caller is told only to read again. |
-| Table format | | The simulation writes columnar blocks, and production writes row blocks. Its bit flips therefore do not exercise the row reader. |
+| Table format | | The simulation wrote columnar blocks, because the row writer keeps channels in a global pool that synctest bubbles cannot share. It now runs one seed at a time, empties the pool in between, and writes row blocks as production does. Package tests with parallel bubbles still write columnar ones. |
