@@ -65,6 +65,8 @@ func listServeCases() []serveCase {
 		{"delete-version", timeOperation(bench.DeleteVersion, 0, 0)},
 		{"put-large", (*Serve).measureLargePut},
 		{"get-large", (*Serve).measureLargeGet},
+		{"rebuild", newRebuildCase(false)},
+		{"rebuild-steady", newRebuildCase(true)},
 		{"slow-follower", newFaultCase(fault{inject: slowProcess, hitsFollower: true})},
 		{"slow-leader", newFaultCase(fault{inject: slowProcess})},
 		{"pause-follower", newFaultCase(fault{inject: pauseProcess, hitsFollower: true})},
