@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 )
@@ -24,9 +25,8 @@ const (
 // admission bounds the memory of the requests in progress at
 // maxRequests*unreservedBytes + maxBufferBytes.
 type admission struct {
-	maxRequests    int64
+	requests       chan struct{} // holds an element for each request in progress
 	maxBufferBytes int64
-	requestCount   atomic.Int64
 	formCount      atomic.Int64 // forms whose fields are being read
 	buffers        *semaphore.Weighted
 }
@@ -34,19 +34,26 @@ type admission struct {
 func newAdmission(maxRequests int, maxBufferBytes int64) *admission {
 	maxBufferBytes = cmp.Or(maxBufferBytes, defaultMaxBufferBytes)
 	return &admission{
-		maxRequests:    int64(cmp.Or(maxRequests, defaultMaxRequests)),
+		requests:       make(chan struct{}, cmp.Or(maxRequests, defaultMaxRequests)),
 		maxBufferBytes: maxBufferBytes,
 		buffers:        semaphore.NewWeighted(maxBufferBytes),
 	}
 }
 
 // admitRequest counts a request. Unless it fails, the caller must call releaseRequest.
+// Waiting requests are admitted in order, or else busy connections would starve the others.
 func (a *admission) admitRequest() error {
-	if a.requestCount.Add(1) > a.maxRequests {
-		a.requestCount.Add(-1)
+	select {
+	case a.requests <- struct{}{}:
+		return nil
+	default:
+	}
+	select {
+	case a.requests <- struct{}{}:
+		return nil
+	case <-time.After(requestWaitTimeout):
 		return errSlowDown
 	}
-	return nil
 }
 
 // reserveMemory reserves byteCount bytes until the request ends.
@@ -78,5 +85,5 @@ func (a *admission) releaseRequest(r *request) {
 	if r.reservedBytes > 0 {
 		a.buffers.Release(r.reservedBytes)
 	}
-	a.requestCount.Add(-1)
+	<-a.requests
 }

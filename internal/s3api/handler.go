@@ -47,7 +47,7 @@ type Config struct {
 	Region  string
 	// Domains are the host names under which BUCKET.DOMAIN addresses a bucket, in addition to localhost.
 	Domains []string
-	// MaxRequests limits the requests in progress. Further requests get 503 SlowDown.
+	// MaxRequests limits the requests in progress. Further requests wait briefly, then get 503 SlowDown.
 	MaxRequests int
 	// MaxBufferBytes limits the memory for bodies and listings. Requests wait briefly for it, then get 503 SlowDown.
 	MaxBufferBytes int64

@@ -33,6 +33,7 @@ const (
 
 	defaultMaxRequests    = 2048
 	defaultMaxBufferBytes = 256 << 20
+	requestWaitTimeout    = time.Second
 	bufferWaitTimeout     = 10 * time.Second
 	// A form is authenticated by its fields, so anyone can make a node wait for them.
 	maxUnauthenticatedForms = 256
