@@ -110,6 +110,15 @@ func (s *Server) GetSet(id clustermap.SetID) *Set {
 	return s.sets[id]
 }
 
+// EvictCachedBlocks empties the block cache.
+func (s *Server) EvictCachedBlocks() {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	if len(s.sets) > 0 { // an open replica keeps Close from releasing the cache
+		s.cache.Reserve(int(s.config.CacheBytes))()
+	}
+}
+
 // Close closes every replica. OpenSet must not be called afterwards.
 func (s *Server) Close() (err error) {
 	s.mu.RLock()

@@ -121,7 +121,6 @@ func (o *serverOptions) buildNodeConfig() (config node.Config, err error) {
 func runServer(ctx context.Context, options *serverOptions) error {
 	defer runtime.KeepAlive(make([]byte, heapReserveBytes))
 	relaxTimers()
-	go governor.Run(ctx)
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(int64(options.CacheBytes) + baseMemoryBytes + int64(len(options.Drives))*driveMemoryBytes)
 	}
@@ -138,6 +137,7 @@ func runServer(ctx context.Context, options *serverOptions) error {
 	if err != nil {
 		return errors.Join(err, listener.Close())
 	}
+	go governor.Run(ctx, started.ReleaseCaches)
 	server := fastpath.NewServer(&http.Server{
 		Handler:           started,
 		ReadHeaderTimeout: 30 * time.Second,

@@ -32,11 +32,15 @@ const (
 	// A collection delays requests, so a busy node collects less often. The memory limit bounds its heap.
 	idleGCPercent = 100
 	busyGCPercent = 200
+
+	// A node returns its memory after releaseSampleCount samples in a row below maxIdleCores.
+	maxIdleCores       = 0.04
+	releaseSampleCount = 60
 )
 
 // Run adjusts the runtime until ctx ends. The initial GOMAXPROCS is the upper limit, and
-// GOGC in the environment stays in effect.
-func Run(ctx context.Context) {
+// GOGC in the environment stays in effect. releaseCaches is called when a busy node has become idle.
+func Run(ctx context.Context, releaseCaches func()) {
 	current := policy{maxProcessors: runtime.GOMAXPROCS(0)}
 	gcPercent, isGCFixed := idleGCPercent, os.Getenv("GOGC") != ""
 	previousTime, previousCPU := time.Now(), readCPUTime()
@@ -48,6 +52,12 @@ func Run(ctx context.Context) {
 		if percent := current.chooseGCPercent(); percent != gcPercent && !isGCFixed {
 			gcPercent = percent
 			debug.SetGCPercent(percent)
+		}
+		if current.isReleaseDue() {
+			releaseCaches()
+			runtime.GC() // a sync.Pool keeps its items for one collection
+			debug.FreeOSMemory()
+			previousCPU = readCPUTime() // or this work would count as load
 		}
 	}
 }
@@ -71,7 +81,8 @@ type policy struct {
 	isBusy        bool
 	usedCores     float64
 	// blockedThreads use no CPU, but each keeps its processor for the first milliseconds.
-	blockedThreads float64
+	blockedThreads      float64
+	samplesUntilRelease int // zero if the node has not been busy since the last release
 }
 
 func (p *policy) addSample(usedCores, blockedThreads float64) {
@@ -81,6 +92,18 @@ func (p *policy) addSample(usedCores, blockedThreads float64) {
 	p.usedCores += (usedCores - p.usedCores) / 8
 	p.blockedThreads += (blockedThreads - p.blockedThreads) / 16
 	p.isBusy = p.usedCores >= minBusyCores || p.isBusy && p.usedCores >= minBusyCores/2
+}
+
+// isReleaseDue must be called once for each sample.
+func (p *policy) isReleaseDue() bool {
+	switch {
+	case p.isBusy, p.samplesUntilRelease > 0 && p.usedCores > maxIdleCores:
+		p.samplesUntilRelease = releaseSampleCount
+	case p.samplesUntilRelease > 0:
+		p.samplesUntilRelease--
+		return p.samplesUntilRelease == 0
+	}
+	return false
 }
 
 func (p *policy) getInterval() time.Duration {

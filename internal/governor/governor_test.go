@@ -31,3 +31,21 @@ func TestProcessorsStayWithinTheInitialLimit(t *testing.T) {
 	current.addSample(2, 10)
 	require.Equal(t, 2, current.chooseProcessors(2))
 }
+
+func TestMemoryIsReleasedOnceAfterEachLoad(t *testing.T) {
+	var current policy
+	countReleases := func(sampleCount int, usedCores float64) (releaseCount int) {
+		for range sampleCount {
+			if current.addSample(usedCores, 0); current.isReleaseDue() {
+				releaseCount++
+			}
+		}
+		return releaseCount
+	}
+	require.Zero(t, countReleases(1000, 0.01), "never busy")
+	for range 2 {
+		require.Zero(t, countReleases(10, 1))
+		require.Zero(t, countReleases(1000, 1.1*maxIdleCores), "light traffic keeps its cache")
+		require.Equal(t, 1, countReleases(1000, 0.01))
+	}
+}

@@ -110,6 +110,13 @@ func (n *Node) GetAgent() *control.Agent { return n.agent }
 // GetServices returns the node's data path, or nil before the node has joined a cluster.
 func (n *Node) GetServices() *Services { return n.services.Load() }
 
+// ReleaseCaches discards cached data, which later requests read again.
+func (n *Node) ReleaseCaches() {
+	if services := n.services.Load(); services != nil {
+		services.CatalogServer.EvictCachedBlocks()
+	}
+}
+
 // Resign begins a graceful stop: the node reports that it is not ready and hands
 // over its leaderships. It serves requests until Close.
 func (n *Node) Resign(ctx context.Context) {
