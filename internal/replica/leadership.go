@@ -165,12 +165,13 @@ func (l *raftLoop) startLeading() {
 
 // detectStall reports, and records, whether the disk or the state machine is stuck.
 func (l *raftLoop) detectStall() bool {
-	isStalled := l.appender.busy && l.now.Sub(l.appender.startTime) > writeStallTimeout ||
-		l.dispatchedIndex > l.storage.appliedIndex && l.now.Sub(l.applyStartTime) > applyStallTimeout
-	if isStalled {
+	isWriteStalled := l.appender.busy && l.now.Sub(l.appender.startTime) > writeStallTimeout
+	isApplyStalled := l.dispatchedIndex > l.storage.appliedIndex && l.now.Sub(l.applyStartTime) > applyStallTimeout
+	// A follower that catches up applies large batches, and may lead as soon as it is done.
+	if isWriteStalled || isApplyStalled && l.leadership != nil {
 		l.slowTime = l.now
 	}
-	return isStalled
+	return isWriteStalled || isApplyStalled
 }
 
 func (l *raftLoop) isFitToLead() bool {
