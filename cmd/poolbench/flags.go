@@ -64,8 +64,10 @@ func (c *clientFlags) buildConfig(progress *log.Logger) (config bench.Config, er
 // remoteFlags describe a session with a store that is already running.
 type remoteFlags struct {
 	clientFlags
-	endpoints string
+	endpoints, endpointFile string
 }
+
+const endpointPollInterval = 500 * time.Millisecond
 
 const remoteHelp = `
 
@@ -76,6 +78,8 @@ func (r *remoteFlags) registerFlags(command *cobra.Command) {
 	flags := command.Flags()
 	r.clientFlags.registerFlags(flags, 256, 30*time.Second)
 	flags.StringVar(&r.endpoints, "endpoint", "", "S3 endpoints, separated by commas or white space (default $POOLSTORE_ENDPOINT)")
+	flags.StringVar(&r.endpointFile, "endpoint-file", "", "`file` with the S3 endpoints; changes take effect within a second")
+	command.MarkFlagsMutuallyExclusive("endpoint", "endpoint-file")
 	flags.StringVar(&r.config.Credentials.Region, "region", "us-east-1", "region of the signature")
 	flags.StringVar(&r.config.Bucket, "bucket", "poolbench", "bucket name")
 	flags.StringVar(&r.config.Directory, "record", "", "`directory` of this client's record (required)")
@@ -101,7 +105,16 @@ func (r *remoteFlags) openSession(command *cobra.Command) (*bench.Session, error
 	if err != nil {
 		return nil, err
 	}
-	config.Endpoints = strings.FieldsFunc(cmp.Or(r.endpoints, os.Getenv("POOLSTORE_ENDPOINT")), func(c rune) bool { return c == ',' || unicode.IsSpace(c) })
+	if r.endpointFile != "" {
+		content, err := os.ReadFile(r.endpointFile)
+		if err != nil {
+			return nil, fmt.Errorf("--endpoint-file: %w", err)
+		}
+		if r.endpoints = string(content); len(splitEndpoints(r.endpoints)) == 0 {
+			return nil, fmt.Errorf("--endpoint-file %s lists no endpoint", r.endpointFile)
+		}
+	}
+	config.Endpoints = splitEndpoints(cmp.Or(r.endpoints, os.Getenv("POOLSTORE_ENDPOINT")))
 	config.Credentials.AccessKey, config.Credentials.SecretKey = os.Getenv("POOLSTORE_ACCESS_KEY"), os.Getenv("POOLSTORE_SECRET_KEY")
 	if len(config.Endpoints) == 0 {
 		return nil, errors.New("no endpoint: pass --endpoint or set POOLSTORE_ENDPOINT")
@@ -109,7 +122,29 @@ func (r *remoteFlags) openSession(command *cobra.Command) (*bench.Session, error
 	if config.Credentials.AccessKey == "" || config.Credentials.SecretKey == "" {
 		return nil, errors.New("no credentials: set POOLSTORE_ACCESS_KEY and POOLSTORE_SECRET_KEY")
 	}
-	return openLoggedSession(command.Context(), config, progress)
+	session, err := openLoggedSession(command.Context(), config, progress)
+	if err == nil && r.endpointFile != "" {
+		go r.followEndpointFile(command.Context(), session, progress)
+	}
+	return session, err
+}
+
+func splitEndpoints(list string) []string {
+	return strings.FieldsFunc(list, func(c rune) bool { return c == ',' || unicode.IsSpace(c) })
+}
+
+// followEndpointFile gives session each new list of endpoints that appears in the file, until ctx ends.
+func (r *remoteFlags) followEndpointFile(ctx context.Context, session *bench.Session, progress *log.Logger) {
+	for current := r.endpoints; wait.Sleep(ctx, endpointPollInterval) == nil; {
+		content, err := os.ReadFile(r.endpointFile)
+		if err == nil && string(content) != current {
+			current = string(content)
+			err = session.SetEndpoints(splitEndpoints(current))
+		}
+		if err != nil {
+			progress.Printf("--endpoint-file %s: %v; the previous endpoints stay in use", r.endpointFile, err)
+		}
+	}
 }
 
 // openLoggedSession opens a session whose progress is logged until ctx ends.

@@ -102,6 +102,8 @@ func TestBadArgumentsNameTheCause(t *testing.T) {
 		{"serve putt", 2, `invalid argument "putt"`},
 		{"phase decommission", 2, "decommission POOL"},
 		{"load --record r", 1, "no endpoint"},
+		{"run --record r --endpoint-file missing", 1, "--endpoint-file: open missing"},
+		{"run --record r --endpoint-file /dev/null", 1, "lists no endpoint"},
 		{"load --record r --workload tiny", 1, `unknown workload "tiny"`},
 		{"run --record r --mix post=1", 1, `unknown operation "post"`},
 		{"report absent.json --fault 5,4,x", 1, "START <= END"},

@@ -34,7 +34,24 @@ list_addresses() {
   done
 }
 
-list_client_endpoints() { echo "${CLIENT_ENDPOINTS:-$(list_addresses "$1" "$2" 0)}"; }
+list_leader_addresses() {
+  local node
+  for node in $(poolstore status --json | sed -n 's/.*"leader": "node-\([0-9]*\)".*/\1/p'); do
+    echo "$(get_host "$node"):$(get_port "$node")"
+  done
+}
+
+# write_endpoints FIRST_POOL LAST_POOL replaces the file that this client's poolbench follows.
+write_endpoints() {
+  if [[ -n $CLIENT_ENDPOINTS ]]; then
+    echo "$CLIENT_ENDPOINTS"
+  elif [[ $AVOID_LEADERS == true ]]; then
+    list_addresses "$1" "$2" 0 | grep -vxFf <(list_leader_addresses)
+  else
+    list_addresses "$1" "$2" 0
+  fi >"$endpoint_file.new"
+  mv "$endpoint_file.new" "$endpoint_file"
+}
 
 is_running() { [[ -f $RESULT_DIRECTORY/$1.pid ]] && ! flock --nonblock "$RESULT_DIRECTORY/$1.pid" true; }
 
@@ -127,26 +144,29 @@ run_operator_step() {
   esac
 }
 
-# The traffic goes to the pools that exist from its start to its end.
 run_client_step() {
-  local flags=(--record "$DATA_DIRECTORY/record" --shard "$1" --connections "$CONNECTIONS") output=$RESULT_DIRECTORY/$step-$1.json.gz
+  local endpoint_file=$RESULT_DIRECTORY/endpoints.txt output=$RESULT_DIRECTORY/$step-$1.json.gz
+  local flags=(--record "$DATA_DIRECTORY/record" --shard "$1" --connections "$CONNECTIONS" --endpoint-file "$endpoint_file")
   case $step in
+  load | snapshot | traffic) write_endpoints 1 "$POOLS" ;;&
+  route-to-new) write_endpoints 1 $((POOLS + 1)) ;;
+  route-from-retired | audit) write_endpoints 2 $((POOLS + 1)) && sleep 2 ;;& # Requests in flight finish meanwhile.
   load)
-    poolbench load "${flags[@]}" --endpoint "$(list_client_endpoints 1 "$POOLS")" --output "$output" \
+    poolbench load "${flags[@]}" --output "$output" \
       --workload "$WORKLOAD" --versions $(((VERSIONS - 1) / ${#CLIENT_HOSTS[@]} + 1)) "${tier_flags[@]}"
     ;;
-  snapshot) poolbench snapshot "${flags[@]}" --endpoint "$(list_client_endpoints 1 "$POOLS")" ;;
+  snapshot) poolbench snapshot "${flags[@]}" ;;
   traffic)
-    start_process traffic poolbench run "${flags[@]}" --endpoint "$(list_client_endpoints 2 "$POOLS")" --output "$output" \
+    start_process traffic poolbench run "${flags[@]}" --output "$output" \
       --workload "$WORKLOAD" --rate $(((RATE - 1) / ${#CLIENT_HOSTS[@]} + 1)) --duration 24h
     ;;
   stop-traffic) stop_process traffic TERM && tail -n 20 "$RESULT_DIRECTORY/traffic.log" ;;
-  audit) poolbench audit "${flags[@]}" --endpoint "$(list_client_endpoints 2 $((POOLS + 1)))" --output "$output" --sample 0.05 ;;
+  audit) poolbench audit "${flags[@]}" --output "$output" --sample 0.05 ;;
   stop) stop_process traffic TERM ;;
   esac
 }
 
-steps="start init load transition snapshot traffic start-new add-pool rebalance decommission stop-retired stop-traffic audit status usage stop"
+steps="start init load transition snapshot traffic start-new add-pool route-to-new rebalance decommission route-from-retired stop-retired stop-traffic audit status usage stop"
 [[ " $steps " == *" $step "* ]] || fail "unknown step $step, expected one of: $steps"
 tier_flags=()
 ((${#TIER_HOSTS[@]} == 0)) || tier_flags=(--tier COLD)
