@@ -51,3 +51,19 @@ In a profile at rest, the sets' scans take 3.2 s of CPU for each 0.7 s at the ga
 a scan is the first seek in each of the set's 22 partitions. A common prefix costs that many seeks again, about
 80 µs. That is the price of the partitioned keys that the walk needs, and it falls as sets are added, since each
 then has fewer partitions. During a move the rounds are sequential by necessity, which doubles a page's latency.
+
+## Fewer rounds during a move (`b1f8b4f`)
+
+On 1,000 nodes a page had a p99 of 1 s during a move, against 164 ms. Three rounds do not explain a factor of six. Reading
+the code against the workload gave the rest. With heavy-tailed histories, nearly every page has a key with more versions than
+its set's row limit (21 with 125 sets), so nearly every page needed refills. At rest a refill asks one set. During a move it asked
+every source and every owner with a source again, for 8 and then 64 times the rows.
+
+- A refill now reads only the low sets, and the owners of a low source.
+- Past the square root of a set's share, a key's rows no longer count towards the limit, up to 8 times the limit.
+- A source answers without a read barrier. Its page names its seal epochs, and sealed records are only ever removed.
+- The decision against remembering sources is reversed. They are remembered for one run only, and a remembered source that does not
+  answer within a second is skipped, so a retired pool cannot stall a listing.
+
+With a simulated 20 ms round trip and one long history, a page now takes 3 round trips, and 5 for a gateway's first page in a run. By the code, it
+took 10. The changes were not measured one by one, and not on 1,000 nodes.
