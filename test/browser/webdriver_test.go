@@ -6,14 +6,17 @@ import (
 	"bytes"
 	"encoding/json"
 	"flag"
+	"net"
 	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"strconv"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/poolstore/poolstore/test/harness"
@@ -41,15 +44,17 @@ func startBrowser(t *testing.T) *browser {
 	}
 	output, err := os.Create(filepath.Join(t.TempDir(), "chromedriver.log"))
 	require.NoError(t, err)
-	driver := exec.Command(path, "--port=0")
-	driver.Stdout = output
+	// With --port=0, chromedriver takes a free IPv6 port and exits if that port is in use for IPv4.
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	require.NoError(t, listener.Close())
+	driver := exec.Command(path, "--port="+strconv.Itoa(listener.Addr().(*net.TCPAddr).Port))
+	driver.Stdout, driver.Stderr = output, output
 	require.NoError(t, driver.Start())
 	t.Cleanup(func() { _, _, _ = driver.Process.Kill(), driver.Wait(), output.Close() })
-	var port [][]byte
-	require.Eventually(t, func() bool {
+	require.EventuallyWithT(t, func(collect *assert.CollectT) {
 		content, _ := os.ReadFile(output.Name())
-		port = regexp.MustCompile(`successfully on port (\d+)\.`).FindSubmatch(content)
-		return port != nil
+		assert.Contains(collect, string(content), "started successfully")
 	}, waitTimeout, pollInterval)
 
 	arguments := []string{
@@ -60,7 +65,7 @@ func startBrowser(t *testing.T) *browser {
 	if os.Geteuid() == 0 {
 		arguments = append(arguments, "--no-sandbox")
 	}
-	b := &browser{t: t, url: "http://127.0.0.1:" + string(port[1]) + "/session"}
+	b := &browser{t: t, url: "http://" + listener.Addr().String() + "/session"}
 	var session struct{ SessionID string }
 	b.sendCommand(http.MethodPost, "", object{"capabilities": object{"alwaysMatch": object{"goog:chromeOptions": object{"args": arguments}}}}, &session)
 	b.url += "/" + session.SessionID
