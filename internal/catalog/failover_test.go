@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -123,6 +124,24 @@ func TestReadErrorInADryRunDoesNotHideTheVersionFromItsDelete(t *testing.T) {
 		f.deleteVersion("key", version)
 		require.Zero(t, f.getTally(1).Versions)
 	})
+}
+
+func TestScrubFindsDamageInFilesThatOnlyARestartReads(t *testing.T) {
+	for _, kind := range []string{"MANIFEST-", "OPTIONS-", ".raft"} {
+		runWithFixture(t, 1, func(t *testing.T, f *fixture) {
+			f.putVersion("key", "body")
+			leader := f.WaitForLeader(1)
+			for _, name := range leader.FS.ListFiles("catalog") {
+				if strings.Contains(name, kind) {
+					leader.FS.FlipBit(name, 20)
+				}
+			}
+			_ = leader.Set.StartScrub(t.Context()) // the replica may stop before it replies
+			time.Sleep(time.Second)
+			require.Error(t, leader.Set.Group().Err(), kind)
+			f.requireBody("key", catalog.Selector{}, "body")
+		})
+	}
 }
 
 func TestScrubStopsOnlyTheReplicaWithADamagedTable(t *testing.T) {

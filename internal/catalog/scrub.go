@@ -20,7 +20,7 @@ const (
 	scrubChunkRecords = 16 << 10
 )
 
-// StartScrub makes every replica verify its tables and records in the
+// StartScrub makes every replica verify its log, database files and records in the
 // background. A replica that finds damage stops, and its node copies a new one.
 // Followers read few of their blocks otherwise, so damage could accumulate unseen.
 func (s *Set) StartScrub(ctx context.Context) error {
@@ -53,8 +53,11 @@ func (s *Set) superviseStore() {
 	}
 }
 
-// scrub checks the tables' checksums, and then reads every record, which checks its digests.
+// scrub checks the files' checksums, and then reads every record, which checks its digests.
 func (s *Set) scrub() error {
+	if err := errors.Join(s.store.verifyMetadataFiles(), s.group.ScrubLog(s.ctx)); err != nil {
+		return err
+	}
 	if err := s.store.verifyTables(s.ctx); err != nil {
 		return err
 	}

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"sync"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -50,8 +51,9 @@ type store struct {
 	readerGaps    gapCache
 	results       resultIndex
 
-	scrubRequests  chan struct{}
-	corruptReports chan corruptReport
+	scrubRequests     chan struct{}
+	metadataChecksums sync.Map // of fileChecksum by file name
+	corruptReports    chan corruptReport
 
 	// applier belongs to the goroutine that calls Apply and Restore.
 	applier applyContext

@@ -57,6 +57,9 @@ func (f failStopFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fil
 			if strings.HasSuffix(name, ".sst") {
 				file = &yieldingFile{File: file}
 			}
+			if isMetadataFile(f.PathBase(name)) {
+				file = &metadataFile{File: file, store: f.store, name: name}
+			}
 			return failStopFile{file, f.store}, nil
 		}
 		f.store.fail(err)
@@ -89,7 +92,14 @@ func (f failStopFS) Remove(name string) error {
 }
 
 func (f failStopFS) Rename(oldName, newName string) error {
-	return f.store.changeDisk(func() error { return f.FS.Rename(oldName, newName) })
+	return f.store.changeDisk(func() error {
+		checksum, isTracked := f.store.metadataChecksums.LoadAndDelete(oldName)
+		err := f.FS.Rename(oldName, newName)
+		if isTracked && err == nil {
+			f.store.metadataChecksums.Store(newName, checksum)
+		}
+		return err
+	})
 }
 
 // ReadAt fails the store too, because an iterator forgets its error at the next seek.

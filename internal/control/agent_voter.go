@@ -57,10 +57,16 @@ func (a *Agent) Resign(ctx context.Context) error {
 
 func (a *Agent) runVoterLoop() {
 	defer a.closeVoter()
-	for {
+	for scrubTime := time.Now(); ; {
 		wakeup := a.voterWakeup.getChannel()
 		if err := a.reconcileVoter(); err != nil {
 			a.config.Logger.Error("cannot run the control replica", "error", err)
+		}
+		if time.Since(scrubTime) >= ScrubInterval {
+			scrubTime = time.Now()
+			if err := a.scrubFiles(); err != nil && a.ctx.Err() == nil {
+				a.config.Logger.Warn("the scrub of the control files failed", "error", err)
+			}
 		}
 		if !waitForSignal(a.ctx, wakeup, voterRetryInterval) {
 			return

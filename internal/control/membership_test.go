@@ -162,6 +162,22 @@ func TestDamagedControlFilesOfOneNodeAreReplaced(t *testing.T) {
 	})
 }
 
+func TestDamagedControlFilesDoNotAccumulateUntilAPowerLoss(t *testing.T) {
+	runWithCluster(t, []int{3}, func(t *testing.T, c *testCluster) {
+		c.putObjects(3, 100)
+		for _, s := range c.servers {
+			for _, name := range s.drives[0].ListFiles("control") {
+				require.True(t, s.drives[0].FlipBit(name, 20))
+			}
+			time.Sleep(2 * control.ScrubInterval)
+		}
+		c.crashServers(c.servers...)
+		c.startServers(c.servers...)
+		c.waitUntilHealthy()
+		c.requireObjectsReadable()
+	})
+}
+
 func TestNodeRestartsAtAnotherAddress(t *testing.T) {
 	runWithCluster(t, []int{5}, func(t *testing.T, c *testCluster) {
 		c.crashServers(c.servers[1])

@@ -43,6 +43,7 @@ type cluster struct {
 	parityShards int
 	setSizes     map[string]int // by pool
 	logBytes     int64
+	lastFlipTime time.Time
 	outageCount  int64
 	background   sync.WaitGroup
 }

@@ -116,7 +116,7 @@ func (c *cluster) partition(s *server, isSymmetric bool) {
 // flipBits damages files in subdirectories. The root holds the drive's identity, whose loss equals an empty disk.
 func (c *cluster) flipBits(s *server) {
 	names := slices.DeleteFunc(s.disk.ListFiles("."), func(name string) bool { return !strings.Contains(name, "/") })
-	s.hasFlippedBits = true
+	s.hasFlippedBits, c.lastFlipTime = true, time.Now()
 	for range 8 {
 		if index, offset := c.random.Int(), c.random.Int64(); len(names) > 0 {
 			c.logf("flipping a bit in %s", names[index%len(names)])

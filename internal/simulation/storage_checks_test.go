@@ -6,11 +6,13 @@ import (
 	"math"
 	"path"
 	"strconv"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/control"
 	"github.com/poolstore/poolstore/internal/record"
 )
 
@@ -150,6 +152,7 @@ func (c *cluster) scrubSets() {
 		c.waitUntil("a scrub starts", func() error { return service.StartScrub(c.ctx, id) })
 	}
 	c.waitUntil("the scrubs have ended", c.checkExtentsClosed)
+	time.Sleep(time.Until(c.lastFlipTime.Add(control.ScrubInterval * 3 / 2))) // nodes scrub their control files by themselves
 	for _, s := range c.servers {
 		s.hasFlippedBits = false
 	}
