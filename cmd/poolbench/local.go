@@ -17,7 +17,7 @@ import (
 	"github.com/poolstore/poolstore/internal/bench/target"
 )
 
-const rooflineByteCount = 4 << 30
+const defaultRooflineGiB = 4
 
 // localFlags describe a cluster that a command starts, uses and deletes.
 type localFlags struct {
@@ -103,7 +103,7 @@ func (l *localFlags) runOnCluster(command *cobra.Command, action func(target.Clu
 		}
 		defer func() { err = errors.Join(err, cluster.Close()) }()
 		if l.roofline {
-			if err := l.printRoofline(command); err != nil {
+			if err := l.printRoofline(command, defaultRooflineGiB); err != nil {
 				return err
 			}
 		}
@@ -112,11 +112,11 @@ func (l *localFlags) runOnCluster(command *cobra.Command, action func(target.Clu
 	})
 }
 
-func (l *localFlags) printRoofline(command *cobra.Command) error {
+func (l *localFlags) printRoofline(command *cobra.Command, sizeGiB uint16) error {
 	if l.cluster.Parity >= l.cluster.SetSize {
 		return fmt.Errorf("--parity %d must be less than --set-size %d", l.cluster.Parity, l.cluster.SetSize)
 	}
-	roofline, err := job.MeasureRoofline(command.Context(), l.parentDirectory, rooflineByteCount)
+	roofline, err := job.MeasureRoofline(command.Context(), l.parentDirectory, int64(sizeGiB)<<30)
 	if err == nil {
 		_, err = fmt.Fprint(command.OutOrStdout(), roofline.Format(l.cluster.SetSize, l.cluster.Parity))
 	}
@@ -125,11 +125,13 @@ func (l *localFlags) printRoofline(command *cobra.Command) error {
 
 func newDiskCommand() *cobra.Command {
 	var local localFlags
+	var sizeGiB uint16
 	command := &cobra.Command{
-		Use: "disk", Short: "Measure a disk's bandwidth with 4 GiB, and print the limits that it sets", Args: cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error { return local.printRoofline(command) },
+		Use: "disk", Short: "Measure a disk's bandwidth, and print the limits that it sets", Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return local.printRoofline(command, sizeGiB) },
 	}
 	command.Flags().StringVar(&local.parentDirectory, "dir", os.TempDir(), "a `directory` on the disk")
+	command.Flags().Uint16Var(&sizeGiB, "gib", defaultRooflineGiB, "GiB to write; a sustained rate takes more than the cache of the disk or its host holds")
 	command.Flags().IntVar(&local.cluster.SetSize, "set-size", 6, "drives per erasure set")
 	command.Flags().IntVar(&local.cluster.Parity, "parity", 2, "parity shards per set")
 	return command

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/prometheus/procfs"
+	"github.com/prometheus/procfs/blockdevice"
+	"golang.org/x/sys/unix"
 
 	"github.com/poolstore/poolstore/internal/bench/report"
 	"github.com/poolstore/poolstore/internal/bench/target"
@@ -44,12 +46,32 @@ func readUsage(cluster target.Cluster) usage {
 			total.clientCPUSeconds = stat.CPUTime()
 		}
 	}
+	total.DiskBusySeconds, total.DiskQueueSeconds = readDeviceTimes(cluster)
 	if poolstore, ok := cluster.(*target.Poolstore); ok {
 		metrics := poolstore.SumMetrics()
 		total.NetworkBytes, total.messageCount = metrics["poolstore_rpc_sent_bytes_total"], metrics["poolstore_rpc_messages_total"]
 		total.RewrittenBytes = metrics["poolstore_migration_rewritten_bytes_total"] + metrics["poolstore_repair_compacted_bytes_total"]
 	}
 	return total
+}
+
+// readDeviceTimes describes the block device of the cluster's first drive. It returns zeros if there is none.
+func readDeviceTimes(cluster target.Cluster) (busySeconds, queueSeconds float64) {
+	var status unix.Stat_t
+	devices, err := blockdevice.NewDefaultFS()
+	if nodes := cluster.GetNodes(); err != nil || len(nodes) == 0 || len(nodes[0].Drives) == 0 || unix.Stat(nodes[0].Drives[0], &status) != nil {
+		return 0, 0
+	}
+	counters, err := devices.ProcDiskstats()
+	if err != nil {
+		return 0, 0
+	}
+	for _, device := range counters {
+		if unix.Mkdev(device.MajorNumber, device.MinorNumber) == uint64(status.Dev) {
+			return float64(device.IOsTotalTicks) / 1000, float64(device.WeightedIOTicks) / 1000
+		}
+	}
+	return 0, 0
 }
 
 // subtract returns u without the counters of other.
@@ -60,6 +82,8 @@ func (u usage) subtract(other usage) usage {
 	u.CPUSeconds -= other.CPUSeconds
 	u.DiskReadBytes -= other.DiskReadBytes
 	u.DiskWriteBytes -= other.DiskWriteBytes
+	u.DiskBusySeconds -= other.DiskBusySeconds
+	u.DiskQueueSeconds -= other.DiskQueueSeconds
 	u.NetworkBytes -= other.NetworkBytes
 	u.RewrittenBytes -= other.RewrittenBytes
 	return u

@@ -70,6 +70,9 @@ type Cost struct {
 	DiskReadBytes  float64 `json:"disk_read_bytes"`
 	DiskWriteBytes float64 `json:"disk_write_bytes"`
 	NetworkBytes   float64 `json:"network_bytes"`
+	// DiskBusySeconds is the time in which the disk had a request, and DiskQueueSeconds the summed time of all requests.
+	DiskBusySeconds  float64 `json:"disk_busy_seconds"`
+	DiskQueueSeconds float64 `json:"disk_queue_seconds"`
 	// RewrittenBytes counts the bodies that were copied within their set to free space.
 	RewrittenBytes float64 `json:"rewritten_bytes"`
 	// TrafficCores is the number of cores that the same traffic used with no move.

@@ -161,6 +161,10 @@ func formatCost(text *strings.Builder, phase *Phase) {
 			cost.CPUSeconds*1e9/bytes, cost.DiskReadBytes/bytes, cost.DiskWriteBytes/bytes, cost.NetworkBytes/bytes, float64(cost.FreedBytes)/bytes, cost.RewrittenBytes/bytes)
 	}
 	fmt.Fprintf(text, "%s used %.1f cores; peak memory of one node %s\n", phase.Name, cost.CPUSeconds/phase.GetSeconds(), humanize.IBytes(cost.PeakMemoryBytes))
+	if cost.DiskBusySeconds > 0 {
+		fmt.Fprintf(text, "%s kept the disk busy %.0f%% of the time, with %.1f requests queued on average\n",
+			phase.Name, 100*cost.DiskBusySeconds/phase.GetSeconds(), cost.DiskQueueSeconds/phase.GetSeconds())
+	}
 	if cost.TrafficCores > 0 {
 		fmt.Fprintf(text, "%s costs include the traffic, which used %.1f cores with no move\n", phase.Name, cost.TrafficCores)
 	}
