@@ -188,7 +188,7 @@ func TestListingRemovesTheTableOfAnEmptyDirectory(t *testing.T) {
 		location, err := c.streamBody(1<<20, nil)
 		require.NoError(t, err)
 		c.registry.dropExtent(location[0].Extent)
-		c.maintainer.DeleteShards(t.Context(), []record.ExtentID{location[0].Extent})
+		c.maintainer.DeleteShards(t.Context(), []record.ExtentID{location[0].Extent}, false)
 		_, err = c.maintainer.ListShards(t.Context(), 0, 1, 2*extentsPerDirectory)
 		require.NoError(t, err)
 		time.Sleep(2 * tableSyncInterval)

@@ -1,6 +1,7 @@
 package extent
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -18,6 +19,8 @@ const (
 	segmentBytes = 4 << 20
 	// maxSpareSegments files are kept for reuse: syncing an overwrite needs no metadata commit.
 	maxSpareSegments = 2
+	// maxUnlinkedSegments files may be waiting to be freed gradually.
+	maxUnlinkedSegments = 16
 	// The journal is compacted when it exceeds both this size and maxJournalAmplification times its live bytes.
 	minCompactedJournalBytes = 8 * segmentBytes
 	maxJournalAmplification  = 4
@@ -43,11 +46,12 @@ type journal struct {
 	segments   []*journalSegment // the last one takes appends if file is set
 	file       drive.File
 	sparePaths []string
+	unlinked   chan unlinkedFile
 	nextNumber uint64
 }
 
 func openJournal(owner *store) (*journal, error) {
-	j := &journal{store: owner, wake: make(chan struct{}, 1), stopped: make(chan struct{})}
+	j := &journal{store: owner, wake: make(chan struct{}, 1), stopped: make(chan struct{}), unlinked: make(chan unlinkedFile, maxUnlinkedSegments)}
 	j.index.tails = map[record.ExtentID][]tailReference{}
 	numbers, err := listNumberedNames[uint64](owner.fs, journalDirectory)
 	if err != nil {
@@ -141,9 +145,25 @@ func (j *journal) readFragments(id record.ExtentID, start, end int64) (fragments
 	return fragments
 }
 
+func (j *journal) startFreeing() (stop func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	var freeing sync.WaitGroup
+	freeing.Go(func() {
+		for file := range j.unlinked {
+			file.free(ctx, true)
+		}
+	})
+	return func() {
+		cancel()
+		close(j.unlinked)
+		freeing.Wait()
+	}
+}
+
 func (j *journal) runCommits() {
 	defer close(j.stopped)
 	defer j.closeSegment()
+	defer j.startFreeing()()
 	var entries []journalEntry
 	for range j.wake {
 		j.mutex.Lock()
@@ -253,13 +273,27 @@ func (j *journal) reclaimSegments() error {
 		}
 	}
 	j.segments = remaining
-	for ; len(j.sparePaths) > spareLimit; j.sparePaths = j.sparePaths[1:] {
-		if err := j.store.fs.Remove(j.sparePaths[0]); err != nil {
-			return err
-		}
+	if err := j.removeSpares(spareLimit); err != nil {
+		return err
 	}
 	if sparsest != nil && totalBytes > max(minCompactedJournalBytes, maxJournalAmplification*liveBytes) {
 		return j.compactSegment(sparsest)
+	}
+	return nil
+}
+
+// removeSpares frees the files in the background, because appends wait for the caller.
+func (j *journal) removeSpares(limit int) error {
+	for ; len(j.sparePaths) > limit; j.sparePaths = j.sparePaths[1:] {
+		file, err := j.store.unlinkFile(j.sparePaths[0])
+		if err != nil {
+			return err
+		}
+		select {
+		case j.unlinked <- file:
+		default:
+			file.free(context.Background(), false)
+		}
 	}
 	return nil
 }

@@ -122,11 +122,12 @@ func FindIncompleteMembers(descriptor Descriptor, listings []map[record.ExtentID
 
 // DeleteShards removes the files and tails of extents that the catalog has dropped.
 // A drive that fails keeps them until ListShards shows them to be orphans.
-func (m *Maintainer) DeleteShards(ctx context.Context, ids []record.ExtentID) {
+// With isGradual, the drives take a few seconds more so that clients do not notice.
+func (m *Maintainer) DeleteShards(ctx context.Context, ids []record.ExtentID, isGradual bool) {
 	if len(ids) == 0 {
 		return
 	}
-	request := appendExtentIDs(nil, ids)
+	request := appendExtentIDs(codec.AppendBool(nil, isGradual), ids)
 	runConcurrently(m.CountMembers(), m.CountMembers(), func(member int) {
 		err := m.set.runOnMember(ctx, uint8(member), operationTimeout, func(ctx context.Context) error {
 			_, err := m.set.callMember(ctx, uint8(member), rpc.ClassInteractive, methodDelete, nil, request)

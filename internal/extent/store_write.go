@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io/fs"
 
-	"github.com/poolstore/poolstore/internal/codec"
 	"github.com/poolstore/poolstore/internal/drive"
 	"github.com/poolstore/poolstore/internal/record"
 )
@@ -170,24 +169,4 @@ func (s *store) forgetExtent(id record.ExtentID) {
 	delete(s.absent, id)
 	s.mutex.Unlock()
 	s.files.invalidateExtent(id)
-}
-
-// handleDelete removes dropped extents. It does not sync: a file that comes back is deleted again.
-func (s *store) handleDelete(_ context.Context, request []byte) ([]byte, error) {
-	reader := codec.NewReader(request)
-	ids := readExtentIDs(reader)
-	if err := reader.Finish(); err != nil {
-		return nil, err
-	}
-	for _, id := range ids {
-		unlock := s.lockExtent(id)
-		err := s.fs.Remove(getShardPath(id))
-		s.forgetExtent(id)
-		unlock()
-		if err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return nil, s.runWrite(func() error { return err })
-		}
-		s.journal.releaseTail(id, endOfExtent)
-	}
-	return nil, nil
 }

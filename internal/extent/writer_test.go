@@ -175,7 +175,7 @@ func TestReadErrorsNameTheirCause(t *testing.T) {
 		require.ErrorIs(t, c.reader.ReadRanges(t.Context(), testSet, ranges, dst)[0], ErrUnavailable)
 
 		c.registry.dropExtent(id)
-		c.maintainer.DeleteShards(t.Context(), []record.ExtentID{id})
+		c.maintainer.DeleteShards(t.Context(), []record.ExtentID{id}, true)
 		_, err = c.reader.ReadBody(t.Context(), testSet, location)
 		require.ErrorIs(t, err, ErrDropped)
 	})

@@ -16,8 +16,6 @@ const (
 	// collectionPauseFactor keeps the scans of a large extent table below 2% of a core.
 	collectionPauseFactor = 50
 	dropBatchSize         = 256
-	// maxPacedDeletionTime applies to one batch, which an unresponsive drive would delay at every step.
-	maxPacedDeletionTime = 5 * time.Second
 )
 
 // listUnreferenced returns the extents that can be dropped, and visits the others.
@@ -39,24 +37,10 @@ func dropExtents(ctx context.Context, set *catalog.Set, drives *extent.Maintaine
 		if err != nil {
 			return droppedCount, err
 		}
-		deleteShards(ctx, drives, dropped, isBusy)
+		drives.DeleteShards(ctx, dropped, isBusy)
 		droppedCount += len(dropped)
 	}
 	return droppedCount, nil
-}
-
-// deleteShards takes small steps while the set serves clients, because a filesystem
-// that discards the blocks of many files at once stalls the syncs of the log.
-func deleteShards(ctx context.Context, drives *extent.Maintainer, ids []record.ExtentID, isBusy bool) {
-	if !isBusy {
-		drives.DeleteShards(ctx, ids)
-		return
-	}
-	deadline, pace := time.Now().Add(maxPacedDeletionTime), newPace(func() int { return compactionPauseFactor })
-	for ; len(ids) > 0 && time.Now().Before(deadline) && pace(ctx) == nil; ids = ids[1:] {
-		drives.DeleteShards(ctx, ids[:1])
-	}
-	drives.DeleteShards(ctx, ids)
 }
 
 // runCollections scans the extent table whenever the log has advanced.

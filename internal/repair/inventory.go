@@ -143,7 +143,7 @@ func (i *inventory) checkPage(ctx context.Context, page []extent.Descriptor, fir
 			excess = append(excess, descriptor.ID)
 		}
 	}
-	w.drives.DeleteShards(ctx, slices.Collect(maps.Keys(orphans)))
+	w.drives.DeleteShards(ctx, slices.Collect(maps.Keys(orphans)), w.isBusy.Load())
 	w.repairExtents(ctx, excess)
 	w.mutex.Lock()
 	defer w.mutex.Unlock()

@@ -142,7 +142,7 @@ func (w *setWorker) repairExtent(ctx context.Context, id record.ExtentID) (err e
 	w.repairedBytes.Add(reply.WrittenBytes)
 	if _, exists, err := findExtent(w.set, id); err == nil && !exists {
 		// The extent was dropped meanwhile, and the repair may have created its files again.
-		w.drives.DeleteShards(ctx, []record.ExtentID{id})
+		w.drives.DeleteShards(ctx, []record.ExtentID{id}, false)
 		return nil
 	}
 	if repairErr != nil || reply.Failure == nil {
