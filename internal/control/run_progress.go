@@ -1,6 +1,7 @@
 package control
 
 import (
+	"slices"
 	"time"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
@@ -51,16 +52,25 @@ func (t *progressTracker) addSample(run *RunRecord, throttle clustermap.Throttle
 }
 
 // measureWindow returns the recent progress, the time that it took, and the time since.
-// Batches finish in bursts, so the window ends at the last one: a rate measured up to
+// Batches finish in bursts, so the window ends at a recent one: a rate measured up to
 // now would swing with each. A longer gap than stallTimeout does lower the rate.
 func (t *progressTracker) measureWindow(now time.Time) (processed clustermap.Tally, seconds, secondsSince float64) {
 	if len(t.samples) < 2 {
 		return processed, 0, 0
 	}
 	first, last := t.samples[0], t.samples[len(t.samples)-1]
-	last.processed.Subtract(first.processed)
+	// A sample misses the work on unfinished batches, so the recent one with the highest rate is the most exact.
+	for _, sample := range slices.Backward(t.samples[1:]) {
+		if last.time.Sub(sample.time) > min(stallTimeout, last.time.Sub(first.time)/2) {
+			break
+		}
+		sample.processed.Subtract(first.processed)
+		if elapsed := sample.time.Sub(first.time).Seconds(); getMoveCost(sample.processed)*seconds >= getMoveCost(processed)*elapsed {
+			processed, seconds = sample.processed, elapsed
+		}
+	}
 	since := min(now.Sub(last.time), stallTimeout)
-	return last.processed, (now.Sub(first.time) - since).Seconds(), since.Seconds()
+	return processed, seconds + (now.Sub(last.time) - since).Seconds(), since.Seconds()
 }
 
 func (t *progressTracker) setBlocker(blocker string, now time.Time) {
