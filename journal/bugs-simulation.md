@@ -77,6 +77,16 @@ phase writes large bodies, rolls m drives back, and injects faults after a rando
 | Seeds | Symptom | Cause | Fix |
 |---|---|---|---|
 | 20109, 20732 | some versions could never move, so their pool could not retire | a stop came between the two steps of a release, so empty slots stayed sealed at the source after the owner had dropped it; the next run planned a wider unit, and the fence refused all its imports | the fence requires the source only on the slots of the imported records; seed 20732 failed 4 of 10 runs before and 0 of 10 after |
+| 21067 | a scrubbed set needed an override after one rollback and a power loss | another replica's Pebble manifest had a flipped bit; only a restart reads the manifest, the Raft log and the control files, so their damage could accumulate | the scrub checks the manifest, the options and the log; each node checks its control files every 30 s |
 
-`FuzzAnswersDoNotDependOnMoves` ran 400 steps for each input: 2.1 s of CPU without coverage counters, against Go's limit of 10 s of wall time.
-It now runs 60 steps in 0.2 s. The seeded test keeps its 400.
+Seed 21450 was an error of the simulation. It reported a leaked transition intent after 5 minutes, but intents expire by the wall clock, and the
+owner's was 4 min 55 s behind. All clocks now jump to the highest offset before the leak check, whose timeout is unchanged.
+
+## Tests that failed under load
+
+| Test | Cause | Change |
+|---|---|---|
+| `FuzzAnswersDoNotDependOnMoves` | 400 steps for each input took 2.1 s of CPU without coverage counters, against Go's limit of 10 s of wall time | 60 steps, 0.2 s; the seeded test keeps its 400 |
+| `TestETAAtOneFifthIsWithinOneFifth`, about 4% of runs | a defect: progress omits unfinished batches, so the last sample can understate the rate; the ETA was 0.94 to 1.31 times the truth | the rate comes from the best sample of the last 5 s: 0.90 to 1.06 in 140 runs; the test is unchanged |
+| `TestFullClusterRefusesWritesUntilVersionsAreDeleted` | it read the status once, just after a leader change, when the new leader had not yet checked the drives | it waits for that problem to go, and still requires exactly one |
+| `TestConsoleFollowsADecommissionOnARealCluster`, once | chromedriver did not start; probably its free IPv6 port was in use for IPv4, but its output was not kept | the test chooses the port and prints that output |

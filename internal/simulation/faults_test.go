@@ -39,6 +39,7 @@ func listFaults() []fault {
 		}},
 		{"clock jump", false, func(c *cluster, s *server) {
 			s.clockOffset.Store(c.random.Int64N(int64(2*maxClockOffset)) - int64(maxClockOffset))
+			c.logf("the clock of %s is off by %v", s.name, time.Duration(s.clockOffset.Load()))
 		}},
 		{"slow disk", false, func(c *cluster, s *server) { s.syncDelay.Store(int64(c.drawDuration(4 * time.Second))) }},
 		{"I/O errors", false, func(c *cluster, s *server) {

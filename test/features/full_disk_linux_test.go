@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/poolstore/poolstore/internal/control"
 	"github.com/poolstore/poolstore/internal/devcluster"
 	"github.com/poolstore/poolstore/internal/node"
 )
@@ -62,9 +63,14 @@ func TestFullClusterRefusesWritesUntilVersionsAreDeleted(t *testing.T) {
 	}
 	a.waitForProbe(node.ReadinessPath, http.StatusServiceUnavailable)
 	a.waitForProbe(node.ServingPath, http.StatusOK)
-	status, err := a.ConnectAdmin().GetStatus(t.Context())
-	require.NoError(t, err)
-	require.Len(t, status.Problems, 1)
+	var status control.ClusterStatus
+	waitUntil(t, "the sets' leaders have checked the restarted drives", func() bool {
+		var err error
+		status, err = a.ConnectAdmin().GetStatus(t.Context())
+		require.NoError(t, err)
+		require.NotEmpty(t, status.Problems)
+		return len(status.Problems) == 1
+	})
 	require.Contains(t, status.Problems[0], "nearly full")
 	for _, pool := range status.Pools {
 		t.Logf("%s holds %d of %d bytes", pool.Name, pool.UsedBytes, pool.CapacityBytes)
