@@ -39,3 +39,13 @@ and in some merges during a move. Deleting the placeholder ends that.
 | Defect | Found by | Fix |
 |---|---|---|
 | `object inspect` reported sound shards as missing. It compared the drives' new logical lengths with file sizes. | running the runbook | It uses the inventory's rule: `TestInspectReportsExactlyTheMissingShards`. |
+
+## Are the corrected tests as strict?
+
+| Change | Verdict | Reason |
+|---|---|---|
+| The linearizability search is pruned (e6b6ae0, 44fdea0) | As strict | It returns Ok only with a complete order in which every transition passed and no operation precedes one that had returned before its call. Pruning can therefore cause only a false alarm. Its new test compares it with a search that shares no code, on legal and illegal histories. |
+| Two broken builds accept the redundancy check as their symptom (0b9865a) | As strict | That check fails only if acknowledged bytes are unreadable or differ, which is the harm in question. Two other builds must now lose or revive data, where unavailability sufficed. |
+| The simulation sets all clocks forward before the leak check (c6d24c3) | As strict for leaks | The same check has the same timeout. It no longer shows that an intent expires within 5 minutes; `TestUploadThatOutlivesItsIntentLeavesNoRemoteObject` still covers the expiry. |
+| The full-disk test waits until one problem is left (c6d24c3) | As strict | The status has gained a true, temporary problem. The same single problem is required in the end, and a healthy status fails at once. |
+| The forced recovery's assignments are compared in its first map | As strict | That is the map under test. The rebalance may replace it before the drives have been checked. |
