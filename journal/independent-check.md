@@ -73,6 +73,7 @@ In another run, 512 KiB of one shard file were zeroed on a node that was off dur
 | 7413744 | separate machines | see below | 899,159 | 424,175 | 432 | 102 (8) | 1: `decommission-incomplete` |
 | abb1e25 | separate machines | the same | 874,470 | 413,243 | 432 | 97 (7) | 1 unreadable version: `audit-failed`, `unreadable-version` |
 | e6b6ae0 | separate machines | the same | 869,735 | 410,709 | 455 | 98 (6) | 0 |
+| 51ffead | separate machines, 1 core each | the extended plan, which ran late | 460,663 | 216,006 | 309 | 132 (10) | 0 of the cluster; 10 `fault-not-covered` |
 
 ### Separate machines
 
@@ -93,6 +94,21 @@ Two machines of one target set are destroyed 23 s after the last power loss. The
 
 At 7413744 the operator program gave up at a refused eviction (see below), so it never waited for the decommission or recorded its report. Every check of the data passed.
 abb1e25 has the same server code. It was run to cover the end of the decommission, and its eviction succeeded by timing.
+
+### The extended plan
+
+The plan above destroyed machines only during the decommission. It also injected faults by the clock, so some began between two runs or before a
+new run had moved anything. In the history of e6b6ae0, only 16 of 24 combinations of phase and logged fault count as covered. The extended plan differs:
+
+- Each fault waits for `independent wait`, and `independent check --faults` requires 12 kinds of fault in each phase.
+- Every phase ends with two machines of one set destroyed: in pool-2, pool-1 and pool-3. They are evicted 10 s later, and spares replace the first four.
+- While the disk is slow, one clock is 5 minutes ahead and another 5 minutes behind.
+- Two nodes are killed within 300 ms of seeing a stop, which is about when the next start runs.
+- The audit runs without two original nodes of pool-2, so it needs the shards that were rebuilt on the spares. A scrub follows.
+
+Its first run, at 51ffead with 600 operations a second, broke no promise: 60,140 bodies were read back, 3,237 tiered versions had moved, four nodes
+had been replaced, and the scrub found nothing. But it is not a full check. The waits added up, so the faults took 923 s while the load ended after 555 s.
+Ten of the 36 combinations were missed, and most of the last phase's faults hit an idle cluster. The fault script now ends each phase, with a file `end-phase-N`.
 
 ## Findings
 

@@ -41,7 +41,7 @@ func main() {
 	record.Flags().StringArrayVar(&o.pools, "pool", nil, "comma-separated server names of one pool; give three")
 	record.Flags().StringSliceVar(&o.spares, "spares", nil, "names of waiting servers that replace destroyed nodes")
 	record.Flags().StringVar(&o.tierEndpoint, "tier", "", "URL of another S3 store with the same credentials, to use as a tier")
-	record.Flags().DurationVar(&o.duration, "duration", 6*time.Minute, "total duration of the three phases")
+	record.Flags().DurationVar(&o.duration, "duration", 6*time.Minute, "total duration of the three phases; a file end-phase-N in the output directory ends phase N early")
 	record.Flags().IntVar(&o.rate, "rate", 1500, "operations per second")
 	record.Flags().IntVar(&o.preloadCount, "preload", 120000, "writes before the first phase")
 	record.Flags().IntVar(&o.prefixCount, "prefixes", 1500, "prefixes per bucket, of 8 keys each")

@@ -28,6 +28,8 @@ inject_fault() {
   independent wait --output "$output_directory" --endpoints "$(list_endpoints 1)"
   control_node "$@"
 }
+wait_for_log() { until grep -qs "$1" "$output_directory/record.log"; do kill -0 "$recorder_pid"; sleep 0.2; done; }
+end_phase() { touch "$output_directory/end-phase-$1"; wait_for_log "phase $(($1 + 1)):"; }
 stop_cluster() {
   jobs -pr | xargs -r kill
   for index in {0..12}; do control_node "$index" kill 2>/dev/null || true; done
@@ -38,19 +40,23 @@ trap stop_cluster EXIT
 for index in {0..12}; do control_node "$index" start; done
 sleep 3
 poolstore cluster init --nodes 3 --endpoint "$(list_endpoints 10)" >/dev/null
-independent record --output "$output_directory" --endpoints "$(list_endpoints {0..8})" --duration 105s --rate 400 --preload 4000 --prefixes 60 \
+independent record --output "$output_directory" --endpoints "$(list_endpoints {0..8})" --duration 10m --rate 400 --preload 4000 --prefixes 60 \
   --spares server-9 --tier "$(list_endpoints 10)" \
   --pool server-0,server-1,server-2 --pool server-3,server-4,server-5 --pool server-6,server-7,server-8 2>"$output_directory/record.log" &
 recorder_pid=$!
-until grep -qs 'preload finished' "$output_directory/record.log"; do kill -0 $recorder_pid; sleep 0.2; done
+wait_for_log 'preload finished'
 inject_fault 3 pause snapshot sleep=13 start
 inject_fault 6 kill empty-disk sleep=2 start
 sleep 12
 inject_fault 3 kill old-disk sleep=2 start
+end_phase 1
 inject_fault 8 kill
 POOLSTORE_NAME=server-8 ./node.sh "$output_directory/data" "$output_directory" outage=destroy
-sleep 20
+sleep 25
+end_phase 2
 inject_fault 0 kill sleep=8 start
+sleep 12
+touch "$output_directory/end-phase-3"
 wait $recorder_pid || tail -n 3 "$output_directory/record.log"
 
 # The audit runs without the retired pool and without one node of pool-2.

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"log"
+	"os"
+	"path/filepath"
 	"strings"
 	"sync"
 	"time"
@@ -67,7 +69,11 @@ func runScenario(o options, c *client) error {
 	for index, phase := range phases {
 		log.Printf("phase %d: %s", index+1, strings.Join(phase.starts, ", "))
 		stopPacing := startTask(func(ctx context.Context) { s.paceRuns(ctx, phase.remainingSeconds) })
-		s.cycleRuns(phase.starts, startTime.Add(o.duration*time.Duration(index+1)/time.Duration(len(phases))))
+		deadline := startTime.Add(o.duration * time.Duration(index+1) / time.Duration(len(phases)))
+		s.cycleRuns(phase.starts, func() bool {
+			_, err := os.Stat(filepath.Join(o.outputDirectory, fmt.Sprint("end-phase-", index+1)))
+			return err == nil || time.Now().After(deadline)
+		})
 		stopPacing()
 	}
 	stopReplacing()
@@ -95,9 +101,9 @@ func (s scenario) paceRuns(ctx context.Context, remainingSeconds int64) {
 	}
 }
 
-// cycleRuns stops the current run and starts the next of starts, until deadline.
-func (s scenario) cycleRuns(starts []string, deadline time.Time) {
-	for index := 0; time.Now().Before(deadline); time.Sleep(500 * time.Millisecond) {
+// cycleRuns stops the current run and starts the next of starts, until hasEnded returns true.
+func (s scenario) cycleRuns(starts []string, hasEnded func() bool) {
+	for index := 0; !hasEnded(); time.Sleep(500 * time.Millisecond) {
 		if !s.stopRun() {
 			continue
 		}
