@@ -42,6 +42,7 @@ type cluster struct {
 	servers      []*server
 	parityShards int
 	setSizes     map[string]int // by pool
+	syncDelay    time.Duration  // without a fault
 	logBytes     int64
 	lastFlipTime time.Time
 	outageCount  int64
@@ -55,6 +56,9 @@ func newCluster(ctx context.Context, t *testing.T, seed uint64, logger *slog.Log
 		network: rpctest.NewNetwork(seed), tier: tiertest.NewStore(), parityShards: 1, setSizes: map[string]int{},
 	}
 	c.logBytes = 128 << 10 << (2 * c.random.IntN(4)) // short logs make replicas flush and need snapshots
+	if c.syncDelay = normalSyncDelay; seed%7 < 2 {   // with disks faster than the network, log entries confirm reads
+		c.syncDelay = normalLinkDelay / 10
+	}
 	if seed%4 == 0 {
 		c.parityShards = 2
 	}
@@ -66,7 +70,7 @@ func newCluster(ctx context.Context, t *testing.T, seed uint64, logger *slog.Log
 		}
 		for range setSize * setCount {
 			s := &server{name: fmt.Sprint("node-", len(c.servers)+1), pool: getPoolName(pool), disk: drivetest.NewFS(), shardAccesses: make(chan struct{})}
-			s.syncDelay.Store(int64(normalSyncDelay))
+			s.syncDelay.Store(int64(c.syncDelay))
 			c.servers = append(c.servers, s)
 		}
 	}

@@ -129,7 +129,7 @@ func (c *cluster) flipBits(s *server) {
 func (c *cluster) endFaults() {
 	c.logf("ending all faults")
 	for _, s := range c.servers {
-		if s.syncDelay.Store(int64(normalSyncDelay)); s.hasFailedDisk {
+		if s.syncDelay.Store(int64(c.syncDelay)); s.hasFailedDisk {
 			c.crash(s)
 			s.hasFailedDisk = false
 		}

@@ -3,6 +3,7 @@ package simulation
 import (
 	"bytes"
 	"context"
+	"crypto/md5"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -26,6 +27,7 @@ type overwriter struct {
 	// with an unknown outcome may take effect at any later time.
 	acknowledged string
 	unknown      []string
+	overwritten  string // the acknowledged body before that
 }
 
 func (c *cluster) createOverwriters() (overwriters []*overwriter) {
@@ -49,7 +51,7 @@ func (w *overwriter) sendRequest(request s3client.Request, body string) ([]byte,
 
 func (w *overwriter) sendWrite(method, body string) {
 	if _, err := w.sendRequest(s3client.Request{Method: method, Key: w.key}, body); err == nil {
-		w.acknowledged = body
+		w.overwritten, w.acknowledged = w.acknowledged, body
 	} else if !errors.Is(err, s3client.ErrNotSent) {
 		w.unknown = append(w.unknown, body)
 	}
@@ -64,6 +66,28 @@ func (w *overwriter) run(ctx context.Context) {
 		w.sendWrite(method, body)
 		time.Sleep(time.Duration(w.random.Int64N(int64(2 * time.Second))))
 		_ = w.checkBody() // a fault may fail the read
+		w.checkCommonPrefix()
+		w.checkStaleCondition()
+	}
+}
+
+// checkCommonPrefix lists the bucket with a delimiter. The key is the only one under its first two bytes.
+func (w *overwriter) checkCommonPrefix() {
+	query := []s3client.Field{{Name: "delimiter", Value: "/"}, {Name: "list-type", Value: "2"}}
+	listing, err := w.sendRequest(s3client.Request{Method: http.MethodGet, Query: query}, "")
+	isListed := bytes.Contains(listing, []byte("<Prefix>"+w.key[:2]+"</Prefix>"))
+	explains := func(body string) bool { return isListed == (body != "") }
+	if err == nil && !explains(w.acknowledged) && !slices.ContainsFunc(w.unknown, explains) {
+		w.test.Errorf("%s/%s has the body %q, but its prefix is listed: %t", w.bucket, w.key, w.acknowledged, isListed)
+	}
+}
+
+// checkStaleCondition requires that a write conditional on an overwritten body fails.
+func (w *overwriter) checkStaleCondition() {
+	headers := []s3client.Field{{Name: "if-match", Value: fmt.Sprintf(`"%x"`, md5.Sum([]byte(w.overwritten)))}}
+	_, err := w.sendRequest(s3client.Request{Method: http.MethodPut, Key: w.key, Headers: headers}, "conditional")
+	if status := s3client.GetStatus(err); err == nil || status/100 == 4 && status != http.StatusPreconditionFailed && status != http.StatusNotFound {
+		w.test.Errorf("a write of %s/%s conditional on the overwritten body %q returned: %v", w.bucket, w.key, w.overwritten, err)
 	}
 }
 
