@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 
 	"github.com/poolstore/poolstore/internal/record"
+	"github.com/poolstore/poolstore/internal/replica"
 	"github.com/poolstore/poolstore/internal/wait"
 )
 
@@ -18,6 +19,9 @@ const (
 	// scrubPauseFactor makes a scrub read for a tenth of the time.
 	scrubPauseFactor  = 9
 	scrubChunkRecords = 16 << 10
+	// standbyScrubInterval applies to the few files of a replica that is not a voter. It gets no
+	// scrub requests, and must not fail when it has just taken the place of a lost voter.
+	standbyScrubInterval = 30 * time.Second
 )
 
 // StartScrub makes every replica verify its log, database files and records in the
@@ -39,10 +43,13 @@ func applyStartScrub(a *applyContext, _ []byte) ([]byte, error) {
 // superviseStore runs the requested scrubs, and stops the replica when the store fails.
 func (s *Set) superviseStore() {
 	for {
+		var err error
 		select {
 		case <-s.store.scrubRequests:
-			if err := s.scrub(); err != nil && s.ctx.Err() == nil {
-				s.store.fail(fmt.Errorf("scrub the catalog of set %d: %w", s.ID(), err))
+			err = s.scrub()
+		case <-time.After(standbyScrubInterval):
+			if role := s.group.GetStatus().Role; role != replica.RoleLeader && role != replica.RoleFollower {
+				err = s.scrubStartupFiles()
 			}
 		case <-s.store.health.Done():
 			s.group.Fail(context.Cause(s.store.health))
@@ -50,12 +57,20 @@ func (s *Set) superviseStore() {
 		case <-s.ctx.Done():
 			return
 		}
+		if err != nil && s.ctx.Err() == nil {
+			s.store.fail(fmt.Errorf("scrub the catalog of set %d: %w", s.ID(), err))
+		}
 	}
+}
+
+// scrubStartupFiles checks the files that only a restart reads.
+func (s *Set) scrubStartupFiles() error {
+	return errors.Join(s.store.verifyMetadataFiles(), s.group.ScrubLog(s.ctx))
 }
 
 // scrub checks the files' checksums, and then reads every record, which checks its digests.
 func (s *Set) scrub() error {
-	if err := errors.Join(s.store.verifyMetadataFiles(), s.group.ScrubLog(s.ctx)); err != nil {
+	if err := s.scrubStartupFiles(); err != nil {
 		return err
 	}
 	if err := s.store.verifyTables(s.ctx); err != nil {

@@ -13,8 +13,11 @@ import (
 // ScrubLog returns an error only if ctx ends or the replica stops.
 func (g *Group) ScrubLog(ctx context.Context) error {
 	var last position
+	var savedID uint64
 	replayed, err := queryLoop(ctx, g, func(l *raftLoop, reply func(*logStorage)) {
-		last = l.storage.getLast()
+		if last = l.storage.getLast(); l.recovery.isIdentitySaved {
+			savedID = l.state.id
+		}
 		l.runWhenDurable(func() {
 			reply(&logStorage{directory: l.storage.directory, segments: slices.Clone(l.storage.segments)})
 		})
@@ -30,8 +33,10 @@ func (g *Group) ScrubLog(ctx context.Context) error {
 		}
 	}
 	isDamaged, err := queryLoop(ctx, g, func(l *raftLoop, reply func(bool)) {
-		reply(l.storage.contains(last) && last.Index > l.storage.base.Index &&
-			(!replayed.contains(last) || replayed.base.Index > l.storage.base.Index))
+		hasEntries := l.storage.contains(last) && last.Index > l.storage.base.Index
+		hasID := savedID == l.state.id && slices.Equal(replayed.segments, l.storage.segments)
+		reply(hasID && replayed.state.id != savedID ||
+			hasEntries && (!replayed.contains(last) || replayed.base.Index > l.storage.base.Index))
 	})
 	if isDamaged {
 		g.Fail(fmt.Errorf("the Raft log is damaged: its files hold indexes %d to %d, but it ends at %d",
