@@ -14,3 +14,5 @@ func openDescriptor(path string, mode int, direct bool) (int, error) {
 
 // Preallocate does nothing: macOS is supported for development only.
 func (osFile) Preallocate(_, _ int64) error { return nil }
+
+func wrapDirectFile(file osFile) File { return file }
