@@ -3,6 +3,7 @@ package drive_test
 import (
 	"bytes"
 	"fmt"
+	"io"
 	"io/fs"
 	"math/rand/v2"
 	"syscall"
@@ -116,4 +117,26 @@ func TestPebbleKeepsExactlyItsFlushedDataAfterPowerLoss(t *testing.T) {
 		filesystem = filesystem.CrashClone(random)
 		require.NoError(t, database.Close())
 	}
+}
+
+func TestLargeDirectTransfers(t *testing.T) {
+	disk, err := drive.NewOSFS(t.TempDir())
+	require.NoError(t, err)
+	file, err := disk.Open("file", drive.Create|drive.Direct)
+	require.NoError(t, err)
+	written, read := drive.AllocateAligned(1<<20), drive.AllocateAligned(2<<20)
+	for index := range written {
+		written[index] = byte(index % 251)
+	}
+	count, err := file.WriteAt(written, drive.BlockSize)
+	require.NoError(t, err)
+	require.Equal(t, len(written), count)
+
+	count, err = file.ReadAt(read, drive.BlockSize)
+	require.ErrorIs(t, err, io.EOF)
+	require.Equal(t, written, read[:count])
+
+	require.NoError(t, file.Close())
+	_, err = file.WriteAt(written, 0)
+	require.Error(t, err)
 }
