@@ -24,7 +24,6 @@ const (
 	methodRequestClose
 	methodRewrite
 	methodCommitRepair
-	methodShip
 )
 
 // Every request ends with the wire version and the set ID. Parameters follow the

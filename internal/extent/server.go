@@ -50,7 +50,6 @@ func NewServer(config ServerConfig) *Server {
 		methodFence:           (*store).handleFence,
 		methodRewrite:         (*store).handleRewrite,
 		methodCommitRepair:    (*store).handleCommitRepair,
-		methodShip:            (*store).handleShip,
 		methodDelete:          (*store).handleDelete,
 		methodGetStatus:       (*store).handleGetStatus,
 		methodListShards:      (*store).handleListShards,

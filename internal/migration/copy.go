@@ -24,8 +24,7 @@ type copyRequest struct {
 	StepRecords int
 	UsesLargeIO bool
 	Ranges      record.Location
-	BodyCount   int                // the bodies that end in Ranges
-	Whole       *extent.Descriptor // if not nil, the extent to ship
+	BodyCount   int // the bodies that end in Ranges
 }
 
 // copyResult describes a copy that is synced and has been read back.
@@ -63,13 +62,6 @@ func (s *Service) handleCopy(ctx context.Context, _ clustermap.NodeID, request c
 		result:     copyResult{CRCs: make([]uint64, len(request.Ranges)), Failures: map[int]string{}},
 	}
 	defer c.writer.Close()
-	if request.Whole != nil {
-		result, err := c.shipExtent(ctx)
-		if err == nil {
-			return result, nil
-		}
-		s.config.Logger.Info("repacking an extent that could not be shipped", "error", err)
-	}
 	if c.limitWriterSteps(c.writer, request.Ranges); request.UsesLargeIO {
 		c.writer.UseLargeIO()
 	}

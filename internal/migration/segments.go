@@ -118,7 +118,7 @@ func (w *worker) newSegment(capacity int) *segment {
 
 // copySegments shares the segments among the nodes of this node's set. An error means
 // that the attempt should be repeated.
-func (w *worker) copySegments(ctx context.Context, segments []*segment, concurrency int) error {
+func (w *worker) copySegments(ctx context.Context, segments []*segment) error {
 	pending := make(chan *segment, len(segments))
 	for _, s := range segments {
 		pending <- s
@@ -126,7 +126,7 @@ func (w *worker) copySegments(ctx context.Context, segments []*segment, concurre
 	close(pending)
 	nodes := w.listCopyNodes()
 	group, ctx := errgroup.WithContext(ctx)
-	for _, node := range nodes[:min(len(nodes), concurrency)] {
+	for _, node := range nodes[:min(len(nodes), len(segments))] {
 		group.Go(func() error {
 			for s := range pending {
 				if err := w.copySegment(ctx, node, s); err != nil && node != nodes[0] && ctx.Err() == nil {

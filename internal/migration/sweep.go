@@ -50,7 +50,6 @@ type sweeper struct {
 
 // cutBatch returns the next records, until isFull returns true, or nil after the last.
 func (s *sweeper) cutBatch(ctx context.Context, isFull func(batchSize) bool) (b *batch, err error) {
-	isShipping := getVariant() == "ship"
 	for b == nil && err == nil {
 		if len(s.pending) == 0 && !s.isLast {
 			err = s.runSweep(ctx)
@@ -59,7 +58,7 @@ func (s *sweeper) cutBatch(ctx context.Context, isFull func(batchSize) bool) (b 
 			return nil, err
 		}
 		var keys []record.Key
-		for size := (batchSize{}); len(s.pending) > 0 && (len(keys) == 0 || !isFull(size) || isShipping && s.cursor.extent != 0 && s.cursor.extent == s.pending[0].extent && size.encodedBytes < 3*maxBatchEncodedBytes); s.pending = s.pending[1:] {
+		for size := (batchSize{}); len(s.pending) > 0 && (len(keys) == 0 || !isFull(size)); s.pending = s.pending[1:] {
 			s.cursor = s.pending[0]
 			keys = append(keys, s.cursor.key)
 			size.add(s.cursor.size)

@@ -33,7 +33,7 @@ func (p *pass) walkUnits(units []catalog.Fence) {
 	for index, unit := range units {
 		// Key order costs the catalogs less, and extent order costs the drives fewer seeks.
 		weight, inExtentOrder := concurrency, p.set.CountBytes(unit.Slots) > largeBodyBytes*p.set.CountRecords(unit.Slots)
-		if inExtentOrder = inExtentOrder && getVariant() != "key" || getVariant() == "ship"; inExtentOrder {
+		if inExtentOrder {
 			weight = 1
 		}
 		if dispatchSlots.Acquire(p.ctx, weight) != nil {

@@ -65,13 +65,9 @@ func (w *worker) moveEntries(ctx context.Context) error {
 		}
 	}
 	segments := w.cutSegments()
-	concurrency := len(segments)
-	if getVariant() == "ship" {
-		segments = w.cutShippedSegments(ctx)
-	}
 	// The extents stay open, and so cannot be dropped, until the imports reference them.
 	defer closeSegments(segments)
-	if err := w.copySegments(ctx, segments, concurrency); err != nil {
+	if err := w.copySegments(ctx, segments); err != nil {
 		return err
 	}
 	w.checkSegments(segments)
