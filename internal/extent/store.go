@@ -57,8 +57,7 @@ type store struct {
 	journal     *journal
 	synced      *syncTable
 	readBuffers *semaphore.Weighted
-	largeReads  largeIOQueue
-	largeWrites largeIOQueue
+	largeIOTurn chan struct{} // held during a large transfer
 
 	ctx         context.Context
 	cancel      context.CancelFunc
@@ -95,8 +94,7 @@ func openStore(server *Server, set clustermap.SetID, fs drive.FS) (*store, error
 		files:        newFileCache(fs),
 		synced:       newSyncTable(fs),
 		readBuffers:  semaphore.NewWeighted(maxReadBufferBytes),
-		largeReads:   make(largeIOQueue, maxLargeIOs),
-		largeWrites:  make(largeIOQueue, maxLargeIOs),
+		largeIOTurn:  make(chan struct{}, 1),
 		appends:      map[record.ExtentID]*appendState{},
 		repairs:      map[record.ExtentID]*repairState{},
 		locks:        map[record.ExtentID]chan struct{}{},

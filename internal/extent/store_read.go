@@ -51,7 +51,7 @@ func (s *store) readFrames(id record.ExtentID, firstFrame int64, frameCount int,
 	}
 	defer s.files.releaseFile(file)
 	frames := drive.GetBuffer(frameCount * frameBytes)
-	length, err := s.largeReads.runIO(len(frames), func() (int, error) { return file.ReadAt(frames, firstFrame*frameBytes) })
+	length, err := s.transferFrames(frames, firstFrame*frameBytes, file.ReadAt)
 	if err != nil && !errors.Is(err, io.EOF) {
 		s.reportDamage(id)
 	}

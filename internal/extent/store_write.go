@@ -148,7 +148,7 @@ func (s *store) writeFrames(request writeRequest) error {
 	}
 	defer s.files.releaseFile(file)
 	if len(frames) > 0 {
-		if _, err := s.largeWrites.runIO(len(frames), func() (int, error) { return file.WriteAt(frames, request.offset) }); err != nil {
+		if _, err := s.transferFrames(frames, request.offset, file.WriteAt); err != nil {
 			return err
 		}
 		s.server.metrics.writtenBytes.Add(float64(len(frames)))
