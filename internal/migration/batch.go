@@ -19,7 +19,7 @@ const (
 	maxBatchShardBytes   = 48 << 20    // for each data shard of the target
 	maxBatchDuration     = time.Second // at the throttle's rate
 	// minBatchBytes is the limit of the last batches of a pass.
-	minBatchBytes = 40 << 20
+	minBatchBytes = 48 << 20
 )
 
 type recordSize struct{ encodedBytes, bodyBytes int64 }

@@ -19,9 +19,10 @@ import (
 
 // The batches that a source has in flight stay within all of these limits.
 const (
-	segmentsPerMember       = 2
-	maxInFlightEncodedBytes = 48 << 20
-	maxInFlightDuration     = 3 * maxBatchDuration
+	segmentsPerMember          = 2
+	scatteredSegmentsPerMember = 4 // a stream of large bodies mostly waits for the network
+	maxInFlightEncodedBytes    = 48 << 20
+	maxInFlightDuration        = 3 * maxBatchDuration
 )
 
 const (
@@ -63,7 +64,12 @@ func newWorkerPool(view clustermap.View, source clustermap.SetID, limiter *throt
 }
 
 // getCapacity returns the number of segments that may be in flight.
-func (w *workerPool) getCapacity() int { return segmentsPerMember * w.memberCount }
+func (w *workerPool) getCapacity(isScattered bool) int {
+	if isScattered {
+		return scatteredSegmentsPerMember * w.memberCount
+	}
+	return segmentsPerMember * w.memberCount
+}
 
 // admit waits until b may be in flight. Callers proceed in order, and share ctx.
 func (w *workerPool) admit(ctx context.Context, b *batch) error {
@@ -82,7 +88,7 @@ func (w *workerPool) admit(ctx context.Context, b *batch) error {
 func (w *workerPool) tryAdmit(b *batch) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if w.segmentCount >= w.getCapacity() ||
+	if w.segmentCount >= w.getCapacity(b.isScattered) ||
 		w.encodedBytes >= maxInFlightEncodedBytes || w.limiter.EstimateDuration(w.work) >= maxInFlightDuration {
 		return false
 	}
@@ -101,7 +107,7 @@ func (w *workerPool) release(b *batch) {
 }
 
 func (w *workerPool) countLocked(b *batch, sign int) {
-	w.segmentCount += sign * min(b.countSegments(b.work.Bytes), w.memberCount)
+	w.segmentCount += sign * min(b.countSegments(b.work.Bytes), streamsPerNode*w.memberCount)
 	w.encodedBytes += sign * len(b.encoded)
 	w.work.Bytes += int64(sign) * b.work.Bytes
 	w.work.Records += int64(sign) * b.work.Records

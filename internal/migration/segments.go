@@ -15,8 +15,12 @@ import (
 	"github.com/poolstore/poolstore/internal/rpc"
 )
 
-// maxSegments bounds the ranges in the new location of one huge body.
-const maxSegments = 1024
+const (
+	// maxSegments bounds the ranges in the new location of one huge body.
+	maxSegments = 1024
+	// streamsPerNode is the number of segments of one batch that a node copies at once.
+	streamsPerNode = 2
+)
 
 var errBodyChecksum = errors.New("source body does not match the checksum of its upload")
 
@@ -124,7 +128,7 @@ func (w *worker) copySegments(ctx context.Context, segments []*segment) error {
 		pending <- s
 	}
 	close(pending)
-	nodes := w.listCopyNodes()
+	nodes := slices.Repeat(w.listCopyNodes(), streamsPerNode)
 	group, ctx := errgroup.WithContext(ctx)
 	for _, node := range nodes[:min(len(nodes), len(segments))] {
 		group.Go(func() error {

@@ -76,7 +76,7 @@ func (p *pass) moveUnit(unit catalog.Fence, inExtentOrder bool, onDispatched fun
 func (p *pass) dispatchInKeyOrder(unit catalog.Fence, batches *sync.WaitGroup) error {
 	var after record.Key
 	for unreadCount := p.set.CountRecords(unit.Slots); unreadCount > 0; {
-		limit := p.chooseBatchLimit(unit)
+		limit := p.chooseBatchLimit(unit, false)
 		b, err := readBatch(p.set, unit, after, nil, limit.isReached)
 		if b == nil {
 			return err
@@ -92,7 +92,7 @@ func (p *pass) dispatchInKeyOrder(unit catalog.Fence, batches *sync.WaitGroup) e
 func (p *pass) dispatchInExtentOrder(unit catalog.Fence, batches *sync.WaitGroup) error {
 	sweeps := &sweeper{set: p.set, unit: unit, limitBytes: p.limits.sweepBytes}
 	for !p.retries.isUnreachable(unit.Target) {
-		limit := p.chooseBatchLimit(unit)
+		limit := p.chooseBatchLimit(unit, true)
 		sweeps.pace = repair.NewScanPace(p.isThrottled)
 		b, err := sweeps.cutBatch(p.ctx, limit.isReached)
 		if b == nil {
@@ -108,9 +108,9 @@ func (p *pass) dispatchInExtentOrder(unit catalog.Fence, batches *sync.WaitGroup
 }
 
 // chooseBatchLimit shrinks the batches towards the end of the pass, so that all workers finish together.
-func (p *pass) chooseBatchLimit(unit catalog.Fence) batchLimit {
+func (p *pass) chooseBatchLimit(unit catalog.Fence, isScattered bool) batchLimit {
 	maxBytes := int64(p.config.View.GetMap().GetSetPool(unit.Target).DataShards) * p.limits.batchShardBytes
-	return batchLimit{p.limiter, min(max(p.undispatchedBytes.Load()/int64(p.workers.getCapacity()), minBatchBytes), maxBytes)}
+	return batchLimit{p.limiter, min(max(p.undispatchedBytes.Load()/int64(p.workers.getCapacity(isScattered)), minBatchBytes), maxBytes)}
 }
 
 func (p *pass) startBatch(b *batch, limit batchLimit, batches *sync.WaitGroup) error {
