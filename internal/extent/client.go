@@ -79,6 +79,16 @@ func (c *Client) Close() {
 	c.tasks.Wait()
 }
 
+// hasSpareBuffers reports whether half of the stream buffers would be free after taking size bytes.
+func (c *Client) hasSpareBuffers(size int64) bool {
+	size += maxStreamBufferBytes / 2
+	if !c.streamBuffers.TryAcquire(size) {
+		return false
+	}
+	c.streamBuffers.Release(size)
+	return true
+}
+
 func isDone(done <-chan struct{}) bool {
 	select {
 	case <-done:

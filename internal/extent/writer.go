@@ -16,6 +16,10 @@ const (
 	// syncIntervalBytes bounds what a Writer copies to a new extent after a drive failure.
 	// For background work it applies to each shard, because a sync costs a hard disk several seeks.
 	syncIntervalBytes = 64 << 20
+	// uploadIOFactor enlarges the writes of a node's first few uploads, because each write costs several wake-ups.
+	// It applies after longUploadBytes, so that a short upload overlaps its transfer with its writes.
+	uploadIOFactor  = 2
+	longUploadBytes = 8 << 20
 	// maxFailovers bounds the extents that a writer may leave without making progress.
 	maxFailovers = 6
 	// maxVerifiedFrames bounds the work of one verification request.
@@ -273,6 +277,8 @@ func (w *Writer) startChunk() error {
 	capacity := min(extent.getMaxChunkBytes(), w.stepBytes)
 	if w.usesLargeIO {
 		capacity *= ChooseIOFactor(w.sizeHint, extent.DataShards, len(extent.Members))
+	} else if w.slots.Len() == 1 && w.current.submitted >= longUploadBytes && w.client.hasSpareBuffers(extent.getChunkMemory(uploadIOFactor*capacity)) {
+		capacity = min(uploadIOFactor*capacity, w.stepBytes)
 	}
 	if remaining := w.sizeHint - w.current.submitted; remaining > 0 {
 		capacity = min(capacity, remaining)
