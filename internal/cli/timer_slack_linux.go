@@ -1,10 +1,11 @@
 package cli
 
-import "github.com/poolstore/poolstore/internal/knob"
 import (
 	"syscall"
 	"time"
 )
+
+const timerSlack = 500 * time.Microsecond
 
 // relaxTimers lets the kernel delay this process's timers by timerSlack. While any
 // goroutine waits in a system call such as fsync, the Go runtime's monitor thread
@@ -13,5 +14,3 @@ import (
 func relaxTimers() {
 	_, _, _ = syscall.AllThreadsSyscall(syscall.SYS_PRCTL, syscall.PR_SET_TIMERSLACK, uintptr(timerSlack), 0)
 }
-
-var timerSlack = time.Duration(knob.GetMicroseconds("SLACK", 500))

@@ -27,7 +27,7 @@ func (f osFile) callWithDescriptor(operation string, call func(descriptor int) e
 	return errors.Join(controlErr, err)
 }
 
-func (f osFile) Sync() error { return f.callWithDescriptor("fdatasync", syncData) }
+func (f osFile) Sync() error { return f.callWithDescriptor("fdatasync", unix.Fdatasync) }
 
 func (f osFile) Preallocate(offset, length int64) error {
 	err := f.callWithDescriptor("fallocate", func(descriptor int) error {

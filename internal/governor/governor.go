@@ -15,7 +15,6 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/poolstore/poolstore/internal/knob"
 	"github.com/poolstore/poolstore/internal/wait"
 )
 
@@ -25,19 +24,19 @@ const (
 	// A node that uses less than minBusyCores keeps all processors, ready for a burst.
 	minBusyCores = 0.1
 	// minProcessors leaves one for requests beside a compaction and an fsync.
+	minProcessors = 3
 	// processorsPerCore is the headroom that lets a saturated node's usage, and so its limit, grow.
 	processorsPerCore = 1.6
 	// shrinkMargin is the hysteresis, in processors: each change stops the world.
 	shrinkMargin = 0.3
 	// A collection delays requests, so a busy node collects less often. The memory limit bounds its heap.
 	idleGCPercent = 100
+	busyGCPercent = 200
 
 	// A node returns its memory after releaseSampleCount samples in a row below maxIdleCores.
 	maxIdleCores       = 0.04
 	releaseSampleCount = 60
 )
-
-var minProcessors, busyGCPercent = knob.Get("MINP", 3), knob.Get("GC", 200)
 
 // Run adjusts the runtime until ctx ends. The initial GOMAXPROCS is the upper limit, and
 // GOGC in the environment stays in effect. releaseCaches is called when a busy node has become idle.

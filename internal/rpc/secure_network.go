@@ -75,7 +75,7 @@ func (n *SecureNetwork) Dial(ctx context.Context, address string) (net.Conn, err
 	if err != nil {
 		return nil, err
 	}
-	batching := &batchingSocket{Conn: socket.Adopt(raw, 1)}
+	batching := &batchingSocket{Conn: raw}
 	conn := &secureConn{Conn: tls.Client(batching, n.config), socket: batching}
 	if err := conn.HandshakeContext(ctx); err != nil {
 		_ = raw.Close()
@@ -94,7 +94,7 @@ func (l *secureListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	batching := &batchingSocket{Conn: socket.Adopt(raw, 2)}
+	batching := &batchingSocket{Conn: raw}
 	return &secureConn{Conn: tls.Server(batching, l.config), socket: batching}, nil
 }
 

@@ -19,7 +19,7 @@ type polledListener struct {
 }
 
 func newBatchingListener(inner *net.TCPListener) (net.Listener, error) {
-	created, err := getSharedPoller()
+	created, err := newPoller()
 	if err != nil {
 		return nil, errors.Join(err, inner.Close())
 	}

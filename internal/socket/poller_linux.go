@@ -1,6 +1,5 @@
 package socket
 
-import "github.com/poolstore/poolstore/internal/knob"
 import (
 	"errors"
 	"os"
@@ -18,7 +17,9 @@ const (
 	// never delays a sequential client. A pause lasts until about 1/batchDivisor as many new
 	// requests have arrived. By Little's law, that is the same share of a request's duration.
 	minPacedConns = 8
+	batchDivisor  = 4
 	pauseStep     = 100 * time.Microsecond
+	maxPause      = 2 * time.Millisecond
 
 	maxEventCount = 1024
 	// A short read leaves no data in the socket, unless one of these events has occurred.
@@ -151,7 +152,3 @@ func (p *poller) wakeConns(events []unix.EpollEvent) {
 		c.writer.wake()
 	}
 }
-
-var maxPause = knob.GetMicroseconds("PAUSE", 2000)
-
-var batchDivisor = knob.Get("DIV", 4)

@@ -1,6 +1,5 @@
 package wait
 
-import "github.com/poolstore/poolstore/internal/knob"
 import "time"
 
 const (
@@ -9,6 +8,7 @@ const (
 	minPacedBatchSize   = 1.5
 	fullyPacedBatchSize = 5
 	// The full interval is roundsPerInterval uncontended rounds, and at most maxPacingInterval.
+	roundsPerInterval = 4
 	maxPacingInterval = 15 * time.Millisecond
 )
 
@@ -51,10 +51,7 @@ func (p *Pacer) IsLoaded() bool { return p.meanBatchSize >= fullyPacedBatchSize 
 
 // GetNextTime returns the earliest time for the next batch. The full interval is at least minFullInterval.
 func (p *Pacer) GetNextTime(minFullInterval time.Duration) time.Time {
-	fullInterval := max(floor, minFullInterval, min(roundsPerInterval*p.baseRound, maxPacingInterval))
+	fullInterval := max(minFullInterval, min(roundsPerInterval*p.baseRound, maxPacingInterval))
 	load := (p.meanBatchSize - minPacedBatchSize) / (fullyPacedBatchSize - minPacedBatchSize)
 	return p.lastTime.Add(time.Duration(float64(fullInterval) * min(max(load, 0), 1)))
 }
-
-var roundsPerInterval = time.Duration(knob.Get("ROUNDS", 4))
-var floor = knob.GetMicroseconds("FLOOR", 0)
