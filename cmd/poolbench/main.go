@@ -19,10 +19,13 @@ import (
 	"github.com/poolstore/poolstore/internal/governor"
 )
 
+// minProcessors keeps a burst of responses from queueing in poolbench, which would count as latency.
+const minProcessors = 8
+
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop) // A second signal ends the process at once.
-	go governor.Run(ctx, func() {})
+	go governor.Run(ctx, minProcessors, func() {})
 	os.Exit(runCommand(ctx, os.Args[1:], os.Stdout, os.Stderr))
 }
 

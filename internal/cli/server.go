@@ -137,7 +137,7 @@ func runServer(ctx context.Context, options *serverOptions) error {
 	if err != nil {
 		return errors.Join(err, listener.Close())
 	}
-	go governor.Run(ctx, started.ReleaseCaches)
+	go governor.Run(ctx, governor.MinNodeProcessors, started.ReleaseCaches)
 	server := fastpath.NewServer(&http.Server{
 		Handler:           started,
 		ReadHeaderTimeout: 30 * time.Second,

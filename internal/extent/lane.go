@@ -92,7 +92,7 @@ func (l *lane) run() {
 			closing = nil
 			l.retireExtents()
 		}
-		switch delay := time.Until(l.pacer.GetNextTime(0)); {
+		switch delay := time.Until(l.pacer.GetNextTime(l.pacer.GetLoadInterval(time.Now()))); {
 		case len(l.batched) > 0:
 		case delay <= 0 || closing == nil || len(l.pending) > 0 || !l.isSmall:
 			l.startBatch()

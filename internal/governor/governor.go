@@ -18,17 +18,18 @@ import (
 	"github.com/poolstore/poolstore/internal/wait"
 )
 
+// MinNodeProcessors leaves a node one processor for requests beside a compaction and an fsync.
+const MinNodeProcessors = 3
+
 const (
 	busyInterval = 100 * time.Millisecond
 	idleInterval = time.Second
 	// A node that uses less than minBusyCores keeps all processors, ready for a burst.
 	minBusyCores = 0.1
-	// minProcessors leaves one for requests beside a compaction and an fsync.
-	minProcessors = 3
 	// processorsPerCore is the headroom that lets a saturated node's usage, and so its limit, grow.
 	processorsPerCore = 1.6
 	// shrinkMargin is the hysteresis, in processors: each change stops the world.
-	shrinkMargin = 0.3
+	shrinkMargin = 0.8
 	// A collection delays requests, so a busy node collects less often. The memory limit bounds its heap.
 	idleGCPercent = 100
 	busyGCPercent = 200
@@ -40,13 +41,13 @@ const (
 
 // Run adjusts the runtime until ctx ends. The initial GOMAXPROCS is the upper limit, and
 // GOGC in the environment stays in effect. releaseCaches is called when a busy node has become idle.
-func Run(ctx context.Context, releaseCaches func()) {
-	current := policy{maxProcessors: runtime.GOMAXPROCS(0)}
+func Run(ctx context.Context, minProcessors int, releaseCaches func()) {
+	current := policy{minProcessors: minProcessors, maxProcessors: runtime.GOMAXPROCS(0)}
 	gcPercent, isGCFixed := idleGCPercent, os.Getenv("GOGC") != ""
 	previousTime, previousCPU := time.Now(), readCPUTime()
 	for wait.Sleep(ctx, current.getInterval()) == nil {
 		now, cpu := time.Now(), readCPUTime()
-		current.addSample(float64(cpu-previousCPU)/float64(now.Sub(previousTime)), countBlockedThreads())
+		current.addSample(float64(cpu-previousCPU)/float64(now.Sub(previousTime)), countActiveGoroutines())
 		previousTime, previousCPU = now, cpu
 		runtime.GOMAXPROCS(current.chooseProcessors(runtime.GOMAXPROCS(0)))
 		if percent := current.chooseGCPercent(); percent != gcPercent && !isGCFixed {
@@ -68,29 +69,30 @@ func readCPUTime() time.Duration {
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
-// countBlockedThreads counts the goroutines in system calls, except the one that waits for signals.
-func countBlockedThreads() float64 {
-	samples := []metrics.Sample{{Name: "/sched/goroutines/not-in-go:goroutines"}}
+// countActiveGoroutines counts those that run or are in system calls, except the caller and the one that waits for signals.
+func countActiveGoroutines() float64 {
+	samples := []metrics.Sample{{Name: "/sched/goroutines/running:goroutines"}, {Name: "/sched/goroutines/not-in-go:goroutines"}}
 	metrics.Read(samples)
-	return max(float64(samples[0].Value.Uint64())-1, 0)
+	return max(float64(samples[0].Value.Uint64()+samples[1].Value.Uint64())-2, 0)
 }
 
 // policy holds moving averages of the load.
 type policy struct {
-	maxProcessors int
-	isBusy        bool
-	usedCores     float64
-	// blockedThreads use no CPU, but each keeps its processor for the first milliseconds.
-	blockedThreads      float64
+	minProcessors, maxProcessors int
+	isBusy                       bool
+	usedCores                    float64
+	// activeCount can exceed usedCores: a goroutine keeps its processor while its thread
+	// waits for a core, and for the first milliseconds of a system call.
+	activeCount         float64
 	samplesUntilRelease int // zero if the node has not been busy since the last release
 }
 
-func (p *policy) addSample(usedCores, blockedThreads float64) {
+func (p *policy) addSample(usedCores, activeCount float64) {
 	if usedCores > 1.5*p.usedCores {
 		p.usedCores = usedCores
 	}
 	p.usedCores += (usedCores - p.usedCores) / 8
-	p.blockedThreads += (blockedThreads - p.blockedThreads) / 16
+	p.activeCount += (activeCount - p.activeCount) / 16
 	p.isBusy = p.usedCores >= minBusyCores || p.isBusy && p.usedCores >= minBusyCores/2
 }
 
@@ -124,7 +126,7 @@ func (p *policy) chooseProcessors(current int) int {
 	if !p.isBusy {
 		return p.maxProcessors
 	}
-	demand := processorsPerCore * (p.usedCores + p.blockedThreads)
+	demand := processorsPerCore * max(p.usedCores, p.activeCount)
 	count := max(int(math.Ceil(demand)), min(current, int(math.Ceil(demand+shrinkMargin))))
-	return min(max(count, minProcessors), p.maxProcessors)
+	return min(max(count, p.minProcessors), p.maxProcessors)
 }

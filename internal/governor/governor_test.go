@@ -7,27 +7,27 @@ import (
 )
 
 func TestProcessorsFollowTheLoad(t *testing.T) {
-	current, processors := policy{maxProcessors: 64}, 64
-	runIntervals := func(count int, demandedCores, blockedThreads float64) int {
+	current, processors := policy{minProcessors: MinNodeProcessors, maxProcessors: 64}, 64
+	runIntervals := func(count int, demandedCores, activeCount float64) int {
 		for range count {
-			current.addSample(min(demandedCores, float64(processors)), min(blockedThreads, float64(processors)))
+			current.addSample(min(demandedCores, float64(processors)), min(activeCount, float64(processors)))
 			processors = current.chooseProcessors(processors)
 		}
 		return processors
 	}
 	require.Equal(t, 64, runIntervals(10, 0.01, 0), "an idle node")
-	require.Equal(t, minProcessors, runIntervals(1, 0.5, 0), "a light load")
+	require.Equal(t, MinNodeProcessors, runIntervals(1, 0.5, 0), "a light load")
 	require.Equal(t, busyGCPercent, current.chooseGCPercent())
 	require.Equal(t, 64, runIntervals(8, 100, 0), "saturation")
-	require.Equal(t, 4, runIntervals(60, 2, 0), "a medium load")
-	require.Greater(t, runIntervals(60, 0.5, 16), 12, "threads that wait for disks")
+	require.Equal(t, 4, runIntervals(60, 1.9, 0), "a medium load")
+	require.Greater(t, runIntervals(60, 0.5, 16), 12, "threads that wait for disks or cores")
 	require.Equal(t, 64, runIntervals(60, 0.01, 0), "idle again")
 	require.Equal(t, idleGCPercent, current.chooseGCPercent())
 	require.Equal(t, idleInterval, current.getInterval())
 }
 
 func TestProcessorsStayWithinTheInitialLimit(t *testing.T) {
-	current := policy{maxProcessors: 2}
+	current := policy{minProcessors: MinNodeProcessors, maxProcessors: 2}
 	current.addSample(2, 10)
 	require.Equal(t, 2, current.chooseProcessors(2))
 }

@@ -175,7 +175,7 @@ func (l *raftLoop) advanceProposals() time.Time {
 
 func (l *raftLoop) getProposalDueTime() time.Time {
 	pacer := &l.leadership.pacer
-	interval := pacer.GetNextTime(minProposalInterval).Sub(pacer.GetLastTime())
+	interval := pacer.GetNextTime(max(minProposalInterval, pacer.GetLoadInterval(l.now))).Sub(pacer.GetLastTime())
 	if l.group.proposals.hasBurstEnded.Load() {
 		interval /= 2
 	} else if l.leadership.followsBursts {

@@ -162,6 +162,15 @@ func (l *raftLoop) takeReadersForEntry() []func(error) {
 	return l.group.readers.popAll(false)
 }
 
+// getMinReadInterval spaces barriers like entries while writes load the leader. Reads alone keep
+// the short interval: their batches are large anyway, and latency limits their clients.
+func (l *raftLoop) getMinReadInterval() time.Duration {
+	if l.leadership == nil {
+		return minReadInterval
+	}
+	return max(minReadInterval, l.leadership.pacer.GetLoadInterval(l.now))
+}
+
 // advanceReads completes the barriers that are satisfied and requests a read index for the queued ones.
 func (l *raftLoop) advanceReads() time.Time {
 	r, queue := &l.reads, &l.group.readers
@@ -171,7 +180,7 @@ func (l *raftLoop) advanceReads() time.Time {
 			l.notifyReaders(queue.popAll(false), ErrNotLeader)
 			return time.Time{}
 		}
-		dueTime := r.pacer.GetNextTime(minReadInterval)
+		dueTime := r.pacer.GetNextTime(l.getMinReadInterval())
 		if l.doEntriesConfirmReads() {
 			dueTime = l.getProposalDueTime()
 		}

@@ -17,9 +17,9 @@ const (
 	// never delays a sequential client. A pause lasts until about 1/batchDivisor as many new
 	// requests have arrived. By Little's law, that is the same share of a request's duration.
 	minPacedConns = 8
-	batchDivisor  = 4
+	batchDivisor  = 3
 	pauseStep     = 100 * time.Microsecond
-	maxPause      = 2 * time.Millisecond
+	maxPause      = 4 * time.Millisecond
 
 	maxEventCount = 1024
 	// A short read leaves no data in the socket, unless one of these events has occurred.

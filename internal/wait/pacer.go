@@ -10,6 +10,11 @@ const (
 	// The full interval is roundsPerInterval uncontended rounds, and at most maxPacingInterval.
 	roundsPerInterval = 4
 	maxPacingInterval = 15 * time.Millisecond
+	// Batches of largeBatchSize requests are largeBatchInterval apart on any network.
+	// That interval starts to grow at mediumBatchSize, so it does not slow a few concurrent clients.
+	mediumBatchSize    = 16
+	largeBatchSize     = 32
+	largeBatchInterval = 5 * time.Millisecond
 )
 
 // Pacer spaces batches apart under load, so that each amortizes more packets, fsyncs
@@ -18,6 +23,7 @@ const (
 type Pacer struct {
 	lastTime      time.Time
 	meanBatchSize float64
+	meanFill      float64       // 0 for batches up to mediumBatchSize, and 1 from largeBatchSize
 	baseRound     time.Duration // follows the shortest rounds
 	meanRound     time.Duration
 }
@@ -26,6 +32,8 @@ type Pacer struct {
 func (p *Pacer) RecordBatch(now time.Time, requestCount int) {
 	p.lastTime = now
 	p.meanBatchSize += (float64(min(requestCount, 2*fullyPacedBatchSize)) - p.meanBatchSize) / 8
+	fill := float64(requestCount-mediumBatchSize) / (largeBatchSize - mediumBatchSize)
+	p.meanFill += (min(max(fill, 0), 1) - p.meanFill) / 8
 }
 
 // RecordRound records how long a batch took to be acknowledged.
@@ -48,6 +56,15 @@ func (p *Pacer) GetLastTime() time.Time { return p.lastTime }
 
 // IsLoaded reports whether batches are paced at the full interval.
 func (p *Pacer) IsLoaded() bool { return p.meanBatchSize >= fullyPacedBatchSize }
+
+// GetLoadInterval returns the interval that the size of recent batches justifies. Many clients
+// then wait at once, and the CPU time that fewer rounds save shortens their other delays.
+func (p *Pacer) GetLoadInterval(now time.Time) time.Duration {
+	if now.Sub(p.lastTime) > maxPacingInterval {
+		return 0
+	}
+	return time.Duration(p.meanFill * float64(largeBatchInterval))
+}
 
 // GetNextTime returns the earliest time for the next batch. The full interval is at least minFullInterval.
 func (p *Pacer) GetNextTime(minFullInterval time.Duration) time.Time {
