@@ -25,6 +25,13 @@ const (
 	maxInFlightDuration        = 3 * maxBatchDuration
 )
 
+// Each stream has a transfer queued at every drive of both sets. These limits keep
+// the queue of a hard disk below two seconds, far from the timeouts of its requests.
+const (
+	maxStreamsPerSource = 32
+	maxStreamsPerTarget = 48
+)
+
 const (
 	// largeBodyBytes is the mean body size from which the network limits a batch.
 	largeBodyBytes = 64 << 10
@@ -36,12 +43,13 @@ const (
 
 // workerPool limits the batches in flight of one source and picks their workers.
 type workerPool struct {
-	view        clustermap.View
-	source      clustermap.SetID
-	memberCount int
-	limiter     *throttle.Limiter
-	turn        chan struct{} // held by the caller of admit that is first in line
-	released    chan struct{}
+	view           clustermap.View
+	source         clustermap.SetID
+	memberCount    int
+	targetSetCount int // in the pools that receive this source's slots
+	limiter        *throttle.Limiter
+	turn           chan struct{} // held by the caller of admit that is first in line
+	released       chan struct{}
 
 	mu           sync.Mutex
 	segmentCount int
@@ -56,19 +64,25 @@ type workerState struct {
 	penaltyEnd  time.Time
 }
 
-func newWorkerPool(view clustermap.View, source clustermap.SetID, limiter *throttle.Limiter) *workerPool {
+func newWorkerPool(view clustermap.View, source clustermap.SetID, units []catalog.Fence, limiter *throttle.Limiter) *workerPool {
 	return &workerPool{
 		view: view, source: source, memberCount: len(view.GetMap().GetSet(source).Members), limiter: limiter,
-		turn: make(chan struct{}, 1), released: make(chan struct{}, 1), workers: map[clustermap.NodeID]workerState{},
+		targetSetCount: countTargetPoolSets(view.GetMap(), units),
+		turn:           make(chan struct{}, 1), released: make(chan struct{}, 1), workers: map[clustermap.NodeID]workerState{},
 	}
 }
 
 // getCapacity returns the number of segments that may be in flight.
 func (w *workerPool) getCapacity(isScattered bool) int {
 	if isScattered {
-		return scatteredSegmentsPerMember * w.memberCount
+		return computeStreamLimit(w.memberCount, w.limiter.GetSourceCount(), w.targetSetCount)
 	}
 	return segmentsPerMember * w.memberCount
+}
+
+// computeStreamLimit returns one source's share of the streams of large bodies.
+func computeStreamLimit(memberCount, sourceSetCount, targetSetCount int) int {
+	return min(scatteredSegmentsPerMember*memberCount, maxStreamsPerSource, max(maxStreamsPerTarget*targetSetCount/sourceSetCount, 1))
 }
 
 // admit waits until b may be in flight. Callers proceed in order, and share ctx.

@@ -177,3 +177,10 @@ func TestHugeBodiesAreCheckedWhileANodeIsDown(t *testing.T) {
 		f.requireStoredIn(2, intact)
 	})
 }
+
+func TestManySourcesShareTheStreamsOfOneTarget(t *testing.T) {
+	require.Equal(t, 24, computeStreamLimit(6, 2, 1))
+	require.Equal(t, 12, computeStreamLimit(16, 16, 4))
+	require.Equal(t, 32, computeStreamLimit(16, 4, 16))
+	require.Equal(t, 1, computeStreamLimit(8, 100, 1))
+}

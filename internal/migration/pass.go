@@ -63,7 +63,7 @@ func (s *Service) runPass(ctx context.Context, set *catalog.Set, run clustermap.
 	p.compactor = &repair.SourceCompactor{Set: set, Extents: s.config.Extents, IsThrottled: p.isThrottled, RewrittenBytes: s.metrics.rewrittenBytes}
 	if len(units) > 0 {
 		p.limiter = s.config.Throttle.NewLimiter(p.ctx, run, set.ID())
-		p.workers = newWorkerPool(s.config.View, set.ID(), p.limiter)
+		p.workers = newWorkerPool(s.config.View, set.ID(), units, p.limiter)
 		s.passes.Store(p.id, p)
 		defer s.passes.Delete(p.id)
 		go p.watchState(run, clusterMap.Assignments)

@@ -64,6 +64,17 @@ func advanceBorderUnits(units []catalog.Fence, states []catalog.SlotState) int {
 	return len(borders)
 }
 
+func countTargetPoolSets(clusterMap *clustermap.Map, units []catalog.Fence) (count int) {
+	isCounted := map[clustermap.PoolID]bool{}
+	for _, unit := range units {
+		if pool := clusterMap.GetSet(unit.Target).Pool; !isCounted[pool] {
+			isCounted[pool] = true
+			count += len(clusterMap.ListPoolSets(pool))
+		}
+	}
+	return count
+}
+
 func computeUnitWidth(states []catalog.SlotState) int {
 	slotCount := 0
 	for _, state := range states {

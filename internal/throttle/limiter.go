@@ -131,3 +131,10 @@ func (l *Limiter) tryCharge(work Work) time.Duration {
 	l.spentCost += work.getCost()
 	return 0
 }
+
+// GetSourceCount returns the number of sets that are walking, at least one.
+func (l *Limiter) GetSourceCount() int {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return max(1, l.grant.SourceCount)
+}
