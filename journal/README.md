@@ -11,6 +11,7 @@ of writing; [docs/](../docs) describes the current product.
 | [catalog-design](catalog-design.md) | Merged key operations, request IDs, counters and long histories |
 | [control-plane](control-plane.md) | Map changes, health at 1,000 nodes, the ETA and the control voters |
 | [extents](extents.md) | The tail journal for small bodies; direct against buffered I/O |
+| [failover](failover.md) | Latency when a node is killed, paused or starved of CPU |
 | [listing](listing.md) | Complete listing pages across sets and sources |
 | [planner](planner.md) | Where a rebalance cuts the slots |
 | [poolbench](poolbench.md) | Recording and auditing from many machines |

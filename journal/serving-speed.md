@@ -72,6 +72,75 @@ The peak rates in `docs/performance.md` are from `2f48e6d`, the slower repeat an
 10-minute run from `a3d1b3d`. In that run `kill-leader` saw no stall (longest request 73 ms). It picks the node with the
 most proposals since start-up, which had just been paused and probably no longer led, so the figure is not reported.
 
+## Second pass: wake-ups and cold caches
+
+The first pass ended with "no item is above a quarter". That hid a common cause: every item was several times slower than in
+a loop. At 25,000 mixed requests a second on 16 cores, `perf stat` counted per request, generator included, 8.7 context
+switches, 2.7 CPU migrations, 8.2 reads, 4.5 writes, 4.7 futex calls, 3.7 epoll waits and 0.28 fsyncs. A pointer chase took
+205 ns per step in 4 MiB and 336 ns in 64 MiB, so the 1 MiB L2 is the only cache that a node can count on. Each wake-up starts
+cold, and the Go scheduler wakes another thread for every runnable goroutine while it has an idle processor. The remedy is
+fewer and larger bursts, on fewer threads.
+
+Server CPU in µs per GET and PUT at peak, and per request of `steady-mix` (50,000 a second). Each row changes one thing, and is
+one run of 2.5 to 2.8 s on the quiet machine unless it says otherwise. Differences under 3% are noise. Commit `0f2d8a2` has the
+switches; the first table was measured with an earlier form of them.
+
+| Change | GET | PUT | Mix | Taken |
+|---|---|---|---|---|
+| None | 172 | 215 | 366 | |
+| Poll S3 connections every 2 ms (host contended) | 140 | 188 | 333 | yes, `socket/poller_linux.go` |
+| 3 processors, not 7, with `entersyscallblock` | 141 | 188 | 339 | as package `governor` |
+| `entersyscallblock` around every write and fsync | 175 | 224 | 382 | no |
+| `SCHED_BATCH` | 146 | 196 | 347 | no: gains nothing in the mix after the others |
+| Journal batches 2.5 ms apart | 172 | 212 | 360 | superseded by `wait.Pacer` |
+| A drive reads a request's pieces without goroutines | 174 | 216 | 370 | no |
+| Heap reserve of 8 MiB, not 64 | 172 | 214 | 369 | no |
+
+With the poller, the governor, `bf6c8a2` (fewer allocations; not measured alone) and the packet cuts of `scale.md`:
+
+| Change | GET | Mix | Taken |
+|---|---|---|---|
+| None | 138 | 310 | |
+| Profile-guided optimization | 143 | 311 | no |
+| GC percent 100, not 200 | 139 | 306 | no: 200 is there for latency, because slow PUTs overlapped collections |
+| All batches 5 ms apart, with a minimum of 2 processors | 131 | 274 | the spacing, for large batches of writes |
+| and `SCHED_BATCH` | 126 | 275 | no |
+| and polling pauses of up to 4 ms, a third of the request duration | 125 | 262 | yes |
+
+The final design (`ee025cc`), three alternating runs of 12 s of the mix:
+
+| | CPU | p99 in ms |
+|---|---|---|
+| As committed | 268, 272, 264 | 15, 15, 14 |
+| 7 processors always | 297, 302, 302 | 14, 13, 13 |
+| Timer slack of 1.5 ms, not 0.5 | 250, 251, 246 | 14, 14, 15 |
+
+More slack was not taken. It also triples the time for which an fsync keeps its processor, which was not measured on two
+cores with slow disks. Limiting the generator to 8 processors cut its own CPU from 66 to 52 µs per request.
+
+Wrong guesses and costs:
+
+- Huge pages cut the pointer chase from 336 to 191 ns, but a request by only 3%. They risk compaction stalls, so they are off.
+- Reading the connections between nodes in the same paced poll gave 226 µs on a contended host, with a median of 21 ms:
+  every hop waits.
+- Batching slows a few closed-loop clients. With 86 connections to one set, on a shared machine, PUTs fell from 11,000-11,500
+  to 8,300-10,000 a second while their CPU fell from 387-425 to 264-325 µs. Neither the poller nor the 5 ms spacing changed
+  that rate, so the spacing of four rounds is the probable cause. Spacing reads 5 ms apart halved their rate there, so reads are spaced
+  only beside writes. A first version also slowed 16 concurrent writers, which a test of the packer caught.
+- The governor first counted CPU time and system calls. A thread that waits for a core holds a processor too, so it now
+  samples the running goroutines.
+
+What remains in the mix, from a profile after the poller and the governor: the gateway 28% (a fifth of it in the kernel),
+node-to-node messages 22%, apply on five replicas 12% (half in the memtable's skip list, at one cache miss per step), log and
+journal writes 10%, the scheduler 10%, lookups 5% and Raft 4%.
+
+## Every operation
+
+`poolbench survey` found two gaps. `CompleteMultipartUpload` of 13 parts took 4 ms at rest and 269 ms during a move, because
+it first copies the parts to the new owner. Copying 16 at once, not 4, gave 173 ms, the time of one upload of that size. A listing
+of 256 common prefixes took 45 to 80 ms on one set, against 8 ms for 1,000 keys: each prefix costs a seek in each of the set's
+partitions. That was left, because the 64 partitions are divided among the sets.
+
 ## Open
 
 On 80 two-core machines with saturated leaders, a few reads of the latest version got no answer for 30 s during a
