@@ -121,6 +121,7 @@ func (o *serverOptions) buildNodeConfig() (config node.Config, err error) {
 func runServer(ctx context.Context, options *serverOptions) error {
 	defer runtime.KeepAlive(make([]byte, heapReserveBytes))
 	relaxTimers()
+	disableWakeupPreemption()
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(int64(options.CacheBytes) + baseMemoryBytes + int64(len(options.Drives))*driveMemoryBytes)
 	}

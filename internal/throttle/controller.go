@@ -13,7 +13,7 @@ const (
 	// The walk may also always spend floorCostPerRequest for each client request. Moving
 	// a version takes about a seventh of the CPU time of a request, so this adds a tenth
 	// to the clients' load, and a busy cluster's own noise cannot hold the walk back.
-	floorCostPerRequest = 5 << 10
+	floorCostPerRequest = 6 << 10
 	// A step multiplies the rate by e^(gain*(1-pressure)), at least by minFactor. The
 	// rate is therefore steady when the mean pressure is 1, however bursty the tail is.
 	gain            = 0.12
