@@ -48,3 +48,57 @@ and it buys that rate with latency: a lower floor would give a ratio near 2, for
 Smaller chunks (256 records) and batches (125 ms) were tried once, on a machine that was saturated with no move, so
 the result says nothing. Not tried: skipping a source for keys that the walk has passed, and handing slots over a few at a time,
 so that only a small share of requests has a source. The second is the most promising.
+
+## Tracing the tail
+
+That last guess was wrong. We built servers that log the time of every stage of every request, and of every flush,
+collection, deletion and step of the walk, and looked at what the slowest 1.5% of PUTs overlapped.
+
+**Much of the fixed cost is a third set, not the sources.** At 12,000 requests a second on 16 cores, GET p99 was 5.5 ms
+with two sets, 11.4 ms during the rebalance, and still 10.1 ms after it, with no move. Each set's batches expanded to fill
+the CPU: 750 µs per request. Handing slots over gradually would not have changed that, so it was not built. Pacing the
+batches (scale.md) and the governor (serving-speed.md) reduced it. `poolbench move` now also compares a phase with the traffic after it.
+
+**Latency is time in the kernel's run queues.** `perf sched` at 20,000 requests a second on 16 cores: 8 context switches per
+request, and on average 27 threads runnable but waiting, while 3.5 cores were idle. A thread ran for 27 µs at the median. One
+that woke on a busy core waited 2.1 ms at p99, because the tick is 4 ms.
+
+| Overlapping event (one run each) | Share of all PUTs | Share of slow PUTs | Change |
+|---|---|---|---|
+| Writing a 4 MiB block of bodies | 11% | 34% | A throttled walk copies, verifies and imports 256 records at a time, and pays for each step (d81bc7c) |
+| A Pebble flush, about 250 ms of CPU | 40% | 91% | Flushes, compactions, scans and followers' applies yield their core every 200 µs (d4b4995) |
+| Deleting a unit's shards, with online discard | 2% | 56% | One extent at a time still stalled the logs for 30 ms, so files are truncated by 256 KiB (245a97e) |
+| `poolbench` starting a process to poll the status | 15% | 35% | It calls the admin API. This was an error of the measurement. |
+
+The p99 of a whole run follows the CPU time that the host withholds, which varied from 1 to 987 s between runs. We could not
+measure the gain of the small steps or of the truncation alone. For the others, all nodes switched between variants every
+400 ms within one run. PUT p50 / p90 / p99 in ms; each variant has only 4 to 8 s per phase, so trust p50 and p90.
+
+| Variant | Rebalance | Decommission |
+|---|---|---|
+| 16 cores, tmpfs, 20,000 requests/s, 13,000 versions/s: no yielding | 9.9 / 17 / 32 | 7.7 / 17 / 29 |
+| yielding | 8.2 / 15 / 21 | 6.8 / 13 / 38 |
+| 32 cores, disk, 50,000 requests/s, about 25,000 versions/s: yielding | 19.3 / 36 / 62 | 15.8 / 25 / 45 |
+| **and `SCHED_BATCH`** (kept) | 16.9 / 32 / 52 | 13.4 / 21 / 29 |
+| and two more Go processors | 16.2 / 30 / 58 | 14.1 / 23 / 34 |
+| `SCHED_BATCH`, walk halted | 13.1 / 22 / 35 | 12.2 / 18 / 26 |
+| `SCHED_BATCH`, before any move | 10.3 / 15 / 20 | |
+
+A 300 µs time slice and a 1 ms delay before each write to a peer showed no gain. A low thread priority for
+background work was rejected without a trial: the garbage collector would wait for a starved thread.
+
+## The roofline of the ratio
+
+The move adds 2.2 to 2.6 cores to the 16 that the servers use for the traffic; the load generator takes 3 more. A profile
+shows no large item: of 2.2 added cores, applying Remove on five replicas takes 0.48, applying Import 0.32, flushes 0.31,
+scans, receipts and source reads 0.29, and system calls 0.22. The logs' syncs share one single-queue disk with the copies, and their
+p99 rises from 3 to 7 ms. A PUT waits for two such rounds in turn.
+
+Even with the walk halted, the table's p90 is 1.2 to 1.5 times that before the move, so the allowance is spent before
+anything is copied. The floor stays at 6 KiB per request: at 5 KiB, the rate fell to 24,000 versions a second and the ratios were still 1.7 to 3.
+
+## Leaving the floor
+
+When latency does not depend on the rate, the controller needs a baseline from within the run. It waited 30 s for that, and then
+rose by about 5% a step. If the floor is close to the calibration's rate, it now calibrates after 4 s and repeats its slow start.
+This is tested in the queue model; it was not run on 1,000 nodes.
