@@ -20,6 +20,10 @@ const (
 	sourceTimeout = time.Second
 	// maxSampledNodes bounds the coordinator's connections in a large cluster.
 	maxSampledNodes = 256
+	// Sets on the same nodes share their CPU. So the controller, whose floor is per source,
+	// counts at most one source for nodesPerSource nodes, but always minCountedSources.
+	nodesPerSource    = 8
+	minCountedSources = 4
 )
 
 // coordinator runs the controller while any source asks this node for a rate.
@@ -29,6 +33,11 @@ type coordinator struct {
 	controller *controller // nil while no source is active
 	lastSeen   map[clustermap.SetID]time.Time
 	spentCost  float64
+	nodeCount  int
+}
+
+func (c *coordinator) countSources() int {
+	return min(len(c.lastSeen), max(minCountedSources, c.nodeCount/nodesPerSource))
 }
 
 type rateRequest struct {
@@ -49,7 +58,7 @@ func (s *Service) handleGetRate(_ context.Context, _ clustermap.NodeID, request 
 	c.lastSeen[request.Source] = time.Now()
 	c.spentCost += request.SpentCost
 	if request.Run > c.run {
-		c.run, c.controller = request.Run, nil
+		c.run, c.controller, c.nodeCount = request.Run, nil, len(listMembers(s.config.View.GetMap()))
 	}
 	reply := rateReply{SourceCount: len(c.lastSeen), AutomaticRate: floorRate}
 	if c.controller == nil {
@@ -57,9 +66,10 @@ func (s *Service) handleGetRate(_ context.Context, _ clustermap.NodeID, request 
 		case s.sourceArrived <- struct{}{}:
 		default:
 		}
-	} else if reply.AutomaticRate = c.controller.getRate(reply.SourceCount); math.IsInf(reply.AutomaticRate, 1) {
+	} else if reply.AutomaticRate = c.controller.getRate(c.countSources()); math.IsInf(reply.AutomaticRate, 1) {
 		reply.AutomaticRate = 0
 	}
+	reply.AutomaticRate *= float64(c.countSources()) / float64(reply.SourceCount)
 	return reply, nil
 }
 
@@ -94,7 +104,7 @@ func (c *coordinator) step(recent latencies, elapsed time.Duration) bool {
 		c.controller = nil
 		return false
 	}
-	c.controller.step(recent, c.spentCost/elapsed.Seconds(), len(c.lastSeen))
+	c.controller.step(recent, c.spentCost/elapsed.Seconds(), c.countSources())
 	c.spentCost = 0
 	return true
 }
