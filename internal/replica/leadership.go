@@ -115,7 +115,7 @@ func (l *raftLoop) advanceLeadership() time.Time {
 	case !isTickDue || l.now.Sub(s.transferDeadline) <= transferTimeout:
 	case mustLeave:
 		l.transferToBestVoter()
-	case l.wasStarvedWithin(2 * heartbeatInterval):
+	case l.wasStarvedWithin(2*heartbeatInterval) && s.tickCount > minTicksBeforeStarvedTransfer:
 		l.startOptionalTransfer(l.findBestVoter())
 	}
 	l.advanceTransfer()

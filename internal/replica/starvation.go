@@ -12,8 +12,10 @@ const (
 	minPause = 30 * time.Millisecond
 	// One pause counts for at most maxCountedPause, so that only repeated pauses are starvation.
 	maxCountedPause = 100 * time.Millisecond
-	// A process is starved when its pauses exceed half of its running time by maxPauseExcess.
-	maxPauseExcess = 300 * time.Millisecond
+	// A process is starved when its pauses exceed its running time by maxPauseExcess.
+	maxPauseExcess = 250 * time.Millisecond
+	// A new leader first serves its predecessor's backlog, which would starve its successor too.
+	minTicksBeforeStarvedTransfer = int(5 * time.Second / heartbeatInterval)
 )
 
 // starvationMonitor detects that the operating system or the hypervisor repeatedly withholds
@@ -46,7 +48,7 @@ func (m *starvationMonitor) recordSample(timerDelay time.Duration) {
 	if timerDelay >= minPause {
 		m.pauseExcess += min(timerDelay, maxCountedPause)
 	}
-	m.pauseExcess = min(max(m.pauseExcess-starvationSampleInterval/2, 0), maxPauseExcess)
+	m.pauseExcess = min(max(m.pauseExcess-starvationSampleInterval, 0), maxPauseExcess)
 	if m.pauseExcess == maxPauseExcess {
 		m.starvedTime.Store(new(time.Now()))
 	}
