@@ -69,6 +69,7 @@ func newRunCommand() *cobra.Command {
 	remote.registerWorkload(command.Flags(), "small")
 	output.registerWithPlot(command.Flags())
 	command.Flags().Float64Var(&options.Rate, "rate", 1000, "operations per second, open loop; 0 sends as fast as the connections allow")
+	command.Flags().BoolVar(&options.IsBalanced, "least-connections", false, "send each request to the endpoint with the fewest in flight, as a load balancer would")
 	command.Flags().DurationVar(&duration, "duration", time.Minute, "how long to send")
 	return command
 }

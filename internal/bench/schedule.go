@@ -10,18 +10,31 @@ import (
 
 // schedule hands numbered operations to workers when they are due.
 //
-// Like an HTTP client's pool, it prefers the connection that was used last. So
-// spare connections cost nothing until a stall needs them, and a slow server
-// gets fewer requests, as behind a least-connections load balancer. If every
-// worker is busy, operations start late, and that delay is part of their latency.
+// Like an HTTP client's pool, it prefers the connection that was used last, so spare
+// connections cost nothing until a stall needs them. If workers are in several groups,
+// the group with the fewest operations in flight comes first. If every worker is busy,
+// operations start late, and that delay is part of their latency.
 type schedule struct {
 	start time.Time
 	rate  float64 // 0 means that every operation is due at once
 
 	mutex        sync.Mutex
 	lastSequence uint64
-	idleWorkers  []chan<- uint64
+	groups       []workerGroup
+	claimCount   uint64
 	stopped      bool
+}
+
+type workerGroup struct {
+	idleWorkers []*scheduledWorker
+	busyCount   int
+}
+
+// scheduledWorker is the schedule's state for one worker.
+type scheduledWorker struct {
+	inbox      chan uint64 // has capacity 1
+	groupIndex int
+	lastClaim  uint64 // the schedule's claimCount at its last claim; zero before the first
 }
 
 func (s *schedule) getDueTime(sequence uint64) time.Time {
@@ -32,29 +45,51 @@ func (s *schedule) getDueTime(sequence uint64) time.Time {
 }
 
 // claimOperation waits for an operation, and returns 0 after the schedule has
-// stopped. inbox belongs to the calling worker and has capacity 1.
-func (s *schedule) claimOperation(inbox chan uint64) uint64 {
+// stopped. The worker belongs to the group at groupIndex until its next call.
+func (s *schedule) claimOperation(w *scheduledWorker, groupIndex int) uint64 {
 	s.mutex.Lock()
-	s.idleWorkers = append(s.idleWorkers, inbox)
+	if w.lastClaim != 0 {
+		s.groups[w.groupIndex].busyCount--
+	}
+	for len(s.groups) <= groupIndex {
+		s.groups = append(s.groups, workerGroup{})
+	}
+	s.claimCount++
+	w.groupIndex, w.lastClaim = groupIndex, s.claimCount
+	s.groups[groupIndex].idleWorkers = append(s.groups[groupIndex].idleWorkers, w)
 	s.dispatchOperations()
 	s.mutex.Unlock()
-	return <-inbox
+	return <-w.inbox
+}
+
+func (g *workerGroup) getNewestWorker() *scheduledWorker { return g.idleWorkers[len(g.idleWorkers)-1] }
+
+// chooseGroup returns nil if no worker is idle.
+func (s *schedule) chooseGroup() (best *workerGroup) {
+	for index := range s.groups {
+		g := &s.groups[index]
+		if len(g.idleWorkers) > 0 && (best == nil || g.busyCount < best.busyCount ||
+			g.busyCount == best.busyCount && g.getNewestWorker().lastClaim > best.getNewestWorker().lastClaim) {
+			best = g
+		}
+	}
+	return best
 }
 
 // dispatchOperations needs the mutex. It returns the time until the next operation is due.
 func (s *schedule) dispatchOperations() time.Duration {
 	for {
-		delay, last := time.Until(s.getDueTime(s.lastSequence+1)), len(s.idleWorkers)-1
+		delay, group := time.Until(s.getDueTime(s.lastSequence+1)), s.chooseGroup()
 		switch {
-		case last < 0 || delay > 0 && !s.stopped:
+		case group == nil || delay > 0 && !s.stopped:
 			return delay
 		case s.stopped:
-			s.idleWorkers[last] <- 0
+			group.getNewestWorker().inbox <- 0
 		default:
 			s.lastSequence++
-			s.idleWorkers[last] <- s.lastSequence
+			group.getNewestWorker().inbox <- s.lastSequence
 		}
-		s.idleWorkers = s.idleWorkers[:last]
+		group.idleWorkers, group.busyCount = group.idleWorkers[:len(group.idleWorkers)-1], group.busyCount+1
 	}
 }
 

@@ -28,6 +28,9 @@ type TrafficOptions struct {
 	Rate float64
 	// Workload, if not nil, replaces the session's workload.
 	Workload *Workload
+	// IsBalanced sends each operation to the endpoint with the fewest in flight. Otherwise
+	// the endpoint that was slowest in the last stall holds the most recently used connections.
+	IsBalanced bool
 }
 
 // Traffic is a running workload.
@@ -65,7 +68,7 @@ func (s *Session) StartTraffic(ctx context.Context, options TrafficOptions) *Tra
 		t.group.Wait()
 		return t.run.finish()
 	})
-	t.startWorkers(ctx, options.Rate)
+	t.startWorkers(ctx, options)
 	return t
 }
 
@@ -83,14 +86,20 @@ func (t *Traffic) setMix() error {
 	return t.workload.Mix.Validate()
 }
 
-func (t *Traffic) startWorkers(ctx context.Context, rate float64) {
-	session, operations := t.run.session, &schedule{start: t.run.result.Start, rate: rate}
+func (t *Traffic) startWorkers(ctx context.Context, options TrafficOptions) {
+	session, operations := t.run.session, &schedule{start: t.run.result.Start, rate: options.Rate}
 	t.group.Go(func() { operations.runDispatcher(ctx) })
 	for index := range session.config.Connections {
 		t.group.Go(func() {
-			w, inbox := session.newWorker(index), make(chan uint64, 1)
+			w, scheduled := session.newWorker(index), &scheduledWorker{inbox: make(chan uint64, 1)}
 			defer w.close()
-			for sequence := operations.claimOperation(inbox); sequence != 0; sequence = operations.claimOperation(inbox) {
+			claimOperation := func() uint64 {
+				if options.IsBalanced {
+					return operations.claimOperation(scheduled, w.position%len(*session.endpoints.Load()))
+				}
+				return operations.claimOperation(scheduled, 0)
+			}
+			for sequence := claimOperation(); sequence != 0; sequence = claimOperation() {
 				t.runOperation(w, sequence, operations.getDueTime(sequence))
 			}
 		})

@@ -158,7 +158,7 @@ run_client_step() {
   snapshot) poolbench snapshot "${flags[@]}" ;;
   traffic)
     start_process traffic poolbench run "${flags[@]}" --output "$output" \
-      --workload "$WORKLOAD" --rate $(((RATE - 1) / ${#CLIENT_HOSTS[@]} + 1)) --duration 24h
+      --workload "$WORKLOAD" --rate $(((RATE - 1) / ${#CLIENT_HOSTS[@]} + 1)) --duration 24h --least-connections
     ;;
   stop-traffic) stop_process traffic TERM && tail -n 20 "$RESULT_DIRECTORY/traffic.log" ;;
   audit) poolbench audit "${flags[@]}" --output "$output" --sample 0.05 ;;
