@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -48,6 +49,7 @@ func TestFailedDriveLeavesItsNodeServingAndIsReplacedByASpare(t *testing.T) {
 	require.NoError(t, devcluster.StopNodes(affected))
 	require.NoError(t, cluster.StartNodes(t.Context(), affected))
 	t.Cleanup(func() { require.NoError(t, affected.Kill()) }) // before its spare is removed
+	require.Eventually(t, func() bool { return strings.Contains(cluster.RunCLI("drive", "list").Stdout, " spare ") }, repairTimeout, 4*serverPollInterval)
 	cluster.MustRunCLI("drive", "replace", fmt.Sprint(failed.ID), affected.Name+":"+affected.Drives[2], "--yes")
 	waitUntilHealthy(t, cluster)
 	require.NoError(t, cluster.Nodes[1].Kill())
