@@ -91,3 +91,5 @@ owner's was 4 min 55 s behind. All clocks now jump to the highest offset before 
 | `TestETAAtOneFifthIsWithinOneFifth`, about 4% of runs | a defect: progress omits unfinished batches, so the last sample can understate the rate; the ETA was 0.94 to 1.31 times the truth | the rate comes from the best sample of the last 5 s: 0.90 to 1.06 in 140 runs; the test is unchanged |
 | `TestFullClusterRefusesWritesUntilVersionsAreDeleted` | it read the status once, just after a leader change, when the new leader had not yet checked the drives | it waits for that problem to go, and still requires exactly one |
 | `TestConsoleFollowsADecommissionOnARealCluster`, once | chromedriver did not start; probably its free IPv6 port was in use for IPv4, but its output was not kept | the test chooses the port and prints that output |
+| `TestPausedGatewayReroutesItsWrite` | a defect: when a set became drained, its 4 s lease applied to the past too, so a gateway that had been paused for 5 s lost its upload at once | the short lease starts with the drain; the test is unchanged |
+| `TestFailedDriveLeavesItsNodeServingAndIsReplacedByASpare` | it named the spare before the control leader had heard from the restarted node | it waits until `drive list` shows the spare, as the manual says |

@@ -17,6 +17,8 @@ import (
 type leaseTable struct {
 	mu       sync.Mutex
 	renewals map[record.ExtentID]time.Time
+	// lastUseTime is when the set was last seen with a slot or a version.
+	lastUseTime time.Time
 }
 
 func (t *leaseTable) renew(ids []record.ExtentID) {
@@ -27,11 +29,19 @@ func (t *leaseTable) renew(ids []record.ExtentID) {
 	}
 }
 
-// findExpired forgets all extents except open, and returns those whose lease is over.
-func (t *leaseTable) findExpired(open []record.ExtentID, duration time.Duration) (expired []record.ExtentID) {
+// findExpired forgets all extents except open, and returns those whose lease is over. The short
+// lease of a drained set starts with the drain, so a writer that was paused until then can still renew.
+func (t *leaseTable) findExpired(open []record.ExtentID, isDrained bool) (expired []record.ExtentID) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	now, renewals := time.Now(), make(map[record.ExtentID]time.Time, len(open))
+	if !isDrained {
+		t.lastUseTime = now
+	}
+	duration := extent.LeaseDuration
+	if now.Sub(t.lastUseTime) > extent.DrainedLeaseDuration {
+		duration = extent.DrainedLeaseDuration
+	}
 	for _, id := range open {
 		renewal, found := t.renewals[id]
 		if !found {
@@ -68,11 +78,8 @@ func (s *Set) closeExpiredExtents(ctx context.Context) error {
 	if err := s.store.readView(func(view *reader) error { open = view.listOpenExtents(); return nil }); err != nil {
 		return err
 	}
-	duration := extent.DrainedLeaseDuration
-	if s.GetSummary().Stored.Versions > 0 || slices.ContainsFunc(s.GetSlotStates(), func(state SlotState) bool { return state.Status == SlotOwned }) {
-		duration = extent.LeaseDuration
-	}
-	for _, id := range s.leases.findExpired(open, duration) {
+	isDrained := s.GetSummary().Stored.Versions == 0 && !slices.ContainsFunc(s.GetSlotStates(), func(state SlotState) bool { return state.Status == SlotOwned })
+	for _, id := range s.leases.findExpired(open, isDrained) {
 		s.logger.Info("closing an extent whose lease expired", "extent", id)
 		if _, err := proposeJSON[extent.Descriptor](ctx, s, opCloseExtent, closeExtentCommand{id, extent.CloseAtReferencedLength}); err != nil {
 			return err

@@ -155,7 +155,7 @@ func (s *Set) lead(ctx context.Context, runServices func(context.Context, *Set))
 		services.Go(func() { runServices(ctx, s) })
 	}
 	defer s.store.results.clear()
-	s.leases.findExpired(nil, 0)
+	s.leases.findExpired(nil, false)
 	ticker := time.NewTicker(maintenanceInterval)
 	defer ticker.Stop()
 	for {
