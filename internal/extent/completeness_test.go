@@ -163,7 +163,6 @@ func TestInventoryFindsAStaleLastStripe(t *testing.T) {
 		c.Block(getAddress(len(c.drives)+1), getAddress(int(late)))
 		_, err := c.repairExtents(RepairEnds)
 		require.ErrorIs(t, err, ErrUnavailable)
-		c.Heal()
 
 		set, err := c.writer.findSet(testSet)
 		require.NoError(t, err)
@@ -173,6 +172,7 @@ func TestInventoryFindsAStaleLastStripe(t *testing.T) {
 		request := writeRequest{extent: descriptor.ID, length: stripe.length, flags: writeSync | writeFinal}
 		_, err = set.callMember(t.Context(), late, 0, methodWrite, stripe.getFrames(4), request.encodeSuffix())
 		require.NoError(t, err)
+		c.Heal() // This may still deliver the repair's fence.
 		c.Crash(c.getWriterAddress())
 		awaitReconnection()
 
