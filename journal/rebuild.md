@@ -1,0 +1,51 @@
+# Rebuilding a drive
+
+## The problem
+
+An empty drive should fill at 60% of its sequential write rate. On the emulated hard disks of `BenchmarkRebuild` (150 operations and
+150 MiB, or 157 MB, a second; a sync counts as three operations), 4+2 reached 61% and 12+4 only 28%.
+
+With 12+4 a 64 MiB extent has shards of 5.6 MB. Writing one takes 36 ms, syncing it 20 ms, and syncing its directory another 20 ms.
+That allows 47%. With one sync per file the roofline is 64%; with 4+2 it is 84%.
+
+## Changes
+
+Each row removes one change from the final code (58ef905). 12+4, 160 extents on tmpfs, one run each; the first row is three runs of 240.
+
+| | MB/s | CPU per MB rebuilt |
+|---|---|---|
+| All changes | 95.3 (60.6%) | 52 ms |
+| Without one directory sync for all files created before it | 72.9 | 57 ms |
+| With 1 MiB reads and writes, not 2 MiB | 91.1 | 57 ms |
+| With 8 concurrent repairs, not 16 | 92.8 | 53 ms |
+| Reading all 15 shards and encoding all 16, not reading 12 and computing one | 93.7 | 80 ms |
+
+The target drive is now busy 99% of the time. Smaller extents rebuild more slowly, because each costs a sync: 16 MiB extents would get about 30%.
+
+The emulation changed too. It charged a disk operation for every call, so also for each 32-byte access to the new table of synced
+prefixes, which stays in the page cache. Those accesses are now free, and the table's syncs are still charged. That changed 80 to 82 MB/s.
+
+Wrong guesses and rejected options:
+
+- I expected the sources to be the limit, since all 15 read everything. They were not; reading fewer only saves CPU and network.
+- I blamed a convoy behind the shared directory sync, and moved that sync before the file's. It gained 2%. The larger loss, 7%, was that the
+  first 16 repairs each synced the table.
+- `syncfs` for a batch of files would lift the roofline to about 95%. I did not build it: it also flushes the catalog, and I could not
+  establish that every filesystem flushes the disk's cache for it after a pure overwrite.
+
+## Pacing
+
+Rebuilds used to run a third of the time whenever a set had over 100 requests a second, whatever they did to those requests. They now use
+the [throttle's](throttle.md) controller. Each set's leader has its own instance, because sharing the run's would let `migration throttle` slow a
+repair. It samples at most 24 nodes, and only while a repair wants more than the floor. The members that do the work ask the leader for credit
+after each window.
+
+`poolbench serve steady rebuild rebuild-steady --pools 1 --rate 5000 --large-objects 100`, tmpfs, 16 cores, one run:
+
+| | Rebuild | Clients' p99 |
+|---|---|---|
+| No rebuild | | 6.9 ms |
+| No clients | 394 MB/s | |
+| Both | 76 MB/s | 7.7 ms |
+
+The rates count from the node's restart. Under load the first 5 s run at the floor, to measure a baseline. The old duty cycle was not measured this way.
