@@ -157,17 +157,22 @@ func TestInventoryIgnoresAppendsThatWereNotSynced(t *testing.T) {
 // The writer's last append reaches one drive late, after repair has written a shorter last stripe to the others.
 func TestInventoryFindsAStaleLastStripe(t *testing.T) {
 	runCluster(t, 4, 2, func(t *testing.T, c *testCluster) {
-		require.NoError(t, c.packBody(0, 50_000))
+		set, err := c.writer.findSet(testSet)
+		require.NoError(t, err)
+		extent, err := set.openExtent(t.Context(), allSlots, 0)
+		require.NoError(t, err)
+		data := c.generateData(60_000)
+		_, err = newTailReplicator(set).replicateBatch(t.Context(), appendFragment(nil, fragment{extent.id, 0, data[:50_000]}))
+		require.NoError(t, err)
+		c.commitBody(data[:50_000], record.Location{{Extent: extent.id, Length: 50_000}})
 		descriptor := c.registry.listExtents()[0]
 		late := descriptor.Layout.Members[4]
 		c.Block(getAddress(len(c.drives)+1), getAddress(int(late)))
-		_, err := c.repairExtents(RepairEnds)
+		_, err = c.repairExtents(RepairEnds)
 		require.ErrorIs(t, err, ErrUnavailable)
 
-		set, err := c.writer.findSet(testSet)
-		require.NoError(t, err)
-		stripe := newChunk(set.findCachedExtent(descriptor.ID), 0, 60_000)
-		stripe.appendData(append(c.bodies[0].data, c.generateData(10_000)...))
+		stripe := newChunk(extent, 0, 60_000)
+		stripe.appendData(data)
 		require.NoError(t, stripe.encode())
 		request := writeRequest{extent: descriptor.ID, length: stripe.length, flags: writeSync | writeFinal}
 		_, err = set.callMember(t.Context(), late, 0, methodWrite, stripe.getFrames(4), request.encodeSuffix())
