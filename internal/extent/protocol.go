@@ -84,6 +84,8 @@ const (
 	writeBuffered
 	// writeReserved may use half of the reserved space, because it leads to space being freed.
 	writeReserved
+	// writePaced bypasses the queue of large transfers. A rebuild is paced by the clients' latency, and the queue would leave its drive idle at times.
+	writePaced
 )
 
 type writeRequest struct {

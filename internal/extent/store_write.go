@@ -148,7 +148,12 @@ func (s *store) writeFrames(request writeRequest) error {
 	}
 	defer s.files.releaseFile(file)
 	if len(frames) > 0 {
-		if _, err := s.transferFrames(frames, request.offset, file.WriteAt); err != nil {
+		if request.flags&writePaced != 0 {
+			_, err = file.WriteAt(frames, request.offset)
+		} else {
+			_, err = s.transferFrames(frames, request.offset, file.WriteAt)
+		}
+		if err != nil {
 			return err
 		}
 		s.server.metrics.writtenBytes.Add(float64(len(frames)))
