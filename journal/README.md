@@ -12,9 +12,11 @@ of writing; [docs/](../docs) describes the current product.
 | [control-plane](control-plane.md) | Map changes, health at 1,000 nodes, the ETA and the control voters |
 | [extents](extents.md) | The tail journal for small bodies; direct against buffered I/O |
 | [failover](failover.md) | Latency when a node is killed, paused or starved of CPU |
+| [large-bodies](large-bodies.md) | The CPU time of a 64 MiB PUT, and its roofline |
 | [listing](listing.md) | Complete listing pages across sets and sources |
 | [planner](planner.md) | Where a rebalance cuts the slots |
 | [poolbench](poolbench.md) | Recording and auditing from many machines |
+| [rebuild](rebuild.md) | The rate and pacing of a drive's rebuild |
 | [replica](replica.md) | Raft recovery after a rollback, the log and pacing |
 | [s3-http-layer](s3-http-layer.md) | The fast path in front of `net/http` |
 | [scale](scale.md) | The bottlenecks met on 80 and 1,000 nodes |

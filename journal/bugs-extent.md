@@ -46,3 +46,12 @@ Three designs for the proof were compared on paper:
 | Rename after fsync | The name cannot say which version of the last stripe the file has, or how much of an abandoned extent is synced. Readers would try two names. |
 | A footer in each shard file | An inventory would seek once per file: over two hours for a million files, after every leader change. |
 | A table of synced prefixes per directory (chosen) | One read covers 4,096 shards. A write needs no further sync, because losing an update is safe. |
+
+## Found in the review after that
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| a set stayed "rebuilding" for good after its only lost version was deleted | the extent kept its lost stripe, and had too few dead bytes for compaction | compaction takes an unrecoverable extent that has any dead bytes (`TestDeletingTheLostVersionEndsTheUnrecoverableState`) |
+| a repair of a small extent could miss damage that the scrub had found | it read through the page cache | a fenced shard is read directly (no test: the test filesystem has no cache) |
+| empty shard directories were never removed | | inventories remove them, with their tables |
+| a decommission ended up to 15 s late after a node died | it waited for the leases of that node's extents | a set with no slot and no version uses leases of 4 s, and writers renew every second |

@@ -10,7 +10,7 @@ That allows 47%. With one sync per file the roofline is 64%; with 4+2 it is 84%.
 
 ## Changes
 
-Each row removes one change from the final code (58ef905). 12+4, 160 extents on tmpfs, one run each; the first row is three runs of 240.
+Each row removes one change from commit 58ef905. 12+4, 160 extents on tmpfs, one run each; the first row is three runs of 240.
 
 | | MB/s | CPU per MB rebuilt |
 |---|---|---|
@@ -30,6 +30,8 @@ Wrong guesses and rejected options:
 - I expected the sources to be the limit, since all 15 read everything. They were not; reading fewer only saves CPU and network.
 - I blamed a convoy behind the shared directory sync, and moved that sync before the file's. It gained 2%. The larger loss, 7%, was that the
   first 16 repairs each synced the table.
+- The drive's queue of large transfers, added later for moves, serves one 1 MiB request at a time. It cut the rebuild to 80 MB/s (one run), so a rebuild's
+  writes bypass it: 94.3 to 95.9 MB/s at 4d115e1. On a device that divides a 2 MiB write into three requests and limits their rate, expect less.
 - `syncfs` for a batch of files would lift the roofline to about 95%. I did not build it: it also flushes the catalog, and I could not
   establish that every filesystem flushes the disk's cache for it after a pure overwrite.
 
