@@ -1,45 +1,89 @@
 # Moving an archive's mix of sizes
 
-## Repacking against shipping whole extents
+## Problem
 
-The walk reads a batch's bodies in extent order, checks each against its upload CRC, and writes them to one new extent.
-The alternative sends each shard from its source drive to its target drive. `internal/extent/ship_experiment_test.go` (commit
-1b7250c) builds the data path of both, with sync and read-back, for fully live 64 MiB extents: the best case for shipping. It has no
-catalog part, so it was not run under S3 traffic.
+The first walk reached 53% of one disk's roofline and 31% of the network's, and had never run on a real disk with a limit on
+operations. Unless stated, a figure below is one run of `archive` on 18 processes with 4+2, in MB/s, as rebalance / decommission.
 
-| 4+2, one disk, three runs | Repack | Ship |
-|---|---|---|
-| Rate (the disk allows repacking 341 MB/s) | 293 to 317 MB/s | 285 to 295 MB/s |
-| CPU per MB | 10.1 to 11.2 ms | 7.1 to 7.5 ms |
-| Disk bytes per byte (counted) | 4 | 4.5 |
-| Network bytes per byte (counted) | 2.5, or 2.3 on a member | 1.5 |
+Per byte moved, the sources read 1, and the targets receive 1.5, write 1.5 and read 1.5 back. Six hard disks of 150 MiB/s
+therefore take 314 MB/s (rebalance), and twelve take 629 MB/s (decommission).
 
-Shipping saves a third of the CPU and network, and loses 7% where the disk is the limit, because it also reads the source's parity.
-Repacking stays. Shipping needs equal codes in both pools, copies dead bytes, and cannot compare a body with its upload CRC without
-decoding it. Each target drive receives the same bytes either way, and that is what limits a rebalance onto one new pool.
+"Seeking disks" are an uncommitted delay in `drive.File` on tmpfs: 150 MiB/s, plus 6.7 ms for each request that does not continue the
+previous one, and three seeks per sync. Catalogs are exempt, as with `--catalog-dir`. Real disks add seek and transfer like this;
+a cap of 150 operations and 150 MiB a second charges only the larger of the two.
 
-## What limited the rate
+## Three designs
 
-- **Request size.** On virtio disks the mean request was 520 KB although the code wrote 1 MiB: the device takes 254 pages. Bulk
-  I/O is now 248 pages. The gain on a real disk limited by operations is not measured.
-- **Batch size.** On emulated hard disks, 256 MiB instead of 128 MiB raised the rebalance from 172 to 190 MB/s and the
-  decommission from 272 to 322 MB/s (one run each). The emulation was a temporary delay in `drive.File` on real processes: 150
-  operations and 150 MiB a second, three operations per sync, no page cache, Pebble exempt.
-- **Huge bodies.** On 18 machines each target drive wrote 290 MB/s for the first seconds, against 317 to 470 MB/s of plain TCP.
-  The rate then fell steadily, to a mean of 526 MB/s in all. The likely cause is bodies of several GiB, each copied by one worker. Units that hold such bodies now start first; that
-  was not measured again on separate machines. Splitting one body over several workers is not built.
-- **One machine, 33 GB, cold.** The rebalance reached 409 MB/s of the disk's 773, on 4.6 cores, so the target of 80% is missed. No
-  profile was taken; huge bodies are again the likely cause. The run's time limit ended its decommission. Two earlier runs hit
-  a shorter time limit and gave no figures.
-- **Seeks at production size.** Batches are cut in key order. In these runs a batch covers a large part of its slot group, so its
-  reads are dense. With terabytes per slot group it will not be, and each body below about 1 MiB will cost a seek on up to k source
-  drives. By count, that leaves a 4+2 hard-disk source near a quarter of its bandwidth. Extents that the walk writes have cells of up to 248 KiB
-  to reduce this for the next move. Cutting batches by extent would remove it.
+Commit 8b3b498 has all three in the real walk, selected by `WALK_VARIANT`; 51ffead adds large I/Os to them; f8aa80f removes the losers.
+
+- **Key order** (`key`): a batch is consecutive records; its bodies are read, checked and repacked.
+- **Extent order** (the default): a batch is the records of consecutive extents; the same repacking.
+- **Shipping** (`ship`): extent order, but an extent of 4 MiB or more that the batch covers to 85% goes shard by shard from drive to
+  drive. We had believed that this cannot check the upload's CRC. It can: a CRC is linear, so each data drive returns its term of
+  each body's CRC, and the terms add up. Other extents, and any failure, fall back to repacking.
+
+| | Key order | Extent order | Shipping |
+|---|---|---|---|
+| Seeking disks, 18 GB in two partitions | 114 / 155 | 163 / 226 | 142 / 187 |
+| One disk, cold, 37 GB | | 358 / 317 | 372 / 326 |
+| CPU there, ms per MB | | 10.3 / 10.2 | 8.1 / 7.1 |
+| Network bytes per byte there | | 2.5 / 2.6 | 2.0 / 1.7 |
+| 18 machines, 33 GB | | 686 / 741 | 456 / 706 |
+
+For the first row we masked the slot hash, so that a unit has dozens of batches, as in production. Key order has only 1 MiB I/Os
+there, so that row compares designs and does not isolate the order.
+
+Extent order with repacking stays. Shipping saves a quarter of the CPU, but CPU was never the limit. It reads and sends the source's
+parity, and the source is the narrow side of a decommission. A slow source machine gates all of its set's shipments, whereas
+repacking gives it fewer batches. It syncs once for each body of 8 to 64 MiB, keeps the small cells of uploads, copies dead bytes
+and needs equal codes. The 3% on one disk is less than that disk varies.
+
+Units whose mean record is below 64 KiB stay in key order: they need range deletes, and a sweep would scan for longer than it copies.
+
+## Extent order without an index
+
+An index by extent would add a write to every PUT. Instead a *sweep* scans the unit's partition and keeps the next 24 MiB of keys in
+extent order: about 200,000 records, or 150 GB. With 2.1 billion versions a partition has 33 million records, so we estimate 15 to 30 s
+of one core for each sweep, overlapped with another unit's copies. That size was not run.
+
+## Each change
+
+| Change | Where | Before | After |
+|---|---|---|---|
+| Extent order, huge bodies shared among nodes, batches that shrink towards the end (d710cab) | emulated cap | 220 / 387 | 229 / 404 |
+| The same | seeking disks | 131 / 238 | 135 / 235 |
+| I/Os of up to 4 MiB (51ffead) | seeking disks | 135 / 235 | 192 / 303 |
+| Four streams per member instead of two (c0f18bd) | 18 machines, from 20% to 80% | 1,130 / 890 | 1,280 / 1,180 |
+@@CHANGES@@
+
+- **We blamed huge bodies for too much.** d710cab gains little in these runs: a unit is about one batch, so key order was already
+  dense, and on hard disks a few streams keep all drives busy.
+- **A source sent to one target at a time** once a unit was larger than the batches in flight. A target drive does three times the
+  work of a source drive, so a production decommission would have run at a third of its source's rate. This was found by reading.
+- **Large I/Os halved the rate under a real cap.** The kernel fills a bio with 256 pages, and virtio takes 254 in a request, so 4 MiB
+  became eight requests; `dd bs=3968k` got 81 MB/s. The emulation had assumed four. A drive now issues consecutive requests of 248
+  pages, for one large transfer at a time.
+- **A slow log sync restarts the walk.** A leader whose sync takes 0.8 s hands over, the preferred leader returns 20 s later, and
+  each change repeats the batches in flight. That cost 17% in one capped run. One large transfer at a time keeps the queue short.
+- A throttled walk keeps 1 MiB I/Os, because a client's read waits for the transfer in progress.
+
+## What stops it
+
+@@STOPS@@
 
 ## Space
 
-A rebalance used to end with part of its sources' space still taken: shared extents close a second after the seal, and the slot
-group that the new ownership cuts through keeps live bodies. The end of a pass now waits for those closes, drops the empty extents,
-and rewrites the emptiest others until at most 8% of the moved bytes remain, or 28% have been rewritten. Three later runs freed 1.40,
-1.51 and 1.55 bytes per byte moved (93% or more of 1.5). With only 300,000 small versions one run freed 1.31, probably because
-journal segments and the catalog's files shrink later.
+Shared extents close a second after the seal, and the slot group that the new ownership divides keeps live bodies. A pass drops the
+empty extents and rewrites the emptiest others, until at most 6% of the moved bytes remain or 28% have been rewritten.
+
+That used to begin after the last version had moved, and took 15 to 30 s on 1,000 nodes. The units beside slots that stay now move
+first, and their extents are rewritten while the rest moves. Rebalances of `archive` freed 1.40 to 1.52 bytes per byte, of 1.5, and
+rewrote 0.02 to 0.10. If less than about three slot groups move, both goals cannot hold: with all data in one group per set, a
+rebalance stopped at its budget and had freed 0.93.
+
+With only 300,000 small versions a rebalance freed 1.31 to 1.38. We had blamed the catalog's files. In fact 6% of those bytes were still
+tails in the journals, whose segments are kept for reuse, and the Raft logs grew by another 2%. Neither grows with the data.
+
+Compaction scanned a whole partition as soon as one extent was due, up to every two seconds. Due extents now share a scan: it
+starts when they free 64 bytes per record scanned, or after 100 us per record, which is about 1% of a core. A unit test covers that
+rule; it was not measured at 2.1 billion versions.

@@ -18,6 +18,7 @@ records by scanning one partition, so there is no reverse index and a PUT is one
 Key order reads 1 KiB bodies at random; extent order imports and removes records at random. A batch does both:
 it is cut in key order, its bodies are copied in extent order, and its records are imported and removed in key
 order. The price is that a batch reads its extents with gaps when a unit has many more records than a batch.
+Units of large bodies are therefore cut in extent order; see [archive-moves.md](archive-moves.md).
 
 ## Checkpoints, removal and failures
 
