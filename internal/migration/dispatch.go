@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/poolstore/poolstore/internal/catalog"
@@ -30,6 +31,10 @@ const (
 const (
 	maxStreamsPerSource = 32
 	maxStreamsPerTarget = 48
+	// Streams below minStreamRate bytes per second share a saturated drive. Fewer of them then
+	// move as much, in larger batches with fewer syncs, and a change of leader repeats less.
+	minStreamRate       = 20e6
+	minStreamsPerSource = 6
 )
 
 const (
@@ -50,6 +55,8 @@ type workerPool struct {
 	limiter        *throttle.Limiter
 	turn           chan struct{} // held by the caller of admit that is first in line
 	released       chan struct{}
+
+	withheldStreams atomic.Int64 // changes under mu
 
 	mu           sync.Mutex
 	segmentCount int
@@ -75,9 +82,23 @@ func newWorkerPool(view clustermap.View, source clustermap.SetID, units []catalo
 // getCapacity returns the number of segments that may be in flight.
 func (w *workerPool) getCapacity(isScattered bool) int {
 	if isScattered {
-		return computeStreamLimit(w.memberCount, w.limiter.GetSourceCount(), w.targetSetCount)
+		limit := computeStreamLimit(w.memberCount, w.limiter.GetSourceCount(), w.targetSetCount)
+		return max(limit-int(w.withheldStreams.Load()), min(limit, minStreamsPerSource))
 	}
 	return segmentsPerMember * w.memberCount
+}
+
+// adaptStreams takes away a stream after a slow batch of large bodies, and returns one after a fast batch.
+func (w *workerPool) adaptStreams(b *batch, elapsed time.Duration) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	switch isSlow := float64(b.work.Bytes) < minStreamRate*elapsed.Seconds(); {
+	case !b.isScattered || b.work.Bytes < minBatchBytes/2:
+	case isSlow && w.getCapacity(true) > minStreamsPerSource:
+		w.withheldStreams.Add(1)
+	case !isSlow && w.withheldStreams.Load() > 0:
+		w.withheldStreams.Add(-1)
+	}
 }
 
 // computeStreamLimit returns one source's share of the streams of large bodies.

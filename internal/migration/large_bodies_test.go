@@ -17,6 +17,7 @@ import (
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/extent"
 	"github.com/poolstore/poolstore/internal/record"
+	"github.com/poolstore/poolstore/internal/throttle"
 )
 
 // putLargeVersion stores random bytes in an extent of their own. crcError is added to the upload's CRC.
@@ -183,4 +184,18 @@ func TestManySourcesShareTheStreamsOfOneTarget(t *testing.T) {
 	require.Equal(t, 12, computeStreamLimit(16, 16, 4))
 	require.Equal(t, 32, computeStreamLimit(16, 4, 16))
 	require.Equal(t, 1, computeStreamLimit(8, 100, 1))
+}
+
+func TestStreamCountFollowsTheRateOfEachStream(t *testing.T) {
+	workers := &workerPool{memberCount: 6, targetSetCount: 1, limiter: &throttle.Limiter{}}
+	b := &batch{batchHeader: batchHeader{isScattered: true}, batchSize: batchSize{work: throttle.Work{Bytes: 100e6}}}
+	for _, step := range []struct {
+		elapsed       time.Duration
+		expectedCount int
+	}{{10 * time.Second, minStreamsPerSource}, {time.Second, 24}} {
+		for range 30 {
+			workers.adaptStreams(b, step.elapsed)
+		}
+		require.Equal(t, step.expectedCount, workers.getCapacity(true))
+	}
 }

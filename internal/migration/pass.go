@@ -42,6 +42,7 @@ type pass struct {
 	compactor *repair.SourceCompactor
 	tasks     sync.WaitGroup
 
+	dispatchedBytes   atomic.Int64 // of bodies
 	undispatchedBytes atomic.Int64 // of bodies
 	failedSlotCount   atomic.Int64
 }

@@ -2,6 +2,7 @@ package migration
 
 import (
 	"sync"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -107,14 +108,17 @@ func (p *pass) dispatchInExtentOrder(unit catalog.Fence, batches *sync.WaitGroup
 	return p.dispatchInKeyOrder(unit, batches)
 }
 
-// chooseBatchLimit shrinks the batches towards the end of the pass, so that all workers finish together.
+// chooseBatchLimit starts with small batches, so that a short term of leadership makes progress.
+// It shrinks them again towards the end of the pass, so that all workers finish together.
 func (p *pass) chooseBatchLimit(unit catalog.Fence, isScattered bool) batchLimit {
 	maxBytes := int64(p.config.View.GetMap().GetSetPool(unit.Target).DataShards) * p.limits.batchShardBytes
-	return batchLimit{p.limiter, min(max(p.undispatchedBytes.Load()/int64(p.workers.getCapacity(isScattered)), minBatchBytes), maxBytes)}
+	shareBytes := min(p.dispatchedBytes.Load(), p.undispatchedBytes.Load()) / int64(p.workers.getCapacity(isScattered))
+	return batchLimit{p.limiter, min(max(shareBytes, minBatchBytes), maxBytes)}
 }
 
 func (p *pass) startBatch(b *batch, limit batchLimit, batches *sync.WaitGroup) error {
 	b.segmentBytes = limit.bytes
+	p.dispatchedBytes.Add(b.work.Bytes - b.encodedBytes)
 	p.undispatchedBytes.Add(b.encodedBytes - b.work.Bytes)
 	if err := p.workers.admit(p.ctx, b); err != nil {
 		return err
@@ -125,6 +129,8 @@ func (p *pass) startBatch(b *batch, limit batchLimit, batches *sync.WaitGroup) e
 		defer batches.Done()
 		defer p.metrics.recordsInFlight.Sub(float64(b.work.Records))
 		defer p.workers.release(b)
+		startTime := time.Now()
+		defer func() { p.workers.adaptStreams(b, time.Since(startTime)) }()
 		return p.moveBatch(b)
 	})
 	return nil
