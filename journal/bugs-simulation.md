@@ -93,3 +93,4 @@ owner's was 4 min 55 s behind. All clocks now jump to the highest offset before 
 | `TestConsoleFollowsADecommissionOnARealCluster`, once | chromedriver did not start; probably its free IPv6 port was in use for IPv4, but its output was not kept | the test chooses the port and prints that output |
 | `TestPausedGatewayReroutesItsWrite` | a defect: when a set became drained, its 4 s lease applied to the past too, so a gateway that had been paused for 5 s lost its upload at once | the short lease starts with the drain; the test is unchanged |
 | `TestFailedDriveLeavesItsNodeServingAndIsReplacedByASpare` | it named the spare before the control leader had heard from the restarted node | it waits until `drive list` shows the spare, as the manual says |
+| `TestWritesApplyOnceWhenLeaderPauses`, 30 of 500 runs | a defect: if a probe reached the new leader before it served, the gateway waited the whole probe timeout for the paused one, so a failover took 2.1 s instead of 1.1 | the probe ends once the successor has answered; the test is unchanged |

@@ -199,7 +199,7 @@ func (r *route) startProbe() <-chan struct{} {
 func (r *route) findLeader() {
 	voters, previous := getVoters(r.client.view.GetMap(), r.set), r.leader.Load()
 	results := make(chan callResult, len(voters)+3)
-	var asked []clustermap.NodeID
+	var asked, answered []clustermap.NodeID
 	ask := func(nodes ...clustermap.NodeID) {
 		for _, node := range nodes {
 			if node != 0 && len(asked) < cap(results) && !slices.Contains(asked, node) {
@@ -216,7 +216,7 @@ func (r *route) findLeader() {
 	if r.isSilent.Load() || r.pendingCalls.Load() >= minBusyCalls {
 		hedge = time.After(hedgeDelay)
 	}
-	hasSuccessor, fullTimeout := false, timeout
+	successor, fullTimeout := clustermap.NodeID(0), timeout
 	for answerCount := 0; answerCount < len(asked); {
 		select {
 		case result := <-results:
@@ -230,9 +230,13 @@ func (r *route) findLeader() {
 			if answerCount++; answerCount == len(asked) {
 				ask(voters...)
 			}
-			if hint != 0 && hint != previous.node {
-				hasSuccessor, timeout = true, fullTimeout // a busy new leader answers long after its followers
-			} else if answerCount == len(voters)/2+1 && !hasSuccessor {
+			if answered = append(answered, result.node); hint != 0 && hint != previous.node {
+				successor = hint
+			}
+			// A successor that has answered does not serve yet, and only the next probe asks it again.
+			if successor != 0 && !slices.Contains(answered, successor) {
+				timeout = fullTimeout // a busy new leader answers long after its followers
+			} else if answerCount >= len(voters)/2+1 {
 				timeout = time.After(hedgeDelay) // an election is probably in progress
 			}
 		case <-hedge:
