@@ -217,6 +217,13 @@ func (s *server) sendS3Request(method, path string, body []byte) *httptest.Respo
 	return recorder
 }
 
+func (s *server) scrapeMetrics() string {
+	request, recorder := httptest.NewRequest(http.MethodGet, node.MetricsPath, nil), httptest.NewRecorder()
+	request.SetBasicAuth(accessKey, secretKey)
+	s.ServeHTTP(recorder, request)
+	return recorder.Body.String()
+}
+
 func (c *testCluster) putObjects(count, size int) {
 	c.t.Helper()
 	for range count {

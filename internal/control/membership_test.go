@@ -267,9 +267,11 @@ func TestStatusIsDegradedWhileARolledBackDriveLacksShards(t *testing.T) {
 		})
 		c.startServers(rolledBack)
 		time.Sleep(20 * time.Second)
-		health := c.getStatus().Health
+		health, metrics := c.getStatus().Health, c.getLeader().scrapeMetrics()
 		close(release)
 		require.Equal(t, control.Degraded, health)
+		require.Contains(t, metrics, `poolstore_cluster_sets{state="degraded"} 1`)
+		require.Contains(t, metrics, `poolstore_cluster_drives{state="recovering"} 1`)
 		c.waitUntilHealthy()
 	})
 }

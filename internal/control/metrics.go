@@ -25,7 +25,7 @@ func (m metricsCollector) Collect(metrics chan<- prometheus.Metric) {
 	if c == nil {
 		return
 	}
-	status := c.describeCluster(0, 0, nil)
+	status := c.describeCluster(0, 0, c.findRebuildingDrives(c.ctx))
 	emitStateCounts := func(name, help string, counts map[Health]float64, states ...Health) {
 		for _, state := range states {
 			emitGauge(name, help, counts[state], prometheus.Labels{"state": string(state)})
