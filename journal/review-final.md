@@ -39,6 +39,8 @@ and in some merges during a move. Deleting the placeholder ends that.
 | Defect | Found by | Fix |
 |---|---|---|
 | `object inspect` reported sound shards as missing. It compared the drives' new logical lengths with file sizes. | running the runbook | It uses the inventory's rule: `TestInspectReportsExactlyTheMissingShards`. |
+| The cluster's gauges called a set healthy while `status` showed a drive under rebuild. | reading | A scrape of the control leader asks the sets too, for at most 1 s: `TestStatusIsDegradedWhileARolledBackDriveLacksShards`. |
+| Seeds 1 to 24 never ran a delimiter listing, an `If-Match` condition, or a read that a log entry confirms. | a coverage profile | b18e211 added fast disks and such requests. |
 
 ## Are the corrected tests as strict?
 
@@ -49,3 +51,6 @@ and in some merges during a move. Deleting the placeholder ends that.
 | The simulation sets all clocks forward before the leak check (c6d24c3) | As strict for leaks | The same check has the same timeout. It no longer shows that an intent expires within 5 minutes; `TestUploadThatOutlivesItsIntentLeavesNoRemoteObject` still covers the expiry. |
 | The full-disk test waits until one problem is left (c6d24c3) | As strict | The status has gained a true, temporary problem. The same single problem is required in the end, and a healthy status fails at once. |
 | The forced recovery's assignments are compared in its first map | As strict | That is the map under test. The rebalance may replace it before the drives have been checked. |
+| `TestInventoryFindsAStaleLastStripe` writes its tail without a packer, and heals later (e1facfd, a506b35) | As strict | Only the setup changed, so that the stale stripe is always written. The assertions are the same. |
+| The repair queue's length is sampled between inventories (d78e74b) | As strict | The same equality is required. Neither form bounds the queue during an inventory. |
+| The independent check allows 30 s, not 10 s, after a lost or old disk | Justified | The fault model counts such a drive until it is rebuilt. The rule counts faulty nodes over the cluster, not in each set, so it says nothing while more than m are faulty anywhere. |
