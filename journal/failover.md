@@ -16,7 +16,9 @@ takes 0.9 s. A follower whose own timer fired late first reads its queued messag
 
 **A starved leader hands over.** Commit latency cannot tell a slow machine from an overloaded set, in which leadership would
 circulate. Timer delay can: Go runs timers ahead of queued goroutines, so repeated delays above 30 ms mean that the process
-was not running. Followers report the same measure, so nothing moves when all are starved. The transfer comes after about 0.8 s.
+was not running. Followers report the same measure, so nothing moves when all are starved. The transfer comes within a second.
+The guess that saturation delays timers less was partly wrong: saturated two-core machines made four transfers in one 80-node run.
+The threshold rose from a third to half of the time, and a new leader waits 5 s.
 
 **Reads skip a repeatedly late drive.** They waited for the 30 ms hedge first: on a shared machine the p99 was 27 to 44 ms
 with a starved follower, against 22 to 31 ms before. Reconstruction asks every drive, so only one is skipped, and none while

@@ -68,8 +68,8 @@ A full scan costs 0.5 µs per record before and after. The price is more levels 
 The p99 follows the time for which the host withheld the virtual CPUs. In 45-second runs of the final design it was
 17-21 ms when they waited at most 12 s in total, and 29-34 ms when they waited about 30 s.
 
-The peak rates in `docs/performance.md` are from `2f48e6d`, the slower repeat and the peers from `7413744`, and the
-10-minute run from `a3d1b3d`. In that run `kill-leader` saw no stall (longest request 73 ms). It picks the node with the
+After this pass (`2f48e6d`), the peaks were 77,900 PUTs at 243 µs and 102,900 GETs at 190 µs. The
+10-minute run is from `a3d1b3d`. In that run `kill-leader` saw no stall (longest request 73 ms). It picks the node with the
 most proposals since start-up, which had just been paused and probably no longer led, so the figure is not reported.
 
 ## Second pass: wake-ups and cold caches
@@ -91,7 +91,7 @@ switches; the first table was measured with an earlier form of them.
 | Poll S3 connections every 2 ms (host contended) | 140 | 188 | 333 | yes, `socket/poller_linux.go` |
 | 3 processors, not 7, with `entersyscallblock` | 141 | 188 | 339 | as package `governor` |
 | `entersyscallblock` around every write and fsync | 175 | 224 | 382 | no |
-| `SCHED_BATCH` | 146 | 196 | 347 | no: gains nothing in the mix after the others |
+| `SCHED_BATCH` | 146 | 196 | 347 | later, for latency: see `throttle.md` |
 | Journal batches 2.5 ms apart | 172 | 212 | 360 | superseded by `wait.Pacer` |
 | A drive reads a request's pieces without goroutines | 174 | 216 | 370 | no |
 | Heap reserve of 8 MiB, not 64 | 172 | 214 | 369 | no |
@@ -104,7 +104,7 @@ With the poller, the governor, `bf6c8a2` (fewer allocations; not measured alone)
 | Profile-guided optimization | 143 | 311 | no |
 | GC percent 100, not 200 | 139 | 306 | no: 200 is there for latency, because slow PUTs overlapped collections |
 | All batches 5 ms apart, with a minimum of 2 processors | 131 | 274 | the spacing, for large batches of writes |
-| and `SCHED_BATCH` | 126 | 275 | no |
+| and `SCHED_BATCH` | 126 | 275 | later |
 | and polling pauses of up to 4 ms, a third of the request duration | 125 | 262 | yes |
 
 The final design (`ee025cc`), three alternating runs of 12 s of the mix:
@@ -127,12 +127,17 @@ Wrong guesses and costs:
   to 8,300-10,000 a second while their CPU fell from 387-425 to 264-325 µs. Neither the poller nor the 5 ms spacing changed
   that rate, so the spacing of four rounds is the probable cause. Spacing reads 5 ms apart halved their rate there, so reads are spaced
   only beside writes. A first version also slowed 16 concurrent writers, which a test of the packer caught.
+- Two pools with 1,024 connections fell from 78,800 to 60,700 PUTs a second (one run each, on different hosts), with the
+  servers on only 10 cores. A pacer that ends its interval once arrivals stop might win that back. It was not built.
 - The governor first counted CPU time and system calls. A thread that waits for a core holds a processor too, so it now
   samples the running goroutines.
 
 What remains in the mix, from a profile after the poller and the governor: the gateway 28% (a fifth of it in the kernel),
 node-to-node messages 22%, apply on five replicas 12% (half in the memtable's skip list, at one cache miss per step), log and
 journal writes 10%, the scheduler 10%, lookups 5% and Raft 4%.
+
+In `docs/performance.md`, the peak rates, the peers and the survey are from `48e19dc`, the 200 s run and the other shapes from
+`5487c17`, and the fault cases from both.
 
 ## Every operation
 
@@ -145,4 +150,4 @@ partitions. That was left, because the 64 partitions are divided among the sets.
 
 On 80 two-core machines with saturated leaders, a few reads of the latest version got no answer for 30 s during a
 rebalance. The server logs show no cause, and a local move under load did not reproduce it (longest GET 207 ms). One
-attempt has no time limit while the leader is alive, and may make 256 source reads.
+attempt has no time limit while the leader is alive, and may make 256 source reads. `scale.md` has the later analysis and the timeout.
