@@ -94,3 +94,4 @@ owner's was 4 min 55 s behind. All clocks now jump to the highest offset before 
 | `TestPausedGatewayReroutesItsWrite` | a defect: when a set became drained, its 4 s lease applied to the past too, so a gateway that had been paused for 5 s lost its upload at once | the short lease starts with the drain; the test is unchanged |
 | `TestFailedDriveLeavesItsNodeServingAndIsReplacedByASpare` | it named the spare before the control leader had heard from the restarted node | it waits until `drive list` shows the spare, as the manual says |
 | `TestWritesApplyOnceWhenLeaderPauses`, 30 of 500 runs | a defect: if a probe reached the new leader before it served, the gateway waited the whole probe timeout for the paused one, so a failover took 2.1 s instead of 1.1 | the probe ends once the successor has answered; the test is unchanged |
+| the same, 2 of 600 runs after that | two split votes in a row | of two candidates in one term, the better one retries first; 1,173 of 1,173 runs passed |

@@ -124,7 +124,18 @@ func (l *raftLoop) receiveVoteRequest(m *raftpb.Message) {
 	if l.now.Sub(l.election.leaderContactTime) > l.election.getTimeout()-candidateMargin {
 		l.stepLocal(raftpb.MsgForgetLeader, 0)
 	}
+	if m.GetType() == raftpb.MsgVote && m.GetTerm() == l.state.term && l.raftState == raft.StateCandidate {
+		l.avoidSecondSplitVote(m)
+	}
 	l.step(m)
+}
+
+// avoidSecondSplitVote lets the better of two candidates in one term retry first.
+func (l *raftLoop) avoidSecondSplitVote(request *raftpb.Message) {
+	own, other := l.storage.getLast(), position{request.GetLogTerm(), request.GetIndex()}
+	if own.isBehind(other) || own == other && l.state.id < request.GetFrom() {
+		l.resetElectionTimer(2 * electionRetryTimeout << l.election.failureCount)
+	}
 }
 
 func (l *raftLoop) receiveVote(m *raftpb.Message) {
