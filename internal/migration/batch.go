@@ -18,7 +18,7 @@ const (
 	maxBatchEncodedBytes = 6 << 20
 	maxBatchShardBytes   = 48 << 20    // for each data shard of the target
 	maxBatchDuration     = time.Second // at the throttle's rate
-	// minBatchBytes is the limit of the last batches of a pass.
+	// minBatchBytes is the lowest limit of the first and last batches of a pass.
 	minBatchBytes = 48 << 20
 )
 

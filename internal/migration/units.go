@@ -113,7 +113,7 @@ func (p *pass) dispatchInExtentOrder(unit catalog.Fence, batches *sync.WaitGroup
 func (p *pass) chooseBatchLimit(unit catalog.Fence, isScattered bool) batchLimit {
 	maxBytes := int64(p.config.View.GetMap().GetSetPool(unit.Target).DataShards) * p.limits.batchShardBytes
 	shareBytes := min(p.dispatchedBytes.Load(), p.undispatchedBytes.Load()) / int64(p.workers.getCapacity(isScattered))
-	return batchLimit{p.limiter, min(max(shareBytes, minBatchBytes), maxBytes)}
+	return batchLimit{p.limiter, min(max(shareBytes, minBatchBytes, maxBytes/4), maxBytes)}
 }
 
 func (p *pass) startBatch(b *batch, limit batchLimit, batches *sync.WaitGroup) error {
