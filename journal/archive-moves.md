@@ -54,7 +54,14 @@ of one core for each sweep, overlapped with another unit's copies. That size was
 | The same | seeking disks | 131 / 238 | 135 / 235 |
 | I/Os of up to 4 MiB (51ffead) | seeking disks | 135 / 235 | 192 / 303 |
 | Four streams per member instead of two (c0f18bd) | 18 machines, from 20% to 80% | 1,130 / 890 | 1,280 / 1,180 |
-@@CHANGES@@
+| Requests of 248 pages, together with four streams per member (eed17c4, c0f18bd) | real cap | 161 / 281 | 189 / 309 |
+| Fewer streams while each is slow, and small first batches (416dffa) | real cap | 189 / 309 | 227 / 326 |
+| All three of those | seeking disks | 192 / 303 | 158 / 206 |
+| Smallest batch scaled with the data shards (5519c5f) | seeking disks, 12+4 | 290 / 424 | 268 / 406 |
+
+The last two rows are losses, on a machine with a load average of 35 to 60; the last build gave 332 / 460 on quieter cores. With one
+request at a time, the emulated disk idles during every late wake-up, which a real disk's cache should hide. We did not
+isolate that, and chose by the real cap. A real hard disk should decide.
 
 - **We blamed huge bodies for too much.** d710cab gains little in these runs: a unit is about one batch, so key order was already
   dense, and on hard disks a few streams keep all drives busy.
@@ -64,12 +71,31 @@ of one core for each sweep, overlapped with another unit's copies. That size was
   became eight requests; `dd bs=3968k` got 81 MB/s. The emulation had assumed four. A drive now issues consecutive requests of 248
   pages, for one large transfer at a time.
 - **A slow log sync restarts the walk.** A leader whose sync takes 0.8 s hands over, the preferred leader returns 20 s later, and
-  each change repeats the batches in flight. That cost 17% in one capped run. One large transfer at a time keeps the queue short.
+  each change repeats the batches in flight. That cost 17 to 20% in two capped runs, and 7% with 416dffa. The slow sync
+  came each time in the first seconds, when the seal closes all shared extents at once.
+- **Streams are limited per target** (737dae0). By count, four sources of 16 nodes would have exceeded a hard disk's request timeouts.
 - A throttled walk keeps 1 MiB I/Os, because a client's read waits for the transfer in progress.
 
 ## What stops it
 
-@@STOPS@@
+CPU does not. A profile of the first walk was 27% system calls, 19% AES-GCM, 19% copies, 7% CRCs and 2% Reed-Solomon; a target
+on the separate machines showed the same order. A move uses 3 to 4 of 32 cores, or 1.3 to 2.2 of each machine's 4.
+
+| Case | Roofline | Reached | Evidence |
+|---|---|---|---|
+| One disk | 653 over 4 GiB, 456 over 20 GiB | 354 / 315 | Busy 96% of the time with 22 to 25 requests queued. It writes 400 to 550 MB/s once its burst is over, which allows 270 to 370. While the burst lasted, an earlier move drove it at 2.7 to 3.1 GB/s, its full rate. |
+| Separate machines | 1,710 / 2,280 | 647 / 879 | The targets received 300 to 350 MB/s each while both sources sent, against 347 for the slowest with plain TCP. Every stripe waits for the slowest. One pool had 63% of the bytes, and then sent about 450 MB/s alone. |
+| Real cap | 314 / 629 | 227 / 326 | The targets used 120 to 150 write operations a second, of about 550 KB, because syncs and the catalog's log count too. |
+| Seeking disks, 12+4 | 943 / 1,887 | 332 / 460 | Unexplained. Seeks and syncs account for about 19 s of the rebalance's 30 s. |
+
+Open questions:
+
+- A lone source set sends only 450 to 900 MB/s on the separate machines, with idle CPUs. Some machines send at half the rate of the
+  others and still get their share of the batches, which is our guess. Weighting workers by their rate was not tried.
+  416dffa was not run without a cap, and streams there come close to its threshold of 20 MB/s.
+- The capped decommission ends with 8 s in which the source drives do a few small reads a second, probably to delete files. Deleting
+  eight files at once was no faster on an uncapped disk (406 and 586 ms against 423 and 418), so it was not committed.
+- Little moves in the first 1.5 to 2.5 s of a run, probably while the throttle finds that there are no clients.
 
 ## Space
 
@@ -77,12 +103,14 @@ Shared extents close a second after the seal, and the slot group that the new ow
 empty extents and rewrites the emptiest others, until at most 6% of the moved bytes remain or 28% have been rewritten.
 
 That used to begin after the last version had moved, and took 15 to 30 s on 1,000 nodes. The units beside slots that stay now move
-first, and their extents are rewritten while the rest moves. Rebalances of `archive` freed 1.40 to 1.52 bytes per byte, of 1.5, and
-rewrote 0.02 to 0.10. If less than about three slot groups move, both goals cannot hold: with all data in one group per set, a
+first, and their extents are rewritten while the rest moves; the gain at that scale is not measured here.
+Rebalances of `archive` freed 1.40 to 1.52 bytes per byte, of 1.5, and
+rewrote 0.02 to 0.17. If less than about three slot groups move, both goals cannot hold: with all data in one group per set, a
 rebalance stopped at its budget and had freed 0.93.
 
 With only 300,000 small versions a rebalance freed 1.31 to 1.38. We had blamed the catalog's files. In fact 6% of those bytes were still
-tails in the journals, whose segments are kept for reuse, and the Raft logs grew by another 2%. Neither grows with the data.
+tails in the journals, whose segments are kept for reuse, and the Raft logs grew by another 2%. Neither grows with the data: with 2 million it freed 1.39,
+near the 1.41 that it aims at.
 
 Compaction scanned a whole partition as soon as one extent was due, up to every two seconds. Due extents now share a scan: it
 starts when they free 64 bytes per record scanned, or after 100 us per record, which is about 1% of a core. A unit test covers that
