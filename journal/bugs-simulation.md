@@ -79,6 +79,7 @@ phase writes large bodies, rolls m drives back, and injects faults after a rando
 | 20109, 20732 | some versions could never move, so their pool could not retire | a stop came between the two steps of a release, so empty slots stayed sealed at the source after the owner had dropped it; the next run planned a wider unit, and the fence refused all its imports | the fence requires the source only on the slots of the imported records; seed 20732 failed 4 of 10 runs before and 0 of 10 after |
 | 21067 | a scrubbed set needed an override after one rollback and a power loss | another replica's Pebble manifest had a flipped bit; only a restart reads the manifest, the Raft log and the control files, so their damage could accumulate | the scrub checks the manifest, the options and the log; each node checks its control files every 30 s |
 | 21830 | a set lost its quorum just after an eviction | the member that took the evicted voter's place had never had a scrub request, which travels in the log; it found old damage between its promotion and the removal of that voter | replicas that do not vote check their files every 30 s |
+| 24796 | a GET and a copy got 503 during a move without faults | their versions were deleted between the lookup and the read, and a move frees its source without the grace period for readers | such a request restarts if no byte of its response has been sent |
 
 Seed 21450 was an error of the simulation. It reported a leaked transition intent after 5 minutes, but intents expire by the wall clock, and the
 owner's was 4 min 55 s behind. All clocks now jump to the highest offset before the leak check, whose timeout is unchanged.

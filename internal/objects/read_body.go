@@ -16,6 +16,9 @@ import (
 // maxReadFailures limits consecutive failures at one offset of one location.
 const maxReadFailures = 2
 
+// ErrDeletedDuringRead means that a version was deleted, and its body freed, after its lookup.
+var ErrDeletedDuringRead = errors.New("version was deleted during the read")
+
 // OpenBody streams length bytes of a version's body from offset, from its extents
 // or its tier. If the body is moved, compacted or transitioned meanwhile, the
 // reader looks the version up again and continues at the same offset. A read of the
@@ -141,6 +144,9 @@ func (r *bodyReader) prepareRetry(cause error) error {
 		Target:  catalog.Target{Bucket: previous.Bucket, Key: previous.Key},
 		Version: catalog.Selector{Sequence: previous.Sequence},
 	})
+	if errors.Is(err, catalog.ErrNoSuchVersion) || errors.Is(err, catalog.ErrNoSuchKey) {
+		cause = fmt.Errorf("%w: %w", ErrDeletedDuringRead, cause)
+	}
 	if err != nil {
 		// err is not wrapped: "no such version" would be a false answer to a read of the latest version.
 		return fmt.Errorf("%w: %w; then the lookup of the version failed: %v", catalog.ErrUnavailable, cause, err)

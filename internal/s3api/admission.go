@@ -81,9 +81,14 @@ func (a *admission) reserveStream(r *request, size, bufferBytes int64) error {
 	return a.reserveMemory(r, min(size, bufferBytes))
 }
 
-func (a *admission) releaseRequest(r *request) {
+func (a *admission) releaseMemory(r *request) {
 	if r.reservedBytes > 0 {
 		a.buffers.Release(r.reservedBytes)
+		r.reservedBytes = 0
 	}
+}
+
+func (a *admission) releaseRequest(r *request) {
+	a.releaseMemory(r)
 	<-a.requests
 }

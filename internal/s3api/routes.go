@@ -93,14 +93,14 @@ func newRouteTable() routeTable {
 		preflight,
 	}
 	table.byTarget[targetObject] = []route{
-		{operationGetObject, get, "", read, checkedBySets, (*Handler).getObject},
+		{operationGetObject, get, "", read, checkedBySets, restartIfDeleted((*Handler).getObject)},
 		{"PutObject", put, "", write, checkedBySets, (*Handler).putObject},
 		{"HeadObject", head, "", read, checkedBySets, (*Handler).getObject},
 		{"DeleteObject", del, "", write, checkedBySets, (*Handler).deleteObject},
-		{"CopyObject", methodCopy, "", write, checkedBySets, (*Handler).copyObject},
+		{"CopyObject", methodCopy, "", write, checkedBySets, restartIfDeleted((*Handler).copyObject)},
 		{"CreateMultipartUpload", post, "uploads", write, checkedBySets, (*Handler).createMultipartUpload},
 		{"UploadPart", put, "uploadId", write, checkedBySets, (*Handler).uploadPart},
-		{"UploadPartCopy", methodCopy, "uploadId", write, checkedBySets, (*Handler).uploadPartCopy},
+		{"UploadPartCopy", methodCopy, "uploadId", write, checkedBySets, restartIfDeleted((*Handler).uploadPartCopy)},
 		{"ListParts", get, "uploadId", read, checkedBySets, (*Handler).listParts},
 		{operationCompleteUpload, post, "uploadId", write, checkedBySets, (*Handler).completeMultipartUpload},
 		{"AbortMultipartUpload", del, "uploadId", write, checkedBySets, (*Handler).abortMultipartUpload},
