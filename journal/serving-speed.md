@@ -148,6 +148,4 @@ partitions. That was left, because the 64 partitions are divided among the sets.
 
 ## Open
 
-On 80 two-core machines with saturated leaders, a few reads of the latest version got no answer for 30 s during a
-rebalance. The server logs show no cause, and a local move under load did not reproduce it (longest GET 207 ms). One
-attempt has no time limit while the leader is alive, and may make 256 source reads. `scale.md` has the later analysis and the timeout.
+On 80 two-core machines, a few reads once got no answer for 30 s during a rebalance. See bottleneck 7 in `scale.md`. `scale.md` has the later analysis and the timeout.
