@@ -74,6 +74,9 @@ phase writes large bodies, rolls m drives back, and injects faults after a rando
 
 ## Bugs found since
 
+4,837 seeds from 20,001 on ran on 23 successive builds, and 6 failed. One further run of a seed from 1 to 12 passed but took 66 s of CPU.
+Two more runs of each were normal, so the cause is unknown; a long linearizability search is the suspect.
+
 | Seeds | Symptom | Cause | Fix |
 |---|---|---|---|
 | 20109, 20732 | some versions could never move, so their pool could not retire | a stop came between the two steps of a release, so empty slots stayed sealed at the source after the owner had dropped it; the next run planned a wider unit, and the fence refused all its imports | the fence requires the source only on the slots of the imported records; seed 20732 failed 4 of 10 runs before and 0 of 10 after |
