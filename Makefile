@@ -8,9 +8,10 @@ build:
 test:
 	CGO_ENABLED=0 go test -timeout 30m ./...
 
-# The race detector needs a C compiler.
+# The race detector needs a C compiler. In Go 1.26 it crashes in synctest bubbles that
+# run on several processors (go.dev/issue/78156).
 test-race:
-	go test -race -short -timeout 30m ./internal/...
+	GOMAXPROCS=1 go test -p $(JOBS) -race -short -timeout 30m ./internal/...
 
 # Needs aws, rclone, mc and a python3 with boto3 on PATH.
 test-clients:

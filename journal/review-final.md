@@ -41,6 +41,7 @@ and in some merges during a move. Deleting the placeholder ends that.
 | `object inspect` reported sound shards as missing. It compared the drives' new logical lengths with file sizes. | running the runbook | It uses the inventory's rule: `TestInspectReportsExactlyTheMissingShards`. |
 | The cluster's gauges called a set healthy while `status` showed a drive under rebuild. | reading | A scrape of the control leader asks the sets too, for at most 1 s: `TestStatusIsDegradedWhileARolledBackDriveLacksShards`. |
 | Seeds 1 to 24 never ran a delimiter listing, an `If-Match` condition, or a read that a log entry confirms. | a coverage profile | b18e211 added fast disks and such requests. |
+| `make test-race` crashed inside the race detector in four packages, and at e6b6ae0 in one of two that were tried. | running the docs' commands | It uses one processor per test process. The four then passed, as the others had before. No race was reported. |
 
 ## Are the corrected tests as strict?
 
