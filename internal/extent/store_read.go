@@ -201,7 +201,8 @@ func (s *store) handleReadWindow(ctx context.Context, request []byte) ([]byte, e
 }
 
 // handleVerify reads a span of frames past the page cache. It replies with the
-// number of leading frames that are intact, and their digest.
+// number of leading frames that are intact, their digest, and whether the next frame
+// lies beyond what this drive has synced.
 func (s *store) handleVerify(ctx context.Context, request []byte) ([]byte, error) {
 	reader := codec.NewReader(request)
 	shard := shardID{s.set, readExtentID(reader), int(reader.Size())}
@@ -232,5 +233,10 @@ func (s *store) handleVerify(ctx context.Context, request []byte) ([]byte, error
 		drive.ReleaseBuffer(frames)
 		s.readBuffers.Release(ioFactor * ioBytes)
 	}
-	return codec.AppendUint64(encodeIntegers(intactCount), digest), nil
+	isAbsent := false
+	if intactCount < frameCount {
+		prefix, err := s.synced.loadPrefix(shard.extent)
+		isAbsent = err == nil && prefix.fileBytes <= (firstFrame+intactCount)*frameBytes
+	}
+	return codec.AppendBool(codec.AppendUint64(encodeIntegers(intactCount), digest), isAbsent), nil
 }

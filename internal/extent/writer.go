@@ -186,9 +186,12 @@ func (e *extentHandle) verifyFrames(ctx context.Context, shard int, firstFrame, 
 		return 0, err
 	}
 	reader := codec.NewReader(reply)
-	intactCount, digest := reader.Size(), reader.Uint64()
+	intactCount, digest, isAbsent := reader.Size(), reader.Uint64(), reader.Bool()
 	if err := reader.Finish(); err != nil {
 		return 0, err
+	}
+	if isAbsent {
+		return 0, fmt.Errorf("%w: frame %d of shard %d of %v: %w", ErrVerificationFailed, firstFrame+intactCount, shard, e, ErrShardLost)
 	}
 	if intactCount != frameCount {
 		return 0, fmt.Errorf("%w: frame %d of shard %d of %v is missing or corrupt", ErrVerificationFailed, firstFrame+intactCount, shard, e)

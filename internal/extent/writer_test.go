@@ -128,6 +128,7 @@ func TestVerifyDetectsDamageInEveryShard(t *testing.T) {
 		for _, disk := range c.drives {
 			require.True(t, disk.FlipBit(path, 100_000))
 			require.ErrorIs(t, writer.Verify(), ErrVerificationFailed)
+			require.NotErrorIs(t, writer.Verify(), ErrShardLost)
 			require.True(t, disk.FlipBit(path, 100_000))
 			require.NoError(t, writer.Verify())
 		}
@@ -141,6 +142,20 @@ func TestVerifyDetectsDamageInEveryShard(t *testing.T) {
 		require.NoError(t, err)
 		require.NoError(t, file.Close())
 		require.ErrorIs(t, writer.Verify(), ErrVerificationFailed)
+	})
+}
+
+func TestVerifyReportsAReplacedDriveAsALostShard(t *testing.T) {
+	runCluster(t, 4, 2, func(t *testing.T, c *testCluster) {
+		writer := c.writer.NewWriter(t.Context(), testSet, allSlots, 0)
+		defer writer.Close()
+		_, err := writer.Write(c.generateData(1 << 20))
+		require.NoError(t, err)
+		_, err = writer.Finish()
+		require.NoError(t, err)
+		c.restartMember(1, drivetest.NewFS())
+		awaitReconnection()
+		require.ErrorIs(t, writer.Verify(), ErrShardLost)
 	})
 }
 

@@ -73,7 +73,7 @@ func (s *Service) handleCopy(ctx context.Context, _ clustermap.NodeID, request c
 	s.metrics.finishStep(stepCopy, start, request.BodyCount)
 
 	start = time.Now()
-	if err := c.writer.Verify(); errors.Is(err, extent.ErrVerificationFailed) {
+	if err := c.writer.Verify(); errors.Is(err, extent.ErrVerificationFailed) && !errors.Is(err, extent.ErrShardLost) {
 		for i := range request.Ranges {
 			c.result.Failures[i] = cmp.Or(c.result.Failures[i], err.Error())
 		}

@@ -1,8 +1,10 @@
 package migration
 
 import (
+	"errors"
 	"fmt"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -101,6 +103,32 @@ func TestCorruptedTargetShardFailsTheRunAndTheNextRunRetries(t *testing.T) {
 		f.startRun()
 		require.Zero(t, f.finishWalk(1).FailedVersions)
 		require.Empty(t, f.listFailures(1))
+		f.requireStoredIn(2, version)
+	})
+}
+
+func TestTargetDriveLostBeforeVerificationDoesNotFailTheRun(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		version := f.putVersion("key", "body")
+		f.HandOff(catalogtest.GetAllSlots(), 2)
+		var isErased atomic.Bool
+		for _, member := range f.View.GetMap().GetSet(2).Members {
+			fs := f.Nodes[member.Node].FS
+			var hasSynced atomic.Bool
+			fs.SetFaultHook(func(operation drivetest.Operation, name string) error {
+				root, _, isShard := strings.Cut(name, "/shards/")
+				if operation == drivetest.OperationWrite && strings.Contains(name, "/synced/") {
+					hasSynced.Store(true)
+				}
+				if isShard && operation == drivetest.OperationOpen && hasSynced.Load() && !isErased.Swap(true) {
+					return errors.Join(fs.RemoveAll(root+"/shards"), fs.RemoveAll(root+"/synced"), fs.MkdirAll(root+"/synced"))
+				}
+				return nil
+			})
+		}
+		f.startRun()
+		require.Zero(t, f.finishWalk(1).FailedVersions)
+		require.True(t, isErased.Load())
 		f.requireStoredIn(2, version)
 	})
 }
