@@ -74,6 +74,8 @@ In another run, 512 KiB of one shard file were zeroed on a node that was off dur
 | abb1e25 | separate machines | the same | 874,470 | 413,243 | 432 | 97 (7) | 1 unreadable version: `audit-failed`, `unreadable-version` |
 | e6b6ae0 | separate machines | the same | 869,735 | 410,709 | 455 | 98 (6) | 0 |
 | 51ffead | separate machines, 1 core each | the extended plan, which ran late | 460,663 | 216,006 | 309 | 132 (10) | 0 of the cluster; 10 `fault-not-covered` |
+| 0b42e80 | 9 local processes, 2+1 | `run-local.sh` | 53,432 | 24,138 | 21 | 30 (4) | 0 |
+| 6363fb6 | separate machines | the extended plan, 36 of 36 covered | 1,045,154 | 493,632 | 503 | 126 (14) | 3 `run-failed`, from one batch |
 
 ### Separate machines
 
@@ -110,6 +112,12 @@ Its first run, at 51ffead with 600 operations a second, broke no promise: 60,140
 had been replaced, and the scrub found nothing. But it is not a full check. The waits added up, so the faults took 923 s while the load ended after 555 s.
 Ten of the 36 combinations were missed, and most of the last phase's faults hit an idle cluster. The fault script now ends each phase, with a file `end-phase-N`.
 
+With that change, 2 cores per server and 1,500 operations a second, every fault began during a move:
+
+| Commit | Faults lasted | Versions moved (tiered) | Bodies read back | Corrupt shards |
+|---|---|---|---|---|
+| 6363fb6 | 534 s | 143,373 (2,737) | all 135,753 | 0 |
+
 ## Findings
 
 | Commit | Finding |
@@ -118,6 +126,8 @@ Ten of the 36 combinations were missed, and most of the last phase's faults hit 
 | 38e924c | With one source node killed, a run that kept moving was shown as `stalled`. The message gave the worker's numeric ID (`node 1`) for the node named `node0`. Gone at 4991145. |
 | 7413744 | With 2 of a set's 6 machines destroyed soon after a power loss of all nodes, `node evict` was refused: "0 working drives would remain". The other 4 were up and served every version. Fixed in d5654c9. |
 | abb1e25 | One of 121,973 versions was unreadable with m nodes of its set destroyed. See below. |
+| 6363fb6 | A decommission reported 272 failed versions after two target nodes had returned with empty disks. See below. |
+| 6363fb6 | With one node's disk limited to 30 IOPS, 81 requests through 17 nodes took over 2 s (at most 3.6 s), and `status` briefly showed one of that node's sets as unavailable. No request failed, so no rule applies. Not fixed. |
 
 ### The unreadable version
 
@@ -140,3 +150,20 @@ judge by size, so the hole stayed until the next two drives were lost. Since cb1
 undecodable stripe while any member is unreachable.
 
 The same plan on separate machines was clean at e6b6ae0: all 120,829 bodies were read back, and a scrub afterwards found no corrupt shard.
+
+### The failed batch
+
+| Time | Event in set 3, a target of the decommission |
+|---|---|
+| 07:13:32 | Two members are killed and restarted with empty disks. |
+| 07:13:33.07 | Both have attached their new drives. |
+| 07:13:33.31 | The source logs `versions stay on their source`: `frame 383 of shard 4 of extent 2335 of set 3 is missing or corrupt`. |
+| 07:13:34 | `status` shows 272 failed versions. The operator program then stops the run, as it does every 5 s. |
+
+Nothing was lost: the versions stayed on their source, and a later run completed the decommission. But without the stop, this run would have ended as
+failed after a fault that the set tolerates.
+
+The extent had been dropped before the disks were inspected, so the cause comes from the logs and the code. Verification addresses a shard by
+member index, and the throttle paces it. It therefore reached a new drive, which had no such file, and the copier took that for a permanent difference.
+Since ebde34d, a drive reports that it never synced the frame, and the batch is copied again
+(`TestTargetDriveLostBeforeVerificationDoesNotFailTheRun`).
