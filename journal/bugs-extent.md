@@ -55,3 +55,9 @@ Three designs for the proof were compared on paper:
 | a repair of a small extent could miss damage that the scrub had found | it read through the page cache | a fenced shard is read directly (no test: the test filesystem has no cache) |
 | empty shard directories were never removed | | inventories remove them, with their tables |
 | a decommission ended up to 15 s late after a node died | it waited for the leases of that node's extents | a set with no slot and no version uses leases of 4 s, and writers renew every second |
+
+## Found by the independent check
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| a decommission reported 272 failed versions after two targets came back with empty disks; nothing was lost | a drive was replaced between a batch's sync and its verification, and the missing shard counted as differing data | the drive says when its synced prefix does not cover the frame, and the batch is copied again (`TestTargetDriveLostBeforeVerificationDoesNotFailTheRun`) |

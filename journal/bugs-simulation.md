@@ -87,6 +87,8 @@ Two more runs of each were normal, so the cause is unknown; a long linearizabili
 Seed 21450 was an error of the simulation. It reported a leaked transition intent after 5 minutes, but intents expire by the wall clock, and the
 owner's was 4 min 55 s behind. All clocks now jump to the highest offset before the leak check, whose timeout is unchanged.
 
+Seeds 30,001 to 40,000 then all passed on one build, 6363fb6. That build still had the defect that ebde34d fixes (bugs-extent.md).
+
 ## Tests that failed under load
 
 | Test | Cause | Change |

@@ -97,6 +97,9 @@ p99 rises from 3 to 7 ms. A PUT waits for two such rounds in turn.
 Even with the walk halted, the table's p90 is 1.2 to 1.5 times that before the move, so the allowance is spent before
 anything is copied. The floor stays at 6 KiB per request: at 5 KiB, the rate fell to 24,000 versions a second and the ratios were still 1.7 to 3.
 
+The final runs (docs/performance.md) had a host that withheld almost nothing. The ratios were 1.5 to 1.6 for the rebalance and
+2.0 to 5.3 for the decommission. The traffic took only 12 cores there, and 17 with the move. Those runs were not traced, so the cause of the 5.3 is unknown.
+
 ## Leaving the floor
 
 When latency does not depend on the rate, the controller needs a baseline from within the run. It waited 30 s for that, and then
