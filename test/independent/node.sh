@@ -16,7 +16,8 @@ log_outage() {
 }
 is_running() { [[ -f $pid_file ]] && grep -qsF "$drives" "/proc/$(<"$pid_file")/cmdline"; }
 # A killed process keeps its sockets until its last thread has exited.
-wait_for_exit() { while grep -qsE '^State:\s+[^ZX[:space:]]' "/proc/$(<"$pid_file")"/task/*/status; do sleep 0.05; done; }
+# A listing of /proc/PID/task can omit live threads while others exit, so this reads the thread count.
+wait_for_exit() { while grep -qsE '^State:\s+[^ZX[:space:]]|^Threads:\s+([2-9]|[0-9]{2,})$' "/proc/$(<"$pid_file")/status"; do sleep 0.05; done; }
 send_signal() {
   is_running || { echo "$POOLSTORE_NAME is not running" >&2; exit 1; }
   kill "-$1" "$(<"$pid_file")"
