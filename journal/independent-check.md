@@ -61,6 +61,7 @@ In another run, 512 KiB of one shard file were zeroed on a node that was off dur
 | 1 `unavailable` when that new rule was tried on the history of abb1e25 | It allowed 10 s for any recovery. Two members of a set were cut off 14 s after two others had returned with old disks, which is more than m. | A lost or old disk counts for 30 s. |
 | 3 `missing-acknowledgement`, 1 `command-outcome` | It took the newly added `scrub start` for the start of a run. | It excludes that command. The same history then passed. |
 | Three servers stayed down | `node.sh` restarted them before the killed processes had released their ports. Later faults then exceeded the fault model, and the run was abandoned unchecked. | It waits for every thread. |
+| 625 `unavailable`, 2 `fault-not-covered` at ebde34d | One restart still failed with `address already in use`, probably because a listing of threads omits live ones while others exit. The server stayed down for 56 s without an outage mark. Stops were correctly refused meanwhile, so two faults found no new run. | It waits for the process's thread count. With the false end mark removed from a copy of that history, no `unavailable` remains. |
 
 ## Runs
 
@@ -76,6 +77,7 @@ In another run, 512 KiB of one shard file were zeroed on a node that was off dur
 | 51ffead | separate machines, 1 core each | the extended plan, which ran late | 460,663 | 216,006 | 309 | 132 (10) | 0 of the cluster; 10 `fault-not-covered` |
 | 0b42e80 | 9 local processes, 2+1 | `run-local.sh` | 53,432 | 24,138 | 21 | 30 (4) | 0 |
 | 6363fb6 | separate machines | the extended plan, 36 of 36 covered | 1,045,154 | 493,632 | 503 | 126 (14) | 3 `run-failed`, from one batch |
+| ebde34d | separate machines | the extended plan, 34 of 36 covered | 1,077,216 | 507,601 | 539 | 125 (19) | 625 `unavailable` and 2 `fault-not-covered`, from the failed restart above |
 
 ### Separate machines
 
@@ -112,11 +114,12 @@ Its first run, at 51ffead with 600 operations a second, broke no promise: 60,140
 had been replaced, and the scrub found nothing. But it is not a full check. The waits added up, so the faults took 923 s while the load ended after 555 s.
 Ten of the 36 combinations were missed, and most of the last phase's faults hit an idle cluster. The fault script now ends each phase, with a file `end-phase-N`.
 
-With that change, 2 cores per server and 1,500 operations a second, every fault began during a move:
+The later runs had 2 cores per server and 1,500 operations a second:
 
 | Commit | Faults lasted | Versions moved (tiered) | Bodies read back | Corrupt shards |
 |---|---|---|---|---|
 | 6363fb6 | 534 s | 143,373 (2,737) | all 135,753 | 0 |
+| ebde34d, with the failed restart | 567 s | 124,578 (2,245) | all 138,556 | 0 |
 
 ## Findings
 
@@ -128,6 +131,7 @@ With that change, 2 cores per server and 1,500 operations a second, every fault 
 | abb1e25 | One of 121,973 versions was unreadable with m nodes of its set destroyed. See below. |
 | 6363fb6 | A decommission reported 272 failed versions after two target nodes had returned with empty disks. See below. |
 | 6363fb6 | With one node's disk limited to 30 IOPS, 81 requests through 17 nodes took over 2 s (at most 3.6 s), and `status` briefly showed one of that node's sets as unavailable. No request failed, so no rule applies. Not fixed. |
+| ebde34d | When all nodes lost power and one returned with empty disks, the other five members of its sets logged that they waited for that voter. They elected leaders after 11 s, and some requests got 503. Not changed. |
 
 ### The unreadable version
 
