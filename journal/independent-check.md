@@ -78,6 +78,7 @@ In another run, 512 KiB of one shard file were zeroed on a node that was off dur
 | 0b42e80 | 9 local processes, 2+1 | `run-local.sh` | 53,432 | 24,138 | 21 | 30 (4) | 0 |
 | 6363fb6 | separate machines | the extended plan, 36 of 36 covered | 1,045,154 | 493,632 | 503 | 126 (14) | 3 `run-failed`, from one batch |
 | ebde34d | separate machines | the extended plan, 34 of 36 covered | 1,077,216 | 507,601 | 539 | 125 (19) | 625 `unavailable` and 2 `fault-not-covered`, from the failed restart above |
+| ebde34d | separate machines | the extended plan with the corrected `node.sh`, 36 of 36 covered | 1,033,062 | 487,727 | 528 | 124 (12) | 0 |
 
 ### Separate machines
 
@@ -120,6 +121,7 @@ The later runs had 2 cores per server and 1,500 operations a second:
 |---|---|---|---|---|
 | 6363fb6 | 534 s | 143,373 (2,737) | all 135,753 | 0 |
 | ebde34d, with the failed restart | 567 s | 124,578 (2,245) | all 138,556 | 0 |
+| ebde34d | 528 s | 141,808 (2,815) | all 134,918 | 0 |
 
 ## Findings
 
@@ -130,7 +132,7 @@ The later runs had 2 cores per server and 1,500 operations a second:
 | 7413744 | With 2 of a set's 6 machines destroyed soon after a power loss of all nodes, `node evict` was refused: "0 working drives would remain". The other 4 were up and served every version. Fixed in d5654c9. |
 | abb1e25 | One of 121,973 versions was unreadable with m nodes of its set destroyed. See below. |
 | 6363fb6 | A decommission reported 272 failed versions after two target nodes had returned with empty disks. See below. |
-| 6363fb6 | With one node's disk limited to 30 IOPS, 81 requests through 17 nodes took over 2 s (at most 3.6 s), and `status` briefly showed one of that node's sets as unavailable. No request failed, so no rule applies. Not fixed. |
+| 6363fb6 | With one node's disk limited to 30 IOPS, 81 requests through 17 nodes took over 2 s (at most 3.6 s), and `status` briefly showed one of that node's sets as unavailable. No request failed, so no rule applies. Not fixed: in the last run of ebde34d, it was 115 requests and 4.6 s. |
 | ebde34d | When all nodes lost power and one returned with empty disks, the other five members of its sets logged that they waited for that voter. They elected leaders after 11 s, and some requests got 503. Not changed. |
 
 ### The unreadable version
@@ -170,4 +172,5 @@ failed after a fault that the set tolerates.
 The extent had been dropped before the disks were inspected, so the cause comes from the logs and the code. Verification addresses a shard by
 member index, and the throttle paces it. It therefore reached a new drive, which had no such file, and the copier took that for a permanent difference.
 Since ebde34d, a drive reports that it never synced the frame, and the batch is copied again
-(`TestTargetDriveLostBeforeVerificationDoesNotFailTheRun`).
+(`TestTargetDriveLostBeforeVerificationDoesNotFailTheRun`). Neither run of ebde34d had a failed version, but their logs do not show
+whether they reached that retry.
