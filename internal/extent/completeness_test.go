@@ -61,13 +61,7 @@ func TestPowerLossDuringARebuildLeavesNoUndetectedHole(t *testing.T) {
 
 func TestStripesThatWereUnrecoverableAreRebuiltByALaterRepair(t *testing.T) {
 	runCluster(t, 4, 2, func(t *testing.T, c *testCluster) {
-		location, err := c.streamBody(1<<20, nil)
-		require.NoError(t, err)
-		c.restartMember(0, drivetest.NewFS())
-		c.restartMember(1, drivetest.NewFS())
-		require.True(t, c.drives[2].FlipBit(getShardPath(location[0].Extent), 0))
-		_, err = c.repairExtents(RepairEnds)
-		require.ErrorIs(t, err, ErrUnrecoverable)
+		location := c.storeBodyWithUnrecoverableStripe()
 		require.True(t, c.drives[2].FlipBit(getShardPath(location[0].Extent), 0)) // The read error was transient.
 		c.requireCompleteAfterRepair()
 	})

@@ -91,16 +91,23 @@ func TestRepairRewritesOnlyCorruptFrames(t *testing.T) {
 	})
 }
 
+// storeBodyWithUnrecoverableStripe stores 1 MiB, empties members 0 and 1, corrupts the first
+// frame of member 2, and requires that a repair fails.
+func (c *testCluster) storeBodyWithUnrecoverableStripe() record.Location {
+	location, err := c.streamBody(1<<20, nil)
+	require.NoError(c.test, err)
+	c.restartMember(0, drivetest.NewFS())
+	c.restartMember(1, drivetest.NewFS())
+	require.True(c.test, c.drives[2].FlipBit(getShardPath(location[0].Extent), 0))
+	_, err = c.repairExtents(RepairEnds)
+	require.ErrorIs(c.test, err, ErrUnrecoverable)
+	return location
+}
+
 func TestRepairReportsALostStripeAndRebuildsTheOthers(t *testing.T) {
 	runCluster(t, 4, 2, func(t *testing.T, c *testCluster) {
-		location, err := c.streamBody(1<<20, nil)
-		require.NoError(t, err)
-		c.restartMember(0, drivetest.NewFS())
-		c.restartMember(1, drivetest.NewFS())
-		require.True(t, c.drives[2].FlipBit(getShardPath(location[0].Extent), 0))
-		_, err = c.repairExtents(RepairEnds)
-		require.ErrorIs(t, err, ErrUnrecoverable)
-		_, err = c.reader.ReadBody(t.Context(), testSet, location)
+		location := c.storeBodyWithUnrecoverableStripe()
+		_, err := c.reader.ReadBody(t.Context(), testSet, location)
 		require.ErrorIs(t, err, ErrUnrecoverable)
 
 		const intactStart = 200_000
