@@ -17,6 +17,7 @@ import (
 
 	"github.com/poolstore/poolstore/internal/control"
 	"github.com/poolstore/poolstore/internal/drive"
+	"github.com/poolstore/poolstore/internal/fault"
 	"github.com/poolstore/poolstore/internal/rpc"
 )
 
@@ -55,6 +56,7 @@ type Node struct {
 	transport   *rpc.Transport
 	agent       *control.Agent
 	drives      []*localDrive
+	faults      fault.Registry
 	management  http.Handler
 	services    atomic.Pointer[Services] // nil until the node joins a cluster
 	isStopping  atomic.Bool
@@ -106,6 +108,9 @@ func (n *Node) startAgent() (err error) {
 
 // GetAgent returns the node's part of the control plane.
 func (n *Node) GetAgent() *control.Agent { return n.agent }
+
+// GetFaults returns the faults that the node's services have detected.
+func (n *Node) GetFaults() *fault.Registry { return &n.faults }
 
 // GetServices returns the node's data path, or nil before the node has joined a cluster.
 func (n *Node) GetServices() *Services { return n.services.Load() }

@@ -1,0 +1,27 @@
+package wait
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+)
+
+// Backoff yields the delays between the attempts of one operation. The limit of the delay starts at
+// Min and doubles up to Max. Each delay lies in the upper half of its limit, chosen at random,
+// so that nodes which failed together do not retry together.
+type Backoff struct {
+	Min, Max time.Duration
+	limit    time.Duration
+}
+
+// NextDelay returns the delay before the next attempt.
+func (b *Backoff) NextDelay() time.Duration {
+	b.limit = min(max(2*b.limit, b.Min), b.Max)
+	return b.limit - rand.N(b.limit/2+1)
+}
+
+// Sleep waits for NextDelay. It returns the cause of ctx if that ends first.
+func (b *Backoff) Sleep(ctx context.Context) error { return Sleep(ctx, b.NextDelay()) }
+
+// Reset makes the next delay start from Min again. Call it after progress.
+func (b *Backoff) Reset() { b.limit = 0 }
