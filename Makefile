@@ -40,8 +40,8 @@ fuzz:
 # Writes the drives of a small cluster to a test fixture, which later versions must open.
 FIXTURE_NAME ?= $(error name the release, as in: make format-fixture FIXTURE_NAME=0.1.0)
 format-fixture:
-	go test -count 1 ./test/features -run TestWriteFormatFixture -format-fixture $(FIXTURE_NAME)
-	go test -count 1 ./test/features -run TestFormatFixtures
+	go test -count 1 ./test/features -run 'TestWrite.*FormatFixture' -format-fixture $(FIXTURE_NAME)
+	go test -count 1 ./test/features -run FormatFixtures
 
 lint:
 	go mod tidy -diff

@@ -49,6 +49,7 @@ type formatManifest struct {
 	OpenUpload                  string
 	OpenPartETags               []string
 	RemoteObjects               map[string][]byte
+	LiveWrites                  []liveWrite
 }
 
 // openedFixture runs its nodes in this process. Their drives are real directories, but their

@@ -139,6 +139,11 @@ func (w *fixtureWriter) stopRebalanceHalfWay() {
 	w.requireOperation(w.ConnectAdmin().StopRebalance(w.t.Context()))
 	status := w.getRunStatus()
 	require.Less(w.t, status.MovedVersions, status.TotalVersions)
+	w.changeClips()
+}
+
+// changeClips deletes or retags versions, most of which are still on a source.
+func (w *fixtureWriter) changeClips() {
 	for index, version := range w.listVersions("clip/", 1000) {
 		switch {
 		case version.XMLName.Local == "DeleteMarker" || version.ID == "null":
