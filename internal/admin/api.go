@@ -94,16 +94,6 @@ type KeyInfo struct {
 	CreationTime time.Time `json:"creation_time"`
 }
 
-// TierInfo describes a tier without its secret.
-type TierInfo struct {
-	Name      string `json:"name"`
-	Endpoint  string `json:"endpoint"`
-	Region    string `json:"region"`
-	Bucket    string `json:"bucket"`
-	Prefix    string `json:"prefix"`
-	AccessKey string `json:"access_key"`
-}
-
 // NodeCheck says whether nodes can be stopped together without interrupting service.
 type NodeCheck struct {
 	Nodes   []string `json:"nodes"`

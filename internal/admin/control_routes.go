@@ -10,7 +10,6 @@ import (
 
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/control"
-	"github.com/poolstore/poolstore/internal/tier"
 )
 
 const tierCheckTimeout = 20 * time.Second
@@ -37,7 +36,7 @@ func (h *Handler) executeCommand(ctx context.Context, actor string, request cont
 	var err error
 	switch request.Kind {
 	case control.KindTierAdd:
-		err = checkTier(ctx, request.Tier)
+		err = h.checkTier(ctx, request.Tier)
 	case control.KindScrubStart:
 		err = h.startScrub(ctx)
 	}
@@ -45,18 +44,6 @@ func (h *Handler) executeCommand(ctx context.Context, actor string, request cont
 		return control.Operation{}, err
 	}
 	return h.config.Agent.Execute(ctx, request)
-}
-
-func checkTier(ctx context.Context, config clustermap.Tier) error {
-	if err := clustermap.ValidateTier(config); err != nil {
-		return err
-	}
-	ctx, cancel := context.WithTimeout(ctx, tierCheckTimeout)
-	defer cancel()
-	if err := tier.Check(ctx, config); err != nil {
-		return fmt.Errorf("the tier is not usable: %w; check its endpoint, bucket and credentials", err)
-	}
-	return nil
 }
 
 func (h *Handler) forceRecovery(ctx context.Context, actor string, request recoverRequest) (recoverRequest, error) {
@@ -76,15 +63,6 @@ func (h *Handler) listKeys(context.Context, struct{}) ([]KeyInfo, error) {
 	for _, id := range slices.Sorted(maps.Keys(keys)) {
 		key := keys[id]
 		infos = append(infos, KeyInfo{AccessKey: id, Permission: key.Permission.String(), Buckets: append([]string{}, key.Buckets...), CreationTime: key.CreationTime})
-	}
-	return infos, nil
-}
-
-func (h *Handler) listTiers(context.Context, struct{}) ([]TierInfo, error) {
-	tiers, infos := h.config.Agent.GetSettings().Tiers, []TierInfo{}
-	for _, name := range slices.Sorted(maps.Keys(tiers)) {
-		remote := tiers[name]
-		infos = append(infos, TierInfo{Name: name, Endpoint: remote.Endpoint, Region: remote.Region, Bucket: remote.Bucket, Prefix: remote.Prefix, AccessKey: remote.AccessKey})
 	}
 	return infos, nil
 }

@@ -115,17 +115,6 @@ type AccessKey struct {
 	CreationTime time.Time
 }
 
-// Tier is a remote S3 location that holds transitioned bodies.
-type Tier struct {
-	Name      string
-	Endpoint  string
-	Region    string
-	Bucket    string
-	Prefix    string
-	AccessKey string
-	SecretKey string
-}
-
 // Throttle limits the walk. The zero value selects the feedback controller.
 type Throttle struct {
 	Unlimited      bool

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"maps"
 	"math"
-	"net/url"
 	"regexp"
 	"slices"
 	"strings"
@@ -16,7 +15,6 @@ import (
 var (
 	accessKeyPattern = regexp.MustCompile(`^[A-Za-z0-9._-]{3,128}$`)
 	secretKeyPattern = regexp.MustCompile(`^[!-~]{8,128}$`)
-	tierNamePattern  = regexp.MustCompile(`^[A-Z0-9][A-Z0-9_-]{0,63}$`)
 )
 
 // Derive returns the next revision. Its maps may be modified, but the buckets, keys
@@ -86,53 +84,6 @@ func (b *Bucket) ListTransitionTiers() (tiers []string) {
 		}
 	}
 	return tiers
-}
-
-// NormalizeTierName returns a tier's name as it appears in S3 storage classes.
-func NormalizeTierName(name string) string { return strings.ToUpper(strings.TrimSpace(name)) }
-
-// ValidateTier checks the fields of a tier without contacting it.
-func ValidateTier(tier Tier) error {
-	name := NormalizeTierName(tier.Name)
-	endpoint, err := url.Parse(tier.Endpoint)
-	switch {
-	case !tierNamePattern.MatchString(name) || name == "STANDARD":
-		return fmt.Errorf("tier name %q is invalid: use up to 64 letters, digits, underscores and hyphens, other than STANDARD", tier.Name)
-	case err != nil || endpoint.Host == "" || endpoint.Scheme != "http" && endpoint.Scheme != "https":
-		return fmt.Errorf("tier endpoint %q is invalid: use an http:// or https:// URL", tier.Endpoint)
-	case tier.Bucket == "" || tier.AccessKey == "" || tier.SecretKey == "":
-		return errors.New("a tier needs a bucket, an access key and a secret key")
-	}
-	return nil
-}
-
-// AddTier validates and adds a tier. Adding the same location again replaces its credentials.
-func (s *Settings) AddTier(tier Tier) error {
-	if err := ValidateTier(tier); err != nil {
-		return err
-	}
-	tier.Name = NormalizeTierName(tier.Name)
-	if old := s.Tiers[tier.Name]; old != nil && (old.Endpoint != tier.Endpoint || old.Bucket != tier.Bucket || old.Prefix != tier.Prefix) {
-		return fmt.Errorf("tier %s already exists with another endpoint, bucket or prefix; choose another name", tier.Name)
-	}
-	s.Tiers[tier.Name] = &tier
-	return nil
-}
-
-// RemoveTier removes a tier that no lifecycle rule names.
-func (s *Settings) RemoveTier(name string) error {
-	if s.Tiers[name] == nil {
-		return fmt.Errorf("tier %q does not exist; `poolstore tier list` shows the tiers", name)
-	}
-	for _, bucket := range s.Buckets {
-		for _, rule := range bucket.Lifecycle {
-			if slices.ContainsFunc(slices.Concat(rule.Transitions, rule.NoncurrentTransitions), func(action LifecycleAction) bool { return action.Tier == name }) {
-				return fmt.Errorf("tier %s is used by lifecycle rule %q of bucket %s; remove that rule first", name, rule.ID, bucket.Name)
-			}
-		}
-	}
-	delete(s.Tiers, name)
-	return nil
 }
 
 // String returns read, write or admin.

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/tier"
 )
 
 const (
@@ -25,6 +26,7 @@ const (
 // executor runs the actions of one pass concurrently.
 type executor struct {
 	ctx     context.Context
+	tiers   *tier.Registry
 	actions *prometheus.CounterVec
 	weights *semaphore.Weighted
 	group   errgroup.Group
@@ -41,7 +43,10 @@ type job struct {
 }
 
 func (s *Service) newExecutor(ctx context.Context) *executor {
-	return &executor{ctx: ctx, actions: s.actions, weights: semaphore.NewWeighted(maxTotalWeight), tierFailures: map[string]int{}}
+	return &executor{
+		ctx: ctx, tiers: s.config.Tiers, actions: s.actions,
+		weights: semaphore.NewWeighted(maxTotalWeight), tierFailures: map[string]int{},
+	}
 }
 
 // startJob blocks until the job can start, and reports whether it has.
@@ -52,7 +57,7 @@ func (e *executor) startJob(j job) bool {
 	}
 	e.group.Go(func() error {
 		defer e.weights.Release(weight)
-		err, result := j.run(e.ctx), "done"
+		err, result := e.runJob(j), "done"
 		if isObsolete(err) {
 			err, result = nil, "obsolete"
 		} else if err != nil {
@@ -69,10 +74,21 @@ func (e *executor) startJob(j job) bool {
 	return true
 }
 
-func (e *executor) isTierDown(tier string) bool {
+// runJob fails at once if the job's tier does not answer, so that the job does not delay those of other tiers.
+func (e *executor) runJob(j job) error {
+	if j.tier != "" {
+		client, err := e.tiers.GetClient(j.tier)
+		if err == nil && client.IsUnresponsive() {
+			return fmt.Errorf("tier %s does not respond", j.tier)
+		}
+	}
+	return j.run(e.ctx)
+}
+
+func (e *executor) isTierDown(name string) bool {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	return tier != "" && e.tierFailures[tier] >= maxTierFailures
+	return name != "" && e.tierFailures[name] >= maxTierFailures
 }
 
 // waitForJobs returns the first failure.

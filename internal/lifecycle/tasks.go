@@ -114,11 +114,11 @@ func (s *Service) restoreVersion(ctx context.Context, task *catalog.Task) error 
 		return err
 	}
 	err = s.config.Objects.FetchRestoredCopy(ctx, task, version)
-	if !errors.Is(err, tier.ErrObjectLost) && !errors.Is(err, objects.ErrCorruptBody) {
+	if !tier.IsPermanent(err) && !errors.Is(err, objects.ErrCorruptBody) {
 		return err
 	}
 	// A retry cannot succeed. The version keeps its pointer, so it can be restored once the object is put back.
-	s.config.Logger.Error("cancelling a restore: the remote object is lost or corrupt",
+	s.config.Logger.Error("cancelling a restore: the remote object is lost, corrupt, archived or denied",
 		"bucket_id", task.Bucket, "key", task.Key, "tier", version.Remote.Tier, "object", version.Remote.Object, "error", err)
 	task.Remote = version.Remote
 	if cancelErr := s.config.Objects.FinishTask(ctx, task); cancelErr != nil {

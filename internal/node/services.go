@@ -53,7 +53,9 @@ func (n *Node) startServices(id clustermap.NodeID) (control.Services, error) {
 		IsSlotUndecided: view.IsSlotUndecided, CacheBytes: config.CacheBytes, DriveCount: len(config.Drives),
 		Now: config.Now, Logger: logger, Registerer: registry,
 	})
-	s.Tiers = tier.NewRegistry(view, config.TierTransport)
+	s.Tiers = tier.NewRegistry(tier.Config{
+		View: view, Transport: config.TierTransport, Faults: &n.faults, IsProber: view.IsLeader,
+	})
 	s.Objects = objects.New(objects.Config{
 		RelieveFullSets: view.RelieveFullSets,
 		Transport:       transport, View: view, Catalog: s.Catalog, Extents: s.Extents, Packer: s.Packer, Tiers: s.Tiers, DayLength: config.DayLength, Now: config.Now,

@@ -43,7 +43,8 @@ func newTestCluster(t testing.TB) *testCluster {
 	c.bucket = clustermap.Bucket{ID: bucketID, Name: "archive", Versioning: clustermap.VersioningEnabled}
 	c.UpdateSettings(func(settings *clustermap.Settings) { settings.Tiers[tierName] = tiertest.NewConfig(tierName) })
 	c.PutBucket(c.bucket)
-	tiers, services := tier.NewRegistry(c.View, c.remote), map[clustermap.NodeID]*objects.Service{}
+	tiers, services := tier.NewRegistry(tier.Config{View: c.View, Transport: c.remote}), map[clustermap.NodeID]*objects.Service{}
+	t.Cleanup(tiers.Close)
 	walkers := map[clustermap.NodeID]*migration.Service{}
 	for id, node := range c.Nodes {
 		pacing := throttle.New(throttle.Config{Transport: node.Transport, View: c.View})

@@ -11,6 +11,7 @@ import (
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/checksum"
 	"github.com/poolstore/poolstore/internal/record"
+	"github.com/poolstore/poolstore/internal/tier"
 )
 
 // maxReadFailures limits consecutive failures at one offset of one location.
@@ -134,7 +135,7 @@ func (r *bodyReader) prepareRetry(cause error) error {
 		cause = fmt.Errorf("body ended at offset %d, expected %d", r.offset, r.end)
 	}
 	if cause = errors.Join(cause, r.Close()); r.isRemote() {
-		cause = fmt.Errorf("%w: %w", ErrTierUnavailable, cause)
+		cause = classifyTierError(cause)
 	}
 	if r.ctx.Err() != nil || r.version.Kind == record.KindPart {
 		return cause
@@ -151,13 +152,22 @@ func (r *bodyReader) prepareRetry(cause error) error {
 		// err is not wrapped: "no such version" would be a false answer to a read of the latest version.
 		return fmt.Errorf("%w: %w; then the lookup of the version failed: %v", catalog.ErrUnavailable, cause, err)
 	}
-	if r.version = current; current.BodySet == previous.BodySet && slices.Equal(current.Location, previous.Location) {
+	r.version = current
+	if current.BodySet == previous.BodySet && current.Remote == previous.Remote &&
+		slices.Equal(current.Location, previous.Location) {
 		r.failureCount++
 	}
 	if r.failureCount >= maxReadFailures {
 		return cause
 	}
 	return nil
+}
+
+func classifyTierError(cause error) error {
+	if tier.IsPermanent(cause) {
+		return fmt.Errorf("%w: %w", ErrRemoteObjectUnreadable, cause)
+	}
+	return fmt.Errorf("%w: %w", ErrTierUnavailable, cause)
 }
 
 type writerFunc func([]byte) (int, error)

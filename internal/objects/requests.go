@@ -13,6 +13,8 @@ var (
 	ErrIncompleteBody  = errors.New("request body length differs from its declared size")
 	ErrCorruptBody     = errors.New("stored body does not match the checksum taken at upload")
 	ErrTierUnavailable = errors.New("remote tier is unavailable")
+	// ErrRemoteObjectUnreadable means that the tier is up, and has lost, archived or denied a version's object.
+	ErrRemoteObjectUnreadable = errors.New("remote object is unreadable")
 )
 
 // BodyReader is the body of a client's write. Read returns io.EOF only after the

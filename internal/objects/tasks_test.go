@@ -60,7 +60,9 @@ func checkRestoreIsCancelled(t *testing.T, damagedBody []byte) {
 	c.PutBucket(c.bucket)
 	time.Sleep(settleDuration)
 
-	remote, err := tier.NewRegistry(c.View, c.remote).GetClient(tierName)
+	tiers := tier.NewRegistry(tier.Config{View: c.View, Transport: c.remote})
+	defer tiers.Close()
+	remote, err := tiers.GetClient(tierName)
 	require.NoError(t, err)
 	object := c.getVersion("key", catalog.Selector{}).Remote.Object
 	uploadObject := func(body []byte) {

@@ -69,6 +69,8 @@ var translations = []struct {
 	{control.ErrOutcomeUnknown, errOutcomeUnknown},
 
 	{objects.ErrIncompleteBody, errIncompleteBody},
+	{objects.ErrRemoteObjectUnreadable, apiError{status: http.StatusForbidden, code: "InvalidObjectState",
+		message: "The remote tier has lost or archived the body of this version, or denies access to it."}},
 	{objects.ErrTierUnavailable, errServiceUnavailable.withMessage("The remote tier that holds this version is unavailable.")},
 	{extent.ErrUnavailable, errServiceUnavailable},
 	{extent.ErrClosed, errServiceUnavailable},

@@ -8,72 +8,53 @@ import (
 	"io"
 	"net/http"
 	"strings"
-	"sync"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 	"github.com/aws/aws-sdk-go-v2/credentials"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/smithy-go"
+	"github.com/aws/smithy-go/middleware"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
 )
 
 const defaultRegion = "us-east-1"
 
-// ErrUnknownTier means that the settings have no tier with the requested name.
-var ErrUnknownTier = errors.New("tier is not configured")
+// The errors that a retry of the same request does not cure.
+var (
+	// ErrObjectLost means that a tier has answered that an object is missing or shorter than its version.
+	ErrObjectLost = errors.New("remote object is missing or truncated")
+	// ErrObjectArchived means that the tier has moved an object to a class that cannot be read directly.
+	ErrObjectArchived = errors.New("remote object is archived")
+	// ErrAccessDenied means that the tier accepts the credentials and denies them this request.
+	ErrAccessDenied = errors.New("remote tier denies access")
+)
 
-// ErrObjectLost means that a tier has answered that an object is missing or shorter than its version.
-var ErrObjectLost = errors.New("remote object is missing or truncated")
-
-// Registry returns the client of each tier in a node's settings.
-type Registry struct {
-	view       clustermap.View
-	httpClient *http.Client
-
-	mutex   sync.Mutex
-	clients map[string]*Client
+// IsPermanent reports whether err lasts until an operator changes something at the tier.
+func IsPermanent(err error) bool {
+	return errors.Is(err, ErrObjectLost) || errors.Is(err, ErrObjectArchived) || errors.Is(err, ErrAccessDenied)
 }
-
-// NewRegistry returns a Registry. A nil transport selects the real network.
-func NewRegistry(view clustermap.View, transport http.RoundTripper) *Registry {
-	return &Registry{view: view, httpClient: newHTTPClient(transport), clients: map[string]*Client{}}
-}
-
-// GetClient returns the client of the named tier.
-func (r *Registry) GetClient(name string) (*Client, error) {
-	config := r.view.GetSettings().Tiers[name]
-	if config == nil {
-		r.view.RequestRefresh()
-		return nil, fmt.Errorf("%w: %q", ErrUnknownTier, name)
-	}
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if client := r.clients[name]; client == nil || client.config != *config {
-		r.clients[name] = newClient(*config, r.httpClient)
-	}
-	return r.clients[name], nil
-}
-
-// Close closes the idle connections to all tiers.
-func (r *Registry) Close() { r.httpClient.CloseIdleConnections() }
 
 // Client accesses the objects of one tier. Object names exclude the tier's prefix.
 type Client struct {
-	config    clustermap.Tier
-	s3        *s3.Client
-	partBytes int64
+	config     clustermap.Tier
+	s3         *s3.Client
+	httpClient *http.Client
+	partBytes  int64
+	health     health
 }
 
 // newClient takes all options from config, never from the environment or a metadata service.
-func newClient(config clustermap.Tier, httpClient *http.Client) *Client {
+func newClient(config clustermap.Tier, transport http.RoundTripper) *Client {
+	httpClient := newHTTPClient(transport, config.CACertificates)
 	options := s3.Options{
 		BaseEndpoint: aws.String(config.Endpoint),
 		Region:       config.Region,
 		Credentials:  credentials.NewStaticCredentialsProvider(config.AccessKey, config.SecretKey, ""),
 		HTTPClient:   httpClient,
 		UsePathStyle: true,
+		APIOptions:   []func(*middleware.Stack) error{omitAcceptEncoding},
 		// Not every S3 implementation has checksums; Upload reads the object back instead.
 		RequestChecksumCalculation: aws.RequestChecksumCalculationWhenRequired,
 		ResponseChecksumValidation: aws.ResponseChecksumValidationWhenRequired,
@@ -81,7 +62,14 @@ func newClient(config clustermap.Tier, httpClient *http.Client) *Client {
 	if options.Region == "" {
 		options.Region = defaultRegion
 	}
-	return &Client{config: config, s3: s3.New(options), partBytes: minPartBytes}
+	return &Client{config: config, s3: s3.New(options), httpClient: httpClient, partBytes: minPartBytes}
+}
+
+// omitAcceptEncoding keeps the SDK from signing a header that Google Cloud Storage and some
+// proxies rewrite. The transport does not ask for compression either.
+func omitAcceptEncoding(stack *middleware.Stack) error {
+	_, err := stack.Finalize.Remove("DisableAcceptEncodingGzip")
+	return err
 }
 
 // Open streams length bytes of an object from offset.
@@ -89,43 +77,89 @@ func (c *Client) Open(ctx context.Context, object string, offset, length int64) 
 	if length == 0 {
 		return http.NoBody, nil
 	}
-	output, err := c.s3.GetObject(ctx, &s3.GetObjectInput{
-		Bucket: &c.config.Bucket, Key: c.formatKey(object),
-		Range: aws.String(fmt.Sprintf("bytes=%d-%d", offset, offset+length-1)),
+	ctx, cancel := context.WithCancel(ctx)
+	var output *s3.GetObjectOutput
+	err := c.health.awaitResponse(ctx, cancel, func() (err error) {
+		output, err = c.s3.GetObject(ctx, &s3.GetObjectInput{
+			Bucket: &c.config.Bucket, Key: c.formatKey(object),
+			Range: aws.String(fmt.Sprintf("bytes=%d-%d", offset, offset+length-1)),
+		})
+		return err
 	})
-	if hasCode(err, "NoSuchKey") || hasCode(err, "InvalidRange") {
-		return nil, fmt.Errorf("%w: %w", ErrObjectLost, c.wrapError("read", object, err))
+	if err == nil && output.ContentLength != nil && *output.ContentLength != length {
+		err = fmt.Errorf("%w: response has %d bytes, expected %d at offset %d",
+			ErrObjectLost, *output.ContentLength, length, offset)
 	}
+	if err == nil {
+		return responseBody{output.Body, cancel}, nil
+	}
+	cancel()
+	if output != nil {
+		err = errors.Join(err, output.Body.Close())
+	}
+	return nil, c.wrapError("read", object, err)
+}
+
+// responseBody releases the context of its request when it is closed.
+type responseBody struct {
+	io.ReadCloser
+	cancel context.CancelFunc
+}
+
+func (b responseBody) Close() error {
+	defer b.cancel()
+	return b.ReadCloser.Close()
+}
+
+// CheckObject returns nil if an object of size bytes can be read. It fetches the last byte, because the answer
+// to a HEAD request has no error code, and is a success for an archived object.
+func (c *Client) CheckObject(ctx context.Context, object string, size int64) error {
+	body, err := c.Open(ctx, object, max(size-1, 0), min(size, 1))
 	if err != nil {
-		return nil, c.wrapError("read", object, err)
+		return err
 	}
-	if output.ContentLength != nil && *output.ContentLength != length {
-		err := fmt.Errorf("response has %d bytes, expected %d at offset %d", *output.ContentLength, length, offset)
-		return nil, fmt.Errorf("%w: %w", ErrObjectLost, c.wrapError("read", object, errors.Join(err, output.Body.Close())))
-	}
-	return output.Body, nil
+	_, err = io.Copy(io.Discard, body)
+	return c.wrapError("read", object, errors.Join(err, body.Close()))
 }
 
-func (c *Client) formatKey(object string) *string {
-	if prefix := strings.Trim(c.config.Prefix, "/"); prefix != "" {
-		object = prefix + "/" + object
-	}
-	return &object
+func (c *Client) formatKey(object string) *string { return new(c.config.FormatObjectKey(object)) }
+
+// requestError holds only the text of a failure and its permanent cause, if it has one.
+type requestError struct {
+	text  string
+	cause error
 }
 
-// wrapError keeps only the text of err, without the credentials, which some
-// S3 implementations echo in their error messages.
+func (e requestError) Error() string { return e.text }
+func (e requestError) Unwrap() error { return e.cause }
+
+// wrapError classifies err and removes the credentials, which some S3 implementations echo
+// in their error messages. Unless the failure concerns one object, it asks for a probe.
 func (c *Client) wrapError(action, object string, err error) error {
 	if err == nil {
 		return nil
 	}
-	text := err.Error()
+	text := strings.ReplaceAll(err.Error(), "\n", ": ")
 	for _, credential := range []string{c.config.SecretKey, c.config.AccessKey} {
 		if credential != "" {
 			text = strings.ReplaceAll(text, credential, "[redacted]")
 		}
 	}
-	return fmt.Errorf("tier %s: %s %s/%s: %s", c.config.Name, action, c.config.Bucket, *c.formatKey(object), text)
+	wrapped := requestError{
+		text: fmt.Sprintf("tier %s: %s %s/%s: %s", c.config.Name, action, c.config.Bucket, *c.formatKey(object), text),
+	}
+	switch {
+	case errors.Is(err, ErrObjectLost) || hasCode(err, "NoSuchKey") || hasCode(err, "InvalidRange"):
+		wrapped.cause = ErrObjectLost
+	case hasCode(err, "InvalidObjectState"):
+		wrapped.cause = ErrObjectArchived
+	case hasCode(err, "AccessDenied"):
+		wrapped.cause = ErrAccessDenied
+		fallthrough
+	default:
+		c.health.needsProbe.Store(true)
+	}
+	return wrapped
 }
 
 // streamBody lets a request send a body that cannot be rewound for signing or a retry.

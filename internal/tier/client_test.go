@@ -15,7 +15,7 @@ const testPartBytes = 1000
 
 func newTestClient() (*Client, *tiertest.Store) {
 	store := tiertest.NewStore()
-	client := newClient(*tiertest.NewConfig("COLD"), newHTTPClient(store))
+	client := newClient(*tiertest.NewConfig("COLD"), store)
 	client.partBytes = testPartBytes
 	return client, store
 }

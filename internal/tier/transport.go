@@ -2,27 +2,28 @@ package tier
 
 import (
 	"context"
+	"crypto/tls"
+	"crypto/x509"
 	"net"
 	"net/http"
 	"time"
 )
 
-const (
-	dialTimeout = 5 * time.Second
-	// stallTimeout ends a transfer that makes no progress. A transfer has no overall
-	// timeout, because an object may have any size.
-	stallTimeout       = time.Minute
-	maxIdleConnections = 64
-)
-
-func newHTTPClient(transport http.RoundTripper) *http.Client {
+// newHTTPClient trusts the PEM certificates in caCertificates or, if that is empty, those of the system.
+func newHTTPClient(transport http.RoundTripper, caCertificates string) *http.Client {
 	if transport == nil {
+		tlsConfig := &tls.Config{}
+		if caCertificates != "" {
+			tlsConfig.RootCAs = x509.NewCertPool()
+			tlsConfig.RootCAs.AppendCertsFromPEM([]byte(caCertificates))
+		}
 		transport = &http.Transport{
 			Proxy:               http.ProxyFromEnvironment,
 			DialContext:         dialWithStallTimeout,
 			MaxIdleConnsPerHost: maxIdleConnections,
 			IdleConnTimeout:     stallTimeout / 2,
 			DisableCompression:  true,
+			TLSClientConfig:     tlsConfig,
 		}
 	}
 	return &http.Client{

@@ -8,25 +8,19 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/aws/retry"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/minio/crc64nvme"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/wait"
 )
 
-const (
-	minPartBytes    = 256 << 20
-	maxPartCount    = 10000
-	partConcurrency = 2
-	checkTimeout    = 20 * time.Second
-	// multipartSuffix tells Delete that an interrupted upload may have left parts.
-	multipartSuffix = ".multipart"
-)
+// multipartSuffix tells Delete that an interrupted upload may have left parts.
+const multipartSuffix = ".multipart"
 
 // Source is a body to upload.
 type Source struct {
@@ -66,10 +60,13 @@ func (c *Client) Upload(ctx context.Context, object string, source Source) error
 	return c.wrapError("verify", object, errors.Join(err, body.Close()))
 }
 
+// uploadWhole makes one attempt: a failed one could arrive after a second had succeeded and
+// the object was deleted, and would leak it. The caller abandons the name instead.
 func (c *Client) uploadWhole(ctx context.Context, key *string, source Source) error {
 	return source.sendRange(0, source.Size, func(body io.Reader) error {
 		_, err := c.s3.PutObject(ctx, &s3.PutObjectInput{
 			Bucket: &c.config.Bucket, Key: key, Body: body, ContentLength: &source.Size,
+			StorageClass: types.StorageClass(c.config.StorageClass),
 		}, streamBody)
 		return err
 	})
@@ -77,7 +74,9 @@ func (c *Client) uploadWhole(ctx context.Context, key *string, source Source) er
 
 // uploadParts leaves a failed upload open; Delete aborts it.
 func (c *Client) uploadParts(ctx context.Context, key *string, source Source) error {
-	upload, err := c.s3.CreateMultipartUpload(ctx, &s3.CreateMultipartUploadInput{Bucket: &c.config.Bucket, Key: key})
+	upload, err := c.s3.CreateMultipartUpload(ctx, &s3.CreateMultipartUploadInput{
+		Bucket: &c.config.Bucket, Key: key, StorageClass: types.StorageClass(c.config.StorageClass),
+	})
 	if err != nil {
 		return err
 	}
@@ -89,15 +88,17 @@ func (c *Client) uploadParts(ctx context.Context, key *string, source Source) er
 		offset := int64(index) * partBytes
 		length, number := min(partBytes, source.Size-offset), aws.Int32(int32(index+1))
 		group.Go(func() error {
-			return source.sendRange(offset, length, func(body io.Reader) error {
-				output, err := c.s3.UploadPart(groupCtx, &s3.UploadPartInput{
-					Bucket: &c.config.Bucket, Key: key, UploadId: upload.UploadId,
-					PartNumber: number, Body: body, ContentLength: &length,
-				}, streamBody)
-				if err == nil {
-					parts[index] = types.CompletedPart{PartNumber: number, ETag: output.ETag}
-				}
-				return err
+			return retryPart(groupCtx, func() error {
+				return source.sendRange(offset, length, func(body io.Reader) error {
+					output, err := c.s3.UploadPart(groupCtx, &s3.UploadPartInput{
+						Bucket: &c.config.Bucket, Key: key, UploadId: upload.UploadId,
+						PartNumber: number, Body: body, ContentLength: &length,
+					}, streamBody)
+					if err == nil {
+						parts[index] = types.CompletedPart{PartNumber: number, ETag: output.ETag}
+					}
+					return err
+				})
 			})
 		})
 	}
@@ -109,6 +110,18 @@ func (c *Client) uploadParts(ctx context.Context, key *string, source Source) er
 		MultipartUpload: &types.CompletedMultipartUpload{Parts: parts},
 	})
 	return err
+}
+
+// retryPart repeats uploadPart after the errors that the SDK would retry if it could rewind the body.
+func retryPart(ctx context.Context, uploadPart func() error) error {
+	backoff := wait.Backoff{Min: minPartRetryDelay, Max: maxPartRetryDelay}
+	for attempt := 1; ; attempt++ {
+		err := uploadPart()
+		isRetryable := err != nil && retry.IsErrorRetryables(retry.DefaultRetryables).IsErrorRetryable(err).Bool()
+		if !isRetryable || attempt == maxPartAttempts || backoff.Sleep(ctx) != nil {
+			return err
+		}
+	}
 }
 
 // sendRange passes a range of the source to send. The pipe isolates the source's
@@ -132,26 +145,4 @@ func (s Source) sendRange(offset, length int64, send func(io.Reader) error) erro
 	err = send(struct{ io.Reader }{reader})
 	reader.CloseWithError(http.ErrBodyReadAfterClose)
 	return errors.Join(err, <-closeResult)
-}
-
-// Check writes, reads and deletes a small object, to prove that config gives the needed access.
-func Check(ctx context.Context, config clustermap.Tier) error {
-	ctx, cancel := context.WithTimeout(ctx, checkTimeout)
-	defer cancel()
-	httpClient := newHTTPClient(nil)
-	defer httpClient.CloseIdleConnections()
-	client := newClient(config, httpClient)
-	data := []byte("poolstore access check")
-	object := client.NewObjectName("access-check", int64(len(data)))
-	uploadErr := client.Upload(ctx, object, newBytesSource(data))
-	if deleteErr := client.Delete(ctx, object); uploadErr == nil {
-		return deleteErr
-	}
-	return uploadErr
-}
-
-func newBytesSource(data []byte) Source {
-	return Source{Size: int64(len(data)), CRC: crc64nvme.Checksum(data), Open: func(offset, length int64) (io.ReadCloser, error) {
-		return io.NopCloser(bytes.NewReader(data[offset : offset+length])), nil
-	}}
 }

@@ -14,6 +14,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/poolstore/poolstore/internal/tier"
 	"github.com/poolstore/poolstore/test/harness"
 )
 
@@ -24,7 +25,7 @@ const (
 	shortDays = "POOLSTORE_LIFECYCLE_DAY=2s"
 )
 
-// remoteTier is a second cluster behind a proxy that counts and can fail requests.
+// remoteTier is a second cluster behind a proxy that can fail requests, and counts those that are not health probes.
 type remoteTier struct {
 	*archive
 	requestCount atomic.Int64
@@ -37,7 +38,10 @@ func (a *archive) addNamedTier(name string) *remoteTier {
 	remote := &remoteTier{archive: startArchive(a.t)}
 	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: remote.Nodes[0].Endpoint})
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if remote.requestCount.Add(1); remote.isDown.Load() {
+		if !strings.HasSuffix(request.URL.Path, "/"+tier.ProbeObjectName) {
+			remote.requestCount.Add(1)
+		}
+		if remote.isDown.Load() {
 			panic(http.ErrAbortHandler)
 		}
 		proxy.ServeHTTP(writer, request)

@@ -28,6 +28,12 @@ type Store struct {
 	CorruptsWrites atomic.Bool
 	// RefusesCompletion makes CompleteMultipartUpload fail.
 	RefusesCompletion atomic.Bool
+	// PartFailureCount is the number of further UploadPart requests that get SlowDown.
+	PartFailureCount atomic.Int32
+	// ArchivesObjects answers each read as S3 does for an object in an archive class.
+	ArchivesObjects atomic.Bool
+	// DeniesListing answers a read of a missing key as S3 does without s3:ListBucket.
+	DeniesListing atomic.Bool
 	// DeniedKeys holds the keys, with the tier's prefix, whose requests fail as with IsDown.
 	DeniedKeys sync.Map
 
@@ -96,13 +102,19 @@ func (s *Store) serveRequest(writer http.ResponseWriter, request *http.Request, 
 	_, isDenied := s.DeniedKeys.Load(key)
 	switch {
 	case s.IsDown.Load() || isDenied:
-		return http.StatusForbidden, formatError("AccessDenied", request.Header.Get("Authorization"))
+		return http.StatusForbidden, formatError("InvalidAccessKeyId", request.Header.Get("Authorization"))
+	case query.Has("partNumber") && s.PartFailureCount.Add(-1) >= 0:
+		return http.StatusServiceUnavailable, formatError("SlowDown", key)
+	case request.Method == http.MethodGet && exists && s.ArchivesObjects.Load():
+		return http.StatusForbidden, formatError("InvalidObjectState", key)
 	case query.Has("uploads") || query.Has("uploadId"):
 		return s.serveMultipart(request, key, body)
 	case request.Method == http.MethodPut:
 		s.objects[key] = body
 	case request.Method == http.MethodDelete:
 		delete(s.objects, key)
+	case !exists && s.DeniesListing.Load():
+		return http.StatusForbidden, formatError("AccessDenied", key)
 	case !exists:
 		return http.StatusNotFound, formatError("NoSuchKey", key)
 	default:

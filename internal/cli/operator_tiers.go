@@ -1,0 +1,78 @@
+package cli
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/poolstore/poolstore/internal/admin"
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/control"
+)
+
+func newTierCommand() *cobra.Command {
+	return newParentCommand("tier", "Manage the remote S3 tiers of lifecycle transitions",
+		newTierAddCommand(),
+		newOperatorCommand("list", "List the tiers", func(s *operatorSession) error {
+			tiers, err := s.client.ListTiers(s.ctx)
+			if err != nil {
+				return err
+			}
+			return s.printResult(tiers, func() {
+				printTable(s.printer, "TIER\tURL\tREGION\tBUCKET\tPREFIX\tACCESS KEY", tiers, func(tier admin.TierInfo) []any {
+					return []any{tier.Name, tier.Endpoint, tier.Region, tier.Bucket, tier.Prefix, tier.AccessKey}
+				})
+			})
+		}),
+		newOperatorCommand("remove NAME", "Remove a tier that no rule or version uses", func(s *operatorSession) error {
+			return s.executeCommand(control.Request{Kind: control.KindTierRemove, Name: s.getArgument(0)}, "Removed tier {subject}.")
+		}))
+}
+
+func newTierAddCommand() *cobra.Command {
+	var tier clustermap.Tier
+	var secretFile, caFile string
+	command := newOperatorCommand("add NAME", "Test and add a tier, or change its URL or credentials; NAME is its storage class", func(s *operatorSession) (err error) {
+		tier.Name, tier.AccessKey = s.getArgument(0), cmp.Or(tier.AccessKey, readTrimmedVariable("POOLSTORE_TIER_ACCESS_KEY"))
+		if tier.Endpoint == "" || tier.Bucket == "" || tier.AccessKey == "" {
+			return operatorUsageError{errors.New("--url, --bucket and --access-key of the remote store are required")}
+		}
+		if tier.SecretKey, err = readSecretInput(secretFile, "secret-key-file", "POOLSTORE_TIER_SECRET_KEY"); err != nil {
+			return err
+		}
+		if caFile != "" {
+			certificates, err := os.ReadFile(caFile)
+			if err != nil || len(certificates) == 0 {
+				return operatorUsageError{fmt.Errorf("--remote-ca-file %s: %w", caFile, cmp.Or(err, errors.New("the file is empty")))}
+			}
+			tier.CACertificates = string(certificates)
+		}
+		tier.StorageClass = strings.ToUpper(strings.TrimSpace(tier.StorageClass))
+		if err := clustermap.ValidateTier(tier); err != nil {
+			return operatorUsageError{err}
+		}
+		return s.executeCommand(control.Request{Kind: control.KindTierAdd, Tier: tier},
+			"Added tier {subject}. Next: use {subject} as the StorageClass of a lifecycle transition.")
+	})
+	flags := command.Flags()
+	flags.StringVar(&tier.Endpoint, "url", "", "`URL` of the remote S3 service")
+	flags.StringVar(&tier.Region, "region", "us-east-1", "remote `region`")
+	flags.StringVar(&tier.Bucket, "bucket", "", "existing remote `bucket`")
+	flags.StringVar(&tier.Prefix, "prefix", "", "`prefix` of the remote object names")
+	flags.StringVar(&tier.AccessKey, "access-key", "", "remote access `key` (default $POOLSTORE_TIER_ACCESS_KEY)")
+	flags.StringVar(&secretFile, "secret-key-file", "", "`file` that holds the remote secret key (default: the value of $POOLSTORE_TIER_SECRET_KEY)")
+	flags.StringVar(&tier.StorageClass, "storage-class", "", "remote storage `class` of new objects, such as GLACIER_IR")
+	flags.StringVar(&caFile, "remote-ca-file", "", "PEM `file` with the certificates to trust instead of the system's")
+	return command
+}
+
+func newLifecycleCommand() *cobra.Command {
+	return newParentCommand("lifecycle", "Apply the buckets' lifecycle rules",
+		newOperatorCommand("scan", "Start a lifecycle scan on every set now", func(s *operatorSession) error {
+			return s.executeCommand(control.Request{Kind: control.KindLifecycleScan}, "Started a lifecycle scan on every set.")
+		}))
+}

@@ -1,0 +1,87 @@
+package clustermap
+
+import (
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"net/url"
+	"regexp"
+	"slices"
+	"strings"
+)
+
+var tierNamePattern = regexp.MustCompile(`^[A-Z0-9][A-Z0-9_-]{0,63}$`)
+
+// Tier is a remote S3 location that holds transitioned bodies.
+type Tier struct {
+	Name           string
+	Endpoint       string
+	Region         string
+	Bucket         string
+	Prefix         string
+	AccessKey      string
+	SecretKey      string
+	StorageClass   string `json:",omitempty"` // of new remote objects; empty selects the remote bucket's default
+	CACertificates string `json:",omitempty"` // PEM; empty selects the system's
+}
+
+// FormatObjectKey returns the key of an object in the remote bucket.
+func (t *Tier) FormatObjectKey(object string) string {
+	if prefix := strings.Trim(t.Prefix, "/"); prefix != "" {
+		return prefix + "/" + object
+	}
+	return object
+}
+
+// NormalizeTierName returns a tier's name as it appears in S3 storage classes.
+func NormalizeTierName(name string) string { return strings.ToUpper(strings.TrimSpace(name)) }
+
+// ValidateTier checks the fields of a tier without contacting it.
+func ValidateTier(tier Tier) error {
+	name := NormalizeTierName(tier.Name)
+	endpoint, err := url.Parse(tier.Endpoint)
+	switch {
+	case !tierNamePattern.MatchString(name) || name == "STANDARD":
+		return fmt.Errorf("tier name %q is invalid: use up to 64 letters, digits, underscores and hyphens, "+
+			"other than STANDARD", tier.Name)
+	case err != nil || endpoint.Host == "" || endpoint.Scheme != "http" && endpoint.Scheme != "https":
+		return fmt.Errorf("tier endpoint %q is invalid: use an http:// or https:// URL", tier.Endpoint)
+	case tier.Bucket == "" || tier.AccessKey == "" || tier.SecretKey == "":
+		return errors.New("a tier needs a bucket, an access key and a secret key")
+	case tier.StorageClass == "GLACIER" || tier.StorageClass == "DEEP_ARCHIVE":
+		return fmt.Errorf("remote storage class %s cannot be read with a plain GET; use a class such as GLACIER_IR",
+			tier.StorageClass)
+	case tier.CACertificates != "" && !x509.NewCertPool().AppendCertsFromPEM([]byte(tier.CACertificates)):
+		return errors.New("the tier's CA file holds no PEM certificate")
+	}
+	return nil
+}
+
+// AddTier validates and adds a tier. Adding the same bucket and prefix again replaces its other fields.
+func (s *Settings) AddTier(tier Tier) error {
+	if err := ValidateTier(tier); err != nil {
+		return err
+	}
+	tier.Name = NormalizeTierName(tier.Name)
+	if old := s.Tiers[tier.Name]; old != nil && (old.Bucket != tier.Bucket || old.Prefix != tier.Prefix) {
+		return fmt.Errorf("tier %s already exists with another bucket or prefix; choose another name", tier.Name)
+	}
+	s.Tiers[tier.Name] = &tier
+	return nil
+}
+
+// RemoveTier removes a tier that no lifecycle rule names.
+func (s *Settings) RemoveTier(name string) error {
+	if s.Tiers[name] == nil {
+		return fmt.Errorf("tier %q does not exist; `poolstore tier list` shows the tiers", name)
+	}
+	for _, bucket := range s.Buckets {
+		for _, rule := range bucket.Lifecycle {
+			if slices.ContainsFunc(slices.Concat(rule.Transitions, rule.NoncurrentTransitions), func(action LifecycleAction) bool { return action.Tier == name }) {
+				return fmt.Errorf("tier %s is used by lifecycle rule %q of bucket %s; remove that rule first", name, rule.ID, bucket.Name)
+			}
+		}
+	}
+	delete(s.Tiers, name)
+	return nil
+}

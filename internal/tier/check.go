@@ -1,0 +1,63 @@
+package tier
+
+import (
+	"bytes"
+	"context"
+	"io"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/minio/crc64nvme"
+
+	"github.com/poolstore/poolstore/internal/clustermap"
+)
+
+const checkDirectory = "access-check"
+
+// Check writes, reads and deletes a small object and reads a missing one, to prove that config gives the needed access.
+func Check(ctx context.Context, config clustermap.Tier) error {
+	return useTemporaryClient(ctx, config, func(ctx context.Context, client *Client) error {
+		return client.checkAccess(ctx)
+	})
+}
+
+func (c *Client) checkAccess(ctx context.Context) error {
+	data := []byte("poolstore access check")
+	object := c.NewObjectName(checkDirectory, int64(len(data)))
+	uploadErr := c.Upload(ctx, object, newBytesSource(data))
+	deleteErr := c.Delete(ctx, object)
+	if uploadErr != nil {
+		return uploadErr
+	}
+	if deleteErr != nil {
+		return deleteErr
+	}
+	return c.probe(ctx, checkDirectory)
+}
+
+// HasObjects reports whether the tier holds any object of a cluster.
+func HasObjects(ctx context.Context, config clustermap.Tier, clusterID string) (hasObjects bool, _ error) {
+	err := useTemporaryClient(ctx, config, func(ctx context.Context, client *Client) error {
+		output, err := client.s3.ListObjectsV2(ctx, &s3.ListObjectsV2Input{
+			Bucket: &config.Bucket, Prefix: client.formatKey(clusterID + "/"), MaxKeys: aws.Int32(1),
+		})
+		hasObjects = err == nil && len(output.Contents) > 0
+		return client.wrapError("list", clusterID+"/", err)
+	})
+	return hasObjects, err
+}
+
+func useTemporaryClient(ctx context.Context, config clustermap.Tier, use func(context.Context, *Client) error) error {
+	ctx, cancel := context.WithTimeout(ctx, checkTimeout)
+	defer cancel()
+	client := newClient(config, nil)
+	defer client.httpClient.CloseIdleConnections()
+	return use(ctx, client)
+}
+
+func newBytesSource(data []byte) Source {
+	open := func(offset, length int64) (io.ReadCloser, error) {
+		return io.NopCloser(bytes.NewReader(data[offset : offset+length])), nil
+	}
+	return Source{Size: int64(len(data)), CRC: crc64nvme.Checksum(data), Open: open}
+}

@@ -1,0 +1,76 @@
+package tier
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+)
+
+// ProbeObjectName, under the cluster's ID, names an object that never exists.
+const ProbeObjectName = "health-probe"
+
+var errUnresponsive = fmt.Errorf("no response within %v", responseTimeout)
+
+// health is what one node knows about one tier. A failed request proves nothing by itself, so it only
+// asks for a probe, whose result is the verdict.
+type health struct {
+	needsProbe atomic.Bool
+	// isUnresponsive is true from a timeout until the next response. A tier that refuses
+	// requests quickly holds nobody's resources, so that is not counted.
+	isUnresponsive atomic.Bool
+	trialCount     atomic.Int32 // requests in flight that began while isUnresponsive
+	lastProbeTime  time.Time    // used by the probing goroutine alone
+}
+
+func (h *health) isProbeDue(isProber bool) bool {
+	return h.needsProbe.Load() || isProber && time.Since(h.lastProbeTime) >= probeInterval
+}
+
+// awaitResponse runs request, and calls cancel if that has not returned within responseTimeout.
+func (h *health) awaitResponse(ctx context.Context, cancel context.CancelFunc, request func() error) error {
+	if h.isUnresponsive.Load() {
+		defer h.trialCount.Add(-1)
+		if h.trialCount.Add(1) > maxTrialRequests {
+			return errUnresponsive
+		}
+	}
+	timer := time.AfterFunc(responseTimeout, cancel)
+	err := request()
+	if !timer.Stop() {
+		h.isUnresponsive.Store(true)
+		return errUnresponsive
+	}
+	if ctx.Err() == nil {
+		h.isUnresponsive.Store(false)
+	}
+	return err
+}
+
+// IsUnresponsive reports whether the tier has let a read time out and has not answered since.
+// Background work skips such a tier, so that it does not delay the others.
+func (c *Client) IsUnresponsive() bool { return c.health.isUnresponsive.Load() }
+
+// probe reads a missing object. Only a tier that is up, accepts the credentials and lets
+// them tell a missing object from a denied one answers NoSuchKey.
+func (c *Client) probe(ctx context.Context, clusterID string) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	object := clusterID + "/" + ProbeObjectName
+	err := c.health.awaitResponse(ctx, cancel, func() error {
+		output, err := c.s3.GetObject(ctx, &s3.GetObjectInput{Bucket: &c.config.Bucket, Key: c.formatKey(object)})
+		if err == nil {
+			return output.Body.Close()
+		}
+		return ignoreCode(err, "NoSuchKey")
+	})
+	if hasCode(err, "AccessDenied") {
+		err = errors.Join(errors.New("the credentials lack s3:GetObject or s3:ListBucket"), err)
+	}
+	c.health.lastProbeTime = time.Now()
+	c.health.needsProbe.Store(false)
+	return c.wrapError("probe", object, err)
+}
