@@ -10,7 +10,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 )
 
-// ProbeObjectName, under the cluster's ID, names an object that never exists.
+// ProbeObjectName names an object, under the cluster's ID, that never exists.
 const ProbeObjectName = "health-probe"
 
 var errUnresponsive = fmt.Errorf("no response within %v", responseTimeout)
