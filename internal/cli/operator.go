@@ -20,7 +20,8 @@ import (
 func newOperatorCommands() []*cobra.Command {
 	return []*cobra.Command{
 		newStatusCommand(),
-		newParentCommand("cluster", "Create or recover a cluster", newClusterInitCommand(), newClusterRecoverCommand()),
+		newParentCommand("cluster", "Create, upgrade or recover a cluster",
+			newClusterInitCommand(), newClusterUpgradeCommand(), newClusterRecoverCommand()),
 		newParentCommand("pool", "List, add and remove pools", newPoolListCommand(), newPoolAddCommand(), newPoolRemoveCommand()),
 		newRebalanceCommand(),
 		newDecommissionCommand(),

@@ -25,7 +25,8 @@ func newStatusCommand() *cobra.Command {
 			for _, problem := range status.Problems {
 				s.printLine("  - %s", problem)
 			}
-			s.printLine("Map epoch: %d. Control leader: %s. Buckets: %d. Throttle: %s.\n", status.Epoch, status.ControlLeader, status.BucketCount, status.Throttle)
+			s.printLine("Map epoch: %d. Format version: %d. Control leader: %s. Buckets: %d. Throttle: %s.\n",
+				status.Epoch, status.FormatVersion, status.ControlLeader, status.BucketCount, status.Throttle)
 			s.printPools(status.Pools)
 			if status.Run != nil {
 				s.printLine("")

@@ -33,7 +33,7 @@ func listNodes(s *operatorSession) error {
 		nodes = append(nodes, control.NodeStatus{Name: server.Name, Address: server.Address, State: "waiting"})
 	}
 	return s.printResult(nodes, func() {
-		printTable(s.printer, "NODE\tPOOL\tSTATE\tADDRESS\tENDPOINT\tCONTROL\tPROBLEM", nodes, func(node control.NodeStatus) []any {
+		printTable(s.printer, "NODE\tPOOL\tSTATE\tADDRESS\tENDPOINT\tCONTROL\tVERSION\tFORMATS\tPROBLEM", nodes, func(node control.NodeStatus) []any {
 			role := ""
 			if node.ControlVoter {
 				role = "voter"
@@ -41,7 +41,7 @@ func listNodes(s *operatorSession) error {
 			if node.Name == status.ControlLeader && node.State == control.HealthUp {
 				role = "leader"
 			}
-			return []any{node.Name, node.Pool, node.State, node.Address, node.Endpoint, role, node.Problem}
+			return []any{node.Name, node.Pool, node.State, node.Address, node.Endpoint, role, node.Release, node.Formats, node.Problem}
 		})
 	})
 }

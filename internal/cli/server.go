@@ -90,11 +90,11 @@ func (o *serverOptions) newLogger() *slog.Logger {
 func (o *serverOptions) buildNodeConfig() (config node.Config, err error) {
 	config = node.Config{
 		Name: o.Name, Join: o.Join, Region: o.Region, Domains: o.Domains, CacheBytes: int64(o.CacheBytes), DayLength: o.DayLength,
-		ListenAddress: o.PeerListen,
-		Address:       replaceHost(o.PeerListen, o.AdvertiseHost),
-		Endpoint:      replaceHost(o.Listen, cmp.Or(getSpecificHost(o.Listen), o.AdvertiseHost)),
-		Logger:        o.newLogger(),
-		Registry:      prometheus.NewRegistry(),
+		ListenAddress: o.PeerListen, Release: getVersion(),
+		Address:  replaceHost(o.PeerListen, o.AdvertiseHost),
+		Endpoint: replaceHost(o.Listen, cmp.Or(getSpecificHost(o.Listen), o.AdvertiseHost)),
+		Logger:   o.newLogger(),
+		Registry: prometheus.NewRegistry(),
 	}
 	config.Registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	if config.Secret, err = readSecretInput(o.ClusterSecretFile, "cluster-secret-file", "POOLSTORE_CLUSTER_SECRET"); err != nil {

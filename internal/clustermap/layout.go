@@ -36,6 +36,7 @@ type NodeSpec struct {
 	Address  string
 	Endpoint string
 	Drives   []DriveSpec
+	Formats  FormatRange
 }
 
 // PoolSpec describes a new pool. A zero Name, SetSize or Parity selects a default.

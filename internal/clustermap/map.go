@@ -154,6 +154,8 @@ type Map struct {
 	ControlVoters []Member
 	FormerDrives  []FormerDrive `json:",omitempty"`
 	LastIDs       LastIDs
+	// FormatVersion is zero in a map of 0.1.0. Read it with GetFormatVersion.
+	FormatVersion FormatVersion `json:",omitempty"`
 }
 
 // LastIDs holds the highest identifiers ever assigned, so that none is reused.

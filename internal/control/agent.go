@@ -272,6 +272,7 @@ type nodeReport struct {
 	// Problem says why the node does not acknowledge Stamp. It is empty if Stamp is durable.
 	Problem string `json:",omitempty"`
 	Drives  []driveReport
+	Build   Build
 }
 
 func (a *Agent) handlePublish(_ context.Context, p *publication) (nodeReport, error) {
@@ -279,7 +280,10 @@ func (a *Agent) handlePublish(_ context.Context, p *publication) (nodeReport, er
 	if err == nil && !a.hasJoined() {
 		err = errors.New("the node's services failed to start; see its log")
 	}
-	report := nodeReport{Stamp: a.view.Load().stamp, Drives: a.measureDrives()}
+	report := nodeReport{Stamp: a.view.Load().stamp, Drives: a.measureDrives(), Build: a.describeBuild()}
+	if unsupported := checkFormatSupported(a.view.Load().pending.value); err == nil && unsupported != nil {
+		report.Problem = unsupported.Error()
+	}
 	if errors.Is(err, errDocumentMissing) || errors.Is(err, errNotPersisted) {
 		report.Problem, err = err.Error(), nil
 	}

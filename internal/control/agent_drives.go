@@ -94,7 +94,7 @@ func (a *Agent) persistView(id clustermap.NodeID) error {
 		return err
 	}
 	uuids, errs := mapConcurrently(drives, func(local LocalDrive) (string, error) {
-		return local.UUID, drive.WriteFile(local.FS, nodeStateFile, formatVersion, encoded)
+		return local.UUID, drive.WriteFile(local.FS, nodeStateFile, fileVersion, encoded)
 	})
 	if !slices.Contains(errs, nil) {
 		return fmt.Errorf("%w: %w", errNotPersisted, cmp.Or(cmp.Or(errs...), errors.New("every drive has failed")))

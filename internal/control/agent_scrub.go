@@ -15,7 +15,7 @@ const ScrubInterval = 30 * time.Second
 // scrubFiles rewrites damaged state files from memory, and restarts a voter whose log is damaged.
 func (a *Agent) scrubFiles() error {
 	for _, local := range a.listWorkingDrives() {
-		if _, err := drive.ReadFile(local.FS, nodeStateFile, formatVersion); errors.Is(err, drive.ErrCorrupt) {
+		if _, err := drive.ReadFile(local.FS, nodeStateFile, fileVersion); errors.Is(err, drive.ErrCorrupt) {
 			a.config.Logger.Warn("rewriting a damaged copy of the cluster map", "drive", local.Path)
 			a.adoptLock.lock()
 			a.persistedDrives = nil
@@ -29,7 +29,7 @@ func (a *Agent) scrubFiles() error {
 	if current == nil {
 		return nil
 	}
-	if _, err := drive.ReadFile(current.drive.FS, voterStateFile, formatVersion); errors.Is(err, drive.ErrCorrupt) {
+	if _, err := drive.ReadFile(current.drive.FS, voterStateFile, fileVersion); errors.Is(err, drive.ErrCorrupt) {
 		a.config.Logger.Warn("rewriting the damaged state of the control replica", "drive", current.drive.Path)
 		if _, err := current.machine.Flush(); err != nil {
 			return err

@@ -33,14 +33,17 @@ func (r *reservation) reserveFor(clusterID string) bool {
 }
 
 // reserveServers takes the first server before the others, so that one of two racing commands gets them all.
-func (a *Agent) reserveServers(ctx context.Context, servers []clustermap.NodeSpec, clusterID string) error {
+func (a *Agent) reserveServers(ctx context.Context, servers []clustermap.NodeSpec, m *clustermap.Map) error {
+	if err := checkServerFormats(servers, m); err != nil {
+		return err
+	}
 	addresses := make([]string, len(servers))
 	for index, server := range servers {
 		addresses[index] = server.Address
 	}
-	_, errs := a.describeServers(ctx, addresses[:1], clusterID)
+	_, errs := a.describeServers(ctx, addresses[:1], m.ClusterID)
 	if errs[0] == nil {
-		_, errs = a.describeServers(ctx, addresses[1:], clusterID)
+		_, errs = a.describeServers(ctx, addresses[1:], m.ClusterID)
 	}
 	return cmp.Or(errs...)
 }
@@ -70,6 +73,7 @@ func (a *Agent) createCluster(ctx context.Context, request Request) error {
 	if err != nil {
 		return err
 	}
+	m.FormatVersion = chooseFirstFormat(spec.Nodes)
 	view, err := (&viewState{}).deriveFromState(&state{Map: m, Settings: settings})
 	if err != nil {
 		return err
@@ -77,7 +81,7 @@ func (a *Agent) createCluster(ctx context.Context, request Request) error {
 	if m.GetNodeByName(a.config.Name) == nil {
 		return fmt.Errorf("server %s is not in the first pool; send `cluster init` to a server that is", a.config.Name)
 	}
-	if err := a.reserveServers(ctx, spec.Nodes, m.ClusterID); err != nil {
+	if err := a.reserveServers(ctx, spec.Nodes, m); err != nil {
 		return err
 	}
 	// From here on the caller's cancellation is ignored. The leader delivers the map to a server that misses it.

@@ -93,6 +93,7 @@ type Config struct {
 	Address   string   // node-to-node host:port; defaults to the transport's
 	Endpoint  string   // S3 host:port
 	Join      []string // node-to-node addresses of other servers
+	Release   string   // of this binary, for `node list` and the metrics
 	Transport *rpc.Transport
 	// GetDrives returns the node's drives. It must not block.
 	GetDrives func() []LocalDrive

@@ -155,7 +155,7 @@ func (c *coordinator) getTime() time.Time { return c.agent.config.Now().UTC() }
 // might still be applied later, so the coordinator ends and its successor fences it.
 func (c *coordinator) commitCommand(entry command) error {
 	entry.Coordinator = c.token
-	encoded, err := encodeMessage(entry)
+	encoded, err := c.getState().encodeCommand(&entry)
 	if err != nil {
 		return err
 	}

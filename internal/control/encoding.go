@@ -11,12 +11,17 @@ import (
 	"sync"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/codec"
 	"github.com/poolstore/poolstore/internal/drive"
 	"github.com/poolstore/poolstore/internal/rpc"
 )
 
-// formatVersion is the first byte of every message, log entry and file of this package.
-const formatVersion = 1
+const (
+	// messageVersion is the first byte of every message and document that this build writes.
+	messageVersion = clustermap.BaseFormatVersion
+	// fileVersion is the version of the small file that holds a document.
+	fileVersion = 1
+)
 
 // Methods served by every node.
 const (
@@ -42,12 +47,12 @@ const (
 	methodRelieveFullSets
 )
 
-func stripVersion(encoded []byte) ([]byte, error) {
+func stripVersion(encoded []byte, newest clustermap.FormatVersion) ([]byte, error) {
 	if len(encoded) == 0 {
 		return nil, io.ErrUnexpectedEOF
 	}
-	if encoded[0] != formatVersion {
-		return nil, fmt.Errorf("%w %d: this build reads version %d", drive.ErrUnknownVersion, encoded[0], formatVersion)
+	if version := clustermap.FormatVersion(encoded[0]); version < clustermap.LegacyFormatVersion || version > newest {
+		return nil, fmt.Errorf("%w %d: expected at most version %d", drive.ErrUnknownVersion, version, newest)
 	}
 	return encoded[1:], nil
 }
@@ -55,11 +60,29 @@ func stripVersion(encoded []byte) ([]byte, error) {
 // encodeMessage returns the version byte followed by JSON.
 func encodeMessage(value any) ([]byte, error) {
 	encoded, err := json.Marshal(value)
-	return append([]byte{formatVersion}, encoded...), err
+	return append([]byte{byte(messageVersion)}, encoded...), err
 }
 
+// decodeMessage drops nothing: an unknown field is an error that matches drive.ErrUnknownVersion.
 func decodeMessage(encoded []byte, value any) error {
-	body, err := stripVersion(encoded)
+	return decodeVersioned(encoded, clustermap.NewestFormatVersion, value)
+}
+
+func decodeVersioned(encoded []byte, newest clustermap.FormatVersion, value any) error {
+	body, err := stripVersion(encoded, newest)
+	if err != nil {
+		return err
+	}
+	if err := codec.DecodeJSON(body, value); err != nil {
+		return fmt.Errorf("%w: another release of poolstore wrote this: %w", drive.ErrUnknownVersion, err)
+	}
+	return nil
+}
+
+// decodeReply ignores unknown fields, so that a newer release may report more.
+// The maps and settings in a reply are documents, which are decoded strictly.
+func decodeReply(encoded []byte, value any) error {
+	body, err := stripVersion(encoded, clustermap.NewestFormatVersion)
 	if err != nil {
 		return err
 	}
@@ -100,7 +123,7 @@ func decodeDocument(encoded []byte, value any) error {
 }
 
 func readDocumentFile(filesystem drive.FS, name string, value any) error {
-	encoded, err := drive.ReadFile(filesystem, name, formatVersion)
+	encoded, err := drive.ReadFile(filesystem, name, fileVersion)
 	if err == nil {
 		err = decodeDocument(encoded, value)
 	}
@@ -115,7 +138,7 @@ func writeDocumentFile(filesystem drive.FS, name string, value any) error {
 	if err != nil {
 		return err
 	}
-	return drive.WriteFile(filesystem, name, formatVersion, encoded)
+	return drive.WriteFile(filesystem, name, fileVersion, encoded)
 }
 
 // callNode addresses a node by host:port, because a waiting or wiped node has no ID.
@@ -126,7 +149,7 @@ func callNode[Reply any](ctx context.Context, transport *rpc.Transport, address 
 		encoded, err = transport.CallAddress(ctx, address, rpc.ClassInteractive, method, encoded)
 	}
 	if err == nil {
-		err = decodeMessage(encoded, &reply)
+		err = decodeReply(encoded, &reply)
 	}
 	return reply, err
 }

@@ -72,6 +72,8 @@ func (a *Agent) announceUntilJoined() bool {
 				memberAddress = address
 			} else if errors.Is(errs[index], rpc.ErrWrongSecret) && round%30 == 0 {
 				a.config.Logger.Error("cannot join: the cluster secrets differ", "peer", address)
+			} else if errors.Is(errs[index], rpc.ErrProtocolVersion) && round%30 == 0 {
+				a.config.Logger.Error("cannot join: the releases are incompatible", "error", errs[index])
 			}
 		}
 		if !waitForSignal(a.ctx, a.joined, delay) {
@@ -100,6 +102,7 @@ func (c *coordinator) handleRegisterWaiting(_ context.Context, address string) (
 // handleDescribe describes a waiting server. A non-empty clusterID also reserves it.
 func (a *Agent) handleDescribe(_ context.Context, clusterID string) (clustermap.NodeSpec, error) {
 	spec := clustermap.NodeSpec{Name: a.config.Name, Address: a.config.Address, Endpoint: a.config.Endpoint}
+	spec.Formats = clustermap.GetSupportedFormats()
 	if a.GetNodeID() != 0 {
 		return spec, fmt.Errorf("server %s already belongs to a cluster; erase its drives to reuse it", a.config.Name)
 	}

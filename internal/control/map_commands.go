@@ -20,6 +20,7 @@ type mapTransition func(context.Context, Request, *mapChange) error
 func (c *coordinator) findMapTransition(kind OperationKind) mapTransition {
 	return map[OperationKind]mapTransition{
 		KindClusterInit:       refuseSecondInit,
+		KindClusterUpgrade:    c.raiseFormatVersion,
 		KindPoolAdd:           c.addPool,
 		KindPoolRemove:        removePool,
 		KindRebalanceStart:    c.startRun,
@@ -55,7 +56,7 @@ func (c *coordinator) addPool(ctx context.Context, request Request, change *mapC
 		return err
 	}
 	change.Operation.Subject = change.Map.GetPool(pool).Name
-	return c.agent.reserveServers(ctx, spec.Nodes, change.Map.ClusterID)
+	return c.agent.reserveServers(ctx, spec.Nodes, change.Map)
 }
 
 // planRun applies a start request to next, a derived map.
@@ -155,7 +156,7 @@ func (c *coordinator) replaceNode(ctx context.Context, request Request, change *
 	if err := change.Map.ReplaceNode(request.Name, spec.Nodes[0], c.measureHealth(ctx)); err != nil {
 		return err
 	}
-	return c.agent.reserveServers(ctx, spec.Nodes, change.Map.ClusterID)
+	return c.agent.reserveServers(ctx, spec.Nodes, change.Map)
 }
 
 func formatDriveName(m *clustermap.Map, node clustermap.NodeID, path string) string {

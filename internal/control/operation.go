@@ -15,6 +15,7 @@ type OperationKind string
 // The commands that change the map.
 const (
 	KindClusterInit       OperationKind = "cluster init"
+	KindClusterUpgrade    OperationKind = "cluster upgrade"
 	KindPoolAdd           OperationKind = "pool add"
 	KindPoolRemove        OperationKind = "pool remove"
 	KindRebalanceStart    OperationKind = "rebalance start"

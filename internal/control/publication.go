@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"errors"
 	"reflect"
 	"slices"
@@ -87,6 +88,7 @@ func (v *viewState) deriveFromState(s *state) (*viewState, error) {
 func (v *viewState) deriveFromPublication(p *publication) (*viewState, error) {
 	next := &viewState{stamp: p.Stamp, active: v.findMap(p.Stamp.MapEpoch), settings: v.findSettings(p.Stamp.SettingsRevision)}
 	err := errors.Join(next.active.fillFromEncoding(p.Map), next.settings.fillFromEncoding(p.Settings))
+	err = cmp.Or(checkFormatSupported(next.active.value), err)
 	if err != nil || p.Stamp.PendingEpoch == 0 {
 		return next, err
 	}

@@ -49,6 +49,9 @@ func openStateMachine(filesystem drive.FS) (*stateMachine, error) {
 	if err := readDocumentFile(filesystem, voterStateFile, loaded); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
+	if err := checkFormatSupported(loaded.State.Map); err != nil {
+		return nil, err
+	}
 	machine := &stateMachine{fs: filesystem, fileLock: newChannelLock()}
 	machine.current.Store(loaded)
 	return machine, nil
@@ -60,11 +63,11 @@ func (m *stateMachine) getState() *state { return m.current.Load().State }
 func (m *stateMachine) Apply(commands []replica.Command, lastIndex uint64) error {
 	next := m.getState()
 	for index := range commands {
-		var decoded command
-		if err := decodeMessage(commands[index].Data, &decoded); err != nil {
-			return fmt.Errorf("decode control log entry %d: %w", commands[index].Index, err)
+		var err error
+		next, commands[index].Result, err = next.applyEntry(commands[index].Data)
+		if err != nil {
+			return fmt.Errorf("apply control log entry %d: %w", commands[index].Index, err)
 		}
-		next, commands[index].Result = next.applyCommand(&decoded)
 	}
 	m.current.Store(&checkpoint{AppliedIndex: lastIndex, State: next})
 	m.changed.notifyAll()
@@ -94,6 +97,9 @@ func (m *stateMachine) Restore(stream io.Reader) error {
 	restored := &checkpoint{}
 	if err := decodeDocument(encoded, restored); err != nil {
 		return fmt.Errorf("decode control snapshot: %w", err)
+	}
+	if err := checkFormatSupported(restored.State.Map); err != nil {
+		return err
 	}
 	m.fileLock.lock()
 	defer m.fileLock.unlock()

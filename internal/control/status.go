@@ -71,6 +71,7 @@ type NodeStatus struct {
 	Epoch        clustermap.Epoch  `json:"epoch"` // of the map that the node last reported
 	ControlVoter bool              `json:"control_voter"`
 	Problem      string            `json:"problem,omitempty"`
+	Build                          // as the node last reported it
 }
 
 // DriveStatus describes a drive. A spare has no ID and no set. The byte counts are its filesystem's.
@@ -94,19 +95,20 @@ type WaitingServer struct {
 
 // ClusterStatus describes the whole cluster.
 type ClusterStatus struct {
-	ClusterID      string           `json:"cluster_id"`
-	Health         Health           `json:"health"`
-	Problems       []string         `json:"problems"`
-	Epoch          clustermap.Epoch `json:"epoch"`
-	ControlLeader  string           `json:"control_leader"`
-	BucketCount    int              `json:"bucket_count"`
-	Throttle       string           `json:"throttle"`
-	Run            *RunStatus       `json:"run"` // the active run, or else the last
-	Pools          []PoolStatus     `json:"pools"`
-	Sets           []SetStatus      `json:"sets"`
-	Nodes          []NodeStatus     `json:"nodes"`
-	Drives         []DriveStatus    `json:"drives"`
-	WaitingServers []WaitingServer  `json:"waiting_servers"`
+	ClusterID      string                   `json:"cluster_id"`
+	Health         Health                   `json:"health"`
+	Problems       []string                 `json:"problems"`
+	Epoch          clustermap.Epoch         `json:"epoch"`
+	FormatVersion  clustermap.FormatVersion `json:"format_version"`
+	ControlLeader  string                   `json:"control_leader"`
+	BucketCount    int                      `json:"bucket_count"`
+	Throttle       string                   `json:"throttle"`
+	Run            *RunStatus               `json:"run"` // the active run, or else the last
+	Pools          []PoolStatus             `json:"pools"`
+	Sets           []SetStatus              `json:"sets"`
+	Nodes          []NodeStatus             `json:"nodes"`
+	Drives         []DriveStatus            `json:"drives"`
+	WaitingServers []WaitingServer          `json:"waiting_servers"`
 }
 
 func (c *coordinator) handleGetStatus(ctx context.Context, _ struct{}) (ClusterStatus, error) {
@@ -144,7 +146,8 @@ func (c *coordinator) findRebuildingDrives(ctx context.Context) map[clustermap.D
 func (c *coordinator) describeCluster(nodePollNumber, setPollNumber uint64, isRebuilding map[clustermap.DriveID]bool) ClusterStatus {
 	s := c.getState()
 	status := ClusterStatus{ClusterID: s.Map.ClusterID, Epoch: s.Map.Epoch, ControlLeader: c.agent.config.Name,
-		BucketCount: len(s.Settings.Buckets), Throttle: s.Settings.Throttle.String()}
+		BucketCount: len(s.Settings.Buckets), Throttle: s.Settings.Throttle.String(),
+		FormatVersion: s.getFormatVersion()}
 	if run := s.getLastRun(); run != nil {
 		status.Run = new(c.describeRun(s.Map, run))
 	}
@@ -160,7 +163,8 @@ func (c *coordinator) describeNodes(m *clustermap.Map, pollNumber uint64) []Node
 	for index, node := range m.Nodes {
 		observation, pool := c.getNodeObservation(node.ID), m.GetPool(node.Pool)
 		status := NodeStatus{ID: node.ID, Name: node.Name, Pool: pool.Name, Address: node.Address, Endpoint: node.Endpoint,
-			Epoch: observation.report.Stamp.MapEpoch, ControlVoter: slices.Contains(voters, node.ID)}
+			Epoch: observation.report.Stamp.MapEpoch, ControlVoter: slices.Contains(voters, node.ID),
+			Build: observation.report.Build}
 		switch {
 		case node.Evicted:
 			status.State = HealthEvicted

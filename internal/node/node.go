@@ -24,6 +24,7 @@ import (
 // Config configures a Node.
 type Config struct {
 	Name             string
+	Release          string // of this binary
 	Network          rpc.Network
 	ListenAddress    string   // for node-to-node traffic
 	Address          string   // at which other nodes reach ListenAddress; defaults to the listener's
@@ -96,7 +97,7 @@ func (n *Node) startAgent() (err error) {
 	}
 	n.agent, err = control.NewAgent(control.Config{
 		Name: config.Name, Endpoint: config.Endpoint, Join: config.Join, Transport: n.transport,
-		GetDrives: n.describeDrives, OnJoin: n.startServices,
+		Release: config.Release, GetDrives: n.describeDrives, OnJoin: n.startServices,
 		Now: config.Now, Logger: config.Logger, Registerer: config.Registry,
 	})
 	if err != nil {

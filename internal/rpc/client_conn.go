@@ -52,7 +52,11 @@ type connFailure struct {
 
 func (c *clientConn) encodeHello() []byte {
 	self := c.transport.identity.Load()
-	return hello{from: self.node, to: c.destination.node, clusterID: self.clusterID}.encode()
+	h := hello{from: self.node, to: c.destination.node, formats: clustermap.GetSupportedFormats(), clusterID: self.clusterID}
+	if current := self.getMap(); current != nil {
+		h.activeFormat = current.GetFormatVersion()
+	}
+	return h.encode()
 }
 
 func (c *clientConn) runConnection() {

@@ -8,7 +8,11 @@ import (
 	"github.com/poolstore/poolstore/internal/rpc/internal/frame"
 )
 
-const protocolVersion = 1
+const (
+	// protocolVersion covers the frames and the hello. What requests may hold follows the cluster's format version.
+	protocolVersion = 2
+	helloFixedBytes = 13
+)
 
 // Directory supplies the cluster ID and the nodes' addresses. A clustermap.View is one.
 type Directory interface {
@@ -45,30 +49,40 @@ func (t *Transport) SetIdentity(clusterID string, node clustermap.NodeID, direct
 // GetNodeID returns this node's ID, or zero before SetIdentity.
 func (t *Transport) GetNodeID() clustermap.NodeID { return t.identity.Load().node }
 
-// hello is | version u16 | from u32 | to u32 | cluster ID |.
+// hello is | version u16 | from u32 | to u32 | oldest format u8 | newest format u8 | active format u8 | cluster ID |.
 type hello struct {
-	from, to  clustermap.NodeID // to is zero if the dialler accepts any node
-	clusterID string
+	from, to     clustermap.NodeID // to is zero if the dialler accepts any node
+	formats      clustermap.FormatRange
+	activeFormat clustermap.FormatVersion // in the dialler's map, or zero
+	clusterID    string
 }
 
 func (h hello) encode() []byte {
 	encoded := binary.LittleEndian.AppendUint16(nil, protocolVersion)
 	encoded = binary.LittleEndian.AppendUint32(encoded, uint32(h.from))
 	encoded = binary.LittleEndian.AppendUint32(encoded, uint32(h.to))
+	encoded = append(encoded, byte(h.formats.Oldest), byte(h.formats.Newest), byte(h.activeFormat))
 	return append(encoded, h.clusterID...)
 }
 
 func decodeHello(encoded []byte) (hello, error) {
-	if len(encoded) < 10 {
+	if len(encoded) < 2 {
 		return hello{}, errMalformedFrame
 	}
 	if version := binary.LittleEndian.Uint16(encoded); version != protocolVersion {
 		return hello{}, fmt.Errorf("%w %d: the called node speaks version %d", ErrProtocolVersion, version, protocolVersion)
 	}
+	if len(encoded) < helloFixedBytes {
+		return hello{}, errMalformedFrame
+	}
 	return hello{
-		from:      clustermap.NodeID(binary.LittleEndian.Uint32(encoded[2:])),
-		to:        clustermap.NodeID(binary.LittleEndian.Uint32(encoded[6:])),
-		clusterID: string(encoded[10:]),
+		from: clustermap.NodeID(binary.LittleEndian.Uint32(encoded[2:])),
+		to:   clustermap.NodeID(binary.LittleEndian.Uint32(encoded[6:])),
+		formats: clustermap.FormatRange{
+			Oldest: clustermap.FormatVersion(encoded[10]), Newest: clustermap.FormatVersion(encoded[11]),
+		},
+		activeFormat: clustermap.FormatVersion(encoded[12]),
+		clusterID:    string(encoded[helloFixedBytes:]),
 	}, nil
 }
 
@@ -81,6 +95,22 @@ func (i *identity) checkPeer(peer hello, current *clustermap.Map) error {
 		return fmt.Errorf("%w: expected node %d, found node %d", ErrWrongNode, peer.to, i.node)
 	case peer.from != 0 && current != nil && isFenced(current, peer.from):
 		return fmt.Errorf("%w: node %d", ErrEvicted, peer.from)
+	}
+	return nil
+}
+
+// checkFormats refuses a connection between two members if either is outside the other's active
+// format version. A server that has not joined is let through, so that `pool add` can name it.
+func checkFormats(peer hello, current *clustermap.Map) error {
+	if peer.from == 0 || current == nil {
+		return nil
+	}
+	err := peer.formats.Check("the calling node", current.GetFormatVersion())
+	if err == nil && peer.activeFormat > current.GetFormatVersion() {
+		err = clustermap.GetSupportedFormats().Check("the called node", peer.activeFormat)
+	}
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrProtocolVersion, err)
 	}
 	return nil
 }

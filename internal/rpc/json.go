@@ -6,13 +6,15 @@ import (
 	"fmt"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/codec"
 )
 
 // HandleJSON registers a blocking handler whose request and reply are JSON.
+// It refuses a request with an unknown field, which it could not execute as meant.
 func HandleJSON[Request, Reply any](t *Transport, method Method, handler func(context.Context, clustermap.NodeID, Request) (Reply, error)) {
 	t.Handle(method, func(ctx context.Context, from clustermap.NodeID, encoded []byte) ([]byte, error) {
 		var request Request
-		if err := json.Unmarshal(encoded, &request); err != nil {
+		if err := codec.DecodeJSON(encoded, &request); err != nil {
 			return nil, fmt.Errorf("decode request of method %#x: %w", method, err)
 		}
 		reply, err := handler(ctx, from, request)

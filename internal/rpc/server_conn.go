@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net"
@@ -87,7 +88,8 @@ func (c *serverConn) acceptHello() error {
 func (c *serverConn) checkPeer() error {
 	self := c.transport.identity.Load()
 	if current := self.getMap(); self != c.checkedIdentity || current != c.checkedMap {
-		c.checkedIdentity, c.checkedMap, c.refusal = self, current, self.checkPeer(c.peer, current)
+		c.checkedIdentity, c.checkedMap = self, current
+		c.refusal = cmp.Or(self.checkPeer(c.peer, current), checkFormats(c.peer, current))
 	}
 	return c.refusal
 }

@@ -1,0 +1,60 @@
+package clustermap
+
+import (
+	"cmp"
+	"fmt"
+)
+
+// FormatVersion numbers everything that nodes store or send. The map holds the active one,
+// and a node writes only what that version defines. See docs/formats/versions.md.
+type FormatVersion uint8
+
+const (
+	// LegacyFormatVersion is what 0.1.0 stored. It is read, and never active.
+	LegacyFormatVersion FormatVersion = 1
+	// BaseFormatVersion is active in a cluster or set that has never recorded a version.
+	BaseFormatVersion FormatVersion = 2
+	// NewestFormatVersion is the highest version that this build can read and write.
+	NewestFormatVersion FormatVersion = 2
+)
+
+// FormatRange is the format versions, inclusive, at which a build can be a member of a cluster.
+type FormatRange struct {
+	Oldest FormatVersion `json:"oldest"`
+	Newest FormatVersion `json:"newest"`
+}
+
+// GetSupportedFormats returns the range of this build.
+func GetSupportedFormats() FormatRange { return FormatRange{BaseFormatVersion, NewestFormatVersion} }
+
+// String returns "2" or "2-3", or "" for an unknown range.
+func (r FormatRange) String() string {
+	switch {
+	case r == FormatRange{}:
+		return ""
+	case r.Oldest == r.Newest:
+		return fmt.Sprint(r.Oldest)
+	}
+	return fmt.Sprintf("%d-%d", r.Oldest, r.Newest)
+}
+
+// Check returns an error if the active version is outside the range of subject, a node or server.
+func (r FormatRange) Check(subject string, active FormatVersion) error {
+	if r.Oldest <= active && active <= r.Newest {
+		return nil
+	}
+	return fmt.Errorf("the cluster has format version %d, but %s supports only format version %s; "+
+		"install the release of poolstore that the other nodes run", active, subject, r)
+}
+
+// GetFormatVersion returns the active format version.
+func (m *Map) GetFormatVersion() FormatVersion { return cmp.Or(m.FormatVersion, BaseFormatVersion) }
+
+// FindCommonFormat returns the newest version that no range ends below. ranges must not be empty.
+func FindCommonFormat(ranges []FormatRange) FormatVersion {
+	common := ranges[0].Newest
+	for _, supported := range ranges {
+		common = min(common, supported.Newest)
+	}
+	return common
+}

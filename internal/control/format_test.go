@@ -1,0 +1,62 @@
+package control
+
+import (
+	"bytes"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/drive"
+	"github.com/poolstore/poolstore/internal/replica"
+)
+
+const unsupportedFormat = clustermap.NewestFormatVersion + 1
+
+func newEmptyStateMachine() *stateMachine {
+	machine := &stateMachine{fileLock: newChannelLock()}
+	machine.current.Store(&checkpoint{State: &state{}})
+	return machine
+}
+
+func TestVoterStopsAtAnEntryThatItCannotApplyExactly(t *testing.T) {
+	const known = `{"TakeOver":true,"Coordinator":"a"}`
+	upgrade, err := (&state{}).encodeCommand(&command{Activate: true,
+		Propose: &mapChange{Map: &clustermap.Map{FormatVersion: unsupportedFormat}}})
+	require.NoError(t, err)
+	for name, entry := range map[string]string{
+		"unknown field":         "\x02" + `{"TakeOver":true,"Quota":1}`,
+		"unknown setting":       "\x02" + `{"TakeOver":true,"Settings":{"Buckets":{"b":{"Encryption":true}}}}`,
+		"trailing value":        "\x02" + known + "{}",
+		"version not reached":   "\x03" + known,
+		"version zero":          "\x00" + known,
+		"upgrade beyond itself": string(upgrade),
+	} {
+		machine := newEmptyStateMachine()
+		err := machine.Apply([]replica.Command{{Index: 1, Data: []byte(entry)}}, 1)
+		require.ErrorIs(t, err, drive.ErrUnknownVersion, name)
+		require.Zero(t, machine.GetAppliedIndex(), name)
+	}
+	for _, version := range []string{"\x01", "\x02"} {
+		require.NoError(t, newEmptyStateMachine().Apply([]replica.Command{{Index: 1, Data: []byte(version + known)}}, 1))
+	}
+}
+
+func TestSnapshotOfANewerReleaseIsRefused(t *testing.T) {
+	for _, snapshot := range []any{
+		map[string]any{"AppliedIndex": 9, "State": map[string]any{"Quotas": 1}},
+		checkpoint{AppliedIndex: 9, State: &state{Map: &clustermap.Map{FormatVersion: unsupportedFormat}}},
+	} {
+		encoded, err := encodeDocument(snapshot)
+		require.NoError(t, err)
+		machine := newEmptyStateMachine()
+		require.ErrorIs(t, machine.Restore(bytes.NewReader(encoded)), drive.ErrUnknownVersion)
+		require.Zero(t, machine.GetAppliedIndex())
+	}
+}
+
+func TestReplyOfANewerReleaseMayReportMore(t *testing.T) {
+	var report nodeReport
+	require.NoError(t, decodeReply([]byte("\x02"+`{"Problem":"p","Temperature":40}`), &report))
+	require.Equal(t, "p", report.Problem)
+}
