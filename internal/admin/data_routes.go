@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/catalog/catalogclient"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/objects"
 	"github.com/poolstore/poolstore/internal/record"
@@ -24,7 +25,7 @@ const (
 
 // DataServices are the parts of the data path that admin routes use.
 type DataServices struct {
-	Catalog *catalog.Client
+	Catalog *catalogclient.ControlClient
 	Objects *objects.Service
 	Repair  *repair.Service
 }

@@ -1,8 +1,11 @@
-// Package catalog is the replicated state of an erasure set: its records, the
-// slots that it owns or has sealed, its copy of the settings and its extent table.
+// Package catalog defines the replicated state of an erasure set: its records, the slots that
+// it owns or has sealed, its copy of the settings and its extent table. It holds the requests,
+// results, errors and encodings. Its subpackages implement them:
 //
-// A Server hosts the catalog replicas of one node, a Set is the handle of one
-// replica, and a Client routes requests to the leader of the right set.
+//   - statemachine applies commands to one set's database and evaluates reads, without network I/O.
+//   - catalogserver hosts a node's replicas, and runs each request's barrier, proposal and source reads.
+//   - catalogclient routes requests to the leader of the right set, through one narrow client for each job.
+//   - listing scans one set's page of a listing, and merges the pages of all sets.
 //
 // Operations are of three types, listed by opcode in the *opcodes.go files:
 //

@@ -34,7 +34,7 @@ var (
 
 // Errors that the Client handles by retrying.
 var (
-	errNoReplica      = rpc.NewError("catalog.no_replica", "node has no running replica of the set")
-	errReplicaBehind  = rpc.NewError("catalog.replica_behind", "replica has not applied the seal")
-	errRequestExpired = rpc.NewError("catalog.request_expired", "request ID is expired or cancelled")
+	ErrNoReplica      = rpc.NewError("catalog.no_replica", "node has no running replica of the set")
+	ErrReplicaBehind  = rpc.NewError("catalog.replica_behind", "replica has not applied the seal")
+	ErrRequestExpired = rpc.NewError("catalog.request_expired", "request ID is expired or cancelled")
 )

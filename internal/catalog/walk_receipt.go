@@ -1,10 +1,8 @@
 package catalog
 
 import (
-	"context"
 	"errors"
 
-	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/codec"
 	"github.com/poolstore/poolstore/internal/record"
 )
@@ -55,7 +53,8 @@ func (r *Receipt) CheckCovers(source *WalkEntry) error {
 	return nil
 }
 
-func appendReceipt(dst []byte, key record.Key, stored record.Value) []byte {
+// AppendReceipt appends the receipt for stored, which the owner holds under key.
+func AppendReceipt(dst []byte, key record.Key, stored record.Value) []byte {
 	switch {
 	case !stored.Exists():
 		return append(dst, byte(receiptAbsent))
@@ -71,40 +70,11 @@ func appendReceipt(dst []byte, key record.Key, stored record.Value) []byte {
 	return record.AppendSequence(dst, stored.Revision())
 }
 
-func readReceipt(r *codec.Reader) Receipt {
+// ReadReceipt reads what AppendReceipt wrote.
+func ReadReceipt(r *codec.Reader) Receipt {
 	status := receiptStatus(r.Byte())
 	if status != receiptLive {
 		return Receipt{status: status}
 	}
 	return Receipt{status, r.Bool(), r.Size(), r.Uint64(), r.Uint64(), record.ReadSequence(r)}
-}
-
-// ReadReceipts returns the target's receipt for each entry, without importing anything.
-func (c *Client) ReadReceipts(ctx context.Context, fence Fence, entries []WalkEntry) ([]Receipt, error) {
-	return c.requestReceipts(ctx, opReadReceipts, fence, entries)
-}
-
-func serveReadReceipts(_ context.Context, s *Set, payload []byte) ([]byte, error) {
-	fence, entries, err := decodeWalkRequest(payload)
-	if err != nil {
-		return nil, err
-	}
-	reply := make([]byte, 0, 24*len(entries))
-	err = s.store.readView(func(view *reader) error {
-		if err := view.state.checkTargetFence(fence, entries); err != nil {
-			return err
-		}
-		view.joinStored(entries, func(entry *WalkEntry, stored record.Value) { reply = appendReceipt(reply, entry.Key, stored) })
-		return nil
-	})
-	return reply, err
-}
-
-// CountTombstones returns the number of tombstones that a set stores in slots.
-func (c *Client) CountTombstones(ctx context.Context, set clustermap.SetID, slots clustermap.SlotRange) (int64, error) {
-	return callSetJSON[int64](ctx, c, set, opCountTombstones, slots)
-}
-
-func serveCountTombstones(_ context.Context, s *Set, slots clustermap.SlotRange) (int64, error) {
-	return s.store.counters.sumSlots(slots).Tombstones, nil
 }

@@ -62,7 +62,7 @@ type LocalDrive struct {
 	Recovering bool
 }
 
-// SetClient is what the coordinator needs from the sets. *catalog.Client implements it.
+// SetClient is what the coordinator needs from the sets. *catalogclient.ControlClient implements it.
 type SetClient interface {
 	Seal(context.Context, clustermap.SetID, clustermap.Epoch, []clustermap.SlotRange) ([]catalog.Handoff, error)
 	Acquire(context.Context, clustermap.SetID, clustermap.Epoch, []catalog.Handoff) error

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/catalog/catalogserver"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/record"
 	"github.com/poolstore/poolstore/internal/wait"
@@ -24,7 +25,7 @@ const (
 type setScan struct {
 	*Service
 	*executor
-	set *catalog.Set
+	set *catalogserver.Set
 	// duration is the time spent on reading records, without that spent waiting for actions.
 	duration time.Duration
 }
@@ -36,7 +37,7 @@ type storedRecord struct {
 }
 
 // scanSet makes one pass and returns its setScan.duration.
-func (s *Service) scanSet(ctx context.Context, set *catalog.Set, buckets []*clustermap.Bucket) (time.Duration, error) {
+func (s *Service) scanSet(ctx context.Context, set *catalogserver.Set, buckets []*clustermap.Bucket) (time.Duration, error) {
 	scan := setScan{Service: s, executor: s.newExecutor(ctx), set: set}
 	var err error
 	// In a fixed order, versions that always fail could hide the others behind maxTierFailures.

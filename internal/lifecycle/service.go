@@ -16,7 +16,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/catalog/catalogserver"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/objects"
 	"github.com/poolstore/poolstore/internal/tier"
@@ -72,7 +72,7 @@ func New(config Config) *Service {
 }
 
 // RunSet performs a set's lifecycle work until ctx ends.
-func (s *Service) RunSet(ctx context.Context, set *catalog.Set) {
+func (s *Service) RunSet(ctx context.Context, set *catalogserver.Set) {
 	var workers sync.WaitGroup
 	workers.Go(func() { s.runTasks(ctx, set) })
 	s.runScans(ctx, set)
@@ -81,7 +81,7 @@ func (s *Service) RunSet(ctx context.Context, set *catalog.Set) {
 
 // runScans scans all buckets at the start of a term, periodically, on an operator's
 // request and after a failure. It scans one bucket when its rules change.
-func (s *Service) runScans(ctx context.Context, set *catalog.Set) {
+func (s *Service) runScans(ctx context.Context, set *catalogserver.Set) {
 	interval := time.Hour
 	if s.config.DayLength != 0 {
 		interval = s.config.DayLength / scansPerDay

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/catalog/catalogserver"
 	"github.com/poolstore/poolstore/internal/objects"
 	"github.com/poolstore/poolstore/internal/record"
 	"github.com/poolstore/poolstore/internal/tier"
@@ -21,7 +22,7 @@ const (
 )
 
 // runTasks polls for the set's due tasks while any tier is configured.
-func (s *Service) runTasks(ctx context.Context, set *catalog.Set) {
+func (s *Service) runTasks(ctx context.Context, set *catalogserver.Set) {
 	var retryDelay time.Duration
 	resumeIndexes := map[string]int{}
 	for ctx.Err() == nil {
@@ -48,7 +49,7 @@ func (s *Service) runTasks(ctx context.Context, set *catalog.Set) {
 // performDueTasks makes one pass. resumeIndexes holds, by tier, the index of the first due
 // task that the previous pass skipped after maxTierFailures. This pass starts there, so
 // tasks that always fail cannot starve those behind them.
-func (s *Service) performDueTasks(ctx context.Context, set *catalog.Set, resumeIndexes map[string]int) (readDuration time.Duration, err error) {
+func (s *Service) performDueTasks(ctx context.Context, set *catalogserver.Set, resumeIndexes map[string]int) (readDuration time.Duration, err error) {
 	startIndexes, taskCounts := maps.Clone(resumeIndexes), map[string]int{}
 	clear(resumeIndexes)
 	jobs := s.newExecutor(ctx)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/catalog/catalogserver"
 	"github.com/poolstore/poolstore/internal/codec"
 	"github.com/poolstore/poolstore/internal/record"
 	"github.com/poolstore/poolstore/internal/throttle"
@@ -81,7 +82,7 @@ func (b *batch) addRecord(key record.Key, value record.Value) {
 
 // readBatch reads the unit's records in (after, through] until isFull returns true. A
 // nil key is no bound. It returns nil if there is no such record.
-func readBatch(set *catalog.Set, fence catalog.Fence, after, through record.Key, isFull func(batchSize) bool) (*batch, error) {
+func readBatch(set *catalogserver.Set, fence catalog.Fence, after, through record.Key, isFull func(batchSize) bool) (*batch, error) {
 	b := &batch{batchHeader: batchHeader{fence: fence}, after: after}
 	err := set.ScanRecords(fence.Slots, after, func(key record.Key, value record.Value) bool {
 		if through != nil && bytes.Compare(key, through) > 0 {
@@ -97,7 +98,7 @@ func readBatch(set *catalog.Set, fence catalog.Fence, after, through record.Key,
 }
 
 // readScatteredBatch reads the records of the sorted keys. It returns nil if none exists.
-func readScatteredBatch(set *catalog.Set, fence catalog.Fence, keys []record.Key) (*batch, error) {
+func readScatteredBatch(set *catalogserver.Set, fence catalog.Fence, keys []record.Key) (*batch, error) {
 	b := &batch{batchHeader: batchHeader{fence: fence, isScattered: true}}
 	err := set.VisitRecords(keys, func(key record.Key, value record.Value) bool {
 		b.keys = append(b.keys, bytes.Clone(key))
@@ -111,7 +112,7 @@ func readScatteredBatch(set *catalog.Set, fence catalog.Fence, keys []record.Key
 }
 
 // readRemainder returns the records of b that the source still stores, or nil.
-func (b *batch) readRemainder(set *catalog.Set) (remainder *batch, err error) {
+func (b *batch) readRemainder(set *catalogserver.Set) (remainder *batch, err error) {
 	if b.isScattered {
 		remainder, err = readScatteredBatch(set, b.fence, b.keys)
 	} else {

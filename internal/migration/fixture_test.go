@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/catalog/catalogclient"
 	"github.com/poolstore/poolstore/internal/catalog/catalogtest"
 	"github.com/poolstore/poolstore/internal/checksum"
 	"github.com/poolstore/poolstore/internal/clustermap"
@@ -26,7 +27,7 @@ const testBucket clustermap.BucketID = 1
 type fixture struct {
 	*catalogtest.Cluster
 	t        *testing.T
-	client   *catalog.Client
+	client   *catalogclient.Client
 	services map[clustermap.NodeID]*Service
 	lastRun  clustermap.RunID
 }
@@ -45,7 +46,7 @@ func runWithFixture(t *testing.T, test func(*testing.T, *fixture)) {
 		for id, node := range cluster.Nodes {
 			pacing := throttle.New(throttle.Config{Transport: node.Transport, View: cluster.View})
 			t.Cleanup(pacing.Close)
-			f.services[id] = New(Config{Transport: node.Transport, View: cluster.View, Catalog: node.Client, Extents: node.Extents, Throttle: pacing})
+			f.services[id] = New(Config{Transport: node.Transport, View: cluster.View, Catalog: node.Client.WalkClient, Extents: node.Extents, Throttle: pacing})
 		}
 		f.PutBucket(clustermap.Bucket{ID: testBucket, Name: "bucket", Versioning: clustermap.VersioningEnabled})
 		test(t, f)

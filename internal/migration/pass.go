@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/catalog/catalogserver"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/repair"
 	"github.com/poolstore/poolstore/internal/throttle"
@@ -33,7 +34,7 @@ var (
 type pass struct {
 	*Service
 	id        uint64
-	set       *catalog.Set
+	set       *catalogserver.Set
 	ctx       context.Context
 	cancel    context.CancelCauseFunc
 	limiter   *throttle.Limiter
@@ -47,7 +48,7 @@ type pass struct {
 	failedSlotCount   atomic.Int64
 }
 
-func (s *Service) runPass(ctx context.Context, set *catalog.Set, run clustermap.RunID) error {
+func (s *Service) runPass(ctx context.Context, set *catalogserver.Set, run clustermap.RunID) error {
 	// BeginPass comes first: after it, a new leader has applied its predecessor's entries.
 	if err := set.BeginPass(ctx, run); err != nil {
 		return err

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/catalog/catalogserver"
 	"github.com/poolstore/poolstore/internal/codec"
 	"github.com/poolstore/poolstore/internal/record"
 	"github.com/poolstore/poolstore/internal/wait"
@@ -22,12 +23,12 @@ const (
 // the owner, as after a reversed decommission, or on another source.
 type reclaimer struct {
 	*Service
-	set *catalog.Set
+	set *catalogserver.Set
 	// tombstoneCounts holds the owner's count when each unit was last reclaimed.
 	tombstoneCounts map[catalog.Fence]int64
 }
 
-func newReclaimer(s *Service, set *catalog.Set) *reclaimer {
+func newReclaimer(s *Service, set *catalogserver.Set) *reclaimer {
 	return &reclaimer{s, set, map[catalog.Fence]int64{}}
 }
 

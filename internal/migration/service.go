@@ -48,7 +48,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/semaphore"
 
-	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/catalog/catalogclient"
+	"github.com/poolstore/poolstore/internal/catalog/catalogserver"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/extent"
 	"github.com/poolstore/poolstore/internal/rpc"
@@ -75,7 +76,7 @@ const (
 type Config struct {
 	Transport *rpc.Transport
 	View      clustermap.View
-	Catalog   *catalog.Client
+	Catalog   *catalogclient.WalkClient
 	Extents   *extent.Client
 	Throttle  *throttle.Service
 	// IsRunEnding reports whether this node has acknowledged the stop of a run. It may be nil.
@@ -121,7 +122,7 @@ func New(config Config) *Service {
 
 // RunSet walks the set's sealed slots while a run is active, and otherwise reclaims
 // their deleted versions. ctx must end when the local replica stops leading.
-func (s *Service) RunSet(ctx context.Context, set *catalog.Set) {
+func (s *Service) RunSet(ctx context.Context, set *catalogserver.Set) {
 	reclaimer := newReclaimer(s, set)
 	for ctx.Err() == nil {
 		changed, delay := set.StateChanged(), reclaimInterval

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/catalog/catalogserver"
 	"github.com/poolstore/poolstore/internal/extent"
 	"github.com/poolstore/poolstore/internal/record"
 )
@@ -38,7 +39,7 @@ func compareSweptRecords(a, b sweptRecord) int {
 // A compaction that was already running at the seal can make the sweeps miss a record
 // or meet it twice. The next pass moves the first kind; Remove refuses the second.
 type sweeper struct {
-	set        *catalog.Set
+	set        *catalogserver.Set
 	unit       catalog.Fence
 	limitBytes int
 	pace       extent.Pace // follows each step of a scan

@@ -8,7 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/catalog/catalogserver"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/drive"
 	"github.com/poolstore/poolstore/internal/wait"
@@ -71,7 +71,7 @@ func (d *localDrive) runReplica(ctx context.Context, opened *drive.Drive, assign
 		return err
 	}
 	services, agent := d.node.services.Load(), d.node.agent
-	set, err := services.CatalogServer.OpenSet(catalog.SetConfig{
+	set, err := services.CatalogServer.OpenSet(catalogserver.SetConfig{
 		ID: assigned.Set, Node: assigned.Node, FS: location.filesystem, Directory: location.directory,
 		LogBytes:           d.node.config.LogBytes,
 		MayBootstrap:       assigned.Founder && isFirst,

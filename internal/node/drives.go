@@ -13,7 +13,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/catalog/catalogserver"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/control"
 	"github.com/poolstore/poolstore/internal/drive"
@@ -29,7 +29,7 @@ type localDrive struct {
 	logger  *slog.Logger
 	opened  atomic.Pointer[drive.Drive] // nil if the path has never been opened
 	set     atomic.Uint32               // the set that the drive is attached to, or zero
-	replica atomic.Pointer[catalog.Set]
+	replica atomic.Pointer[catalogserver.Set]
 
 	isRefused bool // the last replacement was refused and logged; used by superviseDrive only
 }

@@ -6,7 +6,8 @@ import (
 	"sync"
 
 	"github.com/poolstore/poolstore/internal/admin"
-	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/catalog/catalogclient"
+	"github.com/poolstore/poolstore/internal/catalog/catalogserver"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/control"
 	"github.com/poolstore/poolstore/internal/extent"
@@ -23,8 +24,8 @@ import (
 // Services are the parts of a node that exist once it has joined a cluster.
 type Services struct {
 	Replicas      *replica.Host
-	Catalog       *catalog.Client
-	CatalogServer *catalog.Server
+	Catalog       *catalogclient.Client
+	CatalogServer *catalogserver.Server
 	Extents       *extent.Client
 	ExtentServer  *extent.Server
 	Packer        *extent.Packer
@@ -35,7 +36,7 @@ type Services struct {
 
 	s3 http.Handler
 	// leaderTasks run for as long as the local replica leads a set.
-	leaderTasks []func(context.Context, *catalog.Set)
+	leaderTasks []func(context.Context, *catalogserver.Set)
 }
 
 // startServices runs once, when the node has an identity and a map.
@@ -44,12 +45,12 @@ func (n *Node) startServices(id clustermap.NodeID) (control.Services, error) {
 	logger, registry := config.Logger, config.Registry
 	s := &Services{}
 	s.Replicas = replica.NewHost(replica.HostConfig{Transport: transport, Logger: logger, Registerer: registry})
-	s.Catalog = catalog.NewClient(catalog.ClientConfig{Transport: transport, View: view, Logger: logger, Registerer: registry})
+	s.Catalog = catalogclient.NewClient(catalogclient.ClientConfig{Transport: transport, View: view, Logger: logger, Registerer: registry})
 	s.ExtentServer = extent.NewServer(extent.ServerConfig{Transport: transport, OnDriveFailure: n.failSetDrive, Logger: logger, Registerer: registry})
-	s.Extents = extent.NewClient(extent.ClientConfig{Transport: transport, View: view, Registry: s.Catalog, Logger: logger, Registerer: registry})
+	s.Extents = extent.NewClient(extent.ClientConfig{Transport: transport, View: view, Registry: s.Catalog.ExtentClient, Logger: logger, Registerer: registry})
 	s.Packer = extent.NewPacker(s.Extents)
-	s.CatalogServer = catalog.NewServer(catalog.ServerConfig{
-		Transport: transport, Host: s.Replicas, View: view, Client: s.Catalog, Packer: s.Packer, Bodies: s.Extents,
+	s.CatalogServer = catalogserver.NewServer(catalogserver.ServerConfig{
+		Transport: transport, Host: s.Replicas, View: view, Client: s.Catalog.PeerClient, Packer: s.Packer, Bodies: s.Extents,
 		IsSlotUndecided: view.IsSlotUndecided, CacheBytes: config.CacheBytes, DriveCount: len(config.Drives),
 		Now: config.Now, Logger: logger, Registerer: registry,
 	})
@@ -58,7 +59,7 @@ func (n *Node) startServices(id clustermap.NodeID) (control.Services, error) {
 	})
 	s.Objects = objects.New(objects.Config{
 		RelieveFullSets: view.RelieveFullSets,
-		Transport:       transport, View: view, Catalog: s.Catalog, Extents: s.Extents, Packer: s.Packer, Tiers: s.Tiers, DayLength: config.DayLength, Now: config.Now,
+		Transport:       transport, View: view, Catalog: s.Catalog.ObjectClient, Extents: s.Extents, Packer: s.Packer, Tiers: s.Tiers, DayLength: config.DayLength, Now: config.Now,
 	})
 	s.Throttle = throttle.New(throttle.Config{Transport: transport, View: view, Registerer: registry})
 	s.s3 = s3api.NewHandler(s3api.Config{
@@ -70,10 +71,10 @@ func (n *Node) startServices(id clustermap.NodeID) (control.Services, error) {
 		Now: config.Now, Logger: logger, Registerer: registry,
 	})
 	s.Repair = repair.NewService(repair.Config{
-		Transport: transport, View: view, Catalog: s.Catalog, Extents: s.Extents, Now: config.Now, Logger: logger, Registerer: registry,
+		Transport: transport, View: view, Catalog: s.Catalog.ExtentClient, Extents: s.Extents, Now: config.Now, Logger: logger, Registerer: registry,
 	})
 	walker := migration.New(migration.Config{
-		Transport: transport, View: view, Catalog: s.Catalog, Extents: s.Extents, Throttle: s.Throttle, IsRunEnding: view.IsRunEnding,
+		Transport: transport, View: view, Catalog: s.Catalog.WalkClient, Extents: s.Extents, Throttle: s.Throttle, IsRunEnding: view.IsRunEnding,
 		Logger: logger, Registerer: registry,
 	})
 	s.leaderTasks = append(s.leaderTasks, walker.RunSet, s.Repair.RunSet, scanner.RunSet)
@@ -82,7 +83,7 @@ func (n *Node) startServices(id clustermap.NodeID) (control.Services, error) {
 		n.workers.Go(local.superviseDrive)
 	}
 	logger.Info("joined the cluster", "cluster", view.GetMap().ClusterID, "node_id", id)
-	return control.Services{Replicas: s.Replicas, Catalog: s.Catalog, IsBucketEmpty: s.Catalog.IsBucketEmpty, IsTierInUse: s.Catalog.IsTierInUse,
+	return control.Services{Replicas: s.Replicas, Catalog: s.Catalog.ControlClient, IsBucketEmpty: s.Catalog.IsBucketEmpty, IsTierInUse: s.Catalog.IsTierInUse,
 		ListRebuildingMembers: n.listRebuildingMembers}, nil
 }
 
@@ -93,10 +94,10 @@ func (n *Node) listRebuildingMembers(ctx context.Context, set clustermap.SetID) 
 
 func (n *Node) getDataServices() admin.DataServices {
 	s := n.services.Load()
-	return admin.DataServices{Catalog: s.Catalog, Objects: s.Objects, Repair: s.Repair}
+	return admin.DataServices{Catalog: s.Catalog.ControlClient, Objects: s.Objects, Repair: s.Repair}
 }
 
-func (s *Services) leadSet(ctx context.Context, set *catalog.Set) {
+func (s *Services) leadSet(ctx context.Context, set *catalogserver.Set) {
 	var group sync.WaitGroup
 	for _, task := range s.leaderTasks {
 		group.Go(func() { task(ctx, set) })

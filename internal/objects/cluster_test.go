@@ -49,9 +49,9 @@ func newTestCluster(t testing.TB) *testCluster {
 	for id, node := range c.Nodes {
 		pacing := throttle.New(throttle.Config{Transport: node.Transport, View: c.View})
 		t.Cleanup(pacing.Close)
-		walkers[id] = migration.New(migration.Config{Transport: node.Transport, View: c.View, Catalog: node.Client, Extents: node.Extents, Throttle: pacing})
+		walkers[id] = migration.New(migration.Config{Transport: node.Transport, View: c.View, Catalog: node.Client.WalkClient, Extents: node.Extents, Throttle: pacing})
 		services[id] = objects.New(objects.Config{
-			Transport: node.Transport, View: c.View, Catalog: node.Client, Extents: node.Extents, Packer: node.Packer, Tiers: tiers,
+			Transport: node.Transport, View: c.View, Catalog: node.Client.ObjectClient, Extents: node.Extents, Packer: node.Packer, Tiers: tiers,
 		})
 	}
 	c.Service = services[c.Gateway.ID]

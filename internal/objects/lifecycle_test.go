@@ -24,12 +24,12 @@ func (c *testCluster) importPlaceholder(key string) {
 		Source: clustermap.Source{Set: 1, SealEpoch: c.View.GetMap().Epoch}, Target: 2, Slots: clustermap.SlotRange{First: slot, Last: slot},
 	}
 	placeholder := record.NewPlaceholder(version.Encode(), record.PlaceholderFields{Slot: slot})
-	_, err := c.Import(c.t.Context(), fence, []catalog.WalkEntry{{Key: version.AppendKey(nil), Value: placeholder}})
+	_, err := c.Gateway.Client.Import(c.t.Context(), fence, []catalog.WalkEntry{{Key: version.AppendKey(nil), Value: placeholder}})
 	require.NoError(c.t, err)
 }
 
 func (c *testCluster) getTally(set clustermap.SetID) clustermap.Tally {
-	summary, err := c.GetSummary(c.t.Context(), set)
+	summary, err := c.Gateway.Client.GetSummary(c.t.Context(), set)
 	require.NoError(c.t, err)
 	return summary.Stored
 }

@@ -10,7 +10,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/catalog/catalogclient"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/extent"
 	"github.com/poolstore/poolstore/internal/rpc"
@@ -21,7 +21,7 @@ import (
 type Config struct {
 	Transport *rpc.Transport
 	View      clustermap.View
-	Catalog   *catalog.Client
+	Catalog   *catalogclient.ObjectClient
 	Extents   *extent.Client
 	Packer    *extent.Packer
 	Tiers     *tier.Registry
@@ -35,7 +35,7 @@ type Config struct {
 // Service performs object operations. It is safe for concurrent use. Operations
 // that involve no body are those of the embedded catalog client.
 type Service struct {
-	*catalog.Client
+	*catalogclient.ObjectClient
 	view            clustermap.View
 	extents         *extent.Client
 	packers         *packerRouter
@@ -52,7 +52,7 @@ func New(config Config) *Service {
 		config.Now = time.Now
 	}
 	return &Service{
-		Client:          config.Catalog,
+		ObjectClient:    config.Catalog,
 		view:            config.View,
 		extents:         config.Extents,
 		packers:         newPackerRouter(config),

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/catalog/catalogserver"
 	"github.com/poolstore/poolstore/internal/extent"
 	"github.com/poolstore/poolstore/internal/record"
 	"github.com/poolstore/poolstore/internal/wait"
@@ -19,7 +19,7 @@ const (
 )
 
 // listUnreferenced returns the extents that can be dropped, and visits the others.
-func listUnreferenced(set *catalog.Set, visit func(extent.Descriptor)) (ids []record.ExtentID, err error) {
+func listUnreferenced(set *catalogserver.Set, visit func(extent.Descriptor)) (ids []record.ExtentID, err error) {
 	err = scanExtents(set, func(descriptor extent.Descriptor) {
 		if descriptor.Closed && descriptor.LiveBytes == 0 {
 			ids = append(ids, descriptor.ID)
@@ -31,7 +31,7 @@ func listUnreferenced(set *catalog.Set, visit func(extent.Descriptor)) (ids []re
 }
 
 // dropExtents deletes the files of those of ids that the log confirms as dropped.
-func dropExtents(ctx context.Context, set *catalog.Set, drives *extent.Maintainer, ids []record.ExtentID, isBusy bool) (droppedCount int, err error) {
+func dropExtents(ctx context.Context, set *catalogserver.Set, drives *extent.Maintainer, ids []record.ExtentID, isBusy bool) (droppedCount int, err error) {
 	for batch := range slices.Chunk(ids, dropBatchSize) {
 		dropped, err := set.DropExtents(ctx, batch)
 		if err != nil {

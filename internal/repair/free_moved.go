@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/catalog/catalogserver"
 	"github.com/poolstore/poolstore/internal/extent"
 	"github.com/poolstore/poolstore/internal/record"
 	"github.com/poolstore/poolstore/internal/wait"
@@ -32,7 +33,7 @@ const (
 // Extents are packed by slot group, so a walk empties most of them. Only those of a
 // group that the new ownership divides may have to be rewritten.
 type SourceCompactor struct {
-	Set     *catalog.Set
+	Set     *catalogserver.Set
 	Extents *extent.Client
 	// While IsThrottled returns true, rewrites yield to clients as compaction does.
 	IsThrottled    func() bool
@@ -104,7 +105,7 @@ func (c *SourceCompactor) runRewrites(ctx context.Context, rewrites []*rewrite) 
 // dropEmptiedExtents considers the extents that have a slot which set no longer owns.
 // It drops the unreferenced ones, and returns those that the walk will not empty. It ignores
 // read pins, because a reader of a moved version continues at the new owner.
-func dropEmptiedExtents(ctx context.Context, set *catalog.Set, drives *extent.Maintainer, isBusy bool) (remaining []extent.Descriptor, err error) {
+func dropEmptiedExtents(ctx context.Context, set *catalogserver.Set, drives *extent.Maintainer, isBusy bool) (remaining []extent.Descriptor, err error) {
 	lost := slices.DeleteFunc(slices.Clone(set.GetSlotStates()), func(state catalog.SlotState) bool {
 		return state.Status == catalog.SlotOwned || state.Epoch == 0
 	})

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/catalog/catalogserver"
 	"github.com/poolstore/poolstore/internal/catalog/catalogtest"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/drive/drivetest"
@@ -54,7 +55,7 @@ func runWithFixture(t *testing.T, test func(*testing.T, *fixture)) {
 }
 
 func (f *fixture) newService(node *catalogtest.Node) *repair.Service {
-	return repair.NewService(repair.Config{Transport: node.Transport, View: f.View, Catalog: node.Client, Extents: node.Extents, MaxQueuedExtents: queueCapacity})
+	return repair.NewService(repair.Config{Transport: node.Transport, View: f.View, Catalog: node.Client.ExtentClient, Extents: node.Extents, MaxQueuedExtents: queueCapacity})
 }
 
 func (f *fixture) startRepair() {
@@ -66,7 +67,7 @@ func (f *fixture) startRepair() {
 	}
 }
 
-func (f *fixture) runSet(service *repair.Service, set *catalog.Set) {
+func (f *fixture) runSet(service *repair.Service, set *catalogserver.Set) {
 	ctx, cancel := context.WithCancel(f.t.Context())
 	stopped := make(chan struct{})
 	go func() {

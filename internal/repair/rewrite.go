@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/catalog/catalogserver"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/extent"
 	"github.com/poolstore/poolstore/internal/record"
@@ -24,7 +25,7 @@ const (
 // rewrite moves the live bytes of some extents of one slot range into a new
 // extent. The sources are then unreferenced, and get dropped.
 type rewrite struct {
-	set       *catalog.Set
+	set       *catalogserver.Set
 	extents   *extent.Client
 	slots     clustermap.SlotRange
 	sources   map[record.ExtentID]bool
@@ -44,7 +45,7 @@ type rewrite struct {
 }
 
 // groupRewrites groups extents by slot range, keeping their order.
-func groupRewrites(set *catalog.Set, extents *extent.Client, descriptors []extent.Descriptor) (rewrites []*rewrite) {
+func groupRewrites(set *catalogserver.Set, extents *extent.Client, descriptors []extent.Descriptor) (rewrites []*rewrite) {
 	latest := map[clustermap.SlotRange]*rewrite{}
 	for _, descriptor := range descriptors {
 		slots := descriptor.Layout.Slots

@@ -17,7 +17,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/catalog/catalogclient"
+	"github.com/poolstore/poolstore/internal/catalog/catalogserver"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/extent"
 	"github.com/poolstore/poolstore/internal/rpc"
@@ -43,7 +44,7 @@ var errNotLeader = rpc.NewError("repair.not_leader", "node does not lead the set
 type Config struct {
 	Transport  *rpc.Transport
 	View       clustermap.View
-	Catalog    *catalog.Client
+	Catalog    *catalogclient.ExtentClient
 	Extents    *extent.Client
 	Now        func() time.Time
 	Logger     *slog.Logger
@@ -76,7 +77,7 @@ func NewService(config Config) *Service {
 }
 
 // RunSet maintains a set until ctx ends. The local replica must lead the set.
-func (s *Service) RunSet(ctx context.Context, set *catalog.Set) {
+func (s *Service) RunSet(ctx context.Context, set *catalogserver.Set) {
 	drives, err := s.config.Extents.NewMaintainer(ctx, set.ID())
 	for ; err != nil; drives, err = s.config.Extents.NewMaintainer(ctx, set.ID()) {
 		if wait.Sleep(ctx, pollInterval) != nil {

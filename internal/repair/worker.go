@@ -8,7 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/catalog/catalogserver"
 	"github.com/poolstore/poolstore/internal/extent"
 	"github.com/poolstore/poolstore/internal/record"
 	"github.com/poolstore/poolstore/internal/throttle"
@@ -23,7 +23,7 @@ const (
 // setWorker maintains one set for one term of leadership.
 type setWorker struct {
 	service *Service
-	set     *catalog.Set
+	set     *catalogserver.Set
 	drives  *extent.Maintainer
 	logger  *slog.Logger
 
@@ -54,7 +54,7 @@ func (m memberState) needsInventory() bool {
 	return m.isOnline && m.checkedCount != m.changeCount
 }
 
-func newSetWorker(service *Service, set *catalog.Set, drives *extent.Maintainer) *setWorker {
+func newSetWorker(service *Service, set *catalogserver.Set, drives *extent.Maintainer) *setWorker {
 	w := &setWorker{service: service, set: set, drives: drives, logger: service.config.Logger.With("set", set.ID())}
 	w.limiter = throttle.NewRepairLimiter(throttle.Config{Transport: service.config.Transport, View: service.config.View})
 	w.driveRestarted = make(chan struct{}, 1)
@@ -212,7 +212,7 @@ func (w *setWorker) refreshStatus(ctx context.Context) {
 }
 
 // findExtent looks an extent up in the locally applied state.
-func findExtent(set *catalog.Set, id record.ExtentID) (descriptor extent.Descriptor, exists bool, err error) {
+func findExtent(set *catalogserver.Set, id record.ExtentID) (descriptor extent.Descriptor, exists bool, err error) {
 	page, err := set.ListExtents(id-1, 1)
 	if err != nil || len(page) == 0 || page[0].ID != id {
 		return extent.Descriptor{}, false, err
@@ -221,7 +221,7 @@ func findExtent(set *catalog.Set, id record.ExtentID) (descriptor extent.Descrip
 }
 
 // scanExtents visits the locally applied extent table in ID order.
-func scanExtents(set *catalog.Set, visit func(extent.Descriptor)) error {
+func scanExtents(set *catalogserver.Set, visit func(extent.Descriptor)) error {
 	for after := record.ExtentID(0); ; {
 		page, err := set.ListExtents(after, extentPageSize)
 		if err != nil {

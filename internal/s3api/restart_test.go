@@ -25,7 +25,7 @@ func TestRequestRestartsIfItsVersionIsFreedBeforeTheFirstByte(t *testing.T) {
 			cluster := catalogtest.NewCluster(t, 1)
 			node := cluster.Gateway
 			gateway := newTestGateway(Config{Objects: objects.New(objects.Config{
-				Transport: node.Transport, View: cluster.View, Catalog: node.Client, Extents: node.Extents, Packer: node.Packer,
+				Transport: node.Transport, View: cluster.View, Catalog: node.Client.ObjectClient, Extents: node.Extents, Packer: node.Packer,
 			})})
 			cluster.UpdateSettings(func(settings *clustermap.Settings) {
 				settings.Buckets, settings.Keys = gateway.GetSettings().Buckets, gateway.GetSettings().Keys

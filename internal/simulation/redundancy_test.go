@@ -12,7 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"github.com/zeebo/xxh3"
 
-	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/catalog/catalogserver"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/control"
 	"github.com/poolstore/poolstore/internal/drive/drivetest"
@@ -83,7 +83,7 @@ func (c *cluster) checkRedundancy() {
 // captureSet must not block, so that no simulated time passes.
 func (c *cluster) captureSet(current *clustermap.Map, id clustermap.SetID) *setImage {
 	image := &setImage{clusterMap: current, set: current.GetSet(id)}
-	var newest *catalog.Set
+	var newest *catalogserver.Set
 	for index, member := range image.set.Members {
 		s := c.getServer(current.GetNode(member.Node).Name)
 		image.disks = append(image.disks, s.disk.CrashClone(nil))

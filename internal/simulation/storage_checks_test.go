@@ -10,7 +10,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/catalog/catalogserver"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/control"
 	"github.com/poolstore/poolstore/internal/record"
@@ -28,7 +28,7 @@ type catalogScan struct {
 }
 
 // scanCatalog fails for any record that a cluster at rest must not have.
-func scanCatalog(current *clustermap.Map, set *catalog.Set) (catalogScan, error) {
+func scanCatalog(current *clustermap.Map, set *catalogserver.Set) (catalogScan, error) {
 	scan := catalogScan{referencedBytes: map[record.ExtentID]int64{}}
 	var leak error
 	err := set.ScanRecords(allSlots, nil, func(key record.Key, value record.Value) bool {
@@ -52,7 +52,7 @@ func scanCatalog(current *clustermap.Map, set *catalog.Set) (catalogScan, error)
 }
 
 // checkExtents compares a set's extent table with its records and with the files on its drives.
-func (c *cluster) checkExtents(current *clustermap.Map, set *catalog.Set, scan catalogScan) error {
+func (c *cluster) checkExtents(current *clustermap.Map, set *catalogserver.Set, scan catalogScan) error {
 	descriptors, err := set.ListExtents(0, math.MaxInt32)
 	if err != nil {
 		return err
@@ -76,8 +76,8 @@ func (c *cluster) checkExtents(current *clustermap.Map, set *catalog.Set, scan c
 	return nil
 }
 
-func (c *cluster) listReplicas(current *clustermap.Map, id clustermap.SetID) ([]*catalog.Set, error) {
-	var replicas []*catalog.Set
+func (c *cluster) listReplicas(current *clustermap.Map, id clustermap.SetID) ([]*catalogserver.Set, error) {
+	var replicas []*catalogserver.Set
 	for _, voter := range current.GetVoters(id) {
 		s := c.getServer(current.GetNode(voter.Node).Name)
 		services := s.process.Load().GetServices()

@@ -11,6 +11,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/catalog/catalogclient"
+	"github.com/poolstore/poolstore/internal/catalog/catalogserver"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/drive/drivetest"
 	"github.com/poolstore/poolstore/internal/extent"
@@ -27,9 +29,9 @@ type Node struct {
 	ID           clustermap.NodeID
 	FS           *drivetest.FS
 	Transport    *rpc.Transport
-	Client       *catalog.Client
-	Server       *catalog.Server
-	Set          *catalog.Set // nil on the gateway
+	Client       *catalogclient.Client
+	Server       *catalogserver.Server
+	Set          *catalogserver.Set // nil on the gateway
 	Extents      *extent.Client
 	ExtentServer *extent.Server
 	Packer       *extent.Packer
@@ -90,16 +92,16 @@ func GetAllSlots() clustermap.SlotRange { return clustermap.SlotRange{Last: clus
 // StartNode starts a node that is not running, on fs.
 func (c *Cluster) StartNode(id clustermap.NodeID, fs *drivetest.FS) *Node {
 	node := &Node{ID: id, FS: fs, Transport: c.Network.RestartNode(id)}
-	node.Client = catalog.NewClient(catalog.ClientConfig{Transport: node.Transport, View: c.View})
+	node.Client = catalogclient.NewClient(catalogclient.ClientConfig{Transport: node.Transport, View: c.View})
 	node.Extents = extent.NewClient(extent.ClientConfig{Transport: node.Transport, View: c.View, Registry: node.Client})
 	node.ExtentServer = extent.NewServer(extent.ServerConfig{Transport: node.Transport})
 	node.Packer = extent.NewPacker(node.Extents)
-	node.Server = catalog.NewServer(catalog.ServerConfig{
+	node.Server = catalogserver.NewServer(catalogserver.ServerConfig{
 		Now:       func() time.Time { return time.Now().Add(time.Duration(node.ClockSkew.Load())) },
 		Transport: node.Transport,
 		Host:      replica.NewHost(replica.HostConfig{Transport: node.Transport}),
 		View:      c.View,
-		Client:    node.Client,
+		Client:    node.Client.PeerClient,
 		Packer:    node.Packer,
 		Bodies:    node.Extents,
 	})
@@ -107,7 +109,7 @@ func (c *Cluster) StartNode(id clustermap.NodeID, fs *drivetest.FS) *Node {
 	if set := c.View.GetMap().GetSet(clustermap.SetID((id-1)/SetSize + 1)); set != nil {
 		require.NoError(c.test, node.ExtentServer.AttachDrive(set.ID, fs))
 		var err error
-		node.Set, err = node.Server.OpenSet(catalog.SetConfig{ID: set.ID, Node: id, FS: fs, Directory: "catalog", MayBootstrap: true})
+		node.Set, err = node.Server.OpenSet(catalogserver.SetConfig{ID: set.ID, Node: id, FS: fs, Directory: "catalog", MayBootstrap: true})
 		require.NoError(c.test, err)
 	}
 	return node

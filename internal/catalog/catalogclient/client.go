@@ -1,0 +1,269 @@
+package catalogclient
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/catalog/listing"
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/codec"
+	"github.com/poolstore/poolstore/internal/record"
+	"github.com/poolstore/poolstore/internal/replica"
+	"github.com/poolstore/poolstore/internal/rpc"
+	"github.com/poolstore/poolstore/internal/wait"
+)
+
+const (
+	// retryDuration is how long a request is retried after its first failure.
+	retryDuration = 10 * time.Second
+	minRetryDelay = time.Millisecond
+	maxRetryDelay = 100 * time.Millisecond
+	positionBytes = 8
+)
+
+// ClientConfig configures a Client.
+type ClientConfig struct {
+	Transport  *rpc.Transport
+	View       clustermap.View
+	Logger     *slog.Logger          // may be nil
+	Registerer prometheus.Registerer // may be nil
+}
+
+// Client is every narrow client of one node. Only the code that wires a node holds it:
+// each service gets the narrow client of its job, and cannot reach the other operations.
+type Client struct {
+	*router
+	*ObjectClient
+	*ControlClient
+	*WalkClient
+	*ExtentClient
+	*PeerClient
+}
+
+// ObjectClient reads, writes and lists versions, uploads and tiering tasks.
+type ObjectClient struct {
+	*router
+	*listing.Lister
+}
+
+// ControlClient hands slots off, applies epochs and settings, and reads the sets' reports.
+type ControlClient struct{ *router }
+
+// WalkClient runs the steps that move records from a source to their owner.
+type WalkClient struct{ *router }
+
+// ExtentClient reads and changes the sets' extent tables.
+type ExtentClient struct{ *router }
+
+// PeerClient makes the calls of one catalog replica to another.
+type PeerClient struct{ *router }
+
+// router routes requests to catalog leaders and retries them through failovers and
+// handoffs. After 10 seconds of failures, it returns ErrUnavailable or ErrOutcomeUnknown.
+type router struct {
+	transport *rpc.Transport
+	view      clustermap.View
+	logger    *slog.Logger
+	routes    sync.Map // of *route by clustermap.SetID
+
+	retries          prometheus.Counter
+	resolvedRequests prometheus.Counter
+	repeatedReads    prometheus.Counter
+	refusedCalls     prometheus.Counter
+}
+
+// NewClient returns a Client. Its background work ends when the transport is closed.
+func NewClient(config ClientConfig) *Client {
+	if config.Logger == nil {
+		config.Logger = slog.New(slog.DiscardHandler)
+	}
+	r := &router{
+		transport:        config.Transport,
+		view:             config.View,
+		logger:           config.Logger,
+		retries:          catalog.NewCounter(config.Registerer, "retries_total", "Catalog requests sent again after a transient failure."),
+		resolvedRequests: catalog.NewCounter(config.Registerer, "resolved_requests_total", "Writes whose outcome was looked up after a lost reply."),
+		repeatedReads:    catalog.NewCounter(config.Registerer, "repeated_reads_total", "Reads sent again because a reachable leader had not answered for seconds."),
+		refusedCalls:     catalog.NewCounter(config.Registerer, "refused_calls_total", "Key operations not sent because their set's queueing time was too long."),
+	}
+	objects := &ObjectClient{router: r}
+	objects.Lister = listing.NewLister(listing.Config{View: config.View, QuerySet: r.queryListPage, GetVersion: objects.GetVersion})
+	return &Client{r, objects, &ControlClient{r}, &WalkClient{r}, &ExtentClient{r}, &PeerClient{r}}
+}
+
+func (c *router) queryListPage(ctx context.Context, set clustermap.SetID, op catalog.Opcode, query []byte) ([]byte, error) {
+	return c.callSet(ctx, set, rpc.ClassInteractive, op, query)
+}
+
+// GetOwner returns a key's slot and its owner according to the node's map.
+func (c *router) GetOwner(bucket clustermap.BucketID, key string) (clustermap.Slot, clustermap.SetID) {
+	clusterMap := c.view.GetMap()
+	slot := clusterMap.HashSlot(bucket, key)
+	return slot, clusterMap.GetAssignment(slot).Owner
+}
+
+func matchesAny(err error, targets ...error) bool {
+	return slices.ContainsFunc(targets, func(target error) bool { return errors.Is(err, target) })
+}
+
+// isOutcomeUnknown reports whether the failed request may have been applied, or may still be.
+func isOutcomeUnknown(err error) bool {
+	return matchesAny(err, replica.ErrOutcomeUnknown, rpc.ErrConnectionLost, errLeaderReplaced)
+}
+
+// isTransient reports whether the same request may succeed at the same set soon.
+func isTransient(err error) bool {
+	return isOutcomeUnknown(err) || matchesAny(err, replica.ErrNotLeader, replica.ErrOverloaded, rpc.ErrNotSent, catalog.ErrNoReplica, catalog.ErrReplicaBehind)
+}
+
+// backoff paces the retries of one request.
+type backoff struct {
+	deadline time.Time
+	delay    time.Duration
+}
+
+// waitForRetry returns nil when it is time to retry a request that failed with cause.
+// The first retry is immediate.
+func (c *router) waitForRetry(ctx context.Context, b *backoff, set clustermap.SetID, cause error) error {
+	c.retries.Inc()
+	if b.deadline.IsZero() {
+		b.deadline = time.Now().Add(retryDuration)
+		return nil
+	}
+	if time.Now().After(b.deadline) {
+		c.logger.Debug("catalog request failed", "set", set, "error", cause)
+		return fmt.Errorf("%w: set %d: %v", catalog.ErrUnavailable, set, cause)
+	}
+	b.delay = min(max(2*b.delay, minRetryDelay), maxRetryDelay)
+	if err := wait.Sleep(ctx, b.delay); err != nil {
+		return fmt.Errorf("%w: set %d: %v: %w", catalog.ErrUnavailable, set, cause, err)
+	}
+	return nil
+}
+
+func (c *router) retryTransient(ctx context.Context, set clustermap.SetID, call func() ([]byte, error)) ([]byte, error) {
+	for b := (backoff{}); ; {
+		reply, err := call()
+		if err == nil || !isTransient(err) {
+			return reply, err
+		}
+		if err := c.waitForRetry(ctx, &b, set, err); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// callSet runs a command or a query on a set's leader. It retries after an unknown
+// outcome too, so a command must be idempotent.
+func (c *router) callSet(ctx context.Context, set clustermap.SetID, class rpc.Class, op catalog.Opcode, payload []byte) ([]byte, error) {
+	return c.retryTransient(ctx, set, func() ([]byte, error) {
+		return c.getRoute(set).callLeader(ctx, leaderCall{class, catalog.MethodSetOperation, op == catalog.OpList || op == catalog.OpListSealed}, catalog.AppendRequestHeader(nil, op, set), payload)
+	})
+}
+
+func callSetJSON[Reply any](ctx context.Context, c *router, set clustermap.SetID, op catalog.Opcode, request any) (Reply, error) {
+	return catalog.ExchangeJSON[Reply](request, func(payload []byte) ([]byte, error) {
+		return c.callSet(ctx, set, rpc.ClassInteractive, op, payload)
+	})
+}
+
+// callAnyReplica runs a replica query. A replica that returns ErrReplicaBehind is skipped.
+func (c *router) callAnyReplica(ctx context.Context, set clustermap.SetID, class rpc.Class, op catalog.Opcode, payload []byte) ([]byte, error) {
+	return c.retryTransient(ctx, set, func() ([]byte, error) {
+		return c.getRoute(set).callAnyReplica(ctx, class, catalog.AppendRequestHeader(nil, op, set), payload)
+	})
+}
+
+// keyCall is a request for a key operation.
+type keyCall struct {
+	op      catalog.Opcode
+	target  catalog.Target
+	payload []byte
+	body    catalog.Body // reaches the operation as keyContext.location
+	// oldestEpoch is the epoch of the oldest record that the operation reads, or zero if
+	// it is unknown. It lets the owner skip a dry run; a wrong value costs only time.
+	oldestEpoch clustermap.Epoch
+}
+
+// callKey runs a key operation at the key's owner. A write is applied at most once.
+func (c *router) callKey(ctx context.Context, call *keyCall) ([]byte, error) {
+	if len(call.body.Data) > catalog.MaxSmallBodyBytes {
+		return nil, fmt.Errorf("%w: Body.Data has %d bytes, more than %d", catalog.ErrInvalidRequest, len(call.body.Data), catalog.MaxSmallBodyBytes)
+	}
+	for b := (backoff{}); ; {
+		slot, owner := c.GetOwner(call.target.Bucket, call.target.Key)
+		if len(call.body.Location) > 0 && call.body.Set != owner {
+			return nil, catalog.ErrBodyInWrongSet
+		}
+		route := c.getRoute(owner)
+		// Refusing a retry or the commit of a stored body would discard finished work.
+		if b.deadline.IsZero() && len(call.body.Location) == 0 {
+			if err := route.admitCall(ctx); err != nil {
+				return nil, err
+			}
+		}
+		reply, err := c.attemptKeyCall(ctx, call, slot, route)
+		switch {
+		case err == nil:
+			return reply, nil
+		case matchesAny(err, catalog.ErrOutcomeUnknown, errReadTimeout):
+			return nil, err
+		case matchesAny(err, rpc.ErrOverloaded, replica.ErrOverloaded):
+			return nil, fmt.Errorf("%w: %v", catalog.ErrOverloaded, err)
+		case errors.Is(err, catalog.ErrNotOwner):
+			c.view.RequestRefresh()
+		case !isTransient(err) && !matchesAny(err, catalog.ErrRequestExpired, catalog.ErrStaleSettings, catalog.ErrBucketFrozen, catalog.ErrUnavailable):
+			return nil, err
+		}
+		if err := c.waitForRetry(ctx, &b, owner, err); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// attemptKeyCall sends a call once. A write that fails with any error except
+// ErrOutcomeUnknown has had no effect and never will.
+func (c *router) attemptKeyCall(ctx context.Context, call *keyCall, slot clustermap.Slot, route *route) ([]byte, error) {
+	header := catalog.KeyHeader{Target: call.target, Slot: slot, SettingsRevision: c.view.GetSettings().Revision, ID: catalog.RequestID{Nonce: rand.Uint64(), Position: route.position.Load()}, Payload: call.payload}
+	request := header.AppendTo(catalog.AppendRequestHeader(make([]byte, 0, header.EstimateSize()), call.op, route.set))
+	request = record.AppendLocation(codec.AppendUvarint(request, call.oldestEpoch), call.body.Location)
+	isRead := call.op == catalog.OpGetVersion || call.op == catalog.OpReadRecords
+	reply, err := route.callLeader(ctx, leaderCall{rpc.ClassInteractive, catalog.MethodKeyOperation, isRead}, request, call.body.Data)
+	switch {
+	case err == nil && len(reply) >= positionBytes:
+		end := len(reply) - positionBytes
+		route.position.Store(binary.BigEndian.Uint64(reply[end:]))
+		return reply[:end], nil
+	case err == nil:
+		return nil, fmt.Errorf("%w: reply of %d bytes", codec.ErrMalformed, len(reply))
+	case isRead:
+		return nil, err
+	case ctx.Err() != nil:
+		return nil, fmt.Errorf("%w: %w", catalog.ErrOutcomeUnknown, ctx.Err())
+	case isOutcomeUnknown(err):
+		return c.resolveRequest(ctx, route.set, header.ID)
+	}
+	return nil, err
+}
+
+func (c *router) resolveRequest(ctx context.Context, set clustermap.SetID, id catalog.RequestID) ([]byte, error) {
+	c.resolvedRequests.Inc()
+	reply, err := c.callSet(ctx, set, rpc.ClassInteractive, catalog.OpResolveRequest, id.AppendTo(nil))
+	if err != nil {
+		return nil, fmt.Errorf("%w: %v", catalog.ErrOutcomeUnknown, err)
+	}
+	if r := codec.NewReader(reply); r.Bool() {
+		return r.Rest(), nil
+	}
+	return nil, catalog.ErrRequestExpired
+}

@@ -1,0 +1,110 @@
+package catalogclient
+
+import (
+	"context"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/codec"
+	"github.com/poolstore/poolstore/internal/rpc"
+)
+
+// ApplySettings applies settings unless the set has an equal or later revision.
+func (c *ControlClient) ApplySettings(ctx context.Context, set clustermap.SetID, settings *clustermap.Settings) error {
+	_, err := callSetJSON[struct{}](ctx, c.router, set, catalog.OpApplySettings, catalog.NewSetSettings(settings))
+	return err
+}
+
+// ApplyEpoch records a map epoch and its run (zero for none) unless the set has an
+// equal or later epoch.
+func (c *ControlClient) ApplyEpoch(ctx context.Context, set clustermap.SetID, epoch clustermap.Epoch, run clustermap.RunID) error {
+	_, err := callSetJSON[struct{}](ctx, c.router, set, catalog.OpApplyEpoch, catalog.EpochCommand{Epoch: epoch, Run: run})
+	return err
+}
+
+// Seal ends a set's ownership of slots, and returns what their new owners must
+// acquire. Each handoff lies within one element of slots. A repeated call returns
+// the same handoffs, except those that have provably been acquired since.
+func (c *ControlClient) Seal(ctx context.Context, set clustermap.SetID, epoch clustermap.Epoch, slots []clustermap.SlotRange) ([]catalog.Handoff, error) {
+	return callSetJSON[[]catalog.Handoff](ctx, c.router, set, catalog.OpSeal, catalog.SealCommand{Epoch: epoch, Slots: slots})
+}
+
+// Acquire makes a set the owner of slots that their previous owner has sealed at
+// epoch. The handoffs of a new cluster have no sources. A repeated or late call has
+// no effect. It fails with ErrStaleSettings until the set has the handoffs' settings.
+func (c *ControlClient) Acquire(ctx context.Context, set clustermap.SetID, epoch clustermap.Epoch, handoffs []catalog.Handoff) error {
+	_, err := callSetJSON[struct{}](ctx, c.router, set, catalog.OpAcquire, catalog.AcquireCommand{Epoch: epoch, Handoffs: handoffs})
+	return err
+}
+
+// IsTierInUse reports whether any version or task names an object in a tier. The
+// answer false stays true while no lifecycle rule names the tier, because the sets
+// then refuse new transitions to it.
+func (c *ControlClient) IsTierInUse(ctx context.Context, tier string) (bool, error) {
+	var isInUse atomic.Bool
+	// One pass can miss a record that moves during it. Without a handoff, it moves only once.
+	for epoch, passCount := clustermap.Epoch(0), 0; !isInUse.Load(); passCount++ {
+		clusterMap := c.view.GetMap()
+		if clusterMap.Epoch != epoch {
+			epoch, passCount = clusterMap.Epoch, 0
+		}
+		if passCount == 2 {
+			return false, nil
+		}
+		group, groupCtx := errgroup.WithContext(ctx)
+		for _, set := range clusterMap.ListLiveSets() {
+			group.Go(func() error {
+				recordCount, err := callSetJSON[int64](groupCtx, c.router, set, catalog.OpCountTierRecords, tier)
+				isInUse.CompareAndSwap(false, recordCount != 0)
+				return err
+			})
+		}
+		if err := group.Wait(); err != nil {
+			return false, err
+		}
+	}
+	return true, nil
+}
+
+// GetSummary reads a set's summary linearizably.
+func (c *ControlClient) GetSummary(ctx context.Context, set clustermap.SetID) (clustermap.SetSummary, error) {
+	return callSetJSON[clustermap.SetSummary](ctx, c.router, set, catalog.OpGetSummary, struct{}{})
+}
+
+// GetSlotStates reads a set's slot table linearizably.
+func (c *ControlClient) GetSlotStates(ctx context.Context, set clustermap.SetID) ([]catalog.SlotState, error) {
+	return callSetJSON[[]catalog.SlotState](ctx, c.router, set, catalog.OpGetSlotStates, struct{}{})
+}
+
+// GetUsage reads a set's input to the planner.
+func (c *ControlClient) GetUsage(ctx context.Context, set clustermap.SetID) (usage clustermap.SetUsage, err error) {
+	reply, err := c.callSet(ctx, set, rpc.ClassBulk, catalog.OpGetUsage, nil)
+	if err != nil {
+		return usage, err
+	}
+	r := codec.NewReader(reply)
+	for range r.Count() {
+		usage.Sealed = append(usage.Sealed, clustermap.SlotRange{First: clustermap.Slot(r.Uint16()), Last: clustermap.Slot(r.Uint16())})
+	}
+	for r.Len() > 0 {
+		slot, counted := catalog.ReadSlotCounters(r)
+		usage.Slots = append(usage.Slots, clustermap.SlotTally{Slot: slot, Tally: counted.Tally})
+	}
+	return usage, r.Err()
+}
+
+// CheckEmpty returns why a set may not be retired. The reason is empty if the set
+// owns no slot, has no open extent, and a scan finds no record. It uses no counter.
+func (c *ControlClient) CheckEmpty(ctx context.Context, set clustermap.SetID) (reason string, err error) {
+	return callSetJSON[string](ctx, c.router, set, catalog.OpCheckEmpty, struct{}{})
+}
+
+// ListWalkFailures returns up to limit records that stayed on a set in its current or
+// last run. The cursor is empty for the first page, and nextCursor after the last.
+func (c *ControlClient) ListWalkFailures(ctx context.Context, set clustermap.SetID, cursor string, limit int) (failures []clustermap.WalkFailure, nextCursor string, err error) {
+	page, err := callSetJSON[catalog.FailurePage](ctx, c.router, set, catalog.OpListWalkFailures, catalog.ListFailuresQuery{Cursor: cursor, Limit: limit})
+	return page.Failures, page.NextCursor, err
+}

@@ -1,0 +1,44 @@
+package catalogclient
+
+import (
+	"context"
+
+	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/extent"
+	"github.com/poolstore/poolstore/internal/record"
+)
+
+var _ extent.Registry = (*ExtentClient)(nil)
+
+// OpenExtent implements extent.Registry. A retry after a lost reply leaves an empty
+// extent, which is closed when its lease expires.
+func (c *ExtentClient) OpenExtent(ctx context.Context, set clustermap.SetID, layout extent.Layout) (record.ExtentID, error) {
+	return callSetJSON[record.ExtentID](ctx, c.router, set, catalog.OpOpenExtent, layout)
+}
+
+// CloseExtent implements extent.Registry. A dropped extent gives ErrNoSuchExtent.
+func (c *ExtentClient) CloseExtent(ctx context.Context, set clustermap.SetID, id record.ExtentID, length int64) (extent.Descriptor, error) {
+	return callSetJSON[extent.Descriptor](ctx, c.router, set, catalog.OpCloseExtent, catalog.CloseExtentCommand{ID: id, Length: length})
+}
+
+// GetExtent implements extent.Registry. Every narrow client has it.
+func (c *router) GetExtent(ctx context.Context, set clustermap.SetID, id record.ExtentID) (extent.Descriptor, bool, error) {
+	extents, _, err := (&ExtentClient{c}).ListExtents(ctx, set, id-1, 1)
+	if err != nil || len(extents) == 0 || extents[0].ID != id {
+		return extent.Descriptor{}, false, err
+	}
+	return extents[0], true, nil
+}
+
+// ListExtents is Set.ListExtents, read linearizably. An ID below nextID that is in
+// the listed span and not listed is permanently dropped.
+func (c *ExtentClient) ListExtents(ctx context.Context, set clustermap.SetID, after record.ExtentID, limit int) (extents []extent.Descriptor, nextID record.ExtentID, err error) {
+	page, err := callSetJSON[catalog.ExtentPage](ctx, c.router, set, catalog.OpListExtents, catalog.ListExtentsQuery{After: after, Limit: limit})
+	return page.Extents, page.NextID, err
+}
+
+// RenewExtents implements extent.Registry.
+func (c *ExtentClient) RenewExtents(ctx context.Context, set clustermap.SetID, ids []record.ExtentID) ([]record.ExtentID, error) {
+	return callSetJSON[[]record.ExtentID](ctx, c.router, set, catalog.OpRenewExtents, ids)
+}

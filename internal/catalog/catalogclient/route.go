@@ -1,0 +1,291 @@
+package catalogclient
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/codec"
+	"github.com/poolstore/poolstore/internal/replica"
+	"github.com/poolstore/poolstore/internal/rpc"
+)
+
+const (
+	// A route looks for another leader after maxSilentIntervals without a reply, which
+	// is just less than an election takes. Probing sooner finds no successor, and in a
+	// large cluster, where a route has one call at a time, it multiplies every slow call.
+	silenceInterval    = 100 * time.Millisecond
+	maxSilentIntervals = 7
+	// A busy set elects sooner, and one probe is cheap next to minBusyCalls calls.
+	maxBusySilentIntervals = 3
+	minBusyCalls           = 8
+	// The watchdog updates the call limit and wakes the pending calls once per period.
+	ticksPerPeriod = 10
+	// A read is sent a second time after repeatReadPeriods, because the first may wait behind
+	// a blocked one in its barrier's batch. maxReadPeriods exceeds the leader's retries of a source.
+	repeatReadPeriods = 4
+	maxReadPeriods    = 13
+	// probeHedgeDelay is how long the probable leader may take before all voters are asked.
+	probeHedgeDelay = 250 * time.Millisecond
+	// hedgeDelay is how long a node may take to answer before others are asked too.
+	hedgeDelay   = 30 * time.Millisecond
+	probeTimeout = time.Second
+)
+
+var (
+	errLeaderReplaced = errors.New("another node became the leader before the reply")
+	errReadTimeout    = errors.New("leader is reachable but has not answered the read")
+)
+
+// route tracks the leader of one set. Calls have no timers of their own: one
+// watchdog per route notices a silent leader, and finding its successor ends them all.
+type route struct {
+	client   *router
+	set      clustermap.SetID
+	leader   atomic.Pointer[leaderHint]
+	position atomic.Uint64 // a position that the set has reached
+
+	pendingCalls    atomic.Int64
+	silentIntervals atomic.Int64 // since the last reply or successful probe
+	replyCount      atomic.Int64 // since the last tick
+	isWatched       atomic.Bool
+	isSilent        atomic.Bool // the hinted leader did not answer the last probe
+
+	limit callLimit
+
+	tickCount, periodReplyCount int64 // these belong to the watchdog
+
+	mu        sync.Mutex
+	probeDone chan struct{} // non-nil during a probe
+}
+
+type leaderHint struct {
+	node     clustermap.NodeID // zero if unknown
+	replaced chan struct{}     // also closed once per period, when a hint with the same node follows
+}
+
+// leaderCall describes a call to a set's leader.
+type leaderCall struct {
+	class  rpc.Class
+	method rpc.Method
+	isRead bool // the call is short and has no effect, so it is repeated and has a timeout
+}
+
+type callResult struct {
+	node  clustermap.NodeID
+	reply []byte
+	err   error
+}
+
+func (c *router) getRoute(set clustermap.SetID) *route {
+	if existing, found := c.routes.Load(set); found {
+		return existing.(*route)
+	}
+	hint := &leaderHint{replaced: make(chan struct{})}
+	if voters := catalog.GetVoters(c.view.GetMap(), set); len(voters) > 0 {
+		hint.node = voters[0]
+	}
+	created := &route{client: c, set: set}
+	created.leader.Store(hint)
+	existing, _ := c.routes.LoadOrStore(set, created)
+	return existing.(*route)
+}
+
+// send starts a call. results must have room for its result.
+func (r *route) send(results chan<- callResult, node clustermap.NodeID, class rpc.Class, method rpc.Method, parts ...[]byte) {
+	r.client.transport.CallAsync(node, class, method, func(reply []byte, err error) { results <- callResult{node, reply, err} }, parts...)
+}
+
+// callLeader makes one call to the probable leader. If that node does not lead or
+// does not answer, it looks for the leader before it returns the error.
+func (r *route) callLeader(ctx context.Context, call leaderCall, parts ...[]byte) ([]byte, error) {
+	leader := r.leader.Load()
+	r.pendingCalls.Add(1)
+	r.startWatchdog()
+	result := r.awaitReply(ctx, leader, call, parts)
+	r.pendingCalls.Add(-1)
+	if result.err != nil && r.leader.Load().node == leader.node &&
+		matchesAny(result.err, replica.ErrNotLeader, replica.ErrOutcomeUnknown, catalog.ErrNoReplica, catalog.ErrRequestExpired, rpc.ErrNotSent, rpc.ErrConnectionLost) {
+		select {
+		case <-r.startProbe():
+		case <-ctx.Done():
+		}
+	}
+	return result.reply, result.err
+}
+
+func (r *route) awaitReply(ctx context.Context, hint *leaderHint, call leaderCall, parts [][]byte) callResult {
+	node, results := hint.node, make(chan callResult, 2)
+	r.send(results, node, call.class, call.method, parts...)
+	for periodCount := 1; ; periodCount++ {
+		select {
+		case result := <-results:
+			r.replyCount.Add(1)
+			return result
+		case <-ctx.Done():
+			return callResult{err: ctx.Err()}
+		case <-hint.replaced:
+		}
+		switch hint = r.leader.Load(); {
+		case hint.node != node:
+			return callResult{err: errLeaderReplaced}
+		case call.isRead && periodCount == repeatReadPeriods:
+			r.client.repeatedReads.Inc()
+			r.send(results, node, call.class, call.method, parts...)
+		case call.isRead && periodCount == maxReadPeriods:
+			return callResult{err: fmt.Errorf("%w: set %d: %w", catalog.ErrUnavailable, r.set, errReadTimeout)}
+		}
+	}
+}
+
+func (r *route) startWatchdog() {
+	if !r.isWatched.Load() && r.isWatched.CompareAndSwap(false, true) {
+		time.AfterFunc(silenceInterval, r.checkSilence)
+	}
+}
+
+func (r *route) getSilenceLimit() int64 {
+	if r.pendingCalls.Load() >= minBusyCalls {
+		return maxBusySilentIntervals
+	}
+	return maxSilentIntervals
+}
+
+func (r *route) checkSilence() {
+	replyCount := r.replyCount.Swap(0)
+	if replyCount > 0 || r.pendingCalls.Load() == 0 {
+		r.silentIntervals.Store(0)
+	} else if r.silentIntervals.Add(1) >= r.getSilenceLimit() || r.isSilent.Load() {
+		r.startProbe()
+	}
+	r.periodReplyCount += replyCount
+	if r.tickCount++; r.tickCount%ticksPerPeriod == 0 {
+		r.limit.finishPeriod(r.pendingCalls.Load(), r.periodReplyCount)
+		r.periodReplyCount = 0
+		if hint := r.leader.Load(); r.leader.CompareAndSwap(hint, &leaderHint{hint.node, make(chan struct{})}) {
+			close(hint.replaced)
+		}
+	}
+	if r.isWatched.Store(false); r.pendingCalls.Load() > 0 {
+		r.startWatchdog()
+	}
+}
+
+// startProbe starts a search for the leader, or joins the current one. The returned
+// channel is closed when it ends.
+func (r *route) startProbe() <-chan struct{} {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.probeDone == nil {
+		r.probeDone = make(chan struct{})
+		go func() {
+			r.findLeader()
+			r.mu.Lock()
+			defer r.mu.Unlock()
+			close(r.probeDone)
+			r.probeDone = nil
+		}()
+	}
+	return r.probeDone
+}
+
+// findLeader follows hints from the last known leader, and asks all voters only if
+// that fails, so that a gateway normally holds connections to leaders only.
+func (r *route) findLeader() {
+	voters, previous := catalog.GetVoters(r.client.view.GetMap(), r.set), r.leader.Load()
+	results := make(chan callResult, len(voters)+3)
+	var asked, answered []clustermap.NodeID
+	ask := func(nodes ...clustermap.NodeID) {
+		for _, node := range nodes {
+			if node != 0 && len(asked) < cap(results) && !slices.Contains(asked, node) {
+				asked = append(asked, node)
+				r.send(results, node, rpc.ClassInteractive, catalog.MethodGetLeader, catalog.AppendRequestHeader(nil, 0, r.set))
+			}
+		}
+	}
+	if ask(previous.node); len(asked) == 0 {
+		r.client.view.RequestRefresh()
+		ask(voters...)
+	}
+	hedge, timeout := time.After(probeHedgeDelay), time.After(probeTimeout)
+	if r.isSilent.Load() || r.pendingCalls.Load() >= minBusyCalls {
+		hedge = time.After(hedgeDelay)
+	}
+	successor, fullTimeout := clustermap.NodeID(0), timeout
+	for answerCount := 0; answerCount < len(asked); {
+		select {
+		case result := <-results:
+			fields := codec.NewReader(result.reply)
+			isLeader, hint, position := fields.Bool(), clustermap.NodeID(fields.Uvarint()), fields.Uvarint()
+			if isLeader {
+				r.setLeader(previous, result.node, position)
+				return
+			}
+			ask(hint)
+			if answerCount++; answerCount == len(asked) {
+				ask(voters...)
+			}
+			if answered = append(answered, result.node); hint != 0 && hint != previous.node {
+				successor = hint
+			}
+			// A successor that has answered does not serve yet, and only the next probe asks it again.
+			if successor != 0 && !slices.Contains(answered, successor) {
+				timeout = fullTimeout // a busy new leader answers long after its followers
+			} else if answerCount >= len(voters)/2+1 {
+				timeout = time.After(hedgeDelay) // an election is probably in progress
+			}
+		case <-hedge:
+			r.isSilent.Store(true)
+			ask(voters...)
+		case <-timeout:
+			return
+		}
+	}
+}
+
+func (r *route) setLeader(previous *leaderHint, node clustermap.NodeID, position uint64) {
+	r.position.Store(position)
+	r.isSilent.Store(false)
+	r.silentIntervals.Store(0)
+	if node != previous.node {
+		close(r.leader.Swap(&leaderHint{node, make(chan struct{})}).replaced)
+	}
+}
+
+// callAnyReplica asks the leader, which is the least likely to lag, and then one
+// more voter after each failure or hedgeDelay. It returns the first success.
+func (r *route) callAnyReplica(ctx context.Context, class rpc.Class, parts ...[]byte) ([]byte, error) {
+	leader := r.leader.Load().node
+	nodes := slices.DeleteFunc(catalog.GetVoters(r.client.view.GetMap(), r.set), func(node clustermap.NodeID) bool { return node == leader })
+	if r.isSilent.Load() || leader == 0 {
+		r.startProbe()
+		nodes = append(nodes, leader)
+	} else {
+		nodes = slices.Insert(nodes, 0, leader)
+	}
+	results, hedge := make(chan callResult, len(nodes)), time.NewTimer(hedgeDelay)
+	defer hedge.Stop()
+	for sentCount, failedCount := 0, 0; ; {
+		if sentCount < len(nodes) {
+			r.send(results, nodes[sentCount], class, catalog.MethodSetOperation, parts...)
+			hedge.Reset(hedgeDelay << sentCount)
+			sentCount++
+		}
+		select {
+		case result := <-results:
+			if failedCount++; result.err == nil || failedCount == len(nodes) || !isTransient(result.err) {
+				return result.reply, result.err
+			}
+		case <-hedge.C:
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+		r.startProbe()
+	}
+}

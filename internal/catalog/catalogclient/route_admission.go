@@ -1,0 +1,68 @@
+package catalogclient
+
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/wait"
+)
+
+const (
+	// A route is overloaded if its pending calls have exceeded maxQueuePeriods times
+	// the replies of one period for minOverloadedPeriods in a row.
+	maxQueuePeriods      = 2
+	minOverloadedPeriods = 3
+	minCallLimit         = 32
+	// refusalDelay bounds the request rate of clients that retry without backoff.
+	refusalDelay = time.Second
+)
+
+// callLimit bounds the queueing time at a leader by Little's law. The gateway enforces
+// it, so a refusal costs the leader nothing, and time in socket buffers counts too.
+// A leader that sends no reply is not overloaded: its calls wait for the failover.
+type callLimit struct {
+	maxPendingCalls atomic.Int64 // zero unless the route is overloaded
+	hasRefused      atomic.Bool  // in the current period
+
+	overloadedPeriods int
+	meanReplyCount    float64
+}
+
+// finishPeriod updates the limit. Calls must not overlap.
+func (l *callLimit) finishPeriod(pendingCalls, replyCount int64) {
+	if replyCount == 0 {
+		l.overloadedPeriods = 0
+		return
+	}
+	l.meanReplyCount = max(float64(replyCount), (l.meanReplyCount+float64(replyCount))/2)
+	limit := max(minCallLimit, int64(maxQueuePeriods*l.meanReplyCount))
+	if l.overloadedPeriods++; pendingCalls <= limit {
+		l.overloadedPeriods = 0
+	}
+	if !l.hasRefused.Swap(false) && l.overloadedPeriods < minOverloadedPeriods {
+		limit = 0
+	}
+	l.maxPendingCalls.Store(limit)
+}
+
+func (r *route) isOverloaded() bool {
+	limit := r.limit.maxPendingCalls.Load()
+	return limit > 0 && r.pendingCalls.Load() >= limit
+}
+
+// admitCall returns ErrOverloaded if the route is at its limit now and after refusalDelay.
+func (r *route) admitCall(ctx context.Context) error {
+	if !r.isOverloaded() {
+		return nil
+	}
+	r.limit.hasRefused.Store(true)
+	if err := wait.Sleep(ctx, refusalDelay); err != nil || !r.isOverloaded() {
+		return err
+	}
+	r.limit.hasRefused.Store(true)
+	r.client.refusedCalls.Inc()
+	return fmt.Errorf("%w: set %d has a queue of more than %v", catalog.ErrOverloaded, r.set, maxQueuePeriods*ticksPerPeriod*silenceInterval)
+}

@@ -1,0 +1,66 @@
+package catalogclient
+
+import (
+	"context"
+	"time"
+
+	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/codec"
+	"github.com/poolstore/poolstore/internal/record"
+)
+
+// RequestRestore queues the creation of a local copy of a tiered version that lasts until
+// expiry. If the copy exists, it changes only the expiry, and isStarted is false.
+func (c *ObjectClient) RequestRestore(ctx context.Context, target catalog.Target, selector catalog.Selector, expiry time.Time) (isStarted bool, err error) {
+	payload := codec.AppendVarint(selector.AppendTo(nil), expiry.UnixMilli())
+	reply, err := c.callKey(ctx, &keyCall{op: catalog.OpRequestRestore, target: target, payload: payload})
+	return codec.NewReader(reply).Bool(), err
+}
+
+// CommitRestore makes body the local copy of a task's version. It does nothing if
+// the task is finished or the version is deleted.
+func (c *ObjectClient) CommitRestore(ctx context.Context, task *catalog.Task, body catalog.Body) error {
+	_, err := c.callKey(ctx, &keyCall{op: catalog.OpCommitRestore, target: task.Target, payload: task.Encode(), body: body})
+	return err
+}
+
+// IsTaskPending reports linearizably whether a task exists.
+func (c *ObjectClient) IsTaskPending(ctx context.Context, task *catalog.Task) (bool, error) {
+	stored, err := c.readRecord(ctx, task.Target, task.Kind, task.Sequence)
+	return stored != nil, err
+}
+
+// FinishTask removes a pending delete whose object is deleted, or a restore that is
+// due. It frees the restored copy unless a later request has changed its expiry. If the
+// copy is not made yet, it cancels the restore, provided that the version is still at task.Remote.
+func (c *ObjectClient) FinishTask(ctx context.Context, task *catalog.Task) error {
+	_, err := c.callKey(ctx, &keyCall{op: catalog.OpFinishTask, target: task.Target, payload: task.Encode()})
+	return err
+}
+
+// BeginTransition logs the intent and sets its Kind and Sequence.
+func (c *ObjectClient) BeginTransition(ctx context.Context, transition *catalog.Transition) error {
+	transition.Intent.Kind = record.KindIntent
+	result, err := catalog.DecodeWriteResult(c.callKey(ctx, &keyCall{op: catalog.OpBeginTransition, target: transition.Intent.Target, payload: transition.Encode()}))
+	transition.Intent.Sequence = result.Sequence
+	return err
+}
+
+// CommitTransition points the version to its verified remote object and frees its
+// local body or its object in another tier. It fails with ErrPreconditionFailed if the
+// intent was abandoned or the conditions no longer hold.
+func (c *ObjectClient) CommitTransition(ctx context.Context, transition *catalog.Transition) error {
+	_, err := c.callKey(ctx, &keyCall{op: catalog.OpCommitTransition, target: transition.Intent.Target, payload: transition.Encode()})
+	return err
+}
+
+// AbandonTransition queues the deletion of an intent's remote object, unless the
+// transition has committed. It does so even if the intent was abandoned before,
+// because a slow upload may have created the object after the first deletion.
+//
+// If the upload may still create the object, repeatTime is the Unix nanoseconds after which
+// it cannot, and otherwise zero. An intent without a version repeats the deletion then.
+func (c *ObjectClient) AbandonTransition(ctx context.Context, intent *catalog.Task, repeatTime int64) error {
+	_, err := c.callKey(ctx, &keyCall{op: catalog.OpAbandonTransition, target: intent.Target, payload: codec.AppendVarint(intent.Encode(), repeatTime)})
+	return err
+}

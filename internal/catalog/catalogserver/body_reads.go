@@ -1,0 +1,72 @@
+package catalogserver
+
+import (
+	"errors"
+	"sync"
+
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/record"
+	"github.com/poolstore/poolstore/internal/rpc"
+)
+
+// maxBatchedBodyBytes is the size above which a body's transfer costs more than its own request.
+const maxBatchedBodyBytes = 4 << 10
+
+// bodyRead is an evaluated read whose reply waits for its body.
+type bodyRead struct {
+	request  *keyRequest
+	reply    []byte
+	location record.Location
+}
+
+// bodyReadQueue collects the reads that passed one read barrier, so that each drive
+// gets one request for all their bodies.
+type bodyReadQueue struct {
+	mu    sync.Mutex
+	bySet map[clustermap.SetID][]bodyRead
+}
+
+// queueBodyRead must be called by a read barrier's callback.
+func (s *Set) queueBodyRead(bodySet clustermap.SetID, read bodyRead) {
+	if read.location.Size() > maxBatchedBodyBytes {
+		go s.readBodies(bodySet, []bodyRead{read})
+		return
+	}
+	queue := &s.bodyReads
+	queue.mu.Lock()
+	defer queue.mu.Unlock()
+	if queue.bySet == nil {
+		queue.bySet = map[clustermap.SetID][]bodyRead{}
+	}
+	queue.bySet[bodySet] = append(queue.bySet[bodySet], read)
+}
+
+func (s *Set) startBodyReads() {
+	s.bodyReads.mu.Lock()
+	defer s.bodyReads.mu.Unlock()
+	for bodySet, reads := range s.bodyReads.bySet {
+		go s.readBodies(bodySet, reads)
+	}
+	clear(s.bodyReads.bySet)
+}
+
+// readBodies finishes reads. A reply goes out without its body if that cannot be
+// read; the gateway then reads the location itself and handles the error.
+func (s *Set) readBodies(bodySet clustermap.SetID, reads []bodyRead) {
+	ranges := make(record.Location, 0, len(reads))
+	for _, read := range reads {
+		ranges = append(ranges, read.location...)
+	}
+	bodies := rpc.GetBuffer(int(ranges.Size()))
+	defer rpc.ReleaseBuffer(bodies)
+	errs := s.server.config.Bodies.ReadRanges(s.ctx, bodySet, ranges, bodies)
+	var buffer []byte // finish copies the reply, so one buffer serves all
+	for _, read := range reads {
+		size, rangeCount := read.location.Size(), min(len(read.location), len(errs))
+		if buffer = append(buffer[:0], read.reply...); errors.Join(errs[:rangeCount]...) == nil {
+			buffer = append(buffer, bodies[:size]...)
+		}
+		read.request.finish(buffer, nil)
+		bodies, errs = bodies[size:], errs[rangeCount:]
+	}
+}

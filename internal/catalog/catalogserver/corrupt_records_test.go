@@ -1,0 +1,129 @@
+package catalogserver_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/catalog/catalogtest"
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/drive"
+	"github.com/poolstore/poolstore/internal/record"
+)
+
+// Offsets into the value of a small version with a tag.
+const (
+	slotOffset      = 3
+	immutableOffset = 32
+	mutableOffset   = 64
+)
+
+func (f *fixture) corruptRecords(offset int, nodes ...clustermap.NodeID) {
+	time.Sleep(time.Second) // followers apply late
+	for _, node := range nodes {
+		require.NoError(f.t, f.Nodes[node].Set.GetTestHooks().FlipRecordBits(offset))
+	}
+}
+
+func (f *fixture) requireStoppedReplicas(expected ...clustermap.NodeID) {
+	f.t.Helper()
+	time.Sleep(20 * time.Second)
+	for id, node := range f.Nodes {
+		if slices.Contains(expected, id) {
+			require.ErrorIs(f.t, node.Set.Group().Err(), drive.ErrCorrupt)
+		} else if node.Set != nil {
+			require.NoError(f.t, node.Set.Group().Err())
+		}
+	}
+}
+
+func TestReplicaWithACorruptRecordStops(t *testing.T) {
+	const leader, follower = 1, 2
+	for name, test := range map[string]struct {
+		node       clustermap.NodeID
+		readRecord func(*fixture)
+	}{
+		"read": {leader, func(f *fixture) {
+			_, err := f.getVersion("key", catalog.Selector{})
+			require.ErrorContains(f.t, err, record.ErrCorrupt.Error())
+		}},
+		"prefetch": {leader, func(f *fixture) {
+			_, err := f.client.UpdateVersion(f.t.Context(), &catalog.UpdateRequest{Target: newTarget("key"), Version: catalog.Selector{Null: true}})
+			if err != nil { // unless the leader stops first, and its successor has the result
+				require.ErrorContains(f.t, err, record.ErrCorrupt.Error())
+			}
+		}},
+		"apply": {follower, func(f *fixture) {
+			_, err := f.client.UpdateVersion(f.t.Context(), &catalog.UpdateRequest{Target: newTarget("key")})
+			require.NoError(f.t, err)
+		}},
+		"scrub": {follower, func(f *fixture) { require.NoError(f.t, f.WaitForLeader(1).Set.StartScrub(f.t.Context())) }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithFixture(t, 1, func(_ *testing.T, f *fixture) {
+				f.setVersioning(clustermap.VersioningOff)
+				f.putVersion("key", "body")
+				f.corruptRecords(immutableOffset, test.node)
+				test.readRecord(f)
+				f.requireStoppedReplicas(test.node)
+				f.requireBody("key", catalog.Selector{}, "body")
+			})
+		})
+	}
+}
+
+func TestCorruptRecordWaitsForTheOnlyIntactCopy(t *testing.T) {
+	runWithFixture(t, 1, func(t *testing.T, f *fixture) {
+		version := f.putVersion("key", "body")
+		f.corruptRecords(immutableOffset, 1, 2)
+		intactDisk := f.CrashNode(3)
+		for range 2 {
+			_, err := f.client.DeleteVersion(t.Context(), &catalog.DeleteRequest{Target: newTarget("key"), Version: version})
+			require.ErrorContains(t, err, record.ErrCorrupt.Error())
+			time.Sleep(time.Minute)
+		}
+		f.StartNode(3, intactDisk)
+		f.requireStoppedReplicas(1, 2)
+	})
+}
+
+func TestRecordWithoutAnIntactCopyCanBeDeleted(t *testing.T) {
+	for offset, isLockUnknown := range map[int]bool{slotOffset: true, immutableOffset: false, mutableOffset: true} {
+		for _, owner := range []clustermap.SetID{1, 2} {
+			runWithFixture(t, 2, func(t *testing.T, f *fixture) {
+				f.PutBucket(clustermap.Bucket{ID: testBucket, Name: "bucket", Versioning: clustermap.VersioningEnabled, ObjectLock: clustermap.ObjectLock{Enabled: true}})
+				put := newPutRequest("key", "body")
+				put.Mutable.Tags = []clustermap.Pair{{Name: "name", Value: "value"}}
+				written, err := f.client.PutVersion(t.Context(), put)
+				require.NoError(t, err)
+				f.HandOff(catalogtest.GetAllSlots(), owner)
+				f.corruptRecords(offset, 1, 2, 3)
+				for range 2 { // before and after the placeholder is stored
+					_, err = f.getVersion("key", catalog.Selector{})
+					require.ErrorContains(t, err, record.ErrCorrupt.Error())
+					f.requireStoppedReplicas()
+				}
+
+				page, err := f.client.List(t.Context(), &catalog.ListRequest{Bucket: testBucket, Mode: catalog.ListVersions, MaxEntries: 10})
+				require.NoError(t, err)
+				require.Len(t, page.Entries, 1)
+				require.Equal(t, written.Sequence, page.Entries[0].Sequence)
+
+				request := &catalog.DeleteRequest{Target: put.Target, Version: catalog.Selector{Sequence: written.Sequence}}
+				if isLockUnknown {
+					_, err = f.client.DeleteVersion(t.Context(), request)
+					require.ErrorIs(t, err, catalog.ErrObjectLocked)
+					request.BypassGovernance = true
+				}
+				_, err = f.client.DeleteVersion(t.Context(), request)
+				require.NoError(t, err)
+				_, err = f.getVersion("key", catalog.Selector{})
+				require.ErrorIs(t, err, catalog.ErrNoSuchKey)
+				require.Zero(t, f.getTally(owner))
+			})
+		}
+	}
+}

@@ -1,0 +1,51 @@
+package catalogserver
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"slices"
+	"sync/atomic"
+	"testing/synctest"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/catalog/statemachine"
+	"github.com/poolstore/poolstore/internal/clustermap"
+)
+
+// RestoreOwnSnapshot replaces the tables of an idle replica by those that Restore writes.
+func (s *Set) RestoreOwnSnapshot() error {
+	snapshot, err := s.store.OpenSnapshot()
+	if err != nil {
+		return err
+	}
+	var stream bytes.Buffer
+	_, err = snapshot.WriteTo(&stream)
+	return errors.Join(err, snapshot.Close(), s.store.Restore(&stream))
+}
+
+// GetTestHooks returns the hooks of the replica's store.
+func (s *Set) GetTestHooks() statemachine.TestHooks { return s.store.GetTestHooks() }
+
+// LimitKeyOperationRate queues key operations before the server sees them, as a saturated machine's sockets do.
+func (s *Server) LimitKeyOperationRate(perSecond rate.Limit) {
+	limiter := rate.NewLimiter(perSecond, 1)
+	s.config.Transport.HandleAsync(catalog.MethodKeyOperation, func(from clustermap.NodeID, request []byte, respond func([]byte, error)) {
+		time.AfterFunc(limiter.Reserve().Delay(), func() { s.handleKeyOperation(from, request, respond) })
+	})
+}
+
+// BlockEvaluations blocks the evaluations with the given ordinals, counted from 1, until ctx ends.
+func (s *Server) BlockEvaluations(ctx context.Context, ordinals ...int64) {
+	synctest.Wait()
+	var count atomic.Int64
+	s.config.Now = func() time.Time {
+		if slices.Contains(ordinals, count.Add(1)) {
+			<-ctx.Done()
+		}
+		return time.Now()
+	}
+}

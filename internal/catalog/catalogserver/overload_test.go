@@ -1,0 +1,81 @@
+package catalogserver_test
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/rpc/rpctest"
+)
+
+func TestReadsBehindABlockedOneAreRepeated(t *testing.T) {
+	runWithFixture(t, 1, func(t *testing.T, f *fixture) {
+		f.putVersion("key", "body")
+		f.Network.SetConditions(rpctest.Conditions{Delay: 10 * time.Millisecond})
+		// The first read occupies a barrier, so the others share the next one.
+		f.WaitForLeader(1).Server.BlockEvaluations(t.Context(), 2)
+		startTime := time.Now()
+		var readers sync.WaitGroup
+		for range 8 {
+			readers.Go(func() {
+				_, err := f.getVersion("key", catalog.Selector{})
+				assert.NoError(t, err)
+			})
+			time.Sleep(time.Millisecond)
+		}
+		readers.Wait()
+		require.InDelta(t, 3.5, time.Since(startTime).Seconds(), 1)
+	})
+}
+
+func TestReadThatALiveLeaderNeverAnswersFailsInTime(t *testing.T) {
+	runWithFixture(t, 1, func(t *testing.T, f *fixture) {
+		f.putVersion("key", "body")
+		f.WaitForLeader(1).Server.BlockEvaluations(t.Context(), 1, 2)
+		startTime := time.Now()
+		_, err := f.getVersion("key", catalog.Selector{})
+		require.ErrorIs(t, err, catalog.ErrUnavailable)
+		require.Less(t, time.Since(startTime), 15*time.Second)
+		f.requireBody("key", catalog.Selector{}, "body")
+	})
+}
+
+func TestOverloadIsRefusedQuicklyAndKeepsItsThroughput(t *testing.T) {
+	const clientCount, putsPerSecond, body = 2000, 100, "body" // an unlimited queue would take 20 s
+	runWithFixture(t, 1, func(t *testing.T, f *fixture) {
+		f.putVersion("first", body)
+		f.WaitForLeader(1).Server.LimitKeyOperationRate(putsPerSecond)
+		measureStart, measureEnd := time.Now().Add(30*time.Second), time.Now().Add(50*time.Second)
+		var successCount, refusalCount atomic.Int64
+		var clients sync.WaitGroup
+		for index := range clientCount {
+			clients.Go(func() {
+				for time.Now().Before(measureEnd) {
+					startTime := time.Now()
+					_, err := f.client.PutVersion(t.Context(), newPutRequest(fmt.Sprint("key-", index), body))
+					switch {
+					case startTime.Before(measureStart):
+						continue
+					case errors.Is(err, catalog.ErrOverloaded):
+						refusalCount.Add(1)
+					case assert.NoError(t, err):
+						successCount.Add(1)
+					}
+					assert.Less(t, time.Since(startTime), 5*time.Second)
+				}
+			})
+			time.Sleep(2 * time.Millisecond)
+		}
+		clients.Wait()
+		require.Positive(t, refusalCount.Load())
+		require.Greater(t, successCount.Load(), int64(0.85*20*putsPerSecond))
+		f.putVersion("last", body)
+	})
+}

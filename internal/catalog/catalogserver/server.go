@@ -1,0 +1,174 @@
+package catalogserver
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/catalog/catalogclient"
+	"github.com/poolstore/poolstore/internal/catalog/statemachine"
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/codec"
+	"github.com/poolstore/poolstore/internal/record"
+	"github.com/poolstore/poolstore/internal/replica"
+	"github.com/poolstore/poolstore/internal/rpc"
+)
+
+const defaultCacheBytes = 192 << 20
+
+// Packer appends small bodies to shared extents. *extent.Packer implements it.
+type Packer interface {
+	AppendAsync(set clustermap.SetID, slot clustermap.Slot, body []byte, done func(record.Location, error))
+	Abandon(set clustermap.SetID, location record.Location)
+	SetAfterBatch(afterBatch func(clustermap.SetID))
+}
+
+// BodyReader reads small bodies. *extent.Client implements it.
+type BodyReader interface {
+	ReadRanges(ctx context.Context, set clustermap.SetID, ranges []record.Range, dst []byte) []error
+}
+
+// ServerConfig configures a Server.
+type ServerConfig struct {
+	Transport *rpc.Transport
+	Host      *replica.Host
+	View      clustermap.View
+	Client    *catalogclient.PeerClient
+	Packer    Packer
+	Bodies    BodyReader
+	// IsSlotUndecided, if set, reports whether the node holds an undecided map, past its
+	// acknowledgement deadline, that takes slot from set. It must not block.
+	IsSlotUndecided func(set clustermap.SetID, slot clustermap.Slot) bool
+	CacheBytes      int64                 // cached blocks of all replicas; zero selects 192 MiB
+	DriveCount      int                   // the number of replicas that may be open
+	Now             func() time.Time      // may be nil
+	Logger          *slog.Logger          // may be nil
+	Registerer      prometheus.Registerer // may be nil
+}
+
+// Server hosts the catalog replicas of one node.
+type Server struct {
+	config        ServerConfig
+	cache         *pebble.Cache
+	releaseCache  sync.Once
+	admittedBytes atomic.Int64
+
+	refusedRequests prometheus.Counter
+	sourceReads     prometheus.Counter
+
+	mu   sync.RWMutex
+	sets map[clustermap.SetID]*Set
+}
+
+// NewServer registers the package's handlers on the transport.
+func NewServer(config ServerConfig) *Server {
+	if config.CacheBytes == 0 {
+		config.CacheBytes = defaultCacheBytes
+	}
+	if config.Now == nil {
+		config.Now = time.Now
+	}
+	if config.Logger == nil {
+		config.Logger = slog.New(slog.DiscardHandler)
+	}
+	// Pebble charges memtables, usually two per replica, to the block cache.
+	config.CacheBytes += int64(config.DriveCount) * (statemachine.MinMemTableBytes + statemachine.MaxMemTableBytes)
+	s := &Server{
+		config:          config,
+		cache:           pebble.NewCache(config.CacheBytes),
+		sets:            map[clustermap.SetID]*Set{},
+		refusedRequests: catalog.NewCounter(config.Registerer, "refused_requests_total", "Key operations refused because of overload."),
+		sourceReads:     catalog.NewCounter(config.Registerer, "source_reads_total", "Reads of a slot's sources for key operations."),
+	}
+	config.Packer.SetAfterBatch(func(id clustermap.SetID) {
+		if set := s.GetSet(id); set != nil {
+			set.group.EndBurst()
+		}
+	})
+	config.Transport.Handle(catalog.MethodSetOperation, s.handleSetOperation)
+	config.Transport.HandleAsync(catalog.MethodKeyOperation, s.handleKeyOperation)
+	config.Transport.Handle(catalog.MethodGetLeader, s.handleGetLeader)
+	return s
+}
+
+// GetSet returns the local replica of a set, or nil.
+func (s *Server) GetSet(id clustermap.SetID) *Set {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.sets[id]
+}
+
+// EvictCachedBlocks empties the block cache.
+func (s *Server) EvictCachedBlocks() {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	if len(s.sets) > 0 { // an open replica keeps Close from releasing the cache
+		s.cache.Reserve(int(s.config.CacheBytes))()
+	}
+}
+
+// Close closes every replica. OpenSet must not be called afterwards.
+func (s *Server) Close() (err error) {
+	s.mu.RLock()
+	sets := slices.Collect(maps.Values(s.sets))
+	s.mu.RUnlock()
+	for _, set := range sets {
+		err = errors.Join(err, set.Close())
+	}
+	s.releaseCache.Do(s.cache.Unref)
+	return err
+}
+
+// enterSet reads a request's header. On success, the caller must leave the set's requests gate.
+func (s *Server) enterSet(r *codec.Reader) (*Set, catalog.Opcode, error) {
+	r.ExpectVersion("catalog request", catalog.FormatVersion)
+	op, id := catalog.Opcode(r.Byte()), clustermap.SetID(r.Uvarint())
+	if r.Err() != nil {
+		return nil, 0, r.Err()
+	}
+	set := s.GetSet(id)
+	if set == nil || set.store.Err() != nil || !set.requests.Enter() {
+		return nil, 0, fmt.Errorf("%w: set %d", catalog.ErrNoReplica, id)
+	}
+	return set, op, nil
+}
+
+func (s *Server) handleSetOperation(ctx context.Context, _ clustermap.NodeID, request []byte) ([]byte, error) {
+	r := codec.NewReader(request)
+	set, op, err := s.enterSet(r)
+	if err != nil {
+		return nil, err
+	}
+	defer set.requests.Leave()
+	if statemachine.GetOperationKind(op) == statemachine.KindReplicaQuery {
+		return set.store.RunQuery(op, r.Rest())
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(set.ctx, cancel)()
+	reply, err := set.serveAsLeader(ctx, op, r.Rest())
+	if set.ctx.Err() != nil && errors.Is(err, context.Canceled) {
+		err = fmt.Errorf("%w: %w", catalog.ErrNoReplica, err)
+	}
+	return reply, err
+}
+
+func (s *Server) handleGetLeader(_ context.Context, _ clustermap.NodeID, request []byte) ([]byte, error) {
+	set, _, err := s.enterSet(codec.NewReader(request))
+	if err != nil {
+		return nil, err
+	}
+	defer set.requests.Leave()
+	reply := codec.AppendUvarint(codec.AppendBool(nil, set.group.IsLeader()), set.group.GetLeader())
+	return codec.AppendUvarint(reply, set.store.GetPosition()), nil
+}

@@ -1,0 +1,163 @@
+package catalogserver
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"path"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/catalog/statemachine"
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/drive"
+	"github.com/poolstore/poolstore/internal/replica"
+	"github.com/poolstore/poolstore/internal/wait"
+)
+
+const maintenanceInterval = time.Second
+
+// SetConfig configures the local replica of one set. Every member opens one; it
+// stays idle on a node that is not a voter.
+type SetConfig struct {
+	ID        clustermap.SetID
+	Node      clustermap.NodeID
+	FS        drive.FS
+	Directory string // holds the log and the database
+	// MayBootstrap, GetWitnessedCommit and LogBytes are passed to replica.GroupConfig.
+	MayBootstrap       bool
+	GetWitnessedCommit func(ctx context.Context) (uint64, error)
+	LogBytes           int64
+	// Lead, if set, runs for each term in which this replica leads. ctx ends with the term.
+	Lead func(ctx context.Context, set *Set)
+}
+
+// Set is the local replica of one set's catalog.
+type Set struct {
+	statemachine.LocalReader
+	server    *Server
+	store     *statemachine.Store
+	group     *replica.Group
+	logger    *slog.Logger
+	leases    leaseTable
+	pins      pinTable
+	nonces    nonceFilter
+	bodyReads bodyReadQueue
+
+	walkStallReason atomic.Pointer[string]
+
+	ctx        context.Context // ends when Close begins
+	requests   *wait.Gate
+	supervisor sync.WaitGroup
+	close      func() error
+}
+
+// OpenSet opens and starts the local replica of a set.
+func (s *Server) OpenSet(config SetConfig) (*Set, error) {
+	directory := path.Join(config.Directory, "db")
+	if err := config.FS.MkdirAll(directory); err != nil {
+		return nil, fmt.Errorf("create the catalog directory of set %d: %w", config.ID, err)
+	}
+	set := &Set{server: s, logger: s.config.Logger.With("set", config.ID), requests: wait.NewGate()}
+	fs, directory := config.FS.GetPebbleFS(directory)
+	var err error
+	if set.store, err = statemachine.Open(config.ID, fs, directory, s.cache, set.logger); err != nil {
+		return nil, err
+	}
+	set.LocalReader = set.store.GetLocalReader()
+	started := make(chan struct{})
+	defer close(started)
+	set.group, err = s.config.Host.StartGroup(replica.GroupConfig{
+		ID:                 replica.GroupID(config.ID),
+		Node:               config.Node,
+		FS:                 config.FS,
+		Directory:          path.Join(config.Directory, "log"),
+		StateMachine:       set.store,
+		GetVoters:          func() []clustermap.NodeID { return catalog.GetVoters(s.config.View.GetMap(), config.ID) },
+		MayBootstrap:       config.MayBootstrap,
+		GetWitnessedCommit: config.GetWitnessedCommit,
+		LogBytes:           config.LogBytes,
+		AfterReads:         set.startBodyReads,
+		Lead: func(ctx context.Context) {
+			<-started
+			set.lead(ctx, config.Lead)
+		},
+	})
+	if err != nil {
+		return nil, errors.Join(err, set.store.Close())
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	set.ctx, set.close = ctx, sync.OnceValue(func() error { cancel(); return set.stop() })
+	set.supervisor.Go(set.superviseStore)
+	set.supervisor.Go(set.repairCorruptRecords)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.sets[config.ID] = set
+	return set, nil
+}
+
+// Group returns the Raft replica, for its status, failure and resignation.
+func (s *Set) Group() *replica.Group { return s.group }
+
+// Close stops the replica and detaches it from its Server.
+func (s *Set) Close() error { return s.close() }
+
+func (s *Set) stop() error {
+	s.server.mu.Lock()
+	if s.server.sets[s.ID()] == s {
+		delete(s.server.sets, s.ID())
+	}
+	s.server.mu.Unlock()
+	err := s.group.Close()
+	s.supervisor.Wait()
+	s.requests.CloseAndWait()
+	return errors.Join(err, s.store.Close())
+}
+
+// propose replicates a command and returns its result. The replica must be the leader.
+func (s *Set) propose(ctx context.Context, op catalog.Opcode, payload []byte) ([]byte, error) {
+	return statemachine.UnpackResult(s.group.Propose(ctx, append(statemachine.EncodeCommandHeader(op, len(payload)), payload...)))
+}
+
+func proposeJSON[Reply any](ctx context.Context, s *Set, op catalog.Opcode, request any) (Reply, error) {
+	return catalog.ExchangeJSON[Reply](request, func(payload []byte) ([]byte, error) { return s.propose(ctx, op, payload) })
+}
+
+// lead runs the set's maintenance and the node's services for one term.
+func (s *Set) lead(ctx context.Context, runServices func(context.Context, *Set)) {
+	var services sync.WaitGroup
+	defer services.Wait()
+	if runServices != nil {
+		services.Go(func() { runServices(ctx, s) })
+	}
+	defer s.store.ClearResultIndex()
+	s.leases.findExpired(nil, false)
+	ticker := time.NewTicker(maintenanceInterval)
+	defer ticker.Stop()
+	for {
+		viewChanged := s.server.config.View.Changed()
+		if err := s.runMaintenance(ctx); err != nil && ctx.Err() == nil {
+			s.logger.Warn("catalog maintenance failed", "error", err)
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-viewChanged:
+		case <-ticker.C:
+			s.store.ClearResultIndex()
+		}
+	}
+}
+
+func (s *Set) runMaintenance(ctx context.Context) error {
+	// A set that had no quorum during a settings change catches up by itself.
+	if settings := s.server.config.View.GetSettings(); settings != nil && settings.Revision > s.store.GetSettingsRevision() {
+		if _, err := proposeJSON[struct{}](ctx, s, catalog.OpApplySettings, catalog.NewSetSettings(settings)); err != nil {
+			return err
+		}
+	}
+	return errors.Join(s.closeExpiredExtents(ctx), s.purgeTombstones(ctx, maintenanceInterval))
+}

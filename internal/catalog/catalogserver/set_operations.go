@@ -1,0 +1,115 @@
+package catalogserver
+
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+
+	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/catalog/statemachine"
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/codec"
+	"github.com/poolstore/poolstore/internal/record"
+	"github.com/poolstore/poolstore/internal/replica"
+)
+
+// A handlerFunc serves an operation on a set's leader and may block.
+type handlerFunc func(ctx context.Context, s *Set, payload []byte) ([]byte, error)
+
+// getHandler returns the handler of an operation that needs more than the state machine, or nil.
+func getHandler(op catalog.Opcode) (handlerFunc, statemachine.OperationKind) {
+	switch op {
+	case catalog.OpResolveRequest:
+		return serveResolveRequest, statemachine.KindLeaderQuery
+	case catalog.OpGetSummary:
+		return newJSONHandler(serveGetSummary), statemachine.KindQuery
+	case catalog.OpRenewExtents:
+		return newJSONHandler(serveRenewExtents), statemachine.KindQuery
+	case catalog.OpPinExtents:
+		return newJSONHandler(servePinExtents), statemachine.KindLeaderQuery
+	case catalog.OpImport:
+		return serveImport, statemachine.KindLeaderQuery
+	}
+	return nil, statemachine.GetOperationKind(op)
+}
+
+// newJSONHandler adapts an infrequent operation whose payload and result are JSON.
+func newJSONHandler[Request, Reply any](serve func(context.Context, *Set, Request) (Reply, error)) handlerFunc {
+	return func(ctx context.Context, s *Set, payload []byte) ([]byte, error) {
+		return catalog.ServeJSON(payload, func(request Request) (Reply, error) { return serve(ctx, s, request) })
+	}
+}
+
+func (s *Set) serveAsLeader(ctx context.Context, op catalog.Opcode, payload []byte) ([]byte, error) {
+	handler, kind := getHandler(op)
+	switch {
+	case !s.group.IsLeader():
+		return nil, replica.ErrNotLeader
+	case kind == statemachine.KindCommand:
+		return s.propose(ctx, op, payload)
+	case kind == statemachine.KindQuery:
+		if err := s.group.ReadBarrier(ctx); err != nil {
+			return nil, err
+		}
+	}
+	if handler == nil {
+		return s.store.RunQuery(op, payload)
+	}
+	return handler(ctx, s, payload)
+}
+
+// DropExtents drops those of ids that are closed and unreferenced. It returns those
+// that no longer exist. The replica must be the leader.
+func (s *Set) DropExtents(ctx context.Context, ids []record.ExtentID) ([]record.ExtentID, error) {
+	return proposeJSON[[]record.ExtentID](ctx, s, catalog.OpDropExtents, ids)
+}
+
+// Relocate applies relocations in one log entry and reports which took effect. It
+// never inserts a record. The replica must be the leader.
+func (s *Set) Relocate(ctx context.Context, relocations []catalog.Relocation) ([]bool, error) {
+	var payload []byte
+	for _, relocation := range relocations {
+		if err := relocation.Key.Validate(); err != nil {
+			return nil, err
+		}
+		if oldSize, newSize := relocation.Old.Size(), relocation.New.Size(); oldSize != newSize {
+			return nil, fmt.Errorf("%w: relocation changes the body size from %d to %d bytes", catalog.ErrInvalidRequest, oldSize, newSize)
+		}
+		payload = record.AppendLocation(record.AppendLocation(codec.AppendBytes(payload, relocation.Key), relocation.Old), relocation.New)
+	}
+	reply, err := s.propose(ctx, catalog.OpRelocate, payload)
+	if err != nil {
+		return nil, err
+	}
+	applied := make([]bool, len(reply))
+	for i := range reply {
+		applied[i] = reply[i] != 0
+	}
+	return applied, nil
+}
+
+// serveResolveRequest replies with whether the request was applied and, if so, its reply.
+func serveResolveRequest(ctx context.Context, s *Set, payload []byte) ([]byte, error) {
+	if _, err := s.propose(ctx, catalog.OpCancelRequest, payload); err != nil {
+		return nil, err
+	}
+	return s.store.ResolveRequest(catalog.ReadRequestID(codec.NewReader(payload)))
+}
+
+// nonceFilter recognizes a write that the network has just delivered twice.
+type nonceFilter [4096]atomic.Uint64
+
+func (f *nonceFilter) checkDuplicate(id catalog.RequestID) bool {
+	return f[id.Nonce%uint64(len(f))].Swap(id.Nonce) == id.Nonce
+}
+
+func serveGetSummary(_ context.Context, s *Set, _ struct{}) (clustermap.SetSummary, error) {
+	return s.GetSummary(), nil
+}
+
+// GetSummary summarizes the locally applied state.
+func (s *Set) GetSummary() clustermap.SetSummary {
+	summary := s.store.SummarizeState()
+	summary.Leader, summary.Walk = s.group.GetLeader(), s.GetWalkReport()
+	return summary
+}

@@ -1,0 +1,71 @@
+package catalogserver
+
+import (
+	"context"
+
+	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/codec"
+)
+
+// RecordFailures adds spans to the failure list. The replica must be the leader.
+func (s *Set) RecordFailures(ctx context.Context, run clustermap.RunID, spans []catalog.FailedSpan) error {
+	_, err := proposeJSON[struct{}](ctx, s, catalog.OpRecordFailures, catalog.RecordFailuresCommand{Run: run, Spans: spans})
+	return err
+}
+
+func serveImport(ctx context.Context, s *Set, payload []byte) ([]byte, error) {
+	if err := s.store.CheckImportFence(catalog.ReadFence(codec.NewReader(payload))); err != nil {
+		return nil, err
+	}
+	if _, err := s.propose(ctx, catalog.OpImportRecords, payload); err != nil {
+		return nil, err
+	}
+	return s.store.RunQuery(catalog.OpReadReceipts, payload)
+}
+
+// ReleaseSlots ends this set's role as a source of the fence's slots, if a scan finds
+// them empty at the fence's seal epoch: the owner drops it from their source list,
+// and then it forgets them. A sealed slot gains no record, so the scan needs no
+// barrier. The replica must be the leader.
+func (s *Set) ReleaseSlots(ctx context.Context, fence catalog.Fence) error {
+	if err := s.store.CheckSlotsEmpty(fence); err != nil {
+		return err
+	}
+	if err := s.server.config.Client.DropSource(ctx, fence); err != nil {
+		return err
+	}
+	_, err := proposeJSON[struct{}](ctx, s, catalog.OpRelease, fence)
+	return err
+}
+
+// GetWalkReport returns the locally applied account of the current or last run.
+func (s *Set) GetWalkReport() clustermap.WalkReport {
+	report, err := s.store.ReadWalkReport()
+	if err != nil {
+		return clustermap.WalkReport{StallReason: err.Error()}
+	}
+	if reason := s.walkStallReason.Load(); reason != nil {
+		report.StallReason = *reason
+	}
+	return report
+}
+
+// SetWalkStallReason sets the StallReason of this replica's reports.
+func (s *Set) SetWalkStallReason(reason string) { s.walkStallReason.Store(&reason) }
+
+// BeginPass clears the failure list before a pass over all sealed slots. The pass
+// needs no cursor: what earlier passes have moved is no longer stored. The replica
+// must be the leader.
+func (s *Set) BeginPass(ctx context.Context, run clustermap.RunID) error {
+	_, err := proposeJSON[struct{}](ctx, s, catalog.OpBeginPass, run)
+	return err
+}
+
+// FinishWalk ends the set's part of a run. failedSlotCount is the number of slots
+// that the pass could not release; if more are sealed by now, it returns ErrFenced.
+// The replica must be the leader.
+func (s *Set) FinishWalk(ctx context.Context, run clustermap.RunID, failedSlotCount int) error {
+	_, err := proposeJSON[struct{}](ctx, s, catalog.OpFinishWalk, catalog.FinishWalkCommand{Run: run, FailedSlotCount: failedSlotCount})
+	return err
+}

@@ -1,0 +1,225 @@
+package listing
+
+import (
+	"strings"
+
+	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/codec"
+	"github.com/poolstore/poolstore/internal/record"
+)
+
+// listPosition lies between two rows: before all rows of key or, if after is not
+// zero, just after that record of key. key need not exist.
+type listPosition struct {
+	key   string
+	after record.Sequence
+}
+
+func getPositionAfterKey(key string) listPosition { return listPosition{key: key + "\x00"} }
+
+func getPositionAfterPrefix(prefix string) listPosition {
+	if end := record.GetPrefixEnd([]byte(prefix)); end != nil {
+		return listPosition{key: string(end)}
+	}
+	const longerThanAnyKey = 1025
+	return listPosition{key: strings.Repeat("\xff", longerThanAnyKey)}
+}
+
+// compareSequences returns the order of two records of one key in a listing.
+func compareSequences(m catalog.ListMode, a, b record.Sequence) int {
+	if m == catalog.ListUploads || a.IsZero() || b.IsZero() {
+		return a.Compare(b)
+	}
+	return b.Compare(a)
+}
+
+func comparePositions(m catalog.ListMode, a, b *listPosition) int {
+	if order := strings.Compare(a.key, b.key); order != 0 {
+		return order
+	}
+	return compareSequences(m, a.after, b.after)
+}
+
+// Query asks one set for the rows of its owned or of its sealed slots.
+type Query struct {
+	mode              catalog.ListMode
+	Bucket            clustermap.BucketID
+	AccessKey         string
+	SettingsRevision  uint64
+	prefix, delimiter string
+	start             listPosition
+	Status            catalog.SlotStatus
+	// hasReadSources is false in the first round, in which an owner that has sources returns only its slots.
+	hasReadSources bool
+	entryCount     int // entries that the gateway needs from all sets together
+	growth         int // multiplies the set's share of entryCount
+}
+
+func (q *Query) encode() []byte {
+	dst := codec.AppendUvarint(append(make([]byte, 0, 128), byte(q.mode), byte(q.Status)), q.Bucket)
+	dst = codec.AppendUvarint(codec.AppendString(dst, q.AccessKey), q.SettingsRevision)
+	dst = q.start.appendTo(codec.AppendString(codec.AppendString(dst, q.prefix), q.delimiter))
+	return codec.AppendUvarint(codec.AppendUvarint(codec.AppendBool(dst, q.hasReadSources), q.entryCount), q.growth)
+}
+
+// DecodeQuery decodes the payload of OpList and OpListSealed.
+func DecodeQuery(payload []byte) (Query, error) {
+	r := codec.NewReader(payload)
+	q := Query{mode: catalog.ListMode(r.Byte()), Status: catalog.SlotStatus(r.Byte()), Bucket: clustermap.BucketID(r.Uvarint())}
+	q.AccessKey, q.SettingsRevision = r.String(), r.Uvarint()
+	q.prefix, q.delimiter, q.start = r.String(), r.String(), readListPosition(r)
+	q.hasReadSources, q.entryCount, q.growth = r.Bool(), int(r.Size()), int(r.Size())
+	return q, r.Finish()
+}
+
+func (p *listPosition) appendTo(dst []byte) []byte {
+	return record.AppendSequence(codec.AppendString(dst, p.key), p.after)
+}
+
+func readListPosition(r *codec.Reader) listPosition {
+	return listPosition{r.String(), record.ReadSequence(r)}
+}
+
+type rowFlags uint8
+
+const (
+	rowTombstone rowFlags = 1 << iota
+	rowCorrupt
+	rowMarker
+	rowNull
+	rowTiered
+	rowHasOlder // in ListLatest: the set stores older records of the key
+	rowIsFinal  // no other set holds this record or a newer one
+)
+
+func selectRowFlag(isSet bool, flag rowFlags) rowFlags {
+	if isSet {
+		return flag
+	}
+	return 0
+}
+
+// listRow is one set's copy of a record, reduced to what a listing needs. Its
+// position is the one just after it.
+type listRow struct {
+	listPosition
+	slot     clustermap.Slot
+	flags    rowFlags
+	isSealed bool
+	revision record.Sequence
+	summary  record.Summary
+	tiering  *record.Mutable
+}
+
+func (r *listRow) has(flags rowFlags) bool { return r.flags&flags != 0 }
+
+// setPage is one set's answer to a Query. Under a common prefix it has only the
+// first row that may prove the prefix to exist.
+type setPage struct {
+	slots       catalog.SlotTable // of the state from which the rows were read
+	rows        []listRow
+	isTruncated bool
+	end         listPosition // of a truncated page: no row before it is missing
+}
+
+// setPageWriter encodes a setPage. Keys are stored together, so decoding allocates one string.
+type setPageWriter struct {
+	keys, rows []byte
+	rowCount   int
+}
+
+func newSetPageWriter(rowLimit int) setPageWriter {
+	const typicalKeyBytes, typicalRowBytes = 32, 48
+	return setPageWriter{keys: make([]byte, 0, rowLimit*typicalKeyBytes), rows: make([]byte, 0, rowLimit*typicalRowBytes)}
+}
+
+func (w *setPageWriter) appendRow(objectKey []byte, sequence record.Sequence, value record.Value, flags rowFlags) {
+	var mutable record.Mutable
+	var err error
+	if value.IsTiered() {
+		mutable, err = value.DecodeMutable()
+	}
+	flags |= selectRowFlag(value.IsTombstone(), rowTombstone) | selectRowFlag(err != nil || !value.IsIntact(), rowCorrupt) |
+		selectRowFlag(value.IsMarker(), rowMarker) | selectRowFlag(value.IsNull(), rowNull) | selectRowFlag(value.IsTiered(), rowTiered)
+	w.rowCount++
+	w.keys = append(w.keys, objectKey...)
+	dst := record.AppendSequence(codec.AppendUvarint(w.rows, len(objectKey)), sequence)
+	if w.rows = append(codec.AppendUint16(dst, uint16(value.Slot())), byte(flags)); flags&(rowTombstone|rowCorrupt) != 0 {
+		return
+	}
+	summary := value.DecodeSummary()
+	dst = record.AppendSequence(w.rows, value.Revision())
+	dst = append(codec.AppendUvarint(codec.AppendUint64(dst, uint64(summary.ModTime)), summary.Size), summary.MD5[:]...)
+	w.rows = codec.AppendBool(append(codec.AppendUvarint(dst, summary.PartCount), byte(summary.Algorithm)), summary.Composite)
+	if flags&rowTiered != 0 {
+		dst = codec.AppendString(codec.AppendString(w.rows, mutable.Remote.Tier), mutable.Remote.Object)
+		w.rows = codec.AppendVarint(codec.AppendBool(dst, mutable.RestoreOngoing), mutable.RestoreExpiry)
+	}
+}
+
+// finish returns the encoded page. end is nil unless the page is truncated.
+func (w *setPageWriter) finish(slots catalog.SlotTable, end *listPosition) []byte {
+	dst := codec.AppendUvarint(make([]byte, 0, 256+len(w.keys)+len(w.rows)), len(slots))
+	for _, state := range slots {
+		dst = append(codec.AppendUint16(dst, uint16(state.Slots.Last)), byte(state.Status))
+		dst = codec.AppendUvarint(codec.AppendUvarint(dst, state.Epoch), len(state.Sources))
+		for _, source := range state.Sources {
+			dst = codec.AppendUvarint(codec.AppendUvarint(dst, source.Set), source.SealEpoch)
+		}
+	}
+	if dst = codec.AppendBool(dst, end != nil); end != nil {
+		dst = end.appendTo(dst)
+	}
+	return append(codec.AppendUvarint(codec.AppendBytes(dst, w.keys), w.rowCount), w.rows...)
+}
+
+func decodeSetPage(reply []byte) (*setPage, error) {
+	r := codec.NewReader(reply)
+	page := &setPage{slots: readListedSlots(r)}
+	if page.isTruncated = r.Bool(); page.isTruncated {
+		page.end = readListPosition(r)
+	}
+	keys := r.String()
+	page.rows = make([]listRow, min(r.Count(), maxSetPageRows))
+	for index := range page.rows {
+		keyLength := r.Size()
+		if keyLength > int64(len(keys)) {
+			r.Failf("listed key of %d bytes exceeds the remaining %d bytes", keyLength, len(keys))
+			break
+		}
+		page.rows[index].key, keys = keys[:keyLength], keys[keyLength:]
+		page.rows[index].readFields(r)
+	}
+	return page, r.Finish()
+}
+
+func readListedSlots(r *codec.Reader) (slots catalog.SlotTable) {
+	first := 0
+	for range r.Count() {
+		state := catalog.SlotState{Slots: clustermap.SlotRange{First: clustermap.Slot(first), Last: clustermap.Slot(r.Uint16())}}
+		state.Status, state.Epoch = catalog.SlotStatus(r.Byte()), clustermap.Epoch(r.Uvarint())
+		for range r.Count() {
+			state.Sources = append(state.Sources, clustermap.Source{Set: clustermap.SetID(r.Uvarint()), SealEpoch: clustermap.Epoch(r.Uvarint())})
+		}
+		slots, first = append(slots, state), int(state.Slots.Last)+1
+	}
+	if first != clustermap.SlotCount {
+		r.Failf("slot table ends before slot %d", first)
+	}
+	return slots
+}
+
+func (r *listRow) readFields(fields *codec.Reader) {
+	r.after, r.slot, r.flags = record.ReadSequence(fields), clustermap.Slot(fields.Uint16()), rowFlags(fields.Byte())
+	if r.has(rowTombstone | rowCorrupt) {
+		return
+	}
+	r.revision, r.summary.ModTime, r.summary.Size = record.ReadSequence(fields), int64(fields.Uint64()), fields.Size()
+	copy(r.summary.MD5[:], fields.Raw(len(r.summary.MD5)))
+	r.summary.PartCount, r.summary.Algorithm, r.summary.Composite = int(fields.Size()), record.ChecksumAlgorithm(fields.Byte()), fields.Bool()
+	if r.has(rowTiered) {
+		r.tiering = &record.Mutable{Remote: record.Remote{Tier: fields.String(), Object: fields.String()}}
+		r.tiering.RestoreOngoing, r.tiering.RestoreExpiry = fields.Bool(), fields.Varint()
+	}
+}

@@ -1,0 +1,102 @@
+package catalog
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/codec"
+	"github.com/poolstore/poolstore/internal/extent"
+	"github.com/poolstore/poolstore/internal/record"
+)
+
+// CopyQuery asks a replica that has applied Position commands for its value of Key.
+type CopyQuery struct {
+	Key      record.Key
+	Position uint64
+}
+
+// PlaceholderCommand is the payload of OpStorePlaceholder.
+type PlaceholderCommand struct {
+	Key   record.Key
+	Value []byte // the proposer's copy, so that all replicas derive the same placeholder
+	Slot  clustermap.Slot
+	Now   int64
+}
+
+// SlotCounters counts what a set stores for a slot.
+type SlotCounters struct {
+	clustermap.Tally
+	Records    int64 // of every kind, tombstones included
+	Tombstones int64
+}
+
+// AddCounters adds other to c.
+func (c *SlotCounters) AddCounters(other SlotCounters) {
+	c.Add(other.Tally)
+	c.Records += other.Records
+	c.Tombstones += other.Tombstones
+}
+
+// AppendSlotCounters appends the encoding of a slot and its counters.
+func AppendSlotCounters(dst []byte, slot clustermap.Slot, c *SlotCounters) []byte {
+	dst = codec.AppendUint16(dst, uint16(slot))
+	for _, count := range [...]int64{c.Versions, c.Markers, c.Tiered, c.Bytes, c.Records, c.Tombstones} {
+		dst = codec.AppendVarint(dst, count)
+	}
+	return dst
+}
+
+// ReadSlotCounters reads what AppendSlotCounters wrote.
+func ReadSlotCounters(r *codec.Reader) (clustermap.Slot, SlotCounters) {
+	slot := clustermap.Slot(r.Uint16())
+	tally := clustermap.Tally{Versions: r.Varint(), Markers: r.Varint(), Tiered: r.Varint(), Bytes: r.Varint()}
+	return slot, SlotCounters{tally, r.Varint(), r.Varint()}
+}
+
+// CloseExtentCommand is the payload of OpCloseExtent.
+type CloseExtentCommand struct {
+	ID     record.ExtentID
+	Length int64
+}
+
+// ListExtentsQuery is the payload of OpListExtents.
+type ListExtentsQuery struct {
+	After record.ExtentID
+	Limit int
+}
+
+// ExtentPage is the reply to OpListExtents.
+type ExtentPage struct {
+	Extents []extent.Descriptor
+	NextID  record.ExtentID
+}
+
+// EpochCommand is the payload of OpApplyEpoch.
+type EpochCommand struct {
+	Epoch clustermap.Epoch
+	Run   clustermap.RunID
+}
+
+// SealCommand is the payload of OpSeal.
+type SealCommand struct {
+	Epoch clustermap.Epoch
+	Slots []clustermap.SlotRange
+}
+
+// AcquireCommand is the payload of OpAcquire.
+type AcquireCommand struct {
+	Epoch    clustermap.Epoch
+	Handoffs []Handoff
+}
+
+// ValidateSlotRange returns ErrInvalidRequest if slots is reversed.
+func ValidateSlotRange(slots clustermap.SlotRange) error {
+	if slots.First > slots.Last {
+		return fmt.Errorf("%w: slot range %v is reversed", ErrInvalidRequest, slots)
+	}
+	return nil
+}
+
+// PinInterval is how often a reader calls PinExtents. A shorter read needs no pin.
+const PinInterval = time.Second

@@ -1,0 +1,53 @@
+package catalog
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/poolstore/poolstore/internal/clustermap"
+)
+
+// SetSettings is the part of the cluster settings that decides key operations.
+// It holds no secrets.
+type SetSettings struct {
+	Revision        uint64
+	Buckets         map[clustermap.BucketID]BucketSettings
+	AccessKeys      map[string]bool
+	TransitionTiers []string
+}
+
+// BucketSettings is the part of a bucket's settings that decides key operations.
+type BucketSettings struct {
+	Versioning clustermap.Versioning
+	Frozen     bool
+	ObjectLock clustermap.ObjectLock
+}
+
+// NewSetSettings selects what a set stores of the cluster settings.
+func NewSetSettings(settings *clustermap.Settings) *SetSettings {
+	result := &SetSettings{settings.Revision, map[clustermap.BucketID]BucketSettings{}, map[string]bool{}, listTransitionTiers(settings)}
+	for _, bucket := range settings.Buckets {
+		result.Buckets[bucket.ID] = BucketSettings{bucket.Versioning, bucket.Frozen, bucket.ObjectLock}
+	}
+	for id := range settings.Keys {
+		result.AccessKeys[id] = true
+	}
+	return result
+}
+
+// CheckRevision returns ErrStaleSettings unless s has at least the required revision.
+func (s *SetSettings) CheckRevision(required uint64) error {
+	if s.Revision < required {
+		return fmt.Errorf("%w: it has revision %d and needs %d", ErrStaleSettings, s.Revision, required)
+	}
+	return nil
+}
+
+// listTransitionTiers returns the tiers that any lifecycle rule names.
+func listTransitionTiers(settings *clustermap.Settings) (tiers []string) {
+	for _, bucket := range settings.Buckets {
+		tiers = append(tiers, bucket.ListTransitionTiers()...)
+	}
+	slices.Sort(tiers)
+	return slices.Compact(tiers)
+}

@@ -1,0 +1,221 @@
+package statemachine
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/codec"
+	"github.com/poolstore/poolstore/internal/record"
+	"github.com/poolstore/poolstore/internal/replica"
+	"github.com/poolstore/poolstore/internal/wait"
+)
+
+// applyContext is the state machine while it applies a batch. Its reads see the
+// writes of earlier commands in the batch.
+type applyContext struct {
+	reader
+	progress
+	changes     counterChanges
+	requests    []byte            // this batch's entry of the request journal
+	cancelled   map[uint64]uint64 // the last valid position of each cancelled request, by nonce
+	gaps        *gapCache
+	tierChanges []tierChange
+
+	// Buffers that are reused between commands.
+	key             keyContext
+	carriedPrefetch prefetch
+	ranges          record.Location
+	spanEntries     []catalog.WalkEntry
+	spanArena       []byte
+}
+
+// commandResult is what a proposer receives.
+type commandResult struct {
+	reply []byte
+	err   error
+}
+
+func newApplyContext(s *Store, loaded progress, cancelled map[uint64]uint64) applyContext {
+	return applyContext{
+		reader:    reader{store: s, writes: &writeTracker{anyKey: loaded.position}},
+		progress:  loaded,
+		changes:   newCounterChanges(),
+		cancelled: cancelled,
+		gaps:      &gapCache{},
+	}
+}
+
+// EncodeCommandHeader returns the start of a log entry, with capacity for payloadBytes more.
+func EncodeCommandHeader(op catalog.Opcode, payloadBytes int) []byte {
+	return appendCommandHeader(make([]byte, 0, 2+payloadBytes), op)
+}
+
+func appendCommandHeader(dst []byte, op catalog.Opcode) []byte {
+	return append(dst, catalog.FormatVersion, byte(op))
+}
+
+// Apply implements replica.StateMachine.
+func (s *Store) Apply(commands []replica.Command, lastIndex uint64) (err error) {
+	if s.health.Err() != nil {
+		return context.Cause(s.health)
+	}
+	a := &s.applier
+	a.batch, a.state = s.db.NewIndexedBatch(), s.state.Load()
+	defer func() { err = errors.Join(err, a.batch.Close()) }()
+	var yielder wait.Yielder
+	mayYield := !isUrgent(commands)
+	for i := range commands {
+		if mayYield {
+			yielder.YieldIfDue()
+		}
+		reply, err := a.applyCommand(commands[i].Data)
+		if a.err != nil {
+			return fmt.Errorf("apply log entry %d: %w", commands[i].Index, a.err)
+		}
+		if commands[i].Local {
+			commands[i].Result = commandResult{reply, err}
+		}
+	}
+	a.appliedIndex = lastIndex
+	a.writeRequestJournal()
+	a.writeTierCounts()
+	isCheckpoint := a.writeCounters()
+	a.set([]byte{prefixProgress}, a.encode())
+	switch {
+	case a.err != nil:
+		return a.err
+	case a.state != s.state.Load():
+		return s.changeState(func() error { return a.commit(isCheckpoint) })
+	}
+	return a.commit(isCheckpoint)
+}
+
+// isUrgent reports whether a proposer waits for commands, or they are a backlog.
+func isUrgent(commands []replica.Command) bool {
+	const backlogBytes = 512 << 10
+	byteCount := 0
+	return slices.ContainsFunc(commands, func(command replica.Command) bool {
+		byteCount += len(command.Data)
+		return command.Local || byteCount > backlogBytes
+	})
+}
+
+func (a *applyContext) applyCommand(data []byte) ([]byte, error) {
+	r := codec.NewReader(data)
+	r.ExpectVersion("catalog command", catalog.FormatVersion)
+	op := catalog.Opcode(r.Byte())
+	a.check(r.Err())
+	a.position++
+	if a.position%requestPruneInterval == 0 {
+		a.pruneRequests()
+	}
+	switch operation := getOperation(op); {
+	case operation.keyWrite != nil:
+		return a.applyKeyWrite(operation, r)
+	case operation.command != nil:
+		return operation.command(a, r.Rest())
+	}
+	// Skipping a command that another build applies would make the replicas diverge.
+	a.check(catalog.NewOpcodeError(op))
+	return nil, a.err
+}
+
+func (a *applyContext) commit(isCheckpoint bool) error {
+	if err := a.batch.Commit(pebble.NoSync); err != nil {
+		return err
+	}
+	a.store.counters.publish(&a.changes, isCheckpoint)
+	a.store.position.Store(a.position)
+	a.store.appliedIndex.Store(a.appliedIndex)
+	a.store.state.Store(a.state)
+	return nil
+}
+
+// updateState changes a copy of the state, makes it current and stores it.
+func (a *applyContext) updateState(update func(*setState)) {
+	state := *a.state
+	update(&state)
+	a.state = &state
+	a.setJSON([]byte{prefixOwnership}, a.state)
+}
+
+// set, setJSON, delete and deleteRange write keys without any accounting.
+func (a *applyContext) set(key, value []byte) {
+	a.writes.recordWrite(key, a.position)
+	a.check(a.batch.Set(key, value, nil))
+}
+
+func (a *applyContext) delete(key []byte) {
+	a.writes.recordWrite(key, a.position)
+	a.check(a.batch.Delete(key, nil))
+}
+
+func (a *applyContext) deleteRange(lower, upper []byte) {
+	a.writes.anyKey = a.position
+	a.check(a.batch.DeleteRange(lower, upper, nil))
+}
+
+func (a *applyContext) setJSON(key []byte, value any) {
+	data, err := json.Marshal(value)
+	a.check(err)
+	a.set(key, data)
+}
+
+// putRecord stores a record or a tombstone. previous is what the set stores under key
+// now, or the zero Value. A new location must have passed checkLocation.
+func (a *applyContext) putRecord(key record.Key, previous, value record.Value) {
+	a.accountRecord(key, previous, value)
+	a.set(key, value.Bytes())
+}
+
+// deleteRecord removes previous, which the set stores under key, without a trace.
+func (a *applyContext) deleteRecord(key record.Key, previous record.Value) {
+	a.accountRecord(key, previous, record.Value{})
+	a.delete(key)
+}
+
+// accountRecord maintains the counters, extent references and indexes for a record
+// that changes from previous to value. Either may be the zero Value. A caller other
+// than putRecord and deleteRecord writes the record's key itself, as in a range delete.
+func (a *applyContext) accountRecord(key record.Key, previous, value record.Value) {
+	a.countRecord(key, previous, -1)
+	a.countRecord(key, value, 1)
+	switch {
+	case value.IsTombstone() && !previous.IsTombstone():
+		a.set(encodeTombstoneIndexKey(value.Slot(), key), nil)
+	case previous.IsTombstone() && !value.IsTombstone():
+		a.delete(encodeTombstoneIndexKey(previous.Slot(), key))
+	}
+	if value.IsNull() != previous.IsNull() && key.Kind() == record.KindVersion {
+		a.updateNullIndex(key, value.IsNull())
+	}
+}
+
+// updateNullIndex tracks the newest null version that this set stores for a key.
+// Each null version deletes its predecessor, so only the newest one in all sets can
+// be live, and an older one that awaits its tombstone needs no entry.
+func (a *applyContext) updateNullIndex(key record.Key, isStored bool) {
+	order := key.Sequence().Compare(a.getNullSequence(key.Prefix()))
+	switch {
+	case isStored && order > 0:
+		a.set(encodeNullIndexKey(key.Prefix()), record.AppendSequence(nil, key.Sequence()))
+	case !isStored && order == 0:
+		a.delete(encodeNullIndexKey(key.Prefix()))
+	}
+}
+
+// getNullSequence returns the entry of the null index, or the zero sequence.
+func (r *reader) getNullSequence(versionPrefix []byte) (sequence record.Sequence) {
+	if data := r.get(encodeNullIndexKey(versionPrefix)); data != nil {
+		fields := codec.NewReader(data)
+		sequence = record.ReadSequence(fields)
+		r.check(fields.Finish())
+	}
+	return sequence
+}

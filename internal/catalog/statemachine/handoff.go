@@ -1,0 +1,75 @@
+package statemachine
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/clustermap"
+)
+
+func applySettings(a *applyContext, settings catalog.SetSettings) (struct{}, error) {
+	if settings.Revision > a.state.settings.Revision {
+		a.updateState(func(state *setState) { state.settings = &settings })
+		a.setJSON([]byte{prefixSettings}, &settings)
+	}
+	return struct{}{}, nil
+}
+
+func applyEpoch(a *applyContext, command catalog.EpochCommand) (struct{}, error) {
+	if command.Epoch > a.state.Epoch {
+		isOtherRun := command.Run != a.state.Run
+		a.updateState(func(state *setState) { state.Epoch, state.Run = command.Epoch, command.Run })
+		if isOtherRun {
+			a.beginWalkReport()
+		}
+	}
+	return struct{}{}, nil
+}
+
+func applySeal(a *applyContext, command catalog.SealCommand) (handoffs []catalog.Handoff, err error) {
+	table, self := a.state.Slots, clustermap.Source{Set: a.store.set, SealEpoch: command.Epoch}
+	for _, slots := range command.Slots {
+		if err := catalog.ValidateSlotRange(slots); err != nil {
+			return nil, err
+		}
+		table = table.UpdateStates(slots, func(state *catalog.SlotState) {
+			if state.Epoch < command.Epoch {
+				if state.Status != catalog.SlotOwned {
+					err = fmt.Errorf("%w: set %d cannot seal slots %v at epoch %d", catalog.ErrNotOwner, self.Set, state.Slots, command.Epoch)
+				}
+				state.Status, state.Epoch = catalog.SlotSealed, command.Epoch
+			}
+			if state.Status == catalog.SlotSealed && state.Epoch == command.Epoch {
+				sources := append([]clustermap.Source{self}, state.Sources...)
+				handoffs = append(handoffs, catalog.Handoff{Slots: state.Slots, Sources: sources, SettingsRevision: a.state.settings.Revision})
+			}
+		})
+	}
+	if err != nil {
+		return nil, err
+	}
+	a.handOffSlots(table)
+	return handoffs, nil
+}
+
+func applyAcquire(a *applyContext, command catalog.AcquireCommand) (struct{}, error) {
+	table := a.state.Slots
+	for _, handoff := range command.Handoffs {
+		if err := catalog.ValidateSlotRange(handoff.Slots); err != nil {
+			return struct{}{}, err
+		}
+		if err := a.state.settings.CheckRevision(handoff.SettingsRevision); err != nil {
+			return struct{}{}, err
+		}
+		// A set that gets slots back is no longer their source: what it still stores is the owner's.
+		sources := slices.DeleteFunc(handoff.Sources, func(source clustermap.Source) bool { return source.Set == a.store.set })
+		table = table.UpdateStates(handoff.Slots, func(state *catalog.SlotState) {
+			if state.Epoch < command.Epoch {
+				state.Status, state.Epoch, state.Sources = catalog.SlotOwned, command.Epoch, sources
+			}
+		})
+	}
+	a.handOffSlots(table)
+	return struct{}{}, nil
+}

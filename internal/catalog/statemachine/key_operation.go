@@ -1,0 +1,84 @@
+package statemachine
+
+import (
+	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/record"
+)
+
+// KeyOperation is a request for a key operation, and what its evaluations have read so far.
+// One goroutine at a time may use it.
+type KeyOperation struct {
+	Op       catalog.Opcode
+	Header   catalog.KeyHeader
+	Location record.Location // the request's body, in this set's extents
+
+	evidence     evidence
+	hasPassedGap bool
+}
+
+// HasPassedGap reports whether an evaluation has stepped over many deleted versions.
+func (q *KeyOperation) HasPassedGap() bool { return q.hasPassedGap }
+
+// AppendCommand appends the log entry of a write. now is the leader's clock, in Unix nanoseconds.
+func (q *KeyOperation) AppendCommand(dst []byte, now int64) []byte {
+	return appendKeyWrite(dst, q.Op, now, &q.Header, q.Location, &q.evidence)
+}
+
+// CheckAdmission returns the error with which the locally applied state would refuse the operation.
+func (s *Store) CheckAdmission(q *KeyOperation) error {
+	operation := getOperation(q.Op)
+	_, _, err := s.state.Load().authorize(&q.Header, operation)
+	if err == nil && operation.keyWrite != nil && !q.Header.ID.IsValidAt(s.position.Load(), maxRequestAge) {
+		return catalog.ErrRequestExpired
+	}
+	return err
+}
+
+// NeedsDryRun reports whether an operation should be evaluated before its barrier or its proposal.
+// oldestEpoch is the epoch of the oldest record that it reads, or zero if that is unknown.
+func (s *Store) NeedsDryRun(q *KeyOperation, oldestEpoch clustermap.Epoch) bool {
+	state := s.state.Load()
+	slot := state.Slots.GetState(q.Header.Slot)
+	switch {
+	case oldestEpoch == catalog.ReadsNoVersion:
+		return state.settings.Buckets[q.Header.Bucket].Versioning != clustermap.VersioningEnabled
+	case getOperation(q.Op).keyWrite != nil:
+		return true
+	}
+	return len(slot.Sources) > 0 && oldestEpoch < slot.Epoch
+}
+
+// Evaluate runs the operation on the locally applied state and discards its writes.
+// isCurrent says that a read barrier has passed since the last source read.
+func (s *Store) Evaluate(q *KeyOperation, now int64, isCurrent bool) (reply []byte, attachedBody catalog.Body, err error) {
+	operation := getOperation(q.Op)
+	run := operation.keyRead
+	if run == nil {
+		run = operation.keyWrite
+	}
+	k := &keyContext{Target: q.Header.Target, slot: q.Header.Slot, now: now, location: q.Location}
+	// Neither the gaps nor the position may be newer than the view.
+	k.gaps = s.readerGaps.get(k.getVersionPrefix())
+	position := s.position.Load()
+	q.evidence.gaps, q.evidence.prefetch = k.gaps, prefetch{position: position}
+	err = s.readView(func(view *reader) (err error) {
+		if operation.keyWrite != nil {
+			view.prefetch = &q.evidence.prefetch
+		}
+		if err = k.bind(view, &q.Header, operation, position+1, &q.evidence); err == nil {
+			reply, err = run(k, q.Header.Payload)
+		}
+		return err
+	})
+	if slot := k.slotState; slot != nil && !q.evidence.isValidFor(slot) {
+		// Gaps reach Apply only as part of valid evidence, even if no source was read.
+		q.evidence = evidence{epoch: slot.Epoch, sourceCount: len(slot.Sources), gaps: q.evidence.gaps, prefetch: q.evidence.prefetch}
+	}
+	q.hasPassedGap = q.hasPassedGap || k.hasNewGap
+	if k.hasNewGap && isCurrent {
+		s.readerGaps.put(k.getVersionPrefix(), k.gaps)
+		q.evidence.gaps = k.gaps
+	}
+	return reply, k.attachedBody, err
+}

@@ -1,0 +1,211 @@
+package statemachine
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+
+	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/record"
+)
+
+// mergedRecord is a live record, merged over the owner and its sources. It aliases no iterator.
+type mergedRecord struct {
+	key     record.Key
+	value   record.Value
+	stored  record.Value     // the owner's own copy, or the zero Value
+	bodySet clustermap.SetID // the set that value's location points into; zero without a location
+}
+
+// mergeRecord merges the copies of one record. It returns nil unless the result is live.
+func (k *keyContext) mergeRecord(key record.Key, stored record.Value, copies []sourceEntry) (*mergedRecord, error) {
+	merged := mergedRecord{key: key, value: stored, stored: stored, bodySet: k.reader.store.set}
+	for _, entry := range copies {
+		value, err := record.Merge(merged.value, entry.value)
+		switch {
+		case errors.Is(err, record.ErrConflict):
+			// The walk reports the conflict. Until then, the version is served from its source.
+			value, merged.bodySet = entry.value, entry.set
+		case err != nil:
+			return nil, fmt.Errorf("key %q: %w", k.Key, err)
+		case !merged.value.HasLocation() || !merged.value.IsIntact() || merged.value.IsPlaceholder() && !value.IsPlaceholder():
+			merged.bodySet = entry.set
+		}
+		merged.value = value
+	}
+	if !merged.value.IsLive() || key.Kind() == record.KindVersion && k.gaps.contains(key.Sequence()) {
+		return nil, nil
+	}
+	if !merged.value.HasLocation() {
+		merged.bodySet = 0
+	}
+	return &merged, nil
+}
+
+// getRecord returns the live record with the given database key, or nil.
+func (k *keyContext) getRecord(key record.Key) (*mergedRecord, error) {
+	var copies []sourceEntry
+	if k.mayBeOnSource(key.Sequence()) {
+		page, upper := k.evidence.findPage(key), record.GetSuccessor(key)
+		if page == nil {
+			return nil, &MissingSourceError{lower: key, upper: upper, limit: 1}
+		}
+		copies = page.entries[page.findEntry(key):page.findEntry(upper)]
+	}
+	return k.mergeRecord(key, k.reader.getStored(key), copies)
+}
+
+// scanRecords visits the key's live records in [lower, upper), in key order, until
+// visit returns false. lower must start with the result of encodePrefix. expectedCount
+// sizes the first read from the sources.
+func (k *keyContext) scanRecords(lower, upper []byte, expectedCount int, visit func(*mergedRecord) bool) error {
+	if len(k.slotState.Sources) == 0 {
+		return k.scanOwnRecords(lower, upper, visit)
+	}
+	for proceed := true; proceed && bytes.Compare(lower, upper) < 0; {
+		page := k.evidence.findPage(lower)
+		if page == nil {
+			return &MissingSourceError{lower: lower, upper: upper, limit: expectedCount}
+		}
+		end := upper
+		if bytes.Compare(page.upper, end) < 0 {
+			end = page.upper
+		}
+		k.skippedCount += page.skippedCount
+		var err error
+		if proceed, err = k.mergeRange(lower, end, page.entries[page.findEntry(lower):page.findEntry(end)], visit); err != nil {
+			return err
+		}
+		lower = end
+	}
+	return nil
+}
+
+// scanOwnRecords is scanRecords for a range in which no source can hold a record.
+func (k *keyContext) scanOwnRecords(lower, upper []byte, visit func(*mergedRecord) bool) error {
+	_, err := k.mergeRange(lower, upper, nil, visit)
+	return err
+}
+
+// mergeRange merges the owner's records in [lower, upper) with entries.
+func (k *keyContext) mergeRange(lower, upper []byte, entries []sourceEntry, visit func(*mergedRecord) bool) (proceed bool, err error) {
+	iterator := k.reader.openIterator(lower, upper)
+	defer k.reader.closeIterator(iterator)
+	defer func() { k.skippedCount += countSkippedKeys(iterator) }()
+	for valid := iterator.SeekPrefixGE(lower); valid || len(entries) > 0; {
+		var key record.Key
+		var stored record.Value
+		isStored := valid && (len(entries) == 0 || bytes.Compare(iterator.Key(), entries[0].key) <= 0)
+		if isStored {
+			key, stored = bytes.Clone(iterator.Key()), k.reader.parseStored(iterator.Key(), bytes.Clone(iterator.Value()))
+		} else {
+			key = entries[0].key
+		}
+		copyCount := 0
+		for copyCount < len(entries) && bytes.Equal(entries[copyCount].key, key) {
+			copyCount++
+		}
+		merged, err := k.mergeRecord(key, stored, entries[:copyCount])
+		if err != nil || merged != nil && !visit(merged) {
+			return false, err
+		}
+		if merged == nil {
+			k.skippedCount++
+			k.lastDeleted = key.Sequence()
+		}
+		if entries = entries[copyCount:]; isStored {
+			valid = iterator.Next()
+		}
+	}
+	return true, nil
+}
+
+// findNewestVersion returns the newest live version at or after the database key lower, or nil.
+func (k *keyContext) findNewestVersion(lower []byte) (newest *mergedRecord, err error) {
+	prefix := k.getVersionPrefix()
+	for _, g := range k.gaps {
+		if newest, err = k.findFirstVersion(lower, record.AppendKeySequence(prefix, g.top)); newest != nil || err != nil {
+			return newest, err
+		}
+		if floor := record.AppendKeySequence(prefix, g.floor); bytes.Compare(floor, lower) > 0 {
+			lower = floor
+		}
+	}
+	return k.findFirstVersion(lower, record.GetPrefixEnd(prefix))
+}
+
+// findFirstVersion returns the first live version in [lower, upper), or nil. Versions
+// of the current ownership epoch sort first and are found without the sources.
+func (k *keyContext) findFirstVersion(lower, upper []byte) (first *mergedRecord, err error) {
+	visit := func(version *mergedRecord) bool { first = version; return false }
+	ownEnd := upper
+	if len(k.slotState.Sources) > 0 {
+		if epochEnd := k.encodeKey(record.KindVersion, record.Sequence{Epoch: k.slotState.Epoch}); bytes.Compare(epochEnd, upper) < 0 {
+			ownEnd = epochEnd
+		}
+	}
+	if bytes.Compare(lower, ownEnd) < 0 {
+		err, lower = k.scanOwnRecords(lower, ownEnd, visit), ownEnd
+	}
+	if first == nil && err == nil && bytes.Compare(lower, upper) < 0 {
+		err = k.scanRecords(lower, upper, 1, visit)
+	}
+	return first, err
+}
+
+// findLatestVersion returns the newest live version, which may be a marker, or nil.
+func (k *keyContext) findLatestVersion() (*mergedRecord, error) {
+	k.skippedCount, k.lastDeleted = 0, k.sequence
+	latest, err := k.findNewestVersion(k.getVersionPrefix())
+	passed := gap{top: record.Sequence{Epoch: k.sequence.Epoch, Position: k.sequence.Position - 1}}
+	if err != nil {
+		passed.floor = k.lastDeleted
+	} else if latest != nil {
+		passed.floor = latest.key.Sequence()
+	}
+	if !k.hasFixedGaps && k.skippedCount >= minGapRecords && passed.floor.Compare(passed.top) < 0 {
+		k.gaps, k.hasNewGap = k.gaps.addNewest(passed), true
+	}
+	return latest, err
+}
+
+// findNullVersion returns the live null version, or nil.
+func (k *keyContext) findNullVersion() (*mergedRecord, error) {
+	sequence := k.reader.getNullSequence(k.getVersionPrefix())
+	if k.mayBeOnSource(sequence) {
+		if !k.evidence.hasReadNull {
+			return nil, &MissingSourceError{lower: k.getVersionPrefix(), limit: 1, isNullLookup: true}
+		}
+		if k.evidence.nullSequence.Compare(sequence) > 0 {
+			sequence = k.evidence.nullSequence
+		}
+	}
+	if sequence.IsZero() {
+		return nil, nil
+	}
+	return k.getRecord(k.encodeKey(record.KindVersion, sequence))
+}
+
+// findVersion returns the selected live version, which may be a marker, or nil.
+func (k *keyContext) findVersion(selector catalog.Selector) (*mergedRecord, error) {
+	switch {
+	case selector.Null:
+		return k.findNullVersion()
+	case selector.IsLatest():
+		return k.findLatestVersion()
+	}
+	return k.getRecord(k.encodeKey(record.KindVersion, selector.Sequence))
+}
+
+// requireVersion is findVersion with ErrNoSuchKey or ErrNoSuchVersion in place of nil.
+func (k *keyContext) requireVersion(selector catalog.Selector) (*mergedRecord, error) {
+	version, err := k.findVersion(selector)
+	switch {
+	case version != nil || err != nil:
+		return version, err
+	case selector.IsLatest():
+		return nil, catalog.ErrNoSuchKey
+	}
+	return nil, catalog.ErrNoSuchVersion
+}

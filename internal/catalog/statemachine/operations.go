@@ -1,0 +1,146 @@
+package statemachine
+
+import "github.com/poolstore/poolstore/internal/catalog"
+
+// A commandFunc applies a command and must be deterministic. A returned error goes
+// to the proposer and does not undo writes, so the function validates first.
+type commandFunc func(a *applyContext, payload []byte) ([]byte, error)
+
+// A queryFunc reads the locally applied state and may block on the disk.
+type queryFunc func(s *Store, payload []byte) ([]byte, error)
+
+// A keyFunc evaluates a key operation and must be deterministic. It returns every
+// error of keyContext unchanged or wrapped: the server then reads the missing
+// source records and calls it again. Its writes take effect only if it succeeds
+// while its log entry is applied.
+type keyFunc func(k *keyContext, payload []byte) ([]byte, error)
+
+// operation describes an opcode. Exactly one of its functions is set.
+type operation struct {
+	command commandFunc
+
+	query        queryFunc // on the leader, after a read barrier
+	leaderQuery  queryFunc // on the leader, without a barrier
+	replicaQuery queryFunc // on any replica; it may block only on the disk
+
+	keyRead  keyFunc
+	keyWrite keyFunc
+	// ignoresBucket lets a key operation run although its bucket is frozen or deleted.
+	ignoresBucket bool
+}
+
+func getOperation(op catalog.Opcode) operation {
+	switch {
+	case op >= catalog.OpcodeBaseObjects:
+		return getObjectsOperation(op)
+	case op >= catalog.OpcodeBaseWalk:
+		return getWalkOperation(op)
+	}
+	return getCoreOperation(op)
+}
+
+// OperationKind says where and when a server may run an operation.
+type OperationKind uint8
+
+// The kinds of operations.
+const (
+	KindUnknown      OperationKind = iota
+	KindCommand                    // proposed by the leader
+	KindQuery                      // on the leader, after a read barrier
+	KindLeaderQuery                // on the leader, without a barrier
+	KindReplicaQuery               // on any replica
+	KindKeyRead
+	KindKeyWrite
+)
+
+// GetOperationKind returns KindUnknown unless the state machine implements op.
+func GetOperationKind(op catalog.Opcode) OperationKind {
+	switch operation := getOperation(op); {
+	case operation.keyWrite != nil:
+		return KindKeyWrite
+	case operation.keyRead != nil:
+		return KindKeyRead
+	case operation.command != nil:
+		return KindCommand
+	case operation.query != nil:
+		return KindQuery
+	case operation.leaderQuery != nil:
+		return KindLeaderQuery
+	case operation.replicaQuery != nil:
+		return KindReplicaQuery
+	}
+	return KindUnknown
+}
+
+// RunQuery runs a query of any kind on the locally applied state.
+func (s *Store) RunQuery(op catalog.Opcode, payload []byte) ([]byte, error) {
+	operation := getOperation(op)
+	for _, query := range [...]queryFunc{operation.query, operation.leaderQuery, operation.replicaQuery} {
+		if query != nil {
+			return query(s, payload)
+		}
+	}
+	return nil, catalog.NewOpcodeError(op)
+}
+
+func getCoreOperation(op catalog.Opcode) operation {
+	switch op {
+	case catalog.OpApplySettings:
+		return operation{command: newJSONCommand(applySettings)}
+	case catalog.OpApplyEpoch:
+		return operation{command: newJSONCommand(applyEpoch)}
+	case catalog.OpSeal:
+		return operation{command: newJSONCommand(applySeal)}
+	case catalog.OpAcquire:
+		return operation{command: newJSONCommand(applyAcquire)}
+	case catalog.OpPurgeTombstones:
+		return operation{command: newJSONCommand(applyPurgeTombstones)}
+	case catalog.OpCancelRequest:
+		return operation{command: applyCancelRequest}
+	case catalog.OpReadSource:
+		return operation{replicaQuery: serveReadSource}
+	case catalog.OpGetUsage:
+		return operation{query: serveGetUsage}
+	case catalog.OpCheckEmpty:
+		return operation{query: newJSONQuery(serveCheckEmpty)}
+	case catalog.OpOpenExtent:
+		return operation{command: newJSONCommand(applyOpenExtent)}
+	case catalog.OpCloseExtent:
+		return operation{command: newJSONCommand(applyCloseExtent)}
+	case catalog.OpDropExtents:
+		return operation{command: newJSONCommand(applyDropExtents)}
+	case catalog.OpListExtents:
+		return operation{query: newJSONQuery(serveListExtents)}
+	case catalog.OpStartScrub:
+		return operation{command: applyStartScrub}
+	case catalog.OpReadCopy:
+		return operation{replicaQuery: newJSONQuery(serveReadCopy)}
+	case catalog.OpStorePlaceholder:
+		return operation{command: newJSONCommand(applyStorePlaceholder)}
+	case catalog.OpRelocate:
+		return operation{command: applyRelocate}
+	case catalog.OpGetVersion:
+		return operation{keyRead: evaluateGet}
+	case catalog.OpPutVersion:
+		return operation{keyWrite: evaluatePut}
+	case catalog.OpDeleteVersion:
+		return operation{keyWrite: evaluateDelete}
+	case catalog.OpUpdateVersion:
+		return operation{keyWrite: evaluateUpdate}
+	}
+	return operation{}
+}
+
+// newJSONCommand adapts an infrequent command whose payload and result are JSON.
+func newJSONCommand[Request, Reply any](apply func(*applyContext, Request) (Reply, error)) commandFunc {
+	return func(a *applyContext, payload []byte) ([]byte, error) {
+		return catalog.ServeJSON(payload, func(request Request) (Reply, error) { return apply(a, request) })
+	}
+}
+
+// newJSONQuery adapts an infrequent query whose payload and result are JSON.
+func newJSONQuery[Request, Reply any](serve func(*Store, Request) (Reply, error)) queryFunc {
+	return func(s *Store, payload []byte) ([]byte, error) {
+		return catalog.ServeJSON(payload, func(request Request) (Reply, error) { return serve(s, request) })
+	}
+}

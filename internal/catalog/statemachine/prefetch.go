@@ -1,0 +1,67 @@
+package statemachine
+
+import (
+	"bytes"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/poolstore/poolstore/internal/codec"
+)
+
+const (
+	maxPrefetchBytes  = 4 << 10
+	writeTrackerSlots = 1 << 14
+)
+
+// prefetch holds the point reads of a write's dry run. The proposal carries it, so a
+// record is looked up once, concurrently with other requests, and not by the single
+// applying goroutine of every replica. It changes the cost of a command, never its result.
+type prefetch struct {
+	position uint64 // the reads saw at least the commands up to this position
+	pairs    []byte // {key value}..., where an empty value means an absent key
+}
+
+func (p *prefetch) appendTo(dst []byte) []byte {
+	if dst = codec.AppendBytes(dst, p.pairs); len(p.pairs) == 0 {
+		return dst
+	}
+	return codec.AppendUvarint(dst, p.position)
+}
+
+func readPrefetch(r *codec.Reader) (p prefetch) {
+	if p.pairs = r.Bytes(); len(p.pairs) > 0 {
+		p.position = r.Uvarint()
+	}
+	return p
+}
+
+func (p *prefetch) addRead(key, value []byte) {
+	if (value == nil || len(value) > 0) && len(p.pairs)+len(key)+len(value) <= maxPrefetchBytes {
+		p.pairs = codec.AppendBytes(codec.AppendBytes(p.pairs, key), value)
+	}
+}
+
+// findCurrentValue returns the prefetched value of key, unless key may have been written since.
+func (p *prefetch) findCurrentValue(key []byte, writes *writeTracker) (value []byte, found bool) {
+	for pairs := codec.NewReader(p.pairs); pairs.Len() > 0 && !found; {
+		found, value = bytes.Equal(pairs.Bytes(), key), pairs.Bytes()
+	}
+	if len(value) == 0 {
+		value = nil
+	}
+	return value, found && writes.getLastWrite(key) <= p.position
+}
+
+// writeTracker bounds from above the position at which each database key was last written.
+type writeTracker struct {
+	anyKey    uint64 // the last range delete, restart or restore
+	byKeyHash [writeTrackerSlots]uint64
+}
+
+func (t *writeTracker) recordWrite(key []byte, position uint64) {
+	t.byKeyHash[xxh3.Hash(key)%writeTrackerSlots] = position
+}
+
+func (t *writeTracker) getLastWrite(key []byte) uint64 {
+	return max(t.anyKey, t.byKeyHash[xxh3.Hash(key)%writeTrackerSlots])
+}

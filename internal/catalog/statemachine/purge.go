@@ -1,0 +1,30 @@
+package statemachine
+
+import (
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/record"
+)
+
+// Tombstones are purged in small, spaced commands, so that client writes behind
+// them in the log wait for about a millisecond at most.
+const purgeBatchSize = 512
+
+func applyPurgeTombstones(a *applyContext, slots clustermap.SlotRange) (hasMore bool, err error) {
+	if state := a.state.Slots.GetState(slots.First); !state.IsAtRest() || !state.Slots.Contains(slots.Last) {
+		return false, nil
+	}
+	lower, upper := encodeTombstoneIndexKey(slots.First, nil), record.GetPrefixEnd(encodeTombstoneIndexKey(slots.Last, nil))
+	purgedCount := 0
+	a.scan(lower, upper, func(indexKey, _ []byte) bool {
+		slot, key := decodeTombstoneIndexKey(indexKey)
+		a.countRecord(key, record.NewTombstone(slot), -1)
+		a.delete(key)
+		if purgedCount++; purgedCount == purgeBatchSize {
+			hasMore, upper = true, record.GetSuccessor(indexKey)
+		}
+		return !hasMore
+	})
+	// With point deletes, each command would step over the index entries of all earlier ones.
+	a.deleteRange(lower, upper)
+	return hasMore, nil
+}

@@ -1,0 +1,232 @@
+package statemachine
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+
+	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/codec"
+	"github.com/poolstore/poolstore/internal/record"
+)
+
+const (
+	maxSourcePageRecords = 8192
+	maxSourcePageBytes   = 1 << 20
+)
+
+// evidence is what an owner's leader has read from the sources of one key. A write
+// carries it in its proposal. It is valid while the slot's epoch and sources are
+// unchanged: sources are immutable except for removals, and a record is removed
+// only after the owner holds its equivalent or its tombstone.
+type evidence struct {
+	epoch       clustermap.Epoch
+	sourceCount int // identifies the source list, which only shrinks within an epoch
+	pages       []sourcePage
+	gaps        gapList
+	// nullSequence is the newest null version on any source, if hasReadNull is set.
+	hasReadNull  bool
+	nullSequence record.Sequence
+
+	// prefetch holds reads of the owner itself, and has its own rule of validity.
+	prefetch prefetch
+}
+
+// sourcePage holds every record and tombstone that the sources store in [lower, upper).
+type sourcePage struct {
+	lower, upper []byte
+	entries      []sourceEntry // sorted by key; a key occurs once for each source that has it
+	skippedCount int           // deleted keys that the sources stepped over
+}
+
+type sourceEntry struct {
+	set   clustermap.SetID
+	key   record.Key
+	value record.Value
+}
+
+// MissingSourceError is the error with which a key operation asks for source records.
+type MissingSourceError struct {
+	lower, upper []byte
+	limit        int  // the number of records that will probably be enough
+	isNullLookup bool // lower is a version prefix, and only its null version is needed
+}
+
+func (*MissingSourceError) Error() string { return "the slot's sources must be read" }
+
+func (e *evidence) isValidFor(slot *catalog.SlotState) bool {
+	return e.epoch == slot.Epoch && e.sourceCount == len(slot.Sources)
+}
+
+// findPage returns the page that covers key, or nil.
+func (e *evidence) findPage(key []byte) *sourcePage {
+	for i := range e.pages {
+		if page := &e.pages[i]; bytes.Compare(page.lower, key) <= 0 && bytes.Compare(key, page.upper) < 0 {
+			return page
+		}
+	}
+	return nil
+}
+
+// AppendTo encodes the evidence for a proposal, without locations and without the
+// versions in gaps.
+func (e *evidence) appendTo(dst []byte) []byte {
+	if dst = codec.AppendUvarint(e.prefetch.appendTo(dst), e.sourceCount); e.sourceCount == 0 {
+		return dst
+	}
+	dst = codec.AppendUvarint(dst, e.epoch)
+	dst = record.AppendSequence(codec.AppendBool(dst, e.hasReadNull), e.nullSequence)
+	dst = codec.AppendUvarint(dst, len(e.gaps))
+	for _, g := range e.gaps {
+		dst = record.AppendSequence(record.AppendSequence(dst, g.top), g.floor)
+	}
+	dst = codec.AppendUvarint(dst, len(e.pages))
+	for _, page := range e.pages {
+		var entries []byte
+		for _, entry := range page.entries {
+			if entry.key.Kind() != record.KindVersion || !e.gaps.contains(entry.key.Sequence()) {
+				entries = codec.AppendBytes(codec.AppendBytes(entries, entry.key), entry.value.WithoutLocation().Bytes())
+			}
+		}
+		dst = appendSourcePage(dst, page.lower, page.upper, 0, entries)
+	}
+	return dst
+}
+
+func readEvidence(r *codec.Reader) (e evidence) {
+	if e.prefetch, e.sourceCount = readPrefetch(r), int(r.Size()); e.sourceCount == 0 {
+		return e
+	}
+	e.epoch, e.hasReadNull, e.nullSequence = clustermap.Epoch(r.Uvarint()), r.Bool(), record.ReadSequence(r)
+	for range r.Count() {
+		e.gaps = append(e.gaps, gap{record.ReadSequence(r), record.ReadSequence(r)})
+	}
+	for range r.Count() {
+		e.pages = append(e.pages, readSourcePage(r, 0))
+	}
+	return e
+}
+
+func appendSourcePage(dst, lower, upper []byte, skippedCount int, entries []byte) []byte {
+	return codec.AppendBytes(codec.AppendUvarint(codec.AppendBytes(codec.AppendBytes(dst, lower), upper), skippedCount), entries)
+}
+
+func readSourcePage(r *codec.Reader, set clustermap.SetID) sourcePage {
+	page := sourcePage{lower: r.Bytes(), upper: r.Bytes(), skippedCount: int(r.Size())}
+	for entries := codec.NewReader(r.Bytes()); entries.Len() > 0; {
+		key := record.Key(entries.Bytes())
+		value, err := record.ParseValue(entries.Bytes())
+		if err == nil {
+			err = key.Validate()
+		}
+		if err != nil {
+			r.Failf("source record: %v", err)
+			break
+		}
+		page.entries = append(page.entries, sourceEntry{set, key, value})
+	}
+	return page
+}
+
+// FetchEvidence reads what is missing from every source of a slot and keeps it for later
+// evaluations. read sends a query to a replica of a source.
+func (q *KeyOperation) FetchEvidence(
+	state *catalog.SlotState, missing *MissingSourceError, read func(source clustermap.SetID, query []byte) ([]byte, error),
+) error {
+	e, slot := &q.evidence, q.Header.Slot
+	if !e.isValidFor(state) {
+		*e = evidence{epoch: state.Epoch, sourceCount: len(state.Sources)}
+	}
+	// Pages grow geometrically, so a long scan takes few round trips.
+	limit := min(max(1, missing.limit)<<min(2*len(e.pages), 16), maxSourcePageRecords)
+	pages := make([]sourcePage, len(state.Sources))
+	for i, source := range state.Sources {
+		query := codec.AppendUvarint(codec.AppendUint16(make([]byte, 0, 128), uint16(slot)), source.SealEpoch)
+		query = codec.AppendBytes(codec.AppendBytes(query, missing.lower), missing.upper)
+		query = codec.AppendBool(codec.AppendUvarint(query, limit), missing.isNullLookup)
+		reply, err := read(source.Set, query)
+		if err != nil {
+			return fmt.Errorf("read source set %d: %w", source.Set, err)
+		}
+		r := codec.NewReader(reply)
+		if pages[i] = readSourcePage(r, source.Set); r.Finish() != nil {
+			return r.Err()
+		}
+	}
+	if missing.isNullLookup {
+		e.addNullPages(pages)
+	} else {
+		e.pages = append(e.pages, combinePages(pages))
+	}
+	return nil
+}
+
+func (e *evidence) addNullPages(pages []sourcePage) {
+	e.hasReadNull = true
+	for _, page := range pages {
+		if len(page.entries) > 0 && page.entries[0].key.Sequence().Compare(e.nullSequence) > 0 {
+			e.nullSequence = page.entries[0].key.Sequence()
+		}
+	}
+	// With several sources, another one may hold the version's tombstone or revision.
+	if len(pages) == 1 && len(pages[0].entries) > 0 {
+		e.pages = append(e.pages, pages[0])
+	}
+}
+
+// combinePages merges pages with one lower bound, up to the smallest upper bound.
+func combinePages(pages []sourcePage) sourcePage {
+	combined := pages[0]
+	for _, page := range pages[1:] {
+		if bytes.Compare(page.upper, combined.upper) < 0 {
+			combined.upper = page.upper
+		}
+		combined.entries = append(combined.entries, page.entries...)
+		combined.skippedCount += page.skippedCount
+	}
+	slices.SortStableFunc(combined.entries, func(a, b sourceEntry) int { return bytes.Compare(a.key, b.key) })
+	combined.entries = combined.entries[:combined.findEntry(combined.upper)]
+	return combined
+}
+
+// findEntry returns the index of the first entry at or above key.
+func (p *sourcePage) findEntry(key []byte) int {
+	index, _ := slices.BinarySearchFunc(p.entries, key, func(e sourceEntry, key []byte) int { return bytes.Compare(e.key, key) })
+	return index
+}
+
+func serveReadSource(s *Store, payload []byte) (reply []byte, err error) {
+	r := codec.NewReader(payload)
+	slot, sealEpoch := clustermap.Slot(r.Uint16()), clustermap.Epoch(r.Uvarint())
+	query := MissingSourceError{r.Bytes(), r.Bytes(), int(r.Size()), r.Bool()}
+	if err := r.Finish(); err != nil {
+		return nil, err
+	}
+	err = s.readView(func(view *reader) error {
+		if view.state.Slots.GetState(slot).Epoch < sealEpoch {
+			return catalog.ErrReplicaBehind
+		}
+		if query.isNullLookup {
+			query.lower = record.AppendKeySequence(query.lower, view.getNullSequence(query.lower))
+			query.upper = record.GetSuccessor(query.lower)
+		}
+		reply = view.encodeSourcePage(query.lower, query.upper, query.limit)
+		return nil
+	})
+	return reply, err
+}
+
+func (r *reader) encodeSourcePage(lower, upper []byte, limit int) []byte {
+	iterator := r.openIterator(lower, upper)
+	defer r.closeIterator(iterator)
+	var entries []byte
+	for valid := iterator.SeekPrefixGE(lower); valid; valid = iterator.Next() {
+		entries = codec.AppendBytes(codec.AppendBytes(entries, iterator.Key()), r.parseStored(iterator.Key(), iterator.Value()).Bytes())
+		if limit--; limit <= 0 || len(entries) >= maxSourcePageBytes {
+			upper = record.GetSuccessor(iterator.Key())
+			break
+		}
+	}
+	return appendSourcePage(nil, lower, upper, countSkippedKeys(iterator), entries)
+}

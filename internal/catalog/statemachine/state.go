@@ -1,0 +1,18 @@
+package statemachine
+
+import (
+	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/clustermap"
+)
+
+// setState is the rarely changing part of a set's state. A published value is immutable.
+type setState struct {
+	Epoch clustermap.Epoch
+	Run   clustermap.RunID // zero while no run is active
+	Slots catalog.SlotTable
+
+	settings *catalog.SetSettings
+	// committed is non-nil while the batch that produced this state is being
+	// written, and is closed afterwards.
+	committed chan struct{}
+}

@@ -1,0 +1,278 @@
+package statemachine
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/codec"
+	"github.com/poolstore/poolstore/internal/record"
+	"github.com/poolstore/poolstore/internal/wait"
+)
+
+// Each replica draws its memtable size from this range. Replicas get the same writes,
+// so with one size they would all flush and compact at the same time.
+const (
+	MinMemTableBytes = 24 << 20
+	MaxMemTableBytes = 40 << 20
+)
+
+// Store is the state machine of one set. Its database has no write-ahead log: each
+// Apply is one atomic batch, and the Raft log replays the batches after the last flush.
+type Store struct {
+	set       clustermap.SetID
+	db        *pebble.DB
+	options   *pebble.Options
+	directory string
+	readers   *wait.Gate
+
+	// health is cancelled, with its cause, by the first storage error.
+	health context.Context
+	fail   context.CancelCauseFunc
+
+	// These are published after the batch that changes them is in the database.
+	state        atomic.Pointer[setState]
+	stateChanged atomic.Pointer[chan struct{}]
+	appliedIndex atomic.Uint64
+	position     atomic.Uint64
+	counters     counters
+
+	reportedIndex atomic.Uint64 // the last result of Flush
+	readerGaps    gapCache
+	results       resultIndex
+
+	scrubRequests     chan struct{}
+	metadataChecksums sync.Map // of fileChecksum by file name
+	corruptReports    chan CorruptReport
+
+	// applier belongs to the goroutine that calls Apply and Restore.
+	applier applyContext
+}
+
+// progress is written by every batch.
+type progress struct {
+	appliedIndex uint64
+	position     uint64 // the number of commands applied
+	lastTime     int64  // the time of the last key write
+	nextExtent   record.ExtentID
+	journalBytes int64 // the size of the counter journal
+}
+
+func (p *progress) encode() []byte {
+	data := append(make([]byte, 0, 48), catalog.FormatVersion)
+	data = codec.AppendUvarint(codec.AppendUvarint(data, p.appliedIndex), p.position)
+	data = codec.AppendUvarint(codec.AppendVarint(data, p.lastTime), p.nextExtent)
+	return codec.AppendUvarint(data, p.journalBytes)
+}
+
+func decodeProgress(data []byte) (progress, error) {
+	if data == nil {
+		return progress{nextExtent: 1}, nil
+	}
+	r := codec.NewReader(data)
+	r.ExpectVersion("catalog database", catalog.FormatVersion)
+	p := progress{r.Uvarint(), r.Uvarint(), r.Varint(), record.ExtentID(r.Uvarint()), r.Size()}
+	return p, r.Finish()
+}
+
+// Open opens or creates the database of set in directory.
+func Open(set clustermap.SetID, fs vfs.FS, directory string, cache *pebble.Cache, logger *slog.Logger) (*Store, error) {
+	s := &Store{set: set, directory: directory, readers: wait.NewGate(), results: newResultIndex()}
+	s.health, s.fail = context.WithCancelCause(context.Background())
+	s.stateChanged.Store(new(make(chan struct{})))
+	s.scrubRequests, s.corruptReports = make(chan struct{}, 1), make(chan CorruptReport, maxCorruptReports)
+	s.options = newPebbleOptions(failStopFS{fs, s}, cache, pebbleLogger{logger, s.fail})
+	// Pebble's row writer keeps channels in a global pool, which synctest bubbles cannot share.
+	if _, isSimulated := fs.(interface{ MarkSimulated() }); isSimulated {
+		s.options.Experimental.EnableColumnarBlocks = func() bool { return true }
+	}
+	s.options.Experimental.CompactionScheduler = newFailStopScheduler(s)
+	if err := fs.RemoveAll(s.getRestoreDirectory()); err != nil {
+		return nil, fmt.Errorf("remove the partial snapshot of set %d: %w", set, err)
+	}
+	var err error
+	if s.db, err = pebble.Open(directory, s.options); err != nil {
+		return nil, fmt.Errorf("open the catalog of set %d: %w", set, cmp.Or(context.Cause(s.health), classifyOpenError(err)))
+	}
+	if err := errors.Join(s.load(), context.Cause(s.health)); err != nil {
+		return nil, errors.Join(fmt.Errorf("load the catalog of set %d: %w", set, err), s.db.Close())
+	}
+	return s, nil
+}
+
+func newPebbleOptions(fs vfs.FS, cache *pebble.Cache, logger pebbleLogger) *pebble.Options {
+	options := &pebble.Options{
+		FS:                          fs,
+		Cache:                       cache,
+		Logger:                      logger,
+		Comparer:                    newComparer(),
+		DisableWAL:                  true,
+		FormatMajorVersion:          pebble.FormatColumnarBlocks,
+		MemTableSize:                MinMemTableBytes + rand.Uint64N(MaxMemTableBytes-MinMemTableBytes),
+		MemTableStopWritesThreshold: 4,
+		L0CompactionThreshold:       12, // 6 sublevels, which halves the bytes that compactions write
+		L0StopWritesThreshold:       100,
+		TargetByteDeletionRate:      64 << 20, // a burst of discards stalls the drive
+		LBaseMaxBytes:               256 << 20,
+		CompactionConcurrencyRange:  func() (int, int) { return 1, 3 },
+		EventListener: &pebble.EventListener{
+			BackgroundError: logger.handleBackgroundError,
+			DataCorruption:  func(info pebble.DataCorruptionInfo) { logger.fail(info.Details) },
+		},
+	}
+	options.TargetFileSizes[0] = 8 << 20
+	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	// An ingestion that is queued behind a memtable is durable only through the WAL.
+	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
+	// Listings and the walk read every version, so older ones stay in the blocks of their keys.
+	options.Experimental.SpanPolicyFunc = func([]byte) (pebble.SpanPolicy, []byte, error) {
+		return pebble.SpanPolicy{DisableValueSeparationBySuffix: true}, nil, nil
+	}
+	// Row blocks are smaller and cheaper to write than columnar ones for these keys.
+	options.Experimental.EnableColumnarBlocks = func() bool { return false }
+	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
+	options.EnsureDefaults()
+	return options
+}
+
+// pebbleLogger turns Pebble's fatal errors into a failure of one store.
+type pebbleLogger struct {
+	logger *slog.Logger
+	fail   context.CancelCauseFunc
+}
+
+func (l pebbleLogger) Infof(format string, args ...any) { l.logger.Debug(fmt.Sprintf(format, args...)) }
+
+func (l pebbleLogger) Errorf(format string, args ...any) { l.logger.Warn(fmt.Sprintf(format, args...)) }
+
+func (l pebbleLogger) Fatalf(format string, args ...any) { l.fail(fmt.Errorf(format, args...)) }
+
+func (l pebbleLogger) handleBackgroundError(err error) {
+	// Restoring a snapshot cancels the compactions that are in progress.
+	if !errors.Is(err, pebble.ErrCancelledCompaction) {
+		l.fail(err)
+	}
+}
+
+// load derives everything that is kept in memory from the database.
+func (s *Store) load() error {
+	r := &reader{store: s}
+	var err error
+	if r.base, err = s.db.NewIter(nil); err != nil {
+		return err
+	}
+	loaded, err := decodeProgress(r.get([]byte{prefixProgress}))
+	if err != nil {
+		return errors.Join(err, r.base.Close())
+	}
+	state := &setState{Slots: catalog.SlotTable{{Slots: catalog.GetAllSlots()}}, settings: &catalog.SetSettings{}}
+	r.getJSON([]byte{prefixOwnership}, state)
+	r.getJSON([]byte{prefixSettings}, state.settings)
+	s.counters.load(r)
+	s.applier = newApplyContext(s, loaded, loadCancelledRequests(r))
+	if err := errors.Join(r.err, r.base.Close()); err != nil {
+		return err
+	}
+	s.readerGaps.clear()
+	s.appliedIndex.Store(loaded.appliedIndex)
+	s.position.Store(loaded.position)
+	s.state.Store(state)
+	return nil
+}
+
+// changeState runs write, which changes the database and publishes the matching
+// state, and keeps new views from pairing one with the other's predecessor.
+func (s *Store) changeState(write func() error) error {
+	previous := s.state.Load()
+	blocking := *previous
+	blocking.committed = make(chan struct{})
+	s.state.Store(&blocking)
+	defer close(blocking.committed)
+	err := write()
+	if err != nil {
+		s.fail(err)
+		s.state.Store(previous)
+	}
+	close(*s.stateChanged.Swap(new(make(chan struct{}))))
+	return err
+}
+
+// GetSlotState returns the locally applied state of slot. It must not be modified.
+func (s *Store) GetSlotState(slot clustermap.Slot) *catalog.SlotState {
+	return s.state.Load().Slots.GetState(slot)
+}
+
+// GetSettingsRevision returns the revision of the locally applied settings.
+func (s *Store) GetSettingsRevision() uint64 { return s.state.Load().settings.Revision }
+
+// GetPosition returns the number of commands that have been applied.
+func (s *Store) GetPosition() uint64 { return s.position.Load() }
+
+// Fail stops the store with cause, unless it has failed before.
+func (s *Store) Fail(cause error) { s.fail(cause) }
+
+// Failed returns a channel that is closed by the first storage error.
+func (s *Store) Failed() <-chan struct{} { return s.health.Done() }
+
+// Err returns the first storage error, or nil.
+func (s *Store) Err() error { return context.Cause(s.health) }
+
+// GetAppliedIndex implements replica.StateMachine.
+func (s *Store) GetAppliedIndex() uint64 { return s.appliedIndex.Load() }
+
+// Flush implements replica.StateMachine. If Pebble has flushed by itself since the last
+// call, it reports that progress, which usually spares the log a forced flush.
+func (s *Store) Flush() (index uint64, err error) {
+	if index, err = s.getDurableIndex(); err == nil && index <= s.reportedIndex.Load() {
+		index, err = s.flushMemTables()
+	}
+	s.reportedIndex.Store(index)
+	return index, err
+}
+
+func (s *Store) getDurableIndex() (uint64, error) {
+	iterator, err := s.db.NewIter(&pebble.IterOptions{OnlyReadGuaranteedDurable: true})
+	if err != nil {
+		return 0, err
+	}
+	r := &reader{store: s, base: iterator}
+	durable, err := decodeProgress(r.get([]byte{prefixProgress}))
+	return durable.appliedIndex, errors.Join(err, iterator.Close(), context.Cause(s.health))
+}
+
+func (s *Store) flushMemTables() (uint64, error) {
+	index := s.appliedIndex.Load()
+	flushed, err := s.db.AsyncFlush()
+	if err != nil {
+		return 0, err
+	}
+	select {
+	case <-flushed:
+	case <-s.health.Done():
+	}
+	return index, context.Cause(s.health)
+}
+
+// Close must be called after the replica has stopped.
+func (s *Store) Close() error {
+	s.readers.CloseAndWait()
+	return s.db.Close()
+}
+
+func (r *reader) getJSON(key []byte, value any) {
+	if data := r.get(key); data != nil {
+		r.check(json.Unmarshal(data, value))
+	}
+}

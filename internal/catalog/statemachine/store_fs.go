@@ -1,0 +1,159 @@
+package statemachine
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"strings"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/poolstore/poolstore/internal/drive"
+	"github.com/poolstore/poolstore/internal/wait"
+)
+
+// classifyOpenError marks an error of pebble.Open as corruption unless the system
+// or a newer format caused it. Pebble marks neither a damaged OPTIONS file nor a
+// manifest that has lost its tail and so names deleted tables.
+func classifyOpenError(err error) error {
+	_, isSystemError := errors.AsType[syscall.Errno](err)
+	if isSystemError && !errors.Is(err, fs.ErrNotExist) || errors.Is(err, drive.ErrFailed) || strings.Contains(err.Error(), "format major version") {
+		return err
+	}
+	return fmt.Errorf("%w: %w", drive.ErrCorrupt, err)
+}
+
+// failStopFS fails its store at the first write error, hides that error from Pebble
+// and discards all later changes, as if the process had exited. Pebble expects that
+// exit after a manifest error, and it retries a failed flush in a busy loop, also
+// inside Open. Callers must check the store's health after a change.
+type failStopFS struct {
+	vfs.FS
+	store *Store
+}
+
+type failStopFile struct {
+	vfs.File
+	store *Store
+}
+
+// changeDisk always returns nil.
+func (s *Store) changeDisk(change func() error) error {
+	if s.health.Err() == nil {
+		if err := change(); err != nil {
+			s.fail(err)
+		}
+	}
+	return nil
+}
+
+func (f failStopFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if f.store.health.Err() == nil {
+		file, err := f.FS.Create(name, category)
+		if err == nil {
+			if strings.HasSuffix(name, ".sst") {
+				file = &yieldingFile{File: file}
+			}
+			if isMetadataFile(f.PathBase(name)) {
+				file = &metadataFile{File: file, store: f.store, name: name}
+			}
+			return failStopFile{file, f.store}, nil
+		}
+		f.store.fail(err)
+	}
+	file, err := vfs.NewMem().Create("discarded", category)
+	return failStopFile{file, f.store}, err
+}
+
+func (f failStopFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := f.FS.Open(name, options...)
+	if err != nil {
+		return nil, err
+	}
+	return failStopFile{file, f.store}, nil
+}
+
+func (f failStopFS) OpenDir(name string) (vfs.File, error) {
+	file, err := f.FS.OpenDir(name)
+	if err != nil {
+		return nil, err
+	}
+	return failStopFile{file, f.store}, nil
+}
+
+func (f failStopFS) Remove(name string) error {
+	if f.store.health.Err() != nil {
+		return nil
+	}
+	return f.FS.Remove(name)
+}
+
+func (f failStopFS) Rename(oldName, newName string) error {
+	return f.store.changeDisk(func() error {
+		checksum, isTracked := f.store.metadataChecksums.LoadAndDelete(oldName)
+		err := f.FS.Rename(oldName, newName)
+		if isTracked && err == nil {
+			f.store.metadataChecksums.Store(newName, checksum)
+		}
+		return err
+	})
+}
+
+// ReadAt fails the store too, because an iterator forgets its error at the next seek.
+func (f failStopFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	count, err := f.File.ReadAt(buffer, offset)
+	if err != nil && !errors.Is(err, io.EOF) {
+		f.store.fail(err)
+	}
+	return count, err
+}
+
+func (f failStopFile) Write(data []byte) (int, error) {
+	return len(data), f.store.changeDisk(func() error {
+		_, err := f.File.Write(data)
+		return err
+	})
+}
+
+func (f failStopFile) Sync() error { return f.store.changeDisk(f.File.Sync) }
+
+func (f failStopFile) SyncData() error { return f.store.changeDisk(f.File.SyncData) }
+
+// yieldingFile is the only code of this package that a flush or a compaction calls often.
+type yieldingFile struct {
+	vfs.File
+	yielder wait.Yielder
+}
+
+func (f *yieldingFile) Write(data []byte) (int, error) {
+	f.yielder.YieldIfDue()
+	return f.File.Write(data)
+}
+
+// failStopScheduler starts no compaction in a failed store, where Pebble would retry it in a busy loop.
+type failStopScheduler struct {
+	pebble.CompactionScheduler
+	pebble.DBForCompaction
+	store *Store
+}
+
+// newFailStopScheduler wraps the only scheduler that Pebble exports. It grants
+// whenever a compaction ends, without the default's additional 100 ms ticker.
+func newFailStopScheduler(s *Store) *failStopScheduler {
+	return &failStopScheduler{CompactionScheduler: pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest(), store: s}
+}
+
+func (s *failStopScheduler) Register(goroutinesPerCompaction int, db pebble.DBForCompaction) {
+	s.DBForCompaction = db
+	s.CompactionScheduler.Register(goroutinesPerCompaction, s)
+}
+
+func (s *failStopScheduler) GetAllowedWithoutPermission() int {
+	if s.store.health.Err() != nil {
+		return 0
+	}
+	return s.DBForCompaction.GetAllowedWithoutPermission()
+}

@@ -1,0 +1,48 @@
+package statemachine
+
+import (
+	"bytes"
+	"errors"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/record"
+)
+
+// TestHooks reaches into a store for the tests of the packages above it.
+type TestHooks struct{ store *Store }
+
+// GetTestHooks must be called only by tests.
+func (s *Store) GetTestHooks() TestHooks { return TestHooks{s} }
+
+// FlushStore moves the records out of the memtable, so that reading them needs the disk.
+func (s TestHooks) FlushStore() error { return s.store.db.Flush() }
+
+// FindFirstReadError scans all records and returns the error that Apply would report for them.
+func (s TestHooks) FindFirstReadError() (first error) {
+	_ = s.store.readView(func(view *reader) error { // its result is the store's error, not the reader's
+		view.scanStored([]byte{0}, []byte{64}, func(record.Key, record.Value) bool { return true })
+		first = view.err
+		return nil
+	})
+	return first
+}
+
+// FlipRecordBits damages every record of this replica at offset, as faulty memory would.
+func (s TestHooks) FlipRecordBits(offset int) (err error) {
+	scanErr := s.store.GetLocalReader().ScanRecords(catalog.GetAllSlots(), nil, func(key record.Key, value record.Value) bool {
+		data := bytes.Clone(value.Bytes())
+		data[offset] ^= 1
+		err = s.store.db.Set(key, data, pebble.NoSync)
+		return err == nil
+	})
+	return errors.Join(err, scanErr)
+}
+
+// CountGapKeys returns the number of keys for which reads and dry runs remember gaps.
+func (s TestHooks) CountGapKeys() int {
+	s.store.readerGaps.mu.RLock()
+	defer s.store.readerGaps.mu.RUnlock()
+	return len(s.store.readerGaps.lists)
+}

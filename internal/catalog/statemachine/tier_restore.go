@@ -1,0 +1,82 @@
+package statemachine
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/codec"
+	"github.com/poolstore/poolstore/internal/record"
+)
+
+func evaluateRequestRestore(k *keyContext, payload []byte) ([]byte, error) {
+	r := codec.NewReader(payload)
+	selector, expiry := catalog.ReadSelector(r), r.Varint()
+	if err := r.Finish(); err != nil {
+		return nil, err
+	}
+	version, err := k.requireVersion(selector)
+	if err != nil {
+		return nil, err
+	}
+	mutable, err := version.value.DecodeMutable()
+	switch {
+	case err != nil:
+		return nil, err
+	case version.value.IsMarker():
+		return nil, catalog.ErrDeleteMarker
+	case !mutable.IsTiered():
+		return nil, catalog.ErrNotTiered
+	case mutable.RestoreOngoing:
+		return nil, catalog.ErrRestoreInProgress
+	case mutable.RestoreExpiry == expiry:
+		return codec.AppendBool(nil, false), nil
+	}
+	mutable.RestoreOngoing, mutable.RestoreExpiry = !mutable.IsRestored(), expiry
+	k.replaceMutable(version, &mutable, nil)
+	k.insertRestoreTask(version, &mutable)
+	return codec.AppendBool(nil, mutable.RestoreOngoing), nil
+}
+
+// insertRestoreTask queues the next step of a version's restore: the copy, or else its expiry.
+func (k *keyContext) insertRestoreTask(version *mergedRecord, mutable *record.Mutable) {
+	k.insertTask(&catalog.Task{Kind: record.KindRestore, Version: version.key.Sequence(), Remote: mutable.Remote, DueTime: getRestoreDueTime(mutable)})
+}
+
+func getRestoreDueTime(mutable *record.Mutable) int64 {
+	if !mutable.IsRestored() {
+		return 0
+	}
+	// Sub saturates where a multiplication would overflow.
+	return int64(time.UnixMilli(mutable.RestoreExpiry).Sub(time.Unix(0, 0)))
+}
+
+func evaluateCommitRestore(k *keyContext, payload []byte) ([]byte, error) {
+	task, stored, err := k.findTask(codec.NewReader(payload))
+	if stored == nil {
+		return nil, err
+	}
+	k.remove(stored)
+	version, mutable, err := k.findMutable(catalog.Selector{Sequence: task.Version})
+	if err != nil || !mutable.RestoreOngoing {
+		return nil, err
+	}
+	mutable.RestoreOngoing = false
+	k.replaceMutable(version, &mutable, k.location)
+	k.insertRestoreTask(version, &mutable)
+	return nil, k.checkBodySize(version.value.Size())
+}
+
+// endRestore frees a restored copy or cancels an ongoing restore, if task is the version's next step.
+func (k *keyContext) endRestore(task *catalog.Task) error {
+	version, mutable, err := k.findMutable(catalog.Selector{Sequence: task.Version})
+	if err != nil || !mutable.IsRestored() && !mutable.RestoreOngoing || getRestoreDueTime(&mutable) != task.DueTime {
+		return err
+	}
+	if mutable.RestoreOngoing && mutable.Remote != task.Remote {
+		return fmt.Errorf("%w: the version has moved to tier %q", catalog.ErrPreconditionFailed, mutable.Remote.Tier)
+	}
+	mutable.RestoreOngoing, mutable.RestoreExpiry = false, 0
+	k.replaceMutable(version, &mutable, nil)
+	return nil
+}

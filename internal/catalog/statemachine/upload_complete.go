@@ -1,0 +1,155 @@
+package statemachine
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+
+	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/checksum"
+	"github.com/poolstore/poolstore/internal/codec"
+	"github.com/poolstore/poolstore/internal/record"
+)
+
+// completedSearchDepth is how many of a key's newest versions are searched for
+// the result of an earlier attempt to complete an upload.
+const completedSearchDepth = 64
+
+func encodeCompleted(version *record.Record, result catalog.WriteResult) []byte {
+	return result.AppendTo(catalog.AppendChecksum(codec.AppendUvarint(codec.AppendString(nil, version.ETag()), version.Size), version.Checksum))
+}
+
+func evaluateCompleteUpload(k *keyContext, payload []byte) ([]byte, error) {
+	request, err := catalog.DecodeCompleteRequest(payload)
+	if err != nil {
+		return nil, err
+	}
+	upload, err := k.requireUpload(request.Upload)
+	if errors.Is(err, catalog.ErrNoSuchUpload) {
+		return k.findCompletedVersion(request)
+	}
+	if err != nil {
+		return nil, err
+	}
+	version, err := upload.value.Decode()
+	if err != nil {
+		return nil, err
+	}
+	k.remove(upload)
+	parts, areLocal, err := k.takeParts(request)
+	if err == nil {
+		err = assembleVersion(&version, parts, request)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if !areLocal {
+		return nil, catalog.ErrPartNotLocal
+	}
+	result, err := k.insertVersion(&version, &request.Conditions)
+	return encodeCompleted(&version, result), err
+}
+
+// takeParts removes all parts of an upload and returns those that request lists.
+func (k *keyContext) takeParts(request *catalog.CompleteRequest) (parts []record.Record, areLocal bool, err error) {
+	var stored []*mergedRecord
+	prefix := k.encodePartsPrefix(request.Upload)
+	err = k.scanRecords(prefix, record.GetPrefixEnd(prefix), len(request.Parts)+1, func(part *mergedRecord) bool {
+		stored = append(stored, part)
+		return true
+	})
+	if err != nil {
+		return nil, false, err
+	}
+	areLocal = true
+	for _, merged := range stored {
+		k.remove(merged)
+		part, err := record.Decode(merged.key, merged.value)
+		if err != nil {
+			return nil, false, err
+		}
+		if len(parts) < len(request.Parts) && part.PartNumber == request.Parts[len(parts)].Number {
+			parts, areLocal = append(parts, part), areLocal && k.hasLocalBody(merged)
+		}
+	}
+	if len(parts) < len(request.Parts) {
+		return nil, false, fmt.Errorf("%w: part %d was not uploaded", catalog.ErrInvalidPart, request.Parts[len(parts)].Number)
+	}
+	return parts, areLocal, checkListedParts(parts, request.Parts)
+}
+
+func checkListedParts(parts []record.Record, listed []catalog.CompletedPart) error {
+	if len(parts) == 0 {
+		return fmt.Errorf("%w: the request lists no part", catalog.ErrInvalidPart)
+	}
+	for index, expected := range listed {
+		part := &parts[index]
+		if expected.ETag != string(part.MD5[:]) {
+			return fmt.Errorf("%w: part %d has ETag %s", catalog.ErrInvalidPart, part.PartNumber, part.ETag())
+		}
+		if len(expected.Checksum.Value) > 0 && !bytes.Equal(expected.Checksum.Value, getPartChecksum(part, expected.Checksum.Algorithm)) {
+			return fmt.Errorf("%w: part %d has another checksum", catalog.ErrInvalidPart, part.PartNumber)
+		}
+	}
+	for _, part := range parts[:len(parts)-1] {
+		if part.Size < catalog.MinPartBytes {
+			return fmt.Errorf("%w: part %d has %d bytes", catalog.ErrPartTooSmall, part.PartNumber, part.Size)
+		}
+	}
+	return nil
+}
+
+// getPartChecksum returns a part's checksum with the given algorithm, or nil.
+func getPartChecksum(part *record.Record, algorithm record.ChecksumAlgorithm) []byte {
+	switch algorithm {
+	case part.Checksum.Algorithm:
+		return part.Checksum.Value
+	case record.ChecksumCRC64NVME:
+		return codec.AppendUint64(nil, part.BodyCRC)
+	}
+	return nil
+}
+
+// assembleVersion turns the record of an upload into that of its version.
+func assembleVersion(version *record.Record, parts []record.Record, request *catalog.CompleteRequest) error {
+	algorithm, isComposite := version.Checksum.Algorithm, version.Checksum.Composite
+	if algorithm == record.ChecksumNone {
+		algorithm, isComposite = request.Checksum.Algorithm, request.Checksum.Composite
+	}
+	for index := range parts {
+		part := &parts[index]
+		partChecksum := getPartChecksum(part, algorithm)
+		if partChecksum == nil && algorithm != record.ChecksumNone {
+			return fmt.Errorf("%w: part %d has no %s checksum", catalog.ErrInvalidPart, part.PartNumber, checksum.GetName(algorithm))
+		}
+		version.Parts = append(version.Parts, record.Part{Number: part.PartNumber, Size: part.Size, Checksum: partChecksum})
+		version.Location = append(version.Location, part.Location...)
+		version.BodyCRC = checksum.CombineCRC64(version.BodyCRC, part.BodyCRC, part.Size)
+		version.Size += part.Size
+	}
+	version.MD5, version.Origin = request.ComputeMD5(), request.Upload
+	version.Checksum = checksum.CombineParts(algorithm, isComposite || !checksum.SupportsFullObject(algorithm), version.Parts)
+	if request.Size != nil && *request.Size != version.Size {
+		return fmt.Errorf("%w: %d bytes, expected %d", catalog.ErrSizeMismatch, *request.Size, version.Size)
+	}
+	if expected := request.Checksum; len(expected.Value) > 0 && (expected.Algorithm != algorithm || !bytes.Equal(expected.Value, version.Checksum.Value)) {
+		return catalog.ErrChecksumMismatch
+	}
+	return nil
+}
+
+// findCompletedVersion answers a client that repeats its request after losing the reply.
+func (k *keyContext) findCompletedVersion(request *catalog.CompleteRequest) (reply []byte, err error) {
+	remaining, expectedMD5 := completedSearchDepth, request.ComputeMD5()
+	err = k.scanRecords(k.getVersionPrefix(), k.encodeKey(record.KindVersion, request.Upload), 1, func(merged *mergedRecord) bool {
+		if version, err := merged.value.Decode(); err == nil && version.Origin == request.Upload && version.MD5 == expectedMD5 {
+			reply = encodeCompleted(&version, k.describeVersion(merged))
+		}
+		remaining--
+		return reply == nil && remaining > 0
+	})
+	if reply == nil && err == nil {
+		err = catalog.ErrNoSuchUpload
+	}
+	return reply, err
+}

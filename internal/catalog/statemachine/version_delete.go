@@ -1,0 +1,57 @@
+package statemachine
+
+import (
+	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/codec"
+	"github.com/poolstore/poolstore/internal/record"
+)
+
+func evaluateDelete(k *keyContext, payload []byte) ([]byte, error) {
+	r := codec.NewReader(payload)
+	selector, conditions, bypassGovernance := catalog.ReadSelector(r), catalog.ReadConditions(r), r.Bool()
+	if err := r.Finish(); err != nil {
+		return nil, err
+	}
+	if selector.IsLatest() {
+		if k.bucket.Versioning != clustermap.VersioningOff {
+			result, err := k.insertVersion(&record.Record{Immutable: record.Immutable{Marker: true}}, &conditions)
+			return result.Encode(), err
+		}
+		selector.Null = true
+	}
+	if err := k.checkConditions(selector, &conditions); err != nil {
+		return nil, err
+	}
+	result, err := k.deleteVersion(selector, bypassGovernance)
+	return result.Encode(), err
+}
+
+// deleteVersion permanently deletes the selected version, if it exists.
+func (k *keyContext) deleteVersion(selector catalog.Selector, bypassGovernance bool) (catalog.WriteResult, error) {
+	version, err := k.findVersion(selector)
+	if version == nil {
+		return catalog.WriteResult{Versioning: k.bucket.Versioning}, err
+	}
+	mutable, err := version.value.DecodeMutable()
+	if err != nil {
+		return catalog.WriteResult{}, err
+	}
+	if err := k.checkDeletable(&mutable, bypassGovernance); err != nil {
+		return catalog.WriteResult{}, err
+	}
+	k.remove(version)
+	if mutable.IsTiered() {
+		k.insertPendingDelete(mutable.Remote)
+	}
+	return k.describeVersion(version), nil
+}
+
+// insertPendingDelete records that a remote object must be deleted. An operation may call it once.
+func (k *keyContext) insertPendingDelete(remote record.Remote) {
+	k.insert(&record.Record{
+		Identity:  k.getIdentity(record.KindPendingDelete, k.sequence),
+		Immutable: record.Immutable{ModTime: k.now},
+		Mutable:   record.Mutable{Remote: remote},
+	})
+}

@@ -1,0 +1,24 @@
+package statemachine
+
+import (
+	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/codec"
+	"github.com/poolstore/poolstore/internal/record"
+)
+
+func evaluateGet(k *keyContext, payload []byte) ([]byte, error) {
+	r := codec.NewReader(payload)
+	selector, withBody := catalog.ReadSelector(r), r.Bool()
+	if err := r.Finish(); err != nil {
+		return nil, err
+	}
+	version, err := k.requireVersion(selector)
+	if err != nil {
+		return nil, err
+	}
+	if withBody && version.value.Size() <= catalog.MaxSmallBodyBytes {
+		k.attachedBody = catalog.Body{Set: version.bodySet, Location: version.value.Location()}
+	}
+	reply := record.AppendSequence(make([]byte, 0, 32+len(version.value.Bytes())), version.key.Sequence())
+	return codec.AppendBytes(codec.AppendUvarint(reply, version.bodySet), version.value.Bytes()), nil
+}

@@ -1,0 +1,68 @@
+package statemachine
+
+import (
+	"fmt"
+
+	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/codec"
+	"github.com/poolstore/poolstore/internal/record"
+)
+
+func evaluatePut(k *keyContext, payload []byte) ([]byte, error) {
+	r := codec.NewReader(payload)
+	conditions := catalog.ReadConditions(r)
+	value, err := record.ParseValue(r.Rest())
+	if err != nil {
+		return nil, err
+	}
+	result, err := k.insertEncodedVersion(value, k.location, &conditions)
+	return result.Encode(), err
+}
+
+// insertVersion makes version, which may be a marker, the key's latest if conditions
+// hold. It decides the identity, ModTime and Null, applies the bucket's default
+// retention, and deletes the previous null version if this one is null.
+func (k *keyContext) insertVersion(version *record.Record, conditions *catalog.Conditions) (catalog.WriteResult, error) {
+	return k.insertEncodedVersion(version.Encode(), version.Location, conditions)
+}
+
+func (k *keyContext) insertEncodedVersion(value record.Value, location record.Location, conditions *catalog.Conditions) (catalog.WriteResult, error) {
+	if bodySize := location.Size(); !value.IsLive() || !value.IsTiered() && bodySize != value.Size() {
+		return catalog.WriteResult{}, fmt.Errorf("%w: version of %d bytes has a body of %d bytes", catalog.ErrInvalidRequest, value.Size(), bodySize)
+	}
+	if err := k.checkConditions(catalog.Selector{}, conditions); err != nil {
+		return catalog.WriteResult{}, err
+	}
+	value, err := k.addDefaultRetention(value)
+	if err != nil {
+		return catalog.WriteResult{}, err
+	}
+	isNull := k.bucket.Versioning != clustermap.VersioningEnabled
+	if isNull {
+		if _, err := k.deleteVersion(catalog.Selector{Null: true}, false); err != nil {
+			return catalog.WriteResult{}, err
+		}
+	}
+	k.writes = append(k.writes, stagedWrite{key: k.encodeKey(record.KindVersion, k.sequence), value: value.Stamp(k.slot, k.now, isNull, location)})
+	return catalog.WriteResult{Sequence: k.sequence, Null: isNull, Marker: value.IsMarker(), ModTime: k.now, Versioning: k.bucket.Versioning}, nil
+}
+
+// addDefaultRetention is applyLockDefaults for an encoded version. It also checks the value's digests.
+func (k *keyContext) addDefaultRetention(value record.Value) (record.Value, error) {
+	mutable, err := value.DecodeMutable()
+	if err != nil || value.IsMarker() {
+		return value, err
+	}
+	requestedMode := mutable.RetentionMode
+	if err := k.applyLockDefaults(&mutable); err != nil || mutable.RetentionMode == requestedMode {
+		return value, err
+	}
+	return value.WithMutable(&mutable), nil
+}
+
+// describeVersion returns the result of a write that changed or deleted version.
+func (k *keyContext) describeVersion(version *mergedRecord) catalog.WriteResult {
+	value := version.value
+	return catalog.WriteResult{Sequence: version.key.Sequence(), Null: value.IsNull(), Marker: value.IsMarker(), ModTime: value.DecodeSummary().ModTime, Versioning: k.bucket.Versioning}
+}

@@ -1,0 +1,62 @@
+package statemachine
+
+import (
+	"bytes"
+
+	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/record"
+)
+
+// CheckImportFence returns ErrFenced if the locally applied state refuses any import under fence.
+func (s *Store) CheckImportFence(fence catalog.Fence) error {
+	return s.state.Load().checkTargetFence(fence, nil)
+}
+
+func applyImport(a *applyContext, payload []byte) ([]byte, error) {
+	fence, entries, err := catalog.DecodeWalkRequest(payload)
+	if err != nil {
+		return nil, err
+	}
+	if err := a.state.checkTargetFence(fence, entries); err != nil {
+		return nil, err
+	}
+	for i := range entries {
+		a.ranges = entries[i].Value.AppendRanges(a.ranges[:0])
+		if err := a.checkLocation(a.ranges); err != nil {
+			return nil, err
+		}
+	}
+	a.joinStored(entries, func(entry *catalog.WalkEntry, stored record.Value) {
+		// The entry is the first operand, so the location that was just verified replaces
+		// that of an earlier attempt. After a conflict, the stored record stays, and its
+		// receipt keeps the source's record from being removed.
+		merged, err := record.Merge(entry.Value, stored)
+		if err == nil && !bytes.Equal(merged.Bytes(), stored.Bytes()) {
+			a.putRecord(entry.Key, stored, merged)
+		}
+	})
+	return nil, nil
+}
+
+// joinStored visits each entry with what the set stores under its key, or the zero
+// Value. It seeks only where the set has keys between two entries.
+func (r *reader) joinStored(entries []catalog.WalkEntry, visit func(entry *catalog.WalkEntry, stored record.Value)) {
+	if len(entries) == 0 {
+		return
+	}
+	iterator := r.openIterator(entries[0].Key, record.GetSuccessor(entries[len(entries)-1].Key))
+	defer r.closeIterator(iterator)
+	valid := iterator.First()
+	for i := range entries {
+		entry := &entries[i]
+		if valid && bytes.Compare(iterator.Key(), entry.Key) < 0 {
+			valid = iterator.SeekGE(entry.Key)
+		}
+		if valid && bytes.Equal(iterator.Key(), entry.Key) {
+			visit(entry, r.parseStored(iterator.Key(), iterator.Value()))
+			valid = iterator.Next()
+		} else {
+			visit(entry, record.Value{})
+		}
+	}
+}

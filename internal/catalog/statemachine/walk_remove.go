@@ -1,0 +1,113 @@
+package statemachine
+
+import (
+	"fmt"
+
+	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/codec"
+	"github.com/poolstore/poolstore/internal/record"
+)
+
+// maxSkippedRecords bounds the records of other slots that one Remove scans, and so the
+// time for which it blocks the log. The span of a few slots can cover a whole partition.
+const maxSkippedRecords = 32 << 10
+
+// removeCommand names records by their position in a span instead of by key, which
+// takes one byte of log for each. spanDigest binds the positions to the records.
+type removeCommand struct {
+	fence        catalog.Fence
+	lower, upper []byte
+	verdicts     []byte
+	spanDigest   uint64
+	targetDigest uint64 // the sum of the digests in the receipts of the moved records
+	// keys is empty unless the records are scattered, or their span is too sparse to scan.
+	keys []record.Key
+}
+
+func applyRemove(a *applyContext, payload []byte) ([]byte, error) {
+	r := codec.NewReader(payload)
+	command := removeCommand{catalog.ReadFence(r), r.Bytes(), r.Bytes(), r.Bytes(), r.Uint64(), r.Uint64(), nil}
+	for r.Len() > 0 {
+		command.keys = append(command.keys, r.Bytes())
+	}
+	if err := r.Finish(); err != nil {
+		return nil, err
+	}
+	if err := a.state.checkRun(command.fence.Run); err != nil {
+		return nil, err
+	}
+	if err := a.state.checkSealed(command.fence); err != nil {
+		return nil, err
+	}
+	entries, hasOtherRecords, err := a.readVerifiedSpan(&command)
+	if err != nil {
+		return nil, err
+	}
+	var moved, deleted clustermap.Tally
+	var sourceDigest uint64
+	for i, verdict := range command.verdicts {
+		key, value := entries[i].Key, entries[i].Value
+		switch verdict {
+		case catalog.VerdictMoved:
+			moved.Add(value.Tally(key.Kind()))
+			sourceDigest += record.ComputeDigest(key, value)
+		case catalog.VerdictDeleted:
+			deleted.Add(value.Tally(key.Kind()))
+		default:
+			continue
+		}
+		if a.accountRecord(key, value, record.Value{}); hasOtherRecords {
+			a.delete(key)
+		}
+	}
+	if !hasOtherRecords {
+		a.deleteRange(command.lower, command.upper)
+	}
+	a.updateWalkReport(func(report *clustermap.WalkReport) {
+		report.Moved.Add(moved)
+		report.Deleted.Add(deleted)
+		report.Remaining.Subtract(moved)
+		report.Remaining.Subtract(deleted)
+		report.SourceDigest += sourceDigest
+		report.TargetDigest += command.targetDigest
+	})
+	return nil, nil
+}
+
+// readVerifiedSpan returns the stored record for each verdict of a command.
+// hasOtherRecords is set if the span may hold a record that must stay.
+func (a *applyContext) readVerifiedSpan(command *removeCommand) (entries []catalog.WalkEntry, hasOtherRecords bool, err error) {
+	var spanDigest uint64
+	entries, arena := a.spanEntries[:0], a.spanArena[:0]
+	defer func() { a.spanEntries, a.spanArena = entries, arena }()
+	skippedCount := 0
+	visit := func(key record.Key, value record.Value) bool {
+		if !command.fence.Slots.Contains(value.Slot()) {
+			skippedCount++
+			return skippedCount <= maxSkippedRecords
+		}
+		spanDigest = catalog.ExtendSpanDigest(spanDigest, key, value)
+		arena = append(arena, key...)
+		key = arena[len(arena)-len(key):]
+		arena, value = value.CloneInto(arena)
+		entries = append(entries, catalog.WalkEntry{Key: key, Value: value})
+		return len(entries) <= len(command.verdicts)
+	}
+	if len(command.keys) == 0 {
+		a.scanStored(command.lower, command.upper, visit)
+	} else {
+		a.visitStored(command.keys, visit)
+	}
+	if skippedCount > maxSkippedRecords {
+		return nil, false, catalog.ErrSpanTooSparse
+	}
+	if len(entries) != len(command.verdicts) || spanDigest != command.spanDigest {
+		return nil, false, fmt.Errorf("%w: set %d, %d records verified", catalog.ErrSpanChanged, a.store.set, len(command.verdicts))
+	}
+	hasOtherRecords = skippedCount > 0 || len(command.keys) > 0
+	for _, verdict := range command.verdicts {
+		hasOtherRecords = hasOtherRecords || verdict != catalog.VerdictMoved && verdict != catalog.VerdictDeleted
+	}
+	return entries, hasOtherRecords, nil
+}

@@ -1,0 +1,96 @@
+package statemachine
+
+import (
+	"fmt"
+
+	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/clustermap"
+)
+
+// The second byte of the database keys under prefixWalk.
+const (
+	walkKeyReport = iota
+	walkKeyFailure
+)
+
+func (r *reader) getWalkReport() (report clustermap.WalkReport) {
+	r.getJSON([]byte{prefixWalk, walkKeyReport}, &report)
+	return report
+}
+
+// ReadWalkReport returns the stored account of the current or last run.
+func (s *Store) ReadWalkReport() (report clustermap.WalkReport, err error) {
+	err = s.readView(func(view *reader) error { report = view.getWalkReport(); return nil })
+	return report, err
+}
+
+// GetRun returns the locally applied run, or zero.
+func (s LocalReader) GetRun() clustermap.RunID { return s.store.state.Load().Run }
+
+// updateWalkReport changes the account of the active run, if there is one.
+func (a *applyContext) updateWalkReport(update func(*clustermap.WalkReport)) {
+	if a.state.Run != 0 {
+		report := a.getWalkReport()
+		update(&report)
+		a.setJSON([]byte{prefixWalk, walkKeyReport}, report)
+	}
+}
+
+func (a *applyContext) sumSealed() (sum catalog.SlotCounters, slotCount int) {
+	for _, state := range a.state.Slots {
+		if state.Status == catalog.SlotSealed {
+			sum.AddCounters(a.sumSlots(state.Slots))
+			slotCount += state.Slots.Len()
+		}
+	}
+	return sum, slotCount
+}
+
+// beginWalkReport opens the account of a run that has just become active.
+func (a *applyContext) beginWalkReport() {
+	a.updateWalkReport(func(report *clustermap.WalkReport) {
+		sealed, _ := a.sumSealed()
+		*report = clustermap.WalkReport{Run: a.state.Run, Sealed: sealed.Tally, Remaining: sealed.Tally}
+	})
+}
+
+// handOffSlots installs the slot table of a Seal or an Acquire, and enters what it
+// seals or takes back in the account of the active run.
+func (a *applyContext) handOffSlots(table catalog.SlotTable) {
+	before, slotCountBefore := a.sumSealed()
+	a.updateState(func(state *setState) { state.Slots = table })
+	a.updateWalkReport(func(report *clustermap.WalkReport) {
+		after, slotCount := a.sumSealed()
+		report.Sealed.Subtract(before.Tally)
+		report.Sealed.Add(after.Tally)
+		report.Remaining = after.Tally
+		report.Finished = report.Finished && slotCount == slotCountBefore
+	})
+}
+
+func applyBeginPass(a *applyContext, run clustermap.RunID) (struct{}, error) {
+	if err := a.state.checkRun(run); err != nil {
+		return struct{}{}, err
+	}
+	if a.getWalkReport().Finished {
+		return struct{}{}, fmt.Errorf("%w: set %d has finished run %d", catalog.ErrFenced, a.store.set, run)
+	}
+	a.deleteRange([]byte{prefixWalk, walkKeyFailure}, []byte{prefixWalk, walkKeyFailure + 1})
+	a.updateWalkReport(func(report *clustermap.WalkReport) { report.FailedVersions = 0 })
+	return struct{}{}, nil
+}
+
+func applyFinishWalk(a *applyContext, command catalog.FinishWalkCommand) (struct{}, error) {
+	if err := a.state.checkRun(command.Run); err != nil {
+		return struct{}{}, err
+	}
+	sealed, slotCount := a.sumSealed()
+	if slotCount != command.FailedSlotCount || slotCount > 0 && sealed.Records == 0 {
+		return struct{}{}, fmt.Errorf("%w: set %d has %d sealed slots to walk or release", catalog.ErrFenced, a.store.set, slotCount)
+	}
+	// The remainder comes from the slot counters, so that it checks the running totals.
+	a.updateWalkReport(func(report *clustermap.WalkReport) {
+		report.Remaining, report.FailedVersions, report.Finished = sealed.Tally, sealed.Records, true
+	})
+	return struct{}{}, nil
+}
