@@ -2,27 +2,20 @@ package drive
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
-	"io/fs"
+	"slices"
 	"sync"
 	"syscall"
 )
 
-const (
-	identityName    = "drive.id"
-	identityVersion = 1
-	lockName        = "drive.lock"
-)
+const lockName = "drive.lock"
 
 // ErrFailed is wrapped by the errors of a drive that was taken out of service.
 var ErrFailed = errors.New("drive has failed")
 
 // ErrLocked means that the drive is already open.
 var ErrLocked = errors.New("another poolstore process is using the drive")
-
-var errReplaced = errors.New("the drive was erased, unmounted or swapped")
 
 // Drive is a locked FS with an identity. A device error during a write or sync
 // takes it out of service until it is opened again, because the kernel may have
@@ -35,6 +28,9 @@ type Drive struct {
 	unlock  func() error
 	failure context.Context
 	fail    context.CancelCauseFunc
+
+	identityLock chan struct{} // held by VerifyIdentity
+	watchdog     watchdog
 }
 
 // Open locks filesystem against other processes, and gives it a random UUID if it has none.
@@ -46,39 +42,14 @@ func Open(filesystem FS) (*Drive, error) {
 	} else if err != nil {
 		return nil, fmt.Errorf("lock drive: %w", err)
 	}
-	uuid, err := ReadFile(filesystem, identityName, identityVersion)
-	if errors.Is(err, fs.ErrNotExist) {
-		uuid = []byte(rand.Text())
-		err = WriteFile(filesystem, identityName, identityVersion, uuid)
-	}
+	uuid, err := loadOrCreateIdentity(filesystem)
 	if err != nil {
 		return nil, errors.Join(err, lock.Close())
 	}
-	d := &Drive{FS: filesystem, uuid: string(uuid), unlock: sync.OnceValue(lock.Close)}
+	d := &Drive{FS: filesystem, uuid: uuid, unlock: sync.OnceValue(lock.Close), identityLock: make(chan struct{}, 1)}
+	d.watchdog.pendingCounts = map[int64]int{}
 	d.failure, d.fail = context.WithCancelCause(context.Background())
 	return d, nil
-}
-
-// GetUUID returns the identity that the drive received when it was first opened.
-func (d *Drive) GetUUID() string { return d.uuid }
-
-func (d *Drive) compareIdentity() error {
-	uuid, err := ReadFile(d.FS, identityName, identityVersion)
-	if errors.Is(err, fs.ErrNotExist) || err == nil && string(uuid) != d.uuid {
-		return errReplaced
-	}
-	return err
-}
-
-// IsReplaced reports whether the path now holds a blank or a different drive.
-func (d *Drive) IsReplaced() bool { return errors.Is(d.compareIdentity(), errReplaced) }
-
-// VerifyIdentity fails the drive if it was replaced or its device no longer answers.
-// Files that are already open would otherwise keep accepting writes.
-func (d *Drive) VerifyIdentity() {
-	if err := d.compareIdentity(); errors.Is(err, errReplaced) || IsDeviceError(err) {
-		d.MarkFailed(err)
-	}
 }
 
 // Close releases the lock. It may be called again.
@@ -103,7 +74,9 @@ func (d *Drive) guardWrite(operation func() error) error {
 	if err := d.Err(); err != nil {
 		return err
 	}
+	startTick := d.watchdog.beginOperation()
 	err := operation()
+	d.watchdog.endOperation(startTick)
 	if err == nil {
 		return d.Err() // a concurrent sync may have consumed this operation's error
 	}
@@ -117,7 +90,7 @@ func (d *Drive) guardWrite(operation func() error) error {
 // filesystem that the kernel has shut down.
 func IsDeviceError(err error) bool {
 	errno, _ := errors.AsType[syscall.Errno](err)
-	return errno == syscall.EIO || errno == syscall.EROFS || errno == syscall.ENODEV || errno == syscall.ENXIO
+	return slices.Contains(deviceErrors, errno)
 }
 
 // Open implements FS.
@@ -126,8 +99,10 @@ func (d *Drive) Open(name string, flags OpenFlags) (File, error) {
 	if err := d.Err(); err != nil {
 		return nil, err
 	}
+	defer d.watchdog.endOperation(d.watchdog.beginOperation())
 	var err error
-	if guarded.File, err = d.FS.Open(name, flags); err != nil {
+	guarded.File, err = d.FS.Open(name, flags)
+	if err != nil {
 		return nil, d.guardWrite(func() error { return err })
 	}
 	return guarded, nil
@@ -136,6 +111,23 @@ func (d *Drive) Open(name string, flags OpenFlags) (File, error) {
 // Rename implements FS.
 func (d *Drive) Rename(oldName, newName string) error {
 	return d.guardWrite(func() error { return d.FS.Rename(oldName, newName) })
+}
+
+// Remove implements FS.
+func (d *Drive) Remove(name string) error {
+	return d.guardWrite(func() error { return d.FS.Remove(name) })
+}
+
+// List implements FS.
+func (d *Drive) List(directory string) ([]string, error) {
+	defer d.watchdog.endOperation(d.watchdog.beginOperation())
+	return d.FS.List(directory)
+}
+
+// GetUsage implements FS.
+func (d *Drive) GetUsage() (Usage, error) {
+	defer d.watchdog.endOperation(d.watchdog.beginOperation())
+	return d.FS.GetUsage()
 }
 
 // MkdirAll implements FS.
@@ -151,6 +143,15 @@ func (d *Drive) SyncDirectory(directory string) error {
 type guardedFile struct {
 	File
 	drive *Drive
+}
+
+func (f *guardedFile) ReadAt(destination []byte, offset int64) (int, error) {
+	defer f.drive.watchdog.endOperation(f.drive.watchdog.beginOperation())
+	return f.File.ReadAt(destination, offset)
+}
+
+func (f *guardedFile) Preallocate(offset, length int64) error {
+	return f.drive.guardWrite(func() error { return f.File.Preallocate(offset, length) })
 }
 
 func (f *guardedFile) WriteAt(data []byte, offset int64) (count int, err error) {

@@ -2,6 +2,8 @@ package drive
 
 import "golang.org/x/sys/unix"
 
+var deviceErrors = []unix.Errno{unix.EIO, unix.ENODEV, unix.ENXIO, unix.ENODATA, unix.EDEVERR, unix.EROFS}
+
 func openDescriptor(path string, mode int, direct bool) (int, error) {
 	descriptor, err := unix.Open(path, mode, 0o600)
 	if err == nil && direct {

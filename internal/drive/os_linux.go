@@ -6,6 +6,21 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// deviceErrors has the errors of the kernel's block layer (blk_errors in block/blk-core.c)
+// that describe the device, and those of a damaged or shut down filesystem.
+var deviceErrors = []unix.Errno{
+	unix.EIO, unix.ENODEV, unix.ENXIO, unix.ENOMEDIUM,
+	unix.ENODATA,   // medium error
+	unix.EILSEQ,    // protection information mismatch
+	unix.EREMOTEIO, // target error
+	unix.EBADE,     // reservation conflict
+	unix.ENOLINK,   // transport error
+	unix.ETIMEDOUT,
+	unix.EROFS, unix.ESHUTDOWN,
+	unix.EUCLEAN, // corrupt filesystem metadata
+	unix.EBADMSG, // bad checksum in filesystem metadata
+}
+
 func openDescriptor(path string, mode int, direct bool) (int, error) {
 	if direct {
 		// tmpfs rejects O_DIRECT with EINVAL: its page cache is its storage.

@@ -1,0 +1,92 @@
+package drive
+
+import (
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io/fs"
+)
+
+// The UUID is stored twice, because nothing else says which set a drive's files belong to.
+// Only identityName decides whether a drive is blank.
+const (
+	identityName     = "drive.id"
+	identityCopyName = "drive.id.copy"
+	identityVersion  = 1
+)
+
+var errReplaced = errors.New("the drive was erased, unmounted or swapped")
+
+// readIdentity returns the UUID from the first intact file. Its error matches fs.ErrNotExist only for a blank drive.
+func readIdentity(filesystem FS) (string, error) {
+	uuid, err := ReadFile(filesystem, identityName, identityVersion)
+	if !isDamaged(err) {
+		return string(uuid), err
+	}
+	uuid, copyErr := ReadFile(filesystem, identityCopyName, identityVersion)
+	if copyErr != nil {
+		return "", fmt.Errorf("%w, and its copy is unusable (%v); erase the drive to have it rebuilt", err, copyErr)
+	}
+	return string(uuid), nil
+}
+
+// repairIdentity rewrites a damaged identity file and a missing copy. It never
+// writes to a blank drive's identityName, nor over the identity of another drive.
+func repairIdentity(filesystem FS, uuid string) error {
+	for _, name := range []string{identityName, identityCopyName} {
+		_, err := ReadFile(filesystem, name, identityVersion)
+		if isDamaged(err) || name == identityCopyName && errors.Is(err, fs.ErrNotExist) {
+			err = WriteFile(filesystem, name, identityVersion, []byte(uuid))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func isDamaged(err error) bool { return errors.Is(err, ErrCorrupt) || IsDeviceError(err) }
+
+// loadOrCreateIdentity gives a blank drive a random UUID.
+func loadOrCreateIdentity(filesystem FS) (string, error) {
+	uuid, err := readIdentity(filesystem)
+	if err == nil {
+		_ = repairIdentity(filesystem, uuid) // A full drive must open. VerifyIdentity tries again.
+	}
+	if !errors.Is(err, fs.ErrNotExist) {
+		return uuid, err
+	}
+	uuid = rand.Text()
+	if err := WriteFile(filesystem, identityCopyName, identityVersion, []byte(uuid)); err != nil {
+		return "", err
+	}
+	return uuid, WriteFile(filesystem, identityName, identityVersion, []byte(uuid))
+}
+
+// GetUUID returns the identity that the drive received when it was first opened.
+func (d *Drive) GetUUID() string { return d.uuid }
+
+func (d *Drive) compareIdentity() error {
+	uuid, err := readIdentity(d.FS)
+	if errors.Is(err, fs.ErrNotExist) || err == nil && uuid != d.uuid {
+		return errReplaced
+	}
+	return err
+}
+
+// IsReplaced reports whether the path now holds a blank or a different drive.
+func (d *Drive) IsReplaced() bool { return errors.Is(d.compareIdentity(), errReplaced) }
+
+// VerifyIdentity fails the drive if it was replaced or its device no longer answers. Files that are
+// already open would otherwise keep accepting writes. It rewrites a damaged identity file.
+func (d *Drive) VerifyIdentity() {
+	d.identityLock <- struct{}{}
+	defer func() { <-d.identityLock }()
+	err := d.compareIdentity()
+	if err == nil || errors.Is(err, ErrCorrupt) {
+		err = repairIdentity(d.FS, d.uuid)
+	}
+	if errors.Is(err, errReplaced) || IsDeviceError(err) {
+		d.MarkFailed(err)
+	}
+}
