@@ -54,6 +54,8 @@ type File interface {
 type Usage struct {
 	TotalBytes     int64
 	AvailableBytes int64
+	// TotalInodes and AvailableInodes are zero for a filesystem that has no such limit.
+	TotalInodes, AvailableInodes int64
 	// FilesystemID is equal for drives that share one filesystem on one machine.
 	FilesystemID uint64
 }

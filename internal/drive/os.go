@@ -73,13 +73,16 @@ func (o osFS) List(directory string) ([]string, error) {
 func (o osFS) SyncDirectory(directory string) error { return syncDirectory(o.joinPath(directory)) }
 
 func (o osFS) GetUsage() (Usage, error) {
-	usage, err := vfs.Default.GetDiskUsage(o.root)
-	if err != nil {
-		return Usage{}, &fs.PathError{Op: "statfs", Path: o.root, Err: err}
+	var filesystem unix.Statfs_t
+	if err := retryInterrupted("statfs", o.root, func() error { return unix.Statfs(o.root, &filesystem) }); err != nil {
+		return Usage{}, err
 	}
 	var status unix.Stat_t
-	err = retryInterrupted("stat", o.root, func() error { return unix.Stat(o.root, &status) })
-	return Usage{TotalBytes: int64(usage.TotalBytes), AvailableBytes: int64(usage.AvailBytes), FilesystemID: uint64(status.Dev)}, err
+	err := retryInterrupted("stat", o.root, func() error { return unix.Stat(o.root, &status) })
+	return Usage{
+		TotalBytes: int64(filesystem.Blocks) * getBlockBytes(&filesystem), AvailableBytes: int64(filesystem.Bavail) * getBlockBytes(&filesystem),
+		TotalInodes: int64(filesystem.Files), AvailableInodes: int64(filesystem.Ffree), FilesystemID: uint64(status.Dev),
+	}, err
 }
 
 func (o osFS) GetPebbleFS(directory string) (vfs.FS, string) {

@@ -53,3 +53,6 @@ func (f osFile) Preallocate(offset, length int64) error {
 	}
 	return err
 }
+
+// getBlockBytes returns the unit of the block counts in filesystem.
+func getBlockBytes(filesystem *unix.Statfs_t) int64 { return int64(filesystem.Frsize) }

@@ -24,14 +24,19 @@ type chunk struct {
 	start    int64 // logical offset, at a stripe boundary
 	length   int64
 	capacity int64
-	buffer   []byte
-	shards   [][]byte
+	// allocatedLength, if not 0, is the logical length up to which the drives allocate their files with this write.
+	allocatedLength int64
+	buffer          []byte
+	shards          [][]byte
 }
 
-// getMaxChunkBytes returns the logical size of a chunk that gives each drive ioBytes.
-func (l *Layout) getMaxChunkBytes() int64 {
-	return int64(max(ioFrames/l.getCellFrames(), 1)) * l.getStripeBytes()
+// getChunkBytes returns the logical size of the whole stripes that give each drive
+// at most ioFactor times ioBytes, or that of one stripe if it is larger.
+func (l *Layout) getChunkBytes(ioFactor int64) int64 {
+	return max(ioFactor*ioFrames/int64(l.getCellFrames()), 1) * l.getStripeBytes()
 }
+
+func (l *Layout) getMaxChunkBytes() int64 { return l.getChunkBytes(1) }
 
 // getChunkMemory returns the buffer size of a chunk of capacity logical bytes.
 func (l *Layout) getChunkMemory(capacity int64) int64 {

@@ -135,7 +135,7 @@ func TestInventoryIgnoresAppendsThatWereNotSynced(t *testing.T) {
 	runCluster(t, 4, 2, func(t *testing.T, c *testCluster) {
 		set, err := c.writer.findSet(testSet)
 		require.NoError(t, err)
-		extent, err := set.openExtent(t.Context(), allSlots, 0)
+		extent, err := set.openExtent(t.Context(), allSlots, extentOptions{})
 		require.NoError(t, err)
 		stripeBytes := extent.getStripeBytes()
 		for index, flags := range []writeFlags{writeSync, 0} {
@@ -153,7 +153,7 @@ func TestInventoryFindsAStaleLastStripe(t *testing.T) {
 	runCluster(t, 4, 2, func(t *testing.T, c *testCluster) {
 		set, err := c.writer.findSet(testSet)
 		require.NoError(t, err)
-		extent, err := set.openExtent(t.Context(), allSlots, 0)
+		extent, err := set.openExtent(t.Context(), allSlots, extentOptions{})
 		require.NoError(t, err)
 		data := c.generateData(60_000)
 		_, err = newTailReplicator(set).replicateBatch(t.Context(), appendFragment(nil, fragment{extent.id, 0, data[:50_000]}))

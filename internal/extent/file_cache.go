@@ -1,13 +1,33 @@
 package extent
 
 import (
+	"math"
 	"sync"
+	"syscall"
 
 	"github.com/poolstore/poolstore/internal/drive"
 	"github.com/poolstore/poolstore/internal/record"
 )
 
-const maxCachedFiles = 512
+const (
+	// maxCachedFiles covers the extents that one drive is writing, and those that clients read most.
+	maxCachedFiles = 512
+	// maxActiveFiles is above any device's useful queue depth. It also bounds the threads that a hung drive blocks.
+	maxActiveFiles = 256
+	// descriptorDivisor gives shard files a quarter of the process's descriptors. Connections and catalogs use the rest.
+	descriptorDivisor = 4
+	// minOpenFiles lets a drive overlap a few transfers under any limit.
+	minOpenFiles = 8
+)
+
+// getDescriptorShare returns how many shard files each of driveCount drives may keep open.
+func getDescriptorShare(driveCount int) int {
+	var limit syscall.Rlimit
+	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) != nil {
+		return minOpenFiles
+	}
+	return max(int(min(limit.Cur, math.MaxInt32))/descriptorDivisor/driveCount, minOpenFiles)
+}
 
 type fileKey struct {
 	extent record.ExtentID
@@ -20,9 +40,11 @@ type cachedFile struct {
 	references int
 }
 
-// fileCache keeps shard files open. It evicts at random.
+// fileCache keeps shard files open. It evicts at random. A user holds one file at a time.
 type fileCache struct {
-	fs drive.FS
+	fs       drive.FS
+	capacity int
+	users    chan struct{} // has one element for each acquired file
 
 	mutex sync.Mutex
 	files map[fileKey]*cachedFile
@@ -30,11 +52,35 @@ type fileCache struct {
 	generation uint64
 }
 
-func newFileCache(fs drive.FS) *fileCache {
-	return &fileCache{fs: fs, files: map[fileKey]*cachedFile{}}
+// newFileCache returns a cache that never has more than maxOpenFiles open.
+func newFileCache(fs drive.FS, maxOpenFiles int) *fileCache {
+	return &fileCache{
+		fs: fs, files: map[fileKey]*cachedFile{},
+		capacity: min(maxOpenFiles/2, maxCachedFiles), users: make(chan struct{}, min(maxOpenFiles/2, maxActiveFiles)),
+	}
 }
 
+// acquireFile waits while too many files are in use. If the process has no
+// descriptor left, it closes the cached files and tries again.
 func (c *fileCache) acquireFile(id record.ExtentID, flags drive.OpenFlags) (*cachedFile, error) {
+	c.users <- struct{}{}
+	file, err := c.openFile(id, flags)
+	if errorMatches(err, syscall.EMFILE, syscall.ENFILE) {
+		c.closeAll()
+		file, err = c.openFile(id, flags)
+	}
+	if err != nil {
+		<-c.users
+	}
+	return file, err
+}
+
+func (c *fileCache) releaseFile(file *cachedFile) {
+	c.dropReference(file)
+	<-c.users
+}
+
+func (c *fileCache) openFile(id record.ExtentID, flags drive.OpenFlags) (*cachedFile, error) {
 	key := fileKey{id, flags & drive.Direct}
 	c.mutex.Lock()
 	file, generation := c.files[key], c.generation
@@ -50,7 +96,7 @@ func (c *fileCache) acquireFile(id record.ExtentID, flags drive.OpenFlags) (*cac
 		return nil, err
 	}
 	file = &cachedFile{File: opened, references: 1}
-	c.releaseFile(c.insertFile(key, file, generation))
+	c.dropReference(c.insertFile(key, file, generation))
 	return file, nil
 }
 
@@ -60,7 +106,7 @@ func (c *fileCache) insertFile(key fileKey, file *cachedFile, generation uint64)
 	if c.files[key] != nil || c.generation != generation {
 		return nil
 	}
-	if len(c.files) >= maxCachedFiles {
+	if len(c.files) >= c.capacity {
 		for evictedKey := range c.files {
 			evicted = c.files[evictedKey]
 			delete(c.files, evictedKey)
@@ -72,7 +118,7 @@ func (c *fileCache) insertFile(key fileKey, file *cachedFile, generation uint64)
 	return evicted
 }
 
-func (c *fileCache) releaseFile(file *cachedFile) {
+func (c *fileCache) dropReference(file *cachedFile) {
 	if file == nil {
 		return
 	}
@@ -93,13 +139,17 @@ func (c *fileCache) invalidateExtent(id record.ExtentID) {
 		delete(c.files, key)
 		c.generation++
 		c.mutex.Unlock()
-		c.releaseFile(file)
+		c.dropReference(file)
 	}
 }
 
-// closeAll must not run concurrently with other methods.
+// closeAll empties the cache. A file that is in use stays open until it is released.
 func (c *fileCache) closeAll() {
-	for key := range c.files {
-		c.invalidateExtent(key.extent)
+	c.mutex.Lock()
+	files := c.files
+	c.files = map[fileKey]*cachedFile{}
+	c.mutex.Unlock()
+	for _, file := range files {
+		c.dropReference(file)
 	}
 }

@@ -13,15 +13,18 @@ import (
 
 // A shard file is a sequence of frames:
 //
-//	| payload (4088) | format version (1) | stripe fill (3) | CRC32C (4) |
+//	| payload (4088) | fillBias + stripe fill (4) | CRC32C (4) |
 //
-// The stripe fill is the number of logical bytes in the frame's stripe.
+// The stripe fill is the number of logical bytes in the frame's stripe. The
+// field's top four bits are zero; another frame format would set them.
 const (
 	formatVersion = 1
 	frameBytes    = drive.BlockSize
 	trailerBytes  = 8
 	payloadBytes  = frameBytes - trailerBytes
-	maxStripeFill = 1<<24 - 1
+	// fillBias makes a frame of a stripe below 16 MiB equal to that of release 0.1.0, which had a version byte there.
+	fillBias      = 1 << 24
+	maxStripeFill = 1<<28 - 1 - fillBias
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
@@ -45,18 +48,21 @@ func (s shardID) computeChecksum(frame []byte, frameIndex int64) uint32 {
 
 // sealFrame writes the trailer of the frame at the start of frame.
 func (s shardID) sealFrame(frame []byte, frameIndex int64, fill int) {
-	binary.BigEndian.PutUint32(frame[payloadBytes:], formatVersion<<24|uint32(fill))
+	binary.BigEndian.PutUint32(frame[payloadBytes:], fillBias+uint32(fill))
 	binary.BigEndian.PutUint32(frame[frameBytes-4:], s.computeChecksum(frame, frameIndex))
 }
 
 // checkFrame returns the stripe fill of the frame at the start of frame, or 0 if
 // that frame is truncated or corrupt.
 func (s shardID) checkFrame(frame []byte, frameIndex int64) int {
-	if len(frame) < frameBytes || frame[payloadBytes] != formatVersion ||
-		binary.BigEndian.Uint32(frame[frameBytes-4:]) != s.computeChecksum(frame, frameIndex) {
+	if len(frame) < frameBytes || binary.BigEndian.Uint32(frame[frameBytes-4:]) != s.computeChecksum(frame, frameIndex) {
 		return 0
 	}
-	return int(binary.BigEndian.Uint32(frame[payloadBytes:]) & maxStripeFill)
+	fill := binary.BigEndian.Uint32(frame[payloadBytes:]) - fillBias
+	if fill > maxStripeFill {
+		return 0
+	}
+	return int(fill)
 }
 
 // digestFrames summarizes sealed frames. The digests of adjacent spans add up.

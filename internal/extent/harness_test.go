@@ -16,6 +16,7 @@ import (
 
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/drive/drivetest"
+	"github.com/poolstore/poolstore/internal/fault"
 	"github.com/poolstore/poolstore/internal/record"
 	"github.com/poolstore/poolstore/internal/rpc/rpctest"
 )
@@ -155,6 +156,7 @@ type testCluster struct {
 	writer, reader *Client
 	packer         *Packer
 	maintainer     *Maintainer
+	faults         fault.Registry
 
 	mutex  sync.Mutex
 	source *rand.ChaCha8
@@ -203,7 +205,7 @@ func (c *testCluster) restartMember(member int, disk *drivetest.FS) {
 	if c.servers[member] != nil {
 		c.servers[member].Close()
 	}
-	c.drives[member], c.servers[member] = disk, NewServer(ServerConfig{Transport: transport})
+	c.drives[member], c.servers[member] = disk, NewServer(ServerConfig{Transport: transport, Faults: &c.faults})
 	require.NoError(c.test, c.servers[member].AttachDrive(testSet, disk))
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -35,6 +36,8 @@ const (
 // memberHealth is one node's opinion of a drive. It steers traffic and never affects safety.
 type memberHealth struct {
 	isDown atomic.Bool
+	// isFull keeps new extents off the drive. It still serves reads.
+	isFull atomic.Bool
 	// writeAge is the age of the drive's oldest write at the last probe.
 	writeAge atomic.Int64
 
@@ -70,11 +73,24 @@ func (s *setClient) isDown(member uint8) bool {
 	return true
 }
 
+// isWritable reports whether member may take new extents, and keeps probing it while it may not.
+func (s *setClient) isWritable(member uint8) bool {
+	if !s.health[member].isDown.Load() && !s.health[member].isFull.Load() {
+		return true
+	}
+	s.startProbe(member)
+	return false
+}
+
 // confirmDown is isDown, but briefly waits for a probe if the last one is old.
 func (s *setClient) confirmDown(ctx context.Context, member uint8) bool {
-	if !s.health[member].isDown.Load() {
-		return false
+	if s.health[member].isDown.Load() {
+		s.refreshHealth(ctx, member)
 	}
+	return s.health[member].isDown.Load()
+}
+
+func (s *setClient) refreshHealth(ctx context.Context, member uint8) {
 	if done, age := s.startProbe(member); done != nil && age > staleProbeAge {
 		select {
 		case <-done:
@@ -82,7 +98,6 @@ func (s *setClient) confirmDown(ctx context.Context, member uint8) bool {
 		case <-ctx.Done():
 		}
 	}
-	return s.health[member].isDown.Load()
 }
 
 // runOnMember runs operation, and cancels it after timeout or as soon as member stops answering probes.
@@ -134,7 +149,9 @@ func (s *setClient) runProbe(member uint8) {
 	health.mutex.Lock()
 	defer health.mutex.Unlock()
 	if err == nil {
-		writeAge := codec.NewReader(reply).Size()
+		reader := codec.NewReader(reply)
+		writeAge := reader.Size()
+		health.isFull.Store(reader.Bool())
 		health.writeAge.Store(writeAge)
 		health.isUnresponsive = false
 		if time.Duration(writeAge) < minStallTime && !time.Now().Before(health.penaltyEnd) {
@@ -145,20 +162,43 @@ func (s *setClient) runProbe(member uint8) {
 	health.probeTime, health.probeDone = time.Now(), nil
 }
 
-// selectWritableMembers returns the members that are up. If those are too few for a
-// narrow extent, the fault may be this node's own, and it returns all members.
+// selectWritableMembers returns the members that are up and have room. If those are too few for a narrow
+// extent, it adds the full ones, which may use their reserve. If too few are up, the fault may be
+// this node's own, and it returns all members.
 func (s *setClient) selectWritableMembers(ctx context.Context) []uint8 {
-	all := s.listMembers()
-	var available []uint8
-	for _, member := range all {
-		if !s.confirmDown(ctx, member) {
-			available = append(available, member)
+	var available, writable []uint8
+	for _, member := range s.listMembers() {
+		health := &s.health[member]
+		if health.isDown.Load() || health.isFull.Load() {
+			s.refreshHealth(ctx, member)
+		}
+		if health.isDown.Load() {
+			continue
+		}
+		available = append(available, member)
+		if !health.isFull.Load() {
+			writable = append(writable, member)
 		}
 	}
-	if len(available) <= s.parityShards || len(available) < len(all)-s.parityShards {
-		return all
+	for _, members := range [][]uint8{writable, available} {
+		if s.isWideEnough(len(members)) {
+			return members
+		}
 	}
-	return available
+	return s.listMembers()
+}
+
+// isWideEnough reports whether an extent may be opened on memberCount drives.
+func (s *setClient) isWideEnough(memberCount int) bool {
+	return memberCount > s.parityShards && memberCount >= len(s.health)-s.parityShards
+}
+
+// canFailOver reports whether a write that failed with err may succeed in a new extent.
+func (s *setClient) canFailOver(err error) bool {
+	if errors.Is(err, ErrNoSpace) {
+		return s.isWideEnough(len(slices.DeleteFunc(s.listMembers(), func(member uint8) bool { return !s.isWritable(member) })))
+	}
+	return errors.Is(err, ErrUnavailable) && !errors.Is(err, context.DeadlineExceeded)
 }
 
 type shardResult struct {

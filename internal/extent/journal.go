@@ -121,28 +121,37 @@ func (j *journal) releaseTail(id record.ExtentID, end int64) {
 }
 
 // readFragments returns the intact fragments that overlap a logical span, in offset order.
-func (j *journal) readFragments(id record.ExtentID, start, end int64) (fragments []fragment) {
+func (j *journal) readFragments(id record.ExtentID, start, end int64) (fragments []fragment, _ error) {
 	files := map[*journalSegment]drive.File{}
+	defer func() {
+		for _, file := range files {
+			_ = file.Close() // Nothing was written.
+		}
+	}()
 	for _, reference := range j.index.findReferences(id, start, end) {
 		file := files[reference.segment]
 		if file == nil {
 			var err error
-			if file, err = j.store.fs.Open(reference.segment.path, 0); err != nil {
+			file, err = j.store.fs.Open(reference.segment.path, 0)
+			if err := filterInconclusive(err); err != nil {
+				return nil, err
+			}
+			if err != nil {
 				continue // The segment was released meanwhile.
 			}
 			files[reference.segment] = file
 		}
 		encoded := make([]byte, reference.length+entryOverheadBytes)
-		length, _ := file.ReadAt(encoded, reference.position) // A short read fails the checksum.
+		length, err := file.ReadAt(encoded, reference.position) // A short read fails the checksum.
+		if err := filterInconclusive(err); err != nil {
+			return nil, err
+		}
 		decoded, _, isIntact := decodeEntry(encoded[:length], reference.segment.salt)
 		if isIntact && decoded.extent == id && decoded.offset == reference.offset {
 			fragments = append(fragments, decoded)
 		}
 	}
-	for _, file := range files {
-		_ = file.Close() // Nothing was written.
-	}
-	return fragments
+	return fragments, nil
 }
 
 func (j *journal) startFreeing() (stop func()) {

@@ -192,7 +192,7 @@ func (l *lane) openExtent(group clustermap.SlotRange, failovers int) *sharedExte
 	l.open[group] = extent
 	l.startTask(func() func() {
 		awaitFailoverDelay(l.packer.ctx, failovers)
-		handle, err := l.set.openExtent(l.packer.ctx, group, 0)
+		handle, err := l.set.openExtent(l.packer.ctx, group, extentOptions{})
 		return func() {
 			waiting := extent.waiting
 			if extent.waiting = nil; err != nil {

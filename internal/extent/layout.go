@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/rpc"
 )
 
 // Logical bytes fill the cells of data shards 0 to k-1 in turn, then start the
@@ -17,18 +18,19 @@ const (
 	minSlotGroupCount = 16
 )
 
-// chooseCellBytes aims at 128 KiB stripes: small enough to keep journaled tails and
-// upload buffers short, large enough that about 95% of 1 KiB bodies lie in one cell.
-// An extent that is written at once, from batchBytes of bodies, gets larger cells so
-// that reading one body takes fewer seeks. The parity of its last stripe stays below 1%.
-func chooseCellBytes(dataShards int, batchBytes int64) int {
-	const minCellCount = 256
-	for _, cellFrames := range []int{ioFrames / 4, ioFrames / 8} {
-		if batchBytes >= int64(minCellCount*cellFrames*payloadBytes) {
-			return cellFrames * payloadBytes
-		}
+// largeCellFrames makes a cell 2 MB. A read of 760 KB then takes 1.4 seeks on average, and a hard disk
+// serves 72 of them a second; with 1 MB it would serve 60. A stripe of 16 such cells fills one pooled buffer.
+const largeCellFrames = 2 * ioFrames
+
+// chooseCellBytes returns the largest cell of at most maxCellFrames whose stripe fits in a pooled buffer. If
+// streamBytes is not 0, it shrinks the cell until the last stripe is nearly full, so that its parity wastes no space.
+// The smallest cell gives stripes of 128 KiB, in which about 95% of 1 KiB bodies lie in one cell.
+func (l *Layout) chooseCellBytes(maxCellFrames int, streamBytes int64) int {
+	cellFrames := min(maxCellFrames, rpc.MaxPayloadBytes/frameBytes/len(l.Members))
+	if rowCount := divideRoundingUp(streamBytes, int64(l.DataShards)*payloadBytes); rowCount > 0 && cellFrames > 0 {
+		cellFrames = int(divideRoundingUp(rowCount, divideRoundingUp(rowCount, int64(cellFrames))))
 	}
-	return max(4, 32/dataShards) * payloadBytes
+	return max(cellFrames, 4, 32/l.DataShards) * payloadBytes
 }
 
 func (l *Layout) validate(memberCount int) error {

@@ -21,7 +21,10 @@ const (
 	// maxSmallBodyBytes is the largest body that is acknowledged from the journals alone.
 	// A larger one waits for its full stripes, and only its remainder is journaled.
 	maxSmallBodyBytes = 64 << 10
-	maxPendingBytes   = 256 << 20
+	// maxPendingBytes bounds the bodies that wait for their acknowledgement.
+	maxPendingBytes = 256 << 20
+	// maxSetPendingBytes leaves room for the other sets while one stalls.
+	maxSetPendingBytes = maxPendingBytes / 2
 	// appendOverheadBytes is charged to each pending append for its bookkeeping.
 	appendOverheadBytes = 256
 )
@@ -49,6 +52,7 @@ type laneKey struct {
 }
 
 type appendRequest struct {
+	set         *setClient
 	slot        clustermap.Slot
 	body        []byte
 	done        func(record.Location, error)
@@ -75,15 +79,21 @@ func getAppendCost(body []byte) int64 {
 // Append returns when body would survive the loss of any m drives of set. If ctx
 // ends first, the Packer may still be reading body, which must then not be reused.
 func (p *Packer) Append(ctx context.Context, set clustermap.SetID, slot clustermap.Slot, body []byte) (record.Location, error) {
-	if _, err := p.client.awaitSet(ctx, set); err != nil {
+	target, err := p.client.awaitSet(ctx, set)
+	if err != nil {
 		return nil, err
 	}
-	if err := p.pending.Acquire(ctx, getAppendCost(body)); err != nil {
+	cost := getAppendCost(body)
+	if err := target.pendingAppends.Acquire(ctx, cost); err != nil {
+		return nil, err
+	}
+	if err := p.pending.Acquire(ctx, cost); err != nil {
+		target.pendingAppends.Release(cost)
 		return nil, err
 	}
 	var location record.Location
 	result := make(chan error, 1)
-	p.submitRequest(set, &appendRequest{slot: slot, body: body, done: func(appended record.Location, err error) {
+	p.submitRequest(&appendRequest{set: target, slot: slot, body: body, done: func(appended record.Location, err error) {
 		location = appended
 		result <- err
 	}})
@@ -98,11 +108,26 @@ func (p *Packer) Append(ctx context.Context, set clustermap.SetID, slot clusterm
 // AppendAsync is Append without blocking: a full queue gives rpc.ErrOverloaded. The Packer
 // keeps body, which must never change. done must not block, and may run before AppendAsync returns.
 func (p *Packer) AppendAsync(set clustermap.SetID, slot clustermap.Slot, body []byte, done func(record.Location, error)) {
-	if !p.pending.TryAcquire(getAppendCost(body)) {
-		done(nil, fmt.Errorf("%w: %w: %d bytes are waiting to be packed", ErrUnavailable, rpc.ErrOverloaded, maxPendingBytes))
+	target, err := p.client.findSet(set)
+	if err == nil && !p.tryReserveMemory(target, getAppendCost(body)) {
+		err = fmt.Errorf("%w: %w: too many bytes are waiting to be packed", ErrUnavailable, rpc.ErrOverloaded)
+	}
+	if err != nil {
+		done(nil, err)
 		return
 	}
-	p.submitRequest(set, &appendRequest{slot: slot, body: body, done: done, isBodyOwned: true})
+	p.submitRequest(&appendRequest{set: target, slot: slot, body: body, done: done, isBodyOwned: true})
+}
+
+func (p *Packer) tryReserveMemory(set *setClient, cost int64) bool {
+	if !set.pendingAppends.TryAcquire(cost) {
+		return false
+	}
+	if !p.pending.TryAcquire(cost) {
+		set.pendingAppends.Release(cost)
+		return false
+	}
+	return true
 }
 
 // SetAfterBatch sets a function that runs after the callbacks of each batch of small bodies. It must not block.
@@ -133,12 +158,12 @@ func (p *Packer) Close() {
 	p.running.Wait()
 }
 
-func (p *Packer) submitRequest(set clustermap.SetID, request *appendRequest) {
+func (p *Packer) submitRequest(request *appendRequest) {
 	var err error
 	if size := len(request.body); size > MaxPackedBytes {
 		err = fmt.Errorf("body of %d bytes exceeds the packing limit of %d bytes", size, MaxPackedBytes)
 	} else if size > 0 {
-		if err = p.queueRequest(laneKey{set, size <= maxSmallBodyBytes}, request); err == nil {
+		if err = p.queueRequest(laneKey{request.set.id, size <= maxSmallBodyBytes}, request); err == nil {
 			return
 		}
 	}
@@ -154,17 +179,13 @@ func (p *Packer) queueRequest(key laneKey, request *appendRequest) error {
 	}
 	p.mutex.RUnlock()
 
-	set, err := p.client.findSet(key.set)
-	if err != nil {
-		return err
-	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if isDone(p.closing) {
 		return errShuttingDown
 	}
 	if p.lanes[key] == nil {
-		p.lanes[key] = newLane(p, set, key.isSmall)
+		p.lanes[key] = newLane(p, request.set, key.isSmall)
 		p.running.Go(p.lanes[key].run)
 	}
 	p.lanes[key].queueRequest(request)
@@ -173,6 +194,7 @@ func (p *Packer) queueRequest(key laneKey, request *appendRequest) error {
 
 func (p *Packer) completeRequest(request *appendRequest, location record.Location, err error) {
 	p.pending.Release(getAppendCost(request.body))
+	request.set.pendingAppends.Release(getAppendCost(request.body))
 	request.done(location, err)
 }
 

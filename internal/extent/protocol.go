@@ -31,7 +31,7 @@ const (
 const (
 	wireVersion        = 1
 	requestSuffixBytes = 5
-	writeSuffixBytes   = 25
+	writeSuffixBytes   = 33
 	tokenBytes         = 8
 	windowSuffixBytes  = 4
 )
@@ -93,18 +93,24 @@ type writeRequest struct {
 	offset int64 // in the file
 	// length is the logical length of the extent up to the end of these frames.
 	length int64
-	flags  writeFlags
-	frames []byte
+	// allocatedBytes, if not 0, is the size up to which the file is allocated first, so that later appends are contiguous.
+	allocatedBytes int64
+	flags          writeFlags
+	frames         []byte
 }
 
 func (r writeRequest) encodeSuffix() []byte {
 	suffix := codec.AppendUint64(make([]byte, 0, writeSuffixBytes), uint64(r.extent))
-	return append(codec.AppendUint64(codec.AppendUint64(suffix, uint64(r.offset)), uint64(r.length)), byte(r.flags))
+	suffix = codec.AppendUint64(codec.AppendUint64(suffix, uint64(r.offset)), uint64(r.length))
+	return append(codec.AppendUint64(suffix, uint64(r.allocatedBytes)), byte(r.flags))
 }
 
 func decodeWriteRequest(encoded []byte) (writeRequest, error) {
 	frames, reader := splitSuffix(encoded, writeSuffixBytes)
-	request := writeRequest{record.ExtentID(reader.Uint64()), int64(reader.Uint64()), int64(reader.Uint64()), writeFlags(reader.Byte()), frames}
+	request := writeRequest{
+		record.ExtentID(reader.Uint64()), int64(reader.Uint64()), int64(reader.Uint64()), int64(reader.Uint64()),
+		writeFlags(reader.Byte()), frames,
+	}
 	if request.offset < 0 || request.offset%frameBytes != 0 || len(frames)%frameBytes != 0 {
 		reader.Failf("write of %d bytes at offset %d is not aligned to frames", len(frames), request.offset)
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/poolstore/poolstore/internal/codec"
 	"github.com/poolstore/poolstore/internal/record"
 	"github.com/poolstore/poolstore/internal/rpc"
+	"github.com/poolstore/poolstore/internal/wait"
 )
 
 const (
@@ -220,27 +221,45 @@ func (s *setClient) requestPieces(ctx context.Context, request *pieceRequest) []
 	}
 	// Many pieces may mean many seeks, however small they are.
 	class, startTime := chooseClass(request.size+len(request.pieces)*frameBytes), time.Now()
-	var reply []byte
-	callMember := func(ctx context.Context) (err error) {
-		reply, err = s.callMember(ctx, request.member, class, methodReadPieces, nil, encoded)
-		return err
-	}
-	var err error
-	if class == rpc.ClassBulk {
-		err = s.runOnMember(ctx, request.member, s.readLatency[class].getHedgeDelay(minBulkHedge), callMember)
-	} else if s.lateReads.isAvoided(request.member) {
+	if class == rpc.ClassInteractive && s.lateReads.isAvoided(request.member) {
 		return nil
-	} else {
-		hedgeContext, cancel := context.WithTimeout(ctx, s.readLatency[class].getHedgeDelay(minInteractiveHedge))
-		defer cancel()
-		if err = callMember(hedgeContext); err != nil && hedgeContext.Err() != nil && ctx.Err() == nil {
-			s.lateReads.recordLateRead(request.member)
-		}
 	}
+	s.hedges.recordRead()
+	readContext, cancel := context.WithTimeout(ctx, operationTimeout)
+	defer cancel()
+	defer time.AfterFunc(min(s.getHedgeDelay(class), watchInterval), func() {
+		s.awaitHedge(readContext, request.member, class, startTime)
+		cancel()
+	}).Stop()
+	reply, err := s.callMember(readContext, request.member, class, methodReadPieces, nil, encoded)
 	if err != nil || len(reply) != replyBytes {
 		s.startProbe(request.member)
 		return nil
 	}
 	s.readLatency[class].addSample(time.Since(startTime))
 	return reply
+}
+
+// getHedgeDelay returns how long a read waits for one drive before it involves others.
+func (s *setClient) getHedgeDelay(class rpc.Class) time.Duration {
+	if class == rpc.ClassBulk {
+		return s.readLatency[class].getHedgeDelay(minBulkHedge)
+	}
+	return s.readLatency[class].getHedgeDelay(minInteractiveHedge)
+}
+
+// awaitHedge returns when a read that began at startTime should be given up for a reconstruction, or ctx ends.
+func (s *setClient) awaitHedge(ctx context.Context, member uint8, class rpc.Class, startTime time.Time) {
+	delay := s.getHedgeDelay(class)
+	for isRecorded := false; ctx.Err() == nil; _ = wait.Sleep(ctx, min(delay, watchInterval)) {
+		s.startProbe(member)
+		isLate, isSmall := time.Since(startTime) >= delay, class == rpc.ClassInteractive
+		if isLate && isSmall && !isRecorded {
+			s.lateReads.recordLateRead(member)
+			isRecorded = true
+		}
+		if s.isUnresponsive(member) || isSmall && s.lateReads.isAvoided(member) || isLate && s.hedges.tryHedge() {
+			return
+		}
+	}
 }

@@ -13,8 +13,9 @@ const (
 	maxConcurrentWindows = 8
 	// maxWindowGapFrames is small because every shard sends a window's gaps over the network.
 	maxWindowGapFrames = 8
-	// maxRecoveryAttempts allows for a stripe that moves from the journals to the shard files during a read.
-	maxRecoveryAttempts = 3
+	// maxRecoveryAttempts allows for a first attempt without the members that are down, and
+	// for a stripe that moves from the journals to the shard files during a read.
+	maxRecoveryAttempts = 4
 )
 
 // getRows returns the span of frame indexes that holds the piece in its shard.
@@ -63,10 +64,14 @@ func findWindowSpan(pieces []piece) (span windowSpan, count int) {
 // recoverPieces returns the pieces that it could not fill, and the reason.
 func (e *extentHandle) recoverPieces(ctx context.Context, span windowSpan, pieces []piece) ([]piece, error) {
 	var unreachable error
-	for range maxRecoveryAttempts {
+	for attempt := range maxRecoveryAttempts {
+		members, spares := e.set.listMembers(), []uint8(nil)
+		if attempt == 0 {
+			members, spares = e.selectSources(pieces)
+		}
 		loaded := newWindow(e, span)
 		startTime := time.Now()
-		unreachable = loaded.load(ctx, e.set.listMembers(), func() bool {
+		unreachable = loaded.loadWithSpares(ctx, members, spares, func() bool {
 			pieces = slices.DeleteFunc(pieces, loaded.fillPiece)
 			return len(pieces) == 0
 		})
@@ -90,6 +95,25 @@ func (e *extentHandle) recoverPieces(ctx context.Context, span windowSpan, piece
 		return pieces, fmt.Errorf("%w: read %v at offset %d: %w", ErrUnavailable, e, pieces[0].offset, unreachable)
 	}
 	return pieces, fmt.Errorf("%w: %v at offset %d", ErrUnrecoverable, e, pieces[0].offset)
+}
+
+// selectSources returns k members that can restore pieces, and the other members that are up.
+func (e *extentHandle) selectSources(pieces []piece) (sources, spares []uint8) {
+	var missed MemberSet
+	for _, lost := range pieces {
+		shard, _, _ := e.locateOffset(lost.offset)
+		missed.Add(int(e.Members[shard]))
+	}
+	for _, member := range e.set.listMembers() {
+		switch {
+		case e.set.isDown(member):
+		case len(sources) < e.DataShards && !missed.Contains(int(member)) && slices.Contains(e.Members, member):
+			sources = append(sources, member)
+		default:
+			spares = append(spares, member)
+		}
+	}
+	return sources, spares
 }
 
 func (s *setClient) listMembers() []uint8 {

@@ -96,7 +96,7 @@ func (r *rebuild) run(ctx context.Context, pace RepairPace) error {
 		start = 0
 	}
 	var lostErr error
-	step := rebuildWindowChunks * r.extent.getMaxChunkBytes()
+	step := r.extent.getChunkBytes(rebuildWindowChunks)
 	for start = r.fenceShards(ctx, start); start < r.length; start += step {
 		if count, err := r.countFailedShards(ctx); count > r.extent.ParityShards {
 			return err

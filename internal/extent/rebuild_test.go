@@ -44,7 +44,7 @@ func TestRepairUsesATailOnADriveOutsideANarrowExtent(t *testing.T) {
 		set, err := c.writer.findSet(testSet)
 		require.NoError(t, err)
 		set.markDown(0, errNoDrive, 0)
-		narrow, err := set.openExtent(t.Context(), allSlots, 0)
+		narrow, err := set.openExtent(t.Context(), allSlots, extentOptions{})
 		require.NoError(t, err)
 		require.NotContains(t, narrow.Members, uint8(0))
 

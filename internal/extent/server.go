@@ -11,6 +11,7 @@ import (
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/codec"
 	"github.com/poolstore/poolstore/internal/drive"
+	"github.com/poolstore/poolstore/internal/fault"
 	"github.com/poolstore/poolstore/internal/rpc"
 )
 
@@ -19,14 +20,26 @@ type ServerConfig struct {
 	Transport *rpc.Transport
 	// OnDriveFailure, if set, is called once after a drive's first write error. It must not block.
 	OnDriveFailure func(set clustermap.SetID, err error)
-	Logger         *slog.Logger
-	Registerer     prometheus.Registerer
+	// DriveCount is how many drives share the node's descriptors. Zero counts as one.
+	DriveCount int
+	Faults     *fault.Registry
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
+}
+
+// DriveConfig describes a drive to a Server.
+type DriveConfig struct {
+	Set clustermap.SetID
+	// Path names the drive in fault reports.
+	Path string
+	FS   drive.FS
 }
 
 // Server serves the shard files and tail journals of a node's drives.
 type Server struct {
-	config  ServerConfig
-	metrics serverMetrics
+	config       ServerConfig
+	metrics      serverMetrics
+	maxOpenFiles int // of each drive
 
 	mutex  sync.RWMutex
 	stores map[clustermap.SetID]*store
@@ -41,6 +54,7 @@ func NewServer(config ServerConfig) *Server {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}
 	s := &Server{config: config, metrics: newServerMetrics(config.Registerer), stores: map[clustermap.SetID]*store{}}
+	s.maxOpenFiles = getDescriptorShare(max(config.DriveCount, 1))
 	for method, handler := range map[rpc.Method]storeHandler{
 		methodWrite:           (*store).handleWrite,
 		methodReadPieces:      (*store).handleReadPieces,
@@ -65,11 +79,17 @@ func NewServer(config ServerConfig) *Server {
 	return s
 }
 
-// AttachDrive recovers the tail journal in fs and serves the drive as a member of
-// set. It replaces a drive that is already attached for set.
+// AttachDrive is Attach for a drive that has only a set and a filesystem.
 func (s *Server) AttachDrive(set clustermap.SetID, fs drive.FS) error {
+	return s.Attach(DriveConfig{Set: set, FS: fs})
+}
+
+// Attach recovers a drive's tail journal and serves the drive as a member of
+// its set. It replaces a drive that is already attached for that set.
+func (s *Server) Attach(config DriveConfig) error {
+	set := config.Set
 	s.DetachDrive(set)
-	opened, err := openStore(s, set, fs)
+	opened, err := openStore(s, config)
 	if err != nil {
 		return fmt.Errorf("open the extents of set %d: %w", set, err)
 	}

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/klauspost/reedsolomon"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/record"
@@ -29,6 +30,9 @@ type setClient struct {
 	health        []memberHealth
 	readLatency   [2]latencyEstimate // by rpc.Class
 	lateReads     lateReads
+	hedges        hedgeBudget
+	// pendingAppends is the set's share of the Packer's memory.
+	pendingAppends *semaphore.Weighted
 
 	mutex      sync.RWMutex
 	cached     map[record.ExtentID]*extentHandle
@@ -57,10 +61,12 @@ func (e *extentHandle) getShardID(shard int) shardID { return shardID{e.set.id, 
 func newSetClient(client *Client, set *clustermap.Set, pool *clustermap.Pool) *setClient {
 	return &setClient{
 		client: client, id: set.ID, parityShards: pool.ParityShards,
-		requestSuffix: encodeRequestSuffix(set.ID),
-		health:        make([]memberHealth, len(set.Members)),
-		cached:        map[record.ExtentID]*extentHandle{},
-		leased:        map[record.ExtentID]*extentHandle{},
+		hedges:         hedgeBudget{cost: int64(readsPerHedgedRead * len(set.Members))},
+		pendingAppends: semaphore.NewWeighted(maxSetPendingBytes),
+		requestSuffix:  encodeRequestSuffix(set.ID),
+		health:         make([]memberHealth, len(set.Members)),
+		cached:         map[record.ExtentID]*extentHandle{},
+		leased:         map[record.ExtentID]*extentHandle{},
 	}
 }
 
@@ -91,6 +97,9 @@ func (s *setClient) recordFailure(member uint8, err error) error {
 	isTransient := errors.Is(err, rpc.ErrOverloaded) || errors.Is(err, context.Canceled) || errors.Is(err, context.DeadlineExceeded)
 	if isUnreachable && !isTransient {
 		s.markDown(member, err, 0)
+	}
+	if errors.Is(err, ErrNoSpace) {
+		s.health[member].isFull.Store(true)
 	}
 	return fmt.Errorf("member %d of set %d: %w", member, s.id, err)
 }
@@ -161,9 +170,17 @@ func (s *setClient) fetchDescriptor(ctx context.Context, id record.ExtentID) (De
 	return descriptor, nil
 }
 
+// extentOptions describes how an extent will be written. The zero value gives the smallest cells.
+type extentOptions struct {
+	maxCellFrames int
+	// streamBytes is the extent's length if that is known, otherwise 0.
+	streamBytes int64
+	// isBackground means that no client waits for the extent's stripes.
+	isBackground bool
+}
+
 // openExtent opens an extent on the available members, with full parity, and keeps renewing it.
-// batchBytes is the expected size if background work writes the extent, otherwise 0.
-func (s *setClient) openExtent(ctx context.Context, slots clustermap.SlotRange, batchBytes int64) (*extentHandle, error) {
+func (s *setClient) openExtent(ctx context.Context, slots clustermap.SlotRange, options extentOptions) (*extentHandle, error) {
 	members := s.selectWritableMembers(ctx)
 	// Rotation spreads the data shards, and so the reads, over all drives.
 	rotation := rand.IntN(len(members))
@@ -171,7 +188,7 @@ func (s *setClient) openExtent(ctx context.Context, slots clustermap.SlotRange, 
 		Slots: slots, DataShards: len(members) - s.parityShards, ParityShards: s.parityShards,
 		Members: slices.Concat(members[rotation:], members[:rotation]),
 	}
-	layout.CellBytes = chooseCellBytes(layout.DataShards, batchBytes)
+	layout.CellBytes = layout.chooseCellBytes(options.maxCellFrames, options.streamBytes)
 	ctx, cancel := context.WithTimeout(ctx, operationTimeout)
 	defer cancel()
 	id, err := s.client.config.Registry.OpenExtent(ctx, s.id, layout)
@@ -185,7 +202,8 @@ func (s *setClient) openExtent(ctx context.Context, slots clustermap.SlotRange, 
 	if len(members) < len(s.health) {
 		s.client.metrics.narrowExtents.Inc()
 	}
-	if extent.stallTime = minStallTime; batchBytes > 0 {
+	extent.stallTime = minStallTime
+	if options.isBackground {
 		extent.stallTime = batchStallTime
 	}
 	s.addLease(extent)
@@ -198,15 +216,18 @@ func (e *extentHandle) writeChunk(ctx context.Context, data *chunk, flags writeF
 		return err
 	}
 	request := writeRequest{extent: e.id, offset: data.getFirstFrame() * frameBytes, length: data.start + data.length, flags: flags}
+	if data.allocatedLength > 0 {
+		request.allocatedBytes = e.GetShardBytes(0, data.allocatedLength)
+	}
 	parameters := request.encodeSuffix()
 	return e.set.runOnShards(ctx, e.Members, e.stallTime, func(ctx context.Context, shard int) error {
 		frames := data.getFrames(shard)
 		if len(frames) == 0 && request.offset == 0 {
 			return nil
 		}
-		for delay := 5 * time.Millisecond; ; delay = min(2*delay, 200*time.Millisecond) {
+		for backoff := (wait.Backoff{Min: 5 * time.Millisecond, Max: 200 * time.Millisecond}); ; {
 			_, err := e.set.callMember(ctx, e.Members[shard], rpc.ClassBulk, methodWrite, frames, parameters)
-			if !errors.Is(err, rpc.ErrOverloaded) || wait.Sleep(ctx, delay) != nil {
+			if !errors.Is(err, rpc.ErrOverloaded) || backoff.Sleep(ctx) != nil {
 				return err
 			}
 		}

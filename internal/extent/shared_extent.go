@@ -2,7 +2,6 @@ package extent
 
 import (
 	"bytes"
-	"context"
 	"errors"
 	"slices"
 	"time"
@@ -63,7 +62,7 @@ func (e *sharedExtent) isObsolete() bool {
 		return true // A move must be able to drop the extent.
 	}
 	for _, member := range e.set.listMembers() {
-		if !slices.Contains(e.Members, member) && !e.set.isDown(member) {
+		if !slices.Contains(e.Members, member) && e.set.isWritable(member) {
 			return true // A wider extent is possible again.
 		}
 	}
@@ -192,10 +191,10 @@ func (e *sharedExtent) releaseTails(end int64) {
 func (e *sharedExtent) abort() {
 	e.tail.discardBelow(endOfExtent)
 	e.set.client.metrics.failovers.Inc()
-	if errors.Is(e.failure, ErrNoSpace) {
+	isRetryable := e.set.canFailOver(e.failure)
+	if errors.Is(e.failure, ErrNoSpace) && !isRetryable {
 		e.lane.noSpaceErr, e.lane.noSpaceTime = e.failure, time.Now()
 	}
-	isRetryable := errors.Is(e.failure, ErrUnavailable) && !errors.Is(e.failure, context.DeadlineExceeded)
 	for _, request := range e.waiting {
 		if request.failovers++; isRetryable && request.failovers <= maxFailovers {
 			e.lane.pending = append(e.lane.pending, request)

@@ -1,7 +1,6 @@
 package extent
 
 import (
-	"container/list"
 	"context"
 	"errors"
 	"fmt"
@@ -37,12 +36,6 @@ const (
 	maxReadBufferBytes   = 64 << 20
 	maxDamageReports     = 4096
 
-	// The reserve keeps room for the catalog, so that a full set can still delete.
-	reserveDivisor  = 50
-	minReserveBytes = 64 << 20
-	maxReserveBytes = 2 << 30
-	usageCacheTime  = 100 * time.Millisecond
-
 	tableSyncInterval = 5 * time.Second
 )
 
@@ -51,6 +44,9 @@ type store struct {
 	server *Server
 	set    clustermap.SetID
 	fs     drive.FS
+	space  *spaceAccount
+	// reads and writes track the operations that wait for the drive.
+	reads, writes ageTracker
 	// incarnation changes on every attach, which tells repair to check the drive's files.
 	incarnation uint64
 	files       *fileCache
@@ -79,19 +75,18 @@ type store struct {
 	absent      map[record.ExtentID]struct{}
 	directories map[string]bool   // directories known to be durable
 	syncedNames map[string]uint64 // by directory, nameRevision at the start of its last sync
-	writeTimes  list.List         // start times of the writes in progress, oldest first
-	usage       drive.Usage
-	usageTime   time.Time
 }
 
-func openStore(server *Server, set clustermap.SetID, fs drive.FS) (*store, error) {
+func openStore(server *Server, config DriveConfig) (*store, error) {
+	fs := config.FS
 	if err := prepareDirectories(fs); err != nil {
 		return nil, err
 	}
 	s := &store{
-		server: server, set: set, fs: fs,
+		server: server, set: config.Set, fs: fs,
+		space:        newDriveAccount(config, server.config.Faults),
 		incarnation:  rand.Uint64() | 1,
-		files:        newFileCache(fs),
+		files:        newFileCache(fs, server.maxOpenFiles),
 		synced:       newSyncTable(fs),
 		readBuffers:  semaphore.NewWeighted(maxReadBufferBytes),
 		largeIOTurn:  make(chan struct{}, 1),
@@ -116,6 +111,7 @@ func openStore(server *Server, set clustermap.SetID, fs drive.FS) (*store, error
 func (s *store) runTableSyncs() {
 	for wait.Sleep(s.ctx, tableSyncInterval) == nil && s.failure.Load() == nil {
 		_ = s.runWrite(s.synced.syncDirtyFiles) // runWrite reports a drive failure.
+		_ = s.claimSpace(0, false)              // It notices that a full drive has room again.
 	}
 }
 
@@ -146,14 +142,16 @@ func (s *store) close() {
 	s.requests.Wait()
 	s.journal.close()
 	s.files.closeAll()
+	s.space.faults.ClearReport(s.space.report.Kind, s.space.report.Subject)
 }
 
+// beginRequest always admits a probe, which has no body, so that a drive with a full queue can be found hung.
 func (s *store) beginRequest(request []byte) error {
 	if failure := s.failure.Load(); failure != nil {
 		return *failure
 	}
 	cost := int64(len(request) + requestOverheadBytes)
-	if s.queuedBytes.Add(cost) > maxQueuedBytes {
+	if s.queuedBytes.Add(cost) > maxQueuedBytes && len(request) > requestSuffixBytes {
 		s.queuedBytes.Add(-cost)
 		return fmt.Errorf("drive of set %d: %w", s.set, rpc.ErrOverloaded)
 	}
@@ -167,23 +165,21 @@ func (s *store) finishRequest(request []byte) {
 	s.requests.Done()
 }
 
-// runWrite runs an operation that modifies the drive. An I/O error takes the drive
-// out of service, because a failed sync leaves the contents of its files unknown.
+// runWrite runs an operation that modifies the drive.
 func (s *store) runWrite(operation func() error) error {
-	s.mutex.Lock()
-	element := s.writeTimes.PushBack(time.Now())
-	s.mutex.Unlock()
-	err := operation()
-	s.mutex.Lock()
-	s.writeTimes.Remove(element)
-	s.mutex.Unlock()
-	if err == nil {
+	defer s.writes.finishOperation(s.writes.beginOperation())
+	return s.classifyWriteError(operation())
+}
+
+// classifyWriteError takes the drive out of service after any error but the lack of a
+// resource, because a failed sync leaves the contents of its files unknown.
+func (s *store) classifyWriteError(err error) error {
+	switch {
+	case err == nil:
 		return nil
-	}
-	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
-		return fmt.Errorf("%w: %w", ErrNoSpace, err)
-	}
-	if errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) {
+	case errorMatches(err, syscall.ENOSPC, syscall.EDQUOT):
+		return s.space.recordNoSpace(err)
+	case isExhaustionError(err):
 		return fmt.Errorf("%w: %w", rpc.ErrOverloaded, err)
 	}
 	failure := fmt.Errorf("%w: %w", errNoDrive, err)
@@ -194,49 +190,6 @@ func (s *store) runWrite(operation func() error) error {
 		}
 	}
 	return failure
-}
-
-// handleProbe returns the age of the oldest write in progress.
-func (s *store) handleProbe(context.Context, []byte) ([]byte, error) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	var age time.Duration
-	if oldest := s.writeTimes.Front(); oldest != nil {
-		age = time.Since(oldest.Value.(time.Time))
-	}
-	return encodeIntegers(int64(age)), nil
-}
-
-// claimSpace fails if writing size bytes would cut into the reserve.
-func (s *store) claimSpace(size int, mayUseReserve bool) error {
-	s.mutex.Lock()
-	isStale := time.Since(s.usageTime) > usageCacheTime
-	s.mutex.Unlock()
-	var usage drive.Usage
-	if isStale {
-		if err := s.runWrite(func() (err error) { usage, err = s.fs.GetUsage(); return err }); err != nil {
-			return err
-		}
-	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if isStale {
-		s.usage, s.usageTime = usage, time.Now()
-	}
-	reserve := GetReservedBytes(s.usage.TotalBytes)
-	if mayUseReserve {
-		reserve /= 2
-	}
-	if size > 0 && s.usage.AvailableBytes-int64(size) < reserve {
-		return fmt.Errorf("%w: set %d has %d bytes available on it, of which %d are reserved", ErrNoSpace, s.set, s.usage.AvailableBytes, reserve)
-	}
-	s.usage.AvailableBytes -= int64(size)
-	return nil
-}
-
-// GetReservedBytes returns the space that new bodies leave free on a filesystem of totalBytes.
-func GetReservedBytes(totalBytes int64) int64 {
-	return min(max(totalBytes/reserveDivisor, minReserveBytes), maxReserveBytes, totalBytes/4)
 }
 
 // lockExtent serializes the modifications of one shard file.

@@ -57,13 +57,20 @@ func (s *store) handleListShards(_ context.Context, request []byte) ([]byte, err
 			s.removeDirectory(directory * extentsPerDirectory)
 			continue
 		}
-		table, _ := readFile(s.fs, getTablePath(directory*extentsPerDirectory)) // Without it, no shard has a synced prefix.
+		table, err := readFile(s.fs, getTablePath(directory*extentsPerDirectory)) // Without it, no shard has a synced prefix.
+		if err := filterInconclusive(err); err != nil {
+			return nil, err
+		}
 		for _, id := range ids {
 			if id < first || id > last {
 				continue
 			}
-			// An unreadable file is listed as empty, so that it is rebuilt or deleted.
-			if size, err := s.getShardSize(id); !errors.Is(err, fs.ErrNotExist) {
+			size, err := s.getShardSize(id)
+			if err := filterInconclusive(err); err != nil {
+				return nil, err
+			}
+			// A damaged file is listed as empty, so that it is rebuilt or deleted.
+			if !errors.Is(err, fs.ErrNotExist) {
 				prefix := decodePrefix(id, table[min(getSlotOffset(id), int64(len(table))):])
 				reply = codec.AppendUvarint(codec.AppendUvarint(reply, id), s.confirmPrefix(id, prefix, size).length)
 			}

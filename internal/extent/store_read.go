@@ -3,9 +3,6 @@ package extent
 import (
 	"cmp"
 	"context"
-	"errors"
-	"io"
-	"io/fs"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -39,24 +36,26 @@ func (p storedPiece) getEndFrame() int64 {
 	return divideRoundingUp(p.position+int64(p.length), payloadBytes)
 }
 
-// readFrames returns the frames that the shard file has in the given span, unchecked.
-// The caller releases the buffer.
-func (s *store) readFrames(id record.ExtentID, firstFrame int64, frameCount int, mode drive.OpenFlags) []byte {
+// readFrames returns the frames that the shard file has in the given span, unchecked. The caller
+// releases the buffer. An absent or damaged file has fewer frames; an error says nothing about the file.
+func (s *store) readFrames(id record.ExtentID, firstFrame int64, frameCount int, mode drive.OpenFlags) ([]byte, error) {
+	var frames []byte
 	file, err := s.files.acquireFile(id, mode)
-	if err != nil {
-		if !errors.Is(err, fs.ErrNotExist) {
-			s.reportDamage(id)
-		}
-		return nil
+	if err == nil {
+		frames = drive.GetBuffer(frameCount * frameBytes)
+		var length int
+		length, err = s.transferFrames(frames, firstFrame*frameBytes, func(dst []byte, offset int64) (int, error) {
+			defer s.reads.finishOperation(s.reads.beginOperation())
+			return file.ReadAt(dst, offset)
+		})
+		s.files.releaseFile(file)
+		s.server.metrics.readBytes.Add(float64(length))
+		frames = frames[:length-length%frameBytes]
 	}
-	defer s.files.releaseFile(file)
-	frames := drive.GetBuffer(frameCount * frameBytes)
-	length, err := s.transferFrames(frames, firstFrame*frameBytes, file.ReadAt)
-	if err != nil && !errors.Is(err, io.EOF) {
+	if isDamageError(err) {
 		s.reportDamage(id)
 	}
-	s.server.metrics.readBytes.Add(float64(length))
-	return frames[:length-length%frameBytes]
+	return frames, filterInconclusive(err)
 }
 
 // chooseReadMode bypasses the page cache for large bodies. Small ones go through
@@ -85,8 +84,7 @@ func (s *store) handleReadPieces(ctx context.Context, request []byte) ([]byte, e
 		return cmp.Or(cmp.Compare(a.extent, b.extent), cmp.Compare(a.position, b.position))
 	})
 	if count, endFrame := findSpan(pieces); count == len(pieces) {
-		s.readSpan(pieces, endFrame, reply)
-		return reply, nil
+		return reply, s.readSpan(pieces, endFrame, reply)
 	}
 	var group errgroup.Group
 	group.SetLimit(maxConcurrentSpans)
@@ -94,7 +92,7 @@ func (s *store) handleReadPieces(ctx context.Context, request []byte) ([]byte, e
 		count, endFrame := findSpan(pieces)
 		span := pieces[:count]
 		pieces = pieces[count:]
-		group.Go(func() error { s.readSpan(span, endFrame, reply); return nil })
+		group.Go(func() error { return s.readSpan(span, endFrame, reply) })
 	}
 	return reply, group.Wait()
 }
@@ -131,13 +129,17 @@ func findSpan(pieces []storedPiece) (count int, endFrame int64) {
 	return count, endFrame
 }
 
-func (s *store) readSpan(pieces []storedPiece, endFrame int64, reply []byte) {
+func (s *store) readSpan(pieces []storedPiece, endFrame int64, reply []byte) error {
 	shard := shardID{s.set, pieces[0].extent, pieces[0].shard}
 	firstFrame, requestedBytes := pieces[0].position/payloadBytes, 0
 	for _, piece := range pieces {
 		requestedBytes += piece.length
 	}
-	frames := s.readFrames(shard.extent, firstFrame, int(endFrame-firstFrame), chooseReadMode(requestedBytes, len(pieces)))
+	mode := chooseReadMode(requestedBytes, len(pieces))
+	frames, err := s.readFrames(shard.extent, firstFrame, int(endFrame-firstFrame), mode)
+	if err != nil {
+		return err
+	}
 	defer drive.ReleaseBuffer(frames)
 	checkedFrame := int64(-1)
 	for _, piece := range pieces {
@@ -162,6 +164,7 @@ func (s *store) readSpan(pieces []storedPiece, endFrame int64, reply []byte) {
 			reply[piece.index] = 1
 		}
 	}
+	return nil
 }
 
 // handleReadWindow replies with a span of unchecked frames, the journal's fragments
@@ -180,7 +183,10 @@ func (s *store) handleReadWindow(ctx context.Context, request []byte) ([]byte, e
 	}
 	defer s.readBuffers.Release(frameCount * frameBytes)
 	// A tail is released after its stripes are written, so reading in this order misses nothing.
-	fragments := s.journal.readFragments(id, start, end)
+	fragments, err := s.journal.readFragments(id, start, end)
+	if err != nil {
+		return nil, err
+	}
 	var reply []byte
 	if frameCount > 0 {
 		mode := chooseReadMode(int(frameCount*frameBytes), 1)
@@ -189,7 +195,10 @@ func (s *store) handleReadWindow(ctx context.Context, request []byte) ([]byte, e
 			mode = drive.Direct // The page cache would hide damage on the disk from the repair.
 		}
 		s.mutex.Unlock()
-		frames := s.readFrames(id, firstFrame, int(frameCount), mode)
+		frames, err := s.readFrames(id, firstFrame, int(frameCount), mode)
+		if err != nil {
+			return nil, err
+		}
 		reply = append(rpc.GetBuffer(len(frames) + windowSuffixBytes)[:0], frames...)
 		drive.ReleaseBuffer(frames)
 	}
@@ -220,7 +229,11 @@ func (s *store) handleVerify(ctx context.Context, request []byte) ([]byte, error
 			return nil, err
 		}
 		count := int(min(frameCount-intactCount, ioFactor*ioFrames))
-		frames := s.readFrames(shard.extent, firstFrame+intactCount, count, drive.Direct)
+		frames, err := s.readFrames(shard.extent, firstFrame+intactCount, count, drive.Direct)
+		if err != nil {
+			s.readBuffers.Release(ioFactor * ioBytes)
+			return nil, err
+		}
 		length := 0
 		for shard.checkFrame(frames[length:], firstFrame+intactCount) != 0 {
 			length += frameBytes
@@ -236,6 +249,9 @@ func (s *store) handleVerify(ctx context.Context, request []byte) ([]byte, error
 	isAbsent := false
 	if intactCount < frameCount {
 		prefix, err := s.synced.loadPrefix(shard.extent)
+		if err := filterInconclusive(err); err != nil {
+			return nil, err
+		}
 		isAbsent = err == nil && prefix.fileBytes <= (firstFrame+intactCount)*frameBytes
 	}
 	return codec.AppendBool(codec.AppendUint64(encodeIntegers(intactCount), digest), isAbsent), nil

@@ -3,6 +3,7 @@ package extent
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/poolstore/poolstore/internal/codec"
@@ -36,9 +37,12 @@ func (s *store) handleFence(_ context.Context, request []byte) ([]byte, error) {
 		return nil, err
 	}
 	defer s.lockExtent(id)()
-	// A file or prefix that cannot be read counts as empty.
-	size, _ := s.getShardSize(id)
-	recorded, _ := s.synced.loadPrefix(id)
+	// A file or prefix that is damaged counts as empty.
+	size, sizeErr := s.getShardSize(id)
+	recorded, prefixErr := s.synced.loadPrefix(id)
+	if err := cmp.Or(filterInconclusive(sizeErr), filterInconclusive(prefixErr)); err != nil {
+		return nil, err
+	}
 	prefix := s.confirmPrefix(id, recorded, size)
 	if prefix != recorded {
 		if err := s.runWrite(func() error { return s.synced.clearPrefixAbove(id, 0) }); err != nil {
@@ -154,6 +158,9 @@ func (s *store) handleCommitRepair(_ context.Context, encoded []byte) ([]byte, e
 			return nil
 		}
 		invalidErr := s.checkFrames(request, state.validBytes/frameBytes)
+		if invalidErr != nil && !errors.Is(invalidErr, ErrVerificationFailed) {
+			return invalidErr
+		}
 		if recorded == prefix && invalidErr == nil {
 			return nil
 		}
@@ -196,7 +203,10 @@ func (s *store) checkFrames(request commitRequest, firstFrame int64) error {
 	layout, shard := &request.layout, shardID{s.set, request.extent, request.shard}
 	for endFrame := layout.countFrames(request.shard, request.length); firstFrame < endFrame; firstFrame += ioFrames {
 		count := int(min(endFrame-firstFrame, ioFrames))
-		frames := s.readFrames(request.extent, firstFrame, count, drive.Direct)
+		frames, err := s.readFrames(request.extent, firstFrame, count, drive.Direct)
+		if err != nil {
+			return err
+		}
 		for index := range count {
 			frameIndex := firstFrame + int64(index)
 			fill := min(request.length-frameIndex/int64(layout.getCellFrames())*layout.getStripeBytes(), layout.getStripeBytes())

@@ -147,6 +147,9 @@ func (s *store) writeFrames(request writeRequest) error {
 		return err
 	}
 	defer s.files.releaseFile(file)
+	if size := request.allocatedBytes - request.offset; size > 0 && s.space.hasAmpleRoom(size) {
+		_ = file.Preallocate(request.offset, size) // The write reports any error that matters.
+	}
 	if len(frames) > 0 {
 		if request.flags&writePaced != 0 {
 			_, err = file.WriteAt(frames, request.offset)

@@ -99,6 +99,9 @@ func (t *syncTable) storePrefix(id record.ExtentID, prefix syncedPrefix) error {
 func (t *syncTable) clearPrefixAbove(id record.ExtentID, fileOffset int64) error {
 	path := getTablePath(id)
 	prefix, err := t.loadPrefix(id)
+	if filterInconclusive(err) != nil {
+		return err
+	}
 	t.clearingTurn <- struct{}{}
 	defer func() { <-t.clearingTurn }()
 	if err != nil || prefix.fileBytes > fileOffset {

@@ -37,7 +37,7 @@ func newTailReplicator(set *setClient) *tailReplicator {
 // replicateBatch returns when m+1 members have synced batch, or too few remain. It
 // returns every member that was sent the batch.
 func (r *tailReplicator) replicateBatch(ctx context.Context, batch []byte) (recipients []uint8, failure error) {
-	r.demoteMembers(r.set.isDown)
+	r.demoteMembers(func(member uint8) bool { return !r.set.isWritable(member) })
 	results := make(chan journalResult, len(r.order))
 	outstanding, required := 0, r.set.parityShards+1
 	sendBatch := func(count int) {

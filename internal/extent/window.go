@@ -61,24 +61,24 @@ func (w *window) release() {
 // load asks members for the window until isComplete reports true after a reply,
 // or only members that are down remain. It returns the error of a member that did not reply.
 func (w *window) load(ctx context.Context, members []uint8, isComplete func() bool) (unreachable error) {
+	return w.loadWithSpares(ctx, members, nil, isComplete)
+}
+
+// loadWithSpares is load, and also asks spares once members have proved insufficient, or one of them fails or is late.
+func (w *window) loadWithSpares(ctx context.Context, members, spares []uint8, isComplete func() bool) (unreachable error) {
 	set := w.extent.set
 	ctx, cancel := context.WithTimeout(ctx, operationTimeout)
 	defer cancel()
-	replies := make(chan windowReply, len(members))
-	for _, member := range members {
-		rowCount := w.endRow - w.firstRow
-		if !slices.Contains(w.extent.Members, member) {
-			rowCount = 0
-		}
-		request := encodeIntegers(int64(w.extent.id), w.firstRow, rowCount, w.start, w.end)
-		go func() {
-			data, err := set.callMember(ctx, member, w.getClass(), methodReadWindow, nil, request)
-			replies <- windowReply{member, data, err}
-		}()
-	}
+	replies := make(chan windowReply, len(members)+len(spares))
+	outstanding := w.sendRequests(ctx, nil, members, replies)
+	hedge := time.NewTimer(set.getHedgeDelay(w.getClass()))
+	defer hedge.Stop()
 	ticker := time.NewTicker(probeTimeout)
 	defer ticker.Stop()
-	for outstanding := slices.Clone(members); len(outstanding) > 0; {
+	for isLate := false; len(outstanding)+len(spares) > 0; {
+		if len(outstanding) == 0 || unreachable != nil || isLate {
+			outstanding, spares = w.sendRequests(ctx, outstanding, spares, replies), nil
+		}
 		select {
 		case reply := <-replies:
 			outstanding = slices.DeleteFunc(outstanding, func(member uint8) bool { return member == reply.member })
@@ -90,18 +90,37 @@ func (w *window) load(ctx context.Context, members []uint8, isComplete func() bo
 			} else if isComplete() {
 				return unreachable
 			}
+		case <-hedge.C:
+			isLate = len(spares) > 0 && set.hedges.tryHedge()
 		case <-ticker.C:
 			isAnyUp := false
 			for _, member := range outstanding {
 				set.startProbe(member)
 				isAnyUp = isAnyUp || !set.isUnresponsive(member)
 			}
-			if !isAnyUp && len(outstanding) <= set.parityShards {
+			isLate = true
+			if !isAnyUp && len(spares) == 0 && len(outstanding) <= set.parityShards {
 				return fmt.Errorf("members %v of set %d do not respond", outstanding, set.id)
 			}
 		}
 	}
 	return unreachable
+}
+
+// sendRequests asks members for the window, and appends them to outstanding.
+func (w *window) sendRequests(ctx context.Context, outstanding, members []uint8, replies chan<- windowReply) []uint8 {
+	for _, member := range members {
+		rowCount := w.endRow - w.firstRow
+		if !slices.Contains(w.extent.Members, member) {
+			rowCount = 0
+		}
+		request := encodeIntegers(int64(w.extent.id), w.firstRow, rowCount, w.start, w.end)
+		go func() {
+			data, err := w.extent.set.callMember(ctx, member, w.getClass(), methodReadWindow, nil, request)
+			replies <- windowReply{member, data, err}
+		}()
+	}
+	return append(outstanding, members...)
 }
 
 func (w *window) addReply(reply windowReply) error {

@@ -261,17 +261,15 @@ func (w *Writer) startChunk() error {
 		if err != nil {
 			return err
 		}
-		var batchBytes int64
-		if w.slots.Len() > 1 {
-			batchBytes = max(w.sizeHint, 0)
-		}
-		extent, err := set.openExtent(w.ctx, w.slots, batchBytes)
+		options := w.getExtentOptions(set)
+		extent, err := set.openExtent(w.ctx, w.slots, options)
 		if err != nil {
 			return err
 		}
 		shardCount := len(extent.Members)
 		w.current = &writerSegment{extent: extent, digests: make([]uint64, shardCount), syncedDigests: make([]uint64, shardCount)}
-		if w.current.syncInterval = syncIntervalBytes; batchBytes > 0 {
+		w.current.syncInterval = syncIntervalBytes
+		if options.isBackground {
 			w.current.syncInterval *= int64(extent.DataShards)
 		}
 		w.segments = append(w.segments, w.current)
@@ -279,9 +277,9 @@ func (w *Writer) startChunk() error {
 	extent := w.current.extent
 	capacity := min(extent.getMaxChunkBytes(), w.stepBytes)
 	if w.usesLargeIO {
-		capacity *= ChooseIOFactor(w.sizeHint, extent.DataShards, len(extent.Members))
+		capacity = min(extent.getChunkBytes(ChooseIOFactor(w.sizeHint, extent.DataShards, len(extent.Members))), w.stepBytes)
 	} else if w.slots.Len() == 1 && w.current.submitted >= longUploadBytes && w.client.hasSpareBuffers(extent.getChunkMemory(uploadIOFactor*capacity)) {
-		capacity = min(uploadIOFactor*capacity, w.stepBytes)
+		capacity = min(extent.getChunkBytes(uploadIOFactor), w.stepBytes)
 	}
 	if remaining := w.sizeHint - w.current.submitted; remaining > 0 {
 		capacity = min(capacity, remaining)
@@ -293,7 +291,18 @@ func (w *Writer) startChunk() error {
 		capacity, reservedBytes = min(capacity, smallBufferBytes), 0
 	}
 	w.filling = &writerChunk{chunk: newChunk(extent, w.current.submitted, capacity), reservedBytes: reservedBytes}
+	if w.current.submitted == 0 && w.sizeHint > w.filling.capacity && w.slots.Len() > 1 {
+		w.filling.allocatedLength = w.sizeHint
+	}
 	return nil
+}
+
+func (w *Writer) getExtentOptions(set *setClient) extentOptions {
+	if w.slots.Len() == 1 || w.sizeHint <= 0 {
+		return extentOptions{}
+	}
+	stepFrames := w.stepBytes / int64(len(set.health)-set.parityShards) / payloadBytes
+	return extentOptions{maxCellFrames: int(min(largeCellFrames, stepFrames)), streamBytes: w.sizeHint, isBackground: true}
 }
 
 func (w *Writer) releaseChunk(released *writerChunk) {
@@ -347,7 +356,8 @@ func (w *Writer) awaitChunk() error {
 // failOver ends the current segment at its synced length, the last point at which
 // it had full parity, and writes everything after that point to a new extent.
 func (w *Writer) failOver(failed *writerChunk, cause error) error {
-	if w.failovers++; w.failovers > maxFailovers || !errors.Is(cause, ErrUnavailable) || errors.Is(cause, context.DeadlineExceeded) {
+	w.failovers++
+	if w.failovers > maxFailovers || !w.current.extent.set.canFailOver(cause) {
 		return cause
 	}
 	w.client.metrics.failovers.Inc()

@@ -16,7 +16,8 @@ func TestWriterRoundTripsEverySizeAndCode(t *testing.T) {
 	for _, shape := range [][2]int{{1, 0}, {1, 2}, {3, 1}, {4, 2}, {12, 4}} {
 		t.Run(fmt.Sprint(shape), func(t *testing.T) {
 			runCluster(t, shape[0], shape[1], func(t *testing.T, c *testCluster) {
-				layout := Layout{DataShards: shape[0], CellBytes: chooseCellBytes(shape[0], 0)}
+				layout := Layout{DataShards: shape[0], Members: make([]uint8, shape[0]+shape[1])}
+				layout.CellBytes = layout.chooseCellBytes(0, 0)
 				for _, boundary := range []int{1, payloadBytes, layout.CellBytes, int(layout.getStripeBytes()), int(layout.getMaxChunkBytes())} {
 					for size := boundary - 1; size <= boundary+1; size++ {
 						location, err := c.streamBody(size, nil)
@@ -51,7 +52,7 @@ func TestBatchExtentHasLargeCellsAndCanBeRebuilt(t *testing.T) {
 		location, err := writer.Finish()
 		require.NoError(t, err)
 		require.NoError(t, writer.Verify())
-		require.Equal(t, 62*payloadBytes, c.registry.listExtents()[0].Layout.CellBytes)
+		require.Equal(t, 483*payloadBytes, c.registry.listExtents()[0].Layout.CellBytes)
 		c.commitBody(data, location)
 		c.restartMember(0, drivetest.NewFS())
 		awaitReconnection()
@@ -105,7 +106,9 @@ func TestWriterKeepsItsSyncedPrefixWhenADriveFails(t *testing.T) {
 
 func TestWriterReportsTooFewDrivesAndFullDrives(t *testing.T) {
 	runCluster(t, 4, 2, func(t *testing.T, c *testCluster) {
-		c.drives[0].SetCapacity(4 << 20)
+		for _, disk := range c.drives[:3] {
+			disk.SetCapacity(4 << 20)
+		}
 		_, err := c.streamBody(14<<20, nil)
 		require.ErrorIs(t, err, ErrNoSpace)
 		for member := range 3 {

@@ -17,6 +17,7 @@ import (
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/control"
 	"github.com/poolstore/poolstore/internal/drive"
+	"github.com/poolstore/poolstore/internal/extent"
 	"github.com/poolstore/poolstore/internal/replica"
 )
 
@@ -177,7 +178,7 @@ func (d *localDrive) serveSet(opened *drive.Drive, assigned clustermap.Drive) {
 	services := d.node.services.Load()
 	d.set.Store(uint32(assigned.Set))
 	defer d.set.Store(0)
-	if err := services.ExtentServer.AttachDrive(assigned.Set, opened); err != nil {
+	if err := services.ExtentServer.Attach(extent.DriveConfig{Set: assigned.Set, Path: d.Path, FS: opened}); err != nil {
 		d.logger.Error("cannot attach the drive", "set", assigned.Set, "error", err)
 		return
 	}

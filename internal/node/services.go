@@ -46,7 +46,10 @@ func (n *Node) startServices(id clustermap.NodeID) (control.Services, error) {
 	s := &Services{}
 	s.Replicas = replica.NewHost(replica.HostConfig{Transport: transport, Logger: logger, Registerer: registry})
 	s.Catalog = catalogclient.NewClient(catalogclient.ClientConfig{Transport: transport, View: view, Logger: logger, Registerer: registry})
-	s.ExtentServer = extent.NewServer(extent.ServerConfig{Transport: transport, OnDriveFailure: n.failSetDrive, Logger: logger, Registerer: registry})
+	s.ExtentServer = extent.NewServer(extent.ServerConfig{
+		Transport: transport, OnDriveFailure: n.failSetDrive, DriveCount: len(config.Drives), Faults: &n.faults,
+		Logger: logger, Registerer: registry,
+	})
 	s.Extents = extent.NewClient(extent.ClientConfig{Transport: transport, View: view, Registry: s.Catalog.ExtentClient, Logger: logger, Registerer: registry})
 	s.Packer = extent.NewPacker(s.Extents)
 	s.CatalogServer = catalogserver.NewServer(catalogserver.ServerConfig{

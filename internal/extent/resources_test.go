@@ -1,0 +1,231 @@
+package extent
+
+import (
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/poolstore/poolstore/internal/drive"
+	"github.com/poolstore/poolstore/internal/drive/drivetest"
+	"github.com/poolstore/poolstore/internal/fault"
+	"github.com/poolstore/poolstore/internal/record"
+	"github.com/poolstore/poolstore/internal/rpc"
+)
+
+func (c *testCluster) setFaultHooks(hook drivetest.FaultHook) {
+	for _, disk := range c.drives {
+		disk.SetFaultHook(hook)
+	}
+}
+
+func TestExhaustedResourceIsNoVerdictOnData(t *testing.T) {
+	for name, failure := range map[string]struct {
+		operation drivetest.Operation
+		err       error
+	}{
+		"descriptors": {drivetest.OperationOpen, syscall.EMFILE},
+		"memory":      {drivetest.OperationRead, syscall.ENOMEM},
+		"permission":  {drivetest.OperationOpen, syscall.EACCES},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, 4, 2, func(t *testing.T, c *testCluster) {
+				writer := c.writer.NewWriter(t.Context(), testSet, allSlots, 0)
+				defer writer.Close()
+				data := c.generateData(1 << 20)
+				_, err := writer.Write(data)
+				require.NoError(t, err)
+				location, err := writer.Finish()
+				require.NoError(t, err)
+				c.commitBody(data, location)
+				require.NoError(t, c.packBody(0, 1024))
+				descriptor, err := c.registry.CloseExtent(t.Context(), testSet, location[0].Extent, CloseAtReferencedLength)
+				require.NoError(t, err)
+
+				c.setFaultHooks(func(operation drivetest.Operation, _ string) error {
+					if operation == failure.operation {
+						return failure.err
+					}
+					return nil
+				})
+				require.ErrorIs(t, writer.Verify(), ErrUnavailable)
+				for _, body := range c.bodies {
+					_, err = c.reader.ReadBody(t.Context(), testSet, body.location)
+					require.ErrorIs(t, err, ErrUnavailable)
+				}
+				shardErrors, err := c.maintainer.ScrubExtent(t.Context(), descriptor, skipPause)
+				require.NoError(t, err)
+				for member, shardErr := range shardErrors {
+					require.Error(t, shardErr)
+					require.NotErrorIs(t, shardErr, ErrVerificationFailed)
+					_, err = c.maintainer.ListShards(t.Context(), member, 1, descriptor.ID)
+					require.Error(t, err)
+				}
+				_, err = c.maintainer.RepairExtent(t.Context(), descriptor, RepairAll, skipRepairPause)
+				require.ErrorIs(t, err, ErrUnavailable)
+
+				c.setFaultHooks(nil)
+				for member, status := range c.maintainer.GetStatuses(t.Context()) {
+					require.NotZero(t, status.Incarnation, "the drive stays in service")
+					require.Empty(t, status.Damaged)
+					lengths, err := c.maintainer.ListShards(t.Context(), member, 1, descriptor.ID)
+					require.NoError(t, err)
+					require.Equal(t, descriptor.Length, lengths[descriptor.ID])
+				}
+				c.requireBodies(c.reader)
+			})
+		})
+	}
+}
+
+// countingFS counts the open files of an FS, and refuses to exceed limit.
+type countingFS struct {
+	drive.FS
+	openCount atomic.Int64
+	limit     int64
+}
+
+type countedFile struct {
+	drive.File
+	owner *countingFS
+}
+
+func (f *countingFS) Open(name string, flags drive.OpenFlags) (drive.File, error) {
+	if f.openCount.Add(1) > f.limit {
+		f.openCount.Add(-1)
+		return nil, syscall.EMFILE
+	}
+	file, err := f.FS.Open(name, flags)
+	if err != nil {
+		f.openCount.Add(-1)
+		return nil, err
+	}
+	return countedFile{file, f}, nil
+}
+
+func (f countedFile) Close() error {
+	f.owner.openCount.Add(-1)
+	return f.File.Close()
+}
+
+func TestFileCacheStaysWithinItsLimitAndGivesDescriptorsBack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const maxOpenFiles = 16
+		disk := &countingFS{FS: drivetest.NewFS(), limit: maxOpenFiles}
+		require.NoError(t, disk.MkdirAll(getShardDirectory(0)))
+		cache := newFileCache(disk, maxOpenFiles)
+		errs := make([]error, 200)
+		runConcurrently(len(errs), len(errs), func(index int) {
+			var file *cachedFile
+			if file, errs[index] = cache.acquireFile(record.ExtentID(index), drive.Create); file != nil {
+				time.Sleep(time.Millisecond)
+				cache.releaseFile(file)
+			}
+		})
+		require.NoError(t, getFirstError(errs))
+
+		disk.limit = disk.openCount.Load()
+		file, err := cache.acquireFile(1000, drive.Create)
+		require.NoError(t, err, "the cached descriptors are the reserve")
+		cache.releaseFile(file)
+		cache.closeAll()
+		require.Zero(t, disk.openCount.Load())
+	})
+}
+
+// inodeLimitedFS reports that its filesystem has no free inode.
+type inodeLimitedFS struct{ *drivetest.FS }
+
+func (f inodeLimitedFS) GetUsage() (drive.Usage, error) {
+	usage, err := f.FS.GetUsage()
+	usage.TotalInodes, usage.AvailableInodes = 100_000, 3
+	return usage, err
+}
+
+func TestFullDriveIsWrittenAroundAndNamed(t *testing.T) {
+	for _, resource := range []string{"bytes", "inodes"} {
+		t.Run(resource, func(t *testing.T) {
+			runCluster(t, 4, 2, func(t *testing.T, c *testCluster) {
+				config := DriveConfig{Set: testSet, Path: "/mnt/full", FS: inodeLimitedFS{c.drives[1]}}
+				if resource == "bytes" {
+					c.drives[1].SetCapacity(0)
+					config.FS = c.drives[1]
+				}
+				require.NoError(t, c.servers[1].Attach(config))
+				c.packBodies(20, 1024, 1)
+				c.packBodies(20, 200_000, 2)
+				_, err := c.streamBody(9<<20, nil)
+				require.NoError(t, err)
+				reports := c.faults.ListReports()
+				require.Len(t, reports, 1)
+				require.Equal(t, fault.DriveFull, reports[0].Kind)
+				require.Equal(t, "/mnt/full", reports[0].Subject)
+				require.Contains(t, reports[0].Cause, resource)
+				c.requireBodiesWithout(0, 2)
+
+				c.drives[1].SetCapacity(1 << 40)
+				if resource == "inodes" {
+					require.NoError(t, c.servers[1].Attach(DriveConfig{Set: testSet, Path: config.Path, FS: c.drives[1]}))
+				}
+				awaitReconnection()
+				require.Empty(t, c.faults.ListReports())
+				location, err := c.streamBody(1<<20, nil)
+				require.NoError(t, err)
+				descriptor, _, _ := c.registry.GetExtent(t.Context(), testSet, location[0].Extent)
+				require.Len(t, descriptor.Layout.Members, 6)
+			})
+		})
+	}
+}
+
+func TestReadsStopWaitingForAHungDrive(t *testing.T) {
+	runCluster(t, 4, 2, func(t *testing.T, c *testCluster) {
+		_, err := c.streamBody(2<<20, nil)
+		require.NoError(t, err)
+		resumed := make(chan struct{})
+		defer close(resumed)
+		var blockedCount atomic.Int64
+		c.drives[c.registry.listExtents()[0].Layout.Members[0]].SetFaultHook(func(drivetest.Operation, string) error {
+			blockedCount.Add(1)
+			<-resumed
+			return nil
+		})
+		for startTime := time.Now(); time.Since(startTime) < 2*maxReadAge; time.Sleep(100 * time.Millisecond) {
+			c.requireBodies(c.reader)
+		}
+		startTime, countBefore := time.Now(), blockedCount.Load()
+		c.requireBodies(c.reader)
+		require.Zero(t, time.Since(startTime))
+		require.Equal(t, countBefore, blockedCount.Load())
+	})
+}
+
+func TestOneSetTakesAtMostItsShareOfThePackersMemory(t *testing.T) {
+	runCluster(t, 4, 2, func(t *testing.T, c *testCluster) {
+		resumed := make(chan struct{})
+		c.setFaultHooks(func(drivetest.Operation, string) error { <-resumed; return nil })
+		var pending sync.WaitGroup
+		var refusedCount atomic.Int64
+		body := make([]byte, MaxPackedBytes)
+		for range maxPendingBytes / MaxPackedBytes {
+			pending.Add(1)
+			c.packer.AppendAsync(testSet, 0, body, func(_ record.Location, err error) {
+				if errorMatches(err, rpc.ErrOverloaded) {
+					refusedCount.Add(1)
+				}
+				pending.Done()
+			})
+		}
+		const freeBytes = maxPendingBytes - maxSetPendingBytes
+		require.True(t, c.packer.pending.TryAcquire(freeBytes))
+		c.packer.pending.Release(freeBytes)
+		require.Positive(t, refusedCount.Load())
+		c.setFaultHooks(func(drivetest.Operation, string) error { return syscall.EIO })
+		close(resumed)
+		pending.Wait()
+	})
+}

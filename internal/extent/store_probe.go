@@ -1,0 +1,50 @@
+package extent
+
+import (
+	"container/list"
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/poolstore/poolstore/internal/codec"
+)
+
+// maxReadAge is how long one read may block before the drive counts as hung. A queue of
+// maxActiveFiles random reads takes a hard disk under two seconds.
+const maxReadAge = 5 * time.Second
+
+// ageTracker knows the age of the oldest operation in progress.
+type ageTracker struct {
+	mutex      sync.Mutex
+	startTimes list.List // oldest first
+}
+
+func (t *ageTracker) beginOperation() *list.Element {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.startTimes.PushBack(time.Now())
+}
+
+func (t *ageTracker) finishOperation(operation *list.Element) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.startTimes.Remove(operation)
+}
+
+func (t *ageTracker) getOldestAge() time.Duration {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if oldest := t.startTimes.Front(); oldest != nil {
+		return time.Since(oldest.Value.(time.Time))
+	}
+	return 0
+}
+
+// handleProbe replies with the age of the oldest write in progress, and whether the drive is full.
+func (s *store) handleProbe(context.Context, []byte) ([]byte, error) {
+	if age := s.reads.getOldestAge(); age > maxReadAge {
+		return nil, fmt.Errorf("%w: a read has not returned in %v", errNoDrive, age)
+	}
+	return codec.AppendBool(encodeIntegers(int64(s.writes.getOldestAge())), s.space.refusesBodies()), nil
+}

@@ -1,0 +1,143 @@
+package extent
+
+import (
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/poolstore/poolstore/internal/drive"
+	"github.com/poolstore/poolstore/internal/fault"
+)
+
+// New bodies leave a reserve of each filesystem free. Repair and compaction may use half of it.
+// The other half is for the catalog, so that a full set can still delete and move away.
+const (
+	// reserveDivisor makes the reserve 2% of the filesystem, within the limits below.
+	reserveDivisor = 50
+	// minReserveBytes holds a few flushes of the catalog.
+	minReserveBytes = 64 << 20
+	// maxReserveBytes holds the shards of all concurrent rewrites.
+	maxReserveBytes = 2 << 30
+	// maxReserveInodes exceeds the files that a catalog and the concurrent rewrites create.
+	maxReserveInodes = 4096
+	// usageCacheTime keeps statfs off the path of most writes.
+	usageCacheTime = 100 * time.Millisecond
+	// noSpaceMemory is how long a drive counts as full after ENOSPC, which a quota causes without statfs showing it.
+	noSpaceMemory = 5 * time.Second
+)
+
+// GetReservedBytes returns the space that new bodies leave free on a filesystem of totalBytes.
+func GetReservedBytes(totalBytes int64) int64 {
+	return min(max(totalBytes/reserveDivisor, minReserveBytes), maxReserveBytes, totalBytes/4)
+}
+
+// spaceAccount admits writes to one filesystem, and reports a fault while it refuses new bodies.
+type spaceAccount struct {
+	fs     drive.FS
+	faults *fault.Registry
+	report fault.Report // without its cause
+
+	mutex     sync.Mutex
+	usage     drive.Usage
+	usageTime time.Time
+	// refusedBytes is the size of the last refused write. The filesystem is full until that would fit.
+	refusedBytes int64
+	noSpaceTime  time.Time
+	isFull       bool
+}
+
+// refreshUsage reads the usage again unless it is recent.
+func (a *spaceAccount) refreshUsage() error {
+	a.mutex.Lock()
+	isRecent := time.Since(a.usageTime) <= usageCacheTime
+	a.mutex.Unlock()
+	if isRecent {
+		return nil
+	}
+	usage, err := a.fs.GetUsage()
+	if err != nil {
+		return err
+	}
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.usage, a.usageTime = usage, time.Now()
+	if a.checkRoom(a.refusedBytes, false) == nil && time.Since(a.noSpaceTime) > noSpaceMemory {
+		a.refusedBytes, a.isFull = 0, false
+		a.faults.ClearReport(a.report.Kind, a.report.Subject)
+	}
+	return nil
+}
+
+// checkRoom returns why size bytes do not fit, or nil. The caller holds mutex.
+func (a *spaceAccount) checkRoom(size int64, mayUseReserve bool) error {
+	usage := a.usage
+	reservedBytes, reservedInodes := GetReservedBytes(usage.TotalBytes), min(usage.TotalInodes/reserveDivisor, maxReserveInodes)
+	if mayUseReserve {
+		reservedBytes, reservedInodes = reservedBytes/2, reservedInodes/2
+	}
+	if usage.AvailableBytes-size < reservedBytes {
+		return fmt.Errorf("%d of %d bytes are available, and %d are reserved", usage.AvailableBytes, usage.TotalBytes, reservedBytes)
+	}
+	if usage.AvailableInodes < reservedInodes {
+		return fmt.Errorf("%d of %d inodes are available, and %d are reserved", usage.AvailableInodes, usage.TotalInodes, reservedInodes)
+	}
+	return nil
+}
+
+// claimBytes fails with ErrNoSpace if writing size bytes would cut into the reserve. Call refreshUsage first.
+func (a *spaceAccount) claimBytes(size int64, mayUseReserve bool) error {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if cause := a.checkRoom(size, mayUseReserve); size > 0 && cause != nil {
+		a.refusedBytes = size
+		return a.reportFull(cause)
+	}
+	a.usage.AvailableBytes -= size
+	return nil
+}
+
+// hasAmpleRoom reports whether many writers could each allocate size bytes ahead without reaching the reserve.
+func (a *spaceAccount) hasAmpleRoom(size int64) bool {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	const maxConcurrentWriters = 64
+	return a.checkRoom(min(size, a.usage.TotalBytes)*maxConcurrentWriters, false) == nil
+}
+
+// recordNoSpace notes a write that the filesystem has refused, and returns it as ErrNoSpace.
+func (a *spaceAccount) recordNoSpace(cause error) error {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.noSpaceTime = time.Now()
+	return a.reportFull(cause)
+}
+
+func (a *spaceAccount) reportFull(cause error) error {
+	report := a.report
+	a.isFull, report.Cause = true, cause.Error()
+	a.faults.SetReport(report)
+	return fmt.Errorf("%w: set %d: %w", ErrNoSpace, report.Set, cause)
+}
+
+// refusesBodies reports whether the last refusal of a write still applies.
+func (a *spaceAccount) refusesBodies() bool {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.isFull
+}
+
+func newDriveAccount(config DriveConfig, faults *fault.Registry) *spaceAccount {
+	return &spaceAccount{fs: config.FS, faults: faults, report: fault.Report{
+		Kind: fault.DriveFull, Subject: config.Path, Set: uint32(config.Set),
+		Remedy: "New bodies go to the set's other drives while at most as many are full as it has parity shards. " +
+			"Remove any files that are not poolstore's from this filesystem; otherwise delete versions or add a pool.",
+	}}
+}
+
+// claimSpace fails if writing size bytes to the drive would cut into its reserve.
+func (s *store) claimSpace(size int, mayUseReserve bool) error {
+	if err := s.space.refreshUsage(); err != nil {
+		return s.classifyWriteError(err)
+	}
+	return s.space.claimBytes(int64(size), mayUseReserve)
+}
