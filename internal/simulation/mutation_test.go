@@ -39,15 +39,15 @@ func listMutations() []mutation {
 	const unreadable = lacksRedundancy + `|the audit could not read everything|UnrecoverableExtents:\[\d+|get\S*: "HTTP 500`
 	return []mutation{
 		{"dropped marker", []edit{
-			{"catalog", `merged, err := record.Merge\(entry.Value, stored\)`, "if entry.Value.IsMarker() { return }\n$0"},
+			{"catalog/statemachine", `merged, err := record.Merge\(entry.Value, stored\)`, "if entry.Value.IsMarker() { return }\n$0"},
 			insertAtStart("catalog", "Receipt", "CheckCovers",
 				"if source.Value.IsMarker() { r.digest = record.ComputeDigest(source.Key, source.Value); return nil }"),
 		}, discrepancy + "lost"},
 		{"skipped verification", []edit{insertAtStart("extent", "Writer", "Verify", "return nil")}, unreadable},
-		{"missing ownership fence", []edit{{"catalog", `case slot.Status != SlotOwned:`, "case slot.Status != SlotOwned && slot.Status != SlotSealed:"}}, discrepancy + `|remains in a slot|unbalanced account`},
+		{"missing ownership fence", []edit{{"catalog/statemachine", `case slot.Status != catalog.SlotOwned:`, "case slot.Status == catalog.SlotAbsent:"}}, discrepancy + `|remains in a slot|unbalanced account`},
 		{"missing walk fence", []edit{
-			insertAtStart("catalog", "setState", "checkRun", "return nil"),
-			insertAtStart("catalog", "setState", "checkSlots", "return nil"),
+			insertAtStart("catalog/statemachine", "setState", "checkRun", "return nil"),
+			insertAtStart("catalog/statemachine", "setState", "checkSlots", "return nil"),
 		}, discrepancy + "(lost|resurrected)"},
 		{"missing log fsync", []edit{{"replica", `w.file.Sync\(\)`, "nil"}}, discrepancy + `lost|has the body "" .* expected "before the power loss"`},
 		{"missing shard fsync", []edit{{"extent", `(\w+\.)*file.Sync\(\)`, "error(nil)"}}, unreadable},
@@ -77,7 +77,7 @@ func writeOverlay(t *testing.T, directory string, edits []edit) string {
 			source, err := os.ReadFile(cmp.Or(replacements[name], name))
 			require.NoError(t, err)
 			if !strings.HasSuffix(name, "_test.go") && pattern.Match(source) {
-				replacements[name], isApplied = filepath.Join(directory, e.directory+"-"+filepath.Base(name)), true
+				replacements[name], isApplied = filepath.Join(directory, filepath.Base(e.directory)+"-"+filepath.Base(name)), true
 				require.NoError(t, os.WriteFile(replacements[name], pattern.ReplaceAll(source, []byte(e.replacement)), 0o644))
 			}
 		}
