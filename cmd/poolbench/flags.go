@@ -36,7 +36,7 @@ func (c *clientFlags) registerFlags(flags *pflag.FlagSet, connections int, timeo
 }
 
 func (c *clientFlags) registerWorkload(flags *pflag.FlagSet, name string) {
-	flags.StringVar(&c.workload, "workload", name, "small, archive, mixed (every kind of version), bodiless (markers and tiered versions) or deep (100,000 versions per key)")
+	flags.StringVar(&c.workload, "workload", name, "small, archive, archive-full (traffic with the stored sizes), mixed (every kind of version), bodiless (markers and tiered versions) or deep (100,000 versions per key)")
 	flags.StringToStringVar(&c.mix, "mix", nil, "replace the workload's traffic, for example put=8,get=2,list=0.01")
 }
 

@@ -7,6 +7,7 @@ import (
 	"log"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -29,6 +30,10 @@ type localFlags struct {
 	roofline        bool
 	useTier         bool
 	tier            *target.Tier
+	catalogParent   string
+	driveParents    []string
+	hardDisks       *hardDiskFlags // nil outside the hdd commands
+	disks           *job.Disks     // nil unless each drive has a disk of its own
 }
 
 func (l *localFlags) registerShape(flags *pflag.FlagSet, poolCount int) {
@@ -40,6 +45,12 @@ func (l *localFlags) registerShape(flags *pflag.FlagSet, poolCount int) {
 	flags.IntVar(&l.cluster.SetSize, "set-size", 0, "drives per erasure set (default --nodes)")
 	flags.IntVar(&l.cluster.Parity, "parity", 2, "parity shards per set")
 	flags.IntVar(&l.cluster.BasePort, "base-port", 19000, "first loopback port")
+	flags.StringVar(&l.catalogParent, "catalog-dir", "", "the nodes' catalog-dirs go in a new subdirectory of this `directory`")
+}
+
+func (l *localFlags) registerDrives(flags *pflag.FlagSet) {
+	flags.StringSliceVar(&l.driveParents, "drive-dirs", nil,
+		"a `directory` on a disk of its own for each drive, the added pool's included; each gets a new subdirectory")
 }
 
 func (l *localFlags) registerStore(flags *pflag.FlagSet, choices string) {
@@ -68,20 +79,40 @@ func (l *localFlags) runInDirectory(command *cobra.Command, action func(bench.Co
 		return err
 	}
 	var directories []string
-	for _, parent := range append([]string{l.parentDirectory}, l.poolParents...) {
-		directory, createErr := createRunDirectory(parent)
-		if createErr != nil {
-			return createErr
+	defer func() {
+		for _, directory := range directories {
+			if !l.keep {
+				err = errors.Join(err, os.RemoveAll(directory))
+			}
 		}
-		if directories = append(directories, directory); !l.keep {
-			defer func() { err = errors.Join(err, os.RemoveAll(directory)) }()
+	}()
+	catalogParent := cmp.Or(l.catalogParent, l.parentDirectory)
+	for _, parent := range slices.Concat([]string{l.parentDirectory, catalogParent}, l.poolParents, l.driveParents) {
+		directory, err := createRunDirectory(parent)
+		if err != nil {
+			return err
 		}
+		directories = append(directories, directory)
 	}
 	directory := directories[0]
-	l.cluster.PoolDirectories = directories[1:]
+	if l.catalogParent != "" || l.hardDisks != nil && !l.hardDisks.omitsCatalogDirectory {
+		l.cluster.CatalogDirectory = directories[1]
+	}
+	l.cluster.PoolDirectories = directories[2 : 2+len(l.poolParents)]
+	l.cluster.DriveDirectories = directories[2+len(l.poolParents):]
 	config.Directory, l.cluster.Directory = filepath.Join(directory, "record"), filepath.Join(directory, "cluster")
 	l.cluster.SetSize = cmp.Or(l.cluster.SetSize, l.cluster.Nodes)
 	config.AllowSkippedMarkers = strings.EqualFold(l.cluster.Store, "minio")
+	if len(l.driveParents) > 0 || l.hardDisks != nil {
+		l.disks = &job.Disks{SetSize: l.cluster.SetSize, Parity: l.cluster.Parity}
+	}
+	if l.hardDisks != nil {
+		err = l.hardDisks.prepareDisks(command, l, &config, filepath.Join(directory, "disks"))
+		if err != nil {
+			return err
+		}
+		defer func() { err = errors.Join(err, l.disks.Close()) }()
+	}
 	if l.useTier {
 		l.tier, err = target.StartTier(command.Context(), target.Config{Binary: l.cluster.Binary, Directory: filepath.Join(directory, "tier"), BasePort: l.cluster.BasePort})
 		if err != nil {

@@ -24,8 +24,10 @@ const minProcessors = 8
 
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	context.AfterFunc(ctx, stop) // A second signal ends the process at once.
-	go governor.Run(ctx, minProcessors, func() {})
+	context.AfterFunc(ctx, stop)         // A second signal ends the process at once.
+	if !isEmulatorCommand(os.Args[1:]) { // The governor would change the emulator's timing.
+		go governor.Run(ctx, minProcessors, func() {})
+	}
 	os.Exit(runCommand(ctx, os.Args[1:], os.Stdout, os.Stderr))
 }
 
@@ -46,7 +48,7 @@ func runCommand(ctx context.Context, arguments []string, stdout, stderr io.Write
 	}
 	root.AddCommand(
 		newLoadCommand(), newSnapshotCommand(), newRunCommand(), newAuditCommand(), newPhaseCommand(), newReportCommand(),
-		newMoveCommand(), newServeCommand(), newSurveyCommand(), newDiskCommand(), newChaosCommand(),
+		newMoveCommand().Command, newServeCommand(), newSurveyCommand(), newDiskCommand(), newChaosCommand(), newHDDCommand(),
 	)
 	root.SetArgs(arguments)
 	root.SetOut(stdout)

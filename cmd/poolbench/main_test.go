@@ -2,10 +2,12 @@ package main
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"runtime"
 	"strconv"
@@ -17,7 +19,12 @@ import (
 	"github.com/poolstore/poolstore/test/harness"
 )
 
-func TestMain(m *testing.M) { harness.RunMain(m) }
+func TestMain(m *testing.M) {
+	if isEmulatorCommand(os.Args[1:]) {
+		main()
+	}
+	harness.RunMain(m)
+}
 
 // requireExit runs a command line, and returns its standard output and error.
 func requireExit(t *testing.T, expectedStatus int, format string, values ...any) string {
@@ -69,6 +76,34 @@ func TestChaosPartitionsAClusterAndAuditsIt(t *testing.T) {
 	}
 	output := requireExit(t, 0, "chaos %s --tier=false --rate 50 --duration 1s --faults partition", getLocalFlags(t))
 	require.Regexp(t, `fault at .* partition node-.*\naudit: 0 discrepancies .*\nlinearizability: [1-9]`, output)
+}
+
+func TestHardDiskCommandsCountSeeksAndCompareWithTheRoofline(t *testing.T) {
+	_, xfsErr := exec.LookPath("mkfs.xfs")
+	_, fuseErr := os.Stat("/dev/fuse")
+	_, loopErr := os.Stat("/dev/loop-control")
+	if errors.Join(xfsErr, fuseErr, loopErr) != nil || os.Geteuid() != 0 || testing.Short() {
+		t.Skip("needs root, FUSE, loop devices, mkfs.xfs and about 30 seconds")
+	}
+	output := requireExit(t, 0, "hdd move %s --pools 1 --versions 50 --max-size 4MB --rate 0", getLocalFlags(t))
+	require.Regexp(t, `rebalance disks in all: .* [1-9]\d* seeks.*\n.*pool-1 busy %:( \d+){3}\n.*pool-2 busy`, output)
+	require.Regexp(t, `audit: 0 discrepancies.*\nrebalance: .*roofline of 157 MB/s\ndecommission: `, output)
+
+	flags := strings.Replace(getLocalFlags(t), "--versions 1000", "--size 80MB", 1)
+	output = requireExit(t, 0, "hdd serve multipart %s --pools 1", flags)
+	require.Regexp(t, `multipart: [1-9]\d* MB/s acknowledged.*roofline of 315 MB/s`, output)
+}
+
+func TestDrivesAndCatalogsGoInTheGivenDirectories(t *testing.T) {
+	drives, catalogs := []string{t.TempDir(), t.TempDir(), t.TempDir()}, t.TempDir()
+	flags := fmt.Sprint(getLocalFlags(t), " --pools 1 --keep --catalog-dir ", catalogs, " --drive-dirs ")
+	requireExit(t, 0, "serve space %s%s", flags, strings.Join(drives, ","))
+	for _, pattern := range []string{drives[0] + "/*/*", drives[2] + "/*/*", catalogs + "/*/node-3/*"} {
+		paths, err := filepath.Glob(pattern)
+		require.NoError(t, err)
+		require.NotEmpty(t, paths, pattern)
+	}
+	require.Contains(t, requireExit(t, 1, "serve space %s%s", flags, drives[0]), "has 3 drives, but --drive-dirs has 1")
 }
 
 func TestShardsAreAuditedSeparatelyAndReportedTogether(t *testing.T) {

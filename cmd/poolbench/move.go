@@ -20,7 +20,7 @@ type moveCommand struct {
 	move   job.Move
 }
 
-func newMoveCommand() *cobra.Command {
+func newMoveCommand() *moveCommand {
 	m := &moveCommand{}
 	m.Command = &cobra.Command{
 		Use: "move", Short: "Start a local cluster, add a pool, rebalance, decommission the oldest pool, stop its nodes and audit", Args: cobra.NoArgs,
@@ -30,6 +30,7 @@ func newMoveCommand() *cobra.Command {
 	m.local.registerFlags(flags, 1024, 30*time.Second)
 	m.local.registerWorkload(flags, "small")
 	m.local.registerShape(flags, 2)
+	m.local.registerDrives(flags)
 	m.local.registerStore(flags, "poolstore or minio")
 	m.local.registerTier(flags, false)
 	m.output.registerWithPlot(flags)
@@ -40,7 +41,7 @@ func newMoveCommand() *cobra.Command {
 	flags.BoolVar(&m.move.ColdCache, "cold", false, "evict the cluster's files from the page cache before each move")
 	flags.StringVar(&m.move.Throttle, "throttle", "", "poolstore's migration throttle: auto, max or a rate such as 50MiB/s")
 	flags.StringSliceVar(&m.local.poolParents, "minio-pool-dirs", nil, "a `directory` for each MinIO pool, the added one included; its rebalance needs a filesystem for each")
-	return m.Command
+	return m
 }
 
 func (m *moveCommand) runJob(cluster target.Cluster, config bench.Config, progress *log.Logger) (err error) {
@@ -49,7 +50,7 @@ func (m *moveCommand) runJob(cluster target.Cluster, config bench.Config, progre
 	if m.move.Cluster, hasPools = cluster.(target.PooledCluster); !hasPools {
 		return fmt.Errorf("store %s has no pools to move between", m.local.cluster.Store)
 	}
-	m.move.Log, m.move.Tier = progress, m.local.tier
+	m.move.Log, m.move.Tier, m.move.Disks = progress, m.local.tier, m.local.disks
 	if m.move.Session, err = openLoggedSession(ctx, config, progress); err != nil {
 		return err
 	}

@@ -38,6 +38,7 @@ func newServeCommand() *cobra.Command {
 	flags := command.Flags()
 	local.registerFlags(flags, 512, time.Minute)
 	local.registerShape(flags, 3)
+	local.registerDrives(flags)
 	local.registerStore(flags, "poolstore, minio or seaweedfs")
 	flags.DurationVar(&serve.Duration, "duration", 10*time.Second, "duration of each case with 1 KiB objects")
 	flags.Float64Var(&serve.Rate, "rate", 40_000, "writes and deletes per second in the steady cases, and in the fault cases without -peak")

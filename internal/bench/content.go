@@ -18,10 +18,8 @@ import (
 // only that ID, and a reader can check any range of any version.
 
 const (
-	partSize           = 5 << 20
-	multipartThreshold = 64 << 20
-	contentHeader      = "x-amz-meta-content"
-	retainUntil        = "2099-01-01T00:00:00"
+	contentHeader = "x-amz-meta-content"
+	retainUntil   = "2099-01-01T00:00:00"
 )
 
 type field = s3client.Field
@@ -75,7 +73,7 @@ func computeMD5(content uint64, offset, end int64) []byte {
 }
 
 // computeETag returns the hash of the ETag that S3 defines for the version.
-func computeETag(version *history.Version) uint64 {
+func computeETag(version *history.Version, partSize int64) uint64 {
 	switch {
 	case version.Flags.Has(history.Marker):
 		return 0

@@ -1,9 +1,11 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"time"
 
@@ -33,7 +35,7 @@ func (s *Session) Load(ctx context.Context, versionCount int64) (*Result, error)
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	tasks := make(chan loadTask, s.config.Connections)
-	for index := range s.config.Connections {
+	for index := range min(s.config.Connections, cmp.Or(s.config.LoadConnections, math.MaxInt)) {
 		group.Go(func() error {
 			w := s.newWorker(index)
 			defer w.close()

@@ -105,7 +105,7 @@ func (w *worker) compareBody(event *history.Event, response *s3client.Response, 
 			event.Flags |= history.BadBody
 		}
 	}
-	if read.verifyETag && event.ETag != computeETag(&event.Version) {
+	if read.verifyETag && event.ETag != computeETag(&event.Version, w.config.Workload.Upload.getPartSize()) {
 		event.Flags |= history.BadBody
 	}
 	return nil

@@ -2,11 +2,16 @@ package bench
 
 import (
 	"context"
+	"math"
 	"sync"
 	"time"
 
 	"github.com/poolstore/poolstore/internal/wait"
 )
+
+// A bursty second has burstFactor times the rate, then pauseFactor times. The mean is the rate
+// if the burst lasts a fifth of the second.
+const burstFactor, pauseFactor = 3, 0.5
 
 // schedule hands numbered operations to workers when they are due.
 //
@@ -15,8 +20,9 @@ import (
 // the group with the fewest operations in flight comes first. If every worker is busy,
 // operations start late, and that delay is part of their latency.
 type schedule struct {
-	start time.Time
-	rate  float64 // 0 means that every operation is due at once
+	start    time.Time
+	rate     float64 // 0 means that every operation is due at once
+	isBursty bool
 
 	mutex        sync.Mutex
 	lastSequence uint64
@@ -41,7 +47,12 @@ func (s *schedule) getDueTime(sequence uint64) time.Time {
 	if s.rate == 0 {
 		return time.Now()
 	}
-	return s.start.Add(time.Duration(float64(sequence) / s.rate * float64(time.Second)))
+	seconds := float64(sequence) / s.rate
+	if s.isBursty {
+		whole, share := math.Modf(seconds)
+		seconds = whole + max(share/burstFactor, 1-(1-share)/pauseFactor)
+	}
+	return s.start.Add(time.Duration(seconds * float64(time.Second)))
 }
 
 // claimOperation waits for an operation, and returns 0 after the schedule has

@@ -39,3 +39,10 @@ func TestGroupsShareOperationsEquallyAfterOneHasStalled(t *testing.T) {
 		}
 	})
 }
+
+func TestBurstsKeepTheMeanRate(t *testing.T) {
+	operations := &schedule{rate: 1000, isBursty: true}
+	for sequence, expected := range map[uint64]float64{300: 0.1, 600: 0.2, 800: 0.6, 1000: 1, 2600: 2.2} {
+		require.InDelta(t, expected, operations.getDueTime(sequence).Sub(operations.start).Seconds(), 1e-6)
+	}
+}

@@ -46,9 +46,11 @@ type Config struct {
 	Bucket      string // default "poolbench"
 	Shard       int    // distinguishes sessions that share a bucket
 	Seed        uint64
-	Workload    Workload      // default Small()
-	Connections int           // default 64
-	Timeout     time.Duration // for a request that makes no progress; default 30 s
+	Workload    Workload // default Small()
+	Connections int      // default 64
+	// LoadConnections, if not 0, limits the connections that Load uses.
+	LoadConnections int
+	Timeout         time.Duration // for a request that makes no progress; default 30 s
 	// TierName, if set, makes CreateBucket add a lifecycle rule that transitions
 	// the workload's TieredShare of versions to that tier at the next scan.
 	TierName string

@@ -31,6 +31,8 @@ type TrafficOptions struct {
 	// IsBalanced sends each operation to the endpoint with the fewest in flight. Otherwise
 	// the endpoint that was slowest in the last stall holds the most recently used connections.
 	IsBalanced bool
+	// IsBursty sends three times the rate for the first fifth of each second, and half the rate for the rest.
+	IsBursty bool
 }
 
 // Traffic is a running workload.
@@ -87,7 +89,7 @@ func (t *Traffic) setMix() error {
 }
 
 func (t *Traffic) startWorkers(ctx context.Context, options TrafficOptions) {
-	session, operations := t.run.session, &schedule{start: t.run.result.Start, rate: options.Rate}
+	session, operations := t.run.session, &schedule{start: t.run.result.Start, rate: options.Rate, isBursty: options.IsBursty}
 	t.group.Go(func() { operations.runDispatcher(ctx) })
 	for index := range session.config.Connections {
 		t.group.Go(func() {
@@ -119,7 +121,7 @@ func (t *Traffic) runOperation(w *worker, sequence uint64, due time.Time) {
 		time.Sleep(time.Millisecond)
 		return
 	}
-	t.run.recordRequest(operation, due, units, err)
+	t.run.recordRequest(t.workload.getResultName(operation, units), due, units, err)
 	w.progress.Add(1)
 }
 

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -83,6 +84,34 @@ type Workload struct {
 	// KeyCount, if not 0, limits the traffic to the first so many keys. Otherwise
 	// it covers the stored keys and a quarter as many new ones.
 	KeyCount uint32
+
+	Upload Upload
+	// HasSizeClasses reports the latency of requests with a body separately for each range of sizes.
+	HasSizeClasses bool
+}
+
+// Upload says how bodies are sent. Each zero field has its default.
+type Upload struct {
+	MultipartThreshold int64 // a larger body is sent in parts; default 64 MiB
+	PartSize           int64 // default 5 MiB, the least that S3 allows
+	PartConcurrency    int   // parts of one body in flight; default 1
+}
+
+func (u Upload) getMultipartThreshold() int64 { return cmp.Or(u.MultipartThreshold, 64<<20) }
+
+func (u Upload) getPartSize() int64 { return cmp.Or(u.PartSize, 5<<20) }
+
+// getResultName returns the name under which a request with a body of byteCount bytes is reported.
+func (w *Workload) getResultName(operation Operation, byteCount int64) Operation {
+	switch {
+	case !w.HasSizeClasses || !slices.Contains([]Operation{Put, Get, GetVersion}, operation):
+		return operation
+	case byteCount <= 1<<20:
+		return operation + " 0-1M"
+	case byteCount <= 8<<20:
+		return operation + " 1-8M"
+	}
+	return operation + " 8M+"
 }
 
 // Small is 1 KiB bodies, with 80% writes and deletes in the traffic.
@@ -105,6 +134,14 @@ func Archive() Workload {
 	}
 }
 
+// ArchiveFull is Archive under traffic that has the stored sizes, half of it reads of whole versions.
+func ArchiveFull() Workload {
+	workload := Archive()
+	workload.Name, workload.TrafficSizes, workload.HasSizeClasses = "archive-full", workload.StoredSizes, true
+	workload.Mix = Mix{Put: 44, PutMarker: 3, DeleteVersion: 3, GetVersion: 49.9, List: 0.1}
+	return workload
+}
+
 // Mixed has every kind of version and operation, with a mean size of about 12 KB.
 func Mixed() Workload {
 	sizes := Sizes{Median: 2 << 10, Sigma: 1.6, Min: 16, Max: 2 << 20}
@@ -125,7 +162,7 @@ func FindWorkload(name string) (Workload, error) {
 	deep := Small()
 	deep.Name, deep.VersionsPerKey = "deep", 100_000
 	var names []string
-	for _, workload := range []Workload{Small(), Archive(), Mixed(), bodiless, deep} {
+	for _, workload := range []Workload{Small(), Archive(), ArchiveFull(), Mixed(), bodiless, deep} {
 		if strings.EqualFold(strings.TrimSpace(name), workload.Name) {
 			return workload, nil
 		}

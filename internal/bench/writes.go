@@ -7,6 +7,9 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/poolstore/poolstore/internal/bench/history"
 	"github.com/poolstore/poolstore/internal/bench/s3client"
@@ -18,9 +21,10 @@ const versionIDHeader = "x-amz-version-id"
 func (w *worker) drawVersion(key history.Key, workload *Workload, sizes Sizes, multipart bool) history.Version {
 	version := history.Version{Key: key, Content: w.random.Uint64() | 1<<63, Size: sizes.draw(w.random)}
 	if multipart && w.random.IntN(20) == 0 {
-		version.Size += partSize // Only the last part may be small, so most small uploads have one.
+		// Only the last part may be small, so most small uploads have one.
+		version.Size += w.config.Workload.Upload.getPartSize()
 	}
-	if multipart || version.Size > multipartThreshold {
+	if multipart || version.Size > w.config.Workload.Upload.getMultipartThreshold() {
 		version.Flags |= history.Multipart
 	}
 	if w.random.Float64() < workload.TieredShare && w.config.TierName != "" {
@@ -72,7 +76,7 @@ func (w *worker) commitVersion(event *history.Event, request *s3client.Request) 
 		err = errors.New("the response to a write has no version ID")
 	}
 	if err != nil {
-		event.ETag = computeETag(&event.Version)
+		event.ETag = computeETag(&event.Version, w.config.Workload.Upload.getPartSize())
 		w.recordChange(event, err)
 		return err
 	}
@@ -97,17 +101,37 @@ func (w *worker) uploadParts(event *history.Event) error {
 		return fmt.Errorf("create upload: %w", err)
 	}
 	uploadID := field{Name: "uploadId", Value: s3client.FindText(document, "UploadId")}
-	var parts strings.Builder
-	for number, offset := 1, int64(0); offset < event.Size; number, offset = number+1, offset+partSize {
-		request = w.prepareRequest(http.MethodPut, event.Key, "", field{Name: "partNumber", Value: strconv.Itoa(number)}, uploadID)
-		w.attachBody(&event.Version, offset, min(offset+partSize, event.Size))
-		response, err := w.conn.Do(request)
-		if err != nil {
-			return fmt.Errorf("upload part: %w", err)
+	partSize := w.config.Workload.Upload.getPartSize()
+	parts := make([]string, (event.Size+partSize-1)/partSize)
+	var lastNumber atomic.Int64
+	uploadRemainingParts := func(sender *worker) error {
+		for number := lastNumber.Add(1); number <= int64(len(parts)); number = lastNumber.Add(1) {
+			partNumber := field{Name: "partNumber", Value: strconv.FormatInt(number, 10)}
+			request := sender.prepareRequest(http.MethodPut, event.Key, "", partNumber, uploadID)
+			sender.attachBody(&event.Version, (number-1)*partSize, min(number*partSize, event.Size))
+			response, err := sender.conn.Do(request)
+			if err != nil {
+				return fmt.Errorf("upload part: %w", err)
+			}
+			parts[number-1] = fmt.Sprintf("<Part><PartNumber>%d</PartNumber><ETag>%s</ETag></Part>",
+				number, response.GetHeader("etag"))
 		}
-		fmt.Fprintf(&parts, "<Part><PartNumber>%d</PartNumber><ETag>%s</ETag></Part>", number, response.GetHeader("etag"))
+		return nil
 	}
-	completion := "<CompleteMultipartUpload>" + parts.String() + "</CompleteMultipartUpload>"
+	var senders errgroup.Group
+	for range min(w.config.Workload.Upload.PartConcurrency, len(parts)) - 1 {
+		senders.Go(func() error {
+			sender := &worker{Session: w.Session, position: w.position}
+			sender.reconnect()
+			defer sender.conn.Close()
+			return uploadRemainingParts(sender)
+		})
+	}
+	err = errors.Join(uploadRemainingParts(w), senders.Wait())
+	if err != nil {
+		return err
+	}
+	completion := "<CompleteMultipartUpload>" + strings.Join(parts, "") + "</CompleteMultipartUpload>"
 	request = w.prepareRequest(http.MethodPost, event.Key, "", uploadID)
 	request.Body, request.BodyLength = strings.NewReader(completion), int64(len(completion))
 	return w.commitVersion(event, request)

@@ -35,6 +35,10 @@ func newDevCommand() *cobra.Command {
 		flags.IntVar(&shape.DriveCount, "drives", shape.DriveCount, "drives in each node")
 		flags.IntVar(&shape.SetSize, "set-size", shape.SetSize, "drives in each erasure set")
 		flags.IntVar(&shape.Parity, "parity", shape.Parity, "drives that a set may lose")
+		flags.StringSliceVar(&options.config.DriveDirectories, "drive-dirs", nil,
+			"a `directory` for each new drive (default: subdirectories of --dir)")
+		flags.StringVar(&options.config.CatalogDirectory, "catalog-dir", "",
+			"`directory` on an SSD; each new node gets a subdirectory as its catalog-dir")
 	}
 	command.AddCommand(up, addPool,
 		&cobra.Command{Use: "start-node NODE...", Short: "Restart stopped or killed nodes", Args: cobra.MinimumNArgs(1), RunE: options.bindCluster(options.startNodes)},

@@ -36,6 +36,11 @@ type Config struct {
 	Detach bool
 	// Environment holds further NAME=value settings for the nodes.
 	Environment []string
+	// DriveDirectories, if not empty, holds the drives of new nodes. Each drive takes the first unused one.
+	DriveDirectories []string
+	// CatalogDirectory, if not empty, gets a subdirectory for each new node, as its catalog-dir.
+	// Pools that are added later use it too.
+	CatalogDirectory string
 }
 
 // Node is one server process.
@@ -47,6 +52,9 @@ type Node struct {
 	Address  string   `json:"address"`  // node-to-node host:port
 	Drives   []string `json:"drives"`
 	LogPath  string   `json:"log"`
+	// HasExternalDrives means that Drives are outside the cluster's directory, and do not move with it.
+	HasExternalDrives bool   `json:"external_drives,omitempty"`
+	CatalogDirectory  string `json:"catalog_dir,omitempty"`
 }
 
 // Cluster is the content of cluster.json. It is not safe for concurrent use.

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"os"
+	"path/filepath"
 	"slices"
 
 	"github.com/poolstore/poolstore/internal/admin"
@@ -73,11 +74,23 @@ func (c *Cluster) defineNodes(shape PoolShape) error {
 	if err != nil {
 		return err
 	}
+	driveDirectories, err := c.findDriveDirectories(shape.NodeCount * shape.DriveCount)
+	if err != nil {
+		return err
+	}
+	catalogParent, err := c.findCatalogParent()
+	if err != nil {
+		return err
+	}
 	for index := range shape.NodeCount {
 		node := &Node{
 			Name: fmt.Sprintf("node-%d", len(c.Nodes)+1), Pool: fmt.Sprintf("pool-%d", len(pools)+1),
 			Endpoint: formatAddress(firstPort + 2*index), Address: formatAddress(firstPort + 2*index + 1),
-			Drives: make([]string, shape.DriveCount),
+			Drives: make([]string, shape.DriveCount), HasExternalDrives: len(driveDirectories) > 0,
+		}
+		driveDirectories = driveDirectories[copy(node.Drives, driveDirectories):]
+		if catalogParent != "" {
+			node.CatalogDirectory = filepath.Join(catalogParent, node.Name)
 		}
 		c.assignPaths(node)
 		c.Nodes = append(c.Nodes, node)
@@ -86,8 +99,40 @@ func (c *Cluster) defineNodes(shape PoolShape) error {
 	return nil
 }
 
+// findDriveDirectories returns the configured directories that no drive uses: none, or at least count.
+func (c *Cluster) findDriveDirectories(count int) (unused []string, err error) {
+	for _, directory := range c.config.DriveDirectories {
+		path, err := filepath.Abs(directory)
+		if err != nil {
+			return nil, err
+		}
+		isUsed := slices.ContainsFunc(c.Nodes, func(node *Node) bool { return slices.Contains(node.Drives, path) })
+		if !isUsed && !slices.Contains(unused, path) {
+			unused = append(unused, path)
+		}
+	}
+	if len(c.config.DriveDirectories) > 0 && len(unused) < count {
+		return nil, fmt.Errorf("the pool has %d drives, but --drive-dirs has %d unused directories", count, len(unused))
+	}
+	return unused, nil
+}
+
+// findCatalogParent returns the parent of a new node's catalog directory, or "" if it gets none.
+func (c *Cluster) findCatalogParent() (string, error) {
+	if c.config.CatalogDirectory != "" {
+		return filepath.Abs(c.config.CatalogDirectory)
+	}
+	if len(c.Nodes) == 0 || c.Nodes[len(c.Nodes)-1].CatalogDirectory == "" {
+		return "", nil
+	}
+	return filepath.Dir(c.Nodes[len(c.Nodes)-1].CatalogDirectory), nil
+}
+
 func (c *Cluster) assignPaths(node *Node) {
 	node.LogPath = c.joinPath(node.Name + ".log")
+	if node.HasExternalDrives {
+		return
+	}
 	for index := range node.Drives {
 		node.Drives[index] = c.joinPath(node.Name, fmt.Sprintf("drive-%d", index+1))
 	}

@@ -173,14 +173,21 @@ func (c *Cluster) GetServerArguments(n *Node) []string {
 			join = append(join, peer.Address)
 		}
 	}
-	return []string{"server", "--name", n.Name, "--listen", n.Endpoint, "--peer-listen", n.Address,
+	arguments := []string{"server", "--name", n.Name, "--listen", n.Endpoint, "--peer-listen", n.Address,
 		"--drives", strings.Join(n.Drives, ","), "--join", strings.Join(join, ","), "--cluster-secret-file", c.GetSecretPath()}
+	if n.CatalogDirectory != "" {
+		arguments = append(arguments, "--catalog-dir", n.CatalogDirectory)
+	}
+	return arguments
 }
+
+// processorCount is read at start-up, because the governor changes GOMAXPROCS later.
+var processorCount = runtime.GOMAXPROCS(0)
 
 // chooseThreadCount gives a node a few times its share of the cores: a leader needs
 // more than its share, but idle scheduler threads in many processes waste CPU.
 func (c *Cluster) chooseThreadCount() int {
-	return max(2, min(8, runtime.GOMAXPROCS(0), 4*runtime.GOMAXPROCS(0)/len(c.Nodes)))
+	return max(2, min(8, processorCount, 4*processorCount/len(c.Nodes)))
 }
 
 func waitForNodes(ctx context.Context, nodes []*Node, path string) error {

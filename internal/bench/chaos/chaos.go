@@ -100,10 +100,6 @@ func Run(ctx context.Context, config Config) (_ *report.Document, err error) {
 	return &r.document, r.runTraffic(ctx, faults)
 }
 
-func (r *runner) getShape() devcluster.PoolShape {
-	return devcluster.PoolShape{NodeCount: r.Cluster.Nodes, DriveCount: 1, SetSize: r.Cluster.SetSize, Parity: r.Cluster.Parity}
-}
-
 // addProxies covers the ports of the first nodeCount nodes, which have two each.
 func (r *runner) addProxies(ctx context.Context, nodeCount int) (err error) {
 	for offset := 0; offset < 2*nodeCount && err == nil; offset++ {
@@ -119,10 +115,9 @@ func (r *runner) startCluster(ctx context.Context) (err error) {
 	if err := r.addProxies(ctx, r.Cluster.Pools*r.Cluster.Nodes); err != nil {
 		return err
 	}
-	r.cluster, err = devcluster.Up(ctx, devcluster.Config{
-		Directory: r.Cluster.Directory, Executable: r.cli.GetBinary(), BasePort: r.Cluster.BasePort,
-		Environment: []string{"POOLSTORE_ADVERTISE_HOST=" + proxyHost},
-	}, r.Cluster.Pools, r.getShape())
+	config := r.Cluster.GetDevConfig(r.cli)
+	config.Environment = []string{"POOLSTORE_ADVERTISE_HOST=" + proxyHost}
+	r.cluster, err = devcluster.Up(ctx, config, r.Cluster.Pools, r.Cluster.GetShape())
 	if err != nil {
 		return err
 	}
@@ -147,7 +142,7 @@ func (r *runner) addPool(ctx context.Context) error {
 		return err
 	}
 	return target.RetryUntil(ctx, recoveryTimeout, func() error {
-		name, err := r.cluster.AddPool(ctx, r.getShape())
+		name, err := r.cluster.AddPool(ctx, r.Cluster.GetShape())
 		if err != nil {
 			return err
 		}

@@ -11,4 +11,4 @@ var errNeedsLinux = errors.New("bypassing the page cache needs Linux")
 
 func openDirect(string, int) (*os.File, error) { return nil, errNeedsLinux }
 
-func evictFile(string) error { return errNeedsLinux }
+func evictFile(string, bool) error { return errNeedsLinux }

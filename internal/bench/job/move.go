@@ -29,6 +29,7 @@ type Move struct {
 	Audit        bench.AuditOptions
 	Tier         *target.Tier // if not nil, receives the workload's tiered share
 	Throttle     string       // if not empty, the argument of `migration throttle`
+	Disks        *Disks       // nil unless each drive has a disk of its own
 
 	document report.Document
 	baseline usage
@@ -65,6 +66,11 @@ func (m *Move) prepareCluster(ctx context.Context) (err error) {
 	m.Log.Print("adding a pool")
 	if err := m.Cluster.AddPool(ctx); err != nil {
 		return err
+	}
+	if m.Disks != nil {
+		if err := m.Disks.beginMeasurement(ctx, m.Cluster); err != nil {
+			return err
+		}
 	}
 	return m.Session.SetEndpoints(target.ListEndpoints(m.Cluster, ""))
 }
@@ -112,7 +118,7 @@ func (m *Move) runPhase(ctx context.Context, move target.Move) error {
 	}
 	m.Log.Printf("starting the %s", move.GetName())
 	var phase report.Phase
-	used, err := measureUsage(m.Cluster, func() (err error) {
+	used, err := m.Disks.measureUsage(m.Cluster, func() (err error) {
 		phase, err = target.RunMove(ctx, m.Cluster, move)
 		return err
 	})
@@ -127,6 +133,9 @@ func (m *Move) runPhase(ctx context.Context, move target.Move) error {
 	for pool, before := range spaceBefore {
 		used.FreedBytes += max(before-spaceAfter[pool], 0)
 	}
+	if m.Disks != nil {
+		used.RooflineBytesPerSecond = m.Disks.getMoveLimit(m.Cluster, move)
+	}
 	phase.Cost = &used.Cost
 	m.document.Phases = append(m.document.Phases, phase)
 	m.Log.Printf("moved %d versions in %.1f s", phase.GetMoved().Versions, phase.GetSeconds())
@@ -140,6 +149,9 @@ func (m *Move) runPhase(ctx context.Context, move target.Move) error {
 
 func (m *Move) auditHistory(ctx context.Context) error {
 	m.Log.Print("auditing")
+	if err := m.Disks.setTiming(false); err != nil {
+		return err
+	}
 	verdict, err := m.Session.Audit(ctx, m.Audit)
 	if err == nil {
 		m.document.Audit = verdict

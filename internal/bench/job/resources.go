@@ -9,11 +9,15 @@ import (
 
 	"github.com/prometheus/procfs"
 	"github.com/prometheus/procfs/blockdevice"
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	"github.com/poolstore/poolstore/internal/bench/report"
 	"github.com/poolstore/poolstore/internal/bench/target"
 )
+
+// sectorSize is the unit of st_blocks and of /proc/diskstats.
+const sectorSize = 512
 
 // usage is resource consumption over a number of seconds.
 type usage struct {
@@ -21,9 +25,9 @@ type usage struct {
 	seconds, messageCount, clientCPUSeconds float64
 }
 
-// readUsage sums the kernel's counters of the cluster's running processes.
-// They are zero without Linux's /proc. Only poolstore reports node-to-node traffic.
-func readUsage(cluster target.Cluster) usage {
+// readProcessUsage sums the kernel's counters of the cluster's running processes.
+// They are zero without Linux's /proc.
+func readProcessUsage(cluster target.Cluster) usage {
 	var total usage
 	for _, node := range cluster.GetNodes() {
 		process, err := procfs.NewProc(node.PID)
@@ -41,12 +45,22 @@ func readUsage(cluster target.Cluster) usage {
 			total.PeakMemoryBytes = max(total.PeakMemoryBytes, status.VmHWM)
 		}
 	}
+	return total
+}
+
+// readUsage adds the client, the disk and node-to-node traffic, which only poolstore reports.
+func readUsage(cluster target.Cluster) usage {
+	total := readProcessUsage(cluster)
 	if self, err := procfs.Self(); err == nil {
 		if stat, err := self.Stat(); err == nil {
 			total.clientCPUSeconds = stat.CPUTime()
 		}
 	}
-	total.DiskBusySeconds, total.DiskQueueSeconds = readDeviceTimes(cluster)
+	if nodes := cluster.GetNodes(); len(nodes) > 0 && len(nodes[0].Drives) > 0 {
+		device := readDeviceCounters(nodes[0].Drives[0])
+		total.DiskBusySeconds = float64(device.IOsTotalTicks) / 1000
+		total.DiskQueueSeconds = float64(device.WeightedIOTicks) / 1000
+	}
 	if poolstore, ok := cluster.(*target.Poolstore); ok {
 		metrics := poolstore.SumMetrics()
 		total.NetworkBytes, total.messageCount = metrics["poolstore_rpc_sent_bytes_total"], metrics["poolstore_rpc_messages_total"]
@@ -55,23 +69,20 @@ func readUsage(cluster target.Cluster) usage {
 	return total
 }
 
-// readDeviceTimes describes the block device of the cluster's first drive. It returns zeros if there is none.
-func readDeviceTimes(cluster target.Cluster) (busySeconds, queueSeconds float64) {
+// readDeviceCounters describes the block device that holds path. It returns zeros if there is none.
+func readDeviceCounters(path string) blockdevice.IOStats {
 	var status unix.Stat_t
 	devices, err := blockdevice.NewDefaultFS()
-	if nodes := cluster.GetNodes(); err != nil || len(nodes) == 0 || len(nodes[0].Drives) == 0 || unix.Stat(nodes[0].Drives[0], &status) != nil {
-		return 0, 0
+	if err != nil || unix.Stat(path, &status) != nil {
+		return blockdevice.IOStats{}
 	}
-	counters, err := devices.ProcDiskstats()
-	if err != nil {
-		return 0, 0
-	}
+	counters, _ := devices.ProcDiskstats()
 	for _, device := range counters {
 		if unix.Mkdev(device.MajorNumber, device.MinorNumber) == uint64(status.Dev) {
-			return float64(device.IOsTotalTicks) / 1000, float64(device.WeightedIOTicks) / 1000
+			return device.IOStats
 		}
 	}
-	return 0, 0
+	return blockdevice.IOStats{}
 }
 
 // subtract returns u without the counters of other.
@@ -99,42 +110,65 @@ func measureUsage(cluster target.Cluster, action func() error) (usage, error) {
 	return used, err
 }
 
-// visitDriveFiles ignores files that the servers delete meanwhile.
-func visitDriveFiles(cluster target.Cluster, visit func(pool, path string, info fs.FileInfo) error) error {
-	for _, node := range cluster.GetNodes() {
-		for _, drive := range node.Drives {
-			err := filepath.Walk(drive, func(path string, info fs.FileInfo, err error) error {
-				if err == nil {
-					err = visit(node.Pool, path, info)
-				}
-				if errors.Is(err, fs.ErrNotExist) {
-					return nil
-				}
-				return err
-			})
-			if err != nil {
-				return err
+// visitFiles ignores files that the servers delete meanwhile.
+func visitFiles(directories []string, visit func(path string, info fs.FileInfo) error) (err error) {
+	for _, directory := range directories {
+		err = errors.Join(err, filepath.Walk(directory, func(path string, info fs.FileInfo, err error) error {
+			if err == nil {
+				err = visit(path, info)
 			}
-		}
+			if errors.Is(err, fs.ErrNotExist) {
+				return nil
+			}
+			return err
+		}))
 	}
-	return nil
+	return err
+}
+
+func listDataDirectories(node target.Node) []string {
+	if node.CatalogDirectory == "" {
+		return node.Drives
+	}
+	return append([]string{node.CatalogDirectory}, node.Drives...)
+}
+
+func measureAllocatedBytes(directories []string) (total int64, err error) {
+	err = visitFiles(directories, func(_ string, info fs.FileInfo) error {
+		total += info.Sys().(*syscall.Stat_t).Blocks * sectorSize
+		return nil
+	})
+	return total, err
 }
 
 // measureDiskSpace returns the allocated bytes of each pool.
 func measureDiskSpace(cluster target.Cluster) (map[string]int64, error) {
 	space := map[string]int64{}
-	return space, visitDriveFiles(cluster, func(pool, _ string, info fs.FileInfo) error {
-		space[pool] += info.Sys().(*syscall.Stat_t).Blocks * 512
-		return nil
-	})
+	for _, node := range cluster.GetNodes() {
+		byteCount, err := measureAllocatedBytes(listDataDirectories(node))
+		if err != nil {
+			return space, err
+		}
+		space[node.Pool] += byteCount
+	}
+	return space, nil
 }
 
-// evictPageCache makes the next read of any of the cluster's files go to the disk.
+// evictPageCache makes the next read of any of the cluster's files go to the disk. Other files stay cached.
 func evictPageCache(cluster target.Cluster) error {
-	return visitDriveFiles(cluster, func(_, path string, info fs.FileInfo) error {
+	var group errgroup.Group
+	for _, node := range cluster.GetNodes() {
+		group.Go(func() error { return evictFiles(listDataDirectories(node), true) })
+	}
+	return group.Wait()
+}
+
+// evictFiles leaves dirty pages in the cache unless syncsFirst is set.
+func evictFiles(directories []string, syncsFirst bool) error {
+	return visitFiles(directories, func(path string, info fs.FileInfo) error {
 		if !info.Mode().IsRegular() {
 			return nil
 		}
-		return evictFile(path)
+		return evictFile(path, syncsFirst)
 	})
 }

@@ -81,6 +81,10 @@ type Cost struct {
 	PeakMemoryBytes uint64 `json:"peak_memory_bytes"`
 	// FreedBytes is the decrease of disk usage, summed over the pools that shrank.
 	FreedBytes int64 `json:"freed_bytes"`
+	// Disks is empty unless each drive has a disk of its own.
+	Disks Disks `json:"disks,omitempty"`
+	// RooflineBytesPerSecond is the highest rate that those disks allow for the phase.
+	RooflineBytesPerSecond float64 `json:"roofline_bytes_per_second,omitempty"`
 }
 
 // Merge adds what another process measured.

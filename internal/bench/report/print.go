@@ -71,9 +71,9 @@ func (d *Document) String() string {
 	var rates strings.Builder
 	for _, phase := range d.Phases {
 		moved, seconds := phase.GetMoved(), phase.GetSeconds()
-		fmt.Fprintf(&rates, "%s: %d versions, %s in %.1f s (start acknowledged in %.2f s): %.0f versions/s, %.1f MB/s%s\n",
+		fmt.Fprintf(&rates, "%s: %d versions, %s in %.1f s (start acknowledged in %.2f s): %.0f versions/s, %.1f MB/s%s%s\n",
 			phase.Name, moved.Versions, humanize.Bytes(uint64(moved.Bytes)), seconds, phase.StartLatency.Seconds(),
-			float64(moved.Versions)/seconds, float64(moved.Bytes)/seconds/1e6, d.compareLatency(&text, &phase))
+			float64(moved.Versions)/seconds, float64(moved.Bytes)/seconds/1e6, formatRooflineShare(&phase), d.compareLatency(&text, &phase))
 	}
 	if d.Audit != nil {
 		fmt.Fprintf(&text, "audit: %v\n", d.Audit)
@@ -89,14 +89,20 @@ func GetMilliseconds(histogram *latency.Histogram, quantile float64) float64 {
 	return histogram.GetQuantile(quantile).Seconds() * 1000
 }
 
-func (d *Document) formatTraffic(text *strings.Builder) {
-	summary, seconds := d.Traffic.Timeline.Summarize(nil), d.Traffic.End.Sub(d.Traffic.Start).Seconds()
+// FormatOperations returns a table of each operation's count and latency.
+func FormatOperations(summary latency.Summary, seconds float64) string {
+	text := &strings.Builder{}
 	fmt.Fprintf(text, "%-16s %11s %9s %7s %9s %9s %9s %9s\n", "operation", "requests", "per sec", "errors", "p50 ms", "p99 ms", "p99.9 ms", "max ms")
 	for _, operation := range slices.Sorted(maps.Keys(summary)) {
 		h := summary[operation]
 		fmt.Fprintf(text, "%-16s %11d %9.0f %7d %9.2f %9.2f %9.2f %9.2f\n", operation, h.Count, float64(h.Count)/seconds, h.ErrorCount,
 			GetMilliseconds(h, 0.5), GetMilliseconds(h, 0.99), GetMilliseconds(h, 0.999), GetMilliseconds(h, 1))
 	}
+	return text.String()
+}
+
+func (d *Document) formatTraffic(text *strings.Builder) {
+	text.WriteString(FormatOperations(d.Traffic.Timeline.Summarize(nil), d.Traffic.End.Sub(d.Traffic.Start).Seconds()))
 	for _, fault := range d.Faults {
 		total := d.Traffic.Timeline.Summarize(fault.affects).GetTotal()
 		fmt.Fprintf(text, "fault at %4.0f s for %4.1f s: %-44s %6d errors, p99 %7.1f ms, max %7.1f ms\n", fault.Start.Sub(d.Traffic.Start).Seconds(),
@@ -161,7 +167,9 @@ func formatCost(text *strings.Builder, phase *Phase) {
 			cost.CPUSeconds*1e9/bytes, cost.DiskReadBytes/bytes, cost.DiskWriteBytes/bytes, cost.NetworkBytes/bytes, float64(cost.FreedBytes)/bytes, cost.RewrittenBytes/bytes)
 	}
 	fmt.Fprintf(text, "%s used %.1f cores; peak memory of one node %s\n", phase.Name, cost.CPUSeconds/phase.GetSeconds(), humanize.IBytes(cost.PeakMemoryBytes))
-	if cost.DiskBusySeconds > 0 {
+	if len(cost.Disks) > 0 {
+		text.WriteString(cost.Disks.Format(phase.Name, phase.GetSeconds(), "version", versions, bytes))
+	} else if cost.DiskBusySeconds > 0 {
 		fmt.Fprintf(text, "%s kept the disk busy %.0f%% of the time, with %.1f requests queued on average\n",
 			phase.Name, 100*cost.DiskBusySeconds/phase.GetSeconds(), cost.DiskQueueSeconds/phase.GetSeconds())
 	}

@@ -3,20 +3,18 @@ package target
 import (
 	"bytes"
 	"context"
-	"encoding/json"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
-	"strconv"
 	"strings"
 	"sync/atomic"
-	"syscall"
 
 	"github.com/poolstore/poolstore/internal/admin"
 	"github.com/poolstore/poolstore/internal/bench"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/control"
+	"github.com/poolstore/poolstore/internal/devcluster"
 )
 
 // CLI operates a poolstore cluster by running the poolstore program, so that
@@ -109,17 +107,12 @@ func (c *CLI) GetMoveStatus(ctx context.Context, move Move) (MoveStatus, error) 
 	return MoveStatus{string(run.State), run.MovedVersions, run.MovedBytes, run.FailedVersions}, err
 }
 
-// Poolstore is a cluster started by `poolstore dev up`.
+// Poolstore is a local cluster of poolstore processes.
 type Poolstore struct {
 	*CLI
-	config Config
-	state  atomic.Pointer[clusterFile]
-}
-
-type clusterFile struct {
-	AccessKey string `json:"access_key"`
-	SecretKey string `json:"secret_key"`
-	Nodes     []Node `json:"nodes"`
+	config  Config
+	cluster *devcluster.Cluster
+	nodes   atomic.Pointer[[]Node] // a copy of cluster.Nodes, for concurrent readers
 }
 
 // StartPoolstore starts a local poolstore cluster with production defaults.
@@ -129,68 +122,77 @@ func StartPoolstore(ctx context.Context, config Config) (*Poolstore, error) {
 		return nil, err
 	}
 	p := &Poolstore{CLI: cli, config: config}
-	arguments := append(p.getShapeFlags(), "--pools", strconv.Itoa(config.Pools), "--base-port", strconv.Itoa(config.BasePort))
-	if err := p.runDevCommand(ctx, "up", arguments...); err != nil {
-		_ = p.Close() // It fails if nothing was started; err has the cause.
+	p.cluster, err = devcluster.Up(ctx, config.GetDevConfig(cli), config.Pools, config.GetShape())
+	if err != nil {
 		return nil, err
 	}
+	p.publishNodes()
 	return p, nil
 }
 
-func (p *Poolstore) getShapeFlags() []string {
-	return []string{"--nodes", strconv.Itoa(p.config.Nodes), "--set-size", strconv.Itoa(p.config.SetSize), "--parity", strconv.Itoa(p.config.Parity)}
+// GetDevConfig returns the settings of a local cluster that runs the program of cli.
+func (c Config) GetDevConfig(cli *CLI) devcluster.Config {
+	return devcluster.Config{
+		Directory: c.Directory, Executable: cli.GetBinary(), BasePort: c.BasePort,
+		DriveDirectories: c.DriveDirectories, CatalogDirectory: c.CatalogDirectory,
+	}
 }
 
-func (p *Poolstore) runDevCommand(ctx context.Context, name string, arguments ...string) error {
-	if _, err := p.Run(ctx, append([]string{"dev", name, "--dir", p.config.Directory}, arguments...)...); err != nil {
-		return err
+// GetShape returns the shape of each pool.
+func (c Config) GetShape() devcluster.PoolShape {
+	return devcluster.PoolShape{NodeCount: c.Nodes, DriveCount: 1, SetSize: c.SetSize, Parity: c.Parity}
+}
+
+func (p *Poolstore) publishNodes() {
+	var nodes []Node
+	for _, node := range p.cluster.Nodes {
+		nodes = append(nodes, Node{
+			Name: node.Name, Pool: node.Pool, PID: node.PID, Endpoint: node.Endpoint,
+			Drives: node.Drives, CatalogDirectory: node.CatalogDirectory,
+		})
 	}
-	data, err := os.ReadFile(filepath.Join(p.config.Directory, "cluster.json"))
-	if err != nil {
-		return err
-	}
-	var state clusterFile
-	if err := json.Unmarshal(data, &state); err != nil {
-		return fmt.Errorf("cluster.json: %w", err)
-	}
-	p.state.Store(&state)
+	p.nodes.Store(&nodes)
 	p.SetCluster(ListEndpoints(p, ""), p.GetCredentials())
-	return nil
 }
 
 // GetCredentials implements Cluster.
 func (p *Poolstore) GetCredentials() bench.Credentials {
-	state := p.state.Load()
-	return bench.Credentials{AccessKey: state.AccessKey, SecretKey: state.SecretKey}
+	return bench.Credentials{AccessKey: p.cluster.AccessKey, SecretKey: p.cluster.SecretKey}
 }
 
 // GetNodes implements Cluster.
-func (p *Poolstore) GetNodes() []Node { return p.state.Load().Nodes }
+func (p *Poolstore) GetNodes() []Node { return *p.nodes.Load() }
 
 // AddPool implements PooledCluster.
 func (p *Poolstore) AddPool(ctx context.Context) error {
-	return p.runDevCommand(ctx, "add-pool", p.getShapeFlags()...)
+	defer p.publishNodes()
+	_, err := p.cluster.AddPool(ctx, p.config.GetShape())
+	return err
 }
 
 // StartNode restarts a node that was killed.
 func (p *Poolstore) StartNode(ctx context.Context, name string) error {
-	return p.runDevCommand(ctx, "start-node", name)
+	node, err := p.cluster.GetNode(name)
+	if err != nil {
+		return err
+	}
+	defer p.publishNodes()
+	return p.cluster.StartNodes(ctx, node)
+}
+
+// KillNode ends a node with SIGKILL, and waits for it.
+func (p *Poolstore) KillNode(name string) error {
+	node, err := p.cluster.GetNode(name)
+	if err != nil {
+		return err
+	}
+	return node.Kill()
 }
 
 // StopPool implements PooledCluster with SIGKILL.
 func (p *Poolstore) StopPool(_ context.Context, pool string) error {
-	for _, node := range p.GetNodes() {
-		if node.Pool == pool && node.PID > 0 {
-			if err := syscall.Kill(node.PID, syscall.SIGKILL); err != nil {
-				return fmt.Errorf("kill node %s: %w", node.Name, err)
-			}
-		}
-	}
-	return nil
+	return devcluster.KillNodes(p.cluster.GetPoolNodes(pool)...)
 }
 
 // Close implements Cluster.
-func (p *Poolstore) Close() error {
-	_, err := p.Run(context.Background(), "dev", "down", "--dir", p.config.Directory)
-	return err
-}
+func (p *Poolstore) Close() error { return p.cluster.Down() }

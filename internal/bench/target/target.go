@@ -28,15 +28,19 @@ type Config struct {
 	Parity    int
 	// PoolDirectories replaces Directory for the drives of each MinIO pool, the added one included.
 	PoolDirectories []string
+	// DriveDirectories and CatalogDirectory are those of devcluster.Config. Only poolstore uses them.
+	DriveDirectories []string
+	CatalogDirectory string
 }
 
 // Node is one server process.
 type Node struct {
-	Name     string   `json:"name"`
-	Pool     string   `json:"pool"`
-	PID      int      `json:"pid"`
-	Endpoint string   `json:"endpoint"` // empty if it does not serve S3
-	Drives   []string `json:"drives"`
+	Name             string
+	Pool             string
+	PID              int
+	Endpoint         string // empty if it does not serve S3
+	Drives           []string
+	CatalogDirectory string // empty if the drives hold the catalogs
 }
 
 // Cluster is a running store.

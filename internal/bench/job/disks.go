@@ -1,0 +1,133 @@
+package job
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/poolstore/poolstore/internal/bench/hdd"
+	"github.com/poolstore/poolstore/internal/bench/report"
+	"github.com/poolstore/poolstore/internal/bench/target"
+	"github.com/poolstore/poolstore/internal/wait"
+)
+
+const (
+	// idleInterval is longer than the gaps between the writes of a background job.
+	idleInterval = 2 * time.Second
+	// idleBytesPerNode is above what heartbeats and logs write in idleInterval, and below one stripe.
+	idleBytesPerNode = 256 << 10
+	// idleTimeout bounds the wait for a cluster whose background work does not end.
+	idleTimeout = time.Minute
+)
+
+// Disks describes a cluster in which each drive has a disk of its own.
+type Disks struct {
+	Emulator        *hdd.Emulator // nil for real disks
+	BytesPerSecond  float64       // the sequential rate of one disk; 0 if unknown
+	SetSize, Parity int
+}
+
+// Close ends the emulator, if there is one.
+func (d *Disks) Close() error {
+	if d.Emulator == nil {
+		return nil
+	}
+	return d.Emulator.Close()
+}
+
+// setTiming does nothing without an emulator. d may be nil.
+func (d *Disks) setTiming(isOn bool) error {
+	if d == nil || d.Emulator == nil {
+		return nil
+	}
+	return d.Emulator.SetTiming(isOn)
+}
+
+// beginMeasurement lets the writes of a load reach the disks, empties the page cache and turns the timing on.
+func (d *Disks) beginMeasurement(ctx context.Context, cluster target.Cluster) error {
+	if _, err := waitUntilIdle(ctx, cluster); err != nil {
+		return err
+	}
+	return errors.Join(evictPageCache(cluster), d.setTiming(true))
+}
+
+// waitUntilIdle returns when the servers stopped writing, to within a poll interval.
+func waitUntilIdle(ctx context.Context, cluster target.Cluster) (time.Time, error) {
+	const pollInterval = 100 * time.Millisecond
+	threshold := float64(idleBytesPerNode * len(cluster.GetNodes()))
+	start, lastBytes := time.Now(), readProcessUsage(cluster).DiskWriteBytes
+	lastWrite := start
+	for time.Since(lastWrite) < idleInterval && time.Since(start) < idleTimeout {
+		if err := wait.Sleep(ctx, pollInterval); err != nil {
+			return lastWrite, err
+		}
+		if bytes := readProcessUsage(cluster).DiskWriteBytes; bytes-lastBytes > threshold {
+			lastWrite, lastBytes = time.Now(), bytes
+		}
+	}
+	return lastWrite, nil
+}
+
+// readCounters returns the totals of each drive's disk. The drives took the disks in order.
+func (d *Disks) readCounters(cluster target.Cluster) (disks report.Disks, err error) {
+	var emulated []hdd.Stats
+	if d.Emulator != nil {
+		emulated, err = d.Emulator.ReadStats()
+		if err != nil {
+			return nil, err
+		}
+	}
+	for _, node := range cluster.GetNodes() {
+		for _, drive := range node.Drives {
+			if emulated != nil {
+				disks = append(disks, report.Disk{Pool: node.Pool, Stats: emulated[len(disks)]})
+				continue
+			}
+			device := readDeviceCounters(drive)
+			disks = append(disks, report.Disk{Pool: node.Pool, Stats: hdd.Stats{
+				Reads: int64(device.ReadIOs), Writes: int64(device.WriteIOs), Flushes: int64(device.FlushRequestsCompleted),
+				ReadBytes: int64(device.ReadSectors) * sectorSize, WriteBytes: int64(device.WriteSectors) * sectorSize,
+				BusySeconds: float64(device.IOsTotalTicks) / 1000,
+			}})
+		}
+	}
+	return disks, nil
+}
+
+// measureUsage adds each disk's work to the result of the function measureUsage. d may be nil.
+func (d *Disks) measureUsage(cluster target.Cluster, action func() error) (usage, error) {
+	if d == nil {
+		return measureUsage(cluster, action)
+	}
+	var before, after report.Disks
+	used, err := measureUsage(cluster, func() (err error) {
+		before, err = d.readCounters(cluster)
+		if err != nil {
+			return err
+		}
+		actionErr := action()
+		after, err = d.readCounters(cluster)
+		return errors.Join(actionErr, err)
+	})
+	for index := range after {
+		after[index].Stats = after[index].AddScaled(before[index].Stats, -1)
+	}
+	used.Disks = after
+	return used, err
+}
+
+// getWriteLimit returns the rate of bodies that diskCount disks can store with parity.
+func (d *Disks) getWriteLimit(diskCount int) float64 {
+	return float64(diskCount) * d.BytesPerSecond * float64(d.SetSize-d.Parity) / float64(d.SetSize)
+}
+
+// getMoveLimit returns the roofline of a move. The targets write each byte with parity and read it back,
+// and the sources read it once. The target of a rebalance is the newest pool.
+func (d *Disks) getMoveLimit(cluster target.Cluster, move target.Move) float64 {
+	nodes := cluster.GetNodes()
+	targets := slices.DeleteFunc(slices.Clone(nodes), func(node target.Node) bool {
+		return node.Pool == move.Pool || move.Pool == "" && node.Pool != nodes[len(nodes)-1].Pool
+	})
+	return min(d.getWriteLimit(len(targets))/2, float64(len(nodes)-len(targets))*d.BytesPerSecond)
+}
