@@ -3,6 +3,7 @@ package extent
 import (
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/codec"
+	"github.com/poolstore/poolstore/internal/drive"
 	"github.com/poolstore/poolstore/internal/record"
 	"github.com/poolstore/poolstore/internal/rpc"
 )
@@ -26,18 +27,18 @@ const (
 	methodCommitRepair
 )
 
-// Every request ends with the wire version and the set ID. Parameters follow the
+// Every request ends with the wire version, the set ID and the drive.Class. Parameters follow the
 // data so that the frames of a write start at an aligned address in the receiver's buffer.
 const (
-	wireVersion        = 1
-	requestSuffixBytes = 5
+	wireVersion        = 2
+	requestSuffixBytes = 6
 	writeSuffixBytes   = 33
 	tokenBytes         = 8
 	windowSuffixBytes  = 4
 )
 
-func encodeRequestSuffix(set clustermap.SetID) []byte {
-	return codec.AppendUint32([]byte{wireVersion}, uint32(set))
+func encodeRequestSuffix(set clustermap.SetID, class drive.Class) []byte {
+	return append(codec.AppendUint32([]byte{wireVersion}, uint32(set)), byte(class))
 }
 
 // splitSuffix returns what precedes the last length bytes, and a Reader of those.
@@ -84,8 +85,6 @@ const (
 	writeBuffered
 	// writeReserved may use half of the reserved space, because it leads to space being freed.
 	writeReserved
-	// writePaced bypasses the queue of large transfers. A rebuild is paced by the clients' latency, and the queue would leave its drive idle at times.
-	writePaced
 )
 
 type writeRequest struct {

@@ -224,6 +224,9 @@ func (s *setClient) requestPieces(ctx context.Context, request *pieceRequest) []
 	if class == rpc.ClassInteractive && s.lateReads.isAvoided(request.member) {
 		return nil
 	}
+	if isBackground(ctx) {
+		return s.callBackgroundRead(ctx, request.member, encoded, replyBytes)
+	}
 	s.hedges.recordRead()
 	readContext, cancel := context.WithTimeout(ctx, operationTimeout)
 	defer cancel()
@@ -237,6 +240,18 @@ func (s *setClient) requestPieces(ctx context.Context, request *pieceRequest) []
 		return nil
 	}
 	s.readLatency[class].addSample(time.Since(startTime))
+	return reply
+}
+
+// callBackgroundRead never hedges: the read may wait for the drive's clients, and would delay theirs on k other drives.
+func (s *setClient) callBackgroundRead(ctx context.Context, member uint8, request []byte, replyBytes int) (reply []byte) {
+	err := s.runOnMember(ctx, member, operationTimeout, func(ctx context.Context) (err error) {
+		reply, err = s.callMember(ctx, member, rpc.ClassBulk, methodReadPieces, nil, request)
+		return err
+	})
+	if err != nil || len(reply) != replyBytes {
+		return nil
+	}
 	return reply
 }
 

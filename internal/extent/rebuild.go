@@ -272,7 +272,7 @@ func (r *rebuild) writeDifferences(ctx context.Context, shard int, stripes *chun
 }
 
 func (r *rebuild) writeFrames(ctx context.Context, shard int, offset int64, frames []byte) error {
-	parameters := codec.AppendUint64(writeRequest{extent: r.extent.id, offset: offset, flags: writePaced}.encodeSuffix(), uint64(r.token))
+	parameters := codec.AppendUint64(writeRequest{extent: r.extent.id, offset: offset}.encodeSuffix(), uint64(r.token))
 	if _, err := r.extent.set.callMember(ctx, r.extent.Members[shard], rpc.ClassBulk, methodRewrite, frames, parameters); err != nil {
 		return err
 	}

@@ -126,6 +126,9 @@ func (s *Server) admitRequest(request []byte) (target *store, body []byte, err e
 	body, reader := splitSuffix(request, requestSuffixBytes)
 	reader.ExpectVersion("extent request", wireVersion)
 	set := clustermap.SetID(reader.Uint32())
+	if class := reader.Byte(); drive.Class(class) >= drive.ClassCount {
+		reader.Failf("drive class %d is unknown", class)
+	}
 	if err := reader.Finish(); err != nil {
 		return nil, nil, err
 	}
@@ -145,7 +148,11 @@ func (s *Server) dispatchRequest(handler storeHandler, request []byte, respond f
 	}
 	go func() {
 		defer target.finishRequest(request)
-		reply, err := handler(target, target.ctx, body)
+		ctx := target.ctx
+		if class := drive.Class(request[len(request)-1]); class != drive.ClassClient {
+			ctx = drive.WithClass(ctx, class)
+		}
+		reply, err := handler(target, ctx, body)
 		respond(reply, err)
 		rpc.ReleaseBuffer(reply)
 	}()

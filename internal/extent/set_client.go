@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/drive"
 	"github.com/poolstore/poolstore/internal/record"
 	"github.com/poolstore/poolstore/internal/rpc"
 	"github.com/poolstore/poolstore/internal/wait"
@@ -63,7 +64,7 @@ func newSetClient(client *Client, set *clustermap.Set, pool *clustermap.Pool) *s
 		client: client, id: set.ID, parityShards: pool.ParityShards,
 		hedges:         hedgeBudget{cost: int64(readsPerHedgedRead * len(set.Members))},
 		pendingAppends: semaphore.NewWeighted(maxSetPendingBytes),
-		requestSuffix:  encodeRequestSuffix(set.ID),
+		requestSuffix:  encodeRequestSuffix(set.ID, drive.ClassClient),
 		health:         make([]memberHealth, len(set.Members)),
 		cached:         map[record.ExtentID]*extentHandle{},
 		leased:         map[record.ExtentID]*extentHandle{},
@@ -83,10 +84,13 @@ func (s *setClient) getNode(member uint8) clustermap.NodeID {
 
 // callMember sends data and parameters to the drive of member, and notes an unreachable drive.
 func (s *setClient) callMember(ctx context.Context, member uint8, class rpc.Class, method rpc.Method, data, parameters []byte) (reply []byte, err error) {
-	node := s.getNode(member)
+	node, suffix := s.getNode(member), s.requestSuffix
+	if isBackground(ctx) {
+		suffix = encodeRequestSuffix(s.id, drive.GetClass(ctx))
+	}
 	if node == 0 {
 		err = fmt.Errorf("%w: its node has left the cluster", errNoDrive)
-	} else if reply, err = s.client.config.Transport.Call(ctx, node, class, method, data, parameters, s.requestSuffix); err == nil {
+	} else if reply, err = s.client.config.Transport.Call(ctx, node, class, method, data, parameters, suffix); err == nil {
 		return reply, nil
 	}
 	return nil, s.recordFailure(member, err)

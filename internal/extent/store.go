@@ -52,8 +52,9 @@ type store struct {
 	files       *fileCache
 	journal     *journal
 	synced      *syncTable
-	readBuffers *semaphore.Weighted
-	largeIOTurn chan struct{} // held during a large transfer
+	scheduler   *drive.Scheduler
+	// Each of these bounds the read buffers of the clients or of the background classes.
+	readBuffers, backgroundBuffers *semaphore.Weighted
 
 	ctx         context.Context
 	cancel      context.CancelFunc
@@ -84,20 +85,21 @@ func openStore(server *Server, config DriveConfig) (*store, error) {
 	}
 	s := &store{
 		server: server, set: config.Set, fs: fs,
-		space:        newDriveAccount(config, server.config.Faults),
-		incarnation:  rand.Uint64() | 1,
-		files:        newFileCache(fs, server.maxOpenFiles),
-		synced:       newSyncTable(fs),
-		readBuffers:  semaphore.NewWeighted(maxReadBufferBytes),
-		largeIOTurn:  make(chan struct{}, 1),
-		appends:      map[record.ExtentID]*appendState{},
-		repairs:      map[record.ExtentID]*repairState{},
-		locks:        map[record.ExtentID]chan struct{}{},
-		damaged:      map[record.ExtentID]struct{}{},
-		absent:       map[record.ExtentID]struct{}{},
-		syncedNames:  map[string]uint64{},
-		nameSyncTurn: make(chan struct{}, 1),
-		directories:  map[string]bool{},
+		space:             newDriveAccount(config, server.config.Faults),
+		incarnation:       rand.Uint64() | 1,
+		files:             newFileCache(fs, server.maxOpenFiles),
+		synced:            newSyncTable(fs),
+		readBuffers:       semaphore.NewWeighted(maxReadBufferBytes),
+		backgroundBuffers: semaphore.NewWeighted(maxReadBufferBytes),
+		scheduler:         drive.NewScheduler(),
+		appends:           map[record.ExtentID]*appendState{},
+		repairs:           map[record.ExtentID]*repairState{},
+		locks:             map[record.ExtentID]chan struct{}{},
+		damaged:           map[record.ExtentID]struct{}{},
+		absent:            map[record.ExtentID]struct{}{},
+		syncedNames:       map[string]uint64{},
+		nameSyncTurn:      make(chan struct{}, 1),
+		directories:       map[string]bool{},
 	}
 	var err error
 	if s.journal, err = openJournal(s); err != nil {

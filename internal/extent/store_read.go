@@ -38,16 +38,15 @@ func (p storedPiece) getEndFrame() int64 {
 
 // readFrames returns the frames that the shard file has in the given span, unchecked. The caller
 // releases the buffer. An absent or damaged file has fewer frames; an error says nothing about the file.
-func (s *store) readFrames(id record.ExtentID, firstFrame int64, frameCount int, mode drive.OpenFlags) ([]byte, error) {
+func (s *store) readFrames(
+	run *drive.Run, id record.ExtentID, firstFrame int64, frameCount int, mode drive.OpenFlags,
+) ([]byte, error) {
 	var frames []byte
 	file, err := s.files.acquireFile(id, mode)
 	if err == nil {
 		frames = drive.GetBuffer(frameCount * frameBytes)
 		var length int
-		length, err = s.transferFrames(frames, firstFrame*frameBytes, func(dst []byte, offset int64) (int, error) {
-			defer s.reads.finishOperation(s.reads.beginOperation())
-			return file.ReadAt(dst, offset)
-		})
+		length, err = s.readShard(run, file, mode, frames, firstFrame*frameBytes)
 		s.files.releaseFile(file)
 		s.server.metrics.readBytes.Add(float64(length))
 		frames = frames[:length-length%frameBytes]
@@ -70,31 +69,48 @@ func chooseReadMode(requestedBytes, pieceCount int) drive.OpenFlags {
 // handleReadPieces replies with one byte per piece, 1 if it was read and checked,
 // followed by the payload of every piece.
 func (s *store) handleReadPieces(ctx context.Context, request []byte) ([]byte, error) {
-	s.readCount.Add(1)
+	if !isBackground(ctx) {
+		s.readCount.Add(1)
+	}
 	pieces, replyBytes, err := decodePieces(request)
 	if err != nil {
 		return nil, err
 	}
-	if err := s.readBuffers.Acquire(ctx, int64(replyBytes)); err != nil {
+	if err := s.getReadBuffers(ctx).Acquire(ctx, int64(replyBytes)); err != nil {
 		return nil, err
 	}
-	defer s.readBuffers.Release(int64(replyBytes))
+	defer s.getReadBuffers(ctx).Release(int64(replyBytes))
 	reply := rpc.GetBuffer(replyBytes)
 	slices.SortFunc(pieces, func(a, b storedPiece) int {
 		return cmp.Or(cmp.Compare(a.extent, b.extent), cmp.Compare(a.position, b.position))
 	})
-	if count, endFrame := findSpan(pieces); count == len(pieces) {
-		return reply, s.readSpan(pieces, endFrame, reply)
+	// On a hard disk, background work reads all of its spans in one run, in order.
+	if count, _ := findSpan(pieces); count == len(pieces) || isBackground(ctx) && s.scheduler.IsHardDisk() {
+		return reply, s.readSpans(ctx, pieces, reply)
 	}
 	var group errgroup.Group
 	group.SetLimit(maxConcurrentSpans)
 	for len(pieces) > 0 {
-		count, endFrame := findSpan(pieces)
+		count, _ := findSpan(pieces)
 		span := pieces[:count]
 		pieces = pieces[count:]
-		group.Go(func() error { return s.readSpan(span, endFrame, reply) })
+		group.Go(func() error { return s.readSpans(ctx, span, reply) })
 	}
 	return reply, group.Wait()
+}
+
+// readSpans reads sorted pieces in one run.
+func (s *store) readSpans(ctx context.Context, pieces []storedPiece, reply []byte) error {
+	return s.runScheduled(ctx, func(run *drive.Run) error {
+		for len(pieces) > 0 {
+			count, endFrame := findSpan(pieces)
+			if err := s.readSpan(run, pieces[:count], endFrame, reply); err != nil {
+				return err
+			}
+			pieces = pieces[count:]
+		}
+		return nil
+	})
 }
 
 func decodePieces(request []byte) (pieces []storedPiece, replyBytes int, err error) {
@@ -129,14 +145,14 @@ func findSpan(pieces []storedPiece) (count int, endFrame int64) {
 	return count, endFrame
 }
 
-func (s *store) readSpan(pieces []storedPiece, endFrame int64, reply []byte) error {
+func (s *store) readSpan(run *drive.Run, pieces []storedPiece, endFrame int64, reply []byte) error {
 	shard := shardID{s.set, pieces[0].extent, pieces[0].shard}
 	firstFrame, requestedBytes := pieces[0].position/payloadBytes, 0
 	for _, piece := range pieces {
 		requestedBytes += piece.length
 	}
 	mode := chooseReadMode(requestedBytes, len(pieces))
-	frames, err := s.readFrames(shard.extent, firstFrame, int(endFrame-firstFrame), mode)
+	frames, err := s.readFrames(run, shard.extent, firstFrame, int(endFrame-firstFrame), mode)
 	if err != nil {
 		return err
 	}
@@ -178,10 +194,10 @@ func (s *store) handleReadWindow(ctx context.Context, request []byte) ([]byte, e
 	if err := reader.Finish(); err != nil {
 		return nil, err
 	}
-	if err := s.readBuffers.Acquire(ctx, frameCount*frameBytes); err != nil {
+	if err := s.getReadBuffers(ctx).Acquire(ctx, frameCount*frameBytes); err != nil {
 		return nil, err
 	}
-	defer s.readBuffers.Release(frameCount * frameBytes)
+	defer s.getReadBuffers(ctx).Release(frameCount * frameBytes)
 	// A tail is released after its stripes are written, so reading in this order misses nothing.
 	fragments, err := s.journal.readFragments(id, start, end)
 	if err != nil {
@@ -195,7 +211,11 @@ func (s *store) handleReadWindow(ctx context.Context, request []byte) ([]byte, e
 			mode = drive.Direct // The page cache would hide damage on the disk from the repair.
 		}
 		s.mutex.Unlock()
-		frames, err := s.readFrames(id, firstFrame, int(frameCount), mode)
+		var frames []byte
+		err := s.runScheduled(ctx, func(run *drive.Run) (err error) {
+			frames, err = s.readFrames(run, id, firstFrame, int(frameCount), mode)
+			return err
+		})
 		if err != nil {
 			return nil, err
 		}
@@ -222,29 +242,35 @@ func (s *store) handleVerify(ctx context.Context, request []byte) ([]byte, error
 	if firstFrame == 0 {
 		s.files.invalidateExtent(shard.extent) // A cached descriptor would hide that the file was unlinked.
 	}
+	if err := s.getReadBuffers(ctx).Acquire(ctx, ioFactor*ioBytes); err != nil {
+		return nil, err
+	}
+	defer s.getReadBuffers(ctx).Release(ioFactor * ioBytes)
 	var intactCount int64
 	var digest uint64
-	for isIntact := true; isIntact && intactCount < frameCount; {
-		if err := s.readBuffers.Acquire(ctx, ioFactor*ioBytes); err != nil {
-			return nil, err
+	err := s.runScheduled(ctx, func(run *drive.Run) error {
+		for isIntact := true; isIntact && intactCount < frameCount; {
+			count := int(min(frameCount-intactCount, ioFactor*ioFrames))
+			frames, err := s.readFrames(run, shard.extent, firstFrame+intactCount, count, drive.Direct)
+			if err != nil {
+				return err
+			}
+			length := 0
+			for shard.checkFrame(frames[length:], firstFrame+intactCount) != 0 {
+				length += frameBytes
+				intactCount++
+			}
+			digest += digestFrames(frames[:length])
+			isIntact = length == count*frameBytes
+			if length < len(frames) {
+				s.reportDamage(shard.extent)
+			}
+			drive.ReleaseBuffer(frames)
 		}
-		count := int(min(frameCount-intactCount, ioFactor*ioFrames))
-		frames, err := s.readFrames(shard.extent, firstFrame+intactCount, count, drive.Direct)
-		if err != nil {
-			s.readBuffers.Release(ioFactor * ioBytes)
-			return nil, err
-		}
-		length := 0
-		for shard.checkFrame(frames[length:], firstFrame+intactCount) != 0 {
-			length += frameBytes
-			intactCount++
-		}
-		digest += digestFrames(frames[:length])
-		if isIntact = length == count*frameBytes; length < len(frames) {
-			s.reportDamage(shard.extent)
-		}
-		drive.ReleaseBuffer(frames)
-		s.readBuffers.Release(ioFactor * ioBytes)
+		return nil
+	})
+	if err != nil {
+		return nil, err
 	}
 	isAbsent := false
 	if intactCount < frameCount {

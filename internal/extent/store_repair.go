@@ -92,7 +92,7 @@ func (s *store) runRepairStep(id record.ExtentID, token int64, isFinal bool, ste
 }
 
 // handleRewrite takes a write request that is followed by the repair's token.
-func (s *store) handleRewrite(_ context.Context, encoded []byte) ([]byte, error) {
+func (s *store) handleRewrite(ctx context.Context, encoded []byte) ([]byte, error) {
 	encoded, suffix := splitSuffix(encoded, tokenBytes)
 	token := int64(suffix.Uint64())
 	request, err := decodeWriteRequest(encoded)
@@ -106,11 +106,11 @@ func (s *store) handleRewrite(_ context.Context, encoded []byte) ([]byte, error)
 		if request.offset <= state.validBytes {
 			state.validBytes = max(state.validBytes, request.offset+int64(len(request.frames)))
 		}
-		return s.runWrite(func() error {
+		return s.runScheduledWrite(ctx, func(run *drive.Run) error {
 			if err := s.synced.clearPrefixAbove(request.extent, request.offset); err != nil {
 				return err
 			}
-			err := s.writeFrames(request)
+			err := s.writeFrames(run, request)
 			if state.nameRevision == 0 {
 				state.nameRevision = s.nameRevision.Add(1)
 			}
@@ -146,7 +146,7 @@ func decodeCommitRequest(encoded []byte) (commitRequest, error) {
 
 // handleCommitRepair syncs a shard and records its prefix. It fails with
 // ErrVerificationFailed if a frame is missing, corrupt or of another stripe version.
-func (s *store) handleCommitRepair(_ context.Context, encoded []byte) ([]byte, error) {
+func (s *store) handleCommitRepair(ctx context.Context, encoded []byte) ([]byte, error) {
 	request, err := decodeCommitRequest(encoded)
 	if err != nil || request.length == 0 {
 		return nil, err
@@ -157,7 +157,7 @@ func (s *store) handleCommitRepair(_ context.Context, encoded []byte) ([]byte, e
 		if recorded == prefix && state.isPrefixTrusted {
 			return nil
 		}
-		invalidErr := s.checkFrames(request, state.validBytes/frameBytes)
+		invalidErr := s.checkFrames(ctx, request, state.validBytes/frameBytes)
 		if invalidErr != nil && !errors.Is(invalidErr, ErrVerificationFailed) {
 			return invalidErr
 		}
@@ -165,9 +165,9 @@ func (s *store) handleCommitRepair(_ context.Context, encoded []byte) ([]byte, e
 			return nil
 		}
 		state.validBytes = max(state.validBytes, prefix.fileBytes)
-		return cmp.Or(s.runWrite(func() error {
+		return cmp.Or(s.runScheduledWrite(ctx, func(run *drive.Run) error {
 			// The stripes that could be rebuilt are synced even if others could not.
-			if err := s.syncShard(id, state); err != nil {
+			if err := s.syncShard(run, id, state); err != nil {
 				return err
 			}
 			if invalidErr != nil {
@@ -180,14 +180,14 @@ func (s *store) handleCommitRepair(_ context.Context, encoded []byte) ([]byte, e
 
 // syncShard creates a shard's file if it has none, and makes it durable. Concurrent repairs share the
 // directory sync. If that came last they would all end at once, and the drive would idle while the next ones read.
-func (s *store) syncShard(id record.ExtentID, state *repairState) error {
-	if err := s.writeFrames(writeRequest{extent: id}); err != nil {
+func (s *store) syncShard(run *drive.Run, id record.ExtentID, state *repairState) error {
+	if err := s.writeFrames(run, writeRequest{extent: id}); err != nil {
 		return err
 	}
 	if err := s.syncName(id, state.nameRevision); err != nil {
 		return err
 	}
-	return s.writeFrames(writeRequest{extent: id, flags: writeSync})
+	return s.writeFrames(run, writeRequest{extent: id, flags: writeSync})
 }
 
 // raisePrefix stores prefix, unless it marks the progress of a check within a longer one.
@@ -199,11 +199,15 @@ func (s *store) raisePrefix(id record.ExtentID, prefix syncedPrefix, isFinal boo
 }
 
 // checkFrames reads the frames of a commit, from firstFrame on, past the page cache.
-func (s *store) checkFrames(request commitRequest, firstFrame int64) error {
+func (s *store) checkFrames(ctx context.Context, request commitRequest, firstFrame int64) error {
 	layout, shard := &request.layout, shardID{s.set, request.extent, request.shard}
-	for endFrame := layout.countFrames(request.shard, request.length); firstFrame < endFrame; firstFrame += ioFrames {
-		count := int(min(endFrame-firstFrame, ioFrames))
-		frames, err := s.readFrames(request.extent, firstFrame, count, drive.Direct)
+	for endFrame := layout.countFrames(request.shard, request.length); firstFrame < endFrame; firstFrame += scrubFrames {
+		count := int(min(endFrame-firstFrame, scrubFrames))
+		var frames []byte
+		err := s.runScheduled(ctx, func(run *drive.Run) (err error) {
+			frames, err = s.readFrames(run, request.extent, firstFrame, count, drive.Direct)
+			return err
+		})
 		if err != nil {
 			return err
 		}

@@ -16,7 +16,7 @@ type appendState struct {
 	isNameSynced bool
 }
 
-func (s *store) handleWrite(_ context.Context, encoded []byte) ([]byte, error) {
+func (s *store) handleWrite(ctx context.Context, encoded []byte) ([]byte, error) {
 	request, err := decodeWriteRequest(encoded)
 	if err != nil {
 		return nil, err
@@ -29,7 +29,8 @@ func (s *store) handleWrite(_ context.Context, encoded []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := s.runWrite(func() error { return s.appendFrames(request, state) }); err != nil {
+	err = s.runScheduledWrite(ctx, func(run *drive.Run) error { return s.appendFrames(run, request, state) })
+	if err != nil {
 		state.size = -1 // A failed sync may have discarded earlier appends, so none may follow.
 		return nil, err
 	}
@@ -95,8 +96,8 @@ func (s *store) createFile(id record.ExtentID, mode drive.OpenFlags) (*cachedFil
 	}
 }
 
-func (s *store) appendFrames(request writeRequest, state *appendState) error {
-	if err := s.writeFrames(request); err != nil || request.flags&writeSync == 0 {
+func (s *store) appendFrames(run *drive.Run, request writeRequest, state *appendState) error {
+	if err := s.writeFrames(run, request); err != nil || request.flags&writeSync == 0 {
 		return err
 	}
 	if !state.isNameSynced {
@@ -133,7 +134,7 @@ func (s *store) syncName(id record.ExtentID, revision uint64) error {
 }
 
 // writeFrames writes to a shard file and, with writeSync, syncs its data but not its name.
-func (s *store) writeFrames(request writeRequest) error {
+func (s *store) writeFrames(run *drive.Run, request writeRequest) error {
 	mode, frames := drive.Direct, request.frames
 	if request.flags&writeBuffered != 0 {
 		mode = 0
@@ -151,10 +152,10 @@ func (s *store) writeFrames(request writeRequest) error {
 		_ = file.Preallocate(request.offset, size) // The write reports any error that matters.
 	}
 	if len(frames) > 0 {
-		if request.flags&writePaced != 0 {
-			_, err = file.WriteAt(frames, request.offset)
+		if mode == drive.Direct {
+			_, err = run.WriteAt(trackedFile{file, s}, frames, request.offset)
 		} else {
-			_, err = s.transferFrames(frames, request.offset, file.WriteAt)
+			_, err = file.WriteAt(frames, request.offset)
 		}
 		if err != nil {
 			return err
@@ -165,7 +166,7 @@ func (s *store) writeFrames(request writeRequest) error {
 		return nil
 	}
 	s.server.metrics.syncs.Inc()
-	return file.Sync()
+	return run.Sync(trackedFile{file, s})
 }
 
 // forgetExtent discards what is in memory about a shard. The caller holds its lock.

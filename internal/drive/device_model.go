@@ -1,0 +1,105 @@
+package drive
+
+import "time"
+
+const (
+	// On average no hard disk serves a direct read or a sync within fastLatency, or faster than fastBytesPerSecond:
+	// half a rotation takes 4 ms, and the fastest platters deliver 300 MB/s. Slowness is the ratio to that limit.
+	fastLatency        = 2 * time.Millisecond
+	fastBytesPerSecond = 400e6
+	// The verdict changes when the moving average of slowness crosses one of these values.
+	minHardDiskSlowness = 1.2
+	maxSSDSlowness      = 0.8
+	// With these, a hard disk is recognized after about 10 operations, and an SSD survives 2 long stalls in a row.
+	maxSampleSlowness = 8
+	classifierWeight  = 1.0 / 20
+
+	// seekTime and initialBytesPerSecond describe a common 7,200 rpm disk.
+	seekTime              = 7 * time.Millisecond
+	initialBytesPerSecond = 150e6
+	minBytesPerSecond     = 40e6
+	// A sync that takes maxSyncBacklog longer than the fastest ones has waited for cached writes.
+	maxSyncBacklog = 25 * time.Millisecond
+	// minCalibrationBytes of writes must precede a sync for its duration to say anything about their rate.
+	minCalibrationBytes = 4 << 20
+	// rateIncrease is the probe for a higher rate after each sync that found no backlog.
+	rateIncrease = 1.02
+)
+
+// deviceModel is what a Scheduler has measured about its drive. The kernel's "rotational"
+// flag is no substitute: virtual and network disks report either value.
+//
+// A hard disk acknowledges writes from its cache, and a later flush then blocks reads for up to half a
+// second. The model estimates when the cache will be empty, so that background writes keep it nearly so.
+type deviceModel struct {
+	isHardDisk       bool
+	slowness         float64
+	lastEndTime      time.Time // of a measured operation
+	hasUnsyncedWrite bool
+
+	bytesPerSecond float64
+	cacheEmptyTime time.Time
+	unsyncedBytes  int64
+	baseSyncTime   time.Duration // follows the shortest syncs
+}
+
+func newDeviceModel() deviceModel {
+	return deviceModel{bytesPerSecond: initialBytesPerSecond, baseSyncTime: 3 * seekTime}
+}
+
+func getTransferTime(byteCount int64, bytesPerSecond float64) time.Duration {
+	return time.Duration(float64(byteCount) / bytesPerSecond * float64(time.Second))
+}
+
+// classifyOperation takes an operation that has just ended. Its time in a queue behind others does not count.
+func (m *deviceModel) classifyOperation(duration time.Duration, byteCount int) {
+	now := time.Now()
+	serviceTime := min(duration, now.Sub(m.lastEndTime))
+	limit := max(fastLatency, getTransferTime(int64(byteCount), fastBytesPerSecond))
+	m.slowness += (min(float64(serviceTime)/float64(limit), maxSampleSlowness) - m.slowness) * classifierWeight
+	m.isHardDisk = m.slowness > minHardDiskSlowness || m.isHardDisk && m.slowness > maxSSDSlowness
+	m.lastEndTime = now
+}
+
+// recordSync ignores a sync that had nothing to write, which is fast on any device.
+func (m *deviceModel) recordSync(duration time.Duration) {
+	if m.hasUnsyncedWrite {
+		m.hasUnsyncedWrite = false
+		m.classifyOperation(duration, 0)
+		m.calibrateWrites(duration)
+	}
+}
+
+// addCachedWrite records a background write that begins now.
+func (m *deviceModel) addCachedWrite(byteCount int, needsSeek bool) {
+	if now := time.Now(); m.cacheEmptyTime.Before(now) {
+		m.cacheEmptyTime = now
+	}
+	if needsSeek {
+		m.cacheEmptyTime = m.cacheEmptyTime.Add(seekTime)
+	}
+	m.cacheEmptyTime = m.cacheEmptyTime.Add(getTransferTime(int64(byteCount), m.bytesPerSecond))
+	m.unsyncedBytes += int64(byteCount)
+}
+
+// postponeCachedWrites records that clients had the disk for duration from startTime.
+func (m *deviceModel) postponeCachedWrites(startTime time.Time, duration time.Duration) {
+	if m.cacheEmptyTime.After(startTime) {
+		m.cacheEmptyTime = m.cacheEmptyTime.Add(duration)
+	}
+}
+
+// calibrateWrites corrects the write rate by how long a sync, which has just ended, waited for the cache.
+func (m *deviceModel) calibrateWrites(syncTime time.Duration) {
+	m.baseSyncTime += min((syncTime-m.baseSyncTime)/2, m.baseSyncTime/64)
+	if m.unsyncedBytes >= minCalibrationBytes {
+		expected, backlog := getTransferTime(m.unsyncedBytes, m.bytesPerSecond), syncTime-m.baseSyncTime
+		factor := rateIncrease
+		if backlog > maxSyncBacklog {
+			// Half of the correction, within a tenth, because clients may have caused the delay.
+			factor = max(float64(expected)/float64(expected+backlog/2), 0.9)
+		}
+		m.bytesPerSecond = min(max(m.bytesPerSecond*factor, minBytesPerSecond), fastBytesPerSecond)
+	}
+	m.unsyncedBytes, m.cacheEmptyTime = 0, time.Time{}
+}

@@ -1,0 +1,270 @@
+package drive
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+)
+
+const (
+	// maxRuns bounds the threads that one drive can block. An SSD is saturated well below it.
+	maxRuns = 256
+	// maxHardDiskClients is the depth of a SATA disk's command queue. More clients would only wait in
+	// the kernel, where a guaranteed run could not pass them.
+	maxHardDiskClients = 32
+	// guaranteedSlice is the least time for which a class interrupts the clients. Its two seeks take a quarter of it.
+	guaranteedSlice = 50 * time.Millisecond
+	// shareWindow is the period over which a share is guaranteed, so that a shorter burst of clients is never interrupted.
+	shareWindow = time.Second
+	// maxRunTime is how long a run of scattered operations keeps other classes waiting. It exceeds a transfer of 32 MiB.
+	maxRunTime = 250 * time.Millisecond
+)
+
+// Scheduler orders the work of one drive. A run is a request's consecutive operations on it.
+//
+// On a hard disk:
+//
+//   - Clients' runs start at once, and share the disk.
+//   - One background run has the disk at a time, so its transfers are sequential. It starts only when
+//     no client is using the disk, and pauses between two transfers only while one is.
+//   - A class earns credit at the rate of its guaranteed share while it has work, and spends it while it has
+//     the disk to itself. With a credit of guaranteedSlice it starts despite the clients, and new clients
+//     wait until the credit is spent. The clients that have waited then go next.
+//
+// On any other device every run starts at once. The Scheduler measures which kind it has (see deviceModel).
+//
+// A run must wait for nothing but the disk: take locks before StartRun, and do not nest runs.
+type Scheduler struct {
+	// largeTransferLock keeps the large transfers of clients from interleaving on a hard disk.
+	largeTransferLock chan struct{}
+
+	mutex           sync.Mutex
+	device          deviceModel
+	waiting         [ClassCount][]*Run
+	clientCount     int
+	backgroundCount int
+	// exclusive is the background run that has a hard disk.
+	exclusive *Run
+	// guaranteed is the class that keeps clients waiting while it spends its credit, or ClassClient.
+	guaranteed  Class
+	credits     [ClassCount]time.Duration
+	usedTimes   [ClassCount]time.Duration
+	accountTime time.Time
+	creditTimer *time.Timer
+}
+
+// NewScheduler returns a Scheduler. It starts no goroutine.
+func NewScheduler() *Scheduler {
+	return &Scheduler{largeTransferLock: make(chan struct{}, 1), device: newDeviceModel(), accountTime: time.Now()}
+}
+
+// IsHardDisk reports whether the drive's recent operations took as long as a hard disk's.
+func (s *Scheduler) IsHardDisk() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.device.isHardDisk
+}
+
+// GetUsedTime returns how long class has used the drive while that was a hard disk.
+func (s *Scheduler) GetUsedTime(class Class) time.Duration {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.usedTimes[class]
+}
+
+// StartRun returns when the class of ctx may use the drive. The caller must end the run.
+func (s *Scheduler) StartRun(ctx context.Context) (*Run, error) {
+	run := &Run{scheduler: s, ctx: ctx, class: GetClass(ctx)}
+	s.mutex.Lock()
+	s.accountElapsedTime()
+	s.waiting[run.class] = append(s.waiting[run.class], run)
+	if err := s.awaitStart(run); err != nil {
+		return nil, err
+	}
+	return run, nil
+}
+
+// awaitStart takes a run that is queued, and releases the mutex.
+func (s *Scheduler) awaitStart(run *Run) error {
+	s.startRuns()
+	if run.isActive {
+		s.mutex.Unlock()
+		return nil
+	}
+	started := make(chan struct{})
+	run.started = started
+	s.mutex.Unlock()
+	select {
+	case <-started:
+		return nil
+	case <-run.ctx.Done():
+		run.End()
+		return context.Cause(run.ctx)
+	}
+}
+
+// yield pauses a background run while clients are using the disk or waiting for it.
+func (s *Scheduler) yield(run *Run) error {
+	s.mutex.Lock()
+	s.accountElapsedTime()
+	isContended := s.clientCount+len(s.waiting[ClassClient]) > 0
+	mayContinue := s.exclusive == run && run.usedTime < maxRunTime &&
+		(!isContended || s.guaranteed == run.class && s.credits[run.class] > 0)
+	if run.class == ClassClient || !s.device.isHardDisk || mayContinue {
+		s.mutex.Unlock()
+		return nil
+	}
+	s.deactivateRun(run)
+	s.waiting[run.class] = slices.Insert(s.waiting[run.class], 0, run)
+	return s.awaitStart(run)
+}
+
+func (s *Scheduler) endRun(run *Run) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.accountElapsedTime()
+	if run.isActive {
+		s.deactivateRun(run)
+	} else if index := slices.Index(s.waiting[run.class], run); index >= 0 {
+		s.waiting[run.class] = slices.Delete(s.waiting[run.class], index, index+1)
+	}
+	s.startRuns()
+}
+
+func (s *Scheduler) deactivateRun(run *Run) {
+	run.isActive = false
+	if run.class == ClassClient {
+		s.clientCount--
+	} else {
+		s.backgroundCount--
+	}
+	if s.exclusive == run {
+		s.exclusive = nil
+	}
+}
+
+// activateRun starts the first waiting run of class.
+func (s *Scheduler) activateRun(class Class) *Run {
+	run := s.waiting[class][0]
+	s.waiting[class] = slices.Delete(s.waiting[class], 0, 1)
+	run.isActive, run.needsSeek, run.usedTime = true, true, 0
+	if class == ClassClient {
+		s.clientCount++
+	} else {
+		s.backgroundCount++
+	}
+	if run.started != nil {
+		close(run.started)
+		run.started = nil
+	}
+	return run
+}
+
+// startRuns starts the waiting runs that may start now.
+func (s *Scheduler) startRuns() {
+	if !s.device.isHardDisk {
+		s.exclusive, s.guaranteed = nil, ClassClient
+		for class := range ClassCount {
+			for len(s.waiting[class]) > 0 && s.clientCount+s.backgroundCount < maxRuns {
+				s.activateRun(class)
+			}
+		}
+		return
+	}
+	if s.guaranteed != ClassClient {
+		if s.exclusive == nil && len(s.waiting[s.guaranteed]) > 0 && s.credits[s.guaranteed] > 0 {
+			s.exclusive = s.activateRun(s.guaranteed)
+		}
+		if s.exclusive != nil {
+			return
+		}
+		s.guaranteed = ClassClient
+	}
+	for len(s.waiting[ClassClient]) > 0 && s.clientCount < maxHardDiskClients {
+		s.activateRun(ClassClient)
+	}
+	if s.backgroundCount > 0 {
+		return
+	}
+	class, delay := s.selectClass()
+	switch {
+	case class == ClassClient:
+	case delay <= 0:
+		s.exclusive, s.guaranteed = s.activateRun(class), class
+	case s.clientCount == 0:
+		s.exclusive = s.activateRun(class)
+	case s.creditTimer == nil:
+		s.creditTimer = time.AfterFunc(delay, s.checkCredits)
+	default:
+		s.creditTimer.Reset(delay)
+	}
+}
+
+// selectClass returns the first waiting background class that has the credit for a slice, or else the first
+// that waits, or else ClassClient. delay is the time until a waiting class has that credit.
+func (s *Scheduler) selectClass() (selected Class, delay time.Duration) {
+	for class := ClassClient + 1; class < ClassCount; class++ {
+		if len(s.waiting[class]) == 0 {
+			continue
+		}
+		remaining := time.Duration(float64(guaranteedSlice-s.credits[class]) / guaranteedShares[class])
+		switch {
+		case remaining < time.Millisecond:
+			return class, 0
+		case selected == ClassClient:
+			selected, delay = class, remaining
+		default:
+			delay = min(delay, remaining)
+		}
+	}
+	return selected, delay
+}
+
+func (s *Scheduler) checkCredits() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.accountElapsedTime()
+	s.startRuns()
+}
+
+// accountElapsedTime attributes the time since the last change of state. It precedes every such change.
+func (s *Scheduler) accountElapsedTime() {
+	if !s.device.isHardDisk {
+		return
+	}
+	previous := s.accountTime
+	s.accountTime = time.Now()
+	elapsed := s.accountTime.Sub(previous)
+	if s.clientCount > 0 {
+		s.usedTimes[ClassClient] += elapsed
+		s.device.postponeCachedWrites(previous, elapsed)
+	}
+	for class := ClassClient + 1; class < ClassCount; class++ {
+		share, isExclusive := guaranteedShares[class], s.exclusive != nil && s.exclusive.class == class
+		credit := s.credits[class]
+		if isExclusive || len(s.waiting[class]) > 0 {
+			credit += time.Duration(share * float64(elapsed))
+		}
+		if isExclusive && s.clientCount == 0 {
+			credit -= elapsed
+			s.usedTimes[class] += elapsed
+			s.exclusive.usedTime += elapsed
+		}
+		limit := max(time.Duration(share*float64(shareWindow)), 2*guaranteedSlice)
+		s.credits[class] = min(max(credit, -limit), limit)
+	}
+}
+
+// updateDevice passes a measurement to the device model.
+func (s *Scheduler) updateDevice(update func(*deviceModel)) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.accountElapsedTime()
+	wasHardDisk := s.device.isHardDisk
+	update(&s.device)
+	if s.device.isHardDisk != wasHardDisk {
+		s.accountTime = time.Now()
+		s.startRuns()
+	}
+}

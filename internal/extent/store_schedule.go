@@ -1,0 +1,83 @@
+package extent
+
+import (
+	"context"
+	"errors"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/poolstore/poolstore/internal/drive"
+)
+
+// Every access to a shard file belongs to a run of the drive's scheduler, in the class of its request.
+// A handler takes its locks and buffers first, and holds at most one run.
+
+func isBackground(ctx context.Context) bool { return drive.GetClass(ctx) != drive.ClassClient }
+
+// runScheduled calls operation when the class of ctx may use the drive.
+func (s *store) runScheduled(ctx context.Context, operation func(*drive.Run) error) error {
+	run, err := s.scheduler.StartRun(ctx)
+	if err == nil {
+		defer run.End()
+		err = operation(run)
+	}
+	if errors.Is(err, context.Canceled) && s.ctx.Err() != nil {
+		return errors.Join(errNoDrive, errors.New("it is being detached"))
+	}
+	return err
+}
+
+// runScheduledWrite is runWrite within a run. Background work may pause for clients, which says
+// nothing about the drive, so only its transfers count towards the age of the drive's writes.
+func (s *store) runScheduledWrite(ctx context.Context, operation func(*drive.Run) error) error {
+	return s.runScheduled(ctx, func(run *drive.Run) error {
+		if !isBackground(ctx) {
+			return s.runWrite(func() error { return operation(run) })
+		}
+		err := operation(run)
+		if errors.Is(err, context.Canceled) {
+			return err
+		}
+		return s.classifyWriteError(err)
+	})
+}
+
+// getReadBuffers returns the budget of a request's class. Clients never wait for memory that a paused run holds.
+func (s *store) getReadBuffers(ctx context.Context) *semaphore.Weighted {
+	if isBackground(ctx) {
+		return s.backgroundBuffers
+	}
+	return s.readBuffers
+}
+
+// trackedFile records the age of a shard file's operations.
+type trackedFile struct {
+	drive.File
+	store *store
+}
+
+func (f trackedFile) ReadAt(destination []byte, offset int64) (int, error) {
+	defer f.store.reads.finishOperation(f.store.reads.beginOperation())
+	return f.File.ReadAt(destination, offset)
+}
+
+func (f trackedFile) WriteAt(data []byte, offset int64) (int, error) {
+	defer f.store.writes.finishOperation(f.store.writes.beginOperation())
+	return f.File.WriteAt(data, offset)
+}
+
+func (f trackedFile) Sync() error {
+	defer f.store.writes.finishOperation(f.store.writes.beginOperation())
+	return f.File.Sync()
+}
+
+// readShard reads a span of a shard file that was opened with mode.
+func (s *store) readShard(run *drive.Run, file drive.File, mode drive.OpenFlags, frames []byte, offset int64) (int, error) {
+	if mode == drive.Direct {
+		return run.ReadAt(trackedFile{file, s}, frames, offset)
+	}
+	if err := run.Yield(); err != nil {
+		return 0, err
+	}
+	return trackedFile{file, s}.ReadAt(frames, offset)
+}
