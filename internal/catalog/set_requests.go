@@ -56,8 +56,9 @@ func ReadSlotCounters(r *codec.Reader) (clustermap.Slot, SlotCounters) {
 
 // CloseExtentCommand is the payload of OpCloseExtent.
 type CloseExtentCommand struct {
-	ID     record.ExtentID
-	Length int64
+	ID        record.ExtentID
+	Length    int64
+	ListBytes int64 `json:",omitempty"`
 }
 
 // ListExtentsQuery is the payload of OpListExtents.

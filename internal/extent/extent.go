@@ -40,6 +40,8 @@ type Descriptor struct {
 	// highest range that a record has referenced.
 	Length    int64
 	LiveBytes int64 // logical bytes that records reference now
+	// ListBytes is the part of Length that holds the record list, or 0 if the extent has none.
+	ListBytes int64 `json:",omitempty"`
 }
 
 // CloseAtReferencedLength makes CloseExtent use the end of the highest range that
@@ -53,6 +55,8 @@ type Registry interface {
 	RenewExtents(ctx context.Context, set clustermap.SetID, ids []record.ExtentID) (closed []record.ExtentID, err error)
 	// CloseExtent is idempotent: the first close decides the returned length.
 	CloseExtent(ctx context.Context, set clustermap.SetID, id record.ExtentID, length int64) (Descriptor, error)
+	// FinishExtent is CloseExtent for a writer, whose last logical bytes may be a record list of listBytes.
+	FinishExtent(ctx context.Context, set clustermap.SetID, id record.ExtentID, length, listBytes int64) (Descriptor, error)
 	// GetExtent reads linearizably. found is false for a dropped extent.
 	GetExtent(ctx context.Context, set clustermap.SetID, id record.ExtentID) (descriptor Descriptor, found bool, err error)
 }

@@ -96,11 +96,15 @@ func (r *testRegistry) RenewExtents(_ context.Context, _ clustermap.SetID, ids [
 	return slices.DeleteFunc(ids, func(id record.ExtentID) bool { return r.extents[id].ID != 0 && !r.extents[id].Closed }), nil
 }
 
-func (r *testRegistry) CloseExtent(_ context.Context, _ clustermap.SetID, id record.ExtentID, length int64) (Descriptor, error) {
+func (r *testRegistry) CloseExtent(ctx context.Context, set clustermap.SetID, id record.ExtentID, length int64) (Descriptor, error) {
+	return r.FinishExtent(ctx, set, id, length, 0)
+}
+
+func (r *testRegistry) FinishExtent(_ context.Context, _ clustermap.SetID, id record.ExtentID, length, listBytes int64) (Descriptor, error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if descriptor, exists := r.extents[id]; exists && !descriptor.Closed {
-		descriptor.Closed, descriptor.Length = true, max(descriptor.Length, length)
+		descriptor.Closed, descriptor.Length, descriptor.ListBytes = true, max(descriptor.Length, length), listBytes
 		r.extents[id] = descriptor
 	}
 	return r.extents[id], nil

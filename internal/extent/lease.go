@@ -67,7 +67,7 @@ func (s *setClient) closeExtent(extent *extentHandle, length int64, delay time.D
 		}
 		ctx, cancel := context.WithTimeout(s.client.ctx, LeaseDuration)
 		defer cancel()
-		if _, err := s.client.config.Registry.CloseExtent(ctx, s.id, extent.id, length); err != nil {
+		if _, err := s.client.config.Registry.FinishExtent(ctx, s.id, extent.id, length, extent.listBytes); err != nil {
 			s.client.config.Logger.Debug("closing an extent failed", "set", s.id, "extent", extent.id, "error", err)
 		}
 		s.removeLease(extent)

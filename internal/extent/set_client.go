@@ -49,6 +49,8 @@ type extentHandle struct {
 	code reedsolomon.Encoder
 	// stallTime is how long this node's writer waits for a drive that is slower than the others.
 	stallTime time.Duration
+	// listBytes is the size of the record list, once this node's writer has stored all of it.
+	listBytes int64
 	// tail has the bytes that this node's Packer has not written as stripes yet.
 	tail memoryTail
 	// isRevoked tells this node's Packer to stop appending to the extent.

@@ -42,6 +42,7 @@ type Writer struct {
 	paceVerification Pace
 	usesLargeIO      bool
 
+	list     recordList
 	segments []*writerSegment
 	current  *writerSegment // the last segment, or nil if the next byte needs a new extent
 	// One chunk is filled while the one before it is written.
@@ -109,6 +110,9 @@ func (w *Writer) Write(data []byte) (written int, err error) {
 
 // Finish makes the stream durable with full parity and returns its location.
 func (w *Writer) Finish() (record.Location, error) {
+	if block := w.list.finishBlock(0); block != nil {
+		_, _ = w.Write(block) // It sets err.
+	}
 	for w.err == nil && (w.filling != nil || w.inFlight != nil) {
 		if w.filling != nil {
 			w.err = w.submitChunk(writeSync | writeFinal)
@@ -126,7 +130,10 @@ func (w *Writer) Finish() (record.Location, error) {
 			location = append(location, record.Range{Extent: segment.extent.id, Length: segment.synced})
 		}
 	}
-	return location, nil
+	if w.current != nil && w.current.synced >= w.list.storedBytes { // A failover may have divided the list.
+		w.current.extent.listBytes = w.list.storedBytes
+	}
+	return location.Slice(0, location.Size()-w.list.storedBytes), nil
 }
 
 // Verify has every drive read its data or parity back past the page cache, and

@@ -19,7 +19,15 @@ func (c *ExtentClient) OpenExtent(ctx context.Context, set clustermap.SetID, lay
 
 // CloseExtent implements extent.Registry. A dropped extent gives ErrNoSuchExtent.
 func (c *ExtentClient) CloseExtent(ctx context.Context, set clustermap.SetID, id record.ExtentID, length int64) (extent.Descriptor, error) {
-	return callSetJSON[extent.Descriptor](ctx, c.router, set, catalog.OpCloseExtent, catalog.CloseExtentCommand{ID: id, Length: length})
+	return c.FinishExtent(ctx, set, id, length, 0)
+}
+
+// FinishExtent implements extent.Registry.
+func (c *ExtentClient) FinishExtent(
+	ctx context.Context, set clustermap.SetID, id record.ExtentID, length, listBytes int64,
+) (extent.Descriptor, error) {
+	command := catalog.CloseExtentCommand{ID: id, Length: length, ListBytes: listBytes}
+	return callSetJSON[extent.Descriptor](ctx, c.router, set, catalog.OpCloseExtent, command)
 }
 
 // GetExtent implements extent.Registry. Every narrow client has it.

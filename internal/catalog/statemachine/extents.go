@@ -16,6 +16,9 @@ func (a *applyContext) storeExtent(d *extent.Descriptor) {
 	data = codec.AppendUvarint(codec.AppendUvarint(data, d.Layout.DataShards), d.Layout.ParityShards)
 	data = codec.AppendBytes(codec.AppendUvarint(data, d.Layout.CellBytes), d.Layout.Members)
 	data = codec.AppendUvarint(codec.AppendUvarint(codec.AppendBool(data, d.Closed), d.Length), d.LiveBytes)
+	if d.ListBytes > 0 {
+		data = codec.AppendUvarint(data, d.ListBytes)
+	}
 	a.set(encodeNumberedKey(prefixExtent, uint64(d.ID)), data)
 }
 
@@ -26,6 +29,9 @@ func (r *reader) decodeExtent(id record.ExtentID, data []byte) extent.Descriptor
 	d.Layout.DataShards, d.Layout.ParityShards = int(fields.Size()), int(fields.Size())
 	d.Layout.CellBytes, d.Layout.Members = int(fields.Size()), slices.Clone(fields.Bytes())
 	d.Closed, d.Length, d.LiveBytes = fields.Bool(), fields.Size(), fields.Size()
+	if fields.Len() > 0 {
+		d.ListBytes = fields.Size()
+	}
 	r.check(fields.Finish())
 	return d
 }
@@ -83,6 +89,7 @@ func applyCloseExtent(a *applyContext, command catalog.CloseExtentCommand) (exte
 			catalog.ErrInvalidRequest, command.Length, command.ID, descriptor.Length)
 	}
 	descriptor.Closed, descriptor.Length = true, max(descriptor.Length, command.Length)
+	descriptor.ListBytes = min(max(command.ListBytes, 0), descriptor.Length)
 	a.storeExtent(descriptor)
 	a.delete(encodeNumberedKey(prefixOpenExtent, uint64(command.ID)))
 	return *descriptor, nil
