@@ -26,9 +26,9 @@ simulate:
 	seq $(FIRST_SEED) $$(($(FIRST_SEED) + $(SEEDS) - 1)) | GOMAXPROCS=1 GOGC=300 xargs -n 1 -P $(JOBS) \
 		bin/simulation.test -test.run TestSeeds -test.timeout 5m -seeds 1 -first-seed
 
-# Shows that the simulation's checkers catch deliberately broken builds.
+# Shows that the simulation's checkers, and the unit tests of each check that guards a removal, catch broken builds.
 test-mutations:
-	go test -count 1 -v -timeout 30m ./internal/simulation -run TestCheckersCatchBrokenBuilds -mutations
+	go test -count 1 -v -timeout 30m ./internal/simulation -run 'BrokenBuilds|DisabledGuard' -mutations
 
 # Runs every fuzz target for FUZZ_TIME. Go fuzzes one target at a time.
 FUZZ_TIME ?= 30s

@@ -27,6 +27,7 @@ of writing; [docs/](../docs) describes the current product.
 | [transport](transport.md) | Thin frames against gRPC |
 | [baseline](baseline.md) | The commit that later versions are measured against |
 | [walk](walk.md) | Key order, batches against ingestion, and range deletes |
+| [walk-retries](walk-retries.md) | Deadlines without progress, segments that survive failures, and the remaining time |
 
 ## Checks and reviews
 

@@ -109,7 +109,11 @@ func (c *Client) GetRun(ctx context.Context, query control.RunQuery) (RunStatus,
 	return RunStatus{}, &Error{Code: CodeRefused, Message: message}
 }
 
-// WaitForRun follows a run to its end, through any outage, and returns its last
+// resumeTimeout is how long a wait that begins at a failed run with continuing retries lets it resume.
+// The operator may just have ended the outage, and a restarted set needs a few seconds to elect a leader.
+const resumeTimeout = 30 * time.Second
+
+// WaitForRun follows a run, through any outage, until it ends or reports failure, and returns its last
 // status. onPoll, if not nil, receives each status, or the previous one with the
 // error of a failed poll. The error is a refusal unless the run completed.
 func (c *Client) WaitForRun(ctx context.Context, run clustermap.RunID, onPoll func(RunStatus, error)) (RunStatus, error) {
@@ -119,7 +123,7 @@ func (c *Client) WaitForRun(ctx context.Context, run clustermap.RunID, onPoll fu
 // FollowRun is WaitForRun for the newest run that matches query when the cluster first answers.
 func (c *Client) FollowRun(ctx context.Context, query control.RunQuery, onPoll func(RunStatus, error)) (RunStatus, error) {
 	var last RunStatus
-	for {
+	for resumeDeadline := time.Now().Add(resumeTimeout); ; {
 		status, err := c.GetRun(ctx, query)
 		if failure, ok := errors.AsType[*Error](err); err != nil && (!ok || !failure.isTransient()) {
 			return last, err
@@ -130,7 +134,7 @@ func (c *Client) FollowRun(ctx context.Context, query control.RunQuery, onPoll f
 		if onPoll != nil && ctx.Err() == nil {
 			onPoll(last, err)
 		}
-		if err == nil && !status.State.IsActive() {
+		if err == nil && !status.State.IsActive() && (!status.Retrying || time.Now().After(resumeDeadline)) {
 			return status, CheckRunCompleted(status)
 		}
 		if wait.Sleep(ctx, runPollInterval) != nil {

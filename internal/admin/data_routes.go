@@ -32,13 +32,14 @@ type DataServices struct {
 
 // Failure names a version that the last run left on its source.
 type Failure struct {
-	Bucket     string           `json:"bucket"`
-	Key        string           `json:"key"`
-	VersionID  string           `json:"version_id"`
-	Cause      string           `json:"cause"`
-	SourcePool string           `json:"source_pool"`
-	SourceSet  clustermap.SetID `json:"source_set"`
-	TargetSet  clustermap.SetID `json:"target_set"`
+	Bucket     string                 `json:"bucket"`
+	Key        string                 `json:"key"`
+	VersionID  string                 `json:"version_id"`
+	Kind       clustermap.FailureKind `json:"kind"`
+	Cause      string                 `json:"cause"`
+	SourcePool string                 `json:"source_pool"`
+	SourceSet  clustermap.SetID       `json:"source_set"`
+	TargetSet  clustermap.SetID       `json:"target_set"`
 }
 
 // FailureCursor is a position in the failure list. The zero value is its start.
@@ -76,7 +77,7 @@ func (h *Handler) ListFailures(ctx context.Context, cursor FailureCursor) (Failu
 		}
 		for _, failure := range failures {
 			page.Failures = append(page.Failures, Failure{Bucket: cmp.Or(bucketNames[failure.Bucket], "(deleted)"), Key: failure.Key, VersionID: failure.VersionID,
-				Cause: failure.Cause, SourcePool: m.GetSetPool(set).Name, SourceSet: set, TargetSet: failure.Target})
+				Kind: failure.Kind, Cause: failure.Cause, SourcePool: m.GetSetPool(set).Name, SourceSet: set, TargetSet: failure.Target})
 		}
 		if position != "" {
 			page.Next = &FailureCursor{Set: set, Position: position}

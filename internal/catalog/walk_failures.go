@@ -5,14 +5,15 @@ import (
 	"github.com/poolstore/poolstore/internal/record"
 )
 
-// FailedSpan says why the records of Slots from First to Last, inclusive, stayed on
-// their source. The failure list stores spans, so an unreachable target costs one
-// row per batch; the versions are named from the records themselves.
+// FailedSpan says why the records of Slots from First to Last, inclusive, stay on
+// their source. The failure list stores spans, so a batch that differs on its target costs one
+// row; the versions are named from the records themselves.
 type FailedSpan struct {
 	Slots       clustermap.SlotRange
 	Target      clustermap.SetID
 	First, Last record.Key
 	RecordCount int
+	Kind        clustermap.FailureKind `json:",omitempty"`
 	Cause       string
 }
 

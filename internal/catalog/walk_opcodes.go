@@ -9,9 +9,12 @@ const (
 	OpRemove
 	OpDropSource
 	OpRelease
-	OpBeginPass
+	OpBeginWalk
 	OpRecordFailures
 	OpFinishWalk
 	OpListWalkFailures
 	OpGetSlotStates
+	OpSaveSegment
+	OpListSegments
+	OpDropSegments
 )

@@ -58,7 +58,7 @@ func showRunReport(s *operatorSession) error {
 func (p *printer) printRunReport(run control.RunStatus) {
 	p.printLine("%s: %s", formatRunTitle(run), run.State)
 	p.printLine("Started %s by %s", formatTime(run.StartTime), run.StartedBy)
-	if !run.State.IsActive() {
+	if !run.IsActive() {
 		p.printLine("Ended   %s by %s", formatTime(run.EndTime), run.EndedBy)
 	}
 	type accountRow struct {

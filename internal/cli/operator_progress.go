@@ -37,8 +37,8 @@ func (d *progressDisplay) showStatus(run control.RunStatus, pollErr error) {
 	width, notice := getTerminalWidth(d.output), ""
 	if pollErr != nil {
 		notice = "waiting for the cluster: " + pollErr.Error()
-	} else if run.State == control.RunStalled {
-		notice = "stalled: " + run.Message
+	} else if run.State == control.RunStalled || run.Retrying {
+		notice = string(run.State) + ": " + run.Message
 	} else if run.ExtensionCount > 0 {
 		notice = fmt.Sprintf("extension %d: writes during the run unbalanced the pools, so the total has grown", run.ExtensionCount)
 	}

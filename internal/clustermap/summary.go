@@ -10,6 +10,7 @@ type SetSummary struct {
 	Stored           Tally // every record in the set, sealed slots included
 	Sealed           Tally // the part of Stored that is in sealed slots
 	Walk             WalkReport
+	WalkActivity     WalkActivity
 }
 
 // SlotTally counts the records that one set holds for one slot.

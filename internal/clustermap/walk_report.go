@@ -1,5 +1,7 @@
 package clustermap
 
+import "time"
+
 // Tally counts versions. Markers and Tiered are included in Versions; Bytes
 // counts local bodies, without parity, including the parts of open uploads.
 type Tally struct {
@@ -31,13 +33,39 @@ type WalkReport struct {
 	Deleted        Tally // removed on a receipt for a tombstone
 	Remaining      Tally // in sealed slots now, failed versions included
 	FailedVersions int64
-	SourceDigest   uint64 // sum over moved records, computed by the source
-	TargetDigest   uint64 // the same sum, computed by the targets from their catalogs
+	// UnreadableVersions is the part of FailedVersions that has the kind FailureUnreadable.
+	UnreadableVersions int64  `json:",omitempty"`
+	SourceDigest       uint64 // sum over moved records, computed by the source
+	TargetDigest       uint64 // the same sum, computed by the targets from their catalogs
 	// Finished is set when every sealed slot is released or holds only failed records.
 	Finished bool
+	// UnusedStallReason is always empty. Format version 1 stored it, and all replicas must store equal bytes.
+	UnusedStallReason string `json:"StallReason"`
+}
+
+// ProgressDeadline is the time without progress after which a run reports failure. It outlasts the reboot of a set.
+const ProgressDeadline = 5 * time.Minute
+
+// WalkActivity is what a source's leader knows about its walk beyond the WalkReport. It is not replicated.
+type WalkActivity struct {
+	// CopiedBytes is the work that is done on bodies whose records the source still stores.
+	CopiedBytes int64
 	// StallReason says what the walk waits for. It is empty while the walk advances.
 	StallReason string
+	// IsOverdue is set while a part of the walk has made no progress for ProgressDeadline.
+	IsOverdue       bool
+	WaitingVersions int64 // for that part
 }
+
+// FailureKind says which side keeps a version from moving.
+type FailureKind string
+
+// The first two kinds need an operator. Failures that format version 1 stored have no kind.
+const (
+	FailureUnreadable FailureKind = "source_unreadable"
+	FailureUnverified FailureKind = "target_differs"
+	FailureWaiting    FailureKind = "waiting"
+)
 
 // WalkFailure names a version that stayed on its source.
 type WalkFailure struct {
@@ -46,5 +74,6 @@ type WalkFailure struct {
 	Bucket    BucketID
 	Key       string
 	VersionID string
+	Kind      FailureKind
 	Cause     string
 }

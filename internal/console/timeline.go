@@ -50,7 +50,7 @@ func (c *console) appendSample(ctx context.Context, run *control.RunStatus) {
 	if requestCount, p99 := c.SampleLatency(ctx); requestCount > 0 {
 		next.RequestsPerSecond, next.P99Seconds = float64(requestCount)/interval.Seconds(), new(p99.Seconds())
 	}
-	if run != nil && run.State.IsActive() {
+	if run != nil && run.IsActive() {
 		next.VersionsPerSecond, next.BytesPerSecond = run.VersionsPerSecond, run.BytesPerSecond
 	}
 	for len(t.samples) > 0 && next.Time.Sub(t.samples[0].Time) > timelineDuration {

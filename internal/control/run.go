@@ -19,7 +19,7 @@ const (
 	RunFailed    RunState = "failed"
 )
 
-// IsActive reports whether the run has not ended.
+// IsActive reports whether the run has neither ended nor reported failure; see RunStatus.Retrying.
 func (s RunState) IsActive() bool { return s == RunRunning || s == RunStalled }
 
 // RunRecord is the durable account of a run. Only logged counters are ever shown,
@@ -65,6 +65,7 @@ func (r *RunRecord) mergeReports(reports map[clustermap.SetID]clustermap.WalkRep
 		r.Total.Deleted.Add(report.Deleted)
 		r.Total.Remaining.Add(report.Remaining)
 		r.Total.FailedVersions += report.FailedVersions
+		r.Total.UnreadableVersions += report.UnreadableVersions
 		r.Total.SourceDigest += report.SourceDigest
 		r.Total.TargetDigest += report.TargetDigest
 	}
@@ -112,8 +113,7 @@ func (c *coordinator) recordProgress() error {
 	}
 	changed := map[clustermap.SetID]clustermap.WalkReport{}
 	for _, set := range s.Map.ListLiveSets() {
-		report := c.getSetObservation(set).summary.Walk
-		if report.StallReason = ""; report.Run == run.ID && report != run.Reports[set] {
+		if report := c.getSetObservation(set).summary.Walk; report.Run == run.ID && report != run.Reports[set] {
 			changed[set] = report
 		}
 	}
@@ -122,9 +122,8 @@ func (c *coordinator) recordProgress() error {
 			return err
 		}
 	}
-	s = c.getState()
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.progress.addSample(s.getLastRun(), s.Settings.Throttle, time.Now())
+	if s = c.getState(); s.Map.Run != nil {
+		c.observeRun(s, s.getLastRun())
+	}
 	return nil
 }

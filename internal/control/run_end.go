@@ -15,7 +15,6 @@ func (c *coordinator) isWalkFinished(s *state) bool {
 	run := s.getLastRun()
 	return s.isOwnershipSettled() && !slices.ContainsFunc(s.Map.ListLiveSets(), func(set clustermap.SetID) bool {
 		summary := c.getSetObservation(set).summary
-		summary.Walk.StallReason = ""
 		return summary.Epoch < s.Map.Epoch || !summary.Walk.Finished || summary.Walk != run.Reports[set]
 	})
 }
@@ -70,8 +69,9 @@ func (c *coordinator) correctRebalance(m *clustermap.Map) error {
 func computeRunOutcome(run *RunRecord) runEnd {
 	switch total := run.Total; {
 	case total.FailedVersions > 0 || total.Remaining != (clustermap.Tally{}):
-		return runEnd{RunFailed, fmt.Sprintf("%d versions could not be verified on their target and stay on their source; `poolstore migration failures` names them, and starting again retries them",
-			max(total.FailedVersions, total.Remaining.Versions))}
+		total.FailedVersions = max(total.FailedVersions, total.Remaining.Versions)
+		return runEnd{RunFailed, describeFailures(total) +
+			"; they stay on their source, `poolstore migration failures` names them, and starting again retries them"}
 	case !run.isBalanced():
 		return runEnd{RunFailed, "the accounts of the sources and the targets do not balance; see `poolstore migration report`"}
 	}

@@ -67,12 +67,12 @@ func estimateDuration(s *state, plan clustermap.Plan) (seconds float64, basis st
 	basis = fmt.Sprintf("an assumed %d MiB/s on each of %d drives", nominalDriveBytesPerSecond>>20, driveCount)
 	for _, run := range slices.Backward(s.Runs) {
 		if duration := run.EndTime.Sub(run.StartTime); run.State == RunCompleted && duration >= minReferenceDuration && run.Total.Moved.Versions > 0 {
-			costPerSecond, basis = getMoveCost(run.Total.Moved)/duration.Seconds(), fmt.Sprintf("the rate of run %d", run.ID)
+			costPerSecond, basis = getAmount(run.Total.Moved).GetCost()/duration.Seconds(), fmt.Sprintf("the rate of run %d", run.ID)
 			break
 		}
 	}
 	total := plan.SumFlows()
-	seconds = getMoveCost(total) / costPerSecond
+	seconds = getAmount(total).GetCost() / costPerSecond
 	if limit := float64(s.Settings.Throttle.BytesPerSecond); limit > 0 && float64(total.GetStoredBytes())/limit > seconds {
 		seconds, basis = float64(total.GetStoredBytes())/limit, "the throttle of "+s.Settings.Throttle.String()
 	}

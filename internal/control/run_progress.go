@@ -1,76 +1,31 @@
 package control
 
 import (
-	"slices"
+	"strings"
 	"time"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/progress"
 )
 
 const (
-	// rateWindow is the longest history from which rates and the ETA are computed.
-	rateWindow = 10 * time.Minute
-	// versionCostBytes is how many body bytes cost as much to move as one record.
-	versionCostBytes = 4096
-	// stallTimeout is how long a run may wait for something before it counts as stalled.
+	// stallTimeout is how long a run may wait for something before it counts as stalled. It outlasts an election.
 	stallTimeout = 5 * time.Second
+	// maxStallReasons keeps the message of a large cluster readable.
+	maxStallReasons = 3
 )
 
-func getMoveCost(tally clustermap.Tally) float64 {
-	return float64(tally.Bytes) + versionCostBytes*float64(tally.Versions)
-}
-
-type progressSample struct {
-	time      time.Time
-	processed clustermap.Tally // moved or deleted
+func getAmount(tally clustermap.Tally) progress.Amount {
+	return progress.Amount{Versions: tally.Versions, Bytes: tally.Bytes}
 }
 
 // progressTracker holds the leader's recent observations of the last run.
 type progressTracker struct {
 	run          clustermap.RunID
 	throttle     clustermap.Throttle
-	samples      []progressSample
+	meter        progress.Meter
 	blocker      string // why a finished walk's pool is not retired yet
 	blockedSince time.Time
-}
-
-func (t *progressTracker) addSample(run *RunRecord, throttle clustermap.Throttle, now time.Time) {
-	if t.run != run.ID {
-		*t = progressTracker{run: run.ID}
-	}
-	sample := progressSample{time: now, processed: run.Total.Moved}
-	sample.processed.Add(run.Total.Deleted)
-	if t.throttle != throttle { // the rate under another throttle predicts nothing
-		t.throttle, t.samples = throttle, nil
-	}
-	for len(t.samples) > 1 && now.Sub(t.samples[1].time) > rateWindow {
-		t.samples = t.samples[1:]
-	}
-	if len(t.samples) == 0 || getMoveCost(sample.processed) > getMoveCost(t.samples[len(t.samples)-1].processed) {
-		t.samples = append(t.samples, sample)
-	}
-}
-
-// measureWindow returns the recent progress, the time that it took, and the time since.
-// Batches finish in bursts, so the window ends at a recent one: a rate measured up to
-// now would swing with each. A longer gap than stallTimeout does lower the rate.
-func (t *progressTracker) measureWindow(now time.Time) (processed clustermap.Tally, seconds, secondsSince float64) {
-	if len(t.samples) < 2 {
-		return processed, 0, 0
-	}
-	first, last := t.samples[0], t.samples[len(t.samples)-1]
-	// A sample misses the work on unfinished batches, so the recent one with the highest rate is the most exact.
-	for _, sample := range slices.Backward(t.samples[1:]) {
-		if last.time.Sub(sample.time) > min(stallTimeout, last.time.Sub(first.time)/2) {
-			break
-		}
-		sample.processed.Subtract(first.processed)
-		if elapsed := sample.time.Sub(first.time).Seconds(); getMoveCost(sample.processed)*seconds >= getMoveCost(processed)*elapsed {
-			processed, seconds = sample.processed, elapsed
-		}
-	}
-	since := min(now.Sub(last.time), stallTimeout)
-	return processed, seconds + (now.Sub(last.time) - since).Seconds(), since.Seconds()
 }
 
 func (t *progressTracker) setBlocker(blocker string, now time.Time) {
@@ -78,4 +33,68 @@ func (t *progressTracker) setBlocker(blocker string, now time.Time) {
 		t.blockedSince = now
 	}
 	t.blocker = blocker
+}
+
+// runObservation is the current condition of an active run.
+type runObservation struct {
+	progress.Forecast
+	done            progress.Amount // bodies in flight included
+	stallReason     string
+	isOverdue       bool
+	waitingVersions int64
+}
+
+// observeRun adds the sets' last summaries to the history of the active run.
+func (c *coordinator) observeRun(s *state, run *RunRecord) runObservation {
+	observed, now := c.observeWalks(s.Map, run), time.Now()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	tracker := &c.progress
+	if tracker.run != run.ID {
+		*tracker = progressTracker{run: run.ID}
+	}
+	if tracker.throttle != s.Settings.Throttle {
+		tracker.throttle = s.Settings.Throttle
+		tracker.meter.ResetHistory()
+	}
+	isWalkStalled := observed.stallReason != ""
+	if !isWalkStalled && tracker.blocker != "" && now.Sub(tracker.blockedSince) >= stallTimeout {
+		observed.stallReason = tracker.blocker
+	}
+	tracker.meter.AddObservation(now, observed.done, observed.stallReason != "")
+	observed.Forecast = tracker.meter.GetForecast(now, getAmount(run.Total.Sealed))
+	// A source cannot report its own deadline while it is down, and a new leader's starts again.
+	observed.isOverdue = observed.isOverdue || isWalkStalled && tracker.meter.GetIdleTime(now) >= clustermap.ProgressDeadline
+	return observed
+}
+
+func (c *coordinator) observeWalks(m *clustermap.Map, run *RunRecord) (observed runObservation) {
+	var unavailable []clustermap.SetID
+	var reasons []string
+	for _, set := range m.ListLiveSets() {
+		observation := c.getSetObservation(set)
+		report, activity := observation.summary.Walk, observation.summary.WalkActivity
+		if report.Run != run.ID {
+			report, activity = run.Reports[set], clustermap.WalkActivity{}
+		}
+		observed.done.Versions += report.Moved.Versions + report.Deleted.Versions
+		observed.done.Bytes += report.Moved.Bytes + report.Deleted.Bytes + min(activity.CopiedBytes, report.Remaining.Bytes)
+		if observation.isDown() && time.Since(observation.downSince) >= stallTimeout {
+			unavailable = append(unavailable, set)
+			if report.Remaining.Versions > 0 && time.Since(observation.downSince) >= clustermap.ProgressDeadline {
+				observed.isOverdue = true
+				observed.waitingVersions += max(report.Remaining.Versions-report.FailedVersions, 0)
+			}
+			continue
+		}
+		observed.isOverdue = observed.isOverdue || activity.IsOverdue
+		observed.waitingVersions += activity.WaitingVersions
+		if activity.StallReason != "" && len(reasons) < maxStallReasons {
+			reasons = append(reasons, c.describeSets(m, []clustermap.SetID{set})+": "+activity.StallReason)
+		}
+	}
+	if observed.stallReason = strings.Join(reasons, "; "); len(unavailable) > 0 {
+		observed.stallReason = "waiting for a quorum in " + c.describeSets(m, unavailable)
+	}
+	return observed
 }

@@ -43,6 +43,11 @@ type RunStatus struct {
 	FailedVersions  int64              `json:"failed_versions"`
 	TotalBytes      int64              `json:"total_bytes"`
 	MovedBytes      int64              `json:"moved_bytes"`
+	// UnreadableVersions and WaitingVersions are parts of FailedVersions. The rest differ on their target.
+	UnreadableVersions int64 `json:"unreadable_versions"`
+	WaitingVersions    int64 `json:"waiting_versions"`
+	// Retrying is set while the state is failed only because nothing progresses. The run is then still active.
+	Retrying bool `json:"retrying"`
 	// Progress is the fraction of the versions that are done. It never decreases, and is 1 only for a completed run.
 	Progress float64 `json:"progress"`
 	// ExtensionCount is how often an active rebalance has added versions to its total.
@@ -100,7 +105,8 @@ func (c *coordinator) describeRun(m *clustermap.Map, run *RunRecord) RunStatus {
 		RunID: run.ID, Kind: run.Kind, Pool: run.PoolName, State: run.State, Message: run.Message,
 		TotalVersions: total.Sealed.Versions, MovedVersions: total.Moved.Versions, DeletedVersions: total.Deleted.Versions,
 		FailedVersions: total.FailedVersions, TotalBytes: total.Sealed.Bytes, MovedBytes: total.Moved.Bytes,
-		StartTime: run.StartTime, EndTime: run.EndTime, StartedBy: run.StartedBy, EndedBy: run.EndedBy,
+		UnreadableVersions: total.UnreadableVersions,
+		StartTime:          run.StartTime, EndTime: run.EndTime, StartedBy: run.StartedBy, EndedBy: run.EndedBy,
 		Account: RunAccount{Sealed: Counts(total.Sealed), Moved: Counts(total.Moved), Deleted: Counts(total.Deleted), Remaining: Counts(total.Remaining),
 			SourceDigest: fmt.Sprintf("%016x", total.SourceDigest), TargetDigest: fmt.Sprintf("%016x", total.TargetDigest), Balanced: run.isBalanced()},
 		SafeToPowerOff: run.Kind == clustermap.RunDecommission && run.State == RunCompleted && run.isBalanced() && !run.isPoolNameReused(m),
@@ -113,52 +119,44 @@ func (c *coordinator) describeRun(m *clustermap.Map, run *RunRecord) RunStatus {
 	}
 	if !run.State.IsActive() {
 		status.ETASeconds, status.ElapsedSeconds = new(float64), max(run.EndTime.Sub(run.StartTime).Seconds(), 0)
-		status.setRates(total.Moved, status.ElapsedSeconds)
+		if seconds := status.ElapsedSeconds; seconds > 0 {
+			status.VersionsPerSecond = math.Round(float64(total.Moved.Versions) / seconds)
+			status.BytesPerSecond = math.Round(float64(total.Moved.Bytes) / seconds)
+		}
 		return status
 	}
 	status.ElapsedSeconds = max(c.getTime().Sub(run.StartTime).Seconds(), 0)
-	c.mutex.Lock()
-	if c.progress.run == run.ID { // the progress loop may not have sampled these counters yet
-		c.progress.addSample(run, c.progress.throttle, time.Now())
-	}
-	progress := c.progress
-	c.mutex.Unlock()
-	if progress.run != run.ID {
-		progress = progressTracker{}
-	}
-	processed, seconds, secondsSince := progress.measureWindow(time.Now())
-	status.setRates(processed, seconds)
-	if status.Message = c.findStallReason(m, run.ID, &progress); status.Message != "" {
-		status.State = RunStalled
-	} else if cost := getMoveCost(processed); cost > 0 {
-		status.ETASeconds = new(math.Round(10*max(getMoveCost(total.Remaining)/cost*seconds-secondsSince, 0)) / 10)
-	}
+	status.setObservation(c.observeRun(c.getState(), run))
 	return status
 }
 
-func (s *RunStatus) setRates(processed clustermap.Tally, seconds float64) {
-	if seconds > 0 {
-		s.VersionsPerSecond, s.BytesPerSecond = math.Round(float64(processed.Versions)/seconds), math.Round(float64(processed.Bytes)/seconds)
+func (s *RunStatus) setObservation(observed runObservation) {
+	s.VersionsPerSecond, s.BytesPerSecond = math.Round(observed.VersionsPerSecond), math.Round(observed.BytesPerSecond)
+	s.WaitingVersions = observed.waitingVersions
+	s.FailedVersions += observed.waitingVersions
+	switch {
+	case observed.isOverdue:
+		s.State, s.Retrying = RunFailed, true
+		s.Message = fmt.Sprintf("no progress for %.0f minutes (%s); every version stays readable, retries continue, "+
+			"and the run resumes by itself when the cause ends", clustermap.ProgressDeadline.Minutes(), observed.stallReason)
+	case observed.stallReason != "":
+		s.State, s.Message = RunStalled, observed.stallReason
+	default:
+		s.ETASeconds = observed.RemainingSeconds
 	}
 }
 
-// findStallReason returns what the active run has been waiting for, or "".
-func (c *coordinator) findStallReason(m *clustermap.Map, run clustermap.RunID, progress *progressTracker) string {
-	var unavailable []clustermap.SetID
-	var reasons []string
-	for _, set := range m.ListLiveSets() {
-		switch observation := c.getSetObservation(set); {
-		case observation.isDown() && time.Since(observation.downSince) >= stallTimeout:
-			unavailable = append(unavailable, set)
-		case observation.summary.Walk.Run == run && observation.summary.Walk.StallReason != "" && len(reasons) < 3:
-			reasons = append(reasons, c.describeSets(m, []clustermap.SetID{set})+": "+observation.summary.Walk.StallReason)
-		}
+// IsActive reports whether the run has not ended.
+func (s RunStatus) IsActive() bool { return s.State.IsActive() || s.Retrying }
+
+// describeFailures names the causes of the failed versions of a report.
+func describeFailures(total clustermap.WalkReport) string {
+	var causes []string
+	if total.UnreadableVersions > 0 {
+		causes = append(causes, fmt.Sprintf("%d versions are damaged on their source and cannot be read", total.UnreadableVersions))
 	}
-	switch {
-	case len(unavailable) > 0:
-		return "waiting for a quorum in " + c.describeSets(m, unavailable)
-	case progress.blocker != "" && time.Since(progress.blockedSince) >= stallTimeout:
-		return progress.blocker
+	if count := total.FailedVersions - total.UnreadableVersions; count > 0 {
+		causes = append(causes, fmt.Sprintf("%d versions could not be verified on their target", count))
 	}
-	return strings.Join(reasons, "; ")
+	return strings.Join(causes, ", and ")
 }

@@ -100,6 +100,8 @@ func TestFailedDecommissionStaysFailedUntilARetrySucceeds(t *testing.T) {
 			require.NoError(t, err)
 			require.Equal(t, control.RunFailed, status.Run.State)
 			require.EqualValues(t, 1, status.Run.FailedVersions)
+			require.Contains(t, status.Run.Message, "1 versions are damaged on their source")
+			require.NotContains(t, status.Run.Message, "target")
 			require.False(t, status.Run.SafeToPowerOff)
 			require.Equal(t, clustermap.PoolDraining, status.Pools[0].State)
 		}

@@ -206,40 +206,6 @@ func (e *extentHandle) verifyFrames(ctx context.Context, shard int, firstFrame, 
 	return digest, nil
 }
 
-// DetachExtents stops renewing the extents of a finished Writer without closing them.
-// Pass the result to AdoptExtents, on any node, within LeaseDuration.
-func (w *Writer) DetachExtents() (detached []Descriptor) {
-	for _, segment := range w.segments {
-		extent := segment.extent
-		extent.set.removeLease(extent)
-		detached = append(detached, Descriptor{ID: extent.id, Layout: extent.Layout, Length: segment.synced})
-	}
-	w.segments = nil
-	return detached
-}
-
-// AdoptExtents keeps the result of DetachExtents open until closeExtents is called.
-func (c *Client) AdoptExtents(ctx context.Context, setID clustermap.SetID, detached []Descriptor) (closeExtents func(), err error) {
-	set, err := c.awaitSet(ctx, setID)
-	if err != nil {
-		return nil, err
-	}
-	extents := make([]*extentHandle, len(detached))
-	for index, descriptor := range detached {
-		if extents[index], err = set.newHandle(descriptor.ID, descriptor.Layout); err != nil {
-			return nil, err
-		}
-	}
-	for _, extent := range extents {
-		set.addLease(extent)
-	}
-	return func() {
-		for index, extent := range extents {
-			set.closeExtent(extent, detached[index].Length, 0)
-		}
-	}, nil
-}
-
 // Close releases the Writer, and closes its extents in the background. An extent
 // that no record references by then is dropped.
 func (w *Writer) Close() {

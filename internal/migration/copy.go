@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/poolstore/poolstore/internal/catalog"
@@ -16,113 +17,125 @@ import (
 	"github.com/poolstore/poolstore/internal/throttle"
 )
 
-// copyRequest asks a node to copy ranges of the source into new extents of the target.
-type copyRequest struct {
-	Leader      clustermap.NodeID
-	Pass        uint64
-	Fence       catalog.Fence
-	StepRecords int
-	UsesLargeIO bool
-	Ranges      record.Location
-	BodyCount   int // the bodies that end in Ranges
-}
-
-// copyResult describes a copy that is synced and has been read back.
-type copyResult struct {
-	Location record.Location // of the concatenated ranges
-	CRCs     []uint64        // of each range, computed from the buffers that were written
-	Failures map[int]string  // by the index of a range whose copy must not be referenced
-	// OpenExtents must be adopted by the caller.
-	OpenExtents []extent.Descriptor
-}
-
-// copier serves one copyRequest.
+// copier takes ranges of the source through steps 1 and 2. The caller closes writer.
 type copier struct {
-	turnClient
-	request copyRequest
-	writer  *extent.Writer
-	result  copyResult
+	*worker
+	source      clustermap.SetID
+	ranges      record.Location
+	writer      *extent.Writer
+	usesLargeIO bool
+
+	location record.Location // of the concatenated ranges on the target
+	crcs     []uint64        // of each range, computed from the buffers that were written
+	// The copy of a range must not be referenced if unreadable has its index, or mismatch is set.
+	unreadable map[int]verdict
+	mismatch   verdict
 }
 
-// block is a part of a segment.
-type block struct {
+// readBuffer is one read of the source.
+type readBuffer struct {
 	ranges     []record.Range
-	firstRange int // ranges[i] is a part of the request's range firstRange+i
+	firstRange int // ranges[i] is a part of the copier's range firstRange+i
 	size       int64
 	data       []byte
 	errs       []error // nil, or one for each range
 	isRead     chan struct{}
 }
 
-func (s *Service) handleCopy(ctx context.Context, _ clustermap.NodeID, request copyRequest) (copyResult, error) {
-	c := &copier{
-		turnClient: turnClient{s, request.Leader, request.Pass, request.StepRecords},
-		request:    request,
-		writer:     s.config.Extents.NewWriter(ctx, request.Fence.Target, request.Fence.Slots, request.Ranges.Size()),
-		result:     copyResult{CRCs: make([]uint64, len(request.Ranges)), Failures: map[int]string{}},
+func (w *worker) newCopier(ctx context.Context, fence catalog.Fence, ranges record.Location, isStream bool) *copier {
+	return &copier{
+		worker: w, source: fence.Source.Set, ranges: ranges, usesLargeIO: isStream,
+		writer: w.config.Extents.NewWriter(ctx, fence.Target, fence.Slots, ranges.Size()),
+		crcs:   make([]uint64, len(ranges)), unreadable: map[int]verdict{},
 	}
-	defer c.writer.Close()
-	if c.limitWriterSteps(c.writer, request.Ranges); request.UsesLargeIO {
-		c.writer.UseLargeIO()
-	}
+}
 
-	start := time.Now()
+// copyAndVerify returns an error if the attempt should be repeated. bodyCount is for the metrics.
+func (c *copier) copyAndVerify(ctx context.Context, bodyCount int) error {
+	startTime := time.Now()
 	if err := c.copyRanges(ctx); err != nil {
-		return copyResult{}, err
+		return err
 	}
-	s.metrics.finishStep(stepCopy, start, request.BodyCount)
+	c.metrics.finishStep(stepCopy, startTime, bodyCount)
 
-	start = time.Now()
-	if err := c.writer.Verify(); errors.Is(err, extent.ErrVerificationFailed) && !errors.Is(err, extent.ErrShardLost) {
-		for i := range request.Ranges {
-			c.result.Failures[i] = cmp.Or(c.result.Failures[i], err.Error())
-		}
+	startTime = time.Now()
+	err := c.writer.Verify()
+	if errors.Is(err, extent.ErrVerificationFailed) && !errors.Is(err, extent.ErrShardLost) {
+		c.mismatch = newVerdict(clustermap.FailureUnverified, err)
 	} else if err != nil {
-		return copyResult{}, fmt.Errorf("verify bodies: %w", err)
+		return fmt.Errorf("verify bodies: %w", err)
 	}
-	s.metrics.finishStep(stepVerifyData, start, request.BodyCount)
-	c.result.OpenExtents = c.writer.DetachExtents()
-	return c.result, nil
+	c.copiedBytes.Store(c.ranges.Size())
+	c.metrics.finishStep(stepVerifyData, startTime, bodyCount)
+	return nil
+}
+
+// joinResults returns the CRC of the ranges in [start, end), or why their copy must not be referenced.
+func (c *copier) joinResults(start, end int) (crc uint64, failure verdict) {
+	for i := start; i < end; i++ {
+		if i == start {
+			crc = c.crcs[i]
+		} else {
+			crc = checksum.CombineCRC64(crc, c.crcs[i], c.ranges[i].Length)
+		}
+		failure = cmp.Or(failure, c.unreadable[i])
+	}
+	return crc, cmp.Or(failure, c.mismatch)
 }
 
 func (c *copier) copyRanges(ctx context.Context) (err error) {
-	if err := c.copySlots.Acquire(ctx, 1); err != nil {
+	if err := c.acquireSlot(ctx, c.copySlots); err != nil {
 		return err
 	}
 	defer c.copySlots.Release(1)
-	if err := c.streamBlocks(ctx); err != nil {
+	c.configureWriter()
+	if err := c.streamBuffers(ctx); err != nil {
 		return err
 	}
-	if c.result.Location, err = c.writer.Finish(); err != nil {
+	if c.location, err = c.writer.Finish(); err != nil {
 		return fmt.Errorf("write bodies: %w", err)
 	}
 	return nil
 }
 
-func (c *copier) streamBlocks(ctx context.Context) error {
+// configureWriter makes the writer handle about one step's records at a time.
+func (c *copier) configureWriter() {
+	stepBytes, work := int64(math.MaxInt32), throttle.Work{}
+	if stepRecords := c.getStepRecords(); len(c.ranges) > stepRecords {
+		work.Records = int64(stepRecords)
+		stepBytes = c.ranges.Size() / int64(len(c.ranges)) * work.Records
+	}
+	c.writer.LimitSteps(stepBytes, func(ctx context.Context) error { return c.requestPermit(ctx, work, verifyCostShare) })
+	if c.usesLargeIO = c.usesLargeIO && !c.isThrottled.Load(); c.usesLargeIO {
+		c.writer.UseLargeIO()
+	}
+}
+
+func (c *copier) streamBuffers(ctx context.Context) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	// One block is read while another is written. Small blocks need a third to hide the latency.
-	blocks := make(chan *block, 1)
-	if c.request.UsesLargeIO {
-		blocks = make(chan *block)
+	// One buffer is read while another is written. Small buffers need a third to hide the latency.
+	buffers := make(chan *readBuffer, 1)
+	if c.usesLargeIO {
+		buffers = make(chan *readBuffer)
 	}
 	go func() {
-		defer close(blocks)
-		c.cutBlocks(func(b *block) bool {
-			if err := c.awaitTurn(ctx, throttle.Work{Bytes: b.size, Records: int64(len(b.ranges))}, copyCostShare); err != nil {
+		defer close(buffers)
+		c.cutBuffers(func(b *readBuffer) bool {
+			work := throttle.Work{Bytes: b.size, Records: int64(len(b.ranges))}
+			if err := c.requestPermit(ctx, work, copyCostShare); err != nil {
 				cancel(err)
 				return false
 			}
-			go c.readBlock(ctx, b)
-			blocks <- b
+			go c.fillBuffer(ctx, b)
+			buffers <- b
 			return true
 		})
 	}()
-	for b := range blocks {
+	for b := range buffers {
 		<-b.isRead
 		if ctx.Err() == nil {
-			if err := c.writeBlock(b); err != nil {
+			if err := c.writeBuffer(b); err != nil {
 				cancel(err)
 			}
 		}
@@ -131,31 +144,31 @@ func (c *copier) streamBlocks(ctx context.Context) error {
 	return context.Cause(ctx)
 }
 
-// chooseBlockBytes returns the size that takes one I/O on each data drive of the source.
-func (c *copier) chooseBlockBytes() int64 {
+// chooseBufferBytes returns the size that takes one I/O on each data drive of the source.
+func (c *copier) chooseBufferBytes() int64 {
 	dataShards, ioFactor := 1, int64(1)
-	if pool := c.config.View.GetMap().GetSetPool(c.request.Fence.Source.Set); pool != nil {
+	if pool := c.config.View.GetMap().GetSetPool(c.source); pool != nil {
 		dataShards = pool.DataShards
 	}
-	if c.request.UsesLargeIO {
-		ioFactor = extent.ChooseIOFactor(c.request.Ranges.Size(), dataShards, dataShards)
+	if c.usesLargeIO {
+		ioFactor = extent.ChooseIOFactor(c.ranges.Size(), dataShards, dataShards)
 	}
 	return ioFactor * int64(dataShards) * extent.ShardReadBytes
 }
 
-// cutBlocks divides the ranges into blocks, until emit returns false.
-func (c *copier) cutBlocks(emit func(*block) bool) {
-	blockBytes := c.chooseBlockBytes()
-	var b *block
-	for i, span := range c.request.Ranges {
+// cutBuffers divides the ranges into reads, until emit returns false.
+func (c *copier) cutBuffers(emit func(*readBuffer) bool) {
+	bufferBytes := c.chooseBufferBytes()
+	var b *readBuffer
+	for i, span := range c.ranges {
 		for span.Length > 0 {
 			if b == nil {
-				b = &block{firstRange: i, isRead: make(chan struct{})}
+				b = &readBuffer{firstRange: i, isRead: make(chan struct{})}
 			}
-			length := min(span.Length, blockBytes-b.size)
+			length := min(span.Length, bufferBytes-b.size)
 			b.ranges = append(b.ranges, record.Range{Extent: span.Extent, Offset: span.Offset, Length: length})
 			span.Offset, span.Length = span.Offset+length, span.Length-length
-			if b.size += length; b.size == blockBytes || len(b.ranges) == c.stepRecords {
+			if b.size += length; b.size == bufferBytes || len(b.ranges) >= c.getStepRecords() {
 				if !emit(b) {
 					return
 				}
@@ -168,29 +181,30 @@ func (c *copier) cutBlocks(emit func(*block) bool) {
 	}
 }
 
-func (c *copier) readBlock(ctx context.Context, b *block) {
+func (c *copier) fillBuffer(ctx context.Context, b *readBuffer) {
 	defer close(b.isRead)
 	b.data = drive.GetBuffer(int(b.size))
-	b.errs = c.config.Extents.ReadRanges(ctx, c.request.Fence.Source.Set, b.ranges, b.data)
+	b.errs = c.config.Extents.ReadRanges(ctx, c.source, b.ranges, b.data)
 }
 
-// writeBlock computes the checksums of a block and writes the same buffer to the target.
+// writeBuffer computes the checksums of a buffer and writes the same memory to the target.
 // An unreadable range is written too, and never referenced.
-func (c *copier) writeBlock(b *block) error {
-	data, crcs := b.data, c.result.CRCs[b.firstRange:]
+func (c *copier) writeBuffer(b *readBuffer) error {
+	data, crcs := b.data, c.crcs[b.firstRange:]
 	for i, span := range b.ranges {
 		if b.errs != nil && b.errs[i] != nil {
 			err := fmt.Errorf("read source body: %w", b.errs[i])
 			if !errors.Is(err, extent.ErrUnrecoverable) {
 				return err
 			}
-			c.result.Failures[b.firstRange+i] = err.Error()
+			c.unreadable[b.firstRange+i] = newVerdict(clustermap.FailureUnreadable, err)
 		}
 		crcs[i], data = checksum.UpdateCRC64(crcs[i], data[:span.Length]), data[span.Length:]
 	}
 	if _, err := c.writer.Write(b.data); err != nil {
 		return fmt.Errorf("write bodies: %w", err)
 	}
+	c.copiedBytes.Add(b.size / 2)
 	c.metrics.copiedBytes.Add(float64(b.size))
 	return nil
 }

@@ -9,6 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
 	"github.com/poolstore/poolstore/internal/catalog"
@@ -16,7 +17,6 @@ import (
 	"github.com/poolstore/poolstore/internal/catalog/catalogtest"
 	"github.com/poolstore/poolstore/internal/checksum"
 	"github.com/poolstore/poolstore/internal/clustermap"
-	"github.com/poolstore/poolstore/internal/codec"
 	"github.com/poolstore/poolstore/internal/record"
 	"github.com/poolstore/poolstore/internal/throttle"
 )
@@ -128,7 +128,7 @@ func (f *fixture) getSummary(set clustermap.SetID) clustermap.SetSummary {
 func (f *fixture) finishWalk(set clustermap.SetID) clustermap.WalkReport {
 	f.t.Helper()
 	defer f.startWalk(set)()
-	for deadline := time.Now().Add(2 * retryDeadline); !f.getSummary(set).Walk.Finished; time.Sleep(100 * time.Millisecond) {
+	for deadline := time.Now().Add(2 * clustermap.ProgressDeadline); !f.getSummary(set).Walk.Finished; time.Sleep(100 * time.Millisecond) {
 		require.True(f.t, time.Now().Before(deadline), "walk did not finish: %+v", f.getSummary(set).Walk)
 	}
 	report := f.getSummary(set).Walk
@@ -149,7 +149,7 @@ func (f *fixture) readEntries(source clustermap.SetID, version storedVersion) (c
 	}
 	b, err := readBatch(f.WaitForLeader(source).Set, fence, nil, nil, nil)
 	require.NoError(f.t, err)
-	_, entries, err := decodeBatch(codec.NewReader(append(b.appendHeader(nil), b.encoded...)))
+	entries, err := b.decodeEntries()
 	require.NoError(f.t, err)
 	return fence, entries
 }
@@ -162,4 +162,23 @@ func (f *fixture) listFailures(set clustermap.SetID) (all []clustermap.WalkFailu
 			return all
 		}
 	}
+}
+
+func (f *fixture) setThrottle(bytesPerSecond int64) {
+	f.UpdateSettings(func(settings *clustermap.Settings) { settings.Throttle.BytesPerSecond = bytesPerSecond })
+}
+
+func (f *fixture) getCopiedBytes(node clustermap.NodeID) float64 {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(f.services[node].metrics.copiedBytes)
+	families, err := registry.Gather()
+	require.NoError(f.t, err)
+	return families[0].GetMetric()[0].GetCounter().GetValue()
+}
+
+func (f *fixture) sumCopiedBytes() (sum float64) {
+	for node := range f.services {
+		sum += f.getCopiedBytes(node)
+	}
+	return sum
 }

@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
 	"github.com/poolstore/poolstore/internal/catalog"
@@ -17,7 +16,6 @@ import (
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/extent"
 	"github.com/poolstore/poolstore/internal/record"
-	"github.com/poolstore/poolstore/internal/throttle"
 )
 
 // putLargeVersion stores random bytes in an extent of their own. crcError is added to the upload's CRC.
@@ -40,8 +38,8 @@ func (f *fixture) putLargeVersion(key string, size int, crcError uint64) storedV
 	return storedVersion{target, catalog.Selector{Sequence: result.Sequence}, string(data)}
 }
 
-// listUnitKeys returns keys of the first partition, in shuffled order.
-func (f *fixture) listUnitKeys(count int) (keys []string) {
+// listRangeKeys returns keys of the first partition, in shuffled order.
+func (f *fixture) listRangeKeys(count int) (keys []string) {
 	for index := 0; len(keys) < count; index++ {
 		if slot, _ := f.client.GetOwner(testBucket, fmt.Sprint(index)); slot < record.PartitionSlots {
 			keys = append(keys, fmt.Sprint(index))
@@ -53,7 +51,7 @@ func (f *fixture) listUnitKeys(count int) (keys []string) {
 
 func (f *fixture) reduceLimits() {
 	for _, service := range f.services {
-		service.limits = limits{batchShardBytes: 150_000, sweepBytes: 700}
+		service.limits = limits{batchShardBytes: 150_000, scanBytes: 2800}
 	}
 }
 
@@ -64,9 +62,9 @@ func (f *fixture) listFailedKeys(set clustermap.SetID) (keys []string) {
 	return keys
 }
 
-func TestSweepsReturnEachRecordOnceInExtentOrder(t *testing.T) {
+func TestScansReturnEachRecordOnceInExtentOrder(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
-		keys := f.listUnitKeys(60)
+		keys := f.listRangeKeys(60)
 		bodiless, expected := keys[:20], keys[20:]
 		for _, key := range expected {
 			f.putVersion(key, "body")
@@ -74,18 +72,18 @@ func TestSweepsReturnEachRecordOnceInExtentOrder(t *testing.T) {
 		for _, key := range bodiless {
 			f.putVersion(key, "")
 		}
-		for _, limitBytes := range []int{1, 700, maxSweepBytes} {
-			s := &sweeper{
-				set: f.WaitForLeader(1).Set, unit: catalog.Fence{Slots: record.GetPartition(0).Slots()},
+		for _, limitBytes := range []int{1, 700, maxScanBytes} {
+			s := &extentOrderScanner{
+				set: f.WaitForLeader(1).Set, fence: catalog.Fence{Slots: record.GetPartition(0).Slots()},
 				limitBytes: limitBytes, pace: context.Context.Err,
 			}
 			var actual []string
 			for {
-				b, err := s.cutBatch(t.Context(), func(batchSize) bool { return true })
+				b, err := s.cutBatch(t.Context(), func(batchSize, recordSize) bool { return false })
 				if require.NoError(t, err); b == nil {
 					break
 				}
-				require.LessOrEqual(t, len(s.pending)*sweptRecordOverhead, 2*limitBytes)
+				require.LessOrEqual(t, len(s.pending)*scannedRecordOverhead, 2*limitBytes)
 				actual = append(actual, b.first.ObjectKey())
 			}
 			require.ElementsMatch(t, bodiless, actual[:20])
@@ -99,7 +97,7 @@ func TestFailuresInExtentOrderNameEachVersionOnce(t *testing.T) {
 		f.reduceLimits()
 		var intact []storedVersion
 		var damagedKeys []string
-		for index, key := range f.listUnitKeys(30) {
+		for index, key := range f.listRangeKeys(30) {
 			if version := f.putLargeVersion(key, 80_000+index, uint64(index%3)); index%3 == 0 {
 				intact = append(intact, version)
 			} else {
@@ -117,50 +115,20 @@ func TestFailuresInExtentOrderNameEachVersionOnce(t *testing.T) {
 	})
 }
 
-func TestUnreachableTargetFailsEachLargeVersionOnce(t *testing.T) {
-	runWithFixture(t, func(t *testing.T, f *fixture) {
-		f.reduceLimits()
-		keys := f.listUnitKeys(60)
-		for _, key := range keys {
-			f.putLargeVersion(key, 80_000, 0)
-		}
-		f.HandOff(record.GetPartition(0).Slots(), 2)
-		f.startRun()
-		for _, member := range f.View.GetMap().GetSet(2).Members {
-			f.CrashNode(member.Node)
-		}
-		require.EqualValues(t, len(keys), f.finishWalk(1).FailedVersions)
-		require.ElementsMatch(t, keys, f.listFailedKeys(1))
-	})
-}
-
 func TestEveryNodeCopiesAPartOfAHugeBody(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.reduceLimits()
 		version := f.putLargeVersion("huge", 3_000_001, 0)
-		// The first segments then wait for the last ones much longer than a lease lasts.
-		f.UpdateSettings(func(settings *clustermap.Settings) { settings.Throttle.BytesPerSecond = 30_000 })
 		f.HandOff(catalogtest.GetAllSlots(), 2)
 		f.startRun()
-		defer f.startWalk(1)()
-		time.Sleep(4 * extent.LeaseDuration)
-		isClosed := func(d extent.Descriptor) bool { return d.Closed }
+		require.Zero(t, f.finishWalk(1).FailedVersions)
+		f.requireStoredIn(2, version)
+		time.Sleep(time.Second)
 		extents, err := f.WaitForLeader(2).Set.ListExtents(0, 100)
 		require.NoError(t, err)
-		require.Greater(t, len(extents), catalogtest.SetSize)
-		require.False(t, slices.ContainsFunc(extents, isClosed))
-
-		time.Sleep(time.Minute)
-		f.requireStoredIn(2, version)
-		extents, err = f.WaitForLeader(2).Set.ListExtents(0, 100)
-		require.NoError(t, err)
-		require.Empty(t, slices.DeleteFunc(extents, isClosed))
+		require.Empty(t, slices.DeleteFunc(extents, func(d extent.Descriptor) bool { return d.Closed }))
 		for _, member := range f.View.GetMap().GetSet(1).Members {
-			registry := prometheus.NewRegistry()
-			registry.MustRegister(f.services[member.Node].metrics.copiedBytes)
-			families, err := registry.Gather()
-			require.NoError(t, err)
-			require.InDelta(t, 1e6, families[0].GetMetric()[0].GetCounter().GetValue(), 5e5)
+			require.InDelta(t, 1e6, f.getCopiedBytes(member.Node), 5e5)
 		}
 	})
 }
@@ -173,29 +141,88 @@ func TestHugeBodiesAreCheckedWhileANodeIsDown(t *testing.T) {
 		f.CrashNode(f.WaitForLeader(1).ID%catalogtest.SetSize + 1)
 		f.startRun()
 		require.EqualValues(t, 1, f.finishWalk(1).FailedVersions)
-		require.Equal(t, errBodyChecksum.Error(), f.listFailures(1)[0].Cause)
+		require.Equal(t, wrongChecksum.Cause, f.listFailures(1)[0].Cause)
 		f.requireStoredIn(1, damaged)
 		f.requireStoredIn(2, intact)
+		f.requireReferencedBytes(2, 2_000_000)
 	})
 }
 
-func TestManySourcesShareTheStreamsOfOneTarget(t *testing.T) {
-	require.Equal(t, 24, computeStreamLimit(6, 2, 1))
-	require.Equal(t, 12, computeStreamLimit(16, 16, 4))
-	require.Equal(t, 32, computeStreamLimit(16, 4, 16))
-	require.Equal(t, 1, computeStreamLimit(8, 100, 1))
+func TestSlowWorkerGetsFewerStreams(t *testing.T) {
+	pool, members := newWorkerPool(), []clustermap.Member{{Node: 1}, {Node: 2}, {Node: 3}}
+	for _, secondsPerByte := range []float64{1, 1.2, 3} {
+		pool.releaseWorker(pool.acquireWorker(members, 0), secondsPerByte, nil)
+	}
+	counts := map[clustermap.NodeID]int{}
+	for range 14 {
+		counts[pool.acquireWorker(members, 0)]++
+	}
+	require.Equal(t, map[clustermap.NodeID]int{1: 6, 2: 6, 3: 2}, counts)
 }
 
-func TestStreamCountFollowsTheRateOfEachStream(t *testing.T) {
-	workers := &workerPool{memberCount: 6, targetSetCount: 1, limiter: &throttle.Limiter{}}
-	b := &batch{batchHeader: batchHeader{isScattered: true}, batchSize: batchSize{work: throttle.Work{Bytes: 100e6}}}
-	for _, step := range []struct {
-		elapsed       time.Duration
-		expectedCount int
-	}{{10 * time.Second, minStreamsPerSource}, {time.Second, 24}} {
-		for range 30 {
-			workers.adaptStreams(b, step.elapsed)
-		}
-		require.Equal(t, step.expectedCount, workers.getCapacity(true))
+// requireReferencedBytes checks that no segment keeps an extent beyond what the records need.
+func (f *fixture) requireReferencedBytes(set clustermap.SetID, expected int64) {
+	f.t.Helper()
+	extents, err := f.WaitForLeader(set).Set.ListExtents(0, 1000)
+	require.NoError(f.t, err)
+	var actual int64
+	for _, descriptor := range extents {
+		actual += descriptor.LiveBytes
 	}
+	require.Equal(f.t, expected, actual)
+}
+
+func TestSegmentsAreDroppedWhenNothingWillUseThem(t *testing.T) {
+	for name, change := range map[string]func(*fixture, storedVersion){
+		"reversal": func(f *fixture, _ storedVersion) { f.HandOff(catalogtest.GetAllSlots(), 1) },
+		"delete": func(f *fixture, version storedVersion) {
+			f.deleteVersion(version)
+			f.setThrottle(0)
+			require.EqualValues(f.t, 1, f.finishWalk(1).Deleted.Versions)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithFixture(t, func(t *testing.T, f *fixture) {
+				f.reduceLimits()
+				version := f.putLargeVersion("master", 3_000_000, 0)
+				f.setThrottle(30_000)
+				f.HandOff(catalogtest.GetAllSlots(), 2)
+				f.startRun()
+				stopWalk := f.startWalk(1)
+				time.Sleep(45 * time.Second)
+				require.InDelta(t, 1_350_000, f.getSummary(1).WalkActivity.CopiedBytes, 300_000)
+				stopWalk()
+				copiedBytes := f.sumCopiedBytes()
+				change(f, version)
+				f.requireReferencedBytes(2, 0)
+				require.Equal(t, copiedBytes, f.sumCopiedBytes())
+			})
+		})
+	}
+}
+
+func TestOverlappingSegmentOfAnEarlierLeaderIsIgnored(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.reduceLimits()
+		version := f.putLargeVersion("master", 2_000_000, 0)
+		f.HandOff(catalogtest.GetAllSlots(), 2)
+		f.startRun()
+		fence, entries := f.readEntries(1, version)
+		for _, span := range []byteSpan{{70_000, 500_000}, {569_999, 100_000}, {1, 70_000}} {
+			data := []byte(version.body[span.offset:][:span.length])
+			writer := f.Gateway.Extents.NewWriter(t.Context(), 2, fence.Slots, span.length)
+			_, err := writer.Write(data)
+			require.NoError(t, err)
+			segment := catalog.Segment{Offset: span.offset, CRC: checksum.ComputeCRC64(data)}
+			segment.Location, err = writer.Finish()
+			require.NoError(t, err)
+			require.NoError(t, f.client.SaveSegment(t.Context(), fence, catalog.GetBodyID(entries[0]), segment))
+			writer.Close()
+		}
+		f.requireReferencedBytes(2, 500_000)
+		require.Zero(t, f.finishWalk(1).FailedVersions)
+		require.EqualValues(t, 1_500_000, f.sumCopiedBytes())
+		f.requireReferencedBytes(2, 2_000_000)
+		f.requireStoredIn(2, version)
+	})
 }

@@ -3,19 +3,11 @@ package migration
 import (
 	"context"
 	"slices"
-	"time"
 
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/catalog/catalogserver"
-	"github.com/poolstore/poolstore/internal/codec"
 	"github.com/poolstore/poolstore/internal/record"
 	"github.com/poolstore/poolstore/internal/wait"
-)
-
-const (
-	reclaimInterval = 5 * time.Second
-	// reclaimChunkDelay limits reclaiming to about 20,000 records a second.
-	reclaimChunkDelay = 50 * time.Millisecond
 )
 
 // reclaimer removes, while no run is active, the sealed records that clients have
@@ -24,7 +16,7 @@ const (
 type reclaimer struct {
 	*Service
 	set *catalogserver.Set
-	// tombstoneCounts holds the owner's count when each unit was last reclaimed.
+	// tombstoneCounts holds the owner's count when each range was last reclaimed.
 	tombstoneCounts map[catalog.Fence]int64
 }
 
@@ -33,60 +25,60 @@ func newReclaimer(s *Service, set *catalogserver.Set) *reclaimer {
 }
 
 func (r *reclaimer) reclaimDeleted(ctx context.Context) error {
-	units, err := planUnits(r.config.View.GetMap(), r.set.ID(), 0, r.set.GetSlotStates())
-	if len(units) == 0 {
+	ranges, err := planRanges(r.config.View.GetMap(), r.set.ID(), 0, r.set.GetSlotStates())
+	if len(ranges) == 0 {
 		clear(r.tombstoneCounts)
 		return err
 	}
-	for _, unit := range units {
+	for _, fence := range ranges {
 		if r.set.GetRun() != 0 {
 			return nil
 		}
-		count, err := r.config.Catalog.CountTombstones(ctx, unit.Target, unit.Slots)
+		count, err := r.config.Catalog.CountTombstones(ctx, fence.Target, fence.Slots)
 		if err != nil {
 			return err
 		}
-		sealedCount, err := r.config.Catalog.CountTombstones(ctx, unit.Source.Set, unit.Slots)
+		sealedCount, err := r.config.Catalog.CountTombstones(ctx, fence.Source.Set, fence.Slots)
 		if err != nil {
 			return err
 		}
-		if count != r.tombstoneCounts[unit] || sealedCount > 0 {
-			if err := r.reclaimUnit(ctx, unit); err != nil {
+		if count != r.tombstoneCounts[fence] || sealedCount > 0 {
+			if err := r.reclaimRange(ctx, fence); err != nil {
 				return err
 			}
-			r.tombstoneCounts[unit] = count
+			r.tombstoneCounts[fence] = count
 		}
 	}
 	return nil
 }
 
-func (r *reclaimer) reclaimUnit(ctx context.Context, unit catalog.Fence) error {
-	isFull := func(size batchSize) bool {
-		return size.work.Records >= maxChunkRecords || size.encodedBytes >= maxChunkBytes
+func (r *reclaimer) reclaimRange(ctx context.Context, fence catalog.Fence) error {
+	hasRoom := func(size batchSize, _ recordSize) bool {
+		return size.work.Records < maxEntryRecords && size.encodedBytes < maxEntryBytes
 	}
 	for after := record.Key(nil); ; {
-		b, err := readBatch(r.set, unit, after, nil, isFull)
+		b, err := readBatch(r.set, fence, after, nil, hasRoom)
 		if b == nil {
 			return err
 		}
-		_, entries, err := decodeBatch(codec.NewReader(append(b.appendHeader(nil), b.encoded...)))
+		entries, err := b.decodeEntries()
 		if err != nil {
 			return err
 		}
-		tombstones := slices.DeleteFunc(slices.Clone(entries), func(entry catalog.WalkEntry) bool { return entry.Value.IsLive() })
+		tombstones := slices.DeleteFunc(slices.Clone(entries), func(e catalog.WalkEntry) bool { return e.Value.IsLive() })
 		if len(tombstones) > 0 {
-			if _, err := r.config.Catalog.Import(ctx, unit, tombstones); err != nil {
+			if _, err := r.config.Catalog.Import(ctx, fence, tombstones); err != nil {
 				return err
 			}
 		}
-		receipts, err := r.config.Catalog.ReadReceipts(ctx, unit, entries)
+		receipts, err := r.config.Catalog.ReadReceipts(ctx, fence, entries)
 		if err != nil {
 			return err
 		}
-		if err := r.config.Catalog.Remove(ctx, unit, entries, receipts); err != nil {
+		if err := r.config.Catalog.Remove(ctx, fence, entries, receipts); err != nil {
 			return err
 		}
-		if err := wait.Sleep(ctx, reclaimChunkDelay); err != nil {
+		if err := wait.Sleep(ctx, reclaimEntryDelay); err != nil {
 			return err
 		}
 		after = b.last

@@ -3,205 +3,198 @@ package migration
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
-	"slices"
+	"sync"
+	"sync/atomic"
 
-	"golang.org/x/sync/errgroup"
-
+	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/checksum"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/record"
 	"github.com/poolstore/poolstore/internal/rpc"
+	"github.com/poolstore/poolstore/internal/throttle"
 )
 
-const (
-	// maxSegments bounds the ranges in the new location of one huge body.
-	maxSegments = 1024
-	// streamsPerNode is the number of segments of one batch that a node copies at once.
-	streamsPerNode = 2
-)
-
-var errBodyChecksum = errors.New("source body does not match the checksum of its upload")
-
-// position is where a body starts on the source. It is zero for a record without a body.
-type position struct {
-	extent record.ExtentID
-	offset int64
+// largeBody moves one record whose body is divided into segments.
+//
+// The target's list of saved segments is the only state: the leader copies the gaps in it, and moves
+// the record when there is none. The target refuses a segment that overlaps a saved one, so the
+// workers of an earlier leader, who divided the body differently, can only fill gaps.
+type largeBody struct {
+	*walk
+	slotRange *slotRange
+	batch     *batch
+	failure   atomic.Pointer[verdict] // the first of any segment
+	// savedBytes is this body's part of taskTracker.segmentBytes.
+	savedBytes atomic.Int64
 }
 
-func getPosition(location record.Location) position {
-	if len(location) == 0 {
-		return position{}
-	}
-	return position{location[0].Extent, location[0].Offset}
+// byteSpan is a part of a body.
+type byteSpan struct{ offset, length int64 }
+
+// startLargeBody returns when every missing segment of the only record of b is in flight.
+func (w *walk) startLargeBody(r *slotRange, b *batch) {
+	dispatched := make(chan struct{})
+	onDispatched := sync.OnceFunc(func() { close(dispatched) })
+	w.runInGroup(&r.batches, func() error {
+		defer onDispatched()
+		return (&largeBody{walk: w, slotRange: r, batch: b}).moveRecord(onDispatched)
+	})
+	<-dispatched
 }
 
-func (p position) compare(other position) int {
-	if p.extent != other.extent {
-		return cmp.Compare(p.extent, other.extent)
-	}
-	return cmp.Compare(p.offset, other.offset)
-}
-
-// body is an entry's part of the stream, which is the concatenation of a batch's bodies.
-type body struct {
-	position
-	entryIndex int
-}
-
-// segment is the part of the stream that one node copies.
-type segment struct {
-	request      copyRequest
-	entryIndexes []int // for each of request.Ranges
-	result       copyResult
-	closeExtents func() // nil until the segment is copied
-}
-
-// orderBodies sorts the bodies by their position on the source, so that its drives
-// read in ascending order, and assigns their offsets in the stream.
-func (w *worker) orderBodies() (bodies []body, byteCount int64) {
-	bodies = make([]body, 0, len(w.entries))
-	var location record.Location
-	for i := range w.entries {
-		value := &w.entries[i].Value
-		switch location = value.AppendRanges(location[:0]); {
-		case len(location) == 0 || w.failures[i] != nil:
-		case location.Size() != value.Size():
-			w.failures[i] = fmt.Errorf("source location has %d bytes and the version has %d", location.Size(), value.Size())
-		default:
-			bodies = append(bodies, body{getPosition(location), i})
-		}
-	}
-	slices.SortFunc(bodies, func(a, b body) int { return a.compare(b.position) })
-	for _, body := range bodies {
-		w.bodyOffsets[body.entryIndex] = byteCount
-		byteCount += w.entries[body.entryIndex].Value.Size()
-	}
-	return bodies, byteCount
-}
-
-// cutSegments divides the stream evenly into segments of about w.segmentBytes. There is
-// only one unless the batch has a huge body.
-func (w *worker) cutSegments() (segments []*segment) {
-	bodies, byteCount := w.orderBodies()
-	count := int64(w.countSegments(byteCount))
-	var current *segment
-	var room int64
-	var location record.Location
-	for _, body := range bodies {
-		location = w.entries[body.entryIndex].Value.AppendRanges(location[:0])
-		for _, span := range location {
-			for span.Length > 0 {
-				if room == 0 {
-					current, room = w.newSegment(len(bodies)/int(count)), (byteCount+count-1)/count
-					segments = append(segments, current)
-				}
-				length := min(span.Length, room)
-				current.request.Ranges = append(current.request.Ranges, record.Range{Extent: span.Extent, Offset: span.Offset, Length: length})
-				current.entryIndexes = append(current.entryIndexes, body.entryIndex)
-				span.Offset, span.Length, room = span.Offset+length, span.Length-length, room-length
-			}
-		}
-		if current != nil {
-			current.request.BodyCount++
-		}
-	}
-	return segments
-}
-
-func (w *worker) newSegment(capacity int) *segment {
-	return &segment{
-		request: copyRequest{
-			Leader: w.leader, Pass: w.pass, Fence: w.fence, Ranges: make(record.Location, 0, capacity),
-			StepRecords: w.stepRecords, UsesLargeIO: w.isScattered && w.stepRecords > throttledStepRecords,
-		},
-		entryIndexes: make([]int, 0, capacity),
-	}
-}
-
-// copySegments shares the segments among the nodes of this node's set. An error means
-// that the attempt should be repeated.
-func (w *worker) copySegments(ctx context.Context, segments []*segment) error {
-	pending := make(chan *segment, len(segments))
-	for _, s := range segments {
-		pending <- s
-	}
-	close(pending)
-	nodes := slices.Repeat(w.listCopyNodes(), streamsPerNode)
-	group, ctx := errgroup.WithContext(ctx)
-	for _, node := range nodes[:min(len(nodes), len(segments))] {
-		group.Go(func() error {
-			for s := range pending {
-				if err := w.copySegment(ctx, node, s); err != nil && node != nodes[0] && ctx.Err() == nil {
-					return w.copySegment(ctx, nodes[0], s) // and node gets no further segment
-				} else if err != nil {
-					return err
-				}
-			}
-			return nil
+func (l *largeBody) moveRecord(onDispatched func()) error {
+	defer l.setSavedBytes(0)
+	for isFirstRound := true; ; isFirstRound = false {
+		var gaps []byteSpan
+		var failures []catalog.FailedSpan
+		err := l.runTask(&task{slotRange: l.slotRange, batch: l.batch}, func(a *attempt) (err error) {
+			gaps, failures, err = l.commitIfComplete(a)
+			return err
 		})
+		if isFirstRound {
+			l.slotRange.target.skipWork(throttle.Work{Bytes: l.batch.getBodyBytes() - sumLengths(gaps), Records: 1})
+		}
+		if err != nil || len(gaps) == 0 {
+			return cmp.Or(err, l.recordFailures(l.slotRange, failures))
+		}
+		var segments sync.WaitGroup
+		err = l.startSegments(&segments, gaps)
+		onDispatched()
+		if segments.Wait(); err != nil {
+			return err
+		}
+		if l.batch, err = l.batch.readRemainder(l.set); l.batch == nil {
+			return err
+		}
 	}
-	return group.Wait()
 }
 
-// listCopyNodes returns this node, followed by the other nodes of its side of the move.
-func (w *worker) listCopyNodes() []clustermap.NodeID {
-	nodes := []clustermap.NodeID{w.config.Transport.GetNodeID()}
-	for _, id := range []clustermap.SetID{w.fence.Source.Set, w.fence.Target} {
-		set := w.config.View.GetMap().GetSet(id)
-		if set == nil {
-			continue
+func sumLengths(spans []byteSpan) (sum int64) {
+	for _, span := range spans {
+		sum += span.length
+	}
+	return sum
+}
+
+func (l *largeBody) setSavedBytes(byteCount int64) {
+	l.tasks.addSegmentBytes(byteCount - l.savedBytes.Swap(byteCount))
+}
+
+// commitIfComplete returns the parts of the body that remain to be copied. If there is none, or the
+// record has failed or is deleted, it takes the record through steps 3 to 5 and drops the segments.
+func (l *largeBody) commitIfComplete(a *attempt) (gaps []byteSpan, failures []catalog.FailedSpan, err error) {
+	entries, err := a.batch.decodeEntries()
+	if err != nil {
+		return nil, nil, err
+	}
+	body, value, fence := catalog.GetBodyID(entries[0]), entries[0].Value, l.slotRange.Fence
+	progress, err := l.config.Catalog.ListSegments(a.ctx, fence, body)
+	if err != nil {
+		return nil, nil, fmt.Errorf("list segments: %w", err)
+	}
+	m := l.newMover(l.config.Transport.GetNodeID(), a.id, a.batch.batchHeader, entries)
+	m.verdicts[0] = checkSourceRecord(value, value.Location())
+	if failure := l.failure.Load(); failure != nil {
+		m.verdicts[0] = *failure
+	}
+	if progress.IsDeleted { // the mover confirms that with a receipt
+		m.verdicts[0] = verdict{clustermap.FailureUnverified, "target has no tombstone for a deleted version"}
+	}
+	if !m.verdicts[0].isFailure() {
+		var crc uint64
+		gaps, m.copied, crc = joinSegments(progress.Segments, value.Size())
+		if l.setSavedBytes(value.Size() - sumLengths(gaps)); len(gaps) > 0 {
+			return gaps, nil, nil
 		}
-		if self := slices.IndexFunc(set.Members, func(member clustermap.Member) bool { return member.Node == nodes[0] }); self >= 0 {
-			for _, member := range slices.Concat(set.Members[self+1:], set.Members[:self]) {
-				nodes = append(nodes, member.Node)
+		m.verdicts[0] = checkBodyCRC(value, crc)
+	}
+	if err := m.commitRecords(a.ctx); err != nil {
+		return nil, nil, err
+	}
+	l.setSavedBytes(0)
+	// If this is lost, the target drops the segments when it stops listing the source.
+	return nil, m.listFailedSpans(), l.config.Catalog.DropSegments(a.ctx, fence, body)
+}
+
+// joinSegments takes disjoint segments in order. location and crc are those of the body if there is no gap.
+func joinSegments(segments []catalog.Segment, bodyBytes int64) (gaps []byteSpan, location record.Location, crc uint64) {
+	var end int64
+	for _, segment := range append(segments, catalog.Segment{Offset: bodyBytes}) {
+		if segment.Offset > end {
+			gaps = append(gaps, byteSpan{end, segment.Offset - end})
+		}
+		location, end = append(location, segment.Location...), segment.GetEnd()
+		crc = checksum.CombineCRC64(crc, segment.CRC, segment.Location.Size())
+	}
+	return gaps, location, crc
+}
+
+// startSegments divides the gaps evenly into segments of about the size of a batch.
+func (l *largeBody) startSegments(segments *sync.WaitGroup, gaps []byteSpan) error {
+	for _, gap := range gaps {
+		for gap.length > 0 && l.failure.Load() == nil {
+			segmentBytes := max(l.chooseBatchLimit(l.slotRange.target, true).segmentBytes, l.batch.getBodyBytes()/maxSegments)
+			span := byteSpan{gap.offset, gap.length / max(1, (gap.length+segmentBytes/2)/segmentBytes)}
+			gap = byteSpan{gap.offset + span.length, gap.length - span.length}
+			t := &task{slotRange: l.slotRange, batch: l.batch, isStream: true}
+			t.size.work.Bytes = span.length
+			err := l.startTask(segments, t, func() error {
+				return l.runTask(t, func(a *attempt) error { return l.copySegment(a, span) })
+			})
+			if err != nil {
+				return err
 			}
-			break
 		}
 	}
-	return nodes
+	return nil
 }
 
-func (w *worker) copySegment(ctx context.Context, node clustermap.NodeID, s *segment) (err error) {
-	if node == w.config.Transport.GetNodeID() {
-		s.result, err = w.handleCopy(ctx, node, s.request)
-	} else {
-		s.result, err = rpc.CallJSON[copyResult](ctx, w.config.Transport, node, rpc.ClassBulk, methodCopy, s.request)
-	}
-	if err == nil {
-		s.closeExtents, err = w.config.Extents.AdoptExtents(ctx, w.fence.Target, s.result.OpenExtents)
-	}
-	return err
+// segmentRequest asks a worker to copy, verify and save one segment.
+type segmentRequest struct {
+	Attempt uint64
+	Fence   catalog.Fence
+	Body    catalog.BodyID
+	Offset  int64
+	Ranges  record.Location // on the source
 }
 
-// checkSegments sets w.copied, and the failure of each body that was unreadable, was
-// not stored correctly, or differs from its upload.
-func (w *worker) checkSegments(segments []*segment) {
-	var crc uint64
-	var byteCount int64
-	for _, s := range segments {
-		w.copied = append(w.copied, s.result.Location...)
-		for i, span := range s.request.Ranges {
-			index := s.entryIndexes[i]
-			if cause, hasFailed := s.result.Failures[i]; hasFailed {
-				w.failures[index] = errors.New(cause)
-			}
-			crc = checksum.CombineCRC64(crc, s.result.CRCs[i], span.Length)
-			if byteCount += span.Length; byteCount == w.entries[index].Value.Size() {
-				if w.failures[index] == nil && crc != w.entries[index].Value.DecodeSummary().BodyCRC {
-					w.failures[index] = errBodyChecksum
-				}
-				crc, byteCount = 0, 0
-			}
+func (l *largeBody) copySegment(a *attempt, span byteSpan) error {
+	entries, err := a.batch.decodeEntries()
+	if err != nil {
+		return err
+	}
+	request := segmentRequest{
+		Attempt: a.id, Fence: l.slotRange.Fence, Body: catalog.GetBodyID(entries[0]),
+		Offset: span.offset, Ranges: entries[0].Value.Location().Slice(span.offset, span.length),
+	}
+	return l.callWorker(a, func(node clustermap.NodeID) error {
+		failure, err := rpc.CallJSON[verdict](a.ctx, l.config.Transport, node, rpc.ClassBulk, methodCopySegment, request)
+		if failure.isFailure() {
+			l.failure.CompareAndSwap(nil, &failure)
+		} else if err == nil {
+			l.savedBytes.Add(span.length)
+			l.tasks.saveSegment(a, span.length)
 		}
-	}
+		return err
+	})
 }
 
-func closeSegments(segments []*segment) {
-	for _, s := range segments {
-		if s.closeExtents != nil {
-			s.closeExtents()
-		}
+func (s *Service) handleCopySegment(ctx context.Context, from clustermap.NodeID, request segmentRequest) (verdict, error) {
+	w := &worker{Service: s, leader: from, attempt: request.Attempt}
+	c := w.newCopier(ctx, request.Fence, request.Ranges, true)
+	// The extents stay open, and so cannot be dropped, until the segment references them.
+	defer c.writer.Close()
+	if err := c.copyAndVerify(ctx, 0); err != nil {
+		return verdict{}, err
 	}
+	crc, failure := c.joinResults(0, len(request.Ranges))
+	if failure.isFailure() {
+		return failure, nil
+	}
+	segment := catalog.Segment{Offset: request.Offset, CRC: crc, Location: c.location}
+	if err := s.config.Catalog.SaveSegment(ctx, request.Fence, request.Body, segment); err != nil {
+		return verdict{}, fmt.Errorf("save segment: %w", err)
+	}
+	return verdict{}, nil
 }

@@ -2,8 +2,9 @@
 // to the slots' owners. Rebalance and decommission differ only in which slots the
 // control group seals.
 //
-// The source's leader cuts the records into batches and hands each to a worker on
-// a node of the source or the target. The worker takes the batch through five steps:
+// A source's part of a run is its walk. The source's leader divides the sealed slots
+// into ranges, cuts each range into batches, and hands each batch to a worker on a node
+// of the source or the target. The worker takes the batch through five steps:
 //
 //  1. Copy the bodies into the target's extents, checking each against the CRC that
 //     was computed when the client uploaded it.
@@ -12,8 +13,9 @@
 //  4. Verify the records: the target reads them back and returns receipts.
 //  5. Remove the records that the receipts cover, in the source's log.
 //
-// Small records are batched in key order, and large bodies in extent order. The worker
-// shares steps 1 and 2 of a huge body with the other nodes of its set, and combines their CRCs.
+// Small records are batched in key order, and large ones in extent order. A body that is larger
+// than a batch is divided into segments. Each segment takes steps 1 and 2 on a worker of its own
+// and is then saved in the target's log, so that no failure repeats it.
 //
 // # Why this is safe
 //
@@ -22,9 +24,9 @@
 // equivalent or its tombstone. That invariant survives each step:
 //
 //   - A sealed source never gains or changes a record, so a batch stays true without
-//     locks, and one pass finds every record.
+//     locks, and one scan finds every record.
 //   - Steps 1 and 2 write extents that nothing references. If the batch is abandoned,
-//     they are dropped as unreferenced.
+//     they are dropped as unreferenced. A saved segment is invisible to readers.
 //   - Step 3 merges. It cannot undo a client's later delete or update, because the
 //     owner keeps tombstones while the slot has a source, and it refuses an import
 //     unless it still lists this source at this seal epoch.
@@ -37,6 +39,11 @@
 // The sets check these conditions when they apply a log entry, so any step may be
 // repeated, delayed or run by two workers at once. The removal is also the
 // checkpoint: a new leader walks whatever is left.
+//
+// # Failures
+//
+// A version fails only on a verdict: its source is unreadable, or its copy differs. Every other
+// error is retried for as long as the run is active, and tasks.go decides when to report it.
 package migration
 
 import (
@@ -56,20 +63,12 @@ import (
 	"github.com/poolstore/poolstore/internal/throttle"
 )
 
-const formatVersion = 1
+const formatVersion = 2
 
 const (
 	methodMoveBatch = rpc.MethodBaseMigration + iota
-	methodAwaitTurn
-	methodCopy
-)
-
-const (
-	// These bound the memory that a node's workers take for records and for bodies.
-	maxBatchesPerNode = 4
-	maxCopiesPerNode  = 4
-	// passRetryDelay is the wait before a pass that failed is started again.
-	passRetryDelay = 250 * time.Millisecond
+	methodRequestPermit
+	methodCopySegment
 )
 
 // Config configures a Service.
@@ -93,13 +92,13 @@ type Service struct {
 	limits     limits
 	batchSlots *semaphore.Weighted
 	copySlots  *semaphore.Weighted
-	passes     sync.Map // of *pass by ID, while this node leads it
+	attempts   sync.Map // of *attempt by ID: the running attempts of the walks that this node leads
 }
 
 // limits holds the sizes that tests reduce.
 type limits struct {
 	batchShardBytes int64
-	sweepBytes      int
+	scanBytes       int
 }
 
 // New registers the package's handlers on the transport.
@@ -111,12 +110,15 @@ func New(config Config) *Service {
 		config.IsRunEnding = func(clustermap.RunID) bool { return false }
 	}
 	s := &Service{
-		config: config, metrics: newMetrics(config.Registerer), limits: limits{maxBatchShardBytes, maxSweepBytes},
-		batchSlots: semaphore.NewWeighted(maxBatchesPerNode), copySlots: semaphore.NewWeighted(maxCopiesPerNode),
+		config:     config,
+		metrics:    newMetrics(config.Registerer),
+		limits:     limits{maxBatchShardBytes, maxScanBytes},
+		batchSlots: semaphore.NewWeighted(maxBatchesPerNode),
+		copySlots:  semaphore.NewWeighted(maxCopiesPerNode),
 	}
 	config.Transport.Handle(methodMoveBatch, s.handleMoveBatch)
-	rpc.HandleJSON(config.Transport, methodAwaitTurn, s.handleAwaitTurn)
-	rpc.HandleJSON(config.Transport, methodCopy, s.handleCopy)
+	rpc.HandleJSON(config.Transport, methodRequestPermit, s.handleRequestPermit)
+	rpc.HandleJSON(config.Transport, methodCopySegment, s.handleCopySegment)
 	return s
 }
 
@@ -131,11 +133,11 @@ func (s *Service) RunSet(ctx context.Context, set *catalogserver.Set) {
 				s.config.Logger.Debug("reclaiming deleted versions failed", "set", set.ID(), "error", err)
 			}
 		} else if s.config.IsRunEnding(run) {
-			delay = passRetryDelay // the stop may yet be refused
+			delay = walkRestartDelay // the stop may yet be refused
 		} else if !set.GetWalkReport().Finished {
-			if err := s.runPass(ctx, set, run); err != nil {
+			if err := s.runWalk(ctx, set, run); err != nil {
 				s.config.Logger.Info("walk was interrupted", "set", set.ID(), "run", run, "cause", err)
-				delay = passRetryDelay
+				delay = walkRestartDelay
 			}
 		}
 		select {

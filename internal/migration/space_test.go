@@ -11,7 +11,7 @@ import (
 	"github.com/poolstore/poolstore/internal/clustermap"
 )
 
-func TestDividedSlotGroupIsCompactedWhileOtherUnitsMove(t *testing.T) {
+func TestDividedSlotGroupIsCompactedWhileOtherRangesMove(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		moved := clustermap.SlotRange{Last: 8*1024 - 100}
 		var kept []storedVersion

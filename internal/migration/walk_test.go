@@ -71,7 +71,7 @@ func TestDifferingTargetRecordFailsOnlyThatVersion(t *testing.T) {
 		require.EqualValues(t, 1, f.finishWalk(1).FailedVersions)
 		require.Equal(t, []clustermap.WalkFailure{{
 			Source: 1, Target: 2, Bucket: testBucket, Key: "conflict", VersionID: version.selector.Sequence.FormatID(),
-			Cause: "target record differs in its immutable part",
+			Kind: clustermap.FailureUnverified, Cause: "target record differs in its immutable part",
 		}}, f.listFailures(1))
 		f.requireStoredIn(1, version)
 		f.requireStoredIn(2, others...)
@@ -138,38 +138,16 @@ func TestBodyWithWrongChecksumStaysUntilItIsDeleted(t *testing.T) {
 		before, damaged, after := f.putVersion("key", "before"), f.putVersionWithCRC("key", "damaged", 1), f.putVersion("key", "after")
 		f.HandOff(catalogtest.GetAllSlots(), 2)
 		f.startRun()
-		require.EqualValues(t, 1, f.finishWalk(1).FailedVersions)
-		require.Equal(t, errBodyChecksum.Error(), f.listFailures(1)[0].Cause)
+		report := f.finishWalk(1)
+		require.EqualValues(t, 1, report.FailedVersions)
+		require.EqualValues(t, 1, report.UnreadableVersions)
+		require.Equal(t, wrongChecksum.Cause, f.listFailures(1)[0].Cause)
 		f.requireStoredIn(1, damaged)
 		f.requireStoredIn(2, before, after)
 
 		f.deleteVersion(damaged)
 		f.startRun()
 		require.Zero(t, f.finishWalk(1).FailedVersions)
-	})
-}
-
-func TestUnreachableTargetStallsAndThenFailsEveryVersion(t *testing.T) {
-	runWithFixture(t, func(t *testing.T, f *fixture) {
-		versions := []storedVersion{f.putVersion("key", "a"), f.putVersion("key", "b"), f.putVersion("key", "c")}
-		slot, _ := f.client.GetOwner(testBucket, "key")
-		f.HandOff(clustermap.SlotRange{First: slot, Last: slot}, 2)
-		f.startRun()
-		drives := map[clustermap.NodeID]*drivetest.FS{}
-		for _, member := range f.View.GetMap().GetSet(2).Members {
-			drives[member.Node] = f.CrashNode(member.Node)
-		}
-		stop := f.startWalk(1)
-		time.Sleep(time.Minute)
-		require.Contains(t, f.getSummary(1).Walk.StallReason, "moving to set 2")
-		stop()
-
-		require.EqualValues(t, 3, f.finishWalk(1).FailedVersions)
-		require.Len(t, f.listFailures(1), 3)
-		for id, fs := range drives {
-			f.StartNode(id, fs)
-		}
-		f.requireStoredIn(1, versions...)
 	})
 }
 

@@ -24,6 +24,8 @@ const (
 	// counts at most one source for nodesPerSource nodes, but always minCountedSources.
 	nodesPerSource    = 8
 	minCountedSources = 4
+	// evenShare is divided without regard to demand, so that no source starves.
+	evenShare = 0.1
 )
 
 // coordinator runs the controller while any source asks this node for a rate.
@@ -31,36 +33,70 @@ type coordinator struct {
 	mu         sync.Mutex
 	run        clustermap.RunID
 	controller *controller // nil while no source is active
-	lastSeen   map[clustermap.SetID]time.Time
+	sources    map[clustermap.SetID]sourceState
 	spentCost  float64
 	nodeCount  int
 }
 
+type sourceState struct {
+	lastSeen time.Time
+	demand   Demand
+}
+
 func (c *coordinator) countSources() int {
-	return min(len(c.lastSeen), max(minCountedSources, c.nodeCount/nodesPerSource))
+	return min(len(c.sources), max(minCountedSources, c.nodeCount/nodesPerSource))
 }
 
 type rateRequest struct {
 	Run       clustermap.RunID
 	Source    clustermap.SetID
 	SpentCost float64 // since the previous request
+	Demand    Demand
 }
 
 type rateReply struct {
-	SourceCount   int
+	RateShare     float64 // of a fixed rate
 	AutomaticRate float64 // zero means unlimited
+	TargetShares  map[clustermap.SetID]float64
+}
+
+// computeShare returns the fraction that source gets among those to which getWeight gives a weight.
+func (c *coordinator) computeShare(source clustermap.SetID, getWeight func(Demand) float64) float64 {
+	var total, count float64
+	for id, state := range c.sources {
+		if weight := getWeight(state.demand); weight > 0 || id == source {
+			total, count = total+weight, count+1
+		}
+	}
+	if total == 0 {
+		return 1 / count
+	}
+	return evenShare/count + (1-evenShare)*getWeight(c.sources[source].demand)/total
+}
+
+func (d Demand) sumWeights() (sum float64) {
+	for _, weight := range d {
+		sum += weight
+	}
+	return sum
 }
 
 func (s *Service) handleGetRate(_ context.Context, _ clustermap.NodeID, request rateRequest) (rateReply, error) {
 	c := &s.coordinator
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.lastSeen[request.Source] = time.Now()
+	c.sources[request.Source] = sourceState{time.Now(), request.Demand}
 	c.spentCost += request.SpentCost
 	if request.Run > c.run {
 		c.run, c.controller, c.nodeCount = request.Run, nil, len(listMembers(s.config.View.GetMap()))
 	}
-	reply := rateReply{SourceCount: len(c.lastSeen), AutomaticRate: floorRate}
+	reply := rateReply{
+		RateShare: c.computeShare(request.Source, Demand.sumWeights), AutomaticRate: floorRate,
+		TargetShares: map[clustermap.SetID]float64{},
+	}
+	for target := range request.Demand {
+		reply.TargetShares[target] = c.computeShare(request.Source, func(demand Demand) float64 { return demand[target] })
+	}
 	if c.controller == nil {
 		select {
 		case s.sourceArrived <- struct{}{}:
@@ -69,7 +105,7 @@ func (s *Service) handleGetRate(_ context.Context, _ clustermap.NodeID, request 
 	} else if reply.AutomaticRate = c.controller.getRate(c.countSources()); math.IsInf(reply.AutomaticRate, 1) {
 		reply.AutomaticRate = 0
 	}
-	reply.AutomaticRate *= float64(c.countSources()) / float64(reply.SourceCount)
+	reply.AutomaticRate *= float64(c.countSources()) * reply.RateShare
 	return reply, nil
 }
 
@@ -99,8 +135,10 @@ func (c *coordinator) setController(created *controller) {
 func (c *coordinator) step(recent latencies, elapsed time.Duration) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	maps.DeleteFunc(c.lastSeen, func(_ clustermap.SetID, seen time.Time) bool { return time.Since(seen) > sourceTimeout })
-	if len(c.lastSeen) == 0 || c.controller == nil {
+	maps.DeleteFunc(c.sources, func(_ clustermap.SetID, state sourceState) bool {
+		return time.Since(state.lastSeen) > sourceTimeout
+	})
+	if len(c.sources) == 0 || c.controller == nil {
 		c.controller = nil
 		return false
 	}

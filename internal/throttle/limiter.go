@@ -1,6 +1,7 @@
 package throttle
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"sync"
@@ -31,10 +32,22 @@ type Work struct {
 	Records int64
 }
 
+// Add adds other to w.
+func (w *Work) Add(other Work) { w.Bytes, w.Records = w.Bytes+other.Bytes, w.Records+other.Records }
+
+// Subtract subtracts other from w.
+func (w *Work) Subtract(other Work) { w.Add(Work{-other.Bytes, -other.Records}) }
+
+// GetCost returns the number of body bytes that load the cluster as much as w.
+func (w *Work) GetCost() float64 { return float64(w.Bytes + recordCost*w.Records) }
+
+// Demand weighs one source against the others, for each set that it sends to.
+type Demand map[clustermap.SetID]float64
+
 // Limiter paces the walk of one source set.
 type Limiter struct {
 	service *Service
-	turn    chan struct{} // held by the caller that waits for credit
+	queue   chan struct{} // held by the caller that waits for credit
 
 	mu         sync.Mutex
 	grant      rateReply
@@ -44,23 +57,28 @@ type Limiter struct {
 }
 
 // NewLimiter returns a Limiter that follows the throttle setting until ctx ends.
-func (s *Service) NewLimiter(ctx context.Context, run clustermap.RunID, source clustermap.SetID) *Limiter {
-	l := &Limiter{service: s, turn: make(chan struct{}, 1), creditTime: time.Now()}
-	l.grant = rateReply{SourceCount: len(s.config.View.GetMap().Sets), AutomaticRate: floorRate}
-	go l.renewGrant(ctx, rateRequest{Run: run, Source: source})
+// It calls getDemand several times a second.
+func (s *Service) NewLimiter(
+	ctx context.Context, run clustermap.RunID, source clustermap.SetID, getDemand func() Demand,
+) *Limiter {
+	l := &Limiter{service: s, queue: make(chan struct{}, 1), creditTime: time.Now()}
+	l.grant = rateReply{RateShare: 1 / float64(len(s.config.View.GetMap().Sets)), AutomaticRate: floorRate}
+	go l.renewGrant(ctx, rateRequest{Run: run, Source: source}, getDemand)
 	return l
 }
 
 // renewGrant polls the coordinator: the newest member node that answers.
-func (l *Limiter) renewGrant(ctx context.Context, request rateRequest) {
+func (l *Limiter) renewGrant(ctx context.Context, request rateRequest, getDemand func() Demand) {
 	config := &l.service.config
 	for candidate, renewalCount := 0, 1; ctx.Err() == nil; renewalCount++ {
 		if renewalCount%failbackRenewals == 0 {
 			candidate = 0
 		}
 		nodes := listMembers(config.View.GetMap())
+		node := nodes[len(nodes)-1-candidate%len(nodes)]
+		request.Demand = getDemand()
 		callCtx, cancel := context.WithTimeout(ctx, renewTimeout)
-		grant, err := rpc.CallJSON[rateReply](callCtx, config.Transport, nodes[len(nodes)-1-candidate%len(nodes)], rpc.ClassInteractive, methodGetRate, request)
+		grant, err := rpc.CallJSON[rateReply](callCtx, config.Transport, node, rpc.ClassInteractive, methodGetRate, request)
 		cancel()
 		l.mu.Lock()
 		if err == nil {
@@ -80,14 +98,20 @@ func (l *Limiter) getCostAndRateLocked(work Work) (cost, rate float64) {
 	setting := l.service.config.View.GetSettings().Throttle
 	switch {
 	case setting.BytesPerSecond > 0:
-		return float64(work.Bytes), float64(setting.BytesPerSecond) / float64(max(1, l.grant.SourceCount))
+		return float64(work.Bytes), float64(setting.BytesPerSecond) * l.grant.RateShare
 	case setting.Unlimited || l.grant.AutomaticRate == 0:
 		return 0, math.MaxInt64
 	}
-	return work.getCost(), l.grant.AutomaticRate
+	return work.GetCost(), l.grant.AutomaticRate
 }
 
-func (w Work) getCost() float64 { return float64(w.Bytes + recordCost*w.Records) }
+// GetRate returns the bytes of large bodies that may move in a second. It is +Inf without a limit.
+func (l *Limiter) GetRate() float64 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	cost, rate := l.getCostAndRateLocked(Work{Bytes: 1})
+	return rate / cost
+}
 
 // EstimateDuration returns how long work takes at the current rate: zero if it is unlimited.
 func (l *Limiter) EstimateDuration(work Work) time.Duration {
@@ -103,8 +127,8 @@ func (l *Limiter) IsLimited() bool { return l.EstimateDuration(Work{Bytes: 1 << 
 // Wait returns when the credit is not negative, and subtracts the cost of work. Callers proceed in order.
 func (l *Limiter) Wait(ctx context.Context, work Work) error {
 	select {
-	case l.turn <- struct{}{}:
-		defer func() { <-l.turn }()
+	case l.queue <- struct{}{}:
+		defer func() { <-l.queue }()
 	case <-ctx.Done():
 		return context.Cause(ctx)
 	}
@@ -128,13 +152,13 @@ func (l *Limiter) tryCharge(work Work) time.Duration {
 		return time.Duration(min(-l.credit/rate, maxSleep.Seconds())*float64(time.Second)) + time.Microsecond
 	}
 	l.credit -= cost
-	l.spentCost += work.getCost()
+	l.spentCost += work.GetCost()
 	return 0
 }
 
-// GetSourceCount returns the number of sets that are walking, at least one.
-func (l *Limiter) GetSourceCount() int {
+// GetTargetShare returns this source's fraction of what a target can take.
+func (l *Limiter) GetTargetShare(target clustermap.SetID) float64 {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return max(1, l.grant.SourceCount)
+	return cmp.Or(l.grant.TargetShares[target], l.grant.RateShare)
 }

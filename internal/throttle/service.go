@@ -10,7 +10,6 @@ package throttle
 import (
 	"context"
 	"sync"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -51,7 +50,7 @@ func New(config Config) *Service {
 	ctx, cancel := context.WithCancel(context.Background())
 	s := &Service{config: config, sourceArrived: make(chan struct{}, 1), cancel: cancel}
 	s.monitor.recent = latencies{}
-	s.coordinator.lastSeen = map[clustermap.SetID]time.Time{}
+	s.coordinator.sources = map[clustermap.SetID]sourceState{}
 	s.waitSeconds = promauto.With(config.Registerer).NewCounter(prometheus.CounterOpts{
 		Name: "poolstore_migration_throttled_seconds_total", Help: "Time for which the throttle held the walks that this node leads.",
 	})

@@ -59,3 +59,23 @@ func (c *WalkClient) RemoveScattered(ctx context.Context, fence catalog.Fence, e
 	}
 	return err
 }
+
+// SaveSegment stores a verified segment at the target, unless it overlaps one that is stored.
+func (c *WalkClient) SaveSegment(ctx context.Context, fence catalog.Fence, body catalog.BodyID, segment catalog.Segment) error {
+	request := catalog.SegmentRequest{Fence: fence, Body: body, Segment: segment}
+	_, err := callSetJSON[struct{}](ctx, c.router, fence.Target, catalog.OpSaveSegment, request)
+	return err
+}
+
+// ListSegments returns what the target stores of a body.
+func (c *WalkClient) ListSegments(ctx context.Context, fence catalog.Fence, body catalog.BodyID) (catalog.SegmentList, error) {
+	request := catalog.SegmentRequest{Fence: fence, Body: body}
+	return callSetJSON[catalog.SegmentList](ctx, c.router, fence.Target, catalog.OpListSegments, request)
+}
+
+// DropSegments removes the segments of a body at the target. A record that references their extents keeps those.
+func (c *WalkClient) DropSegments(ctx context.Context, fence catalog.Fence, body catalog.BodyID) error {
+	request := catalog.SegmentRequest{Fence: fence, Body: body}
+	_, err := callSetJSON[struct{}](ctx, c.router, fence.Target, catalog.OpDropSegments, request)
+	return err
+}

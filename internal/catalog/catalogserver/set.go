@@ -47,7 +47,7 @@ type Set struct {
 	nonces    nonceFilter
 	bodyReads bodyReadQueue
 
-	walkStallReason atomic.Pointer[string]
+	walkObserver atomic.Pointer[WalkObserver]
 
 	ctx        context.Context // ends when Close begins
 	requests   *wait.Gate

@@ -27,6 +27,8 @@ func getHandler(op catalog.Opcode) (handlerFunc, statemachine.OperationKind) {
 		return newJSONHandler(serveRenewExtents), statemachine.KindQuery
 	case catalog.OpPinExtents:
 		return newJSONHandler(servePinExtents), statemachine.KindLeaderQuery
+	case catalog.OpListWalkFailures:
+		return newJSONHandler(serveListWalkFailures), statemachine.KindQuery
 	case catalog.OpImport:
 		return serveImport, statemachine.KindLeaderQuery
 	}
@@ -110,6 +112,7 @@ func serveGetSummary(_ context.Context, s *Set, _ struct{}) (clustermap.SetSumma
 // GetSummary summarizes the locally applied state.
 func (s *Set) GetSummary() clustermap.SetSummary {
 	summary := s.store.SummarizeState()
-	summary.Leader, summary.Walk = s.group.GetLeader(), s.GetWalkReport()
+	summary.Leader = s.group.GetLeader()
+	summary.Walk, summary.WalkActivity = s.describeWalk()
 	return summary
 }

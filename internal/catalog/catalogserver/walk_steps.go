@@ -39,31 +39,54 @@ func (s *Set) ReleaseSlots(ctx context.Context, fence catalog.Fence) error {
 	return err
 }
 
-// GetWalkReport returns the locally applied account of the current or last run.
+// WalkObserver describes the walk that a leader runs. Its methods must not wait for other nodes.
+type WalkObserver interface {
+	GetActivity() clustermap.WalkActivity
+	// ListWaitingSpans returns the records that have waited for longer than clustermap.ProgressDeadline.
+	ListWaitingSpans() []catalog.FailedSpan
+}
+
+// SetWalkObserver adds a walk to the set's summary and failure list, until remove is called.
+func (s *Set) SetWalkObserver(observer WalkObserver) (remove func()) {
+	s.walkObserver.Store(&observer)
+	return func() { s.walkObserver.CompareAndSwap(&observer, nil) }
+}
+
+// GetWalkReport returns the locally applied account of the current or last run. It is zero if the replica has failed.
 func (s *Set) GetWalkReport() clustermap.WalkReport {
-	report, err := s.store.ReadWalkReport()
-	if err != nil {
-		return clustermap.WalkReport{StallReason: err.Error()}
-	}
-	if reason := s.walkStallReason.Load(); reason != nil {
-		report.StallReason = *reason
-	}
+	report, _ := s.describeWalk()
 	return report
 }
 
-// SetWalkStallReason sets the StallReason of this replica's reports.
-func (s *Set) SetWalkStallReason(reason string) { s.walkStallReason.Store(&reason) }
+func (s *Set) describeWalk() (report clustermap.WalkReport, activity clustermap.WalkActivity) {
+	report, err := s.store.ReadWalkReport()
+	if err != nil {
+		return clustermap.WalkReport{}, clustermap.WalkActivity{StallReason: err.Error()}
+	}
+	if observer := s.walkObserver.Load(); observer != nil {
+		activity = (*observer).GetActivity()
+	}
+	return report, activity
+}
 
-// BeginPass clears the failure list before a pass over all sealed slots. The pass
-// needs no cursor: what earlier passes have moved is no longer stored. The replica
+func serveListWalkFailures(_ context.Context, s *Set, query catalog.ListFailuresQuery) (catalog.FailurePage, error) {
+	var waiting []catalog.FailedSpan
+	if observer := s.walkObserver.Load(); observer != nil {
+		waiting = (*observer).ListWaitingSpans()
+	}
+	return s.store.ListWalkFailures(query, waiting)
+}
+
+// BeginWalk clears the failure list before a walk of all sealed slots. The walk
+// needs no cursor: what earlier leaders have moved is no longer stored. The replica
 // must be the leader.
-func (s *Set) BeginPass(ctx context.Context, run clustermap.RunID) error {
-	_, err := proposeJSON[struct{}](ctx, s, catalog.OpBeginPass, run)
+func (s *Set) BeginWalk(ctx context.Context, run clustermap.RunID) error {
+	_, err := proposeJSON[struct{}](ctx, s, catalog.OpBeginWalk, run)
 	return err
 }
 
 // FinishWalk ends the set's part of a run. failedSlotCount is the number of slots
-// that the pass could not release; if more are sealed by now, it returns ErrFenced.
+// that the walk could not release; if more are sealed by now, it returns ErrFenced.
 // The replica must be the leader.
 func (s *Set) FinishWalk(ctx context.Context, run clustermap.RunID, failedSlotCount int) error {
 	_, err := proposeJSON[struct{}](ctx, s, catalog.OpFinishWalk, catalog.FinishWalkCommand{Run: run, FailedSlotCount: failedSlotCount})

@@ -72,6 +72,7 @@ func buildMap(setCount int) *clustermap.Map {
 	addNode := func(pool clustermap.PoolID) clustermap.Member {
 		id := clustermap.NodeID(len(clusterMap.Nodes) + 1)
 		clusterMap.Nodes = append(clusterMap.Nodes, clustermap.Node{ID: id, Pool: pool, Address: rpctest.GetAddress(id)})
+		clusterMap.Drives = append(clusterMap.Drives, clustermap.Drive{ID: clustermap.DriveID(id), Node: id, TotalBytes: 1 << 40})
 		return clustermap.Member{Node: id, Drive: clustermap.DriveID(id)}
 	}
 	for index := range setCount {

@@ -16,16 +16,20 @@ func getWalkOperation(op catalog.Opcode) operation {
 		return operation{command: newJSONCommand(applyDropSource)}
 	case catalog.OpRelease:
 		return operation{command: newJSONCommand(applyRelease)}
-	case catalog.OpBeginPass:
-		return operation{command: newJSONCommand(applyBeginPass)}
+	case catalog.OpBeginWalk:
+		return operation{command: newJSONCommand(applyBeginWalk)}
 	case catalog.OpRecordFailures:
 		return operation{command: newJSONCommand(applyRecordFailures)}
 	case catalog.OpFinishWalk:
 		return operation{command: newJSONCommand(applyFinishWalk)}
 	case catalog.OpGetSlotStates:
 		return operation{query: newJSONQuery(serveGetSlotStates)}
-	case catalog.OpListWalkFailures:
-		return operation{query: newJSONQuery(serveListWalkFailures)}
+	case catalog.OpSaveSegment:
+		return operation{command: newJSONCommand(applySaveSegment)}
+	case catalog.OpListSegments:
+		return operation{query: newJSONQuery(serveListSegments)}
+	case catalog.OpDropSegments:
+		return operation{command: newJSONCommand(applyDropSegments)}
 	}
 	return operation{}
 }

@@ -11,6 +11,7 @@ import (
 const (
 	walkKeyReport = iota
 	walkKeyFailure
+	walkKeySegment
 )
 
 func (r *reader) getWalkReport() (report clustermap.WalkReport) {
@@ -59,6 +60,7 @@ func (a *applyContext) beginWalkReport() {
 func (a *applyContext) handOffSlots(table catalog.SlotTable) {
 	before, slotCountBefore := a.sumSealed()
 	a.updateState(func(state *setState) { state.Slots = table })
+	a.dropObsoleteSegments()
 	a.updateWalkReport(func(report *clustermap.WalkReport) {
 		after, slotCount := a.sumSealed()
 		report.Sealed.Subtract(before.Tally)
@@ -68,7 +70,7 @@ func (a *applyContext) handOffSlots(table catalog.SlotTable) {
 	})
 }
 
-func applyBeginPass(a *applyContext, run clustermap.RunID) (struct{}, error) {
+func applyBeginWalk(a *applyContext, run clustermap.RunID) (struct{}, error) {
 	if err := a.state.checkRun(run); err != nil {
 		return struct{}{}, err
 	}
@@ -76,7 +78,7 @@ func applyBeginPass(a *applyContext, run clustermap.RunID) (struct{}, error) {
 		return struct{}{}, fmt.Errorf("%w: set %d has finished run %d", catalog.ErrFenced, a.store.set, run)
 	}
 	a.deleteRange([]byte{prefixWalk, walkKeyFailure}, []byte{prefixWalk, walkKeyFailure + 1})
-	a.updateWalkReport(func(report *clustermap.WalkReport) { report.FailedVersions = 0 })
+	a.updateWalkReport(func(report *clustermap.WalkReport) { report.FailedVersions, report.UnreadableVersions = 0, 0 })
 	return struct{}{}, nil
 }
 

@@ -1,0 +1,45 @@
+package control_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/control"
+)
+
+func TestRunReportsFailureDuringALongOutageAndThenCompletes(t *testing.T) {
+	runWithCluster(t, []int{5, 3}, func(t *testing.T, c *testCluster) {
+		c.putObjects(1000, 10000)
+		c.setThrottle(100 << 10)
+		c.requireApplied(startRebalance)
+		time.Sleep(15 * time.Second)
+		before := c.getStatus().Run
+		require.InEpsilon(t, 100<<10, before.BytesPerSecond, 0.2)
+
+		// The control voters are in the first pool.
+		c.crashServers(c.servers[5:]...)
+		time.Sleep(10 * time.Second)
+		stalled := c.getStatus().Run
+		require.Equal(t, control.RunStalled, stalled.State)
+		require.Zero(t, stalled.BytesPerSecond+stalled.VersionsPerSecond)
+		require.Nil(t, stalled.ETASeconds)
+
+		time.Sleep(clustermap.ProgressDeadline + 20*time.Second)
+		failed := c.getStatus().Run
+		require.Equal(t, control.RunFailed, failed.State)
+		require.True(t, failed.Retrying)
+		require.Equal(t, failed.TotalVersions-failed.MovedVersions, failed.FailedVersions)
+		require.Contains(t, failed.Message, "waiting for a quorum in set 2")
+
+		c.startServers(c.servers[5:]...)
+		c.waitUntil("the run resumes", func() bool { return c.getStatus().Run.ETASeconds != nil })
+		resumed := c.getStatus().Run
+		require.InEpsilon(t, before.BytesPerSecond, resumed.BytesPerSecond, 0.2)
+		completed := c.requireRunCompletes()
+		require.Zero(t, completed.FailedVersions)
+		require.InEpsilon(t, completed.ElapsedSeconds-resumed.ElapsedSeconds, *resumed.ETASeconds, 0.2)
+	})
+}

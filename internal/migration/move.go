@@ -1,0 +1,218 @@
+package migration
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/codec"
+	"github.com/poolstore/poolstore/internal/record"
+	"github.com/poolstore/poolstore/internal/throttle"
+)
+
+// mover takes one batch through the five steps.
+type mover struct {
+	*worker
+	batchHeader
+	entries  []catalog.WalkEntry
+	verdicts []verdict // for each entry
+	// The verified copy of the body of entry i is at bodyOffsets[i] of copied.
+	copied      record.Location
+	bodyOffsets []int64
+}
+
+// body is an entry's part of the ranges that a batch copies.
+type body struct {
+	position
+	entryIndex int32
+	rangeCount int32
+}
+
+func (s *Service) newMover(leader clustermap.NodeID, attempt uint64, header batchHeader, entries []catalog.WalkEntry) *mover {
+	return &mover{
+		worker: &worker{Service: s, leader: leader, attempt: attempt}, batchHeader: header, entries: entries,
+		verdicts: make([]verdict, len(entries)), bodyOffsets: make([]int64, len(entries)),
+	}
+}
+
+// handleMoveBatch succeeds if every record is either removed or in one of the returned spans.
+func (s *Service) handleMoveBatch(ctx context.Context, from clustermap.NodeID, request []byte) ([]byte, error) {
+	r := codec.NewReader(request)
+	r.ExpectVersion("migration batch", formatVersion)
+	attempt := r.Uint64()
+	if err := (&worker{Service: s, leader: from, attempt: attempt}).acquireSlot(ctx, s.batchSlots); err != nil {
+		return nil, cmp.Or(r.Err(), err)
+	}
+	defer s.batchSlots.Release(1)
+	header, entries, err := decodeBatch(r)
+	if err != nil {
+		return nil, err
+	}
+	m := s.newMover(from, attempt, header, entries)
+	bodies, ranges := m.orderBodies()
+	c := m.newCopier(ctx, m.fence, ranges, m.isScattered)
+	// The extents stay open, and so cannot be dropped, until the imports reference them.
+	defer c.writer.Close()
+	if err := c.copyAndVerify(ctx, len(bodies)); err != nil {
+		return nil, err
+	}
+	m.checkBodies(bodies, c)
+	if err := m.commitRecords(ctx); err != nil {
+		return nil, err
+	}
+	return json.Marshal(m.listFailedSpans())
+}
+
+// orderBodies sorts the bodies by their position on the source, so that its drives read in
+// ascending order, and returns their concatenation.
+func (m *mover) orderBodies() (bodies []body, ranges record.Location) {
+	bodies = make([]body, 0, len(m.entries))
+	var location record.Location
+	for i := range m.entries {
+		location = m.entries[i].Value.AppendRanges(location[:0])
+		if m.verdicts[i] = checkSourceRecord(m.entries[i].Value, location); len(location) > 0 && !m.verdicts[i].isFailure() {
+			bodies = append(bodies, body{getPosition(location), int32(i), int32(len(location))})
+		}
+	}
+	slices.SortFunc(bodies, func(a, b body) int { return a.compare(b.position) })
+	ranges = make(record.Location, 0, len(bodies))
+	var byteCount int64
+	for _, body := range bodies {
+		value := &m.entries[body.entryIndex].Value
+		m.bodyOffsets[body.entryIndex] = byteCount
+		ranges, byteCount = value.AppendRanges(ranges), byteCount+value.Size()
+	}
+	return bodies, ranges
+}
+
+// checkBodies fails each body that was unreadable, was not stored correctly, or differs from its upload.
+func (m *mover) checkBodies(bodies []body, c *copier) {
+	m.copied = c.location
+	start := 0
+	for _, body := range bodies {
+		crc, failure := c.joinResults(start, start+int(body.rangeCount))
+		if !failure.isFailure() {
+			failure = checkBodyCRC(m.entries[body.entryIndex].Value, crc)
+		}
+		m.verdicts[body.entryIndex] = failure
+		start += int(body.rangeCount)
+	}
+}
+
+// commitRecords takes the entries through steps 3 to 5, in log entries of limited size.
+func (m *mover) commitRecords(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(entryConcurrency)
+	for end := 0; end < len(m.entries); {
+		start, maxRecords := end, min(maxEntryRecords, m.getStepRecords())
+		var size batchSize
+		for ; end < len(m.entries) && end-start < maxRecords && size.encodedBytes < maxEntryBytes; end++ {
+			size.add(measureRecord(m.entries[end].Key, m.entries[end].Value))
+		}
+		end := end
+		group.Go(func() error {
+			work := throttle.Work{Bytes: size.encodedBytes, Records: size.work.Records}
+			if err := m.requestPermit(ctx, work, catalogCostShare); err != nil {
+				return err
+			}
+			defer m.copiedBytes.Add(-size.getBodyBytes())
+			return m.commitSpan(ctx, start, end)
+		})
+	}
+	return group.Wait()
+}
+
+// commitSpan imports, verifies and removes the entries in [start, end).
+func (m *mover) commitSpan(ctx context.Context, start, end int) error {
+	startTime := time.Now()
+	imported, err := m.config.Catalog.Import(ctx, m.fence, m.relocateEntries(start, end))
+	if err != nil {
+		return fmt.Errorf("import records: %w", err)
+	}
+	m.metrics.finishStep(stepImport, startTime, end-start)
+
+	startTime = time.Now()
+	receipts := make([]catalog.Receipt, end-start) // an entry that was not imported keeps the zero receipt
+	for i := start; i < end; i++ {
+		if !m.verdicts[i].isFailure() {
+			receipts[i-start], imported = imported[0], imported[1:]
+			m.verdicts[i] = newVerdict(clustermap.FailureUnverified, receipts[i-start].CheckCovers(&m.entries[i]))
+		}
+	}
+	if err := m.acceptDeletedFailures(ctx, start, receipts); err != nil {
+		return err
+	}
+	m.metrics.finishStep(stepVerifyRecords, startTime, end-start)
+
+	startTime = time.Now()
+	remove := m.config.Catalog.Remove
+	if m.isScattered {
+		remove = m.config.Catalog.RemoveScattered
+	}
+	if err := remove(ctx, m.fence, m.entries[start:end], receipts); err != nil {
+		return fmt.Errorf("remove records: %w", err)
+	}
+	m.metrics.finishStep(stepRemove, startTime, end-start)
+	return nil
+}
+
+// relocateEntries returns the entries in [start, end) that have not failed, with the
+// locations of their verified copies.
+func (m *mover) relocateEntries(start, end int) []catalog.WalkEntry {
+	relocated := make([]catalog.WalkEntry, 0, end-start)
+	arena := make([]byte, 0, min((end-start)*(len(m.entries[start].Value.Bytes())+32), maxEntryBytes))
+	var location record.Location
+	for i := start; i < end; i++ {
+		if m.verdicts[i].isFailure() {
+			continue
+		}
+		entry := m.entries[i]
+		if entry.Value.HasLocation() {
+			location = m.copied.AppendSlice(location[:0], m.bodyOffsets[i], entry.Value.Size())
+			arena, entry.Value = entry.Value.RelocateInto(arena, location)
+		}
+		relocated = append(relocated, entry)
+	}
+	return relocated
+}
+
+// acceptDeletedFailures clears the failure of each entry that a client has deleted,
+// so that deleting an unreadable version lets the next run complete.
+func (m *mover) acceptDeletedFailures(ctx context.Context, start int, receipts []catalog.Receipt) error {
+	verdicts := m.verdicts[start : start+len(receipts)]
+	if !slices.ContainsFunc(verdicts, verdict.isFailure) {
+		return nil
+	}
+	current, err := m.config.Catalog.ReadReceipts(ctx, m.fence, m.entries[start:start+len(receipts)])
+	if err != nil {
+		return fmt.Errorf("read receipts: %w", err)
+	}
+	for i := range current {
+		if current[i].IsTombstone() {
+			receipts[i], verdicts[i] = current[i], verdict{}
+		}
+	}
+	return nil
+}
+
+// listFailedSpans joins neighbouring entries that failed for one cause.
+func (m *mover) listFailedSpans() (spans []catalog.FailedSpan) {
+	for i, cause := range m.verdicts {
+		switch key := m.entries[i].Key; {
+		case !cause.isFailure():
+		case i > 0 && !m.isScattered && m.verdicts[i-1] == cause:
+			spans[len(spans)-1].Last = key
+			spans[len(spans)-1].RecordCount++
+		default:
+			spans = append(spans, cause.newSpan(m.fence, key, key, 1))
+		}
+	}
+	return spans
+}

@@ -1,0 +1,88 @@
+package migration
+
+import (
+	"context"
+	"errors"
+	"math"
+	"sync/atomic"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/rpc"
+	"github.com/poolstore/poolstore/internal/throttle"
+)
+
+// Each step pays its share of a record's cost, so the throttle spaces all steps evenly.
+const (
+	copyCostShare    = 0.375
+	verifyCostShare  = 0.125
+	catalogCostShare = 0.5
+)
+
+// permitRequest asks the source's leader for the permission to do Work, and reports the attempt's progress.
+type permitRequest struct {
+	Attempt     uint64
+	Work        throttle.Work
+	CopiedBytes int64
+}
+
+// handleRequestPermit returns when the throttle admits the work. Its error is also how a worker
+// learns that its attempt has ended.
+func (s *Service) handleRequestPermit(_ context.Context, _ clustermap.NodeID, request permitRequest) (bool, error) {
+	found, isRunning := s.attempts.Load(request.Attempt)
+	if !isRunning {
+		return false, errors.New("attempt of the walk has ended")
+	}
+	a := found.(*attempt)
+	defer a.walk.tasks.recordRequest(a, request.CopiedBytes)()
+	if request.Work == (throttle.Work{}) {
+		return a.walk.isThrottled(), nil
+	}
+	return a.walk.isThrottled(), a.walk.limiter.Wait(a.ctx, request.Work)
+}
+
+// worker is one node's execution of an attempt.
+type worker struct {
+	*Service
+	leader  clustermap.NodeID
+	attempt uint64
+	// copiedBytes counts the bodies whose records are not yet removed: half when written, and half when verified.
+	copiedBytes atomic.Int64
+	isThrottled atomic.Bool // as of the last permit
+}
+
+// requestPermit returns when the source's leader admits work.
+func (w *worker) requestPermit(ctx context.Context, work throttle.Work, costShare float64) error {
+	work.Records = int64(math.Ceil(costShare * float64(work.Records)))
+	request := permitRequest{w.attempt, work, w.copiedBytes.Load()}
+	isThrottled, err := rpc.CallJSON[bool](ctx, w.config.Transport, w.leader, rpc.ClassInteractive, methodRequestPermit, request)
+	w.isThrottled.Store(isThrottled)
+	return err
+}
+
+func (w *worker) reportActivity(ctx context.Context) error {
+	return w.requestPermit(ctx, throttle.Work{}, 0)
+}
+
+// getStepRecords returns the most records that one step may handle.
+func (w *worker) getStepRecords() int {
+	if w.isThrottled.Load() {
+		return throttledStepRecords
+	}
+	return math.MaxInt
+}
+
+// acquireSlot waits for one of the node's slots, and keeps the attempt from timing out meanwhile.
+func (w *worker) acquireSlot(ctx context.Context, slots *semaphore.Weighted) error {
+	for {
+		if err := w.reportActivity(ctx); err != nil {
+			return err
+		}
+		waitCtx, cancel := context.WithTimeout(ctx, activityInterval)
+		err := slots.Acquire(waitCtx, 1)
+		if cancel(); err == nil {
+			return nil
+		}
+	}
+}

@@ -1,0 +1,118 @@
+package migration
+
+import (
+	"context"
+	"math"
+	"sync"
+	"time"
+
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/throttle"
+)
+
+// admissionInterval is how soon a waiting dispatch notices a higher rate or share.
+const admissionInterval = 100 * time.Millisecond
+
+// target holds the ranges that go to one set, and counts their batches and segments in flight.
+type target struct {
+	id        clustermap.SetID
+	ranges    []*slotRange
+	admission chan struct{} // held by the caller of startTask that is first in line
+	released  chan struct{}
+
+	mutex           sync.Mutex
+	taskCount       int
+	encodedBytes    int64
+	inFlight        throttle.Work
+	undispatched    throttle.Work // counts only the bytes of bodies
+	dispatchedBytes int64
+}
+
+func newTarget(id clustermap.SetID) *target {
+	return &target{id: id, admission: make(chan struct{}, 1), released: make(chan struct{}, 1)}
+}
+
+func (t *target) getRemainingWork() throttle.Work {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return throttle.Work{
+		Bytes:   max(t.undispatched.Bytes, 0) + t.inFlight.Bytes,
+		Records: max(t.undispatched.Records, 0) + t.inFlight.Records,
+	}
+}
+
+// getBytesFromNearerEnd returns the distance to the start or the end of the walk.
+func (t *target) getBytesFromNearerEnd() int64 {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return min(t.dispatchedBytes, t.undispatched.Bytes)
+}
+
+// skipWork accounts for work that needs no batch or segment.
+func (t *target) skipWork(work throttle.Work) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.undispatched.Subtract(work)
+}
+
+func (w *walk) countActiveTargets() int { return max(1, int(w.activeTargetCount.Load())) }
+
+// getTaskLimit returns the number of batches and segments that may be in flight to t.
+func (w *walk) getTaskLimit(t *target, isStream bool) int {
+	if isStream {
+		share := int(math.Round(maxStreamsPerTarget * w.limiter.GetTargetShare(t.id)))
+		return max(1, min(share, maxStreamsPerSource/w.countActiveTargets()))
+	}
+	memberCount := len(w.config.View.GetMap().GetSet(w.set.ID()).Members)
+	return max(2, keyOrderBatchesPerMember*memberCount/w.countActiveTargets())
+}
+
+// startTask waits until the target has room for next, and then calls run in the background.
+func (w *walk) startTask(group *sync.WaitGroup, next *task, run func() error) error {
+	t := next.target
+	t.admission <- struct{}{}
+	defer func() { <-t.admission }()
+	for !w.tryAdmit(next) {
+		select {
+		case <-t.released:
+		case <-time.After(admissionInterval):
+		case <-w.ctx.Done():
+			return context.Cause(w.ctx)
+		}
+	}
+	w.runInGroup(group, func() error {
+		defer t.releaseTask(next.size)
+		return run()
+	})
+	return nil
+}
+
+func (w *walk) tryAdmit(next *task) bool {
+	t, targetCount := next.target, w.countActiveTargets()
+	taskLimit := w.getTaskLimit(t, next.isStream)
+	durationLimit := inFlightDurationFactor * w.getBatchDuration(next.isStream) / time.Duration(targetCount)
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.taskCount >= taskLimit || t.encodedBytes >= maxInFlightEncodedBytes/int64(targetCount) ||
+		w.limiter.EstimateDuration(t.inFlight) >= durationLimit {
+		return false
+	}
+	t.taskCount++
+	t.encodedBytes += next.size.encodedBytes
+	t.inFlight.Add(next.size.work)
+	t.dispatchedBytes += next.size.getBodyBytes()
+	t.undispatched.Subtract(throttle.Work{Bytes: next.size.getBodyBytes(), Records: next.size.work.Records})
+	return true
+}
+
+func (t *target) releaseTask(size batchSize) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.taskCount--
+	t.encodedBytes -= size.encodedBytes
+	t.inFlight.Subtract(size.work)
+	select {
+	case t.released <- struct{}{}:
+	default:
+	}
+}

@@ -1,0 +1,193 @@
+package migration
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/wait"
+)
+
+var errInactive = fmt.Errorf("attempt showed no activity for %v", attemptTimeout)
+
+// task is a batch, a segment or the release of a range. It is attempted until it succeeds or the walk ends.
+//
+// It makes progress when an attempt copies more than any before it, or removes records. So a
+// slow task is never reported, and one that repeats its copy and fails at a later step is.
+type task struct {
+	*slotRange
+	size     batchSize // what it counts as in flight
+	isStream bool
+
+	// The remaining fields are guarded by taskTracker.mutex.
+	batch        *batch // the records that wait for the task, or nil
+	current      *attempt
+	maxCopied    int64
+	failureCount int       // since the last progress
+	blockedTime  time.Time // the last activity before the first of those failures
+	lastError    error
+}
+
+// attempt is one execution of a task. Its worker reports activity with each request for a permit.
+type attempt struct {
+	id     uint64
+	walk   *walk
+	task   *task
+	batch  *batch
+	ctx    context.Context
+	cancel context.CancelCauseFunc
+
+	// The remaining fields are guarded by taskTracker.mutex.
+	activityTime time.Time
+	waiterCount  int // requests that the throttle holds
+	copiedBytes  int64
+}
+
+// taskTracker holds the unfinished tasks of a walk. The zero value is empty.
+type taskTracker struct {
+	mutex         sync.Mutex
+	tasks         map[*task]struct{}
+	progressTimes map[clustermap.SetID]time.Time // of the last progress towards each target
+	segmentBytes  int64                          // in the saved segments of unfinished bodies
+}
+
+// runTask calls run until it succeeds, or the source no longer stores any record of the task's batch.
+// It fails only if the walk has ended or the local catalog cannot be read.
+func (w *walk) runTask(t *task, run func(*attempt) error) error {
+	defer w.tasks.removeTask(t)
+	backoff := wait.Backoff{Min: minRetryDelay, Max: maxRetryDelay}
+	for b := t.batch; ; {
+		a := &attempt{id: rand.Uint64(), walk: w, task: t, batch: b}
+		failure := w.runAttempt(a, run)
+		if w.ctx.Err() != nil || failure == nil {
+			return context.Cause(w.ctx)
+		}
+		w.metrics.retries.Inc()
+		if errors.Is(failure, catalog.ErrFenced) {
+			w.config.View.RequestRefresh()
+		}
+		if failureCount := w.tasks.recordFailure(a, failure); failureCount == 1 {
+			w.config.Logger.Info("step of the walk failed and will be retried", "set", w.set.ID(), "error", failure)
+			backoff.Reset()
+		}
+		err := backoff.Sleep(w.ctx)
+		if err == nil && b != nil {
+			b, err = b.readRemainder(w.set)
+		}
+		if err != nil || b == nil && a.batch != nil {
+			return err
+		}
+	}
+}
+
+func (w *walk) runAttempt(a *attempt, run func(*attempt) error) error {
+	a.ctx, a.cancel = context.WithCancelCause(w.ctx)
+	defer a.cancel(nil)
+	w.attempts.Store(a.id, a)
+	defer w.attempts.Delete(a.id)
+	w.tasks.beginAttempt(a)
+	err := run(a)
+	if err == nil {
+		w.tasks.recordSuccess(a.task)
+	} else if a.ctx.Err() != nil {
+		err = context.Cause(a.ctx)
+	}
+	return err
+}
+
+func (k *taskTracker) beginAttempt(a *attempt) {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	if k.tasks == nil {
+		k.tasks, k.progressTimes = map[*task]struct{}{}, map[clustermap.SetID]time.Time{}
+	}
+	t := a.task
+	if a.batch != nil && a.batch.work.Records < t.batch.work.Records {
+		t.maxCopied = 0
+		k.recordProgressLocked(t)
+	}
+	k.tasks[t], t.current, t.batch, a.activityTime = struct{}{}, a, a.batch, time.Now()
+}
+
+func (k *taskTracker) removeTask(t *task) {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	delete(k.tasks, t)
+}
+
+func (k *taskTracker) recordProgressLocked(t *task) {
+	t.failureCount, k.progressTimes[t.Target] = 0, time.Now()
+}
+
+func (k *taskTracker) recordSuccess(t *task) {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	k.recordProgressLocked(t)
+}
+
+// recordFailure returns the number of failures since the task's last progress.
+func (k *taskTracker) recordFailure(a *attempt, cause error) int {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	t := a.task
+	if t.failureCount == 0 {
+		t.blockedTime = a.activityTime
+	}
+	t.current, t.lastError = nil, cause
+	t.failureCount++
+	return t.failureCount
+}
+
+// recordRequest notes a worker's report. The attempt counts as active until onAnswered is called.
+func (k *taskTracker) recordRequest(a *attempt, copiedBytes int64) (onAnswered func()) {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	a.waiterCount++
+	if a.copiedBytes = copiedBytes; copiedBytes > a.task.maxCopied {
+		a.task.maxCopied = copiedBytes
+		k.recordProgressLocked(a.task)
+	}
+	return func() {
+		k.mutex.Lock()
+		defer k.mutex.Unlock()
+		a.waiterCount--
+		a.activityTime = time.Now()
+	}
+}
+
+func (k *taskTracker) addSegmentBytes(byteCount int64) {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	k.segmentBytes += byteCount
+}
+
+// saveSegment moves the bytes of a finished attempt to segmentBytes.
+func (k *taskTracker) saveSegment(a *attempt, byteCount int64) {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	k.segmentBytes, a.copiedBytes = k.segmentBytes+byteCount, 0
+}
+
+func (k *taskTracker) cancelInactiveAttempts() {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	for t := range k.tasks {
+		if a := t.current; a != nil && a.waiterCount == 0 && time.Since(a.activityTime) >= attemptTimeout {
+			a.cancel(errInactive)
+		}
+	}
+}
+
+// isStalled ignores a single failure: the next attempt, on another worker, may just be waiting for the throttle.
+func (t *task) isStalled() bool {
+	return t.failureCount >= 2 && time.Since(t.blockedTime) >= stallDelay
+}
+
+func (t *task) isOverdue() bool {
+	return t.failureCount >= overdueFailureCount && time.Since(t.blockedTime) >= clustermap.ProgressDeadline
+}

@@ -1,0 +1,86 @@
+package migration
+
+import "time"
+
+// The size of a batch. It ends at the first limit that it reaches. Larger batches read their extents
+// more densely, write longer extents and sync less often; smaller ones repeat less after a failure.
+const (
+	// minRangesPerSet matches the number of slot groups by which extents are packed, so that a batch
+	// reads few extents and writes one that a later run can empty whole.
+	minRangesPerSet = 16
+	// maxBatchRecords and maxBatchEncodedBytes keep a batch in one message.
+	maxBatchRecords      = 32 << 10
+	maxBatchEncodedBytes = 6 << 20
+	// maxBatchShardBytes applies to each data shard of the target. A hard disk writes and reads
+	// that back in 0.64 s, so the seeks to create and sync the file cost it about 5%.
+	maxBatchShardBytes = 48 << 20
+	// minBatchBytes is the lowest byte limit, for the first and last batches and a slow throttle.
+	minBatchBytes = 48 << 20
+	// A batch takes at most this long at the throttle's rate. Batches in extent order grow from the
+	// first duration to the second, because their size decides the length of the target's extents.
+	minBatchDuration = time.Second
+	maxBatchDuration = 8 * time.Second
+	// maxSegments bounds the ranges in the new location of one body.
+	maxSegments = 1024
+	// largeBodyBytes is the mean body size from which drives and network limit a range, and not the catalogs.
+	largeBodyBytes = 64 << 10
+)
+
+// The size of a log entry. Client writes wait behind an entry while it is applied, which takes about a millisecond.
+const (
+	maxEntryRecords = 1024
+	maxEntryBytes   = 256 << 10
+	maxEntrySpans   = 256
+	// throttledStepRecords keeps each step of a throttled walk near a millisecond of CPU
+	// or drive time. Clients notice the length of a burst more than the mean load.
+	throttledStepRecords = 256
+	// entryConcurrency lets one batch overlap its imports with its removals.
+	entryConcurrency = 4
+)
+
+// What a source has in flight. Its targets share each limit that is per source.
+const (
+	// keyOrderBatchesPerMember lets each worker copy one batch while it imports another.
+	keyOrderBatchesPerMember = 2
+	// A stream is a batch in extent order or a segment. It has a transfer queued at every drive of both sets.
+	// These limits keep the queue of a hard disk below two seconds, far from the timeouts of its requests.
+	maxStreamsPerSource = 32
+	maxStreamsPerTarget = 16
+	// maxInFlightEncodedBytes bounds the leader's memory for batches.
+	maxInFlightEncodedBytes = 48 << 20
+	// inFlightDurationFactor times a batch's duration is in flight under a throttle: one batch for each
+	// of copying, verifying and importing.
+	inFlightDurationFactor = 3
+	// rangesPerTarget lets the scan of one range in extent order overlap the copies of another.
+	rangesPerTarget = 2
+	// maxScanBytes bounds the keys that the scans of one source keep: 800,000, or 600 GB of an archive.
+	maxScanBytes = 96 << 20
+	// These bound the memory that a node's workers take for records and for bodies, over all sources.
+	maxBatchesPerNode = 4
+	maxCopiesPerNode  = 4
+)
+
+// Retries and their reports.
+const (
+	// The delay between the attempts of a task grows to maxRetryDelay, which bounds the time to notice a recovery.
+	minRetryDelay = 20 * time.Millisecond
+	maxRetryDelay = 2 * time.Second
+	// stallDelay is how long a task fails before the walk is reported as stalled. It outlasts an election.
+	stallDelay = 3 * time.Second
+	// attemptTimeout cancels an attempt that shows no activity. It outlasts the timeouts of a few requests to drives.
+	attemptTimeout = 90 * time.Second
+	// activityInterval is how often a worker that waits for its node's capacity shows activity.
+	activityInterval = attemptTimeout / 9
+	// A task is overdue after overdueFailureCount attempts without progress, so that an attempt which
+	// slowly repeats the work of an interrupted one does not make it so.
+	overdueFailureCount = 3
+	// walkRestartDelay follows a walk that was interrupted, typically by a map that is still being published.
+	walkRestartDelay = 250 * time.Millisecond
+)
+
+// The reclaiming of deleted versions while no run is active.
+const (
+	reclaimInterval = 5 * time.Second
+	// reclaimEntryDelay limits it to about 20,000 records a second.
+	reclaimEntryDelay = 50 * time.Millisecond
+)

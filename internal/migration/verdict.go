@@ -1,0 +1,57 @@
+package migration
+
+import (
+	"fmt"
+
+	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/record"
+)
+
+// maxCauseBytes bounds one row of the failure list.
+const maxCauseBytes = 300
+
+// verdict says why a record stays on its source. The zero value means that it may move.
+type verdict struct {
+	Kind  clustermap.FailureKind
+	Cause string
+}
+
+var wrongChecksum = verdict{clustermap.FailureUnreadable, "source body does not match the checksum of its upload"}
+
+func newVerdict(kind clustermap.FailureKind, cause error) verdict {
+	if cause == nil {
+		return verdict{}
+	}
+	text := cause.Error()
+	return verdict{kind, text[:min(len(text), maxCauseBytes)]}
+}
+
+func (v verdict) isFailure() bool { return v != verdict{} }
+
+func (v verdict) newSpan(fence catalog.Fence, first, last record.Key, recordCount int) catalog.FailedSpan {
+	return catalog.FailedSpan{
+		Slots: fence.Slots, Target: fence.Target, First: first, Last: last, RecordCount: recordCount,
+		Kind: v.Kind, Cause: v.Cause,
+	}
+}
+
+// checkSourceRecord checks what can be checked without reading the body at location.
+func checkSourceRecord(value record.Value, location record.Location) verdict {
+	var cause error
+	switch {
+	case !value.IsIntact():
+		cause = fmt.Errorf("source %w", record.ErrCorrupt)
+	case len(location) > 0 && location.Size() != value.Size():
+		cause = fmt.Errorf("source location has %d bytes and the version has %d", location.Size(), value.Size())
+	}
+	return newVerdict(clustermap.FailureUnreadable, cause)
+}
+
+// checkBodyCRC compares the CRC of the copied bytes with the one that was computed at the upload.
+func checkBodyCRC(value record.Value, crc uint64) verdict {
+	if crc != value.DecodeSummary().BodyCRC {
+		return wrongChecksum
+	}
+	return verdict{}
+}

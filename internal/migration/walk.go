@@ -1,0 +1,211 @@
+package migration
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/catalog/catalogserver"
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/repair"
+	"github.com/poolstore/poolstore/internal/throttle"
+)
+
+var (
+	errRunEnded         = errors.New("run was stopped")
+	errOwnershipChanged = errors.New("slot ownership changed")
+)
+
+// walk is the work of a source's leader on all sealed slots. It keeps nothing durable, so it can be
+// abandoned at any time. Each target has its own dispatch and limits, and cannot hold up another.
+type walk struct {
+	*Service
+	set           *catalogserver.Set
+	ctx           context.Context
+	cancel        context.CancelCauseFunc
+	startTime     time.Time
+	capacityBytes int64 // of the set
+	goroutines    sync.WaitGroup
+
+	targets           []*target
+	activeTargetCount atomic.Int64 // those with an unfinished range
+	limiter           *throttle.Limiter
+	workers           *workerPool
+	tasks             taskTracker
+	compactor         *repair.SourceCompactor
+	// borders counts the unfinished ranges that may share extents with slots that stay.
+	borders sync.WaitGroup
+}
+
+// slotRange is the state of one result of planRanges.
+type slotRange struct {
+	catalog.Fence
+	target      *target
+	isBorder    bool
+	batches     sync.WaitGroup
+	failedCount atomic.Int64
+	isFinished  atomic.Bool // released, or left with only failed records
+}
+
+func (s *Service) runWalk(ctx context.Context, set *catalogserver.Set, run clustermap.RunID) error {
+	// BeginWalk comes first: after it, a new leader has applied its predecessor's entries.
+	if err := set.BeginWalk(ctx, run); err != nil {
+		return err
+	}
+	clusterMap := s.config.View.GetMap()
+	fences, err := planRanges(clusterMap, set.ID(), run, set.GetSlotStates())
+	if err != nil {
+		s.config.View.RequestRefresh()
+		return err
+	}
+	w := &walk{Service: s, set: set, startTime: time.Now(), workers: newWorkerPool()}
+	w.capacityBytes = clusterMap.ComputeSetSpace(nil)[set.ID()].CapacityBytes
+	w.ctx, w.cancel = context.WithCancelCause(ctx)
+	defer w.cancel(nil)
+	w.compactor = &repair.SourceCompactor{
+		Set: set, Extents: s.config.Extents, IsThrottled: w.isThrottled, RewrittenBytes: s.metrics.rewrittenBytes,
+	}
+	if len(fences) > 0 {
+		w.addRanges(fences)
+		go w.watchState(run, clusterMap.Assignments)
+		w.moveRanges(run)
+	}
+	if err := context.Cause(w.ctx); err != nil {
+		return err
+	}
+	w.logCompactionFailure(w.compactor.Finish(ctx))
+	return set.FinishWalk(ctx, run, w.countFailedSlots())
+}
+
+// addRanges puts the borders first, because the extents that they share can be rewritten only afterwards.
+func (w *walk) addRanges(fences []catalog.Fence) {
+	states, targets := w.set.GetSlotStates(), map[clustermap.SetID]*target{}
+	for _, fence := range fences {
+		if targets[fence.Target] == nil {
+			targets[fence.Target] = newTarget(fence.Target)
+			w.targets = append(w.targets, targets[fence.Target])
+		}
+		r := &slotRange{Fence: fence, target: targets[fence.Target], isBorder: adjoinsOwnedSlot(fence.Slots, states)}
+		if r.isBorder {
+			w.borders.Add(1)
+			r.target.ranges = slices.Insert(r.target.ranges, 0, r)
+		} else {
+			r.target.ranges = append(r.target.ranges, r)
+		}
+		r.target.undispatched.Add(throttle.Work{Bytes: w.set.CountBytes(r.Slots), Records: w.set.CountRecords(r.Slots)})
+	}
+	w.activeTargetCount.Store(int64(len(w.targets)))
+}
+
+func (w *walk) moveRanges(run clustermap.RunID) {
+	limiterCtx, stopLimiter := context.WithCancel(w.ctx)
+	defer stopLimiter()
+	w.limiter = w.config.Throttle.NewLimiter(limiterCtx, run, w.set.ID(), w.measureDemand)
+	defer w.set.SetWalkObserver(w)()
+	defer w.goroutines.Wait()
+	hasBorder := false
+	for _, t := range w.targets {
+		hasBorder = hasBorder || t.ranges[0].isBorder
+		w.goroutines.Go(func() { w.moveToTarget(t) })
+	}
+	if w.borders.Wait(); hasBorder && w.ctx.Err() == nil {
+		w.logCompactionFailure(w.compactor.CompactReleased(w.ctx))
+	}
+}
+
+// measureDemand weighs this source against the others, for each target. In proportion to the remaining
+// work, all sources would finish together. Dividing by the free space lets the fullest go first.
+func (w *walk) measureDemand() throttle.Demand {
+	const minFreeFraction = 0.01
+	storedBytes := w.set.CountBytes(clustermap.SlotRange{Last: clustermap.SlotCount - 1})
+	freeFraction := max(1-float64(storedBytes)/float64(max(w.capacityBytes, 1)), minFreeFraction)
+	demand := throttle.Demand{}
+	for _, t := range w.targets {
+		if remaining := t.getRemainingWork(); remaining.Records > 0 {
+			demand[t.id] = remaining.GetCost() / freeFraction
+		}
+	}
+	return demand
+}
+
+func (w *walk) isThrottled() bool { return w.limiter != nil && w.limiter.IsLimited() }
+
+func (w *walk) logCompactionFailure(err error) {
+	if err != nil {
+		w.config.Logger.Info("space of the moved versions is not yet free", "set", w.set.ID(), "error", err)
+	}
+}
+
+// watchState ends the walk when its plan is outdated, and cancels the attempts that hang.
+func (w *walk) watchState(run clustermap.RunID, assignments []clustermap.Assignment) {
+	for w.ctx.Err() == nil {
+		stateChanged, viewChanged := w.set.StateChanged(), w.config.View.Changed()
+		if w.set.GetRun() != run || w.config.IsRunEnding(run) {
+			w.cancel(errRunEnded)
+		} else if !slices.Equal(w.config.View.GetMap().Assignments, assignments) {
+			w.cancel(errOwnershipChanged)
+		}
+		w.tasks.cancelInactiveAttempts()
+		select {
+		case <-stateChanged:
+		case <-viewChanged:
+		case <-time.After(time.Second):
+		case <-w.ctx.Done():
+		}
+	}
+}
+
+// runInGroup runs function in the background, as a member of group. Its error ends the walk.
+func (w *walk) runInGroup(group *sync.WaitGroup, function func() error) {
+	group.Go(func() {
+		if err := function(); err != nil {
+			w.cancel(err)
+		}
+	})
+}
+
+func (w *walk) recordFailures(r *slotRange, failures []catalog.FailedSpan) error {
+	for spans := range slices.Chunk(failures, maxEntrySpans) {
+		w.config.Logger.Error("versions stay on their source", "source", r.Source.Set, "target", r.Target,
+			"first_key", spans[0].First.ObjectKey(), "cause", spans[0].Cause)
+		if err := w.set.RecordFailures(w.ctx, r.Run, spans); err != nil {
+			return err
+		}
+		for _, span := range spans {
+			r.failedCount.Add(int64(span.RecordCount))
+		}
+	}
+	return nil
+}
+
+// finishRange releases a range whose batches have ended, unless it keeps failed records.
+func (w *walk) finishRange(r *slotRange) error {
+	if err := w.set.Group().ReadBarrier(w.ctx); err != nil {
+		return err
+	}
+	var err error
+	if count := w.set.CountRecords(r.Slots); count == 0 {
+		err = w.runTask(&task{slotRange: r}, func(a *attempt) error { return w.set.ReleaseSlots(a.ctx, r.Fence) })
+		r.failedCount.Store(0)
+	} else if r.failedCount.Load() == 0 {
+		err = fmt.Errorf("slots %v hold %d records that are neither moved nor failed", r.Slots, count)
+	}
+	r.isFinished.Store(err == nil)
+	return err
+}
+
+func (w *walk) countFailedSlots() (count int) {
+	for _, t := range w.targets {
+		for _, r := range t.ranges {
+			if r.failedCount.Load() > 0 {
+				count += r.Slots.Len()
+			}
+		}
+	}
+	return count
+}

@@ -1,0 +1,91 @@
+package simulation
+
+import (
+	"os/exec"
+	"regexp"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// guardGroup lists checks in one package that guard a removal, and the tests that must fail without each.
+type guardGroup struct {
+	directory, tests string
+	guards           [][2]string // the source text of a check, and what disables it
+}
+
+func listGuardGroups() []guardGroup {
+	return []guardGroup{
+		{"catalog", "Receipt", [][2]string{
+			{"case !source.Value.IsIntact():", "case false:"},
+			{"case r.status == receiptCorrupt:", "case false:"},
+			{"case r.status != receiptLive:", "case false:"},
+			{"case r.digest != record.ComputeDigest(source.Key, source.Value):", "case false:"},
+			{"r.locatedBytes != source.Value.Size()", "r.locatedBytes == 0"},
+			{"order < 0 || order == 0", "order == 0"},
+			{"r.mutableDigest != source.Value.ComputeMutableDigest()", "false"},
+			{"case !stored.IsIntact():", "case false:"},
+			{"fence.Run != 0 && receipt", "receipt"},
+			{"receipt.CheckCovers(&entries[i]) == nil", "true"},
+		}},
+		{"catalog/statemachine", "Guards|Tombstones", [][2]string{
+			{"a.state.checkRun(command.fence.Run)", "error(nil)"},
+			{"a.state.checkSealed(command.fence)", "error(nil)"},
+			{"state.Status == catalog.SlotSealed && state.Epoch == fence", "state.Epoch == fence"},
+			{" && state.Epoch == fence.Source.SealEpoch", ""},
+			{" || spanDigest != command.spanDigest", ""},
+			{"skippedCount > 0 || len(command.keys) > 0", "len(command.keys) > 0"},
+			{"skippedCount > 0 || len(command.keys) > 0", "skippedCount > 0"},
+			{"hasOtherRecords || verdict != catalog.VerdictMoved", "hasOtherRecords || false && verdict != catalog.VerdictMoved"},
+			{"s.checkRun(fence.Run)", "nil"},
+			{"state.Status == catalog.SlotOwned && state.Epoch >= fence", "state.Epoch >= fence"},
+			{" && state.Epoch >= fence.Source.SealEpoch", ""},
+			{"slices.Contains(state.Sources, fence.Source)", "true"},
+			{"a.state.checkTargetFence(fence, entries)", "a.state.checkTargetFence(fence, nil)"},
+			{"view.state.checkTargetFence(fence, entries)", "view.state.checkTargetFence(fence, nil)"},
+			{"a.state.checkSegmentFence(&request)", "error(nil)"},
+			{"a.checkLocation(a.ranges)", "error(nil)"},
+			{"a.checkLocation(segment.Location)", "error(nil)"},
+			{"view.state.checkSealed(fence)", "error(nil)"},
+			{"err = newNotEmptyError(fence)", "_ = fence"},
+			{"a.state.checkOwnedSinceSeal(fence)", "error(nil)"},
+			{"a.state.checkSealed(fence)", "error(nil)"},
+			{"a.sumSlots(fence.Slots).Records != 0", "false"},
+			{"slotCount != command.FailedSlotCount", "false"},
+			{"!state.IsAtRest() || ", ""},
+			{"descriptor.Closed && descriptor.LiveBytes == 0", "descriptor.Closed"},
+			{"descriptor.Closed && descriptor.LiveBytes == 0", "descriptor.LiveBytes == 0"},
+		}},
+		{"migration", "Verdict|Damaged|Overlapping|Differing", [][2]string{
+			{"case !value.IsIntact():", "case false:"},
+			{"location.Size() != value.Size()", "false"},
+			{"failure = checkBodyCRC(m.entries[body.entryIndex].Value, crc)", "_ = crc"},
+			{"m.verdicts[0] = checkBodyCRC(value, crc)", "_ = crc"},
+			{"cmp.Or(failure, c.mismatch)", "failure"},
+			{"cmp.Or(failure, c.unreadable[i])", "cmp.Or(failure)"},
+			{"if current[i].IsTombstone() {", "if true {"},
+			{"if segment.Offset > end {", "if segment.Offset > end+100_000 {"},
+		}},
+		{"extent", "Verify", [][2]string{
+			{"digest != s.syncedDigests[shard]", "digest != digest+0*s.syncedDigests[shard]"},
+			{"if isAbsent {", "if isAbsent && false {"},
+		}},
+	}
+}
+
+func TestUnitTestsCatchEachDisabledGuard(t *testing.T) {
+	for _, group := range listGuardGroups() {
+		for _, guard := range group.guards {
+			t.Run(group.directory+" "+guard[0], func(t *testing.T) {
+				overlay := writeOverlay(t, t.TempDir(), []edit{{group.directory, regexp.QuoteMeta(guard[0]), guard[1]}})
+				if !*mutationsFlag {
+					t.Skip("the mutation applies; -mutations tests it")
+				}
+				t.Parallel()
+				output, _ := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-failfast", "-overlay", overlay,
+					"-run", group.tests, "../"+group.directory).CombinedOutput()
+				require.Contains(t, string(output), "--- FAIL", "no test fails with %q", guard[1])
+			})
+		}
+	}
+}
