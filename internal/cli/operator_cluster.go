@@ -22,9 +22,7 @@ func newStatusCommand() *cobra.Command {
 		}
 		return s.printResult(status, func() {
 			s.printLine("Cluster %s is %s.", status.ClusterID, status.Health)
-			for _, problem := range status.Problems {
-				s.printLine("  - %s", problem)
-			}
+			s.printProblems(status.ProblemDetails)
 			s.printLine("Map epoch: %d. Format version: %d. Control leader: %s. Buckets: %d. Throttle: %s.\n",
 				status.Epoch, status.FormatVersion, status.ControlLeader, status.BucketCount, status.Throttle)
 			s.printPools(status.Pools)
@@ -39,6 +37,27 @@ func newStatusCommand() *cobra.Command {
 	})
 }
 
+func (p *printer) printProblems(problems []control.Problem) {
+	for _, problem := range problems {
+		p.printLine("\n  %s: %s.", problem.Severity, quoteIfUnprintable(problem.Cause))
+		p.printLine("    %s\n    Next: %s.", problem.Impact, quoteIfUnprintable(problem.Remedy))
+	}
+	if len(problems) > 0 {
+		p.printLine("")
+	}
+}
+
+// formatFigure marks a figure that is not current.
+func formatFigure(text string, age control.Age) string {
+	switch {
+	case age.AgeSeconds == nil:
+		return "unknown"
+	case *age.AgeSeconds > 0:
+		return fmt.Sprintf("%s (%s ago)", text, formatSeconds(*age.AgeSeconds))
+	}
+	return text
+}
+
 func (p *printer) printPools(pools []control.PoolStatus) {
 	printTable(p, "POOL\tSTATE\tNODES UP\tSETS\tCODE\tVERSIONS\tUSED\tCAPACITY\tFILL\tNEW WRITES", pools, func(pool control.PoolStatus) []any {
 		nodesUp := fmt.Sprintf("%d/%d", pool.NodesUp, pool.NodeCount)
@@ -46,8 +65,9 @@ func (p *printer) printPools(pools []control.PoolStatus) {
 			nodesUp = ""
 		}
 		return []any{pool.Name, pool.State, nodesUp, pool.SetCount, fmt.Sprintf("%d+%d", pool.DataShards, pool.ParityShards),
-			humanize.Comma(pool.VersionCount), formatBytes(pool.UsedBytes), formatBytes(pool.CapacityBytes),
-			formatPercent(pool.UsedBytes, pool.CapacityBytes), formatPercent(int64(pool.SlotCount), clustermap.SlotCount)}
+			formatFigure(humanize.Comma(pool.VersionCount), pool.Age), formatFigure(formatBytes(pool.UsedBytes), pool.Age),
+			formatBytes(pool.CapacityBytes), formatFigure(formatPercent(pool.UsedBytes, pool.CapacityBytes), pool.Age),
+			formatPercent(int64(pool.SlotCount), clustermap.SlotCount)}
 	})
 }
 

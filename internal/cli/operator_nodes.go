@@ -87,7 +87,7 @@ DRIVE is an ID or NODE:PATH from "poolstore drive list". SPARE is a PATH on the 
 NODE:PATH in the same pool; the default is any spare of the same node. A spare is an empty drive
 that was added to a member's configuration.
 
-An empty drive that is mounted at the failed drive's path needs no command: restart the server.`
+An empty drive that is mounted at the failed drive's path needs no command and no restart.`
 	return newParentCommand("drive", "List and replace drives",
 		newOperatorCommand("list", "List the drives", func(s *operatorSession) error {
 			status, err := s.client.GetStatus(s.ctx)
@@ -96,7 +96,8 @@ An empty drive that is mounted at the failed drive's path needs no command: rest
 			}
 			return s.printResult(status.Drives, func() {
 				printTable(s.printer, "ID\tNODE\tPATH\tPOOL\tSET\tSTATE\tSIZE\tFREE", status.Drives, func(drive control.DriveStatus) []any {
-					cells := []any{drive.ID, drive.Node, drive.Path, drive.Pool, drive.Set, drive.State, formatBytes(drive.TotalBytes), formatBytes(drive.AvailableBytes)}
+					cells := []any{drive.ID, drive.Node, drive.Path, drive.Pool, drive.Set, drive.State, formatBytes(drive.TotalBytes),
+						formatFigure(formatBytes(drive.AvailableBytes), drive.Age)}
 					if drive.State == control.HealthSpare {
 						cells[0], cells[4] = "", ""
 					}

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/fault"
 )
 
 const (
@@ -27,10 +28,11 @@ const (
 
 // Agent is one node's part of the control plane. It implements clustermap.View.
 type Agent struct {
-	config  Config
-	ctx     context.Context // ends on Close
-	cancel  context.CancelFunc
-	workers sync.WaitGroup
+	config      Config
+	ctx         context.Context // ends on Close
+	cancel      context.CancelFunc
+	workers     sync.WaitGroup
+	incarnation string // random
 
 	// adoptLock serializes changes of the identity and the view, and the writes of the state file.
 	adoptLock        channelLock
@@ -76,7 +78,7 @@ func NewAgent(config Config) (*Agent, error) {
 	if config.Now == nil {
 		config.Now = time.Now
 	}
-	a := &Agent{config: config, adoptLock: newChannelLock(), joined: make(chan struct{})}
+	a := &Agent{config: config, incarnation: NewOperationID(), adoptLock: newChannelLock(), joined: make(chan struct{})}
 	a.refresher.wakeup = make(chan struct{}, 1)
 	a.ctx, a.cancel = context.WithCancel(context.Background())
 	a.view.Store(&viewState{})
@@ -272,7 +274,11 @@ type nodeReport struct {
 	// Problem says why the node does not acknowledge Stamp. It is empty if Stamp is durable.
 	Problem string `json:",omitempty"`
 	Drives  []driveReport
-	Build   Build
+	// Incarnation differs after each restart, in which the node's drives may have lost shards.
+	Incarnation string
+	Replicas    []ReplicaReport `json:",omitempty"`
+	Faults      []fault.Report  `json:",omitempty"`
+	Build       Build
 }
 
 func (a *Agent) handlePublish(_ context.Context, p *publication) (nodeReport, error) {
@@ -281,6 +287,10 @@ func (a *Agent) handlePublish(_ context.Context, p *publication) (nodeReport, er
 		err = errors.New("the node's services failed to start; see its log")
 	}
 	report := nodeReport{Stamp: a.view.Load().stamp, Drives: a.measureDrives(), Build: a.describeBuild()}
+	report.Incarnation, report.Faults = a.incarnation, a.config.Faults.ListReports()
+	if a.hasJoined() {
+		report.Replicas = a.services.ListReplicas()
+	}
 	if unsupported := checkFormatSupported(a.view.Load().pending.value); err == nil && unsupported != nil {
 		report.Problem = unsupported.Error()
 	}

@@ -23,13 +23,7 @@ type voter struct {
 	group   *replica.Group
 }
 
-func listVoterNodes(m *clustermap.Map) []clustermap.NodeID {
-	nodes := make([]clustermap.NodeID, len(m.ControlVoters))
-	for index, member := range m.ControlVoters {
-		nodes[index] = member.Node
-	}
-	return nodes
-}
+func listVoterNodes(m *clustermap.Map) []clustermap.NodeID { return listMemberNodes(m.ControlVoters) }
 
 func isVoterDrive(m *clustermap.Map, local LocalDrive) bool {
 	return m != nil && slices.ContainsFunc(m.ControlVoters, func(member clustermap.Member) bool {

@@ -19,6 +19,7 @@ import (
 	"github.com/poolstore/poolstore/internal/drive/drivetest"
 	"github.com/poolstore/poolstore/internal/node"
 	"github.com/poolstore/poolstore/internal/rpc/rpctest"
+	"github.com/poolstore/poolstore/internal/tier/tiertest"
 )
 
 const (
@@ -39,33 +40,39 @@ type server struct {
 // testCluster runs complete nodes in simulated time, on an in-memory network and in-memory drives.
 type testCluster struct {
 	*rpctest.Network
-	t       *testing.T
-	servers []*server
-	tier    lateTier
-	objects map[string][]byte // the acknowledged writes
+	t          *testing.T
+	servers    []*server
+	tier       lateTier
+	driveCount int               // of each new server
+	objects    map[string][]byte // the acknowledged writes
 }
 
 // runWithCluster runs test on pools of the given node counts, each one set. pool-1
 // owns every slot and holds a bucket with a few objects.
 func runWithCluster(t *testing.T, poolSizes []int, test func(*testing.T, *testCluster)) {
 	runWithNetwork(t, func(t *testing.T, c *testCluster) {
-		for index, nodeCount := range poolSizes {
-			request := control.Request{Kind: control.KindPoolAdd, Pool: control.PoolRequest{NodeCount: nodeCount}}
-			if index == 0 {
-				request.Kind, request.Key = control.KindClusterInit, clustermap.AccessKey{ID: accessKey, Secret: secretKey}
-			}
-			c.addServers(nodeCount)
-			c.requireApplied(request)
-		}
-		require.NoError(t, c.getAgent().CreateBucket(t.Context(), clustermap.Bucket{Name: bucketName, Versioning: clustermap.VersioningEnabled}))
-		c.putObjects(20, 100)
+		c.createCluster(poolSizes...)
 		test(t, c)
 	})
 }
 
+func (c *testCluster) createCluster(poolSizes ...int) {
+	for index, nodeCount := range poolSizes {
+		request := control.Request{Kind: control.KindPoolAdd, Pool: control.PoolRequest{NodeCount: nodeCount}}
+		if index == 0 {
+			request.Kind, request.Key = control.KindClusterInit, clustermap.AccessKey{ID: accessKey, Secret: secretKey}
+		}
+		c.addServers(nodeCount)
+		c.requireApplied(request)
+	}
+	require.NoError(c.t, c.getAgent().CreateBucket(c.t.Context(), clustermap.Bucket{Name: bucketName, Versioning: clustermap.VersioningEnabled}))
+	c.putObjects(20, 100)
+}
+
 func runWithNetwork(t *testing.T, test func(*testing.T, *testCluster)) {
 	synctest.Test(t, func(t *testing.T) {
-		c := &testCluster{Network: rpctest.NewNetwork(1), t: t, objects: map[string][]byte{}}
+		c := &testCluster{Network: rpctest.NewNetwork(1), t: t, driveCount: 1, objects: map[string][]byte{}}
+		c.tier.Store = tiertest.NewStore()
 		defer func() { c.crashServers(c.servers...) }()
 		test(t, c)
 	})
@@ -74,7 +81,11 @@ func runWithNetwork(t *testing.T, test func(*testing.T, *testCluster)) {
 func (c *testCluster) addServers(count int) []*server {
 	for range count {
 		name := fmt.Sprintf("node-%d", len(c.servers)+1)
-		c.servers = append(c.servers, &server{name: name, address: name + ":9001", drives: []*drivetest.FS{drivetest.NewFS()}})
+		added := &server{name: name, address: name + ":9001"}
+		for range c.driveCount {
+			added.drives = append(added.drives, drivetest.NewFS())
+		}
+		c.servers = append(c.servers, added)
 	}
 	added := c.servers[len(c.servers)-count:]
 	c.startServers(added...)

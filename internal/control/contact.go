@@ -9,6 +9,13 @@ import (
 	"github.com/poolstore/poolstore/internal/clustermap"
 )
 
+const (
+	// statusTimeout is how long a status waits for a node or a set. It covers an election.
+	statusTimeout = 1500 * time.Millisecond
+	// returnTimeout is how long a status waits for a peer that was down: a dial and a round trip.
+	returnTimeout = 100 * time.Millisecond
+)
+
 var errNotContacted = errors.New("no reply yet")
 
 // contact is the result of the last completed attempt to reach a node or a set.
@@ -47,32 +54,33 @@ func (c *coordinator) requestNodePoll(maxAge time.Duration) uint64 {
 	return c.nodePollNumber
 }
 
-// refreshObservations polls every node and set and waits briefly for their answers.
-// It returns the poll numbers that a working node and set must have answered.
-func (c *coordinator) refreshObservations(ctx context.Context) (nodePollNumber, setPollNumber uint64) {
-	const pollTimeout, recoveryTimeout = 1500 * time.Millisecond, 100 * time.Millisecond
-	m := c.getState().Map
-	nodes, sets := m.ListMemberNodes(), m.ListLiveSets()
-	nodePollNumber = c.requestNodePoll(time.Duration(len(nodes)) * 2 * time.Millisecond)
+// pollNodes polls every node, waits briefly for the answers, and returns the poll's number.
+func (c *coordinator) pollNodes(ctx context.Context) uint64 {
+	nodes := c.getState().Map.ListMemberNodes()
+	pollNumber := c.requestNodePoll(time.Duration(len(nodes)) * 2 * time.Millisecond)
+	waitForContacts(ctx, c, nodes, pollNumber, func(node clustermap.Node) contact { return c.getNodeObservation(node.ID).contact })
+	return pollNumber
+}
+
+// pollSets is pollNodes for the live sets.
+func (c *coordinator) pollSets(ctx context.Context) uint64 {
 	c.mutex.Lock()
 	c.setPollNumber++
-	setPollNumber = c.setPollNumber
+	pollNumber := c.setPollNumber
 	c.mutex.Unlock()
 	c.setWakeup.notifyAll()
-	waitForAll := func(timeout time.Duration, isAwaited func(*contact, uint64) bool) {
+	getContact := func(set clustermap.SetID) contact { return c.getSetObservation(set).contact }
+	waitForContacts(ctx, c, c.getState().Map.ListLiveSets(), pollNumber, getContact)
+	return pollNumber
+}
+
+// waitForContacts gives a peer that was down only a moment to show that it is back.
+func waitForContacts[Peer any](ctx context.Context, c *coordinator, peers []Peer, pollNumber uint64, getContact func(Peer) contact) {
+	waitForAll := func(timeout time.Duration, isAwaited func(contact) bool) {
 		c.observed.waitUntil(ctx, timeout, func() bool {
-			c.mutex.Lock()
-			defer c.mutex.Unlock()
-			return !slices.ContainsFunc(nodes, func(node clustermap.Node) bool {
-				observation := c.nodes[node.ID]
-				return isAwaited(&observation.contact, nodePollNumber)
-			}) && !slices.ContainsFunc(sets, func(set clustermap.SetID) bool {
-				observation := c.setObservations[set]
-				return isAwaited(&observation.contact, setPollNumber)
-			})
+			return !slices.ContainsFunc(peers, func(peer Peer) bool { return isAwaited(getContact(peer)) })
 		})
 	}
-	waitForAll(recoveryTimeout, func(peer *contact, pollNumber uint64) bool { return peer.pollNumber < pollNumber })
-	waitForAll(pollTimeout, (*contact).isAwaited)
-	return nodePollNumber, setPollNumber
+	waitForAll(returnTimeout, func(peer contact) bool { return peer.pollNumber < pollNumber })
+	waitForAll(statusTimeout, func(peer contact) bool { return peer.isAwaited(pollNumber) })
 }

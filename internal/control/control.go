@@ -28,6 +28,7 @@ import (
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/drive"
+	"github.com/poolstore/poolstore/internal/fault"
 	"github.com/poolstore/poolstore/internal/replica"
 	"github.com/poolstore/poolstore/internal/rpc"
 )
@@ -62,6 +63,19 @@ type LocalDrive struct {
 	Recovering bool
 }
 
+// ReplicaReport is the state of one of a node's catalog replicas.
+type ReplicaReport struct {
+	Set clustermap.SetID
+	replica.Status
+	Summary *clustermap.SetSummary `json:",omitempty"` // only from a leader
+}
+
+// ShardHealth is what a set's leader knows about the shards on its members.
+type ShardHealth struct {
+	IncompleteMembers        []int // the indexes of the members that may still lack shards
+	UnrecoverableExtentCount int
+}
+
 // SetClient is what the coordinator needs from the sets. *catalogclient.ControlClient implements it.
 type SetClient interface {
 	Seal(context.Context, clustermap.SetID, clustermap.Epoch, []clustermap.SlotRange) ([]catalog.Handoff, error)
@@ -83,8 +97,10 @@ type Services struct {
 	IsBucketEmpty func(context.Context, clustermap.BucketID) (bool, error)
 	// IsTierInUse reports whether any record refers to an object in the named tier.
 	IsTierInUse func(context.Context, string) (bool, error)
-	// ListRebuildingMembers returns the indexes of the set's members that may still lack shards.
-	ListRebuildingMembers func(context.Context, clustermap.SetID) ([]int, error)
+	// GetShardHealth asks the set's leader.
+	GetShardHealth func(context.Context, clustermap.SetID) (ShardHealth, error)
+	// ListReplicas describes the node's running catalog replicas.
+	ListReplicas func() []ReplicaReport
 }
 
 // Config configures an Agent.
@@ -101,6 +117,7 @@ type Config struct {
 	// one, otherwise when the node joins. The agent has called
 	// Transport.SetIdentity by then, and GetMap and GetSettings no longer return nil.
 	OnJoin     func(clustermap.NodeID) (Services, error)
+	Faults     *fault.Registry       // may be nil
 	Now        func() time.Time      // may be nil
 	Logger     *slog.Logger          // may be nil
 	Registerer prometheus.Registerer // may be nil

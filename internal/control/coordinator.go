@@ -50,6 +50,7 @@ type coordinator struct {
 	nodePollTime                  time.Time
 	movedNodes                    map[clustermap.NodeID]syncRequest // nodes whose addresses differ from the map's
 	progress                      progressTracker
+	setChecks                     map[clustermap.SetID]setCheck
 }
 
 // leadControlGroup runs coordinators until the term ends.
@@ -59,7 +60,7 @@ func (a *Agent) leadControlGroup(ctx context.Context, v *voter) {
 			token: NewOperationID(), mapLock: newChannelLock(), settingsLock: newChannelLock(), progressLock: newChannelLock(),
 			tierRuleRevisions: map[string]uint64{},
 			nodes:             map[clustermap.NodeID]nodeObservation{}, setObservations: map[clustermap.SetID]setObservation{},
-			movedNodes: map[clustermap.NodeID]syncRequest{}}
+			movedNodes: map[clustermap.NodeID]syncRequest{}, setChecks: map[clustermap.SetID]setCheck{}}
 		c.ctx, c.cancel = context.WithCancel(ctx)
 		if err := c.coordinateCluster(); err != nil && !errors.Is(err, errInterrupted) {
 			c.logger.Error("control coordinator stopped", "error", err)
@@ -143,6 +144,7 @@ func (c *coordinator) startMissingWorkers(m *clustermap.Map) {
 		if _, exists := c.setObservations[set]; !exists {
 			c.setObservations[set] = setObservation{contact: initial}
 			c.workers.Go(func() { c.runSetWorker(set) })
+			c.workers.Go(func() { c.runSetChecks(set) })
 		}
 	}
 }

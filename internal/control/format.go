@@ -88,8 +88,7 @@ func chooseFirstFormat(servers []clustermap.NodeSpec) clustermap.FormatVersion {
 // raiseFormatVersion selects the newest version that every member reports. The reports
 // only choose it: a node that has been rolled back since then does not acknowledge the map.
 func (c *coordinator) raiseFormatVersion(ctx context.Context, _ Request, change *mapChange) error {
-	pollNumber, _ := c.refreshObservations(ctx)
-	nodes := slices.DeleteFunc(c.describeNodes(change.Map, pollNumber), func(node NodeStatus) bool {
+	nodes := slices.DeleteFunc(c.takeSnapshot(c.pollNodes(ctx)).describeNodes(), func(node NodeStatus) bool {
 		return !change.Map.IsMember(node.ID)
 	})
 	active := change.Map.GetFormatVersion()

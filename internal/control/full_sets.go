@@ -31,7 +31,7 @@ func (a *Agent) IsClusterFull() bool { return a.isClusterFull.Load() }
 func (c *coordinator) handleRelieveFullSets(context.Context, struct{}) (struct{}, error) {
 	_, err, _ := c.reliefCalls.Do("", func() (any, error) {
 		waitForSignal(c.ctx, nil, reliefDelay)
-		c.refreshObservations(c.ctx)
+		c.pollNodes(c.ctx)
 		return nil, c.relieveFullSets()
 	})
 	return struct{}{}, err

@@ -33,6 +33,7 @@ func (c *coordinator) runMaintenanceLoop() {
 		if time.Since(witnessTime) >= witnessInterval {
 			witnessTime = time.Now()
 			c.logBackgroundError("record commit indexes", c.recordCommits())
+			c.logBackgroundError("record the sets' figures", c.recordSetFigures())
 		}
 	}
 }
@@ -68,7 +69,7 @@ func (c *coordinator) findSwappedDrives(m *clustermap.Map) map[clustermap.DriveI
 			continue
 		}
 		for _, spare := range c.listSpareDrives(m, drive.Node) {
-			if spare.Path == drive.Path {
+			if spare.Path == observation.findDrivePath(m, &drive) {
 				swapped[drive.ID] = spare.DriveSpec
 			}
 		}
@@ -82,7 +83,8 @@ func (c *coordinator) adoptEmptyDrives() error {
 	if len(c.findSwappedDrives(c.getState().Map)) == 0 {
 		return nil
 	}
-	_, setPollNumber := c.refreshObservations(c.ctx)
+	c.pollNodes(c.ctx)
+	setPollNumber := c.pollSets(c.ctx)
 	return c.changeMapAutomatically(KindDriveReplace, func(change *mapChange) bool {
 		var names []string
 		swapped := c.findSwappedDrives(change.Map)

@@ -100,7 +100,7 @@ func stopRun(_ context.Context, request Request, change *mapChange) error {
 // measureHealth polls the cluster and returns a predicate for whether a drive works
 // now and holds all its shards. No drive of a set that does not answer qualifies.
 func (c *coordinator) measureHealth(ctx context.Context) func(clustermap.Member) bool {
-	pollNumber, _ := c.refreshObservations(ctx)
+	pollNumber := c.pollNodes(ctx)
 	m := c.getState().Map
 	isHealthy := c.newHealthCheck(m)
 	isUp := func(member clustermap.Member) bool {
@@ -123,8 +123,9 @@ func (c *coordinator) measureHealth(ctx context.Context) func(clustermap.Member)
 func (c *coordinator) waitForDriveChecks(ctx context.Context, set *clustermap.Set, isUp func(clustermap.Member) bool) ([]int, error) {
 	for deadline := time.Now().Add(setApplyTimeout); ; {
 		callCtx, cancel := context.WithTimeout(ctx, setApplyTimeout)
-		members, err := c.agent.services.ListRebuildingMembers(callCtx, set.ID)
+		health, err := c.agent.services.GetShardHealth(callCtx, set.ID)
 		cancel()
+		members := health.IncompleteMembers
 		isSettled := err == nil && !slices.ContainsFunc(members, func(index int) bool { return isUp(set.Members[index]) })
 		if isSettled || time.Now().After(deadline) || !waitForSignal(ctx, nil, setRetryInterval) {
 			return members, err
@@ -203,6 +204,6 @@ func (c *coordinator) replaceDrive(ctx context.Context, request Request, change 
 			}
 		}
 	}
-	return fmt.Errorf("no spare drive matches for %s; mount an empty drive at %s and restart the server, which replaces it automatically, or restart the server with an additional empty drive and run this again",
+	return fmt.Errorf("no spare drive matches for %s; mount an empty drive at %s, which the server adopts by itself, or restart the server with an additional empty drive and run this again",
 		oldName, old.Path)
 }

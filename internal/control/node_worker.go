@@ -24,7 +24,33 @@ const (
 // nodeObservation is what the leader last learned from a node.
 type nodeObservation struct {
 	contact
-	report nodeReport // from the last successful contact
+	report     nodeReport // from the last successful contact
+	reportTime time.Time  // when that contact began
+	// changeTime is when the leader last noticed a restart, a return or a change of the drives' states.
+	// What a set said about the node's shards before then no longer holds.
+	changeTime time.Time
+}
+
+// recordReport enters the result of a contact that began at startTime.
+func (o *nodeObservation) recordReport(startTime, now time.Time, pollNumber uint64, report nodeReport, err error) {
+	wasUp := o.err == nil
+	if o.recordAttempt(startTime, pollNumber, err); err != nil {
+		return
+	}
+	isSameDrive := func(a, b driveReport) bool { return a.UUID == b.UUID && a.Failed == b.Failed }
+	if !wasUp || report.Incarnation != o.report.Incarnation || !slices.EqualFunc(report.Drives, o.report.Drives, isSameDrive) {
+		o.changeTime = now
+	}
+	o.report, o.reportTime = report, startTime
+}
+
+// findReplicaReport returns the node's last report on its replica of set, or nil if none was running.
+func (o *nodeObservation) findReplicaReport(set clustermap.SetID) *ReplicaReport {
+	index := slices.IndexFunc(o.report.Replicas, func(report ReplicaReport) bool { return report.Set == set })
+	if index < 0 {
+		return nil
+	}
+	return &o.report.Replicas[index]
 }
 
 func getNodePollInterval(m *clustermap.Map) time.Duration {
@@ -96,9 +122,7 @@ func (c *coordinator) recordNodeReport(node *clustermap.Node, startTime time.Tim
 	c.mutex.Lock()
 	observation := c.nodes[node.ID]
 	wasUp := observation.err == nil
-	if observation.recordAttempt(startTime, pollNumber, err); err == nil {
-		observation.report = report
-	}
+	observation.recordReport(startTime, time.Now(), pollNumber, report, err)
 	c.nodes[node.ID] = observation
 	c.mutex.Unlock()
 	if wasUp && err != nil {
@@ -164,6 +188,27 @@ func (o *nodeObservation) findDriveReport(drive *clustermap.Drive) *driveReport 
 	return &o.report.Drives[index]
 }
 
+// findDrivePath returns where drive is mounted or, if the node does not have it, where it is missing.
+// Mount points can be swapped, so that is not the map's path if another drive of the map is there now.
+func (o *nodeObservation) findDrivePath(m *clustermap.Map, drive *clustermap.Drive) string {
+	if report := o.findDriveReport(drive); report != nil {
+		return report.Path
+	}
+	path := drive.Path
+	for range o.report.Drives { // each step follows one drive from its former path to where it came from
+		index := slices.IndexFunc(o.report.Drives, func(report driveReport) bool { return report.Path == path })
+		if index < 0 {
+			break
+		}
+		occupant := m.GetDriveByUUID(o.report.Drives[index].UUID)
+		if occupant == nil {
+			break
+		}
+		path = occupant.Path
+	}
+	return path
+}
+
 // newHealthCheck returns a predicate for whether a drive of m works and its node is up.
 func (c *coordinator) newHealthCheck(m *clustermap.Map) func(clustermap.Member) bool {
 	return func(member clustermap.Member) bool {
@@ -178,10 +223,16 @@ func (c *coordinator) newHealthCheck(m *clustermap.Map) func(clustermap.Member) 
 
 // collectDriveSpace returns the last measurement of every drive that has one.
 func (c *coordinator) collectDriveSpace(m *clustermap.Map) map[clustermap.DriveID]clustermap.DriveSpace {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return collectDriveSpace(m, c.nodes)
+}
+
+func collectDriveSpace(m *clustermap.Map, nodes map[clustermap.NodeID]nodeObservation) map[clustermap.DriveID]clustermap.DriveSpace {
 	space := make(map[clustermap.DriveID]clustermap.DriveSpace, len(m.Drives))
 	for index := range m.Drives {
 		drive := &m.Drives[index]
-		observation := c.getNodeObservation(drive.Node)
+		observation := nodes[drive.Node]
 		if report := observation.findDriveReport(drive); report != nil && !report.Failed {
 			space[drive.ID] = clustermap.DriveSpace{TotalBytes: report.TotalBytes, AvailableBytes: report.AvailableBytes, FilesystemID: report.FilesystemID}
 		}

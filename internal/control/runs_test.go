@@ -3,6 +3,7 @@ package control_test
 import (
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -94,7 +95,12 @@ func TestFailedDecommissionStaysFailedUntilARetrySucceeds(t *testing.T) {
 		c.waitUntil("the run ends", func() bool { return !c.getStatus().Run.State.IsActive() })
 		c.crashServers(c.servers...)
 		c.startServers(c.servers...)
-		c.waitUntilHealthy()
+		c.waitUntil("the failed run and its cause are the only problems", func() bool {
+			return !slices.ContainsFunc(c.getStatus().ProblemDetails, func(problem control.Problem) bool {
+				return problem.Kind != control.ProblemRunFailed && problem.Kind != control.ProblemExtentsLost
+			})
+		})
+		c.waitForProblem(control.ProblemRunFailed)
 		for _, s := range c.servers {
 			status, err := s.GetAgent().GetStatus(t.Context())
 			require.NoError(t, err)

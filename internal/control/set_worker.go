@@ -21,7 +21,8 @@ const (
 // setObservation is what the leader last learned from a set.
 type setObservation struct {
 	contact
-	summary clustermap.SetSummary // from the last successful contact
+	summary     clustermap.SetSummary // from the last successful contact
+	summaryTime time.Time             // when that contact began
 }
 
 // getSetPollInterval keeps the leader's total polling rate bounded in a large cluster.
@@ -29,6 +30,10 @@ func getSetPollInterval(m *clustermap.Map) time.Duration {
 	if m.Run != nil {
 		return max(200*time.Millisecond, time.Duration(len(m.Sets))*4*time.Millisecond)
 	}
+	return getIdleSetPollInterval(m)
+}
+
+func getIdleSetPollInterval(m *clustermap.Map) time.Duration {
 	return max(5*time.Second, time.Duration(len(m.Sets))*100*time.Millisecond)
 }
 
@@ -109,7 +114,7 @@ func (c *coordinator) contactSet(set clustermap.SetID, epoch clustermap.Epoch, p
 		c.logger.Warn("set does not answer", "set", set, "error", err)
 	}
 	if observation.recordAttempt(startTime, pollNumber, err); err == nil {
-		observation.summary = summary
+		observation.summary, observation.summaryTime = summary, startTime
 	}
 	c.setObservations[set] = observation
 	c.mutex.Unlock()

@@ -37,6 +37,8 @@ type state struct {
 	AreHandoffsLost bool `json:",omitempty"`
 	// WitnessedCommits is a log index that each set is known to have committed.
 	WitnessedCommits map[clustermap.SetID]uint64
+	// SetFigures lets a new leader show the last known figures of a set that does not answer.
+	SetFigures map[clustermap.SetID]setFigures `json:",omitempty"`
 }
 
 // mapChange is a new map with everything that its activation records, so that a
@@ -63,6 +65,7 @@ type command struct {
 	Operation   *Operation                                 `json:",omitempty"`
 	Progress    map[clustermap.SetID]clustermap.WalkReport `json:",omitempty"`
 	Commits     map[clustermap.SetID]uint64                `json:",omitempty"`
+	Figures     map[clustermap.SetID]setFigures            `json:",omitempty"`
 }
 
 // applyCommand returns the state after c, and false if c's coordinator is deposed.
@@ -114,6 +117,9 @@ func (s *state) applyCommand(c *command) (*state, bool) {
 	}
 	if c.Commits != nil {
 		next.WitnessedCommits = maps.Clone(c.Commits)
+	}
+	if c.Figures != nil {
+		next.SetFigures = maps.Clone(c.Figures)
 	}
 	return &next, true
 }

@@ -45,7 +45,6 @@ func TestUploadThatOutlivesItsIntentLeavesNoRemoteObject(t *testing.T) {
 					return nil
 				}))
 			}
-			c.tier.Store = tiertest.NewStore()
 			c.tier.uploadDelay.Store(int64(2 * time.Minute))
 			c.requireApplied(control.Request{Kind: control.KindTierAdd, Tier: *tiertest.NewConfig("COLD")})
 			setRules(clustermap.LifecycleRule{Enabled: true, Prefix: "key-0", Transitions: []clustermap.LifecycleAction{{Tier: "COLD"}}})

@@ -21,6 +21,10 @@ type Report struct {
 	Cause     string    `json:"cause"`   // what was observed, with its values
 	Remedy    string    `json:"remedy"`  // the operator's safest next step
 	StartTime time.Time `json:"start_time"`
+	// IsDataLost is set if stored data cannot be read back.
+	IsDataLost bool `json:"data_lost,omitempty"`
+	// IsAdvice is set if nothing is impaired yet. The cluster then still counts as healthy.
+	IsAdvice bool `json:"advice,omitempty"`
 }
 
 type reportKey struct {

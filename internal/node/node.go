@@ -97,7 +97,7 @@ func (n *Node) startAgent() (err error) {
 	}
 	n.agent, err = control.NewAgent(control.Config{
 		Name: config.Name, Endpoint: config.Endpoint, Join: config.Join, Transport: n.transport,
-		Release: config.Release, GetDrives: n.describeDrives, OnJoin: n.startServices,
+		Release: config.Release, GetDrives: n.describeDrives, OnJoin: n.startServices, Faults: &n.faults,
 		Now: config.Now, Logger: config.Logger, Registerer: config.Registry,
 	})
 	if err != nil {

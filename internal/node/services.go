@@ -87,12 +87,7 @@ func (n *Node) startServices(id clustermap.NodeID) (control.Services, error) {
 	}
 	logger.Info("joined the cluster", "cluster", view.GetMap().ClusterID, "node_id", id)
 	return control.Services{Replicas: s.Replicas, Catalog: s.Catalog.ControlClient, IsBucketEmpty: s.Catalog.IsBucketEmpty, IsTierInUse: s.Catalog.IsTierInUse,
-		ListRebuildingMembers: n.listRebuildingMembers}, nil
-}
-
-func (n *Node) listRebuildingMembers(ctx context.Context, set clustermap.SetID) ([]int, error) {
-	status, err := n.services.Load().Repair.GetStatus(ctx, set)
-	return status.IncompleteMembers, err
+		GetShardHealth: n.getShardHealth, ListReplicas: n.listReplicas}, nil
 }
 
 func (n *Node) getDataServices() admin.DataServices {

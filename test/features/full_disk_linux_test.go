@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"os"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/poolstore/poolstore/internal/control"
 	"github.com/poolstore/poolstore/internal/devcluster"
+	"github.com/poolstore/poolstore/internal/fault"
 	"github.com/poolstore/poolstore/internal/node"
 )
 
@@ -69,9 +71,11 @@ func TestFullClusterRefusesWritesUntilVersionsAreDeleted(t *testing.T) {
 		status, err = a.ConnectAdmin().GetStatus(t.Context())
 		require.NoError(t, err)
 		require.NotEmpty(t, status.Problems)
-		return len(status.Problems) == 1
+		return !slices.ContainsFunc(status.ProblemDetails, func(problem control.Problem) bool {
+			return problem.Kind != control.ProblemSetNearlyFull && problem.Kind != fault.DriveFull
+		})
 	})
-	require.Contains(t, status.Problems[0], "nearly full")
+	require.Contains(t, strings.Join(status.Problems, "\n"), "nearly full sets of pool-2")
 	for _, pool := range status.Pools {
 		t.Logf("%s holds %d of %d bytes", pool.Name, pool.UsedBytes, pool.CapacityBytes)
 		require.EqualValues(t, 400<<20, pool.CapacityBytes)

@@ -1,0 +1,316 @@
+package control
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/fault"
+)
+
+// finding is one occurrence of a problem. Findings with an equal findingClass become one Problem,
+// so that a rack's loss is a few lines however many sets it touches.
+type finding struct {
+	findingClass
+	subject   string // a node, a drive or a set, as operators name it
+	node      string
+	sets      []*setHealth
+	detail    string // follows the subjects; the first finding's stands for its class
+	startTime time.Time
+}
+
+// findingClass holds the texts of a problem, which is shown as "title: subjects (detail)".
+type findingClass struct {
+	kind          fault.Kind
+	pool          string
+	title, remedy string
+	data          DataSafety // if empty, the state of the sets decides
+	isAdvice      bool
+}
+
+// listProblems returns every problem, the most severe first.
+func (s *clusterSnapshot) listProblems(sets []*setHealth) []Problem {
+	var findings []finding
+	for _, set := range sets {
+		findings = slices.Concat(findings, s.findSetProblems(set), s.findMemberProblems(set))
+	}
+	findings = slices.Concat(findings, s.findNodeFaults(sets), s.findRunProblems(sets))
+	var classes []findingClass
+	groups := map[findingClass][]finding{}
+	for _, found := range findings {
+		if groups[found.findingClass] == nil {
+			classes = append(classes, found.findingClass)
+		}
+		groups[found.findingClass] = append(groups[found.findingClass], found)
+	}
+	problems := []Problem{}
+	for _, class := range classes {
+		problems = append(problems, s.mergeFindings(groups[class]))
+	}
+	order := []Severity{SeverityCritical, SeverityWarning, SeverityAdvice}
+	slices.SortStableFunc(problems, func(a, b Problem) int {
+		return slices.Index(order, a.Severity) - slices.Index(order, b.Severity)
+	})
+	return problems
+}
+
+// mergeFindings derives the verdicts, which no finder states for itself.
+func (s *clusterSnapshot) mergeFindings(findings []finding) Problem {
+	first := findings[0]
+	problem := Problem{Kind: first.kind, Pool: first.pool, Remedy: first.remedy, Severity: SeverityWarning}
+	var subjects []string
+	var sets []*setHealth
+	for _, found := range findings {
+		subjects, problem.Nodes = appendNew(subjects, found.subject), appendNew(problem.Nodes, found.node)
+		for _, set := range found.sets {
+			sets, problem.Sets = appendNew(sets, set), appendNew(problem.Sets, set.id)
+		}
+		if problem.StartTime.IsZero() || !found.startTime.IsZero() && found.startTime.Before(problem.StartTime) {
+			problem.StartTime = found.startTime
+		}
+	}
+	if problem.Cause = first.title; len(subjects) > 0 {
+		problem.Cause += ": " + formatList(subjects)
+	}
+	if first.detail != "" {
+		problem.Cause += " (" + first.detail + ")"
+	}
+	weakest := problem.assessSafety(sets)
+	switch problem.Data = cmp.Or(first.data, problem.Data); {
+	case first.isAdvice:
+		problem.Severity = SeverityAdvice
+	case problem.Data != DataSafe && problem.Data != DataUnknown:
+		problem.Severity = SeverityCritical
+	}
+	if s.Map.Run != nil {
+		problem.Run = RunContinues
+		if s.run.State != RunRunning || problem.Data == DataUnavailable {
+			problem.Run = RunWaits
+		}
+	}
+	problem.Impact = problem.describeImpact(weakest)
+	return problem
+}
+
+// assessSafety sets Data and FailuresTolerated from the weakest of sets, which it returns.
+func (p *Problem) assessSafety(sets []*setHealth) clustermap.SetID {
+	if p.Data = DataSafe; len(sets) == 0 {
+		return 0
+	}
+	order := []DataSafety{DataLost, DataUnavailable, DataAtRisk, DataUnknown, DataSafe}
+	weakest := slices.MinFunc(sets, func(a, b *setHealth) int {
+		return cmp.Or(slices.Index(order, a.getDataSafety())-slices.Index(order, b.getDataSafety()),
+			a.countToleratedFailures()-b.countToleratedFailures())
+	})
+	if p.Data = weakest.getDataSafety(); p.Data != DataUnknown {
+		p.FailuresTolerated = new(weakest.countToleratedFailures())
+	}
+	return weakest.id
+}
+
+func (s *setHealth) getDataSafety() DataSafety {
+	switch {
+	case s.getState() == Unavailable:
+		return DataUnavailable
+	case s.check.shards.UnrecoverableExtentCount > 0:
+		return DataLost
+	case s.countToleratedFailures() > 0:
+		return DataSafe
+	case s.countMembers(func(member memberHealth) bool {
+		return member.state == HealthUnknown || member.state == HealthRecovering
+	}) > 0:
+		return DataUnknown // a drive that is being checked may well be complete
+	}
+	return DataAtRisk
+}
+
+func appendNew[T comparable](items []T, item T) []T {
+	var zero T
+	if item == zero || slices.Contains(items, item) {
+		return items
+	}
+	return append(items, item)
+}
+
+func (s *clusterSnapshot) listMemberNames(set *setHealth, matches func(memberHealth) bool) (names []string) {
+	for _, member := range set.members {
+		if matches(member) {
+			names = append(names, s.Map.GetNode(member.Node).Name)
+		}
+	}
+	return names
+}
+
+func (s *clusterSnapshot) findSetProblems(set *setHealth) (findings []finding) {
+	addFinding := func(class findingClass, detail string) {
+		class.pool = set.pool.Name
+		findings = append(findings, finding{findingClass: class, subject: fmt.Sprint(set.id), sets: []*setHealth{set}, detail: detail})
+	}
+	isUnknown := func(member memberHealth) bool { return member.state == HealthUnknown }
+	if set.getState() == Unavailable {
+		addFinding(s.explainUnavailability(set), "")
+	} else if set.check.shardErr != nil || set.countMembers(isUnknown) > 0 {
+		addFinding(findingClass{kind: ProblemSetUnchecked, data: DataUnknown,
+			title:  "sets of " + set.pool.Name + " that have not confirmed their drives' shards",
+			remedy: "wait, and restart no other node of the pool; if it lasts, look for a slow drive in the nodes' logs"}, "")
+	}
+	if count := set.check.shards.UnrecoverableExtentCount; count > 0 && set.getState() != Unavailable {
+		addFinding(findingClass{kind: ProblemExtentsLost, data: DataLost,
+			title:  "sets of " + set.pool.Name + " with extents that lack more shards than the parity covers",
+			remedy: "bring back the set's original drives if there is any way to; `poolstore scrub status` names the extents"},
+			fmt.Sprintf("%s in set %d", formatCount(count, "extent"), set.id))
+	}
+	if set.space.IsNearlyFull() {
+		addFinding(findingClass{kind: ProblemSetNearlyFull, title: "nearly full sets of " + set.pool.Name,
+			remedy: s.getFullSetRemedy()}, "")
+	}
+	return findings
+}
+
+func (s *clusterSnapshot) getFullSetRemedy() string {
+	if s.Map.Run != nil {
+		return "let the run finish; if the sets are still full then, add a pool or delete data"
+	}
+	return "add a pool, unless one has room, and run `poolstore rebalance start`; or delete data"
+}
+
+// hasLostCatalog reports whether the set has had a catalog, and no member can have it any more.
+func (s *clusterSnapshot) hasLostCatalog(set *setHealth) bool {
+	mayHoldCatalog := func(member memberHealth) bool {
+		return !member.hasEmptyCatalog() && (member.isVoter || member.replica != nil)
+	}
+	return (s.WitnessedCommits[set.id] > 0 || !set.figures.Time.IsZero()) && set.countMembers(mayHoldCatalog) == 0
+}
+
+func (s *clusterSnapshot) explainUnavailability(set *setHealth) findingClass {
+	absent := s.listMemberNames(set, func(member memberHealth) bool { return !member.isWorking() })
+	waiting := s.listMemberNames(set, func(member memberHealth) bool { return member.isVoter && member.isWorking() && !member.isVoting() })
+	emptied := s.listMemberNames(set, func(member memberHealth) bool { return member.isVoter && member.hasEmptyCatalog() })
+	presentCount := set.countMembers(func(member memberHealth) bool {
+		return member.isVoter && member.replica != nil && !member.hasEmptyCatalog()
+	})
+	class := findingClass{kind: ProblemSetUnavailable, remedy: "bring back " + formatList(absent)}
+	switch {
+	case s.hasLostCatalog(set):
+		class.kind, class.data, class.title = ProblemCatalogLost, DataLost, "every voter's catalog is empty"
+		class.remedy = restoreCatalogsRemedy
+	case !set.hasQuorum && len(emptied) >= set.getQuorum() && s.WitnessedCommits[set.id] > 0:
+		class.data, class.title = DataUnknown, "the catalogs of "+formatList(emptied)+" are empty"
+		class.remedy = "restore those nodes' catalog directories; if they are gone, `poolstore cluster recover SET` " +
+			"continues from the other voters, and loses the writes that only the empty ones held"
+	case len(absent) > 0 && len(waiting) > 0 && !set.hasQuorum:
+		class.title = fmt.Sprintf("the drives of %s are down, and %s cannot vote after a restart until %d other voters confirm the log",
+			formatList(absent), formatList(waiting), set.getQuorum())
+		if presentCount >= set.getQuorum() {
+			class.remedy += "; if none can return, run `poolstore cluster recover SET`, which loses nothing " +
+				"unless a restarted node's disk was rolled back, and then `poolstore node evict`"
+		}
+	case len(absent) > 0:
+		class.title = "the drives of " + formatList(absent) + " are down"
+	case len(waiting) > 0:
+		class.title = "the catalogs of " + formatList(waiting) + " have not caught up after a restart"
+		class.remedy = "wait; if it lasts, these nodes' logs say what their replicas wait for"
+	default:
+		class.title = "the voters run, but no leader answers"
+		class.remedy = "wait for the election; if it lasts, check the network between the pool's nodes"
+	}
+	class.title = fmt.Sprintf("unavailable sets of %s, because %s", set.pool.Name, class.title)
+	return class
+}
+
+const restoreCatalogsRemedy = "check each node's --catalog-dir and its mount, and restore the directories; " +
+	"the drives hold only bodies, so `poolstore cluster recover` cannot rebuild a catalog"
+
+func (s *clusterSnapshot) findMemberProblems(set *setHealth) (findings []finding) {
+	for _, member := range set.members {
+		node, observation := s.Map.GetNode(member.Node), s.nodes[member.Node]
+		found := finding{node: node.Name, sets: []*setHealth{set},
+			subject: node.Name + ":" + observation.findDrivePath(s.Map, s.Map.GetDrive(member.Drive))}
+		switch member.state {
+		case HealthDown:
+			found.kind, found.title, found.subject = ProblemNodeDown, "nodes down", node.Name
+			found.remedy = "start them; until then no run can start or stop. Only for a node that will never return, " +
+				"use `poolstore node replace` or `poolstore node evict`, which cannot be undone"
+			if observation.isDown() {
+				found.startTime = s.wallTime.Add(observation.downSince.Sub(s.now))
+			}
+		case HealthEvicted:
+			found.kind, found.title, found.subject = ProblemNodeEvicted, "evicted nodes leave their sets short of drives", node.Name
+			found.remedy = "run `poolstore node replace`, or decommission " + set.pool.Name
+		case HealthFailed:
+			found.kind, found.title = ProblemDriveFailed, "failed drives"
+			found.remedy = "mount an empty drive at the same path, which the server adopts and rebuilds by itself"
+		case HealthRecovering:
+			found.kind, found.title = ProblemDriveRecovering, "drives whose shards are being checked or rebuilt"
+			if member.report.Recovering {
+				found.title = "drives whose replica is catching up"
+			}
+			found.remedy = "wait before you restart other nodes of their sets; `poolstore scrub status` shows the progress"
+		default:
+			continue
+		}
+		found.pool = set.pool.Name
+		findings = append(findings, found)
+	}
+	return findings
+}
+
+// findNodeFaults passes on what the nodes have detected themselves.
+func (s *clusterSnapshot) findNodeFaults(sets []*setHealth) (findings []finding) {
+	for _, node := range s.Map.Nodes {
+		if s.getNodeState(node.ID) != HealthUp {
+			continue
+		}
+		report := s.nodes[node.ID].report
+		if report.Problem != "" {
+			findings = append(findings, finding{subject: node.Name, node: node.Name, detail: report.Problem,
+				findingClass: findingClass{kind: ProblemMapNotStored, title: "nodes that cannot store the cluster map",
+					remedy: "give each a working drive with free space; until then no run can start or stop"}})
+		}
+		for _, reported := range report.Faults {
+			findings = append(findings, newFaultFinding(node.Name, reported, sets))
+		}
+	}
+	return findings
+}
+
+func newFaultFinding(node string, report fault.Report, sets []*setHealth) finding {
+	found := finding{subject: node, node: node, detail: report.Cause, startTime: report.StartTime}
+	found.kind, found.remedy, found.isAdvice = report.Kind, report.Remedy, report.IsAdvice
+	if found.title = strings.ReplaceAll(string(report.Kind), "_", " "); report.Subject != "" {
+		found.title += " at " + report.Subject
+	}
+	if report.IsDataLost {
+		found.data = DataLost
+	}
+	index := slices.IndexFunc(sets, func(set *setHealth) bool { return uint32(set.id) == report.Set })
+	if index >= 0 {
+		found.pool, found.sets = sets[index].pool.Name, sets[index:index+1]
+	}
+	return found
+}
+
+// findRunProblems reports a failed run for as long as it has left something to do.
+func (s *clusterSnapshot) findRunProblems(sets []*setHealth) []finding {
+	if s.run == nil {
+		return nil
+	}
+	isUnfinished := s.Map.Run != nil || slices.ContainsFunc(sets, func(set *setHealth) bool {
+		return set.pool.State == clustermap.PoolDraining || s.run.Kind == clustermap.RunRebalance && set.figures.Sealed.Versions > 0
+	})
+	found := finding{detail: s.run.Message}
+	found.title = fmt.Sprintf("%s run %d has %s", s.run.Kind, s.run.RunID, s.run.State)
+	switch {
+	case s.run.State == RunStalled:
+		found.kind, found.remedy = ProblemRunStalled, "remove that cause, and the run continues by itself"
+	case s.run.State == RunFailed && isUnfinished:
+		found.kind = ProblemRunFailed
+		found.remedy = "read the causes in `poolstore migration failures`; the failed versions stay on their source"
+	default:
+		return nil
+	}
+	return []finding{found}
+}
