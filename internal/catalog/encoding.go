@@ -127,7 +127,7 @@ func NewCounter(registerer prometheus.Registerer, name, help string) prometheus.
 
 // AppendRequestHeader appends what every request to a set starts with.
 func AppendRequestHeader(dst []byte, op Opcode, set clustermap.SetID) []byte {
-	return codec.AppendUvarint(append(dst, FormatVersion, byte(op)), set)
+	return codec.AppendUvarint(append(dst, RequestVersion, byte(op)), set)
 }
 
 // Encode returns the encoding of r.
@@ -164,7 +164,7 @@ func AppendChecksum(dst []byte, value record.Checksum) []byte {
 
 // ReadChecksum reads what AppendChecksum wrote.
 func ReadChecksum(r *codec.Reader) record.Checksum {
-	return record.Checksum{Algorithm: record.ChecksumAlgorithm(r.Byte()), Composite: r.Bool(), Value: append([]byte(nil), r.Bytes()...)}
+	return record.Checksum{Algorithm: record.ReadChecksumAlgorithm(r), Composite: r.Bool(), Value: append([]byte(nil), r.Bytes()...)}
 }
 
 // ComputeMD5 returns the digest of a decoded request's part digests.

@@ -5,11 +5,13 @@ import (
 	"fmt"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/codec"
 	"github.com/poolstore/poolstore/internal/rpc"
 )
 
-// FormatVersion versions the catalog's requests, log entries, database and snapshots.
-const FormatVersion = 1
+// RequestVersion is the first byte of every request. Log entries, the database and
+// snapshots have the set's format version instead.
+const RequestVersion = 2
 
 // The catalog's RPC methods.
 const (
@@ -49,6 +51,9 @@ const (
 	OpStorePlaceholder
 )
 
+// OpRaiseFormat raises the format version of a set to that of the cluster map.
+const OpRaiseFormat Opcode = 63
+
 // The first opcode of each group of operations that has a table of its own.
 const (
 	OpcodeBaseWalk    Opcode = 64
@@ -63,7 +68,7 @@ func NewOpcodeError(op Opcode) error {
 // ServeJSON decodes payload, calls serve and encodes its reply.
 func ServeJSON[Request, Reply any](payload []byte, serve func(Request) (Reply, error)) ([]byte, error) {
 	var request Request
-	if err := json.Unmarshal(payload, &request); err != nil {
+	if err := codec.DecodeJSON(payload, &request); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalidRequest, err)
 	}
 	reply, err := serve(request)

@@ -43,8 +43,12 @@ func (t *Task) Encode() []byte {
 
 // ReadTask reads what Task.Encode wrote.
 func ReadTask(r *codec.Reader) Task {
+	kind := record.Kind(r.Byte())
+	if kind < record.KindIntent || kind > record.KindRestore {
+		r.Failf("record kind %d is not a task", kind)
+	}
 	return Task{
-		Kind: record.Kind(r.Byte()), Sequence: record.ReadSequence(r), Version: record.ReadSequence(r),
+		Kind: kind, Sequence: record.ReadSequence(r), Version: record.ReadSequence(r),
 		Remote: record.Remote{Tier: r.String(), Object: r.String()}, DueTime: r.Varint(),
 	}
 }

@@ -3,6 +3,7 @@ package clustermap
 import (
 	"cmp"
 	"fmt"
+	"strconv"
 )
 
 // FormatVersion numbers everything that nodes store or send. The map holds the active one,
@@ -57,4 +58,23 @@ func FindCommonFormat(ranges []FormatRange) FormatVersion {
 		common = min(common, supported.Newest)
 	}
 	return common
+}
+
+// UnmarshalJSON refuses a state that this build does not know.
+func (v *Versioning) UnmarshalJSON(data []byte) error {
+	return decodeEnum(data, "versioning state", v, VersioningSuspended)
+}
+
+// UnmarshalJSON refuses a mode that this build does not know.
+func (m *RetentionMode) UnmarshalJSON(data []byte) error {
+	return decodeEnum(data, "retention mode", m, RetentionCompliance)
+}
+
+func decodeEnum[T ~uint8](data []byte, name string, value *T, last T) error {
+	number, err := strconv.ParseUint(string(data), 10, 8)
+	if err != nil || T(number) > last {
+		return fmt.Errorf("%s %s is unknown", name, data)
+	}
+	*value = T(number)
+	return nil
 }

@@ -110,8 +110,18 @@ func (r *Reader) Byte() byte {
 	return 0
 }
 
-// Bool reads one byte.
-func (r *Reader) Bool() bool { return r.Byte() != 0 }
+// Bool reads one byte, which must be 0 or 1.
+func (r *Reader) Bool() bool { return ReadEnum(r, "boolean", byte(1)) != 0 }
+
+// ReadEnum reads one byte and fails if it exceeds last.
+func ReadEnum[T ~uint8](r *Reader, name string, last T) T {
+	value := T(r.Byte())
+	if value > last {
+		r.Failf("%s %d is unknown", name, uint8(value))
+		return 0
+	}
+	return value
+}
 
 // Uint16 reads two bytes.
 func (r *Reader) Uint16() uint16 {

@@ -12,7 +12,10 @@ import (
 const (
 	identityName     = "drive.id"
 	identityCopyName = "drive.id.copy"
-	identityVersion  = 1
+	// identityVersion has the layout of version 1. It makes 0.1.0, which checks no other
+	// version before it writes, refuse the drive.
+	identityVersion       = 2
+	legacyIdentityVersion = 1
 )
 
 var errReplaced = errors.New("the drive was erased, unmounted or swapped")
@@ -47,8 +50,19 @@ func repairIdentity(filesystem FS, uuid string) error {
 
 func isDamaged(err error) bool { return errors.Is(err, ErrCorrupt) || IsDeviceError(err) }
 
+// upgradeIdentity rewrites the identity file of 0.1.0, before anything else on the drive changes.
+func upgradeIdentity(filesystem FS) error {
+	if uuid, err := ReadFile(filesystem, identityName, legacyIdentityVersion); err == nil {
+		return WriteFile(filesystem, identityName, identityVersion, uuid)
+	}
+	return nil // readIdentity reports every other state
+}
+
 // loadOrCreateIdentity gives a blank drive a random UUID.
 func loadOrCreateIdentity(filesystem FS) (string, error) {
+	if err := upgradeIdentity(filesystem); err != nil {
+		return "", err
+	}
 	uuid, err := readIdentity(filesystem)
 	if err == nil {
 		_ = repairIdentity(filesystem, uuid) // A full drive must open. VerifyIdentity tries again.

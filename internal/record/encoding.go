@@ -93,11 +93,11 @@ func (v Value) readMutableFields() (Mutable, error) {
 		return Mutable{}, nil
 	}
 	reader := codec.NewReader(section[digestBytes:])
-	flags := reader.Byte()
+	flags := codec.ReadEnum(reader, "combination of mutable flags", byte(knownMutableFlags))
 	mutable := Mutable{
 		Revision:       ReadSequence(reader),
 		Tags:           ReadPairs(reader),
-		RetentionMode:  clustermap.RetentionMode(reader.Byte()),
+		RetentionMode:  ReadRetentionMode(reader),
 		RetainUntil:    reader.Varint(),
 		Remote:         Remote{reader.String(), reader.String()},
 		RestoreExpiry:  reader.Varint(),
@@ -111,11 +111,9 @@ func (v Value) readMutableFields() (Mutable, error) {
 func (v Value) TierName() []byte {
 	reader := codec.NewReader(v.getMutableSection()[digestBytes+1:])
 	ReadSequence(reader)
-	for range 2 * reader.Count() { // tags
-		reader.Bytes()
-	}
-	reader.Byte()   // retention mode
-	reader.Varint() // retain-until time
+	skipPairs(reader) // tags
+	reader.Byte()     // retention mode
+	reader.Varint()   // retain-until time
 	return reader.Bytes()
 }
 
@@ -195,7 +193,7 @@ func readSummary(reader *codec.Reader, isMarker bool) Summary {
 		summary.BodyCRC = reader.Uint64()
 		copy(summary.MD5[:], reader.Raw(len(summary.MD5)))
 		summary.PartCount = reader.Count()
-		summary.Algorithm, summary.Composite = ChecksumAlgorithm(reader.Byte()), reader.Bool()
+		summary.Algorithm, summary.Composite = ReadChecksumAlgorithm(reader), reader.Bool()
 	}
 	return summary
 }

@@ -126,7 +126,8 @@ func (k Key) countSuffixBytes() int {
 // Validate checks the structure of a key that came from outside the process.
 func (k Key) Validate() error {
 	if len(k) < BucketPrefixBytes || len(k) < BucketPrefixBytes+len(keyTerminator)+k.countSuffixBytes() ||
-		k.Partition() >= PartitionCount || !bytes.HasSuffix(k.ObjectPrefix(), []byte(keyTerminator)) {
+		k.Partition() >= PartitionCount || k.Kind() < KindVersion || k.Kind() > lastKind ||
+		!bytes.HasSuffix(k.ObjectPrefix(), []byte(keyTerminator)) {
 		return fmt.Errorf("%w: record key %x", codec.ErrMalformed, []byte(k))
 	}
 	return nil

@@ -20,6 +20,7 @@ const (
 	KindIntent                        // a transition that may have written a remote object
 	KindPendingDelete                 // a remote object that must be deleted
 	KindRestore                       // a local copy of a tiered body that must be made or freed
+	lastKind          = Kind(iota)
 )
 
 // Identity names a record. Upload and PartNumber are set only for KindPart.

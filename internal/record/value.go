@@ -30,6 +30,7 @@ const (
 	flagRestored
 	flagRestoreOngoing
 	flagLegalHold
+	knownMutableFlags = 1<<iota - 1
 )
 
 // Value is a parsed view of an encoded record, without its identity. It aliases the

@@ -173,7 +173,7 @@ func (q *keyRequest) decide() {
 	}
 	now := q.set.server.config.Now().UnixNano()
 	var buffer [512]byte // stays on the stack, because ProposeAsync copies the command
-	q.set.group.ProposeAsync(q.AppendCommand(buffer[:0], now), q.handleApplied)
+	q.set.group.ProposeAsync(q.set.store.EncodeKeyWrite(buffer[:0], &q.KeyOperation, now), q.handleApplied)
 }
 
 func (q *keyRequest) handleApplied(result any, err error) {

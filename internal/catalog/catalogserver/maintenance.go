@@ -28,3 +28,14 @@ func (s *Set) purgeTombstones(ctx context.Context, duration time.Duration) error
 	}
 	return nil
 }
+
+// raiseFormatVersion follows the map. A map is active only after every node has acknowledged
+// that it supports the map's version, so any copy of it suffices.
+func (s *Set) raiseFormatVersion(ctx context.Context) error {
+	active := s.server.config.View.GetMap()
+	if active == nil || active.GetFormatVersion() <= s.store.GetFormatVersion() {
+		return nil
+	}
+	_, err := s.propose(ctx, catalog.OpRaiseFormat, []byte{byte(active.GetFormatVersion())})
+	return err
+}

@@ -131,7 +131,7 @@ func (s *Server) Close() (err error) {
 
 // enterSet reads a request's header. On success, the caller must leave the set's requests gate.
 func (s *Server) enterSet(r *codec.Reader) (*Set, catalog.Opcode, error) {
-	r.ExpectVersion("catalog request", catalog.FormatVersion)
+	r.ExpectVersion("catalog request", catalog.RequestVersion)
 	op, id := catalog.Opcode(r.Byte()), clustermap.SetID(r.Uvarint())
 	if r.Err() != nil {
 		return nil, 0, r.Err()

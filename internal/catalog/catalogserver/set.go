@@ -119,7 +119,11 @@ func (s *Set) stop() error {
 
 // propose replicates a command and returns its result. The replica must be the leader.
 func (s *Set) propose(ctx context.Context, op catalog.Opcode, payload []byte) ([]byte, error) {
-	return statemachine.UnpackResult(s.group.Propose(ctx, append(statemachine.EncodeCommandHeader(op, len(payload)), payload...)))
+	entry, err := s.store.EncodeCommand(op, payload)
+	if err != nil {
+		return nil, err
+	}
+	return statemachine.UnpackResult(s.group.Propose(ctx, entry))
 }
 
 func proposeJSON[Reply any](ctx context.Context, s *Set, op catalog.Opcode, request any) (Reply, error) {
@@ -153,6 +157,9 @@ func (s *Set) lead(ctx context.Context, runServices func(context.Context, *Set))
 }
 
 func (s *Set) runMaintenance(ctx context.Context) error {
+	if err := s.raiseFormatVersion(ctx); err != nil {
+		return err
+	}
 	// A set that had no quorum during a settings change catches up by itself.
 	if settings := s.server.config.View.GetSettings(); settings != nil && settings.Revision > s.store.GetSettingsRevision() {
 		if _, err := proposeJSON[struct{}](ctx, s, catalog.OpApplySettings, catalog.NewSetSettings(settings)); err != nil {

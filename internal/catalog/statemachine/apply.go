@@ -51,15 +51,6 @@ func newApplyContext(s *Store, loaded progress, cancelled map[uint64]uint64) app
 	}
 }
 
-// EncodeCommandHeader returns the start of a log entry, with capacity for payloadBytes more.
-func EncodeCommandHeader(op catalog.Opcode, payloadBytes int) []byte {
-	return appendCommandHeader(make([]byte, 0, 2+payloadBytes), op)
-}
-
-func appendCommandHeader(dst []byte, op catalog.Opcode) []byte {
-	return append(dst, catalog.FormatVersion, byte(op))
-}
-
 // Apply implements replica.StateMachine.
 func (s *Store) Apply(commands []replica.Command, lastIndex uint64) (err error) {
 	if s.health.Err() != nil {
@@ -106,24 +97,26 @@ func isUrgent(commands []replica.Command) bool {
 	})
 }
 
-func (a *applyContext) applyCommand(data []byte) ([]byte, error) {
+func (a *applyContext) applyCommand(data []byte) (reply []byte, err error) {
 	r := codec.NewReader(data)
-	r.ExpectVersion("catalog command", catalog.FormatVersion)
-	op := catalog.Opcode(r.Byte())
-	a.check(r.Err())
+	operation, err := readEntryHeader(r, a.formatVersion)
+	if err != nil {
+		a.check(err)
+		return nil, err
+	}
 	a.position++
 	if a.position%requestPruneInterval == 0 {
 		a.pruneRequests()
 	}
-	switch operation := getOperation(op); {
-	case operation.keyWrite != nil:
-		return a.applyKeyWrite(operation, r)
-	case operation.command != nil:
-		return operation.command(a, r.Rest())
+	if operation.keyWrite != nil {
+		reply, err = a.applyKeyWrite(operation, r)
+	} else {
+		reply, err = operation.command.apply(a, r.Rest())
 	}
-	// Skipping a command that another build applies would make the replicas diverge.
-	a.check(catalog.NewOpcodeError(op))
-	return nil, a.err
+	if _, isUndecodable := errors.AsType[undecodableError](err); isUndecodable {
+		a.check(err)
+	}
+	return reply, err
 }
 
 func (a *applyContext) commit(isCheckpoint bool) error {
@@ -132,6 +125,7 @@ func (a *applyContext) commit(isCheckpoint bool) error {
 	}
 	a.store.counters.publish(&a.changes, isCheckpoint)
 	a.store.position.Store(a.position)
+	a.store.formatVersion.Store(uint32(a.formatVersion))
 	a.store.appliedIndex.Store(a.appliedIndex)
 	a.store.state.Store(a.state)
 	return nil

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/codec"
 	"github.com/poolstore/poolstore/internal/record"
 )
@@ -28,7 +29,7 @@ func FuzzDecodeMessages(f *testing.F) {
 	f.Add(appendSourcePage(nil, key, key, 0, codec.AppendBytes(codec.AppendBytes(nil, key), value.Bytes())))
 	f.Add((&catalog.CompleteRequest{Parts: []catalog.CompletedPart{{Number: 1, ETag: "00ff"}}}).Encode())
 	f.Add((&catalog.Task{Kind: record.KindIntent, Remote: record.Remote{Tier: "COLD"}}).Encode())
-	f.Add((&progress{appliedIndex: 1}).encode())
+	f.Add((&progress{formatVersion: clustermap.BaseFormatVersion, appliedIndex: 1}).encode())
 	f.Fuzz(func(t *testing.T, data []byte) {
 		requireRoundTrip(t, data, decodeProgress, (*progress).encode)
 		if fence, entries, err := catalog.DecodeWalkRequest(data); err == nil {

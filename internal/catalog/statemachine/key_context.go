@@ -145,7 +145,7 @@ func appendKeyWrite(dst []byte, op catalog.Opcode, now int64, header *catalog.Ke
 func (a *applyContext) applyKeyWrite(op operation, r *codec.Reader) ([]byte, error) {
 	now, header, location, carried := int64(r.Uint64()), catalog.ReadKeyHeader(r), record.ReadLocation(r), readEvidence(r)
 	if err := r.Finish(); err != nil {
-		return nil, err
+		return nil, undecodableError{err}
 	}
 	if err := a.checkRequest(header.ID); err != nil {
 		return nil, err
@@ -166,7 +166,7 @@ func (a *applyContext) applyKeyWrite(op operation, r *codec.Reader) ([]byte, err
 	if !k.hasFixedGaps && len(a.gaps.lists) > 0 {
 		k.gaps = a.gaps.get(k.getVersionPrefix())
 	}
-	reply, err := op.keyWrite(k, header.Payload)
+	reply, err := op.keyWrite.apply(k, header.Payload)
 	if k.hasNewGap {
 		a.gaps.put(k.getVersionPrefix(), k.gaps)
 	}

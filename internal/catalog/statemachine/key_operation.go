@@ -20,19 +20,17 @@ type KeyOperation struct {
 // HasPassedGap reports whether an evaluation has stepped over many deleted versions.
 func (q *KeyOperation) HasPassedGap() bool { return q.hasPassedGap }
 
-// AppendCommand appends the log entry of a write. now is the leader's clock, in Unix nanoseconds.
-func (q *KeyOperation) AppendCommand(dst []byte, now int64) []byte {
-	return appendKeyWrite(dst, q.Op, now, &q.Header, q.Location, &q.evidence)
-}
-
 // CheckAdmission returns the error with which the locally applied state would refuse the operation.
 func (s *Store) CheckAdmission(q *KeyOperation) error {
 	operation := getOperation(q.Op)
 	_, _, err := s.state.Load().authorize(&q.Header, operation)
-	if err == nil && operation.keyWrite != nil && !q.Header.ID.IsValidAt(s.position.Load(), maxRequestAge) {
+	switch {
+	case err != nil || operation.keyWrite == nil:
+		return err
+	case !q.Header.ID.IsValidAt(s.position.Load(), maxRequestAge):
 		return catalog.ErrRequestExpired
 	}
-	return err
+	return s.checkPayload(q.Op, q.Header.Payload)
 }
 
 // NeedsDryRun reports whether an operation should be evaluated before its barrier or its proposal.
@@ -55,7 +53,7 @@ func (s *Store) Evaluate(q *KeyOperation, now int64, isCurrent bool) (reply []by
 	operation := getOperation(q.Op)
 	run := operation.keyRead
 	if run == nil {
-		run = operation.keyWrite
+		run = operation.keyWrite.apply
 	}
 	k := &keyContext{Target: q.Header.Target, slot: q.Header.Slot, now: now, location: q.Location}
 	// Neither the gaps nor the position may be newer than the view.

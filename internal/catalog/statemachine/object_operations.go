@@ -11,27 +11,27 @@ func getObjectsOperation(op catalog.Opcode) operation {
 	case catalog.OpReadRecords:
 		return operation{keyRead: evaluateReadRecords, ignoresBucket: true}
 	case catalog.OpCreateUpload:
-		return operation{keyWrite: evaluateCreateUpload}
+		return operation{keyWrite: newEntryHandler(decodeNewRecord, evaluateCreateUpload)}
 	case catalog.OpPutPart:
-		return operation{keyWrite: evaluatePutPart}
+		return operation{keyWrite: newEntryHandler(decodePutPart, evaluatePutPart)}
 	case catalog.OpPullPart:
-		return operation{keyWrite: evaluatePullPart}
+		return operation{keyWrite: newEntryHandler(decodePullPart, evaluatePullPart)}
 	case catalog.OpCompleteUpload:
-		return operation{keyWrite: evaluateCompleteUpload}
+		return operation{keyWrite: newEntryHandler(catalog.DecodeCompleteRequest, evaluateCompleteUpload)}
 	case catalog.OpAbortUpload:
-		return operation{keyWrite: evaluateAbortUpload, ignoresBucket: true}
+		return operation{keyWrite: newEntryHandler(decodeSequence, evaluateAbortUpload), ignoresBucket: true}
 	case catalog.OpBeginTransition:
-		return operation{keyWrite: evaluateBeginTransition}
+		return operation{keyWrite: newEntryHandler(decodeTransition, evaluateBeginTransition)}
 	case catalog.OpCommitTransition:
-		return operation{keyWrite: evaluateCommitTransition}
+		return operation{keyWrite: newEntryHandler(decodeTransition, evaluateCommitTransition)}
 	case catalog.OpAbandonTransition:
-		return operation{keyWrite: evaluateAbandonTransition, ignoresBucket: true}
+		return operation{keyWrite: newEntryHandler(decodeAbandonment, evaluateAbandonTransition), ignoresBucket: true}
 	case catalog.OpRequestRestore:
-		return operation{keyWrite: evaluateRequestRestore}
+		return operation{keyWrite: newEntryHandler(decodeRestoreRequest, evaluateRequestRestore)}
 	case catalog.OpCommitRestore:
-		return operation{keyWrite: evaluateCommitRestore}
+		return operation{keyWrite: newEntryHandler(decodeTask, evaluateCommitRestore)}
 	case catalog.OpFinishTask:
-		return operation{keyWrite: evaluateFinishTask, ignoresBucket: true}
+		return operation{keyWrite: newEntryHandler(decodeTask, evaluateFinishTask), ignoresBucket: true}
 	case catalog.OpCountTierRecords:
 		return operation{query: newJSONQuery(serveCountTierRecords)}
 	}

@@ -1,10 +1,13 @@
 package statemachine
 
-import "github.com/poolstore/poolstore/internal/catalog"
+import (
+	"encoding/json"
+	"math"
 
-// A commandFunc applies a command and must be deterministic. A returned error goes
-// to the proposer and does not undo writes, so the function validates first.
-type commandFunc func(a *applyContext, payload []byte) ([]byte, error)
+	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/codec"
+)
 
 // A queryFunc reads the locally applied state and may block on the disk.
 type queryFunc func(s *Store, payload []byte) ([]byte, error)
@@ -17,19 +20,34 @@ type keyFunc func(k *keyContext, payload []byte) ([]byte, error)
 
 // operation describes an opcode. Exactly one of its functions is set.
 type operation struct {
-	command commandFunc
+	// command must be deterministic. An error of its apply step goes to the proposer
+	// and does not undo writes, so that step checks first.
+	command *entryHandler[*applyContext]
 
 	query        queryFunc // on the leader, after a read barrier
 	leaderQuery  queryFunc // on the leader, without a barrier
 	replicaQuery queryFunc // on any replica; it may block only on the disk
 
 	keyRead  keyFunc
-	keyWrite keyFunc
+	keyWrite *entryHandler[*keyContext] // its apply step is a keyFunc
 	// ignoresBucket lets a key operation run although its bucket is frozen or deleted.
 	ignoresBucket bool
+	// minFormat is the format version that added the opcode. Zero means that 0.1.0 had it.
+	minFormat clustermap.FormatVersion
 }
 
-func getOperation(op catalog.Opcode) operation {
+// operations is built once, because building a handler allocates.
+var operations [math.MaxUint8 + 1]operation
+
+func init() {
+	for op := range operations {
+		operations[op] = buildOperation(catalog.Opcode(op))
+	}
+}
+
+func getOperation(op catalog.Opcode) operation { return operations[op] }
+
+func buildOperation(op catalog.Opcode) operation {
 	switch {
 	case op >= catalog.OpcodeBaseObjects:
 		return getObjectsOperation(op)
@@ -87,6 +105,8 @@ func getCoreOperation(op catalog.Opcode) operation {
 	switch op {
 	case catalog.OpApplySettings:
 		return operation{command: newJSONCommand(applySettings)}
+	case catalog.OpRaiseFormat:
+		return operation{command: newEntryHandler(decodeRaiseFormat, applyRaiseFormat), minFormat: 2}
 	case catalog.OpApplyEpoch:
 		return operation{command: newJSONCommand(applyEpoch)}
 	case catalog.OpSeal:
@@ -96,7 +116,7 @@ func getCoreOperation(op catalog.Opcode) operation {
 	case catalog.OpPurgeTombstones:
 		return operation{command: newJSONCommand(applyPurgeTombstones)}
 	case catalog.OpCancelRequest:
-		return operation{command: applyCancelRequest}
+		return operation{command: newEntryHandler(decodeRequestID, applyCancelRequest)}
 	case catalog.OpReadSource:
 		return operation{replicaQuery: serveReadSource}
 	case catalog.OpGetUsage:
@@ -112,30 +132,38 @@ func getCoreOperation(op catalog.Opcode) operation {
 	case catalog.OpListExtents:
 		return operation{query: newJSONQuery(serveListExtents)}
 	case catalog.OpStartScrub:
-		return operation{command: applyStartScrub}
+		return operation{command: newEntryHandler(decodeEmptyPayload, applyStartScrub)}
 	case catalog.OpReadCopy:
 		return operation{replicaQuery: newJSONQuery(serveReadCopy)}
 	case catalog.OpStorePlaceholder:
 		return operation{command: newJSONCommand(applyStorePlaceholder)}
 	case catalog.OpRelocate:
-		return operation{command: applyRelocate}
+		return operation{command: newEntryHandler(decodeRelocations, applyRelocate)}
 	case catalog.OpGetVersion:
 		return operation{keyRead: evaluateGet}
 	case catalog.OpPutVersion:
-		return operation{keyWrite: evaluatePut}
+		return operation{keyWrite: newEntryHandler(decodePut, evaluatePut)}
 	case catalog.OpDeleteVersion:
-		return operation{keyWrite: evaluateDelete}
+		return operation{keyWrite: newEntryHandler(decodeDelete, evaluateDelete)}
 	case catalog.OpUpdateVersion:
-		return operation{keyWrite: evaluateUpdate}
+		return operation{keyWrite: newEntryHandler(decodeUpdate, evaluateUpdate)}
 	}
 	return operation{}
 }
 
 // newJSONCommand adapts an infrequent command whose payload and result are JSON.
-func newJSONCommand[Request, Reply any](apply func(*applyContext, Request) (Reply, error)) commandFunc {
-	return func(a *applyContext, payload []byte) ([]byte, error) {
-		return catalog.ServeJSON(payload, func(request Request) (Reply, error) { return apply(a, request) })
+func newJSONCommand[Request, Reply any](apply func(*applyContext, Request) (Reply, error)) *entryHandler[*applyContext] {
+	decode := func(payload []byte) (request Request, err error) {
+		err = codec.DecodeJSON(payload, &request)
+		return request, err
 	}
+	return newEntryHandler(decode, func(a *applyContext, request Request) ([]byte, error) {
+		reply, err := apply(a, request)
+		if err != nil {
+			return nil, err
+		}
+		return json.Marshal(reply)
+	})
 }
 
 // newJSONQuery adapts an infrequent query whose payload and result are JSON.

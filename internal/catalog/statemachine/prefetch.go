@@ -32,6 +32,13 @@ func readPrefetch(r *codec.Reader) (p prefetch) {
 	if p.pairs = r.Bytes(); len(p.pairs) > 0 {
 		p.position = r.Uvarint()
 	}
+	for pairs := codec.NewReader(p.pairs); pairs.Len() > 0; {
+		pairs.Bytes()
+		pairs.Bytes()
+		if pairs.Err() != nil {
+			r.Failf("prefetched pairs: %v", pairs.Err())
+		}
+	}
 	return p
 }
 

@@ -53,12 +53,13 @@ func (a *applyContext) pruneRequests() {
 	}
 }
 
-func applyCancelRequest(a *applyContext, payload []byte) ([]byte, error) {
+func decodeRequestID(payload []byte) (catalog.RequestID, error) {
 	r := codec.NewReader(payload)
 	id := catalog.ReadRequestID(r)
-	if err := r.Finish(); err != nil {
-		return nil, err
-	}
+	return id, r.Finish()
+}
+
+func applyCancelRequest(a *applyContext, id catalog.RequestID) ([]byte, error) {
 	a.cancelled[id.Nonce] = id.Position + requestWindow
 	a.set(encodeNumberedKey(prefixCancelledRequest, id.Nonce), codec.AppendUvarint(nil, id.Position+requestWindow))
 	return nil, nil

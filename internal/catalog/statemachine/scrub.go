@@ -15,7 +15,7 @@ import (
 // ScrubPauseFactor makes a scrub read for a tenth of the time.
 const ScrubPauseFactor = 9
 
-func applyStartScrub(a *applyContext, _ []byte) ([]byte, error) {
+func applyStartScrub(a *applyContext, _ struct{}) ([]byte, error) {
 	select {
 	case a.store.scrubRequests <- struct{}{}:
 	default:

@@ -14,7 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/zeebo/xxh3"
 
-	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/codec"
 	"github.com/poolstore/poolstore/internal/record"
 	"github.com/poolstore/poolstore/internal/replica"
@@ -65,7 +65,7 @@ func (s snapshot) WriteTo(stream io.Writer) (written int64, err error) {
 			return written, err
 		}
 		pairs := chunk[chunkHeaderBytes:]
-		chunk[0] = catalog.FormatVersion
+		chunk[0] = byte(s.store.GetFormatVersion())
 		binary.BigEndian.PutUint32(chunk[1:], uint32(len(pairs)))
 		binary.BigEndian.PutUint64(chunk[5:], xxh3.Hash(pairs))
 		count, err := stream.Write(chunk)
@@ -81,7 +81,7 @@ func readChunk(stream io.Reader) ([]byte, error) {
 		return nil, err
 	}
 	fields := codec.NewReader(header)
-	fields.ExpectVersion("catalog snapshot", catalog.FormatVersion)
+	readFormatVersion(fields, "catalog snapshot", clustermap.NewestFormatVersion)
 	length, checksum := fields.Uint32(), fields.Uint64()
 	if length > maxChunkBytes {
 		fields.Failf("snapshot chunk of %d bytes exceeds %d", length, maxChunkBytes)

@@ -3,7 +3,6 @@ package statemachine
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -43,11 +42,12 @@ type Store struct {
 	fail   context.CancelCauseFunc
 
 	// These are published after the batch that changes them is in the database.
-	state        atomic.Pointer[setState]
-	stateChanged atomic.Pointer[chan struct{}]
-	appliedIndex atomic.Uint64
-	position     atomic.Uint64
-	counters     counters
+	state         atomic.Pointer[setState]
+	stateChanged  atomic.Pointer[chan struct{}]
+	appliedIndex  atomic.Uint64
+	position      atomic.Uint64
+	formatVersion atomic.Uint32
+	counters      counters
 
 	reportedIndex atomic.Uint64 // the last result of Flush
 	readerGaps    gapCache
@@ -63,15 +63,16 @@ type Store struct {
 
 // progress is written by every batch.
 type progress struct {
-	appliedIndex uint64
-	position     uint64 // the number of commands applied
-	lastTime     int64  // the time of the last key write
-	nextExtent   record.ExtentID
-	journalBytes int64 // the size of the counter journal
+	formatVersion clustermap.FormatVersion // that the log has reached
+	appliedIndex  uint64
+	position      uint64 // the number of commands applied
+	lastTime      int64  // the time of the last key write
+	nextExtent    record.ExtentID
+	journalBytes  int64 // the size of the counter journal
 }
 
 func (p *progress) encode() []byte {
-	data := append(make([]byte, 0, 48), catalog.FormatVersion)
+	data := append(make([]byte, 0, 48), byte(p.formatVersion))
 	data = codec.AppendUvarint(codec.AppendUvarint(data, p.appliedIndex), p.position)
 	data = codec.AppendUvarint(codec.AppendVarint(data, p.lastTime), p.nextExtent)
 	return codec.AppendUvarint(data, p.journalBytes)
@@ -79,11 +80,11 @@ func (p *progress) encode() []byte {
 
 func decodeProgress(data []byte) (progress, error) {
 	if data == nil {
-		return progress{nextExtent: 1}, nil
+		return progress{formatVersion: clustermap.BaseFormatVersion, nextExtent: 1}, nil
 	}
 	r := codec.NewReader(data)
-	r.ExpectVersion("catalog database", catalog.FormatVersion)
-	p := progress{r.Uvarint(), r.Uvarint(), r.Varint(), record.ExtentID(r.Uvarint()), r.Size()}
+	version := max(readFormatVersion(r, "catalog database", clustermap.NewestFormatVersion), clustermap.BaseFormatVersion)
+	p := progress{version, r.Uvarint(), r.Uvarint(), r.Varint(), record.ExtentID(r.Uvarint()), r.Size()}
 	return p, r.Finish()
 }
 
@@ -188,6 +189,7 @@ func (s *Store) load() error {
 	s.readerGaps.clear()
 	s.appliedIndex.Store(loaded.appliedIndex)
 	s.position.Store(loaded.position)
+	s.formatVersion.Store(uint32(loaded.formatVersion))
 	s.state.Store(state)
 	return nil
 }
@@ -273,6 +275,6 @@ func (s *Store) Close() error {
 
 func (r *reader) getJSON(key []byte, value any) {
 	if data := r.get(key); data != nil {
-		r.check(json.Unmarshal(data, value))
+		r.check(codec.DecodeJSON(data, value))
 	}
 }

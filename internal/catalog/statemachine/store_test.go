@@ -274,11 +274,6 @@ func TestDiskErrorFailsOnlyTheStore(t *testing.T) {
 	require.ErrorIs(t, s.readView(func(*reader) error { return nil }), catalog.ErrNoReplica)
 }
 
-func TestUnknownCommandVersionStopsTheReplica(t *testing.T) {
-	err := newOwnerStore(t).Apply([]replica.Command{{Data: []byte{catalog.FormatVersion + 1, byte(catalog.OpStartScrub)}}}, 9)
-	require.ErrorContains(t, err, "is not supported")
-}
-
 func FuzzApplyKeyWrite(f *testing.F) {
 	s := newOwnerStore(f, clustermap.Source{Set: 2, SealEpoch: 2})
 	f.Add(byte(0), s.encodePut("key")[2:])
@@ -288,9 +283,14 @@ func FuzzApplyKeyWrite(f *testing.F) {
 	f.Fuzz(func(t *testing.T, op byte, payload []byte) {
 		s := newOwnerStore(t, clustermap.Source{Set: 2, SealEpoch: 2})
 		data := append(EncodeCommandHeader(catalog.OpPutVersion+catalog.Opcode(op%3), 0), payload...)
-		// A prefetched value is stored data, so a malformed one fails the store.
-		if err := s.Apply([]replica.Command{{Data: data}}, s.GetAppliedIndex()+1); err != nil {
-			require.NotEmpty(t, s.applier.carriedPrefetch.pairs, err)
+		// An entry stops the replica only if the leader would not have encoded it. A prefetched
+		// value is stored data, so a malformed one fails the store.
+		r := codec.NewReader(payload)
+		_, header, _, carried := r.Uint64(), catalog.ReadKeyHeader(r), record.ReadLocation(r), readEvidence(r)
+		isValid := r.Finish() == nil && s.checkPayload(catalog.Opcode(data[1]), header.Payload) == nil
+		err := s.Apply([]replica.Command{{Data: data}}, s.GetAppliedIndex()+1)
+		if isValid && len(carried.prefetch.pairs) == 0 {
+			require.NoError(t, err)
 		}
 	})
 }

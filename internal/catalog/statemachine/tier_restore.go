@@ -9,12 +9,19 @@ import (
 	"github.com/poolstore/poolstore/internal/record"
 )
 
-func evaluateRequestRestore(k *keyContext, payload []byte) ([]byte, error) {
+type restoreRequest struct {
+	selector catalog.Selector
+	expiry   int64
+}
+
+func decodeRestoreRequest(payload []byte) (restoreRequest, error) {
 	r := codec.NewReader(payload)
-	selector, expiry := catalog.ReadSelector(r), r.Varint()
-	if err := r.Finish(); err != nil {
-		return nil, err
-	}
+	request := restoreRequest{catalog.ReadSelector(r), r.Varint()}
+	return request, r.Finish()
+}
+
+func evaluateRequestRestore(k *keyContext, request restoreRequest) ([]byte, error) {
+	selector, expiry := request.selector, request.expiry
 	version, err := k.requireVersion(selector)
 	if err != nil {
 		return nil, err
@@ -51,8 +58,8 @@ func getRestoreDueTime(mutable *record.Mutable) int64 {
 	return int64(time.UnixMilli(mutable.RestoreExpiry).Sub(time.Unix(0, 0)))
 }
 
-func evaluateCommitRestore(k *keyContext, payload []byte) ([]byte, error) {
-	task, stored, err := k.findTask(codec.NewReader(payload))
+func evaluateCommitRestore(k *keyContext, task catalog.Task) ([]byte, error) {
+	stored, err := k.findTask(&task)
 	if stored == nil {
 		return nil, err
 	}

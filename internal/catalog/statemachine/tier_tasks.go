@@ -45,8 +45,14 @@ func decodeStoredTask(key record.Key, value record.Value) *catalog.Task {
 	return &catalog.Task{Target: catalog.Target{Bucket: stored.Bucket, Key: stored.Key}, Kind: stored.Kind, Sequence: stored.Sequence, Version: stored.Origin, Remote: stored.Remote, DueTime: stored.ModTime}
 }
 
-func evaluateFinishTask(k *keyContext, payload []byte) ([]byte, error) {
-	task, stored, err := k.findTask(codec.NewReader(payload))
+func decodeTask(payload []byte) (catalog.Task, error) {
+	r := codec.NewReader(payload)
+	task := catalog.ReadTask(r)
+	return task, r.Finish()
+}
+
+func evaluateFinishTask(k *keyContext, task catalog.Task) ([]byte, error) {
+	stored, err := k.findTask(&task)
 	if stored == nil {
 		return nil, err
 	}
@@ -56,13 +62,9 @@ func evaluateFinishTask(k *keyContext, payload []byte) ([]byte, error) {
 	return nil, err
 }
 
-// findTask reads a task from a payload and returns its live record, or nil.
-func (k *keyContext) findTask(r *codec.Reader) (task catalog.Task, stored *mergedRecord, err error) {
-	if task = catalog.ReadTask(r); r.Err() != nil {
-		return task, nil, r.Err()
-	}
-	stored, err = k.getRecord(k.encodeKey(task.Kind, task.Sequence))
-	return task, stored, err
+// findTask returns the live record of a task, or nil.
+func (k *keyContext) findTask(task *catalog.Task) (*mergedRecord, error) {
+	return k.getRecord(k.encodeKey(task.Kind, task.Sequence))
 }
 
 // insertTask stores a task with k.sequence. An operation may insert one of each kind.

@@ -1,7 +1,6 @@
 package statemachine
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 
@@ -10,10 +9,17 @@ import (
 	"github.com/poolstore/poolstore/internal/record"
 )
 
-func evaluateBeginTransition(k *keyContext, payload []byte) ([]byte, error) {
+func decodeTransition(payload []byte) (catalog.Transition, error) {
 	r := codec.NewReader(payload)
-	intent := catalog.ReadTask(r)
-	if _, _, err := k.checkTransition(&intent, r); err != nil {
+	transition := catalog.Transition{
+		Intent: catalog.ReadTask(r), Selector: catalog.ReadSelector(r), Conditions: catalog.ReadConditions(r),
+	}
+	return transition, r.Finish()
+}
+
+func evaluateBeginTransition(k *keyContext, transition catalog.Transition) ([]byte, error) {
+	intent := transition.Intent
+	if _, _, err := k.checkTransition(&transition); err != nil {
 		return nil, err
 	}
 	if !slices.Contains(k.reader.state.settings.TransitionTiers, intent.Remote.Tier) {
@@ -23,12 +29,10 @@ func evaluateBeginTransition(k *keyContext, payload []byte) ([]byte, error) {
 	return k.describeInsert(), nil
 }
 
-// checkTransition reads the rest of a Transition and returns its version if that may still transition.
-func (k *keyContext) checkTransition(intent *catalog.Task, r *codec.Reader) (version *mergedRecord, mutable record.Mutable, err error) {
-	selector, conditions := catalog.ReadSelector(r), catalog.ReadConditions(r)
-	if err = r.Finish(); err == nil {
-		err = k.checkConditions(selector, &conditions)
-	}
+// checkTransition returns the version of a transition if that may still transition.
+func (k *keyContext) checkTransition(t *catalog.Transition) (version *mergedRecord, mutable record.Mutable, err error) {
+	intent := &t.Intent
+	err = k.checkConditions(t.Selector, &t.Conditions)
 	if err == nil {
 		version, mutable, err = k.findMutable(catalog.Selector{Sequence: intent.Version})
 	}
@@ -38,33 +42,42 @@ func (k *keyContext) checkTransition(intent *catalog.Task, r *codec.Reader) (ver
 	return version, mutable, err
 }
 
-func evaluateCommitTransition(k *keyContext, payload []byte) ([]byte, error) {
-	r := codec.NewReader(payload)
-	intent, stored, err := k.findTask(r)
+func evaluateCommitTransition(k *keyContext, transition catalog.Transition) ([]byte, error) {
+	stored, err := k.findTask(&transition.Intent)
 	if err != nil {
 		return nil, err
 	}
 	if stored == nil {
 		return nil, fmt.Errorf("%w: the transition was abandoned", catalog.ErrPreconditionFailed)
 	}
-	version, mutable, err := k.checkTransition(&intent, r)
+	version, mutable, err := k.checkTransition(&transition)
 	if err != nil {
 		return nil, err
 	}
 	if mutable.IsTiered() {
 		k.insertPendingDelete(mutable.Remote)
 	}
-	mutable.Remote = intent.Remote
+	mutable.Remote = transition.Intent.Remote
 	k.replaceMutable(version, &mutable, nil)
 	k.remove(stored)
 	return nil, nil
 }
 
-func evaluateAbandonTransition(k *keyContext, payload []byte) ([]byte, error) {
+type abandonment struct {
+	intent     catalog.Task
+	repeatTime int64
+}
+
+func decodeAbandonment(payload []byte) (abandonment, error) {
 	r := codec.NewReader(payload)
-	intent, stored, err := k.findTask(r)
-	repeatTime := r.Varint()
-	if err = cmp.Or(err, r.Finish()); err != nil {
+	request := abandonment{catalog.ReadTask(r), r.Varint()}
+	return request, r.Finish()
+}
+
+func evaluateAbandonTransition(k *keyContext, request abandonment) ([]byte, error) {
+	intent, repeatTime := request.intent, request.repeatTime
+	stored, err := k.findTask(&intent)
+	if err != nil {
 		return nil, err
 	}
 	_, mutable, err := k.findMutable(catalog.Selector{Sequence: intent.Version})

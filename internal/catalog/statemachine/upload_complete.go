@@ -19,11 +19,7 @@ func encodeCompleted(version *record.Record, result catalog.WriteResult) []byte 
 	return result.AppendTo(catalog.AppendChecksum(codec.AppendUvarint(codec.AppendString(nil, version.ETag()), version.Size), version.Checksum))
 }
 
-func evaluateCompleteUpload(k *keyContext, payload []byte) ([]byte, error) {
-	request, err := catalog.DecodeCompleteRequest(payload)
-	if err != nil {
-		return nil, err
-	}
+func evaluateCompleteUpload(k *keyContext, request *catalog.CompleteRequest) ([]byte, error) {
 	upload, err := k.requireUpload(request.Upload)
 	if errors.Is(err, catalog.ErrNoSuchUpload) {
 		return k.findCompletedVersion(request)

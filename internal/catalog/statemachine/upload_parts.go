@@ -1,6 +1,7 @@
 package statemachine
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/poolstore/poolstore/internal/catalog"
@@ -8,11 +9,15 @@ import (
 	"github.com/poolstore/poolstore/internal/record"
 )
 
-func evaluateCreateUpload(k *keyContext, payload []byte) ([]byte, error) {
-	upload, err := catalog.DecodeRecord(payload)
+func decodeNewRecord(data []byte) (record.Record, error) {
+	value, err := record.ParseNewValue(data)
 	if err != nil {
-		return nil, err
+		return record.Record{}, err
 	}
+	return value.Decode()
+}
+
+func evaluateCreateUpload(k *keyContext, upload record.Record) ([]byte, error) {
 	// A copy, because the default retention period starts when the upload is completed.
 	if err := k.applyLockDefaults(new(upload.Mutable)); err != nil {
 		return nil, err
@@ -27,14 +32,18 @@ func (k *keyContext) describeInsert() []byte {
 	return catalog.WriteResult{Sequence: k.sequence, ModTime: k.now, Versioning: k.bucket.Versioning}.Encode()
 }
 
-func evaluatePutPart(k *keyContext, payload []byte) ([]byte, error) {
+func decodePutPart(payload []byte) (record.Record, error) {
 	r := codec.NewReader(payload)
+	upload, number := record.ReadSequence(r), r.Uint16()
+	part, err := decodeNewRecord(r.Rest())
+	part.Upload, part.PartNumber = upload, number
+	return part, cmp.Or(r.Err(), err)
+}
+
+func evaluatePutPart(k *keyContext, part record.Record) ([]byte, error) {
 	identity := k.getIdentity(record.KindPart, k.sequence)
-	identity.Upload, identity.PartNumber = record.ReadSequence(r), r.Uint16()
-	part, err := catalog.DecodeRecord(r.Rest())
-	if err == nil {
-		err = k.checkBodySize(part.Size)
-	}
+	identity.Upload, identity.PartNumber = part.Upload, part.PartNumber
+	err := k.checkBodySize(part.Size)
 	if err == nil {
 		_, err = k.requireUpload(identity.Upload)
 	}
@@ -56,13 +65,15 @@ func (k *keyContext) checkBodySize(expected int64) error {
 	return nil
 }
 
-func evaluatePullPart(k *keyContext, payload []byte) ([]byte, error) {
+func decodePullPart(payload []byte) (record.Identity, error) {
 	r := codec.NewReader(payload)
-	identity := k.getIdentity(record.KindPart, record.Sequence{})
-	identity.Upload, identity.PartNumber, identity.Sequence = record.ReadSequence(r), r.Uint16(), record.ReadSequence(r)
-	if err := r.Finish(); err != nil {
-		return nil, err
-	}
+	part := record.Identity{Upload: record.ReadSequence(r), PartNumber: r.Uint16(), Sequence: record.ReadSequence(r)}
+	return part, r.Finish()
+}
+
+func evaluatePullPart(k *keyContext, pulled record.Identity) ([]byte, error) {
+	identity := k.getIdentity(record.KindPart, pulled.Sequence)
+	identity.Upload, identity.PartNumber = pulled.Upload, pulled.PartNumber
 	part, err := k.getRecord(identity.AppendKey(nil))
 	if part == nil || k.hasLocalBody(part) {
 		return nil, err
@@ -75,12 +86,13 @@ func (k *keyContext) hasLocalBody(merged *mergedRecord) bool {
 	return !merged.value.NeedsBody() || merged.bodySet == k.reader.store.set
 }
 
-func evaluateAbortUpload(k *keyContext, payload []byte) ([]byte, error) {
+func decodeSequence(payload []byte) (record.Sequence, error) {
 	r := codec.NewReader(payload)
 	sequence := record.ReadSequence(r)
-	if err := r.Finish(); err != nil {
-		return nil, err
-	}
+	return sequence, r.Finish()
+}
+
+func evaluateAbortUpload(k *keyContext, sequence record.Sequence) ([]byte, error) {
 	upload, err := k.requireUpload(sequence)
 	if err != nil {
 		return nil, err

@@ -7,12 +7,16 @@ import (
 	"github.com/poolstore/poolstore/internal/record"
 )
 
-func evaluateDelete(k *keyContext, payload []byte) ([]byte, error) {
+func decodeDelete(payload []byte) (catalog.DeleteRequest, error) {
 	r := codec.NewReader(payload)
-	selector, conditions, bypassGovernance := catalog.ReadSelector(r), catalog.ReadConditions(r), r.Bool()
-	if err := r.Finish(); err != nil {
-		return nil, err
+	request := catalog.DeleteRequest{
+		Version: catalog.ReadSelector(r), Conditions: catalog.ReadConditions(r), BypassGovernance: r.Bool(),
 	}
+	return request, r.Finish()
+}
+
+func evaluateDelete(k *keyContext, request catalog.DeleteRequest) ([]byte, error) {
+	selector, conditions := request.Version, request.Conditions
 	if selector.IsLatest() {
 		if k.bucket.Versioning != clustermap.VersioningOff {
 			result, err := k.insertVersion(&record.Record{Immutable: record.Immutable{Marker: true}}, &conditions)
@@ -23,7 +27,7 @@ func evaluateDelete(k *keyContext, payload []byte) ([]byte, error) {
 	if err := k.checkConditions(selector, &conditions); err != nil {
 		return nil, err
 	}
-	result, err := k.deleteVersion(selector, bypassGovernance)
+	result, err := k.deleteVersion(selector, request.BypassGovernance)
 	return result.Encode(), err
 }
 

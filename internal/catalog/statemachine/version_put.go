@@ -1,6 +1,7 @@
 package statemachine
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/poolstore/poolstore/internal/catalog"
@@ -9,14 +10,20 @@ import (
 	"github.com/poolstore/poolstore/internal/record"
 )
 
-func evaluatePut(k *keyContext, payload []byte) ([]byte, error) {
+type putRequest struct {
+	conditions catalog.Conditions
+	value      record.Value
+}
+
+func decodePut(payload []byte) (put putRequest, err error) {
 	r := codec.NewReader(payload)
-	conditions := catalog.ReadConditions(r)
-	value, err := record.ParseValue(r.Rest())
-	if err != nil {
-		return nil, err
-	}
-	result, err := k.insertEncodedVersion(value, k.location, &conditions)
+	put.conditions = catalog.ReadConditions(r)
+	put.value, err = record.ParseNewValue(r.Rest())
+	return put, cmp.Or(r.Err(), err)
+}
+
+func evaluatePut(k *keyContext, put putRequest) ([]byte, error) {
+	result, err := k.insertEncodedVersion(put.value, k.location, &put.conditions)
 	return result.Encode(), err
 }
 

@@ -2,7 +2,6 @@ package statemachine
 
 import (
 	"github.com/poolstore/poolstore/internal/catalog"
-	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/codec"
 	"github.com/poolstore/poolstore/internal/record"
 )
@@ -14,7 +13,7 @@ func decodeUpdate(payload []byte) (catalog.UpdateRequest, error) {
 		update.Tags = new(record.ReadPairs(r))
 	}
 	if r.Bool() {
-		update.Retention = &catalog.Retention{Mode: clustermap.RetentionMode(r.Byte()), RetainUntil: r.Varint()}
+		update.Retention = &catalog.Retention{Mode: record.ReadRetentionMode(r), RetainUntil: r.Varint()}
 	}
 	if r.Bool() {
 		update.LegalHold = new(r.Bool())
@@ -22,11 +21,7 @@ func decodeUpdate(payload []byte) (catalog.UpdateRequest, error) {
 	return update, r.Finish()
 }
 
-func evaluateUpdate(k *keyContext, payload []byte) ([]byte, error) {
-	update, err := decodeUpdate(payload)
-	if err != nil {
-		return nil, err
-	}
+func evaluateUpdate(k *keyContext, update catalog.UpdateRequest) ([]byte, error) {
 	if (update.Retention != nil || update.LegalHold != nil) && !k.bucket.ObjectLock.Enabled {
 		return nil, catalog.ErrObjectLockDisabled
 	}

@@ -12,11 +12,18 @@ func (s *Store) CheckImportFence(fence catalog.Fence) error {
 	return s.state.Load().checkTargetFence(fence, nil)
 }
 
-func applyImport(a *applyContext, payload []byte) ([]byte, error) {
+type importCommand struct {
+	fence   catalog.Fence
+	entries []catalog.WalkEntry
+}
+
+func decodeImport(payload []byte) (importCommand, error) {
 	fence, entries, err := catalog.DecodeWalkRequest(payload)
-	if err != nil {
-		return nil, err
-	}
+	return importCommand{fence, entries}, err
+}
+
+func applyImport(a *applyContext, command importCommand) ([]byte, error) {
+	fence, entries := command.fence, command.entries
 	if err := a.state.checkTargetFence(fence, entries); err != nil {
 		return nil, err
 	}

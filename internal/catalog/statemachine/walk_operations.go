@@ -5,13 +5,13 @@ import "github.com/poolstore/poolstore/internal/catalog"
 func getWalkOperation(op catalog.Opcode) operation {
 	switch op {
 	case catalog.OpImportRecords:
-		return operation{command: applyImport}
+		return operation{command: newEntryHandler(decodeImport, applyImport)}
 	case catalog.OpReadReceipts:
 		return operation{query: serveReadReceipts}
 	case catalog.OpCountTombstones:
 		return operation{leaderQuery: newJSONQuery(serveCountTombstones)}
 	case catalog.OpRemove:
-		return operation{command: applyRemove}
+		return operation{command: newEntryHandler(decodeRemove, applyRemove)}
 	case catalog.OpDropSource:
 		return operation{command: newJSONCommand(applyDropSource)}
 	case catalog.OpRelease:

@@ -2,6 +2,7 @@ package statemachine
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/clustermap"
@@ -25,15 +26,19 @@ type removeCommand struct {
 	keys []record.Key
 }
 
-func applyRemove(a *applyContext, payload []byte) ([]byte, error) {
+func decodeRemove(payload []byte) (removeCommand, error) {
 	r := codec.NewReader(payload)
 	command := removeCommand{catalog.ReadFence(r), r.Bytes(), r.Bytes(), r.Bytes(), r.Uint64(), r.Uint64(), nil}
 	for r.Len() > 0 {
 		command.keys = append(command.keys, r.Bytes())
 	}
-	if err := r.Finish(); err != nil {
-		return nil, err
+	if slices.ContainsFunc(command.verdicts, func(verdict byte) bool { return verdict > catalog.VerdictDeleted }) {
+		r.Failf("a verdict is unknown")
 	}
+	return command, r.Finish()
+}
+
+func applyRemove(a *applyContext, command removeCommand) ([]byte, error) {
 	if err := a.state.checkRun(command.fence.Run); err != nil {
 		return nil, err
 	}
