@@ -27,19 +27,21 @@ const (
 
 // The routes, relative to versionedPrefix.
 const (
-	routeInit       = "init"
-	routeExecute    = "execute"
-	routePlan       = "plan"
-	routeStatus     = "status"
-	routeRuns       = "runs"
-	routeOperations = "operations"
-	routeFailures   = "failures"
-	routeKeys       = "keys"
-	routeTiers      = "tiers"
-	routeCheckNodes = "check-nodes"
-	routeRecover    = "recover"
-	routeScrub      = "scrub"
-	routeInspect    = "inspect"
+	routeInit         = "init"
+	routeExecute      = "execute"
+	routePlan         = "plan"
+	routeStatus       = "status"
+	routeRuns         = "runs"
+	routeOperations   = "operations"
+	routeFailures     = "failures"
+	routeKeys         = "keys"
+	routeTiers        = "tiers"
+	routeCheckNodes   = "check-nodes"
+	routeRecover      = "recover"
+	routeScrub        = "scrub"
+	routeUsage        = "usage"
+	routeLostVersions = "lost-versions"
+	routeInspect      = "inspect"
 )
 
 // The types of the control plane that callers of Client need most.

@@ -12,6 +12,7 @@ import (
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/catalog/catalogclient"
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/lifecycle"
 	"github.com/poolstore/poolstore/internal/objects"
 	"github.com/poolstore/poolstore/internal/record"
 	"github.com/poolstore/poolstore/internal/repair"
@@ -26,6 +27,7 @@ const (
 // DataServices are the parts of the data path that admin routes use.
 type DataServices struct {
 	Catalog *catalogclient.ControlClient
+	Reports *catalogclient.ReportClient
 	Objects *objects.Service
 	Repair  *repair.Service
 }
@@ -57,10 +59,7 @@ type FailurePage struct {
 // ListFailures returns one page of the versions that the current or last run could not move.
 func (h *Handler) ListFailures(ctx context.Context, cursor FailureCursor) (FailurePage, error) {
 	m, page := h.config.Agent.GetMap(), FailurePage{Failures: []Failure{}}
-	bucketNames := map[clustermap.BucketID]string{}
-	for name, bucket := range h.config.Agent.GetSettings().Buckets {
-		bucketNames[bucket.ID] = name
-	}
+	bucketNames := h.listBucketNames()
 	for _, set := range slices.DeleteFunc(m.ListLiveSets(), func(set clustermap.SetID) bool { return set < cursor.Set }) {
 		if set > cursor.Set {
 			cursor = FailureCursor{Set: set}
@@ -109,6 +108,8 @@ type ScrubStatus struct {
 	// NarrowExtents were written without some drives. They have full parity, and take more space until they are widened.
 	NarrowExtents int `json:"narrow_extents"`
 	OpenExtents   int `json:"open_extents"`
+	// Remote describes the scrub of the tiered versions' objects. It is nil if the set did not answer.
+	Remote *lifecycle.RemoteScrubProgress `json:"remote"`
 }
 
 // callEverySet calls function for each of sets, with its index, and returns the first error.
@@ -127,7 +128,12 @@ func callEverySet(ctx context.Context, sets []clustermap.SetID, function func(co
 
 func (h *Handler) startScrub(ctx context.Context) error {
 	return callEverySet(ctx, h.config.Agent.GetMap().ListLiveSets(), func(ctx context.Context, _ int, set clustermap.SetID) error {
-		if err := h.config.GetDataServices().Repair.StartScrub(ctx, set); err != nil {
+		services := h.config.GetDataServices()
+		err := services.Repair.StartScrub(ctx, set)
+		if err == nil {
+			err = lifecycle.StartRemoteScrub(ctx, services.Reports, set)
+		}
+		if err != nil {
 			return fmt.Errorf("set %d did not start its scrub: %w; the sets that answered are scrubbing, and running the command again starts the rest", set, err)
 		}
 		return nil
@@ -142,6 +148,10 @@ func (h *Handler) listScrubStatuses(ctx context.Context, _ struct{}) ([]ScrubSta
 		status := ScrubStatus{State: "unknown"}
 		if reported, err := h.config.GetDataServices().Repair.GetStatus(ctx, set); err == nil {
 			status = convertScrubStatus(reported)
+		}
+		remote, err := lifecycle.GetRemoteScrubProgress(ctx, h.config.GetDataServices().Reports, set)
+		if err == nil {
+			status.Remote = &remote
 		}
 		status.Set, status.Pool = set, m.GetSetPool(set).Name
 		statuses[index] = status

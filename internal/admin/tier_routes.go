@@ -1,12 +1,15 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/lifecycle"
 	"github.com/poolstore/poolstore/internal/tier"
 )
 
@@ -58,4 +61,46 @@ func (h *Handler) checkTier(ctx context.Context, config clustermap.Tier) error {
 			old.Name, config.Endpoint, config.Bucket, config.FormatObjectKey(clusterID+"/"))
 	}
 	return err
+}
+
+// LostVersion names a tiered version whose remote object a scrub could not read.
+type LostVersion struct {
+	Bucket       string    `json:"bucket"`
+	Key          string    `json:"key"`
+	VersionID    string    `json:"version_id"`
+	Tier         string    `json:"tier"`
+	RemoteObject string    `json:"remote_object"`
+	Cause        string    `json:"cause"`
+	FoundTime    time.Time `json:"found_time"`
+}
+
+// ListLostVersions returns the tiered versions whose remote objects the scrubs could not read.
+func (c *Client) ListLostVersions(ctx context.Context) ([]LostVersion, error) {
+	return queryRoute[[]LostVersion](ctx, c, routeLostVersions, struct{}{})
+}
+
+func (h *Handler) listLostVersions(ctx context.Context, _ struct{}) ([]LostVersion, error) {
+	sets := h.config.Agent.GetMap().ListLiveSets()
+	lists := make([][]lifecycle.LostVersion, len(sets))
+	err := callEverySet(ctx, sets, func(ctx context.Context, index int, set clustermap.SetID) (err error) {
+		lists[index], err = lifecycle.ListLostVersions(ctx, h.config.GetDataServices().Reports, set)
+		if err != nil {
+			return fmt.Errorf("cannot read the lost versions of set %d: %w", set, err)
+		}
+		return nil
+	})
+	versions, bucketNames, tiers := []LostVersion{}, h.listBucketNames(), h.config.Agent.GetSettings().Tiers
+	for _, lost := range slices.Concat(lists...) {
+		versions = append(versions, LostVersion{
+			Bucket: bucketNames[lost.Bucket], Key: lost.Key, VersionID: lost.Sequence.FormatID(), Tier: lost.Remote.Tier,
+			RemoteObject: cmp.Or(tiers[lost.Remote.Tier], &clustermap.Tier{}).FormatObjectKey(lost.Remote.Object),
+			Cause:        lost.Cause, FoundTime: lost.FoundTime,
+		})
+	}
+	compare := func(a, b LostVersion) int {
+		return cmp.Or(cmp.Compare(a.Bucket, b.Bucket), cmp.Compare(a.Key, b.Key), cmp.Compare(a.VersionID, b.VersionID))
+	}
+	slices.SortFunc(versions, compare)
+	// An entry is in two sets while it follows its key.
+	return slices.CompactFunc(versions, func(a, b LostVersion) bool { return compare(a, b) == 0 }), err
 }

@@ -29,7 +29,7 @@ func newOperatorCommands() []*cobra.Command {
 		newNodeCommand(),
 		newDriveCommand(),
 		newKeyCommand(),
-		newTierCommand(),
+		newBucketCommand(), newTierCommand(),
 		newScrubCommand(),
 		newLifecycleCommand(),
 		newObjectCommand(),

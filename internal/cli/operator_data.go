@@ -26,14 +26,14 @@ func showScrubStatus(s *operatorSession) error {
 		return err
 	}
 	return s.printResult(statuses, func() {
-		const header = "SET\tPOOL\tSCRUB\tSTARTED\tCHECKED\tBAD SHARDS\tREPAIRED\tSKIPPED\tREDUNDANCY"
+		const header = "SET\tPOOL\tSCRUB\tSTARTED\tCHECKED\tBAD SHARDS\tREPAIRED\tSKIPPED\tREDUNDANCY\tREMOTE OBJECTS"
 		printTable(s.printer, header, statuses, func(status admin.ScrubStatus) []any {
 			started := ""
 			if !status.StartTime.IsZero() {
 				started = formatTime(status.StartTime)
 			}
 			return []any{status.Set, status.Pool, status.State, started, formatBytes(status.CheckedBytes) + " of " + formatBytes(status.TotalBytes),
-				status.CorruptShards, status.RepairedShards, status.SkippedShards, describeRedundancy(status)}
+				status.CorruptShards, status.RepairedShards, status.SkippedShards, describeRedundancy(status), describeRemoteScrub(status.Remote)}
 		})
 	})
 }

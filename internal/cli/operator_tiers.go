@@ -7,11 +7,13 @@ import (
 	"os"
 	"strings"
 
+	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
 	"github.com/poolstore/poolstore/internal/admin"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/control"
+	"github.com/poolstore/poolstore/internal/lifecycle"
 )
 
 func newTierCommand() *cobra.Command {
@@ -28,9 +30,42 @@ func newTierCommand() *cobra.Command {
 				})
 			})
 		}),
+		newOperatorCommand("lost", "Name the versions whose remote objects a scrub could not read", listLostVersions),
 		newOperatorCommand("remove NAME", "Remove a tier that no rule or version uses", func(s *operatorSession) error {
 			return s.executeCommand(control.Request{Kind: control.KindTierRemove, Name: s.getArgument(0)}, "Removed tier {subject}.")
 		}))
+}
+
+func listLostVersions(s *operatorSession) error {
+	versions, err := s.client.ListLostVersions(s.ctx)
+	if err != nil {
+		return err
+	}
+	return s.printResult(versions, func() {
+		if len(versions) == 0 {
+			s.printLine("No version is known to have lost its remote object. `poolstore scrub status` shows the last check.")
+			return
+		}
+		printTable(s.printer, "BUCKET\tKEY\tVERSION ID\tFOUND\tCAUSE", versions, func(version admin.LostVersion) []any {
+			return []any{version.Bucket, version.Key, version.VersionID, formatTime(version.FoundTime), version.Cause}
+		})
+	})
+}
+
+// describeRemoteScrub summarizes a set's scrub of remote objects.
+func describeRemoteScrub(progress *lifecycle.RemoteScrubProgress) string {
+	switch {
+	case progress == nil:
+		return "unknown"
+	case progress.StartTime.IsZero():
+		return "never checked"
+	}
+	state := "running"
+	if !progress.EndTime.IsZero() {
+		state = "ended " + formatTime(progress.EndTime)
+	}
+	return fmt.Sprintf("%s checked, %s lost, %s skipped; %s", humanize.Comma(progress.CheckedCount),
+		humanize.Comma(progress.LostCount), humanize.Comma(progress.SkippedCount), state)
 }
 
 func newTierAddCommand() *cobra.Command {

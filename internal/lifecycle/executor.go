@@ -15,14 +15,6 @@ import (
 	"github.com/poolstore/poolstore/internal/tier"
 )
 
-const (
-	// An action weighs 1, plus 1 for each MiB that it transfers, up to maxActionWeight.
-	maxTotalWeight  = 64
-	maxActionWeight = 16
-	// maxTierFailures consecutive failures make a pass skip a tier's other actions.
-	maxTierFailures = 16
-)
-
 // executor runs the actions of one pass concurrently.
 type executor struct {
 	ctx     context.Context

@@ -32,6 +32,7 @@ func (h *historyScan) visitRecord(stored storedRecord) error {
 		h.key, h.isSkipped = key, false
 	}
 	if !stored.isAtRest {
+		h.policy.lowerNextDueTime(h.policy.now) // the history can change in another set
 		h.isPartial, h.needsMerge = true, h.needsMerge || !h.canWaitForRun(stored)
 	}
 	if h.isSkipped || h.needsMerge {
@@ -124,7 +125,11 @@ func (h *historyScan) finishHistory() {
 
 func (h *historyScan) applyRules(version *versionState) {
 	due := h.policy.selectAction(version, h.bucket.Versioning)
-	if due.kind == actionNone || !hasSameRules(h.bucket, h.config.View.GetSettings()) {
+	if due.kind == actionNone {
+		return
+	}
+	h.policy.lowerNextDueTime(h.policy.now) // the action may be skipped or refused
+	if !hasSameRules(h.bucket, h.config.View.GetSettings()) {
 		return
 	}
 	if h.isPartial {

@@ -42,9 +42,18 @@ type versionState struct {
 
 // policy evaluates a bucket's rules at one time. It performs no I/O.
 type policy struct {
+	bucket    *clustermap.Bucket
 	rules     []clustermap.LifecycleRule
 	now       time.Time
 	dayLength time.Duration
+	// nextDueTime is the earliest time at which any version seen so far can get another result from selectAction.
+	nextDueTime time.Time
+}
+
+func (p *policy) lowerNextDueTime(dueTime time.Time) {
+	if dueTime.Before(p.nextDueTime) {
+		p.nextDueTime = dueTime
+	}
 }
 
 // selectAction returns the action that is due. As in S3, a permanent delete
@@ -83,7 +92,11 @@ func (p *policy) selectAction(version *versionState, versioning clustermap.Versi
 
 func (p *policy) selectExpiration(rule *clustermap.LifecycleRule, version *versionState) actionKind {
 	if version.newerCount > 0 {
-		isLocked := version.LegalHold || version.RetainUntil > p.now.UnixMilli()
+		isRetained := version.RetainUntil > p.now.UnixMilli()
+		if isRetained {
+			p.lowerNextDueTime(time.UnixMilli(version.RetainUntil))
+		}
+		isLocked := version.LegalHold || isRetained
 		if _, isDue := p.checkDue(rule.NoncurrentExpiration, version); isDue && !isLocked {
 			return actionExpireNoncurrent
 		}
@@ -138,6 +151,9 @@ func (p *policy) checkDue(configured *clustermap.LifecycleAction, version *versi
 	}
 	if dueTime = configured.Date; dueTime.IsZero() {
 		dueTime = objects.AddDays(time.Unix(0, startTime), configured.Days, p.dayLength)
+	}
+	if dueTime.After(p.now) {
+		p.lowerNextDueTime(dueTime)
 	}
 	// Days 0 must not depend on the clock skew between the writer and the scanner.
 	return dueTime, configured.Date.IsZero() && configured.Days == 0 || !dueTime.After(p.now)

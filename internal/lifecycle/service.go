@@ -16,27 +16,22 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/poolstore/poolstore/internal/catalog/catalogclient"
 	"github.com/poolstore/poolstore/internal/catalog/catalogserver"
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/fault"
 	"github.com/poolstore/poolstore/internal/objects"
 	"github.com/poolstore/poolstore/internal/tier"
-)
-
-const (
-	scansPerDay   = 24
-	minRetryDelay = 2 * time.Second
-	maxRetryDelay = time.Minute
-	// A rescan after a failure waits at least this many times the duration of a scan.
-	rescanIdleRatio = 10
-	// The same for a periodic scan, which then uses at most 1% of a core.
-	periodicIdleRatio = 100 / (1 + idleRatio)
+	"github.com/poolstore/poolstore/internal/wait"
 )
 
 // Config configures a Service.
 type Config struct {
 	View             clustermap.View
 	Objects          *objects.Service
+	Reports          *catalogclient.ReportClient
 	Tiers            *tier.Registry
+	Faults           *fault.Registry       // may be nil
 	DayLength        time.Duration         // as in objects.Config
 	LateUploadWindow time.Duration         // zero selects defaultLateUploadWindow
 	Now              func() time.Time      // may be nil
@@ -46,9 +41,10 @@ type Config struct {
 
 // Service performs the lifecycle work of the sets that a node leads.
 type Service struct {
-	config  Config
-	actions *prometheus.CounterVec
-	scans   prometheus.Counter
+	config         Config
+	actions        *prometheus.CounterVec
+	scans          prometheus.Counter
+	scannedRecords prometheus.Counter
 }
 
 // New returns a Service.
@@ -68,6 +64,9 @@ func New(config Config) *Service {
 		scans: metrics.NewCounter(prometheus.CounterOpts{
 			Name: "poolstore_lifecycle_scans_total", Help: "Lifecycle scans of one set that ended without a failure.",
 		}),
+		scannedRecords: metrics.NewCounter(prometheus.CounterOpts{
+			Name: "poolstore_lifecycle_scanned_records_total", Help: "Records that lifecycle scans have read.",
+		}),
 	}
 }
 
@@ -75,6 +74,7 @@ func New(config Config) *Service {
 func (s *Service) RunSet(ctx context.Context, set *catalogserver.Set) {
 	var workers sync.WaitGroup
 	workers.Go(func() { s.runTasks(ctx, set) })
+	workers.Go(func() { s.runRemoteScrubs(ctx, set) })
 	s.runScans(ctx, set)
 	workers.Wait()
 }
@@ -88,9 +88,11 @@ func (s *Service) runScans(ctx context.Context, set *catalogserver.Set) {
 	}
 	timer := time.NewTimer(interval)
 	defer timer.Stop()
+	failures := s.newFailureReporter(set.ID(), "lifecycle actions")
+	defer failures.recordResult(nil)
 	var scanned *clustermap.Settings // nil if all buckets need a scan
 	// A record that moves during a scan can be missed by both sets, so the owner scans again afterwards.
-	overlapsMove, backoff := false, rescanBackoff{interval: interval}
+	overlapsMove, backoff := false, newRescanBackoff(interval)
 	for {
 		settingsChanged, stateChanged := s.config.View.Changed(), set.StateChanged()
 		if overlapsMove && !set.HasSources() {
@@ -101,9 +103,12 @@ func (s *Service) runScans(ctx context.Context, set *catalogserver.Set) {
 		if (scanned == nil || settings.Revision != scanned.Revision) && set.GetSummary().SettingsRevision >= settings.Revision {
 			buckets, isPeriodic, startTime := selectBuckets(settings, scanned), scanned == nil, s.config.Now()
 			scanned, overlapsMove = settings, overlapsMove || len(buckets) > 0 && set.HasSources()
-			duration, err := s.scanSet(ctx, set, buckets)
-			if retryDelay := backoff.recordScan(duration, err != nil); err == nil {
-				if s.scans.Inc(); isPeriodic {
+			duration, err := s.scanDueBuckets(ctx, set, buckets)
+			failures.recordResult(err)
+			retryDelay := backoff.recordScan(duration, err)
+			if err == nil {
+				s.scans.Inc()
+				if isPeriodic {
 					timer.Reset(s.computePeriodicDelay(interval, startTime, duration))
 				}
 			} else if ctx.Err() == nil {
@@ -136,19 +141,26 @@ func (s *Service) computePeriodicDelay(interval time.Duration, startTime time.Ti
 // fails does not keep a large set scanning.
 type rescanBackoff struct {
 	interval time.Duration // of the periodic scans
-	delay    time.Duration // doubles with each consecutive failure
+	delays   wait.Backoff
 	// A rescan reads every bucket, even if the failed scan read only one or ended early.
 	longestScan time.Duration
 }
 
+func newRescanBackoff(interval time.Duration) rescanBackoff {
+	return rescanBackoff{interval: interval, delays: wait.Backoff{Min: minRetryDelay, Max: maxRetryDelay}}
+}
+
 // recordScan returns the delay before the rescan, or zero if the scan has succeeded.
-func (b *rescanBackoff) recordScan(duration time.Duration, hasFailed bool) time.Duration {
-	if b.longestScan = max(b.longestScan, duration); !hasFailed {
-		b.delay = 0
+func (b *rescanBackoff) recordScan(duration time.Duration, err error) time.Duration {
+	b.longestScan = max(b.longestScan, duration)
+	switch {
+	case err == nil:
+		b.delays.Reset()
 		return 0
+	case tier.IsPermanent(err):
+		return b.interval
 	}
-	b.delay = min(max(2*b.delay, minRetryDelay), maxRetryDelay)
-	return min(max(b.delay, rescanIdleRatio*b.longestScan), b.interval)
+	return min(max(b.delays.NextDelay(), rescanIdleRatio*b.longestScan), b.interval)
 }
 
 // selectBuckets returns the buckets that need a scan, given the settings of the last one, or nil.

@@ -1,23 +1,27 @@
 package lifecycle
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/poolstore/poolstore/internal/tier"
 )
 
 func TestRescanDelayIsProportionalToScanDuration(t *testing.T) {
-	backoff := rescanBackoff{interval: time.Hour}
-	for _, seconds := range []time.Duration{2, 4, 8, 16, 32, 60, 60} {
-		require.Equal(t, seconds*time.Second, backoff.recordScan(time.Millisecond, true))
+	backoff, failure := newRescanBackoff(time.Hour), errors.New("failure")
+	for _, seconds := range []float64{2, 4, 8, 16, 32, 60, 60} {
+		require.InDelta(t, 0.75*seconds, backoff.recordScan(time.Millisecond, failure).Seconds(), 0.25*seconds)
 	}
-	require.Zero(t, backoff.recordScan(time.Millisecond, false))
-	require.Equal(t, minRetryDelay, backoff.recordScan(time.Millisecond, true))
+	require.Zero(t, backoff.recordScan(time.Millisecond, nil))
+	require.LessOrEqual(t, backoff.recordScan(time.Millisecond, failure), minRetryDelay)
+	require.Equal(t, time.Hour, backoff.recordScan(time.Millisecond, tier.ErrAccessDenied))
 
-	require.Zero(t, backoff.recordScan(2*time.Minute, false))
-	require.Equal(t, 20*time.Minute, backoff.recordScan(time.Second, true), "a short scan fails after a long one")
-	require.Equal(t, time.Hour, backoff.recordScan(30*time.Minute, true))
+	require.Zero(t, backoff.recordScan(2*time.Minute, nil))
+	require.Equal(t, 20*time.Minute, backoff.recordScan(time.Second, failure), "a short scan fails after a long one")
+	require.Equal(t, time.Hour, backoff.recordScan(30*time.Minute, failure))
 }
 
 func TestLargeSetIsScannedOnceADay(t *testing.T) {

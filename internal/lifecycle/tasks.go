@@ -1,9 +1,11 @@
 package lifecycle
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
+	"sync"
 	"time"
 
 	"github.com/poolstore/poolstore/internal/catalog"
@@ -14,50 +16,98 @@ import (
 	"github.com/poolstore/poolstore/internal/wait"
 )
 
-const (
-	minTaskPollInterval = time.Second
-	// With many restored copies, polls are spaced so that they use 1% of a core.
-	taskPollIdleRatio = 100
-	maxTaskRetryDelay = 8 * time.Second
-)
+// taskRunner performs the queued tasks of one set.
+type taskRunner struct {
+	*Service
+	set *catalogserver.Set
+	// resumeIndexes holds, by tier, the index of the first due task that the previous pass skipped after
+	// maxTierFailures. The next pass starts there, so tasks that always fail cannot starve those behind them.
+	resumeIndexes map[string]int
+	denials       denials
+}
+
+// denials holds the remote deletes that their tier has denied, until the settings change or deniedRetryDelay has passed.
+type denials struct {
+	mutex      sync.Mutex
+	objects    map[string]bool
+	lastErr    error
+	revision   uint64
+	expiryTime time.Time
+}
+
+// waitForTiers returns nil once any tier is configured.
+func (s *Service) waitForTiers(ctx context.Context) error {
+	for ctx.Err() == nil {
+		changed := s.config.View.Changed()
+		if len(s.config.View.GetSettings().Tiers) > 0 {
+			return nil
+		}
+		select {
+		case <-ctx.Done():
+		case <-changed:
+		}
+	}
+	return ctx.Err()
+}
 
 // runTasks polls for the set's due tasks while any tier is configured.
 func (s *Service) runTasks(ctx context.Context, set *catalogserver.Set) {
-	var retryDelay time.Duration
-	resumeIndexes := map[string]int{}
-	for ctx.Err() == nil {
-		if changed := s.config.View.Changed(); len(s.config.View.GetSettings().Tiers) == 0 {
-			select {
-			case <-ctx.Done():
-			case <-changed:
-			}
-			continue
-		}
-		readDuration, err := s.performDueTasks(ctx, set, resumeIndexes)
-		if err != nil && retryDelay == 0 && ctx.Err() == nil {
+	runner := taskRunner{Service: s, set: set, resumeIndexes: map[string]int{}}
+	backoff := wait.Backoff{Min: minRetryDelay, Max: maxTaskRetryDelay}
+	failures := s.newFailureReporter(set.ID(), "tiering tasks")
+	defer failures.recordResult(nil)
+	for hasFailed := false; s.waitForTiers(ctx) == nil; {
+		runner.denials.clearIfStale(s.config.View.GetSettings().Revision)
+		readDuration, err := runner.performDueTasks(ctx)
+		failures.recordResult(cmp.Or(err, runner.denials.lastErr))
+		delay := max(minTaskPollInterval, taskPollIdleRatio*readDuration)
+		if err != nil && !hasFailed && ctx.Err() == nil {
 			s.config.Logger.Warn("tiering task failed; it stays queued", "set", set.ID(), "error", err)
 		}
-		if retryDelay = min(max(2*retryDelay, minRetryDelay), maxTaskRetryDelay); err == nil {
-			retryDelay = 0
+		hasFailed = err != nil
+		if hasFailed {
+			delay = max(delay, backoff.NextDelay())
+		} else {
+			backoff.Reset()
 		}
-		if wait.Sleep(ctx, max(minTaskPollInterval, retryDelay, taskPollIdleRatio*readDuration)) != nil {
+		if wait.Sleep(ctx, delay) != nil {
 			return
 		}
 	}
 }
 
-// performDueTasks makes one pass. resumeIndexes holds, by tier, the index of the first due
-// task that the previous pass skipped after maxTierFailures. This pass starts there, so
-// tasks that always fail cannot starve those behind them.
-func (s *Service) performDueTasks(ctx context.Context, set *catalogserver.Set, resumeIndexes map[string]int) (readDuration time.Duration, err error) {
-	startIndexes, taskCounts := maps.Clone(resumeIndexes), map[string]int{}
-	clear(resumeIndexes)
+// clearIfStale must not run during a pass.
+func (d *denials) clearIfStale(revision uint64) {
+	if revision != d.revision || time.Now().After(d.expiryTime) {
+		d.objects, d.lastErr = map[string]bool{}, nil
+		d.revision, d.expiryTime = revision, time.Now().Add(deniedRetryDelay)
+	}
+}
+
+func (d *denials) addDenial(object string, err error) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if len(d.objects) < maxDeniedTasks {
+		d.objects[object], d.lastErr = true, err
+	}
+}
+
+func (d *denials) isDenied(task *catalog.Task) bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return task.Kind == record.KindPendingDelete && d.objects[task.Remote.Object]
+}
+
+// performDueTasks makes one pass.
+func (s *taskRunner) performDueTasks(ctx context.Context) (readDuration time.Duration, err error) {
+	startIndexes, taskCounts := maps.Clone(s.resumeIndexes), map[string]int{}
+	clear(s.resumeIndexes)
 	jobs := s.newExecutor(ctx)
 	for resume := []byte{}; resume != nil && err == nil && ctx.Err() == nil; {
 		var due []*catalog.Task
 		now, startTime := s.config.Now().UnixNano(), time.Now()
-		resume, err = set.ScanTasks(resume, func(task *catalog.Task) bool {
-			if task.Kind == record.KindPendingDelete || task.DueTime <= now {
+		resume, err = s.set.ScanTasks(resume, func(task *catalog.Task) bool {
+			if (task.Kind == record.KindPendingDelete || task.DueTime <= now) && !s.denials.isDenied(task) {
 				due = append(due, task)
 			}
 			return len(due) < chunkRecords
@@ -67,15 +117,15 @@ func (s *Service) performDueTasks(ctx context.Context, set *catalogserver.Set, r
 			j := s.newTaskJob(task)
 			index := taskCounts[j.tier]
 			taskCounts[j.tier]++
-			if index >= startIndexes[j.tier] && !jobs.startJob(j) && resumeIndexes[j.tier] == 0 {
-				resumeIndexes[j.tier] = index
+			if index >= startIndexes[j.tier] && !jobs.startJob(j) && s.resumeIndexes[j.tier] == 0 {
+				s.resumeIndexes[j.tier] = index
 			}
 		}
 	}
 	return min(readDuration, maxRetryDelay/taskPollIdleRatio), errors.Join(err, jobs.waitForJobs())
 }
 
-func (s *Service) newTaskJob(task *catalog.Task) job {
+func (s *taskRunner) newTaskJob(task *catalog.Task) job {
 	j, perform := job{name: "expire_restored_copy", key: task.Key}, s.config.Objects.FinishTask
 	switch {
 	case task.Kind == record.KindIntent:
@@ -95,10 +145,13 @@ func (s *Service) newTaskJob(task *catalog.Task) job {
 	return j
 }
 
-func (s *Service) deleteRemoteObject(ctx context.Context, task *catalog.Task) error {
+func (s *taskRunner) deleteRemoteObject(ctx context.Context, task *catalog.Task) error {
 	client, err := s.config.Tiers.GetClient(task.Remote.Tier)
 	if err == nil {
 		err = client.Delete(ctx, task.Remote.Object)
+	}
+	if errors.Is(err, tier.ErrAccessDenied) {
+		s.denials.addDenial(task.Remote.Object, err)
 	}
 	if err != nil {
 		return err

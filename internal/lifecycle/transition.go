@@ -11,14 +11,6 @@ import (
 	"github.com/poolstore/poolstore/internal/tier"
 )
 
-// An upload may take uploadBaseTimeout plus its duration at minUploadBytesPerSecond.
-// After intentGracePeriod more, any leader abandons its intent.
-const (
-	uploadBaseTimeout       = 20 * time.Second
-	minUploadBytesPerSecond = 64 << 10
-	intentGracePeriod       = 10 * time.Second
-)
-
 // defaultLateUploadWindow is how long an upload without a reply may still create its object,
 // however long its node is paused: a tier refuses a signature that is 15 minutes old, and
 // closes a connection that stalls. The rest allows for clock skew.

@@ -67,6 +67,7 @@ func (n *Node) newManagementHandler() http.Handler {
 	adminHandler := admin.NewHandler(admin.Config{
 		Agent: n.agent, ClusterSecret: n.config.Secret, GetDataServices: n.getDataServices, Now: n.config.Now, Logger: n.config.Logger,
 	})
+	n.config.Registry.MustRegister(adminHandler.NewUsageCollector())
 	sampler := throttle.NewSampler(throttle.Config{Transport: n.transport, View: n.agent})
 	mux := http.NewServeMux()
 	mux.Handle(admin.PathPrefix, adminHandler)

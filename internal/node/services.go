@@ -70,7 +70,8 @@ func (n *Node) startServices(id clustermap.NodeID) (control.Services, error) {
 		ObserveLatency: s.Throttle.ObserveLatency, Now: config.Now, Logger: logger, Registerer: registry,
 	})
 	scanner := lifecycle.New(lifecycle.Config{
-		View: view, Objects: s.Objects, Tiers: s.Tiers, DayLength: config.DayLength, LateUploadWindow: config.LateUploadWindow,
+		View: view, Objects: s.Objects, Reports: s.Catalog.ReportClient, Tiers: s.Tiers, Faults: &n.faults,
+		DayLength: config.DayLength, LateUploadWindow: config.LateUploadWindow,
 		Now: config.Now, Logger: logger, Registerer: registry,
 	})
 	s.Repair = repair.NewService(repair.Config{
@@ -92,7 +93,7 @@ func (n *Node) startServices(id clustermap.NodeID) (control.Services, error) {
 
 func (n *Node) getDataServices() admin.DataServices {
 	s := n.services.Load()
-	return admin.DataServices{Catalog: s.Catalog.ControlClient, Objects: s.Objects, Repair: s.Repair}
+	return admin.DataServices{Catalog: s.Catalog.ControlClient, Reports: s.Catalog.ReportClient, Objects: s.Objects, Repair: s.Repair}
 }
 
 func (s *Services) leadSet(ctx context.Context, set *catalogserver.Set) {

@@ -3,16 +3,19 @@ package objects_test
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"io"
 	"math/rand/v2"
 	"sync"
 	"testing"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/catalog/catalogtest"
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/fault"
 	"github.com/poolstore/poolstore/internal/lifecycle"
 	"github.com/poolstore/poolstore/internal/migration"
 	"github.com/poolstore/poolstore/internal/objects"
@@ -33,13 +36,15 @@ const (
 type testCluster struct {
 	*catalogtest.Cluster
 	*objects.Service
-	t      testing.TB
-	bucket clustermap.Bucket
-	remote *tiertest.Store
+	t       testing.TB
+	bucket  clustermap.Bucket
+	remote  *tiertest.Store
+	faults  fault.Registry
+	metrics *prometheus.Registry
 }
 
 func newTestCluster(t testing.TB) *testCluster {
-	c := &testCluster{Cluster: catalogtest.NewCluster(t, setCount), t: t, remote: tiertest.NewStore()}
+	c := &testCluster{Cluster: catalogtest.NewCluster(t, setCount), t: t, remote: tiertest.NewStore(), metrics: prometheus.NewRegistry()}
 	c.bucket = clustermap.Bucket{ID: bucketID, Name: "archive", Versioning: clustermap.VersioningEnabled}
 	c.UpdateSettings(func(settings *clustermap.Settings) { settings.Tiers[tierName] = tiertest.NewConfig(tierName) })
 	c.PutBucket(c.bucket)
@@ -62,7 +67,10 @@ func newTestCluster(t testing.TB) *testCluster {
 		leader := c.WaitForLeader(set.ID)
 		workers.Go(func() { walkers[leader.ID].RunSet(ctx, leader.Set) })
 		workers.Go(func() {
-			lifecycle.New(lifecycle.Config{View: c.View, Objects: services[leader.ID], Tiers: tiers}).RunSet(ctx, leader.Set)
+			lifecycle.New(lifecycle.Config{
+				View: c.View, Objects: services[leader.ID], Reports: leader.Client.ReportClient, Tiers: tiers,
+				Faults: &c.faults, Registerer: prometheus.WrapRegistererWith(prometheus.Labels{"set": fmt.Sprint(set.ID)}, c.metrics),
+			}).RunSet(ctx, leader.Set)
 		})
 	}
 	return c

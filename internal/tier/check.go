@@ -32,7 +32,7 @@ func (c *Client) checkAccess(ctx context.Context) error {
 	if deleteErr != nil {
 		return deleteErr
 	}
-	return c.probe(ctx, checkDirectory)
+	return c.Probe(ctx, checkDirectory)
 }
 
 // HasObjects reports whether the tier holds any object of a cluster.

@@ -15,6 +15,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/smithy-go"
 	"github.com/aws/smithy-go/middleware"
+	smithyhttp "github.com/aws/smithy-go/transport/http"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
 )
@@ -149,7 +150,7 @@ func (c *Client) wrapError(action, object string, err error) error {
 		text: fmt.Sprintf("tier %s: %s %s/%s: %s", c.config.Name, action, c.config.Bucket, *c.formatKey(object), text),
 	}
 	switch {
-	case errors.Is(err, ErrObjectLost) || hasCode(err, "NoSuchKey") || hasCode(err, "InvalidRange"):
+	case errors.Is(err, ErrObjectLost) || hasCode(err, "NoSuchKey") || hasStatus(err, http.StatusRequestedRangeNotSatisfiable):
 		wrapped.cause = ErrObjectLost
 	case hasCode(err, "InvalidObjectState"):
 		wrapped.cause = ErrObjectArchived
@@ -174,6 +175,11 @@ func ignoreCode(err error, code string) error {
 		return nil
 	}
 	return err
+}
+
+func hasStatus(err error, status int) bool {
+	responseError, ok := errors.AsType[*smithyhttp.ResponseError](err)
+	return ok && responseError.HTTPStatusCode() == status
 }
 
 func hasCode(err error, code string) bool {

@@ -26,8 +26,13 @@ type health struct {
 	lastProbeTime  time.Time    // used by the probing goroutine alone
 }
 
-func (h *health) isProbeDue(isProber bool) bool {
-	return h.needsProbe.Load() || isProber && time.Since(h.lastProbeTime) >= probeInterval
+// beginProbe reports whether a probe is due, and if so counts it as sent. Its failure asks for the next.
+func (h *health) beginProbe(isProber bool) bool {
+	isDue := h.needsProbe.Swap(false) || isProber && time.Since(h.lastProbeTime) >= probeInterval
+	if isDue {
+		h.lastProbeTime = time.Now()
+	}
+	return isDue
 }
 
 // awaitResponse runs request, and calls cancel if that has not returned within responseTimeout.
@@ -54,9 +59,9 @@ func (h *health) awaitResponse(ctx context.Context, cancel context.CancelFunc, r
 // Background work skips such a tier, so that it does not delay the others.
 func (c *Client) IsUnresponsive() bool { return c.health.isUnresponsive.Load() }
 
-// probe reads a missing object. Only a tier that is up, accepts the credentials and lets
+// Probe reads a missing object. Only a tier that is up, accepts the credentials and lets
 // them tell a missing object from a denied one answers NoSuchKey.
-func (c *Client) probe(ctx context.Context, clusterID string) error {
+func (c *Client) Probe(ctx context.Context, clusterID string) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	object := clusterID + "/" + ProbeObjectName
@@ -70,7 +75,5 @@ func (c *Client) probe(ctx context.Context, clusterID string) error {
 	if hasCode(err, "AccessDenied") {
 		err = errors.Join(errors.New("the credentials lack s3:GetObject or s3:ListBucket"), err)
 	}
-	c.health.lastProbeTime = time.Now()
-	c.health.needsProbe.Store(false)
 	return c.wrapError("probe", object, err)
 }

@@ -80,8 +80,8 @@ func (r *Registry) probeTiers(ctx context.Context) {
 	var probes sync.WaitGroup
 	for name := range settings.Tiers {
 		client, err := r.GetClient(name)
-		if err == nil && client.health.isProbeDue(isProber) {
-			probes.Go(func() { r.reportProbe(client, client.probe(ctx, r.config.View.GetMap().ClusterID)) })
+		if err == nil && client.health.beginProbe(isProber) {
+			probes.Go(func() { r.reportProbe(client, client.Probe(ctx, r.config.View.GetMap().ClusterID)) })
 		}
 	}
 	probes.Wait()

@@ -89,6 +89,7 @@ func checkFormatFixture(t *testing.T, f *openedFixture) {
 
 	f.run = f.requireOperation(f.ConnectAdmin().StartRebalance(t.Context()))
 	require.Positive(t, f.finishRun().MovedVersions)
+	f.requireUsageOfListing()
 	f.requireManifestReads()
 	f.beginDrain(0)
 	require.True(t, f.finishRun().SafeToPowerOff)

@@ -28,6 +28,7 @@ const (
 // remoteTier is a second cluster behind a proxy that can fail requests, and counts those that are not health probes.
 type remoteTier struct {
 	*archive
+	url          string
 	requestCount atomic.Int64
 	isDown       atomic.Bool
 }
@@ -47,6 +48,7 @@ func (a *archive) addNamedTier(name string) *remoteTier {
 		proxy.ServeHTTP(writer, request)
 	}))
 	a.t.Cleanup(server.Close)
+	remote.url = server.URL
 	result := harness.RunCLI(a.t, append(a.GetCLIEnvironment(), "POOLSTORE_TIER_SECRET_KEY="+remote.SecretKey),
 		"tier", "add", name, "--url", server.URL, "--bucket", bucketName, "--access-key", remote.AccessKey)
 	require.Zero(a.t, result.ExitCode, result.Stderr)

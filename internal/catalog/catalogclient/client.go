@@ -48,6 +48,7 @@ type Client struct {
 	*WalkClient
 	*ExtentClient
 	*PeerClient
+	*ReportClient
 }
 
 // ObjectClient reads, writes and lists versions, uploads and tiering tasks.
@@ -98,7 +99,7 @@ func NewClient(config ClientConfig) *Client {
 	}
 	objects := &ObjectClient{router: r}
 	objects.Lister = listing.NewLister(listing.Config{View: config.View, QuerySet: r.queryListPage, GetVersion: objects.GetVersion})
-	return &Client{r, objects, &ControlClient{r}, &WalkClient{r}, &ExtentClient{r}, &PeerClient{r}}
+	return &Client{r, objects, &ControlClient{r}, &WalkClient{r}, &ExtentClient{r}, &PeerClient{r}, &ReportClient{r}}
 }
 
 func (c *router) queryListPage(ctx context.Context, set clustermap.SetID, op catalog.Opcode, query []byte) ([]byte, error) {

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/codec"
 	"github.com/poolstore/poolstore/internal/record"
 	"github.com/poolstore/poolstore/internal/replica"
@@ -26,6 +27,7 @@ type applyContext struct {
 	cancelled   map[uint64]uint64 // the last valid position of each cancelled request, by nonce
 	gaps        *gapCache
 	tierChanges []tierChange
+	usage       usageCounters
 
 	// Buffers that are reused between commands.
 	key             keyContext
@@ -48,6 +50,7 @@ func newApplyContext(s *Store, loaded progress, cancelled map[uint64]uint64) app
 		changes:   newCounterChanges(),
 		cancelled: cancelled,
 		gaps:      &gapCache{},
+		usage:     usageCounters{buckets: map[clustermap.BucketID]*usageEntry{}},
 	}
 }
 
@@ -76,6 +79,7 @@ func (s *Store) Apply(commands []replica.Command, lastIndex uint64) (err error) 
 	a.appliedIndex = lastIndex
 	a.writeRequestJournal()
 	a.writeTierCounts()
+	a.writeUsage()
 	isCheckpoint := a.writeCounters()
 	a.set([]byte{prefixProgress}, a.encode())
 	switch {
@@ -180,6 +184,8 @@ func (a *applyContext) deleteRecord(key record.Key, previous record.Value) {
 func (a *applyContext) accountRecord(key record.Key, previous, value record.Value) {
 	a.countRecord(key, previous, -1)
 	a.countRecord(key, value, 1)
+	a.countUsage(key, previous, -1)
+	a.countUsage(key, value, 1)
 	switch {
 	case value.IsTombstone() && !previous.IsTombstone():
 		a.set(encodeTombstoneIndexKey(value.Slot(), key), nil)

@@ -49,6 +49,8 @@ func getOperation(op catalog.Opcode) operation { return operations[op] }
 
 func buildOperation(op catalog.Opcode) operation {
 	switch {
+	case op >= catalog.OpcodeBaseReports:
+		return getReportOperation(op)
 	case op >= catalog.OpcodeBaseObjects:
 		return getObjectsOperation(op)
 	case op >= catalog.OpcodeBaseWalk:

@@ -182,6 +182,7 @@ func (s *Store) load() error {
 	r.getJSON([]byte{prefixOwnership}, state)
 	r.getJSON([]byte{prefixSettings}, state.settings)
 	s.counters.load(r)
+	r.createUsageCounters()
 	s.applier = newApplyContext(s, loaded, loadCancelledRequests(r))
 	if err := errors.Join(r.err, r.base.Close()); err != nil {
 		return err

@@ -32,6 +32,8 @@ type Store struct {
 	PartFailureCount atomic.Int32
 	// ArchivesObjects answers each read as S3 does for an object in an archive class.
 	ArchivesObjects atomic.Bool
+	// DeniesAccess answers every request as S3 does to valid credentials without a policy.
+	DeniesAccess atomic.Bool
 	// DeniesListing answers a read of a missing key as S3 does without s3:ListBucket.
 	DeniesListing atomic.Bool
 	// DeniedKeys holds the keys, with the tier's prefix, whose requests fail as with IsDown.
@@ -103,6 +105,8 @@ func (s *Store) serveRequest(writer http.ResponseWriter, request *http.Request, 
 	switch {
 	case s.IsDown.Load() || isDenied:
 		return http.StatusForbidden, formatError("InvalidAccessKeyId", request.Header.Get("Authorization"))
+	case s.DeniesAccess.Load():
+		return http.StatusForbidden, formatError("AccessDenied", key)
 	case query.Has("partNumber") && s.PartFailureCount.Add(-1) >= 0:
 		return http.StatusServiceUnavailable, formatError("SlowDown", key)
 	case request.Method == http.MethodGet && exists && s.ArchivesObjects.Load():

@@ -1,0 +1,47 @@
+package catalog
+
+import "github.com/poolstore/poolstore/internal/clustermap"
+
+// OpcodeBaseReports is the first opcode of the usage counters and the properties.
+const OpcodeBaseReports Opcode = 160
+
+// The opcodes of the usage counters and the properties.
+const (
+	OpListBucketUsage = OpcodeBaseReports + iota
+	OpSetProperty
+	OpListProperties
+)
+
+// TierUsage counts the versions of one bucket in one storage class.
+type TierUsage struct {
+	Tier     string // empty for versions that are not tiered, and for markers
+	Versions int64  // markers included
+	Markers  int64
+	Bytes    int64
+}
+
+// BucketUsage counts what one set stores of a bucket.
+type BucketUsage struct {
+	Bucket      clustermap.BucketID
+	Tiers       []TierUsage // by name, without empty ones
+	UploadBytes int64       // of the parts of open uploads
+	// ChangePosition is the position of the last command that changed a version or part of the bucket in this set.
+	ChangePosition uint64
+}
+
+// SetUsageReport is the reply to OpListBucketUsage.
+type SetUsageReport struct {
+	Buckets []BucketUsage
+	// HasSources means that another set may count the same version, or one that this set has deleted.
+	HasSources bool
+}
+
+// MaxPropertyBytes bounds a property's name and value together.
+const MaxPropertyBytes = 256 << 10
+
+// Property is a named value that a set stores for a background service, so that the service's progress
+// and findings outlast a change of leader. Properties stay in their set, and no request depends on one.
+type Property struct {
+	Name  string
+	Value []byte // empty deletes the property
+}

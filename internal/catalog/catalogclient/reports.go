@@ -1,0 +1,29 @@
+package catalogclient
+
+import (
+	"context"
+
+	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/clustermap"
+)
+
+// ReportClient reads the sets' usage counters, and reads and writes their properties.
+type ReportClient struct{ *router }
+
+// ListBucketUsage reads a set's usage counters linearizably.
+func (c *ReportClient) ListBucketUsage(ctx context.Context, set clustermap.SetID) (catalog.SetUsageReport, error) {
+	return callSetJSON[catalog.SetUsageReport](ctx, c.router, set, catalog.OpListBucketUsage, struct{}{})
+}
+
+// SetProperty stores or deletes a property of a set.
+func (c *ReportClient) SetProperty(ctx context.Context, set clustermap.SetID, property catalog.Property) error {
+	_, err := callSetJSON[struct{}](ctx, c.router, set, catalog.OpSetProperty, property)
+	return err
+}
+
+// ListProperties reads the properties of a set whose names start with prefix, linearizably.
+func (c *ReportClient) ListProperties(
+	ctx context.Context, set clustermap.SetID, prefix string,
+) ([]catalog.Property, error) {
+	return callSetJSON[[]catalog.Property](ctx, c.router, set, catalog.OpListProperties, prefix)
+}

@@ -1,0 +1,184 @@
+package statemachine
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/codec"
+	"github.com/poolstore/poolstore/internal/record"
+)
+
+// The key prefixBucketUsage alone states that the counters exist. With a bucket ID it holds that bucket's.
+const (
+	prefixBucketUsage = 0x60 + iota
+	prefixProperty
+)
+
+func getReportOperation(op catalog.Opcode) operation {
+	switch op {
+	case catalog.OpListBucketUsage:
+		return operation{query: newJSONQuery(serveListBucketUsage)}
+	case catalog.OpSetProperty:
+		return operation{command: newJSONCommand(applySetProperty)}
+	case catalog.OpListProperties:
+		return operation{query: newJSONQuery(serveListProperties)}
+	}
+	return operation{}
+}
+
+// usageCounters holds the usage of every bucket that the applier has changed since the store was loaded.
+// A batch writes each bucket that it changed once.
+type usageCounters struct {
+	buckets map[clustermap.BucketID]*usageEntry
+	changed []*usageEntry
+}
+
+type usageEntry struct {
+	catalog.BucketUsage
+	isChanged bool
+}
+
+// countUsage adds a record to its bucket's usage if sign is 1, and subtracts it if sign is -1.
+func (a *applyContext) countUsage(key record.Key, value record.Value, sign int64) {
+	if kind := key.Kind(); !value.Exists() || kind != record.KindVersion && kind != record.KindPart {
+		return
+	}
+	entry := a.usage.buckets[key.Bucket()]
+	if entry == nil {
+		entry = &usageEntry{BucketUsage: a.decodeBucketUsage(key.Bucket(), a.getFromDatabase(encodeUsageKey(key.Bucket())))}
+		a.usage.buckets[key.Bucket()] = entry
+	}
+	if !entry.isChanged {
+		entry.isChanged, a.usage.changed = true, append(a.usage.changed, entry)
+	}
+	entry.ChangePosition = a.position
+	addRecordUsage(&entry.BucketUsage, key.Kind(), value, sign)
+}
+
+func addRecordUsage(usage *catalog.BucketUsage, kind record.Kind, value record.Value, sign int64) {
+	tally := value.Tally(kind)
+	if kind == record.KindPart {
+		usage.UploadBytes += sign * tally.Bytes
+	}
+	if tally.Versions == 0 {
+		return
+	}
+	var tier []byte
+	if value.IsTiered() {
+		tier = value.TierName()
+	}
+	index := slices.IndexFunc(usage.Tiers, func(counted catalog.TierUsage) bool { return counted.Tier == string(tier) })
+	if index < 0 {
+		index, usage.Tiers = len(usage.Tiers), append(usage.Tiers, catalog.TierUsage{Tier: string(tier)})
+	}
+	counted := &usage.Tiers[index]
+	counted.Versions += sign
+	counted.Markers += sign * tally.Markers
+	counted.Bytes += sign * value.Size()
+}
+
+func (a *applyContext) writeUsage() {
+	for _, entry := range a.usage.changed {
+		entry.isChanged = false
+		if data := encodeBucketUsage(&entry.BucketUsage); data != nil {
+			a.set(encodeUsageKey(entry.Bucket), data)
+		} else {
+			a.delete(encodeUsageKey(entry.Bucket))
+			delete(a.usage.buckets, entry.Bucket)
+		}
+	}
+	a.usage.changed = a.usage.changed[:0]
+}
+
+func encodeUsageKey(bucket clustermap.BucketID) []byte {
+	return codec.AppendUint32([]byte{prefixBucketUsage}, uint32(bucket))
+}
+
+// encodeBucketUsage normalizes usage.Tiers, so that the result does not depend on how commands were
+// batched. It returns nil if the set stores nothing of the bucket.
+func encodeBucketUsage(usage *catalog.BucketUsage) []byte {
+	usage.Tiers = slices.DeleteFunc(usage.Tiers, func(counted catalog.TierUsage) bool {
+		return counted == catalog.TierUsage{Tier: counted.Tier}
+	})
+	if len(usage.Tiers) == 0 && usage.UploadBytes == 0 {
+		return nil
+	}
+	slices.SortFunc(usage.Tiers, func(a, b catalog.TierUsage) int { return cmp.Compare(a.Tier, b.Tier) })
+	data := codec.AppendVarint(codec.AppendUvarint(make([]byte, 0, 48), usage.ChangePosition), usage.UploadBytes)
+	for _, counted := range usage.Tiers {
+		data = codec.AppendVarint(codec.AppendString(data, counted.Tier), counted.Versions)
+		data = codec.AppendVarint(codec.AppendVarint(data, counted.Markers), counted.Bytes)
+	}
+	return data
+}
+
+func (r *reader) decodeBucketUsage(bucket clustermap.BucketID, data []byte) catalog.BucketUsage {
+	usage := catalog.BucketUsage{Bucket: bucket}
+	if data == nil {
+		return usage
+	}
+	fields := codec.NewReader(data)
+	usage.ChangePosition, usage.UploadBytes = fields.Uvarint(), fields.Varint()
+	for fields.Len() > 0 {
+		usage.Tiers = append(usage.Tiers, catalog.TierUsage{
+			Tier: fields.String(), Versions: fields.Varint(), Markers: fields.Varint(), Bytes: fields.Varint(),
+		})
+	}
+	r.check(fields.Err())
+	return usage
+}
+
+// createUsageCounters counts the records of a database that has no usage counters: a new one, or one that
+// 0.1.0 wrote. The result depends only on the records, so it needs no log entry, and a crash only repeats it.
+func (r *reader) createUsageCounters() {
+	if r.get([]byte{prefixBucketUsage}) != nil {
+		return
+	}
+	buckets := map[clustermap.BucketID]*catalog.BucketUsage{}
+	r.scan([]byte{0}, []byte{record.PartitionCount}, func(key, data []byte) bool {
+		bucket := record.Key(key).Bucket()
+		if buckets[bucket] == nil {
+			buckets[bucket] = &catalog.BucketUsage{Bucket: bucket}
+		}
+		value, err := record.ParseValue(data)
+		if err == nil { // a request that reads the record reports the damage
+			addRecordUsage(buckets[bucket], record.Key(key).Kind(), value, 1)
+		}
+		return true
+	})
+	batch := r.store.db.NewBatch()
+	for bucket, usage := range buckets {
+		if data := encodeBucketUsage(usage); data != nil {
+			r.check(batch.Set(encodeUsageKey(bucket), data, nil))
+		}
+	}
+	r.check(batch.Set([]byte{prefixBucketUsage}, []byte{1}, nil))
+	if r.err == nil {
+		r.check(batch.Commit(pebble.NoSync))
+	}
+	r.check(batch.Close())
+}
+
+// ListBucketUsage returns the locally applied usage of each bucket of which the set stores anything.
+func (s LocalReader) ListBucketUsage() (report catalog.SetUsageReport, err error) {
+	err = s.store.readView(func(view *reader) error {
+		report.HasSources = view.state.Slots.HasSources()
+		view.scanPrefix(prefixBucketUsage, func(key, value []byte) bool {
+			if len(key) > 1 {
+				bucket := clustermap.BucketID(codec.NewReader(key[1:]).Uint32())
+				report.Buckets = append(report.Buckets, view.decodeBucketUsage(bucket, value))
+			}
+			return true
+		})
+		return nil
+	})
+	return report, err
+}
+
+func serveListBucketUsage(s *Store, _ struct{}) (catalog.SetUsageReport, error) {
+	return s.GetLocalReader().ListBucketUsage()
+}

@@ -1,0 +1,177 @@
+package lifecycle
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/catalog/catalogclient"
+	"github.com/poolstore/poolstore/internal/catalog/catalogserver"
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/codec"
+	"github.com/poolstore/poolstore/internal/fault"
+	"github.com/poolstore/poolstore/internal/record"
+)
+
+// LostVersion is a tiered version whose remote object is missing, truncated, archived or denied.
+type LostVersion struct {
+	Bucket    clustermap.BucketID
+	Key       string
+	Sequence  record.Sequence
+	Remote    record.Remote
+	Cause     string
+	FoundTime time.Time
+}
+
+// A remote object belongs to one version, so its name identifies the entry.
+func (v *LostVersion) getPropertyName() string { return lostPropertyPrefix + v.Remote.Object }
+
+// lostList is a set's list of lost versions. An entry stays until its version is deleted or its object
+// can be read again. It follows its key to a new owner, so retiring a pool drops no report.
+type lostList struct {
+	*Service
+	set             *catalogserver.Set
+	names           map[string]bool
+	lastRefreshTime time.Time
+	refreshedEpoch  clustermap.Epoch
+}
+
+// refreshIfDue reloads the list, and removes or hands over the entries that no longer belong in it.
+func (l *lostList) refreshIfDue(ctx context.Context) error {
+	epoch := l.config.View.GetMap().Epoch
+	if time.Since(l.lastRefreshTime) < scrubCheckpointInterval && epoch == l.refreshedEpoch {
+		return nil
+	}
+	properties, err := l.set.ListProperties(lostPropertyPrefix)
+	if err != nil {
+		return err
+	}
+	versions, err := decodeLostVersions(properties)
+	if err != nil {
+		return err
+	}
+	l.names = map[string]bool{}
+	for _, property := range properties {
+		l.names[property.Name] = true
+	}
+	defer l.updateFault()
+	for _, version := range versions {
+		isCurrent, err := l.isCurrent(ctx, version)
+		_, owner := l.config.Objects.GetOwner(version.Bucket, version.Key)
+		if isCurrent && owner != l.set.ID() {
+			err = l.storeProperty(ctx, owner, version.getPropertyName(), version)
+		}
+		if err == nil && (!isCurrent || owner != l.set.ID()) {
+			err = l.removeVersion(ctx, version)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	l.lastRefreshTime, l.refreshedEpoch = time.Now(), epoch
+	return nil
+}
+
+// isCurrent reports linearizably whether the version exists and points to the same remote object.
+func (l *lostList) isCurrent(ctx context.Context, version LostVersion) (bool, error) {
+	current, err := l.config.Objects.GetVersion(ctx, &catalog.GetRequest{
+		Target: catalog.Target{Bucket: version.Bucket, Key: version.Key}, Version: catalog.Selector{Sequence: version.Sequence},
+	})
+	if isObsolete(err) || errors.Is(err, record.ErrCorrupt) {
+		return !isObsolete(err), nil
+	}
+	return err == nil && current.Remote == version.Remote, err
+}
+
+// addVersion lists a version unless it was deleted or transitioned, which rightly removes its object.
+func (l *lostList) addVersion(ctx context.Context, version LostVersion) (isLost bool, _ error) {
+	if isCurrent, err := l.isCurrent(ctx, version); !isCurrent {
+		return false, err
+	}
+	l.config.Logger.Error("a tiered version has lost its remote object", "bucket_id", version.Bucket,
+		"key", version.Key, "version_id", version.Sequence.FormatID(), "cause", version.Cause)
+	if l.names[version.getPropertyName()] || len(l.names) >= maxLostVersions {
+		return true, nil
+	}
+	if err := l.storeProperty(ctx, l.set.ID(), version.getPropertyName(), version); err != nil {
+		return false, err
+	}
+	l.names[version.getPropertyName()] = true
+	l.updateFault()
+	return true, nil
+}
+
+func (l *lostList) removeVersion(ctx context.Context, version LostVersion) error {
+	if !l.names[version.getPropertyName()] {
+		return nil
+	}
+	if err := l.deleteProperty(ctx, l.set.ID(), version.getPropertyName()); err != nil {
+		return err
+	}
+	delete(l.names, version.getPropertyName())
+	l.updateFault()
+	return nil
+}
+
+func (l *lostList) getSubject() string { return fmt.Sprintf("set %d", l.set.ID()) }
+
+func (l *lostList) clearFault() {
+	l.config.Faults.ClearReport(fault.KindRemoteObjectsLost, l.getSubject())
+}
+
+func (l *lostList) updateFault() {
+	if len(l.names) == 0 {
+		l.clearFault()
+		return
+	}
+	count := fmt.Sprint(len(l.names))
+	if len(l.names) >= maxLostVersions {
+		count = "at least " + count
+	}
+	l.config.Faults.SetReport(fault.Report{
+		Kind: fault.KindRemoteObjectsLost, Subject: l.getSubject(), Set: uint32(l.set.ID()),
+		Cause: fmt.Sprintf("tiered versions of set %d whose remote objects cannot be read: %s", l.set.ID(), count),
+		Remedy: "`poolstore tier lost` names them. Put their objects back and run `poolstore scrub start`, " +
+			"or delete the versions.",
+	})
+}
+
+func decodeLostVersions(properties []catalog.Property) ([]LostVersion, error) {
+	versions := make([]LostVersion, len(properties))
+	for index, property := range properties {
+		if err := codec.DecodeJSON(property.Value, &versions[index]); err != nil {
+			return nil, fmt.Errorf("property %q: %w", property.Name, err)
+		}
+	}
+	return versions, nil
+}
+
+// ListLostVersions returns the versions that a set's scrubs have found lost.
+func ListLostVersions(ctx context.Context, client *catalogclient.ReportClient, set clustermap.SetID) ([]LostVersion, error) {
+	properties, err := client.ListProperties(ctx, set, lostPropertyPrefix)
+	if err != nil {
+		return nil, err
+	}
+	return decodeLostVersions(properties)
+}
+
+// StartRemoteScrub asks a set to check its remote objects now, unless it is doing so.
+func StartRemoteScrub(ctx context.Context, client *catalogclient.ReportClient, set clustermap.SetID) error {
+	requestID := fmt.Appendf(nil, "%q", rand.Text())
+	return client.SetProperty(ctx, set, catalog.Property{Name: scrubRequestProperty, Value: requestID})
+}
+
+// GetRemoteScrubProgress returns the progress of a set's scrub, as of its last checkpoint.
+func GetRemoteScrubProgress(
+	ctx context.Context, client *catalogclient.ReportClient, set clustermap.SetID,
+) (RemoteScrubProgress, error) {
+	var state scrubState
+	properties, err := client.ListProperties(ctx, set, scrubProgressProperty)
+	if len(properties) > 0 {
+		err = codec.DecodeJSON(properties[0].Value, &state)
+	}
+	return state.RemoteScrubProgress, err
+}

@@ -1,0 +1,182 @@
+package lifecycle
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/catalog/catalogserver"
+	"github.com/poolstore/poolstore/internal/record"
+	"github.com/poolstore/poolstore/internal/tier"
+	"github.com/poolstore/poolstore/internal/wait"
+)
+
+// The properties of the scrub of remote objects.
+const (
+	scrubRequestProperty  = "tier-scrub/v1/request"
+	scrubProgressProperty = "tier-scrub/v1/progress"
+	lostPropertyPrefix    = "tier-scrub/v1/lost/"
+)
+
+// RemoteScrubProgress describes a set's running or last scrub of remote objects.
+type RemoteScrubProgress struct {
+	StartTime    time.Time `json:"start_time,omitzero"`
+	EndTime      time.Time `json:"end_time,omitzero"` // zero while it runs
+	CheckedCount int64     `json:"checked_objects"`
+	LostCount    int64     `json:"lost_objects"`
+	SkippedCount int64     `json:"skipped_objects"` // their tier was down
+}
+
+// scrubState is what a new leader needs to continue.
+type scrubState struct {
+	RemoteScrubProgress
+	RequestID string     `json:"request_id"` // of the operator's request that the last start covered
+	DueTime   time.Time  `json:"due_time"`
+	Cursor    record.Key `json:"cursor"` // the last record that is done
+}
+
+func (s *scrubState) isRunning() bool { return !s.StartTime.IsZero() && s.EndTime.IsZero() }
+
+// remoteScrub checks, on a set's leader, that the remote object of each tiered version can be read.
+// It names a version only after a linearizable read has shown that the version still points to that object.
+type remoteScrub struct {
+	*Service
+	set                *catalogserver.Set
+	state              scrubState
+	lost               lostList
+	lastCheckpointTime time.Time
+}
+
+// runRemoteScrubs scrubs periodically and on request, while any tier is configured.
+func (s *Service) runRemoteScrubs(ctx context.Context, set *catalogserver.Set) {
+	scrub := remoteScrub{Service: s, set: set, lost: lostList{Service: s, set: set}}
+	defer scrub.lost.clearFault()
+	for s.waitForTiers(ctx) == nil && wait.Sleep(ctx, scrubPollInterval) == nil {
+		if err := scrub.advance(ctx); err != nil && ctx.Err() == nil {
+			s.config.Logger.Warn("the scrub of remote objects is interrupted", "set", set.ID(), "error", err)
+		}
+	}
+}
+
+// advance starts a scrub if one is due, and runs the current one to its end.
+func (r *remoteScrub) advance(ctx context.Context) error {
+	var requestID string
+	r.state = scrubState{}
+	err := errors.Join(loadProperty(r.set, scrubProgressProperty, &r.state),
+		loadProperty(r.set, scrubRequestProperty, &requestID), r.lost.refreshIfDue(ctx))
+	now := r.config.Now()
+	switch {
+	case err != nil:
+		return err
+	case r.state.isRunning():
+	case requestID != r.state.RequestID || !r.state.DueTime.IsZero() && now.After(r.state.DueTime):
+		r.state = scrubState{RemoteScrubProgress: RemoteScrubProgress{StartTime: now}, RequestID: requestID}
+		if err := r.storeCheckpoint(ctx); err != nil {
+			return err
+		}
+	case r.state.DueTime.IsZero():
+		r.state.DueTime = now.Add(scrubInterval)
+		return r.storeCheckpoint(ctx)
+	default:
+		return nil
+	}
+	if err := r.scanTieredBuckets(ctx); err != nil {
+		return err
+	}
+	r.state.Cursor, r.state.EndTime, r.state.DueTime = nil, r.config.Now(), r.state.StartTime.Add(scrubInterval)
+	if r.state.SkippedCount > 0 {
+		r.state.DueTime = r.state.EndTime.Add(incompleteScrubInterval)
+	}
+	// A request that arrived meanwhile is covered, as it is for the scrub of the drives.
+	if err := loadProperty(r.set, scrubRequestProperty, &r.state.RequestID); err != nil {
+		return err
+	}
+	return r.storeCheckpoint(ctx)
+}
+
+func (r *remoteScrub) storeCheckpoint(ctx context.Context) error {
+	r.lastCheckpointTime = time.Now()
+	return r.storeProperty(ctx, r.set.ID(), scrubProgressProperty, r.state)
+}
+
+// scanTieredBuckets visits the versions after the cursor, in key order.
+func (r *remoteScrub) scanTieredBuckets(ctx context.Context) error {
+	report, err := r.set.ListBucketUsage()
+	if err != nil {
+		return err
+	}
+	buckets := slices.DeleteFunc(report.Buckets, func(usage catalog.BucketUsage) bool {
+		return !slices.ContainsFunc(usage.Tiers, func(counted catalog.TierUsage) bool { return counted.Tier != "" })
+	})
+	scanner := recordScanner{set: r.set}
+	for partition := range record.Partition(record.PartitionCount) {
+		for _, usage := range buckets {
+			prefix, after := record.AppendBucketPrefix(nil, partition, record.KindVersion, usage.Bucket), r.state.Cursor
+			if !bytes.HasPrefix(after, prefix) {
+				if bytes.Compare(after, prefix) > 0 {
+					continue
+				}
+				after = nil
+			}
+			err := scanner.scanPrefix(ctx, prefix, after, func(stored storedRecord) error { return r.visitRecord(ctx, stored) })
+			if err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (r *remoteScrub) visitRecord(ctx context.Context, stored storedRecord) error {
+	mutable, err := stored.value.DecodeMutable()
+	if err == nil && mutable.IsTiered() { // the catalog reports a corrupt record
+		version := LostVersion{
+			Bucket: stored.key.Bucket(), Key: stored.key.ObjectKey(), Sequence: stored.key.Sequence(), Remote: mutable.Remote,
+		}
+		if err := r.checkVersion(ctx, version, stored.value.Size()); err != nil {
+			return err
+		}
+	}
+	r.state.Cursor = stored.key
+	if time.Since(r.lastCheckpointTime) < scrubCheckpointInterval {
+		return nil
+	}
+	return errors.Join(r.storeCheckpoint(ctx), r.lost.refreshIfDue(ctx))
+}
+
+func (r *remoteScrub) checkVersion(ctx context.Context, version LostVersion, size int64) error {
+	clusterMap := r.config.View.GetMap()
+	nextTime := time.Now().Add(time.Duration(len(clusterMap.ListLiveSets())) * time.Second / scrubRequestsPerSecond)
+	client, err := r.config.Tiers.GetClient(version.Remote.Tier)
+	if err != nil || client.IsUnresponsive() {
+		r.state.SkippedCount++
+		return nil
+	}
+	err = client.CheckObject(ctx, version.Remote.Object, size)
+	if errors.Is(err, tier.ErrAccessDenied) {
+		// A tier that denies every request has lost nothing.
+		if probeErr := client.Probe(ctx, clusterMap.ClusterID); probeErr != nil {
+			err = errors.New(probeErr.Error())
+		}
+	}
+	switch {
+	case ctx.Err() != nil:
+		return ctx.Err()
+	case err == nil:
+		r.state.CheckedCount++
+		err = r.lost.removeVersion(ctx, version)
+	case tier.IsPermanent(err):
+		var isLost bool
+		version.Cause, version.FoundTime = err.Error(), r.config.Now()
+		if isLost, err = r.lost.addVersion(ctx, version); isLost {
+			r.state.LostCount++
+		}
+		r.state.CheckedCount++
+	default:
+		r.state.SkippedCount, err = r.state.SkippedCount+1, nil
+	}
+	return errors.Join(err, wait.Sleep(ctx, time.Until(nextTime)))
+}

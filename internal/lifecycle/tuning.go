@@ -1,0 +1,69 @@
+package lifecycle
+
+import "time"
+
+// Scans of the rules.
+const (
+	// scansPerDay makes a rule with Days 0 act within an hour.
+	scansPerDay = 24
+	// Records are read in chunks, so no iterator stays open while actions wait for a tier.
+	chunkRecords = 1024
+	// A scan sleeps this many times as long as it reads, which leaves the core to clients.
+	idleRatio = 4
+	// A rescan after a failure waits at least this many times the duration of a scan.
+	rescanIdleRatio = 10
+	// The same for a periodic scan, which then uses at most 1% of a core.
+	periodicIdleRatio = 100 / (1 + idleRatio)
+	// The first retry follows a failover, and later ones are a minute apart, so that a tier that is down costs little.
+	minRetryDelay = 2 * time.Second
+	maxRetryDelay = time.Minute
+	// maxScheduleDelay has even an unchanged bucket scanned monthly, which bounds the effect of a wrong clock.
+	maxScheduleDelay = 30 * 24 * time.Hour
+	// failureReportDelay keeps a failover or a short outage of a tier out of the cluster's status.
+	failureReportDelay = time.Minute
+)
+
+// Actions.
+const (
+	// An action weighs 1, plus 1 for each MiB that it transfers, up to maxActionWeight. A pass
+	// thus runs 64 small actions or 4 large ones, with at most 64 MiB of buffers.
+	maxTotalWeight  = 64
+	maxActionWeight = 16
+	// maxTierFailures consecutive failures make a pass skip a tier's other actions.
+	maxTierFailures = 16
+	// An upload may take uploadBaseTimeout plus its duration at minUploadBytesPerSecond.
+	// After intentGracePeriod more, any leader abandons its intent.
+	uploadBaseTimeout       = 20 * time.Second
+	minUploadBytesPerSecond = 64 << 10
+	intentGracePeriod       = 10 * time.Second
+)
+
+// Queued tasks.
+const (
+	// minTaskPollInterval is the delay before a restore begins.
+	minTaskPollInterval = time.Second
+	// With many restored copies, polls are spaced so that they use 1% of a core.
+	taskPollIdleRatio = 100
+	// maxTaskRetryDelay bounds how long restores wait after their tier has returned.
+	maxTaskRetryDelay = 8 * time.Second
+	// A denied remote delete is kept, because dropping it would leak the object, and is repeated this rarely.
+	deniedRetryDelay = 24 * time.Hour
+	// maxDeniedTasks bounds the memory of those to about 10 MiB for a set.
+	maxDeniedTasks = 100_000
+)
+
+// The scrub of remote objects.
+const (
+	// scrubRequestsPerSecond, for the whole cluster, checks 260 million objects in scrubInterval.
+	scrubRequestsPerSecond = 100
+	scrubInterval          = 30 * 24 * time.Hour
+	// incompleteScrubInterval follows a scrub that skipped versions because their tier was down.
+	incompleteScrubInterval = 24 * time.Hour
+	// scrubPollInterval is the delay before a requested scrub begins. A poll reads three keys.
+	scrubPollInterval = 2 * time.Second
+	// scrubCheckpointInterval is the work that a change of leader repeats, and the delay before a
+	// deleted version leaves the list of lost ones.
+	scrubCheckpointInterval = 10 * time.Second
+	// maxLostVersions bounds a set's list to about 1 MiB. Further ones are counted, and named in the log.
+	maxLostVersions = 1000
+)
