@@ -132,7 +132,7 @@ func (l *lostList) updateFault() {
 		count = "at least " + count
 	}
 	l.config.Faults.SetReport(fault.Report{
-		Kind: fault.KindRemoteObjectsLost, Subject: l.getSubject(), Set: uint32(l.set.ID()),
+		Kind: fault.KindRemoteObjectsLost, Subject: l.getSubject(), Set: uint32(l.set.ID()), IsDataLost: true,
 		Cause: fmt.Sprintf("tiered versions of set %d whose remote objects cannot be read: %s", l.set.ID(), count),
 		Remedy: "`poolstore tier lost` names them. Put their objects back and run `poolstore scrub start`, " +
 			"or delete the versions.",

@@ -115,6 +115,7 @@ func formatTagging(value string) string {
 }
 
 type listedVersion struct {
+	Size         int64
 	XMLName      xml.Name // Version or DeleteMarker
 	Key          string
 	ID           string `xml:"VersionId"`
