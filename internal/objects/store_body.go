@@ -2,6 +2,7 @@ package objects
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -22,6 +23,8 @@ const (
 	// all buffers cannot block other writes.
 	bufferWaitTimeout = 2 * time.Second
 	copyBufferBytes   = 256 << 10
+	// ownerCheckInterval lets short uploads end where they began; they are copied on afterwards.
+	ownerCheckInterval = 2 * time.Second
 	// Each further attempt follows a handoff of the key or the loss of an extent.
 	maxStoreAttempts = 16
 )
@@ -157,9 +160,17 @@ func (s *Service) writeExtent(ctx context.Context, target catalog.Target, source
 	writer = s.extents.NewWriter(ctx, owner, clustermap.SlotRange{First: slot, Last: slot}, max(size, 0))
 	buffer := rpc.GetBuffer(copyBufferBytes)
 	defer rpc.ReleaseBuffer(buffer)
-	for length, isEnd := 0, false; !isEnd; {
-		if length, isEnd, err = fillBuffer(source, buffer); err != nil {
-			return writer, body, err
+	for isEnd, checkTime := false, time.Now(); !isEnd; {
+		if time.Since(checkTime) >= ownerCheckInterval {
+			checkTime = time.Now()
+			if _, current := s.GetOwner(target.Bucket, target.Key); current != owner {
+				return s.continueAtNewOwner(ctx, target, writer, owner, body, source, size)
+			}
+		}
+		length, err := source.Read(buffer)
+		isEnd = err == io.EOF
+		if err != nil && !isEnd {
+			return writer, body, fmt.Errorf("read body: %w", err)
 		}
 		body.size += int64(length)
 		body.crc = checksum.UpdateCRC64(body.crc, buffer[:length])
@@ -173,6 +184,49 @@ func (s *Service) writeExtent(ctx context.Context, target catalog.Target, source
 	body.Set, body.writer = owner, writer
 	body.Location, err = writer.Finish()
 	return writer, body, err
+}
+
+// continueAtNewOwner is writeExtent for an upload whose key was handed off after previous took its first bytes.
+// Otherwise a slow client would keep an extent open in the old set, and so delay the end of a run without bound.
+func (s *Service) continueAtNewOwner(
+	ctx context.Context, target catalog.Target, previous *extent.Writer, previousSet clustermap.SetID,
+	written storedBody, source io.Reader, size int64,
+) (*extent.Writer, storedBody, error) {
+	location, err := previous.Finish()
+	if err != nil {
+		return previous, written, err
+	}
+	prefix := &storedPrefix{reader: s.extents.NewReader(ctx, previousSet, location), writer: previous, expectedCRC: written.crc}
+	defer prefix.release()
+	return s.writeExtent(ctx, target, io.MultiReader(prefix, source), size)
+}
+
+// storedPrefix reads the first bytes of an upload back, and closes their extent as soon as it has.
+type storedPrefix struct {
+	reader           *extent.Reader
+	writer           *extent.Writer
+	crc, expectedCRC uint64
+}
+
+func (p *storedPrefix) Read(destination []byte) (int, error) {
+	count, err := p.reader.Read(destination)
+	p.crc = checksum.UpdateCRC64(p.crc, destination[:count])
+	switch {
+	case err == io.EOF:
+		p.release()
+		return count, cmp.Or(checkCRC(p.crc, p.expectedCRC), io.EOF)
+	case err != nil:
+		return count, fmt.Errorf("%w: copy the upload's first bytes to its new owner: %w", catalog.ErrUnavailable, err)
+	}
+	return count, nil
+}
+
+func (p *storedPrefix) release() {
+	if p.writer != nil {
+		_ = p.reader.Close() // Read has reported any error.
+		p.writer.Close()
+		p.writer = nil
+	}
 }
 
 // fillBuffer differs from io.ReadFull in that it passes on source's own io.ErrUnexpectedEOF.

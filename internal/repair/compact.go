@@ -44,7 +44,7 @@ const (
 
 // getRewriteReason takes the number of drives that a new extent would have.
 func (c *compactor) getRewriteReason(descriptor extent.Descriptor, memberCount int) rewriteReason {
-	switch deadBytes := descriptor.Length - descriptor.LiveBytes; {
+	switch deadBytes := descriptor.GetDeadBytes(); {
 	case !descriptor.Closed:
 		return reasonNone
 	case 2*deadBytes >= descriptor.Length:

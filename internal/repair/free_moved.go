@@ -40,6 +40,7 @@ type SourceCompactor struct {
 	RewrittenBytes prometheus.Counter
 
 	spentBytes int64
+	hasPinned  bool // the last drop had to leave an extent to its readers
 }
 
 // CompactReleased frees space in the slots that the walk has released so far, so that
@@ -54,15 +55,25 @@ func (c *SourceCompactor) Finish(ctx context.Context) error {
 }
 
 func (c *SourceCompactor) freeBytes(ctx context.Context, movedBytes int64) error {
-	drives, err := c.Extents.NewMaintainer(ctx, c.Set.ID())
-	if err != nil {
+	err := c.dropAndRewrite(ctx, movedBytes)
+	isOwner := slices.ContainsFunc(c.Set.GetSlotStates(), func(state catalog.SlotState) bool { return state.Status == catalog.SlotOwned })
+	// Nobody needs the space of a drained set, so its run does not wait for the grace period.
+	if err != nil || !c.hasPinned || !isOwner {
 		return err
 	}
-	remaining, err := dropEmptiedExtents(ctx, c.Set, drives, c.IsThrottled())
+	if err := wait.Sleep(ctx, catalogserver.DropGracePeriod); err != nil {
+		return err
+	}
+	_, err = c.dropEmptiedExtents(ctx)
+	return err
+}
+
+func (c *SourceCompactor) dropAndRewrite(ctx context.Context, movedBytes int64) error {
+	remaining, err := c.dropEmptiedExtents(ctx)
 	// Packers close the extents of a sealed slot about a second after their last append.
 	for deadline := time.Now().Add(closeTimeout); err == nil && time.Now().Before(deadline) && retainsOpenBytes(remaining, movedBytes); {
 		if err = wait.Sleep(ctx, closePollInterval); err == nil {
-			remaining, err = dropEmptiedExtents(ctx, c.Set, drives, c.IsThrottled())
+			remaining, err = c.dropEmptiedExtents(ctx)
 		}
 	}
 	if err != nil {
@@ -73,7 +84,7 @@ func (c *SourceCompactor) freeBytes(ctx context.Context, movedBytes int64) error
 		return nil
 	}
 	rewriteErr := c.runRewrites(ctx, rewrites)
-	_, err = dropEmptiedExtents(ctx, c.Set, drives, c.IsThrottled())
+	_, err = c.dropEmptiedExtents(ctx)
 	return errors.Join(rewriteErr, err)
 }
 
@@ -103,9 +114,13 @@ func (c *SourceCompactor) runRewrites(ctx context.Context, rewrites []*rewrite) 
 }
 
 // dropEmptiedExtents considers the extents that have a slot which set no longer owns.
-// It drops the unreferenced ones, and returns those that the walk will not empty. It ignores
-// read pins, because a reader of a moved version continues at the new owner.
-func dropEmptiedExtents(ctx context.Context, set *catalogserver.Set, drives *extent.Maintainer, isBusy bool) (remaining []extent.Descriptor, err error) {
+// It drops the unreferenced ones that no read is using, and returns those that the walk will not empty.
+func (c *SourceCompactor) dropEmptiedExtents(ctx context.Context) (remaining []extent.Descriptor, err error) {
+	set := c.Set
+	drives, err := c.Extents.NewMaintainer(ctx, set.ID())
+	if err != nil {
+		return nil, err
+	}
 	lost := slices.DeleteFunc(slices.Clone(set.GetSlotStates()), func(state catalog.SlotState) bool {
 		return state.Status == catalog.SlotOwned || state.Epoch == 0
 	})
@@ -120,21 +135,23 @@ func dropEmptiedExtents(ctx context.Context, set *catalogserver.Set, drives *ext
 		}
 	})
 	if err == nil {
-		_, err = dropExtents(ctx, set, drives, emptied, isBusy)
+		unpinned := set.SelectUnpinned(emptied)
+		c.hasPinned = len(unpinned) < len(emptied)
+		_, err = dropExtents(ctx, set, drives, unpinned, c.IsThrottled())
 	}
 	return remaining, err
 }
 
 func sumDeadBytes(descriptors []extent.Descriptor) (total int64) {
 	for _, descriptor := range descriptors {
-		total += max(descriptor.Length-descriptor.LiveBytes, 0)
+		total += max(descriptor.GetDeadBytes(), 0)
 	}
 	return total
 }
 
 func retainsOpenBytes(descriptors []extent.Descriptor, movedBytes int64) bool {
 	return float64(sumDeadBytes(descriptors)) > maxRetainedShare*float64(movedBytes) &&
-		slices.ContainsFunc(descriptors, func(d extent.Descriptor) bool { return !d.Closed && d.LiveBytes < d.Length })
+		slices.ContainsFunc(descriptors, func(d extent.Descriptor) bool { return !d.Closed && d.GetDeadBytes() > 0 })
 }
 
 func (c *SourceCompactor) selectRewrites(descriptors []extent.Descriptor, movedBytes int64) (selected []extent.Descriptor) {
@@ -142,7 +159,7 @@ func (c *SourceCompactor) selectRewrites(descriptors []extent.Descriptor, movedB
 	excessBytes := sumDeadBytes(descriptors) - int64(maxRetainedShare*float64(movedBytes))
 	budgetBytes := int64(maxRewrittenShare*float64(movedBytes)) - c.spentBytes
 	for _, descriptor := range descriptors {
-		if deadBytes := descriptor.Length - descriptor.LiveBytes; excessBytes > 0 && deadBytes > 0 && descriptor.Closed && descriptor.LiveBytes <= budgetBytes {
+		if deadBytes := descriptor.GetDeadBytes(); excessBytes > 0 && deadBytes > 0 && descriptor.Closed && descriptor.LiveBytes <= budgetBytes {
 			selected, excessBytes, budgetBytes = append(selected, descriptor), excessBytes-deadBytes, budgetBytes-descriptor.LiveBytes
 		}
 	}

@@ -36,7 +36,7 @@ func getScannedSlots(slots clustermap.SlotRange) clustermap.SlotRange {
 func (b *scanBudget) admitExtents(due []extent.Descriptor) []extent.Descriptor {
 	gains := map[clustermap.SlotRange]int64{}
 	for _, descriptor := range due {
-		gains[getScannedSlots(descriptor.Layout.Slots)] += descriptor.Length - descriptor.LiveBytes
+		gains[getScannedSlots(descriptor.Layout.Slots)] += descriptor.GetDeadBytes()
 	}
 	admitted := map[clustermap.SlotRange]bool{}
 	for slots, gain := range gains {

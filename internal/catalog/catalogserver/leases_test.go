@@ -26,7 +26,7 @@ func TestDrainedSetClosesOnlyTheExtentsOfDeadWritersEarly(t *testing.T) {
 			time.Sleep(delay)
 			reason, err := client.CheckEmpty(t.Context(), 1)
 			require.NoError(t, err)
-			require.Equal(t, "set 1 has 1 open extents", reason)
+			require.Contains(t, reason, "set 1 has 1 open extents; an upload")
 		}
 	})
 }

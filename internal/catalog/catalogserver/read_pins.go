@@ -2,6 +2,7 @@ package catalogserver
 
 import (
 	"context"
+	"maps"
 	"sync"
 	"time"
 
@@ -10,43 +11,63 @@ import (
 )
 
 const (
-	dropGracePeriod = 2 * catalog.PinInterval
-	pinDuration     = 10 * catalog.PinInterval
+	// DropGracePeriod is how long an unreferenced extent waits for the first pin of a read that has just begun.
+	DropGracePeriod = 2 * catalog.PinInterval
+	// pinDuration outlasts a reader's short pause or lost connection.
+	pinDuration = 10 * catalog.PinInterval
 )
 
 // pinTable delays the drop of unreferenced extents, so that a read can finish after
 // its version is overwritten or deleted. It is in the leader's memory only: a lost
 // pin can fail a read, but never changes the bytes that it returns.
 type pinTable struct {
-	mutex    sync.Mutex
-	expiries map[record.ExtentID]time.Time // of the unreferenced extents
+	mutex sync.Mutex
+	// Each map has a time before which an extent must not be dropped.
+	graceEnds, pinEnds map[record.ExtentID]time.Time
+	pruneTime          time.Time
 }
 
-// SelectUnpinned takes all unreferenced extents and returns those that no read is using.
+// pruneEntries forgets what has long expired. An extent that is referenced again thus gets a new grace period.
+func (t *pinTable) pruneEntries(now time.Time) {
+	if t.pinEnds == nil {
+		t.graceEnds, t.pinEnds = map[record.ExtentID]time.Time{}, map[record.ExtentID]time.Time{}
+	}
+	if now.Sub(t.pruneTime) < pinDuration {
+		return
+	}
+	t.pruneTime = now
+	for _, ends := range []map[record.ExtentID]time.Time{t.graceEnds, t.pinEnds} {
+		maps.DeleteFunc(ends, func(_ record.ExtentID, end time.Time) bool { return now.Sub(end) > pinDuration })
+	}
+}
+
+// SelectUnpinned returns those of the unreferenced extents that no read is using. Every drop must pass through it.
 func (s *Set) SelectUnpinned(unreferenced []record.ExtentID) (unpinned []record.ExtentID) {
 	s.pins.mutex.Lock()
 	defer s.pins.mutex.Unlock()
-	now, expiries := time.Now(), make(map[record.ExtentID]time.Time, len(unreferenced))
+	now := time.Now()
 	for _, id := range unreferenced {
-		expiry, isKnown := s.pins.expiries[id]
-		if !isKnown {
-			expiry = now.Add(dropGracePeriod)
-		}
-		if expiries[id] = expiry; !now.Before(expiry) {
+		graceEnd, isKnown := s.pins.graceEnds[id]
+		if isKnown && !now.Before(graceEnd) && !now.Before(s.pins.pinEnds[id]) {
 			unpinned = append(unpinned, id)
 		}
 	}
-	s.pins.expiries = expiries
+	s.pins.pruneEntries(now)
+	for _, id := range unreferenced {
+		if _, isKnown := s.pins.graceEnds[id]; !isKnown {
+			s.pins.graceEnds[id] = now.Add(DropGracePeriod)
+		}
+	}
 	return unpinned
 }
 
 func servePinExtents(_ context.Context, s *Set, ids []record.ExtentID) (struct{}, error) {
 	s.pins.mutex.Lock()
 	defer s.pins.mutex.Unlock()
+	now := time.Now()
+	s.pins.pruneEntries(now)
 	for _, id := range ids {
-		if _, isUnreferenced := s.pins.expiries[id]; isUnreferenced {
-			s.pins.expiries[id] = time.Now().Add(pinDuration)
-		}
+		s.pins.pinEnds[id] = now.Add(pinDuration)
 	}
 	return struct{}{}, nil
 }

@@ -6,6 +6,7 @@ import (
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/codec"
+	"github.com/poolstore/poolstore/internal/extent"
 	"github.com/poolstore/poolstore/internal/record"
 )
 
@@ -72,7 +73,9 @@ func (r *reader) describeContent() (description string) {
 		return false
 	})
 	if open := r.listOpenExtents(); description == "" && len(open) > 0 {
-		return fmt.Sprintf("set %d has %d open extents", r.store.set, len(open))
+		return fmt.Sprintf("set %d has %d open extents; an upload that began before the run leaves its extent when it "+
+			"next receives data or times out, and that of a failed node is closed within %v",
+			r.store.set, len(open), extent.DrainedLeaseDuration)
 	}
 	return description
 }
