@@ -42,11 +42,55 @@ Both binaries ran at the same time, three times, with
 | HEAD | 181, 179, 172 | 165, 157, 171 | 7% |
 | PUT | 252, 296, 263 | 233, 255, 237 | 11% |
 
-I had expected 15 to 20%. Option 3 stays. It costs 600 lines, and a client's disconnection no longer cancels a fast-path request: the request runs to its
+I had expected 15 to 20%. Option 3 stayed until the measurement below. It cost 600 lines, and a client's disconnection no longer cancels a fast-path request: the request runs to its
 own timeout. Copies and management requests, which can run for long, therefore go to net/http. boto3 and the aws CLI send `Expect` with uploads,
 so their upload connections gain nothing.
 
 What remains in a GET is flat: socket calls 14%, signature 5%, parsing 3%, the response head 1.5%.
+
+## The fast path, the poller and raw socket calls, each alone
+
+The figures above came from a loaded machine and from the load generator only. So each of the three was switched off in turn in d0991ed,
+on a 32-vCPU machine that ran nothing else. The rule: keep what saves real clients 10% of the server's CPU or p99.
+
+- `poolbench serve get put steady-mix --duration 4s --versions 100000`: 18 nodes, 512 connections.
+- The Go SDK, open loop at 6,000 requests a second on 6 nodes, a little above an archive's rate per node.
+- boto3, 24 processes in a closed loop on 6 nodes, about 2,100 requests a second.
+
+The SDKs sent 80% PUTs and 20% GETs of 1 KiB, without TLS, which favours the three parts. Server CPU per request in µs, and p99 in ms, in three runs:
+
+| Without | GET | PUT | Mix | Go SDK | boto3 | Go SDK p99 | boto3 p99 |
+|---|---|---|---|---|---|---|---|
+| nothing | 279, 179, 194 | 348, 230, 236 | 332, 279, 283 | 486, 481, 470 | 815, 781, 738 | 12.4, 11.8, 11.2 | 19.7, 19.7, 18.2 |
+| the fast path | 230, 219, 211 | 309, 277, 259 | 343, 319, 317 | 535, 518, 508 | 851, 789, 708 | 11.8, 11.5, 11.0 | 20.3, 19.9, 18.2 |
+| the poller | 213, 182, 186 | 251, 223, 222 | 295, 298, 297 | 490, 487, 486 | 867, 836, 815 | 14.1, 13.3, 12.4 | 21.3, 20.7, 20.4 |
+| raw calls | 235, 198, 184 | 270, 245, 223 | 307, 296, 289 | 533, 502, 498 | 916, 845, 798 | 13.3, 10.7, 11.3 | 20.0, 19.1, 18.3 |
+| all three | 224, 234, 221 | 272, 290, 269 | 320, 324, 332 | 535, 546, 523 | 755, 811, 767 | 11.2, 11.5, 10.2 | 17.7, 19.0, 17.6 |
+
+The host was contended during the first run. CPU saved, by the medians:
+
+| | Load generator | Go SDK | boto3 |
+|---|---|---|---|
+| Fast path | 11 to 15% | 7% | 1% |
+| Poller | -6 to 5% | 1% | 7% |
+| Raw calls | 2 to 4% | 4% | 8% |
+| All three | 13% | 10% | -2% |
+
+All three are deleted, about 1,200 lines without their tests. Only the fast path reached 10%, and only for the generator. The poller's 11% of the
+Go SDK's p99 is a cost of the other two: without all three, the p99 is lowest. Median peak rates did not fall for PUT (47,900 with, 49,700 without),
+and fell by 8% for GET (83,800 and 76,900). The mix's p99 was 16 ms with and 21.5 without, but it ranged from 15 to over 1,000 ms in one variant.
+The fast path also hid disconnects, so a request for a paused tier kept its buffer after its client had left.
+
+## Shares of the budgets
+
+One semaphore for requests and one for buffers let 256 reads of a paused tier, or as many slow readers, refuse everything else.
+
+| Option | Why not |
+|---|---|
+| A fixed part for each kind of request | Most of the budget idles, and one slow client still blocks its whole kind. |
+| Abort the transfer that has been blocked longest | The kernel wakes a writer only after a third of its send buffer has drained, over 1 MiB. A reader at 300 KB/s looks stalled, so under pressure none would finish. |
+| Give a slow download's buffer back | The blocked write points into it. Copying to a small buffer would tax every download. |
+| **A limit that is a multiple of what is free** | Chosen (`s3api/budget.go`). A lone client loses a quarter of the budget. |
 
 ## Memory under overload
 

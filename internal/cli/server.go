@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"net/http"
 	"os"
 	"os/signal"
 	"runtime"
@@ -23,11 +22,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/poolstore/poolstore/internal/drive"
-	"github.com/poolstore/poolstore/internal/fastpath"
 	"github.com/poolstore/poolstore/internal/governor"
+	"github.com/poolstore/poolstore/internal/httpserver"
 	"github.com/poolstore/poolstore/internal/node"
 	"github.com/poolstore/poolstore/internal/rpc"
-	"github.com/poolstore/poolstore/internal/socket"
 )
 
 const (
@@ -37,10 +35,6 @@ const (
 	// They raise the heap goal: a node's live heap is so small that it would
 	// otherwise be collected many times a second under load.
 	heapReserveBytes = 64 << 20
-	// The soft memory limit is the cache plus these amounts. Admission control bounds the
-	// live memory, and the limit keeps garbage from doubling it.
-	baseMemoryBytes  = 576 << 20
-	driveMemoryBytes = 128 << 20
 )
 
 func newServerCommand() *cobra.Command {
@@ -87,9 +81,10 @@ func (o *serverOptions) newLogger() *slog.Logger {
 	return slog.New(slog.NewTextHandler(os.Stderr, handlerOptions))
 }
 
-func (o *serverOptions) buildNodeConfig() (config node.Config, err error) {
+func (o *serverOptions) buildNodeConfig(limits serverLimits) (config node.Config, err error) {
 	config = node.Config{
-		Name: o.Name, Join: o.Join, Region: o.Region, Domains: o.Domains, CacheBytes: int64(o.CacheBytes), DayLength: o.DayLength,
+		Name: o.Name, Join: o.Join, Region: o.Region, Domains: o.Domains, DayLength: o.DayLength,
+		CacheBytes: limits.cacheBytes, S3Limits: limits.s3,
 		ListenAddress: o.PeerListen, Release: getVersion(),
 		Address:  replaceHost(o.PeerListen, o.AdvertiseHost),
 		Endpoint: replaceHost(o.Listen, cmp.Or(getSpecificHost(o.Listen), o.AdvertiseHost)),
@@ -122,15 +117,28 @@ func runServer(ctx context.Context, options *serverOptions) error {
 	defer runtime.KeepAlive(make([]byte, heapReserveBytes))
 	relaxTimers()
 	disableWakeupPreemption()
-	if os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(int64(options.CacheBytes) + baseMemoryBytes + int64(len(options.Drives))*driveMemoryBytes)
+	host, err := readHostLimits()
+	if err != nil {
+		return err
 	}
-	config, err := options.buildNodeConfig()
+	limits := options.computeLimits(host)
+	if os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(limits.softMemoryBytes)
+	}
+	config, err := options.buildNodeConfig(limits)
 	if err != nil {
 		return err
 	}
 	slog.SetDefault(config.Logger)
-	listener, err := options.openListener(ctx, config.Logger)
+	if limits.cacheBytes < int64(options.CacheBytes) {
+		config.Logger.Warn("shrinking the cache and the S3 budgets to fit the cgroup's memory limit",
+			"cgroup_bytes", host.memoryBytes, "cache_bytes", limits.cacheBytes, "buffer_bytes", limits.s3.MaxBufferBytes)
+	}
+	tlsConfig, err := options.loadTLSConfig(ctx, config.Logger)
+	if err != nil {
+		return err
+	}
+	listener, err := net.Listen("tcp", options.Listen)
 	if err != nil {
 		return err
 	}
@@ -139,16 +147,12 @@ func runServer(ctx context.Context, options *serverOptions) error {
 		return errors.Join(err, listener.Close())
 	}
 	go governor.Run(ctx, governor.MinNodeProcessors, started.ReleaseCaches)
-	server := fastpath.NewServer(&http.Server{
-		Handler:           started,
-		ReadHeaderTimeout: 30 * time.Second,
-		ReadTimeout:       time.Minute, // for bodies that nobody reads; S3 transfers extend it
-		IdleTimeout:       5 * time.Minute,
-		MaxHeaderBytes:    64 << 10,
-		ErrorLog:          slog.NewLogLogger(config.Logger.Handler(), slog.LevelWarn),
-	}, node.IsBoundedRequest)
+	server := httpserver.New(listener.(*net.TCPListener), httpserver.Config{
+		Handler: started, TLS: tlsConfig, MaxConnections: limits.maxConnections, LimitRemedy: limits.connectionRemedy,
+		Faults: started.GetFaults(), Logger: config.Logger,
+	})
 	served := make(chan error, 1)
-	go func() { served <- server.Serve(listener) }()
+	go func() { served <- server.Serve() }()
 	config.Logger.Info("listening", "node", config.Name, "endpoint", config.Endpoint, "peer_address", config.Address, "tls", options.TLSKey != "", "version", getVersion())
 	select {
 	case err = <-served:
@@ -167,12 +171,12 @@ func runServer(ctx context.Context, options *serverOptions) error {
 	return errors.Join(err, server.Close(), started.Close())
 }
 
-// openListener listens for HTTP or HTTPS. SIGHUP reloads the certificate until ctx ends.
-func (o *serverOptions) openListener(ctx context.Context, logger *slog.Logger) (net.Listener, error) {
+// loadTLSConfig returns nil without a certificate. SIGHUP reloads the certificate until ctx ends.
+func (o *serverOptions) loadTLSConfig(ctx context.Context, logger *slog.Logger) (*tls.Config, error) {
 	reloads := make(chan os.Signal, 1)
 	signal.Notify(reloads, syscall.SIGHUP)
 	if o.TLSCertificate == "" {
-		return socket.ListenBatching(o.Listen)
+		return nil, nil
 	}
 	var current atomic.Pointer[tls.Certificate]
 	loadCertificate := func() error {
@@ -199,12 +203,8 @@ func (o *serverOptions) openListener(ctx context.Context, logger *slog.Logger) (
 			}
 		}
 	}()
-	listener, err := socket.ListenBatching(o.Listen)
-	if err != nil {
-		return nil, err
-	}
-	return tls.NewListener(listener, &tls.Config{
+	return &tls.Config{
 		MinVersion:     tls.VersionTLS12,
 		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return current.Load(), nil },
-	}), nil
+	}, nil
 }

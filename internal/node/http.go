@@ -52,12 +52,6 @@ func isS3Request(request *http.Request) bool {
 	return strings.Contains(request.Header.Get("Authorization"), scope) || strings.HasSuffix(request.URL.Query().Get("X-Amz-Credential"), scope)
 }
 
-// IsBoundedRequest reports whether a GET, HEAD, PUT or DELETE ends by itself after its client
-// disconnects. A copy or a management request needs the cancellation of its context for that.
-func IsBoundedRequest(request *http.Request) bool {
-	return !strings.HasPrefix(request.URL.Path, managementPrefix) && request.Header["X-Amz-Copy-Source"] == nil
-}
-
 func (n *Node) newManagementHandler() http.Handler {
 	profiles := http.NewServeMux()
 	profiles.HandleFunc("/debug/pprof/", pprof.Index)

@@ -19,6 +19,7 @@ import (
 	"github.com/poolstore/poolstore/internal/drive"
 	"github.com/poolstore/poolstore/internal/fault"
 	"github.com/poolstore/poolstore/internal/rpc"
+	"github.com/poolstore/poolstore/internal/s3api"
 )
 
 // Config configures a Node.
@@ -35,6 +36,7 @@ type Config struct {
 	CatalogFS        drive.FS // if not nil, holds the catalogs instead of the drives
 	CacheBytes       int64    // zero selects the default
 	LogBytes         int64    // of each catalog's Raft log; zero selects the default
+	S3Limits         s3api.Limits
 	Region           string
 	Domains          []string
 	DayLength        time.Duration        // if not zero, replaces the day of lifecycle rules and restores, for tests

@@ -13,8 +13,6 @@ import (
 	"math/big"
 	"net"
 	"sync"
-
-	"github.com/poolstore/poolstore/internal/socket"
 )
 
 // MinSecretLength is the length of the shortest accepted cluster secret.
@@ -62,7 +60,7 @@ func NewSecureNetwork(secret string) (*SecureNetwork, error) {
 
 // Listen implements Network. The handshake runs on a connection's first read.
 func (n *SecureNetwork) Listen(address string) (net.Listener, error) {
-	listener, err := socket.Listen(address)
+	listener, err := net.Listen("tcp", address)
 	if err != nil {
 		return nil, err
 	}
@@ -71,7 +69,7 @@ func (n *SecureNetwork) Listen(address string) (net.Listener, error) {
 
 // Dial implements Network.
 func (n *SecureNetwork) Dial(ctx context.Context, address string) (net.Conn, error) {
-	raw, err := socket.Dial(ctx, address)
+	raw, err := new(net.Dialer).DialContext(ctx, "tcp", address)
 	if err != nil {
 		return nil, err
 	}

@@ -41,11 +41,13 @@ type serverConn struct {
 	idleTicks     int
 }
 
-func (t *Transport) serveConn(conn net.Conn) {
+func (t *Transport) serveConn(conn net.Conn, endHandshake func()) {
 	c := &serverConn{stream: newStream(t.metrics), transport: t, cancels: map[uint64]context.CancelFunc{}}
 	c.attachConn(conn)
 	defer context.AfterFunc(t.ctx, func() { _ = c.closeWithCause(errClosed) })()
-	if err := c.acceptHello(); err != nil {
+	err := c.acceptHello()
+	endHandshake()
+	if err != nil {
 		t.metrics.refusedConnections.Inc()
 		t.logger.Debug("refused a node-to-node connection", "remote", conn.RemoteAddr().String(), "cause", c.closeWithCause(err))
 		return

@@ -39,7 +39,7 @@ func FuzzServeConnection(f *testing.F) {
 			_, _ = client.Write(stream)
 			_ = client.Close()
 		}()
-		transport.serveConn(server)
+		transport.serveConn(server, func() {})
 		_, err := server.Read(nil)
 		require.ErrorIs(t, err, io.ErrClosedPipe)
 	})

@@ -192,11 +192,13 @@ func (t *Transport) runWorker(task func()) {
 }
 
 func (t *Transport) acceptConnections() {
+	handshakes := newPendingHandshakes()
 	for {
 		conn, err := t.listener.Accept()
 		switch {
 		case err == nil:
-			t.goroutines.Go(func() { t.serveConn(conn) })
+			endHandshake := handshakes.addConn(conn)
+			t.goroutines.Go(func() { t.serveConn(conn, endHandshake) })
 		case errors.Is(err, net.ErrClosed):
 			return
 		default:

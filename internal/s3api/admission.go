@@ -2,11 +2,10 @@ package s3api
 
 import (
 	"cmp"
-	"context"
+	"net"
 	"sync/atomic"
-	"time"
 
-	"golang.org/x/sync/semaphore"
+	"github.com/poolstore/poolstore/internal/catalog"
 )
 
 const (
@@ -18,77 +17,116 @@ const (
 	streamBufferBytes = 1 << 20
 	// uploadBufferBytes is the same for an upload, which holds two stripes with their parity.
 	uploadBufferBytes = 2 << 20
+	// tierBufferBytes is the same for a read of a tier: one copy buffer and a TLS connection.
+	tierBufferBytes = 128 << 10
 	// listEntryBytes estimates the memory of one entry of a listing.
 	listEntryBytes = 2 << 10
+	// requestsPerForm keeps the connections of unauthenticated forms well below those of requests.
+	requestsPerForm = 8
 )
 
-// admission bounds the memory of the requests in progress at
-// maxRequests*unreservedBytes + maxBufferBytes.
+// Limits bound the memory of the requests in progress at MaxRequests*unreservedBytes + MaxBufferBytes.
+// A request past a limit waits briefly, then gets 503 SlowDown. Zero selects a default.
+type Limits struct {
+	MaxRequests    int
+	MaxBufferBytes int64 // for bodies and listings
+}
+
+// admission enforces Limits. A request takes both its slot and its memory from the share of the
+// party that it waits for, and a request that waits for a slot holds nothing.
 type admission struct {
-	requests       chan struct{} // holds an element for each request in progress
-	maxBufferBytes int64
+	slots, buffers *budget
 	formCount      atomic.Int64 // forms whose fields are being read
-	buffers        *semaphore.Weighted
 }
 
-func newAdmission(maxRequests int, maxBufferBytes int64) *admission {
-	maxBufferBytes = cmp.Or(maxBufferBytes, defaultMaxBufferBytes)
+// holdings are what one request has taken.
+type holdings struct {
+	share        shareKey
+	slot, memory grant
+}
+
+func newAdmission(limits Limits) *admission {
 	return &admission{
-		requests:       make(chan struct{}, cmp.Or(maxRequests, defaultMaxRequests)),
-		maxBufferBytes: maxBufferBytes,
-		buffers:        semaphore.NewWeighted(maxBufferBytes),
+		slots:   newBudget(int64(cmp.Or(limits.MaxRequests, DefaultMaxRequests))),
+		buffers: newBudget(cmp.Or(limits.MaxBufferBytes, DefaultMaxBufferBytes)),
 	}
 }
 
-// admitRequest counts a request. Unless it fails, the caller must call releaseRequest.
-// Waiting requests are admitted in order, or else busy connections would starve the others.
-func (a *admission) admitRequest() error {
-	select {
-	case a.requests <- struct{}{}:
-		return nil
-	default:
+// admitRequest gives an authenticated request its slot. The caller must call releaseRequest.
+func (a *admission) admitRequest(r *request) error {
+	class := classMetadata
+	if r.ContentLength < 0 || r.ContentLength > uploadBufferBytes {
+		class = classLargeUpload
+	} else if r.ContentLength > 0 {
+		class = classSmallUpload
 	}
-	select {
-	case a.requests <- struct{}{}:
+	return a.enterShare(r, r.getClientShare(class))
+}
+
+func (r *request) getClientShare(class requestClass) shareKey {
+	return shareKey{class, r.identity.Key.ID, r.getClientHost()}
+}
+
+func (r *request) getClientHost() string {
+	host, _, _ := net.SplitHostPort(r.RemoteAddr)
+	return host
+}
+
+// enterShare exchanges what the request holds for a slot of the share key.
+func (a *admission) enterShare(r *request, key shareKey) (err error) {
+	if r.held.slot.share != nil && r.held.share == key {
 		return nil
-	case <-time.After(requestWaitTimeout):
+	}
+	a.releaseRequest(r)
+	r.held.share = key
+	r.held.slot, err = a.slots.acquireGrant(r.Context(), key, 1, requestWaitTimeout)
+	return err
+}
+
+// reserveMemory replaces the request's reservation with one of byteCount bytes, which lasts until the request ends.
+func (a *admission) reserveMemory(r *request, byteCount int64) (err error) {
+	a.buffers.releaseGrant(&r.held.memory)
+	if byteCount > unreservedBytes {
+		r.held.memory, err = a.buffers.acquireGrant(r.Context(), r.held.share, byteCount, bufferWaitTimeout)
+	}
+	return err
+}
+
+// reserveUpload reserves the memory to store a body of size bytes; a negative size is unknown.
+func (a *admission) reserveUpload(r *request, size int64) error {
+	if size < 0 {
+		size = uploadBufferBytes
+	}
+	return a.reserveMemory(r, min(size, uploadBufferBytes))
+}
+
+// reserveRead moves the request to the share of the party that can delay a read
+// of length bytes of version, and reserves that read's memory plus extraBytes.
+func (a *admission) reserveRead(r *request, version *catalog.Version, length, extraBytes int64) error {
+	key, bufferBytes := r.held.share, int64(streamBufferBytes)
+	if version.IsTiered() && len(version.Location) == 0 {
+		key, bufferBytes = shareKey{class: classTierRead, name: version.Remote.Tier}, tierBufferBytes
+	} else if length > streamBufferBytes {
+		key = r.getClientShare(classLargeDownload)
+	}
+	if err := a.enterShare(r, key); err != nil {
+		return err
+	}
+	return a.reserveMemory(r, min(length, bufferBytes)+extraBytes)
+}
+
+// admitForm counts a form whose fields have not arrived. Unless it fails, the caller must call releaseForm.
+func (a *admission) admitForm() error {
+	if a.formCount.Add(1) > max(a.slots.capacity/requestsPerForm, 1) {
+		a.releaseForm()
 		return errSlowDown
 	}
-}
-
-// reserveMemory reserves byteCount bytes until the request ends.
-func (a *admission) reserveMemory(r *request, byteCount int64) error {
-	if byteCount <= unreservedBytes {
-		return nil
-	}
-	byteCount = min(byteCount, a.maxBufferBytes-r.reservedBytes)
-	if !a.buffers.TryAcquire(byteCount) {
-		ctx, cancel := context.WithTimeout(r.Context(), bufferWaitTimeout)
-		defer cancel()
-		if a.buffers.Acquire(ctx, byteCount) != nil {
-			return errSlowDown
-		}
-	}
-	r.reservedBytes += byteCount
 	return nil
 }
 
-// reserveStream reserves up to bufferBytes to transfer a body of size bytes; a negative size is unknown.
-func (a *admission) reserveStream(r *request, size, bufferBytes int64) error {
-	if size < 0 {
-		size = bufferBytes
-	}
-	return a.reserveMemory(r, min(size, bufferBytes))
-}
-
-func (a *admission) releaseMemory(r *request) {
-	if r.reservedBytes > 0 {
-		a.buffers.Release(r.reservedBytes)
-		r.reservedBytes = 0
-	}
-}
+func (a *admission) releaseForm() { a.formCount.Add(-1) }
 
 func (a *admission) releaseRequest(r *request) {
-	a.releaseMemory(r)
-	<-a.requests
+	a.buffers.releaseGrant(&r.held.memory)
+	a.slots.releaseGrant(&r.held.slot)
 }

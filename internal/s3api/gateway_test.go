@@ -16,7 +16,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/poolstore/poolstore/internal/auth"
+	"github.com/poolstore/poolstore/internal/catalog/catalogtest"
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/objects"
 )
 
 // testGateway is a Handler with in-memory settings and no object service, so a request
@@ -25,6 +27,7 @@ type testGateway struct {
 	handler           *Handler
 	cached, committed atomic.Pointer[clustermap.Settings]
 	syncErr           error
+	publish           func(*clustermap.Settings) // gives committed settings to the set, if there is one
 }
 
 const testSecret = "secret"
@@ -52,6 +55,24 @@ func newTestGateway(config Config) *testGateway {
 	return gateway
 }
 
+// newStorageGateway returns a testGateway that stores objects in a simulated set. It needs a synctest bubble.
+func newStorageGateway(t *testing.T, config Config) (*testGateway, *catalogtest.Cluster) {
+	cluster := catalogtest.NewCluster(t, 1)
+	node := cluster.Gateway
+	config.Objects = objects.New(objects.Config{
+		Transport: node.Transport, View: cluster.View, Catalog: node.Client.ObjectClient,
+		Extents: node.Extents, Packer: node.Packer,
+	})
+	gateway := newTestGateway(config)
+	gateway.publish = func(committed *clustermap.Settings) {
+		cluster.UpdateSettings(func(settings *clustermap.Settings) {
+			settings.Buckets, settings.Keys = committed.Buckets, committed.Keys
+		})
+	}
+	gateway.publish(gateway.GetSettings())
+	return gateway, cluster
+}
+
 func (g *testGateway) GetSettings() *clustermap.Settings { return g.cached.Load() }
 
 func (g *testGateway) Sync(context.Context) error {
@@ -67,6 +88,9 @@ func (g *testGateway) commitChange(change func(*clustermap.Settings)) {
 	settings.Buckets, settings.Keys = maps.Clone(settings.Buckets), maps.Clone(settings.Keys)
 	change(&settings)
 	g.committed.Store(&settings)
+	if g.publish != nil {
+		g.publish(&settings)
+	}
 }
 
 func (g *testGateway) CreateBucket(ctx context.Context, bucket clustermap.Bucket) error {

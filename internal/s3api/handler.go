@@ -47,10 +47,7 @@ type Config struct {
 	Region  string
 	// Domains are the host names under which BUCKET.DOMAIN addresses a bucket, in addition to localhost.
 	Domains []string
-	// MaxRequests limits the requests in progress. Further requests wait briefly, then get 503 SlowDown.
-	MaxRequests int
-	// MaxBufferBytes limits the memory for bodies and listings. Requests wait briefly for it, then get 503 SlowDown.
-	MaxBufferBytes int64
+	Limits  Limits
 	// ObserveLatency receives the duration of every authenticated request.
 	ObserveLatency func(operation string, latency time.Duration)
 	Logger         *slog.Logger
@@ -92,7 +89,7 @@ func NewHandler(config Config) *Handler {
 		verifier:       auth.NewVerifier(auth.Config{GetSettings: config.Cluster.GetSettings, Now: config.Now}),
 		observeLatency: config.ObserveLatency,
 		routes:         newRouteTable(),
-		admission:      newAdmission(config.MaxRequests, config.MaxBufferBytes),
+		admission:      newAdmission(config.Limits),
 	}
 	handler.metrics = newMetrics(config.Registerer, handler.admission)
 	// A random start keeps the IDs of different nodes apart; the top bit fixes their width.
@@ -128,12 +125,6 @@ func (h *Handler) serveRequest(r *request) error {
 		return err
 	}
 	r.route = h.routes.findRoute(r)
-	if err := h.admission.admitRequest(); err != nil {
-		if r.getHeader("Expect") != "" { // net/http would keep the connection, waiting for a body that is never sent
-			_ = http.NewResponseController(r.writer).SetReadDeadline(time.Now())
-		}
-		return err
-	}
 	defer h.admission.releaseRequest(r)
 	if r.settings = h.cluster.GetSettings(); r.settings == nil {
 		return errServiceUnavailable.withMessage("This node has not joined a cluster; run 'poolstore cluster init' or 'poolstore pool add'.")
@@ -145,6 +136,9 @@ func (h *Handler) serveRequest(r *request) error {
 		if err := h.authenticateRequest(r); err != nil {
 			return err
 		}
+		if err := h.admitRequest(r); err != nil {
+			return err
+		}
 		if err := h.authorizeRequest(r, r.route.permission); err != nil {
 			return err
 		}
@@ -152,6 +146,15 @@ func (h *Handler) serveRequest(r *request) error {
 	err := r.route.serve(h, r)
 	if errors.Is(err, catalog.ErrNoSuchBucket) && !r.settingsAreCurrent {
 		return h.retryRecreatedBucket(r)
+	}
+	return err
+}
+
+func (h *Handler) admitRequest(r *request) error {
+	err := h.admission.admitRequest(r)
+	if err != nil && r.getHeader("Expect") != "" && r.ContentLength != 0 {
+		// net/http would keep the connection, waiting for a body that is never sent.
+		_ = http.NewResponseController(r.writer).SetReadDeadline(time.Now())
 	}
 	return err
 }

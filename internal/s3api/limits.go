@@ -31,13 +31,16 @@ const (
 	maxDiscardedBytes         = 256 << 20 // of an upload that has failed
 	maxFormFieldBytes         = 64 << 10
 
-	defaultMaxRequests    = 2048
-	defaultMaxBufferBytes = 256 << 20
-	requestWaitTimeout    = time.Second
-	bufferWaitTimeout     = 10 * time.Second
-	// A form is authenticated by its fields, so anyone can make a node wait for them.
-	maxUnauthenticatedForms = 256
-	formFieldsTimeout       = 10 * time.Second
+	// DefaultMaxRequests keeps a node busy at 100,000 requests a second and a latency of 15 ms.
+	DefaultMaxRequests = 2048
+	// DefaultMaxBufferBytes keeps a node with one drive below 1 GiB.
+	DefaultMaxBufferBytes = 256 << 20
+	// requestWaitTimeout absorbs bursts and a failover. Beyond it, a client's backoff sheds load better.
+	requestWaitTimeout = time.Second
+	// bufferWaitTimeout is longer, because the transfers that hold buffers last for seconds.
+	bufferWaitTimeout = 10 * time.Second
+	// formFieldsTimeout is short: a form is authenticated by its fields, so anyone can make a node wait for them.
+	formFieldsTimeout = 10 * time.Second
 	// transferIdleTimeout ends a request whose client stops sending or receiving.
 	transferIdleTimeout = time.Minute
 	// listPageTimeout ends a ListObjectsV2 page that is still skipping delete markers.

@@ -140,7 +140,8 @@ func (h *Handler) copyBody(r *request, copyRequest *objects.CopyRequest) (catalo
 	if copyRequest.Size > maxPutBytes {
 		return catalog.PutResult{}, errInvalidRequest.withMessage("One copy is limited to 5 GiB, not %d bytes; copy ranges with UploadPartCopy.", copyRequest.Size)
 	}
-	if err := h.admission.reserveStream(r, 2*copyRequest.Size, streamBufferBytes+uploadBufferBytes); err != nil {
+	err := h.admission.reserveRead(r, copyRequest.Source, copyRequest.Size, min(copyRequest.Size, uploadBufferBytes))
+	if err != nil {
 		return catalog.PutResult{}, err
 	}
 	return runWithKeepAlive(r, func() (catalog.PutResult, error) { return h.objects.Copy(r.Context(), copyRequest) })

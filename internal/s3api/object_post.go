@@ -44,6 +44,9 @@ func (h *Handler) postObject(r *request) error {
 	if err := cmp.Or(validateKey(r.key), convertFormFields(fields), body.parseContentMD5(fields), body.parseChecksumHeaders(fields, nil)); err != nil {
 		return err
 	}
+	if err := h.admitRequest(r); err != nil {
+		return err
+	}
 	if err := h.authorizeRequest(r, clustermap.PermissionWrite); err != nil {
 		return err
 	}
@@ -61,10 +64,10 @@ func (h *Handler) postObject(r *request) error {
 
 // readUnauthenticatedForm limits the number and duration of the calls of readFormFields.
 func (h *Handler) readUnauthenticatedForm(r *request, connection *connectionReader) (http.Header, *multipart.Part, error) {
-	defer h.admission.formCount.Add(-1)
-	if h.admission.formCount.Add(1) > maxUnauthenticatedForms {
-		return nil, nil, errSlowDown
+	if err := h.admission.admitForm(); err != nil {
+		return nil, nil, err
 	}
+	defer h.admission.releaseForm()
 	_ = http.NewResponseController(r.writer).SetReadDeadline(time.Now().Add(formFieldsTimeout)) // as in extendReadDeadline
 	connection.isDeadlineFixed = true
 	defer func() { connection.isDeadlineFixed = false }()

@@ -52,7 +52,7 @@ func (h *Handler) storeRequestBody(r *request, put *objects.PutRequest, algorith
 
 // storeBody stores body as a version or a part, and sets the response headers that describe it.
 func (h *Handler) storeBody(r *request, put *objects.PutRequest, body *requestBody) (catalog.PutResult, error) {
-	if err := h.admission.reserveStream(r, body.size, uploadBufferBytes); err != nil {
+	if err := h.admission.reserveUpload(r, body.size); err != nil {
 		return catalog.PutResult{}, err
 	}
 	put.Size, put.Body = body.size, body

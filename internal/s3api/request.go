@@ -29,7 +29,7 @@ type request struct {
 	settingsAreCurrent bool
 	bucket             *clustermap.Bucket
 
-	reservedBytes int64
+	held          holdings
 	receivedBytes int64
 	sentBytes     int64
 	status        int // zero until the response has started

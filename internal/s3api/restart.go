@@ -17,7 +17,6 @@ func restartIfDeleted(serve func(*Handler, *request) error) func(*Handler, *requ
 			if r.status != 0 || restartCount == maxRestarts || !errors.Is(err, objects.ErrDeletedDuringRead) {
 				return err
 			}
-			h.admission.releaseMemory(r)
 			for _, name := range []string{"ETag", "Last-Modified", "X-Amz-Version-Id", "X-Amz-Copy-Source-Version-Id"} {
 				delete(r.writer.Header(), name)
 			}

@@ -10,9 +10,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/poolstore/poolstore/internal/catalog/catalogtest"
-	"github.com/poolstore/poolstore/internal/clustermap"
-	"github.com/poolstore/poolstore/internal/objects"
 	"github.com/poolstore/poolstore/internal/record"
 )
 
@@ -22,19 +19,13 @@ func TestRequestRestartsIfItsVersionIsFreedBeforeTheFirstByte(t *testing.T) {
 		newTestRequest(http.MethodPut, "/videos/copy", "", "X-Amz-Copy-Source", "videos/key"),
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			cluster := catalogtest.NewCluster(t, 1)
+			gateway, cluster := newStorageGateway(t, Config{})
 			node := cluster.Gateway
-			gateway := newTestGateway(Config{Objects: objects.New(objects.Config{
-				Transport: node.Transport, View: cluster.View, Catalog: node.Client.ObjectClient, Extents: node.Extents, Packer: node.Packer,
-			})})
-			cluster.UpdateSettings(func(settings *clustermap.Settings) {
-				settings.Buckets, settings.Keys = gateway.GetSettings().Buckets, gateway.GetSettings().Keys
-			})
 			require.Empty(t, getErrorCode(t, gateway.sendAsAdmin(http.MethodPut, "/videos/key", strings.Repeat("a", 9<<20))))
 
 			// The request looks its version up, and then waits for memory.
 			admission, responses := gateway.handler.admission, make(chan *httptest.ResponseRecorder, 1)
-			require.NoError(t, admission.buffers.Acquire(t.Context(), admission.maxBufferBytes))
+			held := exhaustBudget(t, admission.buffers, shareKey{classLargeDownload, "admin", "192.0.2.1"}, streamBufferBytes)
 			go func() { responses <- gateway.sendAs("admin", httpRequest) }()
 			time.Sleep(100 * time.Millisecond)
 			require.Empty(t, getErrorCode(t, gateway.sendAsAdmin(http.MethodDelete, "/videos/key", "")))
@@ -45,7 +36,9 @@ func TestRequestRestartsIfItsVersionIsFreedBeforeTheFirstByte(t *testing.T) {
 			require.NoError(t, err)
 			drives.DeleteShards(t.Context(), dropped, false)
 			require.Empty(t, responses)
-			admission.buffers.Release(admission.maxBufferBytes)
+			for index := range held {
+				admission.buffers.releaseGrant(&held[index])
+			}
 
 			response := <-responses
 			require.Equal(t, "NoSuchKey", getErrorCode(t, response))

@@ -42,14 +42,14 @@ func TestStateMachineAndListingDoNoNetworkIO(t *testing.T) {
 	for _, pattern := range []string{"catalog/statemachine/*.go", "catalog/listing/*.go"} {
 		visitSelectors(t, pattern, func(fileName, selector string) {
 			if selector != "rpc.ReleaseBuffer" {
-				assert.NotRegexp(t, `^(net|http|socket|rpc|catalogclient|catalogserver)\.`, selector, fileName)
+				assert.NotRegexp(t, `^(net|http|rpc|catalogclient|catalogserver)\.`, selector, fileName)
 			}
 		})
 	}
 }
 
 func TestS3CodeHoldsOnlyTheObjectClient(t *testing.T) {
-	for _, pattern := range []string{"s3api/*.go", "objects/*.go", "fastpath/*.go"} {
+	for _, pattern := range []string{"s3api/*.go", "objects/*.go"} {
 		visitSelectors(t, pattern, func(fileName, selector string) {
 			if selector != "catalogclient.ObjectClient" {
 				assert.NotRegexp(t, `^(catalogclient|catalogserver|statemachine)\.`, selector, fileName)

@@ -28,7 +28,10 @@ type fixture struct {
 }
 
 func newFixture(t *testing.T) *fixture {
-	cluster := harness.StartCluster(t, 1, harness.SmallShape)
+	return newClusterFixture(t, harness.StartCluster(t, 1, harness.SmallShape))
+}
+
+func newClusterFixture(t *testing.T, cluster *harness.Cluster) *fixture {
 	f := &fixture{cluster.ConnectS3(cluster.Nodes[0]), t, cluster}
 	f.requireSuccess(f.CreateBucket(t.Context(), &s3.CreateBucketInput{Bucket: bucket}))
 	return f

@@ -1,0 +1,79 @@
+package cli
+
+import (
+	"fmt"
+	"math"
+	"syscall"
+
+	"github.com/KimMachineGun/automemlimit/memlimit"
+
+	"github.com/poolstore/poolstore/internal/s3api"
+)
+
+// These limits are listed in docs/limits.md.
+const (
+	// defaultMaxConnections take about 200 MiB with TLS.
+	defaultMaxConnections = 8192
+	// Clients get 3/8 of the descriptors. Their reads of tiers can take 1/8 more, and shard files 1/4.
+	// That leaves 1/4 for catalogs and peers.
+	connectionDescriptorShare = 3.0 / 8
+	// The soft memory limit is the cache plus these amounts. Admission control bounds the
+	// live memory, and the limit keeps garbage from doubling it.
+	baseMemoryBytes  = 576 << 20
+	driveMemoryBytes = 128 << 20
+	// cgroupMemoryShare leaves the rest of a cgroup's limit for the executable, socket buffers and dirty pages.
+	cgroupMemoryShare = 0.8
+)
+
+// hostLimits are what the operating system allows the process.
+type hostLimits struct {
+	descriptorCount, memoryBytes uint64
+}
+
+func readHostLimits() (hostLimits, error) {
+	var descriptors syscall.Rlimit // the Go runtime has raised the soft limit to the hard one
+	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &descriptors); err != nil {
+		return hostLimits{}, fmt.Errorf("read the limit of open files: %w", err)
+	}
+	memoryBytes, err := memlimit.FromCgroup()
+	if err != nil { // there is no cgroup, or it has no limit
+		memoryBytes = math.MaxUint64
+	}
+	return hostLimits{descriptors.Cur, memoryBytes}, nil
+}
+
+// serverLimits divide hostLimits among the parts of a node.
+type serverLimits struct {
+	softMemoryBytes, cacheBytes int64
+	s3                          s3api.Limits
+	maxConnections              int
+	connectionRemedy            string
+}
+
+// computeLimits shrinks the cache and the budgets of clients until they fit host.
+func (o *serverOptions) computeLimits(host hostLimits) serverLimits {
+	neededBytes := float64(o.CacheBytes) + baseMemoryBytes + float64(len(o.Drives)*driveMemoryBytes)
+	memoryScale := min(1, cgroupMemoryShare*float64(host.memoryBytes)/neededBytes)
+	// The drives' memory does not shrink, so the rest must shrink faster than the total.
+	budgetScale := memoryScale * memoryScale
+	descriptorScale := connectionDescriptorShare * float64(host.descriptorCount) / defaultMaxConnections
+	limits := serverLimits{
+		softMemoryBytes:  int64(memoryScale * neededBytes),
+		cacheBytes:       int64(budgetScale * float64(o.CacheBytes)),
+		maxConnections:   int(math.Ceil(min(budgetScale, descriptorScale) * defaultMaxConnections)),
+		connectionRemedy: "spread the clients over more nodes, or shrink their connection pools",
+	}
+	// Half of the connections stay free of admitted requests, so slow transfers cannot take them all.
+	limits.s3.MaxRequests = min(int(math.Ceil(budgetScale*s3api.DefaultMaxRequests)), (limits.maxConnections+1)/2)
+	limits.s3.MaxBufferBytes = int64(budgetScale * s3api.DefaultMaxBufferBytes)
+	switch {
+	case descriptorScale < budgetScale:
+		limits.connectionRemedy = fmt.Sprintf(
+			"raise the limit of open files (LimitNOFILE, or ulimit -n) from %d to at least 65536, and restart the node",
+			host.descriptorCount)
+	case budgetScale < 1:
+		limits.connectionRemedy = fmt.Sprintf("raise the cgroup's memory limit from %d to at least %.0f MiB, and restart the node",
+			host.memoryBytes>>20, math.Ceil(neededBytes/cgroupMemoryShare/(1<<20)))
+	}
+	return limits
+}

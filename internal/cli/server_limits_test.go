@@ -1,0 +1,31 @@
+package cli
+
+import (
+	"math"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/poolstore/poolstore/internal/s3api"
+)
+
+func TestLimitsFitTheHost(t *testing.T) {
+	options := serverOptions{Drives: []string{"drive"}, CacheBytes: 192 << 20}
+	ample := options.computeLimits(hostLimits{65536, math.MaxUint64})
+	require.Equal(t, serverLimits{
+		softMemoryBytes: 896 << 20, cacheBytes: 192 << 20, maxConnections: 8192, connectionRemedy: ample.connectionRemedy,
+		s3: s3api.Limits{MaxRequests: 2048, MaxBufferBytes: 256 << 20},
+	}, ample)
+
+	fewDescriptors := options.computeLimits(hostLimits{1024, math.MaxUint64})
+	require.Equal(t, 384, fewDescriptors.maxConnections)
+	require.Equal(t, s3api.Limits{MaxRequests: 192, MaxBufferBytes: 256 << 20}, fewDescriptors.s3)
+	require.Contains(t, fewDescriptors.connectionRemedy, "ulimit -n) from 1024")
+
+	littleMemory := options.computeLimits(hostLimits{65536, 560 << 20})
+	require.Equal(t, serverLimits{
+		softMemoryBytes: 448 << 20, cacheBytes: 48 << 20, maxConnections: 2048,
+		connectionRemedy: "raise the cgroup's memory limit from 560 to at least 1120 MiB, and restart the node",
+		s3:               s3api.Limits{MaxRequests: 512, MaxBufferBytes: 64 << 20},
+	}, littleMemory)
+}

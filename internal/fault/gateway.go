@@ -1,0 +1,9 @@
+package fault
+
+// The faults of a node's S3 endpoint.
+const (
+	// ConnectionLimit means that clients have recently opened as many connections as the node allows.
+	ConnectionLimit Kind = "connection_limit"
+	// DescriptorsExhausted means that the process or the system has recently had no file descriptor left.
+	DescriptorsExhausted Kind = "descriptors_exhausted"
+)

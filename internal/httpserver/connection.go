@@ -1,0 +1,121 @@
+package httpserver
+
+import (
+	"container/list"
+	"math"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// maxIncompleteHeadBytes holds the TLS handshakes of about 6,000 connections. Parsing multiplies the bytes of
+// a head by about 3, or by 16 if its fields are as short as possible.
+const maxIncompleteHeadBytes = 16 << 20
+
+var clockOrigin = time.Now()
+
+// readMonotonicClock returns nanoseconds since the process started.
+func readMonotonicClock() int64 { return int64(time.Since(clockOrigin)) }
+
+// connection is an accepted socket. With TLS, it carries the encrypted bytes.
+type connection struct {
+	*net.TCPConn
+	listener *listener
+	// idleSince is the readMonotonicClock time since which no handler runs, or math.MaxInt64 while one does.
+	idleSince atomic.Int64
+
+	// headBytes counts the received bytes of the next request's head. It is noHead until the current request has ended.
+	headBytes atomic.Int64
+	// isCharged is set before the budget is charged, so that a connection without a charge takes no lock.
+	isCharged atomic.Bool
+	charge    *list.Element // guarded by headBudget.mutex
+}
+
+const noHead = -1
+
+func (c *connection) markIdle() { c.idleSince.Store(readMonotonicClock()) }
+
+func (c *connection) markActive() {
+	c.idleSince.Store(math.MaxInt64)
+	c.resetHead(noHead)
+}
+
+func (c *connection) resetHead(headBytes int64) {
+	c.headBytes.Store(headBytes)
+	if c.isCharged.Swap(false) {
+		c.listener.heads.releaseCharge(c)
+	}
+}
+
+// Read charges the bytes of a head only when it needs more of them. It can
+// run beside markActive, because net/http watches for a disconnect by reading.
+func (c *connection) Read(buffer []byte) (int, error) {
+	headBytes := c.headBytes.Load()
+	if headBytes > 0 {
+		c.isCharged.Store(true)
+		for _, evicted := range c.listener.heads.updateCharge(c) {
+			_ = evicted.Close() // net/http may have closed it meanwhile
+		}
+	}
+	count, err := c.TCPConn.Read(buffer)
+	if headBytes != noHead {
+		c.headBytes.CompareAndSwap(headBytes, headBytes+int64(count))
+	}
+	return count, err
+}
+
+// Close implements net.Conn. net/http calls it after the last Read, even if the connection was evicted.
+func (c *connection) Close() error {
+	err := c.TCPConn.Close()
+	c.listener.heads.releaseCharge(c)
+	c.listener.releaseSlot(c)
+	return err
+}
+
+// headBudget bounds the bytes that have been received of incomplete heads and handshakes.
+type headBudget struct {
+	mutex      sync.Mutex
+	totalBytes int64
+	charges    list.List // of *headCharge, oldest first
+}
+
+type headCharge struct {
+	conn      *connection
+	byteCount int64
+}
+
+// updateCharge sets the charge of conn, and returns the oldest connections that must close to pay for it.
+func (b *headBudget) updateCharge(conn *connection) (evicted []*connection) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	byteCount := conn.headBytes.Load()
+	if byteCount == noHead {
+		return nil
+	}
+	if conn.charge == nil {
+		conn.charge = b.charges.PushBack(&headCharge{conn: conn})
+	}
+	charge := conn.charge.Value.(*headCharge)
+	b.totalBytes += byteCount - charge.byteCount
+	charge.byteCount = byteCount
+	for b.totalBytes > maxIncompleteHeadBytes {
+		oldest := b.charges.Front().Value.(*headCharge).conn
+		b.releaseChargeLocked(oldest)
+		evicted = append(evicted, oldest)
+	}
+	return evicted
+}
+
+func (b *headBudget) releaseCharge(conn *connection) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.releaseChargeLocked(conn)
+}
+
+func (b *headBudget) releaseChargeLocked(conn *connection) {
+	if conn.charge != nil {
+		b.totalBytes -= b.charges.Remove(conn.charge).(*headCharge).byteCount
+		conn.charge = nil
+	}
+}

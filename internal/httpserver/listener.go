@@ -1,0 +1,154 @@
+package httpserver
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/poolstore/poolstore/internal/fault"
+)
+
+const (
+	// minEvictionAge spares connections whose next request is probably in transit: closing one resets that request.
+	minEvictionAge = time.Second
+	// evictionSampleSize connections are compared to choose the one to close, so that the cost is constant.
+	evictionSampleSize = 64
+	// evictionInterval separates two samples that have found no connection to close.
+	evictionInterval = 2 * time.Millisecond
+	// rotationsPerSecond drains Linux's default listen backlog of 4,096 in about 4 s, well within a client's
+	// timeout. The TLS handshakes of the clients that reconnect then take less than one core.
+	rotationsPerSecond = 1000
+	// faultLifetime keeps a fault visible for several polls and scrapes after its last occurrence.
+	faultLifetime = time.Minute
+)
+
+// listener keeps at most maxConnections open, plus the one that waits in Accept.
+//
+// At the limit, no connection is refused and none with a request is closed. A new one waits, as
+// later ones do in the kernel's backlog, until a slot is freed in one of two ways:
+//   - eviction closes a connection that has been idle for minEvictionAge;
+//   - rotation sends "Connection: close" with a response, so that busy clients share the slots.
+type listener struct {
+	*net.TCPListener
+	config Config
+	heads  headBudget
+
+	slots     chan struct{} // holds an element for each open connection
+	closed    chan struct{}
+	closeOnce sync.Once
+	isWaiting atomic.Bool // Accept waits for a slot
+	rotations *rate.Limiter
+
+	mutex sync.Mutex
+	open  map[*connection]struct{}
+
+	faultTimers map[fault.Kind]*time.Timer // used only by Accept
+}
+
+func newListener(socket *net.TCPListener, config Config) *listener {
+	return &listener{
+		TCPListener: socket, config: config,
+		slots: make(chan struct{}, config.MaxConnections), closed: make(chan struct{}),
+		rotations: rate.NewLimiter(rotationsPerSecond, rotationsPerSecond/10),
+		open:      map[*connection]struct{}{}, faultTimers: map[fault.Kind]*time.Timer{},
+	}
+}
+
+// Accept implements net.Listener.
+func (l *listener) Accept() (net.Conn, error) {
+	socket, err := l.AcceptTCP()
+	if errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) {
+		l.reportFault(fault.DescriptorsExhausted, "the node cannot accept connections: "+err.Error(),
+			"raise the limit of open files (LimitNOFILE, or ulimit -n) and restart the node")
+	}
+	if err != nil {
+		return nil, err
+	}
+	if !l.acquireSlot() {
+		return nil, errors.Join(net.ErrClosed, socket.Close())
+	}
+	conn := &connection{TCPConn: socket, listener: l}
+	conn.markIdle()
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.open[conn] = struct{}{}
+	return conn, nil
+}
+
+// Close implements net.Listener.
+func (l *listener) Close() error {
+	l.closeOnce.Do(func() { close(l.closed) })
+	return l.TCPListener.Close()
+}
+
+// acquireSlot returns false if the listener is closed first.
+func (l *listener) acquireSlot() bool {
+	select {
+	case l.slots <- struct{}{}:
+		return true
+	default:
+	}
+	l.reportFault(fault.ConnectionLimit, fmt.Sprintf(
+		"clients have reached the limit of %d connections; new ones wait, and idle ones are closed", cap(l.slots)),
+		l.config.LimitRemedy)
+	l.isWaiting.Store(true)
+	defer l.isWaiting.Store(false)
+	for {
+		if idle := l.findIdleConnection(); idle != nil {
+			_ = idle.Close() // net/http may have closed it meanwhile
+		}
+		select {
+		case l.slots <- struct{}{}:
+			return true
+		case <-l.closed:
+			return false
+		case <-time.After(evictionInterval):
+		}
+	}
+}
+
+// findIdleConnection returns the longest idle connection of a random sample, or nil if none may be evicted.
+func (l *listener) findIdleConnection() (oldest *connection) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	oldestTime, sampleSize := readMonotonicClock()-int64(minEvictionAge), 0
+	for conn := range l.open {
+		if idleSince := conn.idleSince.Load(); idleSince < oldestTime {
+			oldest, oldestTime = conn, idleSince
+		}
+		sampleSize++
+		if sampleSize == evictionSampleSize {
+			break
+		}
+	}
+	return oldest
+}
+
+// takeRotation reports whether the caller must close its connection after the current response.
+func (l *listener) takeRotation() bool { return l.isWaiting.Load() && l.rotations.Allow() }
+
+// releaseSlot may be called repeatedly for one connection.
+func (l *listener) releaseSlot(conn *connection) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if _, isOpen := l.open[conn]; isOpen {
+		delete(l.open, conn)
+		<-l.slots
+	}
+}
+
+// reportFault sets a report that lasts for faultLifetime.
+func (l *listener) reportFault(kind fault.Kind, cause, remedy string) {
+	if timer := l.faultTimers[kind]; timer != nil {
+		timer.Reset(faultLifetime)
+	} else {
+		l.faultTimers[kind] = time.AfterFunc(faultLifetime, func() { l.config.Faults.ClearReport(kind, "") })
+	}
+	l.config.Faults.SetReport(fault.Report{Kind: kind, Cause: cause, Remedy: remedy})
+}
