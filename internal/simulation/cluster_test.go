@@ -18,7 +18,7 @@ import (
 
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/control"
-	"github.com/poolstore/poolstore/internal/drive/drivetest"
+	"github.com/poolstore/poolstore/internal/drive"
 	"github.com/poolstore/poolstore/internal/node"
 	"github.com/poolstore/poolstore/internal/rpc/rpctest"
 	"github.com/poolstore/poolstore/internal/tier/tiertest"
@@ -39,6 +39,7 @@ type cluster struct {
 	random       *rand.Rand
 	network      *rpctest.Network
 	tier         *tiertest.Store
+	tierHang     gate
 	servers      []*server
 	parityShards int
 	setSizes     map[string]int // by pool
@@ -49,7 +50,8 @@ type cluster struct {
 	background   sync.WaitGroup
 }
 
-// newCluster lays out three pools of 2+1 or 3+1 sets or, for every fourth seed, 3+2. A few pools have two sets.
+// newCluster lays out three pools of 2+1 or 3+1 sets or, for every fourth seed, 3+2. A few pools have two sets,
+// and most have an SSD in each machine.
 func newCluster(ctx context.Context, t *testing.T, seed uint64, logger *slog.Logger) *cluster {
 	c := &cluster{
 		test: t, ctx: ctx, logger: logger, random: rand.New(rand.NewPCG(seed, 0x51)),
@@ -68,14 +70,20 @@ func newCluster(ctx context.Context, t *testing.T, seed uint64, logger *slog.Log
 		if c.setSizes[getPoolName(pool)] = setSize; c.random.IntN(8) == 0 && setSize == 3 {
 			setCount = 2
 		}
+		hasSSD := c.random.IntN(4) > 0
 		for range setSize * setCount {
-			s := &server{name: fmt.Sprint("node-", len(c.servers)+1), pool: getPoolName(pool), disk: drivetest.NewFS(), shardAccesses: make(chan struct{})}
-			s.syncDelay.Store(int64(c.syncDelay))
+			s := &server{
+				name: fmt.Sprint("node-", len(c.servers)+1), pool: getPoolName(pool),
+				storage: newStorage(hasSSD), shardAccesses: make(chan struct{}),
+			}
+			s.setSyncDelay(c.syncDelay)
 			c.servers = append(c.servers, s)
 		}
 	}
 	return c
 }
+
+func newRandom(seed uint64) *rand.Rand { return rand.New(rand.NewPCG(seed, 0)) }
 
 func getPoolName(index int) string { return fmt.Sprint("pool-", index+1) }
 
@@ -107,14 +115,24 @@ func (c *cluster) start(servers ...*server) {
 		}
 		s.outageID.Store(0)
 		c.network.Resume(s.getAddress())
-		p := &process{connections: make(chan net.Conn), stopped: make(chan struct{}), tier: c.tier}
+		p := &process{
+			connections: make(chan net.Conn), stopped: make(chan struct{}), tier: c.tier, tierHang: &c.tierHang, server: s,
+		}
+		var catalogFS drive.FS
+		if s.ssd != nil {
+			catalogFS = serverFS{s.ssd, s, &s.ssdTiming, p.stopped}
+		}
+		// A start reads and writes the devices, and the test's goroutine must not wait for them.
+		s.diskTiming.hang.open()
+		s.ssdTiming.hang.open()
 		logger := c.logger.With("server", s.name)
 		var err error
 		p.Node, err = node.Start(node.Config{
 			Name: s.name, Network: c.network.NewHost(s.getAddress()), ListenAddress: s.getAddress(), Endpoint: s.getEndpoint(),
-			Join:   []string{c.servers[0].getAddress(), c.servers[len(c.servers)-1].getAddress()},
-			Drives: []node.DriveConfig{{Path: "/drive", FS: serverFS{s.disk, s}}},
-			Secret: "simulation", CacheBytes: 1 << 20, LogBytes: c.logBytes, TierTransport: p, LateUploadWindow: 10 * time.Second, Now: s.readClock, Logger: logger,
+			Join:      []string{c.servers[0].getAddress(), c.servers[len(c.servers)-1].getAddress()},
+			Drives:    []node.DriveConfig{{Path: "/drive", FS: serverFS{s.disk, s, &s.diskTiming, p.stopped}}},
+			CatalogFS: catalogFS,
+			Secret:    "simulation", CacheBytes: 1 << 20, LogBytes: c.logBytes, TierTransport: p, LateUploadWindow: 10 * time.Second, Now: s.readClock, Logger: logger,
 		})
 		require.NoError(c.test, err, "start %s", s.name)
 		p.httpServer.Handler = http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
@@ -143,16 +161,16 @@ func (c *cluster) crash(servers ...*server) {
 	for _, s := range servers {
 		if p := s.process.Swap(nil); p != nil {
 			c.network.Crash(s.getAddress())
-			require.NoError(c.test, errors.Join(p.Close(), p.httpServer.Close()))
 			c.beginOutage(s)
 			processes = append(processes, p)
 		}
 	}
-	random := rand.New(rand.NewPCG(c.random.Uint64(), 0)) // keeps the schedule independent of the disks' contents
+	random := newRandom(c.random.Uint64()) // keeps the schedule independent of the disks' contents
 	for _, s := range servers {
-		s.disk = s.disk.CrashClone(random)
+		s.storage = s.cloneAfterPowerLoss(random)
 	}
-	for _, p := range processes {
+	for _, p := range processes { // This ends their hangs, which must not happen before the disks are copied.
+		require.NoError(c.test, errors.Join(p.Close(), p.httpServer.Close()))
 		c.background.Go(func() { _ = p.Node.Close() }) // reports injected I/O errors
 	}
 }

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strings"
@@ -13,51 +14,57 @@ import (
 // maxClockOffset is below the skew at which S3 signatures are refused.
 const maxClockOffset = 5 * time.Minute
 
-const diskBytes = 1 << 40
+// One round in longRoundInterval outlasts the timeouts after which a device, a tier or a request counts as hung.
+const longRoundInterval, longRoundDuration = 20, 40 * time.Second
 
 // fault is one kind of failure. It lasts until endFaults, unless it says otherwise.
 type fault struct {
 	name string
 	// losesData restricts the fault to a fixed choice of as many servers as a set has parity shards.
 	losesData bool
+	// isPending marks a fault that fails some seeds until its fix exists.
+	isPending bool
 	inject    func(c *cluster, s *server)
 }
 
-func listFaults() []fault {
+func listMachineFaults() []fault {
 	return []fault{
-		{"crash", false, func(c *cluster, s *server) { c.crash(s) }},
-		{"crash and restart", false, func(c *cluster, s *server) { c.restart(s) }},
-		{"graceful restart", false, (*cluster).restartGracefully},
-		{"power loss of the pool", false, func(c *cluster, s *server) { c.restart(c.getPoolServers(s.pool)...) }},
-		{"power loss of all", false, func(c *cluster, _ *server) { c.restart(c.servers...) }},
-		{"pause", false, (*cluster).pause},
-		{"partition", false, func(c *cluster, s *server) { c.partition(s, true) }},
-		{"one-way partition", false, func(c *cluster, s *server) { c.partition(s, false) }},
-		{"connection reset", false, func(c *cluster, s *server) { c.network.ResetConnections(s.getAddress()) }},
-		{"delay and duplication", false, func(c *cluster, _ *server) {
+		{name: "crash", inject: func(c *cluster, s *server) { c.crash(s) }},
+		{name: "crash and restart", inject: func(c *cluster, s *server) { c.restart(s) }},
+		{name: "graceful restart", inject: (*cluster).restartGracefully},
+		{name: "power loss of the pool", inject: func(c *cluster, s *server) { c.restart(c.getPoolServers(s.pool)...) }},
+		{name: "power loss of all", inject: func(c *cluster, _ *server) { c.restart(c.servers...) }},
+		{name: "pause", inject: (*cluster).pause},
+		{name: "partition", inject: func(c *cluster, s *server) { c.partition(s, true) }},
+		{name: "one-way partition", inject: func(c *cluster, s *server) { c.partition(s, false) }},
+		{name: "connection reset", inject: func(c *cluster, s *server) { c.network.ResetConnections(s.getAddress()) }},
+		{name: "delay and duplication", inject: func(c *cluster, _ *server) {
 			c.network.SetConditions(rpctest.Conditions{Delay: normalLinkDelay, Jitter: c.drawDuration(200 * time.Millisecond), DuplicateMessages: 0.1})
 		}},
-		{"clock jump", false, func(c *cluster, s *server) {
+		{name: "clock jump", inject: func(c *cluster, s *server) {
 			s.clockOffset.Store(c.random.Int64N(int64(2*maxClockOffset)) - int64(maxClockOffset))
 			c.logf("the clock of %s is off by %v", s.name, time.Duration(s.clockOffset.Load()))
 		}},
-		{"slow disk", false, func(c *cluster, s *server) { s.syncDelay.Store(int64(c.drawDuration(4 * time.Second))) }},
-		{"I/O errors", false, func(c *cluster, s *server) {
-			s.hasFailedDisk = true
-			s.disk.FailOperations([]drivetest.Operation{
-				drivetest.OperationRead, drivetest.OperationWrite, drivetest.OperationSync, drivetest.OperationMetadata,
-			}[c.random.IntN(4)])
+		{name: "slow device", inject: (*cluster).slowDevices},
+		{name: "I/O errors", inject: (*cluster).failDevices},
+		{name: "tier outage", inject: func(c *cluster, _ *server) { c.tier.IsDown.Store(true) }},
+		{name: "image", losesData: true, inject: func(_ *cluster, s *server) { s.oldStorage = s.cloneAfterPowerLoss(nil) }},
+		{name: "rollback", losesData: true, inject: func(c *cluster, s *server) {
+			c.replaceDevices(s, s.oldStorage.cloneAfterPowerLoss(nil).drawDevices(c.random))
 		}},
-		{"full disk", false, func(_ *cluster, s *server) { s.disk.SetCapacity(1) }},
-		{"tier outage", false, func(c *cluster, _ *server) { c.tier.IsDown.Store(true) }},
-		{"disk image", true, func(_ *cluster, s *server) { s.oldDisk = s.disk.CrashClone(nil) }},
-		{"disk rollback", true, func(c *cluster, s *server) { c.replaceDisk(s, s.oldDisk.CrashClone(nil)) }},
-		{"empty disk", true, func(c *cluster, s *server) {
-			s.oldDisk = drivetest.NewFS()
-			c.replaceDisk(s, drivetest.NewFS())
-		}},
-		{"bit flips", true, (*cluster).flipBits},
+		{name: "empty device", losesData: true, inject: (*cluster).emptyDevices},
+		{name: "bit flips", losesData: true, inject: (*cluster).flipBits},
 	}
+}
+
+// listFaults returns the faults that -faults names, or else those that are not pending.
+func listFaults() []fault {
+	return slices.DeleteFunc(append(listMachineFaults(), listResourceFaults()...), func(f fault) bool {
+		if *faultsFlag != "" {
+			return !slices.Contains(strings.Split(*faultsFlag, ","), f.name)
+		}
+		return f.isPending && !*pendingFlag
+	})
 }
 
 // drawDuration returns a duration up to limit, spread over three orders of magnitude.
@@ -84,10 +91,40 @@ func (c *cluster) restartGracefully(s *server) {
 	c.restart(s)
 }
 
-func (c *cluster) replaceDisk(s *server, disk *drivetest.FS) {
+// replaceDevices restarts s with those devices of replacement that are not nil.
+func (c *cluster) replaceDevices(s *server, replacement storage) {
+	c.logf("replacing the %v of %s", replacement, s.name)
 	c.crash(s)
-	s.disk = disk
+	s.storage = storage{cmp.Or(replacement.disk, s.disk), cmp.Or(replacement.ssd, s.ssd)}
 	c.start(s)
+}
+
+// emptyDevices also discards the images of the lost devices, to which nothing can roll back.
+func (c *cluster) emptyDevices(s *server) {
+	empty := newStorage(s.ssd != nil).drawDevices(c.random)
+	s.oldStorage = storage{cmp.Or(empty.disk, s.oldStorage.disk), cmp.Or(empty.ssd, s.oldStorage.ssd)}.cloneAfterPowerLoss(nil)
+	c.replaceDevices(s, empty)
+}
+
+func (c *cluster) slowDevices(s *server) {
+	devices, delay := s.drawDevices(c.random), c.drawDuration(4*time.Second)
+	c.logf("a sync takes %v on the %v of %s", delay, devices, s.name)
+	if devices.disk != nil {
+		s.diskTiming.syncDelay.Store(int64(delay))
+	}
+	if devices.ssd != nil {
+		s.ssdTiming.syncDelay.Store(int64(delay))
+	}
+}
+
+func (c *cluster) failDevices(s *server) {
+	operations := []drivetest.Operation{
+		drivetest.OperationRead, drivetest.OperationWrite, drivetest.OperationSync, drivetest.OperationMetadata,
+	}
+	devices, operation := s.drawDevices(c.random), operations[c.random.IntN(len(operations))]
+	c.logf("each %s fails on the %v of %s", operation, devices, s.name)
+	s.hasFailedDevice = true
+	devices.forEach(func(device *drivetest.FS) { device.FailOperations(operation) })
 }
 
 // partition separates s, and a random share of the others, from the rest.
@@ -116,12 +153,14 @@ func (c *cluster) partition(s *server, isSymmetric bool) {
 
 // flipBits damages files in subdirectories. The root holds the drive's identity, whose loss equals an empty disk.
 func (c *cluster) flipBits(s *server) {
-	names := slices.DeleteFunc(s.disk.ListFiles("."), func(name string) bool { return !strings.Contains(name, "/") })
+	devices := s.listDevices()
+	device := devices[c.random.IntN(2)%len(devices)]
+	names := slices.DeleteFunc(device.ListFiles("."), func(name string) bool { return !strings.Contains(name, "/") })
 	s.hasFlippedBits, c.lastFlipTime = true, time.Now()
 	for range 8 {
 		if index, offset := c.random.Int(), c.random.Int64(); len(names) > 0 {
 			c.logf("flipping a bit in %s", names[index%len(names)])
-			s.disk.FlipBit(names[index%len(names)], offset)
+			device.FlipBit(names[index%len(names)], offset)
 		}
 	}
 }
@@ -129,13 +168,14 @@ func (c *cluster) flipBits(s *server) {
 func (c *cluster) endFaults() {
 	c.logf("ending all faults")
 	for _, s := range c.servers {
-		if s.syncDelay.Store(int64(c.syncDelay)); s.hasFailedDisk {
+		s.setSyncDelay(c.syncDelay)
+		if s.hasFailedDevice {
 			c.crash(s)
-			s.hasFailedDisk = false
+			s.hasFailedDevice = false
 		}
 		s.outageID.Store(0)
-		s.disk.SetCapacity(diskBytes)
 	}
+	c.endResourceFaults()
 	c.network.Heal()
 	c.network.SetConditions(rpctest.Conditions{Delay: normalLinkDelay})
 	c.tier.IsDown.Store(false)
@@ -147,10 +187,10 @@ func (c *cluster) endFaults() {
 func (o *operator) injectFaults(roundCount int) {
 	faults, random := listFaults(), o.random
 	random.Shuffle(len(faults), func(i, j int) { faults[i], faults[j] = faults[j], faults[i] })
-	faults = faults[:2+random.IntN(6)]
+	faults = faults[:min(2+random.IntN(7), len(faults))]
 	damageable := random.Perm(len(o.servers))[:o.parityShards]
 	for _, index := range damageable {
-		o.servers[index].oldDisk = o.servers[index].disk.CrashClone(nil)
+		o.servers[index].oldStorage = o.servers[index].cloneAfterPowerLoss(nil)
 	}
 	for range roundCount {
 		o.sendRandomCommand()
@@ -171,6 +211,9 @@ func (o *operator) injectFaults(roundCount int) {
 			}
 		}
 		time.Sleep(o.drawDuration(8*time.Second) + o.drawDuration(8*time.Second))
+		if random.IntN(longRoundInterval) == 0 {
+			time.Sleep(longRoundDuration)
+		}
 		o.probeDeposedLeaders()
 		o.endFaults()
 		time.Sleep(time.Duration(random.Int64N(int64(2 * time.Second))))

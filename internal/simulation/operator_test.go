@@ -203,22 +203,6 @@ func (o *operator) replaceEmptiedNodes() {
 	}
 }
 
-// waitForRun returns the last run, once it has ended. Its ID is zero if there was none.
-func (o *operator) waitForRun() (last control.RunStatus) {
-	o.test.Helper()
-	o.waitUntil("the run has ended", func() error {
-		runs, err := o.getAgent().ListRuns(o.ctx, control.RunQuery{Limit: 1})
-		if err != nil || len(runs) == 0 {
-			return err
-		}
-		if last = runs[0]; last.State == control.RunRunning || last.State == control.RunStalled {
-			return fmt.Errorf("%+v", last)
-		}
-		return o.getAgent().Sync(o.ctx)
-	})
-	return last
-}
-
 // completeRun starts a run on a cluster without faults and requires it to succeed.
 func (o *operator) completeRun(request control.Request) {
 	o.test.Helper()

@@ -15,7 +15,6 @@ import (
 	"github.com/poolstore/poolstore/internal/catalog/catalogserver"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/control"
-	"github.com/poolstore/poolstore/internal/drive/drivetest"
 	"github.com/poolstore/poolstore/internal/extent"
 	"github.com/poolstore/poolstore/internal/record"
 	"github.com/poolstore/poolstore/internal/rpc"
@@ -32,7 +31,7 @@ type setImage struct {
 	set         *clustermap.Set
 	descriptors []extent.Descriptor
 	ranges      []record.Range
-	disks       []*drivetest.FS // by member
+	members     []storage
 	// lostMembers is a bit mask of the members that count as lost already.
 	lostMembers uint
 }
@@ -80,21 +79,33 @@ func (c *cluster) checkRedundancy() {
 	}
 }
 
-// captureSet must not block, so that no simulated time passes.
-func (c *cluster) captureSet(current *clustermap.Map, id clustermap.SetID) *setImage {
-	image := &setImage{clusterMap: current, set: current.GetSet(id)}
-	var newest *catalogserver.Set
-	for index, member := range image.set.Members {
+// findNewestReplica returns the undamaged replica that has applied the most entries, or nil.
+func (c *cluster) findNewestReplica(current *clustermap.Map, id clustermap.SetID) (newest *catalogserver.Set) {
+	for _, member := range current.GetSet(id).Members {
 		s := c.getServer(current.GetNode(member.Node).Name)
-		image.disks = append(image.disks, s.disk.CrashClone(nil))
 		p := s.process.Load()
-		if p == nil || s.hasFlippedBits {
-			image.lostMembers |= 1 << index
-		} else if replica := p.GetServices().CatalogServer.GetSet(id); replica != nil &&
-			(newest == nil || replica.GetSummary().AppliedIndex > newest.GetSummary().AppliedIndex) {
+		if p == nil || p.GetServices() == nil || s.hasFlippedBits {
+			continue
+		}
+		replica := p.GetServices().CatalogServer.GetSet(id)
+		if replica != nil && (newest == nil || replica.GetSummary().AppliedIndex > newest.GetSummary().AppliedIndex) {
 			newest = replica
 		}
 	}
+	return newest
+}
+
+// captureSet must not block, so that no simulated time passes.
+func (c *cluster) captureSet(current *clustermap.Map, id clustermap.SetID) *setImage {
+	image := &setImage{clusterMap: current, set: current.GetSet(id)}
+	for index, member := range image.set.Members {
+		s := c.getServer(current.GetNode(member.Node).Name)
+		image.members = append(image.members, s.cloneAfterPowerLoss(nil))
+		if s.process.Load() == nil || s.hasFlippedBits {
+			image.lostMembers |= 1 << index
+		}
+	}
+	newest := c.findNewestReplica(current, id)
 	require.NotNil(c.test, newest, "set %d has no replica", id)
 	var err error
 	image.descriptors, err = newest.ListExtents(0, math.MaxInt32)
@@ -141,7 +152,7 @@ func (i *setImage) readWithout(lostMembers uint, servers []*extent.Server, trans
 	for index, server := range servers {
 		if lostMembers>>index&1 == 1 {
 			server.DetachDrive(i.set.ID)
-		} else if err := server.AttachDrive(i.set.ID, i.disks[index]); err != nil {
+		} else if err := server.AttachDrive(i.set.ID, i.members[index].disk); err != nil {
 			return err
 		}
 	}
@@ -157,8 +168,9 @@ func (i *setImage) readWithout(lostMembers uint, servers []*extent.Server, trans
 
 func (i *setImage) describeExtent(id record.ExtentID) string {
 	descriptor, _, _ := i.GetExtent(context.Background(), i.set.ID, id)
-	sizes := make([]int64, len(i.disks))
-	for member, disk := range i.disks {
+	sizes := make([]int64, len(i.members))
+	for member, devices := range i.members {
+		disk := devices.disk
 		files, _ := disk.GetPebbleFS("")
 		for _, name := range disk.ListFiles(shardDirectory) {
 			if info, err := files.Stat(name); err == nil && info.Name() == fmt.Sprint(id) {

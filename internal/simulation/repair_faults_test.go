@@ -7,7 +7,6 @@ import (
 	"github.com/poolstore/poolstore/internal/bench"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/control"
-	"github.com/poolstore/poolstore/internal/drive/drivetest"
 )
 
 // startLargeWrites writes bodies of several stripes. Every eighth seed adds one that
@@ -40,8 +39,9 @@ func (o *operator) interruptRepair(seed uint64) {
 	servers := o.drawOwnerServers()
 	damaged, intact := servers[:o.parityShards], servers[o.parityShards:]
 	for _, s := range damaged {
-		if s.oldDisk = s.disk.CrashClone(nil); o.random.IntN(4) == 0 {
-			s.oldDisk = drivetest.NewFS()
+		s.oldStorage = s.cloneAfterPowerLoss(nil)
+		if o.random.IntN(4) == 0 {
+			s.oldStorage = newStorage(s.ssd != nil)
 		}
 	}
 	o.useMemberEndpoints()
@@ -51,14 +51,16 @@ func (o *operator) interruptRepair(seed uint64) {
 		o.waitUntil("all extents are closed and repaired", o.checkExtentsClosed)
 	}
 	for _, s := range damaged {
-		o.logf("disk rollback to %d files: %s", len(s.oldDisk.ListFiles(".")), s.name)
-		o.replaceDisk(s, s.oldDisk)
+		o.logf("rollback to a disk of %d files: %s", len(s.oldStorage.disk.ListFiles(".")), s.name)
+		o.replaceDevices(s, s.oldStorage.drawDevices(o.random))
 	}
 	time.Sleep(100 * time.Millisecond)
 	o.replaceEmptiedNodes()
 
-	faults := slices.DeleteFunc(listFaults(), func(f fault) bool { return f.losesData || f.name == "clock jump" || f.name == "tier outage" })
-	for range 1 + o.random.IntN(2) {
+	faults := slices.DeleteFunc(listFaults(), func(f fault) bool {
+		return f.losesData || slices.Contains([]string{"clock jump", "tier outage", "hung tier", "slow clients"}, f.name)
+	})
+	for range min(1+o.random.IntN(2), len(faults)) {
 		damaged[0].waitForShardAccesses(1 + o.random.IntN(1<<o.random.IntN(7)))
 		if o.random.IntN(4) == 0 {
 			o.sendRandomCommand()

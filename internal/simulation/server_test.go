@@ -2,7 +2,6 @@ package simulation
 
 import (
 	"errors"
-	"io/fs"
 	"net"
 	"net/http"
 	"strings"
@@ -11,19 +10,16 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"github.com/poolstore/poolstore/internal/drive"
-	"github.com/poolstore/poolstore/internal/drive/drivetest"
 	"github.com/poolstore/poolstore/internal/node"
 )
 
-// server is one simulated machine with one drive.
+// server is one simulated machine with one drive, and perhaps an SSD.
 type server struct {
-	name, pool    string
-	disk          *drivetest.FS
-	oldDisk       *drivetest.FS // the state to which a rollback returns
-	hasFailedDisk bool
+	name, pool string
+	storage
+	oldStorage            storage // the state to which a rollback returns
+	hasFailedDevice       bool
+	diskTiming, ssdTiming deviceTiming
 	// hasFlippedBits is set from a bit flip, of which the cluster need not know, until the next scrub.
 	hasFlippedBits bool
 	// shardAccesses gets a value for each access to a shard file, if a receiver is waiting.
@@ -31,7 +27,8 @@ type server struct {
 
 	process     atomic.Pointer[process] // nil while the machine is off
 	clockOffset atomic.Int64            // nanoseconds
-	syncDelay   atomic.Int64            // nanoseconds
+	clientDelay atomic.Int64            // nanoseconds for each slowClientBytes that a client sends or receives
+	openCount   atomic.Int64
 	syncCount   atomic.Int64
 	// outageID is nonzero, and constant, while the machine is off or paused.
 	outageID atomic.Int64
@@ -43,6 +40,11 @@ func (s *server) getAddress() string  { return s.name + ":7000" }
 func (s *server) getEndpoint() string { return s.name + ":9000" }
 func (s *server) readClock() time.Time {
 	return time.Now().Add(time.Duration(s.clockOffset.Load()))
+}
+
+func (s *server) setSyncDelay(delay time.Duration) {
+	s.diskTiming.syncDelay.Store(int64(delay))
+	s.ssdTiming.syncDelay.Store(int64(delay))
 }
 
 // waitForSync returns while an fsync is in progress, or after a timeout.
@@ -82,6 +84,8 @@ type process struct {
 	stopped     chan struct{}
 	stopOnce    sync.Once
 	tier        http.RoundTripper
+	tierHang    *gate
+	server      *server
 }
 
 func (p *process) Addr() net.Addr { return &net.TCPAddr{} }
@@ -101,15 +105,19 @@ func (p *process) Close() error {
 }
 
 func (p *process) RoundTrip(request *http.Request) (*http.Response, error) {
+	err := net.ErrClosed
 	select {
 	case <-time.After(3 * time.Millisecond):
-		return p.tier.RoundTrip(request)
-	case <-p.stopped:
-		if request.Body != nil {
-			return nil, errors.Join(net.ErrClosed, request.Body.Close())
+		if p.tierHang.waitUntilOpen(request.Context().Done()) {
+			return p.tier.RoundTrip(request)
 		}
-		return nil, net.ErrClosed
+		err = request.Context().Err()
+	case <-p.stopped:
 	}
+	if request.Body != nil {
+		err = errors.Join(err, request.Body.Close())
+	}
+	return nil, err
 }
 
 func (p *process) dial() (net.Conn, error) {
@@ -117,7 +125,7 @@ func (p *process) dial() (net.Conn, error) {
 		client, accepted := net.Pipe()
 		select {
 		case p.connections <- accepted:
-			return clientConn{client}, nil
+			return clientConn{client, p.server}, nil
 		case <-p.stopped:
 		}
 	}
@@ -125,64 +133,32 @@ func (p *process) dial() (net.Conn, error) {
 }
 
 // clientConn makes simulated time pass between a client's events and the server's, so that the history orders them.
-type clientConn struct{ net.Conn }
+type clientConn struct {
+	net.Conn
+	server *server
+}
 
-func (c clientConn) Write(data []byte) (int, error) {
+const slowClientBytes = 4096
+
+// waitForTransfer returns how many of byteCount bytes the client transfers next.
+func (c clientConn) waitForTransfer(byteCount int) int {
+	delay := time.Duration(c.server.clientDelay.Load())
+	if delay == 0 {
+		return byteCount
+	}
+	time.Sleep(delay)
+	return min(byteCount, slowClientBytes)
+}
+
+func (c clientConn) Write(data []byte) (total int, err error) {
 	time.Sleep(time.Microsecond)
-	return c.Conn.Write(data)
+	for count := 0; total < len(data) && err == nil; total += count {
+		count, err = c.Conn.Write(data[total:][:c.waitForTransfer(len(data)-total)])
+	}
+	return total, err
 }
 
 func (c clientConn) Read(buffer []byte) (int, error) {
 	defer time.Sleep(time.Microsecond)
-	return c.Conn.Read(buffer)
-}
-
-// serverFS adds fsync latency and silent corruption to a disk. Pebble's files get
-// neither: it holds mutexes during I/O, which would stop simulated time.
-type serverFS struct {
-	drive.FS
-	server *server
-}
-
-type serverFile struct {
-	drive.File
-	server     *server
-	name       string
-	isNewShard bool
-}
-
-// GetPebbleFS hides the mark for which the catalog would write columnar blocks. TestSeeds makes row blocks safe.
-func (f serverFS) GetPebbleFS(directory string) (vfs.FS, string) {
-	marked, path := f.FS.GetPebbleFS(directory)
-	return struct{ vfs.FS }{marked}, path
-}
-
-func (f serverFS) Open(name string, flags drive.OpenFlags) (drive.File, error) {
-	f.server.reportAccess(name)
-	file, err := f.FS.Open(name, flags&^drive.Create)
-	isNew := errors.Is(err, fs.ErrNotExist)
-	if isNew {
-		file, err = f.FS.Open(name, flags)
-	}
-	if err != nil {
-		return nil, err
-	}
-	return serverFile{file, f.server, name, isNew && strings.HasPrefix(name, shardDirectory) && f.server.corruptsNewShards.Load()}, nil
-}
-
-func (f serverFile) Sync() error {
-	f.server.syncCount.Add(1)
-	time.Sleep(time.Duration(f.server.syncDelay.Load()))
-	return f.File.Sync()
-}
-
-func (f serverFile) WriteAt(data []byte, offset int64) (int, error) {
-	f.server.reportAccess(f.name)
-	if f.isNewShard && f.server.corruptsNewShards.Load() {
-		data = append(drive.AllocateAligned(len(data))[:0], data...)
-		for i := 0; i < len(data); i += 64 {
-			data[i] ^= 1
-		}
-	}
-	return f.File.WriteAt(data, offset)
+	return c.Conn.Read(buffer[:c.waitForTransfer(len(buffer))])
 }

@@ -20,6 +20,7 @@ import (
 	"github.com/poolstore/poolstore/internal/bench"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/control"
+	"github.com/poolstore/poolstore/internal/drive/drivetest"
 	"github.com/poolstore/poolstore/internal/tier/tiertest"
 )
 
@@ -28,6 +29,8 @@ var (
 	seedCountFlag    = flag.Uint64("seeds", 4, "number of seeds of TestSeeds")
 	logDirectoryFlag = flag.String("log-dir", os.TempDir(), "directory for the logs of failed seeds")
 	keepLogsFlag     = flag.Bool("keep-logs", false, "write the logs of passing seeds too")
+	faultsFlag       = flag.String("faults", "", "comma-separated names of the only faults to draw from")
+	pendingFlag      = flag.Bool("pending", false, "also draw the faults whose fixes are pending")
 )
 
 const (
@@ -165,9 +168,17 @@ func (o *operator) finishMoves(seed uint64) {
 		if seed%5 == 0 {
 			o.evictServers(o.getPoolServers(pools[0])[:o.parityShards])
 		}
+		if seed%6 == 2 && *pendingFlag {
+			// The commonest reason to rebalance. The pool stays full until it is retired.
+			o.setPoolFill(pools[0], 0.97)
+			time.Sleep(o.drawDuration(20 * time.Second))
+			if len(listPools(o.getMap(), clustermap.PoolDraining)) == 0 {
+				requests = append(requests, requests[0])
+			}
+		}
 		request := control.Request{Kind: control.KindDecommissionStart, Name: pools[0]}
 		if !hasCorruption || !o.moveToCorruptingDrives(request) {
-			requests = slices.Insert(requests, 0, request)
+			requests = slices.Insert(requests, len(requests)-1, request)
 		}
 	}
 	o.useMemberEndpoints()
@@ -198,7 +209,7 @@ func (o *operator) useMemberEndpoints() {
 // older is written back first, so a missing fsync loses those writes and not the whole cluster.
 func (o *operator) losePowerAfterWrites(overwriters []*overwriter) {
 	for _, s := range o.servers {
-		s.disk.SyncAll()
+		s.forEach((*drivetest.FS).SyncAll)
 	}
 	o.startBurst(20*time.Millisecond, o.workload)
 	for _, w := range overwriters {
