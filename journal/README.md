@@ -9,6 +9,7 @@ of writing; [docs/](../docs) describes the current product.
 |---|---|
 | [archive-moves](archive-moves.md) | Repacking against shipping extents, and what limits a move of large bodies |
 | [catalog-design](catalog-design.md) | Merged key operations, request IDs, counters and long histories |
+| [format-versions](format-versions.md) | Strict decoding, the cluster format version, and testing two releases |
 | [control-plane](control-plane.md) | Map changes, health at 1,000 nodes, the ETA and the control voters |
 | [extents](extents.md) | The tail journal for small bodies; direct against buffered I/O |
 | [failover](failover.md) | Latency when a node is killed, paused or starved of CPU |
