@@ -17,13 +17,25 @@ import (
 // ReadsNoVersion is the oldestEpoch of a write that reads nothing while versioning is enabled.
 const ReadsNoVersion clustermap.Epoch = math.MaxUint32
 
+// foreignSelector starts a Selector with a foreign ID. Any other starts with its Null flag.
+const foreignSelector byte = 2
+
 // AppendTo appends the encoding of s.
 func (s Selector) AppendTo(dst []byte) []byte {
+	if s.ForeignID != "" {
+		return codec.AppendString(append(dst, foreignSelector), s.ForeignID)
+	}
 	return record.AppendSequence(codec.AppendBool(dst, s.Null), s.Sequence)
 }
 
 // ReadSelector reads what Selector.AppendTo wrote.
-func ReadSelector(r *codec.Reader) Selector { return Selector{r.Bool(), record.ReadSequence(r)} }
+func ReadSelector(r *codec.Reader) Selector {
+	kind := codec.ReadEnum(r, "selector kind", foreignSelector)
+	if kind == foreignSelector {
+		return Selector{ForeignID: r.String()}
+	}
+	return Selector{Null: kind != 0, Sequence: record.ReadSequence(r)}
+}
 
 // IsEmpty reports whether there is no condition to test.
 func (c *Conditions) IsEmpty() bool { return *c == Conditions{} }
@@ -179,14 +191,17 @@ func (r *CompleteRequest) ComputeMD5() [md5.Size]byte {
 // Encode returns the encoding of r.
 func (r WriteResult) Encode() []byte { return r.AppendTo(make([]byte, 0, 32)) }
 
-// AppendTo appends the encoding of r.
+// AppendTo appends the encoding of r, which must end its message.
 func (r WriteResult) AppendTo(dst []byte) []byte {
 	dst = codec.AppendBool(codec.AppendBool(record.AppendSequence(dst, r.Sequence), r.Null), r.Marker)
-	return append(codec.AppendUint64(dst, uint64(r.ModTime)), byte(r.Versioning))
+	dst = append(codec.AppendUint64(dst, uint64(r.ModTime)), byte(r.Versioning))
+	return append(dst, r.ForeignID...)
 }
 
 func readWriteResult(r *codec.Reader) WriteResult {
-	return WriteResult{record.ReadSequence(r), r.Bool(), r.Bool(), int64(r.Uint64()), clustermap.Versioning(r.Byte())}
+	return WriteResult{
+		record.ReadSequence(r), r.Bool(), r.Bool(), int64(r.Uint64()), clustermap.Versioning(r.Byte()), string(r.Rest()),
+	}
 }
 
 // DecodeWriteResult decodes the reply of a write, unless err is set.

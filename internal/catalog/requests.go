@@ -17,8 +17,9 @@ type Target struct {
 
 // Selector picks one version of a key. The zero value picks the latest.
 type Selector struct {
-	Null     bool
-	Sequence record.Sequence // ignored if Null is set
+	Null      bool
+	Sequence  record.Sequence // ignored if Null is set
+	ForeignID string          // of an imported version; excludes the other fields
 }
 
 // IsLatest reports whether the selector names no particular version.
@@ -99,10 +100,13 @@ type WriteResult struct {
 	Marker     bool
 	ModTime    int64                 // Unix nanoseconds
 	Versioning clustermap.Versioning // the bucket's state when the write was applied
+	ForeignID  string                // of an imported version
 }
 
 // VersionID returns the S3 version ID of a result with a nonzero Sequence.
-func (r WriteResult) VersionID() string { return record.FormatVersionID(r.Sequence, r.Null) }
+func (r WriteResult) VersionID() string {
+	return record.FormatVersionID(r.Sequence, r.Null, r.ForeignID)
+}
 
 // GetRequest reads one version.
 type GetRequest struct {

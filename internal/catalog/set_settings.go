@@ -21,18 +21,33 @@ type BucketSettings struct {
 	Versioning clustermap.Versioning
 	Frozen     bool
 	ObjectLock clustermap.ObjectLock
+	// While IsImporting is set, only ImportPass, if it is not zero, may write.
+	IsImporting  bool   `json:",omitempty"`
+	ImportPass   uint32 `json:",omitempty"`
+	SequenceBase uint64 `json:",omitempty"`
 }
 
 // NewSetSettings selects what a set stores of the cluster settings.
 func NewSetSettings(settings *clustermap.Settings) *SetSettings {
 	result := &SetSettings{settings.Revision, map[clustermap.BucketID]BucketSettings{}, map[string]bool{}, listTransitionTiers(settings)}
 	for _, bucket := range settings.Buckets {
-		result.Buckets[bucket.ID] = BucketSettings{bucket.Versioning, bucket.Frozen, bucket.ObjectLock}
+		result.Buckets[bucket.ID] = newBucketSettings(bucket)
 	}
 	for id := range settings.Keys {
 		result.AccessKeys[id] = true
 	}
 	return result
+}
+
+func newBucketSettings(bucket *clustermap.Bucket) BucketSettings {
+	settings := BucketSettings{
+		Versioning: bucket.Versioning, Frozen: bucket.Frozen, ObjectLock: bucket.ObjectLock,
+		IsImporting: bucket.IsImporting(), ImportPass: bucket.GetActivePass(),
+	}
+	if bucket.Import != nil {
+		settings.SequenceBase = bucket.Import.SequenceBase
+	}
+	return settings
 }
 
 // CheckRevision returns ErrStaleSettings unless s has at least the required revision.

@@ -51,6 +51,7 @@ type Bucket struct {
 	Tags         []Pair
 	Lifecycle    []LifecycleRule
 	CORS         []CORSRule
+	Import       *Import `json:",omitempty"`
 }
 
 // ObjectLock is a bucket's Object Lock configuration.

@@ -167,7 +167,7 @@ func (b *rescanBackoff) recordScan(duration time.Duration, err error) time.Durat
 func selectBuckets(settings, scanned *clustermap.Settings) (buckets []*clustermap.Bucket) {
 	isRequested := scanned == nil || scanned.LifecycleScanGeneration != settings.LifecycleScanGeneration
 	for _, bucket := range settings.Buckets {
-		if len(bucket.Lifecycle) > 0 && (isRequested || !hasSameRules(bucket, scanned)) {
+		if len(bucket.Lifecycle) > 0 && !bucket.IsImporting() && (isRequested || !hasSameRules(bucket, scanned)) {
 			buckets = append(buckets, bucket)
 		}
 	}
@@ -176,5 +176,6 @@ func selectBuckets(settings, scanned *clustermap.Settings) (buckets []*clusterma
 
 func hasSameRules(bucket *clustermap.Bucket, settings *clustermap.Settings) bool {
 	other := settings.Buckets[bucket.Name]
-	return other == bucket || other != nil && other.ID == bucket.ID && reflect.DeepEqual(other.Lifecycle, bucket.Lifecycle)
+	return other == bucket || other != nil && other.ID == bucket.ID && !other.IsImporting() &&
+		reflect.DeepEqual(other.Lifecycle, bucket.Lifecycle)
 }

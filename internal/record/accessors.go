@@ -6,24 +6,37 @@ import (
 )
 
 // VersionID returns the S3 version ID.
-func (r *Record) VersionID() string { return FormatVersionID(r.Sequence, r.Null) }
+func (r *Record) VersionID() string { return FormatVersionID(r.Sequence, r.Null, r.Foreign.ID) }
 
 // FormatVersionID returns the S3 version ID of a version.
-func FormatVersionID(sequence Sequence, isNull bool) string {
-	if isNull {
+func FormatVersionID(sequence Sequence, isNull bool, foreignID string) string {
+	switch {
+	case isNull:
 		return NullVersionID
+	case foreignID != "":
+		return foreignID
 	}
 	return sequence.FormatID()
 }
 
 // ETag returns the entity tag, without quotes.
 func (i *Immutable) ETag() string {
+	if i.Foreign.OpaqueETag != "" {
+		return i.Foreign.OpaqueETag
+	}
 	var buffer [40]byte
-	return string(AppendETag(buffer[:0], i.MD5, len(i.Parts)))
+	return string(appendETag(buffer[:0], i.MD5, len(i.Parts)))
 }
 
-// AppendETag appends an entity tag, without quotes.
-func AppendETag(dst []byte, md5 [16]byte, partCount int) []byte {
+// AppendETag appends the entity tag, without quotes.
+func (s *Summary) AppendETag(dst []byte) []byte {
+	if s.Foreign.OpaqueETag != "" {
+		return append(dst, s.Foreign.OpaqueETag...)
+	}
+	return appendETag(dst, s.MD5, s.PartCount)
+}
+
+func appendETag(dst []byte, md5 [16]byte, partCount int) []byte {
 	dst = hex.AppendEncode(dst, md5[:])
 	if partCount > 0 {
 		dst = strconv.AppendInt(append(dst, '-'), int64(partCount), 10)

@@ -28,6 +28,7 @@ func (r *Record) AppendValue(dst []byte) []byte {
 }
 
 func (r *Record) appendLiveValue(dst []byte, flags byte) []byte {
+	flags |= selectFlag(r.Foreign.Pass != 0, flagImported)
 	dst = append(dst, valueFormatVersion, flags|selectFlag(r.Marker, flagMarker)|selectFlag(r.Null, flagNull))
 	dst = codec.AppendUint16(dst, uint16(r.Slot))
 	header := dst[len(dst)-headerBytes:]
@@ -58,12 +59,12 @@ func (v Value) Decode() (Record, error) {
 		return decoded, err
 	}
 	reader := codec.NewReader(v.getImmutableSection()[digestBytes:])
-	decoded.Immutable = readImmutableFields(reader, v.IsMarker())
+	decoded.Immutable = v.readImmutableFields(reader)
 	decoded.Null = v.IsNull()
 	return decoded, reader.Finish()
 }
 
-// Summary holds the immutable fields that decode without allocation.
+// Summary holds the immutable fields that decode without allocation, unless the version is imported.
 type Summary struct {
 	ModTime   int64
 	Size      int64
@@ -72,11 +73,12 @@ type Summary struct {
 	PartCount int
 	Algorithm ChecksumAlgorithm
 	Composite bool
+	Foreign   Foreign
 }
 
 // DecodeSummary returns the summary of a live value.
 func (v Value) DecodeSummary() Summary {
-	return readSummary(codec.NewReader(v.getImmutableSection()[digestBytes:]), v.IsMarker())
+	return v.readSummary(codec.NewReader(v.getImmutableSection()[digestBytes:]))
 }
 
 // DecodeMutable checks the value's digests and returns its mutable part.
@@ -171,6 +173,9 @@ func appendSection(dst, header, fields []byte) []byte {
 func appendImmutableFields(dst []byte, immutable *Immutable) []byte {
 	dst = codec.AppendUint64(dst, uint64(immutable.ModTime))
 	dst = codec.AppendUvarint(dst, immutable.Size)
+	if immutable.Foreign.Pass != 0 {
+		dst = immutable.Foreign.AppendTo(dst)
+	}
 	if immutable.Marker {
 		return dst
 	}
@@ -187,9 +192,12 @@ func appendImmutableFields(dst []byte, immutable *Immutable) []byte {
 	return AppendSequence(dst, immutable.Origin)
 }
 
-func readSummary(reader *codec.Reader, isMarker bool) Summary {
+func (v Value) readSummary(reader *codec.Reader) Summary {
 	summary := Summary{ModTime: int64(reader.Uint64()), Size: reader.Size()}
-	if !isMarker {
+	if v.IsImported() {
+		summary.Foreign = ReadForeign(reader)
+	}
+	if !v.IsMarker() {
 		summary.BodyCRC = reader.Uint64()
 		copy(summary.MD5[:], reader.Raw(len(summary.MD5)))
 		summary.PartCount = reader.Count()
@@ -198,9 +206,10 @@ func readSummary(reader *codec.Reader, isMarker bool) Summary {
 	return summary
 }
 
-func readImmutableFields(reader *codec.Reader, isMarker bool) Immutable {
-	summary := readSummary(reader, isMarker)
+func (v Value) readImmutableFields(reader *codec.Reader) Immutable {
+	summary, isMarker := v.readSummary(reader), v.IsMarker()
 	immutable := Immutable{ModTime: summary.ModTime, Marker: isMarker, Size: summary.Size, BodyCRC: summary.BodyCRC, MD5: summary.MD5}
+	immutable.Foreign = summary.Foreign
 	if isMarker {
 		return immutable
 	}

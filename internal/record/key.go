@@ -34,7 +34,7 @@ func (p Partition) Slots() clustermap.SlotRange {
 // Key is the encoded identity of a record. Within a partition, kind and bucket,
 // keys sort by object key and then from the newest sequence to the oldest.
 //
-//	partition(1) kind(1) bucket(4) escaped-object-key 00 01 [upload(12) part(2)] ^sequence(12)
+//	partition(1) kind(1) bucket(4) escaped-object-key 00 01 [upload(12) part(2) | alias-hash(8)] ^sequence(12)
 //
 // Its methods require a key that AppendKey produced or that passed Validate.
 type Key []byte
@@ -44,6 +44,7 @@ const BucketPrefixBytes = 6
 
 const (
 	partFieldBytes = SequenceBytes + 2
+	aliasHashBytes = 8
 	zeroByte       = "\x00"
 	escapedZero    = "\x00\xff"
 	keyTerminator  = "\x00\x01"
@@ -69,8 +70,11 @@ func (id *Identity) AppendObjectPrefix(dst []byte) []byte {
 // AppendKeyPrefix appends all of id's Key except the sequence.
 func (id *Identity) AppendKeyPrefix(dst []byte) []byte {
 	dst = id.AppendObjectPrefix(dst)
-	if id.Kind == KindPart {
+	switch id.Kind {
+	case KindPart:
 		dst = codec.AppendUint16(AppendKeySequence(dst, id.Upload), id.PartNumber)
+	case KindAlias:
+		dst = codec.AppendUint64(dst, id.AliasHash)
 	}
 	return dst
 }
@@ -117,8 +121,11 @@ func (k Key) ObjectKey() string {
 }
 
 func (k Key) countSuffixBytes() int {
-	if k.Kind() == KindPart {
+	switch k.Kind() {
+	case KindPart:
 		return partFieldBytes + SequenceBytes
+	case KindAlias:
+		return aliasHashBytes + SequenceBytes
 	}
 	return SequenceBytes
 }
@@ -136,8 +143,10 @@ func (k Key) Validate() error {
 // DecodeIdentity returns the key's identity. The slot is stored in the record's Value.
 func (k Key) DecodeIdentity(slot clustermap.Slot) Identity {
 	id := Identity{Slot: slot, Kind: k.Kind(), Bucket: k.Bucket(), Key: k.ObjectKey(), Sequence: k.Sequence()}
-	if id.Kind == KindPart {
-		fields := k[len(k.ObjectPrefix()):]
+	switch fields := k[len(k.ObjectPrefix()):]; id.Kind {
+	case KindAlias:
+		id.AliasHash = binary.BigEndian.Uint64(fields)
+	case KindPart:
 		id.Upload = decodeFixedSequence(fields).invert()
 		id.PartNumber = binary.BigEndian.Uint16(fields[SequenceBytes:])
 	}

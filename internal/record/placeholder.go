@@ -24,7 +24,7 @@ func (v Value) IsPlaceholder() bool { return v.hasFlag(flagPlaceholder) }
 func NewPlaceholder(corrupt Value, fields PlaceholderFields) Value {
 	salvaged := Record{Identity: Identity{Slot: fields.Slot}, Location: corrupt.Location()}
 	if section := corrupt.getImmutableSection(); matchesDigest(corrupt.data, section) {
-		salvaged.Immutable = readImmutableFields(codec.NewReader(section[digestBytes:]), corrupt.IsMarker())
+		salvaged.Immutable = corrupt.readImmutableFields(codec.NewReader(section[digestBytes:]))
 	} else {
 		// The walk checks BodyCRC against the body, so a wrong one cannot pass unnoticed.
 		salvaged.Immutable = Immutable{

@@ -20,10 +20,11 @@ const (
 	KindIntent                        // a transition that may have written a remote object
 	KindPendingDelete                 // a remote object that must be deleted
 	KindRestore                       // a local copy of a tiered body that must be made or freed
+	KindAlias                         // leads from the foreign ID of an imported version to its sequence
 	lastKind          = Kind(iota)
 )
 
-// Identity names a record. Upload and PartNumber are set only for KindPart.
+// Identity names a record. Upload and PartNumber are set only for KindPart, AliasHash only for KindAlias.
 type Identity struct {
 	Slot       clustermap.Slot // derived from Bucket and Key
 	Kind       Kind
@@ -31,6 +32,7 @@ type Identity struct {
 	Key        string
 	Upload     Sequence
 	PartNumber uint16
+	AliasHash  uint64
 	Sequence   Sequence
 }
 
@@ -78,7 +80,8 @@ type Immutable struct {
 	Headers  []clustermap.Pair // lowercase names, user metadata (x-amz-meta-*) included
 	Parts    []Part
 	// Origin is the upload that produced a multipart version, or the version of an intent or a restore.
-	Origin Sequence
+	Origin  Sequence
+	Foreign Foreign
 }
 
 // Remote names an object in a tier. The zero value means no object.

@@ -20,7 +20,7 @@ func ParseNewValue(data []byte) (Value, error) {
 		fields.Failf("a new record must be live and have no location")
 	}
 	fields.Raw(digestBytes)
-	if summary := readSummary(fields, value.IsMarker()); !value.IsMarker() {
+	if summary := value.readSummary(fields); !value.IsMarker() {
 		fields.Bytes() // checksum
 		skipPairs(fields)
 		for range summary.PartCount {

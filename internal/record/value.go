@@ -21,7 +21,8 @@ const (
 	flagMarker
 	flagNull
 	flagPlaceholder
-	knownFlags = flagTombstone | flagMarker | flagNull | flagPlaceholder
+	flagImported
+	knownFlags = 1<<iota - 1
 )
 
 // Flags of the mutable section.

@@ -27,6 +27,7 @@ var translations = []struct {
 	{catalog.ErrOverloaded, errSlowDown},
 	{catalog.ErrNoSuchBucket, errNoSuchBucket},
 	{catalog.ErrBucketFrozen, errServiceUnavailable.withMessage("A DeleteBucket request is in progress; retry the request.")},
+	{catalog.ErrBucketImporting, apiError{status: http.StatusConflict, code: "InvalidBucketState"}},
 	{catalog.ErrAccessKeyRevoked, apiError{status: http.StatusForbidden, code: "InvalidAccessKeyId"}},
 	{catalog.ErrDeleteMarker, errMethodNotAllowed},
 	{catalog.ErrObjectLocked, errAccessDenied},

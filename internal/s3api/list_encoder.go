@@ -108,19 +108,24 @@ func (e *listEncoder) appendVersions() {
 		}
 		e.appendMarkup("<", name, ">")
 		e.appendKey("Key", entry.Key)
-		e.appendMarkup("<VersionId>")
-		if entry.Null {
-			e.appendMarkup(record.NullVersionID)
-		} else {
-			e.buffer = entry.Sequence.AppendID(e.buffer)
-		}
-		e.appendMarkup("</VersionId><IsLatest>", strconv.FormatBool(entry.IsLatest), "</IsLatest>")
+		e.appendVersionID(entry)
+		e.appendMarkup("<IsLatest>", strconv.FormatBool(entry.IsLatest), "</IsLatest>")
 		e.appendTime("LastModified", entry.ModTime)
 		if !entry.Marker {
 			e.appendBodyElements(entry)
 		}
 		e.appendMarkup(ownerElement+"</", name, ">")
 	}
+}
+
+func (e *listEncoder) appendVersionID(entry *catalog.ListEntry) {
+	if entry.Null || entry.Foreign.ID != "" {
+		e.appendText("VersionId", record.FormatVersionID(entry.Sequence, entry.Null, entry.Foreign.ID))
+		return
+	}
+	e.appendMarkup("<VersionId>")
+	e.buffer = entry.Sequence.AppendID(e.buffer)
+	e.appendMarkup("</VersionId>")
 }
 
 func (e *listEncoder) appendUploads() {
@@ -137,9 +142,14 @@ func (e *listEncoder) appendUploads() {
 }
 
 func (e *listEncoder) appendBodyElements(entry *catalog.ListEntry) {
-	e.appendMarkup(`<ETag>"`)
-	e.buffer = record.AppendETag(e.buffer, entry.MD5, entry.PartCount)
-	e.appendMarkup(`"</ETag><Size>`)
+	if entry.Foreign.OpaqueETag != "" {
+		e.appendText("ETag", quoteETag(entry.Foreign.OpaqueETag))
+	} else {
+		e.appendMarkup(`<ETag>"`)
+		e.buffer = entry.AppendETag(e.buffer)
+		e.appendMarkup(`"</ETag>`)
+	}
+	e.appendMarkup("<Size>")
 	e.buffer = strconv.AppendInt(e.buffer, entry.Size, 10)
 	e.appendMarkup("</Size>")
 	e.appendText("StorageClass", getStorageClass(entry.Tiering))

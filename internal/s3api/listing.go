@@ -138,7 +138,8 @@ func (h *Handler) startSequenceListing(r *request, mode catalog.ListMode, rootNa
 	list := catalog.ListRequest{Mode: mode, AfterKey: keyMarker}
 	if keyMarker != "" {
 		var ok bool
-		if list.AfterVersion, ok = catalog.ParseSelector(idMarker); !ok {
+		if list.AfterVersion, ok = catalog.ParseBucketSelector(r.bucket, idMarker); !ok ||
+			mode == catalog.ListUploads && list.AfterVersion.ForeignID != "" {
 			return nil, errInvalidArgument.withMessage("The %s %q is invalid.", idParameter, idMarker)
 		}
 	} else if idMarker != "" && mode == catalog.ListVersions {
@@ -152,7 +153,7 @@ func (h *Handler) startSequenceListing(r *request, mode catalog.ListMode, rootNa
 	encoder.appendText(idElement, idMarker)
 	if page := encoder.page; page.IsTruncated {
 		encoder.appendKey("NextKeyMarker", page.NextKey)
-		// A null version is named by its sequence here, which stays valid after the version is replaced.
+		// A null or imported version is named by its sequence here, which stays valid after the version is replaced.
 		if !page.NextSequence.IsZero() {
 			encoder.appendText("Next"+idElement, page.NextSequence.FormatID())
 		}

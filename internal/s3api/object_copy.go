@@ -15,7 +15,7 @@ import (
 type copySource struct {
 	bucketName string
 	key        string
-	selector   catalog.Selector
+	versionID  string
 }
 
 type copyResultXML struct {
@@ -33,8 +33,12 @@ func parseCopySource(text string) (source copySource, err error) {
 	if err != nil || source.bucketName == "" || source.key == "" {
 		return source, errInvalidArgument.withMessage("x-amz-copy-source must be the URL-encoded BUCKET/KEY, not %q.", text)
 	}
-	source.selector, err = parseVersionID(versionID)
-	return source, cmp.Or(err, validateKey(source.key))
+	// SDKs differ in whether they escape the ID, in which an imported version may have a plus sign.
+	source.versionID, err = url.PathUnescape(versionID)
+	if err != nil {
+		return source, errInvalidArgument.withMessage("The version ID %.64q is invalid.", versionID)
+	}
+	return source, validateKey(source.key)
 }
 
 // findCopySource authorizes and reads the source version of a copy, and checks its conditions.
@@ -46,12 +50,16 @@ func (h *Handler) findCopySource(r *request, source copySource) (*catalog.Versio
 	if err != nil {
 		return nil, err
 	}
+	selector, err := parseVersionID(bucket, source.versionID)
+	if err != nil {
+		return nil, err
+	}
 	target := catalog.Target{Bucket: bucket.ID, Key: source.key, AccessKey: r.identity.Key.ID}
-	version, err := h.objects.GetVersion(r.Context(), &catalog.GetRequest{Target: target, Version: source.selector, WithBody: true})
+	version, err := h.objects.GetVersion(r.Context(), &catalog.GetRequest{Target: target, Version: selector, WithBody: true})
 	switch {
 	case err != nil:
 		return nil, err
-	case version.Marker && source.selector.IsLatest():
+	case version.Marker && selector.IsLatest():
 		return nil, errNoSuchKey
 	case version.Marker:
 		return nil, errInvalidRequest.withMessage("The source version of the copy is a delete marker.")

@@ -88,7 +88,7 @@ func (h *Handler) deleteObjects(r *request) error {
 		if entry.Key == "" {
 			return errMalformedXML.withMessage("Every Object needs a Key.")
 		}
-		selector, selectorErr := parseVersionID(entry.VersionID)
+		selector, selectorErr := parseVersionID(r.bucket, entry.VersionID)
 		conditions, conditionsErr := parseDeleteConditions(entry.ETag, entry.Size, entry.LastModifiedTime)
 		if err := cmp.Or(validateKey(entry.Key), selectorErr, conditionsErr); err != nil {
 			response.addError(entry.versionNameXML, h.recordError(r, err))

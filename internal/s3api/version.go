@@ -18,8 +18,8 @@ func (r *request) getTarget() catalog.Target {
 	return catalog.Target{Bucket: r.bucket.ID, Key: r.key, AccessKey: r.identity.Key.ID}
 }
 
-func parseVersionID(versionID string) (catalog.Selector, error) {
-	selector, ok := catalog.ParseSelector(versionID)
+func parseVersionID(bucket *clustermap.Bucket, versionID string) (catalog.Selector, error) {
+	selector, ok := catalog.ParseBucketSelector(bucket, versionID)
 	if !ok {
 		return selector, errInvalidArgument.withMessage("The version ID %.64q is invalid.", versionID)
 	}
@@ -32,7 +32,7 @@ func (r *request) parseVersionParameter() (catalog.Selector, error) {
 	if versionID == "" && r.query.Has("versionId") {
 		return catalog.Selector{}, errInvalidArgument.withMessage("The version ID is empty.")
 	}
-	return parseVersionID(versionID)
+	return parseVersionID(r.bucket, versionID)
 }
 
 // findRequestedVersion returns the version that the request names, which must not

@@ -100,12 +100,12 @@ func (l *listCall) findStart(ctx context.Context) (listPosition, error) {
 		return getPositionAfterPrefix(commonPrefix), nil
 	case l.AfterVersion.IsLatest() || l.Mode == catalog.ListLatest:
 		return getPositionAfterKey(l.AfterKey), nil
-	case !l.AfterVersion.Null:
+	case !l.AfterVersion.Sequence.IsZero():
 		return listPosition{l.AfterKey, l.AfterVersion.Sequence}, nil
 	}
 	version, err := l.findVersion(ctx, l.AfterKey, l.AfterVersion)
 	if version == nil {
-		// The null version is deleted. Repeating the key's versions is safer than omitting them.
+		// The null or imported version is deleted. Repeating the key's versions is safer than omitting them.
 		return listPosition{key: l.AfterKey}, err
 	}
 	return listPosition{l.AfterKey, version.Sequence}, nil
@@ -171,7 +171,7 @@ func (l *listCall) findVersion(ctx context.Context, key string, selector catalog
 func summarizeVersion(version *catalog.Version) catalog.ListEntry {
 	entry := catalog.ListEntry{Key: version.Key, Sequence: version.Sequence, Null: version.Null, Summary: record.Summary{
 		ModTime: version.ModTime, Size: version.Size, MD5: version.MD5, PartCount: len(version.Parts),
-		Algorithm: version.Checksum.Algorithm, Composite: version.Checksum.Composite,
+		Algorithm: version.Checksum.Algorithm, Composite: version.Checksum.Composite, Foreign: version.Foreign,
 	}}
 	if version.IsTiered() {
 		entry.Tiering = &record.Mutable{Remote: version.Remote, RestoreOngoing: version.RestoreOngoing, RestoreExpiry: version.RestoreExpiry}

@@ -91,6 +91,7 @@ const (
 	rowTiered
 	rowHasOlder // in ListLatest: the set stores older records of the key
 	rowIsFinal  // no other set holds this record or a newer one
+	rowImported
 )
 
 func selectRowFlag(isSet bool, flag rowFlags) rowFlags {
@@ -141,7 +142,8 @@ func (w *setPageWriter) appendRow(objectKey []byte, sequence record.Sequence, va
 		mutable, err = value.DecodeMutable()
 	}
 	flags |= selectRowFlag(value.IsTombstone(), rowTombstone) | selectRowFlag(err != nil || !value.IsIntact(), rowCorrupt) |
-		selectRowFlag(value.IsMarker(), rowMarker) | selectRowFlag(value.IsNull(), rowNull) | selectRowFlag(value.IsTiered(), rowTiered)
+		selectRowFlag(value.IsMarker(), rowMarker) | selectRowFlag(value.IsNull(), rowNull) | selectRowFlag(value.IsTiered(), rowTiered) |
+		selectRowFlag(value.IsImported(), rowImported)
 	w.rowCount++
 	w.keys = append(w.keys, objectKey...)
 	dst := record.AppendSequence(codec.AppendUvarint(w.rows, len(objectKey)), sequence)
@@ -152,6 +154,9 @@ func (w *setPageWriter) appendRow(objectKey []byte, sequence record.Sequence, va
 	dst = record.AppendSequence(w.rows, value.Revision())
 	dst = append(codec.AppendUvarint(codec.AppendUint64(dst, uint64(summary.ModTime)), summary.Size), summary.MD5[:]...)
 	w.rows = codec.AppendBool(append(codec.AppendUvarint(dst, summary.PartCount), byte(summary.Algorithm)), summary.Composite)
+	if flags&rowImported != 0 {
+		w.rows = summary.Foreign.AppendTo(w.rows)
+	}
 	if flags&rowTiered != 0 {
 		dst = codec.AppendString(codec.AppendString(w.rows, mutable.Remote.Tier), mutable.Remote.Object)
 		w.rows = codec.AppendVarint(codec.AppendBool(dst, mutable.RestoreOngoing), mutable.RestoreExpiry)
@@ -218,6 +223,9 @@ func (r *listRow) readFields(fields *codec.Reader) {
 	r.revision, r.summary.ModTime, r.summary.Size = record.ReadSequence(fields), int64(fields.Uint64()), fields.Size()
 	copy(r.summary.MD5[:], fields.Raw(len(r.summary.MD5)))
 	r.summary.PartCount, r.summary.Algorithm, r.summary.Composite = int(fields.Size()), record.ChecksumAlgorithm(fields.Byte()), fields.Bool()
+	if r.has(rowImported) {
+		r.summary.Foreign = record.ReadForeign(fields)
+	}
 	if r.has(rowTiered) {
 		r.tiering = &record.Mutable{Remote: record.Remote{Tier: fields.String(), Object: fields.String()}}
 		r.tiering.RestoreOngoing, r.tiering.RestoreExpiry = fields.Bool(), fields.Varint()

@@ -34,7 +34,7 @@ func (k *keyContext) checkConditions(selector catalog.Selector, conditions *cata
 // findViolation names a condition on the version itself that does not hold, if any.
 func findViolation(c *catalog.Conditions, version *mergedRecord) string {
 	summary, isMarker := version.value.DecodeSummary(), version.value.IsMarker()
-	etag := string(record.AppendETag(nil, summary.MD5, summary.PartCount))
+	etag := string(summary.AppendETag(nil))
 	switch {
 	case c.IfMatch != "" && !matchesETag(c.IfMatch, etag):
 		return "If-Match"

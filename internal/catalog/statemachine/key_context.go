@@ -26,6 +26,8 @@ func (s *setState) authorize(header *catalog.KeyHeader, op operation) (*catalog.
 		err = catalog.ErrNoSuchBucket
 	case bucket.Frozen && op.keyWrite != nil:
 		err = catalog.ErrBucketFrozen
+	case bucket.IsImporting && op.keyWrite != nil && !op.isImport:
+		err = catalog.ErrBucketImporting
 	}
 	return slot, bucket, err
 }
@@ -68,7 +70,7 @@ func (k *keyContext) bind(r *reader, header *catalog.KeyHeader, op operation, po
 	if k.slotState, k.bucket, err = r.state.authorize(header, op); err != nil {
 		return err
 	}
-	k.reader, k.sequence = r, record.Sequence{Epoch: k.slotState.Epoch, Position: position}
+	k.reader, k.sequence = r, record.Sequence{Epoch: k.slotState.Epoch, Position: k.bucket.SequenceBase + position}
 	if e.isValidFor(k.slotState) {
 		k.evidence = *e
 	}
@@ -130,6 +132,9 @@ func (k *keyContext) remove(existing *mergedRecord) {
 		write.value = record.NewTombstone(k.slot)
 	}
 	k.writes = append(k.writes, write)
+	if existing.value.IsImported() {
+		k.removeAlias(existing)
+	}
 }
 
 // mayBeOnSource reports whether a source may hold a record with the given sequence.

@@ -192,6 +192,8 @@ func (k *keyContext) findVersion(selector catalog.Selector) (*mergedRecord, erro
 	switch {
 	case selector.Null:
 		return k.findNullVersion()
+	case selector.ForeignID != "":
+		return k.findForeignVersion(selector.ForeignID)
 	case selector.IsLatest():
 		return k.findLatestVersion()
 	}

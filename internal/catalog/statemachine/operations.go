@@ -32,6 +32,8 @@ type operation struct {
 	keyWrite *entryHandler[*keyContext] // its apply step is a keyFunc
 	// ignoresBucket lets a key operation run although its bucket is frozen or deleted.
 	ignoresBucket bool
+	// isImport lets a key write run while its bucket is being imported.
+	isImport bool
 	// minFormat is the format version that added the opcode. Zero means that 0.1.0 had it.
 	minFormat clustermap.FormatVersion
 }
@@ -49,6 +51,8 @@ func getOperation(op catalog.Opcode) operation { return operations[op] }
 
 func buildOperation(op catalog.Opcode) operation {
 	switch {
+	case op >= catalog.OpcodeBaseImport:
+		return getImportOperation(op)
 	case op >= catalog.OpcodeBaseReports:
 		return getReportOperation(op)
 	case op >= catalog.OpcodeBaseObjects:

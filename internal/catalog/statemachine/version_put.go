@@ -19,6 +19,9 @@ func decodePut(payload []byte) (put putRequest, err error) {
 	r := codec.NewReader(payload)
 	put.conditions = catalog.ReadConditions(r)
 	put.value, err = record.ParseNewValue(r.Rest())
+	if put.value.IsImported() {
+		r.Failf("only an import creates a version with a foreign ID")
+	}
 	return put, cmp.Or(r.Err(), err)
 }
 
@@ -70,6 +73,9 @@ func (k *keyContext) addDefaultRetention(value record.Value) (record.Value, erro
 
 // describeVersion returns the result of a write that changed or deleted version.
 func (k *keyContext) describeVersion(version *mergedRecord) catalog.WriteResult {
-	value := version.value
-	return catalog.WriteResult{Sequence: version.key.Sequence(), Null: value.IsNull(), Marker: value.IsMarker(), ModTime: value.DecodeSummary().ModTime, Versioning: k.bucket.Versioning}
+	value, summary := version.value, version.value.DecodeSummary()
+	return catalog.WriteResult{
+		Sequence: version.key.Sequence(), Null: value.IsNull(), Marker: value.IsMarker(), ModTime: summary.ModTime,
+		Versioning: k.bucket.Versioning, ForeignID: summary.Foreign.ID,
+	}
 }

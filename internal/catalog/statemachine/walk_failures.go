@@ -91,7 +91,7 @@ func (l *failureLister) addSpan(spanKey []byte, span *catalog.FailedSpan) bool {
 		case len(l.page.Failures) < l.limit:
 			l.page.Failures = append(l.page.Failures, clustermap.WalkFailure{
 				Source: l.view.store.set, Target: span.Target, Bucket: key.Bucket(), Key: key.ObjectKey(),
-				VersionID: record.FormatVersionID(key.Sequence(), value.IsNull()), Kind: span.Kind, Cause: span.Cause,
+				VersionID: value.FormatVersionID(key.Sequence()), Kind: span.Kind, Cause: span.Cause,
 			})
 		default:
 			l.page.NextCursor = hex.EncodeToString(append(codec.AppendBytes(nil, spanKey), key...))

@@ -1,0 +1,129 @@
+package catalogserver_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/catalog/catalogtest"
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/record"
+)
+
+const foreignModTime = 1234567890
+
+func (f *fixture) setImport(state clustermap.ImportState, pass uint32) *clustermap.Bucket {
+	bucket := clustermap.Bucket{
+		ID: testBucket, Name: "bucket", Versioning: clustermap.VersioningEnabled,
+		ObjectLock: clustermap.ObjectLock{Enabled: true, DefaultMode: clustermap.RetentionCompliance, DefaultDays: 1},
+		Import:     &clustermap.Import{State: state, Pass: pass, SequenceBase: 5 * clustermap.ImportSequenceSpan},
+	}
+	f.PutBucket(bucket)
+	return &bucket
+}
+
+// newForeignAppend returns a request for a version whose body is its ID. An empty ID is the null version.
+func newForeignAppend(pass uint32, id string, latest record.Sequence) *catalog.ForeignAppend {
+	immutable := record.Immutable{ModTime: foreignModTime, Size: int64(len(id)), Null: id == "", Foreign: record.Foreign{Pass: pass, ID: id}}
+	return &catalog.ForeignAppend{
+		Target: newTarget("key"), Latest: latest, Version: record.Record{Immutable: immutable}, Body: catalog.Body{Data: []byte(id)},
+	}
+}
+
+func (f *fixture) appendForeign(request *catalog.ForeignAppend) record.Sequence {
+	f.t.Helper()
+	result, err := f.client.AppendForeign(f.t.Context(), request)
+	require.NoError(f.t, err)
+	return result.Sequence
+}
+
+func (f *fixture) listVersionIDs(after catalog.Selector) (ids []string) {
+	request := catalog.ListRequest{Mode: catalog.ListVersions, Bucket: testBucket, MaxEntries: 10}
+	if !after.IsLatest() {
+		request.AfterKey, request.AfterVersion = "key", after
+	}
+	page, err := f.client.List(f.t.Context(), &request)
+	require.NoError(f.t, err)
+	for _, entry := range page.Entries {
+		ids = append(ids, record.FormatVersionID(entry.Sequence, entry.Null, entry.Foreign.ID))
+	}
+	return ids
+}
+
+func TestImportIsFenced(t *testing.T) {
+	runWithFixture(t, 1, func(t *testing.T, f *fixture) {
+		f.setImport(clustermap.ImportActive, 1)
+		first := f.appendForeign(newForeignAppend(1, "a", record.Sequence{}))
+		_, err := f.client.PutVersion(t.Context(), newPutRequest("key", "client"))
+		require.ErrorIs(t, err, catalog.ErrBucketImporting)
+		_, err = f.client.AppendForeign(t.Context(), newForeignAppend(1, "a", record.Sequence{}))
+		require.ErrorIs(t, err, catalog.ErrPreconditionFailed, "a late worker must not append the version again")
+
+		for _, state := range []clustermap.ImportState{clustermap.ImportActive, clustermap.ImportStopped, clustermap.ImportFinished} {
+			f.setImport(state, 2)
+			pass := uint32(2)
+			if state == clustermap.ImportActive {
+				pass = 1
+			}
+			_, err = f.client.AppendForeign(t.Context(), newForeignAppend(pass, "b", first))
+			require.ErrorIs(t, err, catalog.ErrImportFenced)
+			err = f.client.ChangeForeign(t.Context(), &catalog.ForeignChange{Target: newTarget("key"), Pass: pass, Version: first})
+			require.ErrorIs(t, err, catalog.ErrImportFenced)
+		}
+		require.Equal(t, []string{"a"}, f.listVersionIDs(catalog.Selector{}))
+	})
+}
+
+func TestForeignIDFollowsItsVersion(t *testing.T) {
+	runWithFixture(t, 2, func(t *testing.T, f *fixture) {
+		f.setImport(clustermap.ImportActive, 1)
+		held := newForeignAppend(1, "a", record.Sequence{})
+		held.Version.LegalHold = true
+		oldCopy := f.appendForeign(held)
+		latest := f.appendForeign(newForeignAppend(1, "", oldCopy))
+		latest = f.appendForeign(newForeignAppend(1, "b", latest))
+
+		// The copies on the source are replaced in spite of their locks.
+		f.HandOff(catalogtest.GetAllSlots(), 2)
+		again := newForeignAppend(1, "a", latest)
+		again.Replaced = oldCopy
+		f.appendForeign(newForeignAppend(1, "", f.appendForeign(again)))
+		require.Equal(t, []string{"null", "a", "b"}, f.listVersionIDs(catalog.Selector{}))
+		require.Equal(t, []string{"b"}, f.listVersionIDs(catalog.Selector{ForeignID: "a"}))
+
+		f.setImport(clustermap.ImportFinished, 1)
+		for _, id := range []string{"a", "b"} {
+			selector := catalog.Selector{ForeignID: id}
+			version := f.requireBody("key", selector, id)
+			require.Equal(t, id, version.VersionID())
+			require.EqualValues(t, foreignModTime, version.ModTime)
+			require.Zero(t, version.RetentionMode, "the bucket's default retention does not apply")
+			require.Equal(t, id, f.deleteVersion("key", selector).VersionID())
+			_, err := f.getVersion("key", selector)
+			require.ErrorIs(t, err, catalog.ErrNoSuchVersion)
+		}
+		owner := f.WaitForLeader(2).Server.GetSet(2)
+		require.NoError(t, owner.ScanRecords(catalogtest.GetAllSlots(), nil, func(key record.Key, value record.Value) bool {
+			require.False(t, key.Kind() == record.KindAlias && value.IsLive(), "an alias outlives its version")
+			return true
+		}))
+	})
+}
+
+func TestNativeIDsOfAnotherClusterAreForeign(t *testing.T) {
+	runWithFixture(t, 1, func(t *testing.T, f *fixture) {
+		bucket := f.setImport(clustermap.ImportFinished, 1)
+		native := f.putVersion("key", "body")
+		selector, ok := catalog.ParseBucketSelector(bucket, native.Sequence.FormatID())
+		require.True(t, ok)
+		require.Equal(t, native, selector)
+
+		other := record.Sequence{Epoch: native.Sequence.Epoch, Position: native.Sequence.Position - bucket.Import.SequenceBase}
+		selector, ok = catalog.ParseBucketSelector(bucket, other.FormatID())
+		require.True(t, ok)
+		require.Equal(t, catalog.Selector{ForeignID: other.FormatID()}, selector)
+		_, ok = catalog.ParseBucketSelector(&clustermap.Bucket{}, "not-an-id")
+		require.False(t, ok)
+	})
+}

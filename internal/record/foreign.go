@@ -1,0 +1,48 @@
+package record
+
+import (
+	"github.com/zeebo/xxh3"
+
+	"github.com/poolstore/poolstore/internal/codec"
+)
+
+// MaxForeignIDBytes is S3's limit for a version ID.
+const MaxForeignIDBytes = 1024
+
+// Foreign holds what an imported version brings from its source. It is zero, and takes no space, for any other.
+type Foreign struct {
+	Pass uint32 // the import pass that copied the version; at least 1
+	// ID replaces the version ID of the sequence. It is empty for a null version.
+	ID string
+	// OpaqueETag replaces an ETag that MD5 and the part count cannot express.
+	OpaqueETag string
+	// IsUnchecked is set if the source gave no ETag or checksum that could be recomputed from the body.
+	IsUnchecked bool
+}
+
+// IsImported reports whether v has a Foreign.
+func (v Value) IsImported() bool { return v.hasFlag(flagImported) }
+
+// AppendTo appends the encoding of f.
+func (f *Foreign) AppendTo(dst []byte) []byte {
+	dst = codec.AppendString(codec.AppendUvarint(dst, f.Pass), f.ID)
+	return codec.AppendBool(codec.AppendString(dst, f.OpaqueETag), f.IsUnchecked)
+}
+
+// ReadForeign reads what Foreign.AppendTo wrote.
+func ReadForeign(reader *codec.Reader) Foreign {
+	return Foreign{uint32(reader.Uvarint()), reader.String(), reader.String(), reader.Bool()}
+}
+
+// HashForeignID returns the Identity.AliasHash of a foreign version ID. Hashes may
+// collide, so a reader compares the ID of the version that an alias leads to.
+func HashForeignID(id string) uint64 { return xxh3.HashString(id) }
+
+// FormatVersionID returns the S3 version ID of the record with this value, which may be corrupt.
+func (v Value) FormatVersionID(sequence Sequence) string {
+	var foreignID string
+	if v.IsImported() && v.IsLive() {
+		foreignID = v.DecodeSummary().Foreign.ID
+	}
+	return FormatVersionID(sequence, v.IsNull(), foreignID)
+}
