@@ -15,6 +15,8 @@ const (
 	ioBytes  = ioFrames * frameBytes
 	// ShardReadBytes is how many logical bytes per data shard a bulk read should ask for.
 	ShardReadBytes = ioFrames * payloadBytes
+	// maxIOFactor times ioBytes bounds the buffer of one read of a shard file. Consecutive reads need no seek.
+	maxIOFactor = 4
 )
 
 // chunk holds consecutive stripes in their on-disk form, so that logical bytes

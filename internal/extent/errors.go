@@ -14,8 +14,8 @@ var (
 	ErrUnavailable = rpc.NewError("extent.unavailable", "too few drives are available")
 	// ErrUnrecoverable means that more shards are missing or corrupt than parity can restore.
 	ErrUnrecoverable = rpc.NewError("extent.unrecoverable", "too many shards are missing or corrupt")
-	// ErrShardLost accompanies ErrVerificationFailed if the drive has no record of the
-	// write, because it was replaced or rolled back. Writing again can succeed.
+	// ErrShardLost accompanies ErrVerificationFailed if the drive returns no bytes to compare,
+	// because it was replaced or rolled back, or reports an error. Writing again can succeed.
 	ErrShardLost = rpc.NewError("extent.shard_lost", "the drive has lost the shard")
 	// ErrVerificationFailed means that a drive read back other bytes than were written.
 	ErrVerificationFailed = rpc.NewError("extent.verification_failed", "stored data differs from the written data")

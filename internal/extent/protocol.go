@@ -22,6 +22,7 @@ const (
 	methodListShards
 	methodStoreCheckpoint
 	methodLoadCheckpoint
+	methodQueueWrite
 	methodRequestClose
 	methodRewrite
 	methodCommitRepair
@@ -85,6 +86,8 @@ const (
 	writeBuffered
 	// writeReserved may use half of the reserved space, because it leads to space being freed.
 	writeReserved
+	// writeQueued sends the request to the drive's writeQueue.
+	writeQueued
 )
 
 type writeRequest struct {

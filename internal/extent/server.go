@@ -74,6 +74,7 @@ func NewServer(config ServerConfig) *Server {
 			s.dispatchRequest(handler, request, respond)
 		})
 	}
+	config.Transport.HandleAsync(methodQueueWrite, s.handleQueueWrite)
 	config.Transport.HandleAsync(methodAppendTails, s.handleAppendTails)
 	config.Transport.HandleMessage(methodReleaseTail, s.handleReleaseTail)
 	return s
@@ -140,6 +141,9 @@ func (s *Server) admitRequest(request []byte) (target *store, body []byte, err e
 	return target, body, target.beginRequest(request)
 }
 
+// getRequestClass takes a request that admitRequest has accepted.
+func getRequestClass(request []byte) drive.Class { return drive.Class(request[len(request)-1]) }
+
 func (s *Server) dispatchRequest(handler storeHandler, request []byte, respond func([]byte, error)) {
 	target, body, err := s.admitRequest(request)
 	if err != nil {
@@ -149,7 +153,7 @@ func (s *Server) dispatchRequest(handler storeHandler, request []byte, respond f
 	go func() {
 		defer target.finishRequest(request)
 		ctx := target.ctx
-		if class := drive.Class(request[len(request)-1]); class != drive.ClassClient {
+		if class := getRequestClass(request); class != drive.ClassClient {
 			ctx = drive.WithClass(ctx, class)
 		}
 		reply, err := handler(target, ctx, body)

@@ -225,14 +225,17 @@ func (e *extentHandle) writeChunk(ctx context.Context, data *chunk, flags writeF
 	if data.allocatedLength > 0 {
 		request.allocatedBytes = e.GetShardBytes(0, data.allocatedLength)
 	}
-	parameters := request.encodeSuffix()
+	parameters, method := request.encodeSuffix(), methodWrite
+	if flags&writeQueued != 0 {
+		method = methodQueueWrite
+	}
 	return e.set.runOnShards(ctx, e.Members, e.stallTime, func(ctx context.Context, shard int) error {
 		frames := data.getFrames(shard)
 		if len(frames) == 0 && request.offset == 0 {
 			return nil
 		}
 		for backoff := (wait.Backoff{Min: 5 * time.Millisecond, Max: 200 * time.Millisecond}); ; {
-			_, err := e.set.callMember(ctx, e.Members[shard], rpc.ClassBulk, methodWrite, frames, parameters)
+			_, err := e.set.callMember(ctx, e.Members[shard], rpc.ClassBulk, method, frames, parameters)
 			if !errors.Is(err, rpc.ErrOverloaded) || backoff.Sleep(ctx) != nil {
 				return err
 			}

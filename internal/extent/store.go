@@ -53,6 +53,7 @@ type store struct {
 	journal     *journal
 	synced      *syncTable
 	scheduler   *drive.Scheduler
+	writeQueue  *writeQueue
 	// Each of these bounds the read buffers of the clients or of the background classes.
 	readBuffers, backgroundBuffers *semaphore.Weighted
 
@@ -101,6 +102,7 @@ func openStore(server *Server, config DriveConfig) (*store, error) {
 		nameSyncTurn:      make(chan struct{}, 1),
 		directories:       map[string]bool{},
 	}
+	s.writeQueue = newWriteQueue(s, server.config.DriveCount)
 	var err error
 	if s.journal, err = openJournal(s); err != nil {
 		return nil, err

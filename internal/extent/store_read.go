@@ -231,7 +231,7 @@ func (s *store) handleReadWindow(ctx context.Context, request []byte) ([]byte, e
 
 // handleVerify reads a span of frames past the page cache. It replies with the
 // number of leading frames that are intact, their digest, and whether the next frame
-// lies beyond what this drive has synced.
+// could not be read, or lies beyond what this drive has synced.
 func (s *store) handleVerify(ctx context.Context, request []byte) ([]byte, error) {
 	reader := codec.NewReader(request)
 	shard := shardID{s.set, readExtentID(reader), int(reader.Size())}
@@ -248,6 +248,7 @@ func (s *store) handleVerify(ctx context.Context, request []byte) ([]byte, error
 	defer s.getReadBuffers(ctx).Release(ioFactor * ioBytes)
 	var intactCount int64
 	var digest uint64
+	isDifferent := false
 	err := s.runScheduled(ctx, func(run *drive.Run) error {
 		for isIntact := true; isIntact && intactCount < frameCount; {
 			count := int(min(frameCount-intactCount, ioFactor*ioFrames))
@@ -262,7 +263,7 @@ func (s *store) handleVerify(ctx context.Context, request []byte) ([]byte, error
 			}
 			digest += digestFrames(frames[:length])
 			isIntact = length == count*frameBytes
-			if length < len(frames) {
+			if isDifferent = length < len(frames); isDifferent {
 				s.reportDamage(shard.extent)
 			}
 			drive.ReleaseBuffer(frames)
@@ -278,7 +279,7 @@ func (s *store) handleVerify(ctx context.Context, request []byte) ([]byte, error
 		if err := filterInconclusive(err); err != nil {
 			return nil, err
 		}
-		isAbsent = err == nil && prefix.fileBytes <= (firstFrame+intactCount)*frameBytes
+		isAbsent = !isDifferent || err == nil && prefix.fileBytes <= (firstFrame+intactCount)*frameBytes
 	}
 	return codec.AppendBool(codec.AppendUint64(encodeIntegers(intactCount), digest), isAbsent), nil
 }

@@ -30,9 +30,14 @@ func (s *store) handleWrite(ctx context.Context, encoded []byte) ([]byte, error)
 		return nil, err
 	}
 	err = s.runScheduledWrite(ctx, func(run *drive.Run) error { return s.appendFrames(run, request, state) })
+	return nil, s.recordAppend(request, state, err)
+}
+
+// recordAppend takes the result of appendFrames, and returns it.
+func (s *store) recordAppend(request writeRequest, state *appendState, err error) error {
 	if err != nil {
 		state.size = -1 // A failed sync may have discarded earlier appends, so none may follow.
-		return nil, err
+		return err
 	}
 	state.size += int64(len(request.frames))
 	if request.flags&writeFinal != 0 {
@@ -41,7 +46,7 @@ func (s *store) handleWrite(ctx context.Context, encoded []byte) ([]byte, error)
 		delete(s.absent, request.extent)
 		s.mutex.Unlock()
 	}
-	return nil, nil
+	return nil
 }
 
 // getAppendState admits only the append that continues the file, so a file has no holes.
@@ -177,5 +182,6 @@ func (s *store) forgetExtent(id record.ExtentID) {
 	delete(s.damaged, id)
 	delete(s.absent, id)
 	s.mutex.Unlock()
+	s.writeQueue.forgetExtent(id)
 	s.files.invalidateExtent(id)
 }

@@ -22,8 +22,8 @@ const (
 	longUploadBytes = 8 << 20
 	// maxFailovers bounds the extents that a writer may leave without making progress.
 	maxFailovers = 6
-	// maxVerifiedFrames bounds the work of one verification request.
-	maxVerifiedFrames = 16 * ioFrames
+	// maxVerifiedFrames bounds one verification request to a sixth of a second on a hard disk, of which it seeks 4%.
+	maxVerifiedFrames = 25 * ioFrames
 )
 
 // Writer streams bytes into extents of its own. It is not safe for concurrent use.
@@ -40,7 +40,6 @@ type Writer struct {
 	// stepBytes and paceVerification are set by LimitSteps.
 	stepBytes        int64
 	paceVerification Pace
-	usesLargeIO      bool
 
 	list     recordList
 	segments []*writerSegment
@@ -86,9 +85,12 @@ func (w *Writer) LimitSteps(stepBytes int64, pace Pace) {
 	w.stepBytes, w.paceVerification = stepBytes, pace
 }
 
-// UseLargeIO trades the latency of other requests for fewer seeks. The Writer then takes
-// up to 64 MiB outside the Client's limit, so the caller must limit the number of such Writers.
-func (w *Writer) UseLargeIO() { w.usesLargeIO = true }
+// UseLargeIO lets the drives queue the writes, and so join many stripes into one run. The Writer then takes up to
+// 64 MiB outside the Client's limit, so the caller must limit the number of such Writers. It also fails with a drive,
+// instead of continuing in a new extent, because queued bytes cannot be read back.
+func (w *Writer) UseLargeIO() { w.flags |= writeQueued }
+
+func (w *Writer) usesLargeIO() bool { return w.flags&writeQueued != 0 }
 
 // Write implements io.Writer.
 func (w *Writer) Write(data []byte) (written int, err error) {
@@ -176,7 +178,7 @@ func (w *Writer) verifySegment(s *writerSegment) error {
 }
 
 func (w *Writer) getVerificationIOFactor() int64 {
-	if w.usesLargeIO {
+	if w.usesLargeIO() {
 		return maxIOFactor
 	}
 	return 1
@@ -249,16 +251,14 @@ func (w *Writer) startChunk() error {
 	}
 	extent := w.current.extent
 	capacity := min(extent.getMaxChunkBytes(), w.stepBytes)
-	if w.usesLargeIO {
-		capacity = min(extent.getChunkBytes(ChooseIOFactor(w.sizeHint, extent.DataShards, len(extent.Members))), w.stepBytes)
-	} else if w.slots.Len() == 1 && w.current.submitted >= longUploadBytes && w.client.hasSpareBuffers(extent.getChunkMemory(uploadIOFactor*capacity)) {
+	if w.slots.Len() == 1 && w.current.submitted >= longUploadBytes && w.client.hasSpareBuffers(extent.getChunkMemory(uploadIOFactor*capacity)) {
 		capacity = min(extent.getChunkBytes(uploadIOFactor), w.stepBytes)
 	}
 	if remaining := w.sizeHint - w.current.submitted; remaining > 0 {
 		capacity = min(capacity, remaining)
 	}
 	reservedBytes := extent.getChunkMemory(capacity)
-	if w.usesLargeIO {
+	if w.usesLargeIO() {
 		reservedBytes = 0
 	} else if !w.client.streamBuffers.TryAcquire(reservedBytes) {
 		capacity, reservedBytes = min(capacity, smallBufferBytes), 0
@@ -330,7 +330,8 @@ func (w *Writer) awaitChunk() error {
 // it had full parity, and writes everything after that point to a new extent.
 func (w *Writer) failOver(failed *writerChunk, cause error) error {
 	w.failovers++
-	if w.failovers > maxFailovers || !w.current.extent.set.canFailOver(cause) {
+	hasQueuedBytes := w.usesLargeIO() && failed.start > w.current.synced
+	if w.failovers > maxFailovers || hasQueuedBytes || !w.current.extent.set.canFailOver(cause) {
 		return cause
 	}
 	w.client.metrics.failovers.Inc()

@@ -20,10 +20,10 @@ import (
 // copier takes ranges of the source through steps 1 and 2. The caller closes writer.
 type copier struct {
 	*worker
-	source      clustermap.SetID
-	ranges      record.Location
-	writer      *extent.Writer
-	usesLargeIO bool
+	source   clustermap.SetID
+	ranges   record.Location
+	writer   *extent.Writer
+	isStream bool
 
 	location record.Location // of the concatenated ranges on the target
 	crcs     []uint64        // of each range, computed from the buffers that were written
@@ -43,8 +43,9 @@ type readBuffer struct {
 }
 
 func (w *worker) newCopier(ctx context.Context, fence catalog.Fence, ranges record.Location, isStream bool) *copier {
+	ctx = drive.WithClass(ctx, drive.ClassMove)
 	return &copier{
-		worker: w, source: fence.Source.Set, ranges: ranges, usesLargeIO: isStream,
+		worker: w, source: fence.Source.Set, ranges: ranges, isStream: isStream,
 		writer: w.config.Extents.NewWriter(ctx, fence.Target, fence.Slots, ranges.Size()),
 		crcs:   make([]uint64, len(ranges)), unreadable: map[int]verdict{},
 	}
@@ -58,7 +59,7 @@ func (c *copier) copyAndVerify(ctx context.Context, bodyCount int) error {
 	}
 	c.metrics.finishStep(stepCopy, startTime, bodyCount)
 
-	startTime = time.Now()
+	copyTime, startTime := time.Since(startTime), time.Now()
 	err := c.writer.Verify()
 	if errors.Is(err, extent.ErrVerificationFailed) && !errors.Is(err, extent.ErrShardLost) {
 		c.mismatch = newVerdict(clustermap.FailureUnverified, err)
@@ -66,6 +67,8 @@ func (c *copier) copyAndVerify(ctx context.Context, bodyCount int) error {
 		return fmt.Errorf("verify bodies: %w", err)
 	}
 	c.copiedBytes.Store(c.ranges.Size())
+	c.config.Logger.Debug("copied and verified bodies", "source", c.source, "bytes", c.ranges.Size(), "ranges", len(c.ranges),
+		"copy_time", copyTime, "verify_time", time.Since(startTime))
 	c.metrics.finishStep(stepVerifyData, startTime, bodyCount)
 	return nil
 }
@@ -84,10 +87,14 @@ func (c *copier) joinResults(start, end int) (crc uint64, failure verdict) {
 }
 
 func (c *copier) copyRanges(ctx context.Context) (err error) {
-	if err := c.acquireSlot(ctx, c.copySlots); err != nil {
+	slotCount := int64(1)
+	if c.isStream {
+		slotCount = copySlotsPerStream
+	}
+	if err := c.acquireSlots(ctx, c.copySlots, slotCount); err != nil {
 		return err
 	}
-	defer c.copySlots.Release(1)
+	defer c.copySlots.Release(slotCount)
 	c.configureWriter()
 	if err := c.streamBuffers(ctx); err != nil {
 		return err
@@ -98,15 +105,29 @@ func (c *copier) copyRanges(ctx context.Context) (err error) {
 	return nil
 }
 
+// getStepRanges returns the most ranges that one read, write or verification may handle. A stream
+// is limited by bytes alone, because its drives schedule it around the clients.
+func (c *copier) getStepRanges() int {
+	if c.isStream {
+		return math.MaxInt
+	}
+	return c.getStepRecords()
+}
+
+// addHint lists the object of key in the new extent.
+func (c *copier) addHint(key record.Key) {
+	c.writer.AddRecordHint(extent.RecordHint{Bucket: key.Bucket(), Key: key.ObjectKey()})
+}
+
 // configureWriter makes the writer handle about one step's records at a time.
 func (c *copier) configureWriter() {
 	stepBytes, work := int64(math.MaxInt32), throttle.Work{}
-	if stepRecords := c.getStepRecords(); len(c.ranges) > stepRecords {
+	if stepRecords := c.getStepRanges(); len(c.ranges) > stepRecords {
 		work.Records = int64(stepRecords)
 		stepBytes = c.ranges.Size() / int64(len(c.ranges)) * work.Records
 	}
 	c.writer.LimitSteps(stepBytes, func(ctx context.Context) error { return c.requestPermit(ctx, work, verifyCostShare) })
-	if c.usesLargeIO = c.usesLargeIO && !c.isThrottled.Load(); c.usesLargeIO {
+	if c.isStream {
 		c.writer.UseLargeIO()
 	}
 }
@@ -116,7 +137,7 @@ func (c *copier) streamBuffers(ctx context.Context) error {
 	defer cancel(nil)
 	// One buffer is read while another is written. Small buffers need a third to hide the latency.
 	buffers := make(chan *readBuffer, 1)
-	if c.usesLargeIO {
+	if c.isStream {
 		buffers = make(chan *readBuffer)
 	}
 	go func() {
@@ -144,16 +165,16 @@ func (c *copier) streamBuffers(ctx context.Context) error {
 	return context.Cause(ctx)
 }
 
-// chooseBufferBytes returns the size that takes one I/O on each data drive of the source.
+// chooseBufferBytes returns the size that takes one run on each data drive of the source.
 func (c *copier) chooseBufferBytes() int64 {
-	dataShards, ioFactor := 1, int64(1)
+	dataShards := int64(1)
 	if pool := c.config.View.GetMap().GetSetPool(c.source); pool != nil {
-		dataShards = pool.DataShards
+		dataShards = int64(pool.DataShards)
 	}
-	if c.usesLargeIO {
-		ioFactor = extent.ChooseIOFactor(c.ranges.Size(), dataShards, dataShards)
+	if c.isStream {
+		return min(dataShards*maxShardReadBytes, maxReadBufferBytes)
 	}
-	return ioFactor * int64(dataShards) * extent.ShardReadBytes
+	return dataShards * extent.ShardReadBytes
 }
 
 // cutBuffers divides the ranges into reads, until emit returns false.
@@ -168,7 +189,7 @@ func (c *copier) cutBuffers(emit func(*readBuffer) bool) {
 			length := min(span.Length, bufferBytes-b.size)
 			b.ranges = append(b.ranges, record.Range{Extent: span.Extent, Offset: span.Offset, Length: length})
 			span.Offset, span.Length = span.Offset+length, span.Length-length
-			if b.size += length; b.size == bufferBytes || len(b.ranges) >= c.getStepRecords() {
+			if b.size += length; b.size == bufferBytes || len(b.ranges) >= c.getStepRanges() {
 				if !emit(b) {
 					return
 				}
@@ -184,7 +205,7 @@ func (c *copier) cutBuffers(emit func(*readBuffer) bool) {
 func (c *copier) fillBuffer(ctx context.Context, b *readBuffer) {
 	defer close(b.isRead)
 	b.data = drive.GetBuffer(int(b.size))
-	b.errs = c.config.Extents.ReadRanges(ctx, c.source, b.ranges, b.data)
+	b.errs = c.config.Extents.ReadRanges(drive.WithClass(ctx, drive.ClassMove), c.source, b.ranges, b.data)
 }
 
 // writeBuffer computes the checksums of a buffer and writes the same memory to the target.

@@ -64,8 +64,13 @@ func (w *walk) dispatchInKeyOrder(r *slotRange) error {
 }
 
 func (w *walk) dispatchInExtentOrder(r *slotRange) error {
+	nextExtent, err := w.set.GetNextExtentID()
+	if err != nil {
+		return err
+	}
 	scanner := &extentOrderScanner{
-		set: w.set, fence: r.Fence, limitBytes: w.limits.scanBytes / (rangesPerTarget * max(2, len(w.targets))),
+		set: w.set, fence: r.Fence, lastExtent: nextExtent,
+		limitBytes: w.limits.scanBytes / (rangesPerTarget * max(2, len(w.targets))),
 	}
 	for w.ctx.Err() == nil {
 		limit := w.chooseBatchLimit(r.target, true)

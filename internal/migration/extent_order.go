@@ -6,6 +6,8 @@ import (
 	"context"
 	"slices"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/catalog/catalogserver"
 	"github.com/poolstore/poolstore/internal/extent"
@@ -65,6 +67,9 @@ type extentOrderScanner struct {
 	limitBytes int
 	pace       extent.Pace // follows each step of a scan
 
+	// A record without a body takes a pseudo-random extent ID up to lastExtent, so that every batch has its share.
+	lastExtent record.ExtentID
+
 	pending []scannedRecord
 	cursor  scannedRecord // the last record of the last batch
 	isLast  bool          // no record follows pending
@@ -100,6 +105,9 @@ func (s *extentOrderScanner) scanNextRecords(ctx context.Context) error {
 	err := s.scanRange(ctx, func(key record.Key, value record.Value) {
 		location = value.AppendRanges(location[:0])
 		found := scannedRecord{position: getPosition(location), key: key}
+		if len(location) == 0 {
+			found.extent = record.ExtentID(xxh3.Hash(key) % uint64(s.lastExtent+1))
+		}
 		if compareScannedRecords(found, s.cursor) <= 0 || !s.isLast && compareScannedRecords(found, bound) > 0 {
 			return
 		}

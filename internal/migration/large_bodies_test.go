@@ -75,7 +75,7 @@ func TestScansReturnEachRecordOnceInExtentOrder(t *testing.T) {
 		for _, limitBytes := range []int{1, 700, maxScanBytes} {
 			s := &extentOrderScanner{
 				set: f.WaitForLeader(1).Set, fence: catalog.Fence{Slots: record.GetPartition(0).Slots()},
-				limitBytes: limitBytes, pace: context.Context.Err,
+				limitBytes: limitBytes, lastExtent: 3, pace: context.Context.Err,
 			}
 			var actual []string
 			for {
@@ -86,8 +86,10 @@ func TestScansReturnEachRecordOnceInExtentOrder(t *testing.T) {
 				require.LessOrEqual(t, len(s.pending)*scannedRecordOverhead, 2*limitBytes)
 				actual = append(actual, b.first.ObjectKey())
 			}
-			require.ElementsMatch(t, bodiless, actual[:20])
-			require.Equal(t, expected, actual[20:])
+			require.ElementsMatch(t, keys, actual)
+			isBodiless := func(key string) bool { return slices.Contains(bodiless, key) }
+			require.True(t, slices.ContainsFunc(actual[20:], isBodiless))
+			require.Equal(t, expected, slices.DeleteFunc(actual, isBodiless))
 		}
 	})
 }

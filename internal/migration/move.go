@@ -1,6 +1,7 @@
 package migration
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
@@ -47,7 +48,7 @@ func (s *Service) handleMoveBatch(ctx context.Context, from clustermap.NodeID, r
 	r := codec.NewReader(request)
 	r.ExpectVersion("migration batch", formatVersion)
 	attempt := r.Uint64()
-	if err := (&worker{Service: s, leader: from, attempt: attempt}).acquireSlot(ctx, s.batchSlots); err != nil {
+	if err := (&worker{Service: s, leader: from, attempt: attempt}).acquireSlots(ctx, s.batchSlots, 1); err != nil {
 		return nil, cmp.Or(r.Err(), err)
 	}
 	defer s.batchSlots.Release(1)
@@ -60,6 +61,12 @@ func (s *Service) handleMoveBatch(ctx context.Context, from clustermap.NodeID, r
 	c := m.newCopier(ctx, m.fence, ranges, m.isScattered)
 	// The extents stay open, and so cannot be dropped, until the imports reference them.
 	defer c.writer.Close()
+	for i := range entries {
+		isSameObject := i > 0 && entries[i-1].Value.HasLocation() && bytes.Equal(entries[i-1].Key.Prefix(), entries[i].Key.Prefix())
+		if entries[i].Value.HasLocation() && !isSameObject && len(ranges) > 0 {
+			c.addHint(entries[i].Key)
+		}
+	}
 	if err := c.copyAndVerify(ctx, len(bodies)); err != nil {
 		return nil, err
 	}
@@ -119,7 +126,7 @@ func (m *mover) commitRecords(ctx context.Context) error {
 		end := end
 		group.Go(func() error {
 			work := throttle.Work{Bytes: size.encodedBytes, Records: size.work.Records}
-			if err := m.requestPermit(ctx, work, catalogCostShare); err != nil {
+			if err := m.requestCommitPermit(ctx, work); err != nil {
 				return err
 			}
 			defer m.copiedBytes.Add(-size.getBodyBytes())

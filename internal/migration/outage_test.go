@@ -149,7 +149,7 @@ func TestFailedVersionIsNotListedAgainAsWaiting(t *testing.T) {
 	})
 }
 
-func TestExhaustedResourceIsNoVerdictOnAVersion(t *testing.T) {
+func TestExhaustedResourceOrDeviceErrorIsNoVerdictOnAVersion(t *testing.T) {
 	for _, test := range []struct {
 		name      string
 		set       clustermap.SetID
@@ -159,6 +159,7 @@ func TestExhaustedResourceIsNoVerdictOnAVersion(t *testing.T) {
 		{"memory on the source", 1, drivetest.OperationRead, syscall.ENOMEM},
 		{"descriptors on the target", 2, drivetest.OperationOpen, syscall.ENFILE},
 		{"memory during verification", 2, drivetest.OperationRead, syscall.ENOMEM},
+		{"medium error during verification", 2, drivetest.OperationRead, syscall.ENODATA},
 		{"space on the target", 2, drivetest.OperationWrite, syscall.ENOSPC},
 	} {
 		t.Run(test.name, func(t *testing.T) {

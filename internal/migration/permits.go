@@ -25,6 +25,8 @@ type permitRequest struct {
 	Attempt     uint64
 	Work        throttle.Work
 	CopiedBytes int64
+	// CommitRecords is the number of records of an import.
+	CommitRecords int
 }
 
 // handleRequestPermit returns when the throttle admits the work. Its error is also how a worker
@@ -36,10 +38,16 @@ func (s *Service) handleRequestPermit(_ context.Context, _ clustermap.NodeID, re
 	}
 	a := found.(*attempt)
 	defer a.walk.tasks.recordRequest(a, request.CopiedBytes)()
+	w := a.walk
 	if request.Work == (throttle.Work{}) {
-		return a.walk.isThrottled(), nil
+		return w.isThrottled(), nil
 	}
-	return a.walk.isThrottled(), a.walk.limiter.Wait(a.ctx, request.Work)
+	if request.CommitRecords > 0 && a.task.isStream && w.limiter.HasClients() {
+		if err := w.recordLimiter.WaitN(a.ctx, request.CommitRecords); err != nil {
+			return false, err
+		}
+	}
+	return w.isThrottled(), w.limiter.Wait(a.ctx, request.Work)
 }
 
 // worker is one node's execution of an attempt.
@@ -54,8 +62,17 @@ type worker struct {
 
 // requestPermit returns when the source's leader admits work.
 func (w *worker) requestPermit(ctx context.Context, work throttle.Work, costShare float64) error {
-	work.Records = int64(math.Ceil(costShare * float64(work.Records)))
-	request := permitRequest{w.attempt, work, w.copiedBytes.Load()}
+	return w.sendRequest(ctx, permitRequest{Work: work}, costShare)
+}
+
+// requestCommitPermit is requestPermit for steps 3 to 5.
+func (w *worker) requestCommitPermit(ctx context.Context, work throttle.Work) error {
+	return w.sendRequest(ctx, permitRequest{Work: work, CommitRecords: int(work.Records)}, catalogCostShare)
+}
+
+func (w *worker) sendRequest(ctx context.Context, request permitRequest, costShare float64) error {
+	request.Work.Records = int64(math.Ceil(costShare * float64(request.Work.Records)))
+	request.Attempt, request.CopiedBytes = w.attempt, w.copiedBytes.Load()
 	isThrottled, err := rpc.CallJSON[bool](ctx, w.config.Transport, w.leader, rpc.ClassInteractive, methodRequestPermit, request)
 	w.isThrottled.Store(isThrottled)
 	return err
@@ -73,14 +90,14 @@ func (w *worker) getStepRecords() int {
 	return math.MaxInt
 }
 
-// acquireSlot waits for one of the node's slots, and keeps the attempt from timing out meanwhile.
-func (w *worker) acquireSlot(ctx context.Context, slots *semaphore.Weighted) error {
+// acquireSlots waits for count of the node's slots, and keeps the attempt from timing out meanwhile.
+func (w *worker) acquireSlots(ctx context.Context, slots *semaphore.Weighted, count int64) error {
 	for {
 		if err := w.reportActivity(ctx); err != nil {
 			return err
 		}
 		waitCtx, cancel := context.WithTimeout(ctx, activityInterval)
-		err := slots.Acquire(waitCtx, 1)
+		err := slots.Acquire(waitCtx, count)
 		if cancel(); err == nil {
 			return nil
 		}

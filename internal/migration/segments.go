@@ -185,6 +185,7 @@ func (s *Service) handleCopySegment(ctx context.Context, from clustermap.NodeID,
 	c := w.newCopier(ctx, request.Fence, request.Ranges, true)
 	// The extents stay open, and so cannot be dropped, until the segment references them.
 	defer c.writer.Close()
+	c.addHint(request.Body.Key)
 	if err := c.copyAndVerify(ctx, 0); err != nil {
 		return verdict{}, err
 	}

@@ -26,6 +26,20 @@ const (
 	largeBodyBytes = 64 << 10
 )
 
+// A stream reads its source in buffers of these sizes, two at a time. A hard disk seeks a sixth of the time at
+// 5.3 MiB, the share of each of 12 drives. Sources have that to spare, since they read each byte once.
+const (
+	maxShardReadBytes  = 7 << 20
+	maxReadBufferBytes = 64 << 20
+)
+
+// While there are clients, the records of streams move no faster than their bytes require, because the bursts of a few
+// dense extents would delay the catalogs. fastestDriveRate is twice a hard disk's, so that the limit never delays the bytes.
+const (
+	fastestDriveRate = 300 << 20
+	minRecordRate    = 2000
+)
+
 // The size of a log entry. Client writes wait behind an entry while it is applied, which takes about a millisecond.
 const (
 	maxEntryRecords = 1024
@@ -42,10 +56,10 @@ const (
 const (
 	// keyOrderBatchesPerMember lets each worker copy one batch while it imports another.
 	keyOrderBatchesPerMember = 2
-	// A stream is a batch in extent order or a segment. It has a transfer queued at every drive of both sets.
-	// These limits keep the queue of a hard disk below two seconds, far from the timeouts of its requests.
+	// A stream is a batch in extent order or a segment. A target needs enough of them to fill its disks from nodes that
+	// send 200 MB/s. More would shorten each run of its write queue. A source's queue stays below two seconds.
 	maxStreamsPerSource = 32
-	maxStreamsPerTarget = 16
+	maxStreamsPerTarget = 12
 	// maxInFlightEncodedBytes bounds the leader's memory for batches.
 	maxInFlightEncodedBytes = 48 << 20
 	// inFlightDurationFactor times a batch's duration is in flight under a throttle: one batch for each
@@ -58,6 +72,8 @@ const (
 	// These bound the memory that a node's workers take for records and for bodies, over all sources.
 	maxBatchesPerNode = 4
 	maxCopiesPerNode  = 4
+	// copySlotsPerStream counts a stream as two copies, because its buffers take up to 256 MiB.
+	copySlotsPerStream = 2
 )
 
 // Retries and their reports.

@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/catalog/catalogserver"
 	"github.com/poolstore/poolstore/internal/clustermap"
@@ -35,6 +37,7 @@ type walk struct {
 	targets           []*target
 	activeTargetCount atomic.Int64 // those with an unfinished range
 	limiter           *throttle.Limiter
+	recordLimiter     *rate.Limiter // for the imports of streams
 	workers           *workerPool
 	tasks             taskTracker
 	compactor         *repair.SourceCompactor
@@ -78,7 +81,12 @@ func (s *Service) runWalk(ctx context.Context, set *catalogserver.Set, run clust
 	if err := context.Cause(w.ctx); err != nil {
 		return err
 	}
+	moveTime := time.Since(w.startTime)
 	w.logCompactionFailure(w.compactor.Finish(ctx))
+	if len(fences) > 0 {
+		s.config.Logger.Info("walk has ended", "set", set.ID(), "run", run, "move_time", moveTime,
+			"compaction_time", time.Since(w.startTime)-moveTime)
+	}
 	return set.FinishWalk(ctx, run, w.countFailedSlots())
 }
 
@@ -102,9 +110,20 @@ func (w *walk) addRanges(fences []catalog.Fence) {
 	w.activeTargetCount.Store(int64(len(w.targets)))
 }
 
+// computeRecordRate returns the records a second that keep up with the fastest copying of the bodies.
+func (w *walk) computeRecordRate() rate.Limit {
+	var total throttle.Work
+	for _, t := range w.targets {
+		total.Add(t.getRemainingWork())
+	}
+	byteRate := float64(len(w.config.View.GetMap().GetSet(w.set.ID()).Members)) * fastestDriveRate
+	return rate.Limit(max(byteRate*float64(total.Records)/float64(total.Bytes+1), minRecordRate))
+}
+
 func (w *walk) moveRanges(run clustermap.RunID) {
 	limiterCtx, stopLimiter := context.WithCancel(w.ctx)
 	defer stopLimiter()
+	w.recordLimiter = rate.NewLimiter(w.computeRecordRate(), maxEntryRecords)
 	w.limiter = w.config.Throttle.NewLimiter(limiterCtx, run, w.set.ID(), w.measureDemand)
 	defer w.set.SetWalkObserver(w)()
 	defer w.goroutines.Wait()
@@ -133,7 +152,10 @@ func (w *walk) measureDemand() throttle.Demand {
 	return demand
 }
 
-func (w *walk) isThrottled() bool { return w.limiter != nil && w.limiter.IsLimited() }
+// isThrottled reports whether the walk should avoid bursts.
+func (w *walk) isThrottled() bool {
+	return w.limiter != nil && (w.limiter.IsLimited() || w.limiter.HasClients())
+}
 
 func (w *walk) logCompactionFailure(err error) {
 	if err != nil {

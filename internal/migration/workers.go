@@ -58,7 +58,7 @@ func (w *walk) callWorker(a *attempt, call func(clustermap.NodeID) error) error 
 	node, startTime := w.workers.acquireWorker(set.Members, spared), time.Now()
 	err := call(node)
 	var secondsPerByte float64
-	if a.task.isStream && size.work.Bytes >= minBatchBytes/2 && !w.isThrottled() {
+	if a.task.isStream && size.work.Bytes >= minBatchBytes/2 && !w.limiter.IsLimited() {
 		secondsPerByte = time.Since(startTime).Seconds() / float64(size.work.Bytes)
 	}
 	if w.workers.releaseWorker(node, secondsPerByte, err); err != nil {

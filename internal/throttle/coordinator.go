@@ -14,7 +14,10 @@ import (
 )
 
 const (
-	stepInterval   = 500 * time.Millisecond
+	// stepInterval is the controller's period. Shorter steps would mostly measure single flushes and collections.
+	stepInterval = 500 * time.Millisecond
+	stepSeconds  = float64(stepInterval) / float64(time.Second)
+	// collectTimeout leaves out a node that is down or very slow, within the step.
 	collectTimeout = 300 * time.Millisecond
 	// sourceTimeout is how long a source counts as active after its last request.
 	sourceTimeout = time.Second
@@ -58,6 +61,9 @@ type rateReply struct {
 	RateShare     float64 // of a fixed rate
 	AutomaticRate float64 // zero means unlimited
 	TargetShares  map[clustermap.SetID]float64
+	HasClients    bool
+	// IsProvisional is set until the controller has its baseline.
+	IsProvisional bool
 }
 
 // computeShare returns the fraction that source gets among those to which getWeight gives a weight.
@@ -97,7 +103,9 @@ func (s *Service) handleGetRate(_ context.Context, _ clustermap.NodeID, request 
 	for target := range request.Demand {
 		reply.TargetShares[target] = c.computeShare(request.Source, func(demand Demand) float64 { return demand[target] })
 	}
-	if c.controller == nil {
+	reply.IsProvisional = c.controller == nil
+	reply.HasClients = reply.IsProvisional || c.controller.hasClients()
+	if reply.IsProvisional {
 		select {
 		case s.sourceArrived <- struct{}{}:
 		default:

@@ -1,6 +1,7 @@
 package throttle
 
 import (
+	"maps"
 	"math"
 	"time"
 
@@ -64,6 +65,20 @@ func (l latencies) countRequests() (count int64) {
 		count += h.countFrom(0)
 	}
 	return count
+}
+
+// withoutDriveOperations leaves out the operations that wait for the drives, unless they are nearly all
+// there is. Each drive schedules its own work, and what remains shows the queues of the CPUs and the network.
+func (l latencies) withoutDriveOperations() latencies {
+	const minShare = 0.1
+	others := maps.Clone(l)
+	for _, operation := range []string{"GetObject", "CopyObject", "UploadPartCopy"} {
+		delete(others, operation)
+	}
+	if float64(others.countRequests()) < minShare*float64(l.countRequests()) {
+		return l
+	}
+	return others
 }
 
 // appendTo encodes the buckets that are not empty.

@@ -16,8 +16,12 @@ const (
 	// recordCost is the number of body bytes that load the cluster as much as one record.
 	recordCost = 8 << 10
 
+	// A source renews its grant a few times in each step of the controller.
 	renewInterval = 200 * time.Millisecond
 	renewTimeout  = time.Second
+	// startInterval applies while the controller starts, for which a new Limiter waits at most startTimeout.
+	startInterval = 5 * time.Millisecond
+	startTimeout  = collectTimeout + 100*time.Millisecond
 	// maxBurst is the longest idle time that a Limiter makes up for.
 	maxBurst = 10 * time.Millisecond
 	// maxSleep bounds the time in which a waiting caller notices a new rate.
@@ -62,13 +66,16 @@ func (s *Service) NewLimiter(
 	ctx context.Context, run clustermap.RunID, source clustermap.SetID, getDemand func() Demand,
 ) *Limiter {
 	l := &Limiter{service: s, queue: make(chan struct{}, 1), creditTime: time.Now()}
-	l.grant = rateReply{RateShare: 1 / float64(len(s.config.View.GetMap().Sets)), AutomaticRate: floorRate}
-	go l.renewGrant(ctx, rateRequest{Run: run, Source: source}, getDemand)
+	l.grant = rateReply{RateShare: 1 / float64(len(s.config.View.GetMap().Sets)), AutomaticRate: floorRate, HasClients: true}
+	startCtx, onStarted := context.WithTimeout(ctx, startTimeout)
+	defer onStarted()
+	go l.renewGrant(ctx, rateRequest{Run: run, Source: source}, getDemand, onStarted)
+	<-startCtx.Done()
 	return l
 }
 
 // renewGrant polls the coordinator: the newest member node that answers.
-func (l *Limiter) renewGrant(ctx context.Context, request rateRequest, getDemand func() Demand) {
+func (l *Limiter) renewGrant(ctx context.Context, request rateRequest, getDemand func() Demand, onStarted func()) {
 	config := &l.service.config
 	for candidate, renewalCount := 0, 1; ctx.Err() == nil; renewalCount++ {
 		if renewalCount%failbackRenewals == 0 {
@@ -88,8 +95,10 @@ func (l *Limiter) renewGrant(ctx context.Context, request rateRequest, getDemand
 		}
 		request.SpentCost, l.spentCost = l.spentCost, 0
 		l.mu.Unlock()
-		// The first renewals come sooner, because the controller starts with the first.
-		_ = wait.Sleep(ctx, min(renewInterval, time.Duration(renewalCount)*renewInterval/8))
+		if err == nil && !grant.IsProvisional {
+			onStarted()
+		}
+		_ = wait.Sleep(ctx, min(renewInterval, time.Duration(renewalCount)*startInterval))
 	}
 }
 
@@ -123,6 +132,13 @@ func (l *Limiter) EstimateDuration(work Work) time.Duration {
 
 // IsLimited reports whether the walk currently has a finite rate.
 func (l *Limiter) IsLimited() bool { return l.EstimateDuration(Work{Bytes: 1 << 30}) > 0 }
+
+// HasClients reports whether requests arrive, however few, and the operator has not asked for the highest speed.
+func (l *Limiter) HasClients() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.grant.HasClients && !l.service.config.View.GetSettings().Throttle.Unlimited
+}
 
 // Wait returns when the credit is not negative, and subtracts the cost of work. Callers proceed in order.
 func (l *Limiter) Wait(ctx context.Context, work Work) error {

@@ -17,19 +17,21 @@ const (
 
 // monitor records the latency of one node's S3 requests.
 type monitor struct {
-	mu       sync.Mutex
-	recent   latencies
-	baseline []latencies
-	total    histogram // of all operations, since the start
+	mu              sync.Mutex
+	recent          latencies
+	baseline        []latencies
+	total           histogram // of all operations, since the start
+	lastRequestTime time.Time
 }
 
 // ObserveLatency records one S3 request.
 func (s *Service) ObserveLatency(operation string, latency time.Duration) {
-	index := getBucketIndex(latency)
+	index, now := getBucketIndex(latency), time.Now()
 	s.monitor.mu.Lock()
 	defer s.monitor.mu.Unlock()
 	s.monitor.recent.getHistogram(operation)[index]++
 	s.monitor.total[index]++
+	s.monitor.lastRequestTime = now
 }
 
 // maintainBaseline turns the requests that arrive outside runs into the baseline.
@@ -76,6 +78,11 @@ func (m *monitor) handleCollect(_ context.Context, _ clustermap.NodeID, request 
 	if isBaseline {
 		for _, window := range m.baseline {
 			collected.add(window)
+		}
+		// A load that has ended before the run is no reference, and must not delay the start.
+		meanGap := baselineWindowCount * baselineWindow / time.Duration(collected.countRequests()+1)
+		if time.Since(m.lastRequestTime) > max(idleSteps*stepInterval, idleGapFactor*meanGap) {
+			clear(collected)
 		}
 	} else {
 		collected, m.recent = m.recent, collected

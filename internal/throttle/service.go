@@ -1,4 +1,5 @@
-// Package throttle paces the walk so that it takes what clients leave.
+// Package throttle paces the walk so that it takes the CPU time and the network capacity that
+// clients leave. The time of each drive is divided by its own drive.Scheduler.
 //
 // Every node records the latency of its S3 requests. While a run is active, one
 // node, the coordinator, sums these histograms, compares them with those from before

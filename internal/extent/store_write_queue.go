@@ -1,0 +1,221 @@
+package extent
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/drive"
+	"github.com/poolstore/poolstore/internal/record"
+)
+
+// A drive acknowledges queued writes up to its share of maxNodeWriteQueueBytes. With n streams and a full
+// queue, a run has about 2/n of it: 10 MiB for 12 streams, for which a hard disk seeks a tenth of the time.
+const (
+	maxDriveWriteQueueBytes = 64 << 20
+	maxNodeWriteQueueBytes  = 256 << 20
+)
+
+// writeQueue holds the appends of background streams in memory, and writes those of one file at a time.
+// A stream sends each drive one cell per stripe. Written at once, each cell would cost a seek,
+// and every stripe would wait for the drive that happens to be busiest.
+//
+// Only a write without writeSync is acknowledged early, and it promises nothing. Each one passes the
+// checks of handleWrite when its turn comes, so a synced write succeeds only if all before it have.
+type writeQueue struct {
+	store      *store
+	limitBytes int
+
+	mutex      sync.Mutex
+	files      map[record.ExtentID]*queuedFile
+	isFlushing bool
+	// acknowledgedBytes counts the writes that are acknowledged and not yet written.
+	acknowledgedBytes int
+	unacknowledged    []*queuedWrite // those that wait for room, oldest first
+}
+
+type queuedFile struct {
+	id        record.ExtentID
+	writes    []*queuedWrite
+	byteCount int
+	// err fails the writes that follow a failed one, until the extent is dropped.
+	err error
+}
+
+type queuedWrite struct {
+	writeRequest
+	class   drive.Class
+	encoded []byte
+	respond func([]byte, error) // nil once it is acknowledged
+}
+
+func newWriteQueue(s *store, driveCount int) *writeQueue {
+	limitBytes := min(maxDriveWriteQueueBytes, maxNodeWriteQueueBytes/max(driveCount, 1))
+	return &writeQueue{store: s, limitBytes: limitBytes, files: map[record.ExtentID]*queuedFile{}}
+}
+
+// handleQueueWrite does not block.
+func (s *Server) handleQueueWrite(_ clustermap.NodeID, encoded []byte, respond func([]byte, error)) {
+	target, body, err := s.admitRequest(encoded)
+	if err != nil {
+		respond(nil, err)
+		return
+	}
+	request, err := decodeWriteRequest(body)
+	if err == nil {
+		err = target.writeQueue.addWrite(&queuedWrite{request, getRequestClass(encoded), encoded, respond})
+	}
+	if err != nil {
+		respond(nil, err)
+		target.finishRequest(encoded)
+	}
+}
+
+func (q *writeQueue) addWrite(write *queuedWrite) error {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	file := q.files[write.extent]
+	switch {
+	case file == nil:
+		file = &queuedFile{id: write.extent}
+		q.files[write.extent] = file
+	case file.err != nil:
+		return file.err
+	}
+	file.writes, file.byteCount = append(file.writes, write), file.byteCount+len(write.frames)
+	if write.flags&writeSync == 0 {
+		q.unacknowledged = append(q.unacknowledged, write)
+		q.acknowledgeLocked()
+	}
+	if !q.isFlushing {
+		q.isFlushing = true
+		q.store.requests.Go(q.flushFiles)
+	}
+	return nil
+}
+
+func (q *writeQueue) acknowledgeLocked() {
+	for len(q.unacknowledged) > 0 && q.acknowledgedBytes < q.limitBytes {
+		write := q.unacknowledged[0]
+		q.unacknowledged = slices.Delete(q.unacknowledged, 0, 1)
+		q.acknowledgedBytes += len(write.frames)
+		write.respond(nil, nil)
+		write.respond = nil
+	}
+}
+
+// selectFile returns a file whose writer waits for a sync, or else the one with the most bytes, or nil.
+func (q *writeQueue) selectFile() (selected *queuedFile, first *queuedWrite) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	for _, file := range q.files {
+		if len(file.writes) == 0 {
+			continue
+		}
+		if file.writes[len(file.writes)-1].flags&writeSync != 0 {
+			return file, file.writes[0]
+		}
+		if selected == nil || file.byteCount > selected.byteCount {
+			selected, first = file, file.writes[0]
+		}
+	}
+	q.isFlushing = selected != nil
+	return selected, first
+}
+
+func (q *writeQueue) flushFiles() {
+	for file, first := q.selectFile(); file != nil; file, first = q.selectFile() {
+		q.finishFile(file, q.flushFile(drive.WithClass(q.store.ctx, first.class), file))
+	}
+}
+
+// flushFile writes in one run what the file has queued, including what arrives meanwhile, up to limitBytes.
+func (q *writeQueue) flushFile(ctx context.Context, file *queuedFile) error {
+	s := q.store
+	defer s.lockExtent(file.id)()
+	var refusal error
+	err := s.runScheduledWrite(ctx, func(run *drive.Run) error {
+		for writtenBytes := 0; writtenBytes < q.limitBytes; {
+			write := q.getNextWrite(file)
+			if write == nil {
+				break
+			}
+			var state *appendState
+			if refusal = s.claimSpace(len(write.frames), write.flags&writeReserved != 0); refusal == nil {
+				state, refusal = s.getAppendState(write.writeRequest)
+			}
+			if refusal != nil {
+				break
+			}
+			if err := s.recordAppend(write.writeRequest, state, s.appendFrames(run, write.writeRequest, state)); err != nil {
+				return err
+			}
+			writtenBytes += len(write.frames)
+			q.finishWrite(file, nil)
+		}
+		return nil
+	})
+	return errors.Join(err, refusal)
+}
+
+func (q *writeQueue) getNextWrite(file *queuedFile) *queuedWrite {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if len(file.writes) == 0 || file.err != nil {
+		return nil
+	}
+	return file.writes[0]
+}
+
+func (q *writeQueue) finishWrite(file *queuedFile, err error) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.finishWriteLocked(file, err)
+}
+
+// finishWriteLocked removes the first write of file.
+func (q *writeQueue) finishWriteLocked(file *queuedFile, err error) {
+	write := file.writes[0]
+	file.writes, file.byteCount = slices.Delete(file.writes, 0, 1), file.byteCount-len(write.frames)
+	if write.respond == nil {
+		q.acknowledgedBytes -= len(write.frames)
+	} else {
+		q.unacknowledged = slices.DeleteFunc(q.unacknowledged, func(other *queuedWrite) bool { return other == write })
+		write.respond(nil, err)
+	}
+	q.store.finishRequest(write.encoded)
+	q.acknowledgeLocked()
+}
+
+// finishFile follows a run. After an error it fails the file's other writes, and keeps the error for the next.
+func (q *writeQueue) finishFile(file *queuedFile, err error) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	isForgotten := file.err != nil
+	if errors.Is(err, ErrNoSpace) {
+		file.err = err
+	} else if err != nil { // Repeating the current request cannot help, whatever the cause was.
+		file.err = fmt.Errorf("%w: a queued write failed: %v", errFenced, err)
+	}
+	for file.err != nil && len(file.writes) > 0 {
+		q.finishWriteLocked(file, file.err)
+	}
+	if len(file.writes) == 0 && (file.err == nil || isForgotten) {
+		maps.DeleteFunc(q.files, func(_ record.ExtentID, other *queuedFile) bool { return other == file })
+	}
+}
+
+// forgetExtent discards the queued writes of a shard. The caller holds its lock.
+func (q *writeQueue) forgetExtent(id record.ExtentID) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if file := q.files[id]; file != nil && len(file.writes) > 0 {
+		file.err = fmt.Errorf("%w: extent %d", errFenced, id)
+	} else {
+		delete(q.files, id)
+	}
+}

@@ -1,0 +1,98 @@
+package extent
+
+import (
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/poolstore/poolstore/internal/drive"
+	"github.com/poolstore/poolstore/internal/drive/drivetest"
+)
+
+// writeQueued stores data as a stream of a move does, in cells of 64 KiB.
+func (c *testCluster) writeQueued(data []byte) error {
+	writer := c.writer.NewWriter(drive.WithClass(c.test.Context(), drive.ClassMove), testSet, allSlots, int64(len(data)))
+	defer writer.Close()
+	writer.UseLargeIO()
+	writer.LimitSteps(4*64<<10, nil)
+	if _, err := writer.Write(data); err != nil {
+		return err
+	}
+	location, err := writer.Finish()
+	if err == nil {
+		err = writer.Verify()
+	}
+	if err == nil {
+		actual, err := c.reader.ReadBody(c.test.Context(), testSet, location)
+		require.NoError(c.test, err)
+		require.True(c.test, string(data) == string(actual))
+	}
+	return err
+}
+
+func (c *testCluster) limitWriteQueues(limitBytes int) (queues []*writeQueue) {
+	for _, server := range c.servers {
+		queue := server.stores[testSet].writeQueue
+		queue.limitBytes, queues = limitBytes, append(queues, queue)
+	}
+	return queues
+}
+
+func TestQueueJoinsTheWritesOfEachStreamWithinItsLimit(t *testing.T) {
+	runCluster(t, 4, 2, func(t *testing.T, c *testCluster) {
+		const streamCount, limitBytes = 4, 1 << 20
+		queue := c.limitWriteQueues(limitBytes)[0]
+		var writeCount, seekCount, maxQueuedBytes int
+		var lastName string
+		c.drives[0].SetFaultHook(func(operation drivetest.Operation, name string) error {
+			if operation == drivetest.OperationWrite && strings.HasPrefix(name, shardsDirectory) {
+				if writeCount++; name != lastName {
+					lastName, seekCount = name, seekCount+1
+				}
+				time.Sleep(time.Millisecond)
+				queue.mutex.Lock()
+				defer queue.mutex.Unlock()
+				maxQueuedBytes = max(maxQueuedBytes, queue.acknowledgedBytes)
+			}
+			return nil
+		})
+		var streams sync.WaitGroup
+		for range streamCount {
+			data := c.generateData(8 << 20)
+			streams.Go(func() { require.NoError(t, c.writeQueued(data)) })
+		}
+		streams.Wait()
+		require.Less(t, seekCount, writeCount/4)
+		require.InDelta(t, limitBytes, maxQueuedBytes, 64<<10)
+		require.Empty(t, queue.files)
+		require.Zero(t, queue.acknowledgedBytes+int(queue.store.queuedBytes.Load()))
+	})
+}
+
+func TestFailureOfAnAcknowledgedWriteFailsItsStream(t *testing.T) {
+	for _, injected := range []error{syscall.ENOSPC, syscall.EMFILE, syscall.EIO} {
+		t.Run(injected.Error(), func(t *testing.T) {
+			runCluster(t, 4, 2, func(t *testing.T, c *testCluster) {
+				var writeCount atomic.Int64
+				c.drives[0].SetFaultHook(func(operation drivetest.Operation, name string) error {
+					if operation != drivetest.OperationWrite || !strings.HasPrefix(name, shardsDirectory) {
+						return nil
+					}
+					if time.Sleep(time.Millisecond); writeCount.Add(1) == 3 {
+						return injected
+					}
+					return nil
+				})
+				err := c.writeQueued(c.generateData(2 << 20))
+				require.Error(t, err)
+				require.NotErrorIs(t, err, ErrVerificationFailed)
+				require.NoError(t, c.writeQueued(c.generateData(2<<20)))
+			})
+		})
+	}
+}
