@@ -6,12 +6,12 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
 	"github.com/poolstore/poolstore/internal/admin"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/control"
+	"github.com/poolstore/poolstore/internal/display"
 )
 
 func newStatusCommand() *cobra.Command {
@@ -23,15 +23,14 @@ func newStatusCommand() *cobra.Command {
 		return s.printResult(status, func() {
 			s.printLine("Cluster %s is %s.", status.ClusterID, status.Health)
 			s.printProblems(status.ProblemDetails)
-			s.printLine("Map epoch: %d. Format version: %d. Control leader: %s. Buckets: %d. Throttle: %s.\n",
-				status.Epoch, status.FormatVersion, status.ControlLeader, status.BucketCount, status.Throttle)
-			s.printPools(status.Pools)
+			s.printLine("%s\n", display.DescribeCluster(status))
+			s.printDisplayTable(display.TabulatePools(status))
 			if status.Run != nil {
 				s.printLine("")
 				s.printRun(*status.Run)
 			}
-			if count := len(status.WaitingServers); count > 0 {
-				s.printLine("\nServers waiting to join: %d. `poolstore node list` names them, and `poolstore pool add` makes them a pool.", count)
+			if len(status.WaitingServers) > 0 {
+				s.printLine("\n%s", display.DescribeWaitingServers(status))
 			}
 		})
 	})
@@ -45,30 +44,6 @@ func (p *printer) printProblems(problems []control.Problem) {
 	if len(problems) > 0 {
 		p.printLine("")
 	}
-}
-
-// formatFigure marks a figure that is not current.
-func formatFigure(text string, age control.Age) string {
-	switch {
-	case age.AgeSeconds == nil:
-		return "unknown"
-	case *age.AgeSeconds > 0:
-		return fmt.Sprintf("%s (%s ago)", text, formatSeconds(*age.AgeSeconds))
-	}
-	return text
-}
-
-func (p *printer) printPools(pools []control.PoolStatus) {
-	printTable(p, "POOL\tSTATE\tNODES UP\tSETS\tCODE\tVERSIONS\tUSED\tCAPACITY\tFILL\tNEW WRITES", pools, func(pool control.PoolStatus) []any {
-		nodesUp := fmt.Sprintf("%d/%d", pool.NodesUp, pool.NodeCount)
-		if pool.State == clustermap.PoolRetired {
-			nodesUp = ""
-		}
-		return []any{pool.Name, pool.State, nodesUp, pool.SetCount, fmt.Sprintf("%d+%d", pool.DataShards, pool.ParityShards),
-			formatFigure(humanize.Comma(pool.VersionCount), pool.Age), formatFigure(formatBytes(pool.UsedBytes), pool.Age),
-			formatBytes(pool.CapacityBytes), formatFigure(formatPercent(pool.UsedBytes, pool.CapacityBytes), pool.Age),
-			formatPercent(int64(pool.SlotCount), clustermap.SlotCount)}
-	})
 }
 
 func addPoolFlags(command *cobra.Command, pool *admin.PoolRequest) {
@@ -151,7 +126,7 @@ func (s *operatorSession) printNewPool(name string) {
 	}
 	for _, pool := range status.Pools {
 		if pool.Name == name {
-			s.printLine("Nodes: %d. Erasure sets: %d, each %d+%d. Usable capacity: %s.", pool.NodeCount, pool.SetCount, pool.DataShards, pool.ParityShards, formatBytes(pool.CapacityBytes))
+			s.printLine("Nodes: %d. Erasure sets: %d, each %d+%d. Usable capacity: %s.", pool.NodeCount, pool.SetCount, pool.DataShards, pool.ParityShards, display.FormatBytes(pool.CapacityBytes))
 		}
 	}
 }
@@ -184,7 +159,7 @@ func newPoolListCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return s.printResult(status.Pools, func() { s.printPools(status.Pools) })
+		return s.printResult(status.Pools, func() { s.printDisplayTable(display.TabulatePools(status)) })
 	})
 }
 

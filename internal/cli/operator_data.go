@@ -9,6 +9,7 @@ import (
 
 	"github.com/poolstore/poolstore/internal/admin"
 	"github.com/poolstore/poolstore/internal/control"
+	"github.com/poolstore/poolstore/internal/display"
 	"github.com/poolstore/poolstore/internal/objects"
 )
 
@@ -30,9 +31,9 @@ func showScrubStatus(s *operatorSession) error {
 		printTable(s.printer, header, statuses, func(status admin.ScrubStatus) []any {
 			started := ""
 			if !status.StartTime.IsZero() {
-				started = formatTime(status.StartTime)
+				started = display.FormatTime(status.StartTime)
 			}
-			return []any{status.Set, status.Pool, status.State, started, formatBytes(status.CheckedBytes) + " of " + formatBytes(status.TotalBytes),
+			return []any{status.Set, status.Pool, status.State, started, display.FormatBytes(status.CheckedBytes) + " of " + display.FormatBytes(status.TotalBytes),
 				status.CorruptShards, status.RepairedShards, status.SkippedShards, describeRedundancy(status), describeRemoteScrub(status.Remote)}
 		})
 	})
@@ -47,7 +48,7 @@ func describeRedundancy(status admin.ScrubStatus) string {
 	case status.OfflineDrives > 0:
 		return fmt.Sprintf("%d drives offline", status.OfflineDrives)
 	case status.Rebuilding:
-		return fmt.Sprintf("rebuilding: %d extents queued, %s written", status.PendingExtents, formatBytes(status.RepairedBytes))
+		return fmt.Sprintf("rebuilding: %d extents queued, %s written", status.PendingExtents, display.FormatBytes(status.RepairedBytes))
 	}
 	return "full"
 }
@@ -66,10 +67,8 @@ func listFailures(s *operatorSession) error {
 			s.printLine("No version has failed in the current or last run.")
 			return
 		}
-		printTable(s.printer, "BUCKET\tKEY\tVERSION ID\tSTAYS ON\tCAUSE", failures, func(failure admin.Failure) []any {
-			return []any{failure.Bucket, failure.Key, failure.VersionID, fmt.Sprintf("%s set %d", failure.SourcePool, failure.SourceSet), failure.Cause}
-		})
-		s.printLine("\nThese versions stay on their source. Examine one with `poolstore object inspect BUCKET/KEY`;\nstarting the run again retries them.")
+		s.printDisplayTable(display.TabulateFailures(failures))
+		s.printLine("\n%s", display.FailureAdvice)
 	})
 }
 
@@ -93,7 +92,7 @@ func inspectObject(s *operatorSession) error {
 	return s.printResult(inspection, func() {
 		s.printLine("%s/%s is in slot %d, owned by set %d of %s.\n", bucket, quoteIfUnprintable(key), inspection.Slot, inspection.OwnerSet, inspection.OwnerPool)
 		printTable(s.printer, "VERSION ID\tMODIFIED\tSIZE\tETAG\tLOCATION", inspection.Versions, func(version objects.VersionReport) []any {
-			return []any{version.VersionID, formatTime(version.ModTime), humanize.Comma(version.Size), version.ETag, describeLocation(version)}
+			return []any{version.VersionID, display.FormatTime(version.ModTime), humanize.Comma(version.Size), version.ETag, describeLocation(version)}
 		})
 		if len(inspection.Extents) > 0 {
 			s.printLine("")

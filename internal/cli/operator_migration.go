@@ -3,12 +3,13 @@ package cli
 import (
 	"fmt"
 	"strconv"
+	"strings"
 
-	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/control"
+	"github.com/poolstore/poolstore/internal/display"
 )
 
 func newMigrationCommand() *cobra.Command {
@@ -39,7 +40,7 @@ func (p *printer) printOperations(operations []control.Operation) {
 		if operation.RunID != 0 {
 			run = fmt.Sprint(operation.RunID)
 		}
-		return []any{formatTime(operation.Time), operation.Actor, operation.Kind, operation.Subject, run, operation.State, operation.Message}
+		return []any{display.FormatTime(operation.Time), operation.Actor, operation.Kind, operation.Subject, run, operation.State, operation.Message}
 	})
 }
 
@@ -56,33 +57,13 @@ func showRunReport(s *operatorSession) error {
 }
 
 func (p *printer) printRunReport(run control.RunStatus) {
-	p.printLine("%s: %s", formatRunTitle(run), run.State)
-	p.printLine("Started %s by %s", formatTime(run.StartTime), run.StartedBy)
-	if !run.IsActive() {
-		p.printLine("Ended   %s by %s", formatTime(run.EndTime), run.EndedBy)
-	}
-	type accountRow struct {
-		label  string
-		counts control.Counts
-	}
-	account := run.Account
-	rows := []accountRow{{"At the seal", account.Sealed}, {"Moved and verified", account.Moved},
-		{"Deleted by clients", account.Deleted}, {"Still on the sources", account.Remaining}}
+	report := display.DescribeRunReport(run)
+	p.printLine("%s\n%s\n", report.Title, strings.Join(report.Times, "\n"))
+	p.printDisplayTable(report.Account)
 	p.printLine("")
-	printTable(p, "\tVERSIONS\tMARKERS\tTIERED\tBYTES", rows, func(row accountRow) []any { return append([]any{row.label}, formatCounts(row.counts)...) })
-	p.printLine("\nFailed versions:    %s", humanize.Comma(run.FailedVersions))
-	p.printLine("Digest by sources:  %s\nDigest by targets:  %s\n", account.SourceDigest, account.TargetDigest)
-	if account.Balanced {
-		p.printLine("The account balances: every sealed version is accounted for, and the digests match.")
-	} else {
-		p.printLine("The account does NOT balance.")
-	}
-	if run.Message != "" {
-		p.printLine("Reason: %s", quoteIfUnprintable(run.Message))
-	}
-	if run.SafeToPowerOff {
-		p.printLine("A final scan found %s empty. It is safe to power off.", run.Pool)
-	} else if run.Kind == clustermap.RunDecommission {
-		p.printLine("This run has not retired %s. Keep its nodes running.", run.Pool)
+	p.printFigures("", report.Figures)
+	p.printLine("")
+	for _, sentence := range report.Verdict {
+		p.printLine("%s", quoteIfUnprintable(sentence))
 	}
 }

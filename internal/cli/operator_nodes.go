@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/poolstore/poolstore/internal/control"
+	"github.com/poolstore/poolstore/internal/display"
 )
 
 func newNodeCommand() *cobra.Command {
@@ -94,16 +95,7 @@ An empty drive that is mounted at the failed drive's path needs no command and n
 			if err != nil {
 				return err
 			}
-			return s.printResult(status.Drives, func() {
-				printTable(s.printer, "ID\tNODE\tPATH\tPOOL\tSET\tSTATE\tSIZE\tFREE", status.Drives, func(drive control.DriveStatus) []any {
-					cells := []any{drive.ID, drive.Node, drive.Path, drive.Pool, drive.Set, drive.State, formatBytes(drive.TotalBytes),
-						formatFigure(formatBytes(drive.AvailableBytes), drive.Age)}
-					if drive.State == control.HealthSpare {
-						cells[0], cells[4] = "", ""
-					}
-					return cells
-				})
-			})
+			return s.printResult(status.Drives, func() { s.printDisplayTable(display.TabulateDrives(status.Drives)) })
 		}),
 		addConfirmationFlag(replace))
 }

@@ -11,14 +11,13 @@ import (
 	"strconv"
 	"strings"
 	"text/tabwriter"
-	"time"
 	"unicode/utf8"
 
-	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
 
 	"github.com/poolstore/poolstore/internal/admin"
+	"github.com/poolstore/poolstore/internal/display"
 )
 
 // printer writes a command's result. With --json, standard output receives exactly one JSON value.
@@ -75,6 +74,31 @@ func printTable[Item any](p *printer, header string, items []Item, getCells func
 	p.writeErr = cmp.Or(p.writeErr, table.writeErr, writer.Flush())
 }
 
+// printDisplayTable prints a table that the console shows too.
+func (p *printer) printDisplayTable(table display.Table) {
+	var titles []string
+	for _, column := range table.Columns {
+		titles = append(titles, strings.ToUpper(column.Title))
+	}
+	printTable(p, strings.Join(titles, "\t"), table.Rows, func(row []string) (cells []any) {
+		for _, cell := range row {
+			cells = append(cells, cell)
+		}
+		return cells
+	})
+}
+
+// printFigures aligns the values of figures.
+func (p *printer) printFigures(indentation string, figures []display.Figure) {
+	width := 0
+	for _, figure := range figures {
+		width = max(width, len(figure.Label)+1)
+	}
+	for _, figure := range figures {
+		p.printLine("%s%-*s %s", indentation, width, figure.Label+":", quoteIfUnprintable(figure.Value))
+	}
+}
+
 // quoteIfUnprintable keeps control characters in users' text from reaching the terminal.
 func quoteIfUnprintable(text string) string {
 	if !utf8.ValidString(text) || strings.ContainsFunc(text, func(character rune) bool { return !strconv.IsPrint(character) }) {
@@ -82,28 +106,6 @@ func quoteIfUnprintable(text string) string {
 	}
 	return text
 }
-
-func formatBytes(byteCount int64) string { return humanize.IBytes(uint64(max(byteCount, 0))) }
-
-func formatPercent(part, whole int64) string {
-	if whole <= 0 {
-		return "-"
-	}
-	return fmt.Sprintf("%.1f%%", 100*float64(part)/float64(whole))
-}
-
-func formatSeconds(seconds float64) string {
-	duration := time.Duration(seconds * float64(time.Second))
-	switch {
-	case duration < 10*time.Second:
-		return fmt.Sprintf("%.1fs", seconds)
-	case duration >= 48*time.Hour:
-		return fmt.Sprintf("%.1f days", duration.Hours()/24)
-	}
-	return duration.Round(time.Second).String()
-}
-
-func formatTime(instant time.Time) string { return instant.UTC().Format(time.RFC3339) }
 
 // getTerminalWidth returns zero unless stream is a terminal.
 func getTerminalWidth(stream any) int {

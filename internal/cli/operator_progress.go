@@ -3,13 +3,13 @@ package cli
 import (
 	"fmt"
 	"io"
-	"math"
 	"strings"
 	"time"
 
 	"github.com/dustin/go-humanize"
 
 	"github.com/poolstore/poolstore/internal/control"
+	"github.com/poolstore/poolstore/internal/display"
 )
 
 const (
@@ -69,21 +69,14 @@ func (d *progressDisplay) endDisplay() {
 	}
 }
 
-func formatETA(run control.RunStatus) string {
-	if run.ETASeconds == nil {
-		return "unknown"
-	}
-	return formatSeconds(*run.ETASeconds)
-}
-
 func formatProgress(run control.RunStatus) string {
 	failures := ""
 	if run.FailedVersions > 0 {
 		failures = fmt.Sprintf("  %s failed", humanize.Comma(run.FailedVersions))
 	}
-	return fmt.Sprintf("%5.1f%%  %s/%s versions%s  %s/s  ETA %s  %s/s", math.Floor(1000*run.Progress)/10,
+	return fmt.Sprintf("%6s  %s/%s versions%s  %s/s  ETA %s  %s/s", display.FormatProgress(run.Progress),
 		humanize.Comma(run.MovedVersions+run.DeletedVersions), humanize.Comma(run.TotalVersions), failures,
-		humanize.Comma(int64(run.VersionsPerSecond)), formatETA(run), formatBytes(int64(run.BytesPerSecond)))
+		humanize.Comma(int64(run.VersionsPerSecond)), display.FormatETA(run), display.FormatBytes(int64(run.BytesPerSecond)))
 }
 
 // formatProgressBar returns at most width characters, because a wrapped line cannot be redrawn.

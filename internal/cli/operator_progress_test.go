@@ -27,10 +27,10 @@ func TestProgressBarFitsTheTerminal(t *testing.T) {
 func TestPlainProgressReportsEachConditionOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var output strings.Builder
-		display, run := newProgressDisplay(&output), buildRunningStatus()
+		progress, run := newProgressDisplay(&output), buildRunningStatus()
 		pollForTwoSeconds := func(pollErr error) {
 			for range 10 {
-				display.showStatus(run, pollErr)
+				progress.showStatus(run, pollErr)
 				time.Sleep(200 * time.Millisecond)
 			}
 		}

@@ -11,6 +11,7 @@ import (
 	"github.com/poolstore/poolstore/internal/admin"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/control"
+	"github.com/poolstore/poolstore/internal/display"
 )
 
 func newRebalanceCommand() *cobra.Command {
@@ -94,35 +95,22 @@ func (s *operatorSession) followRun(query control.RunQuery) error {
 	if s.isJSON {
 		progressOutput = s.command.ErrOrStderr()
 	}
-	display := newProgressDisplay(progressOutput)
-	status, err := s.client.FollowRun(s.ctx, query, display.showStatus)
-	display.endDisplay()
+	progress := newProgressDisplay(progressOutput)
+	status, err := s.client.FollowRun(s.ctx, query, progress.showStatus)
+	progress.endDisplay()
 	if status.RunID == 0 || status.State.IsActive() {
 		return err
 	}
 	return errors.Join(err, s.printResult(status, func() { s.printRun(status) }))
 }
 
-func formatRunTitle(run control.RunStatus) string {
-	if run.Kind == clustermap.RunDecommission {
-		return fmt.Sprintf("Decommission of %s (run %d)", run.Pool, run.RunID)
-	}
-	return fmt.Sprintf("Rebalance (run %d)", run.RunID)
-}
-
 func (p *printer) printRun(run control.RunStatus) {
-	p.printLine("%s: %s", formatRunTitle(run), run.State)
-	p.printLine("  Versions: %s of %s moved, %s deleted by clients, %s failed", humanize.Comma(run.MovedVersions),
-		humanize.Comma(run.TotalVersions), humanize.Comma(run.DeletedVersions), humanize.Comma(run.FailedVersions))
-	p.printLine("  Bytes:    %s of %s moved", formatBytes(run.MovedBytes), formatBytes(run.TotalBytes))
-	p.printLine("  Rate:     %s versions/s, %s/s", humanize.Comma(int64(run.VersionsPerSecond)), formatBytes(int64(run.BytesPerSecond)))
-	p.printLine("  Elapsed:  %s", formatSeconds(run.ElapsedSeconds))
-	if run.State == control.RunRunning {
-		p.printLine("  ETA:      %s", formatETA(run))
-	}
+	p.printLine("%s: %s", display.FormatRunTitle(run), run.State)
+	figures := display.ListRunFigures(run)
 	if run.Message != "" {
-		p.printLine("  Reason:   %s", quoteIfUnprintable(run.Message))
+		figures = append(figures, display.Figure{Label: "Reason", Value: run.Message})
 	}
+	p.printFigures("  ", figures)
 	if run.SafeToPowerOff {
 		p.printLine("%s is empty, retired and safe to power off. `poolstore migration report` shows the proof.", run.Pool)
 	}
@@ -132,8 +120,8 @@ func (p *printer) printPlan(plan control.RunPlan) {
 	if len(plan.Flows) == 0 {
 		p.printLine("No version would move.")
 	} else {
-		p.printLine("%s versions (%s) would move in about %s, at %s.\n", humanize.Comma(plan.TotalVersions), formatBytes(plan.TotalBytes),
-			formatSeconds(plan.EstimatedSeconds), plan.EstimateBasis)
+		p.printLine("%s versions (%s) would move in about %s, at %s.\n", humanize.Comma(plan.TotalVersions), display.FormatBytes(plan.TotalBytes),
+			display.FormatSeconds(plan.EstimatedSeconds), plan.EstimateBasis)
 		printTable(p, "FROM\tTO\tVERSIONS\tMARKERS\tTIERED\tBYTES", plan.Flows, func(flow control.PlannedFlow) []any {
 			return append([]any{flow.From, flow.To}, formatCounts(flow.Counts)...)
 		})
@@ -144,8 +132,8 @@ func (p *printer) printPlan(plan control.RunPlan) {
 	}
 	p.printLine("")
 	printTable(p, "POOL\tCAPACITY\tUSED BEFORE\tUSED AFTER\tFILL BEFORE\tFILL AFTER\tSHARE AFTER", plan.Pools, func(pool control.PlannedFill) []any {
-		return []any{pool.Name, formatBytes(pool.CapacityBytes), formatBytes(pool.UsedBytesBefore), formatBytes(pool.UsedBytesAfter),
-			formatPercent(pool.UsedBytesBefore, pool.CapacityBytes), formatPercent(pool.UsedBytesAfter, pool.CapacityBytes), formatPercent(pool.UsedBytesAfter, totalBytes)}
+		return []any{pool.Name, display.FormatBytes(pool.CapacityBytes), display.FormatBytes(pool.UsedBytesBefore), display.FormatBytes(pool.UsedBytesAfter),
+			display.FormatPercent(pool.UsedBytesBefore, pool.CapacityBytes), display.FormatPercent(pool.UsedBytesAfter, pool.CapacityBytes), display.FormatPercent(pool.UsedBytesAfter, totalBytes)}
 	})
 	p.printLine("\nThis was a dry run: nothing was changed.")
 }

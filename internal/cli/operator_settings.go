@@ -10,6 +10,7 @@ import (
 	"github.com/poolstore/poolstore/internal/admin"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/control"
+	"github.com/poolstore/poolstore/internal/display"
 )
 
 func newKeyCommand() *cobra.Command {
@@ -22,7 +23,7 @@ func newKeyCommand() *cobra.Command {
 			}
 			return s.printResult(keys, func() {
 				printTable(s.printer, "ACCESS KEY\tPERMISSION\tBUCKETS\tCREATED", keys, func(key admin.KeyInfo) []any {
-					return []any{key.AccessKey, key.Permission, cmp.Or(strings.Join(key.Buckets, ","), "(all)"), formatTime(key.CreationTime)}
+					return []any{key.AccessKey, key.Permission, cmp.Or(strings.Join(key.Buckets, ","), "(all)"), display.FormatTime(key.CreationTime)}
 				})
 			})
 		}),

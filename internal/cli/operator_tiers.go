@@ -13,6 +13,7 @@ import (
 	"github.com/poolstore/poolstore/internal/admin"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/control"
+	"github.com/poolstore/poolstore/internal/display"
 	"github.com/poolstore/poolstore/internal/lifecycle"
 )
 
@@ -47,7 +48,7 @@ func listLostVersions(s *operatorSession) error {
 			return
 		}
 		printTable(s.printer, "BUCKET\tKEY\tVERSION ID\tFOUND\tCAUSE", versions, func(version admin.LostVersion) []any {
-			return []any{version.Bucket, version.Key, version.VersionID, formatTime(version.FoundTime), version.Cause}
+			return []any{version.Bucket, version.Key, version.VersionID, display.FormatTime(version.FoundTime), version.Cause}
 		})
 	})
 }
@@ -62,7 +63,7 @@ func describeRemoteScrub(progress *lifecycle.RemoteScrubProgress) string {
 	}
 	state := "running"
 	if !progress.EndTime.IsZero() {
-		state = "ended " + formatTime(progress.EndTime)
+		state = "ended " + display.FormatTime(progress.EndTime)
 	}
 	return fmt.Sprintf("%s checked, %s lost, %s skipped; %s", humanize.Comma(progress.CheckedCount),
 		humanize.Comma(progress.LostCount), humanize.Comma(progress.SkippedCount), state)

@@ -15,6 +15,8 @@ type Settings struct {
 	// RevokedKeyIDs are never reused. A set checks only a key's ID, so it would
 	// accept the old secret through a gateway whose settings are stale.
 	RevokedKeyIDs []string `json:",omitempty"`
+	// EndedSessions holds the time at which each console session signed out, while its token could still be valid.
+	EndedSessions map[string]time.Time `json:",omitempty"`
 }
 
 // Versioning is the versioning state of a bucket.

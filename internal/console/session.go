@@ -2,28 +2,32 @@ package console
 
 import (
 	"crypto/hmac"
+	"crypto/rand"
 	"crypto/sha256"
 	"encoding/json"
 	"fmt"
 	"net/http"
-	"time"
 
 	"github.com/poolstore/poolstore/internal/auth"
 	"github.com/poolstore/poolstore/internal/clustermap"
 )
 
-const (
-	sessionLifetime = 12 * time.Hour
-	maxLoginBytes   = 4 << 10
-)
+// maxLoginBytes is far above the longest key and secret.
+const maxLoginBytes = 4 << 10
+
+// session is what a token states.
+type session struct {
+	keyID, id string
+	expiry    int64 // Unix seconds
+}
 
 // signToken returns a session token. It is signed with the key's secret, so every node
 // accepts it, and revoking the key ends the session. It travels in a header, not in a
 // cookie, because pages stored in buckets are served from the console's origin.
-func signToken(key *clustermap.AccessKey, expiry int64) string {
-	claims := fmt.Sprintf("%x.%d", key.ID, expiry)
+func signToken(key *clustermap.AccessKey, s session) string {
+	claims := fmt.Sprintf("%x.%x.%d", s.keyID, s.id, s.expiry)
 	mac := hmac.New(sha256.New, []byte(key.Secret))
-	mac.Write([]byte("poolstore console session v1 " + claims))
+	mac.Write([]byte("poolstore console session v2 " + claims))
 	return fmt.Sprintf("%s.%x", claims, mac.Sum(nil))
 }
 
@@ -38,15 +42,29 @@ func isAdministrator(key *clustermap.AccessKey) bool {
 	return key != nil && auth.Authorize(key, "", clustermap.PermissionAdmin) == nil
 }
 
-func (c *console) hasSession(request *http.Request) bool {
-	var id string
-	var expiry int64
+// requireSession answers a request that has no valid session.
+func (c *console) requireSession(writer http.ResponseWriter, request *http.Request) (s session, isValid bool) {
 	header := request.Header.Get("Authorization")
-	if _, err := fmt.Sscanf(header, "Bearer %x.%d.", &id, &expiry); err != nil || c.Now().Unix() >= expiry {
-		return false
+	_, err := fmt.Sscanf(header, "Bearer %x.%x.%d.", &s.keyID, &s.id, &s.expiry)
+	key := c.findKey(s.keyID)
+	isValid = err == nil && c.Now().Unix() < s.expiry && isAdministrator(key) &&
+		hmac.Equal([]byte(header), []byte("Bearer "+signToken(key, s))) && c.GetSettings().EndedSessions[s.id].IsZero()
+	if !isValid {
+		http.Error(writer, "The session has ended. Sign in again.", http.StatusUnauthorized)
 	}
-	key := c.findKey(id)
-	return isAdministrator(key) && hmac.Equal([]byte(header), []byte("Bearer "+signToken(key, expiry)))
+	return s, isValid
+}
+
+func (c *console) serveLogout(writer http.ResponseWriter, request *http.Request) {
+	s, isValid := c.requireSession(writer, request)
+	if !isValid {
+		return
+	}
+	if err := c.EndSession(request.Context(), s.keyID, s.id); err != nil {
+		http.Error(writer, err.Error(), http.StatusServiceUnavailable)
+		return
+	}
+	writeJSON(writer, struct{}{})
 }
 
 func (c *console) serveLogin(writer http.ResponseWriter, request *http.Request) {
@@ -65,6 +83,7 @@ func (c *console) serveLogin(writer http.ResponseWriter, request *http.Request) 
 	case !isAdministrator(key):
 		http.Error(writer, "The console needs an admin key that is not limited to buckets.", http.StatusForbidden)
 	default:
-		writeJSON(writer, map[string]string{"token": signToken(key, c.Now().Add(sessionLifetime).Unix())})
+		created := session{key.ID, rand.Text(), c.Now().Add(clustermap.SessionLifetime).Unix()}
+		writeJSON(writer, map[string]string{"token": signToken(key, created)})
 	}
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/poolstore/poolstore/internal/admin"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/control"
 )
@@ -23,19 +24,25 @@ func TestStateNeedsTheSessionOfAnAdministrator(t *testing.T) {
 		"writer": {ID: "writer", Secret: "secret", Permission: clustermap.PermissionWrite},
 		"scoped": {ID: "scoped", Secret: "secret", Permission: clustermap.PermissionAdmin, Buckets: []string{"videos"}},
 	}
+	settings := &clustermap.Settings{Keys: keys}
 	handler := NewHandler(Config{
-		GetSettings:   func() *clustermap.Settings { return &clustermap.Settings{Keys: keys} },
+		GetSettings: func() *clustermap.Settings { return settings },
+		GetUsage:    func(context.Context, admin.UsageQuery) (admin.Usage, error) { return admin.Usage{}, nil },
+		EndSession: func(_ context.Context, _, id string) error {
+			settings.EndSession(id, now)
+			return nil
+		},
 		GetStatus:     func(context.Context) (control.ClusterStatus, error) { return control.ClusterStatus{}, nil },
 		ListRuns:      func(context.Context, control.RunQuery) ([]control.RunStatus, error) { return nil, nil },
 		SampleLatency: func(context.Context) (int64, time.Duration) { return 0, 0 },
 		Now:           func() time.Time { return now },
 	})
-	var session struct{ Token string }
+	var login struct{ Token string }
 	sendLogin := func(accessKey, secretKey string) int {
 		response, body := httptest.NewRecorder(), fmt.Sprintf(`{"access_key": %q, "secret_key": %q}`, accessKey, secretKey)
 		handler.ServeHTTP(response, httptest.NewRequest(http.MethodPost, PathPrefix+"api/session", strings.NewReader(body)))
 		if response.Code == http.StatusOK {
-			require.NoError(t, json.Unmarshal(response.Body.Bytes(), &session))
+			require.NoError(t, json.Unmarshal(response.Body.Bytes(), &login))
 		}
 		return response.Code
 	}
@@ -51,14 +58,21 @@ func TestStateNeedsTheSessionOfAnAdministrator(t *testing.T) {
 	require.Equal(t, http.StatusForbidden, sendLogin("writer", "secret"))
 	require.Equal(t, http.StatusForbidden, sendLogin("scoped", "secret"))
 	require.Equal(t, http.StatusOK, sendLogin("admin", "secret"))
-	require.Equal(t, http.StatusOK, fetchState(session.Token))
+	require.Equal(t, http.StatusOK, fetchState(login.Token))
 
 	require.Equal(t, http.StatusUnauthorized, fetchState(""), "missing")
-	require.Equal(t, http.StatusUnauthorized, fetchState(strings.Replace(session.Token, ".18", ".19", 1)), "extended")
-	require.Equal(t, http.StatusUnauthorized, fetchState(signToken(keys["writer"], now.Unix()+60)), "under-privileged")
-	now = now.Add(sessionLifetime)
-	require.Equal(t, http.StatusUnauthorized, fetchState(session.Token), "expired")
+	require.Equal(t, http.StatusUnauthorized, fetchState(strings.Replace(login.Token, ".18", ".19", 1)), "extended")
+	require.Equal(t, http.StatusUnauthorized, fetchState(signToken(keys["writer"], session{"writer", "id", now.Unix() + 60})), "under-privileged")
+	signedOut := login.Token
+	require.Equal(t, http.StatusOK, sendLogin("admin", "secret"))
+	logout := httptest.NewRequest(http.MethodDelete, PathPrefix+"api/session", nil)
+	logout.Header.Set("Authorization", "Bearer "+signedOut)
+	handler.ServeHTTP(httptest.NewRecorder(), logout)
+	require.Equal(t, http.StatusUnauthorized, fetchState(signedOut), "signed out")
+	require.Equal(t, http.StatusOK, fetchState(login.Token), "another session of the key")
+	now = now.Add(clustermap.SessionLifetime)
+	require.Equal(t, http.StatusUnauthorized, fetchState(login.Token), "expired")
 	require.Equal(t, http.StatusOK, sendLogin("admin", "secret"))
 	delete(keys, "admin")
-	require.Equal(t, http.StatusUnauthorized, fetchState(session.Token), "revoked")
+	require.Equal(t, http.StatusUnauthorized, fetchState(login.Token), "revoked")
 }

@@ -35,6 +35,7 @@ const (
 	KindTierRemove    OperationKind = "tier remove"
 	KindThrottle      OperationKind = "migration throttle"
 	KindLifecycleScan OperationKind = "lifecycle scan"
+	kindSessionEnd    OperationKind = "console sign-out"
 	kindBucketCreate  OperationKind = "bucket create"
 	kindBucketUpdate  OperationKind = "bucket update"
 	kindBucketDelete  OperationKind = "bucket delete"

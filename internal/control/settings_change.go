@@ -111,6 +111,8 @@ func (c *coordinator) modifySettings(settings *clustermap.Settings, request lead
 			return fmt.Errorf("throttle rate %d must be positive", request.Throttle.BytesPerSecond)
 		}
 		operation.Subject, settings.Throttle = request.Throttle.String(), request.Throttle
+	case kindSessionEnd:
+		settings.EndSession(request.Name, operation.Time)
 	case KindLifecycleScan:
 		settings.LifecycleScanGeneration++
 	default:

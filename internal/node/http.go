@@ -67,7 +67,8 @@ func (n *Node) newManagementHandler() http.Handler {
 	mux.Handle(admin.PathPrefix, adminHandler)
 	mux.Handle(console.PathPrefix, console.NewHandler(console.Config{
 		GetSettings: n.agent.GetSettings, GetStatus: n.agent.GetStatus, ListRuns: n.agent.ListRuns,
-		ListFailures: adminHandler.ListFailures, SampleLatency: sampler.TakeSample, Now: n.config.Now,
+		ListFailures: adminHandler.ListFailures, GetUsage: adminHandler.GetUsage, EndSession: n.agent.EndSession,
+		SampleLatency: sampler.TakeSample, Now: n.config.Now,
 	}))
 	mux.HandleFunc("GET "+LivenessPath, func(writer http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(writer, "live\n") })
 	mux.HandleFunc("GET "+ReadinessPath, n.serveReadiness)

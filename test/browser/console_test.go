@@ -1,10 +1,16 @@
 package browser_test
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"net/http"
 	"net/http/httptest"
 	"regexp"
+	"slices"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -17,6 +23,13 @@ import (
 	"github.com/poolstore/poolstore/internal/control"
 	"github.com/poolstore/poolstore/internal/devcluster"
 	"github.com/poolstore/poolstore/test/harness"
+)
+
+// WebDriver's key codes.
+const (
+	keyTab        = "\ue004"
+	keyEnter      = "\ue007"
+	keyArrowRight = "\ue014"
 )
 
 func (b *browser) submitLogin(accessKey, secretKey string) {
@@ -47,38 +60,83 @@ func TestConsoleFollowsADecommissionOnARealCluster(t *testing.T) {
 	cluster.MustRunCLI("migration", "throttle", throttle)
 	cluster.MustRunCLI("decommission", "start", "pool-1")
 	b.waitForText("#pools", `pool-1\s+draining`)
-	b.waitForText("#run", `(?s)Decommission of pool-1\s+running.*`+progress)
-	require.NotRegexp(t, "NaN|undefined", b.readText("body"))
+	b.waitForText("#run", `(?s)Decommission of pool-1 \(run 2\)\s+running.*`+progress)
+	b.waitForText("#usage", `STANDARD\s+[\d,]+`)
+	require.NotRegexp(t, "NaN|undefined|`", b.readText("body"))
 	b.saveScreenshot("console")
 
-	cluster.MustRunCLI("migration", "throttle", "max")
-	b.waitForText("#report", "pool-1 is empty. It is safe to power off")
-	b.clickElement(`[data-run="1"]`)
-	b.waitForText("#report", "Report of run 1")
-	require.NoError(t, traffic.Stop().Err())
+	// Focus survives the polls that change the page around it.
+	b.runScript(`document.querySelector("#node-filter").focus()`)
+	b.pressKeys(keyTab, keyArrowRight)
+	second := cluster.GetPoolNodes("pool-1")[1].Name
+	b.waitForChange("#run")
+	require.Equal(t, second+": up", b.runScript("return document.activeElement.ariaLabel"))
+	b.pressKeys(keyEnter)
+	b.waitForText("#drives", second+`\s.*\sup`)
+	b.pressKeys(keyEnter)
+	b.runScript(`document.querySelector('[data-run="2"]').focus()`)
+	b.waitForChange("#history")
+	b.pressKeys(keyTab, keyEnter)
+	b.waitForText("#report", `Rebalance \(run 1\)`)
+
 	killed := cluster.GetPoolNodes("pool-2")[1]
+	require.NoError(t, traffic.Stop().Err())
 	require.NoError(t, killed.Kill())
+	b.waitForText("#problems", `(?s)`+killed.Name+`.*Data is safe.*can take 1 more failure.*The run continues.*Next: `)
 	b.waitForText("#drives", killed.Name+`\s.*\sdown`)
 	b.saveScreenshot("node-down")
 
-	require.NoError(t, served.Kill())
-	b.waitForText("#error", "Cannot update")
+	cluster.MustRunCLI("migration", "throttle", "max")
+	b.waitForText("#pools", `pool-1\s+retired.*Safe to power off: node-1, node-2`)
+	b.waitForText("#report", "found pool-1 empty. It is safe to power off")
+	for _, line := range strings.Split(cluster.MustRunCLI("bucket", "usage"), "\n")[1:] {
+		b.waitForText("#usage", strings.Join(strings.Fields(regexp.QuoteMeta(line)), `\s+`))
+	}
+
+	token := b.runScript(`return sessionStorage.getItem("poolstore-session")`).(string)
+	otherURL := cluster.GetPoolNodes("pool-3")[1].GetURL() + console.PathPrefix
+	require.Equal(t, http.StatusOK, fetchStateStatus(t, otherURL, token))
 	b.clickElement("#sign-out")
 	require.NotContains(t, b.readText("body"), "pool-1")
+	require.Eventually(t, func() bool { return fetchStateStatus(t, otherURL, token) == http.StatusUnauthorized }, waitTimeout, pollInterval)
+
+	b.submitLogin(cluster.AccessKey, cluster.SecretKey)
+	b.waitForText("#summary", "degraded")
+	require.NoError(t, served.Kill())
+	b.waitForText("#error", `(?s)does not answer.*unknown.*as it was \d+s ago.*Try another node: node-`)
+	b.waitForText("#summary", "^unknown")
+	b.saveScreenshot("unreachable")
+}
+
+func (b *browser) waitForChange(selector string) {
+	previous := b.readText(selector)
+	require.Eventually(b.t, func() bool { return b.readText(selector) != previous }, waitTimeout, pollInterval)
+}
+
+func fetchStateStatus(t *testing.T, consoleURL, token string) int {
+	request, err := http.NewRequest(http.MethodGet, consoleURL+"api/state", nil)
+	require.NoError(t, err)
+	request.Header.Set("Authorization", "Bearer "+token)
+	response, err := http.DefaultClient.Do(request)
+	require.NoError(t, err)
+	require.NoError(t, response.Body.Close())
+	return response.StatusCode
 }
 
 // buildLargeStatus describes 5 pools of 200 nodes with 8 drives each. node-317 is
 // down, and node-702 has a failed drive.
 func buildLargeStatus() control.ClusterStatus {
 	status := control.ClusterStatus{
-		ClusterID: "synthetic", Health: control.Degraded, ControlLeader: "node-1", Problems: []string{"node-317 is down"},
-		Sets: []control.SetStatus{{ID: 1, State: control.Degraded}},
-		Run:  &control.RunStatus{RunID: 1, Pool: "pool-1", State: control.RunFailed, TotalVersions: 60_000_000, MovedVersions: 59_999_999, FailedVersions: 1},
+		ClusterID: "synthetic", Health: control.Degraded, ControlLeader: "node-1",
+		ProblemDetails: []control.Problem{{Severity: control.SeverityWarning, Cause: "node-317 is down", Impact: "Data is safe.", Remedy: "run `systemctl start poolstore` there"}},
+		Sets:           []control.SetStatus{{ID: 1, State: control.Degraded}},
+		Run:            &control.RunStatus{RunID: 500, Kind: clustermap.RunDecommission, Pool: "pool-1", State: control.RunFailed, TotalVersions: 60_000_000, MovedVersions: 59_999_999, FailedVersions: 1},
 	}
 	for index := range 1000 {
 		node := control.NodeStatus{Name: fmt.Sprint("node-", index+1), Pool: fmt.Sprint("pool-", index/200+1), State: control.HealthUp}
 		if index%200 == 0 {
-			status.Pools = append(status.Pools, control.PoolStatus{Name: node.Pool, State: clustermap.PoolActive, NodeCount: 200, UsedBytes: int64(index+90) << 40, CapacityBytes: 1 << 50})
+			status.Pools = append(status.Pools, control.PoolStatus{Name: node.Pool, State: clustermap.PoolActive, NodeCount: 200,
+				UsedBytes: int64(index+195) << 40, CapacityBytes: 1 << 50, Age: control.Age{AgeSeconds: new(0.0)}})
 		}
 		if node.Name == "node-317" {
 			node.State = control.HealthDown
@@ -90,33 +148,101 @@ func buildLargeStatus() control.ClusterStatus {
 			status.Drives = append(status.Drives, control.DriveStatus{Node: node.Name, Pool: node.Pool, Set: 1, Path: fmt.Sprint("/mnt/disk", drive), State: node.State})
 		}
 	}
+	status.Pools[0].AgeSeconds = nil
 	status.Drives[701*8].State = control.HealthFailed
 	return status
 }
 
-func TestConsoleShowsAThousandNodesAndKeepsKeysAsText(t *testing.T) {
-	const markupKey = `<b id="injected">a & b</b><img src=x>`
+const markupKey = `<b id="injected">a & b</b><img src=x>`
+
+// openLargeConsole signs in over TLS to a console with buildLargeStatus, 500 runs and 1,000 failures with long keys.
+// While isLeaderLost is true, the status fails as it does without a control quorum.
+func openLargeConsole(t *testing.T, isLeaderLost *atomic.Bool) *browser {
 	b := startBrowser(t)
 	settings := &clustermap.Settings{Keys: map[string]*clustermap.AccessKey{"admin": {ID: "admin", Secret: "secret", Permission: clustermap.PermissionAdmin}}}
-	server := httptest.NewServer(console.NewHandler(console.Config{
-		GetSettings:   func() *clustermap.Settings { return settings },
-		GetStatus:     func(context.Context) (control.ClusterStatus, error) { return buildLargeStatus(), nil },
-		ListRuns:      func(context.Context, control.RunQuery) ([]control.RunStatus, error) { return nil, nil },
+	server := httptest.NewTLSServer(console.NewHandler(console.Config{
+		GetSettings: func() *clustermap.Settings { return settings },
+		GetStatus: func(context.Context) (control.ClusterStatus, error) {
+			if isLeaderLost.Load() {
+				return control.ClusterStatus{}, control.ErrUnavailable
+			}
+			return buildLargeStatus(), nil
+		},
+		ListRuns: func(_ context.Context, query control.RunQuery) (runs []control.RunStatus, _ error) {
+			for index := range cmp.Or(query.Limit, 500) {
+				runs = append(runs, control.RunStatus{RunID: clustermap.RunID(500 - index), Kind: clustermap.RunDecommission, Pool: "pool-1", State: control.RunFailed})
+			}
+			return runs, nil
+		},
+		GetUsage: func(context.Context, admin.UsageQuery) (admin.Usage, error) {
+			return admin.Usage{}, errors.New("the usage is unknown")
+		},
 		SampleLatency: func(context.Context) (int64, time.Duration) { return 0, 0 },
 		Now:           time.Now,
 		ListFailures: func(context.Context, admin.FailureCursor) (admin.FailurePage, error) {
-			return admin.FailurePage{Failures: []admin.Failure{{Bucket: "videos", Key: markupKey, Cause: markupKey}}}, nil
+			failure := admin.Failure{Bucket: "videos", Key: markupKey + strings.Repeat("masters/", 20), VersionID: strings.Repeat("0", 32), Cause: markupKey}
+			return admin.FailurePage{Failures: slices.Repeat([]admin.Failure{failure}, 1000)}, nil
 		},
 	}))
-	defer server.Close()
+	t.Cleanup(server.Close)
 	b.openURL(server.URL + console.PathPrefix)
 	b.submitLogin("admin", "secret")
 	b.waitForText("#failures", regexp.QuoteMeta(markupKey))
+	return b
+}
+
+func TestConsoleShowsAThousandNodesAndKeepsKeysAsText(t *testing.T) {
+	var isLeaderLost atomic.Bool
+	b := openLargeConsole(t, &isLeaderLost)
 	require.Zero(t, b.countElements("#injected, #failures img"))
-	require.NotContains(t, b.readText("#report"), "safe to power off")
+	require.NotRegexp(t, "(?i)safe to power off|Keep its nodes|`", b.readText("body"))
 	require.Equal(t, []int{998, 1, 1}, []int{b.countElements(".tile.good"), b.countElements(".tile.warning"), b.countElements(".tile.bad")})
+	require.Equal(t, 5, b.countElements(`.tile[tabindex="0"]`))
 	require.Equal(t, 9, b.countElements("#drives tbody tr"))
+	require.Regexp(t, `(?s)pool-1\s.*\sunknown\s.*pool-5\s.*97\.2%`, b.readText("#pools"))
+	require.Equal(t, 1, b.countElements("#pools progress.warning"))
+	require.Contains(t, b.readText("#usage"), "unknown")
 	b.saveScreenshot("thousand-nodes")
 	b.clickElement(`[data-node="node-7"]`)
 	require.Equal(t, 8, b.countElements("#drives tbody tr"))
+
+	b.clickElement("#older-runs")
+	b.waitForText("#history", `\(run 1\)`)
+	b.clickElement(`[data-run="1"]`)
+	b.waitForText("#report", `\(run 1\)`)
+
+	isLeaderLost.Store(true)
+	b.waitForText("#summary", "^unknown")
+	isLeaderLost.Store(false)
+	b.waitForText("#summary", "^degraded")
+}
+
+// leastContrastScript returns the least WCAG contrast ratio of the elements that have a tinted background.
+const leastContrastScript = `
+	const canvas = new OffscreenCanvas(1, 1).getContext("2d");
+	const getLuminance = (color) => {
+		canvas.fillStyle = color;
+		canvas.fillRect(0, 0, 1, 1);
+		const [r, g, b] = [...canvas.getImageData(0, 0, 1, 1).data].map((value) => ((value / 255 + 0.055) / 1.055) ** 2.4);
+		return 0.2126 * r + 0.7152 * g + 0.0722 * b + 0.05;
+	};
+	return Math.min(...["good", "busy", "warning", "bad", "neutral"].flatMap((tone) => ["badge", "notice", "tile"].map((kind) => {
+		const element = Object.assign(document.createElement("span"), { className: kind + " " + tone });
+		const style = getComputedStyle(document.body.appendChild(element));
+		const ratio = getLuminance(style.color) / getLuminance(style.backgroundColor);
+		element.remove();
+		return Math.max(ratio, 1 / ratio);
+	})));`
+
+func TestConsoleIsReadableOnAPhoneInBothThemes(t *testing.T) {
+	b := openLargeConsole(t, new(atomic.Bool))
+	b.sendDevToolsCommand("Emulation.setDeviceMetricsOverride", object{"width": 390, "height": 844, "deviceScaleFactor": 1, "mobile": true})
+	require.EqualValues(t, 390, b.runScript("return document.documentElement.scrollWidth"))
+	require.Less(t, b.runScript("return document.body.offsetHeight"), 8000.0)
+	require.Greater(t, b.runScript(`return document.querySelector("#failures td.text").offsetWidth`), 300.0)
+	b.saveScreenshot("phone")
+	for _, theme := range []string{"light", "dark"} {
+		b.sendDevToolsCommand("Emulation.setEmulatedMedia", object{"features": []object{{"name": "prefers-color-scheme", "value": theme}}})
+		require.GreaterOrEqual(t, b.runScript(leastContrastScript), 4.5, theme)
+	}
 }

@@ -67,7 +67,7 @@ func startBrowser(t *testing.T) *browser {
 	}
 	b := &browser{t: t, url: "http://" + listener.Addr().String() + "/session"}
 	var session struct{ SessionID string }
-	b.sendCommand(http.MethodPost, "", object{"capabilities": object{"alwaysMatch": object{"goog:chromeOptions": object{"args": arguments}}}}, &session)
+	b.sendCommand(http.MethodPost, "", object{"capabilities": object{"alwaysMatch": object{"acceptInsecureCerts": true, "goog:chromeOptions": object{"args": arguments}}}}, &session)
 	b.url += "/" + session.SessionID
 	t.Cleanup(func() { b.sendCommand(http.MethodDelete, "", object{}, nil) })
 	return b
@@ -112,6 +112,19 @@ func (b *browser) clickElement(selector string) {
 	b.runScript("document.querySelector(arguments[0]).click()", selector)
 }
 
+// pressKeys sends WebDriver key codes to the focused element.
+func (b *browser) pressKeys(keys ...string) {
+	var actions []object
+	for _, key := range keys {
+		actions = append(actions, object{"type": "keyDown", "value": key}, object{"type": "keyUp", "value": key})
+	}
+	b.sendCommand(http.MethodPost, "/actions", object{"actions": []object{{"type": "key", "id": "keyboard", "actions": actions}}}, nil)
+}
+
+func (b *browser) sendDevToolsCommand(name string, parameters object) {
+	b.sendCommand(http.MethodPost, "/goog/cdp/execute", object{"cmd": name, "params": parameters}, nil)
+}
+
 func (b *browser) countElements(selector string) int {
 	return int(b.runScript("return document.querySelectorAll(arguments[0]).length", selector).(float64))
 }
@@ -132,7 +145,7 @@ func (b *browser) saveScreenshot(name string) {
 		return
 	}
 	var screenshot struct{ Data []byte }
-	clip := object{"x": 0, "y": 0, "width": 1280, "height": b.runScript("return document.body.offsetHeight"), "scale": 1}
+	clip := object{"x": 0, "y": 0, "width": b.runScript("return innerWidth"), "height": b.runScript("return document.body.offsetHeight"), "scale": 1}
 	b.sendCommand(http.MethodPost, "/goog/cdp/execute", object{"cmd": "Page.captureScreenshot", "params": object{"captureBeyondViewport": true, "clip": clip}}, &screenshot)
 	require.NoError(b.t, os.WriteFile(filepath.Join(*screenshotDirectory, name+".png"), screenshot.Data, 0o644))
 }

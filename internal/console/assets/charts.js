@@ -1,4 +1,14 @@
-import { createElement, createStatistic, formatBytes, formatCount, formatLatency } from "./elements.js";
+import { createElement, createStatistic } from "./elements.js";
+
+const formatCount = (count) => Math.floor(count).toLocaleString("en-US");
+const formatLatency = (seconds) => (seconds < 1 ? `${Number((1000 * seconds).toPrecision(3))} ms` : `${seconds.toFixed(1)} s`);
+
+// Rounds as display.FormatBytes does.
+function formatBytes(bytes) {
+  const exponent = Math.floor(Math.log2(Math.max(bytes, 1)) / 10);
+  const value = bytes / 1024 ** exponent;
+  return `${value.toFixed(exponent > 0 && value < 9.95 ? 1 : 0)} ${["B", "KiB", "MiB", "GiB", "TiB", "PiB", "EiB"][exponent]}`;
+}
 
 const PLOT = { left: 48, right: 278, top: 8, bottom: 92 };
 const MAX_GAP_MILLISECONDS = 90_000;

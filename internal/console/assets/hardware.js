@@ -1,72 +1,70 @@
-import { createBadge, createElement, createHeading, createNote, createNotice, createTable, formatBytes, formatCount, formatPercent, getTone } from "./elements.js";
+import { createBadge, createElement, createHeading, createNote, createNotice, createSentence, createTable, getTone } from "./elements.js";
 
-const SLOT_COUNT = 65536;
 const MAX_DRIVE_ROWS = 50;
+// Above this, tiles omit their node's name, so that a thousand fit on one screen.
+const MAX_NAMED_TILES = 100;
 
-const hasProblem = (drive) => ["warning", "bad"].includes(getTone(drive.state));
+const isProblem = (state) => ["warning", "bad"].includes(getTone(state));
 
-export const renderSummary = (state) => [
-  createBadge(state.health),
-  createNote(`Cluster ${state.cluster_id} · map epoch ${state.epoch} · control leader ${state.control_leader}`),
+// An unreachable cluster has no known health, whatever it was at the last update.
+export const renderSummary = (state, { isStale }) => [
+  createBadge(isStale ? "unknown" : state.health),
+  createNote(`Cluster ${state.cluster_id}. ${state.summary}${state.age_seconds >= 1 ? ` Nodes polled ${Math.round(state.age_seconds)}s ago.` : ""}`),
 ];
 
 export function renderProblems(state) {
-  const notices = (state.problems ?? []).map((problem) => createNotice(getTone(state.health), problem));
-  if (state.waiting_servers?.length) notices.push(createNotice("busy", `Servers waiting for poolstore pool add: ${state.waiting_servers.length}`));
+  const notices = (state.problems ?? []).map((problem) => createElement("div", { class: `notice ${getTone(problem.severity)}` },
+    createElement("strong", {}, `${problem.severity}: `, createSentence(`${problem.cause}.`)),
+    createElement("p", {}, problem.impact),
+    createElement("p", {}, createSentence(`Next: ${problem.remedy}.`))));
+  if (state.waiting_servers) notices.push(createNotice("busy", state.waiting_servers));
   return notices;
 }
 
-function createFillBar(pool) {
-  const fraction = pool.used_bytes / Math.max(pool.capacity_bytes, 1);
-  const bar = createElement("progress", { class: fraction > 0.85 ? "warning" : "", value: fraction, "aria-label": `Fill of ${pool.name}` });
-  return createElement("div", { class: "fill" }, bar, formatPercent(fraction));
-}
+export const renderPools = (state) => [createHeading("Pools"), createTable("Pools", state.pools)];
 
-export const renderPools = (state) => [
-  createHeading("Pools"),
-  createTable(state.pools, [
-    ["Pool", "", (pool) => pool.name],
-    ["State", "", (pool) => createBadge(pool.state)],
-    ["Fill", "", createFillBar],
-    ["Used", "number", (pool) => formatBytes(pool.used_bytes)],
-    ["Capacity", "number", (pool) => formatBytes(pool.capacity_bytes)],
-    ["Versions", "number", (pool) => formatCount(pool.version_count)],
-    ["New writes", "number", (pool) => formatPercent(pool.slot_count / SLOT_COUNT)],
-    ["Sets", "number", (pool) => `${pool.set_count} × (${pool.data_shards}+${pool.parity_shards})`],
-  ]),
+export const renderUsage = ({ usage }) => [
+  createHeading("Buckets", createNote(usage.note)),
+  usage.rows.length > 0 ? createTable("Buckets", usage) : createNote(usage.note ? "" : "There is no bucket."),
 ];
 
-export function renderNodes(state) {
-  const degradedNodes = new Set(state.drives.filter(hasProblem).map((drive) => drive.node));
-  const createTile = (node) => {
-    const tone = node.state === "up" && degradedNodes.has(node.name) ? "warning" : getTone(node.state);
-    const title = `${node.name} (${node.address}): ${node.problem ?? node.state}`;
-    return createElement("button", { class: `tile ${tone}`, title, "aria-label": title, "data-node": node.name, tabindex: -1 }, { warning: "!", bad: "×" }[tone] ?? "");
+function listDrives({ drives }) {
+  const [nodeIndex, stateIndex] = ["Node", "State"].map((title) => drives.columns.findIndex((column) => column.title === title));
+  return drives.rows.map((row) => ({ row, node: row[nodeIndex], hasProblem: isProblem(row[stateIndex]) }));
+}
+
+// Each pool is one tab stop. The arrow keys move between its nodes.
+export function renderNodes(state, { nodeFilter, focusedNode }) {
+  const degradedNodes = new Set(listDrives(state).filter((drive) => drive.hasProblem).map((drive) => drive.node));
+  const hasNames = state.node_groups.flatMap((group) => group.nodes).length <= MAX_NAMED_TILES;
+  const createTile = (node, isTabStop) => {
+    const problem = node.problem ?? (degradedNodes.has(node.name) ? "a drive has a problem" : "");
+    const tone = node.state === "up" && problem ? "warning" : getTone(node.state);
+    const label = `${node.name}: ${node.state}${problem ? `; ${problem}` : ""}`;
+    const attributes = {
+      class: `tile ${tone}`, title: label, "aria-label": label, "aria-pressed": node.name.toLowerCase() === nodeFilter,
+      "data-node": node.name, tabindex: isTabStop ? 0 : -1,
+    };
+    return createElement("button", attributes, [{ warning: "!", bad: "×" }[tone], hasNames && node.name].filter(Boolean).join(" "));
   };
-  return state.pools.map((pool) => createElement("div", {},
-    `${pool.name} `, createNote(pool.state === "retired" ? "retired" : `${pool.nodes_up} of ${pool.node_count} up`),
-    createElement("div", { class: "tiles" }, state.nodes.filter((node) => node.pool === pool.name).map(createTile))));
+  return state.node_groups.map(({ pool, nodes }) => {
+    const tabStopIndex = Math.max(nodes.findIndex((node) => node.name === focusedNode), 0);
+    return createElement("div", {}, pool, createElement("div", { class: "tiles", role: "toolbar", "aria-label": `Nodes of ${pool}` },
+      nodes.map((node, index) => createTile(node, index === tabStopIndex))));
+  });
 }
 
 function selectDrives(drives, filter) {
-  if (!filter) return drives.filter(hasProblem);
+  if (!filter) return drives.filter((drive) => drive.hasProblem);
   const exactMatches = drives.filter((drive) => drive.node.toLowerCase() === filter);
   return exactMatches.length > 0 ? exactMatches : drives.filter((drive) => drive.node.toLowerCase().includes(filter));
 }
 
 export function renderDrives(state, { nodeFilter }) {
-  const drives = selectDrives(state.drives, nodeFilter);
-  if (drives.length === 0) return [createNote(nodeFilter ? "No node matches." : "No drive has a problem. Select a node to see its drives.")];
-  const setStates = new Map(state.sets.map((set) => [set.id, set.state]));
+  const rows = selectDrives(listDrives(state), nodeFilter).map((drive) => drive.row);
+  if (rows.length === 0) return [createNote(nodeFilter ? "No node matches." : "No drive has a problem. Select a node to see its drives.")];
   return [
-    createTable(drives.slice(0, MAX_DRIVE_ROWS), [
-      ["Node", "", (drive) => drive.node],
-      ["Drive", "wrap", (drive) => drive.path],
-      ["State", "", (drive) => createBadge(drive.state)],
-      ["Set", "", (drive) => (drive.set ? [`${drive.pool}, set ${drive.set} `, createBadge(setStates.get(drive.set) ?? "retired")] : "")],
-      ["Free", "number", (drive) => formatBytes(drive.available_bytes)],
-      ["Size", "number", (drive) => formatBytes(drive.total_bytes)],
-    ]),
-    drives.length > MAX_DRIVE_ROWS ? createNote(`${formatCount(drives.length - MAX_DRIVE_ROWS)} more drives are not shown.`) : "",
+    createTable("Drives", { columns: state.drives.columns, rows: rows.slice(0, MAX_DRIVE_ROWS) }),
+    createNote(rows.length > MAX_DRIVE_ROWS ? `${rows.length - MAX_DRIVE_ROWS} more drives are not shown.` : ""),
   ];
 }

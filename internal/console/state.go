@@ -1,0 +1,183 @@
+package console
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/poolstore/poolstore/internal/admin"
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/control"
+	"github.com/poolstore/poolstore/internal/display"
+)
+
+const (
+	// stateTimeout is below the page's own timeout, so that the operator sees the server's reason.
+	stateTimeout = 8 * time.Second
+	// detailTimeout keeps a set that does not answer from delaying the status that explains it.
+	detailTimeout = 2 * time.Second
+	// The first page of runs and failures. The page can ask for all runs; the CLI lists all failures.
+	recentRunCount   = 10
+	maxShownFailures = 100
+)
+
+// state is everything that the page shows. Package display has formatted its figures.
+type state struct {
+	ClusterID      string            `json:"cluster_id"`
+	Health         control.Health    `json:"health"`
+	Summary        string            `json:"summary"`
+	AgeSeconds     float64           `json:"age_seconds"`
+	Problems       []control.Problem `json:"problems"`
+	WaitingServers string            `json:"waiting_servers"`
+	Run            *runState         `json:"run"`
+	Samples        []sample          `json:"samples"`
+	Pools          display.Table     `json:"pools"`
+	NodeGroups     []nodeGroup       `json:"node_groups"`
+	Drives         display.Table     `json:"drives"`
+	Usage          notedTable        `json:"usage"`
+	Failures       *notedTable       `json:"failures"`
+	History        history           `json:"history"`
+}
+
+type notedTable struct {
+	display.Table
+	Note string `json:"note"`
+}
+
+type runState struct {
+	ID       clustermap.RunID `json:"id"`
+	Title    string           `json:"title"`
+	State    control.RunState `json:"state"`
+	Message  string           `json:"message"`
+	Progress float64          `json:"progress"`
+	Percent  string           `json:"percent"`
+	Figures  []display.Figure `json:"figures"`
+}
+
+type history struct {
+	display.Table
+	RunIDs   []clustermap.RunID `json:"run_ids"` // of the rows
+	HasOlder bool               `json:"has_older"`
+	Report   *display.RunReport `json:"report"`
+}
+
+// nodeGroup is the nodes of one pool.
+type nodeGroup struct {
+	Pool  string      `json:"pool"`
+	Nodes []nodeState `json:"nodes"`
+}
+
+type nodeState struct {
+	Name     string         `json:"name"`
+	Endpoint string         `json:"endpoint"`
+	State    control.Health `json:"state"`
+	Problem  string         `json:"problem,omitempty"`
+}
+
+// serveState takes the query parameters run, which selects the report, and runs=all.
+func (c *console) serveState(writer http.ResponseWriter, request *http.Request) {
+	if _, isValid := c.requireSession(writer, request); !isValid {
+		return
+	}
+	ctx, cancel := context.WithTimeout(request.Context(), stateTimeout)
+	defer cancel()
+	status, err := c.GetStatus(ctx)
+	if err != nil {
+		http.Error(writer, err.Error(), http.StatusServiceUnavailable)
+		return
+	}
+	current := describeStatus(status)
+	var readers sync.WaitGroup
+	readers.Go(func() { current.Samples = c.updateTimeline(ctx, status.Run) })
+	readers.Go(func() { current.Usage = c.readUsage(ctx) })
+	readers.Go(func() { current.Failures = c.readFailures(ctx, status.Run) })
+	selectedRun, _ := strconv.ParseUint(request.FormValue("run"), 10, 64) // zero selects the last run
+	current.History, err = c.readHistory(ctx, clustermap.RunID(selectedRun), request.FormValue("runs") == "all")
+	readers.Wait()
+	if err != nil {
+		http.Error(writer, err.Error(), http.StatusServiceUnavailable)
+		return
+	}
+	writeJSON(writer, current)
+}
+
+func describeStatus(status control.ClusterStatus) state {
+	current := state{
+		ClusterID: status.ClusterID, Health: status.Health, Summary: display.DescribeCluster(status),
+		AgeSeconds: status.AgeSeconds, Problems: status.ProblemDetails,
+		WaitingServers: display.DescribeWaitingServers(status),
+		Pools:          display.TabulatePools(status), Drives: display.TabulateDrives(status.Drives),
+	}
+	if run := status.Run; run != nil {
+		current.Run = &runState{
+			ID: run.RunID, Title: display.FormatRunTitle(*run), State: run.State, Message: run.Message,
+			Progress: run.Progress, Percent: display.FormatProgress(run.Progress), Figures: display.ListRunFigures(*run),
+		}
+	}
+	for _, pool := range status.Pools {
+		group := nodeGroup{Pool: pool.Name, Nodes: []nodeState{}}
+		for _, node := range status.Nodes {
+			if node.Pool != pool.Name {
+				continue
+			}
+			if node.Problem == "" && len(node.Faults) > 0 {
+				node.Problem = node.Faults[0].Cause
+			}
+			group.Nodes = append(group.Nodes, nodeState{node.Name, node.Endpoint, node.State, node.Problem})
+		}
+		current.NodeGroups = append(current.NodeGroups, group)
+	}
+	return current
+}
+
+func (c *console) readUsage(ctx context.Context) (shown notedTable) {
+	ctx, cancel := context.WithTimeout(ctx, detailTimeout)
+	defer cancel()
+	usage, err := c.GetUsage(ctx, admin.UsageQuery{})
+	shown.Table, shown.Note = display.TabulateUsage(usage)
+	if err != nil {
+		shown.Note = err.Error()
+	}
+	return shown
+}
+
+func (c *console) readFailures(ctx context.Context, run *control.RunStatus) *notedTable {
+	if run == nil || run.FailedVersions == 0 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, detailTimeout)
+	defer cancel()
+	page, err := c.ListFailures(ctx, admin.FailureCursor{})
+	failures := page.Failures[:min(len(page.Failures), maxShownFailures)]
+	shown := &notedTable{display.TabulateFailures(failures), display.FailureAdvice}
+	if err != nil {
+		shown.Note += " The list is incomplete: " + err.Error()
+	} else if len(page.Failures) > len(failures) || page.Next != nil {
+		shown.Note += fmt.Sprintf(" These are the first %d; `poolstore migration failures` lists all.", len(failures))
+	}
+	return shown
+}
+
+func (c *console) readHistory(ctx context.Context, selectedRun clustermap.RunID, isWhole bool) (history, error) {
+	query := control.RunQuery{Limit: recentRunCount + 1}
+	if isWhole {
+		query.Limit = 0
+	}
+	runs, err := c.ListRuns(ctx, query)
+	shown := history{HasOlder: !isWhole && len(runs) > recentRunCount}
+	if shown.HasOlder {
+		runs = runs[:recentRunCount]
+	}
+	shown.Table = display.TabulateRuns(runs)
+	for _, run := range runs {
+		shown.RunIDs = append(shown.RunIDs, run.RunID)
+	}
+	if len(runs) > 0 {
+		shown.Report = new(display.DescribeRunReport(runs[max(slices.Index(shown.RunIDs, selectedRun), 0)]))
+	}
+	return shown, err
+}

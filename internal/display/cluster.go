@@ -1,0 +1,108 @@
+package display
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/poolstore/poolstore/internal/admin"
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/control"
+)
+
+// DescribeCluster returns the facts that accompany a cluster's health.
+func DescribeCluster(status control.ClusterStatus) string {
+	return fmt.Sprintf("Map epoch: %d. Format version: %d. Control leader: %s. Buckets: %d. Throttle: %s.",
+		status.Epoch, status.FormatVersion, status.ControlLeader, status.BucketCount, status.Throttle)
+}
+
+// DescribeWaitingServers returns "" unless servers wait to join.
+func DescribeWaitingServers(status control.ClusterStatus) string {
+	if len(status.WaitingServers) == 0 {
+		return ""
+	}
+	return fmt.Sprintf("Servers waiting to join: %d. `poolstore node list` names them, and `poolstore pool add` "+
+		"makes them a pool.", len(status.WaitingServers))
+}
+
+// TabulatePools has one row for each pool. It has a column of notes only if a pool is retired.
+func TabulatePools(status control.ClusterStatus) Table {
+	table := newTable(Column{"Pool", ColumnName}, Column{"State", ColumnState}, Column{"Nodes up", ColumnNumber},
+		Column{"Sets", ColumnNumber}, Column{"Code", ColumnNumber}, Column{"Versions", ColumnNumber},
+		Column{"Used", ColumnNumber}, Column{"Capacity", ColumnNumber}, Column{"Fill", ColumnFill},
+		Column{"New writes", ColumnNumber})
+	notes := map[int]string{}
+	for index, pool := range status.Pools {
+		nodesUp := fmt.Sprintf("%d/%d", pool.NodesUp, pool.NodeCount)
+		if pool.State == clustermap.PoolRetired {
+			nodesUp, notes[index] = "", describeRetirement(pool.Name, status.Nodes)
+		}
+		table.addRow(pool.Name, string(pool.State), nodesUp, fmt.Sprint(pool.SetCount),
+			fmt.Sprintf("%d+%d", pool.DataShards, pool.ParityShards),
+			FormatFigure(humanize.Comma(pool.VersionCount), pool.Age), FormatFigure(FormatBytes(pool.UsedBytes), pool.Age),
+			FormatBytes(pool.CapacityBytes), FormatFigure(FormatPercent(pool.UsedBytes, pool.CapacityBytes), pool.Age),
+			FormatPercent(int64(pool.SlotCount), clustermap.SlotCount))
+	}
+	if len(notes) > 0 {
+		table.Columns = append(table.Columns, Column{"Note", ColumnText})
+		for index := range table.Rows {
+			table.Rows[index] = append(table.Rows[index], notes[index])
+		}
+	}
+	return table
+}
+
+// describeRetirement relies on a pool being retired only by a decommission that completed and proved it empty.
+func describeRetirement(pool string, nodes []control.NodeStatus) string {
+	var names []string
+	for _, node := range nodes {
+		if node.Pool == pool && node.State != control.HealthEvicted {
+			names = append(names, node.Name)
+		}
+	}
+	return "Safe to power off: " + strings.Join(names, ", ")
+}
+
+// TabulateDrives has one row for each of drives, in their order.
+func TabulateDrives(drives []control.DriveStatus) Table {
+	table := newTable(Column{"ID", ColumnName}, Column{"Node", ColumnName}, Column{"Path", ColumnText},
+		Column{"Pool", ColumnName}, Column{"Set", ColumnNumber}, Column{"State", ColumnState},
+		Column{"Size", ColumnNumber}, Column{"Free", ColumnNumber})
+	for _, drive := range drives {
+		id, set := fmt.Sprint(drive.ID), fmt.Sprint(drive.Set)
+		if drive.State == control.HealthSpare {
+			id, set = "", ""
+		}
+		table.addRow(id, drive.Node, drive.Path, drive.Pool, set, string(drive.State), FormatBytes(drive.TotalBytes),
+			FormatFigure(FormatBytes(drive.AvailableBytes), drive.Age))
+	}
+	return table
+}
+
+// TabulateUsage has one row for each bucket and storage class, followed by the totals of several buckets.
+// note is empty if the figures are exact.
+func TabulateUsage(usage admin.Usage) (table Table, note string) {
+	table = newTable(Column{"Bucket", ColumnName}, Column{"Tier", ColumnName}, Column{"Versions", ColumnNumber},
+		Column{"Markers", ColumnNumber}, Column{"Bytes", ColumnNumber}, Column{"Open uploads", ColumnNumber})
+	addRows := func(bucket string, tiers []admin.TierUsage, uploads string) {
+		if len(tiers) == 0 {
+			tiers = []admin.TierUsage{{}}
+		}
+		for _, tier := range tiers {
+			table.addRow(bucket, tier.Tier, humanize.Comma(tier.Versions), humanize.Comma(tier.Markers),
+				FormatBytes(tier.Bytes), uploads)
+			uploads = ""
+		}
+	}
+	for _, bucket := range usage.Buckets {
+		addRows(bucket.Bucket, bucket.Tiers, FormatBytes(bucket.UploadBytes))
+	}
+	if len(usage.Buckets) > 1 {
+		addRows("(all)", usage.Tiers, "")
+	}
+	if !usage.IsExact {
+		note = "A move is unfinished, so these figures include some versions twice, and some that were deleted."
+	}
+	return table, note
+}

@@ -1,0 +1,123 @@
+package display
+
+import (
+	"fmt"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/poolstore/poolstore/internal/admin"
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/control"
+)
+
+// FailureAdvice accompanies a list of failed versions.
+const FailureAdvice = "These versions stay on their source. Examine one with `poolstore object inspect BUCKET/KEY`; " +
+	"starting the run again retries them."
+
+// FormatRunTitle names a run.
+func FormatRunTitle(run control.RunStatus) string {
+	if run.Kind == clustermap.RunDecommission {
+		return fmt.Sprintf("Decommission of %s (run %d)", run.Pool, run.RunID)
+	}
+	return fmt.Sprintf("Rebalance (run %d)", run.RunID)
+}
+
+// FormatETA returns a run's remaining time.
+func FormatETA(run control.RunStatus) string {
+	if run.ETASeconds == nil {
+		return "unknown"
+	}
+	return FormatSeconds(*run.ETASeconds)
+}
+
+// ListRunFigures returns a run's progress.
+func ListRunFigures(run control.RunStatus) []Figure {
+	figures := []Figure{
+		{"Versions", fmt.Sprintf("%s of %s moved, %s deleted by clients, %s failed", humanize.Comma(run.MovedVersions),
+			humanize.Comma(run.TotalVersions), humanize.Comma(run.DeletedVersions), humanize.Comma(run.FailedVersions))},
+		{"Bytes", fmt.Sprintf("%s of %s moved", FormatBytes(run.MovedBytes), FormatBytes(run.TotalBytes))},
+		{"Rate", fmt.Sprintf("%s versions/s, %s/s",
+			humanize.Comma(int64(run.VersionsPerSecond)), FormatBytes(int64(run.BytesPerSecond)))},
+		{"Elapsed", FormatSeconds(run.ElapsedSeconds)},
+	}
+	if run.IsActive() {
+		figures = append(figures, Figure{"ETA", FormatETA(run)})
+	}
+	return figures
+}
+
+// RunReport is the account of one run. Its sentences stay true whatever later runs do.
+type RunReport struct {
+	Title   string   `json:"title"`
+	Times   []string `json:"times"`
+	Account Table    `json:"account"`
+	Figures []Figure `json:"figures"`
+	Verdict []string `json:"verdict"`
+}
+
+// DescribeRunReport returns the report of a run.
+func DescribeRunReport(run control.RunStatus) RunReport {
+	account := run.Account
+	report := RunReport{
+		Title: fmt.Sprintf("%s: %s", FormatRunTitle(run), run.State),
+		Times: []string{fmt.Sprintf("Started %s by %s", FormatTime(run.StartTime), run.StartedBy)},
+		Account: newTable(Column{"", ColumnName}, Column{"Versions", ColumnNumber}, Column{"Markers", ColumnNumber},
+			Column{"Tiered", ColumnNumber}, Column{"Bytes", ColumnNumber}),
+		Figures: []Figure{{"Failed versions", humanize.Comma(run.FailedVersions)},
+			{"Digest by sources", account.SourceDigest}, {"Digest by targets", account.TargetDigest}},
+		Verdict: describeVerdict(run),
+	}
+	if !run.IsActive() {
+		report.Times = append(report.Times, fmt.Sprintf("Ended   %s by %s", FormatTime(run.EndTime), run.EndedBy))
+	}
+	addRow := func(label string, counts control.Counts) {
+		report.Account.addRow(label, humanize.Comma(counts.Versions), humanize.Comma(counts.Markers),
+			humanize.Comma(counts.Tiered), humanize.Comma(counts.Bytes))
+	}
+	addRow("At the seal", account.Sealed)
+	addRow("Moved and verified", account.Moved)
+	addRow("Deleted by clients", account.Deleted)
+	addRow("Still on the sources", account.Remaining)
+	return report
+}
+
+func describeVerdict(run control.RunStatus) []string {
+	sentences := []string{"The account does NOT balance."}
+	if run.Account.Balanced {
+		sentences[0] = "The account balances: every sealed version is accounted for, and the digests match."
+	}
+	if run.Message != "" {
+		sentences = append(sentences, "Reason: "+run.Message)
+	}
+	switch {
+	case run.SafeToPowerOff:
+		return append(sentences, fmt.Sprintf("A final scan found %s empty. It is safe to power off.", run.Pool))
+	case run.Kind != clustermap.RunDecommission:
+		return sentences
+	case run.IsActive():
+		return append(sentences, fmt.Sprintf("This run has not retired %s yet. Keep its nodes running.", run.Pool))
+	}
+	return append(sentences, fmt.Sprintf("This report is no proof that %s is empty. The list of pools has its "+
+		"present state.", run.Pool))
+}
+
+// TabulateRuns has one row for each of runs, in their order.
+func TabulateRuns(runs []control.RunStatus) Table {
+	table := newTable(Column{"Run", ColumnName}, Column{"State", ColumnState}, Column{"Started", ColumnName},
+		Column{"Moved", ColumnNumber})
+	for _, run := range runs {
+		table.addRow(FormatRunTitle(run), string(run.State), FormatTime(run.StartTime), humanize.Comma(run.MovedVersions))
+	}
+	return table
+}
+
+// TabulateFailures has one row for each version that a run left on its source.
+func TabulateFailures(failures []admin.Failure) Table {
+	table := newTable(Column{"Bucket", ColumnName}, Column{"Key", ColumnText}, Column{"Version ID", ColumnName},
+		Column{"Stays on", ColumnName}, Column{"Cause", ColumnText})
+	for _, failure := range failures {
+		table.addRow(failure.Bucket, failure.Key, failure.VersionID,
+			fmt.Sprintf("%s set %d", failure.SourcePool, failure.SourceSet), failure.Cause)
+	}
+	return table
+}
