@@ -10,6 +10,7 @@ of writing; [docs/](../docs) describes the current product.
 | [archive-moves](archive-moves.md) | Repacking against shipping extents, and what limits a move of large bodies |
 | [catalog-design](catalog-design.md) | Merged key operations, request IDs, counters and long histories |
 | [format-versions](format-versions.md) | Strict decoding, the cluster format version, and testing two releases |
+| [console](console.md) | One text for the CLI and the console; sign-out |
 | [control-plane](control-plane.md) | Map changes, health at 1,000 nodes, the ETA and the control voters |
 | [extents](extents.md) | The tail journal for small bodies; direct against buffered I/O |
 | [failover](failover.md) | Latency when a node is killed, paused or starved of CPU |
@@ -23,9 +24,11 @@ of writing; [docs/](../docs) describes the current product.
 | [scale](scale.md) | The bottlenecks met on 80 and 1,000 nodes |
 | [serving-speed](serving-speed.md) | The roofline of small requests, and each change's gain |
 | [throttle](throttle.md) | Controlling a move's rate by client latency |
+| [tier-health](tier-health.md) | Probing tiers, and the scrub of remote objects |
 | [tiering](tiering.md) | Verified transitions that never lose track of a remote object |
 | [tiny-bodies](tiny-bodies.md) | Bodies in extents against bodies in the Raft log |
 | [transport](transport.md) | Thin frames against gRPC |
+| [usage-counters](usage-counters.md) | Usage by bucket, and lifecycle scans that read nothing |
 | [baseline](baseline.md) | The commit that later versions are measured against |
 | [walk](walk.md) | Key order, batches against ingestion, and range deletes |
 | [walk-retries](walk-retries.md) | Deadlines without progress, segments that survive failures, and the remaining time |

@@ -1,6 +1,6 @@
 # The baseline
 
-The tag `baseline` is commit 2afe3ee01a81, on which the main job and its real-process tests worked. One test,
+`baseline` is commit 2afe3ee01a81 (a clone may lack the tag of that name), on which the main job and its real-process tests worked. One test,
 which kills a target node just after a start, still stalled there, because a dead node could be chosen as a control voter.
 
 `poolbench move --connections 2048 --versions 2000000 --rate 0`, on an idle 32-vCPU machine, three runs with clean audits:

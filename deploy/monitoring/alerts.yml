@@ -31,6 +31,36 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Drive {{ $labels.drive }} of {{ $labels.instance }} has failed. Replace it."
+      - alert: PoolstoreCriticalProblem
+        expr: max by (kind) (poolstore_cluster_problems{severity="critical"}) > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "`poolstore status` has the cause and the next step for {{ $labels.kind }}."
+      - alert: PoolstoreProblem
+        expr: max by (kind) (poolstore_cluster_problems{severity="warning",kind!~"tier_unavailable|node_down|drive_failed|drive_recovering|run_.*"}) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "`poolstore status` has the cause and the next step for {{ $labels.kind }}."
+      - alert: PoolstoreTierUnavailable
+        expr: max(poolstore_cluster_problems{kind="tier_unavailable"}) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "A remote tier fails its probe, so its versions cannot be read. `poolstore status` names it."
+      - alert: PoolstoreSetDegraded
+        expr: max(poolstore_cluster_sets{state="degraded"}) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "An erasure set has less redundancy than it should. `poolstore status` says how many failures it can take."
+      - alert: PoolstoreDriveRecovering
+        expr: max(poolstore_cluster_drives{state="recovering"}) > 0
+        for: 15m
+        labels: {severity: info}
+        annotations:
+          summary: "A drive is catching up or being rebuilt. Do not restart other nodes of its set."
       - alert: PoolstoreRepairBacklog
         expr: max by (set) (poolstore_repair_extents{state="pending"}) > 0
         for: 12h

@@ -11,6 +11,7 @@ set -euo pipefail
 fail() { echo "step.sh: $*" >&2; exit 2; }
 [[ $# == 3 ]] || fail "usage: step.sh PLAN HOST STEP"
 host=$2 step=$3
+CATALOG_DIRECTORY='' TRAFFIC_FLAGS=() LOAD_FLAGS=()
 set -a
 # shellcheck source=scripts/scale/example.plan
 source <(tr -d '\r' <"$1")
@@ -73,7 +74,8 @@ stop_process() {
 # start_server NAME PORT JOIN DRIVE_COUNT
 start_server() {
   start_process "$1" poolstore server --name "$1" --drives "$(seq -s, -f "$DATA_DIRECTORY/$1/%g" "$4")" --join "$3" \
-    --listen "$LISTEN_HOST:$2" --peer-listen "$LISTEN_HOST:$(($2 + 1))" --advertise-host "$host" "${SERVER_FLAGS[@]}"
+    --listen "$LISTEN_HOST:$2" --peer-listen "$LISTEN_HOST:$(($2 + 1))" --advertise-host "$host" \
+    ${CATALOG_DIRECTORY:+--catalog-dir "$CATALOG_DIRECTORY/$1"} "${SERVER_FLAGS[@]}"
 }
 
 start_node() { start_server "node-$1" "$(get_port "$1")" "$(list_addresses 1 2 1 $(((POOL_NODES + 1) / 2)) | paste -sd,)" "$DRIVES"; }
@@ -153,12 +155,12 @@ run_client_step() {
   route-from-retired | audit) write_endpoints 2 $((POOLS + 1)) && sleep 2 ;;& # Requests in flight finish meanwhile.
   load)
     poolbench load "${flags[@]}" --output "$output" \
-      --workload "$WORKLOAD" --versions $(((VERSIONS - 1) / ${#CLIENT_HOSTS[@]} + 1)) "${tier_flags[@]}"
+      --workload "$WORKLOAD" --versions $(((VERSIONS - 1) / ${#CLIENT_HOSTS[@]} + 1)) "${tier_flags[@]}" "${LOAD_FLAGS[@]}"
     ;;
   snapshot) poolbench snapshot "${flags[@]}" ;;
   traffic)
     start_process traffic poolbench run "${flags[@]}" --output "$output" \
-      --workload "$WORKLOAD" --rate $(((RATE - 1) / ${#CLIENT_HOSTS[@]} + 1)) --duration 24h --least-connections
+      --workload "$WORKLOAD" --rate $(((RATE - 1) / ${#CLIENT_HOSTS[@]} + 1)) --duration 24h --least-connections "${TRAFFIC_FLAGS[@]}"
     ;;
   stop-traffic) stop_process traffic TERM && tail -n 20 "$RESULT_DIRECTORY/traffic.log" ;;
   audit) poolbench audit "${flags[@]}" --output "$output" --sample 0.05 ;;
