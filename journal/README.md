@@ -12,6 +12,7 @@ of writing; [docs/](../docs) describes the current product.
 | [format-versions](format-versions.md) | Strict decoding, the cluster format version, and testing two releases |
 | [console](console.md) | One text for the CLI and the console; sign-out |
 | [control-plane](control-plane.md) | Map changes, health at 1,000 nodes, the ETA and the control voters |
+| [full-sets](full-sets.md) | Why a full set diverts only its new writes |
 | [extents](extents.md) | The tail journal for small bodies; direct against buffered I/O |
 | [failover](failover.md) | Latency when a node is killed, paused or starved of CPU |
 | [large-bodies](large-bodies.md) | The CPU time of a 64 MiB PUT, and its roofline |

@@ -77,6 +77,8 @@ type ExtentPage struct {
 type EpochCommand struct {
 	Epoch clustermap.Epoch
 	Run   clustermap.RunID
+	// KeptSlots are no part of Run, also if they are sealed: their data is where it belongs.
+	KeptSlots []clustermap.SlotRange `json:",omitempty"`
 }
 
 // SealCommand is the payload of OpSeal.

@@ -70,6 +70,18 @@ func (t SlotTable) UpdateStates(slots clustermap.SlotRange, update func(*SlotSta
 	return coalesced
 }
 
+// MarkKeptSlots returns the table as a run sees it, in which the sealed ones among kept count as owned.
+func (t SlotTable) MarkKeptSlots(kept []clustermap.SlotRange) SlotTable {
+	for _, slots := range kept {
+		t = t.UpdateStates(slots, func(state *SlotState) {
+			if state.Status == SlotSealed {
+				state.Status = SlotOwned
+			}
+		})
+	}
+	return t
+}
+
 // isEquivalent compares everything except the slot ranges.
 func (s *SlotState) isEquivalent(other *SlotState) bool {
 	return s.Status == other.Status && s.Epoch == other.Epoch && slices.Equal(s.Sources, other.Sources)

@@ -153,6 +153,7 @@ type Map struct {
 	// ControlVoters is the desired membership of the control group.
 	ControlVoters []Member
 	FormerDrives  []FormerDrive `json:",omitempty"`
+	Diversions    []Diversion   `json:",omitempty"` // oldest first
 	LastIDs       LastIDs
 	// FormatVersion is zero in a map of 0.1.0. Read it with GetFormatVersion.
 	FormatVersion FormatVersion `json:",omitempty"`

@@ -41,7 +41,9 @@ func (p *planner) describePlan() Plan {
 	for _, set := range p.sets {
 		from := p.m.GetSet(set).Pool
 		capacityBytes[from] += space[set].CapacityBytes
-		for _, tally := range p.measured.Usage[set].Slots {
+		beforeBytes[from] += int64(p.keptBytes[set])
+		afterBytes[from] += int64(p.keptBytes[set])
+		for _, tally := range p.listMovableSlots(set) {
 			owner := p.owners[tally.Slot]
 			to := p.m.GetSet(owner).Pool
 			beforeBytes[from] += tally.GetStoredBytes()

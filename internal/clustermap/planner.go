@@ -2,6 +2,7 @@ package clustermap
 
 import (
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 
@@ -20,10 +21,13 @@ const (
 type Measurements struct {
 	Usage map[SetID]SetUsage
 	Space map[DriveID]DriveSpace
+	// CatalogSpace is the bytes that each set's catalog has for new records. A missing set has enough.
+	CatalogSpace map[SetID]int64
+	Unavailable  map[SetID]bool // the sets that do not answer
 }
 
 // planner computes new slot owners. A slot's weight is its stored bytes over all
-// sets, because after the walk its owner holds all of them.
+// sets that do not keep it, because after the walk its owner holds all of those.
 type planner struct {
 	m        *Map
 	measured Measurements
@@ -34,17 +38,23 @@ type planner struct {
 	totalWeight float64
 	tolerance   float64
 	storedBytes map[SetID]float64 // what each set holds now
+	keptBytes   map[SetID]float64 // the part of that which is in slots that the set has diverted
 }
 
 func newPlanner(m *Map, measured Measurements) *planner {
 	p := &planner{m: m, measured: measured, sets: m.ListLiveSets(), owners: m.listOwners(),
-		weights: slices.Repeat([]float64{1}, SlotCount), totalWeight: SlotCount, storedBytes: map[SetID]float64{}}
+		weights: slices.Repeat([]float64{1}, SlotCount), totalWeight: SlotCount,
+		storedBytes: map[SetID]float64{}, keptBytes: map[SetID]float64{}}
 	for _, set := range p.sets {
 		for _, tally := range measured.Usage[set].Slots {
+			p.storedBytes[set] += float64(max(tally.GetStoredBytes(), 0))
+		}
+		p.keptBytes[set] = p.storedBytes[set]
+		p.totalWeight += p.storedBytes[set]
+		for _, tally := range p.listMovableSlots(set) {
 			weight := float64(max(tally.GetStoredBytes(), 0))
 			p.weights[tally.Slot] += weight
-			p.storedBytes[set] += weight
-			p.totalWeight += weight
+			p.keptBytes[set] -= weight
 		}
 	}
 	p.tolerance = max(p.totalWeight*min(clusterTolerance, setTolerance/float64(len(p.sets))), 1)
@@ -80,8 +90,9 @@ func (p *planner) groupSlotsByOwner() map[SetID][]Slot {
 	return slots
 }
 
+// sumWeightsByOwner returns what each set would hold after the walk.
 func (p *planner) sumWeightsByOwner() map[SetID]float64 {
-	owned := map[SetID]float64{}
+	owned := maps.Clone(p.keptBytes)
 	for slot, owner := range p.owners {
 		owned[owner] += p.weights[slot]
 	}
@@ -115,10 +126,28 @@ func (p *planner) computeTargets(sets []SetID, space map[SetID]SetSpace, minimum
 	return targets
 }
 
+// limitByCatalogs lowers each set's available bytes to those of the average versions that its catalog has room for.
+func (p *planner) limitByCatalogs(space map[SetID]SetSpace) map[SetID]SetSpace {
+	var total Tally
+	for _, usage := range p.measured.Usage {
+		for _, tally := range usage.Slots {
+			total.Add(tally.Tally)
+		}
+	}
+	for set, limited := range space {
+		if catalogBytes, isMeasured := p.measured.CatalogSpace[set]; isMeasured && total.Versions > 0 {
+			fittingBytes := float64(catalogBytes) / minRecordBytes * float64(total.GetStoredBytes()) / float64(total.Versions)
+			limited.AvailableBytes = int64(min(float64(limited.AvailableBytes), fittingBytes))
+			space[set] = limited
+		}
+	}
+	return space
+}
+
 // equalizeFill plans a rebalance. It changes nothing if every pool and set is
 // already as close to its target as a plan would bring it.
 func (p *planner) equalizeFill() {
-	targets := p.computeTargets(p.sets, p.m.ComputeSetSpace(p.measured.Space), nil)
+	targets := p.computeTargets(p.sets, p.limitByCatalogs(p.m.ComputeSetSpace(p.measured.Space)), nil)
 	owned := p.sumWeightsByOwner()
 	poolErrors := map[PoolID]float64{}
 	isBalanced := true
@@ -137,7 +166,7 @@ func (p *planner) equalizeFill() {
 // drainPool plans a decommission: only the pool's own slots move, to the emptiest sets first.
 func (p *planner) drainPool(pool *Pool) error {
 	receivers := slices.DeleteFunc(slices.Clone(p.sets), func(set SetID) bool { return !p.m.GetSetPool(set).AcceptsSlots() })
-	space := p.m.computeSpaceAfterDrain(receivers, pool, p.storedBytes, p.measured.Space)
+	space := p.limitByCatalogs(p.m.computeSpaceAfterDrain(receivers, pool, p.storedBytes, p.measured.Space))
 	var neededBytes, availableBytes float64
 	for _, set := range p.m.ListPoolSets(pool.ID) {
 		neededBytes += p.storedBytes[set]
@@ -146,9 +175,10 @@ func (p *planner) drainPool(pool *Pool) error {
 		availableBytes += float64(space[set].AvailableBytes)
 	}
 	if requiredBytes := neededBytes * (1 + fullFraction); requiredBytes > availableBytes {
-		return fmt.Errorf("%s does not fit: it holds %s, which needs %s of free space with a %.0f%% margin, and the other pools have %s after parity; add a pool or delete data first",
+		return fmt.Errorf("%s does not fit: it holds %s, which needs %s of free space with a %.0f%% margin, and the other pools have %s after parity, on their drives and in their catalogs; add a pool or delete data first",
 			pool.Name, humanize.IBytes(uint64(neededBytes)), humanize.IBytes(uint64(requiredBytes)), 100*fullFraction, humanize.IBytes(uint64(availableBytes)))
 	}
+	p.planDivertedDrain(pool.ID, space)
 	owned := p.sumWeightsByOwner()
 	targets := p.computeTargets(receivers, space, owned)
 	for _, set := range receivers {
@@ -198,10 +228,12 @@ func (p *planner) returnSlotsToSources(targets map[SetID]float64) {
 			continue
 		}
 		for _, sealed := range p.measured.Usage[source].Sealed {
+			var exhaustedOwner SetID // skipping all its further slots keeps the ranges contiguous
 			for slot := int(sealed.First); slot <= int(sealed.Last); slot++ {
 				owner, weight := p.owners[slot], p.weights[slot]
-				if min(targets[source]-owned[source], owned[owner]-targets[owner]) < weight {
-					break
+				if owner == exhaustedOwner || min(targets[source]-owned[source], owned[owner]-targets[owner]) < weight {
+					exhaustedOwner = owner
+					continue
 				}
 				p.owners[slot] = source
 				owned[source] += weight
@@ -228,28 +260,4 @@ func (p *planner) distributeSlots(slots []Slot, shares []share) {
 			p.owners[slot] = share.set
 		}
 	}
-}
-
-// relieveFullSets moves every slot of a nearly full set, because any slot can
-// receive writes. A receiver needs more than twice the donor's free fraction, so
-// slots do not oscillate while the whole cluster fills.
-func (p *planner) relieveFullSets() []SetID {
-	space, slotsByOwner := p.m.ComputeSetSpace(p.measured.Space), p.groupSlotsByOwner()
-	var relieved []SetID
-	for _, donor := range p.sets {
-		if !space[donor].IsNearlyFull() || len(slotsByOwner[donor]) == 0 {
-			continue
-		}
-		var shares []share
-		for _, set := range p.sets {
-			if p.m.GetSetPool(set).AcceptsSlots() && space[set].CanRelieve(space[donor]) {
-				shares = append(shares, share{set, float64(space[set].AvailableBytes)})
-			}
-		}
-		if len(shares) > 0 {
-			p.distributeSlots(slotsByOwner[donor], shares)
-			relieved = append(relieved, donor)
-		}
-	}
-	return relieved
 }

@@ -216,13 +216,13 @@ func TestDecommissionNeedsRoomUnlessItFreesTheSameFilesystem(t *testing.T) {
 }
 
 func TestFullSetsHandOffUntilTheClusterIsFull(t *testing.T) {
-	m, isAvailable := buildBalancedMap(t, smallPool, smallPool), func(SetID) bool { return true }
+	m := buildBalancedMap(t, smallPool, smallPool)
 	for _, test := range []struct {
 		free1, free2 float64
 		expected     []SetID
 	}{{0.06, 0.9, nil}, {0.04, 0.12, []SetID{1}}, {0.04, 0.05, nil}, {0.04, 0.005, []SetID{2}}, {0.001, 0.002, nil}} {
-		space := fillDrives(m, map[PoolID]float64{1: test.free1, 2: test.free2})
-		require.Equal(t, test.expected != nil, m.HasRelievableSet(space), test)
-		require.Equal(t, test.expected, m.Derive(9).RelieveFullSets(space, isAvailable), test)
+		measured := Measurements{Space: fillDrives(m, map[PoolID]float64{1: test.free1, 2: test.free2})}
+		require.Equal(t, test.expected != nil, m.MayChangeDiversions(measured), test)
+		require.Equal(t, test.expected, m.Derive(9).DivertFullSets(measured), test)
 	}
 }

@@ -3,13 +3,18 @@ package clustermap
 import (
 	"cmp"
 	"math"
+	"slices"
 )
 
 const (
 	// recordBytes is the approximate cost of one version's replicated catalog record.
 	recordBytes = 256
-	// fullFraction is the free fraction below which a set hands its slots to other sets.
+	// minRecordBytes is the least that a record takes in a catalog, so that no move that fits is refused.
+	minRecordBytes = 100
+	// fullFraction is the free fraction below which a set diverts its slots while no run is active.
 	fullFraction = 0.05
+	// A drive with less than fullDriveBytes refuses a large stripe's cells, and writers go around it.
+	fullDriveBytes = 4 << 20
 )
 
 // GetStoredBytes returns the bytes of the bodies and records, without parity.
@@ -31,11 +36,6 @@ func (s SetSpace) GetFreeFraction() float64 {
 
 // IsNearlyFull reports whether the set should take no more writes if another set can.
 func (s SetSpace) IsNearlyFull() bool { return s.GetFreeFraction() < fullFraction }
-
-// CanRelieve reports whether the set has enough room to take the slots of a nearly full set.
-func (s SetSpace) CanRelieve(full SetSpace) bool {
-	return s.GetFreeFraction() > 2*full.GetFreeFraction()+0.01
-}
 
 // IsFull reports whether no set that may take writes has room for a few ordinary bodies.
 func (m *Map) IsFull(space map[DriveID]DriveSpace) bool {
@@ -61,7 +61,7 @@ func (m *Map) getFilesystemKey(drive *Drive, space map[DriveID]DriveSpace) files
 
 // ComputeSetSpace returns the space of every live set. Drives that share a
 // filesystem get equal parts of it. Every member stores the same amount, so the
-// smallest member decides. A drive without a measurement counts as empty.
+// smallest member decides, unless writers already go around it. A drive without a measurement counts as empty.
 func (m *Map) ComputeSetSpace(space map[DriveID]DriveSpace) map[SetID]SetSpace {
 	return m.computeSpaceOfSets(m.ListLiveSets(), space, nil)
 }
@@ -77,7 +77,8 @@ func (m *Map) computeSpaceOfSets(sets []SetID, space map[DriveID]DriveSpace, fre
 	}
 	result := make(map[SetID]SetSpace, len(sets))
 	for _, id := range sets {
-		capacity, available := int64(math.MaxInt64), int64(math.MaxInt64)
+		capacity := int64(math.MaxInt64)
+		var available []int64
 		for _, member := range m.GetSet(id).Members {
 			drive := m.GetDrive(member.Drive)
 			measured, isMeasured := space[drive.ID]
@@ -86,12 +87,23 @@ func (m *Map) computeSpaceOfSets(sets []SetID, space map[DriveID]DriveSpace, fre
 			}
 			key := m.getFilesystemKey(drive, space)
 			capacity = min(capacity, measured.TotalBytes/driveCounts[key])
-			available = min(available, (measured.AvailableBytes+freedBytes[key])/driveCounts[key])
+			available = append(available, (measured.AvailableBytes+freedBytes[key])/driveCounts[key])
 		}
-		dataShards := int64(m.GetSetPool(id).DataShards)
-		result[id] = SetSpace{CapacityBytes: capacity * dataShards, AvailableBytes: available * dataShards}
+		pool := m.GetSetPool(id)
+		result[id] = SetSpace{CapacityBytes: capacity * int64(pool.DataShards), AvailableBytes: pool.sumWritableBytes(available)}
 	}
 	return result
+}
+
+// sumWritableBytes returns the bodies that fit before a further member of a set is full.
+// Each member that writers go around costs one data shard.
+func (p *Pool) sumWritableBytes(availableBytes []int64) int64 {
+	slices.Sort(availableBytes)
+	fullCount := 0
+	for fullCount < min(p.ParityShards, p.DataShards-1) && availableBytes[fullCount] < fullDriveBytes {
+		fullCount++
+	}
+	return availableBytes[fullCount] * int64(p.DataShards-fullCount)
 }
 
 // computeSpaceAfterDrain returns the space of the receiving sets, counting the

@@ -1,5 +1,7 @@
 package clustermap
 
+import "sort"
+
 // SetSummary is what a set's leader reports to the control group. Its size is constant.
 type SetSummary struct {
 	Epoch            Epoch // the newest map epoch applied in the set's log
@@ -21,6 +23,13 @@ type SlotTally struct {
 
 // SetUsage is a set's input to the planner.
 type SetUsage struct {
-	Slots  []SlotTally // owned and sealed slots that are not empty
+	Slots  []SlotTally // owned and sealed slots that are not empty, in order
 	Sealed []SlotRange // slots for which the set is a source
+}
+
+// listSlots returns the part of Slots that is within slots.
+func (u SetUsage) listSlots(slots SlotRange) []SlotTally {
+	first := sort.Search(len(u.Slots), func(index int) bool { return u.Slots[index].Slot >= slots.First })
+	end := sort.Search(len(u.Slots), func(index int) bool { return u.Slots[index].Slot > slots.Last })
+	return u.Slots[first:end]
 }

@@ -70,11 +70,23 @@ func (m *Map) StartRebalance(measured Measurements, startTime time.Time) (Plan, 
 	return m.equalizeFill(measured), nil
 }
 
+// equalizeFill decides anew where the data of every slot belongs. A diverted slot whose data is
+// to stay where it is remains diverted until that set has room.
 func (m *Map) equalizeFill(measured Measurements) Plan {
+	diversions, currentOwners := m.Diversions, m.listOwners()
+	m.Diversions = nil
 	planner := newPlanner(m, measured)
+	planner.startFromLargestHolders(diversions)
 	planner.equalizeFill()
-	m.assignOwners(planner.owners)
-	plan := planner.describePlan()
+	plan, owners := planner.describePlan(), planner.owners
+	m.Diversions = filterDiversions(diversions, func(set SetID, slot Slot) bool { return owners[slot] == set })
+	planner = newPlanner(m, measured)
+	planner.owners = owners
+	for _, diversion := range m.Diversions {
+		copy(owners[diversion.Slots.First:int(diversion.Slots.Last)+1], currentOwners[diversion.Slots.First:])
+	}
+	planner.returnDivertedSlots()
+	m.assignOwners(owners)
 	for _, flow := range plan.Flows {
 		m.GetPool(flow.From).State = PoolRebalancing
 		m.GetPool(flow.To).State = PoolRebalancing
@@ -165,31 +177,8 @@ func (m *Map) EndRun(isComplete bool) {
 			pool.State, pool.FormerAssignments = PoolRetired, nil
 		}
 	}
+	m.Diversions = filterDiversions(m.Diversions, func(set SetID, _ Slot) bool { return m.GetSetPool(set).State != PoolRetired })
 	m.Run = nil
-}
-
-// HasRelievableSet is a cheap test of whether RelieveFullSets may change anything.
-func (m *Map) HasRelievableSet(driveSpace map[DriveID]DriveSpace) bool {
-	space := m.ComputeSetSpace(driveSpace)
-	var emptiest SetSpace
-	for set, candidate := range space {
-		if m.GetSetPool(set).AcceptsSlots() && candidate.GetFreeFraction() > emptiest.GetFreeFraction() {
-			emptiest = candidate
-		}
-	}
-	return slices.ContainsFunc(m.Assignments, func(assignment Assignment) bool {
-		return space[assignment.Owner].IsNearlyFull() && emptiest.CanRelieve(space[assignment.Owner])
-	})
-}
-
-// RelieveFullSets gives the slots of nearly full sets to sets with room, and
-// returns the sets that lost their slots. Only available sets take part.
-func (m *Map) RelieveFullSets(space map[DriveID]DriveSpace, isAvailable func(SetID) bool) []SetID {
-	planner := newPlanner(m, Measurements{Space: space})
-	planner.sets = slices.DeleteFunc(planner.sets, func(set SetID) bool { return !isAvailable(set) })
-	relieved := planner.relieveFullSets()
-	m.assignOwners(planner.owners)
-	return relieved
 }
 
 // listOwners returns the owner of every slot, indexed by slot.
@@ -201,9 +190,9 @@ func (m *Map) listOwners() []SetID {
 	return owners
 }
 
-func fillSlots(owners []SetID, slots SlotRange, owner SetID) {
+func fillSlots[T any](values []T, slots SlotRange, value T) {
 	for slot := int(slots.First); slot <= int(slots.Last); slot++ {
-		owners[slot] = owner
+		values[slot] = value
 	}
 }
 
@@ -222,6 +211,7 @@ func (m *Map) assignOwners(owners []SetID) {
 		assignments = append(assignments, Assignment{Slots: SlotRange{First: slot, Last: slot}, Owner: owner, Epoch: epoch})
 	}
 	m.Assignments = assignments
+	m.Diversions = filterDiversions(m.Diversions, func(set SetID, slot Slot) bool { return owners[slot] != set })
 }
 
 // ListLostSlots returns, for each set that loses slots from m to next, the

@@ -54,12 +54,12 @@ type Agent struct {
 	services          Services      // set before joined is closed
 	joined            chan struct{} // closed once OnJoin has succeeded
 
-	refresher   refresher
-	reliefCalls singleflight.Group
-	waiting     waitingList
-	reservation reservation
-	voter       atomic.Pointer[voter]
-	coordinator atomic.Pointer[coordinator] // set while this node leads
+	refresher      refresher
+	diversionCalls singleflight.Group
+	waiting        waitingList
+	reservation    reservation
+	voter          atomic.Pointer[voter]
+	coordinator    atomic.Pointer[coordinator] // set while this node leads
 }
 
 // undecidedSlots lists the slots that an overdue pending map would move.
@@ -129,7 +129,7 @@ func (a *Agent) registerHandlers() {
 	handleOnLeader(a, methodListRuns, (*coordinator).handleListRuns)
 	handleOnLeader(a, methodListOperations, (*coordinator).handleListOperations)
 	handleOnLeader(a, methodGetWitnessedCommit, (*coordinator).handleGetWitnessedCommit)
-	handleOnLeader(a, methodRelieveFullSets, (*coordinator).handleRelieveFullSets)
+	handleOnLeader(a, methodDivertFullSets, (*coordinator).handleDivertFullSets)
 }
 
 // Close stops the agent and its replica. Call it before closing the transport.

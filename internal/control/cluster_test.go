@@ -35,6 +35,7 @@ type server struct {
 	*node.Node
 	name, address string
 	drives        []*drivetest.FS
+	ssd           *drivetest.FS // holds the catalogs, unless it is nil
 }
 
 // testCluster runs complete nodes in simulated time, on an in-memory network and in-memory drives.
@@ -43,7 +44,8 @@ type testCluster struct {
 	t          *testing.T
 	servers    []*server
 	tier       lateTier
-	driveCount int               // of each new server
+	driveCount int // of each new server
+	hasSSDs    bool
 	objects    map[string][]byte // the acknowledged writes
 }
 
@@ -51,6 +53,15 @@ type testCluster struct {
 // owns every slot and holds a bucket with a few objects.
 func runWithCluster(t *testing.T, poolSizes []int, test func(*testing.T, *testCluster)) {
 	runWithNetwork(t, func(t *testing.T, c *testCluster) {
+		c.createCluster(poolSizes...)
+		test(t, c)
+	})
+}
+
+// runWithSSDs is runWithCluster with each node's catalog on a filesystem of its own.
+func runWithSSDs(t *testing.T, poolSizes []int, test func(*testing.T, *testCluster)) {
+	runWithNetwork(t, func(t *testing.T, c *testCluster) {
+		c.hasSSDs = true
 		c.createCluster(poolSizes...)
 		test(t, c)
 	})
@@ -85,6 +96,9 @@ func (c *testCluster) addServers(count int) []*server {
 		for range c.driveCount {
 			added.drives = append(added.drives, drivetest.NewFS())
 		}
+		if c.hasSSDs {
+			added.ssd = drivetest.NewFS()
+		}
 		c.servers = append(c.servers, added)
 	}
 	added := c.servers[len(c.servers)-count:]
@@ -98,6 +112,9 @@ func (c *testCluster) startServers(servers ...*server) {
 			TierTransport: &c.tier, LateUploadWindow: lateUploadWindow, Logger: slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("node", s.name)}
 		for index, filesystem := range s.drives {
 			config.Drives = append(config.Drives, node.DriveConfig{Path: fmt.Sprintf("/d%d", index+1), FS: filesystem})
+		}
+		if s.ssd != nil {
+			config.CatalogFS = s.ssd
 		}
 		var err error
 		s.Node, err = node.Start(config)
@@ -114,6 +131,9 @@ func (c *testCluster) crashServers(servers ...*server) {
 	for _, s := range servers {
 		for index, filesystem := range s.drives {
 			s.drives[index] = filesystem.CrashClone(nil)
+		}
+		if s.ssd != nil {
+			s.ssd = s.ssd.CrashClone(nil)
 		}
 	}
 	for _, s := range servers {

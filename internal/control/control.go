@@ -80,7 +80,7 @@ type ShardHealth struct {
 type SetClient interface {
 	Seal(context.Context, clustermap.SetID, clustermap.Epoch, []clustermap.SlotRange) ([]catalog.Handoff, error)
 	Acquire(context.Context, clustermap.SetID, clustermap.Epoch, []catalog.Handoff) error
-	ApplyEpoch(context.Context, clustermap.SetID, clustermap.Epoch, clustermap.RunID) error
+	ApplyEpoch(context.Context, clustermap.SetID, catalog.EpochCommand) error
 	ApplySettings(context.Context, clustermap.SetID, *clustermap.Settings) error
 	GetSummary(context.Context, clustermap.SetID) (clustermap.SetSummary, error)
 	GetUsage(context.Context, clustermap.SetID) (clustermap.SetUsage, error)

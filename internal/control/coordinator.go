@@ -19,16 +19,16 @@ import (
 // wait; one worker per node and one per set make the cluster match that state.
 // A new leader therefore needs no recovery beyond starting the same workers.
 type coordinator struct {
-	agent       *Agent
-	machine     *stateMachine
-	group       *replica.Group
-	sets        SetClient
-	logger      *slog.Logger
-	token       string
-	ctx         context.Context // ends with the leadership, or when a proposal's outcome is unknown
-	cancel      context.CancelFunc
-	workers     sync.WaitGroup
-	reliefCalls singleflight.Group
+	agent          *Agent
+	machine        *stateMachine
+	group          *replica.Group
+	sets           SetClient
+	logger         *slog.Logger
+	token          string
+	ctx            context.Context // ends with the leadership, or when a proposal's outcome is unknown
+	cancel         context.CancelFunc
+	workers        sync.WaitGroup
+	diversionCalls singleflight.Group
 
 	mapLock      channelLock // held from reading the map until its successor is decided
 	settingsLock channelLock // likewise for the settings

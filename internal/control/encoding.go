@@ -44,7 +44,7 @@ const (
 	methodListRuns
 	methodListOperations
 	methodGetWitnessedCommit
-	methodRelieveFullSets
+	methodDivertFullSets
 )
 
 func stripVersion(encoded []byte, newest clustermap.FormatVersion) ([]byte, error) {

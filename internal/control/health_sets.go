@@ -56,7 +56,8 @@ type setHealth struct {
 	hasQuorum  bool
 	leader     clustermap.NodeID // zero without a quorum
 	space      clustermap.SetSpace
-	figures    setFigures // Time is zero if they are unknown
+	summary    *clustermap.SetSummary // the newest, or nil
+	figures    setFigures             // Time is zero if they are unknown
 	voterCount int
 }
 
@@ -212,6 +213,7 @@ func (s *clusterSnapshot) assessFigures(set *setHealth) {
 	})
 	set.figures = s.SetFigures[set.id]
 	if !newest.time.IsZero() {
+		set.summary = newest.SetSummary
 		set.figures.Stored, set.figures.Sealed = newest.Stored, newest.Sealed
 		set.figures.Time = s.wallTime.Add(newest.time.Sub(s.now))
 	}

@@ -27,7 +27,7 @@ func (c *coordinator) runMaintenanceLoop() {
 		c.logBackgroundError("update addresses", c.updateAddresses())
 		c.logBackgroundError("adopt empty drives", c.adoptEmptyDrives())
 		c.logBackgroundError("update control voters", c.updateControlVoters())
-		c.logBackgroundError("relieve full sets", c.relieveFullSets())
+		c.logBackgroundError("update diversions", c.updateDiversions())
 		m := c.getState().Map
 		c.isClusterFull.Store(m.IsFull(c.collectDriveSpace(m)))
 		if time.Since(witnessTime) >= witnessInterval {

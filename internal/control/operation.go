@@ -45,6 +45,7 @@ const (
 const (
 	kindRunEnd              OperationKind = "run end"
 	kindFullSetHandoff      OperationKind = "full set handoff"
+	kindSlotReturn          OperationKind = "slot return"
 	kindRebalanceCorrection OperationKind = "rebalance correction"
 	kindVoterChange         OperationKind = "control voter change"
 	kindAddressChange       OperationKind = "node address change"

@@ -113,7 +113,10 @@ func (c *coordinator) recordProgress() error {
 	}
 	changed := map[clustermap.SetID]clustermap.WalkReport{}
 	for _, set := range s.Map.ListLiveSets() {
-		if report := c.getSetObservation(set).summary.Walk; report.Run == run.ID && report != run.Reports[set] {
+		// Between a diversion's seal and its epoch, a set counts the slots that it keeps as part of the run.
+		summary := c.getSetObservation(set).summary
+		isDiverting := summary.Epoch < s.Map.Epoch && len(s.Map.ListKeptSlots(set)) > 0
+		if report := summary.Walk; report.Run == run.ID && report != run.Reports[set] && !isDiverting {
 			changed[set] = report
 		}
 	}

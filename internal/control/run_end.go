@@ -32,6 +32,9 @@ func (c *coordinator) endRunIfFinished() error {
 	run := s.getLastRun()
 	end := computeRunOutcome(run)
 	if end.State == RunCompleted && run.Kind == clustermap.RunRebalance {
+		if c.isAwaitingFreedSpace(s) {
+			return c.updateDiversions()
+		}
 		if err := c.correctRebalance(s.Map); err != nil {
 			return err
 		}
@@ -49,7 +52,7 @@ func (c *coordinator) endRunIfFinished() error {
 		change.Map.EndRun(end.State == RunCompleted)
 		change.RunEnd = &end
 		change.Operation.Subject, change.Operation.RunID, change.Operation.Message = run.PoolName, run.ID, cmp.Or(end.Message, string(end.State))
-		return c.getState().Map == s.Map // otherwise the evidence is out of date
+		return c.getState().Map == s.Map // otherwise the reports are out of date
 	})
 }
 

@@ -26,6 +26,7 @@ type progressTracker struct {
 	meter        progress.Meter
 	blocker      string // why a finished walk's pool is not retired yet
 	blockedSince time.Time
+	finishTime   time.Time // when the walk was first found finished with slots still diverted
 }
 
 func (t *progressTracker) setBlocker(blocker string, now time.Time) {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/clustermap"
 )
 
@@ -81,11 +82,22 @@ func (c *coordinator) chooseSetStep(s *state, set clustermap.SetID, observation 
 	if observation.summary.Epoch >= s.Map.Epoch || slices.ContainsFunc(s.Handoffs, isTargetAwaited) {
 		return nil
 	}
-	var run clustermap.RunID
-	if s.Map.Run != nil {
-		run = s.Map.Run.ID
+	return func(ctx context.Context) error { return c.sets.ApplyEpoch(ctx, set, s.buildEpochCommand(set)) }
+}
+
+// buildEpochCommand counts the slots that set is about to get back as kept, so that they never enter the run's total.
+func (s *state) buildEpochCommand(set clustermap.SetID) catalog.EpochCommand {
+	command := catalog.EpochCommand{Epoch: s.Map.Epoch}
+	if s.Map.Run == nil {
+		return command
 	}
-	return func(ctx context.Context) error { return c.sets.ApplyEpoch(ctx, set, s.Map.Epoch, run) }
+	command.Run, command.KeptSlots = s.Map.Run.ID, s.Map.ListKeptSlots(set)
+	for _, h := range s.Handoffs {
+		if h.ID.Target == set {
+			command.KeptSlots = append(command.KeptSlots, h.Slots...)
+		}
+	}
+	return command
 }
 
 // contactSet performs step, if it is not nil, and records the set's summary.
@@ -186,7 +198,8 @@ func (c *coordinator) measureCluster(ctx context.Context, m *clustermap.Map) (cl
 	c.waitForNodes(m.ListMemberNodes(), deliveryTimeout, func(observation nodeObservation) bool {
 		return observation.isDown() || observation.err == nil && observation.pollNumber >= pollNumber
 	})
-	measured := clustermap.Measurements{Usage: map[clustermap.SetID]clustermap.SetUsage{}, Space: c.collectDriveSpace(m)}
+	measured := c.takeSnapshot(0).measureSpace()
+	measured.Usage, measured.Unavailable = map[clustermap.SetID]clustermap.SetUsage{}, nil
 	var unavailable []clustermap.SetID
 	for index, set := range sets {
 		if measured.Usage[set] = usages[index]; errs[index] != nil {

@@ -197,7 +197,7 @@ func TestFullerSourceHasTheHigherDemand(t *testing.T) {
 		fences, err := planRanges(f.View.GetMap(), 1, 0, source.Set.GetSlotStates())
 		require.NoError(t, err)
 		w := &walk{Service: f.services[source.ID], set: source.Set}
-		w.addRanges(fences)
+		w.addRanges(fences, w.set.GetSlotStates())
 		measureDemand := func(capacityBytes int64) float64 {
 			w.capacityBytes = capacityBytes
 			return w.measureDemand()[2]

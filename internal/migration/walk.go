@@ -61,7 +61,9 @@ func (s *Service) runWalk(ctx context.Context, set *catalogserver.Set, run clust
 		return err
 	}
 	clusterMap := s.config.View.GetMap()
-	fences, err := planRanges(clusterMap, set.ID(), run, set.GetSlotStates())
+	// The map names the kept slots before the set's log does.
+	states := catalog.SlotTable(set.GetSlotStates()).MarkKeptSlots(clusterMap.ListKeptSlots(set.ID()))
+	fences, err := planRanges(clusterMap, set.ID(), run, states)
 	if err != nil {
 		s.config.View.RequestRefresh()
 		return err
@@ -74,7 +76,7 @@ func (s *Service) runWalk(ctx context.Context, set *catalogserver.Set, run clust
 		Set: set, Extents: s.config.Extents, IsThrottled: w.isThrottled, RewrittenBytes: s.metrics.rewrittenBytes,
 	}
 	if len(fences) > 0 {
-		w.addRanges(fences)
+		w.addRanges(fences, states)
 		go w.watchState(run, clusterMap.Assignments)
 		w.moveRanges(run)
 	}
@@ -91,8 +93,8 @@ func (s *Service) runWalk(ctx context.Context, set *catalogserver.Set, run clust
 }
 
 // addRanges puts the borders first, because the extents that they share can be rewritten only afterwards.
-func (w *walk) addRanges(fences []catalog.Fence) {
-	states, targets := w.set.GetSlotStates(), map[clustermap.SetID]*target{}
+func (w *walk) addRanges(fences []catalog.Fence, states []catalog.SlotState) {
+	targets := map[clustermap.SetID]*target{}
 	for _, fence := range fences {
 		if targets[fence.Target] == nil {
 			targets[fence.Target] = newTarget(fence.Target)

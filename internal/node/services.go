@@ -61,8 +61,8 @@ func (n *Node) startServices(id clustermap.NodeID) (control.Services, error) {
 		View: view, Transport: config.TierTransport, Faults: &n.faults, IsProber: view.IsLeader,
 	})
 	s.Objects = objects.New(objects.Config{
-		RelieveFullSets: view.RelieveFullSets,
-		Transport:       transport, View: view, Catalog: s.Catalog.ObjectClient, Extents: s.Extents, Packer: s.Packer, Tiers: s.Tiers, DayLength: config.DayLength, Now: config.Now,
+		RelieveFullSets: view.DivertFullSets,
+		Transport:      transport, View: view, Catalog: s.Catalog.ObjectClient, Extents: s.Extents, Packer: s.Packer, Tiers: s.Tiers, DayLength: config.DayLength, Now: config.Now,
 	})
 	s.Throttle = throttle.New(throttle.Config{Transport: transport, View: view, Registerer: registry})
 	s.s3 = s3api.NewHandler(s3api.Config{

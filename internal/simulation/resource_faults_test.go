@@ -16,7 +16,7 @@ func listResourceFaults() []fault {
 	return []fault{
 		{name: "full device", inject: func(c *cluster, s *server) { c.fillDevices(s) }},
 		{name: "full pool", inject: func(c *cluster, s *server) { c.fillDevices(c.getPoolServers(s.pool)...) }},
-		{name: "nearly full pool", isPending: true, inject: func(c *cluster, s *server) {
+		{name: "nearly full pool", inject: func(c *cluster, s *server) {
 			c.setPoolFill(s.pool, 0.95+0.045*c.random.Float64())
 		}},
 		{name: "hung device", isPending: true, inject: (*cluster).hangDevices},

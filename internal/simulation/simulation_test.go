@@ -168,7 +168,7 @@ func (o *operator) finishMoves(seed uint64) {
 		if seed%5 == 0 {
 			o.evictServers(o.getPoolServers(pools[0])[:o.parityShards])
 		}
-		if seed%6 == 2 && *pendingFlag {
+		if seed%6 == 2 {
 			// The commonest reason to rebalance. The pool stays full until it is retired.
 			o.setPoolFill(pools[0], 0.97)
 			time.Sleep(o.drawDuration(20 * time.Second))

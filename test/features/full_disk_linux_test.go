@@ -18,10 +18,10 @@ import (
 	"github.com/poolstore/poolstore/internal/node"
 )
 
-// moveDrivesToSmallFilesystems restarts the cluster with each drive on its own tmpfs.
-func (a *archive) moveDrivesToSmallFilesystems(size string) {
-	require.NoError(a.t, devcluster.KillNodes(a.Nodes...))
-	for _, server := range a.Nodes {
+// moveDrivesToSmallFilesystems restarts servers with each drive on its own tmpfs.
+func (a *archive) moveDrivesToSmallFilesystems(size string, servers ...*devcluster.Node) {
+	require.NoError(a.t, devcluster.KillNodes(servers...))
+	for _, server := range servers {
 		path := server.Drives[0]
 		require.NoError(a.t, errors.Join(os.Rename(path, path+".original"), os.Mkdir(path, 0o700)))
 		if err := syscall.Mount("tmpfs", path, "tmpfs", 0, "size="+size); err != nil {
@@ -30,7 +30,7 @@ func (a *archive) moveDrivesToSmallFilesystems(size string) {
 		a.t.Cleanup(func() { require.NoError(a.t, syscall.Unmount(path, syscall.MNT_DETACH)) })
 		require.NoError(a.t, os.CopyFS(path, os.DirFS(path+".original")))
 	}
-	require.NoError(a.t, a.StartNodes(a.t.Context(), a.Nodes...))
+	require.NoError(a.t, a.StartNodes(a.t.Context(), servers...))
 }
 
 func (a *archive) waitForProbe(path string, expectedStatus int) {
@@ -47,7 +47,7 @@ func TestFullClusterRefusesWritesUntilVersionsAreDeleted(t *testing.T) {
 	t.Parallel()
 	a := startArchive(t)
 	a.addPool()
-	a.moveDrivesToSmallFilesystems("200m")
+	a.moveDrivesToSmallFilesystems("200m", a.Nodes...)
 
 	stored := map[string]string{}
 	for _, size := range []int{9 << 20, 1 << 20, 50 << 10} { // one for each write path

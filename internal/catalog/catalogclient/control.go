@@ -20,8 +20,8 @@ func (c *ControlClient) ApplySettings(ctx context.Context, set clustermap.SetID,
 
 // ApplyEpoch records a map epoch and its run (zero for none) unless the set has an
 // equal or later epoch.
-func (c *ControlClient) ApplyEpoch(ctx context.Context, set clustermap.SetID, epoch clustermap.Epoch, run clustermap.RunID) error {
-	_, err := callSetJSON[struct{}](ctx, c.router, set, catalog.OpApplyEpoch, catalog.EpochCommand{Epoch: epoch, Run: run})
+func (c *ControlClient) ApplyEpoch(ctx context.Context, set clustermap.SetID, command catalog.EpochCommand) error {
+	_, err := callSetJSON[struct{}](ctx, c.router, set, catalog.OpApplyEpoch, command)
 	return err
 }
 

@@ -197,6 +197,6 @@ func (c *Cluster) SetRun(id clustermap.RunID) {
 	}
 	c.View.Publish(&next, c.View.GetSettings())
 	for _, set := range next.Sets {
-		require.NoError(c.test, c.Gateway.Client.ApplyEpoch(c.test.Context(), set.ID, next.Epoch, id))
+		require.NoError(c.test, c.Gateway.Client.ApplyEpoch(c.test.Context(), set.ID, catalog.EpochCommand{Epoch: next.Epoch, Run: id}))
 	}
 }

@@ -17,9 +17,20 @@ func applySettings(a *applyContext, settings catalog.SetSettings) (struct{}, err
 }
 
 func applyEpoch(a *applyContext, command catalog.EpochCommand) (struct{}, error) {
+	for _, slots := range command.KeptSlots {
+		if err := catalog.ValidateSlotRange(slots); err != nil {
+			return struct{}{}, err
+		}
+	}
 	if command.Epoch > a.state.Epoch {
 		isOtherRun := command.Run != a.state.Run
-		a.updateState(func(state *setState) { state.Epoch, state.Run = command.Epoch, command.Run })
+		if !isOtherRun && !slices.Equal(command.KeptSlots, a.state.KeptSlots) {
+			a.changeWalkedSlots(func(state *setState) { state.KeptSlots = command.KeptSlots })
+			a.updateWalkReport(func(report *clustermap.WalkReport) { report.Finished = false })
+		}
+		a.updateState(func(state *setState) {
+			state.Epoch, state.Run, state.KeptSlots = command.Epoch, command.Run, command.KeptSlots
+		})
 		if isOtherRun {
 			a.beginWalkReport()
 		}

@@ -7,9 +7,10 @@ import (
 
 // setState is the rarely changing part of a set's state. A published value is immutable.
 type setState struct {
-	Epoch clustermap.Epoch
-	Run   clustermap.RunID // zero while no run is active
-	Slots catalog.SlotTable
+	Epoch     clustermap.Epoch
+	Run       clustermap.RunID // zero while no run is active
+	Slots     catalog.SlotTable
+	KeptSlots []clustermap.SlotRange `json:",omitempty"` // as in catalog.EpochCommand
 
 	settings *catalog.SetSettings
 	// committed is non-nil while the batch that produced this state is being

@@ -37,8 +37,9 @@ func (a *applyContext) updateWalkReport(update func(*clustermap.WalkReport)) {
 	}
 }
 
+// sumSealed counts what a run has to move.
 func (a *applyContext) sumSealed() (sum catalog.SlotCounters, slotCount int) {
-	for _, state := range a.state.Slots {
+	for _, state := range a.state.Slots.MarkKeptSlots(a.state.KeptSlots) {
 		if state.Status == catalog.SlotSealed {
 			sum.AddCounters(a.sumSlots(state.Slots))
 			slotCount += state.Slots.Len()
@@ -55,12 +56,16 @@ func (a *applyContext) beginWalkReport() {
 	})
 }
 
-// handOffSlots installs the slot table of a Seal or an Acquire, and enters what it
-// seals or takes back in the account of the active run.
+// handOffSlots installs the slot table of a Seal or an Acquire.
 func (a *applyContext) handOffSlots(table catalog.SlotTable) {
-	before, slotCountBefore := a.sumSealed()
-	a.updateState(func(state *setState) { state.Slots = table })
+	a.changeWalkedSlots(func(state *setState) { state.Slots = table })
 	a.dropObsoleteSegments()
+}
+
+// changeWalkedSlots enters what change adds to the active run, or takes from it, in its account.
+func (a *applyContext) changeWalkedSlots(change func(*setState)) {
+	before, slotCountBefore := a.sumSealed()
+	a.updateState(change)
 	a.updateWalkReport(func(report *clustermap.WalkReport) {
 		after, slotCount := a.sumSealed()
 		report.Sealed.Subtract(before.Tally)

@@ -1,0 +1,247 @@
+package clustermap
+
+import (
+	"math"
+	"slices"
+)
+
+// A full set diverts its slots: other sets become their owners and take the new writes, but its
+// stored versions stay. Invariants:
+//
+//   - Only an operator's command makes stored data move. A diversion never adds work to a run,
+//     so every run ends, having moved what it planned and what clients wrote meanwhile.
+//   - A set has no Diversion of a slot that it owns.
+//   - A set diverts only to sets with more than twice its room, so slots cannot oscillate.
+
+const (
+	// In a run, sets fill and empty on purpose, so one diverts only this close to its reserve.
+	minRunMarginFraction = 0.01
+	// minMarginBytes is what a set can receive between two measurements.
+	minMarginBytes = 256 << 20
+	// catalogMarginBytes is the same for its catalog: a second of 40,000 records.
+	catalogMarginBytes = 8 << 20
+	// returnRoom is the room, in margins, that a set must be left with to get its slots back.
+	returnRoom = 2
+)
+
+// Diversion records that Set was too full to own Slots, and keeps what it stores of them.
+type Diversion struct {
+	Set   SetID
+	Slots SlotRange
+}
+
+// ListKeptSlots returns the slots that set has diverted, and that a run must therefore not walk.
+func (m *Map) ListKeptSlots(set SetID) (kept []SlotRange) {
+	for _, diversion := range m.Diversions {
+		if diversion.Set == set && m.GetSetPool(set).AcceptsSlots() {
+			kept = append(kept, diversion.Slots)
+		}
+	}
+	return kept
+}
+
+// filterDiversions returns the parts of diversions for whose slots isKept holds.
+func filterDiversions(diversions []Diversion, isKept func(SetID, Slot) bool) (parts []Diversion) {
+	for _, diversion := range diversions {
+		for slot := int(diversion.Slots.First); slot <= int(diversion.Slots.Last); slot++ {
+			if isKept(diversion.Set, Slot(slot)) {
+				parts = appendDivertedSlot(parts, diversion.Set, Slot(slot))
+			}
+		}
+	}
+	return parts
+}
+
+func appendDivertedSlot(diversions []Diversion, set SetID, slot Slot) []Diversion {
+	if last := len(diversions) - 1; last >= 0 && diversions[last].Set == set && int(diversions[last].Slots.Last)+1 == int(slot) {
+		diversions[last].Slots.Last = slot
+		return diversions
+	}
+	return append(diversions, Diversion{set, SlotRange{slot, slot}})
+}
+
+// setRoom is the space of a set in units of the margin below which it diverts its slots.
+type setRoom struct {
+	SetSpace
+	marginBytes    float64
+	catalogMargins float64
+}
+
+// getMargins returns the room that is left after the set has received incomingBytes.
+func (r setRoom) getMargins(incomingBytes float64) float64 {
+	return min((float64(r.AvailableBytes)-incomingBytes)/r.marginBytes, r.catalogMargins)
+}
+
+func (r setRoom) isLow() bool { return r.getMargins(0) < 1 }
+
+// canReceiveFrom also requires an absolute difference, so that two full sets do not trade slots over a few bytes.
+func (r setRoom) canReceiveFrom(donor setRoom) bool {
+	const maxMinDifference = 0.2
+	return r.getMargins(0) > 2*donor.getMargins(0)+min(maxMinDifference, minMarginBytes/r.marginBytes)
+}
+
+// measureRoom returns the room of the available sets that may own slots.
+func (m *Map) measureRoom(measured Measurements) map[SetID]setRoom {
+	rooms := map[SetID]setRoom{}
+	for set, space := range m.ComputeSetSpace(measured.Space) {
+		if measured.Unavailable[set] || !m.GetSetPool(set).AcceptsSlots() {
+			continue
+		}
+		capacity := float64(max(space.CapacityBytes, 1))
+		room := setRoom{SetSpace: space, marginBytes: fullFraction * capacity, catalogMargins: math.Inf(1)}
+		if m.Run != nil {
+			room.marginBytes = min(room.marginBytes, max(minRunMarginFraction*capacity, minMarginBytes))
+		}
+		if availableBytes, isMeasured := measured.CatalogSpace[set]; isMeasured {
+			room.catalogMargins = float64(availableBytes) / catalogMarginBytes
+		}
+		rooms[set] = room
+	}
+	return rooms
+}
+
+// MayChangeDiversions is a cheap test, without measured.Usage, of whether DivertFullSets or
+// ReturnDivertedSlots may change anything.
+func (m *Map) MayChangeDiversions(measured Measurements) bool {
+	rooms := m.measureRoom(measured)
+	return slices.ContainsFunc(m.Assignments, func(assignment Assignment) bool {
+		return len(listReceivers(rooms, assignment.Owner)) > 0
+	}) || m.isRebalancing() && slices.ContainsFunc(m.Diversions, func(diversion Diversion) bool {
+		room, isAvailable := rooms[diversion.Set]
+		return isAvailable && room.getMargins(0) >= returnRoom
+	})
+}
+
+func (m *Map) isRebalancing() bool { return m.Run != nil && m.Run.Kind == RunRebalance }
+
+// listReceivers returns the sets to which donor should divert its slots, if any.
+func listReceivers(rooms map[SetID]setRoom, donor SetID) (receivers []SetID) {
+	if donorRoom, isAvailable := rooms[donor]; isAvailable && donorRoom.isLow() {
+		for set, room := range rooms {
+			if room.canReceiveFrom(donorRoom) {
+				receivers = append(receivers, set)
+			}
+		}
+	}
+	slices.Sort(receivers)
+	return receivers
+}
+
+// DivertFullSets gives all slots of each set without room to other sets, because any slot can
+// receive writes. It returns the sets that lost their slots.
+func (m *Map) DivertFullSets(measured Measurements) (donors []SetID) {
+	// New writes follow slot counts, so the slots are divided by count and not by what they store.
+	p, rooms := newPlanner(m, Measurements{Space: measured.Space}), m.measureRoom(measured)
+	slotsByOwner := p.groupSlotsByOwner()
+	var inflow map[SetID]float64
+	if m.Run != nil {
+		inflow = newPlanner(m, measured).sumInflowsByOwner()
+	}
+	m.Diversions = slices.Clone(m.Diversions)
+	for _, donor := range p.sets {
+		var shares []share
+		for _, set := range listReceivers(rooms, donor) {
+			// A set that the run is going to fill gets next to nothing, unless there is no other.
+			const minShareFraction = 0.001
+			availableBytes := float64(rooms[set].AvailableBytes)
+			shares = append(shares, share{set, max(availableBytes-inflow[set], minShareFraction*availableBytes)})
+		}
+		if len(shares) == 0 || len(slotsByOwner[donor]) == 0 {
+			continue
+		}
+		p.distributeSlots(slotsByOwner[donor], shares)
+		for _, slot := range slotsByOwner[donor] {
+			m.Diversions = appendDivertedSlot(m.Diversions, donor, slot)
+		}
+		donors = append(donors, donor)
+	}
+	m.assignOwners(p.owners)
+	return donors
+}
+
+// ReturnDivertedSlots gives slots back to the sets for which a rebalance has made room, and
+// returns those sets. The run then moves what clients wrote meanwhile.
+func (m *Map) ReturnDivertedSlots(measured Measurements) []SetID {
+	if !m.isRebalancing() {
+		return nil
+	}
+	p := newPlanner(m, measured)
+	keepers := p.returnDivertedSlots()
+	m.assignOwners(p.owners)
+	return keepers
+}
+
+func (p *planner) returnDivertedSlots() (keepers []SetID) {
+	rooms, inflow := p.m.measureRoom(p.measured), p.sumInflowsByOwner()
+	isReturned := make([]bool, SlotCount)
+	for _, diversion := range p.m.Diversions {
+		room, canReturn := rooms[diversion.Set]
+		incomingBytes := inflow[diversion.Set]
+		for slot := int(diversion.Slots.First); slot <= int(diversion.Slots.Last); slot++ {
+			incomingBytes += p.weights[slot]
+			canReturn = canReturn && !isReturned[slot] && !p.measured.Unavailable[p.owners[slot]]
+		}
+		if canReturn && room.getMargins(incomingBytes) >= returnRoom {
+			fillSlots(p.owners, diversion.Slots, diversion.Set)
+			fillSlots(isReturned, diversion.Slots, true)
+			inflow[diversion.Set], keepers = incomingBytes, append(keepers, diversion.Set)
+		}
+	}
+	return slices.Compact(keepers)
+}
+
+// sumInflowsByOwner returns the bytes that a walk would copy to each set.
+func (p *planner) sumInflowsByOwner() map[SetID]float64 {
+	inflow := map[SetID]float64{}
+	for _, set := range p.sets {
+		for _, tally := range p.listMovableSlots(set) {
+			if owner := p.owners[tally.Slot]; owner != set {
+				inflow[owner] += float64(tally.GetStoredBytes())
+			}
+		}
+	}
+	return inflow
+}
+
+// listMovableSlots returns what set stores, except what it keeps of diverted slots.
+func (p *planner) listMovableSlots(set SetID) []SlotTally {
+	kept := p.m.ListKeptSlots(set)
+	if len(kept) == 0 {
+		return p.measured.Usage[set].Slots
+	}
+	return slices.DeleteFunc(slices.Clone(p.measured.Usage[set].Slots), func(tally SlotTally) bool {
+		return slices.ContainsFunc(kept, func(slots SlotRange) bool { return slots.Contains(tally.Slot) })
+	})
+}
+
+// startFromLargestHolders lets a plan start from where the data of diverted slots is, not from who takes their writes.
+func (p *planner) startFromLargestHolders(diversions []Diversion) {
+	for _, diversion := range diversions {
+		var surplusBytes int64 // of the keeper over the owners
+		for _, set := range p.sets {
+			for _, tally := range p.measured.Usage[set].listSlots(diversion.Slots) {
+				if set == diversion.Set {
+					surplusBytes += tally.GetStoredBytes()
+				} else if set == p.owners[tally.Slot] {
+					surplusBytes -= tally.GetStoredBytes()
+				}
+			}
+		}
+		if surplusBytes > 0 {
+			fillSlots(p.owners, diversion.Slots, diversion.Set)
+		}
+	}
+}
+
+// planDivertedDrain plans anew the slots that the draining pool has diverted, unless their owners have room for its data.
+func (p *planner) planDivertedDrain(pool PoolID, space map[SetID]SetSpace) {
+	inflow := p.sumInflowsByOwner()
+	if !slices.ContainsFunc(p.sets, func(set SetID) bool { return inflow[set]*(1+fullFraction) > float64(space[set].AvailableBytes) }) {
+		return
+	}
+	for _, diversion := range p.m.Diversions {
+		if p.m.GetSet(diversion.Set).Pool == pool {
+			fillSlots(p.owners, diversion.Slots, diversion.Set)
+		}
+	}
+}

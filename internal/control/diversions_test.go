@@ -1,0 +1,99 @@
+package control_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/control"
+)
+
+const (
+	smallDriveBytes = 64 << 20
+	bodyBytes       = 256 << 10
+)
+
+// fillFirstPool gives every drive the same small size, and writes until pool-1 has diverted its slots.
+func (c *testCluster) fillFirstPool() {
+	for _, s := range c.servers {
+		s.drives[0].SetCapacity(smallDriveBytes)
+	}
+	for c.getStatus().Pools[0].SlotCount > 0 {
+		c.putObjects(8, bodyBytes)
+	}
+}
+
+// requireRunEndsUnderTraffic writes during a run, and bounds what it moves by its plan and those writes.
+func (c *testCluster) requireRunEndsUnderTraffic(start control.Request) {
+	c.t.Helper()
+	plan, err := c.getAgent().PlanRun(c.t.Context(), start)
+	require.NoError(c.t, err)
+	c.requireApplied(start)
+	explainedBytes := plan.TotalBytes
+	for deadline := time.Now().Add(2 * time.Minute); c.getStatus().Run.IsActive(); time.Sleep(time.Second) {
+		require.True(c.t, time.Now().Before(deadline), "the run does not end: %+v", c.getStatus().Run)
+		c.putObjects(1, bodyBytes)
+		explainedBytes += bodyBytes
+	}
+	run := c.requireRunCompletes()
+	c.t.Logf("planned %d bytes, moved %d, in %.0f s", plan.TotalBytes, run.MovedBytes, run.ElapsedSeconds)
+	require.LessOrEqual(c.t, run.MovedBytes, explainedBytes)
+}
+
+func TestFullPoolIsRebalancedAndRetired(t *testing.T) {
+	runWithSSDs(t, []int{3, 3, 3}, func(t *testing.T, c *testCluster) {
+		c.fillFirstPool()
+		c.requireApplied(control.Request{Kind: control.KindThrottle, Throttle: clustermap.Throttle{BytesPerSecond: 8 << 20}})
+		c.requireRunEndsUnderTraffic(startRebalance)
+		for _, pool := range c.getStatus().Pools {
+			require.Zero(t, pool.VersionsToMove)
+			require.InEpsilon(t, clustermap.SlotCount/3, pool.SlotCount, 0.2)
+		}
+		require.Empty(t, c.getAgent().GetMap().Diversions)
+		c.requireRunEndsUnderTraffic(startDecommission)
+	})
+}
+
+func TestDecommissionLeavesTheDataOfAnotherFullPool(t *testing.T) {
+	runWithSSDs(t, []int{3, 3, 3}, func(t *testing.T, c *testCluster) {
+		c.fillFirstPool()
+		c.putObjects(20, bodyBytes)
+		before := c.getStatus().Pools[0].VersionCount
+		c.requireRunEndsUnderTraffic(control.Request{Kind: control.KindDecommissionStart, Name: "pool-2"})
+		require.Equal(t, before, c.getStatus().Pools[0].VersionCount)
+	})
+}
+
+func TestDecommissionEndsAlthoughItsTargetFills(t *testing.T) {
+	runWithSSDs(t, []int{3, 3, 3}, func(t *testing.T, c *testCluster) {
+		c.putObjects(200, bodyBytes)
+		c.requireApplied(control.Request{Kind: control.KindThrottle, Throttle: clustermap.Throttle{BytesPerSecond: 2 << 20}})
+		go func() {
+			time.Sleep(10 * time.Second)
+			for _, s := range c.servers[3:6] {
+				s.drives[0].SetCapacity(s.measureUsedBytes(t) * 4 / 3)
+			}
+		}()
+		c.requireRunEndsUnderTraffic(startDecommission)
+		pool := c.getStatus().Pools[1]
+		require.Zero(t, pool.SlotCount)
+		require.NotZero(t, pool.VersionCount, "what has arrived stays")
+	})
+}
+
+func (s *server) measureUsedBytes(t *testing.T) int64 {
+	usage, err := s.drives[0].GetUsage()
+	require.NoError(t, err)
+	return usage.TotalBytes - usage.AvailableBytes
+}
+
+func TestOneDriveFilledFromOutsideDoesNotMakeTheClusterFull(t *testing.T) {
+	runWithCluster(t, []int{6}, func(t *testing.T, c *testCluster) {
+		c.servers[5].drives[0].SetCapacity(c.servers[5].measureUsedBytes(t) * 5 / 4)
+		time.Sleep(5 * time.Second)
+		require.False(t, c.getAgent().IsClusterFull())
+		require.False(t, c.getStatus().Sets[0].NearlyFull)
+	})
+}

@@ -1,0 +1,36 @@
+# Full sets
+
+## Problem
+
+With one pool 97% full and an equal one added, a rebalance never ended: 2,247 moves of 658 versions after 120 s. The plan
+gave the full set half of its slots back, the set handed them all off again because it had under 5% free, and the walk copied
+every sealed slot to its owner. The new pool then filled and did the same. The map had one fact for two questions: who
+takes a slot's writes, and where its data belongs.
+
+## Options
+
+| Option | Result |
+|---|---|
+| No handoffs during a run | Not built. The run ends, but writes to a full set fail while another pool has room. |
+| Walk only seals from before the run's start | Not built. A decommission of an unrelated pool would still copy all data of a pool that had handed off earlier. |
+| One home for each slot, with the walk halted until the owner is the home again | Not built. It needs no change in the walk, but a full source can only get room through its walk. If a target fills, the slot's data rightly lies on two sets, which one home cannot say. |
+| A list of diversions: each set that handed slots off keeps its own part | Chosen. Fullness never adds work to a run, which is the whole argument that runs end. |
+
+## Decisions
+
+- **Returning slots in mid-run.** Returning them only at the end would be simpler. But at 1 GB/s, five days of diverted
+  writes for half of the slots are 200 TB to move back. A set gets its slots back once it has room for everything that it
+  would receive, and two margins more. Only a rebalance does so: a decommission frees nothing on the sets that stay.
+- **A rebalance starts from the largest holder** of each diverted range. Starting from the owners left the earlier
+  `returnSlotsToSources` to undo the handoff, and it stopped at the first owner without a surplus.
+- **The account.** A set learns its kept slots with each epoch, and the walk takes them from the map, which is earlier. Between a
+  seal and that epoch the set's total includes them, so the leader does not log that report.
+- **Margins.** A receiver needed 1% more free space than twice the donor's, which refused writes with 1 TB free in a set of
+  100 TB. The difference is now at most 256 MiB; each handoff at least halves the room, so there are at most 14.
+- **One drive filled from outside** made its set, and so the readiness probe of a one-set cluster, report full. Up to m
+  full members are now ignored, as writers go around them.
+
+## Measured
+
+`go test ./internal/control -run FullPool -v`, in simulated time, three pools of 2+1 with the first at its reserve and one
+256 KiB PUT a second: the rebalance planned 74.2 MB and moved 75.0 MB, the difference being diverted writes.
