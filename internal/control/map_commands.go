@@ -76,10 +76,14 @@ func (c *coordinator) planRun(ctx context.Context, request Request, next *cluste
 }
 
 func (c *coordinator) startRun(ctx context.Context, request Request, change *mapChange) error {
-	if _, err := c.planRun(ctx, request, change.Map); err != nil {
+	plan, err := c.planRun(ctx, request, change.Map)
+	if err != nil {
 		return err
 	}
 	change.Run = &RunRecord{Run: *change.Map.Run, State: RunRunning, StartedBy: request.Actor}
+	if c.getState().Settings.Throttle.BytesPerSecond == 0 {
+		change.Run.ModelSeconds = computeModelSeconds(change.Map, plan)
+	}
 	if pool := change.Map.GetPool(change.Run.Pool); pool != nil {
 		change.Run.PoolName = pool.Name
 	}

@@ -33,6 +33,8 @@ type RunRecord struct {
 	EndTime            time.Time
 	Total              clustermap.WalkReport
 	Progress           float64 // see RunStatus
+	// ModelSeconds is computeModelSeconds of the run's plan, or zero if a fixed throttle decided its duration.
+	ModelSeconds float64 `json:",omitempty"`
 	// Reports holds the last report of each set, until the next run starts.
 	Reports map[clustermap.SetID]clustermap.WalkReport
 }

@@ -10,11 +10,15 @@ import (
 	"github.com/poolstore/poolstore/internal/clustermap"
 )
 
+// The model of a run's duration, for hard disks under a moderate load.
 const (
-	// nominalDriveBytesPerSecond is what one drive is assumed to move, verification
-	// included, until the cluster has a run of its own to go by.
-	nominalDriveBytesPerSecond = 30 << 20
-	// minReferenceDuration is the shortest run whose rate is used for estimates.
+	// modelDriveRate is the 70% of a hard disk's 150 MiB/s that seeks and clients leave to a run.
+	modelDriveRate = 105 << 20
+	// modelVersionRate is how many small versions the catalog of one set imports or removes in a second.
+	modelVersionRate = 60_000
+	// modelFixedSeconds covers the handoffs at the start, and the last verification and release.
+	modelFixedSeconds = 2
+	// minReferenceDuration is the shortest run that corrects the model. A shorter one is mostly fixed costs.
 	minReferenceDuration = 5 * time.Second
 )
 
@@ -61,18 +65,34 @@ func (c *coordinator) handlePlan(ctx context.Context, request Request) (RunPlan,
 	return result, nil
 }
 
+// computeModelSeconds returns the time that the narrow side of a plan needs. A source
+// drive reads each byte once; the target drives write it with parity and read that back.
+func computeModelSeconds(m *clustermap.Map, plan clustermap.Plan) float64 {
+	var targetBytes, setSize float64
+	for _, flow := range plan.Flows {
+		pool := m.GetPool(flow.To)
+		setSize = float64(pool.DataShards + pool.ParityShards)
+		targetBytes += 2 * float64(flow.Bytes) * setSize / float64(pool.DataShards)
+	}
+	total := plan.SumFlows()
+	sourceDrives, targetDrives := float64(max(plan.SourceDriveCount, 1)), float64(max(plan.TargetDriveCount, 1))
+	driveSeconds := max(float64(total.Bytes)/sourceDrives, targetBytes/targetDrives) / modelDriveRate
+	catalogSeconds := float64(total.Versions) * setSize / min(sourceDrives, targetDrives) / modelVersionRate
+	return max(driveSeconds, catalogSeconds)
+}
+
+// estimateDuration scales the model by its error in the last run that was long enough.
 func estimateDuration(s *state, plan clustermap.Plan) (seconds float64, basis string) {
-	driveCount := max(min(plan.SourceDriveCount, plan.TargetDriveCount), 1)
-	costPerSecond := float64(driveCount) * nominalDriveBytesPerSecond
-	basis = fmt.Sprintf("an assumed %d MiB/s on each of %d drives", nominalDriveBytesPerSecond>>20, driveCount)
+	scale, basis := 1.0, "the speed of hard disks"
 	for _, run := range slices.Backward(s.Runs) {
-		if duration := run.EndTime.Sub(run.StartTime); run.State == RunCompleted && duration >= minReferenceDuration && run.Total.Moved.Versions > 0 {
-			costPerSecond, basis = getAmount(run.Total.Moved).GetCost()/duration.Seconds(), fmt.Sprintf("the rate of run %d", run.ID)
+		duration := run.EndTime.Sub(run.StartTime)
+		if run.State == RunCompleted && duration >= minReferenceDuration && run.ModelSeconds > 0 {
+			scale, basis = (duration.Seconds()-modelFixedSeconds)/run.ModelSeconds, fmt.Sprintf("the rate of run %d", run.ID)
 			break
 		}
 	}
+	seconds = modelFixedSeconds + scale*computeModelSeconds(s.Map, plan)
 	total := plan.SumFlows()
-	seconds = getAmount(total).GetCost() / costPerSecond
 	if limit := float64(s.Settings.Throttle.BytesPerSecond); limit > 0 && float64(total.GetStoredBytes())/limit > seconds {
 		seconds, basis = float64(total.GetStoredBytes())/limit, "the throttle of "+s.Settings.Throttle.String()
 	}
