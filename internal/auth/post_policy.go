@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -136,12 +137,24 @@ func formatScalar(value any) string {
 	return fmt.Sprint(value)
 }
 
+func (c *fieldCondition) allowsValue(value string) bool {
+	switch {
+	case !c.isPrefix:
+		return value == c.value
+	case c.field != "Content-Type":
+		return strings.HasPrefix(value, c.value)
+	}
+	// A browser uses the last type of a list, so each must match.
+	return !slices.ContainsFunc(strings.Split(value, ","), func(element string) bool {
+		return !strings.HasPrefix(strings.TrimSpace(element), c.value)
+	})
+}
+
 // checkFields requires that every condition holds and that every field has a condition.
 func (p *postPolicy) checkFields(fields http.Header) error {
 	allowed := map[string]bool{"Policy": true, "Signature": true, "Awsaccesskeyid": true, "X-Amz-Signature": true}
 	for _, condition := range p.conditions {
-		value := fields.Get(condition.field)
-		if value != condition.value && (!condition.isPrefix || !strings.HasPrefix(value, condition.value)) {
+		if !condition.allowsValue(fields.Get(condition.field)) {
 			return fmt.Errorf("%w: field %s does not satisfy the policy's condition %q", ErrAccessDenied, condition.field, condition.value)
 		}
 		allowed[condition.field] = true

@@ -25,6 +25,13 @@ func TestPostPolicyConditions(t *testing.T) {
 	}
 }
 
+func TestEachContentTypeOfAListMustMatch(t *testing.T) {
+	policy := &postPolicy{conditions: []fieldCondition{{"Content-Type", "image/", true}, {"Key", "user/", true}}}
+	for value, isAllowed := range map[string]bool{"image/png": true, "image/png, image/gif": true, "image/png,text/html": false} {
+		require.Equal(t, isAllowed, policy.checkFields(http.Header{"Content-Type": {value}, "Key": {"user/a,b"}}) == nil, value)
+	}
+}
+
 func FuzzPostPolicy(f *testing.F) {
 	f.Add([]byte(examplePolicy))
 	f.Fuzz(func(t *testing.T, content []byte) {

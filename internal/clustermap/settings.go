@@ -89,6 +89,25 @@ type LifecycleRule struct {
 	NoncurrentTransitions []LifecycleAction
 	ExpireDeleteMarkers   bool
 	AbortUploadDays       *int
+	MinTransitionSize     MinTransitionSize `json:",omitempty"` // the same in all rules of a bucket
+}
+
+// MinTransitionSize says which small versions a rule without a size filter keeps local. The zero value keeps none.
+type MinTransitionSize string
+
+// The values of x-amz-transition-default-minimum-object-size.
+const (
+	MinTransitionSize128K   MinTransitionSize = "all_storage_classes_128K"
+	MinTransitionSizeVaries MinTransitionSize = "varies_by_storage_class"
+)
+
+// GetMinTransitionBytes returns the size below which the rule moves no version to tier.
+func (r *LifecycleRule) GetMinTransitionBytes(tier string) int64 {
+	isExempt := r.MinTransitionSize == MinTransitionSizeVaries && (tier == "GLACIER" || tier == "DEEP_ARCHIVE")
+	if r.MinTransitionSize == "" || isExempt || r.SizeGreaterThan != nil || r.SizeLessThan != nil {
+		return 0
+	}
+	return 128 << 10
 }
 
 // LifecycleAction says when an expiration or a transition is due.

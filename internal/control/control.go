@@ -35,11 +35,12 @@ import (
 
 // Errors of bucket changes and of calls to the control leader.
 var (
-	ErrBucketExists   = rpc.NewError("control.bucket_exists", "bucket already exists")
-	ErrNoSuchBucket   = rpc.NewError("control.no_such_bucket", "bucket does not exist")
-	ErrBucketNotEmpty = rpc.NewError("control.bucket_not_empty", "bucket is not empty")
-	ErrNoSuchTier     = rpc.NewError("control.no_such_tier", "tier does not exist")
-	ErrTooManyBuckets = rpc.NewError("control.too_many_buckets", "cluster has the maximum number of buckets")
+	ErrBucketExists     = rpc.NewError("control.bucket_exists", "bucket already exists")
+	ErrNoSuchBucket     = rpc.NewError("control.no_such_bucket", "bucket does not exist")
+	ErrBucketNotEmpty   = rpc.NewError("control.bucket_not_empty", "bucket is not empty")
+	ErrNoSuchTier       = rpc.NewError("control.no_such_tier", "tier does not exist")
+	ErrSettingsTooLarge = rpc.NewError("control.settings_too_large", "the settings would be too large")
+	ErrTooManyBuckets   = rpc.NewError("control.too_many_buckets", "cluster has the maximum number of buckets")
 	// ErrUnavailable means that a request was certainly not executed.
 	ErrUnavailable = rpc.NewError("control.unavailable", "control group is unavailable")
 	// ErrOutcomeUnknown means that a change may have been made, or may still be.

@@ -84,7 +84,7 @@ func (c *coordinator) decideSettingsChange(ctx context.Context, request leaderRe
 func checkSettingsSize(settings *clustermap.Settings) error {
 	encoded, err := encodeMessage(settings)
 	if err == nil && len(encoded) > maxSettingsBytes {
-		return fmt.Errorf("%w: the settings of all buckets, keys and tiers would exceed %d MiB", ErrTooManyBuckets, maxSettingsBytes>>20)
+		return fmt.Errorf("%w: those of all buckets, keys and tiers together are limited to %d MiB", ErrSettingsTooLarge, maxSettingsBytes>>20)
 	}
 	return err
 }

@@ -30,10 +30,13 @@ const (
 
 // listener keeps at most maxConnections open, plus the one that waits in Accept.
 //
-// At the limit, no connection is refused and none with a request is closed. A new one waits, as
+// At the limit, no connection with a request is closed. A new one waits, as
 // later ones do in the kernel's backlog, until a slot is freed in one of two ways:
 //   - eviction closes a connection that has been idle for minEvictionAge;
 //   - rotation sends "Connection: close" with a response, so that busy clients share the slots.
+//
+// It is refused only if the backlog is nearly full. Past that, the kernel would drop packets, and a client would
+// wait for a minute without an answer.
 type listener struct {
 	*net.TCPListener
 	config Config
@@ -62,23 +65,34 @@ func newListener(socket *net.TCPListener, config Config) *listener {
 
 // Accept implements net.Listener.
 func (l *listener) Accept() (net.Conn, error) {
+	for {
+		socket, err := l.acceptSocket()
+		if err != nil {
+			return nil, err
+		}
+		if l.acquireSlot() {
+			return l.addConnection(socket), nil
+		}
+		_ = socket.Close() // nothing was written
+	}
+}
+
+func (l *listener) acceptSocket() (*net.TCPConn, error) {
 	socket, err := l.AcceptTCP()
 	if errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) {
 		l.reportFault(fault.DescriptorsExhausted, "the node cannot accept connections: "+err.Error(),
 			"raise the limit of open files (LimitNOFILE, or ulimit -n) and restart the node")
 	}
-	if err != nil {
-		return nil, err
-	}
-	if !l.acquireSlot() {
-		return nil, errors.Join(net.ErrClosed, socket.Close())
-	}
+	return socket, err
+}
+
+func (l *listener) addConnection(socket *net.TCPConn) *connection {
 	conn := &connection{TCPConn: socket, listener: l}
 	conn.markIdle()
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.open[conn] = struct{}{}
-	return conn, nil
+	return conn
 }
 
 // Close implements net.Listener.
@@ -87,7 +101,7 @@ func (l *listener) Close() error {
 	return l.TCPListener.Close()
 }
 
-// acquireSlot returns false if the listener is closed first.
+// acquireSlot returns false if the listener is closed or the backlog fills first.
 func (l *listener) acquireSlot() bool {
 	select {
 	case l.slots <- struct{}{}:
@@ -102,6 +116,9 @@ func (l *listener) acquireSlot() bool {
 	for {
 		if idle := l.findIdleConnection(); idle != nil {
 			_ = idle.Close() // net/http may have closed it meanwhile
+		}
+		if len(l.slots) == cap(l.slots) && isBacklogNearlyFull(l.TCPListener) {
+			return false
 		}
 		select {
 		case l.slots <- struct{}{}:

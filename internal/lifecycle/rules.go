@@ -74,7 +74,7 @@ func (p *policy) selectAction(version *versionState, versioning clustermap.Versi
 		}
 		for _, transition := range transitions {
 			dueTime, isDue := p.checkDue(&transition, version)
-			if isDue && dueTime.After(tierDueTime) {
+			if isDue && dueTime.After(tierDueTime) && version.size >= rule.GetMinTransitionBytes(transition.Tier) {
 				tier, tierDueTime = transition.Tier, dueTime
 			}
 			if transition.Tier == version.Remote.Tier && dueTime.After(presentTierDueTime) {

@@ -18,6 +18,7 @@ type (
 func TestSelectAction(t *testing.T) {
 	now := time.Date(2027, 1, 10, 12, 0, 0, 0, time.UTC)
 	subtractHours := func(hours time.Duration) int64 { return now.Add(-hours * time.Hour).UnixNano() }
+	const minimum = clustermap.MinTransitionSize128K
 	oneDay, toCold := &schedule{Days: 1}, []schedule{{Tier: "COLD"}}
 	tags := []clustermap.Pair{{Name: "class", Value: "proxy"}}
 	none, expired, deleted, transitioned := action{}, action{kind: actionExpireCurrent}, action{kind: actionExpireNoncurrent}, action{actionTransition, "COLD"}
@@ -36,6 +37,9 @@ func TestSelectAction(t *testing.T) {
 		"matching tag":                 {rule{Tags: tags, Expiration: oneDay}, versionState{Mutable: record.Mutable{Tags: tags}}, expired},
 		"lower size bound is excluded": {rule{SizeGreaterThan: new(int64(5)), Expiration: oneDay}, versionState{size: 5}, none},
 		"upper size bound is excluded": {rule{SizeLessThan: new(int64(5)), Expiration: oneDay}, versionState{size: 5}, none},
+		"below the minimum size":       {rule{MinTransitionSize: minimum, Transitions: toCold}, versionState{size: 128<<10 - 1}, none},
+		"at the minimum size":          {rule{MinTransitionSize: minimum, Transitions: toCold}, versionState{size: 128 << 10}, transitioned},
+		"size filter sets no minimum":  {rule{MinTransitionSize: minimum, SizeLessThan: new(int64(5)), Transitions: toCold}, versionState{}, transitioned},
 		"already tiered":               {rule{Transitions: toCold}, versionState{Mutable: record.Mutable{Remote: record.Remote{Tier: "COLD"}}}, none},
 		"marker does not transition":   {rule{Transitions: toCold}, versionState{isMarker: true}, none},
 		"last due tier":                {rule{Transitions: []schedule{{Days: 9, Tier: "COLD"}, {Days: 1, Tier: "WARM"}}}, versionState{}, transitioned},

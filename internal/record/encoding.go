@@ -97,14 +97,15 @@ func (v Value) readMutableFields() (Mutable, error) {
 	reader := codec.NewReader(section[digestBytes:])
 	flags := codec.ReadEnum(reader, "combination of mutable flags", byte(knownMutableFlags))
 	mutable := Mutable{
-		Revision:       ReadSequence(reader),
-		Tags:           ReadPairs(reader),
-		RetentionMode:  ReadRetentionMode(reader),
-		RetainUntil:    reader.Varint(),
-		Remote:         Remote{reader.String(), reader.String()},
-		RestoreExpiry:  reader.Varint(),
-		LegalHold:      flags&flagLegalHold != 0,
-		RestoreOngoing: flags&flagRestoreOngoing != 0,
+		Revision:            ReadSequence(reader),
+		Tags:                ReadPairs(reader),
+		RetentionMode:       ReadRetentionMode(reader),
+		RetainUntil:         reader.Varint(),
+		Remote:              Remote{reader.String(), reader.String()},
+		RestoreExpiry:       reader.Varint(),
+		LegalHold:           flags&flagLegalHold != 0,
+		IsLegalHoldReleased: flags&flagLegalHoldReleased != 0,
+		RestoreOngoing:      flags&flagRestoreOngoing != 0,
 	}
 	return mutable, reader.Finish()
 }
@@ -228,7 +229,8 @@ func readByteCopy(reader *codec.Reader) []byte { return append([]byte(nil), read
 func appendMutableFields(dst []byte, mutable *Mutable) []byte {
 	start := len(dst)
 	dst = append(dst, selectFlag(mutable.IsTiered(), flagTiered)|selectFlag(mutable.IsRestored(), flagRestored)|
-		selectFlag(mutable.RestoreOngoing, flagRestoreOngoing)|selectFlag(mutable.LegalHold, flagLegalHold))
+		selectFlag(mutable.RestoreOngoing, flagRestoreOngoing)|selectFlag(mutable.LegalHold, flagLegalHold)|
+		selectFlag(mutable.IsLegalHoldReleased, flagLegalHoldReleased))
 	dst = AppendPairs(AppendSequence(dst, mutable.Revision), mutable.Tags)
 	dst = codec.AppendVarint(append(dst, byte(mutable.RetentionMode)), mutable.RetainUntil)
 	dst = codec.AppendString(codec.AppendString(dst, mutable.Remote.Tier), mutable.Remote.Object)

@@ -89,14 +89,16 @@ type Remote struct{ Tier, Object string }
 
 // Mutable is the part of a record that a higher Revision replaces as a whole.
 type Mutable struct {
-	Revision       Sequence // zero until the first change
-	Tags           []clustermap.Pair
-	RetentionMode  clustermap.RetentionMode
-	RetainUntil    int64 // Unix milliseconds
-	LegalHold      bool
-	Remote         Remote
-	RestoreOngoing bool
-	RestoreExpiry  int64 // Unix milliseconds; with RestoreOngoing false, nonzero means a local copy exists
+	Revision      Sequence // zero until the first change
+	Tags          []clustermap.Pair
+	RetentionMode clustermap.RetentionMode
+	RetainUntil   int64 // Unix milliseconds
+	LegalHold     bool
+	// IsLegalHoldReleased distinguishes a hold that was set to OFF from one that was never set.
+	IsLegalHoldReleased bool
+	Remote              Remote
+	RestoreOngoing      bool
+	RestoreExpiry       int64 // Unix milliseconds; with RestoreOngoing false, nonzero means a local copy exists
 }
 
 // ExtentID identifies an extent within one set. It is never reused there.

@@ -31,6 +31,7 @@ const (
 	flagRestored
 	flagRestoreOngoing
 	flagLegalHold
+	flagLegalHoldReleased
 	knownMutableFlags = 1<<iota - 1
 )
 

@@ -71,7 +71,7 @@ func (h *Handler) createBucket(r *request) error {
 	}
 	var configuration struct {
 		LocationConstraint string
-		Tags               []tagXML `xml:"Tags>Tag"`
+		Tags               tagSetXML
 	}
 	if len(content) > 0 {
 		if err := decodeXML(content, "CreateBucketConfiguration", &configuration); err != nil {
@@ -82,7 +82,7 @@ func (h *Handler) createBucket(r *request) error {
 		return errInvalidLocation.withMessage("The location constraint %q differs from this cluster's region %q.", location, h.region)
 	}
 	bucket := clustermap.Bucket{Name: r.bucketName, CreationTime: h.now()}
-	if bucket.Tags, err = convertTags(configuration.Tags, maxBucketTags); err != nil {
+	if bucket.Tags, err = convertTags(configuration.Tags.Tag, maxBucketTags); err != nil {
 		return err
 	}
 	if bucket.ObjectLock.Enabled, err = parseBooleanHeader(r, "X-Amz-Bucket-Object-Lock-Enabled"); err != nil {

@@ -44,6 +44,21 @@ func TestConfigurationsRoundTrip(t *testing.T) {
 	require.Equal(t, http.StatusOK, gateway.sendAsAdmin(http.MethodPut, "/videos?acl", acl).Code)
 }
 
+func TestMinimumTransitionSizeIsStoredAndReturned(t *testing.T) {
+	gateway, document := newTestGateway(Config{}), configurationExamples[4].document
+	for value, expectedBytes := range map[string][2]int64{
+		"": {0, 0}, "all_storage_classes_128K": {128 << 10, 128 << 10}, "varies_by_storage_class": {128 << 10, 0},
+	} {
+		stored := gateway.requireSuccess(t, http.MethodPut, "/videos?lifecycle", document, minTransitionSizeHeader, value)
+		require.Equal(t, value, stored.Header().Get(minTransitionSizeHeader))
+		require.Equal(t, value, gateway.requireSuccess(t, http.MethodGet, "/videos?lifecycle", "").Header().Get(minTransitionSizeHeader))
+		rule := gateway.GetSettings().Buckets["videos"].Lifecycle[0]
+		require.Equal(t, expectedBytes, [2]int64{rule.GetMinTransitionBytes("COLD"), rule.GetMinTransitionBytes("GLACIER")})
+	}
+	response := gateway.sendAsAdmin(http.MethodPut, "/videos?lifecycle", document, minTransitionSizeHeader, "64K")
+	require.Equal(t, "InvalidArgument", getErrorCode(t, response))
+}
+
 func TestNewerNoncurrentVersionsIsLimited(t *testing.T) {
 	gateway := newTestGateway(Config{})
 	for count, expectedCode := range map[string]string{"100": "", "101": "InvalidArgument", "-1": "InvalidArgument"} {

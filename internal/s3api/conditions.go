@@ -34,7 +34,7 @@ func (c readConditions) evaluate(etag string, modTime int64) int {
 		return http.StatusPreconditionFailed
 	}
 	if c.ifNoneMatch != "" {
-		if matchesETag(c.ifNoneMatch, etag) {
+		if matchesETag(strings.ReplaceAll(c.ifNoneMatch, `W/"`, `"`), etag) {
 			return http.StatusNotModified
 		}
 	} else if modified, valid := isModifiedSince(c.ifModifiedSince, modTime); valid && !modified {
@@ -43,9 +43,10 @@ func (c readConditions) evaluate(etag string, modTime int64) int {
 	return http.StatusOK
 }
 
+// matchesETag compares strongly: a weak entity tag never matches.
 func matchesETag(list, etag string) bool {
 	return slices.ContainsFunc(splitList(list), func(element string) bool {
-		return element == "*" || strings.Trim(strings.TrimPrefix(element, "W/"), `"`) == etag
+		return element == "*" || strings.Trim(element, `"`) == etag
 	})
 }
 

@@ -64,6 +64,7 @@ var translations = []struct {
 	{control.ErrBucketExists, errBucketAlreadyOwned},
 	{control.ErrNoSuchBucket, errNoSuchBucket},
 	{control.ErrBucketNotEmpty, apiError{status: http.StatusConflict, code: "BucketNotEmpty"}},
+	{control.ErrSettingsTooLarge, errInvalidRequest},
 	{control.ErrTooManyBuckets, apiError{status: http.StatusBadRequest, code: "TooManyBuckets"}},
 	{control.ErrNoSuchTier, errInvalidStorageClass},
 	{control.ErrUnavailable, errServiceUnavailable},
@@ -111,11 +112,13 @@ func (h *Handler) recordError(r *request, err error) apiError {
 	return response
 }
 
+func (r *request) canSendError() bool { return r.status == 0 || r.awaitsDocument }
+
 // reportError records err and sends it, unless the response has started.
 func (h *Handler) reportError(r *request, err error) {
 	response := h.recordError(r, err)
 	defer func() { r.status = response.status }()
-	if r.status != 0 {
+	if !r.canSendError() {
 		return
 	}
 	if response.status == http.StatusServiceUnavailable {

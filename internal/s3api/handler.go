@@ -105,7 +105,7 @@ func (h *Handler) ServeHTTP(writer http.ResponseWriter, httpRequest *http.Reques
 	r.setHeader("X-Amz-Request-Id", r.id)
 
 	err := h.serveRequest(r)
-	responseStarted := r.status != 0
+	responseStarted := !r.canSendError()
 	if err != nil {
 		h.reportError(r, err)
 	}

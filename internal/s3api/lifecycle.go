@@ -6,12 +6,13 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
 )
 
-// The lifecycle document refuses unknown elements: an ignored filter would expire the wrong versions.
+const minTransitionSizeHeader = "X-Amz-Transition-Default-Minimum-Object-Size"
 
 type lifecycleXML struct {
 	Rules []lifecycleRuleXML `xml:"Rule"`
@@ -27,7 +28,6 @@ type lifecycleRuleXML struct {
 	NoncurrentVersionExpiration    []lifecycleActionXML
 	NoncurrentVersionTransition    []lifecycleActionXML
 	AbortIncompleteMultipartUpload *abortUploadXML
-	Unknown                        *unknownElement `xml:",any"`
 }
 
 type abortUploadXML struct{ DaysAfterInitiation int }
@@ -38,16 +38,15 @@ type lifecycleFilterXML struct {
 }
 
 type lifecyclePredicatesXML struct {
-	Prefix                string `xml:",omitempty"`
+	Prefix                *string
 	Tag                   []tagXML
 	ObjectSizeGreaterThan *int64
 	ObjectSizeLessThan    *int64
-	Unknown               *unknownElement `xml:",any"`
 }
 
 func (p *lifecyclePredicatesXML) countPredicates() int {
 	count := len(p.Tag)
-	for _, isSet := range []bool{p.Prefix != "", p.ObjectSizeGreaterThan != nil, p.ObjectSizeLessThan != nil} {
+	for _, isSet := range []bool{p.Prefix != nil, p.ObjectSizeGreaterThan != nil, p.ObjectSizeLessThan != nil} {
 		if isSet {
 			count++
 		}
@@ -61,15 +60,15 @@ type lifecycleActionXML struct {
 	Date                      string `xml:",omitempty"`
 	ExpiredObjectDeleteMarker bool   `xml:",omitempty"`
 	NoncurrentDays            *int
-	NewerNoncurrentVersions   int             `xml:",omitempty"`
-	StorageClass              string          `xml:",omitempty"`
-	Unknown                   *unknownElement `xml:",any"`
+	NewerNoncurrentVersions   int    `xml:",omitempty"`
+	StorageClass              string `xml:",omitempty"`
 }
 
 func (h *Handler) getBucketLifecycle(r *request) error {
 	if len(r.bucket.Lifecycle) == 0 {
 		return errNoSuchLifecycle
 	}
+	r.setMinTransitionSizeHeader(r.bucket.Lifecycle)
 	return r.writeXML("LifecycleConfiguration", newLifecycleXML(r.bucket.Lifecycle))
 }
 
@@ -82,7 +81,22 @@ func (h *Handler) putBucketLifecycle(r *request) error {
 	if err != nil {
 		return err
 	}
+	minSize := clustermap.MinTransitionSize(r.getHeader(minTransitionSizeHeader))
+	if minSize != "" && minSize != clustermap.MinTransitionSize128K && minSize != clustermap.MinTransitionSizeVaries {
+		return errInvalidArgument.withMessage("%s must be %s or %s, not %q.", strings.ToLower(minTransitionSizeHeader),
+			clustermap.MinTransitionSize128K, clustermap.MinTransitionSizeVaries, minSize)
+	}
+	for index := range rules {
+		rules[index].MinTransitionSize = minSize
+	}
+	r.setMinTransitionSizeHeader(rules)
 	return h.storeLifecycleRules(r, http.StatusOK, rules)
+}
+
+func (r *request) setMinTransitionSizeHeader(rules []clustermap.LifecycleRule) {
+	if minSize := rules[0].MinTransitionSize; minSize != "" {
+		r.setHeader(minTransitionSizeHeader, string(minSize))
+	}
 }
 
 func (h *Handler) deleteBucketLifecycle(r *request) error {
@@ -108,7 +122,10 @@ func newLifecycleXML(rules []clustermap.LifecycleRule) *lifecycleXML {
 		if rule.Enabled {
 			element.Status = "Enabled"
 		}
-		predicates := lifecyclePredicatesXML{rule.Prefix, newTagsXML(rule.Tags), rule.SizeGreaterThan, rule.SizeLessThan, nil}
+		predicates := lifecyclePredicatesXML{nil, newTagsXML(rule.Tags), rule.SizeGreaterThan, rule.SizeLessThan}
+		if rule.Prefix != "" {
+			predicates.Prefix = &rule.Prefix
+		}
 		switch {
 		case rule.LegacyPrefix:
 			element.Prefix = &rule.Prefix
@@ -184,7 +201,8 @@ func (c *ruleConverter) convertRule(element *lifecycleRuleXML) clustermap.Lifecy
 	rule := clustermap.LifecycleRule{ID: cmp.Or(element.ID, rand.Text()), Enabled: element.Status == "Enabled"}
 	c.require(len(rule.ID) <= maxRuleIDLength, errInvalidArgument, "the ID is longer than %d bytes", maxRuleIDLength)
 	c.require(rule.Enabled || element.Status == "Disabled", errMalformedXML, "Status must be Enabled or Disabled, not %q", element.Status)
-	c.require(element.Prefix == nil || element.Filter == nil, errMalformedXML, "Prefix and Filter exclude each other")
+	c.require((element.Prefix == nil) != (element.Filter == nil), errMalformedXML,
+		"it needs either Filter or Prefix; an empty Filter selects every key")
 	c.require(len(element.Expiration) <= 1 && len(element.NoncurrentVersionExpiration) <= 1, errMalformedXML, "an expiration occurs twice")
 	if element.Prefix != nil {
 		rule.Prefix, rule.LegacyPrefix = *element.Prefix, true
@@ -219,13 +237,15 @@ func (c *ruleConverter) convertRule(element *lifecycleRuleXML) clustermap.Lifecy
 
 func (c *ruleConverter) convertFilter(filter *lifecycleFilterXML, rule *clustermap.LifecycleRule) {
 	c.require(filter.And == nil || filter.countPredicates() == 0, errMalformedXML, "a Filter with And has no other element")
+	c.require(filter.And == nil || filter.And.countPredicates() > 0, errMalformedXML, "And is empty")
 	predicates := cmp.Or(filter.And, &filter.lifecyclePredicatesXML)
 	tags, err := convertTags(predicates.Tag, maxObjectTags)
 	c.err = cmp.Or(c.err, err)
 	lower, upper := predicates.ObjectSizeGreaterThan, predicates.ObjectSizeLessThan
 	c.require((lower == nil || *lower >= 0) && (upper == nil || *upper > 0) && (lower == nil || upper == nil || *lower < *upper),
 		errInvalidArgument, "sizes must satisfy 0 <= ObjectSizeGreaterThan < ObjectSizeLessThan")
-	rule.Prefix, rule.Tags, rule.SizeGreaterThan, rule.SizeLessThan = predicates.Prefix, tags, lower, upper
+	rule.Prefix, rule.Tags = *cmp.Or(predicates.Prefix, new("")), tags
+	rule.SizeGreaterThan, rule.SizeLessThan = lower, upper
 }
 
 func (c *ruleConverter) convertExpiration(element lifecycleActionXML, noncurrent bool) *clustermap.LifecycleAction {

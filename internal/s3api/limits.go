@@ -45,6 +45,9 @@ const (
 	transferIdleTimeout = time.Minute
 	// listPageTimeout ends a ListObjectsV2 page that is still skipping delete markers.
 	listPageTimeout = 10 * time.Second
-	// keepAliveInterval is below the 60 s read timeout of the AWS clients.
-	keepAliveInterval = 40 * time.Second
+	// keepAliveDelay is as long as the 60 s timeouts of the AWS clients and nginx, and the 50 s of Debian's
+	// HAProxy, safely allow: a response that starts early cannot have the header x-amz-version-id.
+	keepAliveDelay = 40 * time.Second
+	// keepAliveInterval is short, because whitespace costs nothing.
+	keepAliveInterval = 5 * time.Second
 )

@@ -1,6 +1,7 @@
 package s3api
 
 import (
+	"bytes"
 	"encoding/xml"
 	"net/http"
 	"strconv"
@@ -78,6 +79,16 @@ func (e *listEncoder) appendKey(name, key string) {
 	e.appendMarkup("<", name, ">")
 	e.buffer = auth.AppendEscapedPath(e.buffer, key)
 	e.appendMarkup("</", name, ">")
+}
+
+// appendPrefix appends the request's prefix. botocore does not decode that of ListObjects, so
+// there a line feed stays literal, which is valid XML and means the same to a client that decodes.
+func (e *listEncoder) appendPrefix(prefix string, keepsLineFeeds bool) {
+	start := len(e.buffer)
+	e.appendKey("Prefix", prefix)
+	if keepsLineFeeds && e.urlEncode {
+		e.buffer = append(e.buffer[:start], bytes.ReplaceAll(e.buffer[start:], []byte("%0A"), []byte("\n"))...)
+	}
 }
 
 func (e *listEncoder) appendTime(name string, nanoseconds int64) {

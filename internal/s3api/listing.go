@@ -44,12 +44,7 @@ func (h *Handler) startListing(r *request, list *catalog.ListRequest, rootName, 
 		encoder.appendText("Name", r.bucketName)
 		encoder.appendText("MaxKeys", strconv.Itoa(list.MaxEntries))
 	}
-	if r.route.operation == operationListObjects {
-		// botocore decodes every key in this response except this one.
-		encoder.appendText("Prefix", list.Prefix)
-	} else {
-		encoder.appendKey("Prefix", list.Prefix)
-	}
+	encoder.appendPrefix(list.Prefix, r.route.operation == operationListObjects)
 	if list.Delimiter != "" {
 		encoder.appendKey("Delimiter", list.Delimiter)
 	}

@@ -2,10 +2,12 @@ package s3api
 
 import (
 	"cmp"
+	"errors"
 	"net/http"
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/checksum"
@@ -99,10 +101,30 @@ func (h *Handler) abortMultipartUpload(r *request) error {
 	if err != nil {
 		return err
 	}
-	if err := h.objects.AbortUpload(r.Context(), r.getTarget(), upload); err != nil {
+	condition := r.getHeader("X-Amz-If-Match-Initiated-Time")
+	if condition != "" {
+		err = h.checkInitiatedTime(r, upload, condition)
+	}
+	if err == nil {
+		err = h.objects.AbortUpload(r.Context(), r.getTarget(), upload)
+	}
+	if err != nil && (condition == "" || !errors.Is(err, catalog.ErrNoSuchUpload)) {
 		return err
 	}
 	return r.writeStatus(http.StatusNoContent)
+}
+
+// checkInitiatedTime cannot race with the abort, because an upload's time never changes.
+func (h *Handler) checkInitiatedTime(r *request, upload record.Sequence, condition string) error {
+	expected, err := http.ParseTime(condition)
+	if err != nil {
+		return errInvalidArgument.withMessage("x-amz-if-match-initiated-time must be an HTTP date, not %q.", condition)
+	}
+	page, err := h.objects.ListParts(r.Context(), &catalog.ListPartsRequest{Target: r.getTarget(), Upload: upload})
+	if err == nil && time.Unix(0, page.Upload.ModTime).Unix() != expected.Unix() {
+		return errPreconditionFailed
+	}
+	return err
 }
 
 type uploadedPartXML struct {
@@ -156,9 +178,10 @@ func (h *Handler) listParts(r *request) error {
 }
 
 type completedPartXML struct {
-	PartNumber string
-	ETag       string
-	Others     []elementXML `xml:",any"`
+	PartNumber string `s3:"required"`
+	ETag       string `s3:"required"`
+	// Others are checksums, and what some clients copy from ListParts.
+	Others []elementXML `xml:",any"`
 }
 
 type completeXML struct{ Part []completedPartXML }
@@ -169,10 +192,16 @@ func convertCompletedPart(element *completedPartXML) (part catalog.CompletedPart
 		return part, err
 	}
 	for _, other := range element.Others {
-		if algorithm, found := checksum.ParseName(strings.TrimPrefix(other.XMLName.Local, "Checksum")); found && other.Value != "" {
-			if part.Checksum, err = parseChecksum(algorithm, other.Value); err != nil {
-				return part, errInvalidPart.withMessage("Part %d has an invalid %s.", part.Number, other.XMLName.Local)
-			}
+		name := other.XMLName.Local
+		if other.Value == "" || name == "Size" || name == "LastModified" {
+			continue
+		}
+		algorithm, found := checksum.ParseName(strings.TrimPrefix(name, "Checksum"))
+		if !found || part.Checksum.Algorithm != record.ChecksumNone {
+			return part, errMalformedXML.withMessage("Part %d has the unknown element or second checksum <%.64s>.", part.Number, name)
+		}
+		if part.Checksum, err = parseChecksum(algorithm, other.Value); err != nil {
+			return part, errInvalidPart.withMessage("Part %d has an invalid %s.", part.Number, name)
 		}
 	}
 	return part, nil
@@ -227,9 +256,10 @@ func (h *Handler) completeMultipartUpload(r *request) error {
 		Location, Bucket, Key, ETag string
 		Checksum                    *elementXML
 		ChecksumType                string `xml:",omitempty"`
+		VersionID                   string `xml:"VersionId,omitempty"`
 	}{
 		r.formatObjectURL(), r.bucketName, r.key, quoteETag(result.ETag),
-		newChecksumElement(result.Checksum, len(complete.Parts)), formatChecksumType(result.Checksum),
+		newChecksumElement(result.Checksum, len(complete.Parts)), formatChecksumType(result.Checksum), r.getLateVersionID(),
 	})
 }
 

@@ -23,6 +23,7 @@ type copyResultXML struct {
 	ETag         string
 	Checksum     *elementXML
 	ChecksumType string `xml:",omitempty"`
+	VersionID    string `xml:"VersionId,omitempty"`
 }
 
 // parseCopySource parses "[/]BUCKET/KEY[?versionId=ID]", in which the path is percent-encoded.
@@ -156,5 +157,8 @@ func (h *Handler) copyBody(r *request, copyRequest *objects.CopyRequest) (catalo
 }
 
 func (r *request) writeCopyResult(rootName string, result *catalog.PutResult, checksumType string) error {
-	return r.writeXML(rootName, copyResultXML{formatModTime(result.ModTime), quoteETag(result.ETag), newChecksumElement(result.Checksum, 0), checksumType})
+	return r.writeXML(rootName, copyResultXML{
+		formatModTime(result.ModTime), quoteETag(result.ETag),
+		newChecksumElement(result.Checksum, 0), checksumType, r.getLateVersionID(),
+	})
 }

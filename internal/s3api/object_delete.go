@@ -5,6 +5,7 @@ import (
 	"net/http"
 
 	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/clustermap"
 )
 
 func (h *Handler) deleteObject(r *request) error {
@@ -36,11 +37,31 @@ type versionNameXML struct {
 }
 
 type deleteEntryXML struct {
-	versionNameXML
-	ETag             string
-	Size             string
-	LastModifiedTime string
-	Unknown          *unknownElement `xml:",any"`
+	Key              string  `s3:"required"`
+	VersionID        *string `xml:"VersionId"`
+	ETag             *string
+	Size             *string
+	LastModifiedTime *string
+}
+
+// convertDeleteEntry refuses an empty element: without it, the entry would delete another version or lose a condition.
+func convertDeleteEntry(
+	bucket *clustermap.Bucket, entry *deleteEntryXML,
+) (name versionNameXML, converted catalog.DeleteRequest, err error) {
+	getText := func(element *string) string {
+		if element == nil {
+			return ""
+		}
+		if *element == "" {
+			err = errInvalidArgument.withMessage("VersionId, ETag, Size and LastModifiedTime must not be empty.")
+		}
+		return *element
+	}
+	name = versionNameXML{entry.Key, getText(entry.VersionID)}
+	selector, selectorErr := parseVersionID(bucket, name.VersionID)
+	conditions, conditionsErr := parseDeleteConditions(getText(entry.ETag), getText(entry.Size), getText(entry.LastModifiedTime))
+	converted.Key, converted.Version, converted.Conditions = entry.Key, selector, conditions
+	return name, converted, cmp.Or(err, validateKey(entry.Key), selectorErr, conditionsErr)
 }
 
 type deleteXML struct {
@@ -88,16 +109,13 @@ func (h *Handler) deleteObjects(r *request) error {
 		if entry.Key == "" {
 			return errMalformedXML.withMessage("Every Object needs a Key.")
 		}
-		selector, selectorErr := parseVersionID(r.bucket, entry.VersionID)
-		conditions, conditionsErr := parseDeleteConditions(entry.ETag, entry.Size, entry.LastModifiedTime)
-		if err := cmp.Or(validateKey(entry.Key), selectorErr, conditionsErr); err != nil {
-			response.addError(entry.versionNameXML, h.recordError(r, err))
+		name, converted, err := convertDeleteEntry(r.bucket, &entry)
+		if err != nil {
+			response.addError(name, h.recordError(r, err))
 			continue
 		}
-		target := r.getTarget()
-		target.Key = entry.Key
-		deletes = append(deletes, catalog.DeleteRequest{Target: target, Version: selector, Conditions: conditions, BypassGovernance: bypass})
-		names = append(names, entry.versionNameXML)
+		converted.Bucket, converted.AccessKey, converted.BypassGovernance = r.bucket.ID, r.identity.Key.ID, bypass
+		deletes, names = append(deletes, converted), append(names, name)
 	}
 	for index, result := range h.objects.DeleteVersions(r.Context(), deletes) {
 		switch {

@@ -24,22 +24,19 @@ var retentionModeNames = []string{clustermap.RetentionGovernance: "GOVERNANCE", 
 type objectLockXML struct {
 	ObjectLockEnabled string
 	Rule              *objectLockRuleXML
-	Unknown           *unknownElement `xml:",any"`
 }
 
 type objectLockRuleXML struct {
 	DefaultRetention struct {
-		Mode    string
-		Days    *int
-		Years   *int
-		Unknown *unknownElement `xml:",any"`
+		Mode  string
+		Days  *int
+		Years *int
 	}
 }
 
 type retentionXML struct {
 	Mode            string
 	RetainUntilDate string
-	Unknown         *unknownElement `xml:",any"`
 }
 
 type legalHoldXML struct{ Status string }
@@ -93,6 +90,7 @@ func (h *Handler) parseLockHeaders(r *request, mutable *record.Mutable) error {
 		if mutable.LegalHold, err = parseLegalHold(status, errInvalidArgument); err != nil {
 			return err
 		}
+		mutable.IsLegalHoldReleased = !mutable.LegalHold && r.bucket.ObjectLock.Enabled
 	}
 	if mutable.LegalHold || mutable.RetentionMode != clustermap.RetentionNone {
 		return h.requireObjectLock(r)

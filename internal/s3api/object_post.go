@@ -27,7 +27,7 @@ func (h *Handler) postObject(r *request) error {
 	if err != nil {
 		return err
 	}
-	r.key = strings.ReplaceAll(fields.Get("Key"), "${filename}", file.FileName())
+	r.key = strings.ReplaceAll(fields.Get("Key"), "${filename}", file.part.FileName())
 	if r.key == "" {
 		return errInvalidArgument.withMessage("The form needs the field key before the field file.")
 	}
@@ -39,7 +39,7 @@ func (h *Handler) postObject(r *request) error {
 	}); err != nil {
 		return err
 	}
-	body.source, body.allowedSizes.Max = formFile{file}, min(body.allowedSizes.Max, maxPutBytes)
+	body.source, body.allowedSizes.Max = file, min(body.allowedSizes.Max, maxPutBytes)
 	r.Header = fields
 	if err := cmp.Or(validateKey(r.key), convertFormFields(fields), body.parseContentMD5(fields), body.parseChecksumHeaders(fields, nil)); err != nil {
 		return err
@@ -63,7 +63,7 @@ func (h *Handler) postObject(r *request) error {
 }
 
 // readUnauthenticatedForm limits the number and duration of the calls of readFormFields.
-func (h *Handler) readUnauthenticatedForm(r *request, connection *connectionReader) (http.Header, *multipart.Part, error) {
+func (h *Handler) readUnauthenticatedForm(r *request, connection *connectionReader) (http.Header, *formFile, error) {
 	if err := h.admission.admitForm(); err != nil {
 		return nil, nil, err
 	}
@@ -75,9 +75,10 @@ func (h *Handler) readUnauthenticatedForm(r *request, connection *connectionRead
 }
 
 // readFormFields reads the fields that precede the file, which it returns unread.
-func readFormFields(r *request) (http.Header, *multipart.Part, error) {
+func readFormFields(r *request) (http.Header, *formFile, error) {
 	limited := &io.LimitedReader{R: r.Body, N: maxFormFieldBytes}
-	r.Body = io.NopCloser(limited)
+	// Package multipart takes an end of input after any boundary for the end of the form, unless it is an error.
+	r.Body = io.NopCloser(io.MultiReader(limited, strings.NewReader("\r\n"), truncatedReader{}))
 	form, err := r.MultipartReader()
 	fields := make(http.Header)
 	for err == nil {
@@ -87,7 +88,7 @@ func readFormFields(r *request) (http.Header, *multipart.Part, error) {
 		}
 		if strings.EqualFold(part.FormName(), "file") {
 			limited.N = math.MaxInt64
-			return fields, part, nil
+			return fields, &formFile{form, part, limited}, nil
 		}
 		var value []byte
 		value, err = io.ReadAll(part)
@@ -99,13 +100,27 @@ func readFormFields(r *request) (http.Header, *multipart.Part, error) {
 	return nil, nil, errMalformedPOST.withMessage("The body must be multipart/form-data with the field file in its first %d bytes: %v.", maxFormFieldBytes, err)
 }
 
-// formFile attributes the errors of a form's file to the client.
-type formFile struct{ part *multipart.Part }
+type truncatedReader struct{}
 
-func (f formFile) Read(buffer []byte) (int, error) {
+func (truncatedReader) Read([]byte) (int, error) { return 0, io.ErrUnexpectedEOF }
+
+// formFile reads a form's file. It returns io.EOF only after the form's closing boundary.
+type formFile struct {
+	form *multipart.Reader
+	part *multipart.Part
+	body *io.LimitedReader
+}
+
+func (f *formFile) Read(buffer []byte) (int, error) {
 	count, err := f.part.Read(buffer)
-	if errors.Is(err, io.ErrUnexpectedEOF) {
-		err = errMalformedPOST.withMessage("The form ends inside the field file.")
+	if err == io.EOF {
+		// The fields after the file are ignored.
+		for f.body.N, err = maxFormFieldBytes, nil; err == nil; {
+			_, err = f.form.NextRawPart()
+		}
+	}
+	if _, isTranslated := errors.AsType[apiError](err); err != nil && err != io.EOF && !isTranslated {
+		err = errMalformedPOST.withMessage("The form lacks its closing boundary within %d bytes after the file: %v.", maxFormFieldBytes, err)
 	}
 	return count, err
 }

@@ -2,10 +2,12 @@ package s3api
 
 import (
 	"bytes"
+	"io"
 	"mime/multipart"
 	"net/http"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/credentials"
@@ -51,4 +53,30 @@ func TestPostObjectRefusesInvalidForms(t *testing.T) {
 	}
 	gateway = newTestGateway(Config{Now: func() time.Time { return time.Now().Add(time.Hour) }})
 	require.Contains(t, gateway.sendRequest(newFormRequest(t, "writer", testSecret, "key", "key")).Body.String(), "expired")
+}
+
+func TestFormIsStoredOnlyWithItsClosingBoundary(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		gateway, _ := newStorageGateway(t, Config{})
+		form := newFormRequest(t, "writer", testSecret, "key", "key")
+		content, err := io.ReadAll(form.Body)
+		require.NoError(t, err)
+		sendForm := func(body string) string {
+			return getErrorCode(t, gateway.sendRequest(newTestRequest(http.MethodPost, "/videos", body,
+				"Content-Type", form.Header.Get("Content-Type"))))
+		}
+		unclosed := strings.TrimSuffix(string(content), "--\r\n")
+		boundary := unclosed[strings.LastIndex(unclosed, "\r\n--"):]
+		const laterField = "\r\nContent-Disposition: form-data; name=submit\r\n\r\nUpload"
+		for _, body := range []string{
+			strings.TrimSuffix(unclosed, boundary), unclosed, unclosed + "\r\n", unclosed + "-", unclosed + laterField,
+		} {
+			require.Equal(t, "MalformedPOSTRequest", sendForm(body), body[len(body)-80:])
+		}
+		require.Equal(t, "NoSuchKey", getErrorCode(t, gateway.sendAsAdmin(http.MethodGet, "/videos/key", "")))
+		for _, ending := range []string{"--", "--\r\n", laterField + boundary + "--\r\n"} {
+			require.Empty(t, sendForm(unclosed+ending))
+			require.Equal(t, "content", gateway.requireSuccess(t, http.MethodGet, "/videos/key", "").Body.String())
+		}
+	})
 }

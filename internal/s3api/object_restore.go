@@ -10,6 +10,8 @@ func (h *Handler) restoreObject(r *request) error {
 	var document struct {
 		Days int
 		Type string
+		// A tier has one speed, and the other elements belong to a Type.
+		GlacierJobParameters, Tier, Description, SelectParameters, OutputLocation ignoredXML
 	}
 	if err := h.readXML(r, maxSmallDocumentBytes, "RestoreRequest", &document); err != nil {
 		return err

@@ -45,9 +45,11 @@ func checkCannedACL(acl string) error {
 }
 
 type accessControlPolicyXML struct {
-	Owner  ownerXML
-	Grants []grantXML `xml:"AccessControlList>Grant"`
+	Owner             ownerXML
+	AccessControlList grantListXML
 }
+
+type grantListXML struct{ Grant []grantXML }
 
 type grantXML struct {
 	Grantee    granteeXML
@@ -58,6 +60,7 @@ type granteeXML struct {
 	Namespace string `xml:"xmlns:xsi,attr"`
 	Type      string `xml:"xsi:type,attr"`
 	ownerXML
+	URI, EmailAddress string `xml:",omitempty"`
 }
 
 // getACL returns the only ACL that a bucket or an object can have.
@@ -65,8 +68,8 @@ func (h *Handler) getACL(r *request) error {
 	if err := h.checkACLTarget(r); err != nil {
 		return err
 	}
-	grantee := granteeXML{"http://www.w3.org/2001/XMLSchema-instance", "CanonicalUser", newOwnerXML()}
-	return r.writeXML("AccessControlPolicy", accessControlPolicyXML{newOwnerXML(), []grantXML{{grantee, "FULL_CONTROL"}}})
+	grantee := granteeXML{"http://www.w3.org/2001/XMLSchema-instance", "CanonicalUser", newOwnerXML(), "", ""}
+	return r.writeXML("AccessControlPolicy", accessControlPolicyXML{newOwnerXML(), grantListXML{[]grantXML{{grantee, "FULL_CONTROL"}}}})
 }
 
 // putACL succeeds only if the requested ACL equals the one that getACL returns.
@@ -76,7 +79,8 @@ func (h *Handler) putACL(r *request) error {
 		if err := h.readXML(r, maxSmallDocumentBytes, "AccessControlPolicy", &policy); err != nil {
 			return err
 		}
-		if len(policy.Grants) != 1 || policy.Grants[0].Grantee.ID != ownerID || policy.Grants[0].Permission != "FULL_CONTROL" {
+		grants := policy.AccessControlList.Grant
+		if len(grants) != 1 || grants[0].Grantee.ID != ownerID || grants[0].Permission != "FULL_CONTROL" {
 			return errACLNotSupported
 		}
 	}

@@ -33,6 +33,8 @@ type request struct {
 	receivedBytes int64
 	sentBytes     int64
 	status        int // zero until the response has started
+	// awaitsDocument is set while a keep-alive response has begun, and its root element has not.
+	awaitsDocument bool
 
 	// headerValues backs the response header's value slices, which saves an allocation per header.
 	headerValues [10]string

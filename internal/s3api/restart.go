@@ -14,7 +14,7 @@ func restartIfDeleted(serve func(*Handler, *request) error) func(*Handler, *requ
 	return func(h *Handler, r *request) error {
 		for restartCount := 0; ; restartCount++ {
 			err := serve(h, r)
-			if r.status != 0 || restartCount == maxRestarts || !errors.Is(err, objects.ErrDeletedDuringRead) {
+			if !r.canSendError() || restartCount == maxRestarts || !errors.Is(err, objects.ErrDeletedDuringRead) {
 				return err
 			}
 			for _, name := range []string{"ETag", "Last-Modified", "X-Amz-Version-Id", "X-Amz-Copy-Source-Version-Id"} {

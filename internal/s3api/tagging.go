@@ -15,8 +15,10 @@ import (
 type tagXML struct{ Key, Value string }
 
 type taggingXML struct {
-	TagSet struct{ Tag []tagXML }
+	TagSet tagSetXML `s3:"required"`
 }
+
+type tagSetXML struct{ Tag []tagXML }
 
 func newTagsXML(tags []clustermap.Pair) []tagXML {
 	var elements []tagXML

@@ -11,6 +11,7 @@ import (
 
 	"github.com/poolstore/poolstore/internal/auth"
 	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/clustermap"
 )
 
 func TestInvalidHeadersAreRefusedBeforeStorage(t *testing.T) {
@@ -61,7 +62,7 @@ func TestInvalidRequestsAreRefusedBeforeStorage(t *testing.T) {
 		{"PUT", "/videos?tagging", "<Delete/>", "MalformedXML"},
 		{"POST", "/videos?delete", "<Delete>" + strings.Repeat("<Object><Key>a</Key></Object>", 1001) + "</Delete>", "MalformedXML"},
 		{"PUT", "/videos?lifecycle", wrapLifecycleRule("<Filter><prefix>a</prefix></Filter>" + expiration), "MalformedXML"},
-		{"PUT", "/videos?lifecycle", wrapLifecycleRule("<Status>Enabled</Status><Transition><Days>1</Days><StorageClass>X</StorageClass></Transition>"), "InvalidStorageClass"},
+		{"PUT", "/videos?lifecycle", wrapLifecycleRule("<Filter/><Status>Enabled</Status><Transition><Days>1</Days><StorageClass>X</StorageClass></Transition>"), "InvalidStorageClass"},
 	} {
 		response := gateway.sendAsAdmin(test.method, test.target, test.body)
 		require.Equal(t, test.expectedCode, getErrorCode(t, response), "%s %s", test.method, test.target)
@@ -146,7 +147,8 @@ func FuzzBatchDocuments(f *testing.F) {
 		requireClientError(nil, decodeXML(content, "Delete", &deletes))
 		requireClientError(nil, decodeXML(content, "CompleteMultipartUpload", &complete))
 		for _, entry := range deletes.Object {
-			requireClientError(parseDeleteConditions(entry.ETag, entry.Size, entry.LastModifiedTime))
+			_, converted, err := convertDeleteEntry(&clustermap.Bucket{}, &entry)
+			requireClientError(converted, err)
 		}
 		for _, part := range complete.Part {
 			requireClientError(convertCompletedPart(&part))

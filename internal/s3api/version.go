@@ -95,6 +95,8 @@ func (r *request) setMutableHeaders(mutable *record.Mutable) {
 	}
 	if mutable.LegalHold {
 		r.setHeader(legalHoldHeader, legalHoldOn)
+	} else if mutable.IsLegalHoldReleased {
+		r.setHeader(legalHoldHeader, legalHoldOff)
 	}
 	if mutable.IsTiered() {
 		r.setHeader("X-Amz-Storage-Class", mutable.Remote.Tier)

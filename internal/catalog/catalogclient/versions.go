@@ -122,6 +122,7 @@ func (c *ObjectClient) UpdateVersion(ctx context.Context, request *catalog.Updat
 		return codec.AppendVarint(append(dst, byte(retention.Mode)), retention.RetainUntil)
 	})
 	payload = catalog.AppendOptional(payload, request.LegalHold, codec.AppendBool)
+	payload = codec.AppendBool(payload, request.LegalHold != nil && !*request.LegalHold)
 	call := keyCall{op: catalog.OpUpdateVersion, target: request.Target, payload: payload, oldestEpoch: request.Version.Sequence.Epoch}
 	return catalog.DecodeWriteResult(c.callKey(ctx, &call))
 }

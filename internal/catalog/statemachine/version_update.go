@@ -6,9 +6,14 @@ import (
 	"github.com/poolstore/poolstore/internal/record"
 )
 
-func decodeUpdate(payload []byte) (catalog.UpdateRequest, error) {
+type updateRequest struct {
+	catalog.UpdateRequest
+	isLegalHoldReleased bool
+}
+
+func decodeUpdate(payload []byte) (update updateRequest, err error) {
 	r := codec.NewReader(payload)
-	update := catalog.UpdateRequest{Version: catalog.ReadSelector(r), BypassGovernance: r.Bool()}
+	update.UpdateRequest = catalog.UpdateRequest{Version: catalog.ReadSelector(r), BypassGovernance: r.Bool()}
 	if r.Bool() {
 		update.Tags = new(record.ReadPairs(r))
 	}
@@ -18,10 +23,11 @@ func decodeUpdate(payload []byte) (catalog.UpdateRequest, error) {
 	if r.Bool() {
 		update.LegalHold = new(r.Bool())
 	}
+	update.isLegalHoldReleased = r.Len() > 0 && r.Bool() // the entries of 0.1.0 lack it
 	return update, r.Finish()
 }
 
-func evaluateUpdate(k *keyContext, update catalog.UpdateRequest) ([]byte, error) {
+func evaluateUpdate(k *keyContext, update updateRequest) ([]byte, error) {
 	if (update.Retention != nil || update.LegalHold != nil) && !k.bucket.ObjectLock.Enabled {
 		return nil, catalog.ErrObjectLockDisabled
 	}
@@ -46,7 +52,7 @@ func evaluateUpdate(k *keyContext, update catalog.UpdateRequest) ([]byte, error)
 		mutable.RetentionMode, mutable.RetainUntil = update.Retention.Mode, update.Retention.RetainUntil
 	}
 	if update.LegalHold != nil {
-		mutable.LegalHold = *update.LegalHold
+		mutable.LegalHold, mutable.IsLegalHoldReleased = *update.LegalHold, update.isLegalHoldReleased
 	}
 	k.replaceMutable(version, &mutable, nil)
 	return k.describeVersion(version).Encode(), nil
