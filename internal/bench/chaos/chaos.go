@@ -4,7 +4,7 @@
 // A run fails if the audit finds a discrepancy, a key's history is not
 // linearizable, a start or stop takes effect without every node, a node exits
 // by itself, a request fails outside a fault, or the cluster cannot finish a
-// decommission afterwards.
+// decommission afterwards without moving much more than it planned.
 package chaos
 
 import (
@@ -14,14 +14,17 @@ import (
 	"log"
 	"maps"
 	"math/rand/v2"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/poolstore/poolstore/internal/bench"
 	"github.com/poolstore/poolstore/internal/bench/report"
 	"github.com/poolstore/poolstore/internal/bench/target"
+	"github.com/poolstore/poolstore/internal/bench/volume"
 	"github.com/poolstore/poolstore/internal/devcluster"
 	"github.com/poolstore/poolstore/internal/wait"
 )
@@ -66,6 +69,13 @@ type runner struct {
 	unreliable         map[string][]*devcluster.Node // by pool
 	flipped            []*devcluster.Node            // may have damage that no read has found yet
 	unwritable         []*devcluster.Node            // until the current fault ends
+	faults             []fault
+	volumes            volume.Set // nil if no fault needs them
+	nearlyFull         []*devcluster.Node
+	faultEnds          []func() error // of the current resource faults
+	slowSession        *bench.Session // nil without the fault slow-clients
+	slowTraffic        *bench.Traffic
+	areClientsSlow     atomic.Bool
 	refusalCount       int
 	document           report.Document
 }
@@ -76,20 +86,25 @@ func Run(ctx context.Context, config Config) (_ *report.Document, err error) {
 		Config: config, network: network{proxies: map[string]bool{}}, unreliable: map[string][]*devcluster.Node{},
 		schedule: rand.New(rand.NewPCG(config.Session.Seed, 1)), adaptive: rand.New(rand.NewPCG(config.Session.Seed, 2)),
 	}
-	var faults []fault
-	for _, name := range config.Faults {
-		index := slices.Index(ListFaultNames(), strings.ToLower(strings.TrimSpace(name)))
-		if index < 0 {
-			return &r.document, fmt.Errorf("unknown fault %q, expected one of %s", name, strings.Join(ListFaultNames(), ", "))
-		}
-		faults = append(faults, listFaults()[index])
+	r.faults, err = findFaults(config.Faults)
+	if err != nil {
+		return &r.document, err
+	}
+	if slices.ContainsFunc(r.faults, func(kind fault) bool { return kind.needsVolumes }) {
+		r.volumes = volume.Set{}
+	}
+	if r.Cluster.CatalogDirectory == "" && config.Session.Seed%4 != 0 { // Most machines have an SSD.
+		r.Cluster.CatalogDirectory = filepath.Join(r.Cluster.Directory, "ssd")
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer func() {
-		if _ = r.healNetwork(); r.cluster != nil {
-			err = errors.Join(err, applyToEach(r.cluster.Nodes, (*devcluster.Node).Kill))
+		_ = r.healNetwork()
+		err = errors.Join(err, r.endResourceFaults())
+		if r.cluster != nil {
+			err = errors.Join(err, devcluster.KillNodes(r.cluster.Nodes...))
 		}
+		err = errors.Join(err, r.volumes.Unmount())
 	}()
 	if err := r.startCluster(ctx); err != nil {
 		return &r.document, err
@@ -97,11 +112,14 @@ func Run(ctx context.Context, config Config) (_ *report.Document, err error) {
 	if err := r.storeVersions(ctx); err != nil {
 		return &r.document, err
 	}
-	return &r.document, r.runTraffic(ctx, faults)
+	return &r.document, r.runTraffic(ctx)
 }
 
-// addProxies covers the ports of the first nodeCount nodes, which have two each.
-func (r *runner) addProxies(ctx context.Context, nodeCount int) (err error) {
+// prepareNodes mounts the volumes of the first nodeCount nodes, and adds proxies for their two ports each.
+func (r *runner) prepareNodes(ctx context.Context, nodeCount int) (err error) {
+	if r.volumes != nil {
+		err = r.volumes.MountNodes(r.Cluster.GetDevConfig(r.cli), nodeCount, volumeBytes, volumeBytes)
+	}
 	for offset := 0; offset < 2*nodeCount && err == nil; offset++ {
 		err = r.network.addProxy(ctx, fmt.Sprint("127.0.0.1:", r.Cluster.BasePort+offset))
 	}
@@ -112,7 +130,7 @@ func (r *runner) startCluster(ctx context.Context) (err error) {
 	if r.cli, err = target.NewCLI(r.Cluster.Binary); err != nil {
 		return err
 	}
-	if err := r.addProxies(ctx, r.Cluster.Pools*r.Cluster.Nodes); err != nil {
+	if err := r.prepareNodes(ctx, r.Cluster.Pools*r.Cluster.Nodes); err != nil {
 		return err
 	}
 	config := r.Cluster.GetDevConfig(r.cli)
@@ -134,11 +152,16 @@ func (r *runner) storeVersions(ctx context.Context) (err error) {
 	if r.document.Load, err = target.StoreVersions(ctx, r.session, r.VersionCount, r.cli, r.Tier); err != nil {
 		return err
 	}
+	if slices.ContainsFunc(r.faults, func(kind fault) bool { return kind.name == "slow-clients" }) {
+		if err := r.openSlowSession(ctx); err != nil {
+			return err
+		}
+	}
 	return r.addPool(ctx)
 }
 
 func (r *runner) addPool(ctx context.Context) error {
-	if err := r.addProxies(ctx, len(r.cluster.Nodes)+r.Cluster.Nodes); err != nil {
+	if err := r.prepareNodes(ctx, len(r.cluster.Nodes)+r.Cluster.Nodes); err != nil {
 		return err
 	}
 	return target.RetryUntil(ctx, recoveryTimeout, func() error {
@@ -154,7 +177,11 @@ func (r *runner) addPool(ctx context.Context) error {
 
 func (r *runner) directClients(nodes []*devcluster.Node) error {
 	r.cli.SetCluster(devcluster.ListURLs(nodes), r.Session.Credentials)
-	return r.session.SetEndpoints(devcluster.ListURLs(nodes))
+	err := r.session.SetEndpoints(devcluster.ListURLs(nodes))
+	if err == nil && r.slowSession != nil {
+		err = r.slowSession.SetEndpoints(devcluster.ListURLs(nodes))
+	}
+	return err
 }
 
 func (r *runner) listOtherNodes(excluded []*devcluster.Node) []*devcluster.Node {
@@ -167,7 +194,8 @@ func (r *runner) switchOff(retiredPools []string) error {
 	return errors.Join(r.directClients(r.nodes), applyToEach(retired, (*devcluster.Node).Kill))
 }
 
-func (r *runner) runTraffic(ctx context.Context, faults []fault) error {
+func (r *runner) runTraffic(ctx context.Context) error {
+	faults := slices.Clone(r.faults)
 	traffic := r.session.StartTraffic(ctx, bench.TrafficOptions{Rate: r.Rate})
 	var err error
 	// Every kind of fault occurs once before any occurs again.
@@ -190,6 +218,12 @@ func (r *runner) runTraffic(ctx context.Context, faults []fault) error {
 	verdict, err := r.session.Audit(ctx, bench.AuditOptions{Linearizability: true})
 	if err == nil {
 		r.document.Audit = verdict
+	}
+	if err == nil && r.slowSession != nil {
+		verdict, err = r.slowSession.Audit(ctx, bench.AuditOptions{Linearizability: true})
+		if err == nil {
+			r.document.Audit.Merge(verdict)
+		}
 	}
 	return errors.Join(err, r.checkProcesses())
 }
@@ -311,6 +345,18 @@ func (r *runner) runRound(ctx context.Context, kind fault) error {
 	if err := kind.inject(ctx, r, nodes); err != nil {
 		return fmt.Errorf("%s: %w", interval.Name, err)
 	}
+	hasResourceFault := kind.isResource
+	if second, isDrawn := r.drawSecondFault(kind); isDrawn {
+		secondNodes := r.chooseNodes(second)
+		interval.Name, hasResourceFault = interval.Name+" + "+describeFault(second, secondNodes), true
+		r.Log.Printf("+ %s", describeFault(second, secondNodes))
+		if err := second.inject(ctx, r, secondNodes); err != nil {
+			return fmt.Errorf("%s: %w", interval.Name, err)
+		}
+	}
+	if hasResourceFault {
+		duration *= resourceDurationFactor
+	}
 	end, checkUnchanged := time.Now().Add(duration), func() error { return nil }
 	if timing == 1 && r.Throttle != "" && kind.unreachable && kind.scope != wholeCluster {
 		r.cli.SetCluster(devcluster.ListURLs(r.listOtherNodes(nodes)), r.Session.Credentials)
@@ -318,14 +364,26 @@ func (r *runner) runRound(ctx context.Context, kind fault) error {
 			return err
 		}
 	}
-	if err := errors.Join(wait.Sleep(ctx, time.Until(end)), r.endFault(ctx, nodes)); err != nil {
+	err = errors.Join(wait.Sleep(ctx, time.Until(end)), r.endFault(ctx, nodes))
+	if err == nil && hasResourceFault {
+		err = r.waitForResources(ctx)
+	}
+	if err != nil {
 		return fmt.Errorf("after %s: %w", interval.Name, err)
 	}
 	return checkUnchanged()
 }
 
 func (r *runner) endFault(ctx context.Context, nodes []*devcluster.Node) error {
-	err := devcluster.KillNodes(r.unwritable...)
+	err := errors.Join(r.endResourceFaults(), r.fillNearlyFullPool(), devcluster.KillNodes(r.unwritable...))
 	r.unwritable = nil
-	return errors.Join(err, r.healNetwork(), applyToEach(nodes, (*devcluster.Node).Resume), r.cluster.StartNodes(ctx, nodes...), r.directClients(r.nodes))
+	return errors.Join(err, r.healNetwork(), applyToEach(nodes, (*devcluster.Node).Resume),
+		r.cluster.StartNodes(ctx, nodes...), r.stopSlowClients(), r.directClients(r.nodes))
+}
+
+// drawSecondFault returns a resource fault for a third of the other faults. It begins after
+// the first and ends before it, because a process cannot be killed while its device is frozen.
+func (r *runner) drawSecondFault(first fault) (second fault, isDrawn bool) {
+	second, isDrawn = r.faults[r.schedule.IntN(len(r.faults))], !first.isResource
+	return second, isDrawn && second.isResource
 }

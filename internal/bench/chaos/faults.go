@@ -3,19 +3,16 @@ package chaos
 import (
 	"context"
 	"errors"
-	"io/fs"
-	"os"
-	"path/filepath"
+	"fmt"
+	"slices"
+	"strings"
 	"time"
 
+	"github.com/poolstore/poolstore/internal/bench/volume"
 	"github.com/poolstore/poolstore/internal/devcluster"
-	"github.com/poolstore/poolstore/internal/wait"
 )
 
-const (
-	bitFlipCount = 8
-	maxLinkDelay = 100 * time.Millisecond
-)
+const maxLinkDelay = 100 * time.Millisecond
 
 // scope selects the nodes that a fault hits.
 type scope int
@@ -37,46 +34,75 @@ type fault struct {
 	scope scope
 	// unreachable means that the nodes cannot acknowledge anything once inject has returned.
 	unreachable bool
-	inject      func(ctx context.Context, r *runner, nodes []*devcluster.Node) error
+	// needsVolumes means that each device must be a filesystem of its own.
+	needsVolumes bool
+	isResource   bool
+	inject       func(ctx context.Context, r *runner, nodes []*devcluster.Node) error
 }
 
 func listFaults() []fault {
+	faults := listMachineFaults()
+	for _, kind := range listResourceFaults() {
+		kind.isResource = true
+		faults = append(faults, kind)
+	}
+	return faults
+}
+
+func listMachineFaults() []fault {
 	onEach := func(action func(*devcluster.Node) error) func(context.Context, *runner, []*devcluster.Node) error {
 		return func(_ context.Context, _ *runner, nodes []*devcluster.Node) error { return applyToEach(nodes, action) }
 	}
 	kill := onEach((*devcluster.Node).Kill)
 	return []fault{
-		{"kill", toleratedNodes, true, kill},
-		{"restart", toleratedNodes, true, onEach(func(node *devcluster.Node) error { return devcluster.StopNodes(node) })},
-		{"pause", toleratedNodes, true, onEach((*devcluster.Node).Pause)},
-		{"partition", toleratedNodes, true, newPartitionFault(true, true)},
-		{"block-inbound", toleratedNodes, true, newPartitionFault(true, false)},
-		{"block-outbound", toleratedNodes, true, newPartitionFault(false, true)},
-		{"delay", toleratedNodes, false, newLinkFault(linkFault{maxDelay: maxLinkDelay})},
-		{"reset", toleratedNodes, false, newLinkFault(linkFault{resetShare: 0.02})},
-		{"write-errors", toleratedNodes, false, func(_ context.Context, r *runner, nodes []*devcluster.Node) error {
+		{name: "kill", scope: toleratedNodes, unreachable: true, inject: kill},
+		{name: "restart", scope: toleratedNodes, unreachable: true, inject: onEach(func(node *devcluster.Node) error { return devcluster.StopNodes(node) })},
+		{name: "pause", scope: toleratedNodes, unreachable: true, inject: onEach((*devcluster.Node).Pause)},
+		{name: "partition", scope: toleratedNodes, unreachable: true, inject: newPartitionFault(true, true)},
+		{name: "block-inbound", scope: toleratedNodes, unreachable: true, inject: newPartitionFault(true, false)},
+		{name: "block-outbound", scope: toleratedNodes, unreachable: true, inject: newPartitionFault(false, true)},
+		{name: "delay", scope: toleratedNodes, inject: newLinkFault(linkFault{maxDelay: maxLinkDelay})},
+		{name: "reset", scope: toleratedNodes, inject: newLinkFault(linkFault{resetShare: 0.02})},
+		{name: "write-errors", scope: toleratedNodes, inject: func(_ context.Context, r *runner, nodes []*devcluster.Node) error {
 			r.unwritable = nodes
 			return applyToEach(nodes, failWrites)
 		}},
-		{"old-disk", unreliableNodes, true, rollBackDrives},
-		{"empty-disk", unreliableNodes, true, onEach(eraseDrives)},
-		{"bit-flips", unreliableNodes, false, func(_ context.Context, r *runner, nodes []*devcluster.Node) error {
+		{name: "old-disk", scope: unreliableNodes, unreachable: true, inject: rollBackDevices},
+		{name: "empty-disk", scope: unreliableNodes, unreachable: true, inject: eraseDevices},
+		{name: "bit-flips", scope: unreliableNodes, inject: func(_ context.Context, r *runner, nodes []*devcluster.Node) error {
 			r.flipped = append(r.flipped, nodes...)
 			return applyToEach(nodes, r.flipBits)
 		}},
-		{"kill-pool", wholePool, true, kill},
-		{"partition-pool", wholePool, true, newPartitionFault(true, true)},
-		{"kill-all", wholeCluster, true, kill},
+		{name: "kill-pool", scope: wholePool, unreachable: true, inject: kill},
+		{name: "partition-pool", scope: wholePool, unreachable: true, inject: newPartitionFault(true, true)},
+		{name: "kill-all", scope: wholeCluster, unreachable: true, inject: kill},
 	}
 }
 
-// ListFaultNames returns the names of all kinds of fault.
-func ListFaultNames() []string {
-	var names []string
+// ListFaultNames returns the names of the kinds of fault that this process can inject.
+func ListFaultNames() (names []string) {
+	hasVolumes := volume.CheckSupport() == nil
 	for _, kind := range listFaults() {
-		names = append(names, kind.name)
+		if hasVolumes || !kind.needsVolumes {
+			names = append(names, kind.name)
+		}
 	}
 	return names
+}
+
+func findFaults(names []string) (found []fault, err error) {
+	faults := listFaults()
+	for _, name := range names {
+		index := slices.IndexFunc(faults, func(kind fault) bool { return strings.EqualFold(kind.name, strings.TrimSpace(name)) })
+		if index < 0 {
+			return nil, fmt.Errorf("unknown fault %q, expected one of %s", name, strings.Join(ListFaultNames(), ", "))
+		}
+		if err := volume.CheckSupport(); err != nil && faults[index].needsVolumes {
+			return nil, fmt.Errorf("fault %s: %w", name, err)
+		}
+		found = append(found, faults[index])
+	}
+	return found, nil
 }
 
 func applyToEach(nodes []*devcluster.Node, action func(*devcluster.Node) error) (err error) {
@@ -121,61 +147,4 @@ func (r *runner) healNetwork() error {
 		return errors.New("the partition blocked no traffic: the nodes bypass the proxies")
 	}
 	return nil
-}
-
-func eraseDrives(node *devcluster.Node) error {
-	return errors.Join(node.Kill(), os.RemoveAll(node.Drives[0]), os.Mkdir(node.Drives[0], 0o700))
-}
-
-// rollBackDrives copies the drives of paused nodes, as a disk snapshot would,
-// lets the nodes acknowledge more writes, kills them and restores the copies.
-func rollBackDrives(ctx context.Context, _ *runner, nodes []*devcluster.Node) error {
-	const signalDelay, forgottenTime = 100 * time.Millisecond, 3 * time.Second
-	err := applyToEach(nodes, func(node *devcluster.Node) error {
-		return errors.Join(node.Pause(), wait.Sleep(ctx, signalDelay), os.CopyFS(node.Drives[0]+".old", os.DirFS(node.Drives[0])), node.Resume())
-	})
-	if err = errors.Join(err, wait.Sleep(ctx, forgottenTime)); err != nil {
-		return err
-	}
-	return applyToEach(nodes, func(node *devcluster.Node) error {
-		return errors.Join(node.Kill(), os.RemoveAll(node.Drives[0]), os.Rename(node.Drives[0]+".old", node.Drives[0]))
-	})
-}
-
-// flipBits damages random files of a running node: extents, logs and catalog alike.
-func (r *runner) flipBits(node *devcluster.Node) error {
-	var paths []string
-	err := filepath.WalkDir(node.Drives[0], func(path string, entry fs.DirEntry, err error) error {
-		if err == nil && entry.Type().IsRegular() {
-			paths = append(paths, path)
-		}
-		return ignoreDeleted(err)
-	})
-	for range min(len(paths), bitFlipCount) {
-		err = errors.Join(err, ignoreDeleted(r.flipBit(paths[r.adaptive.IntN(len(paths))])))
-	}
-	return err
-}
-
-func (r *runner) flipBit(path string) error {
-	file, err := os.OpenFile(path, os.O_RDWR, 0)
-	if err != nil {
-		return err
-	}
-	info, err := file.Stat()
-	if err == nil && info.Size() > 0 {
-		offset, value := r.adaptive.Int64N(info.Size()), []byte{0}
-		if count, _ := file.ReadAt(value, offset); count == 1 { // The node may have truncated the file.
-			value[0] ^= 1 << r.adaptive.IntN(8)
-			_, err = file.WriteAt(value, offset)
-		}
-	}
-	return errors.Join(err, file.Close())
-}
-
-func ignoreDeleted(err error) error {
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	}
-	return err
 }

@@ -8,11 +8,15 @@ import (
 	"os/exec"
 	"slices"
 
+	"github.com/poolstore/poolstore/internal/bench/report"
 	"github.com/poolstore/poolstore/internal/bench/target"
 )
 
 // minServingPools is how many pools remain when a decommission completes.
 const minServingPools = 2
+
+// maxMovedRatio bounds what a run moves without faults, relative to its plan and the clients' requests.
+const maxMovedRatio = 1.25
 
 type pool struct{ Name, State string }
 
@@ -126,9 +130,18 @@ func (r *runner) completeMove(ctx context.Context, move target.Move) (err error)
 	ctx, cancel := context.WithTimeout(ctx, completionTimeout)
 	defer cancel()
 	for range 2 {
+		plannedCount, requestsBefore := int64(0), r.session.GetProgress()
 		err = target.RetryUntil(ctx, recoveryTimeout, func() error {
 			state, err := r.readState(ctx)
+			if err == nil && slices.Contains(state.retired, move.Pool) {
+				state.status, err = r.cli.GetMoveStatus(ctx, move)
+			}
+			plannedCount = state.status.TotalVersions
 			if err != nil || state.isMoving() || slices.Contains(state.retired, move.Pool) {
+				return err
+			}
+			plannedCount, err = r.cli.CountPlannedVersions(ctx, move)
+			if err != nil {
 				return err
 			}
 			return r.sendCommand(ctx, command{move: move, start: true})
@@ -136,12 +149,25 @@ func (r *runner) completeMove(ctx context.Context, move target.Move) (err error)
 		if err != nil {
 			return err
 		}
-		if _, err = target.WaitForMove(ctx, r.cli, move); err == nil || ctx.Err() != nil {
+		var samples []report.Progress
+		samples, err = target.WaitForMove(ctx, r.cli, move)
+		if err == nil {
+			return checkMovedCount(move, samples[len(samples)-1].Versions, plannedCount, r.session.GetProgress()-requestsBefore)
+		}
+		if ctx.Err() != nil {
 			return err
 		}
 		r.Log.Printf("  %v", err)
 	}
 	return err
+}
+
+func checkMovedCount(move target.Move, movedCount, plannedCount, requestCount int64) error {
+	if float64(movedCount) > maxMovedRatio*float64(plannedCount+requestCount) {
+		return fmt.Errorf("the %s moved %d versions, more than its plan of %d and %d requests explain",
+			move.GetName(), movedCount, plannedCount, requestCount)
+	}
+	return nil
 }
 
 // finishMoves checks that the cluster still makes progress: it completes a

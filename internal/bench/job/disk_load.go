@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"log"
 	"math"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -17,6 +16,7 @@ import (
 	"github.com/poolstore/poolstore/internal/bench"
 	"github.com/poolstore/poolstore/internal/bench/report"
 	"github.com/poolstore/poolstore/internal/bench/target"
+	"github.com/poolstore/poolstore/internal/bench/volume"
 	"github.com/poolstore/poolstore/internal/wait"
 )
 
@@ -273,7 +273,7 @@ func (d *DiskLoad) rebuildDrive(ctx context.Context, name string) (string, error
 	lostBytes, err := measureAllocatedBytes(node.Drives)
 	err = errors.Join(err, d.Disks.setTiming(false), d.Cluster.KillNode(node.Name))
 	if err == nil {
-		err = errors.Join(emptyDirectory(node.Drives[0]), d.Disks.setTiming(true))
+		err = errors.Join(volume.Empty(node.Drives[0]), d.Disks.setTiming(true))
 	}
 	if err != nil {
 		return "", err
@@ -290,15 +290,6 @@ func (d *DiskLoad) rebuildDrive(ctx context.Context, name string) (string, error
 		"%s: %.0f of %.0f MB in %.1f s from the restart: %.1f MB/s, %.1f%% of the disk's rate", name,
 		float64(rebuiltBytes)/1e6, float64(lostBytes)/1e6, used.seconds, byteCount/used.seconds/1e6,
 		100*byteCount/used.seconds/d.Disks.BytesPerSecond), errors.Join(err, spaceErr)
-}
-
-// emptyDirectory keeps the directory itself, which may be a mount point.
-func emptyDirectory(directory string) error {
-	entries, err := os.ReadDir(directory)
-	for _, entry := range entries {
-		err = errors.Join(err, os.RemoveAll(filepath.Join(directory, entry.Name())))
-	}
-	return err
 }
 
 func formatDiskUsage(name string, used usage, requestCount, byteCount float64) string {

@@ -191,7 +191,10 @@ func (m *minIO) GetMoveStatus(_ context.Context, move Move) (MoveStatus, error) 
 	}
 	pool, err := m.getPool(move.Pool)
 	info := pool.DecommissionInfo
-	status := MoveStatus{"running", info.ObjectsDecommissioned, info.BytesDecommissioned, info.ObjectsDecommissionedFailed}
+	status := MoveStatus{
+		State: "running", MovedVersions: info.ObjectsDecommissioned, MovedBytes: info.BytesDecommissioned,
+		FailedVersions: info.ObjectsDecommissionedFailed,
+	}
 	if info.Complete {
 		status.State = "completed"
 	} else if info.Failed {

@@ -3,6 +3,7 @@ package target
 import (
 	"bytes"
 	"context"
+	"encoding/json"
 	"fmt"
 	"os"
 	"os/exec"
@@ -104,7 +105,30 @@ func (c *CLI) GetMoveStatus(ctx context.Context, move Move) (MoveStatus, error) 
 		query = control.RunQuery{Kind: clustermap.RunDecommission, Pool: move.Pool}
 	}
 	run, err := client.GetRun(ctx, query)
-	return MoveStatus{string(run.State), run.MovedVersions, run.MovedBytes, run.FailedVersions}, err
+	status := MoveStatus{string(run.State), run.MovedVersions, run.MovedBytes, run.FailedVersions, run.TotalVersions}
+	if run.Retrying {
+		status.State = "stalled"
+	}
+	return status, err
+}
+
+// CountPlannedVersions returns how many versions a dry run expects the move to move.
+func (c *CLI) CountPlannedVersions(ctx context.Context, move Move) (int64, error) {
+	var plan control.RunPlan
+	output, err := c.runMoveCommand(ctx, move, "start", "--dry-run", "--json")
+	if err == nil {
+		err = json.Unmarshal(output, &plan)
+	}
+	return plan.TotalVersions, err
+}
+
+// GetStatus returns what `poolstore status` shows.
+func (c *CLI) GetStatus(ctx context.Context) (control.ClusterStatus, error) {
+	client, err := admin.NewClient(*c.cluster.Load())
+	if err != nil {
+		return control.ClusterStatus{}, err
+	}
+	return client.GetStatus(ctx)
 }
 
 // Poolstore is a local cluster of poolstore processes.

@@ -68,6 +68,7 @@ type MoveStatus struct {
 	MovedVersions  int64
 	MovedBytes     int64
 	FailedVersions int64
+	TotalVersions  int64 // 0 if the store does not report it
 }
 
 // Mover starts and observes moves. StartMove may return errors.ErrUnsupported.

@@ -9,3 +9,7 @@ import (
 )
 
 func failWrites(*devcluster.Node) error { return errors.New("the fault write-errors needs Linux") }
+
+func exhaustDescriptors(*devcluster.Node) (func() error, error) {
+	return nil, errors.New("the fault descriptors needs Linux")
+}
