@@ -55,7 +55,11 @@ func (o *operator) waitUntilRedundant() {
 		if err != nil {
 			return err
 		}
-		if status.Health != control.Healthy {
+		// A damaged copy fails a run, which leaves every version where it was, until an operator starts another.
+		isFault := func(problem control.Problem) bool {
+			return problem.Severity != control.SeverityAdvice && problem.Kind != control.ProblemRunFailed
+		}
+		if slices.ContainsFunc(status.ProblemDetails, isFault) {
 			o.replaceEmptiedNodes()
 			return fmt.Errorf("%s: %v", status.Health, status.Problems)
 		}

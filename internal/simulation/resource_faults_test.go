@@ -19,8 +19,8 @@ func listResourceFaults() []fault {
 		{name: "nearly full pool", inject: func(c *cluster, s *server) {
 			c.setPoolFill(s.pool, 0.95+0.045*c.random.Float64())
 		}},
-		{name: "hung device", isPending: true, inject: (*cluster).hangDevices},
-		{name: "descriptor exhaustion", isPending: true, inject: (*cluster).exhaustDescriptors},
+		{name: "hung device", inject: (*cluster).hangDevices},
+		{name: "descriptor exhaustion", inject: (*cluster).exhaustDescriptors},
 		{name: "hung tier", inject: func(c *cluster, _ *server) { c.tierHang.close() }},
 		{name: "slow clients", inject: func(c *cluster, s *server) {
 			s.clientDelay.Store(int64(c.drawDuration(maxClientDelay)))
