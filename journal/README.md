@@ -11,6 +11,7 @@ of writing; [docs/](../docs) describes the current product.
 | [catalog-design](catalog-design.md) | Merged key operations, request IDs, counters and long histories |
 | [format-versions](format-versions.md) | Strict decoding, the cluster format version, and testing two releases |
 | [console](console.md) | One text for the CLI and the console; sign-out |
+| [catalog-space](catalog-space.md) | A held reserve, so that a full catalog still reads, deletes and restarts |
 | [control-plane](control-plane.md) | Map changes, health at 1,000 nodes, the ETA and the control voters |
 | [full-sets](full-sets.md) | Why a full set diverts only its new writes |
 | [extents](extents.md) | The tail journal for small bodies; direct against buffered I/O |

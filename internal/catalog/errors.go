@@ -13,7 +13,7 @@ var (
 	ErrPreconditionFailed = rpc.NewError("catalog.precondition_failed", "a condition of the request does not hold")
 	ErrObjectLocked       = rpc.NewError("catalog.object_locked", "version is protected by Object Lock")
 	ErrObjectLockDisabled = rpc.NewError("catalog.object_lock_disabled", "bucket does not have Object Lock enabled")
-	ErrFull               = rpc.NewError("catalog.full", "erasure set has no space for new bodies")
+	ErrFull               = rpc.NewError("catalog.full", "erasure set has no space for new data")
 	// ErrBodyInWrongSet means that Body.Set no longer owns the key. The caller
 	// copies the body to the set that Client.GetOwner now returns and tries again.
 	ErrBodyInWrongSet = rpc.NewError("catalog.body_in_wrong_set", "body is not in the set that owns the key")

@@ -12,7 +12,11 @@ type SetSummary struct {
 	Stored           Tally // every record in the set, sealed slots included
 	Sealed           Tally // the part of Stored that is in sealed slots
 	Walk             WalkReport
-	WalkActivity     WalkActivity
+	// CatalogFull means that the set refuses new records, because its voters' filesystems are full.
+	CatalogFull bool
+	// CatalogAvailableBytes is the least room that a voter has for new records.
+	CatalogAvailableBytes int64
+	WalkActivity          WalkActivity
 }
 
 // SlotTally counts the records that one set holds for one slot.

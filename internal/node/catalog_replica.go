@@ -11,6 +11,7 @@ import (
 	"github.com/poolstore/poolstore/internal/catalog/catalogserver"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/drive"
+	"github.com/poolstore/poolstore/internal/fault"
 	"github.com/poolstore/poolstore/internal/wait"
 )
 
@@ -25,6 +26,9 @@ const (
 
 	minReopenDelay = time.Second
 	maxReopenDelay = 30 * time.Second
+	// replicaReportInterval is the time between two updates of a replica's faults. A replica
+	// that has run for that long has replayed its log, and no longer counts as stopped.
+	replicaReportInterval = 2 * time.Second
 )
 
 // catalogLocation is the directory of one replica's log and database.
@@ -39,24 +43,27 @@ func (d *localDrive) superviseReplica(ctx context.Context, opened *drive.Drive, 
 	if external := d.node.config.CatalogFS; external != nil {
 		location = catalogLocation{external, "catalog-" + opened.GetUUID()}
 	}
-	for delay := minReopenDelay; ; delay = min(2*delay, maxReopenDelay) {
+	defer d.node.faults.ClearReport(fault.KindCatalogFull, d.Path)
+	defer d.node.faults.ClearReport(fault.KindCatalogStopped, d.Path)
+	for backoff := (wait.Backoff{Min: minReopenDelay, Max: maxReopenDelay}); ; {
 		start := time.Now()
 		err := d.runReplica(ctx, opened, assigned, location)
 		if ctx.Err() != nil {
 			return
 		}
 		d.logger.Error("catalog replica stopped", "set", assigned.Set, "error", err)
-		if drive.IsDeviceError(err) && d.node.config.CatalogFS == nil {
-			opened.MarkFailed(err)
+		if drive.IsDeviceError(err) {
+			d.failForDeviceError(opened, err)
 			return
 		}
+		d.reportStoppedReplica(assigned.Set, err)
 		if errors.Is(err, drive.ErrCorrupt) || pebble.IsCorruptionError(err) {
 			d.discardReplica(ctx, assigned.Set, location)
 		}
 		if time.Since(start) > maxReopenDelay {
-			delay = minReopenDelay
+			backoff.Reset()
 		}
-		if wait.Sleep(ctx, delay) != nil {
+		if backoff.Sleep(ctx) != nil {
 			return
 		}
 	}
@@ -83,10 +90,7 @@ func (d *localDrive) runReplica(ctx context.Context, opened *drive.Drive, assign
 	}
 	d.replica.Store(set)
 	defer d.replica.Store(nil)
-	select {
-	case <-ctx.Done():
-	case <-set.Group().Done():
-	}
+	d.reportWhileRunning(ctx, set)
 	if err := set.Close(); err != nil {
 		d.logger.Warn("cannot close the catalog replica", "set", assigned.Set, "error", err)
 	}
@@ -103,6 +107,9 @@ func (l catalogLocation) prepareDirectory(opened *drive.Drive) (isFirst bool, er
 		return true, drive.WriteFile(opened, createdMarker, markerVersion, nil)
 	}
 	_, err = drive.ReadFile(l.filesystem, founderName, markerVersion)
+	if drive.IsDeviceError(err) {
+		return false, err
+	}
 	return err == nil, nil
 }
 

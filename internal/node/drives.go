@@ -32,6 +32,8 @@ type localDrive struct {
 	set     atomic.Uint32               // the set that the drive is attached to, or zero
 	replica atomic.Pointer[catalogserver.Set]
 
+	controlReserve atomic.Pointer[controlReserve]
+
 	isRefused bool // the last replacement was refused and logged; used by superviseDrive only
 }
 
@@ -48,8 +50,9 @@ func (n *Node) openDrives() error {
 		} else if err != nil {
 			local.logger.Error("cannot open the drive", "error", err)
 			errs = append(errs, fmt.Errorf("drive %s: %w", config.Path, err))
+			continue
 		}
-		local.opened.Store(opened)
+		local.setOpenedDrive(opened)
 	}
 	if len(errs) == len(n.drives) {
 		return errors.Join(append(errs, errors.New("the node has no working drive"))...)
@@ -70,7 +73,7 @@ func (n *Node) describeDrives() []control.LocalDrive {
 	for index, local := range n.drives {
 		described[index] = control.LocalDrive{Path: local.Path, Failed: true}
 		if opened := local.opened.Load(); opened != nil {
-			described[index] = control.LocalDrive{Path: local.Path, UUID: opened.GetUUID(), FS: opened, Failed: opened.Err() != nil}
+			described[index] = control.LocalDrive{Path: local.Path, UUID: opened.GetUUID(), FS: local.getControlFS(opened), Failed: opened.Err() != nil}
 		}
 		described[index].Recovering = local.isRecovering()
 	}
@@ -162,7 +165,7 @@ func (d *localDrive) openReplacement() {
 	}
 	if opened, err := drive.Open(d.FS); err == nil {
 		d.logger.Info("opened a replacement drive", "uuid", opened.GetUUID())
-		d.opened.Store(opened)
+		d.setOpenedDrive(opened)
 	}
 }
 

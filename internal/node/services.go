@@ -85,6 +85,7 @@ func (n *Node) startServices(id clustermap.NodeID) (control.Services, error) {
 	n.services.Store(s)
 	for _, local := range n.drives {
 		n.workers.Go(local.superviseDrive)
+		n.workers.Go(local.refillControlReserve)
 	}
 	logger.Info("joined the cluster", "cluster", view.GetMap().ClusterID, "node_id", id)
 	return control.Services{Replicas: s.Replicas, Catalog: s.Catalog.ControlClient, IsBucketEmpty: s.Catalog.IsBucketEmpty, IsTierInUse: s.Catalog.IsTierInUse,

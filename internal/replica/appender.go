@@ -41,7 +41,7 @@ type appender struct {
 func newAppender(g *Group, storage *logStorage) *appender {
 	a := &appender{
 		group:    g,
-		writer:   logWriter{directory: storage.directory, segmentBytes: g.config.LogBytes / targetSegmentCount},
+		writer:   logWriter{directory: storage.directory},
 		requests: make(chan *logWrite, 1),
 		results:  make(chan *logWrite, 1),
 		pending:  &logWrite{},
@@ -71,6 +71,7 @@ func (a *appender) run() {
 func (a *appender) performWrite(write *logWrite) (err error) {
 	if write.hasFrame {
 		start := time.Now()
+		a.writer.segmentBytes = a.group.getSegmentBytes()
 		if write.locations, err = a.writer.writeFrame(&write.frame); err != nil {
 			return err
 		}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/drive"
+	"github.com/poolstore/poolstore/internal/reserve"
 	"github.com/poolstore/poolstore/internal/rpc"
 )
 
@@ -16,6 +17,10 @@ type GroupID uint32
 
 // ControlGroup is the ID of the control group.
 const ControlGroup GroupID = 0
+
+// DefaultLogBytes is the default of GroupConfig.LogBytes. It exceeds a memtable of the catalog,
+// so that truncation seldom forces a flush.
+const DefaultLogBytes = 64 << 20
 
 // MaxProposalBytes is the size limit of one proposal.
 const MaxProposalBytes = 16 << 20
@@ -72,6 +77,9 @@ type GroupConfig struct {
 	// AfterReads, if set, runs after each run of ReadBarrierAsync callbacks, on their
 	// goroutine, so that they can batch further work. It must not block.
 	AfterReads func()
+	// GetSpace, if set, returns the space of the replica's filesystem. From reserve.LevelFull on,
+	// the replica keeps a short log and avoids the leadership. It must not block.
+	GetSpace func() reserve.Space
 	// LogBytes is the size above which the state machine is flushed and the log
 	// truncated. The default is 64 MiB.
 	LogBytes int64

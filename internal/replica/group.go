@@ -15,7 +15,6 @@ import (
 )
 
 const (
-	defaultLogBytes       = 64 << 20
 	maxQueuedMessageBytes = 128 << 20
 	resignTimeout         = 3 * time.Second
 )
@@ -50,6 +49,7 @@ type Group struct {
 	heartbeatSender atomic.Uint64 // the last one while the replica was polling
 	commitIndex     atomic.Uint64
 	appliedIndex    atomic.Uint64
+	voterSpace      atomic.Uint64 // an encoded reserve.Space
 }
 
 type publishedStatus struct {
@@ -58,7 +58,7 @@ type publishedStatus struct {
 }
 
 func newGroup(host *Host, config GroupConfig) (*Group, error) {
-	config.LogBytes = cmp.Or(config.LogBytes, defaultLogBytes)
+	config.LogBytes = cmp.Or(config.LogBytes, DefaultLogBytes)
 	storage, err := openLogStorage(logDirectory{config.FS, config.Directory})
 	if err != nil {
 		return nil, err

@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/poolstore/poolstore/internal/reserve"
 	"github.com/poolstore/poolstore/internal/wait"
 )
 
@@ -46,6 +47,8 @@ type follower struct {
 	matchIndex  uint64
 	isFitToLead bool
 	isStarved   bool
+	space       reserve.Space
+	hasSpace    bool // space has been reported
 	contactTime time.Time
 	contactTick int // the leader's tickCount at the last response that counts for checkQuorum
 	dialledTick int // the same at the last dialled response
@@ -68,6 +71,7 @@ func (f *follower) recordResponse(m *raftpb.Message, now time.Time, tickCount in
 	f.contactTick = min(tickCount, f.dialledTick+1) // a late heartbeat can take the next one's dialled response
 	if m.GetType() == raftpb.MsgHeartbeatResp {
 		f.isFitToLead, f.isStarved = m.GetIndex() == 1, m.GetLogTerm() == 1
+		f.space, f.hasSpace = reserve.DecodeSpace(m.GetRejectHint()), true
 	} else if !m.GetReject() {
 		f.matchIndex = max(f.matchIndex, m.GetIndex())
 	}
@@ -115,12 +119,13 @@ func (l *raftLoop) advanceLeadership() time.Time {
 	case !isTickDue || l.now.Sub(s.transferDeadline) <= transferTimeout:
 	case mustLeave:
 		l.transferToBestVoter()
-	case l.wasStarvedWithin(2*heartbeatInterval) && s.tickCount > minTicksBeforeStarvedTransfer:
+	case (l.wasStarvedWithin(2*heartbeatInterval) || l.group.isLocallyFull()) && s.tickCount > minTicksBeforeStarvedTransfer:
 		l.startOptionalTransfer(l.findBestVoter())
 	}
 	l.advanceTransfer()
 	if isTickDue {
 		s.nextTickTime = l.now.Add(heartbeatInterval)
+		l.publishVoterSpace()
 		l.checkQuorum()
 		l.raft.Tick()
 	}
@@ -196,10 +201,13 @@ func (l *raftLoop) wasStarvedWithin(period time.Duration) bool {
 	return l.group.host.starvation.wasStarvedSince(l.now.Add(-period))
 }
 
-// isBetterSuccessor prefers a follower that gets its CPU time, then the longer log, then the later response.
+// isImpaired reports whether the follower lacks CPU time or space.
+func (f *follower) isImpaired() bool { return f.isStarved || f.space.Level >= reserve.LevelFull }
+
+// isBetterSuccessor prefers a follower that is not impaired, then the longer log, then the later response.
 func (f *follower) isBetterSuccessor(other *follower) bool {
-	if f.isStarved != other.isStarved {
-		return other.isStarved
+	if f.isImpaired() != other.isImpaired() {
+		return other.isImpaired()
 	}
 	return f.matchIndex > other.matchIndex || f.matchIndex == other.matchIndex && f.contactTime.After(other.contactTime)
 }
@@ -217,9 +225,9 @@ func (l *raftLoop) findBestVoter() (bestID uint64) {
 
 func (l *raftLoop) transferToBestVoter() bool { return l.startTransfer(l.findBestVoter()) }
 
-// startOptionalTransfer is startTransfer for a leader that can continue. It skips a starved voter.
+// startOptionalTransfer is startTransfer for a leader that can continue. It skips an impaired voter.
 func (l *raftLoop) startOptionalTransfer(id uint64) {
-	if f := l.getTransferCandidate(id); f != nil && !f.isStarved {
+	if f := l.getTransferCandidate(id); f != nil && !f.isImpaired() {
 		l.startTransfer(id)
 	}
 }

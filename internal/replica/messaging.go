@@ -34,6 +34,7 @@ func (l *raftLoop) sendMessage(m *raftpb.Message) {
 			m.Index, m.LogTerm = &match.Index, &match.Term
 		}
 	case raftpb.MsgHeartbeatResp:
+		m.RejectHint = new(l.group.getLocalSpace().Encode())
 		if l.isFitToLead() {
 			m.Index = new(uint64(1))
 		}

@@ -3,6 +3,8 @@ package replica
 import (
 	"fmt"
 	"time"
+
+	"github.com/poolstore/poolstore/internal/reserve"
 )
 
 const (
@@ -45,15 +47,18 @@ func (l *raftLoop) advanceTruncation() time.Time {
 	if l.getReplicatedIndex(checkQuorumInterval) >= storage.evictedIndex {
 		storage.windows = nil
 	}
-	limit, spareLimit := targetSegmentCount, maxSpareSegments
-	if l.now.Sub(t.lastWriteTime) >= idleLogTimeout {
+	limit, spareLimit, level := targetSegmentCount, maxSpareSegments, l.group.getLocalSpace().Level
+	switch {
+	case l.now.Sub(t.lastWriteTime) >= idleLogTimeout:
 		limit, spareLimit = 1, 0
+	case level >= reserve.LevelFull:
+		limit, spareLimit = fullSegmentCount, 0
 	}
 	for len(storage.segments) > limit {
 		count, end := len(storage.segments), storage.getSegmentEnd(storage.segments[0])
-		if end > storage.appliedIndex ||
-			count <= laggingSegmentCount && end > l.getReplicatedIndex(10*time.Minute) ||
-			count <= restoringSegmentCount && l.isNeededAfterSnapshot(end) {
+		isNeededByFollower := count <= laggingSegmentCount && end > l.getReplicatedIndex(10*time.Minute) ||
+			count <= restoringSegmentCount && l.isNeededAfterSnapshot(end)
+		if end > storage.appliedIndex || isNeededByFollower && level < reserve.LevelScarce {
 			break
 		}
 		if end > max(t.flushedIndex, bootstrapIndex) {

@@ -12,6 +12,7 @@ import (
 	"github.com/poolstore/poolstore/internal/extent"
 	"github.com/poolstore/poolstore/internal/record"
 	"github.com/poolstore/poolstore/internal/replica"
+	"github.com/poolstore/poolstore/internal/reserve"
 )
 
 const (
@@ -85,6 +86,11 @@ func (q *keyRequest) admit(requestBytes int) error {
 	}
 	if err := q.set.store.CheckAdmission(&q.KeyOperation); err != nil || q.kind == statemachine.KindKeyRead {
 		return err
+	}
+	if q.set.group.GetVoterSpace().Level >= reserve.LevelFull {
+		if err := q.set.checkSpace(q.set.store.GetRefusalLevel(&q.KeyOperation)); err != nil {
+			return err
+		}
 	}
 	if config.IsSlotUndecided != nil && config.IsSlotUndecided(q.set.ID(), q.Header.Slot) {
 		return fmt.Errorf("%w: the map change that moves slot %d is undecided", catalog.ErrUnavailable, q.Header.Slot)

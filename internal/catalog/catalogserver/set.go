@@ -15,6 +15,7 @@ import (
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/drive"
 	"github.com/poolstore/poolstore/internal/replica"
+	"github.com/poolstore/poolstore/internal/reserve"
 	"github.com/poolstore/poolstore/internal/wait"
 )
 
@@ -41,6 +42,7 @@ type Set struct {
 	server    *Server
 	store     *statemachine.Store
 	group     *replica.Group
+	reserve   *reserve.Reserve
 	logger    *slog.Logger
 	leases    leaseTable
 	pins      pinTable
@@ -57,15 +59,21 @@ type Set struct {
 
 // OpenSet opens and starts the local replica of a set.
 func (s *Server) OpenSet(config SetConfig) (*Set, error) {
+	held, err := openReserve(&config)
+	if err != nil {
+		return nil, fmt.Errorf("open the reserve of set %d: %w", config.ID, err)
+	}
 	directory := path.Join(config.Directory, "db")
 	if err := config.FS.MkdirAll(directory); err != nil {
 		return nil, fmt.Errorf("create the catalog directory of set %d: %w", config.ID, err)
 	}
-	set := &Set{server: s, logger: s.config.Logger.With("set", config.ID), requests: wait.NewGate()}
+	set := &Set{server: s, reserve: held, logger: s.config.Logger.With("set", config.ID), requests: wait.NewGate()}
 	fs, directory := config.FS.GetPebbleFS(directory)
-	var err error
 	if set.store, err = statemachine.Open(config.ID, fs, directory, s.cache, set.logger); err != nil {
 		return nil, err
+	}
+	if err := held.Refill(set.store.GetSpaceDemand()); err != nil {
+		return nil, errors.Join(fmt.Errorf("fill the reserve of set %d: %w", config.ID, err), set.store.Close())
 	}
 	set.LocalReader = set.store.GetLocalReader()
 	started := make(chan struct{})
@@ -80,6 +88,7 @@ func (s *Server) OpenSet(config SetConfig) (*Set, error) {
 		MayBootstrap:       config.MayBootstrap,
 		GetWitnessedCommit: config.GetWitnessedCommit,
 		LogBytes:           config.LogBytes,
+		GetSpace:           held.GetSpace,
 		AfterReads:         set.startBodyReads,
 		Lead: func(ctx context.Context) {
 			<-started
@@ -92,6 +101,8 @@ func (s *Server) OpenSet(config SetConfig) (*Set, error) {
 	ctx, cancel := context.WithCancel(context.Background())
 	set.ctx, set.close = ctx, sync.OnceValue(func() error { cancel(); return set.stop() })
 	set.supervisor.Go(set.superviseStore)
+	set.supervisor.Go(set.superviseSpace)
+	set.supervisor.Go(set.reclaimSpace)
 	set.supervisor.Go(set.repairCorruptRecords)
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -11,6 +11,7 @@ import (
 	"github.com/poolstore/poolstore/internal/codec"
 	"github.com/poolstore/poolstore/internal/record"
 	"github.com/poolstore/poolstore/internal/replica"
+	"github.com/poolstore/poolstore/internal/reserve"
 )
 
 // A handlerFunc serves an operation on a set's leader and may block.
@@ -114,5 +115,7 @@ func (s *Set) GetSummary() clustermap.SetSummary {
 	summary := s.store.SummarizeState()
 	summary.Leader = s.group.GetLeader()
 	summary.Walk, summary.WalkActivity = s.describeWalk()
+	space := s.group.GetVoterSpace()
+	summary.CatalogFull, summary.CatalogAvailableBytes = space.Level >= reserve.LevelFull, space.AvailableBytes
 	return summary
 }

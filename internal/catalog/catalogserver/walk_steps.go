@@ -6,6 +6,7 @@ import (
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/codec"
+	"github.com/poolstore/poolstore/internal/reserve"
 )
 
 // RecordFailures adds spans to the failure list. The replica must be the leader.
@@ -16,6 +17,9 @@ func (s *Set) RecordFailures(ctx context.Context, run clustermap.RunID, spans []
 
 func serveImport(ctx context.Context, s *Set, payload []byte) ([]byte, error) {
 	if err := s.store.CheckImportFence(catalog.ReadFence(codec.NewReader(payload))); err != nil {
+		return nil, err
+	}
+	if err := s.checkSpace(reserve.LevelFull); err != nil {
 		return nil, err
 	}
 	if _, err := s.propose(ctx, catalog.OpImportRecords, payload); err != nil {

@@ -18,6 +18,7 @@ import (
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/codec"
 	"github.com/poolstore/poolstore/internal/record"
+	"github.com/poolstore/poolstore/internal/reserve"
 	"github.com/poolstore/poolstore/internal/wait"
 )
 
@@ -57,6 +58,8 @@ type Store struct {
 	metadataChecksums sync.Map // of fileChecksum by file name
 	corruptReports    chan CorruptReport
 
+	compactions compactionPause
+
 	// applier belongs to the goroutine that calls Apply and Restore.
 	applier applyContext
 }
@@ -94,9 +97,14 @@ func Open(set clustermap.SetID, fs vfs.FS, directory string, cache *pebble.Cache
 	s.health, s.fail = context.WithCancelCause(context.Background())
 	s.stateChanged.Store(new(make(chan struct{})))
 	s.scrubRequests, s.corruptReports = make(chan struct{}, 1), make(chan CorruptReport, maxCorruptReports)
+	s.compactions = newCompactionPause()
 	s.options = newPebbleOptions(failStopFS{fs, s}, cache, pebbleLogger{logger, s.fail})
+	if usage, err := fs.GetDiskUsage(directory); err == nil {
+		fitToFilesystem(s.options, int64(usage.TotalBytes))
+	}
+	s.options.EnsureDefaults()
 	// Pebble's row writer keeps channels in a global pool, which synctest bubbles cannot share.
-	if _, isSimulated := fs.(interface{ MarkSimulated() }); isSimulated {
+	if _, isSimulated := vfs.Root(fs).(interface{ MarkSimulated() }); isSimulated {
 		s.options.Experimental.EnableColumnarBlocks = func() bool { return true }
 	}
 	s.options.Experimental.CompactionScheduler = newFailStopScheduler(s)
@@ -126,7 +134,7 @@ func newPebbleOptions(fs vfs.FS, cache *pebble.Cache, logger pebbleLogger) *pebb
 		L0CompactionThreshold:       12, // 6 sublevels, which halves the bytes that compactions write
 		L0StopWritesThreshold:       100,
 		TargetByteDeletionRate:      64 << 20, // a burst of discards stalls the drive
-		LBaseMaxBytes:               256 << 20,
+		LBaseMaxBytes:               baseLevelBytes,
 		CompactionConcurrencyRange:  func() (int, int) { return 1, 3 },
 		EventListener: &pebble.EventListener{
 			BackgroundError: logger.handleBackgroundError,
@@ -144,7 +152,6 @@ func newPebbleOptions(fs vfs.FS, cache *pebble.Cache, logger pebbleLogger) *pebb
 	// Row blocks are smaller and cheaper to write than columnar ones for these keys.
 	options.Experimental.EnableColumnarBlocks = func() bool { return false }
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
-	options.EnsureDefaults()
 	return options
 }
 
@@ -161,8 +168,9 @@ func (l pebbleLogger) Errorf(format string, args ...any) { l.logger.Warn(fmt.Spr
 func (l pebbleLogger) Fatalf(format string, args ...any) { l.fail(fmt.Errorf(format, args...)) }
 
 func (l pebbleLogger) handleBackgroundError(err error) {
-	// Restoring a snapshot cancels the compactions that are in progress.
-	if !errors.Is(err, pebble.ErrCancelledCompaction) {
+	// Restoring a snapshot cancels the compactions that are in progress. Only a compaction
+	// gets to see a lack of space: see compactionFile.
+	if !errors.Is(err, pebble.ErrCancelledCompaction) && !reserve.IsNoSpace(err) {
 		l.fail(err)
 	}
 }
@@ -271,6 +279,7 @@ func (s *Store) flushMemTables() (uint64, error) {
 // Close must be called after the replica has stopped.
 func (s *Store) Close() error {
 	s.readers.CloseAndWait()
+	close(s.compactions.closed)
 	return s.db.Close()
 }
 

@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/poolstore/poolstore/internal/drive"
+	"github.com/poolstore/poolstore/internal/reserve"
 	"github.com/poolstore/poolstore/internal/wait"
 )
 
@@ -51,21 +52,37 @@ func (s *Store) changeDisk(change func() error) error {
 }
 
 func (f failStopFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	isCompaction := category == reserve.CompactionCategory
+	if isCompaction {
+		if err := f.store.compactions.waitUntilResumed(); err != nil {
+			return nil, err
+		}
+	}
 	if f.store.health.Err() == nil {
 		file, err := f.FS.Create(name, category)
 		if err == nil {
-			if strings.HasSuffix(name, ".sst") {
-				file = &yieldingFile{File: file}
-			}
-			if isMetadataFile(f.PathBase(name)) {
-				file = &metadataFile{File: file, store: f.store, name: name}
-			}
-			return failStopFile{file, f.store}, nil
+			return f.wrapCreatedFile(file, name, isCompaction), nil
+		}
+		if isCompaction && f.store.compactions.pauseIfNoSpace(err) {
+			return nil, err
 		}
 		f.store.fail(err)
 	}
 	file, err := vfs.NewMem().Create("discarded", category)
 	return failStopFile{file, f.store}, err
+}
+
+func (f failStopFS) wrapCreatedFile(file vfs.File, name string, isCompaction bool) vfs.File {
+	if strings.HasSuffix(name, ".sst") {
+		file = &yieldingFile{File: file}
+	}
+	if isMetadataFile(f.PathBase(name)) {
+		file = &metadataFile{File: file, store: f.store, name: name}
+	}
+	if isCompaction {
+		return compactionFile{failStopFile{file, f.store}}
+	}
+	return failStopFile{file, f.store}
 }
 
 func (f failStopFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {

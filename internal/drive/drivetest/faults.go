@@ -44,6 +44,13 @@ func (f *FS) SetCapacity(capacityBytes int64) {
 	f.capacityBytes = capacityBytes
 }
 
+// SetInodeLimit makes the creation of a file fail with ENOSPC while inodeCount files and directories exist.
+func (f *FS) SetInodeLimit(inodeCount int64) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.inodeLimit = inodeCount
+}
+
 // CrashClone returns what the disk would hold after a power loss now. Each unsynced
 // write is kept, dropped or torn at random; with a nil random, all are dropped.
 // f itself keeps working, so the crashed process can be closed normally once it is
@@ -53,8 +60,9 @@ func (f *FS) CrashClone(random *rand.Rand) *FS {
 	defer f.mutex.Unlock()
 	clones := map[*inode]*inode{}
 	clone := &FS{id: f.id, root: f.root.cloneAfterCrash(random, clones), locks: map[string]bool{}, capacityBytes: f.capacityBytes}
+	clone.inodeLimit, clone.usedInodes = f.inodeLimit, int64(len(clones)-1)
 	for _, node := range clones {
-		clone.usedBytes += int64(node.data.size)
+		clone.usedBytes += node.getUsedBytes()
 	}
 	return clone
 }

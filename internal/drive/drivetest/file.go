@@ -71,7 +71,7 @@ func (f *file) Truncate(size int64) error {
 }
 
 func (f *file) checkSpace(end int64) error {
-	if growth := end - int64(f.inode.data.size); growth > 0 && f.fs.usedBytes+growth > f.fs.capacityBytes {
+	if growth := end - f.inode.getUsedBytes(); growth > 0 && f.fs.usedBytes+growth > f.fs.capacityBytes {
 		return syscall.ENOSPC
 	}
 	return nil
@@ -81,17 +81,30 @@ func (f *file) applyWrite(change write) error {
 	if err := f.checkSpace(int64(change.offset + len(change.data))); err != nil {
 		return err
 	}
-	oldSize := f.inode.data.size
+	defer f.accountGrowth(f.inode.getUsedBytes())
 	change.applyTo(&f.inode.data)
 	f.inode.writes = append(f.inode.writes, change)
-	if f.inode.linkCount > 0 {
-		f.fs.usedBytes += int64(f.inode.data.size - oldSize)
+	if change.data == nil {
+		f.inode.preallocatedBytes = 0
 	}
 	return nil
 }
 
+func (f *file) accountGrowth(oldBytes int64) {
+	if f.inode.linkCount > 0 {
+		f.fs.usedBytes += f.inode.getUsedBytes() - oldBytes
+	}
+}
+
 func (f *file) Preallocate(offset, length int64) error {
-	return f.runOperation(OperationWrite, func() error { return f.checkSpace(offset + length) })
+	return f.runOperation(OperationWrite, func() error {
+		if err := f.checkSpace(offset + length); err != nil {
+			return err
+		}
+		defer f.accountGrowth(f.inode.getUsedBytes())
+		f.inode.preallocatedBytes = max(f.inode.preallocatedBytes, int(offset+length))
+		return nil
+	})
 }
 
 func (f *file) Sync() error {

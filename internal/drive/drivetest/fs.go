@@ -31,6 +31,8 @@ type FS struct {
 	locks         map[string]bool
 	capacityBytes int64
 	usedBytes     int64
+	inodeLimit    int64 // zero for none
+	usedInodes    int64
 }
 
 // NewFS returns an empty filesystem of 1 TiB.
@@ -91,7 +93,8 @@ func (f *FS) addLinks(node *inode, delta int) {
 	}
 	node.linkCount += delta
 	if node.linkCount == max(delta, 0) {
-		f.usedBytes += int64(delta * node.data.size)
+		f.usedBytes += int64(delta) * node.getUsedBytes()
+		f.usedInodes += int64(delta)
 		for _, child := range node.entries {
 			f.addLinks(child, delta)
 		}
@@ -106,6 +109,9 @@ func (f *FS) openFile(name string, flags drive.OpenFlags, replace bool) (*file, 
 		}
 		if flags&drive.Create == 0 {
 			return syscall.ENOENT
+		}
+		if f.inodeLimit > 0 && f.usedInodes >= f.inodeLimit {
+			return syscall.ENOSPC
 		}
 		opened.inode = &inode{}
 		return f.setEntry(name, opened.inode)
@@ -207,7 +213,10 @@ func (f *FS) SyncDirectory(directory string) error {
 func (f *FS) GetUsage() (drive.Usage, error) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	return drive.Usage{TotalBytes: f.capacityBytes, AvailableBytes: max(0, f.capacityBytes-f.usedBytes), FilesystemID: f.id}, nil
+	return drive.Usage{
+		TotalBytes: f.capacityBytes, AvailableBytes: max(0, f.capacityBytes-f.usedBytes),
+		TotalInodes: f.inodeLimit, AvailableInodes: max(0, f.inodeLimit-f.usedInodes), FilesystemID: f.id,
+	}, nil
 }
 
 // GetPebbleFS implements drive.FS.

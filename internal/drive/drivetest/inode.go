@@ -16,6 +16,7 @@ type inode struct {
 
 	data, durableData content
 	writes            []write
+	preallocatedBytes int
 
 	entries, durableEntries map[string]*inode // nil for a file
 	// Each element is one atomic change of entries. A nil inode removes the name.
@@ -46,6 +47,8 @@ func (w write) applyTornTo(target *content, random *rand.Rand) {
 		w = write{w.offset + count, w.data[count:]}
 	}
 }
+
+func (n *inode) getUsedBytes() int64 { return int64(max(n.data.size, n.preallocatedBytes)) }
 
 func newDirectory() *inode {
 	return &inode{entries: map[string]*inode{}, durableEntries: map[string]*inode{}}
@@ -86,7 +89,7 @@ func (n *inode) cloneAfterCrash(random *rand.Rand, clones map[*inode]*inode) *in
 		return clone
 	}
 	clone := &inode{linkCount: 1, data: n.durableData.clone(), entries: maps.Clone(n.durableEntries)}
-	clones[n] = clone
+	clones[n], clone.preallocatedBytes = clone, n.preallocatedBytes
 	if random != nil {
 		for _, unsynced := range n.writes {
 			switch random.IntN(3) {

@@ -1,0 +1,90 @@
+package catalogserver
+
+import (
+	"cmp"
+	"fmt"
+	"path"
+	"time"
+
+	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/drive"
+	"github.com/poolstore/poolstore/internal/replica"
+	"github.com/poolstore/poolstore/internal/reserve"
+	"github.com/poolstore/poolstore/internal/wait"
+)
+
+const (
+	// spaceInterval is the time between two measurements. A write that uses the reserve causes one at once.
+	spaceInterval = time.Second
+	// A nearly full replica compacts its database each time that it has lost 1/reclaimDivisor of its
+	// records. That bounds the bytes written at reclaimDivisor times those freed.
+	reclaimDivisor = 32
+	// The log takes at most 1/logDivisor of a small filesystem.
+	logDivisor = 32
+)
+
+// openReserve returns the replica's reserve, and changes config so that all writes may use it.
+func openReserve(config *SetConfig) (*reserve.Reserve, error) {
+	held, err := reserve.Open(config.FS, path.Join(config.Directory, "reserve"))
+	if err != nil {
+		return nil, err
+	}
+	usage, err := config.FS.GetUsage()
+	config.FS = held.GetFS()
+	config.LogBytes = min(cmp.Or(config.LogBytes, replica.DefaultLogBytes), usage.TotalBytes/logDivisor)
+	return held, err
+}
+
+// GetLocalSpace returns the space of this replica's filesystem.
+func (s *Set) GetLocalSpace() reserve.Space { return s.reserve.GetSpace() }
+
+// checkSpace returns catalog.ErrFull if the voters' space is at refusalLevel or worse.
+func (s *Set) checkSpace(refusalLevel reserve.Level) error {
+	if s.group.GetVoterSpace().Level >= refusalLevel {
+		return fmt.Errorf("%w: the filesystem of a catalog replica of set %d is full", catalog.ErrFull, s.ID())
+	}
+	return nil
+}
+
+// superviseSpace keeps the reserve filled and its level current.
+func (s *Set) superviseSpace() {
+	ticker := time.NewTicker(spaceInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ticker.C:
+		case <-s.reserve.Released():
+		case <-s.ctx.Done():
+			return
+		}
+		if err := s.reserve.Refill(s.store.GetSpaceDemand()); drive.IsDeviceError(err) {
+			s.store.Fail(fmt.Errorf("refill the reserve of set %d: %w", s.ID(), err))
+		} else if err != nil {
+			s.logger.Warn("cannot refill the catalog's reserve", "error", err)
+		}
+	}
+}
+
+// reclaimSpace compacts a nearly full replica after deletes. Pebble by itself would wait for more writes.
+func (s *Set) reclaimSpace() {
+	var peakCount int64     // of the records since the last compaction
+	var lastPosition uint64 // of the last compaction
+	for wait.Sleep(s.ctx, spaceInterval) == nil {
+		level := s.GetLocalSpace().Level
+		if level == reserve.LevelAmple {
+			continue
+		}
+		recordCount, position := s.CountRecords(catalog.GetAllSlots()), s.store.GetPosition()
+		peakCount = max(peakCount, recordCount)
+		hasShrunk := peakCount-recordCount > peakCount/reclaimDivisor
+		// Overwrites, and deletes from before the space ran low, leave garbage too.
+		mayHoldGarbage := level >= reserve.LevelFull && position-lastPosition > uint64(recordCount/reclaimDivisor)
+		if !hasShrunk && !mayHoldGarbage {
+			continue
+		}
+		peakCount, lastPosition = recordCount, position
+		if err := s.store.ReclaimSpace(s.ctx); err != nil && s.ctx.Err() == nil {
+			s.logger.Warn("cannot compact the nearly full catalog yet", "error", err)
+		}
+	}
+}

@@ -1,0 +1,159 @@
+package statemachine
+
+import (
+	"cmp"
+	"context"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/codec"
+	"github.com/poolstore/poolstore/internal/reserve"
+	"github.com/poolstore/poolstore/internal/wait"
+)
+
+const (
+	// reserveBaseBytes holds the log and the flushes of a replica that only deletes.
+	reserveBaseBytes = 16 << 20
+	// reserveFlushBytes holds the compressed tables of two full memtables.
+	reserveFlushBytes = 32 << 20
+	// The largest compaction rewrites level 0 and the base level, or about eleven tables
+	// of a deeper level, whose size grows with the database.
+	reserveCompactionBytes   = 2 * baseLevelBytes
+	reserveCompactionDivisor = 32
+
+	baseLevelBytes = 256 << 20
+
+	// A compaction that lacks space is retried after a growing pause, because each attempt writes until it fails.
+	minCompactionPause = 2 * time.Second
+	maxCompactionPause = 5 * time.Minute
+)
+
+// fitToFilesystem shrinks the levels on a small filesystem, so that a compaction fits into its reserve.
+func fitToFilesystem(options *pebble.Options, totalBytes int64) {
+	options.LBaseMaxBytes = max(1<<20, min(options.LBaseMaxBytes, totalBytes/16))
+	options.TargetFileSizes[0] = max(64<<10, min(options.TargetFileSizes[0], totalBytes/256))
+}
+
+// GetSpaceDemand returns what the store needs from a reserve to apply deletes and to reclaim their space.
+func (s *Store) GetSpaceDemand() reserve.Demand {
+	metrics := s.db.Metrics()
+	storedBytes := metrics.Total().TablesSize + int64(metrics.MemTable.Size)
+	return reserve.Demand{
+		BaseBytes:       reserveBaseBytes,
+		FlushBytes:      min(storedBytes, reserveFlushBytes),
+		CompactionBytes: min(storedBytes, reserveCompactionBytes+storedBytes/reserveCompactionDivisor),
+		TransientBytes:  metrics.Compact.InProgressBytes + int64(metrics.Table.ObsoleteSize+metrics.Table.ZombieSize),
+	}
+}
+
+// ReclaimSpace flushes the memtables and compacts the database, one first key byte at a time,
+// so that deleted records stop taking space. It goes on past a range that lacks the space for
+// its output, because each other range may free some.
+func (s *Store) ReclaimSpace(ctx context.Context) (err error) {
+	if _, err := s.flushMemTables(); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(s.health, cancel)() // a failed store starts no compaction
+	for prefix := 0; prefix < 0xff && ctx.Err() == nil; prefix++ {
+		s.compactions.resume()
+		rangeErr := s.db.Compact(ctx, []byte{byte(prefix)}, []byte{byte(prefix + 1)}, false)
+		if err != nil && rangeErr != nil {
+			return rangeErr // level 0 spans all ranges, so a second failure probably repeats the first
+		}
+		err = rangeErr
+	}
+	return cmp.Or(err, ctx.Err())
+}
+
+// compactionFile lets Pebble see a lack of space. It then deletes the output, and the store goes on.
+type compactionFile struct{ failStopFile }
+
+func (f compactionFile) Write(data []byte) (count int, err error) {
+	_ = f.store.changeDisk(func() error {
+		_, writeErr := f.File.Write(data)
+		if f.store.compactions.pauseIfNoSpace(writeErr) {
+			err, writeErr = writeErr, nil
+		}
+		return writeErr
+	})
+	if err != nil {
+		return 0, err
+	}
+	return len(data), nil
+}
+
+// compactionPause delays compactions after one has lacked space, which Pebble would retry in a busy loop.
+type compactionPause struct {
+	closed chan struct{} // closed before the database is
+
+	mutex   sync.Mutex
+	backoff wait.Backoff
+	endTime time.Time
+	resumed chan struct{}
+}
+
+func newCompactionPause() compactionPause {
+	return compactionPause{
+		closed: make(chan struct{}), resumed: make(chan struct{}),
+		backoff: wait.Backoff{Min: minCompactionPause, Max: maxCompactionPause},
+	}
+}
+
+// pauseIfNoSpace starts a pause and returns true if err is a lack of space.
+func (p *compactionPause) pauseIfNoSpace(err error) bool {
+	if !reserve.IsNoSpace(err) {
+		return false
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.endTime = time.Now().Add(p.backoff.NextDelay())
+	return true
+}
+
+func (p *compactionPause) resume() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	close(p.resumed)
+	p.resumed, p.endTime = make(chan struct{}), time.Time{}
+	p.backoff.Reset()
+}
+
+// waitUntilResumed returns an error if the store is closed during a pause.
+func (p *compactionPause) waitUntilResumed() error {
+	p.mutex.Lock()
+	delay, resumed := time.Until(p.endTime), p.resumed
+	p.mutex.Unlock()
+	if delay <= 0 {
+		return nil
+	}
+	select {
+	case <-time.After(delay):
+	case <-resumed:
+	case <-p.closed:
+		return pebble.ErrCancelledCompaction
+	}
+	return nil
+}
+
+// GetRefusalLevel returns the level of its voters' space from which a set refuses a key write.
+func (s *Store) GetRefusalLevel(q *KeyOperation) reserve.Level {
+	switch q.Op {
+	case catalog.OpDeleteVersion:
+		isVersioned := s.state.Load().settings.Buckets[q.Header.Bucket].Versioning != clustermap.VersioningOff
+		if isVersioned && catalog.ReadSelector(codec.NewReader(q.Header.Payload)).IsLatest() {
+			return reserve.LevelScarce // a marker is a new record, but clients and lifecycle rules delete with it
+		}
+		return reserve.LevelExhausted
+	case catalog.OpAbortUpload, catalog.OpCompleteUpload, catalog.OpCommitTransition, catalog.OpAbandonTransition, catalog.OpFinishTask:
+		return reserve.LevelExhausted // each removes records
+	case catalog.OpUpdateVersion, catalog.OpBeginTransition:
+		return reserve.LevelScarce // a step towards freeing space, such as the release of a legal hold
+	}
+	return reserve.LevelFull
+}

@@ -1,0 +1,44 @@
+package control_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/poolstore/poolstore/internal/control"
+	"github.com/poolstore/poolstore/internal/drive/drivetest"
+	"github.com/poolstore/poolstore/internal/fault"
+	"github.com/poolstore/poolstore/internal/node"
+)
+
+func TestDeviceErrorOnTheCatalogDirectoryFailsItsDrives(t *testing.T) {
+	runWithNetwork(t, func(t *testing.T, c *testCluster) {
+		c.driveCount = 2
+		c.createCluster(3)
+		s, catalogDevice := c.servers[0], drivetest.NewFS()
+		c.crashServers(s)
+		var err error
+		s.Node, err = node.Start(node.Config{
+			Name: s.name, Network: c.NewHost(s.address), Join: listAddresses(c.servers), CatalogFS: catalogDevice,
+			Drives: []node.DriveConfig{{Path: "/d1", FS: s.drives[0]}, {Path: "/d2", FS: s.drives[1]}},
+		})
+		require.NoError(t, err)
+		time.Sleep(30 * time.Second)
+
+		catalogDevice.FailOperations()
+		c.putObjects(5, 100)
+		time.Sleep(30 * time.Second)
+		status, err := c.getAgent().GetStatus(t.Context())
+		require.NoError(t, err)
+		index := slices.IndexFunc(status.Nodes, func(other control.NodeStatus) bool { return other.Name == s.name })
+		require.Len(t, status.Drives, 6)
+		for _, reported := range status.Drives {
+			require.Equal(t, reported.Node == s.name, reported.State == control.HealthFailed, "%+v", reported)
+		}
+		require.True(t, slices.ContainsFunc(status.Nodes[index].Faults, func(report fault.Report) bool {
+			return report.Kind == fault.KindCatalogDirectoryFailed
+		}))
+	})
+}

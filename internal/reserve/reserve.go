@@ -1,0 +1,250 @@
+// Package reserve keeps a service working on a full filesystem.
+//
+// A Reserve holds space and inodes in preallocated files, so that another program cannot take
+// them. A write through its FS that fails for lack of space deletes one file and is repeated.
+// Its Level tells the service what to refuse, so that only deletes and recovery use that space.
+package reserve
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math"
+	"path"
+	"slices"
+	"sync/atomic"
+	"syscall"
+
+	"github.com/poolstore/poolstore/internal/drive"
+)
+
+const (
+	// fileCount is the least number of files in a whole reserve: the inodes of a restart, a
+	// flush and a compaction together. It also limits what another program gains from one release.
+	fileCount = 32
+	// The margin is the free space below which new data is refused and the reserve is not refilled. It
+	// absorbs the writes between two measurements, and is a quarter of what bodies leave free on a drive.
+	marginDivisor  = 200
+	minMarginBytes = 16 << 20
+	maxMarginBytes = 512 << 20
+	// maxMarginInodes is a quarter of what bodies leave free.
+	maxMarginInodes = 1024
+	// lowMarginFactor puts LevelLow above the usual difference between two replicas of one
+	// catalog, which are in different phases of their compactions.
+	lowMarginFactor = 16
+	// A service whose reserve is exhausted still has finalBytes, for a restart and a few flushes.
+	finalBytes = 4 << 20
+	// Optional writes leave protectedBytes, or a quarter of a smaller reserve.
+	protectedBytes = 4 * finalBytes
+)
+
+// Demand is what a service needs from its reserve.
+type Demand struct {
+	// BaseBytes is always held. On a small filesystem it shrinks to a sixteenth of that.
+	BaseBytes int64
+	// FlushBytes is held in addition.
+	FlushBytes int64
+	// CompactionBytes replaces FlushBytes, if it is larger, once the filesystem is half full.
+	CompactionBytes int64
+	// TransientBytes is in use now and will be freed without any delete.
+	TransientBytes int64
+}
+
+func (d Demand) computeTarget(totalBytes, freeBytes int64) int64 {
+	extraBytes := d.FlushBytes
+	if freeBytes < totalBytes/2 {
+		extraBytes = max(extraBytes, d.CompactionBytes)
+	}
+	return min(min(d.BaseBytes, totalBytes/16)+extraBytes, totalBytes/3)
+}
+
+// heldFile is named by both fields, because preallocation leaves a file's size at zero.
+type heldFile struct {
+	number, byteCount int64
+}
+
+const fileNameFormat = "%d-%d"
+
+// Reserve is the held space of one service on one filesystem. It is safe for concurrent use.
+type Reserve struct {
+	fs        drive.FS
+	directory string
+	space     atomic.Uint64 // an encoded Space
+	released  chan struct{}
+
+	lock      chan struct{} // held across disk calls
+	files     []heldFile    // the oldest first
+	heldBytes int64
+	// wholeBytes is what was held when the filesystem last had room. The levels above LevelFull are shares of it.
+	wholeBytes int64
+}
+
+// Open adopts the files in directory, which holds nothing else. It needs no free space.
+func Open(filesystem drive.FS, directory string) (*Reserve, error) {
+	r := &Reserve{fs: filesystem, directory: directory, released: make(chan struct{}, 1), lock: make(chan struct{}, 1)}
+	names, err := filesystem.List(directory)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	for _, name := range names {
+		var file heldFile
+		if _, err := fmt.Sscanf(name, fileNameFormat, &file.number, &file.byteCount); err != nil {
+			continue
+		}
+		// A crash or a copy of the directory can leave a file without its blocks.
+		if err := r.allocateFile(file); err != nil && !IsNoSpace(err) {
+			return nil, err
+		}
+		r.files, r.heldBytes = append(r.files, file), r.heldBytes+file.byteCount
+	}
+	slices.SortFunc(r.files, func(a, b heldFile) int { return cmp.Compare(a.number, b.number) })
+	r.wholeBytes = r.heldBytes
+	return r, nil
+}
+
+// IsNoSpace reports whether err means that the filesystem or a quota has no space or inode left.
+func IsNoSpace(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+}
+
+// GetSpace returns the result of the last Refill.
+func (r *Reserve) GetSpace() Space { return DecodeSpace(r.space.Load()) }
+
+// Released returns a channel that receives a value after a write has used the reserve.
+func (r *Reserve) Released() <-chan struct{} { return r.released }
+
+func (r *Reserve) acquireLock() (unlock func()) {
+	r.lock <- struct{}{}
+	return func() { <-r.lock }
+}
+
+// Refill measures the filesystem, fits the reserve to demand as far as there is room, and updates GetSpace.
+func (r *Reserve) Refill(demand Demand) error {
+	defer r.acquireLock()()
+	usage, err := r.fs.GetUsage()
+	if err != nil {
+		return err
+	}
+	free := measureFreeSpace(usage)
+	target := demand.computeTarget(usage.TotalBytes, free.byteCount+r.heldBytes)
+	for r.heldBytes > 2*target {
+		free.byteCount += r.files[len(r.files)-1].byteCount
+		if err := r.removeFile(len(r.files) - 1); err != nil {
+			return err
+		}
+	}
+	fileBytes := int64(drive.AlignUp(int(target/fileCount) + 1))
+	for (r.heldBytes < target || len(r.files) < fileCount) && free.hasRoomFor(fileBytes) {
+		err := r.addFile(fileBytes)
+		switch {
+		case IsNoSpace(err): // statfs does not show a quota
+			free.byteCount = 0
+		case err != nil:
+			return err
+		default:
+			free.byteCount, free.inodeCount = free.byteCount-fileBytes, free.inodeCount-1
+		}
+	}
+	r.space.Store(r.classifySpace(free, target, demand).Encode())
+	return nil
+}
+
+// freeSpace is what a filesystem has left outside the reserve.
+type freeSpace struct {
+	byteCount, marginBytes, lowBytes int64
+	inodeCount, marginInodes         int64
+}
+
+func measureFreeSpace(usage drive.Usage) freeSpace {
+	total := usage.TotalBytes
+	free := freeSpace{byteCount: usage.AvailableBytes, inodeCount: usage.AvailableInodes}
+	free.marginBytes = min(max(total/marginDivisor, minMarginBytes), maxMarginBytes, total/16)
+	free.lowBytes = min(lowMarginFactor*free.marginBytes, total/4)
+	free.marginInodes = min(maxMarginInodes, usage.TotalInodes/16)
+	if usage.TotalInodes == 0 { // the filesystem has no limit
+		free.inodeCount = math.MaxInt32
+	}
+	return free
+}
+
+func (f freeSpace) hasRoomFor(fileBytes int64) bool {
+	return f.byteCount-fileBytes >= f.marginBytes && f.inodeCount > f.marginInodes
+}
+
+func (r *Reserve) classifySpace(free freeSpace, target int64, demand Demand) Space {
+	usableBytes, usableInodes := free.byteCount+r.heldBytes, free.inodeCount+int64(len(r.files))
+	roomBytes := usableBytes + demand.TransientBytes - target - free.marginBytes
+	if r.GetSpace().Level >= LevelFull {
+		roomBytes -= free.marginBytes / 2 // hysteresis
+	}
+	wholeBytes := max(r.wholeBytes, min(demand.BaseBytes, target))
+	switch {
+	case usableBytes < min(finalBytes, wholeBytes/8) || usableInodes < fileCount/4:
+		return Space{Level: LevelExhausted}
+	case usableBytes+demand.TransientBytes < wholeBytes/2 || usableInodes < fileCount/2:
+		return Space{Level: LevelScarce}
+	case roomBytes < 0 || usableInodes <= fileCount+free.marginInodes:
+		return Space{Level: LevelFull}
+	}
+	r.wholeBytes = r.heldBytes
+	if roomBytes < free.lowBytes || free.inodeCount < 4*free.marginInodes {
+		return Space{LevelLow, roomBytes}
+	}
+	return Space{LevelAmple, roomBytes}
+}
+
+func (r *Reserve) getPath(file heldFile) string {
+	return path.Join(r.directory, fmt.Sprintf(fileNameFormat, file.number, file.byteCount))
+}
+
+func (r *Reserve) allocateFile(file heldFile) error {
+	opened, err := r.fs.Open(r.getPath(file), drive.Create)
+	if err != nil {
+		return err
+	}
+	return errors.Join(opened.Preallocate(0, file.byteCount), opened.Close())
+}
+
+func (r *Reserve) addFile(byteCount int64) error {
+	file := heldFile{byteCount: byteCount}
+	if len(r.files) > 0 {
+		file.number = r.files[len(r.files)-1].number + 1
+	} else if err := r.fs.MkdirAll(r.directory); err != nil {
+		return err
+	}
+	if err := r.allocateFile(file); err != nil {
+		return errors.Join(err, r.fs.RemoveAll(r.getPath(file)))
+	}
+	r.files, r.heldBytes = append(r.files, file), r.heldBytes+byteCount
+	return nil
+}
+
+func (r *Reserve) removeFile(index int) error {
+	file := r.files[index]
+	r.files, r.heldBytes = slices.Delete(r.files, index, index+1), r.heldBytes-file.byteCount
+	return r.fs.RemoveAll(r.getPath(file))
+}
+
+// releaseFile reports whether it has freed a file for a write.
+func (r *Reserve) releaseFile(isOptional bool) bool {
+	defer r.acquireLock()()
+	select {
+	case r.released <- struct{}{}:
+	default:
+	}
+	isProtected := len(r.files) <= fileCount/4 || r.heldBytes <= min(protectedBytes, r.wholeBytes/4)
+	if len(r.files) == 0 || isOptional && isProtected {
+		return false
+	}
+	return r.removeFile(0) == nil
+}
+
+// retryWrite repeats write, with one more file released each time, while it lacks space.
+func (r *Reserve) retryWrite(isOptional bool, write func() error) error {
+	for {
+		if err := write(); !IsNoSpace(err) || !r.releaseFile(isOptional) {
+			return err
+		}
+	}
+}

@@ -1,0 +1,111 @@
+package reserve
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/poolstore/poolstore/internal/drive"
+	"github.com/poolstore/poolstore/internal/drive/drivetest"
+)
+
+const testCapacity = 1 << 30
+
+var testDemand = Demand{BaseBytes: 16 << 20, FlushBytes: 16 << 20, CompactionBytes: 64 << 20}
+
+func openFilled(t *testing.T, filesystem drive.FS) *Reserve {
+	r, err := Open(filesystem, "reserve")
+	require.NoError(t, err)
+	require.NoError(t, r.Refill(testDemand))
+	return r
+}
+
+func newSmallFS() *drivetest.FS {
+	filesystem := drivetest.NewFS()
+	filesystem.SetCapacity(testCapacity)
+	return filesystem
+}
+
+// fillFromOutside leaves freeBytes of the filesystem.
+func fillFromOutside(t *testing.T, filesystem drive.FS, freeBytes int64) {
+	require.NoError(t, filesystem.RemoveAll("filler"))
+	usage, err := filesystem.GetUsage()
+	require.NoError(t, err)
+	file, err := filesystem.Open("filler", drive.Create)
+	require.NoError(t, err)
+	require.NoError(t, file.Preallocate(0, usage.AvailableBytes-freeBytes))
+}
+
+func TestLevelsFollowTheSpaceThatIsLeft(t *testing.T) {
+	filesystem := newSmallFS()
+	r := openFilled(t, filesystem)
+	require.Equal(t, LevelAmple, r.GetSpace().Level)
+	require.InDelta(t, 32<<20, r.heldBytes, 1<<20)
+	fillFromOutside(t, filesystem, 200<<20)
+	require.NoError(t, r.Refill(testDemand))
+	require.Equal(t, LevelLow, r.GetSpace().Level)
+	require.InDelta(t, 80<<20, r.heldBytes, 3<<20, "the reserve for compactions")
+
+	fillFromOutside(t, filesystem, 0)
+	var levels []Level
+	for index := 0; drive.WriteFile(r.GetFS(), fmt.Sprint(index), 1, make([]byte, 1<<20)) == nil; index++ {
+		require.NoError(t, r.Refill(testDemand))
+		levels = append(levels, r.GetSpace().Level)
+	}
+	require.GreaterOrEqual(t, len(levels), 79, "writes get the whole reserve")
+	require.Equal(t, []Level{LevelFull, LevelScarce, LevelExhausted}, slices.Compact(levels))
+
+	require.NoError(t, filesystem.Remove("filler"))
+	require.NoError(t, r.Refill(testDemand))
+	require.Equal(t, LevelAmple, r.GetSpace().Level)
+}
+
+func TestReserveSurvivesARestartWithoutSpaceOrInodes(t *testing.T) {
+	filesystem := newSmallFS()
+	filesystem.SetInodeLimit(200)
+	openFilled(t, filesystem)
+	fillFromOutside(t, filesystem, 0)
+	for index := 0; ; index++ {
+		if _, err := filesystem.Open(fmt.Sprint("empty-", index), drive.Create); err != nil {
+			break
+		}
+	}
+	filesystem.SyncAll()
+	r := openFilled(t, filesystem.CrashClone(nil))
+	require.Equal(t, LevelFull, r.GetSpace().Level)
+	require.NoError(t, drive.WriteFile(r.GetFS(), "file", 1, make([]byte, 4<<20)))
+}
+
+func TestCompactionLeavesSpaceForTheLog(t *testing.T) {
+	filesystem := newSmallFS()
+	r := openFilled(t, filesystem)
+	fillFromOutside(t, filesystem, 0)
+	pebbleFS, _ := r.GetFS().GetPebbleFS(".")
+	table, err := pebbleFS.Create("table", CompactionCategory)
+	for err == nil {
+		_, err = table.Write(make([]byte, 1<<20))
+	}
+	require.True(t, IsNoSpace(err))
+	require.NoError(t, drive.WriteFile(r.GetFS(), "log", 1, make([]byte, 6<<20)))
+}
+
+func TestCombineVoters(t *testing.T) {
+	ample, low, full := Space{LevelAmple, 9 << 30}, Space{LevelLow, 1 << 30}, Space{Level: LevelFull}
+	scarce, exhausted := Space{Level: LevelScarce}, Space{Level: LevelExhausted}
+	for name, test := range map[string]struct {
+		voters   []Space
+		expected Space
+	}{
+		"the least room counts":             {[]Space{ample, low, ample}, Space{LevelLow, 1 << 30}},
+		"the first of all to fill":          {[]Space{low, full, low}, full},
+		"one filled from outside":           {[]Space{exhausted, ample, ample}, ample},
+		"a majority filled from outside":    {[]Space{full, ample, full}, full},
+		"deletes need only a quorum":        {[]Space{exhausted, full, scarce}, scarce},
+		"no quorum can delete":              {[]Space{exhausted, full, exhausted}, exhausted},
+		"fewer voters than a quorum answer": {[]Space{low}, low},
+	} {
+		require.Equal(t, test.expected, DecodeSpace(CombineVoters(test.voters, 2).Encode()), name)
+	}
+}

@@ -1,0 +1,56 @@
+package reserve
+
+import (
+	"cmp"
+	"slices"
+)
+
+// Level says what a service may still write. Higher levels have less space.
+type Level uint8
+
+// The levels.
+const (
+	// LevelAmple admits everything.
+	LevelAmple Level = iota
+	// LevelLow admits everything, but the filesystem is close to LevelFull.
+	LevelLow
+	// LevelFull refuses new data. Only the reserve and its margin are left.
+	LevelFull
+	// LevelScarce admits only what frees space. Half of the reserve is gone.
+	LevelScarce
+	// LevelExhausted refuses every client write. The rest is for restarts and elections.
+	LevelExhausted
+)
+
+// Space is the result of one measurement. The zero value refuses nothing.
+type Space struct {
+	Level Level
+	// AvailableBytes is the room for new data above the reserve, rounded down to a MiB.
+	AvailableBytes int64
+}
+
+const levelBits = 3
+
+// Encode packs s into one integer.
+func (s Space) Encode() uint64 { return uint64(s.AvailableBytes>>20)<<levelBits | uint64(s.Level) }
+
+// DecodeSpace reads what Space.Encode returned.
+func DecodeSpace(encoded uint64) Space {
+	return Space{min(Level(encoded%(1<<levelBits)), LevelExhausted), int64(encoded>>levelBits) << 20}
+}
+
+// CombineVoters returns the space of a group from that of its live voters, which it sorts.
+//
+// Voters store the same records, so they fill together, and one full voter makes the group
+// full: writing on would only lose one voter after another. But if a quorum has ample space,
+// the others were filled from outside, and the group writes around them as around dead ones.
+func CombineVoters(voters []Space, quorum int) Space {
+	slices.SortFunc(voters, func(a, b Space) int {
+		return cmp.Or(cmp.Compare(a.Level, b.Level), cmp.Compare(b.AvailableBytes, a.AvailableBytes))
+	})
+	worstOfQuorum, worst := voters[min(quorum, len(voters))-1], voters[len(voters)-1]
+	if worstOfQuorum.Level == LevelAmple && worst.Level >= LevelFull {
+		return worstOfQuorum
+	}
+	return Space{max(worstOfQuorum.Level, min(worst.Level, LevelFull)), worst.AvailableBytes}
+}

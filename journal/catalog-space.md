@@ -1,0 +1,35 @@
+# A full catalog filesystem
+
+## Problem
+
+In 0.1.0 only bodies checked for space. When a catalog's filesystem filled, the next log write or flush stopped the replica,
+and opening it needed a write too. GET and DELETE got 503 until someone enlarged the filesystem, and `status` named no cause.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Refuse writes below a threshold | Needed, but another program can still take the last byte. |
+| One ballast file that an operator deletes | Needs an operator, and gives everything to whatever filled the disk. |
+| 32 preallocated files, released one at a time by the write that fails | Chosen. It also holds inodes, and covers quotas, which `statfs` does not show. |
+| Block a write until there is space | Not built. Reads would go on, but a restart cannot wait. |
+
+A reserve for the largest compaction is about as large as a small catalog, which would double its size. So that part is
+held only once the filesystem is half full. A filesystem that goes from half empty to full in one step has 16 to 48 MiB for each replica.
+
+## What else had to change
+
+- **The log.** Each sync pads a 4 KiB block, so 4,000 sequential deletes would use a 16 MiB reserve. A full replica keeps two segments of 512 KiB.
+- **Compactions.** A failed one stopped the store. It now fails alone, before the last quarter of the reserve, and is retried after a pause.
+- **Deletes freed nothing**, because Pebble compacts level 0 only after six flushes. A nearly full replica compacts after it has lost 1/32 of its
+  records. The first version did so only while full. After deleting all of 6,400 keys it then took 374 new ones: the first compaction had
+  ended the full state, and the later deletes stayed as garbage.
+- **Markers** are deletes to a client but records to the catalog. They may use half of the reserve, so deletes by version ID always have the rest.
+
+## One full voter
+
+Refusing writes whenever any voter is full would let one stray file stop a set, although killing that node would not. Writing around every
+full voter would use up one reserve after another when the set fills evenly. The leader tells the cases apart by the other
+voters: it writes on only if a quorum has 16 times the margin left. Followers report their space in heartbeat responses.
+
+A voter that is written around stops when its reserve is gone, and counts as down until space is freed.
