@@ -34,7 +34,9 @@ var (
 
 // Errors that the Client handles by retrying.
 var (
-	ErrNoReplica      = rpc.NewError("catalog.no_replica", "node has no running replica of the set")
+	ErrNoReplica = rpc.NewError("catalog.no_replica", "node has no running replica of the set")
+	// ErrCorruptCopy means that the replica is being replaced, or its record is becoming a placeholder.
+	ErrCorruptCopy    = rpc.NewError("catalog.corrupt_copy", "replica holds a corrupt copy")
 	ErrReplicaBehind  = rpc.NewError("catalog.replica_behind", "replica has not applied the seal")
 	ErrRequestExpired = rpc.NewError("catalog.request_expired", "request ID is expired or cancelled")
 )

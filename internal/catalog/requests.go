@@ -114,6 +114,8 @@ type GetRequest struct {
 	Version Selector
 	// WithBody asks for Version.Body if the body is local and at most MaxSmallBodyBytes.
 	WithBody bool
+	// AllowsPlaceholder asks for what a placeholder has kept of its version, instead of record.ErrCorrupt.
+	AllowsPlaceholder bool
 }
 
 // Version is a record merged over the owner and its sources. It may be a marker.

@@ -47,12 +47,17 @@ func Decode(key Key, value Value) (Record, error) {
 
 // Decode is like the function Decode, but sets only the slot of the identity.
 func (v Value) Decode() (Record, error) {
+	if v.IsLive() && v.IsPlaceholder() {
+		return Record{Identity: Identity{Slot: v.Slot()}, Location: v.Location()}, ErrCorrupt
+	}
+	return v.DecodeSalvaged()
+}
+
+// DecodeSalvaged is like Decode, but also returns the fields that a placeholder has kept.
+func (v Value) DecodeSalvaged() (Record, error) {
 	decoded := Record{Identity: Identity{Slot: v.Slot()}, Tombstone: v.IsTombstone(), Location: v.Location()}
 	if decoded.Tombstone {
 		return decoded, nil
-	}
-	if v.IsPlaceholder() {
-		return decoded, ErrCorrupt
 	}
 	var err error
 	if decoded.Mutable, err = v.DecodeMutable(); err != nil {

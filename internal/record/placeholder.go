@@ -35,11 +35,48 @@ func NewPlaceholder(corrupt Value, fields PlaceholderFields) Value {
 	if matchesDigest(corrupt.data, corrupt.getMutableSection()) {
 		salvaged.Mutable, _ = corrupt.readMutableFields() // an intact section decodes
 	} else if fields.HasObjectLock {
-		salvaged.RetentionMode = clustermap.RetentionGovernance
-		salvaged.RetainUntil = time.Date(9999, time.January, 1, 0, 0, 0, 0, time.UTC).UnixMilli()
+		salvaged.retainIndefinitely()
 	}
 	if salvaged.Null = fields.Null; corrupt.HasLocation() || !salvaged.IsTiered() {
 		salvaged.Size = salvaged.Location.Size()
 	}
 	return mustParse(salvaged.appendLiveValue(nil, flagPlaceholder))
+}
+
+// retainIndefinitely stands for an Object Lock state that was lost.
+func (m *Mutable) retainIndefinitely() {
+	m.RetentionMode = clustermap.RetentionGovernance
+	m.RetainUntil = time.Date(9999, time.January, 1, 0, 0, 0, 0, time.UTC).UnixMilli()
+}
+
+// SalvageMutable returns a copy of corrupt whose mutable section matches its digest, if that is possible,
+// so that a placeholder still names the remote object and its deletion still deletes that.
+//
+// If one byte of the header or the section is wrong, the 64-bit digest identifies it. Otherwise only
+// the remote object is kept, if isTier accepts its tier. Object names are random, so a damaged one names no other object.
+func SalvageMutable(corrupt Value, hasObjectLock bool, isTier func(name string) bool) Value {
+	v := corrupt.Clone()
+	section := v.getMutableSection()
+	if matchesDigest(v.data, section) {
+		return v
+	}
+	for _, span := range [...][]byte{v.data[1:headerBytes], section} {
+		for index := range span {
+			for range 256 { // the last step restores the byte
+				span[index]++
+				if matchesDigest(v.data, section) {
+					return v
+				}
+			}
+		}
+	}
+	damaged, _ := v.readMutableFields() // the fields before the damage are still returned
+	if !isTier(damaged.Remote.Tier) || damaged.Remote.Object == "" {
+		return v
+	}
+	salvaged := Mutable{Remote: damaged.Remote}
+	if hasObjectLock {
+		salvaged.retainIndefinitely()
+	}
+	return v.WithMutable(&salvaged)
 }

@@ -26,9 +26,11 @@ import (
 const (
 	// retryDuration is how long a request is retried after its first failure.
 	retryDuration = 10 * time.Second
-	minRetryDelay = time.Millisecond
-	maxRetryDelay = 100 * time.Millisecond
-	positionBytes = 8
+	// corruptRetryDuration covers the comparison of the copies and the election that follows.
+	corruptRetryDuration = 3 * time.Second
+	minRetryDelay        = time.Millisecond
+	maxRetryDelay        = 100 * time.Millisecond
+	positionBytes        = 8
 )
 
 // ClientConfig configures a Client.
@@ -221,6 +223,10 @@ func (c *router) callKey(ctx context.Context, call *keyCall) ([]byte, error) {
 			return nil, err
 		case matchesAny(err, rpc.ErrOverloaded, replica.ErrOverloaded):
 			return nil, fmt.Errorf("%w: %v", catalog.ErrOverloaded, err)
+		case errors.Is(err, catalog.ErrCorruptCopy):
+			if !b.deadline.IsZero() && time.Until(b.deadline) < retryDuration-corruptRetryDuration {
+				return nil, fmt.Errorf("key %q: %w", call.target.Key, record.ErrCorrupt)
+			}
 		case errors.Is(err, catalog.ErrNotOwner):
 			c.view.RequestRefresh()
 		case !isTransient(err) && !matchesAny(err, catalog.ErrRequestExpired, catalog.ErrStaleSettings, catalog.ErrBucketFrozen, catalog.ErrUnavailable):

@@ -93,7 +93,11 @@ func (c *ObjectClient) GetVersion(ctx context.Context, request *catalog.GetReque
 	if err != nil {
 		return nil, err
 	}
-	if version.Record, err = value.Decode(); err != nil {
+	decode := record.Value.Decode
+	if request.AllowsPlaceholder {
+		decode = record.Value.DecodeSalvaged
+	}
+	if version.Record, err = decode(value); err != nil {
 		return nil, err
 	}
 	version.Kind, version.Bucket, version.Key, version.Sequence = record.KindVersion, request.Bucket, request.Key, sequence

@@ -53,6 +53,9 @@ func (s *Set) repairCorruptRecord(report statemachine.CorruptReport) (err error)
 		return err
 	}
 	slot, _ := config.Client.GetOwner(report.Key.Bucket(), report.Key.ObjectKey())
-	command := catalog.PlaceholderCommand{Key: report.Key, Value: report.Value.Bytes(), Slot: slot, Now: config.Now().UnixNano()}
+	settings := config.View.GetSettings()
+	hasObjectLock := catalog.NewSetSettings(settings).Buckets[report.Key.Bucket()].ObjectLock.Enabled
+	salvaged := record.SalvageMutable(report.Value, hasObjectLock, func(name string) bool { return settings.Tiers[name] != nil })
+	command := catalog.PlaceholderCommand{Key: report.Key, Value: salvaged.Bytes(), Slot: slot, Now: config.Now().UnixNano()}
 	return config.Client.StorePlaceholder(s.ctx, s.ID(), command)
 }

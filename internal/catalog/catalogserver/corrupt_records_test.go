@@ -1,6 +1,8 @@
 package catalogserver_test
 
 import (
+	"bytes"
+	"crypto/md5"
 	"slices"
 	"testing"
 	"time"
@@ -21,10 +23,11 @@ const (
 	mutableOffset   = 64
 )
 
+// corruptRecords damages two bytes, which the digest cannot correct.
 func (f *fixture) corruptRecords(offset int, nodes ...clustermap.NodeID) {
 	time.Sleep(time.Second) // followers apply late
 	for _, node := range nodes {
-		require.NoError(f.t, f.Nodes[node].Set.GetTestHooks().FlipRecordBits(offset))
+		require.NoError(f.t, f.Nodes[node].Set.GetTestHooks().FlipRecordBits(offset-1, offset))
 	}
 }
 
@@ -46,9 +49,9 @@ func TestReplicaWithACorruptRecordStops(t *testing.T) {
 		node       clustermap.NodeID
 		readRecord func(*fixture)
 	}{
-		"read": {leader, func(f *fixture) {
-			_, err := f.getVersion("key", catalog.Selector{})
-			require.ErrorContains(f.t, err, record.ErrCorrupt.Error())
+		"read": {leader, func(f *fixture) { f.requireBody("key", catalog.Selector{}, "body") }},
+		"list": {leader, func(f *fixture) {
+			require.EqualValues(f.t, md5.Sum([]byte("body")), f.listEntries(catalog.ListRequest{Mode: catalog.ListVersions})[0].MD5)
 		}},
 		"prefetch": {leader, func(f *fixture) {
 			_, err := f.client.UpdateVersion(f.t.Context(), &catalog.UpdateRequest{Target: newTarget("key"), Version: catalog.Selector{Null: true}})
@@ -125,5 +128,68 @@ func TestRecordWithoutAnIntactCopyCanBeDeleted(t *testing.T) {
 				require.Zero(t, f.getTally(owner))
 			})
 		}
+	}
+}
+
+func (f *fixture) listEntries(request catalog.ListRequest) []catalog.ListEntry {
+	f.t.Helper()
+	request.Bucket, request.MaxEntries = testBucket, 10
+	page, err := f.client.List(f.t.Context(), &request)
+	require.NoError(f.t, err)
+	for _, prefix := range page.CommonPrefixes {
+		page.Entries = append(page.Entries, catalog.ListEntry{Key: prefix})
+	}
+	return page.Entries
+}
+
+func TestCorruptRecordFailsNoListingPage(t *testing.T) {
+	for _, isVoterDown := range []bool{false, true} { // placeholders wait for every voter
+		for _, owner := range []clustermap.SetID{1, 2} {
+			runWithFixture(t, 2, func(t *testing.T, f *fixture) {
+				older, newer := f.putVersion("a/key", "body"), f.putVersion("a/key", "body")
+				f.HandOff(catalogtest.GetAllSlots(), owner)
+				f.corruptRecords(immutableOffset, 1, 2, 3)
+				if isVoterDown {
+					f.CrashNode(3)
+				}
+				for range 2 {
+					require.Len(t, f.listEntries(catalog.ListRequest{Mode: catalog.ListVersions}), 2)
+					require.Equal(t, newer.Sequence, f.listEntries(catalog.ListRequest{Mode: catalog.ListLatest})[0].Sequence)
+					require.Equal(t, "a/", f.listEntries(catalog.ListRequest{Mode: catalog.ListLatest, Delimiter: "/"})[0].Key)
+					resumed := f.listEntries(catalog.ListRequest{Mode: catalog.ListVersions, AfterKey: "a/key", AfterVersion: newer})
+					require.Equal(t, older.Sequence, resumed[0].Sequence)
+				}
+			})
+		}
+	}
+}
+
+func TestDeletingAPlaceholderDeletesItsRemoteObject(t *testing.T) {
+	version := record.Record{Mutable: record.Mutable{
+		Tags: []clustermap.Pair{{Name: "name", Value: "value"}}, Remote: record.Remote{Tier: "COLD", Object: "object"},
+	}}
+	findOffset := func(text string) int { return bytes.Index(version.Encode().Bytes(), []byte(text)) }
+	for name, offsets := range map[string][]int{
+		"the slot": {slotOffset}, "one byte of the name": {findOffset("object")}, "two other bytes": {findOffset("name"), findOffset("value")},
+	} {
+		runWithFixture(t, 1, func(t *testing.T, f *fixture) {
+			f.UpdateSettings(func(settings *clustermap.Settings) { settings.Tiers["COLD"] = &clustermap.Tier{} })
+			written, err := f.client.PutVersion(t.Context(), &catalog.PutRequest{Target: newTarget("key"), Mutable: version.Mutable})
+			require.NoError(t, err)
+			time.Sleep(time.Second)
+			for id := range clustermap.NodeID(3) {
+				require.NoError(t, f.Nodes[id+1].Set.GetTestHooks().FlipRecordBits(offsets...))
+			}
+			_, err = f.getVersion("key", catalog.Selector{})
+			require.ErrorIs(t, err, record.ErrCorrupt)
+			f.deleteVersion("key", catalog.Selector{Sequence: written.Sequence})
+			var remotes []record.Remote
+			_, err = f.WaitForLeader(1).Set.ScanTasks(nil, func(task *catalog.Task) bool {
+				remotes = append(remotes, task.Remote)
+				return true
+			})
+			require.NoError(t, err)
+			require.Equal(t, []record.Remote{version.Remote}, remotes, name)
+		})
 	}
 }

@@ -214,6 +214,9 @@ func (q *keyRequest) finishOrCollect(reply []byte, err error) {
 
 // finish sends the reply, followed by the set's position for the client's next request ID.
 func (q *keyRequest) finish(reply []byte, err error) {
+	if q.kind == statemachine.KindKeyRead && errors.Is(err, record.ErrCorrupt) {
+		err = fmt.Errorf("%w: %w", catalog.ErrCorruptCopy, err)
+	}
 	if err != nil {
 		q.respond(nil, err)
 	} else {

@@ -74,7 +74,7 @@ func (c *Lister) List(ctx context.Context, request *catalog.ListRequest) (*catal
 	// A page that starts inside a history has its latest version only if all newer ones were deleted.
 	if request.Mode == catalog.ListVersions && !start.after.IsZero() && len(page.Entries) > 0 && page.Entries[0].Key == start.key {
 		latest, err := call.findVersion(ctx, start.key, catalog.Selector{})
-		if err != nil {
+		if err != nil && !errors.Is(err, record.ErrCorrupt) {
 			return nil, err
 		}
 		page.Entries[0].IsLatest = latest != nil && latest.Sequence == page.Entries[0].Sequence
@@ -104,8 +104,11 @@ func (l *listCall) findStart(ctx context.Context) (listPosition, error) {
 		return listPosition{l.AfterKey, l.AfterVersion.Sequence}, nil
 	}
 	version, err := l.findVersion(ctx, l.AfterKey, l.AfterVersion)
+	if errors.Is(err, record.ErrCorrupt) {
+		err = nil
+	}
 	if version == nil {
-		// The null or imported version is deleted. Repeating the key's versions is safer than omitting them.
+		// The null or imported version is deleted or unreadable. Repeating the key's versions is safer than omitting them.
 		return listPosition{key: l.AfterKey}, err
 	}
 	return listPosition{l.AfterKey, version.Sequence}, nil
@@ -161,7 +164,7 @@ func (l *listCall) collectItems(ctx context.Context, start listPosition, itemCou
 
 // findVersion returns the selected version or marker, or nil.
 func (l *listCall) findVersion(ctx context.Context, key string, selector catalog.Selector) (*catalog.Version, error) {
-	version, err := l.lister.config.GetVersion(ctx, &catalog.GetRequest{Target: catalog.Target{Bucket: l.Bucket, Key: key, AccessKey: l.AccessKey}, Version: selector})
+	version, err := l.lister.config.GetVersion(ctx, &catalog.GetRequest{Target: catalog.Target{Bucket: l.Bucket, Key: key, AccessKey: l.AccessKey}, Version: selector, AllowsPlaceholder: true})
 	if errors.Is(err, catalog.ErrNoSuchKey) || errors.Is(err, catalog.ErrNoSuchVersion) {
 		return nil, nil
 	}
@@ -169,7 +172,7 @@ func (l *listCall) findVersion(ctx context.Context, key string, selector catalog
 }
 
 func summarizeVersion(version *catalog.Version) catalog.ListEntry {
-	entry := catalog.ListEntry{Key: version.Key, Sequence: version.Sequence, Null: version.Null, Summary: record.Summary{
+	entry := catalog.ListEntry{Key: version.Key, Sequence: version.Sequence, Null: version.Null, Marker: version.Marker, Summary: record.Summary{
 		ModTime: version.ModTime, Size: version.Size, MD5: version.MD5, PartCount: len(version.Parts),
 		Algorithm: version.Checksum.Algorithm, Composite: version.Checksum.Composite, Foreign: version.Foreign,
 	}}

@@ -2,7 +2,7 @@ package listing
 
 import (
 	"context"
-	"fmt"
+	"errors"
 	"slices"
 	"strings"
 	"time"
@@ -24,18 +24,15 @@ func (l *listCall) appendItems(ctx context.Context, items []catalog.ListEntry, r
 		commonPrefix := l.getCommonPrefix(rows[0].key)
 		group := rows[:l.countGroupRows(rows, commonPrefix)]
 		rows = rows[len(group):]
-		item, isDecided := catalog.ListEntry{Key: commonPrefix}, true
-		var err error
+		item := catalog.ListEntry{Key: commonPrefix}
+		var isDecided bool
 		switch {
 		case commonPrefix != "":
 			isDecided = slices.ContainsFunc(group, func(row *listRow) bool { return row.has(rowIsFinal) })
 		case l.Mode == catalog.ListLatest:
-			item, isDecided, err = mergeNewestRows(group)
+			item, isDecided = mergeNewestRows(group)
 		default:
-			item, err = mergeCopies(group)
-		}
-		if err != nil {
-			return nil, nil, err
+			item, isDecided = mergeCopies(group)
 		}
 		if !isDecided {
 			undecided[len(items)] = group
@@ -82,55 +79,57 @@ func countCopies(rows []*listRow) int {
 
 // mergeCopies is record.Merge for rows. It returns the zero entry for a deleted record.
 // As in a read, a source wins against an owner that has the same revision.
-func mergeCopies(copies []*listRow) (catalog.ListEntry, error) {
+// Copies that are all corrupt decide nothing.
+func mergeCopies(copies []*listRow) (entry catalog.ListEntry, isDecided bool) {
 	var winner *listRow
 	for _, row := range copies {
 		switch {
 		case row.has(rowTombstone):
-			return catalog.ListEntry{}, nil
+			return catalog.ListEntry{}, true
 		case row.has(rowCorrupt):
 		case winner == nil, row.revision.Compare(winner.revision) > 0, row.revision == winner.revision && row.isSealed:
 			winner = row
 		}
 	}
 	if winner == nil {
-		return catalog.ListEntry{}, fmt.Errorf("key %q: %w", copies[0].key, record.ErrCorrupt)
+		return catalog.ListEntry{}, false
 	}
 	return catalog.ListEntry{
 		Key: winner.key, Sequence: winner.after, Summary: winner.summary,
 		Marker: winner.has(rowMarker), Null: winner.has(rowNull), Tiering: winner.tiering,
-	}, nil
+	}, true
 }
 
 // mergeNewestRows returns a key's entry, or the zero entry, from each set's newest
 // record. That decides nothing if a deleted record has older ones in its set.
-func mergeNewestRows(rows []*listRow) (entry catalog.ListEntry, isDecided bool, err error) {
+func mergeNewestRows(rows []*listRow) (entry catalog.ListEntry, isDecided bool) {
 	for len(rows) > 0 {
 		copies := rows[:countCopies(rows)]
-		if entry, err = mergeCopies(copies); entry.Marker {
+		entry, isDecided = mergeCopies(copies)
+		if entry.Marker {
 			break
 		}
-		if err != nil || entry.Key != "" {
-			return entry, true, err
+		if !isDecided || entry.Key != "" {
+			return entry, isDecided
 		}
 		if slices.ContainsFunc(copies, func(row *listRow) bool { return row.has(rowHasOlder) }) {
-			return catalog.ListEntry{}, false, nil
+			return catalog.ListEntry{}, false
 		}
 		rows = rows[len(copies):]
 	}
-	return catalog.ListEntry{}, true, nil
+	return catalog.ListEntry{}, true
 }
 
-// resolveItem decides a key or a common prefix by further reads. It returns the zero entry if there is none.
+// resolveItem decides an item by further reads. It returns the zero entry if there is none.
 func (l *listCall) resolveItem(ctx context.Context, rows []*listRow) (catalog.ListEntry, error) {
 	key := rows[len(rows)-1].key
 	commonPrefix := l.getCommonPrefix(key)
+	if commonPrefix == "" {
+		return l.resolveEntry(ctx, rows)
+	}
 	if l.Mode != catalog.ListUploads {
 		latest, err := l.findVersion(ctx, key, catalog.Selector{})
-		switch isListed := latest != nil && (!latest.Marker || l.Mode == catalog.ListVersions); {
-		case isListed && commonPrefix == "":
-			return summarizeVersion(latest), nil
-		case isListed || err != nil || commonPrefix == "":
+		if err != nil && !errors.Is(err, record.ErrCorrupt) || latest != nil && (!latest.Marker || l.Mode == catalog.ListVersions) {
 			return catalog.ListEntry{Key: commonPrefix}, err
 		}
 	}
@@ -141,4 +140,26 @@ func (l *listCall) resolveItem(ctx context.Context, rows []*listRow) (catalog.Li
 		return catalog.ListEntry{}, err
 	}
 	return catalog.ListEntry{Key: commonPrefix}, nil
+}
+
+// resolveEntry reads the version that rows leave open. The read waits until a corrupt copy is replaced. If that
+// needs a voter that is down, the entry has only its identity, so that one record cannot hide a page of others.
+func (l *listCall) resolveEntry(ctx context.Context, rows []*listRow) (catalog.ListEntry, error) {
+	row := rows[max(0, slices.IndexFunc(rows, func(row *listRow) bool { return row.has(rowCorrupt) }))]
+	identity := catalog.ListEntry{Key: row.key, Sequence: row.after, Null: row.has(rowNull)}
+	var selector catalog.Selector
+	switch l.Mode {
+	case catalog.ListUploads:
+		return identity, nil
+	case catalog.ListVersions:
+		selector.Sequence = row.after
+	}
+	version, err := l.findVersion(ctx, row.key, selector)
+	switch {
+	case errors.Is(err, record.ErrCorrupt):
+		return identity, nil
+	case version == nil || version.Marker && l.Mode == catalog.ListLatest:
+		return catalog.ListEntry{}, err
+	}
+	return summarizeVersion(version), nil
 }

@@ -16,6 +16,9 @@ func evaluateGet(k *keyContext, payload []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
+	if !version.value.IsIntact() {
+		return nil, record.ErrCorrupt
+	}
 	if withBody && version.value.Size() <= catalog.MaxSmallBodyBytes {
 		k.attachedBody = catalog.Body{Set: version.bodySet, Location: version.value.Location()}
 	}
