@@ -33,9 +33,8 @@ type appender struct {
 	results  chan *logWrite
 
 	// The Raft loop owns these fields.
-	pending   *logWrite
-	busy      bool
-	startTime time.Time
+	pending *logWrite
+	busy    bool
 }
 
 func newAppender(g *Group, storage *logStorage) *appender {
@@ -105,59 +104,6 @@ func (l *raftLoop) runWhenDurable(callback func()) {
 	if a := l.appender; a.busy || a.pending.hasFrame {
 		a.pending.callbacks = append(a.pending.callbacks, callback)
 	} else {
-		callback()
-	}
-}
-
-// queueAppend handles MsgStorageAppend. A new commit index alone is not worth a write.
-func (l *raftLoop) queueAppend(m *raftpb.Message, mustSync bool) {
-	if len(m.Entries) > 0 {
-		l.appendToLog(l.storage.getPosition(m.Entries[0].GetIndex()-1), m.Entries)
-	} else if mustSync {
-		l.saveState()
-	}
-	if a := l.appender; a.busy || a.pending.hasFrame || len(a.pending.responses) > 0 {
-		a.pending.responses = append(a.pending.responses, m.Responses...)
-	} else {
-		l.deliverResponses(m.Responses)
-	}
-}
-
-func (l *raftLoop) deliverResponses(responses []*raftpb.Message) {
-	for _, response := range responses {
-		if response.GetTo() == l.state.id {
-			l.step(response)
-		} else {
-			l.sendMessage(response)
-		}
-	}
-}
-
-func (l *raftLoop) startWrite() {
-	a := l.appender
-	if write := a.pending; !a.busy && (write.hasFrame || len(write.released) > 0) {
-		write.frame.state = *l.state
-		a.pending, a.busy, a.startTime = &logWrite{}, true, l.now
-		a.requests <- write
-	}
-}
-
-func (l *raftLoop) finishWrite(write *logWrite) {
-	a := l.appender
-	l.detectStall()
-	a.busy = false
-	if write.hasFrame {
-		l.storage.setLocations(write.frame.entries, write.locations)
-		l.recordSegmentWrite(write.segment)
-	}
-	if next := a.pending; !next.hasFrame { // its responses waited only for this write
-		write.responses, next.responses = append(write.responses, next.responses...), nil
-		write.callbacks, next.callbacks = append(write.callbacks, next.callbacks...), nil
-	}
-	l.startWrite()
-	l.deliverResponses(write.responses)
-	l.processReady()
-	for _, callback := range write.callbacks {
 		callback()
 	}
 }

@@ -127,35 +127,3 @@ func (a *applier) decodeCommands(task applyTask) error {
 	}
 	return nil
 }
-
-// dispatchEntries handles MsgStorageApply.
-func (l *raftLoop) dispatchEntries(m *raftpb.Message) {
-	for _, entry := range m.Entries {
-		if entry.GetType() != raftpb.EntryNormal {
-			l.applyMembershipEntry(entry)
-		}
-	}
-	if l.dispatchedIndex == l.storage.appliedIndex {
-		l.applyStartTime = l.now
-	}
-	node, lastIndex := l.raft, m.Entries[len(m.Entries)-1].GetIndex()
-	l.dispatchedIndex = lastIndex
-	task := applyTask{
-		entries:    m.Entries,
-		batches:    l.popProposedBatches(lastIndex),
-		membership: l.state.membership,
-		onApplied: func() {
-			l.storage.appliedIndex, l.applyStartTime = min(lastIndex, l.dispatchedIndex), l.now
-			if node == l.raft {
-				l.deliverResponses(m.Responses)
-			}
-		},
-	}
-	if l.leadership == nil && len(l.reads.batches) == 0 && l.now.Sub(l.dispatchTime) < followerApplyDelay {
-		l.group.applier.tasks.pushDelayed(task, followerApplyDelay)
-	} else {
-		l.group.applier.tasks.push(task)
-	}
-	l.dispatchTime = l.now
-	l.group.host.starvation.requestSample()
-}

@@ -26,7 +26,7 @@ var errClosed = errors.New("replica is closed")
 // Four goroutines run it. The Raft loop (loop.go) owns all protocol state. The
 // appender (appender.go) writes the log, the applier (applier.go) calls the state
 // machine, and the supervisor (supervisor.go) polls peers for bootstrap, recovery
-// and membership changes.
+// and membership changes. pipeline.go follows a write through them.
 type Group struct {
 	host   *Host
 	config GroupConfig

@@ -8,91 +8,104 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 )
 
-// A commit needs only a quorum. So a loaded leader sends each entry at once to the
-// voters that have answered fastest, and merges several entries into one append for
-// the others. To Raft, a held append is one that the network has delayed.
 const (
-	maxAppendDelay = 40 * time.Millisecond // below busyMessageGap
-	maxHeldBytes   = 256 << 10
+	// maxAppendDelay keeps a held follower on the short election timeout: see busyMessageGap.
+	maxAppendDelay = 40 * time.Millisecond
+	// maxHeldBytes is the size at which an append costs more to transfer than its round does.
+	maxHeldBytes = 256 << 10
 	// commitNoticeDelay is how long, without load, an append without entries waits to be merged.
+	// A sequential client's next entry usually follows within it.
 	commitNoticeDelay = 10 * time.Millisecond
 )
 
+// appendHolder merges a leader's appends. A commit needs only a quorum, so a loaded leader sends each
+// entry at once to the voters that have answered fastest, and several in one append to the others.
+//
+// To Raft, a held append is one that the network has delayed. A follower's appends leave in
+// order, and at most maxAppendDelay late if the caller calls releaseDue when it says.
+type appendHolder struct {
+	transmit    func(*raftpb.Message)
+	held        map[uint64]*heldAppend // by follower
+	eagerVoters []uint64               // empty without load, when all followers are eager
+}
+
 // heldAppend is the part of the log that Raft has sent to a follower and the leader has not.
 type heldAppend struct {
-	message  *raftpb.Message // nil if nothing is held
-	size     int
-	deadline time.Time
+	message   *raftpb.Message
+	byteCount int
+	deadline  time.Time
+}
+
+func newAppendHolder(transmit func(*raftpb.Message)) appendHolder {
+	return appendHolder{transmit: transmit, held: map[uint64]*heldAppend{}}
 }
 
 // chooseEagerVoters keeps the previous choice unless another voter has overtaken one of them.
-func (l *raftLoop) chooseEagerVoters() {
-	s, members := l.leadership, l.state.membership
-	if !s.pacer.IsLoaded() {
-		s.eagerVoters = s.eagerVoters[:0]
+func (h *appendHolder) chooseEagerVoters(isLoaded bool, members membership, leaderID uint64, getMatchIndex func(uint64) uint64) {
+	if !isLoaded {
+		h.eagerVoters = h.eagerVoters[:0]
 		return
 	}
-	voters := slices.DeleteFunc(s.eagerVoters, func(id uint64) bool { return !members.isVoter(id) })
+	voters := slices.DeleteFunc(h.eagerVoters, func(id uint64) bool { return !members.isVoter(id) })
 	for _, id := range members.Voters {
-		if id != l.state.id && !slices.Contains(voters, id) {
+		if id != leaderID && !slices.Contains(voters, id) {
 			voters = append(voters, id)
 		}
 	}
-	slices.SortStableFunc(voters, func(a, b uint64) int { return cmp.Compare(s.getFollower(b).matchIndex, s.getFollower(a).matchIndex) })
-	s.eagerVoters = voters[:members.getQuorum()-1]
+	slices.SortStableFunc(voters, func(a, b uint64) int { return cmp.Compare(getMatchIndex(b), getMatchIndex(a)) })
+	h.eagerVoters = voters[:members.getQuorum()-1]
 }
 
 // sendAppend merges an append into the follower's held one, and sends that unless it may wait.
-func (l *raftLoop) sendAppend(m *raftpb.Message) {
-	s := l.leadership
-	held, isLoaded := &s.getFollower(m.GetTo()).held, len(s.eagerVoters) > 0
-	if first := held.message; first != nil && first.GetIndex()+uint64(len(first.Entries)) == m.GetIndex() {
-		first.Entries, first.Commit = append(first.Entries, m.Entries...), m.Commit
+func (h *appendHolder) sendAppend(m *raftpb.Message, now time.Time, commitIndex uint64) {
+	held, isLoaded := h.held[m.GetTo()], len(h.eagerVoters) > 0
+	if held != nil && held.message.GetIndex()+uint64(len(held.message.Entries)) == m.GetIndex() {
+		held.message.Entries, held.message.Commit = append(held.message.Entries, m.Entries...), m.Commit
 	} else {
-		l.releaseAppend(held)
+		h.releaseAppend(m.GetTo())
 		m.Entries = slices.Clone(m.Entries) // Raft owns the original
-		*held = heldAppend{message: m, deadline: l.now.Add(commitNoticeDelay)}
+		held = &heldAppend{message: m, deadline: now.Add(commitNoticeDelay)}
 		if isLoaded {
-			held.deadline = l.now.Add(maxAppendDelay)
+			held.deadline = now.Add(maxAppendDelay)
 		}
+		h.held[m.GetTo()] = held
 	}
 	for _, entry := range m.Entries {
-		held.size += len(entry.Data)
+		held.byteCount += len(entry.Data)
 	}
-	isCatchingUp := m.GetIndex() < l.state.commit
-	if len(m.Entries) > 0 && (!isLoaded || isCatchingUp || held.size >= maxHeldBytes || slices.Contains(s.eagerVoters, m.GetTo())) {
-		l.releaseAppend(held)
-	}
-}
-
-func (l *raftLoop) releaseAppend(held *heldAppend) {
-	if held.message != nil {
-		l.transmit(held.message)
-		*held = heldAppend{}
+	isCatchingUp := m.GetIndex() < commitIndex
+	isEager := !isLoaded || slices.Contains(h.eagerVoters, m.GetTo())
+	if len(m.Entries) > 0 && (isEager || isCatchingUp || held.byteCount >= maxHeldBytes) {
+		h.releaseAppend(m.GetTo())
 	}
 }
 
-// advanceHeldAppends sends the appends that are due, or that hold an entry whose commit is late.
-func (l *raftLoop) advanceHeldAppends() (next time.Time) {
-	s := l.leadership
-	if s == nil {
-		return next
+func (h *appendHolder) releaseAppend(follower uint64) {
+	if held := h.held[follower]; held != nil {
+		delete(h.held, follower)
+		h.transmit(held.message)
 	}
-	for _, f := range s.followers {
-		if f.held.message == nil {
-			continue
+}
+
+func (h *appendHolder) releaseAll() {
+	for follower := range h.held {
+		h.releaseAppend(follower)
+	}
+}
+
+// releaseDue sends the appends that are due, or that hold one of the uncommitted batches for hedgeDelay
+// or longer, because an eager voter is then probably slow. It returns when the next one is due, or zero.
+func (h *appendHolder) releaseDue(now time.Time, uncommitted []*proposalBatch, hedgeDelay time.Duration) (next time.Time) {
+	for follower, held := range h.held {
+		deadline := held.deadline
+		isHeld := func(batch *proposalBatch) bool { return batch.index > held.message.GetIndex() }
+		if index := slices.IndexFunc(uncommitted, isHeld); index >= 0 && len(held.message.Entries) > 0 {
+			deadline = selectEarlier(deadline, uncommitted[index].proposeTime.Add(hedgeDelay))
 		}
-		deadline := f.held.deadline
-		isHeld := func(batch *proposalBatch) bool { return batch.index > f.held.message.GetIndex() }
-		if index := slices.IndexFunc(s.proposed, isHeld); index >= 0 && len(f.held.message.Entries) > 0 {
-			if hedgeTime := s.proposed[index].proposeTime.Add(s.pacer.GetHedgeDelay()); hedgeTime.Before(deadline) {
-				deadline = hedgeTime
-			}
-		}
-		if !l.now.Before(deadline) || s.transferTarget != 0 {
-			l.releaseAppend(&f.held)
-		} else if next.IsZero() || deadline.Before(next) {
-			next = deadline
+		if now.Before(deadline) {
+			next = selectEarlier(next, deadline)
+		} else {
+			h.releaseAppend(follower)
 		}
 	}
 	return next

@@ -8,18 +8,6 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/poolstore/poolstore/internal/reserve"
-	"github.com/poolstore/poolstore/internal/wait"
-)
-
-const (
-	// A replica whose log write or apply call takes longer than this gives up the
-	// leadership and declines transfers for stallCooldown.
-	writeStallTimeout       = 800 * time.Millisecond
-	applyStallTimeout       = 1500 * time.Millisecond
-	stallCooldown           = 20 * time.Second
-	maxUnansweredHeartbeats = 4
-	// transferTimeout bounds how long proposals are held back for a transfer.
-	transferTimeout = 500 * time.Millisecond
 )
 
 // leadership is the state of one term as leader.
@@ -33,9 +21,7 @@ type leadership struct {
 
 	proposed      []*proposalBatch // in the log and not yet with the applier
 	proposedBytes int
-	pacer         wait.Pacer
-	followsBursts bool     // the last entry followed a call of EndBurst
-	eagerVoters   []uint64 // empty without load, when all followers are eager
+	appends       appendHolder
 	readQuorum    readQuorum
 
 	transferTarget   uint64
@@ -54,7 +40,6 @@ type follower struct {
 	dialledTick int // the same at the last dialled response
 	// snapshotIndex is the index of the last snapshot that was opened for the follower.
 	snapshotIndex uint64
-	held          heldAppend
 }
 
 func (s *leadership) getFollower(id uint64) *follower {
@@ -63,6 +48,8 @@ func (s *leadership) getFollower(id uint64) *follower {
 	}
 	return s.followers[id]
 }
+
+func (s *leadership) getMatchIndex(id uint64) uint64 { return s.getFollower(id).matchIndex }
 
 func (f *follower) recordResponse(m *raftpb.Message, now time.Time, tickCount int) {
 	if f.contactTime = now; isDialledResponse(m) {
@@ -82,10 +69,11 @@ func (l *raftLoop) updateLeader(state *raft.SoftState) {
 	l.leaderID, l.raftState = state.Lead, state.RaftState
 	l.failReads()
 	if state.Lead != 0 {
-		l.election.failureCount = 0
+		l.timer.failureCount = 0
 	}
 	if old := l.leadership; old != nil {
 		l.leadership = nil
+		l.pacing.endLeadership()
 		l.resetElectionTimer(electionTimeout)
 		if old.cancel != nil {
 			old.cancel()
@@ -98,6 +86,7 @@ func (l *raftLoop) updateLeader(state *raft.SoftState) {
 		l.leadership = &leadership{
 			firstIndex:   l.storage.getLast().Index + 1,
 			nextTickTime: l.now,
+			appends:      newAppendHolder(l.transmit),
 			followers:    make(map[uint64]*follower),
 		}
 		l.group.proposals.setOpen(true)
@@ -130,6 +119,17 @@ func (l *raftLoop) advanceLeadership() time.Time {
 		l.raft.Tick()
 	}
 	return s.nextTickTime
+}
+
+func (l *raftLoop) advanceHeldAppends() time.Time {
+	s := l.leadership
+	if s == nil {
+		return time.Time{}
+	}
+	if s.transferTarget != 0 {
+		s.appends.releaseAll()
+	}
+	return s.appends.releaseDue(l.now, s.proposed, l.pacing.entries.GetHedgeDelay())
 }
 
 // checkQuorum deposes a leader that no quorum has answered for maxUnansweredHeartbeats.
@@ -168,19 +168,12 @@ func (l *raftLoop) startLeading() {
 	})
 }
 
-// detectStall reports, and records, whether the disk or the state machine is stuck.
 func (l *raftLoop) detectStall() bool {
-	isWriteStalled := l.appender.busy && l.now.Sub(l.appender.startTime) > writeStallTimeout
-	isApplyStalled := l.dispatchedIndex > l.storage.appliedIndex && l.now.Sub(l.applyStartTime) > applyStallTimeout
-	// A follower that catches up applies large batches, and may lead as soon as it is done.
-	if isWriteStalled || isApplyStalled && l.leadership != nil {
-		l.slowTime = l.now
-	}
-	return isWriteStalled || isApplyStalled
+	return l.stalls.detectStall(l.now, l.appender.busy, l.dispatchedIndex > l.storage.appliedIndex, l.leadership != nil)
 }
 
 func (l *raftLoop) isFitToLead() bool {
-	return l.mayCampaign() && !l.resigned && l.now.Sub(l.slowTime) > stallCooldown &&
+	return l.mayCampaign() && !l.resigned && !l.stalls.isCoolingDown(l.now) &&
 		l.state.commit < l.storage.appliedIndex+maxApplyLag/4
 }
 

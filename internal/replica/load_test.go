@@ -64,7 +64,7 @@ func TestUncommittedEntryConfirmsNoRead(t *testing.T) {
 		for range 3 {
 			require.NoError(t, leader.ReadBarrier(t.Context()))
 		}
-		entryBatchCount, err := queryLoop(t.Context(), leader.Group, func(l *raftLoop, reply func(int)) { reply(l.reads.entryBatchCount) })
+		entryBatchCount, err := queryLoop(t.Context(), leader.Group, func(l *raftLoop, reply func(int)) { reply(l.pacing.entryBatchCount) })
 		require.NoError(t, err)
 		require.Equal(t, 2, entryBatchCount, "only the first barrier needs heartbeats")
 

@@ -24,8 +24,6 @@ type raftLoop struct {
 	appender        *appender
 	dispatchedIndex uint64 // the last index given to the applier
 	dispatchTime    time.Time
-	applyStartTime  time.Time
-	slowTime        time.Time // when the disk or the applier was last seen stuck
 	resigned        bool
 	restoring       bool // a snapshot is being fetched
 
@@ -37,6 +35,10 @@ type raftLoop struct {
 	recovery   recovery
 	reads      readState
 	truncation truncation
+
+	pacing pacing
+	timer  electionTimer
+	stalls stallDetector
 
 	dialledResponseTime time.Time // see isDialledResponse
 	publishedMembership membership
@@ -118,12 +120,15 @@ func (l *raftLoop) runIteration() time.Time {
 	l.processReady()
 	next := l.now.Add(time.Hour)
 	for _, advance := range [...]func(*raftLoop) time.Time{
-		(*raftLoop).advanceElection, (*raftLoop).advanceLeadership, (*raftLoop).advanceProposals,
-		(*raftLoop).advanceReads, (*raftLoop).advanceReadHedge, (*raftLoop).advanceHeldAppends, (*raftLoop).advanceTruncation,
+		(*raftLoop).advanceElection,
+		(*raftLoop).advanceLeadership,
+		(*raftLoop).advanceProposals, // before the reads, which an entry may confirm
+		(*raftLoop).advanceReads,
+		(*raftLoop).advanceReadHedge,
+		(*raftLoop).advanceHeldAppends,
+		(*raftLoop).advanceTruncation,
 	} {
-		if deadline := advance(l); !deadline.IsZero() && deadline.Before(next) {
-			next = deadline
-		}
+		next = selectEarlier(next, advance(l))
 		l.processReady()
 	}
 	l.startWrite()

@@ -17,13 +17,13 @@ func (l *raftLoop) sendMessage(m *raftpb.Message) {
 	switch m.GetType() {
 	case raftpb.MsgApp:
 		if leadership != nil && m.GetTerm() == l.state.term {
-			l.sendAppend(m)
+			leadership.appends.sendAppend(m, l.now, l.state.commit)
 			return
 		}
 	case raftpb.MsgReadIndexResp:
 		if leadership != nil {
-			l.releaseAppend(&leadership.getFollower(m.GetTo()).held) // the follower waits for the commit index
-			m.Index = new(max(m.GetIndex(), leadership.firstIndex))  // see confirmRead
+			leadership.appends.releaseAppend(m.GetTo())             // the follower waits for the commit index
+			m.Index = new(max(m.GetIndex(), leadership.firstIndex)) // see confirmRead
 		}
 	case raftpb.MsgHeartbeat:
 		if leadership != nil && m.GetTerm() == l.state.term {
@@ -110,8 +110,8 @@ func (l *raftLoop) receiveLeaderMessage(m *raftpb.Message) {
 		l.step(m) // tells the sender that it is deposed
 		return
 	}
-	l.election.recordLeaderMessage(l.now)
-	l.resetElectionTimer(l.election.getTimeout())
+	l.timer.recordLeaderMessage(l.now)
+	l.resetElectionTimer(l.timer.getTimeout())
 	switch m.GetType() {
 	case raftpb.MsgHeartbeat:
 		if l.checkAcknowledgedEntry(m) {

@@ -41,7 +41,7 @@ func (l *raftLoop) requestReadIndex(requestContext []byte) {
 		return
 	}
 	q := &l.leadership.readQuorum
-	q.targets, q.responders, q.hedgeTime = q.responders, q.targets[:0], l.now.Add(max(minReadHedgeDelay, l.reads.pacer.GetHedgeDelay()))
+	q.targets, q.responders, q.hedgeTime = q.responders, q.targets[:0], l.now.Add(max(minReadHedgeDelay, l.pacing.reads.GetHedgeDelay()))
 	if len(q.targets)+1 < l.state.membership.getQuorum() {
 		q.targets, q.hedgeTime = q.targets[:0], time.Time{}
 	}

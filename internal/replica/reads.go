@@ -8,13 +8,9 @@ import (
 	"go.etcd.io/raft/v3"
 
 	"github.com/poolstore/poolstore/internal/codec"
-	"github.com/poolstore/poolstore/internal/wait"
 )
 
 const (
-	minReadInterval = time.Millisecond
-	// After maxEntryReadBatches, heartbeats confirm one batch, which measures their round again.
-	maxEntryReadBatches = 16
 	// readTimeout bounds a barrier whose request is lost or whose replica lags.
 	readTimeout = 3 * time.Second
 	// readersPerGoroutine spreads the callbacks of a large batch over several cores.
@@ -60,10 +56,8 @@ type readBatch struct {
 }
 
 type readState struct {
-	batches         []readBatch // only the last can be unconfirmed
-	sequence        uint64      // identifies the last request; starts at random
-	pacer           wait.Pacer
-	entryBatchCount int // batches that entries have confirmed since heartbeats last did
+	batches  []readBatch // only the last can be unconfirmed
+	sequence uint64      // identifies the last request; starts at random
 }
 
 func (r *readState) hasUnconfirmedBatch() bool {
@@ -113,7 +107,7 @@ func (l *raftLoop) notifyReaders(callbacks []func(error), err error) {
 func (l *raftLoop) confirmRead(state raft.ReadState) {
 	if r := &l.reads; r.hasUnconfirmedBatch() && codec.NewReader(state.RequestCtx).Uint64() == r.sequence {
 		r.batches[len(r.batches)-1].index = state.Index
-		r.pacer.RecordRound(l.now.Sub(r.pacer.GetLastTime()))
+		l.pacing.reads.RecordRound(l.now.Sub(l.pacing.reads.GetLastTime()))
 		if l.leadership != nil { // a sole voter answers before it has committed in its term
 			r.batches[len(r.batches)-1].index = max(state.Index, l.leadership.firstIndex)
 		} else {
@@ -144,31 +138,14 @@ func (l *raftLoop) failReads() {
 	l.reads.batches = nil
 }
 
-// doEntriesConfirmReads reports whether barriers wait for the next entry and need no
-// messages. They do under write load, unless the disks make a commit much slower than heartbeats.
-func (l *raftLoop) doEntriesConfirmReads() bool {
-	s, r := l.leadership, &l.reads
-	return s != nil && s.pacer.IsLoaded() && s.pacer.GetBaseRound() < 2*r.pacer.GetBaseRound() &&
-		r.entryBatchCount < maxEntryReadBatches && !r.hasUnconfirmedBatch()
-}
-
 // takeReadersForEntry must be called before the entry is sent. Its commit then proves,
 // as heartbeats would, that no other leader had committed anything when the barriers began.
 func (l *raftLoop) takeReadersForEntry() []func(error) {
-	if !l.doEntriesConfirmReads() || l.group.readers.isEmpty() {
+	if !l.pacing.doEntriesConfirmReads() || l.reads.hasUnconfirmedBatch() || l.group.readers.isEmpty() {
 		return nil
 	}
-	l.reads.entryBatchCount++
+	l.pacing.entryBatchCount++
 	return l.group.readers.popAll(false)
-}
-
-// getMinReadInterval spaces barriers like entries while writes load the leader. Reads alone keep
-// the short interval: their batches are large anyway, and latency limits their clients.
-func (l *raftLoop) getMinReadInterval() time.Duration {
-	if l.leadership == nil {
-		return minReadInterval
-	}
-	return max(minReadInterval, l.leadership.pacer.GetLoadInterval(l.now))
 }
 
 // advanceReads completes the barriers that are satisfied and requests a read index for the queued ones.
@@ -180,8 +157,8 @@ func (l *raftLoop) advanceReads() time.Time {
 			l.notifyReaders(queue.popAll(false), ErrNotLeader)
 			return time.Time{}
 		}
-		dueTime := r.pacer.GetNextTime(l.getMinReadInterval())
-		if l.doEntriesConfirmReads() {
+		dueTime := l.pacing.getReadDueTime(l.now)
+		if l.pacing.doEntriesConfirmReads() {
 			dueTime = l.getProposalDueTime()
 		}
 		if l.now.Before(dueTime) {
@@ -190,8 +167,8 @@ func (l *raftLoop) advanceReads() time.Time {
 		callbacks := queue.popAll(false)
 		r.batches = append(r.batches, readBatch{callbacks: callbacks, deadline: l.now.Add(readTimeout)})
 		l.group.host.starvation.requestSample()
-		r.pacer.RecordBatch(l.now, len(callbacks))
-		r.sequence, r.entryBatchCount = r.sequence+1, 0
+		l.pacing.recordReadRound(l.now, len(callbacks))
+		r.sequence++
 		l.requestReadIndex(codec.AppendUint64(nil, r.sequence))
 	}
 	if len(r.batches) > 0 {

@@ -136,7 +136,7 @@ func (l *raftLoop) startGeneration(voters []uint64) {
 		state.membership = membership{Generation: state.membership.Generation + 1, Version: 1, Voters: voters}
 		l.recovery = recovery{isIdentitySaved: true}
 	})
-	l.election.deadline = l.now
+	l.timer.deadline = l.now
 }
 
 // pollRequest asks a replica for its report.

@@ -1,0 +1,96 @@
+package replica
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/poolstore/poolstore/internal/codec"
+)
+
+const (
+	// targetEntryBytes is the size at which an entry takes no further commands. Its transfer then costs more than its round.
+	targetEntryBytes = 1 << 20
+	// maxQueuedBytes holds a few proposals of MaxProposalBytes.
+	maxQueuedBytes = 64 << 20
+	// maxProposedBytes bounds the entries that are in the log but not yet with the applier.
+	maxProposedBytes = 16 << 20
+)
+
+// proposalBatch is the commands of one log entry, each with a length prefix.
+type proposalBatch struct {
+	data        []byte
+	callbacks   []func(any, error)
+	index       uint64
+	size        int
+	proposeTime time.Time
+}
+
+func failBatches(batches []*proposalBatch, err error) {
+	for _, batch := range batches {
+		for _, done := range batch.callbacks {
+			done(nil, err)
+		}
+	}
+}
+
+// proposalQueue holds commands that are not in the log yet.
+type proposalQueue struct {
+	mutex         sync.Mutex
+	open          bool // the replica leads
+	batches       []*proposalBatch
+	size          int
+	spareBuffer   []byte
+	hasBurstEnded atomic.Bool // since the last entry
+}
+
+// push reports whether the command has started a new batch.
+func (q *proposalQueue) push(data []byte, done func(any, error)) (isFirst bool, err error) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	switch {
+	case len(data) > MaxProposalBytes:
+		return false, ErrTooLarge
+	case !q.open:
+		return false, ErrNotLeader
+	case q.size+len(data) > maxQueuedBytes:
+		return false, ErrOverloaded
+	}
+	if isFirst = len(q.batches) == 0 || q.batches[len(q.batches)-1].size >= targetEntryBytes; isFirst {
+		q.batches, q.spareBuffer = append(q.batches, &proposalBatch{data: q.spareBuffer}), nil
+	}
+	batch := q.batches[len(q.batches)-1]
+	batch.data, batch.callbacks = codec.AppendBytes(batch.data, data), append(batch.callbacks, done)
+	q.size += len(batch.data) - batch.size
+	batch.size = len(batch.data)
+	return isFirst, nil
+}
+
+// pop returns the oldest batch if it is full or takePartial is set, and whether any remains.
+func (q *proposalQueue) pop(takePartial bool) (batch *proposalBatch, hasMore bool) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if len(q.batches) > 0 && (takePartial || q.batches[0].size >= targetEntryBytes) {
+		batch, q.batches[0] = q.batches[0], nil
+		q.batches = q.batches[1:]
+		q.size -= batch.size
+	}
+	return batch, len(q.batches) > 0
+}
+
+func (q *proposalQueue) recycleBuffer(buffer []byte) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if cap(buffer) <= maxRetainedBufferBytes && cap(buffer) > cap(q.spareBuffer) {
+		q.spareBuffer = buffer[:0]
+	}
+}
+
+// setOpen returns the batches that were queued.
+func (q *proposalQueue) setOpen(open bool) []*proposalBatch {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	batches := q.batches
+	q.open, q.batches, q.size, q.spareBuffer = open, nil, 0, nil
+	return batches
+}
