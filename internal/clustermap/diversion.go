@@ -220,9 +220,10 @@ func (p *planner) startFromLargestHolders(diversions []Diversion) {
 		var surplusBytes int64 // of the keeper over the owners
 		for _, set := range p.sets {
 			for _, tally := range p.measured.Usage[set].listSlots(diversion.Slots) {
-				if set == diversion.Set {
+				switch set {
+				case diversion.Set:
 					surplusBytes += tally.GetStoredBytes()
-				} else if set == p.owners[tally.Slot] {
+				case p.owners[tally.Slot]:
 					surplusBytes -= tally.GetStoredBytes()
 				}
 			}

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/control"
 	"github.com/poolstore/poolstore/internal/drive/drivetest"
 	"github.com/poolstore/poolstore/internal/rpc/rpctest"
@@ -168,5 +169,39 @@ func TestStopHaltsSetsThatAreCutOffAfterAcknowledgingIt(t *testing.T) {
 		c.Heal()
 		c.waitUntilHealthy()
 		c.requireObjectsReadable()
+	})
+}
+
+func TestNodeWithOneBlockedDriveAcknowledges(t *testing.T) {
+	runWithNetwork(t, func(t *testing.T, c *testCluster) {
+		c.driveCount = 2
+		c.createCluster(3, 3)
+		release := make(chan struct{})
+		defer close(release)
+		for _, s := range c.servers {
+			s.drives[1].SetFaultHook(func(operation drivetest.Operation, name string) error {
+				if strings.HasPrefix(name, "control/node") && operation != drivetest.OperationRead {
+					<-release
+				}
+				return nil
+			})
+		}
+		c.requireApplied(startRebalance)
+	})
+}
+
+func TestLeaderWithABlockedLogIsReplaced(t *testing.T) {
+	runWithCluster(t, []int{5}, func(t *testing.T, c *testCluster) {
+		leader, release := c.getLeader(), make(chan struct{})
+		defer close(release)
+		leader.drives[0].SetFaultHook(func(_ drivetest.Operation, name string) error {
+			if strings.HasPrefix(name, "control/voter") {
+				<-release
+			}
+			return nil
+		})
+		startTime := time.Now()
+		require.NoError(t, c.getAgent().CreateBucket(t.Context(), clustermap.Bucket{Name: "later"}))
+		require.Less(t, time.Since(startTime), 10*time.Second)
 	})
 }

@@ -15,7 +15,6 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
-	"github.com/poolstore/poolstore/internal/fault"
 )
 
 const (
@@ -35,10 +34,9 @@ type Agent struct {
 	incarnation string // random
 
 	// adoptLock serializes changes of the identity and the view, and the writes of the state file.
-	adoptLock        channelLock
-	persistedVersion uint64
-	persistedDrives  []string // UUIDs of the drives that were working at the last write
-	undecidedTimer   *time.Timer
+	adoptLock      channelLock
+	store          viewStore
+	undecidedTimer *time.Timer
 
 	nodeID        atomic.Uint32
 	view          atomic.Pointer[viewState]
@@ -56,6 +54,7 @@ type Agent struct {
 
 	refresher      refresher
 	diversionCalls singleflight.Group
+	driveCalls     singleflight.Group
 	waiting        waitingList
 	reservation    reservation
 	voter          atomic.Pointer[voter]
@@ -141,6 +140,7 @@ func (a *Agent) Close() error {
 	if a.undecidedTimer != nil {
 		a.undecidedTimer.Stop()
 	}
+	a.store.writers.Wait()
 	return nil
 }
 
@@ -268,29 +268,12 @@ func (a *Agent) hasJoined() bool {
 	}
 }
 
-// nodeReport is a node's reply to a publication.
-type nodeReport struct {
-	Stamp stamp
-	// Problem says why the node does not acknowledge Stamp. It is empty if Stamp is durable.
-	Problem string `json:",omitempty"`
-	Drives  []driveReport
-	// Incarnation differs after each restart, in which the node's drives may have lost shards.
-	Incarnation string
-	Replicas    []ReplicaReport `json:",omitempty"`
-	Faults      []fault.Report  `json:",omitempty"`
-	Build       Build
-}
-
 func (a *Agent) handlePublish(_ context.Context, p *publication) (nodeReport, error) {
 	err := a.adoptPublication(p)
 	if err == nil && !a.hasJoined() {
 		err = errors.New("the node's services failed to start; see its log")
 	}
-	report := nodeReport{Stamp: a.view.Load().stamp, Drives: a.measureDrives(), Build: a.describeBuild()}
-	report.Incarnation, report.Faults = a.incarnation, a.config.Faults.ListReports()
-	if a.hasJoined() {
-		report.Replicas = a.services.ListReplicas()
-	}
+	report := a.buildReport()
 	if unsupported := checkFormatSupported(a.view.Load().pending.value); err == nil && unsupported != nil {
 		report.Problem = unsupported.Error()
 	}

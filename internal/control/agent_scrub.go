@@ -15,10 +15,13 @@ const ScrubInterval = 30 * time.Second
 // scrubFiles rewrites damaged state files from memory, and restarts a voter whose log is damaged.
 func (a *Agent) scrubFiles() error {
 	for _, local := range a.listWorkingDrives() {
-		if _, err := drive.ReadFile(local.FS, nodeStateFile, fileVersion); errors.Is(err, drive.ErrCorrupt) {
+		_, err := callDrive(&a.driveCalls, "scrub "+local.UUID, func() ([]byte, error) {
+			return drive.ReadFile(local.FS, nodeStateFile, fileVersion)
+		})
+		if errors.Is(err, drive.ErrCorrupt) {
 			a.config.Logger.Warn("rewriting a damaged copy of the cluster map", "drive", local.Path)
 			a.adoptLock.lock()
-			a.persistedDrives = nil
+			a.store.markDamaged(local.UUID)
 			err := a.persistView(a.GetNodeID())
 			if a.adoptLock.unlock(); err != nil {
 				return err

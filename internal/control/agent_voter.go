@@ -3,6 +3,8 @@ package control
 import (
 	"context"
 	"errors"
+	"fmt"
+	"io/fs"
 	"slices"
 	"time"
 
@@ -77,10 +79,10 @@ func (a *Agent) reconcileVoter() error {
 		a.config.Logger.Error("control replica stopped", "drive", current.drive.Path, "error", current.group.Err())
 		a.closeVoter()
 	}
-	storedIndex := slices.IndexFunc(drives, func(local LocalDrive) bool {
-		_, err := local.FS.List(voterDirectory)
-		return err == nil
+	_, errs := mapConcurrently(drives, func(local LocalDrive) ([]string, error) {
+		return callDrive(&a.driveCalls, "list "+local.UUID, func() ([]string, error) { return local.FS.List(voterDirectory) })
 	})
+	storedIndex := slices.Index(errs, nil)
 	assignedIndex := slices.IndexFunc(drives, func(local LocalDrive) bool { return isVoterDrive(m, local) })
 	isRemoved := !slices.Contains(listVoterNodes(m), a.GetNodeID()) && a.settledEpoch.Load() == uint32(m.Epoch)
 	switch {
@@ -92,6 +94,8 @@ func (a *Agent) reconcileVoter() error {
 	case a.voter.Load() != nil:
 	case storedIndex >= 0:
 		return a.openVoter(drives[storedIndex])
+	case assignedIndex >= 0 && slices.ContainsFunc(errs, func(err error) bool { return !errors.Is(err, fs.ErrNotExist) }):
+		return fmt.Errorf("a drive that may hold the replica cannot be listed: %w", errors.Join(errs...))
 	case assignedIndex >= 0:
 		return a.openVoter(drives[assignedIndex])
 	}

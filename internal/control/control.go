@@ -64,11 +64,11 @@ type LocalDrive struct {
 	Recovering bool
 }
 
-// ReplicaReport is the state of one of a node's catalog replicas.
-type ReplicaReport struct {
-	Set clustermap.SetID
-	replica.Status
-	Summary *clustermap.SetSummary `json:",omitempty"` // only from a leader
+// LocalReplica is one catalog replica of this node.
+type LocalReplica struct {
+	Set        clustermap.SetID
+	Status     replica.Status
+	GetSummary func() clustermap.SetSummary // may wait for the drive
 }
 
 // ShardHealth is what a set's leader knows about the shards on its members.
@@ -100,8 +100,8 @@ type Services struct {
 	IsTierInUse func(context.Context, string) (bool, error)
 	// GetShardHealth asks the set's leader.
 	GetShardHealth func(context.Context, clustermap.SetID) (ShardHealth, error)
-	// ListReplicas describes the node's running catalog replicas.
-	ListReplicas func() []ReplicaReport
+	// ListReplicas returns the node's running catalog replicas. It must not block.
+	ListReplicas func() []LocalReplica
 }
 
 // Config configures an Agent.

@@ -15,6 +15,9 @@ import (
 	"github.com/poolstore/poolstore/internal/replica"
 )
 
+// logTimeout is how long the leader waits for its own replica. A healthy one takes milliseconds.
+const logTimeout = 4 * time.Second
+
 // coordinator runs on the control leader. Commands only log the desired state and
 // wait; one worker per node and one per set make the cluster match that state.
 // A new leader therefore needs no recovery beyond starting the same workers.
@@ -161,13 +164,38 @@ func (c *coordinator) commitCommand(entry command) error {
 	if err != nil {
 		return err
 	}
-	if c.ctx.Err() == nil {
-		if isApplied, err := c.group.Propose(c.ctx, encoded); err == nil && isApplied == true {
+	ctx, cancel := context.WithTimeout(c.ctx, logTimeout)
+	defer cancel()
+	if ctx.Err() == nil {
+		isApplied, err := c.group.Propose(ctx, encoded)
+		if err == nil && isApplied == true {
 			return nil
 		}
 	}
-	c.cancel()
+	c.endTerm(ctx)
 	return errInterrupted
+}
+
+// confirmLeadership returns once the local state includes everything that any leader has committed.
+func (c *coordinator) confirmLeadership(ctx context.Context) bool {
+	barrierCtx, cancel := context.WithTimeout(ctx, logTimeout)
+	defer cancel()
+	err := c.group.ReadBarrier(barrierCtx)
+	if barrierCtx.Err() != nil && ctx.Err() == nil {
+		c.endTerm(barrierCtx)
+	}
+	return err == nil && c.getState().Coordinator == c.token
+}
+
+// endTerm ends the coordinator after a failed call to its replica. If the call's ctx
+// timed out, that replica is stuck, as on a hung drive, and another voter must lead.
+func (c *coordinator) endTerm(ctx context.Context) {
+	if c.cancel(); !errors.Is(ctx.Err(), context.DeadlineExceeded) {
+		return
+	}
+	ctx, cancel := context.WithTimeout(c.agent.ctx, logTimeout)
+	defer cancel()
+	c.logger.Warn("resigning, because the control log does not advance", "timeout", logTimeout, "error", c.group.Resign(ctx))
 }
 
 // areVotersSettled reports whether the Raft membership equals m's control voters.

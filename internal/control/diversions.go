@@ -48,6 +48,13 @@ func (s *clusterSnapshot) measureSpace() clustermap.Measurements {
 		CatalogSpace: map[clustermap.SetID]int64{}, Unavailable: map[clustermap.SetID]bool{}}
 	for _, set := range s.assessSets() {
 		measured.Unavailable[set.id] = s.sets[set.id].err != nil || set.countMembers(memberHealth.isWorking) < set.pool.DataShards
+		switch summary := set.summary; {
+		case summary == nil:
+		case summary.CatalogFull:
+			measured.CatalogSpace[set.id] = 0
+		case summary.CatalogAvailableBytes > 0: // a new leader has not measured it yet
+			measured.CatalogSpace[set.id] = summary.CatalogAvailableBytes
+		}
 	}
 	return measured
 }

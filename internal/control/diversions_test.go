@@ -1,6 +1,7 @@
 package control_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/control"
+	"github.com/poolstore/poolstore/internal/drive"
 )
 
 const (
@@ -95,5 +97,23 @@ func TestOneDriveFilledFromOutsideDoesNotMakeTheClusterFull(t *testing.T) {
 		time.Sleep(5 * time.Second)
 		require.False(t, c.getAgent().IsClusterFull())
 		require.False(t, c.getStatus().Sets[0].NearlyFull)
+	})
+}
+
+func TestSetWithAFullCatalogDivertsItsSlots(t *testing.T) {
+	runWithSSDs(t, []int{3, 3}, func(t *testing.T, c *testCluster) {
+		for _, s := range c.servers[:3] {
+			s.ssd.SetCapacity(1 << 30)
+			usage, err := s.ssd.GetUsage()
+			require.NoError(t, err)
+			filler, err := s.ssd.Open("filler", drive.Create)
+			require.NoError(t, err)
+			require.NoError(t, errors.Join(filler.Preallocate(0, usage.AvailableBytes), filler.Close()))
+		}
+		c.waitUntil("pool-2 takes the writes", func() bool { return c.getStatus().Pools[0].SlotCount == 0 })
+		c.putObjects(20, 100)
+		refused := c.executeCommand(control.Request{Kind: control.KindDecommissionStart, Name: "pool-2"})
+		require.Contains(t, refused.Message, "in their catalogs")
+		c.requireRunEndsUnderTraffic(startDecommission)
 	})
 }

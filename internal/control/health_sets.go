@@ -29,7 +29,7 @@ type memberHealth struct {
 	clustermap.Member
 	state   Health
 	report  *driveReport   // the last one, or nil
-	replica *ReplicaReport // nil unless the node is up and runs the replica
+	replica *replicaReport // nil unless the node is up and runs the replica
 	isVoter bool
 }
 
@@ -202,7 +202,7 @@ func (s *clusterSnapshot) assessFigures(set *setHealth) {
 		if report := node.findReplicaReport(set.id); report != nil && report.Summary != nil {
 			candidates = append(candidates, timedSummary{report.Summary, node.reportTime})
 		}
-		isMeasured = isMeasured || member.report != nil && !member.report.Failed
+		isMeasured = isMeasured || member.report.hasSizes()
 	}
 	// A deposed leader's summary is recent but behind. A forced recovery may lower the index for good.
 	newest := slices.MaxFunc(candidates, func(a, b timedSummary) int {

@@ -105,14 +105,14 @@ func (s *clusterSnapshot) describeDrives(sets []*setHealth) []DriveStatus {
 			if state, isLive := states[drive.ID]; isLive {
 				status.State = state
 			}
-			if report := observation.findDriveReport(&drive); report != nil && !report.Failed {
+			if report := observation.findDriveReport(&drive); report.hasSizes() {
 				status.TotalBytes, status.AvailableBytes, status.Age = report.TotalBytes, report.AvailableBytes, age
 			}
 			statuses = append(statuses, status)
 		}
 		for _, report := range observation.report.Drives {
 			isAssigned := slices.ContainsFunc(drives, func(drive clustermap.Drive) bool { return drive.UUID == report.UUID })
-			if nodeState == HealthUp && !report.Failed && !isAssigned {
+			if nodeState == HealthUp && report.hasSizes() && !isAssigned {
 				statuses = append(statuses, DriveStatus{Node: node.Name, Path: report.Path, Pool: pool, State: HealthSpare,
 					TotalBytes: report.TotalBytes, AvailableBytes: report.AvailableBytes, Age: age})
 			}

@@ -110,7 +110,7 @@ func (a *Agent) handleDescribe(_ context.Context, clusterID string) (clustermap.
 		return spec, fmt.Errorf("server %s is being added to another cluster; retry in %s", a.config.Name, reservationLifetime)
 	}
 	for _, report := range a.measureDrives() {
-		if !report.Failed {
+		if report.hasSizes() {
 			spec.Drives = append(spec.Drives, report.DriveSpec)
 		}
 	}

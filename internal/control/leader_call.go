@@ -12,7 +12,10 @@ import (
 
 const (
 	// electionTimeout is how long a call waits while no voter leads.
-	electionTimeout     = 10 * time.Second
+	electionTimeout = 10 * time.Second
+	// leaderCallTimeout bounds a call through all leader changes. The longest command waits for
+	// servers, for drive checks, for acknowledgements and for the sets, 55 seconds in all.
+	leaderCallTimeout   = 2 * time.Minute
 	probeTimeout        = time.Second
 	probeInterval       = 500 * time.Millisecond
 	probeRetryInterval  = 100 * time.Millisecond
@@ -30,7 +33,7 @@ func handleOnLeader[Request, Reply any](a *Agent, method rpc.Method, handler fun
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		defer context.AfterFunc(c.ctx, cancel)()
-		if c.group.ReadBarrier(ctx) != nil || c.getState().Coordinator != c.token {
+		if !c.confirmLeadership(ctx) {
 			return reply, errNotLeader
 		}
 		if reply, err = handler(c, ctx, request); err != nil && ctx.Err() != nil {
@@ -142,6 +145,8 @@ func retryOnLeader[Reply any](ctx context.Context, a *Agent, method rpc.Method, 
 	if !a.hasJoined() {
 		return reply, ErrNotJoined
 	}
+	ctx, cancel := context.WithTimeout(ctx, leaderCallTimeout)
+	defer cancel()
 	failure, deadline := ErrUnavailable, time.Now().Add(electionTimeout)
 	var address string
 	if hint := a.leaderAddress.Load(); hint != nil {

@@ -185,7 +185,7 @@ func (c *coordinator) listSpareDrives(m *clustermap.Map, node clustermap.NodeID)
 		return nil
 	}
 	return slices.DeleteFunc(slices.Clone(observation.report.Drives), func(report driveReport) bool {
-		return report.Failed || m.GetDriveByUUID(report.UUID) != nil
+		return !report.hasSizes() || m.GetDriveByUUID(report.UUID) != nil
 	})
 }
 

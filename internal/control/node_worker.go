@@ -28,7 +28,8 @@ type nodeObservation struct {
 	reportTime time.Time  // when that contact began
 	// changeTime is when the leader last noticed a restart, a return or a change of the drives' states.
 	// What a set said about the node's shards before then no longer holds.
-	changeTime time.Time
+	changeTime    time.Time
+	voterStopTime time.Time // since when the reports have IsVoterStopped, if the last one has
 }
 
 // recordReport enters the result of a contact that began at startTime.
@@ -41,12 +42,15 @@ func (o *nodeObservation) recordReport(startTime, now time.Time, pollNumber uint
 	if !wasUp || report.Incarnation != o.report.Incarnation || !slices.EqualFunc(report.Drives, o.report.Drives, isSameDrive) {
 		o.changeTime = now
 	}
+	if !report.IsVoterStopped || !o.report.IsVoterStopped {
+		o.voterStopTime = now
+	}
 	o.report, o.reportTime = report, startTime
 }
 
 // findReplicaReport returns the node's last report on its replica of set, or nil if none was running.
-func (o *nodeObservation) findReplicaReport(set clustermap.SetID) *ReplicaReport {
-	index := slices.IndexFunc(o.report.Replicas, func(report ReplicaReport) bool { return report.Set == set })
+func (o *nodeObservation) findReplicaReport(set clustermap.SetID) *replicaReport {
+	index := slices.IndexFunc(o.report.Replicas, func(report replicaReport) bool { return report.Set == set })
 	if index < 0 {
 		return nil
 	}
@@ -233,7 +237,7 @@ func collectDriveSpace(m *clustermap.Map, nodes map[clustermap.NodeID]nodeObserv
 	for index := range m.Drives {
 		drive := &m.Drives[index]
 		observation := nodes[drive.Node]
-		if report := observation.findDriveReport(drive); report != nil && !report.Failed {
+		if report := observation.findDriveReport(drive); report.hasSizes() {
 			space[drive.ID] = clustermap.DriveSpace{TotalBytes: report.TotalBytes, AvailableBytes: report.AvailableBytes, FilesystemID: report.FilesystemID}
 		}
 	}

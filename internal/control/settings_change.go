@@ -52,11 +52,10 @@ func (c *coordinator) decideSettingsChange(ctx context.Context, request leaderRe
 	if request.Kind == KindTierRemove {
 		scan = c.scanTier(ctx, clustermap.NormalizeTierName(request.Name))
 	}
-	c.settingsLock.lock()
-	defer c.settingsLock.unlock()
-	if ctx.Err() != nil {
+	if !c.settingsLock.lockBefore(ctx) {
 		return errInterrupted
 	}
+	defer c.settingsLock.unlock()
 	if previous, exists := c.getState().findOperation(request.ID); exists {
 		return checkSameCommand(previous, request.Kind)
 	}

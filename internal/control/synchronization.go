@@ -57,6 +57,19 @@ func newChannelLock() channelLock { return make(channelLock, 1) }
 
 func (l channelLock) lock() { l <- struct{}{} }
 
+// lockBefore is lock, unless ctx ends first.
+func (l channelLock) lockBefore(ctx context.Context) bool {
+	select {
+	case l <- struct{}{}:
+		if ctx.Err() == nil {
+			return true
+		}
+		l.unlock()
+	case <-ctx.Done():
+	}
+	return false
+}
+
 func (l channelLock) unlock() { <-l }
 
 // waitForSignal waits for signal, which may be nil, or timeout. It returns false if ctx has ended.

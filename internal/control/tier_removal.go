@@ -23,6 +23,8 @@ func (c *coordinator) scanTier(ctx context.Context, name string) tierScan {
 	// A set with older settings could begin a transition behind the scan.
 	isInUse, err := false, c.waitForSettings(true)
 	if err == nil {
+		ctx, cancel := context.WithTimeout(ctx, emptinessTimeout)
+		defer cancel()
 		isInUse, err = c.agent.services.IsTierInUse(ctx, name)
 	}
 	if err != nil {

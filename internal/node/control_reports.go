@@ -5,7 +5,6 @@ import (
 
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/control"
-	"github.com/poolstore/poolstore/internal/replica"
 )
 
 func (n *Node) getShardHealth(ctx context.Context, set clustermap.SetID) (control.ShardHealth, error) {
@@ -16,17 +15,11 @@ func (n *Node) getShardHealth(ctx context.Context, set clustermap.SetID) (contro
 	}, err
 }
 
-func (n *Node) listReplicas() (reports []control.ReplicaReport) {
+func (n *Node) listReplicas() (replicas []control.LocalReplica) {
 	for _, local := range n.drives {
-		set := local.replica.Load()
-		if set == nil {
-			continue
+		if set := local.replica.Load(); set != nil && local.getWorkingDrive() != nil {
+			replicas = append(replicas, control.LocalReplica{Set: set.ID(), Status: set.Group().GetStatus(), GetSummary: set.GetSummary})
 		}
-		report := control.ReplicaReport{Set: set.ID(), Status: set.Group().GetStatus()}
-		if report.Role == replica.RoleLeader {
-			report.Summary = new(set.GetSummary())
-		}
-		reports = append(reports, report)
 	}
-	return reports
+	return replicas
 }

@@ -1,0 +1,104 @@
+package control
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/singleflight"
+
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/drive"
+	"github.com/poolstore/poolstore/internal/extent"
+	"github.com/poolstore/poolstore/internal/fault"
+	"github.com/poolstore/poolstore/internal/replica"
+)
+
+// driveCallTimeout is how long a report waits for a call that a cache normally serves.
+const driveCallTimeout = 300 * time.Millisecond
+
+var errDriveBusy = errors.New("the drive did not answer in time")
+
+// nodeReport is a node's reply to a publication.
+type nodeReport struct {
+	Stamp stamp
+	// Problem says why the node does not acknowledge Stamp. It is empty if Stamp is durable.
+	Problem string `json:",omitempty"`
+	Drives  []driveReport
+	// Incarnation differs after each restart, in which the node's drives may have lost shards.
+	Incarnation string
+	Replicas    []replicaReport `json:",omitempty"`
+	Faults      []fault.Report  `json:",omitempty"`
+	// IsVoterStopped is set if the node should run a replica of the control group, and does not.
+	IsVoterStopped bool `json:",omitempty"`
+	Build          Build
+}
+
+// driveReport is the measured state of one local drive.
+type driveReport struct {
+	clustermap.DriveSpec
+	AvailableBytes int64 // for bodies, which leave a reserve to the catalog
+	Failed         bool  `json:",omitempty"`
+	Recovering     bool  `json:",omitempty"`
+	IsUnmeasured   bool  `json:",omitempty"` // the filesystem did not tell its sizes in time
+}
+
+// replicaReport is the state of one of a node's catalog replicas.
+type replicaReport struct {
+	Set clustermap.SetID
+	replica.Status
+	Summary *clustermap.SetSummary `json:",omitempty"` // only from a leader
+}
+
+// callDrive bounds the wait for a call that a hung drive blocks for good. Calls
+// with one key share a goroutine, so such a drive does not accumulate them.
+func callDrive[Result any](calls *singleflight.Group, key string, call func() (Result, error)) (result Result, err error) {
+	timer := time.NewTimer(driveCallTimeout)
+	defer timer.Stop()
+	select {
+	case outcome := <-calls.DoChan(key, func() (any, error) { return call() }):
+		return outcome.Val.(Result), outcome.Err
+	case <-timer.C:
+		return result, errDriveBusy
+	}
+}
+
+// buildReport never waits long for a drive: the leader would take the whole node for down.
+func (a *Agent) buildReport() nodeReport {
+	report := nodeReport{Stamp: a.view.Load().stamp, Drives: a.measureDrives(), Incarnation: a.incarnation,
+		Faults: a.config.Faults.ListReports(), Build: a.describeBuild()}
+	if !a.hasJoined() {
+		return report
+	}
+	current := a.voter.Load()
+	report.IsVoterStopped = (current == nil || current.group.Err() != nil) && slices.Contains(listVoterNodes(a.GetMap()), a.GetNodeID())
+	report.Replicas, _ = mapConcurrently(a.services.ListReplicas(), func(local LocalReplica) (replicaReport, error) {
+		described := replicaReport{Set: local.Set, Status: local.Status}
+		if local.Status.Role == replica.RoleLeader {
+			described.Summary, _ = callDrive(&a.driveCalls, fmt.Sprint("summary ", local.Set),
+				func() (*clustermap.SetSummary, error) { return new(local.GetSummary()), nil })
+		}
+		return described, nil
+	})
+	return report
+}
+
+func (a *Agent) measureDrives() []driveReport {
+	reports, _ := mapConcurrently(a.config.GetDrives(), func(local LocalDrive) (driveReport, error) {
+		report := driveReport{DriveSpec: clustermap.DriveSpec{UUID: local.UUID, Path: local.Path},
+			Failed: local.Failed, Recovering: local.Recovering || a.isVoterRecovering(local)}
+		if local.Failed {
+			return report, nil
+		}
+		usage, err := callDrive(&a.driveCalls, "usage "+local.UUID, local.FS.GetUsage)
+		report.TotalBytes, report.FilesystemID = usage.TotalBytes, usage.FilesystemID
+		report.AvailableBytes = max(usage.AvailableBytes-extent.GetReservedBytes(usage.TotalBytes), 0)
+		report.IsUnmeasured, report.Failed = err != nil, drive.IsDeviceError(err) || errors.Is(err, fs.ErrNotExist)
+		return report, nil
+	})
+	return reports
+}
+
+func (r *driveReport) hasSizes() bool { return r != nil && !r.Failed && !r.IsUnmeasured }
