@@ -7,6 +7,7 @@ import (
 
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/catalog/catalogserver"
+	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/codec"
 	"github.com/poolstore/poolstore/internal/record"
 	"github.com/poolstore/poolstore/internal/throttle"
@@ -58,6 +59,13 @@ type batchHeader struct {
 	fence catalog.Fence
 	// isScattered means that other records of the range may lie between those of the batch.
 	isScattered bool
+	// groupSlots is the width of the aligned slot groups whose bodies may share an extent on the target.
+	groupSlots int
+}
+
+func (h *batchHeader) getSlotGroup(slot clustermap.Slot) clustermap.SlotRange {
+	mask := clustermap.Slot(h.groupSlots - 1)
+	return clustermap.SlotRange{First: max(slot&^mask, h.fence.Slots.First), Last: min(slot|mask, h.fence.Slots.Last)}
 }
 
 // batch is some records of one range, in key order.
@@ -87,7 +95,7 @@ func (b *batch) addRecord(key record.Key, value record.Value, size recordSize) {
 func readBatch(
 	set *catalogserver.Set, fence catalog.Fence, after, through record.Key, hasRoom func(batchSize, recordSize) bool,
 ) (*batch, error) {
-	b := &batch{batchHeader: batchHeader{fence: fence}, after: after}
+	b := &batch{batchHeader: batchHeader{fence, false, record.PartitionSlots}, after: after}
 	err := set.ScanRecords(fence.Slots, after, func(key record.Key, value record.Value) bool {
 		if through != nil && bytes.Compare(key, through) > 0 {
 			return false
@@ -107,7 +115,7 @@ func readBatch(
 
 // readScatteredBatch reads the records of the sorted keys. It returns nil if none exists.
 func readScatteredBatch(set *catalogserver.Set, fence catalog.Fence, keys []record.Key) (*batch, error) {
-	b := &batch{batchHeader: batchHeader{fence: fence, isScattered: true}}
+	b := &batch{batchHeader: batchHeader{fence, true, record.PartitionSlots}}
 	err := set.VisitRecords(keys, func(key record.Key, value record.Value) bool {
 		b.keys = append(b.keys, bytes.Clone(key))
 		b.addRecord(key, value, measureRecord(key, value))
@@ -120,20 +128,29 @@ func readScatteredBatch(set *catalogserver.Set, fence catalog.Fence, keys []reco
 }
 
 // readRemainder returns the records of b that the source still stores, or nil.
-func (b *batch) readRemainder(set *catalogserver.Set) (*batch, error) {
+func (b *batch) readRemainder(set *catalogserver.Set) (remainder *batch, err error) {
 	if b.isScattered {
-		return readScatteredBatch(set, b.fence, b.keys)
+		remainder, err = readScatteredBatch(set, b.fence, b.keys)
+	} else {
+		remainder, err = readBatch(set, b.fence, b.after, b.last, nil)
 	}
-	return readBatch(set, b.fence, b.after, b.last, nil)
+	if remainder != nil {
+		remainder.batchHeader = b.batchHeader
+	}
+	return remainder, err
 }
 
 // appendHeader appends what precedes b.encoded in the input of decodeBatch.
 func (b *batch) appendHeader(dst []byte) []byte {
-	return codec.AppendUvarint(codec.AppendBool(b.fence.AppendTo(dst), b.isScattered), b.work.Records)
+	dst = codec.AppendUvarint(codec.AppendBool(b.fence.AppendTo(dst), b.isScattered), b.groupSlots)
+	return codec.AppendUvarint(dst, b.work.Records)
 }
 
 func decodeBatch(r *codec.Reader) (batchHeader, []catalog.WalkEntry, error) {
-	header := batchHeader{catalog.ReadFence(r), r.Bool()}
+	header := batchHeader{catalog.ReadFence(r), r.Bool(), int(r.Size())}
+	if header.groupSlots < 1 || record.PartitionSlots%header.groupSlots != 0 {
+		r.Failf("slot groups of %d slots do not divide a partition", header.groupSlots)
+	}
 	entries := catalog.ReadWalkEntries(r, header.fence)
 	return header, entries, r.Finish()
 }

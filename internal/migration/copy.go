@@ -42,11 +42,13 @@ type readBuffer struct {
 	isRead     chan struct{}
 }
 
-func (w *worker) newCopier(ctx context.Context, fence catalog.Fence, ranges record.Location, isStream bool) *copier {
+func (w *worker) newCopier(
+	ctx context.Context, fence catalog.Fence, slots clustermap.SlotRange, ranges record.Location, isStream bool,
+) *copier {
 	ctx = drive.WithClass(ctx, drive.ClassMove)
 	return &copier{
 		worker: w, source: fence.Source.Set, ranges: ranges, isStream: isStream,
-		writer: w.config.Extents.NewWriter(ctx, fence.Target, fence.Slots, ranges.Size()),
+		writer: w.config.Extents.NewWriter(ctx, fence.Target, slots, ranges.Size()),
 		crcs:   make([]uint64, len(ranges)), unreadable: map[int]verdict{},
 	}
 }
@@ -66,7 +68,7 @@ func (c *copier) copyAndVerify(ctx context.Context, bodyCount int) error {
 	} else if err != nil {
 		return fmt.Errorf("verify bodies: %w", err)
 	}
-	c.copiedBytes.Store(c.ranges.Size())
+	c.copiedBytes.Add(c.ranges.Size() / 2)
 	c.config.Logger.Debug("copied and verified bodies", "source", c.source, "bytes", c.ranges.Size(), "ranges", len(c.ranges),
 		"copy_time", copyTime, "verify_time", time.Since(startTime))
 	c.metrics.finishStep(stepVerifyData, startTime, bodyCount)

@@ -24,9 +24,8 @@ func (w *walk) moveToTarget(t *target) {
 	defer ranges.Wait()
 	dispatchSlots := semaphore.NewWeighted(rangesPerTarget)
 	for _, r := range t.ranges {
-		// Key order costs the catalogs less, and extent order costs the drives fewer seeks.
 		weight, dispatch := int64(rangesPerTarget), w.dispatchInKeyOrder
-		if w.set.CountBytes(r.Slots) > largeBodyBytes*w.set.CountRecords(r.Slots) {
+		if w.hasLargeBodies(r.Slots) {
 			weight, dispatch = 1, w.dispatchInExtentOrder
 		}
 		// The holders return when the walk ends, and every range must then leave w.borders.
@@ -45,6 +44,11 @@ func (w *walk) moveToTarget(t *target) {
 			return w.finishRange(r)
 		})
 	}
+}
+
+// hasLargeBodies chooses extent order, which costs the drives fewer seeks, over key order, which costs the catalogs less.
+func (w *walk) hasLargeBodies(slots clustermap.SlotRange) bool {
+	return w.set.CountBytes(slots) > largeBodyBytes*w.set.CountRecords(slots)
 }
 
 func (w *walk) dispatchInKeyOrder(r *slotRange) error {
@@ -110,6 +114,7 @@ func (w *walk) chooseBatchLimit(t *target, isStream bool) batchLimit {
 
 // startBatch returns when the batch is in flight.
 func (w *walk) startBatch(r *slotRange, b *batch, limit batchLimit) error {
+	b.groupSlots = w.groupSlots
 	if b.work.Records == 1 && limit.needsSegments(b.getBodyBytes()) {
 		w.startLargeBody(r, b)
 		return nil

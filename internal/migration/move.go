@@ -32,8 +32,17 @@ type mover struct {
 // body is an entry's part of the ranges that a batch copies.
 type body struct {
 	position
+	value      *record.Value
 	entryIndex int32
 	rangeCount int32
+}
+
+// bodyGroup holds the bodies of a batch that go to one extent.
+type bodyGroup struct {
+	slots      clustermap.SlotRange
+	bodies     []body
+	objectKeys []record.Key // one for each object, in order
+	copier     *copier
 }
 
 func (s *Service) newMover(leader clustermap.NodeID, attempt uint64, header batchHeader, entries []catalog.WalkEntry) *mover {
@@ -57,59 +66,76 @@ func (s *Service) handleMoveBatch(ctx context.Context, from clustermap.NodeID, r
 		return nil, err
 	}
 	m := s.newMover(from, attempt, header, entries)
-	bodies, ranges := m.orderBodies()
-	c := m.newCopier(ctx, m.fence, ranges, m.isScattered)
-	// The extents stay open, and so cannot be dropped, until the imports reference them.
-	defer c.writer.Close()
-	for i := range entries {
-		isSameObject := i > 0 && entries[i-1].Value.HasLocation() && bytes.Equal(entries[i-1].Key.Prefix(), entries[i].Key.Prefix())
-		if entries[i].Value.HasLocation() && !isSameObject && len(ranges) > 0 {
-			c.addHint(entries[i].Key)
+	groups := m.groupBodies()
+	var copies errgroup.Group
+	for _, g := range groups {
+		g.copier = m.newCopier(ctx, m.fence, g.slots, g.orderRanges(), m.isScattered)
+		// The extents stay open, and so cannot be dropped, until the imports reference them.
+		defer g.copier.writer.Close()
+		for _, key := range g.objectKeys {
+			g.copier.addHint(key)
 		}
+		copies.Go(func() error { return g.copier.copyAndVerify(ctx, len(g.bodies)) })
 	}
-	if err := c.copyAndVerify(ctx, len(bodies)); err != nil {
+	if err := copies.Wait(); err != nil {
 		return nil, err
 	}
-	m.checkBodies(bodies, c)
+	for _, g := range groups {
+		m.checkBodies(g)
+	}
 	if err := m.commitRecords(ctx); err != nil {
 		return nil, err
 	}
 	return json.Marshal(m.listFailedSpans())
 }
 
-// orderBodies sorts the bodies by their position on the source, so that its drives read in
-// ascending order, and returns their concatenation.
-func (m *mover) orderBodies() (bodies []body, ranges record.Location) {
-	bodies = make([]body, 0, len(m.entries))
+// groupBodies fails the damaged records, and divides the bodies of the others by slot group.
+func (m *mover) groupBodies() (groups []*bodyGroup) {
+	byIndex := make([]*bodyGroup, record.PartitionSlots/m.groupSlots)
 	var location record.Location
 	for i := range m.entries {
-		location = m.entries[i].Value.AppendRanges(location[:0])
-		if m.verdicts[i] = checkSourceRecord(m.entries[i].Value, location); len(location) > 0 && !m.verdicts[i].isFailure() {
-			bodies = append(bodies, body{getPosition(location), int32(i), int32(len(location))})
+		entry := &m.entries[i]
+		location = entry.Value.AppendRanges(location[:0])
+		if m.verdicts[i] = checkSourceRecord(entry.Value, location); len(location) == 0 || m.verdicts[i].isFailure() {
+			continue
+		}
+		index := int(entry.Value.Slot()) % record.PartitionSlots / m.groupSlots
+		if byIndex[index] == nil {
+			byIndex[index] = &bodyGroup{slots: m.getSlotGroup(entry.Value.Slot())}
+			groups = append(groups, byIndex[index])
+		}
+		g := byIndex[index]
+		g.bodies = append(g.bodies, body{getPosition(location), &entry.Value, int32(i), int32(len(location))})
+		if count := len(g.objectKeys); count == 0 || !bytes.Equal(g.objectKeys[count-1].Prefix(), entry.Key.Prefix()) {
+			g.objectKeys = append(g.objectKeys, entry.Key)
 		}
 	}
-	slices.SortFunc(bodies, func(a, b body) int { return a.compare(b.position) })
-	ranges = make(record.Location, 0, len(bodies))
-	var byteCount int64
-	for _, body := range bodies {
-		value := &m.entries[body.entryIndex].Value
-		m.bodyOffsets[body.entryIndex] = byteCount
-		ranges, byteCount = value.AppendRanges(ranges), byteCount+value.Size()
-	}
-	return bodies, ranges
+	return groups
 }
 
-// checkBodies fails each body that was unreadable, was not stored correctly, or differs from its upload.
-func (m *mover) checkBodies(bodies []body, c *copier) {
-	m.copied = c.location
-	start := 0
-	for _, body := range bodies {
-		crc, failure := c.joinResults(start, start+int(body.rangeCount))
+// orderRanges sorts the bodies by their position on the source, so that its drives read in
+// ascending order, and returns their concatenation.
+func (g *bodyGroup) orderRanges() record.Location {
+	slices.SortFunc(g.bodies, func(a, b body) int { return a.compare(b.position) })
+	ranges := make(record.Location, 0, len(g.bodies))
+	for _, body := range g.bodies {
+		ranges = body.value.AppendRanges(ranges)
+	}
+	return ranges
+}
+
+// checkBodies notes where each copy is, and fails each body that was unreadable,
+// was not stored correctly, or differs from its upload.
+func (m *mover) checkBodies(g *bodyGroup) {
+	start, offset := 0, m.copied.Size()
+	m.copied = append(m.copied, g.copier.location...)
+	for _, body := range g.bodies {
+		crc, failure := g.copier.joinResults(start, start+int(body.rangeCount))
 		if !failure.isFailure() {
-			failure = checkBodyCRC(m.entries[body.entryIndex].Value, crc)
+			failure = checkBodyCRC(*body.value, crc)
 		}
-		m.verdicts[body.entryIndex] = failure
-		start += int(body.rangeCount)
+		m.verdicts[body.entryIndex], m.bodyOffsets[body.entryIndex] = failure, offset
+		start, offset = start+int(body.rangeCount), offset+body.value.Size()
 	}
 }
 

@@ -36,6 +36,24 @@ func planRanges(
 	return ranges, nil
 }
 
+// joinRanges joins the neighbouring ranges of small bodies in each partition. Their records are interleaved in
+// key order, so each narrow range would make every voter read the others' records again, and delete its own one by one.
+func joinRanges(ranges []catalog.Fence, hasLargeBodies func(clustermap.SlotRange) bool) (joined []catalog.Fence) {
+	for _, next := range ranges {
+		if len(joined) > 0 {
+			last := &joined[len(joined)-1]
+			isNeighbour := last.Slots.Last+1 == next.Slots.First && next.Slots.First%record.PartitionSlots != 0
+			if isNeighbour && last.Source == next.Source && last.Target == next.Target &&
+				!hasLargeBodies(last.Slots) && !hasLargeBodies(next.Slots) {
+				last.Slots.Last = next.Slots.Last
+				continue
+			}
+		}
+		joined = append(joined, next)
+	}
+	return joined
+}
+
 // adjoinsOwnedSlot reports whether slots may share extents with a slot that the set keeps.
 func adjoinsOwnedSlot(slots clustermap.SlotRange, states []catalog.SlotState) bool {
 	return slices.ContainsFunc(states, func(state catalog.SlotState) bool {

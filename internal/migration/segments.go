@@ -154,6 +154,7 @@ func (l *largeBody) startSegments(segments *sync.WaitGroup, gaps []byteSpan) err
 type segmentRequest struct {
 	Attempt uint64
 	Fence   catalog.Fence
+	Slots   clustermap.SlotRange // of the new extent
 	Body    catalog.BodyID
 	Offset  int64
 	Ranges  record.Location // on the source
@@ -166,6 +167,7 @@ func (l *largeBody) copySegment(a *attempt, span byteSpan) error {
 	}
 	request := segmentRequest{
 		Attempt: a.id, Fence: l.slotRange.Fence, Body: catalog.GetBodyID(entries[0]),
+		Slots:  a.batch.getSlotGroup(entries[0].Value.Slot()),
 		Offset: span.offset, Ranges: entries[0].Value.Location().Slice(span.offset, span.length),
 	}
 	return l.callWorker(a, func(node clustermap.NodeID) error {
@@ -182,7 +184,7 @@ func (l *largeBody) copySegment(a *attempt, span byteSpan) error {
 
 func (s *Service) handleCopySegment(ctx context.Context, from clustermap.NodeID, request segmentRequest) (verdict, error) {
 	w := &worker{Service: s, leader: from, attempt: request.Attempt}
-	c := w.newCopier(ctx, request.Fence, request.Ranges, true)
+	c := w.newCopier(ctx, request.Fence, request.Slots, request.Ranges, true)
 	// The extents stay open, and so cannot be dropped, until the segment references them.
 	defer c.writer.Close()
 	c.addHint(request.Body.Key)

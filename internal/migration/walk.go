@@ -34,6 +34,7 @@ type walk struct {
 	capacityBytes int64 // of the set
 	goroutines    sync.WaitGroup
 
+	groupSlots        int // see batchHeader
 	targets           []*target
 	activeTargetCount atomic.Int64 // those with an unfinished range
 	limiter           *throttle.Limiter
@@ -95,7 +96,8 @@ func (s *Service) runWalk(ctx context.Context, set *catalogserver.Set, run clust
 // addRanges puts the borders first, because the extents that they share can be rewritten only afterwards.
 func (w *walk) addRanges(fences []catalog.Fence, states []catalog.SlotState) {
 	targets := map[clustermap.SetID]*target{}
-	for _, fence := range fences {
+	w.groupSlots = computeRangeWidth(states)
+	for _, fence := range joinRanges(fences, w.hasLargeBodies) {
 		if targets[fence.Target] == nil {
 			targets[fence.Target] = newTarget(fence.Target)
 			w.targets = append(w.targets, targets[fence.Target])

@@ -216,3 +216,37 @@ func TestWalkRemovesASpanAmongManyRecordsOfOtherSlots(t *testing.T) {
 		require.EqualValues(t, otherCount, f.getSummary(2).Stored.Versions)
 	})
 }
+
+func TestSmallBodiesOfANarrowSetMoveInOneRangeIntoNarrowExtents(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.HandOff(clustermap.SlotRange{Last: 2047}, 2)
+		var versions []storedVersion
+		for _, key := range f.listRangeKeys(100) {
+			versions = append(versions, f.putVersion(key, "body of "+key))
+		}
+		f.HandOff(clustermap.SlotRange{Last: 999}, 3)
+		f.HandOff(clustermap.SlotRange{First: 1000, Last: 2047}, 1)
+		f.startRun()
+		fences, err := planRanges(f.View.GetMap(), 2, f.lastRun, f.WaitForLeader(2).Set.GetSlotStates())
+		require.NoError(t, err)
+		var joined []clustermap.SlotRange
+		for _, fence := range joinRanges(fences, func(slots clustermap.SlotRange) bool { return slots.First == 1152 }) {
+			joined = append(joined, fence.Slots)
+		}
+		require.Equal(t, []clustermap.SlotRange{
+			{Last: 999}, {First: 1000, Last: 1023}, {First: 1024, Last: 1151}, {First: 1152, Last: 1279}, {First: 1280, Last: 2047},
+		}, joined)
+
+		require.Zero(t, f.finishWalk(2).FailedVersions)
+		for _, version := range versions {
+			_, owner := f.client.GetOwner(testBucket, version.target.Key)
+			f.requireStoredIn(owner, version)
+		}
+		extents, err := f.WaitForLeader(3).Set.ListExtents(0, 100)
+		require.NoError(t, err)
+		require.Len(t, extents, 8)
+		for _, descriptor := range extents {
+			require.LessOrEqual(t, descriptor.Layout.Slots.Len(), 128)
+		}
+	})
+}

@@ -59,7 +59,7 @@ func listGuardGroups() []guardGroup {
 		{"migration", "Verdict|Damaged|Overlapping|Differing", [][2]string{
 			{"case !value.IsIntact():", "case false:"},
 			{"location.Size() != value.Size()", "false"},
-			{"failure = checkBodyCRC(m.entries[body.entryIndex].Value, crc)", "_ = crc"},
+			{"failure = checkBodyCRC(*body.value, crc)", "_ = crc"},
 			{"m.verdicts[0] = checkBodyCRC(value, crc)", "_ = crc"},
 			{"cmp.Or(failure, c.mismatch)", "failure"},
 			{"cmp.Or(failure, c.unreadable[i])", "cmp.Or(failure)"},

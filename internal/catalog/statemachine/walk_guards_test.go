@@ -27,7 +27,7 @@ func newEntry(key string, slot clustermap.Slot, change func(*record.Record)) cat
 	return catalog.WalkEntry{Key: version.AppendKey(nil), Value: version.Encode()}
 }
 
-func newStoreInRun(t *testing.T, entries ...catalog.WalkEntry) *testStore {
+func newStoreInRun(t testing.TB, entries ...catalog.WalkEntry) *testStore {
 	s := newOwnerStore(t, testSource)
 	require.NoError(t, s.applyJSON(catalog.OpApplyEpoch, catalog.EpochCommand{Epoch: 2, Run: 1}).err)
 	require.NoError(t, s.importEntries(importFence, entries...))
