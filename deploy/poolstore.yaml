@@ -15,6 +15,10 @@ listen: ":9000"
 peer-listen: ":9001"
 cache-size: 192MiB
 
+# Who changed or deleted what. The oldest entries are deleted at this size.
+audit-log: /var/log/poolstore/audit.log
+audit-log-size: 4GiB
+
 # If the drives are hard disks, keep the catalogs on an SSD:
 # catalog-dir: /var/lib/poolstore/catalog
 

@@ -8,6 +8,7 @@ of writing; [docs/](../docs) describes the current product.
 | Entry | Subject |
 |---|---|
 | [archive-moves](archive-moves.md) | Repacking against shipping extents, and what limits a move of large bodies |
+| [audit-log](audit-log.md) | A log that never blocks a request, and where append keys are enforced |
 | [catalog-design](catalog-design.md) | Merged key operations, request IDs, counters and long histories |
 | [format-versions](format-versions.md) | Strict decoding, the cluster format version, and testing two releases |
 | [console](console.md) | One text for the CLI and the console; sign-out |

@@ -91,6 +91,11 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "More than 0.1% of S3 requests fail with a server error."
+      - alert: PoolstoreAuditLogDropsEntries
+        expr: increase(poolstore_audit_dropped_entries_total[10m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "The audit log of {{ $labels.instance }} drops entries. `poolstore status` names the cause."
       - alert: PoolstoreSlowCatalogDisk
         expr: histogram_quantile(0.99, sum by (instance, le) (rate(poolstore_raft_log_write_seconds_bucket[5m]))) > 0.25
         for: 15m

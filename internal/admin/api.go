@@ -90,10 +90,24 @@ func (e *Error) isTransient() bool {
 
 // KeyInfo describes an access key without its secret.
 type KeyInfo struct {
-	AccessKey    string    `json:"access_key"`
-	Permission   string    `json:"permission"`
-	Buckets      []string  `json:"buckets"` // empty means every bucket
-	CreationTime time.Time `json:"creation_time"`
+	AccessKey    string     `json:"access_key"`
+	Permission   string     `json:"permission"`
+	Buckets      []string   `json:"buckets"`            // empty means every bucket
+	Prefixes     []string   `json:"prefixes,omitempty"` // empty means every object
+	CreationTime time.Time  `json:"creation_time"`
+	ExpiryTime   *time.Time `json:"expiry_time,omitempty"` // nil means never
+}
+
+// DescribeKey returns all of key except its secret.
+func DescribeKey(key *clustermap.AccessKey) KeyInfo {
+	info := KeyInfo{
+		AccessKey: key.ID, Permission: key.Permission.String(), CreationTime: key.CreationTime,
+		Buckets: append([]string{}, key.Buckets...), Prefixes: key.Prefixes,
+	}
+	if !key.ExpiryTime.IsZero() {
+		info.ExpiryTime = new(key.ExpiryTime)
+	}
+	return info
 }
 
 // NodeCheck says whether nodes can be stopped together without interrupting service.

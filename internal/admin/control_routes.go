@@ -61,8 +61,7 @@ func (h *Handler) listOperations(ctx context.Context, query operationQuery) ([]c
 func (h *Handler) listKeys(context.Context, struct{}) ([]KeyInfo, error) {
 	keys, infos := h.config.Agent.GetSettings().Keys, []KeyInfo{}
 	for _, id := range slices.Sorted(maps.Keys(keys)) {
-		key := keys[id]
-		infos = append(infos, KeyInfo{AccessKey: id, Permission: key.Permission.String(), Buckets: append([]string{}, key.Buckets...), CreationTime: key.CreationTime})
+		infos = append(infos, DescribeKey(keys[id]))
 	}
 	return infos, nil
 }

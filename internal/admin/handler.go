@@ -15,6 +15,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/poolstore/poolstore/internal/audit"
 	"github.com/poolstore/poolstore/internal/auth"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/control"
@@ -30,12 +31,16 @@ type Config struct {
 	ClusterSecret string
 	// GetDataServices returns the node's data path, for the routes that read it.
 	GetDataServices func() DataServices
+	AuditLog        *audit.Log       // may be nil
 	Now             func() time.Time // may be nil
 	Logger          *slog.Logger     // may be nil
 }
 
-// routeHandler serves an authenticated request. actor is its access key ID.
-type routeHandler func(ctx context.Context, actor string, body []byte) (any, error)
+// routeHandler serves an authenticated request.
+type routeHandler struct {
+	serve   func(ctx context.Context, accessKeyID string, body []byte) (any, error)
+	isQuery bool // it changes nothing
+}
 
 // Handler serves the admin API. It works before the node has joined a cluster.
 type Handler struct {
@@ -77,7 +82,7 @@ func NewHandler(config Config) *Handler {
 }
 
 func newCommandRoute[Request, Reply any](serve func(context.Context, string, Request) (Reply, error)) routeHandler {
-	return func(ctx context.Context, actor string, body []byte) (any, error) {
+	return routeHandler{serve: func(ctx context.Context, actor string, body []byte) (any, error) {
 		var request Request
 		decoder := json.NewDecoder(bytes.NewReader(body))
 		decoder.DisallowUnknownFields()
@@ -85,11 +90,13 @@ func newCommandRoute[Request, Reply any](serve func(context.Context, string, Req
 			return nil, &Error{Code: CodeInvalidRequest, Message: "invalid JSON body: " + err.Error()}
 		}
 		return serve(ctx, actor, request)
-	}
+	}}
 }
 
 func newQueryRoute[Request, Reply any](serve func(context.Context, Request) (Reply, error)) routeHandler {
-	return newCommandRoute(func(ctx context.Context, _ string, request Request) (Reply, error) { return serve(ctx, request) })
+	route := newCommandRoute(func(ctx context.Context, _ string, request Request) (Reply, error) { return serve(ctx, request) })
+	route.isQuery = true
+	return route
 }
 
 // ServeHTTP implements http.Handler.
@@ -107,8 +114,10 @@ func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	}
 }
 
-func (h *Handler) serveRequest(request *http.Request) (any, error) {
+func (h *Handler) serveRequest(request *http.Request) (reply any, err error) {
 	name := strings.TrimPrefix(request.URL.Path, versionedPrefix)
+	var body []byte
+	defer func() { h.auditRequest(request, name, body, reply, err) }()
 	var quorumErr error
 	if name != routeInit && request.Header.Get("Authorization") != "" {
 		if quorumErr = h.refreshKeys(request.Context()); errors.Is(quorumErr, control.ErrNotJoined) {
@@ -120,13 +129,13 @@ func (h *Handler) serveRequest(request *http.Request) (any, error) {
 		return nil, err
 	}
 	route := h.routes[name]
-	if route == nil || request.Method != http.MethodPost {
+	if route.serve == nil || request.Method != http.MethodPost {
 		return nil, &Error{Code: CodeInvalidRequest, Message: fmt.Sprintf("%s %q is not a route of version 1 of the admin API", request.Method, request.URL.Path)}
 	}
 	if quorumErr != nil && needsControlLeader(name) {
 		return nil, quorumErr // instead of waiting for an election that cannot succeed
 	}
-	return route(request.Context(), key.ID, body)
+	return route.serve(request.Context(), key.ID, body)
 }
 
 func needsControlLeader(route string) bool {
@@ -157,7 +166,7 @@ func (h *Handler) authenticateRequest(request *http.Request, route string) (*clu
 	}
 	key, body, err := verifier.ReadSignedRequest(request, maxRequestBytes)
 	if err == nil {
-		err, advice = auth.Authorize(key, "", clustermap.PermissionAdmin), "use an admin key that is not limited to buckets"
+		err, advice = auth.Authorize(key, "", clustermap.PermissionAdmin), "use an admin key that is not limited to buckets or prefixes"
 	}
 	if err != nil {
 		return nil, nil, &Error{Code: CodeAccessDenied, Message: fmt.Sprintf("%v; %s", err, advice)}

@@ -8,7 +8,6 @@ import (
 	"io"
 	"net/http"
 	"net/url"
-	"slices"
 	"strings"
 	"time"
 
@@ -25,6 +24,7 @@ var (
 	ErrMalformedQuery     = errors.New("malformed query authentication parameters")
 	ErrInvalidArgument    = errors.New("invalid argument")
 	ErrUnknownAccessKey   = errors.New("access key does not exist or was revoked")
+	ErrExpiredAccessKey   = errors.New("access key expired")
 	ErrSignatureMismatch  = errors.New("signature does not match; check the secret key and signing method")
 	ErrClockSkew          = errors.New("request time differs from the server time by more than 15 minutes")
 	ErrExpired            = errors.New("request has expired")
@@ -126,29 +126,12 @@ func (v *Verifier) ReadSignedRequest(request *http.Request, maxBodyBytes int64) 
 }
 
 func (v *Verifier) findKey(id string) (*clustermap.AccessKey, error) {
-	if settings := v.config.GetSettings(); settings != nil {
-		if key := settings.Keys[id]; key != nil {
-			return key, nil
-		}
-	}
-	return nil, ErrUnknownAccessKey
+	return FindKey(v.config.GetSettings(), id, v.config.Now())
 }
 
 func (v *Verifier) checkClockSkew(requestTime time.Time) error {
 	if now := v.config.Now(); now.Sub(requestTime).Abs() > MaxClockSkew {
 		return fmt.Errorf("%w: request %s, server %s", ErrClockSkew, requestTime.Format(time.RFC3339), now.UTC().Format(time.RFC3339))
-	}
-	return nil
-}
-
-// Authorize returns an error that wraps ErrAccessDenied unless key has permission on bucket.
-// An empty bucket denotes the whole cluster, on which a key scoped to buckets has no permission.
-func Authorize(key *clustermap.AccessKey, bucket string, permission clustermap.Permission) error {
-	if key.Permission < permission {
-		return fmt.Errorf("%w: access key %s lacks the %s permission", ErrAccessDenied, key.ID, permission)
-	}
-	if len(key.Buckets) > 0 && (bucket == "" || !slices.Contains(key.Buckets, bucket)) {
-		return fmt.Errorf("%w: access key %s is limited to the buckets %s", ErrAccessDenied, key.ID, strings.Join(key.Buckets, ", "))
 	}
 	return nil
 }

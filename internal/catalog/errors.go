@@ -11,6 +11,7 @@ var (
 	ErrNoSuchVersion      = rpc.NewError("catalog.no_such_version", "version does not exist")
 	ErrDeleteMarker       = rpc.NewError("catalog.delete_marker", "version is a delete marker")
 	ErrPreconditionFailed = rpc.NewError("catalog.precondition_failed", "a condition of the request does not hold")
+	ErrAppendOnly         = rpc.NewError("catalog.append_only", "an append key cannot replace or delete an existing version")
 	ErrObjectLocked       = rpc.NewError("catalog.object_locked", "version is protected by Object Lock")
 	ErrObjectLockDisabled = rpc.NewError("catalog.object_lock_disabled", "bucket does not have Object Lock enabled")
 	ErrFull               = rpc.NewError("catalog.full", "erasure set has no space for new data")

@@ -14,6 +14,8 @@ type SetSettings struct {
 	Buckets         map[clustermap.BucketID]BucketSettings
 	AccessKeys      map[string]bool
 	TransitionTiers []string
+	// AppendOnlyKeys are the access keys whose writes must not destroy a version's data.
+	AppendOnlyKeys map[string]bool `json:",omitempty"`
 }
 
 // BucketSettings is the part of a bucket's settings that decides key operations.
@@ -29,12 +31,21 @@ type BucketSettings struct {
 
 // NewSetSettings selects what a set stores of the cluster settings.
 func NewSetSettings(settings *clustermap.Settings) *SetSettings {
-	result := &SetSettings{settings.Revision, map[clustermap.BucketID]BucketSettings{}, map[string]bool{}, listTransitionTiers(settings)}
+	result := &SetSettings{
+		Revision: settings.Revision, Buckets: map[clustermap.BucketID]BucketSettings{}, AccessKeys: map[string]bool{},
+		TransitionTiers: listTransitionTiers(settings),
+	}
 	for _, bucket := range settings.Buckets {
 		result.Buckets[bucket.ID] = newBucketSettings(bucket)
 	}
-	for id := range settings.Keys {
+	for id, key := range settings.Keys {
 		result.AccessKeys[id] = true
+		if key.Permission == clustermap.PermissionAppend {
+			if result.AppendOnlyKeys == nil {
+				result.AppendOnlyKeys = map[string]bool{}
+			}
+			result.AppendOnlyKeys[id] = true
+		}
 	}
 	return result
 }

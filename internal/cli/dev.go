@@ -20,7 +20,7 @@ type devOptions struct {
 }
 
 func newDevCommand() *cobra.Command {
-	options := &devOptions{config: devcluster.Config{Detach: true}, shape: devcluster.DefaultShape}
+	options := &devOptions{config: devcluster.Config{Detach: true, HasAuditLogs: true}, shape: devcluster.DefaultShape}
 	command := &cobra.Command{Use: "dev", Short: "Run a local cluster, with one server process for each node"}
 	command.PersistentFlags().StringVar(&options.config.Directory, "dir", "", "`directory` that holds the cluster (required)")
 	command.PersistentFlags().BoolVar(&options.printJSON, "json", false, "print JSON")

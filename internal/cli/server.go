@@ -21,6 +21,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/spf13/cobra"
 
+	"github.com/poolstore/poolstore/internal/audit"
 	"github.com/poolstore/poolstore/internal/drive"
 	"github.com/poolstore/poolstore/internal/governor"
 	"github.com/poolstore/poolstore/internal/httpserver"
@@ -85,6 +86,7 @@ func (o *serverOptions) buildNodeConfig(limits serverLimits) (config node.Config
 	config = node.Config{
 		Name: o.Name, Join: o.Join, Region: o.Region, Domains: o.Domains, DayLength: o.DayLength,
 		CacheBytes: limits.cacheBytes, S3Limits: limits.s3,
+		AuditLog:      audit.Config{Path: o.AuditLog, MaxBytes: int64(o.AuditLogBytes), IncludesReads: o.AuditReads},
 		ListenAddress: o.PeerListen, Release: getVersion(),
 		Address:  replaceHost(o.PeerListen, o.AdvertiseHost),
 		Endpoint: replaceHost(o.Listen, cmp.Or(getSpecificHost(o.Listen), o.AdvertiseHost)),

@@ -15,10 +15,15 @@ import (
 
 	"github.com/spf13/pflag"
 
+	"github.com/poolstore/poolstore/internal/audit"
 	"github.com/poolstore/poolstore/internal/clustermap"
 )
 
-const defaultPeerPort = "9001"
+const (
+	defaultPeerPort = "9001"
+	// defaultAuditLogBytes holds about 15 million entries, and fits the system disk of most servers.
+	defaultAuditLogBytes = 4 << 30
+)
 
 // serverOptions holds the flags of `poolstore server`.
 type serverOptions struct {
@@ -35,6 +40,9 @@ type serverOptions struct {
 	Region            string        `json:"region"`
 	Domains           []string      `json:"domains"`
 	CacheBytes        byteSizeFlag  `json:"cache-size"`
+	AuditLog          string        `json:"audit-log"`
+	AuditLogBytes     byteSizeFlag  `json:"audit-log-size"`
+	AuditReads        bool          `json:"audit-reads"`
 	LogLevel          slog.Level    `json:"log-level"`
 	LogJSON           bool          `json:"json"`
 	DayLength         time.Duration `json:"lifecycle-day,omitempty"`
@@ -57,6 +65,10 @@ func (o *serverOptions) defineFlags(flags *pflag.FlagSet) {
 	flags.StringSliceVar(&o.Domains, "domains", nil, "`domain` under which buckets are addressed as BUCKET.domain")
 	o.CacheBytes = 192 << 20
 	flags.Var(&o.CacheBytes, "cache-size", "memory limit of the catalog block cache")
+	flags.StringVar(&o.AuditLog, "audit-log", "", "`file` that gets a JSON line for each change, admin command and refused credential")
+	o.AuditLogBytes = defaultAuditLogBytes
+	flags.Var(&o.AuditLogBytes, "audit-log-size", "limit of the audit log and its rotated files together")
+	flags.BoolVar(&o.AuditReads, "audit-reads", false, "also write reads to the audit log")
 	flags.TextVar(&o.LogLevel, "log-level", slog.LevelInfo, "`level`: debug, info, warn or error")
 	flags.BoolVar(&o.LogJSON, "json", false, "log JSON instead of key=value text")
 	flags.DurationVar(&o.DayLength, "lifecycle-day", 0, "for tests: the length of a day in lifecycle rules and restores")
@@ -70,6 +82,12 @@ func (o *serverOptions) resolveDefaults() error {
 		return err
 	}
 	o.Name, o.Domains = cmp.Or(o.Name, hostname), trimItems(o.Domains)
+	if o.AuditLogBytes < audit.MinBytes {
+		return fmt.Errorf("audit-log-size: %s is below the minimum of %d KiB", &o.AuditLogBytes, audit.MinBytes>>10)
+	}
+	if o.AuditReads && o.AuditLog == "" {
+		return errors.New("audit-reads needs audit-log")
+	}
 	if (o.TLSCertificate == "") != (o.TLSKey == "") {
 		return errors.New("tls-cert and tls-key must be set together")
 	}

@@ -118,25 +118,6 @@ type LifecycleAction struct {
 	Tier                    string // transitions only
 }
 
-// Permission is an access level. Each level includes the lower ones.
-type Permission uint8
-
-// The access levels.
-const (
-	PermissionRead Permission = iota + 1
-	PermissionWrite
-	PermissionAdmin
-)
-
-// AccessKey is a credential for S3 and the admin API.
-type AccessKey struct {
-	ID           string
-	Secret       string
-	Permission   Permission
-	Buckets      []string // empty means every bucket
-	CreationTime time.Time
-}
-
 // Throttle limits the walk. The zero value selects the feedback controller.
 type Throttle struct {
 	Unlimited      bool

@@ -103,10 +103,12 @@ func TestEvictionKeepsDataAndQuorum(t *testing.T) {
 func TestSettingsRefusals(t *testing.T) {
 	settings := (&Settings{}).Derive()
 	require.NoError(t, settings.AddKey(AccessKey{ID: "root", Secret: "long-enough", Permission: PermissionAdmin}))
-	require.NoError(t, settings.AddKey(AccessKey{ID: "scoped", Secret: "long-enough", Permission: PermissionAdmin, Buckets: []string{"b"}}))
+	require.NoError(t, settings.AddKey(AccessKey{ID: "scoped", Secret: "long-enough", Permission: PermissionAdmin, Buckets: []string{"videos"}}))
+	require.NoError(t, settings.AddKey(AccessKey{ID: "prefixed", Secret: "long-enough", Permission: PermissionAdmin, Prefixes: []string{"a"}}))
+	require.NoError(t, settings.AddKey(AccessKey{ID: "temporary", Secret: "long-enough", Permission: PermissionAdmin, ExpiryTime: time.Unix(1, 0)}))
 	require.ErrorContains(t, settings.AddKey(AccessKey{ID: "a/b", Secret: "long-enough", Permission: PermissionRead}), "is invalid")
 	require.ErrorContains(t, settings.Derive().RevokeKey("root"), "last key")
-	require.Len(t, settings.Keys, 2, "a derived revision shares no map")
+	require.Len(t, settings.Keys, 4, "a derived revision shares no map")
 
 	cold := Tier{Name: "cold", Endpoint: "https://tier.example", Bucket: "b", AccessKey: "a", SecretKey: "s"}
 	require.NoError(t, settings.AddTier(cold))

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/poolstore/poolstore/internal/admin"
+	"github.com/poolstore/poolstore/internal/audit"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/control"
 )
@@ -33,6 +34,7 @@ type Config struct {
 	EndSession func(ctx context.Context, keyID, sessionID string) error
 	// SampleLatency describes the cluster's S3 requests since its previous call.
 	SampleLatency func(context.Context) (requestCount int64, p99 time.Duration)
+	AuditLog      *audit.Log // may be nil
 	Now           func() time.Time
 }
 

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"net/http"
 
+	"github.com/poolstore/poolstore/internal/audit"
 	"github.com/poolstore/poolstore/internal/auth"
 	"github.com/poolstore/poolstore/internal/clustermap"
 )
@@ -31,13 +32,6 @@ func signToken(key *clustermap.AccessKey, s session) string {
 	return fmt.Sprintf("%s.%x", claims, mac.Sum(nil))
 }
 
-func (c *console) findKey(id string) *clustermap.AccessKey {
-	if settings := c.GetSettings(); settings != nil {
-		return settings.Keys[id]
-	}
-	return nil
-}
-
 func isAdministrator(key *clustermap.AccessKey) bool {
 	return key != nil && auth.Authorize(key, "", clustermap.PermissionAdmin) == nil
 }
@@ -46,10 +40,13 @@ func isAdministrator(key *clustermap.AccessKey) bool {
 func (c *console) requireSession(writer http.ResponseWriter, request *http.Request) (s session, isValid bool) {
 	header := request.Header.Get("Authorization")
 	_, err := fmt.Sscanf(header, "Bearer %x.%x.%d.", &s.keyID, &s.id, &s.expiry)
-	key := c.findKey(s.keyID)
+	key, _ := auth.FindKey(c.GetSettings(), s.keyID, c.Now())
 	isValid = err == nil && c.Now().Unix() < s.expiry && isAdministrator(key) &&
 		hmac.Equal([]byte(header), []byte("Bearer "+signToken(key, s))) && c.GetSettings().EndedSessions[s.id].IsZero()
 	if !isValid {
+		if header != "" {
+			c.auditRequest(request, "console:Session", s.keyID, "AccessDenied")
+		}
 		http.Error(writer, "The session has ended. Sign in again.", http.StatusUnauthorized)
 	}
 	return s, isValid
@@ -64,7 +61,14 @@ func (c *console) serveLogout(writer http.ResponseWriter, request *http.Request)
 		http.Error(writer, err.Error(), http.StatusServiceUnavailable)
 		return
 	}
+	c.auditRequest(request, "console:SignOut", s.keyID, audit.ResultOK)
 	writeJSON(writer, struct{}{})
+}
+
+func (c *console) auditRequest(request *http.Request, operation, keyID, result string) {
+	entry := audit.NewRequestEntry(request, operation)
+	entry.AccessKey, entry.Result = auth.RedactKeyID(c.GetSettings(), keyID), result
+	c.AuditLog.WriteEntry(entry)
 }
 
 func (c *console) serveLogin(writer http.ResponseWriter, request *http.Request) {
@@ -73,17 +77,21 @@ func (c *console) serveLogin(writer http.ResponseWriter, request *http.Request) 
 		SecretKey string `json:"secret_key"`
 	}
 	err := json.NewDecoder(http.MaxBytesReader(writer, request.Body, maxLoginBytes)).Decode(&login)
-	switch key := c.findKey(login.AccessKey); {
+	key, keyErr := auth.VerifySecret(c.GetSettings(), login.AccessKey, login.SecretKey, c.Now())
+	result := "AccessDenied"
+	switch {
 	case err != nil:
 		http.Error(writer, "Invalid request: "+err.Error(), http.StatusBadRequest)
 	case c.GetSettings() == nil:
 		http.Error(writer, "This server has not joined a cluster yet.", http.StatusServiceUnavailable)
-	case key == nil || !hmac.Equal([]byte(key.Secret), []byte(login.SecretKey)):
-		http.Error(writer, "The access key or the secret key is wrong.", http.StatusUnauthorized)
+	case keyErr != nil:
+		http.Error(writer, "The access key or the secret key is wrong, or the key has expired.", http.StatusUnauthorized)
 	case !isAdministrator(key):
-		http.Error(writer, "The console needs an admin key that is not limited to buckets.", http.StatusForbidden)
+		http.Error(writer, "The console needs an admin key that is not limited to buckets or prefixes.", http.StatusForbidden)
 	default:
 		created := session{key.ID, rand.Text(), c.Now().Add(clustermap.SessionLifetime).Unix()}
 		writeJSON(writer, map[string]string{"token": signToken(key, created)})
+		result = audit.ResultOK
 	}
+	c.auditRequest(request, "console:SignIn", login.AccessKey, result)
 }

@@ -34,6 +34,8 @@ type Config struct {
 	BasePort int
 	// Detach lets the nodes outlive the calling process.
 	Detach bool
+	// HasAuditLogs gives each node an audit log, as the packaged configuration does.
+	HasAuditLogs bool
 	// Environment holds further NAME=value settings for the nodes.
 	Environment []string
 	// DriveDirectories, if not empty, holds the drives of new nodes. Each drive takes the first unused one.

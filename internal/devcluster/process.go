@@ -34,6 +34,11 @@ var errNotMember = errors.New("node is not a member of the cluster")
 // GetURL returns the node's S3 and admin URL.
 func (n *Node) GetURL() string { return "http://" + n.Endpoint }
 
+// GetAuditLogPath returns the file of the audit log, if the cluster has Config.HasAuditLogs.
+func (n *Node) GetAuditLogPath() string {
+	return strings.TrimSuffix(n.LogPath, ".log") + ".audit.jsonl"
+}
+
 // IsRunning reports whether the node's process exists. The process holds a lock on
 // its log through its standard output, so a reused PID is never mistaken for it.
 func (n *Node) IsRunning() bool {
@@ -156,6 +161,9 @@ func (c *Cluster) launchProcess(n *Node) error {
 	command := exec.Command(c.config.Executable, c.GetServerArguments(n)...)
 	// Later entries win, so the caller's GOMAXPROCS overrides this one.
 	command.Env = append([]string{fmt.Sprint("GOMAXPROCS=", c.chooseThreadCount())}, append(os.Environ(), c.config.Environment...)...)
+	if c.config.HasAuditLogs {
+		command.Env = append(command.Env, "POOLSTORE_AUDIT_LOG="+n.GetAuditLogPath())
+	}
 	command.Stdout, command.Stderr, command.SysProcAttr = log, log, getProcessAttributes(c.config.Detach)
 	if err := command.Start(); err != nil {
 		return fmt.Errorf("start %s: %w", n.Name, err)

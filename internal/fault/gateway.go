@@ -7,3 +7,6 @@ const (
 	// DescriptorsExhausted means that the process or the system has recently had no file descriptor left.
 	DescriptorsExhausted Kind = "descriptors_exhausted"
 )
+
+// AuditLogFailing means that the audit log has recently dropped entries.
+const AuditLogFailing Kind = "audit_log_failing"

@@ -148,8 +148,8 @@ func (h *historyScan) applyRules(version *versionState) {
 	}
 	if due.kind != actionTransition {
 		h.startJob(job{name: "expire", key: target.Key, run: func(ctx context.Context) error {
-			_, err := h.config.Objects.DeleteVersion(ctx, &catalog.DeleteRequest{Target: target, Version: selector, Conditions: conditions})
-			return err
+			request := catalog.DeleteRequest{Target: target, Version: selector, Conditions: conditions}
+			return h.expireVersion(ctx, h.bucket.Name, &request)
 		}})
 	} else if !version.isBodyElsewhere {
 		intent := catalog.Task{Target: target, Version: version.sequence, Remote: record.Remote{Tier: due.tier}}

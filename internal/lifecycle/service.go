@@ -16,6 +16,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/poolstore/poolstore/internal/audit"
 	"github.com/poolstore/poolstore/internal/catalog/catalogclient"
 	"github.com/poolstore/poolstore/internal/catalog/catalogserver"
 	"github.com/poolstore/poolstore/internal/clustermap"
@@ -31,6 +32,7 @@ type Config struct {
 	Objects          *objects.Service
 	Reports          *catalogclient.ReportClient
 	Tiers            *tier.Registry
+	AuditLog         *audit.Log            // may be nil
 	Faults           *fault.Registry       // may be nil
 	DayLength        time.Duration         // as in objects.Config
 	LateUploadWindow time.Duration         // zero selects defaultLateUploadWindow

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"crypto/subtle"
 	"fmt"
 	"io"
 	"net/http"
@@ -11,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/poolstore/poolstore/internal/admin"
+	"github.com/poolstore/poolstore/internal/audit"
 	"github.com/poolstore/poolstore/internal/auth"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/console"
@@ -60,6 +60,7 @@ func (n *Node) newManagementHandler() http.Handler {
 
 	adminHandler := admin.NewHandler(admin.Config{
 		Agent: n.agent, ClusterSecret: n.config.Secret, GetDataServices: n.getDataServices, Now: n.config.Now, Logger: n.config.Logger,
+		AuditLog: n.auditLog,
 	})
 	n.config.Registry.MustRegister(adminHandler.NewUsageCollector())
 	sampler := throttle.NewSampler(throttle.Config{Transport: n.transport, View: n.agent})
@@ -68,33 +69,37 @@ func (n *Node) newManagementHandler() http.Handler {
 	mux.Handle(console.PathPrefix, console.NewHandler(console.Config{
 		GetSettings: n.agent.GetSettings, GetStatus: n.agent.GetStatus, ListRuns: n.agent.ListRuns,
 		ListFailures: adminHandler.ListFailures, GetUsage: adminHandler.GetUsage, EndSession: n.agent.EndSession,
-		SampleLatency: sampler.TakeSample, Now: n.config.Now,
+		SampleLatency: sampler.TakeSample, AuditLog: n.auditLog, Now: n.config.Now,
 	}))
 	mux.HandleFunc("GET "+LivenessPath, func(writer http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(writer, "live\n") })
 	mux.HandleFunc("GET "+ReadinessPath, n.serveReadiness)
 	mux.HandleFunc("GET "+ServingPath, n.serveReadiness)
-	mux.Handle("GET "+MetricsPath, n.requirePermission(clustermap.PermissionRead, promhttp.HandlerFor(n.config.Registry, promhttp.HandlerOpts{})))
+	mux.Handle("GET "+MetricsPath, n.requirePermission(clustermap.PermissionMetrics, promhttp.HandlerFor(n.config.Registry, promhttp.HandlerOpts{})))
 	mux.Handle("GET "+ProfilePath, n.requirePermission(clustermap.PermissionAdmin, http.StripPrefix(managementPrefix, profiles)))
 	return mux
 }
 
 // requirePermission checks an access key sent with HTTP basic authentication, which
-// Prometheus and `go tool pprof` support. The key must not be scoped to buckets.
+// Prometheus and `go tool pprof` support. The key must not be scoped.
 func (n *Node) requirePermission(permission clustermap.Permission, handler http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		var key *clustermap.AccessKey
-		id, secret, _ := request.BasicAuth()
-		if settings := n.agent.GetSettings(); settings != nil {
-			key = settings.Keys[id]
-		}
+		id, secret, hasCredential := request.BasicAuth()
+		settings := n.agent.GetSettings()
+		key, err := auth.VerifySecret(settings, id, secret, n.config.Now())
 		switch {
-		case key == nil || subtle.ConstantTimeCompare([]byte(key.Secret), []byte(secret)) != 1:
+		case err != nil:
 			writer.Header().Set("WWW-Authenticate", `Basic realm="poolstore"`)
 			http.Error(writer, "send an access key and its secret with HTTP basic authentication", http.StatusUnauthorized)
 		case auth.Authorize(key, "", permission) != nil:
 			http.Error(writer, "access key lacks the required cluster-wide permission", http.StatusForbidden)
 		default:
 			handler.ServeHTTP(writer, request)
+			return
+		}
+		if hasCredential {
+			entry := audit.NewRequestEntry(request, "monitoring:"+strings.TrimPrefix(request.URL.Path, managementPrefix+"/"))
+			entry.AccessKey, entry.Result = auth.RedactKeyID(settings, id), "AccessDenied"
+			n.auditLog.WriteEntry(entry)
 		}
 	})
 }

@@ -15,6 +15,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/poolstore/poolstore/internal/audit"
 	"github.com/poolstore/poolstore/internal/control"
 	"github.com/poolstore/poolstore/internal/drive"
 	"github.com/poolstore/poolstore/internal/fault"
@@ -37,6 +38,7 @@ type Config struct {
 	CacheBytes       int64    // zero selects the default
 	LogBytes         int64    // of each catalog's Raft log; zero selects the default
 	S3Limits         s3api.Limits
+	AuditLog         audit.Config // without a Path there is none; the node sets Faults and Registerer
 	Region           string
 	Domains          []string
 	DayLength        time.Duration        // if not zero, replaces the day of lifecycle rules and restores, for tests
@@ -60,6 +62,7 @@ type Node struct {
 	agent       *control.Agent
 	drives      []*localDrive
 	faults      fault.Registry
+	auditLog    *audit.Log
 	management  http.Handler
 	services    atomic.Pointer[Services] // nil until the node joins a cluster
 	isStopping  atomic.Bool
@@ -87,6 +90,10 @@ func Start(config Config) (*Node, error) {
 
 func (n *Node) startAgent() (err error) {
 	config := n.config
+	config.AuditLog.Faults, config.AuditLog.Registerer = &n.faults, config.Registry
+	if n.auditLog, err = audit.Open(config.AuditLog); err != nil {
+		return err
+	}
 	if err := n.openDrives(); err != nil {
 		return err
 	}
@@ -166,5 +173,5 @@ func (n *Node) Close() error {
 			errs = append(errs, opened.Close())
 		}
 	}
-	return errors.Join(errs...)
+	return errors.Join(append(errs, n.auditLog.Close())...)
 }

@@ -62,15 +62,17 @@ func (n *Node) startServices(id clustermap.NodeID) (control.Services, error) {
 	})
 	s.Objects = objects.New(objects.Config{
 		RelieveFullSets: view.DivertFullSets,
-		Transport:      transport, View: view, Catalog: s.Catalog.ObjectClient, Extents: s.Extents, Packer: s.Packer, Tiers: s.Tiers, DayLength: config.DayLength, Now: config.Now,
+		Transport:       transport, View: view, Catalog: s.Catalog.ObjectClient, Extents: s.Extents, Packer: s.Packer, Tiers: s.Tiers, DayLength: config.DayLength, Now: config.Now,
 	})
 	s.Throttle = throttle.New(throttle.Config{Transport: transport, View: view, Registerer: registry})
 	s.s3 = s3api.NewHandler(s3api.Config{
 		Cluster: view, Objects: s.Objects, Region: config.Region, Domains: config.Domains, Limits: config.S3Limits,
+		AuditLog:       n.auditLog,
 		ObserveLatency: s.Throttle.ObserveLatency, Now: config.Now, Logger: logger, Registerer: registry,
 	})
 	scanner := lifecycle.New(lifecycle.Config{
-		View: view, Objects: s.Objects, Reports: s.Catalog.ReportClient, Tiers: s.Tiers, Faults: &n.faults,
+		AuditLog: n.auditLog,
+		View:     view, Objects: s.Objects, Reports: s.Catalog.ReportClient, Tiers: s.Tiers, Faults: &n.faults,
 		DayLength: config.DayLength, LateUploadWindow: config.LateUploadWindow,
 		Now: config.Now, Logger: logger, Registerer: registry,
 	})

@@ -12,28 +12,22 @@ import (
 	"github.com/poolstore/poolstore/internal/clustermap"
 )
 
-func newRouteRequest(target targetKind, selected *route) *http.Request {
-	path := [...]string{"/", "/videos", "/videos/key"}[target]
-	if selected.operation == operationCreateBucket {
-		path = "/new-bucket"
-	}
-	if selected.method == methodCopy {
-		return newTestRequest(http.MethodPut, path+"?"+selected.selector, "", "X-Amz-Copy-Source", "other/key")
-	}
-	return newTestRequest(selected.method, path+"?"+selected.selector, "")
-}
+const routeObjectKey = "studio/key"
 
-// listInsufficientKeys states the documented permissions independently of the route table.
-func listInsufficientKeys(target targetKind, selected *route) []string {
-	switch {
-	case target == targetService:
-		return nil
-	case selected.method == http.MethodGet || selected.method == http.MethodHead:
-		return []string{"other-admin"}
-	case target == targetObject || selected.operation == "DeleteObjects":
-		return []string{"other-admin", "reader"}
+// newRouteRequest returns a request for routeObjectKey, or for a listing of it.
+func newRouteRequest(target targetKind, selected *route) *http.Request {
+	path, body := [...]string{"/", "/videos", "/videos/" + routeObjectKey}[target], ""
+	switch selected.operation {
+	case operationCreateBucket:
+		path = "/new-bucket"
+	case "DeleteObjects":
+		body = "<Delete><Object><Key>" + routeObjectKey + "</Key></Object></Delete>"
 	}
-	return []string{"other-admin", "reader", "writer"}
+	path += "?prefix=" + routeObjectKey + "&" + selected.selector
+	if selected.method == methodCopy {
+		return newTestRequest(http.MethodPut, path, "", "X-Amz-Copy-Source", "videos/studio/source")
+	}
+	return newTestRequest(selected.method, path, body)
 }
 
 func TestEveryRouteRefusesInvalidCredentials(t *testing.T) {
@@ -56,7 +50,7 @@ func TestEveryRouteRefusesInvalidCredentials(t *testing.T) {
 	var unsignedOperations []string
 	for target, routes := range gateway.handler.routes.byTarget {
 		for _, selected := range routes {
-			if selected.permission == permissionCheckedByOperation {
+			if selected.action == public || selected.operation == operationPostObject {
 				unsignedOperations = append(unsignedOperations, selected.operation)
 				continue
 			}
@@ -67,10 +61,6 @@ func TestEveryRouteRefusesInvalidCredentials(t *testing.T) {
 				httpRequest := newRouteRequest(targetKind(target), &selected)
 				credential.sign(httpRequest)
 				require.Equal(t, credential.expectedCode, getErrorCode(t, gateway.sendRequest(httpRequest)), selected.operation)
-			}
-			for _, keyID := range listInsufficientKeys(targetKind(target), &selected) {
-				response := gateway.sendAs(keyID, newRouteRequest(targetKind(target), &selected))
-				require.Equal(t, "AccessDenied", getErrorCode(t, response), "%s by %s", selected.operation, keyID)
 			}
 		}
 	}

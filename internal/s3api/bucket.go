@@ -3,23 +3,12 @@ package s3api
 import (
 	"maps"
 	"net/http"
-	"net/netip"
-	"regexp"
 	"slices"
 	"strings"
 
 	"github.com/poolstore/poolstore/internal/auth"
 	"github.com/poolstore/poolstore/internal/clustermap"
 )
-
-var bucketNamePattern = regexp.MustCompile(`^[a-z0-9]([a-z0-9-]*[a-z0-9])?(\.[a-z0-9]([a-z0-9-]*[a-z0-9])?)*$`)
-
-func validateBucketName(name string) error {
-	if _, err := netip.ParseAddr(name); err == nil || len(name) < 3 || len(name) > 63 || !bucketNamePattern.MatchString(name) {
-		return errInvalidBucketName
-	}
-	return nil
-}
 
 func (h *Handler) listBuckets(r *request) error {
 	type bucketXML struct{ Name, CreationDate, BucketRegion string }
@@ -38,7 +27,7 @@ func (h *Handler) listBuckets(r *request) error {
 	var buckets []bucketXML
 	for _, name := range slices.Sorted(maps.Keys(r.settings.Buckets)) {
 		if name <= r.query.Get("continuation-token") || !strings.HasPrefix(name, result.Prefix) || region != "" && region != h.region ||
-			auth.Authorize(r.identity.Key, name, clustermap.PermissionRead) != nil {
+			auth.AuthorizePart(r.identity.Key, name, clustermap.PermissionRead) != nil {
 			continue
 		}
 		if len(buckets) == maxBuckets {
@@ -52,18 +41,18 @@ func (h *Handler) listBuckets(r *request) error {
 }
 
 func (h *Handler) createBucket(r *request) error {
-	if err := validateBucketName(r.bucketName); err != nil {
-		return err
+	if !clustermap.IsValidBucketName(r.bucketName) {
+		return errInvalidBucketName
 	}
 	content, err := h.readDocument(r, maxSmallDocumentBytes)
 	if err != nil {
 		return err
 	}
-	// rclone sends CreateBucket before it uploads, so the write permission suffices to get this answer.
+	// rclone sends CreateBucket before it uploads, so the append permission suffices to get this answer.
 	if r.settings.Buckets[r.bucketName] != nil {
 		return errBucketAlreadyOwned
 	}
-	if err := auth.Authorize(r.identity.Key, r.bucketName, clustermap.PermissionAdmin); err != nil {
+	if err := r.authorizeAction(manageBucket); err != nil {
 		return err
 	}
 	if !r.settingsAreCurrent {
@@ -144,6 +133,7 @@ func (h *Handler) putBucketVersioning(r *request) error {
 	if document.MfaDelete != "" && document.MfaDelete != "Disabled" {
 		return errNotImplemented.withMessage("MFA delete is not implemented.")
 	}
+	r.notes.detail = "status=" + document.Status
 	index := slices.Index(versioningNames, document.Status)
 	if index <= 0 {
 		return errMalformedXML.withMessage("Status must be Enabled or Suspended, not %q.", document.Status)

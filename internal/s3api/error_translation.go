@@ -30,6 +30,7 @@ var translations = []struct {
 	{catalog.ErrBucketImporting, apiError{status: http.StatusConflict, code: "InvalidBucketState"}},
 	{catalog.ErrAccessKeyRevoked, apiError{status: http.StatusForbidden, code: "InvalidAccessKeyId"}},
 	{catalog.ErrDeleteMarker, errMethodNotAllowed},
+	{catalog.ErrAppendOnly, errAccessDenied},
 	{catalog.ErrObjectLocked, errAccessDenied},
 	{catalog.ErrObjectLockDisabled, errInvalidRequest},
 	{catalog.ErrFull, errInsufficientStorage},
@@ -50,6 +51,7 @@ var translations = []struct {
 	{auth.ErrAccessDenied, errAccessDenied},
 	{auth.ErrExpired, errAccessDenied},
 	{auth.ErrUnknownAccessKey, apiError{status: http.StatusForbidden, code: "InvalidAccessKeyId"}},
+	{auth.ErrExpiredAccessKey, apiError{status: http.StatusForbidden, code: "InvalidAccessKeyId"}},
 	{auth.ErrSignatureMismatch, apiError{status: http.StatusForbidden, code: "SignatureDoesNotMatch"}},
 	{auth.ErrClockSkew, apiError{status: http.StatusForbidden, code: "RequestTimeTooSkewed"}},
 	{auth.ErrMalformedHeader, apiError{status: http.StatusBadRequest, code: "AuthorizationHeaderMalformed"}},
@@ -114,13 +116,17 @@ func (h *Handler) recordError(r *request, err error) apiError {
 
 func (r *request) canSendError() bool { return r.status == 0 || r.awaitsDocument }
 
-// reportError records err and sends it, unless the response has started.
-func (h *Handler) reportError(r *request, err error) {
+// reportError records err and sends it, unless the response has started. It returns the S3 error code.
+func (h *Handler) reportError(r *request, err error) string {
 	response := h.recordError(r, err)
-	defer func() { r.status = response.status }()
-	if !r.canSendError() {
-		return
+	if r.canSendError() {
+		r.writeError(response)
 	}
+	r.status = response.status
+	return response.code
+}
+
+func (r *request) writeError(response apiError) {
 	if response.status == http.StatusServiceUnavailable {
 		r.setHeader("Retry-After", "1")
 	}

@@ -17,6 +17,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/time/rate"
 
+	"github.com/poolstore/poolstore/internal/audit"
 	"github.com/poolstore/poolstore/internal/auth"
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/clustermap"
@@ -50,6 +51,7 @@ type Config struct {
 	Limits  Limits
 	// ObserveLatency receives the duration of every authenticated request.
 	ObserveLatency func(operation string, latency time.Duration)
+	AuditLog       *audit.Log
 	Logger         *slog.Logger
 	Registerer     prometheus.Registerer
 	Now            func() time.Time
@@ -63,6 +65,7 @@ type Handler struct {
 	region         string
 	hostSuffixes   []string
 	logger         *slog.Logger
+	auditLog       *audit.Log
 	warningLimiter *rate.Limiter // an outage fails thousands of requests a second
 	now            func() time.Time
 	verifier       *auth.Verifier
@@ -84,6 +87,7 @@ func NewHandler(config Config) *Handler {
 		region:         cmp.Or(config.Region, defaultRegion),
 		hostSuffixes:   buildHostSuffixes(config.Domains),
 		logger:         cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
+		auditLog:       config.AuditLog,
 		warningLimiter: rate.NewLimiter(10, 100),
 		now:            config.Now,
 		verifier:       auth.NewVerifier(auth.Config{GetSettings: config.Cluster.GetSettings, Now: config.Now}),
@@ -100,15 +104,17 @@ func NewHandler(config Config) *Handler {
 // ServeHTTP implements http.Handler.
 func (h *Handler) ServeHTTP(writer http.ResponseWriter, httpRequest *http.Request) {
 	startTime := time.Now()
-	r := &request{Request: httpRequest, writer: writer, route: h.routes.unknown}
+	r := &request{Request: httpRequest, original: httpRequest, writer: writer, route: h.routes.unknown}
 	r.id = strconv.FormatUint(h.lastRequestID.Add(1), 16)
 	r.setHeader("X-Amz-Request-Id", r.id)
 
 	err := h.serveRequest(r)
 	responseStarted := !r.canSendError()
+	var errorCode string
 	if err != nil {
-		h.reportError(r, err)
+		errorCode = h.reportError(r, err)
 	}
+	h.auditRequest(r, errorCode)
 	latency := time.Since(startTime)
 	h.metrics.observeRequest(r, latency)
 	if h.observeLatency != nil && r.identity.Key != nil {
@@ -132,14 +138,15 @@ func (h *Handler) serveRequest(r *request) error {
 	if r.getHeader("Origin") != "" && r.Method != http.MethodOptions {
 		setCORSHeaders(r, r.settings.Buckets[r.bucketName], cmp.Or(r.getHeader("Access-Control-Request-Method"), r.Method), nil)
 	}
-	if r.route.permission != permissionCheckedByOperation {
+	// A form has its credential and its object key in its body.
+	if r.route.action != public && r.route.operation != operationPostObject {
 		if err := h.authenticateRequest(r); err != nil {
 			return err
 		}
 		if err := h.admitRequest(r); err != nil {
 			return err
 		}
-		if err := h.authorizeRequest(r, r.route.permission); err != nil {
+		if err := h.authorizeRequest(r); err != nil {
 			return err
 		}
 	}
@@ -197,7 +204,7 @@ func (h *Handler) retryUnknownKey(r *request, authenticate func() error) error {
 }
 
 // authorizeRequest checks the authenticated key's permission and resolves the bucket.
-func (h *Handler) authorizeRequest(r *request, permission clustermap.Permission) (err error) {
+func (h *Handler) authorizeRequest(r *request) (err error) {
 	if r.route.consistency != checkedBySets {
 		if r.route.consistency == currentIfAvailable {
 			// The cached settings answer while the control group is down.
@@ -209,10 +216,7 @@ func (h *Handler) authorizeRequest(r *request, permission clustermap.Permission)
 			return auth.ErrUnknownAccessKey
 		}
 	}
-	if r.bucketName == "" {
-		return nil
-	}
-	if err := auth.Authorize(r.identity.Key, r.bucketName, permission); err != nil {
+	if err := r.authorizeAction(r.route.action); err != nil || r.bucketName == "" {
 		return err
 	}
 	if err := refuseUnsupportedProtections(r.Header); err != nil {

@@ -1,10 +1,14 @@
 package s3api
 
-import "time"
+import (
+	"time"
+
+	"github.com/poolstore/poolstore/internal/clustermap"
+)
 
 // These limits are listed in docs/limits.md.
 const (
-	maxKeyBytes          = 1024
+	maxKeyBytes          = clustermap.MaxObjectKeyBytes
 	maxUserMetadataBytes = 2 << 10
 	maxStoredHeaderBytes = 8 << 10
 	maxPutBytes          = 5 << 30 // also of one part and one copy

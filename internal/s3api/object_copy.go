@@ -44,7 +44,9 @@ func parseCopySource(text string) (source copySource, err error) {
 
 // findCopySource authorizes and reads the source version of a copy, and checks its conditions.
 func (h *Handler) findCopySource(r *request, source copySource) (*catalog.Version, error) {
-	if err := auth.Authorize(r.identity.Key, source.bucketName, clustermap.PermissionRead); err != nil {
+	r.notes.detail = "source=" + source.bucketName + "/" + source.key
+	err := auth.AuthorizePrefix(r.identity.Key, source.bucketName, source.key, clustermap.PermissionRead)
+	if err != nil {
 		return nil, err
 	}
 	bucket, err := h.findBucket(r, source.bucketName)

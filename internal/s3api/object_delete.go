@@ -3,6 +3,7 @@ package s3api
 import (
 	"cmp"
 	"net/http"
+	"slices"
 
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/clustermap"
@@ -13,7 +14,7 @@ func (h *Handler) deleteObject(r *request) error {
 	bypass, bypassErr := parseGovernanceBypass(r)
 	conditions, conditionsErr := parseDeleteConditions(
 		r.getHeader("If-Match"), r.getHeader("X-Amz-If-Match-Size"), r.getHeader("X-Amz-If-Match-Last-Modified-Time"))
-	if err := cmp.Or(selectorErr, bypassErr, conditionsErr); err != nil {
+	if err := cmp.Or(selectorErr, bypassErr, conditionsErr, r.authorizeDelete(r.key, selector)); err != nil {
 		return err
 	}
 	conditions.IfNoneMatch = r.getHeader("If-None-Match")
@@ -22,6 +23,7 @@ func (h *Handler) deleteObject(r *request) error {
 	if err != nil {
 		return err
 	}
+	r.notes.versionID = getDeletedID(r.query.Get("versionId"), result)
 	if result.Marker {
 		r.setHeader("X-Amz-Delete-Marker", "true")
 		r.setHeader("X-Amz-Version-Id", result.VersionID())
@@ -29,6 +31,22 @@ func (h *Handler) deleteObject(r *request) error {
 		r.setHeader("X-Amz-Version-Id", r.query.Get("versionId"))
 	}
 	return r.writeStatus(http.StatusNoContent)
+}
+
+// authorizeDelete lets an append key only add a marker.
+func (r *request) authorizeDelete(objectKey string, selector catalog.Selector) error {
+	if selector.IsLatest() {
+		return r.authorizeObject(objectKey, clustermap.PermissionAppend)
+	}
+	return r.authorizeObject(objectKey, clustermap.PermissionWrite)
+}
+
+// getDeletedID returns the version that a delete named, or else the one that it removed or added, if any.
+func getDeletedID(requestedID string, result catalog.WriteResult) string {
+	if requestedID != "" || result.Sequence.IsZero() {
+		return requestedID
+	}
+	return result.VersionID()
 }
 
 type versionNameXML struct {
@@ -86,8 +104,20 @@ type deleteResultXML struct {
 	Error   []deleteErrorXML
 }
 
-func (d *deleteResultXML) addError(name versionNameXML, response apiError) {
-	d.Error = append(d.Error, deleteErrorXML{name, response.code, response.message})
+// addDeleteResult adds the outcome of one entry to response and to the audit log.
+func (h *Handler) addDeleteResult(r *request, response *deleteResultXML, name versionNameXML, result catalog.WriteResult, err error) {
+	if err != nil {
+		failure := h.recordError(r, err)
+		response.Error = append(response.Error, deleteErrorXML{name, failure.code, failure.message})
+		h.auditDeleteEntry(r, name, false, failure.code)
+		return
+	}
+	deleted := deletedXML{versionNameXML: name, DeleteMarker: result.Marker}
+	if result.Marker {
+		deleted.DeleteMarkerVersionID = result.VersionID()
+	}
+	response.Deleted = append(response.Deleted, deleted)
+	h.auditDeleteEntry(r, versionNameXML{name.Key, getDeletedID(name.VersionID, result)}, result.Marker, "")
 }
 
 func (h *Handler) deleteObjects(r *request) error {
@@ -102,31 +132,26 @@ func (h *Handler) deleteObjects(r *request) error {
 	if len(document.Object) == 0 || len(document.Object) > maxDeleteEntries {
 		return errMalformedXML.withMessage("DeleteObjects takes 1 to %d objects, not %d.", maxDeleteEntries, len(document.Object))
 	}
+	if slices.ContainsFunc(document.Object, func(entry deleteEntryXML) bool { return entry.Key == "" }) {
+		return errMalformedXML.withMessage("Every Object needs a Key.")
+	}
 	var response deleteResultXML
 	deletes := make([]catalog.DeleteRequest, 0, len(document.Object))
 	names := make([]versionNameXML, 0, len(document.Object))
 	for _, entry := range document.Object {
-		if entry.Key == "" {
-			return errMalformedXML.withMessage("Every Object needs a Key.")
-		}
 		name, converted, err := convertDeleteEntry(r.bucket, &entry)
-		if err != nil {
-			response.addError(name, h.recordError(r, err))
+		if err := cmp.Or(err, r.authorizeDelete(entry.Key, converted.Version)); err != nil {
+			h.addDeleteResult(r, &response, name, catalog.WriteResult{}, err)
 			continue
 		}
 		converted.Bucket, converted.AccessKey, converted.BypassGovernance = r.bucket.ID, r.identity.Key.ID, bypass
 		deletes, names = append(deletes, converted), append(names, name)
 	}
 	for index, result := range h.objects.DeleteVersions(r.Context(), deletes) {
-		switch {
-		case result.Err != nil:
-			response.addError(names[index], h.recordError(r, result.Err))
-		case document.Quiet:
-		case result.Marker:
-			response.Deleted = append(response.Deleted, deletedXML{names[index], true, result.VersionID()})
-		default:
-			response.Deleted = append(response.Deleted, deletedXML{versionNameXML: names[index]})
-		}
+		h.addDeleteResult(r, &response, names[index], result.WriteResult, result.Err)
+	}
+	if document.Quiet {
+		response.Deleted = nil
 	}
 	return r.writeXML("DeleteResult", &response)
 }

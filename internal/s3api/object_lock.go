@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/poolstore/poolstore/internal/auth"
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/record"
@@ -117,7 +116,7 @@ func (h *Handler) requireObjectLock(r *request) error {
 // Without the admin permission the header has no effect, so it fails only on a locked version.
 func parseGovernanceBypass(r *request) (bool, error) {
 	requested, err := parseBooleanHeader(r, "X-Amz-Bypass-Governance-Retention")
-	return requested && auth.Authorize(r.identity.Key, r.bucketName, clustermap.PermissionAdmin) == nil, err
+	return requested && r.identity.Key.Permission.Includes(clustermap.PermissionAdmin), err
 }
 
 func (h *Handler) getObjectLockConfiguration(r *request) error {
@@ -211,6 +210,7 @@ func (h *Handler) putObjectRetention(r *request) error {
 	if err != nil {
 		return err
 	}
+	r.notes.detail = "mode=" + document.Mode + " until=" + document.RetainUntilDate
 	bypass, err := parseGovernanceBypass(r)
 	if err != nil {
 		return err
@@ -234,7 +234,11 @@ func (h *Handler) putObjectLegalHold(r *request) error {
 	if err := h.readXML(r, maxSmallDocumentBytes, "LegalHold", &document); err != nil {
 		return err
 	}
+	r.notes.detail = "status=" + document.Status
 	legalHold, err := parseLegalHold(document.Status, errMalformedXML)
+	if err == nil && !legalHold {
+		err = r.authorizeObject(r.key, clustermap.PermissionAdmin)
+	}
 	if err != nil {
 		return err
 	}

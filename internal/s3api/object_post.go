@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"github.com/poolstore/poolstore/internal/auth"
-	"github.com/poolstore/poolstore/internal/clustermap"
 )
 
 // postObject serves an upload from an HTML form, whose fields carry a signed policy and replace the headers.
@@ -27,6 +26,7 @@ func (h *Handler) postObject(r *request) error {
 	if err != nil {
 		return err
 	}
+	r.notes.formKeyID = auth.ParseFormKeyID(fields)
 	r.key = strings.ReplaceAll(fields.Get("Key"), "${filename}", file.part.FileName())
 	if r.key == "" {
 		return errInvalidArgument.withMessage("The form needs the field key before the field file.")
@@ -47,7 +47,7 @@ func (h *Handler) postObject(r *request) error {
 	if err := h.admitRequest(r); err != nil {
 		return err
 	}
-	if err := h.authorizeRequest(r, clustermap.PermissionWrite); err != nil {
+	if err := h.authorizeRequest(r); err != nil {
 		return err
 	}
 	put, err := h.parsePutRequest(r)

@@ -21,7 +21,7 @@ func newFormRequest(t *testing.T, keyID, secret, field, value string) *http.Requ
 		Region: defaultRegion, BaseEndpoint: new("http://127.0.0.1"),
 		Credentials: credentials.NewStaticCredentialsProvider(keyID, secret, ""),
 	})
-	form, err := s3.NewPresignClient(client).PresignPostObject(t.Context(), &s3.PutObjectInput{Bucket: new("videos"), Key: new("key")})
+	form, err := s3.NewPresignClient(client).PresignPostObject(t.Context(), &s3.PutObjectInput{Bucket: new("videos"), Key: new(routeObjectKey)})
 	require.NoError(t, err)
 	form.Values[field] = value
 	var body bytes.Buffer
@@ -38,10 +38,10 @@ func TestPostObjectRefusesInvalidForms(t *testing.T) {
 	gateway := newTestGateway(Config{})
 	for _, test := range []struct{ keyID, secret, field, value, expectedCode string }{
 		{"writer", testSecret, "policy", "", "AccessDenied"},
-		{"writer", "wrong", "key", "key", "SignatureDoesNotMatch"},
-		{"revoked", testSecret, "key", "key", "InvalidAccessKeyId"},
-		{"reader", testSecret, "key", "key", "AccessDenied"},
-		{"other-admin", testSecret, "key", "key", "AccessDenied"},
+		{"writer", "wrong", "key", routeObjectKey, "SignatureDoesNotMatch"},
+		{"revoked", testSecret, "key", routeObjectKey, "InvalidAccessKeyId"},
+		{"reader", testSecret, "key", routeObjectKey, "AccessDenied"},
+		{"other-admin", testSecret, "key", routeObjectKey, "AccessDenied"},
 		{"writer", testSecret, "key", "another-key", "AccessDenied"},
 		{"writer", testSecret, "x-amz-meta-extra", "1", "AccessDenied"},
 		{"writer", testSecret, "x-ignore-padding", strings.Repeat("a", maxFormFieldBytes), "MalformedPOSTRequest"},
@@ -52,13 +52,13 @@ func TestPostObjectRefusesInvalidForms(t *testing.T) {
 		require.Equal(t, test.expectedCode, getErrorCode(t, response), "%s by %s: %s", test.field, test.keyID, response.Body)
 	}
 	gateway = newTestGateway(Config{Now: func() time.Time { return time.Now().Add(time.Hour) }})
-	require.Contains(t, gateway.sendRequest(newFormRequest(t, "writer", testSecret, "key", "key")).Body.String(), "expired")
+	require.Contains(t, gateway.sendRequest(newFormRequest(t, "writer", testSecret, "key", routeObjectKey)).Body.String(), "expired")
 }
 
 func TestFormIsStoredOnlyWithItsClosingBoundary(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		gateway, _ := newStorageGateway(t, Config{})
-		form := newFormRequest(t, "writer", testSecret, "key", "key")
+		form := newFormRequest(t, "writer", testSecret, "key", routeObjectKey)
 		content, err := io.ReadAll(form.Body)
 		require.NoError(t, err)
 		sendForm := func(body string) string {
@@ -73,10 +73,10 @@ func TestFormIsStoredOnlyWithItsClosingBoundary(t *testing.T) {
 		} {
 			require.Equal(t, "MalformedPOSTRequest", sendForm(body), body[len(body)-80:])
 		}
-		require.Equal(t, "NoSuchKey", getErrorCode(t, gateway.sendAsAdmin(http.MethodGet, "/videos/key", "")))
+		require.Equal(t, "NoSuchKey", getErrorCode(t, gateway.sendAsAdmin(http.MethodGet, "/videos/"+routeObjectKey, "")))
 		for _, ending := range []string{"--", "--\r\n", laterField + boundary + "--\r\n"} {
 			require.Empty(t, sendForm(unclosed+ending))
-			require.Equal(t, "content", gateway.requireSuccess(t, http.MethodGet, "/videos/key", "").Body.String())
+			require.Equal(t, "content", gateway.requireSuccess(t, http.MethodGet, "/videos/"+routeObjectKey, "").Body.String())
 		}
 	})
 }

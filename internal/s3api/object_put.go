@@ -71,6 +71,7 @@ func (r *request) setNewVersionHeaders(result *catalog.PutResult, tags []cluster
 	if !result.Null {
 		r.setHeader("X-Amz-Version-Id", result.VersionID())
 	}
+	r.notes.versionID = result.VersionID()
 	if len(r.bucket.Lifecycle) > 0 {
 		var version record.Record
 		version.Key, version.Size, version.ModTime, version.Tags = r.key, result.Size, result.ModTime, tags

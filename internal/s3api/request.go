@@ -15,9 +15,10 @@ import (
 // request is the state of one S3 request and its response.
 type request struct {
 	*http.Request
-	writer http.ResponseWriter
-	id     string
-	route  *route
+	original *http.Request // as it was received
+	writer   http.ResponseWriter
+	id       string
+	route    *route
 
 	query      url.Values
 	hostBucket string // bucketName, if the Host header supplied it
@@ -29,6 +30,7 @@ type request struct {
 	settingsAreCurrent bool
 	bucket             *clustermap.Bucket
 
+	notes         auditNotes
 	held          holdings
 	receivedBytes int64
 	sentBytes     int64

@@ -4,8 +4,6 @@ import (
 	"net/http"
 	"slices"
 	"strings"
-
-	"github.com/poolstore/poolstore/internal/clustermap"
 )
 
 // targetKind says what a request's path names.
@@ -29,14 +27,12 @@ const (
 	currentIfAvailable
 )
 
-// permissionCheckedByOperation marks the routes whose requests have no signed headers.
-const permissionCheckedByOperation clustermap.Permission = 0
-
 // The operations that shared code treats specially.
 const (
 	operationGetObject      = "GetObject"
 	operationListObjects    = "ListObjects"
 	operationCompleteUpload = "CompleteMultipartUpload"
+	operationPostObject     = "PostObject"
 	operationCreateBucket   = "CreateBucket"
 )
 
@@ -44,7 +40,7 @@ type route struct {
 	operation   string
 	method      string
 	selector    string // the query parameter that selects the operation; "" for the default
-	permission  clustermap.Permission
+	action      action
 	consistency consistency
 	serve       func(*Handler, *request) error
 }
@@ -54,67 +50,65 @@ type routeTable struct {
 	unknown  *route
 }
 
+// newRouteTable returns every operation, with the action that its key must be allowed.
 func newRouteTable() routeTable {
-	const (
-		read, write, admin        = clustermap.PermissionRead, clustermap.PermissionWrite, clustermap.PermissionAdmin
-		get, head, put, post, del = http.MethodGet, http.MethodHead, http.MethodPut, http.MethodPost, http.MethodDelete
-	)
-	preflight := route{"Preflight", http.MethodOptions, "", permissionCheckedByOperation, checkedBySets, (*Handler).answerPreflight}
-	table := routeTable{unknown: &route{"Unknown", "", "", read, checkedBySets, (*Handler).refuseOperation}}
-	table.byTarget[targetService] = []route{{"ListBuckets", get, "", read, currentIfAvailable, (*Handler).listBuckets}}
+	const get, head, put, post, del = http.MethodGet, http.MethodHead, http.MethodPut, http.MethodPost, http.MethodDelete
+	preflight := route{"Preflight", http.MethodOptions, "", public, checkedBySets, (*Handler).answerPreflight}
+	table := routeTable{unknown: &route{"Unknown", "", "", listOwnBuckets, checkedBySets, (*Handler).refuseOperation}}
+	table.byTarget[targetService] = []route{{"ListBuckets", get, "", listOwnBuckets, currentIfAvailable, (*Handler).listBuckets}}
 	table.byTarget[targetBucket] = []route{
-		{operationListObjects, get, "", read, checkedBySets, (*Handler).listObjectsV1},
-		{"ListObjectsV2", get, "list-type", read, checkedBySets, (*Handler).listObjectsV2},
-		{"ListObjectVersions", get, "versions", read, checkedBySets, (*Handler).listObjectVersions},
-		{"ListMultipartUploads", get, "uploads", read, checkedBySets, (*Handler).listMultipartUploads},
-		{"DeleteObjects", post, "delete", write, checkedBySets, (*Handler).deleteObjects},
-		{"PostObject", post, "", permissionCheckedByOperation, checkedBySets, (*Handler).postObject},
-		{operationCreateBucket, put, "", write, currentIfAvailable, (*Handler).createBucket},
-		{"HeadBucket", head, "", read, currentIfAvailable, (*Handler).headBucket},
-		{"DeleteBucket", del, "", admin, current, (*Handler).deleteBucket},
-		{"GetBucketLocation", get, "location", read, currentIfAvailable, (*Handler).getBucketLocation},
-		{"GetBucketVersioning", get, "versioning", read, current, (*Handler).getBucketVersioning},
-		{"PutBucketVersioning", put, "versioning", admin, current, (*Handler).putBucketVersioning},
-		{"GetBucketTagging", get, "tagging", read, current, (*Handler).getBucketTagging},
-		{"PutBucketTagging", put, "tagging", admin, current, (*Handler).putBucketTagging},
-		{"DeleteBucketTagging", del, "tagging", admin, current, (*Handler).deleteBucketTagging},
-		{"GetBucketCors", get, "cors", read, current, (*Handler).getBucketCORS},
-		{"PutBucketCors", put, "cors", admin, current, (*Handler).putBucketCORS},
-		{"DeleteBucketCors", del, "cors", admin, current, (*Handler).deleteBucketCORS},
-		{"GetBucketLifecycleConfiguration", get, "lifecycle", read, current, (*Handler).getBucketLifecycle},
-		{"PutBucketLifecycleConfiguration", put, "lifecycle", admin, current, (*Handler).putBucketLifecycle},
-		{"DeleteBucketLifecycle", del, "lifecycle", admin, current, (*Handler).deleteBucketLifecycle},
-		{"GetObjectLockConfiguration", get, "object-lock", read, current, (*Handler).getObjectLockConfiguration},
-		{"PutObjectLockConfiguration", put, "object-lock", admin, current, (*Handler).putObjectLockConfiguration},
-		{"GetBucketAcl", get, "acl", read, current, (*Handler).getACL},
-		{"PutBucketAcl", put, "acl", admin, current, (*Handler).putACL},
-		{"GetBucketPolicy", get, "policy", read, current, (*Handler).getBucketPolicy},
-		{"GetBucketEncryption", get, "encryption", read, current, (*Handler).getBucketEncryption},
+		{operationListObjects, get, "", listObjects, checkedBySets, (*Handler).listObjectsV1},
+		{"ListObjectsV2", get, "list-type", listObjects, checkedBySets, (*Handler).listObjectsV2},
+		{"ListObjectVersions", get, "versions", listObjects, checkedBySets, (*Handler).listObjectVersions},
+		{"ListMultipartUploads", get, "uploads", listObjects, checkedBySets, (*Handler).listMultipartUploads},
+		{"DeleteObjects", post, "delete", appendEntries, checkedBySets, (*Handler).deleteObjects},
+		{operationPostObject, post, "", appendObject, checkedBySets, (*Handler).postObject},
+		{operationCreateBucket, put, "", ensureBucket, currentIfAvailable, (*Handler).createBucket},
+		{"HeadBucket", head, "", probeBucket, currentIfAvailable, (*Handler).headBucket},
+		{"DeleteBucket", del, "", manageBucket, current, (*Handler).deleteBucket},
+		{"GetBucketLocation", get, "location", probeBucket, currentIfAvailable, (*Handler).getBucketLocation},
+		{"GetBucketVersioning", get, "versioning", probeBucket, current, (*Handler).getBucketVersioning},
+		{"PutBucketVersioning", put, "versioning", manageBucket, current, (*Handler).putBucketVersioning},
+		{"GetBucketTagging", get, "tagging", readBucket, current, (*Handler).getBucketTagging},
+		{"PutBucketTagging", put, "tagging", manageBucket, current, (*Handler).putBucketTagging},
+		{"DeleteBucketTagging", del, "tagging", manageBucket, current, (*Handler).deleteBucketTagging},
+		{"GetBucketCors", get, "cors", readBucket, current, (*Handler).getBucketCORS},
+		{"PutBucketCors", put, "cors", manageBucket, current, (*Handler).putBucketCORS},
+		{"DeleteBucketCors", del, "cors", manageBucket, current, (*Handler).deleteBucketCORS},
+		{"GetBucketLifecycleConfiguration", get, "lifecycle", readBucket, current, (*Handler).getBucketLifecycle},
+		{"PutBucketLifecycleConfiguration", put, "lifecycle", manageBucket, current, (*Handler).putBucketLifecycle},
+		{"DeleteBucketLifecycle", del, "lifecycle", manageBucket, current, (*Handler).deleteBucketLifecycle},
+		{"GetObjectLockConfiguration", get, "object-lock", probeBucket, current, (*Handler).getObjectLockConfiguration},
+		{"PutObjectLockConfiguration", put, "object-lock", manageBucket, current, (*Handler).putObjectLockConfiguration},
+		{"GetBucketAcl", get, "acl", readBucket, current, (*Handler).getACL},
+		{"PutBucketAcl", put, "acl", manageBucket, current, (*Handler).putACL},
+		{"GetBucketPolicy", get, "policy", readBucket, current, (*Handler).getBucketPolicy},
+		{"GetBucketEncryption", get, "encryption", readBucket, current, (*Handler).getBucketEncryption},
 		preflight,
 	}
 	table.byTarget[targetObject] = []route{
-		{operationGetObject, get, "", read, checkedBySets, restartIfDeleted((*Handler).getObject)},
-		{"PutObject", put, "", write, checkedBySets, (*Handler).putObject},
-		{"HeadObject", head, "", read, checkedBySets, (*Handler).getObject},
-		{"DeleteObject", del, "", write, checkedBySets, (*Handler).deleteObject},
-		{"CopyObject", methodCopy, "", write, checkedBySets, restartIfDeleted((*Handler).copyObject)},
-		{"CreateMultipartUpload", post, "uploads", write, checkedBySets, (*Handler).createMultipartUpload},
-		{"UploadPart", put, "uploadId", write, checkedBySets, (*Handler).uploadPart},
-		{"UploadPartCopy", methodCopy, "uploadId", write, checkedBySets, restartIfDeleted((*Handler).uploadPartCopy)},
-		{"ListParts", get, "uploadId", read, checkedBySets, (*Handler).listParts},
-		{operationCompleteUpload, post, "uploadId", write, checkedBySets, (*Handler).completeMultipartUpload},
-		{"AbortMultipartUpload", del, "uploadId", write, checkedBySets, (*Handler).abortMultipartUpload},
-		{"GetObjectAttributes", get, "attributes", read, checkedBySets, (*Handler).getObjectAttributes},
-		{"GetObjectTagging", get, "tagging", read, checkedBySets, (*Handler).getObjectTagging},
-		{"PutObjectTagging", put, "tagging", write, checkedBySets, (*Handler).putObjectTagging},
-		{"DeleteObjectTagging", del, "tagging", write, checkedBySets, (*Handler).deleteObjectTagging},
-		{"GetObjectRetention", get, "retention", read, checkedBySets, (*Handler).getObjectRetention},
-		{"PutObjectRetention", put, "retention", write, checkedBySets, (*Handler).putObjectRetention},
-		{"GetObjectLegalHold", get, "legal-hold", read, checkedBySets, (*Handler).getObjectLegalHold},
-		{"PutObjectLegalHold", put, "legal-hold", write, checkedBySets, (*Handler).putObjectLegalHold},
-		{"RestoreObject", post, "restore", write, checkedBySets, (*Handler).restoreObject},
-		{"GetObjectAcl", get, "acl", read, checkedBySets, (*Handler).getACL},
-		{"PutObjectAcl", put, "acl", write, checkedBySets, (*Handler).putACL},
+		{operationGetObject, get, "", readObject, checkedBySets, restartIfDeleted((*Handler).getObject)},
+		{"PutObject", put, "", appendObject, checkedBySets, (*Handler).putObject},
+		{"HeadObject", head, "", readObject, checkedBySets, (*Handler).getObject},
+		{"DeleteObject", del, "", appendObject, checkedBySets, (*Handler).deleteObject},
+		{"CopyObject", methodCopy, "", appendObject, checkedBySets, restartIfDeleted((*Handler).copyObject)},
+		{"CreateMultipartUpload", post, "uploads", appendObject, checkedBySets, (*Handler).createMultipartUpload},
+		{"UploadPart", put, "uploadId", appendObject, checkedBySets, (*Handler).uploadPart},
+		{"UploadPartCopy", methodCopy, "uploadId", appendObject, checkedBySets, restartIfDeleted((*Handler).uploadPartCopy)},
+		{"ListParts", get, "uploadId", readObject, checkedBySets, (*Handler).listParts},
+		{operationCompleteUpload, post, "uploadId", appendObject, checkedBySets, (*Handler).completeMultipartUpload},
+		{"AbortMultipartUpload", del, "uploadId", appendObject, checkedBySets, (*Handler).abortMultipartUpload},
+		{"GetObjectAttributes", get, "attributes", readObject, checkedBySets, (*Handler).getObjectAttributes},
+		{"GetObjectTagging", get, "tagging", readObject, checkedBySets, (*Handler).getObjectTagging},
+		{"PutObjectTagging", put, "tagging", writeObject, checkedBySets, (*Handler).putObjectTagging},
+		{"DeleteObjectTagging", del, "tagging", writeObject, checkedBySets, (*Handler).deleteObjectTagging},
+		{"GetObjectRetention", get, "retention", readObject, checkedBySets, (*Handler).getObjectRetention},
+		{"PutObjectRetention", put, "retention", appendObject, checkedBySets, (*Handler).putObjectRetention},
+		{"GetObjectLegalHold", get, "legal-hold", readObject, checkedBySets, (*Handler).getObjectLegalHold},
+		{"PutObjectLegalHold", put, "legal-hold", appendObject, checkedBySets, (*Handler).putObjectLegalHold},
+		{"RestoreObject", post, "restore", appendObject, checkedBySets, (*Handler).restoreObject},
+		{"GetObjectAcl", get, "acl", readObject, checkedBySets, (*Handler).getACL},
+		{"PutObjectAcl", put, "acl", appendObject, checkedBySets, (*Handler).putACL},
 		preflight,
 	}
 	return table

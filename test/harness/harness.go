@@ -83,7 +83,8 @@ type Cluster struct {
 // for the nodes. A panic or data race in a node fails the test.
 func StartCluster(t testing.TB, poolCount int, shape devcluster.PoolShape, environment ...string) *Cluster {
 	t.Helper()
-	cluster, err := devcluster.Up(t.Context(), devcluster.Config{Directory: t.TempDir(), Environment: environment}, poolCount, shape)
+	config := devcluster.Config{Directory: t.TempDir(), Environment: environment, HasAuditLogs: true}
+	cluster, err := devcluster.Up(t.Context(), config, poolCount, shape)
 	require.NoError(t, err)
 	return WrapCluster(t, cluster)
 }

@@ -2,6 +2,7 @@ package s3_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -9,6 +10,9 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
+
+	"github.com/poolstore/poolstore/internal/admin"
+	"github.com/poolstore/poolstore/test/harness"
 )
 
 func TestPausedGatewayRefusesRevokedKey(t *testing.T) {
@@ -74,4 +78,52 @@ func TestRequestsSucceedWhileOtherBucketsChange(t *testing.T) {
 		})
 	}
 	require.NoError(t, group.Wait())
+}
+
+func TestKeyCreateRefusesAScopeThatMatchesNothing(t *testing.T) {
+	f := newFixture(t)
+	for arguments, expected := range map[string]string{
+		"--bucket masters/studioA/*":           "--prefix limits a key",
+		"--bucket Videos":                      "no bucket can be named",
+		"--prefix studioA/*":                   "without wildcards",
+		"--prefix=":                            "is invalid",
+		"--permission metrics --bucket videos": "neither --bucket nor --prefix",
+		"--expires 90":                         "such as 90d",
+		"--expires 2001-01-01":                 "future date",
+	} {
+		result := f.cluster.RunCLI(append([]string{"key", "create"}, strings.Fields(arguments)...)...)
+		require.Equal(t, 2, result.ExitCode, arguments)
+		require.Contains(t, result.Stderr, expected)
+	}
+	f.cluster.CreateKey("studio", "--permission", "Append", "--prefix", "a,b/", "--prefix", "c/", "--expires", "90 Days")
+	var keys []admin.KeyInfo
+	f.cluster.DecodeCLI(&keys, "key", "list")
+	require.Len(t, keys, 2)
+	require.Equal(t, []string{"a,b/", "c/"}, keys[1].Prefixes)
+	require.WithinDuration(t, time.Now().Add(90*24*time.Hour), *keys[1].ExpiryTime, time.Minute)
+	require.Regexp(t, `studio +append +\(all\) +"a,b/" "c/"`, f.cluster.MustRunCLI("key", "list"))
+}
+
+func TestMetricsKeyOnlyScrapes(t *testing.T) {
+	f := newFixture(t)
+	f.requireSuccess(f.putText("key", "body"))
+	secret := f.cluster.CreateKey("prometheus", "--permission", "metrics")
+	asScraper := useKey("prometheus", secret)
+	require.Equal(t, "AccessDenied", getErrorCode(f.GetObject(t.Context(), &s3.GetObjectInput{Bucket: bucket, Key: new("key")}, asScraper)))
+	require.Equal(t, "AccessDenied", getErrorCode(f.ListBuckets(t.Context(), nil, asScraper)))
+	require.Contains(t, f.fetchMetrics("prometheus", secret), "poolstore_s3_requests_total")
+	environment := append(f.cluster.GetCLIEnvironment(), "POOLSTORE_ACCESS_KEY=prometheus", "POOLSTORE_SECRET_KEY="+secret)
+	require.Contains(t, harness.RunCLI(t, environment, "status").Stderr, "lacks the admin permission")
+}
+
+func TestExpiredKeyIsRefusedEverywhere(t *testing.T) {
+	f := newFixture(t)
+	secret := f.cluster.CreateKey("temporary", "--permission", "admin", "--expires", "3s")
+	require.Eventually(t, func() bool {
+		return strings.Contains(fmt.Sprint(f.putText("key", "", useKey("temporary", secret))), "access key expired")
+	}, time.Minute, 100*time.Millisecond)
+	require.Contains(t, f.fetchMetrics("temporary", secret), "401 ")
+	environment := append(f.cluster.GetCLIEnvironment(), "POOLSTORE_ACCESS_KEY=temporary", "POOLSTORE_SECRET_KEY="+secret)
+	require.Contains(t, harness.RunCLI(t, environment, "status").Stderr, "access key expired")
+	require.Contains(t, f.cluster.MustRunCLI("key", "list"), "(expired)")
 }

@@ -90,10 +90,7 @@ func (f *fixture) countStatuses(connections []net.Conn) map[int]int {
 }
 
 func (f *fixture) readMetric(name string) float64 {
-	request, err := http.NewRequestWithContext(f.t.Context(), http.MethodGet, f.cluster.Nodes[0].GetURL()+"/_poolstore/metrics", nil)
-	require.NoError(f.t, err)
-	request.SetBasicAuth(f.cluster.AccessKey, f.cluster.SecretKey)
-	match := regexp.MustCompile(`(?m)^` + name + ` (.+)$`).FindStringSubmatch(f.sendRequest(request))
+	match := regexp.MustCompile(`(?m)^` + name + ` (.+)$`).FindStringSubmatch(f.fetchMetrics(f.cluster.AccessKey, f.cluster.SecretKey))
 	require.NotNil(f.t, match, name)
 	value, err := strconv.ParseFloat(match[1], 64)
 	require.NoError(f.t, err)

@@ -31,6 +31,7 @@ type Config struct {
 	// DriveDirectories and CatalogDirectory are those of devcluster.Config. Only poolstore uses them.
 	DriveDirectories []string
 	CatalogDirectory string
+	HasAuditLogs     bool // likewise
 }
 
 // Node is one server process.

@@ -37,6 +37,9 @@ func (k *keyContext) deleteVersion(selector catalog.Selector, bypassGovernance b
 	if version == nil {
 		return catalog.WriteResult{Versioning: k.bucket.Versioning}, err
 	}
+	if k.reader.state.settings.AppendOnlyKeys[k.AccessKey] && !version.value.IsMarker() {
+		return catalog.WriteResult{}, catalog.ErrAppendOnly
+	}
 	mutable, err := version.value.DecodeMutable()
 	if err != nil {
 		return catalog.WriteResult{}, err

@@ -1,0 +1,69 @@
+package admin
+
+import (
+	"cmp"
+	"encoding/json"
+	"net/http"
+	"time"
+
+	"github.com/poolstore/poolstore/internal/audit"
+	"github.com/poolstore/poolstore/internal/auth"
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/control"
+)
+
+// auditedArguments are the arguments of commands that the audit log shows. It lists
+// them, instead of the secret ones, so that a new argument cannot leak.
+type auditedArguments struct {
+	Name        string   `json:"name,omitempty"`
+	Nodes       []string `json:"nodes,omitempty"`
+	Replacement string   `json:"replacement,omitempty"`
+	Set         *uint32  `json:"set,omitempty"`
+	Pool        struct {
+		Name string `json:"name"`
+	} `json:"pool,omitzero"`
+	Key struct {
+		ID                string
+		Permission        auditedPermission
+		Buckets, Prefixes []string  `json:",omitempty"`
+		ExpiryTime        time.Time `json:",omitzero"`
+	} `json:"key,omitzero"`
+	Tier     struct{ Name, Bucket, Prefix string } `json:"tier,omitzero"`
+	Throttle clustermap.Throttle                   `json:"throttle,omitzero"`
+}
+
+// auditedPermission is decoded from its number and encoded as its name.
+type auditedPermission clustermap.Permission
+
+// MarshalText implements encoding.TextMarshaler.
+func (p auditedPermission) MarshalText() ([]byte, error) {
+	return []byte(clustermap.Permission(p).String()), nil
+}
+
+// auditRequest logs a command or a refused credential. body is nil unless the request was authenticated.
+func (h *Handler) auditRequest(request *http.Request, routeName string, body []byte, reply any, err error) {
+	result := audit.ResultOK
+	if err != nil {
+		result = string(classifyError(err).Code)
+	} else if operation, isOperation := reply.(control.Operation); isOperation && operation.State == control.OperationRefused {
+		result = string(CodeRefused)
+	}
+	log := h.config.AuditLog
+	if log == nil || h.routes[routeName].isQuery && result != string(CodeAccessDenied) && !log.IncludesReads() {
+		return
+	}
+	var command struct {
+		ID     string `json:"operation_id"`
+		Kind   string `json:"command"`
+		Bucket string `json:"bucket"`
+		auditedArguments
+	}
+	_ = json.Unmarshal(body, &command) // the route has reported an invalid body
+	entry := audit.NewRequestEntry(request, "admin:"+cmp.Or(command.Kind, routeName))
+	entry.AccessKey = auth.RedactKeyID(h.config.Agent.GetSettings(), auth.ParseClaimedKeyID(request))
+	entry.Bucket, entry.Result, entry.RequestID = command.Bucket, result, command.ID
+	if arguments, _ := json.Marshal(command.auditedArguments); string(arguments) != "{}" {
+		entry.Detail = string(arguments)
+	}
+	log.WriteEntry(entry)
+}

@@ -1,0 +1,131 @@
+package cli
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"regexp"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/poolstore/poolstore/internal/admin"
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/control"
+	"github.com/poolstore/poolstore/internal/display"
+)
+
+func listKeys(s *operatorSession) error {
+	keys, err := s.client.ListKeys(s.ctx)
+	if err != nil {
+		return err
+	}
+	return s.printResult(keys, func() {
+		printTable(s.printer, "ACCESS KEY\tPERMISSION\tBUCKETS\tPREFIXES\tCREATED\tEXPIRES", keys, func(key admin.KeyInfo) []any {
+			return []any{
+				key.AccessKey, key.Permission, cmp.Or(strings.Join(key.Buckets, ","), "(all)"),
+				cmp.Or(formatPrefixes(key.Prefixes), "(all)"), display.FormatTime(key.CreationTime), formatExpiry(key.ExpiryTime),
+			}
+		})
+	})
+}
+
+func formatPrefixes(prefixes []string) string { return strings.Trim(fmt.Sprintf("%q", prefixes), "[]") }
+
+func formatExpiry(expiryTime *time.Time) string {
+	switch {
+	case expiryTime == nil:
+		return "never"
+	case expiryTime.Before(time.Now()):
+		return display.FormatTime(*expiryTime) + " (expired)"
+	}
+	return display.FormatTime(*expiryTime)
+}
+
+// keyOptions holds the flags of `poolstore key create`.
+type keyOptions struct {
+	permission, expires string
+	buckets, prefixes   []string
+}
+
+func newKeyCreateCommand() *cobra.Command {
+	var options keyOptions
+	command := newOperatorCommand("create [ACCESS_KEY]", "Create an access key and print its secret once", options.createKey)
+	flags := command.Flags()
+	flags.StringVar(&options.permission, "permission", "write", "access `level`: "+clustermap.PermissionChoices)
+	flags.StringSliceVar(&options.buckets, "bucket", nil, "limit the key to these `buckets` (default: all)")
+	flags.StringArrayVar(&options.prefixes, "prefix", nil, "limit the key to object keys that start with `text`; may be repeated")
+	flags.StringVar(&options.expires, "expires", "", "`lifetime` such as 90d or 12h, or a date or RFC 3339 time (default: never)")
+	return command
+}
+
+func (o *keyOptions) buildKey(s *operatorSession) (key clustermap.AccessKey, err error) {
+	generatedID, secret := admin.GenerateCredentials()
+	key = clustermap.AccessKey{
+		ID: cmp.Or(s.getArgument(0), generatedID), Secret: secret, Buckets: splitNames(o.buckets), Prefixes: o.prefixes,
+	}
+	if s.command.Flags().Changed("bucket") && len(key.Buckets) == 0 {
+		return key, errors.New("--bucket is empty; leave it out for a key that covers every bucket")
+	}
+	if s.command.Flags().Changed("expires") {
+		if key.ExpiryTime, err = parseExpiry(o.expires, time.Now()); err != nil {
+			return key, err
+		}
+	}
+	if key.Permission, err = clustermap.ParsePermission(o.permission); err != nil {
+		return key, err
+	}
+	return key, key.Validate()
+}
+
+func (o *keyOptions) createKey(s *operatorSession) error {
+	key, err := o.buildKey(s)
+	if err != nil {
+		return operatorUsageError{err}
+	}
+	operation, err := s.client.Execute(s.ctx, control.Request{Kind: control.KindKeyCreate, Key: key})
+	if err != nil {
+		return err
+	}
+	key.CreationTime = operation.Time
+	result := struct {
+		admin.KeyInfo
+		SecretKey string `json:"secret_key"`
+	}{admin.DescribeKey(&key), key.Secret}
+	return s.printResult(result, func() {
+		scope := cmp.Or(strings.Join(key.Buckets, ", "), "every bucket")
+		if key.Permission == clustermap.PermissionMetrics {
+			scope = "the cluster"
+		} else if len(key.Prefixes) > 0 {
+			scope += ", under " + formatPrefixes(key.Prefixes)
+		}
+		s.printLine("Created a key with %s permission on %s. The secret is not shown again.", key.Permission, scope)
+		s.printLine("Access key: %s\nSecret key: %s\nExpires: %s", key.ID, key.Secret, formatExpiry(result.ExpiryTime))
+	})
+}
+
+// dayCountPattern allows at most 99,999 days, which fit a time.Duration.
+var dayCountPattern = regexp.MustCompile(`^([0-9]{1,5})d(ays?)?$`)
+
+// parseExpiry parses a lifetime, an RFC 3339 time, or a date, which means its start in UTC.
+func parseExpiry(text string, now time.Time) (time.Time, error) {
+	compact := strings.ReplaceAll(strings.TrimSpace(text), " ", "")
+	lifetime, _ := time.ParseDuration(strings.ToLower(compact)) // zero if it is something else
+	if match := dayCountPattern.FindStringSubmatch(strings.ToLower(compact)); match != nil {
+		dayCount, _ := strconv.Atoi(match[1])
+		lifetime = time.Duration(dayCount) * 24 * time.Hour
+	}
+	expiryTime := now.Add(lifetime)
+	for _, layout := range []string{time.RFC3339, time.DateOnly} {
+		if parsed, err := time.Parse(layout, strings.ToUpper(compact)); err == nil {
+			expiryTime = parsed
+		}
+	}
+	if !expiryTime.After(now) {
+		return time.Time{}, fmt.Errorf("--expires %q must be a lifetime such as 90d or 12h, or a future date such as %s",
+			text, now.AddDate(1, 0, 0).Format(time.DateOnly))
+	}
+	return expiryTime.UTC(), nil
+}

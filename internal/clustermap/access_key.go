@@ -1,0 +1,157 @@
+package clustermap
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"net/netip"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+	"unicode/utf8"
+)
+
+// MaxObjectKeyBytes is the limit of S3.
+const MaxObjectKeyBytes = 1024
+
+var (
+	accessKeyPattern  = regexp.MustCompile(`^[A-Za-z0-9._-]{3,128}$`)
+	secretKeyPattern  = regexp.MustCompile(`^[!-~]{8,128}$`)
+	bucketNamePattern = regexp.MustCompile(`^[a-z0-9]([a-z0-9-]*[a-z0-9])?(\.[a-z0-9]([a-z0-9-]*[a-z0-9])?)*$`)
+)
+
+// Permission is an access level. Its number is stored and says nothing about its rank.
+type Permission uint8
+
+// The access levels.
+const (
+	PermissionRead Permission = iota + 1
+	PermissionWrite
+	PermissionAdmin
+	// PermissionAppend adds versions and markers, but never destroys a version's data.
+	PermissionAppend
+	PermissionMetrics
+)
+
+// rankedPermissions is ordered so that each level includes the earlier ones.
+var rankedPermissions = []Permission{PermissionMetrics, PermissionRead, PermissionAppend, PermissionWrite, PermissionAdmin}
+
+var permissionNames = map[Permission]string{
+	PermissionMetrics: "metrics", PermissionRead: "read", PermissionAppend: "append",
+	PermissionWrite: "write", PermissionAdmin: "admin",
+}
+
+// PermissionChoices lists the names that ParsePermission accepts.
+const PermissionChoices = "metrics, read, append, write or admin"
+
+// Includes reports whether p allows all that required does. Nothing includes an invalid permission.
+func (p Permission) Includes(required Permission) bool {
+	requiredRank := slices.Index(rankedPermissions, required)
+	return requiredRank >= 0 && slices.Index(rankedPermissions, p) >= requiredRank
+}
+
+// String returns one of PermissionChoices, or "none".
+func (p Permission) String() string { return cmp.Or(permissionNames[p], "none") }
+
+// ParsePermission parses one of PermissionChoices in any letter case.
+func ParsePermission(text string) (Permission, error) {
+	for permission, name := range permissionNames {
+		if strings.EqualFold(strings.TrimSpace(text), name) {
+			return permission, nil
+		}
+	}
+	return 0, fmt.Errorf("permission %q is invalid: use %s", text, PermissionChoices)
+}
+
+// AccessKey is a credential for S3 and the admin API. It never changes after its creation.
+type AccessKey struct {
+	ID           string
+	Secret       string
+	Permission   Permission
+	Buckets      []string // empty means every bucket
+	Prefixes     []string `json:",omitempty"` // of object keys, in each of the buckets; empty means every object
+	CreationTime time.Time
+	ExpiryTime   time.Time `json:",omitzero"` // zero means never
+}
+
+// IsScoped reports whether the key is limited to buckets or prefixes.
+func (k *AccessKey) IsScoped() bool { return len(k.Buckets)+len(k.Prefixes) > 0 }
+
+// IsExpired reports whether the key is no longer valid at now.
+func (k *AccessKey) IsExpired(now time.Time) bool {
+	return !k.ExpiryTime.IsZero() && !now.Before(k.ExpiryTime)
+}
+
+// IsValidBucketName reports whether a bucket can have the given name.
+func IsValidBucketName(name string) bool {
+	_, addressErr := netip.ParseAddr(name)
+	return addressErr != nil && len(name) >= 3 && len(name) <= 63 && bucketNamePattern.MatchString(name)
+}
+
+// Validate also refuses a scope that could match nothing, or that is probably meant as a pattern.
+func (k *AccessKey) Validate() error {
+	switch {
+	case !accessKeyPattern.MatchString(k.ID):
+		return fmt.Errorf("access key %q is invalid: use 3 to 128 letters, digits, dots, underscores and hyphens", k.ID)
+	case !secretKeyPattern.MatchString(k.Secret):
+		return errors.New("secret key is invalid: use 8 to 128 printable ASCII characters without spaces")
+	case permissionNames[k.Permission] == "":
+		return fmt.Errorf("permission %d is invalid: use %s", k.Permission, PermissionChoices)
+	case k.Permission == PermissionMetrics && k.IsScoped():
+		return errors.New("a metrics key reads no bucket, so it takes neither --bucket nor --prefix")
+	}
+	for _, bucket := range k.Buckets {
+		if !IsValidBucketName(bucket) {
+			return fmt.Errorf("no bucket can be named %q: --bucket takes whole names without wildcards, "+
+				"and --prefix limits a key to a part of a bucket", bucket)
+		}
+	}
+	for _, prefix := range k.Prefixes {
+		if prefix == "" || len(prefix) > MaxObjectKeyBytes || !utf8.ValidString(prefix) || strings.Contains(prefix, "*") {
+			return fmt.Errorf("prefix %.64q is invalid: use the first 1 to %d bytes of the object keys, without wildcards",
+				prefix, MaxObjectKeyBytes)
+		}
+	}
+	return nil
+}
+
+// AddKey validates and adds an access key.
+func (s *Settings) AddKey(key AccessKey) error {
+	switch err := key.Validate(); {
+	case err != nil:
+		return err
+	case key.IsExpired(key.CreationTime):
+		return fmt.Errorf("the expiry time %s is not in the future", key.ExpiryTime.Format(time.RFC3339))
+	case s.Keys[key.ID] != nil:
+		return fmt.Errorf("access key %s already exists", key.ID)
+	case slices.Contains(s.RevokedKeyIDs, key.ID):
+		return fmt.Errorf("access key %s was revoked and its ID cannot be reused; choose another", key.ID)
+	}
+	s.Keys[key.ID] = &key
+	return nil
+}
+
+// RevokeKey removes an access key, unless no permanent cluster administrator would remain.
+func (s *Settings) RevokeKey(id string) error {
+	if s.Keys[id] == nil {
+		return fmt.Errorf("access key %q does not exist; `poolstore key list` shows the keys", id)
+	}
+	delete(s.Keys, id)
+	s.RevokedKeyIDs = append(slices.Clip(s.RevokedKeyIDs), id)
+	for _, key := range s.Keys {
+		if key.Permission == PermissionAdmin && !key.IsScoped() && key.ExpiryTime.IsZero() {
+			return nil
+		}
+	}
+	return fmt.Errorf("%s is the last key that can administer the cluster and does not expire; "+
+		"run `poolstore key create --permission admin` first", id)
+}
+
+// CheckNotRevoked returns an error if the access key with the given ID was revoked.
+func (s *Settings) CheckNotRevoked(id string) error {
+	if slices.Contains(s.RevokedKeyIDs, id) {
+		return fmt.Errorf("access key %s was revoked", id)
+	}
+	return nil
+}

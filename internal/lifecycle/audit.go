@@ -1,0 +1,42 @@
+package lifecycle
+
+import (
+	"context"
+	"errors"
+
+	"github.com/poolstore/poolstore/internal/audit"
+	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/record"
+)
+
+// expireVersion deletes a version or adds a marker, and logs that in the audit log.
+func (s *Service) expireVersion(ctx context.Context, bucketName string, request *catalog.DeleteRequest) error {
+	result, err := s.config.Objects.DeleteVersion(ctx, request)
+	entry := audit.Entry{Operation: "lifecycle:Expire", Bucket: bucketName, Object: request.Key}
+	if entry.VersionID = request.Conditions.IfSequence.FormatID(); err == nil {
+		entry.VersionID, entry.DeleteMarker = result.VersionID(), result.Marker
+	}
+	s.auditDeletion(entry, err)
+	return err
+}
+
+func (s *Service) abortUpload(ctx context.Context, bucketName string, target catalog.Target, upload record.Sequence) error {
+	err := s.config.Objects.AbortUpload(ctx, target, upload)
+	s.auditDeletion(audit.Entry{
+		Operation: "lifecycle:AbortMultipartUpload", Bucket: bucketName, Object: target.Key, Detail: "upload=" + upload.FormatID(),
+	}, err)
+	return err
+}
+
+// auditDeletion logs a deletion that has or may have been applied.
+func (s *Service) auditDeletion(entry audit.Entry, err error) {
+	switch {
+	case err == nil:
+		entry.Result = audit.ResultOK
+	case errors.Is(err, catalog.ErrOutcomeUnknown):
+		entry.Result = "OutcomeUnknown"
+	default:
+		return
+	}
+	s.config.AuditLog.WriteEntry(entry)
+}
