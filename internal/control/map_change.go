@@ -44,7 +44,7 @@ func (c *coordinator) executeMapChange(ctx context.Context, request Request, ope
 		operation.Message = fmt.Sprintf("not yet applied in %s; that follows when quorum returns", c.describeSets(c.getState().Map, lagging))
 	}
 	c.waitForDelivery(acknowledgementTimeout)
-	return operation, c.recordProgress()
+	return operation, c.recordProgress(true)
 }
 
 func (c *coordinator) decideMapChange(ctx context.Context, request Request, operation Operation, transition mapTransition) error {

@@ -93,19 +93,23 @@ func (r *RunRecord) isBalanced() bool {
 
 // runProgressLoop logs the sets' reports and ends the run when they are finished.
 func (c *coordinator) runProgressLoop() {
-	for {
+	for dueTime := time.Now(); ; {
 		m := c.getState().Map
 		c.machine.changed.waitUntil(c.ctx, getSetPollInterval(m), func() bool { return c.getState().Map != m })
 		if c.ctx.Err() != nil {
 			return
 		}
-		c.logBackgroundError("record progress", c.recordProgress())
+		isDue := !time.Now().Before(dueTime)
+		if isDue {
+			dueTime = time.Now().Add(progressLogInterval)
+		}
+		c.logBackgroundError("record progress", c.recordProgress(isDue))
 		c.logBackgroundError("end the run", c.endRunIfFinished())
 	}
 }
 
-// recordProgress logs the reports on the last run that have changed.
-func (c *coordinator) recordProgress() error {
+// recordProgress logs the reports on the last run that have changed: all if isDue, otherwise each set's first and last.
+func (c *coordinator) recordProgress(isDue bool) error {
 	c.progressLock.lock()
 	defer c.progressLock.unlock()
 	s := c.getState()
@@ -118,7 +122,8 @@ func (c *coordinator) recordProgress() error {
 		// Between a diversion's seal and its epoch, a set counts the slots that it keeps as part of the run.
 		summary := c.getSetObservation(set).summary
 		isDiverting := summary.Epoch < s.Map.Epoch && len(s.Map.ListKeptSlots(set)) > 0
-		if report := summary.Walk; report.Run == run.ID && report != run.Reports[set] && !isDiverting {
+		report, logged := summary.Walk, run.Reports[set]
+		if report.Run == run.ID && report != logged && !isDiverting && (isDue || report.Finished || logged.Run == 0) {
 			changed[set] = report
 		}
 	}
