@@ -36,13 +36,20 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 	describe := func(name, help string) prometheus.CounterOpts {
 		return prometheus.CounterOpts{Namespace: "poolstore", Subsystem: "migration", Name: name, Help: help}
 	}
+	newCounter := func(name, help string) prometheus.Counter { return factory.NewCounter(describe(name, help)) }
+	newStepCounters := func(name, help string) *prometheus.CounterVec {
+		return factory.NewCounterVec(describe(name, help), []string{"step"})
+	}
 	return &metrics{
-		stepSeconds:     factory.NewCounterVec(describe("step_seconds_total", "Time that this node's workers spent in each step."), []string{"step"}),
-		stepRecords:     factory.NewCounterVec(describe("step_records_total", "Records that this node's workers took through each step."), []string{"step"}),
-		copiedBytes:     factory.NewCounter(describe("copied_bytes_total", "Body bytes that this node's workers copied, repeated copies included.")),
-		rewrittenBytes:  factory.NewCounter(describe("rewritten_bytes_total", "Body bytes that stay on a source and were rewritten to free the space of moved ones.")),
-		retries:         factory.NewCounter(describe("retries_total", "Batches that this node dispatched again after a failure.")),
-		recordsInFlight: factory.NewGauge(prometheus.GaugeOpts(describe("records_in_flight", "Records in the unfinished batches that this node has dispatched."))),
+		stepSeconds: newStepCounters("step_seconds_total", "Time that this node's workers spent in each step."),
+		stepRecords: newStepCounters("step_records_total", "Records that this node's workers took through each step."),
+		copiedBytes: newCounter("copied_bytes_total",
+			"Body bytes that this node's workers copied, repeated copies included."),
+		rewrittenBytes: newCounter("rewritten_bytes_total",
+			"Body bytes that stay on a source and were rewritten to free the space of moved ones."),
+		retries: newCounter("retries_total", "Batches that this node dispatched again after a failure."),
+		recordsInFlight: factory.NewGauge(prometheus.GaugeOpts(describe("records_in_flight",
+			"Records in the unfinished batches that this node has dispatched."))),
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/catalog/catalogtest"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/drive/drivetest"
@@ -203,5 +204,23 @@ func TestFullerSourceHasTheHigherDemand(t *testing.T) {
 			return w.measureDemand()[2]
 		}
 		require.InEpsilon(t, 0.515/0.03, measureDemand(1_000_000)/measureDemand(2_000_000), 0.01)
+	})
+}
+
+func TestBodiesAreNotCopiedAgainWhileTheTargetRefusesImports(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		version := f.putLargeVersion("key", 400_000, 0)
+		f.HandOff(catalogtest.GetAllSlots(), 2)
+		// Only the source learns of the run.
+		start := catalog.EpochCommand{Epoch: f.View.GetMap().Epoch + 1, Run: 1}
+		require.NoError(t, f.client.ApplyEpoch(t.Context(), 1, start))
+		defer f.startWalk(1)()
+		time.Sleep(time.Minute)
+		require.Contains(t, f.getSummary(1).WalkActivity.StallReason, "fenced")
+		require.EqualValues(t, 400_000, f.sumCopiedBytes())
+
+		require.NoError(t, f.client.ApplyEpoch(t.Context(), 2, start))
+		f.waitForCompletion(1)
+		f.requireStoredIn(2, version)
 	})
 }

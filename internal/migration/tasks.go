@@ -35,12 +35,13 @@ type task struct {
 
 // attempt is one execution of a task. Its worker reports activity with each request for a permit.
 type attempt struct {
-	id     uint64
-	walk   *walk
-	task   *task
-	batch  *batch
-	ctx    context.Context
-	cancel context.CancelCauseFunc
+	id      uint64
+	walk    *walk
+	task    *task
+	batch   *batch
+	isRetry bool
+	ctx     context.Context
+	cancel  context.CancelCauseFunc
 
 	// The remaining fields are guarded by taskTracker.mutex.
 	activityTime time.Time
@@ -61,8 +62,8 @@ type taskTracker struct {
 func (w *walk) runTask(t *task, run func(*attempt) error) error {
 	defer w.tasks.removeTask(t)
 	backoff := wait.Backoff{Min: minRetryDelay, Max: maxRetryDelay}
-	for b := t.batch; ; {
-		a := &attempt{id: rand.Uint64(), walk: w, task: t, batch: b}
+	for b, isRetry := t.batch, false; ; isRetry = true {
+		a := &attempt{id: rand.Uint64(), walk: w, task: t, batch: b, isRetry: isRetry}
 		failure := w.runAttempt(a, run)
 		if w.ctx.Err() != nil || failure == nil {
 			return context.Cause(w.ctx)

@@ -216,7 +216,10 @@ func (w *walk) finishRange(r *slotRange) error {
 	}
 	var err error
 	if count := w.set.CountRecords(r.Slots); count == 0 {
-		err = w.runTask(&task{slotRange: r}, func(a *attempt) error { return w.set.ReleaseSlots(a.ctx, r.Fence) })
+		err = w.runTask(&task{slotRange: r}, func(a *attempt) error {
+			defer w.tasks.recordRequest(a, 0)() // its scan of a partition may outlast attemptTimeout
+			return w.set.ReleaseSlots(a.ctx, r.Fence)
+		})
 		r.failedCount.Store(0)
 	} else if r.failedCount.Load() == 0 {
 		err = fmt.Errorf("slots %v hold %d records that are neither moved nor failed", r.Slots, count)

@@ -46,6 +46,11 @@ func newWorkerPool() *workerPool {
 // receives each body once and sends it with parity, so large bodies go to the side
 // that has more nodes: the sources of a rebalance, or the targets of a decommission.
 func (w *walk) callWorker(a *attempt, call func(clustermap.NodeID) error) error {
+	if a.isRetry { // An empty import fails as the batch's would, without the cost of its copies.
+		if _, err := w.config.Catalog.Import(a.ctx, a.task.Fence, nil); err != nil {
+			return fmt.Errorf("import records: %w", err)
+		}
+	}
 	clusterMap, size := w.config.View.GetMap(), a.task.size
 	set := clusterMap.GetSet(w.set.ID())
 	if clusterMap.GetPool(set.Pool).State == clustermap.PoolDraining && size.work.Bytes >= largeBodyBytes*size.work.Records {
