@@ -23,7 +23,8 @@ type Fence struct {
 // AppendTo appends the encoding of f.
 func (f Fence) AppendTo(dst []byte) []byte {
 	dst = codec.AppendUvarint(codec.AppendUvarint(codec.AppendUvarint(dst, f.Run), f.Source.Set), f.Source.SealEpoch)
-	return codec.AppendUint16(codec.AppendUint16(codec.AppendUvarint(dst, f.Target), uint16(f.Slots.First)), uint16(f.Slots.Last))
+	return codec.AppendUint16(codec.AppendUint16(codec.AppendUvarint(dst, f.Target), uint16(f.Slots.First)),
+		uint16(f.Slots.Last))
 }
 
 // ReadFence reads what Fence.AppendTo wrote.

@@ -44,7 +44,8 @@ func EncodeRemove(fence Fence, entries []WalkEntry, receipts []Receipt) []byte {
 	if !removesAny {
 		return nil
 	}
-	payload := codec.AppendBytes(codec.AppendBytes(fence.AppendTo(nil), entries[0].Key), record.GetSuccessor(entries[len(entries)-1].Key))
+	payload := codec.AppendBytes(codec.AppendBytes(fence.AppendTo(nil), entries[0].Key),
+		record.GetSuccessor(entries[len(entries)-1].Key))
 	return codec.AppendUint64(codec.AppendUint64(codec.AppendBytes(payload, verdicts), spanDigest), targetDigest)
 }
 

@@ -44,7 +44,8 @@ func (r SegmentRequest) Validate() error {
 		isValid = isValid && span.Offset >= 0 && span.Length > 0
 	}
 	if !isValid {
-		return fmt.Errorf("%w: segment %+v of slot %d is invalid under fence %+v", ErrInvalidRequest, r.Segment, r.Body.Slot, r.Fence)
+		return fmt.Errorf("%w: segment %+v of slot %d is invalid under fence %+v", ErrInvalidRequest, r.Segment,
+			r.Body.Slot, r.Fence)
 	}
 	return nil
 }

@@ -67,7 +67,8 @@ func (c *coordinator) observeRun(s *state, run *RunRecord) runObservation {
 	tracker.meter.AddObservation(now, observed.done, observed.stallReason != "")
 	observed.Forecast = tracker.meter.GetForecast(now, getAmount(run.Total.Sealed))
 	// A source cannot report its own deadline while it is down, and a new leader's starts again.
-	observed.isOverdue = observed.isOverdue || isWalkStalled && tracker.meter.GetIdleTime(now) >= clustermap.ProgressDeadline
+	observed.isOverdue = observed.isOverdue ||
+		isWalkStalled && tracker.meter.GetIdleTime(now) >= clustermap.ProgressDeadline
 	return observed
 }
 
@@ -81,7 +82,8 @@ func (c *coordinator) observeWalks(m *clustermap.Map, run *RunRecord) (observed 
 			report, activity = run.Reports[set], clustermap.WalkActivity{}
 		}
 		observed.done.Versions += report.Moved.Versions + report.Deleted.Versions
-		observed.done.Bytes += report.Moved.Bytes + report.Deleted.Bytes + min(activity.CopiedBytes, report.Remaining.Bytes)
+		observed.done.Bytes += report.Moved.Bytes + report.Deleted.Bytes + min(activity.CopiedBytes,
+			report.Remaining.Bytes)
 		if observation.isDown() && time.Since(observation.downSince) >= stallTimeout {
 			unavailable = append(unavailable, set)
 			if report.Remaining.Versions > 0 && time.Since(observation.downSince) >= clustermap.ProgressDeadline {

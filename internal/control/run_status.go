@@ -102,14 +102,33 @@ func (c *coordinator) handleListRuns(_ context.Context, query RunQuery) ([]RunSt
 func (c *coordinator) describeRun(m *clustermap.Map, run *RunRecord) RunStatus {
 	total := run.Total
 	status := RunStatus{
-		RunID: run.ID, Kind: run.Kind, Pool: run.PoolName, State: run.State, Message: run.Message,
-		TotalVersions: total.Sealed.Versions, MovedVersions: total.Moved.Versions, DeletedVersions: total.Deleted.Versions,
-		FailedVersions: total.FailedVersions, TotalBytes: total.Sealed.Bytes, MovedBytes: total.Moved.Bytes,
+		RunID:              run.ID,
+		Kind:               run.Kind,
+		Pool:               run.PoolName,
+		State:              run.State,
+		Message:            run.Message,
+		TotalVersions:      total.Sealed.Versions,
+		MovedVersions:      total.Moved.Versions,
+		DeletedVersions:    total.Deleted.Versions,
+		FailedVersions:     total.FailedVersions,
+		TotalBytes:         total.Sealed.Bytes,
+		MovedBytes:         total.Moved.Bytes,
 		UnreadableVersions: total.UnreadableVersions,
-		StartTime:          run.StartTime, EndTime: run.EndTime, StartedBy: run.StartedBy, EndedBy: run.EndedBy,
-		Account: RunAccount{Sealed: Counts(total.Sealed), Moved: Counts(total.Moved), Deleted: Counts(total.Deleted), Remaining: Counts(total.Remaining),
-			SourceDigest: fmt.Sprintf("%016x", total.SourceDigest), TargetDigest: fmt.Sprintf("%016x", total.TargetDigest), Balanced: run.isBalanced()},
-		SafeToPowerOff: run.Kind == clustermap.RunDecommission && run.State == RunCompleted && run.isBalanced() && !run.isPoolNameReused(m),
+		StartTime:          run.StartTime,
+		EndTime:            run.EndTime,
+		StartedBy:          run.StartedBy,
+		EndedBy:            run.EndedBy,
+		Account: RunAccount{
+			Sealed:       Counts(total.Sealed),
+			Moved:        Counts(total.Moved),
+			Deleted:      Counts(total.Deleted),
+			Remaining:    Counts(total.Remaining),
+			SourceDigest: fmt.Sprintf("%016x", total.SourceDigest),
+			TargetDigest: fmt.Sprintf("%016x", total.TargetDigest),
+			Balanced:     run.isBalanced(),
+		},
+		SafeToPowerOff: run.Kind == clustermap.RunDecommission && run.State == RunCompleted && run.isBalanced() &&
+			!run.isPoolNameReused(m),
 	}
 	if status.Progress = run.Progress; run.State == RunCompleted {
 		status.Progress = 1
@@ -153,7 +172,8 @@ func (s RunStatus) IsActive() bool { return s.State.IsActive() || s.Retrying }
 func describeFailures(total clustermap.WalkReport) string {
 	var causes []string
 	if total.UnreadableVersions > 0 {
-		causes = append(causes, fmt.Sprintf("%d versions are damaged on their source and cannot be read", total.UnreadableVersions))
+		causes = append(causes,
+			fmt.Sprintf("%d versions are damaged on their source and cannot be read", total.UnreadableVersions))
 	}
 	if count := total.FailedVersions - total.UnreadableVersions; count > 0 {
 		causes = append(causes, fmt.Sprintf("%d versions could not be verified on their target", count))

@@ -151,7 +151,8 @@ func (q *writeQueue) flushFile(ctx context.Context, file *queuedFile) error {
 			if refusal != nil {
 				break
 			}
-			if err := s.recordAppend(write.writeRequest, state, s.appendFrames(run, write.writeRequest, state)); err != nil {
+			if err := s.recordAppend(write.writeRequest, state,
+				s.appendFrames(run, write.writeRequest, state)); err != nil {
 				return err
 			}
 			writtenBytes += len(write.frames)

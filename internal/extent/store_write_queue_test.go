@@ -16,7 +16,8 @@ import (
 
 // writeQueued stores data as a stream of a move does, in cells of 64 KiB.
 func (c *testCluster) writeQueued(data []byte) error {
-	writer := c.writer.NewWriter(drive.WithClass(c.test.Context(), drive.ClassMove), testSet, allSlots, int64(len(data)))
+	writer := c.writer.NewWriter(drive.WithClass(c.test.Context(), drive.ClassMove), testSet, allSlots,
+		int64(len(data)))
 	defer writer.Close()
 	writer.UseLargeIO()
 	writer.LimitSteps(4*64<<10, nil)

@@ -76,7 +76,8 @@ func (w *walk) listBlockedSpans(blocked blockage) (spans []catalog.FailedSpan) {
 		for _, r := range t.ranges {
 			if count := w.set.CountRecords(r.Slots) - r.failedCount.Load(); count > 0 && !r.isFinished.Load() {
 				partition := byte(record.GetPartition(r.Slots.First))
-				spans = append(spans, cause.newSpan(r.Fence, record.Key{partition}, record.Key{partition, 0xff}, int(count)))
+				spans = append(spans,
+					cause.newSpan(r.Fence, record.Key{partition}, record.Key{partition, 0xff}, int(count)))
 			}
 		}
 	}

@@ -69,8 +69,8 @@ func (c *copier) copyAndVerify(ctx context.Context, bodyCount int) error {
 		return fmt.Errorf("verify bodies: %w", err)
 	}
 	c.copiedBytes.Add(c.ranges.Size() / 2)
-	c.config.Logger.Debug("copied and verified bodies", "source", c.source, "bytes", c.ranges.Size(), "ranges", len(c.ranges),
-		"copy_time", copyTime, "verify_time", time.Since(startTime))
+	c.config.Logger.Debug("copied and verified bodies", "source", c.source, "bytes", c.ranges.Size(),
+		"ranges", len(c.ranges), "copy_time", copyTime, "verify_time", time.Since(startTime))
 	c.metrics.finishStep(stepVerifyData, startTime, bodyCount)
 	return nil
 }
@@ -128,7 +128,8 @@ func (c *copier) configureWriter() {
 		work.Records = int64(stepRecords)
 		stepBytes = c.ranges.Size() / int64(len(c.ranges)) * work.Records
 	}
-	c.writer.LimitSteps(stepBytes, func(ctx context.Context) error { return c.requestPermit(ctx, work, verifyCostShare) })
+	c.writer.LimitSteps(stepBytes,
+		func(ctx context.Context) error { return c.requestPermit(ctx, work, verifyCostShare) })
 	if c.isStream {
 		c.writer.UseLargeIO()
 	}

@@ -46,7 +46,7 @@ func (w *walk) moveToTarget(t *target) {
 	}
 }
 
-// hasLargeBodies chooses extent order, which costs the drives fewer seeks, over key order, which costs the catalogs less.
+// hasLargeBodies chooses extent order, which costs the drives fewer seeks. Key order costs the catalogs less.
 func (w *walk) hasLargeBodies(slots clustermap.SlotRange) bool {
 	return w.set.CountBytes(slots) > largeBodyBytes*w.set.CountRecords(slots)
 }
@@ -127,7 +127,8 @@ func (w *walk) startBatch(r *slotRange, b *batch, limit batchLimit) error {
 		err := w.runTask(t, func(a *attempt) error {
 			header := a.batch.appendHeader(codec.AppendUint64([]byte{formatVersion}, a.id))
 			return w.callWorker(a, func(node clustermap.NodeID) error {
-				reply, err := w.config.Transport.Call(a.ctx, node, rpc.ClassBulk, methodMoveBatch, header, a.batch.encoded)
+				reply, err := w.config.Transport.Call(a.ctx, node, rpc.ClassBulk, methodMoveBatch, header,
+					a.batch.encoded)
 				if err != nil {
 					return err
 				}

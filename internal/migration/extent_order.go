@@ -76,7 +76,9 @@ type extentOrderScanner struct {
 }
 
 // cutBatch returns the next records, while hasRoom returns true, or nil after the last.
-func (s *extentOrderScanner) cutBatch(ctx context.Context, hasRoom func(batchSize, recordSize) bool) (b *batch, err error) {
+func (s *extentOrderScanner) cutBatch(
+	ctx context.Context, hasRoom func(batchSize, recordSize) bool,
+) (b *batch, err error) {
 	for b == nil && err == nil {
 		if len(s.pending) == 0 && !s.isLast {
 			err = s.scanNextRecords(ctx)

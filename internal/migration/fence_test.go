@@ -64,7 +64,8 @@ func TestRemoveNeedsAReceiptForEachRecordOfItsSpan(t *testing.T) {
 		require.NoError(t, err)
 		require.ErrorContains(t, receipts[1].CheckCovers(&entries[1]), "no body")
 
-		err = f.client.Remove(t.Context(), fence, []catalog.WalkEntry{entries[0], entries[2]}, []catalog.Receipt{receipts[0], receipts[2]})
+		err = f.client.Remove(t.Context(), fence, []catalog.WalkEntry{entries[0], entries[2]},
+			[]catalog.Receipt{receipts[0], receipts[2]})
 		require.ErrorIs(t, err, catalog.ErrSpanChanged)
 		require.NoError(t, f.client.Remove(t.Context(), fence, entries, receipts))
 		require.ErrorIs(t, f.client.Remove(t.Context(), fence, entries, receipts), catalog.ErrSpanChanged)

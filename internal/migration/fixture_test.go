@@ -42,11 +42,18 @@ type storedVersion struct {
 func runWithFixture(t *testing.T, test func(*testing.T, *fixture)) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster := catalogtest.NewCluster(t, 3)
-		f := &fixture{Cluster: cluster, t: t, client: cluster.Gateway.Client, services: map[clustermap.NodeID]*Service{}}
+		f := &fixture{
+			Cluster: cluster, t: t, client: cluster.Gateway.Client, services: map[clustermap.NodeID]*Service{},
+		}
 		for id, node := range cluster.Nodes {
 			pacing := throttle.New(throttle.Config{Transport: node.Transport, View: cluster.View})
 			t.Cleanup(pacing.Close)
-			f.services[id] = New(Config{Transport: node.Transport, View: cluster.View, Catalog: node.Client.WalkClient, Extents: node.Extents, Throttle: pacing})
+			f.services[id] = New(
+				Config{
+					Transport: node.Transport, View: cluster.View, Catalog: node.Client.WalkClient,
+					Extents: node.Extents, Throttle: pacing,
+				},
+			)
 		}
 		f.PutBucket(clustermap.Bucket{ID: testBucket, Name: "bucket", Versioning: clustermap.VersioningEnabled})
 		test(t, f)
@@ -60,7 +67,8 @@ func (f *fixture) putVersion(key, body string) storedVersion {
 func (f *fixture) putVersionWithCRC(key, body string, crc uint64) storedVersion {
 	target := catalog.Target{Bucket: testBucket, Key: key}
 	result, err := f.client.PutVersion(f.t.Context(), &catalog.PutRequest{
-		Target: target, Immutable: record.Immutable{Size: int64(len(body)), BodyCRC: crc}, Body: catalog.Body{Data: []byte(body)},
+		Target: target, Immutable: record.Immutable{Size: int64(len(body)), BodyCRC: crc},
+		Body: catalog.Body{Data: []byte(body)},
 	})
 	require.NoError(f.t, err)
 	return storedVersion{target, catalog.Selector{Sequence: result.Sequence}, body}
@@ -74,12 +82,14 @@ func (f *fixture) putVersions(count int) (versions []storedVersion) {
 }
 
 func (f *fixture) deleteVersion(version storedVersion) {
-	_, err := f.client.DeleteVersion(f.t.Context(), &catalog.DeleteRequest{Target: version.target, Version: version.selector})
+	_, err := f.client.DeleteVersion(f.t.Context(),
+		&catalog.DeleteRequest{Target: version.target, Version: version.selector})
 	require.NoError(f.t, err)
 }
 
 func (f *fixture) getVersion(version storedVersion) (*catalog.Version, error) {
-	return f.client.GetVersion(f.t.Context(), &catalog.GetRequest{Target: version.target, Version: version.selector, WithBody: true})
+	return f.client.GetVersion(f.t.Context(),
+		&catalog.GetRequest{Target: version.target, Version: version.selector, WithBody: true})
 }
 
 func (f *fixture) requireStoredIn(set clustermap.SetID, versions ...storedVersion) {

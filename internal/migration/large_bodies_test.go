@@ -23,7 +23,8 @@ func (f *fixture) putLargeVersion(key string, size int, crcError uint64) storedV
 	data := make([]byte, size)
 	_, _ = rand.NewChaCha8([32]byte{byte(size), key[len(key)-1]}).Read(data) // ChaCha8.Read never fails.
 	slot, owner := f.client.GetOwner(testBucket, key)
-	writer := f.Gateway.Extents.NewWriter(f.t.Context(), owner, clustermap.SlotRange{First: slot, Last: slot}, int64(size))
+	writer := f.Gateway.Extents.NewWriter(f.t.Context(), owner, clustermap.SlotRange{First: slot, Last: slot},
+		int64(size))
 	defer writer.Close()
 	_, err := writer.Write(data)
 	require.NoError(f.t, err)

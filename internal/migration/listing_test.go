@@ -23,12 +23,14 @@ func TestListingKeepsACommonPrefixWhoseFirstKeyIsReleasedMeanwhile(t *testing.T)
 		f.startRun()
 		source := f.WaitForLeader(1)
 		const replyDelay = 400 * time.Millisecond
-		f.Network.SetLinkConditions(rpctest.GetAddress(source.ID), rpctest.GetAddress(f.Gateway.ID), rpctest.Conditions{Delay: replyDelay})
+		f.Network.SetLinkConditions(rpctest.GetAddress(source.ID), rpctest.GetAddress(f.Gateway.ID),
+			rpctest.Conditions{Delay: replyDelay})
 
 		var listing errgroup.Group
 		var page *catalog.ListPage
 		listing.Go(func() (err error) {
-			page, err = f.client.List(t.Context(), &catalog.ListRequest{Mode: catalog.ListLatest, Bucket: testBucket, Delimiter: "/", MaxEntries: 10})
+			page, err = f.client.List(t.Context(),
+				&catalog.ListRequest{Mode: catalog.ListLatest, Bucket: testBucket, Delimiter: "/", MaxEntries: 10})
 			return err
 		})
 		time.Sleep(replyDelay / 2)

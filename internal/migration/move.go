@@ -45,7 +45,9 @@ type bodyGroup struct {
 	copier     *copier
 }
 
-func (s *Service) newMover(leader clustermap.NodeID, attempt uint64, header batchHeader, entries []catalog.WalkEntry) *mover {
+func (s *Service) newMover(
+	leader clustermap.NodeID, attempt uint64, header batchHeader, entries []catalog.WalkEntry,
+) *mover {
 	return &mover{
 		worker: &worker{Service: s, leader: leader, attempt: attempt}, batchHeader: header, entries: entries,
 		verdicts: make([]verdict, len(entries)), bodyOffsets: make([]int64, len(entries)),

@@ -73,7 +73,8 @@ func (w *worker) requestCommitPermit(ctx context.Context, work throttle.Work) er
 func (w *worker) sendRequest(ctx context.Context, request permitRequest, costShare float64) error {
 	request.Work.Records = int64(math.Ceil(costShare * float64(request.Work.Records)))
 	request.Attempt, request.CopiedBytes = w.attempt, w.copiedBytes.Load()
-	isThrottled, err := rpc.CallJSON[bool](ctx, w.config.Transport, w.leader, rpc.ClassInteractive, methodRequestPermit, request)
+	isThrottled, err := rpc.CallJSON[bool](ctx, w.config.Transport, w.leader, rpc.ClassInteractive, methodRequestPermit,
+		request)
 	w.isThrottled.Store(isThrottled)
 	return err
 }

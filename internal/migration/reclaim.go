@@ -65,7 +65,8 @@ func (r *reclaimer) reclaimRange(ctx context.Context, fence catalog.Fence) error
 		if err != nil {
 			return err
 		}
-		tombstones := slices.DeleteFunc(slices.Clone(entries), func(e catalog.WalkEntry) bool { return e.Value.IsLive() })
+		tombstones := slices.DeleteFunc(slices.Clone(entries),
+			func(e catalog.WalkEntry) bool { return e.Value.IsLive() })
 		if len(tombstones) > 0 {
 			if _, err := r.config.Catalog.Import(ctx, fence, tombstones); err != nil {
 				return err

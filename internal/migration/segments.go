@@ -134,7 +134,8 @@ func joinSegments(segments []catalog.Segment, bodyBytes int64) (gaps []byteSpan,
 func (l *largeBody) startSegments(segments *sync.WaitGroup, gaps []byteSpan) error {
 	for _, gap := range gaps {
 		for gap.length > 0 && l.failure.Load() == nil {
-			segmentBytes := max(l.chooseBatchLimit(l.slotRange.target, true).segmentBytes, l.batch.getBodyBytes()/maxSegments)
+			segmentBytes := max(l.chooseBatchLimit(l.slotRange.target, true).segmentBytes,
+				l.batch.getBodyBytes()/maxSegments)
 			span := byteSpan{gap.offset, gap.length / max(1, (gap.length+segmentBytes/2)/segmentBytes)}
 			gap = byteSpan{gap.offset + span.length, gap.length - span.length}
 			t := &task{slotRange: l.slotRange, batch: l.batch, isStream: true}
@@ -171,7 +172,8 @@ func (l *largeBody) copySegment(a *attempt, span byteSpan) error {
 		Offset: span.offset, Ranges: entries[0].Value.Location().Slice(span.offset, span.length),
 	}
 	return l.callWorker(a, func(node clustermap.NodeID) error {
-		failure, err := rpc.CallJSON[verdict](a.ctx, l.config.Transport, node, rpc.ClassBulk, methodCopySegment, request)
+		failure, err := rpc.CallJSON[verdict](a.ctx, l.config.Transport, node, rpc.ClassBulk, methodCopySegment,
+			request)
 		if failure.isFailure() {
 			l.failure.CompareAndSwap(nil, &failure)
 		} else if err == nil {
@@ -182,7 +184,9 @@ func (l *largeBody) copySegment(a *attempt, span byteSpan) error {
 	})
 }
 
-func (s *Service) handleCopySegment(ctx context.Context, from clustermap.NodeID, request segmentRequest) (verdict, error) {
+func (s *Service) handleCopySegment(
+	ctx context.Context, from clustermap.NodeID, request segmentRequest,
+) (verdict, error) {
 	w := &worker{Service: s, leader: from, attempt: request.Attempt}
 	c := w.newCopier(ctx, request.Fence, request.Slots, request.Ranges, true)
 	// The extents stay open, and so cannot be dropped, until the segment references them.

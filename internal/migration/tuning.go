@@ -34,7 +34,7 @@ const (
 )
 
 // While there are clients, the records of streams move no faster than their bytes require, because the bursts of a few
-// dense extents would delay the catalogs. fastestDriveRate is twice a hard disk's, so that the limit never delays the bytes.
+// dense extents would delay the catalogs. fastestDriveRate is twice a hard disk's, so the bytes never wait.
 const (
 	fastestDriveRate = 300 << 20
 	minRecordRate    = 2000

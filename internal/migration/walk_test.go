@@ -23,7 +23,8 @@ func TestWalkKeepsChangesMadeAfterTheSeal(t *testing.T) {
 		f.HandOff(catalogtest.GetAllSlots(), 2)
 		f.deleteVersion(versions[59])
 		tags := []clustermap.Pair{{Name: "state", Value: "new"}}
-		_, err := f.client.UpdateVersion(t.Context(), &catalog.UpdateRequest{Target: versions[7].target, Version: versions[7].selector, Tags: &tags})
+		_, err := f.client.UpdateVersion(t.Context(),
+			&catalog.UpdateRequest{Target: versions[7].target, Version: versions[7].selector, Tags: &tags})
 		require.NoError(t, err)
 		f.startRun()
 
@@ -121,7 +122,8 @@ func TestTargetDriveLostBeforeVerificationDoesNotFailTheRun(t *testing.T) {
 					hasSynced.Store(true)
 				}
 				if isShard && operation == drivetest.OperationOpen && hasSynced.Load() && !isErased.Swap(true) {
-					return errors.Join(fs.RemoveAll(root+"/shards"), fs.RemoveAll(root+"/synced"), fs.MkdirAll(root+"/synced"))
+					return errors.Join(fs.RemoveAll(root+"/shards"), fs.RemoveAll(root+"/synced"),
+						fs.MkdirAll(root+"/synced"))
 				}
 				return nil
 			})
@@ -135,7 +137,13 @@ func TestTargetDriveLostBeforeVerificationDoesNotFailTheRun(t *testing.T) {
 
 func TestBodyWithWrongChecksumStaysUntilItIsDeleted(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
-		before, damaged, after := f.putVersion("key", "before"), f.putVersionWithCRC("key", "damaged", 1), f.putVersion("key", "after")
+		before, damaged, after := f.putVersion(
+			"key", "before",
+		), f.putVersionWithCRC(
+			"key",
+			"damaged",
+			1,
+		), f.putVersion("key", "after")
 		f.HandOff(catalogtest.GetAllSlots(), 2)
 		f.startRun()
 		report := f.finishWalk(1)
@@ -173,7 +181,9 @@ func TestThrottleSettingAppliesToTheRunningWalk(t *testing.T) {
 		defer f.startWalk(1)()
 		time.Sleep(time.Minute) // simulated
 		require.InEpsilon(t, 60*2000, f.getSummary(1).Walk.Moved.Bytes, 0.2)
-		f.UpdateSettings(func(settings *clustermap.Settings) { settings.Throttle = clustermap.Throttle{Unlimited: true} })
+		f.UpdateSettings(
+			func(settings *clustermap.Settings) { settings.Throttle = clustermap.Throttle{Unlimited: true} },
+		)
 		time.Sleep(2 * time.Second)
 		f.requireStoredIn(2, versions...)
 	})
@@ -200,14 +210,19 @@ func TestWalkRemovesASpanAmongManyRecordsOfOtherSlots(t *testing.T) {
 		f.HandOff(catalogtest.GetAllSlots(), 2)
 		var entries []catalog.WalkEntry
 		for index := range otherCount + 2 {
-			version := record.Record{Identity: record.Identity{Kind: record.KindVersion, Bucket: testBucket, Key: fmt.Sprintf("%06d", index)}}
+			version := record.Record{
+				Identity: record.Identity{
+					Kind: record.KindVersion, Bucket: testBucket, Key: fmt.Sprintf("%06d", index),
+				},
+			}
 			if index > 0 && index <= otherCount {
 				version.Slot = 1
 			}
 			entries = append(entries, catalog.WalkEntry{Key: version.AppendKey(nil), Value: version.Encode()})
 		}
 		source := clustermap.Source{Set: 1, SealEpoch: f.View.GetMap().GetAssignment(0).Epoch}
-		_, err := f.client.Import(t.Context(), catalog.Fence{Source: source, Target: 2, Slots: clustermap.SlotRange{Last: 1}}, entries)
+		_, err := f.client.Import(t.Context(),
+			catalog.Fence{Source: source, Target: 2, Slots: clustermap.SlotRange{Last: 1}}, entries)
 		require.NoError(t, err)
 
 		f.HandOff(clustermap.SlotRange{}, 3)
@@ -234,7 +249,13 @@ func TestSmallBodiesOfANarrowSetMoveInOneRangeIntoNarrowExtents(t *testing.T) {
 			joined = append(joined, fence.Slots)
 		}
 		require.Equal(t, []clustermap.SlotRange{
-			{Last: 999}, {First: 1000, Last: 1023}, {First: 1024, Last: 1151}, {First: 1152, Last: 1279}, {First: 1280, Last: 2047},
+			{
+				Last: 999,
+			},
+			{First: 1000, Last: 1023},
+			{First: 1024, Last: 1151},
+			{First: 1152, Last: 1279},
+			{First: 1280, Last: 2047},
 		}, joined)
 
 		require.Zero(t, f.finishWalk(2).FailedVersions)

@@ -53,7 +53,8 @@ func (w *walk) callWorker(a *attempt, call func(clustermap.NodeID) error) error 
 	}
 	clusterMap, size := w.config.View.GetMap(), a.task.size
 	set := clusterMap.GetSet(w.set.ID())
-	if clusterMap.GetPool(set.Pool).State == clustermap.PoolDraining && size.work.Bytes >= largeBodyBytes*size.work.Records {
+	if clusterMap.GetPool(set.Pool).State == clustermap.PoolDraining &&
+		size.work.Bytes >= largeBodyBytes*size.work.Records {
 		set = clusterMap.GetSet(a.task.Target)
 	}
 	var spared clustermap.NodeID

@@ -142,7 +142,8 @@ func (m *Meter) GetForecast(now time.Time, total Amount) (forecast Forecast) {
 		return forecast
 	}
 	newest := m.history[len(m.history)-1]
-	forecast.VersionsPerSecond, forecast.BytesPerSecond = measureRates(dropOlderSamples(m.history, rateWindow)[0], newest)
+	forecast.VersionsPerSecond, forecast.BytesPerSecond = measureRates(dropOlderSamples(m.history, rateWindow)[0],
+		newest)
 	if versionsPerSecond, bytesPerSecond := measureRates(m.history[0], newest); versionsPerSecond+bytesPerSecond > 0 {
 		seconds := (total.GetCost()-last.done.GetCost())/(bytesPerSecond+versionCostBytes*versionsPerSecond) - idleTime.Seconds()
 		forecast.RemainingSeconds = new(math.Round(10*max(seconds, 0)) / 10)

@@ -101,7 +101,8 @@ func (s *Service) handleGetRate(_ context.Context, _ clustermap.NodeID, request 
 		TargetShares: map[clustermap.SetID]float64{},
 	}
 	for target := range request.Demand {
-		reply.TargetShares[target] = c.computeShare(request.Source, func(demand Demand) float64 { return demand[target] })
+		reply.TargetShares[target] = c.computeShare(request.Source,
+			func(demand Demand) float64 { return demand[target] })
 	}
 	reply.IsProvisional = c.controller == nil
 	reply.HasClients = reply.IsProvisional || c.controller.hasClients()

@@ -66,7 +66,9 @@ func (s *Service) NewLimiter(
 	ctx context.Context, run clustermap.RunID, source clustermap.SetID, getDemand func() Demand,
 ) *Limiter {
 	l := &Limiter{service: s, queue: make(chan struct{}, 1), creditTime: time.Now()}
-	l.grant = rateReply{RateShare: 1 / float64(len(s.config.View.GetMap().Sets)), AutomaticRate: floorRate, HasClients: true}
+	l.grant = rateReply{
+		RateShare: 1 / float64(len(s.config.View.GetMap().Sets)), AutomaticRate: floorRate, HasClients: true,
+	}
 	startCtx, onStarted := context.WithTimeout(ctx, startTimeout)
 	defer onStarted()
 	go l.renewGrant(ctx, rateRequest{Run: run, Source: source}, getDemand, onStarted)
@@ -85,7 +87,8 @@ func (l *Limiter) renewGrant(ctx context.Context, request rateRequest, getDemand
 		node := nodes[len(nodes)-1-candidate%len(nodes)]
 		request.Demand = getDemand()
 		callCtx, cancel := context.WithTimeout(ctx, renewTimeout)
-		grant, err := rpc.CallJSON[rateReply](callCtx, config.Transport, node, rpc.ClassInteractive, methodGetRate, request)
+		grant, err := rpc.CallJSON[rateReply](callCtx, config.Transport, node, rpc.ClassInteractive, methodGetRate,
+			request)
 		cancel()
 		l.mu.Lock()
 		if err == nil {

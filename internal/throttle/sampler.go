@@ -31,7 +31,9 @@ func (m *monitor) handleGetTotal(context.Context, clustermap.NodeID, struct{}) (
 // since the previous call, on the nodes that answered both times.
 func (s *Sampler) TakeSample(ctx context.Context) (requestCount int64, p99 time.Duration) {
 	sum := s.collectIncrease(ctx, listMembers(s.config.View.GetMap()), time.Second)
-	return sum.countFrom(0), time.Duration(float64(minLatency) * math.Exp2(float64(sum.findTailIndex(0.01)+1)/bucketsPerOctave))
+	return sum.countFrom(
+		0,
+	), time.Duration(float64(minLatency) * math.Exp2(float64(sum.findTailIndex(0.01)+1)/bucketsPerOctave))
 }
 
 // collectIncrease returns the requests since the previous call, on those of nodes that answered both times.
@@ -42,7 +44,8 @@ func (s *Sampler) collectIncrease(ctx context.Context, nodes []clustermap.NodeID
 	var calls sync.WaitGroup
 	for index, node := range nodes {
 		calls.Go(func() {
-			totals[index], _ = rpc.CallJSON[*histogram](ctx, s.config.Transport, node, rpc.ClassInteractive, methodGetTotal, struct{}{})
+			totals[index], _ = rpc.CallJSON[*histogram](ctx, s.config.Transport, node, rpc.ClassInteractive,
+				methodGetTotal, struct{}{})
 		})
 	}
 	calls.Wait()

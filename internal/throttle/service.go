@@ -53,7 +53,8 @@ func New(config Config) *Service {
 	s.monitor.recent = latencies{}
 	s.coordinator.sources = map[clustermap.SetID]sourceState{}
 	s.waitSeconds = promauto.With(config.Registerer).NewCounter(prometheus.CounterOpts{
-		Name: "poolstore_migration_throttled_seconds_total", Help: "Time for which the throttle held the walks that this node leads.",
+		Name: "poolstore_migration_throttled_seconds_total",
+		Help: "Time for which the throttle held the walks that this node leads.",
 	})
 	config.Transport.Handle(methodCollect, s.monitor.handleCollect)
 	rpc.HandleJSON(config.Transport, methodGetRate, s.handleGetRate)

@@ -10,7 +10,9 @@ import (
 
 func TestSourcesOnTheSameNodesShareTheFloor(t *testing.T) {
 	for _, test := range []struct{ nodeCount, sourceCount, expectedFloors int }{{18, 2, 2}, {80, 28, 10}, {1000, 100, 100}} {
-		service := &Service{coordinator: coordinator{sources: map[clustermap.SetID]sourceState{}, nodeCount: test.nodeCount}}
+		service := &Service{
+			coordinator: coordinator{sources: map[clustermap.SetID]sourceState{}, nodeCount: test.nodeCount},
+		}
 		var reply rateReply
 		for source := range clustermap.SetID(test.sourceCount) {
 			var err error
@@ -26,7 +28,8 @@ func TestSourcesShareEachTargetByDemand(t *testing.T) {
 	var reply rateReply
 	for source, demand := range []Demand{{7: 1}, {9: 4}, {7: 3, 8: 2}} {
 		var err error
-		reply, err = service.handleGetRate(t.Context(), 0, rateRequest{Source: clustermap.SetID(source), Demand: demand})
+		reply, err = service.handleGetRate(t.Context(), 0,
+			rateRequest{Source: clustermap.SetID(source), Demand: demand})
 		require.NoError(t, err)
 	}
 	require.InDelta(t, 0.5, reply.RateShare, 0.02)

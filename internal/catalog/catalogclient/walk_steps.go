@@ -12,11 +12,15 @@ import (
 
 // Import merges entries into the target's catalog in one log entry, and returns a
 // receipt for each. Their locations must be verified ranges of the target's extents.
-func (c *WalkClient) Import(ctx context.Context, fence catalog.Fence, entries []catalog.WalkEntry) ([]catalog.Receipt, error) {
+func (c *WalkClient) Import(
+	ctx context.Context, fence catalog.Fence, entries []catalog.WalkEntry,
+) ([]catalog.Receipt, error) {
 	return c.requestReceipts(ctx, catalog.OpImport, fence, entries)
 }
 
-func (c *WalkClient) requestReceipts(ctx context.Context, op catalog.Opcode, fence catalog.Fence, entries []catalog.WalkEntry) ([]catalog.Receipt, error) {
+func (c *WalkClient) requestReceipts(
+	ctx context.Context, op catalog.Opcode, fence catalog.Fence, entries []catalog.WalkEntry,
+) ([]catalog.Receipt, error) {
 	reply, err := c.callSet(ctx, fence.Target, rpc.ClassBulk, op, catalog.EncodeWalkRequest(fence, entries))
 	if err != nil {
 		return nil, err
@@ -29,46 +33,60 @@ func (c *WalkClient) requestReceipts(ctx context.Context, op catalog.Opcode, fen
 }
 
 // ReadReceipts returns the target's receipt for each entry, without importing anything.
-func (c *WalkClient) ReadReceipts(ctx context.Context, fence catalog.Fence, entries []catalog.WalkEntry) ([]catalog.Receipt, error) {
+func (c *WalkClient) ReadReceipts(
+	ctx context.Context, fence catalog.Fence, entries []catalog.WalkEntry,
+) ([]catalog.Receipt, error) {
 	return c.requestReceipts(ctx, catalog.OpReadReceipts, fence, entries)
 }
 
 // CountTombstones returns the number of tombstones that a set stores in slots.
-func (c *WalkClient) CountTombstones(ctx context.Context, set clustermap.SetID, slots clustermap.SlotRange) (int64, error) {
+func (c *WalkClient) CountTombstones(
+	ctx context.Context, set clustermap.SetID, slots clustermap.SlotRange,
+) (int64, error) {
 	return callSetJSON[int64](ctx, c.router, set, catalog.OpCountTombstones, slots)
 }
 
 // Remove removes from the source, in one log entry, exactly those entries that their
 // receipt covers. entries must be consecutive records of the fence's slots.
-func (c *WalkClient) Remove(ctx context.Context, fence catalog.Fence, entries []catalog.WalkEntry, receipts []catalog.Receipt) error {
+func (c *WalkClient) Remove(
+	ctx context.Context, fence catalog.Fence, entries []catalog.WalkEntry, receipts []catalog.Receipt,
+) error {
 	payload := catalog.EncodeRemove(fence, entries, receipts)
 	if payload == nil {
 		return nil
 	}
 	_, err := c.callSet(ctx, fence.Source.Set, rpc.ClassInteractive, catalog.OpRemove, payload)
 	if errors.Is(err, catalog.ErrSpanTooSparse) {
-		_, err = c.callSet(ctx, fence.Source.Set, rpc.ClassInteractive, catalog.OpRemove, catalog.AppendKeys(payload, entries))
+		_, err = c.callSet(ctx, fence.Source.Set, rpc.ClassInteractive, catalog.OpRemove,
+			catalog.AppendKeys(payload, entries))
 	}
 	return err
 }
 
 // RemoveScattered is Remove for sorted entries that need not be consecutive.
-func (c *WalkClient) RemoveScattered(ctx context.Context, fence catalog.Fence, entries []catalog.WalkEntry, receipts []catalog.Receipt) (err error) {
+func (c *WalkClient) RemoveScattered(
+	ctx context.Context, fence catalog.Fence, entries []catalog.WalkEntry, receipts []catalog.Receipt,
+) (err error) {
 	if payload := catalog.EncodeRemove(fence, entries, receipts); payload != nil {
-		_, err = c.callSet(ctx, fence.Source.Set, rpc.ClassInteractive, catalog.OpRemove, catalog.AppendKeys(payload, entries))
+		_, err = c.callSet(ctx, fence.Source.Set, rpc.ClassInteractive, catalog.OpRemove,
+			catalog.AppendKeys(payload, entries))
 	}
 	return err
 }
 
 // SaveSegment stores a verified segment at the target, unless it overlaps one that is stored.
-func (c *WalkClient) SaveSegment(ctx context.Context, fence catalog.Fence, body catalog.BodyID, segment catalog.Segment) error {
+func (c *WalkClient) SaveSegment(
+	ctx context.Context, fence catalog.Fence, body catalog.BodyID, segment catalog.Segment,
+) error {
 	request := catalog.SegmentRequest{Fence: fence, Body: body, Segment: segment}
 	_, err := callSetJSON[struct{}](ctx, c.router, fence.Target, catalog.OpSaveSegment, request)
 	return err
 }
 
 // ListSegments returns what the target stores of a body.
-func (c *WalkClient) ListSegments(ctx context.Context, fence catalog.Fence, body catalog.BodyID) (catalog.SegmentList, error) {
+func (c *WalkClient) ListSegments(
+	ctx context.Context, fence catalog.Fence, body catalog.BodyID,
+) (catalog.SegmentList, error) {
 	request := catalog.SegmentRequest{Fence: fence, Body: body}
 	return callSetJSON[catalog.SegmentList](ctx, c.router, fence.Target, catalog.OpListSegments, request)
 }

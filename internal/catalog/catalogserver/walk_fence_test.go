@@ -19,14 +19,19 @@ func TestImportIgnoresHalfReleasedSlotsThatItHasNoEntryFor(t *testing.T) {
 		f.SetRun(1)
 		var entries []catalog.WalkEntry
 		source := f.WaitForLeader(1).Set
-		require.NoError(t, source.ScanRecords(catalogtest.GetAllSlots(), nil, func(key record.Key, value record.Value) bool {
-			entries = append(entries, catalog.WalkEntry{Key: append(record.Key(nil), key...), Value: value.Clone()})
-			return true
-		}))
+		require.NoError(
+			t,
+			source.ScanRecords(catalogtest.GetAllSlots(), nil, func(key record.Key, value record.Value) bool {
+				entries = append(entries, catalog.WalkEntry{Key: append(record.Key(nil), key...), Value: value.Clone()})
+				return true
+			}),
+		)
 		slot := entries[0].Value.Slot()
 		newFence := func(first, last clustermap.Slot) catalog.Fence {
 			sealed := clustermap.Source{Set: 1, SealEpoch: f.View.GetMap().GetAssignment(slot).Epoch}
-			return catalog.Fence{Run: 1, Source: sealed, Target: 2, Slots: clustermap.SlotRange{First: first, Last: last}}
+			return catalog.Fence{
+				Run: 1, Source: sealed, Target: 2, Slots: clustermap.SlotRange{First: first, Last: last},
+			}
 		}
 		require.NoError(t, f.client.DropSource(t.Context(), newFence(slot^1, slot^1)))
 		_, err := f.client.Import(t.Context(), newFence(slot&^1, slot|1), entries)

@@ -11,7 +11,8 @@ import (
 
 // RecordFailures adds spans to the failure list. The replica must be the leader.
 func (s *Set) RecordFailures(ctx context.Context, run clustermap.RunID, spans []catalog.FailedSpan) error {
-	_, err := proposeJSON[struct{}](ctx, s, catalog.OpRecordFailures, catalog.RecordFailuresCommand{Run: run, Spans: spans})
+	_, err := proposeJSON[struct{}](ctx, s, catalog.OpRecordFailures,
+		catalog.RecordFailuresCommand{Run: run, Spans: spans})
 	return err
 }
 
@@ -93,6 +94,7 @@ func (s *Set) BeginWalk(ctx context.Context, run clustermap.RunID) error {
 // that the walk could not release; if more are sealed by now, it returns ErrFenced.
 // The replica must be the leader.
 func (s *Set) FinishWalk(ctx context.Context, run clustermap.RunID, failedSlotCount int) error {
-	_, err := proposeJSON[struct{}](ctx, s, catalog.OpFinishWalk, catalog.FinishWalkCommand{Run: run, FailedSlotCount: failedSlotCount})
+	_, err := proposeJSON[struct{}](ctx, s, catalog.OpFinishWalk,
+		catalog.FinishWalkCommand{Run: run, FailedSlotCount: failedSlotCount})
 	return err
 }

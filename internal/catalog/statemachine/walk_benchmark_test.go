@@ -27,7 +27,11 @@ func getProcessTime() time.Duration {
 func generateEntries(count int) (entries []catalog.WalkEntry) {
 	random := rand.New(rand.NewPCG(1, 1))
 	for len(entries) < count {
-		key, slot := fmt.Sprintf("videos/%03x/%012x", random.IntN(4096), random.Int64N(1<<48)), random.IntN(record.PartitionSlots)
+		key, slot := fmt.Sprintf(
+			"videos/%03x/%012x", random.IntN(4096), random.Int64N(1<<48),
+		), random.IntN(
+			record.PartitionSlots,
+		)
 		for range 3 {
 			entries = append(entries, newEntry(key, clustermap.Slot(slot), func(r *record.Record) {
 				r.Sequence, r.ModTime = record.Sequence{Epoch: 1, Position: uint64(len(entries))}, random.Int64()
@@ -49,10 +53,16 @@ func BenchmarkWalkEntries(b *testing.B) {
 	for _, slotCount := range []clustermap.Slot{record.PartitionSlots, record.PartitionSlots / 8} {
 		b.Run(fmt.Sprint(slotCount, " slots"), func(b *testing.B) {
 			fence := catalog.Fence{Run: 1, Source: removeFence.Source, Slots: clustermap.SlotRange{Last: slotCount - 1}}
-			moved := slices.DeleteFunc(slices.Clone(entries), func(e catalog.WalkEntry) bool { return e.Value.Slot() >= slotCount })
+			moved := slices.DeleteFunc(slices.Clone(entries),
+				func(e catalog.WalkEntry) bool { return e.Value.Slot() >= slotCount })
 			var imports, removals [][]byte
 			for span := range slices.Chunk(entries, entryRecords) {
-				imports = append(imports, catalog.EncodeWalkRequest(catalog.Fence{Run: 1, Source: testSource, Slots: record.GetPartition(0).Slots()}, span))
+				imports = append(
+					imports,
+					catalog.EncodeWalkRequest(
+						catalog.Fence{Run: 1, Source: testSource, Slots: record.GetPartition(0).Slots()}, span,
+					),
+				)
 			}
 			for span := range slices.Chunk(moved, entryRecords) {
 				removals = append(removals, encodeRemove(fence, "", span...))

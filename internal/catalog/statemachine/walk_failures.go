@@ -46,7 +46,9 @@ type failureLister struct {
 }
 
 // ListWalkFailures returns a page of the stored failure list, followed by the other records of waiting.
-func (s *Store) ListWalkFailures(query catalog.ListFailuresQuery, waiting []catalog.FailedSpan) (catalog.FailurePage, error) {
+func (s *Store) ListWalkFailures(
+	query catalog.ListFailuresQuery, waiting []catalog.FailedSpan,
+) (catalog.FailurePage, error) {
 	cursor, err := hex.DecodeString(query.Cursor)
 	if err != nil {
 		return catalog.FailurePage{}, fmt.Errorf("%w: cursor: %w", catalog.ErrInvalidRequest, err)
@@ -67,7 +69,8 @@ func (s *Store) ListWalkFailures(query catalog.ListFailuresQuery, waiting []cata
 			})
 		}
 		for i := range waiting {
-			if key := encodeWaitingKey(&waiting[i]); bytes.Compare(key, l.cursorSpan) >= 0 && !l.addSpan(key, &waiting[i]) {
+			if key := encodeWaitingKey(&waiting[i]); bytes.Compare(key, l.cursorSpan) >= 0 &&
+				!l.addSpan(key, &waiting[i]) {
 				break
 			}
 		}

@@ -24,7 +24,8 @@ func (s *setState) checkSlots(fence catalog.Fence, expectation string, isExpecte
 	for _, state := range s.Slots.GetStates(fence.Slots) {
 		if !isExpected(state) {
 			return fmt.Errorf("%w: slots %d-%d are not %s (source set %d, seal epoch %d, target set %d)",
-				catalog.ErrFenced, state.Slots.First, state.Slots.Last, expectation, fence.Source.Set, fence.Source.SealEpoch, fence.Target)
+				catalog.ErrFenced, state.Slots.First, state.Slots.Last, expectation, fence.Source.Set,
+				fence.Source.SealEpoch, fence.Target)
 		}
 	}
 	return nil
@@ -45,7 +46,8 @@ func (s *setState) checkTargetFence(fence catalog.Fence, entries []catalog.WalkE
 	}
 	return s.checkSlots(fence, "owned with that source", func(state catalog.SlotState) bool {
 		return slices.Contains(state.Sources, fence.Source) ||
-			!slices.ContainsFunc(entries, func(entry catalog.WalkEntry) bool { return state.Slots.Contains(entry.Value.Slot()) })
+			!slices.ContainsFunc(entries,
+				func(entry catalog.WalkEntry) bool { return state.Slots.Contains(entry.Value.Slot()) })
 	})
 }
 

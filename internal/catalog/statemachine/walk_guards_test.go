@@ -39,7 +39,8 @@ func (s *testStore) importEntries(fence catalog.Fence, entries ...catalog.WalkEn
 }
 
 func (s *testStore) sealSlotZero() {
-	require.NoError(s.t, s.applyJSON(catalog.OpSeal, catalog.SealCommand{Epoch: 3, Slots: []clustermap.SlotRange{{}}}).err)
+	require.NoError(s.t,
+		s.applyJSON(catalog.OpSeal, catalog.SealCommand{Epoch: 3, Slots: []clustermap.SlotRange{{}}}).err)
 }
 
 // encodeRemove has a passing receipt for each entry, except those of keptKey.
@@ -100,7 +101,8 @@ func TestGuardsOfRemove(t *testing.T) {
 			s := newStoreInRun(t, a, b, c, other, e)
 			s.sealSlotZero()
 			require.ErrorIs(t, s.applyPayload(catalog.OpRemove, test.payload).err, test.expectedError)
-			expected := slices.DeleteFunc(slices.Clone(all), func(key string) bool { return slices.Contains(test.removedKeys, key) })
+			expected := slices.DeleteFunc(slices.Clone(all),
+				func(key string) bool { return slices.Contains(test.removedKeys, key) })
 			require.Equal(t, expected, s.listObjectKeys())
 		})
 	}
@@ -125,7 +127,9 @@ func TestGuardsOfImportAndReceipts(t *testing.T) {
 	for _, location := range []record.Location{{{Extent: 1, Length: 10}}, {{Extent: 2, Length: 10}}} {
 		located := newEntry("a", 0, func(r *record.Record) { r.Size, r.Location = 10, location })
 		require.ErrorIs(t, s.importEntries(importFence, located), catalog.ErrInvalidLocation)
-		segment := catalog.SegmentRequest{Fence: importFence, Body: catalog.GetBodyID(entry), Segment: catalog.Segment{Location: location}}
+		segment := catalog.SegmentRequest{
+			Fence: importFence, Body: catalog.GetBodyID(entry), Segment: catalog.Segment{Location: location},
+		}
 		require.ErrorIs(t, s.applyJSON(catalog.OpSaveSegment, segment).err, catalog.ErrInvalidLocation)
 	}
 

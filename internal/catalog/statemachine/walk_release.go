@@ -41,7 +41,8 @@ func (s *Store) CheckSlotsEmpty(fence catalog.Fence) error {
 }
 
 func newNotEmptyError(fence catalog.Fence) error {
-	return fmt.Errorf("%w: set %d still stores records of slots %d-%d", catalog.ErrFenced, fence.Source.Set, fence.Slots.First, fence.Slots.Last)
+	return fmt.Errorf("%w: set %d still stores records of slots %d-%d", catalog.ErrFenced, fence.Source.Set,
+		fence.Slots.First, fence.Slots.Last)
 }
 
 // applyDropSource succeeds only at a set that acquired the slots after the seal, so
@@ -50,7 +51,8 @@ func applyDropSource(a *applyContext, fence catalog.Fence) (struct{}, error) {
 	err := a.state.checkOwnedSinceSeal(fence)
 	if err == nil {
 		a.updateSlots(fence.Slots, func(state *catalog.SlotState) {
-			state.Sources = slices.DeleteFunc(slices.Clone(state.Sources), func(source clustermap.Source) bool { return source == fence.Source })
+			state.Sources = slices.DeleteFunc(slices.Clone(state.Sources),
+				func(source clustermap.Source) bool { return source == fence.Source })
 		})
 	}
 	return struct{}{}, err

@@ -82,7 +82,9 @@ func applyRemove(a *applyContext, command removeCommand) ([]byte, error) {
 
 // readVerifiedSpan returns the stored record for each verdict of a command.
 // hasOtherRecords is set if the span may hold a record that must stay.
-func (a *applyContext) readVerifiedSpan(command *removeCommand) (entries []catalog.WalkEntry, hasOtherRecords bool, err error) {
+func (a *applyContext) readVerifiedSpan(
+	command *removeCommand,
+) (entries []catalog.WalkEntry, hasOtherRecords bool, err error) {
 	var spanDigest uint64
 	entries, arena := a.spanEntries[:0], a.spanArena[:0]
 	defer func() { a.spanEntries, a.spanArena = entries, arena }()
@@ -108,7 +110,8 @@ func (a *applyContext) readVerifiedSpan(command *removeCommand) (entries []catal
 		return nil, false, catalog.ErrSpanTooSparse
 	}
 	if len(entries) != len(command.verdicts) || spanDigest != command.spanDigest {
-		return nil, false, fmt.Errorf("%w: set %d, %d records verified", catalog.ErrSpanChanged, a.store.set, len(command.verdicts))
+		return nil, false, fmt.Errorf("%w: set %d, %d records verified", catalog.ErrSpanChanged, a.store.set,
+			len(command.verdicts))
 	}
 	hasOtherRecords = skippedCount > 0 || len(command.keys) > 0
 	for _, verdict := range command.verdicts {

@@ -93,7 +93,8 @@ func applyFinishWalk(a *applyContext, command catalog.FinishWalkCommand) (struct
 	}
 	sealed, slotCount := a.sumSealed()
 	if slotCount != command.FailedSlotCount || slotCount > 0 && sealed.Records == 0 {
-		return struct{}{}, fmt.Errorf("%w: set %d has %d sealed slots to walk or release", catalog.ErrFenced, a.store.set, slotCount)
+		return struct{}{}, fmt.Errorf("%w: set %d has %d sealed slots to walk or release", catalog.ErrFenced,
+			a.store.set, slotCount)
 	}
 	// The remainder comes from the slot counters, so that it checks the running totals.
 	a.updateWalkReport(func(report *clustermap.WalkReport) {
