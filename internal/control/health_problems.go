@@ -241,6 +241,12 @@ func (s *clusterSnapshot) findMemberProblems(set *setHealth) (findings []finding
 			found.kind, found.title, found.subject = ProblemNodeEvicted, "evicted nodes leave their sets short of drives", node.Name
 			found.remedy = "run `poolstore node replace`, or decommission " + set.pool.Name
 		case HealthFailed:
+			if slices.ContainsFunc(observation.report.Faults, func(report fault.Report) bool {
+				isCause := report.Kind == fault.DriveHung || report.Kind == fault.KindCatalogDirectoryFailed
+				return isCause && node.Name+":"+report.Subject == found.subject
+			}) {
+				continue // findNodeFaults names the cause.
+			}
 			found.kind, found.title = ProblemDriveFailed, "failed drives"
 			found.remedy = "mount an empty drive at the same path, which the server adopts and rebuilds by itself"
 		case HealthRecovering:

@@ -35,6 +35,8 @@ type Drive struct {
 
 // Open locks filesystem against other processes, and gives it a random UUID if it has none.
 func Open(filesystem FS) (*Drive, error) {
+	// A frozen filesystem must block here. Pebble's Lock would block with a mutex that all drives share.
+	_ = filesystem.Remove(probeName)
 	pebbleFS, root := filesystem.GetPebbleFS(".")
 	lock, err := pebbleFS.Lock(pebbleFS.PathJoin(root, lockName))
 	if errors.Is(err, syscall.EAGAIN) {

@@ -33,6 +33,8 @@ type DriveConfig struct {
 	// Path names the drive in fault reports.
 	Path string
 	FS   drive.FS
+	// IsHung, if set, makes the drive refuse all requests while it returns true.
+	IsHung func() bool
 }
 
 // Server serves the shard files and tail journals of a node's drives.

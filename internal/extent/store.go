@@ -45,6 +45,7 @@ type store struct {
 	set    clustermap.SetID
 	fs     drive.FS
 	space  *spaceAccount
+	isHung func() bool // may be nil
 	// reads and writes track the operations that wait for the drive.
 	reads, writes ageTracker
 	// incarnation changes on every attach, which tells repair to check the drive's files.
@@ -85,7 +86,7 @@ func openStore(server *Server, config DriveConfig) (*store, error) {
 		return nil, err
 	}
 	s := &store{
-		server: server, set: config.Set, fs: fs,
+		server: server, set: config.Set, fs: fs, isHung: config.IsHung,
 		space:             newDriveAccount(config, server.config.Faults),
 		incarnation:       rand.Uint64() | 1,
 		files:             newFileCache(fs, server.maxOpenFiles),
@@ -153,6 +154,9 @@ func (s *store) close() {
 func (s *store) beginRequest(request []byte) error {
 	if failure := s.failure.Load(); failure != nil {
 		return *failure
+	}
+	if s.isHung != nil && s.isHung() {
+		return fmt.Errorf("%w: its operations do not return", errNoDrive)
 	}
 	cost := int64(len(request) + requestOverheadBytes)
 	if s.queuedBytes.Add(cost) > maxQueuedBytes && len(request) > requestSuffixBytes {

@@ -34,25 +34,31 @@ type localDrive struct {
 
 	controlReserve atomic.Pointer[controlReserve]
 
-	isRefused bool // the last replacement was refused and logged; used by superviseDrive only
+	isOpenHung atomic.Bool // the first attempt to open the drive has not returned
+	isRefused  bool        // the last replacement was refused and logged; used by superviseDrive only
 }
 
 // openDrives succeeds if any drive works, unless another process or release owns one.
 func (n *Node) openDrives() error {
 	var errs []error
+	var openings []func() (*drive.Drive, error)
 	for _, config := range n.config.Drives {
 		local := &localDrive{DriveConfig: config, node: n, logger: n.config.Logger.With("drive", config.Path)}
-		n.drives = append(n.drives, local)
+		n.drives, openings = append(n.drives, local), append(openings, local.startOpening())
 		local.registerMetrics()
-		opened, err := drive.Open(config.FS)
-		if errors.Is(err, drive.ErrLocked) || errors.Is(err, drive.ErrUnknownVersion) {
-			return fmt.Errorf("drive %s: %w", config.Path, err)
-		} else if err != nil {
+		n.workers.Go(local.runWatchdog)
+	}
+	for index, local := range n.drives {
+		opened, err := openings[index]()
+		if err != nil {
 			local.logger.Error("cannot open the drive", "error", err)
-			errs = append(errs, fmt.Errorf("drive %s: %w", config.Path, err))
+			errs = append(errs, fmt.Errorf("drive %s: %w", local.Path, err))
 			continue
 		}
 		local.setOpenedDrive(opened)
+	}
+	if err := errors.Join(errs...); errors.Is(err, drive.ErrLocked) || errors.Is(err, drive.ErrUnknownVersion) {
+		return err
 	}
 	if len(errs) == len(n.drives) {
 		return errors.Join(append(errs, errors.New("the node has no working drive"))...)
@@ -75,6 +81,7 @@ func (n *Node) describeDrives() []control.LocalDrive {
 		if opened := local.opened.Load(); opened != nil {
 			described[index] = control.LocalDrive{Path: local.Path, UUID: opened.GetUUID(), FS: local.getControlFS(opened), Failed: opened.Err() != nil}
 		}
+		described[index].Failed = described[index].Failed || local.isHung()
 		described[index].Recovering = local.isRecovering()
 	}
 	return described
@@ -150,6 +157,9 @@ func (d *localDrive) waitForChange(mapChanged <-chan struct{}) {
 // openReplacement opens a different drive that has appeared at the path. The drive
 // that failed stays out of service until the process restarts.
 func (d *localDrive) openReplacement() {
+	if d.isOpenHung.Load() {
+		return
+	}
 	if previous := d.opened.Load(); previous != nil {
 		if !previous.IsReplaced() {
 			return
@@ -181,7 +191,7 @@ func (d *localDrive) serveSet(opened *drive.Drive, assigned clustermap.Drive) {
 	services := d.node.services.Load()
 	d.set.Store(uint32(assigned.Set))
 	defer d.set.Store(0)
-	if err := services.ExtentServer.Attach(extent.DriveConfig{Set: assigned.Set, Path: d.Path, FS: opened}); err != nil {
+	if err := services.ExtentServer.Attach(extent.DriveConfig{Set: assigned.Set, Path: d.Path, IsHung: opened.IsHung, FS: opened}); err != nil {
 		d.logger.Error("cannot attach the drive", "set", assigned.Set, "error", err)
 		return
 	}
@@ -209,7 +219,7 @@ func (d *localDrive) registerMetrics() {
 	registerGauge := func(name, help string, getValue func(usage drive.Usage) int64) {
 		options := prometheus.GaugeOpts{Name: name, Help: help, ConstLabels: prometheus.Labels{"drive": d.Path}}
 		promauto.With(d.node.config.Registry).NewGaugeFunc(options, func() float64 {
-			if opened := d.getWorkingDrive(); opened != nil {
+			if opened := d.getWorkingDrive(); opened != nil && !opened.IsHung() {
 				if usage, err := opened.GetUsage(); err == nil {
 					return float64(getValue(usage))
 				}
@@ -217,7 +227,7 @@ func (d *localDrive) registerMetrics() {
 			return 0
 		})
 	}
-	registerGauge("poolstore_drive_up", "1 if the drive works, 0 if it has failed.", func(drive.Usage) int64 { return 1 })
+	registerGauge("poolstore_drive_up", "1 if the drive works, 0 if it has failed or is hung.", func(drive.Usage) int64 { return 1 })
 	registerGauge("poolstore_drive_size_bytes", "Size of the drive's filesystem.", func(usage drive.Usage) int64 { return usage.TotalBytes })
 	registerGauge("poolstore_drive_available_bytes", "Free space of the drive's filesystem.", func(usage drive.Usage) int64 { return usage.AvailableBytes })
 }
