@@ -64,6 +64,7 @@ type CloseExtentCommand struct {
 // ListExtentsQuery is the payload of OpListExtents.
 type ListExtentsQuery struct {
 	After record.ExtentID
+	Last  record.ExtentID `json:",omitempty"` // if not 0, the highest ID to list
 	Limit int
 }
 

@@ -46,6 +46,12 @@ func (c *ExtentClient) ListExtents(ctx context.Context, set clustermap.SetID, af
 	return page.Extents, page.NextID, err
 }
 
+// ListExtentRange is ListExtents for all extents with IDs from first, which must be positive, to last.
+func (c *ExtentClient) ListExtentRange(ctx context.Context, set clustermap.SetID, first, last record.ExtentID) (catalog.ExtentPage, error) {
+	query := catalog.ListExtentsQuery{After: first - 1, Last: last, Limit: int(last-first) + 1}
+	return callSetJSON[catalog.ExtentPage](ctx, c.router, set, catalog.OpListExtents, query)
+}
+
 // RenewExtents implements extent.Registry.
 func (c *ExtentClient) RenewExtents(ctx context.Context, set clustermap.SetID, ids []record.ExtentID) ([]record.ExtentID, error) {
 	return callSetJSON[[]record.ExtentID](ctx, c.router, set, catalog.OpRenewExtents, ids)

@@ -80,6 +80,7 @@ func (s *Store) Apply(commands []replica.Command, lastIndex uint64) (err error) 
 	a.writeRequestJournal()
 	a.writeTierCounts()
 	a.writeUsage()
+	a.writeExtentIndex()
 	isCheckpoint := a.writeCounters()
 	a.set([]byte{prefixProgress}, a.encode())
 	switch {

@@ -28,6 +28,8 @@ type counters struct {
 type counterChanges struct {
 	slots   changeList[clustermap.Slot, catalog.SlotCounters]
 	extents changeList[record.ExtentID, extent.Descriptor] // a zero descriptor means dropped
+	// previousExtents has, in the order of extents, the descriptors from before the batch.
+	previousExtents []extent.Descriptor
 }
 
 // changeList is a map with addressable values, insertion order and reusable memory.
@@ -110,6 +112,7 @@ func (c *counters) publish(changes *counterChanges, isCheckpoint bool) {
 	}
 	changes.slots.reset()
 	changes.extents.reset()
+	changes.previousExtents = changes.previousExtents[:0]
 	if isCheckpoint {
 		clear(c.dirtyPartitions[:])
 		c.dirtyExtents = map[record.ExtentID]extent.Descriptor{}

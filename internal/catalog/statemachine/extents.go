@@ -54,6 +54,7 @@ func (a *applyContext) editExtent(id record.ExtentID) *extent.Descriptor {
 	if !found {
 		descriptor = a.getStoredExtent(id)
 	}
+	a.changes.previousExtents = append(a.changes.previousExtents, descriptor)
 	return a.changes.extents.insert(id, descriptor)
 }
 
@@ -127,7 +128,11 @@ func (s *Store) listExtents(query catalog.ListExtentsQuery) (page catalog.Extent
 	dirtyExtents := s.counters.dirtyExtents
 	s.counters.mu.Unlock()
 	err = s.readView(func(view *reader) error {
-		view.scan(encodeNumberedKey(prefixExtent, uint64(query.After)+1), []byte{prefixExtent + 1}, func(key, value []byte) bool {
+		upper := []byte{prefixExtent + 1}
+		if query.Last != 0 {
+			upper = encodeNumberedKey(prefixExtent, uint64(query.Last)+1)
+		}
+		view.scan(encodeNumberedKey(prefixExtent, uint64(query.After)+1), upper, func(key, value []byte) bool {
 			page.Extents = append(page.Extents, view.decodeExtent(record.ExtentID(decodeKeyNumber(key)), value))
 			return len(page.Extents) < query.Limit
 		})
