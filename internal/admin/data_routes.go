@@ -164,7 +164,7 @@ func convertScrubStatus(reported repair.Status) ScrubStatus {
 	status := ScrubStatus{State: "completed", StartTime: scrub.StartTime, EndTime: scrub.EndTime, CheckedBytes: scrub.CheckedBytes, TotalBytes: scrub.TotalBytes,
 		CorruptShards: scrub.CorruptShards, RepairedShards: scrub.RepairedShards, SkippedShards: scrub.SkippedShards,
 		Rebuilding: reported.IsChecking || reported.PendingExtents > 0, PendingExtents: reported.PendingExtents, RepairedBytes: reported.RepairedBytes,
-		UnrecoverableExtents: len(reported.UnrecoverableExtents), OfflineDrives: len(reported.OfflineMembers),
+		UnrecoverableExtents: reported.UnrecoverableCount, OfflineDrives: len(reported.OfflineMembers),
 		NarrowExtents: reported.Extents.Narrow, OpenExtents: reported.Extents.Open}
 	if scrub.IsRunning {
 		status.State = "running"

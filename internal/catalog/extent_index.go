@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/extent"
 	"github.com/poolstore/poolstore/internal/record"
 )
 
@@ -43,4 +44,27 @@ type ExtentTotals struct {
 	StoredBytes, LiveBytes, DeadBytes int64
 	// CountByWidth is indexed by the number of shards.
 	CountByWidth [clustermap.MaxSetSize + 1]int64
+}
+
+// NoRank means that a list does not hold an extent.
+const NoRank = -1
+
+// RankExtent returns an extent's rank in each list, or NoRank.
+func RankExtent(d *extent.Descriptor) [ExtentClassCount]int {
+	ranks := [...]int{NoRank, NoRank, NoRank, NoRank}
+	switch {
+	case !d.Closed:
+		return ranks
+	case d.LiveBytes == 0:
+		ranks[ExtentsUnreferenced] = 0
+		return ranks
+	}
+	if rank := d.LiveBytes * LiveRankCount / (d.LiveBytes + d.GetDeadBytes()); rank < LiveRankCount-1 {
+		ranks[ExtentsWithGarbage] = int(rank)
+	}
+	if d.HasSmallShards() || d.HasSmallCells() {
+		ranks[ExtentsInefficient] = int(d.Layout.Slots.First)
+	}
+	ranks[ExtentsByWidth] = len(d.Layout.Members)
+	return ranks
 }

@@ -41,6 +41,7 @@ type Client struct {
 	config        ClientConfig
 	metrics       clientMetrics
 	streamBuffers *semaphore.Weighted
+	repairBuffers *semaphore.Weighted
 	sets          sync.Map // clustermap.SetID to *setClient
 	codes         sync.Map // [2]int{k, m} to reedsolomon.Encoder
 
@@ -61,6 +62,7 @@ func NewClient(config ClientConfig) *Client {
 		config:        config,
 		metrics:       newClientMetrics(config.Registerer),
 		streamBuffers: semaphore.NewWeighted(maxStreamBufferBytes),
+		repairBuffers: semaphore.NewWeighted(maxRepairBufferBytes),
 		closing:       make(chan struct{}),
 	}
 	c.ctx, c.cancel = context.WithCancel(context.Background())

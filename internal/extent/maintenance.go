@@ -12,8 +12,7 @@ import (
 )
 
 const (
-	statusTimeout    = time.Second
-	inventoryTimeout = 5 * time.Minute
+	statusTimeout = time.Second
 	// scrubFrames is what each drive reads between two calls of a scrub's Pace.
 	scrubFrames = 4 * ioFrames
 )
@@ -27,11 +26,14 @@ type DriveStatus struct {
 	Incarnation uint64
 	// ReadCount is the number of read requests since the previous report.
 	ReadCount uint64
-	// Unfinished lists the extents that have a journaled tail, accept appends, or
-	// were read past the end of their file. It may have duplicates.
+	// Unfinished lists the extents that have a journaled tail or accept appends. It may have duplicates.
 	Unfinished []record.ExtentID
+	// Absent lists the extents that were read past the end of their file, which is normal for an open one.
+	Absent []record.ExtentID
 	// Damaged lists the extents in which a read found a corrupt frame.
 	Damaged []record.ExtentID
+	// IsHardDisk means that the drive's scheduler paces its background work.
+	IsHardDisk bool
 }
 
 // Pace is called after each step of a long operation. It may block to slow the
@@ -52,7 +54,10 @@ func (m *Maintainer) GetStatuses(ctx context.Context) []DriveStatus {
 	statuses := make([]DriveStatus, len(m.set.health))
 	for member, reply := range m.callAllMembers(ctx, methodGetStatus, nil) {
 		reader := codec.NewReader(reply)
-		if status := (DriveStatus{reader.Uint64(), reader.Uint64(), readExtentIDs(reader), readExtentIDs(reader)}); reader.Finish() == nil {
+		status := DriveStatus{
+			reader.Uint64(), reader.Uint64(), readExtentIDs(reader), readExtentIDs(reader), readExtentIDs(reader), reader.Bool(),
+		}
+		if reader.Finish() == nil {
 			statuses[member] = status
 		}
 	}
@@ -62,27 +67,6 @@ func (m *Maintainer) GetStatuses(ctx context.Context) []DriveStatus {
 // CountWritableMembers returns how many drives an extent opened now would use.
 func (m *Maintainer) CountWritableMembers(ctx context.Context) int {
 	return len(m.set.selectWritableMembers(ctx))
-}
-
-// ListShards returns member's shard files with IDs from first to last, inclusive, each with
-// the logical length up to which it is known to be complete and durable.
-func (m *Maintainer) ListShards(ctx context.Context, member int, first, last record.ExtentID) (map[record.ExtentID]int64, error) {
-	var reply []byte
-	err := m.set.runOnMember(ctx, uint8(member), inventoryTimeout, func(ctx context.Context) (err error) {
-		request := codec.AppendUvarint(codec.AppendUvarint(nil, first), last)
-		reply, err = m.set.callMember(ctx, uint8(member), rpc.ClassBulk, methodListShards, nil, request)
-		return err
-	})
-	if err != nil {
-		return nil, err
-	}
-	lengths := map[record.ExtentID]int64{}
-	reader := codec.NewReader(reply)
-	for reader.Len() > 0 {
-		id := readExtentID(reader)
-		lengths[id] = reader.Size()
-	}
-	return lengths, reader.Finish()
 }
 
 // FindIncompleteMembers returns the members that lack their shard of a closed extent.
@@ -129,11 +113,7 @@ func (m *Maintainer) DeleteShards(ctx context.Context, ids []record.ExtentID, is
 	}
 	request := appendExtentIDs(codec.AppendBool(nil, isGradual), ids)
 	runConcurrently(m.CountMembers(), m.CountMembers(), func(member int) {
-		err := m.set.runOnMember(ctx, uint8(member), operationTimeout, func(ctx context.Context) error {
-			_, err := m.set.callMember(ctx, uint8(member), rpc.ClassInteractive, methodDelete, nil, request)
-			return err
-		})
-		if err != nil {
+		if _, err := m.callMember(ctx, member, operationTimeout, methodDelete, request); err != nil {
 			m.set.client.config.Logger.Debug("deleting shards failed", "error", err)
 		}
 	})

@@ -8,6 +8,8 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync"
+	"sync/atomic"
 
 	"github.com/poolstore/poolstore/internal/codec"
 	"github.com/poolstore/poolstore/internal/rpc"
@@ -24,12 +26,19 @@ const (
 )
 
 const (
-	// MaxConcurrentRepairs is how many repairs of one set keep an empty drive busy.
+	// MaxConcurrentRepairs is how many calls of RepairExtents, each on another node, keep an empty drive busy.
 	MaxConcurrentRepairs = 16
-	// rebuildWindowChunks makes each read and write about 2 MiB, because concurrent rebuilds make a disk seek between them.
-	rebuildWindowChunks = 2
-	// rebuildSyncWindows is how many windows a rebuild writes between two syncs.
-	rebuildSyncWindows = 16
+	// A rebuild's transfers to and from each drive are multiples of ioBytes. On hard disks, the target
+	// spends 6% of its time seeking, and each source 11%. Elsewhere clients notice bursts, not seeks.
+	repairIOFactor        = 2
+	hardDiskReadIOFactor  = 8
+	hardDiskWriteIOFactor = 16
+	// maxRepairBufferBytes lets a node hold one step of a 12+4 rebuild on hard disks, or many small ones.
+	maxRepairBufferBytes = 128 << 20
+	// rebuildSyncBytes is how much of a shard a rebuild writes between two syncs, which take 5% of that time.
+	rebuildSyncBytes = 64 << 20
+	// maxActiveRebuilds bounds the requests of one call of RepairExtents at each drive.
+	maxActiveRebuilds = 32
 )
 
 // RepairPace is a Pace that is told how many bytes per drive the step has covered.
@@ -52,9 +61,11 @@ type rebuild struct {
 	// token identifies this repair to the drives. They accept only the one that fenced them last.
 	token int64
 	// memberErrors is set for the members that have failed a request. They get no further ones.
-	memberErrors []error
-	shards       []rebuiltShard
-	hasTails     bool
+	memberErrors  []error
+	shards        []rebuiltShard
+	lostErr       error // names a stripe that cannot be recovered
+	hasTails      bool
+	isOnHardDisks bool
 }
 
 type rebuiltShard struct {
@@ -63,10 +74,41 @@ type rebuiltShard struct {
 	isComplete              bool
 }
 
+// RepairTask names an extent to repair.
+type RepairTask struct {
+	Extent Descriptor
+	Scope  RepairScope
+}
+
 // RepairExtent fences the writer of a closed extent, and rewrites the missing and
 // corrupt frames on every reachable drive from the other shards and the tail
 // journals. It succeeds, and releases the tails, only if every shard is then complete.
+// Hard disks pace a repair by its drive.Class, and pace is then not called.
 func (m *Maintainer) RepairExtent(ctx context.Context, descriptor Descriptor, scope RepairScope, pace RepairPace) (RepairResult, error) {
+	return m.repairExtent(ctx, RepairTask{descriptor, scope}, pace, func() {})
+}
+
+// RepairExtents is RepairExtent for each task. It writes all shards before it commits any,
+// so that the filesystem flushes its journal and the disk's cache once for all of them.
+func (m *Maintainer) RepairExtents(ctx context.Context, tasks []RepairTask, pace RepairPace) ([]RepairResult, []error) {
+	results, errs := make([]RepairResult, len(tasks)), make([]error, len(tasks))
+	active := make(chan struct{}, maxActiveRebuilds)
+	var writing, repairing sync.WaitGroup
+	writing.Add(len(tasks))
+	for index, task := range tasks {
+		active <- struct{}{}
+		repairing.Go(func() {
+			endWriting := sync.OnceFunc(func() { <-active; writing.Done() })
+			defer endWriting()
+			results[index], errs[index] = m.repairExtent(ctx, task, pace, func() { endWriting(); writing.Wait() })
+		})
+	}
+	repairing.Wait()
+	return results, errs
+}
+
+func (m *Maintainer) repairExtent(ctx context.Context, task RepairTask, pace RepairPace, awaitCommit func()) (RepairResult, error) {
+	descriptor := task.Extent
 	result := RepairResult{Incomplete: NewMemberSet(descriptor.Layout.Members)}
 	if !descriptor.Closed {
 		return result, fmt.Errorf("extent %d of set %d cannot be repaired while it is open", descriptor.ID, m.set.id)
@@ -76,11 +118,15 @@ func (m *Maintainer) RepairExtent(ctx context.Context, descriptor Descriptor, sc
 		return result, err
 	}
 	r := &rebuild{
-		extent: extent, scope: scope, length: descriptor.Length, storedLength: descriptor.Length, token: rand.Int64(),
+		extent: extent, scope: task.Scope, length: descriptor.Length, storedLength: descriptor.Length, token: rand.Int64(),
 		memberErrors: make([]error, len(m.set.health)),
 		shards:       make([]rebuiltShard, len(extent.Members)),
 	}
-	err = r.run(ctx, pace)
+	err = r.rewriteShards(ctx, pace)
+	if err == nil {
+		awaitCommit()
+		err = r.finishShards(ctx)
+	}
 	for shard, member := range extent.Members {
 		if result.WrittenBytes += r.shards[shard].writtenBytes; r.shards[shard].isComplete {
 			result.Incomplete.Remove(int(member))
@@ -89,38 +135,78 @@ func (m *Maintainer) RepairExtent(ctx context.Context, descriptor Descriptor, sc
 	return result, err
 }
 
-func (r *rebuild) run(ctx context.Context, pace RepairPace) error {
+// rewriteShards fences the shards and writes what they lack.
+func (r *rebuild) rewriteShards(ctx context.Context, pace RepairPace) error {
 	// The last stripe is always checked, because complete shards may have different versions of it.
 	start := r.extent.getStripeStart(max(r.length-1, 0))
 	if r.scope == RepairAll {
 		start = 0
 	}
-	var lostErr error
-	step := r.extent.getChunkBytes(rebuildWindowChunks)
-	for start = r.fenceShards(ctx, start); start < r.length; start += step {
+	start = r.fenceShards(ctx, start)
+	step := r.extent.getChunkBytes(repairIOFactor)
+	if r.isOnHardDisks {
+		step = hardDiskWriteIOFactor / hardDiskReadIOFactor * r.extent.getChunkBytes(hardDiskReadIOFactor)
+	}
+	for syncedStart := start; start < r.length; start += step {
 		if count, err := r.countFailedShards(ctx); count > r.extent.ParityShards {
 			return err
 		}
-		if start >= step && start/step%rebuildSyncWindows == 0 && lostErr == nil {
+		if r.extent.GetShardBytes(0, start-syncedStart) >= rebuildSyncBytes && r.lostErr == nil {
 			r.commitShards(ctx, start)
+			syncedStart = start
 		}
 		end := min(start+step, r.length)
-		if err := r.repairWindow(ctx, start, end); errors.Is(err, ErrUnrecoverable) {
-			lostErr = err // The other windows still gain from repair.
-		} else if err != nil {
-			return err
+		err := r.repairSpan(ctx, start, end)
+		if err == nil && !r.isOnHardDisks {
+			err = pace(ctx, r.extent.GetShardBytes(0, end-start))
 		}
-		if err := pace(ctx, r.extent.GetShardBytes(0, end-start)); err != nil {
+		if err != nil {
 			return err
 		}
 	}
+	return nil
+}
+
+// repairSpan repairs whole stripes. It notes those that are lost, because the others still gain from repair.
+func (r *rebuild) repairSpan(ctx context.Context, start, end int64) error {
+	if r.scope == RepairEnds && r.appendSpan(ctx, start, end) {
+		return nil
+	}
+	step := r.extent.getChunkBytes(repairIOFactor)
+	// A window has every shard twice: as it is stored, and as it should be.
+	release, err := r.reserveBuffers(ctx, 2*r.extent.getChunkMemory(min(step, end-start)))
+	if err != nil {
+		return err
+	}
+	defer release()
+	for ; start < end; start += step {
+		if err := r.repairWindow(ctx, start, min(start+step, end)); errors.Is(err, ErrUnrecoverable) {
+			r.lostErr = err
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// reserveBuffers waits until the node's other repairs leave byteCount of their memory.
+func (r *rebuild) reserveBuffers(ctx context.Context, byteCount int64) (release func(), err error) {
+	budget, byteCount := r.extent.set.client.repairBuffers, min(byteCount, maxRepairBufferBytes)
+	if err := budget.Acquire(ctx, byteCount); err != nil {
+		return nil, err
+	}
+	return func() { budget.Release(byteCount) }, nil
+}
+
+// finishShards commits the shards, and releases the tails if all are complete.
+func (r *rebuild) finishShards(ctx context.Context) error {
 	r.commitShards(ctx, r.storedLength)
 	if _, err := r.countFailedShards(ctx); err != nil {
 		return err
 	}
-	if lostErr != nil {
+	if r.lostErr != nil {
 		// A member without a shard may have the stripe in its journal.
-		return cmp.Or(classifyFailure(ctx, cmp.Or(r.memberErrors...)), lostErr)
+		return cmp.Or(classifyFailure(ctx, cmp.Or(r.memberErrors...)), r.lostErr)
 	}
 	if shard := slices.IndexFunc(r.shards, func(state rebuiltShard) bool { return !state.isComplete }); shard >= 0 {
 		return fmt.Errorf("%w: shard %d of %v is incomplete after its repair", ErrVerificationFailed, shard, r.extent)
@@ -157,6 +243,7 @@ func (r *rebuild) countFailedShards(ctx context.Context) (count int, failure err
 func (r *rebuild) fenceShards(ctx context.Context, limit int64) int64 {
 	extent, set := r.extent, r.extent.set
 	starts, tailStarts := make([]int64, len(r.memberErrors)), make([]int64, len(r.memberErrors))
+	var hardDiskCount atomic.Int64
 	runConcurrently(len(starts), len(starts), func(member int) {
 		starts[member], tailStarts[member] = limit, endOfExtent
 		var maxSize int64 // A member without a shard may still hold a tail.
@@ -176,18 +263,19 @@ func (r *rebuild) fenceShards(ctx context.Context, limit int64) int64 {
 				r.shards[shard] = rebuiltShard{syncedLength: syncedLength, fileBytes: fileBytes}
 			}
 			tailStarts[member] = reader.Size()
+			if reader.Bool() {
+				hardDiskCount.Add(1)
+			}
 			return reader.Finish()
 		})
 	})
+	r.isOnHardDisks = 2*int(hardDiskCount.Load()) >= len(starts)
 	r.hasTails = slices.Min(tailStarts) != endOfExtent
 	return extent.getStripeStart(min(slices.Min(starts), slices.Min(tailStarts)))
 }
 
 // repairWindow returns ErrUnrecoverable if the members that respond cannot restore one of the stripes.
 func (r *rebuild) repairWindow(ctx context.Context, start, end int64) error {
-	if r.scope == RepairEnds && r.appendWindow(ctx, start, end) {
-		return nil
-	}
 	extent := r.extent
 	stripes := newChunk(extent, start, end-start)
 	defer stripes.release()
@@ -272,7 +360,12 @@ func (r *rebuild) writeDifferences(ctx context.Context, shard int, stripes *chun
 }
 
 func (r *rebuild) writeFrames(ctx context.Context, shard int, offset int64, frames []byte) error {
-	parameters := codec.AppendUint64(writeRequest{extent: r.extent.id, offset: offset}.encodeSuffix(), uint64(r.token))
+	request := writeRequest{extent: r.extent.id, offset: offset}
+	// A new file that takes several writes is allocated at once, so that it is contiguous.
+	if size := r.extent.GetShardBytes(shard, r.length); offset == 0 && r.shards[shard].fileBytes == 0 && size > int64(len(frames)) {
+		request.allocatedBytes = size
+	}
+	parameters := codec.AppendUint64(request.encodeSuffix(), uint64(r.token))
 	if _, err := r.extent.set.callMember(ctx, r.extent.Members[shard], rpc.ClassBulk, methodRewrite, frames, parameters); err != nil {
 		return err
 	}

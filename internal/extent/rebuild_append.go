@@ -27,27 +27,29 @@ func (r *rebuild) planAppend(start, end int64) (sources []uint8, targets []int) 
 	return sources[:r.extent.DataShards], targets
 }
 
-// appendWindow is repairWindow for the usual case of an empty drive: it reads only k
-// shards and computes only the missing ones. It reports false, having written nothing,
-// if the case is another one or a source has an invalid frame.
-func (r *rebuild) appendWindow(ctx context.Context, start, end int64) bool {
+// appendSpan is repairWindow for the usual case of an empty drive: it reads only k shards,
+// computes only the missing ones, and writes each of those at once. It reports false, having
+// written nothing, if the case is another one or a source has an invalid frame.
+func (r *rebuild) appendSpan(ctx context.Context, start, end int64) bool {
 	extent := r.extent
 	sources, targets := r.planAppend(start, end)
 	if len(targets) == 0 {
 		return false
 	}
-	stored := newWindow(extent, windowSpan{firstRow: extent.countFrames(0, start), endRow: extent.countFrames(0, end)})
-	defer stored.release()
-	if stored.load(ctx, sources, func() bool { return false }) != nil {
+	readStep, shardBytes := extent.getChunkBytes(hardDiskReadIOFactor), extent.GetShardBytes(0, end-start)
+	readBytes := int64(len(sources)) * extent.GetShardBytes(0, min(readStep, end-start))
+	release, err := r.reserveBuffers(ctx, readBytes+int64(len(targets))*shardBytes)
+	if err != nil {
 		return false
 	}
+	defer release()
 	rebuilt := make([][]byte, len(extent.Members))
 	for _, shard := range targets {
-		rebuilt[shard] = rpc.GetBuffer(int(stored.endRow-stored.firstRow) * frameBytes)[:0]
+		rebuilt[shard] = rpc.GetBuffer(int(shardBytes))[:0]
 		defer rpc.ReleaseBuffer(rebuilt[shard])
 	}
-	for offset := start; offset < end; offset += extent.getStripeBytes() {
-		if !stored.appendStripe(rebuilt, extent.countFrames(0, offset), int(min(end-offset, extent.getStripeBytes()))) {
+	for offset := start; offset < end; offset += readStep {
+		if !r.decodeWindow(ctx, rebuilt, sources, offset, min(offset+readStep, end)) {
 			return false
 		}
 	}
@@ -55,8 +57,24 @@ func (r *rebuild) appendWindow(ctx context.Context, start, end int64) bool {
 		if len(rebuilt[shard]) == 0 {
 			return nil
 		}
-		return r.writeFrames(ctx, shard, stored.firstRow*frameBytes, rebuilt[shard])
+		return r.writeFrames(ctx, shard, extent.GetShardBytes(0, start), rebuilt[shard])
 	})
+	return true
+}
+
+// decodeWindow reads whole stripes from sources, and appends their frames to the non-nil elements of rebuilt.
+func (r *rebuild) decodeWindow(ctx context.Context, rebuilt [][]byte, sources []uint8, start, end int64) bool {
+	extent := r.extent
+	stored := newWindow(extent, windowSpan{firstRow: extent.countFrames(0, start), endRow: extent.countFrames(0, end)})
+	defer stored.release()
+	if stored.load(ctx, sources, func() bool { return false }) != nil {
+		return false
+	}
+	for offset := start; offset < end; offset += extent.getStripeBytes() {
+		if !stored.appendStripe(rebuilt, extent.countFrames(0, offset), int(min(end-offset, extent.getStripeBytes()))) {
+			return false
+		}
+	}
 	return true
 }
 

@@ -69,6 +69,8 @@ func NewServer(config ServerConfig) *Server {
 		methodDelete:          (*store).handleDelete,
 		methodGetStatus:       (*store).handleGetStatus,
 		methodListShards:      (*store).handleListShards,
+		methodGetInventory:    (*store).handleGetInventory,
+		methodMarkPage:        (*store).handleMarkPage,
 		methodStoreCheckpoint: (*store).handleStoreCheckpoint,
 		methodLoadCheckpoint:  (*store).handleLoadCheckpoint,
 	} {

@@ -34,7 +34,6 @@ const (
 	// requestOverheadBytes is charged to each queued request for its goroutine.
 	requestOverheadBytes = 8 << 10
 	maxReadBufferBytes   = 64 << 20
-	maxDamageReports     = 4096
 
 	tableSyncInterval = 5 * time.Second
 )
@@ -53,6 +52,7 @@ type store struct {
 	files       *fileCache
 	journal     *journal
 	synced      *syncTable
+	inventory   *inventoryState
 	scheduler   *drive.Scheduler
 	writeQueue  *writeQueue
 	// Each of these bounds the read buffers of the clients or of the background classes.
@@ -74,7 +74,6 @@ type store struct {
 	appends     map[record.ExtentID]*appendState
 	repairs     map[record.ExtentID]*repairState
 	locks       map[record.ExtentID]chan struct{}
-	damaged     map[record.ExtentID]struct{}
 	absent      map[record.ExtentID]struct{}
 	directories map[string]bool   // directories known to be durable
 	syncedNames map[string]uint64 // by directory, nameRevision at the start of its last sync
@@ -85,8 +84,13 @@ func openStore(server *Server, config DriveConfig) (*store, error) {
 	if err := prepareDirectories(fs); err != nil {
 		return nil, err
 	}
+	inventory, err := loadInventory(fs)
+	if err != nil {
+		return nil, err
+	}
 	s := &store{
-		server: server, set: config.Set, fs: fs, isHung: config.IsHung,
+		inventory: inventory,
+		server:    server, set: config.Set, fs: fs, isHung: config.IsHung,
 		space:             newDriveAccount(config, server.config.Faults),
 		incarnation:       rand.Uint64() | 1,
 		files:             newFileCache(fs, server.maxOpenFiles),
@@ -97,19 +101,18 @@ func openStore(server *Server, config DriveConfig) (*store, error) {
 		appends:           map[record.ExtentID]*appendState{},
 		repairs:           map[record.ExtentID]*repairState{},
 		locks:             map[record.ExtentID]chan struct{}{},
-		damaged:           map[record.ExtentID]struct{}{},
 		absent:            map[record.ExtentID]struct{}{},
 		syncedNames:       map[string]uint64{},
 		nameSyncTurn:      make(chan struct{}, 1),
 		directories:       map[string]bool{},
 	}
 	s.writeQueue = newWriteQueue(s, server.config.DriveCount)
-	var err error
 	if s.journal, err = openJournal(s); err != nil {
 		return nil, err
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.requests.Go(s.runTableSyncs)
+	s.requests.Go(s.runInventoryWrites)
 	return s, nil
 }
 
@@ -217,16 +220,5 @@ func (s *store) lockExtent(id record.ExtentID) (unlock func()) {
 		delete(s.locks, id)
 		s.mutex.Unlock()
 		close(released)
-	}
-}
-
-// reportDamage queues a shard for repair. The scrubber finds what does not fit in the queue.
-func (s *store) reportDamage(id record.ExtentID) {
-	s.server.metrics.corruptReads.Inc()
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if _, isKnown := s.damaged[id]; !isKnown && len(s.damaged) < maxDamageReports {
-		s.damaged[id] = struct{}{}
-		s.server.config.Logger.Warn("shard is corrupt or unreadable", "set", s.set, "extent", id)
 	}
 }

@@ -38,7 +38,7 @@ func (s *store) handleDelete(ctx context.Context, request []byte) ([]byte, error
 			return nil, s.runWrite(func() error { return err })
 		}
 		s.journal.releaseTail(id, endOfExtent)
-		file.free(ctx, isGradual)
+		file.free(ctx, isGradual && !s.scheduler.IsHardDisk())
 	}
 	return nil, nil
 }

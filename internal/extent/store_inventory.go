@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io/fs"
 	"maps"
+	"math"
 	"slices"
 	"strconv"
 
@@ -14,12 +15,24 @@ import (
 	"github.com/poolstore/poolstore/internal/rpc"
 )
 
+// maxReportedExtents bounds each list of a status. The rest follows in later ones, since a map's order is random.
+const maxReportedExtents = 4096
+
+func sampleKeys[Value any](extents map[record.ExtentID]Value) (ids []record.ExtentID) {
+	for id := range extents {
+		if ids = append(ids, id); len(ids) == maxReportedExtents {
+			break
+		}
+	}
+	return ids
+}
+
 // reportAbsence notes a read past the end of a shard file. That is normal for the
 // tail of an open extent; repair checks the shard once the extent is closed.
 func (s *store) reportAbsence(id record.ExtentID) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.appends[id] == nil && len(s.absent) < maxDamageReports {
+	if s.appends[id] == nil {
 		s.absent[id] = struct{}{}
 	}
 }
@@ -28,54 +41,69 @@ func (s *store) handleGetStatus(context.Context, []byte) ([]byte, error) {
 	unfinished := s.journal.index.listExtents()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	unfinished = slices.AppendSeq(slices.AppendSeq(unfinished, maps.Keys(s.appends)), maps.Keys(s.absent))
+	unfinished = slices.AppendSeq(unfinished, maps.Keys(s.appends))
 	reply := appendExtentIDs(codec.AppendUint64(codec.AppendUint64(nil, s.incarnation), s.readCount.Swap(0)), unfinished)
-	return appendExtentIDs(reply, slices.Collect(maps.Keys(s.damaged))), nil
+	reply = appendExtentIDs(appendExtentIDs(reply, sampleKeys(s.absent)), sampleKeys(s.inventory.damaged))
+	return codec.AppendBool(reply, s.scheduler.IsHardDisk()), nil
 }
 
 // handleListShards replies with the ID and synced logical length of each shard file in a span of IDs.
-func (s *store) handleListShards(_ context.Context, request []byte) ([]byte, error) {
+func (s *store) handleListShards(ctx context.Context, request []byte) (reply []byte, err error) {
 	reader := codec.NewReader(request)
-	first, last := readExtentID(reader), readExtentID(reader)
+	query := ShardQuery{readExtentID(reader), readExtentID(reader), readExtentID(reader), int64(reader.Uvarint())}
 	if err := reader.Finish(); err != nil {
 		return nil, err
 	}
-	directories, err := listNumberedNames[record.ExtentID](s.fs, shardsDirectory)
+	if query.Token != 0 {
+		s.mutex.Lock()
+		s.inventory.tokens[GetPage(query.First)] = query.Token
+		s.mutex.Unlock()
+	}
+	err = s.runScheduled(ctx, func(run *drive.Run) (err error) {
+		for page := GetPage(query.First); page <= GetPage(query.Last) && err == nil; page++ {
+			reply, err = s.appendPageListing(run, reply, page, query)
+		}
+		return err
+	})
+	return reply, err
+}
+
+// appendPageListing reads the page's directory and its table of prefixes.
+func (s *store) appendPageListing(run *drive.Run, reply []byte, page Page, query ShardQuery) ([]byte, error) {
+	ids, err := listNumberedNames[record.ExtentID](s.fs, getShardDirectory(page.GetFirstID()))
 	if err != nil {
 		return nil, err
 	}
-	var reply []byte
-	for _, directory := range directories {
-		if directory < first/extentsPerDirectory || directory > last/extentsPerDirectory {
+	if len(ids) == 0 {
+		if page.GetLastID() <= query.Last {
+			s.removeDirectory(page.GetFirstID())
+		}
+		return reply, nil
+	}
+	table, err := readFile(s.fs, getTablePath(page.GetFirstID())) // Without it, no shard has a synced prefix.
+	if err := filterInconclusive(err); err != nil {
+		return nil, err
+	}
+	defer rpc.ReleaseBuffer(table)
+	for _, id := range ids {
+		if id < query.First || id > query.Last {
 			continue
 		}
-		ids, err := listNumberedNames[record.ExtentID](s.fs, getShardDirectory(directory*extentsPerDirectory))
-		if err != nil {
-			return nil, err
+		size, err := int64(math.MaxInt64), error(nil)
+		if id >= query.FirstSized {
+			if err := run.Yield(); err != nil {
+				return nil, err
+			}
+			size, err = s.getShardSize(id)
 		}
-		if len(ids) == 0 && directory < last/extentsPerDirectory {
-			s.removeDirectory(directory * extentsPerDirectory)
-			continue
-		}
-		table, err := readFile(s.fs, getTablePath(directory*extentsPerDirectory)) // Without it, no shard has a synced prefix.
 		if err := filterInconclusive(err); err != nil {
 			return nil, err
 		}
-		for _, id := range ids {
-			if id < first || id > last {
-				continue
-			}
-			size, err := s.getShardSize(id)
-			if err := filterInconclusive(err); err != nil {
-				return nil, err
-			}
-			// A damaged file is listed as empty, so that it is rebuilt or deleted.
-			if !errors.Is(err, fs.ErrNotExist) {
-				prefix := decodePrefix(id, table[min(getSlotOffset(id), int64(len(table))):])
-				reply = codec.AppendUvarint(codec.AppendUvarint(reply, id), s.confirmPrefix(id, prefix, size).length)
-			}
+		// A damaged file is listed as empty, so that it is rebuilt or deleted.
+		if !errors.Is(err, fs.ErrNotExist) {
+			prefix := decodePrefix(id, table[min(getSlotOffset(id), int64(len(table))):])
+			reply = codec.AppendUvarint(codec.AppendUvarint(reply, id), s.confirmPrefix(id, prefix, size).length)
 		}
-		rpc.ReleaseBuffer(table)
 	}
 	return reply, nil
 }
@@ -95,7 +123,7 @@ func (s *store) removeDirectory(id record.ExtentID) {
 func (s *store) confirmPrefix(id record.ExtentID, prefix syncedPrefix, size int64) syncedPrefix {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if _, isDamaged := s.damaged[id]; isDamaged || size < prefix.fileBytes {
+	if s.inventory.damaged[id] || size < prefix.fileBytes {
 		return syncedPrefix{}
 	}
 	return prefix

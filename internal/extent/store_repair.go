@@ -29,8 +29,9 @@ type repairState struct {
 
 // handleFence ends the appends to a closed extent's shard, and earlier repairs. It cuts off
 // what the writer wrote past maxSize. Frames from maxValidBytes on must pass a check before the next commit.
-// It replies with the synced logical length, the file's size and the start of the journaled tail.
-func (s *store) handleFence(_ context.Context, request []byte) ([]byte, error) {
+// It replies with the synced logical length, the file's size, the start of the journaled tail,
+// and whether the drive is a hard disk.
+func (s *store) handleFence(ctx context.Context, request []byte) ([]byte, error) {
 	reader := codec.NewReader(request)
 	id, token, maxSize, maxValidBytes := readExtentID(reader), int64(reader.Uvarint()), reader.Size(), reader.Size()
 	if err := reader.Finish(); err != nil {
@@ -38,14 +39,20 @@ func (s *store) handleFence(_ context.Context, request []byte) ([]byte, error) {
 	}
 	defer s.lockExtent(id)()
 	// A file or prefix that is damaged counts as empty.
-	size, sizeErr := s.getShardSize(id)
-	recorded, prefixErr := s.synced.loadPrefix(id)
-	if err := cmp.Or(filterInconclusive(sizeErr), filterInconclusive(prefixErr)); err != nil {
+	var size int64
+	var recorded syncedPrefix
+	err := s.runScheduled(ctx, func(*drive.Run) error {
+		var sizeErr, prefixErr error
+		size, sizeErr = s.getShardSize(id)
+		recorded, prefixErr = s.synced.loadPrefix(id)
+		return cmp.Or(filterInconclusive(sizeErr), filterInconclusive(prefixErr))
+	})
+	if err != nil {
 		return nil, err
 	}
 	prefix := s.confirmPrefix(id, recorded, size)
 	if prefix != recorded {
-		if err := s.runWrite(func() error { return s.synced.clearPrefixAbove(id, 0) }); err != nil {
+		if err := s.runWrite(func() error { return s.clearPrefixAbove(id, 0) }); err != nil {
 			return nil, err
 		}
 	}
@@ -60,7 +67,7 @@ func (s *store) handleFence(_ context.Context, request []byte) ([]byte, error) {
 		s.repairs[id] = &repairState{token: token, validBytes: min(prefix.fileBytes, maxValidBytes), isPrefixTrusted: maxValidBytes > 0}
 		s.mutex.Unlock()
 	}
-	return encodeIntegers(prefix.length, size, s.journal.index.getTailStart(id)), nil
+	return codec.AppendBool(encodeIntegers(prefix.length, size, s.journal.index.getTailStart(id)), s.scheduler.IsHardDisk()), nil
 }
 
 func (s *store) truncateShard(id record.ExtentID, size int64) error {
@@ -107,7 +114,7 @@ func (s *store) handleRewrite(ctx context.Context, encoded []byte) ([]byte, erro
 			state.validBytes = max(state.validBytes, request.offset+int64(len(request.frames)))
 		}
 		return s.runScheduledWrite(ctx, func(run *drive.Run) error {
-			if err := s.synced.clearPrefixAbove(request.extent, request.offset); err != nil {
+			if err := s.clearPrefixAbove(request.extent, request.offset); err != nil {
 				return err
 			}
 			err := s.writeFrames(run, request)
@@ -171,7 +178,7 @@ func (s *store) handleCommitRepair(ctx context.Context, encoded []byte) ([]byte,
 				return err
 			}
 			if invalidErr != nil {
-				return s.synced.clearPrefixAbove(id, 0)
+				return s.clearPrefixAbove(id, 0)
 			}
 			return s.raisePrefix(id, prefix, request.isFinal)
 		}), invalidErr)

@@ -179,7 +179,7 @@ func (s *store) forgetExtent(id record.ExtentID) {
 	s.mutex.Lock()
 	delete(s.appends, id)
 	delete(s.repairs, id)
-	delete(s.damaged, id)
+	s.inventory.forgetDamage(id)
 	delete(s.absent, id)
 	s.mutex.Unlock()
 	s.writeQueue.forgetExtent(id)

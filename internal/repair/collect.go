@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/catalog/catalogserver"
 	"github.com/poolstore/poolstore/internal/extent"
 	"github.com/poolstore/poolstore/internal/record"
@@ -12,23 +13,10 @@ import (
 )
 
 const (
-	minCollectionInterval = time.Second
-	// collectionPauseFactor keeps the scans of a large extent table below 2% of a core.
-	collectionPauseFactor = 50
-	dropBatchSize         = 256
+	collectionInterval = time.Second
+	// dropBatchSize keeps a log entry's apply below a millisecond.
+	dropBatchSize = 256
 )
-
-// listUnreferenced returns the extents that can be dropped, and visits the others.
-func listUnreferenced(set *catalogserver.Set, visit func(extent.Descriptor)) (ids []record.ExtentID, err error) {
-	err = scanExtents(set, func(descriptor extent.Descriptor) {
-		if descriptor.Closed && descriptor.LiveBytes == 0 {
-			ids = append(ids, descriptor.ID)
-		} else {
-			visit(descriptor)
-		}
-	})
-	return ids, err
-}
 
 // dropExtents deletes the files of those of ids that the log confirms as dropped.
 func dropExtents(ctx context.Context, set *catalogserver.Set, drives *extent.Maintainer, ids []record.ExtentID, isBusy bool) (droppedCount int, err error) {
@@ -43,50 +31,37 @@ func dropExtents(ctx context.Context, set *catalogserver.Set, drives *extent.Mai
 	return droppedCount, nil
 }
 
-// runCollections scans the extent table whenever the log has advanced.
+// runCollections drops the extents that no record references and no read is using.
 func (w *setWorker) runCollections(ctx context.Context) {
-	var scannedIndex uint64
-	for pause := time.Duration(0); wait.Sleep(ctx, pause) == nil; {
-		pause = minCollectionInterval
-		if appliedIndex := w.set.GetSummary().AppliedIndex; appliedIndex != scannedIndex {
-			scanTime, hasPinned, err := w.collectExtents(ctx)
-			if w.logFailure(ctx, "drop unreferenced extents", err); err == nil && !hasPinned {
-				scannedIndex = appliedIndex
-			}
-			pause = max(pause, collectionPauseFactor*scanTime)
-		}
+	for isRunning := true; isRunning; isRunning = wait.Sleep(ctx, collectionInterval) == nil {
+		w.logFailure(ctx, "index the extent table", w.completeIndex(ctx))
+		w.logFailure(ctx, "drop unreferenced extents", w.collectExtents(ctx))
 	}
 }
 
-func (w *setWorker) collectExtents(ctx context.Context) (scanTime time.Duration, hasPinned bool, err error) {
-	var totals ExtentTotals
-	var candidates []extent.Descriptor
-	startTime, memberCount := time.Now(), w.drives.CountMembers()
-	candidateCounts := map[rewriteReason]int{}
-	unreferenced, err := listUnreferenced(w.set, func(descriptor extent.Descriptor) {
-		totals.Count++
-		totals.StoredBytes += descriptor.Length
-		totals.LiveBytes += descriptor.LiveBytes
-		if !descriptor.Closed {
-			totals.Open++
+// completeIndex proposes entries that do nothing until the index covers a table that release 0.1.0 has written.
+func (w *setWorker) completeIndex(ctx context.Context) error {
+	for deadline := time.Now().Add(collectionInterval); time.Now().Before(deadline); {
+		totals, err := w.set.GetExtentTotals()
+		if err != nil || totals.IsComplete {
+			return err
 		}
-		if len(descriptor.Layout.Members) < memberCount {
-			totals.Narrow++
+		if _, err := w.set.DropExtents(ctx, []record.ExtentID{0}); err != nil {
+			return err
 		}
-		if reason := w.compactor.getRewriteReason(descriptor, memberCount); reason != reasonNone && candidateCounts[reason] < maxCandidatesPerReason {
-			candidateCounts[reason]++
-			candidates = append(candidates, descriptor)
-		}
-	})
-	if scanTime = time.Since(startTime); err != nil {
-		return scanTime, false, err
 	}
-	w.compactor.setCandidates(candidates)
-	unpinned := w.set.SelectUnpinned(unreferenced)
-	droppedCount, err := dropExtents(ctx, w.set, w.drives, unpinned, w.isBusy.Load())
+	return nil
+}
+
+func (w *setWorker) collectExtents(ctx context.Context) error {
+	var unreferenced []record.ExtentID
+	_, err := visitIndexed(w.set, newWholeRange(catalog.ExtentsUnreferenced), func(descriptor extent.Descriptor) {
+		unreferenced = append(unreferenced, descriptor.ID)
+	})
+	if err != nil {
+		return err
+	}
+	droppedCount, err := dropExtents(ctx, w.set, w.drives, w.set.SelectUnpinned(unreferenced), w.isBusy.Load())
 	w.service.metrics.droppedExtents.Add(float64(droppedCount))
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	w.totals = totals
-	return scanTime, len(unpinned) < len(unreferenced), err
+	return err
 }

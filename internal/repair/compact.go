@@ -1,136 +1,76 @@
 package repair
 
 import (
-	"cmp"
 	"context"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/drive"
 	"github.com/poolstore/poolstore/internal/extent"
-	"github.com/poolstore/poolstore/internal/record"
 	"github.com/poolstore/poolstore/internal/wait"
 )
 
-// rewriteReason says why an extent's live bytes should move to a new extent.
-type rewriteReason uint8
-
 const (
-	reasonNone          rewriteReason = iota
-	reasonMostlyDead                  // at least half is unreferenced
-	reasonPartlyDead                  // at least a fifth is unreferenced
-	reasonNarrow                      // written without some drives, so parity takes a larger share
-	reasonUnrecoverable               // has a lost stripe, whose versions may have been deleted
-	reasonSmall                       // the short last stripe and the files themselves take a large share
+	// planningPauseFactor keeps the policy below 2% of a core.
+	planningPauseFactor = 50
+	// maxPlanAge ends a round of rewrites, because emptier extents may have appeared. Those that a scan has prepared still run.
+	maxPlanAge = time.Minute
 )
 
-const (
-	maxCandidatesPerReason = 8192
-	smallExtentBytes       = 1 << 20
-	minMergedExtents       = 4
-	// maxRewriteBytes is the size at which a rewrite takes no further extents.
-	maxRewriteBytes = 128 << 20
-
-	// An extent is rewritten once its live bytes have been unchanged for a settle
-	// time, because deletes in progress may be about to empty it, or after maxWaitFactor times that.
-	shortSettleTime = 3 * time.Second
-	longSettleTime  = 30 * time.Second
-	maxWaitFactor   = 20
-	// rewriteRetryDelay applies to an extent that still exists after a rewrite, and doubles each time.
-	rewriteRetryDelay = 15 * time.Second
-)
-
-// getRewriteReason takes the number of drives that a new extent would have.
-func (c *compactor) getRewriteReason(descriptor extent.Descriptor, memberCount int) rewriteReason {
-	switch deadBytes := descriptor.GetDeadBytes(); {
-	case !descriptor.Closed:
-		return reasonNone
-	case 2*deadBytes >= descriptor.Length:
-		return reasonMostlyDead
-	case len(descriptor.Layout.Members) < memberCount:
-		return reasonNarrow
-	case deadBytes > 0 && c.worker.queue.isUnrecoverable(descriptor.ID):
-		return reasonUnrecoverable
-	case 5*deadBytes >= descriptor.Length:
-		return reasonPartlyDead
-	case descriptor.Length < smallExtentBytes:
-		return reasonSmall
-	default:
-		return reasonNone
-	}
-}
-
-type candidate struct {
-	extent.Descriptor
-	// reasonTime is when the extent got its present reason, changeTime when its live bytes last changed.
-	reasonTime, changeTime time.Time
-	retryTime              time.Time
-	retryDelay             time.Duration
-}
-
-func (c *candidate) isDue(reason rewriteReason) bool {
-	settleTime := shortSettleTime
-	if reason == reasonPartlyDead {
-		settleTime = longSettleTime
-	}
-	return reason != reasonNone && !time.Now().Before(c.retryTime) &&
-		(time.Since(c.changeTime) >= settleTime || time.Since(c.reasonTime) >= maxWaitFactor*settleTime)
-}
-
-// compactor chooses the extents to rewrite.
-type compactor struct {
-	worker *setWorker
-	scans  *scanBudget
-
-	mutex      sync.Mutex
-	candidates map[record.ExtentID]*candidate
-}
-
-func newCompactor(worker *setWorker) *compactor {
-	return &compactor{worker: worker, scans: newScanBudget(worker.set.CountRecords)}
-}
-
-func (c *compactor) setCandidates(descriptors []extent.Descriptor) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	previous, now, memberCount := c.candidates, time.Now(), c.worker.drives.CountMembers()
-	c.candidates = make(map[record.ExtentID]*candidate, len(descriptors))
-	for _, descriptor := range descriptors {
-		entry := cmp.Or(previous[descriptor.ID], &candidate{})
-		if entry.LiveBytes != descriptor.LiveBytes {
-			entry.changeTime = now
-		}
-		if c.getRewriteReason(entry.Descriptor, memberCount) != c.getRewriteReason(descriptor, memberCount) {
-			entry.reasonTime = now
-		}
-		entry.Descriptor, c.candidates[descriptor.ID] = descriptor, entry
-	}
-}
-
-func (c *compactor) run(ctx context.Context) {
-	for wait.Sleep(ctx, pollInterval) == nil {
-		rewrites := c.planRewrites(c.worker.drives.CountWritableMembers(ctx))
+// runCompaction rewrites what the policy chooses, one plan at a time.
+func (w *setWorker) runCompaction(ctx context.Context) {
+	ctx = drive.WithClass(ctx, drive.ClassCompaction)
+	policy, scans := newCompactionPolicy(w.set), newScanBudget(w.set.CountRecords)
+	for pause := pollInterval; wait.Sleep(ctx, pause) == nil; {
+		conditions, startTime := w.getCompactionConditions(ctx), time.Now()
+		plans, err := policy.planRewrites(conditions)
+		w.logFailure(ctx, "choose extents to rewrite", err)
+		planningTime := time.Since(startTime)
+		rewrites := newRewrites(w.set, w.service.config.Extents, scans.admitPlans(plans))
 		for index, planned := range rewrites {
-			if ctx.Err() == nil && !c.isMoving(planned.slots) {
-				pace := newPace(func() int { return c.worker.getPauseFactor(compactionPauseFactor) })
-				err := findReferences(ctx, rewrites[index:], pace)
-				if planned.yieldsToClients = c.worker.isBusy.Load(); err == nil {
-					err = planned.run(ctx, pace)
-				}
-				c.worker.logFailure(ctx, "rewrite extents", err)
-				c.worker.service.metrics.compactedBytes.Add(float64(planned.writtenBytes))
-				c.deferExtents(planned.sources)
+			if ctx.Err() == nil && !w.isMoving(planned.slots) && (planned.hasKeys || time.Since(startTime) < maxPlanAge) {
+				policy.recordRewrite(planned.rewritePlan, w.runRewrite(ctx, rewrites[index:]))
 			}
 			rewrites[index] = nil // frees its keys
 		}
+		pause = max(pollInterval, planningPauseFactor*planningTime) - time.Since(startTime)
 	}
 }
 
-// isMoving reports whether the walk is moving any of slots away, which empties their extents at no extra cost.
-func (c *compactor) isMoving(slots clustermap.SlotRange) bool {
-	return c.worker.set.GetSummary().Run != 0 && hasSealedSlot(c.worker.set.GetSlotStates(), slots)
+// runRewrite runs the first of pending.
+func (w *setWorker) runRewrite(ctx context.Context, pending []*rewrite) error {
+	planned, pace := pending[0], newPace(func() int { return w.getPauseFactor(compactionPauseFactor) })
+	planned.yieldsToClients = w.getPauseFactor(1) > 0
+	err := findReferences(ctx, pending, NewScanPace(w.isBusy.Load))
+	if err == nil {
+		err = planned.run(ctx, pace)
+	}
+	w.logFailure(ctx, "rewrite extents", err)
+	w.service.metrics.compactedBytes.Add(float64(planned.writtenBytes))
+	return err
+}
+
+func (w *setWorker) getCompactionConditions(ctx context.Context) compactionConditions {
+	writableCount, clusterMap := w.drives.CountWritableMembers(ctx), w.service.config.View.GetMap()
+	isRunActive, states := w.set.GetSummary().Run != 0, w.set.GetSlotStates()
+	groupMask := extent.GetSlotGroup(clusterMap, w.set.ID(), 0).Last
+	return compactionConditions{
+		writableCount: writableCount,
+		isDegraded:    writableCount < w.drives.CountMembers() || w.getOfflineMembers() != 0,
+		isRunActive:   isRunActive,
+		hasHardDisks: w.hasHardDisks.Load(),
+		unrecoverable: w.queue.summarize().unrecoverable,
+		isMoving:      func(slots clustermap.SlotRange) bool { return isRunActive && hasSealedSlot(states, slots) },
+		getSlotGroup: func(slot clustermap.Slot) clustermap.SlotRange {
+			return clustermap.SlotRange{First: slot &^ groupMask, Last: slot | groupMask}
+		},
+	}
+}
+
+func (w *setWorker) isMoving(slots clustermap.SlotRange) bool {
+	return w.set.GetSummary().Run != 0 && hasSealedSlot(w.set.GetSlotStates(), slots)
 }
 
 func hasSealedSlot(states []catalog.SlotState, slots clustermap.SlotRange) bool {
@@ -140,42 +80,3 @@ func hasSealedSlot(states []catalog.SlotState, slots clustermap.SlotRange) bool 
 }
 
 func overlaps(a, b clustermap.SlotRange) bool { return a.First <= b.Last && b.First <= a.Last }
-
-// planRewrites groups the due extents by slot range, emptiest first.
-func (c *compactor) planRewrites(writableCount int) []*rewrite {
-	isRunActive, states := c.worker.set.GetSummary().Run != 0, c.worker.set.GetSlotStates()
-	isDegraded := min(writableCount, len(c.worker.listOnlineMembers())) < c.worker.drives.CountMembers()
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	var due []extent.Descriptor
-	reasons := map[record.ExtentID]rewriteReason{}
-	for _, entry := range c.candidates {
-		// What is rewritten without all drives must be widened later, so only a large gain justifies it.
-		reason := c.getRewriteReason(entry.Descriptor, writableCount)
-		isMoving := isRunActive && hasSealedSlot(states, entry.Layout.Slots)
-		if entry.isDue(reason) && !isMoving && (reason == reasonMostlyDead || !isDegraded && (reason != reasonSmall || !isRunActive)) {
-			due, reasons[entry.ID] = append(due, entry.Descriptor), reason
-		}
-	}
-	due = c.scans.admitExtents(due)
-	sortEmptiestFirst(due)
-	return slices.DeleteFunc(groupRewrites(c.worker.set, c.worker.service.config.Extents, due), func(planned *rewrite) bool {
-		for id := range planned.sources {
-			if reasons[id] != reasonSmall {
-				return false
-			}
-		}
-		return len(planned.sources) < minMergedExtents
-	})
-}
-
-func (c *compactor) deferExtents(ids map[record.ExtentID]bool) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	for id := range ids {
-		if entry := c.candidates[id]; entry != nil {
-			entry.retryDelay = min(max(2*entry.retryDelay, rewriteRetryDelay), maxRetryDelay)
-			entry.retryTime = time.Now().Add(entry.retryDelay)
-		}
-	}
-}

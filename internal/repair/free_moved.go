@@ -11,6 +11,8 @@ import (
 
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/catalog/catalogserver"
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/drive"
 	"github.com/poolstore/poolstore/internal/extent"
 	"github.com/poolstore/poolstore/internal/record"
 	"github.com/poolstore/poolstore/internal/wait"
@@ -79,13 +81,18 @@ func (c *SourceCompactor) dropAndRewrite(ctx context.Context, movedBytes int64) 
 	if err != nil {
 		return err
 	}
-	rewrites := groupRewrites(c.Set, c.Extents, c.selectRewrites(remaining, movedBytes))
+	rewrites := newRewrites(c.Set, c.Extents, groupExtents(c.selectRewrites(remaining, movedBytes), nil, getOwnSlot))
 	if len(rewrites) == 0 {
 		return nil
 	}
-	rewriteErr := c.runRewrites(ctx, rewrites)
+	rewriteErr := c.runRewrites(drive.WithClass(ctx, drive.ClassMove), rewrites)
 	_, err = c.dropEmptiedExtents(ctx)
 	return errors.Join(rewriteErr, err)
+}
+
+// getOwnSlot groups only extents with equal slots.
+func getOwnSlot(slot clustermap.Slot) clustermap.SlotRange {
+	return clustermap.SlotRange{First: slot, Last: slot}
 }
 
 func (c *SourceCompactor) runRewrites(ctx context.Context, rewrites []*rewrite) error {
@@ -125,7 +132,7 @@ func (c *SourceCompactor) dropEmptiedExtents(ctx context.Context) (remaining []e
 		return state.Status == catalog.SlotOwned || state.Epoch == 0
 	})
 	var emptied []record.ExtentID
-	err = scanExtents(set, func(descriptor extent.Descriptor) {
+	err = visitExtentsWithGarbage(set, func(descriptor extent.Descriptor) {
 		switch {
 		case !slices.ContainsFunc(lost, func(state catalog.SlotState) bool { return overlaps(state.Slots, descriptor.Layout.Slots) }):
 		case descriptor.Closed && descriptor.LiveBytes == 0:
@@ -140,6 +147,35 @@ func (c *SourceCompactor) dropEmptiedExtents(ctx context.Context) (remaining []e
 		_, err = dropExtents(ctx, set, drives, unpinned, c.IsThrottled())
 	}
 	return remaining, err
+}
+
+// visitExtentsWithGarbage visits the extents that are open, unreferenced or partly so.
+func visitExtentsWithGarbage(set *catalogserver.Set, visit func(extent.Descriptor)) error {
+	open, err := set.ListOpenExtents()
+	if err != nil {
+		return err
+	}
+	// An extent may move from one list to a later one meanwhile.
+	isVisited := map[record.ExtentID]bool{}
+	visitOnce := func(descriptor extent.Descriptor) {
+		if descriptor.ID != 0 && !isVisited[descriptor.ID] {
+			isVisited[descriptor.ID] = true
+			visit(descriptor)
+		}
+	}
+	for _, id := range open {
+		descriptor, _, err := findExtent(set, id)
+		if err != nil {
+			return err
+		}
+		visitOnce(descriptor)
+	}
+	for _, class := range []catalog.ExtentClass{catalog.ExtentsWithGarbage, catalog.ExtentsUnreferenced} {
+		if _, err := visitIndexed(set, newWholeRange(class), visitOnce); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func sumDeadBytes(descriptors []extent.Descriptor) (total int64) {

@@ -1,153 +1,284 @@
 package repair
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
+	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
+	"github.com/poolstore/poolstore/internal/drive"
 	"github.com/poolstore/poolstore/internal/extent"
 	"github.com/poolstore/poolstore/internal/record"
 )
 
-// Drives that stay online are checked again after minInventoryInterval plus inventoryIntervalPerExtent for each extent.
-// The extents closed since the last inventory are checked after minInventoryInterval.
+// An inventory compares the drives' shards with the extent table, one page at a time. That finds
+// orphans, and the shards that an empty, rolled-back or replaced drive lacks. There are three kinds:
+//
+//   - After a drive has restarted, and under a new leader: the pages that the drive has not recorded
+//     as verified, and the newest extents. The drive counts as incomplete until that is done.
+//   - Every minInventoryInterval: the pages that are not verified yet.
+//   - In the background, after a restart and then rarely: all pages of one drive. Only that
+//     finds the orphans in verified pages, and files that were removed from outside.
 const (
-	minInventoryInterval       = 30 * time.Second
-	inventoryIntervalPerExtent = 50 * time.Millisecond
+	minInventoryInterval = 30 * time.Second
+	// fullListingIntervalPerExtent lists 500,000 extents, which takes a hard disk seconds, every 7 hours.
+	fullListingIntervalPerExtent = 50 * time.Millisecond
+	// sizedExtentCount is how many of the newest files are opened to check their size: about a second on a cold hard disk.
+	sizedExtentCount = 4096
 )
 
-// inventory is one comparison of the online drives' shards with the extent table. That
-// finds orphans, and the shards that an empty, rolled-back or replaced drive lacks.
+// inventory is one comparison.
 type inventory struct {
-	worker            *setWorker
-	online, restarted extent.MemberSet
-	// The inventory covers the extents above after. It sets closedUpTo below the first open one.
-	after, closedUpTo record.ExtentID
-	hasSeenOpen       bool
-	// unqueued has the members that lack shards for which the queue had no room.
-	unqueued extent.MemberSet
+	worker *setWorker
+	states []memberState
+	nextID record.ExtentID
+	drives []extent.DriveInventory // by member
+	// answering has the members that are online and have not failed a request. restarted are those that await a check.
+	answering, restarted extent.MemberSet
+	failure              error
+}
+
+// pageListing is what one page's comparison has read.
+type pageListing struct {
+	page    extent.Page
+	token   int64
+	members extent.MemberSet
+	shards  []map[record.ExtentID]int64 // by member; nil for one that was not listed
 }
 
 func (w *setWorker) runInventories(ctx context.Context) {
-	var closedUpTo record.ExtentID
-	for lastEndTime, lastFullTime := time.Now(), time.Now(); ; {
+	// reported has the pages whose damage is in the queue, and that can get no other extents.
+	reported, fullListings := map[extent.Page]bool{}, make(chan *inventory)
+	var background sync.WaitGroup
+	defer background.Wait()
+	defer close(fullListings)
+	background.Go(func() {
+		for run := range fullListings {
+			w.logFailure(ctx, "list all shard files", run.checkAllPages(drive.WithClass(ctx, drive.ClassScrub)))
+		}
+	})
+	for lastTime := time.Now(); ; {
 		select {
 		case <-w.driveRestarted:
 		case <-time.After(pollInterval / 2):
 		case <-ctx.Done():
 			return
 		}
-		w.mutex.Lock()
-		states, unqueued := slices.Clone(w.members), w.unqueued
-		interval := minInventoryInterval + time.Duration(w.totals.Count)*inventoryIntervalPerExtent
-		w.mutex.Unlock()
-		run := inventory{worker: w}
-		for member, state := range states {
-			if state.isOnline {
-				run.online.Add(member)
-			}
-			if state.needsInventory() {
-				run.restarted.Add(member)
-			}
-		}
-		if unqueued&run.online != 0 {
-			interval = minInventoryInterval
-		}
-		if run.restarted == 0 && time.Since(lastEndTime) < minInventoryInterval {
+		if w.getMembers(memberState.needsInventory) == 0 && time.Since(lastTime) < minInventoryInterval {
 			continue
 		}
-		if run.restarted == 0 && time.Since(lastFullTime) < interval {
-			run.after = closedUpTo
+		run, err := w.beginInventory(ctx)
+		if err == nil && run.restarted != 0 {
+			err = run.checkRestarted(drive.WithClass(ctx, drive.ClassUrgentRepair), reported)
+		} else if err == nil {
+			err = run.checkUnverified(drive.WithClass(ctx, drive.ClassRepair), reported)
 		}
-		err := run.checkExtents(ctx)
-		w.logFailure(ctx, "list shard files", err)
-		lastEndTime = time.Now()
-		w.mutex.Lock()
+		lastTime = time.Now()
+		w.logFailure(ctx, "list shard files", cmp.Or(err, run.failure))
 		if err == nil {
-			closedUpTo = max(run.after, run.closedUpTo)
-		}
-		if err == nil && run.after == 0 {
-			lastFullTime = lastEndTime
-			w.unqueued &^= run.online
-			for _, member := range run.restarted.ListMembers() {
-				w.members[member].checkedCount = states[member].changeCount
+			select {
+			case fullListings <- run:
+			default:
 			}
 		}
-		w.unqueued |= run.unqueued
-		w.mutex.Unlock()
 	}
 }
 
-func (i *inventory) checkExtents(ctx context.Context) error {
+func (w *setWorker) beginInventory(ctx context.Context) (*inventory, error) {
+	w.mutex.Lock()
+	i := &inventory{worker: w, states: slices.Clone(w.members), drives: make([]extent.DriveInventory, len(w.members))}
+	w.mutex.Unlock()
+	var err error
+	_, i.nextID, err = w.service.config.Catalog.ListExtents(ctx, w.set.ID(), 0, 1)
+	if err != nil {
+		return i, err
+	}
+	for member, state := range i.states {
+		if state.isOnline {
+			i.answering.Add(member)
+		}
+		if state.needsInventory() {
+			i.restarted.Add(member)
+		}
+	}
+	i.callMembers(i.answering, func(member int) (err error) {
+		query := extent.InventoryQuery{Incarnation: i.states[member].incarnation, NextID: i.nextID}
+		i.drives[member], err = w.drives.GetInventory(ctx, member, query)
+		return err
+	})
+	return i, nil
+}
+
+// callMembers calls members at once. Those that fail take no further part in the inventory.
+func (i *inventory) callMembers(members extent.MemberSet, call func(member int) error) {
+	errs := make([]error, len(i.states))
+	var calls sync.WaitGroup
+	for _, member := range (members & i.answering).ListMembers() {
+		calls.Go(func() { errs[member] = call(member) })
+	}
+	calls.Wait()
+	for member, err := range errs {
+		if err != nil {
+			i.answering.Remove(member)
+			i.failure = err
+		}
+	}
+}
+
+func (i *inventory) getFirstSized() record.ExtentID {
+	return i.nextID - min(i.nextID, sizedExtentCount)
+}
+
+// listPages returns the pages that match, newest first: recent changes are what a drive most often lacks.
+func (i *inventory) listPages(matches func(extent.Page) bool) (pages []extent.Page) {
+	for page := range extent.GetPage(i.nextID) + 1 {
+		if matches(page) {
+			pages = append(pages, page)
+		}
+	}
+	slices.Reverse(pages)
+	return pages
+}
+
+// checkRestarted begins with the member that needs the fewest pages, so that an empty drive does not delay the others.
+func (i *inventory) checkRestarted(ctx context.Context, reported map[extent.Page]bool) error {
+	w, members := i.worker, (i.restarted & i.answering).ListMembers()
+	slices.SortFunc(members, func(a, b int) int { return len(i.drives[b].Verified) - len(i.drives[a].Verified) })
+	var sized extent.MemberSet
+	for _, member := range members {
+		if i.drives[member].FullListingAge == extent.NeverListed {
+			sized.Add(member)
+		}
+	}
+	isChecked := map[extent.Page]bool{}
+	for _, member := range members {
+		for _, page := range i.listPages(func(page extent.Page) bool {
+			return !i.drives[member].Verified[page] || sized.Contains(member) && page.GetLastID() >= i.getFirstSized()
+		}) {
+			if isChecked[page] || !i.answering.Contains(member) {
+				continue
+			}
+			isFinal, err := i.checkPage(ctx, page, i.answering, sized)
+			if err != nil {
+				return err
+			}
+			isChecked[page], reported[page] = true, isFinal
+		}
+		if i.answering.Contains(member) {
+			w.mutex.Lock()
+			w.members[member].checkedCount = i.states[member].changeCount
+			w.mutex.Unlock()
+		}
+	}
+	return nil
+}
+
+func (i *inventory) checkUnverified(ctx context.Context, reported map[extent.Page]bool) error {
 	w := i.worker
-	for after := i.after; ; {
-		if i.restarted == 0 && len(w.listMembers(memberState.needsInventory)) > 0 {
+	for _, page := range i.listPages(func(page extent.Page) bool {
+		isUnverified := slices.ContainsFunc(i.answering.ListMembers(), func(member int) bool { return !i.drives[member].Verified[page] })
+		return isUnverified && (!reported[page] || !w.queue.hasPage(page))
+	}) {
+		if w.getMembers(memberState.needsInventory) != 0 {
 			return errors.New("a drive has restarted, and its inventory comes first")
 		}
-		// The table is read first, so the shards of its closed extents were complete before they are listed.
-		page, nextID, err := w.service.config.Catalog.ListExtents(ctx, w.set.ID(), after, extentPageSize)
-		if err != nil || nextID <= after+1 {
+		isFinal, err := i.checkPage(ctx, page, i.answering, 0)
+		if err != nil {
 			return err
 		}
-		last := nextID - 1
-		if len(page) == extentPageSize {
-			last = page[len(page)-1].ID
-		}
-		if err := i.checkPage(ctx, page, after+1, last); err != nil || len(page) < extentPageSize {
-			return err
-		}
-		after = last
+		reported[page] = isFinal
 	}
+	return nil
 }
 
-// checkPage takes every extent that exists with an ID from first to last.
-func (i *inventory) checkPage(ctx context.Context, page []extent.Descriptor, first, last record.ExtentID) error {
-	w := i.worker
-	listings := make([]map[record.ExtentID]int64, w.drives.CountMembers())
-	var group errgroup.Group
-	for _, member := range i.online.ListMembers() {
-		group.Go(func() (err error) {
-			listings[member], err = w.drives.ListShards(ctx, member, first, last)
+// checkAllPages lists the members whose last full listing is old enough.
+func (i *inventory) checkAllPages(ctx context.Context) error {
+	totals, err := i.worker.set.GetExtentTotals()
+	if err != nil {
+		return err
+	}
+	var due extent.MemberSet
+	for _, member := range i.answering.ListMembers() {
+		if i.drives[member].FullListingAge >= minInventoryInterval+time.Duration(totals.Count)*fullListingIntervalPerExtent {
+			due.Add(member)
+		}
+	}
+	i.restarted, i.failure = 0, nil
+	for _, page := range i.listPages(func(extent.Page) bool { return due != 0 }) {
+		if _, err := i.checkPage(ctx, page, due, due); err != nil {
 			return err
-		})
+		}
 	}
-	listErr := group.Wait()
+	i.callMembers(due, func(member int) error {
+		query := extent.InventoryQuery{Incarnation: i.states[member].incarnation, NextID: i.nextID, IsFullyListed: true}
+		_, err := i.worker.drives.GetInventory(ctx, member, query)
+		return err
+	})
+	return i.failure
+}
+
+// checkPage queues the damage of members in one page, and deletes their orphans. It checks
+// the sizes of sized's newest files. isFinal means that the page can get no open extent.
+func (i *inventory) checkPage(ctx context.Context, page extent.Page, members, sized extent.MemberSet) (isFinal bool, err error) {
+	w := i.worker
+	// The table is read first, so the shards of its closed extents were complete before they are listed.
+	table, err := w.service.config.Catalog.ListExtentRange(ctx, w.set.ID(), page.GetFirstID(), page.GetLastID())
+	if err != nil || table.NextID <= page.GetFirstID() {
+		return false, err
+	}
+	listing := pageListing{page, rand.Int64() | 1, members, make([]map[record.ExtentID]int64, len(i.states))}
+	i.callMembers(members, func(member int) (err error) {
+		query := extent.ShardQuery{First: page.GetFirstID(), Last: min(page.GetLastID(), table.NextID-1), Token: listing.token}
+		query.FirstSized = query.Last + 1
+		if sized.Contains(member) {
+			query.FirstSized = i.getFirstSized()
+		}
+		listing.shards[member], err = w.drives.QueryShards(ctx, member, query)
+		return err
+	})
 	orphans := map[record.ExtentID]int64{}
-	for _, listing := range listings {
-		maps.Copy(orphans, listing)
+	for _, shards := range listing.shards {
+		maps.Copy(orphans, shards)
 	}
-	var excess []record.ExtentID
-	for _, descriptor := range page {
+	var incomplete extent.MemberSet
+	isFinal = page.GetLastID() < table.NextID
+	for _, descriptor := range table.Extents {
 		delete(orphans, descriptor.ID)
-		if i.hasSeenOpen = i.hasSeenOpen || !descriptor.Closed; !i.hasSeenOpen {
-			i.closedUpTo = descriptor.ID
-		}
-		// A restarted drive may have lost the stripes or the tail of an open extent.
-		found := damage{members: i.restarted}
-		if descriptor.Closed {
-			found.members = extent.FindIncompleteMembers(descriptor, listings)
-		}
-		switch {
-		case found.members == 0 || w.queue.add(descriptor, found, false):
-		case !descriptor.Closed:
-			w.queue.add(descriptor, found, true)
-		case i.restarted != 0:
-			// Restarted drives count as incomplete until this inventory ends, so it waits for no repair.
-			i.unqueued |= found.members
-		default:
-			w.queue.add(descriptor, found, true)
-			excess = append(excess, descriptor.ID)
+		isFinal = isFinal && descriptor.Closed
+		if found := i.findIncompleteMembers(descriptor, listing); found != 0 {
+			w.queue.addDamage(descriptor, damage{members: found})
+			incomplete |= found
 		}
 	}
+	i.markPage(ctx, listing, incomplete, isFinal)
 	w.drives.DeleteShards(ctx, slices.Collect(maps.Keys(orphans)), w.isBusy.Load())
-	w.repairExtents(ctx, excess)
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	i.unqueued |= w.queue.trimExcess(excess)
-	w.unqueued |= i.unqueued
-	return listErr
+	return isFinal, ctx.Err()
+}
+
+func (i *inventory) findIncompleteMembers(descriptor extent.Descriptor, listing pageListing) (members extent.MemberSet) {
+	if descriptor.Closed {
+		return extent.FindIncompleteMembers(descriptor, listing.shards)
+	}
+	// A drive may have lost the stripes or the tail of an extent that was open when it restarted.
+	for _, member := range i.restarted.ListMembers() {
+		if descriptor.ID < i.drives[member].FirstNewID {
+			members.Add(member)
+		}
+	}
+	return members
+}
+
+// markPage verifies a page only if all online members were compared, because the versions of a last stripe must agree.
+func (i *inventory) markPage(ctx context.Context, listing pageListing, incomplete extent.MemberSet, isFinal bool) {
+	isClean := isFinal && incomplete == 0 && i.failure == nil && i.answering&^listing.members == 0
+	i.callMembers(listing.members, func(member int) error {
+		if wasVerified := i.drives[member].Verified[listing.page]; isClean && !wasVerified || wasVerified && incomplete.Contains(member) {
+			return i.worker.drives.MarkPage(ctx, member, listing.page, listing.token, isClean)
+		}
+		return nil
+	})
 }

@@ -43,9 +43,9 @@ func NewScanPace(isThrottled func() bool) extent.Pace {
 	})
 }
 
-// getPauseFactor returns busyFactor while the set serves clients, otherwise 0.
+// getPauseFactor returns busyFactor while the set serves clients, unless the drives' schedulers put those first.
 func (w *setWorker) getPauseFactor(busyFactor int) int {
-	if w.isBusy.Load() {
+	if w.isBusy.Load() && !w.hasHardDisks.Load() {
 		return busyFactor
 	}
 	return 0

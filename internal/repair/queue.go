@@ -7,16 +7,21 @@ import (
 	"sync"
 	"time"
 
+	"github.com/RoaringBitmap/roaring/v2/roaring64"
+
+	"github.com/poolstore/poolstore/internal/drive"
 	"github.com/poolstore/poolstore/internal/extent"
 	"github.com/poolstore/poolstore/internal/record"
 )
 
 const (
-	// maxQueuedExtents bounds memory. Inventories and the drives' reports find the rest again.
-	maxQueuedExtents = 1 << 16
+	// maxListedExtents keeps a status small.
 	maxListedExtents = 100
-	minRetryDelay    = 2 * time.Second
-	maxRetryDelay    = 30 * time.Minute
+	// The delay of a failed repair doubles from minRetryDelay. A returning drive cancels it.
+	minRetryDelay = 2 * time.Second
+	maxRetryDelay = 30 * time.Minute
+	// retryTimeSteps rounds a retry time up by at most an eighth of its delay, so that extents share their state.
+	retryTimeSteps = 8
 )
 
 // damage is what is known to be wrong with an extent.
@@ -24,147 +29,231 @@ type damage struct {
 	scope extent.RepairScope
 	// members are those whose shard or tail is not known to be complete.
 	members extent.MemberSet
+	// hasTail means that journals hold some of its bytes, which a repair protects even while members are down.
+	hasTail bool
 }
 
 func (d *damage) merge(other damage) {
-	d.scope, d.members = max(d.scope, other.scope), d.members|other.members
+	d.scope, d.members, d.hasTail = max(d.scope, other.scope), d.members|other.members, d.hasTail || other.hasTail
 }
 
-type queuedRepair struct {
+// repairState is all that the queue knows about an extent. Times count from the queue's creation.
+type repairState struct {
 	damage
-	// added is the damage found since the running repair began. Its result does not cover that.
-	added           damage
-	isRunning       bool
+	layout       extent.MemberSet
+	parityShards int
+
 	isUnrecoverable bool
 	// isUnreferenced extents are not repaired, but stay queued because a record may still be committed.
 	isUnreferenced bool
-	// closeRequestTime is when the writer of a referenced extent was first asked to close it.
-	closeRequestTime time.Time
-	retryTime        time.Time
-	retryDelay       time.Duration
+	// forcedCloseTime, if not 0, is when an open extent is closed without its writer.
+	forcedCloseTime       time.Duration
+	retryTime, retryDelay time.Duration
 }
 
-func (e *queuedRepair) isDue() bool { return !e.isRunning && !e.retryTime.After(time.Now()) }
+// addDamage does not let new damage wait for the retry of the old, which may be half an hour away.
+func (s *repairState) addDamage(found damage) {
+	if found.members&^s.members != 0 {
+		s.retryTime, s.retryDelay = 0, 0
+	}
+	s.merge(found)
+}
 
-// repairQueue holds the extents that are known to need repair.
+// countLostShards counts the shards that are incomplete or unreachable.
+func (s *repairState) countLostShards(offline extent.MemberSet) int {
+	return ((s.members | offline) & s.layout).CountMembers()
+}
+
+// countSpareShards returns how many more shards the extent can lose.
+func (s *repairState) countSpareShards(offline extent.MemberSet) int {
+	return s.parityShards - s.countLostShards(offline)
+}
+
+func (s *repairState) getClass(offline extent.MemberSet) drive.Class {
+	return drive.GetRepairClass(s.countLostShards(offline), s.parityShards)
+}
+
+// isDue is false for an extent that a repair has completed on all members that are online.
+func (s *repairState) isDue(now time.Duration, offline extent.MemberSet) bool {
+	awaitsMembers := s.retryDelay > 0 && s.members != 0 && s.members&^offline == 0 && !s.hasTail
+	return s.retryTime <= now && !awaitsMembers
+}
+
+// repairAttempt is an extent that has left the queue for a repair.
+type repairAttempt struct {
+	id record.ExtentID
+	repairState
+}
+
+type runningRepair struct {
+	repairState
+	// added is the damage found since the repair began. Its result does not cover that.
+	added damage
+}
+
+// repairQueue holds every extent that is known to need repair. It has no capacity, so no report is
+// ever dropped: extents with equal states share a bitmap, in which each takes at most a few bytes.
+// There are few distinct states, because drives fail whole and retry times are rounded.
 type repairQueue struct {
-	capacity int
+	startTime time.Time
 
 	mutex   sync.Mutex
-	entries map[record.ExtentID]*queuedRepair
+	waiting map[repairState]*roaring64.Bitmap // none is empty
+	running map[record.ExtentID]*runningRepair
 }
 
-func newRepairQueue(capacity int) *repairQueue {
-	return &repairQueue{capacity: capacity, entries: map[record.ExtentID]*queuedRepair{}}
+func newRepairQueue() *repairQueue {
+	return &repairQueue{startTime: time.Now(), waiting: map[repairState]*roaring64.Bitmap{}, running: map[record.ExtentID]*runningRepair{}}
 }
 
-// add reports whether the extent is queued. With mayExceedCapacity it always is.
-func (q *repairQueue) add(descriptor extent.Descriptor, found damage, mayExceedCapacity bool) bool {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	entry := q.entries[descriptor.ID]
-	if entry == nil {
-		if len(q.entries) >= q.capacity && !mayExceedCapacity {
-			return false
+func (q *repairQueue) getNow() time.Duration { return time.Since(q.startTime) }
+
+// getTimeAfter returns a time at least delay from now.
+func (q *repairQueue) getTimeAfter(delay time.Duration) time.Duration {
+	step := delay / retryTimeSteps
+	return (q.getNow() + delay + step - 1).Truncate(step)
+}
+
+func (q *repairQueue) insertExtent(id record.ExtentID, state repairState) {
+	if q.waiting[state] == nil {
+		q.waiting[state] = roaring64.New()
+	}
+	q.waiting[state].Add(uint64(id))
+}
+
+func (q *repairQueue) removeExtent(id record.ExtentID, state repairState) {
+	ids := q.waiting[state]
+	ids.Remove(uint64(id))
+	if ids.IsEmpty() {
+		delete(q.waiting, state)
+	}
+}
+
+func (q *repairQueue) findWaiting(id record.ExtentID) (repairState, bool) {
+	for state, ids := range q.waiting {
+		if ids.Contains(uint64(id)) {
+			return state, true
 		}
-		entry = &queuedRepair{isUnreferenced: descriptor.LiveBytes == 0}
-		q.entries[descriptor.ID] = entry
 	}
-	entry.merge(found)
-	entry.added.merge(found)
-	return true
+	return repairState{}, false
 }
 
-// trimExcess removes entries of ids while the queue is above its capacity, and returns their incomplete members.
-func (q *repairQueue) trimExcess(ids []record.ExtentID) (members extent.MemberSet) {
+func (q *repairQueue) addDamage(descriptor extent.Descriptor, found damage) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	for _, id := range ids {
-		if entry := q.entries[id]; entry != nil && !entry.isRunning && len(q.entries) > q.capacity {
-			members |= entry.members
-			delete(q.entries, id)
+	if running := q.running[descriptor.ID]; running != nil {
+		running.merge(found)
+		running.added.merge(found)
+		return
+	}
+	state, isQueued := q.findWaiting(descriptor.ID)
+	if isQueued {
+		q.removeExtent(descriptor.ID, state)
+	} else {
+		state.layout, state.parityShards = extent.NewMemberSet(descriptor.Layout.Members), descriptor.Layout.ParityShards
+		state.isUnreferenced = descriptor.LiveBytes == 0
+	}
+	state.addDamage(found)
+	q.insertExtent(descriptor.ID, state)
+}
+
+func (q *repairQueue) startRepair(id record.ExtentID, state repairState) repairAttempt {
+	q.removeExtent(id, state)
+	q.running[id] = &runningRepair{repairState: state}
+	return repairAttempt{id, state}
+}
+
+// startNext takes the due extent with the fewest spare shards, if those are at most maxSpareShards. Among
+// equals it takes the lowest ID, whose files are near the previous one's. The caller must call finishRepair.
+func (q *repairQueue) startNext(offline extent.MemberSet, maxSpareShards int) (attempt repairAttempt, isFound bool) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	now := q.getNow()
+	for state, ids := range q.waiting {
+		spareShards, id := state.countSpareShards(offline), record.ExtentID(ids.Minimum())
+		if !state.isDue(now, offline) || spareShards > maxSpareShards {
+			continue
+		}
+		if !isFound || cmp.Or(cmp.Compare(spareShards, attempt.countSpareShards(offline)), cmp.Compare(id, attempt.id)) < 0 {
+			attempt, isFound = repairAttempt{id, state}, true
 		}
 	}
-	return members
-}
-
-// startRepair returns a copy of an entry that is due. The caller must pass it to finishRepair.
-func (q *repairQueue) startRepair(id record.ExtentID) (attempt queuedRepair, isDue bool) {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	entry := q.entries[id]
-	if entry == nil || !entry.isDue() {
-		return attempt, false
+	if isFound {
+		q.startRepair(attempt.id, attempt.repairState)
 	}
-	entry.isRunning, entry.added = true, damage{}
-	return *entry, true
+	return attempt, isFound
 }
 
-// finishRepair stores the updated copy. It removes the extent after a success, and delays the retry after a failure.
-func (q *repairQueue) finishRepair(id record.ExtentID, attempt queuedRepair, err error) {
+// startExtent takes one extent, whether or not it is due. It fails with errPostponed if its repair is running.
+func (q *repairQueue) startExtent(id record.ExtentID) (attempt repairAttempt, isQueued bool, err error) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	entry := q.entries[id]
+	if q.running[id] != nil {
+		return attempt, true, errPostponed
+	}
+	state, isQueued := q.findWaiting(id)
+	if isQueued {
+		attempt = q.startRepair(id, state)
+	}
+	return attempt, isQueued, nil
+}
+
+// finishRepair takes the updated attempt. It removes the extent after a success, and delays the retry after a failure.
+func (q *repairQueue) finishRepair(attempt repairAttempt, err error) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	added, state := q.running[attempt.id].added, attempt.repairState
+	delete(q.running, attempt.id)
 	switch {
-	case err == nil && entry.added == damage{}:
-		delete(q.entries, id)
+	case err == nil && added.members == 0:
+		return
 	case err == nil:
-		attempt = queuedRepair{}
+		state = repairState{layout: state.layout, parityShards: state.parityShards}
 	case errors.Is(err, errPostponed):
-		attempt.retryTime = time.Now().Add(postponementDelay)
+		state.retryTime = q.getTimeAfter(postponementDelay)
 	default:
-		attempt.isUnrecoverable = errors.Is(err, extent.ErrUnrecoverable)
-		attempt.retryDelay = min(max(2*entry.retryDelay, minRetryDelay), maxRetryDelay)
-		attempt.retryTime = time.Now().Add(attempt.retryDelay)
+		state.isUnrecoverable, state.forcedCloseTime = errors.Is(err, extent.ErrUnrecoverable), 0
+		state.retryDelay = min(max(2*state.retryDelay, minRetryDelay), maxRetryDelay)
+		state.retryTime = q.getTimeAfter(state.retryDelay)
 	}
-	attempt.merge(entry.added)
-	*entry, entry.isRunning = attempt, false
+	state.addDamage(added)
+	q.insertExtent(attempt.id, state)
 }
 
-// retryAll cancels the delays, because a drive has returned.
-func (q *repairQueue) retryAll() {
+// retryAll cancels the delays, because a drive has returned. Extents that lack only the shards of offline members keep waiting.
+func (q *repairQueue) retryAll(offline extent.MemberSet) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	for _, entry := range q.entries {
-		entry.retryTime, entry.retryDelay = time.Time{}, 0
+	previous := q.waiting
+	q.waiting = map[repairState]*roaring64.Bitmap{}
+	for state, ids := range previous {
+		if state.isDue(state.retryTime, offline) {
+			state.retryTime, state.retryDelay = 0, 0
+		}
+		if merged := q.waiting[state]; merged != nil {
+			ids.Or(merged)
+		}
+		q.waiting[state] = ids
 	}
 }
 
-// retryNow makes an extent due, and reports whether it is queued.
-func (q *repairQueue) retryNow(id record.ExtentID) bool {
+// hasPage reports whether an extent of page is waiting.
+func (q *repairQueue) hasPage(page extent.Page) bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	entry := q.entries[id]
-	if entry != nil {
-		entry.retryTime = time.Time{}
-	}
-	return entry != nil
-}
-
-func (q *repairQueue) isUnrecoverable(id record.ExtentID) bool {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	return q.entries[id] != nil && q.entries[id].isUnrecoverable
-}
-
-// listDue puts the extents that lack the most shards first.
-func (q *repairQueue) listDue() (due []record.ExtentID) {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	for id, entry := range q.entries {
-		if entry.isDue() {
-			due = append(due, id)
+	for _, ids := range q.waiting {
+		iterator := ids.Iterator()
+		iterator.AdvanceIfNeeded(uint64(page.GetFirstID()))
+		if iterator.HasNext() && iterator.PeekNext() <= uint64(page.GetLastID()) {
+			return true
 		}
 	}
-	slices.SortFunc(due, func(a, b record.ExtentID) int {
-		return cmp.Or(q.entries[b].members.CountMembers()-q.entries[a].members.CountMembers(), cmp.Compare(a, b))
-	})
-	return due
+	return false
 }
 
 type queueSummary struct {
-	pendingCount  int
-	unrecoverable []record.ExtentID
+	pendingCount, unrecoverableCount int
+	unrecoverable                    []record.ExtentID // at most maxListedExtents
 	// incomplete leaves unrecoverable extents out: their drives hold all that can be
 	// restored, and one lost stripe must not block the replacement of drives for good.
 	incomplete extent.MemberSet
@@ -172,25 +261,47 @@ type queueSummary struct {
 	unreferenced map[record.ExtentID]extent.MemberSet
 }
 
+func (s *queueSummary) addExtents(state repairState, ids *roaring64.Bitmap) {
+	if state.isUnreferenced {
+		for id := range roaring64.Values(ids) {
+			s.unreferenced[record.ExtentID(id)] = state.members
+		}
+		return
+	}
+	s.pendingCount += int(ids.GetCardinality())
+	// Without a delay, a drive has returned, perhaps empty, since the last attempt.
+	if !state.isUnrecoverable || state.retryDelay == 0 {
+		s.incomplete |= state.members
+	}
+	if state.isUnrecoverable {
+		s.unrecoverableCount += int(ids.GetCardinality())
+		for iterator, count := ids.Iterator(), 0; iterator.HasNext() && count < maxListedExtents; count++ {
+			s.unrecoverable = append(s.unrecoverable, record.ExtentID(iterator.Next()))
+		}
+	}
+}
+
 func (q *repairQueue) summarize() queueSummary {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	summary := queueSummary{unreferenced: map[record.ExtentID]extent.MemberSet{}}
-	for id, entry := range q.entries {
-		switch {
-		case entry.isUnreferenced:
-			summary.unreferenced[id] = entry.members
-		case entry.isUnrecoverable:
-			summary.unrecoverable = append(summary.unrecoverable, id)
-			if entry.retryDelay == 0 { // A drive has returned, perhaps empty, since the last attempt.
-				summary.incomplete |= entry.members
-			}
-		default:
-			summary.incomplete |= entry.members
-		}
+	for state, ids := range q.waiting {
+		summary.addExtents(state, ids)
+	}
+	for id, running := range q.running {
+		summary.addExtents(running.repairState, roaring64.BitmapOf(uint64(id)))
 	}
 	slices.Sort(summary.unrecoverable)
-	summary.pendingCount = len(q.entries) - len(summary.unreferenced)
 	summary.unrecoverable = summary.unrecoverable[:min(len(summary.unrecoverable), maxListedExtents)]
 	return summary
+}
+
+// countWaiting includes the extents that are not due.
+func (q *repairQueue) countWaiting() (count int) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	for _, ids := range q.waiting {
+		count += int(ids.GetCardinality())
+	}
+	return count
 }

@@ -1,13 +1,15 @@
 package repair
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
+	"slices"
+	"sync"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/extent"
@@ -17,162 +19,166 @@ import (
 )
 
 const (
-	// repairBatchSize bounds how many repairs precede a more urgent one that is queued meanwhile.
-	repairBatchSize   = 1024
+	// A batch has one commit. It ends at maxBatchShardBytes, of which that commit takes 5% on a hard disk.
+	maxBatchShardBytes = 64 << 20
+	maxBatchExtents    = 256
+	// postponementDelay is also how often an empty queue is polled.
 	postponementDelay = 500 * time.Millisecond
 	// forcedCloseDelay is how long a writer has to close a referenced extent on request. A Packer needs up to 2 s.
 	forcedCloseDelay = 4 * time.Second
+	// maxFailedBatchDelay keeps a drive that refuses every shard from costing the others all their time.
+	maxFailedBatchDelay = 5 * time.Second
 )
 
 var errPostponed = errors.New("extent is open, unreferenced or being repaired")
 
-type repairRequest struct {
-	Set    clustermap.SetID
-	Extent extent.Descriptor
-	Scope  extent.RepairScope
-	// MapEpoch keeps a node with an older map from repairing a drive that has been replaced.
-	MapEpoch clustermap.Epoch
+// repairBatch holds extents that one node repairs together.
+type repairBatch struct {
+	attempts   []repairAttempt
+	tasks      []extent.RepairTask
+	shardBytes int64
 }
 
-// repairReply carries a result together with the error, which a failed call would not.
-type repairReply struct {
-	extent.RepairResult
-	Failure *repairFailure
-}
-
-type repairFailure struct {
-	Message                        string
-	IsUnavailable, IsUnrecoverable bool
-}
-
-func (f *repairFailure) Error() string { return f.Message }
-
-func (f *repairFailure) Is(target error) bool {
-	return f.IsUnavailable && target == extent.ErrUnavailable || f.IsUnrecoverable && target == extent.ErrUnrecoverable
-}
-
-func (s *Service) handleRepairExtent(ctx context.Context, leader clustermap.NodeID, request repairRequest) (reply repairReply, err error) {
-	drives, err := s.config.Extents.NewMaintainer(ctx, request.Set)
-	if err != nil {
-		return reply, err
-	}
-	if epoch := s.config.View.GetMap().Epoch; epoch < request.MapEpoch {
-		s.config.View.RequestRefresh()
-		return reply, fmt.Errorf("%w: this node has map epoch %d, and the set's leader has %d", extent.ErrUnavailable, epoch, request.MapEpoch)
-	}
-	pace := func(ctx context.Context, shardBytes int64) error {
-		_, err := rpc.CallJSON[struct{}](ctx, s.config.Transport, leader, rpc.ClassInteractive, methodAwaitCredit, creditRequest{request.Set, shardBytes})
-		return err
-	}
-	if reply.RepairResult, err = drives.RepairExtent(ctx, request.Extent, request.Scope, pace); err != nil {
-		reply.Failure = &repairFailure{err.Error(), errors.Is(err, extent.ErrUnavailable), errors.Is(err, extent.ErrUnrecoverable)}
-	}
-	return reply, nil
-}
-
-type creditRequest struct {
-	Set        clustermap.SetID
-	ShardBytes int64
-}
-
-// handleAwaitCredit paces a member's repair by the leader's limiter.
-func (s *Service) handleAwaitCredit(ctx context.Context, _ clustermap.NodeID, request creditRequest) (struct{}, error) {
-	found, isLeader := s.workers.Load(request.Set)
-	if !isLeader {
-		return struct{}{}, errNotLeader
-	}
-	return struct{}{}, found.(*setWorker).limiter.Wait(ctx, request.ShardBytes)
-}
-
+// runQueuedRepairs spreads rebuilds over the set's nodes, because each byte written takes k bytes of network input.
 func (w *setWorker) runQueuedRepairs(ctx context.Context) {
-	for isRunning := true; isRunning; {
-		due := w.queue.listDue()
-		w.repairExtents(ctx, due[:min(len(due), repairBatchSize)])
-		isRunning = len(due) > repairBatchSize && ctx.Err() == nil || wait.Sleep(ctx, postponementDelay) == nil
-	}
-}
-
-// repairExtents repairs those of ids that are queued and due.
-func (w *setWorker) repairExtents(ctx context.Context, ids []record.ExtentID) {
-	var group errgroup.Group
-	group.SetLimit(extent.MaxConcurrentRepairs)
-	for _, id := range ids {
-		if ctx.Err() != nil {
-			break
-		}
-		group.Go(func() error {
-			if err := w.repairExtent(ctx, id); !errors.Is(err, errPostponed) {
-				return err
+	// One goroutine at a time takes a batch, so that its extents are neighbours.
+	batchLock := make(chan struct{}, 1)
+	var repairs sync.WaitGroup
+	defer repairs.Wait()
+	for nodeIndex := range extent.MaxConcurrentRepairs {
+		repairs.Go(func() {
+			for backoff := (wait.Backoff{Min: postponementDelay, Max: maxFailedBatchDelay}); ctx.Err() == nil; {
+				batchLock <- struct{}{}
+				batch := w.takeBatch(ctx)
+				for len(batch.tasks) == 0 && wait.Sleep(ctx, postponementDelay) == nil {
+					batch = w.takeBatch(ctx)
+				}
+				<-batchLock
+				if errs := w.runBatch(ctx, batch, nodeIndex); slices.ContainsFunc(errs, isDriveOffline) || slices.Contains(errs, nil) {
+					backoff.Reset()
+				} else {
+					_ = backoff.Sleep(ctx)
+				}
 			}
-			return nil
 		})
 	}
-	if err := group.Wait(); !errors.Is(err, extent.ErrUnavailable) || len(w.listOnlineMembers()) == w.drives.CountMembers() {
-		w.logFailure(ctx, "repair an extent", err)
-	}
 }
 
-// repairExtent repairs a queued extent, and schedules a retry if that fails.
-func (w *setWorker) repairExtent(ctx context.Context, id record.ExtentID) (err error) {
-	attempt, isDue := w.queue.startRepair(id)
-	if !isDue {
-		return errPostponed
+func isDriveOffline(err error) bool { return errors.Is(err, extent.ErrUnavailable) }
+
+// takeBatch takes the most endangered extents. It leaves some to the other nodes.
+func (w *setWorker) takeBatch(ctx context.Context) (batch repairBatch) {
+	offline, maxSpareShards := w.getOfflineMembers(), math.MaxInt
+	limit := min(w.queue.countWaiting()/extent.MaxConcurrentRepairs+1, maxBatchExtents)
+	for len(batch.tasks) < limit && batch.shardBytes < maxBatchShardBytes && ctx.Err() == nil {
+		attempt, isFound := w.queue.startNext(offline, maxSpareShards)
+		if !isFound {
+			break
+		}
+		if err := w.addToBatch(ctx, &batch, attempt); err != nil && !errors.Is(err, errPostponed) {
+			w.logFailure(ctx, "close an extent for its repair", err)
+		} else if len(batch.tasks) == 1 {
+			maxSpareShards = batch.attempts[0].countSpareShards(offline)
+		}
 	}
-	defer func() { w.queue.finishRepair(id, attempt, err) }()
-	descriptor, exists, err := findExtent(w.set, id)
+	return batch
+}
+
+// addToBatch finishes an attempt at once if its extent is dropped or cannot be repaired yet.
+func (w *setWorker) addToBatch(ctx context.Context, batch *repairBatch, attempt repairAttempt) error {
+	descriptor, exists, err := findExtent(w.set, attempt.id)
+	attempt.isUnreferenced = exists && descriptor.LiveBytes == 0
+	switch {
+	case attempt.isUnreferenced:
+		err = errPostponed
+	case exists && !descriptor.Closed:
+		descriptor, err = w.closeExtent(ctx, &attempt)
+	}
 	if err != nil || !exists {
+		w.queue.finishRepair(attempt, err)
 		return err
 	}
-	if attempt.isUnreferenced = descriptor.LiveBytes == 0; attempt.isUnreferenced {
-		return errPostponed
+	batch.attempts, batch.tasks = append(batch.attempts, attempt), append(batch.tasks, extent.RepairTask{Extent: descriptor, Scope: attempt.scope})
+	batch.shardBytes += descriptor.Layout.GetShardBytes(0, descriptor.Length)
+	return nil
+}
+
+// closeExtent asks an extent's writer to close it, and does so itself after forcedCloseDelay.
+func (w *setWorker) closeExtent(ctx context.Context, attempt *repairAttempt) (extent.Descriptor, error) {
+	if attempt.forcedCloseTime == 0 {
+		attempt.forcedCloseTime = w.queue.getTimeAfter(forcedCloseDelay)
 	}
-	if !descriptor.Closed {
-		if attempt.closeRequestTime.IsZero() {
-			attempt.closeRequestTime = time.Now()
-		}
-		if w.drives.RequestClose(id, id); time.Since(attempt.closeRequestTime) < forcedCloseDelay {
-			return errPostponed
-		}
-		if descriptor, err = w.service.config.Catalog.CloseExtent(ctx, w.set.ID(), id, extent.CloseAtReferencedLength); err != nil {
-			return err
-		}
+	w.drives.RequestClose(attempt.id, attempt.id)
+	if w.queue.getNow() < attempt.forcedCloseTime {
+		return extent.Descriptor{}, errPostponed
 	}
-	request := repairRequest{w.set.ID(), descriptor, attempt.scope, w.service.config.View.GetMap().Epoch}
-	reply, repairErr := rpc.CallJSON[repairReply](ctx, w.service.config.Transport, w.chooseRepairNode(), rpc.ClassInteractive, methodRepairExtent, request)
-	w.repairedBytes.Add(reply.WrittenBytes)
-	if _, exists, err := findExtent(w.set, id); err == nil && !exists {
-		// The extent was dropped meanwhile, and the repair may have created its files again.
-		w.drives.DeleteShards(ctx, []record.ExtentID{id}, false)
+	return w.service.config.Catalog.CloseExtent(ctx, w.set.ID(), attempt.id, extent.CloseAtReferencedLength)
+}
+
+// runBatch repairs a batch on one of the online members' nodes, and returns each extent's error.
+func (w *setWorker) runBatch(ctx context.Context, batch repairBatch, nodeIndex int) []error {
+	if len(batch.tasks) == 0 {
 		return nil
 	}
-	if repairErr != nil || reply.Failure == nil {
-		return repairErr
+	config, offline := w.service.config, w.getOfflineMembers()
+	request := repairRequest{w.set.ID(), batch.tasks, batch.attempts[0].getClass(offline), config.View.GetMap().Epoch}
+	replies, callErr := rpc.CallJSON[[]repairReply](ctx, config.Transport, w.getRepairNode(nodeIndex), rpc.ClassInteractive, methodRepairExtents, request)
+	if callErr == nil && len(replies) != len(batch.tasks) {
+		callErr = fmt.Errorf("%d replies to the repair of %d extents", len(replies), len(batch.tasks))
 	}
-	if attempt.members = reply.Incomplete; reply.Failure.IsUnrecoverable {
-		w.logger.Error("extent has lost more shards than parity can restore", "extent", id, "error", reply.Failure)
+	errs := make([]error, len(batch.tasks))
+	var dropped []record.ExtentID
+	for index, attempt := range batch.attempts {
+		errs[index] = callErr
+		if callErr == nil {
+			errs[index] = w.applyReply(&attempt, replies[index])
+		}
+		if _, exists, err := findExtent(w.set, attempt.id); err == nil && !exists {
+			dropped, errs[index] = append(dropped, attempt.id), nil
+		} else if errors.Is(errs[index], extent.ErrUnrecoverable) {
+			w.logger.Error("extent has lost more shards than parity can restore", "extent", attempt.id, "error", errs[index])
+		}
+		w.queue.finishRepair(attempt, errs[index])
 	}
+	w.drives.DeleteShards(ctx, dropped, false) // The repair may have created their files again.
+	if err := cmp.Or(errs...); !isDriveOffline(err) || offline == 0 {
+		w.logFailure(ctx, "repair an extent", err)
+	}
+	return errs
+}
+
+func (w *setWorker) applyReply(attempt *repairAttempt, reply repairReply) error {
+	w.repairedBytes.Add(reply.WrittenBytes)
+	if reply.Failure == nil {
+		return nil
+	}
+	attempt.members = reply.Incomplete
 	return reply.Failure
 }
 
 // repairNow repairs every stripe of an extent, whatever its retry delay.
 func (w *setWorker) repairNow(ctx context.Context, descriptor extent.Descriptor, corrupt extent.MemberSet) error {
-	w.queue.add(descriptor, damage{extent.RepairAll, corrupt}, true)
-	for w.queue.retryNow(descriptor.ID) {
-		if err := w.repairExtent(ctx, descriptor.ID); !errors.Is(err, errPostponed) {
-			return err
+	w.queue.addDamage(descriptor, damage{scope: extent.RepairAll, members: corrupt})
+	for {
+		var batch repairBatch
+		attempt, isQueued, err := w.queue.startExtent(descriptor.ID)
+		if isQueued && err == nil {
+			err = w.addToBatch(ctx, &batch, attempt)
+		}
+		if !errors.Is(err, errPostponed) {
+			return cmp.Or(err, cmp.Or(w.runBatch(ctx, batch, rand.IntN(extent.MaxConcurrentRepairs))...))
 		}
 		if err := wait.Sleep(ctx, postponementDelay); err != nil {
 			return err
 		}
 	}
-	return nil
 }
 
-// chooseRepairNode spreads rebuilds over the set, because each byte written takes k bytes of network input.
-func (w *setWorker) chooseRepairNode() clustermap.NodeID {
-	online, set := w.listOnlineMembers(), w.service.config.View.GetMap().GetSet(w.set.ID())
+func (w *setWorker) getRepairNode(index int) clustermap.NodeID {
+	online := w.getMembers(func(state memberState) bool { return state.isOnline }).ListMembers()
+	set := w.service.config.View.GetMap().GetSet(w.set.ID())
 	if len(online) == 0 || set == nil {
 		return w.service.config.Transport.GetNodeID()
 	}
-	return set.Members[online[rand.IntN(len(online))]].Node
+	return set.Members[online[index%len(online)]].Node
 }

@@ -2,9 +2,13 @@ package repair
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"errors"
+	"slices"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/codec"
 	"github.com/poolstore/poolstore/internal/extent"
 	"github.com/poolstore/poolstore/internal/record"
 )
@@ -14,16 +18,50 @@ const (
 	maxReferenceKeys = 1 << 17
 	// recordsPerScanStep is the number of records between two calls of a scan's Pace.
 	recordsPerScanStep = 1 << 15
+	// hintsPerStep takes about as long.
+	hintsPerStep = 1 << 12
 )
 
-// findReferences prepares the first of the pending rewrites to run. The catalog has no
-// index from extents to records, so that takes a scan of whole partitions. The same
-// scan prepares as many of the other rewrites as maxReferenceKeys allows.
+// findReferences prepares the first of the pending rewrites to run, from its sources' record lists. Without
+// those it scans whole partitions. The same scan prepares as many other rewrites as maxReferenceKeys allows.
 func findReferences(ctx context.Context, pending []*rewrite, pace extent.Pace) error {
-	if pending[0].isScanned {
+	first := pending[0]
+	if !first.hasKeys && !first.needsScan {
+		err := first.findListedReferences(ctx, pace)
+		// A list may lie in a lost stripe.
+		if !errors.Is(err, extent.ErrUnrecoverable) && !errors.Is(err, codec.ErrMalformed) {
+			return err
+		}
+	}
+	if first.hasKeys {
 		return nil
 	}
 	return newReferenceScan(pending, maxReferenceKeys).run(ctx, pace)
+}
+
+// findListedReferences costs one lookup for each listed object, however many records the set has.
+func (r *rewrite) findListedReferences(ctx context.Context, pace extent.Pace) error {
+	var location record.Location
+	for _, source := range r.sources {
+		hints, err := r.extents.ReadRecordHints(ctx, r.set.ID(), source)
+		if err != nil && !errors.Is(err, extent.ErrDropped) {
+			return err
+		}
+		for step := range slices.Chunk(hints, hintsPerStep) {
+			err := r.set.VisitHintedRecords(step, func(key record.Key, value record.Value) {
+				location = value.AppendRanges(location[:0])
+				if slices.ContainsFunc(location, func(span record.Range) bool { return span.Extent == source.ID }) {
+					r.keys = append(r.keys, bytes.Clone(key))
+				}
+			})
+			if err := cmp.Or(err, pace(ctx)); err != nil {
+				return err
+			}
+		}
+	}
+	slices.SortFunc(r.keys, func(a, b record.Key) int { return bytes.Compare(a, b) })
+	r.keys, r.hasKeys = slices.CompactFunc(r.keys, func(a, b record.Key) bool { return bytes.Equal(a, b) }), true
+	return nil
 }
 
 // referenceScan collects the keys of the records that reference the sources of some rewrites.
@@ -39,11 +77,11 @@ type referenceScan struct {
 func newReferenceScan(pending []*rewrite, keyLimit int) *referenceScan {
 	s := &referenceScan{slots: getScannedSlots(pending[0].slots), bySource: map[record.ExtentID]*rewrite{}, keyLimit: keyLimit}
 	for _, planned := range pending {
-		if planned != pending[0] && planned.isScanned {
+		if planned != pending[0] && planned.hasKeys {
 			s.heldCount += len(planned.keys)
-		} else if s.slots.Contains(planned.slots.First) && s.slots.Contains(planned.slots.Last) {
+		} else if planned == pending[0] || planned.needsScan && s.slots.Contains(planned.slots.First) && s.slots.Contains(planned.slots.Last) {
 			s.rewrites, planned.keys = append(s.rewrites, planned), nil
-			for id := range planned.sources {
+			for id := range planned.isSource {
 				s.bySource[id] = planned
 			}
 		}
@@ -74,7 +112,7 @@ func (s *referenceScan) run(ctx context.Context, pace extent.Pace) error {
 		s.excludeLastRewrite()
 	}
 	for _, planned := range s.rewrites {
-		planned.isScanned = true
+		planned.hasKeys = true
 	}
 	return nil
 }
@@ -98,7 +136,7 @@ func (s *referenceScan) visitRecord(key record.Key, value record.Value) {
 // excludeLastRewrite leaves the rewrite that runs last to a later scan.
 func (s *referenceScan) excludeLastRewrite() {
 	last := s.rewrites[len(s.rewrites)-1]
-	for id := range last.sources {
+	for id := range last.isSource {
 		delete(s.bySource, id)
 	}
 	s.heldCount -= len(last.keys)

@@ -9,6 +9,7 @@ import (
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/catalog/catalogtest"
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/extent"
 	"github.com/poolstore/poolstore/internal/record"
 )
 
@@ -30,7 +31,9 @@ func planTestRewrites(t *testing.T, versionCount int64) (rewrites []*rewrite) {
 		for index := range versionCount {
 			locations[index] = written.AppendSlice(locations[index], index, 1)
 		}
-		rewrites = append(rewrites, &rewrite{set: leader.Set, extents: leader.Extents, slots: slots, sources: map[record.ExtentID]bool{written[0].Extent: true}})
+		plan := &rewritePlan{slots: slots}
+		plan.addSource(extent.Descriptor{ID: written[0].Extent})
+		rewrites = append(rewrites, newRewrites(leader.Set, leader.Extents, []*rewritePlan{plan})...)
 	}
 	for _, location := range locations {
 		_, err := leader.Client.PutVersion(t.Context(), &catalog.PutRequest{
@@ -47,13 +50,13 @@ func TestOneScanPreparesTheRewritesThatFitTheKeyLimit(t *testing.T) {
 			rewrites, pace := planTestRewrites(t, 10), newPace(func() int { return 0 })
 			require.NoError(t, newReferenceScan(rewrites, keyLimit).run(t.Context(), pace))
 			for index, planned := range rewrites {
-				require.Equal(t, index < expectedCount, planned.isScanned)
+				require.Equal(t, index < expectedCount, planned.hasKeys)
 				require.LessOrEqual(t, len(planned.keys), keyLimit)
 			}
 			for index, planned := range rewrites {
 				require.NoError(t, findReferences(t.Context(), rewrites[index:], pace))
 				require.NoError(t, planned.run(t.Context(), pace))
-				for id := range planned.sources {
+				for id := range planned.isSource {
 					descriptor, _, err := findExtent(planned.set, id)
 					require.NoError(t, err)
 					require.Zero(t, descriptor.LiveBytes)

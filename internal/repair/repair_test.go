@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"log/slog"
 	"math/rand/v2"
 	"testing"
 	"testing/synctest"
@@ -25,7 +26,6 @@ const (
 	testBucket       clustermap.BucketID = 1
 	shardsDirectory                      = "extents/v1/shards"
 	journalDirectory                     = "extents/v1/journal"
-	queueCapacity                        = 4
 	// settleTime outlasts idle extents, leases and the compactor's delays.
 	settleTime = 70 * time.Second
 )
@@ -55,7 +55,8 @@ func runWithFixture(t *testing.T, test func(*testing.T, *fixture)) {
 }
 
 func (f *fixture) newService(node *catalogtest.Node) *repair.Service {
-	return repair.NewService(repair.Config{Transport: node.Transport, View: f.View, Catalog: node.Client.ExtentClient, Extents: node.Extents, MaxQueuedExtents: queueCapacity})
+	return repair.NewService(repair.Config{Transport: node.Transport, View: f.View, Catalog: node.Client.ExtentClient, Extents: node.Extents,
+		Logger: slog.New(slog.NewTextHandler(f.t.Output(), nil))})
 }
 
 func (f *fixture) startRepair() {
@@ -175,7 +176,7 @@ func TestDeletesAndAbandonedWritesFreeTheirSpace(t *testing.T) {
 
 		totals := f.requireHealth()
 		require.EqualValues(t, 20*100_000+75*20_000, totals.LiveBytes)
-		require.Equal(t, totals.LiveBytes, totals.StoredBytes)
+		require.Zero(t, totals.DeadBytes)
 	})
 }
 
@@ -279,7 +280,7 @@ func TestScrubRepairsCorruptionAndReportsLoss(t *testing.T) {
 		f.deleteObjects("key", 6)
 		delete(f.bodies, "key9")
 		totals := f.awaitStatus().Extents
-		require.EqualValues(t, 13*200_000, totals.StoredBytes)
+		require.EqualValues(t, 9*200_000, totals.DeadBytes)
 		require.EqualValues(t, 4*200_000, totals.LiveBytes)
 		f.requireBodies()
 	})

@@ -8,7 +8,6 @@ import (
 
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/catalog/catalogserver"
-	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/extent"
 	"github.com/poolstore/poolstore/internal/record"
 	"github.com/poolstore/poolstore/internal/rpc"
@@ -16,7 +15,8 @@ import (
 
 const (
 	relocationBatchSize = 256
-	rewriteBufferBytes  = 16 << 20
+	// rewriteBufferBytes gives each of 12 drives a read of over 2 MiB.
+	rewriteBufferBytes = 32 << 20
 	// Each step of a rewrite that yields to clients stays within these limits.
 	yieldingStepRanges = 256
 	yieldingStepBytes  = 4 << 20
@@ -25,15 +25,14 @@ const (
 // rewrite moves the live bytes of some extents of one slot range into a new
 // extent. The sources are then unreferenced, and get dropped.
 type rewrite struct {
-	set       *catalogserver.Set
-	extents   *extent.Client
-	slots     clustermap.SlotRange
-	sources   map[record.ExtentID]bool
-	liveBytes int64
+	*rewritePlan
+	set      *catalogserver.Set
+	extents  *extent.Client
+	isSource map[record.ExtentID]bool
 
-	// Once isScanned is set, keys names the records that referenced a source. If there
-	// were too many, resumeKey is where the scan stopped.
-	isScanned bool
+	// Once hasKeys is set, keys names the records that referenced a source. If a
+	// scan found too many, resumeKey is where it stopped.
+	hasKeys   bool
 	keys      []record.Key
 	resumeKey record.Key
 
@@ -44,25 +43,15 @@ type rewrite struct {
 	readErr error
 }
 
-// groupRewrites groups extents by slot range, keeping their order.
-func groupRewrites(set *catalogserver.Set, extents *extent.Client, descriptors []extent.Descriptor) (rewrites []*rewrite) {
-	latest := map[clustermap.SlotRange]*rewrite{}
-	for _, descriptor := range descriptors {
-		slots := descriptor.Layout.Slots
-		if latest[slots] == nil || latest[slots].liveBytes+descriptor.LiveBytes > maxRewriteBytes {
-			latest[slots] = &rewrite{set: set, extents: extents, slots: slots, sources: map[record.ExtentID]bool{}}
-			rewrites = append(rewrites, latest[slots])
+func newRewrites(set *catalogserver.Set, extents *extent.Client, plans []*rewritePlan) []*rewrite {
+	rewrites := make([]*rewrite, len(plans))
+	for index, plan := range plans {
+		rewrites[index] = &rewrite{rewritePlan: plan, set: set, extents: extents, isSource: map[record.ExtentID]bool{}}
+		for _, source := range plan.sources {
+			rewrites[index].isSource[source.ID] = true
 		}
-		latest[slots].sources[descriptor.ID] = true
-		latest[slots].liveBytes += descriptor.LiveBytes
 	}
 	return rewrites
-}
-
-func sortEmptiestFirst(descriptors []extent.Descriptor) {
-	slices.SortFunc(descriptors, func(a, b extent.Descriptor) int {
-		return cmp.Or(cmp.Compare(float64(a.LiveBytes)/float64(a.Length), float64(b.LiveBytes)/float64(b.Length)), cmp.Compare(a.ID, b.ID))
-	})
 }
 
 // run must follow findReferences.
@@ -85,7 +74,7 @@ func (r *rewrite) run(ctx context.Context, pace extent.Pace) error {
 // readLocations returns the current location of each of r.keys that still references a source.
 func (r *rewrite) readLocations() (found []catalog.Relocation, err error) {
 	err = r.set.VisitRecords(r.keys, func(key record.Key, value record.Value) bool {
-		if location := value.Location(); slices.ContainsFunc(location, func(span record.Range) bool { return r.sources[span.Extent] }) {
+		if location := value.Location(); slices.ContainsFunc(location, func(span record.Range) bool { return r.isSource[span.Extent] }) {
 			found = append(found, catalog.Relocation{Key: key, Old: location})
 		}
 		return true
@@ -97,7 +86,7 @@ func (r *rewrite) moveRecords(ctx context.Context, relocations []catalog.Relocat
 	var ranges record.Location
 	for _, relocation := range relocations {
 		for _, span := range relocation.Old {
-			if r.sources[span.Extent] {
+			if r.isSource[span.Extent] {
 				ranges = append(ranges, span)
 			}
 		}
@@ -106,10 +95,17 @@ func (r *rewrite) moveRecords(ctx context.Context, relocations []catalog.Relocat
 		return cmp.Or(cmp.Compare(a.Extent, b.Extent), cmp.Compare(a.Offset, b.Offset), cmp.Compare(a.Length, b.Length))
 	})
 	ranges = slices.Compact(ranges)
+	if len(ranges) == 0 {
+		return nil
+	}
 
 	writer := r.extents.NewWriter(ctx, r.set.ID(), r.slots, ranges.Size())
 	defer writer.Close()
-	if writer.AllowReservedSpace(); !r.yieldsToClients {
+	for _, relocation := range relocations {
+		writer.AddRecordHint(extent.RecordHint{Bucket: relocation.Key.Bucket(), Key: relocation.Key.ObjectKey()})
+	}
+	writer.AllowReservedSpace()
+	if !r.yieldsToClients {
 		writer.UseLargeIO()
 	} else if len(ranges) > yieldingStepRanges {
 		writer.LimitSteps(ranges.Size()/int64(len(ranges))*yieldingStepRanges, r.pace)

@@ -5,15 +5,16 @@ import (
 	"time"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
-	"github.com/poolstore/poolstore/internal/extent"
 	"github.com/poolstore/poolstore/internal/record"
 )
 
-// Finding an extent's records takes a scan of its partition. Compaction scans at once if
+// Finding the records of an extent without a record list takes a scan of its partition. Compaction scans at once if
 // that frees minGainPerRecord bytes for each record, and otherwise once per scanIntervalPerRecord
 // for each record: with 33 million records, for 2 GB or every 55 minutes.
 const (
-	minGainPerRecord      = 64
+	minGainPerRecord = 64
+	// liveBytesPerGain admits a scan whose 25 s are less than the time of the rewrites that it prepares.
+	liveBytesPerGain      = 4
 	scanIntervalPerRecord = 100 * time.Microsecond
 )
 
@@ -32,11 +33,15 @@ func getScannedSlots(slots clustermap.SlotRange) clustermap.SlotRange {
 	return clustermap.SlotRange{First: record.GetPartition(slots.First).Slots().First, Last: record.GetPartition(slots.Last).Slots().Last}
 }
 
-// admitExtents returns those of due whose partitions may be scanned now.
-func (b *scanBudget) admitExtents(due []extent.Descriptor) []extent.Descriptor {
+// admitPlans removes the plans that need a scan of partitions which may not be scanned now.
+func (b *scanBudget) admitPlans(plans []*rewritePlan) []*rewritePlan {
 	gains := map[clustermap.SlotRange]int64{}
-	for _, descriptor := range due {
-		gains[getScannedSlots(descriptor.Layout.Slots)] += descriptor.GetDeadBytes()
+	for _, plan := range plans {
+		for _, descriptor := range plan.sources {
+			if plan.needsScan {
+				gains[getScannedSlots(plan.slots)] += descriptor.GetDeadBytes() + descriptor.LiveBytes/liveBytesPerGain
+			}
+		}
 	}
 	admitted := map[clustermap.SlotRange]bool{}
 	for slots, gain := range gains {
@@ -45,5 +50,5 @@ func (b *scanBudget) admitExtents(due []extent.Descriptor) []extent.Descriptor {
 			admitted[slots], b.scanTimes[slots] = true, time.Now()
 		}
 	}
-	return slices.DeleteFunc(due, func(descriptor extent.Descriptor) bool { return !admitted[getScannedSlots(descriptor.Layout.Slots)] })
+	return slices.DeleteFunc(plans, func(plan *rewritePlan) bool { return plan.needsScan && !admitted[getScannedSlots(plan.slots)] })
 }

@@ -15,8 +15,10 @@ import (
 func TestLargePartitionIsScannedRarelyUnlessTheGainIsLarge(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		budget := newScanBudget(func(clustermap.SlotRange) int64 { return 33_000_000 })
-		admit := func(extentCount int) []extent.Descriptor {
-			return budget.admitExtents(slices.Repeat([]extent.Descriptor{{Length: 64 << 20, LiveBytes: 32 << 20}}, extentCount))
+		admit := func(extentCount int) []*rewritePlan {
+			plan := &rewritePlan{}
+			plan.addSource(extent.Descriptor{Length: 64 << 20, LiveBytes: 32 << 20})
+			return budget.admitPlans(slices.Repeat([]*rewritePlan{plan}, extentCount))
 		}
 		require.Len(t, admit(1), 1)
 		require.Empty(t, admit(10))

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/poolstore/poolstore/internal/drive"
 	"github.com/poolstore/poolstore/internal/extent"
 	"github.com/poolstore/poolstore/internal/record"
 	"github.com/poolstore/poolstore/internal/wait"
@@ -76,14 +77,15 @@ func (s *scrubber) storeCheckpoint(ctx context.Context) {
 func (s *scrubber) start(ctx context.Context, isRequested bool) {
 	status := ScrubStatus{IsRunning: true, IsRequested: isRequested, StartTime: s.worker.service.config.Now()}
 	s.worker.logFailure(ctx, "start the catalog scrub", s.worker.set.StartScrub(ctx))
-	var lastExtent record.ExtentID
-	s.worker.logFailure(ctx, "list extents", scanExtents(s.worker.set, func(descriptor extent.Descriptor) {
-		status.TotalBytes += descriptor.Length
-		lastExtent = descriptor.ID
-	}))
+	totals, err := s.worker.set.GetExtentTotals()
+	if err != nil {
+		s.worker.logFailure(ctx, "read the extent totals", err)
+		return
+	}
+	status.TotalBytes = totals.StoredBytes
 	s.mutex.Lock()
 	if !s.checkpoint.IsRunning || !s.checkpoint.IsRequested {
-		s.checkpoint.ScrubStatus, s.checkpoint.Cursor, s.checkpoint.LastExtent = status, 0, lastExtent
+		s.checkpoint.ScrubStatus, s.checkpoint.Cursor, s.checkpoint.LastExtent = status, 0, totals.NextID-1
 		s.startCount++
 	}
 	s.mutex.Unlock()
@@ -161,7 +163,7 @@ func (s *scrubber) scrubExtent(ctx context.Context, descriptor extent.Descriptor
 	if descriptor.LiveBytes == 0 {
 		return nil
 	}
-	shardErrors, err := s.worker.drives.ScrubExtent(ctx, descriptor, newPace(func() int {
+	shardErrors, err := s.worker.drives.ScrubExtent(drive.WithClass(ctx, drive.ClassScrub), descriptor, newPace(func() int {
 		if status.IsRequested {
 			return s.worker.getPauseFactor(compactionPauseFactor)
 		}

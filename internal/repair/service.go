@@ -28,7 +28,7 @@ import (
 const (
 	methodGetStatus = rpc.MethodBaseRepair + iota
 	methodStartScrub
-	methodRepairExtent
+	methodRepairExtents
 	methodAwaitCredit
 )
 
@@ -49,8 +49,6 @@ type Config struct {
 	Now        func() time.Time
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
-	// MaxQueuedExtents overrides the capacity of each set's repair queue.
-	MaxQueuedExtents int
 }
 
 // Service is a node's repair service. Every node needs one, because leaders share out rebuilds.
@@ -71,7 +69,7 @@ func NewService(config Config) *Service {
 	s := &Service{config: config, metrics: newMetrics(config.Registerer)}
 	s.handleOnLeader(methodGetStatus, func(ctx context.Context, worker *setWorker) { worker.refreshStatus(ctx) })
 	s.handleOnLeader(methodStartScrub, func(ctx context.Context, worker *setWorker) { worker.scrubber.start(ctx, true) })
-	rpc.HandleJSON(config.Transport, methodRepairExtent, s.handleRepairExtent)
+	rpc.HandleJSON(config.Transport, methodRepairExtents, s.handleRepairExtents)
 	rpc.HandleJSON(config.Transport, methodAwaitCredit, s.handleAwaitCredit)
 	return s
 }

@@ -22,7 +22,8 @@ type Status struct {
 	IncompleteMembers []int
 	// PendingExtents counts the extents that are known to need repair.
 	PendingExtents int
-	// UnrecoverableExtents lists extents with a stripe that has lost more than its parity.
+	// UnrecoverableExtents lists the first of the UnrecoverableCount extents with a stripe that has lost more than its parity.
+	UnrecoverableCount   int
 	UnrecoverableExtents []record.ExtentID
 	// RepairedBytes counts the shard bytes rewritten under the current leader.
 	RepairedBytes int64
@@ -38,6 +39,8 @@ type ExtentTotals struct {
 	Narrow      int
 	StoredBytes int64
 	LiveBytes   int64
+	// DeadBytes is what a rewrite of all closed extents would free. Their record lists are neither live nor dead.
+	DeadBytes int64
 }
 
 // ScrubStatus describes the running or last scrub. Times are zero if there was none.
@@ -78,7 +81,7 @@ func newMetrics(registerer prometheus.Registerer) metrics {
 
 func (m metrics) recordStatus(set clustermap.SetID, status Status) {
 	for state, count := range map[string]int{
-		"pending": status.PendingExtents, "narrow": status.Extents.Narrow, "unrecoverable": len(status.UnrecoverableExtents),
+		"pending": status.PendingExtents, "narrow": status.Extents.Narrow, "unrecoverable": status.UnrecoverableCount,
 	} {
 		m.extents.WithLabelValues(strconv.Itoa(int(set)), state).Set(float64(count))
 	}

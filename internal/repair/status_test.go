@@ -94,16 +94,15 @@ func TestFailingRepairIsRetriedWithBackoff(t *testing.T) {
 	})
 }
 
-func TestDriveStaysIncompleteUntilTheShardsBeyondTheQueueCapacityAreRebuilt(t *testing.T) {
+func TestDriveStaysIncompleteUntilAllOfItsShardsAreRebuilt(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
-		const extentCount = 3 * queueCapacity
+		const extentCount = 12
 		for index := range extentCount {
 			f.putObjects(fmt.Sprint(index, "-"), 1, 1<<20)
 		}
 		disk := f.attachFullDrive(2)
 		require.Equal(t, []int{1}, f.getStatusAfter(settleTime).IncompleteMembers)
-		// Inventories exceed the capacity while they run, which is at whole seconds.
-		require.Equal(t, queueCapacity, f.getStatusAfter(750*time.Millisecond).PendingExtents)
+		require.Equal(t, extentCount, f.getStatusAfter(750*time.Millisecond).PendingExtents)
 		disk.SetCapacity(1 << 40)
 		require.Eventually(t, func() bool { return len(f.getStatusAfter(0).IncompleteMembers) == 0 }, 2*settleTime, 100*time.Millisecond)
 		require.Len(t, disk.ListFiles(shardsDirectory), extentCount)

@@ -1,7 +1,6 @@
 package repair
 
 import (
-	"cmp"
 	"context"
 	"log/slog"
 	"sync"
@@ -16,8 +15,10 @@ import (
 )
 
 const (
-	pollInterval   = 2 * time.Second
-	extentPageSize = 4096
+	// pollInterval is how soon damage that a read has found is queued.
+	pollInterval = 2 * time.Second
+	// refreshTimeout lets a status arrive within a second although a drive does not answer.
+	refreshTimeout = 500 * time.Millisecond
 )
 
 // setWorker maintains one set for one term of leadership.
@@ -30,17 +31,14 @@ type setWorker struct {
 	queue          *repairQueue
 	limiter        *throttle.RepairLimiter
 	scrubber       *scrubber
-	compactor      *compactor
 	driveRestarted chan struct{}
 
 	isBusy        atomic.Bool
+	hasHardDisks  atomic.Bool
 	repairedBytes atomic.Int64
 
 	mutex   sync.Mutex
 	members []memberState
-	totals  ExtentTotals
-	// unqueued has the members that lack shards for which the queue had no room.
-	unqueued extent.MemberSet
 }
 
 type memberState struct {
@@ -59,14 +57,14 @@ func newSetWorker(service *Service, set *catalogserver.Set, drives *extent.Maint
 	w.limiter = throttle.NewRepairLimiter(throttle.Config{Transport: service.config.Transport, View: service.config.View})
 	w.driveRestarted = make(chan struct{}, 1)
 	w.members = make([]memberState, drives.CountMembers())
-	w.queue, w.scrubber, w.compactor = newRepairQueue(cmp.Or(service.config.MaxQueuedExtents, maxQueuedExtents)), newScrubber(w), newCompactor(w)
+	w.queue, w.scrubber = newRepairQueue(), newScrubber(w)
 	return w
 }
 
 func (w *setWorker) run(ctx context.Context) {
 	var loops sync.WaitGroup
 	for _, loop := range []func(context.Context){
-		w.runPolls, w.runCollections, w.runInventories, w.runQueuedRepairs, w.limiter.Run, w.scrubber.run, w.compactor.run,
+		w.runPolls, w.runCollections, w.runInventories, w.runQueuedRepairs, w.limiter.Run, w.scrubber.run, w.runCompaction,
 	} {
 		loops.Go(func() { loop(ctx) })
 	}
@@ -82,11 +80,10 @@ func (w *setWorker) logFailure(ctx context.Context, step string, err error) {
 
 func (w *setWorker) getStatus() Status {
 	status := Status{RepairedBytes: w.repairedBytes.Load(), Scrub: w.scrubber.getCheckpoint().ScrubStatus}
-	// Damage passes between an inventory, the queue and unqueued, so all are read under one lock.
+	status.Extents = w.getTotals()
+	// An inventory queues a member's damage before it marks the member as checked, so the members are read first.
 	w.mutex.Lock()
-	queued := w.queue.summarize()
-	incomplete := queued.incomplete | w.unqueued
-	status.Extents, status.IsChecking = w.totals, w.unqueued != 0
+	var incomplete extent.MemberSet
 	for member, state := range w.members {
 		if !state.isOnline {
 			status.OfflineMembers = append(status.OfflineMembers, member)
@@ -97,7 +94,10 @@ func (w *setWorker) getStatus() Status {
 		}
 	}
 	w.mutex.Unlock()
+	queued := w.queue.summarize()
+	incomplete |= queued.incomplete
 	status.PendingExtents, status.UnrecoverableExtents = queued.pendingCount, queued.unrecoverable
+	status.UnrecoverableCount = queued.unrecoverableCount
 	for id, members := range queued.unreferenced {
 		if descriptor, _, err := findExtent(w.set, id); err != nil || descriptor.LiveBytes > 0 {
 			status.PendingExtents++
@@ -108,27 +108,38 @@ func (w *setWorker) getStatus() Status {
 	return status
 }
 
-// listMembers returns the indexes of the members whose state matches.
-func (w *setWorker) listMembers(matches func(memberState) bool) (members []int) {
+// getTotals returns zeros if the catalog cannot be read, which also ends its leadership.
+func (w *setWorker) getTotals() ExtentTotals {
+	sums, _ := w.set.GetExtentTotals()
+	totals := ExtentTotals{Count: int(sums.Count), Open: int(sums.OpenCount)}
+	totals.StoredBytes, totals.LiveBytes, totals.DeadBytes = sums.StoredBytes, sums.LiveBytes, sums.DeadBytes
+	for _, count := range sums.CountByWidth[:w.drives.CountMembers()] {
+		totals.Narrow += int(count)
+	}
+	return totals
+}
+
+// getMembers returns the members whose state matches.
+func (w *setWorker) getMembers(matches func(memberState) bool) (members extent.MemberSet) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	for member, state := range w.members {
 		if matches(state) {
-			members = append(members, member)
+			members.Add(member)
 		}
 	}
 	return members
 }
 
-func (w *setWorker) listOnlineMembers() []int {
-	return w.listMembers(func(state memberState) bool { return state.isOnline })
+func (w *setWorker) getOfflineMembers() extent.MemberSet {
+	return w.getMembers(func(state memberState) bool { return !state.isOnline })
 }
 
 // runPolls collects the drives' reports.
 func (w *setWorker) runPolls(ctx context.Context) {
 	appliedIndex := w.set.GetSummary().AppliedIndex
 	for isRunning := true; isRunning; isRunning = wait.Sleep(ctx, pollInterval) == nil {
-		statuses := w.pollDrives(ctx)
+		statuses := w.pollDrives(ctx, pollInterval)
 		operationCount := w.set.GetSummary().AppliedIndex - appliedIndex
 		appliedIndex += operationCount
 		for _, status := range statuses {
@@ -141,17 +152,23 @@ func (w *setWorker) runPolls(ctx context.Context) {
 }
 
 // pollDrives returns the drives' reports, and notes which drives are online or have restarted.
-func (w *setWorker) pollDrives(ctx context.Context) []extent.DriveStatus {
-	statuses := w.drives.GetStatuses(ctx)
+func (w *setWorker) pollDrives(ctx context.Context, timeout time.Duration) []extent.DriveStatus {
+	pollContext, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	statuses := w.drives.GetStatuses(pollContext)
 	if ctx.Err() != nil {
 		return nil
 	}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
+	var offline extent.MemberSet
+	hardDiskCount, hasReturned := 0, false
 	for member, status := range statuses {
 		state := &w.members[member]
 		wasOnline := state.isOnline
-		if state.isOnline = status.Incarnation != 0; !state.isOnline {
+		state.isOnline = status.Incarnation != 0
+		if !state.isOnline {
+			offline.Add(member)
 			continue
 		}
 		if state.incarnation != status.Incarnation {
@@ -162,24 +179,35 @@ func (w *setWorker) pollDrives(ctx context.Context) []extent.DriveStatus {
 			default:
 			}
 		}
-		if !wasOnline {
-			w.queue.retryAll()
+		hasReturned = hasReturned || !wasOnline
+		if status.IsHardDisk {
+			hardDiskCount++
 		}
+	}
+	w.hasHardDisks.Store(2*hardDiskCount >= len(statuses))
+	if hasReturned {
+		w.queue.retryAll(offline)
 	}
 	return statuses
 }
 
 // queueReports queues the reported extents that are closed or damaged, and returns those that do not exist.
 func (w *setWorker) queueReports(statuses []extent.DriveStatus) (unknown []record.ExtentID, err error) {
-	reported := map[record.ExtentID]damage{}
-	for member, status := range statuses {
-		for _, id := range status.Unfinished {
-			if _, exists := reported[id]; !exists {
-				reported[id] = damage{}
-			}
+	reported, absent := map[record.ExtentID]damage{}, map[record.ExtentID]extent.MemberSet{}
+	addReports := func(ids []record.ExtentID, found damage) {
+		for _, id := range ids {
+			merged := reported[id]
+			merged.merge(found)
+			reported[id] = merged
 		}
-		for _, id := range status.Damaged {
-			reported[id] = damage{extent.RepairAll, reported[id].members | extent.NewMemberSet([]int{member})}
+	}
+	for member, status := range statuses {
+		members := extent.NewMemberSet([]int{member})
+		addReports(status.Unfinished, damage{hasTail: true})
+		addReports(status.Absent, damage{})
+		addReports(status.Damaged, damage{scope: extent.RepairAll, members: members})
+		for _, id := range status.Absent {
+			absent[id] |= members
 		}
 	}
 	for id, found := range reported {
@@ -190,7 +218,8 @@ func (w *setWorker) queueReports(statuses []extent.DriveStatus) (unknown []recor
 		if !exists {
 			unknown = append(unknown, id)
 		} else if descriptor.Closed && descriptor.LiveBytes > 0 || found.members != 0 {
-			w.queue.add(descriptor, found, false)
+			found.members |= absent[id]
+			w.queue.addDamage(descriptor, found)
 		}
 	}
 	return unknown, nil
@@ -207,32 +236,6 @@ func (w *setWorker) handleReports(ctx context.Context, statuses []extent.DriveSt
 
 // refreshStatus lets a status reflect what the drives know now.
 func (w *setWorker) refreshStatus(ctx context.Context) {
-	_, err := w.queueReports(w.pollDrives(ctx))
+	_, err := w.queueReports(w.pollDrives(ctx, refreshTimeout))
 	w.logFailure(ctx, "handle drive reports", err)
-}
-
-// findExtent looks an extent up in the locally applied state.
-func findExtent(set *catalogserver.Set, id record.ExtentID) (descriptor extent.Descriptor, exists bool, err error) {
-	page, err := set.ListExtents(id-1, 1)
-	if err != nil || len(page) == 0 || page[0].ID != id {
-		return extent.Descriptor{}, false, err
-	}
-	return page[0], true, nil
-}
-
-// scanExtents visits the locally applied extent table in ID order.
-func scanExtents(set *catalogserver.Set, visit func(extent.Descriptor)) error {
-	for after := record.ExtentID(0); ; {
-		page, err := set.ListExtents(after, extentPageSize)
-		if err != nil {
-			return err
-		}
-		for _, descriptor := range page {
-			visit(descriptor)
-			after = descriptor.ID
-		}
-		if len(page) < extentPageSize {
-			return nil
-		}
-	}
 }

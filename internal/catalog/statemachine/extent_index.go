@@ -25,7 +25,6 @@ const (
 	allIndexed         = record.ExtentID(math.MaxUint64)
 	// extentsIndexedPerBatch adds about 3 ms to a batch.
 	extentsIndexedPerBatch = 1024
-	noRank                 = -1
 )
 
 type extentTotals struct {
@@ -86,26 +85,6 @@ func (t *extentTotals) addExtent(d *extent.Descriptor, sign int64) {
 	}
 }
 
-// rankExtent returns an extent's rank in each list, or noRank.
-func rankExtent(d *extent.Descriptor) [catalog.ExtentClassCount]int {
-	ranks := [...]int{noRank, noRank, noRank, noRank}
-	switch {
-	case !d.Closed:
-		return ranks
-	case d.LiveBytes == 0:
-		ranks[catalog.ExtentsUnreferenced] = 0
-		return ranks
-	}
-	if rank := d.LiveBytes * catalog.LiveRankCount / (d.LiveBytes + d.GetDeadBytes()); rank < catalog.LiveRankCount-1 {
-		ranks[catalog.ExtentsWithGarbage] = int(rank)
-	}
-	if d.HasSmallShards() || d.HasSmallCells() {
-		ranks[catalog.ExtentsInefficient] = int(d.Layout.Slots.First)
-	}
-	ranks[catalog.ExtentsByWidth] = len(d.Layout.Members)
-	return ranks
-}
-
 func encodeExtentIndexKey(class catalog.ExtentClass, entry catalog.ExtentIndexEntry) []byte {
 	key := append(make([]byte, 0, 12), prefixExtentIndex, byte(class))
 	return codec.AppendUint64(codec.AppendUint16(key, entry.Rank), uint64(entry.ID))
@@ -115,12 +94,12 @@ func encodeExtentIndexKey(class catalog.ExtentClass, entry catalog.ExtentIndexEn
 func (a *applyContext) indexExtent(totals *extentTotals, id record.ExtentID, previous, current *extent.Descriptor) {
 	totals.addExtent(previous, -1)
 	totals.addExtent(current, 1)
-	previousRanks, ranks := rankExtent(previous), rankExtent(current)
+	previousRanks, ranks := catalog.RankExtent(previous), catalog.RankExtent(current)
 	for class := range catalog.ExtentClassCount {
-		if rank := previousRanks[class]; rank != ranks[class] && rank != noRank {
+		if rank := previousRanks[class]; rank != ranks[class] && rank != catalog.NoRank {
 			a.delete(encodeExtentIndexKey(class, catalog.ExtentIndexEntry{Rank: uint16(rank), ID: id}))
 		}
-		if rank := ranks[class]; rank != previousRanks[class] && rank != noRank {
+		if rank := ranks[class]; rank != previousRanks[class] && rank != catalog.NoRank {
 			a.set(encodeExtentIndexKey(class, catalog.ExtentIndexEntry{Rank: uint16(rank), ID: id}), nil)
 		}
 	}
@@ -193,3 +172,17 @@ func (s LocalReader) ListIndexedExtents(
 
 // ListOpenExtents returns the IDs of the locally applied open extents, in order.
 func (s LocalReader) ListOpenExtents() ([]record.ExtentID, error) { return s.store.ListOpenExtents() }
+
+// VisitPrefixes visits the locally applied records and tombstones under each of prefixes.
+// The arguments of visit are valid only during the call.
+func (s LocalReader) VisitPrefixes(prefixes [][]byte, visit func(record.Key, record.Value)) error {
+	return s.store.readView(func(view *reader) error {
+		for _, prefix := range prefixes {
+			view.scanStored(prefix, record.GetPrefixEnd(prefix), func(key record.Key, value record.Value) bool {
+				visit(key, value)
+				return true
+			})
+		}
+		return nil
+	})
+}

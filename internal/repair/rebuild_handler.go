@@ -1,0 +1,78 @@
+package repair
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/drive"
+	"github.com/poolstore/poolstore/internal/extent"
+	"github.com/poolstore/poolstore/internal/rpc"
+)
+
+type repairRequest struct {
+	Set   clustermap.SetID
+	Tasks []extent.RepairTask
+	Class drive.Class
+	// MapEpoch keeps a node with an older map from repairing a drive that has been replaced.
+	MapEpoch clustermap.Epoch
+}
+
+// repairReply carries a result together with the error, which a failed call would not.
+type repairReply struct {
+	extent.RepairResult
+	Failure *repairFailure
+}
+
+type repairFailure struct {
+	Message                        string
+	IsUnavailable, IsUnrecoverable bool
+}
+
+func (f *repairFailure) Error() string { return f.Message }
+
+func (f *repairFailure) Is(target error) bool {
+	return f.IsUnavailable && target == extent.ErrUnavailable || f.IsUnrecoverable && target == extent.ErrUnrecoverable
+}
+
+func (s *Service) handleRepairExtents(ctx context.Context, leader clustermap.NodeID, request repairRequest) ([]repairReply, error) {
+	drives, err := s.config.Extents.NewMaintainer(ctx, request.Set)
+	if err != nil {
+		return nil, err
+	}
+	if epoch := s.config.View.GetMap().Epoch; epoch < request.MapEpoch {
+		s.config.View.RequestRefresh()
+		return nil, fmt.Errorf("%w: this node has map epoch %d, and the set's leader has %d", extent.ErrUnavailable, epoch, request.MapEpoch)
+	}
+	pace := func(ctx context.Context, shardBytes int64) error {
+		_, err := rpc.CallJSON[struct{}](ctx, s.config.Transport, leader, rpc.ClassInteractive, methodAwaitCredit, creditRequest{request.Set, shardBytes})
+		return err
+	}
+	results, errs := drives.RepairExtents(drive.WithClass(ctx, request.Class), request.Tasks, pace)
+	replies := make([]repairReply, len(results))
+	for index, err := range errs {
+		replies[index].RepairResult = results[index]
+		if err != nil {
+			replies[index].Failure = &repairFailure{err.Error(), errors.Is(err, extent.ErrUnavailable), errors.Is(err, extent.ErrUnrecoverable)}
+		}
+	}
+	return replies, nil
+}
+
+type creditRequest struct {
+	Set        clustermap.SetID
+	ShardBytes int64
+}
+
+// handleAwaitCredit paces a member's repair by the leader's limiter, unless the drives' schedulers do.
+func (s *Service) handleAwaitCredit(ctx context.Context, _ clustermap.NodeID, request creditRequest) (struct{}, error) {
+	found, isLeader := s.workers.Load(request.Set)
+	if !isLeader {
+		return struct{}{}, errNotLeader
+	}
+	if worker := found.(*setWorker); !worker.hasHardDisks.Load() {
+		return struct{}{}, worker.limiter.Wait(ctx, request.ShardBytes)
+	}
+	return struct{}{}, nil
+}
