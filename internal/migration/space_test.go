@@ -35,7 +35,7 @@ func TestDividedSlotGroupIsCompactedWhileOtherRangesMove(t *testing.T) {
 		var storedBytes, keptBytes int64
 		for _, descriptor := range extents {
 			if descriptor.Layout.Slots.Contains(moved.Last) {
-				storedBytes += descriptor.Length
+				storedBytes += descriptor.Length - descriptor.ListBytes
 			}
 		}
 		for _, version := range kept {

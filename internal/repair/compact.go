@@ -60,7 +60,7 @@ func (w *setWorker) getCompactionConditions(ctx context.Context) compactionCondi
 		writableCount: writableCount,
 		isDegraded:    writableCount < w.drives.CountMembers() || w.getOfflineMembers() != 0,
 		isRunActive:   isRunActive,
-		hasHardDisks: w.hasHardDisks.Load(),
+		hasHardDisks:  w.hasHardDisks.Load(),
 		unrecoverable: w.queue.summarize().unrecoverable,
 		isMoving:      func(slots clustermap.SlotRange) bool { return isRunActive && hasSealedSlot(states, slots) },
 		getSlotGroup: func(slot clustermap.Slot) clustermap.SlotRange {

@@ -1,0 +1,80 @@
+package repair_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/catalog/catalogtest"
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/drive/drivetest"
+	"github.com/poolstore/poolstore/internal/extent"
+)
+
+// putListedObjects is putObjects for an extent whose record list names the objects from firstListed on.
+func (f *fixture) putListedObjects(prefix string, count, size, firstListed int) {
+	data := f.generateData(count * size)
+	writer := f.Gateway.Extents.NewWriter(f.t.Context(), testSet, catalogtest.GetAllSlots(), int64(len(data)))
+	defer writer.Close()
+	for index := firstListed; index < count; index++ {
+		writer.AddRecordHint(extent.RecordHint{Bucket: testBucket, Key: fmt.Sprint(prefix, index)})
+	}
+	_, err := writer.Write(data)
+	require.NoError(f.t, err)
+	location, err := writer.Finish()
+	require.NoError(f.t, err)
+	for index := range count {
+		body := catalog.Body{Set: testSet, Location: location.Slice(int64(index*size), int64(size))}
+		f.putObject(fmt.Sprint(prefix, index), data[index*size:][:size], body)
+	}
+}
+
+// A scan of the partition would find the unlisted record at once.
+func TestCompactionFollowsTheRecordListAndScansOnlyForWhatItMisses(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.putListedObjects("key", 100, 20_000, 1)
+		source := f.getExtent("key0").ID
+		for index := 1; index < 70; index++ {
+			key := fmt.Sprint("key", index)
+			_, err := f.Gateway.Client.DeleteVersion(t.Context(), &catalog.DeleteRequest{Target: newTarget(key)})
+			require.NoError(t, err)
+			delete(f.bodies, key)
+		}
+		time.Sleep(10 * time.Second)
+		require.EqualValues(t, 20_000, f.getExtent("key0").LiveBytes)
+		require.Equal(t, source, f.getExtent("key0").ID)
+		hints, err := f.Gateway.Extents.ReadRecordHints(t.Context(), testSet, f.getExtent("key99"))
+		require.NoError(t, err)
+		require.Len(t, hints, 30)
+		require.Zero(t, f.requireHealth().DeadBytes)
+	})
+}
+
+func TestOldLayoutIsRewrittenOnHardDisksOnly(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		for index := range 3 {
+			f.putObjects(fmt.Sprint(index, "key"), 1, 3<<20) // It has no size hint, and so the cells of release 0.1.0.
+		}
+		require.True(t, new(f.getExtent("0key0")).HasSmallCells())
+		time.Sleep(15 * time.Minute)
+		require.Equal(t, 3, f.requireHealth().Count)
+
+		for id := clustermap.NodeID(1); id <= catalogtest.SetSize; id++ {
+			f.Nodes[id].FS.SetFaultHook(func(operation drivetest.Operation, name string) error {
+				if operation == drivetest.OperationRead && strings.HasPrefix(name, shardsDirectory) {
+					time.Sleep(15 * time.Millisecond)
+				}
+				return nil
+			})
+		}
+		f.runScrub()
+		require.Equal(t, 1, f.requireHealth().Count)
+		merged := f.getExtent("0key0")
+		require.False(t, merged.HasSmallCells())
+		require.Positive(t, merged.ListBytes)
+	})
+}
