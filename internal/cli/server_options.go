@@ -53,7 +53,7 @@ func (o *serverOptions) defineFlags(flags *pflag.FlagSet) {
 	flags.String(configFlag, "", "YAML `file` whose fields are named like these flags")
 	flags.StringVar(&o.Name, "name", "", "node name, unique in the cluster (default: the host name)")
 	flags.StringSliceVar(&o.Drives, "drives", nil, "one `directory` on each drive, comma-separated or repeated")
-	flags.StringVar(&o.CatalogDirectory, "catalog-dir", "", "`directory` on an SSD for the catalogs (default: each drive holds its own)")
+	flags.StringVar(&o.CatalogDirectory, "catalog-dir", "", "`directory` on an SSD for the catalogs and for staging new bodies (default: each drive holds its own)")
 	flags.StringVar(&o.Listen, "listen", ":9000", "`host:port` for S3, the admin API and the console")
 	flags.StringVar(&o.PeerListen, "peer-listen", ":"+defaultPeerPort, "`host:port` for node-to-node traffic")
 	flags.StringVar(&o.AdvertiseHost, "advertise-host", "", "`host` at which other nodes reach this one (default: that of --peer-listen, or the host name)")

@@ -230,7 +230,7 @@ func BenchmarkPack(b *testing.B) {
 					for index := range b.N {
 						time.Sleep(time.Duration(index)*time.Second/rate - time.Since(startTime))
 						sendTime := time.Now()
-						packer.AppendAsync(testSet, clustermap.Slot(rand.IntN(20*maxSlotGroupWidth)), body, func(_ record.Location, err error) {
+						packer.AppendAsync(testSet, Body{Slot: clustermap.Slot(rand.IntN(20 * maxSlotGroupWidth)), Data: body}, func(_ record.Location, err error) {
 							latencies[index], errs[index] = time.Since(sendTime), err
 							pending.Done()
 						})

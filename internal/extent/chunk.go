@@ -3,7 +3,9 @@ package extent
 import (
 	"fmt"
 	"io"
+	"slices"
 
+	"github.com/poolstore/poolstore/internal/extent/staging"
 	"github.com/poolstore/poolstore/internal/rpc"
 )
 
@@ -28,7 +30,7 @@ type chunk struct {
 	capacity int64
 	// allocatedLength, if not 0, is the logical length up to which the drives allocate their files with this write.
 	allocatedLength int64
-	buffer          []byte
+	buffers         [][]byte
 	shards          [][]byte
 }
 
@@ -51,19 +53,25 @@ func newChunk(extent *extentHandle, start, capacity int64) *chunk {
 		extent:   extent,
 		start:    start,
 		capacity: divideRoundingUp(capacity, extent.getStripeBytes()) * extent.getStripeBytes(),
-		buffer:   rpc.GetBuffer(int(extent.getChunkMemory(capacity))),
 		shards:   make([][]byte, len(extent.Members)),
 	}
-	shardBytes := len(c.buffer) / len(c.shards)
-	for shard := range c.shards {
-		c.shards[shard] = c.buffer[shard*shardBytes:][:shardBytes]
+	// Shards share buffers as far as those can be pooled.
+	shardBytes := int(extent.getChunkMemory(capacity)) / len(c.shards)
+	for shards := range slices.Chunk(c.shards, max(rpc.MaxPayloadBytes/max(shardBytes, 1), 1)) {
+		buffer := rpc.GetBuffer(len(shards) * shardBytes)
+		c.buffers = append(c.buffers, buffer)
+		for index := range shards {
+			shards[index] = buffer[index*shardBytes:][:shardBytes]
+		}
 	}
 	return c
 }
 
 func (c *chunk) release() {
-	rpc.ReleaseBuffer(c.buffer)
-	c.buffer, c.shards = nil, nil
+	for _, buffer := range c.buffers {
+		rpc.ReleaseBuffer(buffer)
+	}
+	c.buffers, c.shards = nil, nil
 }
 
 // getPayload returns the rest of the frame payload at an offset relative to the chunk.
@@ -80,6 +88,11 @@ func (c *chunk) appendData(data []byte) (copied int) {
 		c.length += int64(count)
 	}
 	return copied
+}
+
+// appendFragments continues the chunk from fragments, up to the logical offset end or their first gap.
+func (c *chunk) appendFragments(fragments staging.Fragments, end int64) {
+	fragments.VisitSpan(c.start+c.length, end, func(data []byte) { c.appendData(data) })
 }
 
 // copyData writes the chunk's logical bytes to dst.

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/drive"
 	"github.com/poolstore/poolstore/internal/rpc"
 )
 
@@ -29,9 +30,11 @@ const (
 
 // ClientConfig configures a Client.
 type ClientConfig struct {
-	Transport  *rpc.Transport
-	View       clustermap.View
-	Registry   Registry
+	Transport *rpc.Transport
+	View      clustermap.View
+	Registry  Registry
+	// SSD is set if this node's drives have their journals on it, and so presumably its peers' on theirs.
+	SSD        drive.FS
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
 }
@@ -42,8 +45,8 @@ type Client struct {
 	metrics       clientMetrics
 	streamBuffers *semaphore.Weighted
 	repairBuffers *semaphore.Weighted
+	spool         spool
 	sets          sync.Map // clustermap.SetID to *setClient
-	codes         sync.Map // [2]int{k, m} to reedsolomon.Encoder
 
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -63,6 +66,7 @@ func NewClient(config ClientConfig) *Client {
 		metrics:       newClientMetrics(config.Registerer),
 		streamBuffers: semaphore.NewWeighted(maxStreamBufferBytes),
 		repairBuffers: semaphore.NewWeighted(maxRepairBufferBytes),
+		spool:         spool{fs: config.SSD},
 		closing:       make(chan struct{}),
 	}
 	c.ctx, c.cancel = context.WithCancel(context.Background())

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/poolstore/poolstore/internal/drive/drivetest"
+	"github.com/poolstore/poolstore/internal/extent/staging"
 	"github.com/poolstore/poolstore/internal/record"
 )
 
@@ -156,7 +157,7 @@ func TestInventoryFindsAStaleLastStripe(t *testing.T) {
 		extent, err := set.openExtent(t.Context(), allSlots, extentOptions{})
 		require.NoError(t, err)
 		data := c.generateData(60_000)
-		_, err = newTailReplicator(set).replicateBatch(t.Context(), appendFragment(nil, fragment{extent.id, 0, data[:50_000]}))
+		_, err = newTailReplicator(set).replicateBatch(t.Context(), staging.AppendCopy(nil, extent.id, staging.Fragment{Data: data[:50_000]}))
 		require.NoError(t, err)
 		c.commitBody(data[:50_000], record.Location{{Extent: extent.id, Length: 50_000}})
 		descriptor := c.registry.listExtents()[0]

@@ -21,6 +21,8 @@ var (
 	ErrVerificationFailed = rpc.NewError("extent.verification_failed", "stored data differs from the written data")
 	// ErrNoSpace means that a drive of the set is full.
 	ErrNoSpace = rpc.NewError("extent.no_space", "drive is full")
+	// ErrStagingFull accompanies ErrUnavailable if bodies arrive faster than the drives write them.
+	ErrStagingFull = rpc.NewError("extent.staging_full", "staging is full")
 	// ErrClosed means that the Client, Packer, Writer or Reader was closed.
 	ErrClosed = errors.New("extent client is closed")
 
@@ -28,6 +30,8 @@ var (
 	errShuttingDown = fmt.Errorf("%w: %w", ErrUnavailable, ErrClosed)
 	// errFenced refuses an append to a shard that repair has taken over, or whose drive has restarted.
 	errFenced = rpc.NewError("extent.fenced", "shard no longer accepts appends")
+	// errNoStaging means that the SSD of a working drive has failed or is full.
+	errNoStaging = rpc.NewError("extent.no_staging", "staging SSD is not available")
 	// errNoDrive means that the node has no working drive of the set.
 	errNoDrive = rpc.NewError("extent.no_drive", "drive is not available")
 )

@@ -1,13 +1,11 @@
 package extent
 
 import (
-	"bytes"
 	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/poolstore/poolstore/internal/codec"
 	"github.com/poolstore/poolstore/internal/drive/drivetest"
 )
 
@@ -30,22 +28,6 @@ func FuzzFrame(f *testing.F) {
 	})
 }
 
-func encodeTestBatch(salt uint64, data []byte) []byte {
-	return encodeBatch([]journalEntry{{fragment: fragment{extent: 1, data: data}}}, salt)
-}
-
-func FuzzJournalSegment(f *testing.F) {
-	f.Add(encodeTestBatch(5, []byte("body"))[:64])
-	f.Fuzz(func(t *testing.T, segment []byte) {
-		entries, salt := decodeSegment(segment)
-		for _, entry := range entries {
-			decoded, _, isIntact := decodeEntry(segment[entry.position:], salt)
-			require.True(t, isIntact)
-			require.Equal(t, entry.fragment, decoded)
-		}
-	})
-}
-
 func FuzzRequests(f *testing.F) {
 	f.Add(encodeIntegers(1, 2, 0, 100, 1024))
 	f.Add(writeRequest{extent: 1, offset: frameBytes}.encodeSuffix())
@@ -58,20 +40,7 @@ func FuzzRequests(f *testing.F) {
 		if write, err := decodeWriteRequest(request); err == nil {
 			require.Equal(t, request, slices.Concat(write.frames, write.encodeSuffix()))
 		}
-		for _, decoded := range readFragments(codec.NewReader(request)) {
-			require.True(t, bytes.Contains(request, decoded.data))
-		}
 	})
-}
-
-func TestJournalSegmentSkipsCorruptBatchesAndEarlierUses(t *testing.T) {
-	corrupt := encodeTestBatch(5, []byte("corrupt"))
-	corrupt[batchHeaderBytes+entryHeaderBytes] ^= 1
-	entries, _ := decodeSegment(slices.Concat(
-		encodeTestBatch(5, []byte("first")), corrupt, encodeTestBatch(5, []byte("third")), encodeTestBatch(4, []byte("earlier use"))))
-	require.Len(t, entries, 2)
-	require.Equal(t, "first", string(entries[0].data))
-	require.Equal(t, "third", string(entries[1].data))
 }
 
 func TestUnknownDiskFormatIsRefused(t *testing.T) {

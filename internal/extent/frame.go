@@ -76,3 +76,13 @@ func digestFrames(frames []byte) (digest uint64) {
 func divideRoundingUp[T int | int64](dividend, divisor T) T {
 	return (dividend + divisor - 1) / divisor
 }
+
+// appendChecksum appends the CRC32C of dst from start on, with the initial value seed.
+func appendChecksum(dst []byte, start int, seed uint64) []byte {
+	return binary.BigEndian.AppendUint32(dst, crc32.Update(uint32(seed), castagnoli, dst[start:]))
+}
+
+func hasValidChecksum(encoded []byte, seed uint64) bool {
+	end := len(encoded) - crc32.Size
+	return binary.BigEndian.Uint32(encoded[end:]) == crc32.Update(uint32(seed), castagnoli, encoded[:end])
+}

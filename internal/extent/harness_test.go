@@ -155,7 +155,7 @@ type testCluster struct {
 	test           *testing.T
 	view           *testView
 	registry       *testRegistry
-	drives         []*drivetest.FS
+	drives, ssds   []*drivetest.FS // an SSD is nil if the member has none
 	servers        []*Server
 	writer, reader *Client
 	packer         *Packer
@@ -174,18 +174,32 @@ func skipIfShort(t *testing.T) {
 }
 
 func runCluster(t *testing.T, dataShards, parityShards int, scenario func(*testing.T, *testCluster)) {
+	runTestCluster(t, dataShards, parityShards, false, scenario)
+}
+
+// runStagedCluster gives each member and the writer an SSD.
+func runStagedCluster(t *testing.T, dataShards, parityShards int, scenario func(*testing.T, *testCluster)) {
+	runTestCluster(t, dataShards, parityShards, true, scenario)
+}
+
+func runTestCluster(t *testing.T, dataShards, parityShards int, isStaged bool, scenario func(*testing.T, *testCluster)) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		memberCount := dataShards + parityShards
 		c := &testCluster{
 			Cluster: rpctest.NewCluster(t, memberCount+2), test: t, view: newTestView(dataShards, parityShards),
 			registry: newTestRegistry(), source: rand.NewChaCha8([32]byte{}),
-			drives: make([]*drivetest.FS, memberCount), servers: make([]*Server, memberCount),
+			drives: make([]*drivetest.FS, memberCount), ssds: make([]*drivetest.FS, memberCount),
+			servers: make([]*Server, memberCount),
 		}
+		writerConfig := ClientConfig{Transport: c.GetTransport(getNodeID(memberCount)), View: c.view, Registry: c.registry}
 		for member := range memberCount {
+			if isStaged {
+				c.ssds[member], writerConfig.SSD = drivetest.NewFS(), drivetest.NewFS()
+			}
 			c.restartMember(member, drivetest.NewFS())
 		}
-		c.writer = NewClient(ClientConfig{Transport: c.GetTransport(getNodeID(memberCount)), View: c.view, Registry: c.registry})
+		c.writer = NewClient(writerConfig)
 		c.reader = NewClient(ClientConfig{Transport: c.GetTransport(getNodeID(memberCount + 1)), View: c.view, Registry: c.registry})
 		c.packer = NewPacker(c.writer)
 		defer func() {
@@ -210,12 +224,33 @@ func (c *testCluster) restartMember(member int, disk *drivetest.FS) {
 		c.servers[member].Close()
 	}
 	c.drives[member], c.servers[member] = disk, NewServer(ServerConfig{Transport: transport, Faults: &c.faults})
-	require.NoError(c.test, c.servers[member].AttachDrive(testSet, disk))
+	c.attachDrive(member, disk, c.ssds[member])
+}
+
+const stagingName = "staging"
+
+func (c *testCluster) attachDrive(member int, disk, ssd *drivetest.FS) {
+	config := DriveConfig{Set: testSet, FS: disk}
+	if ssd != nil {
+		config.Staging = &StagingDirectory{FS: ssd, Name: stagingName, Path: getAddress(member)}
+	}
+	require.NoError(c.test, c.servers[member].Attach(config))
+}
+
+// restartEmpty restarts a member with an empty drive, and an empty SSD if it has one.
+func (c *testCluster) restartEmpty(member int) {
+	if c.ssds[member] != nil {
+		c.ssds[member] = drivetest.NewFS()
+	}
+	c.restartMember(member, drivetest.NewFS())
 }
 
 // cutPower restarts a member. random decides which unsynced writes survive; with nil, none does.
 func (c *testCluster) cutPower(member int, random *rand.Rand) {
 	c.Crash(getAddress(member))
+	if c.ssds[member] != nil {
+		c.ssds[member] = c.ssds[member].CrashClone(random)
+	}
 	c.restartMember(member, c.drives[member].CrashClone(random))
 }
 
@@ -242,7 +277,7 @@ func (c *testCluster) commitBody(data []byte, location record.Location) {
 func (c *testCluster) packBody(slot clustermap.Slot, size int) error {
 	data := c.generateData(size)
 	borrowed := slices.Clone(data)
-	location, err := c.packer.Append(c.test.Context(), testSet, slot, borrowed)
+	location, err := c.packer.Append(c.test.Context(), testSet, Body{Slot: slot, Data: borrowed})
 	if clear(borrowed); err == nil {
 		c.commitBody(data, location)
 	}
@@ -305,13 +340,12 @@ func (c *testCluster) requireBodies(client *Client) {
 // requireBodiesWithout checks the bodies while the given members have empty drives.
 func (c *testCluster) requireBodiesWithout(members ...int) {
 	c.test.Helper()
-	drives := slices.Clone(c.drives)
 	for _, member := range members {
 		require.NoError(c.test, c.servers[member].AttachDrive(testSet, drivetest.NewFS()))
 	}
 	c.requireBodies(c.reader)
 	for _, member := range members {
-		require.NoError(c.test, c.servers[member].AttachDrive(testSet, drives[member]))
+		c.attachDrive(member, c.drives[member], c.ssds[member])
 	}
 }
 
@@ -361,12 +395,16 @@ func (c *testCluster) requireRepair(scope RepairScope) int64 {
 }
 
 // sumFileBytes returns the size of the files below directory on all drives.
-func (c *testCluster) sumFileBytes(directory string) (total int64) {
+func (c *testCluster) sumFileBytes(directory string) int64 {
+	return sumFileBytes(c.test, c.drives, directory)
+}
+
+func sumFileBytes(t *testing.T, disks []*drivetest.FS, directory string) (total int64) {
 	synctest.Wait()
-	for _, disk := range c.drives {
+	for _, disk := range disks {
 		for _, path := range disk.ListFiles(directory) {
 			content, err := readFile(disk, path)
-			require.NoError(c.test, err)
+			require.NoError(t, err)
 			total += int64(len(content))
 		}
 	}

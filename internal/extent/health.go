@@ -38,14 +38,19 @@ type memberHealth struct {
 	isDown atomic.Bool
 	// isFull keeps new extents off the drive. It still serves reads.
 	isFull atomic.Bool
+	// journalFill holds the member's last journalFill.
+	journalFill atomic.Int32
+	// stagingRetryTime is when the member may be sent pieces again, in Unix nanoseconds.
+	stagingRetryTime atomic.Int64
 	// writeAge is the age of the drive's oldest write at the last probe.
 	writeAge atomic.Int64
 
-	mutex          sync.Mutex
-	probeTime      time.Time     // when the last probe ended
-	probeDone      chan struct{} // set while a probe runs
-	penaltyEnd     time.Time
-	isUnresponsive bool
+	mutex      sync.Mutex
+	probeTime  time.Time     // when the last probe ended
+	probeDone  chan struct{} // set while a probe runs
+	penaltyEnd time.Time
+	// silenceTime is when the member became unresponsive, or zero while it responds.
+	silenceTime time.Time
 }
 
 // markDown steers traffic away from a member that is unresponsive, or slow if penalty is positive.
@@ -56,8 +61,9 @@ func (s *setClient) markDown(member uint8, cause error, penalty time.Duration) {
 	health.probeTime = time.Now()
 	if penalty > 0 {
 		health.penaltyEnd = time.Now().Add(penalty)
-	} else {
-		health.isUnresponsive = true
+	} else if health.silenceTime.IsZero() {
+		health.silenceTime = time.Now()
+		health.journalFill.Store(int32(journalHasRoom))
 	}
 	if !health.isDown.Swap(true) {
 		s.client.config.Logger.Info("avoiding a drive", "set", s.id, "member", member, "cause", cause)
@@ -122,7 +128,32 @@ func (s *setClient) isUnresponsive(member uint8) bool {
 	health := &s.health[member]
 	health.mutex.Lock()
 	defer health.mutex.Unlock()
-	return health.isUnresponsive
+	return !health.silenceTime.IsZero()
+}
+
+// getSilence returns for how long member has been unresponsive.
+func (s *setClient) getSilence(member uint8) time.Duration {
+	health := &s.health[member]
+	health.mutex.Lock()
+	defer health.mutex.Unlock()
+	if health.silenceTime.IsZero() {
+		return 0
+	}
+	return time.Since(health.silenceTime)
+}
+
+// getJournalFill returns the fill of the fullest member's journal.
+func (s *setClient) getJournalFill() (fill journalFill) {
+	for member := range s.health {
+		fill = max(fill, journalFill(s.health[member].journalFill.Load()))
+	}
+	return fill
+}
+
+func (s *setClient) probeMembers() {
+	for _, member := range s.listMembers() {
+		s.startProbe(member)
+	}
 }
 
 // startProbe probes member unless that was just done. It returns the running
@@ -153,7 +184,8 @@ func (s *setClient) runProbe(member uint8) {
 		writeAge := reader.Size()
 		health.isFull.Store(reader.Bool())
 		health.writeAge.Store(writeAge)
-		health.isUnresponsive = false
+		health.journalFill.Store(int32(reader.Byte()))
+		health.silenceTime = time.Time{}
 		if time.Duration(writeAge) < minStallTime && !time.Now().Before(health.penaltyEnd) {
 			health.isDown.Store(false)
 		}
@@ -195,6 +227,9 @@ func (s *setClient) isWideEnough(memberCount int) bool {
 
 // canFailOver reports whether a write that failed with err may succeed in a new extent.
 func (s *setClient) canFailOver(err error) bool {
+	if errors.Is(err, errNoStaging) {
+		return false // The journals are not bound to an extent, and every member was tried.
+	}
 	if errors.Is(err, ErrNoSpace) {
 		return s.isWideEnough(len(slices.DeleteFunc(s.listMembers(), func(member uint8) bool { return !s.isWritable(member) })))
 	}

@@ -171,9 +171,5 @@ func (m *Maintainer) callAllMembers(ctx context.Context, method rpc.Method, requ
 // RequestClose asks the Packers on the set's nodes to close their extents with IDs
 // from first to last, inclusive. The request may be lost.
 func (m *Maintainer) RequestClose(first, last record.ExtentID) {
-	for _, member := range m.set.listMembers() {
-		if node := m.set.getNode(member); node != 0 {
-			m.set.client.config.Transport.Send(node, rpc.ClassInteractive, methodRequestClose, encodeIntegers(int64(m.set.id), int64(first), int64(last)))
-		}
-	}
+	m.set.requestClose(rpc.ClassInteractive, first, last)
 }

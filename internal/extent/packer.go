@@ -18,8 +18,7 @@ import (
 const (
 	// MaxPackedBytes is the size limit of a body given to a Packer.
 	MaxPackedBytes = 16 << 20
-	// maxSmallBodyBytes is the largest body that is acknowledged from the journals alone.
-	// A larger one waits for its full stripes, and only its remainder is journaled.
+	// maxSmallBodyBytes is the largest body that is journaled as plain copies, in batches with others.
 	maxSmallBodyBytes = 64 << 10
 	// maxPendingBytes bounds the bodies that wait for their acknowledgement.
 	maxPendingBytes = 256 << 20
@@ -29,24 +28,34 @@ const (
 	appendOverheadBytes = 256
 )
 
+// Body is what a Packer appends.
+type Body struct {
+	Slot clustermap.Slot
+	// Hint goes into the extent's record list, unless it is zero.
+	Hint RecordHint
+	Data []byte
+}
+
 // Packer appends bodies to shared extents, one per slot group. A node has one.
 type Packer struct {
-	client  *Client
-	pending *semaphore.Weighted
-	ctx     context.Context
-	cancel  context.CancelFunc
-	running sync.WaitGroup
+	client   *Client
+	isStaged bool
+	// These bound the bodies that wait, and the stripes that are assembled from the journals.
+	appendMemory, flushMemory *semaphore.Weighted
+	ctx                       context.Context
+	cancel                    context.CancelFunc
+	running                   sync.WaitGroup
 
 	afterBatch atomic.Pointer[func(clustermap.SetID)]
 
 	// mutex is held for reading while a request is queued, so none is queued after Close.
-	mutex   sync.RWMutex
-	lanes   map[laneKey]*lane
-	closing chan struct{}
+	mutex      sync.RWMutex
+	setPackers map[packerKey]*setPacker
+	closing    chan struct{}
 }
 
-// laneKey keeps small bodies apart, so that they never wait for the stripes of large ones.
-type laneKey struct {
+// packerKey keeps small bodies apart, so that they never wait for the stripes of large ones.
+type packerKey struct {
 	set     clustermap.SetID
 	isSmall bool
 }
@@ -54,21 +63,29 @@ type laneKey struct {
 type appendRequest struct {
 	set         *setClient
 	slot        clustermap.Slot
+	hint        RecordHint
 	body        []byte
-	done        func(record.Location, error)
+	done        func(record.Location, error) // nil for a block of the record list
 	failovers   int
-	isBodyOwned bool // the extent may keep body after done has run
+	refusalTime time.Time // when the journals first had no room for it
+	isBodyOwned bool      // the extent may keep body after done has run
 
 	offset int64
-	// The request is durable when its extent is flushed up to flushEnd and journaled up to journalEnd.
+	// The request is durable when its extent is flushed up to flushEnd and journaled up to journalEnd, and isStaging is false.
 	flushEnd, journalEnd int64
+	isStaging            bool
 }
 
 // NewPacker returns a Packer. It starts a goroutine for each set that it writes to.
 func NewPacker(client *Client) *Packer {
-	p := &Packer{client: client, pending: semaphore.NewWeighted(maxPendingBytes), lanes: map[laneKey]*lane{}, closing: make(chan struct{})}
+	p := &Packer{
+		client: client, isStaged: client.config.SSD != nil,
+		appendMemory: semaphore.NewWeighted(maxPendingBytes), flushMemory: semaphore.NewWeighted(maxFlushMemoryBytes),
+		setPackers: map[packerKey]*setPacker{}, closing: make(chan struct{}),
+	}
 	p.ctx, p.cancel = context.WithCancel(client.ctx)
 	client.config.Transport.HandleMessage(methodRequestClose, p.handleRequestClose)
+	client.config.Transport.Handle(methodAppendBody, p.handleAppendBody)
 	return p
 }
 
@@ -78,22 +95,22 @@ func getAppendCost(body []byte) int64 {
 
 // Append returns when body would survive the loss of any m drives of set. If ctx
 // ends first, the Packer may still be reading body, which must then not be reused.
-func (p *Packer) Append(ctx context.Context, set clustermap.SetID, slot clustermap.Slot, body []byte) (record.Location, error) {
+func (p *Packer) Append(ctx context.Context, set clustermap.SetID, body Body) (record.Location, error) {
 	target, err := p.client.awaitSet(ctx, set)
 	if err != nil {
 		return nil, err
 	}
-	cost := getAppendCost(body)
+	cost := getAppendCost(body.Data)
 	if err := target.pendingAppends.Acquire(ctx, cost); err != nil {
 		return nil, err
 	}
-	if err := p.pending.Acquire(ctx, cost); err != nil {
+	if err := p.appendMemory.Acquire(ctx, cost); err != nil {
 		target.pendingAppends.Release(cost)
 		return nil, err
 	}
 	var location record.Location
 	result := make(chan error, 1)
-	p.submitRequest(&appendRequest{set: target, slot: slot, body: body, done: func(appended record.Location, err error) {
+	p.submitRequest(&appendRequest{set: target, slot: body.Slot, hint: body.Hint, body: body.Data, done: func(appended record.Location, err error) {
 		location = appended
 		result <- err
 	}})
@@ -107,23 +124,23 @@ func (p *Packer) Append(ctx context.Context, set clustermap.SetID, slot clusterm
 
 // AppendAsync is Append without blocking: a full queue gives rpc.ErrOverloaded. The Packer
 // keeps body, which must never change. done must not block, and may run before AppendAsync returns.
-func (p *Packer) AppendAsync(set clustermap.SetID, slot clustermap.Slot, body []byte, done func(record.Location, error)) {
+func (p *Packer) AppendAsync(set clustermap.SetID, body Body, done func(record.Location, error)) {
 	target, err := p.client.findSet(set)
-	if err == nil && !p.tryReserveMemory(target, getAppendCost(body)) {
+	if err == nil && !p.tryReserveMemory(target, getAppendCost(body.Data)) {
 		err = fmt.Errorf("%w: %w: too many bytes are waiting to be packed", ErrUnavailable, rpc.ErrOverloaded)
 	}
 	if err != nil {
 		done(nil, err)
 		return
 	}
-	p.submitRequest(&appendRequest{set: target, slot: slot, body: body, done: done, isBodyOwned: true})
+	p.submitRequest(&appendRequest{set: target, slot: body.Slot, hint: body.Hint, body: body.Data, done: done, isBodyOwned: true})
 }
 
 func (p *Packer) tryReserveMemory(set *setClient, cost int64) bool {
 	if !set.pendingAppends.TryAcquire(cost) {
 		return false
 	}
-	if !p.pending.TryAcquire(cost) {
+	if !p.appendMemory.TryAcquire(cost) {
 		set.pendingAppends.Release(cost)
 		return false
 	}
@@ -163,16 +180,16 @@ func (p *Packer) submitRequest(request *appendRequest) {
 	if size := len(request.body); size > MaxPackedBytes {
 		err = fmt.Errorf("body of %d bytes exceeds the packing limit of %d bytes", size, MaxPackedBytes)
 	} else if size > 0 {
-		if err = p.queueRequest(laneKey{request.set.id, size <= maxSmallBodyBytes}, request); err == nil {
+		if err = p.queueRequest(packerKey{request.set.id, size <= maxSmallBodyBytes}, request); err == nil {
 			return
 		}
 	}
 	p.completeRequest(request, nil, err)
 }
 
-func (p *Packer) queueRequest(key laneKey, request *appendRequest) error {
+func (p *Packer) queueRequest(key packerKey, request *appendRequest) error {
 	p.mutex.RLock()
-	if target := p.lanes[key]; target != nil && !isDone(p.closing) {
+	if target := p.setPackers[key]; target != nil && !isDone(p.closing) {
 		target.queueRequest(request)
 		p.mutex.RUnlock()
 		return nil
@@ -184,16 +201,19 @@ func (p *Packer) queueRequest(key laneKey, request *appendRequest) error {
 	if isDone(p.closing) {
 		return errShuttingDown
 	}
-	if p.lanes[key] == nil {
-		p.lanes[key] = newLane(p, request.set, key.isSmall)
-		p.running.Go(p.lanes[key].run)
+	if p.setPackers[key] == nil {
+		p.setPackers[key] = newSetPacker(p, request.set, key.isSmall)
+		p.running.Go(p.setPackers[key].run)
 	}
-	p.lanes[key].queueRequest(request)
+	p.setPackers[key].queueRequest(request)
 	return nil
 }
 
 func (p *Packer) completeRequest(request *appendRequest, location record.Location, err error) {
-	p.pending.Release(getAppendCost(request.body))
+	if request.done == nil {
+		return
+	}
+	p.appendMemory.Release(getAppendCost(request.body))
 	request.set.pendingAppends.Release(getAppendCost(request.body))
 	request.done(location, err)
 }
@@ -201,8 +221,15 @@ func (p *Packer) completeRequest(request *appendRequest, location record.Locatio
 func (p *Packer) handleRequestClose(_ clustermap.NodeID, request []byte) {
 	reader := codec.NewReader(request)
 	setID, first, last := clustermap.SetID(reader.Uvarint()), readExtentID(reader), readExtentID(reader)
+	if reader.Finish() == nil {
+		p.CloseExtents(setID, first, last)
+	}
+}
+
+// CloseExtents makes the Packer close its extents of a set with IDs from first to last, inclusive, within a second.
+func (p *Packer) CloseExtents(setID clustermap.SetID, first, last record.ExtentID) {
 	set, err := p.client.findSet(setID)
-	if err != nil || reader.Finish() != nil {
+	if err != nil {
 		return
 	}
 	set.mutex.RLock()

@@ -14,7 +14,9 @@ import (
 	"github.com/poolstore/poolstore/internal/record"
 )
 
-func awaitIdleClose() { time.Sleep(maxIdleTime + 3*maintenanceInterval) }
+func awaitIdleClose() {
+	time.Sleep(choosePackingPolicy(false, true).maxIdleTime + 3*maintenanceInterval)
+}
 
 func TestPackedBodiesAreFullyProtectedWhenAcknowledged(t *testing.T) {
 	runCluster(t, 4, 2, func(_ *testing.T, c *testCluster) {
@@ -58,7 +60,7 @@ func TestBatchCostsOneSyncPerJournalHoweverManyExtentsItTouches(t *testing.T) {
 		var pending sync.WaitGroup
 		for group := range 64 {
 			pending.Add(1)
-			c.packer.AppendAsync(testSet, clustermap.Slot(group*maxSlotGroupWidth), make([]byte, 1024), func(_ record.Location, err error) {
+			c.packer.AppendAsync(testSet, Body{Slot: clustermap.Slot(group * maxSlotGroupWidth), Data: make([]byte, 1024)}, func(_ record.Location, err error) {
 				assert.NoError(t, err)
 				pending.Done()
 			})
@@ -123,7 +125,7 @@ func TestJournalStaysBoundedWhileOneExtentGrowsSlowly(t *testing.T) {
 			require.NoError(t, c.packBody(60_000, 100))
 			c.packBodies(16, maxSmallBodyBytes, 1)
 		}
-		require.Less(t, c.sumFileBytes(journalDirectory)/3, int64(2*minCompactedJournalBytes))
+		require.Less(t, c.sumFileBytes(journalDirectory)/3, int64(64<<20))
 		c.Crash(c.getWriterAddress())
 		c.cutPower(2, nil)
 		c.requireBodiesWithout(0, 1)

@@ -4,6 +4,7 @@ import (
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/codec"
 	"github.com/poolstore/poolstore/internal/drive"
+	"github.com/poolstore/poolstore/internal/extent/staging"
 	"github.com/poolstore/poolstore/internal/record"
 	"github.com/poolstore/poolstore/internal/rpc"
 )
@@ -26,6 +27,7 @@ const (
 	methodRequestClose
 	methodRewrite
 	methodCommitRepair
+	methodAppendBody
 )
 
 // Every request ends with the wire version, the set ID and the drive.Class. Parameters follow the
@@ -119,23 +121,5 @@ func decodeWriteRequest(encoded []byte) (writeRequest, error) {
 	return request, reader.Finish()
 }
 
-// fragment is a span of an extent's logical bytes.
-type fragment struct {
-	extent record.ExtentID
-	offset int64
-	data   []byte
-}
-
-func (f fragment) getEnd() int64 { return f.offset + int64(len(f.data)) }
-
-func appendFragment(dst []byte, f fragment) []byte {
-	return codec.AppendBytes(codec.AppendUvarint(codec.AppendUvarint(dst, f.extent), f.offset), f.data)
-}
-
-// readFragments reads fragments up to the end of reader.
-func readFragments(reader *codec.Reader) (fragments []fragment) {
-	for reader.Len() > 0 {
-		fragments = append(fragments, fragment{readExtentID(reader), reader.Size(), reader.Bytes()})
-	}
-	return fragments
-}
+// endOfExtent is above every logical offset.
+const endOfExtent = staging.EndOfExtent

@@ -39,7 +39,8 @@ type rangeRead struct {
 	rangeCount int
 
 	mutex  sync.Mutex
-	missed []piece // not returned by their data shard
+	staged []piece // probably in the journals alone
+	missed []piece // not returned by their data shard or the journals
 	errors []error
 }
 
@@ -75,6 +76,9 @@ func (c *Client) ReadRanges(ctx context.Context, set clustermap.SetID, ranges []
 	read := &rangeRead{set: target, rangeCount: len(ranges)}
 	requests := read.planRequests(read.resolveExtents(ctx, ranges), ranges, dst)
 	runConcurrently(len(requests), maxConcurrentRequests, func(index int) { read.fetchPieces(ctx, requests[index]) })
+	if len(read.staged) > 0 {
+		read.readStaged(ctx)
+	}
 	if len(read.missed) > 0 {
 		read.recoverMissed(ctx)
 	}
@@ -159,15 +163,20 @@ func (r *rangeRead) planRequests(extents []*extentHandle, ranges []record.Range,
 		for len(remaining) > 0 {
 			shard, _, length := extent.locateOffset(offset)
 			length = min(length, len(remaining))
+			next := piece{extent, offset, remaining[:length], index}
+			offset, remaining = next.getEnd(), remaining[length:]
+			if stagedFrom := extent.stagedFrom.Load(); stagedFrom > 0 && next.offset >= stagedFrom-1 {
+				r.staged = append(r.staged, next)
+				continue
+			}
 			member := extent.Members[shard]
 			request := latest[member]
 			if request == nil || request.size+length > maxReadRequestBytes {
 				request = &pieceRequest{member: member}
 				latest[member], requests = request, append(requests, request)
 			}
-			request.pieces = append(request.pieces, piece{extent, offset, remaining[:length], index})
+			request.pieces = append(request.pieces, next)
 			request.size += length + pieceOverheadBytes
-			offset, remaining = offset+int64(length), remaining[length:]
 		}
 	}
 	return requests
@@ -185,24 +194,33 @@ func chooseClass(size int) rpc.Class {
 
 // fetchPieces reads pieces from their data shard, and adds to missed those that it does not get in time.
 func (r *rangeRead) fetchPieces(ctx context.Context, request *pieceRequest) {
-	missed := request.pieces
-	if reply := r.set.requestPieces(ctx, request); reply != nil {
-		missed = nil
-		data := reply[len(request.pieces):]
-		for index, requested := range request.pieces {
-			if reply[index] == 1 {
-				copy(requested.dst, data)
-			} else {
-				missed = append(missed, requested)
-			}
-			data = data[len(requested.dst):]
-		}
-		rpc.ReleaseBuffer(reply)
+	reply := r.set.requestPieces(ctx, request)
+	if reply == nil {
+		r.addMissed(request.pieces, nil)
+		return
 	}
-	if len(missed) > 0 {
+	defer rpc.ReleaseBuffer(reply)
+	var missed, staged []piece
+	data := reply[len(request.pieces):]
+	for index, requested := range request.pieces {
+		switch reply[index] {
+		case pieceRead:
+			copy(requested.dst, data)
+		case pieceAbsent:
+			staged = append(staged, requested)
+		default:
+			missed = append(missed, requested)
+		}
+		data = data[len(requested.dst):]
+	}
+	r.addMissed(missed, staged)
+}
+
+func (r *rangeRead) addMissed(missed, staged []piece) {
+	if len(missed)+len(staged) > 0 {
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
-		r.missed = append(r.missed, missed...)
+		r.missed, r.staged = append(r.missed, missed...), append(r.staged, staged...)
 	}
 }
 

@@ -18,6 +18,8 @@ const (
 	maxRecoveryAttempts = 4
 )
 
+func (p piece) getEnd() int64 { return p.offset + int64(len(p.dst)) }
+
 // getRows returns the span of frame indexes that holds the piece in its shard.
 func (p piece) getRows() (first, end int64) {
 	_, position, _ := p.extent.locateOffset(p.offset)
@@ -56,7 +58,7 @@ func findWindowSpan(pieces []piece) (span windowSpan, count int) {
 			break
 		}
 		span.endRow = max(span.endRow, endRow)
-		span.start, span.end = min(span.start, next.offset), max(span.end, next.offset+int64(len(next.dst)))
+		span.start, span.end = min(span.start, next.offset), max(span.end, next.getEnd())
 	}
 	return span, count
 }
@@ -130,7 +132,7 @@ func (w *window) fillPiece(missed piece) bool {
 	minFill := int(missed.offset%w.extent.getStripeBytes()) + len(missed.dst)
 	isFilled := slices.ContainsFunc(w.listFills(firstRow, minFill), func(fill int) bool {
 		return w.readCell(missed.dst, missed.offset, fill)
-	}) || readFromFragments(w.fragments, missed.dst, missed.offset)
+	}) || w.staged.GetFragments().ReadAt(missed.dst, missed.offset)
 	if isFilled {
 		w.extent.set.client.metrics.recoveredBytes.Add(float64(len(missed.dst)))
 	}

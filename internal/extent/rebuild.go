@@ -279,7 +279,9 @@ func (r *rebuild) repairWindow(ctx context.Context, start, end int64) error {
 	extent := r.extent
 	stripes := newChunk(extent, start, end-start)
 	defer stripes.release()
-	stored := newWindow(extent, windowSpan{stripes.getFirstFrame(), extent.countFrames(0, start+stripes.capacity), start, end})
+	stored := newWindow(extent, windowSpan{
+		firstRow: stripes.getFirstFrame(), endRow: extent.countFrames(0, start+stripes.capacity), start: start, end: end,
+	})
 	defer stored.release()
 	members := slices.DeleteFunc(extent.set.listMembers(), func(member uint8) bool { return r.memberErrors[member] != nil })
 	unreachable := stored.load(ctx, members, func() bool { return false })
@@ -296,6 +298,12 @@ func (r *rebuild) repairWindow(ctx context.Context, start, end int64) error {
 	r.forEachShard(ctx, func(ctx context.Context, shard int) error {
 		return r.writeDifferences(ctx, shard, stripes, stored.frames[shard], lostStripes)
 	})
+	if count, _ := r.countFailedShards(ctx); count > 0 {
+		// The stripes lack a shard, so the journals keep their pieces. Without room for more, the next repair tries again.
+		if err := stored.restageFragments(ctx); err != nil {
+			extent.set.client.config.Logger.Warn("cannot restore the protection of staged bytes", "extent", extent, "error", err)
+		}
+	}
 	if len(lostStripes) == 0 {
 		return nil
 	}
@@ -316,7 +324,7 @@ func (w *window) decodeStripes(dst *chunk, length int64) (lostStripes []int) {
 		slices.Sort(fills) // Every repair chooses the same one of two versions.
 		if index := slices.IndexFunc(fills, func(fill int) bool { return fill <= len(buffer) && w.readStripe(buffer[:fill], offset) }); index >= 0 {
 			stripe = buffer[:fills[index]]
-		} else if !readFromFragments(w.fragments, stripe, offset) {
+		} else if !w.staged.GetFragments().ReadAt(stripe, offset) {
 			lostStripes = append(lostStripes, int((offset-dst.start)/stripeBytes))
 		}
 		dst.appendData(stripe)

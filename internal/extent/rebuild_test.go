@@ -14,6 +14,7 @@ import (
 
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/drive/drivetest"
+	"github.com/poolstore/poolstore/internal/extent/staging"
 	"github.com/poolstore/poolstore/internal/record"
 	"github.com/poolstore/poolstore/internal/rpc/rpctest"
 	"github.com/poolstore/poolstore/internal/wait"
@@ -50,7 +51,7 @@ func TestRepairUsesATailOnADriveOutsideANarrowExtent(t *testing.T) {
 
 		// The files have their full size, but a power loss has torn their first stripe.
 		data := c.generateData(300_000)
-		_, err = set.callMember(t.Context(), 0, 0, methodAppendTails, appendFragment(nil, fragment{narrow.id, 0, data}), nil)
+		_, err = set.callMember(t.Context(), 0, 0, methodAppendTails, staging.AppendCopy(nil, narrow.id, staging.Fragment{Data: data}), primaryCopy)
 		require.NoError(t, err)
 		c.commitBody(data, record.Location{{Extent: narrow.id, Length: 300_000}})
 		stripes := newChunk(narrow, 0, 300_000)
@@ -143,12 +144,13 @@ func TestRepairWithTooFewReachableDrivesLeavesNoHole(t *testing.T) {
 // TestRandomFaultsLoseNoCommittedBody runs writers against crashes, pauses and
 // repairs that take extents away from writers that are still alive.
 func TestRandomFaultsLoseNoCommittedBody(t *testing.T) {
-	for seed := range uint64(*seedCount) {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+	for index := range uint64(2 * *seedCount) {
+		seed, isStaged := index/2, index%2 == 1
+		t.Run(fmt.Sprintf("%d staged=%v", seed, isStaged), func(t *testing.T) {
 			if seed >= 2 {
 				skipIfShort(t)
 			}
-			runCluster(t, 3+int(seed%2), 2, func(_ *testing.T, c *testCluster) {
+			runTestCluster(t, 3+int(seed%2), 2, isStaged, func(_ *testing.T, c *testCluster) {
 				random := rand.New(rand.NewPCG(seed, 0))
 				c.SetConditions(rpctest.Conditions{Jitter: 20 * time.Millisecond, DuplicateMessages: 0.1, DuplicateRequests: 0.01})
 				stopWriters := startRandomWriters(c, seed)
@@ -164,7 +166,7 @@ func TestRandomFaultsLoseNoCommittedBody(t *testing.T) {
 				}
 				for range 2 {
 					for _, member := range random.Perm(len(c.drives))[:2] {
-						c.restartMember(member, drivetest.NewFS())
+						c.restartEmpty(member)
 					}
 					awaitReconnection()
 					c.requireSoundInventory()

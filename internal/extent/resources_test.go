@@ -213,7 +213,7 @@ func TestOneSetTakesAtMostItsShareOfThePackersMemory(t *testing.T) {
 		body := make([]byte, MaxPackedBytes)
 		for range maxPendingBytes / MaxPackedBytes {
 			pending.Add(1)
-			c.packer.AppendAsync(testSet, 0, body, func(_ record.Location, err error) {
+			c.packer.AppendAsync(testSet, Body{Data: body}, func(_ record.Location, err error) {
 				if errorMatches(err, rpc.ErrOverloaded) {
 					refusedCount.Add(1)
 				}
@@ -221,8 +221,8 @@ func TestOneSetTakesAtMostItsShareOfThePackersMemory(t *testing.T) {
 			})
 		}
 		const freeBytes = maxPendingBytes - maxSetPendingBytes
-		require.True(t, c.packer.pending.TryAcquire(freeBytes))
-		c.packer.pending.Release(freeBytes)
+		require.True(t, c.packer.appendMemory.TryAcquire(freeBytes))
+		c.packer.appendMemory.Release(freeBytes)
 		require.Positive(t, refusedCount.Load())
 		c.setFaultHooks(func(drivetest.Operation, string) error { return syscall.EIO })
 		close(resumed)

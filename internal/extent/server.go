@@ -35,6 +35,8 @@ type DriveConfig struct {
 	FS   drive.FS
 	// IsHung, if set, makes the drive refuse all requests while it returns true.
 	IsHung func() bool
+	// Staging, if set, holds the drive's journal instead of FS.
+	Staging *StagingDirectory
 }
 
 // Server serves the shard files and tail journals of a node's drives.
@@ -172,17 +174,10 @@ func (s *Server) handleAppendTails(_ clustermap.NodeID, request []byte, respond 
 		respond(nil, err)
 		return
 	}
-	done := func(err error) {
+	target.journal.appendPieces(body, func(err error) {
 		respond(nil, err)
 		target.finishRequest(request)
-	}
-	reader := codec.NewReader(body)
-	fragments := readFragments(reader)
-	if err := reader.Finish(); err != nil {
-		done(err)
-		return
-	}
-	target.journal.appendFragments(fragments, done)
+	})
 }
 
 func (s *Server) handleReleaseTail(_ clustermap.NodeID, request []byte) {

@@ -15,9 +15,9 @@ import (
 
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/drive"
+	"github.com/poolstore/poolstore/internal/extent/staging"
 	"github.com/poolstore/poolstore/internal/record"
 	"github.com/poolstore/poolstore/internal/rpc"
-	"github.com/poolstore/poolstore/internal/wait"
 )
 
 const maxCachedExtents = 8192
@@ -53,6 +53,10 @@ type extentHandle struct {
 	listBytes int64
 	// tail has the bytes that this node's Packer has not written as stripes yet.
 	tail memoryTail
+	// stagedFrom is 1 more than the offset from which this node's Packer has bytes only in the journals, or 0.
+	stagedFrom atomic.Int64
+	// primaryHolder is 1 more than the member that got this node's last primary copy, or 0.
+	primaryHolder atomic.Int32
 	// isRevoked tells this node's Packer to stop appending to the extent.
 	isRevoked atomic.Bool
 }
@@ -84,6 +88,12 @@ func (s *setClient) getNode(member uint8) clustermap.NodeID {
 	return 0
 }
 
+// findLocalMember returns the member that is on this node, or -1.
+func (s *setClient) findLocalMember() int {
+	self := s.client.config.Transport.GetNodeID()
+	return slices.IndexFunc(s.listMembers(), func(member uint8) bool { return s.getNode(member) == self })
+}
+
 // callMember sends data and parameters to the drive of member, and notes an unreachable drive.
 func (s *setClient) callMember(ctx context.Context, member uint8, class rpc.Class, method rpc.Method, data, parameters []byte) (reply []byte, err error) {
 	node, suffix := s.getNode(member), s.requestSuffix
@@ -104,8 +114,14 @@ func (s *setClient) recordFailure(member uint8, err error) error {
 	if isUnreachable && !isTransient {
 		s.markDown(member, err, 0)
 	}
-	if errors.Is(err, ErrNoSpace) {
+	switch {
+	case errors.Is(err, errNoStaging):
+		s.avoidStaging(member, stagingPenalty)
+	case errors.Is(err, ErrNoSpace):
 		s.health[member].isFull.Store(true)
+	case errors.Is(err, ErrStagingFull):
+		s.avoidStaging(member, fullJournalPenalty)
+		s.health[member].journalFill.Store(int32(journalFull))
 	}
 	return fmt.Errorf("member %d of set %d: %w", member, s.id, err)
 }
@@ -114,16 +130,11 @@ func (s *setClient) newHandle(id record.ExtentID, layout Layout) (*extentHandle,
 	if err := layout.validate(len(s.health)); err != nil {
 		return nil, err
 	}
-	shape := [2]int{layout.DataShards, layout.ParityShards}
-	code, exists := s.client.codes.Load(shape)
-	if !exists {
-		created, err := reedsolomon.New(layout.DataShards, layout.ParityShards, reedsolomon.WithMaxGoroutines(1))
-		if err != nil {
-			return nil, fmt.Errorf("create a %d+%d code: %w", layout.DataShards, layout.ParityShards, err)
-		}
-		code, _ = s.client.codes.LoadOrStore(shape, created)
+	code, err := staging.GetCode(layout.DataShards, layout.ParityShards)
+	if err != nil {
+		return nil, err
 	}
-	return &extentHandle{Layout: layout, set: s, id: id, code: code.(reedsolomon.Encoder)}, nil
+	return &extentHandle{Layout: layout, set: s, id: id, code: code}, nil
 }
 
 func (s *setClient) findCachedExtent(id record.ExtentID) *extentHandle {
@@ -234,7 +245,7 @@ func (e *extentHandle) writeChunk(ctx context.Context, data *chunk, flags writeF
 		if len(frames) == 0 && request.offset == 0 {
 			return nil
 		}
-		for backoff := (wait.Backoff{Min: 5 * time.Millisecond, Max: 200 * time.Millisecond}); ; {
+		for backoff := newOverloadBackoff(); ; {
 			_, err := e.set.callMember(ctx, e.Members[shard], rpc.ClassBulk, method, frames, parameters)
 			if !errors.Is(err, rpc.ErrOverloaded) || backoff.Sleep(ctx) != nil {
 				return err

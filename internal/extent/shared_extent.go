@@ -2,58 +2,65 @@ package extent
 
 import (
 	"bytes"
-	"errors"
+	"context"
 	"slices"
 	"time"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/extent/staging"
 	"github.com/poolstore/poolstore/internal/record"
 )
 
-const (
-	// flushBytes is how much journaled data an extent collects before it writes stripes.
-	flushBytes = 500 << 10
-	// maxUnflushedBytes bounds an extent's tail: appends beyond it wait for their stripes.
-	maxUnflushedBytes    = 8 * flushBytes
-	maxSmallExtentBytes  = 64 << 20
-	maxMediumExtentBytes = 256 << 20
-	// commitGracePeriod lets callers commit their records before the extent is
-	// closed, after which it could be dropped as unreferenced.
-	commitGracePeriod = time.Second
-)
+// commitGracePeriod lets callers commit their records before the extent is
+// closed, after which it could be dropped as unreferenced.
+const commitGracePeriod = time.Second
 
-// sharedExtent is a lane's state for one extent. extentHandle is nil while the extent is being opened.
+// sharedExtent is a setPacker's state for one extent. extentHandle is nil while the extent is being opened.
+//
+//	0           flushed      written          acknowledged        length
+//	| in synced stripes | in stripes | only in the journals | waiting |
+//
+// Every byte below acknowledged is in a synced stripe, or in the journals with protection against the
+// loss of m members. The journals release only what is below flushed. After any failure the extent is closed at
+// acknowledged, and repair completes it from the journals, so a writer never writes a stripe twice.
 type sharedExtent struct {
 	*extentHandle
-	lane       *lane
+	packer     *setPacker
 	group      clustermap.SlotRange
 	ownedSlots int
 	openTime   time.Time
 	activeTime time.Time
+	list       recordList
 
-	length       int64
-	acknowledged int64
-	// flushed bytes are in synced stripes. The journals have the fragments up to journaled.
-	flushed, journaled int64
+	flushed, written, acknowledged, length int64
+	// journaled is the end of the plain copies that the journals have synced.
+	journaled int64
 	// flushEnd and journalEnd are what the waiting requests need of flushed and journaled.
 	flushEnd, journalEnd int64
 	waiting              []*appendRequest // in offset order
-	holders              []bool           // by member: whether it was sent a fragment
+	holders              MemberSet        // the members that were sent a piece
+	stagingCount         int              // of the waiting requests whose pieces are being sent
+	fragmentCount        int              // since the last sync of stripes
 
-	isTouched  bool // used by lane.startBatch
-	isFlushing bool
-	isRetired  bool // takes no more appends
-	isComplete bool // the last stripe is written
-	isClosed   bool
-	failure    error
+	cancelFlush context.CancelFunc // set while stripes are being written
+	isTouched   bool               // used by setPacker.startBatch
+	isUrgent    bool               // the full stripes are due, however few they are
+	isRetired   bool               // takes no more appends
+	isComplete  bool               // the last stripe is written
+	isClosed    bool
+	// failure is that of a write of stripes, or the loss of a member. stagingFailure is that of a waiting request.
+	failure, stagingFailure error
 }
 
 func (e *sharedExtent) countOwnedSlots() int {
-	return countOwnedSlots(e.lane.set.client.config.View.GetMap(), e.lane.set.id, e.group)
+	return countOwnedSlots(e.packer.set.client.config.View.GetMap(), e.packer.set.id, e.group)
 }
 
-func (e *sharedExtent) isFull() bool {
-	return e.length >= maxMediumExtentBytes || e.lane.isSmall && e.length >= maxSmallExtentBytes
+// canAppend reports whether the extent takes a body of size bytes.
+func (e *sharedExtent) canAppend(size int) bool {
+	// Bodies that are too tiny to fill a stripe with that many fragments end the extent.
+	return !e.isRevoked.Load() && e.fragmentCount < 2*maxStagedFragments &&
+		(e.length == 0 || e.length+int64(size) <= e.packer.policy.getMaxExtentBytes(&e.Layout))
 }
 
 // isObsolete reports whether the extent should take no more appends.
@@ -66,7 +73,16 @@ func (e *sharedExtent) isObsolete() bool {
 			return true // A wider extent is possible again.
 		}
 	}
-	return e.isRevoked.Load() || time.Since(e.activeTime) > maxIdleTime || time.Since(e.openTime) > maxOpenTime
+	policy := &e.packer.policy
+	return e.isRevoked.Load() || time.Since(e.activeTime) > policy.maxIdleTime || time.Since(e.openTime) > policy.maxOpenTime
+}
+
+// hasLostMember reports whether a member that has a piece or a shard of the extent has stopped responding.
+func (e *sharedExtent) hasLostMember() bool {
+	return time.Since(e.openTime) > maxMemberSilence &&
+		slices.ContainsFunc((e.holders|NewMemberSet(e.Members)).ListMembers(), func(member int) bool {
+			return e.set.getSilence(uint8(member)) > maxMemberSilence
+		})
 }
 
 func (e *sharedExtent) retire() {
@@ -77,30 +93,91 @@ func (e *sharedExtent) retire() {
 func (e *sharedExtent) stopAppends() {
 	if !e.isRetired {
 		e.isRetired = true
-		delete(e.lane.open, e.group)
+		delete(e.packer.open, e.group)
 	}
 }
 
-// addRequest gives a request its offset, and adds to the lane's batch what must be journaled.
+// recordFailure makes the next advance abort the extent.
+func (e *sharedExtent) recordFailure(err error) {
+	if e.failure == nil {
+		e.failure = err
+	}
+}
+
+// recordStagingFailure ends the extent before the first request that is not durable.
+func (e *sharedExtent) recordStagingFailure(err error) {
+	switch {
+	case !e.packer.policy.isStaged:
+		e.recordFailure(err) // Its stripes may already hold that request's bytes.
+	case e.stagingFailure == nil:
+		e.stagingFailure = err
+	}
+}
+
+// addBody appends a caller's request, and then a block of the record list if one is full.
+func (e *sharedExtent) addBody(request *appendRequest) {
+	e.addRequest(request)
+	if request.hint != (RecordHint{}) {
+		e.list.addHint(request.hint)
+	}
+	if len(e.list.block) >= listBlockBytes {
+		e.addRequest(&appendRequest{body: e.list.finishBlock(e.length), isBodyOwned: true})
+	}
+}
+
+// addRequest gives a request its offset, and starts what makes it durable.
 func (e *sharedExtent) addRequest(request *appendRequest) {
-	request.offset, request.flushEnd, request.journalEnd = e.length, 0, 0
+	request.offset, request.flushEnd, request.journalEnd, request.isStaging = e.length, 0, 0, false
 	e.length += int64(len(request.body))
-	remainder := fragment{e.id, request.offset, request.body}
-	if boundary := e.getStripeStart(e.length); boundary > request.offset && (!e.lane.isSmall || boundary-e.flushed > maxUnflushedBytes) {
+	e.packer.stagedBytes += int64(len(request.body))
+	e.waiting, e.fragmentCount = append(e.waiting, request), e.fragmentCount+1
+	switch policy := &e.packer.policy; {
+	case policy.isStaged && policy.isSmall:
+		e.journalCopy(request, staging.Fragment{Offset: request.offset, Data: request.body})
+	case policy.isStaged:
+		e.stageCoded(request)
+	default:
+		e.bufferBody(request)
+	}
+}
+
+// journalCopy adds a fragment to the packer's next batch.
+func (e *sharedExtent) journalCopy(request *appendRequest, fragment staging.Fragment) {
+	e.packer.batch = staging.AppendCopy(e.packer.batch, e.id, fragment)
+	e.journalEnd, request.journalEnd = e.length, e.length
+}
+
+// stageCoded sends the pieces of one body at once. Each member's journal batches them with others.
+func (e *sharedExtent) stageCoded(request *appendRequest) {
+	request.isStaging, e.stagingCount, e.holders = true, e.stagingCount+1, NewMemberSet(e.set.listMembers())
+	fragments := staging.SplitBody(request.offset, request.body)
+	e.packer.startTask(func() func() {
+		err := e.set.stageFragments(e.packer.ctx, e.id, fragments)
+		return func() {
+			e.stagingCount--
+			request.isStaging = err != nil
+			e.recordStagingFailure(err)
+			e.advance()
+		}
+	})
+}
+
+// bufferBody keeps a body in memory for its stripes, and journals the part whose stripe is not due.
+func (e *sharedExtent) bufferBody(request *appendRequest) {
+	remainder, boundary := staging.Fragment{Offset: request.offset, Data: request.body}, e.getStripeStart(e.length)
+	if boundary > request.offset && (!e.packer.policy.isSmall || boundary-e.flushed > maxUnflushedBytes) {
 		// The caller's bytes are flushed before it is answered, so they need no copy.
 		e.tail.appendData(request.offset, request.body[:boundary-request.offset])
-		remainder.offset, remainder.data = boundary, request.body[boundary-request.offset:]
+		remainder = staging.Fragment{Offset: boundary, Data: request.body[boundary-request.offset:]}
 		e.flushEnd, request.flushEnd = boundary, boundary
 	}
-	if len(remainder.data) > 0 {
+	if len(remainder.Data) > 0 {
 		if !request.isBodyOwned {
-			remainder.data = bytes.Clone(remainder.data)
+			remainder.Data = bytes.Clone(remainder.Data)
 		}
-		e.tail.appendData(remainder.offset, remainder.data)
-		e.lane.batch = appendFragment(e.lane.batch, remainder)
-		e.journalEnd, request.journalEnd = e.length, e.length
+		e.tail.appendData(remainder.Offset, remainder.Data)
+		e.journalCopy(request, remainder)
 	}
-	e.waiting = append(e.waiting, request)
 }
 
 // advance takes every step that the extent's state allows.
@@ -109,80 +186,62 @@ func (e *sharedExtent) advance() {
 		return
 	}
 	e.acknowledgeRequests()
-	boundary := e.getStripeStart(e.length)
-	switch {
+	if e.stagingFailure != nil {
+		e.truncateWaiting()
+	}
+	switch isFlushing := e.cancelFlush != nil; {
+	case e.failure != nil && isFlushing:
+		e.stopAppends()
+		if e.packer.policy.isStaged {
+			e.cancelFlush() // No request waits for these stripes.
+		}
 	case e.failure != nil:
-		if e.stopAppends(); !e.isFlushing {
+		e.stopAppends()
+		if e.stagingCount == 0 {
 			e.abort()
 		}
-	case e.isFlushing:
-	case e.isComplete:
-		if len(e.waiting) == 0 {
-			e.releaseTails(endOfExtent)
-			e.close()
-		}
-	case e.isRetired:
-		e.startFlush(e.length)
-	case e.flushEnd > e.flushed || boundary-e.flushed >= flushBytes:
-		e.startFlush(boundary)
+	case isFlushing:
+	case !e.isComplete:
+		e.startDueFlush()
+	case len(e.waiting) == 0:
+		e.releaseTails(endOfExtent)
+		e.listBytes = e.list.storedBytes
+		e.close(e.length)
 	}
+}
+
+// truncateWaiting gives up the offsets of the waiting requests. Some journals may have their bytes, so
+// nothing else may ever be stored there, and the extent ends without a record list.
+func (e *sharedExtent) truncateWaiting() {
+	e.stopAppends()
+	if e.stagingCount > 0 || len(e.waiting) == 0 {
+		return
+	}
+	e.packer.requeueRequests(e.waiting, e.stagingFailure)
+	e.packer.stagedBytes -= e.length - e.acknowledged
+	e.waiting, e.list, e.length = nil, recordList{}, e.acknowledged
 }
 
 // acknowledgeRequests goes in offset order, so that nothing below a referenced offset can be missing.
 func (e *sharedExtent) acknowledgeRequests() {
 	count := 0
 	for _, request := range e.waiting {
-		if request.flushEnd > e.flushed || request.journalEnd > e.journaled {
+		if request.isStaging || request.flushEnd > e.flushed || request.journalEnd > e.journaled {
 			break
 		}
 		count++
 		appended := record.Range{Extent: e.id, Offset: request.offset, Length: int64(len(request.body))}
-		e.acknowledged = appended.Offset + appended.Length
-		e.lane.packer.completeRequest(request, record.Location{appended}, nil)
+		e.acknowledged = appended.End()
+		e.packer.completeRequest(request, record.Location{appended}, nil)
 	}
 	if count > 0 {
 		e.waiting, e.activeTime = slices.Delete(e.waiting, 0, count), time.Now()
 	}
 }
 
-func (e *sharedExtent) startFlush(end int64) {
-	start := e.flushed
-	end = min(end, start+e.getMaxChunkBytes())
-	isLast := e.isRetired && end == e.length
-	flags := writeSync
-	if isLast {
-		flags |= writeFinal
-	}
-	if e.lane.isSmall {
-		flags |= writeBuffered
-	}
-	if e.flushEnd <= start {
-		flags |= writeReserved // The stripes replace m+1 journaled copies.
-	}
-	e.isFlushing = true
-	e.lane.startTask(func() func() {
-		stripes := newChunk(e.extentHandle, start, end-start)
-		defer stripes.release()
-		e.tail.copyToChunk(stripes, end)
-		err := e.writeChunk(e.lane.packer.ctx, stripes, flags)
-		return func() {
-			if e.isFlushing = false; err != nil {
-				e.failure = err
-			} else {
-				e.flushed, e.isComplete = end, isLast
-				e.tail.discardBelow(end)
-				e.releaseTails(end)
-			}
-			e.advance()
-		}
-	})
-}
-
 func (e *sharedExtent) releaseTails(end int64) {
-	for member, isHolder := range e.holders {
-		if isHolder {
-			e.releaseTail(uint8(member), end)
-		}
+	for _, member := range e.holders.ListMembers() {
+		e.releaseTail(uint8(member), end)
 	}
 }
 
@@ -191,22 +250,15 @@ func (e *sharedExtent) releaseTails(end int64) {
 func (e *sharedExtent) abort() {
 	e.tail.discardBelow(endOfExtent)
 	e.set.client.metrics.failovers.Inc()
-	isRetryable := e.set.canFailOver(e.failure)
-	if errors.Is(e.failure, ErrNoSpace) && !isRetryable {
-		e.lane.noSpaceErr, e.lane.noSpaceTime = e.failure, time.Now()
-	}
-	for _, request := range e.waiting {
-		if request.failovers++; isRetryable && request.failovers <= maxFailovers {
-			e.lane.pending = append(e.lane.pending, request)
-		} else {
-			e.lane.packer.completeRequest(request, nil, e.failure)
-		}
-	}
+	e.set.client.config.Logger.Debug("leaving an extent to repair", "set", e.set.id, "extent", e.id, "cause", e.failure)
+	e.packer.requeueRequests(e.waiting, e.failure)
 	e.waiting = nil
-	e.close()
+	e.close(e.acknowledged)
 }
 
-func (e *sharedExtent) close() {
+func (e *sharedExtent) close(length int64) {
 	e.isClosed = true
-	e.set.closeExtent(e.extentHandle, e.acknowledged, commitGracePeriod-time.Since(e.activeTime))
+	e.packer.stagedBytes -= e.length - e.flushed
+	e.stagedFrom.Store(0)
+	e.set.closeExtent(e.extentHandle, length, commitGracePeriod-time.Since(e.activeTime))
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -50,7 +51,7 @@ type store struct {
 	// incarnation changes on every attach, which tells repair to check the drive's files.
 	incarnation uint64
 	files       *fileCache
-	journal     *journal
+	journal     *stagingArea
 	synced      *syncTable
 	inventory   *inventoryState
 	scheduler   *drive.Scheduler
@@ -107,10 +108,14 @@ func openStore(server *Server, config DriveConfig) (*store, error) {
 		directories:       map[string]bool{},
 	}
 	s.writeQueue = newWriteQueue(s, server.config.DriveCount)
-	if s.journal, err = openJournal(s); err != nil {
+	s.ctx, s.cancel = context.WithCancel(context.Background())
+	s.journal, err = openStagingArea(s, config.Staging)
+	if err != nil {
+		s.cancel()
 		return nil, err
 	}
-	s.ctx, s.cancel = context.WithCancel(context.Background())
+	_ = s.space.refreshUsage() // The first probe then shows a full drive. The first write reports an error.
+	s.space.usageTime = time.Time{}
 	s.requests.Go(s.runTableSyncs)
 	s.requests.Go(s.runInventoryWrites)
 	return s, nil
@@ -120,6 +125,7 @@ func (s *store) runTableSyncs() {
 	for wait.Sleep(s.ctx, tableSyncInterval) == nil && s.failure.Load() == nil {
 		_ = s.runWrite(s.synced.syncDirtyFiles) // runWrite reports a drive failure.
 		_ = s.claimSpace(0, false)              // It notices that a full drive has room again.
+		s.journal.checkSSD()
 	}
 }
 
@@ -136,7 +142,7 @@ func prepareDirectories(fs drive.FS) error {
 			return fmt.Errorf("extent format %q is not supported; this build reads %q", version, versionName)
 		}
 	}
-	return errors.Join(fs.MkdirAll(shardsDirectory), fs.MkdirAll(journalDirectory), fs.MkdirAll(syncedDirectory))
+	return errors.Join(fs.MkdirAll(shardsDirectory), fs.MkdirAll(syncedDirectory))
 }
 
 func getShardDirectory(id record.ExtentID) string {
@@ -221,4 +227,19 @@ func (s *store) lockExtent(id record.ExtentID) (unlock func()) {
 		s.mutex.Unlock()
 		close(released)
 	}
+}
+
+func readFile(fs drive.FS, path string) (content []byte, err error) {
+	file, err := fs.Open(path, 0)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, file.Close()) }()
+	size, err := file.Size()
+	if err != nil {
+		return nil, err
+	}
+	content = rpc.GetBuffer(int(size))
+	length, err := io.ReadFull(io.NewSectionReader(file, 0, size), content)
+	return content[:length], err
 }

@@ -31,7 +31,7 @@ func (s *store) handleDelete(ctx context.Context, request []byte) ([]byte, error
 	defer cancel()
 	for _, id := range ids {
 		unlock := s.lockExtent(id)
-		file, err := s.unlinkFile(getShardPath(id))
+		file, err := unlinkFile(s.fs, getShardPath(id))
 		s.forgetExtent(id)
 		unlock()
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -46,12 +46,12 @@ func (s *store) handleDelete(ctx context.Context, request []byte) ([]byte, error
 // unlinkedFile has no name, and keeps its blocks until free is called. The zero value has none.
 type unlinkedFile struct{ file drive.File }
 
-func (s *store) unlinkFile(path string) (unlinkedFile, error) {
-	file, err := s.fs.Open(path, 0)
+func unlinkFile(filesystem drive.FS, path string) (unlinkedFile, error) {
+	file, err := filesystem.Open(path, 0)
 	if err != nil {
-		return unlinkedFile{}, s.fs.Remove(path)
+		return unlinkedFile{}, filesystem.Remove(path)
 	}
-	if err := s.fs.Remove(path); err != nil {
+	if err := filesystem.Remove(path); err != nil {
 		return unlinkedFile{}, errors.Join(err, file.Close())
 	}
 	return unlinkedFile{file}, nil

@@ -38,7 +38,7 @@ func (s *store) reportAbsence(id record.ExtentID) {
 }
 
 func (s *store) handleGetStatus(context.Context, []byte) ([]byte, error) {
-	unfinished := s.journal.index.listExtents()
+	unfinished := s.journal.listExtents()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	unfinished = slices.AppendSeq(unfinished, maps.Keys(s.appends))

@@ -41,10 +41,12 @@ func (t *ageTracker) getOldestAge() time.Duration {
 	return 0
 }
 
-// handleProbe replies with the age of the oldest write in progress, and whether the drive is full.
+// handleProbe replies with the age of the oldest write in progress,
+// whether the drive is full, and its journalFill.
 func (s *store) handleProbe(context.Context, []byte) ([]byte, error) {
 	if age := s.reads.getOldestAge(); age > maxReadAge {
 		return nil, fmt.Errorf("%w: a read has not returned in %v", errNoDrive, age)
 	}
-	return codec.AppendBool(encodeIntegers(int64(s.writes.getOldestAge())), s.space.refusesBodies()), nil
+	reply := codec.AppendBool(encodeIntegers(int64(s.writes.getOldestAge())), s.space.refusesBodies())
+	return append(reply, byte(s.journal.getFill())), nil
 }

@@ -66,8 +66,15 @@ func chooseReadMode(requestedBytes, pieceCount int) drive.OpenFlags {
 	return 0
 }
 
-// handleReadPieces replies with one byte per piece, 1 if it was read and checked,
-// followed by the payload of every piece.
+// The status of a piece in a reply.
+const (
+	pieceDamaged = iota
+	pieceRead
+	// pieceAbsent means that the shard file ends before the piece does, so the journals may have it.
+	pieceAbsent
+)
+
+// handleReadPieces replies with one status byte per piece, followed by the payload of every piece.
 func (s *store) handleReadPieces(ctx context.Context, request []byte) ([]byte, error) {
 	if !isBackground(ctx) {
 		s.readCount.Add(1)
@@ -160,34 +167,34 @@ func (s *store) readSpan(run *drive.Run, pieces []storedPiece, endFrame int64, r
 	checkedFrame := int64(-1)
 	for _, piece := range pieces {
 		dst, position := reply[piece.replyOffset:][:piece.length], piece.position
+		reply[piece.index] = pieceRead
 		for len(dst) > 0 {
 			frameIndex := position / payloadBytes
 			frame := frames[min(int(frameIndex-firstFrame)*frameBytes, len(frames)):]
 			if len(frame) == 0 {
 				s.reportAbsence(shard.extent)
+				reply[piece.index] = pieceAbsent
 				break
 			}
 			if frameIndex != checkedFrame && shard.checkFrame(frame, frameIndex) == 0 {
 				s.reportDamage(shard.extent)
+				reply[piece.index] = pieceDamaged
 				break
 			}
 			checkedFrame = frameIndex
 			copied := copy(dst, frame[position%payloadBytes:payloadBytes])
 			dst, position = dst[copied:], position+int64(copied)
 		}
-		reply[piece.index] = 0
-		if len(dst) == 0 {
-			reply[piece.index] = 1
-		}
 	}
 	return nil
 }
 
-// handleReadWindow replies with a span of unchecked frames, the journal's fragments
-// that overlap a logical span, and the length of the frames.
+// handleReadWindow replies with the journal's pieces that overlap a logical span,
+// a span of unchecked frames, and the length of the pieces.
 func (s *store) handleReadWindow(ctx context.Context, request []byte) ([]byte, error) {
 	reader := codec.NewReader(request)
-	id, firstFrame, frameCount, start, end := readExtentID(reader), reader.Size(), reader.Size(), reader.Size(), reader.Size()
+	id, firstFrame, frameCount := readExtentID(reader), reader.Size(), reader.Size()
+	span := windowSpan{start: reader.Size(), end: reader.Size(), isDataOnly: reader.Bool()}
 	if frameCount > maxReadRequestBytes/frameBytes {
 		reader.Failf("window of %d frames exceeds the limit of %d bytes", frameCount, maxReadRequestBytes)
 	}
@@ -199,11 +206,11 @@ func (s *store) handleReadWindow(ctx context.Context, request []byte) ([]byte, e
 	}
 	defer s.getReadBuffers(ctx).Release(frameCount * frameBytes)
 	// A tail is released after its stripes are written, so reading in this order misses nothing.
-	fragments, err := s.journal.readFragments(id, start, end)
+	reply, err := s.journal.readPieces(id, span, int(frameCount)*frameBytes+windowSuffixBytes)
 	if err != nil {
 		return nil, err
 	}
-	var reply []byte
+	piecesLength := len(reply)
 	if frameCount > 0 {
 		mode := chooseReadMode(int(frameCount*frameBytes), 1)
 		s.mutex.Lock()
@@ -219,14 +226,10 @@ func (s *store) handleReadWindow(ctx context.Context, request []byte) ([]byte, e
 		if err != nil {
 			return nil, err
 		}
-		reply = append(rpc.GetBuffer(len(frames) + windowSuffixBytes)[:0], frames...)
+		reply = append(reply, frames...)
 		drive.ReleaseBuffer(frames)
 	}
-	framesLength := len(reply)
-	for _, stored := range fragments {
-		reply = appendFragment(reply, stored)
-	}
-	return codec.AppendUint32(reply, uint32(framesLength)), nil
+	return codec.AppendUint32(reply, uint32(piecesLength)), nil
 }
 
 // handleVerify reads a span of frames past the page cache. It replies with the

@@ -67,7 +67,7 @@ func (s *store) handleFence(ctx context.Context, request []byte) ([]byte, error)
 		s.repairs[id] = &repairState{token: token, validBytes: min(prefix.fileBytes, maxValidBytes), isPrefixTrusted: maxValidBytes > 0}
 		s.mutex.Unlock()
 	}
-	return codec.AppendBool(encodeIntegers(prefix.length, size, s.journal.index.getTailStart(id)), s.scheduler.IsHardDisk()), nil
+	return codec.AppendBool(encodeIntegers(prefix.length, size, s.journal.getTailStart(id)), s.scheduler.IsHardDisk()), nil
 }
 
 func (s *store) truncateShard(id record.ExtentID, size int64) error {

@@ -61,7 +61,9 @@ func (a *spaceAccount) refreshUsage() error {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	a.usage, a.usageTime = usage, time.Now()
-	if a.checkRoom(a.refusedBytes, false) == nil && time.Since(a.noSpaceTime) > noSpaceMemory {
+	if cause := a.checkRoom(a.refusedBytes, false); cause != nil {
+		_ = a.reportFull(cause) // Each write decides for itself.
+	} else if time.Since(a.noSpaceTime) > noSpaceMemory {
 		a.refusedBytes, a.isFull = 0, false
 		a.faults.ClearReport(a.report.Kind, a.report.Subject)
 	}
@@ -94,6 +96,23 @@ func (a *spaceAccount) claimBytes(size int64, mayUseReserve bool) error {
 	}
 	a.usage.AvailableBytes -= size
 	return nil
+}
+
+// getRoom returns how many bytes new bodies may still take, or ErrNoSpace if that is less than size.
+func (a *spaceAccount) getRoom(size int64) (int64, error) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if cause := a.checkRoom(size, false); cause != nil {
+		a.refusedBytes = size
+		return 0, a.reportFull(cause)
+	}
+	return a.usage.AvailableBytes - GetReservedBytes(a.usage.TotalBytes), nil
+}
+
+func (a *spaceAccount) getTotalBytes() int64 {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.usage.TotalBytes
 }
 
 // hasAmpleRoom reports whether many writers could each allocate size bytes ahead without reaching the reserve.

@@ -111,7 +111,11 @@ func (s *store) appendFrames(run *drive.Run, request writeRequest, state *append
 		}
 		state.isNameSynced = true
 	}
-	return s.synced.storePrefix(request.extent, syncedPrefix{request.length, request.offset + int64(len(request.frames))})
+	prefix := syncedPrefix{request.length, request.offset + int64(len(request.frames))}
+	if request.flags&writeFinal == 0 {
+		return s.synced.writePrefix(request.extent, prefix)
+	}
+	return s.synced.storePrefix(request.extent, prefix)
 }
 
 // syncName makes the name of a shard file durable. revision is 0, or a value that nameRevision

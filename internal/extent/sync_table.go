@@ -81,17 +81,22 @@ func (t *syncTable) loadPrefix(id record.ExtentID) (syncedPrefix, error) {
 	return decodePrefix(id, slot[:length]), errors.Join(err, table.Close())
 }
 
-// storePrefix does not sync. The caller holds the extent's lock.
+// storePrefix leaves the sync to syncDirtyFiles. The caller holds the extent's lock.
 func (t *syncTable) storePrefix(id record.ExtentID, prefix syncedPrefix) error {
-	path := getTablePath(id)
-	table, err := t.fs.Open(path, drive.Create)
+	err := t.writePrefix(id, prefix)
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.isDirty[getTablePath(id)] = true
+	return err
+}
+
+// writePrefix leaves the sync to the kernel, which saves a hard disk two seeks. The caller holds the extent's lock.
+func (t *syncTable) writePrefix(id record.ExtentID, prefix syncedPrefix) error {
+	table, err := t.fs.Open(getTablePath(id), drive.Create)
 	if err != nil {
 		return err
 	}
 	_, err = table.WriteAt(encodePrefix(id, prefix), getSlotOffset(id))
-	t.mutex.Lock()
-	t.isDirty[path] = true
-	t.mutex.Unlock()
 	return errors.Join(err, table.Close())
 }
 

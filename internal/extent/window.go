@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/poolstore/poolstore/internal/codec"
+	"github.com/poolstore/poolstore/internal/extent/staging"
 	"github.com/poolstore/poolstore/internal/rpc"
 )
 
@@ -16,18 +17,26 @@ import (
 type windowSpan struct {
 	firstRow, endRow int64
 	start, end       int64
+	// isDataOnly omits the journals' parity pieces and further copies.
+	isDataOnly bool
 }
 
-func (s windowSpan) getClass() rpc.Class { return chooseClass(int(s.endRow-s.firstRow) * frameBytes) }
+func (s windowSpan) getClass() rpc.Class {
+	if s.endRow == s.firstRow {
+		const holderCount = 8 // A span that is long enough to matter is coded over at least so many members.
+		return chooseClass(int(s.end-s.start) / holderCount)
+	}
+	return chooseClass(int(s.endRow-s.firstRow) * frameBytes)
+}
 
 // window is what the drives hold of one span of an extent.
 type window struct {
 	windowSpan
-	extent    *extentHandle
-	frames    [][]byte // by shard
-	fills     [][]int  // by shard and row; 0 for a corrupt frame
-	fragments []fragment
-	replies   [][]byte
+	extent  *extentHandle
+	frames  [][]byte // by shard
+	fills   [][]int  // by shard and row; 0 for a corrupt frame
+	staged  staging.Assembler
+	replies [][]byte
 
 	// Scratch space of decodeFrame.
 	row          [][]byte
@@ -46,7 +55,7 @@ var zeroFrame [frameBytes]byte
 func newWindow(extent *extentHandle, span windowSpan) *window {
 	shardCount := len(extent.Members)
 	return &window{
-		windowSpan: span, extent: extent,
+		windowSpan: span, extent: extent, staged: staging.Assembler{ParityPieces: extent.set.parityShards},
 		frames: make([][]byte, shardCount), fills: make([][]int, shardCount),
 		row: make([][]byte, shardCount), required: make([]bool, shardCount),
 	}
@@ -114,7 +123,7 @@ func (w *window) sendRequests(ctx context.Context, outstanding, members []uint8,
 		if !slices.Contains(w.extent.Members, member) {
 			rowCount = 0
 		}
-		request := encodeIntegers(int64(w.extent.id), w.firstRow, rowCount, w.start, w.end)
+		request := codec.AppendBool(encodeIntegers(int64(w.extent.id), w.firstRow, rowCount, w.start, w.end), w.isDataOnly)
 		go func() {
 			data, err := w.extent.set.callMember(ctx, member, w.getClass(), methodReadWindow, nil, request)
 			replies <- windowReply{member, data, err}
@@ -127,16 +136,12 @@ func (w *window) addReply(reply windowReply) error {
 	w.replies = append(w.replies, reply.data)
 	content, suffix := splitSuffix(reply.data, windowSuffixBytes)
 	reader := codec.NewReader(content)
-	frames := reader.Raw(int(suffix.Uint32()))
-	fragments := readFragments(reader)
-	if err := cmp.Or(suffix.Finish(), reader.Finish()); err != nil {
+	pieces, err := staging.DecodePieces(reader.Raw(int(suffix.Uint32())))
+	frames := reader.Rest()
+	if err := cmp.Or(suffix.Finish(), reader.Finish(), err); err != nil {
 		return err
 	}
-	if len(fragments) > 0 {
-		w.fragments = append(w.fragments, fragments...)
-		slices.SortFunc(w.fragments, func(a, b fragment) int { return cmp.Compare(a.offset, b.offset) })
-		w.fragments = slices.CompactFunc(w.fragments, func(a, b fragment) bool { return a.offset == b.offset })
-	}
+	w.staged.AddPieces(int(reply.member), pieces)
 	if shard := slices.Index(w.extent.Members, reply.member); shard >= 0 {
 		w.frames[shard], w.fills[shard] = frames, make([]int, len(frames)/frameBytes)
 		for index := range w.fills[shard] {

@@ -2,3 +2,9 @@ package fault
 
 // DriveFull means that a drive has reached its reserve of bytes or inodes, and takes no new bodies.
 const DriveFull Kind = "drive_full"
+
+// StagingFull means that the SSD on which a drive stages new bodies has reached its reserve.
+const StagingFull Kind = "staging_full"
+
+// StagingFailed means that the last write to the SSD on which a drive stages new bodies failed.
+const StagingFailed Kind = "staging_failed"

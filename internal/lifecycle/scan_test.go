@@ -31,7 +31,7 @@ func TestScanDuringARunReadsNoUnchangedKeyFromItsOwner(t *testing.T) {
 			cluster.CrashNode(member.Node) // so that a merged read fails the scan
 		}
 		source := cluster.WaitForLeader(1)
-		service := New(Config{View: cluster.View, Objects: objects.New(objects.Config{Transport: source.Transport, View: cluster.View, Catalog: source.Client.ObjectClient})})
+		service := New(Config{View: cluster.View, Objects: objects.New(objects.Config{View: cluster.View, Catalog: source.Client.ObjectClient})})
 		_, err := service.scanSet(t.Context(), source.Set, []*policy{service.newPolicy(&bucket)})
 		require.NoError(t, err)
 

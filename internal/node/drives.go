@@ -179,6 +179,9 @@ func (d *localDrive) openReplacement() {
 	}
 }
 
+// GetStagingDirectory returns the directory within Config.CatalogFS that holds the journal of a drive.
+func GetStagingDirectory(driveUUID string) string { return "staging-" + driveUUID }
+
 // serveSet runs the drive's shard server, catalog replica and background tasks
 // until the drive loses its assignment.
 func (d *localDrive) serveSet(opened *drive.Drive, assigned clustermap.Drive) {
@@ -191,7 +194,11 @@ func (d *localDrive) serveSet(opened *drive.Drive, assigned clustermap.Drive) {
 	services := d.node.services.Load()
 	d.set.Store(uint32(assigned.Set))
 	defer d.set.Store(0)
-	if err := services.ExtentServer.Attach(extent.DriveConfig{Set: assigned.Set, Path: d.Path, IsHung: opened.IsHung, FS: opened}); err != nil {
+	config := extent.DriveConfig{Set: assigned.Set, Path: d.Path, FS: opened, IsHung: opened.IsHung}
+	if ssd := d.node.config.CatalogFS; ssd != nil {
+		config.Staging = &extent.StagingDirectory{FS: ssd, Name: GetStagingDirectory(opened.GetUUID()), Path: "catalog-dir"}
+	}
+	if err := services.ExtentServer.Attach(config); err != nil {
 		d.logger.Error("cannot attach the drive", "set", assigned.Set, "error", err)
 		return
 	}

@@ -34,7 +34,7 @@ type Config struct {
 	Join             []string // node-to-node addresses of other servers
 	Secret           string   // authorizes `cluster init`
 	Drives           []DriveConfig
-	CatalogFS        drive.FS // if not nil, holds the catalogs instead of the drives
+	CatalogFS        drive.FS // if not nil, an SSD that holds the catalogs and the staged bodies
 	CacheBytes       int64    // zero selects the default
 	LogBytes         int64    // of each catalog's Raft log; zero selects the default
 	S3Limits         s3api.Limits

@@ -50,7 +50,10 @@ func (n *Node) startServices(id clustermap.NodeID) (control.Services, error) {
 		Transport: transport, OnDriveFailure: n.failSetDrive, DriveCount: len(config.Drives), Faults: &n.faults,
 		Logger: logger, Registerer: registry,
 	})
-	s.Extents = extent.NewClient(extent.ClientConfig{Transport: transport, View: view, Registry: s.Catalog.ExtentClient, Logger: logger, Registerer: registry})
+	s.Extents = extent.NewClient(extent.ClientConfig{
+		Transport: transport, View: view, Registry: s.Catalog.ExtentClient, SSD: config.CatalogFS,
+		Logger: logger, Registerer: registry,
+	})
 	s.Packer = extent.NewPacker(s.Extents)
 	s.CatalogServer = catalogserver.NewServer(catalogserver.ServerConfig{
 		Transport: transport, Host: s.Replicas, View: view, Client: s.Catalog.PeerClient, Packer: s.Packer, Bodies: s.Extents,
@@ -61,8 +64,8 @@ func (n *Node) startServices(id clustermap.NodeID) (control.Services, error) {
 		View: view, Transport: config.TierTransport, Faults: &n.faults, IsProber: view.IsLeader,
 	})
 	s.Objects = objects.New(objects.Config{
-		RelieveFullSets: view.DivertFullSets,
-		Transport:       transport, View: view, Catalog: s.Catalog.ObjectClient, Extents: s.Extents, Packer: s.Packer, Tiers: s.Tiers, DayLength: config.DayLength, Now: config.Now,
+		View: view, Catalog: s.Catalog.ObjectClient, Extents: s.Extents, Packer: s.Packer, Tiers: s.Tiers,
+		DivertFullSets: view.DivertFullSets, DayLength: config.DayLength, Now: config.Now,
 	})
 	s.Throttle = throttle.New(throttle.Config{Transport: transport, View: view, Registerer: registry})
 	s.s3 = s3api.NewHandler(s3api.Config{

@@ -56,7 +56,7 @@ func newTestCluster(t testing.TB) *testCluster {
 		t.Cleanup(pacing.Close)
 		walkers[id] = migration.New(migration.Config{Transport: node.Transport, View: c.View, Catalog: node.Client.WalkClient, Extents: node.Extents, Throttle: pacing})
 		services[id] = objects.New(objects.Config{
-			Transport: node.Transport, View: c.View, Catalog: node.Client.ObjectClient, Extents: node.Extents, Packer: node.Packer, Tiers: tiers,
+			View: c.View, Catalog: node.Client.ObjectClient, Extents: node.Extents, Packer: node.Packer, Tiers: tiers,
 		})
 	}
 	c.Service = services[c.Gateway.ID]

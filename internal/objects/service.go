@@ -13,20 +13,18 @@ import (
 	"github.com/poolstore/poolstore/internal/catalog/catalogclient"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/extent"
-	"github.com/poolstore/poolstore/internal/rpc"
 	"github.com/poolstore/poolstore/internal/tier"
 )
 
 // Config configures a Service.
 type Config struct {
-	Transport *rpc.Transport
-	View      clustermap.View
-	Catalog   *catalogclient.ObjectClient
-	Extents   *extent.Client
-	Packer    *extent.Packer
-	Tiers     *tier.Registry
-	// RelieveFullSets, if set, returns once full sets have handed off their slots, where another set has room.
-	RelieveFullSets func() error
+	View    clustermap.View
+	Catalog *catalogclient.ObjectClient
+	Extents *extent.Client
+	Packer  *extent.Packer
+	Tiers   *tier.Registry
+	// DivertFullSets, if set, returns once full sets have handed off their slots, where another set has room.
+	DivertFullSets func() error
 	// DayLength replaces the calendar day in restores and lifecycle rules unless zero. It is for tests.
 	DayLength time.Duration
 	Now       func() time.Time // may be nil
@@ -36,30 +34,31 @@ type Config struct {
 // that involve no body are those of the embedded catalog client.
 type Service struct {
 	*catalogclient.ObjectClient
-	view            clustermap.View
-	extents         *extent.Client
-	packers         *packerRouter
-	tiers           *tier.Registry
-	bufferBytes     *semaphore.Weighted
-	relieveFullSets func() error
-	dayLength       time.Duration
-	now             func() time.Time
+	view                     clustermap.View
+	extents                  *extent.Client
+	packer                   *extent.Packer
+	tiers                    *tier.Registry
+	bufferBytes, replayBytes *semaphore.Weighted
+	divertFullSets           func() error
+	dayLength                time.Duration
+	now                      func() time.Time
 }
 
-// New returns a Service and registers its handlers on the transport.
+// New returns a Service.
 func New(config Config) *Service {
 	if config.Now == nil {
 		config.Now = time.Now
 	}
 	return &Service{
-		ObjectClient:    config.Catalog,
-		view:            config.View,
-		extents:         config.Extents,
-		packers:         newPackerRouter(config),
-		tiers:           config.Tiers,
-		bufferBytes:     semaphore.NewWeighted(maxBufferedBytes),
-		relieveFullSets: config.RelieveFullSets,
-		dayLength:       config.DayLength,
-		now:             config.Now,
+		ObjectClient:   config.Catalog,
+		view:           config.View,
+		extents:        config.Extents,
+		packer:         config.Packer,
+		replayBytes:    semaphore.NewWeighted(maxReplayBytes),
+		tiers:          config.Tiers,
+		bufferBytes:    semaphore.NewWeighted(maxBufferedBytes),
+		divertFullSets: config.DivertFullSets,
+		dayLength:      config.DayLength,
+		now:            config.Now,
 	}
 }

@@ -40,7 +40,8 @@ type storedBody struct {
 // calls commit. size is negative if unknown. There are three paths:
 //
 //   - A small body travels with its record to the owner's leader.
-//   - A medium body is appended to a shared extent by a member of the set.
+//   - A medium body is appended to a shared extent by a member of the set. It is
+//     received into memory, or into a temporary file if it is too large or memory is short.
 //   - A large body streams into an extent of its own, in constant memory.
 //
 // If commit rejects the location, the body is stored again and commit is repeated.
@@ -52,7 +53,14 @@ func (s *Service) storeBody(ctx context.Context, target catalog.Target, source i
 	if size < 0 {
 		capacity = maxMediumBodyBytes
 	}
-	if capacity > maxMediumBodyBytes || !s.reserveBuffer(ctx, capacity) {
+	isReserved := capacity <= maxMediumBodyBytes && s.bufferBytes.TryAcquire(capacity)
+	if !isReserved && size >= 0 && size <= maxSpooledBodyBytes {
+		if file := s.extents.NewSpoolFile(size); file != nil {
+			defer file.Close()
+			return s.spoolAndStore(ctx, target, source, size, file, commit)
+		}
+	}
+	if !isReserved && (capacity > maxMediumBodyBytes || !s.reserveBuffer(ctx, capacity)) {
 		return s.streamAndCommit(ctx, target, source, size, commit)
 	}
 	defer s.bufferBytes.Release(capacity)
@@ -79,16 +87,13 @@ func (s *Service) bufferAndStore(ctx context.Context, target catalog.Target, sou
 	}
 	data := buffer[:length]
 	body := storedBody{size: int64(length), crc: checksum.ComputeCRC64(data)}
-	for isRetryable := true; isRetryable; {
-		_, owner := s.GetOwner(target.Bucket, target.Key)
-		if length <= catalog.MaxSmallBodyBytes {
-			body.Data = data
-			err = commit(body)
-		} else {
-			err = s.packAndCommit(ctx, target, data, body, commit)
+	err = s.retryOnFullSet(target, func() error {
+		if length > catalog.MaxSmallBodyBytes {
+			return s.packAndCommit(ctx, target, func(visit func([]byte) error) error { return visit(data) }, body, commit)
 		}
-		isRetryable = s.hasLeftFullSet(target, owner, err)
-	}
+		body.Data = data
+		return commit(body)
+	})
 	if err == nil { // after a cancellation, a packer may still read the buffer
 		rpc.ReleaseBuffer(buffer)
 	}
@@ -98,32 +103,11 @@ func (s *Service) bufferAndStore(ctx context.Context, target catalog.Target, sou
 // hasLeftFullSet reports whether err says that owner is full, and the key now has another owner.
 func (s *Service) hasLeftFullSet(target catalog.Target, owner clustermap.SetID, err error) bool {
 	isFull := errors.Is(err, catalog.ErrFull) || errors.Is(err, extent.ErrNoSpace)
-	if !isFull || s.relieveFullSets == nil || s.relieveFullSets() != nil {
+	if !isFull || s.divertFullSets == nil || s.divertFullSets() != nil {
 		return false
 	}
 	_, currentOwner := s.GetOwner(target.Bucket, target.Key)
 	return currentOwner != owner
-}
-
-func (s *Service) packAndCommit(ctx context.Context, target catalog.Target, data []byte, body storedBody, commit func(storedBody) error) error {
-	for attempt := 1; ; attempt++ {
-		slot, owner := s.GetOwner(target.Bucket, target.Key)
-		location, node, err := s.packers.appendBody(ctx, owner, slot, data)
-		if err == nil {
-			body.Set, body.Location = owner, location
-			if err = commit(body); !isBodyRejected(err) {
-				return err
-			}
-			if errors.Is(err, catalog.ErrInvalidLocation) {
-				s.packers.abandonLocation(ctx, node, owner, location)
-			}
-		} else if _, currentOwner := s.GetOwner(target.Bucket, target.Key); currentOwner == owner {
-			return err
-		}
-		if attempt == maxStoreAttempts {
-			return fmt.Errorf("%w: %d attempts to store the body failed: %w", catalog.ErrUnavailable, attempt, err)
-		}
-	}
 }
 
 func (s *Service) streamAndCommit(ctx context.Context, target catalog.Target, source io.Reader, size int64, commit func(storedBody) error) error {
@@ -158,6 +142,7 @@ func (s *Service) streamAndCommit(ctx context.Context, target catalog.Target, so
 func (s *Service) writeExtent(ctx context.Context, target catalog.Target, source io.Reader, size int64) (writer *extent.Writer, body storedBody, err error) {
 	slot, owner := s.GetOwner(target.Bucket, target.Key)
 	writer = s.extents.NewWriter(ctx, owner, clustermap.SlotRange{First: slot, Last: slot}, max(size, 0))
+	writer.AddRecordHint(extent.RecordHint{Bucket: target.Bucket, Key: target.Key})
 	buffer := rpc.GetBuffer(copyBufferBytes)
 	defer rpc.ReleaseBuffer(buffer)
 	for isEnd, checkTime := false, time.Now(); !isEnd; {

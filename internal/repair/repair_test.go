@@ -17,6 +17,7 @@ import (
 	"github.com/poolstore/poolstore/internal/catalog/catalogtest"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/drive/drivetest"
+	"github.com/poolstore/poolstore/internal/extent"
 	"github.com/poolstore/poolstore/internal/record"
 	"github.com/poolstore/poolstore/internal/repair"
 )
@@ -230,7 +231,7 @@ func TestStatusShowsPendingWorkUntilOpenExtentsAreProtectedAgain(t *testing.T) {
 			}, 10*time.Second, 100*time.Millisecond)
 
 			key := fmt.Sprint("key", id)
-			location, err := f.Nodes[id].Packer.Append(t.Context(), testSet, f.View.GetMap().HashSlot(testBucket, key), data)
+			location, err := f.Nodes[id].Packer.Append(t.Context(), testSet, extent.Body{Slot: f.View.GetMap().HashSlot(testBucket, key), Data: data})
 			require.NoError(t, err)
 			f.putObject(key, data, catalog.Body{Set: testSet, Location: location})
 		}

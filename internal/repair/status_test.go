@@ -66,7 +66,7 @@ func TestDriveThatLostTheShardOfAnOpenExtentIsIncomplete(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		time.Sleep(3 * time.Second) // The first inventory ends.
 		data := f.generateData(700_000)
-		location, err := f.Nodes[1].Packer.Append(t.Context(), testSet, f.View.GetMap().HashSlot(testBucket, "key"), data)
+		location, err := f.Nodes[1].Packer.Append(t.Context(), testSet, extent.Body{Slot: f.View.GetMap().HashSlot(testBucket, "key"), Data: data})
 		require.NoError(t, err)
 		f.putObject("key", data, catalog.Body{Set: testSet, Location: location})
 		f.attachFullDrive(2)

@@ -25,6 +25,7 @@ var translations = []struct {
 	{catalog.ErrNoSuchVersion, apiError{http.StatusNotFound, "NoSuchVersion", "The specified version does not exist."}},
 	{catalog.ErrPreconditionFailed, errPreconditionFailed},
 	{catalog.ErrOverloaded, errSlowDown},
+	{extent.ErrStagingFull, errSlowDown},
 	{catalog.ErrNoSuchBucket, errNoSuchBucket},
 	{catalog.ErrBucketFrozen, errServiceUnavailable.withMessage("A DeleteBucket request is in progress; retry the request.")},
 	{catalog.ErrBucketImporting, apiError{status: http.StatusConflict, code: "InvalidBucketState"}},

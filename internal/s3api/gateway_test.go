@@ -60,7 +60,7 @@ func newStorageGateway(t *testing.T, config Config) (*testGateway, *catalogtest.
 	cluster := catalogtest.NewCluster(t, 1)
 	node := cluster.Gateway
 	config.Objects = objects.New(objects.Config{
-		Transport: node.Transport, View: cluster.View, Catalog: node.Client.ObjectClient,
+		View: cluster.View, Catalog: node.Client.ObjectClient,
 		Extents: node.Extents, Packer: node.Packer,
 	})
 	gateway := newTestGateway(config)

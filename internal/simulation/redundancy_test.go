@@ -16,6 +16,7 @@ import (
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/control"
 	"github.com/poolstore/poolstore/internal/extent"
+	"github.com/poolstore/poolstore/internal/node"
 	"github.com/poolstore/poolstore/internal/record"
 	"github.com/poolstore/poolstore/internal/rpc"
 	"github.com/poolstore/poolstore/internal/rpc/rpctest"
@@ -156,7 +157,7 @@ func (i *setImage) readWithout(lostMembers uint, servers []*extent.Server, trans
 	for index, server := range servers {
 		if lostMembers>>index&1 == 1 {
 			server.DetachDrive(i.set.ID)
-		} else if err := server.AttachDrive(i.set.ID, i.members[index].disk); err != nil {
+		} else if err := server.Attach(i.getDriveConfig(index)); err != nil {
 			return err
 		}
 	}
@@ -168,6 +169,15 @@ func (i *setImage) readWithout(lostMembers uint, servers []*extent.Server, trans
 		}
 	}
 	return nil
+}
+
+func (i *setImage) getDriveConfig(member int) extent.DriveConfig {
+	config := extent.DriveConfig{Set: i.set.ID, FS: i.members[member].disk}
+	if ssd := i.members[member].ssd; ssd != nil {
+		name := node.GetStagingDirectory(i.clusterMap.GetDrive(i.set.Members[member].Drive).UUID)
+		config.Staging = &extent.StagingDirectory{FS: ssd, Name: name}
+	}
+	return config
 }
 
 func (i *setImage) describeExtent(id record.ExtentID) string {

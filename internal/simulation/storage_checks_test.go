@@ -13,6 +13,7 @@ import (
 	"github.com/poolstore/poolstore/internal/catalog/catalogserver"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/control"
+	"github.com/poolstore/poolstore/internal/node"
 	"github.com/poolstore/poolstore/internal/record"
 )
 
@@ -72,6 +73,12 @@ func (c *cluster) checkExtents(current *clustermap.Map, set *catalogserver.Set, 
 				return fmt.Errorf("%s keeps the unreferenced file %s", s.name, name)
 			}
 		}
+		if s.ssd == nil {
+			continue
+		}
+		if names := s.ssd.ListFiles(node.GetStagingDirectory(current.GetDrive(member.Drive).UUID)); len(names) > 0 {
+			return fmt.Errorf("%s keeps the staged segments %v", s.name, names)
+		}
 	}
 	return nil
 }
@@ -116,6 +123,7 @@ func (c *cluster) checkSet(current *clustermap.Map, id clustermap.SetID) (cluste
 func (c *cluster) checkStorage() (total clustermap.Tally, err error) {
 	current := c.getMap()
 	for _, id := range current.ListLiveSets() {
+		c.closeStagedExtents(id)
 		tally, err := c.checkSet(current, id)
 		if err != nil {
 			return total, fmt.Errorf("set %d: %w", id, err)
@@ -128,6 +136,15 @@ func (c *cluster) checkStorage() (total clustermap.Tally, err error) {
 	return total, nil
 }
 
+// closeStagedExtents saves the minutes for which the extents of a node with an SSD stay open after their last append.
+func (c *cluster) closeStagedExtents(id clustermap.SetID) {
+	for _, s := range c.servers {
+		if p := s.process.Load(); p != nil && p.GetServices() != nil && s.ssd != nil {
+			p.GetServices().Packer.CloseExtents(id, 0, math.MaxInt64)
+		}
+	}
+}
+
 // checkExtentsClosed returns an error while a set has an open extent or anything to repair.
 func (c *cluster) checkExtentsClosed() error {
 	for _, id := range c.getMap().ListLiveSets() {
@@ -135,6 +152,7 @@ func (c *cluster) checkExtentsClosed() error {
 		if err != nil {
 			return err
 		}
+		c.closeStagedExtents(id)
 		if status.IsChecking || status.Scrub.IsRunning || status.Extents.Open+status.PendingExtents > 0 ||
 			len(status.OfflineMembers)+len(status.UnrecoverableExtents) > 0 {
 			return fmt.Errorf("set %d: %+v", id, status)

@@ -64,7 +64,8 @@ func (s *Server) handleKeyOperation(_ clustermap.NodeID, request []byte, respond
 		if 2*len(q.data) < cap(request) { // the Packer would keep the whole request in memory
 			q.data = bytes.Clone(q.data)
 		}
-		s.config.Packer.AppendAsync(set.ID(), q.Header.Slot, q.data, q.handleAppended)
+		hint := extent.RecordHint{Bucket: q.Header.Bucket, Key: q.Header.Key}
+		s.config.Packer.AppendAsync(set.ID(), extent.Body{Slot: q.Header.Slot, Hint: hint, Data: q.data}, q.handleAppended)
 	default:
 		q.start()
 	}
@@ -105,6 +106,8 @@ func (q *keyRequest) reserveBytes(count int64) bool {
 
 func (q *keyRequest) handleAppended(location record.Location, err error) {
 	switch {
+	case errors.Is(err, extent.ErrStagingFull):
+		q.finish(nil, fmt.Errorf("%w: %v", catalog.ErrOverloaded, err))
 	case errors.Is(err, extent.ErrNoSpace):
 		q.finish(nil, fmt.Errorf("%w: set %d", catalog.ErrFull, q.set.ID()))
 	case err != nil:

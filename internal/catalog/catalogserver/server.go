@@ -19,6 +19,7 @@ import (
 	"github.com/poolstore/poolstore/internal/catalog/statemachine"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/codec"
+	"github.com/poolstore/poolstore/internal/extent"
 	"github.com/poolstore/poolstore/internal/record"
 	"github.com/poolstore/poolstore/internal/replica"
 	"github.com/poolstore/poolstore/internal/rpc"
@@ -28,7 +29,7 @@ const defaultCacheBytes = 192 << 20
 
 // Packer appends small bodies to shared extents. *extent.Packer implements it.
 type Packer interface {
-	AppendAsync(set clustermap.SetID, slot clustermap.Slot, body []byte, done func(record.Location, error))
+	AppendAsync(set clustermap.SetID, body extent.Body, done func(record.Location, error))
 	Abandon(set clustermap.SetID, location record.Location)
 	SetAfterBatch(afterBatch func(clustermap.SetID))
 }

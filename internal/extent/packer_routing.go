@@ -1,0 +1,98 @@
+package extent
+
+import (
+	"context"
+	"slices"
+
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/codec"
+	"github.com/poolstore/poolstore/internal/record"
+	"github.com/poolstore/poolstore/internal/rpc"
+)
+
+// AppendAtMember is Append through the Packer of a member of set, so that the
+// number of open extents does not grow with the number of gateways.
+func (p *Packer) AppendAtMember(ctx context.Context, id clustermap.SetID, body Body) (location record.Location, err error) {
+	set, err := p.client.awaitSet(ctx, id)
+	if err != nil {
+		return nil, err
+	}
+	if member, isRemote := p.selectMember(set, body.Slot); isRemote {
+		// A member that is only slow keeps the append: repeating it would double the load of a busy set.
+		err := set.runOnMember(ctx, member, operationTimeout, func(ctx context.Context) (err error) {
+			location, err = p.appendRemotely(ctx, set, member, body)
+			return err
+		})
+		if err == nil || ctx.Err() != nil || errorMatches(err, ErrStagingFull, ErrNoSpace) {
+			return location, err
+		}
+	}
+	return p.Append(ctx, id, body)
+}
+
+// selectMember gives each slot group one member. Short tails in memory cost
+// little, so without staging a member packs the bodies that it receives itself.
+func (p *Packer) selectMember(set *setClient, slot clustermap.Slot) (member uint8, isRemote bool) {
+	local := set.findLocalMember()
+	if local >= 0 && !p.isStaged {
+		return 0, false
+	}
+	slots, members := GetSlotGroup(p.client.config.View.GetMap(), set.id, slot), set.listMembers()
+	first := int(slots.First) / slots.Len() % len(members)
+	for _, member := range slices.Concat(members[first:], members[:first]) {
+		if !set.isUnresponsive(member) {
+			return member, int(member) != local
+		}
+		set.startProbe(member)
+	}
+	return 0, false
+}
+
+func (p *Packer) appendRemotely(ctx context.Context, set *setClient, member uint8, body Body) (record.Location, error) {
+	header := codec.AppendUint16(codec.AppendUvarint([]byte{wireVersion}, set.id), uint16(body.Slot))
+	header = codec.AppendString(codec.AppendUvarint(header, body.Hint.Bucket), body.Hint.Key)
+	reply, err := p.client.config.Transport.Call(ctx, set.getNode(member), rpc.ClassBulk, methodAppendBody, header, body.Data)
+	if err != nil {
+		set.startProbe(member) // The error may be about another member.
+		return nil, err
+	}
+	reader := codec.NewReader(reply)
+	location := record.ReadLocation(reader)
+	return location, reader.Finish()
+}
+
+func (p *Packer) handleAppendBody(ctx context.Context, _ clustermap.NodeID, request []byte) ([]byte, error) {
+	reader := codec.NewReader(request)
+	reader.ExpectVersion("append request", wireVersion)
+	set, slot := clustermap.SetID(reader.Uvarint()), clustermap.Slot(reader.Uint16())
+	body := Body{slot, RecordHint{clustermap.BucketID(reader.Uvarint()), string(reader.Bytes())}, reader.Rest()}
+	if err := reader.Finish(); err != nil {
+		return nil, err
+	}
+	location, err := p.Append(ctx, set, body)
+	if err != nil {
+		return nil, err
+	}
+	rpc.ReleaseBuffer(request)
+	return record.AppendLocation(nil, location), nil
+}
+
+// AbandonAtMembers is Abandon for a result of AppendAtMember. If a request is lost, the next append is rejected too.
+func (p *Packer) AbandonAtMembers(id clustermap.SetID, location record.Location) {
+	p.Abandon(id, location)
+	if set, err := p.client.findSet(id); err == nil {
+		for _, rejected := range location {
+			// The connection is that of the next append, which therefore cannot pass the request.
+			set.requestClose(rpc.ClassBulk, rejected.Extent, rejected.Extent)
+		}
+	}
+}
+
+// requestClose asks the Packers on the set's nodes to close their extents with IDs from first to last, inclusive.
+func (s *setClient) requestClose(class rpc.Class, first, last record.ExtentID) {
+	for _, member := range s.listMembers() {
+		if node := s.getNode(member); node != 0 {
+			s.client.config.Transport.Send(node, class, methodRequestClose, encodeIntegers(int64(s.id), int64(first), int64(last)))
+		}
+	}
+}

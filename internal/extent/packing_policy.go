@@ -1,0 +1,82 @@
+package extent
+
+import "time"
+
+const (
+	// flushBytes is how much an extent collects before it writes stripes, where the journal shares the drive.
+	// The tail is then in memory, and short.
+	flushBytes = 500 << 10
+	// maxUnflushedBytes bounds such a tail: appends beyond it wait for their stripes.
+	maxUnflushedBytes = 8 * flushBytes
+
+	// stagedIOFactor makes each write of staged bytes 8 MB a drive. A hard disk then transfers for eight times as long as it seeks.
+	stagedIOFactor = 8
+	// writesPerSync amortizes the seeks of a sync: the filesystem's log, the inode and the table of synced prefixes.
+	writesPerSync = 2
+	// maxWritesPerSync applies while further writes are due.
+	maxWritesPerSync = 4
+	// writesPerStagedExtent gives shard files of 65 MB, which compaction can rewrite in seconds.
+	writesPerStagedExtent = 8
+	// smallBodyCellFrames gives cells of 253 KB, four times the largest small body, and stripes that fill quickly.
+	smallBodyCellFrames = ioFrames / 4
+	// maxStagedFragments bounds the journals' index of one extent to 2 MiB, however tiny its bodies are.
+	maxStagedFragments = 1 << 16
+	// maxBacklogBytes is what a setPacker stages beyond one sync's worth for each open extent. It absorbs bursts of a few seconds.
+	maxBacklogBytes = 512 << 20
+	// maxFlushMemoryBytes holds two writes of 12+4, so that one is assembled while the other is sent.
+	maxFlushMemoryBytes = 256 << 20
+	// minDrainedBytes is the shortest tail for which an extent is closed to make room in a journal that is half full.
+	minDrainedBytes = 1 << 20
+	// maxStagingWait is how long a body waits for room in the journals. It covers the draining of a few extents.
+	maxStagingWait = 5 * time.Second
+	// maxMemberSilence is how long staged bytes wait for an unresponsive member before repair protects them again.
+	maxMemberSilence = 10 * time.Second
+)
+
+// packingPolicy holds the sizes and times in which the shared extents of one class of bodies differ.
+type packingPolicy struct {
+	// isStaged means that the journals are on SSDs. Every body is then acknowledged from them alone, and
+	// stripes are assembled from them much later. Otherwise a larger body waits for its full stripes.
+	isStaged bool
+	isSmall  bool
+
+	maxCellFrames int
+	// maxExtentBytes is 0 if it depends on the layout.
+	maxExtentBytes int64
+	// An extent is closed after maxIdleTime without appends, or after
+	// maxOpenTime, because only closed extents are compacted and dropped.
+	maxIdleTime, maxOpenTime time.Duration
+}
+
+func choosePackingPolicy(isStaged, isSmall bool) packingPolicy {
+	policy := packingPolicy{isStaged: isStaged, isSmall: isSmall, maxIdleTime: 20 * time.Second, maxOpenTime: 10 * time.Minute}
+	switch {
+	case isStaged:
+		// A trickle of bodies then still fills several stripes before a hard disk seeks for them.
+		policy.maxCellFrames, policy.maxIdleTime, policy.maxOpenTime = largeCellFrames, 10*time.Minute, 24*time.Hour
+		if isSmall {
+			policy.maxCellFrames = smallBodyCellFrames
+		}
+	case isSmall:
+		policy.maxExtentBytes = 64 << 20
+	default:
+		policy.maxExtentBytes = 256 << 20
+	}
+	return policy
+}
+
+// getMaxExtentBytes returns the length at which an extent takes no more bodies.
+func (p *packingPolicy) getMaxExtentBytes(layout *Layout) int64 {
+	if p.isStaged {
+		return writesPerStagedExtent * p.getWriteBytes(layout)
+	}
+	return p.maxExtentBytes
+}
+
+// getWriteBytes returns the most logical bytes that one write of stripes takes.
+func (p *packingPolicy) getWriteBytes(layout *Layout) int64 {
+	if p.isStaged {
+		return layout.getChunkBytes(min(stagedIOFactor, maxFlushMemoryBytes/2/int64(len(layout.Members)*ioBytes)))
+	}
+	return layout.getMaxChunkBytes()
+}

@@ -1,0 +1,321 @@
+package extent
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/wait"
+)
+
+const (
+	// maxJournalBatchBytes keeps a batch from delaying the interactive connection by more than a few milliseconds.
+	maxJournalBatchBytes = 1 << 20
+	// maintenanceInterval is how soon an extent notices that it is obsolete.
+	maintenanceInterval = time.Second
+	// memberWatchInterval is how soon a packer with staged bytes learns that a member is gone or its journal half full.
+	memberWatchInterval = 2 * time.Second
+	// noSpaceBackoff keeps a full set from logging a new extent for every refused body.
+	noSpaceBackoff = 500 * time.Millisecond
+)
+
+// setPacker packs one size class of bodies into the extents of one set. Its goroutine
+// owns all fields but queue, and never waits for I/O: tasks do, and report through events.
+type setPacker struct {
+	*Packer
+	set    *setClient
+	policy packingPolicy
+	wake   chan struct{}
+	events chan func()
+
+	queueMutex sync.Mutex
+	queue      []*appendRequest
+
+	pending     []*appendRequest // not yet in an extent
+	groupWidth  int
+	open        map[clustermap.SlotRange]*sharedExtent // the extents that take appends
+	taskCount   int
+	flushCount  int   // of the tasks that write stripes
+	stagedBytes int64 // in extents, and not yet in synced stripes
+	watchTime   time.Time
+	// isWaitingForRoom holds the pending requests back until stripes are synced, or for one maintenanceInterval.
+	isWaitingForRoom bool
+	noSpaceErr       error
+	noSpaceTime      time.Time
+
+	// At most one batch of plain copies is in flight. The next one collects meanwhile.
+	replicator *tailReplicator
+	batch      []byte
+	batched    []*sharedExtent // the extents with fragments in batch
+	pacer      wait.Pacer
+}
+
+func newSetPacker(packer *Packer, set *setClient, isSmall bool) *setPacker {
+	return &setPacker{
+		Packer: packer, set: set, policy: choosePackingPolicy(packer.isStaged, isSmall),
+		wake: make(chan struct{}, 1), events: make(chan func(), 16),
+		open:       map[clustermap.SlotRange]*sharedExtent{},
+		replicator: newTailReplicator(set),
+	}
+}
+
+func (p *setPacker) queueRequest(request *appendRequest) {
+	p.queueMutex.Lock()
+	p.queue = append(p.queue, request)
+	isFirst := len(p.queue) == 1
+	p.queueMutex.Unlock()
+	if isFirst {
+		select {
+		case p.wake <- struct{}{}:
+		default:
+		}
+	}
+}
+
+func (p *setPacker) run() {
+	view := p.set.client.config.View
+	mapChanged, closing := view.Changed(), p.closing
+	p.groupWidth = chooseSlotGroupWidth(view.GetMap(), p.set.id)
+	var maintenance, batchDue <-chan time.Time
+	for closing != nil || p.taskCount > 0 {
+		if maintenance == nil && len(p.open)+len(p.pending) > 0 {
+			maintenance = time.After(maintenanceInterval)
+		}
+		select {
+		case <-p.wake:
+		case <-batchDue:
+			batchDue = nil
+		case event := <-p.events:
+			p.taskCount--
+			event()
+		case <-maintenance:
+			maintenance, p.isWaitingForRoom = nil, false
+			p.watchMembers()
+			p.retireExtents()
+		case <-mapChanged:
+			mapChanged = view.Changed()
+			p.groupWidth = chooseSlotGroupWidth(view.GetMap(), p.set.id)
+			p.retireExtents()
+		case <-closing:
+			closing = nil
+			p.retireExtents()
+		}
+		p.drainLongestTail()
+		switch delay := time.Until(p.pacer.GetNextTime(p.pacer.GetLoadInterval(time.Now()))); {
+		case len(p.batched) > 0:
+		case delay <= 0 || closing == nil || len(p.pending) > 0 || !p.policy.isSmall:
+			p.startBatch()
+		case batchDue == nil:
+			batchDue = time.After(delay)
+		}
+	}
+}
+
+// startTask runs task in the background, and then the function that it returns on the packer's goroutine.
+func (p *setPacker) startTask(task func() (finish func())) {
+	p.taskCount++
+	go func() { p.events <- task() }()
+}
+
+// isBlocked reports whether the drives are so far behind that new bodies must wait for a write of stripes.
+func (p *setPacker) isBlocked() bool {
+	syncBytes := int64(len(p.set.health)-p.set.parityShards) * writesPerSync * stagedIOFactor * ShardReadBytes
+	hasBacklog := p.flushCount > 0 && p.stagedBytes > int64(len(p.open))*syncBytes+maxBacklogBytes
+	return (hasBacklog || p.isWaitingForRoom) && !isDone(p.closing)
+}
+
+// requeueRequests moves the requests that an extent could not make durable to a new one, or fails them with cause.
+func (p *setPacker) requeueRequests(requests []*appendRequest, cause error) {
+	isRetryable, isStagingFull := p.set.canFailOver(cause), errors.Is(cause, ErrStagingFull)
+	if errors.Is(cause, ErrNoSpace) && !isRetryable {
+		p.noSpaceErr, p.noSpaceTime = cause, time.Now()
+	}
+	p.isWaitingForRoom = p.isWaitingForRoom || isStagingFull
+	for _, request := range requests {
+		if !isStagingFull {
+			request.failovers++
+		} else if request.refusalTime.IsZero() {
+			request.refusalTime = time.Now()
+		}
+		isExpired := request.failovers > maxFailovers || isStagingFull && time.Since(request.refusalTime) > maxStagingWait
+		if isRetryable && !isExpired && request.done != nil {
+			p.pending = append(p.pending, request)
+		} else {
+			p.completeRequest(request, nil, cause)
+		}
+	}
+}
+
+func (p *setPacker) startBatch() {
+	p.queueMutex.Lock()
+	p.pending = append(p.pending, p.queue...)
+	clear(p.queue)
+	p.queue = p.queue[:0]
+	p.queueMutex.Unlock()
+
+	var touched []*sharedExtent
+	count := 0
+	for ; count < len(p.pending) && len(p.batch) < maxJournalBatchBytes && !p.isBlocked(); count++ {
+		if extent := p.assignRequest(p.pending[count]); extent != nil && !extent.isTouched {
+			extent.isTouched, touched = true, append(touched, extent)
+		}
+	}
+	p.pending = slices.Delete(p.pending, 0, count)
+	for _, extent := range touched {
+		extent.isTouched = false
+		if extent.journalEnd > extent.journaled {
+			p.batched = append(p.batched, extent)
+		}
+	}
+	if len(p.batched) > 0 {
+		p.pacer.RecordBatch(time.Now(), count)
+		p.startTask(func() func() {
+			recipients, err := p.replicator.replicateBatch(p.ctx, p.batch)
+			return func() { p.finishBatch(recipients, err) }
+		})
+	}
+	for _, extent := range touched {
+		extent.advance()
+	}
+}
+
+// assignRequest adds a request to its slot group's extent, which it returns unless that is still being opened.
+func (p *setPacker) assignRequest(request *appendRequest) *sharedExtent {
+	if isDone(p.closing) {
+		p.completeRequest(request, nil, errShuttingDown)
+		return nil
+	}
+	group := alignSlot(request.slot, p.groupWidth)
+	extent := p.open[group]
+	if extent != nil && extent.extentHandle != nil && !extent.canAppend(len(request.body)) {
+		extent.retire()
+		extent = nil
+	}
+	if extent == nil && p.noSpaceErr != nil && time.Since(p.noSpaceTime) < noSpaceBackoff {
+		p.completeRequest(request, nil, p.noSpaceErr)
+		return nil
+	}
+	if extent == nil {
+		extent = p.openExtent(group, request.failovers)
+	}
+	if extent.extentHandle == nil {
+		extent.waiting = append(extent.waiting, request)
+		return nil
+	}
+	extent.addBody(request)
+	return extent
+}
+
+func (p *setPacker) finishBatch(recipients []uint8, err error) {
+	p.pacer.RecordRound(time.Since(p.pacer.GetLastTime()))
+	holders := NewMemberSet(recipients)
+	for _, extent := range p.batched {
+		extent.holders |= holders
+		if err == nil {
+			extent.journaled = extent.journalEnd
+			extent.primaryHolder.Store(int32(recipients[0]) + 1)
+		}
+		extent.recordStagingFailure(err)
+		extent.advance()
+	}
+	p.batch, p.batched = p.batch[:0], p.batched[:0]
+	if afterBatch := p.afterBatch.Load(); afterBatch != nil && p.policy.isSmall {
+		(*afterBatch)(p.set.id)
+	}
+}
+
+func (p *setPacker) openExtent(group clustermap.SlotRange, failovers int) *sharedExtent {
+	extent := &sharedExtent{packer: p, group: group}
+	extent.ownedSlots = extent.countOwnedSlots()
+	p.open[group] = extent
+	isFirst := p.policy.isStaged && time.Since(p.watchTime) > 2*memberWatchInterval
+	p.startTask(func() func() {
+		awaitFailoverDelay(p.ctx, failovers)
+		if isFirst { // No write of stripes would reveal a dead or full member until much is staged for it.
+			runConcurrently(len(p.set.health), len(p.set.health), func(member int) { p.set.refreshHealth(p.ctx, uint8(member)) })
+		}
+		handle, err := p.set.openExtent(p.ctx, group, extentOptions{maxCellFrames: p.policy.maxCellFrames, isBackground: p.policy.isStaged})
+		return func() { p.finishOpening(extent, handle, err) }
+	})
+	return extent
+}
+
+func (p *setPacker) finishOpening(extent *sharedExtent, handle *extentHandle, err error) {
+	waiting := extent.waiting
+	extent.waiting = nil
+	if err != nil {
+		delete(p.open, extent.group)
+		for _, request := range waiting {
+			p.completeRequest(request, nil, err)
+		}
+		return
+	}
+	extent.extentHandle, extent.openTime, extent.activeTime = handle, time.Now(), time.Now()
+	if p.policy.isStaged {
+		handle.stagedFrom.Store(1)
+	}
+	p.pending = append(waiting, p.pending...)
+	if isDone(p.closing) {
+		extent.retire()
+	}
+}
+
+func (p *setPacker) retireExtents() {
+	for _, extent := range p.open {
+		if extent.extentHandle != nil && (isDone(p.closing) || extent.isObsolete()) {
+			extent.retire()
+		}
+	}
+	if len(p.open) == 0 && len(p.batched) == 0 {
+		p.batch = nil
+	}
+}
+
+// watchMembers hands the extents of a lost member to repair, and closes extents to make room in the journals.
+func (p *setPacker) watchMembers() {
+	if !p.policy.isStaged {
+		return
+	}
+	if time.Since(p.watchTime) >= memberWatchInterval {
+		p.watchTime = time.Now()
+		p.set.probeMembers()
+	}
+	isStagingFull := p.set.getJournalFill() == journalFull
+	for _, extent := range p.open {
+		switch {
+		case extent.extentHandle == nil:
+		case extent.hasLostMember():
+			extent.recordFailure(fmt.Errorf("%w: a member has not responded for %v", ErrUnavailable, maxMemberSilence))
+			extent.advance()
+		case isStagingFull && extent.acknowledged > 0:
+			extent.retire()
+		}
+	}
+	if longest := p.findDrainedExtent(); longest != nil && longest.acknowledged-longest.flushed >= minDrainedBytes {
+		longest.retire()
+	}
+}
+
+// findDrainedExtent returns the open extent with the longest tail, if a journal needs draining and no write is under way.
+func (p *setPacker) findDrainedExtent() (longest *sharedExtent) {
+	if !p.policy.isStaged || p.flushCount > 0 || p.set.getJournalFill() == journalHasRoom {
+		return nil
+	}
+	for _, extent := range p.open {
+		if extent.extentHandle != nil && (longest == nil || extent.acknowledged-extent.flushed > longest.acknowledged-longest.flushed) {
+			longest = extent
+		}
+	}
+	return longest
+}
+
+// drainLongestTail writes full stripes before they are due.
+func (p *setPacker) drainLongestTail() {
+	if longest := p.findDrainedExtent(); longest != nil {
+		longest.isUrgent = true
+		longest.advance()
+	}
+}

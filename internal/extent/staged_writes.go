@@ -1,0 +1,200 @@
+package extent
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/poolstore/poolstore/internal/extent/staging"
+	"github.com/poolstore/poolstore/internal/record"
+	"github.com/poolstore/poolstore/internal/rpc"
+	"github.com/poolstore/poolstore/internal/wait"
+)
+
+const (
+	// minJournalHedge is several syncs of an SSD, and less than the latency that clients expect of a small write.
+	minJournalHedge = 15 * time.Millisecond
+	// stagingPenalty is how long a member whose SSD has refused a write gets no pieces.
+	stagingPenalty = 5 * time.Second
+	// fullJournalPenalty applies instead if its journal is full. Writers drain one within about that time.
+	fullJournalPenalty = time.Second
+)
+
+// The suffixes of methodAppendTails. A reader first asks for primary copies alone.
+var primaryCopy, furtherCopy = []byte{0}, []byte{1}
+
+func newOverloadBackoff() wait.Backoff {
+	return wait.Backoff{Min: 5 * time.Millisecond, Max: 200 * time.Millisecond}
+}
+
+// canStage reports whether member should be sent pieces.
+func (s *setClient) canStage(member uint8) bool {
+	return s.isWritable(member) && time.Now().UnixNano() >= s.health[member].stagingRetryTime.Load()
+}
+
+func (s *setClient) avoidStaging(member uint8, penalty time.Duration) {
+	s.health[member].stagingRetryTime.Store(time.Now().Add(penalty).UnixNano())
+}
+
+// stageFragments returns when the fragments would survive the loss of any m members.
+// If a member fails, it codes them again for the others.
+func (s *setClient) stageFragments(ctx context.Context, id record.ExtentID, fragments staging.Fragments) (err error) {
+	for failures := 0; failures <= maxFailovers; failures++ {
+		awaitFailoverDelay(ctx, failures)
+		members := s.listStagingMembers()
+		// Fewer members would store more bytes, which is no way to wait for room.
+		if errors.Is(err, ErrStagingFull) && !s.isWideEnough(len(members)) {
+			return err
+		}
+		isLastResort := len(members) <= s.parityShards
+		if isLastResort {
+			members = s.listMembers()
+		}
+		err = s.sendPieces(ctx, id, fragments, members)
+		if isLastResort || !errorMatches(err, ErrUnavailable, ErrNoSpace) || errors.Is(err, context.DeadlineExceeded) {
+			return err
+		}
+	}
+	return err
+}
+
+func (s *setClient) listStagingMembers() []uint8 {
+	return slices.DeleteFunc(s.listMembers(), func(member uint8) bool { return !s.canStage(member) })
+}
+
+func (s *setClient) sendPieces(ctx context.Context, id record.ExtentID, fragments staging.Fragments, members []uint8) error {
+	dataPieces := staging.ChooseDataPieces(len(fragments[0].Data), len(members)-s.parityShards)
+	// The rotation spreads the pieces of short bodies, and the reads of data pieces, over all members.
+	rotation := int(uint64(fragments[0].Offset+int64(id)) * 0x9e3779b97f4a7c15 >> 32 % uint64(len(members)))
+	members = slices.Concat(members[rotation:], members[:rotation])[:dataPieces+s.parityShards]
+	buffers, err := staging.EncodePieces(id, fragments, dataPieces, s.parityShards)
+	if err != nil {
+		return err
+	}
+	return s.runOnShards(ctx, members, minStallTime, func(ctx context.Context, index int) error {
+		defer rpc.ReleaseBuffer(buffers[index])
+		for backoff := newOverloadBackoff(); ; {
+			_, err := s.callMember(ctx, members[index], chooseClass(len(buffers[index])), methodAppendTails, buffers[index], primaryCopy)
+			if !errors.Is(err, rpc.ErrOverloaded) || backoff.Sleep(ctx) != nil {
+				return err
+			}
+		}
+	})
+}
+
+// restageFragments restores the protection of the staged fragments that a window has loaded from every reachable member.
+func (w *window) restageFragments(ctx context.Context) error {
+	const maxBatchBytes = 8 << 20 // It keeps the request below the transport's limit with any k.
+	for fragments := w.staged.ListUnderprotected(); len(fragments) > 0; {
+		count := 0
+		for size := 0; count < len(fragments) && size < maxBatchBytes; count++ {
+			size += len(fragments[count].Data) + staging.MaxWireOverheadBytes
+		}
+		if err := w.extent.set.stageFragments(ctx, w.extent.id, fragments[:count]); err != nil {
+			return err
+		}
+		fragments = fragments[count:]
+	}
+	return nil
+}
+
+// tailReplicator writes batches of plain copies to the journals of m+1 members. Any
+// members will do, because readers and repair ask all of them.
+type tailReplicator struct {
+	set *setClient
+	// order lists the members by preference. One that fails or is late moves to the end.
+	order   []uint8
+	latency latencyEstimate
+}
+
+type journalResult struct {
+	member  uint8
+	latency time.Duration
+	err     error
+}
+
+func newTailReplicator(set *setClient) *tailReplicator {
+	members := set.listMembers()
+	local := max(set.findLocalMember(), 0)
+	return &tailReplicator{set: set, order: slices.Concat(members[local:], members[:local])}
+}
+
+// replicateBatch returns when m+1 members have synced batch, or too few remain. It returns
+// every member that was sent the batch. The first one has the primary copy.
+func (r *tailReplicator) replicateBatch(ctx context.Context, batch []byte) (recipients []uint8, failure error) {
+	r.demoteMembers(func(member uint8) bool { return !r.set.canStage(member) })
+	results := make(chan journalResult, len(r.order))
+	outstanding, required := 0, r.set.parityShards+1
+	sendBatch := func(count int) {
+		for ; count > 0 && len(recipients) < len(r.order); count-- {
+			member := r.order[len(recipients)]
+			r.sendBatch(member, batch, len(recipients) == 0, results)
+			recipients, outstanding = append(recipients, member), outstanding+1
+		}
+	}
+	sendBatch(required)
+	startTime := time.Now()
+	hedge := time.NewTicker(r.latency.getHedgeDelay(minJournalHedge))
+	defer hedge.Stop()
+	var holders []uint8
+	for len(holders) < required {
+		if len(holders)+outstanding < required {
+			return recipients, classifyFailure(ctx, failure)
+		}
+		select {
+		case result := <-results:
+			outstanding--
+			if result.err == nil {
+				holders = append(holders, result.member)
+				r.latency.addSample(result.latency)
+				continue
+			}
+			// Waiting helps against a full journal, and a full drive explains more than an absent one.
+			err := r.set.recordFailure(result.member, result.err)
+			if errors.Is(err, ErrStagingFull) || !errorMatches(failure, ErrStagingFull, ErrNoSpace) {
+				failure = err
+			}
+			sendBatch(1)
+		case <-hedge.C:
+			if time.Since(startTime) > operationTimeout {
+				return recipients, classifyFailure(ctx, context.DeadlineExceeded)
+			}
+			sendBatch(required - len(holders))
+		case <-ctx.Done():
+			return recipients, errShuttingDown
+		}
+	}
+	if len(recipients) > required {
+		r.demoteMembers(func(member uint8) bool {
+			return slices.Contains(recipients, member) && !slices.Contains(holders, member)
+		})
+	}
+	return recipients, nil
+}
+
+func (r *tailReplicator) sendBatch(member uint8, batch []byte, isPrimary bool, results chan<- journalResult) {
+	node, startTime, copyIndex := r.set.getNode(member), time.Now(), furtherCopy
+	if node == 0 {
+		results <- journalResult{member: member, err: errNoDrive}
+		return
+	}
+	if isPrimary {
+		copyIndex = primaryCopy
+	}
+	r.set.client.config.Transport.CallAsync(node, rpc.ClassInteractive, methodAppendTails, func(_ []byte, err error) {
+		results <- journalResult{member, time.Since(startTime), err}
+	}, batch, copyIndex, r.set.requestSuffix)
+}
+
+func (r *tailReplicator) demoteMembers(matches func(member uint8) bool) {
+	var demoted []uint8
+	r.order = slices.DeleteFunc(r.order, func(member uint8) bool {
+		if !matches(member) {
+			return false
+		}
+		demoted = append(demoted, member)
+		return true
+	})
+	r.order = append(r.order, demoted...)
+}

@@ -1,0 +1,241 @@
+package staging
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/poolstore/poolstore/internal/drive"
+	"github.com/poolstore/poolstore/internal/record"
+)
+
+const (
+	// maxSegmentBytes is the size after which the next batch starts a new segment. Compacting one delays appends by milliseconds.
+	maxSegmentBytes = 4 << 20
+	// segmentsPerCapacity gives a journal on a small filesystem smaller segments, so that its files stay within a few times its capacity.
+	segmentsPerCapacity = 8
+	// maxConcurrentReads bounds the journal's descriptors, and is enough to keep an SSD busy.
+	maxConcurrentReads = 8
+	// presenceCheckInterval is how soon the journal notices that its files were removed while it runs.
+	presenceCheckInterval = 5 * time.Second
+)
+
+// Config connects a Journal to the store that owns it. The functions must be safe for concurrent use.
+type Config struct {
+	FS        drive.FS
+	Directory string
+	// GetCapacity returns the live bytes beyond which AdmitBatch refuses.
+	GetCapacity func() int64
+	// AdmitBatch may refuse a batch of size bytes.
+	AdmitBatch func(size int) error
+	// RunWrite runs an operation that modifies FS, and returns the error that appenders get.
+	RunWrite func(operation func() error) error
+	// FilterError returns nil for an error that shows a file to be absent, short or damaged.
+	FilterError func(error) error
+	// RemoveFile removes a segment. With isUrgent, many more are waiting.
+	RemoveFile func(path string, isUrgent bool)
+	// OnCommit is told the size of each synced batch.
+	OnCommit func(size int)
+	// OnDamage is told each extent of which a piece turns out to be lost or corrupt.
+	OnDamage func(record.ExtentID)
+}
+
+type queuedAppend struct {
+	pieces []Piece
+	done   func(error)
+}
+
+// Journal holds one member's pieces. All extents share it, so a batch costs one sync.
+//
+// A piece is indexed only after its batch and the name of its segment are synced. A segment is reused or
+// removed only while no piece is indexed in it. Releases are not durable: a restart may bring pieces back.
+type Journal struct {
+	config     Config
+	index      index
+	readers    chan struct{} // has one element for each read in progress
+	wake       chan struct{}
+	closing    chan struct{}
+	running    sync.WaitGroup
+	isReleased atomic.Bool // a piece was released since the last reclaimSegments
+
+	mutex sync.Mutex
+	queue []queuedAppend
+
+	// The remaining fields belong to the commit goroutine.
+	segments []*segment // the last one takes appends if file is set
+	file     drive.File
+	spares   []string // names of segments without pieces
+	// isNameSynced has the files whose names this process has synced.
+	isNameSynced map[string]bool
+	removals     chan string
+}
+
+// Open recovers the pieces in config.Directory. It skips what is damaged, and writes nothing.
+func Open(config Config) (*Journal, error) {
+	j := &Journal{
+		config: config, readers: make(chan struct{}, maxConcurrentReads), wake: make(chan struct{}, 1),
+		closing: make(chan struct{}), isNameSynced: map[string]bool{}, removals: make(chan string, maxQueuedRemovals),
+	}
+	j.index.tails = map[record.ExtentID][]reference{}
+	if err := j.recoverSegments(); err != nil {
+		return nil, err
+	}
+	j.Release(0, 0)
+	j.running.Go(j.runCommits)
+	j.running.Go(j.runRemovals)
+	return j, nil
+}
+
+// Close must follow the completion of all other calls.
+func (j *Journal) Close() {
+	close(j.closing)
+	j.running.Wait()
+}
+
+func (j *Journal) getPath(name string) string { return j.config.Directory + "/" + name }
+
+func (j *Journal) getSegmentBytes() int64 {
+	return min(maxSegmentBytes, j.config.GetCapacity()/segmentsPerCapacity)
+}
+
+func (j *Journal) wakeCommitter() {
+	select {
+	case j.wake <- struct{}{}:
+	default:
+	}
+}
+
+// Append calls done when the pieces are durable. It does not block.
+func (j *Journal) Append(pieces []Piece, done func(error)) {
+	j.mutex.Lock()
+	j.queue = append(j.queue, queuedAppend{pieces, done})
+	j.mutex.Unlock()
+	j.wakeCommitter()
+}
+
+// Release forgets the pieces of an extent that end at or below end.
+func (j *Journal) Release(id record.ExtentID, end int64) {
+	j.index.releaseTail(id, end)
+	j.isReleased.Store(true)
+	j.wakeCommitter()
+}
+
+func (j *Journal) runCommits() {
+	defer close(j.removals)
+	defer j.closeSegment()
+	presenceCheck := time.NewTicker(presenceCheckInterval)
+	defer presenceCheck.Stop()
+	var entries []entry
+	for {
+		select {
+		case <-j.wake:
+		case <-j.closing:
+			return
+		case <-presenceCheck.C:
+			j.dropMissingSegments()
+		}
+		entries = j.commitQueue(entries)
+		if j.isReleased.Swap(false) {
+			j.reclaimSegments()
+		}
+	}
+}
+
+// commitQueue uses entries as scratch space, and returns it empty.
+func (j *Journal) commitQueue(entries []entry) []entry {
+	j.mutex.Lock()
+	queue := j.queue
+	j.queue = nil
+	j.mutex.Unlock()
+	if len(queue) == 0 {
+		return entries
+	}
+	size := 0
+	for _, queued := range queue {
+		for _, piece := range queued.pieces {
+			entries, size = append(entries, entry{Piece: piece}), size+len(piece.Data)
+		}
+	}
+	err := j.config.AdmitBatch(size)
+	if err == nil {
+		err = j.commitBatch(entries)
+	}
+	for _, queued := range queue {
+		queued.done(err)
+	}
+	clear(entries)
+	return entries[:0]
+}
+
+// commitBatch never appends to a segment again after an error, because a failed sync leaves its end unknown.
+func (j *Journal) commitBatch(entries []entry) error {
+	err := j.config.RunWrite(func() error { return j.writeBatch(entries) })
+	if err != nil || j.segments[len(j.segments)-1].size >= j.getSegmentBytes() {
+		j.closeSegment()
+		j.isReleased.Store(true)
+	}
+	return err
+}
+
+func (j *Journal) writeBatch(entries []entry) error {
+	if j.file == nil {
+		if err := j.startSegment(); err != nil {
+			return err
+		}
+	}
+	current := j.segments[len(j.segments)-1]
+	batch := encodeBatch(entries, current.salt)
+	defer drive.ReleaseBuffer(batch)
+	if _, err := j.file.WriteAt(batch, current.size); err != nil {
+		return err
+	}
+	if err := j.file.Sync(); err != nil {
+		return err
+	}
+	j.config.OnCommit(len(batch))
+	j.index.addEntries(entries, current, current.size)
+	current.size += int64(len(batch))
+	return nil
+}
+
+// startSegment prefers a spare file, because syncing an overwrite needs no metadata commit.
+// A new name is random, so that it cannot be that of a file which recovery was unable to list.
+func (j *Journal) startSegment() error {
+	started := &segment{segmentFormat: segmentFormat{formatVersion, rand.Uint64()}, name: strconv.FormatUint(rand.Uint64(), 10)}
+	if count := len(j.spares); count > 0 {
+		started.name, j.spares = j.spares[count-1], j.spares[:count-1]
+	}
+	flags := drive.Direct
+	if !j.isNameSynced[started.name] {
+		flags |= drive.Create
+	}
+	if len(j.isNameSynced) == 0 {
+		if err := j.config.FS.MkdirAll(j.config.Directory); err != nil {
+			return err
+		}
+	}
+	j.segments = append(j.segments, started)
+	file, err := j.config.FS.Open(j.getPath(started.name), flags)
+	if err != nil {
+		clear(j.isNameSynced) // The directory may have been removed.
+		return fmt.Errorf("start a journal segment: %w", err)
+	}
+	j.file = file
+	if flags&drive.Create != 0 {
+		err = j.config.FS.SyncDirectory(j.config.Directory)
+	}
+	if err == nil {
+		j.isNameSynced[started.name] = true
+	}
+	return err
+}
+
+func (j *Journal) closeSegment() {
+	if j.file != nil {
+		_ = j.file.Close() // Every acknowledged batch was synced.
+		j.file = nil
+	}
+}

@@ -1,0 +1,165 @@
+package staging
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/poolstore/poolstore/internal/drive"
+	"github.com/poolstore/poolstore/internal/record"
+	"github.com/poolstore/poolstore/internal/rpc"
+)
+
+const (
+	// maxGapBytes is the longest unrequested gap that is read to save a system call.
+	maxGapBytes = 16 << 10
+	// minDirectBytes is the size from which a read bypasses the page cache. Smaller
+	// pieces share their blocks with those of other extents, which are read later.
+	minDirectBytes = 64 << 10
+)
+
+func (j *Journal) recoverSegments() error {
+	names, err := j.config.FS.List(j.config.Directory)
+	if err := j.config.FilterError(err); err != nil {
+		return err
+	}
+	for _, name := range names {
+		content, err := j.readSegment(name)
+		if err != nil {
+			return err
+		}
+		entries, format, err := decodeSegment(content)
+		if err != nil {
+			return fmt.Errorf("%s: %w", j.getPath(name), err)
+		}
+		recovered := &segment{segmentFormat: format, name: name, size: int64(len(content))}
+		j.index.addRecovered(entries, recovered)
+		j.segments = append(j.segments, recovered)
+		drive.ReleaseBuffer(content)
+	}
+	j.index.finishRecovery()
+	return nil
+}
+
+// readSegment returns as much of a segment as is readable, in a pooled buffer.
+func (j *Journal) readSegment(name string) (content []byte, err error) {
+	file, err := j.config.FS.Open(j.getPath(name), drive.Direct)
+	if err != nil {
+		return nil, j.config.FilterError(err)
+	}
+	defer func() { _ = file.Close() }() // Nothing was written.
+	size, err := file.Size()
+	if err != nil {
+		return nil, j.config.FilterError(err)
+	}
+	content = drive.GetBuffer(int(drive.AlignUp(size)))
+	length, err := file.ReadAt(content, 0)
+	return content[:length], j.config.FilterError(err)
+}
+
+// ReadPieces returns the intact pieces that overlap a logical span, in wire encoding, in a pooled
+// buffer that has room for spareBytes more. With isDataOnly it omits parity and further copies.
+func (j *Journal) ReadPieces(id record.ExtentID, start, end int64, isDataOnly bool, spareBytes int) ([]byte, error) {
+	references := j.index.findReferences(id, start, end, isDataOnly)
+	for _, found := range references {
+		spareBytes += int(found.getEntryBytes())
+	}
+	reader := pieceReader{journal: j, id: id, encoded: rpc.GetBuffer(spareBytes)[:0]}
+	if len(references) == 0 {
+		return reader.encoded, nil
+	}
+	j.readers <- struct{}{}
+	defer func() { <-j.readers }()
+	defer reader.closeFile()
+	if err := reader.readReferences(references); err != nil {
+		return nil, err
+	}
+	return reader.encoded, nil
+}
+
+// An entry is at least as long as its wire encoding, which ReadPieces relies on.
+const _ = uint(entryOverheadBytes - MaxWireOverheadBytes)
+
+// pieceReader is one call of ReadPieces. It keeps one file open.
+type pieceReader struct {
+	journal *Journal
+	id      record.ExtentID
+	encoded []byte
+
+	file    drive.File
+	segment *segment
+	flags   drive.OpenFlags
+}
+
+func (r *pieceReader) closeFile() {
+	if r.file != nil {
+		_ = r.file.Close() // Nothing was written.
+		r.file = nil
+	}
+}
+
+func (r *pieceReader) readReferences(references []reference) error {
+	for len(references) > 0 {
+		first, count := references[0], 1
+		end := int64(first.position) + first.getEntryBytes()
+		for ; count < len(references); count++ {
+			next := references[count]
+			if gap := int64(next.position) - end; next.segment != first.segment || gap < 0 || gap > maxGapBytes {
+				break
+			}
+			end = int64(next.position) + next.getEntryBytes()
+		}
+		if err := r.readAdjacent(references[:count], end); err != nil {
+			return err
+		}
+		references = references[count:]
+	}
+	return nil
+}
+
+// readAdjacent reads pieces of one segment, up to the position end, with one call.
+func (r *pieceReader) readAdjacent(references []reference, end int64) error {
+	stored, start, flags := references[0].segment, int64(references[0].position), drive.OpenFlags(0)
+	if end-start >= minDirectBytes {
+		start, end, flags = drive.AlignDown(start), drive.AlignUp(end), drive.Direct
+	}
+	buffer := drive.GetBuffer(int(end - start))
+	defer drive.ReleaseBuffer(buffer)
+	length, err := r.readBytes(stored, flags, buffer, start)
+	if err := r.journal.config.FilterError(err); err != nil {
+		return err
+	}
+	for _, expected := range references {
+		piece, _, isIntact := stored.decodeEntry(buffer[min(int64(expected.position)-start, int64(length)):length])
+		header := expected.getHeader(r.id)
+		if isIntact && piece.Header == header {
+			r.encoded = AppendPiece(r.encoded, piece)
+		} else if r.journal.index.isStoredIn(header, stored) {
+			r.journal.config.OnDamage(r.id)
+		} else if err := r.rereadMoved(header); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// rereadMoved reads a piece that compaction has moved during this read. A released one is skipped.
+func (r *pieceReader) rereadMoved(header Header) (err error) {
+	for _, current := range r.journal.index.findReferences(r.id, header.Offset, header.Offset+1, false) {
+		if current.getHeader(r.id) == header {
+			err = errors.Join(err, r.readReferences([]reference{current}))
+		}
+	}
+	return err
+}
+
+func (r *pieceReader) readBytes(stored *segment, flags drive.OpenFlags, dst []byte, position int64) (int, error) {
+	if r.file == nil || r.segment != stored || r.flags != flags {
+		r.closeFile()
+		file, err := r.journal.config.FS.Open(r.journal.getPath(stored.name), flags)
+		if err != nil {
+			return 0, err
+		}
+		r.file, r.segment, r.flags = file, stored, flags
+	}
+	return r.file.ReadAt(dst, position)
+}

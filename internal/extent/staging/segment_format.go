@@ -1,0 +1,130 @@
+package staging
+
+import (
+	"encoding/binary"
+	"fmt"
+	"hash/crc32"
+
+	"github.com/poolstore/poolstore/internal/codec"
+	"github.com/poolstore/poolstore/internal/drive"
+	"github.com/poolstore/poolstore/internal/record"
+)
+
+// A journal segment is a sequence of batches, each padded to whole blocks:
+//
+//	batch: | format version (1) | salt (8) | length of entries (4) | CRC32C (4) | entries |
+//	entry: | extent (8) | offset (8) | length (4) | data pieces (1) | index (1) | data | CRC32C (4) |
+//
+// An entry of version 1 is a plain copy, and lacks the two one-byte fields. The salt is random for each
+// use of a segment file and seeds every checksum, so that the remains of an earlier use,
+// bodies included, are never taken for a batch.
+const (
+	formatVersion      = 2
+	copiesOnlyVersion  = 1
+	batchHeaderBytes   = 17
+	entryHeaderBytes   = 22
+	checksumBytes      = 4
+	entryOverheadBytes = entryHeaderBytes + checksumBytes
+)
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// segmentFormat is what decoding the entries of one segment takes.
+type segmentFormat struct {
+	version byte
+	salt    uint64
+}
+
+// entry is a piece and its offset in a segment or batch.
+type entry struct {
+	Piece
+	position int64
+}
+
+func appendChecksum(dst []byte, start int, salt uint64) []byte {
+	return codec.AppendUint32(dst, crc32.Update(uint32(salt), castagnoli, dst[start:]))
+}
+
+func hasValidChecksum(encoded []byte, salt uint64) bool {
+	end := len(encoded) - checksumBytes
+	return binary.BigEndian.Uint32(encoded[end:]) == crc32.Update(uint32(salt), castagnoli, encoded[:end])
+}
+
+// encodeBatch returns an aligned buffer, and sets each entry's position in it.
+func encodeBatch(entries []entry, salt uint64) []byte {
+	length := 0
+	for _, encoded := range entries {
+		length += entryOverheadBytes + len(encoded.Data)
+	}
+	buffer := drive.GetBuffer(drive.AlignUp(batchHeaderBytes + length))
+	batch := codec.AppendUint32(codec.AppendUint64(append(buffer[:0], formatVersion), salt), uint32(length))
+	batch = appendChecksum(batch, 0, salt)
+	for index, encoded := range entries {
+		start := len(batch)
+		entries[index].position = int64(start)
+		batch = codec.AppendUint64(codec.AppendUint64(batch, uint64(encoded.Extent)), uint64(encoded.Offset))
+		batch = append(codec.AppendUint32(batch, uint32(encoded.Length)), encoded.DataPieces, encoded.Index)
+		batch = appendChecksum(append(batch, encoded.Data...), start, salt)
+	}
+	clear(buffer[len(batch):])
+	return buffer
+}
+
+// decodeEntry decodes the entry at the start of encoded. size is 0 if the entry is truncated or its header invalid.
+func (f segmentFormat) decodeEntry(encoded []byte) (piece Piece, size int, isIntact bool) {
+	reader := codec.NewReader(encoded)
+	piece.Header = Header{record.ExtentID(reader.Uint64()), int64(reader.Uint64()), int(reader.Uint32()), 1, 0}
+	if f.version != copiesOnlyVersion {
+		piece.DataPieces, piece.Index = reader.Byte(), reader.Byte()
+	}
+	if !piece.isValid() {
+		return Piece{}, 0, false
+	}
+	piece.Data = reader.Raw(piece.getDataBytes())
+	reader.Raw(checksumBytes)
+	if reader.Err() != nil {
+		return Piece{}, 0, false
+	}
+	size = len(encoded) - reader.Len()
+	return piece, size, hasValidChecksum(encoded[:size], f.salt)
+}
+
+// decodeBatchHeader returns the zero format for a torn or corrupt header.
+func decodeBatchHeader(header []byte) segmentFormat {
+	format := segmentFormat{header[0], binary.BigEndian.Uint64(header[1:])}
+	if !hasValidChecksum(header[:batchHeaderBytes], format.salt) {
+		return segmentFormat{}
+	}
+	return format
+}
+
+// decodeSegment returns the intact entries that have the salt of the first batch.
+// It skips torn and corrupt batches: what was acknowledged is on m other members too.
+func decodeSegment(segment []byte) (entries []entry, format segmentFormat, err error) {
+	if len(segment) < batchHeaderBytes {
+		return nil, format, nil
+	}
+	format = decodeBatchHeader(segment)
+	if format.version > formatVersion {
+		return nil, format, fmt.Errorf("%w %d of a journal segment; this release reads up to version %d",
+			drive.ErrUnknownVersion, format.version, formatVersion)
+	}
+	for start := 0; format.version != 0 && start+batchHeaderBytes <= len(segment); start += drive.BlockSize {
+		if decodeBatchHeader(segment[start:]) != format {
+			continue
+		}
+		position := start + batchHeaderBytes
+		end := min(position+int(binary.BigEndian.Uint32(segment[start+9:])), len(segment))
+		for position < end {
+			piece, size, isIntact := format.decodeEntry(segment[position:end])
+			if size == 0 {
+				break
+			}
+			if isIntact {
+				entries = append(entries, entry{piece, int64(position)})
+			}
+			position += size
+		}
+	}
+	return entries, format, nil
+}

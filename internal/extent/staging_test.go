@@ -1,0 +1,288 @@
+package extent
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/poolstore/poolstore/internal/drive/drivetest"
+	"github.com/poolstore/poolstore/internal/fault"
+	"github.com/poolstore/poolstore/internal/record"
+)
+
+func awaitStagedIdleClose() {
+	time.Sleep(choosePackingPolicy(true, true).maxIdleTime + 3*maintenanceInterval)
+}
+
+// countOperations counts the given operation on the files below directory.
+func countOperations(disks []*drivetest.FS, counted drivetest.Operation, directory string) *atomic.Int64 {
+	var count atomic.Int64
+	for _, disk := range disks {
+		disk.SetFaultHook(func(operation drivetest.Operation, name string) error {
+			if operation == counted && strings.HasPrefix(name, directory) {
+				count.Add(1)
+			}
+			return nil
+		})
+	}
+	return &count
+}
+
+func (c *testCluster) packMixedBodies() {
+	c.packBodies(300, 1024, 2)
+	c.packBodies(4, 70_000, 2)
+	c.packBodies(3, 700_000, 2)
+	c.packBodies(1, 3<<20+1, 1)
+}
+
+func TestStagedBodiesAreFullyProtectedWithoutAHardDisk(t *testing.T) {
+	runStagedCluster(t, 4, 2, func(t *testing.T, c *testCluster) {
+		writeCount := countOperations(c.drives, drivetest.OperationWrite, "")
+		c.packMixedBodies()
+		require.Zero(t, writeCount.Load())
+		c.requireBodies(c.writer)
+		c.Crash(c.getWriterAddress())
+		c.requireFullProtection()
+
+		c.restartEmpty(0)
+		c.restartEmpty(1)
+		awaitReconnection()
+		c.requireRepair(RepairEnds)
+		require.Zero(t, sumFileBytes(t, c.ssds, stagingName))
+		c.requireFullProtection()
+	})
+}
+
+func TestStagingWritesLargerBodiesAtAboutTheCodeRate(t *testing.T) {
+	runStagedCluster(t, 12, 4, func(t *testing.T, c *testCluster) {
+		c.packBodies(8, 760_000, 4)
+		require.InEpsilon(t, 8*760_000*4/3, sumFileBytes(t, c.ssds, stagingName), 0.05)
+	})
+}
+
+func TestStagedExtentIsWrittenInFewLargeSyncedRuns(t *testing.T) {
+	skipIfShort(t)
+	for name, size := range map[string]int{"small": 60_000, "medium": 760_000} {
+		t.Run(name, func(t *testing.T) {
+			runStagedCluster(t, 2, 1, func(t *testing.T, c *testCluster) {
+				const totalBytes = 52 << 20
+				// A sync seeks once. So does a write to the table of synced prefixes, at its writeback.
+				var seekCount atomic.Int64
+				c.drives[0].SetFaultHook(func(operation drivetest.Operation, name string) error {
+					if operation == drivetest.OperationSync || operation == drivetest.OperationWrite && strings.HasPrefix(name, syncedDirectory) {
+						seekCount.Add(1)
+					}
+					return nil
+				})
+				for range totalBytes / size / 4 { // A trickle, which lasts 17 minutes or more.
+					c.packBodies(4, size, 1)
+					time.Sleep(time.Minute)
+				}
+				require.Less(t, c.servers[0].stores[testSet].journal.journals[0].GetLiveBytes(), int64(totalBytes*45/100), "synced stripes are released")
+				c.requireBodies(c.reader)
+				awaitStagedIdleClose()
+				require.Len(t, c.registry.listExtents(), 1)
+				require.Zero(t, sumFileBytes(t, c.ssds, stagingName))
+				shardBytes := sumFileBytes(t, c.drives[:1], shardsDirectory)
+				seekCount.Add(divideRoundingUp(shardBytes, stagedIOFactor*ioBytes))
+				require.GreaterOrEqual(t, shardBytes, int64(16<<20))
+				require.GreaterOrEqual(t, shardBytes/seekCount.Load(), int64(2<<20), "%d seeks", seekCount.Load())
+				c.requireBodiesWithout(0)
+				require.Zero(t, c.requireRepair(RepairAll))
+			})
+		})
+	}
+}
+
+func TestPackerListsItsRecords(t *testing.T) {
+	for _, isStaged := range []bool{false, true} {
+		t.Run(fmt.Sprint(isStaged), func(t *testing.T) {
+			runTestCluster(t, 4, 2, isStaged, func(t *testing.T, c *testCluster) {
+				expected := generateHints(7000)
+				errs := make([]error, len(expected))
+				runConcurrently(len(expected), 500, func(index int) {
+					var location record.Location
+					data := c.generateData(100)
+					location, errs[index] = c.packer.Append(t.Context(), testSet, Body{Hint: expected[index], Data: data})
+					c.commitBody(data, location)
+				})
+				require.NoError(t, getFirstError(errs))
+				awaitStagedIdleClose()
+				descriptor := c.registry.listExtents()[0]
+				require.Greater(t, descriptor.ListBytes, int64(2*listBlockBytes))
+				require.EqualValues(t, 100*len(expected), descriptor.Length-descriptor.ListBytes)
+				hints, err := c.reader.ReadRecordHints(t.Context(), testSet, descriptor)
+				require.NoError(t, err)
+				require.Equal(t, expected, hints)
+				c.requireBodiesWithout(0, 1)
+			})
+		})
+	}
+}
+
+func TestStagingKeepsFullProtectionWhenAMemberFails(t *testing.T) {
+	for name, injectFault := range map[string]func(*testCluster){
+		"crash":      driveFaults["crash"],
+		"pause":      driveFaults["pause"],
+		"power loss": driveFaults["power loss"],
+		"SSD error":  func(c *testCluster) { c.ssds[1].FailOperations() },
+		"slow SSD":   func(c *testCluster) { c.ssds[1].SetFaultHook(stallWrites) },
+		"full SSD":   func(c *testCluster) { c.ssds[1].SetCapacity(0) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runStagedCluster(t, 4, 2, func(t *testing.T, c *testCluster) {
+				c.packMixedBodies()
+				time.Sleep(time.Second)
+				injectFault(c)
+				startTime := time.Now()
+				c.packMixedBodies()
+				require.Less(t, time.Since(startTime), time.Second, "simulated time")
+				c.requireBodies(c.writer)
+				c.Crash(c.getWriterAddress())
+				c.Heal()
+				c.requireFullProtection()
+			})
+		})
+	}
+}
+
+func TestFailedSSDIsNamedAndItsDriveStaysInService(t *testing.T) {
+	runStagedCluster(t, 4, 2, func(t *testing.T, c *testCluster) {
+		c.packBodies(1, 700_000, 1)
+		c.ssds[1].FailOperations()
+		c.packBodies(1, 700_000, 1)
+		require.Equal(t, fault.StagingFailed, c.faults.ListReports()[0].Kind)
+		require.Equal(t, []record.ExtentID{1}, c.maintainer.GetStatuses(t.Context())[1].Damaged)
+		c.requireRepair(RepairAll)
+		c.requireBodiesWithout(0, 2)
+
+		c.ssds[1].SetFaultHook(nil)
+		awaitReconnection()
+		c.packBodies(1, 700_000, 1)
+		require.Empty(t, c.faults.ListReports())
+	})
+}
+
+func TestStagedBytesRegainFullProtectionWhileAHolderStaysDown(t *testing.T) {
+	runStagedCluster(t, 4, 2, func(t *testing.T, c *testCluster) {
+		c.packMixedBodies()
+		c.Crash(getAddress(0))
+		time.Sleep(maxMemberSilence + 3*memberWatchInterval)
+		for _, descriptor := range c.registry.listExtents() {
+			require.True(t, descriptor.Closed, "the writer hands the extent to repair")
+		}
+		_, err := c.repairExtents(RepairEnds)
+		require.ErrorIs(t, err, ErrUnavailable)
+		stagedBytes := sumFileBytes(t, c.ssds, stagingName)
+		_, err = c.repairExtents(RepairEnds)
+		require.ErrorIs(t, err, ErrUnavailable)
+		require.Equal(t, stagedBytes, sumFileBytes(t, c.ssds, stagingName), "a second repair stages nothing")
+		for first := 1; first < len(c.drives); first++ {
+			for second := 1; second < first; second++ {
+				c.requireBodiesWithout(first, second)
+			}
+		}
+
+		c.restartEmpty(0)
+		awaitReconnection()
+		c.requireRepair(RepairEnds)
+		require.Zero(t, sumFileBytes(t, c.ssds, stagingName))
+		c.requireFullProtection()
+	})
+}
+
+func TestRolledBackSSDsLoseNothing(t *testing.T) {
+	runStagedCluster(t, 4, 2, func(t *testing.T, c *testCluster) {
+		c.packMixedBodies()
+		earlier := []*drivetest.FS{c.ssds[0].CrashClone(nil), c.ssds[1].CrashClone(nil)}
+		awaitStagedIdleClose()
+		c.packMixedBodies()
+		c.Crash(c.getWriterAddress())
+		for member, ssd := range earlier {
+			c.ssds[member] = ssd
+			c.restartMember(member, c.drives[member])
+		}
+		awaitReconnection()
+		c.requireBodies(c.reader)
+		c.requireRepair(RepairEnds)
+		require.Zero(t, sumFileBytes(t, c.ssds, stagingName))
+		c.requireFullProtection()
+	})
+}
+
+func TestJournalOnTheDriveIsServedAfterAnSSDIsAdded(t *testing.T) {
+	runCluster(t, 4, 2, func(t *testing.T, c *testCluster) {
+		c.packMixedBodies()
+		c.Crash(c.getWriterAddress())
+		for member := range c.drives {
+			c.ssds[member] = drivetest.NewFS()
+			c.cutPower(member, nil)
+		}
+		awaitReconnection()
+		c.requireBodies(c.reader)
+		c.requireRepair(RepairEnds)
+		require.Zero(t, c.sumFileBytes(journalDirectory))
+	})
+}
+
+func TestFullStagingDrainsAndThenSlowsWritersDown(t *testing.T) {
+	runStagedCluster(t, 4, 2, func(t *testing.T, c *testCluster) {
+		const capacity = 4 << 20
+		for _, ssd := range c.ssds {
+			ssd.SetCapacity(stagingDivisor * capacity)
+		}
+		c.packBodies(60, 500_000, 8)
+		c.packBodies(200, 50_000, 8)
+
+		resumed := make(chan struct{})
+		resumeDrives := sync.OnceFunc(func() { close(resumed) })
+		defer resumeDrives()
+		c.setFaultHooks(func(operation drivetest.Operation, _ string) error {
+			if operation == drivetest.OperationWrite {
+				<-resumed
+			}
+			return nil
+		})
+		var err error
+		for range 2 * capacity / 100_000 {
+			if err = c.packBody(0, 500_000); err != nil {
+				break
+			}
+		}
+		require.ErrorIs(t, err, ErrStagingFull)
+		require.False(t, slices.ContainsFunc(c.servers, func(server *Server) bool {
+			return server.stores[testSet].journal.journals[0].GetLiveBytes() > capacity+1<<20
+		}))
+		resumeDrives()
+		awaitReconnection()
+		c.requireRepair(RepairEnds)
+		c.packBodies(4, 500_000, 1)
+		c.requireBodiesWithout(0, 1)
+	})
+}
+
+func TestSpoolFileReplaysItsBytesAndDetectsCorruption(t *testing.T) {
+	runStagedCluster(t, 1, 0, func(t *testing.T, c *testCluster) {
+		data := c.generateData(2500)
+		file := c.writer.NewSpoolFile(int64(len(data)))
+		defer file.Close()
+		_, err := file.Write(data)
+		require.NoError(t, err)
+		var replayed []byte
+		visit := func(part []byte) error { replayed = append(replayed, part...); return nil }
+		require.NoError(t, file.Replay(make([]byte, 1000), visit))
+		require.Equal(t, data, replayed)
+
+		_, err = file.file.WriteAt([]byte{^data[5]}, 5)
+		require.NoError(t, err)
+		require.ErrorIs(t, file.Replay(make([]byte, 1000), visit), ErrUnavailable)
+		require.Nil(t, c.writer.NewSpoolFile(1), "the client's retry bypasses the SSD")
+		require.Nil(t, c.reader.NewSpoolFile(1), "a node without an SSD has no spool")
+	})
+}

@@ -1,0 +1,237 @@
+package extent
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"sync/atomic"
+	"syscall"
+
+	"github.com/poolstore/poolstore/internal/drive"
+	"github.com/poolstore/poolstore/internal/extent/staging"
+	"github.com/poolstore/poolstore/internal/fault"
+	"github.com/poolstore/poolstore/internal/record"
+	"github.com/poolstore/poolstore/internal/rpc"
+)
+
+const (
+	// maxStagedBytes bounds one drive's live pieces, and so what a restart reads. Half of it holds
+	// the copies of 64 slot groups of small bodies, whose tails average 50 MB.
+	maxStagedBytes = 8 << 30
+	// stagingDivisor gives the live pieces of all drives an eighth of the SSD. Their files may be three times as large.
+	stagingDivisor = 8
+)
+
+// journalFill tells writers how urgently a member needs their tails written as stripes.
+type journalFill int32
+
+const (
+	journalHasRoom journalFill = iota
+	// journalHalfFull makes writers drain their longest tails, with the priority of clients.
+	journalHalfFull
+	// journalFull means that the journal refuses appends. Writers then close all of their extents.
+	journalFull
+)
+
+// StagingDirectory is a directory on an SSD that holds one drive's journal.
+type StagingDirectory struct {
+	FS   drive.FS
+	Name string // within FS
+	// Path names the SSD in fault reports.
+	Path string
+}
+
+// stagingArea is a drive's journal, on the SSD or else on the drive itself.
+//
+// An SSD that fails takes only its pieces with it: their extents are reported as damaged, writers
+// stage on the other members, and the drive goes on serving its shards.
+type stagingArea struct {
+	store *store
+	// journals[0] takes the appends. A drive that has an SSD keeps serving the journal that it had without one.
+	journals []*staging.Journal
+	ssd      *spaceAccount // nil without an SSD
+	// capacity is the limit of the live bytes at the last append.
+	capacity atomic.Int64
+	// refusedLiveBytes is the live bytes at which the last append was refused, or math.MaxInt64 if it was not.
+	refusedLiveBytes atomic.Int64
+	isFailing        atomic.Bool
+}
+
+func openStagingArea(owner *store, directory *StagingDirectory) (*stagingArea, error) {
+	a := &stagingArea{store: owner}
+	a.capacity.Store(maxStagedBytes)
+	a.refusedLiveBytes.Store(math.MaxInt64)
+	onDrive := a.newJournalConfig(owner.fs, journalDirectory)
+	onDrive.AdmitBatch, onDrive.RunWrite = func(size int) error { return owner.claimSpace(size, false) }, owner.runWrite
+	configs := []staging.Config{onDrive}
+	if directory != nil {
+		a.ssd = &spaceAccount{fs: directory.FS, faults: owner.space.faults, report: fault.Report{
+			Kind: fault.StagingFull, Subject: directory.Path + "/" + directory.Name, Set: uint32(owner.set),
+			Remedy: "New bodies are staged on the set's other nodes. Free space in catalog-dir, or move it to a larger SSD.",
+		}}
+		onSSD := a.newJournalConfig(directory.FS, directory.Name)
+		onSSD.AdmitBatch, onSSD.RunWrite = a.admitBatch, a.runSSDWrite
+		configs = []staging.Config{onSSD, onDrive}
+	}
+	for _, config := range configs {
+		journal, err := staging.Open(config)
+		if err != nil {
+			a.close()
+			return nil, fmt.Errorf("recover the journal in %s: %w", config.Directory, err)
+		}
+		a.journals = append(a.journals, journal)
+	}
+	return a, nil
+}
+
+func (a *stagingArea) newJournalConfig(fs drive.FS, directory string) staging.Config {
+	metrics := &a.store.server.metrics
+	return staging.Config{
+		FS: fs, Directory: directory, GetCapacity: a.capacity.Load, FilterError: filterInconclusive, OnDamage: a.store.reportDamage,
+		OnCommit: func(size int) {
+			metrics.syncs.Inc()
+			metrics.journalBytes.Add(float64(size))
+		},
+		RemoveFile: func(path string, isUrgent bool) {
+			// A segment that remains is recovered at the next start, and released again.
+			if file, err := unlinkFile(fs, path); err == nil {
+				file.free(a.store.ctx, !isUrgent)
+			}
+		},
+	}
+}
+
+func (a *stagingArea) close() {
+	for _, journal := range a.journals {
+		journal.Close()
+	}
+	if a.ssd != nil {
+		a.ssd.faults.ClearReport(fault.StagingFull, a.ssd.report.Subject)
+		a.ssd.faults.ClearReport(fault.StagingFailed, a.ssd.report.Subject)
+	}
+}
+
+// admitBatch stages only what the drive has room for later.
+func (a *stagingArea) admitBatch(size int) error {
+	if err := a.store.claimSpace(0, false); err != nil {
+		return err
+	}
+	driveBytes, err := a.store.space.getRoom(int64(size))
+	if err != nil {
+		return err
+	}
+	if err := a.ssd.refreshUsage(); err != nil {
+		return a.classifySSDError(err)
+	}
+	liveBytes := a.journals[0].GetLiveBytes()
+	capacity := min(maxStagedBytes, a.ssd.getTotalBytes()/stagingDivisor/int64(max(a.store.server.config.DriveCount, 1)), driveBytes)
+	a.capacity.Store(capacity)
+	if liveBytes > 0 && liveBytes+int64(size) > capacity {
+		a.refusedLiveBytes.Store(liveBytes)
+		return fmt.Errorf("%w: %d of %d bytes are in use", ErrStagingFull, liveBytes, capacity)
+	}
+	a.refusedLiveBytes.Store(math.MaxInt64)
+	if err := a.ssd.claimBytes(int64(size), false); err != nil {
+		return fmt.Errorf("%w: %w", errNoStaging, err)
+	}
+	return nil
+}
+
+func (a *stagingArea) getFill() journalFill {
+	switch liveBytes, capacity := a.journals[0].GetLiveBytes(), a.capacity.Load(); {
+	case a.ssd == nil || liveBytes == 0:
+		return journalHasRoom
+	case a.ssd.refusesBodies() || liveBytes >= a.refusedLiveBytes.Load():
+		return journalFull
+	case liveBytes > capacity/2:
+		return journalHalfFull
+	default:
+		return journalHasRoom
+	}
+}
+
+// checkSSD ends the reports of an SSD that has recovered, also while no writer uses it.
+func (a *stagingArea) checkSSD() {
+	if a.ssd != nil && a.ssd.refreshUsage() == nil && a.isFailing.Load() {
+		a.journals[0].Append(nil, func(error) {})
+	}
+}
+
+func (a *stagingArea) runSSDWrite(operation func() error) error {
+	defer a.store.writes.finishOperation(a.store.writes.beginOperation())
+	if err := operation(); err != nil {
+		return a.classifySSDError(err)
+	}
+	if a.isFailing.Load() && a.isFailing.Swap(false) {
+		a.ssd.faults.ClearReport(fault.StagingFailed, a.ssd.report.Subject)
+	}
+	return nil
+}
+
+func (a *stagingArea) classifySSDError(err error) error {
+	switch {
+	case errorMatches(err, syscall.ENOSPC, syscall.EDQUOT):
+		return fmt.Errorf("%w: %w", errNoStaging, a.ssd.recordNoSpace(err))
+	case isExhaustionError(err):
+		return fmt.Errorf("%w: %w", rpc.ErrOverloaded, err)
+	}
+	report := a.ssd.report
+	report.Kind, report.Cause = fault.StagingFailed, err.Error()
+	report.Remedy = "Its staged bodies are restored from the other nodes. Replace the SSD of catalog-dir; the hard disks are not affected."
+	a.ssd.faults.SetReport(report)
+	if !a.isFailing.Swap(true) {
+		a.store.server.config.Logger.Error("cannot stage on the SSD", "set", a.store.set, "error", err)
+		for _, id := range a.journals[0].ListExtents() {
+			a.store.reportDamage(id)
+		}
+	}
+	return fmt.Errorf("%w: %w", errNoStaging, err)
+}
+
+// appendPieces takes pieces in wire encoding and one more byte, the index that plain copies get. It does not block.
+func (a *stagingArea) appendPieces(request []byte, done func(error)) {
+	encoded, suffix := splitSuffix(request, 1)
+	copyIndex := min(suffix.Byte(), 1)
+	pieces, err := staging.DecodePieces(encoded)
+	if err := errors.Join(err, suffix.Finish()); err != nil {
+		done(err)
+		return
+	}
+	for index := range pieces {
+		if pieces[index].DataPieces == 1 {
+			pieces[index].Index = max(pieces[index].Index, copyIndex)
+		}
+	}
+	a.journals[0].Append(pieces, done)
+}
+
+// readPieces is Journal.ReadPieces for every journal.
+func (a *stagingArea) readPieces(id record.ExtentID, span windowSpan, spareBytes int) ([]byte, error) {
+	encoded, err := a.journals[0].ReadPieces(id, span.start, span.end, span.isDataOnly, spareBytes)
+	if err != nil || len(a.journals) == 1 {
+		return encoded, err
+	}
+	earlier, err := a.journals[1].ReadPieces(id, span.start, span.end, span.isDataOnly, 0)
+	return append(encoded, earlier...), err
+}
+
+// releaseTail is not durable. Pieces that a restart brings back are released again by repair.
+func (a *stagingArea) releaseTail(id record.ExtentID, end int64) {
+	for _, journal := range a.journals {
+		journal.Release(id, end)
+	}
+}
+
+// getTailStart returns the offset of an extent's first piece, or endOfExtent.
+func (a *stagingArea) getTailStart(id record.ExtentID) int64 {
+	return min(a.journals[0].GetTailStart(id), a.journals[len(a.journals)-1].GetTailStart(id))
+}
+
+// listExtents returns the extents that have a piece here. It may have duplicates.
+func (a *stagingArea) listExtents() (ids []record.ExtentID) {
+	for _, journal := range a.journals {
+		ids = slices.Concat(ids, journal.ListExtents())
+	}
+	return ids
+}

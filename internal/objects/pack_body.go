@@ -1,0 +1,114 @@
+package objects
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/checksum"
+	"github.com/poolstore/poolstore/internal/extent"
+	"github.com/poolstore/poolstore/internal/record"
+	"github.com/poolstore/poolstore/internal/rpc"
+)
+
+const (
+	// maxSpooledBodyBytes is the largest body that shares an extent. Above it, a body fills several stripes of its own.
+	maxSpooledBodyBytes = 64 << 20
+	// maxReplayBytes bounds the buffers through which spooled bodies are appended. No client can hold them.
+	maxReplayBytes = 8 * extent.MaxPackedBytes
+)
+
+// bodyParts passes a body to visit in parts of up to extent.MaxPackedBytes. It may be called again.
+type bodyParts func(visit func(data []byte) error) error
+
+// spoolAndStore receives a whole body into file before it appends any of it, so that its commit follows at once.
+func (s *Service) spoolAndStore(
+	ctx context.Context, target catalog.Target, source io.Reader, size int64, file *extent.SpoolFile, commit func(storedBody) error,
+) error {
+	body, err := receiveBody(source, size, file)
+	if err != nil {
+		return err
+	}
+	partBytes := min(size, extent.MaxPackedBytes)
+	if err := s.replayBytes.Acquire(ctx, partBytes); err != nil {
+		return err
+	}
+	defer s.replayBytes.Release(partBytes)
+	buffer := rpc.GetBuffer(int(partBytes))
+	parts := func(visit func([]byte) error) error { return file.Replay(buffer, visit) }
+	err = s.retryOnFullSet(target, func() error { return s.packAndCommit(ctx, target, parts, body, commit) })
+	if err == nil { // after a cancellation, a packer may still read the buffer
+		rpc.ReleaseBuffer(buffer)
+	}
+	return err
+}
+
+func receiveBody(source io.Reader, size int64, destination io.Writer) (body storedBody, err error) {
+	buffer := rpc.GetBuffer(copyBufferBytes)
+	defer rpc.ReleaseBuffer(buffer)
+	for length, isEnd := 0, false; !isEnd && body.size <= size; {
+		length, isEnd, err = fillBuffer(source, buffer)
+		if err == nil {
+			_, err = destination.Write(buffer[:length])
+		}
+		if err != nil {
+			return body, err
+		}
+		body.size, body.crc = body.size+int64(length), checksum.UpdateCRC64(body.crc, buffer[:length])
+	}
+	if body.size != size {
+		return body, fmt.Errorf("%w of %d bytes", ErrIncompleteBody, size)
+	}
+	return body, nil
+}
+
+// retryOnFullSet repeats store for as long as it fails in a full set that has then handed target off.
+func (s *Service) retryOnFullSet(target catalog.Target, store func() error) error {
+	for {
+		_, owner := s.GetOwner(target.Bucket, target.Key)
+		if err := store(); !s.hasLeftFullSet(target, owner, err) {
+			return err
+		}
+	}
+}
+
+func (s *Service) packAndCommit(ctx context.Context, target catalog.Target, parts bodyParts, body storedBody, commit func(storedBody) error) error {
+	hint := extent.RecordHint{Bucket: target.Bucket, Key: target.Key}
+	for attempt := 1; ; attempt++ {
+		slot, owner := s.GetOwner(target.Bucket, target.Key)
+		body.Set, body.Location = owner, nil
+		err := parts(func(data []byte) error {
+			location, err := s.packer.AppendAtMember(ctx, owner, extent.Body{Slot: slot, Hint: hint, Data: data})
+			body.Location = joinLocations(body.Location, location)
+			return err
+		})
+		if err == nil {
+			err = commit(body)
+			if !isBodyRejected(err) {
+				return err
+			}
+			if errors.Is(err, catalog.ErrInvalidLocation) {
+				s.packer.AbandonAtMembers(owner, body.Location)
+			}
+		} else if _, currentOwner := s.GetOwner(target.Bucket, target.Key); currentOwner == owner {
+			return err
+		}
+		if attempt == maxStoreAttempts {
+			return fmt.Errorf("%w: %d attempts to store the body failed: %w", catalog.ErrUnavailable, attempt, err)
+		}
+	}
+}
+
+// joinLocations appends suffix to location, and merges ranges that are adjacent in their extent.
+func joinLocations(location, suffix record.Location) record.Location {
+	for _, span := range suffix {
+		if last := len(location) - 1; last >= 0 && location[last].Extent == span.Extent && location[last].End() == span.Offset {
+			location[last].Length += span.Length
+		} else {
+			location = append(location, span)
+		}
+	}
+	return location
+}
