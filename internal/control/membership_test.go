@@ -278,17 +278,18 @@ func TestStatusIsDegradedWhileARolledBackDriveLacksShards(t *testing.T) {
 
 func TestHotSwappedDriveOfAnotherClusterIsLeftAlone(t *testing.T) {
 	foreignFiles := map[string][]byte{"drive.id": nil, "control/node": nil}
+	versions := map[string]uint32{"drive.id": 2, "control/node": 1}
 	runWithCluster(t, []int{3}, func(t *testing.T, c *testCluster) {
 		for name := range foreignFiles {
 			var err error
-			foreignFiles[name], err = drive.ReadFile(c.servers[0].drives[0], name, 1)
+			foreignFiles[name], err = drive.ReadFile(c.servers[0].drives[0], name, versions[name])
 			require.NoError(t, err)
 		}
 	})
 	runWithCluster(t, []int{6}, func(t *testing.T, c *testCluster) {
 		swapped := c.servers[5].drives[0]
 		for name, content := range foreignFiles {
-			require.NoError(t, drive.WriteFile(swapped, name, 1, content))
+			require.NoError(t, drive.WriteFile(swapped, name, versions[name], content))
 		}
 		time.Sleep(20 * time.Second)
 		require.Nil(t, c.getAgent().GetMap().GetDriveByUUID(string(foreignFiles["drive.id"])))

@@ -102,7 +102,7 @@ func TabulateUsage(usage admin.Usage) (table Table, note string) {
 		addRows("(all)", usage.Tiers, "")
 	}
 	if !usage.IsExact {
-		note = "A move is unfinished, so these figures include some versions twice, and some that were deleted."
+		note = "Some keys are between two sets, so these figures can include a version twice, or after its deletion."
 	}
 	return table, note
 }
