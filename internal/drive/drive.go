@@ -24,13 +24,13 @@ var ErrLocked = errors.New("another poolstore process is using the drive")
 // full filesystem.
 type Drive struct {
 	FS
+	*Watchdog
 	uuid    string
 	unlock  func() error
 	failure context.Context
 	fail    context.CancelCauseFunc
 
 	identityLock chan struct{} // held by VerifyIdentity
-	watchdog     watchdog
 }
 
 // Open locks filesystem against other processes, and gives it a random UUID if it has none.
@@ -49,7 +49,7 @@ func Open(filesystem FS) (*Drive, error) {
 		return nil, errors.Join(err, lock.Close())
 	}
 	d := &Drive{FS: filesystem, uuid: uuid, unlock: sync.OnceValue(lock.Close), identityLock: make(chan struct{}, 1)}
-	d.watchdog.pendingCounts = map[int64]int{}
+	d.Watchdog = newWatchdog(func() { _ = d.Remove(probeName) }) // A device error fails the drive.
 	d.failure, d.fail = context.WithCancelCause(context.Background())
 	return d, nil
 }
@@ -76,9 +76,9 @@ func (d *Drive) guardWrite(operation func() error) error {
 	if err := d.Err(); err != nil {
 		return err
 	}
-	startTick := d.watchdog.beginOperation()
+	startTick := d.beginOperation()
 	err := operation()
-	d.watchdog.endOperation(startTick)
+	d.endOperation(startTick)
 	if err == nil {
 		return d.Err() // a concurrent sync may have consumed this operation's error
 	}
@@ -101,7 +101,7 @@ func (d *Drive) Open(name string, flags OpenFlags) (File, error) {
 	if err := d.Err(); err != nil {
 		return nil, err
 	}
-	defer d.watchdog.endOperation(d.watchdog.beginOperation())
+	defer d.endOperation(d.beginOperation())
 	var err error
 	guarded.File, err = d.FS.Open(name, flags)
 	if err != nil {
@@ -122,13 +122,13 @@ func (d *Drive) Remove(name string) error {
 
 // List implements FS.
 func (d *Drive) List(directory string) ([]string, error) {
-	defer d.watchdog.endOperation(d.watchdog.beginOperation())
+	defer d.endOperation(d.beginOperation())
 	return d.FS.List(directory)
 }
 
 // GetUsage implements FS.
 func (d *Drive) GetUsage() (Usage, error) {
-	defer d.watchdog.endOperation(d.watchdog.beginOperation())
+	defer d.endOperation(d.beginOperation())
 	return d.FS.GetUsage()
 }
 
@@ -148,7 +148,7 @@ type guardedFile struct {
 }
 
 func (f *guardedFile) ReadAt(destination []byte, offset int64) (int, error) {
-	defer f.drive.watchdog.endOperation(f.drive.watchdog.beginOperation())
+	defer f.drive.endOperation(f.drive.beginOperation())
 	return f.File.ReadAt(destination, offset)
 }
 

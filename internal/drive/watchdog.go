@@ -6,7 +6,7 @@ import (
 )
 
 const (
-	// WatchdogInterval is the time between two calls of Drive.CheckProgress.
+	// WatchdogInterval is the time between two calls of Watchdog.CheckProgress.
 	WatchdogInterval = time.Second
 	// hangTicks exceeds the 7 s for which a server's hard disk retries a bad sector.
 	hangTicks = 8
@@ -15,15 +15,18 @@ const (
 	// slowTicks separates the operations that waited for the device from those that a cache served.
 	slowTicks = 2
 
-	// probeName is never created.
+	// probeName is never created. Removing it needs write access and costs no disk operation,
+	// so it finds a frozen or read-only filesystem while that is idle.
 	probeName = "drive.probe"
 )
 
-// watchdog detects a drive whose operations do not return. An overloaded drive keeps completing
+// Watchdog detects a drive whose operations do not return. An overloaded drive keeps completing
 // slow operations. A hung one completes none, although its page cache may still serve reads.
 //
 // Time is counted in ticks, so that a pause of the whole process does not age an operation.
-type watchdog struct {
+type Watchdog struct {
+	probe func()
+
 	mutex         sync.Mutex
 	tick          int64
 	pendingCounts map[int64]int // by the tick at which the operations began
@@ -32,14 +35,24 @@ type watchdog struct {
 	isHung        bool
 }
 
-func (w *watchdog) beginOperation() (startTick int64) {
+func newWatchdog(probe func()) *Watchdog {
+	return &Watchdog{probe: probe, pendingCounts: map[int64]int{}}
+}
+
+// NewSSDWatchdog watches a filesystem whose operations do not pass through a Drive. Its probe also flushes the device.
+func NewSSDWatchdog(filesystem FS) *Watchdog {
+	// The filesystem's users handle its errors.
+	return newWatchdog(func() { _, _ = filesystem.Remove(probeName), filesystem.SyncDirectory(".") })
+}
+
+func (w *Watchdog) beginOperation() (startTick int64) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.pendingCounts[w.tick]++
 	return w.tick
 }
 
-func (w *watchdog) endOperation(startTick int64) {
+func (w *Watchdog) endOperation(startTick int64) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.pendingCounts[startTick]--
@@ -49,7 +62,7 @@ func (w *watchdog) endOperation(startTick int64) {
 }
 
 // advanceTick updates isHung, and reports whether the caller must start a probe.
-func (w *watchdog) advanceTick() (needsProbe bool) {
+func (w *Watchdog) advanceTick() (needsProbe bool) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.tick++
@@ -67,24 +80,24 @@ func (w *watchdog) advanceTick() (needsProbe bool) {
 }
 
 // CheckProgress updates IsHung. It never blocks. Call it every WatchdogInterval.
-func (d *Drive) CheckProgress() {
-	if d.watchdog.advanceTick() {
-		go d.runProbe()
+func (w *Watchdog) CheckProgress() {
+	if w.advanceTick() {
+		go w.runProbe()
 	}
 }
 
-// runProbe finds a frozen or read-only filesystem on an idle drive. Removing
-// a file that does not exist needs write access, and costs no disk operation.
-func (d *Drive) runProbe() {
-	_ = d.guardWrite(func() error { return d.FS.Remove(probeName) }) // guardWrite handles a device error.
-	d.watchdog.mutex.Lock()
-	defer d.watchdog.mutex.Unlock()
-	d.watchdog.isProbing = false
+func (w *Watchdog) runProbe() {
+	startTick := w.beginOperation()
+	w.probe()
+	w.endOperation(startTick)
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.isProbing = false
 }
 
 // IsHung reports whether an operation has been blocked for HangTimeout. Unlike a failure, that can end.
-func (d *Drive) IsHung() bool {
-	d.watchdog.mutex.Lock()
-	defer d.watchdog.mutex.Unlock()
-	return d.watchdog.isHung
+func (w *Watchdog) IsHung() bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.isHung
 }

@@ -34,6 +34,8 @@ type DriveStatus struct {
 	Damaged []record.ExtentID
 	// IsHardDisk means that the drive's scheduler paces its background work.
 	IsHardDisk bool
+	// IsFull means that the drive refuses new bodies.
+	IsFull bool
 }
 
 // Pace is called after each step of a long operation. It may block to slow the
@@ -55,7 +57,7 @@ func (m *Maintainer) GetStatuses(ctx context.Context) []DriveStatus {
 	for member, reply := range m.callAllMembers(ctx, methodGetStatus, nil) {
 		reader := codec.NewReader(reply)
 		status := DriveStatus{
-			reader.Uint64(), reader.Uint64(), readExtentIDs(reader), readExtentIDs(reader), readExtentIDs(reader), reader.Bool(),
+			reader.Uint64(), reader.Uint64(), readExtentIDs(reader), readExtentIDs(reader), readExtentIDs(reader), reader.Bool(), reader.Bool(),
 		}
 		if reader.Finish() == nil {
 			statuses[member] = status

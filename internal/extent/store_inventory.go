@@ -44,7 +44,7 @@ func (s *store) handleGetStatus(context.Context, []byte) ([]byte, error) {
 	unfinished = slices.AppendSeq(unfinished, maps.Keys(s.appends))
 	reply := appendExtentIDs(codec.AppendUint64(codec.AppendUint64(nil, s.incarnation), s.readCount.Swap(0)), unfinished)
 	reply = appendExtentIDs(appendExtentIDs(reply, sampleKeys(s.absent)), sampleKeys(s.inventory.damaged))
-	return codec.AppendBool(reply, s.scheduler.IsHardDisk()), nil
+	return codec.AppendBool(codec.AppendBool(reply, s.scheduler.IsHardDisk()), s.space.refusesBodies()), nil
 }
 
 // handleListShards replies with the ID and synced logical length of each shard file in a span of IDs.

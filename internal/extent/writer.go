@@ -271,7 +271,7 @@ func (w *Writer) startChunk() error {
 }
 
 func (w *Writer) getExtentOptions(set *setClient) extentOptions {
-	if w.slots.Len() == 1 || w.sizeHint <= 0 {
+	if w.slots.Len() == 1 && !isBackground(w.ctx) || w.sizeHint <= 0 {
 		return extentOptions{}
 	}
 	stepFrames := w.stepBytes / int64(len(set.health)-set.parityShards) / payloadBytes

@@ -43,12 +43,31 @@ func (d *localDrive) startOpening() (awaitResult func() (*drive.Drive, error)) {
 	}
 }
 
-// isHung reports whether the drive's operations do not return. It then counts as failed, until they do.
-func (d *localDrive) isHung() bool {
+// isDriveHung reports whether the drive's operations do not return.
+func (d *localDrive) isDriveHung() bool {
 	if opened := d.getWorkingDrive(); opened != nil {
 		return opened.IsHung()
 	}
 	return d.isOpenHung.Load()
+}
+
+func (d *localDrive) isSSDHung() bool { return d.ssdWatchdog != nil && d.ssdWatchdog.IsHung() }
+
+// isHung reports whether the drive or its SSD is hung. The drive then counts as failed, until they respond.
+func (d *localDrive) isHung() bool { return d.isDriveHung() || d.isSSDHung() }
+
+// startSSDWatchdog returns nil if the node has no catalog-dir.
+func (n *Node) startSSDWatchdog() *drive.Watchdog {
+	if n.config.CatalogFS == nil {
+		return nil
+	}
+	watchdog := drive.NewSSDWatchdog(n.config.CatalogFS)
+	n.workers.Go(func() {
+		for wait.Sleep(n.ctx, drive.WatchdogInterval) == nil {
+			watchdog.CheckProgress()
+		}
+	})
+	return watchdog
 }
 
 // runWatchdog keeps work away from the drive while it is hung. It makes no call that the drive could block.
@@ -59,7 +78,7 @@ func (d *localDrive) runWatchdog() {
 		}
 		switch isHung := d.isHung(); {
 		case isHung && !wasHung:
-			d.logger.Error("the drive is hung", "timeout", drive.HangTimeout)
+			d.logger.Error("the drive is hung", "timeout", drive.HangTimeout, "catalog_dir", d.isSSDHung())
 			wasHung = true
 		case !isHung && wasHung:
 			d.logger.Info("the drive responds again")
@@ -73,15 +92,20 @@ func (d *localDrive) runWatchdog() {
 }
 
 func (d *localDrive) isolateHungDrive() {
+	device, holdsCatalog := "the drive", d.node.config.CatalogFS == nil
+	if d.isSSDHung() {
+		_, path := d.node.config.CatalogFS.GetPebbleFS(".")
+		device, holdsCatalog = "catalog-dir "+path, true
+	}
 	d.node.faults.SetReport(fault.Report{
 		Kind: fault.DriveHung, Subject: d.Path, Set: d.set.Load(),
-		Cause: fmt.Sprintf("an operation has not returned in %v", drive.HangTimeout),
-		Remedy: "check the kernel log, the cabling and whether the filesystem is frozen; the drive returns to " +
-			"service by itself when it responds. Otherwise replace it and restart its node",
+		Cause: fmt.Sprintf("an operation on %s has not returned in %v", device, drive.HangTimeout),
+		Remedy: "check the kernel log, the cabling and whether the filesystem of " + device + " is frozen; it returns " +
+			"to service by itself when it responds. Otherwise replace its device and restart the node",
 	})
 	// A leader that cannot write its log would keep its set from electing one that can. Close blocks
-	// until the drive responds, and superviseReplica then opens the replica again.
-	if set := d.replica.Load(); set != nil && d.node.config.CatalogFS == nil && set.Group().IsLeader() {
+	// until the device responds, and superviseReplica then opens the replica again.
+	if set := d.replica.Load(); set != nil && holdsCatalog && set.Group().IsLeader() {
 		go func() { _ = set.Close() }() // runReplica reports the error.
 	}
 }

@@ -34,16 +34,18 @@ type localDrive struct {
 
 	controlReserve atomic.Pointer[controlReserve]
 
-	isOpenHung atomic.Bool // the first attempt to open the drive has not returned
-	isRefused  bool        // the last replacement was refused and logged; used by superviseDrive only
+	ssdWatchdog *drive.Watchdog // shared by the node's drives; nil without a catalog-dir
+	isOpenHung  atomic.Bool     // the first attempt to open the drive has not returned
+	isRefused   bool            // the last replacement was refused and logged; used by superviseDrive only
 }
 
 // openDrives succeeds if any drive works, unless another process or release owns one.
 func (n *Node) openDrives() error {
 	var errs []error
+	ssdWatchdog := n.startSSDWatchdog()
 	var openings []func() (*drive.Drive, error)
 	for _, config := range n.config.Drives {
-		local := &localDrive{DriveConfig: config, node: n, logger: n.config.Logger.With("drive", config.Path)}
+		local := &localDrive{DriveConfig: config, node: n, ssdWatchdog: ssdWatchdog, logger: n.config.Logger.With("drive", config.Path)}
 		n.drives, openings = append(n.drives, local), append(openings, local.startOpening())
 		local.registerMetrics()
 		n.workers.Go(local.runWatchdog)
@@ -194,7 +196,7 @@ func (d *localDrive) serveSet(opened *drive.Drive, assigned clustermap.Drive) {
 	services := d.node.services.Load()
 	d.set.Store(uint32(assigned.Set))
 	defer d.set.Store(0)
-	config := extent.DriveConfig{Set: assigned.Set, Path: d.Path, FS: opened, IsHung: opened.IsHung}
+	config := extent.DriveConfig{Set: assigned.Set, Path: d.Path, FS: opened, IsHung: d.isHung}
 	if ssd := d.node.config.CatalogFS; ssd != nil {
 		config.Staging = &extent.StagingDirectory{FS: ssd, Name: GetStagingDirectory(opened.GetUUID()), Path: "catalog-dir"}
 	}
@@ -226,7 +228,7 @@ func (d *localDrive) registerMetrics() {
 	registerGauge := func(name, help string, getValue func(usage drive.Usage) int64) {
 		options := prometheus.GaugeOpts{Name: name, Help: help, ConstLabels: prometheus.Labels{"drive": d.Path}}
 		promauto.With(d.node.config.Registry).NewGaugeFunc(options, func() float64 {
-			if opened := d.getWorkingDrive(); opened != nil && !opened.IsHung() {
+			if opened := d.getWorkingDrive(); opened != nil && !d.isHung() {
 				if usage, err := opened.GetUsage(); err == nil {
 					return float64(getValue(usage))
 				}

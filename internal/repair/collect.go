@@ -16,6 +16,8 @@ const (
 	collectionInterval = time.Second
 	// dropBatchSize keeps a log entry's apply below a millisecond.
 	dropBatchSize = 256
+	// minWastedOpenBytes is the garbage that justifies ending a shared extent early, with a short shard file.
+	minWastedOpenBytes = 16 << 20
 )
 
 // dropExtents deletes the files of those of ids that the log confirms as dropped.
@@ -36,6 +38,7 @@ func (w *setWorker) runCollections(ctx context.Context) {
 	for isRunning := true; isRunning; isRunning = wait.Sleep(ctx, collectionInterval) == nil {
 		w.logFailure(ctx, "index the extent table", w.completeIndex(ctx))
 		w.logFailure(ctx, "drop unreferenced extents", w.collectExtents(ctx))
+		w.logFailure(ctx, "close extents with garbage", w.closeWastefulExtents())
 	}
 }
 
@@ -48,6 +51,26 @@ func (w *setWorker) completeIndex(ctx context.Context) error {
 		}
 		if _, err := w.set.DropExtents(ctx, []record.ExtentID{0}); err != nil {
 			return err
+		}
+	}
+	return nil
+}
+
+// closeWastefulExtents asks the Packers to close the open extents whose space
+// compaction should reclaim. They would otherwise stay open for up to a day.
+func (w *setWorker) closeWastefulExtents() error {
+	open, err := w.set.ListOpenExtents()
+	if err != nil {
+		return err
+	}
+	for _, id := range open {
+		descriptor, _, err := findExtent(w.set, id)
+		if err != nil {
+			return err
+		}
+		garbage := getGarbageShare(descriptor)
+		if garbage >= 0.5 && descriptor.GetDeadBytes() >= minWastedOpenBytes || garbage >= maxFullSetGarbage && w.hasFullDrive.Load() {
+			w.drives.RequestClose(id, id)
 		}
 	}
 	return nil

@@ -56,12 +56,15 @@ func (w *setWorker) getCompactionConditions(ctx context.Context) compactionCondi
 	writableCount, clusterMap := w.drives.CountWritableMembers(ctx), w.service.config.View.GetMap()
 	isRunActive, states := w.set.GetSummary().Run != 0, w.set.GetSlotStates()
 	groupMask := extent.GetSlotGroup(clusterMap, w.set.ID(), 0).Last
+	queued := w.queue.summarize()
 	return compactionConditions{
 		writableCount: writableCount,
 		isDegraded:    writableCount < w.drives.CountMembers() || w.getOfflineMembers() != 0,
 		isRunActive:   isRunActive,
 		hasHardDisks:  w.hasHardDisks.Load(),
-		unrecoverable: w.queue.summarize().unrecoverable,
+		unrecoverable: queued.unrecoverable,
+		stuckTails:    queued.stuckTails,
+		isFull:        w.hasFullDrive.Load(),
 		isMoving:      func(slots clustermap.SlotRange) bool { return isRunActive && hasSealedSlot(states, slots) },
 		getSlotGroup: func(slot clustermap.Slot) clustermap.SlotRange {
 			return clustermap.SlotRange{First: slot &^ groupMask, Last: slot | groupMask}

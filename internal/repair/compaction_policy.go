@@ -17,6 +17,7 @@ type rewriteReason uint8
 
 const (
 	reasonMostlyDead    rewriteReason = iota // at least half is unreferenced
+	reasonStuckTail                          // occupies the journals for as long as one of its drives is dead or full
 	reasonNarrow                             // written without some drives, so parity takes a larger share
 	reasonUnrecoverable                      // has a lost stripe, whose versions may have been deleted
 	reasonPartlyDead                         // its garbage is above the limit
@@ -28,6 +29,8 @@ const (
 	// has more than maxSetGarbage, that is the limit. It leaves room below 15% for the work in progress.
 	maxExtentGarbage = 0.2
 	maxSetGarbage    = 0.12
+	// maxFullSetGarbage applies while a drive is full. It is about the least that the index lists.
+	maxFullSetGarbage = 0.06
 
 	// maxCandidates of each list are considered at a time, which takes about 10 ms.
 	maxCandidates = 1024
@@ -58,8 +61,10 @@ type compactionConditions struct {
 	isDegraded    bool
 	isRunActive   bool
 	// hasHardDisks allows the rewrites that only save seeks. They would merely wear an SSD.
-	hasHardDisks  bool
-	unrecoverable []record.ExtentID
+	hasHardDisks bool
+	isFull       bool
+	// These are as in queueSummary.
+	unrecoverable, stuckTails []record.ExtentID
 	// isMoving reports whether the walk is moving any of slots away, which empties their extents at no extra cost.
 	isMoving     func(slots clustermap.SlotRange) bool
 	getSlotGroup func(clustermap.Slot) clustermap.SlotRange
@@ -193,7 +198,9 @@ func getRewriteReason(descriptor extent.Descriptor, conditions compactionConditi
 		return reasonNone
 	case garbage >= 0.5:
 		return reasonMostlyDead
-	case conditions.isDegraded:
+	case slices.Contains(conditions.stuckTails, descriptor.ID):
+		return reasonStuckTail
+	case conditions.isDegraded && !conditions.isFull:
 		return reasonNone
 	case len(descriptor.Layout.Members) < conditions.writableCount:
 		return reasonNarrow
@@ -209,7 +216,9 @@ func getRewriteReason(descriptor extent.Descriptor, conditions compactionConditi
 // selectRequired returns the settled extents that must be rewritten for their space or their protection, emptiest first.
 func (p *compactionPolicy) selectRequired(conditions compactionConditions, totals catalog.ExtentTotals) (due []extent.Descriptor, err error) {
 	garbageLimit := maxExtentGarbage
-	if float64(totals.DeadBytes) > maxSetGarbage*float64(totals.StoredBytes) {
+	if conditions.isFull {
+		garbageLimit = maxFullSetGarbage
+	} else if float64(totals.DeadBytes) > maxSetGarbage*float64(totals.StoredBytes) {
 		garbageLimit = maxSetGarbage
 	}
 	previous, now := p.candidates, time.Now()
@@ -241,7 +250,7 @@ func (p *compactionPolicy) selectRequired(conditions compactionConditions, total
 			return nil, err
 		}
 	}
-	for _, id := range conditions.unrecoverable {
+	for _, id := range slices.Concat(conditions.unrecoverable, conditions.stuckTails) {
 		descriptor, _, err := findExtent(p.table, id)
 		if err != nil {
 			return nil, err

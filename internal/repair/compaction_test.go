@@ -78,3 +78,18 @@ func TestOldLayoutIsRewrittenOnHardDisksOnly(t *testing.T) {
 		require.Positive(t, merged.ListBytes)
 	})
 }
+
+func TestTailThatADeadDriveKeepsInTheJournalsIsRewrittenNarrow(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		data := f.generateData(50_000)
+		f.putObject("key", data, catalog.Body{Data: data})
+		follower := f.getFollower()
+		f.CrashNode(follower)
+		require.Zero(t, f.getStatusAfter(3*time.Minute).Extents.Narrow, "a reboot must cause no rewrite")
+		status := f.getStatusAfter(3 * time.Minute)
+		require.Equal(t, 1, status.Extents.Narrow)
+		require.Equal(t, 1, status.Extents.Count)
+		require.Empty(t, f.WaitForLeader(testSet).FS.ListFiles(journalDirectory))
+		f.requireBodies()
+	})
+}

@@ -20,6 +20,8 @@ const (
 	// The delay of a failed repair doubles from minRetryDelay. A returning drive cancels it.
 	minRetryDelay = 2 * time.Second
 	maxRetryDelay = 30 * time.Minute
+	// stuckTailDelay is reached after 4 minutes of failures, which outlasts the reboot of a node.
+	stuckTailDelay = 256 * time.Second
 	// retryTimeSteps rounds a retry time up by at most an eighth of its delay, so that extents share their state.
 	retryTimeSteps = 8
 )
@@ -254,6 +256,8 @@ func (q *repairQueue) hasPage(page extent.Page) bool {
 type queueSummary struct {
 	pendingCount, unrecoverableCount int
 	unrecoverable                    []record.ExtentID // at most maxListedExtents
+	// stuckTails has extents that keep bytes in the journals, because a member has long been unable to take its shard.
+	stuckTails []record.ExtentID
 	// incomplete leaves unrecoverable extents out: their drives hold all that can be
 	// restored, and one lost stripe must not block the replacement of drives for good.
 	incomplete extent.MemberSet
@@ -275,10 +279,17 @@ func (s *queueSummary) addExtents(state repairState, ids *roaring64.Bitmap) {
 	}
 	if state.isUnrecoverable {
 		s.unrecoverableCount += int(ids.GetCardinality())
-		for iterator, count := ids.Iterator(), 0; iterator.HasNext() && count < maxListedExtents; count++ {
-			s.unrecoverable = append(s.unrecoverable, record.ExtentID(iterator.Next()))
-		}
+		s.unrecoverable = appendFirstIDs(s.unrecoverable, ids)
+	} else if state.hasTail && state.retryDelay >= stuckTailDelay {
+		s.stuckTails = appendFirstIDs(s.stuckTails, ids)
 	}
+}
+
+func appendFirstIDs(dst []record.ExtentID, ids *roaring64.Bitmap) []record.ExtentID {
+	for iterator, count := ids.Iterator(), 0; iterator.HasNext() && count < maxListedExtents; count++ {
+		dst = append(dst, record.ExtentID(iterator.Next()))
+	}
+	return dst
 }
 
 func (q *repairQueue) summarize() queueSummary {

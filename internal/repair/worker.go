@@ -3,6 +3,7 @@ package repair
 import (
 	"context"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -35,6 +36,7 @@ type setWorker struct {
 
 	isBusy        atomic.Bool
 	hasHardDisks  atomic.Bool
+	hasFullDrive  atomic.Bool
 	repairedBytes atomic.Int64
 
 	mutex   sync.Mutex
@@ -184,6 +186,7 @@ func (w *setWorker) pollDrives(ctx context.Context, timeout time.Duration) []ext
 			hardDiskCount++
 		}
 	}
+	w.hasFullDrive.Store(slices.ContainsFunc(statuses, func(status extent.DriveStatus) bool { return status.IsFull }))
 	w.hasHardDisks.Store(2*hardDiskCount >= len(statuses))
 	if hasReturned {
 		w.queue.retryAll(offline)
