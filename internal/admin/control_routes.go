@@ -39,6 +39,8 @@ func (h *Handler) executeCommand(ctx context.Context, actor string, request cont
 		err = h.checkTier(ctx, request.Tier)
 	case control.KindScrubStart:
 		err = h.startScrub(ctx)
+	case control.KindStagingDrain:
+		err = h.drainStaging(ctx)
 	}
 	if err != nil {
 		return control.Operation{}, err

@@ -140,6 +140,12 @@ func (h *Handler) startScrub(ctx context.Context) error {
 	})
 }
 
+func (h *Handler) drainStaging(ctx context.Context) error {
+	return callEverySet(ctx, h.config.Agent.GetMap().ListLiveSets(), func(ctx context.Context, _ int, set clustermap.SetID) error {
+		return h.config.GetDataServices().Repair.CloseSharedExtents(ctx, set)
+	})
+}
+
 func (h *Handler) listScrubStatuses(ctx context.Context, _ struct{}) ([]ScrubStatus, error) {
 	m := h.config.Agent.GetMap()
 	sets := m.ListLiveSets()

@@ -31,6 +31,7 @@ func newOperatorCommands() []*cobra.Command {
 		newKeyCommand(),
 		newBucketCommand(), newTierCommand(),
 		newScrubCommand(),
+		newStagingCommand(),
 		newLifecycleCommand(),
 		newObjectCommand(),
 		newOperationCommand(),

@@ -21,6 +21,14 @@ func newScrubCommand() *cobra.Command {
 		newOperatorCommand("status", "Show each set's scrub and repairs", showScrubStatus))
 }
 
+func newStagingCommand() *cobra.Command {
+	return newParentCommand("staging", "Manage the bodies that wait on the SSDs",
+		newOperatorCommand("drain", "Write all staged bodies to the drives now", func(s *operatorSession) error {
+			return s.executeCommand(control.Request{Kind: control.KindStagingDrain},
+				"Asked every set to write its staged bodies to its drives. The metric poolstore_extent_staged_bytes shows the progress.")
+		}))
+}
+
 func showScrubStatus(s *operatorSession) error {
 	statuses, err := s.client.ListScrubStatuses(s.ctx)
 	if err != nil {

@@ -53,6 +53,7 @@ const (
 
 // The commands that are executed elsewhere, and only added to the history here.
 const (
+	KindStagingDrain   OperationKind = "staging drain"
 	KindScrubStart     OperationKind = "scrub start"
 	kindForcedRecovery OperationKind = "cluster recover"
 )

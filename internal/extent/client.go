@@ -45,6 +45,7 @@ type Client struct {
 	metrics       clientMetrics
 	streamBuffers *semaphore.Weighted
 	repairBuffers *semaphore.Weighted
+	replayBuffers *semaphore.Weighted
 	spool         spool
 	sets          sync.Map // clustermap.SetID to *setClient
 
@@ -66,6 +67,7 @@ func NewClient(config ClientConfig) *Client {
 		metrics:       newClientMetrics(config.Registerer),
 		streamBuffers: semaphore.NewWeighted(maxStreamBufferBytes),
 		repairBuffers: semaphore.NewWeighted(maxRepairBufferBytes),
+		replayBuffers: semaphore.NewWeighted(maxReplayBytes),
 		spool:         spool{fs: config.SSD},
 		closing:       make(chan struct{}),
 	}

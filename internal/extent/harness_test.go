@@ -298,6 +298,9 @@ func (c *testCluster) streamBody(size int, atMidpoint func()) (record.Location, 
 	data := c.generateData(size)
 	writer := c.writer.NewWriter(c.test.Context(), testSet, clustermap.SlotRange{}, int64(size))
 	defer writer.Close()
+	if err := writer.ClaimSpace(); err != nil {
+		return nil, err
+	}
 	if _, err := writer.Write(data[:size/2]); err != nil {
 		return nil, err
 	}

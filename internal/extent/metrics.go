@@ -35,3 +35,17 @@ func newClientMetrics(registerer prometheus.Registerer) clientMetrics {
 		repairedBytes:  newCounter(registerer, "repaired_bytes_total", "Shard bytes rewritten by repair."),
 	}
 }
+
+func (s *Server) registerStagedBytes() {
+	options := prometheus.GaugeOpts{Name: "poolstore_extent_staged_bytes", Help: "Bytes in this node's journals that wait for their stripes."}
+	promauto.With(s.config.Registerer).NewGaugeFunc(options, func() (total float64) {
+		s.mutex.RLock()
+		defer s.mutex.RUnlock()
+		for _, attached := range s.stores {
+			for _, journal := range attached.journal.journals {
+				total += float64(journal.GetLiveBytes())
+			}
+		}
+		return total
+	})
+}

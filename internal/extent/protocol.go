@@ -28,6 +28,7 @@ const (
 	methodRewrite
 	methodCommitRepair
 	methodAppendBody
+	methodClaimShard
 )
 
 // Every request ends with the wire version, the set ID and the drive.Class. Parameters follow the

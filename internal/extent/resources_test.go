@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/drive"
 	"github.com/poolstore/poolstore/internal/drive/drivetest"
 	"github.com/poolstore/poolstore/internal/fault"
@@ -227,5 +228,29 @@ func TestOneSetTakesAtMostItsShareOfThePackersMemory(t *testing.T) {
 		c.setFaultHooks(func(drivetest.Operation, string) error { return syscall.EIO })
 		close(resumed)
 		pending.Wait()
+	})
+}
+
+func TestUploadClaimsItsSpaceBeforeItsFirstByte(t *testing.T) {
+	runCluster(t, 4, 2, func(t *testing.T, c *testCluster) {
+		for _, disk := range c.drives {
+			disk.SetCapacity(4 << 20)
+		}
+		const size = 8 << 20
+		first := c.writer.NewWriter(t.Context(), testSet, clustermap.SlotRange{}, size)
+		defer first.Close()
+		require.NoError(t, first.ClaimSpace())
+		time.Sleep(time.Second)
+		second := c.writer.NewWriter(t.Context(), testSet, clustermap.SlotRange{}, size)
+		defer second.Close()
+		require.ErrorIs(t, second.ClaimSpace(), ErrNoSpace)
+
+		data := c.generateData(size)
+		_, err := first.Write(data)
+		require.NoError(t, err)
+		location, err := first.Finish()
+		require.NoError(t, err)
+		c.commitBody(data, location)
+		c.requireBodiesWithout(0, 1)
 	})
 }

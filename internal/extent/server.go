@@ -58,9 +58,11 @@ func NewServer(config ServerConfig) *Server {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}
 	s := &Server{config: config, metrics: newServerMetrics(config.Registerer), stores: map[clustermap.SetID]*store{}}
+	s.registerStagedBytes()
 	s.maxOpenFiles = getDescriptorShare(max(config.DriveCount, 1))
 	for method, handler := range map[rpc.Method]storeHandler{
 		methodWrite:           (*store).handleWrite,
+		methodClaimShard:      (*store).handleClaimShard,
 		methodReadPieces:      (*store).handleReadPieces,
 		methodReadWindow:      (*store).handleReadWindow,
 		methodVerify:          (*store).handleVerify,

@@ -18,6 +18,7 @@ import (
 	"github.com/poolstore/poolstore/internal/extent/staging"
 	"github.com/poolstore/poolstore/internal/record"
 	"github.com/poolstore/poolstore/internal/rpc"
+	"github.com/poolstore/poolstore/internal/wait"
 )
 
 const maxCachedExtents = 8192
@@ -106,6 +107,16 @@ func (s *setClient) callMember(ctx context.Context, member uint8, class rpc.Clas
 		return reply, nil
 	}
 	return nil, s.recordFailure(member, err)
+}
+
+// callUntilAdmitted is callMember for a write, which it repeats while the member is overloaded.
+func (s *setClient) callUntilAdmitted(ctx context.Context, member uint8, class rpc.Class, method rpc.Method, data, parameters []byte) error {
+	for backoff := (wait.Backoff{Min: 5 * time.Millisecond, Max: 200 * time.Millisecond}); ; {
+		_, err := s.callMember(ctx, member, class, method, data, parameters)
+		if !errors.Is(err, rpc.ErrOverloaded) || backoff.Sleep(ctx) != nil {
+			return err
+		}
+	}
 }
 
 func (s *setClient) recordFailure(member uint8, err error) error {
@@ -245,12 +256,7 @@ func (e *extentHandle) writeChunk(ctx context.Context, data *chunk, flags writeF
 		if len(frames) == 0 && request.offset == 0 {
 			return nil
 		}
-		for backoff := newOverloadBackoff(); ; {
-			_, err := e.set.callMember(ctx, e.Members[shard], rpc.ClassBulk, method, frames, parameters)
-			if !errors.Is(err, rpc.ErrOverloaded) || backoff.Sleep(ctx) != nil {
-				return err
-			}
-		}
+		return e.set.callUntilAdmitted(ctx, e.Members[shard], rpc.ClassBulk, method, frames, parameters)
 	})
 }
 

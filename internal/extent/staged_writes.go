@@ -9,7 +9,6 @@ import (
 	"github.com/poolstore/poolstore/internal/extent/staging"
 	"github.com/poolstore/poolstore/internal/record"
 	"github.com/poolstore/poolstore/internal/rpc"
-	"github.com/poolstore/poolstore/internal/wait"
 )
 
 const (
@@ -23,10 +22,6 @@ const (
 
 // The suffixes of methodAppendTails. A reader first asks for primary copies alone.
 var primaryCopy, furtherCopy = []byte{0}, []byte{1}
-
-func newOverloadBackoff() wait.Backoff {
-	return wait.Backoff{Min: 5 * time.Millisecond, Max: 200 * time.Millisecond}
-}
 
 // canStage reports whether member should be sent pieces.
 func (s *setClient) canStage(member uint8) bool {
@@ -74,12 +69,7 @@ func (s *setClient) sendPieces(ctx context.Context, id record.ExtentID, fragment
 	}
 	return s.runOnShards(ctx, members, minStallTime, func(ctx context.Context, index int) error {
 		defer rpc.ReleaseBuffer(buffers[index])
-		for backoff := newOverloadBackoff(); ; {
-			_, err := s.callMember(ctx, members[index], chooseClass(len(buffers[index])), methodAppendTails, buffers[index], primaryCopy)
-			if !errors.Is(err, rpc.ErrOverloaded) || backoff.Sleep(ctx) != nil {
-				return err
-			}
-		}
+		return s.callUntilAdmitted(ctx, members[index], chooseClass(len(buffers[index])), methodAppendTails, buffers[index], primaryCopy)
 	})
 }
 

@@ -286,3 +286,21 @@ func TestSpoolFileReplaysItsBytesAndDetectsCorruption(t *testing.T) {
 		require.Nil(t, c.reader.NewSpoolFile(1), "a node without an SSD has no spool")
 	})
 }
+
+func TestLargeUploadHasLargeCellsWithOrWithoutMemory(t *testing.T) {
+	skipIfShort(t)
+	for name, heldBytes := range map[string]int64{"memory": 0, "temporary files": maxStreamBufferBytes} {
+		t.Run(name, func(t *testing.T) {
+			runStagedCluster(t, 4, 1, func(t *testing.T, c *testCluster) {
+				require.True(t, c.writer.streamBuffers.TryAcquire(heldBytes))
+				location, err := c.streamBody(MinOwnedBytes+1<<20, func() { c.cutPower(1, nil) })
+				require.NoError(t, err)
+				descriptor, _, _ := c.registry.GetExtent(t.Context(), testSet, location[0].Extent)
+				require.Greater(t, descriptor.Layout.CellBytes, 1<<20)
+				require.True(t, c.writer.streamBuffers.TryAcquire(maxStreamBufferBytes-heldBytes), "the upload leaked memory")
+				require.Zero(t, c.writer.spool.fileCount)
+				c.requireBodiesWithout(0)
+			})
+		})
+	}
+}

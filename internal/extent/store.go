@@ -49,13 +49,13 @@ type store struct {
 	// reads and writes track the operations that wait for the drive.
 	reads, writes ageTracker
 	// incarnation changes on every attach, which tells repair to check the drive's files.
-	incarnation uint64
-	files       *fileCache
-	journal     *stagingArea
-	synced      *syncTable
-	inventory   *inventoryState
-	scheduler   *drive.Scheduler
-	writeQueue  *writeQueue
+	incarnation                    uint64
+	files                          *fileCache
+	journal                        *stagingArea
+	synced                         *syncTable
+	inventory                      *inventoryState
+	scheduler                      *drive.Scheduler
+	clientWrites, backgroundWrites *writeQueue
 	// Each of these bounds the read buffers of the clients or of the background classes.
 	readBuffers, backgroundBuffers *semaphore.Weighted
 
@@ -107,7 +107,7 @@ func openStore(server *Server, config DriveConfig) (*store, error) {
 		nameSyncTurn:      make(chan struct{}, 1),
 		directories:       map[string]bool{},
 	}
-	s.writeQueue = newWriteQueue(s, server.config.DriveCount)
+	s.clientWrites, s.backgroundWrites = newWriteQueue(s, server.config.DriveCount), newWriteQueue(s, server.config.DriveCount)
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.journal, err = openStagingArea(s, config.Staging)
 	if err != nil {

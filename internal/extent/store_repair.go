@@ -56,9 +56,12 @@ func (s *store) handleFence(ctx context.Context, request []byte) ([]byte, error)
 			return nil, err
 		}
 	}
+	s.mutex.Lock()
+	hasExcessBlocks := s.appends[id] != nil && s.appends[id].allocatedBytes > size
+	s.mutex.Unlock()
 	s.forgetExtent(id)
-	if size > maxSize && maxSize > 0 {
-		if err := s.runWrite(func() error { return s.truncateShard(id, maxSize) }); err != nil {
+	if (size > maxSize || hasExcessBlocks) && maxSize > 0 {
+		if err := s.runWrite(func() error { return s.truncateShard(id, min(size, maxSize)) }); err != nil {
 			return nil, err
 		}
 	}

@@ -98,6 +98,17 @@ func (a *spaceAccount) claimBytes(size int64, mayUseReserve bool) error {
 	return nil
 }
 
+// claimAllocation is claimBytes for a whole body. One that is too large does not make the filesystem count as full.
+func (a *spaceAccount) claimAllocation(size int64) error {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if cause := a.checkRoom(size, false); cause != nil {
+		return fmt.Errorf("%w: set %d: %d bytes are needed, but %w", ErrNoSpace, a.report.Set, size, cause)
+	}
+	a.usage.AvailableBytes -= size
+	return nil
+}
+
 // getRoom returns how many bytes new bodies may still take, or ErrNoSpace if that is less than size.
 func (a *spaceAccount) getRoom(size int64) (int64, error) {
 	a.mutex.Lock()

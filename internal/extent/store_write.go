@@ -6,14 +6,17 @@ import (
 	"fmt"
 	"io/fs"
 
+	"github.com/poolstore/poolstore/internal/codec"
 	"github.com/poolstore/poolstore/internal/drive"
 	"github.com/poolstore/poolstore/internal/record"
 )
 
 // appendState is guarded by its extent's lock.
 type appendState struct {
-	size         int64
-	isNameSynced bool
+	size int64
+	// allocatedBytes is the size up to which the file's space is claimed and allocated.
+	allocatedBytes int64
+	isNameSynced   bool
 }
 
 func (s *store) handleWrite(ctx context.Context, encoded []byte) ([]byte, error) {
@@ -21,16 +24,51 @@ func (s *store) handleWrite(ctx context.Context, encoded []byte) ([]byte, error)
 	if err != nil {
 		return nil, err
 	}
-	if err := s.claimSpace(len(request.frames), request.flags&writeReserved != 0); err != nil {
-		return nil, err
-	}
 	defer s.lockExtent(request.extent)()
-	state, err := s.getAppendState(request)
+	state, err := s.admitAppend(request)
 	if err != nil {
 		return nil, err
 	}
 	err = s.runScheduledWrite(ctx, func(run *drive.Run) error { return s.appendFrames(run, request, state) })
 	return nil, s.recordAppend(request, state, err)
+}
+
+// handleClaimShard creates a shard file and allocates its final size. Appends within that size need no further space.
+func (s *store) handleClaimShard(ctx context.Context, request []byte) ([]byte, error) {
+	reader := codec.NewReader(request)
+	id, size := readExtentID(reader), reader.Size()
+	if err := reader.Finish(); err != nil {
+		return nil, err
+	}
+	if err := s.claimSpace(0, false); err != nil {
+		return nil, err
+	}
+	if err := s.space.claimAllocation(size); err != nil {
+		return nil, err
+	}
+	defer s.lockExtent(id)()
+	state, err := s.getAppendState(writeRequest{extent: id})
+	if err != nil {
+		return nil, err
+	}
+	return nil, s.runScheduledWrite(ctx, func(*drive.Run) error {
+		file, err := s.createFile(id, drive.Direct)
+		if err != nil {
+			return err
+		}
+		defer s.files.releaseFile(file)
+		state.allocatedBytes = size
+		return file.Preallocate(0, size)
+	})
+}
+
+// admitAppend returns the state of the shard that request continues, if the drive has room for it.
+func (s *store) admitAppend(request writeRequest) (*appendState, error) {
+	state, err := s.getAppendState(request)
+	if err != nil || request.offset+int64(len(request.frames)) <= state.allocatedBytes {
+		return state, err
+	}
+	return state, s.claimSpace(len(request.frames), request.flags&writeReserved != 0)
 }
 
 // recordAppend takes the result of appendFrames, and returns it.
@@ -186,6 +224,7 @@ func (s *store) forgetExtent(id record.ExtentID) {
 	s.inventory.forgetDamage(id)
 	delete(s.absent, id)
 	s.mutex.Unlock()
-	s.writeQueue.forgetExtent(id)
+	s.clientWrites.forgetExtent(id)
+	s.backgroundWrites.forgetExtent(id)
 	s.files.invalidateExtent(id)
 }

@@ -20,7 +20,7 @@ const (
 	maxNodeWriteQueueBytes  = 256 << 20
 )
 
-// writeQueue holds the appends of background streams in memory, and writes those of one file at a time.
+// writeQueue holds the appends of long streams in memory, and writes those of one file at a time.
 // A stream sends each drive one cell per stripe. Written at once, each cell would cost a seek,
 // and every stripe would wait for the drive that happens to be busiest.
 //
@@ -67,7 +67,12 @@ func (s *Server) handleQueueWrite(_ clustermap.NodeID, encoded []byte, respond f
 	}
 	request, err := decodeWriteRequest(body)
 	if err == nil {
-		err = target.writeQueue.addWrite(&queuedWrite{request, getRequestClass(encoded), encoded, respond})
+		// Uploads have a queue of their own, because a background run may pause for long.
+		queue, class := target.clientWrites, getRequestClass(encoded)
+		if class != drive.ClassClient {
+			queue = target.backgroundWrites
+		}
+		err = queue.addWrite(&queuedWrite{request, class, encoded, respond})
 	}
 	if err != nil {
 		respond(nil, err)
@@ -145,9 +150,7 @@ func (q *writeQueue) flushFile(ctx context.Context, file *queuedFile) error {
 				break
 			}
 			var state *appendState
-			if refusal = s.claimSpace(len(write.frames), write.flags&writeReserved != 0); refusal == nil {
-				state, refusal = s.getAppendState(write.writeRequest)
-			}
+			state, refusal = s.admitAppend(write.writeRequest)
 			if refusal != nil {
 				break
 			}

@@ -38,7 +38,7 @@ func (c *testCluster) writeQueued(data []byte) error {
 
 func (c *testCluster) limitWriteQueues(limitBytes int) (queues []*writeQueue) {
 	for _, server := range c.servers {
-		queue := server.stores[testSet].writeQueue
+		queue := server.stores[testSet].backgroundWrites
 		queue.limitBytes, queues = limitBytes, append(queues, queue)
 	}
 	return queues

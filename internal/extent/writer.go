@@ -16,10 +16,6 @@ const (
 	// syncIntervalBytes bounds what a Writer copies to a new extent after a drive failure.
 	// For background work it applies to each shard, because a sync costs a hard disk several seeks.
 	syncIntervalBytes = 64 << 20
-	// uploadIOFactor enlarges the writes of a node's first few uploads, because each write costs several wake-ups.
-	// It applies after longUploadBytes, so that a short upload overlaps its transfer with its writes.
-	uploadIOFactor  = 2
-	longUploadBytes = 8 << 20
 	// maxFailovers bounds the extents that a writer may leave without making progress.
 	maxFailovers = 6
 	// maxVerifiedFrames bounds one verification request to a sixth of a second on a hard disk, of which it seeks 4%.
@@ -46,15 +42,19 @@ type Writer struct {
 	current  *writerSegment // the last segment, or nil if the next byte needs a new extent
 	// One chunk is filled while the one before it is written.
 	filling, inFlight *writerChunk
-	failovers         int
-	isFinished        bool
-	err               error
+	// spooled replaces filling while memory is short. It takes spoolCapacity bytes.
+	spooled       *SpoolFile
+	spoolCapacity int64
+	failovers     int
+	isFinished    bool
+	err           error
 }
 
 // writerSegment is the part of a Writer's stream that is in one extent.
 type writerSegment struct {
 	extent       *extentHandle
 	syncInterval int64
+	flags        writeFlags
 	submitted    int64
 	synced       int64 // durable on every member
 	// digests and syncedDigests cover, per shard, the written and the synced frames.
@@ -69,8 +69,8 @@ type writerChunk struct {
 }
 
 // NewWriter returns a Writer of bodies that belong to slots. It does no I/O.
-// sizeHint is the expected total size, or 0 if that is unknown. A client's upload has one slot;
-// a stream of known size for more slots is taken for background work, and favours throughput over latency.
+// sizeHint is the expected total size, or 0 if that is unknown. A stream of known size is taken for
+// background work, and favours throughput over latency, if ctx has a background drive.Class or it has several slots.
 func (c *Client) NewWriter(ctx context.Context, set clustermap.SetID, slots clustermap.SlotRange, sizeHint int64) *Writer {
 	return &Writer{ctx: ctx, client: c, setID: set, slots: slots, sizeHint: sizeHint, stepBytes: math.MaxInt32}
 }
@@ -87,7 +87,7 @@ func (w *Writer) LimitSteps(stepBytes int64, pace Pace) {
 
 // UseLargeIO lets the drives queue the writes, and so join many stripes into one run. The Writer then takes up to
 // 64 MiB outside the Client's limit, so the caller must limit the number of such Writers. It also fails with a drive,
-// instead of continuing in a new extent, because queued bytes cannot be read back.
+// instead of reading its bytes back for a new extent: its caller can repeat the stream.
 func (w *Writer) UseLargeIO() { w.flags |= writeQueued }
 
 func (w *Writer) usesLargeIO() bool { return w.flags&writeQueued != 0 }
@@ -99,6 +99,12 @@ func (w *Writer) Write(data []byte) (written int, err error) {
 	}
 	for w.err == nil && written < len(data) {
 		switch {
+		case w.spooled != nil && w.spooled.length == w.spoolCapacity:
+			w.err = w.submitSpooled(0)
+		case w.spooled != nil:
+			var count int
+			count, w.err = w.spooled.Write(data[written:][:min(int64(len(data)-written), w.spoolCapacity-w.spooled.length)])
+			written += count
 		case w.filling == nil:
 			w.err = w.startChunk()
 		case w.filling.length == w.filling.capacity:
@@ -115,10 +121,13 @@ func (w *Writer) Finish() (record.Location, error) {
 	if block := w.list.finishBlock(0); block != nil {
 		_, _ = w.Write(block) // It sets err.
 	}
-	for w.err == nil && (w.filling != nil || w.inFlight != nil) {
-		if w.filling != nil {
+	for w.err == nil && (w.filling != nil || w.inFlight != nil || w.spooled != nil) {
+		switch {
+		case w.spooled != nil:
+			w.err = w.submitSpooled(writeSync | writeFinal)
+		case w.filling != nil:
 			w.err = w.submitChunk(writeSync | writeFinal)
-		} else {
+		default:
 			w.err = w.awaitChunk()
 		}
 	}
@@ -220,6 +229,10 @@ func (w *Writer) Close() {
 		})
 	}
 	w.releaseChunk(w.filling)
+	if w.spooled != nil {
+		w.spooled.Close()
+		w.spooled = nil
+	}
 	for _, segment := range w.segments {
 		length := int64(CloseAtReferencedLength)
 		if w.isFinished {
@@ -230,52 +243,70 @@ func (w *Writer) Close() {
 	w.segments, w.filling, w.inFlight, w.isFinished, w.err = nil, nil, nil, false, ErrClosed
 }
 
+func (w *Writer) isBackground() bool {
+	return w.sizeHint > 0 && (w.slots.Len() > 1 || isBackground(w.ctx))
+}
+
+// openSegment opens the extent for the next byte.
+func (w *Writer) openSegment() error {
+	set, err := w.client.awaitSet(w.ctx, w.setID)
+	if err != nil {
+		return err
+	}
+	var options extentOptions
+	segment, dataShards := &writerSegment{syncInterval: syncIntervalBytes, flags: w.flags}, int64(len(set.health)-set.parityShards)
+	switch {
+	case w.isBackground():
+		options = extentOptions{int(min(largeCellFrames, w.stepBytes/dataShards/payloadBytes)), w.sizeHint, true}
+		segment.syncInterval *= dataShards
+	case w.sizeHint > MinOwnedBytes && w.client.spool.fs != nil:
+		options = extentOptions{maxCellFrames: largeCellFrames, streamBytes: w.sizeHint}
+		segment.syncInterval, segment.flags = largeUploadSyncBytes*dataShards, w.flags|writeQueued
+	}
+	segment.extent, err = set.openExtent(w.ctx, w.slots, options)
+	if err != nil {
+		return err
+	}
+	shardCount := len(segment.extent.Members)
+	segment.digests, segment.syncedDigests = make([]uint64, shardCount), make([]uint64, shardCount)
+	w.current, w.segments = segment, append(w.segments, segment)
+	return nil
+}
+
+// startChunk takes one step towards a buffer for the next byte.
 func (w *Writer) startChunk() error {
 	if w.current == nil {
-		set, err := w.client.awaitSet(w.ctx, w.setID)
-		if err != nil {
-			return err
-		}
-		options := w.getExtentOptions(set)
-		extent, err := set.openExtent(w.ctx, w.slots, options)
-		if err != nil {
-			return err
-		}
-		shardCount := len(extent.Members)
-		w.current = &writerSegment{extent: extent, digests: make([]uint64, shardCount), syncedDigests: make([]uint64, shardCount)}
-		w.current.syncInterval = syncIntervalBytes
-		if options.isBackground {
-			w.current.syncInterval *= int64(extent.DataShards)
-		}
-		w.segments = append(w.segments, w.current)
+		return w.openSegment()
 	}
 	extent := w.current.extent
 	capacity := min(extent.getMaxChunkBytes(), w.stepBytes)
-	if w.slots.Len() == 1 && w.current.submitted >= longUploadBytes && w.client.hasSpareBuffers(extent.getChunkMemory(uploadIOFactor*capacity)) {
+	if !w.isBackground() && w.current.submitted >= longUploadBytes && w.client.hasSpareBuffers(extent.getChunkMemory(uploadIOFactor*capacity)) {
 		capacity = min(extent.getChunkBytes(uploadIOFactor), w.stepBytes)
 	}
 	if remaining := w.sizeHint - w.current.submitted; remaining > 0 {
 		capacity = min(capacity, remaining)
 	}
 	reservedBytes := extent.getChunkMemory(capacity)
-	if w.usesLargeIO() {
+	switch {
+	case w.usesLargeIO():
 		reservedBytes = 0
-	} else if !w.client.streamBuffers.TryAcquire(reservedBytes) {
-		capacity, reservedBytes = min(capacity, smallBufferBytes), 0
+	case w.client.streamBuffers.TryAcquire(reservedBytes):
+	case w.isBackground() || w.current.flags&writeQueued == 0 || w.failovers > 0:
+		capacity, reservedBytes = min(capacity, smallBufferBytes), 0 // It still takes at least one stripe.
+	case w.inFlight != nil:
+		return w.awaitChunk()
+	case w.startSpooling(capacity):
+		return nil
+	default:
+		if err := w.client.streamBuffers.Acquire(w.ctx, reservedBytes); err != nil {
+			return err
+		}
 	}
 	w.filling = &writerChunk{chunk: newChunk(extent, w.current.submitted, capacity), reservedBytes: reservedBytes}
-	if w.current.submitted == 0 && w.sizeHint > w.filling.capacity && w.slots.Len() > 1 {
+	if w.current.submitted == 0 && w.sizeHint > w.filling.capacity && w.isBackground() {
 		w.filling.allocatedLength = w.sizeHint
 	}
 	return nil
-}
-
-func (w *Writer) getExtentOptions(set *setClient) extentOptions {
-	if w.slots.Len() == 1 && !isBackground(w.ctx) || w.sizeHint <= 0 {
-		return extentOptions{}
-	}
-	stepFrames := w.stepBytes / int64(len(set.health)-set.parityShards) / payloadBytes
-	return extentOptions{maxCellFrames: int(min(largeCellFrames, stepFrames)), streamBytes: w.sizeHint, isBackground: true}
 }
 
 func (w *Writer) releaseChunk(released *writerChunk) {
@@ -295,7 +326,7 @@ func (w *Writer) submitChunk(flags writeFlags) error {
 	if segment.submitted += submitted.length; segment.submitted-segment.synced >= segment.syncInterval {
 		flags |= writeSync
 	}
-	submitted.flags, submitted.result = flags|w.flags, make(chan error, 1)
+	submitted.flags, submitted.result = flags|segment.flags, make(chan error, 1)
 	if !w.client.startTask(func() {
 		ctx, cancel := context.WithCancel(w.ctx)
 		defer cancel()
@@ -340,6 +371,9 @@ func (w *Writer) failOver(failed *writerChunk, cause error) error {
 	w.current, w.filling = nil, nil
 	w.sizeHint -= segment.synced
 	defer w.releaseChunk(filling)
+	if segment.flags&writeQueued != 0 && failed.start > segment.synced {
+		segment.extent.awaitQueuedWrites(w.ctx)
+	}
 	unsynced := record.Range{Extent: segment.extent.id, Offset: segment.synced, Length: failed.start - segment.synced}
 	reader := w.client.NewReader(w.ctx, w.setID, record.Location{unsynced})
 	_, err := reader.WriteTo(w)

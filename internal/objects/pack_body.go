@@ -14,8 +14,6 @@ import (
 )
 
 const (
-	// maxSpooledBodyBytes is the largest body that shares an extent. Above it, a body fills several stripes of its own.
-	maxSpooledBodyBytes = 64 << 20
 	// maxReplayBytes bounds the buffers through which spooled bodies are appended. No client can hold them.
 	maxReplayBytes = 8 * extent.MaxPackedBytes
 )

@@ -54,7 +54,7 @@ func (s *Service) storeBody(ctx context.Context, target catalog.Target, source i
 		capacity = maxMediumBodyBytes
 	}
 	isReserved := capacity <= maxMediumBodyBytes && s.bufferBytes.TryAcquire(capacity)
-	if !isReserved && size >= 0 && size <= maxSpooledBodyBytes {
+	if !isReserved && size >= 0 && size <= extent.MinOwnedBytes {
 		if file := s.extents.NewSpoolFile(size); file != nil {
 			defer file.Close()
 			return s.spoolAndStore(ctx, target, source, size, file, commit)
@@ -119,7 +119,8 @@ func (s *Service) streamAndCommit(ctx context.Context, target catalog.Target, so
 	// An open writer keeps its extent, and so its pool, readable until the record is committed.
 	defer func() { writer.Close() }()
 	for attempt := 1; err == nil; attempt++ {
-		if err = commit(body); !isBodyRejected(err) {
+		err = commit(body)
+		if !isBodyRejected(err) && !s.hasLeftFullSet(target, body.Set, err) {
 			return err
 		}
 		if attempt == maxStoreAttempts {
@@ -140,9 +141,10 @@ func (s *Service) streamAndCommit(ctx context.Context, target catalog.Target, so
 
 // writeExtent streams source into the owner's extents. The caller closes the writer, also after an error.
 func (s *Service) writeExtent(ctx context.Context, target catalog.Target, source io.Reader, size int64) (writer *extent.Writer, body storedBody, err error) {
-	slot, owner := s.GetOwner(target.Bucket, target.Key)
-	writer = s.extents.NewWriter(ctx, owner, clustermap.SlotRange{First: slot, Last: slot}, max(size, 0))
-	writer.AddRecordHint(extent.RecordHint{Bucket: target.Bucket, Key: target.Key})
+	writer, owner, err := s.openWriter(ctx, target, size)
+	if err != nil {
+		return writer, body, err
+	}
 	buffer := rpc.GetBuffer(copyBufferBytes)
 	defer rpc.ReleaseBuffer(buffer)
 	for isEnd, checkTime := false, time.Now(); !isEnd; {
@@ -169,6 +171,21 @@ func (s *Service) writeExtent(ctx context.Context, target catalog.Target, source
 	body.Set, body.writer = owner, writer
 	body.Location, err = writer.Finish()
 	return writer, body, err
+}
+
+// openWriter returns a Writer, also after an error, that has claimed size bytes in a set that owns target.
+func (s *Service) openWriter(ctx context.Context, target catalog.Target, size int64) (writer *extent.Writer, owner clustermap.SetID, err error) {
+	err = s.retryOnFullSet(target, func() error {
+		if writer != nil {
+			writer.Close()
+		}
+		var slot clustermap.Slot
+		slot, owner = s.GetOwner(target.Bucket, target.Key)
+		writer = s.extents.NewWriter(ctx, owner, clustermap.SlotRange{First: slot, Last: slot}, max(size, 0))
+		writer.AddRecordHint(extent.RecordHint{Bucket: target.Bucket, Key: target.Key})
+		return writer.ClaimSpace()
+	})
+	return writer, owner, err
 }
 
 // continueAtNewOwner is writeExtent for an upload whose key was handed off after previous took its first bytes.

@@ -12,6 +12,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"sync"
 	"time"
 
@@ -98,6 +99,15 @@ func (s *Service) GetStatus(ctx context.Context, set clustermap.SetID) (Status, 
 // StartScrub starts a scrub of any set from its first extent. One that an operator has started continues instead.
 func (s *Service) StartScrub(ctx context.Context, set clustermap.SetID) error {
 	_, err := s.callLeader(ctx, set, methodStartScrub)
+	return err
+}
+
+// CloseSharedExtents asks the members of a set to write their staged bytes as stripes now. It does not wait for that.
+func (s *Service) CloseSharedExtents(ctx context.Context, set clustermap.SetID) error {
+	drives, err := s.config.Extents.NewMaintainer(ctx, set)
+	if err == nil {
+		drives.RequestClose(0, math.MaxInt64)
+	}
 	return err
 }
 

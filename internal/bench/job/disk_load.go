@@ -155,7 +155,7 @@ func (d *DiskLoad) measureArchive(ctx context.Context, name string) (string, err
 
 // measureColdGets keeps evicting the drives' files, because a real archive is far larger than the page cache.
 func (d *DiskLoad) measureColdGets(ctx context.Context, name string) (string, error) {
-	const connectionsPerDisk = 4 // Random choices then leave a disk idle for about an eighth of the time.
+	const connectionsPerDisk = 32 // Random choices leave a disk idle for 1/connectionsPerDisk of the time.
 	workload := bench.Workload{
 		Name: "uniform", StoredSizes: bench.Sizes{Median: archiveMeanSize}, VersionsPerKey: 1,
 		Mix: bench.Mix{bench.GetVersion: 1},
@@ -211,7 +211,7 @@ func (d *DiskLoad) measureTraffic(
 	return text, errors.Join(err, usageErr, result.Err())
 }
 
-// measureUploads counts the time until the last byte has left staging, so a short run shows the sustained rate.
+// measureUploads counts the bytes that have reached the disks until their last write, so a short run shows the sustained rate.
 func (d *DiskLoad) measureUploads(ctx context.Context, name string, connections int, upload bench.Upload) (string, error) {
 	size := min(streamSize, d.ByteCount/int64(connections))
 	count := d.ByteCount / size
@@ -236,11 +236,12 @@ func (d *DiskLoad) measureUploads(ctx context.Context, name string, connections 
 		return "", err
 	}
 	byteCount, limit := float64(count*size), d.Disks.getWriteLimit(len(used.Disks))
+	writtenBytes := min(byteCount, float64(used.Disks.GetTotal().WriteBytes)*float64(d.Disks.SetSize-d.Disks.Parity)/float64(d.Disks.SetSize))
 	used.seconds = drainedAt.Sub(result.Start).Seconds()
 	return formatDiskUsage(name, used, float64(count), byteCount) + fmt.Sprintf(
 		"%s: %.0f MB/s acknowledged, %.0f MB/s until the last write, %.1f%% of the roofline of %.0f MB/s", name,
-		byteCount/result.End.Sub(result.Start).Seconds()/1e6, byteCount/used.seconds/1e6,
-		100*byteCount/used.seconds/limit, limit/1e6), result.Err()
+		byteCount/result.End.Sub(result.Start).Seconds()/1e6, writtenBytes/used.seconds/1e6,
+		100*writtenBytes/used.seconds/limit, limit/1e6), result.Err()
 }
 
 func (d *DiskLoad) measureRebuild(ctx context.Context, name string) (string, error) {

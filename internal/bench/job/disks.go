@@ -17,6 +17,8 @@ const (
 	idleInterval = 2 * time.Second
 	// idleBytesPerNode is above what heartbeats and logs write in idleInterval, and below one stripe.
 	idleBytesPerNode = 256 << 10
+	// drainDelay is how long the servers take to act on a request to drain their staging.
+	drainDelay = time.Second
 	// idleTimeout bounds the wait for a cluster whose background work does not end.
 	idleTimeout = time.Minute
 )
@@ -46,6 +48,12 @@ func (d *Disks) setTiming(isOn bool) error {
 
 // beginMeasurement lets the writes of a load reach the disks, empties the page cache and turns the timing on.
 func (d *Disks) beginMeasurement(ctx context.Context, cluster target.Cluster) error {
+	if store, isPoolstore := cluster.(*target.Poolstore); isPoolstore {
+		_, _ = store.Run(ctx, "staging", "drain") // Release 0.1.0 has neither staging nor this command.
+		if err := wait.Sleep(ctx, drainDelay); err != nil {
+			return err
+		}
+	}
 	if _, err := waitUntilIdle(ctx, cluster); err != nil {
 		return err
 	}

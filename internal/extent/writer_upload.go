@@ -1,0 +1,102 @@
+package extent
+
+import (
+	"context"
+
+	"github.com/poolstore/poolstore/internal/rpc"
+)
+
+// A client's upload differs from background work in that the client sets its pace, and cannot send a byte twice.
+// So it claims its space before the first byte, and holds a large stripe in memory only while memory is plentiful.
+
+const (
+	// MinOwnedBytes is the size above which a body fills enough large stripes for an extent of its own.
+	MinOwnedBytes = 64 << 20
+	// uploadIOFactor enlarges the writes of a node's first few uploads, because each write costs several wake-ups.
+	// It applies after longUploadBytes, so that a short upload overlaps its transfer with its writes.
+	uploadIOFactor  = 2
+	longUploadBytes = 8 << 20
+	// largeUploadSyncBytes is what each shard of an upload with large cells takes between two syncs, which then cost 6% of the time.
+	largeUploadSyncBytes = 32 << 20
+	// maxReplayBytes bounds the stripes that are being written from temporary files. No client can hold them.
+	maxReplayBytes = 2 * rpc.MaxPayloadBytes
+)
+
+// ClaimSpace has the drives allocate the whole stream, so that it does not run out of space after its
+// source is consumed. Call it before the first Write. It does nothing for a stream of unknown size.
+func (w *Writer) ClaimSpace() error {
+	for w.err == nil && w.sizeHint > 0 {
+		w.err = w.openSegment()
+		if w.err != nil {
+			break
+		}
+		extent := w.current.extent
+		err := extent.claimShards(w.ctx, w.sizeHint)
+		if err == nil {
+			w.failovers = 0
+			break
+		}
+		w.current, w.failovers = nil, w.failovers+1
+		if w.failovers > maxFailovers || !extent.set.canFailOver(err) {
+			w.err = err
+		}
+		awaitFailoverDelay(w.ctx, w.failovers)
+	}
+	return w.err
+}
+
+func (e *extentHandle) claimShards(ctx context.Context, length int64) error {
+	return e.set.runOnShards(ctx, e.Members, e.stallTime, func(ctx context.Context, shard int) error {
+		shardBytes := e.GetShardBytes(shard, length)
+		if shardBytes == 0 {
+			return nil
+		}
+		return e.set.callUntilAdmitted(ctx, e.Members[shard], rpc.ClassInteractive, methodClaimShard, nil, encodeIntegers(int64(e.id), shardBytes))
+	})
+}
+
+// startSpooling collects the next capacity bytes in a temporary file, and reports whether it could.
+// No chunk is in flight meanwhile, so a failover never has to repeat the file's bytes.
+func (w *Writer) startSpooling(capacity int64) bool {
+	w.spooled, w.spoolCapacity = w.client.NewSpoolFile(capacity), capacity
+	return w.spooled != nil
+}
+
+// submitSpooled writes the temporary file as one chunk, and waits for it.
+func (w *Writer) submitSpooled(flags writeFlags) error {
+	file, extent := w.spooled, w.current.extent
+	w.spooled = nil
+	defer file.Close()
+	memoryBytes := min(extent.getChunkMemory(file.length), maxReplayBytes)
+	if err := w.client.replayBuffers.Acquire(w.ctx, memoryBytes); err != nil {
+		return err
+	}
+	w.filling = &writerChunk{chunk: newChunk(extent, w.current.submitted, file.length)}
+	buffer := rpc.GetBuffer(ioBytes)
+	defer rpc.ReleaseBuffer(buffer)
+	err := file.Replay(buffer, func(data []byte) error { w.filling.appendData(data); return nil })
+	if err == nil {
+		err = w.submitChunk(flags)
+	}
+	if err == nil {
+		w.inFlight.result <- <-w.inFlight.result // The memory is released before a failover, which needs more.
+	}
+	w.client.replayBuffers.Release(memoryBytes)
+	if err != nil {
+		return err
+	}
+	return w.awaitChunk()
+}
+
+// awaitQueuedWrites returns when the members that respond have written, or failed, what they had queued for the extent.
+func (e *extentHandle) awaitQueuedWrites(ctx context.Context) {
+	// A synced write is answered only in its turn. This one is then refused, because it does not continue the file.
+	parameters := writeRequest{extent: e.id, offset: (endOfExtent + 1) / 2, flags: writeSync}.encodeSuffix()
+	runConcurrently(len(e.Members), len(e.Members), func(shard int) {
+		if member := e.Members[shard]; !e.set.isDown(member) {
+			_ = e.set.runOnMember(ctx, member, operationTimeout, func(ctx context.Context) error {
+				return e.set.callUntilAdmitted(ctx, member, rpc.ClassBulk, methodQueueWrite, nil, parameters)
+			}) // The read that follows reports a failure.
+		}
+	})
+}
