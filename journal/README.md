@@ -21,6 +21,7 @@ of writing; [docs/](../docs) describes the current product.
 | [listing](listing.md) | Complete listing pages across sets and sources |
 | [planner](planner.md) | Where a rebalance cuts the slots |
 | [poolbench](poolbench.md) | Recording and auditing from many machines |
+| [racks-and-voters](racks-and-voters.md) | Placing and moving votes; changed addresses; rotating the secret |
 | [rebuild](rebuild.md) | The rate and pacing of a drive's rebuild |
 | [replica](replica.md) | Raft recovery after a rollback, the log and pacing |
 | [s3-http-layer](s3-http-layer.md) | Why `net/http` serves alone; shares of the request and buffer budgets |

@@ -2,7 +2,8 @@
 //
 // Every route is a POST with a JSON body under PathPrefix, signed with SigV4 by a
 // key that has the admin permission on the whole cluster. Before a cluster exists
-// there is no such key, so `cluster init` is signed with one derived from the cluster secret.
+// there is no such key, so `cluster init` is signed with one derived from the cluster
+// secret. So is `cluster create-key`, for when every admin key is lost.
 package admin
 
 import (
@@ -22,12 +23,14 @@ const PathPrefix = "/_poolstore/admin/"
 const (
 	versionedPrefix    = PathPrefix + "v1/"
 	maxRequestBytes    = 1 << 20
+	clusterSecretActor = "(cluster secret)" // no access key can have this ID
 	bootstrapAccessKey = "cluster-secret"
 )
 
 // The routes, relative to versionedPrefix.
 const (
 	routeInit         = "init"
+	routeCreateKey    = "create-key"
 	routeExecute      = "execute"
 	routePlan         = "plan"
 	routeStatus       = "status"
@@ -108,13 +111,6 @@ func DescribeKey(key *clustermap.AccessKey) KeyInfo {
 		info.ExpiryTime = new(key.ExpiryTime)
 	}
 	return info
-}
-
-// NodeCheck says whether nodes can be stopped together without interrupting service.
-type NodeCheck struct {
-	Nodes   []string `json:"nodes"`
-	Safe    bool     `json:"safe"`
-	Reasons []string `json:"reasons"` // why not
 }
 
 // GenerateCredentials returns a random access key ID and secret.

@@ -44,6 +44,14 @@ func (c *Client) InitCluster(ctx context.Context, clusterSecret string, pool Poo
 	return c.executeSigned(ctx, auth.NewSigner(bootstrapKey.ID, bootstrapKey.Secret, signingRegion), routeInit, request)
 }
 
+// CreateAdminKey makes the client's credentials a new admin key, on the authority of the cluster secret.
+func (c *Client) CreateAdminKey(ctx context.Context, clusterSecret string) (control.Operation, error) {
+	bootstrapKey := deriveBootstrapKey(clusterSecret)
+	key := clustermap.AccessKey{ID: c.config.AccessKey, Secret: c.config.SecretKey, Permission: clustermap.PermissionAdmin}
+	signer := auth.NewSigner(bootstrapKey.ID, bootstrapKey.Secret, signingRegion)
+	return c.executeSigned(ctx, signer, routeCreateKey, control.Request{Kind: control.KindKeyCreate, Key: key})
+}
+
 // AddPool creates a pool from waiting servers. The operation's Subject is the pool's name.
 func (c *Client) AddPool(ctx context.Context, pool PoolRequest) (control.Operation, error) {
 	return c.Execute(ctx, control.Request{Kind: control.KindPoolAdd, Pool: pool})
@@ -170,8 +178,8 @@ func (c *Client) ListTiers(ctx context.Context) ([]TierInfo, error) {
 }
 
 // CheckNodes reports whether the named nodes can be stopped together.
-func (c *Client) CheckNodes(ctx context.Context, nodes []string) (NodeCheck, error) {
-	return queryRoute[NodeCheck](ctx, c, routeCheckNodes, nodeQuery{Nodes: nodes})
+func (c *Client) CheckNodes(ctx context.Context, query NodeQuery) (NodeCheck, error) {
+	return queryRoute[NodeCheck](ctx, c, routeCheckNodes, query)
 }
 
 // ForceRecovery makes a set, or the control group if set is zero, recover without its absent voters.

@@ -2,8 +2,6 @@ package admin
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -18,10 +16,6 @@ type operationQuery struct {
 	ID string `json:"operation_id,omitempty"`
 }
 
-type nodeQuery struct {
-	Nodes []string `json:"nodes"`
-}
-
 type recoverRequest struct {
 	Set clustermap.SetID `json:"set"` // zero for the control group
 }
@@ -29,6 +23,11 @@ type recoverRequest struct {
 func (h *Handler) initCluster(ctx context.Context, _ string, request control.Request) (control.Operation, error) {
 	request.Kind, request.Actor = control.KindClusterInit, request.Key.ID
 	return h.config.Agent.Execute(ctx, request)
+}
+
+func (h *Handler) createAdminKey(ctx context.Context, _ string, request control.Request) (control.Operation, error) {
+	key := clustermap.AccessKey{ID: request.Key.ID, Secret: request.Key.Secret, Permission: clustermap.PermissionAdmin}
+	return h.config.Agent.Execute(ctx, control.Request{ID: request.ID, Kind: control.KindKeyCreate, Actor: clusterSecretActor, Key: key})
 }
 
 func (h *Handler) executeCommand(ctx context.Context, actor string, request control.Request) (control.Operation, error) {
@@ -66,55 +65,4 @@ func (h *Handler) listKeys(context.Context, struct{}) ([]KeyInfo, error) {
 		infos = append(infos, DescribeKey(keys[id]))
 	}
 	return infos, nil
-}
-
-// checkShardsComplete returns an error while a drive of the set is up but may lack shards.
-func (h *Handler) checkShardsComplete(ctx context.Context, set clustermap.SetID) error {
-	status, err := h.config.GetDataServices().Repair.GetStatus(ctx, set)
-	if err == nil && (status.IsChecking || status.PendingExtents > 0) {
-		return fmt.Errorf("set %d is checking or rebuilding the shards of a drive; `poolstore scrub status` shows when that has ended", set)
-	}
-	return err
-}
-
-// checkNodes counts only drives that are up and caught up as survivors.
-func (h *Handler) checkNodes(ctx context.Context, query nodeQuery) (NodeCheck, error) {
-	if len(query.Nodes) == 0 {
-		return NodeCheck{}, errors.New("name at least one node to check")
-	}
-	status, err := h.config.Agent.GetStatus(ctx)
-	if err != nil {
-		return NodeCheck{}, err
-	}
-	m, check := h.config.Agent.GetMap(), NodeCheck{Reasons: []string{}}
-	isStopped, isUp := map[clustermap.NodeID]bool{}, map[clustermap.DriveID]bool{}
-	for _, name := range query.Nodes {
-		node, err := m.FindNode(name)
-		if err != nil {
-			return NodeCheck{}, err
-		}
-		isStopped[node.ID], check.Nodes = true, append(check.Nodes, node.Name)
-	}
-	for _, drive := range status.Drives {
-		isUp[drive.ID] = drive.State == control.HealthUp
-	}
-	isAffected := func(member clustermap.Member) bool { return isStopped[member.Node] }
-	survives := func(member clustermap.Member) bool { return isUp[member.Drive] && !isStopped[member.Node] }
-	for _, set := range m.ListLiveSets() {
-		if !slices.ContainsFunc(m.GetSet(set).Members, isAffected) {
-			continue
-		}
-		err := m.CheckSetSurvives(set, survives)
-		if err == nil {
-			err = h.checkShardsComplete(ctx, set)
-		}
-		if err != nil {
-			check.Reasons = append(check.Reasons, err.Error())
-		}
-	}
-	if err := m.CheckControlSurvives(survives); err != nil && slices.ContainsFunc(m.ControlVoters, isAffected) {
-		check.Reasons = append(check.Reasons, err.Error())
-	}
-	check.Safe = len(check.Reasons) == 0
-	return check, nil
 }

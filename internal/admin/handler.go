@@ -63,6 +63,7 @@ func NewHandler(config Config) *Handler {
 	}
 	h.routes = map[string]routeHandler{
 		routeInit:         newCommandRoute(h.initCluster),
+		routeCreateKey:    newCommandRoute(h.createAdminKey),
 		routeExecute:      newCommandRoute(h.executeCommand),
 		routeRecover:      newCommandRoute(h.forceRecovery),
 		routePlan:         newQueryRoute(config.Agent.PlanRun),
@@ -139,7 +140,7 @@ func (h *Handler) serveRequest(request *http.Request) (reply any, err error) {
 }
 
 func needsControlLeader(route string) bool {
-	return slices.Contains([]string{routeExecute, routePlan, routeRuns, routeOperations, routeStatus, routeCheckNodes}, route)
+	return slices.Contains([]string{routeCreateKey, routeExecute, routePlan, routeRuns, routeOperations, routeStatus, routeCheckNodes}, route)
 }
 
 // refreshKeys tries to fetch the newest keys. It fails only with control.ErrNotJoined,
@@ -161,7 +162,7 @@ func (h *Handler) refreshKeys(ctx context.Context) error {
 
 func (h *Handler) authenticateRequest(request *http.Request, route string) (*clustermap.AccessKey, []byte, error) {
 	verifier, advice := h.verifier, "check POOLSTORE_ACCESS_KEY and POOLSTORE_SECRET_KEY"
-	if route == routeInit {
+	if route == routeInit || route == routeCreateKey {
 		verifier, advice = h.bootstrapVerifier, "check that the cluster secret is the one that the servers use"
 	}
 	key, body, err := verifier.ReadSignedRequest(request, maxRequestBytes)

@@ -21,7 +21,7 @@ func newOperatorCommands() []*cobra.Command {
 	return []*cobra.Command{
 		newStatusCommand(),
 		newParentCommand("cluster", "Create, upgrade or recover a cluster",
-			newClusterInitCommand(), newClusterUpgradeCommand(), newClusterRecoverCommand()),
+			newClusterInitCommand(), newClusterCreateKeyCommand(), newClusterUpgradeCommand(), newClusterRecoverCommand()),
 		newParentCommand("pool", "List, add and remove pools", newPoolListCommand(), newPoolAddCommand(), newPoolRemoveCommand()),
 		newRebalanceCommand(),
 		newDecommissionCommand(),
@@ -125,6 +125,9 @@ func readSecretInput(file, flag, variable string) (string, error) {
 			return "", operatorUsageError{fmt.Errorf("--%s: %w", flag, err)}
 		}
 		secret = strings.TrimSpace(string(content))
+	}
+	if secret == "" && file != "" {
+		return "", operatorUsageError{fmt.Errorf("--%s: the secret is missing, because %s is empty", flag, file)}
 	}
 	if secret == "" {
 		return "", operatorUsageError{fmt.Errorf("the secret is missing: use --%s or set %s", flag, variable)}

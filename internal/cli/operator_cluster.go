@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"strconv"
@@ -79,7 +80,7 @@ func newClusterInitCommand() *cobra.Command {
 The command proves itself with the cluster secret. POOLSTORE_ACCESS_KEY and POOLSTORE_SECRET_KEY
 become the first admin key. If they are unset, a key is generated and printed once.`
 	addPoolFlags(command, &pool)
-	command.Flags().StringVar(&secretFile, "cluster-secret-file", "", "`file` that holds the cluster secret (default: the value of $POOLSTORE_CLUSTER_SECRET)")
+	addSecretFlag(command, &secretFile)
 	return command
 }
 
@@ -100,7 +101,7 @@ func initCluster(s *operatorSession, clusterSecret string, pool admin.PoolReques
 	if err != nil {
 		return err
 	}
-	exports := fmt.Sprintf("export POOLSTORE_ACCESS_KEY=%s\nexport POOLSTORE_SECRET_KEY=%s", accessKey, secretKey)
+	exports := formatExports(accessKey, secretKey)
 	if result.Operation, err = s.client.InitCluster(s.ctx, clusterSecret, pool); err != nil {
 		if failure, ok := errors.AsType[*admin.Error](err); ok && failure.Code == admin.CodeOutcomeUnknown && result.SecretKey != "" {
 			s.printWarning("if the cluster was created, this is its only admin key:\n" + exports)
@@ -116,6 +117,40 @@ func initCluster(s *operatorSession, clusterSecret string, pool admin.PoolReques
 		}
 		s.printLine("Next: `poolstore status`, then `poolstore key create` for each S3 client.")
 	})
+}
+
+func newClusterCreateKeyCommand() *cobra.Command {
+	var secretFile string
+	command := newUnconnectedCommand("create-key [ACCESS_KEY]", "Create an admin key with the cluster secret", func(s *operatorSession) error {
+		secret, err := readSecretInput(secretFile, "cluster-secret-file", "POOLSTORE_CLUSTER_SECRET")
+		if err != nil {
+			return err
+		}
+		accessKey, secretKey := admin.GenerateCredentials()
+		accessKey = cmp.Or(s.getArgument(0), accessKey)
+		if err := s.createClient(accessKey, secretKey); err != nil {
+			return err
+		}
+		if _, err := s.client.CreateAdminKey(s.ctx, secret); err != nil {
+			return err
+		}
+		return s.printResult(map[string]string{"access_key": accessKey, "secret_key": secretKey}, func() {
+			s.printLine("Created an admin key. Store it now; the secret is not shown again.\n\n%s\n", formatExports(accessKey, secretKey))
+			s.printLine("Next: `poolstore key list`, and `poolstore key revoke` for the key that was lost.")
+		})
+	})
+	command.Long = "Create an admin key when every other one is lost. The command proves itself with the cluster secret."
+	addSecretFlag(command, &secretFile)
+	return command
+}
+
+func addSecretFlag(command *cobra.Command, file *string) {
+	command.Flags().StringVar(file, "cluster-secret-file", "",
+		"`file` that holds the cluster secret (default: the value of $POOLSTORE_CLUSTER_SECRET)")
+}
+
+func formatExports(accessKey, secretKey string) string {
+	return fmt.Sprintf("export POOLSTORE_ACCESS_KEY=%s\nexport POOLSTORE_SECRET_KEY=%s", accessKey, secretKey)
 }
 
 // printNewPool shows the layout that the cluster chose. The pool exists even if that fails.
@@ -144,7 +179,7 @@ func newClusterRecoverCommand() *cobra.Command {
 		if err := s.client.ForceRecovery(s.ctx, clustermap.SetID(set)); err != nil {
 			return err
 		}
-		return s.printResult(map[string]string{"recovered": group}, func() { s.printLine("Forced the recovery of group %s. Next: `poolstore status`.", group) })
+		return s.printResult(map[string]string{"recovered": group}, func() { s.printLine("Group %s has a leader again. Next: `poolstore status`.", group) })
 	})
 	command.Long = `Restart the control group or an erasure set from the best log among its running members.
 

@@ -1,11 +1,14 @@
 package cli
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"strings"
 
 	"github.com/spf13/cobra"
 
+	"github.com/poolstore/poolstore/internal/admin"
 	"github.com/poolstore/poolstore/internal/control"
 	"github.com/poolstore/poolstore/internal/display"
 )
@@ -17,9 +20,11 @@ func newNodeCommand() *cobra.Command {
 SERVER is the name or address of a server that was started with --join and with at least as many
 empty drives. It may be left out if exactly one server is waiting. Its drives are rebuilt automatically.
 A machine that returns with the same name, address and drive paths needs no command, even with empty drives.`
+	check := newOperatorCommand("check [NODE...]", "Exit 0 if these nodes can be stopped now without interrupting service", checkNodes)
+	check.Flags().StringSlice("rack", nil, "also check every node of these `racks`")
 	return newParentCommand("node", "List, check, evict and replace nodes",
 		newOperatorCommand("list", "List the nodes, and the servers that are waiting to join", listNodes),
-		newOperatorCommand("check NODE...", "Exit 0 if these nodes can be stopped now without interrupting service", checkNodes),
+		check,
 		addConfirmationFlag(newOperatorCommand("evict NODE...", "Remove dead nodes permanently, so that runs can start and stop", evictNodes)),
 		addConfirmationFlag(replace))
 }
@@ -34,7 +39,7 @@ func listNodes(s *operatorSession) error {
 		nodes = append(nodes, control.NodeStatus{Name: server.Name, Address: server.Address, State: "waiting"})
 	}
 	return s.printResult(nodes, func() {
-		printTable(s.printer, "NODE\tPOOL\tSTATE\tADDRESS\tENDPOINT\tCONTROL\tVERSION\tFORMATS\tPROBLEM", nodes, func(node control.NodeStatus) []any {
+		printTable(s.printer, "NODE\tPOOL\tSTATE\tRACK\tADDRESS\tENDPOINT\tCONTROL\tVERSION\tFORMATS\tPROBLEM", nodes, func(node control.NodeStatus) []any {
 			role := ""
 			if node.ControlVoter {
 				role = "voter"
@@ -42,13 +47,18 @@ func listNodes(s *operatorSession) error {
 			if node.Name == status.ControlLeader && node.State == control.HealthUp {
 				role = "leader"
 			}
-			return []any{node.Name, node.Pool, node.State, node.Address, node.Endpoint, role, node.Release, node.Formats, node.Problem}
+			return []any{node.Name, node.Pool, node.State, node.Rack, node.Address, node.Endpoint, role, node.Release, node.Formats, node.Problem}
 		})
 	})
 }
 
 func checkNodes(s *operatorSession) error {
-	check, err := s.client.CheckNodes(s.ctx, splitNames(s.arguments))
+	racks, err := s.command.Flags().GetStringSlice("rack")
+	query := admin.NodeQuery{Nodes: splitNames(s.arguments), Racks: splitNames(racks)}
+	if err != nil || len(query.Nodes)+len(query.Racks) == 0 {
+		return operatorUsageError{cmp.Or(err, errors.New("missing argument NODE..., or --rack"))}
+	}
+	check, err := s.client.CheckNodes(s.ctx, query)
 	if err != nil {
 		return err
 	}

@@ -3,7 +3,6 @@ package cli
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -13,7 +12,6 @@ import (
 	"os/signal"
 	"runtime"
 	"runtime/debug"
-	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -84,7 +82,7 @@ func (o *serverOptions) newLogger() *slog.Logger {
 
 func (o *serverOptions) buildNodeConfig(limits serverLimits) (config node.Config, err error) {
 	config = node.Config{
-		Name: o.Name, Join: o.Join, Region: o.Region, Domains: o.Domains, DayLength: o.DayLength,
+		Name: o.Name, Rack: o.Rack, Join: o.Join, Region: o.Region, Domains: o.Domains, DayLength: o.DayLength,
 		CacheBytes: limits.cacheBytes, S3Limits: limits.s3,
 		AuditLog:      audit.Config{Path: o.AuditLog, MaxBytes: int64(o.AuditLogBytes), IncludesReads: o.AuditReads},
 		ListenAddress: o.PeerListen, Release: getVersion(),
@@ -97,7 +95,15 @@ func (o *serverOptions) buildNodeConfig(limits serverLimits) (config node.Config
 	if config.Secret, err = readSecretInput(o.ClusterSecretFile, "cluster-secret-file", "POOLSTORE_CLUSTER_SECRET"); err != nil {
 		return config, err
 	}
-	if config.Network, err = rpc.NewSecureNetwork(config.Secret); err != nil {
+	var previousSecrets []string
+	if o.PreviousSecretFile != "" {
+		previous, err := readSecretInput(o.PreviousSecretFile, "previous-secret-file", "")
+		if err != nil {
+			return config, err
+		}
+		previousSecrets = []string{previous}
+	}
+	if config.Network, err = rpc.NewSecureNetwork(config.Secret, previousSecrets...); err != nil {
 		return config, err
 	}
 	if o.CatalogDirectory != "" {
@@ -136,7 +142,9 @@ func runServer(ctx context.Context, options *serverOptions) error {
 		config.Logger.Warn("shrinking the cache and the S3 budgets to fit the cgroup's memory limit",
 			"cgroup_bytes", host.memoryBytes, "cache_bytes", limits.cacheBytes, "buffer_bytes", limits.s3.MaxBufferBytes)
 	}
-	tlsConfig, err := options.loadTLSConfig(ctx, config.Logger)
+	reloads := make(chan os.Signal, 1)
+	signal.Notify(reloads, syscall.SIGHUP) // also without a certificate, so that a reload never ends the server
+	certificate, err := options.loadCertificate(config.Logger, config.Registry)
 	if err != nil {
 		return err
 	}
@@ -148,9 +156,10 @@ func runServer(ctx context.Context, options *serverOptions) error {
 	if err != nil {
 		return errors.Join(err, listener.Close())
 	}
+	go certificate.watchCertificate(ctx, reloads, started.GetFaults())
 	go governor.Run(ctx, governor.MinNodeProcessors, started.ReleaseCaches)
 	server := httpserver.New(listener.(*net.TCPListener), httpserver.Config{
-		Handler: started, TLS: tlsConfig, MaxConnections: limits.maxConnections, LimitRemedy: limits.connectionRemedy,
+		Handler: started, TLS: certificate.getTLSConfig(), MaxConnections: limits.maxConnections, LimitRemedy: limits.connectionRemedy,
 		Faults: started.GetFaults(), Logger: config.Logger,
 	})
 	served := make(chan error, 1)
@@ -171,42 +180,4 @@ func runServer(ctx context.Context, options *serverOptions) error {
 		config.Logger.Warn("closing connections with unfinished requests", "timeout", drainTimeout)
 	}
 	return errors.Join(err, server.Close(), started.Close())
-}
-
-// loadTLSConfig returns nil without a certificate. SIGHUP reloads the certificate until ctx ends.
-func (o *serverOptions) loadTLSConfig(ctx context.Context, logger *slog.Logger) (*tls.Config, error) {
-	reloads := make(chan os.Signal, 1)
-	signal.Notify(reloads, syscall.SIGHUP)
-	if o.TLSCertificate == "" {
-		return nil, nil
-	}
-	var current atomic.Pointer[tls.Certificate]
-	loadCertificate := func() error {
-		certificate, err := tls.LoadX509KeyPair(o.TLSCertificate, o.TLSKey)
-		if err != nil {
-			return fmt.Errorf("tls-cert %s and tls-key %s: %w", o.TLSCertificate, o.TLSKey, err)
-		}
-		current.Store(&certificate)
-		logger.Info("loaded the TLS certificate", "expiry", certificate.Leaf.NotAfter)
-		return nil
-	}
-	if err := loadCertificate(); err != nil {
-		return nil, err
-	}
-	go func() {
-		for {
-			select {
-			case <-ctx.Done():
-				return
-			case <-reloads:
-				if err := loadCertificate(); err != nil {
-					logger.Error("keeping the previous TLS certificate", "error", err)
-				}
-			}
-		}
-	}()
-	return &tls.Config{
-		MinVersion:     tls.VersionTLS12,
-		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return current.Load(), nil },
-	}, nil
 }

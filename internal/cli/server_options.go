@@ -27,38 +27,42 @@ const (
 
 // serverOptions holds the flags of `poolstore server`.
 type serverOptions struct {
-	Name              string        `json:"name"`
-	Drives            []string      `json:"drives"`
-	CatalogDirectory  string        `json:"catalog-dir"`
-	Listen            string        `json:"listen"`
-	PeerListen        string        `json:"peer-listen"`
-	AdvertiseHost     string        `json:"advertise-host"`
-	Join              []string      `json:"join"`
-	ClusterSecretFile string        `json:"cluster-secret-file"`
-	TLSCertificate    string        `json:"tls-cert"`
-	TLSKey            string        `json:"tls-key"`
-	Region            string        `json:"region"`
-	Domains           []string      `json:"domains"`
-	CacheBytes        byteSizeFlag  `json:"cache-size"`
-	AuditLog          string        `json:"audit-log"`
-	AuditLogBytes     byteSizeFlag  `json:"audit-log-size"`
-	AuditReads        bool          `json:"audit-reads"`
-	LogLevel          slog.Level    `json:"log-level"`
-	LogJSON           bool          `json:"json"`
-	DayLength         time.Duration `json:"lifecycle-day,omitempty"`
+	Name               string        `json:"name"`
+	Rack               string        `json:"rack"`
+	Drives             []string      `json:"drives"`
+	CatalogDirectory   string        `json:"catalog-dir"`
+	Listen             string        `json:"listen"`
+	PeerListen         string        `json:"peer-listen"`
+	AdvertiseHost      string        `json:"advertise-host"`
+	Join               []string      `json:"join"`
+	ClusterSecretFile  string        `json:"cluster-secret-file"`
+	PreviousSecretFile string        `json:"previous-secret-file"`
+	TLSCertificate     string        `json:"tls-cert"`
+	TLSKey             string        `json:"tls-key"`
+	Region             string        `json:"region"`
+	Domains            []string      `json:"domains"`
+	CacheBytes         byteSizeFlag  `json:"cache-size"`
+	AuditLog           string        `json:"audit-log"`
+	AuditLogBytes      byteSizeFlag  `json:"audit-log-size"`
+	AuditReads         bool          `json:"audit-reads"`
+	LogLevel           slog.Level    `json:"log-level"`
+	LogJSON            bool          `json:"json"`
+	DayLength          time.Duration `json:"lifecycle-day,omitempty"`
 }
 
 func (o *serverOptions) defineFlags(flags *pflag.FlagSet) {
 	flags.SortFlags = false
 	flags.String(configFlag, "", "YAML `file` whose fields are named like these flags")
 	flags.StringVar(&o.Name, "name", "", "node name, unique in the cluster (default: the host name)")
+	flags.StringVar(&o.Rack, "rack", "", "`name` of the rack or other group of machines that may fail together")
 	flags.StringSliceVar(&o.Drives, "drives", nil, "one `directory` on each drive, comma-separated or repeated")
 	flags.StringVar(&o.CatalogDirectory, "catalog-dir", "", "`directory` on an SSD for the catalogs and for staging new bodies (default: each drive holds its own)")
 	flags.StringVar(&o.Listen, "listen", ":9000", "`host:port` for S3, the admin API and the console")
 	flags.StringVar(&o.PeerListen, "peer-listen", ":"+defaultPeerPort, "`host:port` for node-to-node traffic")
 	flags.StringVar(&o.AdvertiseHost, "advertise-host", "", "`host` at which other nodes reach this one (default: that of --peer-listen, or the host name)")
-	flags.StringSliceVar(&o.Join, "join", nil, "node-to-node `host:port` of some other servers; used until this node is in a pool")
+	flags.StringSliceVar(&o.Join, "join", nil, "node-to-node `host:port` of some other servers; used to join, and after addresses change")
 	flags.StringVar(&o.ClusterSecretFile, "cluster-secret-file", "", "`file` that holds the cluster secret (or set POOLSTORE_CLUSTER_SECRET)")
+	flags.StringVar(&o.PreviousSecretFile, "previous-secret-file", "", "`file` with the former cluster secret, during a rotation")
 	flags.StringVar(&o.TLSCertificate, "tls-cert", "", "PEM certificate chain `file`; makes --listen serve HTTPS; reloaded on SIGHUP")
 	flags.StringVar(&o.TLSKey, "tls-key", "", "PEM private key `file` for --tls-cert")
 	flags.StringVar(&o.Region, "region", "us-east-1", "S3 region")
@@ -87,6 +91,11 @@ func (o *serverOptions) resolveDefaults() error {
 	}
 	if o.AuditReads && o.AuditLog == "" {
 		return errors.New("audit-reads needs audit-log")
+	}
+	if o.Rack = clustermap.NormalizeRackName(o.Rack); o.Rack != "" {
+		if err := clustermap.ValidateName("rack", o.Rack); err != nil {
+			return err
+		}
 	}
 	if (o.TLSCertificate == "") != (o.TLSKey == "") {
 		return errors.New("tls-cert and tls-key must be set together")

@@ -35,6 +35,7 @@ type NodeSpec struct {
 	Name     string
 	Address  string
 	Endpoint string
+	Rack     string
 	Drives   []DriveSpec
 	Formats  FormatRange
 }
@@ -75,7 +76,8 @@ func (m *Map) AddPool(spec PoolSpec) (PoolID, error) {
 			hosts[hostName] = &hostLoad{}
 		}
 		hosts[hostName].freeDriveCount += len(nodeSpec.Drives)
-		nodes[index] = &nodeLoad{id: m.addNode(pool.ID, nodeSpec), host: hosts[hostName], freeDrives: nodeSpec.Drives}
+		id := m.addNode(pool.ID, nodeSpec)
+		nodes[index] = &nodeLoad{id: id, rack: nodeSpec.Rack, host: hosts[hostName], freeDrives: nodeSpec.Drives}
 	}
 	for remainingSets := countDrives(spec.Nodes) / spec.SetSize; remainingSets > 0; remainingSets-- {
 		m.LastIDs.Set++
@@ -88,13 +90,15 @@ func (m *Map) AddPool(spec PoolSpec) (PoolID, error) {
 			node.host.freeDriveCount--
 		}
 		m.Sets = append(m.Sets, set)
+		m.MoveCatalogVotes(set.ID, func(Member) Presence { return Present })
 	}
 	return pool.ID, nil
 }
 
 func (m *Map) addNode(pool PoolID, spec NodeSpec) NodeID {
 	m.LastIDs.Node++
-	m.Nodes = append(m.Nodes, Node{ID: m.LastIDs.Node, Name: spec.Name, Pool: pool, Address: spec.Address, Endpoint: spec.Endpoint})
+	m.Nodes = append(m.Nodes, Node{ID: m.LastIDs.Node, Name: spec.Name, Pool: pool, Address: spec.Address, Endpoint: spec.Endpoint,
+		Rack: spec.Rack})
 	return m.LastIDs.Node
 }
 
@@ -214,7 +218,7 @@ func (m *Map) countHostRoles() map[string]*hostLoad {
 		if pool.State == PoolRetired {
 			continue
 		}
-		for index, voter := range set.Members[:2*pool.ParityShards+1] {
+		for index, voter := range m.GetVoters(set.ID) {
 			name := getHost(m.GetNode(voter.Node).Address)
 			if hosts[name] == nil {
 				hosts[name] = &hostLoad{}
@@ -229,6 +233,7 @@ func (m *Map) countHostRoles() map[string]*hostLoad {
 
 type nodeLoad struct {
 	id                      NodeID
+	rack                    string
 	host                    *hostLoad
 	freeDrives              []DriveSpec
 	leaderCount, voterCount int
@@ -236,20 +241,27 @@ type nodeLoad struct {
 
 // chooseSetNodes picks setSize distinct nodes on as many hosts as possible. A node
 // with one free drive per remaining set must be picked, or a later set could not be formed.
+// Each rack gives its free drives in equal parts to the remaining sets, so the last set is no worse than the first.
 func chooseSetNodes(nodes []*nodeLoad, setSize, remainingSets int) []*nodeLoad {
 	candidates := slices.DeleteFunc(slices.Clone(nodes), func(node *nodeLoad) bool { return len(node.freeDrives) == 0 })
 	membersByHost := map[*hostLoad]int{}
+	rackCredits := map[string]int{} // the drives that each rack still owes this set, times remainingSets
+	for _, node := range candidates {
+		rackCredits[node.rack] += len(node.freeDrives)
+	}
 	chosen := make([]*nodeLoad, 0, setSize)
 	for range setSize {
 		best := slices.MinFunc(candidates, func(a, b *nodeLoad) int {
 			return cmp.Or(
 				len(b.freeDrives)/remainingSets-len(a.freeDrives)/remainingSets,
+				rackCredits[b.rack]-rackCredits[a.rack],
 				membersByHost[a.host]-membersByHost[b.host],
 				b.host.freeDriveCount-a.host.freeDriveCount,
 				len(b.freeDrives)-len(a.freeDrives))
 		})
 		candidates = slices.DeleteFunc(candidates, func(node *nodeLoad) bool { return node == best })
 		membersByHost[best.host]++
+		rackCredits[best.rack] -= remainingSets
 		chosen = append(chosen, best)
 	}
 	return chosen

@@ -57,6 +57,7 @@ type Node struct {
 	Pool     PoolID
 	Address  string // node-to-node host:port
 	Endpoint string // S3 host:port
+	Rack     string `json:",omitempty"` // normalized; empty if unknown
 	Evicted  bool   // the identity is fenced for good
 }
 
@@ -104,6 +105,8 @@ type Set struct {
 	ID      SetID
 	Pool    PoolID
 	Members []Member
+	// VoterIndexes overrides which members vote in the catalog, by default the first. Use Map.GetVoters.
+	VoterIndexes []int `json:",omitempty"`
 }
 
 // Assignment gives a range of slots to a set from an ownership epoch on.

@@ -83,33 +83,6 @@ func (m *Map) GetSetPool(id SetID) *Pool {
 	return m.GetPool(set.Pool)
 }
 
-// GetVoters returns the desired voters of a set's catalog: its first
-// 2*ParityShards+1 members on nodes that are not evicted.
-func (m *Map) GetVoters(id SetID) []Member {
-	set := m.GetSet(id)
-	if set == nil {
-		return nil
-	}
-	voterCount := 2*m.GetPool(set.Pool).ParityShards + 1
-	voters := make([]Member, 0, voterCount)
-	for _, member := range set.Members {
-		if node := m.GetNode(member.Node); len(voters) < voterCount && node != nil && !node.Evicted {
-			voters = append(voters, member)
-		}
-	}
-	return voters
-}
-
-// GetPreferredLeader returns the voter that should lead a set, or the zero Member
-// if the set is unknown. The layout spreads preferred leaders over hosts and nodes.
-func (m *Map) GetPreferredLeader(id SetID) Member {
-	voters := m.GetVoters(id)
-	if len(voters) == 0 {
-		return Member{}
-	}
-	return voters[0]
-}
-
 // getHost returns the machine of a host:port address. All loopback addresses are one machine.
 func getHost(address string) string {
 	host, _, err := net.SplitHostPort(address)

@@ -173,7 +173,7 @@ func TestStopHaltsSetsThatAreCutOffAfterAcknowledgingIt(t *testing.T) {
 }
 
 func TestNodeWithOneBlockedDriveAcknowledges(t *testing.T) {
-	runWithNetwork(t, func(t *testing.T, c *testCluster) {
+	runWithNetwork(t, func(_ *testing.T, c *testCluster) {
 		c.driveCount = 2
 		c.createCluster(3, 3)
 		release := make(chan struct{})

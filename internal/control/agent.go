@@ -56,6 +56,7 @@ type Agent struct {
 	diversionCalls singleflight.Group
 	driveCalls     singleflight.Group
 	waiting        waitingList
+	addresses      addressBook
 	reservation    reservation
 	voter          atomic.Pointer[voter]
 	coordinator    atomic.Pointer[coordinator] // set while this node leads
@@ -72,6 +73,7 @@ func NewAgent(config Config) (*Agent, error) {
 	if err := clustermap.ValidateName("node", config.Name); err != nil {
 		return nil, err
 	}
+	config.Rack = clustermap.NormalizeRackName(config.Rack)
 	config.Address = cmp.Or(config.Address, config.Transport.GetAddress())
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	if config.Now == nil {
@@ -105,6 +107,7 @@ func (a *Agent) Start() error {
 	a.workers.Go(func() {
 		if a.announceUntilJoined() {
 			a.workers.Go(a.runVoterLoop)
+			a.workers.Go(a.runAddressLoop)
 			a.runRefreshLoop()
 		}
 	})
@@ -120,6 +123,8 @@ func (a *Agent) registerHandlers() {
 	handleMethod(transport, methodProbeLeader, a.handleProbeLeader)
 	handleMethod(transport, methodGetView, a.handleGetView)
 	handleMethod(transport, methodPrepareRecovery, a.handlePrepareRecovery)
+	handleMethod(transport, methodExchangeAddresses, a.handleExchangeAddresses)
+	handleMethod(transport, methodGetReplicaStatus, a.handleGetReplicaStatus)
 	handleOnLeader(a, methodSync, (*coordinator).handleSync)
 	handleOnLeader(a, methodRegisterWaiting, (*coordinator).handleRegisterWaiting)
 	handleOnLeader(a, methodExecute, (*coordinator).handleExecute)
@@ -215,6 +220,7 @@ func (a *Agent) adoptPublication(p *publication) error {
 	if p.LeaderAddress != "" {
 		a.leaderAddress.Store(&p.LeaderAddress)
 		a.isContacted.Store(true)
+		a.refresher.hasFailed.Store(false)
 		a.isClusterFull.Store(p.IsClusterFull)
 	}
 	if p.VotersSettled && a.settledEpoch.Swap(uint32(p.Stamp.MapEpoch)) != uint32(p.Stamp.MapEpoch) {
@@ -248,7 +254,7 @@ func (a *Agent) installView(next *viewState) {
 
 func (a *Agent) assumeIdentity(id clustermap.NodeID) error {
 	a.nodeID.Store(uint32(id))
-	a.config.Transport.SetIdentity(a.GetMap().ClusterID, id, a)
+	a.config.Transport.SetIdentity(a.GetMap().ClusterID, id, directory{a})
 	services, err := a.config.OnJoin(id)
 	if err != nil {
 		a.config.Logger.Error("cannot start the node's services", "error", err)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
@@ -19,18 +20,19 @@ const (
 )
 
 // syncRequest asks the leader for whatever is newer than Held. It also carries the
-// node's addresses, which may have changed in a restart.
+// node's location, which may have changed in a restart.
 type syncRequest struct {
-	Node              clustermap.NodeID
-	Address, Endpoint string
-	Held              stamp
+	Node     clustermap.NodeID
+	Location nodeLocation
+	Held     stamp
 }
 
 // refresher coalesces requests for a fetch. A request is served by a fetch that begins after it.
 type refresher struct {
-	wakeup chan struct{}
-	mutex  sync.Mutex
-	next   *fetchResult
+	wakeup    chan struct{}
+	mutex     sync.Mutex
+	next      *fetchResult
+	hasFailed atomic.Bool // the last fetch failed, and the leader has not published since
 }
 
 type fetchResult struct {
@@ -85,7 +87,7 @@ func (a *Agent) runRefreshLoop() {
 	a.RequestRefresh()
 	for {
 		timeout := getNodePollInterval(a.GetMap()) + silenceTimeout
-		isUrgent := a.undecided.Load() != nil || !a.isAddressCurrent()
+		isUrgent := a.undecided.Load() != nil || !a.isLocationCurrent()
 		if isUrgent {
 			timeout = time.Second
 		}
@@ -101,21 +103,26 @@ func (a *Agent) runRefreshLoop() {
 		}
 		if scheduled := a.refresher.takeScheduled(); scheduled != nil {
 			scheduled.err = a.fetchView()
+			a.refresher.hasFailed.Store(scheduled.err != nil)
 			close(scheduled.done)
 			waitForSignal(a.ctx, nil, refreshSpacing)
 		}
 	}
 }
 
-func (a *Agent) isAddressCurrent() bool {
+func (a *Agent) isLocationCurrent() bool {
 	node := a.GetMap().GetNode(a.GetNodeID())
-	return node == nil || node.Evicted || node.Address == a.config.Address
+	return node == nil || node.Evicted || getNodeLocation(node) == a.getLocation()
+}
+
+func (a *Agent) getLocation() nodeLocation {
+	return nodeLocation{a.config.Address, a.config.Endpoint, a.config.Rack}
 }
 
 func (a *Agent) fetchView() error {
 	ctx, cancel := context.WithTimeout(a.ctx, refreshTimeout)
 	defer cancel()
-	request := syncRequest{Node: a.GetNodeID(), Address: a.config.Address, Endpoint: a.config.Endpoint, Held: a.view.Load().stamp}
+	request := syncRequest{Node: a.GetNodeID(), Location: a.getLocation(), Held: a.view.Load().stamp}
 	p, err := queryLeader[*publication](ctx, a, methodSync, request)
 	if err != nil {
 		return err

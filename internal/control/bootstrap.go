@@ -115,7 +115,8 @@ func (a *Agent) deliverFirstMap(ctx context.Context, address string) error {
 // buildFirstCommand returns the entry that puts the first map and settings into an empty log.
 func (a *Agent) buildFirstCommand() command {
 	m, settings := a.GetMap(), a.GetSettings()
-	operation := Operation{ID: m.ClusterID, Kind: KindClusterInit, Subject: m.Pools[0].Name, Time: a.config.Now().UTC()}
+	operation := Operation{ID: m.ClusterID, Kind: KindClusterInit, Subject: m.Pools[0].Name, Time: a.config.Now().UTC(),
+		Message: describeRackAdvice(m, m.Pools[0].ID)}
 	for id := range settings.Keys {
 		operation.Actor = id
 	}

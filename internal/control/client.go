@@ -6,7 +6,6 @@ import (
 	"fmt"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
-	"github.com/poolstore/poolstore/internal/replica"
 )
 
 // Execute runs an operator's command. A refusal is an Operation, not an error.
@@ -115,35 +114,4 @@ func (a *Agent) ListWaitingServers(ctx context.Context) []WaitingServer {
 		servers = append(servers, WaitingServer{Name: server.Name, Address: server.Address, DriveCount: len(server.Drives)})
 	}
 	return servers
-}
-
-// ForceRecovery makes a group that waits for absent voters after a cold start go on
-// without them. Set zero means the control group. It needs no control leader.
-func (a *Agent) ForceRecovery(ctx context.Context, set clustermap.SetID, actor string) error {
-	if !a.hasJoined() {
-		return ErrNotJoined
-	}
-	if set == 0 {
-		a.prepareControlRecovery(ctx)
-	}
-	m := a.GetMap()
-	members, subject := m.ControlVoters, "control group"
-	if set != 0 {
-		if m.GetSet(set) == nil {
-			return fmt.Errorf("set %d does not exist", set)
-		}
-		members, subject = m.GetSet(set).Members, fmt.Sprintf("set %d", set)
-	}
-	var nodes []clustermap.NodeID
-	for _, member := range members {
-		nodes = append(nodes, member.Node)
-	}
-	a.config.Logger.Warn("operator forced a recovery", "group", subject, "access_key", actor)
-	if err := a.services.Replicas.ForceRecovery(ctx, replica.GroupID(set), nodes); err != nil {
-		return err
-	}
-	if _, err := a.Execute(ctx, Request{ID: NewOperationID(), Kind: kindForcedRecovery, Actor: actor, Name: subject}); err != nil {
-		a.config.Logger.Warn("cannot add the forced recovery to the history", "error", err)
-	}
-	return nil
 }

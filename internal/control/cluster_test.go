@@ -34,6 +34,7 @@ const (
 type server struct {
 	*node.Node
 	name, address string
+	rack          string
 	drives        []*drivetest.FS
 	ssd           *drivetest.FS // holds the catalogs, unless it is nil
 }
@@ -45,6 +46,7 @@ type testCluster struct {
 	servers    []*server
 	tier       lateTier
 	driveCount int // of each new server
+	rackCount  int // if not zero, new servers go into this many racks in turn
 	hasSSDs    bool
 	objects    map[string][]byte // the acknowledged writes
 }
@@ -96,6 +98,9 @@ func (c *testCluster) addServers(count int) []*server {
 		for range c.driveCount {
 			added.drives = append(added.drives, drivetest.NewFS())
 		}
+		if c.rackCount > 0 {
+			added.rack = fmt.Sprint("rack-", len(c.servers)%c.rackCount+1)
+		}
 		if c.hasSSDs {
 			added.ssd = drivetest.NewFS()
 		}
@@ -108,7 +113,7 @@ func (c *testCluster) addServers(count int) []*server {
 
 func (c *testCluster) startServers(servers ...*server) {
 	for _, s := range servers {
-		config := node.Config{Name: s.name, Network: c.NewHost(s.address), Join: listAddresses(c.servers), Region: "us-east-1", CacheBytes: 1 << 20,
+		config := node.Config{Name: s.name, Rack: s.rack, Network: c.NewHost(s.address), Join: listAddresses(c.servers), Region: "us-east-1", CacheBytes: 1 << 20,
 			TierTransport: &c.tier, LateUploadWindow: lateUploadWindow, Logger: slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("node", s.name)}
 		for index, filesystem := range s.drives {
 			config.Drives = append(config.Drives, node.DriveConfig{Path: fmt.Sprintf("/d%d", index+1), FS: filesystem})

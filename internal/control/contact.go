@@ -58,29 +58,12 @@ func (c *coordinator) requestNodePoll(maxAge time.Duration) uint64 {
 func (c *coordinator) pollNodes(ctx context.Context) uint64 {
 	nodes := c.getState().Map.ListMemberNodes()
 	pollNumber := c.requestNodePoll(time.Duration(len(nodes)) * 2 * time.Millisecond)
-	waitForContacts(ctx, c, nodes, pollNumber, func(node clustermap.Node) contact { return c.getNodeObservation(node.ID).contact })
-	return pollNumber
-}
-
-// pollSets is pollNodes for the live sets.
-func (c *coordinator) pollSets(ctx context.Context) uint64 {
-	c.mutex.Lock()
-	c.setPollNumber++
-	pollNumber := c.setPollNumber
-	c.mutex.Unlock()
-	c.setWakeup.notifyAll()
-	getContact := func(set clustermap.SetID) contact { return c.getSetObservation(set).contact }
-	waitForContacts(ctx, c, c.getState().Map.ListLiveSets(), pollNumber, getContact)
-	return pollNumber
-}
-
-// waitForContacts gives a peer that was down only a moment to show that it is back.
-func waitForContacts[Peer any](ctx context.Context, c *coordinator, peers []Peer, pollNumber uint64, getContact func(Peer) contact) {
 	waitForAll := func(timeout time.Duration, isAwaited func(contact) bool) {
 		c.observed.waitUntil(ctx, timeout, func() bool {
-			return !slices.ContainsFunc(peers, func(peer Peer) bool { return isAwaited(getContact(peer)) })
+			return !slices.ContainsFunc(nodes, func(node clustermap.Node) bool { return isAwaited(c.getNodeObservation(node.ID).contact) })
 		})
 	}
-	waitForAll(returnTimeout, func(peer contact) bool { return peer.pollNumber < pollNumber })
-	waitForAll(statusTimeout, func(peer contact) bool { return peer.isAwaited(pollNumber) })
+	waitForAll(returnTimeout, func(node contact) bool { return node.pollNumber < pollNumber })
+	waitForAll(statusTimeout, func(node contact) bool { return node.isAwaited(pollNumber) })
+	return pollNumber
 }

@@ -109,6 +109,7 @@ type Config struct {
 	Name      string
 	Address   string   // node-to-node host:port; defaults to the transport's
 	Endpoint  string   // S3 host:port
+	Rack      string   // may be empty
 	Join      []string // node-to-node addresses of other servers
 	Release   string   // of this binary, for `node list` and the metrics
 	Transport *rpc.Transport

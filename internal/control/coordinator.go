@@ -48,12 +48,11 @@ type coordinator struct {
 	mutex           sync.Mutex
 	nodes           map[clustermap.NodeID]nodeObservation
 	setObservations map[clustermap.SetID]setObservation
-	// Incrementing a poll number makes every worker contact its node or set again.
-	nodePollNumber, setPollNumber uint64
-	nodePollTime                  time.Time
-	movedNodes                    map[clustermap.NodeID]syncRequest // nodes whose addresses differ from the map's
-	progress                      progressTracker
-	setChecks                     map[clustermap.SetID]setCheck
+	// Incrementing nodePollNumber makes every worker contact its node again.
+	nodePollNumber uint64
+	nodePollTime   time.Time
+	progress       progressTracker
+	setChecks      map[clustermap.SetID]setCheck
 }
 
 // leadControlGroup runs coordinators until the term ends.
@@ -63,7 +62,7 @@ func (a *Agent) leadControlGroup(ctx context.Context, v *voter) {
 			token: NewOperationID(), mapLock: newChannelLock(), settingsLock: newChannelLock(), progressLock: newChannelLock(),
 			tierRuleRevisions: map[string]uint64{},
 			nodes:             map[clustermap.NodeID]nodeObservation{}, setObservations: map[clustermap.SetID]setObservation{},
-			movedNodes: map[clustermap.NodeID]syncRequest{}, setChecks: map[clustermap.SetID]setCheck{}}
+			setChecks: map[clustermap.SetID]setCheck{}}
 		c.ctx, c.cancel = context.WithCancel(ctx)
 		if err := c.coordinateCluster(); err != nil && !errors.Is(err, errInterrupted) {
 			c.logger.Error("control coordinator stopped", "error", err)

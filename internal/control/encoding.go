@@ -32,6 +32,8 @@ const (
 	methodProbeLeader
 	methodGetView
 	methodPrepareRecovery
+	methodExchangeAddresses
+	methodGetReplicaStatus
 )
 
 // Methods served by the control leader.

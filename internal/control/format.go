@@ -1,7 +1,6 @@
 package control
 
 import (
-	"context"
 	"fmt"
 	"slices"
 
@@ -87,8 +86,9 @@ func chooseFirstFormat(servers []clustermap.NodeSpec) clustermap.FormatVersion {
 
 // raiseFormatVersion selects the newest version that every member reports. The reports
 // only choose it: a node that has been rolled back since then does not acknowledge the map.
-func (c *coordinator) raiseFormatVersion(ctx context.Context, _ Request, change *mapChange) error {
-	nodes := slices.DeleteFunc(c.takeSnapshot(c.pollNodes(ctx)).describeNodes(), func(node NodeStatus) bool {
+func (c *mapCommand) raiseFormatVersion() error {
+	change := c.change
+	nodes := slices.DeleteFunc(c.health.describeNodes(), func(node NodeStatus) bool {
 		return !change.Map.IsMember(node.ID)
 	})
 	active := change.Map.GetFormatVersion()

@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
@@ -38,24 +39,26 @@ type setFigures struct {
 
 func (c *coordinator) handleGetStatus(ctx context.Context, _ struct{}) (ClusterStatus, error) {
 	pollNumber := c.pollNodes(ctx)
-	mapConcurrently(c.takeSnapshot(pollNumber).listUnsettledSets(), func(set clustermap.SetID) (struct{}, error) {
-		c.checkSet(ctx, set, statusTimeout)
-		return struct{}{}, nil
-	})
-	status := c.takeSnapshot(pollNumber).describeCluster()
+	c.checkSets(ctx, c.takeSnapshot(pollNumber).listUnsettledSets(), statusTimeout)
+	status := c.describeCluster(pollNumber)
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
 	status.WaitingServers = c.agent.ListWaitingServers(ctx)
 	return status, nil
 }
 
+func (c *coordinator) describeCluster(pollNumber uint64) ClusterStatus {
+	snapshot := c.takeSnapshot(pollNumber)
+	if run := snapshot.getLastRun(); run != nil {
+		snapshot.run = new(c.describeRun(snapshot.Map, run))
+	}
+	return snapshot.describeCluster()
+}
+
 // takeSnapshot copies the observations. A node counts as up if it has answered the poll pollNumber.
 func (c *coordinator) takeSnapshot(pollNumber uint64) *clusterSnapshot {
 	snapshot := &clusterSnapshot{state: c.getState(), leaderName: c.agent.config.Name, pollNumber: pollNumber,
 		controlVoters: c.group.GetStatus().Voters, now: time.Now(), wallTime: c.getTime()}
-	if run := snapshot.getLastRun(); run != nil {
-		snapshot.run = new(c.describeRun(snapshot.Map, run))
-	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	snapshot.nodes, snapshot.sets = maps.Clone(c.nodes), maps.Clone(c.setObservations)
@@ -74,6 +77,34 @@ func (c *coordinator) runSetChecks(set clustermap.SetID) {
 			return
 		}
 		c.checkSet(c.ctx, set, setCallTimeout)
+	}
+}
+
+func (c *coordinator) checkSets(ctx context.Context, sets []clustermap.SetID, timeout time.Duration) {
+	var calls sync.WaitGroup
+	for _, set := range sets {
+		calls.Go(func() { c.checkSet(ctx, set, timeout) })
+	}
+	calls.Wait()
+}
+
+// measureHealth returns a snapshot in which every set has answered anew. It allows time for
+// an election, and for the new leader's check of the drives that are up.
+func (c *coordinator) measureHealth(ctx context.Context) *clusterSnapshot {
+	sets := c.getState().Map.ListLiveSets()
+	for deadline := time.Now().Add(setApplyTimeout); ; {
+		pollNumber := c.pollNodes(ctx)
+		c.checkSets(ctx, sets, setCallTimeout)
+		snapshot := c.takeSnapshot(pollNumber)
+		sets = nil
+		for _, set := range snapshot.assessSets() {
+			if !set.hasQuorum || set.check.shardErr != nil || set.countMembers(memberHealth.isCatchingUp) > 0 {
+				sets = append(sets, set.id)
+			}
+		}
+		if len(sets) == 0 || time.Now().After(deadline) || !waitForSignal(ctx, nil, setRetryInterval) {
+			return snapshot
+		}
 	}
 }
 

@@ -37,7 +37,7 @@ func (s *clusterSnapshot) listProblems(sets []*setHealth) []Problem {
 	for _, set := range sets {
 		findings = slices.Concat(findings, s.findSetProblems(set), s.findMemberProblems(set))
 	}
-	findings = slices.Concat(findings, s.findNodeFaults(sets), s.findRunProblems(sets))
+	findings = slices.Concat(findings, s.findNodeFaults(sets), s.findRunProblems(sets), s.findRackProblems())
 	var classes []findingClass
 	groups := map[findingClass][]finding{}
 	for _, found := range findings {
@@ -119,9 +119,7 @@ func (s *setHealth) getDataSafety() DataSafety {
 		return DataLost
 	case s.countToleratedFailures() > 0:
 		return DataSafe
-	case s.countMembers(func(member memberHealth) bool {
-		return member.state == HealthUnknown || member.state == HealthRecovering
-	}) > 0:
+	case s.countMembers(memberHealth.isCatchingUp) > 0:
 		return DataUnknown // a drive that is being checked may well be complete
 	}
 	return DataAtRisk
@@ -182,7 +180,9 @@ func (s *clusterSnapshot) hasLostCatalog(set *setHealth) bool {
 	mayHoldCatalog := func(member memberHealth) bool {
 		return !member.hasEmptyCatalog() && (member.isVoter || member.replica != nil)
 	}
-	return (s.WitnessedCommits[set.id] > 0 || !set.figures.Time.IsZero()) && set.countMembers(mayHoldCatalog) == 0
+	hasAcquiredSlots := len(s.Handoffs) == 0 &&
+		slices.ContainsFunc(s.Map.Assignments, func(assignment clustermap.Assignment) bool { return assignment.Owner == set.id })
+	return (hasAcquiredSlots || s.WitnessedCommits[set.id] > 0) && set.countMembers(mayHoldCatalog) == 0
 }
 
 func (s *clusterSnapshot) explainUnavailability(set *setHealth) findingClass {
@@ -319,4 +319,15 @@ func (s *clusterSnapshot) findRunProblems(sets []*setHealth) []finding {
 		return nil
 	}
 	return []finding{found}
+}
+
+func (s *clusterSnapshot) findRackProblems() (findings []finding) {
+	for _, advice := range s.Map.ListRackAdvice() {
+		class := findingClass{kind: ProblemRackLayout, title: advice.Cause, remedy: advice.Remedy, isAdvice: true}
+		if pool := s.Map.GetPool(advice.Pool); pool != nil {
+			class.pool = pool.Name
+		}
+		findings = append(findings, finding{findingClass: class})
+	}
+	return findings
 }

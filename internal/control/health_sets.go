@@ -16,7 +16,7 @@ type clusterSnapshot struct {
 	wallTime      time.Time // the clock of logged times
 	leaderName    string
 	controlVoters []clustermap.NodeID // the Raft membership, which follows the map's
-	run           *RunStatus
+	run           *RunStatus          // only for describeCluster
 	pollNumber    uint64
 	pollAge       time.Duration
 	nodes         map[clustermap.NodeID]nodeObservation
@@ -27,15 +27,18 @@ type clusterSnapshot struct {
 // memberHealth is the verdict on one drive of a set.
 type memberHealth struct {
 	clustermap.Member
-	state   Health
-	report  *driveReport   // the last one, or nil
-	replica *replicaReport // nil unless the node is up and runs the replica
-	isVoter bool
+	state        Health
+	report       *driveReport   // the last one, or nil
+	replica      *replicaReport // nil unless the node is up and runs the replica
+	isVoter      bool
+	hasAllShards bool
 }
 
-func (m memberHealth) isWorking() bool {
-	return m.state == HealthUp || m.state == HealthRecovering || m.state == HealthUnknown
+func (m memberHealth) isCatchingUp() bool {
+	return m.state == HealthRecovering || m.state == HealthUnknown
 }
+
+func (m memberHealth) isWorking() bool { return m.state == HealthUp || m.isCatchingUp() }
 
 func (m memberHealth) isVoting() bool {
 	return m.isVoter && m.isWorking() && m.replica != nil &&
@@ -44,7 +47,7 @@ func (m memberHealth) isVoting() bool {
 
 // hasEmptyCatalog reports whether the replica runs and holds none of its group's state.
 func (m memberHealth) hasEmptyCatalog() bool {
-	return m.replica != nil && len(m.replica.Voters) == 0 && m.replica.AppliedIndex == 0
+	return m.replica != nil && isReplicaEmpty(m.replica.Status)
 }
 
 // setHealth is the verdict on one set.
@@ -70,7 +73,7 @@ func (s *setHealth) countMembers(matches func(memberHealth) bool) (count int) {
 	return count
 }
 
-func (s *setHealth) countCompleteDrives() int {
+func (s *setHealth) countDrivesUp() int {
 	return s.countMembers(func(member memberHealth) bool { return member.state == HealthUp })
 }
 
@@ -80,7 +83,7 @@ func (s *setHealth) getState() Health {
 	switch {
 	case !s.hasQuorum || s.countMembers(memberHealth.isWorking) < s.pool.DataShards:
 		return Unavailable
-	case s.countCompleteDrives() < len(s.members) || s.check.shardErr != nil:
+	case s.countDrivesUp() < len(s.members) || s.check.shardErr != nil:
 		return Degraded
 	}
 	return Healthy
@@ -91,7 +94,8 @@ func (s *setHealth) countToleratedFailures() int {
 	if s.getState() == Unavailable {
 		return 0
 	}
-	return max(0, min(s.countCompleteDrives()-s.pool.DataShards, s.countMembers(memberHealth.isVoting)-s.getQuorum()))
+	completeCount := s.countMembers(func(member memberHealth) bool { return member.hasAllShards })
+	return max(0, min(completeCount-s.pool.DataShards, s.countMembers(memberHealth.isVoting)-s.getQuorum()))
 }
 
 func (s *clusterSnapshot) getNodeState(id clustermap.NodeID) Health {
@@ -141,8 +145,9 @@ func (s *clusterSnapshot) assessMember(set *setHealth, index int, member cluster
 	}
 	health.replica = observation.findReplicaReport(set.id)
 	isChecked := check.members != nil && check.members[index] == member && !check.shardTime.Before(observation.changeTime)
+	health.hasAllShards = isChecked && !slices.Contains(check.shards.IncompleteMembers, index)
 	switch {
-	case health.report.Recovering || isChecked && slices.Contains(check.shards.IncompleteMembers, index):
+	case health.report.Recovering || isChecked && !health.hasAllShards:
 		health.state = HealthRecovering
 	case !isChecked:
 		health.state = HealthUnknown
@@ -220,6 +225,18 @@ func (s *clusterSnapshot) assessFigures(set *setHealth) {
 	if isMeasured {
 		set.figures.AvailableBytes = set.space.AvailableBytes
 	}
+}
+
+// newSurvivalCheck returns a predicate for whether a drive works and holds all
+// its shards. No drive of a set that does not answer qualifies.
+func (s *clusterSnapshot) newSurvivalCheck() func(clustermap.Member) bool {
+	survivors := map[clustermap.Member]bool{}
+	for _, set := range s.assessSets() {
+		for _, member := range set.members {
+			survivors[member.Member] = member.state == HealthUp && set.check.shardErr == nil
+		}
+	}
+	return func(member clustermap.Member) bool { return survivors[member] }
 }
 
 // listUnsettledSets returns the sets that the nodes' reports do not show to be healthy and unchanged.

@@ -67,7 +67,7 @@ func (s *clusterSnapshot) describeNodes() []NodeStatus {
 	for index, node := range s.Map.Nodes {
 		observation := s.nodes[node.ID]
 		status := NodeStatus{ID: node.ID, Name: node.Name, Pool: s.Map.GetPool(node.Pool).Name, State: s.getNodeState(node.ID),
-			Address: node.Address, Endpoint: node.Endpoint, Epoch: observation.report.Stamp.MapEpoch,
+			Address: node.Address, Endpoint: node.Endpoint, Rack: node.Rack, Epoch: observation.report.Stamp.MapEpoch,
 			ControlVoter: slices.Contains(voters, node.ID), Build: observation.report.Build}
 		switch {
 		case status.State == HealthUp:
@@ -153,7 +153,7 @@ func (s *clusterSnapshot) describePools(sets []*setHealth) []PoolStatus {
 
 func (s *clusterSnapshot) describeSet(set *setHealth) SetStatus {
 	status := SetStatus{ID: set.id, Pool: set.pool.Name, State: set.getState(), DriveCount: len(set.members),
-		DrivesUp: set.countCompleteDrives(), VersionCount: set.figures.Stored.Versions, NearlyFull: set.space.IsNearlyFull(),
+		DrivesUp: set.countDrivesUp(), VersionCount: set.figures.Stored.Versions, NearlyFull: set.space.IsNearlyFull(),
 		FailuresTolerated: set.countToleratedFailures(), VoterCount: set.voterCount,
 		VotersUp: set.countMembers(memberHealth.isVoting), Age: s.getFigureAge(set)}
 	if leader := s.Map.GetNode(set.leader); leader != nil {

@@ -47,19 +47,22 @@ func (w *waitingList) listAddresses() []string {
 	return slices.Sorted(maps.Keys(w.lastSeen))
 }
 
+// selectJoinAddresses returns the first few addresses, where all nodes meet, and a few of the others in turn.
+func selectJoinAddresses(join []string, round int) (addresses []string) {
+	for index := range min(announceFanOut, len(join)) {
+		addresses = append(addresses, join[index], join[(round*announceFanOut+index)%len(join)])
+	}
+	return slices.Compact(slices.Sorted(slices.Values(addresses)))
+}
+
 // announceUntilJoined announces the node until it joins, and returns false if the
-// agent is closed first. Each round reaches the first few join addresses, where
-// `cluster init` looks, and a few of the others in turn, to find a member.
+// agent is closed first.
 func (a *Agent) announceUntilJoined() bool {
-	join, memberAddress := a.config.Join, ""
+	var memberAddress string
 	for round, delay := 0, announceInterval/16; !a.hasJoined(); round, delay = round+1, min(2*delay, announceInterval) {
 		targets := []string{memberAddress}
 		if memberAddress == "" {
-			targets = nil
-			for index := range min(announceFanOut, len(join)) {
-				targets = append(targets, join[index], join[(round*announceFanOut+index)%len(join)])
-			}
-			targets = slices.Compact(slices.Sorted(slices.Values(targets)))
+			targets = selectJoinAddresses(a.config.Join, round)
 		}
 		ctx, cancel := context.WithTimeout(a.ctx, announceInterval)
 		isMember, errs := mapConcurrently(targets, func(address string) (bool, error) {
@@ -101,7 +104,7 @@ func (c *coordinator) handleRegisterWaiting(_ context.Context, address string) (
 
 // handleDescribe describes a waiting server. A non-empty clusterID also reserves it.
 func (a *Agent) handleDescribe(_ context.Context, clusterID string) (clustermap.NodeSpec, error) {
-	spec := clustermap.NodeSpec{Name: a.config.Name, Address: a.config.Address, Endpoint: a.config.Endpoint}
+	spec := clustermap.NodeSpec{Name: a.config.Name, Address: a.config.Address, Endpoint: a.config.Endpoint, Rack: a.config.Rack}
 	spec.Formats = clustermap.GetSupportedFormats()
 	if a.GetNodeID() != 0 {
 		return spec, fmt.Errorf("server %s already belongs to a cluster; erase its drives to reuse it", a.config.Name)

@@ -73,7 +73,7 @@ func (a *Agent) findLeader(ctx context.Context) (string, error) {
 		namesByAddress[*hint] = ""
 	}
 	for _, member := range m.ControlVoters {
-		namesByAddress[m.GetNode(member.Node).Address] = m.GetNode(member.Node).Name
+		namesByAddress[a.resolveAddress(m.GetNode(member.Node))] = m.GetNode(member.Node).Name
 	}
 	results := make(chan probeResult, len(namesByAddress))
 	for address, name := range namesByAddress {

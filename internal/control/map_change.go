@@ -15,16 +15,16 @@ func (c *coordinator) handleExecute(ctx context.Context, request leaderRequest) 
 		operation.State = OperationApplied
 		return operation, c.commitCommand(command{Operation: &operation})
 	}
-	if transition := c.findMapTransition(request.Kind); transition != nil {
-		return c.executeMapChange(ctx, request.Request, operation, transition)
+	if findMapTransition(request.Kind) != nil {
+		return c.executeMapChange(ctx, request.Request, operation)
 	}
 	return c.executeSettingsChange(ctx, request, operation)
 }
 
 // executeMapChange decides a command unless an earlier attempt has, and then
 // waits until the outcome is in effect.
-func (c *coordinator) executeMapChange(ctx context.Context, request Request, operation Operation, transition mapTransition) (Operation, error) {
-	if err := c.decideMapChange(ctx, request, operation, transition); err != nil {
+func (c *coordinator) executeMapChange(ctx context.Context, request Request, operation Operation) (Operation, error) {
+	if err := c.decideMapChange(ctx, request, operation); err != nil {
 		return Operation{}, err
 	}
 	s := c.getState()
@@ -47,20 +47,20 @@ func (c *coordinator) executeMapChange(ctx context.Context, request Request, ope
 	return operation, c.recordProgress(true)
 }
 
-func (c *coordinator) decideMapChange(ctx context.Context, request Request, operation Operation, transition mapTransition) error {
-	c.mapLock.lock()
-	defer c.mapLock.unlock()
-	if ctx.Err() != nil {
+func (c *coordinator) decideMapChange(ctx context.Context, request Request, operation Operation) error {
+	var input commandInput
+	if _, isRetry := c.getState().findOperation(request.ID); !isRetry {
+		input = c.gatherInput(ctx, request)
+	}
+	if !c.mapLock.lockBefore(ctx) {
 		return errInterrupted
 	}
+	defer c.mapLock.unlock()
 	if previous, exists := c.getState().findOperation(request.ID); exists {
 		return checkSameCommand(previous, request.Kind)
 	}
 	change := c.newMapChange(operation)
-	err := c.getState().Settings.CheckNotRevoked(request.Actor) // the gateway's keys may be stale
-	if err == nil {
-		err = transition(ctx, request, change)
-	}
+	err := c.getState().decideMapCommand(request, input, change)
 	if err == nil {
 		err = c.waitForHandoffs(change.Map)
 	}

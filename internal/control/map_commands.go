@@ -2,86 +2,99 @@ package control
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
 	"path/filepath"
-	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
 )
 
-// mapTransition applies a request to change.Map. Its error is the reason for a refusal.
-type mapTransition func(context.Context, Request, *mapChange) error
+// mapCommand is an operator's request with everything that decides it. Its methods perform no I/O.
+type mapCommand struct {
+	Request
+	commandInput
+	settings *clustermap.Settings
+	change   *mapChange // the result
+}
 
-// findMapTransition returns nil if kind does not change the map.
-func (c *coordinator) findMapTransition(kind OperationKind) mapTransition {
-	return map[OperationKind]mapTransition{
-		KindClusterInit:       refuseSecondInit,
-		KindClusterUpgrade:    c.raiseFormatVersion,
-		KindPoolAdd:           c.addPool,
-		KindPoolRemove:        removePool,
-		KindRebalanceStart:    c.startRun,
-		KindDecommissionStart: c.startRun,
-		KindRebalanceStop:     stopRun,
-		KindDecommissionStop:  stopRun,
-		KindNodeEvict:         c.evictNodes,
-		KindNodeReplace:       c.replaceNode,
-		KindDriveReplace:      c.replaceDrive,
+// findMapTransition returns the function that applies a command to its change, or nil if kind
+// does not change the map. The function's error is the reason for a refusal.
+func findMapTransition(kind OperationKind) func(*mapCommand) error {
+	return map[OperationKind]func(*mapCommand) error{
+		KindClusterInit:       (*mapCommand).refuseSecondInit,
+		KindClusterUpgrade:    (*mapCommand).raiseFormatVersion,
+		KindPoolAdd:           (*mapCommand).addPool,
+		KindPoolRemove:        (*mapCommand).removePool,
+		KindRebalanceStart:    (*mapCommand).startRun,
+		KindDecommissionStart: (*mapCommand).startRun,
+		KindRebalanceStop:     (*mapCommand).stopRun,
+		KindDecommissionStop:  (*mapCommand).stopRun,
+		KindNodeEvict:         (*mapCommand).evictNodes,
+		KindNodeReplace:       (*mapCommand).replaceNode,
+		KindDriveReplace:      (*mapCommand).replaceDrive,
 	}[kind]
 }
 
-func refuseSecondInit(context.Context, Request, *mapChange) error {
-	return errors.New("the cluster is already initialized")
+// decideMapCommand fills in change, a successor of the map of s, or returns why the command is refused.
+func (s *state) decideMapCommand(request Request, input commandInput, change *mapChange) error {
+	if err := s.Settings.CheckNotRevoked(request.Actor); err != nil { // the gateway's keys may be stale
+		return err
+	}
+	return findMapTransition(request.Kind)(&mapCommand{request, input, s.Settings, change})
 }
 
-func removePool(_ context.Context, request Request, change *mapChange) error {
-	return change.Map.RemovePool(request.Name)
+func (*mapCommand) refuseSecondInit() error { return errors.New("the cluster is already initialized") }
+
+func (c *mapCommand) removePool() error { return c.change.Map.RemovePool(c.Name) }
+
+func (c *mapCommand) addPool() error {
+	m := c.change.Map
+	if err := cmp.Or(c.err, checkServerFormats(c.servers.Nodes, m)); err != nil {
+		return err
+	}
+	pool, err := m.AddPool(c.servers)
+	if err != nil {
+		return err
+	}
+	c.change.Operation.Subject, c.change.Operation.Message = m.GetPool(pool).Name, describeRackAdvice(m, pool)
+	return nil
 }
 
-func (c *coordinator) addPool(ctx context.Context, request Request, change *mapChange) error {
-	for _, name := range request.Pool.Nodes {
-		if node := change.Map.GetNodeByName(name); node != nil && change.Map.IsMember(node.ID) {
-			return fmt.Errorf("node %s already belongs to %s", node.Name, change.Map.GetPool(node.Pool).Name)
+// describeRackAdvice returns what the operator should know about the racks of a new pool, or "".
+func describeRackAdvice(m *clustermap.Map, pool clustermap.PoolID) string {
+	var sentences []string
+	for _, advice := range m.ListRackAdvice() {
+		if advice.Pool == pool {
+			sentences = append(sentences, advice.Cause+"; "+advice.Remedy)
 		}
 	}
-	spec, err := c.agent.selectServers(ctx, request.Pool)
-	if err != nil {
-		return err
-	}
-	pool, err := change.Map.AddPool(spec)
-	if err != nil {
-		return err
-	}
-	change.Operation.Subject = change.Map.GetPool(pool).Name
-	return c.agent.reserveServers(ctx, spec.Nodes, change.Map)
+	return strings.Join(sentences, "; also, ")
 }
 
 // planRun applies a start request to next, a derived map.
-func (c *coordinator) planRun(ctx context.Context, request Request, next *clustermap.Map) (clustermap.Plan, error) {
-	measured, measureErr := c.measureCluster(ctx, next)
-	var plan clustermap.Plan
-	var err error
+func planRun(request Request, input commandInput, next *clustermap.Map, now time.Time) (plan clustermap.Plan, err error) {
 	switch request.Kind {
 	case KindRebalanceStart:
-		plan, err = next.StartRebalance(measured, c.getTime())
+		plan, err = next.StartRebalance(input.measured, now)
 	case KindDecommissionStart:
-		plan, err = next.StartDecommission(request.Name, measured, c.getTime())
+		plan, err = next.StartDecommission(request.Name, input.measured, now)
 	default:
 		err = fmt.Errorf("command %q starts no run", request.Kind)
 	}
-	return plan, cmp.Or(err, measureErr)
+	return plan, cmp.Or(err, input.err)
 }
 
-func (c *coordinator) startRun(ctx context.Context, request Request, change *mapChange) error {
-	plan, err := c.planRun(ctx, request, change.Map)
+func (c *mapCommand) startRun() error {
+	change := c.change
+	plan, err := planRun(c.Request, c.commandInput, change.Map, change.Operation.Time)
 	if err != nil {
 		return err
 	}
-	change.Run = &RunRecord{Run: *change.Map.Run, State: RunRunning, StartedBy: request.Actor}
-	if c.getState().Settings.Throttle.BytesPerSecond == 0 {
+	change.Run = &RunRecord{Run: *change.Map.Run, State: RunRunning, StartedBy: c.Actor}
+	if c.settings.Throttle.BytesPerSecond == 0 {
 		change.Run.ModelSeconds = computeModelSeconds(change.Map, plan)
 	}
 	if pool := change.Map.GetPool(change.Run.Pool); pool != nil {
@@ -91,77 +104,31 @@ func (c *coordinator) startRun(ctx context.Context, request Request, change *map
 	return nil
 }
 
-func stopRun(_ context.Context, request Request, change *mapChange) error {
+func (c *mapCommand) stopRun() error {
+	change := c.change
 	if run := change.Map.Run; run != nil {
 		change.RunEnd, change.Operation.RunID = &runEnd{State: RunStopped}, run.ID
 	}
-	if request.Kind == KindRebalanceStop {
+	if c.Kind == KindRebalanceStop {
 		return change.Map.StopRebalance()
 	}
-	return change.Map.StopDecommission(request.Name)
+	return change.Map.StopDecommission(c.Name)
 }
 
-// measureHealth polls the cluster and returns a predicate for whether a drive works
-// now and holds all its shards. No drive of a set that does not answer qualifies.
-func (c *coordinator) measureHealth(ctx context.Context) func(clustermap.Member) bool {
-	pollNumber := c.pollNodes(ctx)
-	m := c.getState().Map
-	isHealthy := c.newHealthCheck(m)
-	isUp := func(member clustermap.Member) bool {
-		return isHealthy(member) && m.IsMember(member.Node) && c.getNodeObservation(member.Node).pollNumber >= pollNumber
-	}
-	sets, isComplete := m.ListLiveSets(), map[clustermap.DriveID]bool{}
-	rebuilding, errs := mapConcurrently(sets, func(set clustermap.SetID) ([]int, error) {
-		return c.waitForDriveChecks(ctx, m.GetSet(set), isUp)
-	})
-	for setIndex, set := range sets {
-		for index, member := range m.GetSet(set).Members {
-			isComplete[member.Drive] = errs[setIndex] == nil && !slices.Contains(rebuilding[setIndex], index)
-		}
-	}
-	return func(member clustermap.Member) bool { return isComplete[member.Drive] && isUp(member) }
-}
-
-// waitForDriveChecks returns the members of set that may lack shards. It allows time
-// for an election, and for the new leader's check of the drives that are up.
-func (c *coordinator) waitForDriveChecks(ctx context.Context, set *clustermap.Set, isUp func(clustermap.Member) bool) ([]int, error) {
-	for deadline := time.Now().Add(setApplyTimeout); ; {
-		callCtx, cancel := context.WithTimeout(ctx, setApplyTimeout)
-		health, err := c.agent.services.GetShardHealth(callCtx, set.ID)
-		cancel()
-		members := health.IncompleteMembers
-		isSettled := err == nil && !slices.ContainsFunc(members, func(index int) bool { return isUp(set.Members[index]) })
-		if isSettled || time.Now().After(deadline) || !waitForSignal(ctx, nil, setRetryInterval) {
-			return members, err
-		}
-	}
-}
-
-func (c *coordinator) evictNodes(ctx context.Context, request Request, change *mapChange) error {
-	if len(request.Nodes) == 0 {
+func (c *mapCommand) evictNodes() error {
+	if len(c.Nodes) == 0 {
 		return errors.New("name at least one node to evict")
 	}
-	change.Operation.Subject = formatList(request.Nodes)
-	return change.Map.EvictNodes(request.Nodes, c.measureHealth(ctx))
+	c.change.Operation.Subject = formatList(c.Nodes)
+	return c.change.Map.EvictNodes(c.Nodes, c.health.newSurvivalCheck())
 }
 
-func (c *coordinator) replaceNode(ctx context.Context, request Request, change *mapChange) error {
-	if _, err := change.Map.FindNode(request.Name); err != nil {
+func (c *mapCommand) replaceNode() error {
+	if err := cmp.Or(c.err, checkServerFormats(c.servers.Nodes, c.change.Map)); err != nil {
 		return err
 	}
-	selection := PoolRequest{NodeCount: 1}
-	if request.Replacement != "" {
-		selection.Nodes = []string{request.Replacement}
-	}
-	spec, err := c.agent.selectServers(ctx, selection)
-	if err != nil {
-		return err
-	}
-	change.Operation.Subject = fmt.Sprintf("%s with %s", request.Name, spec.Nodes[0].Name)
-	if err := change.Map.ReplaceNode(request.Name, spec.Nodes[0], c.measureHealth(ctx)); err != nil {
-		return err
-	}
-	return c.agent.reserveServers(ctx, spec.Nodes, change.Map)
+	c.change.Operation.Subject = fmt.Sprintf("%s with %s", c.Name, c.servers.Nodes[0].Name)
+	return c.change.Map.ReplaceNode(c.Name, c.servers.Nodes[0], c.health.newSurvivalCheck())
 }
 
 func formatDriveName(m *clustermap.Map, node clustermap.NodeID, path string) string {
@@ -178,32 +145,21 @@ func findDrive(m *clustermap.Map, name string) (clustermap.Drive, error) {
 	return clustermap.Drive{}, fmt.Errorf("drive %q does not exist; use an ID or NODE:PATH from `poolstore drive list`", name)
 }
 
-// listSpareDrives returns the working drives of a node that belong to no set.
-func (c *coordinator) listSpareDrives(m *clustermap.Map, node clustermap.NodeID) []driveReport {
-	observation := c.getNodeObservation(node)
-	if observation.err != nil {
-		return nil
-	}
-	return slices.DeleteFunc(slices.Clone(observation.report.Drives), func(report driveReport) bool {
-		return !report.hasSizes() || m.GetDriveByUUID(report.UUID) != nil
-	})
-}
-
-func (c *coordinator) replaceDrive(ctx context.Context, request Request, change *mapChange) error {
-	m, isHealthy := change.Map, c.measureHealth(ctx)
-	old, err := findDrive(m, request.Name)
+func (c *mapCommand) replaceDrive() error {
+	m, isHealthy := c.change.Map, c.health.newSurvivalCheck()
+	old, err := findDrive(m, c.Name)
 	if err != nil {
 		return err
 	}
 	if err := m.CheckSetSurvives(old.Set, func(member clustermap.Member) bool { return member.Drive != old.ID && isHealthy(member) }); err != nil {
 		return err
 	}
-	oldName, replacement := formatDriveName(m, old.Node, old.Path), filepath.Clean(request.Replacement)
+	oldName, replacement := formatDriveName(m, old.Node, old.Path), filepath.Clean(c.Replacement)
 	for _, node := range m.ListMemberNodes() {
-		for _, spare := range c.listSpareDrives(m, node.ID) {
-			spareName := formatDriveName(m, node.ID, spare.Path)
-			if replacement == filepath.Clean(spareName) || node.ID == old.Node && (request.Replacement == "" || replacement == filepath.Clean(spare.Path)) {
-				change.Operation.Subject = oldName + " with " + spareName
+		for _, spare := range c.health.listSpareDrives(node.ID) {
+			spareName := node.Name + ":" + spare.Path
+			if replacement == filepath.Clean(spareName) || node.ID == old.Node && (c.Replacement == "" || replacement == filepath.Clean(spare.Path)) {
+				c.change.Operation.Subject = oldName + " with " + spareName
 				return m.ReplaceDrive(old.ID, node.ID, spare.DriveSpec)
 			}
 		}

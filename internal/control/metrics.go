@@ -40,7 +40,7 @@ func (m metricsCollector) Collect(metrics chan<- prometheus.Metric) {
 	if c == nil {
 		return
 	}
-	status := c.takeSnapshot(0).describeCluster()
+	status := c.describeCluster(0)
 	emitHealthGauges(&status, emitGauge)
 	emitStateCounts := func(name, help string, counts map[Health]float64, states ...Health) {
 		for _, state := range states {

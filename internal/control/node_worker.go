@@ -29,7 +29,8 @@ type nodeObservation struct {
 	// changeTime is when the leader last noticed a restart, a return or a change of the drives' states.
 	// What a set said about the node's shards before then no longer holds.
 	changeTime    time.Time
-	voterStopTime time.Time // since when the reports have IsVoterStopped, if the last one has
+	location      nodeLocation // as the node last stated it, or zero
+	voterStopTime time.Time    // since when the reports have IsVoterStopped, if the last one has
 }
 
 // recordReport enters the result of a contact that began at startTime.
@@ -111,10 +112,10 @@ func (c *coordinator) buildPublication(view *viewState, recipient clustermap.Nod
 func (c *coordinator) publishToNode(node *clustermap.Node, view *viewState, held stamp) (nodeReport, error) {
 	ctx, cancel := context.WithTimeout(c.ctx, acknowledgementTimeout)
 	defer cancel()
-	transport := c.agent.config.Transport
-	report, err := callNode[nodeReport](ctx, transport, node.Address, methodPublish, c.buildPublication(view, node.ID, held))
+	transport, address := c.agent.config.Transport, c.agent.resolveAddress(node)
+	report, err := callNode[nodeReport](ctx, transport, address, methodPublish, c.buildPublication(view, node.ID, held))
 	if err == nil && report.Stamp.Version < view.stamp.Version {
-		return callNode[nodeReport](ctx, transport, node.Address, methodPublish, c.buildPublication(view, node.ID, report.Stamp))
+		return callNode[nodeReport](ctx, transport, address, methodPublish, c.buildPublication(view, node.ID, report.Stamp))
 	}
 	return report, err
 }
@@ -175,17 +176,18 @@ func (c *coordinator) handleSync(ctx context.Context, request syncRequest) (*pub
 	if node == nil {
 		return nil, fmt.Errorf("%w: node %d was removed from the cluster", ErrUnavailable, request.Node)
 	}
-	if node.Address != request.Address || node.Endpoint != request.Endpoint {
-		c.mutex.Lock()
-		c.movedNodes[node.ID] = request
-		c.mutex.Unlock()
+	c.mutex.Lock()
+	if observation, exists := c.nodes[node.ID]; exists {
+		observation.location = request.Location
+		c.nodes[node.ID] = observation
 	}
+	c.mutex.Unlock()
 	return c.buildPublication(view, node.ID, request.Held), nil
 }
 
-// findDriveReport returns the node's last report on drive, or nil if the node did not list it.
+// findDriveReport returns the node's last report on drive, or nil if the node did not list it or drive is nil.
 func (o *nodeObservation) findDriveReport(drive *clustermap.Drive) *driveReport {
-	index := slices.IndexFunc(o.report.Drives, func(report driveReport) bool { return report.UUID == drive.UUID })
+	index := slices.IndexFunc(o.report.Drives, func(report driveReport) bool { return drive != nil && report.UUID == drive.UUID })
 	if index < 0 {
 		return nil
 	}
@@ -211,18 +213,6 @@ func (o *nodeObservation) findDrivePath(m *clustermap.Map, drive *clustermap.Dri
 		path = occupant.Path
 	}
 	return path
-}
-
-// newHealthCheck returns a predicate for whether a drive of m works and its node is up.
-func (c *coordinator) newHealthCheck(m *clustermap.Map) func(clustermap.Member) bool {
-	return func(member clustermap.Member) bool {
-		drive, observation := m.GetDrive(member.Drive), c.getNodeObservation(member.Node)
-		if drive == nil || observation.err != nil {
-			return false
-		}
-		report := observation.findDriveReport(drive)
-		return report != nil && !report.Failed
-	}
 }
 
 // collectDriveSpace returns the last measurement of every drive that has one.

@@ -48,7 +48,8 @@ const (
 	kindSlotReturn          OperationKind = "slot return"
 	kindRebalanceCorrection OperationKind = "rebalance correction"
 	kindVoterChange         OperationKind = "control voter change"
-	kindAddressChange       OperationKind = "node address change"
+	kindCatalogVoterChange  OperationKind = "catalog voter change"
+	kindAddressChange       OperationKind = "node location change"
 )
 
 // The commands that are executed elsewhere, and only added to the history here.

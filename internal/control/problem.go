@@ -21,6 +21,7 @@ const (
 	ProblemMapNotStored    fault.Kind = "map_not_stored"
 	ProblemDriveFailed     fault.Kind = "drive_failed"
 	ProblemDriveRecovering fault.Kind = "drive_recovering"
+	ProblemRackLayout      fault.Kind = "rack_layout"
 	ProblemRunStalled      fault.Kind = "run_stalled"
 	ProblemRunFailed       fault.Kind = "run_failed"
 )

@@ -38,7 +38,7 @@ func (a *Agent) prepareControlRecovery(ctx context.Context) {
 	defer cancel()
 	view := a.view.Load()
 	mapConcurrently(listVoterNodes(view.active.value), func(id clustermap.NodeID) (struct{}, error) {
-		return callNode[struct{}](ctx, a.config.Transport, view.active.value.GetNode(id).Address, methodPrepareRecovery, view.buildPublication(id, stamp{}))
+		return callNode[struct{}](ctx, a.config.Transport, a.resolveAddress(view.active.value.GetNode(id)), methodPrepareRecovery, view.buildPublication(id, stamp{}))
 	})
 }
 
@@ -46,7 +46,7 @@ func (a *Agent) prepareControlRecovery(ctx context.Context) {
 func (a *Agent) fetchViewFromNode(ctx context.Context, node clustermap.Node) {
 	ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
 	defer cancel()
-	p, err := callNode[*publication](ctx, a.config.Transport, node.Address, methodGetView, syncRequest{Node: a.GetNodeID(), Held: a.view.Load().stamp})
+	p, err := callNode[*publication](ctx, a.config.Transport, a.resolveAddress(&node), methodGetView, syncRequest{Node: a.GetNodeID(), Held: a.view.Load().stamp})
 	if err == nil && p != nil {
 		err = a.adoptPublication(p)
 	}

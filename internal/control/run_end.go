@@ -21,7 +21,7 @@ func (c *coordinator) isWalkFinished(s *state) bool {
 
 func (c *coordinator) endRunIfFinished() error {
 	if run := c.getState().Map.Run; run != nil && run.Kind == clustermap.RunDecommission {
-		if err := c.updateControlVoters(); err != nil {
+		if err := c.applyDecision(membershipDecision{kindVoterChange, (*clusterSnapshot).moveControlVotes}); err != nil {
 			return err
 		}
 	}

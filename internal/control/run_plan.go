@@ -48,8 +48,10 @@ type RunPlan struct {
 }
 
 func (c *coordinator) handlePlan(ctx context.Context, request Request) (RunPlan, error) {
+	var input commandInput
+	input.measured, input.err = c.measureCluster(ctx, c.getState().Map)
 	s := c.getState()
-	plan, err := c.planRun(ctx, request, s.Map.Derive(s.LastEpoch+1))
+	plan, err := planRun(request, input, s.Map.Derive(s.LastEpoch+1), c.getTime())
 	if err != nil {
 		return RunPlan{}, err
 	}

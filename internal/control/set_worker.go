@@ -45,14 +45,12 @@ func (c *coordinator) runSetWorker(set clustermap.SetID) {
 		if pool := s.Map.GetSetPool(set); pool == nil || pool.State == clustermap.PoolRetired {
 			return
 		}
-		c.mutex.Lock()
-		observation, pollNumber := c.setObservations[set], c.setPollNumber
-		c.mutex.Unlock()
+		observation := c.getSetObservation(set)
 		step := c.chooseSetStep(s, set, observation)
 		untilDue := getSetPollInterval(s.Map) - time.Since(observation.startTime)
-		if step == nil && untilDue > 0 && observation.pollNumber == pollNumber {
+		if step == nil && untilDue > 0 {
 			waitForSignal(c.ctx, wakeup, untilDue)
-		} else if c.contactSet(set, s.Map.Epoch, pollNumber, step) != nil {
+		} else if c.contactSet(set, s.Map.Epoch, step) != nil {
 			c.setWakeup.notifyAll() // the set's sources stop waiting for it
 			waitForSignal(c.ctx, nil, setRetryInterval)
 		}
@@ -101,7 +99,7 @@ func (s *state) buildEpochCommand(set clustermap.SetID) catalog.EpochCommand {
 }
 
 // contactSet performs step, if it is not nil, and records the set's summary.
-func (c *coordinator) contactSet(set clustermap.SetID, epoch clustermap.Epoch, pollNumber uint64, step func(context.Context) error) (err error) {
+func (c *coordinator) contactSet(set clustermap.SetID, epoch clustermap.Epoch, step func(context.Context) error) (err error) {
 	// The catalog client routes by this node's own view, which may not have a new set yet.
 	c.agent.changed.waitUntil(c.ctx, setCallTimeout, func() bool {
 		m := c.agent.GetMap()
@@ -125,7 +123,7 @@ func (c *coordinator) contactSet(set clustermap.SetID, epoch clustermap.Epoch, p
 	if err != nil && !observation.isDown() {
 		c.logger.Warn("set does not answer", "set", set, "error", err)
 	}
-	if observation.recordAttempt(startTime, pollNumber, err); err == nil {
+	if observation.recordAttempt(startTime, 0, err); err == nil {
 		observation.summary, observation.summaryTime = summary, startTime
 	}
 	c.setObservations[set] = observation

@@ -74,6 +74,7 @@ type NodeStatus struct {
 	ID           clustermap.NodeID `json:"id"`
 	Name         string            `json:"name"`
 	Pool         string            `json:"pool"`
+	Rack         string            `json:"rack,omitempty"`
 	State        Health            `json:"state"`
 	Address      string            `json:"address"`
 	Endpoint     string            `json:"endpoint"`

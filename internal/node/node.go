@@ -27,6 +27,7 @@ import (
 type Config struct {
 	Name             string
 	Release          string // of this binary
+	Rack             string // may be empty
 	Network          rpc.Network
 	ListenAddress    string   // for node-to-node traffic
 	Address          string   // at which other nodes reach ListenAddress; defaults to the listener's
@@ -105,7 +106,7 @@ func (n *Node) startAgent() (err error) {
 		return err
 	}
 	n.agent, err = control.NewAgent(control.Config{
-		Name: config.Name, Endpoint: config.Endpoint, Join: config.Join, Transport: n.transport,
+		Name: config.Name, Rack: config.Rack, Endpoint: config.Endpoint, Join: config.Join, Transport: n.transport,
 		Release: config.Release, GetDrives: n.describeDrives, OnJoin: n.startServices, Faults: &n.faults,
 		Now: config.Now, Logger: config.Logger, Registerer: config.Registry,
 	})

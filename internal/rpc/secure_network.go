@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"math/big"
 	"net"
+	"slices"
 	"sync"
 )
 
@@ -24,10 +25,33 @@ var ErrWrongSecret = errors.New("peer has a different cluster secret")
 // SecureNetwork is TCP with mutual TLS 1.3. Every node derives the same key pair
 // from the cluster secret, and accepts a peer that proves possession of that key.
 // Certificate names and dates are not used, so a wrong clock cannot isolate a node.
-type SecureNetwork struct{ config *tls.Config }
+//
+// While the secret is rotated, a node holds two keys. The dialler names the one that it uses in the
+// TLS server name, and tries the previous one if the listener does not have the new one.
+type SecureNetwork struct {
+	configs []*tls.Config // one for each secret, the current one first
+}
 
-// NewSecureNetwork derives the TLS credentials from secret.
-func NewSecureNetwork(secret string) (*SecureNetwork, error) {
+// NewSecureNetwork derives the TLS credentials from secret. Peers may also use one of previousSecrets.
+func NewSecureNetwork(secret string, previousSecrets ...string) (*SecureNetwork, error) {
+	n := &SecureNetwork{}
+	for _, secret := range append([]string{secret}, previousSecrets...) {
+		config, err := deriveTLSConfig(secret)
+		if err != nil {
+			return nil, err
+		}
+		n.configs = append(n.configs, config)
+	}
+	return n, nil
+}
+
+// selectConfig returns the credentials that the dialler has named, or else the current ones.
+func (n *SecureNetwork) selectConfig(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+	index := slices.IndexFunc(n.configs, func(config *tls.Config) bool { return config.ServerName == hello.ServerName })
+	return n.configs[max(index, 0)], nil
+}
+
+func deriveTLSConfig(secret string) (*tls.Config, error) {
 	if len(secret) < MinSecretLength {
 		return nil, fmt.Errorf("cluster secret has %d characters; at least %d are required (generate one with `openssl rand -hex 32`)", len(secret), MinSecretLength)
 	}
@@ -42,7 +66,8 @@ func NewSecureNetwork(secret string) (*SecureNetwork, error) {
 	if err != nil {
 		return nil, fmt.Errorf("create node certificate: %w", err)
 	}
-	return &SecureNetwork{config: &tls.Config{
+	return &tls.Config{
+		ServerName:                  fmt.Sprintf("key-%x", publicKey[:8]),
 		MinVersion:                  tls.VersionTLS13,
 		Certificates:                []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: privateKey}},
 		ClientAuth:                  tls.RequireAnyClientCert,
@@ -55,7 +80,7 @@ func NewSecureNetwork(secret string) (*SecureNetwork, error) {
 			}
 			return nil
 		},
-	}}, nil
+	}, nil
 }
 
 // Listen implements Network. The handshake runs on a connection's first read.
@@ -64,17 +89,27 @@ func (n *SecureNetwork) Listen(address string) (net.Listener, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &secureListener{Listener: listener, config: n.config}, nil
+	return &secureListener{Listener: listener, config: &tls.Config{MinVersion: tls.VersionTLS13, GetConfigForClient: n.selectConfig}}, nil
 }
 
 // Dial implements Network.
-func (n *SecureNetwork) Dial(ctx context.Context, address string) (net.Conn, error) {
+func (n *SecureNetwork) Dial(ctx context.Context, address string) (conn net.Conn, err error) {
+	for _, config := range n.configs {
+		conn, err = dialWithConfig(ctx, address, config)
+		if !errors.Is(err, ErrWrongSecret) {
+			break
+		}
+	}
+	return conn, err
+}
+
+func dialWithConfig(ctx context.Context, address string, config *tls.Config) (net.Conn, error) {
 	raw, err := new(net.Dialer).DialContext(ctx, "tcp", address)
 	if err != nil {
 		return nil, err
 	}
 	batching := &batchingSocket{Conn: raw}
-	conn := &secureConn{Conn: tls.Client(batching, n.config), socket: batching}
+	conn := &secureConn{Conn: tls.Client(batching, config), socket: batching}
 	if err := conn.HandshakeContext(ctx); err != nil {
 		_ = raw.Close()
 		return nil, err

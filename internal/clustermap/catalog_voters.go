@@ -1,0 +1,103 @@
+package clustermap
+
+import (
+	"cmp"
+	"slices"
+)
+
+// Presence says whether a member can hold a vote.
+type Presence uint8
+
+// The degrees of presence.
+const (
+	Present Presence = iota
+	Absent           // keeps a vote, but is given none
+	Gone             // loses its vote to a member that is present
+)
+
+// GetVoters returns the desired voters of a set's catalog: 2*ParityShards+1 members
+// on nodes that are not evicted, those of VoterIndexes first.
+func (m *Map) GetVoters(id SetID) []Member {
+	set := m.GetSet(id)
+	if set == nil {
+		return nil
+	}
+	voterCount := 2*m.GetPool(set.Pool).ParityShards + 1
+	voters := make([]Member, 0, voterCount)
+	addVoter := func(member Member) {
+		if node := m.GetNode(member.Node); len(voters) < voterCount && node != nil && !node.Evicted {
+			voters = append(voters, member)
+		}
+	}
+	for _, index := range set.VoterIndexes {
+		addVoter(set.Members[index])
+	}
+	for index, member := range set.Members {
+		if !slices.Contains(set.VoterIndexes, index) {
+			addVoter(member)
+		}
+	}
+	return voters
+}
+
+// GetPreferredLeader returns the voter that should lead a set, or the zero Member
+// if the set is unknown. The layout spreads preferred leaders over hosts and nodes.
+func (m *Map) GetPreferredLeader(id SetID) Member {
+	voters := m.GetVoters(id)
+	if len(voters) == 0 {
+		return Member{}
+	}
+	return voters[0]
+}
+
+// MoveCatalogVotes takes votes from the members that are gone, and from racks whose loss would take
+// the quorum, and reports whether it moved any. Each move copies a catalog, so it makes no other.
+func (m *Map) MoveCatalogVotes(id SetID, getPresence func(Member) Presence) bool {
+	set, before := m.GetSet(id), m.GetVoters(id)
+	voters := slices.Clone(before)
+	for index, voter := range before {
+		racks, isGone := m.countByRack(voters), getPresence(voter) == Gone
+		if !isGone && racks[m.getFailureDomain(voter.Node)] <= len(voters)/2 {
+			continue
+		}
+		racks[m.getFailureDomain(voter.Node)]--
+		candidates := slices.DeleteFunc(slices.Clone(set.Members), func(member Member) bool {
+			isBetterRack := racks[m.getFailureDomain(member.Node)] < racks[m.getFailureDomain(voter.Node)]
+			return slices.Contains(voters, member) || getPresence(member) != Present || !isGone && !isBetterRack
+		})
+		if len(candidates) == 0 {
+			continue
+		}
+		votes, _ := m.countCatalogRoles(set.Pool)
+		voters[index] = slices.MinFunc(candidates, func(a, b Member) int {
+			return cmp.Or(racks[m.getFailureDomain(a.Node)]-racks[m.getFailureDomain(b.Node)], votes[a.Node]-votes[b.Node])
+		})
+	}
+	if slices.Equal(voters, before) {
+		return false
+	}
+	if voters[0] != before[0] {
+		_, leaderships := m.countCatalogRoles(set.Pool)
+		leader := slices.Index(voters, slices.MinFunc(voters, func(a, b Member) int {
+			return cmp.Or(cmp.Compare(getPresence(a), getPresence(b)), leaderships[a.Node]-leaderships[b.Node])
+		}))
+		voters[0], voters[leader] = voters[leader], voters[0]
+	}
+	set.VoterIndexes = nil
+	for _, voter := range voters {
+		set.VoterIndexes = append(set.VoterIndexes, slices.Index(set.Members, voter))
+	}
+	return true
+}
+
+// countCatalogRoles returns in how many sets of a pool each node votes, and how many it should lead.
+func (m *Map) countCatalogRoles(pool PoolID) (votes, leaderships map[NodeID]int) {
+	votes, leaderships = map[NodeID]int{}, map[NodeID]int{}
+	for _, set := range m.ListPoolSets(pool) {
+		for _, voter := range m.GetVoters(set) {
+			votes[voter.Node]++
+		}
+		leaderships[m.GetPreferredLeader(set).Node]++
+	}
+	return votes, leaderships
+}

@@ -1,0 +1,140 @@
+package control
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/poolstore/poolstore/internal/clustermap"
+)
+
+const (
+	// addressExchangeSpacing limits the exchanges of a whole cluster to 200 a second at each join address.
+	addressExchangeSpacing = 5 * time.Millisecond
+	// addressLifetimeRounds is for how many exchanges an address holds after its node last announced it.
+	addressLifetimeRounds = 30
+)
+
+// addressBook holds the addresses of nodes that have moved, until the map has them. Only the
+// control group changes the map, and it cannot form if most of its voters have moved. So nodes
+// that find no leader exchange their addresses through those of --join. The zero value is empty.
+type addressBook struct {
+	mutex   sync.Mutex
+	entries map[clustermap.NodeID]addressEntry
+	routes  atomic.Pointer[routedMap] // nil while there are no entries
+}
+
+type addressEntry struct {
+	address      string
+	announceTime time.Time
+}
+
+// addressClaim is an addressEntry on the wire. An age needs no agreement between clocks.
+type addressClaim struct {
+	Node    clustermap.NodeID
+	Address string
+	Age     time.Duration
+}
+
+// routedMap is a map with the addresses of the book.
+type routedMap struct{ source, routed *clustermap.Map }
+
+func getAddressExchangeInterval(m *clustermap.Map) time.Duration {
+	return max(time.Second, time.Duration(len(m.Nodes))*addressExchangeSpacing)
+}
+
+// mergeClaims keeps the most recent claim for each node, drops the expired ones, and returns the rest.
+func (b *addressBook) mergeClaims(m *clustermap.Map, claims []addressClaim, now time.Time) (merged []addressClaim) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if b.entries == nil {
+		b.entries = map[clustermap.NodeID]addressEntry{}
+	}
+	for _, claim := range claims {
+		if announceTime := now.Add(-claim.Age); announceTime.After(b.entries[claim.Node].announceTime) {
+			b.entries[claim.Node] = addressEntry{claim.Address, announceTime}
+		}
+	}
+	maps.DeleteFunc(b.entries, func(id clustermap.NodeID, entry addressEntry) bool {
+		node := m.GetNode(id)
+		return node == nil || node.Address == entry.address ||
+			now.Sub(entry.announceTime) > addressLifetimeRounds*getAddressExchangeInterval(m)
+	})
+	b.updateRoutes(m)
+	for id, entry := range b.entries {
+		merged = append(merged, addressClaim{id, entry.address, now.Sub(entry.announceTime)})
+	}
+	return merged
+}
+
+func (b *addressBook) updateRoutes(m *clustermap.Map) {
+	if len(b.entries) == 0 {
+		b.routes.Store(nil)
+		return
+	}
+	routed := *m
+	routed.Nodes = slices.Clone(m.Nodes)
+	for id, entry := range b.entries {
+		routed.GetNode(id).Address = entry.address
+	}
+	b.routes.Store(&routedMap{m, &routed})
+}
+
+// getRoutedMap returns m with the addresses of the book. It is cheap unless m has changed.
+func (b *addressBook) getRoutedMap(m *clustermap.Map) *clustermap.Map {
+	routes := b.routes.Load()
+	if routes != nil && routes.source != m {
+		b.mergeClaims(m, nil, time.Now())
+		routes = b.routes.Load()
+	}
+	if routes == nil {
+		return m
+	}
+	return routes.routed
+}
+
+// directory is the agent as the transport sees it.
+type directory struct{ *Agent }
+
+// GetMap implements rpc.Directory.
+func (d directory) GetMap() *clustermap.Map { return d.addresses.getRoutedMap(d.Agent.GetMap()) }
+
+// resolveAddress returns where node is now, as far as this node knows.
+func (a *Agent) resolveAddress(node *clustermap.Node) string {
+	if routed := (directory{a}).GetMap().GetNode(node.ID); routed != nil && a.addresses.routes.Load() != nil {
+		return routed.Address
+	}
+	return node.Address
+}
+
+func (a *Agent) mergeAddresses(claims []addressClaim) []addressClaim {
+	return a.addresses.mergeClaims(a.GetMap(), append(claims, addressClaim{Node: a.GetNodeID(), Address: a.config.Address}), time.Now())
+}
+
+func (a *Agent) handleExchangeAddresses(_ context.Context, claims []addressClaim) ([]addressClaim, error) {
+	if !a.hasJoined() {
+		return nil, ErrNotJoined
+	}
+	return a.mergeAddresses(claims), nil
+}
+
+// runAddressLoop sends nothing while the leader answers and no node has moved.
+func (a *Agent) runAddressLoop() {
+	for round := 0; ; round++ {
+		interval := getAddressExchangeInterval(a.GetMap())
+		if claims := a.mergeAddresses(nil); len(claims) > 0 || a.refresher.hasFailed.Load() {
+			ctx, cancel := context.WithTimeout(a.ctx, interval)
+			replies, _ := mapConcurrently(selectJoinAddresses(a.config.Join, round), func(address string) ([]addressClaim, error) {
+				return callNode[[]addressClaim](ctx, a.config.Transport, address, methodExchangeAddresses, claims)
+			})
+			cancel()
+			a.mergeAddresses(slices.Concat(replies...))
+		}
+		if !waitForSignal(a.ctx, nil, interval) {
+			return
+		}
+	}
+}

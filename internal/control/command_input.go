@@ -1,0 +1,56 @@
+package control
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/poolstore/poolstore/internal/clustermap"
+)
+
+// commandInput is what a map command needs from the cluster. Gathering it can take many
+// seconds, so it happens before the map is locked, and a full set can divert its slots meanwhile.
+type commandInput struct {
+	servers  clustermap.PoolSpec     // the waiting servers that the command adds
+	measured clustermap.Measurements // for a start
+	health   *clusterSnapshot
+	err      error // why the input is incomplete
+}
+
+func (c *coordinator) gatherInput(ctx context.Context, request Request) (input commandInput) {
+	m := c.getState().Map
+	switch request.Kind {
+	case KindPoolAdd:
+		for _, name := range request.Pool.Nodes {
+			if node := m.GetNodeByName(name); node != nil && m.IsMember(node.ID) {
+				return commandInput{err: fmt.Errorf("node %s already belongs to %s", node.Name, m.GetPool(node.Pool).Name)}
+			}
+		}
+		input.servers, input.err = c.claimServers(ctx, request.Pool)
+	case KindNodeReplace:
+		selection := PoolRequest{NodeCount: 1}
+		if request.Replacement != "" {
+			selection.Nodes = []string{request.Replacement}
+		}
+		if _, input.err = m.FindNode(request.Name); input.err == nil {
+			input.servers, input.err = c.claimServers(ctx, selection)
+		}
+		if input.err == nil {
+			input.health = c.measureHealth(ctx)
+		}
+	case KindNodeEvict, KindDriveReplace:
+		input.health = c.measureHealth(ctx)
+	case KindClusterUpgrade:
+		input.health = c.takeSnapshot(c.pollNodes(ctx))
+	case KindRebalanceStart, KindDecommissionStart:
+		input.measured, input.err = c.measureCluster(ctx, m)
+	}
+	return input
+}
+
+func (c *coordinator) claimServers(ctx context.Context, request PoolRequest) (clustermap.PoolSpec, error) {
+	spec, err := c.agent.selectServers(ctx, request)
+	if err != nil || len(spec.Nodes) == 0 {
+		return spec, err
+	}
+	return spec, c.agent.reserveServers(ctx, spec.Nodes, c.getState().Map)
+}

@@ -1,0 +1,134 @@
+package control
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/replica"
+)
+
+// forcedRecoveryTimeout is how long a group gets to elect a leader. The replicas' override lasts as long.
+const forcedRecoveryTimeout = 15 * time.Second
+
+// recoveryGroup is the control group, whose ID is zero, or the catalog of a set.
+type recoveryGroup struct {
+	id      clustermap.SetID
+	name    string
+	members []clustermap.Member
+}
+
+func findRecoveryGroup(m *clustermap.Map, id clustermap.SetID) (recoveryGroup, error) {
+	switch {
+	case id == 0:
+		return recoveryGroup{id, "control group", m.ControlVoters}, nil
+	case m.GetSet(id) == nil:
+		return recoveryGroup{}, fmt.Errorf("set %d does not exist", id)
+	}
+	return recoveryGroup{id, fmt.Sprintf("set %d", id), m.GetSet(id).Members}, nil
+}
+
+// ForceRecovery makes a group that waits for absent voters go on without them, and returns
+// once it has a leader. Set zero means the control group. It needs no control leader.
+func (a *Agent) ForceRecovery(ctx context.Context, set clustermap.SetID, actor string) error {
+	if !a.hasJoined() {
+		return ErrNotJoined
+	}
+	group, err := findRecoveryGroup(a.GetMap(), set)
+	if err != nil {
+		return err
+	}
+	if a.hasLeader(ctx, set, refreshTimeout) {
+		return fmt.Errorf("%s has a leader and a quorum, so there is nothing to recover; nothing was changed", group.name)
+	}
+	if set == 0 {
+		a.prepareControlRecovery(ctx)
+		group.members = a.GetMap().ControlVoters
+	}
+	if err := group.checkRecoverable(a.pollReplicas(ctx, group)); err != nil {
+		return err
+	}
+	a.config.Logger.Warn("operator forced a recovery", "group", group.name, "access_key", actor)
+	if err := a.services.Replicas.ForceRecovery(ctx, replica.GroupID(set), listMemberNodes(group.members)); err != nil {
+		return err
+	}
+	isRecovered := a.hasLeader(ctx, set, forcedRecoveryTimeout)
+	request := Request{ID: NewOperationID(), Kind: kindForcedRecovery, Actor: actor, Name: group.name}
+	if _, err := a.Execute(ctx, request); err != nil {
+		a.config.Logger.Warn("cannot add the forced recovery to the history", "error", err)
+	}
+	if !isRecovered {
+		return fmt.Errorf("%s has no leader %s after the override; the logs of its nodes say what their replicas wait for",
+			group.name, forcedRecoveryTimeout)
+	}
+	return nil
+}
+
+func (a *Agent) hasLeader(ctx context.Context, set clustermap.SetID, timeout time.Duration) bool {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	for {
+		var err error
+		if set == 0 {
+			err = a.Sync(ctx)
+		} else {
+			_, err = a.services.Catalog.GetSummary(ctx, set)
+		}
+		if err == nil || !waitForSignal(ctx, nil, probeRetryInterval) {
+			return err == nil
+		}
+	}
+}
+
+// checkRecoverable returns an error unless one of the group's running replicas holds some of its state.
+func (g recoveryGroup) checkRecoverable(replicas []replica.Status) error {
+	switch {
+	case len(replicas) == 0:
+		return fmt.Errorf("no replica of %s runs; start at least one of its nodes", g.name)
+	case slices.ContainsFunc(replicas, func(status replica.Status) bool { return !isReplicaEmpty(status) }):
+		return nil
+	case g.id == 0:
+		return errors.New("every running replica of the control group is empty; start a voter whose drive is intact")
+	}
+	return fmt.Errorf("the catalogs of %s are gone: all %d running replicas are empty, and nothing was changed. "+
+		"Start its other nodes, if any; otherwise %s", g.name, len(replicas), restoreCatalogsRemedy)
+}
+
+func isReplicaEmpty(status replica.Status) bool {
+	return len(status.Voters) == 0 && status.AppliedIndex == 0
+}
+
+// pollReplicas returns the status of each replica of the group that runs and answers.
+func (a *Agent) pollReplicas(ctx context.Context, group recoveryGroup) (replicas []replica.Status) {
+	ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
+	defer cancel()
+	m := a.GetMap()
+	statuses, _ := mapConcurrently(group.members, func(member clustermap.Member) (*replica.Status, error) {
+		return callNode[*replica.Status](ctx, a.config.Transport, a.resolveAddress(m.GetNode(member.Node)), methodGetReplicaStatus, group.id)
+	})
+	for _, status := range statuses {
+		if status != nil {
+			replicas = append(replicas, *status)
+		}
+	}
+	return replicas
+}
+
+// handleGetReplicaStatus returns nil if the node runs no replica of the group.
+func (a *Agent) handleGetReplicaStatus(_ context.Context, set clustermap.SetID) (*replica.Status, error) {
+	if !a.hasJoined() {
+		return nil, ErrNotJoined
+	}
+	if current := a.voter.Load(); set == 0 && current != nil {
+		return new(current.group.GetStatus()), nil
+	}
+	for _, local := range a.services.ListReplicas() {
+		if local.Set == set {
+			return &local.Status, nil
+		}
+	}
+	return nil, nil
+}
