@@ -207,6 +207,9 @@ func (a *Agent) adoptPublication(p *publication) error {
 		return fmt.Errorf("the server at %s is %s (node %d of cluster %s), not node %d of cluster %s",
 			a.config.Address, a.config.Name, id, current.active.value.ClusterID, p.Recipient, p.ClusterID)
 	}
+	if id == 0 && !a.reservation.allowsIdentity(p.Recipient) {
+		return fmt.Errorf("the server at %s is being added as a new node", a.config.Address)
+	}
 	if id == 0 || p.Stamp.Version > current.stamp.Version {
 		next, err := current.deriveFromPublication(p)
 		if err != nil {

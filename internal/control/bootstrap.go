@@ -7,46 +7,9 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"sync"
-	"time"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
 )
-
-const reservationLifetime = 15 * time.Second
-
-// reservation keeps two racing commands from splitting servers between two clusters.
-type reservation struct {
-	mutex     sync.Mutex
-	clusterID string
-	expiry    time.Time
-}
-
-func (r *reservation) reserveFor(clusterID string) bool {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if r.clusterID != clusterID && time.Now().Before(r.expiry) {
-		return false
-	}
-	r.clusterID, r.expiry = clusterID, time.Now().Add(reservationLifetime)
-	return true
-}
-
-// reserveServers takes the first server before the others, so that one of two racing commands gets them all.
-func (a *Agent) reserveServers(ctx context.Context, servers []clustermap.NodeSpec, m *clustermap.Map) error {
-	if err := checkServerFormats(servers, m); err != nil {
-		return err
-	}
-	addresses := make([]string, len(servers))
-	for index, server := range servers {
-		addresses[index] = server.Address
-	}
-	_, errs := a.describeServers(ctx, addresses[:1], m.ClusterID)
-	if errs[0] == nil {
-		_, errs = a.describeServers(ctx, addresses[1:], m.ClusterID)
-	}
-	return cmp.Or(errs...)
-}
 
 // createCluster installs the first map on the selected servers, whose voters then
 // form the control group. The request's ID becomes the cluster ID, so a retry is recognized.
@@ -81,7 +44,10 @@ func (a *Agent) createCluster(ctx context.Context, request Request) error {
 	if m.GetNodeByName(a.config.Name) == nil {
 		return fmt.Errorf("server %s is not in the first pool; send `cluster init` to a server that is", a.config.Name)
 	}
-	if err := a.reserveServers(ctx, spec.Nodes, m); err != nil {
+	if err := checkServerFormats(spec.Nodes, m); err != nil {
+		return err
+	}
+	if err := a.reserveServers(ctx, spec.Nodes, claim{ClusterID: m.ClusterID}); err != nil {
 		return err
 	}
 	// From here on the caller's cancellation is ignored. The leader delivers the map to a server that misses it.

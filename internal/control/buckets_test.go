@@ -1,6 +1,7 @@
 package control_test
 
 import (
+	"context"
 	"fmt"
 	"net/http"
 	"sync"
@@ -72,4 +73,27 @@ func TestNewLeaderUnfreezesAnAbandonedBucket(t *testing.T) {
 			return c.getGateway().sendS3Request(http.MethodPut, "/empty/key", nil).Code == http.StatusOK
 		})
 	})
+}
+
+func TestBucketsAreDeletedThroughoutADrain(t *testing.T) {
+	for seed := range 6 {
+		runWithCluster(t, []int{5, 5}, func(t *testing.T, c *testCluster) {
+			c.SetConditions(rpctest.Conditions{Delay: time.Duration(1+seed) * time.Millisecond})
+			var clients sync.WaitGroup
+			defer clients.Wait()
+			ctx, cancel := context.WithCancel(t.Context())
+			defer cancel()
+			for _, s := range c.servers[7:] {
+				clients.Go(func() {
+					for ctx.Err() == nil && !t.Failed() {
+						assert.NoError(t, s.GetAgent().CreateBucket(t.Context(), clustermap.Bucket{Name: s.name}))
+						assert.NoError(t, s.GetAgent().DeleteBucket(t.Context(), s.name))
+					}
+				})
+			}
+			c.requireApplied(startDecommission)
+			c.requireRunCompletes()
+			time.Sleep(time.Second)
+		})
+	}
 }

@@ -19,7 +19,7 @@ func (c *testCluster) listCatalogVoters() (servers []*server) {
 }
 
 func TestSetWithItsParityDownSurvivesARestart(t *testing.T) {
-	runWithCluster(t, []int{6}, func(t *testing.T, c *testCluster) {
+	runWithCluster(t, []int{6}, func(_ *testing.T, c *testCluster) {
 		voters := c.listCatalogVoters()
 		c.crashServers(voters[:2]...)
 		time.Sleep(time.Minute)

@@ -25,14 +25,14 @@ func (c *coordinator) gatherInput(ctx context.Context, request Request) (input c
 				return commandInput{err: fmt.Errorf("node %s already belongs to %s", node.Name, m.GetPool(node.Pool).Name)}
 			}
 		}
-		input.servers, input.err = c.claimServers(ctx, request.Pool)
+		input.servers, input.err = c.agent.selectServers(ctx, request.Pool)
 	case KindNodeReplace:
 		selection := PoolRequest{NodeCount: 1}
 		if request.Replacement != "" {
 			selection.Nodes = []string{request.Replacement}
 		}
 		if _, input.err = m.FindNode(request.Name); input.err == nil {
-			input.servers, input.err = c.claimServers(ctx, selection)
+			input.servers, input.err = c.agent.selectServers(ctx, selection)
 		}
 		if input.err == nil {
 			input.health = c.measureHealth(ctx)
@@ -44,13 +44,8 @@ func (c *coordinator) gatherInput(ctx context.Context, request Request) (input c
 	case KindRebalanceStart, KindDecommissionStart:
 		input.measured, input.err = c.measureCluster(ctx, m)
 	}
-	return input
-}
-
-func (c *coordinator) claimServers(ctx context.Context, request PoolRequest) (clustermap.PoolSpec, error) {
-	spec, err := c.agent.selectServers(ctx, request)
-	if err != nil || len(spec.Nodes) == 0 {
-		return spec, err
+	if input.err == nil {
+		input.err = c.agent.reserveServers(ctx, input.servers.Nodes, claim{m.ClusterID, m.LastIDs.Node + 1})
 	}
-	return spec, c.agent.reserveServers(ctx, spec.Nodes, c.getState().Map)
+	return input
 }

@@ -285,7 +285,7 @@ func (s *clusterSnapshot) findNodeFaults(sets []*setHealth) (findings []finding)
 
 func newFaultFinding(node string, report fault.Report, sets []*setHealth) finding {
 	found := finding{subject: node, node: node, detail: report.Cause, startTime: report.StartTime}
-	found.kind, found.remedy, found.isAdvice = report.Kind, report.Remedy, report.IsAdvice
+	found.kind, found.remedy, found.isAdvice = report.Kind, strings.TrimSuffix(report.Remedy, "."), report.IsAdvice
 	if found.title = strings.ReplaceAll(string(report.Kind), "_", " "); report.Subject != "" {
 		found.title += " at " + report.Subject
 	}

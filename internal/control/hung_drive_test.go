@@ -45,7 +45,7 @@ func (c *testCluster) requireOnlyHungDrive(s *server, path string) {
 func TestHungDriveIsNamedAndBlocksNothingElse(t *testing.T) {
 	for index := range 6 { // Some of these drives hold the leader of a set or of the control group.
 		t.Run(fmt.Sprint(index), func(t *testing.T) {
-			runWithNetwork(t, func(t *testing.T, c *testCluster) {
+			runWithNetwork(t, func(_ *testing.T, c *testCluster) {
 				c.driveCount = 2
 				c.createCluster(3, 3)
 				c.waitUntilHealthy()
@@ -63,7 +63,7 @@ func TestHungDriveIsNamedAndBlocksNothingElse(t *testing.T) {
 }
 
 func TestNodeStartsWithAHungDrive(t *testing.T) {
-	runWithNetwork(t, func(t *testing.T, c *testCluster) {
+	runWithNetwork(t, func(_ *testing.T, c *testCluster) {
 		c.driveCount = 2
 		c.createCluster(3)
 		c.waitUntilHealthy()

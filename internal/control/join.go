@@ -102,14 +102,16 @@ func (c *coordinator) handleRegisterWaiting(_ context.Context, address string) (
 	return true, nil
 }
 
-// handleDescribe describes a waiting server. A non-empty clusterID also reserves it.
-func (a *Agent) handleDescribe(_ context.Context, clusterID string) (clustermap.NodeSpec, error) {
+// handleDescribe describes a waiting server. A claim also reserves it.
+func (a *Agent) handleDescribe(_ context.Context, requested claim) (clustermap.NodeSpec, error) {
+	a.adoptLock.lock()
+	defer a.adoptLock.unlock()
 	spec := clustermap.NodeSpec{Name: a.config.Name, Address: a.config.Address, Endpoint: a.config.Endpoint, Rack: a.config.Rack}
 	spec.Formats = clustermap.GetSupportedFormats()
 	if a.GetNodeID() != 0 {
 		return spec, fmt.Errorf("server %s already belongs to a cluster; erase its drives to reuse it", a.config.Name)
 	}
-	if clusterID != "" && !a.reservation.reserveFor(clusterID) {
+	if requested.ClusterID != "" && !a.reservation.reserveFor(requested) {
 		return spec, fmt.Errorf("server %s is being added to another cluster; retry in %s", a.config.Name, reservationLifetime)
 	}
 	for _, report := range a.measureDrives() {
@@ -120,11 +122,11 @@ func (a *Agent) handleDescribe(_ context.Context, clusterID string) (clustermap.
 	return spec, nil
 }
 
-func (a *Agent) describeServers(ctx context.Context, addresses []string, reserveFor string) ([]clustermap.NodeSpec, []error) {
+func (a *Agent) describeServers(ctx context.Context, addresses []string, requested claim) ([]clustermap.NodeSpec, []error) {
 	ctx, cancel := context.WithTimeout(ctx, describeTimeout+time.Duration(len(addresses))*20*time.Millisecond)
 	defer cancel()
 	return mapConcurrently(addresses, func(address string) (clustermap.NodeSpec, error) {
-		return callNode[clustermap.NodeSpec](ctx, a.config.Transport, address, methodDescribe, reserveFor)
+		return callNode[clustermap.NodeSpec](ctx, a.config.Transport, address, methodDescribe, requested)
 	})
 }
 
@@ -140,7 +142,7 @@ func (a *Agent) discoverServers(ctx context.Context, extraAddresses []string) []
 		addresses = slices.Concat(append(lists, addresses, a.config.Join, []string{a.config.Address})...)
 	}
 	slices.Sort(addresses)
-	servers, _ := a.describeServers(ctx, slices.Compact(addresses), "")
+	servers, _ := a.describeServers(ctx, slices.Compact(addresses), claim{})
 	servers = slices.DeleteFunc(servers, func(server clustermap.NodeSpec) bool { return server.Name == "" })
 	slices.SortFunc(servers, func(a, b clustermap.NodeSpec) int {
 		return cmp.Or(len(a.Name)-len(b.Name), cmp.Compare(a.Name, b.Name), cmp.Compare(a.Address, b.Address))

@@ -36,7 +36,8 @@ func handleOnLeader[Request, Reply any](a *Agent, method rpc.Method, handler fun
 		if !c.confirmLeadership(ctx) {
 			return reply, errNotLeader
 		}
-		if reply, err = handler(c, ctx, request); err != nil && ctx.Err() != nil {
+		reply, err = handler(c, ctx, request)
+		if err != nil && (ctx.Err() != nil || c.ctx.Err() != nil) { // ctx ends a moment after c.ctx
 			err = errInterrupted
 		}
 		return reply, err

@@ -12,6 +12,7 @@ import (
 	"github.com/poolstore/poolstore/internal/control"
 	"github.com/poolstore/poolstore/internal/drive"
 	"github.com/poolstore/poolstore/internal/drive/drivetest"
+	"github.com/poolstore/poolstore/internal/rpc/rpctest"
 )
 
 func (c *testCluster) listVoterNames() (names []string) {
@@ -69,6 +70,21 @@ func TestNodeReplace(t *testing.T) {
 		require.ErrorContains(t, dead.GetAgent().Sync(t.Context()), "evicted")
 		c.requireRebuilt(c.servers[1], c.servers[2])
 	})
+}
+
+func TestEmptiedNodeIsReplacedByItselfOrKeepsItsIdentity(t *testing.T) {
+	for delay := time.Duration(0); delay < time.Second; delay += 250 * time.Millisecond {
+		runWithCluster(t, []int{3}, func(t *testing.T, c *testCluster) {
+			c.SetConditions(rpctest.Conditions{Delay: 20 * time.Millisecond})
+			wiped := c.servers[0]
+			c.crashServers(wiped)
+			wiped.drives[0] = drivetest.NewFS()
+			time.Sleep(5*time.Second + delay)
+			c.startServers(wiped)
+			t.Log(c.executeCommand(control.Request{Kind: control.KindNodeReplace, Name: wiped.name, Replacement: wiped.address}))
+			c.waitUntilHealthy()
+		})
+	}
 }
 
 func TestDriveReplace(t *testing.T) {

@@ -79,7 +79,7 @@ func TestClusterReturnsAfterEveryAddressHasChanged(t *testing.T) {
 		"rotated": func(c *testCluster, index int) string { return fmt.Sprintf("node-%d:9001", (index+1)%len(c.servers)+1) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			runWithCluster(t, []int{6, 5}, func(t *testing.T, c *testCluster) {
+			runWithCluster(t, []int{6, 5}, func(_ *testing.T, c *testCluster) {
 				c.crashServers(c.servers...)
 				for index, s := range c.servers {
 					s.address = getAddress(c, index)

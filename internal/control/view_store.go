@@ -11,6 +11,12 @@ import (
 	"github.com/poolstore/poolstore/internal/drive"
 )
 
+const (
+	// firstCopyTimeout and otherCopiesTimeout together end before the leader gives up on the node's reply.
+	firstCopyTimeout   = 3500 * time.Millisecond
+	otherCopiesTimeout = 500 * time.Millisecond
+)
+
 var errNotPersisted = errors.New("cannot store the cluster map on any drive")
 
 // viewStore keeps a node's view on each of its drives. One durable copy suffices, so a drive
@@ -30,7 +36,8 @@ type viewStore struct {
 type viewCopy struct {
 	isCurrent bool
 	isWriting bool
-	err       error // of the last write
+	writeTime time.Time // when the write in flight began
+	err       error     // of the last write
 }
 
 // storeView returns once a drive holds the view of version, which encode returns. It gives the
@@ -44,7 +51,7 @@ func (s *viewStore) storeView(ctx context.Context, drives []LocalDrive, version 
 		s.replaceView(version, encoded)
 	}
 	isStored := func() bool { return s.countCopies(drives).current > 0 }
-	isIdle := func() bool { return s.countCopies(drives).writing == 0 }
+	isIdle := func() bool { return s.countCopies(drives).awaited == 0 }
 	wasStored := isStored()
 	s.startWrites(drives)
 	if !wasStored {
@@ -81,6 +88,7 @@ func (s *viewStore) markDamaged(uuid string) {
 
 type copyCounts struct {
 	current, writing int
+	awaited          int // of writing, those that are not overdue yet
 	err              error
 }
 
@@ -94,6 +102,9 @@ func (s *viewStore) countCopies(drives []LocalDrive) (counts copyCounts) {
 			counts.current++
 		case stored.isWriting:
 			counts.writing++
+			if time.Since(stored.writeTime) < firstCopyTimeout {
+				counts.awaited++
+			}
 		default:
 			counts.err = stored.err
 		}
@@ -111,7 +122,7 @@ func (s *viewStore) startWrites(drives []LocalDrive) {
 		stored := cmp.Or(s.copies[local.UUID], &viewCopy{})
 		s.copies[local.UUID] = stored
 		if !stored.isCurrent && !stored.isWriting {
-			stored.isWriting = true
+			stored.isWriting, stored.writeTime = true, time.Now()
 			s.writers.Go(func() { s.writeCopy(local.FS, stored) })
 		}
 	}
@@ -131,9 +142,3 @@ func (s *viewStore) writeCopy(filesystem drive.FS, stored *viewCopy) {
 		stored.isWriting = err == nil && !stored.isCurrent
 	}
 }
-
-const (
-	// firstCopyTimeout and otherCopiesTimeout together end before the leader gives up on the node's reply.
-	firstCopyTimeout   = 3500 * time.Millisecond
-	otherCopiesTimeout = 500 * time.Millisecond
-)
