@@ -66,6 +66,7 @@ func (s *Set) readBodies(bodySet clustermap.SetID, reads []bodyRead) {
 		if buffer = append(buffer[:0], read.reply...); errors.Join(errs[:rangeCount]...) == nil {
 			buffer = append(buffer, bodies[:size]...)
 		}
+		read.request.endStage(stageReadBody)
 		read.request.finish(buffer, nil)
 		bodies, errs = bodies[size:], errs[rangeCount:]
 	}

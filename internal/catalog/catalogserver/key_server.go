@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/catalog/statemachine"
@@ -40,8 +41,9 @@ type keyRequest struct {
 	data        []byte // the body that this leader appends to an extent
 	respond     func([]byte, error)
 
-	admittedBytes int64
-	sourceRounds  int
+	admittedBytes  int64
+	sourceRounds   int
+	stageStartTime time.Time // zero unless the request is sampled
 }
 
 func (s *Server) handleKeyOperation(_ clustermap.NodeID, request []byte, respond func([]byte, error)) {
@@ -54,6 +56,9 @@ func (s *Server) handleKeyOperation(_ clustermap.NodeID, request []byte, respond
 	q := &keyRequest{set: set, kind: statemachine.GetOperationKind(op), respond: respond}
 	q.Op, q.Header, q.oldestEpoch = op, catalog.ReadKeyHeader(r), clustermap.Epoch(r.Uvarint())
 	q.Location, q.data = record.ReadLocation(r), r.Rest()
+	if q.Header.ID.Nonce%stageSampleDivisor == 0 {
+		q.stageStartTime = time.Now()
+	}
 	if err = r.Err(); err == nil {
 		err = q.admit(len(request))
 	}
@@ -105,6 +110,7 @@ func (q *keyRequest) reserveBytes(count int64) bool {
 }
 
 func (q *keyRequest) handleAppended(location record.Location, err error) {
+	q.endStage(stageAppendBody)
 	switch {
 	case errors.Is(err, extent.ErrStagingFull):
 		q.finish(nil, fmt.Errorf("%w: %v", catalog.ErrOverloaded, err))
@@ -140,6 +146,7 @@ func (q *keyRequest) collectEvidence(missing *statemachine.MissingSourceError) {
 		hadPassedGap := q.HasPassedGap()
 		isCurrent := (hadPassedGap || q.sourceRounds > 2) && q.set.group.ReadBarrier(q.set.ctx) == nil
 		_, _, err := q.evaluate(isCurrent)
+		q.endStage(stageDryRun)
 		if errors.Is(err, catalog.ErrNoReplica) { // what a failed store has prefetched must not reach the log
 			q.finish(nil, err)
 			return
@@ -161,6 +168,7 @@ func (q *keyRequest) readSources(missing *statemachine.MissingSourceError) error
 		return nil // the next evaluation sees the new state
 	}
 	server.sourceReads.Inc()
+	defer q.endStage(stageReadSource)
 	readSource := func(source clustermap.SetID, query []byte) ([]byte, error) {
 		return server.config.Client.ReadSource(q.set.ctx, source, query)
 	}
@@ -186,6 +194,7 @@ func (q *keyRequest) decide() {
 }
 
 func (q *keyRequest) handleApplied(result any, err error) {
+	q.endStage(stageCommit)
 	reply, err := statemachine.UnpackResult(result, err)
 	if len(q.data) > 0 && errors.Is(err, catalog.ErrInvalidLocation) {
 		q.set.server.config.Packer.Abandon(q.set.ID(), q.Location)
@@ -199,7 +208,9 @@ func (q *keyRequest) handleBarrier(err error) {
 		q.finish(nil, err)
 		return
 	}
+	q.endStage(stageBarrier)
 	reply, body, err := q.evaluate(true)
+	q.endStage(stageEvaluate)
 	if err != nil || len(body.Location) == 0 || !q.reserveBytes(body.Location.Size()) {
 		q.finishOrCollect(reply, err)
 		return

@@ -66,6 +66,7 @@ type Server struct {
 
 	refusedRequests prometheus.Counter
 	sourceReads     prometheus.Counter
+	stageSeconds    stageMetrics
 
 	mu   sync.RWMutex
 	sets map[clustermap.SetID]*Set
@@ -90,7 +91,9 @@ func NewServer(config ServerConfig) *Server {
 		sets:            map[clustermap.SetID]*Set{},
 		refusedRequests: catalog.NewCounter(config.Registerer, "refused_requests_total", "Key operations refused because of overload."),
 		sourceReads:     catalog.NewCounter(config.Registerer, "source_reads_total", "Reads of a slot's sources for key operations."),
+		stageSeconds:    newStageMetrics(config.Registerer),
 	}
+	s.registerDatabaseMetrics()
 	config.Packer.SetAfterBatch(func(id clustermap.SetID) {
 		if set := s.GetSet(id); set != nil {
 			set.group.EndBurst()

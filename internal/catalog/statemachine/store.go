@@ -288,3 +288,16 @@ func (r *reader) getJSON(key []byte, value any) {
 		r.check(codec.DecodeJSON(data, value))
 	}
 }
+
+// Statistics describes the database.
+type Statistics struct {
+	TableBytes, WrittenBytes, LevelCount int64
+	CacheMissCount                       int64 // of all stores that share the cache
+}
+
+// GetStatistics returns the current statistics.
+func (s *Store) GetStatistics() Statistics {
+	metrics := s.db.Metrics()
+	total := metrics.Total()
+	return Statistics{total.TablesSize, int64(total.TableBytesFlushed + total.TableBytesCompacted), int64(metrics.ReadAmp()), metrics.BlockCache.Misses}
+}
