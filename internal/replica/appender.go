@@ -76,6 +76,7 @@ func (a *appender) performWrite(write *logWrite) (err error) {
 		}
 		write.segment = a.writer.segment
 		a.group.host.metrics.writeSeconds.Observe(time.Since(start).Seconds())
+		a.group.logIfSlow("log write", start)
 	}
 	if len(write.released) > 0 {
 		return a.writer.releaseSegments(write.released, write.spareLimit)

@@ -89,6 +89,7 @@ func (a *applier) runTask(task applyTask) error {
 		return err
 	}
 	last := task.entries[len(task.entries)-1]
+	defer a.group.logIfSlow("apply", time.Now())
 	if err := a.group.config.StateMachine.Apply(a.commands, last.GetIndex()); err != nil {
 		return fmt.Errorf("apply entries up to index %d: %w", last.GetIndex(), err)
 	}

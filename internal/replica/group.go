@@ -93,6 +93,13 @@ func (g *Group) Fail(err error) {
 	g.cancel(err)
 }
 
+// logIfSlow leaves the cause of a latency spike in the log.
+func (g *Group) logIfSlow(step string, startTime time.Time) {
+	if duration := time.Since(startTime); duration > slowStepThreshold {
+		g.logger.Info("replica is slow", "step", step, "duration", duration, "leader", g.IsLeader())
+	}
+}
+
 func (g *Group) enqueueMessage(message *raftpb.Message, encodedBytes int) {
 	size := int64(encodedBytes) + 256
 	if g.queuedMessageBytes.Load() > maxQueuedMessageBytes {

@@ -13,8 +13,6 @@ import (
 const (
 	// readTimeout bounds a barrier whose request is lost or whose replica lags.
 	readTimeout = 3 * time.Second
-	// readersPerGoroutine spreads the callbacks of a large batch over several cores.
-	readersPerGoroutine = 64
 )
 
 // readerQueue holds the barriers for which no read index has been requested yet.
@@ -78,7 +76,7 @@ func (g *Group) ReadBarrier(ctx context.Context) error {
 }
 
 // ReadBarrierAsync is ReadBarrier with a callback, which is called exactly once.
-// The callbacks of a batch run in turn on goroutines of their own, so they may
+// The callbacks of a batch run on goroutines of their own, so they may
 // read the state machine. Close waits for them.
 func (g *Group) ReadBarrierAsync(done func(err error)) {
 	switch g.readers.push(done) {
@@ -86,21 +84,6 @@ func (g *Group) ReadBarrierAsync(done func(err error)) {
 		done(ErrNotLeader)
 	case 1:
 		g.events.wakeConsumer()
-	}
-}
-
-func (l *raftLoop) notifyReaders(callbacks []func(error), err error) {
-	for len(callbacks) > 0 {
-		chunk := callbacks[:min(len(callbacks), readersPerGoroutine)]
-		callbacks = callbacks[len(chunk):]
-		l.group.goroutines.Go(func() {
-			for _, done := range chunk {
-				done(err)
-			}
-			if afterReads := l.group.config.AfterReads; afterReads != nil {
-				afterReads()
-			}
-		})
 	}
 }
 

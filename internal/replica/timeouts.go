@@ -37,6 +37,8 @@ const (
 	writeStallTimeout = 800 * time.Millisecond
 	applyStallTimeout = 1500 * time.Millisecond
 	stallCooldown     = 20 * time.Second
+	// slowStepThreshold is ten times a sync on a hard disk.
+	slowStepThreshold = 250 * time.Millisecond
 	// transferTimeout bounds how long proposals are held back for a transfer.
 	transferTimeout = 500 * time.Millisecond
 )

@@ -15,7 +15,7 @@ import (
 	"github.com/poolstore/poolstore/internal/rpc/rpctest"
 )
 
-func TestReadsBehindABlockedOneAreRepeated(t *testing.T) {
+func TestBlockedReadIsRepeatedAndDelaysNoOther(t *testing.T) {
 	runWithFixture(t, 1, func(t *testing.T, f *fixture) {
 		f.putVersion("key", "body")
 		f.Network.SetConditions(rpctest.Conditions{Delay: 10 * time.Millisecond})
@@ -23,15 +23,20 @@ func TestReadsBehindABlockedOneAreRepeated(t *testing.T) {
 		f.WaitForLeader(1).Server.BlockEvaluations(t.Context(), 2)
 		startTime := time.Now()
 		var readers sync.WaitGroup
+		var slowCount atomic.Int64
 		for range 8 {
 			readers.Go(func() {
 				_, err := f.getVersion("key", catalog.Selector{})
 				assert.NoError(t, err)
+				if time.Since(startTime) > 200*time.Millisecond {
+					slowCount.Add(1)
+				}
 			})
 			time.Sleep(time.Millisecond)
 		}
 		readers.Wait()
 		require.InDelta(t, 3.5, time.Since(startTime).Seconds(), 1)
+		require.EqualValues(t, 1, slowCount.Load())
 	})
 }
 

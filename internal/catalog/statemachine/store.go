@@ -138,7 +138,10 @@ func newPebbleOptions(fs vfs.FS, cache *pebble.Cache, logger pebbleLogger) *pebb
 		CompactionConcurrencyRange:  func() (int, int) { return 1, 3 },
 		EventListener: &pebble.EventListener{
 			BackgroundError: logger.handleBackgroundError,
-			DataCorruption:  func(info pebble.DataCorruptionInfo) { logger.fail(info.Details) },
+			WriteStallBegin: func(info pebble.WriteStallBeginInfo) {
+				logger.logger.Info("catalog writes wait for the database", "reason", info.Reason)
+			},
+			DataCorruption: func(info pebble.DataCorruptionInfo) { logger.fail(info.Details) },
 		},
 	}
 	options.TargetFileSizes[0] = 8 << 20

@@ -1,0 +1,50 @@
+package replica
+
+import (
+	"slices"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// readersPerGoroutine spreads the callbacks of a large batch over several cores.
+	readersPerGoroutine = 64
+	// blockedReaderDelay exceeds the time of readersPerGoroutine lookups that miss the block cache on an SSD.
+	blockedReaderDelay = 20 * time.Millisecond
+)
+
+// callbackRun runs barrier callbacks in turn. A callback reads the state machine, so it can wait for the
+// disk for any time. The others must not wait with it: after each blockedReaderDelay, one more goroutine joins.
+type callbackRun struct {
+	group     *Group
+	callbacks []func(error)
+	err       error
+	nextIndex atomic.Int64
+}
+
+func (l *raftLoop) notifyReaders(callbacks []func(error), err error) {
+	for chunk := range slices.Chunk(callbacks, readersPerGoroutine) {
+		l.group.goroutines.Go((&callbackRun{group: l.group, callbacks: chunk, err: err}).runRemaining)
+	}
+}
+
+func (r *callbackRun) runRemaining() {
+	if len(r.callbacks) > 1 && r.nextIndex.Load() < int64(len(r.callbacks)) {
+		r.group.goroutines.Add(1)
+		helper := time.AfterFunc(blockedReaderDelay, func() {
+			defer r.group.goroutines.Done()
+			r.runRemaining()
+		})
+		defer func() {
+			if helper.Stop() {
+				r.group.goroutines.Done()
+			}
+		}()
+	}
+	for index := r.nextIndex.Add(1) - 1; index < int64(len(r.callbacks)); index = r.nextIndex.Add(1) - 1 {
+		r.callbacks[index](r.err)
+	}
+	if afterReads := r.group.config.AfterReads; afterReads != nil {
+		afterReads()
+	}
+}
