@@ -77,6 +77,9 @@ type GroupConfig struct {
 	// AfterReads, if set, runs after each run of ReadBarrierAsync callbacks, on their
 	// goroutine, so that they can batch further work. It must not block.
 	AfterReads func()
+	// GetRequestShare, if set, returns the share of the cluster's requests that this group
+	// serves, for wait.Pacer.SetShare. It must not block.
+	GetRequestShare func() float64
 	// GetSpace, if set, returns the space of the replica's filesystem. From reserve.LevelFull on,
 	// the replica keeps a short log and avoids the leadership. It must not block.
 	GetSpace func() reserve.Space

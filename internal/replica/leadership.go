@@ -114,6 +114,9 @@ func (l *raftLoop) advanceLeadership() time.Time {
 	l.advanceTransfer()
 	if isTickDue {
 		s.nextTickTime = l.now.Add(heartbeatInterval)
+		if getShare := l.group.config.GetRequestShare; getShare != nil {
+			l.pacing.requestShare = getShare()
+		}
 		l.publishVoterSpace()
 		l.checkQuorum()
 		l.raft.Tick()

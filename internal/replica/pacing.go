@@ -24,6 +24,7 @@ const (
 type pacing struct {
 	entries         wait.Pacer // zero unless the replica leads
 	reads           wait.Pacer
+	requestShare    float64
 	followsBursts   bool // the last entry followed a call of Group.EndBurst
 	entryBatchCount int  // batches of reads that entries have confirmed since heartbeats last did
 }
@@ -32,6 +33,7 @@ type pacing struct {
 func (p *pacing) endLeadership() { p.entries, p.followsBursts = wait.Pacer{}, false }
 
 func (p *pacing) recordEntry(now time.Time, commandCount int, followsBurst bool) {
+	p.entries.SetShare(p.requestShare)
 	p.entries.RecordBatch(now, commandCount)
 	p.followsBursts = followsBurst
 }
@@ -53,6 +55,11 @@ func (p *pacing) getEntryDueTime(now time.Time, hasBurstEnded, isCommitPending b
 }
 
 func (p *pacing) recordReadRound(now time.Time, readCount int) {
+	if p.entries.IsLoaded() {
+		p.reads.SetShare(0) // the writers alone are many
+	} else {
+		p.reads.SetShare(p.requestShare)
+	}
 	p.reads.RecordBatch(now, readCount)
 	p.entryBatchCount = 0
 }

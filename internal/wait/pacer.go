@@ -7,6 +7,10 @@ const (
 	// reaches its full interval at fullyPacedBatchSize. A sequential client is never delayed.
 	minPacedBatchSize   = 1.5
 	fullyPacedBatchSize = 5
+	// A few clients that each wait for their reply are limited by latency, and cannot use the CPU time that
+	// pacing saves. So pacing also needs minPacedClientCount requests in one round of the whole cluster.
+	minPacedClientCount   = 16
+	fullyPacedClientCount = 32
 	// The full interval is roundsPerInterval uncontended rounds, and at most maxPacingInterval.
 	roundsPerInterval = 4
 	maxPacingInterval = 15 * time.Millisecond
@@ -21,19 +25,30 @@ const (
 // and wake-ups. The duration of an uncontended round stands for their cost, which
 // differs tenfold between networks. The zero value is ready.
 type Pacer struct {
-	lastTime      time.Time
-	meanBatchSize float64
-	meanFill      float64       // 0 for batches up to mediumBatchSize, and 1 from largeBatchSize
-	baseRound     time.Duration // follows the shortest rounds
-	meanRound     time.Duration
+	lastTime        time.Time
+	share           float64 // see SetShare
+	meanBatchSize   float64
+	meanClientCount float64       // the batch size, scaled to the cluster
+	meanFill        float64       // 0 for batches up to mediumBatchSize, and 1 from largeBatchSize
+	baseRound       time.Duration // follows the shortest rounds
+	meanRound       time.Duration
 }
+
+// SetShare sets the share of the cluster's requests that this pacer sees. Zero, the initial
+// value, means that the cluster has many clients whatever the size of the batches.
+func (p *Pacer) SetShare(share float64) { p.share = share }
 
 // RecordBatch records the start of a batch.
 func (p *Pacer) RecordBatch(now time.Time, requestCount int) {
 	p.lastTime = now
 	p.meanBatchSize += (float64(min(requestCount, 2*fullyPacedBatchSize)) - p.meanBatchSize) / 8
-	fill := float64(requestCount-mediumBatchSize) / (largeBatchSize - mediumBatchSize)
-	p.meanFill += (min(max(fill, 0), 1) - p.meanFill) / 8
+	clientCount := float64(2 * fullyPacedClientCount)
+	if p.share > 0 {
+		clientCount = min(clientCount, float64(requestCount)/p.share)
+	}
+	p.meanClientCount += (clientCount - p.meanClientCount) / 8
+	fill := computeRamp(float64(requestCount), mediumBatchSize, largeBatchSize)
+	p.meanFill += (fill - p.meanFill) / 8
 }
 
 // RecordRound records how long a batch took to be acknowledged.
@@ -55,7 +70,16 @@ func (p *Pacer) GetHedgeDelay() time.Duration { return 2 * p.meanRound }
 func (p *Pacer) GetLastTime() time.Time { return p.lastTime }
 
 // IsLoaded reports whether batches are paced at the full interval.
-func (p *Pacer) IsLoaded() bool { return p.meanBatchSize >= fullyPacedBatchSize }
+func (p *Pacer) IsLoaded() bool { return p.getLoad() == 1 }
+
+// getLoad returns the share of the full interval that applies.
+func (p *Pacer) getLoad() float64 {
+	return min(computeRamp(p.meanBatchSize, minPacedBatchSize, fullyPacedBatchSize),
+		computeRamp(p.meanClientCount, minPacedClientCount, fullyPacedClientCount))
+}
+
+// computeRamp rises from 0 at low to 1 at high.
+func computeRamp(value, low, high float64) float64 { return min(max((value-low)/(high-low), 0), 1) }
 
 // GetLoadInterval returns the interval that the size of recent batches justifies. Many clients
 // then wait at once, and the CPU time that fewer rounds save shortens their other delays.
@@ -69,6 +93,5 @@ func (p *Pacer) GetLoadInterval(now time.Time) time.Duration {
 // GetNextTime returns the earliest time for the next batch. The full interval is at least minFullInterval.
 func (p *Pacer) GetNextTime(minFullInterval time.Duration) time.Time {
 	fullInterval := max(minFullInterval, min(roundsPerInterval*p.baseRound, maxPacingInterval))
-	load := (p.meanBatchSize - minPacedBatchSize) / (fullyPacedBatchSize - minPacedBatchSize)
-	return p.lastTime.Add(time.Duration(float64(fullInterval) * min(max(load, 0), 1)))
+	return p.lastTime.Add(time.Duration(float64(fullInterval) * p.getLoad()))
 }

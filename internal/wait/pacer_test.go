@@ -18,3 +18,20 @@ func TestIntervalGrowsWithTheBatchSize(t *testing.T) {
 		require.Zero(t, pacer.GetLoadInterval(now.Add(time.Second)), "the load has ended")
 	}
 }
+
+func TestFewClientsAreNotPaced(t *testing.T) {
+	for _, test := range []struct {
+		batchSize int
+		share     float64
+		isPaced   bool
+	}{{16, 1, false}, {5, 1.0 / 3, false}, {40, 1, true}, {6, 1.0 / 28, true}, {1, 1.0 / 100, false}} {
+		var pacer Pacer
+		pacer.SetShare(test.share)
+		now := time.Now()
+		for range 200 {
+			pacer.RecordBatch(now, test.batchSize)
+		}
+		require.Equal(t, test.isPaced, pacer.GetNextTime(time.Millisecond).After(now), "%+v", test)
+		require.Equal(t, test.isPaced, pacer.IsLoaded())
+	}
+}

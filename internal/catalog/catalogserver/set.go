@@ -88,6 +88,7 @@ func (s *Server) OpenSet(config SetConfig) (*Set, error) {
 		MayBootstrap:       config.MayBootstrap,
 		GetWitnessedCommit: config.GetWitnessedCommit,
 		LogBytes:           config.LogBytes,
+		GetRequestShare:    func() float64 { return catalog.SlotTable(set.GetSlotStates()).ComputeShare(catalog.SlotOwned) },
 		GetSpace:           held.GetSpace,
 		AfterReads:         set.startBodyReads,
 		Lead: func(ctx context.Context) {
