@@ -29,8 +29,12 @@ func (c *PeerClient) StorePlaceholder(ctx context.Context, set clustermap.SetID,
 }
 
 // ReadSource sends a query for a key's records to any replica of a source that has applied the seal.
-func (c *PeerClient) ReadSource(ctx context.Context, source clustermap.SetID, query []byte) ([]byte, error) {
-	return c.callAnyReplica(ctx, source, rpc.ClassInteractive, catalog.OpReadSource, query)
+func (c *PeerClient) ReadSource(ctx context.Context, source clustermap.SetID, query []byte) (catalog.SourceReply, error) {
+	reply, err := c.callAnyReplica(ctx, source, rpc.ClassInteractive, catalog.OpReadSource, query)
+	if err != nil {
+		return catalog.SourceReply{}, err
+	}
+	return catalog.DecodeSourceReply(reply)
 }
 
 // DropSource removes the fence's source from the source list of its slots at their owner.

@@ -26,7 +26,7 @@ type bodyReadQueue struct {
 	bySet map[clustermap.SetID][]bodyRead
 }
 
-// queueBodyRead must be called by a read barrier's callback.
+// queueBodyRead must be followed by startBodyReads, as a read barrier's callback is.
 func (s *Set) queueBodyRead(bodySet clustermap.SetID, read bodyRead) {
 	if read.location.Size() > maxBatchedBodyBytes {
 		go s.readBodies(bodySet, []bodyRead{read})

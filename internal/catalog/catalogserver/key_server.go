@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/poolstore/poolstore/internal/catalog"
@@ -29,7 +30,7 @@ const (
 // after another as callbacks, so it needs a goroutine only to read sources or a body.
 //
 //	write: append the body -> [dry run <-> read sources] -> propose
-//	read:  [dry run <-> read sources] -> read barrier -> evaluate -> read the body
+//	read:  read barrier, beside [dry run <-> read sources] -> evaluate -> read the body
 //
 // A dry run discovers which source records the operation needs, and prefetches the
 // owner's. If the final evaluation needs more, the request returns to reading sources.
@@ -44,6 +45,11 @@ type keyRequest struct {
 	admittedBytes  int64
 	sourceRounds   int
 	stageStartTime time.Time // zero unless the request is sampled
+
+	// isOverlapped means that an early barrier has started and that it covers all source reads so far.
+	isOverlapped      bool
+	hasOneBranchEnded atomic.Bool // the early barrier, or the source reads
+	earlyBarrierErr   error
 }
 
 func (s *Server) handleKeyOperation(_ clustermap.NodeID, request []byte, respond func([]byte, error)) {
@@ -125,11 +131,14 @@ func (q *keyRequest) handleAppended(location record.Location, err error) {
 }
 
 func (q *keyRequest) start() {
-	if q.set.store.NeedsDryRun(&q.KeyOperation, q.oldestEpoch) {
-		go q.collectEvidence(nil)
-	} else {
+	if !q.set.store.NeedsDryRun(&q.KeyOperation, q.oldestEpoch) {
 		q.decide()
+		return
 	}
+	if q.kind == statemachine.KindKeyRead {
+		q.startEarlyBarrier()
+	}
+	go q.collectEvidence(nil)
 }
 
 // collectEvidence reads missing, if it is not nil, and then whatever dry runs ask for.
@@ -159,31 +168,16 @@ func (q *keyRequest) collectEvidence(missing *statemachine.MissingSourceError) {
 	}
 }
 
-func (q *keyRequest) readSources(missing *statemachine.MissingSourceError) error {
-	server, slot := q.set.server, q.set.store.GetSlotState(q.Header.Slot)
-	if q.sourceRounds++; q.sourceRounds > maxSourceRounds {
-		return fmt.Errorf("%w: key %q needs more than %d source reads", catalog.ErrUnavailable, q.Header.Key, maxSourceRounds)
-	}
-	if slot.Status != catalog.SlotOwned || len(slot.Sources) == 0 {
-		return nil // the next evaluation sees the new state
-	}
-	server.sourceReads.Inc()
-	defer q.endStage(stageReadSource)
-	readSource := func(source clustermap.SetID, query []byte) ([]byte, error) {
-		return server.config.Client.ReadSource(q.set.ctx, source, query)
-	}
-	if err := q.FetchEvidence(slot, missing, readSource); err != nil {
-		return fmt.Errorf("%w: %v", catalog.ErrUnavailable, err)
-	}
-	return nil
-}
-
 func (q *keyRequest) evaluate(isCurrent bool) (reply []byte, attachedBody catalog.Body, err error) {
 	return q.set.store.Evaluate(&q.KeyOperation, q.set.server.config.Now().UnixNano(), isCurrent)
 }
 
 // decide starts the step that linearizes the operation: a read barrier or a proposal.
 func (q *keyRequest) decide() {
+	if q.isOverlapped {
+		q.joinEarlyBarrier()
+		return
+	}
 	if q.kind == statemachine.KindKeyRead {
 		q.set.group.ReadBarrierAsync(q.handleBarrier)
 		return

@@ -49,6 +49,8 @@ type Set struct {
 	nonces    nonceFilter
 	bodyReads bodyReadQueue
 
+	sourcePositions sync.Map // of *sourcePositions by clustermap.SetID
+
 	walkObserver atomic.Pointer[WalkObserver]
 
 	ctx        context.Context // ends when Close begins

@@ -3,7 +3,6 @@ package catalogserver_test
 import (
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"testing"
 	"time"
 
@@ -13,7 +12,6 @@ import (
 	"github.com/poolstore/poolstore/internal/catalog/catalogtest"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/drive"
-	"github.com/poolstore/poolstore/internal/record"
 	"github.com/poolstore/poolstore/internal/reserve"
 )
 
@@ -56,14 +54,7 @@ func TestFullSetRefusesImportsAndLetsItsRecordsMoveAway(t *testing.T) {
 
 		f.HandOff(catalogtest.GetAllSlots(), 2)
 		f.SetRun(1)
-		slot, _ := f.client.GetOwner(testBucket, "key")
-		slots := clustermap.SlotRange{First: slot, Last: slot}
-		fence := catalog.Fence{Run: 1, Source: clustermap.Source{Set: 1, SealEpoch: 2}, Target: 2, Slots: slots}
-		var entries []catalog.WalkEntry
-		require.NoError(t, f.WaitForLeader(1).Set.ScanRecords(slots, nil, func(key record.Key, value record.Value) bool {
-			entries = append(entries, catalog.WalkEntry{Key: slices.Clone(key), Value: value.Clone()})
-			return true
-		}))
+		fence, entries := f.listWalkEntries("key")
 		_, err = f.client.Import(t.Context(), fence, entries)
 		require.ErrorIs(t, err, catalog.ErrFull)
 

@@ -152,11 +152,13 @@ func (a *applyContext) set(key, value []byte) {
 
 func (a *applyContext) delete(key []byte) {
 	a.writes.recordWrite(key, a.position)
+	a.logRemoval(key, key)
 	a.check(a.batch.Delete(key, nil))
 }
 
 func (a *applyContext) deleteRange(lower, upper []byte) {
 	a.writes.anyKey = a.position
+	a.logRemoval(lower, upper)
 	a.check(a.batch.DeleteRange(lower, upper, nil))
 }
 

@@ -129,8 +129,8 @@ func readSourcePage(r *codec.Reader, set clustermap.SetID) sourcePage {
 	return page
 }
 
-// FetchEvidence reads what is missing from every source of a slot and keeps it for later
-// evaluations. read sends a query to a replica of a source.
+// FetchEvidence reads what is missing from every source of a slot and keeps it for later evaluations.
+// read appends a safe position to query and sends it to a replica of source. It returns SourceReply.Page.
 func (q *KeyOperation) FetchEvidence(
 	state *catalog.SlotState, missing *MissingSourceError, read func(source clustermap.SetID, query []byte) ([]byte, error),
 ) error {
@@ -200,18 +200,25 @@ func serveReadSource(s *Store, payload []byte) (reply []byte, err error) {
 	r := codec.NewReader(payload)
 	slot, sealEpoch := clustermap.Slot(r.Uint16()), clustermap.Epoch(r.Uvarint())
 	query := MissingSourceError{r.Bytes(), r.Bytes(), int(r.Size()), r.Bool()}
+	safePosition := r.Uvarint()
 	if err := r.Finish(); err != nil {
 		return nil, err
 	}
 	err = s.readView(func(view *reader) error {
-		if view.state.Slots.GetState(slot).Epoch < sealEpoch {
+		epoch := view.state.Slots.GetState(slot).Epoch
+		if epoch < sealEpoch {
 			return catalog.ErrReplicaBehind
 		}
+		if query.isNullLookup {
+			query.upper = record.GetPrefixEnd(query.lower)
+		}
+		isCovered := epoch == sealEpoch && !s.removals.mayHaveRemoved(safePosition, query.lower, query.upper)
 		if query.isNullLookup {
 			query.lower = record.AppendKeySequence(query.lower, view.getNullSequence(query.lower))
 			query.upper = record.GetSuccessor(query.lower)
 		}
-		reply = view.encodeSourcePage(query.lower, query.upper, query.limit)
+		page := view.encodeSourcePage(query.lower, query.upper, query.limit)
+		reply = catalog.SourceReply{Page: page, Position: s.position.Load(), IsCovered: isCovered}.Encode()
 		return nil
 	})
 	return reply, err

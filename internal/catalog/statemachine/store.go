@@ -52,6 +52,7 @@ type Store struct {
 
 	reportedIndex atomic.Uint64 // the last result of Flush
 	readerGaps    gapCache
+	removals      removalLog
 	results       resultIndex
 
 	scrubRequests     chan struct{}
@@ -199,6 +200,7 @@ func (s *Store) load() error {
 		return err
 	}
 	s.readerGaps.clear()
+	s.removals.reset(loaded.position)
 	s.appliedIndex.Store(loaded.appliedIndex)
 	s.position.Store(loaded.position)
 	s.formatVersion.Store(uint32(loaded.formatVersion))
