@@ -1,11 +1,8 @@
 package node
 
 import (
-	"context"
 	"fmt"
-	"time"
 
-	"github.com/poolstore/poolstore/internal/catalog/catalogserver"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/drive"
 	"github.com/poolstore/poolstore/internal/fault"
@@ -25,22 +22,6 @@ func (d *localDrive) describeCatalogLocation() string {
 
 func (d *localDrive) setCatalogReport(kind fault.Kind, set clustermap.SetID, cause, remedy string) {
 	d.node.faults.SetReport(fault.Report{Kind: kind, Subject: d.Path, Set: uint32(set), Cause: cause, Remedy: remedy})
-}
-
-// reportWhileRunning keeps the replica's faults current until it stops or ctx ends.
-func (d *localDrive) reportWhileRunning(ctx context.Context, set *catalogserver.Set) {
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-set.Group().Done():
-			return
-		case <-time.After(replicaReportInterval):
-		}
-		d.node.faults.ClearReport(fault.KindCatalogStopped, d.Path)
-		d.node.faults.ClearReport(fault.KindCatalogDirectoryFailed, d.Path)
-		d.reportCatalogSpace(set.ID(), set.GetLocalSpace().Level)
-	}
 }
 
 func (d *localDrive) reportCatalogSpace(set clustermap.SetID, level reserve.Level) {

@@ -4,14 +4,17 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/catalog/catalogserver"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/drive"
 	"github.com/poolstore/poolstore/internal/fault"
+	"github.com/poolstore/poolstore/internal/replica"
 	"github.com/poolstore/poolstore/internal/wait"
 )
 
@@ -29,6 +32,8 @@ const (
 	// replicaReportInterval is the time between two updates of a replica's faults. A replica
 	// that has run for that long has replayed its log, and no longer counts as stopped.
 	replicaReportInterval = 2 * time.Second
+	// obsoleteReplicaDelay lets this node learn of a map that gives it the vote back.
+	obsoleteReplicaDelay = time.Minute
 )
 
 // catalogLocation is the directory of one replica's log and database.
@@ -51,6 +56,10 @@ func (d *localDrive) superviseReplica(ctx context.Context, opened *drive.Drive, 
 		if ctx.Err() != nil {
 			return
 		}
+		if err == nil { // the replica is obsolete
+			d.discardReplica(ctx, assigned.Set, location, "an obsolete")
+			continue
+		}
 		d.logger.Error("catalog replica stopped", "set", assigned.Set, "error", err)
 		if drive.IsDeviceError(err) {
 			d.failForDeviceError(opened, err)
@@ -58,7 +67,7 @@ func (d *localDrive) superviseReplica(ctx context.Context, opened *drive.Drive, 
 		}
 		d.reportStoppedReplica(assigned.Set, err)
 		if errors.Is(err, drive.ErrCorrupt) || pebble.IsCorruptionError(err) {
-			d.discardReplica(ctx, assigned.Set, location)
+			d.discardReplica(ctx, assigned.Set, location, "a corrupt")
 		}
 		if time.Since(start) > maxReopenDelay {
 			backoff.Reset()
@@ -69,6 +78,7 @@ func (d *localDrive) superviseReplica(ctx context.Context, opened *drive.Drive, 
 	}
 }
 
+// runReplica returns nil if ctx has ended or the replica is obsolete.
 func (d *localDrive) runReplica(ctx context.Context, opened *drive.Drive, assigned clustermap.Drive, location catalogLocation) error {
 	if opened.VerifyIdentity(); opened.Err() != nil { // a blank replacement is not this drive
 		return opened.Err()
@@ -90,11 +100,32 @@ func (d *localDrive) runReplica(ctx context.Context, opened *drive.Drive, assign
 	}
 	d.replica.Store(set)
 	defer d.replica.Store(nil)
-	d.reportWhileRunning(ctx, set)
+	d.watchReplica(ctx, set, assigned.Node)
 	if err := set.Close(); err != nil {
 		d.logger.Warn("cannot close the catalog replica", "set", assigned.Set, "error", err)
 	}
 	return set.Group().Err()
+}
+
+// watchReplica keeps the replica's faults current. It returns when ctx ends, the replica stops, or the
+// replica is obsolete: its vote has moved to another member, and the set's leader has confirmed that.
+func (d *localDrive) watchReplica(ctx context.Context, set *catalogserver.Set, node clustermap.NodeID) {
+	for neededTime := time.Now(); time.Since(neededTime) < obsoleteReplicaDelay; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-set.Group().Done():
+			return
+		case <-time.After(replicaReportInterval):
+		}
+		d.node.faults.ClearReport(fault.KindCatalogStopped, d.Path)
+		d.node.faults.ClearReport(fault.KindCatalogDirectoryFailed, d.Path)
+		d.reportCatalogSpace(set.ID(), set.GetLocalSpace().Level)
+		status, voters := set.Group().GetStatus(), catalog.GetVoters(d.node.agent.GetMap(), set.ID())
+		if status.Role != replica.RoleIdle || status.AppliedIndex == 0 || len(voters) == 0 || slices.Contains(voters, node) {
+			neededTime = time.Now()
+		}
+	}
 }
 
 // prepareDirectory reports whether the location holds the drive's first catalog.
@@ -113,13 +144,13 @@ func (l catalogLocation) prepareDirectory(opened *drive.Drive) (isFirst bool, er
 	return err == nil, nil
 }
 
-// discardReplica deletes a corrupt replica, which then rejoins empty. It does so
+// discardReplica deletes a corrupt or obsolete replica, which then rejoins empty. It does so
 // only if the set has a quorum without this replica.
-func (d *localDrive) discardReplica(ctx context.Context, set clustermap.SetID, location catalogLocation) {
+func (d *localDrive) discardReplica(ctx context.Context, set clustermap.SetID, location catalogLocation, description string) {
 	ctx, cancel := context.WithTimeout(ctx, maxReopenDelay)
 	defer cancel()
 	if _, err := d.node.services.Load().Catalog.GetSummary(ctx, set); err != nil {
-		d.logger.Error("keeping a corrupt catalog replica, because its set has no quorum", "set", set, "error", err)
+		d.logger.Error("keeping "+description+" catalog replica, because its set has no quorum", "set", set, "error", err)
 		return
 	}
 	// The rename makes the deletion atomic, so a crash cannot leave half a replica.
@@ -129,8 +160,8 @@ func (d *localDrive) discardReplica(ctx context.Context, set clustermap.SetID, l
 		err = filesystem.RemoveAll(discarded)
 	}
 	if err != nil {
-		d.logger.Error("cannot delete a corrupt catalog replica", "set", set, "error", err)
+		d.logger.Error("cannot delete "+description+" catalog replica", "set", set, "error", err)
 		return
 	}
-	d.logger.Warn("deleted a corrupt catalog replica; it will be copied from the set's leader", "set", set)
+	d.logger.Warn("deleted "+description+" catalog replica; a voter copies a new one from the set's leader", "set", set)
 }

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -103,6 +104,15 @@ func NewServer(config ServerConfig) *Server {
 	config.Transport.HandleAsync(catalog.MethodKeyOperation, s.handleKeyOperation)
 	config.Transport.Handle(catalog.MethodGetLeader, s.handleGetLeader)
 	return s
+}
+
+// getStoreResources gives all replicas together an eighth of the limit of open files.
+// Clients take half of it and shards a quarter, and peers need the rest.
+func (s *Server) getStoreResources() statemachine.Resources {
+	var limit syscall.Rlimit
+	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) // cannot fail with these arguments
+	const maxOpenFiles = 4096                            // more tables than a catalog of 100 GB has
+	return statemachine.Resources{Cache: s.cache, MaxOpenFiles: int(min(limit.Cur/8/uint64(max(1, s.config.DriveCount)), maxOpenFiles))}
 }
 
 // GetSet returns the local replica of a set, or nil.

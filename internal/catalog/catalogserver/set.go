@@ -71,7 +71,7 @@ func (s *Server) OpenSet(config SetConfig) (*Set, error) {
 	}
 	set := &Set{server: s, reserve: held, logger: s.config.Logger.With("set", config.ID), requests: wait.NewGate()}
 	fs, directory := config.FS.GetPebbleFS(directory)
-	if set.store, err = statemachine.Open(config.ID, fs, directory, s.cache, set.logger); err != nil {
+	if set.store, err = statemachine.Open(config.ID, fs, directory, s.getStoreResources(), set.logger); err != nil {
 		return nil, err
 	}
 	if err := held.Refill(set.store.GetSpaceDemand()); err != nil {

@@ -92,14 +92,21 @@ func decodeProgress(data []byte) (progress, error) {
 	return p, r.Finish()
 }
 
+// Resources is a store's part of what its node has.
+type Resources struct {
+	Cache        *pebble.Cache
+	MaxOpenFiles int // zero selects Pebble's 1,000
+}
+
 // Open opens or creates the database of set in directory.
-func Open(set clustermap.SetID, fs vfs.FS, directory string, cache *pebble.Cache, logger *slog.Logger) (*Store, error) {
+func Open(set clustermap.SetID, fs vfs.FS, directory string, resources Resources, logger *slog.Logger) (*Store, error) {
 	s := &Store{set: set, directory: directory, readers: wait.NewGate(), results: newResultIndex()}
 	s.health, s.fail = context.WithCancelCause(context.Background())
 	s.stateChanged.Store(new(make(chan struct{})))
 	s.scrubRequests, s.corruptReports = make(chan struct{}, 1), make(chan CorruptReport, maxCorruptReports)
 	s.compactions = newCompactionPause()
-	s.options = newPebbleOptions(failStopFS{fs, s}, cache, pebbleLogger{logger, s.fail})
+	s.options = newPebbleOptions(failStopFS{fs, s}, resources.Cache, pebbleLogger{logger, s.fail})
+	s.options.MaxOpenFiles = resources.MaxOpenFiles
 	if usage, err := fs.GetDiskUsage(directory); err == nil {
 		fitToFilesystem(s.options, int64(usage.TotalBytes))
 	}

@@ -35,7 +35,7 @@ func openTestStore(t testing.TB, fs *drivetest.FS) *testStore {
 	pebbleFS, directory := fs.GetPebbleFS("db")
 	cache := pebble.NewCache(testCacheBytes)
 	defer cache.Unref()
-	opened, err := Open(1, pebbleFS, directory, cache, slog.New(slog.DiscardHandler))
+	opened, err := Open(1, pebbleFS, directory, Resources{Cache: cache}, slog.New(slog.DiscardHandler))
 	require.NoError(t, err)
 	t.Cleanup(func() {
 		if err := opened.Close(); opened.health.Err() == nil {
