@@ -78,7 +78,7 @@ func (p *setPacker) queueRequest(request *appendRequest) {
 func (p *setPacker) run() {
 	view := p.set.client.config.View
 	mapChanged, closing := view.Changed(), p.closing
-	p.groupWidth = chooseSlotGroupWidth(view.GetMap(), p.set.id)
+	p.adoptMap(view.GetMap())
 	var maintenance, batchDue <-chan time.Time
 	for closing != nil || p.taskCount > 0 {
 		if maintenance == nil && len(p.open)+len(p.pending) > 0 {
@@ -97,7 +97,7 @@ func (p *setPacker) run() {
 			p.retireExtents()
 		case <-mapChanged:
 			mapChanged = view.Changed()
-			p.groupWidth = chooseSlotGroupWidth(view.GetMap(), p.set.id)
+			p.adoptMap(view.GetMap())
 			p.retireExtents()
 		case <-closing:
 			closing = nil
@@ -112,6 +112,12 @@ func (p *setPacker) run() {
 			batchDue = time.After(delay)
 		}
 	}
+}
+
+func (p *setPacker) adoptMap(clusterMap *clustermap.Map) {
+	p.groupWidth = chooseSlotGroupWidth(clusterMap, p.set.id)
+	ownedCount := countOwnedSlots(clusterMap, p.set.id, clustermap.SlotRange{Last: clustermap.SlotCount - 1})
+	p.pacer.SetShare(float64(ownedCount) / clustermap.SlotCount)
 }
 
 // startTask runs task in the background, and then the function that it returns on the packer's goroutine.
