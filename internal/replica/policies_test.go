@@ -22,7 +22,7 @@ func newLoadedPacing(commandCount int, round time.Duration) *pacing {
 }
 
 func TestEntryDueTime(t *testing.T) {
-	const round = 2 * time.Millisecond
+	const round = 4 * time.Millisecond
 	for name, test := range map[string]struct {
 		commandCount                   int
 		hasBurstEnded, isCommitPending bool
@@ -30,8 +30,8 @@ func TestEntryDueTime(t *testing.T) {
 	}{
 		"a sequential client":   {1, false, false, 0},
 		"behind a commit":       {1, false, true, pipelineDelay},
-		"under load":            {100, false, false, 4 * round},
-		"at the end of a burst": {100, true, false, 2 * round},
+		"under load":            {100, false, false, 2 * round},
+		"at the end of a burst": {100, true, false, round},
 	} {
 		dueTime := newLoadedPacing(test.commandCount, round).getEntryDueTime(testTime, test.hasBurstEnded, test.isCommitPending)
 		require.InDelta(t, test.expected, dueTime.Sub(testTime), float64(time.Microsecond), name)

@@ -12,7 +12,8 @@ const (
 	minPacedClientCount   = 16
 	fullyPacedClientCount = 32
 	// The full interval is roundsPerInterval uncontended rounds, and at most maxPacingInterval.
-	roundsPerInterval = 4
+	// With 4 rounds, p99 was a quarter higher on machines with CPU time to spare, and with 1 on saturated ones.
+	roundsPerInterval = 2
 	maxPacingInterval = 15 * time.Millisecond
 	// Batches of largeBatchSize requests are largeBatchInterval apart on any network.
 	// That interval starts to grow at mediumBatchSize, so it does not slow a few concurrent clients.

@@ -65,16 +65,12 @@ func TestDeposedLeaderDoesNotMissAVersionThatMovesAfterItsBarrier(t *testing.T) 
 			return err
 		}
 		require.NoError(t, getVersion())
-		setDelay := func(delay time.Duration, nodes ...clustermap.NodeID) {
-			for _, id := range nodes {
-				f.Network.SetLinkConditions(rpctest.GetAddress(deposed.ID), rpctest.GetAddress(id), rpctest.Conditions{Delay: delay})
-			}
+		for id := range clustermap.NodeID(catalogtest.SetSize) {
+			f.Network.SetLinkConditions(rpctest.GetAddress(deposed.ID), rpctest.GetAddress(id+1), rpctest.Conditions{Delay: 3 * time.Second})
 		}
-		setDelay(2*time.Second, 1, 2, 3)
 		result := make(chan error)
 		go func() { result <- getVersion() }()
 		time.Sleep(10 * time.Millisecond)
-		setDelay(0, 1, 2, 3) // for the replies
 		f.Network.Partition([]string{rpctest.GetAddress(deposed.ID)}, []string{rpctest.GetAddress(5), rpctest.GetAddress(6)})
 		f.moveKey("key")
 		require.ErrorIs(t, <-result, catalog.ErrUnavailable)
