@@ -16,6 +16,7 @@ test-race:
 # Needs aws, rclone, mc and a python3 with boto3 on PATH.
 test-clients:
 	CGO_ENABLED=0 go test -tags clients -count 1 -timeout 30m ./test/clients
+	CGO_ENABLED=0 go test -tags clients -count 1 ./test/features -run MinIO
 
 # Simulates SEEDS seeds, each in a single-threaded process, which is cheaper than threads.
 FIRST_SEED ?= 1

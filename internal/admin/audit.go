@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"net/http"
+	"net/url"
 	"time"
 
 	"github.com/poolstore/poolstore/internal/audit"
@@ -28,6 +29,10 @@ type auditedArguments struct {
 		Buckets, Prefixes []string  `json:",omitempty"`
 		ExpiryTime        time.Time `json:",omitzero"`
 	} `json:"key,omitzero"`
+	Source struct {
+		Bucket string       `json:"bucket"`
+		URLs   []auditedURL `json:"urls"`
+	} `json:"source,omitzero"`
 	Tier     struct{ Name, Bucket, Prefix string } `json:"tier,omitzero"`
 	Throttle clustermap.Throttle                   `json:"throttle,omitzero"`
 }
@@ -38,6 +43,18 @@ type auditedPermission clustermap.Permission
 // MarshalText implements encoding.TextMarshaler.
 func (p auditedPermission) MarshalText() ([]byte, error) {
 	return []byte(clustermap.Permission(p).String()), nil
+}
+
+// auditedURL is encoded without the credentials that a refused URL may hold.
+type auditedURL string
+
+// MarshalText implements encoding.TextMarshaler.
+func (u auditedURL) MarshalText() ([]byte, error) {
+	parsed, err := url.Parse(string(u))
+	if err != nil {
+		return nil, nil
+	}
+	return []byte(parsed.Scheme + "://" + parsed.Host), nil
 }
 
 // auditRequest logs a command or a refused credential. body is nil unless the request was authenticated.

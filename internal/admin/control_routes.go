@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -32,6 +33,9 @@ func (h *Handler) createAdminKey(ctx context.Context, _ string, request control.
 
 func (h *Handler) executeCommand(ctx context.Context, actor string, request control.Request) (control.Operation, error) {
 	request.Actor = actor
+	if request.Kind.IsImportCommand() { // it would only be added to the history
+		return control.Operation{}, fmt.Errorf("command %q has a route of its own", request.Kind)
+	}
 	var err error
 	switch request.Kind {
 	case control.KindTierAdd:

@@ -12,6 +12,7 @@ import (
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/catalog/catalogclient"
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/importer"
 	"github.com/poolstore/poolstore/internal/lifecycle"
 	"github.com/poolstore/poolstore/internal/objects"
 	"github.com/poolstore/poolstore/internal/record"
@@ -26,10 +27,11 @@ const (
 
 // DataServices are the parts of the data path that admin routes use.
 type DataServices struct {
-	Catalog *catalogclient.ControlClient
-	Reports *catalogclient.ReportClient
-	Objects *objects.Service
-	Repair  *repair.Service
+	Catalog  *catalogclient.ControlClient
+	Reports  *catalogclient.ReportClient
+	Objects  *objects.Service
+	Repair   *repair.Service
+	Importer *importer.Service
 }
 
 // Failure names a version that the last run left on its source.

@@ -79,6 +79,7 @@ func NewHandler(config Config) *Handler {
 		routeLostVersions: newQueryRoute(h.listLostVersions),
 		routeInspect:      newQueryRoute(h.inspectObject),
 	}
+	h.addImportRoutes()
 	return h
 }
 

@@ -8,6 +8,9 @@ import (
 // MaxSmallBodyBytes is the size limit of a body that travels with its record.
 const MaxSmallBodyBytes = 64 << 10
 
+// MaxReadRecordsBytes ends the reply of OpReadRecords, well below the limit of one message.
+const MaxReadRecordsBytes = 4 << 20
+
 // Target names the object key of a request and the credential that signed it.
 type Target struct {
 	Bucket    clustermap.BucketID

@@ -26,6 +26,7 @@ func newOperatorCommands() []*cobra.Command {
 		newRebalanceCommand(),
 		newDecommissionCommand(),
 		newMigrationCommand(),
+		newImportCommand(),
 		newNodeCommand(),
 		newDriveCommand(),
 		newKeyCommand(),

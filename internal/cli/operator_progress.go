@@ -32,15 +32,35 @@ func newProgressDisplay(output io.Writer) *progressDisplay {
 // writeText ignores errors: losing the progress display must not end the wait.
 func (d *progressDisplay) writeText(text string) { _, _ = io.WriteString(d.output, text) }
 
+// newProgressDisplay keeps standard output free for a JSON result.
+func (s *operatorSession) newProgressDisplay() *progressDisplay {
+	if s.isJSON {
+		return newProgressDisplay(s.command.ErrOrStderr())
+	}
+	return newProgressDisplay(s.output)
+}
+
 // showStatus displays the result of one poll. pollErr is set if the cluster did not answer.
 func (d *progressDisplay) showStatus(run control.RunStatus, pollErr error) {
-	width, notice := getTerminalWidth(d.output), ""
-	if pollErr != nil {
-		notice = "waiting for the cluster: " + pollErr.Error()
-	} else if run.State == control.RunStalled || run.Retrying {
+	var notice, line string
+	if run.State == control.RunStalled || run.Retrying {
 		notice = string(run.State) + ": " + run.Message
 	} else if run.ExtensionCount > 0 {
 		notice = fmt.Sprintf("extension %d: writes during the run unbalanced the pools, so the total has grown", run.ExtensionCount)
+	}
+	if width := getTerminalWidth(d.output); width > 0 && run.RunID != 0 {
+		line = formatProgressBar(run, width-1)
+	} else if run.State.IsActive() {
+		line = formatProgress(run)
+	}
+	d.showLine(notice, line, pollErr)
+}
+
+// showLine displays a line of progress, and a notice when that changes. Either may be empty.
+func (d *progressDisplay) showLine(notice, line string, pollErr error) {
+	width := getTerminalWidth(d.output)
+	if pollErr != nil {
+		notice = "waiting for the cluster: " + pollErr.Error()
 	}
 	// Plain lines become rarer as the run goes on, so that a log of several days stays readable.
 	isLineDue := time.Since(d.lastLineTime) >= min(max(time.Since(d.startTime)/20, time.Second), time.Minute)
@@ -54,11 +74,11 @@ func (d *progressDisplay) showStatus(run control.RunStatus, pollErr error) {
 		}
 	}
 	switch {
-	case run.RunID == 0:
+	case line == "":
 	case width > 0:
-		d.writeText(formatProgressBar(run, width-1))
-	case isLineDue && pollErr == nil && run.State.IsActive():
-		d.writeText(formatProgress(run) + "\n")
+		d.writeText(line[:min(len(line), width-1)])
+	case isLineDue && pollErr == nil:
+		d.writeText(line + "\n")
 		d.lastLineTime = time.Now()
 	}
 }

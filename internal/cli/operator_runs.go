@@ -91,11 +91,7 @@ func newRunStatusCommand(usage string, kind clustermap.RunKind) *cobra.Command {
 }
 
 func (s *operatorSession) followRun(query control.RunQuery) error {
-	progressOutput := s.output
-	if s.isJSON {
-		progressOutput = s.command.ErrOrStderr()
-	}
-	progress := newProgressDisplay(progressOutput)
+	progress := s.newProgressDisplay()
 	status, err := s.client.FollowRun(s.ctx, query, progress.showStatus)
 	progress.endDisplay()
 	if status.RunID == 0 || status.State.IsActive() {

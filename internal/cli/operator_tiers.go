@@ -80,12 +80,8 @@ func newTierAddCommand() *cobra.Command {
 		if tier.SecretKey, err = readSecretInput(secretFile, "secret-key-file", "POOLSTORE_TIER_SECRET_KEY"); err != nil {
 			return err
 		}
-		if caFile != "" {
-			certificates, err := os.ReadFile(caFile)
-			if err != nil || len(certificates) == 0 {
-				return operatorUsageError{fmt.Errorf("--remote-ca-file %s: %w", caFile, cmp.Or(err, errors.New("the file is empty")))}
-			}
-			tier.CACertificates = string(certificates)
+		if tier.CACertificates, err = readRemoteCertificates(caFile); err != nil {
+			return err
 		}
 		tier.StorageClass = strings.ToUpper(strings.TrimSpace(tier.StorageClass))
 		if err := clustermap.ValidateTier(tier); err != nil {
@@ -111,4 +107,16 @@ func newLifecycleCommand() *cobra.Command {
 		newOperatorCommand("scan", "Start a lifecycle scan on every set now", func(s *operatorSession) error {
 			return s.executeCommand(control.Request{Kind: control.KindLifecycleScan}, "Started a lifecycle scan on every set.")
 		}))
+}
+
+// readRemoteCertificates returns the content of --remote-ca-file, or "" if path is empty.
+func readRemoteCertificates(path string) (string, error) {
+	if path == "" {
+		return "", nil
+	}
+	certificates, err := os.ReadFile(path)
+	if err != nil || len(certificates) == 0 {
+		return "", operatorUsageError{fmt.Errorf("--remote-ca-file %s: %w", path, cmp.Or(err, errors.New("the file is empty")))}
+	}
+	return string(certificates), nil
 }

@@ -1,6 +1,9 @@
 package clustermap
 
-import "time"
+import (
+	"net/url"
+	"time"
+)
 
 // ImportState says whether an import may change its bucket.
 type ImportState string
@@ -43,14 +46,15 @@ type ImportOptions struct {
 	// HasOpaqueETags says that the source's ETags are no MD5 digests, although they look like them.
 	HasOpaqueETags bool `json:"opaque_etags,omitempty"`
 	// Unlisted is sorted by key. The versions of one key are in the source's order, newest first.
-	Unlisted []UnlistedVersion `json:"unlisted,omitempty"`
+	Unlisted []UnlistedVersion `json:"unlisted,omitzero"`
 }
 
 // Import describes the import that fills or has filled a bucket. It stays for the bucket's lifetime.
 type Import struct {
 	ImportOptions
-	State ImportState
-	// Pass counts the starts. It is zero until the bucket is known to be empty.
+	State       ImportState
+	OperationID string `json:",omitempty"` // of the command that started the pass
+	// Pass counts the starts. It and SequenceBase are zero until the bucket is known to be empty.
 	Pass uint32
 	// SequenceBase is a random multiple of ImportSequenceSpan that is added to the position of every
 	// sequence in the bucket. It keeps the bucket's own version IDs apart from those of another poolstore.
@@ -70,4 +74,90 @@ func (b *Bucket) GetActivePass() uint32 {
 		return 0
 	}
 	return b.Import.Pass
+}
+
+// KeyBound is an object key as the end of a range. Its JSON is escaped, because a source's key need not be UTF-8.
+type KeyBound string
+
+// MarshalText implements encoding.TextMarshaler.
+func (b KeyBound) MarshalText() ([]byte, error) { return []byte(url.QueryEscape(string(b))), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (b *KeyBound) UnmarshalText(text []byte) error {
+	key, err := url.QueryUnescape(string(text))
+	*b = KeyBound(key)
+	return err
+}
+
+// KeyRange is the object keys above After, up to and including Through. An empty Through is no limit.
+type KeyRange struct {
+	After   KeyBound `json:"after,omitempty"`
+	Through KeyBound `json:"through,omitempty"`
+}
+
+// Contains reports whether key is in the range.
+func (r KeyRange) Contains(key string) bool {
+	return key > string(r.After) && (r.Through == "" || key <= string(r.Through))
+}
+
+// ImportCounts is the account of the keys that one pass has finished.
+type ImportCounts struct {
+	// What the source has. Versions include markers.
+	Versions int64 `json:"source_versions"`
+	Markers  int64 `json:"source_markers"`
+	Bytes    int64 `json:"source_bytes"`
+
+	CopiedVersions  int64 `json:"copied_versions"`
+	CopiedBytes     int64 `json:"copied_bytes"`
+	UpdatedVersions int64 `json:"updated_versions"` // with other tags or locks
+	DeletedVersions int64 `json:"deleted_versions"`
+	// SkippedVersions were deleted or replaced at the source between their listing and their read.
+	SkippedVersions int64 `json:"skipped_versions"`
+	FailedVersions  int64 `json:"failed_versions"`
+
+	// The limits of the proof, over all versions that the bucket holds.
+	UncheckedVersions  int64 `json:"unchecked_versions"`     // have no ETag or checksum that can be recomputed
+	PartlessVersions   int64 `json:"versions_without_parts"` // are multipart, but the source hides their parts
+	UnlistedVersions   int64 `json:"unlisted_versions"`      // exist at the source, but its listing omits them
+	UncomparedVersions int64 `json:"uncompared_versions"`    // may have other tags or locks at the source
+}
+
+// Add adds other to c.
+func (c *ImportCounts) Add(other ImportCounts) {
+	*c = ImportCounts{
+		c.Versions + other.Versions, c.Markers + other.Markers, c.Bytes + other.Bytes,
+		c.CopiedVersions + other.CopiedVersions, c.CopiedBytes + other.CopiedBytes,
+		c.UpdatedVersions + other.UpdatedVersions, c.DeletedVersions + other.DeletedVersions,
+		c.SkippedVersions + other.SkippedVersions, c.FailedVersions + other.FailedVersions,
+		c.UncheckedVersions + other.UncheckedVersions, c.PartlessVersions + other.PartlessVersions,
+		c.UnlistedVersions + other.UnlistedVersions, c.UncomparedVersions + other.UncomparedVersions,
+	}
+}
+
+// CountChanges returns the number of versions in which the pass found the bucket and its source to differ.
+func (c *ImportCounts) CountChanges() int64 {
+	return c.CopiedVersions + c.UpdatedVersions + c.DeletedVersions + c.SkippedVersions
+}
+
+// ImportFailure names a version that a pass could not make equal to the source's.
+type ImportFailure struct {
+	Key       string      `json:"key"`
+	VersionID string      `json:"version_id"`
+	Kind      FailureKind `json:"kind"`
+	Cause     string      `json:"cause"`
+}
+
+// ImportProgress is the checkpoint of a bucket's newest pass.
+type ImportProgress struct {
+	Pass       uint32
+	Ranges     []KeyRange // that are not finished
+	Counts     ImportCounts
+	Failures   []ImportFailure `json:",omitempty"` // the first ones
+	UpdateTime time.Time       // which is the pass's end once Ranges is empty
+	// ExpectedVersions is what the last complete pass found, or zero.
+	ExpectedVersions int64
+
+	VersionsPerSecond, BytesPerSecond float64
+	RemainingSeconds                  *float64 `json:",omitempty"`
+	StallReason                       string   `json:",omitempty"`
 }

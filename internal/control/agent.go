@@ -128,6 +128,7 @@ func (a *Agent) registerHandlers() {
 	handleOnLeader(a, methodSync, (*coordinator).handleSync)
 	handleOnLeader(a, methodRegisterWaiting, (*coordinator).handleRegisterWaiting)
 	handleOnLeader(a, methodExecute, (*coordinator).handleExecute)
+	handleOnLeader(a, methodGetImport, (*coordinator).handleGetImport)
 	handleOnLeader(a, methodPlan, (*coordinator).handlePlan)
 	handleOnLeader(a, methodGetStatus, (*coordinator).handleGetStatus)
 	handleOnLeader(a, methodListRuns, (*coordinator).handleListRuns)

@@ -11,7 +11,8 @@ import (
 
 func (c *coordinator) handleExecute(ctx context.Context, request leaderRequest) (Operation, error) {
 	operation := Operation{ID: request.ID, Kind: request.Kind, Subject: request.Name, Actor: request.Actor, Time: c.getTime()}
-	if request.Kind == KindScrubStart || request.Kind == KindStagingDrain || request.Kind == kindForcedRecovery {
+	if request.Kind == KindScrubStart || request.Kind == KindStagingDrain || request.Kind == kindForcedRecovery ||
+		request.Kind.IsImportCommand() {
 		operation.State = OperationApplied
 		return operation, c.commitCommand(command{Operation: &operation})
 	}

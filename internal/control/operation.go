@@ -55,9 +55,16 @@ const (
 // The commands that are executed elsewhere, and only added to the history here.
 const (
 	KindStagingDrain   OperationKind = "staging drain"
+	KindImportStart    OperationKind = "import start"
+	KindImportStop     OperationKind = "import stop"
+	KindImportFinish   OperationKind = "import finish"
+	KindImportAbort    OperationKind = "import abort"
 	KindScrubStart     OperationKind = "scrub start"
 	kindForcedRecovery OperationKind = "cluster recover"
 )
+
+// IsImportCommand reports whether k is a command of `poolstore import`.
+func (k OperationKind) IsImportCommand() bool { return strings.HasPrefix(string(k), "import ") }
 
 func (k OperationKind) isBucketChange() bool { return strings.HasPrefix(string(k), "bucket ") }
 

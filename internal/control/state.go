@@ -37,6 +37,7 @@ type state struct {
 	AreHandoffsLost bool `json:",omitempty"`
 	// WitnessedCommits is a log index that each set is known to have committed.
 	WitnessedCommits map[clustermap.SetID]uint64
+	Imports          map[clustermap.BucketID]clustermap.ImportProgress `json:",omitempty"`
 	// SetFigures lets a new leader show the last known figures of a set that does not answer.
 	SetFigures map[clustermap.SetID]setFigures `json:",omitempty"`
 }
@@ -64,6 +65,7 @@ type command struct {
 	Settings    *clustermap.Settings                       `json:",omitempty"`
 	Operation   *Operation                                 `json:",omitempty"`
 	Progress    map[clustermap.SetID]clustermap.WalkReport `json:",omitempty"`
+	Import      *importUpdate                              `json:",omitempty"`
 	Commits     map[clustermap.SetID]uint64                `json:",omitempty"`
 	Figures     map[clustermap.SetID]setFigures            `json:",omitempty"`
 }
@@ -114,6 +116,9 @@ func (s *state) applyCommand(c *command) (*state, bool) {
 			run.mergeReports(c.Progress)
 			run.advanceProgress(len(next.Map.ListLiveSets()))
 		})
+	}
+	if c.Import != nil {
+		next.applyImportUpdate(c.Import)
 	}
 	if c.Commits != nil {
 		next.WitnessedCommits = maps.Clone(c.Commits)

@@ -11,6 +11,7 @@ import (
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/control"
 	"github.com/poolstore/poolstore/internal/extent"
+	"github.com/poolstore/poolstore/internal/importer"
 	"github.com/poolstore/poolstore/internal/lifecycle"
 	"github.com/poolstore/poolstore/internal/migration"
 	"github.com/poolstore/poolstore/internal/objects"
@@ -33,6 +34,7 @@ type Services struct {
 	Objects       *objects.Service
 	Repair        *repair.Service
 	Throttle      *throttle.Service
+	Importer      *importer.Service
 
 	s3 http.Handler
 	// leaderTasks run for as long as the local replica leads a set.
@@ -86,6 +88,10 @@ func (n *Node) startServices(id clustermap.NodeID) (control.Services, error) {
 		Transport: transport, View: view, Catalog: s.Catalog.WalkClient, Extents: s.Extents, Throttle: s.Throttle, IsRunEnding: view.IsRunEnding,
 		Logger: logger, Registerer: registry,
 	})
+	s.Importer = importer.New(importer.Config{
+		Transport: transport, Agent: view, Objects: s.Objects, Throttle: s.Throttle, IsBucketEmpty: s.Catalog.IsBucketEmpty,
+		AuditLog: n.auditLog, Faults: &n.faults, Logger: logger, Registerer: registry,
+	})
 	s.leaderTasks = append(s.leaderTasks, walker.RunSet, s.Repair.RunSet, scanner.RunSet)
 	n.services.Store(s)
 	for _, local := range n.drives {
@@ -99,7 +105,8 @@ func (n *Node) startServices(id clustermap.NodeID) (control.Services, error) {
 
 func (n *Node) getDataServices() admin.DataServices {
 	s := n.services.Load()
-	return admin.DataServices{Catalog: s.Catalog.ControlClient, Reports: s.Catalog.ReportClient, Objects: s.Objects, Repair: s.Repair}
+	return admin.DataServices{Catalog: s.Catalog.ControlClient, Reports: s.Catalog.ReportClient, Objects: s.Objects, Repair: s.Repair,
+		Importer: s.Importer}
 }
 
 func (s *Services) leadSet(ctx context.Context, set *catalogserver.Set) {
@@ -112,6 +119,7 @@ func (s *Services) leadSet(ctx context.Context, set *catalogserver.Set) {
 
 // closeAll runs after every drive has been detached.
 func (s *Services) closeAll() error {
+	s.Importer.Close()
 	s.Throttle.Close()
 	s.Packer.Close()
 	s.Extents.Close()

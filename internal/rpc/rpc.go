@@ -31,6 +31,7 @@ const (
 	MethodBaseLifecycle
 	MethodBaseNode
 	MethodBaseAdmin
+	MethodBaseImport
 )
 
 // Class selects a connection, so that bulk transfers never delay small messages.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/objects"
+	"github.com/poolstore/poolstore/internal/record"
 )
 
 const (
@@ -16,12 +17,6 @@ const (
 	standardStorageClass = "STANDARD"
 	defaultContentType   = "binary/octet-stream"
 )
-
-// standardHeaders are the headers that a version keeps in addition to its user metadata.
-var standardHeaders = [...]string{
-	"Cache-Control", "Content-Disposition", "Content-Encoding", "Content-Language", "Content-Type", "Expires",
-	"X-Amz-Website-Redirect-Location",
-}
 
 // parseAttributes returns the headers, tags and locks that a request attaches to a new version.
 func (h *Handler) parseAttributes(r *request) (attributes objects.Attributes, err error) {
@@ -42,7 +37,7 @@ func parseStoredHeaders(header http.Header) ([]clustermap.Pair, error) {
 	var pairs []clustermap.Pair
 	var userBytes, totalBytes int
 	for canonicalName, values := range header {
-		if !strings.HasPrefix(canonicalName, "X-Amz-Meta-") && !slices.Contains(standardHeaders[:], canonicalName) {
+		if !record.IsStoredHeader(canonicalName) {
 			continue
 		}
 		name, value := strings.ToLower(canonicalName), strings.Join(values, ",")
@@ -91,7 +86,7 @@ func (r *request) setStoredHeaders(pairs []clustermap.Pair) {
 	}
 	for parameter, values := range r.query {
 		if name, found := strings.CutPrefix(parameter, "response-"); found {
-			if name = http.CanonicalHeaderKey(name); slices.Contains(standardHeaders[:], name) {
+			if name = http.CanonicalHeaderKey(name); record.IsStandardHeader(name) {
 				r.setHeader(name, values[0])
 			}
 		}

@@ -97,12 +97,21 @@ func (e *listEncoder) appendTime(name string, nanoseconds int64) {
 	e.appendMarkup("</", name, ">")
 }
 
+// appendLastModified gives an imported version the milliseconds that its source's listing had.
+func (e *listEncoder) appendLastModified(entry *catalog.ListEntry) {
+	if entry.Foreign.Pass == 0 {
+		e.appendTime("LastModified", entry.ModTime)
+		return
+	}
+	e.appendText("LastModified", time.Unix(0, entry.ModTime).UTC().Format("2006-01-02T15:04:05.000Z"))
+}
+
 func (e *listEncoder) appendContents(withOwner bool) {
 	for index := range e.page.Entries {
 		entry := &e.page.Entries[index]
 		e.appendMarkup("<Contents>")
 		e.appendKey("Key", entry.Key)
-		e.appendTime("LastModified", entry.ModTime)
+		e.appendLastModified(entry)
 		e.appendBodyElements(entry)
 		if withOwner {
 			e.appendMarkup(ownerElement)
@@ -121,7 +130,7 @@ func (e *listEncoder) appendVersions() {
 		e.appendKey("Key", entry.Key)
 		e.appendVersionID(entry)
 		e.appendMarkup("<IsLatest>", strconv.FormatBool(entry.IsLatest), "</IsLatest>")
-		e.appendTime("LastModified", entry.ModTime)
+		e.appendLastModified(entry)
 		if !entry.Marker {
 			e.appendBodyElements(entry)
 		}

@@ -48,7 +48,7 @@ type Client struct {
 
 // newClient takes all options from config, never from the environment or a metadata service.
 func newClient(config clustermap.Tier, transport http.RoundTripper) *Client {
-	httpClient := newHTTPClient(transport, config.CACertificates)
+	httpClient := NewHTTPClient(transport, config.CACertificates, maxIdleConnections)
 	options := s3.Options{
 		BaseEndpoint: aws.String(config.Endpoint),
 		Region:       config.Region,

@@ -9,8 +9,9 @@ import (
 	"time"
 )
 
-// newHTTPClient trusts the PEM certificates in caCertificates or, if that is empty, those of the system.
-func newHTTPClient(transport http.RoundTripper, caCertificates string) *http.Client {
+// NewHTTPClient returns a client for another S3 store, whose transfers fail when they stall.
+// It trusts the PEM certificates in caCertificates or, if that is empty, those of the system.
+func NewHTTPClient(transport http.RoundTripper, caCertificates string, idleConnectionCount int) *http.Client {
 	if transport == nil {
 		tlsConfig := &tls.Config{}
 		if caCertificates != "" {
@@ -20,7 +21,7 @@ func newHTTPClient(transport http.RoundTripper, caCertificates string) *http.Cli
 		transport = &http.Transport{
 			Proxy:               http.ProxyFromEnvironment,
 			DialContext:         dialWithStallTimeout,
-			MaxIdleConnsPerHost: maxIdleConnections,
+			MaxIdleConnsPerHost: idleConnectionCount,
 			IdleConnTimeout:     stallTimeout / 2,
 			DisableCompression:  true,
 			TLSClientConfig:     tlsConfig,

@@ -12,13 +12,21 @@ import (
 // ListHistory returns up to limit versions and markers of a key, newest first, that are
 // older than after (zero for all). The result is empty only if there are none.
 func (c *ObjectClient) ListHistory(ctx context.Context, target catalog.Target, after record.Sequence, limit int) ([]catalog.Version, error) {
+	versions, _, err := c.ListHistoryPage(ctx, target, after, limit)
+	return versions, err
+}
+
+// ListHistoryPage is ListHistory that also reports whether the key is known to have no older version.
+func (c *ObjectClient) ListHistoryPage(
+	ctx context.Context, target catalog.Target, after record.Sequence, limit int,
+) (versions []catalog.Version, isLast bool, err error) {
 	identity := c.getIdentity(target, record.KindVersion, after)
 	lower := identity.AppendObjectPrefix(nil)
 	upper := record.GetPrefixEnd(lower)
 	if !after.IsZero() {
 		lower = record.GetSuccessor(identity.AppendKey(nil))
 	}
-	return c.readRecords(ctx, target, lower, upper, limit)
+	return c.readRecordPage(ctx, target, lower, upper, limit)
 }
 
 func (c *ObjectClient) getIdentity(target catalog.Target, kind record.Kind, sequence record.Sequence) record.Identity {
@@ -38,11 +46,18 @@ func (c *ObjectClient) readRecord(ctx context.Context, target catalog.Target, ki
 }
 
 // readRecords linearizably reads up to limit live records of a key in [lower, upper).
-func (c *ObjectClient) readRecords(ctx context.Context, target catalog.Target, lower, upper []byte, limit int) (records []catalog.Version, err error) {
+func (c *ObjectClient) readRecords(ctx context.Context, target catalog.Target, lower, upper []byte, limit int) ([]catalog.Version, error) {
+	records, _, err := c.readRecordPage(ctx, target, lower, upper, limit)
+	return records, err
+}
+
+func (c *ObjectClient) readRecordPage(
+	ctx context.Context, target catalog.Target, lower, upper []byte, limit int,
+) (records []catalog.Version, isLast bool, err error) {
 	payload := codec.AppendUvarint(codec.AppendBytes(codec.AppendBytes(nil, lower), upper), limit)
 	reply, err := c.callKey(ctx, &keyCall{op: catalog.OpReadRecords, target: target, payload: payload})
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
 	for r := codec.NewReader(reply); r.Len() > 0; {
 		key, bodySet := record.Key(r.Bytes()), clustermap.SetID(r.Uvarint())
@@ -51,12 +66,12 @@ func (c *ObjectClient) readRecords(ctx context.Context, target catalog.Target, l
 			err = key.Validate()
 		}
 		if err != nil {
-			return nil, err
+			return nil, false, err
 		}
 		decoded.Identity = key.DecodeIdentity(decoded.Slot)
 		records = append(records, catalog.Version{Record: decoded, BodySet: bodySet})
 	}
-	return records, nil
+	return records, len(records) < limit && len(reply) < catalog.MaxReadRecordsBytes, nil
 }
 
 // PinExtents tells a set's leader that a read is using extents.

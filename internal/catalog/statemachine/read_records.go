@@ -9,8 +9,6 @@ import (
 	"github.com/poolstore/poolstore/internal/record"
 )
 
-const maxReadRecordsBytes = 4 << 20
-
 func evaluateReadRecords(k *keyContext, payload []byte) (reply []byte, err error) {
 	r := codec.NewReader(payload)
 	lower, upper, limit := r.Bytes(), r.Bytes(), int(r.Size())
@@ -26,7 +24,7 @@ func evaluateReadRecords(k *keyContext, payload []byte) (reply []byte, err error
 	err = k.scanRecords(lower, upper, limit, func(merged *mergedRecord) bool {
 		reply = codec.AppendBytes(codec.AppendUvarint(codec.AppendBytes(reply, merged.key), merged.bodySet), merged.value.Bytes())
 		limit--
-		return limit > 0 && len(reply) < maxReadRecordsBytes
+		return limit > 0 && len(reply) < catalog.MaxReadRecordsBytes
 	})
 	return reply, err
 }

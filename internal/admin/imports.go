@@ -1,0 +1,113 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/poolstore/poolstore/internal/control"
+	"github.com/poolstore/poolstore/internal/importer"
+	"github.com/poolstore/poolstore/internal/wait"
+)
+
+const (
+	routeImportStart  = "import-start"
+	routeImportEnd    = "import-end"
+	routeImportStatus = "import-status"
+	routeImportSurvey = "import-survey"
+)
+
+// importEndRequest stops, finishes or aborts an import.
+type importEndRequest struct {
+	OperationID string                `json:"operation_id"`
+	Kind        control.OperationKind `json:"command"`
+	Bucket      string                `json:"bucket"`
+}
+
+func (h *Handler) addImportRoutes() {
+	getImporter := func() *importer.Service { return h.config.GetDataServices().Importer }
+	h.routes[routeImportStart] = newCommandRoute(h.startImport)
+	h.routes[routeImportEnd] = newCommandRoute(h.endImport)
+	h.routes[routeImportStatus] = newQueryRoute(func(ctx context.Context, query importer.StatusQuery) (importer.Status, error) {
+		return getImporter().GetStatus(ctx, query)
+	})
+	h.routes[routeImportSurvey] = newQueryRoute(func(ctx context.Context, request importer.SurveyRequest) (importer.SurveyPage, error) {
+		return getImporter().SurveySource(ctx, request)
+	})
+}
+
+func (h *Handler) startImport(ctx context.Context, actor string, request importer.StartRequest) (importer.Status, error) {
+	status, err := h.config.GetDataServices().Importer.Start(ctx, request)
+	if err == nil {
+		h.recordImportCommand(ctx, control.Request{ID: request.OperationID, Kind: control.KindImportStart, Actor: actor, Name: request.Bucket})
+	}
+	return status, err
+}
+
+func (h *Handler) endImport(ctx context.Context, actor string, request importEndRequest) (importer.Status, error) {
+	service := h.config.GetDataServices().Importer
+	end := map[control.OperationKind]func(context.Context, string) (importer.Status, error){
+		control.KindImportStop: service.Stop, control.KindImportFinish: service.Finish, control.KindImportAbort: service.Abort,
+	}[request.Kind]
+	if end == nil {
+		return importer.Status{}, fmt.Errorf("command %q is unknown", request.Kind)
+	}
+	status, err := end(ctx, request.Bucket)
+	if err == nil {
+		h.recordImportCommand(ctx, control.Request{ID: request.OperationID, Kind: request.Kind, Actor: actor, Name: request.Bucket})
+	}
+	return status, err
+}
+
+func (h *Handler) recordImportCommand(ctx context.Context, request control.Request) {
+	if _, err := h.config.Agent.Execute(ctx, request); err != nil {
+		h.config.Logger.Warn("cannot add a command to the history", "command", request.Kind, "error", err)
+	}
+}
+
+// StartImport starts the first or next pass of an import.
+func (c *Client) StartImport(ctx context.Context, request importer.StartRequest) (importer.Status, error) {
+	request.OperationID = control.NewOperationID()
+	return callRoute[importer.Status](ctx, c, c.signer, routeImportStart, request)
+}
+
+// EndImport stops, finishes or aborts the import of a bucket, as kind says.
+func (c *Client) EndImport(ctx context.Context, kind control.OperationKind, bucket string) (importer.Status, error) {
+	return callRoute[importer.Status](ctx, c, c.signer, routeImportEnd, importEndRequest{control.NewOperationID(), kind, bucket})
+}
+
+// GetImport returns the status of an import.
+func (c *Client) GetImport(ctx context.Context, query importer.StatusQuery) (importer.Status, error) {
+	return queryRoute[importer.Status](ctx, c, routeImportStatus, query)
+}
+
+// FollowImport waits, through any outage, until the bucket's newest pass has ended. onPoll receives
+// each status, or the previous one with the error of a failed poll.
+func (c *Client) FollowImport(ctx context.Context, bucket string, onPoll func(importer.Status, error)) (last importer.Status, err error) {
+	for {
+		status, err := c.GetImport(ctx, importer.StatusQuery{Bucket: bucket})
+		if failure, ok := errors.AsType[*Error](err); err != nil && (!ok || !failure.isTransient()) {
+			return last, err
+		}
+		if err == nil {
+			last = status
+		}
+		if onPoll(last, err); err == nil && !status.IsActive() {
+			return status, nil
+		}
+		if wait.Sleep(ctx, runPollInterval) != nil {
+			return last, fmt.Errorf("stopped waiting for the import, which continues: %w", ctx.Err())
+		}
+	}
+}
+
+// SurveyImport lists the whole source of an import, and changes nothing. onPage receives the totals so far.
+func (c *Client) SurveyImport(ctx context.Context, start importer.StartRequest, onPage func(importer.Survey)) (total importer.Survey, err error) {
+	for request := (importer.SurveyRequest{StartRequest: start}); ; onPage(total) {
+		page, err := queryRoute[importer.SurveyPage](ctx, c, routeImportSurvey, request)
+		if total.Add(&page.Survey); err != nil || len(page.Remaining) == 0 {
+			return total, err
+		}
+		request.Ranges = page.Remaining
+	}
+}

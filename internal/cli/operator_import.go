@@ -1,0 +1,233 @@
+package cli
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/control"
+	"github.com/poolstore/poolstore/internal/display"
+	"github.com/poolstore/poolstore/internal/importer"
+)
+
+func newImportCommand() *cobra.Command {
+	return newParentCommand("import", "Copy a bucket from another S3 store, with its version IDs and times",
+		newImportStartCommand(),
+		newImportStatusCommand(),
+		newOperatorCommand("stop BUCKET", "Stop the current pass; the next start keeps what was copied", func(s *operatorSession) error {
+			return s.endImport(control.KindImportStop)
+		}),
+		newOperatorCommand("report BUCKET", "Show the account, the proof and the failures of the last pass", showImportReport),
+		newOperatorCommand("finish BUCKET", "Open the bucket for writes, if the last pass found no difference", func(s *operatorSession) error {
+			return s.endImport(control.KindImportFinish)
+		}),
+		addConfirmationFlag(newOperatorCommand("abort BUCKET", "Give the import up, and open the bucket as it is", func(s *operatorSession) error {
+			if err := s.askConfirmation("The bucket may differ from its source, and no further pass is possible."); err != nil {
+				return err
+			}
+			return s.endImport(control.KindImportAbort)
+		})))
+}
+
+// importFlags are the arguments of `import start`.
+type importFlags struct {
+	request                            importer.StartRequest
+	urls, secretFile, caFile, keysFile string
+	isDryRun, shouldWait               bool
+}
+
+func newImportStartCommand() *cobra.Command {
+	var f importFlags
+	command := newOperatorCommand("start BUCKET", "Start the first or the next pass", func(s *operatorSession) error {
+		if err := f.completeRequest(s); err != nil {
+			return operatorUsageError{err}
+		}
+		if f.isDryRun {
+			return s.surveyImport(f.request)
+		}
+		status, err := s.client.StartImport(s.ctx, f.request)
+		if err != nil {
+			return err
+		}
+		if !s.isJSON {
+			s.printLine("Started pass %d of the import of %s.", status.Pass, status.Bucket)
+		}
+		if f.shouldWait {
+			return s.followImport()
+		}
+		return s.printResult(status, func() { s.printLine("Next: `poolstore import status %s --wait` follows it.", status.Bucket) })
+	})
+	command.Long = `Start a pass that makes BUCKET equal to a bucket of another S3 store.
+
+The first pass creates BUCKET, which takes no other writes until "poolstore import finish". Passes can be
+repeated while the source is in use; each copies only what has changed. Without --url, a pass has the
+source of the previous one. Run the last passes with the source's writes stopped.`
+	flags, options := command.Flags(), &f.request.ImportOptions
+	flags.StringVar(&f.urls, "url", "", "`URL` of the source, or several of one store, separated by commas")
+	flags.StringVar(&options.Source.Bucket, "source-bucket", "", "`bucket` of the source (default BUCKET)")
+	flags.StringVar(&options.Source.Region, "region", "us-east-1", "`region` of the source")
+	flags.StringVar(&options.Source.AccessKey, "access-key", "", "the source's access `key` (default $POOLSTORE_SOURCE_ACCESS_KEY)")
+	flags.StringVar(&f.secretFile, "secret-key-file", "",
+		"`file` that holds the source's secret key (default: the value of $POOLSTORE_SOURCE_SECRET_KEY)")
+	flags.StringVar(&f.caFile, "remote-ca-file", "", "PEM `file` with the certificates to trust instead of the system's")
+	flags.StringVar(&f.keysFile, "keys-file", "", "CSV `file` of KEY or KEY,VERSION_ID for the keys that the source's listing omits")
+	flags.IntVar(&options.ConnectionCount, "connections", 0,
+		fmt.Sprintf("`number` of connections from all nodes to the source (default %d)", importer.DefaultConnectionCount))
+	flags.BoolVar(&options.SkipsAttributes, "listing-only", false, "send no HEAD requests to find changed tags and locks; not for the last pass")
+	flags.BoolVar(&options.HasOpaqueETags, "opaque-etags", false, "the source's ETags are no MD5 digests; count such bodies as unchecked")
+	flags.BoolVar(&f.isDryRun, "dry-run", false, "list the whole source, show what it holds, and change nothing")
+	flags.BoolVar(&f.shouldWait, "wait", false, "follow the pass to its end")
+	return command
+}
+
+func (f *importFlags) completeRequest(s *operatorSession) (err error) {
+	f.request.Bucket = s.getArgument(0)
+	source := &f.request.Source
+	if f.keysFile != "" {
+		if f.request.Unlisted, err = readUnlistedKeys(f.keysFile); err != nil {
+			return fmt.Errorf("--keys-file %s: %w", f.keysFile, err)
+		}
+	}
+	if source.URLs = splitNames([]string{f.urls}); len(source.URLs) == 0 {
+		for _, name := range []string{"source-bucket", "region", "access-key", "secret-key-file", "remote-ca-file"} {
+			if s.command.Flags().Changed(name) {
+				return fmt.Errorf("--%s needs --url", name)
+			}
+		}
+		return nil
+	}
+	source.Bucket = strings.TrimSpace(source.Bucket)
+	source.AccessKey = cmp.Or(strings.TrimSpace(source.AccessKey), readTrimmedVariable("POOLSTORE_SOURCE_ACCESS_KEY"))
+	if source.AccessKey == "" {
+		return errors.New("--access-key of the source is required")
+	}
+	if source.SecretKey, err = readSecretInput(f.secretFile, "secret-key-file", "POOLSTORE_SOURCE_SECRET_KEY"); err != nil {
+		return err
+	}
+	source.CACertificates, err = readRemoteCertificates(f.caFile)
+	return err
+}
+
+// readUnlistedKeys reads rows of a key and an optional version ID. The result is not nil.
+func readUnlistedKeys(path string) ([]clustermap.UnlistedVersion, error) {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	reader := csv.NewReader(bytes.NewReader(bytes.TrimPrefix(content, []byte("\ufeff"))))
+	reader.FieldsPerRecord = -1
+	rows, err := reader.ReadAll()
+	unlisted := []clustermap.UnlistedVersion{}
+	for index, row := range rows {
+		if len(row) > 2 || row[0] == "" {
+			return nil, fmt.Errorf("row %d must be KEY or KEY,VERSION_ID; put a key with a comma in double quotes", index+1)
+		}
+		unlisted = append(unlisted, clustermap.UnlistedVersion{Key: row[0], VersionID: strings.TrimSpace(strings.Join(row[1:], ""))})
+	}
+	return unlisted, err
+}
+
+func newImportStatusCommand() *cobra.Command {
+	var shouldWait bool
+	command := newOperatorCommand("status BUCKET", "Show the current or last pass", func(s *operatorSession) error {
+		if shouldWait {
+			return s.followImport()
+		}
+		status, err := s.client.GetImport(s.ctx, importer.StatusQuery{Bucket: s.getArgument(0)})
+		if err != nil {
+			return err
+		}
+		if err := s.printImport(status); err != nil || status.State != control.RunFailed {
+			return err
+		}
+		return checkPassCompleted(status)
+	})
+	command.Flags().BoolVar(&shouldWait, "wait", false, "follow the pass to its end")
+	return command
+}
+
+func checkPassCompleted(status importer.Status) error {
+	if status.State == control.RunCompleted || status.State == importer.StateFinished {
+		return nil
+	}
+	return fmt.Errorf("the import of bucket %s did not complete: %s", status.Bucket, status.Obstacle)
+}
+
+func (s *operatorSession) followImport() error {
+	progress := s.newProgressDisplay()
+	status, err := s.client.FollowImport(s.ctx, s.getArgument(0), func(status importer.Status, pollErr error) {
+		var notice, line string
+		if status.State == control.RunStalled {
+			notice = "stalled: " + status.Message
+		}
+		if status.IsActive() {
+			line = display.FormatImportProgress(status)
+		}
+		progress.showLine(notice, line, pollErr)
+	})
+	if progress.endDisplay(); err != nil {
+		return err
+	}
+	return errors.Join(s.printImport(status), checkPassCompleted(status))
+}
+
+func (s *operatorSession) printImport(status importer.Status) error {
+	return s.printResult(status, func() { s.printImportSummary(status) })
+}
+
+func (p *printer) printImportSummary(status importer.Status) {
+	p.printLine("%s: %s", display.FormatImportTitle(status), status.State)
+	p.printFigures("  ", display.ListImportFigures(status))
+	if verdict := display.DescribeImportVerdict(status); verdict != "" {
+		p.printLine("%s", verdict)
+	}
+}
+
+func showImportReport(s *operatorSession) error {
+	status, err := s.client.GetImport(s.ctx, importer.StatusQuery{Bucket: s.getArgument(0), WithFailures: true})
+	if err != nil {
+		return err
+	}
+	return s.printResult(status, func() {
+		s.printImportSummary(status)
+		s.printLine("\nWhat this rests on:")
+		s.printFigures("  ", display.ListImportProof(status))
+		if len(status.Failures) > 0 {
+			s.printLine("")
+			s.printDisplayTable(display.TabulateImportFailures(status.Failures))
+		}
+		if unnamedCount := status.FailedVersions - int64(len(status.Failures)); unnamedCount > 0 {
+			s.printLine("The nodes' logs name %s more.", humanize.Comma(unnamedCount))
+		}
+	})
+}
+
+func (s *operatorSession) endImport(kind control.OperationKind) error {
+	status, err := s.client.EndImport(s.ctx, kind, s.getArgument(0))
+	if err != nil {
+		return err
+	}
+	return s.printImport(status)
+}
+
+func (s *operatorSession) surveyImport(request importer.StartRequest) error {
+	progress := s.newProgressDisplay()
+	survey, err := s.client.SurveyImport(s.ctx, request, func(survey importer.Survey) {
+		progress.showLine("", humanize.Comma(survey.Versions)+" versions listed", nil)
+	})
+	if progress.endDisplay(); err != nil {
+		return err
+	}
+	return s.printResult(survey, func() {
+		s.printFigures("", display.ListSurveyFigures(survey))
+		s.printLine("\nThis was a dry run: nothing was changed.")
+	})
+}

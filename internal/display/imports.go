@@ -1,0 +1,111 @@
+package display
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/importer"
+)
+
+// FormatImportTitle names an import and its pass.
+func FormatImportTitle(status importer.Status) string {
+	return fmt.Sprintf("Import of %s from %s/%s (pass %d)",
+		status.Bucket, strings.Join(status.SourceURLs, ","), status.SourceBucket, status.Pass)
+}
+
+// FormatImportProgress returns one line about a pass that is running.
+func FormatImportProgress(status importer.Status) string {
+	line := fmt.Sprintf("%s versions compared  %s copied  %s failed  %s/s  %s/s", humanize.Comma(status.Versions),
+		humanize.Comma(status.CopiedVersions), humanize.Comma(status.FailedVersions),
+		humanize.Comma(int64(status.VersionsPerSecond)), FormatBytes(int64(status.BytesPerSecond)))
+	if status.ETASeconds != nil {
+		line += "  ETA " + FormatSeconds(*status.ETASeconds)
+	}
+	return line
+}
+
+// ListImportFigures returns the figures of an import's newest pass.
+func ListImportFigures(status importer.Status) []Figure {
+	figures := []Figure{
+		{"Source", fmt.Sprintf("%s versions, of which %s markers; %s",
+			humanize.Comma(status.Versions), humanize.Comma(status.Markers), FormatBytes(status.Bytes))},
+		{"Changes", fmt.Sprintf("%s copied (%s), %s with new tags or locks, %s deleted, %s changed while being read",
+			humanize.Comma(status.CopiedVersions), FormatBytes(status.CopiedBytes), humanize.Comma(status.UpdatedVersions),
+			humanize.Comma(status.DeletedVersions), humanize.Comma(status.SkippedVersions))},
+		{"Failed", humanize.Comma(status.FailedVersions)},
+		{"Rate", fmt.Sprintf("%s versions/s, %s/s",
+			humanize.Comma(int64(status.VersionsPerSecond)), FormatBytes(int64(status.BytesPerSecond)))},
+		{"Elapsed", FormatSeconds(status.ElapsedSeconds)},
+	}
+	if status.ETASeconds != nil {
+		figures = append(figures, Figure{"ETA", FormatSeconds(*status.ETASeconds)})
+	}
+	if status.Message != "" {
+		figures = append(figures, Figure{"Reason", status.Message})
+	}
+	return figures
+}
+
+// DescribeImportVerdict says whether an import is proven, and what to do next. It is empty while a pass runs.
+func DescribeImportVerdict(status importer.Status) string {
+	switch {
+	case status.IsActive():
+		return ""
+	case status.State == importer.StateFinished:
+		return "The import is finished: its last pass found no difference. The bucket takes writes."
+	case status.State == importer.StateAborted:
+		return "The import was aborted: the bucket takes writes, and may differ from its source."
+	case status.CanFinish:
+		return fmt.Sprintf("This pass found no difference. If the source took no writes since it began, "+
+			"run `poolstore import finish %s`.", status.Bucket)
+	}
+	return fmt.Sprintf("The import cannot be finished yet: %s.", status.Obstacle)
+}
+
+// ListImportProof returns what the comparison of a pass rests on.
+func ListImportProof(status importer.Status) []Figure {
+	attributes := "compared for every version"
+	if status.UncomparedVersions > 0 {
+		attributes = fmt.Sprintf("not compared for %s versions", humanize.Comma(status.UncomparedVersions))
+	}
+	return []Figure{
+		{"Bodies", fmt.Sprintf("each was read back after its copy; %s had no ETag or checksum that could be recomputed",
+			humanize.Comma(status.UncheckedVersions))},
+		{"Parts", fmt.Sprintf("%s multipart versions have none, because the source does not reveal them",
+			humanize.Comma(status.PartlessVersions))},
+		{"Tags and locks", attributes},
+		{"Keys", fmt.Sprintf("those of the source's listing, and %s versions that it omits; other omitted keys are unknown",
+			humanize.Comma(status.UnlistedVersions))},
+	}
+}
+
+// TabulateImportFailures has one row for each version that a pass could not import.
+func TabulateImportFailures(failures []clustermap.ImportFailure) Table {
+	table := newTable(Column{"Key", ColumnText}, Column{"Version ID", ColumnName}, Column{"Cause", ColumnText})
+	for _, failure := range failures {
+		table.addRow(failure.Key, failure.VersionID, failure.Cause)
+	}
+	return table
+}
+
+// ListSurveyFigures returns what a dry run has found.
+func ListSurveyFigures(survey importer.Survey) []Figure {
+	figures := []Figure{
+		{"Source", fmt.Sprintf("%s keys; %s versions, of which %s markers; %s", humanize.Comma(survey.Keys),
+			humanize.Comma(survey.Versions), humanize.Comma(survey.Markers), FormatBytes(survey.Bytes))},
+		{"Tiered", fmt.Sprintf("%s versions, %s, to be read through the source",
+			humanize.Comma(survey.TieredVersions), FormatBytes(survey.TieredBytes))},
+		{"Later passes", fmt.Sprintf("the listing, and %s HEAD requests for tags and locks", humanize.Comma(survey.HeadVersions))},
+	}
+	for _, class := range slices.Sorted(maps.Keys(survey.StorageClasses)) {
+		total := survey.StorageClasses[class]
+		figures = append(figures, Figure{"Storage class",
+			fmt.Sprintf("%s: %s versions, %s", class, humanize.Comma(total.Versions), FormatBytes(total.Bytes))})
+	}
+	return figures
+}

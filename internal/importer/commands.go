@@ -1,0 +1,249 @@
+package importer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/control"
+	"github.com/poolstore/poolstore/internal/importer/source"
+)
+
+// StartRequest starts the first or the next pass of a bucket's import.
+type StartRequest struct {
+	// OperationID makes a repeated request start one pass.
+	OperationID string `json:"operation_id"`
+	Bucket      string `json:"bucket"`
+	// A request without source URLs uses the source and the unlisted keys of the previous pass.
+	clustermap.ImportOptions
+}
+
+// resolveOptions validates a request's options, and completes them from the previous pass.
+func resolveOptions(request *StartRequest, bucket *clustermap.Bucket) (options clustermap.ImportOptions, err error) {
+	options = request.ImportOptions
+	if bucket != nil && bucket.Import != nil {
+		previous := &bucket.Import.ImportOptions
+		if !bucket.IsImporting() {
+			return options, fmt.Errorf("the import of bucket %s is %s, which is final", bucket.Name, bucket.Import.State)
+		}
+		if len(options.Source.URLs) == 0 {
+			options.Source = previous.Source
+		}
+		if options.Unlisted == nil {
+			options.Unlisted = previous.Unlisted
+		}
+		if options.ConnectionCount == 0 {
+			options.ConnectionCount = previous.ConnectionCount
+		}
+		options.HasOpaqueETags = options.HasOpaqueETags || previous.HasOpaqueETags
+		if options.Source.Bucket == "" {
+			options.Source.Bucket = previous.Source.Bucket
+		}
+		// A pass against another bucket would delete everything that the earlier ones copied.
+		if options.Source.Bucket != previous.Source.Bucket && bucket.Import.Pass > 0 {
+			return options, fmt.Errorf("bucket %s is being imported from source bucket %s, not %s",
+				bucket.Name, previous.Source.Bucket, options.Source.Bucket)
+		}
+	}
+	if options.Source.Bucket == "" {
+		options.Source.Bucket = request.Bucket
+	}
+	unlistedBytes := 0
+	for _, named := range options.Unlisted {
+		unlistedBytes += len(named.Key) + len(named.VersionID)
+	}
+	switch {
+	case options.ConnectionCount < 0 || options.ConnectionCount > math.MaxUint16:
+		return options, fmt.Errorf("the connection count %d must be from 1 to %d", options.ConnectionCount, math.MaxUint16)
+	case unlistedBytes > maxUnlistedBytes:
+		return options, fmt.Errorf("the unlisted keys have %d bytes; the limit is %d", unlistedBytes, maxUnlistedBytes)
+	}
+	options.Unlisted = slices.SortedStableFunc(slices.Values(options.Unlisted), func(a, b clustermap.UnlistedVersion) int {
+		return strings.Compare(a.Key, b.Key)
+	})
+	return options, nil
+}
+
+// openSource returns a request's bucket, which may be nil, its options, and a client that gives up soon.
+func (s *Service) openSource(ctx context.Context, request *StartRequest) (*clustermap.Bucket, clustermap.ImportOptions, *source.Client, error) {
+	if !clustermap.IsValidBucketName(request.Bucket) {
+		return nil, request.ImportOptions, nil, fmt.Errorf(
+			"bucket name %q is invalid: use 3 to 63 lowercase letters, digits, dots and hyphens", request.Bucket)
+	}
+	found, err := s.config.Agent.GetImport(ctx, control.ImportQuery{Bucket: request.Bucket})
+	if err != nil {
+		return nil, request.ImportOptions, nil, err
+	}
+	options, err := resolveOptions(request, found.Bucket)
+	if err != nil {
+		return nil, options, nil, err
+	}
+	client, err := source.NewClient(source.Config{
+		ImportSource: options.Source, ConnectionCount: surveyRanges, MaxAttempts: commandAttempts,
+	})
+	return found.Bucket, options, client, err
+}
+
+func inspectSource(ctx context.Context, client *source.Client) (source.BucketSettings, error) {
+	ctx, cancel := context.WithTimeout(ctx, commandTimeout)
+	defer cancel()
+	settings, err := client.InspectBucket(ctx)
+	if err != nil {
+		return settings, fmt.Errorf("the source is not usable: %v; check its URL, region, bucket and credentials", err)
+	}
+	return settings, nil
+}
+
+// Start begins the next pass, which fences any earlier one. It creates the bucket if necessary.
+func (s *Service) Start(ctx context.Context, request StartRequest) (Status, error) {
+	bucket, options, client, err := s.openSource(ctx, &request)
+	if err != nil {
+		return Status{}, err
+	}
+	defer client.Close()
+	settings, err := inspectSource(ctx, client)
+	if err != nil {
+		return Status{}, err
+	}
+	if bucket == nil || bucket.Import == nil || bucket.Import.Pass == 0 {
+		if err := s.claimBucket(ctx, request.Bucket, bucket); err != nil {
+			return Status{}, err
+		}
+	}
+	return s.updateImport(ctx, request.Bucket, func(bucket *clustermap.Bucket) error {
+		current := bucket.Import
+		if _, err := resolveOptions(&request, bucket); err != nil { // another command may have come first
+			return err
+		}
+		if current.Pass == 0 {
+			const baseCount = math.MaxInt64 / clustermap.ImportSequenceSpan
+			current.SequenceBase = (1 + rand.Uint64N(baseCount)) * clustermap.ImportSequenceSpan
+		}
+		if request.OperationID == "" || current.OperationID != request.OperationID {
+			current.ImportOptions, current.OperationID = options, request.OperationID
+			current.State, current.Pass, current.StartTime = clustermap.ImportActive, current.Pass+1, time.Now().UTC()
+			bucket.Versioning, bucket.ObjectLock = settings.Versioning, settings.ObjectLock
+		}
+		return nil
+	})
+}
+
+// claimBucket makes the bucket refuse clients' writes in every set, and then checks that it is empty.
+// existing is nil if the bucket must be created.
+func (s *Service) claimBucket(ctx context.Context, name string, existing *clustermap.Bucket) error {
+	agent, claim := s.config.Agent, &clustermap.Import{State: clustermap.ImportStopped}
+	if existing == nil {
+		return agent.CreateBucket(ctx, clustermap.Bucket{Name: name, Import: claim})
+	}
+	// The first check spares a bucket that is in use from refusing writes.
+	if existing.Import == nil {
+		if err := s.checkEmpty(ctx, existing); err != nil {
+			return err
+		}
+	}
+	err := agent.UpdateBucket(ctx, name, func(bucket *clustermap.Bucket) error {
+		if bucket.ID != existing.ID {
+			return fmt.Errorf("bucket %s was deleted and created again meanwhile", name)
+		}
+		if bucket.Import == nil {
+			bucket.Import = claim
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	if err = s.checkEmpty(ctx, existing); err == nil {
+		return nil
+	}
+	return errors.Join(err, agent.UpdateBucket(ctx, name, func(bucket *clustermap.Bucket) error {
+		if bucket.Import != nil && bucket.Import.Pass == 0 {
+			bucket.Import = nil
+		}
+		return nil
+	}))
+}
+
+func (s *Service) checkEmpty(ctx context.Context, bucket *clustermap.Bucket) error {
+	isEmpty, err := s.config.IsBucketEmpty(ctx, bucket.ID)
+	if err == nil && !isEmpty {
+		return fmt.Errorf("bucket %s is not empty; an import needs a new or empty bucket", bucket.Name)
+	}
+	return err
+}
+
+// updateImport changes a bucket that has an import, in every set, and returns the new status.
+func (s *Service) updateImport(ctx context.Context, name string, update func(*clustermap.Bucket) error) (Status, error) {
+	err := s.config.Agent.UpdateBucket(ctx, name, func(bucket *clustermap.Bucket) error {
+		if bucket.Import == nil {
+			return newNoImportError(name)
+		}
+		return update(bucket)
+	})
+	if errors.Is(err, control.ErrNoSuchBucket) {
+		err = newNoImportError(name)
+	}
+	if err != nil {
+		return Status{}, err
+	}
+	return s.GetStatus(ctx, StatusQuery{Bucket: name})
+}
+
+func newNoImportError(bucket string) error {
+	return fmt.Errorf("no import of bucket %[1]s has been started; `poolstore import start %[1]s` starts one", bucket)
+}
+
+// Stop fences the active pass. The bucket still takes no other writes.
+func (s *Service) Stop(ctx context.Context, name string) (Status, error) {
+	return s.updateImport(ctx, name, func(bucket *clustermap.Bucket) error {
+		if !bucket.IsImporting() {
+			return fmt.Errorf("the import of bucket %s is already %s", name, bucket.Import.State)
+		}
+		bucket.Import.State = clustermap.ImportStopped
+		return nil
+	})
+}
+
+// Finish ends an import whose last pass has proven the bucket equal to its source, and opens the bucket for writes.
+func (s *Service) Finish(ctx context.Context, name string) (Status, error) {
+	found, err := s.config.Agent.GetImport(ctx, control.ImportQuery{Bucket: name})
+	if err != nil {
+		return Status{}, err
+	}
+	return s.updateImport(ctx, name, func(bucket *clustermap.Bucket) error {
+		if found.Bucket == nil || found.Bucket.ID != bucket.ID {
+			return newNoImportError(name)
+		}
+		// A checkpoint does not change after its pass has ended, and that of another pass proves nothing.
+		if obstacle := describeImport(bucket, found.Progress).Obstacle; obstacle != "" {
+			return fmt.Errorf("the import of bucket %s cannot be finished: %s", name, obstacle)
+		}
+		return endImport(bucket, clustermap.ImportFinished)
+	})
+}
+
+// Abort ends an import without proof. The bucket keeps what was copied, and takes writes.
+func (s *Service) Abort(ctx context.Context, name string) (Status, error) {
+	return s.updateImport(ctx, name, func(bucket *clustermap.Bucket) error {
+		return endImport(bucket, clustermap.ImportAborted)
+	})
+}
+
+// endImport forgets the source's credentials. Repeating it changes nothing.
+func endImport(bucket *clustermap.Bucket, state clustermap.ImportState) error {
+	current := bucket.Import
+	if bucket.IsImporting() {
+		current.State, current.EndTime, current.Unlisted = state, time.Now().UTC(), nil
+		current.Source = clustermap.ImportSource{URLs: current.Source.URLs, Bucket: current.Source.Bucket}
+	}
+	if current.State != state {
+		return fmt.Errorf("the import of bucket %s is already %s", bucket.Name, current.State)
+	}
+	return nil
+}

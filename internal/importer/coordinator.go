@@ -1,0 +1,213 @@
+package importer
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/control"
+	"github.com/poolstore/poolstore/internal/fault"
+	"github.com/poolstore/poolstore/internal/progress"
+	"github.com/poolstore/poolstore/internal/rpc"
+)
+
+// coordinator runs one pass during one term of the control leader. One goroutine uses it.
+type coordinator struct {
+	service *Service
+	log     control.ImportLog
+	bucket  *clustermap.Bucket
+	queue   *rangeQueue
+	// checkpoint has the failures since the last commit, and no ranges.
+	checkpoint   clustermap.ImportProgress
+	failureBytes int
+
+	calls      sync.WaitGroup
+	results    chan stepResult
+	activities chan activity
+	retryTimes map[clustermap.NodeID]time.Time // of nodes whose last step failed
+
+	meter         progress.Meter
+	receivedBytes int64
+	problem       string // the last one that was reported since the previous checkpoint
+}
+
+type stepResult struct {
+	task  *rangeTask
+	reply stepReply
+	err   error
+}
+
+// coordinatePass continues the bucket's active pass, and reports its result until ctx ends.
+func (s *Service) coordinatePass(ctx context.Context, log control.ImportLog, bucket *clustermap.Bucket) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer context.AfterFunc(log.GetContext(), cancel)()
+	c := &coordinator{
+		service: s, log: log, bucket: bucket, checkpoint: log.GetProgress(bucket.ID),
+		results: make(chan stepResult), activities: make(chan activity), retryTimes: map[clustermap.NodeID]time.Time{},
+	}
+	defer c.calls.Wait()
+	defer cancel()
+	defer s.config.Faults.ClearReport(fault.KindImport, bucket.Name)
+	if c.checkpoint.Pass > bucket.Import.Pass { // this node's settings are stale
+		return
+	}
+	c.loadCheckpoint()
+	if c.runSteps(ctx) == nil {
+		c.reportFault()
+		<-ctx.Done()
+	}
+}
+
+func (c *coordinator) loadCheckpoint() {
+	if previous := c.checkpoint; previous.Pass != c.bucket.Import.Pass {
+		c.checkpoint = clustermap.ImportProgress{
+			Pass: c.bucket.Import.Pass, Ranges: []clustermap.KeyRange{{}}, ExpectedVersions: previous.ExpectedVersions,
+		}
+		if len(previous.Ranges) == 0 {
+			c.checkpoint.ExpectedVersions = previous.Counts.Versions
+		}
+	}
+	for _, failure := range c.checkpoint.Failures {
+		c.failureBytes += measureFailure(failure)
+	}
+	c.queue = newRangeQueue(c.checkpoint.Ranges)
+	c.checkpoint.Ranges, c.checkpoint.Failures = nil, nil
+}
+
+// runSteps returns nil once the end of the pass is logged.
+func (c *coordinator) runSteps(ctx context.Context) error {
+	ticker := time.NewTicker(checkpointInterval)
+	defer ticker.Stop()
+	for len(c.queue.tasks) > 0 {
+		c.startSteps(ctx)
+		isDue := false
+		select {
+		case result := <-c.results:
+			c.recordResult(result)
+			isDue = len(c.queue.tasks) == 0
+		case reported := <-c.activities:
+			c.receivedBytes += reported.ReceivedBytes
+			c.problem = cmp.Or(reported.Problem, c.problem)
+		case <-ticker.C:
+			c.pollWorkers(ctx)
+			isDue = true
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		if isDue {
+			if err := c.commitCheckpoint(); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// startSteps gives the idle ranges to the nodes that run the fewest steps.
+func (c *coordinator) startSteps(ctx context.Context) {
+	var nodes []clustermap.NodeID
+	for _, node := range c.service.config.Agent.GetMap().ListMemberNodes() {
+		if time.Now().After(c.retryTimes[node.ID]) {
+			nodes = append(nodes, node.ID)
+		}
+	}
+	stepCounts := c.queue.countSteps()
+	for level := range stepsPerNode {
+		for _, node := range nodes {
+			if stepCounts[node] != level {
+				continue
+			}
+			task := c.queue.assignTask(node, stepsPerNode*len(nodes))
+			if task == nil {
+				return
+			}
+			stepCounts[node]++
+			request := stepRequest{passID: getPassID(c.bucket), Keys: task.keys, SplitCount: task.splitCount}
+			c.calls.Go(func() {
+				reply, err := rpc.CallJSON[stepReply](ctx, c.service.config.Transport, node, rpc.ClassInteractive, methodStep, request)
+				sendUnlessDone(ctx, c.results, stepResult{task, reply, err})
+			})
+		}
+	}
+}
+
+func sendUnlessDone[T any](ctx context.Context, channel chan<- T, value T) {
+	select {
+	case channel <- value:
+	case <-ctx.Done():
+	}
+}
+
+func (c *coordinator) recordResult(result stepResult) {
+	if result.err != nil {
+		c.retryTimes[result.task.node] = time.Now().Add(nodeRetryDelay)
+		c.problem = cmp.Or(c.problem, fmt.Sprintf("a step failed: %v", result.err))
+		c.queue.releaseTask(result.task)
+		return
+	}
+	c.queue.replaceTask(result.task, result.reply.Remaining)
+	c.checkpoint.Counts.Add(result.reply.Counts)
+	for _, failure := range result.reply.Failures {
+		if c.failureBytes += measureFailure(failure); c.failureBytes <= maxFailureBytes {
+			c.checkpoint.Failures = append(c.checkpoint.Failures, failure)
+		}
+	}
+}
+
+func measureFailure(failure clustermap.ImportFailure) int {
+	return len(failure.Key) + len(failure.VersionID) + len(failure.Cause)
+}
+
+// pollWorkers asks for what the steps' results cannot tell: the bytes of long copies, and why a step waits.
+func (c *coordinator) pollWorkers(ctx context.Context) {
+	for node := range c.queue.countSteps() {
+		c.calls.Go(func() {
+			transport, id := c.service.config.Transport, getPassID(c.bucket)
+			reported, err := rpc.CallJSON[activity](ctx, transport, node, rpc.ClassInteractive, methodGetActivity, id)
+			if err == nil {
+				sendUnlessDone(ctx, c.activities, reported)
+			}
+		})
+	}
+}
+
+func (c *coordinator) commitCheckpoint() error {
+	now, checkpoint := time.Now(), &c.checkpoint
+	done := progress.Amount{Versions: checkpoint.Counts.Versions + checkpoint.Counts.DeletedVersions, Bytes: c.receivedBytes}
+	c.meter.AddObservation(now, done, false)
+	if c.meter.GetIdleTime(now) < stallTimeout || len(c.queue.tasks) == 0 {
+		checkpoint.StallReason = ""
+	} else {
+		checkpoint.StallReason = cmp.Or(c.problem, checkpoint.StallReason)
+	}
+	forecast := c.meter.GetForecast(now, progress.Amount{Versions: checkpoint.ExpectedVersions, Bytes: done.Bytes})
+	checkpoint.VersionsPerSecond, checkpoint.BytesPerSecond = forecast.VersionsPerSecond, forecast.BytesPerSecond
+	if checkpoint.RemainingSeconds = nil; checkpoint.ExpectedVersions > done.Versions {
+		checkpoint.RemainingSeconds = forecast.RemainingSeconds
+	}
+	logged := *checkpoint
+	logged.Ranges, logged.UpdateTime = c.queue.listRanges(), now.UTC()
+	c.problem, checkpoint.Failures = "", nil
+	c.reportFault()
+	return c.log.CommitProgress(c.bucket.ID, logged)
+}
+
+// reportFault shows a stalled or failed pass in the cluster's status.
+func (c *coordinator) reportFault() {
+	report := fault.Report{Kind: fault.KindImport, Subject: c.bucket.Name, IsAdvice: true}
+	switch failedCount := c.checkpoint.Counts.FailedVersions; {
+	case c.checkpoint.StallReason != "":
+		report.Cause = fmt.Sprintf("the import of bucket %s is stalled: %s", c.bucket.Name, c.checkpoint.StallReason)
+		report.Remedy = "it continues by itself when the cause ends"
+	case failedCount > 0:
+		report.Cause = fmt.Sprintf("the import of bucket %s could not copy %d versions", c.bucket.Name, failedCount)
+		report.Remedy = fmt.Sprintf("`poolstore import report %s` names them", c.bucket.Name)
+	default:
+		c.service.config.Faults.ClearReport(report.Kind, report.Subject)
+		return
+	}
+	c.service.config.Faults.SetReport(report)
+}

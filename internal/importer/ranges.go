@@ -1,0 +1,74 @@
+package importer
+
+import (
+	"slices"
+
+	"github.com/poolstore/poolstore/internal/clustermap"
+)
+
+// rangeTask is an unfinished range of a pass.
+type rangeTask struct {
+	keys       clustermap.KeyRange
+	node       clustermap.NodeID // that runs its step, or zero
+	splitCount int               // of that step; zero if it reconciles keys
+	// isIndivisible is set after a split that found no boundary, until a step has shortened the range.
+	isIndivisible bool
+}
+
+// rangeQueue holds the disjoint ranges that a pass has not finished. Ranges are split only
+// while there are fewer than steps can run, so their number does not grow with the bucket.
+type rangeQueue struct{ tasks []*rangeTask }
+
+func newRangeQueue(ranges []clustermap.KeyRange) *rangeQueue {
+	q := &rangeQueue{}
+	for _, keys := range ranges {
+		q.tasks = append(q.tasks, &rangeTask{keys: keys})
+	}
+	return q
+}
+
+func (q *rangeQueue) listRanges() (ranges []clustermap.KeyRange) {
+	for _, task := range q.tasks {
+		ranges = append(ranges, task.keys)
+	}
+	return ranges
+}
+
+// countSteps returns the number of running steps of each node.
+func (q *rangeQueue) countSteps() map[clustermap.NodeID]int {
+	counts := map[clustermap.NodeID]int{}
+	for _, task := range q.tasks {
+		if task.node != 0 {
+			counts[task.node]++
+		}
+	}
+	return counts
+}
+
+// assignTask gives node an idle range, or returns nil. stepLimit is the number of steps that the cluster can run.
+func (q *rangeQueue) assignTask(node clustermap.NodeID, stepLimit int) *rangeTask {
+	index := slices.IndexFunc(q.tasks, func(task *rangeTask) bool { return task.node == 0 })
+	if index < 0 {
+		return nil
+	}
+	missingCount := stepLimit
+	for _, task := range q.tasks {
+		missingCount -= max(task.splitCount, 1)
+	}
+	task := q.tasks[index]
+	if task.node = node; missingCount > 0 && !task.isIndivisible {
+		task.splitCount = min(missingCount+1, maxSplitRanges)
+	}
+	return task
+}
+
+// releaseTask makes the range of a failed step idle again.
+func (q *rangeQueue) releaseTask(task *rangeTask) { task.node, task.splitCount = 0, 0 }
+
+// replaceTask ends a step, which has left the given ranges.
+func (q *rangeQueue) replaceTask(task *rangeTask, remaining []clustermap.KeyRange) {
+	q.tasks = slices.DeleteFunc(q.tasks, func(other *rangeTask) bool { return other == task })
+	for _, keys := range remaining {
+		q.tasks = append(q.tasks, &rangeTask{keys: keys, isIndivisible: task.splitCount > 0 && len(remaining) == 1})
+	}
+}

@@ -1,0 +1,148 @@
+// Package importer copies a bucket from another S3 store, with every version's ID, time and order.
+//
+// Its one operation is to reconcile a key: to make the key's versions equal to the source's list.
+// That is idempotent, so a pass over all keys can be interrupted, and repeated while the source is
+// live. The control leader keeps the unfinished key ranges of a pass in its log and hands them to
+// all nodes, one step at a time. A step lists one page of its range and reconciles those keys.
+//
+// Invariants:
+//
+//   - The source is only read. A version is deleted here only if the source has answered that it does
+//     not exist, or if the same log entry stores its replacement.
+//   - A record is committed only after its body has passed the source's digest and was read back.
+//   - Every write names its pass, and each set refuses all but the bucket's active one. An append
+//     also names the key's latest version. So a late or repeated step cannot undo a later one.
+//   - A range leaves the checkpoint in the same entry that adds its counts and failures.
+//   - An import is finished only after a whole pass has found no difference and no failure.
+package importer
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/poolstore/poolstore/internal/audit"
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/control"
+	"github.com/poolstore/poolstore/internal/fault"
+	"github.com/poolstore/poolstore/internal/objects"
+	"github.com/poolstore/poolstore/internal/rpc"
+	"github.com/poolstore/poolstore/internal/throttle"
+)
+
+const (
+	methodStep = rpc.MethodBaseImport + iota
+	methodGetActivity
+)
+
+// Config configures a Service.
+type Config struct {
+	Transport *rpc.Transport
+	Agent     *control.Agent
+	Objects   *objects.Service
+	Throttle  *throttle.Service
+	// IsBucketEmpty reports whether no set holds a version of the bucket.
+	IsBucketEmpty func(context.Context, clustermap.BucketID) (bool, error)
+	AuditLog      *audit.Log            // may be nil
+	Faults        *fault.Registry       // may be nil
+	Logger        *slog.Logger          // may be nil
+	Registerer    prometheus.Registerer // may be nil
+}
+
+// Service is one node's part of all imports.
+type Service struct {
+	config        Config
+	ctx           context.Context // ends on Close
+	cancel        context.CancelFunc
+	goroutines    sync.WaitGroup
+	copiedCount   prometheus.Counter
+	receivedBytes prometheus.Counter
+
+	mutex   sync.Mutex
+	workers map[passID]*worker
+}
+
+// passID names one pass of one bucket's import.
+type passID struct {
+	Bucket clustermap.BucketID
+	Pass   uint32
+}
+
+// New registers the package's handlers, and coordinates the imports whenever the node leads the control group.
+func New(config Config) *Service {
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	s := &Service{config: config, workers: map[passID]*worker{}}
+	s.ctx, s.cancel = context.WithCancel(context.Background())
+	metrics := promauto.With(config.Registerer)
+	s.copiedCount = metrics.NewCounter(prometheus.CounterOpts{
+		Name: "poolstore_import_copied_versions_total", Help: "Versions and markers that this node has imported.",
+	})
+	s.receivedBytes = metrics.NewCounter(prometheus.CounterOpts{
+		Name: "poolstore_import_received_bytes_total", Help: "Body bytes that this node has read from the sources of imports.",
+	})
+	rpc.HandleJSON(config.Transport, methodStep, s.handleStep)
+	rpc.HandleJSON(config.Transport, methodGetActivity, s.handleGetActivity)
+	s.goroutines.Go(s.superviseCoordinators)
+	return s
+}
+
+// Close ends the node's work. Other nodes take it over.
+func (s *Service) Close() {
+	s.mutex.Lock() // orders the cancellation with the start of a step
+	s.cancel()
+	s.mutex.Unlock()
+	s.goroutines.Wait()
+}
+
+// superviseCoordinators runs one coordinator for each active pass while the node leads.
+func (s *Service) superviseCoordinators() {
+	type runningPass struct {
+		id     passID
+		cancel context.CancelFunc
+		done   chan struct{}
+	}
+	running := map[string]runningPass{} // by bucket name
+	var term control.ImportLog
+	ticker := time.NewTicker(leadershipInterval)
+	defer ticker.Stop()
+	for settings := (*clustermap.Settings)(nil); s.ctx.Err() == nil; {
+		changed := s.config.Agent.Changed()
+		log, isLeader := s.config.Agent.GetImportLog()
+		if !isLeader {
+			log = control.ImportLog{}
+		}
+		if current := s.config.Agent.GetSettings(); current != settings || log != term {
+			for name, pass := range running {
+				if bucket := current.Buckets[name]; log != term || bucket == nil || getPassID(bucket) != pass.id {
+					pass.cancel()
+					<-pass.done // its last checkpoint must precede its successor's first
+					delete(running, name)
+				}
+			}
+			for name, bucket := range current.Buckets {
+				if _, isRunning := running[name]; isLeader && !isRunning && bucket.GetActivePass() != 0 {
+					ctx, cancel := context.WithCancel(s.ctx)
+					pass := runningPass{getPassID(bucket), cancel, make(chan struct{})}
+					running[name] = pass
+					s.goroutines.Go(func() {
+						defer close(pass.done)
+						s.coordinatePass(ctx, log, bucket)
+					})
+				}
+			}
+			settings, term = current, log
+		}
+		select {
+		case <-changed:
+		case <-ticker.C:
+		case <-s.ctx.Done():
+		}
+	}
+}
+
+func getPassID(bucket *clustermap.Bucket) passID { return passID{bucket.ID, bucket.GetActivePass()} }

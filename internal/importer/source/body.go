@@ -1,0 +1,141 @@
+package source
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/record"
+)
+
+// Body streams one version. After a broken connection it continues at the same offset. Read
+// returns io.EOF only after the bytes have passed the ETag or checksum, where one can be recomputed.
+type Body struct {
+	ctx     context.Context
+	client  *Client
+	key     string
+	version *Version
+	header  http.Header // of the first response
+	digests *bodyDigests
+
+	stream  io.ReadCloser // nil between two responses and at the end
+	offset  int64
+	retries retrier
+	result  error // of every further Read
+}
+
+// OpenBody starts to read a version that is not a marker. Until the body has ended or is
+// closed, the caller must not send another request, which could wait for this connection.
+func (c *Client) OpenBody(ctx context.Context, key string, version *Version) (*Body, error) {
+	parts, err := c.readLayout(ctx, key, version)
+	if err != nil {
+		return nil, err
+	}
+	b := &Body{ctx: ctx, client: c, key: key, version: version, retries: c.newRetrier(true)}
+	if b.header, err = b.openStream(); err != nil {
+		return nil, err
+	}
+	b.digests = newBodyDigests(b.header, parts)
+	return b, nil
+}
+
+// openStream requests the bytes from b.offset on.
+func (b *Body) openStream() (http.Header, error) {
+	r := newVersionRequest(http.MethodGet, b.key, b.version.ID)
+	if b.offset == 0 {
+		r.header.Set("X-Amz-Checksum-Mode", "ENABLED")
+	} else {
+		r.header.Set("Range", fmt.Sprintf("bytes=%d-", b.offset))
+	}
+	for {
+		response, err := b.client.send(b.ctx, r)
+		if err == nil {
+			b.stream = response.Body
+			return response.Header, b.checkResponse(response)
+		}
+		if err := b.retries.waitForRetry(b.ctx, err); err != nil {
+			return nil, classifyAbsence(err)
+		}
+	}
+}
+
+// checkResponse closes the stream unless it belongs to the listed version. A null version may have been replaced.
+func (b *Body) checkResponse(response *http.Response) error {
+	version, etag := b.version, strings.Trim(response.Header.Get("ETag"), `"`)
+	modTime, timeErr := http.ParseTime(response.Header.Get("Last-Modified"))
+	var difference string
+	switch id := response.Header.Get("X-Amz-Version-Id"); {
+	case id != "" && id != version.ID:
+		difference = fmt.Sprintf("version ID %q", id)
+	case etag != version.ETag:
+		difference = fmt.Sprintf("ETag %q, not %q", etag, version.ETag)
+	case response.ContentLength >= 0 && response.ContentLength != version.Size-b.offset:
+		difference = fmt.Sprintf("%d bytes at offset %d of %d", response.ContentLength, b.offset, version.Size)
+	case version.ID == record.NullVersionID && timeErr == nil && modTime.Sub(version.ModTime).Abs() >= time.Second:
+		difference = fmt.Sprintf("the time %s", modTime.Format(time.RFC3339))
+	default:
+		return nil
+	}
+	b.Close()
+	return fmt.Errorf("%w: its GET returned %s", ErrChanged, difference)
+}
+
+// Read implements io.Reader. Its errors match ErrUnreadable or ErrChanged, or are that of the context.
+func (b *Body) Read(buffer []byte) (int, error) {
+	for b.result == nil && b.offset < b.version.Size && len(buffer) > 0 {
+		if b.stream == nil {
+			_, b.result = b.openStream()
+			continue
+		}
+		count, err := b.stream.Read(buffer[:min(int64(len(buffer)), b.version.Size-b.offset)])
+		if count > 0 {
+			b.offset, b.retries = b.offset+int64(count), b.client.newRetrier(true)
+			b.digests.write(buffer[:count])
+			return count, nil // the next Read meets any error again
+		}
+		if err != nil {
+			b.Close()
+			b.result = b.retries.waitForRetry(b.ctx, fmt.Errorf("the source's response broke off at byte %d: %w", b.offset, err))
+		}
+	}
+	if b.result == nil && b.offset == b.version.Size {
+		b.Close()
+		if b.result = b.digests.verify(b.version.ETag, b.client.config.HasOpaqueETags); b.result == nil {
+			b.result = io.EOF
+		}
+	}
+	return 0, b.result
+}
+
+// Close releases the connection. It may be called again.
+func (b *Body) Close() {
+	if b.stream != nil {
+		_ = b.stream.Close() // Nothing was written, so the error carries no information.
+		b.stream = nil
+	}
+}
+
+// Describe returns the version's record without its ID and time, after Read has returned io.EOF.
+func (b *Body) Describe() (described record.Record, err error) {
+	attributes := b.version.Attributes
+	if attributes == nil {
+		read, err := b.client.completeAttributes(b.ctx, b.key, b.version.ID, b.header)
+		if err != nil {
+			return described, err
+		}
+		attributes = &read
+	}
+	described.Immutable, described.Mutable = b.digests.describe(b.version), *attributes
+	for name, values := range b.header {
+		if record.IsStoredHeader(name) {
+			described.Headers = append(described.Headers, clustermap.Pair{Name: strings.ToLower(name), Value: strings.Join(values, ",")})
+		}
+	}
+	slices.SortFunc(described.Headers, comparePairs)
+	return described, nil
+}

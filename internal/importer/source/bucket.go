@@ -1,0 +1,95 @@
+package source
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"slices"
+
+	"github.com/poolstore/poolstore/internal/clustermap"
+)
+
+// BucketSettings are the settings that an import copies.
+type BucketSettings struct {
+	Versioning clustermap.Versioning
+	ObjectLock clustermap.ObjectLock
+}
+
+type objectLockDocument struct {
+	ObjectLockEnabled string
+	DefaultRetention  struct {
+		Mode        string
+		Days, Years int
+	} `xml:"Rule>DefaultRetention"`
+}
+
+// InspectBucket returns the bucket's settings, after checking that the credentials can read all that
+// an import needs. The client must have MaxAttempts.
+func (c *Client) InspectBucket(ctx context.Context) (settings BucketSettings, err error) {
+	versioning, err := getDocument[struct{ Status string }](ctx, c, newSubresourceRequest("", "", "versioning"))
+	if err != nil {
+		return settings, fmt.Errorf("read the versioning of source bucket %s: %w", c.config.Bucket, err)
+	}
+	index := slices.Index([]string{"", "Enabled", "Suspended"}, versioning.Status)
+	if index < 0 {
+		return settings, fmt.Errorf("the source's versioning status %q is unknown", versioning.Status)
+	}
+	settings.Versioning = clustermap.Versioning(index)
+	if settings.ObjectLock, err = c.readObjectLock(ctx); err != nil {
+		return settings, fmt.Errorf("read the Object Lock configuration of source bucket %s: %w", c.config.Bucket, err)
+	}
+	return settings, c.checkPermissions(ctx, settings.ObjectLock.Enabled)
+}
+
+func (c *Client) readObjectLock(ctx context.Context) (lock clustermap.ObjectLock, err error) {
+	document, err := getDocument[objectLockDocument](ctx, c, newSubresourceRequest("", "", "object-lock"))
+	if status := getStatusError(err).status; status == http.StatusNotFound || status == http.StatusNotImplemented {
+		return lock, nil
+	}
+	if err != nil {
+		return lock, err
+	}
+	rule := document.DefaultRetention
+	lock = clustermap.ObjectLock{Enabled: document.ObjectLockEnabled == "Enabled", DefaultDays: rule.Days, DefaultYears: rule.Years}
+	lock.DefaultMode, err = parseRetentionMode(rule.Mode)
+	return lock, err
+}
+
+// checkPermissions asks for the tags and locks of one version. Without these permissions
+// a store omits the headers without an error, and the import would lose them.
+func (c *Client) checkPermissions(ctx context.Context, hasObjectLock bool) error {
+	key, versionID, err := c.findAnyVersion(ctx)
+	if err != nil || key == "" {
+		return err
+	}
+	subresources := []string{"tagging"}
+	if hasObjectLock {
+		subresources = append(subresources, "retention", "legal-hold")
+	}
+	for _, subresource := range subresources {
+		_, err := getDocument[struct{}](ctx, c, newSubresourceRequest(key, versionID, subresource))
+		if getStatusError(err).Code == "AccessDenied" {
+			return fmt.Errorf("the source denies this key the %s of its versions, which the import would lose", subresource)
+		}
+	}
+	return nil
+}
+
+// findAnyVersion returns an empty key if the first page of the bucket is empty. It prefers a version to a marker.
+func (c *Client) findAnyVersion(ctx context.Context) (key, versionID string, err error) {
+	var page listingPage
+	err = c.call(ctx, newListingRequest("", "", "", pageVersions), func(response *http.Response) (err error) {
+		page, err = decodeListing(response)
+		return err
+	})
+	if err != nil {
+		return "", "", fmt.Errorf("list the versions of source bucket %s: %w", c.config.Bucket, err)
+	}
+	for index := range page.Elements {
+		version := page.Elements[index].convert()
+		if key, versionID = page.Elements[index].Key, version.ID; !version.IsMarker {
+			break
+		}
+	}
+	return key, versionID, nil
+}

@@ -1,0 +1,321 @@
+// Package source reads a versioned bucket of another S3 store. It never writes to it.
+//
+// It does not use the AWS SDK, which returns a listing's markers apart from its versions and so
+// loses their order. A request that may succeed later is repeated until its context ends, so a
+// slow or failing source stalls its caller. Only an answer about one version is a verdict on it.
+package source
+
+import (
+	"cmp"
+	"context"
+	"encoding/xml"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/poolstore/poolstore/internal/auth"
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/tier"
+	"github.com/poolstore/poolstore/internal/wait"
+)
+
+const (
+	// The delay between attempts starts below a typical request's duration, and ends at one
+	// that spares a throttling source and still notices its recovery soon.
+	minRetryDelay = 50 * time.Millisecond
+	maxRetryDelay = 5 * time.Second
+	// versionFailureTimeout is how long one version may fail while the source answers listings.
+	// It equals the time after which a move reports a waiting version.
+	versionFailureTimeout = 5 * time.Minute
+	// silenceTimeout is how long requests may go unanswered before that counts as a problem.
+	silenceTimeout = 10 * time.Second
+	// maxDocumentBytes holds 1,000 listed versions with the longest keys, IDs, metadata and tags.
+	maxDocumentBytes = 64 << 20
+	maxErrorBytes    = 16 << 10
+)
+
+var (
+	// ErrUnreadable is the verdict that a version cannot be copied until an operator acts.
+	ErrUnreadable = errors.New("the source cannot deliver the version")
+	// ErrChanged means that the source no longer has a version as it was listed.
+	ErrChanged = errors.New("the source does not have the version as it was listed")
+)
+
+// Config configures a Client.
+type Config struct {
+	clustermap.ImportSource
+	ConnectionCount int
+	HasOpaqueETags  bool
+	// MaxAttempts, unless zero, ends the retries of a request. It is for commands that an operator waits for.
+	MaxAttempts int
+}
+
+// Client reads one bucket. It is safe for concurrent use.
+type Client struct {
+	config       Config
+	endpoints    []*url.URL
+	signer       *auth.Signer
+	httpClient   *http.Client
+	connections  chan struct{} // has an element for each open response
+	requestCount atomic.Uint64 // selects the next endpoint
+
+	lastFailure  atomic.Pointer[failure]
+	pendingCount atomic.Int64 // requests and reads that wait for the source
+	lastActivity atomic.Int64 // Unix nanoseconds of the last answer, or of the start of a wait after idleness
+}
+
+type failure struct {
+	time time.Time
+	err  error
+}
+
+// NewClient validates config and returns a client. It opens no connection.
+func NewClient(config Config) (*Client, error) {
+	if len(config.URLs) == 0 || config.Bucket == "" || config.AccessKey == "" || config.SecretKey == "" {
+		return nil, errors.New("a source needs a URL, a bucket, an access key and a secret key")
+	}
+	c := &Client{
+		config:      config,
+		signer:      auth.NewSigner(config.AccessKey, config.SecretKey, cmp.Or(config.Region, "us-east-1")),
+		httpClient:  tier.NewHTTPClient(nil, config.CACertificates, config.ConnectionCount),
+		connections: make(chan struct{}, config.ConnectionCount),
+	}
+	for _, text := range config.URLs {
+		endpoint, err := url.Parse(text)
+		if err != nil || endpoint.Host == "" || endpoint.User != nil || strings.Trim(endpoint.Path, "/") != "" ||
+			endpoint.Scheme != "http" && endpoint.Scheme != "https" {
+			return nil, errors.New("a source URL is invalid: use http://HOST:PORT or https://HOST:PORT, without a path")
+		}
+		c.endpoints = append(c.endpoints, endpoint)
+	}
+	return c, nil
+}
+
+// Close closes the idle connections.
+func (c *Client) Close() { c.httpClient.CloseIdleConnections() }
+
+// DescribeProblem returns why requests are being repeated or have no answer, or "".
+func (c *Client) DescribeProblem() string {
+	if last := c.lastFailure.Load(); last != nil && time.Since(last.time) < 2*maxRetryDelay {
+		return last.err.Error()
+	}
+	silence := time.Since(time.Unix(0, c.lastActivity.Load()))
+	if c.pendingCount.Load() > 0 && silence > silenceTimeout {
+		return fmt.Sprintf("the source has not answered for %s", silence.Round(time.Second))
+	}
+	return ""
+}
+
+func (c *Client) beginWait() {
+	if c.pendingCount.Add(1) == 1 {
+		c.lastActivity.Store(time.Now().UnixNano())
+	}
+}
+
+func (c *Client) endWait() {
+	c.pendingCount.Add(-1)
+	c.lastActivity.Store(time.Now().UnixNano())
+}
+
+// statusError is an answer with a status of 300 or above.
+type statusError struct {
+	status        int
+	header        http.Header
+	Code, Message string
+}
+
+func (e *statusError) Error() string {
+	return strings.TrimSpace(fmt.Sprintf("the source answered HTTP %d %s %.200s", e.status, e.Code, e.Message))
+}
+
+// isAbsent reports whether the store itself, and no proxy, says that the key or version does not exist.
+func (e *statusError) isAbsent() bool {
+	return e.status == http.StatusNotFound && (e.Code == "NoSuchKey" || e.Code == "NoSuchVersion")
+}
+
+// isVerdict reports whether the answer concerns the requested resource, and a retry would repeat it.
+func (e *statusError) isVerdict() bool {
+	switch e.status {
+	case http.StatusRequestTimeout, http.StatusTooManyRequests:
+		return false
+	case http.StatusNotImplemented:
+		return true
+	}
+	concernsEveryRequest := []string{
+		"RequestTimeout", "InvalidAccessKeyId", "SignatureDoesNotMatch", "ExpiredToken", "RequestTimeTooSkewed",
+		"NoSuchBucket", "SlowDown",
+	}
+	return e.status < http.StatusInternalServerError && !slices.Contains(concernsEveryRequest, e.Code)
+}
+
+// getStatusError returns the answer that err wraps, or one with status zero.
+func getStatusError(err error) *statusError {
+	if answer, isAnswer := errors.AsType[*statusError](err); isAnswer {
+		return answer
+	}
+	return &statusError{}
+}
+
+// request is a GET or HEAD request for the bucket or, if key is set, for one of its objects.
+type request struct {
+	method, key string
+	query       url.Values
+	header      http.Header
+}
+
+func newVersionRequest(method, key, versionID string) *request {
+	r := &request{method: method, key: key, query: url.Values{}, header: http.Header{}}
+	if versionID != "" {
+		r.query.Set("versionId", versionID)
+	}
+	return r
+}
+
+// responseBody returns its connection to the client's limit when it is closed.
+type responseBody struct {
+	io.ReadCloser
+	client  *Client
+	release sync.Once
+}
+
+func (b *responseBody) Read(buffer []byte) (int, error) {
+	b.client.beginWait()
+	defer b.client.endWait()
+	return b.ReadCloser.Read(buffer)
+}
+
+func (b *responseBody) Close() error {
+	defer b.release.Do(func() { <-b.client.connections })
+	return b.ReadCloser.Close()
+}
+
+// send makes one attempt. The caller closes the body of the response, and sends no other request until then.
+func (c *Client) send(ctx context.Context, r *request) (*http.Response, error) {
+	select {
+	case c.connections <- struct{}{}:
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	address := *c.endpoints[c.requestCount.Add(1)%uint64(len(c.endpoints))]
+	if address.Path = "/" + c.config.Bucket; r.key != "" {
+		address.Path += "/" + r.key
+	}
+	address.RawPath = string(auth.AppendEscapedPath(nil, address.Path))
+	address.RawQuery = strings.ReplaceAll(r.query.Encode(), "+", "%20")
+	outgoing := &http.Request{Method: r.method, URL: &address, Host: address.Host, Header: r.header.Clone()}
+	if outgoing.Header == nil {
+		outgoing.Header = http.Header{}
+	}
+	c.signer.Sign(outgoing, auth.UnsignedPayload, time.Now())
+	c.beginWait()
+	response, err := c.httpClient.Transport.RoundTrip(outgoing.WithContext(ctx))
+	c.endWait()
+	if err != nil {
+		<-c.connections
+		return nil, fmt.Errorf("no answer from the source at %s: %w", address.Host, err)
+	}
+	response.Body = &responseBody{ReadCloser: response.Body, client: c}
+	if response.StatusCode < http.StatusMultipleChoices {
+		return response, nil
+	}
+	answer := &statusError{status: response.StatusCode, header: response.Header}
+	_ = decodeDocument(response, maxErrorBytes, answer) // the answer to a HEAD request, or of a proxy, has no code
+	// Some stores echo the credentials in their messages.
+	answer.Message = strings.NewReplacer(c.config.SecretKey, "[redacted]", c.config.AccessKey, "[redacted]").Replace(answer.Message)
+	return nil, answer
+}
+
+// decodeDocument reads an XML body and closes it.
+func decodeDocument(response *http.Response, maxBytes int64, document any) error {
+	content, err := readBody(response, maxBytes)
+	if err != nil {
+		return err
+	}
+	return xml.Unmarshal(content, document)
+}
+
+func readBody(response *http.Response, maxBytes int64) ([]byte, error) {
+	content, err := io.ReadAll(io.LimitReader(response.Body, maxBytes))
+	return content, errors.Join(err, response.Body.Close())
+}
+
+// retrier paces the attempts of one request, or of one stream since its last progress.
+type retrier struct {
+	client       *Client
+	isForVersion bool
+	backoff      wait.Backoff
+	attemptCount int
+	startTime    time.Time
+	isSourceUp   bool // a listing succeeded just before the last attempt
+}
+
+func (c *Client) newRetrier(isForVersion bool) retrier {
+	return retrier{client: c, isForVersion: isForVersion, backoff: wait.Backoff{Min: minRetryDelay, Max: maxRetryDelay}}
+}
+
+// waitForRetry returns nil when it is time for the attempt after one that failed with cause.
+func (r *retrier) waitForRetry(ctx context.Context, cause error) error {
+	if r.attemptCount++; r.attemptCount == 1 {
+		r.startTime = time.Now()
+	}
+	answer := getStatusError(cause)
+	switch {
+	case ctx.Err() != nil:
+		return ctx.Err()
+	case r.isForVersion && (answer.status != 0 && answer.isVerdict() || r.isSourceUp):
+		return fmt.Errorf("%w: %w", ErrUnreadable, cause)
+	case r.attemptCount == r.client.config.MaxAttempts:
+		return cause
+	}
+	r.client.lastFailure.Store(&failure{time.Now(), cause})
+	if err := r.backoff.Sleep(ctx); err != nil {
+		return err
+	}
+	isThrottled := answer.Code == "SlowDown" || answer.status == http.StatusTooManyRequests
+	if r.isForVersion && !isThrottled && time.Since(r.startTime) > versionFailureTimeout {
+		_, _, err := r.client.ProbeNextKey(ctx, "")
+		r.isSourceUp = err == nil
+	}
+	return nil
+}
+
+// call repeats a request until handle, which closes the response, accepts an answer.
+func (c *Client) call(ctx context.Context, r *request, handle func(*http.Response) error) error {
+	for retries := c.newRetrier(r.key != ""); ; {
+		response, err := c.send(ctx, r)
+		if err == nil {
+			err = handle(response)
+		}
+		if err == nil {
+			return nil
+		}
+		if err := retries.waitForRetry(ctx, err); err != nil {
+			return err
+		}
+	}
+}
+
+// getDocument returns the XML answer to a GET request.
+func getDocument[Document any](ctx context.Context, c *Client, r *request) (document Document, err error) {
+	err = c.call(ctx, r, func(response *http.Response) error {
+		document = *new(Document)
+		return decodeDocument(response, maxDocumentBytes, &document)
+	})
+	return document, err
+}
+
+// getHeader returns the headers of the answer to a HEAD request.
+func (c *Client) getHeader(ctx context.Context, r *request) (header http.Header, err error) {
+	err = c.call(ctx, r, func(response *http.Response) error {
+		header = response.Header
+		return response.Body.Close()
+	})
+	return header, err
+}

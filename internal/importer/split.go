@@ -1,0 +1,75 @@
+package importer
+
+import (
+	"context"
+	"sort"
+	"unicode/utf8"
+
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/importer/source"
+)
+
+// splitRange divides keys into at most count ranges that together cover it. It needs no knowledge of
+// the bucket's prefixes. The boundaries affect only the speed, so a failed probe just ends the search.
+func splitRange(ctx context.Context, client *source.Client, keys clustermap.KeyRange, count int) ([]clustermap.KeyRange, error) {
+	histories, isLast, err := client.ListKeys(ctx, string(keys.After), string(keys.Through))
+	if err != nil {
+		return nil, err
+	}
+	boundaries := cutByBytes(histories, count-1)
+	if len(boundaries) == 0 && !isLast {
+		findNextKey := func(marker string) string {
+			key, isFound, _ := client.ProbeNextKey(ctx, marker)
+			if !isFound || !keys.Contains(key) {
+				return ""
+			}
+			return key
+		}
+		boundaries = findBranches(histories[len(histories)-1].Key, count-1, findNextKey)
+	}
+	var ranges []clustermap.KeyRange
+	for _, boundary := range boundaries {
+		if bound := clustermap.KeyBound(boundary); bound != keys.Through && keys.Contains(boundary) {
+			ranges, keys.After = append(ranges, clustermap.KeyRange{After: keys.After, Through: bound}), bound
+		}
+	}
+	return append(ranges, keys), nil
+}
+
+// cutByBytes returns up to limit keys that divide a page with large bodies evenly.
+func cutByBytes(histories []source.History, limit int) (boundaries []string) {
+	var totalBytes, rangeBytes int64
+	for index := range histories {
+		totalBytes += histories[index].CountBytes()
+	}
+	for index := 0; index < len(histories)-1 && len(boundaries) < limit; index++ {
+		if rangeBytes += histories[index].CountBytes(); rangeBytes >= max(totalBytes/int64(limit+1), minSplitBytes) {
+			boundaries, rangeBytes = append(boundaries, histories[index].Key), 0
+		}
+	}
+	return boundaries
+}
+
+// findBranches returns up to limit ascending boundaries from lastKey on. A binary search finds the
+// shortest prefix of lastKey beyond which the range continues: there its tree of keys has its
+// largest branches. Each further probe skips one branch. findNextKey returns "" at the range's end.
+func findBranches(lastKey string, limit int, findNextKey func(marker string) string) []string {
+	length := 1 + sort.Search(len(lastKey), func(index int) bool { return findNextKey(skipPrefix(lastKey, index+1)) != "" })
+	var boundaries []string
+	for key := lastKey; len(boundaries) < limit; {
+		next := findNextKey(skipPrefix(key, length))
+		if next <= key {
+			break
+		}
+		boundaries, key = append(boundaries, next), next
+	}
+	return boundaries
+}
+
+// skipPrefix returns a marker above nearly every key that shares length bytes with key. It is valid UTF-8 if key is.
+func skipPrefix(key string, length int) string {
+	for length < len(key) && !utf8.RuneStart(key[length]) {
+		length++
+	}
+	return key[:min(length, len(key))] + string(utf8.MaxRune)
+}

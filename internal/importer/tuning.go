@@ -1,0 +1,61 @@
+package importer
+
+import "time"
+
+const (
+	// DefaultConnectionCount is the whole cluster's limit of connections to a source. At 5 ms a request
+	// it allows 50,000 a second, and it is below what one MinIO node accepts.
+	DefaultConnectionCount = 256
+	// minNodeConnections lets a node list while it copies.
+	minNodeConnections = 2
+
+	// stepsPerNode keeps a node busy while some of its steps list, or wait for their last key.
+	stepsPerNode = 4
+	// maxConcurrentKeys bounds a node's keys in progress. A small version waits for three round trips and two
+	// syncs, about 20 ms under load, so this allows 25,000 a second.
+	maxConcurrentKeys = 512
+	// A node copies bodies of at most maxCopyBytes in all, each counted as at most maxBodyWeight. That keeps
+	// them within the write path's buffers, of which clients need a share.
+	maxCopyBytes  = 256 << 20
+	maxBodyWeight = 32 << 20
+	// maxStepBytes ends a step, so that its checkpoint and the next split come within seconds.
+	maxStepBytes = 1 << 30
+	// minSplitBytes is the least work that repays the extra listing of a split.
+	minSplitBytes = 32 << 20
+	// maxSplitRanges bounds one split, which costs a listing request for each range.
+	maxSplitRanges = 16
+	// maxStoredKeys bounds a step whose keys the source has deleted.
+	maxStoredKeys = 2000
+	// catalogPageVersions is the page size of reads from the bucket itself.
+	catalogPageVersions = 1000
+	// pacingBytes is how much of a body one grant of the throttle covers.
+	pacingBytes = 1 << 20
+
+	// checkpointInterval bounds the work that a new control leader repeats, and the age of a status.
+	checkpointInterval = time.Second
+	// leadershipInterval is how often a node checks whether it has become the control leader.
+	leadershipInterval = 250 * time.Millisecond
+	// nodeRetryDelay keeps a dead node from taking and failing one range after another.
+	nodeRetryDelay = 2 * time.Second
+	// stallTimeout is how long a pass may make no progress, while something fails, before it is stalled.
+	stallTimeout = 10 * time.Second
+	// workerIdleTimeout keeps a node's connections open between its steps.
+	workerIdleTimeout = 5 * time.Second
+	// The delays between the attempts of a key that the cluster has refused. The longest spans an election.
+	minKeyRetryDelay = 20 * time.Millisecond
+	maxKeyRetryDelay = 2 * time.Second
+
+	// maxFailureBytes bounds the named failures of a pass, about 10,000, which are part of the control state.
+	maxFailureBytes = 2 << 20
+	// maxUnlistedBytes bounds the unlisted keys, which are part of the settings and of one admin request.
+	maxUnlistedBytes = 512 << 10
+	// maxKeyBytes is S3's limit.
+	maxKeyBytes = 1024
+
+	// A command gives up on the source after commandAttempts or commandTimeout, because an operator waits.
+	commandAttempts = 3
+	commandTimeout  = 30 * time.Second
+	// A dry run lists surveyRanges ranges at once, and reports after surveyDuration.
+	surveyRanges   = 32
+	surveyDuration = 2 * time.Second
+)

@@ -1,0 +1,145 @@
+package importer
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/importer/source"
+	"github.com/poolstore/poolstore/internal/throttle"
+)
+
+// worker holds what a node's steps of one pass share.
+type worker struct {
+	service   *Service
+	id        passID
+	bucket    *clustermap.Bucket
+	source    *source.Client
+	limiter   *throttle.Limiter
+	keySlots  *semaphore.Weighted
+	copyBytes *semaphore.Weighted
+	close     func()
+
+	stepCount     atomic.Int64 // changed only under the service's mutex
+	idleTimer     *time.Timer
+	receivedBytes atomic.Int64 // since the last activity report
+	lastRefusal   atomic.Pointer[refusal]
+}
+
+// refusal is an error of this cluster after which a key is tried again.
+type refusal struct {
+	time time.Time
+	err  error
+}
+
+// activity is a worker's answer to the coordinator's poll.
+type activity struct {
+	ReceivedBytes int64 // since the previous answer
+	Problem       string
+}
+
+// findActiveBucket requires that the node's settings have the pass. Every catalog request carries their
+// revision, so a set that answers this worker has fenced all earlier passes.
+func (s *Service) findActiveBucket(ctx context.Context, id passID) (*clustermap.Bucket, error) {
+	for _, isSynced := range []bool{false, true} {
+		if isSynced {
+			if err := s.config.Agent.Sync(ctx); err != nil {
+				return nil, err
+			}
+		}
+		for _, bucket := range s.config.Agent.GetSettings().Buckets {
+			if getPassID(bucket) == id && id.Pass != 0 {
+				return bucket, nil
+			}
+		}
+	}
+	return nil, fmt.Errorf("%w: pass %d", catalog.ErrImportFenced, id.Pass)
+}
+
+// acquireWorker returns the worker of a pass. The caller calls releaseWorker.
+func (s *Service) acquireWorker(ctx context.Context, id passID) (*worker, error) {
+	bucket, err := s.findActiveBucket(ctx, id)
+	if err != nil {
+		return nil, err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if err := s.ctx.Err(); err != nil {
+		return nil, err
+	}
+	if s.workers[id] == nil {
+		created, err := s.newWorker(bucket)
+		if err != nil {
+			return nil, err
+		}
+		s.workers[id] = created
+	}
+	s.workers[id].stepCount.Add(1)
+	s.goroutines.Add(1)
+	return s.workers[id], nil
+}
+
+func (s *Service) releaseWorker(w *worker) {
+	defer s.goroutines.Done()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if w.stepCount.Add(-1) == 0 {
+		w.idleTimer.Reset(workerIdleTimeout)
+	}
+}
+
+func (s *Service) closeIdleWorker(w *worker) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if w.stepCount.Load() == 0 && s.workers[w.id] == w {
+		delete(s.workers, w.id)
+		w.close()
+	}
+}
+
+func (s *Service) newWorker(bucket *clustermap.Bucket) (*worker, error) {
+	id, options := getPassID(bucket), &bucket.Import.ImportOptions
+	clusterMap := s.config.Agent.GetMap()
+	connectionCount := cmp.Or(options.ConnectionCount, DefaultConnectionCount) / len(clusterMap.ListMemberNodes())
+	client, err := source.NewClient(source.Config{
+		ImportSource: options.Source, ConnectionCount: max(connectionCount, minNodeConnections),
+		HasOpaqueETags: options.HasOpaqueETags,
+	})
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithCancel(s.ctx)
+	context.AfterFunc(ctx, client.Close)
+	w := &worker{
+		service: s, id: id, bucket: bucket, source: client, close: cancel,
+		keySlots: semaphore.NewWeighted(maxConcurrentKeys), copyBytes: semaphore.NewWeighted(maxCopyBytes),
+	}
+	// The throttle divides its rate among source sets. Each worker counts as one, under an ID that no set has.
+	throttleID := clustermap.SetID(1<<31 | uint32(id.Bucket)<<16 ^ uint32(s.config.Transport.GetNodeID()))
+	w.limiter = s.config.Throttle.NewLimiter(ctx, clusterMap.LastIDs.Run, throttleID, func() throttle.Demand {
+		return throttle.Demand{throttleID: float64(w.stepCount.Load())}
+	})
+	w.idleTimer = time.AfterFunc(workerIdleTimeout, func() { s.closeIdleWorker(w) })
+	return w, nil
+}
+
+func (s *Service) handleGetActivity(_ context.Context, _ clustermap.NodeID, id passID) (activity, error) {
+	s.mutex.Lock()
+	w := s.workers[id]
+	s.mutex.Unlock()
+	if w == nil {
+		return activity{}, nil
+	}
+	reported := activity{ReceivedBytes: w.receivedBytes.Swap(0), Problem: w.source.DescribeProblem()}
+	// A refusal takes up to the catalog client's own retries to come again.
+	if last := w.lastRefusal.Load(); reported.Problem == "" && last != nil && time.Since(last.time) < 2*stallTimeout {
+		reported.Problem = fmt.Sprintf("this cluster refuses its writes: %v", last.err)
+	}
+	return reported, nil
+}

@@ -1,0 +1,18 @@
+package record
+
+import "strings"
+
+// IsStandardHeader reports whether a version keeps the header with this canonical name beside its user metadata.
+func IsStandardHeader(canonicalName string) bool {
+	switch canonicalName {
+	case "Cache-Control", "Content-Disposition", "Content-Encoding", "Content-Language", "Content-Type", "Expires",
+		"X-Amz-Website-Redirect-Location":
+		return true
+	}
+	return false
+}
+
+// IsStoredHeader reports whether a version keeps the header with this canonical name.
+func IsStoredHeader(canonicalName string) bool {
+	return strings.HasPrefix(canonicalName, "X-Amz-Meta-") || IsStandardHeader(canonicalName)
+}
