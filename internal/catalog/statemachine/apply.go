@@ -45,7 +45,7 @@ type commandResult struct {
 
 func newApplyContext(s *Store, loaded progress, cancelled map[uint64]uint64) applyContext {
 	return applyContext{
-		reader:    reader{store: s, writes: &writeTracker{anyKey: loaded.position}},
+		reader:    reader{store: s, writes: &writeTracker{loadedPosition: loaded.position, removals: &s.removals}},
 		progress:  loaded,
 		changes:   newCounterChanges(),
 		cancelled: cancelled,
@@ -157,7 +157,7 @@ func (a *applyContext) delete(key []byte) {
 }
 
 func (a *applyContext) deleteRange(lower, upper []byte) {
-	a.writes.anyKey = a.position
+	a.writes.recordRangeDelete(lower, upper, a.position)
 	a.logRemoval(lower, upper)
 	a.check(a.batch.DeleteRange(lower, upper, nil))
 }

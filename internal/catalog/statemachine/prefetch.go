@@ -6,6 +6,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/poolstore/poolstore/internal/codec"
+	"github.com/poolstore/poolstore/internal/record"
 )
 
 const (
@@ -56,19 +57,30 @@ func (p *prefetch) findCurrentValue(key []byte, writes *writeTracker) (value []b
 	if len(value) == 0 {
 		value = nil
 	}
-	return value, found && writes.getLastWrite(key) <= p.position
+	return value, found && !writes.mayHaveWritten(key, p.position)
 }
 
 // writeTracker bounds from above the position at which each database key was last written.
 type writeTracker struct {
-	anyKey    uint64 // the last range delete, restart or restore
-	byKeyHash [writeTrackerSlots]uint64
+	loadedPosition uint64 // of the last restart or restore
+	byKeyHash      [writeTrackerSlots]uint64
+	// A walk deletes ranges of records many times a second, so those are tracked by key, in removals.
+	removals *removalLog
+	// byFirstByte has the last range delete among the other keys.
+	byFirstByte [256]uint64
 }
 
 func (t *writeTracker) recordWrite(key []byte, position uint64) {
 	t.byKeyHash[xxh3.Hash(key)%writeTrackerSlots] = position
 }
 
-func (t *writeTracker) getLastWrite(key []byte) uint64 {
-	return max(t.anyKey, t.byKeyHash[xxh3.Hash(key)%writeTrackerSlots])
+func (t *writeTracker) recordRangeDelete(lower, upper []byte, position uint64) {
+	for first := max(int(lower[0]), record.PartitionCount); first <= int(upper[0]); first++ {
+		t.byFirstByte[first] = position
+	}
+}
+
+func (t *writeTracker) mayHaveWritten(key []byte, afterPosition uint64) bool {
+	return max(t.loadedPosition, t.byFirstByte[key[0]], t.byKeyHash[xxh3.Hash(key)%writeTrackerSlots]) > afterPosition ||
+		t.removals.mayHaveRemoved(afterPosition, key, record.GetSuccessor(key))
 }

@@ -12,7 +12,8 @@ import (
 const removalLogLength = 256
 
 // removalLog remembers which ranges of records the latest commands have removed, so that a source can
-// tell an owner that a key has not moved lately. See catalogserver's source_reads.go.
+// tell an owner that a key has not moved lately (see catalogserver's source_reads.go), and so that
+// a removal invalidates only the prefetched reads in its range.
 //
 // A removal is entered before its batch is committed. Whoever opens a view and then asks therefore
 // hears of every removal that the view shows. The log may name more than was removed, never less.
@@ -68,8 +69,8 @@ func (l *removalLog) mayHaveRemoved(position uint64, lower, upper []byte) bool {
 	return position < l.forgottenPosition
 }
 
-// logRemoval must be called for each delete of database keys. A key write needs no entry,
-// because it changes only owned slots, and owners ask only about sealed ones.
+// logRemoval must be called for each delete of database keys. A key write needs no entry: it
+// deletes single keys of owned slots, and owners ask only about sealed ones.
 func (a *applyContext) logRemoval(first, last []byte) {
 	if isKeyWrite := a.prefetch != nil; !isKeyWrite && first[0] < record.PartitionCount {
 		a.store.removals.addRemoval(a.position, first, last)
