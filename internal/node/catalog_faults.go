@@ -15,7 +15,8 @@ const catalogProbeName = "probe"
 // describeCatalogLocation names the filesystem of the drive's catalog replica for an operator.
 func (d *localDrive) describeCatalogLocation() string {
 	if d.node.config.CatalogFS != nil {
-		return "catalog-dir"
+		_, path := d.node.config.CatalogFS.GetPebbleFS(".")
+		return "catalog-dir " + path
 	}
 	return "drive " + d.Path
 }
