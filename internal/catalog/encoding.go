@@ -42,7 +42,8 @@ func (c *Conditions) IsEmpty() bool { return *c == Conditions{} }
 
 // AppendTo appends the encoding of c.
 func (c *Conditions) AppendTo(dst []byte) []byte {
-	if dst = codec.AppendBool(dst, !c.IsEmpty()); c.IsEmpty() {
+	dst = codec.AppendBool(dst, !c.IsEmpty())
+	if c.IsEmpty() {
 		return dst
 	}
 	dst = codec.AppendString(codec.AppendString(dst, c.IfMatch), c.IfNoneMatch)
@@ -63,7 +64,8 @@ func ReadConditions(r *codec.Reader) (c Conditions) {
 	if r.Bool() {
 		c.IfModTime = new(r.Varint())
 	}
-	if c.IfSequence = record.ReadSequence(r); r.Bool() {
+	c.IfSequence = record.ReadSequence(r)
+	if r.Bool() {
 		c.IfRevision = new(record.ReadSequence(r))
 	}
 	c.MinNewerCount, c.IfOnlyVersion = int(r.Size()), r.Bool()
@@ -72,7 +74,8 @@ func ReadConditions(r *codec.Reader) (c Conditions) {
 
 // AppendOptional appends whether value is non-nil and, if it is, its encoding.
 func AppendOptional[T any](dst []byte, value *T, appendValue func([]byte, T) []byte) []byte {
-	if dst = codec.AppendBool(dst, value != nil); value == nil {
+	dst = codec.AppendBool(dst, value != nil)
+	if value == nil {
 		return dst
 	}
 	return appendValue(dst, *value)
@@ -134,7 +137,9 @@ func (id RequestID) IsValidAt(position, maxAge uint64) bool {
 
 // NewCounter registers a counter of the catalog subsystem. registerer may be nil.
 func NewCounter(registerer prometheus.Registerer, name, help string) prometheus.Counter {
-	return promauto.With(registerer).NewCounter(prometheus.CounterOpts{Namespace: "poolstore", Subsystem: "catalog", Name: name, Help: help})
+	return promauto.With(registerer).NewCounter(prometheus.CounterOpts{
+		Namespace: "poolstore", Subsystem: "catalog", Name: name, Help: help,
+	})
 }
 
 // AppendRequestHeader appends what every request to a set starts with.
@@ -159,7 +164,9 @@ func (r *CompleteRequest) Encode() []byte {
 // DecodeCompleteRequest returns a request whose ETags are binary MD5 digests.
 func DecodeCompleteRequest(payload []byte) (*CompleteRequest, error) {
 	r := codec.NewReader(payload)
-	request := &CompleteRequest{Upload: record.ReadSequence(r), Conditions: ReadConditions(r), Checksum: ReadChecksum(r)}
+	request := &CompleteRequest{
+		Upload: record.ReadSequence(r), Conditions: ReadConditions(r), Checksum: ReadChecksum(r),
+	}
 	if r.Bool() {
 		request.Size = new(r.Varint())
 	}
@@ -176,7 +183,9 @@ func AppendChecksum(dst []byte, value record.Checksum) []byte {
 
 // ReadChecksum reads what AppendChecksum wrote.
 func ReadChecksum(r *codec.Reader) record.Checksum {
-	return record.Checksum{Algorithm: record.ReadChecksumAlgorithm(r), Composite: r.Bool(), Value: append([]byte(nil), r.Bytes()...)}
+	return record.Checksum{
+		Algorithm: record.ReadChecksumAlgorithm(r), Composite: r.Bool(), Value: append([]byte(nil), r.Bytes()...),
+	}
 }
 
 // ComputeMD5 returns the digest of a decoded request's part digests.
@@ -200,7 +209,8 @@ func (r WriteResult) AppendTo(dst []byte) []byte {
 
 func readWriteResult(r *codec.Reader) WriteResult {
 	return WriteResult{
-		record.ReadSequence(r), r.Bool(), r.Bool(), int64(r.Uint64()), clustermap.Versioning(r.Byte()), string(r.Rest()),
+		record.ReadSequence(r), r.Bool(), r.Bool(), int64(r.Uint64()), clustermap.Versioning(r.Byte()),
+		string(r.Rest()),
 	}
 }
 

@@ -11,7 +11,8 @@ var (
 	ErrNoSuchVersion      = rpc.NewError("catalog.no_such_version", "version does not exist")
 	ErrDeleteMarker       = rpc.NewError("catalog.delete_marker", "version is a delete marker")
 	ErrPreconditionFailed = rpc.NewError("catalog.precondition_failed", "a condition of the request does not hold")
-	ErrAppendOnly         = rpc.NewError("catalog.append_only", "an append key cannot replace or delete an existing version")
+	ErrAppendOnly         = rpc.NewError("catalog.append_only",
+		"an append key cannot replace or delete an existing version")
 	ErrObjectLocked       = rpc.NewError("catalog.object_locked", "version is protected by Object Lock")
 	ErrObjectLockDisabled = rpc.NewError("catalog.object_lock_disabled", "bucket does not have Object Lock enabled")
 	ErrFull               = rpc.NewError("catalog.full", "erasure set has no space for new data")
@@ -19,7 +20,8 @@ var (
 	// copies the body to the set that Client.GetOwner now returns and tries again.
 	ErrBodyInWrongSet = rpc.NewError("catalog.body_in_wrong_set", "body is not in the set that owns the key")
 	// ErrInvalidLocation means that the body must be written again, to another extent.
-	ErrInvalidLocation = rpc.NewError("catalog.invalid_location", "location is in a dropped extent or past a closed extent's length")
+	ErrInvalidLocation = rpc.NewError("catalog.invalid_location",
+		"location is in a dropped extent or past a closed extent's length")
 )
 
 // Errors of any operation. The operation had no effect, except after ErrOutcomeUnknown.

@@ -40,7 +40,8 @@ type ForeignAppend struct {
 // Encode returns the payload of OpAppendForeign.
 func (a *ForeignAppend) Encode() []byte {
 	const typicalBytes = 256
-	return a.Version.AppendValue(record.AppendSequence(record.AppendSequence(make([]byte, 0, typicalBytes), a.Latest), a.Replaced))
+	return a.Version.AppendValue(record.AppendSequence(record.AppendSequence(make([]byte, 0, typicalBytes), a.Latest),
+		a.Replaced))
 }
 
 // ForeignChange replaces the tags and locks of an imported version, or deletes it. Object Lock does not restrict it.

@@ -9,7 +9,9 @@ import (
 
 // HasSources reports whether any owned slot has a source.
 func (t SlotTable) HasSources() bool {
-	return slices.ContainsFunc(t, func(state SlotState) bool { return state.Status == SlotOwned && len(state.Sources) > 0 })
+	return slices.ContainsFunc(t, func(state SlotState) bool {
+		return state.Status == SlotOwned && len(state.Sources) > 0
+	})
 }
 
 // ComputeShare returns the fraction of all slots that have the given status.

@@ -13,7 +13,8 @@ type SourceReply struct {
 
 // Encode returns the encoding of r.
 func (r SourceReply) Encode() []byte {
-	return append(codec.AppendBool(codec.AppendUvarint(make([]byte, 0, 16+len(r.Page)), r.Position), r.IsCovered), r.Page...)
+	return append(codec.AppendBool(codec.AppendUvarint(make([]byte, 0, 16+len(r.Page)), r.Position), r.IsCovered),
+		r.Page...)
 }
 
 // DecodeSourceReply reads what SourceReply.Encode returned.

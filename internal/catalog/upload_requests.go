@@ -11,13 +11,16 @@ const MinPartBytes = 5 << 20
 
 // Errors of multipart uploads. The operation had no effect.
 var (
-	ErrNoSuchUpload     = rpc.NewError("catalog.no_such_upload", "multipart upload does not exist")
-	ErrInvalidPart      = rpc.NewError("catalog.invalid_part", "part does not exist or does not match its ETag or checksum")
+	ErrNoSuchUpload = rpc.NewError("catalog.no_such_upload", "multipart upload does not exist")
+	ErrInvalidPart  = rpc.NewError("catalog.invalid_part",
+		"part does not exist or does not match its ETag or checksum")
 	ErrInvalidPartOrder = rpc.NewError("catalog.invalid_part_order", "part numbers are not in ascending order")
 	ErrPartTooSmall     = rpc.NewError("catalog.part_too_small", "a part other than the last is smaller than 5 MiB")
-	ErrChecksumMismatch = rpc.NewError("catalog.checksum_mismatch", "checksum of the request differs from that of the parts")
-	ErrSizeMismatch     = rpc.NewError("catalog.size_mismatch", "object size of the request differs from that of the parts")
-	ErrPartNotLocal     = rpc.NewError("catalog.part_not_local", "the body of a part is still on a source")
+	ErrChecksumMismatch = rpc.NewError("catalog.checksum_mismatch",
+		"checksum of the request differs from that of the parts")
+	ErrSizeMismatch = rpc.NewError("catalog.size_mismatch",
+		"object size of the request differs from that of the parts")
+	ErrPartNotLocal = rpc.NewError("catalog.part_not_local", "the body of a part is still on a source")
 )
 
 // Attributes is what a client attaches to a new version.

@@ -28,13 +28,15 @@ func TestReceiptCoversOnlyAnEquivalentRecord(t *testing.T) {
 		source, target record.Value
 		expectedError  string
 	}{
-		"equal":          {original, original, ""},
-		"deleted":        {corrupt, record.NewTombstone(0), ""},
-		"newer revision": {original, encodeChanged(func(r *record.Record) { r.Revision.Position, r.LegalHold = 6, false }), ""},
+		"equal":   {original, original, ""},
+		"deleted": {corrupt, record.NewTombstone(0), ""},
+		"newer revision": {original,
+			encodeChanged(func(r *record.Record) { r.Revision.Position, r.LegalHold = 6, false }), ""},
 		"corrupt source": {corrupt, original, "source record does not match its digest"},
 		"corrupt target": {original, corrupt, "target record does not match its digest"},
 		"absent":         {original, record.Value{}, "no such record"},
-		"other time":     {original, encodeChanged(func(r *record.Record) { r.ModTime++ }), "differs in its immutable part"},
+		"other time": {original, encodeChanged(func(r *record.Record) { r.ModTime++ }),
+			"differs in its immutable part"},
 		"no body":        {original, original.WithoutLocation(), "no body"},
 		"short body":     {original, encodeChanged(func(r *record.Record) { r.Location[0].Length-- }), "no body"},
 		"older revision": {original, encodeChanged(func(r *record.Record) { r.Revision.Position-- }), "mutable part"},

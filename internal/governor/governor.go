@@ -69,9 +69,11 @@ func readCPUTime() time.Duration {
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
-// countActiveGoroutines counts those that run or are in system calls, except the caller and the one that waits for signals.
+// countActiveGoroutines counts those that run or are in system calls, except the caller and the one that
+// waits for signals.
 func countActiveGoroutines() float64 {
-	samples := []metrics.Sample{{Name: "/sched/goroutines/running:goroutines"}, {Name: "/sched/goroutines/not-in-go:goroutines"}}
+	samples := []metrics.Sample{{Name: "/sched/goroutines/running:goroutines"},
+		{Name: "/sched/goroutines/not-in-go:goroutines"}}
 	metrics.Read(samples)
 	return max(float64(samples[0].Value.Uint64()+samples[1].Value.Uint64())-2, 0)
 }

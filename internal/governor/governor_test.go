@@ -36,7 +36,8 @@ func TestMemoryIsReleasedOnceAfterEachLoad(t *testing.T) {
 	var current policy
 	countReleases := func(sampleCount int, usedCores float64) (releaseCount int) {
 		for range sampleCount {
-			if current.addSample(usedCores, 0); current.isReleaseDue() {
+			current.addSample(usedCores, 0)
+			if current.isReleaseDue() {
 				releaseCount++
 			}
 		}

@@ -49,7 +49,8 @@ func (d *localDrive) reportStoppedReplica(set clustermap.SetID, cause error) {
 		remedy = fmt.Sprintf("free space on the filesystem of %s, or enlarge it", d.describeCatalogLocation())
 	}
 	d.setCatalogReport(fault.KindCatalogStopped, set,
-		fmt.Sprintf("the catalog replica of set %d on %s has stopped: %v", set, d.describeCatalogLocation(), cause), remedy)
+		fmt.Sprintf("the catalog replica of set %d on %s has stopped: %v", set, d.describeCatalogLocation(),
+			cause), remedy)
 }
 
 // failForDeviceError fails the drive whose replica has met a device error. If catalog-dir
@@ -67,7 +68,8 @@ func (d *localDrive) failForDeviceError(opened *drive.Drive, cause error) {
 			continue
 		}
 		local.setCatalogReport(fault.KindCatalogDirectoryFailed, clustermap.SetID(local.set.Load()),
-			fmt.Sprintf("drive %s is out of service because the device of catalog-dir has failed: %v", local.Path, cause),
+			fmt.Sprintf("drive %s is out of service because the device of catalog-dir has failed: %v", local.Path,
+				cause),
 			"keep the drive; repair or replace the device of catalog-dir and restart the node, which copies its catalogs from the other voters")
 		working.MarkFailed(fmt.Errorf("catalog-dir: %w", cause))
 	}

@@ -79,8 +79,11 @@ func (d *localDrive) superviseReplica(ctx context.Context, opened *drive.Drive, 
 }
 
 // runReplica returns nil if ctx has ended or the replica is obsolete.
-func (d *localDrive) runReplica(ctx context.Context, opened *drive.Drive, assigned clustermap.Drive, location catalogLocation) error {
-	if opened.VerifyIdentity(); opened.Err() != nil { // a blank replacement is not this drive
+func (d *localDrive) runReplica(
+	ctx context.Context, opened *drive.Drive, assigned clustermap.Drive, location catalogLocation,
+) error {
+	opened.VerifyIdentity()
+	if opened.Err() != nil { // a blank replacement is not this drive
 		return opened.Err()
 	}
 	isFirst, err := location.prepareDirectory(opened)
@@ -90,10 +93,12 @@ func (d *localDrive) runReplica(ctx context.Context, opened *drive.Drive, assign
 	services, agent := d.node.services.Load(), d.node.agent
 	set, err := services.CatalogServer.OpenSet(catalogserver.SetConfig{
 		ID: assigned.Set, Node: assigned.Node, FS: location.filesystem, Directory: location.directory,
-		LogBytes:           d.node.config.LogBytes,
-		MayBootstrap:       assigned.Founder && isFirst,
-		GetWitnessedCommit: func(ctx context.Context) (uint64, error) { return agent.GetWitnessedCommit(ctx, assigned.Set) },
-		Lead:               services.leadSet,
+		LogBytes:     d.node.config.LogBytes,
+		MayBootstrap: assigned.Founder && isFirst,
+		GetWitnessedCommit: func(ctx context.Context) (uint64, error) {
+			return agent.GetWitnessedCommit(ctx, assigned.Set)
+		},
+		Lead: services.leadSet,
 	})
 	if err != nil {
 		return err
@@ -122,7 +127,8 @@ func (d *localDrive) watchReplica(ctx context.Context, set *catalogserver.Set, n
 		d.node.faults.ClearReport(fault.KindCatalogDirectoryFailed, d.Path)
 		d.reportCatalogSpace(set.ID(), set.GetLocalSpace().Level)
 		status, voters := set.Group().GetStatus(), catalog.GetVoters(d.node.agent.GetMap(), set.ID())
-		if status.Role != replica.RoleIdle || status.AppliedIndex == 0 || len(voters) == 0 || slices.Contains(voters, node) {
+		if status.Role != replica.RoleIdle || status.AppliedIndex == 0 || len(voters) == 0 ||
+			slices.Contains(voters, node) {
 			neededTime = time.Now()
 		}
 	}
@@ -146,16 +152,20 @@ func (l catalogLocation) prepareDirectory(opened *drive.Drive) (isFirst bool, er
 
 // discardReplica deletes a corrupt or obsolete replica, which then rejoins empty. It does so
 // only if the set has a quorum without this replica.
-func (d *localDrive) discardReplica(ctx context.Context, set clustermap.SetID, location catalogLocation, description string) {
+func (d *localDrive) discardReplica(
+	ctx context.Context, set clustermap.SetID, location catalogLocation, description string,
+) {
 	ctx, cancel := context.WithTimeout(ctx, maxReopenDelay)
 	defer cancel()
 	if _, err := d.node.services.Load().Catalog.GetSummary(ctx, set); err != nil {
-		d.logger.Error("keeping "+description+" catalog replica, because its set has no quorum", "set", set, "error", err)
+		d.logger.Error("keeping "+description+" catalog replica, because its set has no quorum", "set", set, "error",
+			err)
 		return
 	}
 	// The rename makes the deletion atomic, so a crash cannot leave half a replica.
 	filesystem, discarded := location.filesystem, location.directory+".corrupt"
-	err := errors.Join(filesystem.RemoveAll(discarded), filesystem.Rename(location.directory, discarded), filesystem.SyncDirectory("."))
+	err := errors.Join(filesystem.RemoveAll(discarded), filesystem.Rename(location.directory, discarded),
+		filesystem.SyncDirectory("."))
 	if err == nil {
 		err = filesystem.RemoveAll(discarded)
 	}

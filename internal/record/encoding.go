@@ -214,7 +214,9 @@ func (v Value) readSummary(reader *codec.Reader) Summary {
 
 func (v Value) readImmutableFields(reader *codec.Reader) Immutable {
 	summary, isMarker := v.readSummary(reader), v.IsMarker()
-	immutable := Immutable{ModTime: summary.ModTime, Marker: isMarker, Size: summary.Size, BodyCRC: summary.BodyCRC, MD5: summary.MD5}
+	immutable := Immutable{
+		ModTime: summary.ModTime, Marker: isMarker, Size: summary.Size, BodyCRC: summary.BodyCRC, MD5: summary.MD5,
+	}
 	immutable.Foreign = summary.Foreign
 	if isMarker {
 		return immutable

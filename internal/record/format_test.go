@@ -22,12 +22,15 @@ func TestFormat1RecordStillMoves(t *testing.T) {
 	expected := Record{
 		Identity: Identity{Slot: 5000, Kind: KindVersion, Bucket: 3, Key: "a/b", Sequence: Sequence{2, 9}},
 		Immutable: Immutable{
-			ModTime: 1e18, Null: true, Size: 7, BodyCRC: 8, MD5: [16]byte{1}, Checksum: Checksum{ChecksumCRC32, true, []byte("1234")},
-			Headers: []clustermap.Pair{{Name: "h", Value: "v"}}, Parts: []Part{{1, 7, []byte("5678")}}, Origin: Sequence{1, 4},
+			ModTime: 1e18, Null: true, Size: 7, BodyCRC: 8, MD5: [16]byte{1},
+			Checksum: Checksum{ChecksumCRC32, true, []byte("1234")},
+			Headers:  []clustermap.Pair{{Name: "h", Value: "v"}}, Parts: []Part{{1, 7, []byte("5678")}},
+			Origin: Sequence{1, 4},
 		},
 		Mutable: Mutable{
-			Revision: Sequence{2, 10}, Tags: []clustermap.Pair{{Name: "t", Value: "v"}}, RetentionMode: clustermap.RetentionCompliance,
-			RetainUntil: 11, LegalHold: true, Remote: Remote{"COLD", "o"}, RestoreExpiry: 12,
+			Revision: Sequence{2, 10}, Tags: []clustermap.Pair{{Name: "t", Value: "v"}},
+			RetentionMode: clustermap.RetentionCompliance,
+			RetainUntil:   11, LegalHold: true, Remote: Remote{"COLD", "o"}, RestoreExpiry: 12,
 		},
 		Location: Location{{Extent: 1, Offset: 2, Length: 7}},
 	}

@@ -37,7 +37,8 @@ func NewPlaceholder(corrupt Value, fields PlaceholderFields) Value {
 	} else if fields.HasObjectLock {
 		salvaged.retainIndefinitely()
 	}
-	if salvaged.Null = fields.Null; corrupt.HasLocation() || !salvaged.IsTiered() {
+	salvaged.Null = fields.Null
+	if corrupt.HasLocation() || !salvaged.IsTiered() {
 		salvaged.Size = salvaged.Location.Size()
 	}
 	return mustParse(salvaged.appendLiveValue(nil, flagPlaceholder))
@@ -53,7 +54,8 @@ func (m *Mutable) retainIndefinitely() {
 // so that a placeholder still names the remote object and its deletion still deletes that.
 //
 // If one byte of the header or the section is wrong, the 64-bit digest identifies it. Otherwise only
-// the remote object is kept, if isTier accepts its tier. Object names are random, so a damaged one names no other object.
+// the remote object is kept, if isTier accepts its tier. Object names are random, so a damaged one names
+// no other object.
 func SalvageMutable(corrupt Value, hasObjectLock bool, isTier func(name string) bool) Value {
 	v := corrupt.Clone()
 	section := v.getMutableSection()

@@ -19,12 +19,17 @@ var sequenceGenerator = rapid.Custom(func(t *rapid.T) Sequence {
 
 var identityGenerator = rapid.Custom(func(t *rapid.T) Identity {
 	key := rapid.SliceOfN(rapid.SampledFrom([]byte{0, 1, '/', 'a', 0xff}), 1, 4).Draw(t, "key")
-	return Identity{Slot: 7, Kind: KindVersion, Bucket: 3, Key: string(key), Sequence: sequenceGenerator.Draw(t, "sequence")}
+	return Identity{
+		Slot: 7, Kind: KindVersion, Bucket: 3, Key: string(key), Sequence: sequenceGenerator.Draw(t, "sequence"),
+	}
 })
 
 func newFullRecord() Record {
 	return Record{
-		Identity: Identity{Slot: 40000, Kind: KindPart, Bucket: 9, Key: "a\x00/b", Upload: Sequence{2, 5}, PartNumber: 10000, Sequence: Sequence{3, 1 << 40}},
+		Identity: Identity{
+			Slot: 40000, Kind: KindPart, Bucket: 9, Key: "a\x00/b", Upload: Sequence{2, 5}, PartNumber: 10000,
+			Sequence: Sequence{3, 1 << 40},
+		},
 		Immutable: Immutable{
 			ModTime: 1e18, Null: true, Size: 30, BodyCRC: 77, MD5: [16]byte{1, 2},
 			Checksum: Checksum{ChecksumSHA1, true, []byte{4, 5}},
@@ -33,8 +38,9 @@ func newFullRecord() Record {
 			Origin:   Sequence{1, 1},
 		},
 		Mutable: Mutable{
-			Revision: Sequence{4, 2}, Tags: []clustermap.Pair{{Name: "k", Value: "v"}}, RetentionMode: clustermap.RetentionCompliance,
-			RetainUntil: 99, LegalHold: true, Remote: Remote{"COLD", "object"}, RestoreExpiry: 5,
+			Revision: Sequence{4, 2}, Tags: []clustermap.Pair{{Name: "k", Value: "v"}},
+			RetentionMode: clustermap.RetentionCompliance,
+			RetainUntil:   99, LegalHold: true, Remote: Remote{"COLD", "object"}, RestoreExpiry: 5,
 		},
 		Location: Location{{1, 100, 20}, {2, 0, 10}},
 	}

@@ -66,7 +66,8 @@ func mergeTasks(tasks []applyTask) []applyTask {
 			taskBytes += len(entry.Data)
 		}
 		last := len(merged) - 1
-		if mergedBytes += taskBytes; last < 0 || mergedBytes > maxMergedBytes || task.exclusive != nil || merged[last].exclusive != nil {
+		mergedBytes += taskBytes
+		if last < 0 || mergedBytes > maxMergedBytes || task.exclusive != nil || merged[last].exclusive != nil {
 			merged, mergedBytes = append(merged, task), taskBytes
 			continue
 		}

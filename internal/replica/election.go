@@ -25,7 +25,8 @@ type election struct {
 // getVoterRank returns the replica's distance from the last leader among the voters.
 func (l *raftLoop) getVoterRank() int {
 	voters := l.state.membership.Voters
-	return (slices.Index(voters, l.state.id) - slices.Index(voters, l.leaderID) - 1 + 2*len(voters)) % max(1, len(voters))
+	return (slices.Index(voters, l.state.id) - slices.Index(voters, l.leaderID) - 1 + 2*len(voters)) % max(1,
+		len(voters))
 }
 
 func (l *raftLoop) resetElectionTimer(timeout time.Duration) {
@@ -55,7 +56,8 @@ func (l *raftLoop) stepLocal(kind raftpb.MessageType, term uint64) {
 }
 
 func (l *raftLoop) receiveVoteRequest(m *raftpb.Message) {
-	if m.GetTerm() <= l.recovery.floor.term || (position{m.GetLogTerm(), m.GetIndex()}).isBehind(l.recovery.floor.last) {
+	if m.GetTerm() <= l.recovery.floor.term ||
+		(position{m.GetLogTerm(), m.GetIndex()}).isBehind(l.recovery.floor.last) {
 		if m.GetTerm() <= l.state.term { // a rejection lets the candidate learn the term
 			l.transmit(&raftpb.Message{
 				Type: new(raftpb.MsgPreVoteResp), To: m.From, From: m.To, Term: new(l.state.term), Reject: new(true),
@@ -95,14 +97,16 @@ func (l *raftLoop) receiveVote(m *raftpb.Message) {
 	if e.votes[m.GetFrom()] != nil {
 		return
 	}
-	if e.votes[m.GetFrom()] = m; len(e.votes)+1 < l.state.membership.getQuorum() {
+	e.votes[m.GetFrom()] = m
+	if len(e.votes)+1 < l.state.membership.getQuorum() {
 		return
 	}
 	round := rand.Uint64()
 	e.confirmations[round] = nil
 	for _, vote := range e.votes {
 		l.transmit(&raftpb.Message{
-			Type: new(msgConfirmVote), To: vote.From, From: vote.To, Term: vote.Term, Index: &round, Context: vote.Context,
+			Type: new(msgConfirmVote), To: vote.From, From: vote.To, Term: vote.Term, Index: &round,
+			Context: vote.Context,
 		})
 	}
 }

@@ -93,7 +93,9 @@ func (c *testCluster) injectFaults() {
 		case 6:
 			c.network.Block(rpctest.GetAddress(other), rpctest.GetAddress(node))
 		case 7:
-			c.network.SetConditions(rpctest.Conditions{Jitter: time.Duration(1+random.IntN(60)) * time.Millisecond, DuplicateMessages: 0.1})
+			c.network.SetConditions(rpctest.Conditions{
+				Jitter: time.Duration(1+random.IntN(60)) * time.Millisecond, DuplicateMessages: 0.1,
+			})
 		case 8:
 			first := random.IntN(3)
 			c.setVoters(nodes[first : first+5]...)

@@ -58,7 +58,8 @@ func (m *chainMachine) Apply(commands []Command, lastIndex uint64) error {
 		m.state.CommandCount++
 		m.state.Hash = xxh3.HashSeed(command.Data, m.state.Hash)
 		commands[i].Result = m.state.CommandCount
-		if hash, _ := m.cluster.hashes.LoadOrStore(m.state.CommandCount, m.state.Hash); hash != m.state.Hash && !m.cluster.mayDiverge.Load() {
+		if hash, _ := m.cluster.hashes.LoadOrStore(m.state.CommandCount, m.state.Hash); hash != m.state.Hash &&
+			!m.cluster.mayDiverge.Load() {
 			m.cluster.test.Errorf("replicas diverge at command %d, index %d", m.state.CommandCount, command.Index)
 			return errors.New("diverged")
 		}
@@ -162,7 +163,8 @@ func (c *testCluster) start(nodes ...nodeID) {
 	for _, node := range nodes {
 		config := HostConfig{Transport: c.network.RestartNode(node)}
 		if *logFlag {
-			config.Logger = slog.New(slog.NewTextHandler(c.test.Output(), &slog.HandlerOptions{Level: slog.LevelDebug})).With("node", node)
+			config.Logger = slog.New(slog.NewTextHandler(c.test.Output(),
+				&slog.HandlerOptions{Level: slog.LevelDebug})).With("node", node)
 		}
 		machine := &chainMachine{cluster: c, fs: c.disks[node]}
 		require.NoError(c.test, machine.load())

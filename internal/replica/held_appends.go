@@ -41,7 +41,9 @@ func newAppendHolder(transmit func(*raftpb.Message)) appendHolder {
 }
 
 // chooseEagerVoters keeps the previous choice unless another voter has overtaken one of them.
-func (h *appendHolder) chooseEagerVoters(isLoaded bool, members membership, leaderID uint64, getMatchIndex func(uint64) uint64) {
+func (h *appendHolder) chooseEagerVoters(
+	isLoaded bool, members membership, leaderID uint64, getMatchIndex func(uint64) uint64,
+) {
 	if !isLoaded {
 		h.eagerVoters = h.eagerVoters[:0]
 		return
@@ -95,7 +97,9 @@ func (h *appendHolder) releaseAll() {
 
 // releaseDue sends the appends that are due, or that hold one of the uncommitted batches for hedgeDelay
 // or longer, because an eager voter is then probably slow. It returns when the next one is due, or zero.
-func (h *appendHolder) releaseDue(now time.Time, uncommitted []*proposalBatch, hedgeDelay time.Duration) (next time.Time) {
+func (h *appendHolder) releaseDue(
+	now time.Time, uncommitted []*proposalBatch, hedgeDelay time.Duration,
+) (next time.Time) {
 	for follower, held := range h.held {
 		deadline := held.deadline
 		isHeld := func(batch *proposalBatch) bool { return batch.index > held.message.GetIndex() }

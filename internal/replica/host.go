@@ -115,7 +115,9 @@ func (h *Host) receiveMessage(from clustermap.NodeID, data []byte) {
 }
 
 // registerHandler serves a method whose request is a version, a group ID and a JSON value.
-func registerHandler[Request any](h *Host, method rpc.Method, serve func(*Group, context.Context, Request) ([]byte, error)) {
+func registerHandler[Request any](
+	h *Host, method rpc.Method, serve func(*Group, context.Context, Request) ([]byte, error),
+) {
 	h.transport.Handle(method, func(ctx context.Context, _ clustermap.NodeID, data []byte) ([]byte, error) {
 		reader := codec.NewReader(data)
 		reader.ExpectVersion("Raft request", wireFormatVersion)
@@ -147,7 +149,8 @@ func (p peer) call(ctx context.Context, class rpc.Class, method rpc.Method, requ
 	if err != nil {
 		return nil, err
 	}
-	return p.transport.Call(ctx, p.node, class, method, codec.AppendUint32([]byte{wireFormatVersion}, uint32(p.group)), body)
+	return p.transport.Call(ctx, p.node, class, method, codec.AppendUint32([]byte{wireFormatVersion}, uint32(p.group)),
+		body)
 }
 
 func (p peer) callJSON(ctx context.Context, method rpc.Method, request, reply any) error {

@@ -52,7 +52,8 @@ func (s *leadership) getFollower(id uint64) *follower {
 func (s *leadership) getMatchIndex(id uint64) uint64 { return s.getFollower(id).matchIndex }
 
 func (f *follower) recordResponse(m *raftpb.Message, now time.Time, tickCount int) {
-	if f.contactTime = now; isDialledResponse(m) {
+	f.contactTime = now
+	if isDialledResponse(m) {
 		f.dialledTick = tickCount
 	}
 	f.contactTick = min(tickCount, f.dialledTick+1) // a late heartbeat can take the next one's dialled response
@@ -108,7 +109,8 @@ func (l *raftLoop) advanceLeadership() time.Time {
 	case !isTickDue || l.now.Sub(s.transferDeadline) <= transferTimeout:
 	case mustLeave:
 		l.transferToBestVoter()
-	case (l.wasStarvedWithin(2*heartbeatInterval) || l.group.isLocallyFull()) && s.tickCount > minTicksBeforeStarvedTransfer:
+	case (l.wasStarvedWithin(2*heartbeatInterval) || l.group.isLocallyFull()) &&
+		s.tickCount > minTicksBeforeStarvedTransfer:
 		l.startOptionalTransfer(l.findBestVoter())
 	}
 	l.advanceTransfer()
@@ -233,7 +235,8 @@ func (l *raftLoop) startTransfer(id uint64) bool {
 		return false
 	}
 	if s := l.leadership; s.transferTarget == 0 {
-		l.group.logger.Info("transferring leadership", "to", getNode(id), "stalled", l.detectStall(), "starved", l.wasStarvedWithin(2*heartbeatInterval))
+		l.group.logger.Info("transferring leadership", "to", getNode(id), "stalled", l.detectStall(), "starved",
+			l.wasStarvedWithin(2*heartbeatInterval))
 		s.transferTarget, s.transferStarted, s.transferDeadline = id, false, l.now.Add(transferTimeout)
 	}
 	return true
@@ -271,7 +274,8 @@ func (l *raftLoop) getReplicatedIndex(timeout time.Duration) uint64 {
 func (l *raftLoop) isNeededAfterSnapshot(index uint64) bool {
 	if l.leadership != nil {
 		for _, f := range l.leadership.followers {
-			if f.snapshotIndex != 0 && index > max(f.snapshotIndex, f.matchIndex) && l.now.Sub(f.contactTime) < snapshotTimeout {
+			if f.snapshotIndex != 0 && index > max(f.snapshotIndex, f.matchIndex) &&
+				l.now.Sub(f.contactTime) < snapshotTimeout {
 				return true
 			}
 		}

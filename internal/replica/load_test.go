@@ -20,7 +20,9 @@ func (c *testCluster) startLoad(ctx context.Context) *atomic.Int64 {
 	go func() {
 		for wait.Sleep(ctx, 500*time.Microsecond) == nil {
 			startTime := time.Now()
-			leader.ProposeAsync(nil, func(any, error) { maxLatency.Store(max(maxLatency.Load(), int64(time.Since(startTime)))) })
+			leader.ProposeAsync(nil, func(any, error) {
+				maxLatency.Store(max(maxLatency.Load(), int64(time.Since(startTime))))
+			})
 		}
 	}()
 	time.Sleep(time.Second)
@@ -45,7 +47,8 @@ func TestLoadedLeaderWritesEagerlyToAQuorumAndReplacesASilentMember(t *testing.T
 			if syncCounts[node].Load() > syncCounts[1].Load()/2 {
 				eager = append(eager, node)
 			}
-			require.InDelta(t, c.getReplica(1).GetStatus().AppliedIndex, c.getReplica(node).GetStatus().AppliedIndex, 30)
+			require.InDelta(t, c.getReplica(1).GetStatus().AppliedIndex, c.getReplica(node).GetStatus().AppliedIndex,
+				30)
 		}
 		require.Len(t, eager, 2)
 
@@ -64,7 +67,8 @@ func TestUncommittedEntryConfirmsNoRead(t *testing.T) {
 		for range 3 {
 			require.NoError(t, leader.ReadBarrier(t.Context()))
 		}
-		entryBatchCount, err := queryLoop(t.Context(), leader.Group, func(l *raftLoop, reply func(int)) { reply(l.pacing.entryBatchCount) })
+		entryBatchCount, err := queryLoop(t.Context(), leader.Group,
+			func(l *raftLoop, reply func(int)) { reply(l.pacing.entryBatchCount) })
 		require.NoError(t, err)
 		require.Equal(t, 2, entryBatchCount, "only the first barrier needs heartbeats")
 

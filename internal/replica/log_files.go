@@ -131,7 +131,8 @@ func (w *logWriter) releaseSegments(segments []uint64, spareLimit int) error {
 
 func (w *logWriter) close() error {
 	file := w.file
-	if w.file = nil; file == nil {
+	w.file = nil
+	if file == nil {
 		return nil
 	}
 	return file.Close()

@@ -41,7 +41,8 @@ func (s *logStorage) readEntry(index uint64) (*raftpb.Entry, error) {
 	slot := *s.getSlot(index)
 	location := slot.location
 	i := slices.IndexFunc(s.windows, func(w readWindow) bool {
-		return w.segment == location.segment && w.offset <= location.offset && int(location.offset-w.offset)+slot.length <= w.length
+		return w.segment == location.segment && w.offset <= location.offset &&
+			int(location.offset-w.offset)+slot.length <= w.length
 	})
 	if i < 0 {
 		window := readWindow{
@@ -76,14 +77,16 @@ func (s *logStorage) readEntry(index uint64) (*raftpb.Entry, error) {
 func (l *raftLoop) startDeferredRead() {
 	g, storage := l.group, l.storage
 	window := storage.missingWindow
-	if storage.missingWindow = (readWindow{}); window.segment == 0 || storage.isLoadingWindow {
+	storage.missingWindow = (readWindow{})
+	if window.segment == 0 || storage.isLoadingWindow {
 		return
 	}
 	storage.isLoadingWindow = true
 	g.goroutines.Go(func() {
 		err := window.load(storage.directory)
 		g.events.push(func() {
-			if storage.isLoadingWindow = false; !slices.Contains(storage.segments, window.segment) {
+			storage.isLoadingWindow = false
+			if !slices.Contains(storage.segments, window.segment) {
 				return
 			} else if err != nil {
 				g.Fail(fmt.Errorf("read the Raft log: %w", err))

@@ -15,7 +15,8 @@ func (g *Group) ScrubLog(ctx context.Context) error {
 	var last position
 	var savedID uint64
 	replayed, err := queryLoop(ctx, g, func(l *raftLoop, reply func(*logStorage)) {
-		if last = l.storage.getLast(); l.recovery.isIdentitySaved {
+		last = l.storage.getLast()
+		if l.recovery.isIdentitySaved {
 			savedID = l.state.id
 		}
 		l.runWhenDurable(func() {

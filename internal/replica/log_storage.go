@@ -109,7 +109,9 @@ func (s *logStorage) appendEntries(previous position, entries []*raftpb.Entry) {
 	s.slots = s.slots[:keptCount]
 	s.evictedIndex = min(s.evictedIndex, previous.Index)
 	for _, entry := range entries {
-		s.slots = append(s.slots, entrySlot{term: entry.GetTerm(), kind: entry.GetType(), length: len(entry.Data), cached: entry})
+		s.slots = append(s.slots, entrySlot{
+			term: entry.GetTerm(), kind: entry.GetType(), length: len(entry.Data), cached: entry,
+		})
 		s.cachedBytes += len(entry.Data)
 	}
 }
@@ -131,7 +133,8 @@ func (s *logStorage) setLocations(entries []*raftpb.Entry, locations []entryLoca
 
 // evictEntries drops the data of written entries up to index, and further while the cache is too large.
 func (s *logStorage) evictEntries(index uint64) {
-	for last := s.getLast().Index; s.evictedIndex < last && (s.evictedIndex < index || s.cachedBytes > maxCachedBytes); {
+	for last := s.getLast().Index; s.evictedIndex < last &&
+		(s.evictedIndex < index || s.cachedBytes > maxCachedBytes); {
 		slot := s.getSlot(s.evictedIndex + 1)
 		if slot.location.segment == 0 {
 			return
@@ -161,7 +164,9 @@ func (s *logStorage) truncatePrefix(index uint64) {
 func (s *logStorage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
 	state := s.state
 	return &raftpb.HardState{Term: &state.term, Vote: &state.vote, Commit: &state.commit},
-		&raftpb.ConfState{Voters: state.membership.Voters, Learners: state.membership.Learners, AutoLeave: new(false)}, nil
+		&raftpb.ConfState{
+			Voters: state.membership.Voters, Learners: state.membership.Learners, AutoLeave: new(false),
+		}, nil
 }
 
 // Entries implements raft.Storage.
@@ -173,13 +178,15 @@ func (s *logStorage) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, error
 	var entries []*raftpb.Entry
 	for index, size := low, uint64(0); index < high; index++ {
 		slot := s.getSlot(index)
-		if size += uint64(slot.length); size > maxBytes && index > low {
+		size += uint64(slot.length)
+		if size > maxBytes && index > low {
 			break
 		}
 		entry := slot.cached
 		if entry == nil {
 			var err error
-			if entry, err = s.readEntry(index); s.isReadDeferred && index > low {
+			entry, err = s.readEntry(index)
+			if s.isReadDeferred && index > low {
 				s.isReadDeferred, s.missingWindow = false, readWindow{}
 				break
 			} else if err != nil {

@@ -16,7 +16,9 @@ import (
 )
 
 func newEntry(term, index uint64, size int) *raftpb.Entry {
-	return &raftpb.Entry{Term: &term, Index: &index, Type: new(raftpb.EntryNormal), Data: bytes.Repeat([]byte{byte(term + index)}, size)}
+	return &raftpb.Entry{
+		Term: &term, Index: &index, Type: new(raftpb.EntryNormal), Data: bytes.Repeat([]byte{byte(term + index)}, size),
+	}
 }
 
 func TestReplayAfterOverwritesRecyclingAndPowerLoss(t *testing.T) {
@@ -37,7 +39,8 @@ func TestReplayAfterOverwritesRecyclingAndPowerLoss(t *testing.T) {
 		locations, err := writer.writeFrame(&f)
 		require.NoError(t, err)
 		storage.setLocations(f.entries, locations)
-		if storage.segments = slices.Compact(append(storage.segments, writer.segment)); len(storage.segments) > 3 {
+		storage.segments = slices.Compact(append(storage.segments, writer.segment))
+		if len(storage.segments) > 3 {
 			storage.truncatePrefix(storage.getSegmentEnd(storage.segments[0]))
 			require.NoError(t, writer.releaseSegments(storage.segments[:1], 1))
 			storage.segments = storage.segments[1:]
@@ -70,7 +73,10 @@ func TestUnknownLogVersionIsRefused(t *testing.T) {
 }
 
 func FuzzDecodeFrame(f *testing.F) {
-	seed := frame{state: durableState{membership: membership{Voters: []uint64{1, 2}}}, entries: []*raftpb.Entry{newEntry(1, 1, 9)}}
+	seed := frame{
+		state:   durableState{membership: membership{Voters: []uint64{1, 2}}},
+		entries: []*raftpb.Entry{newEntry(1, 1, 9)},
+	}
 	encoded, _ := seed.encode(make([]byte, seed.getMaxSize()), 1, 0)
 	f.Add(findFrameBody(encoded, 1, 0))
 	f.Fuzz(func(t *testing.T, body []byte) {
@@ -87,7 +93,9 @@ func FuzzDecodeFrame(f *testing.F) {
 }
 
 func FuzzDecodeMessage(f *testing.F) {
-	f.Add(slices.Concat(encodeMessage(3, &raftpb.Message{Context: []byte("c"), Entries: []*raftpb.Entry{newEntry(1, 1, 9), newEntry(1, 2, 0)}})...))
+	f.Add(slices.Concat(encodeMessage(3, &raftpb.Message{
+		Context: []byte("c"), Entries: []*raftpb.Entry{newEntry(1, 1, 9), newEntry(1, 2, 0)},
+	})...))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		group, message, err := decodeMessage(data)
 		if err != nil {

@@ -27,7 +27,8 @@ const (
 func encodeMessage(group GroupID, m *raftpb.Message) [][]byte {
 	header := append(make([]byte, 0, 96), wireFormatVersion, byte(m.GetType()))
 	for _, value := range []uint64{
-		uint64(group), m.GetTo(), m.GetFrom(), m.GetTerm(), m.GetLogTerm(), m.GetIndex(), m.GetCommit(), m.GetRejectHint(),
+		uint64(group), m.GetTo(), m.GetFrom(), m.GetTerm(), m.GetLogTerm(), m.GetIndex(), m.GetCommit(),
+		m.GetRejectHint(),
 	} {
 		header = codec.AppendUvarint(header, value)
 	}

@@ -73,5 +73,6 @@ func (p *pacing) getReadDueTime(now time.Time) time.Time {
 // doEntriesConfirmReads reports whether barriers should wait for the next entry and send no
 // messages. They do under write load, unless the disks make a commit much slower than heartbeats.
 func (p *pacing) doEntriesConfirmReads() bool {
-	return p.entries.IsLoaded() && p.entries.GetBaseRound() < 2*p.reads.GetBaseRound() && p.entryBatchCount < maxEntryReadBatches
+	return p.entries.IsLoaded() && p.entries.GetBaseRound() < 2*p.reads.GetBaseRound() &&
+		p.entryBatchCount < maxEntryReadBatches
 }

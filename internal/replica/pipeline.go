@@ -90,7 +90,8 @@ func (l *raftLoop) advanceProposals() time.Time {
 			continue
 		}
 		l.pacing.recordEntry(l.now, len(batch.callbacks), followsBurst)
-		leadership.appends.chooseEagerVoters(l.pacing.entries.IsLoaded(), l.state.membership, l.state.id, leadership.getMatchIndex)
+		leadership.appends.chooseEagerVoters(l.pacing.entries.IsLoaded(), l.state.membership, l.state.id,
+			leadership.getMatchIndex)
 		l.processReady()
 		l.group.proposals.recycleBuffer(batch.data) // Raft has copied it
 		batch.data, batch.index, batch.proposeTime = nil, l.storage.getLast().Index, l.now
@@ -105,7 +106,8 @@ func (l *raftLoop) advanceProposals() time.Time {
 }
 
 func (l *raftLoop) getProposalDueTime() time.Time {
-	return l.pacing.getEntryDueTime(l.now, l.group.proposals.hasBurstEnded.Load(), l.state.commit < l.storage.getLast().Index)
+	return l.pacing.getEntryDueTime(l.now, l.group.proposals.hasBurstEnded.Load(),
+		l.state.commit < l.storage.getLast().Index)
 }
 
 // queueAppend handles MsgStorageAppend. A new commit index alone is not worth a write.

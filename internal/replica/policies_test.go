@@ -33,7 +33,8 @@ func TestEntryDueTime(t *testing.T) {
 		"under load":            {100, false, false, 2 * round},
 		"at the end of a burst": {100, true, false, round},
 	} {
-		dueTime := newLoadedPacing(test.commandCount, round).getEntryDueTime(testTime, test.hasBurstEnded, test.isCommitPending)
+		dueTime := newLoadedPacing(test.commandCount, round).getEntryDueTime(testTime, test.hasBurstEnded,
+			test.isCommitPending)
 		require.InDelta(t, test.expected, dueTime.Sub(testTime), float64(time.Microsecond), name)
 	}
 }
@@ -54,7 +55,8 @@ func TestAppendHolder(t *testing.T) {
 		sent = append(sent, fmt.Sprintf("%d entries after %d to %d", len(m.Entries), m.GetIndex(), m.GetTo()))
 	})
 	sendEntry := func(follower, previousIndex uint64) {
-		holder.sendAppend(&raftpb.Message{To: &follower, Index: &previousIndex, Entries: []*raftpb.Entry{{}}}, testTime, 10)
+		holder.sendAppend(&raftpb.Message{To: &follower, Index: &previousIndex, Entries: []*raftpb.Entry{{}}},
+			testTime, 10)
 	}
 	requireSent := func(expected ...string) {
 		t.Helper()

@@ -9,7 +9,8 @@ import (
 )
 
 const (
-	// targetEntryBytes is the size at which an entry takes no further commands. Its transfer then costs more than its round.
+	// targetEntryBytes is the size at which an entry takes no further commands. Its transfer then costs
+	// more than its round.
 	targetEntryBytes = 1 << 20
 	// maxQueuedBytes holds a few proposals of MaxProposalBytes.
 	maxQueuedBytes = 64 << 20
@@ -56,7 +57,8 @@ func (q *proposalQueue) push(data []byte, done func(any, error)) (isFirst bool, 
 	case q.size+len(data) > maxQueuedBytes:
 		return false, ErrOverloaded
 	}
-	if isFirst = len(q.batches) == 0 || q.batches[len(q.batches)-1].size >= targetEntryBytes; isFirst {
+	isFirst = len(q.batches) == 0 || q.batches[len(q.batches)-1].size >= targetEntryBytes
+	if isFirst {
 		q.batches, q.spareBuffer = append(q.batches, &proposalBatch{data: q.spareBuffer}), nil
 	}
 	batch := q.batches[len(q.batches)-1]

@@ -25,7 +25,8 @@ func (q *queue[T]) push(item T) {
 func (q *queue[T]) pushDelayed(item T, delay time.Duration) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if q.items = append(q.items, item); len(q.items) == 1 {
+	q.items = append(q.items, item)
+	if len(q.items) == 1 {
 		time.AfterFunc(delay, q.wakeConsumer)
 	}
 }

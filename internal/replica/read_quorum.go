@@ -37,11 +37,13 @@ func (q *readQuorum) recordResponse(m *raftpb.Message, members membership) {
 }
 
 func (l *raftLoop) requestReadIndex(requestContext []byte) {
-	if l.raft.ReadIndex(requestContext); l.leadership == nil {
+	l.raft.ReadIndex(requestContext)
+	if l.leadership == nil {
 		return
 	}
 	q := &l.leadership.readQuorum
-	q.targets, q.responders, q.hedgeTime = q.responders, q.targets[:0], l.now.Add(max(minReadHedgeDelay, l.pacing.reads.GetHedgeDelay()))
+	q.targets, q.responders, q.hedgeTime = q.responders, q.targets[:0], l.now.Add(max(minReadHedgeDelay,
+		l.pacing.reads.GetHedgeDelay()))
 	if len(q.targets)+1 < l.state.membership.getQuorum() {
 		q.targets, q.hedgeTime = q.targets[:0], time.Time{}
 	}

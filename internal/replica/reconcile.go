@@ -33,13 +33,16 @@ func (s *supervisor) reconcileMembership(self report) {
 	for _, id := range responsive {
 		target.currentIDs[getNode(id)] = id
 	}
-	silent := slices.DeleteFunc(slices.Clone(nodes), func(node clustermap.NodeID) bool { return target.currentIDs[node] != 0 })
+	silent := slices.DeleteFunc(slices.Clone(nodes), func(node clustermap.NodeID) bool {
+		return target.currentIDs[node] != 0
+	})
 	if len(silent) > 0 {
 		for node, r := range s.pollPeers(self, silent, 0).reports {
 			target.currentIDs[node] = r.ID
 		}
 	}
-	if nodes[0] == g.config.Node && len(silent) == 0 && len(self.Membership.Learners) == 0 && len(self.Membership.Voters) == len(nodes) {
+	if nodes[0] == g.config.Node && len(silent) == 0 && len(self.Membership.Learners) == 0 &&
+		len(self.Membership.Voters) == len(nodes) {
 		return
 	}
 	mayTransfer := time.Since(s.roleTime) > preferredTransferInterval && time.Now().After(s.nextTransferTime)
@@ -58,7 +61,8 @@ func (l *raftLoop) getResponsiveMembers(minimumIndex uint64) []uint64 {
 	ids := []uint64{l.state.id}
 	if l.leadership != nil {
 		for id, f := range l.leadership.followers {
-			if l.state.membership.contains(id) && l.now.Sub(f.contactTime) < 2*heartbeatInterval && f.matchIndex >= minimumIndex {
+			if l.state.membership.contains(id) && l.now.Sub(f.contactTime) < 2*heartbeatInterval &&
+				f.matchIndex >= minimumIndex {
 				ids = append(ids, id)
 			}
 		}
@@ -81,7 +85,9 @@ func (t membershipTarget) isObsolete(id uint64) bool {
 // planChange returns the next single change; id is zero if there is none.
 // healthy lists the members that answer and are caught up. A voter is removed only
 // if its successor is ready, and no change leaves the group without a healthy quorum.
-func (t membershipTarget) planChange(members membership, leaderID uint64, healthy []uint64) (kind raftpb.ConfChangeType, id uint64) {
+func (t membershipTarget) planChange(
+	members membership, leaderID uint64, healthy []uint64,
+) (kind raftpb.ConfChangeType, id uint64) {
 	if i := slices.IndexFunc(members.Learners, t.isObsolete); i >= 0 {
 		return raftpb.ConfChangeRemoveNode, members.Learners[i]
 	}
@@ -91,7 +97,8 @@ func (t membershipTarget) planChange(members membership, leaderID uint64, health
 		}
 	}
 	// A voter that seems dead may return, so its successor is promoted first.
-	if obsolete := t.findRemovableVoter(members, leaderID, healthy); obsolete != 0 && len(members.Voters) > len(t.nodes) {
+	if obsolete := t.findRemovableVoter(members, leaderID, healthy); obsolete != 0 &&
+		len(members.Voters) > len(t.nodes) {
 		return raftpb.ConfChangeRemoveNode, obsolete
 	}
 	for _, learner := range members.Learners {

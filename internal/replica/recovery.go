@@ -179,7 +179,8 @@ func (g *Group) servePoll(ctx context.Context, request pollRequest) ([]byte, err
 			reply(l.getReport())
 			return
 		}
-		if l.raiseTerm(request.MinimumTerm); !l.recovery.isIdentitySaved {
+		l.raiseTerm(request.MinimumTerm)
+		if !l.recovery.isIdentitySaved {
 			l.saveState()
 		}
 		l.runWhenDurable(func() {

@@ -109,7 +109,8 @@ func TestEmptiedVotersDoNotBootstrapAgain(t *testing.T) {
 
 func TestEmptyLearnersRecoverFromVotersThatTheyDoNotKnow(t *testing.T) {
 	runCluster(t, 6, 3, func(t *testing.T, c *testCluster) {
-		c.getReplica(1).host.pollNodes(t.Context(), 7, []nodeID{4, 5, 6}, pollRequest{Generation: 1}) // they save their IDs
+		// They save their IDs.
+		c.getReplica(1).host.pollNodes(t.Context(), 7, []nodeID{4, 5, 6}, pollRequest{Generation: 1})
 		c.crash(4, 5, 6)
 		c.setVoters(4, 5, 6)
 		c.start(4, 5, 6)

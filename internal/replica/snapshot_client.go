@@ -92,7 +92,9 @@ func (g *Group) fetchSnapshot(leader peer, replicaID uint64) error {
 	if err != nil || !isPrepared {
 		return errors.Join(err, errors.New("replica cannot restore this snapshot now"))
 	}
-	stream := &snapshotStream{ctx: g.ctx, leader: leader, request: readSnapshotRequest{ReplicaID: replicaID, Session: header.Session}}
+	stream := &snapshotStream{
+		ctx: g.ctx, leader: leader, request: readSnapshotRequest{ReplicaID: replicaID, Session: header.Session},
+	}
 	result := make(chan error, 1)
 	g.applier.tasks.push(applyTask{exclusive: func() error {
 		err := g.applier.restore(header, stream)

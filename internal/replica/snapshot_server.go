@@ -91,7 +91,8 @@ func (g *Group) serveOpenSnapshot(ctx context.Context, request openSnapshotReque
 		if err != nil {
 			return fmt.Errorf("open a snapshot: %w", err)
 		}
-		header := snapshotHeader{g.startSnapshotSession(request.ReplicaID, snapshot), g.applier.applied, g.applier.membership}
+		header := snapshotHeader{g.startSnapshotSession(request.ReplicaID, snapshot), g.applier.applied,
+			g.applier.membership}
 		g.events.push(func() {
 			if leadership := g.loop.leadership; leadership != nil {
 				leadership.getFollower(request.ReplicaID).snapshotIndex = header.Position.Index

@@ -28,7 +28,8 @@ type starvationMonitor struct {
 
 // requestSample keeps the monitor running for one more interval.
 func (m *starvationMonitor) requestSample() {
-	if m.isRequested.Store(true); m.isSampling.CompareAndSwap(false, true) {
+	m.isRequested.Store(true)
+	if m.isSampling.CompareAndSwap(false, true) {
 		m.scheduleSample()
 	}
 }
@@ -36,7 +37,8 @@ func (m *starvationMonitor) requestSample() {
 func (m *starvationMonitor) scheduleSample() {
 	dueTime := time.Now().Add(starvationSampleInterval)
 	time.AfterFunc(starvationSampleInterval, func() {
-		if m.recordSample(time.Since(dueTime)); m.isRequested.Swap(false) {
+		m.recordSample(time.Since(dueTime))
+		if m.isRequested.Swap(false) {
 			m.scheduleSample()
 		} else {
 			m.isSampling.Store(false)

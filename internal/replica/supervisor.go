@@ -245,7 +245,8 @@ func (s *supervisor) recoverCold(p poll) (waitReason string) {
 	}
 	summary = s.pollVoters(p.self, s.fenceTerm).summarizeColdStart()
 	summary.commit, summary.floor.term = max(summary.commit, witnessed), max(summary.floor.term, s.fenceTerm)
-	if waitReason = summary.getWaitReason(isGracePeriodOver); waitReason == "" {
+	waitReason = summary.getWaitReason(isGracePeriodOver)
+	if waitReason == "" {
 		s.setFloor(p.self, summary.floor)
 	}
 	return waitReason

@@ -91,20 +91,28 @@ func NewClient(config ClientConfig) *Client {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}
 	r := &router{
-		transport:        config.Transport,
-		view:             config.View,
-		logger:           config.Logger,
-		retries:          catalog.NewCounter(config.Registerer, "retries_total", "Catalog requests sent again after a transient failure."),
-		resolvedRequests: catalog.NewCounter(config.Registerer, "resolved_requests_total", "Writes whose outcome was looked up after a lost reply."),
-		repeatedReads:    catalog.NewCounter(config.Registerer, "repeated_reads_total", "Reads sent again because a reachable leader had not answered for seconds."),
-		refusedCalls:     catalog.NewCounter(config.Registerer, "refused_calls_total", "Key operations not sent because their set's queueing time was too long."),
+		transport: config.Transport,
+		view:      config.View,
+		logger:    config.Logger,
+		retries: catalog.NewCounter(config.Registerer, "retries_total",
+			"Catalog requests sent again after a transient failure."),
+		resolvedRequests: catalog.NewCounter(config.Registerer, "resolved_requests_total",
+			"Writes whose outcome was looked up after a lost reply."),
+		repeatedReads: catalog.NewCounter(config.Registerer, "repeated_reads_total",
+			"Reads sent again because a reachable leader had not answered for seconds."),
+		refusedCalls: catalog.NewCounter(config.Registerer, "refused_calls_total",
+			"Key operations not sent because their set's queueing time was too long."),
 	}
 	objects := &ObjectClient{router: r}
-	objects.Lister = listing.NewLister(listing.Config{View: config.View, QuerySet: r.queryListPage, GetVersion: objects.GetVersion})
+	objects.Lister = listing.NewLister(listing.Config{
+		View: config.View, QuerySet: r.queryListPage, GetVersion: objects.GetVersion,
+	})
 	return &Client{r, objects, &ControlClient{r}, &WalkClient{r}, &ExtentClient{r}, &PeerClient{r}, &ReportClient{r}}
 }
 
-func (c *router) queryListPage(ctx context.Context, set clustermap.SetID, op catalog.Opcode, query []byte) ([]byte, error) {
+func (c *router) queryListPage(
+	ctx context.Context, set clustermap.SetID, op catalog.Opcode, query []byte,
+) ([]byte, error) {
 	return c.callSet(ctx, set, rpc.ClassInteractive, op, query)
 }
 
@@ -126,7 +134,8 @@ func isOutcomeUnknown(err error) bool {
 
 // isTransient reports whether the same request may succeed at the same set soon.
 func isTransient(err error) bool {
-	return isOutcomeUnknown(err) || matchesAny(err, replica.ErrNotLeader, replica.ErrOverloaded, rpc.ErrNotSent, catalog.ErrNoReplica, catalog.ErrReplicaBehind)
+	return isOutcomeUnknown(err) || matchesAny(err, replica.ErrNotLeader, replica.ErrOverloaded, rpc.ErrNotSent,
+		catalog.ErrNoReplica, catalog.ErrReplicaBehind)
 }
 
 // backoff paces the retries of one request.
@@ -154,7 +163,9 @@ func (c *router) waitForRetry(ctx context.Context, b *backoff, set clustermap.Se
 	return nil
 }
 
-func (c *router) retryTransient(ctx context.Context, set clustermap.SetID, call func() ([]byte, error)) ([]byte, error) {
+func (c *router) retryTransient(
+	ctx context.Context, set clustermap.SetID, call func() ([]byte, error),
+) ([]byte, error) {
 	for b := (backoff{}); ; {
 		reply, err := call()
 		if err == nil || !isTransient(err) {
@@ -168,20 +179,27 @@ func (c *router) retryTransient(ctx context.Context, set clustermap.SetID, call 
 
 // callSet runs a command or a query on a set's leader. It retries after an unknown
 // outcome too, so a command must be idempotent.
-func (c *router) callSet(ctx context.Context, set clustermap.SetID, class rpc.Class, op catalog.Opcode, payload []byte) ([]byte, error) {
+func (c *router) callSet(
+	ctx context.Context, set clustermap.SetID, class rpc.Class, op catalog.Opcode, payload []byte,
+) ([]byte, error) {
 	return c.retryTransient(ctx, set, func() ([]byte, error) {
-		return c.getRoute(set).callLeader(ctx, leaderCall{class, catalog.MethodSetOperation, op == catalog.OpList || op == catalog.OpListSealed}, catalog.AppendRequestHeader(nil, op, set), payload)
+		return c.getRoute(set).callLeader(ctx, leaderCall{class, catalog.MethodSetOperation, op == catalog.OpList ||
+			op == catalog.OpListSealed}, catalog.AppendRequestHeader(nil, op, set), payload)
 	})
 }
 
-func callSetJSON[Reply any](ctx context.Context, c *router, set clustermap.SetID, op catalog.Opcode, request any) (Reply, error) {
+func callSetJSON[Reply any](
+	ctx context.Context, c *router, set clustermap.SetID, op catalog.Opcode, request any,
+) (Reply, error) {
 	return catalog.ExchangeJSON[Reply](request, func(payload []byte) ([]byte, error) {
 		return c.callSet(ctx, set, rpc.ClassInteractive, op, payload)
 	})
 }
 
 // callAnyReplica runs a replica query. A replica that returns ErrReplicaBehind is skipped.
-func (c *router) callAnyReplica(ctx context.Context, set clustermap.SetID, class rpc.Class, op catalog.Opcode, payload []byte) ([]byte, error) {
+func (c *router) callAnyReplica(
+	ctx context.Context, set clustermap.SetID, class rpc.Class, op catalog.Opcode, payload []byte,
+) ([]byte, error) {
 	return c.retryTransient(ctx, set, func() ([]byte, error) {
 		return c.getRoute(set).callAnyReplica(ctx, class, catalog.AppendRequestHeader(nil, op, set), payload)
 	})
@@ -201,7 +219,8 @@ type keyCall struct {
 // callKey runs a key operation at the key's owner. A write is applied at most once.
 func (c *router) callKey(ctx context.Context, call *keyCall) ([]byte, error) {
 	if len(call.body.Data) > catalog.MaxSmallBodyBytes {
-		return nil, fmt.Errorf("%w: Body.Data has %d bytes, more than %d", catalog.ErrInvalidRequest, len(call.body.Data), catalog.MaxSmallBodyBytes)
+		return nil, fmt.Errorf("%w: Body.Data has %d bytes, more than %d", catalog.ErrInvalidRequest,
+			len(call.body.Data), catalog.MaxSmallBodyBytes)
 	}
 	for b := (backoff{}); ; {
 		slot, owner := c.GetOwner(call.target.Bucket, call.target.Key)
@@ -229,7 +248,8 @@ func (c *router) callKey(ctx context.Context, call *keyCall) ([]byte, error) {
 			}
 		case errors.Is(err, catalog.ErrNotOwner):
 			c.view.RequestRefresh()
-		case !isTransient(err) && !matchesAny(err, catalog.ErrRequestExpired, catalog.ErrStaleSettings, catalog.ErrBucketFrozen, catalog.ErrUnavailable):
+		case !isTransient(err) && !matchesAny(err, catalog.ErrRequestExpired, catalog.ErrStaleSettings,
+			catalog.ErrBucketFrozen, catalog.ErrUnavailable):
 			return nil, err
 		}
 		if err := c.waitForRetry(ctx, &b, owner, err); err != nil {
@@ -240,12 +260,18 @@ func (c *router) callKey(ctx context.Context, call *keyCall) ([]byte, error) {
 
 // attemptKeyCall sends a call once. A write that fails with any error except
 // ErrOutcomeUnknown has had no effect and never will.
-func (c *router) attemptKeyCall(ctx context.Context, call *keyCall, slot clustermap.Slot, route *route) ([]byte, error) {
-	header := catalog.KeyHeader{Target: call.target, Slot: slot, SettingsRevision: c.view.GetSettings().Revision, ID: catalog.RequestID{Nonce: rand.Uint64(), Position: route.position.Load()}, Payload: call.payload}
+func (c *router) attemptKeyCall(
+	ctx context.Context, call *keyCall, slot clustermap.Slot, route *route,
+) ([]byte, error) {
+	header := catalog.KeyHeader{
+		Target: call.target, Slot: slot, SettingsRevision: c.view.GetSettings().Revision,
+		ID: catalog.RequestID{Nonce: rand.Uint64(), Position: route.position.Load()}, Payload: call.payload,
+	}
 	request := header.AppendTo(catalog.AppendRequestHeader(make([]byte, 0, header.EstimateSize()), call.op, route.set))
 	request = record.AppendLocation(codec.AppendUvarint(request, call.oldestEpoch), call.body.Location)
 	isRead := call.op == catalog.OpGetVersion || call.op == catalog.OpReadRecords
-	reply, err := route.callLeader(ctx, leaderCall{rpc.ClassInteractive, catalog.MethodKeyOperation, isRead}, request, call.body.Data)
+	reply, err := route.callLeader(ctx, leaderCall{rpc.ClassInteractive, catalog.MethodKeyOperation, isRead}, request,
+		call.body.Data)
 	switch {
 	case err == nil && len(reply) >= positionBytes:
 		end := len(reply) - positionBytes

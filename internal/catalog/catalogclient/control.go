@@ -28,15 +28,23 @@ func (c *ControlClient) ApplyEpoch(ctx context.Context, set clustermap.SetID, co
 // Seal ends a set's ownership of slots, and returns what their new owners must
 // acquire. Each handoff lies within one element of slots. A repeated call returns
 // the same handoffs, except those that have provably been acquired since.
-func (c *ControlClient) Seal(ctx context.Context, set clustermap.SetID, epoch clustermap.Epoch, slots []clustermap.SlotRange) ([]catalog.Handoff, error) {
-	return callSetJSON[[]catalog.Handoff](ctx, c.router, set, catalog.OpSeal, catalog.SealCommand{Epoch: epoch, Slots: slots})
+func (c *ControlClient) Seal(
+	ctx context.Context, set clustermap.SetID, epoch clustermap.Epoch, slots []clustermap.SlotRange,
+) ([]catalog.Handoff, error) {
+	return callSetJSON[[]catalog.Handoff](ctx, c.router, set, catalog.OpSeal, catalog.SealCommand{
+		Epoch: epoch, Slots: slots,
+	})
 }
 
 // Acquire makes a set the owner of slots that their previous owner has sealed at
 // epoch. The handoffs of a new cluster have no sources. A repeated or late call has
 // no effect. It fails with ErrStaleSettings until the set has the handoffs' settings.
-func (c *ControlClient) Acquire(ctx context.Context, set clustermap.SetID, epoch clustermap.Epoch, handoffs []catalog.Handoff) error {
-	_, err := callSetJSON[struct{}](ctx, c.router, set, catalog.OpAcquire, catalog.AcquireCommand{Epoch: epoch, Handoffs: handoffs})
+func (c *ControlClient) Acquire(
+	ctx context.Context, set clustermap.SetID, epoch clustermap.Epoch, handoffs []catalog.Handoff,
+) error {
+	_, err := callSetJSON[struct{}](ctx, c.router, set, catalog.OpAcquire, catalog.AcquireCommand{
+		Epoch: epoch, Handoffs: handoffs,
+	})
 	return err
 }
 
@@ -87,7 +95,9 @@ func (c *ControlClient) GetUsage(ctx context.Context, set clustermap.SetID) (usa
 	}
 	r := codec.NewReader(reply)
 	for range r.Count() {
-		usage.Sealed = append(usage.Sealed, clustermap.SlotRange{First: clustermap.Slot(r.Uint16()), Last: clustermap.Slot(r.Uint16())})
+		usage.Sealed = append(usage.Sealed, clustermap.SlotRange{
+			First: clustermap.Slot(r.Uint16()), Last: clustermap.Slot(r.Uint16()),
+		})
 	}
 	for r.Len() > 0 {
 		slot, counted := catalog.ReadSlotCounters(r)
@@ -104,7 +114,10 @@ func (c *ControlClient) CheckEmpty(ctx context.Context, set clustermap.SetID) (r
 
 // ListWalkFailures returns up to limit records that stayed on a set in its current or
 // last run. The cursor is empty for the first page, and nextCursor after the last.
-func (c *ControlClient) ListWalkFailures(ctx context.Context, set clustermap.SetID, cursor string, limit int) (failures []clustermap.WalkFailure, nextCursor string, err error) {
-	page, err := callSetJSON[catalog.FailurePage](ctx, c.router, set, catalog.OpListWalkFailures, catalog.ListFailuresQuery{Cursor: cursor, Limit: limit})
+func (c *ControlClient) ListWalkFailures(
+	ctx context.Context, set clustermap.SetID, cursor string, limit int,
+) (failures []clustermap.WalkFailure, nextCursor string, err error) {
+	page, err := callSetJSON[catalog.FailurePage](ctx, c.router, set, catalog.OpListWalkFailures,
+		catalog.ListFailuresQuery{Cursor: cursor, Limit: limit})
 	return page.Failures, page.NextCursor, err
 }

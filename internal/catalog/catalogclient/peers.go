@@ -10,11 +10,14 @@ import (
 )
 
 // ReadCopy returns what a voter stores under the query's key, or the zero Value.
-func (c *PeerClient) ReadCopy(ctx context.Context, set clustermap.SetID, voter clustermap.NodeID, query catalog.CopyQuery) (record.Value, error) {
+func (c *PeerClient) ReadCopy(
+	ctx context.Context, set clustermap.SetID, voter clustermap.NodeID, query catalog.CopyQuery,
+) (record.Value, error) {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	data, err := catalog.ExchangeJSON[[]byte](query, func(payload []byte) ([]byte, error) {
-		return c.transport.Call(ctx, voter, rpc.ClassInteractive, catalog.MethodSetOperation, catalog.AppendRequestHeader(nil, catalog.OpReadCopy, set), payload)
+		return c.transport.Call(ctx, voter, rpc.ClassInteractive, catalog.MethodSetOperation,
+			catalog.AppendRequestHeader(nil, catalog.OpReadCopy, set), payload)
 	})
 	if err != nil || len(data) == 0 {
 		return record.Value{}, err
@@ -23,13 +26,17 @@ func (c *PeerClient) ReadCopy(ctx context.Context, set clustermap.SetID, voter c
 }
 
 // StorePlaceholder replaces a record of which no voter has an intact copy.
-func (c *PeerClient) StorePlaceholder(ctx context.Context, set clustermap.SetID, command catalog.PlaceholderCommand) error {
+func (c *PeerClient) StorePlaceholder(
+	ctx context.Context, set clustermap.SetID, command catalog.PlaceholderCommand,
+) error {
 	_, err := callSetJSON[struct{}](ctx, c.router, set, catalog.OpStorePlaceholder, command)
 	return err
 }
 
 // ReadSource sends a query for a key's records to any replica of a source that has applied the seal.
-func (c *PeerClient) ReadSource(ctx context.Context, source clustermap.SetID, query []byte) (catalog.SourceReply, error) {
+func (c *PeerClient) ReadSource(
+	ctx context.Context, source clustermap.SetID, query []byte,
+) (catalog.SourceReply, error) {
 	reply, err := c.callAnyReplica(ctx, source, rpc.ClassInteractive, catalog.OpReadSource, query)
 	if err != nil {
 		return catalog.SourceReply{}, err

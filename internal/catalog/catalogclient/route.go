@@ -98,8 +98,11 @@ func (c *router) getRoute(set clustermap.SetID) *route {
 }
 
 // send starts a call. results must have room for its result.
-func (r *route) send(results chan<- callResult, node clustermap.NodeID, class rpc.Class, method rpc.Method, parts ...[]byte) {
-	r.client.transport.CallAsync(node, class, method, func(reply []byte, err error) { results <- callResult{node, reply, err} }, parts...)
+func (r *route) send(
+	results chan<- callResult, node clustermap.NodeID, class rpc.Class, method rpc.Method, parts ...[]byte,
+) {
+	r.client.transport.CallAsync(node, class, method,
+		func(reply []byte, err error) { results <- callResult{node, reply, err} }, parts...)
 }
 
 // callLeader makes one call to the probable leader. If that node does not lead or
@@ -111,7 +114,8 @@ func (r *route) callLeader(ctx context.Context, call leaderCall, parts ...[]byte
 	result := r.awaitReply(ctx, leader, call, parts)
 	r.pendingCalls.Add(-1)
 	if result.err != nil && r.leader.Load().node == leader.node &&
-		matchesAny(result.err, replica.ErrNotLeader, replica.ErrOutcomeUnknown, catalog.ErrNoReplica, catalog.ErrRequestExpired, rpc.ErrNotSent, rpc.ErrConnectionLost) {
+		matchesAny(result.err, replica.ErrNotLeader, replica.ErrOutcomeUnknown, catalog.ErrNoReplica,
+			catalog.ErrRequestExpired, rpc.ErrNotSent, rpc.ErrConnectionLost) {
 		select {
 		case <-r.startProbe():
 		case <-ctx.Done():
@@ -165,14 +169,16 @@ func (r *route) checkSilence() {
 		r.startProbe()
 	}
 	r.periodReplyCount += replyCount
-	if r.tickCount++; r.tickCount%ticksPerPeriod == 0 {
+	r.tickCount++
+	if r.tickCount%ticksPerPeriod == 0 {
 		r.limit.finishPeriod(r.pendingCalls.Load(), r.periodReplyCount)
 		r.periodReplyCount = 0
 		if hint := r.leader.Load(); r.leader.CompareAndSwap(hint, &leaderHint{hint.node, make(chan struct{})}) {
 			close(hint.replaced)
 		}
 	}
-	if r.isWatched.Store(false); r.pendingCalls.Load() > 0 {
+	r.isWatched.Store(false)
+	if r.pendingCalls.Load() > 0 {
 		r.startWatchdog()
 	}
 }
@@ -205,11 +211,13 @@ func (r *route) findLeader() {
 		for _, node := range nodes {
 			if node != 0 && len(asked) < cap(results) && !slices.Contains(asked, node) {
 				asked = append(asked, node)
-				r.send(results, node, rpc.ClassInteractive, catalog.MethodGetLeader, catalog.AppendRequestHeader(nil, 0, r.set))
+				r.send(results, node, rpc.ClassInteractive, catalog.MethodGetLeader,
+					catalog.AppendRequestHeader(nil, 0, r.set))
 			}
 		}
 	}
-	if ask(previous.node); len(asked) == 0 {
+	ask(previous.node)
+	if len(asked) == 0 {
 		r.client.view.RequestRefresh()
 		ask(voters...)
 	}
@@ -228,10 +236,12 @@ func (r *route) findLeader() {
 				return
 			}
 			ask(hint)
-			if answerCount++; answerCount == len(asked) {
+			answerCount++
+			if answerCount == len(asked) {
 				ask(voters...)
 			}
-			if answered = append(answered, result.node); hint != 0 && hint != previous.node {
+			answered = append(answered, result.node)
+			if hint != 0 && hint != previous.node {
 				successor = hint
 			}
 			// A successor that has answered does not serve yet, and only the next probe asks it again.
@@ -262,7 +272,9 @@ func (r *route) setLeader(previous *leaderHint, node clustermap.NodeID, position
 // more voter after each failure or hedgeDelay. It returns the first success.
 func (r *route) callAnyReplica(ctx context.Context, class rpc.Class, parts ...[]byte) ([]byte, error) {
 	leader := r.leader.Load().node
-	nodes := slices.DeleteFunc(catalog.GetVoters(r.client.view.GetMap(), r.set), func(node clustermap.NodeID) bool { return node == leader })
+	nodes := slices.DeleteFunc(catalog.GetVoters(r.client.view.GetMap(), r.set), func(node clustermap.NodeID) bool {
+		return node == leader
+	})
 	if r.isSilent.Load() || leader == 0 {
 		r.startProbe()
 		nodes = append(nodes, leader)
@@ -279,7 +291,8 @@ func (r *route) callAnyReplica(ctx context.Context, class rpc.Class, parts ...[]
 		}
 		select {
 		case result := <-results:
-			if failedCount++; result.err == nil || failedCount == len(nodes) || !isTransient(result.err) {
+			failedCount++
+			if result.err == nil || failedCount == len(nodes) || !isTransient(result.err) {
 				return result.reply, result.err
 			}
 		case <-hedge.C:

@@ -39,7 +39,8 @@ func (l *callLimit) finishPeriod(pendingCalls, replyCount int64) {
 	}
 	l.meanReplyCount = max(float64(replyCount), (l.meanReplyCount+float64(replyCount))/2)
 	limit := max(minCallLimit, int64(maxQueuePeriods*l.meanReplyCount))
-	if l.overloadedPeriods++; pendingCalls <= limit {
+	l.overloadedPeriods++
+	if pendingCalls <= limit {
 		l.overloadedPeriods = 0
 	}
 	if !l.hasRefused.Swap(false) && l.overloadedPeriods < minOverloadedPeriods {
@@ -64,5 +65,6 @@ func (r *route) admitCall(ctx context.Context) error {
 	}
 	r.limit.hasRefused.Store(true)
 	r.client.refusedCalls.Inc()
-	return fmt.Errorf("%w: set %d has a queue of more than %v", catalog.ErrOverloaded, r.set, maxQueuePeriods*ticksPerPeriod*silenceInterval)
+	return fmt.Errorf("%w: set %d has a queue of more than %v", catalog.ErrOverloaded, r.set,
+		maxQueuePeriods*ticksPerPeriod*silenceInterval)
 }

@@ -11,7 +11,9 @@ import (
 
 // RequestRestore queues the creation of a local copy of a tiered version that lasts until
 // expiry. If the copy exists, it changes only the expiry, and isStarted is false.
-func (c *ObjectClient) RequestRestore(ctx context.Context, target catalog.Target, selector catalog.Selector, expiry time.Time) (isStarted bool, err error) {
+func (c *ObjectClient) RequestRestore(
+	ctx context.Context, target catalog.Target, selector catalog.Selector, expiry time.Time,
+) (isStarted bool, err error) {
 	payload := codec.AppendVarint(selector.AppendTo(nil), expiry.UnixMilli())
 	reply, err := c.callKey(ctx, &keyCall{op: catalog.OpRequestRestore, target: target, payload: payload})
 	return codec.NewReader(reply).Bool(), err
@@ -20,7 +22,9 @@ func (c *ObjectClient) RequestRestore(ctx context.Context, target catalog.Target
 // CommitRestore makes body the local copy of a task's version. It does nothing if
 // the task is finished or the version is deleted.
 func (c *ObjectClient) CommitRestore(ctx context.Context, task *catalog.Task, body catalog.Body) error {
-	_, err := c.callKey(ctx, &keyCall{op: catalog.OpCommitRestore, target: task.Target, payload: task.Encode(), body: body})
+	_, err := c.callKey(ctx, &keyCall{
+		op: catalog.OpCommitRestore, target: task.Target, payload: task.Encode(), body: body,
+	})
 	return err
 }
 
@@ -41,7 +45,9 @@ func (c *ObjectClient) FinishTask(ctx context.Context, task *catalog.Task) error
 // BeginTransition logs the intent and sets its Kind and Sequence.
 func (c *ObjectClient) BeginTransition(ctx context.Context, transition *catalog.Transition) error {
 	transition.Intent.Kind = record.KindIntent
-	result, err := catalog.DecodeWriteResult(c.callKey(ctx, &keyCall{op: catalog.OpBeginTransition, target: transition.Intent.Target, payload: transition.Encode()}))
+	result, err := catalog.DecodeWriteResult(c.callKey(ctx, &keyCall{
+		op: catalog.OpBeginTransition, target: transition.Intent.Target, payload: transition.Encode(),
+	}))
 	transition.Intent.Sequence = result.Sequence
 	return err
 }
@@ -50,7 +56,9 @@ func (c *ObjectClient) BeginTransition(ctx context.Context, transition *catalog.
 // local body or its object in another tier. It fails with ErrPreconditionFailed if the
 // intent was abandoned or the conditions no longer hold.
 func (c *ObjectClient) CommitTransition(ctx context.Context, transition *catalog.Transition) error {
-	_, err := c.callKey(ctx, &keyCall{op: catalog.OpCommitTransition, target: transition.Intent.Target, payload: transition.Encode()})
+	_, err := c.callKey(ctx, &keyCall{
+		op: catalog.OpCommitTransition, target: transition.Intent.Target, payload: transition.Encode(),
+	})
 	return err
 }
 
@@ -61,6 +69,9 @@ func (c *ObjectClient) CommitTransition(ctx context.Context, transition *catalog
 // If the upload may still create the object, repeatTime is the Unix nanoseconds after which
 // it cannot, and otherwise zero. An intent without a version repeats the deletion then.
 func (c *ObjectClient) AbandonTransition(ctx context.Context, intent *catalog.Task, repeatTime int64) error {
-	_, err := c.callKey(ctx, &keyCall{op: catalog.OpAbandonTransition, target: intent.Target, payload: codec.AppendVarint(intent.Encode(), repeatTime)})
+	_, err := c.callKey(ctx, &keyCall{
+		op: catalog.OpAbandonTransition, target: intent.Target,
+		payload: codec.AppendVarint(intent.Encode(), repeatTime),
+	})
 	return err
 }

@@ -13,13 +13,17 @@ import (
 // CommitUpload atomically replaces an upload and all its parts by a version that
 // points to the listed parts' bytes. It fails with ErrPartNotLocal while one of them
 // is on a source. Repeating a successful request returns the same version.
-func (c *ObjectClient) CommitUpload(ctx context.Context, request *catalog.CompleteRequest) (result catalog.PutResult, err error) {
+func (c *ObjectClient) CommitUpload(
+	ctx context.Context, request *catalog.CompleteRequest,
+) (result catalog.PutResult, err error) {
 	for index := 1; index < len(request.Parts); index++ {
 		if previous, number := request.Parts[index-1].Number, request.Parts[index].Number; number <= previous {
 			return result, fmt.Errorf("%w: part %d follows part %d", catalog.ErrInvalidPartOrder, number, previous)
 		}
 	}
-	reply, err := c.callKey(ctx, &keyCall{op: catalog.OpCompleteUpload, target: request.Target, payload: request.Encode()})
+	reply, err := c.callKey(ctx, &keyCall{
+		op: catalog.OpCompleteUpload, target: request.Target, payload: request.Encode(),
+	})
 	if err != nil {
 		return result, err
 	}
@@ -31,38 +35,56 @@ func (c *ObjectClient) CommitUpload(ctx context.Context, request *catalog.Comple
 
 // CreateUpload opens a multipart upload and returns its sequence. checksum has the
 // Algorithm and Composite of the future version.
-func (c *ObjectClient) CreateUpload(ctx context.Context, target catalog.Target, attributes catalog.Attributes, checksum record.Checksum) (record.Sequence, error) {
-	upload := record.Record{Immutable: record.Immutable{Headers: attributes.Headers, Checksum: checksum}, Mutable: attributes.Mutable}
-	result, err := catalog.DecodeWriteResult(c.callKey(ctx, &keyCall{op: catalog.OpCreateUpload, target: target, payload: upload.AppendValue(nil)}))
+func (c *ObjectClient) CreateUpload(
+	ctx context.Context, target catalog.Target, attributes catalog.Attributes, checksum record.Checksum,
+) (record.Sequence, error) {
+	upload := record.Record{
+		Immutable: record.Immutable{Headers: attributes.Headers, Checksum: checksum}, Mutable: attributes.Mutable,
+	}
+	result, err := catalog.DecodeWriteResult(c.callKey(ctx, &keyCall{
+		op: catalog.OpCreateUpload, target: target, payload: upload.AppendValue(nil),
+	}))
 	return result.Sequence, err
 }
 
 // PutPart stores request's immutable part and body as a part of an upload, replacing any with that number.
-func (c *ObjectClient) PutPart(ctx context.Context, request *catalog.PutRequest, upload record.Sequence, number uint16) (catalog.WriteResult, error) {
+func (c *ObjectClient) PutPart(
+	ctx context.Context, request *catalog.PutRequest, upload record.Sequence, number uint16,
+) (catalog.WriteResult, error) {
 	part := record.Record{Immutable: request.Immutable}
 	payload := part.AppendValue(codec.AppendUint16(record.AppendSequence(nil, upload), number))
-	return catalog.DecodeWriteResult(c.callKey(ctx, &keyCall{op: catalog.OpPutPart, target: request.Target, payload: payload, body: request.Body}))
+	return catalog.DecodeWriteResult(c.callKey(ctx, &keyCall{
+		op: catalog.OpPutPart, target: request.Target, payload: payload, body: request.Body,
+	}))
 }
 
 // PullPart gives the owner a verified copy of the body of a part that is on a source.
 // It does nothing if the part has moved or was deleted meanwhile.
 func (c *ObjectClient) PullPart(ctx context.Context, part *record.Identity, body catalog.Body) error {
-	payload := record.AppendSequence(codec.AppendUint16(record.AppendSequence(nil, part.Upload), part.PartNumber), part.Sequence)
-	_, err := c.callKey(ctx, &keyCall{op: catalog.OpPullPart, target: catalog.Target{Bucket: part.Bucket, Key: part.Key}, payload: payload, body: body})
+	payload := record.AppendSequence(codec.AppendUint16(record.AppendSequence(nil, part.Upload), part.PartNumber),
+		part.Sequence)
+	_, err := c.callKey(ctx, &keyCall{
+		op: catalog.OpPullPart, target: catalog.Target{Bucket: part.Bucket, Key: part.Key}, payload: payload,
+		body: body,
+	})
 	return err
 }
 
 // ListParts returns an upload's record and a page of its parts.
-func (c *ObjectClient) ListParts(ctx context.Context, request *catalog.ListPartsRequest) (page *catalog.PartsPage, err error) {
+func (c *ObjectClient) ListParts(
+	ctx context.Context, request *catalog.ListPartsRequest,
+) (page *catalog.PartsPage, err error) {
 	page = &catalog.PartsPage{}
 	if request.MaxParts > 0 && request.AfterPart < math.MaxUint16 {
 		first := c.getIdentity(request.Target, record.KindPart, record.Sequence{})
 		first.Upload, first.PartNumber = request.Upload, uint16(max(0, request.AfterPart)+1)
 		upper := record.GetPrefixEnd(record.AppendKeySequence(first.AppendObjectPrefix(nil), request.Upload))
-		if page.Parts, err = c.readRecords(ctx, request.Target, first.AppendKeyPrefix(nil), upper, request.MaxParts+1); err != nil {
+		if page.Parts, err = c.readRecords(ctx, request.Target, first.AppendKeyPrefix(nil), upper,
+			request.MaxParts+1); err != nil {
 			return nil, err
 		}
-		if page.IsTruncated = len(page.Parts) > request.MaxParts; page.IsTruncated {
+		page.IsTruncated = len(page.Parts) > request.MaxParts
+		if page.IsTruncated {
 			page.Parts = page.Parts[:request.MaxParts]
 		}
 	}
@@ -80,6 +102,8 @@ func (c *ObjectClient) ListParts(ctx context.Context, request *catalog.ListParts
 
 // AbortUpload deletes an upload and its parts. It also works in a deleted bucket.
 func (c *ObjectClient) AbortUpload(ctx context.Context, target catalog.Target, upload record.Sequence) error {
-	_, err := c.callKey(ctx, &keyCall{op: catalog.OpAbortUpload, target: target, payload: record.AppendSequence(nil, upload)})
+	_, err := c.callKey(ctx, &keyCall{
+		op: catalog.OpAbortUpload, target: target, payload: record.AppendSequence(nil, upload),
+	})
 	return err
 }

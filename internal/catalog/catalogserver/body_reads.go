@@ -63,7 +63,8 @@ func (s *Set) readBodies(bodySet clustermap.SetID, reads []bodyRead) {
 	var buffer []byte // finish copies the reply, so one buffer serves all
 	for _, read := range reads {
 		size, rangeCount := read.location.Size(), min(len(read.location), len(errs))
-		if buffer = append(buffer[:0], read.reply...); errors.Join(errs[:rangeCount]...) == nil {
+		buffer = append(buffer[:0], read.reply...)
+		if errors.Join(errs[:rangeCount]...) == nil {
 			buffer = append(buffer, bodies[:size]...)
 		}
 		read.request.endStage(stageReadBody)

@@ -22,7 +22,8 @@ func (s *Set) repairCorruptRecords() {
 		case <-s.ctx.Done():
 			return
 		case report := <-s.store.GetCorruptReports():
-			logger := s.logger.With("bucket", report.Key.Bucket(), "key", report.Key.ObjectKey(), "version", report.Key.Sequence().FormatID())
+			logger := s.logger.With("bucket", report.Key.Bucket(), "key", report.Key.ObjectKey(), "version",
+				report.Key.Sequence().FormatID())
 			logger.Error("record does not match its digest", "value", fmt.Sprintf("%x", report.Value.Bytes()))
 			for err := s.repairCorruptRecord(report); err != nil; err = s.repairCorruptRecord(report) {
 				logger.Debug("cannot repair the record yet", "error", err)
@@ -44,7 +45,8 @@ func (s *Set) repairCorruptRecord(report statemachine.CorruptReport) (err error)
 		other, readErr := config.Client.ReadCopy(s.ctx, s.ID(), voter, report.CopyQuery)
 		isReplaced := other.IsPlaceholder() && !report.Value.IsPlaceholder()
 		if readErr == nil && other.IsIntact() && !isReplaced {
-			s.store.Fail(fmt.Errorf("%w: catalog of set %d, key %q: %w", drive.ErrCorrupt, s.ID(), report.Key.ObjectKey(), record.ErrCorrupt))
+			s.store.Fail(fmt.Errorf("%w: catalog of set %d, key %q: %w", drive.ErrCorrupt, s.ID(),
+				report.Key.ObjectKey(), record.ErrCorrupt))
 			return nil
 		}
 		err = errors.Join(err, readErr)
@@ -55,7 +57,11 @@ func (s *Set) repairCorruptRecord(report statemachine.CorruptReport) (err error)
 	slot, _ := config.Client.GetOwner(report.Key.Bucket(), report.Key.ObjectKey())
 	settings := config.View.GetSettings()
 	hasObjectLock := catalog.NewSetSettings(settings).Buckets[report.Key.Bucket()].ObjectLock.Enabled
-	salvaged := record.SalvageMutable(report.Value, hasObjectLock, func(name string) bool { return settings.Tiers[name] != nil })
-	command := catalog.PlaceholderCommand{Key: report.Key, Value: salvaged.Bytes(), Slot: slot, Now: config.Now().UnixNano()}
+	salvaged := record.SalvageMutable(report.Value, hasObjectLock, func(name string) bool {
+		return settings.Tiers[name] != nil
+	})
+	command := catalog.PlaceholderCommand{
+		Key: report.Key, Value: salvaged.Bytes(), Slot: slot, Now: config.Now().UnixNano(),
+	}
 	return config.Client.StorePlaceholder(s.ctx, s.ID(), command)
 }

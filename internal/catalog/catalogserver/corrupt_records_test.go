@@ -51,10 +51,13 @@ func TestReplicaWithACorruptRecordStops(t *testing.T) {
 	}{
 		"read": {leader, func(f *fixture) { f.requireBody("key", catalog.Selector{}, "body") }},
 		"list": {leader, func(f *fixture) {
-			require.EqualValues(f.t, md5.Sum([]byte("body")), f.listEntries(catalog.ListRequest{Mode: catalog.ListVersions})[0].MD5)
+			require.EqualValues(f.t, md5.Sum([]byte("body")),
+				f.listEntries(catalog.ListRequest{Mode: catalog.ListVersions})[0].MD5)
 		}},
 		"prefetch": {leader, func(f *fixture) {
-			_, err := f.client.UpdateVersion(f.t.Context(), &catalog.UpdateRequest{Target: newTarget("key"), Version: catalog.Selector{Null: true}})
+			_, err := f.client.UpdateVersion(f.t.Context(), &catalog.UpdateRequest{
+				Target: newTarget("key"), Version: catalog.Selector{Null: true},
+			})
 			if err != nil { // unless the leader stops first, and its successor has the result
 				require.ErrorContains(f.t, err, record.ErrCorrupt.Error())
 			}
@@ -63,7 +66,9 @@ func TestReplicaWithACorruptRecordStops(t *testing.T) {
 			_, err := f.client.UpdateVersion(f.t.Context(), &catalog.UpdateRequest{Target: newTarget("key")})
 			require.NoError(f.t, err)
 		}},
-		"scrub": {follower, func(f *fixture) { require.NoError(f.t, f.WaitForLeader(1).Set.StartScrub(f.t.Context())) }},
+		"scrub": {follower, func(f *fixture) {
+			require.NoError(f.t, f.WaitForLeader(1).Set.StartScrub(f.t.Context()))
+		}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runWithFixture(t, 1, func(_ *testing.T, f *fixture) {
@@ -84,7 +89,9 @@ func TestCorruptRecordWaitsForTheOnlyIntactCopy(t *testing.T) {
 		f.corruptRecords(immutableOffset, 1, 2)
 		intactDisk := f.CrashNode(3)
 		for range 2 {
-			_, err := f.client.DeleteVersion(t.Context(), &catalog.DeleteRequest{Target: newTarget("key"), Version: version})
+			_, err := f.client.DeleteVersion(t.Context(), &catalog.DeleteRequest{
+				Target: newTarget("key"), Version: version,
+			})
 			require.ErrorContains(t, err, record.ErrCorrupt.Error())
 			time.Sleep(time.Minute)
 		}
@@ -97,7 +104,10 @@ func TestRecordWithoutAnIntactCopyCanBeDeleted(t *testing.T) {
 	for offset, isLockUnknown := range map[int]bool{slotOffset: true, immutableOffset: false, mutableOffset: true} {
 		for _, owner := range []clustermap.SetID{1, 2} {
 			runWithFixture(t, 2, func(t *testing.T, f *fixture) {
-				f.PutBucket(clustermap.Bucket{ID: testBucket, Name: "bucket", Versioning: clustermap.VersioningEnabled, ObjectLock: clustermap.ObjectLock{Enabled: true}})
+				f.PutBucket(clustermap.Bucket{
+					ID: testBucket, Name: "bucket", Versioning: clustermap.VersioningEnabled,
+					ObjectLock: clustermap.ObjectLock{Enabled: true},
+				})
 				put := newPutRequest("key", "body")
 				put.Mutable.Tags = []clustermap.Pair{{Name: "name", Value: "value"}}
 				written, err := f.client.PutVersion(t.Context(), put)
@@ -110,12 +120,16 @@ func TestRecordWithoutAnIntactCopyCanBeDeleted(t *testing.T) {
 					f.requireStoppedReplicas()
 				}
 
-				page, err := f.client.List(t.Context(), &catalog.ListRequest{Bucket: testBucket, Mode: catalog.ListVersions, MaxEntries: 10})
+				page, err := f.client.List(t.Context(), &catalog.ListRequest{
+					Bucket: testBucket, Mode: catalog.ListVersions, MaxEntries: 10,
+				})
 				require.NoError(t, err)
 				require.Len(t, page.Entries, 1)
 				require.Equal(t, written.Sequence, page.Entries[0].Sequence)
 
-				request := &catalog.DeleteRequest{Target: put.Target, Version: catalog.Selector{Sequence: written.Sequence}}
+				request := &catalog.DeleteRequest{
+					Target: put.Target, Version: catalog.Selector{Sequence: written.Sequence},
+				}
 				if isLockUnknown {
 					_, err = f.client.DeleteVersion(t.Context(), request)
 					require.ErrorIs(t, err, catalog.ErrObjectLocked)
@@ -154,9 +168,13 @@ func TestCorruptRecordFailsNoListingPage(t *testing.T) {
 				}
 				for range 2 {
 					require.Len(t, f.listEntries(catalog.ListRequest{Mode: catalog.ListVersions}), 2)
-					require.Equal(t, newer.Sequence, f.listEntries(catalog.ListRequest{Mode: catalog.ListLatest})[0].Sequence)
-					require.Equal(t, "a/", f.listEntries(catalog.ListRequest{Mode: catalog.ListLatest, Delimiter: "/"})[0].Key)
-					resumed := f.listEntries(catalog.ListRequest{Mode: catalog.ListVersions, AfterKey: "a/key", AfterVersion: newer})
+					require.Equal(t, newer.Sequence,
+						f.listEntries(catalog.ListRequest{Mode: catalog.ListLatest})[0].Sequence)
+					require.Equal(t, "a/", f.listEntries(catalog.ListRequest{Mode: catalog.ListLatest,
+						Delimiter: "/"})[0].Key)
+					resumed := f.listEntries(catalog.ListRequest{
+						Mode: catalog.ListVersions, AfterKey: "a/key", AfterVersion: newer,
+					})
 					require.Equal(t, older.Sequence, resumed[0].Sequence)
 				}
 			})
@@ -170,11 +188,14 @@ func TestDeletingAPlaceholderDeletesItsRemoteObject(t *testing.T) {
 	}}
 	findOffset := func(text string) int { return bytes.Index(version.Encode().Bytes(), []byte(text)) }
 	for name, offsets := range map[string][]int{
-		"the slot": {slotOffset}, "one byte of the name": {findOffset("object")}, "two other bytes": {findOffset("name"), findOffset("value")},
+		"the slot": {slotOffset}, "one byte of the name": {findOffset("object")},
+		"two other bytes": {findOffset("name"), findOffset("value")},
 	} {
 		runWithFixture(t, 1, func(t *testing.T, f *fixture) {
 			f.UpdateSettings(func(settings *clustermap.Settings) { settings.Tiers["COLD"] = &clustermap.Tier{} })
-			written, err := f.client.PutVersion(t.Context(), &catalog.PutRequest{Target: newTarget("key"), Mutable: version.Mutable})
+			written, err := f.client.PutVersion(t.Context(), &catalog.PutRequest{
+				Target: newTarget("key"), Mutable: version.Mutable,
+			})
 			require.NoError(t, err)
 			time.Sleep(time.Second)
 			for id := range clustermap.NodeID(3) {

@@ -33,9 +33,10 @@ func (s *Set) GetTestHooks() statemachine.TestHooks { return s.store.GetTestHook
 // LimitKeyOperationRate queues key operations before the server sees them, as a saturated machine's sockets do.
 func (s *Server) LimitKeyOperationRate(perSecond rate.Limit) {
 	limiter := rate.NewLimiter(perSecond, 1)
-	s.config.Transport.HandleAsync(catalog.MethodKeyOperation, func(from clustermap.NodeID, request []byte, respond func([]byte, error)) {
-		time.AfterFunc(limiter.Reserve().Delay(), func() { s.handleKeyOperation(from, request, respond) })
-	})
+	s.config.Transport.HandleAsync(catalog.MethodKeyOperation,
+		func(from clustermap.NodeID, request []byte, respond func([]byte, error)) {
+			time.AfterFunc(limiter.Reserve().Delay(), func() { s.handleKeyOperation(from, request, respond) })
+		})
 }
 
 // BlockEvaluations blocks the evaluations with the given ordinals, counted from 1, until ctx ends.

@@ -13,7 +13,9 @@ import (
 func (s *Set) VisitHintedRecords(hints []extent.RecordHint, visit func(record.Key, record.Value)) error {
 	clusterMap, prefixes := s.server.config.View.GetMap(), make([][]byte, 0, 2*len(hints))
 	for _, hint := range hints {
-		identity := record.Identity{Slot: clusterMap.HashSlot(hint.Bucket, hint.Key), Bucket: hint.Bucket, Key: hint.Key}
+		identity := record.Identity{
+			Slot: clusterMap.HashSlot(hint.Bucket, hint.Key), Bucket: hint.Bucket, Key: hint.Key,
+		}
 		for _, identity.Kind = range []record.Kind{record.KindVersion, record.KindPart} {
 			prefixes = append(prefixes, identity.AppendObjectPrefix(nil))
 		}

@@ -24,7 +24,9 @@ import (
 // requireExactlyOnce adds markers concurrently while injectFaults runs. Every write
 // must succeed within maxLatency and create exactly one version.
 func (f *fixture) requireExactlyOnce(maxLatency time.Duration, injectFaults func()) {
-	f.Network.SetConditions(rpctest.Conditions{Delay: 2 * time.Millisecond, Jitter: 4 * time.Millisecond, DuplicateRequests: 0.02})
+	f.Network.SetConditions(rpctest.Conditions{
+		Delay: 2 * time.Millisecond, Jitter: 4 * time.Millisecond, DuplicateRequests: 0.02,
+	})
 	running, stop := context.WithCancel(f.t.Context())
 	var writers errgroup.Group
 	var acknowledgedCount atomic.Int64
@@ -32,7 +34,8 @@ func (f *fixture) requireExactlyOnce(maxLatency time.Duration, injectFaults func
 		writers.Go(func() error {
 			for running.Err() == nil {
 				start := time.Now()
-				if _, err := f.client.DeleteVersion(f.t.Context(), &catalog.DeleteRequest{Target: newTarget(fmt.Sprint(writer))}); err != nil {
+				if _, err := f.client.DeleteVersion(f.t.Context(),
+					&catalog.DeleteRequest{Target: newTarget(fmt.Sprint(writer))}); err != nil {
 					return err
 				}
 				if latency := time.Since(start); latency > maxLatency {
@@ -87,7 +90,8 @@ func TestWritesSurviveLeaderCrashesAndEmptyDrives(t *testing.T) {
 			for round := range 4 {
 				leader := f.WaitForLeader(1).ID
 				fs := f.CrashNode(leader)
-				if time.Sleep(2 * time.Second); round%2 == 1 {
+				time.Sleep(2 * time.Second)
+				if round%2 == 1 {
 					fs = drivetest.NewFS()
 				}
 				f.StartNode(leader, fs)
@@ -178,7 +182,8 @@ func TestEveryDamagedBlockOfARestoredTableIsReportedAsCorruption(t *testing.T) {
 			}
 			if err := leader.Set.GetTestHooks().FindFirstReadError(); err != nil {
 				errorCount++
-				require.True(t, errors.Is(err, drive.ErrCorrupt) || pebble.IsCorruptionError(err), "offset %d: %v", offset, err)
+				require.True(t, errors.Is(err, drive.ErrCorrupt) ||
+					pebble.IsCorruptionError(err), "offset %d: %v", offset, err)
 			}
 		})
 	}
@@ -190,7 +195,9 @@ func TestGatewayFindsANewLeaderThatAnswersSlowly(t *testing.T) {
 		time.Sleep(time.Second)
 		require.NoError(t, f.WaitForLeader(1).Set.Group().Resign(t.Context()))
 		leader := rpctest.GetAddress(f.WaitForLeader(1).ID)
-		f.Network.SetLinkConditions(leader, rpctest.GetAddress(f.Gateway.ID), rpctest.Conditions{Delay: 450 * time.Millisecond})
+		f.Network.SetLinkConditions(leader, rpctest.GetAddress(f.Gateway.ID), rpctest.Conditions{
+			Delay: 450 * time.Millisecond,
+		})
 		f.requireBody("key", catalog.Selector{}, "body")
 	})
 }

@@ -52,13 +52,17 @@ func (f *fixture) putVersion(key, body string) catalog.Selector {
 
 func (f *fixture) deleteVersion(key string, selector catalog.Selector) catalog.WriteResult {
 	f.t.Helper()
-	result, err := f.client.DeleteVersion(f.t.Context(), &catalog.DeleteRequest{Target: newTarget(key), Version: selector})
+	result, err := f.client.DeleteVersion(f.t.Context(), &catalog.DeleteRequest{
+		Target: newTarget(key), Version: selector,
+	})
 	require.NoError(f.t, err)
 	return result
 }
 
 func (f *fixture) getVersion(key string, selector catalog.Selector) (*catalog.Version, error) {
-	return f.client.GetVersion(f.t.Context(), &catalog.GetRequest{Target: newTarget(key), Version: selector, WithBody: true})
+	return f.client.GetVersion(f.t.Context(), &catalog.GetRequest{
+		Target: newTarget(key), Version: selector, WithBody: true,
+	})
 }
 
 func (f *fixture) requireBody(key string, selector catalog.Selector, expected string) *catalog.Version {

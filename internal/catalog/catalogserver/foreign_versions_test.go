@@ -25,9 +25,12 @@ func (f *fixture) setImport(state clustermap.ImportState, pass uint32) *clusterm
 
 // newForeignAppend returns a request for a version whose body is its ID. An empty ID is the null version.
 func newForeignAppend(pass uint32, id string, latest record.Sequence) *catalog.ForeignAppend {
-	immutable := record.Immutable{ModTime: foreignModTime, Size: int64(len(id)), Null: id == "", Foreign: record.Foreign{Pass: pass, ID: id}}
+	immutable := record.Immutable{
+		ModTime: foreignModTime, Size: int64(len(id)), Null: id == "", Foreign: record.Foreign{Pass: pass, ID: id},
+	}
 	return &catalog.ForeignAppend{
-		Target: newTarget("key"), Latest: latest, Version: record.Record{Immutable: immutable}, Body: catalog.Body{Data: []byte(id)},
+		Target: newTarget("key"), Latest: latest, Version: record.Record{Immutable: immutable},
+		Body: catalog.Body{Data: []byte(id)},
 	}
 }
 
@@ -60,7 +63,8 @@ func TestImportIsFenced(t *testing.T) {
 		_, err = f.client.AppendForeign(t.Context(), newForeignAppend(1, "a", record.Sequence{}))
 		require.ErrorIs(t, err, catalog.ErrPreconditionFailed, "a late worker must not append the version again")
 
-		for _, state := range []clustermap.ImportState{clustermap.ImportActive, clustermap.ImportStopped, clustermap.ImportFinished} {
+		for _, state := range []clustermap.ImportState{clustermap.ImportActive, clustermap.ImportStopped,
+			clustermap.ImportFinished} {
 			f.setImport(state, 2)
 			pass := uint32(2)
 			if state == clustermap.ImportActive {
@@ -68,7 +72,9 @@ func TestImportIsFenced(t *testing.T) {
 			}
 			_, err = f.client.AppendForeign(t.Context(), newForeignAppend(pass, "b", first))
 			require.ErrorIs(t, err, catalog.ErrImportFenced)
-			err = f.client.ChangeForeign(t.Context(), &catalog.ForeignChange{Target: newTarget("key"), Pass: pass, Version: first})
+			err = f.client.ChangeForeign(t.Context(), &catalog.ForeignChange{
+				Target: newTarget("key"), Pass: pass, Version: first,
+			})
 			require.ErrorIs(t, err, catalog.ErrImportFenced)
 		}
 		require.Equal(t, []string{"a"}, f.listVersionIDs(catalog.Selector{}))
@@ -104,10 +110,11 @@ func TestForeignIDFollowsItsVersion(t *testing.T) {
 			require.ErrorIs(t, err, catalog.ErrNoSuchVersion)
 		}
 		owner := f.WaitForLeader(2).Server.GetSet(2)
-		require.NoError(t, owner.ScanRecords(catalogtest.GetAllSlots(), nil, func(key record.Key, value record.Value) bool {
-			require.False(t, key.Kind() == record.KindAlias && value.IsLive(), "an alias outlives its version")
-			return true
-		}))
+		require.NoError(t, owner.ScanRecords(catalogtest.GetAllSlots(), nil,
+			func(key record.Key, value record.Value) bool {
+				require.False(t, key.Kind() == record.KindAlias && value.IsLive(), "an alias outlives its version")
+				return true
+			}))
 	})
 }
 
@@ -119,7 +126,9 @@ func TestNativeIDsOfAnotherClusterAreForeign(t *testing.T) {
 		require.True(t, ok)
 		require.Equal(t, native, selector)
 
-		other := record.Sequence{Epoch: native.Sequence.Epoch, Position: native.Sequence.Position - bucket.Import.SequenceBase}
+		other := record.Sequence{
+			Epoch: native.Sequence.Epoch, Position: native.Sequence.Position - bucket.Import.SequenceBase,
+		}
 		selector, ok = catalog.ParseBucketSelector(bucket, other.FormatID())
 		require.True(t, ok)
 		require.Equal(t, catalog.Selector{ForeignID: other.FormatID()}, selector)

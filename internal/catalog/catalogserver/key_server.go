@@ -76,7 +76,8 @@ func (s *Server) handleKeyOperation(_ clustermap.NodeID, request []byte, respond
 			q.data = bytes.Clone(q.data)
 		}
 		hint := extent.RecordHint{Bucket: q.Header.Bucket, Key: q.Header.Key}
-		s.config.Packer.AppendAsync(set.ID(), extent.Body{Slot: q.Header.Slot, Hint: hint, Data: q.data}, q.handleAppended)
+		s.config.Packer.AppendAsync(set.ID(), extent.Body{Slot: q.Header.Slot, Hint: hint, Data: q.data},
+			q.handleAppended)
 	default:
 		q.start()
 	}
@@ -138,11 +139,11 @@ func (q *keyRequest) start() {
 	if q.kind == statemachine.KindKeyRead {
 		q.startEarlyBarrier()
 	}
-	go q.collectEvidence(nil)
+	go q.collectSourceRecords(nil)
 }
 
-// collectEvidence reads missing, if it is not nil, and then whatever dry runs ask for.
-func (q *keyRequest) collectEvidence(missing *statemachine.MissingSourceError) {
+// collectSourceRecords reads missing, if it is not nil, and then whatever dry runs ask for.
+func (q *keyRequest) collectSourceRecords(missing *statemachine.MissingSourceError) {
 	for {
 		if missing != nil {
 			if err := q.readSources(missing); err != nil {
@@ -161,7 +162,8 @@ func (q *keyRequest) collectEvidence(missing *statemachine.MissingSourceError) {
 			return
 		}
 		var needsMore bool
-		if missing, needsMore = errors.AsType[*statemachine.MissingSourceError](err); !needsMore && q.HasPassedGap() == hadPassedGap {
+		missing, needsMore = errors.AsType[*statemachine.MissingSourceError](err)
+		if !needsMore && q.HasPassedGap() == hadPassedGap {
 			q.decide()
 			return
 		}
@@ -214,7 +216,7 @@ func (q *keyRequest) handleBarrier(err error) {
 
 func (q *keyRequest) finishOrCollect(reply []byte, err error) {
 	if missing, needsMore := errors.AsType[*statemachine.MissingSourceError](err); needsMore {
-		go q.collectEvidence(missing)
+		go q.collectSourceRecords(missing)
 	} else {
 		q.finish(reply, err)
 	}

@@ -47,7 +47,8 @@ func (t *leaseTable) findExpired(open []record.ExtentID, isDrained bool) (expire
 		if !found {
 			renewal = now
 		}
-		if renewals[id] = renewal; now.Sub(renewal) > duration {
+		renewals[id] = renewal
+		if now.Sub(renewal) > duration {
 			expired = append(expired, id)
 		}
 	}
@@ -65,10 +66,12 @@ func (s *Set) closeExpiredExtents(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	isDrained := s.GetSummary().Stored.Versions == 0 && !slices.ContainsFunc(s.GetSlotStates(), func(state catalog.SlotState) bool { return state.Status == catalog.SlotOwned })
+	isDrained := s.GetSummary().Stored.Versions == 0 && !slices.ContainsFunc(s.GetSlotStates(),
+		func(state catalog.SlotState) bool { return state.Status == catalog.SlotOwned })
 	for _, id := range s.leases.findExpired(open, isDrained) {
 		s.logger.Info("closing an extent whose lease expired", "extent", id)
-		if _, err := proposeJSON[extent.Descriptor](ctx, s, catalog.OpCloseExtent, catalog.CloseExtentCommand{ID: id, Length: extent.CloseAtReferencedLength}); err != nil {
+		if _, err := proposeJSON[extent.Descriptor](ctx, s, catalog.OpCloseExtent,
+			catalog.CloseExtentCommand{ID: id, Length: extent.CloseAtReferencedLength}); err != nil {
 			return err
 		}
 	}

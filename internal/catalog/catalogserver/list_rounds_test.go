@@ -23,7 +23,9 @@ func TestPageWithALongHistoryTakesOneRoundOfSourcesAndOneOfOwners(t *testing.T) 
 		f.Network.SetConditions(rpctest.Conditions{Delay: roundTrip / 2})
 		measureRoundTrips := func() int {
 			startTime := time.Now()
-			page, err := f.client.List(t.Context(), &catalog.ListRequest{Mode: catalog.ListVersions, Bucket: testBucket, MaxEntries: pageSize})
+			page, err := f.client.List(t.Context(), &catalog.ListRequest{
+				Mode: catalog.ListVersions, Bucket: testBucket, MaxEntries: pageSize,
+			})
 			require.NoError(t, err)
 			require.Len(t, page.Entries, pageSize)
 			require.Equal(t, "key-099", page.NextKey)

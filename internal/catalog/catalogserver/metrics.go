@@ -24,7 +24,8 @@ const (
 	stageCount
 )
 
-var stageNames = [stageCount]string{"append_body", "dry_run", "read_source", "commit", "barrier", "evaluate", "read_body"}
+var stageNames = [stageCount]string{"append_body", "dry_run", "read_source", "commit", "barrier", "evaluate",
+	"read_body"}
 
 // stageSampleDivisor keeps the clock and the histograms under 0.1% of a request's CPU time.
 const stageSampleDivisor = 8
@@ -33,7 +34,8 @@ type stageMetrics [stageCount]prometheus.Observer
 
 func newStageMetrics(registerer prometheus.Registerer) (observers stageMetrics) {
 	histograms := promauto.With(registerer).NewHistogramVec(prometheus.HistogramOpts{
-		Name: "poolstore_catalog_stage_seconds", Help: "Duration of each step of a key operation on the leader, for one operation in 8.",
+		Name:    "poolstore_catalog_stage_seconds",
+		Help:    "Duration of each step of a key operation on the leader, for one operation in 8.",
 		Buckets: prometheus.ExponentialBuckets(0.00025, 2, 13),
 	}, []string{"stage"})
 	for index, name := range stageNames {
@@ -54,7 +56,8 @@ func (q *keyRequest) endStage(ended stage) {
 // registerDatabaseMetrics exports sums over the node's replicas, and the largest of their level counts.
 func (s *Server) registerDatabaseMetrics() {
 	add := func(a, b float64) float64 { return a + b }
-	register := func(name, help string, combine func(a, b float64) float64, getValue func(statemachine.Statistics) int64) {
+	register := func(name, help string, combine func(a, b float64) float64,
+		getValue func(statemachine.Statistics) int64) {
 		options := prometheus.GaugeOpts{Namespace: "poolstore", Subsystem: "catalog", Name: name, Help: help}
 		promauto.With(s.config.Registerer).NewGaugeFunc(options, func() (result float64) {
 			s.mu.RLock() // a listed replica is not closed

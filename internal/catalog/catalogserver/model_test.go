@@ -83,7 +83,8 @@ func (m *keyModel) runPut() {
 		}
 	}
 	result, err := m.client.PutVersion(m.t.Context(), request)
-	if require.ErrorIs(m.t, err, expected); err == nil {
+	require.ErrorIs(m.t, err, expected)
+	if err == nil {
 		m.addVersion(result, body)
 	}
 }
@@ -116,7 +117,9 @@ func (m *keyModel) runHandoff() {
 
 func (m *keyModel) runUpdate() {
 	selector, tags := m.pickSelector(), []clustermap.Pair{{Name: "tag", Value: fmt.Sprint(m.random.Int())}}
-	_, err := m.client.UpdateVersion(m.t.Context(), &catalog.UpdateRequest{Target: newTarget(m.key), Version: selector, Tags: &tags})
+	_, err := m.client.UpdateVersion(m.t.Context(), &catalog.UpdateRequest{
+		Target: newTarget(m.key), Version: selector, Tags: &tags,
+	})
 	switch version := m.findVersion(selector); {
 	case version == nil:
 		require.ErrorIs(m.t, err, getAbsenceError(selector))
@@ -145,7 +148,8 @@ func (m *keyModel) checkRead(selector catalog.Selector) {
 	actual := m.requireBody(m.key, selector, expected.body)
 	require.Equal(m.t, expected.tags, actual.Tags)
 	require.Equal(m.t, expected.WriteResult, catalog.WriteResult{
-		Sequence: actual.Sequence, Null: actual.Null, Marker: actual.Marker, ModTime: actual.ModTime, Versioning: expected.Versioning,
+		Sequence: actual.Sequence, Null: actual.Null, Marker: actual.Marker, ModTime: actual.ModTime,
+		Versioning: expected.Versioning,
 	})
 }
 

@@ -68,7 +68,8 @@ func (s *Set) scrub() error {
 	for after := record.Key(nil); ; {
 		start, recordCount := time.Now(), 0
 		err := s.ScanRecords(catalog.GetAllSlots(), after, func(key record.Key, _ record.Value) bool {
-			if recordCount++; recordCount == scrubChunkRecords {
+			recordCount++
+			if recordCount == scrubChunkRecords {
 				after = slices.Clone(key)
 			}
 			return recordCount < scrubChunkRecords

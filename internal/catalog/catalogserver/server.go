@@ -87,12 +87,14 @@ func NewServer(config ServerConfig) *Server {
 	// Pebble charges memtables, usually two per replica, to the block cache.
 	config.CacheBytes += int64(config.DriveCount) * (statemachine.MinMemTableBytes + statemachine.MaxMemTableBytes)
 	s := &Server{
-		config:          config,
-		cache:           pebble.NewCache(config.CacheBytes),
-		sets:            map[clustermap.SetID]*Set{},
-		refusedRequests: catalog.NewCounter(config.Registerer, "refused_requests_total", "Key operations refused because of overload."),
-		sourceReads:     catalog.NewCounter(config.Registerer, "source_reads_total", "Reads of a slot's sources for key operations."),
-		stageSeconds:    newStageMetrics(config.Registerer),
+		config: config,
+		cache:  pebble.NewCache(config.CacheBytes),
+		sets:   map[clustermap.SetID]*Set{},
+		refusedRequests: catalog.NewCounter(config.Registerer, "refused_requests_total",
+			"Key operations refused because of overload."),
+		sourceReads: catalog.NewCounter(config.Registerer, "source_reads_total",
+			"Reads of a slot's sources for key operations."),
+		stageSeconds: newStageMetrics(config.Registerer),
 	}
 	s.registerDatabaseMetrics()
 	config.Packer.SetAfterBatch(func(id clustermap.SetID) {
@@ -112,7 +114,9 @@ func (s *Server) getStoreResources() statemachine.Resources {
 	var limit syscall.Rlimit
 	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) // cannot fail with these arguments
 	const maxOpenFiles = 4096                            // more tables than a catalog of 100 GB has
-	return statemachine.Resources{Cache: s.cache, MaxOpenFiles: int(min(limit.Cur/8/uint64(max(1, s.config.DriveCount)), maxOpenFiles))}
+	return statemachine.Resources{
+		Cache: s.cache, MaxOpenFiles: int(min(limit.Cur/8/uint64(max(1, s.config.DriveCount)), maxOpenFiles)),
+	}
 }
 
 // GetSet returns the local replica of a set, or nil.

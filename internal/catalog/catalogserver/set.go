@@ -90,9 +90,11 @@ func (s *Server) OpenSet(config SetConfig) (*Set, error) {
 		MayBootstrap:       config.MayBootstrap,
 		GetWitnessedCommit: config.GetWitnessedCommit,
 		LogBytes:           config.LogBytes,
-		GetRequestShare:    func() float64 { return catalog.SlotTable(set.GetSlotStates()).ComputeShare(catalog.SlotOwned) },
-		GetSpace:           held.GetSpace,
-		AfterReads:         set.startBodyReads,
+		GetRequestShare: func() float64 {
+			return catalog.SlotTable(set.GetSlotStates()).ComputeShare(catalog.SlotOwned)
+		},
+		GetSpace:   held.GetSpace,
+		AfterReads: set.startBodyReads,
 		Lead: func(ctx context.Context) {
 			<-started
 			set.lead(ctx, config.Lead)
@@ -141,7 +143,9 @@ func (s *Set) propose(ctx context.Context, op catalog.Opcode, payload []byte) ([
 }
 
 func proposeJSON[Reply any](ctx context.Context, s *Set, op catalog.Opcode, request any) (Reply, error) {
-	return catalog.ExchangeJSON[Reply](request, func(payload []byte) ([]byte, error) { return s.propose(ctx, op, payload) })
+	return catalog.ExchangeJSON[Reply](request, func(payload []byte) ([]byte, error) {
+		return s.propose(ctx, op, payload)
+	})
 }
 
 // lead runs the set's maintenance and the node's services for one term.
@@ -175,8 +179,10 @@ func (s *Set) runMaintenance(ctx context.Context) error {
 		return err
 	}
 	// A set that had no quorum during a settings change catches up by itself.
-	if settings := s.server.config.View.GetSettings(); settings != nil && settings.Revision > s.store.GetSettingsRevision() {
-		if _, err := proposeJSON[struct{}](ctx, s, catalog.OpApplySettings, catalog.NewSetSettings(settings)); err != nil {
+	if settings := s.server.config.View.GetSettings(); settings != nil &&
+		settings.Revision > s.store.GetSettingsRevision() {
+		if _, err := proposeJSON[struct{}](ctx, s, catalog.OpApplySettings,
+			catalog.NewSetSettings(settings)); err != nil {
 			return err
 		}
 	}

@@ -76,9 +76,11 @@ func (s *Set) Relocate(ctx context.Context, relocations []catalog.Relocation) ([
 			return nil, err
 		}
 		if oldSize, newSize := relocation.Old.Size(), relocation.New.Size(); oldSize != newSize {
-			return nil, fmt.Errorf("%w: relocation changes the body size from %d to %d bytes", catalog.ErrInvalidRequest, oldSize, newSize)
+			return nil, fmt.Errorf("%w: relocation changes the body size from %d to %d bytes",
+				catalog.ErrInvalidRequest, oldSize, newSize)
 		}
-		payload = record.AppendLocation(record.AppendLocation(codec.AppendBytes(payload, relocation.Key), relocation.Old), relocation.New)
+		payload = record.AppendLocation(record.AppendLocation(codec.AppendBytes(payload, relocation.Key),
+			relocation.Old), relocation.New)
 	}
 	reply, err := s.propose(ctx, catalog.OpRelocate, payload)
 	if err != nil {

@@ -65,8 +65,10 @@ func (q *keyRequest) joinEarlyBarrier() {
 
 func (q *keyRequest) readSources(missing *statemachine.MissingSourceError) error {
 	server, slot := q.set.server, q.set.store.GetSlotState(q.Header.Slot)
-	if q.sourceRounds++; q.sourceRounds > maxSourceRounds {
-		return fmt.Errorf("%w: key %q needs more than %d source reads", catalog.ErrUnavailable, q.Header.Key, maxSourceRounds)
+	q.sourceRounds++
+	if q.sourceRounds > maxSourceRounds {
+		return fmt.Errorf("%w: key %q needs more than %d source reads", catalog.ErrUnavailable, q.Header.Key,
+			maxSourceRounds)
 	}
 	if slot.Status != catalog.SlotOwned || len(slot.Sources) == 0 {
 		return nil // the next evaluation sees the new state
@@ -82,7 +84,7 @@ func (q *keyRequest) readSources(missing *statemachine.MissingSourceError) error
 		q.isOverlapped = q.isOverlapped && reply.IsCovered
 		return reply.Page, err
 	}
-	if err := q.FetchEvidence(slot, missing, readSource); err != nil {
+	if err := q.FetchSourceRecords(slot, missing, readSource); err != nil {
 		return fmt.Errorf("%w: %v", catalog.ErrUnavailable, err)
 	}
 	return nil

@@ -17,11 +17,15 @@ import (
 // listWalkEntries returns the records that set 1 stores in the slot of key, and the fence of their move to set 2.
 func (f *fixture) listWalkEntries(key string) (fence catalog.Fence, entries []catalog.WalkEntry) {
 	slot, _ := f.client.GetOwner(testBucket, key)
-	fence = catalog.Fence{Run: 1, Source: clustermap.Source{Set: 1, SealEpoch: 2}, Target: 2, Slots: clustermap.SlotRange{First: slot, Last: slot}}
-	require.NoError(f.t, f.WaitForLeader(1).Set.ScanRecords(fence.Slots, nil, func(key record.Key, value record.Value) bool {
-		entries = append(entries, catalog.WalkEntry{Key: slices.Clone(key), Value: value.Clone()})
-		return true
-	}))
+	fence = catalog.Fence{
+		Run: 1, Source: clustermap.Source{Set: 1, SealEpoch: 2}, Target: 2,
+		Slots: clustermap.SlotRange{First: slot, Last: slot},
+	}
+	require.NoError(f.t, f.WaitForLeader(1).Set.ScanRecords(fence.Slots, nil,
+		func(key record.Key, value record.Value) bool {
+			entries = append(entries, catalog.WalkEntry{Key: slices.Clone(key), Value: value.Clone()})
+			return true
+		}))
 	return fence, entries
 }
 
@@ -53,7 +57,8 @@ func TestReadOverlapsItsBarrierUnlessItsKeyHasJustMoved(t *testing.T) {
 	})
 }
 
-// The barrier passes, a new leader imports the version, and the source removes it before the old leader's query arrives.
+// The barrier passes, a new leader imports the version, and the source removes it before the old leader's
+// query arrives.
 func TestDeposedLeaderDoesNotMissAVersionThatMovesAfterItsBarrier(t *testing.T) {
 	runWithFixture(t, 2, func(t *testing.T, f *fixture) {
 		f.putVersion("key", "")
@@ -66,12 +71,15 @@ func TestDeposedLeaderDoesNotMissAVersionThatMovesAfterItsBarrier(t *testing.T) 
 		}
 		require.NoError(t, getVersion())
 		for id := range clustermap.NodeID(catalogtest.SetSize) {
-			f.Network.SetLinkConditions(rpctest.GetAddress(deposed.ID), rpctest.GetAddress(id+1), rpctest.Conditions{Delay: 3 * time.Second})
+			f.Network.SetLinkConditions(rpctest.GetAddress(deposed.ID), rpctest.GetAddress(id+1), rpctest.Conditions{
+				Delay: 3 * time.Second,
+			})
 		}
 		result := make(chan error)
 		go func() { result <- getVersion() }()
 		time.Sleep(10 * time.Millisecond)
-		f.Network.Partition([]string{rpctest.GetAddress(deposed.ID)}, []string{rpctest.GetAddress(5), rpctest.GetAddress(6)})
+		f.Network.Partition([]string{rpctest.GetAddress(deposed.ID)},
+			[]string{rpctest.GetAddress(5), rpctest.GetAddress(6)})
 		f.moveKey("key")
 		require.ErrorIs(t, <-result, catalog.ErrUnavailable)
 	})

@@ -15,11 +15,15 @@ import (
 func TestObjectLockProtectsVersionOnSource(t *testing.T) {
 	runWithFixture(t, 2, func(t *testing.T, f *fixture) {
 		lock := clustermap.ObjectLock{Enabled: true, DefaultMode: clustermap.RetentionGovernance, DefaultDays: 1}
-		f.PutBucket(clustermap.Bucket{ID: testBucket, Name: "bucket", Versioning: clustermap.VersioningEnabled, ObjectLock: lock})
+		f.PutBucket(clustermap.Bucket{
+			ID: testBucket, Name: "bucket", Versioning: clustermap.VersioningEnabled, ObjectLock: lock,
+		})
 		selector := f.putVersion("key", "body")
 		f.HandOff(catalogtest.GetAllSlots(), 2)
 		tryDelete := func(bypassGovernance bool) error {
-			_, err := f.client.DeleteVersion(t.Context(), &catalog.DeleteRequest{Target: newTarget("key"), Version: selector, BypassGovernance: bypassGovernance})
+			_, err := f.client.DeleteVersion(t.Context(), &catalog.DeleteRequest{
+				Target: newTarget("key"), Version: selector, BypassGovernance: bypassGovernance,
+			})
 			return err
 		}
 		tryUpdate := func(request catalog.UpdateRequest) error {
@@ -29,12 +33,15 @@ func TestObjectLockProtectsVersionOnSource(t *testing.T) {
 		}
 		require.ErrorIs(t, tryDelete(false), catalog.ErrObjectLocked)
 
-		compliance := &catalog.Retention{Mode: clustermap.RetentionCompliance, RetainUntil: time.Now().Add(time.Minute).UnixMilli()}
+		compliance := &catalog.Retention{
+			Mode: clustermap.RetentionCompliance, RetainUntil: time.Now().Add(time.Minute).UnixMilli(),
+		}
 		require.ErrorIs(t, tryUpdate(catalog.UpdateRequest{Retention: compliance}), catalog.ErrObjectLocked)
 		require.NoError(t, tryUpdate(catalog.UpdateRequest{Retention: compliance, BypassGovernance: true}))
 		f.HandOff(catalogtest.GetAllSlots(), 1)
 		require.ErrorIs(t, tryDelete(true), catalog.ErrObjectLocked)
-		require.ErrorIs(t, tryUpdate(catalog.UpdateRequest{Retention: &catalog.Retention{}, BypassGovernance: true}), catalog.ErrObjectLocked)
+		require.ErrorIs(t, tryUpdate(catalog.UpdateRequest{Retention: &catalog.Retention{}, BypassGovernance: true}),
+			catalog.ErrObjectLocked)
 
 		time.Sleep(2 * time.Minute)
 		require.NoError(t, tryUpdate(catalog.UpdateRequest{LegalHold: new(true)}))
@@ -47,7 +54,9 @@ func TestObjectLockProtectsVersionOnSource(t *testing.T) {
 
 func TestSetSettingsDecideAuthorization(t *testing.T) {
 	runWithFixture(t, 1, func(t *testing.T, f *fixture) {
-		f.UpdateSettings(func(settings *clustermap.Settings) { settings.Keys["user"] = &clustermap.AccessKey{ID: "user"} })
+		f.UpdateSettings(func(settings *clustermap.Settings) {
+			settings.Keys["user"] = &clustermap.AccessKey{ID: "user"}
+		})
 		request := newPutRequest("key", "body")
 		request.AccessKey = "user"
 		// The gateway's view keeps the revision above.
@@ -80,14 +89,15 @@ func TestOverwritingTieredVersionLeavesPendingDelete(t *testing.T) {
 		f.putVersion("key", "body")
 
 		var pending []record.Remote
-		require.NoError(t, f.WaitForLeader(2).Set.ScanRecords(catalogtest.GetAllSlots(), nil, func(key record.Key, value record.Value) bool {
-			if key.Kind() == record.KindPendingDelete {
-				mutable, err := value.DecodeMutable()
-				require.NoError(t, err)
-				pending = append(pending, mutable.Remote)
-			}
-			return true
-		}))
+		require.NoError(t, f.WaitForLeader(2).Set.ScanRecords(catalogtest.GetAllSlots(), nil,
+			func(key record.Key, value record.Value) bool {
+				if key.Kind() == record.KindPendingDelete {
+					mutable, err := value.DecodeMutable()
+					require.NoError(t, err)
+					pending = append(pending, mutable.Remote)
+				}
+				return true
+			}))
 		require.Equal(t, []record.Remote{request.Mutable.Remote}, pending)
 	})
 }
@@ -99,7 +109,8 @@ func TestLateHandoffCommandsHaveNoEffect(t *testing.T) {
 		f.HandOff(allSlots[0], 2)
 		handoffs, err := f.client.Seal(t.Context(), 1, 2, allSlots)
 		require.NoError(t, err)
-		require.Equal(t, []catalog.Handoff{{Slots: allSlots[0], Sources: []clustermap.Source{{Set: 1, SealEpoch: 2}}, SettingsRevision: 1}}, handoffs)
+		require.Equal(t, []catalog.Handoff{{Slots: allSlots[0], Sources: []clustermap.Source{{Set: 1, SealEpoch: 2}},
+			SettingsRevision: 1}}, handoffs)
 		f.HandOff(allSlots[0], 1)
 
 		repeated, err := f.client.Seal(t.Context(), 1, 2, allSlots)
@@ -132,7 +143,8 @@ func TestCheckEmptyNamesWhatRemains(t *testing.T) {
 		usage, err := f.client.GetUsage(t.Context(), 1)
 		require.NoError(t, err)
 		slot, _ := f.client.GetOwner(testBucket, "lone-marker")
-		require.Equal(t, []clustermap.SlotTally{{Slot: slot, Tally: clustermap.Tally{Versions: 1, Markers: 1}}}, usage.Slots)
+		require.Equal(t, []clustermap.SlotTally{{Slot: slot, Tally: clustermap.Tally{Versions: 1, Markers: 1}}},
+			usage.Slots)
 		require.Equal(t, []clustermap.SlotRange{catalogtest.GetAllSlots()}, usage.Sealed)
 	})
 }

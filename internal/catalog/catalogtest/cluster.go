@@ -51,9 +51,15 @@ type Cluster struct {
 
 // NewCluster starts setCount sets, which are stopped when the test ends.
 func NewCluster(test testing.TB, setCount int) *Cluster {
-	c := &Cluster{Network: rpctest.NewCluster(test, setCount*SetSize+1), View: &View{}, Nodes: map[clustermap.NodeID]*Node{}, test: test}
+	c := &Cluster{
+		Network: rpctest.NewCluster(test, setCount*SetSize+1), View: &View{}, Nodes: map[clustermap.NodeID]*Node{},
+		test: test,
+	}
 	clusterMap := buildMap(setCount)
-	c.View.Publish(clusterMap, &clustermap.Settings{Buckets: map[string]*clustermap.Bucket{}, Keys: map[string]*clustermap.AccessKey{}, Tiers: map[string]*clustermap.Tier{}})
+	c.View.Publish(clusterMap, &clustermap.Settings{
+		Buckets: map[string]*clustermap.Bucket{}, Keys: map[string]*clustermap.AccessKey{},
+		Tiers: map[string]*clustermap.Tier{},
+	})
 	test.Cleanup(func() {
 		for id := range c.Nodes {
 			c.CrashNode(id)
@@ -62,7 +68,8 @@ func NewCluster(test testing.TB, setCount int) *Cluster {
 	for _, node := range clusterMap.Nodes {
 		c.Gateway = c.StartNode(node.ID, drivetest.NewFS())
 	}
-	require.NoError(test, c.Gateway.Client.Acquire(test.Context(), 1, 1, []catalog.Handoff{{Slots: clusterMap.Assignments[0].Slots}}))
+	require.NoError(test, c.Gateway.Client.Acquire(test.Context(), 1, 1,
+		[]catalog.Handoff{{Slots: clusterMap.Assignments[0].Slots}}))
 	return c
 }
 
@@ -71,8 +78,12 @@ func buildMap(setCount int) *clustermap.Map {
 	clusterMap.Assignments = []clustermap.Assignment{{Slots: GetAllSlots(), Owner: 1, Epoch: 1}}
 	addNode := func(pool clustermap.PoolID) clustermap.Member {
 		id := clustermap.NodeID(len(clusterMap.Nodes) + 1)
-		clusterMap.Nodes = append(clusterMap.Nodes, clustermap.Node{ID: id, Pool: pool, Address: rpctest.GetAddress(id)})
-		clusterMap.Drives = append(clusterMap.Drives, clustermap.Drive{ID: clustermap.DriveID(id), Node: id, TotalBytes: 1 << 40})
+		clusterMap.Nodes = append(clusterMap.Nodes, clustermap.Node{
+			ID: id, Pool: pool, Address: rpctest.GetAddress(id),
+		})
+		clusterMap.Drives = append(clusterMap.Drives, clustermap.Drive{
+			ID: clustermap.DriveID(id), Node: id, TotalBytes: 1 << 40,
+		})
 		return clustermap.Member{Node: id, Drive: clustermap.DriveID(id)}
 	}
 	for index := range setCount {
@@ -81,7 +92,9 @@ func buildMap(setCount int) *clustermap.Map {
 			set.Members = append(set.Members, addNode(set.Pool))
 		}
 		clusterMap.Sets = append(clusterMap.Sets, set)
-		clusterMap.Pools = append(clusterMap.Pools, clustermap.Pool{ID: set.Pool, State: clustermap.PoolActive, DataShards: SetSize - 1, ParityShards: 1})
+		clusterMap.Pools = append(clusterMap.Pools, clustermap.Pool{
+			ID: set.Pool, State: clustermap.PoolActive, DataShards: SetSize - 1, ParityShards: 1,
+		})
 	}
 	addNode(1)
 	return clusterMap
@@ -110,7 +123,9 @@ func (c *Cluster) StartNode(id clustermap.NodeID, fs *drivetest.FS) *Node {
 	if set := c.View.GetMap().GetSet(clustermap.SetID((id-1)/SetSize + 1)); set != nil {
 		require.NoError(c.test, node.ExtentServer.AttachDrive(set.ID, fs))
 		var err error
-		node.Set, err = node.Server.OpenSet(catalogserver.SetConfig{ID: set.ID, Node: id, FS: fs, Directory: "catalog", MayBootstrap: true})
+		node.Set, err = node.Server.OpenSet(catalogserver.SetConfig{
+			ID: set.ID, Node: id, FS: fs, Directory: "catalog", MayBootstrap: true,
+		})
 		require.NoError(c.test, err)
 	}
 	return node
@@ -148,7 +163,8 @@ func (c *Cluster) WaitForLeader(set clustermap.SetID) *Node {
 // UpdateSettings applies a new revision in every set. update may change the maps, but not their values.
 func (c *Cluster) UpdateSettings(update func(*clustermap.Settings)) {
 	settings := *c.View.GetSettings()
-	settings.Buckets, settings.Keys, settings.Tiers = maps.Clone(settings.Buckets), maps.Clone(settings.Keys), maps.Clone(settings.Tiers)
+	settings.Buckets, settings.Keys, settings.Tiers = maps.Clone(settings.Buckets), maps.Clone(
+		settings.Keys), maps.Clone(settings.Tiers)
 	settings.Revision++
 	update(&settings)
 	for _, set := range c.View.GetMap().Sets {
@@ -173,7 +189,8 @@ func (c *Cluster) HandOff(slots clustermap.SlotRange, owner clustermap.SetID) {
 		if slots.Contains(clustermap.Slot(slot)) && assignment.Owner != owner {
 			assignment.Owner, assignment.Epoch = owner, next.Epoch
 		}
-		if last := len(next.Assignments) - 1; last >= 0 && next.Assignments[last].Owner == assignment.Owner && next.Assignments[last].Epoch == assignment.Epoch {
+		if last := len(next.Assignments) - 1; last >= 0 && next.Assignments[last].Owner == assignment.Owner &&
+			next.Assignments[last].Epoch == assignment.Epoch {
 			next.Assignments[last].Slots.Last++
 		} else {
 			next.Assignments = append(next.Assignments, assignment)
@@ -181,7 +198,8 @@ func (c *Cluster) HandOff(slots clustermap.SlotRange, owner clustermap.SetID) {
 	}
 	for sealer, lost := range previous.ListLostSlots(&next) {
 		for _, assignment := range lost {
-			handoffs, err := c.Gateway.Client.Seal(c.test.Context(), sealer, next.Epoch, []clustermap.SlotRange{assignment.Slots})
+			handoffs, err := c.Gateway.Client.Seal(c.test.Context(), sealer, next.Epoch,
+				[]clustermap.SlotRange{assignment.Slots})
 			require.NoError(c.test, err)
 			require.NoError(c.test, c.Gateway.Client.Acquire(c.test.Context(), owner, next.Epoch, handoffs))
 		}
@@ -192,11 +210,14 @@ func (c *Cluster) HandOff(slots clustermap.SlotRange, owner clustermap.SetID) {
 // SetRun starts a run in a new epoch or, if id is zero, ends the current one.
 func (c *Cluster) SetRun(id clustermap.RunID) {
 	next := *c.View.GetMap()
-	if next.Epoch, next.Run = next.Epoch+1, nil; id != 0 {
+	next.Epoch, next.Run = next.Epoch+1, nil
+	if id != 0 {
 		next.Run = &clustermap.Run{ID: id, Kind: clustermap.RunRebalance, Epoch: next.Epoch, StartTime: time.Now()}
 	}
 	c.View.Publish(&next, c.View.GetSettings())
 	for _, set := range next.Sets {
-		require.NoError(c.test, c.Gateway.Client.ApplyEpoch(c.test.Context(), set.ID, catalog.EpochCommand{Epoch: next.Epoch, Run: id}))
+		require.NoError(c.test, c.Gateway.Client.ApplyEpoch(c.test.Context(), set.ID, catalog.EpochCommand{
+			Epoch: next.Epoch, Run: id,
+		}))
 	}
 }

@@ -95,12 +95,14 @@ func (p *listPages) readFirstPages(ctx context.Context, clusterMap *clustermap.M
 	for _, assignment := range clusterMap.Assignments {
 		p.owners[assignment.Owner] = &setPage{}
 	}
-	if remembered := p.lister.listedSources.Load(); remembered != nil && clusterMap.Run != nil && remembered.run == clusterMap.Run.ID {
+	if remembered := p.lister.listedSources.Load(); remembered != nil && clusterMap.Run != nil &&
+		remembered.run == clusterMap.Run.ID {
 		// A set that has been emptied since may be down, which must not fail the listing.
 		sourceContext, cancel := context.WithTimeout(ctx, rememberedSourceTimeout)
 		defer cancel()
 		query.Status = catalog.SlotSealed
-		query.hasReadSources = p.querySets(sourceContext, remembered.sets, query, p.sources) == nil && len(p.sources) > 0
+		query.hasReadSources = p.querySets(sourceContext, remembered.sets, query, p.sources) == nil &&
+			len(p.sources) > 0
 	}
 	query.Status = catalog.SlotOwned
 	return p.querySets(ctx, slices.Sorted(maps.Keys(p.owners)), query, p.owners)
@@ -167,7 +169,9 @@ func (p *listPages) listUnreadSources() []clustermap.SetID {
 	})
 }
 
-func (p *listPages) querySets(ctx context.Context, sets []clustermap.SetID, query Query, pages map[clustermap.SetID]*setPage) error {
+func (p *listPages) querySets(
+	ctx context.Context, sets []clustermap.SetID, query Query, pages map[clustermap.SetID]*setPage,
+) error {
 	payload, results := query.encode(), make([]*setPage, len(sets))
 	op := catalog.OpList
 	if query.Status == catalog.SlotSealed {
@@ -225,7 +229,8 @@ func (p *listPages) collectRows(call *listCall) (rows []*listRow, end *listPosit
 	mode, rowCount := call.Mode, 0
 	for _, pages := range []map[clustermap.SetID]*setPage{p.owners, p.sources} {
 		for _, page := range pages {
-			if rowCount += len(page.rows); page.isTruncated && (end == nil || comparePositions(mode, &page.end, end) < 0) {
+			rowCount += len(page.rows)
+			if page.isTruncated && (end == nil || comparePositions(mode, &page.end, end) < 0) {
 				end = &page.end
 			}
 		}
@@ -233,7 +238,8 @@ func (p *listPages) collectRows(call *listCall) (rows []*listRow, end *listPosit
 	rows = make([]*listRow, 0, rowCount)
 	appendRows := func(page *setPage, isRelevant func(*listRow) bool) {
 		for index := range page.rows {
-			if row := &page.rows[index]; (end == nil || comparePositions(mode, &row.listPosition, end) <= 0) && isRelevant(row) {
+			if row := &page.rows[index]; (end == nil || comparePositions(mode, &row.listPosition, end) <= 0) &&
+				isRelevant(row) {
 				rows = append(rows, row)
 			}
 		}
@@ -253,7 +259,9 @@ func (p *listPages) collectRows(call *listCall) (rows []*listRow, end *listPosit
 		appendRows(page, func(row *listRow) bool {
 			row.isSealed = true
 			return call.getCommonPrefix(row.key) != "" ||
-				slices.ContainsFunc(owned.GetState(row.slot).Sources, func(source clustermap.Source) bool { return source.Set == set })
+				slices.ContainsFunc(owned.GetState(row.slot).Sources, func(source clustermap.Source) bool {
+					return source.Set == set
+				})
 		})
 	}
 	slices.SortFunc(rows, func(a, b *listRow) int { return comparePositions(mode, &a.listPosition, &b.listPosition) })

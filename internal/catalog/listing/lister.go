@@ -72,7 +72,8 @@ func (c *Lister) List(ctx context.Context, request *catalog.ListRequest) (*catal
 		}
 	}
 	// A page that starts inside a history has its latest version only if all newer ones were deleted.
-	if request.Mode == catalog.ListVersions && !start.after.IsZero() && len(page.Entries) > 0 && page.Entries[0].Key == start.key {
+	if request.Mode == catalog.ListVersions && !start.after.IsZero() && len(page.Entries) > 0 &&
+		page.Entries[0].Key == start.key {
 		latest, err := call.findVersion(ctx, start.key, catalog.Selector{})
 		if err != nil && !errors.Is(err, record.ErrCorrupt) {
 			return nil, err
@@ -108,7 +109,8 @@ func (l *listCall) findStart(ctx context.Context) (listPosition, error) {
 		err = nil
 	}
 	if version == nil {
-		// The null or imported version is deleted or unreadable. Repeating the key's versions is safer than omitting them.
+		// The null or imported version is deleted or unreadable. Repeating the key's versions is safer
+		// than omitting them.
 		return listPosition{key: l.AfterKey}, err
 	}
 	return listPosition{l.AfterKey, version.Sequence}, nil
@@ -128,11 +130,14 @@ func (l *listCall) getCommonPrefix(key string) string {
 
 // collectItems returns the first itemCount items after start, or all if there are fewer.
 // resumeKey is not empty if the deadline has ended the search.
-func (l *listCall) collectItems(ctx context.Context, start listPosition, itemCount int) (items []catalog.ListEntry, resumeKey string, err error) {
+func (l *listCall) collectItems(
+	ctx context.Context, start listPosition, itemCount int,
+) (items []catalog.ListEntry, resumeKey string, err error) {
 	pages := listPages{lister: l.lister}
 	query := Query{
-		mode: l.Mode, Bucket: l.Bucket, AccessKey: l.AccessKey, SettingsRevision: l.lister.config.View.GetSettings().Revision,
-		prefix: l.Prefix, delimiter: l.Delimiter, start: start, growth: 1,
+		mode: l.Mode, Bucket: l.Bucket, AccessKey: l.AccessKey,
+		SettingsRevision: l.lister.config.View.GetSettings().Revision,
+		prefix:           l.Prefix, delimiter: l.Delimiter, start: start, growth: 1,
 	}
 	for {
 		query.entryCount = itemCount - len(items)
@@ -153,7 +158,8 @@ func (l *listCall) collectItems(ctx context.Context, start listPosition, itemCou
 		}
 		query.start, query.growth = *end, min(query.growth*pageGrowth, maxSetPageRows)
 		// A prefix with a row is decided as a whole, even if another set's page ends inside it.
-		if commonPrefix := l.getCommonPrefix(end.key); commonPrefix != "" && len(rows) > 0 && strings.HasPrefix(rows[len(rows)-1].key, commonPrefix) {
+		if commonPrefix := l.getCommonPrefix(end.key); commonPrefix != "" && len(rows) > 0 &&
+			strings.HasPrefix(rows[len(rows)-1].key, commonPrefix) {
 			query.start = getPositionAfterPrefix(commonPrefix)
 		}
 		if l.Mode == catalog.ListLatest && !l.Deadline.IsZero() && !time.Now().Before(l.Deadline) {
@@ -164,7 +170,10 @@ func (l *listCall) collectItems(ctx context.Context, start listPosition, itemCou
 
 // findVersion returns the selected version or marker, or nil.
 func (l *listCall) findVersion(ctx context.Context, key string, selector catalog.Selector) (*catalog.Version, error) {
-	version, err := l.lister.config.GetVersion(ctx, &catalog.GetRequest{Target: catalog.Target{Bucket: l.Bucket, Key: key, AccessKey: l.AccessKey}, Version: selector, AllowsPlaceholder: true})
+	version, err := l.lister.config.GetVersion(ctx, &catalog.GetRequest{
+		Target: catalog.Target{Bucket: l.Bucket, Key: key, AccessKey: l.AccessKey}, Version: selector,
+		AllowsPlaceholder: true,
+	})
 	if errors.Is(err, catalog.ErrNoSuchKey) || errors.Is(err, catalog.ErrNoSuchVersion) {
 		return nil, nil
 	}
@@ -172,12 +181,15 @@ func (l *listCall) findVersion(ctx context.Context, key string, selector catalog
 }
 
 func summarizeVersion(version *catalog.Version) catalog.ListEntry {
-	entry := catalog.ListEntry{Key: version.Key, Sequence: version.Sequence, Null: version.Null, Marker: version.Marker, Summary: record.Summary{
-		ModTime: version.ModTime, Size: version.Size, MD5: version.MD5, PartCount: len(version.Parts),
-		Algorithm: version.Checksum.Algorithm, Composite: version.Checksum.Composite, Foreign: version.Foreign,
-	}}
+	entry := catalog.ListEntry{Key: version.Key, Sequence: version.Sequence, Null: version.Null,
+		Marker: version.Marker, Summary: record.Summary{
+			ModTime: version.ModTime, Size: version.Size, MD5: version.MD5, PartCount: len(version.Parts),
+			Algorithm: version.Checksum.Algorithm, Composite: version.Checksum.Composite, Foreign: version.Foreign,
+		}}
 	if version.IsTiered() {
-		entry.Tiering = &record.Mutable{Remote: version.Remote, RestoreOngoing: version.RestoreOngoing, RestoreExpiry: version.RestoreExpiry}
+		entry.Tiering = &record.Mutable{
+			Remote: version.Remote, RestoreOngoing: version.RestoreOngoing, RestoreExpiry: version.RestoreExpiry,
+		}
 	}
 	return entry
 }

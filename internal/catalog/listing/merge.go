@@ -18,7 +18,9 @@ const resolveConcurrency = 64
 
 // appendItems merges leading rows into items until there may be itemCount of them.
 // It returns the rows that it has not used.
-func (l *listCall) appendItems(ctx context.Context, items []catalog.ListEntry, rows []*listRow, itemCount int) ([]catalog.ListEntry, []*listRow, error) {
+func (l *listCall) appendItems(
+	ctx context.Context, items []catalog.ListEntry, rows []*listRow, itemCount int,
+) ([]catalog.ListEntry, []*listRow, error) {
 	undecided := map[int][]*listRow{} // by index in items
 	for len(rows) > 0 && len(items) < itemCount {
 		commonPrefix := l.getCommonPrefix(rows[0].key)
@@ -62,7 +64,8 @@ func (l *listCall) countGroupRows(rows []*listRow, commonPrefix string) int {
 		return countCopies(rows)
 	}
 	count := 1
-	for count < len(rows) && (rows[count].key == rows[0].key || commonPrefix != "" && strings.HasPrefix(rows[count].key, commonPrefix)) {
+	for count < len(rows) && (rows[count].key == rows[0].key ||
+		commonPrefix != "" && strings.HasPrefix(rows[count].key, commonPrefix)) {
 		count++
 	}
 	return count
@@ -129,7 +132,8 @@ func (l *listCall) resolveItem(ctx context.Context, rows []*listRow) (catalog.Li
 	}
 	if l.Mode != catalog.ListUploads {
 		latest, err := l.findVersion(ctx, key, catalog.Selector{})
-		if err != nil && !errors.Is(err, record.ErrCorrupt) || latest != nil && (!latest.Marker || l.Mode == catalog.ListVersions) {
+		if err != nil && !errors.Is(err, record.ErrCorrupt) ||
+			latest != nil && (!latest.Marker || l.Mode == catalog.ListVersions) {
 			return catalog.ListEntry{Key: commonPrefix}, err
 		}
 	}

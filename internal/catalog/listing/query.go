@@ -66,7 +66,10 @@ func (q *Query) encode() []byte {
 // DecodeQuery decodes the payload of OpList and OpListSealed.
 func DecodeQuery(payload []byte) (Query, error) {
 	r := codec.NewReader(payload)
-	q := Query{mode: catalog.ListMode(r.Byte()), Status: catalog.SlotStatus(r.Byte()), Bucket: clustermap.BucketID(r.Uvarint())}
+	q := Query{
+		mode: catalog.ListMode(r.Byte()), Status: catalog.SlotStatus(r.Byte()),
+		Bucket: clustermap.BucketID(r.Uvarint()),
+	}
 	q.AccessKey, q.SettingsRevision = r.String(), r.Uvarint()
 	q.prefix, q.delimiter, q.start = r.String(), r.String(), readListPosition(r)
 	q.hasReadSources, q.entryCount, q.growth = r.Bool(), int(r.Size()), int(r.Size())
@@ -132,7 +135,9 @@ type setPageWriter struct {
 
 func newSetPageWriter(rowLimit int) setPageWriter {
 	const typicalKeyBytes, typicalRowBytes = 32, 48
-	return setPageWriter{keys: make([]byte, 0, rowLimit*typicalKeyBytes), rows: make([]byte, 0, rowLimit*typicalRowBytes)}
+	return setPageWriter{
+		keys: make([]byte, 0, rowLimit*typicalKeyBytes), rows: make([]byte, 0, rowLimit*typicalRowBytes),
+	}
 }
 
 func (w *setPageWriter) appendRow(objectKey []byte, sequence record.Sequence, value record.Value, flags rowFlags) {
@@ -141,19 +146,23 @@ func (w *setPageWriter) appendRow(objectKey []byte, sequence record.Sequence, va
 	if value.IsTiered() {
 		mutable, err = value.DecodeMutable()
 	}
-	flags |= selectRowFlag(value.IsTombstone(), rowTombstone) | selectRowFlag(err != nil || !value.IsIntact(), rowCorrupt) |
-		selectRowFlag(value.IsMarker(), rowMarker) | selectRowFlag(value.IsNull(), rowNull) | selectRowFlag(value.IsTiered(), rowTiered) |
+	flags |= selectRowFlag(value.IsTombstone(), rowTombstone) |
+		selectRowFlag(err != nil || !value.IsIntact(), rowCorrupt) |
+		selectRowFlag(value.IsMarker(), rowMarker) | selectRowFlag(value.IsNull(), rowNull) |
+		selectRowFlag(value.IsTiered(), rowTiered) |
 		selectRowFlag(value.IsImported(), rowImported)
 	w.rowCount++
 	w.keys = append(w.keys, objectKey...)
 	dst := record.AppendSequence(codec.AppendUvarint(w.rows, len(objectKey)), sequence)
-	if w.rows = append(codec.AppendUint16(dst, uint16(value.Slot())), byte(flags)); flags&(rowTombstone|rowCorrupt) != 0 {
+	w.rows = append(codec.AppendUint16(dst, uint16(value.Slot())), byte(flags))
+	if flags&(rowTombstone|rowCorrupt) != 0 {
 		return
 	}
 	summary := value.DecodeSummary()
 	dst = record.AppendSequence(w.rows, value.Revision())
 	dst = append(codec.AppendUvarint(codec.AppendUint64(dst, uint64(summary.ModTime)), summary.Size), summary.MD5[:]...)
-	w.rows = codec.AppendBool(append(codec.AppendUvarint(dst, summary.PartCount), byte(summary.Algorithm)), summary.Composite)
+	w.rows = codec.AppendBool(append(codec.AppendUvarint(dst, summary.PartCount), byte(summary.Algorithm)),
+		summary.Composite)
 	if flags&rowImported != 0 {
 		w.rows = summary.Foreign.AppendTo(w.rows)
 	}
@@ -173,7 +182,8 @@ func (w *setPageWriter) finish(slots catalog.SlotTable, end *listPosition) []byt
 			dst = codec.AppendUvarint(codec.AppendUvarint(dst, source.Set), source.SealEpoch)
 		}
 	}
-	if dst = codec.AppendBool(dst, end != nil); end != nil {
+	dst = codec.AppendBool(dst, end != nil)
+	if end != nil {
 		dst = end.appendTo(dst)
 	}
 	return append(codec.AppendUvarint(codec.AppendBytes(dst, w.keys), w.rowCount), w.rows...)
@@ -182,7 +192,8 @@ func (w *setPageWriter) finish(slots catalog.SlotTable, end *listPosition) []byt
 func decodeSetPage(reply []byte) (*setPage, error) {
 	r := codec.NewReader(reply)
 	page := &setPage{slots: readListedSlots(r)}
-	if page.isTruncated = r.Bool(); page.isTruncated {
+	page.isTruncated = r.Bool()
+	if page.isTruncated {
 		page.end = readListPosition(r)
 	}
 	keys := r.String()
@@ -202,10 +213,14 @@ func decodeSetPage(reply []byte) (*setPage, error) {
 func readListedSlots(r *codec.Reader) (slots catalog.SlotTable) {
 	first := 0
 	for range r.Count() {
-		state := catalog.SlotState{Slots: clustermap.SlotRange{First: clustermap.Slot(first), Last: clustermap.Slot(r.Uint16())}}
+		state := catalog.SlotState{
+			Slots: clustermap.SlotRange{First: clustermap.Slot(first), Last: clustermap.Slot(r.Uint16())},
+		}
 		state.Status, state.Epoch = catalog.SlotStatus(r.Byte()), clustermap.Epoch(r.Uvarint())
 		for range r.Count() {
-			state.Sources = append(state.Sources, clustermap.Source{Set: clustermap.SetID(r.Uvarint()), SealEpoch: clustermap.Epoch(r.Uvarint())})
+			state.Sources = append(state.Sources, clustermap.Source{
+				Set: clustermap.SetID(r.Uvarint()), SealEpoch: clustermap.Epoch(r.Uvarint()),
+			})
 		}
 		slots, first = append(slots, state), int(state.Slots.Last)+1
 	}
@@ -222,7 +237,8 @@ func (r *listRow) readFields(fields *codec.Reader) {
 	}
 	r.revision, r.summary.ModTime, r.summary.Size = record.ReadSequence(fields), int64(fields.Uint64()), fields.Size()
 	copy(r.summary.MD5[:], fields.Raw(len(r.summary.MD5)))
-	r.summary.PartCount, r.summary.Algorithm, r.summary.Composite = int(fields.Size()), record.ChecksumAlgorithm(fields.Byte()), fields.Bool()
+	r.summary.PartCount, r.summary.Algorithm, r.summary.Composite = int(fields.Size()), record.ChecksumAlgorithm(
+		fields.Byte()), fields.Bool()
 	if r.has(rowImported) {
 		r.summary.Foreign = record.ReadForeign(fields)
 	}

@@ -15,7 +15,8 @@ func FuzzDecodeSetPage(f *testing.F) {
 	tiered := record.Record{Mutable: record.Mutable{Remote: record.Remote{Tier: "COLD", Object: "name"}}}
 	writer.appendRow([]byte("a"), record.Sequence{Epoch: 1, Position: 2}, tiered.Encode(), rowIsFinal)
 	writer.appendRow([]byte("b"), record.Sequence{Epoch: 1, Position: 1}, record.NewTombstone(7), rowHasOlder)
-	slots := catalog.SlotTable{{Slots: catalog.GetAllSlots(), Status: catalog.SlotOwned, Epoch: 2, Sources: []clustermap.Source{{Set: 1, SealEpoch: 2}}}}
+	slots := catalog.SlotTable{{Slots: catalog.GetAllSlots(), Status: catalog.SlotOwned, Epoch: 2,
+		Sources: []clustermap.Source{{Set: 1, SealEpoch: 2}}}}
 	f.Add(writer.finish(slots, &listPosition{key: "c"}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if page, err := decodeSetPage(data); err == nil {

@@ -92,7 +92,8 @@ func (s *listScan) openIterators() (iterators []*pebble.Iterator) {
 		if state.Status != s.Status {
 			continue
 		}
-		for next = max(next, record.GetPartition(state.Slots.First)); next <= record.GetPartition(state.Slots.Last); next++ {
+		for next = max(next, record.GetPartition(state.Slots.First)); next <= record.GetPartition(
+			state.Slots.Last); next++ {
 			lower := record.AppendEscaped(record.AppendBucketPrefix(nil, next, kind, s.Bucket), s.prefix)
 			iterator := s.view.OpenIterator(lower, record.GetPrefixEnd(lower))
 			s.seekObjectKey(iterator, lower, s.start.key)
@@ -151,7 +152,9 @@ func (s *listScan) scanKey(iterator *pebble.Iterator) (end *listPosition) {
 }
 
 // appendNewestRow appends the newest record of a key, unless it cannot affect the listing.
-func (s *listScan) appendNewestRow(iterator *pebble.Iterator, objectKey []byte, value record.Value, state *catalog.SlotState) {
+func (s *listScan) appendNewestRow(
+	iterator *pebble.Iterator, objectKey []byte, value record.Value, state *catalog.SlotState,
+) {
 	sequence := record.Key(iterator.Key()).Sequence()
 	// A marker may hide another set's version, but it never proves a common prefix.
 	isRolledUp := s.delimiter != "" && bytes.Contains(objectKey[len(s.prefix):], s.delimiterBytes)
@@ -170,7 +173,9 @@ func (s *listScan) appendNewestRow(iterator *pebble.Iterator, objectKey []byte, 
 }
 
 // appendHistoryRows appends the records of a key or, if it is rolled up, its first live one.
-func (s *listScan) appendHistoryRows(iterator *pebble.Iterator, objectKey []byte, state *catalog.SlotState, isRolledUp bool) *listPosition {
+func (s *listScan) appendHistoryRows(
+	iterator *pebble.Iterator, objectKey []byte, state *catalog.SlotState, isRolledUp bool,
+) *listPosition {
 	advance, countedRows := s.seekHistoryStart(iterator, objectKey), s.page.rowCount+s.keyRowLimit
 	for s.isInKey(iterator) && s.view.Err() == nil {
 		sequence, value := record.Key(iterator.Key()).Sequence(), s.view.ParseStored(iterator.Key(), iterator.Value())
@@ -184,7 +189,8 @@ func (s *listScan) appendHistoryRows(iterator *pebble.Iterator, objectKey []byte
 			}
 		}
 		s.recordBudget--
-		if advance(iterator); s.isFull() && s.isInKey(iterator) {
+		advance(iterator)
+		if s.isFull() && s.isInKey(iterator) {
 			return &listPosition{string(objectKey), sequence}
 		}
 	}

@@ -27,17 +27,22 @@ func TestResultOfAWriteDoesNotDependOnCompaction(t *testing.T) {
 			deletes = append(deletes, s.encodeDelete("key", s.position.Load()))
 		}
 		require.NoError(t, s.db.Compact(t.Context(), []byte{0}, []byte{0xff}, false))
-		if s.applyAll(deletes...); isCompacted {
+		s.applyAll(deletes...)
+		if isCompacted {
 			require.NoError(t, s.db.Compact(t.Context(), []byte{0}, []byte{0xff}, false))
 		}
 
-		header := s.newHeader("key", codec.AppendBool((&catalog.Conditions{IfOnlyVersion: true}).AppendTo(only.AppendTo(nil)), false))
+		header := s.newHeader("key",
+			codec.AppendBool((&catalog.Conditions{IfOnlyVersion: true}).AppendTo(only.AppendTo(nil)), false))
 		prefix := (&keyContext{Target: header.Target, slot: header.Slot}).getVersionPrefix()
-		carried, lower := &evidence{epoch: 2, sourceCount: 1}, prefix
+		carried, lower := &sourceRecords{epoch: 2, sourceCount: 1}, prefix
 		for index := range uint64(maxGapsPerKey) {
-			skipped := gap{record.Sequence{Epoch: 1, Position: 1000 - 10*index}, record.Sequence{Epoch: 1, Position: 995 - 10*index}}
+			skipped := gap{record.Sequence{Epoch: 1, Position: 1000 - 10*index},
+				record.Sequence{Epoch: 1, Position: 995 - 10*index}}
 			carried.gaps = append(carried.gaps, skipped)
-			carried.pages = append(carried.pages, sourcePage{lower: lower, upper: record.AppendKeySequence(prefix, skipped.top)})
+			carried.pages = append(carried.pages, sourcePage{
+				lower: lower, upper: record.AppendKeySequence(prefix, skipped.top),
+			})
 			lower = record.AppendKeySequence(prefix, skipped.floor)
 		}
 		carried.pages = append(carried.pages, sourcePage{lower: lower, upper: record.GetPrefixEnd(prefix)})
@@ -50,10 +55,13 @@ func TestResultOfAWriteDoesNotDependOnCompaction(t *testing.T) {
 // importTombstones stores count tombstones in slot, with object keys that start with prefix.
 func (s *testStore) importTombstones(slot clustermap.Slot, prefix string, count int) (entries []catalog.WalkEntry) {
 	for index := range count {
-		identity := record.Identity{Slot: slot, Kind: record.KindVersion, Bucket: 1, Key: fmt.Sprintf("%s%08d", prefix, index)}
+		identity := record.Identity{
+			Slot: slot, Kind: record.KindVersion, Bucket: 1, Key: fmt.Sprintf("%s%08d", prefix, index),
+		}
 		entries = append(entries, catalog.WalkEntry{Key: identity.AppendKey(nil), Value: record.NewTombstone(slot)})
 	}
-	require.NoError(s.t, s.applyPayload(catalog.OpImportRecords, catalog.EncodeWalkRequest(catalog.Fence{Source: testSource, Slots: catalog.GetAllSlots()}, entries)).err)
+	require.NoError(s.t, s.applyPayload(catalog.OpImportRecords,
+		catalog.EncodeWalkRequest(catalog.Fence{Source: testSource, Slots: catalog.GetAllSlots()}, entries)).err)
 	return entries
 }
 
@@ -62,9 +70,12 @@ func TestRemoveScansABoundedNumberOfOtherRecords(t *testing.T) {
 	entries := append(s.importTombstones(0, "a", 1), s.importTombstones(0, "c", 1)...)
 	s.importTombstones(1, "b", maxSkippedRecords+1)
 	fence := catalog.Fence{Source: clustermap.Source{Set: 1, SealEpoch: 3}}
-	require.NoError(t, s.applyJSON(catalog.OpSeal, catalog.SealCommand{Epoch: 3, Slots: []clustermap.SlotRange{fence.Slots}}).err)
+	require.NoError(t, s.applyJSON(catalog.OpSeal, catalog.SealCommand{
+		Epoch: 3, Slots: []clustermap.SlotRange{fence.Slots},
+	}).err)
 
-	payload := catalog.EncodeRemove(fence, entries, []catalog.Receipt{catalog.ReadReceipt(codec.NewReader(catalog.AppendReceipt(nil, nil, entries[0].Value))), {}})
+	payload := catalog.EncodeRemove(fence, entries,
+		[]catalog.Receipt{catalog.ReadReceipt(codec.NewReader(catalog.AppendReceipt(nil, nil, entries[0].Value))), {}})
 	require.ErrorIs(t, s.applyPayload(catalog.OpRemove, payload).err, catalog.ErrSpanTooSparse)
 	payload = catalog.AppendKeys(payload, entries)
 	require.NoError(t, s.applyPayload(catalog.OpRemove, payload).err)

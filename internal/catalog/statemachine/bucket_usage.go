@@ -49,7 +49,9 @@ func (a *applyContext) countUsage(key record.Key, value record.Value, sign int64
 	}
 	entry := a.usage.buckets[key.Bucket()]
 	if entry == nil {
-		entry = &usageEntry{BucketUsage: a.decodeBucketUsage(key.Bucket(), a.getFromDatabase(encodeUsageKey(key.Bucket())))}
+		entry = &usageEntry{
+			BucketUsage: a.decodeBucketUsage(key.Bucket(), a.getFromDatabase(encodeUsageKey(key.Bucket()))),
+		}
 		a.usage.buckets[key.Bucket()] = entry
 	}
 	if !entry.isChanged {

@@ -81,7 +81,8 @@ func (k *keyContext) checkNewerCount(latest, version *mergedRecord, minCount int
 			}
 		}
 		if next == nil || next.key.Sequence() == version.key.Sequence() {
-			return fmt.Errorf("%w: the key has %d newer versions, expected at least %d", catalog.ErrPreconditionFailed, count, minCount)
+			return fmt.Errorf("%w: the key has %d newer versions, expected at least %d", catalog.ErrPreconditionFailed,
+				count, minCount)
 		}
 	}
 	return nil

@@ -34,7 +34,8 @@ func isCorruptRecord(key, data []byte) bool {
 
 func (s *Store) reportCorruptRecord(key record.Key, value record.Value) {
 	select {
-	case s.corruptReports <- CorruptReport{catalog.CopyQuery{Key: bytes.Clone(key), Position: s.position.Load()}, value.Clone()}:
+	case s.corruptReports <- CorruptReport{catalog.CopyQuery{Key: bytes.Clone(key), Position: s.position.Load()},
+		value.Clone()}:
 	default:
 	}
 }

@@ -173,7 +173,8 @@ func (a *applyContext) countRecord(key record.Key, value record.Value, sign int6
 	if slot == nil {
 		slot = a.changes.slots.insert(value.Slot(), a.store.counters.getSlot(value.Slot()))
 	}
-	if slot.Records += sign; value.IsTiered() {
+	slot.Records += sign
+	if value.IsTiered() {
 		a.countTierRecord(value.TierName(), sign)
 	}
 	switch {
@@ -188,14 +189,16 @@ func (a *applyContext) countRecord(key record.Key, value record.Value, sign int6
 	a.countReferences(key, a.ranges, sign)
 }
 
-// countReferences adds the location that is stored under key to its extents if sign is 1, and subtracts it if sign is -1.
+// countReferences adds the location that is stored under key to its extents if sign is 1, and subtracts it
+// if sign is -1.
 func (a *applyContext) countReferences(key []byte, location record.Location, sign int64) {
 	for _, span := range location {
 		descriptor := a.editExtent(span.Extent)
 		descriptor.LiveBytes += sign * span.Length
 		descriptor.Length = max(descriptor.Length, span.End())
 		if descriptor.ID == 0 || descriptor.LiveBytes < 0 {
-			a.check(fmt.Errorf("record %x references extent %d, which is dropped or has no such reference", key, span.Extent))
+			a.check(fmt.Errorf("record %x references extent %d, which is dropped or has no such reference", key,
+				span.Extent))
 		}
 	}
 }

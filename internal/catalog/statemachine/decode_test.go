@@ -22,9 +22,14 @@ func requireRoundTrip[T any](t *testing.T, data []byte, decode func([]byte) (T, 
 }
 
 func FuzzDecodeMessages(f *testing.F) {
-	version := record.Record{Identity: record.Identity{Kind: record.KindVersion, Bucket: 1, Key: "key", Sequence: record.Sequence{Epoch: 1, Position: 2}}}
+	version := record.Record{
+		Identity: record.Identity{
+			Kind: record.KindVersion, Bucket: 1, Key: "key", Sequence: record.Sequence{Epoch: 1, Position: 2},
+		},
+	}
 	key, value := version.AppendKey(nil), version.Encode()
-	f.Add(catalog.EncodeWalkRequest(catalog.Fence{Slots: catalog.GetAllSlots()}, []catalog.WalkEntry{{Key: key, Value: value}}))
+	f.Add(catalog.EncodeWalkRequest(catalog.Fence{Slots: catalog.GetAllSlots()},
+		[]catalog.WalkEntry{{Key: key, Value: value}}))
 	f.Add(catalog.AppendReceipt(nil, key, value))
 	f.Add(appendSourcePage(nil, key, key, 0, codec.AppendBytes(codec.AppendBytes(nil, key), value.Bytes())))
 	f.Add((&catalog.CompleteRequest{Parts: []catalog.CompletedPart{{Number: 1, ETag: "00ff"}}}).Encode())
@@ -35,7 +40,8 @@ func FuzzDecodeMessages(f *testing.F) {
 		if fence, entries, err := catalog.DecodeWalkRequest(data); err == nil {
 			for _, entry := range entries {
 				require.True(t, fence.Slots.Contains(entry.Value.Slot()))
-				require.NotZero(t, catalog.ReadReceipt(codec.NewReader(catalog.AppendReceipt(nil, entry.Key, entry.Value))))
+				require.NotZero(t, catalog.ReadReceipt(codec.NewReader(catalog.AppendReceipt(nil, entry.Key,
+					entry.Value))))
 			}
 		}
 		if request, err := catalog.DecodeCompleteRequest(data); err == nil {

@@ -90,7 +90,7 @@ func (s *Store) EncodeCommand(op catalog.Opcode, payload []byte) ([]byte, error)
 // EncodeKeyWrite returns the log entry of a write that has passed CheckAdmission. It may use
 // buffer, which must be empty. now is the leader's clock, in Unix nanoseconds.
 func (s *Store) EncodeKeyWrite(buffer []byte, q *KeyOperation, now int64) []byte {
-	return s.finishEntry(appendKeyWrite(buffer, q.Op, now, &q.Header, q.Location, &q.evidence))
+	return s.finishEntry(appendKeyWrite(buffer, q.Op, now, &q.Header, q.Location, &q.sourceRecords))
 }
 
 // EncodeCommandHeader returns the start of an entry at the base format version, with capacity for payloadBytes more.

@@ -51,13 +51,14 @@ func TestUnknownPayloadIsNeverProposedAndStopsTheReplica(t *testing.T) {
 		op      catalog.Opcode
 		payload []byte
 	}{
-		"record version":   {catalog.OpPutVersion, put([]byte{2}, value[1:])},
-		"record flag":      {catalog.OpPutVersion, put([]byte{1, 0x80}, value[2:])},
-		"trailing byte":    {catalog.OpPutVersion, put(value, []byte{1})},
-		"trailing range":   {catalog.OpPutVersion, put(value, []byte{1, 0, 1})},
-		"immutable field":  {catalog.OpPutVersion, put(editSection(value, 0, appendByte))},
-		"mutable field":    {catalog.OpPutVersion, put(editSection(value, 1, appendByte))},
-		"mutable flag":     {catalog.OpPutVersion, put(editSection(value, 1, func(f []byte) []byte { f[0] = 0x80; return f }))},
+		"record version":  {catalog.OpPutVersion, put([]byte{2}, value[1:])},
+		"record flag":     {catalog.OpPutVersion, put([]byte{1, 0x80}, value[2:])},
+		"trailing byte":   {catalog.OpPutVersion, put(value, []byte{1})},
+		"trailing range":  {catalog.OpPutVersion, put(value, []byte{1, 0, 1})},
+		"immutable field": {catalog.OpPutVersion, put(editSection(value, 0, appendByte))},
+		"mutable field":   {catalog.OpPutVersion, put(editSection(value, 1, appendByte))},
+		"mutable flag": {catalog.OpPutVersion,
+			put(editSection(value, 1, func(f []byte) []byte { f[0] = 0x80; return f }))},
 		"boolean":          {catalog.OpDeleteVersion, []byte{0, 0, 0, 0, 2}},
 		"retention mode":   {catalog.OpUpdateVersion, []byte{0, 0, 0, 0, 0, 1, 9, 0, 0}},
 		"task kind":        {catalog.OpFinishTask, (&catalog.Task{Kind: 99}).Encode()},

@@ -125,10 +125,11 @@ func (a *applyContext) writeExtentIndex() {
 
 func (a *applyContext) extendExtentIndex(totals *extentTotals) {
 	var descriptors []extent.Descriptor
-	a.scan(encodeNumberedKey(prefixExtent, uint64(totals.indexedID)+1), []byte{prefixExtent + 1}, func(key, value []byte) bool {
-		descriptors = append(descriptors, a.decodeExtent(record.ExtentID(decodeKeyNumber(key)), value))
-		return len(descriptors) < extentsIndexedPerBatch
-	})
+	a.scan(encodeNumberedKey(prefixExtent, uint64(totals.indexedID)+1), []byte{prefixExtent + 1},
+		func(key, value []byte) bool {
+			descriptors = append(descriptors, a.decodeExtent(record.ExtentID(decodeKeyNumber(key)), value))
+			return len(descriptors) < extentsIndexedPerBatch
+		})
 	for _, descriptor := range descriptors {
 		totals.indexedID = descriptor.ID
 		if changed := a.changes.extents.find(descriptor.ID); changed != nil {
@@ -160,11 +161,12 @@ func (s LocalReader) ListIndexedExtents(
 	class catalog.ExtentClass, first catalog.ExtentIndexEntry, limit int,
 ) (entries []catalog.ExtentIndexEntry, err error) {
 	err = s.store.readView(func(view *reader) error {
-		view.scan(encodeExtentIndexKey(class, first), []byte{prefixExtentIndex, byte(class) + 1}, func(key, _ []byte) bool {
-			rank, id := binary.BigEndian.Uint16(key[2:]), record.ExtentID(binary.BigEndian.Uint64(key[4:]))
-			entries = append(entries, catalog.ExtentIndexEntry{Rank: rank, ID: id})
-			return len(entries) < limit
-		})
+		view.scan(encodeExtentIndexKey(class, first), []byte{prefixExtentIndex, byte(class) + 1},
+			func(key, _ []byte) bool {
+				rank, id := binary.BigEndian.Uint16(key[2:]), record.ExtentID(binary.BigEndian.Uint64(key[4:]))
+				entries = append(entries, catalog.ExtentIndexEntry{Rank: rank, ID: id})
+				return len(entries) < limit
+			})
 		return nil
 	})
 	return entries, err

@@ -56,13 +56,16 @@ func TestExtentIndexFollowsTheTableAndIsBuiltForAnOldOne(t *testing.T) {
 				deletes = append(deletes, s.encodeDelete(key, s.position.Load()))
 			}
 			if random.IntN(10) > 0 {
-				s.applyJSON(catalog.OpCloseExtent, catalog.CloseExtentCommand{ID: id, Length: extent.CloseAtReferencedLength})
+				s.applyJSON(catalog.OpCloseExtent, catalog.CloseExtentCommand{
+					ID: id, Length: extent.CloseAtReferencedLength,
+				})
 			}
 		}
 		random.Shuffle(len(deletes), func(i, j int) { deletes[i], deletes[j] = deletes[j], deletes[i] })
 		s.applyAll(deletes[:len(deletes)/4]...)
 		deletes = deletes[len(deletes)/4:]
-		s.applyJSON(catalog.OpDropExtents, []record.ExtentID{record.ExtentID(random.Uint64N(uint64(s.applier.nextExtent)))})
+		s.applyJSON(catalog.OpDropExtents,
+			[]record.ExtentID{record.ExtentID(random.Uint64N(uint64(s.applier.nextExtent)))})
 	}
 	changeExtents(4 * extentsIndexedPerBatch)
 	s.requireIndexMatchesTable()

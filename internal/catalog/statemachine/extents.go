@@ -25,7 +25,9 @@ func (a *applyContext) storeExtent(d *extent.Descriptor) {
 func (r *reader) decodeExtent(id record.ExtentID, data []byte) extent.Descriptor {
 	fields := codec.NewReader(data)
 	d := extent.Descriptor{ID: id}
-	d.Layout.Slots = clustermap.SlotRange{First: clustermap.Slot(fields.Uint16()), Last: clustermap.Slot(fields.Uint16())}
+	d.Layout.Slots = clustermap.SlotRange{
+		First: clustermap.Slot(fields.Uint16()), Last: clustermap.Slot(fields.Uint16()),
+	}
 	d.Layout.DataShards, d.Layout.ParityShards = int(fields.Size()), int(fields.Size())
 	d.Layout.CellBytes, d.Layout.Members = int(fields.Size()), slices.Clone(fields.Bytes())
 	d.Closed, d.Length, d.LiveBytes = fields.Bool(), fields.Size(), fields.Size()
@@ -62,7 +64,8 @@ func (a *applyContext) editExtent(id record.ExtentID) *extent.Descriptor {
 func (a *applyContext) checkLocation(location record.Location) error {
 	for _, span := range location {
 		if d := a.editExtent(span.Extent); d.ID == 0 || d.Closed && span.End() > d.Length {
-			return fmt.Errorf("%w: set %d, extent %d, end offset %d", catalog.ErrInvalidLocation, a.store.set, span.Extent, span.End())
+			return fmt.Errorf("%w: set %d, extent %d, end offset %d", catalog.ErrInvalidLocation, a.store.set,
+				span.Extent, span.End())
 		}
 	}
 	return nil

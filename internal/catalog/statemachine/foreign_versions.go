@@ -71,7 +71,9 @@ func evaluateForeignAppend(k *keyContext, request foreignAppend) ([]byte, error)
 	k.writes = append(k.writes, stagedWrite{key: k.encodeKey(record.KindVersion, k.sequence), value: stamped})
 	if foreign.ID != "" {
 		// The key says everything. A marker is the shortest live value.
-		k.insert(&record.Record{Identity: k.getAliasIdentity(foreign.ID, k.sequence), Immutable: record.Immutable{Marker: true}})
+		k.insert(&record.Record{
+			Identity: k.getAliasIdentity(foreign.ID, k.sequence), Immutable: record.Immutable{Marker: true},
+		})
 	}
 	return k.describeInsert(), nil
 }
@@ -125,7 +127,8 @@ func (k *keyContext) removeAlias(version *mergedRecord) {
 	}
 	identity := k.getAliasIdentity(foreignID, version.key.Sequence())
 	alias := mergedRecord{key: identity.AppendKey(nil)}
-	if alias.stored = k.reader.getStored(alias.key); alias.stored.Exists() || k.mayBeOnSource(identity.Sequence) {
+	alias.stored = k.reader.getStored(alias.key)
+	if alias.stored.Exists() || k.mayBeOnSource(identity.Sequence) {
 		k.remove(&alias)
 	}
 }

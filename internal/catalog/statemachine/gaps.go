@@ -25,7 +25,9 @@ type gap struct{ top, floor record.Sequence }
 type gapList []gap
 
 func (l gapList) contains(sequence record.Sequence) bool {
-	return slices.ContainsFunc(l, func(g gap) bool { return sequence.Compare(g.floor) > 0 && sequence.Compare(g.top) <= 0 })
+	return slices.ContainsFunc(l, func(g gap) bool {
+		return sequence.Compare(g.floor) > 0 && sequence.Compare(g.top) <= 0
+	})
 }
 
 // addNewest returns the list with a gap that replaces all those above its floor.

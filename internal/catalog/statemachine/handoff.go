@@ -47,13 +47,16 @@ func applySeal(a *applyContext, command catalog.SealCommand) (handoffs []catalog
 		table = table.UpdateStates(slots, func(state *catalog.SlotState) {
 			if state.Epoch < command.Epoch {
 				if state.Status != catalog.SlotOwned {
-					err = fmt.Errorf("%w: set %d cannot seal slots %v at epoch %d", catalog.ErrNotOwner, self.Set, state.Slots, command.Epoch)
+					err = fmt.Errorf("%w: set %d cannot seal slots %v at epoch %d", catalog.ErrNotOwner, self.Set,
+						state.Slots, command.Epoch)
 				}
 				state.Status, state.Epoch = catalog.SlotSealed, command.Epoch
 			}
 			if state.Status == catalog.SlotSealed && state.Epoch == command.Epoch {
 				sources := append([]clustermap.Source{self}, state.Sources...)
-				handoffs = append(handoffs, catalog.Handoff{Slots: state.Slots, Sources: sources, SettingsRevision: a.state.settings.Revision})
+				handoffs = append(handoffs, catalog.Handoff{
+					Slots: state.Slots, Sources: sources, SettingsRevision: a.state.settings.Revision,
+				})
 			}
 		})
 	}
@@ -74,7 +77,9 @@ func applyAcquire(a *applyContext, command catalog.AcquireCommand) (struct{}, er
 			return struct{}{}, err
 		}
 		// A set that gets slots back is no longer their source: what it still stores is the owner's.
-		sources := slices.DeleteFunc(handoff.Sources, func(source clustermap.Source) bool { return source.Set == a.store.set })
+		sources := slices.DeleteFunc(handoff.Sources, func(source clustermap.Source) bool {
+			return source.Set == a.store.set
+		})
 		table = table.UpdateStates(handoff.Slots, func(state *catalog.SlotState) {
 			if state.Epoch < command.Epoch {
 				state.Status, state.Epoch, state.Sources = catalog.SlotOwned, command.Epoch, sources

@@ -11,7 +11,9 @@ import (
 )
 
 // authorize checks that a set in this state may run a key operation.
-func (s *setState) authorize(header *catalog.KeyHeader, op operation) (*catalog.SlotState, catalog.BucketSettings, error) {
+func (s *setState) authorize(
+	header *catalog.KeyHeader, op operation,
+) (*catalog.SlotState, catalog.BucketSettings, error) {
 	slot := s.Slots.GetState(header.Slot)
 	bucket, bucketExists := s.settings.Buckets[header.Bucket]
 	err := s.settings.CheckRevision(header.SettingsRevision)
@@ -43,10 +45,10 @@ type keyContext struct {
 	now      int64           // the leader's clock, in Unix nanoseconds
 	location record.Location // the request's body, in this set's extents
 
-	reader    *reader
-	slotState *catalog.SlotState
-	evidence  evidence
-	writes    []stagedWrite
+	reader        *reader
+	slotState     *catalog.SlotState
+	sourceRecords sourceRecords
+	writes        []stagedWrite
 
 	versionPrefix []byte
 	gaps          gapList
@@ -66,13 +68,15 @@ type stagedWrite struct {
 }
 
 // bind prepares k to evaluate a request as if its command had the given position.
-func (k *keyContext) bind(r *reader, header *catalog.KeyHeader, op operation, position uint64, e *evidence) (err error) {
+func (k *keyContext) bind(
+	r *reader, header *catalog.KeyHeader, op operation, position uint64, e *sourceRecords,
+) (err error) {
 	if k.slotState, k.bucket, err = r.state.authorize(header, op); err != nil {
 		return err
 	}
 	k.reader, k.sequence = r, record.Sequence{Epoch: k.slotState.Epoch, Position: k.bucket.SequenceBase + position}
 	if e.isValidFor(k.slotState) {
-		k.evidence = *e
+		k.sourceRecords = *e
 	}
 	return nil
 }
@@ -142,13 +146,16 @@ func (k *keyContext) mayBeOnSource(sequence record.Sequence) bool {
 	return len(k.slotState.Sources) > 0 && sequence.Epoch < k.slotState.Epoch
 }
 
-func appendKeyWrite(dst []byte, op catalog.Opcode, now int64, header *catalog.KeyHeader, location record.Location, e *evidence) []byte {
+func appendKeyWrite(
+	dst []byte, op catalog.Opcode, now int64, header *catalog.KeyHeader, location record.Location, e *sourceRecords,
+) []byte {
 	data := codec.AppendUint64(appendCommandHeader(dst, op), uint64(now))
 	return e.appendTo(record.AppendLocation(header.AppendTo(data), location))
 }
 
 func (a *applyContext) applyKeyWrite(op operation, r *codec.Reader) ([]byte, error) {
-	now, header, location, carried := int64(r.Uint64()), catalog.ReadKeyHeader(r), record.ReadLocation(r), readEvidence(r)
+	now, header, location, carried := int64(r.Uint64()), catalog.ReadKeyHeader(r), record.ReadLocation(
+		r), readSourceRecords(r)
 	if err := r.Finish(); err != nil {
 		return nil, undecodableError{err}
 	}
@@ -158,16 +165,18 @@ func (a *applyContext) applyKeyWrite(op operation, r *codec.Reader) ([]byte, err
 	a.carriedPrefetch, a.prefetch = carried.prefetch, &a.carriedPrefetch
 	defer func() { a.prefetch = nil }()
 	k := &a.key
-	*k = keyContext{Target: header.Target, slot: header.Slot, now: a.advanceTime(now), location: location, writes: k.writes[:0]}
+	*k = keyContext{
+		Target: header.Target, slot: header.Slot, now: a.advanceTime(now), location: location, writes: k.writes[:0],
+	}
 	if err := k.bind(&a.reader, &header, op, a.position, &carried); err != nil {
 		return nil, err
 	}
 	if err := a.checkLocation(location); err != nil {
 		return nil, err
 	}
-	// With sources, gaps decide whether the evidence suffices, so every replica must use
+	// With sources, gaps decide whether the source records suffice, so every replica must use
 	// the same ones. Without, they change only the cost.
-	k.gaps, k.hasFixedGaps = k.evidence.gaps, len(k.slotState.Sources) > 0
+	k.gaps, k.hasFixedGaps = k.sourceRecords.gaps, len(k.slotState.Sources) > 0
 	if !k.hasFixedGaps && len(a.gaps.lists) > 0 {
 		k.gaps = a.gaps.get(k.getVersionPrefix())
 	}

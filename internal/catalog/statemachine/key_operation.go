@@ -13,8 +13,8 @@ type KeyOperation struct {
 	Header   catalog.KeyHeader
 	Location record.Location // the request's body, in this set's extents
 
-	evidence     evidence
-	hasPassedGap bool
+	sourceRecords sourceRecords
+	hasPassedGap  bool
 }
 
 // HasPassedGap reports whether an evaluation has stepped over many deleted versions.
@@ -49,7 +49,9 @@ func (s *Store) NeedsDryRun(q *KeyOperation, oldestEpoch clustermap.Epoch) bool 
 
 // Evaluate runs the operation on the locally applied state and discards its writes.
 // isCurrent says that a read barrier has passed since the last source read.
-func (s *Store) Evaluate(q *KeyOperation, now int64, isCurrent bool) (reply []byte, attachedBody catalog.Body, err error) {
+func (s *Store) Evaluate(
+	q *KeyOperation, now int64, isCurrent bool,
+) (reply []byte, attachedBody catalog.Body, err error) {
 	operation := getOperation(q.Op)
 	run := operation.keyRead
 	if run == nil {
@@ -59,24 +61,27 @@ func (s *Store) Evaluate(q *KeyOperation, now int64, isCurrent bool) (reply []by
 	// Neither the gaps nor the position may be newer than the view.
 	k.gaps = s.readerGaps.get(k.getVersionPrefix())
 	position := s.position.Load()
-	q.evidence.gaps, q.evidence.prefetch = k.gaps, prefetch{position: position}
+	q.sourceRecords.gaps, q.sourceRecords.prefetch = k.gaps, prefetch{position: position}
 	err = s.readView(func(view *reader) (err error) {
 		if operation.keyWrite != nil {
-			view.prefetch = &q.evidence.prefetch
+			view.prefetch = &q.sourceRecords.prefetch
 		}
-		if err = k.bind(view, &q.Header, operation, position+1, &q.evidence); err == nil {
+		if err = k.bind(view, &q.Header, operation, position+1, &q.sourceRecords); err == nil {
 			reply, err = run(k, q.Header.Payload)
 		}
 		return err
 	})
-	if slot := k.slotState; slot != nil && !q.evidence.isValidFor(slot) {
-		// Gaps reach Apply only as part of valid evidence, even if no source was read.
-		q.evidence = evidence{epoch: slot.Epoch, sourceCount: len(slot.Sources), gaps: q.evidence.gaps, prefetch: q.evidence.prefetch}
+	if slot := k.slotState; slot != nil && !q.sourceRecords.isValidFor(slot) {
+		// Gaps reach Apply only as part of valid source records, even if no source was read.
+		q.sourceRecords = sourceRecords{
+			epoch: slot.Epoch, sourceCount: len(slot.Sources), gaps: q.sourceRecords.gaps,
+			prefetch: q.sourceRecords.prefetch,
+		}
 	}
 	q.hasPassedGap = q.hasPassedGap || k.hasNewGap
 	if k.hasNewGap && isCurrent {
 		s.readerGaps.put(k.getVersionPrefix(), k.gaps)
-		q.evidence.gaps = k.gaps
+		q.sourceRecords.gaps = k.gaps
 	}
 	return reply, k.attachedBody, err
 }

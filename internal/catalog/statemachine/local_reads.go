@@ -23,7 +23,9 @@ func (s LocalReader) CountTombstones(slots clustermap.SlotRange) int64 {
 // ScanRecords visits the locally applied records and tombstones of slots in key
 // order, starting after the key after (nil for all), until visit returns false.
 // The arguments of visit are valid only during the call.
-func (s LocalReader) ScanRecords(slots clustermap.SlotRange, after record.Key, visit func(record.Key, record.Value) bool) error {
+func (s LocalReader) ScanRecords(
+	slots clustermap.SlotRange, after record.Key, visit func(record.Key, record.Value) bool,
+) error {
 	lower, upper := []byte{byte(record.GetPartition(slots.First))}, []byte{byte(record.GetPartition(slots.Last)) + 1}
 	if bytes.Compare(after, upper) >= 0 {
 		return nil
@@ -52,7 +54,9 @@ func (s LocalReader) VisitRecords(keys []record.Key, visit func(record.Key, reco
 // ScanPrefix visits the records and tombstones that this replica stores under prefix, after
 // the key after (nil for all), until visit returns false. IsAtRest means that no other set
 // holds records of the object key. The arguments of visit are valid only during the call.
-func (s LocalReader) ScanPrefix(prefix []byte, after record.Key, visit func(key record.Key, value record.Value, isAtRest bool) bool) error {
+func (s LocalReader) ScanPrefix(
+	prefix []byte, after record.Key, visit func(key record.Key, value record.Value, isAtRest bool) bool,
+) error {
 	lower, upper := prefix, record.GetPrefixEnd(prefix)
 	if after != nil {
 		lower = record.GetSuccessor(after)

@@ -29,7 +29,8 @@ func (k *keyContext) mergeRecord(key record.Key, stored record.Value, copies []s
 			value, merged.bodySet = entry.value, entry.set
 		case err != nil:
 			return nil, fmt.Errorf("key %q: %w", k.Key, err)
-		case !merged.value.HasLocation() || !merged.value.IsIntact() || merged.value.IsPlaceholder() && !value.IsPlaceholder():
+		case !merged.value.HasLocation() || !merged.value.IsIntact() ||
+			merged.value.IsPlaceholder() && !value.IsPlaceholder():
 			merged.bodySet = entry.set
 		}
 		merged.value = value
@@ -47,7 +48,7 @@ func (k *keyContext) mergeRecord(key record.Key, stored record.Value, copies []s
 func (k *keyContext) getRecord(key record.Key) (*mergedRecord, error) {
 	var copies []sourceEntry
 	if k.mayBeOnSource(key.Sequence()) {
-		page, upper := k.evidence.findPage(key), record.GetSuccessor(key)
+		page, upper := k.sourceRecords.findPage(key), record.GetSuccessor(key)
 		if page == nil {
 			return nil, &MissingSourceError{lower: key, upper: upper, limit: 1}
 		}
@@ -64,7 +65,7 @@ func (k *keyContext) scanRecords(lower, upper []byte, expectedCount int, visit f
 		return k.scanOwnRecords(lower, upper, visit)
 	}
 	for proceed := true; proceed && bytes.Compare(lower, upper) < 0; {
-		page := k.evidence.findPage(lower)
+		page := k.sourceRecords.findPage(lower)
 		if page == nil {
 			return &MissingSourceError{lower: lower, upper: upper, limit: expectedCount}
 		}
@@ -74,7 +75,8 @@ func (k *keyContext) scanRecords(lower, upper []byte, expectedCount int, visit f
 		}
 		k.skippedCount += page.skippedCount
 		var err error
-		if proceed, err = k.mergeRange(lower, end, page.entries[page.findEntry(lower):page.findEntry(end)], visit); err != nil {
+		if proceed, err = k.mergeRange(lower, end, page.entries[page.findEntry(lower):page.findEntry(end)],
+			visit); err != nil {
 			return err
 		}
 		lower = end
@@ -89,7 +91,9 @@ func (k *keyContext) scanOwnRecords(lower, upper []byte, visit func(*mergedRecor
 }
 
 // mergeRange merges the owner's records in [lower, upper) with entries.
-func (k *keyContext) mergeRange(lower, upper []byte, entries []sourceEntry, visit func(*mergedRecord) bool) (proceed bool, err error) {
+func (k *keyContext) mergeRange(
+	lower, upper []byte, entries []sourceEntry, visit func(*mergedRecord) bool,
+) (proceed bool, err error) {
 	iterator := k.reader.openIterator(lower, upper)
 	defer k.reader.closeIterator(iterator)
 	defer func() { k.skippedCount += countSkippedKeys(iterator) }()
@@ -98,7 +102,8 @@ func (k *keyContext) mergeRange(lower, upper []byte, entries []sourceEntry, visi
 		var stored record.Value
 		isStored := valid && (len(entries) == 0 || bytes.Compare(iterator.Key(), entries[0].key) <= 0)
 		if isStored {
-			key, stored = bytes.Clone(iterator.Key()), k.reader.parseStored(iterator.Key(), bytes.Clone(iterator.Value()))
+			key, stored = bytes.Clone(iterator.Key()), k.reader.parseStored(iterator.Key(),
+				bytes.Clone(iterator.Value()))
 		} else {
 			key = entries[0].key
 		}
@@ -114,7 +119,8 @@ func (k *keyContext) mergeRange(lower, upper []byte, entries []sourceEntry, visi
 			k.skippedCount++
 			k.lastDeleted = key.Sequence()
 		}
-		if entries = entries[copyCount:]; isStored {
+		entries = entries[copyCount:]
+		if isStored {
 			valid = iterator.Next()
 		}
 	}
@@ -125,7 +131,8 @@ func (k *keyContext) mergeRange(lower, upper []byte, entries []sourceEntry, visi
 func (k *keyContext) findNewestVersion(lower []byte) (newest *mergedRecord, err error) {
 	prefix := k.getVersionPrefix()
 	for _, g := range k.gaps {
-		if newest, err = k.findFirstVersion(lower, record.AppendKeySequence(prefix, g.top)); newest != nil || err != nil {
+		newest, err = k.findFirstVersion(lower, record.AppendKeySequence(prefix, g.top))
+		if newest != nil || err != nil {
 			return newest, err
 		}
 		if floor := record.AppendKeySequence(prefix, g.floor); bytes.Compare(floor, lower) > 0 {
@@ -141,7 +148,8 @@ func (k *keyContext) findFirstVersion(lower, upper []byte) (first *mergedRecord,
 	visit := func(version *mergedRecord) bool { first = version; return false }
 	ownEnd := upper
 	if len(k.slotState.Sources) > 0 {
-		if epochEnd := k.encodeKey(record.KindVersion, record.Sequence{Epoch: k.slotState.Epoch}); bytes.Compare(epochEnd, upper) < 0 {
+		if epochEnd := k.encodeKey(record.KindVersion,
+			record.Sequence{Epoch: k.slotState.Epoch}); bytes.Compare(epochEnd, upper) < 0 {
 			ownEnd = epochEnd
 		}
 	}
@@ -174,11 +182,11 @@ func (k *keyContext) findLatestVersion() (*mergedRecord, error) {
 func (k *keyContext) findNullVersion() (*mergedRecord, error) {
 	sequence := k.reader.getNullSequence(k.getVersionPrefix())
 	if k.mayBeOnSource(sequence) {
-		if !k.evidence.hasReadNull {
+		if !k.sourceRecords.hasReadNull {
 			return nil, &MissingSourceError{lower: k.getVersionPrefix(), limit: 1, isNullLookup: true}
 		}
-		if k.evidence.nullSequence.Compare(sequence) > 0 {
-			sequence = k.evidence.nullSequence
+		if k.sourceRecords.nullSequence.Compare(sequence) > 0 {
+			sequence = k.sourceRecords.nullSequence
 		}
 	}
 	if sequence.IsZero() {

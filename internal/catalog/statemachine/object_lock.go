@@ -31,7 +31,9 @@ func (k *keyContext) checkDeletable(mutable *record.Mutable, bypassGovernance bo
 
 // checkRetentionChange allows an active retention period only to be extended in the
 // same mode, unless its mode is governance and the request bypasses it.
-func (k *keyContext) checkRetentionChange(mutable *record.Mutable, next catalog.Retention, bypassGovernance bool) error {
+func (k *keyContext) checkRetentionChange(
+	mutable *record.Mutable, next catalog.Retention, bypassGovernance bool,
+) error {
 	switch {
 	case mutable.RetentionMode == clustermap.RetentionNone,
 		mutable.RetainUntil <= k.now/int64(time.Millisecond),
@@ -39,5 +41,6 @@ func (k *keyContext) checkRetentionChange(mutable *record.Mutable, next catalog.
 		mutable.RetentionMode == clustermap.RetentionGovernance && bypassGovernance:
 		return nil
 	}
-	return fmt.Errorf("%w: it is retained until %s", catalog.ErrObjectLocked, time.UnixMilli(mutable.RetainUntil).UTC().Format(time.RFC3339))
+	return fmt.Errorf("%w: it is retained until %s", catalog.ErrObjectLocked,
+		time.UnixMilli(mutable.RetainUntil).UTC().Format(time.RFC3339))
 }

@@ -6,7 +6,8 @@ func getObjectsOperation(op catalog.Opcode) operation {
 	switch op {
 	case catalog.OpList:
 		return operation{query: serveList}
-	case catalog.OpListSealed: // needs no barrier, because sealed records are only removed, and the page names its seal epochs
+	// Needs no barrier, because sealed records are only removed, and the page names its seal epochs.
+	case catalog.OpListSealed:
 		return operation{leaderQuery: serveList}
 	case catalog.OpReadRecords:
 		return operation{keyRead: evaluateReadRecords, ignoresBucket: true}

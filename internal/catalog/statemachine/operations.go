@@ -158,7 +158,9 @@ func getCoreOperation(op catalog.Opcode) operation {
 }
 
 // newJSONCommand adapts an infrequent command whose payload and result are JSON.
-func newJSONCommand[Request, Reply any](apply func(*applyContext, Request) (Reply, error)) *entryHandler[*applyContext] {
+func newJSONCommand[Request, Reply any](
+	apply func(*applyContext, Request) (Reply, error),
+) *entryHandler[*applyContext] {
 	decode := func(payload []byte) (request Request, err error) {
 		err = codec.DecodeJSON(payload, &request)
 		return request, err

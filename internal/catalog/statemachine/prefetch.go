@@ -23,14 +23,16 @@ type prefetch struct {
 }
 
 func (p *prefetch) appendTo(dst []byte) []byte {
-	if dst = codec.AppendBytes(dst, p.pairs); len(p.pairs) == 0 {
+	dst = codec.AppendBytes(dst, p.pairs)
+	if len(p.pairs) == 0 {
 		return dst
 	}
 	return codec.AppendUvarint(dst, p.position)
 }
 
 func readPrefetch(r *codec.Reader) (p prefetch) {
-	if p.pairs = r.Bytes(); len(p.pairs) > 0 {
+	p.pairs = r.Bytes()
+	if len(p.pairs) > 0 {
 		p.position = r.Uvarint()
 	}
 	for pairs := codec.NewReader(p.pairs); pairs.Len() > 0; {
@@ -81,6 +83,7 @@ func (t *writeTracker) recordRangeDelete(lower, upper []byte, position uint64) {
 }
 
 func (t *writeTracker) mayHaveWritten(key []byte, afterPosition uint64) bool {
-	return max(t.loadedPosition, t.byFirstByte[key[0]], t.byKeyHash[xxh3.Hash(key)%writeTrackerSlots]) > afterPosition ||
+	return max(t.loadedPosition, t.byFirstByte[key[0]],
+		t.byKeyHash[xxh3.Hash(key)%writeTrackerSlots]) > afterPosition ||
 		t.removals.mayHaveRemoved(afterPosition, key, record.GetSuccessor(key))
 }

@@ -13,13 +13,15 @@ func applyPurgeTombstones(a *applyContext, slots clustermap.SlotRange) (hasMore 
 	if state := a.state.Slots.GetState(slots.First); !state.IsAtRest() || !state.Slots.Contains(slots.Last) {
 		return false, nil
 	}
-	lower, upper := encodeTombstoneIndexKey(slots.First, nil), record.GetPrefixEnd(encodeTombstoneIndexKey(slots.Last, nil))
+	lower, upper := encodeTombstoneIndexKey(slots.First,
+		nil), record.GetPrefixEnd(encodeTombstoneIndexKey(slots.Last, nil))
 	purgedCount := 0
 	a.scan(lower, upper, func(indexKey, _ []byte) bool {
 		slot, key := decodeTombstoneIndexKey(indexKey)
 		a.countRecord(key, record.NewTombstone(slot), -1)
 		a.delete(key)
-		if purgedCount++; purgedCount == purgeBatchSize {
+		purgedCount++
+		if purgedCount == purgeBatchSize {
 			hasMore, upper = true, record.GetSuccessor(indexKey)
 		}
 		return !hasMore

@@ -39,7 +39,8 @@ func (s *Store) openView() (*reader, error) {
 	}
 	view := &reader{store: s}
 	for {
-		if view.state = s.state.Load(); view.state.committed != nil {
+		view.state = s.state.Load()
+		if view.state.committed != nil {
 			<-view.state.committed
 			continue
 		}

@@ -84,7 +84,8 @@ func (s *Store) ResolveRequest(id catalog.RequestID) ([]byte, error) {
 	}
 	// The published position can trail a pruning by one batch; the margin covers that.
 	if !isApplied && !id.IsValidAt(s.position.Load(), requestWindow-requestPruneInterval) {
-		return nil, fmt.Errorf("%w: set %d no longer remembers requests sent at position %d", catalog.ErrOutcomeUnknown, s.set, id.Position)
+		return nil, fmt.Errorf("%w: set %d no longer remembers requests sent at position %d",
+			catalog.ErrOutcomeUnknown, s.set, id.Position)
 	}
 	return append(codec.AppendBool(nil, isApplied), reply...), nil
 }
@@ -132,15 +133,16 @@ func (i *resultIndex) loadJournal(view *reader, first, end uint64) {
 	if first >= end {
 		return
 	}
-	view.scan(encodeNumberedKey(prefixRequestJournal, first), encodeNumberedKey(prefixRequestJournal, end), func(_, value []byte) bool {
-		fields := codec.NewReader(bytes.Clone(value))
-		for fields.Len() > 0 {
-			nonce := fields.Uint64()
-			i.replies[nonce] = fields.Bytes()
-		}
-		view.check(fields.Err())
-		return true
-	})
+	view.scan(encodeNumberedKey(prefixRequestJournal, first), encodeNumberedKey(prefixRequestJournal, end),
+		func(_, value []byte) bool {
+			fields := codec.NewReader(bytes.Clone(value))
+			for fields.Len() > 0 {
+				nonce := fields.Uint64()
+				i.replies[nonce] = fields.Bytes()
+			}
+			view.check(fields.Err())
+			return true
+		})
 }
 
 // ClearResultIndex frees the memory that resolving requests has used.

@@ -31,7 +31,8 @@ func (s *Store) VerifyTables(ctx context.Context) error {
 	}
 	for _, table := range slices.Concat(levels...) {
 		start := time.Now()
-		if err := s.verifyTable(ctx, s.options.FS.PathJoin(s.directory, table.BackingSSTNum.String()+".sst")); err != nil {
+		if err := s.verifyTable(ctx,
+			s.options.FS.PathJoin(s.directory, table.BackingSSTNum.String()+".sst")); err != nil {
 			return classifyOpenError(err)
 		}
 		if err := wait.Sleep(ctx, ScrubPauseFactor*time.Since(start)); err != nil {

@@ -58,7 +58,8 @@ func (s *Store) verifyMetadataFile(name string, expected fileChecksum) error {
 		return err
 	}
 	actual := crc32.NewIEEE()
-	if _, err = io.Copy(actual, io.LimitReader(file, expected.length)); err == nil && actual.Sum32() != expected.crc {
+	_, err = io.Copy(actual, io.LimitReader(file, expected.length))
+	if err == nil && actual.Sum32() != expected.crc {
 		err = fmt.Errorf("%w: %s differs from the %d bytes that were written", drive.ErrCorrupt, name, expected.length)
 	}
 	return errors.Join(err, file.Close())

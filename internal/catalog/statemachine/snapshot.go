@@ -69,7 +69,8 @@ func (s snapshot) WriteTo(stream io.Writer) (written int64, err error) {
 		binary.BigEndian.PutUint32(chunk[1:], uint32(len(pairs)))
 		binary.BigEndian.PutUint64(chunk[5:], xxh3.Hash(pairs))
 		count, err := stream.Write(chunk)
-		if written += int64(count); err != nil || len(pairs) == 0 {
+		written += int64(count)
+		if err != nil || len(pairs) == 0 {
 			return written, err
 		}
 	}
@@ -174,7 +175,8 @@ func (w *tableWriter) startTable() error {
 
 func (w *tableWriter) finishTable() error {
 	table := w.table
-	if w.table = nil; table == nil {
+	w.table = nil
+	if table == nil {
 		return nil
 	}
 	return table.Close()

@@ -16,11 +16,11 @@ const (
 	maxSourcePageBytes   = 1 << 20
 )
 
-// evidence is what an owner's leader has read from the sources of one key. A write
+// sourceRecords is what an owner's leader has read from the sources of one key. A write
 // carries it in its proposal. It is valid while the slot's epoch and sources are
 // unchanged: sources are immutable except for removals, and a record is removed
 // only after the owner holds its equivalent or its tombstone.
-type evidence struct {
+type sourceRecords struct {
 	epoch       clustermap.Epoch
 	sourceCount int // identifies the source list, which only shrinks within an epoch
 	pages       []sourcePage
@@ -55,12 +55,12 @@ type MissingSourceError struct {
 
 func (*MissingSourceError) Error() string { return "the slot's sources must be read" }
 
-func (e *evidence) isValidFor(slot *catalog.SlotState) bool {
+func (e *sourceRecords) isValidFor(slot *catalog.SlotState) bool {
 	return e.epoch == slot.Epoch && e.sourceCount == len(slot.Sources)
 }
 
 // findPage returns the page that covers key, or nil.
-func (e *evidence) findPage(key []byte) *sourcePage {
+func (e *sourceRecords) findPage(key []byte) *sourcePage {
 	for i := range e.pages {
 		if page := &e.pages[i]; bytes.Compare(page.lower, key) <= 0 && bytes.Compare(key, page.upper) < 0 {
 			return page
@@ -69,10 +69,11 @@ func (e *evidence) findPage(key []byte) *sourcePage {
 	return nil
 }
 
-// AppendTo encodes the evidence for a proposal, without locations and without the
+// appendTo encodes e for a proposal, without locations and without the
 // versions in gaps.
-func (e *evidence) appendTo(dst []byte) []byte {
-	if dst = codec.AppendUvarint(e.prefetch.appendTo(dst), e.sourceCount); e.sourceCount == 0 {
+func (e *sourceRecords) appendTo(dst []byte) []byte {
+	dst = codec.AppendUvarint(e.prefetch.appendTo(dst), e.sourceCount)
+	if e.sourceCount == 0 {
 		return dst
 	}
 	dst = codec.AppendUvarint(dst, e.epoch)
@@ -86,7 +87,8 @@ func (e *evidence) appendTo(dst []byte) []byte {
 		var entries []byte
 		for _, entry := range page.entries {
 			if entry.key.Kind() != record.KindVersion || !e.gaps.contains(entry.key.Sequence()) {
-				entries = codec.AppendBytes(codec.AppendBytes(entries, entry.key), entry.value.WithoutLocation().Bytes())
+				entries = codec.AppendBytes(codec.AppendBytes(entries, entry.key),
+					entry.value.WithoutLocation().Bytes())
 			}
 		}
 		dst = appendSourcePage(dst, page.lower, page.upper, 0, entries)
@@ -94,8 +96,9 @@ func (e *evidence) appendTo(dst []byte) []byte {
 	return dst
 }
 
-func readEvidence(r *codec.Reader) (e evidence) {
-	if e.prefetch, e.sourceCount = readPrefetch(r), int(r.Size()); e.sourceCount == 0 {
+func readSourceRecords(r *codec.Reader) (e sourceRecords) {
+	e.prefetch, e.sourceCount = readPrefetch(r), int(r.Size())
+	if e.sourceCount == 0 {
 		return e
 	}
 	e.epoch, e.hasReadNull, e.nullSequence = clustermap.Epoch(r.Uvarint()), r.Bool(), record.ReadSequence(r)
@@ -109,7 +112,8 @@ func readEvidence(r *codec.Reader) (e evidence) {
 }
 
 func appendSourcePage(dst, lower, upper []byte, skippedCount int, entries []byte) []byte {
-	return codec.AppendBytes(codec.AppendUvarint(codec.AppendBytes(codec.AppendBytes(dst, lower), upper), skippedCount), entries)
+	return codec.AppendBytes(codec.AppendUvarint(codec.AppendBytes(codec.AppendBytes(dst, lower), upper),
+		skippedCount), entries)
 }
 
 func readSourcePage(r *codec.Reader, set clustermap.SetID) sourcePage {
@@ -129,14 +133,15 @@ func readSourcePage(r *codec.Reader, set clustermap.SetID) sourcePage {
 	return page
 }
 
-// FetchEvidence reads what is missing from every source of a slot and keeps it for later evaluations.
+// FetchSourceRecords reads what is missing from every source of a slot and keeps it for later evaluations.
 // read appends a safe position to query and sends it to a replica of source. It returns SourceReply.Page.
-func (q *KeyOperation) FetchEvidence(
-	state *catalog.SlotState, missing *MissingSourceError, read func(source clustermap.SetID, query []byte) ([]byte, error),
+func (q *KeyOperation) FetchSourceRecords(
+	state *catalog.SlotState, missing *MissingSourceError,
+	read func(source clustermap.SetID, query []byte) ([]byte, error),
 ) error {
-	e, slot := &q.evidence, q.Header.Slot
+	e, slot := &q.sourceRecords, q.Header.Slot
 	if !e.isValidFor(state) {
-		*e = evidence{epoch: state.Epoch, sourceCount: len(state.Sources)}
+		*e = sourceRecords{epoch: state.Epoch, sourceCount: len(state.Sources)}
 	}
 	// Pages grow geometrically, so a long scan takes few round trips.
 	limit := min(max(1, missing.limit)<<min(2*len(e.pages), 16), maxSourcePageRecords)
@@ -150,7 +155,8 @@ func (q *KeyOperation) FetchEvidence(
 			return fmt.Errorf("read source set %d: %w", source.Set, err)
 		}
 		r := codec.NewReader(reply)
-		if pages[i] = readSourcePage(r, source.Set); r.Finish() != nil {
+		pages[i] = readSourcePage(r, source.Set)
+		if r.Finish() != nil {
 			return r.Err()
 		}
 	}
@@ -162,7 +168,7 @@ func (q *KeyOperation) FetchEvidence(
 	return nil
 }
 
-func (e *evidence) addNullPages(pages []sourcePage) {
+func (e *sourceRecords) addNullPages(pages []sourcePage) {
 	e.hasReadNull = true
 	for _, page := range pages {
 		if len(page.entries) > 0 && page.entries[0].key.Sequence().Compare(e.nullSequence) > 0 {
@@ -192,7 +198,9 @@ func combinePages(pages []sourcePage) sourcePage {
 
 // findEntry returns the index of the first entry at or above key.
 func (p *sourcePage) findEntry(key []byte) int {
-	index, _ := slices.BinarySearchFunc(p.entries, key, func(e sourceEntry, key []byte) int { return bytes.Compare(e.key, key) })
+	index, _ := slices.BinarySearchFunc(p.entries, key, func(e sourceEntry, key []byte) int {
+		return bytes.Compare(e.key, key)
+	})
 	return index
 }
 
@@ -229,8 +237,10 @@ func (r *reader) encodeSourcePage(lower, upper []byte, limit int) []byte {
 	defer r.closeIterator(iterator)
 	var entries []byte
 	for valid := iterator.SeekPrefixGE(lower); valid; valid = iterator.Next() {
-		entries = codec.AppendBytes(codec.AppendBytes(entries, iterator.Key()), r.parseStored(iterator.Key(), iterator.Value()).Bytes())
-		if limit--; limit <= 0 || len(entries) >= maxSourcePageBytes {
+		entries = codec.AppendBytes(codec.AppendBytes(entries, iterator.Key()),
+			r.parseStored(iterator.Key(), iterator.Value()).Bytes())
+		limit--
+		if limit <= 0 || len(entries) >= maxSourcePageBytes {
 			upper = record.GetSuccessor(iterator.Key())
 			break
 		}

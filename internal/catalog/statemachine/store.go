@@ -87,7 +87,8 @@ func decodeProgress(data []byte) (progress, error) {
 		return progress{formatVersion: clustermap.BaseFormatVersion, nextExtent: 1}, nil
 	}
 	r := codec.NewReader(data)
-	version := max(readFormatVersion(r, "catalog database", clustermap.NewestFormatVersion), clustermap.BaseFormatVersion)
+	version := max(readFormatVersion(r, "catalog database", clustermap.NewestFormatVersion),
+		clustermap.BaseFormatVersion)
 	p := progress{version, r.Uvarint(), r.Uvarint(), r.Varint(), record.ExtentID(r.Uvarint()), r.Size()}
 	return p, r.Finish()
 }
@@ -121,7 +122,8 @@ func Open(set clustermap.SetID, fs vfs.FS, directory string, resources Resources
 	}
 	var err error
 	if s.db, err = pebble.Open(directory, s.options); err != nil {
-		return nil, fmt.Errorf("open the catalog of set %d: %w", set, cmp.Or(context.Cause(s.health), classifyOpenError(err)))
+		return nil, fmt.Errorf("open the catalog of set %d: %w", set,
+			cmp.Or(context.Cause(s.health), classifyOpenError(err)))
 	}
 	if err := errors.Join(s.load(), context.Cause(s.health)); err != nil {
 		return nil, errors.Join(fmt.Errorf("load the catalog of set %d: %w", set, err), s.db.Close())
@@ -258,7 +260,8 @@ func (s *Store) GetAppliedIndex() uint64 { return s.appliedIndex.Load() }
 // Flush implements replica.StateMachine. If Pebble has flushed by itself since the last
 // call, it reports that progress, which usually spares the log a forced flush.
 func (s *Store) Flush() (index uint64, err error) {
-	if index, err = s.getDurableIndex(); err == nil && index <= s.reportedIndex.Load() {
+	index, err = s.getDurableIndex()
+	if err == nil && index <= s.reportedIndex.Load() {
 		index, err = s.flushMemTables()
 	}
 	s.reportedIndex.Store(index)
@@ -311,5 +314,6 @@ type Statistics struct {
 func (s *Store) GetStatistics() Statistics {
 	metrics := s.db.Metrics()
 	total := metrics.Total()
-	return Statistics{total.TablesSize, int64(total.TableBytesFlushed + total.TableBytesCompacted), int64(metrics.ReadAmp()), metrics.BlockCache.Misses}
+	return Statistics{total.TablesSize, int64(total.TableBytesFlushed + total.TableBytesCompacted),
+		int64(metrics.ReadAmp()), metrics.BlockCache.Misses}
 }

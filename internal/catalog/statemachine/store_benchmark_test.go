@@ -24,13 +24,19 @@ func getBenchmarkKey(index int) string {
 func (s *testStore) encodeBenchmarkPuts(firstIndex int) []replica.Command {
 	commands := make([]replica.Command, benchmarkBatchSize)
 	for i := range commands {
-		version := record.Record{Immutable: record.Immutable{Size: 1024, BodyCRC: rand.Uint64(), Headers: []clustermap.Pair{{Name: "content-type", Value: "video/mp4"}}}}
+		version := record.Record{
+			Immutable: record.Immutable{
+				Size: 1024, BodyCRC: rand.Uint64(),
+				Headers: []clustermap.Pair{{Name: "content-type", Value: "video/mp4"}},
+			},
+		}
 		for j := range version.MD5 {
 			version.MD5[j] = byte(rand.Uint32())
 		}
 		header := s.newHeader(getBenchmarkKey(firstIndex+i), version.AppendValue(new(catalog.Conditions).AppendTo(nil)))
 		header.ID.Position = uint64(firstIndex)
-		commands[i].Data = appendKeyWrite(nil, catalog.OpPutVersion, int64(firstIndex), header, record.Location{{Extent: 1, Offset: int64(firstIndex+i) << 10, Length: 1024}}, &evidence{})
+		commands[i].Data = appendKeyWrite(nil, catalog.OpPutVersion, int64(firstIndex), header,
+			record.Location{{Extent: 1, Offset: int64(firstIndex+i) << 10, Length: 1024}}, &sourceRecords{})
 	}
 	return commands
 }
@@ -62,7 +68,7 @@ func BenchmarkGetLatest(b *testing.B) {
 		header := s.newHeader(getBenchmarkKey(rand.IntN(keyCount)), payload)
 		k := keyContext{Target: header.Target, slot: header.Slot}
 		if err := s.readView(func(view *reader) (err error) {
-			if err = k.bind(view, header, operation{}, 1, &evidence{}); err == nil {
+			if err = k.bind(view, header, operation{}, 1, &sourceRecords{}); err == nil {
 				_, err = evaluateGet(&k, payload)
 			}
 			return err

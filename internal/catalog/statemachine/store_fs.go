@@ -21,7 +21,8 @@ import (
 // manifest that has lost its tail and so names deleted tables.
 func classifyOpenError(err error) error {
 	_, isSystemError := errors.AsType[syscall.Errno](err)
-	if isSystemError && !errors.Is(err, fs.ErrNotExist) || errors.Is(err, drive.ErrFailed) || strings.Contains(err.Error(), "format major version") {
+	if isSystemError && !errors.Is(err, fs.ErrNotExist) || errors.Is(err, drive.ErrFailed) ||
+		strings.Contains(err.Error(), "format major version") {
 		return err
 	}
 	return fmt.Errorf("%w: %w", drive.ErrCorrupt, err)
@@ -160,7 +161,9 @@ type failStopScheduler struct {
 // newFailStopScheduler wraps the only scheduler that Pebble exports. It grants
 // whenever a compaction ends, without the default's additional 100 ms ticker.
 func newFailStopScheduler(s *Store) *failStopScheduler {
-	return &failStopScheduler{CompactionScheduler: pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest(), store: s}
+	return &failStopScheduler{
+		CompactionScheduler: pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest(), store: s,
+	}
 }
 
 func (s *failStopScheduler) Register(goroutinesPerCompaction int, db pebble.DBForCompaction) {

@@ -50,7 +50,9 @@ func newOwnerStore(t testing.TB, sources ...clustermap.Source) *testStore {
 	s := openTestStore(t, drivetest.NewFS())
 	buckets := map[clustermap.BucketID]catalog.BucketSettings{1: {Versioning: clustermap.VersioningEnabled}}
 	require.NoError(t, s.applyJSON(catalog.OpApplySettings, catalog.SetSettings{Revision: 1, Buckets: buckets}).err)
-	require.NoError(t, s.applyJSON(catalog.OpAcquire, catalog.AcquireCommand{Epoch: 2, Handoffs: []catalog.Handoff{{Slots: catalog.GetAllSlots(), Sources: sources}}}).err)
+	require.NoError(t, s.applyJSON(catalog.OpAcquire, catalog.AcquireCommand{
+		Epoch: 2, Handoffs: []catalog.Handoff{{Slots: catalog.GetAllSlots(), Sources: sources}},
+	}).err)
 	return s
 }
 
@@ -78,12 +80,16 @@ func (s *testStore) applyJSON(op catalog.Opcode, request any) commandResult {
 
 func (s *testStore) newHeader(key string, payload []byte) *catalog.KeyHeader {
 	slot := (&clustermap.Map{}).HashSlot(1, key)
-	return &catalog.KeyHeader{Target: catalog.Target{Bucket: 1, Key: key}, Slot: slot, ID: catalog.RequestID{Nonce: rand.Uint64(), Position: s.position.Load()}, Payload: payload}
+	return &catalog.KeyHeader{
+		Target: catalog.Target{Bucket: 1, Key: key}, Slot: slot,
+		ID: catalog.RequestID{Nonce: rand.Uint64(), Position: s.position.Load()}, Payload: payload,
+	}
 }
 
 func (s *testStore) encodePut(key string, location ...record.Range) []byte {
 	version := record.Record{Immutable: record.Immutable{Size: record.Location(location).Size()}}
-	return appendKeyWrite(nil, catalog.OpPutVersion, 1, s.newHeader(key, version.AppendValue(new(catalog.Conditions).AppendTo(nil))), location, &evidence{})
+	return appendKeyWrite(nil, catalog.OpPutVersion, 1,
+		s.newHeader(key, version.AppendValue(new(catalog.Conditions).AppendTo(nil))), location, &sourceRecords{})
 }
 
 func encodeDeletePayload(selector catalog.Selector) []byte {
@@ -92,7 +98,8 @@ func encodeDeletePayload(selector catalog.Selector) []byte {
 
 func (s *testStore) encodeDelete(key string, position uint64) []byte {
 	selector := catalog.Selector{Sequence: record.Sequence{Epoch: 2, Position: position}}
-	return appendKeyWrite(nil, catalog.OpDeleteVersion, 1, s.newHeader(key, encodeDeletePayload(selector)), nil, &evidence{})
+	return appendKeyWrite(nil, catalog.OpDeleteVersion, 1, s.newHeader(key, encodeDeletePayload(selector)), nil,
+		&sourceRecords{})
 }
 
 func (s *testStore) restart() *testStore {
@@ -105,19 +112,23 @@ func (s *testStore) restart() *testStore {
 func (s *testStore) requireCountersMatchRecords() (recordCount int) {
 	expected, actual := map[clustermap.Slot]catalog.SlotCounters{}, map[clustermap.Slot]catalog.SlotCounters{}
 	liveBytes := map[record.ExtentID]int64{}
-	require.NoError(s.t, s.GetLocalReader().ScanRecords(catalog.GetAllSlots(), nil, func(key record.Key, value record.Value) bool {
-		sum := expected[value.Slot()]
-		if sum.AddCounters(catalog.SlotCounters{Tally: value.Tally(key.Kind()), Records: 1}); value.IsTombstone() {
-			sum.Tombstones++
-		}
-		expected[value.Slot()] = sum
-		for _, span := range value.Location() {
-			liveBytes[span.Extent] += span.Length
-		}
-		recordCount++
-		return true
-	}))
-	s.counters.visitSlots(catalog.GetAllSlots(), func(slot clustermap.Slot, value catalog.SlotCounters) { actual[slot] = value })
+	require.NoError(s.t, s.GetLocalReader().ScanRecords(catalog.GetAllSlots(), nil,
+		func(key record.Key, value record.Value) bool {
+			sum := expected[value.Slot()]
+			sum.AddCounters(catalog.SlotCounters{Tally: value.Tally(key.Kind()), Records: 1})
+			if value.IsTombstone() {
+				sum.Tombstones++
+			}
+			expected[value.Slot()] = sum
+			for _, span := range value.Location() {
+				liveBytes[span.Extent] += span.Length
+			}
+			recordCount++
+			return true
+		}))
+	s.counters.visitSlots(catalog.GetAllSlots(), func(slot clustermap.Slot, value catalog.SlotCounters) {
+		actual[slot] = value
+	})
 	require.Equal(s.t, expected, actual)
 	page, err := s.listExtents(catalog.ListExtentsQuery{Limit: 100})
 	require.NoError(s.t, err)
@@ -135,13 +146,17 @@ func TestCountersSurviveRestartsAndCheckpoints(t *testing.T) {
 		var puts, deletes [][]byte
 		for i := range int64(200) {
 			key := fmt.Sprint(round, "/", i)
-			puts = append(puts, s.encodePut(key, record.Range{Extent: record.ExtentID(1 + round%2), Offset: 1000*round + i, Length: 1}))
+			puts = append(puts, s.encodePut(key, record.Range{
+				Extent: record.ExtentID(1 + round%2), Offset: 1000*round + i, Length: 1,
+			}))
 			deletes = append(deletes, s.encodeDelete(key, s.position.Load()+uint64(i)+1))
 		}
-		if s.applyAll(puts...); round%3 == 1 {
+		s.applyAll(puts...)
+		if round%3 == 1 {
 			s.applier.journalBytes = counterJournalBytes
 		}
-		if s.applyAll(deletes[:50]...); round%2 == 0 {
+		s.applyAll(deletes[:50]...)
+		if round%2 == 0 {
 			s = s.restart()
 		}
 		require.EqualValues(t, 150*(round+1), s.requireCountersMatchRecords())
@@ -186,12 +201,17 @@ func TestExtentTableGuardsLocations(t *testing.T) {
 	identity := record.Identity{Slot: s.newHeader("key", nil).Slot, Kind: record.KindVersion, Bucket: 1, Key: "key"}
 	identity.Sequence = record.Sequence{Epoch: 2, Position: s.position.Load()}
 
-	require.ErrorIs(t, s.applyJSON(catalog.OpCloseExtent, catalog.CloseExtentCommand{ID: 1, Length: 9}).err, catalog.ErrInvalidRequest)
-	require.NoError(t, s.applyJSON(catalog.OpCloseExtent, catalog.CloseExtentCommand{ID: 1, Length: extent.CloseAtReferencedLength}).err)
-	require.ErrorIs(t, s.applyAll(s.encodePut("late", record.Range{Extent: 1, Offset: 10, Length: 1}))[0].err, catalog.ErrInvalidLocation)
+	require.ErrorIs(t, s.applyJSON(catalog.OpCloseExtent, catalog.CloseExtentCommand{ID: 1, Length: 9}).err,
+		catalog.ErrInvalidRequest)
+	require.NoError(t, s.applyJSON(catalog.OpCloseExtent, catalog.CloseExtentCommand{
+		ID: 1, Length: extent.CloseAtReferencedLength,
+	}).err)
+	require.ErrorIs(t, s.applyAll(s.encodePut("late", record.Range{Extent: 1, Offset: 10, Length: 1}))[0].err,
+		catalog.ErrInvalidLocation)
 	require.JSONEq(t, "null", string(s.applyJSON(catalog.OpDropExtents, []int{1, 2, 3}).reply))
 
-	relocation := record.AppendLocation(record.AppendLocation(codec.AppendBytes(nil, identity.AppendKey(nil)), record.Location{first}), record.Location{second})
+	relocation := record.AppendLocation(record.AppendLocation(codec.AppendBytes(nil, identity.AppendKey(nil)),
+		record.Location{first}), record.Location{second})
 	require.Equal(t, []byte{1, 0}, s.applyPayload(catalog.OpRelocate, bytes.Repeat(relocation, 2)).reply)
 	require.JSONEq(t, "[1]", string(s.applyJSON(catalog.OpDropExtents, []int{1, 2, 3}).reply))
 	s = s.restart()
@@ -204,11 +224,13 @@ func TestExtentTableGuardsLocations(t *testing.T) {
 
 func TestCancelledRequestIsRejectedAfterRestart(t *testing.T) {
 	s := newOwnerStore(t)
-	applied, delayed := s.newHeader("key", encodeDeletePayload(catalog.Selector{})), s.newHeader("key", encodeDeletePayload(catalog.Selector{}))
-	expected := s.applyAll(appendKeyWrite(nil, catalog.OpDeleteVersion, 1, applied, nil, &evidence{}))[0].reply
+	applied, delayed := s.newHeader("key", encodeDeletePayload(catalog.Selector{})), s.newHeader("key",
+		encodeDeletePayload(catalog.Selector{}))
+	expected := s.applyAll(appendKeyWrite(nil, catalog.OpDeleteVersion, 1, applied, nil, &sourceRecords{}))[0].reply
 	s.applyPayload(catalog.OpCancelRequest, delayed.ID.AppendTo(nil))
 	s = s.restart()
-	require.ErrorIs(t, s.applyAll(appendKeyWrite(nil, catalog.OpDeleteVersion, 1, delayed, nil, &evidence{}))[0].err, catalog.ErrRequestExpired)
+	require.ErrorIs(t, s.applyAll(appendKeyWrite(nil, catalog.OpDeleteVersion, 1, delayed, nil,
+		&sourceRecords{}))[0].err, catalog.ErrRequestExpired)
 
 	reply, found, err := s.findResult(applied.ID)
 	require.NoError(t, err)
@@ -225,17 +247,29 @@ func TestTombstonesStayUntilSlotHasNoSources(t *testing.T) {
 	for i := range tombstoneCount {
 		old := record.Sequence{Epoch: 1, Position: 1}
 		header := s.newHeader(fmt.Sprint(i), encodeDeletePayload(catalog.Selector{Sequence: old}))
-		version := record.Record{Identity: record.Identity{Slot: header.Slot, Kind: record.KindVersion, Bucket: 1, Key: header.Key, Sequence: old}}
+		version := record.Record{
+			Identity: record.Identity{
+				Slot: header.Slot, Kind: record.KindVersion, Bucket: 1, Key: header.Key, Sequence: old,
+			},
+		}
 		key := version.AppendKey(nil)
-		page := sourcePage{lower: key, upper: record.GetSuccessor(key), entries: []sourceEntry{{2, key, version.Encode()}}}
-		stale := s.applyAll(appendKeyWrite(nil, catalog.OpDeleteVersion, 1, header, nil, &evidence{epoch: 1, sourceCount: 1, pages: []sourcePage{page}}))
+		page := sourcePage{
+			lower: key, upper: record.GetSuccessor(key), entries: []sourceEntry{{2, key, version.Encode()}},
+		}
+		stale := s.applyAll(appendKeyWrite(nil, catalog.OpDeleteVersion, 1, header, nil, &sourceRecords{
+			epoch: 1, sourceCount: 1, pages: []sourcePage{page},
+		}))
 		require.ErrorAs(t, stale[0].err, new(*MissingSourceError))
-		s.applyAll(appendKeyWrite(nil, catalog.OpDeleteVersion, 1, header, nil, &evidence{epoch: 2, sourceCount: 1, pages: []sourcePage{page}}))
+		s.applyAll(appendKeyWrite(nil, catalog.OpDeleteVersion, 1, header, nil, &sourceRecords{
+			epoch: 2, sourceCount: 1, pages: []sourcePage{page},
+		}))
 	}
 	s.applyJSON(catalog.OpPurgeTombstones, catalog.GetAllSlots())
 	require.Equal(t, tombstoneCount, s.requireCountersMatchRecords())
 
-	s.applyJSON(catalog.OpAcquire, catalog.AcquireCommand{Epoch: 3, Handoffs: []catalog.Handoff{{Slots: catalog.GetAllSlots()}}})
+	s.applyJSON(catalog.OpAcquire, catalog.AcquireCommand{
+		Epoch: 3, Handoffs: []catalog.Handoff{{Slots: catalog.GetAllSlots()}},
+	})
 	require.JSONEq(t, "true", string(s.applyJSON(catalog.OpPurgeTombstones, catalog.GetAllSlots()).reply))
 	require.JSONEq(t, "false", string(s.applyJSON(catalog.OpPurgeTombstones, catalog.GetAllSlots()).reply))
 	require.Zero(t, s.requireCountersMatchRecords())
@@ -254,7 +288,8 @@ func TestLatestVersionSearchSkipsBoundedNumberOfRecords(t *testing.T) {
 		header := s.newHeader("key", nil)
 		k := keyContext{Target: header.Target, slot: header.Slot, gaps: gaps}
 		require.NoError(t, s.readView(func(view *reader) error {
-			require.NoError(t, k.bind(view, header, getOperation(catalog.OpGetVersion), s.position.Load()+1, &evidence{}))
+			require.NoError(t, k.bind(view, header, getOperation(catalog.OpGetVersion), s.position.Load()+1,
+				&sourceRecords{}))
 			latest, err := k.findLatestVersion()
 			require.Equal(t, position-1, latest.key.Sequence().Position)
 			return err
@@ -278,15 +313,19 @@ func FuzzApplyKeyWrite(f *testing.F) {
 	s := newOwnerStore(f, clustermap.Source{Set: 2, SealEpoch: 2})
 	f.Add(byte(0), s.encodePut("key")[2:])
 	f.Add(byte(1), s.encodeDelete("key", 3)[2:])
-	carried := &evidence{epoch: 2, sourceCount: 1, hasReadNull: true, pages: []sourcePage{{lower: []byte{0}, upper: []byte{64}}}, gaps: gapList{{}}}
-	f.Add(byte(1), appendKeyWrite(nil, catalog.OpDeleteVersion, 1, s.newHeader("key", encodeDeletePayload(catalog.Selector{Null: true})), nil, carried)[2:])
+	carried := &sourceRecords{
+		epoch: 2, sourceCount: 1, hasReadNull: true, pages: []sourcePage{{lower: []byte{0}, upper: []byte{64}}},
+		gaps: gapList{{}},
+	}
+	f.Add(byte(1), appendKeyWrite(nil, catalog.OpDeleteVersion, 1,
+		s.newHeader("key", encodeDeletePayload(catalog.Selector{Null: true})), nil, carried)[2:])
 	f.Fuzz(func(t *testing.T, op byte, payload []byte) {
 		s := newOwnerStore(t, clustermap.Source{Set: 2, SealEpoch: 2})
 		data := append(EncodeCommandHeader(catalog.OpPutVersion+catalog.Opcode(op%3), 0), payload...)
 		// An entry stops the replica only if the leader would not have encoded it. A prefetched
 		// value is stored data, so a malformed one fails the store.
 		r := codec.NewReader(payload)
-		_, header, _, carried := r.Uint64(), catalog.ReadKeyHeader(r), record.ReadLocation(r), readEvidence(r)
+		_, header, _, carried := r.Uint64(), catalog.ReadKeyHeader(r), record.ReadLocation(r), readSourceRecords(r)
 		isValid := r.Finish() == nil && s.checkPayload(catalog.Opcode(data[1]), header.Payload) == nil
 		err := s.Apply([]replica.Command{{Data: data}}, s.GetAppliedIndex()+1)
 		if isValid && len(carried.prefetch.pairs) == 0 {
@@ -300,7 +339,7 @@ func TestPrefetchedRecordIsIgnoredAfterAWrite(t *testing.T) {
 	s.applyAll(s.encodePut("key"))
 	sequence := record.Sequence{Epoch: 2, Position: s.position.Load()}
 	header := s.newHeader("key", encodeDeletePayload(catalog.Selector{Sequence: sequence}))
-	carried := &evidence{prefetch: prefetch{position: s.position.Load()}}
+	carried := &sourceRecords{prefetch: prefetch{position: s.position.Load()}}
 	require.NoError(t, s.readView(func(view *reader) error {
 		view.prefetch = &carried.prefetch
 		view.get((&keyContext{Target: header.Target, slot: header.Slot}).encodeKey(record.KindVersion, sequence))
@@ -334,10 +373,11 @@ func TestReadErrorSurvivesALaterSeek(t *testing.T) {
 	s := newOwnerStore(t)
 	s.applyAll(s.encodePut("key"), s.encodePut("key"))
 	var keys []record.Key
-	require.NoError(t, s.GetLocalReader().ScanRecords(catalog.GetAllSlots(), nil, func(key record.Key, _ record.Value) bool {
-		keys = append(keys, bytes.Clone(key))
-		return true
-	}))
+	require.NoError(t, s.GetLocalReader().ScanRecords(catalog.GetAllSlots(), nil,
+		func(key record.Key, _ record.Value) bool {
+			keys = append(keys, bytes.Clone(key))
+			return true
+		}))
 	s = s.restart()
 	view, err := s.openView()
 	require.NoError(t, err)
@@ -356,13 +396,19 @@ func TestTierCountsFollowVersionsAndPendingDeletes(t *testing.T) {
 	s := newOwnerStore(t)
 	var puts [][]byte
 	for _, tier := range []string{"COLD", "WARM", "COLD"} {
-		version := record.Record{Mutable: record.Mutable{Tags: []clustermap.Pair{{Name: "name"}}, Remote: record.Remote{Tier: tier, Object: "object"}}}
-		puts = append(puts, appendKeyWrite(nil, catalog.OpPutVersion, 1, s.newHeader("key", version.AppendValue(new(catalog.Conditions).AppendTo(nil))), nil, &evidence{}))
+		version := record.Record{
+			Mutable: record.Mutable{
+				Tags: []clustermap.Pair{{Name: "name"}}, Remote: record.Remote{Tier: tier, Object: "object"},
+			},
+		}
+		puts = append(puts, appendKeyWrite(nil, catalog.OpPutVersion, 1,
+			s.newHeader("key", version.AppendValue(new(catalog.Conditions).AppendTo(nil))), nil, &sourceRecords{}))
 	}
 	s.applyAll(puts...)
 	s.applyAll(s.encodeDelete("key", s.position.Load()))
 	require.NoError(t, s.restart().readView(func(view *reader) error {
-		require.Equal(t, []int64{2, 1, 0}, []int64{view.getTierCount("COLD"), view.getTierCount("WARM"), view.getTierCount("OTHER")})
+		require.Equal(t, []int64{2, 1, 0},
+			[]int64{view.getTierCount("COLD"), view.getTierCount("WARM"), view.getTierCount("OTHER")})
 		return nil
 	}))
 }

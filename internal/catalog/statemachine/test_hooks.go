@@ -31,14 +31,15 @@ func (s TestHooks) FindFirstReadError() (first error) {
 
 // FlipRecordBits damages every record of this replica at offsets, as faulty memory would.
 func (s TestHooks) FlipRecordBits(offsets ...int) (err error) {
-	scanErr := s.store.GetLocalReader().ScanRecords(catalog.GetAllSlots(), nil, func(key record.Key, value record.Value) bool {
-		data := bytes.Clone(value.Bytes())
-		for _, offset := range offsets {
-			data[offset] ^= 1
-		}
-		err = s.store.db.Set(key, data, pebble.NoSync)
-		return err == nil
-	})
+	scanErr := s.store.GetLocalReader().ScanRecords(catalog.GetAllSlots(), nil,
+		func(key record.Key, value record.Value) bool {
+			data := bytes.Clone(value.Bytes())
+			for _, offset := range offsets {
+				data[offset] ^= 1
+			}
+			err = s.store.db.Set(key, data, pebble.NoSync)
+			return err == nil
+		})
 	return errors.Join(err, scanErr)
 }
 

@@ -47,7 +47,10 @@ func evaluateRequestRestore(k *keyContext, request restoreRequest) ([]byte, erro
 
 // insertRestoreTask queues the next step of a version's restore: the copy, or else its expiry.
 func (k *keyContext) insertRestoreTask(version *mergedRecord, mutable *record.Mutable) {
-	k.insertTask(&catalog.Task{Kind: record.KindRestore, Version: version.key.Sequence(), Remote: mutable.Remote, DueTime: getRestoreDueTime(mutable)})
+	k.insertTask(&catalog.Task{
+		Kind: record.KindRestore, Version: version.key.Sequence(), Remote: mutable.Remote,
+		DueTime: getRestoreDueTime(mutable),
+	})
 }
 
 func getRestoreDueTime(mutable *record.Mutable) int64 {

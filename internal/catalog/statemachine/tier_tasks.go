@@ -42,7 +42,10 @@ func decodeStoredTask(key record.Key, value record.Value) *catalog.Task {
 	if err != nil {
 		return nil
 	}
-	return &catalog.Task{Target: catalog.Target{Bucket: stored.Bucket, Key: stored.Key}, Kind: stored.Kind, Sequence: stored.Sequence, Version: stored.Origin, Remote: stored.Remote, DueTime: stored.ModTime}
+	return &catalog.Task{
+		Target: catalog.Target{Bucket: stored.Bucket, Key: stored.Key}, Kind: stored.Kind, Sequence: stored.Sequence,
+		Version: stored.Origin, Remote: stored.Remote, DueTime: stored.ModTime,
+	}
 }
 
 func decodeTask(payload []byte) (catalog.Task, error) {
@@ -56,7 +59,8 @@ func evaluateFinishTask(k *keyContext, task catalog.Task) ([]byte, error) {
 	if stored == nil {
 		return nil, err
 	}
-	if k.remove(stored); task.Kind == record.KindRestore {
+	k.remove(stored)
+	if task.Kind == record.KindRestore {
 		err = k.endRestore(&task)
 	}
 	return nil, err

@@ -85,7 +85,8 @@ func evaluateAbandonTransition(k *keyContext, request abandonment) ([]byte, erro
 		return nil, err
 	}
 	if stored != nil {
-		if k.remove(stored); repeatTime != 0 {
+		k.remove(stored)
+		if repeatTime != 0 {
 			k.insertTask(&catalog.Task{Kind: record.KindIntent, Remote: intent.Remote, DueTime: repeatTime})
 		}
 	}

@@ -16,7 +16,8 @@ import (
 const completedSearchDepth = 64
 
 func encodeCompleted(version *record.Record, result catalog.WriteResult) []byte {
-	return result.AppendTo(catalog.AppendChecksum(codec.AppendUvarint(codec.AppendString(nil, version.ETag()), version.Size), version.Checksum))
+	return result.AppendTo(catalog.AppendChecksum(codec.AppendUvarint(codec.AppendString(nil, version.ETag()),
+		version.Size), version.Checksum))
 }
 
 func evaluateCompleteUpload(k *keyContext, request *catalog.CompleteRequest) ([]byte, error) {
@@ -69,7 +70,8 @@ func (k *keyContext) takeParts(request *catalog.CompleteRequest) (parts []record
 		}
 	}
 	if len(parts) < len(request.Parts) {
-		return nil, false, fmt.Errorf("%w: part %d was not uploaded", catalog.ErrInvalidPart, request.Parts[len(parts)].Number)
+		return nil, false, fmt.Errorf("%w: part %d was not uploaded", catalog.ErrInvalidPart,
+			request.Parts[len(parts)].Number)
 	}
 	return parts, areLocal, checkListedParts(parts, request.Parts)
 }
@@ -83,7 +85,8 @@ func checkListedParts(parts []record.Record, listed []catalog.CompletedPart) err
 		if expected.ETag != string(part.MD5[:]) {
 			return fmt.Errorf("%w: part %d has ETag %s", catalog.ErrInvalidPart, part.PartNumber, part.ETag())
 		}
-		if len(expected.Checksum.Value) > 0 && !bytes.Equal(expected.Checksum.Value, getPartChecksum(part, expected.Checksum.Algorithm)) {
+		if len(expected.Checksum.Value) > 0 &&
+			!bytes.Equal(expected.Checksum.Value, getPartChecksum(part, expected.Checksum.Algorithm)) {
 			return fmt.Errorf("%w: part %d has another checksum", catalog.ErrInvalidPart, part.PartNumber)
 		}
 	}
@@ -116,19 +119,24 @@ func assembleVersion(version *record.Record, parts []record.Record, request *cat
 		part := &parts[index]
 		partChecksum := getPartChecksum(part, algorithm)
 		if partChecksum == nil && algorithm != record.ChecksumNone {
-			return fmt.Errorf("%w: part %d has no %s checksum", catalog.ErrInvalidPart, part.PartNumber, checksum.GetName(algorithm))
+			return fmt.Errorf("%w: part %d has no %s checksum", catalog.ErrInvalidPart, part.PartNumber,
+				checksum.GetName(algorithm))
 		}
-		version.Parts = append(version.Parts, record.Part{Number: part.PartNumber, Size: part.Size, Checksum: partChecksum})
+		version.Parts = append(version.Parts, record.Part{
+			Number: part.PartNumber, Size: part.Size, Checksum: partChecksum,
+		})
 		version.Location = append(version.Location, part.Location...)
 		version.BodyCRC = checksum.CombineCRC64(version.BodyCRC, part.BodyCRC, part.Size)
 		version.Size += part.Size
 	}
 	version.MD5, version.Origin = request.ComputeMD5(), request.Upload
-	version.Checksum = checksum.CombineParts(algorithm, isComposite || !checksum.SupportsFullObject(algorithm), version.Parts)
+	version.Checksum = checksum.CombineParts(algorithm, isComposite ||
+		!checksum.SupportsFullObject(algorithm), version.Parts)
 	if request.Size != nil && *request.Size != version.Size {
 		return fmt.Errorf("%w: %d bytes, expected %d", catalog.ErrSizeMismatch, *request.Size, version.Size)
 	}
-	if expected := request.Checksum; len(expected.Value) > 0 && (expected.Algorithm != algorithm || !bytes.Equal(expected.Value, version.Checksum.Value)) {
+	if expected := request.Checksum; len(expected.Value) > 0 &&
+		(expected.Algorithm != algorithm || !bytes.Equal(expected.Value, version.Checksum.Value)) {
 		return catalog.ErrChecksumMismatch
 	}
 	return nil
@@ -137,13 +145,15 @@ func assembleVersion(version *record.Record, parts []record.Record, request *cat
 // findCompletedVersion answers a client that repeats its request after losing the reply.
 func (k *keyContext) findCompletedVersion(request *catalog.CompleteRequest) (reply []byte, err error) {
 	remaining, expectedMD5 := completedSearchDepth, request.ComputeMD5()
-	err = k.scanRecords(k.getVersionPrefix(), k.encodeKey(record.KindVersion, request.Upload), 1, func(merged *mergedRecord) bool {
-		if version, err := merged.value.Decode(); err == nil && version.Origin == request.Upload && version.MD5 == expectedMD5 {
-			reply = encodeCompleted(&version, k.describeVersion(merged))
-		}
-		remaining--
-		return reply == nil && remaining > 0
-	})
+	err = k.scanRecords(k.getVersionPrefix(), k.encodeKey(record.KindVersion, request.Upload), 1,
+		func(merged *mergedRecord) bool {
+			if version, err := merged.value.Decode(); err == nil && version.Origin == request.Upload &&
+				version.MD5 == expectedMD5 {
+				reply = encodeCompleted(&version, k.describeVersion(merged))
+			}
+			remaining--
+			return reply == nil && remaining > 0
+		})
 	if reply == nil && err == nil {
 		err = catalog.ErrNoSuchUpload
 	}

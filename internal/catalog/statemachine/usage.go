@@ -69,7 +69,8 @@ func (r *reader) describeContent() (description string) {
 		}
 	}
 	r.scanStored([]byte{0}, []byte{record.PartitionCount}, func(key record.Key, _ record.Value) bool {
-		description = fmt.Sprintf("set %d stores a record of key %q in bucket %d", r.store.set, key.ObjectKey(), key.Bucket())
+		description = fmt.Sprintf("set %d stores a record of key %q in bucket %d", r.store.set, key.ObjectKey(),
+			key.Bucket())
 		return false
 	})
 	if open := r.listOpenExtents(); description == "" && len(open) > 0 {

@@ -33,13 +33,18 @@ func evaluatePut(k *keyContext, put putRequest) ([]byte, error) {
 // insertVersion makes version, which may be a marker, the key's latest if conditions
 // hold. It decides the identity, ModTime and Null, applies the bucket's default
 // retention, and deletes the previous null version if this one is null.
-func (k *keyContext) insertVersion(version *record.Record, conditions *catalog.Conditions) (catalog.WriteResult, error) {
+func (k *keyContext) insertVersion(
+	version *record.Record, conditions *catalog.Conditions,
+) (catalog.WriteResult, error) {
 	return k.insertEncodedVersion(version.Encode(), version.Location, conditions)
 }
 
-func (k *keyContext) insertEncodedVersion(value record.Value, location record.Location, conditions *catalog.Conditions) (catalog.WriteResult, error) {
+func (k *keyContext) insertEncodedVersion(
+	value record.Value, location record.Location, conditions *catalog.Conditions,
+) (catalog.WriteResult, error) {
 	if bodySize := location.Size(); !value.IsLive() || !value.IsTiered() && bodySize != value.Size() {
-		return catalog.WriteResult{}, fmt.Errorf("%w: version of %d bytes has a body of %d bytes", catalog.ErrInvalidRequest, value.Size(), bodySize)
+		return catalog.WriteResult{}, fmt.Errorf("%w: version of %d bytes has a body of %d bytes",
+			catalog.ErrInvalidRequest, value.Size(), bodySize)
 	}
 	if err := k.checkConditions(catalog.Selector{}, conditions); err != nil {
 		return catalog.WriteResult{}, err
@@ -54,8 +59,12 @@ func (k *keyContext) insertEncodedVersion(value record.Value, location record.Lo
 			return catalog.WriteResult{}, err
 		}
 	}
-	k.writes = append(k.writes, stagedWrite{key: k.encodeKey(record.KindVersion, k.sequence), value: value.Stamp(k.slot, k.now, isNull, location)})
-	return catalog.WriteResult{Sequence: k.sequence, Null: isNull, Marker: value.IsMarker(), ModTime: k.now, Versioning: k.bucket.Versioning}, nil
+	k.writes = append(k.writes, stagedWrite{
+		key: k.encodeKey(record.KindVersion, k.sequence), value: value.Stamp(k.slot, k.now, isNull, location),
+	})
+	return catalog.WriteResult{
+		Sequence: k.sequence, Null: isNull, Marker: value.IsMarker(), ModTime: k.now, Versioning: k.bucket.Versioning,
+	}, nil
 }
 
 // addDefaultRetention is applyLockDefaults for an encoded version. It also checks the value's digests.

@@ -113,7 +113,8 @@ func (l *failureLister) isInOtherSpan(span *catalog.FailedSpan, key record.Key) 
 	defer l.view.closeIterator(iterator)
 	for valid := iterator.Last(); valid; valid = iterator.Prev() {
 		var stored catalog.FailedSpan
-		if l.view.getJSON(iterator.Key(), &stored); stored.Slots == span.Slots {
+		l.view.getJSON(iterator.Key(), &stored)
+		if stored.Slots == span.Slots {
 			return bytes.Compare(key, stored.Last) <= 0
 		}
 	}

@@ -62,7 +62,8 @@ func applyRemove(a *applyContext, command removeCommand) ([]byte, error) {
 		default:
 			continue
 		}
-		if a.accountRecord(key, value, record.Value{}); hasOtherRecords {
+		a.accountRecord(key, value, record.Value{})
+		if hasOtherRecords {
 			a.delete(key)
 		}
 	}

@@ -27,7 +27,8 @@ func (r *reader) scanSegments(prefix []byte, visit func(key []byte, segment cata
 	r.scan(prefix, record.GetPrefixEnd(prefix), func(key, value []byte) bool {
 		fields := codec.NewReader(value)
 		segment := catalog.Segment{Offset: fields.Size(), CRC: fields.Uint64(), Location: record.ReadLocation(fields)}
-		if r.check(fields.Finish()); r.err == nil {
+		r.check(fields.Finish())
+		if r.err == nil {
 			visit(key, segment)
 		}
 		return r.err == nil
