@@ -18,13 +18,13 @@ test-clients:
 	CGO_ENABLED=0 go test -tags clients -count 1 -timeout 30m ./test/clients
 	CGO_ENABLED=0 go test -tags clients -count 1 ./test/features -run MinIO
 
-# Simulates SEEDS seeds, each in a single-threaded process, which is cheaper than threads.
+# Simulates SEEDS seeds, each in a single-threaded process, in which a seed repeats exactly.
 FIRST_SEED ?= 1
 SEEDS ?= 300
 JOBS ?= $(shell getconf _NPROCESSORS_ONLN)
 simulate:
-	go test -c -o bin/simulation.test ./internal/simulation
-	seq $(FIRST_SEED) $$(($(FIRST_SEED) + $(SEEDS) - 1)) | GOMAXPROCS=1 GOGC=300 xargs -n 1 -P $(JOBS) \
+	go test -count 1 ./internal/simulation -run TestBuildReplayable -build-replayable $(CURDIR)/bin/simulation.test
+	seq $(FIRST_SEED) $$(($(FIRST_SEED) + $(SEEDS) - 1)) | GOMAXPROCS=1 xargs -n 1 -P $(JOBS) \
 		bin/simulation.test -test.run TestSeeds -test.timeout 5m -seeds 1 -first-seed
 
 # Shows that the simulation's checkers, and the unit tests of each check that guards a removal, catch broken builds.

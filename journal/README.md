@@ -25,6 +25,7 @@ of writing; [docs/](../docs) describes the current product.
 | [rebuild](rebuild.md) | The rate and pacing of a drive's rebuild |
 | [replica](replica.md) | Raft recovery after a rollback, the log and pacing |
 | [s3-http-layer](s3-http-layer.md) | Why `net/http` serves alone; shares of the request and buffer budgets |
+| [simulation-replay](simulation-replay.md) | Making a seed repeat exactly |
 | [scale](scale.md) | The bottlenecks met on 80 and 1,000 nodes |
 | [serving-speed](serving-speed.md) | The roofline of small requests, and each change's gain |
 | [throttle](throttle.md) | Controlling a move's rate by client latency |

@@ -33,21 +33,22 @@ const (
 
 // cluster is the simulated machines. Only the test's goroutine starts and stops them and uses random.
 type cluster struct {
-	test         *testing.T
-	ctx          context.Context
-	logger       *slog.Logger
-	random       *rand.Rand
-	network      *rpctest.Network
-	tier         *tiertest.Store
-	tierHang     gate
-	servers      []*server
-	parityShards int
-	setSizes     map[string]int // by pool
-	syncDelay    time.Duration  // without a fault
-	logBytes     int64
-	lastFlipTime time.Time
-	outageCount  int64
-	background   sync.WaitGroup
+	test               *testing.T
+	ctx                context.Context
+	logger             *slog.Logger
+	random             *rand.Rand
+	network            *rpctest.Network
+	tier               *tiertest.Store
+	tierHang           gate
+	servers            []*server
+	parityShards       int
+	setSizes           map[string]int // by pool
+	syncDelay          time.Duration  // without a fault
+	logBytes           int64
+	lastFlipTime       time.Time
+	lastCollectionTime time.Time
+	outageCount        int64
+	background         sync.WaitGroup
 }
 
 // newCluster lays out three pools of 2+1 or 3+1 sets or, for every fourth seed, 3+2. A few pools have two sets,
@@ -220,6 +221,7 @@ func (c *cluster) waitUntil(description string, check func() error) {
 	c.logf("waiting until %s", description)
 	start := time.Now()
 	for err := check(); err != nil; err = check() {
+		c.collectGarbage()
 		if time.Since(start) > conditionTimeout {
 			c.test.Fatalf("timeout waiting until %s: %v", description, err)
 		}

@@ -22,8 +22,6 @@ type fault struct {
 	name string
 	// losesData restricts the fault to a fixed choice of as many servers as a set has parity shards.
 	losesData bool
-	// isPending marks a fault that fails some seeds until its fix exists.
-	isPending bool
 	inject    func(c *cluster, s *server)
 }
 
@@ -57,13 +55,10 @@ func listMachineFaults() []fault {
 	}
 }
 
-// listFaults returns the faults that -faults names, or else those that are not pending.
+// listFaults returns the faults that -faults names, or else all.
 func listFaults() []fault {
 	return slices.DeleteFunc(append(listMachineFaults(), listResourceFaults()...), func(f fault) bool {
-		if *faultsFlag != "" {
-			return !slices.Contains(strings.Split(*faultsFlag, ","), f.name)
-		}
-		return f.isPending && !*pendingFlag
+		return *faultsFlag != "" && !slices.Contains(strings.Split(*faultsFlag, ","), f.name)
 	})
 }
 
@@ -217,6 +212,7 @@ func (o *operator) injectFaults(roundCount int) {
 		o.probeDeposedLeaders()
 		o.endFaults()
 		time.Sleep(time.Duration(random.Int64N(int64(2 * time.Second))))
+		o.collectGarbage()
 		o.replaceEmptiedNodes()
 		o.sendLateRequests(lateRequestsPerRound)
 	}

@@ -6,7 +6,6 @@ import (
 	"flag"
 	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"regexp"
 	"strings"
@@ -19,7 +18,7 @@ var mutationsFlag = flag.Bool("mutations", false, "build and simulate each mutat
 
 const maxMutationSeed = 100
 
-// edit replaces a pattern in the production files of a package under internal/.
+// edit replaces a pattern in the production files of a package. A relative directory is under internal/.
 type edit struct{ directory, pattern, replacement string }
 
 // insertAtStart returns an edit that inserts a statement at the start of a method.
@@ -70,6 +69,9 @@ func writeOverlay(t *testing.T, directory string, edits []edit) string {
 	for _, e := range edits {
 		packageDirectory, err := filepath.Abs(filepath.Join("..", e.directory))
 		require.NoError(t, err)
+		if filepath.IsAbs(e.directory) {
+			packageDirectory = e.directory
+		}
 		names, err := filepath.Glob(filepath.Join(packageDirectory, "*.go"))
 		require.NoError(t, err)
 		pattern, isApplied := regexp.MustCompile(e.pattern), false
@@ -81,7 +83,7 @@ func writeOverlay(t *testing.T, directory string, edits []edit) string {
 				require.NoError(t, os.WriteFile(replacements[name], pattern.ReplaceAll(source, []byte(e.replacement)), 0o644))
 			}
 		}
-		require.True(t, isApplied, "no file in internal/%s matches %s; update the mutation", e.directory, e.pattern)
+		require.True(t, isApplied, "no file in %s matches %s; update the edit", packageDirectory, e.pattern)
 	}
 	overlay, err := json.Marshal(map[string]any{"Replace": replacements})
 	require.NoError(t, err)
@@ -94,16 +96,14 @@ func TestCheckersCatchBrokenBuilds(t *testing.T) {
 	for _, m := range listMutations() {
 		t.Run(m.name, func(t *testing.T) {
 			directory := t.TempDir()
-			overlay, binary := writeOverlay(t, directory, m.edits), filepath.Join(directory, "simulation.test")
+			overlay, binary := writeReplayableOverlay(t, directory, m.edits...), filepath.Join(directory, "simulation.test")
 			if !*mutationsFlag {
 				t.Skip("the mutation applies; -mutations simulates it")
 			}
 			t.Parallel()
-			output, err := exec.CommandContext(t.Context(), "go", "test", "-c", "-vet=off", "-overlay", overlay, "-o", binary).CombinedOutput()
-			require.NoError(t, err, "%s", output)
+			buildSimulation(t, overlay, binary)
 			for seed := 1; seed <= maxMutationSeed; seed++ {
-				output, err := exec.CommandContext(t.Context(), binary, "-test.run=TestSeeds", "-test.cpu=1", "-test.timeout=5m",
-					"-seeds=1", fmt.Sprint("-first-seed=", seed), "-log-dir", directory).CombinedOutput()
+				output, err := simulateSeed(t, binary, directory, seed)
 				if symptom := regexp.MustCompile(m.symptom).Find(output); err != nil && symptom != nil {
 					t.Logf("caught by seed %d: %s", seed, symptom)
 					return

@@ -11,6 +11,7 @@ import (
 	"runtime"
 	"slices"
 	"testing"
+	"testing/cryptotest"
 	"testing/synctest"
 	"time"
 
@@ -30,7 +31,6 @@ var (
 	logDirectoryFlag = flag.String("log-dir", os.TempDir(), "directory for the logs of failed seeds")
 	keepLogsFlag     = flag.Bool("keep-logs", false, "write the logs of passing seeds too")
 	faultsFlag       = flag.String("faults", "", "comma-separated names of the only faults to draw from")
-	pendingFlag      = flag.Bool("pending", false, "also draw the faults whose fixes are pending")
 )
 
 const (
@@ -47,6 +47,7 @@ const (
 func TestSeeds(t *testing.T) {
 	for seed := *firstSeedFlag; seed < *firstSeedFlag+*seedCountFlag; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			cryptotest.SetGlobalRandom(t, seed)
 			runtime.GC()
 			runtime.GC()
 			log, err := os.Create(filepath.Join(*logDirectoryFlag, fmt.Sprintf("simulation-%d.log", seed)))
