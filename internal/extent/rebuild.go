@@ -9,7 +9,6 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
-	"sync/atomic"
 
 	"github.com/poolstore/poolstore/internal/codec"
 	"github.com/poolstore/poolstore/internal/rpc"
@@ -28,11 +27,11 @@ const (
 const (
 	// MaxConcurrentRepairs is how many calls of RepairExtents, each on another node, keep an empty drive busy.
 	MaxConcurrentRepairs = 16
-	// A rebuild's transfers to and from each drive are multiples of ioBytes. On hard disks, the target
-	// spends 6% of its time seeking, and each source 11%. Elsewhere clients notice bursts, not seeks.
-	repairIOFactor        = 2
-	hardDiskReadIOFactor  = 8
-	hardDiskWriteIOFactor = 16
+	// A rebuild's transfers to and from each drive are multiples of ioBytes. With large I/O, a hard disk
+	// spends 6% of its time seeking as the target, and 11% as a source.
+	repairIOFactor     = 2
+	largeReadIOFactor  = 8
+	largeWriteIOFactor = 16
 	// maxRepairBufferBytes lets a node hold one step of a 12+4 rebuild on hard disks, or many small ones.
 	maxRepairBufferBytes = 128 << 20
 	// rebuildSyncBytes is how much of a shard a rebuild writes between two syncs, which take 5% of that time.
@@ -61,11 +60,11 @@ type rebuild struct {
 	// token identifies this repair to the drives. They accept only the one that fenced them last.
 	token int64
 	// memberErrors is set for the members that have failed a request. They get no further ones.
-	memberErrors  []error
-	shards        []rebuiltShard
-	lostErr       error // names a stripe that cannot be recovered
-	hasTails      bool
-	isOnHardDisks bool
+	memberErrors []error
+	shards       []rebuiltShard
+	lostErr      error // names a stripe that cannot be recovered
+	hasTails     bool
+	usesLargeIO  bool
 }
 
 type rebuiltShard struct {
@@ -78,14 +77,15 @@ type rebuiltShard struct {
 type RepairTask struct {
 	Extent Descriptor
 	Scope  RepairScope
+	// UsesLargeIO saves a hard disk's seeks. On an SSD, clients would notice its bursts.
+	UsesLargeIO bool
 }
 
 // RepairExtent fences the writer of a closed extent, and rewrites the missing and
 // corrupt frames on every reachable drive from the other shards and the tail
 // journals. It succeeds, and releases the tails, only if every shard is then complete.
-// Hard disks pace a repair by its drive.Class, and pace is then not called.
 func (m *Maintainer) RepairExtent(ctx context.Context, descriptor Descriptor, scope RepairScope, pace RepairPace) (RepairResult, error) {
-	return m.repairExtent(ctx, RepairTask{descriptor, scope}, pace, func() {})
+	return m.repairExtent(ctx, RepairTask{Extent: descriptor, Scope: scope}, pace, func() {})
 }
 
 // RepairExtents is RepairExtent for each task. It writes all shards before it commits any,
@@ -119,6 +119,7 @@ func (m *Maintainer) repairExtent(ctx context.Context, task RepairTask, pace Rep
 	}
 	r := &rebuild{
 		extent: extent, scope: task.Scope, length: descriptor.Length, storedLength: descriptor.Length, token: rand.Int64(),
+		usesLargeIO:  task.UsesLargeIO,
 		memberErrors: make([]error, len(m.set.health)),
 		shards:       make([]rebuiltShard, len(extent.Members)),
 	}
@@ -144,8 +145,8 @@ func (r *rebuild) rewriteShards(ctx context.Context, pace RepairPace) error {
 	}
 	start = r.fenceShards(ctx, start)
 	step := r.extent.getChunkBytes(repairIOFactor)
-	if r.isOnHardDisks {
-		step = hardDiskWriteIOFactor / hardDiskReadIOFactor * r.extent.getChunkBytes(hardDiskReadIOFactor)
+	if r.usesLargeIO {
+		step = largeWriteIOFactor / largeReadIOFactor * r.extent.getChunkBytes(largeReadIOFactor)
 	}
 	for syncedStart := start; start < r.length; start += step {
 		if count, err := r.countFailedShards(ctx); count > r.extent.ParityShards {
@@ -157,7 +158,7 @@ func (r *rebuild) rewriteShards(ctx context.Context, pace RepairPace) error {
 		}
 		end := min(start+step, r.length)
 		err := r.repairSpan(ctx, start, end)
-		if err == nil && !r.isOnHardDisks {
+		if err == nil {
 			err = pace(ctx, r.extent.GetShardBytes(0, end-start))
 		}
 		if err != nil {
@@ -243,7 +244,6 @@ func (r *rebuild) countFailedShards(ctx context.Context) (count int, failure err
 func (r *rebuild) fenceShards(ctx context.Context, limit int64) int64 {
 	extent, set := r.extent, r.extent.set
 	starts, tailStarts := make([]int64, len(r.memberErrors)), make([]int64, len(r.memberErrors))
-	var hardDiskCount atomic.Int64
 	runConcurrently(len(starts), len(starts), func(member int) {
 		starts[member], tailStarts[member] = limit, endOfExtent
 		var maxSize int64 // A member without a shard may still hold a tail.
@@ -263,13 +263,9 @@ func (r *rebuild) fenceShards(ctx context.Context, limit int64) int64 {
 				r.shards[shard] = rebuiltShard{syncedLength: syncedLength, fileBytes: fileBytes}
 			}
 			tailStarts[member] = reader.Size()
-			if reader.Bool() {
-				hardDiskCount.Add(1)
-			}
 			return reader.Finish()
 		})
 	})
-	r.isOnHardDisks = 2*int(hardDiskCount.Load()) >= len(starts)
 	r.hasTails = slices.Min(tailStarts) != endOfExtent
 	return extent.getStripeStart(min(slices.Min(starts), slices.Min(tailStarts)))
 }

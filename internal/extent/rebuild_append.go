@@ -36,7 +36,7 @@ func (r *rebuild) appendSpan(ctx context.Context, start, end int64) bool {
 	if len(targets) == 0 {
 		return false
 	}
-	readStep, shardBytes := extent.getChunkBytes(hardDiskReadIOFactor), extent.GetShardBytes(0, end-start)
+	readStep, shardBytes := extent.getChunkBytes(largeReadIOFactor), extent.GetShardBytes(0, end-start)
 	readBytes := int64(len(sources)) * extent.GetShardBytes(0, min(readStep, end-start))
 	release, err := r.reserveBuffers(ctx, readBytes+int64(len(targets))*shardBytes)
 	if err != nil {

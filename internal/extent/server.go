@@ -59,6 +59,9 @@ func NewServer(config ServerConfig) *Server {
 	}
 	s := &Server{config: config, metrics: newServerMetrics(config.Registerer), stores: map[clustermap.SetID]*store{}}
 	s.registerStagedBytes()
+	if config.Registerer != nil {
+		config.Registerer.MustRegister(schedulerCollector{s})
+	}
 	s.maxOpenFiles = getDescriptorShare(max(config.DriveCount, 1))
 	for method, handler := range map[rpc.Method]storeHandler{
 		methodWrite:           (*store).handleWrite,

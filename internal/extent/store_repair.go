@@ -29,8 +29,7 @@ type repairState struct {
 
 // handleFence ends the appends to a closed extent's shard, and earlier repairs. It cuts off
 // what the writer wrote past maxSize. Frames from maxValidBytes on must pass a check before the next commit.
-// It replies with the synced logical length, the file's size, the start of the journaled tail,
-// and whether the drive is a hard disk.
+// It replies with the synced logical length, the file's size and the start of the journaled tail.
 func (s *store) handleFence(ctx context.Context, request []byte) ([]byte, error) {
 	reader := codec.NewReader(request)
 	id, token, maxSize, maxValidBytes := readExtentID(reader), int64(reader.Uvarint()), reader.Size(), reader.Size()
@@ -70,7 +69,7 @@ func (s *store) handleFence(ctx context.Context, request []byte) ([]byte, error)
 		s.repairs[id] = &repairState{token: token, validBytes: min(prefix.fileBytes, maxValidBytes), isPrefixTrusted: maxValidBytes > 0}
 		s.mutex.Unlock()
 	}
-	return codec.AppendBool(encodeIntegers(prefix.length, size, s.journal.getTailStart(id)), s.scheduler.IsHardDisk()), nil
+	return encodeIntegers(prefix.length, size, s.journal.getTailStart(id)), nil
 }
 
 func (s *store) truncateShard(id record.ExtentID, size int64) error {

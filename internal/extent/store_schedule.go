@@ -3,7 +3,10 @@ package extent
 import (
 	"context"
 	"errors"
+	"fmt"
+	"maps"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/poolstore/poolstore/internal/drive"
@@ -80,4 +83,26 @@ func (s *store) readShard(run *drive.Run, file drive.File, mode drive.OpenFlags,
 		return 0, err
 	}
 	return trackedFile{file, s}.ReadAt(frames, offset)
+}
+
+var busyTimeDescription = prometheus.NewDesc("poolstore_drive_busy_seconds_total",
+	"Time for which each class of work has used the drive while it was as slow as a hard disk.", []string{"class", "set"}, nil)
+
+// schedulerCollector implements prometheus.Collector.
+type schedulerCollector struct{ server *Server }
+
+func (schedulerCollector) Describe(descriptions chan<- *prometheus.Desc) {
+	descriptions <- busyTimeDescription
+}
+
+func (c schedulerCollector) Collect(metrics chan<- prometheus.Metric) {
+	c.server.mutex.RLock()
+	stores := maps.Clone(c.server.stores)
+	c.server.mutex.RUnlock()
+	for set, attached := range stores {
+		for class := range drive.ClassCount {
+			seconds := attached.scheduler.GetUsedTime(class).Seconds()
+			metrics <- prometheus.MustNewConstMetric(busyTimeDescription, prometheus.CounterValue, seconds, class.String(), fmt.Sprint(set))
+		}
+	}
 }

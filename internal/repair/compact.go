@@ -42,7 +42,7 @@ func (w *setWorker) runCompaction(ctx context.Context) {
 // runRewrite runs the first of pending.
 func (w *setWorker) runRewrite(ctx context.Context, pending []*rewrite) error {
 	planned, pace := pending[0], newPace(func() int { return w.getPauseFactor(compactionPauseFactor) })
-	planned.yieldsToClients = w.getPauseFactor(1) > 0
+	planned.yieldsToClients = w.needsPauses()
 	err := findReferences(ctx, pending, NewScanPace(w.isBusy.Load))
 	if err == nil {
 		err = planned.run(ctx, pace)

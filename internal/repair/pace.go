@@ -43,9 +43,11 @@ func NewScanPace(isThrottled func() bool) extent.Pace {
 	})
 }
 
-// getPauseFactor returns busyFactor while the set serves clients, unless the drives' schedulers put those first.
+// needsPauses reports whether the set serves clients from drives whose schedulers do not put them first.
+func (w *setWorker) needsPauses() bool { return w.isBusy.Load() && !w.hasHardDisks.Load() }
+
 func (w *setWorker) getPauseFactor(busyFactor int) int {
-	if w.isBusy.Load() && !w.hasHardDisks.Load() {
+	if w.needsPauses() {
 		return busyFactor
 	}
 	return 0

@@ -71,9 +71,7 @@ func TestNodeWithAnOlderMapRefusesARepair(t *testing.T) {
 		require.NoError(t, cluster.Nodes[2].ExtentServer.AttachDrive(1, emptied))
 
 		service := NewService(Config{Transport: leader.Transport, View: cluster.View, Extents: leader.Extents})
-		worker := &setWorker{}
-		worker.hasHardDisks.Store(true) // It then needs no limiter.
-		service.workers.Store(leader.Set.ID(), worker)
+		service.workers.Store(leader.Set.ID(), &setWorker{})
 		request := repairRequest{Set: 1, Tasks: []extent.RepairTask{{Extent: descriptor}}, MapEpoch: cluster.View.GetMap().Epoch + 1}
 		_, err = service.handleRepairExtents(t.Context(), leader.ID, request)
 		require.ErrorIs(t, err, extent.ErrUnavailable)

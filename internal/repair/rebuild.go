@@ -98,7 +98,8 @@ func (w *setWorker) addToBatch(ctx context.Context, batch *repairBatch, attempt 
 		w.queue.finishRepair(attempt, err)
 		return err
 	}
-	batch.attempts, batch.tasks = append(batch.attempts, attempt), append(batch.tasks, extent.RepairTask{Extent: descriptor, Scope: attempt.scope})
+	task := extent.RepairTask{Extent: descriptor, Scope: attempt.scope, UsesLargeIO: !w.needsPauses()}
+	batch.attempts, batch.tasks = append(batch.attempts, attempt), append(batch.tasks, task)
 	batch.shardBytes += descriptor.Layout.GetShardBytes(0, descriptor.Length)
 	return nil
 }

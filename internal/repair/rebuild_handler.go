@@ -65,13 +65,13 @@ type creditRequest struct {
 	ShardBytes int64
 }
 
-// handleAwaitCredit paces a member's repair by the leader's limiter, unless the drives' schedulers do.
+// handleAwaitCredit paces a member's repair by the leader's limiter, while that is needed.
 func (s *Service) handleAwaitCredit(ctx context.Context, _ clustermap.NodeID, request creditRequest) (struct{}, error) {
 	found, isLeader := s.workers.Load(request.Set)
 	if !isLeader {
 		return struct{}{}, errNotLeader
 	}
-	if worker := found.(*setWorker); !worker.hasHardDisks.Load() {
+	if worker := found.(*setWorker); worker.needsPauses() {
 		return struct{}{}, worker.limiter.Wait(ctx, request.ShardBytes)
 	}
 	return struct{}{}, nil

@@ -279,18 +279,20 @@ func (d *DiskLoad) rebuildDrive(ctx context.Context, name string) (string, error
 	if err != nil {
 		return "", err
 	}
+	stopSampling := d.startWriteSampling(ctx)
 	used, err := d.Disks.measureUsage(d.Cluster, func() error {
 		if err := d.Cluster.StartNode(ctx, node.Name); err != nil {
 			return err
 		}
 		return target.RetryUntil(ctx, diskRebuildTimeout, func() error { return checkHealth(ctx, d.Cluster) })
 	})
+	sustained := stopSampling()
 	rebuiltBytes, spaceErr := measureAllocatedBytes(node.Drives)
 	byteCount := float64(min(lostBytes, rebuiltBytes))
 	return used.Disks.Format(name, used.seconds, "", 0, byteCount) + fmt.Sprintf(
-		"%s: %.0f of %.0f MB in %.1f s from the restart: %.1f MB/s, %.1f%% of the disk's rate", name,
+		"%s: %.0f of %.0f MB in %.1f s from the restart: %.1f MB/s, %.1f%% of the disk's rate%s", name,
 		float64(rebuiltBytes)/1e6, float64(lostBytes)/1e6, used.seconds, byteCount/used.seconds/1e6,
-		100*byteCount/used.seconds/d.Disks.BytesPerSecond), errors.Join(err, spaceErr)
+		100*byteCount/used.seconds/d.Disks.BytesPerSecond, sustained), errors.Join(err, spaceErr)
 }
 
 func formatDiskUsage(name string, used usage, requestCount, byteCount float64) string {
