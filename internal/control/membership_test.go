@@ -3,6 +3,7 @@ package control_test
 import (
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -270,21 +271,21 @@ func TestEvictionDoesNotCountADriveUnderRebuild(t *testing.T) {
 
 func TestStatusIsDegradedWhileARolledBackDriveLacksShards(t *testing.T) {
 	runWithCluster(t, []int{6}, func(t *testing.T, c *testCluster) {
-		rolledBack, release := c.servers[5], make(chan struct{})
+		rolledBack := c.servers[5]
 		backup := rolledBack.drives[0].CrashClone(nil)
 		c.putObjects(1, 9<<20)
 		c.crashServers(rolledBack)
 		rolledBack.drives[0] = backup
 		backup.SetFaultHook(func(operation drivetest.Operation, name string) error {
 			if operation == drivetest.OperationWrite && strings.Contains(name, "shards") {
-				<-release
+				return syscall.ENOMEM // It delays the rebuild, and says nothing about the drive.
 			}
 			return nil
 		})
 		c.startServers(rolledBack)
 		time.Sleep(20 * time.Second)
 		health, metrics := c.getStatus().Health, c.getLeader().scrapeMetrics()
-		close(release)
+		backup.SetFaultHook(nil)
 		require.Equal(t, control.Degraded, health)
 		require.Contains(t, metrics, `poolstore_cluster_sets{state="degraded"} 1`)
 		require.Contains(t, metrics, `poolstore_cluster_drives{state="recovering"} 1`)

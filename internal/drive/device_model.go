@@ -35,6 +35,8 @@ type deviceModel struct {
 	isHardDisk       bool
 	slowness         float64
 	lastEndTime      time.Time // of a measured operation
+	lastReadFile     File
+	lastReadEnd      int64
 	hasUnsyncedWrite bool
 
 	bytesPerSecond float64
@@ -59,6 +61,14 @@ func (m *deviceModel) classifyOperation(duration time.Duration, byteCount int) {
 	m.slowness += (min(float64(serviceTime)/float64(limit), maxSampleSlowness) - m.slowness) * classifierWeight
 	m.isHardDisk = m.slowness > minHardDiskSlowness || m.isHardDisk && m.slowness > maxSSDSlowness
 	m.lastEndTime = now
+}
+
+// recordRead ignores a read that continues the last one, which a hard disk may have read ahead.
+func (m *deviceModel) recordRead(file File, offset int64, byteCount int, duration time.Duration) {
+	if file != m.lastReadFile || offset != m.lastReadEnd {
+		m.classifyOperation(duration, byteCount)
+	}
+	m.lastReadFile, m.lastReadEnd, m.lastEndTime = file, offset+int64(byteCount), time.Now()
 }
 
 // recordSync ignores a sync that had nothing to write, which is fast on any device.

@@ -37,7 +37,7 @@ func (r *Run) End() { r.scheduler.endRun(r) }
 // Yield lets the clients that have arrived go first. After an error the run has ended.
 func (r *Run) Yield() error { return r.scheduler.yield(r) }
 
-// ReadAt reads from a file that was opened with Direct.
+// ReadAt reads from a file that was opened with Direct. The type of file must be comparable.
 func (r *Run) ReadAt(file File, destination []byte, offset int64) (int, error) {
 	return r.splitTransfer(destination, offset, func(request []byte, offset int64) (int, error) {
 		if err := r.prepareOperation(0); err != nil {
@@ -46,7 +46,7 @@ func (r *Run) ReadAt(file File, destination []byte, offset int64) (int, error) {
 		startTime := time.Now()
 		count, err := file.ReadAt(request, offset)
 		if count > 0 {
-			r.scheduler.updateDevice(func(device *deviceModel) { device.classifyOperation(time.Since(startTime), count) })
+			r.scheduler.updateDevice(func(device *deviceModel) { device.recordRead(file, offset, count, time.Since(startTime)) })
 		}
 		return count, err
 	})

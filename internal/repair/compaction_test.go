@@ -83,7 +83,11 @@ func TestTailThatADeadDriveKeepsInTheJournalsIsRewrittenNarrow(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		data := f.generateData(50_000)
 		f.putObject("key", data, catalog.Body{Data: data})
-		follower := f.getFollower()
+		members := f.getExtent("key").Layout.Members // The second shard of so short an extent is empty.
+		follower := clustermap.NodeID(members[0]) + 1
+		if follower == f.WaitForLeader(testSet).ID {
+			follower = clustermap.NodeID(members[2]) + 1
+		}
 		f.CrashNode(follower)
 		require.Zero(t, f.getStatusAfter(3*time.Minute).Extents.Narrow, "a reboot must cause no rewrite")
 		status := f.getStatusAfter(3 * time.Minute)
