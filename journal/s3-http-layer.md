@@ -92,6 +92,28 @@ One semaphore for requests and one for buffers let 256 reads of a paused tier, o
 | Give a slow download's buffer back | The blocked write points into it. Copying to a small buffer would tax every download. |
 | **A limit that is a multiple of what is free** | Chosen (`s3api/budget.go`). A lone client loses a quarter of the budget. |
 
+## More connections than a node allows
+
+On 64 machines with 74,000 connections, one node had reset connections and another had not answered for 30 s, and their logs were not kept.
+The load was repeated on one machine: five `poolbench run --rate 0 --mix put=1 --connections 14800` for 60 s, against 6 or 8 nodes on 6 cores.
+That is 12,300 or 9,250 connections a node, past the limit of 8,192 (7,500 since, at 20,000 descriptors). The machine was busy, so only the counts compare.
+
+| At the limit | Nodes | TCP resets | Dropped by a full backlog | Slowest request |
+|---|---|---|---|---|
+| 0.1.0: close any connection between requests, or else the new one | 8 | 388,000 | 0 | 4 s |
+| | 6 | 1,101,000 | 55,000 | 9 s |
+| New ones wait; close those idle for 1 s; rotate busy ones | 6 | 2,100 | 335,000 | 44 s |
+| and refuse when the backlog is 3/4 full | 6 | 1,208,000 | 155,000 | 9 s |
+| | 8 | 154,000 | 2 | 9 s |
+| **and spare a connection with an unread request** | 8 | 59,000 | 0 | 8 s |
+
+- The resets are explained: 0.1.0 closed connections whose next request had already arrived. Those that remain on 8 nodes are of clients that sent nothing for over a
+  second, because the generator was starved too. It does not watch an idle socket as HTTP libraries do, so it writes to the closed one.
+- A silence of over 30 s appeared only in the third row, where the kernel dropped connections from a full backlog and clients repeated their SYN at
+  growing intervals. 0.1.0 also overflowed its backlog here, and stops accepting when it has no descriptor left, so either may have been the original cause.
+  That is not proven. Both are now prevented, and `status` names a node at its limit.
+- Refusing costs resets, from a generator that reconnects at once. A refusal that an SDK retries with backoff was preferred to a silence.
+
 ## Memory under overload
 
 The first design reserved 16 MiB for each streamed body, so 64 slow downloads would have taken a node's whole 1 GiB budget. Packages objects and extent

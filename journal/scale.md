@@ -147,6 +147,6 @@ During the rebalance, applying and flushing rise to a third. The hosts measured 
 - **The default throttle stayed at its floor on 1,000 nodes.** The PUT p99 was 66 ms at 48,000 versions/s, 71 ms at
   215,000/s and 129 ms at 623,000/s, against 44 ms with no move. So most of the rise at low rates does not depend on the
   rate, and the controller gives up speed for little. I set a rate 94 s into the decommission, which would otherwise have taken 21 minutes.
-- **Overload is not fair.** In the last test, one node reset connections and another gave no answer for 30 s. I did not keep their logs.
+- **Overload was not fair.** In the last test, one node reset connections and another gave no answer for 30 s. I did not keep their logs. `s3-http-layer.md` has the later analysis.
 - **An idle voter keeps 103 to 136 MiB**, down from up to 785 (`64ea8aa`). Pebble frees its two memtables only when it is closed.
 - **A machine that is both a leader and a gateway saturates.** Clients avoided the leaders in these runs; the product does not move leaders away from busy gateways.

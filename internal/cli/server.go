@@ -160,7 +160,7 @@ func runServer(ctx context.Context, options *serverOptions) error {
 	go governor.Run(ctx, governor.MinNodeProcessors, started.ReleaseCaches)
 	server := httpserver.New(listener.(*net.TCPListener), httpserver.Config{
 		Handler: started, TLS: certificate.getTLSConfig(), MaxConnections: limits.maxConnections, LimitRemedy: limits.connectionRemedy,
-		Faults: started.GetFaults(), Logger: config.Logger,
+		Faults: started.GetFaults(), Registerer: config.Registry, Logger: config.Logger,
 	})
 	served := make(chan error, 1)
 	go func() { served <- server.Serve() }()

@@ -6,6 +6,7 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 )
 
@@ -25,6 +26,7 @@ type connection struct {
 	// idleSince is the readMonotonicClock time since which no handler runs, or math.MaxInt64 while one does.
 	idleSince atomic.Int64
 
+	isReading atomic.Bool
 	// headBytes counts the received bytes of the next request's head. It is noHead until the current request has ended.
 	headBytes atomic.Int64
 	// isCharged is set before the budget is charged, so that a connection without a charge takes no lock.
@@ -41,6 +43,20 @@ func (c *connection) markActive() {
 	c.resetHead(noHead)
 }
 
+// isWaitingForClient is false if a request has arrived that this process has not had the CPU time to serve.
+func (c *connection) isWaitingForClient() bool {
+	raw, err := c.SyscallConn()
+	if err != nil {
+		return true
+	}
+	var count int
+	// A closed socket leaves count at zero. The socket does not block.
+	_ = raw.Control(func(descriptor uintptr) {
+		count, _, _ = syscall.Recvfrom(int(descriptor), make([]byte, 1), syscall.MSG_PEEK)
+	})
+	return count <= 0 && c.isReading.Load()
+}
+
 func (c *connection) resetHead(headBytes int64) {
 	c.headBytes.Store(headBytes)
 	if c.isCharged.Swap(false) {
@@ -55,10 +71,12 @@ func (c *connection) Read(buffer []byte) (int, error) {
 	if headBytes > 0 {
 		c.isCharged.Store(true)
 		for _, evicted := range c.listener.heads.updateCharge(c) {
-			_ = evicted.Close() // net/http may have closed it meanwhile
+			c.listener.evictConnection(evicted, "incomplete_head")
 		}
 	}
+	c.isReading.Store(true)
 	count, err := c.TCPConn.Read(buffer)
+	c.isReading.Store(false)
 	if headBytes != noHead {
 		c.headBytes.CompareAndSwap(headBytes, headBytes+int64(count))
 	}

@@ -3,12 +3,15 @@ package httpserver
 import (
 	"errors"
 	"fmt"
+	"math"
 	"net"
 	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/time/rate"
 
 	"github.com/poolstore/poolstore/internal/fault"
@@ -17,6 +20,8 @@ import (
 const (
 	// minEvictionAge spares connections whose next request is probably in transit: closing one resets that request.
 	minEvictionAge = time.Second
+	// forcedEvictionAge is beyond any delay of an overloaded process. Such a client does not take its response.
+	forcedEvictionAge = 10 * time.Second
 	// evictionSampleSize connections are compared to choose the one to close, so that the cost is constant.
 	evictionSampleSize = 64
 	// evictionInterval separates two samples that have found no connection to close.
@@ -51,16 +56,25 @@ type listener struct {
 	mutex sync.Mutex
 	open  map[*connection]struct{}
 
-	faultTimers map[fault.Kind]*time.Timer // used only by Accept
+	closedCounts *prometheus.CounterVec     // by reason
+	faultTimers  map[fault.Kind]*time.Timer // used only by Accept
 }
 
 func newListener(socket *net.TCPListener, config Config) *listener {
-	return &listener{
+	l := &listener{
 		TCPListener: socket, config: config,
 		slots: make(chan struct{}, config.MaxConnections), closed: make(chan struct{}),
 		rotations: rate.NewLimiter(rotationsPerSecond, rotationsPerSecond/10),
 		open:      map[*connection]struct{}{}, faultTimers: map[fault.Kind]*time.Timer{},
 	}
+	factory := promauto.With(config.Registerer)
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "poolstore_http_connections", Help: "Open client connections.",
+	}, func() float64 { return float64(len(l.slots)) })
+	l.closedCounts = factory.NewCounterVec(prometheus.CounterOpts{
+		Name: "poolstore_http_shed_connections_total", Help: "Client connections closed because of a limit.",
+	}, []string{"reason"})
+	return l
 }
 
 // Accept implements net.Listener.
@@ -73,6 +87,7 @@ func (l *listener) Accept() (net.Conn, error) {
 		if l.acquireSlot() {
 			return l.addConnection(socket), nil
 		}
+		l.closedCounts.WithLabelValues("backlog_full").Inc()
 		_ = socket.Close() // nothing was written
 	}
 }
@@ -115,7 +130,7 @@ func (l *listener) acquireSlot() bool {
 	defer l.isWaiting.Store(false)
 	for {
 		if idle := l.findIdleConnection(); idle != nil {
-			_ = idle.Close() // net/http may have closed it meanwhile
+			l.evictConnection(idle, "idle")
 		}
 		if len(l.slots) == cap(l.slots) && isBacklogNearlyFull(l.TCPListener) {
 			return false
@@ -130,11 +145,21 @@ func (l *listener) acquireSlot() bool {
 	}
 }
 
-// findIdleConnection returns the longest idle connection of a random sample, or nil if none may be evicted.
-func (l *listener) findIdleConnection() (oldest *connection) {
+// findIdleConnection returns a connection of a random sample that may be evicted, or nil.
+func (l *listener) findIdleConnection() *connection {
+	oldest, idleSince := l.sampleOldestConnection()
+	age := time.Duration(readMonotonicClock() - idleSince)
+	if age > forcedEvictionAge || age > minEvictionAge && oldest.isWaitingForClient() {
+		return oldest
+	}
+	return nil
+}
+
+// sampleOldestConnection returns the longest idle connection of a random sample, or nil and a time in the future.
+func (l *listener) sampleOldestConnection() (oldest *connection, oldestTime int64) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	oldestTime, sampleSize := readMonotonicClock()-int64(minEvictionAge), 0
+	oldestTime, sampleSize := math.MaxInt64, 0
 	for conn := range l.open {
 		if idleSince := conn.idleSince.Load(); idleSince < oldestTime {
 			oldest, oldestTime = conn, idleSince
@@ -144,7 +169,12 @@ func (l *listener) findIdleConnection() (oldest *connection) {
 			break
 		}
 	}
-	return oldest
+	return oldest, oldestTime
+}
+
+func (l *listener) evictConnection(conn *connection, reason string) {
+	l.closedCounts.WithLabelValues(reason).Inc()
+	_ = conn.Close() // net/http may have closed it meanwhile
 }
 
 // takeRotation reports whether the caller must close its connection after the current response.

@@ -11,6 +11,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"github.com/poolstore/poolstore/internal/fault"
 )
 
@@ -36,7 +38,8 @@ type Config struct {
 	MaxConnections int
 	// LimitRemedy tells the operator what to do when MaxConnections has been reached.
 	LimitRemedy string
-	Faults      *fault.Registry // may be nil
+	Faults      *fault.Registry       // may be nil
+	Registerer  prometheus.Registerer // may be nil
 	Logger      *slog.Logger
 }
 
@@ -64,7 +67,9 @@ func New(socket *net.TCPListener, config Config) *Server {
 		},
 		ConnState: func(conn net.Conn, state http.ConnState) {
 			if state == http.StateIdle {
-				unwrapConnection(conn).resetHead(0)
+				idle := unwrapConnection(conn)
+				idle.markIdle()
+				idle.resetHead(0)
 			}
 		},
 	}

@@ -100,6 +100,25 @@ func TestConnectionLimitEvictsOnlyIdleConnections(t *testing.T) {
 	}
 }
 
+func TestConnectionWithAnUnreadRequestIsNotEvicted(t *testing.T) {
+	socket, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	require.NoError(t, err)
+	server := New(socket, Config{MaxConnections: 1, Logger: slog.New(slog.DiscardHandler)})
+	defer func() { require.NoError(t, server.listener.Close()) }()
+	sendText(t, server, getRequest)
+	accepted, err := server.listener.Accept()
+	require.NoError(t, err)
+	defer func() { require.NoError(t, accepted.Close()) }()
+
+	// The state of a reader that the scheduler has not run for two seconds.
+	conn := accepted.(*connection)
+	conn.isReading.Store(true)
+	conn.idleSince.Add(-int64(2 * minEvictionAge))
+	require.Eventually(t, func() bool { return server.listener.findIdleConnection() == nil }, forcedEvictionAge/2, time.Millisecond)
+	conn.idleSince.Add(-int64(forcedEvictionAge))
+	require.Same(t, conn, server.listener.findIdleConnection())
+}
+
 func TestBusyClientsShareTheConnectionLimitWithoutErrors(t *testing.T) {
 	const clientCount = 40
 	server := startServer(t, 8, func(http.ResponseWriter, *http.Request) { time.Sleep(5 * time.Millisecond) })
