@@ -13,7 +13,7 @@ test:
 test-race:
 	GOMAXPROCS=1 go test -p $(JOBS) -race -short -timeout 30m ./internal/...
 
-# Needs aws, rclone, mc and a python3 with boto3 on PATH.
+# Needs the programs in docs/s3-compatibility.md#clients on PATH.
 test-clients:
 	CGO_ENABLED=0 go test -tags clients -count 1 -timeout 30m ./test/clients
 	CGO_ENABLED=0 go test -tags clients -count 1 ./test/features -run MinIO

@@ -19,6 +19,18 @@ deleted file could invalidate.
 A client that swaps its two credentials sends its secret as the key ID. So an unknown ID is logged only if it is short and contains no stored secret.
 An admin command's arguments pass through a list of the harmless ones, so a new secret argument is left out by default.
 
+## Cost
+
+`poolbench serve put --duration 8s --versions 100000 --connections 1024`, without and with `--audit-log`: 18 nodes on a quiet 32-vCPU
+machine, six alternating runs each.
+
+| | PUTs a second: median (range) | Server CPU each, µs | Bytes written each |
+|---|---|---|---|
+| Without | 64,800 (60,800 to 66,700) | 242 | 6,310 |
+| With | 63,000 (62,600 to 65,300) | 253 | 6,580 |
+
+That is 2.8% of the rate. Encoding a line takes 1 µs in a loop (`BenchmarkWriteEntry`), so most of the 11 µs is cold caches and the file.
+
 ## Append keys
 
 A gateway cannot decide whether a PUT overwrites: versioning can be suspended, or another PUT can create the key, between its check and the

@@ -9,6 +9,7 @@
 | Behind nginx, a copy of over 40 s timed out, and each retry stored a version. | The keep-alive was `100 Continue`, which nginx takes for the final response. A proxy cannot be detected, and without a keep-alive such a copy never finishes. | Whitespace after an early 200, as on AWS. The price is that such a response cannot have `x-amz-version-id`. |
 | boto3 stalled for 60 s on the PUT after an empty one. | `net/http` sends no `100 Continue` for an empty body, and botocore then reuses the first status line for the next response. | The server sends it for every such request, also one that will fail. |
 | A form without its closing boundary was stored. | `mime/multipart` ends a part at any boundary, and returns `io.EOF` if the input ends there. | The file ends only after the closing boundary. |
+| Terraform still waited for its lifecycle resource after the minimum size was returned. | It polls until it reads back exactly what it sent, and an empty `Prefix`, a single predicate in `And`, a false `ExpiredObjectDeleteMarker` and the order of tags were normalized away. | A rule keeps its spelling. |
 
 ## Where AWS and ceph/s3-tests disagree
 

@@ -90,6 +90,14 @@ type LifecycleRule struct {
 	ExpireDeleteMarkers   bool
 	AbortUploadDays       *int
 	MinTransitionSize     MinTransitionSize `json:",omitempty"` // the same in all rules of a bucket
+	Spelling              RuleSpelling      `json:",omitzero"`
+}
+
+// RuleSpelling holds the elements of a rule's XML that have no effect. Terraform waits until it reads them back.
+type RuleSpelling struct {
+	HasAnd                   bool `json:",omitempty"`
+	HasEmptyPrefix           bool `json:",omitempty"`
+	HasFalseMarkerExpiration bool `json:",omitempty"`
 }
 
 // MinTransitionSize says which small versions a rule without a size filter keeps local. The zero value keeps none.

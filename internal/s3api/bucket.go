@@ -141,7 +141,9 @@ func (h *Handler) putBucketVersioning(r *request) error {
 	return h.updateBucket(r, http.StatusOK, func(bucket *clustermap.Bucket) error {
 		bucket.Versioning = clustermap.Versioning(index)
 		if bucket.ObjectLock.Enabled && bucket.Versioning != clustermap.VersioningEnabled {
-			return errInvalidBucketState.withMessage("Versioning cannot be suspended on a bucket with Object Lock.")
+			// Terraform matches this text of AWS when it destroys a bucket.
+			return errInvalidBucketState.withMessage(
+				"An Object Lock configuration is present on this bucket, so the versioning state cannot be changed.")
 		}
 		return nil
 	})

@@ -30,6 +30,13 @@ var configurationExamples = []struct{ subresource, document string }{
 		"<ObjectSizeGreaterThan>0</ObjectSizeGreaterThan></And></Filter><Status>Enabled</Status>" +
 		"<Expiration><Date>2040-01-01T00:00:00.000Z</Date></Expiration><Transition><Days>0</Days><StorageClass>COLD</StorageClass></Transition>" +
 		"<NoncurrentVersionExpiration><NoncurrentDays>3</NoncurrentDays><NewerNoncurrentVersions>2</NewerNoncurrentVersions></NoncurrentVersionExpiration>")},
+	{"lifecycle", wrapLifecycleRule("<ID>c</ID><Filter><Prefix></Prefix></Filter><Status>Enabled</Status>" +
+		"<Expiration><Days>1</Days><ExpiredObjectDeleteMarker>false</ExpiredObjectDeleteMarker></Expiration>")},
+	{"lifecycle", wrapLifecycleRule("<ID>d</ID><Filter><And><Prefix>p</Prefix></And></Filter><Status>Enabled</Status>" +
+		"<Expiration><ExpiredObjectDeleteMarker>false</ExpiredObjectDeleteMarker></Expiration>" +
+		"<NoncurrentVersionExpiration><NoncurrentDays>3</NoncurrentDays></NoncurrentVersionExpiration>")},
+	{"lifecycle", wrapLifecycleRule("<ID>e</ID><Filter><And><Tag><Key>z</Key><Value>1</Value></Tag>" +
+		"<Tag><Key>a</Key><Value>2</Value></Tag></And></Filter><Status>Enabled</Status><Expiration><Days>1</Days></Expiration>")},
 }
 
 func TestConfigurationsRoundTrip(t *testing.T) {

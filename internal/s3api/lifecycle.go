@@ -58,7 +58,7 @@ func (p *lifecyclePredicatesXML) countPredicates() int {
 type lifecycleActionXML struct {
 	Days                      *int
 	Date                      string `xml:",omitempty"`
-	ExpiredObjectDeleteMarker bool   `xml:",omitempty"`
+	ExpiredObjectDeleteMarker *bool
 	NoncurrentDays            *int
 	NewerNoncurrentVersions   int    `xml:",omitempty"`
 	StorageClass              string `xml:",omitempty"`
@@ -123,21 +123,23 @@ func newLifecycleXML(rules []clustermap.LifecycleRule) *lifecycleXML {
 			element.Status = "Enabled"
 		}
 		predicates := lifecyclePredicatesXML{nil, newTagsXML(rule.Tags), rule.SizeGreaterThan, rule.SizeLessThan}
-		if rule.Prefix != "" {
+		if rule.Prefix != "" || rule.Spelling.HasEmptyPrefix {
 			predicates.Prefix = &rule.Prefix
 		}
 		switch {
 		case rule.LegacyPrefix:
 			element.Prefix = &rule.Prefix
-		case predicates.countPredicates() > 1:
+		case predicates.countPredicates() > 1 || rule.Spelling.HasAnd:
 			element.Filter = &lifecycleFilterXML{And: &predicates}
 		default:
 			element.Filter = &lifecycleFilterXML{lifecyclePredicatesXML: predicates}
 		}
 		if rule.Expiration != nil {
 			element.Expiration = newActionsXML(false, *rule.Expiration)
-		} else if rule.ExpireDeleteMarkers {
-			element.Expiration = []lifecycleActionXML{{ExpiredObjectDeleteMarker: true}}
+		}
+		if rule.ExpireDeleteMarkers || rule.Spelling.HasFalseMarkerExpiration {
+			element.Expiration = append(element.Expiration, lifecycleActionXML{})[:1]
+			element.Expiration[0].ExpiredObjectDeleteMarker = &rule.ExpireDeleteMarkers
 		}
 		if rule.NoncurrentExpiration != nil {
 			element.NoncurrentVersionExpiration = newActionsXML(true, *rule.NoncurrentExpiration)
@@ -210,9 +212,12 @@ func (c *ruleConverter) convertRule(element *lifecycleRuleXML) clustermap.Lifecy
 		c.convertFilter(element.Filter, &rule)
 	}
 	for _, action := range element.Expiration {
-		if rule.ExpireDeleteMarkers = action.ExpiredObjectDeleteMarker; rule.ExpireDeleteMarkers {
-			c.require(action == lifecycleActionXML{ExpiredObjectDeleteMarker: true}, errMalformedXML, "ExpiredObjectDeleteMarker excludes Days and Date")
-		} else if action != (lifecycleActionXML{}) {
+		if marker := action.ExpiredObjectDeleteMarker; marker != nil {
+			rule.ExpireDeleteMarkers, rule.Spelling.HasFalseMarkerExpiration = *marker, !*marker
+		}
+		action.ExpiredObjectDeleteMarker = nil
+		if action != (lifecycleActionXML{}) {
+			c.require(!rule.ExpireDeleteMarkers, errMalformedXML, "ExpiredObjectDeleteMarker excludes Days and Date")
 			rule.Expiration = c.convertExpiration(action, false)
 		}
 	}
@@ -239,12 +244,18 @@ func (c *ruleConverter) convertFilter(filter *lifecycleFilterXML, rule *clusterm
 	c.require(filter.And == nil || filter.countPredicates() == 0, errMalformedXML, "a Filter with And has no other element")
 	c.require(filter.And == nil || filter.And.countPredicates() > 0, errMalformedXML, "And is empty")
 	predicates := cmp.Or(filter.And, &filter.lifecyclePredicatesXML)
-	tags, err := convertTags(predicates.Tag, maxObjectTags)
+	_, err := convertTags(predicates.Tag, maxObjectTags)
 	c.err = cmp.Or(c.err, err)
+	for _, tag := range predicates.Tag { // in the client's order
+		rule.Tags = append(rule.Tags, clustermap.Pair{Name: tag.Key, Value: tag.Value})
+	}
 	lower, upper := predicates.ObjectSizeGreaterThan, predicates.ObjectSizeLessThan
 	c.require((lower == nil || *lower >= 0) && (upper == nil || *upper > 0) && (lower == nil || upper == nil || *lower < *upper),
 		errInvalidArgument, "sizes must satisfy 0 <= ObjectSizeGreaterThan < ObjectSizeLessThan")
-	rule.Prefix, rule.Tags = *cmp.Or(predicates.Prefix, new("")), tags
+	if predicates.Prefix != nil {
+		rule.Prefix, rule.Spelling.HasEmptyPrefix = *predicates.Prefix, *predicates.Prefix == ""
+	}
+	rule.Spelling.HasAnd = filter.And != nil
 	rule.SizeGreaterThan, rule.SizeLessThan = lower, upper
 }
 

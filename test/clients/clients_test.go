@@ -1,7 +1,7 @@
 //go:build clients
 
-// Package clients runs real S3 clients, on their default settings, across a decommission.
-// It needs aws, rclone, mc and a python3 with boto3 on PATH. Run it with `make test-clients`.
+// Package clients runs real S3 clients on their default settings: across a decommission, and behind proxies.
+// docs/s3-compatibility.md lists the programs that it needs. Run it with `make test-clients`.
 package clients
 
 import (
@@ -48,11 +48,19 @@ func restartWithTLS(t *testing.T, cluster *harness.Cluster, server *devcluster.N
 	command.Stderr = t.Output()
 	require.NoError(t, command.Start())
 	t.Cleanup(func() { require.ErrorContains(t, command.Wait(), "killed") })
+	waitForProbe(t, target, node.ReadinessPath)
+	return target
+}
+
+func waitForProbe(t *testing.T, target endpoint, path string) {
 	require.Eventually(t, func() bool {
-		response, err := target.httpClient.Get(target.url + node.ReadinessPath)
+		response, err := target.httpClient.Get(target.url + path)
 		return err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK
 	}, time.Minute, 50*time.Millisecond)
-	return target
+}
+
+var clientConstructors = map[string]func(*testing.T, endpoint, string) client{
+	"aws-cli": newAWSCLI, "boto3": newBoto3Script, "rclone": newRclone, "mc": newMinioClient, "go-sdk": newGoSDK,
 }
 
 // clientGroup runs rounds of every client continuously.
@@ -96,6 +104,7 @@ func (g *clientGroup) stopClients() {
 }
 
 func TestClientsWorkAcrossDecommission(t *testing.T) {
+	t.Parallel()
 	const versionCount = 20000
 	cluster := harness.StartCluster(t, 1, harness.SmallShape)
 	cluster.LoadVersions(bench.Small(), versionCount)
@@ -108,9 +117,7 @@ func TestClientsWorkAcrossDecommission(t *testing.T) {
 
 	group := &clientGroup{t: t}
 	defer group.stopClients()
-	for name, newClient := range map[string]func(*testing.T, endpoint, string) client{
-		"aws-cli": newAWSCLI, "boto3": newBoto3Script, "rclone": newRclone, "mc": newMinioClient, "go-sdk": newGoSDK,
-	} {
+	for name, newClient := range clientConstructors {
 		group.startClient(name+"-http", newClient, plain)
 		group.startClient(name+"-https", newClient, secure)
 	}

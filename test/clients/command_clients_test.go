@@ -23,14 +23,17 @@ type commandRunner struct {
 }
 
 func newCommandRunner(t *testing.T, target endpoint, program ...string) commandRunner {
-	return commandRunner{t, program, []string{
+	runner := commandRunner{t, program, []string{
 		"PATH=" + os.Getenv("PATH"), "HOME=" + t.TempDir(), "LC_ALL=C.UTF-8",
 		"AWS_EC2_METADATA_DISABLED=true", "AWS_DEFAULT_REGION=us-east-1", "AWS_ENDPOINT_URL=" + target.url,
 		"AWS_ACCESS_KEY_ID=" + target.accessKey, "AWS_SECRET_ACCESS_KEY=" + target.secretKey,
-		"SSL_CERT_FILE=" + target.certificatePath, "REQUESTS_CA_BUNDLE=" + target.certificatePath,
 		"RCLONE_CONFIG_STORE_TYPE=s3", "RCLONE_CONFIG_STORE_PROVIDER=Other", "RCLONE_CONFIG_STORE_ENDPOINT=" + target.url,
 		"RCLONE_CONFIG_STORE_ACCESS_KEY_ID=" + target.accessKey, "RCLONE_CONFIG_STORE_SECRET_ACCESS_KEY=" + target.secretKey,
 	}}
+	if path := target.certificatePath; path != "" {
+		runner.environment = append(runner.environment, "SSL_CERT_FILE="+path, "REQUESTS_CA_BUNDLE="+path)
+	}
+	return runner
 }
 
 func (c commandRunner) runCommand(arguments ...string) string {
@@ -136,7 +139,8 @@ func (c rclone) downloadTree(prefix, directory string) {
 }
 
 func (c rclone) copyObject(sourceKey, targetKey string) {
-	c.runCommand("copyto", c.root+sourceKey, c.root+targetKey)
+	// By default rclone asks for the source's class, and a new version cannot start in a tier.
+	c.runCommand("copyto", "--s3-storage-class", "STANDARD", c.root+sourceKey, c.root+targetKey)
 }
 
 // readVersions relies on rclone's names: NAME-vTIME.EXT for old versions sorts before NAME.EXT.

@@ -44,4 +44,20 @@ def print_presigned_url(key):
     print(bucket.meta.client.generate_presigned_url("get_object", {"Bucket": bucket.name, "Key": key}))
 
 
+def check_empty_puts():
+    """Sends uploads on one connection, each of which expects "100 Continue"."""
+    for body in [b"", b"text", b"", b""]:
+        response = bucket.Object("empty-puts").put(Body=body)
+        assert response["ResponseMetadata"]["RetryAttempts"] == 0, response
+    assert len(list(bucket.object_versions.filter(Prefix="empty-puts"))) == 4
+
+
+def check_unusual_requests():
+    """Sends what a proxy tends to rewrite or refuse."""
+    metadata = {f"field_{index}.x": "a" for index in range(80)}
+    for key in ["a//b", "a/./b", "a/../b", "%2F?#", "ü" * 512]:
+        bucket.Object(key).put(Body=key.encode(), Metadata=metadata)
+        assert bucket.Object(key).get()["Body"].read() == key.encode()
+
+
 globals()[sys.argv[2]](*sys.argv[3:])
