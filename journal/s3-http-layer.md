@@ -110,8 +110,8 @@ That is 12,300 or 9,250 connections a node, past the limit of 8,192 (7,500 since
 - The resets are explained: 0.1.0 closed connections whose next request had already arrived. Those that remain on 8 nodes are of clients that sent nothing for over a
   second, because the generator was starved too. It does not watch an idle socket as HTTP libraries do, so it writes to the closed one.
 - A silence of over 30 s appeared only in the third row, where the kernel dropped connections from a full backlog and clients repeated their SYN at
-  growing intervals. 0.1.0 also overflowed its backlog here, and stops accepting when it has no descriptor left, so either may have been the original cause.
-  That is not proven. Both are now prevented, and `status` names a node at its limit.
+  growing intervals. 0.1.0 also overflowed its backlog here. Without descriptors it shows both symptoms: at `ulimit -n 1024` its poller dropped each connection
+  that it could not duplicate, and `net/http` then accepted one a second, so a new client waited 30 s. Which of the two the original node met is not known. Both are now prevented, and `status` names a node at its limit.
 - Refusing costs resets, from a generator that reconnects at once. A refusal that an SDK retries with backoff was preferred to a silence.
 
 ## Memory under overload
