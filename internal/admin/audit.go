@@ -65,8 +65,11 @@ func (h *Handler) auditRequest(request *http.Request, routeName string, body []b
 	} else if operation, isOperation := reply.(control.Operation); isOperation && operation.State == control.OperationRefused {
 		result = string(CodeRefused)
 	}
-	log := h.config.AuditLog
-	if log == nil || h.routes[routeName].isQuery && result != string(CodeAccessDenied) && !log.IncludesReads() {
+	log, route := h.config.AuditLog, h.routes[routeName]
+	isCommand := route.serve != nil && !route.isQuery
+	// Clients probe each endpoint without a credential.
+	isRefused := result == string(CodeAccessDenied) && request.Header.Get("Authorization") != ""
+	if log == nil || !isCommand && !isRefused && !log.IncludesReads() {
 		return
 	}
 	var command struct {

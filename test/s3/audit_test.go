@@ -119,8 +119,9 @@ func TestAuditLogNamesWhoChangedWhat(t *testing.T) {
 		`root admin:key revoke OK {"name":"editor"}`,
 	)
 	require.False(t, slices.ContainsFunc(summaries, func(summary string) bool {
-		return strings.HasPrefix(summary, "root GetObject") || strings.HasPrefix(summary, "root admin:status")
-	}), "reads are not logged")
+		return strings.HasPrefix(summary, "root GetObject") || strings.HasPrefix(summary, "root admin:status") ||
+			strings.HasPrefix(summary, "admin:")
+	}), "reads and unsigned probes are not logged")
 	for _, hidden := range []string{secret, f.cluster.SecretKey, request.URL.Query().Get("X-Amz-Signature")} {
 		require.NotContains(t, text, hidden)
 	}

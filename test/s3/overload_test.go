@@ -18,6 +18,7 @@ import (
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/poolstore/poolstore/internal/auth"
@@ -223,4 +224,9 @@ func TestIdleConnectionsLeaveDescriptorsToDrivesAndPeers(t *testing.T) {
 	f.requireLocalService()
 	require.Less(t, f.readMetric("process_open_fds"), 600.0)
 	require.NotContains(t, f.cluster.Nodes[0].ReadLogTail(1000), "too many open files")
+	require.EventuallyWithT(t, func(attempt *assert.CollectT) {
+		status := f.cluster.RunCLI("status").Stdout
+		assert.Contains(attempt, status, "limit of 384 connections")
+		assert.Contains(attempt, status, "from 1024 to at least 65536")
+	}, time.Minute, 100*time.Millisecond)
 }
