@@ -15,6 +15,7 @@ of writing; [docs/](../docs) describes the current product.
 | [catalog-space](catalog-space.md) | A held reserve, so that a full catalog still reads, deletes and restarts |
 | [control-plane](control-plane.md) | Map changes, health at 1,000 nodes, the ETA and the control voters |
 | [full-sets](full-sets.md) | Why a full set diverts only its new writes |
+| [staging](staging.md) | Staging on the SSD: long extents with staged tails against rewriting; cell and write sizes |
 | [extents](extents.md) | The tail journal for small bodies; direct against buffered I/O |
 | [failover](failover.md) | Latency when a node is killed, paused or starved of CPU |
 | [large-bodies](large-bodies.md) | The CPU time of a 64 MiB PUT, and its roofline |

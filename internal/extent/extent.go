@@ -2,7 +2,8 @@
 // one writer and one file per drive.
 //
 // Every acknowledged byte is either in a stripe that all of its extent's drives
-// have synced, or in the tail journals of m+1 drives. Acknowledgements follow
+// have synced, or in the journals with protection against the loss of m members (see
+// package staging and sharedExtent). Acknowledgements follow
 // offset order, so that holds for the whole prefix below any referenced offset.
 // A full stripe has only one possible content, so writing it again is always safe.
 // Only a last, short stripe can exist in two versions (the writer's and repair's);

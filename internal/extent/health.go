@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/codec"
 	"github.com/poolstore/poolstore/internal/rpc"
 	"github.com/poolstore/poolstore/internal/wait"
@@ -33,7 +34,8 @@ const (
 	slowPenalty = 10 * time.Second
 )
 
-// memberHealth is one node's opinion of a drive. It steers traffic and never affects safety.
+// memberHealth is one node's opinion of a member and its drive. Reads, writes, the routing of
+// bodies and the walk's choice of workers share it. It steers traffic and never affects safety.
 type memberHealth struct {
 	isDown atomic.Bool
 	// isFull keeps new extents off the drive. It still serves reads.
@@ -148,6 +150,27 @@ func (s *setClient) getJournalFill() (fill journalFill) {
 		fill = max(fill, journalFill(s.health[member].journalFill.Load()))
 	}
 	return fill
+}
+
+// ListResponsiveMembers returns the members of set that have not failed their last request or probe, or all if none is left.
+func (c *Client) ListResponsiveMembers(set *clustermap.Set) (members []clustermap.Member) {
+	target, err := c.findSet(set.ID)
+	for index, member := range set.Members {
+		if err == nil && (!target.isDown(uint8(index)) || !target.isUnresponsive(uint8(index))) {
+			members = append(members, member)
+		}
+	}
+	if len(members) == 0 {
+		return set.Members
+	}
+	return members
+}
+
+// ProbeMembers updates ListResponsiveMembers in the background. Call it after a request of another service has failed.
+func (c *Client) ProbeMembers(set clustermap.SetID) {
+	if target, err := c.findSet(set); err == nil {
+		target.probeMembers()
+	}
 }
 
 func (s *setClient) probeMembers() {

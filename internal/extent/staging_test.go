@@ -304,3 +304,19 @@ func TestLargeUploadHasLargeCellsWithOrWithoutMemory(t *testing.T) {
 		})
 	}
 }
+
+func TestHardDiskWithoutAnSSDGetsAdvice(t *testing.T) {
+	runCluster(t, 2, 1, func(t *testing.T, c *testCluster) {
+		body := c.writeBulk(1 << 20)
+		time.Sleep(2 * tableSyncInterval)
+		require.Empty(t, c.faults.ListReports())
+		c.countShardReads(func() time.Duration { return 10 * time.Millisecond })
+		for range 30 {
+			c.requireSlice(body, 0, 1<<20)
+		}
+		time.Sleep(2 * tableSyncInterval)
+		report := c.faults.ListReports()[0]
+		require.Equal(t, fault.StagingAdvised, report.Kind)
+		require.True(t, report.IsAdvice)
+	})
+}

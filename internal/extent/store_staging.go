@@ -151,8 +151,16 @@ func (a *stagingArea) getFill() journalFill {
 	}
 }
 
-// checkSSD ends the reports of an SSD that has recovered, also while no writer uses it.
+// checkSSD ends the reports of an SSD that has recovered, also while no writer uses it, and advises one for a hard disk.
 func (a *stagingArea) checkSSD() {
+	if a.ssd == nil && a.store.scheduler.IsHardDisk() {
+		a.store.space.faults.SetReport(fault.Report{
+			Kind: fault.StagingAdvised, IsAdvice: true,
+			Cause: "its drives are as slow as hard disks, and every write seeks on them for its body and its record",
+			Remedy: "Set catalog-dir to a directory on an SSD. Bodies up to 64 MiB are then acknowledged without a hard disk, " +
+				"are written in runs of 8 MB, and are read from one drive instead of all",
+		})
+	}
 	if a.ssd != nil && a.ssd.refreshUsage() == nil && a.isFailing.Load() {
 		a.journals[0].Append(nil, func(error) {})
 	}
@@ -178,7 +186,7 @@ func (a *stagingArea) classifySSDError(err error) error {
 	}
 	report := a.ssd.report
 	report.Kind, report.Cause = fault.StagingFailed, err.Error()
-	report.Remedy = "Its staged bodies are restored from the other nodes. Replace the SSD of catalog-dir; the hard disks are not affected."
+	report.Remedy = "Its staged bodies are restored from the other nodes. Replace the SSD of catalog-dir, not the hard disks."
 	a.ssd.faults.SetReport(report)
 	if !a.isFailing.Swap(true) {
 		a.store.server.config.Logger.Error("cannot stage on the SSD", "set", a.store.set, "error", err)

@@ -8,3 +8,6 @@ const StagingFull Kind = "staging_full"
 
 // StagingFailed means that the last write to the SSD on which a drive stages new bodies failed.
 const StagingFailed Kind = "staging_failed"
+
+// StagingAdvised means that a node has hard disks and no SSD on which to stage new bodies.
+const StagingAdvised Kind = "staging_advised"

@@ -2,21 +2,17 @@ package migration
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
-	"github.com/poolstore/poolstore/internal/rpc"
 )
 
 const (
 	// workerPenalty is how long a worker is avoided after a failure: a restart takes about that long.
 	workerPenalty = 10 * time.Second
-	// unreachablePenalty ranks an unreachable worker behind those whose batch failed.
-	unreachablePenalty = 3 * workerPenalty
 	// A worker counts as slow at minSlowness times the median's time per byte. Batches differ by less than that.
 	minSlowness = 1.5
 	// speedSampleLifetime gives a slow worker another batch, and so a new sample, once a minute.
@@ -61,13 +57,15 @@ func (w *walk) callWorker(a *attempt, call func(clustermap.NodeID) error) error 
 	if w.isThrottled() { // the leader is the busiest node that clients wait for
 		spared = w.config.Transport.GetNodeID()
 	}
-	node, startTime := w.workers.acquireWorker(set.Members, spared), time.Now()
+	node, startTime := w.workers.acquireWorker(w.config.Extents.ListResponsiveMembers(set), spared), time.Now()
 	err := call(node)
 	var secondsPerByte float64
 	if a.task.isStream && size.work.Bytes >= minBatchBytes/2 && !w.limiter.IsLimited() {
 		secondsPerByte = time.Since(startTime).Seconds() / float64(size.work.Bytes)
 	}
-	if w.workers.releaseWorker(node, secondsPerByte, err); err != nil {
+	w.workers.releaseWorker(node, secondsPerByte, err)
+	if err != nil {
+		w.config.Extents.ProbeMembers(set.ID)
 		name := cmp.Or(clusterMap.GetNode(node), &clustermap.Node{Name: "a removed node"}).Name
 		return fmt.Errorf("worker on %s: %w", name, err)
 	}
@@ -117,8 +115,6 @@ func (p *workerPool) releaseWorker(node clustermap.NodeID, secondsPerByte float6
 	state, now := p.workers[node], time.Now()
 	state.activeCount--
 	switch {
-	case errors.Is(err, rpc.ErrNotSent) || errors.Is(err, rpc.ErrConnectionLost):
-		state.penaltyEnd = now.Add(unreachablePenalty)
 	case err != nil:
 		state.penaltyEnd = now.Add(workerPenalty)
 	case secondsPerByte > 0:

@@ -49,7 +49,8 @@ func listMutations() []mutation {
 			insertAtStart("catalog/statemachine", "setState", "checkSlots", "return nil"),
 		}, discrepancy + "(lost|resurrected)"},
 		{"missing log fsync", []edit{{"replica", `w.file.Sync\(\)`, "nil"}}, discrepancy + `lost|has the body "" .* expected "before the power loss"`},
-		{"missing shard fsync", []edit{{"extent", `(\w+\.)*file.Sync\(\)`, "error(nil)"}}, unreadable},
+		{"missing shard fsync", []edit{{"extent", `run\.Sync\(trackedFile\{file, s\}\)`, "error(nil)"}}, unreadable},
+		{"missing journal fsync", []edit{{"extent/staging", `j\.file\.Sync\(\)`, "error(nil)"}}, unreadable},
 		{"hole in a rebuilt shard", []edit{insertAtStart("extent", "store", "checkFrames", "return nil")}, lacksRedundancy},
 		{"missing acknowledgement", []edit{{"control", `if len\(missing\) == 0`, "if len(missing) <= 1"}}, `without the acknowledgement of \S+`},
 		{"reads from a deposed leader", []edit{

@@ -1,0 +1,60 @@
+# Staging bodies on the SSD
+
+## Problem
+
+On 12+4 hard disks, release 0.1.0 spent 24 writes and 30 syncs on a PUT of 760 KB, and 12 reads on its GET. Its tail journal
+was on the disks, so 1 KiB PUTs kept five of them busy and eleven idle. Extents averaged a few MiB. A disk gives 150 seeks or 150 MiB a second, so:
+
+- a read of up to 1 MiB must lie in one or two cells, which makes a stripe at least 12 MiB;
+- a write must carry several MiB for each drive, so bodies must wait for about 100 MB of others;
+- they must be safe while they wait, without a hard disk, and without five copies of every byte on the SSDs.
+
+The bytes that wait cannot be in their final coding. A body that lies in one cell needs m parity updates of its own size, which are five copies
+again. Every design therefore codes a body twice.
+
+## Two designs
+
+**Tails.** An extent stays open for hours. Its newest bytes are only in the SSDs' journals, erasure-coded one body at a time.
+The writer reads them back and writes stripes. A record never changes.
+
+**Rewriting.** The SSDs hold ordinary small extents, with the journal and the repair of 0.1.0. Compaction later copies them into bulk
+extents and relocates their records.
+
+[`staging-rewriting.patch`](staging-rewriting.patch) has the prototype of rewriting, and runs both on one in-memory 12+4 set with 300 MiB of bodies, eight at a time:
+`go test ./internal/extent -run CompareStagingDesigns -v`. It copies but does not relocate, and it does not read its copy back.
+
+| | Median 8 KiB: tails | rewriting | Median 100 KiB, up to 8 MiB: tails | rewriting |
+|---|---|---|---|---|
+| SSD bytes for each byte | 4.28 | 5.95 | 1.43 | 1.87 |
+| SSD syncs for each body | 1.8 | 2.2 | 7.5 | 8.4 |
+| Hard-disk bytes for each byte | 1.34 | 1.34 | 1.34 | 1.34 |
+| Hard-disk syncs, all 16 drives | 112 | 64 | 80 | 64 |
+| Extents opened | 2 | 6 | 2 | 4 |
+| Records rewritten | 0 | 18,720 | 0 | 544 |
+
+Tails won. Rewriting doubles the catalog's writes, which limit small requests, and wears the SSDs a third more. Its advantages are that a
+short-lived body never reaches a disk, and fewer syncs, which are under one for each 3 MiB either way. I expected it to need less new
+code. But the journal already treated fragments as immutable facts that any member may hold, and repair already completed an extent from them, so tails needed only
+coded pieces and a writer that reads its tail back.
+
+## Decisions
+
+- **Cells of 2 MB, not 1 MiB.** A read of 760 KB crosses a boundary with probability 0.74 at 1 MiB and 0.37 at 2 MB. That is 970 against 1,150 GETs a second
+  for 16 disks by calculation, and 1.47 seeks for each GET as measured. Small bodies have cells of 253 KB, which fill sooner and waste less in a last stripe.
+- **k follows the size.** Pieces are at least 16 KiB, so a body of 65 KB involves 9 members and one of 192 KiB all 16. Copies are the case k = 1.
+- **A failed member means coding again, not a spare.** Keeping one member spare would cost 2% more SSD writes for every body to save a repetition
+  in the rare case. A journal therefore keeps pieces of several codings of one fragment, because a late piece of the first attempt must not replace one of the second.
+- **Two writes for each sync.** One sync for each write of 8 MB gave 1.5 MiB for each seek in the trickle test: the table of synced prefixes cost two more syncs. Leaving
+  that table to the kernel until the extent ends, and syncing every second write, gave 2.3 MiB.
+- **Bodies of 8 to 64 MiB wait in a temporary file at the gateway.** Appending them as they arrive would leave ranges unreferenced for as long as the client takes,
+  and their extent could be dropped meanwhile. From the file, a rejected commit is simply repeated.
+- **No tail in memory.** A set has 32 to 128 open extents with up to 200 MB each. The writer's node has the primary copy of its small bodies, so their reads stay local.
+- **While a member is down, repair stages its fragments again** on the others. That restores full protection at once, without touching a record.
+
+## What failed
+
+- Waiting in place for a full journal deadlocked. The waiting body held an offset, so its extent could not write the last stripe that would have made room.
+  The extent now ends before that body, which waits in the queue instead.
+- The first retry logic took the sync of an empty extent for new room, and opened extents in a loop.
+- Segments of a fixed 4 MiB, with a compaction floor of eight, filled a small SSD although the live bytes were within their limit. Segments now scale with the limit.
+- The first cold benchmark read almost nothing from the disks: its data was still staged. `poolstore staging drain` came from that.
