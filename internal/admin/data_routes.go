@@ -12,6 +12,7 @@ import (
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/catalog/catalogclient"
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/control"
 	"github.com/poolstore/poolstore/internal/importer"
 	"github.com/poolstore/poolstore/internal/lifecycle"
 	"github.com/poolstore/poolstore/internal/objects"
@@ -58,11 +59,24 @@ type FailurePage struct {
 	Next     *FailureCursor `json:"next"`
 }
 
+// listSourceSets returns the sets that may have failures. A target that is down, which is
+// the usual cause of failures, must not keep them from being listed.
+func (h *Handler) listSourceSets(ctx context.Context) []clustermap.SetID {
+	ctx, cancel := context.WithTimeout(ctx, setCallTimeout)
+	defer cancel()
+	sets := h.config.Agent.GetMap().ListLiveSets()
+	runs, err := h.config.Agent.ListRuns(ctx, control.RunQuery{Limit: 1})
+	if err != nil || len(runs) == 0 {
+		return sets
+	}
+	return slices.DeleteFunc(sets, func(set clustermap.SetID) bool { return !slices.Contains(runs[0].SourceSets, set) })
+}
+
 // ListFailures returns one page of the versions that the current or last run could not move.
 func (h *Handler) ListFailures(ctx context.Context, cursor FailureCursor) (FailurePage, error) {
 	m, page := h.config.Agent.GetMap(), FailurePage{Failures: []Failure{}}
 	bucketNames := h.listBucketNames()
-	for _, set := range slices.DeleteFunc(m.ListLiveSets(), func(set clustermap.SetID) bool { return set < cursor.Set }) {
+	for _, set := range slices.DeleteFunc(h.listSourceSets(ctx), func(set clustermap.SetID) bool { return set < cursor.Set }) {
 		if set > cursor.Set {
 			cursor = FailureCursor{Set: set}
 		}

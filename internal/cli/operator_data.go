@@ -61,25 +61,6 @@ func describeRedundancy(status admin.ScrubStatus) string {
 	return "full"
 }
 
-func listFailures(s *operatorSession) error {
-	failures := []admin.Failure{}
-	for cursor := new(admin.FailureCursor); cursor != nil; {
-		page, err := s.client.ListFailures(s.ctx, *cursor)
-		if err != nil {
-			return err
-		}
-		failures, cursor = append(failures, page.Failures...), page.Next
-	}
-	return s.printResult(failures, func() {
-		if len(failures) == 0 {
-			s.printLine("No version has failed in the current or last run.")
-			return
-		}
-		s.printDisplayTable(display.TabulateFailures(failures))
-		s.printLine("\n%s", display.FailureAdvice)
-	})
-}
-
 func newObjectCommand() *cobra.Command {
 	return newParentCommand("object", "Examine stored objects",
 		newOperatorCommand("inspect BUCKET/KEY", "Show every version of a key, where it lives, and the health of its shards", inspectObject))

@@ -1,12 +1,15 @@
 package cli
 
 import (
+	"cmp"
+	"encoding/json"
 	"fmt"
 	"strconv"
 	"strings"
 
 	"github.com/spf13/cobra"
 
+	"github.com/poolstore/poolstore/internal/admin"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/control"
 	"github.com/poolstore/poolstore/internal/display"
@@ -65,5 +68,44 @@ func (p *printer) printRunReport(run control.RunStatus) {
 	p.printLine("")
 	for _, sentence := range report.Verdict {
 		p.printLine("%s", quoteIfUnprintable(sentence))
+	}
+}
+
+// listFailures prints each page as it arrives, because every version of a set may be waiting.
+func listFailures(s *operatorSession) error {
+	failureCount := 0
+	for cursor := new(admin.FailureCursor); cursor != nil && s.writeErr == nil; {
+		page, err := s.client.ListFailures(s.ctx, *cursor)
+		if err != nil {
+			return err
+		}
+		if s.isJSON {
+			printJSONElements(s.printer, page.Failures, failureCount == 0)
+		} else if len(page.Failures) > 0 {
+			s.printDisplayTable(display.TabulateFailures(page.Failures))
+		}
+		failureCount, cursor = failureCount+len(page.Failures), page.Next
+	}
+	if failureCount == 0 {
+		return s.printResult([]admin.Failure{}, func() { s.printLine("No version has failed in the current or last run.") })
+	}
+	if s.isJSON {
+		s.printLine("]")
+	} else {
+		s.printLine("\n%s", display.FailureAdvice)
+	}
+	return s.writeErr
+}
+
+// printJSONElements prints a part of an array, one element on each line.
+func printJSONElements[Element any](p *printer, elements []Element, isFirst bool) {
+	for index, element := range elements {
+		separator := ","
+		if isFirst && index == 0 {
+			separator = "["
+		}
+		encoded, err := json.Marshal(element)
+		p.hasResult, p.writeErr = true, cmp.Or(p.writeErr, err)
+		p.printLine("%s%s", separator, encoded)
 	}
 }

@@ -33,6 +33,7 @@ func TestRunReportsFailureDuringALongOutageAndThenCompletes(t *testing.T) {
 		require.True(t, failed.Retrying)
 		require.Equal(t, failed.TotalVersions-failed.MovedVersions, failed.FailedVersions)
 		require.Contains(t, failed.Message, "waiting for a quorum in set 2")
+		require.Equal(t, []clustermap.SetID{1}, failed.SourceSets)
 
 		c.startServers(c.servers[5:]...)
 		c.waitUntil("the run resumes", func() bool { return c.getStatus().Run.ETASeconds != nil })

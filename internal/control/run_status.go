@@ -3,6 +3,7 @@ package control
 import (
 	"context"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"strings"
@@ -46,6 +47,8 @@ type RunStatus struct {
 	// UnreadableVersions and WaitingVersions are parts of FailedVersions. The rest differ on their target.
 	UnreadableVersions int64 `json:"unreadable_versions"`
 	WaitingVersions    int64 `json:"waiting_versions"`
+	// SourceSets still hold versions of the run. It is empty once a later run has started.
+	SourceSets []clustermap.SetID `json:"source_sets,omitempty"`
 	// Retrying is set while the state is failed only because nothing progresses. The run is then still active.
 	Retrying bool `json:"retrying"`
 	// Progress is the fraction of the versions that are done. It never decreases, and is 1 only for a completed run.
@@ -129,6 +132,11 @@ func (c *coordinator) describeRun(m *clustermap.Map, run *RunRecord) RunStatus {
 		},
 		SafeToPowerOff: run.Kind == clustermap.RunDecommission && run.State == RunCompleted && run.isBalanced() &&
 			!run.isPoolNameReused(m),
+	}
+	for _, set := range slices.Sorted(maps.Keys(run.Reports)) {
+		if report := run.Reports[set]; report.FailedVersions > 0 || report.Remaining != (clustermap.Tally{}) {
+			status.SourceSets = append(status.SourceSets, set)
+		}
 	}
 	if status.Progress = run.Progress; run.State == RunCompleted {
 		status.Progress = 1

@@ -12,7 +12,7 @@ import (
 
 // FailureAdvice accompanies a list of failed versions.
 const FailureAdvice = "These versions stay on their source. Examine one with `poolstore object inspect BUCKET/KEY`; " +
-	"starting the run again retries them."
+	"an active run keeps retrying those that only wait, and starting again retries the others."
 
 // FormatRunTitle names a run.
 func FormatRunTitle(run control.RunStatus) string {

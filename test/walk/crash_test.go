@@ -1,6 +1,7 @@
 package walk_test
 
 import (
+	"encoding/json"
 	"io"
 	"net/http"
 	"os"
@@ -11,7 +12,9 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/poolstore/poolstore/internal/admin"
 	"github.com/poolstore/poolstore/internal/bench"
+	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/control"
 	"github.com/poolstore/poolstore/internal/devcluster"
 	"github.com/poolstore/poolstore/test/harness"
@@ -60,6 +63,10 @@ func TestCorruptedTargetKeepsTheSourceReadableAndFailsTheRun(t *testing.T) {
 	require.Positive(t, run.FailedVersions)
 	require.False(t, run.SafeToPowerOff)
 	require.Contains(t, f.MustRunCLI("migration", "failures"), "stored data differs")
+	var failures []admin.Failure
+	require.NoError(t, json.Unmarshal([]byte(f.MustRunCLI("migration", "failures", "--json")), &failures))
+	require.Len(t, failures, int(run.FailedVersions))
+	require.Equal(t, clustermap.FailureUnverified, failures[0].Kind)
 	f.RequireCleanAudit(session)
 
 	f.MustRunCLI("decommission", "start", "pool-1")
