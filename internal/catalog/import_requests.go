@@ -24,24 +24,36 @@ var (
 	ErrImportFenced    = rpc.NewError("catalog.import_fenced", "import pass was stopped or replaced")
 )
 
-// ForeignAppend makes an imported version the latest of its key. The version keeps its time, its null
-// flag and its locks. The request fails with ErrPreconditionFailed if the key has changed since it was read.
+// MaxForeignVersions bounds a ForeignAppend, and so the time for which it holds the log.
+const MaxForeignVersions = 256
+
+// ForeignVersion is an imported version. It keeps its time, its null flag and its locks.
+type ForeignVersion struct {
+	// Record has no identity and no location. Its Foreign.Pass must be the bucket's active pass.
+	record.Record
+	// Replaced, unless zero, is an older copy of the version, which is deleted in the same entry.
+	Replaced record.Sequence
+}
+
+// ForeignAppend makes imported versions the latest of their key. They get consecutive sequences, of which
+// the result has the first. The request fails with ErrPreconditionFailed if the key has changed since it was read.
 type ForeignAppend struct {
 	Target
 	// Latest is the sequence of the key's latest version, or zero if it has none.
-	Latest record.Sequence
-	// Replaced, unless zero, is an older copy of the version, which is deleted in the same entry.
-	Replaced record.Sequence
-	// Version has no identity and no location. Its Foreign.Pass must be the bucket's active pass.
-	Version record.Record
-	Body    Body
+	Latest   record.Sequence
+	Versions []ForeignVersion // oldest first
+	Body     Body             // their bodies, one after another
 }
 
 // Encode returns the payload of OpAppendForeign.
 func (a *ForeignAppend) Encode() []byte {
-	const typicalBytes = 256
-	return a.Version.AppendValue(record.AppendSequence(record.AppendSequence(make([]byte, 0, typicalBytes), a.Latest),
-		a.Replaced))
+	const typicalVersionBytes = 192
+	dst := record.AppendSequence(make([]byte, 0, typicalVersionBytes*len(a.Versions)), a.Latest)
+	for index := range a.Versions {
+		version := &a.Versions[index]
+		dst = codec.AppendBytes(record.AppendSequence(dst, version.Replaced), version.Encode().Bytes())
+	}
+	return dst
 }
 
 // ForeignChange replaces the tags and locks of an imported version, or deletes it. Object Lock does not restrict it.

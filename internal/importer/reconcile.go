@@ -1,12 +1,15 @@
 package importer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"reflect"
 	"slices"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/poolstore/poolstore/internal/audit"
 	"github.com/poolstore/poolstore/internal/catalog"
@@ -56,8 +59,9 @@ type keyReconciler struct {
 	target catalog.Target
 	result outcome
 
-	stored map[string]*storedVersion // by version ID
-	latest record.Sequence           // of the key in the bucket, or zero
+	stored       map[string]*storedVersion // by version ID
+	latest       record.Sequence           // of the key in the bucket, or zero
+	keptUnlisted []versionPair
 	// relisted holds the IDs and times of a second listing of the key, once one was needed.
 	relisted map[string]time.Time
 }
@@ -104,26 +108,46 @@ func (k *keyReconciler) reconcile(job *keyJob) error {
 	if expected, err = k.checkOmittedVersions(history, expected); err != nil {
 		return err
 	}
-	// From the oldest on, a version stays if it follows the previous one. Any other is appended,
-	// and so is every later one, because an append has the highest sequence.
+	kept, err := k.restoreOrder(expected)
+	if err != nil {
+		return err
+	}
+	return k.updateAttributes(append(k.keptUnlisted, kept...))
+}
+
+// versionPair is a version of the source with what the bucket has under its ID, which may be nil.
+type versionPair struct {
+	original *source.Version
+	stored   *storedVersion
+}
+
+// restoreOrder copies versions until the key has those of expected, in that order. It returns those that
+// it had already. From the oldest on, a version stays if it follows the previous one. Any other is
+// appended, and so is every later one, because an append has the highest sequence.
+func (k *keyReconciler) restoreOrder(expected []source.Version) (kept []versionPair, err error) {
 	var previous record.Sequence
-	for index := len(expected) - 1; index >= 0; index-- {
-		original := &expected[index]
-		version := k.stored[original.ID]
-		if version != nil && version.isCopyOf(original) && version.sequence.Compare(previous) > 0 {
-			err = k.updateAttributes(version, original)
-		} else {
-			version, err = k.copyVersion(original, version)
+	isKept := func(pair versionPair) bool {
+		return pair.stored != nil && pair.stored.isCopyOf(pair.original) && pair.stored.sequence.Compare(previous) > 0
+	}
+	pairs := make([]versionPair, 0, len(expected))
+	for index := range slices.Backward(expected) {
+		pairs = append(pairs, versionPair{&expected[index], k.stored[expected[index].ID]})
+	}
+	for len(pairs) > 0 {
+		if isKept(pairs[0]) {
+			k.countVersion(pairs[0].original, pairs[0].stored)
+			kept, previous, pairs = append(kept, pairs[0]), pairs[0].stored.sequence, pairs[1:]
+			continue
 		}
-		if version != nil {
-			previous = version.sequence
+		batch, latest := cutBatch(pairs, isKept), k.latest
+		if err := k.copyVersions(batch); err != nil {
+			return nil, err
 		}
-		k.countVersion(original, version)
-		if err := k.handleSourceError(original, err); err != nil {
-			return err
+		if pairs = pairs[len(batch):]; k.latest != latest {
+			previous = k.latest
 		}
 	}
-	return nil
+	return kept, nil
 }
 
 // readHistory returns the key's versions in the bucket, newest first.
@@ -184,7 +208,7 @@ func (k *keyReconciler) checkOmittedVersions(history []*storedVersion, expected 
 				continue
 			case version.isCopyOf(original):
 				k.countVersion(original, version)
-				err = k.updateAttributes(version, original)
+				k.keptUnlisted = append(k.keptUnlisted, versionPair{original, version})
 			default:
 				expected = slices.Concat([]source.Version{*original}, expected)
 			}
@@ -220,31 +244,65 @@ func (k *keyReconciler) deleteVersion(version *storedVersion) error {
 	return err
 }
 
-// updateAttributes gives a stored version the source's tags and locks.
-func (k *keyReconciler) updateAttributes(version *storedVersion, original *source.Version) error {
-	attributes := original.Attributes
-	switch {
-	case version.isMarker:
-		return nil
-	case attributes != nil:
-	case version.foreign.Pass == k.id.Pass: // an interrupted step of this pass has just read them
-		return nil
-	case k.bucket.Import.SkipsAttributes:
-		k.result.Counts.UncomparedVersions++
-		return nil
-	default:
-		read, err := k.source.ReadAttributes(k.ctx, k.target.Key, original.ID)
+// updateAttributes gives versions that were not copied the source's tags and locks.
+func (k *keyReconciler) updateAttributes(kept []versionPair) error {
+	var unknown []*source.Version
+	for _, pair := range kept {
+		switch {
+		case pair.stored.isMarker || pair.original.Attributes != nil:
+		case pair.stored.foreign.Pass == k.id.Pass: // an interrupted step of this pass has just read them
+		case k.bucket.Import.SkipsAttributes:
+			k.result.Counts.UncomparedVersions++
+		default:
+			unknown = append(unknown, pair.original)
+		}
+	}
+	attributes := make(map[string]*source.Attributes, len(unknown))
+	for _, original := range unknown {
+		attributes[original.ID] = &source.Attributes{}
+	}
+	errs := requestConcurrently(len(unknown), func(index int) (err error) {
+		id := unknown[index].ID
+		*attributes[id], err = k.source.ReadAttributes(k.ctx, k.target.Key, id)
+		return err
+	})
+	for index, err := range errs {
 		if err != nil {
+			delete(attributes, unknown[index].ID)
+		}
+		if err := k.handleSourceError(unknown[index], err); err != nil {
 			return err
 		}
-		attributes = &read
 	}
-	if reflect.DeepEqual(attributes, &version.attributes) {
-		return nil
+	for _, pair := range kept {
+		current := cmp.Or(pair.original.Attributes, attributes[pair.original.ID])
+		if current == nil || reflect.DeepEqual(current, &pair.stored.attributes) {
+			continue
+		}
+		k.result.Counts.UpdatedVersions++ // counted first, because a change whose reply is lost may have been made
+		if err := k.changeVersion(pair.stored, current); err != nil {
+			return err
+		}
 	}
-	// Counted first, because a change whose reply is lost may have been made.
-	k.result.Counts.UpdatedVersions++
-	return k.changeVersion(version, attributes)
+	return nil
+}
+
+// requestConcurrently calls request for each index below count, and returns the errors.
+func requestConcurrently(count int, request func(index int) error) []error {
+	if count == 1 {
+		return []error{request(0)}
+	}
+	errs := make([]error, count)
+	var group errgroup.Group
+	group.SetLimit(maxKeyRequests)
+	for index := range count {
+		group.Go(func() error {
+			errs[index] = request(index)
+			return nil
+		})
+	}
+	_ = group.Wait() // errors are in errs
+	return errs
 }
 
 // countVersion adds a version of the source to the account. version is its copy, or nil. Each

@@ -18,6 +18,12 @@ const (
 	// them within the write path's buffers, of which clients need a share.
 	maxCopyBytes  = 256 << 20
 	maxBodyWeight = 32 << 20
+	// A batch has consecutive versions of one key, each of at most maxBatchedBodyBytes. At these sizes a write's
+	// fixed costs, and not its bytes, set the time that a long history takes.
+	maxBatchedBodyBytes = 256 << 10
+	maxBatchBytes       = 4 << 20
+	// maxKeyRequests bounds the concurrent requests for one key. It is about a node's share of the connections.
+	maxKeyRequests = 32
 	// maxStepBytes ends a step, so that its checkpoint and the next split come within seconds.
 	maxStepBytes = 1 << 30
 	// minSplitBytes is the least work that repays the extra listing of a split.

@@ -1,10 +1,10 @@
 #!/usr/bin/env bash
 # Measures poolstore import against rclone, and against the source's own rate of reads, on one machine.
 # Usage: scripts/import/compare.sh minio|poolstore WORKLOAD VERSIONS [SECONDS]
-# It needs `make build`, and jq, rclone and minio on PATH. rclone and the reads run for at most SECONDS.
+# It needs `make build`, and jq, rclone and minio on PATH. rclone runs for at most SECONDS.
 set -euo pipefail
 kind=$1 workload=$2 version_count=$3 seconds=${4:-10}
-base_port=${BASE_PORT:-9000}
+base_port=${BASE_PORT:-9000} connections=${CONNECTIONS:-256}
 bin=$(cd "$(dirname "$0")/../../bin" && pwd)
 directory=$(mktemp -d)
 export PATH=$bin:$PATH AWS_EC2_METADATA_DISABLED=true
@@ -18,6 +18,9 @@ clean_up() {
   rm -rf "$directory"
 }
 trap clean_up EXIT
+
+# Prints the busy and the total CPU time of the machine.
+count_cpu_ticks() { awk '/^cpu / { busy = $2 + $3 + $4 + $7 + $8; print busy, busy + $5 + $6 }' /proc/stat; }
 
 start_cluster() {
   poolstore dev up --dir "$directory/$1" --pools 1 --base-port "$2" >/dev/null
@@ -34,16 +37,18 @@ if [ "$kind" = minio ]; then
 else
   start_cluster source "$base_port"
 fi
-poolbench load --record "$directory/record" --seed 1 --workload "$workload" --versions "$version_count" >/dev/null
+poolbench load --record "$directory/record" --seed 1 --workload "$workload" --versions "$version_count" --connections 1024 >/dev/null 2>&1
 echo "The source's own limit:"
-poolbench run --record "$directory/record" --mix get-version=1 --rate 0 --duration "${seconds}s" | grep -i '^ *get'
+poolbench run --record "$directory/record" --mix get-version=1 --rate 0 --connections "$connections" --duration 3s 2>/dev/null | grep -i '^ *get'
 
 source_urls=$POOLSTORE_ENDPOINT
 export POOLSTORE_SOURCE_ACCESS_KEY=$POOLSTORE_ACCESS_KEY POOLSTORE_SOURCE_SECRET_KEY=$POOLSTORE_SECRET_KEY
 start_cluster target $((base_port + 100))
 for pass in "first pass" "unchanged pass"; do
-  poolstore import start poolbench --url "$source_urls" --wait --json 2>/dev/null | jq -r --arg pass "$pass" \
+  ticks=($(count_cpu_ticks))
+  poolstore import start poolbench --url "$source_urls" --connections "$connections" --wait --json 2>/dev/null | jq -r --arg pass "$pass" \
     '"import, \($pass): \(.versions_per_second | round) versions/s, \(.bytes_per_second / 1e6 | round) MB/s, \(.elapsed_seconds) s"'
+  count_cpu_ticks | awk -v busy="${ticks[0]}" -v all="${ticks[1]}" '{ print "  machine busy: " int(100 * ($1 - busy) / ($2 - all)) "%" }'
 done
 for pid in $(jq '.nodes[].pid' "$directory/target/cluster.json"); do grep VmHWM "/proc/$pid/status"; done |
   sort -k2 -n | awk 'END { print "peak memory of a node: " int($2 / 1024) " MiB" }'

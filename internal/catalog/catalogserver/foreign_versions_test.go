@@ -29,8 +29,9 @@ func newForeignAppend(pass uint32, id string, latest record.Sequence) *catalog.F
 		ModTime: foreignModTime, Size: int64(len(id)), Null: id == "", Foreign: record.Foreign{Pass: pass, ID: id},
 	}
 	return &catalog.ForeignAppend{
-		Target: newTarget("key"), Latest: latest, Version: record.Record{Immutable: immutable},
-		Body: catalog.Body{Data: []byte(id)},
+		Target: newTarget("key"), Latest: latest,
+		Versions: []catalog.ForeignVersion{{Record: record.Record{Immutable: immutable}}},
+		Body:     catalog.Body{Data: []byte(id)},
 	}
 }
 
@@ -85,7 +86,7 @@ func TestForeignIDFollowsItsVersion(t *testing.T) {
 	runWithFixture(t, 2, func(t *testing.T, f *fixture) {
 		f.setImport(clustermap.ImportActive, 1)
 		held := newForeignAppend(1, "a", record.Sequence{})
-		held.Version.LegalHold = true
+		held.Versions[0].LegalHold = true
 		oldCopy := f.appendForeign(held)
 		latest := f.appendForeign(newForeignAppend(1, "", oldCopy))
 		latest = f.appendForeign(newForeignAppend(1, "b", latest))
@@ -93,8 +94,9 @@ func TestForeignIDFollowsItsVersion(t *testing.T) {
 		// The copies on the source are replaced in spite of their locks.
 		f.HandOff(catalogtest.GetAllSlots(), 2)
 		again := newForeignAppend(1, "a", latest)
-		again.Replaced = oldCopy
-		f.appendForeign(newForeignAppend(1, "", f.appendForeign(again)))
+		again.Versions[0].Replaced = oldCopy
+		again.Versions = append(again.Versions, newForeignAppend(1, "", latest).Versions...)
+		f.appendForeign(again)
 		require.Equal(t, []string{"null", "a", "b"}, f.listVersionIDs(catalog.Selector{}))
 		require.Equal(t, []string{"b"}, f.listVersionIDs(catalog.Selector{ForeignID: "a"}))
 
@@ -134,5 +136,24 @@ func TestNativeIDsOfAnotherClusterAreForeign(t *testing.T) {
 		require.Equal(t, catalog.Selector{ForeignID: other.FormatID()}, selector)
 		_, ok = catalog.ParseBucketSelector(&clustermap.Bucket{}, "not-an-id")
 		require.False(t, ok)
+	})
+}
+
+func TestBatchOfForeignVersionsUsesEachSequenceOnce(t *testing.T) {
+	runWithFixture(t, 1, func(t *testing.T, f *fixture) {
+		f.setImport(clustermap.ImportActive, 1)
+		batch := newForeignAppend(1, "a", record.Sequence{})
+		for _, id := range []string{"bb", "ccc", "dddd"} {
+			batch.Versions = append(batch.Versions, newForeignAppend(1, id, record.Sequence{}).Versions...)
+			batch.Body.Data = append(batch.Body.Data, id...)
+		}
+		latest := f.appendForeign(batch)
+		latest.Position += 3
+		f.appendForeign(newForeignAppend(1, "e", latest))
+		ids := f.listVersionIDs(catalog.Selector{})
+		require.Equal(t, []string{"e", "dddd", "ccc", "bb", "a"}, ids)
+		for _, id := range ids {
+			f.requireBody("key", catalog.Selector{ForeignID: id}, id)
+		}
 	})
 }

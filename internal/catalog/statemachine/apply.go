@@ -109,10 +109,7 @@ func (a *applyContext) applyCommand(data []byte) (reply []byte, err error) {
 		a.check(err)
 		return nil, err
 	}
-	a.position++
-	if a.position%requestPruneInterval == 0 {
-		a.pruneRequests()
-	}
+	a.advancePosition()
 	if operation.keyWrite != nil {
 		reply, err = a.applyKeyWrite(operation, r)
 	} else {
@@ -122,6 +119,13 @@ func (a *applyContext) applyCommand(data []byte) (reply []byte, err error) {
 		a.check(err)
 	}
 	return reply, err
+}
+
+func (a *applyContext) advancePosition() {
+	a.position++
+	if a.position%requestPruneInterval == 0 {
+		a.pruneRequests()
+	}
 }
 
 func (a *applyContext) commit(isCheckpoint bool) error {

@@ -3,6 +3,7 @@ package statemachine
 import (
 	"cmp"
 	"fmt"
+	"slices"
 
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/codec"
@@ -26,28 +27,49 @@ func getImportOperation(op catalog.Opcode) operation {
 }
 
 type foreignAppend struct {
-	latest, replaced record.Sequence
-	value            record.Value
-	summary          record.Summary
+	latest   record.Sequence
+	versions []foreignVersion
+}
+
+type foreignVersion struct {
+	replaced record.Sequence
+	value    record.Value
+	summary  record.Summary
 }
 
 func decodeForeignAppend(payload []byte) (request foreignAppend, err error) {
 	r := codec.NewReader(payload)
-	request.latest, request.replaced = record.ReadSequence(r), record.ReadSequence(r)
-	request.value, err = record.ParseNewValue(r.Rest())
-	if err != nil {
-		return request, cmp.Or(r.Err(), err)
+	request.latest = record.ReadSequence(r)
+	for nullCount := 0; r.Len() > 0; {
+		version := foreignVersion{replaced: record.ReadSequence(r)}
+		version.value, err = record.ParseNewValue(r.Bytes())
+		if err != nil {
+			return request, cmp.Or(r.Err(), err)
+		}
+		if version.summary = version.value.DecodeSummary(); version.value.IsNull() {
+			nullCount++
+		}
+		foreign := &version.summary.Foreign
+		if foreign.Pass == 0 || version.value.IsNull() != (foreign.ID == "") || nullCount > 1 {
+			r.Failf("an imported version needs a pass, and either an ID or its key's only null flag")
+		}
+		request.versions = append(request.versions, version)
 	}
-	request.summary = request.value.DecodeSummary()
-	if foreign := request.summary.Foreign; foreign.Pass == 0 || request.value.IsNull() != (foreign.ID == "") {
-		r.Failf("an imported version needs a pass, and either an ID or the null flag")
+	if count := len(request.versions); count == 0 || count > catalog.MaxForeignVersions {
+		r.Failf("%d imported versions; expected 1 to %d", count, catalog.MaxForeignVersions)
 	}
 	return request, r.Err()
 }
 
 func evaluateForeignAppend(k *keyContext, request foreignAppend) ([]byte, error) {
-	value, foreign := request.value, request.summary.Foreign
-	if err := cmp.Or(k.checkImportPass(foreign.Pass), k.checkBodySize(value.Size())); err != nil {
+	var bodyBytes int64
+	for index := range request.versions {
+		if err := k.checkImportPass(request.versions[index].summary.Foreign.Pass); err != nil {
+			return nil, err
+		}
+		bodyBytes += request.versions[index].summary.Size
+	}
+	if err := k.checkBodySize(bodyBytes); err != nil {
 		return nil, err
 	}
 	latest, err := k.findLatestVersion()
@@ -57,25 +79,46 @@ func evaluateForeignAppend(k *keyContext, request foreignAppend) ([]byte, error)
 	if latest == nil && !request.latest.IsZero() || latest != nil && latest.key.Sequence() != request.latest {
 		return nil, fmt.Errorf("%w: the key has another latest version", catalog.ErrPreconditionFailed)
 	}
-	// A key never has two null versions, whatever the request names.
-	replaced := catalog.Selector{Sequence: request.replaced}
-	if value.IsNull() {
-		replaced = catalog.Selector{Null: true}
-	}
-	if latest != nil && !replaced.IsLatest() {
-		if err := k.removeForeign(replaced); err != nil {
+	if latest != nil {
+		if err := k.removeReplaced(request.versions); err != nil {
 			return nil, err
 		}
 	}
-	stamped := value.Stamp(k.slot, request.summary.ModTime, value.IsNull(), k.location)
-	k.writes = append(k.writes, stagedWrite{key: k.encodeKey(record.KindVersion, k.sequence), value: stamped})
-	if foreign.ID != "" {
-		// The key says everything. A marker is the shortest live value.
-		k.insert(&record.Record{
-			Identity: k.getAliasIdentity(foreign.ID, k.sequence), Immutable: record.Immutable{Marker: true},
-		})
+	sequence, offset := k.sequence, int64(0)
+	for index := range request.versions {
+		value, summary := request.versions[index].value, &request.versions[index].summary
+		value = value.Stamp(k.slot, summary.ModTime, value.IsNull(), k.location.Slice(offset, summary.Size))
+		k.writes = append(k.writes, stagedWrite{key: k.encodeKey(record.KindVersion, sequence), value: value})
+		if id := summary.Foreign.ID; id != "" { // an alias's key says everything, and a marker is the shortest value
+			k.insert(&record.Record{Identity: k.getAliasIdentity(id, sequence), Immutable: record.Immutable{Marker: true}})
+		}
+		sequence.Position, offset = sequence.Position+1, offset+summary.Size
 	}
+	k.extraPositions = len(request.versions) - 1
 	return k.describeInsert(), nil
+}
+
+// removeReplaced deletes the older copies of versions, once each. No version is tiered during its import.
+func (k *keyContext) removeReplaced(versions []foreignVersion) error {
+	var removed []record.Sequence
+	for index := range versions {
+		selector := catalog.Selector{Sequence: versions[index].replaced}
+		if versions[index].value.IsNull() { // a key never has two, whatever the request names
+			selector = catalog.Selector{Null: true}
+		}
+		if selector.IsLatest() {
+			continue
+		}
+		replaced, err := k.findVersion(selector)
+		if err != nil {
+			return err
+		}
+		if replaced != nil && !slices.Contains(removed, replaced.key.Sequence()) {
+			k.remove(replaced)
+			removed = append(removed, replaced.key.Sequence())
+		}
+	}
+	return nil
 }
 
 func evaluateForeignChange(k *keyContext, change catalog.ForeignChange) ([]byte, error) {
@@ -101,15 +144,6 @@ func (k *keyContext) checkImportPass(pass uint32) error {
 		return fmt.Errorf("%w: pass %d", catalog.ErrImportFenced, pass)
 	}
 	return nil
-}
-
-// removeForeign deletes the selected version, if it exists. No version is tiered during its import.
-func (k *keyContext) removeForeign(selector catalog.Selector) error {
-	version, err := k.findVersion(selector)
-	if version != nil {
-		k.remove(version)
-	}
-	return err
 }
 
 func (k *keyContext) getAliasIdentity(foreignID string, sequence record.Sequence) record.Identity {

@@ -50,6 +50,9 @@ type keyContext struct {
 	sourceRecords sourceRecords
 	writes        []stagedWrite
 
+	// extraPositions is how many positions after that of sequence the operation has used, and the log skips.
+	extraPositions int
+
 	versionPrefix []byte
 	gaps          gapList
 	hasNewGap     bool
@@ -195,6 +198,9 @@ func (a *applyContext) applyKeyWrite(op operation, r *codec.Reader) ([]byte, err
 		}
 	}
 	a.recordResult(header.ID, reply)
+	for range k.extraPositions {
+		a.advancePosition()
+	}
 	return reply, nil
 }
 

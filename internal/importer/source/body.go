@@ -112,6 +112,16 @@ func (b *Body) Read(buffer []byte) (int, error) {
 	return 0, b.result
 }
 
+// ReadAll returns the whole body, once it has passed its digests.
+func (b *Body) ReadAll() ([]byte, error) {
+	content := make([]byte, b.version.Size)
+	_, _ = io.ReadFull(b, content) // the next Read repeats any error
+	if _, err := b.Read(nil); err != io.EOF {
+		return nil, err
+	}
+	return content, nil
+}
+
 // Close releases the connection. It may be called again.
 func (b *Body) Close() {
 	if b.stream != nil {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/xml"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
@@ -115,8 +116,10 @@ func decodeListing(response *http.Response) (page listingPage, err error) {
 		return page, fmt.Errorf("the source's listing has an invalid key: %w", err)
 	case !slices.IsSortedFunc(page.Elements, func(a, b listedVersion) int { return strings.Compare(a.Key, b.Key) }):
 		return page, fmt.Errorf("the source's listing is not sorted by key after %q", page.Elements[0].Key)
+	case slices.ContainsFunc(page.Elements, func(element listedVersion) bool { return element.Size < 0 }):
+		return page, errors.New("the source's listing has a negative size")
 	case page.IsTruncated && page.NextKeyMarker == "":
-		return page, fmt.Errorf("the source's listing is truncated and has no NextKeyMarker")
+		return page, errors.New("the source's listing is truncated and has no NextKeyMarker")
 	}
 	return page, nil
 }
@@ -155,7 +158,23 @@ func (e *listedVersion) parseAttributes() *Attributes {
 // ListKeys returns the whole histories of about one page of the keys after after and up to through,
 // which is unbounded if empty. isLast is set if the range has no further key. Otherwise there is at least one history.
 func (c *Client) ListKeys(ctx context.Context, after, through string) (histories []History, isLast bool, err error) {
-	return c.listHistories(ctx, "", after, through)
+	histories, isLast, err = c.listHistories(ctx, "", after, through)
+	for index := range histories {
+		histories[index].removeRepeats()
+	}
+	return histories, isLast, err
+}
+
+// removeRepeats keeps the newest entry of each ID. A null version that is replaced between two pages is on both.
+func (h *History) removeRepeats() {
+	if len(h.Versions) > 1 {
+		isSeen := make(map[string]bool, len(h.Versions))
+		h.Versions = slices.DeleteFunc(h.Versions, func(version Version) bool {
+			isRepeat := isSeen[version.ID]
+			isSeen[version.ID] = true
+			return isRepeat
+		})
+	}
 }
 
 // ListHistory returns the versions of one key, newest first.
