@@ -40,7 +40,7 @@ No item is above a quarter. What remains is one TCP exchange with the client and
 | 7 | Compact L0 at 6 sublevels, not 2, into row blocks | See below. Quiet, 1.8 million stored: p99 23, 29, 31 ms, then 17, 20, 34 ms. |
 | 8 | Bloom filters on the object key, without the sequence | A lookup in 2 million records at 2 levels: 20.9 to 18.2 µs. It is what makes 7 affordable. |
 
-The HTTP fast path is in `s3-http-layer.md`, and raw socket calls are in `transport.md`.
+The HTTP fast path is in `s3-http-layer.md`, and raw socket calls are in `transport.md`. Both, and the poller below, were later deleted (`s3-http-layer.md`).
 
 Pebble settings, 5 million random puts into one replica, CPU including the apply and the test's encoding:
 

@@ -58,4 +58,4 @@ set, the `small` workload, both builds running at the same time on the loaded ma
 | 5,000 requests/s, microseconds each, GOMAXPROCS=8 | 743, 661, 696 | 727, 646, 673 |
 | The same, GOMAXPROCS=2 | 653, 565, 597 | 574, 538, 542 |
 
-The gain is small but has the same sign in every pair.
+The gain is small but has the same sign in every pair. The package was later deleted for that reason: see `s3-http-layer.md`.

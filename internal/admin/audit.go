@@ -60,9 +60,10 @@ func (u auditedURL) MarshalText() ([]byte, error) {
 // auditRequest logs a command or a refused credential. body is nil unless the request was authenticated.
 func (h *Handler) auditRequest(request *http.Request, routeName string, body []byte, reply any, err error) {
 	result := audit.ResultOK
+	operation, _ := reply.(control.Operation)
 	if err != nil {
 		result = string(classifyError(err).Code)
-	} else if operation, isOperation := reply.(control.Operation); isOperation && operation.State == control.OperationRefused {
+	} else if operation.State == control.OperationRefused {
 		result = string(CodeRefused)
 	}
 	log, route := h.config.AuditLog, h.routes[routeName]

@@ -122,7 +122,8 @@ func (l *Log) WriteEntry(entry Entry) {
 		return
 	}
 	for _, field := range []*string{
-		&entry.AccessKey, &entry.Operation, &entry.Bucket, &entry.Object, &entry.VersionID, &entry.Detail, &entry.RequestID,
+		&entry.AccessKey, &entry.Operation, &entry.Bucket, &entry.Object, &entry.VersionID, &entry.Detail,
+		&entry.RequestID,
 	} {
 		*field = (*field)[:min(len(*field), maxFieldBytes)]
 	}
@@ -166,7 +167,8 @@ func (l *Log) writeBatch(files *rotatingFile, batch *bytes.Buffer) {
 	l.mutex.Lock()
 	entryCount, reportedCount := bytes.Count(l.pending.Bytes(), newline), l.lostCount
 	if reportedCount > 0 {
-		l.encodeEntryLocked(&Entry{Operation: "AuditLogGap", Detail: fmt.Sprint("dropped=", reportedCount), Result: "Dropped"})
+		l.encodeEntryLocked(&Entry{Operation: "AuditLogGap", Detail: fmt.Sprint("dropped=", reportedCount),
+			Result: "Dropped"})
 	}
 	batch.Reset()
 	*batch, l.pending = l.pending, *batch

@@ -99,7 +99,8 @@ func TestDroppedEntriesAreCountedReportedAndLogged(t *testing.T) {
 		require.NoError(t, log.Close())
 
 		entries := readEntries(t, path)
-		gaps := slices.DeleteFunc(slices.Clone(entries), func(entry Entry) bool { return entry.Operation != "AuditLogGap" })
+		gaps := slices.DeleteFunc(slices.Clone(entries),
+			func(entry Entry) bool { return entry.Operation != "AuditLogGap" })
 		loggedCount := 0
 		for _, gap := range gaps {
 			var count int
@@ -120,7 +121,8 @@ func BenchmarkWriteEntry(b *testing.B) {
 	for b.Loop() {
 		log.WriteEntry(Entry{
 			AccessKey: "PSABCDEFGHIJKLMNOPQR", Client: "192.0.2.1:40000", Operation: "PutObject", Bucket: "masters",
-			Object: "studio/2027/take-0001.mov", VersionID: "0123456789abcdef01234567", Result: ResultOK, RequestID: "8000000000000001",
+			Object: "studio/2027/take-0001.mov", VersionID: "0123456789abcdef01234567", Result: ResultOK,
+			RequestID: "8000000000000001",
 		})
 	}
 	require.NoError(b, log.Close())

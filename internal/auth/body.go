@@ -58,7 +58,8 @@ func (i *Identity) OpenBody(request *http.Request) (*Body, error) {
 		}
 		body.digest, body.expectedHash = sha256.New(), strings.ToLower(i.payloadHash)
 	}
-	if body.remaining = body.Size; body.Size < 0 {
+	body.remaining = body.Size
+	if body.Size < 0 {
 		body.remaining = math.MaxInt64
 	}
 	return body, nil
@@ -80,7 +81,8 @@ func (b *Body) Read(buffer []byte) (int, error) {
 	}
 	switch {
 	case b.remaining == 0 && (err == nil || err == io.EOF), b.Size < 0 && err == io.EOF:
-		if b.err = b.verifyEnd(); b.err == nil {
+		b.err = b.verifyEnd()
+		if b.err == nil {
 			b.err = io.EOF
 			return count, io.EOF
 		}

@@ -56,7 +56,8 @@ func AuthorizePart(key *clustermap.AccessKey, bucket string, permission clusterm
 		return err
 	}
 	if len(key.Buckets) > 0 && !slices.Contains(key.Buckets, bucket) {
-		return fmt.Errorf("%w: access key %s is limited to the buckets %s", ErrAccessDenied, key.ID, strings.Join(key.Buckets, ", "))
+		return fmt.Errorf("%w: access key %s is limited to the buckets %s", ErrAccessDenied, key.ID,
+			strings.Join(key.Buckets, ", "))
 	}
 	return nil
 }

@@ -27,8 +27,10 @@ func TestPostPolicyConditions(t *testing.T) {
 
 func TestEachContentTypeOfAListMustMatch(t *testing.T) {
 	policy := &postPolicy{conditions: []fieldCondition{{"Content-Type", "image/", true}, {"Key", "user/", true}}}
-	for value, isAllowed := range map[string]bool{"image/png": true, "image/png, image/gif": true, "image/png,text/html": false} {
-		require.Equal(t, isAllowed, policy.checkFields(http.Header{"Content-Type": {value}, "Key": {"user/a,b"}}) == nil, value)
+	for value, isAllowed := range map[string]bool{"image/png": true, "image/png, image/gif": true,
+		"image/png,text/html": false} {
+		require.Equal(t, isAllowed,
+			policy.checkFields(http.Header{"Content-Type": {value}, "Key": {"user/a,b"}}) == nil, value)
 	}
 }
 

@@ -23,12 +23,14 @@ func listKeys(s *operatorSession) error {
 		return err
 	}
 	return s.printResult(keys, func() {
-		printTable(s.printer, "ACCESS KEY\tPERMISSION\tBUCKETS\tPREFIXES\tCREATED\tEXPIRES", keys, func(key admin.KeyInfo) []any {
-			return []any{
-				key.AccessKey, key.Permission, cmp.Or(strings.Join(key.Buckets, ","), "(all)"),
-				cmp.Or(formatPrefixes(key.Prefixes), "(all)"), display.FormatTime(key.CreationTime), formatExpiry(key.ExpiryTime),
-			}
-		})
+		printTable(s.printer, "ACCESS KEY\tPERMISSION\tBUCKETS\tPREFIXES\tCREATED\tEXPIRES", keys,
+			func(key admin.KeyInfo) []any {
+				return []any{
+					key.AccessKey, key.Permission, cmp.Or(strings.Join(key.Buckets, ","), "(all)"),
+					cmp.Or(formatPrefixes(key.Prefixes), "(all)"), display.FormatTime(key.CreationTime),
+					formatExpiry(key.ExpiryTime),
+				}
+			})
 	})
 }
 
@@ -52,12 +54,15 @@ type keyOptions struct {
 
 func newKeyCreateCommand() *cobra.Command {
 	var options keyOptions
-	command := newOperatorCommand("create [ACCESS_KEY]", "Create an access key and print its secret once", options.createKey)
+	command := newOperatorCommand("create [ACCESS_KEY]", "Create an access key and print its secret once",
+		options.createKey)
 	flags := command.Flags()
 	flags.StringVar(&options.permission, "permission", "write", "access `level`: "+clustermap.PermissionChoices)
 	flags.StringSliceVar(&options.buckets, "bucket", nil, "limit the key to these `buckets` (default: all)")
-	flags.StringArrayVar(&options.prefixes, "prefix", nil, "limit the key to object keys that start with `text`; may be repeated")
-	flags.StringVar(&options.expires, "expires", "", "`lifetime` such as 90d or 12h, or a date or RFC 3339 time (default: never)")
+	flags.StringArrayVar(&options.prefixes, "prefix", nil,
+		"limit the key to object keys that start with `text`; may be repeated")
+	flags.StringVar(&options.expires, "expires", "",
+		"`lifetime` such as 90d or 12h, or a date or RFC 3339 time (default: never)")
 	return command
 }
 
@@ -124,8 +129,9 @@ func parseExpiry(text string, now time.Time) (time.Time, error) {
 		}
 	}
 	if !expiryTime.After(now) {
-		return time.Time{}, fmt.Errorf("--expires %q must be a lifetime such as 90d or 12h, or a future date such as %s",
-			text, now.AddDate(1, 0, 0).Format(time.DateOnly))
+		return time.Time{},
+			fmt.Errorf("--expires %q must be a lifetime such as 90d or 12h, or a future date such as %s",
+				text, now.AddDate(1, 0, 0).Format(time.DateOnly))
 	}
 	return expiryTime.UTC(), nil
 }

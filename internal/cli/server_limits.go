@@ -72,7 +72,8 @@ func (o *serverOptions) computeLimits(host hostLimits) serverLimits {
 			"raise the limit of open files (LimitNOFILE, or ulimit -n) from %d to at least 65536, and restart the node",
 			host.descriptorCount)
 	case budgetScale < 1:
-		limits.connectionRemedy = fmt.Sprintf("raise the cgroup's memory limit from %d to at least %.0f MiB, and restart the node",
+		limits.connectionRemedy = fmt.Sprintf(
+			"raise the cgroup's memory limit from %d to at least %.0f MiB, and restart the node",
 			host.memoryBytes>>20, math.Ceil(neededBytes/cgroupMemoryShare/(1<<20)))
 	}
 	return limits

@@ -13,8 +13,9 @@ func TestLimitsFitTheHost(t *testing.T) {
 	options := serverOptions{Drives: []string{"drive"}, CacheBytes: 192 << 20}
 	ample := options.computeLimits(hostLimits{65536, math.MaxUint64})
 	require.Equal(t, serverLimits{
-		softMemoryBytes: 896 << 20, cacheBytes: 192 << 20, maxConnections: 8192, connectionRemedy: ample.connectionRemedy,
-		s3: s3api.Limits{MaxRequests: 2048, MaxBufferBytes: 256 << 20},
+		softMemoryBytes: 896 << 20, cacheBytes: 192 << 20, maxConnections: 8192,
+		connectionRemedy: ample.connectionRemedy,
+		s3:               s3api.Limits{MaxRequests: 2048, MaxBufferBytes: 256 << 20},
 	}, ample)
 
 	fewDescriptors := options.computeLimits(hostLimits{1024, math.MaxUint64})

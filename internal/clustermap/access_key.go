@@ -35,7 +35,9 @@ const (
 )
 
 // rankedPermissions is ordered so that each level includes the earlier ones.
-var rankedPermissions = []Permission{PermissionMetrics, PermissionRead, PermissionAppend, PermissionWrite, PermissionAdmin}
+var rankedPermissions = []Permission{
+	PermissionMetrics, PermissionRead, PermissionAppend, PermissionWrite, PermissionAdmin,
+}
 
 var permissionNames = map[Permission]string{
 	PermissionMetrics: "metrics", PermissionRead: "read", PermissionAppend: "append",
@@ -108,8 +110,10 @@ func (k *AccessKey) Validate() error {
 		}
 	}
 	for _, prefix := range k.Prefixes {
-		if prefix == "" || len(prefix) > MaxObjectKeyBytes || !utf8.ValidString(prefix) || strings.Contains(prefix, "*") {
-			return fmt.Errorf("prefix %.64q is invalid: use the first 1 to %d bytes of the object keys, without wildcards",
+		if prefix == "" || len(prefix) > MaxObjectKeyBytes || !utf8.ValidString(prefix) ||
+			strings.Contains(prefix, "*") {
+			return fmt.Errorf(
+				"prefix %.64q is invalid: use the first 1 to %d bytes of the object keys, without wildcards",
 				prefix, MaxObjectKeyBytes)
 		}
 	}

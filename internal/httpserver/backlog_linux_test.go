@@ -19,7 +19,8 @@ func TestFullBacklogRefusesInsteadOfIgnoring(t *testing.T) {
 	})
 	raw, err := server.listener.SyscallConn()
 	require.NoError(t, err)
-	require.NoError(t, raw.Control(func(descriptor uintptr) { require.NoError(t, syscall.Listen(int(descriptor), 16)) }))
+	require.NoError(t,
+		raw.Control(func(descriptor uintptr) { require.NoError(t, syscall.Listen(int(descriptor), 16)) }))
 	sendText(t, server, getRequest)
 	<-started
 

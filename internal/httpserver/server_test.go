@@ -114,7 +114,8 @@ func TestConnectionWithAnUnreadRequestIsNotEvicted(t *testing.T) {
 	conn := accepted.(*connection)
 	conn.isReading.Store(true)
 	conn.idleSince.Add(-int64(2 * minEvictionAge))
-	require.Eventually(t, func() bool { return server.listener.findIdleConnection() == nil }, forcedEvictionAge/2, time.Millisecond)
+	require.Eventually(t, func() bool { return server.listener.findIdleConnection() == nil }, forcedEvictionAge/2,
+		time.Millisecond)
 	conn.idleSince.Add(-int64(forcedEvictionAge))
 	require.Same(t, conn, server.listener.findIdleConnection())
 }
@@ -162,7 +163,8 @@ func TestIncompleteHeadsCloseTheOldestButNoRequest(t *testing.T) {
 
 	incomplete := "GET / HTTP/1.1\r\nHost: node\r\nPadding: " + strings.Repeat("a", maxHeadBytes)
 	oldest := sendText(t, server, incomplete)
-	require.Eventually(t, func() bool { return getChargedBytes() == int64(len(incomplete)) }, testTimeout, time.Millisecond)
+	require.Eventually(t, func() bool { return getChargedBytes() == int64(len(incomplete)) }, testTimeout,
+		time.Millisecond)
 	for range maxIncompleteHeadBytes / maxHeadBytes {
 		sendText(t, server, incomplete)
 	}
@@ -186,7 +188,8 @@ func TestOversizedHeadsAreRefused(t *testing.T) {
 }
 
 func TestEmptyBodyGetsTheContinueThatItExpects(t *testing.T) {
-	server := startServer(t, 8, func(writer http.ResponseWriter, _ *http.Request) { writer.WriteHeader(http.StatusForbidden) })
+	server := startServer(t, 8,
+		func(writer http.ResponseWriter, _ *http.Request) { writer.WriteHeader(http.StatusForbidden) })
 	client := sendText(t, server, "PUT / HTTP/1.1\r\nHost: node\r\nExpect: 100-Continue\r\nContent-Length: 0\r\n\r\n")
 	require.Equal(t, http.StatusContinue, client.readStatus())
 	require.Equal(t, http.StatusForbidden, client.readStatus())

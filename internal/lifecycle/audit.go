@@ -13,17 +13,21 @@ import (
 func (s *Service) expireVersion(ctx context.Context, bucketName string, request *catalog.DeleteRequest) error {
 	result, err := s.config.Objects.DeleteVersion(ctx, request)
 	entry := audit.Entry{Operation: "lifecycle:Expire", Bucket: bucketName, Object: request.Key}
-	if entry.VersionID = request.Conditions.IfSequence.FormatID(); err == nil {
+	entry.VersionID = request.Conditions.IfSequence.FormatID()
+	if err == nil {
 		entry.VersionID, entry.DeleteMarker = result.VersionID(), result.Marker
 	}
 	s.auditDeletion(entry, err)
 	return err
 }
 
-func (s *Service) abortUpload(ctx context.Context, bucketName string, target catalog.Target, upload record.Sequence) error {
+func (s *Service) abortUpload(
+	ctx context.Context, bucketName string, target catalog.Target, upload record.Sequence,
+) error {
 	err := s.config.Objects.AbortUpload(ctx, target, upload)
 	s.auditDeletion(audit.Entry{
-		Operation: "lifecycle:AbortMultipartUpload", Bucket: bucketName, Object: target.Key, Detail: "upload=" + upload.FormatID(),
+		Operation: "lifecycle:AbortMultipartUpload", Bucket: bucketName, Object: target.Key,
+		Detail: "upload=" + upload.FormatID(),
 	}, err)
 	return err
 }

@@ -8,23 +8,6 @@ import (
 	"github.com/poolstore/poolstore/internal/catalog"
 )
 
-const (
-	// unreservedBytes is the memory that every admitted request may use without a reservation.
-	// Small requests therefore never wait behind large ones.
-	unreservedBytes = 64 << 10
-	// streamBufferBytes estimates the memory of one streamed body, whatever its size. Its
-	// larger buffers come from the fixed budgets of packages objects and extent, while those last.
-	streamBufferBytes = 1 << 20
-	// uploadBufferBytes is the same for an upload, which holds two stripes with their parity.
-	uploadBufferBytes = 2 << 20
-	// tierBufferBytes is the same for a read of a tier: one copy buffer and a TLS connection.
-	tierBufferBytes = 128 << 10
-	// listEntryBytes estimates the memory of one entry of a listing.
-	listEntryBytes = 2 << 10
-	// requestsPerForm keeps the connections of unauthenticated forms well below those of requests.
-	requestsPerForm = 8
-)
-
 // Limits bound the memory of the requests in progress at MaxRequests*unreservedBytes + MaxBufferBytes.
 // A request past a limit waits briefly, then gets 503 SlowDown. Zero selects a default.
 type Limits struct {

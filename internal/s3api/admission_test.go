@@ -73,7 +73,8 @@ func TestRequestLimitGivesSlowDown(t *testing.T) {
 		for _, body := range bodies[:3] {
 			require.NoError(t, body.Close())
 			require.Equal(t, "IncompleteBody", getErrorCode(t, <-responses))
-			require.Equal(t, http.StatusNoContent, gateway.sendAsAdmin(http.MethodPut, "/videos?tagging", emptyTagging).Code)
+			require.Equal(t, http.StatusNoContent,
+				gateway.sendAsAdmin(http.MethodPut, "/videos?tagging", emptyTagging).Code)
 		}
 	})
 }
@@ -87,7 +88,8 @@ func TestMemoryLimitDelaysOnlyLargeRequests(t *testing.T) {
 		held := exhaustBudget(t, buffers, shareKey{classSmallUpload, "admin", "192.0.2.1"}, 1<<20)
 		require.NoError(t, gateway.startStalledRequest(1<<20, responses).Close())
 		synctest.Wait()
-		require.Equal(t, http.StatusNoContent, gateway.sendAsAdmin(http.MethodPut, "/videos?tagging", emptyTagging).Code)
+		require.Equal(t, http.StatusNoContent,
+			gateway.sendAsAdmin(http.MethodPut, "/videos?tagging", emptyTagging).Code)
 		require.Equal(t, "SlowDown", getErrorCode(t, <-responses))
 
 		require.NoError(t, gateway.startStalledRequest(1<<20, responses).Close())

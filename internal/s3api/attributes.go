@@ -86,7 +86,8 @@ func (r *request) setStoredHeaders(pairs []clustermap.Pair) {
 	}
 	for parameter, values := range r.query {
 		if name, found := strings.CutPrefix(parameter, "response-"); found {
-			if name = http.CanonicalHeaderKey(name); record.IsStandardHeader(name) {
+			name = http.CanonicalHeaderKey(name)
+			if record.IsStandardHeader(name) {
 				r.setHeader(name, values[0])
 			}
 		}

@@ -60,7 +60,8 @@ func openBody(r *request, maxBytes int64) (*requestBody, error) {
 func (b *requestBody) parseContentMD5(header http.Header) (err error) {
 	b.md5Digest = md5.New()
 	if values := header["Content-Md5"]; len(values) > 0 {
-		if b.expectedMD5, err = base64.StdEncoding.DecodeString(values[0]); err != nil || len(b.expectedMD5) != md5.Size {
+		b.expectedMD5, err = base64.StdEncoding.DecodeString(values[0])
+		if err != nil || len(b.expectedMD5) != md5.Size {
 			return errInvalidDigest
 		}
 	}
@@ -110,14 +111,16 @@ func (b *requestBody) Read(buffer []byte) (int, error) {
 	if b.checksumDigest != nil {
 		b.checksumDigest.Write(buffer[:count])
 	}
-	if b.readBytes += int64(count); b.readBytes > b.allowedSizes.Max {
+	b.readBytes += int64(count)
+	if b.readBytes > b.allowedSizes.Max {
 		err = errEntityTooLarge.withMessage("The body exceeds the limit of %d bytes.", b.allowedSizes.Max)
 	} else if err == io.EOF {
 		if mismatch := b.verifyEnd(); mismatch != nil {
 			err = mismatch
 		}
 	}
-	if b.err = err; err != nil && err != io.EOF {
+	b.err = err
+	if err != nil && err != io.EOF {
 		// io.ReadFull would drop an error that comes with the last bytes.
 		return 0, err
 	}
@@ -136,7 +139,8 @@ func (b *requestBody) verifyEnd() error {
 	}
 	b.checksum.Value = b.checksumDigest.Sum(nil)
 	if b.trailerSource != nil {
-		if b.expectedChecksum = b.trailerSource.GetTrailers().Get(checksum.GetHeader(b.checksum.Algorithm)); b.expectedChecksum == "" {
+		b.expectedChecksum = b.trailerSource.GetTrailers().Get(checksum.GetHeader(b.checksum.Algorithm))
+		if b.expectedChecksum == "" {
 			return errInvalidRequest.withMessage("The body lacks the trailer that x-amz-trailer declares.")
 		}
 	}

@@ -56,11 +56,14 @@ func TestMinimumTransitionSizeIsStoredAndReturned(t *testing.T) {
 	for value, expectedBytes := range map[string][2]int64{
 		"": {0, 0}, "all_storage_classes_128K": {128 << 10, 128 << 10}, "varies_by_storage_class": {128 << 10, 0},
 	} {
-		stored := gateway.requireSuccess(t, http.MethodPut, "/videos?lifecycle", document, minTransitionSizeHeader, value)
+		stored := gateway.requireSuccess(t, http.MethodPut, "/videos?lifecycle", document, minTransitionSizeHeader,
+			value)
 		require.Equal(t, value, stored.Header().Get(minTransitionSizeHeader))
-		require.Equal(t, value, gateway.requireSuccess(t, http.MethodGet, "/videos?lifecycle", "").Header().Get(minTransitionSizeHeader))
+		require.Equal(t, value,
+			gateway.requireSuccess(t, http.MethodGet, "/videos?lifecycle", "").Header().Get(minTransitionSizeHeader))
 		rule := gateway.GetSettings().Buckets["videos"].Lifecycle[0]
-		require.Equal(t, expectedBytes, [2]int64{rule.GetMinTransitionBytes("COLD"), rule.GetMinTransitionBytes("GLACIER")})
+		require.Equal(t, expectedBytes,
+			[2]int64{rule.GetMinTransitionBytes("COLD"), rule.GetMinTransitionBytes("GLACIER")})
 	}
 	response := gateway.sendAsAdmin(http.MethodPut, "/videos?lifecycle", document, minTransitionSizeHeader, "64K")
 	require.Equal(t, "InvalidArgument", getErrorCode(t, response))

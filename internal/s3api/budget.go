@@ -8,14 +8,6 @@ import (
 	"time"
 )
 
-// A holder may take more only while it has at most this multiple of what would remain free.
-const (
-	// shareFactor gives a lone client 3/4 of a budget, a second one 3/4 of the rest, and so on.
-	shareFactor = 3
-	// classFactor stops all the clients of one class at 7/8.
-	classFactor = 7
-)
-
 // requestClass groups the requests that the same kind of slow party can delay.
 type requestClass uint8
 

@@ -136,7 +136,9 @@ func (g *testGateway) sendAsAdmin(method, target, body string, headers ...string
 	return g.sendAs("admin", newTestRequest(method, target, body, headers...))
 }
 
-func (g *testGateway) requireSuccess(t *testing.T, method, target, body string, headers ...string) *httptest.ResponseRecorder {
+func (g *testGateway) requireSuccess(
+	t *testing.T, method, target, body string, headers ...string,
+) *httptest.ResponseRecorder {
 	t.Helper()
 	response := g.sendAsAdmin(method, target, body, headers...)
 	require.Less(t, response.Code, http.StatusMultipleChoices, "%s %s: %s", method, target, response.Body)

@@ -24,12 +24,7 @@ import (
 	"github.com/poolstore/poolstore/internal/objects"
 )
 
-const (
-	defaultRegion = "us-east-1"
-	// syncTimeout covers an election in the control group.
-	syncTimeout         = 5 * time.Second
-	optionalSyncTimeout = time.Second
-)
+const defaultRegion = "us-east-1"
 
 // Cluster reads and changes the cluster's settings. *control.Agent implements it.
 type Cluster interface {
@@ -132,7 +127,8 @@ func (h *Handler) serveRequest(r *request) error {
 	}
 	r.route = h.routes.findRoute(r)
 	defer h.admission.releaseRequest(r)
-	if r.settings = h.cluster.GetSettings(); r.settings == nil {
+	r.settings = h.cluster.GetSettings()
+	if r.settings == nil {
 		return errServiceUnavailable.withMessage("This node has not joined a cluster; run 'poolstore cluster init' or 'poolstore pool add'.")
 	}
 	if r.getHeader("Origin") != "" && r.Method != http.MethodOptions {

@@ -198,7 +198,8 @@ func convertCompletedPart(element *completedPartXML) (part catalog.CompletedPart
 		}
 		algorithm, found := checksum.ParseName(strings.TrimPrefix(name, "Checksum"))
 		if !found || part.Checksum.Algorithm != record.ChecksumNone {
-			return part, errMalformedXML.withMessage("Part %d has the unknown element or second checksum <%.64s>.", part.Number, name)
+			return part, errMalformedXML.withMessage("Part %d has the unknown element or second checksum <%.64s>.",
+				part.Number, name)
 		}
 		if part.Checksum, err = parseChecksum(algorithm, other.Value); err != nil {
 			return part, errInvalidPart.withMessage("Part %d has an invalid %s.", part.Number, name)
@@ -259,7 +260,8 @@ func (h *Handler) completeMultipartUpload(r *request) error {
 		VersionID                   string `xml:"VersionId,omitempty"`
 	}{
 		r.formatObjectURL(), r.bucketName, r.key, quoteETag(result.ETag),
-		newChecksumElement(result.Checksum, len(complete.Parts)), formatChecksumType(result.Checksum), r.getLateVersionID(),
+		newChecksumElement(result.Checksum, len(complete.Parts)), formatChecksumType(result.Checksum),
+		r.getLateVersionID(),
 	})
 }
 

@@ -84,7 +84,8 @@ func newObjectPartsXML(r *request, version *catalog.Version) (page *objectPartsX
 		if int(part.Number) <= page.PartNumberMarker {
 			continue
 		}
-		if page.IsTruncated = len(page.Part) == page.MaxParts; page.IsTruncated {
+		page.IsTruncated = len(page.Part) == page.MaxParts
+		if page.IsTruncated {
 			break
 		}
 		value := record.Checksum{Algorithm: version.Checksum.Algorithm, Value: part.Checksum}

@@ -58,7 +58,8 @@ func (h *Handler) findCopySource(r *request, source copySource) (*catalog.Versio
 		return nil, err
 	}
 	target := catalog.Target{Bucket: bucket.ID, Key: source.key, AccessKey: r.identity.Key.ID}
-	version, err := h.objects.GetVersion(r.Context(), &catalog.GetRequest{Target: target, Version: selector, WithBody: true})
+	version, err := h.objects.GetVersion(r.Context(),
+		&catalog.GetRequest{Target: target, Version: selector, WithBody: true})
 	switch {
 	case err != nil:
 		return nil, err

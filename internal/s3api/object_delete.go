@@ -77,7 +77,8 @@ func convertDeleteEntry(
 	}
 	name = versionNameXML{entry.Key, getText(entry.VersionID)}
 	selector, selectorErr := parseVersionID(bucket, name.VersionID)
-	conditions, conditionsErr := parseDeleteConditions(getText(entry.ETag), getText(entry.Size), getText(entry.LastModifiedTime))
+	conditions, conditionsErr := parseDeleteConditions(getText(entry.ETag), getText(entry.Size),
+		getText(entry.LastModifiedTime))
 	converted.Key, converted.Version, converted.Conditions = entry.Key, selector, conditions
 	return name, converted, cmp.Or(err, validateKey(entry.Key), selectorErr, conditionsErr)
 }
@@ -105,7 +106,9 @@ type deleteResultXML struct {
 }
 
 // addDeleteResult adds the outcome of one entry to response and to the audit log.
-func (h *Handler) addDeleteResult(r *request, response *deleteResultXML, name versionNameXML, result catalog.WriteResult, err error) {
+func (h *Handler) addDeleteResult(
+	r *request, response *deleteResultXML, name versionNameXML, result catalog.WriteResult, err error,
+) {
 	if err != nil {
 		failure := h.recordError(r, err)
 		response.Error = append(response.Error, deleteErrorXML{name, failure.code, failure.message})

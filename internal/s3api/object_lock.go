@@ -157,7 +157,8 @@ func (h *Handler) putObjectLockConfiguration(r *request) error {
 }
 
 func convertObjectLock(document *objectLockXML) (lock clustermap.ObjectLock, err error) {
-	if lock.Enabled = document.ObjectLockEnabled == "Enabled"; !lock.Enabled {
+	lock.Enabled = document.ObjectLockEnabled == "Enabled"
+	if !lock.Enabled {
 		return lock, errMalformedXML.withMessage("ObjectLockEnabled must be Enabled; Object Lock cannot be disabled.")
 	}
 	if document.Rule == nil {

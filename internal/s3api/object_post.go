@@ -120,7 +120,8 @@ func (f *formFile) Read(buffer []byte) (int, error) {
 		}
 	}
 	if _, isTranslated := errors.AsType[apiError](err); err != nil && err != io.EOF && !isTranslated {
-		err = errMalformedPOST.withMessage("The form lacks its closing boundary within %d bytes after the file: %v.", maxFormFieldBytes, err)
+		err = errMalformedPOST.withMessage("The form lacks its closing boundary within %d bytes after the file: %v.",
+			maxFormFieldBytes, err)
 	}
 	return count, err
 }

@@ -21,7 +21,8 @@ func newFormRequest(t *testing.T, keyID, secret, field, value string) *http.Requ
 		Region: defaultRegion, BaseEndpoint: new("http://127.0.0.1"),
 		Credentials: credentials.NewStaticCredentialsProvider(keyID, secret, ""),
 	})
-	form, err := s3.NewPresignClient(client).PresignPostObject(t.Context(), &s3.PutObjectInput{Bucket: new("videos"), Key: new(routeObjectKey)})
+	form, err := s3.NewPresignClient(client).PresignPostObject(t.Context(),
+		&s3.PutObjectInput{Bucket: new("videos"), Key: new(routeObjectKey)})
 	require.NoError(t, err)
 	form.Values[field] = value
 	var body bytes.Buffer
@@ -52,7 +53,8 @@ func TestPostObjectRefusesInvalidForms(t *testing.T) {
 		require.Equal(t, test.expectedCode, getErrorCode(t, response), "%s by %s: %s", test.field, test.keyID, response.Body)
 	}
 	gateway = newTestGateway(Config{Now: func() time.Time { return time.Now().Add(time.Hour) }})
-	require.Contains(t, gateway.sendRequest(newFormRequest(t, "writer", testSecret, "key", routeObjectKey)).Body.String(), "expired")
+	require.Contains(t,
+		gateway.sendRequest(newFormRequest(t, "writer", testSecret, "key", routeObjectKey)).Body.String(), "expired")
 }
 
 func TestFormIsStoredOnlyWithItsClosingBoundary(t *testing.T) {
@@ -73,10 +75,12 @@ func TestFormIsStoredOnlyWithItsClosingBoundary(t *testing.T) {
 		} {
 			require.Equal(t, "MalformedPOSTRequest", sendForm(body), body[len(body)-80:])
 		}
-		require.Equal(t, "NoSuchKey", getErrorCode(t, gateway.sendAsAdmin(http.MethodGet, "/videos/"+routeObjectKey, "")))
+		require.Equal(t, "NoSuchKey",
+			getErrorCode(t, gateway.sendAsAdmin(http.MethodGet, "/videos/"+routeObjectKey, "")))
 		for _, ending := range []string{"--", "--\r\n", laterField + boundary + "--\r\n"} {
 			require.Empty(t, sendForm(unclosed+ending))
-			require.Equal(t, "content", gateway.requireSuccess(t, http.MethodGet, "/videos/"+routeObjectKey, "").Body.String())
+			require.Equal(t, "content",
+				gateway.requireSuccess(t, http.MethodGet, "/videos/"+routeObjectKey, "").Body.String())
 		}
 	})
 }

@@ -19,11 +19,13 @@ func TestOnlyIfNoneMatchAcceptsAWeakETag(t *testing.T) {
 		etag := fmt.Sprintf(`"%x"`, md5.Sum([]byte("body")))
 		gateway.requireSuccess(t, http.MethodGet, "/videos/key", "", "If-Match", `"other", `+etag)
 		for _, method := range []string{http.MethodGet, http.MethodPut, http.MethodDelete} {
-			require.Equal(t, "PreconditionFailed", getErrorCode(t, gateway.sendAsAdmin(method, "/videos/key", "", "If-Match", "W/"+etag)))
+			require.Equal(t, "PreconditionFailed",
+				getErrorCode(t, gateway.sendAsAdmin(method, "/videos/key", "", "If-Match", "W/"+etag)))
 		}
 		require.Equal(t, "PreconditionFailed", getErrorCode(t, gateway.sendAsAdmin(http.MethodPut, "/videos/copy", "",
 			"X-Amz-Copy-Source", "videos/key", "X-Amz-Copy-Source-If-Match", "W/"+etag)))
-		require.Equal(t, http.StatusNotModified, gateway.sendAsAdmin(http.MethodGet, "/videos/key", "", "If-None-Match", "W/"+etag).Code)
+		require.Equal(t, http.StatusNotModified,
+			gateway.sendAsAdmin(http.MethodGet, "/videos/key", "", "If-None-Match", "W/"+etag).Code)
 	})
 }
 
@@ -82,12 +84,14 @@ func TestAbortChecksTheInitiatedTime(t *testing.T) {
 		gateway, _ := newStorageGateway(t, Config{})
 		upload := gateway.createUpload(t, "/videos/key")
 		var listing struct{ Upload struct{ Initiated time.Time } }
-		require.NoError(t, xml.Unmarshal(gateway.requireSuccess(t, http.MethodGet, "/videos?uploads", "").Body.Bytes(), &listing))
+		require.NoError(t,
+			xml.Unmarshal(gateway.requireSuccess(t, http.MethodGet, "/videos?uploads", "").Body.Bytes(), &listing))
 		initiated := listing.Upload.Initiated
 		for value, expectedCode := range map[string]string{
 			formatHTTPTime(initiated.Add(time.Second)): "PreconditionFailed", "yesterday": "InvalidArgument",
 		} {
-			require.Equal(t, expectedCode, getErrorCode(t, gateway.sendAsAdmin(http.MethodDelete, upload, "", condition, value)))
+			require.Equal(t, expectedCode,
+				getErrorCode(t, gateway.sendAsAdmin(http.MethodDelete, upload, "", condition, value)))
 			gateway.requireSuccess(t, http.MethodGet, upload, "")
 		}
 		for range 2 {

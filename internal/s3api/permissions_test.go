@@ -24,11 +24,14 @@ var documentedAccess = []struct{ permission, insidePrefix, anyPrefix, noPrefix s
 		"ListParts ListObjects ListObjectsV2 ListObjectVersions ListMultipartUploads",
 		"ListBuckets HeadBucket GetBucketLocation GetBucketVersioning GetObjectLockConfiguration",
 		"GetBucketTagging GetBucketCors GetBucketLifecycleConfiguration GetBucketAcl GetBucketPolicy GetBucketEncryption"},
-	{"append", "PutObject PostObject CopyObject DeleteObject DeleteObjects CreateMultipartUpload UploadPart UploadPartCopy " +
-		"CompleteMultipartUpload AbortMultipartUpload PutObjectRetention PutObjectLegalHold RestoreObject PutObjectAcl", "", ""},
+	{"append",
+		"PutObject PostObject CopyObject DeleteObject DeleteObjects CreateMultipartUpload UploadPart UploadPartCopy " +
+			"CompleteMultipartUpload AbortMultipartUpload PutObjectRetention PutObjectLegalHold RestoreObject PutObjectAcl",
+		"", ""},
 	{"write", "PutObjectTagging DeleteObjectTagging", "", ""},
-	{"admin", "", "", "CreateBucket DeleteBucket PutBucketVersioning PutBucketTagging DeleteBucketTagging PutBucketCors " +
-		"DeleteBucketCors PutBucketLifecycleConfiguration DeleteBucketLifecycle PutObjectLockConfiguration PutBucketAcl"},
+	{"admin", "", "",
+		"CreateBucket DeleteBucket PutBucketVersioning PutBucketTagging DeleteBucketTagging PutBucketCors " +
+			"DeleteBucketCors PutBucketLifecycleConfiguration DeleteBucketLifecycle PutObjectLockConfiguration PutBucketAcl"},
 }
 
 var permissionsByRank = []string{"metrics", "read", "append", "write", "admin"}
@@ -38,14 +41,16 @@ func (g *testGateway) addKey(key clustermap.AccessKey) {
 	g.commitChange(func(settings *clustermap.Settings) { settings.Keys[key.ID] = &key })
 }
 
-// isAllowed sends an operation on the object "studio/key", both signed and presigned, with a new key like the given one.
+// isAllowed sends an operation on the object "studio/key", both signed and presigned, with a new key like the given
+// one.
 func (g *testGateway) isAllowed(t *testing.T, target targetKind, selected *route, key clustermap.AccessKey) bool {
 	key.ID = fmt.Sprint("key-", len(g.committed.Load().Keys))
 	g.addKey(key)
 	var outcomes []bool
 	for _, isPresigned := range []bool{false, true} {
 		g.commitChange(func(settings *clustermap.Settings) { // undoes CreateBucket and DeleteBucket
-			settings.Buckets["videos"] = &clustermap.Bucket{ID: 1, Name: "videos", Versioning: clustermap.VersioningEnabled}
+			settings.Buckets["videos"] = &clustermap.Bucket{ID: 1, Name: "videos",
+				Versioning: clustermap.VersioningEnabled}
 			delete(settings.Buckets, "new-bucket")
 		})
 		require.NoError(t, g.Sync(t.Context()))
@@ -60,7 +65,8 @@ func (g *testGateway) isAllowed(t *testing.T, target targetKind, selected *route
 		}
 		response := g.sendRequest(httpRequest)
 		require.NotContains(t, response.Body.String(), "SignatureDoesNotMatch")
-		outcomes = append(outcomes, response.Code != http.StatusForbidden && !strings.Contains(response.Body.String(), "AccessDenied"))
+		outcomes = append(outcomes, response.Code != http.StatusForbidden &&
+			!strings.Contains(response.Body.String(), "AccessDenied"))
 	}
 	require.Equal(t, outcomes[0], outcomes[1], selected.operation)
 	return outcomes[0]
@@ -86,7 +92,8 @@ func checkRouteAccess(t *testing.T, gateway *testGateway, target targetKind, sel
 			continue
 		}
 		check := func(expected bool, key clustermap.AccessKey) {
-			require.Equal(t, expected, gateway.isAllowed(t, target, selected, key), "%s by %+v", selected.operation, key)
+			require.Equal(t, expected, gateway.isAllowed(t, target, selected, key), "%s by %+v", selected.operation,
+				key)
 		}
 		for rank, name := range permissionsByRank {
 			permission, err := clustermap.ParsePermission(name)
@@ -108,22 +115,27 @@ func checkRouteAccess(t *testing.T, gateway *testGateway, target targetKind, sel
 func TestPrefixConfinesCopySourcesAndListings(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		gateway, _ := newStorageGateway(t, Config{})
-		gateway.addKey(clustermap.AccessKey{ID: "studio", Permission: clustermap.PermissionWrite, Prefixes: []string{"m/"}})
+		gateway.addKey(clustermap.AccessKey{ID: "studio", Permission: clustermap.PermissionWrite,
+			Prefixes: []string{"m/"}})
 		for _, key := range []string{"a/secret", "m/own", "m-secret", "z/secret"} {
 			gateway.requireSuccess(t, http.MethodPut, "/videos/"+key, "body")
 		}
 		for _, target := range []string{"/videos/m/copy", gateway.createUpload(t, "/videos/m/copy") + "&partNumber=1"} {
-			for source, expectedCode := range map[string]string{"videos/m/own": "", "videos/m-secret": "AccessDenied", "videos/m/../a/secret": "NoSuchKey"} {
-				response := gateway.sendAs("studio", newTestRequest(http.MethodPut, target, "", "X-Amz-Copy-Source", source))
+			for source, expectedCode := range map[string]string{"videos/m/own": "", "videos/m-secret": "AccessDenied",
+				"videos/m/../a/secret": "NoSuchKey"} {
+				response := gateway.sendAs("studio",
+					newTestRequest(http.MethodPut, target, "", "X-Amz-Copy-Source", source))
 				require.Equal(t, expectedCode, getErrorCode(t, response), source)
 			}
 		}
 		for _, query := range []string{"", "prefix=m", "prefix=&prefix=m/", "versions&prefix=a/"} {
-			require.Equal(t, "AccessDenied", getErrorCode(t, gateway.sendAs("studio", newTestRequest(http.MethodGet, "/videos?"+query, ""))))
+			require.Equal(t, "AccessDenied",
+				getErrorCode(t, gateway.sendAs("studio", newTestRequest(http.MethodGet, "/videos?"+query, ""))))
 		}
 		encodeToken := base64.RawURLEncoding.EncodeToString
 		for _, query := range []string{
-			"marker=a", "marker=" + encodeResumeMarker("a"), "marker=" + encodeResumeMarker("z"), "versions&key-marker=a",
+			"marker=a", "marker=" + encodeResumeMarker("a"), "marker=" + encodeResumeMarker("z"),
+			"versions&key-marker=a",
 			"list-type=2&continuation-token=" + encodeToken([]byte(resumeTokenPrefix+"a")),
 			"list-type=2&continuation-token=" + encodeToken([]byte("y")),
 		} {
@@ -169,11 +181,14 @@ func TestAppendKeyNeverDestroysAVersion(t *testing.T) {
 				})
 			}
 			for index, response := range sendReplacements() {
-				require.Equal(t, status != "Enabled", strings.Contains(response, "<Code>"), "%s %d: %s", status, index, response)
-				require.Equal(t, status != "Enabled", strings.Contains(response, "AccessDenied"), "%s %d: %s", status, index, response)
+				require.Equal(t, status != "Enabled", strings.Contains(response, "<Code>"), "%s %d: %s", status, index,
+					response)
+				require.Equal(t, status != "Enabled", strings.Contains(response, "AccessDenied"), "%s %d: %s", status,
+					index, response)
 			}
 			require.Contains(t, send(http.MethodDelete, path+"?versionId=null", ""), "AccessDenied")
-			require.Contains(t, send(http.MethodPost, "/videos?delete", formatDelete("<VersionId>null</VersionId>")), "AccessDenied")
+			require.Contains(t, send(http.MethodPost, "/videos?delete", formatDelete("<VersionId>null</VersionId>")),
+				"AccessDenied")
 			require.Equal(t, "master", send(http.MethodGet, path+"?versionId=null", ""))
 		}
 		require.Empty(t, send(http.MethodDelete, "/videos/new", ""))
@@ -190,13 +205,15 @@ func TestConcurrentAppendsStoreOneUnversionedObject(t *testing.T) {
 		var writers sync.WaitGroup
 		for index := range writerCount {
 			writers.Go(func() {
-				statuses[index] = gateway.sendAs("ingest", newTestRequest(http.MethodPut, "/videos/key", fmt.Sprint(index))).Code
+				statuses[index] = gateway.sendAs("ingest",
+					newTestRequest(http.MethodPut, "/videos/key", fmt.Sprint(index))).Code
 			})
 		}
 		writers.Wait()
 		winner := slices.Index(statuses, http.StatusOK)
 		require.Equal(t, fmt.Sprint(winner), gateway.requireSuccess(t, http.MethodGet, "/videos/key", "").Body.String())
-		require.Equal(t, slices.Repeat([]int{http.StatusForbidden}, writerCount-1), slices.Delete(statuses, winner, winner+1))
+		require.Equal(t, slices.Repeat([]int{http.StatusForbidden}, writerCount-1),
+			slices.Delete(statuses, winner, winner+1))
 	})
 }
 
@@ -204,7 +221,8 @@ func TestOnlyAdminReleasesALegalHold(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		gateway, _ := newStorageGateway(t, Config{})
 		gateway.enableObjectLock(t)
-		version := "/videos/key?versionId=" + gateway.requireSuccess(t, http.MethodPut, "/videos/key", "").Header().Get("X-Amz-Version-Id")
+		version := "/videos/key?versionId=" +
+			gateway.requireSuccess(t, http.MethodPut, "/videos/key", "").Header().Get("X-Amz-Version-Id")
 		sendAsWriter := func(method, target, body string) string {
 			return getErrorCode(t, gateway.sendAs("writer", newTestRequest(method, target, body)))
 		}

@@ -69,7 +69,8 @@ func (h *Handler) getACL(r *request) error {
 		return err
 	}
 	grantee := granteeXML{"http://www.w3.org/2001/XMLSchema-instance", "CanonicalUser", newOwnerXML(), "", ""}
-	return r.writeXML("AccessControlPolicy", accessControlPolicyXML{newOwnerXML(), grantListXML{[]grantXML{{grantee, "FULL_CONTROL"}}}})
+	return r.writeXML("AccessControlPolicy",
+		accessControlPolicyXML{newOwnerXML(), grantListXML{[]grantXML{{grantee, "FULL_CONTROL"}}}})
 }
 
 // putACL succeeds only if the requested ACL equals the one that getACL returns.

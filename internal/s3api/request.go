@@ -106,7 +106,8 @@ func (h *Handler) parseTarget(r *request) (err error) {
 		}
 	}
 	path := strings.TrimPrefix(r.URL.Path, "/")
-	if r.hostBucket = h.parseHostBucket(r.Host); r.hostBucket != "" {
+	r.hostBucket = h.parseHostBucket(r.Host)
+	if r.hostBucket != "" {
 		r.bucketName, r.key = r.hostBucket, path
 	} else if r.bucketName, r.key, _ = strings.Cut(path, "/"); r.bucketName == "" && path != "" {
 		return errInvalidBucketName.withMessage("The bucket name in the path is empty.")
@@ -146,7 +147,8 @@ func parsePageSize(name, text string) (int, error) {
 func splitList(values ...string) []string {
 	var elements []string
 	for element := range strings.SplitSeq(strings.Join(values, ","), ",") {
-		if element = strings.TrimSpace(element); element != "" {
+		element = strings.TrimSpace(element)
+		if element != "" {
 			elements = append(elements, element)
 		}
 	}

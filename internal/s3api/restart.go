@@ -6,8 +6,6 @@ import (
 	"github.com/poolstore/poolstore/internal/objects"
 )
 
-const maxRestarts = 3
-
 // restartIfDeleted repeats an operation whose version was deleted between its lookup and the first
 // byte of the response. A move frees its source at once, so the body can be gone within milliseconds.
 func restartIfDeleted(serve func(*Handler, *request) error) func(*Handler, *request) error {

@@ -52,10 +52,12 @@ type routeTable struct {
 
 // newRouteTable returns every operation, with the action that its key must be allowed.
 func newRouteTable() routeTable {
-	const get, head, put, post, del = http.MethodGet, http.MethodHead, http.MethodPut, http.MethodPost, http.MethodDelete
+	const get, head, put, post, del = http.MethodGet, http.MethodHead, http.MethodPut, http.MethodPost,
+		http.MethodDelete
 	preflight := route{"Preflight", http.MethodOptions, "", public, checkedBySets, (*Handler).answerPreflight}
 	table := routeTable{unknown: &route{"Unknown", "", "", listOwnBuckets, checkedBySets, (*Handler).refuseOperation}}
-	table.byTarget[targetService] = []route{{"ListBuckets", get, "", listOwnBuckets, currentIfAvailable, (*Handler).listBuckets}}
+	table.byTarget[targetService] = []route{{"ListBuckets", get, "", listOwnBuckets, currentIfAvailable,
+		(*Handler).listBuckets}}
 	table.byTarget[targetBucket] = []route{
 		{operationListObjects, get, "", listObjects, checkedBySets, (*Handler).listObjectsV1},
 		{"ListObjectsV2", get, "list-type", listObjects, checkedBySets, (*Handler).listObjectsV2},
@@ -79,7 +81,8 @@ func newRouteTable() routeTable {
 		{"PutBucketLifecycleConfiguration", put, "lifecycle", manageBucket, current, (*Handler).putBucketLifecycle},
 		{"DeleteBucketLifecycle", del, "lifecycle", manageBucket, current, (*Handler).deleteBucketLifecycle},
 		{"GetObjectLockConfiguration", get, "object-lock", probeBucket, current, (*Handler).getObjectLockConfiguration},
-		{"PutObjectLockConfiguration", put, "object-lock", manageBucket, current, (*Handler).putObjectLockConfiguration},
+		{"PutObjectLockConfiguration", put, "object-lock", manageBucket, current,
+			(*Handler).putObjectLockConfiguration},
 		{"GetBucketAcl", get, "acl", readBucket, current, (*Handler).getACL},
 		{"PutBucketAcl", put, "acl", manageBucket, current, (*Handler).putACL},
 		{"GetBucketPolicy", get, "policy", readBucket, current, (*Handler).getBucketPolicy},
@@ -94,7 +97,8 @@ func newRouteTable() routeTable {
 		{"CopyObject", methodCopy, "", appendObject, checkedBySets, restartIfDeleted((*Handler).copyObject)},
 		{"CreateMultipartUpload", post, "uploads", appendObject, checkedBySets, (*Handler).createMultipartUpload},
 		{"UploadPart", put, "uploadId", appendObject, checkedBySets, (*Handler).uploadPart},
-		{"UploadPartCopy", methodCopy, "uploadId", appendObject, checkedBySets, restartIfDeleted((*Handler).uploadPartCopy)},
+		{"UploadPartCopy", methodCopy, "uploadId", appendObject, checkedBySets,
+			restartIfDeleted((*Handler).uploadPartCopy)},
 		{"ListParts", get, "uploadId", readObject, checkedBySets, (*Handler).listParts},
 		{operationCompleteUpload, post, "uploadId", appendObject, checkedBySets, (*Handler).completeMultipartUpload},
 		{"AbortMultipartUpload", del, "uploadId", appendObject, checkedBySets, (*Handler).abortMultipartUpload},

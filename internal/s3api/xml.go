@@ -47,8 +47,7 @@ func (h *Handler) readDocument(r *request, maxBytes int64) ([]byte, error) {
 	if body.size >= 0 {
 		maxBytes = body.size
 	}
-	// The factor covers the text, its decoded form and the response.
-	if err := h.admission.reserveMemory(r, 4*maxBytes); err != nil {
+	if err := h.admission.reserveMemory(r, documentMemoryFactor*maxBytes); err != nil {
 		return nil, err
 	}
 	return io.ReadAll(body)

@@ -33,7 +33,8 @@ func TestLifecycleRuleThatCouldWidenIsRefused(t *testing.T) {
 		"<Filter/><AbortIncompleteMultipartUpload><DaysAfterInitiation>1</DaysAfterInitiation><Prefix>tmp/</Prefix>" +
 			"</AbortIncompleteMultipartUpload>",
 	} {
-		response := gateway.sendAsAdmin(http.MethodPut, "/videos?lifecycle", wrapLifecycleRule(content+"<Status>Enabled</Status>"))
+		response := gateway.sendAsAdmin(http.MethodPut, "/videos?lifecycle",
+			wrapLifecycleRule(content+"<Status>Enabled</Status>"))
 		require.Equal(t, "MalformedXML", getErrorCode(t, response), content)
 	}
 	require.Empty(t, gateway.GetSettings().Buckets["videos"].Lifecycle)
@@ -42,7 +43,8 @@ func TestLifecycleRuleThatCouldWidenIsRefused(t *testing.T) {
 func TestDocumentThatCouldWidenIsRefused(t *testing.T) {
 	gateway := newTestGateway(Config{})
 	for _, example := range configurationExamples[:2] { // enables Object Lock
-		require.Empty(t, getErrorCode(t, gateway.sendAsAdmin(http.MethodPut, "/videos?"+example.subresource, example.document)))
+		require.Empty(t,
+			getErrorCode(t, gateway.sendAsAdmin(http.MethodPut, "/videos?"+example.subresource, example.document)))
 	}
 	const part = "<PartNumber>1</PartNumber><ETag>a</ETag>"
 	complete := "/videos/key?uploadId=" + record.Sequence{Epoch: 1, Position: 1}.FormatID()
@@ -55,8 +57,10 @@ func TestDocumentThatCouldWidenIsRefused(t *testing.T) {
 		{"POST", "/videos?delete", "<Delete><Object><Key>a</Key></Object>"},
 		{"POST", complete, "<CompleteMultipartUpload><Part>" + part + "</Part><part/></CompleteMultipartUpload>"},
 		{"POST", complete, "<CompleteMultipartUpload><Part>" + part + part + "</Part></CompleteMultipartUpload>"},
-		{"POST", complete, "<CompleteMultipartUpload><Part><PartNumber>1</PartNumber></Part></CompleteMultipartUpload>"},
-		{"POST", complete, "<CompleteMultipartUpload><Part>" + part + "<ChecksumCRC>a</ChecksumCRC></Part></CompleteMultipartUpload>"},
+		{"POST", complete,
+			"<CompleteMultipartUpload><Part><PartNumber>1</PartNumber></Part></CompleteMultipartUpload>"},
+		{"POST", complete, "<CompleteMultipartUpload><Part>" + part +
+			"<ChecksumCRC>a</ChecksumCRC></Part></CompleteMultipartUpload>"},
 		{"POST", "/videos/key?restore", "<RestoreRequest><Days>30</Days><Days>1</Days></RestoreRequest>"},
 		{"PUT", "/videos/key?tagging", "<Tagging/>"},
 		{"PUT", "/videos/key?tagging", "<Tagging><TagSet><tag/></TagSet></Tagging>"},
@@ -64,12 +68,14 @@ func TestDocumentThatCouldWidenIsRefused(t *testing.T) {
 		{"PUT", "/videos/key?retention", "<Retention>COMPLIANCE</Retention>"},
 		{"PUT", "/videos/key?retention", "<Retention><Mode>COMPLIANCE</Mode><Mode/></Retention>"},
 		{"PUT", "/videos?object-lock", strings.ReplaceAll(configurationExamples[1].document, "Rule>", "rule>")},
-		{"PUT", "/videos?versioning", "<VersioningConfiguration><Status>Enabled</Status><Status>Suspended</Status></VersioningConfiguration>"},
+		{"PUT", "/videos?versioning",
+			"<VersioningConfiguration><Status>Enabled</Status><Status>Suspended</Status></VersioningConfiguration>"},
 		{"PUT", "/videos?cors", strings.ReplaceAll(corsExample, "MaxAgeSeconds", "MaxAge")},
 		{"PUT", "/videos?acl", "<AccessControlPolicy><Grant/></AccessControlPolicy>"},
 		{"PUT", "/new-bucket", "<CreateBucketConfiguration><ObjectLockEnabled/></CreateBucketConfiguration>"},
 	} {
-		require.Equal(t, "MalformedXML", getErrorCode(t, gateway.sendAsAdmin(test.method, test.target, test.body)), test.body)
+		require.Equal(t, "MalformedXML", getErrorCode(t, gateway.sendAsAdmin(test.method, test.target, test.body)),
+			test.body)
 	}
 }
 

@@ -69,8 +69,11 @@ func startProxy(t *testing.T, program string, cluster *harness.Cluster) endpoint
 	return target
 }
 
-// runBehindProxies runs test for each proxy at the same time. Unlike t.Parallel, that does not depend on the core count.
-func runBehindProxies(t *testing.T, cluster *harness.Cluster, test func(t *testing.T, program string, target endpoint)) {
+// runBehindProxies runs test for each proxy at the same time. Unlike t.Parallel, that does not depend on the core
+// count.
+func runBehindProxies(
+	t *testing.T, cluster *harness.Cluster, test func(t *testing.T, program string, target endpoint),
+) {
 	var subtests sync.WaitGroup
 	for _, program := range []string{"nginx", "haproxy"} {
 		subtests.Go(func() {
@@ -82,16 +85,17 @@ func runBehindProxies(t *testing.T, cluster *harness.Cluster, test func(t *testi
 
 func TestClientsWorkBehindProxies(t *testing.T) {
 	t.Parallel()
-	runBehindProxies(t, harness.StartCluster(t, 1, harness.SmallShape), func(t *testing.T, program string, target endpoint) {
-		for name, newClient := range clientConstructors {
-			t.Run(name, func(t *testing.T) {
-				newWorkload(t, newClient(t, target, name+"-"+program), target.httpClient).runRound()
-			})
-		}
-		script := newBoto3Script(t, target, "boto3-"+program).(boto3Script)
-		script.runCommand("check_empty_puts")
-		script.runCommand("check_unusual_requests")
-	})
+	runBehindProxies(t, harness.StartCluster(t, 1, harness.SmallShape),
+		func(t *testing.T, program string, target endpoint) {
+			for name, newClient := range clientConstructors {
+				t.Run(name, func(t *testing.T) {
+					newWorkload(t, newClient(t, target, name+"-"+program), target.httpClient).runRound()
+				})
+			}
+			script := newBoto3Script(t, target, "boto3-"+program).(boto3Script)
+			script.runCommand("check_empty_puts")
+			script.runCommand("check_unusual_requests")
+		})
 }
 
 func TestEmptyPutsStoreOneVersionEach(t *testing.T) {
@@ -121,7 +125,8 @@ func (r slowResponse) Write(data []byte) (int, error) {
 
 // addTier adds a second cluster as a tier. wrapResponse may change how that responds.
 func addTier(
-	t *testing.T, cluster *harness.Cluster, name string, wrapResponse func(http.ResponseWriter, *http.Request) http.ResponseWriter,
+	t *testing.T, cluster *harness.Cluster, name string,
+	wrapResponse func(http.ResponseWriter, *http.Request) http.ResponseWriter,
 ) {
 	remote := harness.StartCluster(t, 1, harness.SmallShape)
 	newGoSDK(t, newPlainEndpoint(remote, remote.Nodes[0].Endpoint), "remote").createVersionedBucket()
@@ -142,7 +147,8 @@ func waitForStorageClass(t *testing.T, client *s3.Client, bucket, key string, ex
 	}, time.Minute, 50*time.Millisecond)
 }
 
-// storeSlowObject stores the object "slow" in a new bucket, and moves it to a tier from which a read takes slowCopySeconds.
+// storeSlowObject stores the object "slow" in a new bucket, and moves it to a tier from which a read takes
+// slowCopySeconds.
 func storeSlowObject(t *testing.T, cluster *harness.Cluster, bucket string) {
 	var isSlow atomic.Bool
 	addTier(t, cluster, "COLD", func(writer http.ResponseWriter, request *http.Request) http.ResponseWriter {
@@ -153,7 +159,8 @@ func storeSlowObject(t *testing.T, cluster *harness.Cluster, bucket string) {
 	})
 	newGoSDK(t, newPlainEndpoint(cluster, cluster.Nodes[0].Endpoint), bucket).createVersionedBucket()
 	client, key := cluster.ConnectS3(cluster.Nodes[0]), new("slow")
-	_, err := client.PutObject(t.Context(), &s3.PutObjectInput{Bucket: &bucket, Key: key, Body: bytes.NewReader(make([]byte, slowCopySeconds))})
+	_, err := client.PutObject(t.Context(),
+		&s3.PutObjectInput{Bucket: &bucket, Key: key, Body: bytes.NewReader(make([]byte, slowCopySeconds))})
 	require.NoError(t, err)
 	_, err = client.PutBucketLifecycleConfiguration(t.Context(), &s3.PutBucketLifecycleConfigurationInput{
 		Bucket: &bucket, LifecycleConfiguration: &types.BucketLifecycleConfiguration{Rules: []types.LifecycleRule{{
@@ -177,7 +184,8 @@ func TestSlowCopyBehindProxiesStoresOneVersion(t *testing.T) {
 				t.Run(name, func(t *testing.T) {
 					key := program + "/" + name
 					newClient(t, target, "masters").copyObject("slow", key)
-					require.Equal(t, []string{string(make([]byte, slowCopySeconds))}, newGoSDK(t, target, "masters").readVersions(key))
+					require.Equal(t, []string{string(make([]byte, slowCopySeconds))},
+						newGoSDK(t, target, "masters").readVersions(key))
 				})
 			})
 		}

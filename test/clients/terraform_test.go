@@ -41,7 +41,8 @@ func newTerraform(t *testing.T, target endpoint) commandRunner {
 func TestTerraformCreatesChangesAndDestroysABucket(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, 1, harness.SmallShape)
-	addTier(t, cluster, "GLACIER", func(writer http.ResponseWriter, _ *http.Request) http.ResponseWriter { return writer })
+	addTier(t, cluster, "GLACIER",
+		func(writer http.ResponseWriter, _ *http.Request) http.ResponseWriter { return writer })
 	terraform := newTerraform(t, newPlainEndpoint(cluster, cluster.Nodes[0].Endpoint))
 	applyVariables := func(variables ...string) {
 		terraform.runCommand(append([]string{"apply", "-auto-approve"}, variables...)...)

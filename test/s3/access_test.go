@@ -95,7 +95,8 @@ func TestKeyCreateRefusesAScopeThatMatchesNothing(t *testing.T) {
 		require.Equal(t, 2, result.ExitCode, arguments)
 		require.Contains(t, result.Stderr, expected)
 	}
-	f.cluster.CreateKey("studio", "--permission", "Append", "--prefix", "a,b/", "--prefix", "c/", "--expires", "90 Days")
+	f.cluster.CreateKey("studio", "--permission", "Append", "--prefix", "a,b/", "--prefix", "c/", "--expires",
+		"90 Days")
 	var keys []admin.KeyInfo
 	f.cluster.DecodeCLI(&keys, "key", "list")
 	require.Len(t, keys, 2)
@@ -109,10 +110,12 @@ func TestMetricsKeyOnlyScrapes(t *testing.T) {
 	f.requireSuccess(f.putText("key", "body"))
 	secret := f.cluster.CreateKey("prometheus", "--permission", "metrics")
 	asScraper := useKey("prometheus", secret)
-	require.Equal(t, "AccessDenied", getErrorCode(f.GetObject(t.Context(), &s3.GetObjectInput{Bucket: bucket, Key: new("key")}, asScraper)))
+	require.Equal(t, "AccessDenied",
+		getErrorCode(f.GetObject(t.Context(), &s3.GetObjectInput{Bucket: bucket, Key: new("key")}, asScraper)))
 	require.Equal(t, "AccessDenied", getErrorCode(f.ListBuckets(t.Context(), nil, asScraper)))
 	require.Contains(t, f.fetchMetrics("prometheus", secret), "poolstore_s3_requests_total")
-	environment := append(f.cluster.GetCLIEnvironment(), "POOLSTORE_ACCESS_KEY=prometheus", "POOLSTORE_SECRET_KEY="+secret)
+	environment := append(f.cluster.GetCLIEnvironment(), "POOLSTORE_ACCESS_KEY=prometheus",
+		"POOLSTORE_SECRET_KEY="+secret)
 	require.Contains(t, harness.RunCLI(t, environment, "status").Stderr, "lacks the admin permission")
 }
 
@@ -123,7 +126,8 @@ func TestExpiredKeyIsRefusedEverywhere(t *testing.T) {
 		return strings.Contains(fmt.Sprint(f.putText("key", "", useKey("temporary", secret))), "access key expired")
 	}, time.Minute, 100*time.Millisecond)
 	require.Contains(t, f.fetchMetrics("temporary", secret), "401 ")
-	environment := append(f.cluster.GetCLIEnvironment(), "POOLSTORE_ACCESS_KEY=temporary", "POOLSTORE_SECRET_KEY="+secret)
+	environment := append(f.cluster.GetCLIEnvironment(), "POOLSTORE_ACCESS_KEY=temporary",
+		"POOLSTORE_SECRET_KEY="+secret)
 	require.Contains(t, harness.RunCLI(t, environment, "status").Stderr, "access key expired")
 	require.Contains(t, f.cluster.MustRunCLI("key", "list"), "(expired)")
 }

@@ -20,7 +20,8 @@ import (
 	"github.com/poolstore/poolstore/test/harness"
 )
 
-// readAuditLogs returns the text of all nodes' logs, and each entry as "KEY OPERATION BUCKET/OBJECT VERSION RESULT DETAIL".
+// readAuditLogs returns the text of all nodes' logs, and each entry as "KEY OPERATION BUCKET/OBJECT VERSION RESULT
+// DETAIL".
 func (f *fixture) readAuditLogs(t require.TestingT) (text string, summaries []string) {
 	for _, server := range f.cluster.Nodes {
 		content, err := os.ReadFile(server.GetAuditLogPath())
@@ -33,8 +34,10 @@ func (f *fixture) readAuditLogs(t require.TestingT) (text string, summaries []st
 		entryTime, err := time.Parse(time.RFC3339, entry.Time)
 		require.NoError(t, err)
 		require.WithinDuration(t, time.Now(), entryTime, 10*time.Minute)
-		require.Equal(t, !strings.HasPrefix(entry.Operation, "lifecycle:"), strings.HasPrefix(entry.Client, "127.0.0.1:"), line)
-		fields := []string{entry.AccessKey, entry.Operation, strings.Trim(entry.Bucket+"/"+entry.Object, "/"), entry.VersionID, entry.Result, entry.Detail}
+		require.Equal(t, !strings.HasPrefix(entry.Operation, "lifecycle:"),
+			strings.HasPrefix(entry.Client, "127.0.0.1:"), line)
+		fields := []string{entry.AccessKey, entry.Operation, strings.Trim(entry.Bucket+"/"+entry.Object, "/"),
+			entry.VersionID, entry.Result, entry.Detail}
 		summary := strings.Join(strings.Fields(strings.Join(fields, " ")), " ")
 		summaries = append(summaries, strings.ReplaceAll(summary, f.cluster.AccessKey, "root"))
 	}
@@ -52,7 +55,8 @@ func (f *fixture) waitForAuditEntries(expected ...string) (text string, summarie
 }
 
 func (f *fixture) fetchMetrics(accessKey, secretKey string) string {
-	request, err := http.NewRequestWithContext(f.t.Context(), http.MethodGet, f.cluster.Nodes[0].GetURL()+node.MetricsPath, nil)
+	request, err := http.NewRequestWithContext(f.t.Context(), http.MethodGet,
+		f.cluster.Nodes[0].GetURL()+node.MetricsPath, nil)
 	require.NoError(f.t, err)
 	request.SetBasicAuth(accessKey, secretKey)
 	return f.sendRequest(request)
@@ -70,25 +74,31 @@ func TestAuditLogNamesWhoChangedWhat(t *testing.T) {
 		versions = append(versions, *output.VersionId)
 	}
 	f.readObject(s3.GetObjectInput{Key: new("cut/a")})
-	f.requireSuccess(f.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: bucket, Key: new("cut/a"), VersionId: &versions[0]}, asEditor))
+	f.requireSuccess(f.DeleteObject(ctx,
+		&s3.DeleteObjectInput{Bucket: bucket, Key: new("cut/a"), VersionId: &versions[0]}, asEditor))
 	f.requireSuccess(f.DeleteObjects(ctx, &s3.DeleteObjectsInput{Bucket: bucket, Delete: &types.Delete{
-		Quiet: new(true), Objects: []types.ObjectIdentifier{{Key: new("cut/a"), VersionId: &versions[1]}, {Key: new("master")}},
+		Quiet:   new(true),
+		Objects: []types.ObjectIdentifier{{Key: new("cut/a"), VersionId: &versions[1]}, {Key: new("master")}},
 	}}, asEditor))
 	marker, err := f.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: bucket, Key: new("cut/a")}, asEditor)
 	require.NoError(t, err)
 	f.setVersioning(types.BucketVersioningStatusSuspended)
-	presigned, err := s3.NewPresignClient(f.Client).PresignPutObject(ctx, &s3.PutObjectInput{Bucket: bucket, Key: new("b")})
+	presigned, err := s3.NewPresignClient(f.Client).PresignPutObject(ctx,
+		&s3.PutObjectInput{Bucket: bucket, Key: new("b")})
 	require.NoError(t, err)
 	request, err := http.NewRequestWithContext(ctx, http.MethodPut, presigned.URL, nil)
 	require.NoError(t, err)
 	require.Equal(t, "200 OK", f.sendRequest(request))
 
-	for _, credential := range [][2]string{{"editor", "wrong-secret"}, {"nobody", secret}, {secret, "editor"}, {"editor", secret}} {
-		_, err := f.GetObject(ctx, &s3.GetObjectInput{Bucket: bucket, Key: new("b")}, useKey(credential[0], credential[1]))
+	for _, credential := range [][2]string{{"editor", "wrong-secret"}, {"nobody", secret}, {secret, "editor"},
+		{"editor", secret}} {
+		_, err := f.GetObject(ctx, &s3.GetObjectInput{Bucket: bucket, Key: new("b")},
+			useKey(credential[0], credential[1]))
 		require.Error(t, err)
 	}
 	require.Contains(t, f.fetchMetrics("editor", secret), "403 ")
-	login, err := http.NewRequestWithContext(ctx, http.MethodPost, f.cluster.Nodes[0].GetURL()+"/_poolstore/console/api/session",
+	login, err := http.NewRequestWithContext(ctx, http.MethodPost,
+		f.cluster.Nodes[0].GetURL()+"/_poolstore/console/api/session",
 		strings.NewReader(fmt.Sprintf(`{"access_key": "editor", "secret_key": %q}`, secret)))
 	require.NoError(t, err)
 	require.Contains(t, f.sendRequest(login), "403 ")
@@ -128,7 +138,8 @@ func TestAuditLogNamesWhoChangedWhat(t *testing.T) {
 }
 
 func TestAuditLogHasLifecycleDeletionsAndOptionalReads(t *testing.T) {
-	f := newClusterFixture(t, harness.StartCluster(t, 1, harness.SmallShape, "POOLSTORE_AUDIT_READS=true", "POOLSTORE_LIFECYCLE_DAY=1s"))
+	f := newClusterFixture(t,
+		harness.StartCluster(t, 1, harness.SmallShape, "POOLSTORE_AUDIT_READS=true", "POOLSTORE_LIFECYCLE_DAY=1s"))
 	f.setVersioning(types.BucketVersioningStatusEnabled)
 	old, err := f.putText("key", "old")
 	require.NoError(t, err)

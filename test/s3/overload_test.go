@@ -55,7 +55,8 @@ func (f *fixture) startUploads(count, size int) []net.Conn {
 // startDownloads opens count connections, sends a GET on each and reads nothing.
 func (f *fixture) startDownloads(count int, key string) []net.Conn {
 	request := httptest.NewRequest(http.MethodGet, f.cluster.Nodes[0].GetURL()+"/videos/"+key, nil)
-	auth.NewSigner(f.cluster.AccessKey, f.cluster.SecretKey, "us-east-1").Sign(request, auth.UnsignedPayload, time.Now())
+	auth.NewSigner(f.cluster.AccessKey, f.cluster.SecretKey, "us-east-1").Sign(request, auth.UnsignedPayload,
+		time.Now())
 	return f.openConnections(count, f.formatHead(request))
 }
 
@@ -91,7 +92,8 @@ func (f *fixture) countStatuses(connections []net.Conn) map[int]int {
 }
 
 func (f *fixture) readMetric(name string) float64 {
-	match := regexp.MustCompile(`(?m)^` + name + ` (.+)$`).FindStringSubmatch(f.fetchMetrics(f.cluster.AccessKey, f.cluster.SecretKey))
+	match := regexp.MustCompile(`(?m)^` + name +
+		` (.+)$`).FindStringSubmatch(f.fetchMetrics(f.cluster.AccessKey, f.cluster.SecretKey))
 	require.NotNil(f.t, match, name)
 	value, err := strconv.ParseFloat(match[1], 64)
 	require.NoError(f.t, err)
@@ -104,7 +106,8 @@ func TestOverloadGivesSlowDownInBoundedMemory(t *testing.T) {
 	medium := f.startUploads(16, 6<<20)
 	require.Equal(t, map[int]int{http.StatusContinue: 16}, f.countStatuses(medium))
 	connections := f.startUploads(1500, 1<<30)
-	require.Equal(t, map[int]int{http.StatusContinue: 96 - 16, http.StatusServiceUnavailable: 1420}, f.countStatuses(connections))
+	require.Equal(t, map[int]int{http.StatusContinue: 96 - 16, http.StatusServiceUnavailable: 1420},
+		f.countStatuses(connections))
 	connections = append(connections, medium...)
 	partialBody := make([]byte, 3<<20)
 	for _, connection := range connections {
@@ -114,7 +117,8 @@ func TestOverloadGivesSlowDownInBoundedMemory(t *testing.T) {
 
 	small := f.startUploads(6000, 64<<10)
 	const admittedCount = (2048 - 96) * 3 / 4
-	require.Equal(t, map[int]int{http.StatusContinue: admittedCount, http.StatusServiceUnavailable: 6000 - admittedCount},
+	require.Equal(t,
+		map[int]int{http.StatusContinue: admittedCount, http.StatusServiceUnavailable: 6000 - admittedCount},
 		f.countStatuses(small))
 	require.Equal(t, "SlowDown", getErrorCode(f.putText("refused", "has the share of the stalled uploads")))
 	require.Equal(t, []string{"small"}, f.listKeys())
@@ -179,7 +183,8 @@ func TestSlowReadersHoldOnlyTheirShare(t *testing.T) {
 
 func TestPausedTierHoldsOnlyItsShareUntilClientsLeave(t *testing.T) {
 	f, remote := newFixture(t), newFixture(t)
-	result := harness.RunCLI(t, append(f.cluster.GetCLIEnvironment(), "POOLSTORE_TIER_SECRET_KEY="+remote.cluster.SecretKey),
+	result := harness.RunCLI(t,
+		append(f.cluster.GetCLIEnvironment(), "POOLSTORE_TIER_SECRET_KEY="+remote.cluster.SecretKey),
 		"tier", "add", "COLD", "--url", remote.cluster.Nodes[0].GetURL(), "--bucket", *bucket,
 		"--access-key", remote.cluster.AccessKey)
 	require.Zero(t, result.ExitCode, result.Stderr)
@@ -209,8 +214,10 @@ func TestIdleConnectionsLeaveDescriptorsToDrivesAndPeers(t *testing.T) {
 	executable, err := os.Executable()
 	require.NoError(t, err)
 	script := filepath.Join(t.TempDir(), "limited")
-	require.NoError(t, os.WriteFile(script, fmt.Appendf(nil, "#!/bin/sh\nulimit -n 1024\nexec %q \"$@\"\n", executable), 0o700))
-	started, err := devcluster.Up(t.Context(), devcluster.Config{Directory: t.TempDir(), Executable: script}, 1, harness.SmallShape)
+	require.NoError(t,
+		os.WriteFile(script, fmt.Appendf(nil, "#!/bin/sh\nulimit -n 1024\nexec %q \"$@\"\n", executable), 0o700))
+	started, err := devcluster.Up(t.Context(), devcluster.Config{Directory: t.TempDir(), Executable: script}, 1,
+		harness.SmallShape)
 	require.NoError(t, err)
 	f := newClusterFixture(t, harness.WrapCluster(t, started))
 
