@@ -36,7 +36,13 @@ func (c *testCluster) requireOnlyHungDrive(s *server, path string) {
 	status := c.getStatus()
 	require.Len(c.t, status.Problems, 1)
 	for _, reported := range status.Drives {
-		require.Equal(c.t, reported.Node != s.name || reported.Path != path, reported.State == control.HealthUp, "%+v", reported)
+		require.Equal(
+			c.t,
+			reported.Node != s.name || reported.Path != path,
+			reported.State == control.HealthUp,
+			"%+v",
+			reported,
+		)
 	}
 	c.putObjects(20, 100_000)
 	c.requireObjectsReadable()

@@ -44,7 +44,14 @@ func (r slowReader) Read(destination []byte) (int, error) {
 
 // startSlowRequest sends and receives at slowClientBytesPerSecond.
 func (s *server) startSlowRequest(method, path string, body []byte) <-chan *httptest.ResponseRecorder {
-	request, done := httptest.NewRequest(method, path, slowReader{bytes.NewReader(body)}), make(chan *httptest.ResponseRecorder, 1)
+	request, done := httptest.NewRequest(
+		method,
+		path,
+		slowReader{bytes.NewReader(body)},
+	), make(
+		chan *httptest.ResponseRecorder,
+		1,
+	)
 	request.ContentLength = int64(len(body))
 	request.Header.Set("Content-Length", strconv.Itoa(len(body)))
 	auth.NewSigner(accessKey, secretKey, "us-east-1").Sign(request, auth.HashPayload(body), time.Now())

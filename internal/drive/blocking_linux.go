@@ -25,7 +25,15 @@ func exitSyscall()
 //go:norace
 func callBlocking(trap uintptr, descriptor int, buffer []byte, offset int64) (int, syscall.Errno) {
 	enterBlockingSyscall()
-	count, _, errno := syscall.RawSyscall6(trap, uintptr(descriptor), uintptr(unsafe.Pointer(unsafe.SliceData(buffer))), uintptr(len(buffer)), uintptr(offset), 0, 0)
+	count, _, errno := syscall.RawSyscall6(
+		trap,
+		uintptr(descriptor),
+		uintptr(unsafe.Pointer(unsafe.SliceData(buffer))),
+		uintptr(len(buffer)),
+		uintptr(offset),
+		0,
+		0,
+	)
 	exitSyscall()
 	runtime.KeepAlive(buffer)
 	return int(count), errno
@@ -71,7 +79,13 @@ func (f directFile) WriteAt(data []byte, offset int64) (int, error) {
 }
 
 // transferAll returns endErr if a call transfers nothing.
-func (f directFile) transferAll(operation string, trap uintptr, buffer []byte, offset int64, endErr error) (total int, err error) {
+func (f directFile) transferAll(
+	operation string,
+	trap uintptr,
+	buffer []byte,
+	offset int64,
+	endErr error,
+) (total int, err error) {
 	for total < len(buffer) {
 		count, err := f.runBlocking(operation, trap, buffer[total:], offset+int64(total))
 		if err != nil {

@@ -80,8 +80,15 @@ func (o osFS) GetUsage() (Usage, error) {
 	var status unix.Stat_t
 	err := retryInterrupted("stat", o.root, func() error { return unix.Stat(o.root, &status) })
 	return Usage{
-		TotalBytes: int64(filesystem.Blocks) * getBlockBytes(&filesystem), AvailableBytes: int64(filesystem.Bavail) * getBlockBytes(&filesystem),
-		TotalInodes: int64(filesystem.Files), AvailableInodes: int64(filesystem.Ffree), FilesystemID: uint64(status.Dev),
+		TotalBytes: int64(
+			filesystem.Blocks,
+		) * getBlockBytes(
+			&filesystem,
+		),
+		AvailableBytes:  int64(filesystem.Bavail) * getBlockBytes(&filesystem),
+		TotalInodes:     int64(filesystem.Files),
+		AvailableInodes: int64(filesystem.Ffree),
+		FilesystemID:    uint64(status.Dev),
 	}, err
 }
 

@@ -75,7 +75,11 @@ func (r *Run) Sync(file File) error {
 }
 
 // splitTransfer divides a large transfer into consecutive requests. The kernel would make twice as many.
-func (r *Run) splitTransfer(buffer []byte, offset int64, transfer func([]byte, int64) (int, error)) (total int, err error) {
+func (r *Run) splitTransfer(
+	buffer []byte,
+	offset int64,
+	transfer func([]byte, int64) (int, error),
+) (total int, err error) {
 	if r.class == ClassClient && len(buffer) > maxRequestBytes && r.scheduler.IsHardDisk() {
 		r.scheduler.largeTransferLock <- struct{}{}
 		defer func() { <-r.scheduler.largeTransferLock }()

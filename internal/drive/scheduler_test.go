@@ -60,7 +60,10 @@ type schedulerLoad struct {
 
 func runLoad(t *testing.T, isSSD bool, start func(*schedulerLoad)) (load *schedulerLoad) {
 	synctest.Test(t, func(t *testing.T) {
-		load = &schedulerLoad{scheduler: drive.NewScheduler(), disk: &testDisk{isSSD: isSSD, actuator: make(chan struct{}, 1)}}
+		load = &schedulerLoad{
+			scheduler: drive.NewScheduler(),
+			disk:      &testDisk{isSSD: isSSD, actuator: make(chan struct{}, 1)},
+		}
 		for index := range int64(20) {
 			load.read(t.Context(), make([]byte, drive.BlockSize), index<<30)
 		}

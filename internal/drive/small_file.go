@@ -65,7 +65,8 @@ func ReadFile(filesystem FS, name string, version uint32) ([]byte, error) {
 		return nil, err
 	}
 	end := len(content) - smallFileChecksumBytes
-	if end < smallFileHeaderBytes || string(content[:4]) != smallFileMagic || xxh3.Hash(content[:end]) != binary.LittleEndian.Uint64(content[end:]) {
+	if end < smallFileHeaderBytes || string(content[:4]) != smallFileMagic ||
+		xxh3.Hash(content[:end]) != binary.LittleEndian.Uint64(content[end:]) {
 		return nil, fmt.Errorf("%s: %w", name, ErrCorrupt)
 	}
 	if found := binary.LittleEndian.Uint32(content[4:]); found != version {

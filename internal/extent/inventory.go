@@ -54,7 +54,10 @@ type DriveInventory struct {
 
 // GetInventory fails if the drive has restarted since query.Incarnation.
 func (m *Maintainer) GetInventory(ctx context.Context, member int, query InventoryQuery) (DriveInventory, error) {
-	request := codec.AppendBool(codec.AppendUvarint(codec.AppendUint64(nil, query.Incarnation), query.NextID), query.IsFullyListed)
+	request := codec.AppendBool(
+		codec.AppendUvarint(codec.AppendUint64(nil, query.Incarnation), query.NextID),
+		query.IsFullyListed,
+	)
 	reply, err := m.callMember(ctx, member, operationTimeout, methodGetInventory, request)
 	if err != nil {
 		return DriveInventory{}, err
@@ -74,11 +77,15 @@ type ShardQuery struct {
 }
 
 // ListShards is QueryShards for the IDs from first to last. It opens every file.
-func (m *Maintainer) ListShards(ctx context.Context, member int, first, last record.ExtentID) (map[record.ExtentID]int64, error) {
+func (m *Maintainer) ListShards(
+	ctx context.Context,
+	member int,
+	first, last record.ExtentID,
+) (map[record.ExtentID]int64, error) {
 	return m.QueryShards(ctx, member, ShardQuery{First: first, Last: last})
 }
 
-// QueryShards returns member's shard files, each with the logical length up to which it is known to be complete and durable.
+// QueryShards returns member's shard files, each with the logical length up to which it is complete and durable.
 func (m *Maintainer) QueryShards(ctx context.Context, member int, query ShardQuery) (map[record.ExtentID]int64, error) {
 	request := encodeIntegers(int64(query.First), int64(query.Last), int64(query.FirstSized), query.Token)
 	reply, err := m.callMember(ctx, member, inventoryTimeout, methodListShards, request)
@@ -98,11 +105,23 @@ func (m *Maintainer) QueryShards(ctx context.Context, member int, query ShardQue
 // can get no further extents, all of its extents are closed, and no member that answers lacks a shard.
 // The drive ignores that mark if a shard of the page has changed or was found damaged since the listing began.
 func (m *Maintainer) MarkPage(ctx context.Context, member int, page Page, token int64, isVerified bool) error {
-	_, err := m.callMember(ctx, member, operationTimeout, methodMarkPage, codec.AppendBool(encodeIntegers(int64(page), token), isVerified))
+	_, err := m.callMember(
+		ctx,
+		member,
+		operationTimeout,
+		methodMarkPage,
+		codec.AppendBool(encodeIntegers(int64(page), token), isVerified),
+	)
 	return err
 }
 
-func (m *Maintainer) callMember(ctx context.Context, member int, timeout time.Duration, method rpc.Method, request []byte) (reply []byte, err error) {
+func (m *Maintainer) callMember(
+	ctx context.Context,
+	member int,
+	timeout time.Duration,
+	method rpc.Method,
+	request []byte,
+) (reply []byte, err error) {
 	err = m.set.runOnMember(ctx, uint8(member), timeout, func(ctx context.Context) (err error) {
 		reply, err = m.set.callMember(ctx, uint8(member), rpc.ClassInteractive, method, nil, request)
 		return err

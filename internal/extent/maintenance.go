@@ -57,7 +57,13 @@ func (m *Maintainer) GetStatuses(ctx context.Context) []DriveStatus {
 	for member, reply := range m.callAllMembers(ctx, methodGetStatus, nil) {
 		reader := codec.NewReader(reply)
 		status := DriveStatus{
-			reader.Uint64(), reader.Uint64(), readExtentIDs(reader), readExtentIDs(reader), readExtentIDs(reader), reader.Bool(), reader.Bool(),
+			reader.Uint64(),
+			reader.Uint64(),
+			readExtentIDs(reader),
+			readExtentIDs(reader),
+			readExtentIDs(reader),
+			reader.Bool(),
+			reader.Bool(),
 		}
 		if reader.Finish() == nil {
 			statuses[member] = status
@@ -136,10 +142,21 @@ func (m *Maintainer) ScrubExtent(ctx context.Context, descriptor Descriptor, pac
 	for firstFrame := int64(0); firstFrame < extent.countFrames(0, descriptor.Length); firstFrame += scrubFrames {
 		runConcurrently(len(shardErrors), len(shardErrors), func(shard int) {
 			if shardErrors[shard] == nil {
-				shardErrors[shard] = m.set.runOnMember(ctx, extent.Members[shard], operationTimeout, func(ctx context.Context) error {
-					_, err := extent.verifyFrames(ctx, shard, firstFrame, min(extent.countFrames(shard, descriptor.Length)-firstFrame, scrubFrames), 1)
-					return err
-				})
+				shardErrors[shard] = m.set.runOnMember(
+					ctx,
+					extent.Members[shard],
+					operationTimeout,
+					func(ctx context.Context) error {
+						_, err := extent.verifyFrames(
+							ctx,
+							shard,
+							firstFrame,
+							min(extent.countFrames(shard, descriptor.Length)-firstFrame, scrubFrames),
+							1,
+						)
+						return err
+					},
+				)
 			}
 		})
 		if err := errors.Join(ctx.Err(), pace(ctx)); err != nil {

@@ -84,7 +84,12 @@ type RepairTask struct {
 // RepairExtent fences the writer of a closed extent, and rewrites the missing and
 // corrupt frames on every reachable drive from the other shards and the tail
 // journals. It succeeds, and releases the tails, only if every shard is then complete.
-func (m *Maintainer) RepairExtent(ctx context.Context, descriptor Descriptor, scope RepairScope, pace RepairPace) (RepairResult, error) {
+func (m *Maintainer) RepairExtent(
+	ctx context.Context,
+	descriptor Descriptor,
+	scope RepairScope,
+	pace RepairPace,
+) (RepairResult, error) {
 	return m.repairExtent(ctx, RepairTask{Extent: descriptor, Scope: scope}, pace, func() {})
 }
 
@@ -107,7 +112,12 @@ func (m *Maintainer) RepairExtents(ctx context.Context, tasks []RepairTask, pace
 	return results, errs
 }
 
-func (m *Maintainer) repairExtent(ctx context.Context, task RepairTask, pace RepairPace, awaitCommit func()) (RepairResult, error) {
+func (m *Maintainer) repairExtent(
+	ctx context.Context,
+	task RepairTask,
+	pace RepairPace,
+	awaitCommit func(),
+) (RepairResult, error) {
 	descriptor := task.Extent
 	result := RepairResult{Incomplete: NewMemberSet(descriptor.Layout.Members)}
 	if !descriptor.Closed {
@@ -129,7 +139,8 @@ func (m *Maintainer) repairExtent(ctx context.Context, task RepairTask, pace Rep
 		err = r.finishShards(ctx)
 	}
 	for shard, member := range extent.Members {
-		if result.WrittenBytes += r.shards[shard].writtenBytes; r.shards[shard].isComplete {
+		result.WrittenBytes += r.shards[shard].writtenBytes
+		if r.shards[shard].isComplete {
 			result.Incomplete.Remove(int(member))
 		}
 	}
@@ -279,7 +290,10 @@ func (r *rebuild) repairWindow(ctx context.Context, start, end int64) error {
 		firstRow: stripes.getFirstFrame(), endRow: extent.countFrames(0, start+stripes.capacity), start: start, end: end,
 	})
 	defer stored.release()
-	members := slices.DeleteFunc(extent.set.listMembers(), func(member uint8) bool { return r.memberErrors[member] != nil })
+	members := slices.DeleteFunc(
+		extent.set.listMembers(),
+		func(member uint8) bool { return r.memberErrors[member] != nil },
+	)
 	unreachable := stored.load(ctx, members, func() bool { return false })
 	for shard, member := range extent.Members {
 		if stored.fills[shard] == nil && r.memberErrors[member] == nil {
@@ -318,9 +332,15 @@ func (w *window) decodeStripes(dst *chunk, length int64) (lostStripes []int) {
 		stripe := buffer[:min(length-offset, stripeBytes)]
 		fills := w.listFills(w.extent.countFrames(0, offset), len(stripe))
 		slices.Sort(fills) // Every repair chooses the same one of two versions.
-		if index := slices.IndexFunc(fills, func(fill int) bool { return fill <= len(buffer) && w.readStripe(buffer[:fill], offset) }); index >= 0 {
+		if index := slices.IndexFunc(
+			fills,
+			func(fill int) bool { return fill <= len(buffer) && w.readStripe(buffer[:fill], offset) },
+		); index >= 0 {
 			stripe = buffer[:fills[index]]
-		} else if !w.staged.GetFragments().ReadAt(stripe, offset) {
+		} else if !w.staged.GetFragments().ReadAt(
+			stripe,
+			offset,
+		) {
 			lostStripes = append(lostStripes, int((offset-dst.start)/stripeBytes))
 		}
 		dst.appendData(stripe)
@@ -341,7 +361,13 @@ func (w *window) readStripe(dst []byte, offset int64) bool {
 
 // writeDifferences writes each run of frames in which stored differs from stripes.
 // Intact frames are never overwritten, so a torn write cannot add damage.
-func (r *rebuild) writeDifferences(ctx context.Context, shard int, stripes *chunk, stored []byte, lostStripes []int) error {
+func (r *rebuild) writeDifferences(
+	ctx context.Context,
+	shard int,
+	stripes *chunk,
+	stored []byte,
+	lostStripes []int,
+) error {
 	expected := stripes.getFrames(shard)
 	needsWrite := func(offset int) bool {
 		return offset < len(expected) && !slices.Contains(lostStripes, offset/frameBytes/r.extent.getCellFrames()) &&
@@ -355,7 +381,12 @@ func (r *rebuild) writeDifferences(ctx context.Context, shard int, stripes *chun
 		if end == start {
 			continue
 		}
-		if err := r.writeFrames(ctx, shard, stripes.getFirstFrame()*frameBytes+int64(start), expected[start:end]); err != nil {
+		if err := r.writeFrames(
+			ctx,
+			shard,
+			stripes.getFirstFrame()*frameBytes+int64(start),
+			expected[start:end],
+		); err != nil {
 			return err
 		}
 		start = end
@@ -366,11 +397,22 @@ func (r *rebuild) writeDifferences(ctx context.Context, shard int, stripes *chun
 func (r *rebuild) writeFrames(ctx context.Context, shard int, offset int64, frames []byte) error {
 	request := writeRequest{extent: r.extent.id, offset: offset}
 	// A new file that takes several writes is allocated at once, so that it is contiguous.
-	if size := r.extent.GetShardBytes(shard, r.length); offset == 0 && r.shards[shard].fileBytes == 0 && size > int64(len(frames)) {
+	if size := r.extent.GetShardBytes(
+		shard,
+		r.length,
+	); offset == 0 && r.shards[shard].fileBytes == 0 &&
+		size > int64(len(frames)) {
 		request.allocatedBytes = size
 	}
 	parameters := codec.AppendUint64(request.encodeSuffix(), uint64(r.token))
-	if _, err := r.extent.set.callMember(ctx, r.extent.Members[shard], rpc.ClassBulk, methodRewrite, frames, parameters); err != nil {
+	if _, err := r.extent.set.callMember(
+		ctx,
+		r.extent.Members[shard],
+		rpc.ClassBulk,
+		methodRewrite,
+		frames,
+		parameters,
+	); err != nil {
 		return err
 	}
 	r.shards[shard].writtenBytes += int64(len(frames))
@@ -386,9 +428,24 @@ func (r *rebuild) commitShards(ctx context.Context, length int64) {
 		if !isFinal && r.scope == RepairEnds && r.shards[shard].syncedLength >= length {
 			return nil
 		}
-		request := commitRequest{extent.id, r.token, shard, Layout{DataShards: extent.DataShards, CellBytes: extent.CellBytes}, length, isFinal}
-		_, err := extent.set.callMember(ctx, extent.Members[shard], rpc.ClassInteractive, methodCommitRepair, nil, request.encode())
-		if r.shards[shard].isComplete = isFinal && err == nil; errors.Is(err, ErrVerificationFailed) {
+		request := commitRequest{
+			extent.id,
+			r.token,
+			shard,
+			Layout{DataShards: extent.DataShards, CellBytes: extent.CellBytes},
+			length,
+			isFinal,
+		}
+		_, err := extent.set.callMember(
+			ctx,
+			extent.Members[shard],
+			rpc.ClassInteractive,
+			methodCommitRepair,
+			nil,
+			request.encode(),
+		)
+		r.shards[shard].isComplete = isFinal && err == nil
+		if errors.Is(err, ErrVerificationFailed) {
 			return nil // The drive works, but its shard has a gap.
 		}
 		return err

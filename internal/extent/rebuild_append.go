@@ -86,7 +86,8 @@ func (w *window) appendStripe(rebuilt [][]byte, firstRow int64, fill int) bool {
 	needsParity := slices.ContainsFunc(rebuilt[extent.DataShards:], func(frames []byte) bool { return frames != nil })
 	for shard := range w.row {
 		w.required[shard] = rebuilt[shard] != nil || needsParity && shard < extent.DataShards
-		if w.row[shard] = rebuilt[shard][len(rebuilt[shard]):]; w.fills[shard] == nil {
+		w.row[shard] = rebuilt[shard][len(rebuilt[shard]):]
+		if w.fills[shard] == nil {
 			continue
 		}
 		frameCount := extent.countStripeFrames(shard, fill)

@@ -9,7 +9,7 @@ import (
 	"github.com/poolstore/poolstore/internal/drive/drivetest"
 )
 
-// cachingFS serves the buffered reads of one file from an intact copy, as the page cache does after the medium has decayed.
+// cachingFS serves the buffered reads of one file from an intact copy, as the page cache would.
 type cachingFS struct {
 	*drivetest.FS
 	cache *drivetest.FS

@@ -20,7 +20,8 @@ const maxReportedExtents = 4096
 
 func sampleKeys[Value any](extents map[record.ExtentID]Value) (ids []record.ExtentID) {
 	for id := range extents {
-		if ids = append(ids, id); len(ids) == maxReportedExtents {
+		ids = append(ids, id)
+		if len(ids) == maxReportedExtents {
 			break
 		}
 	}

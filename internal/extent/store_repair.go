@@ -66,7 +66,11 @@ func (s *store) handleFence(ctx context.Context, request []byte) ([]byte, error)
 	}
 	if maxSize > 0 {
 		s.mutex.Lock()
-		s.repairs[id] = &repairState{token: token, validBytes: min(prefix.fileBytes, maxValidBytes), isPrefixTrusted: maxValidBytes > 0}
+		s.repairs[id] = &repairState{
+			token:           token,
+			validBytes:      min(prefix.fileBytes, maxValidBytes),
+			isPrefixTrusted: maxValidBytes > 0,
+		}
 		s.mutex.Unlock()
 	}
 	return encodeIntegers(prefix.length, size, s.journal.getTailStart(id)), nil
@@ -138,7 +142,17 @@ type commitRequest struct {
 }
 
 func (r commitRequest) encode() []byte {
-	return codec.AppendBool(encodeIntegers(int64(r.extent), r.token, int64(r.shard), int64(r.layout.DataShards), int64(r.layout.CellBytes), r.length), r.isFinal)
+	return codec.AppendBool(
+		encodeIntegers(
+			int64(r.extent),
+			r.token,
+			int64(r.shard),
+			int64(r.layout.DataShards),
+			int64(r.layout.CellBytes),
+			r.length,
+		),
+		r.isFinal,
+	)
 }
 
 func decodeCommitRequest(encoded []byte) (commitRequest, error) {
@@ -147,7 +161,8 @@ func decodeCommitRequest(encoded []byte) (commitRequest, error) {
 		readExtentID(reader), int64(reader.Uvarint()), int(reader.Size()),
 		Layout{DataShards: int(reader.Size()), CellBytes: int(reader.Size())}, reader.Size(), reader.Bool(),
 	}
-	if stripeBytes := request.layout.getStripeBytes(); request.layout.CellBytes < payloadBytes || stripeBytes < 1 || stripeBytes > maxStripeFill {
+	if stripeBytes := request.layout.getStripeBytes(); request.layout.CellBytes < payloadBytes || stripeBytes < 1 ||
+		stripeBytes > maxStripeFill {
 		reader.Failf("layout %+v is invalid", request.layout)
 	}
 	return request, reader.Finish()
@@ -224,7 +239,13 @@ func (s *store) checkFrames(ctx context.Context, request commitRequest, firstFra
 			frameIndex := firstFrame + int64(index)
 			fill := min(request.length-frameIndex/int64(layout.getCellFrames())*layout.getStripeBytes(), layout.getStripeBytes())
 			if shard.checkFrame(frames[min(index*frameBytes, len(frames)):], frameIndex) != int(fill) {
-				return fmt.Errorf("%w: frame %d of shard %d of extent %d", ErrVerificationFailed, frameIndex, request.shard, request.extent)
+				return fmt.Errorf(
+					"%w: frame %d of shard %d of extent %d",
+					ErrVerificationFailed,
+					frameIndex,
+					request.shard,
+					request.extent,
+				)
 			}
 		}
 		drive.ReleaseBuffer(frames)

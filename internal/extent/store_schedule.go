@@ -75,7 +75,13 @@ func (f trackedFile) Sync() error {
 }
 
 // readShard reads a span of a shard file that was opened with mode.
-func (s *store) readShard(run *drive.Run, file drive.File, mode drive.OpenFlags, frames []byte, offset int64) (int, error) {
+func (s *store) readShard(
+	run *drive.Run,
+	file drive.File,
+	mode drive.OpenFlags,
+	frames []byte,
+	offset int64,
+) (int, error) {
 	if mode == drive.Direct {
 		return run.ReadAt(trackedFile{file, s}, frames, offset)
 	}
@@ -85,8 +91,12 @@ func (s *store) readShard(run *drive.Run, file drive.File, mode drive.OpenFlags,
 	return trackedFile{file, s}.ReadAt(frames, offset)
 }
 
-var busyTimeDescription = prometheus.NewDesc("poolstore_drive_busy_seconds_total",
-	"Time for which each class of work has used the drive while it was as slow as a hard disk.", []string{"class", "set"}, nil)
+var busyTimeDescription = prometheus.NewDesc(
+	"poolstore_drive_busy_seconds_total",
+	"Time for which each class of work has used the drive while it was as slow as a hard disk.",
+	[]string{"class", "set"},
+	nil,
+)
 
 // schedulerCollector implements prometheus.Collector.
 type schedulerCollector struct{ server *Server }
@@ -102,7 +112,8 @@ func (c schedulerCollector) Collect(metrics chan<- prometheus.Metric) {
 	for set, attached := range stores {
 		for class := range drive.ClassCount {
 			seconds := attached.scheduler.GetUsedTime(class).Seconds()
-			metrics <- prometheus.MustNewConstMetric(busyTimeDescription, prometheus.CounterValue, seconds, class.String(), fmt.Sprint(set))
+			metrics <- prometheus.MustNewConstMetric(
+				busyTimeDescription, prometheus.CounterValue, seconds, class.String(), fmt.Sprint(set))
 		}
 	}
 }

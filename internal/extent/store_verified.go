@@ -208,7 +208,10 @@ func (s *store) handleGetInventory(_ context.Context, request []byte) ([]byte, e
 	if !state.fullListingTime.IsZero() {
 		age = time.Since(state.fullListingTime)
 	}
-	return appendNumberSet(codec.AppendUint64(codec.AppendUvarint(nil, state.firstNewID), uint64(age)), state.verified), nil
+	return appendNumberSet(
+		codec.AppendUint64(codec.AppendUvarint(nil, state.firstNewID), uint64(age)),
+		state.verified,
+	), nil
 }
 
 func (s *store) handleMarkPage(_ context.Context, request []byte) ([]byte, error) {

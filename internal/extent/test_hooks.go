@@ -20,5 +20,9 @@ func StoreSparseShard(filesystem drive.FS, descriptor Descriptor, shard int) err
 		return err
 	}
 	prefix := syncedPrefix{descriptor.Length, descriptor.Layout.GetShardBytes(shard, descriptor.Length)}
-	return errors.Join(file.Truncate(prefix.fileBytes), file.Close(), newSyncTable(filesystem).storePrefix(descriptor.ID, prefix))
+	return errors.Join(
+		file.Truncate(prefix.fileBytes),
+		file.Close(),
+		newSyncTable(filesystem).storePrefix(descriptor.ID, prefix),
+	)
 }

@@ -45,7 +45,12 @@ func (n *Node) openDrives() error {
 	ssdWatchdog := n.startSSDWatchdog()
 	var openings []func() (*drive.Drive, error)
 	for _, config := range n.config.Drives {
-		local := &localDrive{DriveConfig: config, node: n, ssdWatchdog: ssdWatchdog, logger: n.config.Logger.With("drive", config.Path)}
+		local := &localDrive{
+			DriveConfig: config,
+			node:        n,
+			ssdWatchdog: ssdWatchdog,
+			logger:      n.config.Logger.With("drive", config.Path),
+		}
 		n.drives, openings = append(n.drives, local), append(openings, local.startOpening())
 		local.registerMetrics()
 		n.workers.Go(local.runWatchdog)
@@ -81,7 +86,12 @@ func (n *Node) describeDrives() []control.LocalDrive {
 	for index, local := range n.drives {
 		described[index] = control.LocalDrive{Path: local.Path, Failed: true}
 		if opened := local.opened.Load(); opened != nil {
-			described[index] = control.LocalDrive{Path: local.Path, UUID: opened.GetUUID(), FS: local.getControlFS(opened), Failed: opened.Err() != nil}
+			described[index] = control.LocalDrive{
+				Path:   local.Path,
+				UUID:   opened.GetUUID(),
+				FS:     local.getControlFS(opened),
+				Failed: opened.Err() != nil,
+			}
 		}
 		described[index].Failed = described[index].Failed || local.isHung()
 		described[index].Recovering = local.isRecovering()
@@ -95,11 +105,16 @@ func (d *localDrive) isRecovering() bool {
 		return false
 	}
 	assigned := d.getAssignment()
-	if assigned == nil || !slices.Contains(d.node.agent.GetMap().GetVoters(assigned.Set), clustermap.Member{Node: assigned.Node, Drive: assigned.ID}) {
+	if assigned == nil ||
+		!slices.Contains(
+			d.node.agent.GetMap().GetVoters(assigned.Set),
+			clustermap.Member{Node: assigned.Node, Drive: assigned.ID},
+		) {
 		return false
 	}
 	set := d.replica.Load()
-	return set == nil || !slices.Contains([]replica.Role{replica.RoleFollower, replica.RoleLeader}, set.Group().GetStatus().Role)
+	return set == nil ||
+		!slices.Contains([]replica.Role{replica.RoleFollower, replica.RoleLeader}, set.Group().GetStatus().Role)
 }
 
 func (n *Node) failSetDrive(set clustermap.SetID, cause error) {
@@ -169,7 +184,8 @@ func (d *localDrive) openReplacement() {
 		_ = previous.Close() // its filesystem is gone
 	}
 	wasRefused, err := d.isRefused, d.node.agent.CheckDriveOwner(d.FS)
-	if d.isRefused = err != nil; d.isRefused {
+	d.isRefused = err != nil
+	if d.isRefused {
 		if !wasRefused {
 			d.logger.Error("cannot use the replacement drive", "error", err)
 		}
@@ -220,7 +236,13 @@ func (d *localDrive) serveSet(opened *drive.Drive, assigned clustermap.Drive) {
 		d.waitForChange(changed)
 	}
 	if err := opened.Err(); err != nil {
-		d.logger.Error("taking the drive out of service; replace it, or repair it and restart the node", "set", assigned.Set, "error", err)
+		d.logger.Error(
+			"taking the drive out of service; replace it, or repair it and restart the node",
+			"set",
+			assigned.Set,
+			"error",
+			err,
+		)
 	}
 }
 
@@ -236,7 +258,19 @@ func (d *localDrive) registerMetrics() {
 			return 0
 		})
 	}
-	registerGauge("poolstore_drive_up", "1 if the drive works, 0 if it has failed or is hung.", func(drive.Usage) int64 { return 1 })
-	registerGauge("poolstore_drive_size_bytes", "Size of the drive's filesystem.", func(usage drive.Usage) int64 { return usage.TotalBytes })
-	registerGauge("poolstore_drive_available_bytes", "Free space of the drive's filesystem.", func(usage drive.Usage) int64 { return usage.AvailableBytes })
+	registerGauge(
+		"poolstore_drive_up",
+		"1 if the drive works, 0 if it has failed or is hung.",
+		func(drive.Usage) int64 { return 1 },
+	)
+	registerGauge(
+		"poolstore_drive_size_bytes",
+		"Size of the drive's filesystem.",
+		func(usage drive.Usage) int64 { return usage.TotalBytes },
+	)
+	registerGauge(
+		"poolstore_drive_available_bytes",
+		"Free space of the drive's filesystem.",
+		func(usage drive.Usage) int64 { return usage.AvailableBytes },
+	)
 }

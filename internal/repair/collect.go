@@ -21,7 +21,13 @@ const (
 )
 
 // dropExtents deletes the files of those of ids that the log confirms as dropped.
-func dropExtents(ctx context.Context, set *catalogserver.Set, drives *extent.Maintainer, ids []record.ExtentID, isBusy bool) (droppedCount int, err error) {
+func dropExtents(
+	ctx context.Context,
+	set *catalogserver.Set,
+	drives *extent.Maintainer,
+	ids []record.ExtentID,
+	isBusy bool,
+) (droppedCount int, err error) {
 	for batch := range slices.Chunk(ids, dropBatchSize) {
 		dropped, err := set.DropExtents(ctx, batch)
 		if err != nil {
@@ -69,7 +75,8 @@ func (w *setWorker) closeWastefulExtents() error {
 			return err
 		}
 		garbage := getGarbageShare(descriptor)
-		if garbage >= 0.5 && descriptor.GetDeadBytes() >= minWastedOpenBytes || garbage >= maxFullSetGarbage && w.hasFullDrive.Load() {
+		if garbage >= 0.5 && descriptor.GetDeadBytes() >= minWastedOpenBytes ||
+			garbage >= maxFullSetGarbage && w.hasFullDrive.Load() {
 			w.drives.RequestClose(id, id)
 		}
 	}

@@ -15,7 +15,8 @@ import (
 const (
 	// planningPauseFactor keeps the policy below 2% of a core.
 	planningPauseFactor = 50
-	// maxPlanAge ends a round of rewrites, because emptier extents may have appeared. Those that a scan has prepared still run.
+	// maxPlanAge ends a round of rewrites, because emptier extents may have appeared.
+	// Those that a scan has prepared still run.
 	maxPlanAge = time.Minute
 )
 

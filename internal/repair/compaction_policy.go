@@ -52,6 +52,8 @@ const (
 	maxWaitFactor   = 20
 	// rewriteRetryDelay applies to an extent that is still referenced after a rewrite, and doubles each time.
 	rewriteRetryDelay = 15 * time.Second
+	// deferralLifetime forgets the extents that deletes have emptied meanwhile. It outlasts any wait for a scan.
+	deferralLifetime = 24 * time.Hour
 )
 
 // compactionConditions is what the policy knows about a set besides its extents.
@@ -156,7 +158,9 @@ func (p *compactionPolicy) planRewrites(conditions compactionConditions) ([]*rew
 		return nil, err
 	}
 	p.recordNextID(totals.NextID)
-	maps.DeleteFunc(p.deferrals, func(_ record.ExtentID, entry deferral) bool { return time.Since(entry.retryTime) > 24*time.Hour })
+	maps.DeleteFunc(p.deferrals, func(_ record.ExtentID, entry deferral) bool {
+		return time.Since(entry.retryTime) > deferralLifetime
+	})
 	required, err := p.selectRequired(conditions, totals)
 	if err != nil {
 		return nil, err
@@ -168,7 +172,8 @@ func (p *compactionPolicy) planRewrites(conditions compactionConditions) ([]*rew
 	}
 	plans := groupExtents(required, small, conditions.getSlotGroup)
 	for _, plan := range plans {
-		plan.needsScan = plan.needsScan || slices.ContainsFunc(plan.sources, func(d extent.Descriptor) bool { return p.deferrals[d.ID].needsScan })
+		plan.needsScan = plan.needsScan ||
+			slices.ContainsFunc(plan.sources, func(d extent.Descriptor) bool { return p.deferrals[d.ID].needsScan })
 	}
 	return plans, err
 }
@@ -192,7 +197,11 @@ func (p *compactionPolicy) getFirstIDAfter(age time.Duration) record.ExtentID {
 	return 0
 }
 
-func getRewriteReason(descriptor extent.Descriptor, conditions compactionConditions, garbageLimit float64) rewriteReason {
+func getRewriteReason(
+	descriptor extent.Descriptor,
+	conditions compactionConditions,
+	garbageLimit float64,
+) rewriteReason {
 	switch garbage := getGarbageShare(descriptor); {
 	case !descriptor.Closed || descriptor.LiveBytes == 0:
 		return reasonNone
@@ -213,8 +222,11 @@ func getRewriteReason(descriptor extent.Descriptor, conditions compactionConditi
 	}
 }
 
-// selectRequired returns the settled extents that must be rewritten for their space or their protection, emptiest first.
-func (p *compactionPolicy) selectRequired(conditions compactionConditions, totals catalog.ExtentTotals) (due []extent.Descriptor, err error) {
+// selectRequired returns the settled extents that need a rewrite for their space or protection, emptiest first.
+func (p *compactionPolicy) selectRequired(
+	conditions compactionConditions,
+	totals catalog.ExtentTotals,
+) (due []extent.Descriptor, err error) {
 	garbageLimit := maxExtentGarbage
 	if conditions.isFull {
 		garbageLimit = maxFullSetGarbage
@@ -286,7 +298,10 @@ func (p *compactionPolicy) selectInefficient(
 }
 
 // groupExtents puts each of required into a plan, keeping their order, and those of small whose merge gains enough.
-func groupExtents(required, small []extent.Descriptor, getSlotGroup func(clustermap.Slot) clustermap.SlotRange) (plans []*rewritePlan) {
+func groupExtents(
+	required, small []extent.Descriptor,
+	getSlotGroup func(clustermap.Slot) clustermap.SlotRange,
+) (plans []*rewritePlan) {
 	getSlots := func(descriptor extent.Descriptor) clustermap.SlotRange {
 		if group := getSlotGroup(descriptor.Layout.Slots.First); group.Contains(descriptor.Layout.Slots.Last) {
 			return group
@@ -316,7 +331,8 @@ func groupExtents(required, small []extent.Descriptor, getSlotGroup func(cluster
 			bySlots[slots] = append(bySlots[slots], descriptor)
 		}
 	}
-	for _, slots := range slices.SortedFunc(maps.Keys(bySlots), func(a, b clustermap.SlotRange) int { return cmp.Compare(a.First, b.First) }) {
+	compareSlots := func(a, b clustermap.SlotRange) int { return cmp.Compare(a.First, b.First) }
+	for _, slots := range slices.SortedFunc(maps.Keys(bySlots), compareSlots) {
 		plans = append(plans, planMerges(slots, bySlots[slots])...)
 	}
 	return plans
@@ -327,10 +343,14 @@ func groupExtents(required, small []extent.Descriptor, getSlotGroup func(cluster
 func planMerges(slots clustermap.SlotRange, small []extent.Descriptor) (plans []*rewritePlan) {
 	for len(small) > 0 {
 		var best *rewritePlan
-		for plan := (rewritePlan{slots: slots}); len(plan.sources) < len(small) && plan.hasRoomFor(small[len(plan.sources)]); {
-			largest := small[len(plan.sources)]
+		plan := rewritePlan{slots: slots}
+		for _, largest := range small {
+			if !plan.hasRoomFor(largest) {
+				break
+			}
 			plan.addSource(largest)
-			isBalanced := 2*plan.liveBytes >= 3*largest.LiveBytes && (largest.Length >= tinyExtentBytes || len(plan.sources) >= minTinyCount)
+			isBalanced := 2*plan.liveBytes >= 3*largest.LiveBytes &&
+				(largest.Length >= tinyExtentBytes || len(plan.sources) >= minTinyCount)
 			if len(plan.sources) > 1 && (isBalanced || plan.isEfficient()) {
 				best = new(plan)
 			}

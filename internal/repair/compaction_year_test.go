@@ -69,7 +69,11 @@ func compareEntries(a, b catalog.ExtentIndexEntry) int {
 	return cmp.Or(cmp.Compare(a.Rank, b.Rank), cmp.Compare(a.ID, b.ID))
 }
 
-func (m *modelSet) ListIndexedExtents(class catalog.ExtentClass, first catalog.ExtentIndexEntry, limit int) ([]catalog.ExtentIndexEntry, error) {
+func (m *modelSet) ListIndexedExtents(
+	class catalog.ExtentClass,
+	first catalog.ExtentIndexEntry,
+	limit int,
+) ([]catalog.ExtentIndexEntry, error) {
 	list := m.lists[class]
 	list = list[sort.Search(len(list), func(index int) bool { return compareEntries(list[index], first) >= 0 }):]
 	return list[:min(len(list), limit)], nil
@@ -78,7 +82,10 @@ func (m *modelSet) ListIndexedExtents(class catalog.ExtentClass, first catalog.E
 // updateIndex also drops the unreferenced extents. The list by width stays empty, because no extent is narrow.
 func (m *modelSet) updateIndex() {
 	maps.DeleteFunc(m.extents, func(_ record.ExtentID, stored *modelExtent) bool { return stored.LiveBytes == 0 })
-	m.totals, m.lists = catalog.ExtentTotals{IsComplete: true, NextID: m.nextID + 1}, [catalog.ExtentClassCount][]catalog.ExtentIndexEntry{}
+	m.totals, m.lists = catalog.ExtentTotals{
+		IsComplete: true,
+		NextID:     m.nextID + 1,
+	}, [catalog.ExtentClassCount][]catalog.ExtentIndexEntry{}
 	for id, stored := range m.extents {
 		m.totals.Count++
 		m.totals.StoredBytes += stored.Length
@@ -107,7 +114,9 @@ func (m *modelSet) addExtent(slots clustermap.SlotRange) *modelExtent {
 
 func (e *modelExtent) appendBody(body *modelBody) {
 	body.extent, e.bodies = e, append(e.bodies, body)
-	e.Length, e.LiveBytes, e.ListBytes = e.Length+body.size+modelHintBytes, e.LiveBytes+body.size, e.ListBytes+modelHintBytes
+	e.Length += body.size + modelHintBytes
+	e.LiveBytes += body.size
+	e.ListBytes += modelHintBytes
 }
 
 // drawDeletionStep deletes 25% of the objects within days and 35% within months, each independently of its neighbours.
@@ -178,7 +187,10 @@ func (m *modelSet) runStep(scale int64) {
 // compact gives the policy a few rounds, as the step's first half hour would.
 func (m *modelSet) compact(t *testing.T, policy *compactionPolicy) {
 	conditions := compactionConditions{
-		writableCount: 16, hasHardDisks: true, getSlotGroup: getModelGroup, isMoving: func(clustermap.SlotRange) bool { return false },
+		writableCount: 16,
+		hasHardDisks:  true,
+		getSlotGroup:  getModelGroup,
+		isMoving:      func(clustermap.SlotRange) bool { return false },
 	}
 	for range 3 {
 		m.updateIndex()
@@ -219,8 +231,15 @@ func TestYearOfChurnLeavesLargeShardsAndLittleGarbage(t *testing.T) {
 			}
 			meanShardMiB := float64(m.totals.StoredBytes) / float64(m.totals.Count) / modelDataShards / (1 << 20)
 			amplification := float64(m.rewrittenBytes) / float64(m.writtenBytes)
-			t.Logf("%d GB written, %d GB in %d extents, mean shard %.1f MiB, garbage at most %.1f%%, %.1f bytes rewritten for each",
-				m.writtenBytes/1e9, m.totals.StoredBytes/1e9, m.totals.Count, meanShardMiB, 100*maxGarbage, amplification)
+			t.Logf(
+				"%d GB written, %d GB in %d extents, mean shard %.1f MiB, garbage at most %.1f%%, %.1f bytes rewritten for each",
+				m.writtenBytes/1e9,
+				m.totals.StoredBytes/1e9,
+				m.totals.Count,
+				meanShardMiB,
+				100*maxGarbage,
+				amplification,
+			)
 			require.GreaterOrEqual(t, meanShardMiB, 16.0)
 			require.Less(t, maxGarbage, 0.15)
 			require.Less(t, amplification, 5.0)

@@ -15,7 +15,11 @@ const indexPageSize = 512
 type extentTable interface {
 	GetExtentTotals() (catalog.ExtentTotals, error)
 	ListExtents(after record.ExtentID, limit int) ([]extent.Descriptor, error)
-	ListIndexedExtents(class catalog.ExtentClass, first catalog.ExtentIndexEntry, limit int) ([]catalog.ExtentIndexEntry, error)
+	ListIndexedExtents(
+		class catalog.ExtentClass,
+		first catalog.ExtentIndexEntry,
+		limit int,
+	) ([]catalog.ExtentIndexEntry, error)
 }
 
 func findExtent(table extentTable, id record.ExtentID) (descriptor extent.Descriptor, exists bool, err error) {
@@ -40,7 +44,11 @@ func newWholeRange(class catalog.ExtentClass) indexRange {
 
 // visitIndexed visits the extents of a range in order. It returns the position
 // at which maxCount stopped it, or the zero position if the range has ended.
-func visitIndexed(table extentTable, span indexRange, visit func(extent.Descriptor)) (next catalog.ExtentIndexEntry, err error) {
+func visitIndexed(
+	table extentTable,
+	span indexRange,
+	visit func(extent.Descriptor),
+) (next catalog.ExtentIndexEntry, err error) {
 	for next, count := span.first, 0; ; {
 		entries, err := table.ListIndexedExtents(span.class, next, indexPageSize)
 		for _, entry := range entries {

@@ -20,13 +20,16 @@ import (
 
 const (
 	// A walk leaves at most maxRetainedShare of the bytes that it moved on its source,
-	// unless that takes rewriting more than maxRewrittenShare of them.
+	// unless that takes rewriting more than maxRewrittenShare of them. The first keeps the pools' fill
+	// within a rebalance's tolerance, and the second the extra work near a quarter of the run's.
 	maxRetainedShare  = 0.06
 	maxRewrittenShare = 0.28
 
+	// maxConcurrentRewrites overlaps reading, writing and verifying, within 400 MB of buffers.
 	maxConcurrentRewrites = 4
-	closeTimeout          = 1500 * time.Millisecond
-	closePollInterval     = 100 * time.Millisecond
+	// closeTimeout is a little more than a Packer needs to close the extents of a sealed slot.
+	closeTimeout      = 1500 * time.Millisecond
+	closePollInterval = 100 * time.Millisecond
 )
 
 // SourceCompactor frees the space of the bodies that one pass of a walk removes from
@@ -58,7 +61,10 @@ func (c *SourceCompactor) Finish(ctx context.Context) error {
 
 func (c *SourceCompactor) freeBytes(ctx context.Context, movedBytes int64) error {
 	err := c.dropAndRewrite(ctx, movedBytes)
-	isOwner := slices.ContainsFunc(c.Set.GetSlotStates(), func(state catalog.SlotState) bool { return state.Status == catalog.SlotOwned })
+	isOwner := slices.ContainsFunc(
+		c.Set.GetSlotStates(),
+		func(state catalog.SlotState) bool { return state.Status == catalog.SlotOwned },
+	)
 	// Nobody needs the space of a drained set, so its run does not wait for the grace period.
 	if err != nil || !c.hasPinned || !isOwner {
 		return err
@@ -73,8 +79,10 @@ func (c *SourceCompactor) freeBytes(ctx context.Context, movedBytes int64) error
 func (c *SourceCompactor) dropAndRewrite(ctx context.Context, movedBytes int64) error {
 	remaining, err := c.dropEmptiedExtents(ctx)
 	// Packers close the extents of a sealed slot about a second after their last append.
-	for deadline := time.Now().Add(closeTimeout); err == nil && time.Now().Before(deadline) && retainsOpenBytes(remaining, movedBytes); {
-		if err = wait.Sleep(ctx, closePollInterval); err == nil {
+	deadline := time.Now().Add(closeTimeout)
+	for err == nil && time.Now().Before(deadline) && retainsOpenBytes(remaining, movedBytes) {
+		err = wait.Sleep(ctx, closePollInterval)
+		if err == nil {
 			remaining, err = c.dropEmptiedExtents(ctx)
 		}
 	}
@@ -103,7 +111,8 @@ func (c *SourceCompactor) runRewrites(ctx context.Context, rewrites []*rewrite) 
 		return 0
 	}
 	var group errgroup.Group
-	if group.SetLimit(maxConcurrentRewrites); c.IsThrottled() {
+	group.SetLimit(maxConcurrentRewrites)
+	if c.IsThrottled() {
 		group.SetLimit(1)
 	}
 	for index, planned := range rewrites {
@@ -133,8 +142,9 @@ func (c *SourceCompactor) dropEmptiedExtents(ctx context.Context) (remaining []e
 	})
 	var emptied []record.ExtentID
 	err = visitExtentsWithGarbage(set, func(descriptor extent.Descriptor) {
+		isShared := func(state catalog.SlotState) bool { return overlaps(state.Slots, descriptor.Layout.Slots) }
 		switch {
-		case !slices.ContainsFunc(lost, func(state catalog.SlotState) bool { return overlaps(state.Slots, descriptor.Layout.Slots) }):
+		case !slices.ContainsFunc(lost, isShared):
 		case descriptor.Closed && descriptor.LiveBytes == 0:
 			emptied = append(emptied, descriptor.ID)
 		case !hasSealedSlot(lost, descriptor.Layout.Slots):
@@ -190,13 +200,20 @@ func retainsOpenBytes(descriptors []extent.Descriptor, movedBytes int64) bool {
 		slices.ContainsFunc(descriptors, func(d extent.Descriptor) bool { return !d.Closed && d.GetDeadBytes() > 0 })
 }
 
-func (c *SourceCompactor) selectRewrites(descriptors []extent.Descriptor, movedBytes int64) (selected []extent.Descriptor) {
+func (c *SourceCompactor) selectRewrites(
+	descriptors []extent.Descriptor,
+	movedBytes int64,
+) (selected []extent.Descriptor) {
 	sortEmptiestFirst(descriptors)
 	excessBytes := sumDeadBytes(descriptors) - int64(maxRetainedShare*float64(movedBytes))
 	budgetBytes := int64(maxRewrittenShare*float64(movedBytes)) - c.spentBytes
 	for _, descriptor := range descriptors {
-		if deadBytes := descriptor.GetDeadBytes(); excessBytes > 0 && deadBytes > 0 && descriptor.Closed && descriptor.LiveBytes <= budgetBytes {
-			selected, excessBytes, budgetBytes = append(selected, descriptor), excessBytes-deadBytes, budgetBytes-descriptor.LiveBytes
+		if deadBytes := descriptor.GetDeadBytes(); excessBytes > 0 && deadBytes > 0 && descriptor.Closed &&
+			descriptor.LiveBytes <= budgetBytes {
+			selected, excessBytes, budgetBytes = append(
+				selected,
+				descriptor,
+			), excessBytes-deadBytes, budgetBytes-descriptor.LiveBytes
 		}
 	}
 	return selected

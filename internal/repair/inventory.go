@@ -180,7 +180,9 @@ func (i *inventory) checkRestarted(ctx context.Context, reported map[extent.Page
 func (i *inventory) checkUnverified(ctx context.Context, reported map[extent.Page]bool) error {
 	w := i.worker
 	for _, page := range i.listPages(func(page extent.Page) bool {
-		isUnverified := slices.ContainsFunc(i.answering.ListMembers(), func(member int) bool { return !i.drives[member].Verified[page] })
+		isUnverified := slices.ContainsFunc(i.answering.ListMembers(), func(member int) bool {
+			return !i.drives[member].Verified[page]
+		})
 		return isUnverified && (!reported[page] || !w.queue.hasPage(page))
 	}) {
 		if w.getMembers(memberState.needsInventory) != 0 {
@@ -223,7 +225,11 @@ func (i *inventory) checkAllPages(ctx context.Context) error {
 
 // checkPage queues the damage of members in one page, and deletes their orphans. It checks
 // the sizes of sized's newest files. isFinal means that the page can get no open extent.
-func (i *inventory) checkPage(ctx context.Context, page extent.Page, members, sized extent.MemberSet) (isFinal bool, err error) {
+func (i *inventory) checkPage(
+	ctx context.Context,
+	page extent.Page,
+	members, sized extent.MemberSet,
+) (isFinal bool, err error) {
 	w := i.worker
 	// The table is read first, so the shards of its closed extents were complete before they are listed.
 	table, err := w.service.config.Catalog.ListExtentRange(ctx, w.set.ID(), page.GetFirstID(), page.GetLastID())
@@ -232,7 +238,11 @@ func (i *inventory) checkPage(ctx context.Context, page extent.Page, members, si
 	}
 	listing := pageListing{page, rand.Int64() | 1, members, make([]map[record.ExtentID]int64, len(i.states))}
 	i.callMembers(members, func(member int) (err error) {
-		query := extent.ShardQuery{First: page.GetFirstID(), Last: min(page.GetLastID(), table.NextID-1), Token: listing.token}
+		query := extent.ShardQuery{
+			First: page.GetFirstID(),
+			Last:  min(page.GetLastID(), table.NextID-1),
+			Token: listing.token,
+		}
 		query.FirstSized = query.Last + 1
 		if sized.Contains(member) {
 			query.FirstSized = i.getFirstSized()
@@ -259,7 +269,10 @@ func (i *inventory) checkPage(ctx context.Context, page extent.Page, members, si
 	return isFinal, ctx.Err()
 }
 
-func (i *inventory) findIncompleteMembers(descriptor extent.Descriptor, listing pageListing) (members extent.MemberSet) {
+func (i *inventory) findIncompleteMembers(
+	descriptor extent.Descriptor,
+	listing pageListing,
+) (members extent.MemberSet) {
 	if descriptor.Closed {
 		return extent.FindIncompleteMembers(descriptor, listing.shards)
 	}
@@ -276,7 +289,8 @@ func (i *inventory) findIncompleteMembers(descriptor extent.Descriptor, listing 
 func (i *inventory) markPage(ctx context.Context, listing pageListing, incomplete extent.MemberSet, isFinal bool) {
 	isClean := isFinal && incomplete == 0 && i.failure == nil && i.answering&^listing.members == 0
 	i.callMembers(listing.members, func(member int) error {
-		if wasVerified := i.drives[member].Verified[listing.page]; isClean && !wasVerified || wasVerified && incomplete.Contains(member) {
+		if wasVerified := i.drives[member].Verified[listing.page]; isClean && !wasVerified ||
+			wasVerified && incomplete.Contains(member) {
 			return i.worker.drives.MarkPage(ctx, member, listing.page, listing.token, isClean)
 		}
 		return nil

@@ -54,7 +54,10 @@ func TestDamageIsRepairedWhileManyOtherRepairsKeepFailing(t *testing.T) {
 		time.Sleep(5 * time.Second)
 		blocked := clustermap.NodeID(f.getExtent("last0").Layout.Members[1]) + 1
 		disk := f.Nodes[blocked].FS
-		lost := slices.DeleteFunc(disk.ListFiles(shardsDirectory), func(name string) bool { return name == getShardPath(f.getExtent("last0").ID) })
+		lost := slices.DeleteFunc(
+			disk.ListFiles(shardsDirectory),
+			func(name string) bool { return name == getShardPath(f.getExtent("last0").ID) },
+		)
 		for _, name := range lost {
 			require.NoError(t, disk.Remove(name))
 		}

@@ -12,11 +12,13 @@ import (
 // of the time that the step took. Steps take longer as the drives, network or CPU
 // get busier, so the work slows down with them, and it never stops.
 const (
-	compactionPauseFactor = 3
-	scrubPauseFactor      = 9
-	maxPause              = 5 * time.Second
+	compactionPauseFactor = 3 // A quarter of the time keeps up with deletes.
+	scrubPauseFactor      = 9 // A tenth reads a hard disk of 8 TB in about a scrubPeriod.
+	// maxPause keeps one stalled step from stopping the work for minutes.
+	maxPause = 5 * time.Second
 
 	// minBusyRate is the rate of log entries and reads, per second, at which a set counts as serving clients.
+	// An idle set's own entries and probes stay far below it.
 	minBusyRate = 100
 )
 

@@ -105,7 +105,11 @@ type repairQueue struct {
 }
 
 func newRepairQueue() *repairQueue {
-	return &repairQueue{startTime: time.Now(), waiting: map[repairState]*roaring64.Bitmap{}, running: map[record.ExtentID]*runningRepair{}}
+	return &repairQueue{
+		startTime: time.Now(),
+		waiting:   map[repairState]*roaring64.Bitmap{},
+		running:   map[record.ExtentID]*runningRepair{},
+	}
 }
 
 func (q *repairQueue) getNow() time.Duration { return time.Since(q.startTime) }
@@ -222,7 +226,8 @@ func (q *repairQueue) finishRepair(attempt repairAttempt, err error) {
 	q.insertExtent(attempt.id, state)
 }
 
-// retryAll cancels the delays, because a drive has returned. Extents that lack only the shards of offline members keep waiting.
+// retryAll cancels the delays, because a drive has returned.
+// Extents that lack only the shards of offline members keep waiting.
 func (q *repairQueue) retryAll(offline extent.MemberSet) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()

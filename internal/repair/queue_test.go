@@ -33,7 +33,11 @@ func TestMostEndangeredOfAllExtentsIsRepairedFirst(t *testing.T) {
 		attempt, isFound := queue.startNext(offline, math.MaxInt)
 		require.True(t, isFound)
 		require.Equal(t, id, attempt.id)
-		require.Equal(t, []drive.Class{drive.ClassCriticalRepair, drive.ClassUrgentRepair, drive.ClassRepair}[min(index, 2)], attempt.getClass(offline))
+		require.Equal(
+			t,
+			[]drive.Class{drive.ClassCriticalRepair, drive.ClassUrgentRepair, drive.ClassRepair}[min(index, 2)],
+			attempt.getClass(offline),
+		)
 	}
 }
 
@@ -72,7 +76,11 @@ func TestNodeWithAnOlderMapRefusesARepair(t *testing.T) {
 
 		service := NewService(Config{Transport: leader.Transport, View: cluster.View, Extents: leader.Extents})
 		service.workers.Store(leader.Set.ID(), &setWorker{})
-		request := repairRequest{Set: 1, Tasks: []extent.RepairTask{{Extent: descriptor}}, MapEpoch: cluster.View.GetMap().Epoch + 1}
+		request := repairRequest{
+			Set:      1,
+			Tasks:    []extent.RepairTask{{Extent: descriptor}},
+			MapEpoch: cluster.View.GetMap().Epoch + 1,
+		}
 		_, err = service.handleRepairExtents(t.Context(), leader.ID, request)
 		require.ErrorIs(t, err, extent.ErrUnavailable)
 		require.Empty(t, emptied.ListFiles("extents/v1/shards"))

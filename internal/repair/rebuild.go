@@ -54,7 +54,12 @@ func (w *setWorker) runQueuedRepairs(ctx context.Context) {
 					batch = w.takeBatch(ctx)
 				}
 				<-batchLock
-				if errs := w.runBatch(ctx, batch, nodeIndex); slices.ContainsFunc(errs, isDriveOffline) || slices.Contains(errs, nil) {
+				if errs := w.runBatch(
+					ctx,
+					batch,
+					nodeIndex,
+				); slices.ContainsFunc(errs, isDriveOffline) ||
+					slices.Contains(errs, nil) {
 					backoff.Reset()
 				} else {
 					_ = backoff.Sleep(ctx)
@@ -123,7 +128,14 @@ func (w *setWorker) runBatch(ctx context.Context, batch repairBatch, nodeIndex i
 	}
 	config, offline := w.service.config, w.getOfflineMembers()
 	request := repairRequest{w.set.ID(), batch.tasks, batch.attempts[0].getClass(offline), config.View.GetMap().Epoch}
-	replies, callErr := rpc.CallJSON[[]repairReply](ctx, config.Transport, w.getRepairNode(nodeIndex), rpc.ClassInteractive, methodRepairExtents, request)
+	replies, callErr := rpc.CallJSON[[]repairReply](
+		ctx,
+		config.Transport,
+		w.getRepairNode(nodeIndex),
+		rpc.ClassInteractive,
+		methodRepairExtents,
+		request,
+	)
 	if callErr == nil && len(replies) != len(batch.tasks) {
 		callErr = fmt.Errorf("%d replies to the repair of %d extents", len(replies), len(batch.tasks))
 	}

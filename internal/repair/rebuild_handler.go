@@ -36,17 +36,33 @@ func (f *repairFailure) Is(target error) bool {
 	return f.IsUnavailable && target == extent.ErrUnavailable || f.IsUnrecoverable && target == extent.ErrUnrecoverable
 }
 
-func (s *Service) handleRepairExtents(ctx context.Context, leader clustermap.NodeID, request repairRequest) ([]repairReply, error) {
+func (s *Service) handleRepairExtents(
+	ctx context.Context,
+	leader clustermap.NodeID,
+	request repairRequest,
+) ([]repairReply, error) {
 	drives, err := s.config.Extents.NewMaintainer(ctx, request.Set)
 	if err != nil {
 		return nil, err
 	}
 	if epoch := s.config.View.GetMap().Epoch; epoch < request.MapEpoch {
 		s.config.View.RequestRefresh()
-		return nil, fmt.Errorf("%w: this node has map epoch %d, and the set's leader has %d", extent.ErrUnavailable, epoch, request.MapEpoch)
+		return nil, fmt.Errorf(
+			"%w: this node has map epoch %d, and the set's leader has %d",
+			extent.ErrUnavailable,
+			epoch,
+			request.MapEpoch,
+		)
 	}
 	pace := func(ctx context.Context, shardBytes int64) error {
-		_, err := rpc.CallJSON[struct{}](ctx, s.config.Transport, leader, rpc.ClassInteractive, methodAwaitCredit, creditRequest{request.Set, shardBytes})
+		_, err := rpc.CallJSON[struct{}](
+			ctx,
+			s.config.Transport,
+			leader,
+			rpc.ClassInteractive,
+			methodAwaitCredit,
+			creditRequest{request.Set, shardBytes},
+		)
 		return err
 	}
 	results, errs := drives.RepairExtents(drive.WithClass(ctx, request.Class), request.Tasks, pace)
@@ -54,7 +70,11 @@ func (s *Service) handleRepairExtents(ctx context.Context, leader clustermap.Nod
 	for index, err := range errs {
 		replies[index].RepairResult = results[index]
 		if err != nil {
-			replies[index].Failure = &repairFailure{err.Error(), errors.Is(err, extent.ErrUnavailable), errors.Is(err, extent.ErrUnrecoverable)}
+			replies[index].Failure = &repairFailure{
+				err.Error(),
+				errors.Is(err, extent.ErrUnavailable),
+				errors.Is(err, extent.ErrUnrecoverable),
+			}
 		}
 	}
 	return replies, nil

@@ -75,11 +75,16 @@ type referenceScan struct {
 }
 
 func newReferenceScan(pending []*rewrite, keyLimit int) *referenceScan {
-	s := &referenceScan{slots: getScannedSlots(pending[0].slots), bySource: map[record.ExtentID]*rewrite{}, keyLimit: keyLimit}
+	s := &referenceScan{
+		slots:    getScannedSlots(pending[0].slots),
+		bySource: map[record.ExtentID]*rewrite{},
+		keyLimit: keyLimit,
+	}
 	for _, planned := range pending {
+		isWithin := s.slots.Contains(planned.slots.First) && s.slots.Contains(planned.slots.Last)
 		if planned != pending[0] && planned.hasKeys {
 			s.heldCount += len(planned.keys)
-		} else if planned == pending[0] || planned.needsScan && s.slots.Contains(planned.slots.First) && s.slots.Contains(planned.slots.Last) {
+		} else if planned == pending[0] || planned.needsScan && isWithin {
 			s.rewrites, planned.keys = append(s.rewrites, planned), nil
 			for id := range planned.isSource {
 				s.bySource[id] = planned
@@ -96,7 +101,8 @@ func (s *referenceScan) run(ctx context.Context, pace extent.Pace) error {
 		first.resumeKey = nil
 		err := first.set.ScanRecords(s.slots, after, func(key record.Key, value record.Value) bool {
 			s.visitRecord(key, value)
-			if visitedCount++; visitedCount == recordsPerScanStep || len(first.keys) >= s.keyLimit {
+			visitedCount++
+			if visitedCount == recordsPerScanStep || len(first.keys) >= s.keyLimit {
 				first.resumeKey = bytes.Clone(key)
 			}
 			return first.resumeKey == nil
@@ -124,7 +130,8 @@ func (s *referenceScan) visitRecord(key record.Key, value record.Value) {
 		if planned == nil || len(planned.keys) > 0 && bytes.Equal(planned.keys[len(planned.keys)-1], key) {
 			continue
 		}
-		if planned.keys = append(planned.keys, bytes.Clone(key)); planned != s.rewrites[0] {
+		planned.keys = append(planned.keys, bytes.Clone(key))
+		if planned != s.rewrites[0] {
 			s.heldCount++
 		}
 	}

@@ -46,7 +46,12 @@ type fixture struct {
 func runWithFixture(t *testing.T, test func(*testing.T, *fixture)) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		f := &fixture{Cluster: catalogtest.NewCluster(t, 1), t: t, source: rand.NewChaCha8([32]byte{}), bodies: map[string][]byte{}}
+		f := &fixture{
+			Cluster: catalogtest.NewCluster(t, 1),
+			t:       t,
+			source:  rand.NewChaCha8([32]byte{}),
+			bodies:  map[string][]byte{},
+		}
 		f.PutBucket(clustermap.Bucket{ID: testBucket, Name: "bucket"})
 		f.operator = f.newService(f.Gateway)
 		f.startRepair()
@@ -56,8 +61,10 @@ func runWithFixture(t *testing.T, test func(*testing.T, *fixture)) {
 }
 
 func (f *fixture) newService(node *catalogtest.Node) *repair.Service {
-	return repair.NewService(repair.Config{Transport: node.Transport, View: f.View, Catalog: node.Client.ExtentClient, Extents: node.Extents,
-		Logger: slog.New(slog.NewTextHandler(f.t.Output(), nil))})
+	return repair.NewService(
+		repair.Config{Transport: node.Transport, View: f.View, Catalog: node.Client.ExtentClient, Extents: node.Extents,
+			Logger: slog.New(slog.NewTextHandler(f.t.Output(), nil))},
+	)
 }
 
 func (f *fixture) startRepair() {
@@ -94,7 +101,11 @@ func (f *fixture) putObjects(prefix string, count, size int) {
 	location, err := writer.Finish()
 	require.NoError(f.t, err)
 	for index := range count {
-		f.putObject(fmt.Sprint(prefix, index), data[index*size:][:size], catalog.Body{Set: testSet, Location: location.Slice(int64(index*size), int64(size))})
+		f.putObject(
+			fmt.Sprint(prefix, index),
+			data[index*size:][:size],
+			catalog.Body{Set: testSet, Location: location.Slice(int64(index*size), int64(size))},
+		)
 	}
 }
 
@@ -152,7 +163,12 @@ func (f *fixture) requireHealth() repair.ExtentTotals {
 	f.t.Helper()
 	time.Sleep(settleTime)
 	status := f.runScrub()
-	require.Zero(f.t, status.Scrub.CorruptShards+status.Scrub.SkippedShards+status.PendingExtents+status.Extents.Narrow, "%+v", status)
+	require.Zero(
+		f.t,
+		status.Scrub.CorruptShards+status.Scrub.SkippedShards+status.PendingExtents+status.Extents.Narrow,
+		"%+v",
+		status,
+	)
 	require.Equal(f.t, status.Extents.Count, status.Scrub.CheckedExtents)
 	for id := clustermap.NodeID(1); id <= catalogtest.SetSize; id++ {
 		require.Empty(f.t, f.Nodes[id].FS.ListFiles(journalDirectory))
@@ -231,7 +247,11 @@ func TestStatusShowsPendingWorkUntilOpenExtentsAreProtectedAgain(t *testing.T) {
 			}, 10*time.Second, 100*time.Millisecond)
 
 			key := fmt.Sprint("key", id)
-			location, err := f.Nodes[id].Packer.Append(t.Context(), testSet, extent.Body{Slot: f.View.GetMap().HashSlot(testBucket, key), Data: data})
+			location, err := f.Nodes[id].Packer.Append(
+				t.Context(),
+				testSet,
+				extent.Body{Slot: f.View.GetMap().HashSlot(testBucket, key), Data: data},
+			)
 			require.NoError(t, err)
 			f.putObject(key, data, catalog.Body{Set: testSet, Location: location})
 		}

@@ -14,6 +14,7 @@ import (
 )
 
 const (
+	// relocationBatchSize keeps the apply of one entry, which clients wait behind, near 2 ms.
 	relocationBatchSize = 256
 	// rewriteBufferBytes gives each of 12 drives a read of over 2 MiB.
 	rewriteBufferBytes = 32 << 20
@@ -59,7 +60,8 @@ func (r *rewrite) run(ctx context.Context, pace extent.Pace) error {
 	r.pace = pace
 	for {
 		relocations, err := r.readLocations()
-		if r.keys = nil; err == nil {
+		r.keys = nil
+		if err == nil {
 			err = r.moveRecords(ctx, relocations)
 		}
 		if err != nil || r.resumeKey == nil {
@@ -74,7 +76,10 @@ func (r *rewrite) run(ctx context.Context, pace extent.Pace) error {
 // readLocations returns the current location of each of r.keys that still references a source.
 func (r *rewrite) readLocations() (found []catalog.Relocation, err error) {
 	err = r.set.VisitRecords(r.keys, func(key record.Key, value record.Value) bool {
-		if location := value.Location(); slices.ContainsFunc(location, func(span record.Range) bool { return r.isSource[span.Extent] }) {
+		if location := value.Location(); slices.ContainsFunc(
+			location,
+			func(span record.Range) bool { return r.isSource[span.Extent] },
+		) {
 			found = append(found, catalog.Relocation{Key: key, Old: location})
 		}
 		return true
@@ -146,7 +151,11 @@ func (r *rewrite) moveRecords(ctx context.Context, relocations []catalog.Relocat
 }
 
 // copyRanges writes ranges to writer, and returns the stream offset of each one that could be read.
-func (r *rewrite) copyRanges(ctx context.Context, ranges []record.Range, writer *extent.Writer) (map[record.Range]int64, error) {
+func (r *rewrite) copyRanges(
+	ctx context.Context,
+	ranges []record.Range,
+	writer *extent.Writer,
+) (map[record.Range]int64, error) {
 	offsets := make(map[record.Range]int64, len(ranges))
 	stepRanges, stepBytes := len(ranges), int64(rewriteBufferBytes)
 	if r.yieldsToClients {
@@ -160,8 +169,15 @@ func (r *rewrite) copyRanges(ctx context.Context, ranges []record.Range, writer 
 		for room := int64(len(buffer)); room > 0 && len(ranges) > 0 && len(parts) < stepRanges; {
 			whole := ranges[0]
 			length := min(whole.Length-consumed, room)
-			parts, wholes = append(parts, record.Range{Extent: whole.Extent, Offset: whole.Offset + consumed, Length: length}), append(wholes, whole)
-			if room, consumed = room-length, consumed+length; consumed == whole.Length {
+			parts, wholes = append(
+				parts,
+				record.Range{Extent: whole.Extent, Offset: whole.Offset + consumed, Length: length},
+			), append(
+				wholes,
+				whole,
+			)
+			room, consumed = room-length, consumed+length
+			if consumed == whole.Length {
 				ranges, consumed = ranges[1:], 0
 			}
 		}
@@ -171,7 +187,8 @@ func (r *rewrite) copyRanges(ctx context.Context, ranges []record.Range, writer 
 				offsets[wholes[index]] = streamOffset
 			}
 			if readErrors != nil && readErrors[index] != nil {
-				if delete(offsets, wholes[index]); !errors.Is(readErrors[index], extent.ErrDropped) {
+				delete(offsets, wholes[index])
+				if !errors.Is(readErrors[index], extent.ErrDropped) {
 					r.readErr = readErrors[index]
 				}
 			}

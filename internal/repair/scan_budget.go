@@ -30,7 +30,10 @@ func newScanBudget(countRecords func(clustermap.SlotRange) int64) *scanBudget {
 
 // getScannedSlots returns the partitions that hold the records of slots.
 func getScannedSlots(slots clustermap.SlotRange) clustermap.SlotRange {
-	return clustermap.SlotRange{First: record.GetPartition(slots.First).Slots().First, Last: record.GetPartition(slots.Last).Slots().Last}
+	return clustermap.SlotRange{
+		First: record.GetPartition(slots.First).Slots().First,
+		Last:  record.GetPartition(slots.Last).Slots().Last,
+	}
 }
 
 // admitPlans removes the plans that need a scan of partitions which may not be scanned now.
@@ -46,9 +49,13 @@ func (b *scanBudget) admitPlans(plans []*rewritePlan) []*rewritePlan {
 	admitted := map[clustermap.SlotRange]bool{}
 	for slots, gain := range gains {
 		recordCount := b.countRecords(slots)
-		if gain >= recordCount*minGainPerRecord || time.Since(b.scanTimes[slots]) >= time.Duration(recordCount)*scanIntervalPerRecord {
+		if gain >= recordCount*minGainPerRecord ||
+			time.Since(b.scanTimes[slots]) >= time.Duration(recordCount)*scanIntervalPerRecord {
 			admitted[slots], b.scanTimes[slots] = true, time.Now()
 		}
 	}
-	return slices.DeleteFunc(plans, func(plan *rewritePlan) bool { return plan.needsScan && !admitted[getScannedSlots(plan.slots)] })
+	return slices.DeleteFunc(
+		plans,
+		func(plan *rewritePlan) bool { return plan.needsScan && !admitted[getScannedSlots(plan.slots)] },
+	)
 }

@@ -15,9 +15,11 @@ import (
 
 const (
 	// scrubPeriod is the time from the end of one scrub to the start of the next.
-	scrubPeriod        = 7 * 24 * time.Hour
+	scrubPeriod = 7 * 24 * time.Hour
+	// checkpointInterval bounds the work that a new leader repeats.
 	checkpointInterval = 30 * time.Second
-	scheduleInterval   = time.Hour
+	// scheduleInterval is how late a periodic scrub may start.
+	scheduleInterval = time.Hour
 )
 
 // scrubCheckpoint is kept on the set's drives, so that a new leader continues the scrub.
@@ -57,7 +59,10 @@ func (s *scrubber) loadCheckpoint(ctx context.Context) {
 			s.checkpoint = stored
 		}
 	}
-	if latest := s.worker.service.config.Now().Add(scrubPeriod); s.checkpoint.Revision == 0 || s.checkpoint.DueTime.After(latest) {
+	if latest := s.worker.service.config.Now().Add(
+		scrubPeriod,
+	); s.checkpoint.Revision == 0 ||
+		s.checkpoint.DueTime.After(latest) {
 		s.checkpoint.DueTime = latest
 		s.storeCheckpoint(ctx)
 	}
@@ -68,7 +73,8 @@ func (s *scrubber) storeCheckpoint(ctx context.Context) {
 	s.checkpoint.Revision++
 	encoded, err := json.Marshal(s.checkpoint)
 	s.mutex.Unlock()
-	if s.worker.logFailure(ctx, "encode the scrub checkpoint", err); err == nil {
+	s.worker.logFailure(ctx, "encode the scrub checkpoint", err)
+	if err == nil {
 		s.worker.drives.StoreCheckpoint(ctx, encoded)
 	}
 }
@@ -137,7 +143,8 @@ func (s *scrubber) scrubNextExtent(ctx context.Context) error {
 	case err != nil:
 		return err
 	case len(page) == 0 || page[0].ID > progress.LastExtent:
-		progress.IsRunning, progress.EndTime, progress.TotalBytes = false, s.worker.service.config.Now(), progress.CheckedBytes
+		progress.IsRunning, progress.EndTime = false, s.worker.service.config.Now()
+		progress.TotalBytes = progress.CheckedBytes
 		progress.DueTime = progress.EndTime.Add(scrubPeriod)
 		s.worker.logger.Info("scrub finished", "extents", progress.CheckedExtents, "corrupt_shards", progress.CorruptShards)
 	case !page[0].Closed && page[0].LiveBytes > 0:
@@ -163,12 +170,16 @@ func (s *scrubber) scrubExtent(ctx context.Context, descriptor extent.Descriptor
 	if descriptor.LiveBytes == 0 {
 		return nil
 	}
-	shardErrors, err := s.worker.drives.ScrubExtent(drive.WithClass(ctx, drive.ClassScrub), descriptor, newPace(func() int {
-		if status.IsRequested {
-			return s.worker.getPauseFactor(compactionPauseFactor)
-		}
-		return scrubPauseFactor
-	}))
+	shardErrors, err := s.worker.drives.ScrubExtent(
+		drive.WithClass(ctx, drive.ClassScrub),
+		descriptor,
+		newPace(func() int {
+			if status.IsRequested {
+				return s.worker.getPauseFactor(compactionPauseFactor)
+			}
+			return scrubPauseFactor
+		}),
+	)
 	if err != nil {
 		return err
 	}

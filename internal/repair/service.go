@@ -112,15 +112,19 @@ func (s *Service) CloseSharedExtents(ctx context.Context, set clustermap.SetID) 
 }
 
 func (s *Service) handleOnLeader(method rpc.Method, action func(context.Context, *setWorker)) {
-	rpc.HandleJSON(s.config.Transport, method, func(ctx context.Context, _ clustermap.NodeID, set clustermap.SetID) (Status, error) {
-		found, isLeader := s.workers.Load(set)
-		if !isLeader {
-			return Status{}, errNotLeader
-		}
-		worker := found.(*setWorker)
-		action(ctx, worker)
-		return worker.getStatus(), nil
-	})
+	rpc.HandleJSON(
+		s.config.Transport,
+		method,
+		func(ctx context.Context, _ clustermap.NodeID, set clustermap.SetID) (Status, error) {
+			found, isLeader := s.workers.Load(set)
+			if !isLeader {
+				return Status{}, errNotLeader
+			}
+			worker := found.(*setWorker)
+			action(ctx, worker)
+			return worker.getStatus(), nil
+		},
+	)
 }
 
 // callLeader asks every member of a set and returns the reply of the one that leads it.

@@ -22,7 +22,8 @@ type Status struct {
 	IncompleteMembers []int
 	// PendingExtents counts the extents that are known to need repair.
 	PendingExtents int
-	// UnrecoverableExtents lists the first of the UnrecoverableCount extents with a stripe that has lost more than its parity.
+	// UnrecoverableExtents lists the first of the UnrecoverableCount extents
+	// with a stripe that has lost more than its parity.
 	UnrecoverableCount   int
 	UnrecoverableExtents []record.ExtentID
 	// RepairedBytes counts the shard bytes rewritten under the current leader.

@@ -66,7 +66,11 @@ func TestDriveThatLostTheShardOfAnOpenExtentIsIncomplete(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		time.Sleep(3 * time.Second) // The first inventory ends.
 		data := f.generateData(700_000)
-		location, err := f.Nodes[1].Packer.Append(t.Context(), testSet, extent.Body{Slot: f.View.GetMap().HashSlot(testBucket, "key"), Data: data})
+		location, err := f.Nodes[1].Packer.Append(
+			t.Context(),
+			testSet,
+			extent.Body{Slot: f.View.GetMap().HashSlot(testBucket, "key"), Data: data},
+		)
 		require.NoError(t, err)
 		f.putObject("key", data, catalog.Body{Set: testSet, Location: location})
 		f.attachFullDrive(2)
@@ -104,7 +108,12 @@ func TestDriveStaysIncompleteUntilAllOfItsShardsAreRebuilt(t *testing.T) {
 		require.Equal(t, []int{1}, f.getStatusAfter(settleTime).IncompleteMembers)
 		require.Equal(t, extentCount, f.getStatusAfter(750*time.Millisecond).PendingExtents)
 		disk.SetCapacity(1 << 40)
-		require.Eventually(t, func() bool { return len(f.getStatusAfter(0).IncompleteMembers) == 0 }, 2*settleTime, 100*time.Millisecond)
+		require.Eventually(
+			t,
+			func() bool { return len(f.getStatusAfter(0).IncompleteMembers) == 0 },
+			2*settleTime,
+			100*time.Millisecond,
+		)
 		require.Len(t, disk.ListFiles(shardsDirectory), extentCount)
 	})
 }

@@ -47,7 +47,10 @@ type largeSet struct {
 func startLargeSet(t *testing.T) *largeSet {
 	s := &largeSet{t: t, disks: hdd.Config{Directory: t.TempDir(), Count: nodeCount}}
 	var err error
-	s.emulator, err = hdd.Start(exec.Command(*poolbench, "hdd", "mount", s.disks.Directory, fmt.Sprint("--count=", nodeCount)), s.disks.Directory)
+	s.emulator, err = hdd.Start(
+		exec.Command(*poolbench, "hdd", "mount", s.disks.Directory, fmt.Sprint("--count=", nodeCount)),
+		s.disks.Directory,
+	)
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, s.emulator.Close()) })
 	require.NoError(t, s.emulator.SetTiming(false))
@@ -62,7 +65,14 @@ func startLargeSet(t *testing.T) *largeSet {
 
 // emptyCaches mounts a stopped node's disk again, which also evicts its inodes and directories.
 func (s *largeSet) emptyCaches(node *devcluster.Node) {
-	output, err := exec.Command("findmnt", "--noheadings", "--output", "SOURCE,TARGET", "--target", node.Drives[0]).Output()
+	output, err := exec.Command(
+		"findmnt",
+		"--noheadings",
+		"--output",
+		"SOURCE,TARGET",
+		"--target",
+		node.Drives[0],
+	).Output()
 	require.NoError(s.t, err)
 	fields := strings.Fields(string(output))
 	require.Equal(s.t, s.disks.Directory, filepath.Dir(fields[1]))

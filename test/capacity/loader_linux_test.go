@@ -96,7 +96,13 @@ func (l *loader) putVersion(key string, location record.Location) error {
 // storeSparseExtents stores extents with shard files of 16 MiB.
 func (l *loader) storeSparseExtents() {
 	ctx, client := l.t.Context(), l.node.GetServices().Catalog
-	layout := extent.Layout{Slots: catalog.GetAllSlots(), DataShards: 3, ParityShards: 1, CellBytes: 496 * 4088, Members: []uint8{0, 1, 2, 3}}
+	layout := extent.Layout{
+		Slots:        catalog.GetAllSlots(),
+		DataShards:   3,
+		ParityShards: 1,
+		CellBytes:    496 * 4088,
+		Members:      []uint8{0, 1, 2, 3},
+	}
 	bodyBytes := 3*extent.MinEfficientShardBytes/int64(*recordCount) + 1
 	l.runConcurrently(*extentCount, func(int) (err error) {
 		descriptor := extent.Descriptor{Layout: layout, Length: bodyBytes * int64(*recordCount)}
@@ -106,7 +112,10 @@ func (l *loader) storeSparseExtents() {
 		}
 		// The last body comes first, so that an expired lease closes the extent at its full length.
 		for offset := descriptor.Length - bodyBytes; offset >= 0 && err == nil; offset -= bodyBytes {
-			err = l.putVersion(fmt.Sprint(descriptor.ID, "/", offset), record.Location{{Extent: descriptor.ID, Offset: offset, Length: bodyBytes}})
+			err = l.putVersion(
+				fmt.Sprint(descriptor.ID, "/", offset),
+				record.Location{{Extent: descriptor.ID, Offset: offset, Length: bodyBytes}},
+			)
 		}
 		if err == nil {
 			_, err = client.CloseExtent(ctx, testSet, descriptor.ID, descriptor.Length)
@@ -133,7 +142,10 @@ func (l *loader) prepareCompaction() (awaitRewrite func()) {
 	})
 	writer.Close()
 	l.runConcurrently(bodyCount*6/10, func(index int) error {
-		_, err := services.Catalog.DeleteVersion(ctx, &catalog.DeleteRequest{Target: catalog.Target{Bucket: l.bucket, Key: getKey(index)}})
+		_, err := services.Catalog.DeleteVersion(
+			ctx,
+			&catalog.DeleteRequest{Target: catalog.Target{Bucket: l.bucket, Key: getKey(index)}},
+		)
 		return err
 	})
 	return func() {
