@@ -71,7 +71,9 @@ func TestOldLayoutIsRewrittenOnHardDisksOnly(t *testing.T) {
 				return nil
 			})
 		}
-		f.runScrub()
+		for range 3 { // The drives learn their kind from the first read of each file.
+			f.runScrub()
+		}
 		require.Equal(t, 1, f.requireHealth().Count)
 		merged := f.getExtent("0key0")
 		require.False(t, merged.HasSmallCells())

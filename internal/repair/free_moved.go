@@ -20,8 +20,8 @@ import (
 
 const (
 	// A walk leaves at most maxRetainedShare of the bytes that it moved on its source,
-	// unless that takes rewriting more than maxRewrittenShare of them. The first keeps the pools' fill
-	// within a rebalance's tolerance, and the second the extra work near a quarter of the run's.
+	// unless that takes rewriting more than maxRewrittenShare of them. With 4+2 a run then frees 1.41 of
+	// the 1.5 bytes that each moved byte took, for under 30% more writing. See journal/archive-moves.md.
 	maxRetainedShare  = 0.06
 	maxRewrittenShare = 0.28
 
