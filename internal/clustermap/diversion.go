@@ -65,6 +65,7 @@ type setRoom struct {
 	SetSpace
 	marginBytes    float64
 	catalogMargins float64
+	isRefusing     bool
 }
 
 // getMargins returns the room that is left after the set has received incomingBytes.
@@ -72,7 +73,7 @@ func (r setRoom) getMargins(incomingBytes float64) float64 {
 	return min((float64(r.AvailableBytes)-incomingBytes)/r.marginBytes, r.catalogMargins)
 }
 
-func (r setRoom) isLow() bool { return r.getMargins(0) < 1 }
+func (r setRoom) isLow() bool { return r.isRefusing || r.getMargins(0) < 1 }
 
 // canReceiveFrom also requires an absolute difference, so that two full sets do not trade slots over a few bytes.
 func (r setRoom) canReceiveFrom(donor setRoom) bool {
@@ -88,7 +89,8 @@ func (m *Map) measureRoom(measured Measurements) map[SetID]setRoom {
 			continue
 		}
 		capacity := float64(max(space.CapacityBytes, 1))
-		room := setRoom{SetSpace: space, marginBytes: fullFraction * capacity, catalogMargins: math.Inf(1)}
+		room := setRoom{SetSpace: space, marginBytes: fullFraction * capacity, catalogMargins: math.Inf(1),
+			isRefusing: set == measured.RefusingSet}
 		if m.Run != nil {
 			room.marginBytes = min(room.marginBytes, max(minRunMarginFraction*capacity, minMarginBytes))
 		}

@@ -24,6 +24,8 @@ type Measurements struct {
 	// CatalogSpace is the bytes that each set's catalog has for new records. A missing set has enough.
 	CatalogSpace map[SetID]int64
 	Unavailable  map[SetID]bool // the sets that do not answer
+	// RefusingSet, if not zero, has just refused a body, which may be larger than any margin.
+	RefusingSet SetID
 }
 
 // planner computes new slot owners. A slot's weight is its stored bytes over all

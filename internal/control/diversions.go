@@ -2,6 +2,7 @@ package control
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
@@ -15,13 +16,13 @@ const (
 )
 
 // DivertFullSets makes the leader measure the drives and divert the slots of full
-// sets now, and returns with the resulting map installed. A gateway calls it when a
-// set has filled faster than the periodic measurement. Concurrent calls share one request.
-func (a *Agent) DivertFullSets() error {
-	_, err, _ := a.diversionCalls.Do("", func() (any, error) {
+// sets now, and returns with the resulting map installed. A gateway calls it when
+// refusing has no room for a body. Concurrent calls share one request.
+func (a *Agent) DivertFullSets(refusing clustermap.SetID) error {
+	_, err, _ := a.diversionCalls.Do(fmt.Sprint(refusing), func() (any, error) {
 		ctx, cancel := context.WithTimeout(a.ctx, refreshTimeout)
 		defer cancel()
-		if _, err := queryLeader[struct{}](ctx, a, methodDivertFullSets, struct{}{}); err != nil {
+		if _, err := queryLeader[struct{}](ctx, a, methodDivertFullSets, refusing); err != nil {
 			return nil, err
 		}
 		return nil, a.Sync(ctx)
@@ -32,12 +33,12 @@ func (a *Agent) DivertFullSets() error {
 // IsClusterFull reports whether the leader's last measurement found no room for new bodies.
 func (a *Agent) IsClusterFull() bool { return a.isClusterFull.Load() }
 
-func (c *coordinator) handleDivertFullSets(context.Context, struct{}) (struct{}, error) {
-	_, err, _ := c.diversionCalls.Do("", func() (any, error) {
+func (c *coordinator) handleDivertFullSets(_ context.Context, refusing clustermap.SetID) (struct{}, error) {
+	_, err, _ := c.diversionCalls.Do(fmt.Sprint(refusing), func() (any, error) {
 		waitForSignal(c.ctx, nil, diversionDelay)
 		c.pollNodes(c.ctx)
 		c.observed.waitUntil(c.ctx, deliveryTimeout, func() bool { return c.getState().isOwnershipSettled() })
-		return nil, c.updateDiversions()
+		return nil, c.updateDiversions(refusing)
 	})
 	return struct{}{}, err
 }
@@ -60,9 +61,10 @@ func (s *clusterSnapshot) measureSpace() clustermap.Measurements {
 }
 
 // updateDiversions diverts the slots of full sets, or else returns slots to sets that have room again.
-func (c *coordinator) updateDiversions() error {
+func (c *coordinator) updateDiversions(refusing clustermap.SetID) error {
 	snapshot := c.takeSnapshot(0)
 	measured := snapshot.measureSpace()
+	measured.RefusingSet = refusing
 	if !snapshot.isOwnershipSettled() || !snapshot.Map.MayChangeDiversions(measured) {
 		return nil
 	}

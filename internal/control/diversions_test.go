@@ -117,3 +117,23 @@ func TestSetWithAFullCatalogDivertsItsSlots(t *testing.T) {
 		c.requireRunEndsUnderTraffic(startDecommission)
 	})
 }
+
+func TestBodyThatIsLargerThanItsSetsRoomGoesToAnotherSet(t *testing.T) {
+	runWithSSDs(t, []int{3, 3}, func(_ *testing.T, c *testCluster) {
+		for _, s := range c.servers[:3] {
+			s.drives[0].SetCapacity(40 << 20)
+		}
+		c.putObjects(1, 70<<20)
+		c.requireObjectsReadable()
+	})
+}
+
+func TestSetWithoutInodesDivertsItsSlots(t *testing.T) {
+	runWithSSDs(t, []int{3, 3}, func(_ *testing.T, c *testCluster) {
+		for _, s := range c.servers[:3] {
+			s.drives[0].SetInodeLimit(int64(len(s.drives[0].ListFiles("."))))
+		}
+		c.putObjects(3, 9<<20)
+		c.requireObjectsReadable()
+	})
+}

@@ -21,7 +21,7 @@ func (c *coordinator) runMaintenanceLoop() {
 			return
 		}
 		c.logBackgroundError("rebuild the handoffs", c.rebuildHandoffs())
-		c.logBackgroundError("update diversions", c.updateDiversions())
+		c.logBackgroundError("update diversions", c.updateDiversions(0))
 		c.checkSetsWithSwappedDrives()
 		for _, decision := range listMembershipDecisions() {
 			c.logBackgroundError(string(decision.kind), c.applyDecision(decision))

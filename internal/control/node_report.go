@@ -86,6 +86,7 @@ func (a *Agent) buildReport() nodeReport {
 }
 
 func (a *Agent) measureDrives() []driveReport {
+	faults := a.config.Faults.ListReports()
 	reports, _ := mapConcurrently(a.config.GetDrives(), func(local LocalDrive) (driveReport, error) {
 		report := driveReport{DriveSpec: clustermap.DriveSpec{UUID: local.UUID, Path: local.Path},
 			Failed: local.Failed, Recovering: local.Recovering || a.isVoterRecovering(local)}
@@ -95,6 +96,9 @@ func (a *Agent) measureDrives() []driveReport {
 		usage, err := callDrive(&a.driveCalls, "usage "+local.UUID, local.FS.GetUsage)
 		report.TotalBytes, report.FilesystemID = usage.TotalBytes, usage.FilesystemID
 		report.AvailableBytes = max(usage.AvailableBytes-extent.GetReservedBytes(usage.TotalBytes), 0)
+		if slices.ContainsFunc(faults, func(found fault.Report) bool { return found.Kind == fault.DriveFull && found.Subject == local.Path }) {
+			report.AvailableBytes = 0 // a lack of inodes, or a quota, does not show in the bytes
+		}
 		report.IsUnmeasured, report.Failed = err != nil, drive.IsDeviceError(err) || errors.Is(err, fs.ErrNotExist)
 		return report, nil
 	})

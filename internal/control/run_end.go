@@ -33,7 +33,7 @@ func (c *coordinator) endRunIfFinished() error {
 	end := computeRunOutcome(run)
 	if end.State == RunCompleted && run.Kind == clustermap.RunRebalance {
 		if c.isAwaitingFreedSpace(s) {
-			return c.updateDiversions()
+			return c.updateDiversions(0)
 		}
 		if err := c.correctRebalance(s.Map); err != nil {
 			return err

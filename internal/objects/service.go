@@ -24,7 +24,7 @@ type Config struct {
 	Packer  *extent.Packer
 	Tiers   *tier.Registry
 	// DivertFullSets, if set, returns once full sets have handed off their slots, where another set has room.
-	DivertFullSets func() error
+	DivertFullSets func(refusing clustermap.SetID) error
 	// DayLength replaces the calendar day in restores and lifecycle rules unless zero. It is for tests.
 	DayLength time.Duration
 	Now       func() time.Time // may be nil
@@ -39,7 +39,7 @@ type Service struct {
 	packer                   *extent.Packer
 	tiers                    *tier.Registry
 	bufferBytes, replayBytes *semaphore.Weighted
-	divertFullSets           func() error
+	divertFullSets           func(clustermap.SetID) error
 	dayLength                time.Duration
 	now                      func() time.Time
 }

@@ -103,7 +103,7 @@ func (s *Service) bufferAndStore(ctx context.Context, target catalog.Target, sou
 // hasLeftFullSet reports whether err says that owner is full, and the key now has another owner.
 func (s *Service) hasLeftFullSet(target catalog.Target, owner clustermap.SetID, err error) bool {
 	isFull := errors.Is(err, catalog.ErrFull) || errors.Is(err, extent.ErrNoSpace)
-	if !isFull || s.divertFullSets == nil || s.divertFullSets() != nil {
+	if !isFull || s.divertFullSets == nil || s.divertFullSets(owner) != nil {
 		return false
 	}
 	_, currentOwner := s.GetOwner(target.Bucket, target.Key)
