@@ -37,7 +37,8 @@ if [ "$kind" = minio ]; then
 else
   start_cluster source "$base_port"
 fi
-poolbench load --record "$directory/record" --seed 1 --workload "$workload" --versions "$version_count" --connections 1024 >/dev/null 2>&1
+# MinIO adds no marker to an absent key, which poolbench counts as an error.
+poolbench load --record "$directory/record" --seed 1 --workload "$workload" --versions "$version_count" --connections 1024 2>&1 | grep "^load" || true
 echo "The source's own limit:"
 poolbench run --record "$directory/record" --mix get-version=1 --rate 0 --connections "$connections" --duration 3s 2>/dev/null | grep -i '^ *get'
 
