@@ -77,7 +77,7 @@ func (w *worker) reconcileKey(ctx context.Context, job *keyJob) (outcome, error)
 			return outcome{}, ctx.Err()
 		case errors.Is(err, catalog.ErrImportFenced) || errors.Is(err, catalog.ErrNoSuchBucket):
 			return outcome{}, err
-		case errors.Is(err, record.ErrCorrupt):
+		case errors.Is(err, record.ErrCorrupt) || errors.Is(err, catalog.ErrInvalidRequest):
 			k.addFailure("", clustermap.FailureUnverified, err)
 			fallthrough
 		case err == nil:

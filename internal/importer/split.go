@@ -20,7 +20,8 @@ func splitRange(ctx context.Context, client *source.Client, keys clustermap.KeyR
 	if len(boundaries) == 0 && !isLast {
 		findNextKey := func(marker string) string {
 			key, isFound, _ := client.ProbeNextKey(ctx, marker)
-			if !isFound || !keys.Contains(key) {
+			// The range's last key is often the first of the next branch, and divides nothing.
+			if !isFound || !keys.Contains(key) || key == string(keys.Through) {
 				return ""
 			}
 			return key

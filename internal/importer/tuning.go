@@ -47,9 +47,10 @@ const (
 	stallTimeout = 10 * time.Second
 	// workerIdleTimeout keeps a node's connections open between its steps.
 	workerIdleTimeout = 5 * time.Second
-	// The delays between the attempts of a key that the cluster has refused. The longest spans an election.
+	// The delays between the attempts of a key that the cluster has refused. Each attempt reads its bodies
+	// again, so the longest spares the source while the cluster is full.
 	minKeyRetryDelay = 20 * time.Millisecond
-	maxKeyRetryDelay = 2 * time.Second
+	maxKeyRetryDelay = 15 * time.Second
 
 	// maxFailureBytes bounds the named failures of a pass, about 10,000, which are part of the control state.
 	maxFailureBytes = 2 << 20

@@ -126,7 +126,7 @@ func registerHandler[Request any](
 			return nil, err
 		}
 		var request Request
-		if err := json.Unmarshal(reader.Rest(), &request); err != nil {
+		if err := codec.DecodeJSON(reader.Rest(), &request); err != nil {
 			return nil, err
 		}
 		g := h.getGroup(id)

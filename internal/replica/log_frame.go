@@ -129,7 +129,7 @@ func readEntry(reader *codec.Reader, index uint64) *raftpb.Entry {
 	return &raftpb.Entry{
 		Index: &index,
 		Term:  new(reader.Uvarint()),
-		Type:  new(raftpb.EntryType(reader.Byte())),
+		Type:  new(raftpb.EntryType(codec.ReadEnum(reader, "entry type", byte(raftpb.EntryConfChange)))),
 		Data:  reader.Bytes(),
 	}
 }

@@ -235,3 +235,43 @@ func TestImportFromLiveMinIO(t *testing.T) {
 	require.Contains(t, strings.Join(expected, "\n"), "X-Amz-Object-Lock-Mode:[COMPLIANCE]")
 	requireSameReads(t, expected, a.describeStore())
 }
+
+// A bucket with Object Lock has no null versions, other than its directories.
+func TestImportOfNullVersionsFromMinIO(t *testing.T) {
+	endpoint, source := startMinIO(t)
+	source.url = endpoint + "/unlocked"
+	source.requireSuccess("PUT", "", "")
+	a := startImportTarget(t, endpoint, source.credentials)
+	keys := []string{"replaced", "marked", "deleted", "kept", "directory/"}
+	for _, change := range []func(){
+		func() {
+			for _, key := range keys {
+				source.putVersion(key, "")
+			}
+		},
+		func() {
+			source.putVersion("replaced", "", "X-Amz-Meta-Take: 2")
+			source.requireSuccess("DELETE", "directory/", "")
+		},
+		func() {
+			source.setVersioning("Enabled")
+			for _, key := range keys[:4] {
+				source.putVersion(key, "above the null version")
+				source.requireSuccess("DELETE", key, "")
+			}
+		},
+		func() {
+			source.setVersioning("Suspended")
+			source.putVersion("replaced", "new null version")
+			source.requireSuccess("DELETE", "marked", "")
+			source.requireSuccess("DELETE", "deleted?versionId=null", "")
+		},
+		func() { source.requireSuccess("DELETE", "marked?versionId=null", "") },
+	} {
+		change()
+		require.Positive(t, a.runPass("--source-bucket", "unlocked").ChangedVersions)
+		requireSameReads(t, source.describeStore(), a.describeStore())
+	}
+	a.finishImport()
+	require.Contains(t, a.requireSuccess("GET", "?versioning", "").body, "Suspended")
+}
