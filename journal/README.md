@@ -19,6 +19,7 @@ of writing; [docs/](../docs) describes the current product.
 | [extents](extents.md) | The tail journal for small bodies; direct against buffered I/O |
 | [failover](failover.md) | Latency when a node is killed, paused or starved of CPU |
 | [large-bodies](large-bodies.md) | The CPU time of a 64 MiB PUT, and its roofline |
+| [latency-during-moves](latency-during-moves.md) | What a move leaves behind, pacing, source reads and compactions |
 | [listing](listing.md) | Complete listing pages across sets and sources |
 | [planner](planner.md) | Where a rebalance cuts the slots |
 | [poolbench](poolbench.md) | Recording and auditing from many machines |

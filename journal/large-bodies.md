@@ -39,3 +39,8 @@ Each figure is a median of three runs unless stated. Runs on the shared machine 
 
 I had expected the copies to matter most. The scheduler mattered more. A record layer of our own in place of `crypto/tls` would save
 about 2% more, which does not justify owning one.
+
+## The runtime link, measured again
+
+With cells of up to 2 MB, change 2 gains nothing. In three alternating runs on the idle machine, a PUT took 6.45 to 6.80 ms of CPU per MB
+with it and 6.48 to 6.79 without, and a cold GET 4.59 to 5.02 against 4.37 to 4.55. The link into the Go runtime was deleted.

@@ -39,11 +39,7 @@ func (o osFS) Open(name string, flags OpenFlags) (File, error) {
 	if err != nil {
 		return nil, err
 	}
-	file := osFile{os.NewFile(uintptr(descriptor), path)}
-	if flags&Direct != 0 {
-		return wrapDirectFile(file), nil
-	}
-	return file, nil
+	return osFile{os.NewFile(uintptr(descriptor), path)}, nil
 }
 
 func (o osFS) Remove(name string) error    { return os.Remove(o.joinPath(name)) }

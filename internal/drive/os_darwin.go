@@ -17,7 +17,5 @@ func openDescriptor(path string, mode int, direct bool) (int, error) {
 // Preallocate does nothing: macOS is supported for development only.
 func (osFile) Preallocate(_, _ int64) error { return nil }
 
-func wrapDirectFile(file osFile) File { return file }
-
 // getBlockBytes returns the unit of the block counts in filesystem.
 func getBlockBytes(filesystem *unix.Statfs_t) int64 { return int64(filesystem.Bsize) }
