@@ -57,4 +57,7 @@ coded pieces and a writer that reads its tail back.
   The extent now ends before that body, which waits in the queue instead.
 - The first retry logic took the sync of an empty extent for new room, and opened extents in a loop.
 - Segments of a fixed 4 MiB, with a compaction floor of eight, filled a small SSD although the live bytes were within their limit. Segments now scale with the limit.
+- A short last stripe takes up to a cell on m+1 drives, however few bytes it has. On nearly full drives the staged tails then did not fit. Admission now counts a cell
+  for each staged extent, and cells shrink on drives below about 25 GB.
+- A release could overtake a piece that was still queued, which then stayed until repair found it. Releases are now repeated behind the queue.
 - The first cold benchmark read almost nothing from the disks: its data was still staged. `poolstore staging drain` came from that.

@@ -40,6 +40,8 @@ type memberHealth struct {
 	isDown atomic.Bool
 	// isFull keeps new extents off the drive. It still serves reads.
 	isFull atomic.Bool
+	// totalBytes is the size of the drive at the last probe.
+	totalBytes atomic.Int64
 	// journalFill holds the member's last journalFill.
 	journalFill atomic.Int32
 	// stagingRetryTime is when the member may be sent pieces again, in Unix nanoseconds.
@@ -205,6 +207,7 @@ func (s *setClient) runProbe(member uint8) {
 	if err == nil {
 		reader := codec.NewReader(reply)
 		writeAge := reader.Size()
+		health.totalBytes.Store(reader.Size())
 		health.isFull.Store(reader.Bool())
 		health.writeAge.Store(writeAge)
 		health.journalFill.Store(int32(reader.Byte()))

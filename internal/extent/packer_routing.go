@@ -51,7 +51,7 @@ func (p *Packer) selectMember(set *setClient, slot clustermap.Slot) (member uint
 func (p *Packer) appendRemotely(ctx context.Context, set *setClient, member uint8, body Body) (record.Location, error) {
 	header := codec.AppendUint16(codec.AppendUvarint([]byte{wireVersion}, set.id), uint16(body.Slot))
 	header = codec.AppendString(codec.AppendUvarint(header, body.Hint.Bucket), body.Hint.Key)
-	reply, err := p.client.config.Transport.Call(ctx, set.getNode(member), rpc.ClassBulk, methodAppendBody, header, body.Data)
+	reply, err := p.client.config.Transport.Call(ctx, set.getNode(member), chooseBodyClass(len(body.Data)), methodAppendBody, header, body.Data)
 	if err != nil {
 		set.startProbe(member) // The error may be about another member.
 		return nil, err
@@ -59,6 +59,14 @@ func (p *Packer) appendRemotely(ctx context.Context, set *setClient, member uint
 	reader := codec.NewReader(reply)
 	location := record.ReadLocation(reader)
 	return location, reader.Finish()
+}
+
+// chooseBodyClass keeps a body of up to 1 MiB from waiting behind a write of stripes, which is eight times as long.
+func chooseBodyClass(size int) rpc.Class {
+	if size > 1<<20 {
+		return rpc.ClassBulk
+	}
+	return rpc.ClassInteractive
 }
 
 func (p *Packer) handleAppendBody(ctx context.Context, _ clustermap.NodeID, request []byte) ([]byte, error) {
@@ -83,7 +91,7 @@ func (p *Packer) AbandonAtMembers(id clustermap.SetID, location record.Location)
 	if set, err := p.client.findSet(id); err == nil {
 		for _, rejected := range location {
 			// The connection is that of the next append, which therefore cannot pass the request.
-			set.requestClose(rpc.ClassBulk, rejected.Extent, rejected.Extent)
+			set.requestClose(chooseBodyClass(int(location.Size())), rejected.Extent, rejected.Extent)
 		}
 	}
 }

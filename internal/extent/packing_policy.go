@@ -1,6 +1,10 @@
 package extent
 
-import "time"
+import (
+	"time"
+
+	"github.com/poolstore/poolstore/internal/clustermap"
+)
 
 const (
 	// flushBytes is how much an extent collects before it writes stripes, where the journal shares the drive.
@@ -79,4 +83,17 @@ func (p *packingPolicy) getWriteBytes(layout *Layout) int64 {
 		return layout.getChunkBytes(min(stagedIOFactor, maxFlushMemoryBytes/2/int64(len(layout.Members)*ioBytes)))
 	}
 	return layout.getMaxChunkBytes()
+}
+
+// getCellFrameLimit keeps the cells of shared extents small on small drives. A short last stripe wastes up to
+// a cell on a drive, which for all open extents together then stays within half of the drive's reserve.
+func (s *setClient) getCellFrameLimit() int {
+	const maxOpenExtents = 2 * clustermap.SlotCount / maxSlotGroupWidth
+	reservedBytes := int64(maxReserveBytes)
+	for member := range s.health {
+		if totalBytes := s.health[member].totalBytes.Load(); totalBytes > 0 {
+			reservedBytes = min(reservedBytes, GetReservedBytes(totalBytes))
+		}
+	}
+	return int(reservedBytes / 2 / maxOpenExtents / frameBytes)
 }

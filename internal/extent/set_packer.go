@@ -243,7 +243,8 @@ func (p *setPacker) openExtent(group clustermap.SlotRange, failovers int) *share
 		if isFirst { // No write of stripes would reveal a dead or full member until much is staged for it.
 			runConcurrently(len(p.set.health), len(p.set.health), func(member int) { p.set.refreshHealth(p.ctx, uint8(member)) })
 		}
-		handle, err := p.set.openExtent(p.ctx, group, extentOptions{maxCellFrames: p.policy.maxCellFrames, isBackground: p.policy.isStaged})
+		options := extentOptions{maxCellFrames: min(p.policy.maxCellFrames, p.set.getCellFrameLimit()), isBackground: p.policy.isStaged}
+		handle, err := p.set.openExtent(p.ctx, group, options)
 		return func() { p.finishOpening(extent, handle, err) }
 	})
 	return extent

@@ -1,6 +1,7 @@
 package extent
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -35,18 +36,22 @@ func (s *setClient) avoidStaging(member uint8, penalty time.Duration) {
 // stageFragments returns when the fragments would survive the loss of any m members.
 // If a member fails, it codes them again for the others.
 func (s *setClient) stageFragments(ctx context.Context, id record.ExtentID, fragments staging.Fragments) (err error) {
+	var noSpaceErr error // It explains more than a journal that the earlier attempts have filled.
 	for failures := 0; failures <= maxFailovers; failures++ {
 		awaitFailoverDelay(ctx, failures)
 		members := s.listStagingMembers()
 		// Fewer members would store more bytes, which is no way to wait for room.
-		if errors.Is(err, ErrStagingFull) && !s.isWideEnough(len(members)) {
-			return err
+		if errorMatches(err, ErrStagingFull, ErrNoSpace) && !s.isWideEnough(len(members)) {
+			return cmp.Or(noSpaceErr, err)
 		}
 		isLastResort := len(members) <= s.parityShards
 		if isLastResort {
 			members = s.listMembers()
 		}
 		err = s.sendPieces(ctx, id, fragments, members)
+		if errors.Is(err, ErrNoSpace) {
+			noSpaceErr = err
+		}
 		if isLastResort || !errorMatches(err, ErrUnavailable, ErrNoSpace) || errors.Is(err, context.DeadlineExceeded) {
 			return err
 		}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/drive/drivetest"
 	"github.com/poolstore/poolstore/internal/fault"
 	"github.com/poolstore/poolstore/internal/record"
@@ -318,5 +319,23 @@ func TestHardDiskWithoutAnSSDGetsAdvice(t *testing.T) {
 		report := c.faults.ListReports()[0]
 		require.Equal(t, fault.StagingAdvised, report.Kind)
 		require.True(t, report.IsAdvice)
+	})
+}
+
+func TestEverythingStagedFitsOnTheDrives(t *testing.T) {
+	runStagedCluster(t, 4, 2, func(t *testing.T, c *testCluster) {
+		for _, disk := range c.drives {
+			disk.SetCapacity(8 << 20)
+		}
+		var err error
+		for group := 0; err == nil; group++ {
+			err = c.packBody(clustermap.Slot(group*maxSlotGroupWidth), 300_000)
+			time.Sleep(200 * time.Millisecond)
+		}
+		require.ErrorIs(t, err, ErrNoSpace)
+		require.Greater(t, len(c.bodies), 60, "the bodies fill most of the room")
+		awaitStagedIdleClose()
+		require.Zero(t, sumFileBytes(t, c.ssds, stagingName))
+		c.requireBodiesWithout(0, 1)
 	})
 }

@@ -114,8 +114,6 @@ func openStore(server *Server, config DriveConfig) (*store, error) {
 		s.cancel()
 		return nil, err
 	}
-	_ = s.space.refreshUsage() // The first probe then shows a full drive. The first write reports an error.
-	s.space.usageTime = time.Time{}
 	s.requests.Go(s.runTableSyncs)
 	s.requests.Go(s.runInventoryWrites)
 	return s, nil

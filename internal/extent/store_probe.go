@@ -42,11 +42,12 @@ func (t *ageTracker) getOldestAge() time.Duration {
 }
 
 // handleProbe replies with the age of the oldest write in progress,
-// whether the drive is full, and its journalFill.
+// the drive's size, whether it is full, and its journalFill.
 func (s *store) handleProbe(context.Context, []byte) ([]byte, error) {
 	if age := s.reads.getOldestAge(); age > maxReadAge {
 		return nil, fmt.Errorf("%w: a read has not returned in %v", errNoDrive, age)
 	}
-	reply := codec.AppendBool(encodeIntegers(int64(s.writes.getOldestAge())), s.space.refusesBodies())
+	_ = s.space.refreshUsage() // A write reports the error.
+	reply := codec.AppendBool(encodeIntegers(int64(s.writes.getOldestAge()), s.space.getTotalBytes()), s.space.refusesBodies())
 	return append(reply, byte(s.journal.getFill())), nil
 }

@@ -22,6 +22,8 @@ const (
 	maxReserveInodes = 4096
 	// usageCacheTime keeps statfs off the path of most writes.
 	usageCacheTime = 100 * time.Millisecond
+	// usageCacheBytes bounds what is admitted on one measurement, however fast it arrives.
+	usageCacheBytes = 2 << 20
 	// noSpaceMemory is how long a drive counts as full after ENOSPC, which a quota causes without statfs showing it.
 	noSpaceMemory = 5 * time.Second
 )
@@ -37,9 +39,10 @@ type spaceAccount struct {
 	faults *fault.Registry
 	report fault.Report // without its cause
 
-	mutex     sync.Mutex
-	usage     drive.Usage
-	usageTime time.Time
+	mutex         sync.Mutex
+	usage         drive.Usage
+	usageTime     time.Time
+	admittedBytes int64 // since usageTime
 	// refusedBytes is the size of the last refused write. The filesystem is full until that would fit.
 	refusedBytes int64
 	noSpaceTime  time.Time
@@ -49,7 +52,7 @@ type spaceAccount struct {
 // refreshUsage reads the usage again unless it is recent.
 func (a *spaceAccount) refreshUsage() error {
 	a.mutex.Lock()
-	isRecent := time.Since(a.usageTime) <= usageCacheTime
+	isRecent := time.Since(a.usageTime) <= usageCacheTime && a.admittedBytes < usageCacheBytes
 	a.mutex.Unlock()
 	if isRecent {
 		return nil
@@ -60,7 +63,7 @@ func (a *spaceAccount) refreshUsage() error {
 	}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	a.usage, a.usageTime = usage, time.Now()
+	a.usage, a.usageTime, a.admittedBytes = usage, time.Now(), 0
 	if cause := a.checkRoom(a.refusedBytes, false); cause != nil {
 		_ = a.reportFull(cause) // Each write decides for itself.
 	} else if time.Since(a.noSpaceTime) > noSpaceMemory {
@@ -94,7 +97,7 @@ func (a *spaceAccount) claimBytes(size int64, mayUseReserve bool) error {
 		a.refusedBytes = size
 		return a.reportFull(cause)
 	}
-	a.usage.AvailableBytes -= size
+	a.usage.AvailableBytes, a.admittedBytes = a.usage.AvailableBytes-size, a.admittedBytes+size
 	return nil
 }
 
@@ -105,19 +108,27 @@ func (a *spaceAccount) claimAllocation(size int64) error {
 	if cause := a.checkRoom(size, false); cause != nil {
 		return fmt.Errorf("%w: set %d: %d bytes are needed, but %w", ErrNoSpace, a.report.Set, size, cause)
 	}
-	a.usage.AvailableBytes -= size
+	a.usage.AvailableBytes, a.admittedBytes = a.usage.AvailableBytes-size, a.admittedBytes+size
 	return nil
 }
 
-// getRoom returns how many bytes new bodies may still take, or ErrNoSpace if that is less than size.
-func (a *spaceAccount) getRoom(size int64) (int64, error) {
+// requireRoom is claimBytes for bytes that are written later, and claimed then.
+func (a *spaceAccount) requireRoom(size int64) error {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	if cause := a.checkRoom(size, false); cause != nil {
 		a.refusedBytes = size
-		return 0, a.reportFull(cause)
+		return a.reportFull(cause)
 	}
-	return a.usage.AvailableBytes - GetReservedBytes(a.usage.TotalBytes), nil
+	a.admittedBytes += size
+	return nil
+}
+
+// getRoom returns how many bytes new bodies may still take.
+func (a *spaceAccount) getRoom() int64 {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.usage.AvailableBytes - GetReservedBytes(a.usage.TotalBytes)
 }
 
 func (a *spaceAccount) getTotalBytes() int64 {

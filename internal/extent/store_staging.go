@@ -117,15 +117,15 @@ func (a *stagingArea) admitBatch(size int) error {
 	if err := a.store.claimSpace(0, false); err != nil {
 		return err
 	}
-	driveBytes, err := a.store.space.getRoom(int64(size))
-	if err != nil {
+	if err := a.store.space.requireRoom(int64(size)); err != nil {
 		return err
 	}
 	if err := a.ssd.refreshUsage(); err != nil {
 		return a.classifySSDError(err)
 	}
 	liveBytes := a.journals[0].GetLiveBytes()
-	capacity := min(maxStagedBytes, a.ssd.getTotalBytes()/stagingDivisor/int64(max(a.store.server.config.DriveCount, 1)), driveBytes)
+	share := a.ssd.getTotalBytes() / stagingDivisor / int64(max(a.store.server.config.DriveCount, 1))
+	capacity := min(maxStagedBytes, share, a.getDriveRoom())
 	a.capacity.Store(capacity)
 	if liveBytes > 0 && liveBytes+int64(size) > capacity {
 		a.refusedLiveBytes.Store(liveBytes)
@@ -138,8 +138,18 @@ func (a *stagingArea) admitBatch(size int) error {
 	return nil
 }
 
+// getDriveRoom returns how many live bytes the drive has room for. An extent's short last stripe may take a cell more than its pieces.
+func (a *stagingArea) getDriveRoom() int64 {
+	room := a.store.space.getRoom()
+	if room > 2*maxStagedBytes {
+		return room // The last stripes of thousands of extents would not matter.
+	}
+	return room - a.journals[0].SumTailSpans(largeCellFrames*frameBytes)
+}
+
 func (a *stagingArea) getFill() journalFill {
-	switch liveBytes, capacity := a.journals[0].GetLiveBytes(), a.capacity.Load(); {
+	// A move may have taken some of the drive's room since the last append.
+	switch liveBytes, capacity := a.journals[0].GetLiveBytes(), min(a.capacity.Load(), a.getDriveRoom()); {
 	case a.ssd == nil || liveBytes == 0:
 		return journalHasRoom
 	case a.ssd.refusesBodies() || liveBytes >= a.refusedLiveBytes.Load():

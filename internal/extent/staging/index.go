@@ -194,3 +194,13 @@ func (j *Journal) ListExtents() []record.ExtentID {
 
 // GetLiveBytes returns the size of the pieces that have not been released.
 func (j *Journal) GetLiveBytes() int64 { return j.index.liveBytes.Load() }
+
+// SumTailSpans returns the logical bytes from the first to the last piece of each extent, at most limit for each.
+func (j *Journal) SumTailSpans(limit int64) (total int64) {
+	j.index.mutex.Lock()
+	defer j.index.mutex.Unlock()
+	for _, references := range j.index.tails {
+		total += min(references[len(references)-1].getEnd()-references[0].offset, limit)
+	}
+	return total
+}

@@ -5,7 +5,6 @@ import (
 	"math/rand/v2"
 	"strconv"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/poolstore/poolstore/internal/drive"
@@ -48,21 +47,27 @@ type queuedAppend struct {
 	done   func(error)
 }
 
+type queuedRelease struct {
+	extent record.ExtentID
+	end    int64
+}
+
 // Journal holds one member's pieces. All extents share it, so a batch costs one sync.
 //
 // A piece is indexed only after its batch and the name of its segment are synced. A segment is reused or
 // removed only while no piece is indexed in it. Releases are not durable: a restart may bring pieces back.
 type Journal struct {
-	config     Config
-	index      index
-	readers    chan struct{} // has one element for each read in progress
-	wake       chan struct{}
-	closing    chan struct{}
-	running    sync.WaitGroup
-	isReleased atomic.Bool // a piece was released since the last reclaimSegments
+	config  Config
+	index   index
+	readers chan struct{} // has one element for each read in progress
+	wake    chan struct{}
+	closing chan struct{}
+	running sync.WaitGroup
 
 	mutex sync.Mutex
 	queue []queuedAppend
+	// releases are repeated after the appends that preceded them.
+	releases []queuedRelease
 
 	// The remaining fields belong to the commit goroutine.
 	segments []*segment // the last one takes appends if file is set
@@ -71,6 +76,7 @@ type Journal struct {
 	// isNameSynced has the files whose names this process has synced.
 	isNameSynced map[string]bool
 	removals     chan string
+	needsReclaim bool
 }
 
 // Open recovers the pieces in config.Directory. It skips what is damaged, and writes nothing.
@@ -98,7 +104,7 @@ func (j *Journal) Close() {
 func (j *Journal) getPath(name string) string { return j.config.Directory + "/" + name }
 
 func (j *Journal) getSegmentBytes() int64 {
-	return min(maxSegmentBytes, j.config.GetCapacity()/segmentsPerCapacity)
+	return min(maxSegmentBytes, max(j.config.GetCapacity()/segmentsPerCapacity, drive.BlockSize))
 }
 
 func (j *Journal) wakeCommitter() {
@@ -119,7 +125,9 @@ func (j *Journal) Append(pieces []Piece, done func(error)) {
 // Release forgets the pieces of an extent that end at or below end.
 func (j *Journal) Release(id record.ExtentID, end int64) {
 	j.index.releaseTail(id, end)
-	j.isReleased.Store(true)
+	j.mutex.Lock()
+	j.releases = append(j.releases, queuedRelease{id, end})
+	j.mutex.Unlock()
 	j.wakeCommitter()
 }
 
@@ -137,19 +145,23 @@ func (j *Journal) runCommits() {
 		case <-presenceCheck.C:
 			j.dropMissingSegments()
 		}
-		entries = j.commitQueue(entries)
-		if j.isReleased.Swap(false) {
+		j.mutex.Lock()
+		queue, releases := j.queue, j.releases
+		j.queue, j.releases = nil, nil
+		j.mutex.Unlock()
+		entries = j.commitQueue(queue, entries)
+		for _, release := range releases {
+			j.index.releaseTail(release.extent, release.end)
+		}
+		if j.needsReclaim || len(releases) > 0 {
+			j.needsReclaim = false
 			j.reclaimSegments()
 		}
 	}
 }
 
 // commitQueue uses entries as scratch space, and returns it empty.
-func (j *Journal) commitQueue(entries []entry) []entry {
-	j.mutex.Lock()
-	queue := j.queue
-	j.queue = nil
-	j.mutex.Unlock()
+func (j *Journal) commitQueue(queue []queuedAppend, entries []entry) []entry {
 	if len(queue) == 0 {
 		return entries
 	}
@@ -175,7 +187,7 @@ func (j *Journal) commitBatch(entries []entry) error {
 	err := j.config.RunWrite(func() error { return j.writeBatch(entries) })
 	if err != nil || j.segments[len(j.segments)-1].size >= j.getSegmentBytes() {
 		j.closeSegment()
-		j.isReleased.Store(true)
+		j.needsReclaim = true
 	}
 	return err
 }

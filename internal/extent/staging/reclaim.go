@@ -53,7 +53,7 @@ func (j *Journal) reclaimSegments() {
 	}
 	limit := max(minCompactedSegments*j.getSegmentBytes(), maxAmplification*liveBytes)
 	if sparsest != nil && totalBytes > limit && j.compactSegment(sparsest) == nil {
-		j.isReleased.Store(true)
+		j.needsReclaim = true
 		j.wakeCommitter()
 	}
 }
@@ -103,7 +103,7 @@ func (j *Journal) dropMissingSegments() {
 			j.closeSegment()
 			j.dropSegment(stored)
 			clear(j.isNameSynced)
-			j.isReleased.Store(true)
+			j.needsReclaim = true
 		}
 	}
 }
