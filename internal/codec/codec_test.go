@@ -28,3 +28,11 @@ func TestCountRejectsMoreElementsThanBytes(t *testing.T) {
 	require.Zero(t, reader.Count())
 	require.ErrorIs(t, reader.Err(), ErrMalformed)
 }
+
+func TestDecodeJSONDropsNothing(t *testing.T) {
+	var value struct{ Known int }
+	require.NoError(t, DecodeJSON([]byte(`{"Known":1}`), &value))
+	for _, text := range []string{`{"Known":1,"Unknown":2}`, `{"Known":1}{}`} {
+		require.ErrorIs(t, DecodeJSON([]byte(text), &value), ErrMalformed, text)
+	}
+}

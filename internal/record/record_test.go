@@ -99,6 +99,16 @@ func TestParseValueNamesUnknownFormatVersion(t *testing.T) {
 	require.ErrorContains(t, err, "record format version 2 is not supported")
 }
 
+func TestUnknownFlagsAreRefused(t *testing.T) {
+	_, err := ParseValue([]byte{valueFormatVersion, flagTombstone | (knownFlags + 1), 0, 0})
+	require.ErrorContains(t, err, "unknown record flags")
+
+	value := (&Record{Mutable: Mutable{LegalHold: true}}).Encode()
+	value.getMutableSection()[digestBytes] |= knownMutableFlags + 1
+	_, err = value.readMutableFields()
+	require.ErrorContains(t, err, "mutable flags")
+}
+
 func TestMerge(t *testing.T) {
 	stored := (&Record{Immutable: Immutable{Size: 10, MD5: [16]byte{1}}, Location: Location{{1, 0, 10}}}).Encode()
 	other := (&Record{Immutable: Immutable{Size: 10, MD5: [16]byte{2}}}).Encode()

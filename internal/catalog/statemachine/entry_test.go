@@ -106,6 +106,13 @@ func TestUnknownEnvelopeStopsTheReplica(t *testing.T) {
 	}
 }
 
+func TestOpcodeOfANewerFormatThanTheSetsIsNotProposed(t *testing.T) {
+	s := newOwnerStore(t)
+	s.formatVersion.Store(uint32(clustermap.LegacyFormatVersion))
+	_, err := s.EncodeCommand(catalog.OpRaiseFormat, []byte{byte(clustermap.BaseFormatVersion)})
+	require.ErrorIs(t, err, catalog.ErrStaleSettings)
+}
+
 func TestSnapshotOfANewerFormatIsRefused(t *testing.T) {
 	s := newOwnerStore(t)
 	snapshot, err := s.OpenSnapshot()
