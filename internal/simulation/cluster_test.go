@@ -27,6 +27,7 @@ import (
 const (
 	poolCount        = 3
 	normalSyncDelay  = 500 * time.Microsecond
+	hardDiskSeekTime = 7 * time.Millisecond
 	normalLinkDelay  = 200 * time.Microsecond
 	conditionTimeout = 5 * time.Minute
 )
@@ -78,6 +79,9 @@ func newCluster(ctx context.Context, t *testing.T, seed uint64, logger *slog.Log
 				storage: newStorage(hasSSD), shardAccesses: make(chan struct{}),
 			}
 			s.setSyncDelay(c.syncDelay)
+			if seed%11 < 4 {
+				s.diskTiming.seekTime = hardDiskSeekTime
+			}
 			c.servers = append(c.servers, s)
 		}
 	}

@@ -14,8 +14,9 @@ import (
 // maxClockOffset is below the skew at which S3 signatures are refused.
 const maxClockOffset = 5 * time.Minute
 
-// One round in longRoundInterval outlasts the timeouts after which a device, a tier or a request counts as hung.
-const longRoundInterval, longRoundDuration = 20, 40 * time.Second
+// One round in longRoundInterval outlasts the timeouts after which a device, a tier or a request counts as hung,
+// and after which a voter is replaced.
+const longRoundInterval, longRoundDuration = 12, 45 * time.Second
 
 // fault is one kind of failure. It lasts until endFaults, unless it says otherwise.
 type fault struct {
@@ -177,6 +178,15 @@ func (c *cluster) endFaults() {
 	c.start(c.servers...)
 }
 
+func (c *cluster) drainStaging() {
+	if entry := c.findNewestNode(0); entry != nil {
+		c.logf("draining staging")
+		for _, id := range entry.GetAgent().GetMap().ListLiveSets() {
+			c.closeStagedExtents(id)
+		}
+	}
+}
+
 // injectFaults runs rounds of overlapping commands and faults. Each seed uses a
 // few kinds of fault, so that no kind masks the others in every seed.
 func (o *operator) injectFaults(roundCount int) {
@@ -197,6 +207,14 @@ func (o *operator) injectFaults(roundCount int) {
 			}
 			o.startBurst(5*time.Millisecond, o.workload)
 			time.Sleep(time.Duration(random.Int64N(int64(4 * time.Millisecond))))
+			// A seed stores too little for staging to drain by itself. It drains just before a fault, or during it.
+			drainChoice := random.IntN(6)
+			if drainChoice < 2 {
+				o.drainStaging()
+			}
+			if drainChoice == 0 {
+				s.waitForShardAccesses(1+random.IntN(2), time.Second)
+			}
 			if random.IntN(2) == 0 {
 				s.waitForSync()
 			}

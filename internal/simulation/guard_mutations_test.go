@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// guardGroup lists checks in one package that guard a removal, and the tests that must fail without each.
+// guardGroup lists checks in one package that guard a removal or a decoding, and the tests that must fail without each.
 type guardGroup struct {
 	directory, tests string
 	guards           [][2]string // the source text of a check, and what disables it
@@ -69,6 +69,27 @@ func listGuardGroups() []guardGroup {
 		{"extent", "Verify", [][2]string{
 			{"digest != s.syncedDigests[shard]", "digest != digest+0*s.syncedDigests[shard]"},
 			{"if isAbsent {", "if isAbsent && false {"},
+		}},
+		{"catalog/statemachine", "Unknown|NewerFormat", [][2]string{
+			{"operation.minFormat > s.GetFormatVersion()", "false"},
+			{" || found.minFormat > version", " || false && found.minFormat > version"},
+			{" || version > newest", ""},
+			{"return nil, undecodableError{err}", "return nil, err"},
+			{"err = operation.keyWrite.check(payload)", ""},
+			{"err = operation.command.check(payload)", ""},
+		}},
+		{"control", "CannotApplyExactly|NewerRelease", [][2]string{
+			{" || version > newest", ""},
+			{"codec.DecodeJSON(body, value)", "func(any) error { return json.Unmarshal(body, value) }(codec.DecodeJSON)"},
+		}},
+		{"record", "Unknown", [][2]string{
+			{"flags&^knownFlags != 0", "false"},
+			{"byte(knownMutableFlags)", "byte(knownMutableFlags|255)"},
+		}},
+		{"codec", "", [][2]string{
+			{"if len(r.data) > 0 {", "if false {"},
+			{"decoder.DisallowUnknownFields()", ""},
+			{"trailingCount > 0", "false"},
 		}},
 	}
 }

@@ -35,7 +35,8 @@ type mutation struct {
 
 func listMutations() []mutation {
 	const discrepancy, lacksRedundancy = `the audit found discrepancies.*`, `without the members in mask \d+`
-	const unreadable = lacksRedundancy + `|the audit could not read everything|UnrecoverableExtents:\[\d+|get\S*: "HTTP 500`
+	const unreadable = lacksRedundancy + `|the audit could not read everything|UnrecoverableExtents:\[\d+|` +
+		`lack more shards than the parity covers|get\S*: "HTTP 500`
 	return []mutation{
 		{"dropped marker", []edit{
 			{"catalog/statemachine", `merged, err := record.Merge\(entry.Value, stored\)`, "if entry.Value.IsMarker() { return }\n$0"},
@@ -49,8 +50,11 @@ func listMutations() []mutation {
 			insertAtStart("catalog/statemachine", "setState", "checkSlots", "return nil"),
 		}, discrepancy + "(lost|resurrected)"},
 		{"missing log fsync", []edit{{"replica", `w.file.Sync\(\)`, "nil"}}, discrepancy + `lost|has the body "" .* expected "before the power loss"`},
-		{"missing shard fsync", []edit{{"extent", `run\.Sync\(trackedFile\{file, s\}\)`, "error(nil)"}}, unreadable},
-		{"missing journal fsync", []edit{{"extent/staging", `j\.file\.Sync\(\)`, "error(nil)"}}, unreadable},
+		{"missing shard fsync", []edit{insertAtStart("extent", "trackedFile", "Sync", "return nil")}, unreadable},
+		{"missing staging fsync", []edit{{"extent/staging", `j\.file\.Sync\(\)`, "error(nil)"}}, unreadable},
+		{"staging released before its stripes", []edit{
+			{"extent", `return e\.writeChunk\(ctx, stripes, planned\.flags\)`, "e.releaseTails(planned.end); $0"},
+		}, unreadable},
 		{"hole in a rebuilt shard", []edit{insertAtStart("extent", "store", "checkFrames", "return nil")}, lacksRedundancy},
 		{"missing acknowledgement", []edit{{"control", `if len\(missing\) == 0`, "if len(missing) <= 1"}}, `without the acknowledgement of \S+`},
 		{"reads from a deposed leader", []edit{

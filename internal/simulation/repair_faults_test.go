@@ -61,7 +61,7 @@ func (o *operator) interruptRepair(seed uint64) {
 		return f.losesData || slices.Contains([]string{"clock jump", "tier outage", "hung tier", "slow clients"}, f.name)
 	})
 	for range min(1+o.random.IntN(2), len(faults)) {
-		damaged[0].waitForShardAccesses(1 + o.random.IntN(1<<o.random.IntN(7)))
+		damaged[0].waitForShardAccesses(1+o.random.IntN(1<<o.random.IntN(7)), 6*time.Second)
 		if o.random.IntN(4) == 0 {
 			o.sendRandomCommand()
 			time.Sleep(o.drawDuration(100 * time.Millisecond))

@@ -56,12 +56,12 @@ func (s *server) waitForSync() {
 }
 
 // waitForShardAccesses returns after count accesses to the server's shard files, or after a timeout.
-func (s *server) waitForShardAccesses(count int) {
-	timeout := time.After(6 * time.Second)
+func (s *server) waitForShardAccesses(count int, timeout time.Duration) {
+	expired := time.After(timeout)
 	for range count {
 		select {
 		case <-s.shardAccesses:
-		case <-timeout:
+		case <-expired:
 			return
 		}
 	}

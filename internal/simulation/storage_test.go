@@ -110,6 +110,8 @@ func (g *gate) waitUntilOpen(cancelled <-chan struct{}) bool {
 type deviceTiming struct {
 	syncDelay atomic.Int64 // nanoseconds
 	hang      gate
+	// seekTime is added to each sync and each read of a shard. With it, the drive's scheduler finds a hard disk.
+	seekTime time.Duration
 }
 
 // serverFS adds latency, hangs and silent corruption to a device. Pebble's files get none
@@ -157,13 +159,14 @@ func (f serverFS) Open(name string, flags drive.OpenFlags) (drive.File, error) {
 
 func (f serverFile) Sync() error {
 	f.serverFS.server.syncCount.Add(1)
-	time.Sleep(time.Duration(f.serverFS.timing.syncDelay.Load()))
+	time.Sleep(f.serverFS.timing.seekTime + time.Duration(f.serverFS.timing.syncDelay.Load()))
 	f.serverFS.timing.hang.waitUntilOpen(f.serverFS.stopped)
 	return f.File.Sync()
 }
 
 func (f serverFile) ReadAt(data []byte, offset int64) (int, error) {
 	if strings.HasPrefix(f.name, shardDirectory) {
+		time.Sleep(f.serverFS.timing.seekTime)
 		f.serverFS.timing.hang.waitUntilOpen(f.serverFS.stopped)
 	}
 	return f.File.ReadAt(data, offset)

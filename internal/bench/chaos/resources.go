@@ -15,6 +15,7 @@ import (
 	"github.com/poolstore/poolstore/internal/bench/volume"
 	"github.com/poolstore/poolstore/internal/control"
 	"github.com/poolstore/poolstore/internal/devcluster"
+	faultkind "github.com/poolstore/poolstore/internal/fault"
 )
 
 const (
@@ -168,14 +169,14 @@ func (r *runner) endResourceFaults() (err error) {
 }
 
 // waitForResources waits until the status shows that the cluster has noticed the end of a resource fault.
-// Repairs, and the pool that is meant to be nearly full, may remain.
+// Repairs, the pool that is meant to be nearly full, and a report that lasts a minute by design may remain.
 func (r *runner) waitForResources(ctx context.Context) error {
 	return target.RetryUntil(ctx, recoveryTimeout, func() error {
 		status, err := r.cli.GetStatus(ctx)
 		for _, problem := range status.ProblemDetails {
 			switch problem.Kind {
 			case control.ProblemDriveRecovering, control.ProblemSetUnchecked, control.ProblemRunFailed,
-				control.ProblemRunStalled, control.ProblemSetNearlyFull:
+				control.ProblemRunStalled, control.ProblemSetNearlyFull, faultkind.DescriptorsExhausted:
 			default:
 				if problem.Severity != control.SeverityAdvice {
 					err = errors.Join(err, errors.New(problem.String()))
