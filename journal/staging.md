@@ -60,4 +60,5 @@ coded pieces and a writer that reads its tail back.
 - A short last stripe takes up to a cell on m+1 drives, however few bytes it has. On nearly full drives the staged tails then did not fit. Admission now counts a cell
   for each staged extent, and cells shrink on drives below about 25 GB.
 - A release could overtake a piece that was still queued, which then stayed until repair found it. Releases are now repeated behind the queue.
+- An upload allocated its announced size at once, so clients that never sent their bodies could fill the drives. A drive now holds at most 512 MiB for all of them.
 - The first cold benchmark read almost nothing from the disks: its data was still staged. `poolstore staging drain` came from that.

@@ -234,9 +234,10 @@ func TestOneSetTakesAtMostItsShareOfThePackersMemory(t *testing.T) {
 func TestUploadClaimsItsSpaceBeforeItsFirstByte(t *testing.T) {
 	runCluster(t, 4, 2, func(t *testing.T, c *testCluster) {
 		for _, disk := range c.drives {
-			disk.SetCapacity(4 << 20)
+			disk.SetCapacity(12 << 20)
 		}
 		const size = 8 << 20
+		c.writeBulk(24 << 20)
 		first := c.writer.NewWriter(t.Context(), testSet, clustermap.SlotRange{}, size)
 		defer first.Close()
 		require.NoError(t, first.ClaimSpace())
@@ -252,5 +253,20 @@ func TestUploadClaimsItsSpaceBeforeItsFirstByte(t *testing.T) {
 		require.NoError(t, err)
 		c.commitBody(data, location)
 		c.requireBodiesWithout(0, 1)
+	})
+}
+
+func TestUploadsThatNeverArriveHoldLittleSpace(t *testing.T) {
+	runCluster(t, 4, 2, func(t *testing.T, c *testCluster) {
+		const capacity = 100 << 30
+		c.drives[0].SetCapacity(capacity)
+		for range 100 {
+			writer := c.writer.NewWriter(t.Context(), testSet, clustermap.SlotRange{}, 1<<30)
+			defer writer.Close()
+			require.NoError(t, writer.ClaimSpace())
+		}
+		usage, err := c.drives[0].GetUsage()
+		require.NoError(t, err)
+		require.LessOrEqual(t, capacity-usage.AvailableBytes, int64(512<<20))
 	})
 }

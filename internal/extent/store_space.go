@@ -101,14 +101,13 @@ func (a *spaceAccount) claimBytes(size int64, mayUseReserve bool) error {
 	return nil
 }
 
-// claimAllocation is claimBytes for a whole body. One that is too large does not make the filesystem count as full.
-func (a *spaceAccount) claimAllocation(size int64) error {
+// checkAllocation fails if a whole shard does not fit. That does not make the filesystem count as full.
+func (a *spaceAccount) checkAllocation(size int64) error {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	if cause := a.checkRoom(size, false); cause != nil {
 		return fmt.Errorf("%w: set %d: %d bytes are needed, but %w", ErrNoSpace, a.report.Set, size, cause)
 	}
-	a.usage.AvailableBytes, a.admittedBytes = a.usage.AvailableBytes-size, a.admittedBytes+size
 	return nil
 }
 

@@ -14,7 +14,7 @@ import (
 // appendState is guarded by its extent's lock.
 type appendState struct {
 	size int64
-	// allocatedBytes is the size up to which the file's space is claimed and allocated.
+	// allocatedBytes is the size up to which the file's space is claimed and allocated. It changes under store.mutex too.
 	allocatedBytes int64
 	isNameSynced   bool
 }
@@ -33,7 +33,8 @@ func (s *store) handleWrite(ctx context.Context, encoded []byte) ([]byte, error)
 	return nil, s.recordAppend(request, state, err)
 }
 
-// handleClaimShard creates a shard file and allocates its final size. Appends within that size need no further space.
+// handleClaimShard checks that a shard's final size fits, and allocates it unless
+// too much is held already. Appends within an allocation need no further space.
 func (s *store) handleClaimShard(ctx context.Context, request []byte) ([]byte, error) {
 	reader := codec.NewReader(request)
 	id, size := readExtentID(reader), reader.Size()
@@ -43,12 +44,12 @@ func (s *store) handleClaimShard(ctx context.Context, request []byte) ([]byte, e
 	if err := s.claimSpace(0, false); err != nil {
 		return nil, err
 	}
-	if err := s.space.claimAllocation(size); err != nil {
+	if err := s.space.checkAllocation(size); err != nil {
 		return nil, err
 	}
 	defer s.lockExtent(id)()
 	state, err := s.getAppendState(writeRequest{extent: id})
-	if err != nil {
+	if err != nil || !s.tryHoldSpace(state, size) {
 		return nil, err
 	}
 	return nil, s.runScheduledWrite(ctx, func(*drive.Run) error {
@@ -57,9 +58,24 @@ func (s *store) handleClaimShard(ctx context.Context, request []byte) ([]byte, e
 			return err
 		}
 		defer s.files.releaseFile(file)
-		state.allocatedBytes = size
 		return file.Preallocate(0, size)
 	})
+}
+
+// tryHoldSpace bounds the allocations of all uploads, because a client may announce a body and never send it.
+func (s *store) tryHoldSpace(state *appendState, size int64) bool {
+	const maxHeldBytes = 512 << 20 // the shards of 24 uploads of 256 MiB on 12+4
+	limit := min(GetReservedBytes(s.space.getTotalBytes()), maxHeldBytes)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, other := range s.appends {
+		limit -= other.allocatedBytes
+	}
+	if size > limit || s.space.claimBytes(size, false) != nil {
+		return false
+	}
+	state.allocatedBytes = size
+	return true
 }
 
 // admitAppend returns the state of the shard that request continues, if the drive has room for it.

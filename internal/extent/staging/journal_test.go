@@ -239,3 +239,27 @@ func FuzzPieces(f *testing.F) {
 		}
 	})
 }
+
+func TestCompactionEndsAlthoughPaddingKeepsSegmentsSparse(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		j := &testJournal{test: t, disk: drivetest.NewFS()}
+		config, commitCount := j.getConfig(), 0
+		config.GetCapacity = func() int64 { return 0 }
+		config.OnCommit = func(int) { commitCount++ }
+		config.RunWrite = func(operation func() error) error {
+			if commitCount > 100 {
+				return syscall.EIO
+			}
+			return operation()
+		}
+		var err error
+		j.Journal, err = Open(config)
+		require.NoError(t, err)
+		defer j.Close()
+		for index := range int64(20) {
+			require.NoError(t, j.appendPieces(newCopy(1, index, []byte("a"))))
+		}
+		synctest.Wait()
+		require.Equal(t, 20, commitCount)
+	})
+}

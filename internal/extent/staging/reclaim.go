@@ -52,7 +52,9 @@ func (j *Journal) reclaimSegments() {
 		j.removals <- j.getPath(j.spares[0])
 	}
 	limit := max(minCompactedSegments*j.getSegmentBytes(), maxAmplification*liveBytes)
-	if sparsest != nil && totalBytes > limit && j.compactSegment(sparsest) == nil {
+	// Each compaction at least halves a segment, padding included, so a series of them ends.
+	if sparsest != nil && totalBytes > limit && 2*drive.AlignUp(batchHeaderBytes+sparsest.liveBytes.Load()) <= sparsest.size &&
+		j.compactSegment(sparsest) == nil {
 		j.needsReclaim = true
 		j.wakeCommitter()
 	}
