@@ -37,7 +37,7 @@ before the fix (21e00e9), except where marked.
 | `TestStatusIsDegradedWhileARolledBackDriveLacksShards` (written with the fix) | `status` asked only about replacement drives |
 
 Two more came from reading. A node with an old map could repair a replaced drive and report success for its successor; the request now
-carries the leader's epoch (no test). A writer with an old map could do the same, so newly closed extents are checked every 30 s.
+carries the leader's epoch (`TestNodeWithAnOlderMapRefusesARepair`). A writer with an old map could do the same, so newly closed extents are checked every 30 s.
 
 Three designs for the proof were compared on paper:
 
@@ -52,7 +52,7 @@ Three designs for the proof were compared on paper:
 | Symptom | Cause | Fix |
 |---|---|---|
 | a set stayed "rebuilding" for good after its only lost version was deleted | the extent kept its lost stripe, and had too few dead bytes for compaction | compaction takes an unrecoverable extent that has any dead bytes (`TestDeletingTheLostVersionEndsTheUnrecoverableState`) |
-| a repair of a small extent could miss damage that the scrub had found | it read through the page cache | a fenced shard is read directly (no test: the test filesystem has no cache) |
+| a repair of a small extent could miss damage that the scrub had found | it read through the page cache | a fenced shard is read directly (`TestRepairReadsPastThePageCache`) |
 | empty shard directories were never removed | | inventories remove them, with their tables |
 | a decommission ended up to 15 s late after a node died | it waited for the leases of that node's extents | a set with no slot and no version uses leases of 4 s, and writers renew every second |
 
@@ -61,3 +61,13 @@ Three designs for the proof were compared on paper:
 | Symptom | Cause | Fix |
 |---|---|---|
 | a decommission reported 272 failed versions after two targets came back with empty disks; nothing was lost | a drive was replaced between a batch's sync and its verification, and the missing shard counted as differing data | the drive says when its synced prefix does not cover the frame, and the batch is copied again (`TestTargetDriveLostBeforeVerificationDoesNotFailTheRun`) |
+
+## Reports of damage that were dropped
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| a drive with a corrupt shard counted as complete | the repair queue was full of extents that could not be repaired, and refused the report | the queue has no capacity (`TestDamageIsRepairedWhileManyOtherRepairsKeepFailing`) |
+| damage waited for the next scrub | a drive kept 4,096 reports, in memory | it keeps all, on disk (`TestVerifiedPagesDoNotHideLostOrDamagedShards`) |
+| a corrupt parity frame that a reader had met stayed unknown | drives send a reconstruction's frames unchecked | the reader has the drive check that frame (`TestDegradedReadReportsTheCorruptFramesOfOtherShards`) |
+| new damage waited up to 30 minutes | it inherited the retry delay of the extent's earlier failures | it cancels that delay |
+| a run cut short the GET of an overwritten object | it ignored read pins, because the reader of a *moved* version continues elsewhere | every drop passes the pins |

@@ -3,6 +3,7 @@ package extent
 import (
 	"context"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/poolstore/poolstore/internal/codec"
@@ -127,4 +128,20 @@ func (m *Maintainer) callMember(
 		return err
 	})
 	return reply, err
+}
+
+// reportCorruptFrames has each drive check the first frame of the window that the reader found corrupt. The drive
+// sent it unchecked, and so does not know. It then reports the damage itself, unless the frame was being written.
+func (w *window) reportCorruptFrames() {
+	extent, client := w.extent, w.extent.set.client
+	for shard, fills := range w.fills {
+		if index := slices.Index(fills, 0); index >= 0 {
+			frame := w.firstRow + int64(index)
+			client.startTask(func() {
+				ctx, cancel := context.WithTimeout(client.ctx, operationTimeout)
+				defer cancel()
+				_, _ = extent.verifyFrames(ctx, shard, frame, 1, 1) // If the drive is unreachable, the next read tries again.
+			})
+		}
+	}
 }

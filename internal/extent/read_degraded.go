@@ -77,6 +77,7 @@ func (e *extentHandle) recoverPieces(ctx context.Context, span windowSpan, piece
 			pieces = slices.DeleteFunc(pieces, loaded.fillPiece)
 			return len(pieces) == 0
 		})
+		loaded.reportCorruptFrames()
 		loaded.release()
 		if len(pieces) == 0 {
 			// This sample raises the hedge delay if all drives are slow, but not if only one is.

@@ -250,3 +250,20 @@ func TestEmptyDrivesGetTheOriginalShardsBack(t *testing.T) {
 		}
 	})
 }
+
+func TestDegradedReadReportsTheCorruptFramesOfOtherShards(t *testing.T) {
+	runCluster(t, 4, 2, func(t *testing.T, c *testCluster) {
+		location, err := c.streamBody(1<<20, nil)
+		require.NoError(t, err)
+		members := c.registry.listExtents()[0].Layout.Members
+		for _, member := range []uint8{members[0], members[4], members[5]} {
+			require.True(t, c.drives[member].FlipBit(getShardPath(location[0].Extent), 0))
+		}
+		_, err = c.reader.ReadBody(t.Context(), testSet, location)
+		require.ErrorIs(t, err, ErrUnrecoverable)
+		time.Sleep(time.Second)
+		for _, parity := range members[4:] {
+			require.Equal(t, []record.ExtentID{location[0].Extent}, c.maintainer.GetStatuses(t.Context())[parity].Damaged)
+		}
+	})
+}
