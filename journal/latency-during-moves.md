@@ -21,7 +21,7 @@ A round takes about 3.5 ms there. So most of each stage was the wait for the nex
 
 ## What stays after a move
 
-One run on 80 machines had a marker p99 of 42 ms before the moves, 53 between them and 57 after. The suspects were compaction debt,
+One run on 80 machines had a p99 of 42 ms before the moves, 53 between them and 57 after. The suspects were compaction debt,
 range tombstones, cache misses, more slot ranges and open extents, and pacing. That run could not separate a move from the time that it takes.
 
 Three clusters with 2 million versions each ran on the same machines, and took 10,000 requests a second in turn, five times for 10 s each.

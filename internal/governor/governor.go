@@ -22,6 +22,7 @@ import (
 const MinNodeProcessors = 3
 
 const (
+	// A busy node is sampled often enough to follow a burst, and an idle one seldom enough to stay idle.
 	busyInterval = 100 * time.Millisecond
 	idleInterval = time.Second
 	// A node that uses less than minBusyCores keeps all processors, ready for a burst.

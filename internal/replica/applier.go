@@ -14,7 +14,8 @@ import (
 // followerApplyDelay together, which saves wake-ups and finds the CPU's caches warm.
 const (
 	followerApplyDelay = 30 * time.Millisecond
-	maxMergedBytes     = 1 << 20
+	// maxMergedBytes keeps one Apply to a few milliseconds.
+	maxMergedBytes = 1 << 20
 )
 
 // applyTask is either committed entries or, if exclusive is set, a snapshot operation.

@@ -15,8 +15,10 @@ import (
 )
 
 const (
+	// maxQueuedMessageBytes exceeds what Raft keeps in flight, so only a stuck loop drops messages.
 	maxQueuedMessageBytes = 128 << 20
-	resignTimeout         = 3 * time.Second
+	// resignTimeout covers a failed transfer and the election after it.
+	resignTimeout = 3 * time.Second
 )
 
 var errClosed = errors.New("replica is closed")

@@ -15,7 +15,8 @@ import (
 const (
 	segmentSuffix = ".raft"
 	// maxSpareSegments bounds the released segments that are kept for recycling.
-	maxSpareSegments       = 4
+	maxSpareSegments = 4
+	// maxRetainedBufferBytes holds a few full entries, and keeps one huge proposal from pinning its buffer.
 	maxRetainedBufferBytes = 4 << 20
 )
 

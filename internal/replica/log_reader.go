@@ -12,6 +12,7 @@ import (
 )
 
 const (
+	// readWindowBytes is the size of Raft's largest append.
 	readWindowBytes = 2 << 20
 	maxReadWindows  = 16 // one for each follower
 )

@@ -11,6 +11,7 @@ import (
 )
 
 const (
+	// snapshotChunkBytes takes longer to transfer than the round trip that asks for it.
 	snapshotChunkBytes = 2 << 20
 	// snapshotTimeout bounds the wait for one chunk, on both sides.
 	snapshotTimeout = 20 * time.Second

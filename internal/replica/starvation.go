@@ -6,6 +6,7 @@ import (
 )
 
 const (
+	// starvationSampleInterval is below minPause, so every such pause delays a sample.
 	starvationSampleInterval = 25 * time.Millisecond
 	// A timer that fires minPause late shows a pause of the process. Go runs timers ahead of
 	// queued goroutines, so a process that is merely busy delays them less.

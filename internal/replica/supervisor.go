@@ -10,10 +10,13 @@ import (
 
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/rpc"
+	"github.com/poolstore/poolstore/internal/wait"
 )
 
 const (
-	pollTimeout     = time.Second
+	// pollTimeout covers a log write on a hard disk, which a reply can wait for.
+	pollTimeout = time.Second
+	// Polls are quick after a change, so that a restart costs little, and slow while nothing happens.
 	minPollInterval = 20 * time.Millisecond
 	maxPollInterval = 500 * time.Millisecond
 	// coldStartGracePeriod is how long a cold start waits for all voters.
@@ -39,21 +42,21 @@ type supervisor struct {
 func (s *supervisor) run() {
 	g := s.group
 	var previous Status
-	interval := minPollInterval
+	backoff := wait.Backoff{Min: minPollInterval, Max: maxPollInterval}
 	for g.ctx.Err() == nil {
 		status := g.published.Load()
 		if status.Role != previous.Role || status.Leader != previous.Leader {
-			s.roleTime, interval = time.Now(), minPollInterval
+			s.roleTime = time.Now()
+			backoff.Reset()
 		}
 		previous = status.Status
 		var timeout <-chan time.Time
 		if s.runStep(status.Status) {
-			timeout = time.After(interval)
-			interval = min(interval*3/2, maxPollInterval)
+			timeout = time.After(backoff.NextDelay())
 		}
 		select {
 		case <-status.changed:
-			interval = minPollInterval
+			backoff.Reset()
 		case <-timeout:
 		case <-g.ctx.Done():
 		}

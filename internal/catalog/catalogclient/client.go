@@ -28,9 +28,10 @@ const (
 	retryDuration = 10 * time.Second
 	// corruptRetryDuration covers the comparison of the copies and the election that follows.
 	corruptRetryDuration = 3 * time.Second
-	minRetryDelay        = time.Millisecond
-	maxRetryDelay        = 100 * time.Millisecond
-	positionBytes        = 8
+	// The delay grows from one round trip to a small part of an election.
+	minRetryDelay = time.Millisecond
+	maxRetryDelay = 100 * time.Millisecond
+	positionBytes = 8
 )
 
 // ClientConfig configures a Client.
@@ -138,26 +139,25 @@ func isTransient(err error) bool {
 		catalog.ErrNoReplica, catalog.ErrReplicaBehind)
 }
 
-// backoff paces the retries of one request.
-type backoff struct {
+// retryState paces the retries of one request.
+type retryState struct {
 	deadline time.Time
-	delay    time.Duration
+	delays   wait.Backoff
 }
 
 // waitForRetry returns nil when it is time to retry a request that failed with cause.
 // The first retry is immediate.
-func (c *router) waitForRetry(ctx context.Context, b *backoff, set clustermap.SetID, cause error) error {
+func (c *router) waitForRetry(ctx context.Context, b *retryState, set clustermap.SetID, cause error) error {
 	c.retries.Inc()
 	if b.deadline.IsZero() {
-		b.deadline = time.Now().Add(retryDuration)
+		b.deadline, b.delays = time.Now().Add(retryDuration), wait.Backoff{Min: minRetryDelay, Max: maxRetryDelay}
 		return nil
 	}
 	if time.Now().After(b.deadline) {
 		c.logger.Debug("catalog request failed", "set", set, "error", cause)
 		return fmt.Errorf("%w: set %d: %v", catalog.ErrUnavailable, set, cause)
 	}
-	b.delay = min(max(2*b.delay, minRetryDelay), maxRetryDelay)
-	if err := wait.Sleep(ctx, b.delay); err != nil {
+	if err := b.delays.Sleep(ctx); err != nil {
 		return fmt.Errorf("%w: set %d: %v: %w", catalog.ErrUnavailable, set, cause, err)
 	}
 	return nil
@@ -166,7 +166,7 @@ func (c *router) waitForRetry(ctx context.Context, b *backoff, set clustermap.Se
 func (c *router) retryTransient(
 	ctx context.Context, set clustermap.SetID, call func() ([]byte, error),
 ) ([]byte, error) {
-	for b := (backoff{}); ; {
+	for b := (retryState{}); ; {
 		reply, err := call()
 		if err == nil || !isTransient(err) {
 			return reply, err
@@ -222,7 +222,7 @@ func (c *router) callKey(ctx context.Context, call *keyCall) ([]byte, error) {
 		return nil, fmt.Errorf("%w: Body.Data has %d bytes, more than %d", catalog.ErrInvalidRequest,
 			len(call.body.Data), catalog.MaxSmallBodyBytes)
 	}
-	for b := (backoff{}); ; {
+	for b := (retryState{}); ; {
 		slot, owner := c.GetOwner(call.target.Bucket, call.target.Key)
 		if len(call.body.Location) > 0 && call.body.Set != owner {
 			return nil, catalog.ErrBodyInWrongSet

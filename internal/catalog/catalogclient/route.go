@@ -34,7 +34,8 @@ const (
 	// probeHedgeDelay is how long the probable leader may take before all voters are asked.
 	probeHedgeDelay = 250 * time.Millisecond
 	// hedgeDelay is how long a node may take to answer before others are asked too.
-	hedgeDelay   = 30 * time.Millisecond
+	hedgeDelay = 30 * time.Millisecond
+	// probeTimeout exceeds an election timeout, after which a new probe knows more.
 	probeTimeout = time.Second
 )
 

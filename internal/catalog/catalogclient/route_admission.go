@@ -15,7 +15,8 @@ const (
 	// the replies of one period for minOverloadedPeriods in a row.
 	maxQueuePeriods      = 2
 	minOverloadedPeriods = 3
-	minCallLimit         = 32
+	// minCallLimit lets a route whose replies have stalled fill a batch again.
+	minCallLimit = 32
 	// refusalDelay bounds the request rate of clients that retry without backoff.
 	refusalDelay = time.Second
 )

@@ -15,6 +15,7 @@ import (
 )
 
 const (
+	// scrubChunkRecords take about 10 ms, so a view pins no table for long.
 	scrubChunkRecords = 16 << 10
 	// standbyScrubInterval applies to the few files of a replica that is not a voter. It gets no
 	// scrub requests, and must not fail when it has just taken the place of a lost voter.

@@ -26,6 +26,7 @@ import (
 	"github.com/poolstore/poolstore/internal/rpc"
 )
 
+// defaultCacheBytes holds the filters and indexes of about 100 million records.
 const defaultCacheBytes = 192 << 20
 
 // Packer appends small bodies to shared extents. *extent.Packer implements it.

@@ -19,6 +19,7 @@ import (
 	"github.com/poolstore/poolstore/internal/wait"
 )
 
+// maintenanceInterval is well below the shortest lease of an extent.
 const maintenanceInterval = time.Second
 
 // SetConfig configures the local replica of one set. Every member opens one; it

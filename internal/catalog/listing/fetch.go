@@ -18,10 +18,13 @@ import (
 )
 
 const (
-	listHandoffTimeout      = 10 * time.Second
+	// listHandoffTimeout is as long as a key operation is retried.
+	listHandoffTimeout = 10 * time.Second
+	// rememberedSourceTimeout covers a failover. After it, the page discovers its sources again.
 	rememberedSourceTimeout = time.Second
-	minListRetryDelay       = 2 * time.Millisecond
-	maxListRetryDelay       = 200 * time.Millisecond
+	// A retry asks every set, so it waits twice as long as that of a key operation.
+	minListRetryDelay = 2 * time.Millisecond
+	maxListRetryDelay = 200 * time.Millisecond
 )
 
 var errOwnershipChanged = errors.New("slot ownership changed during the listing")
@@ -39,7 +42,7 @@ type listPages struct {
 // refill discards the rows before query.start and reads again from each set that has few left.
 func (p *listPages) refill(ctx context.Context, query Query) error {
 	var deadline time.Time // starts at the first failure, so that a slow first attempt is retried too
-	for delay := minListRetryDelay; ; delay = min(2*delay, maxListRetryDelay) {
+	for backoff := (wait.Backoff{Min: minListRetryDelay, Max: maxListRetryDelay}); ; {
 		clusterMap := p.lister.config.View.GetMap()
 		err := p.readPages(ctx, clusterMap, query)
 		// A set of a pool that was retired meanwhile may never answer.
@@ -55,7 +58,7 @@ func (p *listPages) refill(ctx context.Context, query Query) error {
 		if !isMapReplaced && time.Now().After(deadline) {
 			return fmt.Errorf("%w: %w", catalog.ErrUnavailable, err)
 		}
-		if err := wait.Sleep(ctx, delay); err != nil {
+		if err := backoff.Sleep(ctx); err != nil {
 			return err
 		}
 	}

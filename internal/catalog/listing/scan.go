@@ -13,6 +13,7 @@ import (
 )
 
 const (
+	// maxSetPageRows lets one set fill S3's page of 1,000 entries, with as many tombstones.
 	maxSetPageRows = 2048
 	// A page examines at most this many records for each row that it may return, so
 	// one set does not scan far past the point at which the others fill the page.

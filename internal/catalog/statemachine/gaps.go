@@ -11,6 +11,7 @@ const (
 	// minGapRecords is the number of deleted records that a search for the latest
 	// version must step over before it remembers them.
 	minGapRecords = 32
+	// maxGapsPerKey bounds what a log entry carries, and with maxGapKeys the cache's size, at about 3 MiB.
 	maxGapsPerKey = 16
 	maxGapKeys    = 4096
 )

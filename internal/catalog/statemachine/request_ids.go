@@ -18,7 +18,8 @@ const (
 	requestWindow = 1 << 19
 	// maxRequestAge is the age at which a leader refuses a new request, which leaves
 	// most of the window for resolving it.
-	maxRequestAge        = requestWindow / 4
+	maxRequestAge = requestWindow / 4
+	// requestPruneInterval makes pruning one rare range delete, for an eighth more space.
 	requestPruneInterval = requestWindow / 8
 )
 

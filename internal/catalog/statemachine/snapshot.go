@@ -24,9 +24,11 @@ import (
 //
 //	version(1) length(4) xxh3(8) { key value }...
 const (
-	chunkHeaderBytes   = 13
+	chunkHeaderBytes = 13
+	// snapshotChunkBytes makes the header and the checksum negligible. maxChunkBytes adds room for any one value.
 	snapshotChunkBytes = 256 << 10
 	maxChunkBytes      = 64 << 20
+	// restoredTableBytes is about the size of the tables that compactions write to the bottom level.
 	restoredTableBytes = 64 << 20
 )
 

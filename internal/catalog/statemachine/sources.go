@@ -12,6 +12,7 @@ import (
 )
 
 const (
+	// A source page holds most uploads with all their parts, and fits into one log entry.
 	maxSourcePageRecords = 8192
 	maxSourcePageBytes   = 1 << 20
 )

@@ -25,6 +25,7 @@ const (
 	reserveCompactionBytes   = 2 * baseLevelBytes
 	reserveCompactionDivisor = 32
 
+	// baseLevelBytes wrote the fewest bytes per record: see journal/serving-speed.md.
 	baseLevelBytes = 256 << 20
 
 	// A compaction that lacks space is retried after a growing pause, because each attempt writes until it fails.
