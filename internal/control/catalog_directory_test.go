@@ -42,3 +42,20 @@ func TestDeviceErrorOnTheCatalogDirectoryFailsItsDrives(t *testing.T) {
 		}))
 	})
 }
+
+func TestReplicaWhoseVoteHasMovedIsDeleted(t *testing.T) {
+	runWithCluster(t, []int{6}, func(t *testing.T, c *testCluster) {
+		former := c.listCatalogVoters()[1]
+		getLogSegments := func() []string { return former.drives[0].ListFiles("catalog/log") }
+		c.crashServers(former)
+		time.Sleep(9 * time.Minute)
+		c.waitUntil("the vote moves", func() bool { return !slices.Contains(c.listCatalogVoters(), former) })
+		time.Sleep(10 * time.Second)
+		c.startServers(former)
+		time.Sleep(30 * time.Second)
+		require.NotEmpty(t, getLogSegments())
+		time.Sleep(time.Minute)
+		require.Empty(t, getLogSegments())
+		c.requireObjectsReadable()
+	})
+}
