@@ -74,7 +74,7 @@ func (s *Service) runWalk(ctx context.Context, set *catalogserver.Set, run clust
 	w.ctx, w.cancel = context.WithCancelCause(ctx)
 	defer w.cancel(nil)
 	w.compactor = &repair.SourceCompactor{
-		Set: set, Extents: s.config.Extents, IsThrottled: w.isThrottled, RewrittenBytes: s.metrics.rewrittenBytes,
+		Set: set, Extents: s.config.Extents, IsThrottled: w.pacesCompaction, RewrittenBytes: s.metrics.rewrittenBytes,
 	}
 	if len(fences) > 0 {
 		w.addRanges(fences, states)
@@ -145,7 +145,7 @@ func (w *walk) moveRanges(run clustermap.RunID) {
 // work, all sources would finish together. Dividing by the free space lets the fullest go first.
 func (w *walk) measureDemand() throttle.Demand {
 	const minFreeFraction = 0.01
-	storedBytes := w.set.CountBytes(clustermap.SlotRange{Last: clustermap.SlotCount - 1})
+	storedBytes := w.set.CountBytes(catalog.GetAllSlots())
 	freeFraction := max(1-float64(storedBytes)/float64(max(w.capacityBytes, 1)), minFreeFraction)
 	demand := throttle.Demand{}
 	for _, t := range w.targets {
@@ -159,6 +159,13 @@ func (w *walk) measureDemand() throttle.Demand {
 // isThrottled reports whether the walk should avoid bursts.
 func (w *walk) isThrottled() bool {
 	return w.limiter != nil && (w.limiter.IsLimited() || w.limiter.HasClients())
+}
+
+// pacesCompaction is false for large bodies, whose rewrites mostly use the drives, which schedule them. Paced, the
+// rewrite of one slot group would take longer than the copies of ten.
+func (w *walk) pacesCompaction() bool {
+	hasFixedRate := w.config.View.GetSettings().Throttle.BytesPerSecond > 0
+	return w.isThrottled() && (hasFixedRate || !w.hasLargeBodies(catalog.GetAllSlots()))
 }
 
 func (w *walk) logCompactionFailure(err error) {

@@ -1,6 +1,9 @@
 package throttle
 
-import "math"
+import (
+	"math"
+	"time"
+)
 
 const (
 	// The controller holds the share of requests that exceed their operation's
@@ -27,8 +30,9 @@ const (
 	// maxHeadroom keeps the rate from growing while something else limits the walk.
 	maxHeadroom = 2
 
-	// There are no clients after idleGapFactor times their mean gap without a request, and at least idleSteps.
+	// There are no clients after idleGapFactor times their mean gap without a request, within these limits.
 	idleSteps     = 2
+	maxIdleSteps  = 20
 	idleGapFactor = 5
 	// minBaselineRequests is the least sample that gives an operation a baseline.
 	minBaselineRequests = 50
@@ -77,6 +81,16 @@ func newController(baseline latencies) *controller {
 	return c
 }
 
+// newControllerAfterIdleTime discards the baseline of a load that ended before the run, which must not delay its start.
+func newControllerAfterIdleTime(baseline latencies, idleTime time.Duration) *controller {
+	c := newController(baseline)
+	c.idleStepCount = int(idleTime / stepInterval)
+	if !c.hasClients() {
+		return newController(latencies{})
+	}
+	return c
+}
+
 func (c *controller) hasBaseline() bool {
 	for _, h := range c.baseline {
 		if h.countFrom(0) >= minBaselineRequests {
@@ -87,7 +101,8 @@ func (c *controller) hasBaseline() bool {
 }
 
 func (c *controller) hasClients() bool {
-	return c.requestRate > 0 && float64(c.idleStepCount) < max(idleSteps, idleGapFactor/(c.requestRate*stepSeconds))
+	gapSteps := 1 / (c.requestRate * stepSeconds)
+	return c.requestRate > 0 && float64(c.idleStepCount) < min(max(idleGapFactor*gapSteps, idleSteps), maxIdleSteps)
 }
 
 // getRate returns the cost per second that each of sourceCount sets may spend.

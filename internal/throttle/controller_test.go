@@ -161,3 +161,9 @@ func TestOneRequestASecondCountsAsAClient(t *testing.T) {
 	}
 	require.False(t, c.hasClients())
 }
+
+func TestLoadThatHasEndedDoesNotLimitTheStart(t *testing.T) {
+	baseline := newQueueModel(floorRate).drawBaseline()
+	require.EqualValues(t, 4*floorRate, newControllerAfterIdleTime(baseline, 0).getRate(1))
+	require.False(t, newControllerAfterIdleTime(baseline, time.Second).hasClients())
+}

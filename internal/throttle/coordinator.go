@@ -125,9 +125,10 @@ func (s *Service) runCoordinator(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
-		s.coordinator.setController(newController(s.collectLatencies(ctx, true)))
+		s.coordinator.setController(newControllerAfterIdleTime(s.collectLatencies(ctx, true)))
 		for previous := time.Now(); wait.Sleep(ctx, stepInterval) == nil; previous = time.Now() {
-			if recent := s.collectLatencies(ctx, false); !s.coordinator.step(recent, time.Since(previous)) {
+			recent, _ := s.collectLatencies(ctx, false)
+			if !s.coordinator.step(recent, time.Since(previous)) {
 				break
 			}
 		}
@@ -157,7 +158,8 @@ func (c *coordinator) step(recent latencies, elapsed time.Duration) bool {
 }
 
 // collectLatencies sums the histograms of the sampled nodes that answer in time.
-func (s *Service) collectLatencies(ctx context.Context, isBaseline bool) latencies {
+// idleTime is the time since the last request to any of them.
+func (s *Service) collectLatencies(ctx context.Context, isBaseline bool) (sum latencies, idleTime time.Duration) {
 	nodes := selectSampledNodes(s.config.View.GetMap(), maxSampledNodes)
 	replies := make(chan []byte, len(nodes))
 	for _, node := range nodes {
@@ -166,16 +168,20 @@ func (s *Service) collectLatencies(ctx context.Context, isBaseline bool) latenci
 	}
 	ctx, cancel := context.WithTimeout(ctx, collectTimeout)
 	defer cancel()
-	sum := latencies{}
+	sum, idleTime = latencies{}, time.Hour
 	for range nodes {
 		select {
 		case reply := <-replies:
-			sum.addEncoded(codec.NewReader(reply))
+			r := codec.NewReader(reply)
+			sum.addEncoded(r)
+			if milliseconds := r.Size(); r.Finish() == nil {
+				idleTime = min(idleTime, time.Duration(milliseconds)*time.Millisecond)
+			}
 		case <-ctx.Done():
-			return sum
+			return sum, idleTime
 		}
 	}
-	return sum
+	return sum, idleTime
 }
 
 // selectSampledNodes returns at most limit member nodes, evenly spaced.

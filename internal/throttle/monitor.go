@@ -65,6 +65,7 @@ func (m *monitor) endWindow(isBaseline bool) {
 }
 
 // handleCollect returns the baseline, or returns and resets the recent latencies.
+// The time since the last request follows.
 func (m *monitor) handleCollect(_ context.Context, _ clustermap.NodeID, request []byte) ([]byte, error) {
 	r := codec.NewReader(request)
 	r.ExpectVersion("latency request", formatVersion)
@@ -79,13 +80,9 @@ func (m *monitor) handleCollect(_ context.Context, _ clustermap.NodeID, request 
 		for _, window := range m.baseline {
 			collected.add(window)
 		}
-		// A load that has ended before the run is no reference, and must not delay the start.
-		meanGap := baselineWindowCount * baselineWindow / time.Duration(collected.countRequests()+1)
-		if time.Since(m.lastRequestTime) > max(idleSteps*stepInterval, idleGapFactor*meanGap) {
-			clear(collected)
-		}
 	} else {
 		collected, m.recent = m.recent, collected
 	}
-	return collected.appendTo(nil), nil
+	idleMilliseconds := min(time.Since(m.lastRequestTime), time.Hour).Milliseconds()
+	return codec.AppendUvarint(collected.appendTo(nil), idleMilliseconds), nil
 }
