@@ -281,15 +281,30 @@ func TestImportSplitsItsKeysAndSurvivesCrashes(t *testing.T) {
 	require.NoError(t, writers.Wait())
 	a := source.startTarget()
 	a.requireSuccess("PUT", "", "")
-	a.setRate(4 << 10)
+	a.setRate(1 << 10)
 	a.MustRunCLI(a.listStartArguments()...)
 	waitUntil(t, "the import has begun to copy", func() bool { return source.getCount.Load() > 100 })
 	require.NoError(t, devcluster.KillNodes(a.Nodes...))
 	require.NoError(t, a.StartNodes(t.Context(), a.Nodes...))
-	a.beginDrain(8 << 10)
+	a.beginDrain(1 << 10)
 	count := source.getCount.Load()
 	waitUntil(t, "the import has resumed", func() bool { return source.getCount.Load() > count+100 })
+
+	// The paused leader's steps are given to other nodes, and it then continues its own.
+	var cluster control.ClusterStatus
+	a.DecodeCLI(&cluster, "status")
+	leader, err := a.GetNode(cluster.ControlLeader)
+	require.NoError(t, err)
+	require.NoError(t, leader.Pause())
+	waitUntil(t, "another node leads", func() bool {
+		current, err := a.ConnectAdmin().GetStatus(t.Context())
+		return err == nil && current.ControlLeader != leader.Name
+	})
+	count = source.getCount.Load()
+	waitUntil(t, "the new leader has resumed the import", func() bool { return source.getCount.Load() > count+100 })
+	require.NoError(t, leader.Resume())
 	victim := a.Nodes[len(a.Nodes)-2]
+	a.waitUntilStoppable(victim)
 	require.NoError(t, victim.Kill())
 	a.setRate(0)
 	require.NoError(t, a.StartNodes(t.Context(), victim))
