@@ -13,6 +13,7 @@ of writing; [docs/](../docs) describes the current product.
 | [format-versions](format-versions.md) | Strict decoding, the cluster format version, and testing two releases |
 | [compaction](compaction.md) | An index of extents, record lists, and a year of churn |
 | [drive-scheduler](drive-scheduler.md) | Clients first on a hard disk; telling one from an SSD; hung drives |
+| [import](import.md) | Foreign version IDs, reconciling a live source, splitting its keys, and speed |
 | [console](console.md) | One text for the CLI and the console; sign-out |
 | [catalog-space](catalog-space.md) | A held reserve, so that a full catalog still reads, deletes and restarts |
 | [control-plane](control-plane.md) | Map changes, health at 1,000 nodes, the ETA and the control voters |
