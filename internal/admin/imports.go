@@ -28,18 +28,23 @@ func (h *Handler) addImportRoutes() {
 	getImporter := func() *importer.Service { return h.config.GetDataServices().Importer }
 	h.routes[routeImportStart] = newCommandRoute(h.startImport)
 	h.routes[routeImportEnd] = newCommandRoute(h.endImport)
-	h.routes[routeImportStatus] = newQueryRoute(func(ctx context.Context, query importer.StatusQuery) (importer.Status, error) {
-		return getImporter().GetStatus(ctx, query)
-	})
-	h.routes[routeImportSurvey] = newQueryRoute(func(ctx context.Context, request importer.SurveyRequest) (importer.SurveyPage, error) {
-		return getImporter().SurveySource(ctx, request)
-	})
+	h.routes[routeImportStatus] = newQueryRoute(
+		func(ctx context.Context, query importer.StatusQuery) (importer.Status, error) {
+			return getImporter().GetStatus(ctx, query)
+		})
+	h.routes[routeImportSurvey] = newQueryRoute(
+		func(ctx context.Context, request importer.SurveyRequest) (importer.SurveyPage, error) {
+			return getImporter().SurveySource(ctx, request)
+		})
 }
 
-func (h *Handler) startImport(ctx context.Context, actor string, request importer.StartRequest) (importer.Status, error) {
+func (h *Handler) startImport(
+	ctx context.Context, actor string, request importer.StartRequest,
+) (importer.Status, error) {
 	status, err := h.config.GetDataServices().Importer.Start(ctx, request)
 	if err == nil {
-		h.recordImportCommand(ctx, control.Request{ID: request.OperationID, Kind: control.KindImportStart, Actor: actor, Name: request.Bucket})
+		h.recordImportCommand(ctx,
+			control.Request{ID: request.OperationID, Kind: control.KindImportStart, Actor: actor, Name: request.Bucket})
 	}
 	return status, err
 }
@@ -47,14 +52,16 @@ func (h *Handler) startImport(ctx context.Context, actor string, request importe
 func (h *Handler) endImport(ctx context.Context, actor string, request importEndRequest) (importer.Status, error) {
 	service := h.config.GetDataServices().Importer
 	end := map[control.OperationKind]func(context.Context, string) (importer.Status, error){
-		control.KindImportStop: service.Stop, control.KindImportFinish: service.Finish, control.KindImportAbort: service.Abort,
+		control.KindImportStop: service.Stop, control.KindImportFinish: service.Finish,
+		control.KindImportAbort: service.Abort,
 	}[request.Kind]
 	if end == nil {
 		return importer.Status{}, fmt.Errorf("command %q is unknown", request.Kind)
 	}
 	status, err := end(ctx, request.Bucket)
 	if err == nil {
-		h.recordImportCommand(ctx, control.Request{ID: request.OperationID, Kind: request.Kind, Actor: actor, Name: request.Bucket})
+		h.recordImportCommand(ctx,
+			control.Request{ID: request.OperationID, Kind: request.Kind, Actor: actor, Name: request.Bucket})
 	}
 	return status, err
 }
@@ -73,7 +80,8 @@ func (c *Client) StartImport(ctx context.Context, request importer.StartRequest)
 
 // EndImport stops, finishes or aborts the import of a bucket, as kind says.
 func (c *Client) EndImport(ctx context.Context, kind control.OperationKind, bucket string) (importer.Status, error) {
-	return callRoute[importer.Status](ctx, c, c.signer, routeImportEnd, importEndRequest{control.NewOperationID(), kind, bucket})
+	return callRoute[importer.Status](ctx, c, c.signer, routeImportEnd,
+		importEndRequest{control.NewOperationID(), kind, bucket})
 }
 
 // GetImport returns the status of an import.
@@ -83,7 +91,9 @@ func (c *Client) GetImport(ctx context.Context, query importer.StatusQuery) (imp
 
 // FollowImport waits, through any outage, until the bucket's newest pass has ended. onPoll receives
 // each status, or the previous one with the error of a failed poll.
-func (c *Client) FollowImport(ctx context.Context, bucket string, onPoll func(importer.Status, error)) (last importer.Status, err error) {
+func (c *Client) FollowImport(
+	ctx context.Context, bucket string, onPoll func(importer.Status, error),
+) (last importer.Status, err error) {
 	for {
 		status, err := c.GetImport(ctx, importer.StatusQuery{Bucket: bucket})
 		if failure, ok := errors.AsType[*Error](err); err != nil && (!ok || !failure.isTransient()) {
@@ -102,7 +112,9 @@ func (c *Client) FollowImport(ctx context.Context, bucket string, onPoll func(im
 }
 
 // SurveyImport lists the whole source of an import, and changes nothing. onPage receives the totals so far.
-func (c *Client) SurveyImport(ctx context.Context, start importer.StartRequest, onPage func(importer.Survey)) (total importer.Survey, err error) {
+func (c *Client) SurveyImport(
+	ctx context.Context, start importer.StartRequest, onPage func(importer.Survey),
+) (total importer.Survey, err error) {
 	for request := (importer.SurveyRequest{StartRequest: start}); ; onPage(total) {
 		page, err := queryRoute[importer.SurveyPage](ctx, c, routeImportSurvey, request)
 		if total.Add(&page.Survey); err != nil || len(page.Remaining) == 0 {

@@ -22,19 +22,21 @@ func newImportCommand() *cobra.Command {
 	return newParentCommand("import", "Copy a bucket from another S3 store, with its version IDs and times",
 		newImportStartCommand(),
 		newImportStatusCommand(),
-		newOperatorCommand("stop BUCKET", "Stop the current pass; the next start keeps what was copied", func(s *operatorSession) error {
-			return s.endImport(control.KindImportStop)
-		}),
-		newOperatorCommand("report BUCKET", "Show the account, the proof and the failures of the last pass", showImportReport),
-		newOperatorCommand("finish BUCKET", "Open the bucket for writes, if the last pass found no difference", func(s *operatorSession) error {
-			return s.endImport(control.KindImportFinish)
-		}),
-		addConfirmationFlag(newOperatorCommand("abort BUCKET", "Give the import up, and open the bucket as it is", func(s *operatorSession) error {
-			if err := s.askConfirmation("The bucket may differ from its source, and no further pass is possible."); err != nil {
-				return err
-			}
-			return s.endImport(control.KindImportAbort)
-		})))
+		newOperatorCommand("stop BUCKET", "Stop the current pass; the next start keeps what was copied", stopImport),
+		newOperatorCommand("report BUCKET", "Show the last pass's account, proof and failures", showImportReport),
+		newOperatorCommand("finish BUCKET", "Open the bucket for writes, after a pass without changes", finishImport),
+		addConfirmationFlag(newOperatorCommand("abort BUCKET", "Give up, and open the bucket as it is", abortImport)))
+}
+
+func stopImport(s *operatorSession) error { return s.endImport(control.KindImportStop) }
+
+func finishImport(s *operatorSession) error { return s.endImport(control.KindImportFinish) }
+
+func abortImport(s *operatorSession) error {
+	if err := s.askConfirmation("The bucket may differ from its source, and gets no further pass."); err != nil {
+		return err
+	}
+	return s.endImport(control.KindImportAbort)
 }
 
 // importFlags are the arguments of `import start`.
@@ -63,7 +65,8 @@ func newImportStartCommand() *cobra.Command {
 		if f.shouldWait {
 			return s.followImport()
 		}
-		return s.printResult(status, func() { s.printLine("Next: `poolstore import status %s --wait` follows it.", status.Bucket) })
+		return s.printResult(status,
+			func() { s.printLine("Next: `poolstore import status %s --wait` follows it.", status.Bucket) })
 	})
 	command.Long = `Start a pass that makes BUCKET equal to a bucket of another S3 store.
 
@@ -74,15 +77,21 @@ source of the previous one. Run the last passes with the source's writes stopped
 	flags.StringVar(&f.urls, "url", "", "`URL` of the source, or several of one store, separated by commas")
 	flags.StringVar(&options.Source.Bucket, "source-bucket", "", "`bucket` of the source (default BUCKET)")
 	flags.StringVar(&options.Source.Region, "region", "us-east-1", "`region` of the source")
-	flags.StringVar(&options.Source.AccessKey, "access-key", "", "the source's access `key` (default $POOLSTORE_SOURCE_ACCESS_KEY)")
+	flags.StringVar(&options.Source.AccessKey, "access-key", "",
+		"the source's access `key` (default $POOLSTORE_SOURCE_ACCESS_KEY)")
 	flags.StringVar(&f.secretFile, "secret-key-file", "",
 		"`file` that holds the source's secret key (default: the value of $POOLSTORE_SOURCE_SECRET_KEY)")
-	flags.StringVar(&f.caFile, "remote-ca-file", "", "PEM `file` with the certificates to trust instead of the system's")
-	flags.StringVar(&f.keysFile, "keys-file", "", "CSV `file` of KEY or KEY,VERSION_ID for the keys that the source's listing omits")
+	flags.StringVar(&f.caFile, "remote-ca-file", "",
+		"PEM `file` with the certificates to trust instead of the system's")
+	flags.StringVar(&f.keysFile, "keys-file", "",
+		"CSV `file` of KEY or KEY,VERSION_ID for the keys that the source's listing omits")
 	flags.IntVar(&options.ConnectionCount, "connections", 0,
-		fmt.Sprintf("`number` of connections from all nodes to the source (default %d)", importer.DefaultConnectionCount))
-	flags.BoolVar(&options.SkipsAttributes, "listing-only", false, "send no HEAD requests to find changed tags and locks; not for the last pass")
-	flags.BoolVar(&options.HasOpaqueETags, "opaque-etags", false, "the source's ETags are no MD5 digests; count such bodies as unchecked")
+		fmt.Sprintf("`number` of connections from all nodes to the source (default %d)",
+			importer.DefaultConnectionCount))
+	flags.BoolVar(&options.SkipsAttributes, "listing-only", false,
+		"send no HEAD requests to find changed tags and locks; not for the last pass")
+	flags.BoolVar(&options.HasOpaqueETags, "opaque-etags", false,
+		"the source's ETags are no MD5 digests; count such bodies as unchecked")
 	flags.BoolVar(&f.isDryRun, "dry-run", false, "list the whole source, show what it holds, and change nothing")
 	flags.BoolVar(&f.shouldWait, "wait", false, "follow the pass to its end")
 	return command
@@ -109,7 +118,8 @@ func (f *importFlags) completeRequest(s *operatorSession) (err error) {
 	if source.AccessKey == "" {
 		return errors.New("--access-key of the source is required")
 	}
-	if source.SecretKey, err = readSecretInput(f.secretFile, "secret-key-file", "POOLSTORE_SOURCE_SECRET_KEY"); err != nil {
+	source.SecretKey, err = readSecretInput(f.secretFile, "secret-key-file", "POOLSTORE_SOURCE_SECRET_KEY")
+	if err != nil {
 		return err
 	}
 	source.CACertificates, err = readRemoteCertificates(f.caFile)
@@ -128,9 +138,11 @@ func readUnlistedKeys(path string) ([]clustermap.UnlistedVersion, error) {
 	unlisted := []clustermap.UnlistedVersion{}
 	for index, row := range rows {
 		if len(row) > 2 || row[0] == "" {
-			return nil, fmt.Errorf("row %d must be KEY or KEY,VERSION_ID; put a key with a comma in double quotes", index+1)
+			return nil, fmt.Errorf("row %d must be KEY or KEY,VERSION_ID; put a key with a comma in double quotes",
+				index+1)
 		}
-		unlisted = append(unlisted, clustermap.UnlistedVersion{Key: row[0], VersionID: strings.TrimSpace(strings.Join(row[1:], ""))})
+		unlisted = append(unlisted,
+			clustermap.UnlistedVersion{Key: row[0], VersionID: strings.TrimSpace(strings.Join(row[1:], ""))})
 	}
 	return unlisted, err
 }

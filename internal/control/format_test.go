@@ -38,7 +38,8 @@ func TestVoterStopsAtAnEntryThatItCannotApplyExactly(t *testing.T) {
 		require.Zero(t, machine.GetAppliedIndex(), name)
 	}
 	for _, version := range []string{"\x01", "\x02"} {
-		require.NoError(t, newEmptyStateMachine().Apply([]replica.Command{{Index: 1, Data: []byte(version + known)}}, 1))
+		require.NoError(t, newEmptyStateMachine().Apply([]replica.Command{{Index: 1, Data: []byte(version + known)}},
+			1))
 	}
 }
 

@@ -35,7 +35,8 @@ func ListImportFigures(status importer.Status) []Figure {
 		{"Source", fmt.Sprintf("%s versions, of which %s markers; %s",
 			humanize.Comma(status.Versions), humanize.Comma(status.Markers), FormatBytes(status.Bytes))},
 		{"Changes", fmt.Sprintf("%s copied (%s), %s with new tags or locks, %s deleted, %s changed while being read",
-			humanize.Comma(status.CopiedVersions), FormatBytes(status.CopiedBytes), humanize.Comma(status.UpdatedVersions),
+			humanize.Comma(status.CopiedVersions), FormatBytes(status.CopiedBytes),
+			humanize.Comma(status.UpdatedVersions),
 			humanize.Comma(status.DeletedVersions), humanize.Comma(status.SkippedVersions))},
 		{"Failed", humanize.Comma(status.FailedVersions)},
 		{"Rate", fmt.Sprintf("%s versions/s, %s/s",
@@ -79,7 +80,7 @@ func ListImportProof(status importer.Status) []Figure {
 		{"Parts", fmt.Sprintf("%s multipart versions have none, because the source does not reveal them",
 			humanize.Comma(status.PartlessVersions))},
 		{"Tags and locks", attributes},
-		{"Keys", fmt.Sprintf("those of the source's listing, and %s versions that it omits; other omitted keys are unknown",
+		{"Keys", fmt.Sprintf("the source's listing, and %s versions that it omits; other omitted keys are unknown",
 			humanize.Comma(status.UnlistedVersions))},
 	}
 }
@@ -100,7 +101,8 @@ func ListSurveyFigures(survey importer.Survey) []Figure {
 			humanize.Comma(survey.Versions), humanize.Comma(survey.Markers), FormatBytes(survey.Bytes))},
 		{"Tiered", fmt.Sprintf("%s versions, %s, to be read through the source",
 			humanize.Comma(survey.TieredVersions), FormatBytes(survey.TieredBytes))},
-		{"Later passes", fmt.Sprintf("the listing, and %s HEAD requests for tags and locks", humanize.Comma(survey.HeadVersions))},
+		{"Later passes", fmt.Sprintf("the listing, and %s HEAD requests for tags and locks",
+			humanize.Comma(survey.HeadVersions))},
 	}
 	for _, class := range slices.Sorted(maps.Keys(survey.StorageClasses)) {
 		total := survey.StorageClasses[class]

@@ -30,7 +30,8 @@ func resolveOptions(request *StartRequest, bucket *clustermap.Bucket) (options c
 	if bucket != nil && bucket.Import != nil {
 		previous := &bucket.Import.ImportOptions
 		if !bucket.IsImporting() {
-			return options, fmt.Errorf("the import of bucket %s is %s, which is final", bucket.Name, bucket.Import.State)
+			return options, fmt.Errorf("the import of bucket %s is %s, which is final", bucket.Name,
+				bucket.Import.State)
 		}
 		if len(options.Source.URLs) == 0 {
 			options.Source = previous.Source
@@ -60,18 +61,22 @@ func resolveOptions(request *StartRequest, bucket *clustermap.Bucket) (options c
 	}
 	switch {
 	case options.ConnectionCount < 0 || options.ConnectionCount > math.MaxUint16:
-		return options, fmt.Errorf("the connection count %d must be from 1 to %d", options.ConnectionCount, math.MaxUint16)
+		return options, fmt.Errorf("the connection count %d must be from 1 to %d", options.ConnectionCount,
+			math.MaxUint16)
 	case unlistedBytes > maxUnlistedBytes:
 		return options, fmt.Errorf("the unlisted keys have %d bytes; the limit is %d", unlistedBytes, maxUnlistedBytes)
 	}
-	options.Unlisted = slices.SortedStableFunc(slices.Values(options.Unlisted), func(a, b clustermap.UnlistedVersion) int {
-		return strings.Compare(a.Key, b.Key)
-	})
+	options.Unlisted = slices.SortedStableFunc(slices.Values(options.Unlisted),
+		func(a, b clustermap.UnlistedVersion) int {
+			return strings.Compare(a.Key, b.Key)
+		})
 	return options, nil
 }
 
 // openSource returns a request's bucket, which may be nil, its options, and a client that gives up soon.
-func (s *Service) openSource(ctx context.Context, request *StartRequest) (*clustermap.Bucket, clustermap.ImportOptions, *source.Client, error) {
+func (s *Service) openSource(
+	ctx context.Context, request *StartRequest,
+) (*clustermap.Bucket, clustermap.ImportOptions, *source.Client, error) {
 	if !clustermap.IsValidBucketName(request.Bucket) {
 		return nil, request.ImportOptions, nil, fmt.Errorf(
 			"bucket name %q is invalid: use 3 to 63 lowercase letters, digits, dots and hyphens", request.Bucket)
@@ -179,7 +184,9 @@ func (s *Service) checkEmpty(ctx context.Context, bucket *clustermap.Bucket) err
 }
 
 // updateImport changes a bucket that has an import, in every set, and returns the new status.
-func (s *Service) updateImport(ctx context.Context, name string, update func(*clustermap.Bucket) error) (Status, error) {
+func (s *Service) updateImport(
+	ctx context.Context, name string, update func(*clustermap.Bucket) error,
+) (Status, error) {
 	err := s.config.Agent.UpdateBucket(ctx, name, func(bucket *clustermap.Bucket) error {
 		if bucket.Import == nil {
 			return newNoImportError(name)

@@ -127,7 +127,8 @@ func (c *coordinator) startSteps(ctx context.Context) {
 			stepCounts[node]++
 			request := stepRequest{passID: getPassID(c.bucket), Keys: task.keys, SplitCount: task.splitCount}
 			c.calls.Go(func() {
-				reply, err := rpc.CallJSON[stepReply](ctx, c.service.config.Transport, node, rpc.ClassInteractive, methodStep, request)
+				reply, err := rpc.CallJSON[stepReply](ctx, c.service.config.Transport, node, rpc.ClassInteractive,
+					methodStep, request)
 				sendUnlessDone(ctx, c.results, stepResult{task, reply, err})
 			})
 		}
@@ -176,7 +177,8 @@ func (c *coordinator) pollWorkers(ctx context.Context) {
 
 func (c *coordinator) commitCheckpoint() error {
 	now, checkpoint := time.Now(), &c.checkpoint
-	done := progress.Amount{Versions: checkpoint.Counts.Versions + checkpoint.Counts.DeletedVersions, Bytes: c.receivedBytes}
+	done := progress.Amount{Versions: checkpoint.Counts.Versions + checkpoint.Counts.DeletedVersions,
+		Bytes: c.receivedBytes}
 	c.meter.AddObservation(now, done, false)
 	if c.meter.GetIdleTime(now) < stallTimeout || len(c.queue.tasks) == 0 {
 		checkpoint.StallReason = ""

@@ -22,7 +22,8 @@ func cutBatch(pairs []versionPair, isKept func(versionPair) bool) []versionPair 
 	var batchBytes int64
 	for index, pair := range pairs {
 		batchBytes += pair.original.Size
-		if pair.original.Size > maxBatchedBodyBytes || batchBytes > maxBatchBytes || index == catalog.MaxForeignVersions || isKept(pair) {
+		if pair.original.Size > maxBatchedBodyBytes || batchBytes > maxBatchBytes ||
+			index == catalog.MaxForeignVersions || isKept(pair) {
 			return pairs[:max(index, 1)]
 		}
 	}
@@ -104,20 +105,22 @@ func (k *keyReconciler) streamVersion(pair versionPair, copied *versionCopy) err
 	}
 	defer body.Close()
 	paced := &pacedReader{reconciler: k, body: body, unpaidBytes: -min(size, maxBatchBytes)}
-	return k.service.config.Objects.StoreVerified(k.ctx, k.target, paced, size, func(stored catalog.Body, crc uint64) error {
-		if copied.Record, err = body.Describe(); err != nil {
-			return err
-		}
-		k.completeVersion(&copied.ForeignVersion, pair, crc)
-		return k.appendVersions([]catalog.ForeignVersion{copied.ForeignVersion}, stored)
-	})
+	return k.service.config.Objects.StoreVerified(k.ctx, k.target, paced, size,
+		func(stored catalog.Body, crc uint64) error {
+			if copied.Record, err = body.Describe(); err != nil {
+				return err
+			}
+			k.completeVersion(&copied.ForeignVersion, pair, crc)
+			return k.appendVersions([]catalog.ForeignVersion{copied.ForeignVersion}, stored)
+		})
 }
 
 // copySmallVersions reads the bodies concurrently, and stores them as one. It sets the error of each
 // version that it could not read, and returns that of the cluster.
 func (k *keyReconciler) copySmallVersions(batch []versionPair, copies []versionCopy) error {
 	errs := requestConcurrently(len(batch), func(index int) error {
-		return k.readChecked(batch[index].original, func() error { return k.readSmallVersion(batch[index], &copies[index]) })
+		return k.readChecked(batch[index].original,
+			func() error { return k.readSmallVersion(batch[index], &copies[index]) })
 	})
 	versions, bodies := make([]catalog.ForeignVersion, 0, len(batch)), make(net.Buffers, 0, len(batch))
 	var bodyBytes int64
@@ -131,9 +134,10 @@ func (k *keyReconciler) copySmallVersions(batch []versionPair, copies []versionC
 		return k.ctx.Err()
 	}
 	k.addReceivedBytes(bodyBytes)
-	return k.service.config.Objects.StoreVerified(k.ctx, k.target, &bodies, bodyBytes, func(stored catalog.Body, _ uint64) error {
-		return k.appendVersions(versions, stored)
-	})
+	return k.service.config.Objects.StoreVerified(k.ctx, k.target, &bodies, bodyBytes,
+		func(stored catalog.Body, _ uint64) error {
+			return k.appendVersions(versions, stored)
+		})
 }
 
 func (k *keyReconciler) readSmallVersion(pair versionPair, copied *versionCopy) error {

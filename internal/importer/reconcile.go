@@ -1,15 +1,11 @@
 package importer
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"reflect"
 	"slices"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/poolstore/poolstore/internal/audit"
 	"github.com/poolstore/poolstore/internal/catalog"
@@ -34,8 +30,9 @@ type storedVersion struct {
 
 func newStoredVersion(stored *record.Record) *storedVersion {
 	version := &storedVersion{
-		id: stored.VersionID(), sequence: stored.Sequence, modTime: time.Unix(0, stored.ModTime), isMarker: stored.Marker,
-		size: stored.Size, hasParts: len(stored.Parts) > 0, foreign: stored.Foreign,
+		id: stored.VersionID(), sequence: stored.Sequence, modTime: time.Unix(0, stored.ModTime),
+		isMarker: stored.Marker,
+		size:     stored.Size, hasParts: len(stored.Parts) > 0, foreign: stored.Foreign,
 		attributes: stored.Mutable,
 	}
 	version.attributes.Revision = record.Sequence{}
@@ -178,7 +175,8 @@ func (k *keyReconciler) findNamedVersions(ids []string) (found []source.Version,
 		if err := k.handleSourceError(&source.Version{ID: id, IsUnlisted: true}, err); err != nil {
 			return nil, err
 		}
-		if original != nil && !slices.ContainsFunc(found, func(other source.Version) bool { return other.ID == original.ID }) {
+		if original != nil && !slices.ContainsFunc(found,
+			func(other source.Version) bool { return other.ID == original.ID }) {
 			found = append(found, *original)
 		}
 	}
@@ -188,7 +186,9 @@ func (k *keyReconciler) findNamedVersions(ids []string) (found []source.Version,
 // checkOmittedVersions asks the source for each stored version that expected lacks, because a listing
 // can omit keys. It deletes those that are gone, and sets k.latest. It returns expected, with a
 // null version that was replaced unseen.
-func (k *keyReconciler) checkOmittedVersions(history []*storedVersion, expected []source.Version) ([]source.Version, error) {
+func (k *keyReconciler) checkOmittedVersions(
+	history []*storedVersion, expected []source.Version,
+) ([]source.Version, error) {
 	if len(history) == 0 {
 		return expected, nil
 	}
@@ -231,8 +231,9 @@ func (k *keyReconciler) changeVersion(version *storedVersion, mutable *record.Mu
 func (k *keyReconciler) deleteVersion(version *storedVersion) error {
 	err := k.changeVersion(version, nil)
 	entry := audit.Entry{
-		Operation: "import:Delete", Bucket: k.bucket.Name, Object: k.target.Key, VersionID: version.id, DeleteMarker: version.isMarker,
-		Result: audit.ResultOK,
+		Operation: "import:Delete", Bucket: k.bucket.Name, Object: k.target.Key, VersionID: version.id,
+		DeleteMarker: version.isMarker,
+		Result:       audit.ResultOK,
 	}
 	if errors.Is(err, catalog.ErrOutcomeUnknown) {
 		entry.Result = "OutcomeUnknown"
@@ -242,67 +243,6 @@ func (k *keyReconciler) deleteVersion(version *storedVersion) error {
 	k.result.Counts.DeletedVersions++
 	k.service.config.AuditLog.WriteEntry(entry)
 	return err
-}
-
-// updateAttributes gives versions that were not copied the source's tags and locks.
-func (k *keyReconciler) updateAttributes(kept []versionPair) error {
-	var unknown []*source.Version
-	for _, pair := range kept {
-		switch {
-		case pair.stored.isMarker || pair.original.Attributes != nil:
-		case pair.stored.foreign.Pass == k.id.Pass: // an interrupted step of this pass has just read them
-		case k.bucket.Import.SkipsAttributes:
-			k.result.Counts.UncomparedVersions++
-		default:
-			unknown = append(unknown, pair.original)
-		}
-	}
-	attributes := make(map[string]*source.Attributes, len(unknown))
-	for _, original := range unknown {
-		attributes[original.ID] = &source.Attributes{}
-	}
-	errs := requestConcurrently(len(unknown), func(index int) (err error) {
-		id := unknown[index].ID
-		*attributes[id], err = k.source.ReadAttributes(k.ctx, k.target.Key, id)
-		return err
-	})
-	for index, err := range errs {
-		if err != nil {
-			delete(attributes, unknown[index].ID)
-		}
-		if err := k.handleSourceError(unknown[index], err); err != nil {
-			return err
-		}
-	}
-	for _, pair := range kept {
-		current := cmp.Or(pair.original.Attributes, attributes[pair.original.ID])
-		if current == nil || reflect.DeepEqual(current, &pair.stored.attributes) {
-			continue
-		}
-		k.result.Counts.UpdatedVersions++ // counted first, because a change whose reply is lost may have been made
-		if err := k.changeVersion(pair.stored, current); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// requestConcurrently calls request for each index below count, and returns the errors.
-func requestConcurrently(count int, request func(index int) error) []error {
-	if count == 1 {
-		return []error{request(0)}
-	}
-	errs := make([]error, count)
-	var group errgroup.Group
-	group.SetLimit(maxKeyRequests)
-	for index := range count {
-		group.Go(func() error {
-			errs[index] = request(index)
-			return nil
-		})
-	}
-	_ = group.Wait() // errors are in errs
-	return errs
 }
 
 // countVersion adds a version of the source to the account. version is its copy, or nil. Each
@@ -315,7 +255,8 @@ func (k *keyReconciler) countVersion(original *source.Version, version *storedVe
 		return 0
 	}
 	counts := clustermap.ImportCounts{
-		Versions: 1, Markers: countIf(original.IsMarker), Bytes: original.Size, UnlistedVersions: countIf(original.IsUnlisted),
+		Versions: 1, Markers: countIf(original.IsMarker), Bytes: original.Size,
+		UnlistedVersions: countIf(original.IsUnlisted),
 	}
 	if version != nil {
 		counts.CopiedVersions = countIf(version.foreign.Pass == k.id.Pass)
@@ -348,7 +289,8 @@ func (k *keyReconciler) handleSourceError(original *source.Version, err error) e
 // isStillListed tells a version that was deleted or replaced meanwhile from one that the source lists and cannot read.
 func (k *keyReconciler) isStillListed(original *source.Version) (bool, error) {
 	// A listing from before the read proves only a removal.
-	if modTime, isListed := k.relisted[original.ID]; k.relisted != nil && (!isListed || !modTime.Equal(original.ModTime)) {
+	if modTime, isListed := k.relisted[original.ID]; k.relisted != nil &&
+		(!isListed || !modTime.Equal(original.ModTime)) {
 		return false, nil
 	}
 	versions, err := k.source.ListHistory(k.ctx, k.target.Key)
@@ -364,5 +306,6 @@ func (k *keyReconciler) addFailure(versionID string, kind clustermap.FailureKind
 	k.result.Failures = append(k.result.Failures, clustermap.ImportFailure{
 		Key: k.target.Key, VersionID: versionID, Kind: kind, Cause: fmt.Sprintf("%.500v", cause),
 	})
-	k.service.config.Logger.Warn("cannot import a version", "bucket", k.bucket.Name, "key", k.target.Key, "version", versionID, "error", cause)
+	k.service.config.Logger.Warn("cannot import a version", "bucket", k.bucket.Name, "key", k.target.Key, "version",
+		versionID, "error", cause)
 }

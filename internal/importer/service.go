@@ -83,7 +83,8 @@ func New(config Config) *Service {
 		Name: "poolstore_import_copied_versions_total", Help: "Versions and markers that this node has imported.",
 	})
 	s.receivedBytes = metrics.NewCounter(prometheus.CounterOpts{
-		Name: "poolstore_import_received_bytes_total", Help: "Body bytes that this node has read from the sources of imports.",
+		Name: "poolstore_import_received_bytes_total",
+		Help: "Body bytes that this node has read from the sources of imports.",
 	})
 	rpc.HandleJSON(config.Transport, methodStep, s.handleStep)
 	rpc.HandleJSON(config.Transport, methodGetActivity, s.handleGetActivity)

@@ -11,7 +11,9 @@ import (
 
 // splitRange divides keys into at most count ranges that together cover it. It needs no knowledge of
 // the bucket's prefixes. The boundaries affect only the speed, so a failed probe just ends the search.
-func splitRange(ctx context.Context, client *source.Client, keys clustermap.KeyRange, count int) ([]clustermap.KeyRange, error) {
+func splitRange(
+	ctx context.Context, client *source.Client, keys clustermap.KeyRange, count int,
+) ([]clustermap.KeyRange, error) {
 	histories, isLast, err := client.ListKeys(ctx, string(keys.After), string(keys.Through))
 	if err != nil {
 		return nil, err
@@ -55,7 +57,8 @@ func cutByBytes(histories []source.History, limit int) (boundaries []string) {
 // shortest prefix of lastKey beyond which the range continues: there its tree of keys has its
 // largest branches. Each further probe skips one branch. findNextKey returns "" at the range's end.
 func findBranches(lastKey string, limit int, findNextKey func(marker string) string) []string {
-	length := 1 + sort.Search(len(lastKey), func(index int) bool { return findNextKey(skipPrefix(lastKey, index+1)) != "" })
+	length := 1 + sort.Search(len(lastKey),
+		func(index int) bool { return findNextKey(skipPrefix(lastKey, index+1)) != "" })
 	var boundaries []string
 	for key := lastKey; len(boundaries) < limit; {
 		next := findNextKey(skipPrefix(key, length))

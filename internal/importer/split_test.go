@@ -17,9 +17,12 @@ func TestBranchesDivideKeysOfAnyShape(t *testing.T) {
 	const keyCount, pageKeys, rangeCount = 100_000, 1000, 64
 	random := rand.New(rand.NewPCG(1, 1))
 	for name, generateKey := range map[string]func(int) string{
-		"hashes":      func(int) string { return fmt.Sprintf("%016x", random.Uint64()) },
-		"counter":     func(index int) string { return fmt.Sprintf("archive/masters/reel-%09d.mxf", index) },
-		"dates":       func(index int) string { return fmt.Sprintf("%d/%02d/%02d/%d", 2000+index%7, index%12, index%29, index) },
+		"hashes":  func(int) string { return fmt.Sprintf("%016x", random.Uint64()) },
+		"counter": func(index int) string { return fmt.Sprintf("archive/masters/reel-%09d.mxf", index) },
+		"dates": func(index int) string {
+			return fmt.Sprintf("%d/%02d/%02d/%d", 2000+index%7, index%12, index%29,
+				index)
+		},
 		"not ASCII":   func(index int) string { return fmt.Sprintf("映像/%c/%d", '一'+rune(index%50), index) },
 		"one is most": func(index int) string { return fmt.Sprintf("%c/%06d", 'a'+min(index, 20), index) },
 	} {

@@ -72,8 +72,9 @@ func describeImport(bucket *clustermap.Bucket, checkpoint clustermap.ImportProgr
 	}
 	status := Status{
 		Bucket: bucket.Name, SourceURLs: current.Source.URLs, SourceBucket: current.Source.Bucket, Pass: current.Pass,
-		ImportCounts: checkpoint.Counts, ChangedVersions: checkpoint.Counts.CountChanges(), ExpectedVersions: checkpoint.ExpectedVersions,
-		StartTime: current.StartTime, EndTime: current.EndTime,
+		ImportCounts: checkpoint.Counts, ChangedVersions: checkpoint.Counts.CountChanges(),
+		ExpectedVersions: checkpoint.ExpectedVersions,
+		StartTime:        current.StartTime, EndTime: current.EndTime,
 		ElapsedSeconds: max(cmp.Or(checkpoint.UpdateTime, current.StartTime).Sub(current.StartTime).Seconds(), 0),
 		Failures: slices.SortedStableFunc(slices.Values(checkpoint.Failures), func(a, b clustermap.ImportFailure) int {
 			return cmp.Compare(a.Key, b.Key)
@@ -83,7 +84,8 @@ func describeImport(bucket *clustermap.Bucket, checkpoint clustermap.ImportProgr
 	case !bucket.IsImporting():
 		status.State = control.RunState(current.State)
 	case hasEnded && status.FailedVersions > 0:
-		status.State, status.Message = control.RunFailed, fmt.Sprintf("%d versions could not be imported", status.FailedVersions)
+		status.State, status.Message = control.RunFailed,
+			fmt.Sprintf("%d versions could not be imported", status.FailedVersions)
 	case hasEnded:
 		status.State = control.RunCompleted
 	case current.State == clustermap.ImportStopped:

@@ -40,7 +40,9 @@ type keyJob struct {
 	isStored    bool     // the bucket may have versions of the key
 }
 
-func (s *Service) handleStep(ctx context.Context, _ clustermap.NodeID, request stepRequest) (reply stepReply, err error) {
+func (s *Service) handleStep(
+	ctx context.Context, _ clustermap.NodeID, request stepRequest,
+) (reply stepReply, err error) {
 	w, err := s.acquireWorker(ctx, request.passID)
 	if err != nil {
 		return reply, err
@@ -66,7 +68,9 @@ func (s *Service) handleStep(ctx context.Context, _ clustermap.NodeID, request s
 
 // planStep returns a job for each key from the start of keys through end that the source,
 // the bucket or the operator's list has.
-func (w *worker) planStep(ctx context.Context, keys clustermap.KeyRange) (jobs []*keyJob, end clustermap.KeyBound, err error) {
+func (w *worker) planStep(
+	ctx context.Context, keys clustermap.KeyRange,
+) (jobs []*keyJob, end clustermap.KeyBound, err error) {
 	histories, isLast, err := w.source.ListKeys(ctx, string(keys.After), string(keys.Through))
 	if err != nil {
 		return nil, "", err
@@ -123,7 +127,9 @@ func (w *worker) listStoredKeys(ctx context.Context, keys clustermap.KeyRange) (
 }
 
 // joinKeys returns one job for each key of the range that any list has, in key order.
-func joinKeys(keys clustermap.KeyRange, histories []source.History, storedKeys []string, unlisted []clustermap.UnlistedVersion) []*keyJob {
+func joinKeys(
+	keys clustermap.KeyRange, histories []source.History, storedKeys []string, unlisted []clustermap.UnlistedVersion,
+) []*keyJob {
 	jobs := make(map[string]*keyJob, len(histories))
 	updateJob := func(key string, update func(*keyJob)) {
 		if !keys.Contains(key) {

@@ -35,7 +35,8 @@ type Survey struct {
 
 // Add adds other to s.
 func (s *Survey) Add(other *Survey) {
-	s.Keys, s.Versions, s.Markers, s.Bytes = s.Keys+other.Keys, s.Versions+other.Versions, s.Markers+other.Markers, s.Bytes+other.Bytes
+	s.Keys, s.Versions = s.Keys+other.Keys, s.Versions+other.Versions
+	s.Markers, s.Bytes = s.Markers+other.Markers, s.Bytes+other.Bytes
 	s.TieredVersions, s.TieredBytes = s.TieredVersions+other.TieredVersions, s.TieredBytes+other.TieredBytes
 	s.HeadVersions += other.HeadVersions
 	for class, total := range other.StorageClasses {
@@ -119,7 +120,9 @@ func (s *Service) SurveySource(ctx context.Context, request SurveyRequest) (page
 }
 
 // surveyRange lists keys until deadline, and divides what remains into at most splitCount ranges.
-func surveyRange(ctx context.Context, client *source.Client, keys clustermap.KeyRange, deadline time.Time, splitCount int) (page SurveyPage, err error) {
+func surveyRange(
+	ctx context.Context, client *source.Client, keys clustermap.KeyRange, deadline time.Time, splitCount int,
+) (page SurveyPage, err error) {
 	for isDue := false; !isDue; isDue = time.Now().After(deadline) {
 		histories, isLast, err := client.ListKeys(ctx, string(keys.After), string(keys.Through))
 		for index := range histories {

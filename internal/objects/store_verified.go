@@ -13,7 +13,8 @@ import (
 // StoreVerified stores size bytes of source as Put does, reads them back, and only then calls commit with
 // their location and CRC. So no crash can leave a record whose body was not read back. commit may be repeated.
 func (s *Service) StoreVerified(
-	ctx context.Context, target catalog.Target, source io.Reader, size int64, commit func(body catalog.Body, crc uint64) error,
+	ctx context.Context, target catalog.Target, source io.Reader, size int64,
+	commit func(body catalog.Body, crc uint64) error,
 ) error {
 	verifyAndCommit := func(body storedBody) error {
 		if err := s.verifyStored(ctx, body); err != nil {
@@ -24,7 +25,8 @@ func (s *Service) StoreVerified(
 	return s.storeBody(ctx, target, source, size, func(body storedBody) error {
 		if data := body.Data; len(data) > 0 { // it would be stored only together with its record
 			body.Data = nil
-			return s.packAndCommit(ctx, target, func(visit func([]byte) error) error { return visit(data) }, body, verifyAndCommit)
+			return s.packAndCommit(ctx, target, func(visit func([]byte) error) error { return visit(data) }, body,
+				verifyAndCommit)
 		}
 		return verifyAndCommit(body)
 	})

@@ -70,7 +70,8 @@ func decodeHello(encoded []byte) (hello, error) {
 		return hello{}, errMalformedFrame
 	}
 	if version := binary.LittleEndian.Uint16(encoded); version != protocolVersion {
-		return hello{}, fmt.Errorf("%w %d: the called node speaks version %d", ErrProtocolVersion, version, protocolVersion)
+		return hello{}, fmt.Errorf("%w %d: the called node speaks version %d", ErrProtocolVersion, version,
+			protocolVersion)
 	}
 	if len(encoded) < helloFixedBytes {
 		return hello{}, errMalformedFrame

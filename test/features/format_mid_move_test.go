@@ -145,7 +145,8 @@ func (w *fixtureWriter) killUnderTraffic() {
 
 // sendLiveWrite stores a version, and deletes every fifth again.
 func sendLiveWrite(client bucketClient, seed int) (write liveWrite, isAcknowledged bool) {
-	write = liveWrite{Seed: seed, Size: []int{1, 1000, 5000, 20 << 10, 70 << 10, 3000, 200 << 10}[seed%7], IsDeleted: seed%5 == 0}
+	write = liveWrite{Seed: seed, Size: []int{1, 1000, 5000, 20 << 10, 70 << 10, 3000, 200 << 10}[seed%7],
+		IsDeleted: seed%5 == 0}
 	key := fmt.Sprint("key", seed%23)
 	reply := client.sendRequest("PUT", key, generateCompressibleBody(seed, write.Size))
 	write.Target = key + "?versionId=" + reply.getVersionID()

@@ -29,13 +29,15 @@ import (
 	"github.com/poolstore/poolstore/internal/record"
 )
 
-// startMinIO runs the minio on PATH, with compression of *.txt and a key for encryption. It returns a client of a new bucket.
+// startMinIO runs the minio on PATH, with compression of *.txt and a key for encryption. It returns a client of a
+// new bucket.
 func startMinIO(t *testing.T) (endpoint string, client bucketClient) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	require.NoError(t, listener.Close())
 	credentials := aws.Credentials{AccessKeyID: "source-user", SecretAccessKey: "source-secret"}
-	command := exec.CommandContext(t.Context(), "minio", "server", "--quiet", "--address", listener.Addr().String(), t.TempDir())
+	command := exec.CommandContext(t.Context(), "minio", "server", "--quiet", "--address", listener.Addr().String(),
+		t.TempDir())
 	command.Env = append(os.Environ(), "MINIO_UPDATE=off", "MINIO_BROWSER=off", "MINIO_CI_CD=1",
 		"MINIO_ROOT_USER="+credentials.AccessKeyID, "MINIO_ROOT_PASSWORD="+credentials.SecretAccessKey,
 		"MINIO_COMPRESSION_ENABLE=on", "MINIO_COMPRESSION_EXTENSIONS=.txt", "MINIO_COMPRESSION_MIME_TYPES=text/plain",
@@ -64,8 +66,10 @@ func (c bucketClient) uploadNumberedParts(key string, numbers []int, headers ...
 		if index == len(numbers)-1 {
 			body = "last part"
 		}
-		reply := c.requireSuccess("PUT", fmt.Sprint(open.target, "&partNumber=", number), body, "X-Amz-Checksum-Sha256: "+formatSHA256(body))
-		fmt.Fprintf(&document, "<Part><PartNumber>%d</PartNumber><ETag>%s</ETag><ChecksumSHA256>%s</ChecksumSHA256></Part>",
+		reply := c.requireSuccess("PUT", fmt.Sprint(open.target, "&partNumber=", number), body,
+			"X-Amz-Checksum-Sha256: "+formatSHA256(body))
+		fmt.Fprintf(&document,
+			"<Part><PartNumber>%d</PartNumber><ETag>%s</ETag><ChecksumSHA256>%s</ChecksumSHA256></Part>",
 			number, reply.header.Get("ETag"), formatSHA256(body))
 	}
 	c.requireSuccess("POST", open.target, "<CompleteMultipartUpload>"+document.String()+"</CompleteMultipartUpload>")
@@ -78,7 +82,8 @@ func (c bucketClient) storeMinIOVersions() {
 		c.putVersion(string(auth.AppendEscapedPath(nil, key)), key, "X-Amz-Tagging: a=b%20c")
 	}
 	for index, size := range []int{0, 1000, 100 << 10, 9 << 20} {
-		c.putVersion("clip", generateBody(index, size), "X-Amz-Checksum-Sha256: "+formatSHA256(generateBody(index, size)))
+		c.putVersion("clip", generateBody(index, size),
+			"X-Amz-Checksum-Sha256: "+formatSHA256(generateBody(index, size)))
 		c.requireSuccess("DELETE", "clip", "")
 	}
 	target := c.putVersion("lone-marker", "body")
@@ -92,7 +97,8 @@ func (c bucketClient) storeMinIOVersions() {
 	c.uploadNumberedParts("gaps.txt", []int{3, 7, 8, 20})
 	c.uploadNumberedParts("parts-encrypted", []int{1, 2}, sse)
 	for _, key := range []string{"parts", "parts.txt"} {
-		c.completeUpload(c.appendParts(c.createUpload(key), generateCompressibleBody(1, partBytes+5), generateBody(2, partBytes), "end"))
+		c.completeUpload(c.appendParts(c.createUpload(key), generateCompressibleBody(1, partBytes+5),
+			generateBody(2, partBytes), "end"))
 	}
 	for index := range 1500 {
 		c.putVersion(fmt.Sprintf("live/%d/%d", index%9, index%700), generateBody(index, 2000))
@@ -119,7 +125,8 @@ func (c bucketClient) changeAtRandom(seed uint64, stop *atomic.Bool) {
 			case 2:
 				c.sendRequest("PUT", target+"&tagging", formatTagging(fmt.Sprint(random.Int())))
 			case 3:
-				c.sendRequest("PUT", target+"&legal-hold", "<LegalHold><Status>"+[]string{"ON", "OFF"}[random.IntN(2)]+"</Status></LegalHold>")
+				c.sendRequest("PUT", target+"&legal-hold",
+					"<LegalHold><Status>"+[]string{"ON", "OFF"}[random.IntN(2)]+"</Status></LegalHold>")
 			}
 		}
 		time.Sleep(10 * time.Millisecond)
@@ -145,9 +152,11 @@ func (c bucketClient) describeStore() (lines []string) {
 		}
 		require.NoError(c.t, xml.Unmarshal([]byte(c.requireSuccess("GET", "?versions"+markers, "").body), &page))
 		for _, version := range page.Elements {
-			line := fmt.Sprintf("%s %q %s %v %d", version.XMLName.Local, version.Key, version.ID, version.IsLatest, version.LastModified.UnixMilli())
+			line := fmt.Sprintf("%s %q %s %v %d", version.XMLName.Local, version.Key, version.ID, version.IsLatest,
+				version.LastModified.UnixMilli())
 			if version.XMLName.Local == "Version" {
-				line += fmt.Sprint(" ", version.ETag, version.Size, c.describeVersion(string(auth.AppendEscapedPath(nil, version.Key))+"?versionId="+version.ID))
+				line += fmt.Sprint(" ", version.ETag, version.Size,
+					c.describeVersion(string(auth.AppendEscapedPath(nil, version.Key))+"?versionId="+version.ID))
 			}
 			if version.Key != "" {
 				lines = append(lines, line)
@@ -182,7 +191,8 @@ func (c bucketClient) describeVersion(target string) string {
 	}
 	if reply.header.Get("X-Amz-Tagging-Count") != "" {
 		c.decodeXML(c.requireSuccess("GET", target+"&tagging", ""), &details)
-		slices.SortFunc(details.Tags, func(a, b struct{ Key, Value string }) int { return strings.Compare(a.Key, b.Key) })
+		slices.SortFunc(details.Tags,
+			func(a, b struct{ Key, Value string }) int { return strings.Compare(a.Key, b.Key) })
 	}
 	if strings.Contains(reply.header.Get("ETag"), "-") {
 		c.decodeXML(c.requireSuccess("GET", target+"&attributes", "", "X-Amz-Object-Attributes: ObjectParts"), &details)
@@ -225,7 +235,8 @@ func TestImportFromLiveMinIO(t *testing.T) {
 	a.runPass("--keys-file", writeTemporaryFile(t, "parent/child\n"))
 	a.finishImport()
 	status := a.getImport()
-	require.Equal(t, []int64{1, 0, 1}, []int64{status.UncheckedVersions, status.PartlessVersions, status.UnlistedVersions})
+	require.Equal(t, []int64{1, 0, 1},
+		[]int64{status.UncheckedVersions, status.PartlessVersions, status.UnlistedVersions})
 
 	a.beginDrain(0)
 	a.finishDrain()

@@ -40,7 +40,8 @@ func startImportTarget(t *testing.T, sourceURL string, credentials aws.Credentia
 	a := &archive{Cluster: harness.StartCluster(t, 1, harness.SmallShape), t: t}
 	a.bucketClient = a.connectNode(0)
 	secretPath := writeTemporaryFile(t, credentials.SecretAccessKey+"\r\n")
-	return &importTarget{a, []string{"--url", sourceURL, "--access-key", credentials.AccessKeyID, "--secret-key-file", secretPath}}
+	return &importTarget{a, []string{"--url", sourceURL, "--access-key", credentials.AccessKeyID, "--secret-key-file",
+		secretPath}}
 }
 
 func writeTemporaryFile(t *testing.T, content string) string {
@@ -142,14 +143,15 @@ func (s *sourceProxy) editBodies(matches func(*http.Request) bool, edit func([]b
 // hideListedVersions omits the versions whose XML contains text from the source's listings.
 func (s *sourceProxy) hideListedVersions(text string) {
 	elements := regexp.MustCompile(`<(Version|DeleteMarker)>.*?</(Version|DeleteMarker)>`)
-	s.editBodies(func(request *http.Request) bool { return request.URL.Query().Has("versions") }, func(body []byte) []byte {
-		return elements.ReplaceAllFunc(body, func(element []byte) []byte {
-			if bytes.Contains(element, []byte(text)) {
-				return nil
-			}
-			return element
+	s.editBodies(func(request *http.Request) bool { return request.URL.Query().Has("versions") },
+		func(body []byte) []byte {
+			return elements.ReplaceAllFunc(body, func(element []byte) []byte {
+				if bytes.Contains(element, []byte(text)) {
+					return nil
+				}
+				return element
+			})
 		})
-	})
 }
 
 func writeS3Error(writer http.ResponseWriter, status int, code string) bool {
@@ -178,7 +180,10 @@ func (a *archive) storeEveryKindOfVersion() {
 		value := base64.StdEncoding.EncodeToString(checksum.Compute(algorithm, []byte("body")))
 		a.putVersion("checksum", "body", checksum.GetHeader(algorithm)+": "+value)
 	}
-	for _, headers := range [][]string{nil, {"X-Amz-Checksum-Algorithm: SHA256"}, {"X-Amz-Checksum-Algorithm: CRC32", "X-Amz-Checksum-Type: FULL_OBJECT"}} {
+	for _, headers := range [][]string{
+		nil, {"X-Amz-Checksum-Algorithm: SHA256"},
+		{"X-Amz-Checksum-Algorithm: CRC32", "X-Amz-Checksum-Type: FULL_OBJECT"},
+	} {
 		a.completeUpload(a.appendParts(a.createUpload("master", headers...), generateBody(7, partBytes+1), "last part"))
 	}
 	a.completeUpload(a.appendParts(a.createUpload("master"), "only part"))
@@ -198,7 +203,8 @@ func TestImportKeepsEveryVersionAsItWas(t *testing.T) {
 	a.requireStatus(404, "GET", "?versions", "")
 
 	status := a.runPass()
-	require.Equal(t, []int64{versionCount, survey.Bytes, 0}, []int64{status.CopiedVersions, status.CopiedBytes, status.UncheckedVersions})
+	require.Equal(t, []int64{versionCount, survey.Bytes, 0},
+		[]int64{status.CopiedVersions, status.CopiedBytes, status.UncheckedVersions})
 	requireSameReads(t, source.captureReads(), a.captureReads())
 	a.requireStatus(409, "PUT", "key", "body")
 	a.requireStatus(409, "DELETE", a.listTargets("clip/2", 10)[0], "")
@@ -237,7 +243,8 @@ func (a *importTarget) requireOldIDsWork(key string) {
 	versions := a.listVersions(key, 1)
 	first, second := versions[0], versions[1]
 	body := a.requireSuccess("GET", first.getTarget(), "").body
-	require.Equal(a.t, first.ID, a.requireSuccess("PUT", first.getTarget()+"&tagging", formatTagging("3")).getVersionID())
+	require.Equal(a.t, first.ID,
+		a.requireSuccess("PUT", first.getTarget()+"&tagging", formatTagging("3")).getVersionID())
 	copied := a.putVersion(key, "", "X-Amz-Copy-Source: "+bucketName+"/"+first.getTarget())
 	a.requireBody(copied, body)
 	resumed := a.requireSuccess("GET", "?versions&max-keys=1&key-marker="+key+"&version-id-marker="+first.ID, "").body
@@ -312,7 +319,8 @@ func TestImportSplitsItsKeysAndSurvivesCrashes(t *testing.T) {
 	var status importer.Status
 	a.DecodeCLI(&status, "import", "status", bucketName, "--wait")
 	require.EqualValues(t, 1, status.Pass)
-	require.Equal(t, []int64{keyCount + historyLength, keyCount + historyLength}, []int64{status.Versions, status.CopiedVersions})
+	require.Equal(t, []int64{keyCount + historyLength, keyCount + historyLength},
+		[]int64{status.Versions, status.CopiedVersions})
 	a.finishDrain()
 	a.finishImport()
 	versions := source.listVersions("", 1000)
@@ -336,7 +344,8 @@ func TestImportWaitsForAFailingSource(t *testing.T) {
 	a.MustRunCLI(a.listStartArguments()...)
 	waitUntil(t, "the import is stalled", func() bool { return a.getImport().State == control.RunStalled })
 	require.Contains(t, a.getImport().Message, "SlowDown")
-	waitUntil(t, "the status names the import", func() bool { return strings.Contains(a.RunCLI("status").Stdout, "SlowDown") })
+	waitUntil(t, "the status names the import",
+		func() bool { return strings.Contains(a.RunCLI("status").Stdout, "SlowDown") })
 	a.requireRefusal("still stalled", "import", "finish", bucketName)
 
 	// Every response breaks off after 100 KiB, so a body arrives only if each request continues the last.
@@ -433,7 +442,8 @@ func TestImportRefusesBadStarts(t *testing.T) {
 	a.requireRefusal("no import of bucket archive", "import", "status", bucketName)
 	a.requireRefusal("needs a URL", "import", "start", bucketName)
 	a.requireRefusal("NoSuchBucket", a.listStartArguments("--source-bucket", "absent")...)
-	a.requireRefusal("SignatureDoesNotMatch", a.listStartArguments("--secret-key-file", writeTemporaryFile(t, "wrong secret"))...)
+	a.requireRefusal("SignatureDoesNotMatch",
+		a.listStartArguments("--secret-key-file", writeTemporaryFile(t, "wrong secret"))...)
 	a.requireRefusal("without a path", a.listStartArguments("--url", source.proxyURL+"/archive")...)
 	source.setInterceptor(func(writer http.ResponseWriter, request *http.Request) bool {
 		return request.URL.Query().Has("tagging") && writeS3Error(writer, 403, "AccessDenied")

@@ -41,7 +41,8 @@ func buildNextRelease(t *testing.T) (executable string) {
 		}},
 		"catalog/statemachine/entry.go": {
 			{"return entry\n", fmt.Sprintf("if entry[0] == %d { entry[1] = ^entry[1] }; return entry\n", nextFormat)},
-			{"found := getOperation(op)", fmt.Sprintf("if version == %d { op = ^op }; found := getOperation(op)", nextFormat)},
+			{"found := getOperation(op)",
+				fmt.Sprintf("if version == %d { op = ^op }; found := getOperation(op)", nextFormat)},
 		},
 	} {
 		path, err := filepath.Abs(filepath.Join("../../internal", name))
@@ -60,8 +61,10 @@ func buildNextRelease(t *testing.T) (executable string) {
 	require.NoError(t, err)
 	overlayPath, executable := filepath.Join(directory, "overlay.json"), filepath.Join(directory, "poolstore")
 	require.NoError(t, os.WriteFile(overlayPath, overlay, 0o600))
-	output, err := exec.CommandContext(t.Context(), "go", "build", "-buildvcs=false", "-overlay", overlayPath, "-o", executable,
-		"-ldflags", "-X github.com/poolstore/poolstore/internal/cli.version="+nextRelease, "../../cmd/poolstore").CombinedOutput()
+	output, err := exec.CommandContext(t.Context(), "go", "build", "-buildvcs=false", "-overlay", overlayPath, "-o",
+		executable,
+		"-ldflags", "-X github.com/poolstore/poolstore/internal/cli.version="+nextRelease,
+		"../../cmd/poolstore").CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	return executable
 }
@@ -80,7 +83,8 @@ func startMixedCluster(t *testing.T) *mixedCluster {
 	c := &mixedCluster{t: t, link: filepath.Join(t.TempDir(), "poolstore"), currentBinary: currentBinary}
 	c.nextBinary = buildNextRelease(t)
 	c.selectBinary(currentBinary)
-	cluster, err := devcluster.Up(t.Context(), devcluster.Config{Directory: t.TempDir(), Executable: c.link}, 1, harness.SmallShape)
+	cluster, err := devcluster.Up(t.Context(), devcluster.Config{Directory: t.TempDir(), Executable: c.link}, 1,
+		harness.SmallShape)
 	require.NoError(t, err)
 	c.Cluster = harness.WrapCluster(t, cluster)
 	return c
@@ -165,7 +169,8 @@ func TestRollingUpgradeAndRollbackDuringAMove(t *testing.T) {
 	first, others := c.Nodes[0], c.Nodes[1:]
 	c.restartNodes(c.nextBinary, others...)
 	c.waitForStatus()
-	c.requireRefusal(fmt.Sprintf("support no newer format version than %d: %s;", currentFormat, first.Name), "cluster", "upgrade")
+	c.requireRefusal(fmt.Sprintf("support no newer format version than %d: %s;", currentFormat, first.Name), "cluster",
+		"upgrade")
 	c.stopNode(first)
 	c.requireRefusal("do not answer: "+first.Name, "cluster", "upgrade")
 	require.NoError(t, c.StartNodes(t.Context(), first))
@@ -173,7 +178,8 @@ func TestRollingUpgradeAndRollbackDuringAMove(t *testing.T) {
 	c.MustRunCLI("cluster", "upgrade")
 	status := c.waitForStatus()
 	require.Equal(t, nextFormat, status.FormatVersion)
-	require.True(t, status.Run.State.IsActive() && status.Run.MovedVersions > 0, "the move is not in progress: %+v", status.Run)
+	require.True(t, status.Run.State.IsActive() && status.Run.MovedVersions > 0, "the move is not in progress: %+v",
+		status.Run)
 	metrics := readMetrics(t, c, first)
 	require.Contains(t, metrics, fmt.Sprint("poolstore_format_version ", nextFormat))
 	require.Contains(t, metrics, fmt.Sprintf(`version=%q`, nextRelease))
@@ -195,5 +201,6 @@ func TestRollingUpgradeAndRollbackDuringAMove(t *testing.T) {
 
 	c.selectBinary(c.currentBinary)
 	_, err = c.AddPool(t.Context(), harness.SmallShape)
-	require.ErrorContains(t, err, fmt.Sprintf("the cluster has format version %d, but server node-7 supports only", nextFormat))
+	require.ErrorContains(t, err,
+		fmt.Sprintf("the cluster has format version %d, but server node-7 supports only", nextFormat))
 }

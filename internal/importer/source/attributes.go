@@ -15,7 +15,8 @@ import (
 	"github.com/poolstore/poolstore/internal/record"
 )
 
-// Attributes is what can change in a version without showing in a plain listing: its locks, and its tags sorted by name.
+// Attributes is what can change in a version without showing in a plain listing: its locks, and its tags sorted by
+// name.
 type Attributes = record.Mutable
 
 func comparePairs(a, b clustermap.Pair) int { return strings.Compare(a.Name, b.Name) }
@@ -51,7 +52,9 @@ func newSubresourceRequest(key, versionID, subresource string) *request {
 }
 
 // completeAttributes returns the attributes of a version, given the headers of its GET or HEAD.
-func (c *Client) completeAttributes(ctx context.Context, key, versionID string, header http.Header) (Attributes, error) {
+func (c *Client) completeAttributes(
+	ctx context.Context, key, versionID string, header http.Header,
+) (Attributes, error) {
 	attributes, err := parseLocks(header)
 	if err != nil {
 		return attributes, fmt.Errorf("%w: %w", ErrUnreadable, err)

@@ -100,7 +100,8 @@ func (b *Body) Read(buffer []byte) (int, error) {
 		}
 		if err != nil {
 			b.Close()
-			b.result = b.retries.waitForRetry(b.ctx, fmt.Errorf("the source's response broke off at byte %d: %w", b.offset, err))
+			b.result = b.retries.waitForRetry(b.ctx,
+				fmt.Errorf("the source's response broke off at byte %d: %w", b.offset, err))
 		}
 	}
 	if b.result == nil && b.offset == b.version.Size {
@@ -143,7 +144,8 @@ func (b *Body) Describe() (described record.Record, err error) {
 	described.Immutable, described.Mutable = b.digests.describe(b.version), *attributes
 	for name, values := range b.header {
 		if record.IsStoredHeader(name) {
-			described.Headers = append(described.Headers, clustermap.Pair{Name: strings.ToLower(name), Value: strings.Join(values, ",")})
+			described.Headers = append(described.Headers,
+				clustermap.Pair{Name: strings.ToLower(name), Value: strings.Join(values, ",")})
 		}
 	}
 	slices.SortFunc(described.Headers, comparePairs)

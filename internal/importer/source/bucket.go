@@ -50,7 +50,8 @@ func (c *Client) readObjectLock(ctx context.Context) (lock clustermap.ObjectLock
 		return lock, err
 	}
 	rule := document.DefaultRetention
-	lock = clustermap.ObjectLock{Enabled: document.ObjectLockEnabled == "Enabled", DefaultDays: rule.Days, DefaultYears: rule.Years}
+	lock = clustermap.ObjectLock{Enabled: document.ObjectLockEnabled == "Enabled", DefaultDays: rule.Days,
+		DefaultYears: rule.Years}
 	lock.DefaultMode, err = parseRetentionMode(rule.Mode)
 	return lock, err
 }
@@ -69,7 +70,8 @@ func (c *Client) checkPermissions(ctx context.Context, hasObjectLock bool) error
 	for _, subresource := range subresources {
 		_, err := getDocument[struct{}](ctx, c, newSubresourceRequest(key, versionID, subresource))
 		if getStatusError(err).Code == "AccessDenied" {
-			return fmt.Errorf("the source denies this key the %s of its versions, which the import would lose", subresource)
+			return fmt.Errorf("the source denies this key the %s of its versions, which the import would lose",
+				subresource)
 		}
 	}
 	return nil

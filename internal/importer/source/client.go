@@ -228,7 +228,8 @@ func (c *Client) send(ctx context.Context, r *request) (*http.Response, error) {
 	answer := &statusError{status: response.StatusCode, header: response.Header}
 	_ = decodeDocument(response, maxErrorBytes, answer) // the answer to a HEAD request, or of a proxy, has no code
 	// Some stores echo the credentials in their messages.
-	answer.Message = strings.NewReplacer(c.config.SecretKey, "[redacted]", c.config.AccessKey, "[redacted]").Replace(answer.Message)
+	answer.Message = strings.NewReplacer(c.config.SecretKey, "[redacted]", c.config.AccessKey,
+		"[redacted]").Replace(answer.Message)
 	return nil, answer
 }
 

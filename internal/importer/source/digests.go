@@ -113,9 +113,11 @@ func (d *bodyDigests) verify(etag string, hasOpaqueETags bool) error {
 	}
 	digest, _, _ := strings.Cut(etag, "-")
 	decoded, err := hex.DecodeString(digest)
-	hasMD5Form := err == nil && len(decoded) == md5.Size && CountParts(etag) == len(d.parts) && (digest == etag) == (d.parts == nil)
+	hasMD5Form := err == nil && len(decoded) == md5.Size && CountParts(etag) == len(d.parts) &&
+		(digest == etag) == (d.parts == nil)
 	if hasMD5Form && !d.isEncrypted && !hasOpaqueETags {
-		return fmt.Errorf("%w: %w: its ETag is %s, and the source states %s; if the source's ETags are no MD5 digests, use --opaque-etags",
+		return fmt.Errorf("%w: %w: its ETag is %s, and the source states %s; "+
+			"if the source's ETags are no MD5 digests, use --opaque-etags",
 			ErrUnreadable, ErrDigestMismatch, computed.ETag(), etag)
 	}
 	computed.Foreign.IsUnchecked = true

@@ -82,8 +82,10 @@ type listingPage struct {
 
 func newListingRequest(prefix, keyMarker, versionIDMarker string, maxVersions int) *request {
 	// metadata=true is MinIO's extension. Other stores ignore it.
-	query := url.Values{"versions": {""}, "encoding-type": {"url"}, "max-keys": {strconv.Itoa(maxVersions)}, "metadata": {"true"}}
-	for name, value := range map[string]string{"prefix": prefix, "key-marker": keyMarker, "version-id-marker": versionIDMarker} {
+	query := url.Values{"versions": {""}, "encoding-type": {"url"}, "max-keys": {strconv.Itoa(maxVersions)},
+		"metadata": {"true"}}
+	optional := map[string]string{"prefix": prefix, "key-marker": keyMarker, "version-id-marker": versionIDMarker}
+	for name, value := range optional {
 		if value != "" {
 			query.Set(name, value)
 		}
@@ -186,16 +188,20 @@ func (c *Client) ListHistory(ctx context.Context, key string) ([]Version, error)
 	return histories[0].Versions, err
 }
 
-func (c *Client) listHistories(ctx context.Context, prefix, after, through string) (histories []History, isLast bool, err error) {
+func (c *Client) listHistories(
+	ctx context.Context, prefix, after, through string,
+) (histories []History, isLast bool, err error) {
 	for keyMarker, versionIDMarker := after, ""; ; {
 		var page listingPage
-		err := c.call(ctx, newListingRequest(prefix, keyMarker, versionIDMarker, pageVersions), func(response *http.Response) (err error) {
-			page, err = decodeListing(response)
-			if err == nil && page.IsTruncated && page.NextKeyMarker == keyMarker && page.NextVersionIDMarker == versionIDMarker {
-				err = fmt.Errorf("the source's listing does not advance past key %q", keyMarker)
-			}
-			return err
-		})
+		err := c.call(ctx, newListingRequest(prefix, keyMarker, versionIDMarker, pageVersions),
+			func(response *http.Response) (err error) {
+				page, err = decodeListing(response)
+				if err == nil && page.IsTruncated && page.NextKeyMarker == keyMarker &&
+					page.NextVersionIDMarker == versionIDMarker {
+					err = fmt.Errorf("the source's listing does not advance past key %q", keyMarker)
+				}
+				return err
+			})
 		if err != nil {
 			return nil, false, err
 		}

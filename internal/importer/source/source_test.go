@@ -29,7 +29,8 @@ func (handle handlerTransport) RoundTrip(request *http.Request) (*http.Response,
 }
 
 func newTestClient(t *testing.T, handle http.HandlerFunc) *Client {
-	store := clustermap.ImportSource{URLs: []string{"http://source.invalid"}, Bucket: "b", AccessKey: "access", SecretKey: "secret"}
+	store := clustermap.ImportSource{URLs: []string{"http://source.invalid"}, Bucket: "b", AccessKey: "access",
+		SecretKey: "secret"}
 	client, err := NewClient(Config{ImportSource: store, ConnectionCount: 1})
 	require.NoError(t, err)
 	client.httpClient.Transport = handlerTransport(handle)
@@ -43,7 +44,8 @@ func formatPage(nextMarker string, entries ...string) string {
 	for _, entry := range entries {
 		key, id, _ := strings.Cut(entry, " ")
 		id, isLatest := strings.CutSuffix(id, "*")
-		page += fmt.Sprintf("<Version><Key>%s</Key><VersionId>%s</VersionId><IsLatest>%v</IsLatest></Version>", key, id, isLatest)
+		page += fmt.Sprintf("<Version><Key>%s</Key><VersionId>%s</VersionId><IsLatest>%v</IsLatest></Version>", key, id,
+			isLatest)
 	}
 	return "<ListVersionsResult>" + page + "</ListVersionsResult>"
 }
@@ -75,7 +77,8 @@ func TestInvalidListingIsNeverAnEmptyBucket(t *testing.T) {
 		formatPage("", "a 1")[:90], formatPage("same"), formatPage("", "%zz 1"),
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			client := newTestClient(t, func(writer http.ResponseWriter, _ *http.Request) { _, _ = fmt.Fprint(writer, page) })
+			client := newTestClient(t,
+				func(writer http.ResponseWriter, _ *http.Request) { _, _ = fmt.Fprint(writer, page) })
 			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 			defer cancel()
 			_, _, err := client.ListKeys(ctx, "", "")
@@ -92,7 +95,8 @@ func TestVersionFailsOnlyWhileTheSourceWorks(t *testing.T) {
 			if request.URL.Query().Has("versions") && isUp.Load() {
 				_, _ = fmt.Fprint(writer, formatPage("", "k 1*"))
 			} else {
-				http.Error(writer, "<Error><Code>InternalError</Code><Message>key secret</Message></Error>", http.StatusInternalServerError)
+				http.Error(writer, "<Error><Code>InternalError</Code><Message>key secret</Message></Error>",
+					http.StatusInternalServerError)
 			}
 		})
 		time.AfterFunc(time.Hour, func() { isUp.Store(true) })
@@ -141,7 +145,8 @@ func TestPartsAndETagsOfOtherStores(t *testing.T) {
 			_, _ = fmt.Fprint(writer, body)
 		})
 		client.config.HasOpaqueETags = test.hasOpaqueTags
-		opened, err := client.OpenBody(t.Context(), "a +//b", &Version{ID: "i+d/=", ETag: test.etag, Size: int64(len(body))})
+		opened, err := client.OpenBody(t.Context(), "a +//b",
+			&Version{ID: "i+d/=", ETag: test.etag, Size: int64(len(body))})
 		require.NoError(t, err, name)
 		content, err := opened.ReadAll()
 		if test.isMismatch {

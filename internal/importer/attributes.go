@@ -1,0 +1,71 @@
+package importer
+
+import (
+	"cmp"
+	"reflect"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/poolstore/poolstore/internal/importer/source"
+)
+
+// updateAttributes gives versions that were not copied the source's tags and locks.
+func (k *keyReconciler) updateAttributes(kept []versionPair) error {
+	var unknown []*source.Version
+	for _, pair := range kept {
+		switch {
+		case pair.stored.isMarker || pair.original.Attributes != nil:
+		case pair.stored.foreign.Pass == k.id.Pass: // an interrupted step of this pass has just read them
+		case k.bucket.Import.SkipsAttributes:
+			k.result.Counts.UncomparedVersions++
+		default:
+			unknown = append(unknown, pair.original)
+		}
+	}
+	attributes := make(map[string]*source.Attributes, len(unknown))
+	for _, original := range unknown {
+		attributes[original.ID] = &source.Attributes{}
+	}
+	errs := requestConcurrently(len(unknown), func(index int) (err error) {
+		id := unknown[index].ID
+		*attributes[id], err = k.source.ReadAttributes(k.ctx, k.target.Key, id)
+		return err
+	})
+	for index, err := range errs {
+		if err != nil {
+			delete(attributes, unknown[index].ID)
+		}
+		if err := k.handleSourceError(unknown[index], err); err != nil {
+			return err
+		}
+	}
+	for _, pair := range kept {
+		current := cmp.Or(pair.original.Attributes, attributes[pair.original.ID])
+		if current == nil || reflect.DeepEqual(current, &pair.stored.attributes) {
+			continue
+		}
+		k.result.Counts.UpdatedVersions++ // counted first, because a change whose reply is lost may have been made
+		if err := k.changeVersion(pair.stored, current); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// requestConcurrently calls request for each index below count, and returns the errors.
+func requestConcurrently(count int, request func(index int) error) []error {
+	if count == 1 {
+		return []error{request(0)}
+	}
+	errs := make([]error, count)
+	var group errgroup.Group
+	group.SetLimit(maxKeyRequests)
+	for index := range count {
+		group.Go(func() error {
+			errs[index] = request(index)
+			return nil
+		})
+	}
+	_ = group.Wait() // errors are in errs
+	return errs
+}
