@@ -51,3 +51,27 @@ where batches finish in bursts: it said 2.3 s at 18% and 51 s at 21%, with about
 
 Five voters survive two failures, but a 12+4 pool promises four, and the voters can all be in one set. The group therefore has
 2m+1 voters for the largest m. Voters are not spread to each new pool: that would move the leadership just when a run starts.
+
+## Splitting the coordinator and the agent
+
+The coordinator had 27 fields and 90 methods, and the agent 26 and 65. Decisions read the observations under a mutex between
+calls, so a race could be tested only by timing a whole simulated cluster.
+
+Packages for each job were rejected: every job reads the same replicated state and observations, whose fields would all have had to be
+exported. Each job is a type instead, with only the parts that it uses as fields, and its decisions are functions of a
+`clusterSnapshot`. Copying the observations for each decision costs one map clone for the nodes and two for the sets. The scripts in
+`internal/control/testdata` run in 0.2 s together.
+
+A map command now gathers its input before it takes the map's lock. It had held the lock for up to 30 s while it waited for servers
+and drive checks, and a full set could not divert its slots meanwhile. That widened an old race, which the simulation found in 2
+of 16 seeds: an emptied server took its old ID from the leader's poll just before `node replace` evicted that ID. A reserved server now refuses
+IDs from before its reservation.
+
+## Status without asking the sets
+
+A status asked every set for its summary and its shards, and the second question went to every member, whose leader polled
+every drive: about 50 messages for each set of 16. The nodes' replies to the leader's poll now carry their replicas' roles and a leader's summary. The answer
+about shards is cached, and holds until a member's node restarts, returns or changes a drive's state. Only a set with such a change or a problem is asked, and a
+background check every 5 s or more finds damage that no restart announces.
+
+The replicas' roles also give an unavailable set its true cause: nodes down, a restarted voter that cannot be confirmed, or empty catalogs.

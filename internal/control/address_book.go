@@ -20,8 +20,9 @@ const (
 
 // addressBook holds the addresses of nodes that have moved, until the map has them. Only the
 // control group changes the map, and it cannot form if most of its voters have moved. So nodes
-// that find no leader exchange their addresses through those of --join. The zero value is empty.
+// that find no leader exchange their addresses through those of --join.
 type addressBook struct {
+	agentPart
 	mutex   sync.Mutex
 	entries map[clustermap.NodeID]addressEntry
 	routes  atomic.Pointer[routedMap] // nil while there are no entries
@@ -103,37 +104,37 @@ type directory struct{ *Agent }
 func (d directory) GetMap() *clustermap.Map { return d.addresses.getRoutedMap(d.Agent.GetMap()) }
 
 // resolveAddress returns where node is now, as far as this node knows.
-func (a *Agent) resolveAddress(node *clustermap.Node) string {
-	if routed := (directory{a}).GetMap().GetNode(node.ID); routed != nil && a.addresses.routes.Load() != nil {
+func (b *addressBook) resolveAddress(node *clustermap.Node) string {
+	if routed := (directory{b.agent}).GetMap().GetNode(node.ID); routed != nil && b.routes.Load() != nil {
 		return routed.Address
 	}
 	return node.Address
 }
 
-func (a *Agent) mergeAddresses(claims []addressClaim) []addressClaim {
-	return a.addresses.mergeClaims(a.GetMap(), append(claims, addressClaim{Node: a.GetNodeID(), Address: a.config.Address}), time.Now())
+func (b *addressBook) mergeAddresses(claims []addressClaim) []addressClaim {
+	return b.mergeClaims(b.agent.GetMap(), append(claims, addressClaim{Node: b.agent.GetNodeID(), Address: b.config.Address}), time.Now())
 }
 
-func (a *Agent) handleExchangeAddresses(_ context.Context, claims []addressClaim) ([]addressClaim, error) {
-	if !a.hasJoined() {
+func (b *addressBook) handleExchangeAddresses(_ context.Context, claims []addressClaim) ([]addressClaim, error) {
+	if !b.agent.hasJoined() {
 		return nil, ErrNotJoined
 	}
-	return a.mergeAddresses(claims), nil
+	return b.mergeAddresses(claims), nil
 }
 
 // runAddressLoop sends nothing while the leader answers and no node has moved.
-func (a *Agent) runAddressLoop() {
+func (b *addressBook) runAddressLoop() {
 	for round := 0; ; round++ {
-		interval := getAddressExchangeInterval(a.GetMap())
-		if claims := a.mergeAddresses(nil); len(claims) > 0 || a.refresher.hasFailed.Load() {
-			ctx, cancel := context.WithTimeout(a.ctx, interval)
-			replies, _ := mapConcurrently(selectJoinAddresses(a.config.Join, round), func(address string) ([]addressClaim, error) {
-				return callNode[[]addressClaim](ctx, a.config.Transport, address, methodExchangeAddresses, claims)
+		interval := getAddressExchangeInterval(b.agent.GetMap())
+		if claims := b.mergeAddresses(nil); len(claims) > 0 || b.agent.refresher.hasFailed.Load() {
+			ctx, cancel := context.WithTimeout(b.ctx, interval)
+			replies, _ := mapConcurrently(selectJoinAddresses(b.config.Join, round), func(address string) ([]addressClaim, error) {
+				return callNode[[]addressClaim](ctx, b.config.Transport, address, methodExchangeAddresses, claims)
 			})
 			cancel()
-			a.mergeAddresses(slices.Concat(replies...))
+			b.mergeAddresses(slices.Concat(replies...))
 		}
-		if !waitForSignal(a.ctx, nil, interval) {
+		if !waitForSignal(b.ctx, nil, interval) {
 			return
 		}
 	}

@@ -26,12 +26,13 @@ const (
 )
 
 // Agent is one node's part of the control plane. It implements clustermap.View.
+//
+// The Agent itself holds the node's identity and its view. Each other job has a part of its own.
 type Agent struct {
-	config      Config
-	ctx         context.Context // ends on Close
-	cancel      context.CancelFunc
-	workers     sync.WaitGroup
-	incarnation string // random
+	config  Config
+	ctx     context.Context // ends on Close
+	cancel  context.CancelFunc
+	workers sync.WaitGroup
 
 	// adoptLock serializes changes of the identity and the view, and the writes of the state file.
 	adoptLock      channelLock
@@ -41,25 +42,28 @@ type Agent struct {
 	nodeID        atomic.Uint32
 	view          atomic.Pointer[viewState]
 	undecided     atomic.Pointer[undecidedSlots]
-	settledEpoch  atomic.Uint32 // the last epoch at which the leader reported VotersSettled
 	leaderAddress atomic.Pointer[string]
-	isContacted   atomic.Bool // the leader has published since the refresh loop last looked
 	isClusterFull atomic.Bool // as the leader last reported
-	// A replicated state below minTrustedVersion may have lost changes in a forced recovery.
-	minTrustedVersion atomic.Uint64
-	changed           broadcaster
-	voterWakeup       broadcaster
-	services          Services      // set before joined is closed
-	joined            chan struct{} // closed once OnJoin has succeeded
+	changed       broadcaster
+	services      Services      // set before joined is closed
+	joined        chan struct{} // closed once OnJoin has succeeded
 
-	refresher      refresher
 	diversionCalls singleflight.Group
 	driveCalls     singleflight.Group
-	waiting        waitingList
-	addresses      addressBook
-	reservation    reservation
-	voter          atomic.Pointer[voter]
-	coordinator    atomic.Pointer[coordinator] // set while this node leads
+
+	enrollment enrollment
+	refresher  refresher
+	addresses  addressBook
+	reporter   nodeReporter
+	voterHost  voterHost
+	recoverer  groupRecoverer
+}
+
+// agentPart is what each part of an Agent shares with it.
+type agentPart struct {
+	agent  *Agent
+	config *Config
+	ctx    context.Context
 }
 
 // undecidedSlots lists the slots that an overdue pending map would move.
@@ -79,10 +83,16 @@ func NewAgent(config Config) (*Agent, error) {
 	if config.Now == nil {
 		config.Now = time.Now
 	}
-	a := &Agent{config: config, incarnation: NewOperationID(), adoptLock: newChannelLock(), joined: make(chan struct{})}
-	a.refresher.wakeup = make(chan struct{}, 1)
+	a := &Agent{config: config, adoptLock: newChannelLock(), joined: make(chan struct{})}
 	a.ctx, a.cancel = context.WithCancel(context.Background())
 	a.view.Store(&viewState{})
+	part := agentPart{a, &a.config, a.ctx}
+	a.enrollment = enrollment{agentPart: part}
+	a.refresher = refresher{agentPart: part, wakeup: make(chan struct{}, 1)}
+	a.addresses = addressBook{agentPart: part}
+	a.reporter = nodeReporter{agentPart: part, incarnation: NewOperationID()}
+	a.voterHost = voterHost{agentPart: part}
+	a.recoverer = groupRecoverer{part}
 	if config.Registerer != nil {
 		if err := config.Registerer.Register(metricsCollector{a}); err != nil {
 			return nil, err
@@ -105,10 +115,10 @@ func (a *Agent) Start() error {
 	}
 	a.registerHandlers()
 	a.workers.Go(func() {
-		if a.announceUntilJoined() {
-			a.workers.Go(a.runVoterLoop)
-			a.workers.Go(a.runAddressLoop)
-			a.runRefreshLoop()
+		if a.enrollment.announceUntilJoined() {
+			a.workers.Go(a.voterHost.runVoterLoop)
+			a.workers.Go(a.addresses.runAddressLoop)
+			a.refresher.runRefreshLoop()
 		}
 	})
 	return nil
@@ -117,14 +127,14 @@ func (a *Agent) Start() error {
 func (a *Agent) registerHandlers() {
 	transport := a.config.Transport
 	handleMethod(transport, methodPublish, a.handlePublish)
-	handleMethod(transport, methodDescribe, a.handleDescribe)
-	handleMethod(transport, methodAnnounce, a.handleAnnounce)
-	handleMethod(transport, methodListWaiting, func(context.Context, struct{}) ([]string, error) { return a.waiting.listAddresses(), nil })
-	handleMethod(transport, methodProbeLeader, a.handleProbeLeader)
-	handleMethod(transport, methodGetView, a.handleGetView)
-	handleMethod(transport, methodPrepareRecovery, a.handlePrepareRecovery)
-	handleMethod(transport, methodExchangeAddresses, a.handleExchangeAddresses)
-	handleMethod(transport, methodGetReplicaStatus, a.handleGetReplicaStatus)
+	handleMethod(transport, methodDescribe, a.enrollment.handleDescribe)
+	handleMethod(transport, methodAnnounce, a.enrollment.handleAnnounce)
+	handleMethod(transport, methodListWaiting, func(context.Context, struct{}) ([]string, error) { return a.enrollment.waiting.listAddresses(), nil })
+	handleMethod(transport, methodProbeLeader, a.voterHost.handleProbeLeader)
+	handleMethod(transport, methodGetView, a.recoverer.handleGetView)
+	handleMethod(transport, methodPrepareRecovery, a.recoverer.handlePrepareRecovery)
+	handleMethod(transport, methodExchangeAddresses, a.addresses.handleExchangeAddresses)
+	handleMethod(transport, methodGetReplicaStatus, a.recoverer.handleGetReplicaStatus)
 	handleOnLeader(a, methodSync, (*coordinator).handleSync)
 	handleOnLeader(a, methodRegisterWaiting, (*coordinator).handleRegisterWaiting)
 	handleOnLeader(a, methodExecute, (*coordinator).handleExecute)
@@ -204,31 +214,22 @@ func (a *Agent) adoptPublication(p *publication) error {
 		return err
 	}
 	current, id := a.view.Load(), a.GetNodeID()
-	if id != 0 && (p.ClusterID != current.active.value.ClusterID || p.Recipient != id) {
-		return fmt.Errorf("the server at %s is %s (node %d of cluster %s), not node %d of cluster %s",
-			a.config.Address, a.config.Name, id, current.active.value.ClusterID, p.Recipient, p.ClusterID)
-	}
-	if id == 0 && !a.reservation.allowsIdentity(p.Recipient) {
+	if id == 0 && !a.enrollment.reservation.allowsIdentity(p.Recipient) {
 		return fmt.Errorf("the server at %s is being added as a new node", a.config.Address)
 	}
-	if id == 0 || p.Stamp.Version > current.stamp.Version {
-		next, err := current.deriveFromPublication(p)
-		if err != nil {
-			return err
-		}
-		if node := next.active.value.GetNode(p.Recipient); id == 0 && (!next.active.value.IsMember(p.Recipient) || !strings.EqualFold(node.Name, a.config.Name)) {
-			return fmt.Errorf("the server at %s is %s and is waiting to join", a.config.Address, a.config.Name)
-		}
-		a.installView(next)
+	next, err := current.decideAdoption(id, a.config.Name, p)
+	if err != nil {
+		return fmt.Errorf("the server at %s: %w", a.config.Address, err)
 	}
+	a.installView(next)
 	if p.LeaderAddress != "" {
 		a.leaderAddress.Store(&p.LeaderAddress)
-		a.isContacted.Store(true)
+		a.refresher.isContacted.Store(true)
 		a.refresher.hasFailed.Store(false)
 		a.isClusterFull.Store(p.IsClusterFull)
 	}
-	if p.VotersSettled && a.settledEpoch.Swap(uint32(p.Stamp.MapEpoch)) != uint32(p.Stamp.MapEpoch) {
-		a.voterWakeup.notifyAll()
+	if p.VotersSettled && a.voterHost.settledEpoch.Swap(uint32(p.Stamp.MapEpoch)) != uint32(p.Stamp.MapEpoch) {
+		a.voterHost.voterWakeup.notifyAll()
 	}
 	if err := a.persistView(p.Recipient); err != nil || id != 0 {
 		return err
@@ -252,7 +253,7 @@ func (a *Agent) installView(next *viewState) {
 	}
 	if next.active.value != previous.active.value || next.settings.value != previous.settings.value {
 		a.changed.notifyAll()
-		a.voterWakeup.notifyAll()
+		a.voterHost.voterWakeup.notifyAll()
 	}
 }
 
@@ -283,7 +284,7 @@ func (a *Agent) handlePublish(_ context.Context, p *publication) (nodeReport, er
 	if err == nil && !a.hasJoined() {
 		err = errors.New("the node's services failed to start; see its log")
 	}
-	report := a.buildReport()
+	report := a.reporter.buildReport()
 	if unsupported := checkFormatSupported(a.view.Load().pending.value); err == nil && unsupported != nil {
 		report.Problem = unsupported.Error()
 	}

@@ -13,20 +13,20 @@ import (
 
 // createCluster installs the first map on the selected servers, whose voters then
 // form the control group. The request's ID becomes the cluster ID, so a retry is recognized.
-func (a *Agent) createCluster(ctx context.Context, request Request) error {
-	if a.GetNodeID() != 0 {
-		if a.GetMap().ClusterID == request.ID {
+func (e *enrollment) createCluster(ctx context.Context, request Request) error {
+	if e.agent.GetNodeID() != 0 {
+		if e.agent.GetMap().ClusterID == request.ID {
 			return nil
 		}
 		return errors.New("the cluster is already initialized; add servers with `poolstore pool add`")
 	}
 	settings := &clustermap.Settings{Revision: 1, Buckets: map[string]*clustermap.Bucket{},
 		Keys: map[string]*clustermap.AccessKey{}, Tiers: map[string]*clustermap.Tier{}}
-	key := clustermap.AccessKey{ID: request.Key.ID, Secret: request.Key.Secret, Permission: clustermap.PermissionAdmin, CreationTime: a.config.Now().UTC()}
+	key := clustermap.AccessKey{ID: request.Key.ID, Secret: request.Key.Secret, Permission: clustermap.PermissionAdmin, CreationTime: e.config.Now().UTC()}
 	if err := settings.AddKey(key); err != nil {
 		return err
 	}
-	spec, err := a.selectServers(ctx, request.Pool)
+	spec, err := e.selectServers(ctx, request.Pool)
 	if err != nil {
 		return err
 	}
@@ -41,37 +41,37 @@ func (a *Agent) createCluster(ctx context.Context, request Request) error {
 	if err != nil {
 		return err
 	}
-	if m.GetNodeByName(a.config.Name) == nil {
-		return fmt.Errorf("server %s is not in the first pool; send `cluster init` to a server that is", a.config.Name)
+	if m.GetNodeByName(e.config.Name) == nil {
+		return fmt.Errorf("server %s is not in the first pool; send `cluster init` to a server that is", e.config.Name)
 	}
 	if err := checkServerFormats(spec.Nodes, m); err != nil {
 		return err
 	}
-	if err := a.reserveServers(ctx, spec.Nodes, claim{ClusterID: m.ClusterID}); err != nil {
+	if err := e.reserveServers(ctx, spec.Nodes, claim{ClusterID: m.ClusterID}); err != nil {
 		return err
 	}
 	// From here on the caller's cancellation is ignored. The leader delivers the map to a server that misses it.
-	ctx, cancel := context.WithTimeout(a.ctx, reservationLifetime)
+	ctx, cancel := context.WithTimeout(e.ctx, reservationLifetime)
 	defer cancel()
 	_, errs := mapConcurrently(m.Nodes, func(node clustermap.Node) (nodeReport, error) {
-		return callNode[nodeReport](ctx, a.config.Transport, node.Address, methodPublish, view.buildPublication(node.ID, stamp{}))
+		return callNode[nodeReport](ctx, e.config.Transport, node.Address, methodPublish, view.buildPublication(node.ID, stamp{}))
 	})
 	if err := cmp.Or(errs...); err != nil {
-		a.config.Logger.Warn("a server did not receive the first map", "error", err)
+		e.config.Logger.Warn("a server did not receive the first map", "error", err)
 	}
 	return nil
 }
 
 // deliverFirstMap gives the first map to a founding server that missed it. No
 // leader can do so yet, because the control group forms only when all its voters run.
-func (a *Agent) deliverFirstMap(ctx context.Context, address string) error {
-	view := a.view.Load()
-	if !a.hasJoined() || view.stamp.Version != 0 {
+func (e *enrollment) deliverFirstMap(ctx context.Context, address string) error {
+	view := e.agent.view.Load()
+	if !e.agent.hasJoined() || view.stamp.Version != 0 {
 		return nil
 	}
 	for _, node := range view.active.value.Nodes {
 		if node.Address == address {
-			_, err := callNode[nodeReport](ctx, a.config.Transport, address, methodPublish, view.buildPublication(node.ID, stamp{}))
+			_, err := callNode[nodeReport](ctx, e.config.Transport, address, methodPublish, view.buildPublication(node.ID, stamp{}))
 			return err
 		}
 	}
@@ -79,9 +79,9 @@ func (a *Agent) deliverFirstMap(ctx context.Context, address string) error {
 }
 
 // buildFirstCommand returns the entry that puts the first map and settings into an empty log.
-func (a *Agent) buildFirstCommand() command {
-	m, settings := a.GetMap(), a.GetSettings()
-	operation := Operation{ID: m.ClusterID, Kind: KindClusterInit, Subject: m.Pools[0].Name, Time: a.config.Now().UTC(),
+func (e *enrollment) buildFirstCommand() command {
+	m, settings := e.agent.GetMap(), e.agent.GetSettings()
+	operation := Operation{ID: m.ClusterID, Kind: KindClusterInit, Subject: m.Pools[0].Name, Time: e.config.Now().UTC(),
 		Message: describeRackAdvice(m, m.Pools[0].ID)}
 	for id := range settings.Keys {
 		operation.Actor = id

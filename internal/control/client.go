@@ -18,7 +18,7 @@ func (a *Agent) Execute(ctx context.Context, request Request) (Operation, error)
 		return Operation{}, fmt.Errorf("command %q is unknown", request.Kind)
 	}
 	if request.Kind == KindClusterInit {
-		if err := a.createCluster(ctx, request); err != nil {
+		if err := a.enrollment.createCluster(ctx, request); err != nil {
 			return Operation{ID: request.ID, Kind: request.Kind, Time: a.config.Now().UTC(), State: OperationRefused, Message: err.Error()}, nil
 		}
 	}
@@ -110,7 +110,7 @@ func (a *Agent) GetWitnessedCommit(ctx context.Context, set clustermap.SetID) (u
 // ListWaitingServers returns the servers that `cluster init` would find from this node.
 func (a *Agent) ListWaitingServers(ctx context.Context) []WaitingServer {
 	servers := []WaitingServer{}
-	for _, server := range a.discoverServers(ctx, nil) {
+	for _, server := range a.enrollment.discoverServers(ctx, nil) {
 		servers = append(servers, WaitingServer{Name: server.Name, Address: server.Address, DriveCount: len(server.Drives)})
 	}
 	return servers

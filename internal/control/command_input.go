@@ -16,7 +16,7 @@ type commandInput struct {
 	err      error // why the input is incomplete
 }
 
-func (c *coordinator) gatherInput(ctx context.Context, request Request) (input commandInput) {
+func (c *mapChanger) gatherInput(ctx context.Context, request Request) (input commandInput) {
 	m := c.getState().Map
 	switch request.Kind {
 	case KindPoolAdd:
@@ -25,27 +25,27 @@ func (c *coordinator) gatherInput(ctx context.Context, request Request) (input c
 				return commandInput{err: fmt.Errorf("node %s already belongs to %s", node.Name, m.GetPool(node.Pool).Name)}
 			}
 		}
-		input.servers, input.err = c.agent.selectServers(ctx, request.Pool)
+		input.servers, input.err = c.agent.enrollment.selectServers(ctx, request.Pool)
 	case KindNodeReplace:
 		selection := PoolRequest{NodeCount: 1}
 		if request.Replacement != "" {
 			selection.Nodes = []string{request.Replacement}
 		}
 		if _, input.err = m.FindNode(request.Name); input.err == nil {
-			input.servers, input.err = c.agent.selectServers(ctx, selection)
+			input.servers, input.err = c.agent.enrollment.selectServers(ctx, selection)
 		}
 		if input.err == nil {
-			input.health = c.measureHealth(ctx)
+			input.health = c.monitor.measureHealth(ctx)
 		}
 	case KindNodeEvict, KindDriveReplace:
-		input.health = c.measureHealth(ctx)
+		input.health = c.monitor.measureHealth(ctx)
 	case KindClusterUpgrade:
-		input.health = c.takeSnapshot(c.pollNodes(ctx))
+		input.health = c.monitor.takeSnapshot(c.monitor.pollNodes(ctx))
 	case KindRebalanceStart, KindDecommissionStart:
-		input.measured, input.err = c.measureCluster(ctx, m)
+		input.measured, input.err = c.monitor.measureCluster(ctx, m)
 	}
 	if input.err == nil {
-		input.err = c.agent.reserveServers(ctx, input.servers.Nodes, claim{m.ClusterID, m.LastIDs.Node + 1})
+		input.err = c.agent.enrollment.reserveServers(ctx, input.servers.Nodes, claim{m.ClusterID, m.LastIDs.Node + 1})
 	}
 	return input
 }

@@ -6,6 +6,19 @@
 // commands to the leader. The leader runs the coordinator, which computes every
 // transition and logs its result.
 //
+// Decisions are pure functions of the replicated state, or of a clusterSnapshot that adds the
+// leader's observations. The parts of the coordinator perform the I/O that they ask for:
+//
+//	job          decisions                          I/O
+//	map changes  map_commands.go, pending_map.go    mapChanger, nodePublisher
+//	handoffs     set_steps.go                       setUpdater
+//	settings     clustermap's transitions           settingsChanger
+//	runs         run_decisions.go                   runSupervisor, slotDiverter
+//	health       health_{sets,status,problems}.go   healthMonitor
+//	membership   membership_decisions.go            the maintenance loop
+//
+// The scripts in testdata drive the decisions through races, without any I/O.
+//
 // Invariants:
 //
 //   - An operator's map change is logged as pending, and activated only after every

@@ -14,6 +14,9 @@ import (
 // forcedRecoveryTimeout is how long a group gets to elect a leader. The replicas' override lasts as long.
 const forcedRecoveryTimeout = 15 * time.Second
 
+// groupRecoverer serves `cluster recover`, which must work without a control leader.
+type groupRecoverer struct{ agentPart }
+
 // recoveryGroup is the control group, whose ID is zero, or the catalog of a set.
 type recoveryGroup struct {
 	id      clustermap.SetID
@@ -41,21 +44,21 @@ func (a *Agent) ForceRecovery(ctx context.Context, set clustermap.SetID, actor s
 	if err != nil {
 		return err
 	}
-	if a.hasLeader(ctx, set, refreshTimeout) {
+	if a.recoverer.hasLeader(ctx, set, refreshTimeout) {
 		return fmt.Errorf("%s has a leader and a quorum, so there is nothing to recover; nothing was changed", group.name)
 	}
 	if set == 0 {
-		a.prepareControlRecovery(ctx)
+		a.recoverer.prepareControlRecovery(ctx)
 		group.members = a.GetMap().ControlVoters
 	}
-	if err := group.checkRecoverable(a.pollReplicas(ctx, group)); err != nil {
+	if err := group.checkRecoverable(a.recoverer.pollReplicas(ctx, group)); err != nil {
 		return err
 	}
 	a.config.Logger.Warn("operator forced a recovery", "group", group.name, "access_key", actor)
 	if err := a.services.Replicas.ForceRecovery(ctx, replica.GroupID(set), listMemberNodes(group.members)); err != nil {
 		return err
 	}
-	isRecovered := a.hasLeader(ctx, set, forcedRecoveryTimeout)
+	isRecovered := a.recoverer.hasLeader(ctx, set, forcedRecoveryTimeout)
 	request := Request{ID: NewOperationID(), Kind: kindForcedRecovery, Actor: actor, Name: group.name}
 	if _, err := a.Execute(ctx, request); err != nil {
 		a.config.Logger.Warn("cannot add the forced recovery to the history", "error", err)
@@ -67,15 +70,15 @@ func (a *Agent) ForceRecovery(ctx context.Context, set clustermap.SetID, actor s
 	return nil
 }
 
-func (a *Agent) hasLeader(ctx context.Context, set clustermap.SetID, timeout time.Duration) bool {
+func (r *groupRecoverer) hasLeader(ctx context.Context, set clustermap.SetID, timeout time.Duration) bool {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	for {
 		var err error
 		if set == 0 {
-			err = a.Sync(ctx)
+			err = r.agent.Sync(ctx)
 		} else {
-			_, err = a.services.Catalog.GetSummary(ctx, set)
+			_, err = r.agent.services.Catalog.GetSummary(ctx, set)
 		}
 		if err == nil || !waitForSignal(ctx, nil, probeRetryInterval) {
 			return err == nil
@@ -102,12 +105,12 @@ func isReplicaEmpty(status replica.Status) bool {
 }
 
 // pollReplicas returns the status of each replica of the group that runs and answers.
-func (a *Agent) pollReplicas(ctx context.Context, group recoveryGroup) (replicas []replica.Status) {
+func (r *groupRecoverer) pollReplicas(ctx context.Context, group recoveryGroup) (replicas []replica.Status) {
 	ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
 	defer cancel()
-	m := a.GetMap()
+	m := r.agent.GetMap()
 	statuses, _ := mapConcurrently(group.members, func(member clustermap.Member) (*replica.Status, error) {
-		return callNode[*replica.Status](ctx, a.config.Transport, a.resolveAddress(m.GetNode(member.Node)), methodGetReplicaStatus, group.id)
+		return callNode[*replica.Status](ctx, r.config.Transport, r.agent.addresses.resolveAddress(m.GetNode(member.Node)), methodGetReplicaStatus, group.id)
 	})
 	for _, status := range statuses {
 		if status != nil {
@@ -118,14 +121,14 @@ func (a *Agent) pollReplicas(ctx context.Context, group recoveryGroup) (replicas
 }
 
 // handleGetReplicaStatus returns nil if the node runs no replica of the group.
-func (a *Agent) handleGetReplicaStatus(_ context.Context, set clustermap.SetID) (*replica.Status, error) {
-	if !a.hasJoined() {
+func (r *groupRecoverer) handleGetReplicaStatus(_ context.Context, set clustermap.SetID) (*replica.Status, error) {
+	if !r.agent.hasJoined() {
 		return nil, ErrNotJoined
 	}
-	if current := a.voter.Load(); set == 0 && current != nil {
+	if current := r.agent.voterHost.voter.Load(); set == 0 && current != nil {
 		return new(current.group.GetStatus()), nil
 	}
-	for _, local := range a.services.ListReplicas() {
+	for _, local := range r.agent.services.ListReplicas() {
 		if local.Set == set {
 			return &local.Status, nil
 		}

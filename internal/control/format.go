@@ -14,8 +14,8 @@ type Build struct {
 	Formats clustermap.FormatRange `json:"format_versions"`
 }
 
-func (a *Agent) describeBuild() Build {
-	return Build{Release: a.config.Release, Formats: clustermap.GetSupportedFormats()}
+func (r *nodeReporter) describeBuild() Build {
+	return Build{Release: r.config.Release, Formats: clustermap.GetSupportedFormats()}
 }
 
 // checkFormatSupported returns an error if this build must not act under m, which may be nil.

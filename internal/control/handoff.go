@@ -100,23 +100,23 @@ func (s *state) listAcquirable(target clustermap.SetID) []handoff {
 
 // advanceHandoffs takes the next step of each handoff at once. Writes to a slot
 // wait between its seal and its acquisition, so no step queues behind another.
-func (c *coordinator) advanceHandoffs(ctx context.Context, handoffs []handoff) error {
+func (u *setUpdater) advanceHandoffs(ctx context.Context, handoffs []handoff) error {
 	_, errs := mapConcurrently(handoffs, func(h handoff) (struct{}, error) {
-		return struct{}{}, c.advanceHandoff(ctx, h)
+		return struct{}{}, u.advanceHandoff(ctx, h)
 	})
 	return cmp.Or(errs...)
 }
 
-func (c *coordinator) advanceHandoff(ctx context.Context, h handoff) error {
+func (u *setUpdater) advanceHandoff(ctx context.Context, h handoff) error {
 	if h.Output != nil {
-		if err := c.sets.Acquire(ctx, h.ID.Target, h.ID.Epoch, h.Output); err != nil {
+		if err := u.catalogs.Acquire(ctx, h.ID.Target, h.ID.Epoch, h.Output); err != nil {
 			return fmt.Errorf("acquire slots: %w", err)
 		}
-		return c.commitCommand(command{Acquired: &acquireOutcome{ID: h.ID}})
+		return u.commitCommand(command{Acquired: &acquireOutcome{ID: h.ID}})
 	}
-	output, err := c.sets.Seal(ctx, h.ID.Source, h.ID.Epoch, h.Slots)
+	output, err := u.catalogs.Seal(ctx, h.ID.Source, h.ID.Epoch, h.Slots)
 	if err != nil {
 		return fmt.Errorf("seal slots: %w", err)
 	}
-	return c.commitCommand(command{Sealed: &sealOutcome{ID: h.ID, Output: output}})
+	return u.commitCommand(command{Sealed: &sealOutcome{ID: h.ID, Output: output}})
 }

@@ -2,6 +2,7 @@ package control
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -10,145 +11,200 @@ import (
 	"github.com/poolstore/poolstore/internal/clustermap"
 )
 
-// This file collects the input of `status`. The verdicts are pure functions of a clusterSnapshot,
-// in health_sets.go, health_status.go and health_problems.go.
-//
-// A status polls the nodes, whose replies include the state of their replicas. It asks only
-// the sets that have a problem or have changed, so a healthy set costs it no message.
+// healthMonitor holds what the leader has learned from the nodes and sets. Decisions never
+// read it directly: they are pure functions of a clusterSnapshot.
+type healthMonitor struct {
+	*leaderTerm
+	observed   broadcaster // the state or an observation has changed
+	nodeWakeup broadcaster // the nodes need a publication or a poll
 
-// setCheck is what a set answered when it was last asked about its health.
-type setCheck struct {
-	startTime time.Time // of the last attempt
-	quorumErr error     // of that attempt's linearizable read
-	shardErr  error     // of that attempt's question about the shards
-
-	summary     clustermap.SetSummary
-	summaryTime time.Time // the start of the last attempt that read summary
-
-	shards    ShardHealth
-	members   []clustermap.Member // to which the indexes of shards refer
-	shardTime time.Time           // the start of the last attempt that read shards
+	mutex           sync.Mutex
+	nodes           map[clustermap.NodeID]nodeObservation
+	setObservations map[clustermap.SetID]setObservation
+	setChecks       map[clustermap.SetID]setCheck
+	// Incrementing nodePollNumber makes every worker contact its node again.
+	nodePollNumber uint64
+	nodePollTime   time.Time
 }
 
-// setFigures are the measured figures of a set that the control group logs.
-type setFigures struct {
-	Stored, Sealed clustermap.Tally
-	AvailableBytes int64
-	Time           time.Time // by the clock of the leader that measured them
-}
-
-func (c *coordinator) handleGetStatus(ctx context.Context, _ struct{}) (ClusterStatus, error) {
-	pollNumber := c.pollNodes(ctx)
-	c.checkSets(ctx, c.takeSnapshot(pollNumber).listUnsettledSets(), statusTimeout)
-	status := c.describeCluster(pollNumber)
-	ctx, cancel := context.WithTimeout(ctx, time.Second)
-	defer cancel()
-	status.WaitingServers = c.agent.ListWaitingServers(ctx)
-	return status, nil
-}
-
-func (c *coordinator) describeCluster(pollNumber uint64) ClusterStatus {
-	snapshot := c.takeSnapshot(pollNumber)
-	if run := snapshot.getLastRun(); run != nil {
-		snapshot.run = new(c.describeRun(snapshot.Map, run))
+// addPeers starts to observe the nodes and sets of m, and returns those that are new.
+func (h *healthMonitor) addPeers(m *clustermap.Map) (nodes []clustermap.NodeID, sets []clustermap.SetID) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	initial := newContact()
+	for _, node := range m.Nodes {
+		if _, exists := h.nodes[node.ID]; !exists {
+			h.nodes[node.ID], nodes = nodeObservation{contact: initial}, append(nodes, node.ID)
+		}
 	}
-	return snapshot.describeCluster()
+	for _, set := range m.ListLiveSets() {
+		if _, exists := h.setObservations[set]; !exists {
+			h.setObservations[set], sets = setObservation{contact: initial}, append(sets, set)
+		}
+	}
+	return nodes, sets
+}
+
+func (h *healthMonitor) getPollNumber() uint64 {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return h.nodePollNumber
+}
+
+// requestNodePoll starts a poll of every node and returns its number. A large
+// cluster reuses a poll that is younger than maxAge.
+func (h *healthMonitor) requestNodePoll(maxAge time.Duration) uint64 {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if len(h.nodes) <= largeClusterNodeCount || time.Since(h.nodePollTime) > maxAge {
+		h.nodePollNumber, h.nodePollTime = h.nodePollNumber+1, time.Now()
+		h.nodeWakeup.notifyAll()
+	}
+	return h.nodePollNumber
+}
+
+// pollNodes polls every node, waits briefly for the answers, and returns the poll's number.
+func (h *healthMonitor) pollNodes(ctx context.Context) uint64 {
+	nodes := h.getState().Map.ListMemberNodes()
+	pollNumber := h.requestNodePoll(time.Duration(len(nodes)) * 2 * time.Millisecond)
+	waitForAll := func(timeout time.Duration, isAwaited func(contact) bool) {
+		h.observed.waitUntil(ctx, timeout, func() bool {
+			return !slices.ContainsFunc(nodes, func(node clustermap.Node) bool { return isAwaited(h.getNodeObservation(node.ID).contact) })
+		})
+	}
+	waitForAll(returnTimeout, func(node contact) bool { return node.pollNumber < pollNumber })
+	waitForAll(statusTimeout, func(node contact) bool { return node.isAwaited(pollNumber) })
+	return pollNumber
+}
+
+func (h *healthMonitor) recordNodeReport(node *clustermap.Node, startTime time.Time, pollNumber uint64, report nodeReport, err error) {
+	if h.ctx.Err() != nil {
+		return
+	}
+	h.mutex.Lock()
+	observation := h.nodes[node.ID]
+	wasUp := observation.err == nil
+	observation.recordReport(startTime, time.Now(), pollNumber, report, err)
+	h.nodes[node.ID] = observation
+	h.mutex.Unlock()
+	if wasUp && err != nil {
+		h.logger.Warn("node does not answer", "peer", node.Name, "error", err)
+	}
+	h.observed.notifyAll()
+}
+
+func (h *healthMonitor) recordLocation(id clustermap.NodeID, location nodeLocation) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if observation, exists := h.nodes[id]; exists {
+		observation.location = location
+		h.nodes[id] = observation
+	}
+}
+
+func (h *healthMonitor) getNodeObservation(id clustermap.NodeID) nodeObservation {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	observation, exists := h.nodes[id]
+	if !exists {
+		observation.contact = newContact()
+	}
+	return observation
+}
+
+// waitForNodes returns those of nodes for which isDone did not become true in time.
+func (h *healthMonitor) waitForNodes(nodes []clustermap.Node, timeout time.Duration, isDone func(nodeObservation) bool) []clustermap.Node {
+	h.observed.waitUntil(h.ctx, timeout, func() bool {
+		for len(nodes) > 0 && isDone(h.getNodeObservation(nodes[0].ID)) {
+			nodes = nodes[1:]
+		}
+		return len(nodes) == 0
+	})
+	return slices.DeleteFunc(slices.Clone(nodes), func(node clustermap.Node) bool { return isDone(h.getNodeObservation(node.ID)) })
+}
+
+// waitForDelivery gives the nodes that are up time to receive the current state,
+// so that a client's next request sees a change through any node. Safety never depends on it.
+func (h *healthMonitor) waitForDelivery(timeout time.Duration) {
+	s := h.getState()
+	h.waitForNodes(s.Map.ListMemberNodes(), timeout, func(observation nodeObservation) bool {
+		return observation.isDown() || observation.report.Stamp.Version >= s.Version
+	})
+}
+
+func (h *healthMonitor) recordSetSummary(set clustermap.SetID, startTime time.Time, summary clustermap.SetSummary, err error) {
+	h.mutex.Lock()
+	observation := h.setObservations[set]
+	if err != nil && !observation.isDown() {
+		h.logger.Warn("set does not answer", "set", set, "error", err)
+	}
+	observation.recordSummary(startTime, summary, err)
+	h.setObservations[set] = observation
+	h.mutex.Unlock()
+	h.observed.notifyAll()
+}
+
+func (h *healthMonitor) getSetObservation(set clustermap.SetID) setObservation {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	observation, exists := h.setObservations[set]
+	if !exists {
+		observation.contact = newContact()
+	}
+	return observation
+}
+
+// waitForSets returns the live sets for which isDone did not become true in time.
+func (h *healthMonitor) waitForSets(isDone func(clustermap.SetID, setObservation) bool) (lagging []clustermap.SetID, err error) {
+	h.observed.waitUntil(h.ctx, setApplyTimeout, func() bool {
+		lagging = slices.DeleteFunc(h.getState().Map.ListLiveSets(), func(set clustermap.SetID) bool {
+			return isDone(set, h.getSetObservation(set))
+		})
+		return len(lagging) == 0
+	})
+	if h.ctx.Err() != nil {
+		return nil, errInterrupted
+	}
+	return lagging, nil
+}
+
+// describeSets names sets with their pools and their nodes that are down.
+func (h *healthMonitor) describeSets(m *clustermap.Map, sets []clustermap.SetID) string {
+	descriptions := make([]string, len(sets))
+	for index, set := range sets {
+		var downNodes, recoveringNodes []string
+		for _, member := range m.GetSet(set).Members {
+			observation, drive := h.getNodeObservation(member.Node), m.GetDrive(member.Drive)
+			if drive == nil || !m.IsMember(member.Node) {
+				continue
+			}
+			if observation.isDown() {
+				downNodes = append(downNodes, m.GetNode(member.Node).Name)
+			} else if report := observation.findDriveReport(drive); report != nil && report.Recovering {
+				recoveringNodes = append(recoveringNodes, m.GetNode(member.Node).Name)
+			}
+		}
+		descriptions[index] = fmt.Sprintf("set %d of %s", set, m.GetSetPool(set).Name)
+		if len(downNodes) > 0 {
+			descriptions[index] += fmt.Sprintf(" (down: %s)", formatList(downNodes))
+		}
+		if len(recoveringNodes) > 0 {
+			descriptions[index] += fmt.Sprintf(" (restarted and not voting yet: %s)", formatList(recoveringNodes))
+		}
+	}
+	return formatList(descriptions)
 }
 
 // takeSnapshot copies the observations. A node counts as up if it has answered the poll pollNumber.
-func (c *coordinator) takeSnapshot(pollNumber uint64) *clusterSnapshot {
-	snapshot := &clusterSnapshot{state: c.getState(), leaderName: c.agent.config.Name, pollNumber: pollNumber,
-		controlVoters: c.group.GetStatus().Voters, now: time.Now(), wallTime: c.getTime()}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	snapshot.nodes, snapshot.sets = maps.Clone(c.nodes), maps.Clone(c.setObservations)
-	snapshot.checks = maps.Clone(c.setChecks)
-	if len(c.nodes) > largeClusterNodeCount && pollNumber != 0 {
-		snapshot.pollAge = time.Since(c.nodePollTime)
+func (h *healthMonitor) takeSnapshot(pollNumber uint64) *clusterSnapshot {
+	snapshot := &clusterSnapshot{state: h.getState(), leaderName: h.agent.config.Name, pollNumber: pollNumber,
+		controlVoters: h.group.GetStatus().Voters, now: time.Now(), wallTime: h.getTime()}
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	snapshot.nodes, snapshot.sets = maps.Clone(h.nodes), maps.Clone(h.setObservations)
+	snapshot.checks = maps.Clone(h.setChecks)
+	if len(h.nodes) > largeClusterNodeCount && pollNumber != 0 {
+		snapshot.pollAge = time.Since(h.nodePollTime)
 	}
 	return snapshot
-}
-
-// runSetChecks keeps the check of one set recent, for the metrics and for damage that no restart announces.
-func (c *coordinator) runSetChecks(set clustermap.SetID) {
-	for {
-		m := c.getState().Map
-		if !waitForSignal(c.ctx, nil, getIdleSetPollInterval(m)) || !slices.Contains(m.ListLiveSets(), set) {
-			return
-		}
-		c.checkSet(c.ctx, set, setCallTimeout)
-	}
-}
-
-func (c *coordinator) checkSets(ctx context.Context, sets []clustermap.SetID, timeout time.Duration) {
-	var calls sync.WaitGroup
-	for _, set := range sets {
-		calls.Go(func() { c.checkSet(ctx, set, timeout) })
-	}
-	calls.Wait()
-}
-
-// measureHealth returns a snapshot in which every set has answered anew. It allows time for
-// an election, and for the new leader's check of the drives that are up.
-func (c *coordinator) measureHealth(ctx context.Context) *clusterSnapshot {
-	sets := c.getState().Map.ListLiveSets()
-	for deadline := time.Now().Add(setApplyTimeout); ; {
-		pollNumber := c.pollNodes(ctx)
-		c.checkSets(ctx, sets, setCallTimeout)
-		snapshot := c.takeSnapshot(pollNumber)
-		sets = nil
-		for _, set := range snapshot.assessSets() {
-			if !set.hasQuorum || set.check.shardErr != nil || set.countMembers(memberHealth.isCatchingUp) > 0 {
-				sets = append(sets, set.id)
-			}
-		}
-		if len(sets) == 0 || time.Now().After(deadline) || !waitForSignal(ctx, nil, setRetryInterval) {
-			return snapshot
-		}
-	}
-}
-
-func (c *coordinator) checkSet(ctx context.Context, set clustermap.SetID, timeout time.Duration) {
-	startTime, current := time.Now(), c.getState().Map.GetSet(set)
-	if current == nil {
-		return
-	}
-	callCtx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	var shards ShardHealth
-	summary, quorumErr := c.sets.GetSummary(callCtx, set)
-	shardErr := quorumErr
-	if quorumErr == nil {
-		shards, shardErr = c.agent.services.GetShardHealth(callCtx, set)
-	}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	check := c.setChecks[set]
-	if ctx.Err() != nil || check.startTime.After(startTime) {
-		return
-	}
-	check.startTime, check.quorumErr, check.shardErr = startTime, quorumErr, shardErr
-	if quorumErr == nil {
-		check.summary, check.summaryTime = summary, startTime
-	}
-	if shardErr == nil {
-		check.shards, check.members, check.shardTime = shards, current.Members, startTime
-	}
-	c.setChecks[set] = check
-}
-
-// recordSetFigures logs the figures of the sets if the versions of one have changed.
-func (c *coordinator) recordSetFigures() error {
-	snapshot := c.takeSnapshot(0)
-	figures := map[clustermap.SetID]setFigures{}
-	for _, set := range snapshot.assessSets() {
-		if !set.figures.Time.IsZero() {
-			figures[set.id] = set.figures
-		}
-	}
-	hasSameVersions := func(a, b setFigures) bool { return a.Stored == b.Stored && a.Sealed == b.Sealed }
-	if maps.EqualFunc(figures, snapshot.SetFigures, hasSameVersions) {
-		return nil
-	}
-	return c.commitCommand(command{Figures: figures})
 }

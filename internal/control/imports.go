@@ -37,7 +37,7 @@ type ImportLog struct{ coordinator *coordinator }
 
 // GetImportLog returns false unless this node leads the control group.
 func (a *Agent) GetImportLog() (ImportLog, bool) {
-	c := a.coordinator.Load()
+	c := a.voterHost.coordinator.Load()
 	return ImportLog{c}, c != nil && c.ctx.Err() == nil
 }
 

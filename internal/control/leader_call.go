@@ -26,7 +26,7 @@ const (
 // that it still leads, so that a deposed leader never answers from old state.
 func handleOnLeader[Request, Reply any](a *Agent, method rpc.Method, handler func(*coordinator, context.Context, Request) (Reply, error)) {
 	handleMethod(a.config.Transport, method, func(ctx context.Context, request Request) (reply Reply, err error) {
-		c := a.coordinator.Load()
+		c := a.voterHost.coordinator.Load()
 		if c == nil {
 			return reply, errNotLeader
 		}
@@ -50,9 +50,9 @@ type probeReply struct {
 	WaitReason string `json:",omitempty"`
 }
 
-func (a *Agent) handleProbeLeader(context.Context, struct{}) (probeReply, error) {
-	reply := probeReply{IsLeader: a.coordinator.Load() != nil}
-	if current := a.voter.Load(); current != nil {
+func (h *voterHost) handleProbeLeader(context.Context, struct{}) (probeReply, error) {
+	reply := probeReply{IsLeader: h.coordinator.Load() != nil}
+	if current := h.voter.Load(); current != nil {
 		reply.WaitReason = current.group.GetStatus().WaitReason
 	}
 	return reply, nil
@@ -74,7 +74,7 @@ func (a *Agent) findLeader(ctx context.Context) (string, error) {
 		namesByAddress[*hint] = ""
 	}
 	for _, member := range m.ControlVoters {
-		namesByAddress[a.resolveAddress(m.GetNode(member.Node))] = m.GetNode(member.Node).Name
+		namesByAddress[a.addresses.resolveAddress(m.GetNode(member.Node))] = m.GetNode(member.Node).Name
 	}
 	results := make(chan probeResult, len(namesByAddress))
 	for address, name := range namesByAddress {

@@ -96,7 +96,7 @@ func (s *clusterSnapshot) adoptEmptyDrives(next *clustermap.Map) (names []string
 // moveControlVotes takes votes off draining pools, failed drives, crowded racks and nodes that stay down.
 func (s *clusterSnapshot) moveControlVotes(next *clustermap.Map) (names []string) {
 	// A leader change would delay a handoff that is advancing, and with it client writes.
-	if slices.ContainsFunc(s.Handoffs, func(h handoff) bool { return !s.isSetDown(h.ID.Source) && !s.isSetDown(h.ID.Target) }) {
+	if slices.ContainsFunc(s.Handoffs, func(h handoff) bool { return !s.sets[h.ID.Source].isDown() && !s.sets[h.ID.Target].isDown() }) {
 		return nil
 	}
 	isVoting := func(member clustermap.Member) bool {
@@ -122,11 +122,6 @@ func (s *clusterSnapshot) moveControlVotes(next *clustermap.Map) (names []string
 		names = append(names, next.GetNode(voter.Node).Name)
 	}
 	return names
-}
-
-func (s *clusterSnapshot) isSetDown(set clustermap.SetID) bool {
-	observation := s.sets[set]
-	return observation.isDown()
 }
 
 // moveCatalogVotes keeps a set able to survive a restart. A restarted voter needs a quorum of

@@ -22,7 +22,7 @@ func (m metricsCollector) Collect(metrics chan<- prometheus.Metric) {
 	held := m.agent.view.Load().stamp
 	emitGauge("map_epoch", "Epoch of this node's cluster map.", float64(held.MapEpoch), nil)
 	emitGauge("settings_revision", "Revision of this node's settings.", float64(held.SettingsRevision), nil)
-	build := m.agent.describeBuild()
+	build := m.agent.reporter.describeBuild()
 	emitGauge("build_info", "1, with this node's release and the format versions that it supports.", 1,
 		prometheus.Labels{"version": build.Release, "format_versions": build.Formats.String()})
 	if active := m.agent.GetMap(); active != nil {
@@ -35,7 +35,7 @@ func (m metricsCollector) Collect(metrics chan<- prometheus.Metric) {
 	for kind, count := range faultCounts {
 		emitGauge("node_faults", "Current faults that this node has detected.", count, prometheus.Labels{"kind": string(kind)})
 	}
-	c := m.agent.coordinator.Load()
+	c := m.agent.voterHost.coordinator.Load()
 	emitGauge("control_leader", "1 if this node leads the control group.", convertBool(c != nil), nil)
 	if c == nil {
 		return

@@ -65,19 +65,25 @@ func callDrive[Result any](calls *singleflight.Group, key string, call func() (R
 	}
 }
 
+// nodeReporter describes the node to the leader.
+type nodeReporter struct {
+	agentPart
+	incarnation string // random
+}
+
 // buildReport never waits long for a drive: the leader would take the whole node for down.
-func (a *Agent) buildReport() nodeReport {
-	report := nodeReport{Stamp: a.view.Load().stamp, Drives: a.measureDrives(), Incarnation: a.incarnation,
-		Faults: a.config.Faults.ListReports(), Build: a.describeBuild()}
-	if !a.hasJoined() {
+func (r *nodeReporter) buildReport() nodeReport {
+	report := nodeReport{Stamp: r.agent.view.Load().stamp, Drives: r.measureDrives(), Incarnation: r.incarnation,
+		Faults: r.config.Faults.ListReports(), Build: r.describeBuild()}
+	if !r.agent.hasJoined() {
 		return report
 	}
-	current := a.voter.Load()
-	report.IsVoterStopped = (current == nil || current.group.Err() != nil) && slices.Contains(listVoterNodes(a.GetMap()), a.GetNodeID())
-	report.Replicas, _ = mapConcurrently(a.services.ListReplicas(), func(local LocalReplica) (replicaReport, error) {
+	current := r.agent.voterHost.voter.Load()
+	report.IsVoterStopped = (current == nil || current.group.Err() != nil) && slices.Contains(listVoterNodes(r.agent.GetMap()), r.agent.GetNodeID())
+	report.Replicas, _ = mapConcurrently(r.agent.services.ListReplicas(), func(local LocalReplica) (replicaReport, error) {
 		described := replicaReport{Set: local.Set, Status: local.Status}
 		if local.Status.Role == replica.RoleLeader {
-			described.Summary, _ = callDrive(&a.driveCalls, fmt.Sprint("summary ", local.Set),
+			described.Summary, _ = callDrive(&r.agent.driveCalls, fmt.Sprint("summary ", local.Set),
 				func() (*clustermap.SetSummary, error) { return new(local.GetSummary()), nil })
 		}
 		return described, nil
@@ -85,15 +91,15 @@ func (a *Agent) buildReport() nodeReport {
 	return report
 }
 
-func (a *Agent) measureDrives() []driveReport {
-	faults := a.config.Faults.ListReports()
-	reports, _ := mapConcurrently(a.config.GetDrives(), func(local LocalDrive) (driveReport, error) {
+func (r *nodeReporter) measureDrives() []driveReport {
+	faults := r.config.Faults.ListReports()
+	reports, _ := mapConcurrently(r.config.GetDrives(), func(local LocalDrive) (driveReport, error) {
 		report := driveReport{DriveSpec: clustermap.DriveSpec{UUID: local.UUID, Path: local.Path},
-			Failed: local.Failed, Recovering: local.Recovering || a.isVoterRecovering(local)}
+			Failed: local.Failed, Recovering: local.Recovering || r.agent.voterHost.isVoterRecovering(local)}
 		if local.Failed {
 			return report, nil
 		}
-		usage, err := callDrive(&a.driveCalls, "usage "+local.UUID, local.FS.GetUsage)
+		usage, err := callDrive(&r.agent.driveCalls, "usage "+local.UUID, local.FS.GetUsage)
 		report.TotalBytes, report.FilesystemID = usage.TotalBytes, usage.FilesystemID
 		report.AvailableBytes = max(usage.AvailableBytes-extent.GetReservedBytes(usage.TotalBytes), 0)
 		if slices.ContainsFunc(faults, func(found fault.Report) bool { return found.Kind == fault.DriveFull && found.Subject == local.Path }) {

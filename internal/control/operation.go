@@ -127,6 +127,12 @@ type Operation struct {
 	RunID   clustermap.RunID `json:"run_id,omitempty"`
 }
 
+// refuse returns the record of the operation as refused for reason.
+func (o Operation) refuse(reason error) *Operation {
+	o.State, o.Message, o.RunID = OperationRefused, reason.Error(), 0
+	return &o
+}
+
 // NewOperationID returns a random operation ID.
 func NewOperationID() string { return strings.ToLower(rand.Text()[:20]) }
 

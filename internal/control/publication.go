@@ -3,8 +3,10 @@ package control
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"reflect"
 	"slices"
+	"strings"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
 )
@@ -96,6 +98,26 @@ func (v *viewState) deriveFromPublication(p *publication) (*viewState, error) {
 		return next, next.decodePendingDelta(p.PendingDelta)
 	}
 	return next, next.pending.fillFromEncoding(p.Pending)
+}
+
+// decideAdoption returns the view that the node with id and name holds after p: the receiver, unless p is newer.
+// A waiting server has the ID zero, and takes the identity of a member with its name.
+func (v *viewState) decideAdoption(id clustermap.NodeID, name string, p *publication) (*viewState, error) {
+	switch {
+	case id != 0 && (p.ClusterID != v.active.value.ClusterID || p.Recipient != id):
+		return nil, fmt.Errorf("it is %s (node %d of cluster %s), not node %d of cluster %s",
+			name, id, v.active.value.ClusterID, p.Recipient, p.ClusterID)
+	case id != 0 && p.Stamp.Version <= v.stamp.Version:
+		return v, nil
+	}
+	next, err := v.deriveFromPublication(p)
+	if err != nil {
+		return nil, err
+	}
+	if m := next.active.value; id == 0 && (!m.IsMember(p.Recipient) || !strings.EqualFold(m.GetNode(p.Recipient).Name, name)) {
+		return nil, fmt.Errorf("it is %s and is waiting to join", name)
+	}
+	return next, nil
 }
 
 // encodePendingDelta keeps the leader's traffic for a start or stop from growing

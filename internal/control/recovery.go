@@ -29,44 +29,44 @@ type restoration struct {
 type rebuiltHandoffs struct{ Handoffs []handoff }
 
 // prepareControlRecovery gives the control voters the newest view of any reachable node.
-func (a *Agent) prepareControlRecovery(ctx context.Context) {
-	mapConcurrently(a.GetMap().ListMemberNodes(), func(node clustermap.Node) (struct{}, error) {
-		a.fetchViewFromNode(ctx, node)
+func (r *groupRecoverer) prepareControlRecovery(ctx context.Context) {
+	mapConcurrently(r.agent.GetMap().ListMemberNodes(), func(node clustermap.Node) (struct{}, error) {
+		r.fetchViewFromNode(ctx, node)
 		return struct{}{}, nil
 	})
 	ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
 	defer cancel()
-	view := a.view.Load()
+	view := r.agent.view.Load()
 	mapConcurrently(listVoterNodes(view.active.value), func(id clustermap.NodeID) (struct{}, error) {
-		return callNode[struct{}](ctx, a.config.Transport, a.resolveAddress(view.active.value.GetNode(id)), methodPrepareRecovery, view.buildPublication(id, stamp{}))
+		return callNode[struct{}](ctx, r.config.Transport, r.agent.addresses.resolveAddress(view.active.value.GetNode(id)), methodPrepareRecovery, view.buildPublication(id, stamp{}))
 	})
 }
 
 // fetchViewFromNode adopts the view of node, if it answers and its view is newer.
-func (a *Agent) fetchViewFromNode(ctx context.Context, node clustermap.Node) {
+func (r *groupRecoverer) fetchViewFromNode(ctx context.Context, node clustermap.Node) {
 	ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
 	defer cancel()
-	p, err := callNode[*publication](ctx, a.config.Transport, a.resolveAddress(&node), methodGetView, syncRequest{Node: a.GetNodeID(), Held: a.view.Load().stamp})
+	p, err := callNode[*publication](ctx, r.config.Transport, r.agent.addresses.resolveAddress(&node), methodGetView, syncRequest{Node: r.agent.GetNodeID(), Held: r.agent.view.Load().stamp})
 	if err == nil && p != nil {
-		err = a.adoptPublication(p)
+		err = r.agent.adoptPublication(p)
 	}
 	if err != nil {
-		a.config.Logger.Warn("cannot fetch a node's cluster map", "peer", node.Name, "error", err)
+		r.config.Logger.Warn("cannot fetch a node's cluster map", "peer", node.Name, "error", err)
 	}
 }
 
 // handleGetView returns nil unless this node's view is newer than the caller's.
-func (a *Agent) handleGetView(_ context.Context, request syncRequest) (*publication, error) {
-	if view := a.view.Load(); view.stamp.Version > request.Held.Version {
+func (r *groupRecoverer) handleGetView(_ context.Context, request syncRequest) (*publication, error) {
+	if view := r.agent.view.Load(); view.stamp.Version > request.Held.Version {
 		return view.buildPublication(request.Node, stamp{}), nil
 	}
 	return nil, nil
 }
 
-func (a *Agent) handlePrepareRecovery(_ context.Context, p *publication) (struct{}, error) {
-	err := a.adoptPublication(p)
+func (r *groupRecoverer) handlePrepareRecovery(_ context.Context, p *publication) (struct{}, error) {
+	err := r.agent.adoptPublication(p)
 	if err == nil {
-		a.minTrustedVersion.Store(p.Stamp.Version + 1)
+		r.agent.voterHost.minTrustedVersion.Store(p.Stamp.Version + 1)
 	}
 	return struct{}{}, err
 }
@@ -74,7 +74,7 @@ func (a *Agent) handlePrepareRecovery(_ context.Context, p *publication) (struct
 // restoreLostState runs before the coordinator publishes or changes anything.
 func (c *coordinator) restoreLostState() error {
 	view := c.agent.view.Load()
-	if c.getState().Version >= max(view.stamp.Version, c.agent.minTrustedVersion.Load()) {
+	if c.getState().Version >= max(view.stamp.Version, c.agent.voterHost.minTrustedVersion.Load()) {
 		return nil
 	}
 	c.logger.Warn("restoring the control state from the nodes' map", "logged_version", c.getState().Version, "node_version", view.stamp.Version)
@@ -122,15 +122,15 @@ type slotHolder struct {
 }
 
 // rebuildHandoffs logs a handoff for each slot that the map's owner does not own.
-func (c *coordinator) rebuildHandoffs() error {
+func (c *mapChanger) rebuildHandoffs() error {
 	s := c.getState()
 	sets := s.Map.ListLiveSets()
-	if !s.AreHandoffsLost || slices.ContainsFunc(sets, func(set clustermap.SetID) bool { return c.getSetObservation(set).err != nil }) {
+	if !s.AreHandoffsLost || slices.ContainsFunc(sets, func(set clustermap.SetID) bool { return c.monitor.getSetObservation(set).err != nil }) {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(c.ctx, setCallTimeout)
 	defer cancel()
-	tables, errs := mapConcurrently(sets, func(set clustermap.SetID) ([]catalog.SlotState, error) { return c.sets.GetSlotStates(ctx, set) })
+	tables, errs := mapConcurrently(sets, func(set clustermap.SetID) ([]catalog.SlotState, error) { return c.catalogs.GetSlotStates(ctx, set) })
 	if err := cmp.Or(errs...); err != nil {
 		return err
 	}

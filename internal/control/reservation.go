@@ -38,15 +38,15 @@ func (r *reservation) allowsIdentity(id clustermap.NodeID) bool {
 }
 
 // reserveServers takes the first server before the others, so that one of two racing commands gets them all.
-func (a *Agent) reserveServers(ctx context.Context, servers []clustermap.NodeSpec, requested claim) error {
+func (e *enrollment) reserveServers(ctx context.Context, servers []clustermap.NodeSpec, requested claim) error {
 	addresses := make([]string, len(servers))
 	for index, server := range servers {
 		addresses[index] = server.Address
 	}
 	first := min(1, len(addresses))
-	_, errs := a.describeServers(ctx, addresses[:first], requested)
+	_, errs := e.describeServers(ctx, addresses[:first], requested)
 	if cmp.Or(errs...) == nil {
-		_, errs = a.describeServers(ctx, addresses[first:], requested)
+		_, errs = e.describeServers(ctx, addresses[first:], requested)
 	}
 	return cmp.Or(errs...)
 }

@@ -47,11 +47,11 @@ type RunPlan struct {
 	EstimateBasis    string        `json:"estimate_basis"`
 }
 
-func (c *coordinator) handlePlan(ctx context.Context, request Request) (RunPlan, error) {
+func (r *runSupervisor) handlePlan(ctx context.Context, request Request) (RunPlan, error) {
 	var input commandInput
-	input.measured, input.err = c.measureCluster(ctx, c.getState().Map)
-	s := c.getState()
-	plan, err := planRun(request, input, s.Map.Derive(s.LastEpoch+1), c.getTime())
+	input.measured, input.err = r.monitor.measureCluster(ctx, r.getState().Map)
+	s := r.getState()
+	plan, err := planRun(request, input, s.Map.Derive(s.LastEpoch+1), r.getTime())
 	if err != nil {
 		return RunPlan{}, err
 	}

@@ -48,11 +48,11 @@ type runObservation struct {
 }
 
 // observeRun adds the sets' last summaries to the history of the active run.
-func (c *coordinator) observeRun(s *state, run *RunRecord) runObservation {
-	observed, now := c.observeWalks(s.Map, run), time.Now()
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	tracker := &c.progress
+func (r *runSupervisor) observeRun(s *state, run *RunRecord) runObservation {
+	observed, now := r.observeWalks(s.Map, run), time.Now()
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	tracker := &r.progress
 	if tracker.run != run.ID {
 		*tracker = progressTracker{run: run.ID}
 	}
@@ -72,11 +72,11 @@ func (c *coordinator) observeRun(s *state, run *RunRecord) runObservation {
 	return observed
 }
 
-func (c *coordinator) observeWalks(m *clustermap.Map, run *RunRecord) (observed runObservation) {
+func (r *runSupervisor) observeWalks(m *clustermap.Map, run *RunRecord) (observed runObservation) {
 	var unavailable []clustermap.SetID
 	var reasons []string
 	for _, set := range m.ListLiveSets() {
-		observation := c.getSetObservation(set)
+		observation := r.monitor.getSetObservation(set)
 		report, activity := observation.summary.Walk, observation.summary.WalkActivity
 		if report.Run != run.ID {
 			report, activity = run.Reports[set], clustermap.WalkActivity{}
@@ -95,11 +95,11 @@ func (c *coordinator) observeWalks(m *clustermap.Map, run *RunRecord) (observed 
 		observed.isOverdue = observed.isOverdue || activity.IsOverdue
 		observed.waitingVersions += activity.WaitingVersions
 		if activity.StallReason != "" && len(reasons) < maxStallReasons {
-			reasons = append(reasons, c.describeSets(m, []clustermap.SetID{set})+": "+activity.StallReason)
+			reasons = append(reasons, r.monitor.describeSets(m, []clustermap.SetID{set})+": "+activity.StallReason)
 		}
 	}
 	if observed.stallReason = strings.Join(reasons, "; "); len(unavailable) > 0 {
-		observed.stallReason = "waiting for a quorum in " + c.describeSets(m, unavailable)
+		observed.stallReason = "waiting for a quorum in " + r.monitor.describeSets(m, unavailable)
 	}
 	return observed
 }

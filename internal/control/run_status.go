@@ -88,11 +88,11 @@ func (q RunQuery) matchesRun(m *clustermap.Map, run *RunRecord) bool {
 		(q.Pool == "" || strings.EqualFold(q.Pool, run.PoolName) && !run.isPoolNameReused(m))
 }
 
-func (c *coordinator) handleListRuns(_ context.Context, query RunQuery) ([]RunStatus, error) {
-	s, statuses := c.getState(), []RunStatus{}
+func (r *runSupervisor) handleListRuns(_ context.Context, query RunQuery) ([]RunStatus, error) {
+	s, statuses := r.getState(), []RunStatus{}
 	for _, run := range slices.Backward(s.Runs) {
 		if query.matchesRun(s.Map, &run) && (query.Limit == 0 || len(statuses) < query.Limit) {
-			statuses = append(statuses, c.describeRun(s.Map, &run))
+			statuses = append(statuses, r.describeRun(s.Map, &run))
 		}
 	}
 	if len(statuses) == 0 && query.Pool != "" {
@@ -102,7 +102,7 @@ func (c *coordinator) handleListRuns(_ context.Context, query RunQuery) ([]RunSt
 	return statuses, nil
 }
 
-func (c *coordinator) describeRun(m *clustermap.Map, run *RunRecord) RunStatus {
+func (r *runSupervisor) describeRun(m *clustermap.Map, run *RunRecord) RunStatus {
 	total := run.Total
 	status := RunStatus{
 		RunID:              run.ID,
@@ -152,8 +152,8 @@ func (c *coordinator) describeRun(m *clustermap.Map, run *RunRecord) RunStatus {
 		}
 		return status
 	}
-	status.ElapsedSeconds = max(c.getTime().Sub(run.StartTime).Seconds(), 0)
-	status.setObservation(c.observeRun(c.getState(), run))
+	status.ElapsedSeconds = max(r.getTime().Sub(run.StartTime).Seconds(), 0)
+	status.setObservation(r.observeRun(r.getState(), run))
 	return status
 }
 

@@ -18,9 +18,18 @@ const (
 	emptinessTimeout = 20 * time.Second
 )
 
+// settingsChanger makes one change of the buckets, keys or tiers at a time.
+type settingsChanger struct {
+	*leaderTerm
+	monitor      *healthMonitor
+	settingsLock channelLock // held from reading the settings until their successor is logged
+	// tierRuleRevisions is the last revision that stored a rule naming each tier. settingsLock guards it.
+	tierRuleRevisions map[string]uint64
+}
+
 // executeSettingsChange logs a change unless an earlier attempt has, and waits until
 // it is in effect. A refused bucket change is an error and is not recorded.
-func (c *coordinator) executeSettingsChange(ctx context.Context, request leaderRequest, operation Operation) (Operation, error) {
+func (c *settingsChanger) executeSettingsChange(ctx context.Context, request leaderRequest, operation Operation) (Operation, error) {
 	if err := c.decideSettingsChange(ctx, request, operation); err != nil {
 		return Operation{}, err
 	}
@@ -32,22 +41,22 @@ func (c *coordinator) executeSettingsChange(ctx context.Context, request leaderR
 	if err := c.waitForSettings(request.Kind.isBucketChange() || request.Kind == KindKeyRevoke); err != nil {
 		return Operation{}, err
 	}
-	c.waitForDelivery(deliveryTimeout)
+	c.monitor.waitForDelivery(deliveryTimeout)
 	return operation, nil
 }
 
-func (c *coordinator) waitForSettings(needsEverySet bool) error {
+func (c *settingsChanger) waitForSettings(needsEverySet bool) error {
 	revision := c.getState().Settings.Revision
-	lagging, err := c.waitForSets(func(_ clustermap.SetID, observation setObservation) bool {
+	lagging, err := c.monitor.waitForSets(func(_ clustermap.SetID, observation setObservation) bool {
 		return observation.summary.SettingsRevision >= revision || !needsEverySet && observation.isDown()
 	})
 	if err == nil && needsEverySet && len(lagging) > 0 {
-		return fmt.Errorf("%w: the change is logged but not yet applied in %s", ErrOutcomeUnknown, c.describeSets(c.getState().Map, lagging))
+		return fmt.Errorf("%w: the change is logged but not yet applied in %s", ErrOutcomeUnknown, c.monitor.describeSets(c.getState().Map, lagging))
 	}
 	return err
 }
 
-func (c *coordinator) decideSettingsChange(ctx context.Context, request leaderRequest, operation Operation) error {
+func (c *settingsChanger) decideSettingsChange(ctx context.Context, request leaderRequest, operation Operation) error {
 	var scan tierScan
 	if request.Kind == KindTierRemove {
 		scan = c.scanTier(ctx, clustermap.NormalizeTierName(request.Name))
@@ -77,7 +86,7 @@ func (c *coordinator) decideSettingsChange(ctx context.Context, request leaderRe
 	case request.Kind.isBucketChange():
 		return err
 	}
-	return c.commitCommand(command{Operation: c.refuseOperation(operation, err)})
+	return c.commitCommand(command{Operation: operation.refuse(err)})
 }
 
 func checkSettingsSize(settings *clustermap.Settings) error {
@@ -88,7 +97,7 @@ func checkSettingsSize(settings *clustermap.Settings) error {
 	return err
 }
 
-func (c *coordinator) modifySettings(settings *clustermap.Settings, request leaderRequest, scan tierScan, operation *Operation) error {
+func (c *settingsChanger) modifySettings(settings *clustermap.Settings, request leaderRequest, scan tierScan, operation *Operation) error {
 	switch request.Kind {
 	case kindBucketCreate:
 		return c.createBucket(settings, *request.Bucket)
@@ -120,7 +129,7 @@ func (c *coordinator) modifySettings(settings *clustermap.Settings, request lead
 	return nil
 }
 
-func (c *coordinator) createBucket(settings *clustermap.Settings, bucket clustermap.Bucket) error {
+func (c *settingsChanger) createBucket(settings *clustermap.Settings, bucket clustermap.Bucket) error {
 	if settings.Buckets[bucket.Name] != nil {
 		return ErrBucketExists
 	}
@@ -132,7 +141,7 @@ func (c *coordinator) createBucket(settings *clustermap.Settings, bucket cluster
 	return nil
 }
 
-func (c *coordinator) updateBucket(settings *clustermap.Settings, request leaderRequest) error {
+func (c *settingsChanger) updateBucket(settings *clustermap.Settings, request leaderRequest) error {
 	current := settings.Buckets[request.Name]
 	if current == nil {
 		return ErrNoSuchBucket
@@ -149,7 +158,7 @@ func (c *coordinator) updateBucket(settings *clustermap.Settings, request leader
 // deleteBucket freezes the bucket in every set, so that no write can follow the
 // emptiness check, and then deletes or unfreezes it. The first check spares a
 // bucket that is in use from the freeze. The caller holds settingsLock.
-func (c *coordinator) deleteBucket(name string, operation Operation) error {
+func (c *settingsChanger) deleteBucket(name string, operation Operation) error {
 	bucket := c.getState().Settings.Buckets[name]
 	if bucket == nil {
 		return ErrNoSuchBucket
@@ -181,7 +190,7 @@ func (c *coordinator) deleteBucket(name string, operation Operation) error {
 	return errors.Join(err, c.waitForSettings(false))
 }
 
-func (c *coordinator) checkBucketEmpty(bucket clustermap.BucketID) error {
+func (c *settingsChanger) checkBucketEmpty(bucket clustermap.BucketID) error {
 	ctx, cancel := context.WithTimeout(c.ctx, emptinessTimeout)
 	defer cancel()
 	isEmpty, err := c.agent.services.IsBucketEmpty(ctx, bucket)
@@ -195,7 +204,7 @@ func (c *coordinator) checkBucketEmpty(bucket clustermap.BucketID) error {
 }
 
 // unfreezeAbandonedBuckets undoes a freeze that the previous leader left, and releases settingsLock.
-func (c *coordinator) unfreezeAbandonedBuckets() {
+func (c *settingsChanger) unfreezeAbandonedBuckets() {
 	defer c.settingsLock.unlock()
 	next, isChanged := c.getState().Settings.Derive(), false
 	for name, bucket := range next.Buckets {

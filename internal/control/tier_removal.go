@@ -14,7 +14,7 @@ type tierScan struct {
 	refusal  error  // nil if the tier was unused
 }
 
-func (c *coordinator) scanTier(ctx context.Context, name string) tierScan {
+func (c *settingsChanger) scanTier(ctx context.Context, name string) tierScan {
 	settings := c.getState().Settings
 	scan := tierScan{revision: settings.Revision, refusal: settings.Derive().RemoveTier(name)}
 	if scan.refusal != nil {
@@ -36,7 +36,7 @@ func (c *coordinator) scanTier(ctx context.Context, name string) tierScan {
 }
 
 // removeTier trusts scan only if no rule has named the tier since it began. The caller holds settingsLock.
-func (c *coordinator) removeTier(settings *clustermap.Settings, name string, scan tierScan) error {
+func (c *settingsChanger) removeTier(settings *clustermap.Settings, name string, scan tierScan) error {
 	if err := settings.RemoveTier(name); err != nil {
 		return err
 	}
@@ -47,7 +47,7 @@ func (c *coordinator) removeTier(settings *clustermap.Settings, name string, sca
 }
 
 // recordTierRules checks and notes the tiers that bucket's rules name. The caller holds settingsLock.
-func (c *coordinator) recordTierRules(settings *clustermap.Settings, bucket *clustermap.Bucket) error {
+func (c *settingsChanger) recordTierRules(settings *clustermap.Settings, bucket *clustermap.Bucket) error {
 	for _, name := range bucket.ListTransitionTiers() {
 		if settings.Tiers[name] == nil {
 			return fmt.Errorf("%w: %s", ErrNoSuchTier, name)

@@ -29,10 +29,12 @@ type syncRequest struct {
 
 // refresher coalesces requests for a fetch. A request is served by a fetch that begins after it.
 type refresher struct {
-	wakeup    chan struct{}
-	mutex     sync.Mutex
-	next      *fetchResult
-	hasFailed atomic.Bool // the last fetch failed, and the leader has not published since
+	agentPart
+	isContacted atomic.Bool // the leader has published since the loop last looked
+	wakeup      chan struct{}
+	mutex       sync.Mutex
+	next        *fetchResult
+	hasFailed   atomic.Bool // the last fetch failed, and the leader has not published since
 }
 
 type fetchResult struct {
@@ -83,51 +85,51 @@ func (a *Agent) Sync(ctx context.Context) error {
 
 // runRefreshLoop fetches on request. The leader pushes every change, so the loop
 // asks by itself only at start-up, while a map is undecided, and after a long silence.
-func (a *Agent) runRefreshLoop() {
-	a.RequestRefresh()
+func (r *refresher) runRefreshLoop() {
+	r.agent.RequestRefresh()
 	for {
-		timeout := getNodePollInterval(a.GetMap()) + silenceTimeout
-		isUrgent := a.undecided.Load() != nil || !a.isLocationCurrent()
+		timeout := getNodePollInterval(r.agent.GetMap()) + silenceTimeout
+		isUrgent := r.agent.undecided.Load() != nil || !r.isLocationCurrent()
 		if isUrgent {
 			timeout = time.Second
 		}
-		if !waitForSignal(a.ctx, a.refresher.wakeup, timeout) {
+		if !waitForSignal(r.ctx, r.wakeup, timeout) {
 			return
 		}
-		if !a.isContacted.Swap(false) || isUrgent {
-			a.RequestRefresh()
+		if !r.isContacted.Swap(false) || isUrgent {
+			r.agent.RequestRefresh()
 		}
 		select {
-		case <-a.refresher.wakeup:
+		case <-r.wakeup:
 		default:
 		}
-		if scheduled := a.refresher.takeScheduled(); scheduled != nil {
-			scheduled.err = a.fetchView()
-			a.refresher.hasFailed.Store(scheduled.err != nil)
+		if scheduled := r.takeScheduled(); scheduled != nil {
+			scheduled.err = r.fetchView()
+			r.hasFailed.Store(scheduled.err != nil)
 			close(scheduled.done)
-			waitForSignal(a.ctx, nil, refreshSpacing)
+			waitForSignal(r.ctx, nil, refreshSpacing)
 		}
 	}
 }
 
-func (a *Agent) isLocationCurrent() bool {
-	node := a.GetMap().GetNode(a.GetNodeID())
-	return node == nil || node.Evicted || getNodeLocation(node) == a.getLocation()
+func (r *refresher) isLocationCurrent() bool {
+	node := r.agent.GetMap().GetNode(r.agent.GetNodeID())
+	return node == nil || node.Evicted || getNodeLocation(node) == r.getLocation()
 }
 
-func (a *Agent) getLocation() nodeLocation {
-	return nodeLocation{a.config.Address, a.config.Endpoint, a.config.Rack}
+func (r *refresher) getLocation() nodeLocation {
+	return nodeLocation{r.config.Address, r.config.Endpoint, r.config.Rack}
 }
 
-func (a *Agent) fetchView() error {
-	ctx, cancel := context.WithTimeout(a.ctx, refreshTimeout)
+func (r *refresher) fetchView() error {
+	ctx, cancel := context.WithTimeout(r.ctx, refreshTimeout)
 	defer cancel()
-	request := syncRequest{Node: a.GetNodeID(), Location: a.getLocation(), Held: a.view.Load().stamp}
-	p, err := queryLeader[*publication](ctx, a, methodSync, request)
+	request := syncRequest{Node: r.agent.GetNodeID(), Location: r.getLocation(), Held: r.agent.view.Load().stamp}
+	p, err := queryLeader[*publication](ctx, r.agent, methodSync, request)
 	if err != nil {
 		return err
 	}
-	if err := a.adoptPublication(p); err != nil && !errors.Is(err, errNotPersisted) {
+	if err := r.agent.adoptPublication(p); err != nil && !errors.Is(err, errNotPersisted) {
 		return fmt.Errorf("%w: %w", ErrUnavailable, err)
 	}
 	return nil

@@ -24,6 +24,13 @@ const (
 	describeTimeout  = 3 * time.Second
 )
 
+// enrollment brings waiting servers into a cluster: this one, or those that a command names.
+type enrollment struct {
+	agentPart
+	waiting     waitingList
+	reservation reservation
+}
+
 // waitingList holds the addresses of servers that have announced that they are in
 // no cluster. It is only a hint: each is asked again before it is added.
 type waitingList struct {
@@ -57,16 +64,16 @@ func selectJoinAddresses(join []string, round int) (addresses []string) {
 
 // announceUntilJoined announces the node until it joins, and returns false if the
 // agent is closed first.
-func (a *Agent) announceUntilJoined() bool {
+func (e *enrollment) announceUntilJoined() bool {
 	var memberAddress string
-	for round, delay := 0, announceInterval/16; !a.hasJoined(); round, delay = round+1, min(2*delay, announceInterval) {
+	for round, delay := 0, announceInterval/16; !e.agent.hasJoined(); round, delay = round+1, min(2*delay, announceInterval) {
 		targets := []string{memberAddress}
 		if memberAddress == "" {
-			targets = selectJoinAddresses(a.config.Join, round)
+			targets = selectJoinAddresses(e.config.Join, round)
 		}
-		ctx, cancel := context.WithTimeout(a.ctx, announceInterval)
+		ctx, cancel := context.WithTimeout(e.ctx, announceInterval)
 		isMember, errs := mapConcurrently(targets, func(address string) (bool, error) {
-			return callNode[bool](ctx, a.config.Transport, address, methodAnnounce, a.config.Address)
+			return callNode[bool](ctx, e.config.Transport, address, methodAnnounce, e.config.Address)
 		})
 		cancel()
 		memberAddress = ""
@@ -74,12 +81,12 @@ func (a *Agent) announceUntilJoined() bool {
 			if isMember[index] {
 				memberAddress = address
 			} else if errors.Is(errs[index], rpc.ErrWrongSecret) && round%30 == 0 {
-				a.config.Logger.Error("cannot join: the cluster secrets differ", "peer", address)
+				e.config.Logger.Error("cannot join: the cluster secrets differ", "peer", address)
 			} else if errors.Is(errs[index], rpc.ErrProtocolVersion) && round%30 == 0 {
-				a.config.Logger.Error("cannot join: the releases are incompatible", "error", errs[index])
+				e.config.Logger.Error("cannot join: the releases are incompatible", "error", errs[index])
 			}
 		}
-		if !waitForSignal(a.ctx, a.joined, delay) {
+		if !waitForSignal(e.ctx, e.agent.joined, delay) {
 			return false
 		}
 	}
@@ -88,33 +95,28 @@ func (a *Agent) announceUntilJoined() bool {
 
 // handleAnnounce reports whether the announcement reached a control leader. It
 // does not wait for an election, which would delay the caller's own start-up.
-func (a *Agent) handleAnnounce(ctx context.Context, address string) (bool, error) {
-	a.waiting.addAddress(address)
-	leader := a.leaderAddress.Load()
+func (e *enrollment) handleAnnounce(ctx context.Context, address string) (bool, error) {
+	e.waiting.addAddress(address)
+	leader := e.agent.leaderAddress.Load()
 	if leader == nil {
-		return false, a.deliverFirstMap(ctx, address)
+		return false, e.deliverFirstMap(ctx, address)
 	}
-	return callNode[bool](ctx, a.config.Transport, *leader, methodRegisterWaiting, address)
-}
-
-func (c *coordinator) handleRegisterWaiting(_ context.Context, address string) (bool, error) {
-	c.agent.waiting.addAddress(address)
-	return true, nil
+	return callNode[bool](ctx, e.config.Transport, *leader, methodRegisterWaiting, address)
 }
 
 // handleDescribe describes a waiting server. A claim also reserves it.
-func (a *Agent) handleDescribe(_ context.Context, requested claim) (clustermap.NodeSpec, error) {
-	a.adoptLock.lock()
-	defer a.adoptLock.unlock()
-	spec := clustermap.NodeSpec{Name: a.config.Name, Address: a.config.Address, Endpoint: a.config.Endpoint, Rack: a.config.Rack}
+func (e *enrollment) handleDescribe(_ context.Context, requested claim) (clustermap.NodeSpec, error) {
+	e.agent.adoptLock.lock()
+	defer e.agent.adoptLock.unlock()
+	spec := clustermap.NodeSpec{Name: e.config.Name, Address: e.config.Address, Endpoint: e.config.Endpoint, Rack: e.config.Rack}
 	spec.Formats = clustermap.GetSupportedFormats()
-	if a.GetNodeID() != 0 {
-		return spec, fmt.Errorf("server %s already belongs to a cluster; erase its drives to reuse it", a.config.Name)
+	if e.agent.GetNodeID() != 0 {
+		return spec, fmt.Errorf("server %s already belongs to a cluster; erase its drives to reuse it", e.config.Name)
 	}
-	if requested.ClusterID != "" && !a.reservation.reserveFor(requested) {
-		return spec, fmt.Errorf("server %s is being added to another cluster; retry in %s", a.config.Name, reservationLifetime)
+	if requested.ClusterID != "" && !e.reservation.reserveFor(requested) {
+		return spec, fmt.Errorf("server %s is being added to another cluster; retry in %s", e.config.Name, reservationLifetime)
 	}
-	for _, report := range a.measureDrives() {
+	for _, report := range e.agent.reporter.measureDrives() {
 		if report.hasSizes() {
 			spec.Drives = append(spec.Drives, report.DriveSpec)
 		}
@@ -122,27 +124,27 @@ func (a *Agent) handleDescribe(_ context.Context, requested claim) (clustermap.N
 	return spec, nil
 }
 
-func (a *Agent) describeServers(ctx context.Context, addresses []string, requested claim) ([]clustermap.NodeSpec, []error) {
+func (e *enrollment) describeServers(ctx context.Context, addresses []string, requested claim) ([]clustermap.NodeSpec, []error) {
 	ctx, cancel := context.WithTimeout(ctx, describeTimeout+time.Duration(len(addresses))*20*time.Millisecond)
 	defer cancel()
 	return mapConcurrently(addresses, func(address string) (clustermap.NodeSpec, error) {
-		return callNode[clustermap.NodeSpec](ctx, a.config.Transport, address, methodDescribe, requested)
+		return callNode[clustermap.NodeSpec](ctx, e.config.Transport, address, methodDescribe, requested)
 	})
 }
 
 // discoverServers returns the servers that are waiting now, in natural name order.
-func (a *Agent) discoverServers(ctx context.Context, extraAddresses []string) []clustermap.NodeSpec {
-	addresses := slices.Concat(a.waiting.listAddresses(), extraAddresses)
-	if a.GetNodeID() == 0 {
+func (e *enrollment) discoverServers(ctx context.Context, extraAddresses []string) []clustermap.NodeSpec {
+	addresses := slices.Concat(e.waiting.listAddresses(), extraAddresses)
+	if e.agent.GetNodeID() == 0 {
 		listCtx, cancel := context.WithTimeout(ctx, describeTimeout)
-		lists, _ := mapConcurrently(a.config.Join[:min(len(a.config.Join), announceFanOut)], func(address string) ([]string, error) {
-			return callNode[[]string](listCtx, a.config.Transport, address, methodListWaiting, struct{}{})
+		lists, _ := mapConcurrently(e.config.Join[:min(len(e.config.Join), announceFanOut)], func(address string) ([]string, error) {
+			return callNode[[]string](listCtx, e.config.Transport, address, methodListWaiting, struct{}{})
 		})
 		cancel()
-		addresses = slices.Concat(append(lists, addresses, a.config.Join, []string{a.config.Address})...)
+		addresses = slices.Concat(append(lists, addresses, e.config.Join, []string{e.config.Address})...)
 	}
 	slices.Sort(addresses)
-	servers, _ := a.describeServers(ctx, slices.Compact(addresses), claim{})
+	servers, _ := e.describeServers(ctx, slices.Compact(addresses), claim{})
 	servers = slices.DeleteFunc(servers, func(server clustermap.NodeSpec) bool { return server.Name == "" })
 	slices.SortFunc(servers, func(a, b clustermap.NodeSpec) int {
 		return cmp.Or(len(a.Name)-len(b.Name), cmp.Compare(a.Name, b.Name), cmp.Compare(a.Address, b.Address))
@@ -151,7 +153,7 @@ func (a *Agent) discoverServers(ctx context.Context, extraAddresses []string) []
 }
 
 // selectServers waits for the servers that request names or counts.
-func (a *Agent) selectServers(ctx context.Context, request PoolRequest) (clustermap.PoolSpec, error) {
+func (e *enrollment) selectServers(ctx context.Context, request PoolRequest) (clustermap.PoolSpec, error) {
 	spec := clustermap.PoolSpec{Name: request.Name, SetSize: request.SetSize, Parity: request.Parity}
 	if len(request.Nodes) == 0 && request.NodeCount == 0 {
 		waitForSignal(ctx, nil, announceInterval*3/2) // every running server announces once
@@ -159,7 +161,7 @@ func (a *Agent) selectServers(ctx context.Context, request PoolRequest) (cluster
 	addresses := slices.DeleteFunc(slices.Clone(request.Nodes), func(selector string) bool { return !strings.Contains(selector, ":") })
 	for deadline, delay := time.Now().Add(discoveryTimeout), announceInterval/16; ; delay = min(2*delay, announceInterval/2) {
 		var err error
-		spec.Nodes, err = filterServers(a.discoverServers(ctx, addresses), request)
+		spec.Nodes, err = filterServers(e.discoverServers(ctx, addresses), request)
 		if err == nil || time.Now().After(deadline) || !waitForSignal(ctx, nil, delay) {
 			return spec, err
 		}

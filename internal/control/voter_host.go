@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
@@ -17,6 +18,17 @@ const (
 	voterLogBytes      = 4 << 20
 	voterRetryInterval = 10 * time.Second
 )
+
+// voterHost runs the node's replica of the control group while the map gives it a vote, and a coordinator while that leads.
+type voterHost struct {
+	agentPart
+	voter        atomic.Pointer[voter]
+	coordinator  atomic.Pointer[coordinator]
+	voterWakeup  broadcaster
+	settledEpoch atomic.Uint32 // the last epoch at which the leader reported VotersSettled
+	// A replicated state below minTrustedVersion may have lost changes in a forced recovery.
+	minTrustedVersion atomic.Uint64
+}
 
 // voter is the local replica of the control group.
 type voter struct {
@@ -35,36 +47,36 @@ func isVoterDrive(m *clustermap.Map, local LocalDrive) bool {
 }
 
 // isVoterRecovering reports whether the drive should vote in the control group and does not yet.
-func (a *Agent) isVoterRecovering(local LocalDrive) bool {
+func (h *voterHost) isVoterRecovering(local LocalDrive) bool {
 	role := replica.RoleStopped
-	if current := a.voter.Load(); current != nil {
+	if current := h.voter.Load(); current != nil {
 		role = current.group.GetStatus().Role
 	}
-	return role != replica.RoleFollower && role != replica.RoleLeader && isVoterDrive(a.GetMap(), local)
+	return role != replica.RoleFollower && role != replica.RoleLeader && isVoterDrive(h.agent.GetMap(), local)
 }
 
 // Resign hands the control leadership to another voter, before a graceful stop.
 func (a *Agent) Resign(ctx context.Context) error {
-	if current := a.voter.Load(); current != nil {
+	if current := a.voterHost.voter.Load(); current != nil {
 		return current.group.Resign(ctx)
 	}
 	return nil
 }
 
-func (a *Agent) runVoterLoop() {
-	defer a.closeVoter()
+func (h *voterHost) runVoterLoop() {
+	defer h.closeVoter()
 	for scrubTime := time.Now(); ; {
-		wakeup := a.voterWakeup.getChannel()
-		if err := a.reconcileVoter(); err != nil {
-			a.config.Logger.Error("cannot run the control replica", "error", err)
+		wakeup := h.voterWakeup.getChannel()
+		if err := h.reconcileVoter(); err != nil {
+			h.config.Logger.Error("cannot run the control replica", "error", err)
 		}
 		if time.Since(scrubTime) >= ScrubInterval {
 			scrubTime = time.Now()
-			if err := a.scrubFiles(); err != nil && a.ctx.Err() == nil {
-				a.config.Logger.Warn("the scrub of the control files failed", "error", err)
+			if err := h.scrubFiles(); err != nil && h.ctx.Err() == nil {
+				h.config.Logger.Warn("the scrub of the control files failed", "error", err)
 			}
 		}
-		if !waitForSignal(a.ctx, wakeup, voterRetryInterval) {
+		if !waitForSignal(h.ctx, wakeup, voterRetryInterval) {
 			return
 		}
 	}
@@ -73,40 +85,40 @@ func (a *Agent) runVoterLoop() {
 // reconcileVoter runs a replica while the map names this node as a voter. A former
 // voter keeps running until the leader reports that the membership change is done,
 // because the group may need its vote to make that change.
-func (a *Agent) reconcileVoter() error {
-	m, drives := a.GetMap(), a.listWorkingDrives()
-	if current := a.voter.Load(); current != nil && current.group.Err() != nil {
-		a.config.Logger.Error("control replica stopped", "drive", current.drive.Path, "error", current.group.Err())
-		a.closeVoter()
+func (h *voterHost) reconcileVoter() error {
+	m, drives := h.agent.GetMap(), h.agent.listWorkingDrives()
+	if current := h.voter.Load(); current != nil && current.group.Err() != nil {
+		h.config.Logger.Error("control replica stopped", "drive", current.drive.Path, "error", current.group.Err())
+		h.closeVoter()
 	}
 	_, errs := mapConcurrently(drives, func(local LocalDrive) ([]string, error) {
-		return callDrive(&a.driveCalls, "list "+local.UUID, func() ([]string, error) { return local.FS.List(voterDirectory) })
+		return callDrive(&h.agent.driveCalls, "list "+local.UUID, func() ([]string, error) { return local.FS.List(voterDirectory) })
 	})
 	storedIndex := slices.Index(errs, nil)
 	assignedIndex := slices.IndexFunc(drives, func(local LocalDrive) bool { return isVoterDrive(m, local) })
-	isRemoved := !slices.Contains(listVoterNodes(m), a.GetNodeID()) && a.settledEpoch.Load() == uint32(m.Epoch)
+	isRemoved := !slices.Contains(listVoterNodes(m), h.agent.GetNodeID()) && h.settledEpoch.Load() == uint32(m.Epoch)
 	switch {
 	case isRemoved:
-		a.closeVoter()
+		h.closeVoter()
 		if storedIndex >= 0 {
 			return drives[storedIndex].FS.RemoveAll(voterDirectory)
 		}
-	case a.voter.Load() != nil:
+	case h.voter.Load() != nil:
 	case storedIndex >= 0:
-		return a.openVoter(drives[storedIndex])
+		return h.openVoter(drives[storedIndex])
 	case assignedIndex >= 0 && slices.ContainsFunc(errs, func(err error) bool { return !errors.Is(err, fs.ErrNotExist) }):
 		return fmt.Errorf("a drive that may hold the replica cannot be listed: %w", errors.Join(errs...))
 	case assignedIndex >= 0:
-		return a.openVoter(drives[assignedIndex])
+		return h.openVoter(drives[assignedIndex])
 	}
 	return nil
 }
 
-func (a *Agent) openVoter(local LocalDrive) error {
+func (h *voterHost) openVoter(local LocalDrive) error {
 	machine, err := openStateMachine(local.FS)
 	if errors.Is(err, drive.ErrCorrupt) {
 		// An empty replica catches up from the others before it votes.
-		a.config.Logger.Warn("discarding a damaged control replica", "drive", local.Path, "error", err)
+		h.config.Logger.Warn("discarding a damaged control replica", "drive", local.Path, "error", err)
 		if err = local.FS.RemoveAll(voterDirectory); err == nil {
 			machine, err = openStateMachine(local.FS)
 		}
@@ -116,41 +128,41 @@ func (a *Agent) openVoter(local LocalDrive) error {
 	}
 	opened, started := &voter{drive: local, machine: machine}, make(chan struct{})
 	defer close(started)
-	opened.group, err = a.services.Replicas.StartGroup(replica.GroupConfig{
-		ID: replica.ControlGroup, Node: a.GetNodeID(), FS: local.FS, Directory: voterLogDirectory,
+	opened.group, err = h.agent.services.Replicas.StartGroup(replica.GroupConfig{
+		ID: replica.ControlGroup, Node: h.agent.GetNodeID(), FS: local.FS, Directory: voterLogDirectory,
 		StateMachine: machine, LogBytes: voterLogBytes,
 		// Only the view that `cluster init` installed has version 0.
-		MayBootstrap: a.view.Load().stamp.Version == 0,
-		GetVoters:    func() []clustermap.NodeID { return a.listDesiredVoters(machine) },
+		MayBootstrap: h.agent.view.Load().stamp.Version == 0,
+		GetVoters:    func() []clustermap.NodeID { return h.listDesiredVoters(machine) },
 		Lead: func(ctx context.Context) {
 			<-started
-			a.leadControlGroup(ctx, opened)
+			h.leadControlGroup(ctx, opened)
 		},
 	})
 	if err == nil {
-		a.voter.Store(opened)
+		h.voter.Store(opened)
 	}
 	return err
 }
 
 // listDesiredVoters puts the current leader first. Any voter leads equally well,
 // and a transfer would interrupt the commands in progress.
-func (a *Agent) listDesiredVoters(machine *stateMachine) []clustermap.NodeID {
-	m := a.GetMap()
+func (h *voterHost) listDesiredVoters(machine *stateMachine) []clustermap.NodeID {
+	m := h.agent.GetMap()
 	if logged := machine.getState().Map; logged != nil && logged.Epoch > m.Epoch {
 		m = logged
 	}
 	nodes := listVoterNodes(m)
-	if index := slices.Index(nodes, a.GetNodeID()); index > 0 && a.coordinator.Load() != nil {
+	if index := slices.Index(nodes, h.agent.GetNodeID()); index > 0 && h.coordinator.Load() != nil {
 		nodes[0], nodes[index] = nodes[index], nodes[0]
 	}
 	return nodes
 }
 
-func (a *Agent) closeVoter() {
-	if current := a.voter.Swap(nil); current != nil {
+func (h *voterHost) closeVoter() {
+	if current := h.voter.Swap(nil); current != nil {
 		if err := current.group.Close(); err != nil {
-			a.config.Logger.Warn("cannot close the control replica", "error", err)
+			h.config.Logger.Warn("cannot close the control replica", "error", err)
 		}
 	}
 }

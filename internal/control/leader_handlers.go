@@ -1,0 +1,77 @@
+package control
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/poolstore/poolstore/internal/clustermap"
+)
+
+func (c *coordinator) handleExecute(ctx context.Context, request leaderRequest) (Operation, error) {
+	operation := Operation{ID: request.ID, Kind: request.Kind, Subject: request.Name, Actor: request.Actor, Time: c.getTime()}
+	if request.Kind == KindScrubStart || request.Kind == KindStagingDrain || request.Kind == kindForcedRecovery ||
+		request.Kind.IsImportCommand() {
+		operation.State = OperationApplied
+		return operation, c.commitCommand(command{Operation: &operation})
+	}
+	if findMapTransition(request.Kind) != nil {
+		outcome, err := c.maps.executeMapChange(ctx, request.Request, operation)
+		if err != nil || outcome.State == OperationRefused {
+			return outcome, err
+		}
+		return outcome, c.runs.recordProgress(true)
+	}
+	return c.settings.executeSettingsChange(ctx, request, operation)
+}
+
+// handleGetStatus polls the nodes, whose replies include the state of their replicas. It asks
+// only the sets that have a problem or have changed, so a healthy set costs it no message.
+func (c *coordinator) handleGetStatus(ctx context.Context, _ struct{}) (ClusterStatus, error) {
+	pollNumber := c.monitor.pollNodes(ctx)
+	c.monitor.checkSets(ctx, c.monitor.takeSnapshot(pollNumber).listUnsettledSets(), statusTimeout)
+	status := c.describeCluster(pollNumber)
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	status.WaitingServers = c.agent.ListWaitingServers(ctx)
+	return status, nil
+}
+
+func (c *coordinator) describeCluster(pollNumber uint64) ClusterStatus {
+	snapshot := c.monitor.takeSnapshot(pollNumber)
+	if run := snapshot.getLastRun(); run != nil {
+		snapshot.run = new(c.runs.describeRun(snapshot.Map, run))
+	}
+	return snapshot.describeCluster()
+}
+
+func (c *coordinator) handleListOperations(_ context.Context, id string) ([]Operation, error) {
+	return slices.DeleteFunc(slices.Clone(c.getState().Operations), func(operation Operation) bool {
+		return id != "" && operation.ID != id
+	}), nil
+}
+
+func (c *coordinator) handleGetWitnessedCommit(_ context.Context, set clustermap.SetID) (uint64, error) {
+	return c.getState().WitnessedCommits[set], nil
+}
+
+func (c *coordinator) handleRegisterWaiting(_ context.Context, address string) (bool, error) {
+	c.agent.enrollment.waiting.addAddress(address)
+	return true, nil
+}
+
+func (c *coordinator) handleSync(ctx context.Context, request syncRequest) (*publication, error) {
+	return c.publisher.handleSync(ctx, request)
+}
+
+func (c *coordinator) handlePlan(ctx context.Context, request Request) (RunPlan, error) {
+	return c.runs.handlePlan(ctx, request)
+}
+
+func (c *coordinator) handleListRuns(ctx context.Context, query RunQuery) ([]RunStatus, error) {
+	return c.runs.handleListRuns(ctx, query)
+}
+
+func (c *coordinator) handleDivertFullSets(ctx context.Context, refusing clustermap.SetID) (struct{}, error) {
+	return c.diverter.handleDivertFullSets(ctx, refusing)
+}

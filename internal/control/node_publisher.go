@@ -1,0 +1,104 @@
+package control
+
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"github.com/poolstore/poolstore/internal/clustermap"
+)
+
+const (
+	// The leader polls each node once a second, but no more than 25 nodes a second in all.
+	minNodePollInterval = time.Second
+	nodePollSpacing     = 40 * time.Millisecond
+	// Above largeClusterNodeCount, a command avoids polling every node where it can.
+	largeClusterNodeCount = 100
+	// pendingRetryInterval applies while a command waits for the node's acknowledgement.
+	pendingRetryInterval = 200 * time.Millisecond
+	// deliveryTimeout is how long a command waits for working nodes to learn its outcome.
+	deliveryTimeout = time.Second
+)
+
+// nodePublisher brings every node up to date with the map and the settings.
+type nodePublisher struct {
+	*leaderTerm
+	monitor       *healthMonitor
+	view          atomic.Pointer[viewState] // what every node should hold
+	isClusterFull atomic.Bool
+}
+
+func getNodePollInterval(m *clustermap.Map) time.Duration {
+	return max(minNodePollInterval, time.Duration(len(m.Nodes))*nodePollSpacing)
+}
+
+// runNodeWorker publishes every change to one node, and polls its health in between.
+func (p *nodePublisher) runNodeWorker(id clustermap.NodeID) {
+	var attemptedVersion, attemptedPoll uint64
+	var dueTime time.Time
+	held := p.view.Load().stamp // a wrong guess costs one round trip; a right one saves sending the map
+	for {
+		wakeup, view := p.monitor.nodeWakeup.getChannel(), p.view.Load()
+		m := view.active.value
+		node := m.GetNode(id)
+		if node == nil || node.Evicted {
+			return
+		}
+		pollNumber := p.monitor.getPollNumber()
+		if now := time.Now(); pollNumber != attemptedPoll || view.stamp.Version != attemptedVersion || !now.Before(dueTime) {
+			attemptedVersion, attemptedPoll = view.stamp.Version, pollNumber
+			report, err := p.publishToNode(node, view, held)
+			if err == nil {
+				held = report.Stamp
+			}
+			if report.Stamp.Version > p.getState().Version { // this leader is deposed, or its log has lost changes
+				p.agent.recoverer.fetchViewFromNode(p.ctx, *node)
+				p.cancel()
+			}
+			p.monitor.recordNodeReport(node, now, pollNumber, report, err)
+			dueTime = time.Now().Add(getNodePollInterval(m))
+			if (err != nil || report.Problem != "") && m.IsMember(id) {
+				dueTime = time.Now().Add(minNodePollInterval)
+				if view.stamp.PendingEpoch != 0 {
+					dueTime = time.Now().Add(pendingRetryInterval)
+				}
+			}
+		}
+		if !waitForSignal(p.ctx, wakeup, time.Until(dueTime)) {
+			return
+		}
+	}
+}
+
+func (p *nodePublisher) buildPublication(view *viewState, recipient clustermap.NodeID, held stamp) *publication {
+	built := view.buildPublication(recipient, held)
+	built.LeaderAddress, built.VotersSettled = p.agent.config.Address, p.areVotersSettled(view.active.value)
+	built.IsClusterFull = p.isClusterFull.Load()
+	return built
+}
+
+func (p *nodePublisher) publishToNode(node *clustermap.Node, view *viewState, held stamp) (nodeReport, error) {
+	ctx, cancel := context.WithTimeout(p.ctx, acknowledgementTimeout)
+	defer cancel()
+	transport, address := p.agent.config.Transport, p.agent.addresses.resolveAddress(node)
+	report, err := callNode[nodeReport](ctx, transport, address, methodPublish, p.buildPublication(view, node.ID, held))
+	if err == nil && report.Stamp.Version < view.stamp.Version {
+		return callNode[nodeReport](ctx, transport, address, methodPublish, p.buildPublication(view, node.ID, report.Stamp))
+	}
+	return report, err
+}
+
+func (p *nodePublisher) handleSync(ctx context.Context, request syncRequest) (*publication, error) {
+	version := p.getState().Version
+	if !p.monitor.observed.waitUntil(ctx, refreshTimeout, func() bool { return p.view.Load().stamp.Version >= version }) {
+		return nil, errInterrupted
+	}
+	view := p.view.Load()
+	node := view.active.value.GetNode(request.Node)
+	if node == nil {
+		return nil, fmt.Errorf("%w: node %d was removed from the cluster", ErrUnavailable, request.Node)
+	}
+	p.monitor.recordLocation(node.ID, request.Location)
+	return p.buildPublication(view, node.ID, request.Held), nil
+}

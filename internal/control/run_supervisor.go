@@ -1,0 +1,138 @@
+package control
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/poolstore/poolstore/internal/clustermap"
+)
+
+// runSupervisor logs the progress of a run, describes it, and performs the steps that chooseRunStep names.
+type runSupervisor struct {
+	*leaderTerm
+	monitor      *healthMonitor
+	maps         *mapChanger
+	diverter     *slotDiverter
+	progressLock channelLock // keeps logged reports in the order in which they were observed
+
+	mutex    sync.Mutex
+	progress progressTracker
+}
+
+// runProgressLoop logs the sets' reports and ends the run when they are finished.
+func (r *runSupervisor) runProgressLoop() {
+	for dueTime := time.Now(); ; {
+		m := r.getState().Map
+		r.machine.changed.waitUntil(r.ctx, getSetPollInterval(m), func() bool { return r.getState().Map != m })
+		if r.ctx.Err() != nil {
+			return
+		}
+		isDue := !time.Now().Before(dueTime)
+		if isDue {
+			dueTime = time.Now().Add(progressLogInterval)
+		}
+		r.logBackgroundError("record progress", r.recordProgress(isDue))
+		r.logBackgroundError("end the run", r.endRunIfFinished())
+	}
+}
+
+// recordProgress logs the reports on the last run that selectChangedReports returns.
+func (r *runSupervisor) recordProgress(isDue bool) error {
+	r.progressLock.lock()
+	defer r.progressLock.unlock()
+	if changed := r.monitor.takeSnapshot(0).selectChangedReports(isDue); len(changed) > 0 {
+		if err := r.commitCommand(command{Progress: changed}); err != nil {
+			return err
+		}
+	}
+	if s := r.getState(); s.Map.Run != nil {
+		r.observeRun(s, s.getLastRun())
+	}
+	return nil
+}
+
+func (r *runSupervisor) endRunIfFinished() error {
+	if run := r.getState().Map.Run; run != nil && run.Kind == clustermap.RunDecommission {
+		if err := r.maps.applyDecision(membershipDecision{kindVoterChange, (*clusterSnapshot).moveControlVotes}); err != nil {
+			return err
+		}
+	}
+	s := r.monitor.takeSnapshot(0)
+	step, end := s.chooseRunStep()
+	switch step {
+	case runStepWait:
+		return nil
+	case runStepCheckBalance:
+		if r.isAwaitingFreedSpace(s.state) {
+			return r.diverter.updateDiversions(0)
+		}
+		if err := r.correctRebalance(s.Map); err != nil {
+			return err
+		}
+	case runStepProveEmpty:
+		blocker := r.findRetirementBlocker(s.Map, s.Map.Run.Pool)
+		r.mutex.Lock()
+		r.progress.setBlocker(blocker, time.Now())
+		r.mutex.Unlock()
+		if blocker != "" {
+			return nil
+		}
+	}
+	run := s.getLastRun()
+	return r.maps.changeMapAutomatically(kindRunEnd, func(change *mapChange) bool {
+		change.Map.EndRun(end.State == RunCompleted)
+		change.RunEnd = &end
+		change.Operation.Subject, change.Operation.RunID, change.Operation.Message = run.PoolName, run.ID, cmp.Or(end.Message, string(end.State))
+		return r.getState().Map == s.Map // otherwise the reports are out of date
+	})
+}
+
+// correctRebalance replaces m, and so keeps its run active, if the pools are out of balance again.
+func (r *runSupervisor) correctRebalance(m *clustermap.Map) error {
+	measured, err := r.monitor.measureCluster(r.ctx, m)
+	if err != nil {
+		return err
+	}
+	return r.maps.changeMapAutomatically(kindRebalanceCorrection, func(change *mapChange) bool {
+		change.Operation.RunID = m.Run.ID
+		return r.getState().Map == m && change.Map.CorrectRebalance(measured)
+	})
+}
+
+// findRetirementBlocker returns why a drained pool cannot be retired yet, or "".
+func (r *runSupervisor) findRetirementBlocker(m *clustermap.Map, pool clustermap.PoolID) string {
+	isInPool := func(voter clustermap.Member) bool { return m.GetNode(voter.Node).Pool == pool }
+	if slices.ContainsFunc(m.ControlVoters, isInPool) || !r.areVotersSettled(m) {
+		return "the control group's voters are moving off the pool"
+	}
+	ctx, cancel := context.WithTimeout(r.ctx, time.Minute)
+	defer cancel()
+	sets := m.ListPoolSets(pool)
+	reasons, errs := mapConcurrently(sets, func(set clustermap.SetID) (string, error) { return r.catalogs.CheckEmpty(ctx, set) })
+	for index, set := range sets {
+		if errs[index] != nil {
+			return fmt.Sprintf("the final scan of set %d failed: %v", set, errs[index])
+		}
+		if reasons[index] != "" {
+			return fmt.Sprintf("set %d is not empty yet: %s", set, reasons[index])
+		}
+	}
+	return ""
+}
+
+// isAwaitingFreedSpace keeps a finished rebalance active for a moment, because only it returns diverted slots.
+func (r *runSupervisor) isAwaitingFreedSpace(s *state) bool {
+	if len(s.Map.Diversions) == 0 {
+		return false
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.progress.finishTime.IsZero() {
+		r.progress.finishTime = time.Now()
+	}
+	return time.Since(r.progress.finishTime) < freedSpaceTimeout
+}
