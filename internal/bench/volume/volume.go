@@ -48,7 +48,7 @@ func Mount(directory string, sizeBytes int64) (*Volume, error) {
 		err = runCommand("mkfs.ext4", "-q", "-m", "0", "-b", "4096", "-E", sparseOptions, image)
 	}
 	if err == nil {
-		err = runCommand("mount", "-o", "loop,noatime,noinit_itable", image, directory)
+		err = runCommand("mount", "-o", "loop,noatime,noinit_itable,discard", image, directory)
 	}
 	return &Volume{Directory: directory}, errors.Join(err, os.Remove(image))
 }
