@@ -101,3 +101,9 @@ Seeds 30,001 to 40,000 then all passed on one build, 6363fb6. That build still h
 | `TestFailedDriveLeavesItsNodeServingAndIsReplacedByASpare` | it named the spare before the control leader had heard from the restarted node | it waits until `drive list` shows the spare, as the manual says |
 | `TestWritesApplyOnceWhenLeaderPauses`, 30 of 500 runs | a defect: if a probe reached the new leader before it served, the gateway waited the whole probe timeout for the paused one, so a failover took 2.1 s instead of 1.1 | the probe ends once the successor has answered; the test is unchanged |
 | the same, 2 of 600 runs after that | two split votes in a row | of two candidates in one term, the better one retries first; 1,173 of 1,173 runs passed |
+
+## With SSDs, staging and resource faults
+
+| Seed, build | Symptom | Cause | Fix |
+|---|---|---|---|
+| 3801, 03635dd | a scrubbed set still had a damaged shard | `scrub start` began with the catalog, whose damage stopped the leader's replica; the extents' scrub then never began, and the command reported success | the checkpoint is stored first, and a start that fails is repeated on the next leader |

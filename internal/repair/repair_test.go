@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -274,7 +275,24 @@ func TestNewLeaderCompletesTheOldLeadersExtentsAndKeepsTheScrubStatus(t *testing
 		require.True(t, scrubEndTime.Equal(f.awaitStatus().Scrub.EndTime))
 
 		f.newService(f.StartNode(leader, disk))
+		time.Sleep(settleTime) // It takes the leadership back, and the fixture's worker must follow.
+		f.stopRepair()
+		f.startRepair()
 		require.Zero(t, f.requireHealth().Open)
+	})
+}
+
+func TestScrubThatCannotStartIsNotAcknowledged(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		leader := f.WaitForLeader(testSet)
+		for _, name := range leader.FS.ListFiles(".") {
+			if strings.Contains(name, "OPTIONS") {
+				require.True(t, leader.FS.FlipBit(name, 100))
+			}
+		}
+		_ = leader.Set.StartScrub(t.Context()) // It stops the replica, perhaps before the reply.
+		<-leader.Set.Group().Done()
+		require.Error(t, f.operator.StartScrub(t.Context(), testSet))
 	})
 }
 

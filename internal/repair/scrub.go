@@ -79,14 +79,13 @@ func (s *scrubber) storeCheckpoint(ctx context.Context) {
 	}
 }
 
-// start begins a scrub of the catalog and of the extents that exist now.
-func (s *scrubber) start(ctx context.Context, isRequested bool) {
+// start begins a scrub of the catalog and of the extents that exist now. The catalog comes last, because
+// damage in it stops this replica, and the next leader must find the checkpoint.
+func (s *scrubber) start(ctx context.Context, isRequested bool) error {
 	status := ScrubStatus{IsRunning: true, IsRequested: isRequested, StartTime: s.worker.service.config.Now()}
-	s.worker.logFailure(ctx, "start the catalog scrub", s.worker.set.StartScrub(ctx))
 	totals, err := s.worker.set.GetExtentTotals()
 	if err != nil {
-		s.worker.logFailure(ctx, "read the extent totals", err)
-		return
+		return err
 	}
 	status.TotalBytes = totals.StoredBytes
 	s.mutex.Lock()
@@ -100,12 +99,13 @@ func (s *scrubber) start(ctx context.Context, isRequested bool) {
 	case s.wake <- struct{}{}:
 	default:
 	}
+	return s.worker.set.StartScrub(ctx)
 }
 
 func (s *scrubber) run(ctx context.Context) {
 	for {
 		if checkpoint := s.getCheckpoint(); !checkpoint.IsRunning && s.worker.service.config.Now().After(checkpoint.DueTime) {
-			s.start(ctx, false)
+			s.worker.logFailure(ctx, "start a scrub", s.start(ctx, false))
 		}
 		delay := scheduleInterval
 		if err := s.scrubRemaining(ctx); err != nil {

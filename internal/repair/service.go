@@ -68,8 +68,13 @@ func NewService(config Config) *Service {
 		config.Now = time.Now
 	}
 	s := &Service{config: config, metrics: newMetrics(config.Registerer)}
-	s.handleOnLeader(methodGetStatus, func(ctx context.Context, worker *setWorker) { worker.refreshStatus(ctx) })
-	s.handleOnLeader(methodStartScrub, func(ctx context.Context, worker *setWorker) { worker.scrubber.start(ctx, true) })
+	s.handleOnLeader(methodGetStatus, func(ctx context.Context, worker *setWorker) error {
+		worker.refreshStatus(ctx)
+		return nil
+	})
+	s.handleOnLeader(methodStartScrub, func(ctx context.Context, worker *setWorker) error {
+		return worker.scrubber.start(ctx, true)
+	})
 	rpc.HandleJSON(config.Transport, methodRepairExtents, s.handleRepairExtents)
 	rpc.HandleJSON(config.Transport, methodAwaitCredit, s.handleAwaitCredit)
 	return s
@@ -111,7 +116,8 @@ func (s *Service) CloseSharedExtents(ctx context.Context, set clustermap.SetID) 
 	return err
 }
 
-func (s *Service) handleOnLeader(method rpc.Method, action func(context.Context, *setWorker)) {
+// handleOnLeader makes the caller repeat an action that fails, as it does when the replica stops or is deposed.
+func (s *Service) handleOnLeader(method rpc.Method, action func(context.Context, *setWorker) error) {
 	rpc.HandleJSON(
 		s.config.Transport,
 		method,
@@ -121,7 +127,9 @@ func (s *Service) handleOnLeader(method rpc.Method, action func(context.Context,
 				return Status{}, errNotLeader
 			}
 			worker := found.(*setWorker)
-			action(ctx, worker)
+			if err := action(ctx, worker); err != nil {
+				return Status{}, fmt.Errorf("%w: %w", errNotLeader, err)
+			}
 			return worker.getStatus(), nil
 		},
 	)
