@@ -11,7 +11,7 @@ import (
 
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/drive"
-	"github.com/poolstore/poolstore/internal/extent"
+	"github.com/poolstore/poolstore/internal/extent/format"
 	"github.com/poolstore/poolstore/internal/fault"
 	"github.com/poolstore/poolstore/internal/replica"
 )
@@ -101,7 +101,7 @@ func (r *nodeReporter) measureDrives() []driveReport {
 		}
 		usage, err := callDrive(&r.agent.driveCalls, "usage "+local.UUID, local.FS.GetUsage)
 		report.TotalBytes, report.FilesystemID = usage.TotalBytes, usage.FilesystemID
-		report.AvailableBytes = max(usage.AvailableBytes-extent.GetReservedBytes(usage.TotalBytes), 0)
+		report.AvailableBytes = max(usage.AvailableBytes-format.GetReservedBytes(usage.TotalBytes), 0)
 		if slices.ContainsFunc(faults, func(found fault.Report) bool { return found.Kind == fault.DriveFull && found.Subject == local.Path }) {
 			report.AvailableBytes = 0 // a lack of inodes, or a quota, does not show in the bytes
 		}

@@ -15,6 +15,8 @@ import (
 
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/drive"
+	"github.com/poolstore/poolstore/internal/extent/drivestore"
+	"github.com/poolstore/poolstore/internal/extent/format"
 	"github.com/poolstore/poolstore/internal/record"
 	"github.com/poolstore/poolstore/internal/rpc"
 )
@@ -44,7 +46,7 @@ func (f *benchmarkFS) Open(name string, flags drive.OpenFlags) (drive.File, erro
 		flags &^= drive.Direct
 	}
 	file, err := f.FS.Open(name, flags)
-	return benchmarkFile{file, f, strings.HasPrefix(name, syncedDirectory)}, err
+	return benchmarkFile{file, f, strings.HasPrefix(name, format.SyncedDirectory)}, err
 }
 
 // delayOperation limits a hard disk to 150 operations and 150 MiB a second. A sync counts as three operations.
@@ -87,7 +89,7 @@ func (f benchmarkFile) WriteAt(data []byte, offset int64) (int, error) {
 
 type benchmarkSet struct {
 	registry *testRegistry
-	servers  []*Server
+	servers  []*drivestore.Server
 	client   *Client
 }
 
@@ -104,7 +106,7 @@ func startBenchmarkSet(b *testing.B, dataShards, parityShards int, mode string) 
 		b.Cleanup(func() { require.NoError(b, created.Close()) })
 		created.SetIdentity("benchmark", getNodeID(index), view)
 		transport, clusterMap.Nodes[index].Address = created, created.GetAddress()
-		set.servers = append(set.servers, NewServer(ServerConfig{Transport: created}))
+		set.servers = append(set.servers, drivestore.NewServer(drivestore.ServerConfig{Transport: created}))
 		set.attachEmptyDrive(b, index, mode)
 	}
 	set.client = NewClient(ClientConfig{Transport: transport, View: view, Registry: set.registry})
@@ -230,10 +232,14 @@ func BenchmarkPack(b *testing.B) {
 					for index := range b.N {
 						time.Sleep(time.Duration(index)*time.Second/rate - time.Since(startTime))
 						sendTime := time.Now()
-						packer.AppendAsync(testSet, Body{Slot: clustermap.Slot(rand.IntN(20 * maxSlotGroupWidth)), Data: body}, func(_ record.Location, err error) {
-							latencies[index], errs[index] = time.Since(sendTime), err
-							pending.Done()
-						})
+						packer.AppendAsync(
+							testSet,
+							Body{Slot: clustermap.Slot(rand.IntN(20 * maxSlotGroupWidth)), Data: body},
+							func(_ record.Location, err error) {
+								latencies[index], errs[index] = time.Since(sendTime), err
+								pending.Done()
+							},
+						)
 					}
 					pending.Wait()
 				})

@@ -5,20 +5,9 @@ import (
 	"io"
 	"slices"
 
+	"github.com/poolstore/poolstore/internal/extent/format"
 	"github.com/poolstore/poolstore/internal/extent/staging"
 	"github.com/poolstore/poolstore/internal/rpc"
-)
-
-// ioBytes is the size of a bulk read or write on one drive. At this size a disk that
-// does 150 operations a second moves 145 MiB a second. A full MiB would halve that
-// on devices that take at most 254 pages per request, such as virtio.
-const (
-	ioFrames = 248
-	ioBytes  = ioFrames * frameBytes
-	// ShardReadBytes is how many logical bytes per data shard a bulk read should ask for.
-	ShardReadBytes = ioFrames * payloadBytes
-	// maxIOFactor times ioBytes bounds the buffer of one read of a shard file. Consecutive reads need no seek.
-	maxIOFactor = 4
 )
 
 // chunk holds consecutive stripes in their on-disk form, so that logical bytes
@@ -34,29 +23,16 @@ type chunk struct {
 	shards          [][]byte
 }
 
-// getChunkBytes returns the logical size of the whole stripes that give each drive
-// at most ioFactor times ioBytes, or that of one stripe if it is larger.
-func (l *Layout) getChunkBytes(ioFactor int64) int64 {
-	return max(ioFactor*ioFrames/int64(l.getCellFrames()), 1) * l.getStripeBytes()
-}
-
-func (l *Layout) getMaxChunkBytes() int64 { return l.getChunkBytes(1) }
-
-// getChunkMemory returns the buffer size of a chunk of capacity logical bytes.
-func (l *Layout) getChunkMemory(capacity int64) int64 {
-	return divideRoundingUp(capacity, l.getStripeBytes()) * int64(l.getCellFrames()*frameBytes*len(l.Members))
-}
-
 // newChunk returns an empty chunk whose capacity is rounded up to whole stripes.
 func newChunk(extent *extentHandle, start, capacity int64) *chunk {
 	c := &chunk{
 		extent:   extent,
 		start:    start,
-		capacity: divideRoundingUp(capacity, extent.getStripeBytes()) * extent.getStripeBytes(),
+		capacity: format.DivideRoundingUp(capacity, extent.GetStripeBytes()) * extent.GetStripeBytes(),
 		shards:   make([][]byte, len(extent.Members)),
 	}
 	// Shards share buffers as far as those can be pooled.
-	shardBytes := int(extent.getChunkMemory(capacity)) / len(c.shards)
+	shardBytes := int(extent.GetChunkMemory(capacity)) / len(c.shards)
 	for shards := range slices.Chunk(c.shards, max(rpc.MaxPayloadBytes/max(shardBytes, 1), 1)) {
 		buffer := rpc.GetBuffer(len(shards) * shardBytes)
 		c.buffers = append(c.buffers, buffer)
@@ -76,8 +52,8 @@ func (c *chunk) release() {
 
 // getPayload returns the rest of the frame payload at an offset relative to the chunk.
 func (c *chunk) getPayload(offset int64) []byte {
-	shard, position, _ := c.extent.locateOffset(offset)
-	return c.shards[shard][position/payloadBytes*frameBytes:][position%payloadBytes : payloadBytes]
+	shard, position, _ := c.extent.LocateOffset(offset)
+	return c.shards[shard][position/format.PayloadBytes*format.FrameBytes:][position%format.PayloadBytes : format.PayloadBytes]
 }
 
 // appendData copies as much of data as fits and returns that length.
@@ -97,8 +73,8 @@ func (c *chunk) appendFragments(fragments staging.Fragments, end int64) {
 
 // copyData writes the chunk's logical bytes to dst.
 func (c *chunk) copyData(dst io.Writer) error {
-	for offset := int64(0); offset < c.length; offset += payloadBytes {
-		if _, err := dst.Write(c.getPayload(offset)[:min(payloadBytes, c.length-offset)]); err != nil {
+	for offset := int64(0); offset < c.length; offset += format.PayloadBytes {
+		if _, err := dst.Write(c.getPayload(offset)[:min(format.PayloadBytes, c.length-offset)]); err != nil {
 			return err
 		}
 	}
@@ -110,12 +86,12 @@ func (c *chunk) getFrames(shard int) []byte {
 	return c.shards[shard][:c.extent.GetShardBytes(shard, c.length)]
 }
 
-func (c *chunk) getFirstFrame() int64 { return c.extent.countFrames(0, c.start) }
+func (c *chunk) getFirstFrame() int64 { return c.extent.CountFrames(0, c.start) }
 
 // encode computes parity and trailers, one stripe at a time so that it stays in the CPU cache.
 func (c *chunk) encode() error {
 	extent := c.extent
-	stripeBytes, cellFrames, firstFrame := extent.getStripeBytes(), extent.getCellFrames(), c.getFirstFrame()
+	stripeBytes, cellFrames, firstFrame := extent.GetStripeBytes(), extent.GetCellFrames(), c.getFirstFrame()
 	for offset := c.length; offset%stripeBytes != 0; {
 		padding := c.getPayload(offset)
 		clear(padding)
@@ -125,14 +101,14 @@ func (c *chunk) encode() error {
 	for offset, row := int64(0), 0; offset < c.length; offset, row = offset+stripeBytes, row+cellFrames {
 		fill := int(min(c.length-offset, stripeBytes))
 		for shard := range cells {
-			cells[shard] = c.shards[shard][row*frameBytes:][:extent.countStripeFrames(0, fill)*frameBytes]
+			cells[shard] = c.shards[shard][row*format.FrameBytes:][:extent.CountStripeFrames(0, fill)*format.FrameBytes]
 		}
 		if err := extent.code.Encode(cells); err != nil {
 			return fmt.Errorf("encode %v at offset %d: %w", extent, c.start+offset, err)
 		}
 		for shard, cell := range cells {
-			for frame := range extent.countStripeFrames(shard, fill) {
-				extent.getShardID(shard).sealFrame(cell[frame*frameBytes:], firstFrame+int64(row+frame), fill)
+			for frame := range extent.CountStripeFrames(shard, fill) {
+				extent.getShardID(shard).SealFrame(cell[frame*format.FrameBytes:], firstFrame+int64(row+frame), fill)
 			}
 		}
 	}

@@ -12,6 +12,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/poolstore/poolstore/internal/drive/drivetest"
+	"github.com/poolstore/poolstore/internal/extent/format"
+	"github.com/poolstore/poolstore/internal/extent/protocol"
 	"github.com/poolstore/poolstore/internal/extent/staging"
 	"github.com/poolstore/poolstore/internal/record"
 )
@@ -25,14 +27,19 @@ func (c *testCluster) interruptRebuild(bodyBytes int, interrupt func()) {
 	c.restartMember(0, drivetest.NewFS())
 	awaitReconnection()
 	isInterrupted := false
-	_, err = c.maintainer.RepairExtent(c.test.Context(), c.registry.listExtents()[0], RepairEnds, func(context.Context, int64) error {
-		if !isInterrupted {
-			isInterrupted = true
-			interrupt()
-			awaitReconnection()
-		}
-		return nil
-	})
+	_, err = c.maintainer.RepairExtent(
+		c.test.Context(),
+		c.registry.listExtents()[0],
+		RepairEnds,
+		func(context.Context, int64) error {
+			if !isInterrupted {
+				isInterrupted = true
+				interrupt()
+				awaitReconnection()
+			}
+			return nil
+		},
+	)
 	require.ErrorIs(c.test, err, ErrUnavailable)
 }
 
@@ -63,7 +70,10 @@ func TestPowerLossDuringARebuildLeavesNoUndetectedHole(t *testing.T) {
 func TestStripesThatWereUnrecoverableAreRebuiltByALaterRepair(t *testing.T) {
 	runCluster(t, 4, 2, func(t *testing.T, c *testCluster) {
 		location := c.storeBodyWithUnrecoverableStripe()
-		require.True(t, c.drives[2].FlipBit(getShardPath(location[0].Extent), 0)) // The read error was transient.
+		require.True(
+			t,
+			c.drives[2].FlipBit(format.GetShardPath(location[0].Extent), 0),
+		) // The read error was transient.
 		c.requireCompleteAfterRepair()
 	})
 }
@@ -87,7 +97,7 @@ func TestDamageIsRememberedAfterAFailedRepairAndARestart(t *testing.T) {
 		location, err := c.streamBody(1<<20, nil)
 		require.NoError(t, err)
 		member := int(c.registry.listExtents()[0].Layout.Members[0])
-		require.True(t, c.drives[member].FlipBit(getShardPath(location[0].Extent), 0))
+		require.True(t, c.drives[member].FlipBit(format.GetShardPath(location[0].Extent), 0))
 		c.requireBodies(c.reader)
 		c.failShardOperations(member, drivetest.OperationWrite)
 		_, err = c.repairExtents(RepairAll)
@@ -101,7 +111,7 @@ func TestDamageIsRememberedAfterAFailedRepairAndARestart(t *testing.T) {
 // failShardOperations uses ENOSPC, which does not take the drive out of service.
 func (c *testCluster) failShardOperations(member int, failing drivetest.Operation) {
 	c.drives[member].SetFaultHook(func(operation drivetest.Operation, name string) error {
-		if operation == failing && strings.HasPrefix(name, shardsDirectory) {
+		if operation == failing && strings.HasPrefix(name, format.ShardsDirectory) {
 			return syscall.ENOSPC
 		}
 		return nil
@@ -138,14 +148,18 @@ func TestInventoryIgnoresAppendsThatWereNotSynced(t *testing.T) {
 		require.NoError(t, err)
 		extent, err := set.openExtent(t.Context(), allSlots, extentOptions{})
 		require.NoError(t, err)
-		stripeBytes := extent.getStripeBytes()
-		for index, flags := range []writeFlags{writeSync, 0} {
+		stripeBytes := extent.GetStripeBytes()
+		for index, flags := range []protocol.WriteFlags{protocol.WriteSync, 0} {
 			stripe := newChunk(extent, int64(index)*stripeBytes, stripeBytes)
 			stripe.appendData(c.generateData(int(stripeBytes)))
 			require.NoError(t, extent.writeChunk(t.Context(), stripe, flags))
 		}
 		require.Empty(t, c.findIncompleteMembers(Descriptor{ID: extent.id, Layout: extent.Layout, Length: stripeBytes}))
-		require.Len(t, c.findIncompleteMembers(Descriptor{ID: extent.id, Layout: extent.Layout, Length: 2 * stripeBytes}), 6)
+		require.Len(
+			t,
+			c.findIncompleteMembers(Descriptor{ID: extent.id, Layout: extent.Layout, Length: 2 * stripeBytes}),
+			6,
+		)
 	})
 }
 
@@ -157,7 +171,9 @@ func TestInventoryFindsAStaleLastStripe(t *testing.T) {
 		extent, err := set.openExtent(t.Context(), allSlots, extentOptions{})
 		require.NoError(t, err)
 		data := c.generateData(60_000)
-		_, err = newTailReplicator(set).replicateBatch(t.Context(), staging.AppendCopy(nil, extent.id, staging.Fragment{Data: data[:50_000]}))
+		_, err = newTailReplicator(
+			set,
+		).replicateBatch(t.Context(), staging.AppendCopy(nil, extent.id, staging.Fragment{Data: data[:50_000]}))
 		require.NoError(t, err)
 		c.commitBody(data[:50_000], record.Location{{Extent: extent.id, Length: 50_000}})
 		descriptor := c.registry.listExtents()[0]
@@ -169,8 +185,12 @@ func TestInventoryFindsAStaleLastStripe(t *testing.T) {
 		stripe := newChunk(extent, 0, 60_000)
 		stripe.appendData(data)
 		require.NoError(t, stripe.encode())
-		request := writeRequest{extent: descriptor.ID, length: stripe.length, flags: writeSync | writeFinal}
-		_, err = set.callMember(t.Context(), late, 0, methodWrite, stripe.getFrames(4), request.encodeSuffix())
+		request := protocol.WriteRequest{
+			Extent: descriptor.ID,
+			Length: stripe.length,
+			Flags:  protocol.WriteSync | protocol.WriteFinal,
+		}
+		_, err = set.callMember(t.Context(), late, 0, protocol.MethodWrite, stripe.getFrames(4), request.EncodeSuffix())
 		require.NoError(t, err)
 		c.Heal() // This may still deliver the repair's fence.
 		c.Crash(c.getWriterAddress())
@@ -189,10 +209,10 @@ func TestListingRemovesTheTableOfAnEmptyDirectory(t *testing.T) {
 		require.NoError(t, err)
 		c.registry.dropExtent(location[0].Extent)
 		c.maintainer.DeleteShards(t.Context(), []record.ExtentID{location[0].Extent}, false)
-		_, err = c.maintainer.ListShards(t.Context(), 0, 1, 2*extentsPerDirectory)
+		_, err = c.maintainer.ListShards(t.Context(), 0, 1, 2*format.ExtentsPerDirectory)
 		require.NoError(t, err)
-		time.Sleep(2 * tableSyncInterval)
-		for _, directory := range []string{shardsDirectory, syncedDirectory} {
+		time.Sleep(10 * time.Second)
+		for _, directory := range []string{format.ShardsDirectory, format.SyncedDirectory} {
 			names, err := c.drives[0].List(directory)
 			require.NoError(t, err)
 			require.Empty(t, names)

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/poolstore/poolstore/internal/drive/drivetest"
+	"github.com/poolstore/poolstore/internal/extent/format"
 	"github.com/poolstore/poolstore/internal/record"
 )
 
@@ -17,7 +18,7 @@ import (
 func (c *testCluster) countShardReads(getLatency func() time.Duration) *atomic.Int64 {
 	var count atomic.Int64
 	c.setFaultHooks(func(operation drivetest.Operation, name string) error {
-		if operation == drivetest.OperationRead && strings.HasPrefix(name, shardsDirectory) {
+		if operation == drivetest.OperationRead && strings.HasPrefix(name, format.ShardsDirectory) {
 			count.Add(1)
 			time.Sleep(getLatency())
 		}
@@ -52,7 +53,7 @@ func TestReadCostsAtMostTwoDiskReadsAndKForALostCell(t *testing.T) {
 	runCluster(t, 12, 4, func(t *testing.T, c *testCluster) {
 		const size, length = 45 << 20, 1_000_000
 		body := c.writeBulk(size)
-		require.InEpsilon(t, size*4/3, c.sumFileBytes(shardsDirectory), 0.005, "the last stripe is nearly full")
+		require.InEpsilon(t, size*4/3, c.sumFileBytes(format.ShardsDirectory), 0.005, "the last stripe is nearly full")
 		readCount, random := c.countShardReads(getZeroLatency), rand.New(rand.NewPCG(1, 1))
 		for range 50 {
 			readCount.Store(0)
@@ -79,7 +80,7 @@ func TestHedgesAddAtMostFivePercentOfReads(t *testing.T) {
 		})
 		const requestCount = 4000
 		for index := range requestCount {
-			c.requireSlice(body, index%256*payloadBytes, 100)
+			c.requireSlice(body, index%256*format.PayloadBytes, 100)
 		}
 		require.Greater(t, readCount.Load(), int64(requestCount))
 		require.LessOrEqual(t, readCount.Load(), int64(requestCount*105/100+maxHedgeBurst*6))
@@ -91,7 +92,7 @@ func TestStripeAboveSixteenMiBIsRebuilt(t *testing.T) {
 	runCluster(t, 12, 4, func(t *testing.T, c *testCluster) {
 		body := c.writeBulk(20 << 20)
 		require.Equal(t, record.Location{{Extent: 1, Length: 20 << 20}}, body.location)
-		require.Greater(t, c.registry.listExtents()[0].Layout.getStripeBytes(), int64(1<<24))
+		require.Greater(t, c.registry.listExtents()[0].Layout.GetStripeBytes(), int64(1<<24))
 		c.restartMember(0, drivetest.NewFS())
 		awaitReconnection()
 		c.requireRepair(RepairEnds)

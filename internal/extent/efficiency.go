@@ -1,5 +1,7 @@
 package extent
 
+import "github.com/poolstore/poolstore/internal/extent/format"
+
 // The catalog indexes extents by these limits, so a change needs a new version of that index.
 const (
 	// MinEfficientShardBytes takes a hard disk 16 times as long to transfer as to seek to. Rebuilds
@@ -18,6 +20,7 @@ func (d *Descriptor) HasSmallShards() bool {
 
 // HasSmallCells reports whether a rewrite of a closed extent would make its bodies cheaper to read.
 func (d *Descriptor) HasSmallCells() bool {
-	const minBytesPerShard = 2 * minEfficientCellFrames * payloadBytes // The cells of a shorter extent shrink to fit it.
-	return d.Layout.getCellFrames() < minEfficientCellFrames && d.LiveBytes >= minBytesPerShard*int64(d.Layout.DataShards)
+	const minBytesPerShard = 2 * minEfficientCellFrames * format.PayloadBytes // The cells of a shorter extent shrink to fit it.
+	return d.Layout.GetCellFrames() < minEfficientCellFrames &&
+		d.LiveBytes >= minBytesPerShard*int64(d.Layout.DataShards)
 }

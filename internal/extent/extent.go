@@ -11,6 +11,10 @@
 //
 // A shard counts as present only up to the prefix that its drive has recorded as synced (see syncTable).
 //
+// This package has the clients: the Packer and the Writer, the Reader, and the Maintainer for repair. Below it,
+// package format has the geometry and the frames, protocol the requests, staging the journal, and
+// drivestore serves a node's drives. No client imports drivestore.
+//
 // docs/formats/extent.md describes the files.
 package extent
 
@@ -18,19 +22,12 @@ import (
 	"context"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/extent/format"
 	"github.com/poolstore/poolstore/internal/record"
 )
 
 // Layout is fixed when an extent is opened.
-type Layout struct {
-	Slots        clustermap.SlotRange // every body in the extent belongs to one of these slots
-	DataShards   int
-	ParityShards int
-	CellBytes    int // logical bytes of one shard in one stripe
-	// Members holds, for each shard, an index into the set's members. A replacement
-	// drive takes the index of the drive that it replaces.
-	Members []uint8
-}
+type Layout = format.Layout
 
 // Descriptor is the catalog's entry for an extent.
 type Descriptor struct {
@@ -57,7 +54,16 @@ type Registry interface {
 	// CloseExtent is idempotent: the first close decides the returned length.
 	CloseExtent(ctx context.Context, set clustermap.SetID, id record.ExtentID, length int64) (Descriptor, error)
 	// FinishExtent is CloseExtent for a writer, whose last logical bytes may be a record list of listBytes.
-	FinishExtent(ctx context.Context, set clustermap.SetID, id record.ExtentID, length, listBytes int64) (Descriptor, error)
+	FinishExtent(
+		ctx context.Context,
+		set clustermap.SetID,
+		id record.ExtentID,
+		length, listBytes int64,
+	) (Descriptor, error)
 	// GetExtent reads linearizably. found is false for a dropped extent.
-	GetExtent(ctx context.Context, set clustermap.SetID, id record.ExtentID) (descriptor Descriptor, found bool, err error)
+	GetExtent(
+		ctx context.Context,
+		set clustermap.SetID,
+		id record.ExtentID,
+	) (descriptor Descriptor, found bool, err error)
 }

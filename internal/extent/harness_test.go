@@ -3,6 +3,7 @@ package extent
 import (
 	"bytes"
 	"context"
+	"errors"
 	"io"
 	"maps"
 	"math/rand/v2"
@@ -16,6 +17,7 @@ import (
 
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/drive/drivetest"
+	"github.com/poolstore/poolstore/internal/extent/drivestore"
 	"github.com/poolstore/poolstore/internal/fault"
 	"github.com/poolstore/poolstore/internal/record"
 	"github.com/poolstore/poolstore/internal/rpc/rpctest"
@@ -68,7 +70,12 @@ func (v *testView) RequestRefresh() {}
 func (v *testView) setAssignments(assignments ...clustermap.Assignment) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	v.current = &clustermap.Map{Nodes: v.current.Nodes, Pools: v.current.Pools, Sets: v.current.Sets, Assignments: assignments}
+	v.current = &clustermap.Map{
+		Nodes:       v.current.Nodes,
+		Pools:       v.current.Pools,
+		Sets:        v.current.Sets,
+		Assignments: assignments,
+	}
 	close(v.changed)
 	v.changed = make(chan struct{})
 }
@@ -90,17 +97,34 @@ func (r *testRegistry) OpenExtent(_ context.Context, _ clustermap.SetID, layout 
 	return r.lastID, nil
 }
 
-func (r *testRegistry) RenewExtents(_ context.Context, _ clustermap.SetID, ids []record.ExtentID) ([]record.ExtentID, error) {
+func (r *testRegistry) RenewExtents(
+	_ context.Context,
+	_ clustermap.SetID,
+	ids []record.ExtentID,
+) ([]record.ExtentID, error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return slices.DeleteFunc(ids, func(id record.ExtentID) bool { return r.extents[id].ID != 0 && !r.extents[id].Closed }), nil
+	return slices.DeleteFunc(
+		ids,
+		func(id record.ExtentID) bool { return r.extents[id].ID != 0 && !r.extents[id].Closed },
+	), nil
 }
 
-func (r *testRegistry) CloseExtent(ctx context.Context, set clustermap.SetID, id record.ExtentID, length int64) (Descriptor, error) {
+func (r *testRegistry) CloseExtent(
+	ctx context.Context,
+	set clustermap.SetID,
+	id record.ExtentID,
+	length int64,
+) (Descriptor, error) {
 	return r.FinishExtent(ctx, set, id, length, 0)
 }
 
-func (r *testRegistry) FinishExtent(_ context.Context, _ clustermap.SetID, id record.ExtentID, length, listBytes int64) (Descriptor, error) {
+func (r *testRegistry) FinishExtent(
+	_ context.Context,
+	_ clustermap.SetID,
+	id record.ExtentID,
+	length, listBytes int64,
+) (Descriptor, error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if descriptor, exists := r.extents[id]; exists && !descriptor.Closed {
@@ -156,11 +180,12 @@ type testCluster struct {
 	view           *testView
 	registry       *testRegistry
 	drives, ssds   []*drivetest.FS // an SSD is nil if the member has none
-	servers        []*Server
+	servers        []*drivestore.Server
 	writer, reader *Client
 	packer         *Packer
 	maintainer     *Maintainer
 	faults         fault.Registry
+	driveCount     int // of each node, as its Server is told
 
 	mutex  sync.Mutex
 	source *rand.ChaCha8
@@ -182,7 +207,12 @@ func runStagedCluster(t *testing.T, dataShards, parityShards int, scenario func(
 	runTestCluster(t, dataShards, parityShards, true, scenario)
 }
 
-func runTestCluster(t *testing.T, dataShards, parityShards int, isStaged bool, scenario func(*testing.T, *testCluster)) {
+func runTestCluster(
+	t *testing.T,
+	dataShards, parityShards int,
+	isStaged bool,
+	scenario func(*testing.T, *testCluster),
+) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		memberCount := dataShards + parityShards
@@ -190,9 +220,13 @@ func runTestCluster(t *testing.T, dataShards, parityShards int, isStaged bool, s
 			Cluster: rpctest.NewCluster(t, memberCount+2), test: t, view: newTestView(dataShards, parityShards),
 			registry: newTestRegistry(), source: rand.NewChaCha8([32]byte{}),
 			drives: make([]*drivetest.FS, memberCount), ssds: make([]*drivetest.FS, memberCount),
-			servers: make([]*Server, memberCount),
+			servers: make([]*drivestore.Server, memberCount),
 		}
-		writerConfig := ClientConfig{Transport: c.GetTransport(getNodeID(memberCount)), View: c.view, Registry: c.registry}
+		writerConfig := ClientConfig{
+			Transport: c.GetTransport(getNodeID(memberCount)),
+			View:      c.view,
+			Registry:  c.registry,
+		}
 		for member := range memberCount {
 			if isStaged {
 				c.ssds[member], writerConfig.SSD = drivetest.NewFS(), drivetest.NewFS()
@@ -200,7 +234,9 @@ func runTestCluster(t *testing.T, dataShards, parityShards int, isStaged bool, s
 			c.restartMember(member, drivetest.NewFS())
 		}
 		c.writer = NewClient(writerConfig)
-		c.reader = NewClient(ClientConfig{Transport: c.GetTransport(getNodeID(memberCount + 1)), View: c.view, Registry: c.registry})
+		c.reader = NewClient(
+			ClientConfig{Transport: c.GetTransport(getNodeID(memberCount + 1)), View: c.view, Registry: c.registry},
+		)
 		c.packer = NewPacker(c.writer)
 		defer func() {
 			c.packer.Close()
@@ -223,16 +259,18 @@ func (c *testCluster) restartMember(member int, disk *drivetest.FS) {
 	if c.servers[member] != nil {
 		c.servers[member].Close()
 	}
-	c.drives[member], c.servers[member] = disk, NewServer(ServerConfig{Transport: transport, Faults: &c.faults})
+	c.drives[member], c.servers[member] = disk, drivestore.NewServer(
+		drivestore.ServerConfig{Transport: transport, Faults: &c.faults, DriveCount: c.driveCount},
+	)
 	c.attachDrive(member, disk, c.ssds[member])
 }
 
 const stagingName = "staging"
 
 func (c *testCluster) attachDrive(member int, disk, ssd *drivetest.FS) {
-	config := DriveConfig{Set: testSet, FS: disk}
+	config := drivestore.DriveConfig{Set: testSet, FS: disk}
 	if ssd != nil {
-		config.Staging = &StagingDirectory{FS: ssd, Name: stagingName, Path: getAddress(member)}
+		config.Staging = &drivestore.StagingDirectory{FS: ssd, Name: stagingName, Path: getAddress(member)}
 	}
 	require.NoError(c.test, c.servers[member].Attach(config))
 }
@@ -406,10 +444,21 @@ func sumFileBytes(t *testing.T, disks []*drivetest.FS, directory string) (total 
 	synctest.Wait()
 	for _, disk := range disks {
 		for _, path := range disk.ListFiles(directory) {
-			content, err := readFile(disk, path)
+			content, err := readTestFile(disk, path)
 			require.NoError(t, err)
 			total += int64(len(content))
 		}
 	}
 	return total
+}
+
+func readTestFile(disk *drivetest.FS, path string) ([]byte, error) {
+	file, err := disk.Open(path, 0)
+	if err != nil {
+		return nil, err
+	}
+	size, err := file.Size()
+	content := make([]byte, size)
+	_, readErr := io.ReadFull(io.NewSectionReader(file, 0, size), content)
+	return content, errors.Join(err, readErr, file.Close())
 }

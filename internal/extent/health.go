@@ -11,6 +11,7 @@ import (
 
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/codec"
+	"github.com/poolstore/poolstore/internal/extent/protocol"
 	"github.com/poolstore/poolstore/internal/rpc"
 	"github.com/poolstore/poolstore/internal/wait"
 )
@@ -42,7 +43,7 @@ type memberHealth struct {
 	isFull atomic.Bool
 	// totalBytes is the size of the drive at the last probe.
 	totalBytes atomic.Int64
-	// journalFill holds the member's last journalFill.
+	// JournalFill holds the member's last JournalFill.
 	journalFill atomic.Int32
 	// stagingRetryTime is when the member may be sent pieces again, in Unix nanoseconds.
 	stagingRetryTime atomic.Int64
@@ -67,7 +68,7 @@ func (s *setClient) markDown(member uint8, cause error, penalty time.Duration) {
 		health.penaltyEnd = time.Now().Add(penalty)
 	} else if health.silenceTime.IsZero() {
 		health.silenceTime = time.Now()
-		health.journalFill.Store(int32(journalHasRoom))
+		health.journalFill.Store(int32(protocol.JournalHasRoom))
 	}
 	if !health.isDown.Swap(true) {
 		s.client.config.Logger.Info("avoiding a drive", "set", s.id, "member", member, "cause", cause)
@@ -111,9 +112,14 @@ func (s *setClient) refreshHealth(ctx context.Context, member uint8) {
 }
 
 // runOnMember runs operation, and cancels it after timeout or as soon as member stops answering probes.
-func (s *setClient) runOnMember(ctx context.Context, member uint8, timeout time.Duration, operation func(context.Context) error) error {
+func (s *setClient) runOnMember(
+	ctx context.Context,
+	member uint8,
+	timeout time.Duration,
+	operation func(context.Context) error,
+) error {
 	if s.confirmDown(ctx, member) && s.isUnresponsive(member) {
-		return fmt.Errorf("member %d of set %d: %w", member, s.id, errNoDrive)
+		return fmt.Errorf("member %d of set %d: %w", member, s.id, protocol.ErrNoDrive)
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
@@ -147,14 +153,15 @@ func (s *setClient) getSilence(member uint8) time.Duration {
 }
 
 // getJournalFill returns the fill of the fullest member's journal.
-func (s *setClient) getJournalFill() (fill journalFill) {
+func (s *setClient) getJournalFill() (fill protocol.JournalFill) {
 	for member := range s.health {
-		fill = max(fill, journalFill(s.health[member].journalFill.Load()))
+		fill = max(fill, protocol.JournalFill(s.health[member].journalFill.Load()))
 	}
 	return fill
 }
 
-// ListResponsiveMembers returns the members of set that have not failed their last request or probe, or all if none is left.
+// ListResponsiveMembers returns the members of set that have not failed their last request or probe, or all if none is
+// left.
 func (c *Client) ListResponsiveMembers(set *clustermap.Set) (members []clustermap.Member) {
 	target, err := c.findSet(set.ID)
 	for index, member := range set.Members {
@@ -197,7 +204,7 @@ func (s *setClient) startProbe(member uint8) (done chan struct{}, age time.Durat
 func (s *setClient) runProbe(member uint8) {
 	ctx, cancel := context.WithTimeout(s.client.ctx, probeTimeout)
 	defer cancel()
-	reply, err := s.callMember(ctx, member, rpc.ClassInteractive, methodProbe, nil, nil)
+	reply, err := s.callMember(ctx, member, rpc.ClassInteractive, protocol.MethodProbe, nil, nil)
 	if err != nil && !errors.Is(err, rpc.ErrOverloaded) {
 		s.markDown(member, err, 0)
 	}
@@ -253,11 +260,13 @@ func (s *setClient) isWideEnough(memberCount int) bool {
 
 // canFailOver reports whether a write that failed with err may succeed in a new extent.
 func (s *setClient) canFailOver(err error) bool {
-	if errors.Is(err, errNoStaging) {
+	if errors.Is(err, protocol.ErrNoStaging) {
 		return false // The journals are not bound to an extent, and every member was tried.
 	}
 	if errors.Is(err, ErrNoSpace) {
-		return s.isWideEnough(len(slices.DeleteFunc(s.listMembers(), func(member uint8) bool { return !s.isWritable(member) })))
+		return s.isWideEnough(
+			len(slices.DeleteFunc(s.listMembers(), func(member uint8) bool { return !s.isWritable(member) })),
+		)
 	}
 	return errors.Is(err, ErrUnavailable) && !errors.Is(err, context.DeadlineExceeded)
 }
@@ -270,7 +279,12 @@ type shardResult struct {
 // runOnShards runs operation for every shard at once and succeeds if all do. It
 // gives up early when only a few members are outstanding and one is down or slow.
 // Overload slows all members alike, and is waited out.
-func (s *setClient) runOnShards(parent context.Context, members []uint8, stallTime time.Duration, operation func(ctx context.Context, shard int) error) error {
+func (s *setClient) runOnShards(
+	parent context.Context,
+	members []uint8,
+	stallTime time.Duration,
+	operation func(ctx context.Context, shard int) error,
+) error {
 	ctx, cancel := context.WithTimeout(parent, operationTimeout)
 	defer cancel()
 	results := make(chan shardResult, len(members))

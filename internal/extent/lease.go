@@ -11,7 +11,8 @@ const (
 	// LeaseDuration is how long an extent stays open without a renewal. It affects
 	// only how soon repair takes over from a failed writer, never safety.
 	LeaseDuration = 15 * time.Second
-	// DrainedLeaseDuration applies in a set that has no slot and no version, where an open extent delays the end of a run.
+	// DrainedLeaseDuration applies in a set that has no slot and no version, where an open extent delays the end of a
+	// run.
 	DrainedLeaseDuration = 4 * time.Second
 	renewInterval        = time.Second
 	renewTimeout         = 6 * time.Second

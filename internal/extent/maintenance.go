@@ -7,14 +7,13 @@ import (
 
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/codec"
+	"github.com/poolstore/poolstore/internal/extent/protocol"
 	"github.com/poolstore/poolstore/internal/record"
 	"github.com/poolstore/poolstore/internal/rpc"
 )
 
 const (
 	statusTimeout = time.Second
-	// scrubFrames is what each drive reads between two calls of a scrub's Pace.
-	scrubFrames = 4 * ioFrames
 )
 
 // Maintainer gives repair access to the drives of one set. A member is an index into the set's members.
@@ -54,14 +53,14 @@ func (c *Client) NewMaintainer(ctx context.Context, set clustermap.SetID) (*Main
 // GetStatuses returns the status of every member.
 func (m *Maintainer) GetStatuses(ctx context.Context) []DriveStatus {
 	statuses := make([]DriveStatus, len(m.set.health))
-	for member, reply := range m.callAllMembers(ctx, methodGetStatus, nil) {
+	for member, reply := range m.callAllMembers(ctx, protocol.MethodGetStatus, nil) {
 		reader := codec.NewReader(reply)
 		status := DriveStatus{
 			reader.Uint64(),
 			reader.Uint64(),
-			readExtentIDs(reader),
-			readExtentIDs(reader),
-			readExtentIDs(reader),
+			protocol.ReadExtentIDs(reader),
+			protocol.ReadExtentIDs(reader),
+			protocol.ReadExtentIDs(reader),
 			reader.Bool(),
 			reader.Bool(),
 		}
@@ -81,7 +80,7 @@ func (m *Maintainer) CountWritableMembers(ctx context.Context) int {
 // listings has the result of ListShards for each member. A member with a nil listing is not judged.
 func FindIncompleteMembers(descriptor Descriptor, listings []map[record.ExtentID]int64) (incomplete MemberSet) {
 	layout := &descriptor.Layout
-	stripeEnd := layout.getStripeStart(descriptor.Length + layout.getStripeBytes() - 1)
+	stripeEnd := layout.GetStripeStart(descriptor.Length + layout.GetStripeBytes() - 1)
 	getLength := func(member uint8) int64 { return min(listings[member][descriptor.ID], stripeEnd) }
 	// Only shards with the same version of the last stripe protect each other. The most frequent one counts.
 	storedLength, storedCount := descriptor.Length, 0
@@ -99,10 +98,10 @@ func FindIncompleteMembers(descriptor Descriptor, listings []map[record.ExtentID
 			storedLength, storedCount = length, count
 		}
 	}
-	lastStripe := layout.getStripeStart(storedLength)
+	lastStripe := layout.GetStripeStart(storedLength)
 	for shard, member := range layout.Members {
 		isComplete := getLength(member) == storedLength
-		if layout.countStripeFrames(shard, int(storedLength-lastStripe)) == 0 {
+		if layout.CountStripeFrames(shard, int(storedLength-lastStripe)) == 0 {
 			isComplete = getLength(member) >= lastStripe
 		}
 		if listings[member] != nil && !isComplete {
@@ -119,9 +118,9 @@ func (m *Maintainer) DeleteShards(ctx context.Context, ids []record.ExtentID, is
 	if len(ids) == 0 {
 		return
 	}
-	request := appendExtentIDs(codec.AppendBool(nil, isGradual), ids)
+	request := protocol.AppendExtentIDs(codec.AppendBool(nil, isGradual), ids)
 	runConcurrently(m.CountMembers(), m.CountMembers(), func(member int) {
-		if _, err := m.callMember(ctx, member, operationTimeout, methodDelete, request); err != nil {
+		if _, err := m.callMember(ctx, member, operationTimeout, protocol.MethodDelete, request); err != nil {
 			m.set.client.config.Logger.Debug("deleting shards failed", "error", err)
 		}
 	})
@@ -139,7 +138,7 @@ func (m *Maintainer) ScrubExtent(ctx context.Context, descriptor Descriptor, pac
 		return nil, err
 	}
 	shardErrors := make([]error, len(extent.Members))
-	for firstFrame := int64(0); firstFrame < extent.countFrames(0, descriptor.Length); firstFrame += scrubFrames {
+	for firstFrame := int64(0); firstFrame < extent.CountFrames(0, descriptor.Length); firstFrame += protocol.ScrubFrames {
 		runConcurrently(len(shardErrors), len(shardErrors), func(shard int) {
 			if shardErrors[shard] == nil {
 				shardErrors[shard] = m.set.runOnMember(
@@ -151,7 +150,7 @@ func (m *Maintainer) ScrubExtent(ctx context.Context, descriptor Descriptor, pac
 							ctx,
 							shard,
 							firstFrame,
-							min(extent.countFrames(shard, descriptor.Length)-firstFrame, scrubFrames),
+							min(extent.CountFrames(shard, descriptor.Length)-firstFrame, protocol.ScrubFrames),
 							1,
 						)
 						return err
@@ -168,12 +167,12 @@ func (m *Maintainer) ScrubExtent(ctx context.Context, descriptor Descriptor, pac
 
 // StoreCheckpoint saves the scrubber's state on the drives that respond. Losing it only repeats work.
 func (m *Maintainer) StoreCheckpoint(ctx context.Context, checkpoint []byte) {
-	m.callAllMembers(ctx, methodStoreCheckpoint, checkpoint)
+	m.callAllMembers(ctx, protocol.MethodStoreCheckpoint, checkpoint)
 }
 
 // LoadCheckpoints returns each drive's copy of the scrubber's state, or nil.
 func (m *Maintainer) LoadCheckpoints(ctx context.Context) [][]byte {
-	return m.callAllMembers(ctx, methodLoadCheckpoint, nil)
+	return m.callAllMembers(ctx, protocol.MethodLoadCheckpoint, nil)
 }
 
 // callAllMembers returns each member's reply, or nil if it fails or takes more than statusTimeout.

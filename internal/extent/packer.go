@@ -11,6 +11,7 @@ import (
 
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/codec"
+	"github.com/poolstore/poolstore/internal/extent/protocol"
 	"github.com/poolstore/poolstore/internal/record"
 	"github.com/poolstore/poolstore/internal/rpc"
 )
@@ -71,7 +72,8 @@ type appendRequest struct {
 	isBodyOwned bool      // the extent may keep body after done has run
 
 	offset int64
-	// The request is durable when its extent is flushed up to flushEnd and journaled up to journalEnd, and isStaging is false.
+	// The request is durable when its extent is flushed up to flushEnd and journaled up to journalEnd, and isStaging is
+	// false.
 	flushEnd, journalEnd int64
 	isStaging            bool
 }
@@ -84,8 +86,8 @@ func NewPacker(client *Client) *Packer {
 		setPackers: map[packerKey]*setPacker{}, closing: make(chan struct{}),
 	}
 	p.ctx, p.cancel = context.WithCancel(client.ctx)
-	client.config.Transport.HandleMessage(methodRequestClose, p.handleRequestClose)
-	client.config.Transport.Handle(methodAppendBody, p.handleAppendBody)
+	client.config.Transport.HandleMessage(protocol.MethodRequestClose, p.handleRequestClose)
+	client.config.Transport.Handle(protocol.MethodAppendBody, p.handleAppendBody)
 	return p
 }
 
@@ -110,10 +112,18 @@ func (p *Packer) Append(ctx context.Context, set clustermap.SetID, body Body) (r
 	}
 	var location record.Location
 	result := make(chan error, 1)
-	p.submitRequest(&appendRequest{set: target, slot: body.Slot, hint: body.Hint, body: body.Data, done: func(appended record.Location, err error) {
-		location = appended
-		result <- err
-	}})
+	p.submitRequest(
+		&appendRequest{
+			set:  target,
+			slot: body.Slot,
+			hint: body.Hint,
+			body: body.Data,
+			done: func(appended record.Location, err error) {
+				location = appended
+				result <- err
+			},
+		},
+	)
 	select {
 	case err := <-result:
 		return location, err
@@ -133,7 +143,9 @@ func (p *Packer) AppendAsync(set clustermap.SetID, body Body, done func(record.L
 		done(nil, err)
 		return
 	}
-	p.submitRequest(&appendRequest{set: target, slot: body.Slot, hint: body.Hint, body: body.Data, done: done, isBodyOwned: true})
+	p.submitRequest(
+		&appendRequest{set: target, slot: body.Slot, hint: body.Hint, body: body.Data, done: done, isBodyOwned: true},
+	)
 }
 
 func (p *Packer) tryReserveMemory(set *setClient, cost int64) bool {
@@ -220,7 +232,13 @@ func (p *Packer) completeRequest(request *appendRequest, location record.Locatio
 
 func (p *Packer) handleRequestClose(_ clustermap.NodeID, request []byte) {
 	reader := codec.NewReader(request)
-	setID, first, last := clustermap.SetID(reader.Uvarint()), readExtentID(reader), readExtentID(reader)
+	setID, first, last := clustermap.SetID(
+		reader.Uvarint(),
+	), protocol.ReadExtentID(
+		reader,
+	), protocol.ReadExtentID(
+		reader,
+	)
 	if reader.Finish() == nil {
 		p.CloseExtents(setID, first, last)
 	}

@@ -6,13 +6,18 @@ import (
 
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/codec"
+	"github.com/poolstore/poolstore/internal/extent/protocol"
 	"github.com/poolstore/poolstore/internal/record"
 	"github.com/poolstore/poolstore/internal/rpc"
 )
 
 // AppendAtMember is Append through the Packer of a member of set, so that the
 // number of open extents does not grow with the number of gateways.
-func (p *Packer) AppendAtMember(ctx context.Context, id clustermap.SetID, body Body) (location record.Location, err error) {
+func (p *Packer) AppendAtMember(
+	ctx context.Context,
+	id clustermap.SetID,
+	body Body,
+) (location record.Location, err error) {
 	set, err := p.client.awaitSet(ctx, id)
 	if err != nil {
 		return nil, err
@@ -23,7 +28,7 @@ func (p *Packer) AppendAtMember(ctx context.Context, id clustermap.SetID, body B
 			location, err = p.appendRemotely(ctx, set, member, body)
 			return err
 		})
-		if err == nil || ctx.Err() != nil || errorMatches(err, ErrStagingFull, ErrNoSpace) {
+		if err == nil || ctx.Err() != nil || protocol.MatchesAny(err, ErrStagingFull, ErrNoSpace) {
 			return location, err
 		}
 	}
@@ -49,9 +54,16 @@ func (p *Packer) selectMember(set *setClient, slot clustermap.Slot) (member uint
 }
 
 func (p *Packer) appendRemotely(ctx context.Context, set *setClient, member uint8, body Body) (record.Location, error) {
-	header := codec.AppendUint16(codec.AppendUvarint([]byte{wireVersion}, set.id), uint16(body.Slot))
+	header := codec.AppendUint16(codec.AppendUvarint([]byte{protocol.WireVersion}, set.id), uint16(body.Slot))
 	header = codec.AppendString(codec.AppendUvarint(header, body.Hint.Bucket), body.Hint.Key)
-	reply, err := p.client.config.Transport.Call(ctx, set.getNode(member), chooseBodyClass(len(body.Data)), methodAppendBody, header, body.Data)
+	reply, err := p.client.config.Transport.Call(
+		ctx,
+		set.getNode(member),
+		chooseBodyClass(len(body.Data)),
+		protocol.MethodAppendBody,
+		header,
+		body.Data,
+	)
 	if err != nil {
 		set.startProbe(member) // The error may be about another member.
 		return nil, err
@@ -71,7 +83,7 @@ func chooseBodyClass(size int) rpc.Class {
 
 func (p *Packer) handleAppendBody(ctx context.Context, _ clustermap.NodeID, request []byte) ([]byte, error) {
 	reader := codec.NewReader(request)
-	reader.ExpectVersion("append request", wireVersion)
+	reader.ExpectVersion("append request", protocol.WireVersion)
 	set, slot := clustermap.SetID(reader.Uvarint()), clustermap.Slot(reader.Uint16())
 	body := Body{slot, RecordHint{clustermap.BucketID(reader.Uvarint()), string(reader.Bytes())}, reader.Rest()}
 	if err := reader.Finish(); err != nil {
@@ -100,7 +112,12 @@ func (p *Packer) AbandonAtMembers(id clustermap.SetID, location record.Location)
 func (s *setClient) requestClose(class rpc.Class, first, last record.ExtentID) {
 	for _, member := range s.listMembers() {
 		if node := s.getNode(member); node != 0 {
-			s.client.config.Transport.Send(node, class, methodRequestClose, encodeIntegers(int64(s.id), int64(first), int64(last)))
+			s.client.config.Transport.Send(
+				node,
+				class,
+				protocol.MethodRequestClose,
+				protocol.EncodeIntegers(int64(s.id), int64(first), int64(last)),
+			)
 		}
 	}
 }

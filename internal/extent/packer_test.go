@@ -11,6 +11,7 @@ import (
 
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/drive/drivetest"
+	"github.com/poolstore/poolstore/internal/extent/format"
 	"github.com/poolstore/poolstore/internal/record"
 )
 
@@ -37,8 +38,8 @@ func TestClosedSharedExtentsHaveNoPaddingAndNoJournal(t *testing.T) {
 			require.True(t, descriptor.Closed)
 			require.EqualValues(t, 4000*1024, descriptor.Length)
 		}
-		require.Zero(t, c.sumFileBytes(journalDirectory))
-		require.InEpsilon(t, 8000*1536, c.sumFileBytes(rootDirectory), 0.02)
+		require.Zero(t, c.sumFileBytes(format.JournalDirectory))
+		require.InEpsilon(t, 8000*1536, c.sumFileBytes(format.RootDirectory), 0.02)
 		c.requireFullProtection()
 	})
 }
@@ -60,10 +61,14 @@ func TestBatchCostsOneSyncPerJournalHoweverManyExtentsItTouches(t *testing.T) {
 		var pending sync.WaitGroup
 		for group := range 64 {
 			pending.Add(1)
-			c.packer.AppendAsync(testSet, Body{Slot: clustermap.Slot(group * maxSlotGroupWidth), Data: make([]byte, 1024)}, func(_ record.Location, err error) {
-				assert.NoError(t, err)
-				pending.Done()
-			})
+			c.packer.AppendAsync(
+				testSet,
+				Body{Slot: clustermap.Slot(group * maxSlotGroupWidth), Data: make([]byte, 1024)},
+				func(_ record.Location, err error) {
+					assert.NoError(t, err)
+					pending.Done()
+				},
+			)
 		}
 		pending.Wait()
 		require.Contains(t, []int64{5, 10}, syncCount.Load(), "one or two batches on m+1 drives")
@@ -125,7 +130,7 @@ func TestJournalStaysBoundedWhileOneExtentGrowsSlowly(t *testing.T) {
 			require.NoError(t, c.packBody(60_000, 100))
 			c.packBodies(16, maxSmallBodyBytes, 1)
 		}
-		require.Less(t, c.sumFileBytes(journalDirectory)/3, int64(64<<20))
+		require.Less(t, c.sumFileBytes(format.JournalDirectory)/3, int64(64<<20))
 		c.Crash(c.getWriterAddress())
 		c.cutPower(2, nil)
 		c.requireBodiesWithout(0, 1)

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/extent/format"
 )
 
 const (
@@ -13,7 +14,8 @@ const (
 	// maxUnflushedBytes bounds such a tail: appends beyond it wait for their stripes.
 	maxUnflushedBytes = 8 * flushBytes
 
-	// stagedIOFactor makes each write of staged bytes 8 MB a drive. A hard disk then transfers for eight times as long as it seeks.
+	// stagedIOFactor makes each write of staged bytes 8 MB a drive. A hard disk then transfers for eight times as long
+	// as it seeks.
 	stagedIOFactor = 8
 	// writesPerSync amortizes the seeks of a sync: the filesystem's log, the inode and the table of synced prefixes.
 	writesPerSync = 2
@@ -22,10 +24,11 @@ const (
 	// writesPerStagedExtent gives shard files of 65 MB, which compaction can rewrite in seconds.
 	writesPerStagedExtent = 8
 	// smallBodyCellFrames gives cells of 253 KB, four times the largest small body, and stripes that fill quickly.
-	smallBodyCellFrames = ioFrames / 4
+	smallBodyCellFrames = format.IOFrames / 4
 	// maxStagedFragments bounds the journals' index of one extent to 2 MiB, however tiny its bodies are.
 	maxStagedFragments = 1 << 16
-	// maxBacklogBytes is what a setPacker stages beyond one sync's worth for each open extent. It absorbs bursts of a few seconds.
+	// maxBacklogBytes is what a setPacker stages beyond one sync's worth for each open extent. It absorbs bursts of a
+	// few seconds.
 	maxBacklogBytes = 512 << 20
 	// maxFlushMemoryBytes holds two writes of 12+4, so that one is assembled while the other is sent.
 	maxFlushMemoryBytes = 256 << 20
@@ -53,11 +56,16 @@ type packingPolicy struct {
 }
 
 func choosePackingPolicy(isStaged, isSmall bool) packingPolicy {
-	policy := packingPolicy{isStaged: isStaged, isSmall: isSmall, maxIdleTime: 20 * time.Second, maxOpenTime: 10 * time.Minute}
+	policy := packingPolicy{
+		isStaged:    isStaged,
+		isSmall:     isSmall,
+		maxIdleTime: 20 * time.Second,
+		maxOpenTime: 10 * time.Minute,
+	}
 	switch {
 	case isStaged:
 		// A trickle of bodies then still fills several stripes before a hard disk seeks for them.
-		policy.maxCellFrames, policy.maxIdleTime, policy.maxOpenTime = largeCellFrames, 10*time.Minute, 24*time.Hour
+		policy.maxCellFrames, policy.maxIdleTime, policy.maxOpenTime = format.LargeCellFrames, 10*time.Minute, 24*time.Hour
 		if isSmall {
 			policy.maxCellFrames = smallBodyCellFrames
 		}
@@ -80,20 +88,22 @@ func (p *packingPolicy) getMaxExtentBytes(layout *Layout) int64 {
 // getWriteBytes returns the most logical bytes that one write of stripes takes.
 func (p *packingPolicy) getWriteBytes(layout *Layout) int64 {
 	if p.isStaged {
-		return layout.getChunkBytes(min(stagedIOFactor, maxFlushMemoryBytes/2/int64(len(layout.Members)*ioBytes)))
+		return layout.GetChunkBytes(
+			min(stagedIOFactor, maxFlushMemoryBytes/2/int64(len(layout.Members)*format.IOBytes)),
+		)
 	}
-	return layout.getMaxChunkBytes()
+	return layout.GetMaxChunkBytes()
 }
 
 // getCellFrameLimit keeps the cells of shared extents small on small drives. A short last stripe wastes up to
 // a cell on a drive, which for all open extents together then stays within half of the drive's reserve.
 func (s *setClient) getCellFrameLimit() int {
 	const maxOpenExtents = 2 * clustermap.SlotCount / maxSlotGroupWidth
-	reservedBytes := int64(maxReserveBytes)
+	reservedBytes := int64(format.MaxReserveBytes)
 	for member := range s.health {
 		if totalBytes := s.health[member].totalBytes.Load(); totalBytes > 0 {
-			reservedBytes = min(reservedBytes, GetReservedBytes(totalBytes))
+			reservedBytes = min(reservedBytes, format.GetReservedBytes(totalBytes))
 		}
 	}
-	return int(reservedBytes / 2 / maxOpenExtents / frameBytes)
+	return int(reservedBytes / 2 / maxOpenExtents / format.FrameBytes)
 }

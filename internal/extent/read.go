@@ -11,6 +11,8 @@ import (
 
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/codec"
+	"github.com/poolstore/poolstore/internal/extent/format"
+	"github.com/poolstore/poolstore/internal/extent/protocol"
 	"github.com/poolstore/poolstore/internal/record"
 	"github.com/poolstore/poolstore/internal/rpc"
 	"github.com/poolstore/poolstore/internal/wait"
@@ -152,7 +154,11 @@ type pieceRequest struct {
 	size   int
 }
 
-func (r *rangeRead) planRequests(extents []*extentHandle, ranges []record.Range, dst []byte) (requests []*pieceRequest) {
+func (r *rangeRead) planRequests(
+	extents []*extentHandle,
+	ranges []record.Range,
+	dst []byte,
+) (requests []*pieceRequest) {
 	latest := make([]*pieceRequest, len(r.set.health))
 	for index, requested := range ranges {
 		extent, offset, remaining := extents[index], requested.Offset, dst[:requested.Length]
@@ -161,7 +167,7 @@ func (r *rangeRead) planRequests(extents []*extentHandle, ranges []record.Range,
 		}
 		remaining = extent.tail.readSuffix(remaining, offset)
 		for len(remaining) > 0 {
-			shard, _, length := extent.locateOffset(offset)
+			shard, _, length := extent.LocateOffset(offset)
 			length = min(length, len(remaining))
 			next := piece{extent, offset, remaining[:length], index}
 			offset, remaining = next.getEnd(), remaining[length:]
@@ -171,7 +177,7 @@ func (r *rangeRead) planRequests(extents []*extentHandle, ranges []record.Range,
 			}
 			member := extent.Members[shard]
 			request := latest[member]
-			if request == nil || request.size+length > maxReadRequestBytes {
+			if request == nil || request.size+length > protocol.MaxReadRequestBytes {
 				request = &pieceRequest{member: member}
 				latest[member], requests = request, append(requests, request)
 			}
@@ -204,9 +210,9 @@ func (r *rangeRead) fetchPieces(ctx context.Context, request *pieceRequest) {
 	data := reply[len(request.pieces):]
 	for index, requested := range request.pieces {
 		switch reply[index] {
-		case pieceRead:
+		case protocol.PieceRead:
 			copy(requested.dst, data)
-		case pieceAbsent:
+		case protocol.PieceAbsent:
 			staged = append(staged, requested)
 		default:
 			missed = append(missed, requested)
@@ -232,17 +238,17 @@ func (s *setClient) requestPieces(ctx context.Context, request *pieceRequest) []
 	encoded := codec.AppendUvarint(make([]byte, 0, pieceOverheadBytes*len(request.pieces)), len(request.pieces))
 	replyBytes := len(request.pieces)
 	for _, requested := range request.pieces {
-		shard, position, _ := requested.extent.locateOffset(requested.offset)
+		shard, position, _ := requested.extent.LocateOffset(requested.offset)
 		encoded = append(codec.AppendUvarint(encoded, requested.extent.id), byte(shard))
 		encoded = codec.AppendUvarint(codec.AppendUvarint(encoded, position), len(requested.dst))
 		replyBytes += len(requested.dst)
 	}
 	// Many pieces may mean many seeks, however small they are.
-	class, startTime := chooseClass(request.size+len(request.pieces)*frameBytes), time.Now()
+	class, startTime := chooseClass(request.size+len(request.pieces)*format.FrameBytes), time.Now()
 	if class == rpc.ClassInteractive && s.lateReads.isAvoided(request.member) {
 		return nil
 	}
-	if isBackground(ctx) {
+	if protocol.IsBackground(ctx) {
 		return s.callBackgroundRead(ctx, request.member, encoded, replyBytes)
 	}
 	s.hedges.recordRead()
@@ -252,7 +258,7 @@ func (s *setClient) requestPieces(ctx context.Context, request *pieceRequest) []
 		s.awaitHedge(readContext, request.member, class, startTime)
 		cancel()
 	}).Stop()
-	reply, err := s.callMember(readContext, request.member, class, methodReadPieces, nil, encoded)
+	reply, err := s.callMember(readContext, request.member, class, protocol.MethodReadPieces, nil, encoded)
 	if err != nil || len(reply) != replyBytes {
 		s.startProbe(request.member)
 		return nil
@@ -262,9 +268,14 @@ func (s *setClient) requestPieces(ctx context.Context, request *pieceRequest) []
 }
 
 // callBackgroundRead never hedges: the read may wait for the drive's clients, and would delay theirs on k other drives.
-func (s *setClient) callBackgroundRead(ctx context.Context, member uint8, request []byte, replyBytes int) (reply []byte) {
+func (s *setClient) callBackgroundRead(
+	ctx context.Context,
+	member uint8,
+	request []byte,
+	replyBytes int,
+) (reply []byte) {
 	err := s.runOnMember(ctx, member, operationTimeout, func(ctx context.Context) (err error) {
-		reply, err = s.callMember(ctx, member, rpc.ClassBulk, methodReadPieces, nil, request)
+		reply, err = s.callMember(ctx, member, rpc.ClassBulk, protocol.MethodReadPieces, nil, request)
 		return err
 	})
 	if err != nil || len(reply) != replyBytes {

@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"github.com/poolstore/poolstore/internal/extent/format"
 )
 
 const (
@@ -22,8 +24,8 @@ func (p piece) getEnd() int64 { return p.offset + int64(len(p.dst)) }
 
 // getRows returns the span of frame indexes that holds the piece in its shard.
 func (p piece) getRows() (first, end int64) {
-	_, position, _ := p.extent.locateOffset(p.offset)
-	return position / payloadBytes, divideRoundingUp(position+int64(len(p.dst)), payloadBytes)
+	_, position, _ := p.extent.LocateOffset(p.offset)
+	return position / format.PayloadBytes, format.DivideRoundingUp(position+int64(len(p.dst)), format.PayloadBytes)
 }
 
 // recoverMissed reads the missed pieces from the other shards or the tail journals.
@@ -54,7 +56,8 @@ func findWindowSpan(pieces []piece) (span windowSpan, count int) {
 	for ; count < len(pieces); count++ {
 		next := pieces[count]
 		firstRow, endRow := next.getRows()
-		if next.extent.id != pieces[0].extent.id || firstRow > span.endRow+maxWindowGapFrames || firstRow-span.firstRow > ioFrames {
+		if next.extent.id != pieces[0].extent.id || firstRow > span.endRow+maxWindowGapFrames ||
+			firstRow-span.firstRow > format.IOFrames {
 			break
 		}
 		span.endRow = max(span.endRow, endRow)
@@ -104,7 +107,7 @@ func (e *extentHandle) recoverPieces(ctx context.Context, span windowSpan, piece
 func (e *extentHandle) selectSources(pieces []piece) (sources, spares []uint8) {
 	var missed MemberSet
 	for _, lost := range pieces {
-		shard, _, _ := e.locateOffset(lost.offset)
+		shard, _, _ := e.LocateOffset(lost.offset)
 		missed.Add(int(e.Members[shard]))
 	}
 	for _, member := range e.set.listMembers() {
@@ -130,7 +133,7 @@ func (s *setClient) listMembers() []uint8 {
 // fillPiece fills a piece if the window has enough, and reports whether it did.
 func (w *window) fillPiece(missed piece) bool {
 	firstRow, _ := missed.getRows()
-	minFill := int(missed.offset%w.extent.getStripeBytes()) + len(missed.dst)
+	minFill := int(missed.offset%w.extent.GetStripeBytes()) + len(missed.dst)
 	isFilled := slices.ContainsFunc(w.listFills(firstRow, minFill), func(fill int) bool {
 		return w.readCell(missed.dst, missed.offset, fill)
 	}) || w.staged.GetFragments().ReadAt(missed.dst, missed.offset)

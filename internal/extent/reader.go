@@ -6,6 +6,7 @@ import (
 	"io"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/extent/format"
 	"github.com/poolstore/poolstore/internal/record"
 	"github.com/poolstore/poolstore/internal/rpc"
 )
@@ -143,3 +144,6 @@ func (r *Reader) prefetchBlocks() error {
 	}
 	return nil
 }
+
+// ShardReadBytes is how many logical bytes per data shard a bulk read should ask for.
+const ShardReadBytes = format.IOFrames * format.PayloadBytes

@@ -11,6 +11,8 @@ import (
 	"sync"
 
 	"github.com/poolstore/poolstore/internal/codec"
+	"github.com/poolstore/poolstore/internal/extent/format"
+	"github.com/poolstore/poolstore/internal/extent/protocol"
 	"github.com/poolstore/poolstore/internal/rpc"
 )
 
@@ -27,7 +29,7 @@ const (
 const (
 	// MaxConcurrentRepairs is how many calls of RepairExtents, each on another node, keep an empty drive busy.
 	MaxConcurrentRepairs = 16
-	// A rebuild's transfers to and from each drive are multiples of ioBytes. With large I/O, a hard disk
+	// A rebuild's transfers to and from each drive are multiples of IOBytes. With large I/O, a hard disk
 	// spends 6% of its time seeking as the target, and 11% as a source.
 	repairIOFactor     = 2
 	largeReadIOFactor  = 8
@@ -128,7 +130,11 @@ func (m *Maintainer) repairExtent(
 		return result, err
 	}
 	r := &rebuild{
-		extent: extent, scope: task.Scope, length: descriptor.Length, storedLength: descriptor.Length, token: rand.Int64(),
+		extent:       extent,
+		scope:        task.Scope,
+		length:       descriptor.Length,
+		storedLength: descriptor.Length,
+		token:        rand.Int64(),
 		usesLargeIO:  task.UsesLargeIO,
 		memberErrors: make([]error, len(m.set.health)),
 		shards:       make([]rebuiltShard, len(extent.Members)),
@@ -150,14 +156,14 @@ func (m *Maintainer) repairExtent(
 // rewriteShards fences the shards and writes what they lack.
 func (r *rebuild) rewriteShards(ctx context.Context, pace RepairPace) error {
 	// The last stripe is always checked, because complete shards may have different versions of it.
-	start := r.extent.getStripeStart(max(r.length-1, 0))
+	start := r.extent.GetStripeStart(max(r.length-1, 0))
 	if r.scope == RepairAll {
 		start = 0
 	}
 	start = r.fenceShards(ctx, start)
-	step := r.extent.getChunkBytes(repairIOFactor)
+	step := r.extent.GetChunkBytes(repairIOFactor)
 	if r.usesLargeIO {
-		step = largeWriteIOFactor / largeReadIOFactor * r.extent.getChunkBytes(largeReadIOFactor)
+		step = largeWriteIOFactor / largeReadIOFactor * r.extent.GetChunkBytes(largeReadIOFactor)
 	}
 	for syncedStart := start; start < r.length; start += step {
 		if count, err := r.countFailedShards(ctx); count > r.extent.ParityShards {
@@ -184,9 +190,9 @@ func (r *rebuild) repairSpan(ctx context.Context, start, end int64) error {
 	if r.scope == RepairEnds && r.appendSpan(ctx, start, end) {
 		return nil
 	}
-	step := r.extent.getChunkBytes(repairIOFactor)
+	step := r.extent.GetChunkBytes(repairIOFactor)
 	// A window has every shard twice: as it is stored, and as it should be.
-	release, err := r.reserveBuffers(ctx, 2*r.extent.getChunkMemory(min(step, end-start)))
+	release, err := r.reserveBuffers(ctx, 2*r.extent.GetChunkMemory(min(step, end-start)))
 	if err != nil {
 		return err
 	}
@@ -225,7 +231,7 @@ func (r *rebuild) finishShards(ctx context.Context) error {
 	}
 	for member, err := range r.memberErrors {
 		if r.hasTails && err == nil {
-			r.extent.releaseTail(uint8(member), endOfExtent)
+			r.extent.releaseTail(uint8(member), protocol.EndOfExtent)
 		}
 	}
 	return nil
@@ -235,9 +241,14 @@ func (r *rebuild) finishShards(ctx context.Context) error {
 func (r *rebuild) forEachShard(ctx context.Context, operation func(ctx context.Context, shard int) error) {
 	runConcurrently(len(r.extent.Members), len(r.extent.Members), func(shard int) {
 		if member := r.extent.Members[shard]; r.memberErrors[member] == nil {
-			r.memberErrors[member] = r.extent.set.runOnMember(ctx, member, operationTimeout, func(ctx context.Context) error {
-				return operation(ctx, shard)
-			})
+			r.memberErrors[member] = r.extent.set.runOnMember(
+				ctx,
+				member,
+				operationTimeout,
+				func(ctx context.Context) error {
+					return operation(ctx, shard)
+				},
+			)
 		}
 	})
 }
@@ -256,15 +267,20 @@ func (r *rebuild) fenceShards(ctx context.Context, limit int64) int64 {
 	extent, set := r.extent, r.extent.set
 	starts, tailStarts := make([]int64, len(r.memberErrors)), make([]int64, len(r.memberErrors))
 	runConcurrently(len(starts), len(starts), func(member int) {
-		starts[member], tailStarts[member] = limit, endOfExtent
+		starts[member], tailStarts[member] = limit, protocol.EndOfExtent
 		var maxSize int64 // A member without a shard may still hold a tail.
 		shard := slices.Index(extent.Members, uint8(member))
 		if shard >= 0 {
-			maxSize = divideRoundingUp(r.length, extent.getStripeBytes()) * int64(extent.getCellFrames()*frameBytes)
+			maxSize = format.DivideRoundingUp(
+				r.length,
+				extent.GetStripeBytes(),
+			) * int64(
+				extent.GetCellFrames()*format.FrameBytes,
+			)
 		}
-		request := encodeIntegers(int64(extent.id), r.token, maxSize, extent.GetShardBytes(0, limit))
+		request := protocol.EncodeIntegers(int64(extent.id), r.token, maxSize, extent.GetShardBytes(0, limit))
 		r.memberErrors[member] = set.runOnMember(ctx, uint8(member), operationTimeout, func(ctx context.Context) error {
-			reply, err := set.callMember(ctx, uint8(member), rpc.ClassInteractive, methodFence, nil, request)
+			reply, err := set.callMember(ctx, uint8(member), rpc.ClassInteractive, protocol.MethodFence, nil, request)
 			if err != nil {
 				return err
 			}
@@ -277,8 +293,8 @@ func (r *rebuild) fenceShards(ctx context.Context, limit int64) int64 {
 			return reader.Finish()
 		})
 	})
-	r.hasTails = slices.Min(tailStarts) != endOfExtent
-	return extent.getStripeStart(min(slices.Min(starts), slices.Min(tailStarts)))
+	r.hasTails = slices.Min(tailStarts) != protocol.EndOfExtent
+	return extent.GetStripeStart(min(slices.Min(starts), slices.Min(tailStarts)))
 }
 
 // repairWindow returns ErrUnrecoverable if the members that respond cannot restore one of the stripes.
@@ -287,7 +303,10 @@ func (r *rebuild) repairWindow(ctx context.Context, start, end int64) error {
 	stripes := newChunk(extent, start, end-start)
 	defer stripes.release()
 	stored := newWindow(extent, windowSpan{
-		firstRow: stripes.getFirstFrame(), endRow: extent.countFrames(0, start+stripes.capacity), start: start, end: end,
+		firstRow: stripes.getFirstFrame(),
+		endRow:   extent.CountFrames(0, start+stripes.capacity),
+		start:    start,
+		end:      end,
 	})
 	defer stored.release()
 	members := slices.DeleteFunc(
@@ -309,28 +328,35 @@ func (r *rebuild) repairWindow(ctx context.Context, start, end int64) error {
 		return r.writeDifferences(ctx, shard, stripes, stored.frames[shard], lostStripes)
 	})
 	if count, _ := r.countFailedShards(ctx); count > 0 {
-		// The stripes lack a shard, so the journals keep their pieces. Without room for more, the next repair tries again.
+		// The stripes lack a shard, so the journals keep their pieces. Without room for more, the next repair tries
+		// again.
 		if err := stored.restageFragments(ctx); err != nil {
-			extent.set.client.config.Logger.Warn("cannot restore the protection of staged bytes", "extent", extent, "error", err)
+			extent.set.client.config.Logger.Warn(
+				"cannot restore the protection of staged bytes",
+				"extent",
+				extent,
+				"error",
+				err,
+			)
 		}
 	}
 	if len(lostStripes) == 0 {
 		return nil
 	}
-	offset := start + int64(lostStripes[0])*extent.getStripeBytes()
+	offset := start + int64(lostStripes[0])*extent.GetStripeBytes()
 	return fmt.Errorf("%w: %v at offset %d", ErrUnrecoverable, extent, offset)
 }
 
 // decodeStripes fills dst with the logical bytes of an extent of the given length.
 // It returns the indexes, within dst, of the stripes that it could not recover.
 func (w *window) decodeStripes(dst *chunk, length int64) (lostStripes []int) {
-	stripeBytes := w.extent.getStripeBytes()
+	stripeBytes := w.extent.GetStripeBytes()
 	buffer := rpc.GetBuffer(int(stripeBytes))
 	defer rpc.ReleaseBuffer(buffer)
 	for offset := dst.start; offset < dst.start+dst.capacity; offset += stripeBytes {
 		// A stored version is preferred to the journals' bytes, which may be the only copy that is left.
 		stripe := buffer[:min(length-offset, stripeBytes)]
-		fills := w.listFills(w.extent.countFrames(0, offset), len(stripe))
+		fills := w.listFills(w.extent.CountFrames(0, offset), len(stripe))
 		slices.Sort(fills) // Every repair chooses the same one of two versions.
 		if index := slices.IndexFunc(
 			fills,
@@ -370,13 +396,14 @@ func (r *rebuild) writeDifferences(
 ) error {
 	expected := stripes.getFrames(shard)
 	needsWrite := func(offset int) bool {
-		return offset < len(expected) && !slices.Contains(lostStripes, offset/frameBytes/r.extent.getCellFrames()) &&
-			(offset >= len(stored) || !bytes.Equal(stored[offset:][:frameBytes], expected[offset:][:frameBytes]))
+		return offset < len(expected) &&
+			!slices.Contains(lostStripes, offset/format.FrameBytes/r.extent.GetCellFrames()) &&
+			(offset >= len(stored) || !bytes.Equal(stored[offset:][:format.FrameBytes], expected[offset:][:format.FrameBytes]))
 	}
-	for start := 0; start < len(expected); start += frameBytes {
+	for start := 0; start < len(expected); start += format.FrameBytes {
 		end := start
 		for needsWrite(end) {
-			end += frameBytes
+			end += format.FrameBytes
 		}
 		if end == start {
 			continue
@@ -384,7 +411,7 @@ func (r *rebuild) writeDifferences(
 		if err := r.writeFrames(
 			ctx,
 			shard,
-			stripes.getFirstFrame()*frameBytes+int64(start),
+			stripes.getFirstFrame()*format.FrameBytes+int64(start),
 			expected[start:end],
 		); err != nil {
 			return err
@@ -395,21 +422,21 @@ func (r *rebuild) writeDifferences(
 }
 
 func (r *rebuild) writeFrames(ctx context.Context, shard int, offset int64, frames []byte) error {
-	request := writeRequest{extent: r.extent.id, offset: offset}
+	request := protocol.WriteRequest{Extent: r.extent.id, Offset: offset}
 	// A new file that takes several writes is allocated at once, so that it is contiguous.
 	if size := r.extent.GetShardBytes(
 		shard,
 		r.length,
 	); offset == 0 && r.shards[shard].fileBytes == 0 &&
 		size > int64(len(frames)) {
-		request.allocatedBytes = size
+		request.AllocatedBytes = size
 	}
-	parameters := codec.AppendUint64(request.encodeSuffix(), uint64(r.token))
+	parameters := codec.AppendUint64(request.EncodeSuffix(), uint64(r.token))
 	if _, err := r.extent.set.callMember(
 		ctx,
 		r.extent.Members[shard],
 		rpc.ClassBulk,
-		methodRewrite,
+		protocol.MethodRewrite,
 		frames,
 		parameters,
 	); err != nil {
@@ -428,21 +455,21 @@ func (r *rebuild) commitShards(ctx context.Context, length int64) {
 		if !isFinal && r.scope == RepairEnds && r.shards[shard].syncedLength >= length {
 			return nil
 		}
-		request := commitRequest{
-			extent.id,
-			r.token,
-			shard,
-			Layout{DataShards: extent.DataShards, CellBytes: extent.CellBytes},
-			length,
-			isFinal,
+		request := protocol.CommitRequest{
+			Extent:  extent.id,
+			Token:   r.token,
+			Shard:   shard,
+			Layout:  Layout{DataShards: extent.DataShards, CellBytes: extent.CellBytes},
+			Length:  length,
+			IsFinal: isFinal,
 		}
 		_, err := extent.set.callMember(
 			ctx,
 			extent.Members[shard],
 			rpc.ClassInteractive,
-			methodCommitRepair,
+			protocol.MethodCommitRepair,
 			nil,
-			request.encode(),
+			request.Encode(),
 		)
 		r.shards[shard].isComplete = isFinal && err == nil
 		if errors.Is(err, ErrVerificationFailed) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/poolstore/poolstore/internal/extent/format"
 	"github.com/poolstore/poolstore/internal/rpc"
 )
 
@@ -36,7 +37,7 @@ func (r *rebuild) appendSpan(ctx context.Context, start, end int64) bool {
 	if len(targets) == 0 {
 		return false
 	}
-	readStep, shardBytes := extent.getChunkBytes(largeReadIOFactor), extent.GetShardBytes(0, end-start)
+	readStep, shardBytes := extent.GetChunkBytes(largeReadIOFactor), extent.GetShardBytes(0, end-start)
 	readBytes := int64(len(sources)) * extent.GetShardBytes(0, min(readStep, end-start))
 	release, err := r.reserveBuffers(ctx, readBytes+int64(len(targets))*shardBytes)
 	if err != nil {
@@ -65,13 +66,13 @@ func (r *rebuild) appendSpan(ctx context.Context, start, end int64) bool {
 // decodeWindow reads whole stripes from sources, and appends their frames to the non-nil elements of rebuilt.
 func (r *rebuild) decodeWindow(ctx context.Context, rebuilt [][]byte, sources []uint8, start, end int64) bool {
 	extent := r.extent
-	stored := newWindow(extent, windowSpan{firstRow: extent.countFrames(0, start), endRow: extent.countFrames(0, end)})
+	stored := newWindow(extent, windowSpan{firstRow: extent.CountFrames(0, start), endRow: extent.CountFrames(0, end)})
 	defer stored.release()
 	if stored.load(ctx, sources, func() bool { return false }) != nil {
 		return false
 	}
-	for offset := start; offset < end; offset += extent.getStripeBytes() {
-		if !stored.appendStripe(rebuilt, extent.countFrames(0, offset), int(min(end-offset, extent.getStripeBytes()))) {
+	for offset := start; offset < end; offset += extent.GetStripeBytes() {
+		if !stored.appendStripe(rebuilt, extent.CountFrames(0, offset), int(min(end-offset, extent.GetStripeBytes()))) {
 			return false
 		}
 	}
@@ -82,7 +83,7 @@ func (r *rebuild) decodeWindow(ctx context.Context, rebuilt [][]byte, sources []
 // element of rebuilt, within its capacity. It reports whether the loaded frames are valid.
 func (w *window) appendStripe(rebuilt [][]byte, firstRow int64, fill int) bool {
 	extent := w.extent
-	cellBytes := extent.countStripeFrames(0, fill) * frameBytes
+	cellBytes := extent.CountStripeFrames(0, fill) * format.FrameBytes
 	needsParity := slices.ContainsFunc(rebuilt[extent.DataShards:], func(frames []byte) bool { return frames != nil })
 	for shard := range w.row {
 		w.required[shard] = rebuilt[shard] != nil || needsParity && shard < extent.DataShards
@@ -90,13 +91,13 @@ func (w *window) appendStripe(rebuilt [][]byte, firstRow int64, fill int) bool {
 		if w.fills[shard] == nil {
 			continue
 		}
-		frameCount := extent.countStripeFrames(shard, fill)
+		frameCount := extent.CountStripeFrames(shard, fill)
 		for index := range int64(frameCount) {
 			if w.getFill(shard, firstRow+index) != fill {
 				return false
 			}
 		}
-		cell := w.frames[shard][(firstRow-w.firstRow)*frameBytes:][:frameCount*frameBytes]
+		cell := w.frames[shard][(firstRow-w.firstRow)*format.FrameBytes:][:frameCount*format.FrameBytes]
 		w.row[shard] = append(slices.Clip(cell), make([]byte, cellBytes-len(cell))...)
 	}
 	if extent.code.ReconstructSome(w.row, w.required) != nil {
@@ -106,9 +107,9 @@ func (w *window) appendStripe(rebuilt [][]byte, firstRow int64, fill int) bool {
 		if frames == nil {
 			continue
 		}
-		cell := w.row[shard][:extent.countStripeFrames(shard, fill)*frameBytes]
-		for index := range len(cell) / frameBytes {
-			extent.getShardID(shard).sealFrame(cell[index*frameBytes:], firstRow+int64(index), fill)
+		cell := w.row[shard][:extent.CountStripeFrames(shard, fill)*format.FrameBytes]
+		for index := range len(cell) / format.FrameBytes {
+			extent.getShardID(shard).SealFrame(cell[index*format.FrameBytes:], firstRow+int64(index), fill)
 		}
 		rebuilt[shard] = append(frames, cell...) // The decoder has normally written it in place.
 	}

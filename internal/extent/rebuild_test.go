@@ -14,6 +14,8 @@ import (
 
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/drive/drivetest"
+	"github.com/poolstore/poolstore/internal/extent/format"
+	"github.com/poolstore/poolstore/internal/extent/protocol"
 	"github.com/poolstore/poolstore/internal/extent/staging"
 	"github.com/poolstore/poolstore/internal/record"
 	"github.com/poolstore/poolstore/internal/rpc/rpctest"
@@ -32,7 +34,7 @@ func TestRepairCompletesTheExtentsOfADeadWriterFromOneJournal(t *testing.T) {
 		require.Len(t, c.maintainer.GetStatuses(t.Context())[2].Damaged, 0)
 		require.Subset(t, c.maintainer.GetStatuses(t.Context())[2].Unfinished, []record.ExtentID{1, 2, 3})
 		require.Positive(t, c.requireRepair(RepairEnds))
-		require.Zero(t, c.sumFileBytes(journalDirectory))
+		require.Zero(t, c.sumFileBytes(format.JournalDirectory))
 		for _, status := range c.maintainer.GetStatuses(t.Context()) {
 			require.Empty(t, status.Unfinished)
 		}
@@ -44,26 +46,33 @@ func TestRepairUsesATailOnADriveOutsideANarrowExtent(t *testing.T) {
 	runCluster(t, 4, 2, func(t *testing.T, c *testCluster) {
 		set, err := c.writer.findSet(testSet)
 		require.NoError(t, err)
-		set.markDown(0, errNoDrive, 0)
+		set.markDown(0, protocol.ErrNoDrive, 0)
 		narrow, err := set.openExtent(t.Context(), allSlots, extentOptions{})
 		require.NoError(t, err)
 		require.NotContains(t, narrow.Members, uint8(0))
 
 		// The files have their full size, but a power loss has torn their first stripe.
 		data := c.generateData(300_000)
-		_, err = set.callMember(t.Context(), 0, 0, methodAppendTails, staging.AppendCopy(nil, narrow.id, staging.Fragment{Data: data}), primaryCopy)
+		_, err = set.callMember(
+			t.Context(),
+			0,
+			0,
+			protocol.MethodAppendTails,
+			staging.AppendCopy(nil, narrow.id, staging.Fragment{Data: data}),
+			primaryCopy,
+		)
 		require.NoError(t, err)
 		c.commitBody(data, record.Location{{Extent: narrow.id, Length: 300_000}})
 		stripes := newChunk(narrow, 0, 300_000)
 		stripes.appendData(data)
 		require.NoError(t, narrow.writeChunk(t.Context(), stripes, 0))
 		for _, member := range narrow.Members[:3] {
-			require.True(t, c.drives[member].FlipBit(getShardPath(narrow.id), 0))
+			require.True(t, c.drives[member].FlipBit(format.GetShardPath(narrow.id), 0))
 		}
 
 		c.requireRepair(RepairEnds)
-		require.Zero(t, c.sumFileBytes(journalDirectory))
-		require.NoError(t, c.drives[0].SyncDirectory(journalDirectory))
+		require.Zero(t, c.sumFileBytes(format.JournalDirectory))
+		require.NoError(t, c.drives[0].SyncDirectory(format.JournalDirectory))
 		c.requireFullProtection()
 	})
 }
@@ -73,18 +82,22 @@ func TestRepairRewritesOnlyCorruptFrames(t *testing.T) {
 		location, err := c.streamBody(6<<20, nil)
 		require.NoError(t, err)
 		for member, disk := range c.drives {
-			require.True(t, disk.FlipBit(getShardPath(location[0].Extent), int64(member/2)*600_000))
+			require.True(t, disk.FlipBit(format.GetShardPath(location[0].Extent), int64(member/2)*600_000))
 		}
 		c.requireBodies(c.reader)
 		descriptor := c.registry.listExtents()[0]
-		require.Equal(t, []record.ExtentID{descriptor.ID}, c.maintainer.GetStatuses(t.Context())[descriptor.Layout.Members[0]].Damaged)
+		require.Equal(
+			t,
+			[]record.ExtentID{descriptor.ID},
+			c.maintainer.GetStatuses(t.Context())[descriptor.Layout.Members[0]].Damaged,
+		)
 		shardErrors, err := c.maintainer.ScrubExtent(t.Context(), descriptor, skipPause)
 		require.NoError(t, err)
 		for _, err := range shardErrors {
 			require.ErrorIs(t, err, ErrVerificationFailed)
 		}
 
-		require.EqualValues(t, 6*frameBytes, c.requireRepair(RepairAll))
+		require.EqualValues(t, 6*format.FrameBytes, c.requireRepair(RepairAll))
 		shardErrors, err = c.maintainer.ScrubExtent(t.Context(), descriptor, skipPause)
 		require.NoError(t, err)
 		require.NoError(t, getFirstError(shardErrors))
@@ -99,7 +112,7 @@ func (c *testCluster) storeBodyWithUnrecoverableStripe() record.Location {
 	require.NoError(c.test, err)
 	c.restartMember(0, drivetest.NewFS())
 	c.restartMember(1, drivetest.NewFS())
-	require.True(c.test, c.drives[2].FlipBit(getShardPath(location[0].Extent), 0))
+	require.True(c.test, c.drives[2].FlipBit(format.GetShardPath(location[0].Extent), 0))
 	_, err = c.repairExtents(RepairEnds)
 	require.ErrorIs(c.test, err, ErrUnrecoverable)
 	return location
@@ -152,7 +165,9 @@ func TestRandomFaultsLoseNoCommittedBody(t *testing.T) {
 			}
 			runTestCluster(t, 3+int(seed%2), 2, isStaged, func(_ *testing.T, c *testCluster) {
 				random := rand.New(rand.NewPCG(seed, 0))
-				c.SetConditions(rpctest.Conditions{Jitter: 20 * time.Millisecond, DuplicateMessages: 0.1, DuplicateRequests: 0.01})
+				c.SetConditions(
+					rpctest.Conditions{Jitter: 20 * time.Millisecond, DuplicateMessages: 0.1, DuplicateRequests: 0.01},
+				)
 				stopWriters := startRandomWriters(c, seed)
 				for range 12 {
 					time.Sleep(time.Duration(random.IntN(300)) * time.Millisecond)
@@ -228,8 +243,8 @@ func TestEmptyDrivesGetTheOriginalShardsBack(t *testing.T) {
 		}
 		readShards := func(member int) map[string]uint64 {
 			hashes := map[string]uint64{}
-			for _, path := range c.drives[member].ListFiles(shardsDirectory) {
-				content, err := readFile(c.drives[member], path)
+			for _, path := range c.drives[member].ListFiles(format.ShardsDirectory) {
+				content, err := readTestFile(c.drives[member], path)
 				require.NoError(t, err)
 				hashes[path] = xxh3.Hash(content)
 			}
@@ -257,13 +272,17 @@ func TestDegradedReadReportsTheCorruptFramesOfOtherShards(t *testing.T) {
 		require.NoError(t, err)
 		members := c.registry.listExtents()[0].Layout.Members
 		for _, member := range []uint8{members[0], members[4], members[5]} {
-			require.True(t, c.drives[member].FlipBit(getShardPath(location[0].Extent), 0))
+			require.True(t, c.drives[member].FlipBit(format.GetShardPath(location[0].Extent), 0))
 		}
 		_, err = c.reader.ReadBody(t.Context(), testSet, location)
 		require.ErrorIs(t, err, ErrUnrecoverable)
 		time.Sleep(time.Second)
 		for _, parity := range members[4:] {
-			require.Equal(t, []record.ExtentID{location[0].Extent}, c.maintainer.GetStatuses(t.Context())[parity].Damaged)
+			require.Equal(
+				t,
+				[]record.ExtentID{location[0].Extent},
+				c.maintainer.GetStatuses(t.Context())[parity].Damaged,
+			)
 		}
 	})
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/codec"
+	"github.com/poolstore/poolstore/internal/extent/protocol"
 	"github.com/poolstore/poolstore/internal/record"
 )
 
@@ -91,7 +92,11 @@ func appendDecodedHints(hints []RecordHint, block []byte) ([]RecordHint, error) 
 // ReadRecordHints returns the sorted, distinct hints of a closed extent. It returns none for an extent
 // without a list: one of release 0.1.0, or one whose writer failed. The hints are complete if the ranges of the
 // records that they lead to add up to the extent's live bytes.
-func (c *Client) ReadRecordHints(ctx context.Context, set clustermap.SetID, descriptor Descriptor) ([]RecordHint, error) {
+func (c *Client) ReadRecordHints(
+	ctx context.Context,
+	set clustermap.SetID,
+	descriptor Descriptor,
+) ([]RecordHint, error) {
 	var hints []RecordHint
 	readSuffix := func(end, length int64) ([]byte, error) {
 		return c.ReadBody(ctx, set, record.Location{{Extent: descriptor.ID, Offset: end - length, Length: length}})
@@ -101,7 +106,7 @@ func (c *Client) ReadRecordHints(ctx context.Context, set clustermap.SetID, desc
 		if err != nil {
 			return nil, err
 		}
-		_, trailer := splitSuffix(block, listTrailerBytes)
+		_, trailer := protocol.SplitSuffix(block, listTrailerBytes)
 		gap, length := int64(trailer.Uint64()), int64(trailer.Uint32())
 		if length <= listTrailerBytes || length > min(remaining, end) || gap < 0 || gap > end-length {
 			return nil, fmt.Errorf("%w: record list of extent %d, at offset %d", codec.ErrMalformed, descriptor.ID, end)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/poolstore/poolstore/internal/drive"
 	"github.com/poolstore/poolstore/internal/drive/drivetest"
+	"github.com/poolstore/poolstore/internal/extent/format"
 )
 
 // cachingFS serves the buffered reads of one file from an intact copy, as the page cache would.
@@ -40,10 +41,10 @@ func TestRepairReadsPastThePageCache(t *testing.T) {
 		require.NoError(t, err)
 		descriptor := c.registry.listExtents()[0]
 		member := descriptor.Layout.Members[0]
-		disk := cachingFS{c.drives[member], c.drives[member].CrashClone(nil), getShardPath(descriptor.ID)}
+		disk := cachingFS{c.drives[member], c.drives[member].CrashClone(nil), format.GetShardPath(descriptor.ID)}
 		require.True(t, disk.FlipBit(disk.name, 0))
 		require.NoError(t, c.servers[member].AttachDrive(testSet, disk))
-		require.EqualValues(t, frameBytes, c.requireRepair(RepairAll))
+		require.EqualValues(t, format.FrameBytes, c.requireRepair(RepairAll))
 		c.requireFullProtection()
 	})
 }

@@ -5,7 +5,6 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -13,6 +12,8 @@ import (
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/drive"
 	"github.com/poolstore/poolstore/internal/drive/drivetest"
+	"github.com/poolstore/poolstore/internal/extent/drivestore"
+	"github.com/poolstore/poolstore/internal/extent/protocol"
 	"github.com/poolstore/poolstore/internal/fault"
 	"github.com/poolstore/poolstore/internal/record"
 	"github.com/poolstore/poolstore/internal/rpc"
@@ -44,7 +45,12 @@ func TestExhaustedResourceIsNoVerdictOnData(t *testing.T) {
 				require.NoError(t, err)
 				c.commitBody(data, location)
 				require.NoError(t, c.packBody(0, 1024))
-				descriptor, err := c.registry.CloseExtent(t.Context(), testSet, location[0].Extent, CloseAtReferencedLength)
+				descriptor, err := c.registry.CloseExtent(
+					t.Context(),
+					testSet,
+					location[0].Extent,
+					CloseAtReferencedLength,
+				)
 				require.NoError(t, err)
 
 				c.setFaultHooks(func(operation drivetest.Operation, _ string) error {
@@ -83,61 +89,6 @@ func TestExhaustedResourceIsNoVerdictOnData(t *testing.T) {
 	}
 }
 
-// countingFS counts the open files of an FS, and refuses to exceed limit.
-type countingFS struct {
-	drive.FS
-	openCount atomic.Int64
-	limit     int64
-}
-
-type countedFile struct {
-	drive.File
-	owner *countingFS
-}
-
-func (f *countingFS) Open(name string, flags drive.OpenFlags) (drive.File, error) {
-	if f.openCount.Add(1) > f.limit {
-		f.openCount.Add(-1)
-		return nil, syscall.EMFILE
-	}
-	file, err := f.FS.Open(name, flags)
-	if err != nil {
-		f.openCount.Add(-1)
-		return nil, err
-	}
-	return countedFile{file, f}, nil
-}
-
-func (f countedFile) Close() error {
-	f.owner.openCount.Add(-1)
-	return f.File.Close()
-}
-
-func TestFileCacheStaysWithinItsLimitAndGivesDescriptorsBack(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const maxOpenFiles = 16
-		disk := &countingFS{FS: drivetest.NewFS(), limit: maxOpenFiles}
-		require.NoError(t, disk.MkdirAll(getShardDirectory(0)))
-		cache := newFileCache(disk, maxOpenFiles)
-		errs := make([]error, 200)
-		runConcurrently(len(errs), len(errs), func(index int) {
-			var file *cachedFile
-			if file, errs[index] = cache.acquireFile(record.ExtentID(index), drive.Create); file != nil {
-				time.Sleep(time.Millisecond)
-				cache.releaseFile(file)
-			}
-		})
-		require.NoError(t, getFirstError(errs))
-
-		disk.limit = disk.openCount.Load()
-		file, err := cache.acquireFile(1000, drive.Create)
-		require.NoError(t, err, "the cached descriptors are the reserve")
-		cache.releaseFile(file)
-		cache.closeAll()
-		require.Zero(t, disk.openCount.Load())
-	})
-}
-
 // inodeLimitedFS reports that its filesystem has no free inode.
 type inodeLimitedFS struct{ *drivetest.FS }
 
@@ -151,7 +102,7 @@ func TestFullDriveIsWrittenAroundAndNamed(t *testing.T) {
 	for _, resource := range []string{"bytes", "inodes"} {
 		t.Run(resource, func(t *testing.T) {
 			runCluster(t, 4, 2, func(t *testing.T, c *testCluster) {
-				config := DriveConfig{Set: testSet, Path: "/mnt/full", FS: inodeLimitedFS{c.drives[1]}}
+				config := drivestore.DriveConfig{Set: testSet, Path: "/mnt/full", FS: inodeLimitedFS{c.drives[1]}}
 				if resource == "bytes" {
 					c.drives[1].SetCapacity(0)
 					config.FS = c.drives[1]
@@ -170,7 +121,10 @@ func TestFullDriveIsWrittenAroundAndNamed(t *testing.T) {
 
 				c.drives[1].SetCapacity(1 << 40)
 				if resource == "inodes" {
-					require.NoError(t, c.servers[1].Attach(DriveConfig{Set: testSet, Path: config.Path, FS: c.drives[1]}))
+					require.NoError(
+						t,
+						c.servers[1].Attach(drivestore.DriveConfig{Set: testSet, Path: config.Path, FS: c.drives[1]}),
+					)
 				}
 				awaitReconnection()
 				require.Empty(t, c.faults.ListReports())
@@ -195,7 +149,7 @@ func TestReadsStopWaitingForAHungDrive(t *testing.T) {
 			<-resumed
 			return nil
 		})
-		for startTime := time.Now(); time.Since(startTime) < 2*maxReadAge; time.Sleep(100 * time.Millisecond) {
+		for startTime := time.Now(); time.Since(startTime) < 10*time.Second; time.Sleep(100 * time.Millisecond) {
 			c.requireBodies(c.reader)
 		}
 		startTime, countBefore := time.Now(), blockedCount.Load()
@@ -215,7 +169,7 @@ func TestOneSetTakesAtMostItsShareOfThePackersMemory(t *testing.T) {
 		for range maxPendingBytes / MaxPackedBytes {
 			pending.Add(1)
 			c.packer.AppendAsync(testSet, Body{Data: body}, func(_ record.Location, err error) {
-				if errorMatches(err, rpc.ErrOverloaded) {
+				if protocol.MatchesAny(err, rpc.ErrOverloaded) {
 					refusedCount.Add(1)
 				}
 				pending.Done()

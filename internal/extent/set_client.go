@@ -15,6 +15,8 @@ import (
 
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/drive"
+	"github.com/poolstore/poolstore/internal/extent/format"
+	"github.com/poolstore/poolstore/internal/extent/protocol"
 	"github.com/poolstore/poolstore/internal/extent/staging"
 	"github.com/poolstore/poolstore/internal/record"
 	"github.com/poolstore/poolstore/internal/rpc"
@@ -64,14 +66,16 @@ type extentHandle struct {
 
 func (e *extentHandle) String() string { return fmt.Sprintf("extent %d of set %d", e.id, e.set.id) }
 
-func (e *extentHandle) getShardID(shard int) shardID { return shardID{e.set.id, e.id, shard} }
+func (e *extentHandle) getShardID(shard int) format.ShardID {
+	return format.ShardID{Set: e.set.id, Extent: e.id, Shard: shard}
+}
 
 func newSetClient(client *Client, set *clustermap.Set, pool *clustermap.Pool) *setClient {
 	return &setClient{
 		client: client, id: set.ID, parityShards: pool.ParityShards,
 		hedges:         hedgeBudget{cost: int64(readsPerHedgedRead * len(set.Members))},
 		pendingAppends: semaphore.NewWeighted(maxSetPendingBytes),
-		requestSuffix:  encodeRequestSuffix(set.ID, drive.ClassClient),
+		requestSuffix:  protocol.EncodeRequestSuffix(set.ID, drive.ClassClient),
 		health:         make([]memberHealth, len(set.Members)),
 		cached:         map[record.ExtentID]*extentHandle{},
 		leased:         map[record.ExtentID]*extentHandle{},
@@ -96,13 +100,19 @@ func (s *setClient) findLocalMember() int {
 }
 
 // callMember sends data and parameters to the drive of member, and notes an unreachable drive.
-func (s *setClient) callMember(ctx context.Context, member uint8, class rpc.Class, method rpc.Method, data, parameters []byte) (reply []byte, err error) {
+func (s *setClient) callMember(
+	ctx context.Context,
+	member uint8,
+	class rpc.Class,
+	method rpc.Method,
+	data, parameters []byte,
+) (reply []byte, err error) {
 	node, suffix := s.getNode(member), s.requestSuffix
-	if isBackground(ctx) {
-		suffix = encodeRequestSuffix(s.id, drive.GetClass(ctx))
+	if protocol.IsBackground(ctx) {
+		suffix = protocol.EncodeRequestSuffix(s.id, drive.GetClass(ctx))
 	}
 	if node == 0 {
-		err = fmt.Errorf("%w: its node has left the cluster", errNoDrive)
+		err = fmt.Errorf("%w: its node has left the cluster", protocol.ErrNoDrive)
 	} else if reply, err = s.client.config.Transport.Call(ctx, node, class, method, data, parameters, suffix); err == nil {
 		return reply, nil
 	}
@@ -110,7 +120,13 @@ func (s *setClient) callMember(ctx context.Context, member uint8, class rpc.Clas
 }
 
 // callUntilAdmitted is callMember for a write, which it repeats while the member is overloaded.
-func (s *setClient) callUntilAdmitted(ctx context.Context, member uint8, class rpc.Class, method rpc.Method, data, parameters []byte) error {
+func (s *setClient) callUntilAdmitted(
+	ctx context.Context,
+	member uint8,
+	class rpc.Class,
+	method rpc.Method,
+	data, parameters []byte,
+) error {
 	for backoff := (wait.Backoff{Min: 5 * time.Millisecond, Max: 200 * time.Millisecond}); ; {
 		_, err := s.callMember(ctx, member, class, method, data, parameters)
 		if !errors.Is(err, rpc.ErrOverloaded) || backoff.Sleep(ctx) != nil {
@@ -120,25 +136,27 @@ func (s *setClient) callUntilAdmitted(ctx context.Context, member uint8, class r
 }
 
 func (s *setClient) recordFailure(member uint8, err error) error {
-	isUnreachable := errors.Is(err, rpc.ErrNotSent) || errors.Is(err, rpc.ErrConnectionLost) || errors.Is(err, errNoDrive)
-	isTransient := errors.Is(err, rpc.ErrOverloaded) || errors.Is(err, context.Canceled) || errors.Is(err, context.DeadlineExceeded)
+	isUnreachable := errors.Is(err, rpc.ErrNotSent) || errors.Is(err, rpc.ErrConnectionLost) ||
+		errors.Is(err, protocol.ErrNoDrive)
+	isTransient := errors.Is(err, rpc.ErrOverloaded) || errors.Is(err, context.Canceled) ||
+		errors.Is(err, context.DeadlineExceeded)
 	if isUnreachable && !isTransient {
 		s.markDown(member, err, 0)
 	}
 	switch {
-	case errors.Is(err, errNoStaging):
+	case errors.Is(err, protocol.ErrNoStaging):
 		s.avoidStaging(member, stagingPenalty)
 	case errors.Is(err, ErrNoSpace):
 		s.health[member].isFull.Store(true)
 	case errors.Is(err, ErrStagingFull):
 		s.avoidStaging(member, fullJournalPenalty)
-		s.health[member].journalFill.Store(int32(journalFull))
+		s.health[member].journalFill.Store(int32(protocol.JournalFull))
 	}
 	return fmt.Errorf("member %d of set %d: %w", member, s.id, err)
 }
 
 func (s *setClient) newHandle(id record.ExtentID, layout Layout) (*extentHandle, error) {
-	if err := layout.validate(len(s.health)); err != nil {
+	if err := layout.Validate(len(s.health)); err != nil {
 		return nil, err
 	}
 	code, err := staging.GetCode(layout.DataShards, layout.ParityShards)
@@ -203,12 +221,16 @@ type extentOptions struct {
 	maxCellFrames int
 	// streamBytes is the extent's length if that is known, otherwise 0.
 	streamBytes int64
-	// isBackground means that no client waits for the extent's stripes.
+	// IsBackground means that no client waits for the extent's stripes.
 	isBackground bool
 }
 
 // openExtent opens an extent on the available members, with full parity, and keeps renewing it.
-func (s *setClient) openExtent(ctx context.Context, slots clustermap.SlotRange, options extentOptions) (*extentHandle, error) {
+func (s *setClient) openExtent(
+	ctx context.Context,
+	slots clustermap.SlotRange,
+	options extentOptions,
+) (*extentHandle, error) {
 	members := s.selectWritableMembers(ctx)
 	// Rotation spreads the data shards, and so the reads, over all drives.
 	rotation := rand.IntN(len(members))
@@ -216,7 +238,7 @@ func (s *setClient) openExtent(ctx context.Context, slots clustermap.SlotRange, 
 		Slots: slots, DataShards: len(members) - s.parityShards, ParityShards: s.parityShards,
 		Members: slices.Concat(members[rotation:], members[:rotation]),
 	}
-	layout.CellBytes = layout.chooseCellBytes(options.maxCellFrames, options.streamBytes)
+	layout.CellBytes = layout.ChooseCellBytes(options.maxCellFrames, options.streamBytes)
 	ctx, cancel := context.WithTimeout(ctx, operationTimeout)
 	defer cancel()
 	id, err := s.client.config.Registry.OpenExtent(ctx, s.id, layout)
@@ -239,21 +261,26 @@ func (s *setClient) openExtent(ctx context.Context, slots clustermap.SlotRange, 
 }
 
 // writeChunk encodes a chunk and appends it to every shard file.
-func (e *extentHandle) writeChunk(ctx context.Context, data *chunk, flags writeFlags) error {
+func (e *extentHandle) writeChunk(ctx context.Context, data *chunk, flags protocol.WriteFlags) error {
 	if err := data.encode(); err != nil {
 		return err
 	}
-	request := writeRequest{extent: e.id, offset: data.getFirstFrame() * frameBytes, length: data.start + data.length, flags: flags}
-	if data.allocatedLength > 0 {
-		request.allocatedBytes = e.GetShardBytes(0, data.allocatedLength)
+	request := protocol.WriteRequest{
+		Extent: e.id,
+		Offset: data.getFirstFrame() * format.FrameBytes,
+		Length: data.start + data.length,
+		Flags:  flags,
 	}
-	parameters, method := request.encodeSuffix(), methodWrite
-	if flags&writeQueued != 0 {
-		method = methodQueueWrite
+	if data.allocatedLength > 0 {
+		request.AllocatedBytes = e.GetShardBytes(0, data.allocatedLength)
+	}
+	parameters, method := request.EncodeSuffix(), protocol.MethodWrite
+	if flags&protocol.WriteQueued != 0 {
+		method = protocol.MethodQueueWrite
 	}
 	return e.set.runOnShards(ctx, e.Members, e.stallTime, func(ctx context.Context, shard int) error {
 		frames := data.getFrames(shard)
-		if len(frames) == 0 && request.offset == 0 {
+		if len(frames) == 0 && request.Offset == 0 {
 			return nil
 		}
 		return e.set.callUntilAdmitted(ctx, e.Members[shard], rpc.ClassBulk, method, frames, parameters)
@@ -263,6 +290,12 @@ func (e *extentHandle) writeChunk(ctx context.Context, data *chunk, flags writeF
 // releaseTail tells member that it no longer needs the journaled bytes below end.
 func (e *extentHandle) releaseTail(member uint8, end int64) {
 	if node := e.set.getNode(member); node != 0 {
-		e.set.client.config.Transport.Send(node, rpc.ClassInteractive, methodReleaseTail, encodeIntegers(int64(e.id), end), e.set.requestSuffix)
+		e.set.client.config.Transport.Send(
+			node,
+			rpc.ClassInteractive,
+			protocol.MethodReleaseTail,
+			protocol.EncodeIntegers(int64(e.id), end),
+			e.set.requestSuffix,
+		)
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/extent/protocol"
 	"github.com/poolstore/poolstore/internal/wait"
 )
 
@@ -146,7 +147,8 @@ func (p *setPacker) requeueRequests(requests []*appendRequest, cause error) {
 		} else if request.refusalTime.IsZero() {
 			request.refusalTime = time.Now()
 		}
-		isExpired := request.failovers > maxFailovers || isStagingFull && time.Since(request.refusalTime) > maxStagingWait
+		isExpired := request.failovers > maxFailovers ||
+			isStagingFull && time.Since(request.refusalTime) > maxStagingWait
 		if isRetryable && !isExpired && request.done != nil {
 			p.pending = append(p.pending, request)
 		} else {
@@ -241,9 +243,16 @@ func (p *setPacker) openExtent(group clustermap.SlotRange, failovers int) *share
 	p.startTask(func() func() {
 		awaitFailoverDelay(p.ctx, failovers)
 		if isFirst { // No write of stripes would reveal a dead or full member until much is staged for it.
-			runConcurrently(len(p.set.health), len(p.set.health), func(member int) { p.set.refreshHealth(p.ctx, uint8(member)) })
+			runConcurrently(
+				len(p.set.health),
+				len(p.set.health),
+				func(member int) { p.set.refreshHealth(p.ctx, uint8(member)) },
+			)
 		}
-		options := extentOptions{maxCellFrames: min(p.policy.maxCellFrames, p.set.getCellFrameLimit()), isBackground: p.policy.isStaged}
+		options := extentOptions{
+			maxCellFrames: min(p.policy.maxCellFrames, p.set.getCellFrameLimit()),
+			isBackground:  p.policy.isStaged,
+		}
 		handle, err := p.set.openExtent(p.ctx, group, options)
 		return func() { p.finishOpening(extent, handle, err) }
 	})
@@ -290,7 +299,7 @@ func (p *setPacker) watchMembers() {
 		p.watchTime = time.Now()
 		p.set.probeMembers()
 	}
-	isStagingFull := p.set.getJournalFill() == journalFull
+	isStagingFull := p.set.getJournalFill() == protocol.JournalFull
 	for _, extent := range p.open {
 		switch {
 		case extent.extentHandle == nil:
@@ -306,13 +315,15 @@ func (p *setPacker) watchMembers() {
 	}
 }
 
-// findDrainedExtent returns the open extent with the longest tail, if a journal needs draining and no write is under way.
+// findDrainedExtent returns the open extent with the longest tail, if a journal needs draining and no write is under
+// way.
 func (p *setPacker) findDrainedExtent() (longest *sharedExtent) {
-	if !p.policy.isStaged || p.flushCount > 0 || p.set.getJournalFill() == journalHasRoom {
+	if !p.policy.isStaged || p.flushCount > 0 || p.set.getJournalFill() == protocol.JournalHasRoom {
 		return nil
 	}
 	for _, extent := range p.open {
-		if extent.extentHandle != nil && (longest == nil || extent.acknowledged-extent.flushed > longest.acknowledged-longest.flushed) {
+		if extent.extentHandle != nil &&
+			(longest == nil || extent.acknowledged-extent.flushed > longest.acknowledged-longest.flushed) {
 			longest = extent
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/extent/protocol"
 	"github.com/poolstore/poolstore/internal/extent/staging"
 	"github.com/poolstore/poolstore/internal/record"
 )
@@ -74,7 +75,8 @@ func (e *sharedExtent) isObsolete() bool {
 		}
 	}
 	policy := &e.packer.policy
-	return e.isRevoked.Load() || time.Since(e.activeTime) > policy.maxIdleTime || time.Since(e.openTime) > policy.maxOpenTime
+	return e.isRevoked.Load() || time.Since(e.activeTime) > policy.maxIdleTime ||
+		time.Since(e.openTime) > policy.maxOpenTime
 }
 
 // hasLostMember reports whether a member that has a piece or a shard of the extent has stopped responding.
@@ -164,7 +166,7 @@ func (e *sharedExtent) stageCoded(request *appendRequest) {
 
 // bufferBody keeps a body in memory for its stripes, and journals the part whose stripe is not due.
 func (e *sharedExtent) bufferBody(request *appendRequest) {
-	remainder, boundary := staging.Fragment{Offset: request.offset, Data: request.body}, e.getStripeStart(e.length)
+	remainder, boundary := staging.Fragment{Offset: request.offset, Data: request.body}, e.GetStripeStart(e.length)
 	if boundary > request.offset && (!e.packer.policy.isSmall || boundary-e.flushed > maxUnflushedBytes) {
 		// The caller's bytes are flushed before it is answered, so they need no copy.
 		e.tail.appendData(request.offset, request.body[:boundary-request.offset])
@@ -204,7 +206,7 @@ func (e *sharedExtent) advance() {
 	case !e.isComplete:
 		e.startDueFlush()
 	case len(e.waiting) == 0:
-		e.releaseTails(endOfExtent)
+		e.releaseTails(protocol.EndOfExtent)
 		e.listBytes = e.list.storedBytes
 		e.close(e.length)
 	}
@@ -248,7 +250,7 @@ func (e *sharedExtent) releaseTails(end int64) {
 // abort leaves the acknowledged tail in the journals, from which repair completes
 // the extent, and moves the waiting requests to a new extent.
 func (e *sharedExtent) abort() {
-	e.tail.discardBelow(endOfExtent)
+	e.tail.discardBelow(protocol.EndOfExtent)
 	e.set.client.metrics.failovers.Inc()
 	e.set.client.config.Logger.Debug("leaving an extent to repair", "set", e.set.id, "extent", e.id, "cause", e.failure)
 	e.packer.requeueRequests(e.waiting, e.failure)

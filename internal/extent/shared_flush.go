@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/poolstore/poolstore/internal/drive"
+	"github.com/poolstore/poolstore/internal/extent/protocol"
 )
 
 // flush is one write of a shared extent's stripes.
@@ -12,7 +13,7 @@ type flush struct {
 	start, end int64
 	// stagedEnd divides the bytes that come from the journals from those that come from memory.
 	stagedEnd int64
-	flags     writeFlags
+	flags     protocol.WriteFlags
 	class     drive.Class
 }
 
@@ -27,11 +28,12 @@ func (e *sharedExtent) getFlushTarget() (target int64, isLast bool) {
 		}
 		return e.length, true
 	}
-	boundary, threshold := e.getStripeStart(e.length), int64(flushBytes)
+	boundary, threshold := e.GetStripeStart(e.length), int64(flushBytes)
 	if policy.isStaged {
-		boundary, threshold = e.getStripeStart(e.acknowledged), policy.getWriteBytes(&e.Layout)
+		boundary, threshold = e.GetStripeStart(e.acknowledged), policy.getWriteBytes(&e.Layout)
 	}
-	if boundary-e.written >= threshold || e.flushEnd > e.written || e.isUrgent || e.fragmentCount >= maxStagedFragments {
+	if boundary-e.written >= threshold || e.flushEnd > e.written || e.isUrgent ||
+		e.fragmentCount >= maxStagedFragments {
 		return boundary, false
 	}
 	return e.written, false
@@ -47,7 +49,7 @@ func (e *sharedExtent) startDueFlush() {
 	planned := e.planFlush(target, isLast)
 	ctx, cancel := context.WithCancel(drive.WithClass(e.packer.ctx, planned.class))
 	e.cancelFlush = cancel
-	if planned.flags&writeSync != 0 {
+	if planned.flags&protocol.WriteSync != 0 {
 		e.isUrgent, e.fragmentCount = false, 0
 	}
 	e.packer.flushCount++
@@ -61,28 +63,33 @@ func (e *sharedExtent) startDueFlush() {
 func (e *sharedExtent) planFlush(target int64, isLast bool) flush {
 	policy := &e.packer.policy
 	writeBytes := policy.getWriteBytes(&e.Layout)
-	planned := flush{start: e.written, end: min(target, e.written+writeBytes), stagedEnd: e.written, flags: writeSync}
+	planned := flush{
+		start:     e.written,
+		end:       min(target, e.written+writeBytes),
+		stagedEnd: e.written,
+		flags:     protocol.WriteSync,
+	}
 	if isLast && planned.end == target {
-		planned.flags |= writeFinal
+		planned.flags |= protocol.WriteFinal
 	}
 	if e.flushEnd <= planned.start {
-		planned.flags |= writeReserved // The stripes replace journaled pieces, which were admitted.
+		planned.flags |= protocol.WriteReserved // The stripes replace journaled pieces, which were admitted.
 	}
 	if !policy.isStaged {
 		if policy.isSmall {
-			planned.flags |= writeBuffered
+			planned.flags |= protocol.WriteBuffered
 		}
 		return planned
 	}
 	planned.stagedEnd = min(planned.end, e.acknowledged)
-	if e.set.getJournalFill() == journalHasRoom {
+	if e.set.getJournalFill() == protocol.JournalHasRoom {
 		planned.class = drive.ClassStaging
 	}
 	isNextDue := target-planned.end >= writeBytes || isLast && planned.end < target
 	// A write may be short of writeBytes only if it is urgent or the last.
 	writeCount := (planned.end - e.flushed) / writeBytes
 	if isNextDue && writeCount < maxWritesPerSync || !isLast && !e.isUrgent && writeCount < writesPerSync {
-		planned.flags &^= writeSync
+		planned.flags &^= protocol.WriteSync
 	}
 	return planned
 }
@@ -90,7 +97,7 @@ func (e *sharedExtent) planFlush(target int64, isLast bool) flush {
 // writeStripes runs outside the packer's goroutine, and uses only what never changes in e.
 func (e *sharedExtent) writeStripes(ctx context.Context, planned flush) error {
 	if e.packer.policy.isStaged {
-		memoryBytes := e.getChunkMemory(planned.end - planned.start)
+		memoryBytes := e.GetChunkMemory(planned.end - planned.start)
 		if err := e.packer.flushMemory.Acquire(ctx, memoryBytes); err != nil {
 			return errShuttingDown
 		}
@@ -116,11 +123,11 @@ func (e *sharedExtent) finishFlush(planned flush, err error) {
 		e.advance()
 		return
 	}
-	e.written, e.isComplete = planned.end, planned.flags&writeFinal != 0
+	e.written, e.isComplete = planned.end, planned.flags&protocol.WriteFinal != 0
 	if e.packer.policy.isStaged {
 		e.stagedFrom.Store(e.written + 1)
 	}
-	if planned.flags&writeSync != 0 && planned.end > e.flushed {
+	if planned.flags&protocol.WriteSync != 0 && planned.end > e.flushed {
 		e.packer.stagedBytes -= planned.end - e.flushed
 		e.flushed = planned.end
 		e.tail.discardBelow(e.flushed)

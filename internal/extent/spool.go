@@ -10,11 +10,13 @@ import (
 	"time"
 
 	"github.com/poolstore/poolstore/internal/drive"
+	"github.com/poolstore/poolstore/internal/extent/format"
 )
 
 const (
 	spoolDirectory = "spool"
-	// maxSpoolFiles bounds the descriptors. With files of up to 100 MB it also bounds the space to that of a few journals.
+	// maxSpoolFiles bounds the descriptors. With files of up to 100 MB it also bounds the space to that of a few
+	// journals.
 	maxSpoolFiles = 256
 	// spoolDivisor lets the files take a tenth of the SSD's free space.
 	spoolDivisor = 10
@@ -50,7 +52,8 @@ func (c *Client) NewSpoolFile(size int64) *SpoolFile {
 		return nil
 	}
 	usage, err := s.fs.GetUsage()
-	if err != nil || !s.tryReserve(size, (usage.AvailableBytes-GetReservedBytes(usage.TotalBytes))/spoolDivisor) {
+	if err != nil ||
+		!s.tryReserve(size, (usage.AvailableBytes-format.GetReservedBytes(usage.TotalBytes))/spoolDivisor) {
 		return nil
 	}
 	created := &SpoolFile{spool: s, reservedBytes: size}
@@ -97,7 +100,7 @@ func (s *spool) recordFailure(err error) error {
 // Write implements io.Writer.
 func (f *SpoolFile) Write(data []byte) (int, error) {
 	count, err := f.file.WriteAt(data, f.length)
-	f.length, f.checksum = f.length+int64(count), crc32.Update(f.checksum, castagnoli, data[:count])
+	f.length, f.checksum = f.length+int64(count), crc32.Update(f.checksum, format.Castagnoli, data[:count])
 	return count, f.spool.recordFailure(err)
 }
 
@@ -108,7 +111,7 @@ func (f *SpoolFile) Replay(buffer []byte, visit func(data []byte) error) error {
 	for offset := int64(0); offset < f.length; offset += int64(len(buffer)) {
 		data := buffer[:min(int64(len(buffer)), f.length-offset)]
 		_, err := io.ReadFull(io.NewSectionReader(f.file, offset, int64(len(data))), data)
-		checksum = crc32.Update(checksum, castagnoli, data)
+		checksum = crc32.Update(checksum, format.Castagnoli, data)
 		if offset+int64(len(data)) == f.length && checksum != f.checksum {
 			err = cmp.Or(err, drive.ErrCorrupt)
 		}

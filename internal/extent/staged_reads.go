@@ -10,7 +10,8 @@ import (
 )
 
 const (
-	// maxStagedSpanBytes keeps a reply below the transport's limit, even if one member has plain copies of the whole span.
+	// maxStagedSpanBytes keeps a reply below the transport's limit, even if one member has plain copies of the whole
+	// span.
 	maxStagedSpanBytes = 12 << 20
 	// maxStagedGapBytes is the longest unrequested gap that is fetched to save a round of requests.
 	maxStagedGapBytes = 16 << 10
@@ -50,8 +51,16 @@ func (e *extentHandle) visitStaged(ctx context.Context, start, end int64, visit 
 func (e *extentHandle) appendStaged(ctx context.Context, dst *chunk, end int64) error {
 	for start := dst.start + dst.length; start < end; start += maxStagedSpanBytes {
 		spanEnd := min(start+maxStagedSpanBytes, end)
-		if !e.visitStaged(ctx, start, spanEnd, func(fragments staging.Fragments) { dst.appendFragments(fragments, spanEnd) }) {
-			return classifyFailure(ctx, fmt.Errorf("the journals that respond lack bytes of %v between %d and %d", e, start, spanEnd))
+		if !e.visitStaged(
+			ctx,
+			start,
+			spanEnd,
+			func(fragments staging.Fragments) { dst.appendFragments(fragments, spanEnd) },
+		) {
+			return classifyFailure(
+				ctx,
+				fmt.Errorf("the journals that respond lack bytes of %v between %d and %d", e, start, spanEnd),
+			)
 		}
 	}
 	return nil
@@ -75,7 +84,10 @@ func (r *rangeRead) readStaged(ctx context.Context) {
 	runConcurrently(len(groups), maxConcurrentRequests, func(index int) {
 		pieces := groups[index]
 		pieces[0].extent.visitStaged(ctx, pieces[0].offset, ends[index], func(fragments staging.Fragments) {
-			pieces = slices.DeleteFunc(pieces, func(staged piece) bool { return fragments.ReadAt(staged.dst, staged.offset) })
+			pieces = slices.DeleteFunc(
+				pieces,
+				func(staged piece) bool { return fragments.ReadAt(staged.dst, staged.offset) },
+			)
 		})
 		r.addMissed(pieces, nil)
 	})

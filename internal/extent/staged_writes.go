@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/poolstore/poolstore/internal/extent/protocol"
 	"github.com/poolstore/poolstore/internal/extent/staging"
 	"github.com/poolstore/poolstore/internal/record"
 	"github.com/poolstore/poolstore/internal/rpc"
@@ -21,7 +22,7 @@ const (
 	fullJournalPenalty = time.Second
 )
 
-// The suffixes of methodAppendTails. A reader first asks for primary copies alone.
+// The suffixes of MethodAppendTails. A reader first asks for primary copies alone.
 var primaryCopy, furtherCopy = []byte{0}, []byte{1}
 
 // canStage reports whether member should be sent pieces.
@@ -41,7 +42,7 @@ func (s *setClient) stageFragments(ctx context.Context, id record.ExtentID, frag
 		awaitFailoverDelay(ctx, failures)
 		members := s.listStagingMembers()
 		// Fewer members would store more bytes, which is no way to wait for room.
-		if errorMatches(err, ErrStagingFull, ErrNoSpace) && !s.isWideEnough(len(members)) {
+		if protocol.MatchesAny(err, ErrStagingFull, ErrNoSpace) && !s.isWideEnough(len(members)) {
 			return cmp.Or(noSpaceErr, err)
 		}
 		isLastResort := len(members) <= s.parityShards
@@ -52,7 +53,8 @@ func (s *setClient) stageFragments(ctx context.Context, id record.ExtentID, frag
 		if errors.Is(err, ErrNoSpace) {
 			noSpaceErr = err
 		}
-		if isLastResort || !errorMatches(err, ErrUnavailable, ErrNoSpace) || errors.Is(err, context.DeadlineExceeded) {
+		if isLastResort || !protocol.MatchesAny(err, ErrUnavailable, ErrNoSpace) ||
+			errors.Is(err, context.DeadlineExceeded) {
 			return err
 		}
 	}
@@ -63,7 +65,12 @@ func (s *setClient) listStagingMembers() []uint8 {
 	return slices.DeleteFunc(s.listMembers(), func(member uint8) bool { return !s.canStage(member) })
 }
 
-func (s *setClient) sendPieces(ctx context.Context, id record.ExtentID, fragments staging.Fragments, members []uint8) error {
+func (s *setClient) sendPieces(
+	ctx context.Context,
+	id record.ExtentID,
+	fragments staging.Fragments,
+	members []uint8,
+) error {
 	dataPieces := staging.ChooseDataPieces(len(fragments[0].Data), len(members)-s.parityShards)
 	// The rotation spreads the pieces of short bodies, and the reads of data pieces, over all members.
 	rotation := int(uint64(fragments[0].Offset+int64(id)) * 0x9e3779b97f4a7c15 >> 32 % uint64(len(members)))
@@ -74,11 +81,19 @@ func (s *setClient) sendPieces(ctx context.Context, id record.ExtentID, fragment
 	}
 	return s.runOnShards(ctx, members, minStallTime, func(ctx context.Context, index int) error {
 		defer rpc.ReleaseBuffer(buffers[index])
-		return s.callUntilAdmitted(ctx, members[index], chooseClass(len(buffers[index])), methodAppendTails, buffers[index], primaryCopy)
+		return s.callUntilAdmitted(
+			ctx,
+			members[index],
+			chooseClass(len(buffers[index])),
+			protocol.MethodAppendTails,
+			buffers[index],
+			primaryCopy,
+		)
 	})
 }
 
-// restageFragments restores the protection of the staged fragments that a window has loaded from every reachable member.
+// restageFragments restores the protection of the staged fragments that a window has loaded from every reachable
+// member.
 func (w *window) restageFragments(ctx context.Context) error {
 	const maxBatchBytes = 8 << 20 // It keeps the request below the transport's limit with any k.
 	for fragments := w.staged.ListUnderprotected(); len(fragments) > 0; {
@@ -147,7 +162,7 @@ func (r *tailReplicator) replicateBatch(ctx context.Context, batch []byte) (reci
 			}
 			// Waiting helps against a full journal, and a full drive explains more than an absent one.
 			err := r.set.recordFailure(result.member, result.err)
-			if errors.Is(err, ErrStagingFull) || !errorMatches(failure, ErrStagingFull, ErrNoSpace) {
+			if errors.Is(err, ErrStagingFull) || !protocol.MatchesAny(failure, ErrStagingFull, ErrNoSpace) {
 				failure = err
 			}
 			sendBatch(1)
@@ -171,15 +186,23 @@ func (r *tailReplicator) replicateBatch(ctx context.Context, batch []byte) (reci
 func (r *tailReplicator) sendBatch(member uint8, batch []byte, isPrimary bool, results chan<- journalResult) {
 	node, startTime, copyIndex := r.set.getNode(member), time.Now(), furtherCopy
 	if node == 0 {
-		results <- journalResult{member: member, err: errNoDrive}
+		results <- journalResult{member: member, err: protocol.ErrNoDrive}
 		return
 	}
 	if isPrimary {
 		copyIndex = primaryCopy
 	}
-	r.set.client.config.Transport.CallAsync(node, rpc.ClassInteractive, methodAppendTails, func(_ []byte, err error) {
-		results <- journalResult{member, time.Since(startTime), err}
-	}, batch, copyIndex, r.set.requestSuffix)
+	r.set.client.config.Transport.CallAsync(
+		node,
+		rpc.ClassInteractive,
+		protocol.MethodAppendTails,
+		func(_ []byte, err error) {
+			results <- journalResult{member, time.Since(startTime), err}
+		},
+		batch,
+		copyIndex,
+		r.set.requestSuffix,
+	)
 }
 
 func (r *tailReplicator) demoteMembers(matches func(member uint8) bool) {

@@ -13,6 +13,8 @@ import (
 
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/drive/drivetest"
+	"github.com/poolstore/poolstore/internal/extent/drivestore"
+	"github.com/poolstore/poolstore/internal/extent/format"
 	"github.com/poolstore/poolstore/internal/fault"
 	"github.com/poolstore/poolstore/internal/record"
 )
@@ -76,7 +78,8 @@ func TestStagedExtentIsWrittenInFewLargeSyncedRuns(t *testing.T) {
 				// A sync seeks once. So does a write to the table of synced prefixes, at its writeback.
 				var seekCount atomic.Int64
 				c.drives[0].SetFaultHook(func(operation drivetest.Operation, name string) error {
-					if operation == drivetest.OperationSync || operation == drivetest.OperationWrite && strings.HasPrefix(name, syncedDirectory) {
+					if operation == drivetest.OperationSync ||
+						operation == drivetest.OperationWrite && strings.HasPrefix(name, format.SyncedDirectory) {
 						seekCount.Add(1)
 					}
 					return nil
@@ -85,13 +88,13 @@ func TestStagedExtentIsWrittenInFewLargeSyncedRuns(t *testing.T) {
 					c.packBodies(4, size, 1)
 					time.Sleep(time.Minute)
 				}
-				require.Less(t, c.servers[0].stores[testSet].journal.journals[0].GetLiveBytes(), int64(totalBytes*45/100), "synced stripes are released")
+				require.Less(t, c.servers[0].GetStagedBytes(), int64(totalBytes*45/100), "synced stripes are released")
 				c.requireBodies(c.reader)
 				awaitStagedIdleClose()
 				require.Len(t, c.registry.listExtents(), 1)
 				require.Zero(t, sumFileBytes(t, c.ssds, stagingName))
-				shardBytes := sumFileBytes(t, c.drives[:1], shardsDirectory)
-				seekCount.Add(divideRoundingUp(shardBytes, stagedIOFactor*ioBytes))
+				shardBytes := sumFileBytes(t, c.drives[:1], format.ShardsDirectory)
+				seekCount.Add(format.DivideRoundingUp(shardBytes, stagedIOFactor*format.IOBytes))
 				require.GreaterOrEqual(t, shardBytes, int64(16<<20))
 				require.GreaterOrEqual(t, shardBytes/seekCount.Load(), int64(2<<20), "%d seeks", seekCount.Load())
 				c.requireBodiesWithout(0)
@@ -110,7 +113,11 @@ func TestPackerListsItsRecords(t *testing.T) {
 				runConcurrently(len(expected), 500, func(index int) {
 					var location record.Location
 					data := c.generateData(100)
-					location, errs[index] = c.packer.Append(t.Context(), testSet, Body{Hint: expected[index], Data: data})
+					location, errs[index] = c.packer.Append(
+						t.Context(),
+						testSet,
+						Body{Hint: expected[index], Data: data},
+					)
 					c.commitBody(data, location)
 				})
 				require.NoError(t, getFirstError(errs))
@@ -228,7 +235,7 @@ func TestJournalOnTheDriveIsServedAfterAnSSDIsAdded(t *testing.T) {
 		awaitReconnection()
 		c.requireBodies(c.reader)
 		c.requireRepair(RepairEnds)
-		require.Zero(t, c.sumFileBytes(journalDirectory))
+		require.Zero(t, c.sumFileBytes(format.JournalDirectory))
 	})
 }
 
@@ -236,7 +243,7 @@ func TestFullStagingDrainsAndThenSlowsWritersDown(t *testing.T) {
 	runStagedCluster(t, 4, 2, func(t *testing.T, c *testCluster) {
 		const capacity = 4 << 20
 		for _, ssd := range c.ssds {
-			ssd.SetCapacity(stagingDivisor * capacity)
+			ssd.SetCapacity(8 * capacity) // Staging takes an eighth.
 		}
 		c.packBodies(60, 500_000, 8)
 		c.packBodies(200, 50_000, 8)
@@ -257,8 +264,8 @@ func TestFullStagingDrainsAndThenSlowsWritersDown(t *testing.T) {
 			}
 		}
 		require.ErrorIs(t, err, ErrStagingFull)
-		require.False(t, slices.ContainsFunc(c.servers, func(server *Server) bool {
-			return server.stores[testSet].journal.journals[0].GetLiveBytes() > capacity+1<<20
+		require.False(t, slices.ContainsFunc(c.servers, func(server *drivestore.Server) bool {
+			return server.GetStagedBytes() > capacity+1<<20
 		}))
 		resumeDrives()
 		awaitReconnection()
@@ -298,7 +305,11 @@ func TestLargeUploadHasLargeCellsWithOrWithoutMemory(t *testing.T) {
 				require.NoError(t, err)
 				descriptor, _, _ := c.registry.GetExtent(t.Context(), testSet, location[0].Extent)
 				require.Greater(t, descriptor.Layout.CellBytes, 1<<20)
-				require.True(t, c.writer.streamBuffers.TryAcquire(maxStreamBufferBytes-heldBytes), "the upload leaked memory")
+				require.True(
+					t,
+					c.writer.streamBuffers.TryAcquire(maxStreamBufferBytes-heldBytes),
+					"the upload leaked memory",
+				)
 				require.Zero(t, c.writer.spool.fileCount)
 				c.requireBodiesWithout(0)
 			})
@@ -309,13 +320,13 @@ func TestLargeUploadHasLargeCellsWithOrWithoutMemory(t *testing.T) {
 func TestHardDiskWithoutAnSSDGetsAdvice(t *testing.T) {
 	runCluster(t, 2, 1, func(t *testing.T, c *testCluster) {
 		body := c.writeBulk(1 << 20)
-		time.Sleep(2 * tableSyncInterval)
+		time.Sleep(10 * time.Second)
 		require.Empty(t, c.faults.ListReports())
 		c.countShardReads(func() time.Duration { return 10 * time.Millisecond })
 		for range 30 {
 			c.requireSlice(body, 0, 1<<20)
 		}
-		time.Sleep(2 * tableSyncInterval)
+		time.Sleep(10 * time.Second)
 		report := c.faults.ListReports()[0]
 		require.Equal(t, fault.StagingAdvised, report.Kind)
 		require.True(t, report.IsAdvice)

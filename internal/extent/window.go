@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/poolstore/poolstore/internal/codec"
+	"github.com/poolstore/poolstore/internal/extent/format"
+	"github.com/poolstore/poolstore/internal/extent/protocol"
 	"github.com/poolstore/poolstore/internal/extent/staging"
 	"github.com/poolstore/poolstore/internal/rpc"
 )
@@ -26,7 +28,7 @@ func (s windowSpan) getClass() rpc.Class {
 		const holderCount = 8 // A span that is long enough to matter is coded over at least so many members.
 		return chooseClass(int(s.end-s.start) / holderCount)
 	}
-	return chooseClass(int(s.endRow-s.firstRow) * frameBytes)
+	return chooseClass(int(s.endRow-s.firstRow) * format.FrameBytes)
 }
 
 // window is what the drives hold of one span of an extent.
@@ -50,7 +52,7 @@ type windowReply struct {
 	err    error
 }
 
-var zeroFrame [frameBytes]byte
+var zeroFrame [format.FrameBytes]byte
 
 func newWindow(extent *extentHandle, span windowSpan) *window {
 	shardCount := len(extent.Members)
@@ -74,7 +76,11 @@ func (w *window) load(ctx context.Context, members []uint8, isComplete func() bo
 }
 
 // loadWithSpares is load, and also asks spares once members have proved insufficient, or one of them fails or is late.
-func (w *window) loadWithSpares(ctx context.Context, members, spares []uint8, isComplete func() bool) (unreachable error) {
+func (w *window) loadWithSpares(
+	ctx context.Context,
+	members, spares []uint8,
+	isComplete func() bool,
+) (unreachable error) {
 	set := w.extent.set
 	ctx, cancel := context.WithTimeout(ctx, operationTimeout)
 	defer cancel()
@@ -123,9 +129,12 @@ func (w *window) sendRequests(ctx context.Context, outstanding, members []uint8,
 		if !slices.Contains(w.extent.Members, member) {
 			rowCount = 0
 		}
-		request := codec.AppendBool(encodeIntegers(int64(w.extent.id), w.firstRow, rowCount, w.start, w.end), w.isDataOnly)
+		request := codec.AppendBool(
+			protocol.EncodeIntegers(int64(w.extent.id), w.firstRow, rowCount, w.start, w.end),
+			w.isDataOnly,
+		)
 		go func() {
-			data, err := w.extent.set.callMember(ctx, member, w.getClass(), methodReadWindow, nil, request)
+			data, err := w.extent.set.callMember(ctx, member, w.getClass(), protocol.MethodReadWindow, nil, request)
 			replies <- windowReply{member, data, err}
 		}()
 	}
@@ -134,7 +143,7 @@ func (w *window) sendRequests(ctx context.Context, outstanding, members []uint8,
 
 func (w *window) addReply(reply windowReply) error {
 	w.replies = append(w.replies, reply.data)
-	content, suffix := splitSuffix(reply.data, windowSuffixBytes)
+	content, suffix := protocol.SplitSuffix(reply.data, protocol.WindowSuffixBytes)
 	reader := codec.NewReader(content)
 	pieces, err := staging.DecodePieces(reader.Raw(int(suffix.Uint32())))
 	frames := reader.Rest()
@@ -143,9 +152,10 @@ func (w *window) addReply(reply windowReply) error {
 	}
 	w.staged.AddPieces(int(reply.member), pieces)
 	if shard := slices.Index(w.extent.Members, reply.member); shard >= 0 {
-		w.frames[shard], w.fills[shard] = frames, make([]int, len(frames)/frameBytes)
+		w.frames[shard], w.fills[shard] = frames, make([]int, len(frames)/format.FrameBytes)
 		for index := range w.fills[shard] {
-			w.fills[shard][index] = w.extent.getShardID(shard).checkFrame(frames[index*frameBytes:], w.firstRow+int64(index))
+			w.fills[shard][index] = w.extent.getShardID(shard).
+				CheckFrame(frames[index*format.FrameBytes:], w.firstRow+int64(index))
 		}
 	}
 	return nil
@@ -171,13 +181,13 @@ func (w *window) listFills(row int64, minFill int) (fills []int) {
 
 // getFrame returns a frame of the stripe version fill, or nil if that is missing or corrupt.
 func (w *window) getFrame(shard int, row int64, fill int) []byte {
-	if int(row%int64(w.extent.getCellFrames())) >= w.extent.countStripeFrames(shard, fill) {
+	if int(row%int64(w.extent.GetCellFrames())) >= w.extent.CountStripeFrames(shard, fill) {
 		return zeroFrame[:] // A short stripe does not store its padding.
 	}
 	if w.getFill(shard, row) != fill {
 		return nil
 	}
-	return w.frames[shard][(row-w.firstRow)*frameBytes:][:frameBytes]
+	return w.frames[shard][(row-w.firstRow)*format.FrameBytes:][:format.FrameBytes]
 }
 
 // decodeFrame is getFrame for a data shard, but reconstructs a missing frame. The
@@ -203,13 +213,13 @@ func (w *window) decodeFrame(target int, row int64, fill int) []byte {
 
 // readCell fills dst, which must not cross a cell, from the stripe version fill. It reports whether it could.
 func (w *window) readCell(dst []byte, offset int64, fill int) bool {
-	shard, position, _ := w.extent.locateOffset(offset)
+	shard, position, _ := w.extent.LocateOffset(offset)
 	for len(dst) > 0 {
-		frame := w.decodeFrame(shard, position/payloadBytes, fill)
+		frame := w.decodeFrame(shard, position/format.PayloadBytes, fill)
 		if frame == nil {
 			return false
 		}
-		copied := copy(dst, frame[position%payloadBytes:payloadBytes])
+		copied := copy(dst, frame[position%format.PayloadBytes:format.PayloadBytes])
 		dst, position = dst[copied:], position+int64(copied)
 	}
 	return true

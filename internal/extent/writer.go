@@ -8,6 +8,8 @@ import (
 
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/codec"
+	"github.com/poolstore/poolstore/internal/extent/format"
+	"github.com/poolstore/poolstore/internal/extent/protocol"
 	"github.com/poolstore/poolstore/internal/record"
 	"github.com/poolstore/poolstore/internal/rpc"
 )
@@ -19,7 +21,7 @@ const (
 	// maxFailovers bounds the extents that a writer may leave without making progress.
 	maxFailovers = 6
 	// maxVerifiedFrames bounds one verification request to a sixth of a second on a hard disk, of which it seeks 4%.
-	maxVerifiedFrames = 25 * ioFrames
+	maxVerifiedFrames = 25 * format.IOFrames
 )
 
 // Writer streams bytes into extents of its own. It is not safe for concurrent use.
@@ -32,7 +34,7 @@ type Writer struct {
 	setID    clustermap.SetID
 	slots    clustermap.SlotRange
 	sizeHint int64
-	flags    writeFlags
+	flags    protocol.WriteFlags
 	// stepBytes and paceVerification are set by LimitSteps.
 	stepBytes        int64
 	paceVerification Pace
@@ -54,7 +56,7 @@ type Writer struct {
 type writerSegment struct {
 	extent       *extentHandle
 	syncInterval int64
-	flags        writeFlags
+	flags        protocol.WriteFlags
 	submitted    int64
 	synced       int64 // durable on every member
 	// digests and syncedDigests cover, per shard, the written and the synced frames.
@@ -64,20 +66,25 @@ type writerSegment struct {
 type writerChunk struct {
 	*chunk
 	reservedBytes int64 // taken from Client.streamBuffers
-	flags         writeFlags
+	flags         protocol.WriteFlags
 	result        chan error
 }
 
 // NewWriter returns a Writer of bodies that belong to slots. It does no I/O.
 // sizeHint is the expected total size, or 0 if that is unknown. A stream of known size is taken for
 // background work, and favours throughput over latency, if ctx has a background drive.Class or it has several slots.
-func (c *Client) NewWriter(ctx context.Context, set clustermap.SetID, slots clustermap.SlotRange, sizeHint int64) *Writer {
+func (c *Client) NewWriter(
+	ctx context.Context,
+	set clustermap.SetID,
+	slots clustermap.SlotRange,
+	sizeHint int64,
+) *Writer {
 	return &Writer{ctx: ctx, client: c, setID: set, slots: slots, sizeHint: sizeHint, stepBytes: math.MaxInt32}
 }
 
 // AllowReservedSpace lets the Writer continue on a nearly full drive. It is for
 // compaction, which frees more than it writes.
-func (w *Writer) AllowReservedSpace() { w.flags |= writeReserved }
+func (w *Writer) AllowReservedSpace() { w.flags |= protocol.WriteReserved }
 
 // LimitSteps divides writing and verification into steps of about stepBytes, so that
 // other requests wait only briefly for a drive. pace follows each step of verification.
@@ -88,9 +95,9 @@ func (w *Writer) LimitSteps(stepBytes int64, pace Pace) {
 // UseLargeIO lets the drives queue the writes, and so join many stripes into one run. The Writer then takes up to
 // 64 MiB outside the Client's limit, so the caller must limit the number of such Writers. It also fails with a drive,
 // instead of reading its bytes back for a new extent: its caller can repeat the stream.
-func (w *Writer) UseLargeIO() { w.flags |= writeQueued }
+func (w *Writer) UseLargeIO() { w.flags |= protocol.WriteQueued }
 
-func (w *Writer) usesLargeIO() bool { return w.flags&writeQueued != 0 }
+func (w *Writer) usesLargeIO() bool { return w.flags&protocol.WriteQueued != 0 }
 
 // Write implements io.Writer.
 func (w *Writer) Write(data []byte) (written int, err error) {
@@ -103,7 +110,9 @@ func (w *Writer) Write(data []byte) (written int, err error) {
 			w.err = w.submitSpooled(0)
 		case w.spooled != nil:
 			var count int
-			count, w.err = w.spooled.Write(data[written:][:min(int64(len(data)-written), w.spoolCapacity-w.spooled.length)])
+			count, w.err = w.spooled.Write(
+				data[written:][:min(int64(len(data)-written), w.spoolCapacity-w.spooled.length)],
+			)
 			written += count
 		case w.filling == nil:
 			w.err = w.startChunk()
@@ -124,9 +133,9 @@ func (w *Writer) Finish() (record.Location, error) {
 	for w.err == nil && (w.filling != nil || w.inFlight != nil || w.spooled != nil) {
 		switch {
 		case w.spooled != nil:
-			w.err = w.submitSpooled(writeSync | writeFinal)
+			w.err = w.submitSpooled(protocol.WriteSync | protocol.WriteFinal)
 		case w.filling != nil:
-			w.err = w.submitChunk(writeSync | writeFinal)
+			w.err = w.submitChunk(protocol.WriteSync | protocol.WriteFinal)
 		default:
 			w.err = w.awaitChunk()
 		}
@@ -164,13 +173,27 @@ func (w *Writer) Verify() error {
 func (w *Writer) verifySegment(s *writerSegment) error {
 	extent := s.extent
 	digests := make([]uint64, len(extent.Members))
-	stepFrames := min(divideRoundingUp(w.stepBytes, int64(extent.DataShards)*payloadBytes), maxVerifiedFrames)
-	for firstFrame := int64(0); firstFrame < extent.countFrames(0, s.synced); firstFrame += stepFrames {
-		err := extent.set.runOnShards(w.ctx, extent.Members, extent.stallTime, func(ctx context.Context, shard int) error {
-			digest, err := extent.verifyFrames(ctx, shard, firstFrame, min(extent.countFrames(shard, s.synced)-firstFrame, stepFrames), w.getVerificationIOFactor())
-			digests[shard] += digest
-			return err
-		})
+	stepFrames := min(
+		format.DivideRoundingUp(w.stepBytes, int64(extent.DataShards)*format.PayloadBytes),
+		maxVerifiedFrames,
+	)
+	for firstFrame := int64(0); firstFrame < extent.CountFrames(0, s.synced); firstFrame += stepFrames {
+		err := extent.set.runOnShards(
+			w.ctx,
+			extent.Members,
+			extent.stallTime,
+			func(ctx context.Context, shard int) error {
+				digest, err := extent.verifyFrames(
+					ctx,
+					shard,
+					firstFrame,
+					min(extent.CountFrames(shard, s.synced)-firstFrame, stepFrames),
+					w.getVerificationIOFactor(),
+				)
+				digests[shard] += digest
+				return err
+			},
+		)
 		if err == nil && w.paceVerification != nil {
 			err = w.paceVerification(w.ctx)
 		}
@@ -180,7 +203,14 @@ func (w *Writer) verifySegment(s *writerSegment) error {
 	}
 	for shard, digest := range digests {
 		if digest != s.syncedDigests[shard] {
-			return fmt.Errorf("%w: shard %d of %v has digest %016x, expected %016x", ErrVerificationFailed, shard, extent, digest, s.syncedDigests[shard])
+			return fmt.Errorf(
+				"%w: shard %d of %v has digest %016x, expected %016x",
+				ErrVerificationFailed,
+				shard,
+				extent,
+				digest,
+				s.syncedDigests[shard],
+			)
 		}
 	}
 	return nil
@@ -188,18 +218,22 @@ func (w *Writer) verifySegment(s *writerSegment) error {
 
 func (w *Writer) getVerificationIOFactor() int64 {
 	if w.usesLargeIO() {
-		return maxIOFactor
+		return format.MaxIOFactor
 	}
 	return 1
 }
 
 // verifyFrames has a drive check a span of its frames, and returns their digest.
-func (e *extentHandle) verifyFrames(ctx context.Context, shard int, firstFrame, frameCount, ioFactor int64) (uint64, error) {
+func (e *extentHandle) verifyFrames(
+	ctx context.Context,
+	shard int,
+	firstFrame, frameCount, ioFactor int64,
+) (uint64, error) {
 	if frameCount <= 0 {
 		return 0, nil
 	}
-	request := encodeIntegers(int64(e.id), int64(shard), firstFrame, frameCount, ioFactor)
-	reply, err := e.set.callMember(ctx, e.Members[shard], rpc.ClassInteractive, methodVerify, nil, request)
+	request := protocol.EncodeIntegers(int64(e.id), int64(shard), firstFrame, frameCount, ioFactor)
+	reply, err := e.set.callMember(ctx, e.Members[shard], rpc.ClassInteractive, protocol.MethodVerify, nil, request)
 	if err != nil {
 		return 0, err
 	}
@@ -209,10 +243,23 @@ func (e *extentHandle) verifyFrames(ctx context.Context, shard int, firstFrame, 
 		return 0, err
 	}
 	if isAbsent {
-		return 0, fmt.Errorf("%w: frame %d of shard %d of %v: %w", ErrVerificationFailed, firstFrame+intactCount, shard, e, ErrShardLost)
+		return 0, fmt.Errorf(
+			"%w: frame %d of shard %d of %v: %w",
+			ErrVerificationFailed,
+			firstFrame+intactCount,
+			shard,
+			e,
+			ErrShardLost,
+		)
 	}
 	if intactCount != frameCount {
-		return 0, fmt.Errorf("%w: frame %d of shard %d of %v is missing or corrupt", ErrVerificationFailed, firstFrame+intactCount, shard, e)
+		return 0, fmt.Errorf(
+			"%w: frame %d of shard %d of %v is missing or corrupt",
+			ErrVerificationFailed,
+			firstFrame+intactCount,
+			shard,
+			e,
+		)
 	}
 	return digest, nil
 }
@@ -244,7 +291,7 @@ func (w *Writer) Close() {
 }
 
 func (w *Writer) isBackground() bool {
-	return w.sizeHint > 0 && (w.slots.Len() > 1 || isBackground(w.ctx))
+	return w.sizeHint > 0 && (w.slots.Len() > 1 || protocol.IsBackground(w.ctx))
 }
 
 // openSegment opens the extent for the next byte.
@@ -254,14 +301,23 @@ func (w *Writer) openSegment() error {
 		return err
 	}
 	var options extentOptions
-	segment, dataShards := &writerSegment{syncInterval: syncIntervalBytes, flags: w.flags}, int64(len(set.health)-set.parityShards)
+	segment, dataShards := &writerSegment{
+		syncInterval: syncIntervalBytes,
+		flags:        w.flags,
+	}, int64(
+		len(set.health)-set.parityShards,
+	)
 	switch {
 	case w.isBackground():
-		options = extentOptions{int(min(largeCellFrames, w.stepBytes/dataShards/payloadBytes)), w.sizeHint, true}
+		options = extentOptions{
+			int(min(format.LargeCellFrames, w.stepBytes/dataShards/format.PayloadBytes)),
+			w.sizeHint,
+			true,
+		}
 		segment.syncInterval *= dataShards
 	case w.sizeHint > MinOwnedBytes && w.client.spool.fs != nil:
-		options = extentOptions{maxCellFrames: largeCellFrames, streamBytes: w.sizeHint}
-		segment.syncInterval, segment.flags = largeUploadSyncBytes*dataShards, w.flags|writeQueued
+		options = extentOptions{maxCellFrames: format.LargeCellFrames, streamBytes: w.sizeHint}
+		segment.syncInterval, segment.flags = largeUploadSyncBytes*dataShards, w.flags|protocol.WriteQueued
 	}
 	segment.extent, err = set.openExtent(w.ctx, w.slots, options)
 	if err != nil {
@@ -279,19 +335,20 @@ func (w *Writer) startChunk() error {
 		return w.openSegment()
 	}
 	extent := w.current.extent
-	capacity := min(extent.getMaxChunkBytes(), w.stepBytes)
-	if !w.isBackground() && w.current.submitted >= longUploadBytes && w.client.hasSpareBuffers(extent.getChunkMemory(uploadIOFactor*capacity)) {
-		capacity = min(extent.getChunkBytes(uploadIOFactor), w.stepBytes)
+	capacity := min(extent.GetMaxChunkBytes(), w.stepBytes)
+	if !w.isBackground() && w.current.submitted >= longUploadBytes &&
+		w.client.hasSpareBuffers(extent.GetChunkMemory(uploadIOFactor*capacity)) {
+		capacity = min(extent.GetChunkBytes(uploadIOFactor), w.stepBytes)
 	}
 	if remaining := w.sizeHint - w.current.submitted; remaining > 0 {
 		capacity = min(capacity, remaining)
 	}
-	reservedBytes := extent.getChunkMemory(capacity)
+	reservedBytes := extent.GetChunkMemory(capacity)
 	switch {
 	case w.usesLargeIO():
 		reservedBytes = 0
 	case w.client.streamBuffers.TryAcquire(reservedBytes):
-	case w.isBackground() || w.current.flags&writeQueued == 0 || w.failovers > 0:
+	case w.isBackground() || w.current.flags&protocol.WriteQueued == 0 || w.failovers > 0:
 		capacity, reservedBytes = min(capacity, smallBufferBytes), 0 // It still takes at least one stripe.
 	case w.inFlight != nil:
 		return w.awaitChunk()
@@ -318,13 +375,13 @@ func (w *Writer) releaseChunk(released *writerChunk) {
 
 // submitChunk takes one step towards writing the filling chunk: it waits for the
 // chunk in flight if there is one, which may replace both chunks.
-func (w *Writer) submitChunk(flags writeFlags) error {
+func (w *Writer) submitChunk(flags protocol.WriteFlags) error {
 	if w.inFlight != nil {
 		return w.awaitChunk()
 	}
 	segment, submitted := w.current, w.filling
 	if segment.submitted += submitted.length; segment.submitted-segment.synced >= segment.syncInterval {
-		flags |= writeSync
+		flags |= protocol.WriteSync
 	}
 	submitted.flags, submitted.result = flags|segment.flags, make(chan error, 1)
 	if !w.client.startTask(func() {
@@ -348,9 +405,9 @@ func (w *Writer) awaitChunk() error {
 		return w.failOver(written, err)
 	}
 	for shard := range segment.digests {
-		segment.digests[shard] += digestFrames(written.getFrames(shard))
+		segment.digests[shard] += format.DigestFrames(written.getFrames(shard))
 	}
-	if written.flags&writeSync != 0 {
+	if written.flags&protocol.WriteSync != 0 {
 		segment.synced, w.failovers = written.start+written.length, 0
 		copy(segment.syncedDigests, segment.digests)
 	}
@@ -371,7 +428,7 @@ func (w *Writer) failOver(failed *writerChunk, cause error) error {
 	w.current, w.filling = nil, nil
 	w.sizeHint -= segment.synced
 	defer w.releaseChunk(filling)
-	if segment.flags&writeQueued != 0 && failed.start > segment.synced {
+	if segment.flags&protocol.WriteQueued != 0 && failed.start > segment.synced {
 		segment.extent.awaitQueuedWrites(w.ctx)
 	}
 	unsynced := record.Range{Extent: segment.extent.id, Offset: segment.synced, Length: failed.start - segment.synced}

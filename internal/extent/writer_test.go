@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/poolstore/poolstore/internal/drive/drivetest"
+	"github.com/poolstore/poolstore/internal/extent/format"
 	"github.com/poolstore/poolstore/internal/record"
 )
 
@@ -17,8 +18,8 @@ func TestWriterRoundTripsEverySizeAndCode(t *testing.T) {
 		t.Run(fmt.Sprint(shape), func(t *testing.T) {
 			runCluster(t, shape[0], shape[1], func(t *testing.T, c *testCluster) {
 				layout := Layout{DataShards: shape[0], Members: make([]uint8, shape[0]+shape[1])}
-				layout.CellBytes = layout.chooseCellBytes(0, 0)
-				for _, boundary := range []int{1, payloadBytes, layout.CellBytes, int(layout.getStripeBytes()), int(layout.getMaxChunkBytes())} {
+				layout.CellBytes = layout.ChooseCellBytes(0, 0)
+				for _, boundary := range []int{1, format.PayloadBytes, layout.CellBytes, int(layout.GetStripeBytes()), int(layout.GetMaxChunkBytes())} {
 					for size := boundary - 1; size <= boundary+1; size++ {
 						location, err := c.streamBody(size, nil)
 						require.NoError(t, err)
@@ -38,7 +39,7 @@ func TestLargeBodyIsFullyProtectedWithinTwoPercentOfTheCodeRate(t *testing.T) {
 		const size = 8<<20 + 12345
 		_, err := c.streamBody(size, nil)
 		require.NoError(t, err)
-		require.InEpsilon(t, size*3/2, c.sumFileBytes(rootDirectory), 0.02)
+		require.InEpsilon(t, size*3/2, c.sumFileBytes(format.RootDirectory), 0.02)
 		c.requireFullProtection()
 	})
 }
@@ -52,7 +53,7 @@ func TestBatchExtentHasLargeCellsAndCanBeRebuilt(t *testing.T) {
 		location, err := writer.Finish()
 		require.NoError(t, err)
 		require.NoError(t, writer.Verify())
-		require.Equal(t, 483*payloadBytes, c.registry.listExtents()[0].Layout.CellBytes)
+		require.Equal(t, 483*format.PayloadBytes, c.registry.listExtents()[0].Layout.CellBytes)
 		c.commitBody(data, location)
 		c.restartMember(0, drivetest.NewFS())
 		awaitReconnection()
@@ -127,7 +128,7 @@ func TestVerifyDetectsDamageInEveryShard(t *testing.T) {
 		require.NoError(t, err)
 		location, err := writer.Finish()
 		require.NoError(t, err)
-		path := getShardPath(location[0].Extent)
+		path := format.GetShardPath(location[0].Extent)
 		for _, disk := range c.drives {
 			require.True(t, disk.FlipBit(path, 100_000))
 			require.ErrorIs(t, writer.Verify(), ErrVerificationFailed)
@@ -137,8 +138,8 @@ func TestVerifyDetectsDamageInEveryShard(t *testing.T) {
 		}
 
 		// A frame with other content fails even if its own checksum is valid.
-		extent, frame := writer.current.extent, make([]byte, frameBytes)
-		extent.getShardID(0).sealFrame(frame, 0, int(extent.getStripeBytes()))
+		extent, frame := writer.current.extent, make([]byte, format.FrameBytes)
+		extent.getShardID(0).SealFrame(frame, 0, int(extent.GetStripeBytes()))
 		file, err := c.drives[extent.Members[0]].Open(path, 0)
 		require.NoError(t, err)
 		_, err = file.WriteAt(frame, 0)
@@ -179,10 +180,16 @@ func TestReadErrorsNameTheirCause(t *testing.T) {
 		location, err := c.streamBody(1<<20, nil)
 		require.NoError(t, err)
 		id, members := location[0].Extent, c.registry.listExtents()[0].Layout.Members
-		ranges, dst := []record.Range{{Extent: id, Length: 10}, {Extent: id, Offset: 500_000, Length: 10}}, make([]byte, 20)
+		ranges, dst := []record.Range{
+			{Extent: id, Length: 10},
+			{Extent: id, Offset: 500_000, Length: 10},
+		}, make(
+			[]byte,
+			20,
+		)
 
 		for _, member := range members[:3] {
-			require.True(t, c.drives[member].FlipBit(getShardPath(id), 5))
+			require.True(t, c.drives[member].FlipBit(format.GetShardPath(id), 5))
 		}
 		errs := c.reader.ReadRanges(t.Context(), testSet, ranges, dst)
 		require.ErrorIs(t, errs[0], ErrUnrecoverable)

@@ -3,6 +3,8 @@ package extent
 import (
 	"context"
 
+	"github.com/poolstore/poolstore/internal/extent/format"
+	"github.com/poolstore/poolstore/internal/extent/protocol"
 	"github.com/poolstore/poolstore/internal/rpc"
 )
 
@@ -16,7 +18,8 @@ const (
 	// It applies after longUploadBytes, so that a short upload overlaps its transfer with its writes.
 	uploadIOFactor  = 2
 	longUploadBytes = 8 << 20
-	// largeUploadSyncBytes is what each shard of an upload with large cells takes between two syncs, which then cost 6% of the time.
+	// largeUploadSyncBytes is what each shard of an upload with large cells takes between two syncs, which then cost 6%
+	// of the time.
 	largeUploadSyncBytes = 32 << 20
 	// maxReplayBytes bounds the stripes that are being written from temporary files. No client can hold them.
 	maxReplayBytes = 2 * rpc.MaxPayloadBytes
@@ -51,7 +54,14 @@ func (e *extentHandle) claimShards(ctx context.Context, length int64) error {
 		if shardBytes == 0 {
 			return nil
 		}
-		return e.set.callUntilAdmitted(ctx, e.Members[shard], rpc.ClassInteractive, methodClaimShard, nil, encodeIntegers(int64(e.id), shardBytes))
+		return e.set.callUntilAdmitted(
+			ctx,
+			e.Members[shard],
+			rpc.ClassInteractive,
+			protocol.MethodClaimShard,
+			nil,
+			protocol.EncodeIntegers(int64(e.id), shardBytes),
+		)
 	})
 }
 
@@ -63,16 +73,16 @@ func (w *Writer) startSpooling(capacity int64) bool {
 }
 
 // submitSpooled writes the temporary file as one chunk, and waits for it.
-func (w *Writer) submitSpooled(flags writeFlags) error {
+func (w *Writer) submitSpooled(flags protocol.WriteFlags) error {
 	file, extent := w.spooled, w.current.extent
 	w.spooled = nil
 	defer file.Close()
-	memoryBytes := min(extent.getChunkMemory(file.length), maxReplayBytes)
+	memoryBytes := min(extent.GetChunkMemory(file.length), maxReplayBytes)
 	if err := w.client.replayBuffers.Acquire(w.ctx, memoryBytes); err != nil {
 		return err
 	}
 	w.filling = &writerChunk{chunk: newChunk(extent, w.current.submitted, file.length)}
-	buffer := rpc.GetBuffer(ioBytes)
+	buffer := rpc.GetBuffer(format.IOBytes)
 	defer rpc.ReleaseBuffer(buffer)
 	err := file.Replay(buffer, func(data []byte) error { w.filling.appendData(data); return nil })
 	if err == nil {
@@ -91,11 +101,15 @@ func (w *Writer) submitSpooled(flags writeFlags) error {
 // awaitQueuedWrites returns when the members that respond have written, or failed, what they had queued for the extent.
 func (e *extentHandle) awaitQueuedWrites(ctx context.Context) {
 	// A synced write is answered only in its turn. This one is then refused, because it does not continue the file.
-	parameters := writeRequest{extent: e.id, offset: (endOfExtent + 1) / 2, flags: writeSync}.encodeSuffix()
+	parameters := protocol.WriteRequest{
+		Extent: e.id,
+		Offset: (protocol.EndOfExtent + 1) / 2,
+		Flags:  protocol.WriteSync,
+	}.EncodeSuffix()
 	runConcurrently(len(e.Members), len(e.Members), func(shard int) {
 		if member := e.Members[shard]; !e.set.isDown(member) {
 			_ = e.set.runOnMember(ctx, member, operationTimeout, func(ctx context.Context) error {
-				return e.set.callUntilAdmitted(ctx, member, rpc.ClassBulk, methodQueueWrite, nil, parameters)
+				return e.set.callUntilAdmitted(ctx, member, rpc.ClassBulk, protocol.MethodQueueWrite, nil, parameters)
 			}) // The read that follows reports a failure.
 		}
 	})

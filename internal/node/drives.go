@@ -17,7 +17,7 @@ import (
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/control"
 	"github.com/poolstore/poolstore/internal/drive"
-	"github.com/poolstore/poolstore/internal/extent"
+	"github.com/poolstore/poolstore/internal/extent/drivestore"
 	"github.com/poolstore/poolstore/internal/replica"
 )
 
@@ -212,9 +212,9 @@ func (d *localDrive) serveSet(opened *drive.Drive, assigned clustermap.Drive) {
 	services := d.node.services.Load()
 	d.set.Store(uint32(assigned.Set))
 	defer d.set.Store(0)
-	config := extent.DriveConfig{Set: assigned.Set, Path: d.Path, FS: opened, IsHung: d.isHung}
+	config := drivestore.DriveConfig{Set: assigned.Set, Path: d.Path, FS: opened, IsHung: d.isHung}
 	if ssd := d.node.config.CatalogFS; ssd != nil {
-		config.Staging = &extent.StagingDirectory{FS: ssd, Name: GetStagingDirectory(opened.GetUUID()), Path: "catalog-dir"}
+		config.Staging = &drivestore.StagingDirectory{FS: ssd, Name: GetStagingDirectory(opened.GetUUID()), Path: "catalog-dir"}
 	}
 	if err := services.ExtentServer.Attach(config); err != nil {
 		d.logger.Error("cannot attach the drive", "set", assigned.Set, "error", err)

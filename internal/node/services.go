@@ -11,6 +11,7 @@ import (
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/control"
 	"github.com/poolstore/poolstore/internal/extent"
+	"github.com/poolstore/poolstore/internal/extent/drivestore"
 	"github.com/poolstore/poolstore/internal/importer"
 	"github.com/poolstore/poolstore/internal/lifecycle"
 	"github.com/poolstore/poolstore/internal/migration"
@@ -28,7 +29,7 @@ type Services struct {
 	Catalog       *catalogclient.Client
 	CatalogServer *catalogserver.Server
 	Extents       *extent.Client
-	ExtentServer  *extent.Server
+	ExtentServer  *drivestore.Server
 	Packer        *extent.Packer
 	Tiers         *tier.Registry
 	Objects       *objects.Service
@@ -48,7 +49,7 @@ func (n *Node) startServices(id clustermap.NodeID) (control.Services, error) {
 	s := &Services{}
 	s.Replicas = replica.NewHost(replica.HostConfig{Transport: transport, Logger: logger, Registerer: registry})
 	s.Catalog = catalogclient.NewClient(catalogclient.ClientConfig{Transport: transport, View: view, Logger: logger, Registerer: registry})
-	s.ExtentServer = extent.NewServer(extent.ServerConfig{
+	s.ExtentServer = drivestore.NewServer(drivestore.ServerConfig{
 		Transport: transport, OnDriveFailure: n.failSetDrive, DriveCount: len(config.Drives), Faults: &n.faults,
 		Logger: logger, Registerer: registry,
 	})

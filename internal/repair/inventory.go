@@ -12,6 +12,8 @@ import (
 
 	"github.com/poolstore/poolstore/internal/drive"
 	"github.com/poolstore/poolstore/internal/extent"
+	"github.com/poolstore/poolstore/internal/extent/format"
+	"github.com/poolstore/poolstore/internal/extent/protocol"
 	"github.com/poolstore/poolstore/internal/record"
 )
 
@@ -44,7 +46,7 @@ type inventory struct {
 
 // pageListing is what one page's comparison has read.
 type pageListing struct {
-	page    extent.Page
+	page    format.Page
 	token   int64
 	members extent.MemberSet
 	shards  []map[record.ExtentID]int64 // by member; nil for one that was not listed
@@ -52,7 +54,7 @@ type pageListing struct {
 
 func (w *setWorker) runInventories(ctx context.Context) {
 	// reported has the pages whose damage is in the queue, and that can get no other extents.
-	reported, fullListings := map[extent.Page]bool{}, make(chan *inventory)
+	reported, fullListings := map[format.Page]bool{}, make(chan *inventory)
 	var background sync.WaitGroup
 	defer background.Wait()
 	defer close(fullListings)
@@ -106,7 +108,7 @@ func (w *setWorker) beginInventory(ctx context.Context) (*inventory, error) {
 		}
 	}
 	i.callMembers(i.answering, func(member int) (err error) {
-		query := extent.InventoryQuery{Incarnation: i.states[member].incarnation, NextID: i.nextID}
+		query := protocol.InventoryQuery{Incarnation: i.states[member].incarnation, NextID: i.nextID}
 		i.drives[member], err = w.drives.GetInventory(ctx, member, query)
 		return err
 	})
@@ -134,8 +136,8 @@ func (i *inventory) getFirstSized() record.ExtentID {
 }
 
 // listPages returns the pages that match, newest first: recent changes are what a drive most often lacks.
-func (i *inventory) listPages(matches func(extent.Page) bool) (pages []extent.Page) {
-	for page := range extent.GetPage(i.nextID) + 1 {
+func (i *inventory) listPages(matches func(format.Page) bool) (pages []format.Page) {
+	for page := range format.GetPage(i.nextID) + 1 {
 		if matches(page) {
 			pages = append(pages, page)
 		}
@@ -145,18 +147,18 @@ func (i *inventory) listPages(matches func(extent.Page) bool) (pages []extent.Pa
 }
 
 // checkRestarted begins with the member that needs the fewest pages, so that an empty drive does not delay the others.
-func (i *inventory) checkRestarted(ctx context.Context, reported map[extent.Page]bool) error {
+func (i *inventory) checkRestarted(ctx context.Context, reported map[format.Page]bool) error {
 	w, members := i.worker, (i.restarted & i.answering).ListMembers()
 	slices.SortFunc(members, func(a, b int) int { return len(i.drives[b].Verified) - len(i.drives[a].Verified) })
 	var sized extent.MemberSet
 	for _, member := range members {
-		if i.drives[member].FullListingAge == extent.NeverListed {
+		if i.drives[member].FullListingAge == protocol.NeverListed {
 			sized.Add(member)
 		}
 	}
-	isChecked := map[extent.Page]bool{}
+	isChecked := map[format.Page]bool{}
 	for _, member := range members {
-		for _, page := range i.listPages(func(page extent.Page) bool {
+		for _, page := range i.listPages(func(page format.Page) bool {
 			return !i.drives[member].Verified[page] || sized.Contains(member) && page.GetLastID() >= i.getFirstSized()
 		}) {
 			if isChecked[page] || !i.answering.Contains(member) {
@@ -177,9 +179,9 @@ func (i *inventory) checkRestarted(ctx context.Context, reported map[extent.Page
 	return nil
 }
 
-func (i *inventory) checkUnverified(ctx context.Context, reported map[extent.Page]bool) error {
+func (i *inventory) checkUnverified(ctx context.Context, reported map[format.Page]bool) error {
 	w := i.worker
-	for _, page := range i.listPages(func(page extent.Page) bool {
+	for _, page := range i.listPages(func(page format.Page) bool {
 		isUnverified := slices.ContainsFunc(i.answering.ListMembers(), func(member int) bool {
 			return !i.drives[member].Verified[page]
 		})
@@ -210,13 +212,13 @@ func (i *inventory) checkAllPages(ctx context.Context) error {
 		}
 	}
 	i.restarted, i.failure = 0, nil
-	for _, page := range i.listPages(func(extent.Page) bool { return due != 0 }) {
+	for _, page := range i.listPages(func(format.Page) bool { return due != 0 }) {
 		if _, err := i.checkPage(ctx, page, due, due); err != nil {
 			return err
 		}
 	}
 	i.callMembers(due, func(member int) error {
-		query := extent.InventoryQuery{Incarnation: i.states[member].incarnation, NextID: i.nextID, IsFullyListed: true}
+		query := protocol.InventoryQuery{Incarnation: i.states[member].incarnation, NextID: i.nextID, IsFullyListed: true}
 		_, err := i.worker.drives.GetInventory(ctx, member, query)
 		return err
 	})
@@ -227,7 +229,7 @@ func (i *inventory) checkAllPages(ctx context.Context) error {
 // the sizes of sized's newest files. isFinal means that the page can get no open extent.
 func (i *inventory) checkPage(
 	ctx context.Context,
-	page extent.Page,
+	page format.Page,
 	members, sized extent.MemberSet,
 ) (isFinal bool, err error) {
 	w := i.worker
@@ -238,7 +240,7 @@ func (i *inventory) checkPage(
 	}
 	listing := pageListing{page, rand.Int64() | 1, members, make([]map[record.ExtentID]int64, len(i.states))}
 	i.callMembers(members, func(member int) (err error) {
-		query := extent.ShardQuery{
+		query := protocol.ShardQuery{
 			First: page.GetFirstID(),
 			Last:  min(page.GetLastID(), table.NextID-1),
 			Token: listing.token,

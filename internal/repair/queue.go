@@ -11,6 +11,7 @@ import (
 
 	"github.com/poolstore/poolstore/internal/drive"
 	"github.com/poolstore/poolstore/internal/extent"
+	"github.com/poolstore/poolstore/internal/extent/format"
 	"github.com/poolstore/poolstore/internal/record"
 )
 
@@ -245,7 +246,7 @@ func (q *repairQueue) retryAll(offline extent.MemberSet) {
 }
 
 // hasPage reports whether an extent of page is waiting.
-func (q *repairQueue) hasPage(page extent.Page) bool {
+func (q *repairQueue) hasPage(page format.Page) bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	for _, ids := range q.waiting {

@@ -50,12 +50,12 @@ func listMutations() []mutation {
 			insertAtStart("catalog/statemachine", "setState", "checkSlots", "return nil"),
 		}, discrepancy + "(lost|resurrected)"},
 		{"missing log fsync", []edit{{"replica", `w.file.Sync\(\)`, "nil"}}, discrepancy + `lost|has the body "" .* expected "before the power loss"`},
-		{"missing shard fsync", []edit{insertAtStart("extent", "trackedFile", "Sync", "return nil")}, unreadable},
+		{"missing shard fsync", []edit{insertAtStart("extent/drivestore", "trackedFile", "Sync", "return nil")}, unreadable},
 		{"missing staging fsync", []edit{{"extent/staging", `j\.file\.Sync\(\)`, "error(nil)"}}, unreadable},
 		{"staging released before its stripes", []edit{
 			{"extent", `return e\.writeChunk\(ctx, stripes, planned\.flags\)`, "e.releaseTails(planned.end); $0"},
 		}, unreadable},
-		{"hole in a rebuilt shard", []edit{insertAtStart("extent", "store", "checkFrames", "return nil")}, lacksRedundancy},
+		{"hole in a rebuilt shard", []edit{insertAtStart("extent/drivestore", "store", "checkFrames", "return nil")}, lacksRedundancy},
 		{"missing acknowledgement", []edit{{"control", `if len\(missing\) == 0`, "if len(missing) <= 1"}}, `without the acknowledgement of \S+`},
 		{"reads from a deposed leader", []edit{
 			insertAtStart("replica", "raftLoop", "requestReadIndex",

@@ -16,6 +16,7 @@ import (
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/control"
 	"github.com/poolstore/poolstore/internal/extent"
+	"github.com/poolstore/poolstore/internal/extent/drivestore"
 	"github.com/poolstore/poolstore/internal/node"
 	"github.com/poolstore/poolstore/internal/record"
 	"github.com/poolstore/poolstore/internal/rpc"
@@ -125,7 +126,7 @@ func (c *cluster) captureSet(current *clustermap.Map, id clustermap.SetID) *setI
 // checkEveryLoss serves the disks on a network of their own, and reads all ranges without each choice of m of them.
 func (i *setImage) checkEveryLoss() (err error) {
 	network := rpctest.NewNetwork(0)
-	var servers []*extent.Server
+	var servers []*drivestore.Server
 	var clientTransport *rpc.Transport
 	for _, member := range i.set.Members {
 		transport, transportErr := rpc.NewTransport(rpc.Config{Network: network.NewHost(i.clusterMap.GetNode(member.Node).Address)})
@@ -134,7 +135,7 @@ func (i *setImage) checkEveryLoss() (err error) {
 		}
 		defer func() { err = errors.Join(err, transport.Close()) }()
 		transport.SetIdentity(i.clusterMap.ClusterID, member.Node, i)
-		server := extent.NewServer(extent.ServerConfig{Transport: transport})
+		server := drivestore.NewServer(drivestore.ServerConfig{Transport: transport})
 		defer server.Close()
 		servers, clientTransport = append(servers, server), transport
 	}
@@ -153,7 +154,7 @@ func (i *setImage) checkEveryLoss() (err error) {
 	return nil
 }
 
-func (i *setImage) readWithout(lostMembers uint, servers []*extent.Server, transport *rpc.Transport, dst []byte) error {
+func (i *setImage) readWithout(lostMembers uint, servers []*drivestore.Server, transport *rpc.Transport, dst []byte) error {
 	for index, server := range servers {
 		if lostMembers>>index&1 == 1 {
 			server.DetachDrive(i.set.ID)
@@ -171,11 +172,11 @@ func (i *setImage) readWithout(lostMembers uint, servers []*extent.Server, trans
 	return nil
 }
 
-func (i *setImage) getDriveConfig(member int) extent.DriveConfig {
-	config := extent.DriveConfig{Set: i.set.ID, FS: i.members[member].disk}
+func (i *setImage) getDriveConfig(member int) drivestore.DriveConfig {
+	config := drivestore.DriveConfig{Set: i.set.ID, FS: i.members[member].disk}
 	if ssd := i.members[member].ssd; ssd != nil {
 		name := node.GetStagingDirectory(i.clusterMap.GetDrive(i.set.Members[member].Drive).UUID)
-		config.Staging = &extent.StagingDirectory{FS: ssd, Name: name}
+		config.Staging = &drivestore.StagingDirectory{FS: ssd, Name: name}
 	}
 	return config
 }

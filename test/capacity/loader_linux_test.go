@@ -14,6 +14,7 @@ import (
 	"github.com/poolstore/poolstore/internal/devcluster"
 	"github.com/poolstore/poolstore/internal/drive"
 	"github.com/poolstore/poolstore/internal/extent"
+	"github.com/poolstore/poolstore/internal/extent/drivestore"
 	"github.com/poolstore/poolstore/internal/node"
 	"github.com/poolstore/poolstore/internal/record"
 	"github.com/poolstore/poolstore/internal/rpc"
@@ -108,7 +109,7 @@ func (l *loader) storeSparseExtents() {
 		descriptor := extent.Descriptor{Layout: layout, Length: bodyBytes * int64(*recordCount)}
 		descriptor.ID, err = client.OpenExtent(ctx, testSet, layout)
 		for shard := 0; shard < len(l.drives) && err == nil; shard++ {
-			err = extent.StoreSparseShard(l.drives[shard], descriptor, shard)
+			err = drivestore.StoreSparseShard(l.drives[shard], descriptor.ID, descriptor.Length, descriptor.Layout.GetShardBytes(shard, descriptor.Length))
 		}
 		// The last body comes first, so that an expired lease closes the extent at its full length.
 		for offset := descriptor.Length - bodyBytes; offset >= 0 && err == nil; offset -= bodyBytes {

@@ -16,6 +16,7 @@ import (
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/drive/drivetest"
 	"github.com/poolstore/poolstore/internal/extent"
+	"github.com/poolstore/poolstore/internal/extent/drivestore"
 	"github.com/poolstore/poolstore/internal/replica"
 	"github.com/poolstore/poolstore/internal/rpc"
 	"github.com/poolstore/poolstore/internal/rpc/rpctest"
@@ -33,7 +34,7 @@ type Node struct {
 	Server       *catalogserver.Server
 	Set          *catalogserver.Set // nil on the gateway
 	Extents      *extent.Client
-	ExtentServer *extent.Server
+	ExtentServer *drivestore.Server
 	Packer       *extent.Packer
 	ClockSkew    atomic.Int64 // nanoseconds added to the times that the node stamps
 }
@@ -108,7 +109,7 @@ func (c *Cluster) StartNode(id clustermap.NodeID, fs *drivetest.FS) *Node {
 	node := &Node{ID: id, FS: fs, Transport: c.Network.RestartNode(id)}
 	node.Client = catalogclient.NewClient(catalogclient.ClientConfig{Transport: node.Transport, View: c.View})
 	node.Extents = extent.NewClient(extent.ClientConfig{Transport: node.Transport, View: c.View, Registry: node.Client})
-	node.ExtentServer = extent.NewServer(extent.ServerConfig{Transport: node.Transport})
+	node.ExtentServer = drivestore.NewServer(drivestore.ServerConfig{Transport: node.Transport})
 	node.Packer = extent.NewPacker(node.Extents)
 	node.Server = catalogserver.NewServer(catalogserver.ServerConfig{
 		Now:       func() time.Time { return time.Now().Add(time.Duration(node.ClockSkew.Load())) },

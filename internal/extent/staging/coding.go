@@ -13,7 +13,8 @@ import (
 const (
 	// codedFragmentBytes bounds the fragments of a large body, and so what a range read fetches beyond its range.
 	codedFragmentBytes = 1 << 20
-	// minPieceBytes is the size below which a further member's request, sync and padding cost more than its share saves.
+	// minPieceBytes is the size below which a further member's request, sync and padding cost more than its share
+	// saves.
 	minPieceBytes = 16 << 10
 )
 
@@ -37,7 +38,12 @@ func GetCode(dataShards, parityShards int) (reedsolomon.Encoder, error) {
 func SplitBody(offset int64, data []byte) (fragments Fragments) {
 	for count := (len(data) + codedFragmentBytes - 1) / codedFragmentBytes; count > 0; count-- {
 		length := len(data) / count
-		fragments, offset, data = append(fragments, Fragment{offset, data[:length]}), offset+int64(length), data[length:]
+		fragments, offset, data = append(
+			fragments,
+			Fragment{offset, data[:length]},
+		), offset+int64(
+			length,
+		), data[length:]
 	}
 	return fragments
 }
@@ -78,7 +84,13 @@ func EncodePieces(id record.ExtentID, fragments Fragments, dataPieces, parityPie
 			continue
 		}
 		if err := code.Encode(pieces); err != nil {
-			return nil, fmt.Errorf("encode %d bytes at offset %d of extent %d: %w", header.Length, header.Offset, id, err)
+			return nil, fmt.Errorf(
+				"encode %d bytes at offset %d of extent %d: %w",
+				header.Length,
+				header.Offset,
+				id,
+				err,
+			)
 		}
 	}
 	return buffers, nil

@@ -31,7 +31,14 @@ type reference struct {
 }
 
 func newReference(piece entry, stored *segment, base int64) reference {
-	return reference{stored, piece.Offset, uint32(piece.Length), uint32(base + piece.position), piece.DataPieces, piece.Index}
+	return reference{
+		stored,
+		piece.Offset,
+		uint32(piece.Length),
+		uint32(base + piece.position),
+		piece.DataPieces,
+		piece.Index,
+	}
 }
 
 func (r reference) getEnd() int64 { return r.offset + int64(r.length) }
@@ -103,7 +110,11 @@ func (x *index) addRecovered(entries []entry, stored *segment) {
 // finishRecovery sorts the references, and drops those that repeat a piece.
 func (x *index) finishRecovery() {
 	compare := func(a, b reference) int {
-		return cmp.Or(cmp.Compare(a.offset, b.offset), cmp.Compare(a.dataPieces, b.dataPieces), cmp.Compare(a.index, b.index))
+		return cmp.Or(
+			cmp.Compare(a.offset, b.offset),
+			cmp.Compare(a.dataPieces, b.dataPieces),
+			cmp.Compare(a.index, b.index),
+		)
 	}
 	for id, references := range x.tails {
 		slices.SortFunc(references, compare)

@@ -12,9 +12,11 @@ import (
 )
 
 const (
-	// maxSegmentBytes is the size after which the next batch starts a new segment. Compacting one delays appends by milliseconds.
+	// maxSegmentBytes is the size after which the next batch starts a new segment. Compacting one delays appends by
+	// milliseconds.
 	maxSegmentBytes = 4 << 20
-	// segmentsPerCapacity gives a journal on a small filesystem smaller segments, so that its files stay within a few times its capacity.
+	// segmentsPerCapacity gives a journal on a small filesystem smaller segments, so that its files stay within a few
+	// times its capacity.
 	segmentsPerCapacity = 8
 	// maxConcurrentReads bounds the journal's descriptors, and is enough to keep an SSD busy.
 	maxConcurrentReads = 8
@@ -216,7 +218,10 @@ func (j *Journal) writeBatch(entries []entry) error {
 // startSegment prefers a spare file, because syncing an overwrite needs no metadata commit.
 // A new name is random, so that it cannot be that of a file which recovery was unable to list.
 func (j *Journal) startSegment() error {
-	started := &segment{segmentFormat: segmentFormat{formatVersion, rand.Uint64()}, name: strconv.FormatUint(rand.Uint64(), 10)}
+	started := &segment{
+		segmentFormat: segmentFormat{formatVersion, rand.Uint64()},
+		name:          strconv.FormatUint(rand.Uint64(), 10),
+	}
 	if count := len(j.spares); count > 0 {
 		started.name, j.spares = j.spares[count-1], j.spares[:count-1]
 	}

@@ -160,7 +160,14 @@ func TestSegmentSkipsCorruptBatchesAndEarlierUses(t *testing.T) {
 	corrupt := encodeTestBatch(5, []byte("corrupt"))
 	corrupt[batchHeaderBytes+entryHeaderBytes] ^= 1
 	entries, _, err := decodeSegment(slices.Concat(
-		encodeTestBatch(5, []byte("first")), corrupt, encodeTestBatch(5, []byte("third")), encodeTestBatch(4, []byte("earlier use"))))
+		encodeTestBatch(
+			5,
+			[]byte("first"),
+		),
+		corrupt,
+		encodeTestBatch(5, []byte("third")),
+		encodeTestBatch(4, []byte("earlier use")),
+	))
 	require.NoError(t, err)
 	require.Len(t, entries, 2)
 	require.Equal(t, "first", string(entries[0].Data))
@@ -174,7 +181,11 @@ func TestSegmentOfVersionOneIsReadAndOfALaterOneRefused(t *testing.T) {
 		storeSegment := func(version byte) {
 			batch := codec.AppendUint32(binary.BigEndian.AppendUint64([]byte{version}, salt), uint32(24+len(body)))
 			batch = codec.AppendUint64(codec.AppendUint64(appendChecksum(batch, 0, salt), 7), 100)
-			batch = appendChecksum(append(codec.AppendUint32(batch, uint32(len(body))), body...), batchHeaderBytes, salt)
+			batch = appendChecksum(
+				append(codec.AppendUint32(batch, uint32(len(body))), body...),
+				batchHeaderBytes,
+				salt,
+			)
 			require.NoError(t, disk.MkdirAll(testDirectory))
 			file, err := disk.Open(testDirectory+"/0", drive.Create)
 			require.NoError(t, err)

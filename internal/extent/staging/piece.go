@@ -61,14 +61,23 @@ func AppendPiece(dst []byte, piece Piece) []byte {
 
 // AppendCopy appends the wire encoding of a plain copy of fragment.
 func AppendCopy(dst []byte, id record.ExtentID, fragment Fragment) []byte {
-	return AppendPiece(dst, Piece{Header{Extent: id, Offset: fragment.Offset, Length: len(fragment.Data), DataPieces: 1}, fragment.Data})
+	return AppendPiece(
+		dst,
+		Piece{Header{Extent: id, Offset: fragment.Offset, Length: len(fragment.Data), DataPieces: 1}, fragment.Data},
+	)
 }
 
 // DecodePieces decodes concatenated results of AppendPiece. The pieces refer to encoded.
 func DecodePieces(encoded []byte) (pieces []Piece, err error) {
 	reader := codec.NewReader(encoded)
 	for reader.Len() > 0 && reader.Err() == nil {
-		header := Header{record.ExtentID(reader.Uvarint()), reader.Size(), int(reader.Size()), reader.Byte(), reader.Byte()}
+		header := Header{
+			record.ExtentID(reader.Uvarint()),
+			reader.Size(),
+			int(reader.Size()),
+			reader.Byte(),
+			reader.Byte(),
+		}
 		if !header.isValid() {
 			reader.Failf("piece %+v is invalid", header)
 			break
@@ -99,7 +108,8 @@ func (f Fragments) SkipBelow(offset int64) Fragments {
 	return f[sort.Search(len(f), func(index int) bool { return f[index].GetEnd() > offset }):]
 }
 
-// VisitSpan passes the bytes from start to end to visit, in order. It stops at a gap, and reports whether there is none.
+// VisitSpan passes the bytes from start to end to visit, in order. It stops at a gap, and reports whether there is
+// none.
 func (f Fragments) VisitSpan(start, end int64, visit func(data []byte)) bool {
 	for f = f.SkipBelow(start); start < end; f = f[1:] {
 		if len(f) == 0 || f[0].Offset > start {

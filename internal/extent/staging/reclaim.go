@@ -53,7 +53,8 @@ func (j *Journal) reclaimSegments() {
 	}
 	limit := max(minCompactedSegments*j.getSegmentBytes(), maxAmplification*liveBytes)
 	// Each compaction at least halves a segment, padding included, so a series of them ends.
-	if sparsest != nil && totalBytes > limit && 2*drive.AlignUp(batchHeaderBytes+sparsest.liveBytes.Load()) <= sparsest.size &&
+	if sparsest != nil && totalBytes > limit &&
+		2*drive.AlignUp(batchHeaderBytes+sparsest.liveBytes.Load()) <= sparsest.size &&
 		j.compactSegment(sparsest) == nil {
 		j.needsReclaim = true
 		j.wakeCommitter()
@@ -74,7 +75,10 @@ func (j *Journal) compactSegment(compacted *segment) error {
 	}
 	defer drive.ReleaseBuffer(content)
 	entries, _, _ := decodeSegment(content) // Recovery has checked the version.
-	entries = slices.DeleteFunc(entries, func(stored entry) bool { return !j.index.isStoredIn(stored.Header, compacted) })
+	entries = slices.DeleteFunc(
+		entries,
+		func(stored entry) bool { return !j.index.isStoredIn(stored.Header, compacted) },
+	)
 	if len(entries) > 0 {
 		if err := j.commitBatch(entries); err != nil {
 			return err

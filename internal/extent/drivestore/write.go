@@ -1,4 +1,4 @@
-package extent
+package drivestore
 
 import (
 	"context"
@@ -8,23 +8,26 @@ import (
 
 	"github.com/poolstore/poolstore/internal/codec"
 	"github.com/poolstore/poolstore/internal/drive"
+	"github.com/poolstore/poolstore/internal/extent/format"
+	"github.com/poolstore/poolstore/internal/extent/protocol"
 	"github.com/poolstore/poolstore/internal/record"
 )
 
 // appendState is guarded by its extent's lock.
 type appendState struct {
 	size int64
-	// allocatedBytes is the size up to which the file's space is claimed and allocated. It changes under store.mutex too.
+	// AllocatedBytes is the size up to which the file's space is claimed and allocated. It changes under store.mutex
+	// too.
 	allocatedBytes int64
 	isNameSynced   bool
 }
 
 func (s *store) handleWrite(ctx context.Context, encoded []byte) ([]byte, error) {
-	request, err := decodeWriteRequest(encoded)
+	request, err := protocol.DecodeWriteRequest(encoded)
 	if err != nil {
 		return nil, err
 	}
-	defer s.lockExtent(request.extent)()
+	defer s.lockExtent(request.Extent)()
 	state, err := s.admitAppend(request)
 	if err != nil {
 		return nil, err
@@ -37,7 +40,7 @@ func (s *store) handleWrite(ctx context.Context, encoded []byte) ([]byte, error)
 // too much is held already. Appends within an allocation need no further space.
 func (s *store) handleClaimShard(ctx context.Context, request []byte) ([]byte, error) {
 	reader := codec.NewReader(request)
-	id, size := readExtentID(reader), reader.Size()
+	id, size := protocol.ReadExtentID(reader), reader.Size()
 	if err := reader.Finish(); err != nil {
 		return nil, err
 	}
@@ -48,7 +51,7 @@ func (s *store) handleClaimShard(ctx context.Context, request []byte) ([]byte, e
 		return nil, err
 	}
 	defer s.lockExtent(id)()
-	state, err := s.getAppendState(writeRequest{extent: id})
+	state, err := s.getAppendState(protocol.WriteRequest{Extent: id})
 	if err != nil || !s.tryHoldSpace(state, size) {
 		return nil, err
 	}
@@ -65,7 +68,7 @@ func (s *store) handleClaimShard(ctx context.Context, request []byte) ([]byte, e
 // tryHoldSpace bounds the allocations of all uploads, because a client may announce a body and never send it.
 func (s *store) tryHoldSpace(state *appendState, size int64) bool {
 	const maxHeldBytes = 512 << 20 // the shards of 24 uploads of 256 MiB on 12+4
-	limit := min(GetReservedBytes(s.space.getTotalBytes()), maxHeldBytes)
+	limit := min(format.GetReservedBytes(s.space.getTotalBytes()), maxHeldBytes)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, other := range s.appends {
@@ -79,53 +82,53 @@ func (s *store) tryHoldSpace(state *appendState, size int64) bool {
 }
 
 // admitAppend returns the state of the shard that request continues, if the drive has room for it.
-func (s *store) admitAppend(request writeRequest) (*appendState, error) {
+func (s *store) admitAppend(request protocol.WriteRequest) (*appendState, error) {
 	state, err := s.getAppendState(request)
-	if err != nil || request.offset+int64(len(request.frames)) <= state.allocatedBytes {
+	if err != nil || request.Offset+int64(len(request.Frames)) <= state.allocatedBytes {
 		return state, err
 	}
-	return state, s.claimSpace(len(request.frames), request.flags&writeReserved != 0)
+	return state, s.claimSpace(len(request.Frames), request.Flags&protocol.WriteReserved != 0)
 }
 
 // recordAppend takes the result of appendFrames, and returns it.
-func (s *store) recordAppend(request writeRequest, state *appendState, err error) error {
+func (s *store) recordAppend(request protocol.WriteRequest, state *appendState, err error) error {
 	if err != nil {
 		state.size = -1 // A failed sync may have discarded earlier appends, so none may follow.
 		return err
 	}
-	state.size += int64(len(request.frames))
-	if request.flags&writeFinal != 0 {
+	state.size += int64(len(request.Frames))
+	if request.Flags&protocol.WriteFinal != 0 {
 		s.mutex.Lock()
-		delete(s.appends, request.extent)
-		delete(s.absent, request.extent)
+		delete(s.appends, request.Extent)
+		delete(s.absent, request.Extent)
 		s.mutex.Unlock()
 	}
 	return nil
 }
 
 // getAppendState admits only the append that continues the file, so a file has no holes.
-func (s *store) getAppendState(request writeRequest) (*appendState, error) {
+func (s *store) getAppendState(request protocol.WriteRequest) (*appendState, error) {
 	s.mutex.Lock()
-	state := s.appends[request.extent]
+	state := s.appends[request.Extent]
 	s.mutex.Unlock()
-	if state == nil && request.offset == 0 {
-		if _, err := s.getShardSize(request.extent); errors.Is(err, fs.ErrNotExist) {
+	if state == nil && request.Offset == 0 {
+		if _, err := s.getShardSize(request.Extent); errors.Is(err, fs.ErrNotExist) {
 			state = &appendState{}
 			s.mutex.Lock()
-			s.appends[request.extent] = state
+			s.appends[request.Extent] = state
 			s.mutex.Unlock()
 		} else if err != nil {
 			return nil, s.runWrite(func() error { return err })
 		}
 	}
-	if state == nil || state.size != request.offset {
-		return nil, fmt.Errorf("%w: extent %d, offset %d", errFenced, request.extent, request.offset)
+	if state == nil || state.size != request.Offset {
+		return nil, fmt.Errorf("%w: extent %d, offset %d", protocol.ErrFenced, request.Extent, request.Offset)
 	}
 	return state, nil
 }
 
 func (s *store) getShardSize(id record.ExtentID) (int64, error) {
-	file, err := s.fs.Open(getShardPath(id), 0)
+	file, err := s.fs.Open(format.GetShardPath(id), 0)
 	if err != nil {
 		return 0, err
 	}
@@ -134,7 +137,7 @@ func (s *store) getShardSize(id record.ExtentID) (int64, error) {
 }
 
 func (s *store) createFile(id record.ExtentID, mode drive.OpenFlags) (*cachedFile, error) {
-	directory := getShardDirectory(id)
+	directory := format.GetShardDirectory(id)
 	s.mutex.Lock()
 	exists := s.directories[directory]
 	s.mutex.Unlock()
@@ -149,33 +152,37 @@ func (s *store) createFile(id record.ExtentID, mode drive.OpenFlags) (*cachedFil
 			s.directories[directory] = true
 			s.mutex.Unlock()
 		}
-		if file, err := s.files.acquireFile(id, mode|drive.Create); !errors.Is(err, fs.ErrNotExist) || attempt == maxAttempts {
+		if file, err := s.files.acquireFile(
+			id,
+			mode|drive.Create,
+		); !errors.Is(err, fs.ErrNotExist) ||
+			attempt == maxAttempts {
 			return file, err
 		}
 	}
 }
 
-func (s *store) appendFrames(run *drive.Run, request writeRequest, state *appendState) error {
-	if err := s.writeFrames(run, request); err != nil || request.flags&writeSync == 0 {
+func (s *store) appendFrames(run *drive.Run, request protocol.WriteRequest, state *appendState) error {
+	if err := s.writeFrames(run, request); err != nil || request.Flags&protocol.WriteSync == 0 {
 		return err
 	}
 	if !state.isNameSynced {
-		if err := s.syncName(request.extent, 0); err != nil {
+		if err := s.syncName(request.Extent, 0); err != nil {
 			return err
 		}
 		state.isNameSynced = true
 	}
-	prefix := syncedPrefix{request.length, request.offset + int64(len(request.frames))}
-	if request.flags&writeFinal == 0 {
-		return s.synced.writePrefix(request.extent, prefix)
+	prefix := syncedPrefix{request.Length, request.Offset + int64(len(request.Frames))}
+	if request.Flags&protocol.WriteFinal == 0 {
+		return s.synced.writePrefix(request.Extent, prefix)
 	}
-	return s.synced.storePrefix(request.extent, prefix)
+	return s.synced.storePrefix(request.Extent, prefix)
 }
 
 // syncName makes the name of a shard file durable. revision is 0, or a value that nameRevision
 // took after the file was created: a sync of the directory that began later has covered the name.
 func (s *store) syncName(id record.ExtentID, revision uint64) error {
-	directory := getShardDirectory(id)
+	directory := format.GetShardDirectory(id)
 	if revision != 0 {
 		s.nameSyncTurn <- struct{}{}
 		defer func() { <-s.nameSyncTurn }()
@@ -196,36 +203,36 @@ func (s *store) syncName(id record.ExtentID, revision uint64) error {
 	return nil
 }
 
-// writeFrames writes to a shard file and, with writeSync, syncs its data but not its name.
-func (s *store) writeFrames(run *drive.Run, request writeRequest) error {
-	mode, frames := drive.Direct, request.frames
-	if request.flags&writeBuffered != 0 {
+// writeFrames writes to a shard file and, with WriteSync, syncs its data but not its name.
+func (s *store) writeFrames(run *drive.Run, request protocol.WriteRequest) error {
+	mode, frames := drive.Direct, request.Frames
+	if request.Flags&protocol.WriteBuffered != 0 {
 		mode = 0
 	} else if !drive.IsAligned(frames) {
 		frames = drive.GetBuffer(len(frames))
 		defer drive.ReleaseBuffer(frames)
-		copy(frames, request.frames)
+		copy(frames, request.Frames)
 	}
-	file, err := s.createFile(request.extent, mode)
+	file, err := s.createFile(request.Extent, mode)
 	if err != nil {
 		return err
 	}
 	defer s.files.releaseFile(file)
-	if size := request.allocatedBytes - request.offset; size > 0 && s.space.hasAmpleRoom(size) {
-		_ = file.Preallocate(request.offset, size) // The write reports any error that matters.
+	if size := request.AllocatedBytes - request.Offset; size > 0 && s.space.hasAmpleRoom(size) {
+		_ = file.Preallocate(request.Offset, size) // The write reports any error that matters.
 	}
 	if len(frames) > 0 {
 		if mode == drive.Direct {
-			_, err = run.WriteAt(trackedFile{file, s}, frames, request.offset)
+			_, err = run.WriteAt(trackedFile{file, s}, frames, request.Offset)
 		} else {
-			_, err = file.WriteAt(frames, request.offset)
+			_, err = file.WriteAt(frames, request.Offset)
 		}
 		if err != nil {
 			return err
 		}
 		s.server.metrics.writtenBytes.Add(float64(len(frames)))
 	}
-	if request.flags&writeSync == 0 {
+	if request.Flags&protocol.WriteSync == 0 {
 		return nil
 	}
 	s.server.metrics.syncs.Inc()

@@ -1,4 +1,4 @@
-package extent
+package drivestore
 
 import (
 	"context"
@@ -10,12 +10,11 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/poolstore/poolstore/internal/drive"
+	"github.com/poolstore/poolstore/internal/extent/protocol"
 )
 
 // Every access to a shard file belongs to a run of the drive's scheduler, in the class of its request.
 // A handler takes its locks and buffers first, and holds at most one run.
-
-func isBackground(ctx context.Context) bool { return drive.GetClass(ctx) != drive.ClassClient }
 
 // runScheduled calls operation when the class of ctx may use the drive.
 func (s *store) runScheduled(ctx context.Context, operation func(*drive.Run) error) error {
@@ -25,7 +24,7 @@ func (s *store) runScheduled(ctx context.Context, operation func(*drive.Run) err
 		err = operation(run)
 	}
 	if errors.Is(err, context.Canceled) && s.ctx.Err() != nil {
-		return errors.Join(errNoDrive, errors.New("it is being detached"))
+		return errors.Join(protocol.ErrNoDrive, errors.New("it is being detached"))
 	}
 	return err
 }
@@ -34,7 +33,7 @@ func (s *store) runScheduled(ctx context.Context, operation func(*drive.Run) err
 // nothing about the drive, so only its transfers count towards the age of the drive's writes.
 func (s *store) runScheduledWrite(ctx context.Context, operation func(*drive.Run) error) error {
 	return s.runScheduled(ctx, func(run *drive.Run) error {
-		if !isBackground(ctx) {
+		if !protocol.IsBackground(ctx) {
 			return s.runWrite(func() error { return operation(run) })
 		}
 		err := operation(run)
@@ -47,7 +46,7 @@ func (s *store) runScheduledWrite(ctx context.Context, operation func(*drive.Run
 
 // getReadBuffers returns the budget of a request's class. Clients never wait for memory that a paused run holds.
 func (s *store) getReadBuffers(ctx context.Context) *semaphore.Weighted {
-	if isBackground(ctx) {
+	if protocol.IsBackground(ctx) {
 		return s.backgroundBuffers
 	}
 	return s.readBuffers

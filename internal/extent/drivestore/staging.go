@@ -1,4 +1,4 @@
-package extent
+package drivestore
 
 import (
 	"errors"
@@ -9,6 +9,8 @@ import (
 	"syscall"
 
 	"github.com/poolstore/poolstore/internal/drive"
+	"github.com/poolstore/poolstore/internal/extent/format"
+	"github.com/poolstore/poolstore/internal/extent/protocol"
 	"github.com/poolstore/poolstore/internal/extent/staging"
 	"github.com/poolstore/poolstore/internal/fault"
 	"github.com/poolstore/poolstore/internal/record"
@@ -21,17 +23,6 @@ const (
 	maxStagedBytes = 8 << 30
 	// stagingDivisor gives the live pieces of all drives an eighth of the SSD. Their files may be three times as large.
 	stagingDivisor = 8
-)
-
-// journalFill tells writers how urgently a member needs their tails written as stripes.
-type journalFill int32
-
-const (
-	journalHasRoom journalFill = iota
-	// journalHalfFull makes writers drain their longest tails, with the priority of clients.
-	journalHalfFull
-	// journalFull means that the journal refuses appends. Writers then close all of their extents.
-	journalFull
 )
 
 // StagingDirectory is a directory on an SSD that holds one drive's journal.
@@ -62,13 +53,15 @@ func openStagingArea(owner *store, directory *StagingDirectory) (*stagingArea, e
 	a := &stagingArea{store: owner}
 	a.capacity.Store(maxStagedBytes)
 	a.refusedLiveBytes.Store(math.MaxInt64)
-	onDrive := a.newJournalConfig(owner.fs, journalDirectory)
+	onDrive := a.newJournalConfig(owner.fs, format.JournalDirectory)
 	onDrive.AdmitBatch, onDrive.RunWrite = func(size int) error { return owner.claimSpace(size, false) }, owner.runWrite
 	configs := []staging.Config{onDrive}
 	if directory != nil {
 		a.ssd = &spaceAccount{fs: directory.FS, faults: owner.space.faults, report: fault.Report{
-			Kind: fault.StagingFull, Subject: directory.Path + "/" + directory.Name, Set: uint32(owner.set),
-			Remedy: "New bodies are staged on the set's other nodes. Free space in catalog-dir, or move it to a larger SSD.",
+			Kind:    fault.StagingFull,
+			Subject: directory.Path + "/" + directory.Name,
+			Set:     uint32(owner.set),
+			Remedy:  "New bodies are staged on the set's other nodes. Free space in catalog-dir, or move it to a larger SSD.",
 		}}
 		onSSD := a.newJournalConfig(directory.FS, directory.Name)
 		onSSD.AdmitBatch, onSSD.RunWrite = a.admitBatch, a.runSSDWrite
@@ -88,7 +81,11 @@ func openStagingArea(owner *store, directory *StagingDirectory) (*stagingArea, e
 func (a *stagingArea) newJournalConfig(fs drive.FS, directory string) staging.Config {
 	metrics := &a.store.server.metrics
 	return staging.Config{
-		FS: fs, Directory: directory, GetCapacity: a.capacity.Load, FilterError: filterInconclusive, OnDamage: a.store.reportDamage,
+		FS:          fs,
+		Directory:   directory,
+		GetCapacity: a.capacity.Load,
+		FilterError: filterInconclusive,
+		OnDamage:    a.store.reportDamage,
 		OnCommit: func(size int) {
 			metrics.syncs.Inc()
 			metrics.journalBytes.Add(float64(size))
@@ -129,44 +126,47 @@ func (a *stagingArea) admitBatch(size int) error {
 	a.capacity.Store(capacity)
 	if liveBytes > 0 && liveBytes+int64(size) > capacity {
 		a.refusedLiveBytes.Store(liveBytes)
-		return fmt.Errorf("%w: %d of %d bytes are in use", ErrStagingFull, liveBytes, capacity)
+		return fmt.Errorf("%w: %d of %d bytes are in use", protocol.ErrStagingFull, liveBytes, capacity)
 	}
 	a.refusedLiveBytes.Store(math.MaxInt64)
 	if err := a.ssd.claimBytes(int64(size), false); err != nil {
-		return fmt.Errorf("%w: %w", errNoStaging, err)
+		return fmt.Errorf("%w: %w", protocol.ErrNoStaging, err)
 	}
 	return nil
 }
 
-// getDriveRoom returns how many live bytes the drive has room for. An extent's short last stripe may take a cell more than its pieces.
+// getDriveRoom returns how many live bytes the drive has room for. An extent's short last stripe may take a cell more
+// than its pieces.
 func (a *stagingArea) getDriveRoom() int64 {
 	room := a.store.space.getRoom()
 	if room > 2*maxStagedBytes {
 		return room // The last stripes of thousands of extents would not matter.
 	}
-	return room - a.journals[0].SumTailSpans(largeCellFrames*frameBytes)
+	return room - a.journals[0].SumTailSpans(format.LargeCellFrames*format.FrameBytes)
 }
 
-func (a *stagingArea) getFill() journalFill {
+func (a *stagingArea) getFill() protocol.JournalFill {
 	// A move may have taken some of the drive's room since the last append.
 	switch liveBytes, capacity := a.journals[0].GetLiveBytes(), min(a.capacity.Load(), a.getDriveRoom()); {
 	case a.ssd == nil || liveBytes == 0:
-		return journalHasRoom
+		return protocol.JournalHasRoom
 	case a.ssd.refusesBodies() || liveBytes >= a.refusedLiveBytes.Load():
-		return journalFull
+		return protocol.JournalFull
 	case liveBytes > capacity/2:
-		return journalHalfFull
+		return protocol.JournalHalfFull
 	default:
-		return journalHasRoom
+		return protocol.JournalHasRoom
 	}
 }
 
-// checkSSD ends the reports of an SSD that has recovered, also while no writer uses it, and advises one for a hard disk.
+// checkSSD ends the reports of an SSD that has recovered, also while no writer uses it, and advises one for a hard
+// disk.
 func (a *stagingArea) checkSSD() {
 	if a.ssd == nil && a.store.scheduler.IsHardDisk() {
 		a.store.space.faults.SetReport(fault.Report{
-			Kind: fault.StagingAdvised, IsAdvice: true,
-			Cause: "its drives are as slow as hard disks, and every write seeks on them for its body and its record",
+			Kind:     fault.StagingAdvised,
+			IsAdvice: true,
+			Cause:    "its drives are as slow as hard disks, and every write seeks on them for its body and its record",
 			Remedy: "Set catalog-dir to a directory on an SSD. Bodies up to 64 MiB are then acknowledged without a hard disk, " +
 				"are written in runs of 8 MB, and are read from one drive instead of all",
 		})
@@ -189,8 +189,8 @@ func (a *stagingArea) runSSDWrite(operation func() error) error {
 
 func (a *stagingArea) classifySSDError(err error) error {
 	switch {
-	case errorMatches(err, syscall.ENOSPC, syscall.EDQUOT):
-		return fmt.Errorf("%w: %w", errNoStaging, a.ssd.recordNoSpace(err))
+	case protocol.MatchesAny(err, syscall.ENOSPC, syscall.EDQUOT):
+		return fmt.Errorf("%w: %w", protocol.ErrNoStaging, a.ssd.recordNoSpace(err))
 	case isExhaustionError(err):
 		return fmt.Errorf("%w: %w", rpc.ErrOverloaded, err)
 	}
@@ -204,12 +204,12 @@ func (a *stagingArea) classifySSDError(err error) error {
 			a.store.reportDamage(id)
 		}
 	}
-	return fmt.Errorf("%w: %w", errNoStaging, err)
+	return fmt.Errorf("%w: %w", protocol.ErrNoStaging, err)
 }
 
 // appendPieces takes pieces in wire encoding and one more byte, the index that plain copies get. It does not block.
 func (a *stagingArea) appendPieces(request []byte, done func(error)) {
-	encoded, suffix := splitSuffix(request, 1)
+	encoded, suffix := protocol.SplitSuffix(request, 1)
 	copyIndex := min(suffix.Byte(), 1)
 	pieces, err := staging.DecodePieces(encoded)
 	if err := errors.Join(err, suffix.Finish()); err != nil {
@@ -225,12 +225,17 @@ func (a *stagingArea) appendPieces(request []byte, done func(error)) {
 }
 
 // readPieces is Journal.ReadPieces for every journal.
-func (a *stagingArea) readPieces(id record.ExtentID, span windowSpan, spareBytes int) ([]byte, error) {
-	encoded, err := a.journals[0].ReadPieces(id, span.start, span.end, span.isDataOnly, spareBytes)
+func (a *stagingArea) readPieces(
+	id record.ExtentID,
+	start, end int64,
+	isDataOnly bool,
+	spareBytes int,
+) ([]byte, error) {
+	encoded, err := a.journals[0].ReadPieces(id, start, end, isDataOnly, spareBytes)
 	if err != nil || len(a.journals) == 1 {
 		return encoded, err
 	}
-	earlier, err := a.journals[1].ReadPieces(id, span.start, span.end, span.isDataOnly, 0)
+	earlier, err := a.journals[1].ReadPieces(id, start, end, isDataOnly, 0)
 	return append(encoded, earlier...), err
 }
 
@@ -241,7 +246,7 @@ func (a *stagingArea) releaseTail(id record.ExtentID, end int64) {
 	}
 }
 
-// getTailStart returns the offset of an extent's first piece, or endOfExtent.
+// getTailStart returns the offset of an extent's first piece, or EndOfExtent.
 func (a *stagingArea) getTailStart(id record.ExtentID) int64 {
 	return min(a.journals[0].GetTailStart(id), a.journals[len(a.journals)-1].GetTailStart(id))
 }

@@ -1,4 +1,4 @@
-package extent
+package drivestore
 
 import (
 	"context"
@@ -11,6 +11,7 @@ import (
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/codec"
 	"github.com/poolstore/poolstore/internal/drive"
+	"github.com/poolstore/poolstore/internal/extent/protocol"
 	"github.com/poolstore/poolstore/internal/fault"
 	"github.com/poolstore/poolstore/internal/rpc"
 )
@@ -64,30 +65,30 @@ func NewServer(config ServerConfig) *Server {
 	}
 	s.maxOpenFiles = getDescriptorShare(max(config.DriveCount, 1))
 	for method, handler := range map[rpc.Method]storeHandler{
-		methodWrite:           (*store).handleWrite,
-		methodClaimShard:      (*store).handleClaimShard,
-		methodReadPieces:      (*store).handleReadPieces,
-		methodReadWindow:      (*store).handleReadWindow,
-		methodVerify:          (*store).handleVerify,
-		methodProbe:           (*store).handleProbe,
-		methodFence:           (*store).handleFence,
-		methodRewrite:         (*store).handleRewrite,
-		methodCommitRepair:    (*store).handleCommitRepair,
-		methodDelete:          (*store).handleDelete,
-		methodGetStatus:       (*store).handleGetStatus,
-		methodListShards:      (*store).handleListShards,
-		methodGetInventory:    (*store).handleGetInventory,
-		methodMarkPage:        (*store).handleMarkPage,
-		methodStoreCheckpoint: (*store).handleStoreCheckpoint,
-		methodLoadCheckpoint:  (*store).handleLoadCheckpoint,
+		protocol.MethodWrite:           (*store).handleWrite,
+		protocol.MethodClaimShard:      (*store).handleClaimShard,
+		protocol.MethodReadPieces:      (*store).handleReadPieces,
+		protocol.MethodReadWindow:      (*store).handleReadWindow,
+		protocol.MethodVerify:          (*store).handleVerify,
+		protocol.MethodProbe:           (*store).handleProbe,
+		protocol.MethodFence:           (*store).handleFence,
+		protocol.MethodRewrite:         (*store).handleRewrite,
+		protocol.MethodCommitRepair:    (*store).handleCommitRepair,
+		protocol.MethodDelete:          (*store).handleDelete,
+		protocol.MethodGetStatus:       (*store).handleGetStatus,
+		protocol.MethodListShards:      (*store).handleListShards,
+		protocol.MethodGetInventory:    (*store).handleGetInventory,
+		protocol.MethodMarkPage:        (*store).handleMarkPage,
+		protocol.MethodStoreCheckpoint: (*store).handleStoreCheckpoint,
+		protocol.MethodLoadCheckpoint:  (*store).handleLoadCheckpoint,
 	} {
 		config.Transport.HandleAsync(method, func(_ clustermap.NodeID, request []byte, respond func([]byte, error)) {
 			s.dispatchRequest(handler, request, respond)
 		})
 	}
-	config.Transport.HandleAsync(methodQueueWrite, s.handleQueueWrite)
-	config.Transport.HandleAsync(methodAppendTails, s.handleAppendTails)
-	config.Transport.HandleMessage(methodReleaseTail, s.handleReleaseTail)
+	config.Transport.HandleAsync(protocol.MethodQueueWrite, s.handleQueueWrite)
+	config.Transport.HandleAsync(protocol.MethodAppendTails, s.handleAppendTails)
+	config.Transport.HandleMessage(protocol.MethodReleaseTail, s.handleReleaseTail)
 	return s
 }
 
@@ -135,8 +136,8 @@ func (s *Server) Close() {
 
 // admitRequest finds the store that request addresses. The caller must pass request to its finishRequest.
 func (s *Server) admitRequest(request []byte) (target *store, body []byte, err error) {
-	body, reader := splitSuffix(request, requestSuffixBytes)
-	reader.ExpectVersion("extent request", wireVersion)
+	body, reader := protocol.SplitSuffix(request, protocol.RequestSuffixBytes)
+	reader.ExpectVersion("extent request", protocol.WireVersion)
 	set := clustermap.SetID(reader.Uint32())
 	if class := reader.Byte(); drive.Class(class) >= drive.ClassCount {
 		reader.Failf("drive class %d is unknown", class)
@@ -147,7 +148,7 @@ func (s *Server) admitRequest(request []byte) (target *store, body []byte, err e
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	if target = s.stores[set]; target == nil {
-		return nil, nil, fmt.Errorf("%w: none is attached for set %d", errNoDrive, set)
+		return nil, nil, fmt.Errorf("%w: none is attached for set %d", protocol.ErrNoDrive, set)
 	}
 	return target, body, target.beginRequest(request)
 }
@@ -192,7 +193,7 @@ func (s *Server) handleReleaseTail(_ clustermap.NodeID, request []byte) {
 	}
 	defer target.finishRequest(request)
 	reader := codec.NewReader(body)
-	if id, end := readExtentID(reader), reader.Size(); reader.Finish() == nil {
+	if id, end := protocol.ReadExtentID(reader), reader.Size(); reader.Finish() == nil {
 		target.journal.releaseTail(id, end)
 	}
 }

@@ -1,4 +1,4 @@
-package extent
+package drivestore
 
 import (
 	"context"
@@ -8,6 +8,8 @@ import (
 
 	"github.com/poolstore/poolstore/internal/codec"
 	"github.com/poolstore/poolstore/internal/drive"
+	"github.com/poolstore/poolstore/internal/extent/format"
+	"github.com/poolstore/poolstore/internal/extent/protocol"
 	"github.com/poolstore/poolstore/internal/wait"
 )
 
@@ -23,7 +25,7 @@ const (
 // handleDelete removes dropped extents. It does not sync: a file that comes back is deleted again.
 func (s *store) handleDelete(ctx context.Context, request []byte) ([]byte, error) {
 	reader := codec.NewReader(request)
-	isGradual, ids := reader.Bool(), readExtentIDs(reader)
+	isGradual, ids := reader.Bool(), protocol.ReadExtentIDs(reader)
 	if err := reader.Finish(); err != nil {
 		return nil, err
 	}
@@ -31,13 +33,13 @@ func (s *store) handleDelete(ctx context.Context, request []byte) ([]byte, error
 	defer cancel()
 	for _, id := range ids {
 		unlock := s.lockExtent(id)
-		file, err := unlinkFile(s.fs, getShardPath(id))
+		file, err := unlinkFile(s.fs, format.GetShardPath(id))
 		s.forgetExtent(id)
 		unlock()
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return nil, s.runWrite(func() error { return err })
 		}
-		s.journal.releaseTail(id, endOfExtent)
+		s.journal.releaseTail(id, protocol.EndOfExtent)
 		file.free(ctx, isGradual && !s.scheduler.IsHardDisk())
 	}
 	return nil, nil

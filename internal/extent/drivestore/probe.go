@@ -1,4 +1,4 @@
-package extent
+package drivestore
 
 import (
 	"container/list"
@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/poolstore/poolstore/internal/codec"
+	"github.com/poolstore/poolstore/internal/extent/protocol"
 )
 
 // maxReadAge is how long one read may block before the drive counts as hung. A queue of
@@ -42,12 +43,15 @@ func (t *ageTracker) getOldestAge() time.Duration {
 }
 
 // handleProbe replies with the age of the oldest write in progress,
-// the drive's size, whether it is full, and its journalFill.
+// the drive's size, whether it is full, and its JournalFill.
 func (s *store) handleProbe(context.Context, []byte) ([]byte, error) {
 	if age := s.reads.getOldestAge(); age > maxReadAge {
-		return nil, fmt.Errorf("%w: a read has not returned in %v", errNoDrive, age)
+		return nil, fmt.Errorf("%w: a read has not returned in %v", protocol.ErrNoDrive, age)
 	}
 	_ = s.space.refreshUsage() // A write reports the error.
-	reply := codec.AppendBool(encodeIntegers(int64(s.writes.getOldestAge()), s.space.getTotalBytes()), s.space.refusesBodies())
+	reply := codec.AppendBool(
+		protocol.EncodeIntegers(int64(s.writes.getOldestAge()), s.space.getTotalBytes()),
+		s.space.refusesBodies(),
+	)
 	return append(reply, byte(s.journal.getFill())), nil
 }

@@ -1,4 +1,4 @@
-package extent
+package drivestore
 
 import (
 	"context"
@@ -11,6 +11,8 @@ import (
 
 	"github.com/poolstore/poolstore/internal/codec"
 	"github.com/poolstore/poolstore/internal/drive"
+	"github.com/poolstore/poolstore/internal/extent/format"
+	"github.com/poolstore/poolstore/internal/extent/protocol"
 	"github.com/poolstore/poolstore/internal/record"
 	"github.com/poolstore/poolstore/internal/rpc"
 )
@@ -43,25 +45,36 @@ func (s *store) handleGetStatus(context.Context, []byte) ([]byte, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	unfinished = slices.AppendSeq(unfinished, maps.Keys(s.appends))
-	reply := appendExtentIDs(codec.AppendUint64(codec.AppendUint64(nil, s.incarnation), s.readCount.Swap(0)), unfinished)
-	reply = appendExtentIDs(appendExtentIDs(reply, sampleKeys(s.absent)), sampleKeys(s.inventory.damaged))
+	reply := protocol.AppendExtentIDs(
+		codec.AppendUint64(codec.AppendUint64(nil, s.incarnation), s.readCount.Swap(0)),
+		unfinished,
+	)
+	reply = protocol.AppendExtentIDs(
+		protocol.AppendExtentIDs(reply, sampleKeys(s.absent)),
+		sampleKeys(s.inventory.damaged),
+	)
 	return codec.AppendBool(codec.AppendBool(reply, s.scheduler.IsHardDisk()), s.space.refusesBodies()), nil
 }
 
 // handleListShards replies with the ID and synced logical length of each shard file in a span of IDs.
 func (s *store) handleListShards(ctx context.Context, request []byte) (reply []byte, err error) {
 	reader := codec.NewReader(request)
-	query := ShardQuery{readExtentID(reader), readExtentID(reader), readExtentID(reader), int64(reader.Uvarint())}
+	query := protocol.ShardQuery{
+		First:      protocol.ReadExtentID(reader),
+		Last:       protocol.ReadExtentID(reader),
+		FirstSized: protocol.ReadExtentID(reader),
+		Token:      int64(reader.Uvarint()),
+	}
 	if err := reader.Finish(); err != nil {
 		return nil, err
 	}
 	if query.Token != 0 {
 		s.mutex.Lock()
-		s.inventory.tokens[GetPage(query.First)] = query.Token
+		s.inventory.tokens[format.GetPage(query.First)] = query.Token
 		s.mutex.Unlock()
 	}
 	err = s.runScheduled(ctx, func(run *drive.Run) (err error) {
-		for page := GetPage(query.First); page <= GetPage(query.Last) && err == nil; page++ {
+		for page := format.GetPage(query.First); page <= format.GetPage(query.Last) && err == nil; page++ {
 			reply, err = s.appendPageListing(run, reply, page, query)
 		}
 		return err
@@ -70,8 +83,13 @@ func (s *store) handleListShards(ctx context.Context, request []byte) (reply []b
 }
 
 // appendPageListing reads the page's directory and its table of prefixes.
-func (s *store) appendPageListing(run *drive.Run, reply []byte, page Page, query ShardQuery) ([]byte, error) {
-	ids, err := listNumberedNames[record.ExtentID](s.fs, getShardDirectory(page.GetFirstID()))
+func (s *store) appendPageListing(
+	run *drive.Run,
+	reply []byte,
+	page format.Page,
+	query protocol.ShardQuery,
+) ([]byte, error) {
+	ids, err := listNumberedNames[record.ExtentID](s.fs, format.GetShardDirectory(page.GetFirstID()))
 	if err != nil {
 		return nil, err
 	}
@@ -112,10 +130,10 @@ func (s *store) appendPageListing(run *drive.Run, reply []byte, page Page, query
 // removeDirectory removes the directory of an extent and its table, unless the directory has a file.
 func (s *store) removeDirectory(id record.ExtentID) {
 	s.mutex.Lock()
-	delete(s.directories, getShardDirectory(id))
-	delete(s.syncedNames, getShardDirectory(id))
+	delete(s.directories, format.GetShardDirectory(id))
+	delete(s.syncedNames, format.GetShardDirectory(id))
 	s.mutex.Unlock()
-	if s.fs.Remove(getShardDirectory(id)) == nil {
+	if s.fs.Remove(format.GetShardDirectory(id)) == nil {
 		s.synced.removeFile(getTablePath(id))
 	}
 }
@@ -148,9 +166,11 @@ func listNumberedNames[T ~uint64](driveFS drive.FS, directory string) ([]T, erro
 
 func (s *store) handleStoreCheckpoint(_ context.Context, request []byte) ([]byte, error) {
 	defer s.lockExtent(0)() // No extent has this ID.
-	return nil, s.runWrite(func() error { return drive.WriteFile(s.fs, checkpointPath, formatVersion, request) })
+	return nil, s.runWrite(
+		func() error { return drive.WriteFile(s.fs, format.CheckpointPath, format.Version, request) },
+	)
 }
 
 func (s *store) handleLoadCheckpoint(context.Context, []byte) ([]byte, error) {
-	return drive.ReadFile(s.fs, checkpointPath, formatVersion)
+	return drive.ReadFile(s.fs, format.CheckpointPath, format.Version)
 }

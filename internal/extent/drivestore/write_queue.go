@@ -1,4 +1,4 @@
-package extent
+package drivestore
 
 import (
 	"context"
@@ -10,6 +10,7 @@ import (
 
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/drive"
+	"github.com/poolstore/poolstore/internal/extent/protocol"
 	"github.com/poolstore/poolstore/internal/record"
 )
 
@@ -24,7 +25,7 @@ const (
 // A stream sends each drive one cell per stripe. Written at once, each cell would cost a seek,
 // and every stripe would wait for the drive that happens to be busiest.
 //
-// Only a write without writeSync is acknowledged early, and it promises nothing. Each one passes the
+// Only a write without WriteSync is acknowledged early, and it promises nothing. Each one passes the
 // checks of handleWrite when its turn comes, so a synced write succeeds only if all before it have.
 type writeQueue struct {
 	store      *store
@@ -47,7 +48,7 @@ type queuedFile struct {
 }
 
 type queuedWrite struct {
-	writeRequest
+	protocol.WriteRequest
 	class   drive.Class
 	encoded []byte
 	respond func([]byte, error) // nil once it is acknowledged
@@ -65,7 +66,7 @@ func (s *Server) handleQueueWrite(_ clustermap.NodeID, encoded []byte, respond f
 		respond(nil, err)
 		return
 	}
-	request, err := decodeWriteRequest(body)
+	request, err := protocol.DecodeWriteRequest(body)
 	if err == nil {
 		// Uploads have a queue of their own, because a background run may pause for long.
 		queue, class := target.clientWrites, getRequestClass(encoded)
@@ -83,16 +84,16 @@ func (s *Server) handleQueueWrite(_ clustermap.NodeID, encoded []byte, respond f
 func (q *writeQueue) addWrite(write *queuedWrite) error {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	file := q.files[write.extent]
+	file := q.files[write.Extent]
 	switch {
 	case file == nil:
-		file = &queuedFile{id: write.extent}
-		q.files[write.extent] = file
+		file = &queuedFile{id: write.Extent}
+		q.files[write.Extent] = file
 	case file.err != nil:
 		return file.err
 	}
-	file.writes, file.byteCount = append(file.writes, write), file.byteCount+len(write.frames)
-	if write.flags&writeSync == 0 {
+	file.writes, file.byteCount = append(file.writes, write), file.byteCount+len(write.Frames)
+	if write.Flags&protocol.WriteSync == 0 {
 		q.unacknowledged = append(q.unacknowledged, write)
 		q.acknowledgeLocked()
 	}
@@ -107,7 +108,7 @@ func (q *writeQueue) acknowledgeLocked() {
 	for len(q.unacknowledged) > 0 && q.acknowledgedBytes < q.limitBytes {
 		write := q.unacknowledged[0]
 		q.unacknowledged = slices.Delete(q.unacknowledged, 0, 1)
-		q.acknowledgedBytes += len(write.frames)
+		q.acknowledgedBytes += len(write.Frames)
 		write.respond(nil, nil)
 		write.respond = nil
 	}
@@ -121,7 +122,7 @@ func (q *writeQueue) selectFile() (selected *queuedFile, first *queuedWrite) {
 		if len(file.writes) == 0 {
 			continue
 		}
-		if file.writes[len(file.writes)-1].flags&writeSync != 0 {
+		if file.writes[len(file.writes)-1].Flags&protocol.WriteSync != 0 {
 			return file, file.writes[0]
 		}
 		if selected == nil || file.byteCount > selected.byteCount {
@@ -150,15 +151,15 @@ func (q *writeQueue) flushFile(ctx context.Context, file *queuedFile) error {
 				break
 			}
 			var state *appendState
-			state, refusal = s.admitAppend(write.writeRequest)
+			state, refusal = s.admitAppend(write.WriteRequest)
 			if refusal != nil {
 				break
 			}
-			if err := s.recordAppend(write.writeRequest, state,
-				s.appendFrames(run, write.writeRequest, state)); err != nil {
+			if err := s.recordAppend(write.WriteRequest, state,
+				s.appendFrames(run, write.WriteRequest, state)); err != nil {
 				return err
 			}
-			writtenBytes += len(write.frames)
+			writtenBytes += len(write.Frames)
 			q.finishWrite(file, nil)
 		}
 		return nil
@@ -184,9 +185,9 @@ func (q *writeQueue) finishWrite(file *queuedFile, err error) {
 // finishWriteLocked removes the first write of file.
 func (q *writeQueue) finishWriteLocked(file *queuedFile, err error) {
 	write := file.writes[0]
-	file.writes, file.byteCount = slices.Delete(file.writes, 0, 1), file.byteCount-len(write.frames)
+	file.writes, file.byteCount = slices.Delete(file.writes, 0, 1), file.byteCount-len(write.Frames)
 	if write.respond == nil {
-		q.acknowledgedBytes -= len(write.frames)
+		q.acknowledgedBytes -= len(write.Frames)
 	} else {
 		q.unacknowledged = slices.DeleteFunc(q.unacknowledged, func(other *queuedWrite) bool { return other == write })
 		write.respond(nil, err)
@@ -200,10 +201,10 @@ func (q *writeQueue) finishFile(file *queuedFile, err error) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	isForgotten := file.err != nil
-	if errors.Is(err, ErrNoSpace) {
+	if errors.Is(err, protocol.ErrNoSpace) {
 		file.err = err
 	} else if err != nil { // Repeating the current request cannot help, whatever the cause was.
-		file.err = fmt.Errorf("%w: a queued write failed: %v", errFenced, err)
+		file.err = fmt.Errorf("%w: a queued write failed: %v", protocol.ErrFenced, err)
 	}
 	for file.err != nil && len(file.writes) > 0 {
 		q.finishWriteLocked(file, file.err)
@@ -218,7 +219,7 @@ func (q *writeQueue) forgetExtent(id record.ExtentID) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if file := q.files[id]; file != nil && len(file.writes) > 0 {
-		file.err = fmt.Errorf("%w: extent %d", errFenced, id)
+		file.err = fmt.Errorf("%w: extent %d", protocol.ErrFenced, id)
 	} else {
 		delete(q.files, id)
 	}

@@ -1,4 +1,4 @@
-package extent
+package drivestore
 
 import (
 	"math"
@@ -6,6 +6,8 @@ import (
 	"syscall"
 
 	"github.com/poolstore/poolstore/internal/drive"
+	"github.com/poolstore/poolstore/internal/extent/format"
+	"github.com/poolstore/poolstore/internal/extent/protocol"
 	"github.com/poolstore/poolstore/internal/record"
 )
 
@@ -14,7 +16,8 @@ const (
 	maxCachedFiles = 512
 	// maxActiveFiles is above any device's useful queue depth. It also bounds the threads that a hung drive blocks.
 	maxActiveFiles = 256
-	// descriptorDivisor gives shard files a quarter of the process's descriptors. Connections and catalogs use the rest.
+	// descriptorDivisor gives shard files a quarter of the process's descriptors. Connections and catalogs use the
+	// rest.
 	descriptorDivisor = 4
 	// minOpenFiles lets a drive overlap a few transfers under any limit.
 	minOpenFiles = 8
@@ -65,7 +68,7 @@ func newFileCache(fs drive.FS, maxOpenFiles int) *fileCache {
 func (c *fileCache) acquireFile(id record.ExtentID, flags drive.OpenFlags) (*cachedFile, error) {
 	c.users <- struct{}{}
 	file, err := c.openFile(id, flags)
-	if errorMatches(err, syscall.EMFILE, syscall.ENFILE) {
+	if protocol.MatchesAny(err, syscall.EMFILE, syscall.ENFILE) {
 		c.closeAll()
 		file, err = c.openFile(id, flags)
 	}
@@ -91,7 +94,7 @@ func (c *fileCache) openFile(id record.ExtentID, flags drive.OpenFlags) (*cached
 	if file != nil {
 		return file, nil
 	}
-	opened, err := c.fs.Open(getShardPath(id), flags)
+	opened, err := c.fs.Open(format.GetShardPath(id), flags)
 	if err != nil {
 		return nil, err
 	}

@@ -12,9 +12,10 @@ import (
 
 	"github.com/poolstore/poolstore/internal/drive"
 	"github.com/poolstore/poolstore/internal/drive/drivetest"
+	"github.com/poolstore/poolstore/internal/extent/format"
 )
 
-// writeQueued stores data as a stream of a move does, in cells of 64 KiB.
+// WriteQueued stores data as a stream of a move does, in cells of 64 KiB.
 func (c *testCluster) writeQueued(data []byte) error {
 	writer := c.writer.NewWriter(drive.WithClass(c.test.Context(), drive.ClassMove), testSet, allSlots,
 		int64(len(data)))
@@ -36,29 +37,22 @@ func (c *testCluster) writeQueued(data []byte) error {
 	return err
 }
 
-func (c *testCluster) limitWriteQueues(limitBytes int) (queues []*writeQueue) {
-	for _, server := range c.servers {
-		queue := server.stores[testSet].backgroundWrites
-		queue.limitBytes, queues = limitBytes, append(queues, queue)
-	}
-	return queues
-}
-
 func TestQueueJoinsTheWritesOfEachStreamWithinItsLimit(t *testing.T) {
 	runCluster(t, 4, 2, func(t *testing.T, c *testCluster) {
 		const streamCount, limitBytes = 4, 1 << 20
-		queue := c.limitWriteQueues(limitBytes)[0]
+		c.driveCount = 256 << 20 / limitBytes // The drives of a node share 256 MiB.
+		for member, disk := range c.drives {
+			c.restartMember(member, disk)
+		}
 		var writeCount, seekCount, maxQueuedBytes int
 		var lastName string
 		c.drives[0].SetFaultHook(func(operation drivetest.Operation, name string) error {
-			if operation == drivetest.OperationWrite && strings.HasPrefix(name, shardsDirectory) {
+			if operation == drivetest.OperationWrite && strings.HasPrefix(name, format.ShardsDirectory) {
 				if writeCount++; name != lastName {
 					lastName, seekCount = name, seekCount+1
 				}
 				time.Sleep(time.Millisecond)
-				queue.mutex.Lock()
-				defer queue.mutex.Unlock()
-				maxQueuedBytes = max(maxQueuedBytes, queue.acknowledgedBytes)
+				maxQueuedBytes = max(maxQueuedBytes, c.servers[0].GetWriteQueueState(testSet).AcknowledgedBytes)
 			}
 			return nil
 		})
@@ -70,8 +64,7 @@ func TestQueueJoinsTheWritesOfEachStreamWithinItsLimit(t *testing.T) {
 		streams.Wait()
 		require.Less(t, seekCount, writeCount/4)
 		require.InDelta(t, limitBytes, maxQueuedBytes, 64<<10)
-		require.Empty(t, queue.files)
-		require.Zero(t, queue.acknowledgedBytes+int(queue.store.queuedBytes.Load()))
+		require.Zero(t, c.servers[0].GetWriteQueueState(testSet))
 	})
 }
 
@@ -81,7 +74,7 @@ func TestFailureOfAnAcknowledgedWriteFailsItsStream(t *testing.T) {
 			runCluster(t, 4, 2, func(t *testing.T, c *testCluster) {
 				var writeCount atomic.Int64
 				c.drives[0].SetFaultHook(func(operation drivetest.Operation, name string) error {
-					if operation != drivetest.OperationWrite || !strings.HasPrefix(name, shardsDirectory) {
+					if operation != drivetest.OperationWrite || !strings.HasPrefix(name, format.ShardsDirectory) {
 						return nil
 					}
 					if time.Sleep(time.Millisecond); writeCount.Add(1) == 3 {

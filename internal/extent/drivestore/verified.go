@@ -1,4 +1,4 @@
-package extent
+package drivestore
 
 import (
 	"context"
@@ -6,11 +6,12 @@ import (
 	"fmt"
 	"io/fs"
 	"maps"
-	"slices"
 	"time"
 
 	"github.com/poolstore/poolstore/internal/codec"
 	"github.com/poolstore/poolstore/internal/drive"
+	"github.com/poolstore/poolstore/internal/extent/format"
+	"github.com/poolstore/poolstore/internal/extent/protocol"
 	"github.com/poolstore/poolstore/internal/record"
 	"github.com/poolstore/poolstore/internal/wait"
 )
@@ -19,7 +20,7 @@ import (
 //
 //	| verified pages (varints) | damaged extents (varints) |
 const (
-	inventoryPath    = rootDirectory + "/" + versionName + "/inventory"
+	inventoryPath    = format.RootDirectory + "/" + format.VersionName + "/inventory"
 	inventoryVersion = 1
 	// inventoryWriteInterval limits the file's three seeks to 2% of a hard disk's time.
 	inventoryWriteInterval = time.Second
@@ -39,34 +40,15 @@ type inventoryState struct {
 
 	// writeLock guards the file and storedPages, which has at least the pages that the file may list.
 	writeLock   chan struct{}
-	storedPages map[Page]bool
+	storedPages map[format.Page]bool
 
 	// The store's mutex guards the rest.
-	verified map[Page]bool
+	verified map[format.Page]bool
 	// tokens has the last listing of each page that nothing has outdated.
-	tokens          map[Page]int64
+	tokens          map[format.Page]int64
 	damaged         map[record.ExtentID]bool
 	firstNewID      record.ExtentID // 0 until the first query
 	fullListingTime time.Time
-}
-
-func appendNumberSet[T ~uint64](dst []byte, set map[T]bool) []byte {
-	dst = codec.AppendUvarint(dst, len(set))
-	var previous T
-	for _, number := range slices.Sorted(maps.Keys(set)) {
-		dst, previous = codec.AppendUvarint(dst, uint64(number-previous)), number
-	}
-	return dst
-}
-
-func readNumberSet[T ~uint64](reader *codec.Reader) map[T]bool {
-	set := map[T]bool{}
-	var number T
-	for range reader.Count() {
-		number += T(reader.Uvarint())
-		set[number] = true
-	}
-	return set
 }
 
 // loadInventory takes a missing or damaged file for an empty one.
@@ -78,9 +60,17 @@ func loadInventory(filesystem drive.FS) (*inventoryState, error) {
 	if err != nil {
 		return nil, err
 	}
-	state := &inventoryState{changed: make(chan struct{}, 1), writeLock: make(chan struct{}, 1), tokens: map[Page]int64{}}
+	state := &inventoryState{
+		changed:   make(chan struct{}, 1),
+		writeLock: make(chan struct{}, 1),
+		tokens:    map[format.Page]int64{},
+	}
 	reader := codec.NewReader(content)
-	state.verified, state.damaged = readNumberSet[Page](reader), readNumberSet[record.ExtentID](reader)
+	state.verified, state.damaged = protocol.ReadNumberSet[format.Page](
+		reader,
+	), protocol.ReadNumberSet[record.ExtentID](
+		reader,
+	)
 	state.storedPages = maps.Clone(state.verified)
 	return state, reader.Finish()
 }
@@ -93,7 +83,7 @@ func (i *inventoryState) markChanged() {
 }
 
 // unverifyPage changes only memory. The caller holds the store's mutex.
-func (i *inventoryState) unverifyPage(page Page) {
+func (i *inventoryState) unverifyPage(page format.Page) {
 	delete(i.tokens, page)
 	if i.verified[page] {
 		delete(i.verified, page)
@@ -116,7 +106,7 @@ func (s *store) reportDamage(id record.ExtentID) {
 	defer s.mutex.Unlock()
 	if !s.inventory.damaged[id] {
 		s.inventory.damaged[id] = true
-		s.inventory.unverifyPage(GetPage(id))
+		s.inventory.unverifyPage(format.GetPage(id))
 		s.inventory.markChanged()
 		s.server.config.Logger.Warn("shard is corrupt or unreadable", "set", s.set, "extent", id)
 	}
@@ -149,7 +139,7 @@ func (s *store) flushInventory() {
 func (s *store) writeInventory() error {
 	s.mutex.Lock()
 	pages := maps.Clone(s.inventory.verified)
-	content := appendNumberSet(appendNumberSet(nil, pages), s.inventory.damaged)
+	content := protocol.AppendNumberSet(protocol.AppendNumberSet(nil, pages), s.inventory.damaged)
 	s.mutex.Unlock()
 	maps.Copy(s.inventory.storedPages, pages)
 	err := drive.WriteFile(s.fs, inventoryPath, inventoryVersion, content)
@@ -161,13 +151,13 @@ func (s *store) writeInventory() error {
 
 // clearPrefixAbove is syncTable.clearPrefixAbove, after the extent's page is durably unverified.
 func (s *store) clearPrefixAbove(id record.ExtentID, fileOffset int64) error {
-	if err := s.unverifyDurably(GetPage(id)); err != nil {
+	if err := s.unverifyDurably(format.GetPage(id)); err != nil {
 		return err
 	}
 	return s.synced.clearPrefixAbove(id, fileOffset)
 }
 
-func (s *store) unverifyDurably(page Page) error {
+func (s *store) unverifyDurably(page format.Page) error {
 	s.inventory.writeLock <- struct{}{}
 	defer func() { <-s.inventory.writeLock }()
 	s.mutex.Lock()
@@ -180,7 +170,7 @@ func (s *store) unverifyDurably(page Page) error {
 	if err := s.fs.Remove(inventoryPath); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	err := s.fs.SyncDirectory(rootDirectory + "/" + versionName)
+	err := s.fs.SyncDirectory(format.RootDirectory + "/" + format.VersionName)
 	if err == nil {
 		clear(s.inventory.storedPages)
 	}
@@ -189,16 +179,20 @@ func (s *store) unverifyDurably(page Page) error {
 
 func (s *store) handleGetInventory(_ context.Context, request []byte) ([]byte, error) {
 	reader := codec.NewReader(request)
-	query := InventoryQuery{reader.Uint64(), readExtentID(reader), reader.Bool()}
+	query := protocol.InventoryQuery{
+		Incarnation:   reader.Uint64(),
+		NextID:        protocol.ReadExtentID(reader),
+		IsFullyListed: reader.Bool(),
+	}
 	if err := reader.Finish(); err != nil {
 		return nil, err
 	}
 	if query.Incarnation != s.incarnation {
-		return nil, fmt.Errorf("%w: the drive has restarted during an inventory", errFenced)
+		return nil, fmt.Errorf("%w: the drive has restarted during an inventory", protocol.ErrFenced)
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	state, age := s.inventory, NeverListed
+	state, age := s.inventory, protocol.NeverListed
 	if state.firstNewID == 0 {
 		state.firstNewID = query.NextID
 	}
@@ -208,7 +202,7 @@ func (s *store) handleGetInventory(_ context.Context, request []byte) ([]byte, e
 	if !state.fullListingTime.IsZero() {
 		age = time.Since(state.fullListingTime)
 	}
-	return appendNumberSet(
+	return protocol.AppendNumberSet(
 		codec.AppendUint64(codec.AppendUvarint(nil, state.firstNewID), uint64(age)),
 		state.verified,
 	), nil
@@ -216,7 +210,7 @@ func (s *store) handleGetInventory(_ context.Context, request []byte) ([]byte, e
 
 func (s *store) handleMarkPage(_ context.Context, request []byte) ([]byte, error) {
 	reader := codec.NewReader(request)
-	page, token, isVerified := Page(reader.Uvarint()), int64(reader.Uvarint()), reader.Bool()
+	page, token, isVerified := format.Page(reader.Uvarint()), int64(reader.Uvarint()), reader.Bool()
 	if err := reader.Finish(); err != nil {
 		return nil, err
 	}

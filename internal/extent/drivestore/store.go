@@ -1,4 +1,4 @@
-package extent
+package drivestore
 
 import (
 	"context"
@@ -15,22 +15,14 @@ import (
 
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/drive"
+	"github.com/poolstore/poolstore/internal/extent/format"
+	"github.com/poolstore/poolstore/internal/extent/protocol"
 	"github.com/poolstore/poolstore/internal/record"
 	"github.com/poolstore/poolstore/internal/rpc"
 	"github.com/poolstore/poolstore/internal/wait"
 )
 
 const (
-	rootDirectory    = "extents"
-	versionName      = "v1"
-	shardsDirectory  = rootDirectory + "/" + versionName + "/shards"
-	journalDirectory = rootDirectory + "/" + versionName + "/journal"
-	syncedDirectory  = rootDirectory + "/" + versionName + "/synced"
-	checkpointPath   = rootDirectory + "/" + versionName + "/scrub"
-
-	// extentsPerDirectory bounds the size of a directory.
-	extentsPerDirectory = 4096
-
 	maxQueuedBytes = 256 << 20
 	// requestOverheadBytes is charged to each queued request for its goroutine.
 	requestOverheadBytes = 8 << 10
@@ -107,7 +99,13 @@ func openStore(server *Server, config DriveConfig) (*store, error) {
 		nameSyncTurn:      make(chan struct{}, 1),
 		directories:       map[string]bool{},
 	}
-	s.clientWrites, s.backgroundWrites = newWriteQueue(s, server.config.DriveCount), newWriteQueue(s, server.config.DriveCount)
+	s.clientWrites, s.backgroundWrites = newWriteQueue(
+		s,
+		server.config.DriveCount,
+	), newWriteQueue(
+		s,
+		server.config.DriveCount,
+	)
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.journal, err = openStagingArea(s, config.Staging)
 	if err != nil {
@@ -128,26 +126,20 @@ func (s *store) runTableSyncs() {
 }
 
 func prepareDirectories(fs drive.FS) error {
-	if err := fs.MkdirAll(rootDirectory); err != nil {
+	if err := fs.MkdirAll(format.RootDirectory); err != nil {
 		return err
 	}
-	versions, err := fs.List(rootDirectory)
+	versions, err := fs.List(format.RootDirectory)
 	if err != nil {
 		return err
 	}
 	for _, version := range versions {
-		if version != versionName && version[0] == 'v' {
-			return fmt.Errorf("extent format %q is not supported; this build reads %q", version, versionName)
+		if version != format.VersionName && version[0] == 'v' {
+			return fmt.Errorf("extent format %q is not supported; this build reads %q", version, format.VersionName)
 		}
 	}
-	return errors.Join(fs.MkdirAll(shardsDirectory), fs.MkdirAll(syncedDirectory))
+	return errors.Join(fs.MkdirAll(format.ShardsDirectory), fs.MkdirAll(format.SyncedDirectory))
 }
-
-func getShardDirectory(id record.ExtentID) string {
-	return fmt.Sprintf("%s/%d", shardsDirectory, id/extentsPerDirectory)
-}
-
-func getShardPath(id record.ExtentID) string { return fmt.Sprintf("%s/%d", getShardDirectory(id), id) }
 
 func (s *store) close() {
 	s.cancel()
@@ -163,10 +155,10 @@ func (s *store) beginRequest(request []byte) error {
 		return *failure
 	}
 	if s.isHung != nil && s.isHung() {
-		return fmt.Errorf("%w: its operations do not return", errNoDrive)
+		return fmt.Errorf("%w: its operations do not return", protocol.ErrNoDrive)
 	}
 	cost := int64(len(request) + requestOverheadBytes)
-	if s.queuedBytes.Add(cost) > maxQueuedBytes && len(request) > requestSuffixBytes {
+	if s.queuedBytes.Add(cost) > maxQueuedBytes && len(request) > protocol.RequestSuffixBytes {
 		s.queuedBytes.Add(-cost)
 		return fmt.Errorf("drive of set %d: %w", s.set, rpc.ErrOverloaded)
 	}
@@ -192,12 +184,12 @@ func (s *store) classifyWriteError(err error) error {
 	switch {
 	case err == nil:
 		return nil
-	case errorMatches(err, syscall.ENOSPC, syscall.EDQUOT):
+	case protocol.MatchesAny(err, syscall.ENOSPC, syscall.EDQUOT):
 		return s.space.recordNoSpace(err)
 	case isExhaustionError(err):
 		return fmt.Errorf("%w: %w", rpc.ErrOverloaded, err)
 	}
-	failure := fmt.Errorf("%w: %w", errNoDrive, err)
+	failure := fmt.Errorf("%w: %w", protocol.ErrNoDrive, err)
 	if s.failure.CompareAndSwap(nil, &failure) {
 		s.server.config.Logger.Error("drive failed", "set", s.set, "error", err)
 		if notify := s.server.config.OnDriveFailure; notify != nil {

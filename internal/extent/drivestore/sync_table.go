@@ -1,4 +1,4 @@
-package extent
+package drivestore
 
 import (
 	"errors"
@@ -9,6 +9,7 @@ import (
 
 	"github.com/poolstore/poolstore/internal/codec"
 	"github.com/poolstore/poolstore/internal/drive"
+	"github.com/poolstore/poolstore/internal/extent/format"
 	"github.com/poolstore/poolstore/internal/record"
 )
 
@@ -42,24 +43,32 @@ type syncTable struct {
 }
 
 func newSyncTable(fs drive.FS) *syncTable {
-	return &syncTable{fs: fs, clearingTurn: make(chan struct{}, 1), isDirty: map[string]bool{}, isTrusted: map[string]bool{}}
+	return &syncTable{
+		fs:           fs,
+		clearingTurn: make(chan struct{}, 1),
+		isDirty:      map[string]bool{},
+		isTrusted:    map[string]bool{},
+	}
 }
 
 func getTablePath(id record.ExtentID) string {
-	return fmt.Sprintf("%s/%d", syncedDirectory, id/extentsPerDirectory)
+	return fmt.Sprintf("%s/%d", format.SyncedDirectory, id/format.ExtentsPerDirectory)
 }
 
-func getSlotOffset(id record.ExtentID) int64 { return int64(id%extentsPerDirectory) * prefixSlotBytes }
+func getSlotOffset(id record.ExtentID) int64 {
+	return int64(id%format.ExtentsPerDirectory) * prefixSlotBytes
+}
 
 func encodePrefix(id record.ExtentID, prefix syncedPrefix) []byte {
-	slot := append(make([]byte, 0, prefixSlotBytes), formatVersion)
+	slot := append(make([]byte, 0, prefixSlotBytes), format.Version)
 	slot = codec.AppendUint64(codec.AppendUint64(slot, uint64(prefix.length)), uint64(prefix.fileBytes))
-	return appendChecksum(slot, 0, uint64(id))[:prefixSlotBytes]
+	return format.AppendChecksum(slot, 0, uint64(id))[:prefixSlotBytes]
 }
 
 // decodePrefix returns the empty prefix for a slot that is absent or corrupt.
 func decodePrefix(id record.ExtentID, slot []byte) syncedPrefix {
-	if len(slot) < encodedPrefixBytes || slot[0] != formatVersion || !hasValidChecksum(slot[:encodedPrefixBytes], uint64(id)) {
+	if len(slot) < encodedPrefixBytes || slot[0] != format.Version ||
+		!format.HasValidChecksum(slot[:encodedPrefixBytes], uint64(id)) {
 		return syncedPrefix{}
 	}
 	reader := codec.NewReader(slot[1:])
@@ -135,7 +144,7 @@ func (t *syncTable) syncFile(path string) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(table.Sync(), table.Close(), t.fs.SyncDirectory(syncedDirectory))
+	return errors.Join(table.Sync(), table.Close(), t.fs.SyncDirectory(format.SyncedDirectory))
 }
 
 // syncDirtyFiles limits how many shards repair has to read after a power loss.

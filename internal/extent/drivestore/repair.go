@@ -1,4 +1,4 @@
-package extent
+package drivestore
 
 import (
 	"cmp"
@@ -8,6 +8,8 @@ import (
 
 	"github.com/poolstore/poolstore/internal/codec"
 	"github.com/poolstore/poolstore/internal/drive"
+	"github.com/poolstore/poolstore/internal/extent/format"
+	"github.com/poolstore/poolstore/internal/extent/protocol"
 	"github.com/poolstore/poolstore/internal/record"
 )
 
@@ -32,7 +34,11 @@ type repairState struct {
 // It replies with the synced logical length, the file's size and the start of the journaled tail.
 func (s *store) handleFence(ctx context.Context, request []byte) ([]byte, error) {
 	reader := codec.NewReader(request)
-	id, token, maxSize, maxValidBytes := readExtentID(reader), int64(reader.Uvarint()), reader.Size(), reader.Size()
+	id, token, maxSize, maxValidBytes := protocol.ReadExtentID(
+		reader,
+	), int64(
+		reader.Uvarint(),
+	), reader.Size(), reader.Size()
 	if err := reader.Finish(); err != nil {
 		return nil, err
 	}
@@ -73,7 +79,7 @@ func (s *store) handleFence(ctx context.Context, request []byte) ([]byte, error)
 		}
 		s.mutex.Unlock()
 	}
-	return encodeIntegers(prefix.length, size, s.journal.getTailStart(id)), nil
+	return protocol.EncodeIntegers(prefix.length, size, s.journal.getTailStart(id)), nil
 }
 
 func (s *store) truncateShard(id record.ExtentID, size int64) error {
@@ -93,7 +99,11 @@ func (s *store) runRepairStep(id record.ExtentID, token int64, isFinal bool, ste
 	state := s.repairs[id]
 	s.mutex.Unlock()
 	if state == nil || state.token != token {
-		return fmt.Errorf("%w: the drive has restarted, or another repair has taken over extent %d", errFenced, id)
+		return fmt.Errorf(
+			"%w: the drive has restarted, or another repair has taken over extent %d",
+			protocol.ErrFenced,
+			id,
+		)
 	}
 	err := step(state)
 	if err != nil || isFinal {
@@ -106,21 +116,21 @@ func (s *store) runRepairStep(id record.ExtentID, token int64, isFinal bool, ste
 
 // handleRewrite takes a write request that is followed by the repair's token.
 func (s *store) handleRewrite(ctx context.Context, encoded []byte) ([]byte, error) {
-	encoded, suffix := splitSuffix(encoded, tokenBytes)
+	encoded, suffix := protocol.SplitSuffix(encoded, protocol.TokenBytes)
 	token := int64(suffix.Uint64())
-	request, err := decodeWriteRequest(encoded)
+	request, err := protocol.DecodeWriteRequest(encoded)
 	if err := cmp.Or(suffix.Finish(), err); err != nil {
 		return nil, err
 	}
-	if err := s.claimSpace(len(request.frames), true); err != nil {
+	if err := s.claimSpace(len(request.Frames), true); err != nil {
 		return nil, err
 	}
-	return nil, s.runRepairStep(request.extent, token, false, func(state *repairState) error {
-		if request.offset <= state.validBytes {
-			state.validBytes = max(state.validBytes, request.offset+int64(len(request.frames)))
+	return nil, s.runRepairStep(request.Extent, token, false, func(state *repairState) error {
+		if request.Offset <= state.validBytes {
+			state.validBytes = max(state.validBytes, request.Offset+int64(len(request.Frames)))
 		}
 		return s.runScheduledWrite(ctx, func(run *drive.Run) error {
-			if err := s.clearPrefixAbove(request.extent, request.offset); err != nil {
+			if err := s.clearPrefixAbove(request.Extent, request.Offset); err != nil {
 				return err
 			}
 			err := s.writeFrames(run, request)
@@ -132,57 +142,24 @@ func (s *store) handleRewrite(ctx context.Context, encoded []byte) ([]byte, erro
 	})
 }
 
-type commitRequest struct {
-	extent  record.ExtentID
-	token   int64
-	shard   int
-	layout  Layout // DataShards and CellBytes only
-	length  int64
-	isFinal bool
-}
-
-func (r commitRequest) encode() []byte {
-	return codec.AppendBool(
-		encodeIntegers(
-			int64(r.extent),
-			r.token,
-			int64(r.shard),
-			int64(r.layout.DataShards),
-			int64(r.layout.CellBytes),
-			r.length,
-		),
-		r.isFinal,
-	)
-}
-
-func decodeCommitRequest(encoded []byte) (commitRequest, error) {
-	reader := codec.NewReader(encoded)
-	request := commitRequest{
-		readExtentID(reader), int64(reader.Uvarint()), int(reader.Size()),
-		Layout{DataShards: int(reader.Size()), CellBytes: int(reader.Size())}, reader.Size(), reader.Bool(),
-	}
-	if stripeBytes := request.layout.getStripeBytes(); request.layout.CellBytes < payloadBytes || stripeBytes < 1 ||
-		stripeBytes > maxStripeFill {
-		reader.Failf("layout %+v is invalid", request.layout)
-	}
-	return request, reader.Finish()
-}
-
 // handleCommitRepair syncs a shard and records its prefix. It fails with
 // ErrVerificationFailed if a frame is missing, corrupt or of another stripe version.
 func (s *store) handleCommitRepair(ctx context.Context, encoded []byte) ([]byte, error) {
-	request, err := decodeCommitRequest(encoded)
-	if err != nil || request.length == 0 {
+	request, err := protocol.DecodeCommitRequest(encoded)
+	if err != nil || request.Length == 0 {
 		return nil, err
 	}
-	id, prefix := request.extent, syncedPrefix{request.length, request.layout.GetShardBytes(request.shard, request.length)}
-	return nil, s.runRepairStep(id, request.token, request.isFinal, func(state *repairState) error {
+	id, prefix := request.Extent, syncedPrefix{
+		request.Length,
+		request.Layout.GetShardBytes(request.Shard, request.Length),
+	}
+	return nil, s.runRepairStep(id, request.Token, request.IsFinal, func(state *repairState) error {
 		recorded, _ := s.synced.loadPrefix(id) // A rewrite within it would have cleared it.
 		if recorded == prefix && state.isPrefixTrusted {
 			return nil
 		}
-		invalidErr := s.checkFrames(ctx, request, state.validBytes/frameBytes)
-		if invalidErr != nil && !errors.Is(invalidErr, ErrVerificationFailed) {
+		invalidErr := s.checkFrames(ctx, request, state.validBytes/format.FrameBytes)
+		if invalidErr != nil && !errors.Is(invalidErr, protocol.ErrVerificationFailed) {
 			return invalidErr
 		}
 		if recorded == prefix && invalidErr == nil {
@@ -197,7 +174,7 @@ func (s *store) handleCommitRepair(ctx context.Context, encoded []byte) ([]byte,
 			if invalidErr != nil {
 				return s.clearPrefixAbove(id, 0)
 			}
-			return s.raisePrefix(id, prefix, request.isFinal)
+			return s.raisePrefix(id, prefix, request.IsFinal)
 		}), invalidErr)
 	})
 }
@@ -205,13 +182,13 @@ func (s *store) handleCommitRepair(ctx context.Context, encoded []byte) ([]byte,
 // syncShard creates a shard's file if it has none, and makes it durable. Concurrent repairs share the
 // directory sync. If that came last they would all end at once, and the drive would idle while the next ones read.
 func (s *store) syncShard(run *drive.Run, id record.ExtentID, state *repairState) error {
-	if err := s.writeFrames(run, writeRequest{extent: id}); err != nil {
+	if err := s.writeFrames(run, protocol.WriteRequest{Extent: id}); err != nil {
 		return err
 	}
 	if err := s.syncName(id, state.nameRevision); err != nil {
 		return err
 	}
-	return s.writeFrames(run, writeRequest{extent: id, flags: writeSync})
+	return s.writeFrames(run, protocol.WriteRequest{Extent: id, Flags: protocol.WriteSync})
 }
 
 // raisePrefix stores prefix, unless it marks the progress of a check within a longer one.
@@ -223,13 +200,13 @@ func (s *store) raisePrefix(id record.ExtentID, prefix syncedPrefix, isFinal boo
 }
 
 // checkFrames reads the frames of a commit, from firstFrame on, past the page cache.
-func (s *store) checkFrames(ctx context.Context, request commitRequest, firstFrame int64) error {
-	layout, shard := &request.layout, shardID{s.set, request.extent, request.shard}
-	for endFrame := layout.countFrames(request.shard, request.length); firstFrame < endFrame; firstFrame += scrubFrames {
-		count := int(min(endFrame-firstFrame, scrubFrames))
+func (s *store) checkFrames(ctx context.Context, request protocol.CommitRequest, firstFrame int64) error {
+	layout, shard := &request.Layout, format.ShardID{Set: s.set, Extent: request.Extent, Shard: request.Shard}
+	for endFrame := layout.CountFrames(request.Shard, request.Length); firstFrame < endFrame; firstFrame += protocol.ScrubFrames {
+		count := int(min(endFrame-firstFrame, protocol.ScrubFrames))
 		var frames []byte
 		err := s.runScheduled(ctx, func(run *drive.Run) (err error) {
-			frames, err = s.readFrames(run, request.extent, firstFrame, count, drive.Direct)
+			frames, err = s.readFrames(run, request.Extent, firstFrame, count, drive.Direct)
 			return err
 		})
 		if err != nil {
@@ -237,14 +214,17 @@ func (s *store) checkFrames(ctx context.Context, request commitRequest, firstFra
 		}
 		for index := range count {
 			frameIndex := firstFrame + int64(index)
-			fill := min(request.length-frameIndex/int64(layout.getCellFrames())*layout.getStripeBytes(), layout.getStripeBytes())
-			if shard.checkFrame(frames[min(index*frameBytes, len(frames)):], frameIndex) != int(fill) {
+			fill := min(
+				request.Length-frameIndex/int64(layout.GetCellFrames())*layout.GetStripeBytes(),
+				layout.GetStripeBytes(),
+			)
+			if shard.CheckFrame(frames[min(index*format.FrameBytes, len(frames)):], frameIndex) != int(fill) {
 				return fmt.Errorf(
 					"%w: frame %d of shard %d of extent %d",
-					ErrVerificationFailed,
+					protocol.ErrVerificationFailed,
 					frameIndex,
-					request.shard,
-					request.extent,
+					request.Shard,
+					request.Extent,
 				)
 			}
 		}

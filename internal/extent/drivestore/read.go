@@ -1,4 +1,4 @@
-package extent
+package drivestore
 
 import (
 	"cmp"
@@ -9,6 +9,8 @@ import (
 
 	"github.com/poolstore/poolstore/internal/codec"
 	"github.com/poolstore/poolstore/internal/drive"
+	"github.com/poolstore/poolstore/internal/extent/format"
+	"github.com/poolstore/poolstore/internal/extent/protocol"
 	"github.com/poolstore/poolstore/internal/record"
 	"github.com/poolstore/poolstore/internal/rpc"
 )
@@ -19,7 +21,6 @@ const (
 	minDirectPieceBytes = 8 << 10
 	minDirectBytes      = 128 << 10
 	maxConcurrentSpans  = 8
-	maxReadRequestBytes = 8 << 20
 )
 
 // storedPiece is a requested span of a shard's payload.
@@ -33,7 +34,7 @@ type storedPiece struct {
 }
 
 func (p storedPiece) getEndFrame() int64 {
-	return divideRoundingUp(p.position+int64(p.length), payloadBytes)
+	return format.DivideRoundingUp(p.position+int64(p.length), format.PayloadBytes)
 }
 
 // readFrames returns the frames that the shard file has in the given span, unchecked. The caller
@@ -44,12 +45,12 @@ func (s *store) readFrames(
 	var frames []byte
 	file, err := s.files.acquireFile(id, mode)
 	if err == nil {
-		frames = drive.GetBuffer(frameCount * frameBytes)
+		frames = drive.GetBuffer(frameCount * format.FrameBytes)
 		var length int
-		length, err = s.readShard(run, file, mode, frames, firstFrame*frameBytes)
+		length, err = s.readShard(run, file, mode, frames, firstFrame*format.FrameBytes)
 		s.files.releaseFile(file)
 		s.server.metrics.readBytes.Add(float64(length))
-		frames = frames[:length-length%frameBytes]
+		frames = frames[:length-length%format.FrameBytes]
 	}
 	if isDamageError(err) {
 		s.reportDamage(id)
@@ -66,17 +67,9 @@ func chooseReadMode(requestedBytes, pieceCount int) drive.OpenFlags {
 	return 0
 }
 
-// The status of a piece in a reply.
-const (
-	pieceDamaged = iota
-	pieceRead
-	// pieceAbsent means that the shard file ends before the piece does, so the journals may have it.
-	pieceAbsent
-)
-
 // handleReadPieces replies with one status byte per piece, followed by the payload of every piece.
 func (s *store) handleReadPieces(ctx context.Context, request []byte) ([]byte, error) {
-	if !isBackground(ctx) {
+	if !protocol.IsBackground(ctx) {
 		s.readCount.Add(1)
 	}
 	pieces, replyBytes, err := decodePieces(request)
@@ -92,7 +85,7 @@ func (s *store) handleReadPieces(ctx context.Context, request []byte) ([]byte, e
 		return cmp.Or(cmp.Compare(a.extent, b.extent), cmp.Compare(a.position, b.position))
 	})
 	// On a hard disk, background work reads all of its spans in one run, in order.
-	if count, _ := findSpan(pieces); count == len(pieces) || isBackground(ctx) && s.scheduler.IsHardDisk() {
+	if count, _ := findSpan(pieces); count == len(pieces) || protocol.IsBackground(ctx) && s.scheduler.IsHardDisk() {
 		return reply, s.readSpans(ctx, pieces, reply)
 	}
 	var group errgroup.Group
@@ -128,7 +121,14 @@ func decodePieces(request []byte) (pieces []storedPiece, replyBytes int, err err
 	}
 	replyBytes = len(pieces)
 	for index := range pieces {
-		piece := storedPiece{readExtentID(reader), int(reader.Byte()), reader.Size(), int(reader.Size()), index, replyBytes}
+		piece := storedPiece{
+			protocol.ReadExtentID(reader),
+			int(reader.Byte()),
+			reader.Size(),
+			int(reader.Size()),
+			index,
+			replyBytes,
+		}
 		if replyBytes += piece.length; piece.length == 0 || replyBytes > rpc.MaxPayloadBytes {
 			reader.Failf("piece %d has an invalid length of %d bytes", index, piece.length)
 			break
@@ -140,11 +140,11 @@ func decodePieces(request []byte) (pieces []storedPiece, replyBytes int, err err
 
 // findSpan returns how many of the sorted pieces one I/O serves, and where that I/O ends.
 func findSpan(pieces []storedPiece) (count int, endFrame int64) {
-	firstFrame, endFrame := pieces[0].position/payloadBytes, pieces[0].getEndFrame()
+	firstFrame, endFrame := pieces[0].position/format.PayloadBytes, pieces[0].getEndFrame()
 	for count = 1; count < len(pieces); count++ {
 		next := pieces[count]
-		if next.extent != pieces[0].extent || next.position/payloadBytes > endFrame+maxGapFrames ||
-			next.getEndFrame()-firstFrame > maxIOFactor*ioFrames+maxGapFrames {
+		if next.extent != pieces[0].extent || next.position/format.PayloadBytes > endFrame+maxGapFrames ||
+			next.getEndFrame()-firstFrame > format.MaxIOFactor*format.IOFrames+maxGapFrames {
 			break
 		}
 		endFrame = max(endFrame, next.getEndFrame())
@@ -153,13 +153,13 @@ func findSpan(pieces []storedPiece) (count int, endFrame int64) {
 }
 
 func (s *store) readSpan(run *drive.Run, pieces []storedPiece, endFrame int64, reply []byte) error {
-	shard := shardID{s.set, pieces[0].extent, pieces[0].shard}
-	firstFrame, requestedBytes := pieces[0].position/payloadBytes, 0
+	shard := format.ShardID{Set: s.set, Extent: pieces[0].extent, Shard: pieces[0].shard}
+	firstFrame, requestedBytes := pieces[0].position/format.PayloadBytes, 0
 	for _, piece := range pieces {
 		requestedBytes += piece.length
 	}
 	mode := chooseReadMode(requestedBytes, len(pieces))
-	frames, err := s.readFrames(run, shard.extent, firstFrame, int(endFrame-firstFrame), mode)
+	frames, err := s.readFrames(run, shard.Extent, firstFrame, int(endFrame-firstFrame), mode)
 	if err != nil {
 		return err
 	}
@@ -167,22 +167,22 @@ func (s *store) readSpan(run *drive.Run, pieces []storedPiece, endFrame int64, r
 	checkedFrame := int64(-1)
 	for _, piece := range pieces {
 		dst, position := reply[piece.replyOffset:][:piece.length], piece.position
-		reply[piece.index] = pieceRead
+		reply[piece.index] = protocol.PieceRead
 		for len(dst) > 0 {
-			frameIndex := position / payloadBytes
-			frame := frames[min(int(frameIndex-firstFrame)*frameBytes, len(frames)):]
+			frameIndex := position / format.PayloadBytes
+			frame := frames[min(int(frameIndex-firstFrame)*format.FrameBytes, len(frames)):]
 			if len(frame) == 0 {
-				s.reportAbsence(shard.extent)
-				reply[piece.index] = pieceAbsent
+				s.reportAbsence(shard.Extent)
+				reply[piece.index] = protocol.PieceAbsent
 				break
 			}
-			if frameIndex != checkedFrame && shard.checkFrame(frame, frameIndex) == 0 {
-				s.reportDamage(shard.extent)
-				reply[piece.index] = pieceDamaged
+			if frameIndex != checkedFrame && shard.CheckFrame(frame, frameIndex) == 0 {
+				s.reportDamage(shard.Extent)
+				reply[piece.index] = protocol.PieceDamaged
 				break
 			}
 			checkedFrame = frameIndex
-			copied := copy(dst, frame[position%payloadBytes:payloadBytes])
+			copied := copy(dst, frame[position%format.PayloadBytes:format.PayloadBytes])
 			dst, position = dst[copied:], position+int64(copied)
 		}
 	}
@@ -193,26 +193,32 @@ func (s *store) readSpan(run *drive.Run, pieces []storedPiece, endFrame int64, r
 // a span of unchecked frames, and the length of the pieces.
 func (s *store) handleReadWindow(ctx context.Context, request []byte) ([]byte, error) {
 	reader := codec.NewReader(request)
-	id, firstFrame, frameCount := readExtentID(reader), reader.Size(), reader.Size()
-	span := windowSpan{start: reader.Size(), end: reader.Size(), isDataOnly: reader.Bool()}
-	if frameCount > maxReadRequestBytes/frameBytes {
-		reader.Failf("window of %d frames exceeds the limit of %d bytes", frameCount, maxReadRequestBytes)
+	id, firstFrame, frameCount := protocol.ReadExtentID(reader), reader.Size(), reader.Size()
+	start, end, isDataOnly := reader.Size(), reader.Size(), reader.Bool()
+	if frameCount > protocol.MaxReadRequestBytes/format.FrameBytes {
+		reader.Failf("window of %d frames exceeds the limit of %d bytes", frameCount, protocol.MaxReadRequestBytes)
 	}
 	if err := reader.Finish(); err != nil {
 		return nil, err
 	}
-	if err := s.getReadBuffers(ctx).Acquire(ctx, frameCount*frameBytes); err != nil {
+	if err := s.getReadBuffers(ctx).Acquire(ctx, frameCount*format.FrameBytes); err != nil {
 		return nil, err
 	}
-	defer s.getReadBuffers(ctx).Release(frameCount * frameBytes)
+	defer s.getReadBuffers(ctx).Release(frameCount * format.FrameBytes)
 	// A tail is released after its stripes are written, so reading in this order misses nothing.
-	reply, err := s.journal.readPieces(id, span, int(frameCount)*frameBytes+windowSuffixBytes)
+	reply, err := s.journal.readPieces(
+		id,
+		start,
+		end,
+		isDataOnly,
+		int(frameCount)*format.FrameBytes+protocol.WindowSuffixBytes,
+	)
 	if err != nil {
 		return nil, err
 	}
 	piecesLength := len(reply)
 	if frameCount > 0 {
-		mode := chooseReadMode(int(frameCount*frameBytes), 1)
+		mode := chooseReadMode(int(frameCount*format.FrameBytes), 1)
 		s.mutex.Lock()
 		if s.repairs[id] != nil {
 			mode = drive.Direct // The page cache would hide damage on the disk from the repair.
@@ -237,37 +243,41 @@ func (s *store) handleReadWindow(ctx context.Context, request []byte) ([]byte, e
 // could not be read, or lies beyond what this drive has synced.
 func (s *store) handleVerify(ctx context.Context, request []byte) ([]byte, error) {
 	reader := codec.NewReader(request)
-	shard := shardID{s.set, readExtentID(reader), int(reader.Size())}
-	firstFrame, frameCount, ioFactor := reader.Size(), reader.Size(), min(max(reader.Size(), 1), maxIOFactor)
+	shard := format.ShardID{
+		Set:    s.set,
+		Extent: protocol.ReadExtentID(reader),
+		Shard:  int(reader.Size()),
+	}
+	firstFrame, frameCount, ioFactor := reader.Size(), reader.Size(), min(max(reader.Size(), 1), format.MaxIOFactor)
 	if err := reader.Finish(); err != nil {
 		return nil, err
 	}
 	if firstFrame == 0 {
-		s.files.invalidateExtent(shard.extent) // A cached descriptor would hide that the file was unlinked.
+		s.files.invalidateExtent(shard.Extent) // A cached descriptor would hide that the file was unlinked.
 	}
-	if err := s.getReadBuffers(ctx).Acquire(ctx, ioFactor*ioBytes); err != nil {
+	if err := s.getReadBuffers(ctx).Acquire(ctx, ioFactor*format.IOBytes); err != nil {
 		return nil, err
 	}
-	defer s.getReadBuffers(ctx).Release(ioFactor * ioBytes)
+	defer s.getReadBuffers(ctx).Release(ioFactor * format.IOBytes)
 	var intactCount int64
 	var digest uint64
 	isDifferent := false
 	err := s.runScheduled(ctx, func(run *drive.Run) error {
 		for isIntact := true; isIntact && intactCount < frameCount; {
-			count := int(min(frameCount-intactCount, ioFactor*ioFrames))
-			frames, err := s.readFrames(run, shard.extent, firstFrame+intactCount, count, drive.Direct)
+			count := int(min(frameCount-intactCount, ioFactor*format.IOFrames))
+			frames, err := s.readFrames(run, shard.Extent, firstFrame+intactCount, count, drive.Direct)
 			if err != nil {
 				return err
 			}
 			length := 0
-			for shard.checkFrame(frames[length:], firstFrame+intactCount) != 0 {
-				length += frameBytes
+			for shard.CheckFrame(frames[length:], firstFrame+intactCount) != 0 {
+				length += format.FrameBytes
 				intactCount++
 			}
-			digest += digestFrames(frames[:length])
-			isIntact = length == count*frameBytes
+			digest += format.DigestFrames(frames[:length])
+			isIntact = length == count*format.FrameBytes
 			if isDifferent = length < len(frames); isDifferent {
-				s.reportDamage(shard.extent)
+				s.reportDamage(shard.Extent)
 			}
 			drive.ReleaseBuffer(frames)
 		}
@@ -278,11 +288,11 @@ func (s *store) handleVerify(ctx context.Context, request []byte) ([]byte, error
 	}
 	isAbsent := false
 	if intactCount < frameCount {
-		prefix, err := s.synced.loadPrefix(shard.extent)
+		prefix, err := s.synced.loadPrefix(shard.Extent)
 		if err := filterInconclusive(err); err != nil {
 			return nil, err
 		}
-		isAbsent = !isDifferent || err == nil && prefix.fileBytes <= (firstFrame+intactCount)*frameBytes
+		isAbsent = !isDifferent || err == nil && prefix.fileBytes <= (firstFrame+intactCount)*format.FrameBytes
 	}
-	return codec.AppendBool(codec.AppendUint64(encodeIntegers(intactCount), digest), isAbsent), nil
+	return codec.AppendBool(codec.AppendUint64(protocol.EncodeIntegers(intactCount), digest), isAbsent), nil
 }

@@ -1,4 +1,4 @@
-package extent
+package drivestore
 
 import (
 	"fmt"
@@ -6,18 +6,12 @@ import (
 	"time"
 
 	"github.com/poolstore/poolstore/internal/drive"
+	"github.com/poolstore/poolstore/internal/extent/format"
+	"github.com/poolstore/poolstore/internal/extent/protocol"
 	"github.com/poolstore/poolstore/internal/fault"
 )
 
-// New bodies leave a reserve of each filesystem free. Repair and compaction may use half of it.
-// The other half is for the catalog, so that a full set can still delete and move away.
 const (
-	// reserveDivisor makes the reserve 2% of the filesystem, within the limits below.
-	reserveDivisor = 50
-	// minReserveBytes holds a few flushes of the catalog.
-	minReserveBytes = 64 << 20
-	// maxReserveBytes holds the shards of all concurrent rewrites.
-	maxReserveBytes = 2 << 30
 	// maxReserveInodes exceeds the files that a catalog and the concurrent rewrites create.
 	maxReserveInodes = 4096
 	// usageCacheTime keeps statfs off the path of most writes.
@@ -27,11 +21,6 @@ const (
 	// noSpaceMemory is how long a drive counts as full after ENOSPC, which a quota causes without statfs showing it.
 	noSpaceMemory = 5 * time.Second
 )
-
-// GetReservedBytes returns the space that new bodies leave free on a filesystem of totalBytes.
-func GetReservedBytes(totalBytes int64) int64 {
-	return min(max(totalBytes/reserveDivisor, minReserveBytes), maxReserveBytes, totalBytes/4)
-}
 
 // spaceAccount admits writes to one filesystem, and reports a fault while it refuses new bodies.
 type spaceAccount struct {
@@ -76,15 +65,30 @@ func (a *spaceAccount) refreshUsage() error {
 // checkRoom returns why size bytes do not fit, or nil. The caller holds mutex.
 func (a *spaceAccount) checkRoom(size int64, mayUseReserve bool) error {
 	usage := a.usage
-	reservedBytes, reservedInodes := GetReservedBytes(usage.TotalBytes), min(usage.TotalInodes/reserveDivisor, maxReserveInodes)
+	reservedBytes, reservedInodes := format.GetReservedBytes(
+		usage.TotalBytes,
+	), min(
+		usage.TotalInodes/format.ReserveDivisor,
+		maxReserveInodes,
+	)
 	if mayUseReserve {
 		reservedBytes, reservedInodes = reservedBytes/2, reservedInodes/2
 	}
 	if usage.AvailableBytes-size < reservedBytes {
-		return fmt.Errorf("%d of %d bytes are available, and %d are reserved", usage.AvailableBytes, usage.TotalBytes, reservedBytes)
+		return fmt.Errorf(
+			"%d of %d bytes are available, and %d are reserved",
+			usage.AvailableBytes,
+			usage.TotalBytes,
+			reservedBytes,
+		)
 	}
 	if usage.AvailableInodes < reservedInodes {
-		return fmt.Errorf("%d of %d inodes are available, and %d are reserved", usage.AvailableInodes, usage.TotalInodes, reservedInodes)
+		return fmt.Errorf(
+			"%d of %d inodes are available, and %d are reserved",
+			usage.AvailableInodes,
+			usage.TotalInodes,
+			reservedInodes,
+		)
 	}
 	return nil
 }
@@ -106,7 +110,7 @@ func (a *spaceAccount) checkAllocation(size int64) error {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	if cause := a.checkRoom(size, false); cause != nil {
-		return fmt.Errorf("%w: set %d: %d bytes are needed, but %w", ErrNoSpace, a.report.Set, size, cause)
+		return fmt.Errorf("%w: set %d: %d bytes are needed, but %w", protocol.ErrNoSpace, a.report.Set, size, cause)
 	}
 	return nil
 }
@@ -127,7 +131,7 @@ func (a *spaceAccount) requireRoom(size int64) error {
 func (a *spaceAccount) getRoom() int64 {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	return a.usage.AvailableBytes - GetReservedBytes(a.usage.TotalBytes)
+	return a.usage.AvailableBytes - format.GetReservedBytes(a.usage.TotalBytes)
 }
 
 func (a *spaceAccount) getTotalBytes() int64 {
@@ -156,7 +160,7 @@ func (a *spaceAccount) reportFull(cause error) error {
 	report := a.report
 	a.isFull, report.Cause = true, cause.Error()
 	a.faults.SetReport(report)
-	return fmt.Errorf("%w: set %d: %w", ErrNoSpace, report.Set, cause)
+	return fmt.Errorf("%w: set %d: %w", protocol.ErrNoSpace, report.Set, cause)
 }
 
 // refusesBodies reports whether the last refusal of a write still applies.
