@@ -54,9 +54,11 @@ func TestStatusNamesTheRemedyForASetWithoutASpareVoter(t *testing.T) {
 		problem := c.waitForProblem(control.ProblemSetUnavailable)
 		require.Contains(t, problem.Cause, "node-3 cannot vote after a restart")
 		require.Contains(t, problem.Remedy, "bring back node-1, node-2; if none can return, run `poolstore cluster recover SET`")
+		eviction := control.Request{Kind: control.KindNodeEvict, Nodes: []string{"node-1", "node-2"}}
+		require.Contains(t, c.executeCommand(eviction).Message, problem.Remedy)
 		require.NoError(t, c.getAgent().ForceRecovery(t.Context(), 1, "operator"))
 		c.requireObjectsReadable()
-		c.requireApplied(control.Request{Kind: control.KindNodeEvict, Nodes: []string{"node-1", "node-2"}})
+		c.requireApplied(eviction)
 	})
 }
 
@@ -73,6 +75,8 @@ func TestRecoveryIsRefusedForAHealthyGroupAndForLostCatalogs(t *testing.T) {
 		problem := c.waitForProblem(control.ProblemCatalogLost)
 		require.Equal(t, control.DataLost, problem.Data)
 		require.Contains(t, problem.Remedy, "--catalog-dir")
+		time.Sleep(20 * time.Second)
+		require.Len(t, c.getStatus().Problems, 1)
 		require.ErrorContains(t, c.getAgent().ForceRecovery(t.Context(), 1, "operator"), "the catalogs of set 1 are gone")
 
 		c.crashServers(c.servers[:3]...)

@@ -65,6 +65,10 @@ func TestDecommissionLeavesTheDataOfAnotherFullPool(t *testing.T) {
 		before := c.getStatus().Pools[0].VersionCount
 		c.requireRunEndsUnderTraffic(control.Request{Kind: control.KindDecommissionStart, Name: "pool-2"})
 		require.Equal(t, before, c.getStatus().Pools[0].VersionCount)
+		for _, s := range c.servers[:3] {
+			s.drives[0].SetCapacity(4 * smallDriveBytes)
+		}
+		require.Equal(t, control.SeverityAdvice, c.waitForProblem(control.ProblemSlotsDiverted).Severity)
 	})
 }
 

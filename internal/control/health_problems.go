@@ -35,9 +35,10 @@ type findingClass struct {
 func (s *clusterSnapshot) listProblems(sets []*setHealth) []Problem {
 	var findings []finding
 	for _, set := range sets {
-		findings = slices.Concat(findings, s.findSetProblems(set), s.findMemberProblems(set))
+		findings = append(append(findings, s.findSetProblems(set)...), s.findMemberProblems(set)...)
 	}
-	findings = slices.Concat(findings, s.findNodeFaults(sets), s.findRunProblems(sets), s.findRackProblems())
+	findings = slices.Concat(findings, s.findNodeFaults(sets), s.findControlProblems(), s.findRunProblems(sets),
+		s.findRackProblems())
 	var classes []findingClass
 	groups := map[findingClass][]finding{}
 	for _, found := range findings {
@@ -164,13 +165,20 @@ func (s *clusterSnapshot) findSetProblems(set *setHealth) (findings []finding) {
 	if set.space.IsNearlyFull() {
 		addFinding(findingClass{kind: ProblemSetNearlyFull, title: "nearly full sets of " + set.pool.Name,
 			remedy: s.getFullSetRemedy()}, "")
+	} else if s.Map.Run == nil && len(s.Map.ListKeptSlots(set.id)) > 0 && set.summary != nil && !set.summary.CatalogFull {
+		addFinding(findingClass{kind: ProblemSlotsDiverted, isAdvice: true,
+			title:  "sets of " + set.pool.Name + " that were full and still leave their new writes to others",
+			remedy: "run `poolstore rebalance start`"}, "")
 	}
 	return findings
 }
 
 func (s *clusterSnapshot) getFullSetRemedy() string {
-	if s.Map.Run != nil {
+	switch {
+	case s.Map.Run != nil && s.run.State == RunRunning:
 		return "let the run finish; if the sets are still full then, add a pool or delete data"
+	case s.Map.Run != nil:
+		return "if the run waits for space, stop it, add a pool or delete data, and start it again"
 	}
 	return "add a pool, unless one has room, and run `poolstore rebalance start`; or delete data"
 }
@@ -250,6 +258,9 @@ func (s *clusterSnapshot) findMemberProblems(set *setHealth) (findings []finding
 			found.kind, found.title = ProblemDriveFailed, "failed drives"
 			found.remedy = "mount an empty drive at the same path, which the server adopts and rebuilds by itself"
 		case HealthRecovering:
+			if set.getState() == Unavailable {
+				continue // waiting may not help, and explainUnavailability says what does
+			}
 			found.kind, found.title = ProblemDriveRecovering, "drives whose shards are being checked or rebuilt"
 			if member.report.Recovering {
 				found.title = "drives whose replica is catching up"
@@ -272,9 +283,12 @@ func (s *clusterSnapshot) findNodeFaults(sets []*setHealth) (findings []finding)
 		}
 		report := s.nodes[node.ID].report
 		if report.Problem != "" {
-			findings = append(findings, finding{subject: node.Name, node: node.Name, detail: report.Problem,
-				findingClass: findingClass{kind: ProblemMapNotStored, title: "nodes that cannot store the cluster map",
-					remedy: "give each a working drive with free space; until then no run can start or stop"}})
+			class := findingClass{kind: ProblemMapNotStored, title: "nodes that cannot store the cluster map",
+				remedy: "remove that cause; until then no run can start or stop"}
+			if !slices.ContainsFunc(report.Drives, func(drive driveReport) bool { return !drive.Failed }) {
+				class.remedy = "follow the advice for their drives; until then no run can start or stop"
+			}
+			findings = append(findings, finding{findingClass: class, subject: node.Name, node: node.Name, detail: report.Problem})
 		}
 		for _, reported := range report.Faults {
 			findings = append(findings, newFaultFinding(node.Name, reported, sets))
@@ -299,6 +313,31 @@ func newFaultFinding(node string, report fault.Report, sets []*setHealth) findin
 	return found
 }
 
+func (s *clusterSnapshot) findControlProblems() (findings []finding) {
+	if s.countToleratedControlFailures() > 0 {
+		return nil
+	}
+	for _, id := range s.controlVoters {
+		if node := s.Map.GetNode(id); node != nil && s.getNodeState(id) == HealthDown {
+			findings = append(findings, finding{subject: node.Name, node: node.Name, findingClass: findingClass{
+				kind: ProblemControlAtRisk, title: "one more failure would stop commands and `status`; control voters down",
+				remedy: "start them; after 30 seconds their votes move to any working nodes that have none"}})
+		}
+	}
+	return findings
+}
+
+// checkSetsAnswer returns an error if a set with an affected member has no quorum.
+func (s *clusterSnapshot) checkSetsAnswer(isAffected func(memberHealth) bool) error {
+	for _, set := range s.assessSets() {
+		if !set.hasQuorum && set.countMembers(isAffected) > 0 {
+			class := s.explainUnavailability(set)
+			return fmt.Errorf("set %d cannot confirm that it would keep its data: it is one of the %s; %s", set.id, class.title, class.remedy)
+		}
+	}
+	return nil
+}
+
 // findRunProblems reports a failed run for as long as it has left something to do.
 func (s *clusterSnapshot) findRunProblems(sets []*setHealth) []finding {
 	if s.run == nil {
@@ -312,8 +351,13 @@ func (s *clusterSnapshot) findRunProblems(sets []*setHealth) []finding {
 	switch {
 	case s.run.State == RunStalled:
 		found.kind, found.remedy = ProblemRunStalled, "remove that cause, and the run continues by itself"
+	case s.run.Retrying:
+		found.kind, found.remedy = ProblemRunFailed, "remove that cause, and the run continues by itself"
 	case s.run.State == RunFailed && isUnfinished:
 		found.kind = ProblemRunFailed
+		if s.run.UnreadableVersions > 0 {
+			found.data = DataLost
+		}
 		found.remedy = "read the causes in `poolstore migration failures`; the failed versions stay on their source"
 	default:
 		return nil

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -120,7 +121,19 @@ func (c *mapCommand) evictNodes() error {
 		return errors.New("name at least one node to evict")
 	}
 	c.change.Operation.Subject = formatList(c.Nodes)
-	return c.change.Map.EvictNodes(c.Nodes, c.health.newSurvivalCheck())
+	return c.explainRefusal(c.change.Map.EvictNodes(c.Nodes, c.health.newSurvivalCheck()), c.Nodes...)
+}
+
+// explainRefusal replaces refusal if a set of the named nodes has no quorum. Its drives then
+// count as lost although they may work, which is not what the operator needs to read.
+func (c *mapCommand) explainRefusal(refusal error, nodes ...string) error {
+	if refusal == nil {
+		return nil
+	}
+	return cmp.Or(c.health.checkSetsAnswer(func(member memberHealth) bool {
+		name := c.health.Map.GetNode(member.Node).Name
+		return slices.ContainsFunc(nodes, func(node string) bool { return strings.EqualFold(node, name) })
+	}), refusal)
 }
 
 func (c *mapCommand) replaceNode() error {
@@ -128,7 +141,7 @@ func (c *mapCommand) replaceNode() error {
 		return err
 	}
 	c.change.Operation.Subject = fmt.Sprintf("%s with %s", c.Name, c.servers.Nodes[0].Name)
-	return c.change.Map.ReplaceNode(c.Name, c.servers.Nodes[0], c.health.newSurvivalCheck())
+	return c.explainRefusal(c.change.Map.ReplaceNode(c.Name, c.servers.Nodes[0], c.health.newSurvivalCheck()), c.Name)
 }
 
 func formatDriveName(m *clustermap.Map, node clustermap.NodeID, path string) string {
@@ -152,7 +165,7 @@ func (c *mapCommand) replaceDrive() error {
 		return err
 	}
 	if err := m.CheckSetSurvives(old.Set, func(member clustermap.Member) bool { return member.Drive != old.ID && isHealthy(member) }); err != nil {
-		return err
+		return c.explainRefusal(err, m.GetNode(old.Node).Name)
 	}
 	oldName, replacement := formatDriveName(m, old.Node, old.Path), filepath.Clean(c.Replacement)
 	for _, node := range m.ListMemberNodes() {

@@ -21,6 +21,8 @@ const (
 	ProblemMapNotStored    fault.Kind = "map_not_stored"
 	ProblemDriveFailed     fault.Kind = "drive_failed"
 	ProblemDriveRecovering fault.Kind = "drive_recovering"
+	ProblemControlAtRisk   fault.Kind = "control_at_risk"
+	ProblemSlotsDiverted   fault.Kind = "slots_diverted"
 	ProblemRackLayout      fault.Kind = "rack_layout"
 	ProblemRunStalled      fault.Kind = "run_stalled"
 	ProblemRunFailed       fault.Kind = "run_failed"

@@ -2,7 +2,9 @@ package control_test
 
 import (
 	"slices"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -11,6 +13,7 @@ import (
 	"github.com/poolstore/poolstore/internal/control"
 	"github.com/poolstore/poolstore/internal/drive/drivetest"
 	"github.com/poolstore/poolstore/internal/fault"
+	"github.com/poolstore/poolstore/internal/rpc"
 )
 
 // waitForProblem returns the first problem of a kind, once the status shows one.
@@ -97,5 +100,31 @@ func TestEmptyDriveIsAdoptedAfterMountPointsAreSwapped(t *testing.T) {
 			return status.Health == control.Healthy
 		})
 		c.requireObjectsReadable()
+	})
+}
+
+func TestStatusOfAHealthyClusterAsksNoSetAndIsCurrent(t *testing.T) {
+	runWithCluster(t, []int{6, 6}, func(t *testing.T, c *testCluster) {
+		c.waitUntilHealthy()
+		c.putObjects(7, 100)
+		synctest.Wait()
+		var setRequestCount atomic.Int64
+		c.SetRequestObserver(func(_ string, method rpc.Method, _ []byte) {
+			if base := method &^ 0xff; base == rpc.MethodBaseCatalog || base == rpc.MethodBaseRepair || base == rpc.MethodBaseExtent {
+				setRequestCount.Add(1)
+			}
+		})
+		require.EqualValues(t, len(c.objects), c.getStatus().Pools[0].VersionCount)
+		require.Zero(t, setRequestCount.Load())
+		c.crashServers(c.servers[11])
+		c.getStatus()
+		require.NotZero(t, setRequestCount.Load())
+	})
+}
+
+func TestStatusWarnsWhenTheControlGroupHasNoVoterToSpare(t *testing.T) {
+	runWithCluster(t, []int{3}, func(t *testing.T, c *testCluster) {
+		c.crashServers(c.servers[0])
+		require.Equal(t, []string{"node-1"}, c.waitForProblem(control.ProblemControlAtRisk).Nodes)
 	})
 }

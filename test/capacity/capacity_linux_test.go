@@ -145,6 +145,8 @@ func TestMaintenanceOfALargeSet(t *testing.T) {
 
 	s.measure("status", func() { s.MustRunCLI("status") })
 	s.measure("node check", func() { s.MustRunCLI("node", "check", s.Nodes[0].Name) })
+	s.measure("dry run", func() { s.MustRunCLI("rebalance", "start", "--dry-run") })
+	s.measure("start and end of a run", func() { s.MustRunCLI("rebalance", "start", "--wait") })
 	s.measureRestart("cold restart of a follower", s.findNode(false))
 	s.measureRestart("cold restart of the leader", s.findNode(true))
 	leader := s.findNode(true)
