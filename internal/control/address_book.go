@@ -11,13 +11,6 @@ import (
 	"github.com/poolstore/poolstore/internal/clustermap"
 )
 
-const (
-	// addressExchangeSpacing limits the exchanges of a whole cluster to 200 a second at each join address.
-	addressExchangeSpacing = 5 * time.Millisecond
-	// addressLifetimeRounds is for how many exchanges an address holds after its node last announced it.
-	addressLifetimeRounds = 30
-)
-
 // addressBook holds the addresses of nodes that have moved, until the map has them. Only the
 // control group changes the map, and it cannot form if most of its voters have moved. So nodes
 // that find no leader exchange their addresses through those of --join.
@@ -42,10 +35,6 @@ type addressClaim struct {
 
 // routedMap is a map with the addresses of the book.
 type routedMap struct{ source, routed *clustermap.Map }
-
-func getAddressExchangeInterval(m *clustermap.Map) time.Duration {
-	return max(time.Second, time.Duration(len(m.Nodes))*addressExchangeSpacing)
-}
 
 // mergeClaims keeps the most recent claim for each node, drops the expired ones, and returns the rest.
 func (b *addressBook) mergeClaims(m *clustermap.Map, claims []addressClaim, now time.Time) (merged []addressClaim) {

@@ -17,14 +17,6 @@ import (
 	"github.com/poolstore/poolstore/internal/clustermap"
 )
 
-const (
-	// acknowledgementTimeout is how long the coordinator waits for every node to fsync a pending map.
-	acknowledgementTimeout = 5 * time.Second
-	// undecidedTimeout is how long a node holds a pending map before it blocks writes to
-	// the slots that would move. The margin lets the news of an abort arrive first.
-	undecidedTimeout = acknowledgementTimeout + 2*time.Second
-)
-
 // Agent is one node's part of the control plane. It implements clustermap.View.
 //
 // The Agent itself holds the node's identity and its view. Each other job has a part of its own.

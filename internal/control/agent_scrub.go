@@ -3,14 +3,9 @@ package control
 import (
 	"context"
 	"errors"
-	"time"
 
 	"github.com/poolstore/poolstore/internal/drive"
 )
-
-// ScrubInterval is the least time between two checks of a node's control files. They hold at
-// most a few MiB, and nothing else reads them before the next restart.
-const ScrubInterval = 30 * time.Second
 
 // scrubFiles rewrites damaged state files from memory, and restarts a voter whose log is damaged.
 func (h *voterHost) scrubFiles() error {

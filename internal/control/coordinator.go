@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"sync"
-	"time"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
 )
@@ -55,7 +54,7 @@ func (h *voterHost) leadControlGroup(ctx context.Context, v *voter) {
 		h.coordinator.Store(nil)
 		c.cancel()
 		c.workers.Wait()
-		if !waitForSignal(ctx, nil, 100*time.Millisecond) {
+		if !waitForSignal(ctx, nil, coordinatorRestartDelay) {
 			return
 		}
 	}

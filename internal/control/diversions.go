@@ -3,18 +3,10 @@ package control
 import (
 	"context"
 	"fmt"
-	"time"
 
 	"golang.org/x/sync/singleflight"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
-)
-
-const (
-	// diversionDelay batches the requests of many gateways, and so limits the polls that a full cluster causes.
-	diversionDelay = 100 * time.Millisecond
-	// freedSpaceTimeout is how long the drives may take to delete the files that a finished walk has dropped.
-	freedSpaceTimeout = 20 * time.Second
 )
 
 // slotDiverter keeps writes going to sets with room. The rules are those of clustermap.Diversion.

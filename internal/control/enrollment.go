@@ -13,15 +13,7 @@ import (
 
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/rpc"
-)
-
-const (
-	announceInterval     = time.Second
-	announceFanOut       = 3
-	announcementLifetime = 15 * time.Second
-	// discoveryTimeout is how long a command waits for servers that it names or counts.
-	discoveryTimeout = 15 * time.Second
-	describeTimeout  = 3 * time.Second
+	"github.com/poolstore/poolstore/internal/wait"
 )
 
 // enrollment brings waiting servers into a cluster: this one, or those that a command names.
@@ -66,7 +58,8 @@ func selectJoinAddresses(join []string, round int) (addresses []string) {
 // agent is closed first.
 func (e *enrollment) announceUntilJoined() bool {
 	var memberAddress string
-	for round, delay := 0, announceInterval/16; !e.agent.hasJoined(); round, delay = round+1, min(2*delay, announceInterval) {
+	backoff := wait.Backoff{Min: minAnnounceInterval, Max: announceInterval}
+	for round := 0; !e.agent.hasJoined(); round++ {
 		targets := []string{memberAddress}
 		if memberAddress == "" {
 			targets = selectJoinAddresses(e.config.Join, round)
@@ -86,7 +79,7 @@ func (e *enrollment) announceUntilJoined() bool {
 				e.config.Logger.Error("cannot join: the releases are incompatible", "error", errs[index])
 			}
 		}
-		if !waitForSignal(e.ctx, e.agent.joined, delay) {
+		if !waitForSignal(e.ctx, e.agent.joined, backoff.NextDelay()) {
 			return false
 		}
 	}
@@ -125,7 +118,7 @@ func (e *enrollment) handleDescribe(_ context.Context, requested claim) (cluster
 }
 
 func (e *enrollment) describeServers(ctx context.Context, addresses []string, requested claim) ([]clustermap.NodeSpec, []error) {
-	ctx, cancel := context.WithTimeout(ctx, describeTimeout+time.Duration(len(addresses))*20*time.Millisecond)
+	ctx, cancel := context.WithTimeout(ctx, describeTimeout+time.Duration(len(addresses))*handshakeTime)
 	defer cancel()
 	return mapConcurrently(addresses, func(address string) (clustermap.NodeSpec, error) {
 		return callNode[clustermap.NodeSpec](ctx, e.config.Transport, address, methodDescribe, requested)
@@ -159,10 +152,11 @@ func (e *enrollment) selectServers(ctx context.Context, request PoolRequest) (cl
 		waitForSignal(ctx, nil, announceInterval*3/2) // every running server announces once
 	}
 	addresses := slices.DeleteFunc(slices.Clone(request.Nodes), func(selector string) bool { return !strings.Contains(selector, ":") })
-	for deadline, delay := time.Now().Add(discoveryTimeout), announceInterval/16; ; delay = min(2*delay, announceInterval/2) {
+	backoff := wait.Backoff{Min: minAnnounceInterval, Max: announceInterval / 2}
+	for deadline := time.Now().Add(discoveryTimeout); ; {
 		var err error
 		spec.Nodes, err = filterServers(e.discoverServers(ctx, addresses), request)
-		if err == nil || time.Now().After(deadline) || !waitForSignal(ctx, nil, delay) {
+		if err == nil || time.Now().After(deadline) || !waitForSignal(ctx, nil, backoff.NextDelay()) {
 			return spec, err
 		}
 	}

@@ -11,9 +11,6 @@ import (
 	"github.com/poolstore/poolstore/internal/replica"
 )
 
-// forcedRecoveryTimeout is how long a group gets to elect a leader. The replicas' override lasts as long.
-const forcedRecoveryTimeout = 15 * time.Second
-
 // groupRecoverer serves `cluster recover`, which must work without a control leader.
 type groupRecoverer struct{ agentPart }
 

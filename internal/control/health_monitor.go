@@ -66,7 +66,7 @@ func (h *healthMonitor) requestNodePoll(maxAge time.Duration) uint64 {
 // pollNodes polls every node, waits briefly for the answers, and returns the poll's number.
 func (h *healthMonitor) pollNodes(ctx context.Context) uint64 {
 	nodes := h.getState().Map.ListMemberNodes()
-	pollNumber := h.requestNodePoll(time.Duration(len(nodes)) * 2 * time.Millisecond)
+	pollNumber := h.requestNodePoll(time.Duration(len(nodes)) * statusPollSpacing)
 	waitForAll := func(timeout time.Duration, isAwaited func(contact) bool) {
 		h.observed.waitUntil(ctx, timeout, func() bool {
 			return !slices.ContainsFunc(nodes, func(node clustermap.Node) bool { return isAwaited(h.getNodeObservation(node.ID).contact) })

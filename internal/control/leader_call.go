@@ -10,18 +10,6 @@ import (
 	"github.com/poolstore/poolstore/internal/rpc"
 )
 
-const (
-	// electionTimeout is how long a call waits while no voter leads.
-	electionTimeout = 10 * time.Second
-	// leaderCallTimeout bounds a call through all leader changes. The longest command waits for
-	// servers, for drive checks, for acknowledgements and for the sets, 55 seconds in all.
-	leaderCallTimeout   = 2 * time.Minute
-	probeTimeout        = time.Second
-	probeInterval       = 500 * time.Millisecond
-	probeRetryInterval  = 100 * time.Millisecond
-	quorumProbeInterval = 250 * time.Millisecond
-)
-
 // handleOnLeader registers a method that the coordinator serves, after confirming
 // that it still leads, so that a deposed leader never answers from old state.
 func handleOnLeader[Request, Reply any](a *Agent, method rpc.Method, handler func(*coordinator, context.Context, Request) (Reply, error)) {

@@ -3,7 +3,6 @@ package control
 import (
 	"context"
 	"slices"
-	"time"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
 )
@@ -31,7 +30,7 @@ func (c *coordinator) handleGetStatus(ctx context.Context, _ struct{}) (ClusterS
 	pollNumber := c.monitor.pollNodes(ctx)
 	c.monitor.checkSets(ctx, c.monitor.takeSnapshot(pollNumber).listUnsettledSets(), statusTimeout)
 	status := c.describeCluster(pollNumber)
-	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	ctx, cancel := context.WithTimeout(ctx, waitingListTimeout)
 	defer cancel()
 	status.WaitingServers = c.agent.ListWaitingServers(ctx)
 	return status, nil

@@ -11,9 +11,6 @@ import (
 	"github.com/poolstore/poolstore/internal/replica"
 )
 
-// logTimeout is how long the leader waits for its own replica. A healthy one takes milliseconds.
-const logTimeout = 4 * time.Second
-
 // leaderTerm is the leader's access to the replicated state. Every part of the coordinator shares it.
 type leaderTerm struct {
 	agent    *Agent

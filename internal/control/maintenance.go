@@ -4,15 +4,11 @@ import (
 	"time"
 )
 
-// witnessInterval is the time between two log entries with the sets' commit indexes and figures.
-const witnessInterval = 10 * time.Second
-
 // runMaintenanceLoop makes the map changes that need no operator.
 func (c *coordinator) runMaintenanceLoop() {
 	witnessTime := time.Now()
 	for {
-		interval := max(time.Second, time.Duration(len(c.getState().Map.Drives))*2*time.Millisecond)
-		if !waitForSignal(c.ctx, nil, interval) {
+		if !waitForSignal(c.ctx, nil, getMaintenanceInterval(c.getState().Map)) {
 			return
 		}
 		c.logBackgroundError("rebuild the handoffs", c.maps.rebuildHandoffs())

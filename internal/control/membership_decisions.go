@@ -8,15 +8,6 @@ import (
 	"github.com/poolstore/poolstore/internal/clustermap"
 )
 
-const (
-	// voterDownTimeout is how long a voter may be down before it loses its vote, if that is cheap or urgent.
-	// It outlasts the restart of a process.
-	voterDownTimeout = 30 * time.Second
-	// catalogVoterDownTimeout applies while a set has voters to spare. It outlasts the reboot
-	// of a machine, because the new voter needs a copy of the whole catalog.
-	catalogVoterDownTimeout = 10 * time.Minute
-)
-
 // membershipDecision changes next, a copy of the snapshot's map, as the observations require.
 // It returns the names of what it has changed, or nothing if next must be discarded.
 type membershipDecision struct {

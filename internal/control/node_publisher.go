@@ -9,28 +9,12 @@ import (
 	"github.com/poolstore/poolstore/internal/clustermap"
 )
 
-const (
-	// The leader polls each node once a second, but no more than 25 nodes a second in all.
-	minNodePollInterval = time.Second
-	nodePollSpacing     = 40 * time.Millisecond
-	// Above largeClusterNodeCount, a command avoids polling every node where it can.
-	largeClusterNodeCount = 100
-	// pendingRetryInterval applies while a command waits for the node's acknowledgement.
-	pendingRetryInterval = 200 * time.Millisecond
-	// deliveryTimeout is how long a command waits for working nodes to learn its outcome.
-	deliveryTimeout = time.Second
-)
-
 // nodePublisher brings every node up to date with the map and the settings.
 type nodePublisher struct {
 	*leaderTerm
 	monitor       *healthMonitor
 	view          atomic.Pointer[viewState] // what every node should hold
 	isClusterFull atomic.Bool
-}
-
-func getNodePollInterval(m *clustermap.Map) time.Duration {
-	return max(minNodePollInterval, time.Duration(len(m.Nodes))*nodePollSpacing)
 }
 
 // runNodeWorker publishes every change to one node, and polls its health in between.

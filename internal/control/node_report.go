@@ -16,9 +16,6 @@ import (
 	"github.com/poolstore/poolstore/internal/replica"
 )
 
-// driveCallTimeout is how long a report waits for a call that a cache normally serves.
-const driveCallTimeout = 300 * time.Millisecond
-
 var errDriveBusy = errors.New("the drive did not answer in time")
 
 // nodeReport is a node's reply to a publication.

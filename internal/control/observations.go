@@ -8,13 +8,6 @@ import (
 	"github.com/poolstore/poolstore/internal/clustermap"
 )
 
-const (
-	// statusTimeout is how long a status waits for a node or a set. It covers an election.
-	statusTimeout = 1500 * time.Millisecond
-	// returnTimeout is how long a status waits for a peer that was down: a dial and a round trip.
-	returnTimeout = 100 * time.Millisecond
-)
-
 var errNotContacted = errors.New("no reply yet")
 
 // contact is the result of the last completed attempt to reach a node or a set.

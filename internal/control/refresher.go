@@ -6,17 +6,8 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
-)
-
-const (
-	refreshTimeout = 3 * time.Second
-	// refreshSpacing limits one node's fetches, whatever its clients send.
-	refreshSpacing = 20 * time.Millisecond
-	// silenceTimeout is how late the leader's poll may be before a node asks by itself.
-	silenceTimeout = 30 * time.Second
 )
 
 // syncRequest asks the leader for whatever is newer than Held. It also carries the
@@ -91,7 +82,7 @@ func (r *refresher) runRefreshLoop() {
 		timeout := getNodePollInterval(r.agent.GetMap()) + silenceTimeout
 		isUrgent := r.agent.undecided.Load() != nil || !r.isLocationCurrent()
 		if isUrgent {
-			timeout = time.Second
+			timeout = minNodePollInterval
 		}
 		if !waitForSignal(r.ctx, r.wakeup, timeout) {
 			return

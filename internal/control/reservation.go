@@ -8,9 +8,6 @@ import (
 	"github.com/poolstore/poolstore/internal/clustermap"
 )
 
-// reservationLifetime outlasts the wait for the map's lock and for every node's acknowledgement.
-const reservationLifetime = 15 * time.Second
-
 // claim is what a command is going to make of a waiting server. The zero value claims nothing.
 type claim struct {
 	ClusterID string

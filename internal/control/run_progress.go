@@ -8,15 +8,6 @@ import (
 	"github.com/poolstore/poolstore/internal/progress"
 )
 
-const (
-	// stallTimeout is how long a run may wait for something before it counts as stalled. It outlasts an election.
-	stallTimeout = 5 * time.Second
-	// progressLogInterval bounds the syncs of the control log. At five a second they took 15% of a voter's hard disk.
-	progressLogInterval = time.Second
-	// maxStallReasons keeps the message of a large cluster readable.
-	maxStallReasons = 3
-)
-
 func getAmount(tally clustermap.Tally) progress.Amount {
 	return progress.Amount{Versions: tally.Versions, Bytes: tally.Bytes}
 }

@@ -109,7 +109,7 @@ func (r *runSupervisor) findRetirementBlocker(m *clustermap.Map, pool clustermap
 	if slices.ContainsFunc(m.ControlVoters, isInPool) || !r.areVotersSettled(m) {
 		return "the control group's voters are moving off the pool"
 	}
-	ctx, cancel := context.WithTimeout(r.ctx, time.Minute)
+	ctx, cancel := context.WithTimeout(r.ctx, finalScanTimeout)
 	defer cancel()
 	sets := m.ListPoolSets(pool)
 	reasons, errs := mapConcurrently(sets, func(set clustermap.SetID) (string, error) { return r.catalogs.CheckEmpty(ctx, set) })

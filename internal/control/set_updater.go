@@ -7,32 +7,11 @@ import (
 	"github.com/poolstore/poolstore/internal/clustermap"
 )
 
-const (
-	setCallTimeout   = 5 * time.Second
-	setRetryInterval = 200 * time.Millisecond
-	// setApplyTimeout is how long a command waits for a set before it concludes that the
-	// set has no quorum. It exceeds undecidedTimeout, so by then a set that is merely cut
-	// off from the control group has stopped taking writes for the slots that it lost.
-	setApplyTimeout = 15 * time.Second
-)
-
 // setUpdater performs the steps that chooseSetStep names.
 type setUpdater struct {
 	*leaderTerm
 	monitor   *healthMonitor
 	setWakeup broadcaster
-}
-
-// getSetPollInterval keeps the leader's total polling rate bounded in a large cluster.
-func getSetPollInterval(m *clustermap.Map) time.Duration {
-	if m.Run != nil {
-		return max(200*time.Millisecond, time.Duration(len(m.Sets))*4*time.Millisecond)
-	}
-	return getIdleSetPollInterval(m)
-}
-
-func getIdleSetPollInterval(m *clustermap.Map) time.Duration {
-	return max(5*time.Second, time.Duration(len(m.Sets))*100*time.Millisecond)
 }
 
 // runSetWorker brings one set up to date with the state, and polls its summary.

@@ -5,17 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"reflect"
-	"time"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
-)
-
-const (
-	// MaxBuckets is the largest number of buckets in a cluster.
-	MaxBuckets = 10000
-	// maxSettingsBytes keeps one revision within one log entry.
-	maxSettingsBytes = 8 << 20
-	emptinessTimeout = 20 * time.Second
 )
 
 // settingsChanger makes one change of the buckets, keys or tiers at a time.

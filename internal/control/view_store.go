@@ -11,12 +11,6 @@ import (
 	"github.com/poolstore/poolstore/internal/drive"
 )
 
-const (
-	// firstCopyTimeout and otherCopiesTimeout together end before the leader gives up on the node's reply.
-	firstCopyTimeout   = 3500 * time.Millisecond
-	otherCopiesTimeout = 500 * time.Millisecond
-)
-
 var errNotPersisted = errors.New("cannot store the cluster map on any drive")
 
 // viewStore keeps a node's view on each of its drives. One durable copy suffices, so a drive

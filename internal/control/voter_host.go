@@ -14,11 +14,6 @@ import (
 	"github.com/poolstore/poolstore/internal/replica"
 )
 
-const (
-	voterLogBytes      = 4 << 20
-	voterRetryInterval = 10 * time.Second
-)
-
 // voterHost runs the node's replica of the control group while the map gives it a vote, and a coordinator while that leads.
 type voterHost struct {
 	agentPart
