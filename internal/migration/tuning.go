@@ -76,6 +76,14 @@ const (
 	copySlotsPerStream = 2
 )
 
+// The free fraction of a source, by the bytes of its records.
+const (
+	// minFreeFraction limits a full source's weight to a hundred times an empty one's.
+	minFreeFraction = 0.01
+	// Below lowFreeFraction, which allows for garbage and other files, a walk ends only when the space is free.
+	lowFreeFraction = 0.5
+)
+
 // Retries and their reports.
 const (
 	// The delay between the attempts of a task grows to maxRetryDelay, which bounds the time to notice a recovery.

@@ -71,6 +71,7 @@ func (s *Service) runWalk(ctx context.Context, set *catalogserver.Set, run clust
 	}
 	w := &walk{Service: s, set: set, startTime: time.Now(), workers: newWorkerPool()}
 	w.capacityBytes = clusterMap.ComputeSetSpace(nil)[set.ID()].CapacityBytes
+	needsSpace := w.computeFreeFraction() < lowFreeFraction
 	w.ctx, w.cancel = context.WithCancelCause(ctx)
 	defer w.cancel(nil)
 	w.compactor = &repair.SourceCompactor{
@@ -85,7 +86,7 @@ func (s *Service) runWalk(ctx context.Context, set *catalogserver.Set, run clust
 		return err
 	}
 	moveTime := time.Since(w.startTime)
-	w.logCompactionFailure(w.compactor.Finish(ctx))
+	w.logCompactionFailure(w.compactor.Finish(ctx, needsSpace))
 	if len(fences) > 0 {
 		s.config.Logger.Info("walk has ended", "set", set.ID(), "run", run, "move_time", moveTime,
 			"compaction_time", time.Since(w.startTime)-moveTime)
@@ -144,16 +145,17 @@ func (w *walk) moveRanges(run clustermap.RunID) {
 // measureDemand weighs this source against the others, for each target. In proportion to the remaining
 // work, all sources would finish together. Dividing by the free space lets the fullest go first.
 func (w *walk) measureDemand() throttle.Demand {
-	const minFreeFraction = 0.01
-	storedBytes := w.set.CountBytes(catalog.GetAllSlots())
-	freeFraction := max(1-float64(storedBytes)/float64(max(w.capacityBytes, 1)), minFreeFraction)
-	demand := throttle.Demand{}
+	demand, freeFraction := throttle.Demand{}, w.computeFreeFraction()
 	for _, t := range w.targets {
 		if remaining := t.getRemainingWork(); remaining.Records > 0 {
 			demand[t.id] = remaining.GetCost() / freeFraction
 		}
 	}
 	return demand
+}
+
+func (w *walk) computeFreeFraction() float64 {
+	return max(1-float64(w.set.CountBytes(catalog.GetAllSlots()))/float64(max(w.capacityBytes, 1)), minFreeFraction)
 }
 
 // isThrottled reports whether the walk should avoid bursts.

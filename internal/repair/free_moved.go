@@ -24,6 +24,8 @@ const (
 	// the 1.5 bytes that each moved byte took, for under 30% more writing. See journal/archive-moves.md.
 	maxRetainedShare  = 0.06
 	maxRewrittenShare = 0.28
+	// A fuller extent is left to ordinary compaction. A single moved slot would otherwise cost the rewrite of its group.
+	maxLiveBytesPerDeadByte = 3
 
 	// maxConcurrentRewrites overlaps reading, writing and verifying, within 400 MB of buffers.
 	maxConcurrentRewrites = 4
@@ -54,8 +56,12 @@ func (c *SourceCompactor) CompactReleased(ctx context.Context) error {
 	return c.freeBytes(ctx, c.Set.GetWalkReport().Sealed.Bytes)
 }
 
-// Finish frees space after the walk. It must not overlap CompactReleased.
-func (c *SourceCompactor) Finish(ctx context.Context) error {
+// Finish frees space after the walk. It must not overlap CompactReleased. Unless the set
+// needsSpace, it leaves the extents that are in their grace period to RunSet.
+func (c *SourceCompactor) Finish(ctx context.Context, needsSpace bool) error {
+	if !needsSpace {
+		return c.dropAndRewrite(ctx, c.Set.GetWalkReport().Moved.Bytes)
+	}
 	return c.freeBytes(ctx, c.Set.GetWalkReport().Moved.Bytes)
 }
 
@@ -208,12 +214,11 @@ func (c *SourceCompactor) selectRewrites(
 	excessBytes := sumDeadBytes(descriptors) - int64(maxRetainedShare*float64(movedBytes))
 	budgetBytes := int64(maxRewrittenShare*float64(movedBytes)) - c.spentBytes
 	for _, descriptor := range descriptors {
-		if deadBytes := descriptor.GetDeadBytes(); excessBytes > 0 && deadBytes > 0 && descriptor.Closed &&
-			descriptor.LiveBytes <= budgetBytes {
-			selected, excessBytes, budgetBytes = append(
-				selected,
-				descriptor,
-			), excessBytes-deadBytes, budgetBytes-descriptor.LiveBytes
+		deadBytes := descriptor.GetDeadBytes()
+		isWorthRewriting := descriptor.Closed && deadBytes > 0 && maxLiveBytesPerDeadByte*deadBytes >= descriptor.LiveBytes
+		if excessBytes > 0 && isWorthRewriting && descriptor.LiveBytes <= budgetBytes {
+			selected = append(selected, descriptor)
+			excessBytes, budgetBytes = excessBytes-deadBytes, budgetBytes-descriptor.LiveBytes
 		}
 	}
 	return selected

@@ -26,6 +26,7 @@ const (
 	// rate is therefore steady when the mean pressure is 1, however bursty the tail is.
 	gain            = 0.12
 	minFactor       = 0.7
+	maxGainSteps    = 3
 	slowStartFactor = 1.6
 	// maxHeadroom keeps the rate from growing while something else limits the walk.
 	maxHeadroom = 2
@@ -44,7 +45,8 @@ const (
 	calibrationSteps         = 10
 	calibrationIntervalSteps = 600
 	maxStepsAtFloor          = 60
-	// Near floorRate a calibration costs the walk almost nothing, so it comes sooner.
+	// Near floorRate a calibration costs the walk almost nothing, so it comes sooner. So does the first:
+	// the operations that read a slot's sources are slower in a run, at any rate.
 	maxStepsNearFloorRate = 8
 	// minCalibrationRate gives a calibration enough requests for a baseline of four operations.
 	minCalibrationRate = 4 * minBaselineRequests / (calibrationSteps * stepSeconds)
@@ -62,10 +64,13 @@ type controller struct {
 	spentRate   float64   // smoothed
 	requestRate float64   // of clients, smoothed over the steps that had any
 	isSlowStart bool
+	// hasOwnBaseline is false while the baseline is the one from before the run.
+	hasOwnBaseline bool
 
-	stepCount      int // since the baseline or the calibration began
-	idleStepCount  int
-	floorStepCount int
+	stepCount       int // since the baseline or the calibration began
+	sampleStepCount int
+	idleStepCount   int
+	floorStepCount  int
 }
 
 // newController starts from the latencies measured before the run, which may be empty.
@@ -146,10 +151,11 @@ func (c *controller) step(recent latencies, spentRate float64, sourceCount int) 
 		c.calibration, c.sample, c.stepCount, c.floorStepCount = latencies{}, latencies{}, 0, 0
 	default:
 		c.sample.add(recent)
+		c.sampleStepCount++
 		tail := c.countTail(c.sample.withoutDriveOperations())
 		if tail.isClearlyTooSlow() || c.sample.countRequests() >= minSampleRequests {
-			c.sample = latencies{}
 			c.adjustRate(tail.getPressure(), sourceCount)
+			c.sample, c.sampleStepCount = latencies{}, 0
 		}
 		c.floorStepCount++
 		if c.getRate(sourceCount) > 1.2*c.getFloor(sourceCount) {
@@ -160,8 +166,10 @@ func (c *controller) step(recent latencies, spentRate float64, sourceCount int) 
 
 func (c *controller) isHeldAtFloor(sourceCount int) bool {
 	return c.floorStepCount > maxStepsAtFloor ||
-		c.floorStepCount > maxStepsNearFloorRate && c.getFloor(sourceCount) < 1.5*floorRate
+		c.floorStepCount > maxStepsNearFloorRate && (!c.hasOwnBaseline || c.isNearFloorRate(sourceCount))
 }
+
+func (c *controller) isNearFloorRate(sourceCount int) bool { return c.getFloor(sourceCount) < 1.5*floorRate }
 
 func (c *controller) continueCalibration(recent latencies, sourceCount int) {
 	if c.stepCount > 1 { // the first interval includes work admitted at the previous rate
@@ -170,12 +178,17 @@ func (c *controller) continueCalibration(recent latencies, sourceCount int) {
 	if c.stepCount < calibrationSteps {
 		return
 	}
-	c.baseline, c.calibration = c.calibration, nil
+	// A PUT needs no source, so the first calibration of a busy cluster must not excuse its latency.
+	if put := c.baseline["PutObject"]; put != nil && !c.hasOwnBaseline && !c.isNearFloorRate(sourceCount) {
+		c.calibration["PutObject"] = put
+	}
+	c.baseline, c.calibration, c.hasOwnBaseline = c.calibration, nil, true
 	c.isSlowStart = c.rate <= 1.2*c.getFloor(sourceCount)*float64(sourceCount)
 }
 
 func (c *controller) adjustRate(pressure float64, sourceCount int) {
-	factor := max(math.Exp(gain*(1-pressure)), minFactor)
+	// A sample of several steps makes up for their decisions.
+	factor := max(math.Exp(gain*float64(min(c.sampleStepCount, maxGainSteps))*(1-pressure)), minFactor)
 	c.isSlowStart = c.isSlowStart && pressure < 1
 	if c.isSlowStart {
 		factor = slowStartFactor

@@ -167,3 +167,17 @@ func TestLoadThatHasEndedDoesNotLimitTheStart(t *testing.T) {
 	require.EqualValues(t, 4*floorRate, newControllerAfterIdleTime(baseline, 0).getRate(1))
 	require.False(t, newControllerAfterIdleTime(baseline, time.Second).hasClients())
 }
+
+func TestRoundTripToTheSourcesDoesNotHoldABusyClusterAtTheFloor(t *testing.T) {
+	model := newQueueModel(1000 * floorRate)
+	baseline := model.drawBaseline()
+	baseline["DeleteObject"] = model.drawBaseline()["PutObject"]
+	c := newController(baseline)
+	for range 35 {
+		rate := c.getRate(1)
+		recent := model.drawLatencies(rate)
+		recent.add(drawSparse(model.random, "DeleteObject", 5000, 2))
+		c.step(recent, rate, 1)
+	}
+	require.Greater(t, c.getRate(1), 0.05*model.spareRate)
+}
