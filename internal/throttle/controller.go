@@ -169,7 +169,9 @@ func (c *controller) isHeldAtFloor(sourceCount int) bool {
 		c.floorStepCount > maxStepsNearFloorRate && (!c.hasOwnBaseline || c.isNearFloorRate(sourceCount))
 }
 
-func (c *controller) isNearFloorRate(sourceCount int) bool { return c.getFloor(sourceCount) < 1.5*floorRate }
+func (c *controller) isNearFloorRate(sourceCount int) bool {
+	return c.getFloor(sourceCount) < 1.5*floorRate
+}
 
 func (c *controller) continueCalibration(recent latencies, sourceCount int) {
 	if c.stepCount > 1 { // the first interval includes work admitted at the previous rate
