@@ -121,5 +121,6 @@ func GenerateCredentials() (accessKey, secretKey string) {
 func deriveBootstrapKey(clusterSecret string) *clustermap.AccessKey {
 	mac := hmac.New(sha256.New, []byte(clusterSecret))
 	mac.Write([]byte("poolstore admin bootstrap key v1"))
-	return &clustermap.AccessKey{ID: bootstrapAccessKey, Secret: hex.EncodeToString(mac.Sum(nil)), Permission: clustermap.PermissionAdmin}
+	return &clustermap.AccessKey{ID: bootstrapAccessKey, Secret: hex.EncodeToString(mac.Sum(nil)),
+		Permission: clustermap.PermissionAdmin}
 }

@@ -23,16 +23,20 @@ func (c *Client) Execute(ctx context.Context, request control.Request) (control.
 	return c.executeSigned(ctx, c.signer, routeExecute, request)
 }
 
-func (c *Client) executeSigned(ctx context.Context, signer *auth.Signer, route string, request control.Request) (control.Operation, error) {
+func (c *Client) executeSigned(
+	ctx context.Context, signer *auth.Signer, route string, request control.Request,
+) (control.Operation, error) {
 	request.ID = cmp.Or(request.ID, control.NewOperationID())
 	operation, err := callRoute[control.Operation](ctx, c, signer, route, request)
 	if failure, ok := errors.AsType[*Error](err); ok && failure.Code == CodeOutcomeUnknown {
 		failure.OperationID = request.ID
-		failure.Message = fmt.Sprintf("%s may or may not have taken effect (%s); its operation ID is %s, and `poolstore operation status %[3]s` shows the outcome",
+		failure.Message = fmt.Sprintf("%s may or may not have taken effect (%s); "+
+			"its operation ID is %s, and `poolstore operation status %[3]s` shows the outcome",
 			request.Kind, failure.Message, request.ID)
 	}
 	if err == nil && operation.State == control.OperationRefused {
-		err = &Error{Code: CodeRefused, Message: fmt.Sprintf("%s refused: %s", request.Kind, operation.Message), OperationID: request.ID}
+		err = &Error{Code: CodeRefused, Message: fmt.Sprintf("%s refused: %s", request.Kind, operation.Message),
+			OperationID: request.ID}
 	}
 	return operation, err
 }
@@ -40,14 +44,16 @@ func (c *Client) executeSigned(ctx context.Context, signer *auth.Signer, route s
 // InitCluster creates a cluster from waiting servers. The client's credentials become its first admin key.
 func (c *Client) InitCluster(ctx context.Context, clusterSecret string, pool PoolRequest) (control.Operation, error) {
 	bootstrapKey := deriveBootstrapKey(clusterSecret)
-	request := control.Request{Kind: control.KindClusterInit, Pool: pool, Key: clustermap.AccessKey{ID: c.config.AccessKey, Secret: c.config.SecretKey}}
+	request := control.Request{Kind: control.KindClusterInit, Pool: pool,
+		Key: clustermap.AccessKey{ID: c.config.AccessKey, Secret: c.config.SecretKey}}
 	return c.executeSigned(ctx, auth.NewSigner(bootstrapKey.ID, bootstrapKey.Secret, signingRegion), routeInit, request)
 }
 
 // CreateAdminKey makes the client's credentials a new admin key, on the authority of the cluster secret.
 func (c *Client) CreateAdminKey(ctx context.Context, clusterSecret string) (control.Operation, error) {
 	bootstrapKey := deriveBootstrapKey(clusterSecret)
-	key := clustermap.AccessKey{ID: c.config.AccessKey, Secret: c.config.SecretKey, Permission: clustermap.PermissionAdmin}
+	key := clustermap.AccessKey{ID: c.config.AccessKey, Secret: c.config.SecretKey,
+		Permission: clustermap.PermissionAdmin}
 	signer := auth.NewSigner(bootstrapKey.ID, bootstrapKey.Secret, signingRegion)
 	return c.executeSigned(ctx, signer, routeCreateKey, control.Request{Kind: control.KindKeyCreate, Key: key})
 }
@@ -110,7 +116,8 @@ func (c *Client) GetRun(ctx context.Context, query control.RunQuery) (RunStatus,
 	case query.ID != 0:
 		message = fmt.Sprintf("run %d does not exist; `poolstore migration history` shows the runs", query.ID)
 	case query.Pool != "":
-		message = fmt.Sprintf("no decommission of %[1]s has been started; `poolstore decommission start %[1]s` starts one", query.Pool)
+		message = fmt.Sprintf("no decommission of %[1]s has been started; "+
+			"`poolstore decommission start %[1]s` starts one", query.Pool)
 	case query.Kind == clustermap.RunRebalance:
 		message = "no rebalance has been started; `poolstore rebalance start` starts one"
 	}
@@ -124,12 +131,16 @@ const resumeTimeout = 30 * time.Second
 // WaitForRun follows a run, through any outage, until it ends or reports failure, and returns its last
 // status. onPoll, if not nil, receives each status, or the previous one with the
 // error of a failed poll. The error is a refusal unless the run completed.
-func (c *Client) WaitForRun(ctx context.Context, run clustermap.RunID, onPoll func(RunStatus, error)) (RunStatus, error) {
+func (c *Client) WaitForRun(
+	ctx context.Context, run clustermap.RunID, onPoll func(RunStatus, error),
+) (RunStatus, error) {
 	return c.FollowRun(ctx, control.RunQuery{ID: run}, onPoll)
 }
 
 // FollowRun is WaitForRun for the newest run that matches query when the cluster first answers.
-func (c *Client) FollowRun(ctx context.Context, query control.RunQuery, onPoll func(RunStatus, error)) (RunStatus, error) {
+func (c *Client) FollowRun(
+	ctx context.Context, query control.RunQuery, onPoll func(RunStatus, error),
+) (RunStatus, error) {
 	var last RunStatus
 	for resumeDeadline := time.Now().Add(resumeTimeout); ; {
 		status, err := c.GetRun(ctx, query)
@@ -157,9 +168,11 @@ func CheckRunCompleted(status RunStatus) error {
 	case control.RunCompleted:
 		return nil
 	case control.RunStopped:
-		return &Error{Code: CodeRefused, Message: fmt.Sprintf("%s run %d was stopped by %s before it completed", status.Kind, status.RunID, status.EndedBy)}
+		return &Error{Code: CodeRefused, Message: fmt.Sprintf("%s run %d was stopped by %s before it completed",
+			status.Kind, status.RunID, status.EndedBy)}
 	}
-	return &Error{Code: CodeRefused, Message: fmt.Sprintf("%s run %d %s: %s", status.Kind, status.RunID, status.State, status.Message)}
+	return &Error{Code: CodeRefused, Message: fmt.Sprintf("%s run %d %s: %s", status.Kind, status.RunID, status.State,
+		status.Message)}
 }
 
 // ListOperations returns the history, oldest first, or only the operation with a non-empty id.

@@ -71,7 +71,8 @@ func TestClientFailoverAndExitStatus(t *testing.T) {
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			nodes := &scriptedNodes{}
-			client, err := admin.NewClient(admin.ClientConfig{Endpoints: test.endpoints, AccessKey: "key", SecretKey: "secret", HTTPClient: &http.Client{Transport: nodes}})
+			client, err := admin.NewClient(admin.ClientConfig{Endpoints: test.endpoints, AccessKey: "key",
+				SecretKey: "secret", HTTPClient: &http.Client{Transport: nodes}})
 			require.NoError(t, err)
 			_, err = client.StartRebalance(t.Context())
 			require.NotContains(t, nodes.hosts, "paused")
@@ -95,7 +96,8 @@ func TestClientFailoverAndExitStatus(t *testing.T) {
 func TestClientDoesNotAskEveryNodeOfALeaderlessCluster(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		nodes := &scriptedNodes{}
-		client, err := admin.NewClient(admin.ClientConfig{Endpoints: slices.Repeat([]string{"leaderless"}, 9), HTTPClient: &http.Client{Transport: nodes}})
+		client, err := admin.NewClient(admin.ClientConfig{Endpoints: slices.Repeat([]string{"leaderless"}, 9),
+			HTTPClient: &http.Client{Transport: nodes}})
 		require.NoError(t, err)
 		_, err = client.GetStatus(t.Context())
 		require.Error(t, err)

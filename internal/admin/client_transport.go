@@ -59,7 +59,8 @@ func NewClient(config ClientConfig) (*Client, error) {
 			text = "http://" + text
 		}
 		parsed, err := url.Parse(text)
-		if err != nil || parsed.Host == "" || strings.Trim(parsed.Path, "/") != "" || parsed.Scheme != "http" && parsed.Scheme != "https" {
+		if err != nil || parsed.Host == "" || strings.Trim(parsed.Path, "/") != "" || parsed.Scheme != "http" &&
+			parsed.Scheme != "https" {
 			return nil, fmt.Errorf("endpoint %q is invalid: use http://HOST:PORT or https://HOST:PORT", endpoint)
 		}
 		c.endpoints = append(c.endpoints, parsed.Scheme+"://"+parsed.Host)
@@ -73,7 +74,9 @@ func NewClient(config ClientConfig) (*Client, error) {
 // callRoute sends an idempotent request until a node gives a definite answer. While
 // the request is certainly not executed, each endpoint gets at most one attempt. Once it may
 // have been, the client keeps asking, to learn the outcome.
-func callRoute[Reply any](ctx context.Context, c *Client, signer *auth.Signer, route string, request any) (Reply, error) {
+func callRoute[Reply any](
+	ctx context.Context, c *Client, signer *auth.Signer, route string, request any,
+) (Reply, error) {
 	var reply Reply
 	body, err := json.Marshal(request)
 	if err != nil {
@@ -83,7 +86,8 @@ func callRoute[Reply any](ctx context.Context, c *Client, signer *auth.Signer, r
 	startTime, mayBeExecuted := time.Now(), false
 	for attemptCount := 1; ; attemptCount++ {
 		index, failure := c.findEndpoint(ctx)
-		isExhausted := failure != nil || attemptCount >= len(c.endpoints) || attemptCount > 1 && time.Since(startTime) > searchTimeout
+		isExhausted := failure != nil || attemptCount >= len(c.endpoints) || attemptCount > 1 &&
+			time.Since(startTime) > searchTimeout
 		if failure == nil {
 			if failure = c.sendRequest(ctx, signer, c.endpoints[index], route, body, &reply); failure == nil {
 				c.preferred.Store(int64(index))
@@ -102,7 +106,8 @@ func callRoute[Reply any](ctx context.Context, c *Client, signer *auth.Signer, r
 			deadline = time.Now().Add(failoverTimeout)
 		}
 		mayBeExecuted = mayBeExecuted || failure.Code == CodeOutcomeUnknown
-		if isExhausted && !mayBeExecuted || time.Now().After(deadline) || isExhausted && wait.Sleep(ctx, retryInterval) != nil {
+		if isExhausted && !mayBeExecuted || time.Now().After(deadline) || isExhausted &&
+			wait.Sleep(ctx, retryInterval) != nil {
 			if mayBeExecuted {
 				failure.Code = CodeOutcomeUnknown
 			}
@@ -146,7 +151,8 @@ func (c *Client) findEndpoint(ctx context.Context) (int, *Error) {
 		case <-time.After(pingHedgeDelay):
 		}
 	}
-	return 0, &Error{Code: CodeUnavailable, Message: fmt.Sprintf("no endpoint answers (%d tried; %v); check POOLSTORE_ENDPOINT and that the servers run", len(c.endpoints), firstErr)}
+	return 0, &Error{Code: CodeUnavailable, Message: fmt.Sprintf("no endpoint answers (%d tried; %v); "+
+		"check POOLSTORE_ENDPOINT and that the servers run", len(c.endpoints), firstErr)}
 }
 
 // pingEndpoint succeeds on any HTTP response. The request is unsigned, so the server refuses it at no cost.
@@ -166,7 +172,9 @@ func (c *Client) pingEndpoint(ctx context.Context, endpoint string) error {
 
 // sendRequest has no timeout, because commands differ widely in duration. It gives
 // up when the endpoint stops answering pings.
-func (c *Client) sendRequest(ctx context.Context, signer *auth.Signer, endpoint, route string, body []byte, reply any) *Error {
+func (c *Client) sendRequest(
+	ctx context.Context, signer *auth.Signer, endpoint, route string, body []byte, reply any,
+) *Error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go func() {
@@ -176,7 +184,8 @@ func (c *Client) sendRequest(ctx context.Context, signer *auth.Signer, endpoint,
 			}
 		}
 	}()
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, endpoint+versionedPrefix+route, bytes.NewReader(body))
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, endpoint+versionedPrefix+route,
+		bytes.NewReader(body))
 	if err != nil {
 		return &Error{Code: CodeInvalidRequest, Message: err.Error()}
 	}
@@ -188,7 +197,8 @@ func (c *Client) sendRequest(ctx context.Context, signer *auth.Signer, endpoint,
 		err = errors.Join(err, response.Body.Close())
 	}
 	if err != nil {
-		return &Error{Code: CodeOutcomeUnknown, Message: fmt.Sprintf("no reply from %s: %v", endpoint, cmp.Or(errors.Unwrap(err), err))}
+		return &Error{Code: CodeOutcomeUnknown,
+			Message: fmt.Sprintf("no reply from %s: %v", endpoint, cmp.Or(errors.Unwrap(err), err))}
 	}
 	return decodeResponse(endpoint, response, body, reply)
 }
@@ -200,7 +210,8 @@ func decodeResponse(endpoint string, response *http.Response, body []byte, reply
 	if failure := (&Error{}); json.Unmarshal(body, failure) == nil && failure.Code != "" {
 		return failure
 	}
-	failure := &Error{Code: CodeUnavailable, Message: fmt.Sprintf("%s answered %q, which is not a reply of the poolstore admin API", endpoint, response.Status)}
+	failure := &Error{Code: CodeUnavailable, Message: fmt.Sprintf("%s answered %q, which is not a reply of the "+
+		"poolstore admin API", endpoint, response.Status)}
 	if response.StatusCode >= http.StatusInternalServerError {
 		failure.Code = CodeOutcomeUnknown // a proxy may have lost the node's reply
 	}

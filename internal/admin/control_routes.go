@@ -28,10 +28,13 @@ func (h *Handler) initCluster(ctx context.Context, _ string, request control.Req
 
 func (h *Handler) createAdminKey(ctx context.Context, _ string, request control.Request) (control.Operation, error) {
 	key := clustermap.AccessKey{ID: request.Key.ID, Secret: request.Key.Secret, Permission: clustermap.PermissionAdmin}
-	return h.config.Agent.Execute(ctx, control.Request{ID: request.ID, Kind: control.KindKeyCreate, Actor: clusterSecretActor, Key: key})
+	return h.config.Agent.Execute(ctx, control.Request{ID: request.ID, Kind: control.KindKeyCreate,
+		Actor: clusterSecretActor, Key: key})
 }
 
-func (h *Handler) executeCommand(ctx context.Context, actor string, request control.Request) (control.Operation, error) {
+func (h *Handler) executeCommand(
+	ctx context.Context, actor string, request control.Request,
+) (control.Operation, error) {
 	request.Actor = actor
 	if request.Kind.IsImportCommand() { // it would only be added to the history
 		return control.Operation{}, fmt.Errorf("command %q has a route of its own", request.Kind)

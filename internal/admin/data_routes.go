@@ -76,7 +76,9 @@ func (h *Handler) listSourceSets(ctx context.Context) []clustermap.SetID {
 func (h *Handler) ListFailures(ctx context.Context, cursor FailureCursor) (FailurePage, error) {
 	m, page := h.config.Agent.GetMap(), FailurePage{Failures: []Failure{}}
 	bucketNames := h.listBucketNames()
-	for _, set := range slices.DeleteFunc(h.listSourceSets(ctx), func(set clustermap.SetID) bool { return set < cursor.Set }) {
+	for _, set := range slices.DeleteFunc(h.listSourceSets(ctx), func(set clustermap.SetID) bool {
+		return set < cursor.Set
+	}) {
 		if set > cursor.Set {
 			cursor = FailureCursor{Set: set}
 		}
@@ -85,13 +87,15 @@ func (h *Handler) ListFailures(ctx context.Context, cursor FailureCursor) (Failu
 			break
 		}
 		callCtx, cancel := context.WithTimeout(ctx, setCallTimeout)
-		failures, position, err := h.config.GetDataServices().Catalog.ListWalkFailures(callCtx, set, cursor.Position, failurePageSize-len(page.Failures))
+		failures, position, err := h.config.GetDataServices().Catalog.ListWalkFailures(callCtx, set, cursor.Position,
+			failurePageSize-len(page.Failures))
 		cancel()
 		if err != nil {
 			return page, fmt.Errorf("cannot read the failures of set %d: %w", set, err)
 		}
 		for _, failure := range failures {
-			page.Failures = append(page.Failures, Failure{Bucket: cmp.Or(bucketNames[failure.Bucket], "(deleted)"), Key: failure.Key, VersionID: failure.VersionID,
+			page.Failures = append(page.Failures, Failure{Bucket: cmp.Or(bucketNames[failure.Bucket], "(deleted)"),
+				Key: failure.Key, VersionID: failure.VersionID,
 				Kind: failure.Kind, Cause: failure.Cause, SourcePool: m.GetSetPool(set).Name, SourceSet: set, TargetSet: failure.Target})
 		}
 		if position != "" {
@@ -121,7 +125,8 @@ type ScrubStatus struct {
 	RepairedBytes        int64 `json:"repaired_bytes"`
 	UnrecoverableExtents int   `json:"unrecoverable_extents"`
 	OfflineDrives        int   `json:"offline_drives"`
-	// NarrowExtents were written without some drives. They have full parity, and take more space until they are widened.
+	// NarrowExtents were written without some drives. They have full parity, and take more space until they
+	// are widened.
 	NarrowExtents int `json:"narrow_extents"`
 	OpenExtents   int `json:"open_extents"`
 	// Remote describes the scrub of the tiered versions' objects. It is nil if the set did not answer.
@@ -129,7 +134,9 @@ type ScrubStatus struct {
 }
 
 // callEverySet calls function for each of sets, with its index, and returns the first error.
-func callEverySet(ctx context.Context, sets []clustermap.SetID, function func(context.Context, int, clustermap.SetID) error) error {
+func callEverySet(
+	ctx context.Context, sets []clustermap.SetID, function func(context.Context, int, clustermap.SetID) error,
+) error {
 	var group errgroup.Group
 	group.SetLimit(maxConcurrentCalls)
 	for index, set := range sets {
@@ -143,23 +150,26 @@ func callEverySet(ctx context.Context, sets []clustermap.SetID, function func(co
 }
 
 func (h *Handler) startScrub(ctx context.Context) error {
-	return callEverySet(ctx, h.config.Agent.GetMap().ListLiveSets(), func(ctx context.Context, _ int, set clustermap.SetID) error {
-		services := h.config.GetDataServices()
-		err := services.Repair.StartScrub(ctx, set)
-		if err == nil {
-			err = lifecycle.StartRemoteScrub(ctx, services.Reports, set)
-		}
-		if err != nil {
-			return fmt.Errorf("set %d did not start its scrub: %w; the sets that answered are scrubbing, and running the command again starts the rest", set, err)
-		}
-		return nil
-	})
+	return callEverySet(ctx, h.config.Agent.GetMap().ListLiveSets(),
+		func(ctx context.Context, _ int, set clustermap.SetID) error {
+			services := h.config.GetDataServices()
+			err := services.Repair.StartScrub(ctx, set)
+			if err == nil {
+				err = lifecycle.StartRemoteScrub(ctx, services.Reports, set)
+			}
+			if err != nil {
+				return fmt.Errorf("set %d did not start its scrub: %w; "+
+					"the sets that answered are scrubbing, and running the command again starts the rest", set, err)
+			}
+			return nil
+		})
 }
 
 func (h *Handler) drainStaging(ctx context.Context) error {
-	return callEverySet(ctx, h.config.Agent.GetMap().ListLiveSets(), func(ctx context.Context, _ int, set clustermap.SetID) error {
-		return h.config.GetDataServices().Repair.CloseSharedExtents(ctx, set)
-	})
+	return callEverySet(ctx, h.config.Agent.GetMap().ListLiveSets(),
+		func(ctx context.Context, _ int, set clustermap.SetID) error {
+			return h.config.GetDataServices().Repair.CloseSharedExtents(ctx, set)
+		})
 }
 
 func (h *Handler) listScrubStatuses(ctx context.Context, _ struct{}) ([]ScrubStatus, error) {
@@ -183,7 +193,8 @@ func (h *Handler) listScrubStatuses(ctx context.Context, _ struct{}) ([]ScrubSta
 
 func convertScrubStatus(reported repair.Status) ScrubStatus {
 	scrub := reported.Scrub
-	status := ScrubStatus{State: "completed", StartTime: scrub.StartTime, EndTime: scrub.EndTime, CheckedBytes: scrub.CheckedBytes, TotalBytes: scrub.TotalBytes,
+	status := ScrubStatus{State: "completed", StartTime: scrub.StartTime, EndTime: scrub.EndTime,
+		CheckedBytes: scrub.CheckedBytes, TotalBytes: scrub.TotalBytes,
 		CorruptShards: scrub.CorruptShards, RepairedShards: scrub.RepairedShards, SkippedShards: scrub.SkippedShards,
 		Rebuilding: reported.IsChecking || reported.PendingExtents > 0, PendingExtents: reported.PendingExtents, RepairedBytes: reported.RepairedBytes,
 		UnrecoverableExtents: reported.UnrecoverableCount, OfflineDrives: len(reported.OfflineMembers),
@@ -209,5 +220,6 @@ func (h *Handler) inspectObject(ctx context.Context, query inspectQuery) (*objec
 	}
 	ctx, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
-	return h.config.GetDataServices().Objects.Inspect(ctx, catalog.Target{Bucket: bucket.ID, Key: query.Key}, query.After)
+	return h.config.GetDataServices().Objects.Inspect(ctx, catalog.Target{Bucket: bucket.ID, Key: query.Key},
+		query.After)
 }

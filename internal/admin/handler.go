@@ -57,9 +57,11 @@ func NewHandler(config Config) *Handler {
 		bootstrap.Keys = map[string]*clustermap.AccessKey{bootstrapAccessKey: deriveBootstrapKey(config.ClusterSecret)}
 	}
 	h := &Handler{
-		config:            config,
-		verifier:          auth.NewVerifier(auth.Config{GetSettings: config.Agent.GetSettings, Now: config.Now}),
-		bootstrapVerifier: auth.NewVerifier(auth.Config{GetSettings: func() *clustermap.Settings { return bootstrap }, Now: config.Now}),
+		config:   config,
+		verifier: auth.NewVerifier(auth.Config{GetSettings: config.Agent.GetSettings, Now: config.Now}),
+		bootstrapVerifier: auth.NewVerifier(auth.Config{GetSettings: func() *clustermap.Settings {
+			return bootstrap
+		}, Now: config.Now}),
 	}
 	h.routes = map[string]routeHandler{
 		routeInit:         newCommandRoute(h.initCluster),
@@ -96,7 +98,9 @@ func newCommandRoute[Request, Reply any](serve func(context.Context, string, Req
 }
 
 func newQueryRoute[Request, Reply any](serve func(context.Context, Request) (Reply, error)) routeHandler {
-	route := newCommandRoute(func(ctx context.Context, _ string, request Request) (Reply, error) { return serve(ctx, request) })
+	route := newCommandRoute(func(ctx context.Context, _ string, request Request) (Reply, error) {
+		return serve(ctx, request)
+	})
 	route.isQuery = true
 	return route
 }
@@ -132,7 +136,9 @@ func (h *Handler) serveRequest(request *http.Request) (reply any, err error) {
 	}
 	route := h.routes[name]
 	if route.serve == nil || request.Method != http.MethodPost {
-		return nil, &Error{Code: CodeInvalidRequest, Message: fmt.Sprintf("%s %q is not a route of version 1 of the admin API", request.Method, request.URL.Path)}
+		return nil, &Error{Code: CodeInvalidRequest,
+			Message: fmt.Sprintf("%s %q is not a route of version 1 of the admin API", request.Method,
+				request.URL.Path)}
 	}
 	if quorumErr != nil && needsControlLeader(name) {
 		return nil, quorumErr // instead of waiting for an election that cannot succeed
@@ -141,7 +147,8 @@ func (h *Handler) serveRequest(request *http.Request) (reply any, err error) {
 }
 
 func needsControlLeader(route string) bool {
-	return slices.Contains([]string{routeCreateKey, routeExecute, routePlan, routeRuns, routeOperations, routeStatus, routeCheckNodes}, route)
+	return slices.Contains([]string{routeCreateKey, routeExecute, routePlan, routeRuns, routeOperations, routeStatus,
+		routeCheckNodes}, route)
 }
 
 // refreshKeys tries to fetch the newest keys. It fails only with control.ErrNotJoined,
@@ -168,7 +175,8 @@ func (h *Handler) authenticateRequest(request *http.Request, route string) (*clu
 	}
 	key, body, err := verifier.ReadSignedRequest(request, maxRequestBytes)
 	if err == nil {
-		err, advice = auth.Authorize(key, "", clustermap.PermissionAdmin), "use an admin key that is not limited to buckets or prefixes"
+		err, advice = auth.Authorize(key, "", clustermap.PermissionAdmin), "use an admin key that is not limited to "+
+			"buckets or prefixes"
 	}
 	if err != nil {
 		return nil, nil, &Error{Code: CodeAccessDenied, Message: fmt.Sprintf("%v; %s", err, advice)}

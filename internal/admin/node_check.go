@@ -27,7 +27,8 @@ type NodeCheck struct {
 func (h *Handler) checkShardsComplete(ctx context.Context, set clustermap.SetID) error {
 	status, err := h.config.GetDataServices().Repair.GetStatus(ctx, set)
 	if err == nil && (status.IsChecking || status.PendingExtents > 0) {
-		return fmt.Errorf("set %d is checking or rebuilding the shards of a drive; `poolstore scrub status` shows when that has ended", set)
+		return fmt.Errorf("set %d is checking or rebuilding the shards of a drive; "+
+			"`poolstore scrub status` shows when that has ended", set)
 	}
 	return err
 }

@@ -42,7 +42,8 @@ func TestEveryRouteRefusesInvalidCredentials(t *testing.T) {
 	}
 	cluster.MustRunCLI("key", "revoke", "revoked-key")
 	getStatus := func(path string, sign func(*http.Request)) int {
-		request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, cluster.Nodes[1].GetURL()+path, strings.NewReader(invalidBody))
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, cluster.Nodes[1].GetURL()+path,
+			strings.NewReader(invalidBody))
 		require.NoError(t, err)
 		sign(request)
 		response, err := http.DefaultClient.Do(request)

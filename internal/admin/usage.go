@@ -105,7 +105,8 @@ func (h *Handler) GetUsage(ctx context.Context, query UsageQuery) (Usage, error)
 	usage := Usage{Buckets: make([]BucketUsage, len(names)), Tiers: []TierUsage{}, IsExact: true}
 	sums := map[clustermap.BucketID]*BucketUsage{}
 	for index, name := range names {
-		usage.Buckets[index], sums[buckets[name].ID] = BucketUsage{Bucket: name, Tiers: []TierUsage{}}, &usage.Buckets[index]
+		usage.Buckets[index], sums[buckets[name].ID] = BucketUsage{Bucket: name,
+			Tiers: []TierUsage{}}, &usage.Buckets[index]
 	}
 	for _, report := range reports {
 		usage.addReport(report, sums)
@@ -146,10 +147,13 @@ type usageCollector struct {
 func (h *Handler) NewUsageCollector() prometheus.Collector {
 	labels := []string{"bucket", "tier"}
 	return usageCollector{
-		handler:     h,
-		versions:    prometheus.NewDesc("poolstore_bucket_versions", "Versions and markers, by storage class.", labels, nil),
-		bytes:       prometheus.NewDesc("poolstore_bucket_bytes", "Sizes of the versions, by storage class.", labels, nil),
-		uploadBytes: prometheus.NewDesc("poolstore_bucket_upload_bytes", "Sizes of open uploads' parts.", labels[:1], nil),
+		handler: h,
+		versions: prometheus.NewDesc("poolstore_bucket_versions", "Versions and markers, by storage class.", labels,
+			nil),
+		bytes: prometheus.NewDesc("poolstore_bucket_bytes", "Sizes of the versions, by storage class.", labels,
+			nil),
+		uploadBytes: prometheus.NewDesc("poolstore_bucket_upload_bytes", "Sizes of open uploads' parts.", labels[:1],
+			nil),
 	}
 }
 

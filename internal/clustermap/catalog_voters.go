@@ -70,7 +70,8 @@ func (m *Map) MoveCatalogVotes(id SetID, getPresence func(Member) Presence) bool
 		}
 		votes, _ := m.countCatalogRoles(set.Pool)
 		voters[index] = slices.MinFunc(candidates, func(a, b Member) int {
-			return cmp.Or(racks[m.getFailureDomain(a.Node)]-racks[m.getFailureDomain(b.Node)], votes[a.Node]-votes[b.Node])
+			return cmp.Or(racks[m.getFailureDomain(a.Node)]-racks[m.getFailureDomain(b.Node)],
+				votes[a.Node]-votes[b.Node])
 		})
 	}
 	if slices.Equal(voters, before) {

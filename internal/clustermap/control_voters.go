@@ -103,7 +103,8 @@ func (c *voterChoice) findBestCandidate() Member {
 		// Nodes that are numbered alike in their pools tend to share a rack, also without a label.
 		node, distance := m.GetNode(member.Node), math.MaxInt32
 		for _, voter := range c.voters {
-			distance = min(distance, max(positions[node.ID]-positions[voter.Node], positions[voter.Node]-positions[node.ID]))
+			distance = min(distance, max(positions[node.ID]-positions[voter.Node],
+				positions[voter.Node]-positions[node.ID]))
 		}
 		return []int{c.getRank(member), votersByRack[m.getFailureDomain(node.ID)], votersByHost[getHost(node.Address)],
 			votersByPool[node.Pool], leadersByNode[node.ID], -distance}

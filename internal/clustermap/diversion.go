@@ -53,7 +53,8 @@ func filterDiversions(diversions []Diversion, isKept func(SetID, Slot) bool) (pa
 }
 
 func appendDivertedSlot(diversions []Diversion, set SetID, slot Slot) []Diversion {
-	if last := len(diversions) - 1; last >= 0 && diversions[last].Set == set && int(diversions[last].Slots.Last)+1 == int(slot) {
+	if last := len(diversions) - 1; last >= 0 && diversions[last].Set == set &&
+		int(diversions[last].Slots.Last)+1 == int(slot) {
 		diversions[last].Slots.Last = slot
 		return diversions
 	}
@@ -236,10 +237,13 @@ func (p *planner) startFromLargestHolders(diversions []Diversion) {
 	}
 }
 
-// planDivertedDrain plans anew the slots that the draining pool has diverted, unless their owners have room for its data.
+// planDivertedDrain plans anew the slots that the draining pool has diverted, unless their owners have room
+// for its data.
 func (p *planner) planDivertedDrain(pool PoolID, space map[SetID]SetSpace) {
 	inflow := p.sumInflowsByOwner()
-	if !slices.ContainsFunc(p.sets, func(set SetID) bool { return inflow[set]*(1+fullFraction) > float64(space[set].AvailableBytes) }) {
+	if !slices.ContainsFunc(p.sets, func(set SetID) bool {
+		return inflow[set]*(1+fullFraction) > float64(space[set].AvailableBytes)
+	}) {
 		return
 	}
 	for _, diversion := range p.m.Diversions {

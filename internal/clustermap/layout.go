@@ -17,7 +17,8 @@ var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._:-]{0,252}$`)
 // ValidateName checks the name of a node or a pool. kind appears in the error.
 func ValidateName(kind, name string) error {
 	if !namePattern.MatchString(name) {
-		return fmt.Errorf("%s name %q is invalid: use up to 253 letters, digits and . _ : -, starting with a letter or digit", kind, name)
+		return fmt.Errorf("%s name %q is invalid: use up to 253 letters, digits and . _ : -, starting with a letter "+
+			"or digit", kind, name)
 	}
 	return nil
 }
@@ -65,7 +66,8 @@ func (m *Map) AddPool(spec PoolSpec) (PoolID, error) {
 		return 0, err
 	}
 	m.LastIDs.Pool++
-	pool := Pool{ID: m.LastIDs.Pool, Name: spec.Name, State: PoolActive, DataShards: spec.SetSize - spec.Parity, ParityShards: spec.Parity}
+	pool := Pool{ID: m.LastIDs.Pool, Name: spec.Name, State: PoolActive, DataShards: spec.SetSize - spec.Parity,
+		ParityShards: spec.Parity}
 	m.Pools = append(m.Pools, pool)
 
 	hosts := m.countHostRoles()
@@ -97,8 +99,9 @@ func (m *Map) AddPool(spec PoolSpec) (PoolID, error) {
 
 func (m *Map) addNode(pool PoolID, spec NodeSpec) NodeID {
 	m.LastIDs.Node++
-	m.Nodes = append(m.Nodes, Node{ID: m.LastIDs.Node, Name: spec.Name, Pool: pool, Address: spec.Address, Endpoint: spec.Endpoint,
-		Rack: spec.Rack})
+	m.Nodes = append(m.Nodes, Node{ID: m.LastIDs.Node, Name: spec.Name, Pool: pool, Address: spec.Address,
+		Endpoint: spec.Endpoint,
+		Rack:     spec.Rack})
 	return m.LastIDs.Node
 }
 
@@ -145,7 +148,8 @@ func (m *Map) completePoolSpec(spec *PoolSpec) error {
 		spec.Parity = min(max(2, spec.SetSize/4), maxParity)
 	}
 	if spec.Parity < 1 || spec.Parity > maxParity {
-		return fmt.Errorf("parity %d is out of range for set size %d: use 1 to %d, because a set's catalog needs 2*parity+1 voters",
+		return fmt.Errorf("parity %d is out of range for set size %d: use 1 to %d, because a set's catalog needs "+
+			"2*parity+1 voters",
 			spec.Parity, spec.SetSize, maxParity)
 	}
 	return nil
@@ -157,13 +161,16 @@ func validateSetSize(nodes []NodeSpec, setSize int) error {
 	case setSize < 3 || setSize > MaxSetSize:
 		return fmt.Errorf("set size %d is out of range: use 3 to %d", setSize, MaxSetSize)
 	case len(nodes) < setSize:
-		return fmt.Errorf("set size %d needs at least %d nodes, and the pool has %d; start more servers or lower --set-size", setSize, setSize, len(nodes))
+		return fmt.Errorf("set size %d needs at least %d nodes, and the pool has %d; "+
+			"start more servers or lower --set-size", setSize, setSize, len(nodes))
 	case driveCount%setSize != 0:
-		return fmt.Errorf("the pool's %d drives do not divide into sets of %d; change the number of drives or --set-size", driveCount, setSize)
+		return fmt.Errorf("the pool's %d drives do not divide into sets of %d; "+
+			"change the number of drives or --set-size", driveCount, setSize)
 	}
 	for _, node := range nodes {
 		if setCount := driveCount / setSize; len(node.Drives) > setCount {
-			return fmt.Errorf("node %s has %d drives, but the pool has %d sets and each takes one drive from a node; add nodes or lower --set-size",
+			return fmt.Errorf("node %s has %d drives, but the pool has %d sets and each takes one drive from a "+
+				"node; add nodes or lower --set-size",
 				node.Name, len(node.Drives), setCount)
 		}
 	}
@@ -173,7 +180,8 @@ func validateSetSize(nodes []NodeSpec, setSize int) error {
 // validateNewNodes checks that no name, address or drive is used twice.
 func (m *Map) validateNewNodes(nodes []NodeSpec) error {
 	if len(nodes) == 0 {
-		return errors.New("no server is waiting to join; start `poolstore server` with --join on the new machines first")
+		return errors.New("no server is waiting to join; start `poolstore server` with --join on the new machines " +
+			"first")
 	}
 	users := map[string]string{}
 	for _, node := range m.ListMemberNodes() {
@@ -196,7 +204,8 @@ func (m *Map) validateNewNodes(nodes []NodeSpec) error {
 		}
 		for _, resource := range resources {
 			if user, isUsed := users[resource]; isUsed {
-				return fmt.Errorf("server %s at %s cannot join: node %s already uses %s", node.Name, node.Address, user, resource)
+				return fmt.Errorf("server %s at %s cannot join: node %s already uses %s", node.Name, node.Address,
+					user, resource)
 			}
 			users[resource] = node.Name
 		}
@@ -271,7 +280,8 @@ func chooseSetNodes(nodes []*nodeLoad, setSize, remainingSets int) []*nodeLoad {
 // each role to the nodes and hosts that hold it least often.
 func orderByRole(members []*nodeLoad, voterCount int) {
 	slices.SortStableFunc(members, func(a, b *nodeLoad) int {
-		return cmp.Or(a.leaderCount-b.leaderCount, a.host.leaderCount-b.host.leaderCount, a.host.voterCount-b.host.voterCount)
+		return cmp.Or(a.leaderCount-b.leaderCount, a.host.leaderCount-b.host.leaderCount,
+			a.host.voterCount-b.host.voterCount)
 	})
 	members[0].leaderCount++
 	members[0].host.leaderCount++

@@ -13,7 +13,9 @@ func (m *Map) HashSlot(bucket BucketID, key string) Slot {
 
 // GetAssignment returns the assignment that contains slot.
 func (m *Map) GetAssignment(slot Slot) Assignment {
-	return m.Assignments[sort.Search(len(m.Assignments), func(i int) bool { return m.Assignments[i].Slots.Last >= slot })]
+	return m.Assignments[sort.Search(len(m.Assignments), func(i int) bool {
+		return m.Assignments[i].Slots.Last >= slot
+	})]
 }
 
 // GetNode returns the node with the given ID, or nil.

@@ -26,11 +26,13 @@ func (m *Map) countSurvivors(members []Member, survives func(Member) bool) (surv
 func (m *Map) CheckSetSurvives(id SetID, survives func(Member) bool) error {
 	pool, voters := m.GetSetPool(id), m.GetVoters(id)
 	if count := m.countSurvivors(m.GetSet(id).Members, survives); count < pool.DataShards {
-		return fmt.Errorf("set %d of %s would lose access to its data: %d working drives would remain and it needs %d; bring back its other nodes, or wait for the rebuild that `poolstore scrub status` shows",
+		return fmt.Errorf("set %d of %s would lose access to its data: %d working drives would remain and it needs "+
+			"%d; bring back its other nodes, or wait for the rebuild that `poolstore scrub status` shows",
 			id, pool.Name, count, pool.DataShards)
 	}
 	if count := m.countSurvivors(voters, survives); count <= len(voters)/2 {
-		return fmt.Errorf("set %d of %s would lose quorum: %d of its %d voters would remain; bring back or replace its other nodes first",
+		return fmt.Errorf("set %d of %s would lose quorum: %d of its %d voters would remain; "+
+			"bring back or replace its other nodes first",
 			id, pool.Name, count, len(voters))
 	}
 	return nil
@@ -39,7 +41,8 @@ func (m *Map) CheckSetSurvives(id SetID, survives func(Member) bool) error {
 // CheckControlSurvives returns an error unless a quorum of the control voters survives.
 func (m *Map) CheckControlSurvives(survives func(Member) bool) error {
 	if count := m.countSurvivors(m.ControlVoters, survives); count <= len(m.ControlVoters)/2 {
-		return fmt.Errorf("the control group would lose quorum: %d of its %d voters would remain; take fewer nodes at a time", count, len(m.ControlVoters))
+		return fmt.Errorf("the control group would lose quorum: %d of its %d voters would remain; "+
+			"take fewer nodes at a time", count, len(m.ControlVoters))
 	}
 	return nil
 }
@@ -90,7 +93,8 @@ func (m *Map) ReplaceNode(name string, replacement NodeSpec, isHealthy func(Memb
 	case len(drives) == 0:
 		return fmt.Errorf("node %s has already been replaced", node.Name)
 	case len(replacement.Drives) < len(drives):
-		return fmt.Errorf("server %s has %d drives and node %s had %d; restart it with at least as many", replacement.Name, len(replacement.Drives), node.Name, len(drives))
+		return fmt.Errorf("server %s has %d drives and node %s had %d; restart it with at least as many",
+			replacement.Name, len(replacement.Drives), node.Name, len(drives))
 	}
 	if !node.Evicted {
 		if err := m.EvictNodes([]string{name}, isHealthy); err != nil {
@@ -116,18 +120,22 @@ func (m *Map) ReplaceDrive(id DriveID, node NodeID, replacement DriveSpec) error
 		return fmt.Errorf("drive %s already belongs to set %d", replacement.Path, user.Set)
 	}
 	if m.GetNode(node).Pool != set.Pool {
-		return fmt.Errorf("node %s is not in %s; use a drive of that pool", m.GetNode(node).Name, m.GetPool(set.Pool).Name)
+		return fmt.Errorf("node %s is not in %s; use a drive of that pool", m.GetNode(node).Name,
+			m.GetPool(set.Pool).Name)
 	}
 	if slices.ContainsFunc(set.Members, func(member Member) bool { return member.Node == node && member.Drive != id }) {
-		return fmt.Errorf("node %s already has a drive in set %d; use a drive of another node", m.GetNode(node).Name, set.ID)
+		return fmt.Errorf("node %s already has a drive in set %d; use a drive of another node", m.GetNode(node).Name,
+			set.ID)
 	}
 	index := slices.IndexFunc(set.Members, func(member Member) bool { return member.Drive == id })
 	for _, former := range m.FormerDrives {
 		if former.UUID == replacement.UUID && (former.Set != set.ID || former.MemberIndex != index) {
-			return fmt.Errorf("drive %s still holds shards of set %d; erase it and restart its server first", replacement.Path, former.Set)
+			return fmt.Errorf("drive %s still holds shards of set %d; erase it and restart its server first",
+				replacement.Path, former.Set)
 		}
 	}
-	m.FormerDrives = append(slices.Clip(m.FormerDrives), FormerDrive{UUID: m.GetDrive(id).UUID, Set: set.ID, MemberIndex: index})
+	m.FormerDrives = append(slices.Clip(m.FormerDrives),
+		FormerDrive{UUID: m.GetDrive(id).UUID, Set: set.ID, MemberIndex: index})
 	m.Drives = slices.DeleteFunc(m.Drives, func(drive Drive) bool { return drive.ID == id })
 	set.Members[index] = m.addDrive(set.ID, node, replacement, false)
 	return nil
@@ -140,7 +148,8 @@ func (m *Map) RemovePool(name string) error {
 		return err
 	}
 	if pool.State != PoolRetired {
-		return fmt.Errorf("%[1]s is %[2]s and only a retired pool can be removed; run `poolstore decommission start %[1]s --wait` first", pool.Name, pool.State)
+		return fmt.Errorf("%[1]s is %[2]s and only a retired pool can be removed; "+
+			"run `poolstore decommission start %[1]s --wait` first", pool.Name, pool.State)
 	}
 	id := pool.ID
 	m.Drives = slices.DeleteFunc(m.Drives, func(drive Drive) bool { return m.GetSet(drive.Set).Pool == id })

@@ -59,10 +59,13 @@ func (p *planner) describePlan() Plan {
 	for pools, tally := range flows {
 		plan.Flows = append(plan.Flows, Flow{From: pools[0], To: pools[1], Tally: tally})
 	}
-	slices.SortFunc(plan.Flows, func(a, b Flow) int { return cmp.Or(cmp.Compare(a.From, b.From), cmp.Compare(a.To, b.To)) })
+	slices.SortFunc(plan.Flows, func(a, b Flow) int {
+		return cmp.Or(cmp.Compare(a.From, b.From), cmp.Compare(a.To, b.To))
+	})
 	for _, pool := range p.m.Pools {
 		if pool.State != PoolRetired {
-			plan.Fill = append(plan.Fill, PoolFill{pool.ID, capacityBytes[pool.ID], beforeBytes[pool.ID], afterBytes[pool.ID]})
+			plan.Fill = append(plan.Fill, PoolFill{pool.ID, capacityBytes[pool.ID], beforeBytes[pool.ID],
+				afterBytes[pool.ID]})
 		}
 	}
 	for set := range isSource {

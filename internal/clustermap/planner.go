@@ -167,7 +167,9 @@ func (p *planner) equalizeFill() {
 
 // drainPool plans a decommission: only the pool's own slots move, to the emptiest sets first.
 func (p *planner) drainPool(pool *Pool) error {
-	receivers := slices.DeleteFunc(slices.Clone(p.sets), func(set SetID) bool { return !p.m.GetSetPool(set).AcceptsSlots() })
+	receivers := slices.DeleteFunc(slices.Clone(p.sets), func(set SetID) bool {
+		return !p.m.GetSetPool(set).AcceptsSlots()
+	})
 	space := p.limitByCatalogs(p.m.computeSpaceAfterDrain(receivers, pool, p.storedBytes, p.measured.Space))
 	var neededBytes, availableBytes float64
 	for _, set := range p.m.ListPoolSets(pool.ID) {
@@ -177,7 +179,8 @@ func (p *planner) drainPool(pool *Pool) error {
 		availableBytes += float64(space[set].AvailableBytes)
 	}
 	if requiredBytes := neededBytes * (1 + fullFraction); requiredBytes > availableBytes {
-		return fmt.Errorf("%s does not fit: it holds %s, which needs %s of free space with a %.0f%% margin, and the other pools have %s after parity, on their drives and in their catalogs; add a pool or delete data first",
+		return fmt.Errorf("%s does not fit: it holds %s, which needs %s of free space with a %.0f%% margin, and the "+
+			"other pools have %s after parity, on their drives and in their catalogs; add a pool or delete data first",
 			pool.Name, humanize.IBytes(uint64(neededBytes)), humanize.IBytes(uint64(requiredBytes)), 100*fullFraction, humanize.IBytes(uint64(availableBytes)))
 	}
 	p.planDivertedDrain(pool.ID, space)

@@ -42,7 +42,8 @@ func (p *planner) cutSlots(slots []Slot, target float64) (taken, rest []Slot) {
 	slices.SortStableFunc(heavy, func(a, b Slot) int { return cmp.Compare(p.weights[b], p.weights[a]) })
 	for index, slot := range heavy {
 		// Only the lightest slot may overshoot, if that ends closer to the target.
-		if weight := p.weights[slot]; weight <= heavyDeficit+p.tolerance || index == len(heavy)-1 && weight < 2*heavyDeficit {
+		if weight := p.weights[slot]; weight <= heavyDeficit+p.tolerance || index == len(heavy)-1 &&
+			weight < 2*heavyDeficit {
 			isTaken[slot] = true
 			heavyDeficit -= weight
 		}

@@ -25,7 +25,8 @@ func buildPoolSpec(number int, shape poolShape) PoolSpec {
 		node.Address = node.Name + ":9001"
 		for driveIndex := range shape.driveCount {
 			path := fmt.Sprintf("/d%d", driveIndex)
-			node.Drives = append(node.Drives, DriveSpec{UUID: node.Name + path, Path: path, TotalBytes: shape.driveBytes, FilesystemID: uint64(driveIndex)})
+			node.Drives = append(node.Drives, DriveSpec{UUID: node.Name + path, Path: path,
+				TotalBytes: shape.driveBytes, FilesystemID: uint64(driveIndex)})
 		}
 		spec.Nodes = append(spec.Nodes, node)
 	}
@@ -119,7 +120,8 @@ func TestRunsEndWithinOnePointOfCapacityShares(t *testing.T) {
 	for rank := range 50 {
 		hotKeys[rank*1291%SlotCount] += 65536 * 900 / int64(rank+1)
 	}
-	datasets := map[string][]int64{"uniform": generateSlotBytes(1, 300_000, 0), "archive": generateSlotBytes(2, 50_000, 1.8), "hot keys": hotKeys, "sparse": generateSlotBytes(4, 2000, 0)}
+	datasets := map[string][]int64{"uniform": generateSlotBytes(1, 300_000, 0),
+		"archive": generateSlotBytes(2, 50_000, 1.8), "hot keys": hotKeys, "sparse": generateSlotBytes(4, 2000, 0)}
 	for shapeName, shapes := range clusterShapes {
 		for dataName, slotBytes := range datasets {
 			t.Run(shapeName+"/"+dataName, func(t *testing.T) {
@@ -128,13 +130,15 @@ func TestRunsEndWithinOnePointOfCapacityShares(t *testing.T) {
 				require.Less(t, getWorstShareError(plan.Fill), 1.0)
 				drained, drainPlan := decommissionPool(t, next, "pool-1", measureAtRest(next, slotBytes))
 				require.Less(t, getWorstShareError(drainPlan.Fill[1:]), 1.0)
-				require.Equal(t, drainPlan.Fill[0].BeforeBytes, drainPlan.SumFlows().GetStoredBytes(), "only the draining pool's data moves")
+				require.Equal(t, drainPlan.Fill[0].BeforeBytes, drainPlan.SumFlows().GetStoredBytes(),
+					"only the draining pool's data moves")
 				overhead := float64(plan.SumFlows().GetStoredBytes()) / float64(plan.Fill[len(shapes)-1].AfterBytes)
 				if dataName == "uniform" {
 					require.Less(t, overhead, 1.01, "a rebalance moves data to the new pool only")
 					require.Less(t, len(drained.Assignments), 6*len(m.Sets))
 				}
-				t.Logf("error %.2f and %.2f points, moved %.3f of the minimum, %d ranges", getWorstShareError(plan.Fill), getWorstShareError(drainPlan.Fill[1:]), overhead, len(drained.Assignments))
+				t.Logf("error %.2f and %.2f points, moved %.3f of the minimum, %d ranges",
+					getWorstShareError(plan.Fill), getWorstShareError(drainPlan.Fill[1:]), overhead, len(drained.Assignments))
 			})
 		}
 	}
@@ -172,7 +176,8 @@ func TestOneHugeObjectDoesNotSkewNewWrites(t *testing.T) {
 }
 
 func TestRestartedDecommissionSendsSlotsWhereTheirDataIs(t *testing.T) {
-	m, slotBytes := buildBalancedMap(t, productionPool, productionPool, productionPool), generateSlotBytes(1, 300_000, 0)
+	m, slotBytes := buildBalancedMap(t, productionPool, productionPool, productionPool), generateSlotBytes(1, 300_000,
+		0)
 	draining, first := decommissionPool(t, m, "pool-2", measureAtRest(m, slotBytes))
 	measured := measureAtRest(draining, slotBytes) // the walk has moved everything
 	stopped := draining.Derive(draining.Epoch + 1)
@@ -193,7 +198,8 @@ func TestRestartedDecommissionSendsSlotsWhereTheirDataIs(t *testing.T) {
 func fillDrives(m *Map, freeFractions map[PoolID]float64) map[DriveID]DriveSpace {
 	space := map[DriveID]DriveSpace{}
 	for _, drive := range m.Drives {
-		space[drive.ID] = DriveSpace{TotalBytes: drive.TotalBytes, AvailableBytes: int64(float64(drive.TotalBytes) * freeFractions[m.GetSet(drive.Set).Pool])}
+		space[drive.ID] = DriveSpace{TotalBytes: drive.TotalBytes,
+			AvailableBytes: int64(float64(drive.TotalBytes) * freeFractions[m.GetSet(drive.Set).Pool])}
 	}
 	return space
 }
@@ -206,12 +212,14 @@ func TestDecommissionNeedsRoomUnlessItFreesTheSameFilesystem(t *testing.T) {
 	measured := measureAtRest(m, slotBytes)
 	measured.Space = fillDrives(m, map[PoolID]float64{1: 0.1, 2: 0.1})
 	_, err := m.Derive(9).StartDecommission("pool-1", measured, time.Time{})
-	require.ErrorContains(t, err, "it holds 512 GiB, which needs 538 GiB of free space with a 5% margin, and the other pools have 410 GiB")
+	require.ErrorContains(t, err, "it holds 512 GiB, which needs 538 GiB of free space with a 5% margin, and the "+
+		"other pools have 410 GiB")
 
 	for index := range m.Nodes {
 		m.Nodes[index].Address = fmt.Sprintf("127.0.0.%d:9001", index+1)
 	}
-	require.InEpsilon(t, tebibyte/3, m.ComputeSetSpace(measured.Space)[1].CapacityBytes, 1e-6, "12 drives share 1 TiB, and 4 of them hold the set's data")
+	require.InEpsilon(t, tebibyte/3, m.ComputeSetSpace(measured.Space)[1].CapacityBytes, 1e-6,
+		"12 drives share 1 TiB, and 4 of them hold the set's data")
 	decommissionPool(t, m, "pool-1", measured)
 }
 

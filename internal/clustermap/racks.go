@@ -56,7 +56,8 @@ func (m *Map) ListRackNodes(rack string) ([]string, error) {
 	case len(nodesByRack) == 0:
 		return nil, fmt.Errorf("rack %q does not exist: no server was started with --rack", rack)
 	}
-	return nil, fmt.Errorf("rack %q does not exist; the racks are %s", rack, strings.Join(slices.Sorted(maps.Keys(nodesByRack)), ", "))
+	return nil, fmt.Errorf("rack %q does not exist; the racks are %s", rack,
+		strings.Join(slices.Sorted(maps.Keys(nodesByRack)), ", "))
 }
 
 // RackAdvice says why the loss of one rack may be outside the fault model, and what would change that.
@@ -78,7 +79,8 @@ func (m *Map) ListRackAdvice() (advice []RackAdvice) {
 	}
 	if rack, count := m.findLargestRack(m.ControlVoters); count > (len(m.ControlVoters)-1)/2 {
 		advice = append(advice, RackAdvice{
-			Cause:  fmt.Sprintf("losing rack %s would take %d of the %d control voters", rack, count, len(m.ControlVoters)),
+			Cause: fmt.Sprintf("losing rack %s would take %d of the %d control voters", rack, count,
+				len(m.ControlVoters)),
 			Remedy: "have working nodes in at least three racks; the votes then move by themselves",
 		})
 	}
@@ -94,12 +96,14 @@ func (m *Map) listPoolAdvice(pool *Pool, members []Node) (advice []RackAdvice) {
 		}
 	}
 	if setSize := pool.DataShards + pool.ParityShards; largestCount > pool.ParityShards {
-		remedy := fmt.Sprintf("spread the pool's nodes evenly over at least %d racks", (setSize+pool.ParityShards-1)/pool.ParityShards)
+		remedy := fmt.Sprintf("spread the pool's nodes evenly over at least %d racks",
+			(setSize+pool.ParityShards-1)/pool.ParityShards)
 		if 2*largestCount < setSize {
 			remedy += fmt.Sprintf(", or use a pool with --parity %d", largestCount)
 		}
-		advice = append(advice, RackAdvice{pool.ID, fmt.Sprintf("losing rack %s would take %d drives of a set of %s, whose parity is %d",
-			rack, largestCount, pool.Name, pool.ParityShards), remedy})
+		advice = append(advice, RackAdvice{pool.ID,
+			fmt.Sprintf("losing rack %s would take %d drives of a set of %s, whose parity is %d",
+				rack, largestCount, pool.Name, pool.ParityShards), remedy})
 	}
 	for _, node := range members {
 		if node.Pool == pool.ID && node.Rack == "" {
@@ -107,7 +111,8 @@ func (m *Map) listPoolAdvice(pool *Pool, members []Node) (advice []RackAdvice) {
 		}
 	}
 	if unlabelledCount > 0 {
-		advice = append(advice, RackAdvice{pool.ID, fmt.Sprintf("the racks of %d nodes of %s are unknown", unlabelledCount, pool.Name),
+		advice = append(advice, RackAdvice{pool.ID,
+			fmt.Sprintf("the racks of %d nodes of %s are unknown", unlabelledCount, pool.Name),
 			"restart them with --rack, one at a time"})
 	}
 	return advice

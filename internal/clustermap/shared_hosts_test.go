@@ -13,7 +13,8 @@ func TestPoolsOnSharedHostsLeadFromDifferentHosts(t *testing.T) {
 		var spec PoolSpec
 		for host := range 8 {
 			address := fmt.Sprintf("host-%d:%d", host, 9001+pool)
-			spec.Nodes = append(spec.Nodes, NodeSpec{Name: address, Address: address, Drives: []DriveSpec{{UUID: address}}})
+			spec.Nodes = append(spec.Nodes, NodeSpec{Name: address, Address: address,
+				Drives: []DriveSpec{{UUID: address}}})
 		}
 		_, err := m.AddPool(spec)
 		require.NoError(t, err)

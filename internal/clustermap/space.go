@@ -41,7 +41,8 @@ func (s SetSpace) IsNearlyFull() bool { return s.GetFreeFraction() < fullFractio
 func (m *Map) IsFull(space map[DriveID]DriveSpace) bool {
 	const minAvailableBytes = 32 << 20
 	for set, candidate := range m.ComputeSetSpace(space) {
-		if m.GetSetPool(set).AcceptsSlots() && (candidate.AvailableBytes >= minAvailableBytes || !candidate.IsNearlyFull()) {
+		if m.GetSetPool(set).AcceptsSlots() && (candidate.AvailableBytes >= minAvailableBytes ||
+			!candidate.IsNearlyFull()) {
 			return false
 		}
 	}
@@ -56,7 +57,8 @@ type filesystemKey struct {
 
 // getFilesystemKey prefers the measurement, because a drive's directory can move to another filesystem.
 func (m *Map) getFilesystemKey(drive *Drive, space map[DriveID]DriveSpace) filesystemKey {
-	return filesystemKey{host: getHost(m.GetNode(drive.Node).Address), id: cmp.Or(space[drive.ID].FilesystemID, drive.FilesystemID)}
+	return filesystemKey{host: getHost(m.GetNode(drive.Node).Address),
+		id: cmp.Or(space[drive.ID].FilesystemID, drive.FilesystemID)}
 }
 
 // ComputeSetSpace returns the space of every live set. Drives that share a
@@ -68,7 +70,9 @@ func (m *Map) ComputeSetSpace(space map[DriveID]DriveSpace) map[SetID]SetSpace {
 
 // computeSpaceOfSets divides the filesystems among sets only, after adding
 // freedBytes to their available bytes.
-func (m *Map) computeSpaceOfSets(sets []SetID, space map[DriveID]DriveSpace, freedBytes map[filesystemKey]int64) map[SetID]SetSpace {
+func (m *Map) computeSpaceOfSets(
+	sets []SetID, space map[DriveID]DriveSpace, freedBytes map[filesystemKey]int64,
+) map[SetID]SetSpace {
 	driveCounts := map[filesystemKey]int64{}
 	for _, id := range sets {
 		for _, member := range m.GetSet(id).Members {
@@ -90,7 +94,8 @@ func (m *Map) computeSpaceOfSets(sets []SetID, space map[DriveID]DriveSpace, fre
 			available = append(available, (measured.AvailableBytes+freedBytes[key])/driveCounts[key])
 		}
 		pool := m.GetSetPool(id)
-		result[id] = SetSpace{CapacityBytes: capacity * int64(pool.DataShards), AvailableBytes: pool.sumWritableBytes(available)}
+		result[id] = SetSpace{CapacityBytes: capacity * int64(pool.DataShards),
+			AvailableBytes: pool.sumWritableBytes(available)}
 	}
 	return result
 }
@@ -108,11 +113,14 @@ func (p *Pool) sumWritableBytes(availableBytes []int64) int64 {
 
 // computeSpaceAfterDrain returns the space of the receiving sets, counting the
 // bytes that the draining pool frees on filesystems that it shares with them.
-func (m *Map) computeSpaceAfterDrain(receivers []SetID, pool *Pool, storedBytes map[SetID]float64, space map[DriveID]DriveSpace) map[SetID]SetSpace {
+func (m *Map) computeSpaceAfterDrain(
+	receivers []SetID, pool *Pool, storedBytes map[SetID]float64, space map[DriveID]DriveSpace,
+) map[SetID]SetSpace {
 	freedBytes := map[filesystemKey]int64{}
 	for _, id := range m.ListPoolSets(pool.ID) {
 		for _, member := range m.GetSet(id).Members {
-			freedBytes[m.getFilesystemKey(m.GetDrive(member.Drive), space)] += int64(storedBytes[id]) / int64(pool.DataShards)
+			freedBytes[m.getFilesystemKey(m.GetDrive(member.Drive),
+				space)] += int64(storedBytes[id]) / int64(pool.DataShards)
 		}
 	}
 	return m.computeSpaceOfSets(receivers, space, freedBytes)

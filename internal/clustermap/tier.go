@@ -77,8 +77,10 @@ func (s *Settings) RemoveTier(name string) error {
 	}
 	for _, bucket := range s.Buckets {
 		for _, rule := range bucket.Lifecycle {
-			if slices.ContainsFunc(slices.Concat(rule.Transitions, rule.NoncurrentTransitions), func(action LifecycleAction) bool { return action.Tier == name }) {
-				return fmt.Errorf("tier %s is used by lifecycle rule %q of bucket %s; remove that rule first", name, rule.ID, bucket.Name)
+			if slices.ContainsFunc(slices.Concat(rule.Transitions, rule.NoncurrentTransitions),
+				func(action LifecycleAction) bool { return action.Tier == name }) {
+				return fmt.Errorf("tier %s is used by lifecycle rule %q of bucket %s; remove that rule first", name,
+					rule.ID, bucket.Name)
 			}
 		}
 	}

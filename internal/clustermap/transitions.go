@@ -42,15 +42,19 @@ func (m *Map) FindPool(name string) (*Pool, error) {
 // resumedPool is left draining by a failed run.
 func (m *Map) checkNoOtherRun(resumedPool PoolID) error {
 	if m.Run != nil && m.Run.Kind == RunRebalance {
-		return fmt.Errorf("rebalance run %d is active; wait for it with `poolstore rebalance status --wait` or end it with `poolstore rebalance stop`", m.Run.ID)
+		return fmt.Errorf("rebalance run %d is active; wait for it with `poolstore rebalance status --wait` or end "+
+			"it with `poolstore rebalance stop`", m.Run.ID)
 	}
 	for _, pool := range m.Pools {
 		switch {
 		case pool.State != PoolDraining:
 		case m.Run != nil:
-			return fmt.Errorf("decommission run %d of %[2]s is active; wait for it with `poolstore decommission status %[2]s --wait` or end it with `poolstore decommission stop %[2]s`", m.Run.ID, pool.Name)
+			return fmt.Errorf("decommission run %d of %[2]s is active; "+
+				"wait for it with `poolstore decommission status %[2]s --wait` or end it with `poolstore "+
+				"decommission stop %[2]s`", m.Run.ID, pool.Name)
 		case pool.ID != resumedPool:
-			return fmt.Errorf("%[1]s is draining after a failed run; retry with `poolstore decommission start %[1]s` or cancel with `poolstore decommission stop %[1]s`", pool.Name)
+			return fmt.Errorf("%[1]s is draining after a failed run; "+
+				"retry with `poolstore decommission start %[1]s` or cancel with `poolstore decommission stop %[1]s`", pool.Name)
 		}
 	}
 	return nil
@@ -126,7 +130,8 @@ func (m *Map) StartDecommission(poolName string, measured Measurements, startTim
 		return Plan{}, err
 	}
 	if pool.State == PoolRetired {
-		return Plan{}, fmt.Errorf("%[1]s is already retired; `poolstore pool remove %[1]s` deletes it from the pool list", pool.Name)
+		return Plan{}, fmt.Errorf("%[1]s is already retired; `poolstore pool remove %[1]s` deletes it from the pool "+
+			"list", pool.Name)
 	}
 	if err := m.checkNoOtherRun(pool.ID); err != nil {
 		return Plan{}, err
@@ -156,7 +161,8 @@ func (m *Map) StopDecommission(poolName string) error {
 		return err
 	}
 	if pool.State != PoolDraining {
-		return fmt.Errorf("%[1]s is %[2]s, not draining; `poolstore decommission status %[1]s` shows its last run", pool.Name, pool.State)
+		return fmt.Errorf("%[1]s is %[2]s, not draining; `poolstore decommission status %[1]s` shows its last run",
+			pool.Name, pool.State)
 	}
 	owners := m.listOwners()
 	for _, assignment := range pool.FormerAssignments {
@@ -177,7 +183,9 @@ func (m *Map) EndRun(isComplete bool) {
 			pool.State, pool.FormerAssignments = PoolRetired, nil
 		}
 	}
-	m.Diversions = filterDiversions(m.Diversions, func(set SetID, _ Slot) bool { return m.GetSetPool(set).State != PoolRetired })
+	m.Diversions = filterDiversions(m.Diversions, func(set SetID, _ Slot) bool {
+		return m.GetSetPool(set).State != PoolRetired
+	})
 	m.Run = nil
 }
 
@@ -204,11 +212,13 @@ func (m *Map) assignOwners(owners []SetID) {
 		if previous := m.GetAssignment(slot); previous.Owner == owner {
 			epoch = previous.Epoch
 		}
-		if last := len(assignments) - 1; last >= 0 && assignments[last].Owner == owner && assignments[last].Epoch == epoch {
+		if last := len(assignments) - 1; last >= 0 && assignments[last].Owner == owner &&
+			assignments[last].Epoch == epoch {
 			assignments[last].Slots.Last = slot
 			continue
 		}
-		assignments = append(assignments, Assignment{Slots: SlotRange{First: slot, Last: slot}, Owner: owner, Epoch: epoch})
+		assignments = append(assignments, Assignment{Slots: SlotRange{First: slot, Last: slot}, Owner: owner,
+			Epoch: epoch})
 	}
 	m.Assignments = assignments
 	m.Diversions = filterDiversions(m.Diversions, func(set SetID, slot Slot) bool { return owners[slot] != set })

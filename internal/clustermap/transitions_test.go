@@ -36,9 +36,12 @@ func TestLayoutSpreadsMembersAndLeadersOverHosts(t *testing.T) {
 
 func TestPoolDefaultsAndRefusals(t *testing.T) {
 	for shape, expected := range map[poolShape]string{
-		{16, 4, 0, 0, 1}: "12+4", {6, 2, 0, 0, 1}: "4+2", {3, 1, 0, 0, 1}: "2+1", {4, 1, 0, 0, 1}: "3+1", {9, 2, 6, 0, 1}: "4+2",
-		{2, 3, 0, 0, 1}: "needs at least 3 nodes", {7, 1, 6, 2, 1}: "do not divide", {6, 1, 6, 3, 1}: "parity 3 is out of range",
-		{0, 1, 6, 2, 1}: "no server is waiting", {6, 0, 6, 2, 1}: "no working drive", {40, 1, 40, 2, 1}: "set size 40 is out of range",
+		{16, 4, 0, 0, 1}: "12+4", {6, 2, 0, 0, 1}: "4+2", {3, 1, 0, 0, 1}: "2+1", {4, 1, 0, 0, 1}: "3+1", {9, 2, 6, 0,
+			1}: "4+2",
+		{2, 3, 0, 0, 1}: "needs at least 3 nodes", {7, 1, 6, 2, 1}: "do not divide", {6, 1, 6, 3,
+			1}: "parity 3 is out of range",
+		{0, 1, 6, 2, 1}: "no server is waiting", {6, 0, 6, 2, 1}: "no working drive", {40, 1, 40, 2,
+			1}: "set size 40 is out of range",
 	} {
 		if m, err := New("test", 1, buildPoolSpec(1, shape)); err != nil {
 			require.ErrorContains(t, err, expected)
@@ -84,8 +87,11 @@ func TestRemovingAPoolReusesNoIdentifier(t *testing.T) {
 
 func TestEvictionKeepsDataAndQuorum(t *testing.T) {
 	m := buildBalancedMap(t, smallPool, smallPool)
-	require.ErrorContains(t, m.Derive(9).EvictNodes([]string{"p2-n0", "p2-n1", "p2-n2"}, isAlwaysHealthy), "set 2 of pool-2 would lose access to its data")
-	require.ErrorContains(t, m.Derive(9).EvictNodes([]string{"p2-n0", "p2-n1"}, func(member Member) bool { return member.Node != 12 }), "3 working drives")
+	require.ErrorContains(t, m.Derive(9).EvictNodes([]string{"p2-n0", "p2-n1", "p2-n2"}, isAlwaysHealthy),
+		"set 2 of pool-2 would lose access to its data")
+	require.ErrorContains(t, m.Derive(9).EvictNodes([]string{"p2-n0", "p2-n1"}, func(member Member) bool {
+		return member.Node != 12
+	}), "3 working drives")
 	require.ErrorContains(t, m.Derive(9).EvictNodes([]string{"p9"}, isAlwaysHealthy), "does not exist")
 
 	require.NoError(t, m.EvictNodes([]string{"p1-n0", "P1-N1"}, isAlwaysHealthy))
@@ -103,10 +109,14 @@ func TestEvictionKeepsDataAndQuorum(t *testing.T) {
 func TestSettingsRefusals(t *testing.T) {
 	settings := (&Settings{}).Derive()
 	require.NoError(t, settings.AddKey(AccessKey{ID: "root", Secret: "long-enough", Permission: PermissionAdmin}))
-	require.NoError(t, settings.AddKey(AccessKey{ID: "scoped", Secret: "long-enough", Permission: PermissionAdmin, Buckets: []string{"videos"}}))
-	require.NoError(t, settings.AddKey(AccessKey{ID: "prefixed", Secret: "long-enough", Permission: PermissionAdmin, Prefixes: []string{"a"}}))
-	require.NoError(t, settings.AddKey(AccessKey{ID: "temporary", Secret: "long-enough", Permission: PermissionAdmin, ExpiryTime: time.Unix(1, 0)}))
-	require.ErrorContains(t, settings.AddKey(AccessKey{ID: "a/b", Secret: "long-enough", Permission: PermissionRead}), "is invalid")
+	require.NoError(t, settings.AddKey(AccessKey{ID: "scoped", Secret: "long-enough", Permission: PermissionAdmin,
+		Buckets: []string{"videos"}}))
+	require.NoError(t, settings.AddKey(AccessKey{ID: "prefixed", Secret: "long-enough", Permission: PermissionAdmin,
+		Prefixes: []string{"a"}}))
+	require.NoError(t, settings.AddKey(AccessKey{ID: "temporary", Secret: "long-enough", Permission: PermissionAdmin,
+		ExpiryTime: time.Unix(1, 0)}))
+	require.ErrorContains(t, settings.AddKey(AccessKey{ID: "a/b", Secret: "long-enough", Permission: PermissionRead}),
+		"is invalid")
 	require.ErrorContains(t, settings.Derive().RevokeKey("root"), "last key")
 	require.Len(t, settings.Keys, 4, "a derived revision shares no map")
 
@@ -116,7 +126,8 @@ func TestSettingsRefusals(t *testing.T) {
 	require.NoError(t, settings.AddTier(cold))
 	cold.Bucket = "other"
 	require.ErrorContains(t, settings.AddTier(cold), "already exists")
-	settings.Buckets["b"] = &Bucket{Name: "b", Lifecycle: []LifecycleRule{{ID: "archive", NoncurrentTransitions: []LifecycleAction{{Tier: "COLD"}}}}}
+	settings.Buckets["b"] = &Bucket{Name: "b",
+		Lifecycle: []LifecycleRule{{ID: "archive", NoncurrentTransitions: []LifecycleAction{{Tier: "COLD"}}}}}
 	require.ErrorContains(t, settings.RemoveTier("COLD"), `rule "archive" of bucket b`)
 }
 

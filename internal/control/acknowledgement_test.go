@@ -83,7 +83,8 @@ func TestUndecidedMapBlocksWritesUntilItsOutcomeArrives(t *testing.T) {
 	runWithCluster(t, []int{5, 3, 3}, func(t *testing.T, c *testCluster) {
 		c.requireApplied(startRebalance)
 		c.requireRunCompletes()
-		draining, others, late := c.servers[5:8], append(listAddresses(c.servers[:5]), listAddresses(c.servers[8:])...), c.servers[8]
+		draining, others, late := c.servers[5:8], append(listAddresses(c.servers[:5]),
+			listAddresses(c.servers[8:])...), c.servers[8]
 		path := c.listPathsOwnedBy(2, 1)[0]
 
 		// pool-2 acknowledges the map and is then cut off, with its quorum, before the activation.
@@ -95,7 +96,8 @@ func TestUndecidedMapBlocksWritesUntilItsOutcomeArrives(t *testing.T) {
 		operation := <-outcome
 		require.Equal(t, control.OperationApplied, operation.State, operation.Message)
 		require.Contains(t, operation.Message, "not yet applied in")
-		require.Equal(t, http.StatusServiceUnavailable, draining[0].sendS3Request(http.MethodPut, path, []byte("body")).Code)
+		require.Equal(t, http.StatusServiceUnavailable,
+			draining[0].sendS3Request(http.MethodPut, path, []byte("body")).Code)
 		run := c.getStatus().Run
 		require.Equal(t, control.RunStalled, run.State)
 		require.Contains(t, run.Message, "set 2 of pool-2 (down: node-6, node-7, node-8)")
@@ -131,7 +133,8 @@ func TestDataPathWorksWithoutTheControlGroup(t *testing.T) {
 		require.ErrorContains(t, err, "5 of its 5 voters do not answer")
 		_, err = c.getAgent().Execute(t.Context(), control.Request{ID: "refused", Kind: control.KindRebalanceStart})
 		require.ErrorIs(t, err, control.ErrUnavailable)
-		require.Equal(t, http.StatusOK, c.getGateway().sendS3Request(http.MethodPut, c.listPathsOwnedBy(2, 1)[0], []byte("body")).Code)
+		require.Equal(t, http.StatusOK, c.getGateway().sendS3Request(http.MethodPut, c.listPathsOwnedBy(2, 1)[0],
+			[]byte("body")).Code)
 	})
 }
 
@@ -152,13 +155,16 @@ func TestStopHaltsSetsThatAreCutOffAfterAcknowledgingIt(t *testing.T) {
 		}
 
 		// The source and the target acknowledge the stop, and are cut off together before its activation.
-		gateway, late := c.servers[0], c.servers[slices.IndexFunc(c.servers[1:], func(s *server) bool { return s != c.getLeader() })+1]
+		gateway, late := c.servers[0], c.servers[slices.IndexFunc(c.servers[1:], func(s *server) bool {
+			return s != c.getLeader()
+		})+1]
 		c.Pause(late.address)
 		time.AfterFunc(4*time.Second, func() {
 			c.Partition(listAddresses(c.servers[:5]), listAddresses(c.servers[5:]))
 			c.Resume(late.address)
 		})
-		operation, err := gateway.GetAgent().Execute(t.Context(), control.Request{ID: "stop", Kind: control.KindDecommissionStop, Name: "pool-2"})
+		operation, err := gateway.GetAgent().Execute(t.Context(),
+			control.Request{ID: "stop", Kind: control.KindDecommissionStop, Name: "pool-2"})
 		require.NoError(t, err)
 		require.Equal(t, control.OperationApplied, operation.State, operation.Message)
 		require.Contains(t, operation.Message, "set 2 of pool-2")

@@ -101,7 +101,8 @@ func (b *addressBook) resolveAddress(node *clustermap.Node) string {
 }
 
 func (b *addressBook) mergeAddresses(claims []addressClaim) []addressClaim {
-	return b.mergeClaims(b.agent.GetMap(), append(claims, addressClaim{Node: b.agent.GetNodeID(), Address: b.config.Address}), time.Now())
+	return b.mergeClaims(b.agent.GetMap(), append(claims,
+		addressClaim{Node: b.agent.GetNodeID(), Address: b.config.Address}), time.Now())
 }
 
 func (b *addressBook) handleExchangeAddresses(_ context.Context, claims []addressClaim) ([]addressClaim, error) {
@@ -117,9 +118,10 @@ func (b *addressBook) runAddressLoop() {
 		interval := getAddressExchangeInterval(b.agent.GetMap())
 		if claims := b.mergeAddresses(nil); len(claims) > 0 || b.agent.refresher.hasFailed.Load() {
 			ctx, cancel := context.WithTimeout(b.ctx, interval)
-			replies, _ := mapConcurrently(selectJoinAddresses(b.config.Join, round), func(address string) ([]addressClaim, error) {
-				return callNode[[]addressClaim](ctx, b.config.Transport, address, methodExchangeAddresses, claims)
-			})
+			replies, _ := mapConcurrently(selectJoinAddresses(b.config.Join, round),
+				func(address string) ([]addressClaim, error) {
+					return callNode[[]addressClaim](ctx, b.config.Transport, address, methodExchangeAddresses, claims)
+				})
 			cancel()
 			b.mergeAddresses(slices.Concat(replies...))
 		}

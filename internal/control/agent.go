@@ -121,7 +121,9 @@ func (a *Agent) registerHandlers() {
 	handleMethod(transport, methodPublish, a.handlePublish)
 	handleMethod(transport, methodDescribe, a.enrollment.handleDescribe)
 	handleMethod(transport, methodAnnounce, a.enrollment.handleAnnounce)
-	handleMethod(transport, methodListWaiting, func(context.Context, struct{}) ([]string, error) { return a.enrollment.waiting.listAddresses(), nil })
+	handleMethod(transport, methodListWaiting, func(context.Context, struct{}) ([]string, error) {
+		return a.enrollment.waiting.listAddresses(), nil
+	})
 	handleMethod(transport, methodProbeLeader, a.voterHost.handleProbeLeader)
 	handleMethod(transport, methodGetView, a.recoverer.handleGetView)
 	handleMethod(transport, methodPrepareRecovery, a.recoverer.handlePrepareRecovery)
@@ -171,7 +173,9 @@ func (a *Agent) IsSlotUndecided(set clustermap.SetID, slot clustermap.Slot) bool
 	if undecided == nil || undecided.epoch != a.view.Load().stamp.PendingEpoch {
 		return false
 	}
-	return slices.ContainsFunc(undecided.lost[set], func(lost clustermap.Assignment) bool { return lost.Slots.Contains(slot) })
+	return slices.ContainsFunc(undecided.lost[set], func(lost clustermap.Assignment) bool {
+		return lost.Slots.Contains(slot)
+	})
 }
 
 // IsRunEnding reports whether the node has acknowledged a map, pending or active, that ends run.
@@ -189,8 +193,10 @@ func (a *Agent) adoptStored(stored *publication) error {
 	if err != nil {
 		return fmt.Errorf("load %s: %w", nodeStateFile, err)
 	}
-	if node := view.active.value.GetNode(stored.Recipient); node != nil && !strings.EqualFold(node.Name, a.config.Name) {
-		return fmt.Errorf("these drives belong to node %s, but the server is named %s; restart it with --name %[1]s", node.Name, a.config.Name)
+	if node := view.active.value.GetNode(stored.Recipient); node != nil &&
+		!strings.EqualFold(node.Name, a.config.Name) {
+		return fmt.Errorf("these drives belong to node %s, but the server is named %s; restart it with --name %[1]s",
+			node.Name, a.config.Name)
 	}
 	a.installView(view)
 	return a.assumeIdentity(stored.Recipient)
@@ -238,7 +244,8 @@ func (a *Agent) installView(next *viewState) {
 		a.undecided.Store(nil)
 		if next.stamp.PendingEpoch != 0 {
 			a.undecidedTimer = time.AfterFunc(undecidedTimeout, func() {
-				a.undecided.Store(&undecidedSlots{next.stamp.PendingEpoch, next.active.value.ListLostSlots(next.pending.value)})
+				a.undecided.Store(&undecidedSlots{next.stamp.PendingEpoch,
+					next.active.value.ListLostSlots(next.pending.value)})
 				a.RequestRefresh()
 			})
 		}

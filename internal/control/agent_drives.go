@@ -31,7 +31,8 @@ func (a *Agent) loadPublication() (*publication, error) {
 		case err != nil:
 			a.config.Logger.Warn("ignoring a damaged copy of the cluster map", "drive", local.Path, "error", err)
 		case newest != nil && (stored.ClusterID != newest.ClusterID || stored.Recipient != newest.Recipient):
-			return nil, fmt.Errorf("drive %s belongs to node %d of cluster %s, but drive %s belongs to node %d of cluster %s; remove or erase the one that does not belong here",
+			return nil, fmt.Errorf("drive %s belongs to node %d of cluster %s, but drive %s belongs to node %d of "+
+				"cluster %s; remove or erase the one that does not belong here",
 				local.Path, stored.Recipient, stored.ClusterID, newestPath, newest.Recipient, newest.ClusterID)
 		case newest == nil || stored.Stamp.Version > newest.Stamp.Version:
 			newest, newestPath = stored, local.Path
@@ -49,7 +50,8 @@ func (a *Agent) CheckDriveOwner(filesystem drive.FS) error {
 	case err != nil:
 		return err
 	case stored.ClusterID != a.GetMap().ClusterID || stored.Recipient != a.GetNodeID():
-		return fmt.Errorf("the drive belongs to node %d of cluster %s; remove or erase it", stored.Recipient, stored.ClusterID)
+		return fmt.Errorf("the drive belongs to node %d of cluster %s; remove or erase it", stored.Recipient,
+			stored.ClusterID)
 	}
 	return nil
 }

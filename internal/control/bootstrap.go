@@ -22,7 +22,8 @@ func (e *enrollment) createCluster(ctx context.Context, request Request) error {
 	}
 	settings := &clustermap.Settings{Revision: 1, Buckets: map[string]*clustermap.Bucket{},
 		Keys: map[string]*clustermap.AccessKey{}, Tiers: map[string]*clustermap.Tier{}}
-	key := clustermap.AccessKey{ID: request.Key.ID, Secret: request.Key.Secret, Permission: clustermap.PermissionAdmin, CreationTime: e.config.Now().UTC()}
+	key := clustermap.AccessKey{ID: request.Key.ID, Secret: request.Key.Secret, Permission: clustermap.PermissionAdmin,
+		CreationTime: e.config.Now().UTC()}
 	if err := settings.AddKey(key); err != nil {
 		return err
 	}
@@ -54,7 +55,8 @@ func (e *enrollment) createCluster(ctx context.Context, request Request) error {
 	ctx, cancel := context.WithTimeout(e.ctx, reservationLifetime)
 	defer cancel()
 	_, errs := mapConcurrently(m.Nodes, func(node clustermap.Node) (nodeReport, error) {
-		return callNode[nodeReport](ctx, e.config.Transport, node.Address, methodPublish, view.buildPublication(node.ID, stamp{}))
+		return callNode[nodeReport](ctx, e.config.Transport, node.Address, methodPublish,
+			view.buildPublication(node.ID, stamp{}))
 	})
 	if err := cmp.Or(errs...); err != nil {
 		e.config.Logger.Warn("a server did not receive the first map", "error", err)
@@ -71,7 +73,8 @@ func (e *enrollment) deliverFirstMap(ctx context.Context, address string) error 
 	}
 	for _, node := range view.active.value.Nodes {
 		if node.Address == address {
-			_, err := callNode[nodeReport](ctx, e.config.Transport, address, methodPublish, view.buildPublication(node.ID, stamp{}))
+			_, err := callNode[nodeReport](ctx, e.config.Transport, address, methodPublish,
+				view.buildPublication(node.ID, stamp{}))
 			return err
 		}
 	}

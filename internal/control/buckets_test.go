@@ -21,17 +21,19 @@ func TestConcurrentBucketUpdatesAllApply(t *testing.T) {
 		var group sync.WaitGroup
 		for _, s := range c.servers {
 			group.Go(func() {
-				assert.NoError(t, s.GetAgent().UpdateBucket(t.Context(), bucketName, func(bucket *clustermap.Bucket) error {
-					bucket.Tags = append(bucket.Tags, clustermap.Pair{Name: s.name})
-					return nil
-				}))
+				assert.NoError(t, s.GetAgent().UpdateBucket(t.Context(), bucketName,
+					func(bucket *clustermap.Bucket) error {
+						bucket.Tags = append(bucket.Tags, clustermap.Pair{Name: s.name})
+						return nil
+					}))
 			})
 		}
 		group.Wait()
 		for _, s := range c.servers {
 			require.Len(t, s.GetAgent().GetSettings().Buckets[bucketName].Tags, 5)
 		}
-		require.ErrorIs(t, c.getAgent().CreateBucket(t.Context(), clustermap.Bucket{Name: bucketName}), control.ErrBucketExists)
+		require.ErrorIs(t, c.getAgent().CreateBucket(t.Context(), clustermap.Bucket{Name: bucketName}),
+			control.ErrBucketExists)
 		require.ErrorIs(t, c.getAgent().DeleteBucket(t.Context(), "absent"), control.ErrNoSuchBucket)
 	})
 }
@@ -48,7 +50,8 @@ func TestDeleteBucketAndARacingWriteNeverBothSucceed(t *testing.T) {
 			isWritten := c.getGateway().sendS3Request(http.MethodPut, "/"+name+"/key", nil).Code == http.StatusOK
 			if err := <-deletion; isWritten {
 				require.ErrorIs(t, err, control.ErrBucketNotEmpty)
-				require.Equal(t, http.StatusOK, c.getGateway().sendS3Request(http.MethodPut, "/"+name+"/other", nil).Code)
+				require.Equal(t, http.StatusOK,
+					c.getGateway().sendS3Request(http.MethodPut, "/"+name+"/other", nil).Code)
 			} else {
 				require.NoError(t, err)
 			}

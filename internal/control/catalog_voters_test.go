@@ -53,7 +53,8 @@ func TestStatusNamesTheRemedyForASetWithoutASpareVoter(t *testing.T) {
 		time.Sleep(20 * time.Second)
 		problem := c.waitForProblem(control.ProblemSetUnavailable)
 		require.Contains(t, problem.Cause, "node-3 cannot vote after a restart")
-		require.Contains(t, problem.Remedy, "bring back node-1, node-2; if none can return, run `poolstore cluster recover SET`")
+		require.Contains(t, problem.Remedy, "bring back node-1, node-2; if none can return, run `poolstore cluster "+
+			"recover SET`")
 		eviction := control.Request{Kind: control.KindNodeEvict, Nodes: []string{"node-1", "node-2"}}
 		require.Contains(t, c.executeCommand(eviction).Message, problem.Remedy)
 		require.NoError(t, c.getAgent().ForceRecovery(t.Context(), 1, "operator"))
@@ -77,7 +78,8 @@ func TestRecoveryIsRefusedForAHealthyGroupAndForLostCatalogs(t *testing.T) {
 		require.Contains(t, problem.Remedy, "--catalog-dir")
 		time.Sleep(20 * time.Second)
 		require.Len(t, c.getStatus().Problems, 1)
-		require.ErrorContains(t, c.getAgent().ForceRecovery(t.Context(), 1, "operator"), "the catalogs of set 1 are gone")
+		require.ErrorContains(t, c.getAgent().ForceRecovery(t.Context(), 1, "operator"),
+			"the catalogs of set 1 are gone")
 
 		c.crashServers(c.servers[:3]...)
 		for index, s := range c.servers[:3] {

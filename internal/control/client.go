@@ -19,7 +19,8 @@ func (a *Agent) Execute(ctx context.Context, request Request) (Operation, error)
 	}
 	if request.Kind == KindClusterInit {
 		if err := a.enrollment.createCluster(ctx, request); err != nil {
-			return Operation{ID: request.ID, Kind: request.Kind, Time: a.config.Now().UTC(), State: OperationRefused, Message: err.Error()}, nil
+			return Operation{ID: request.ID, Kind: request.Kind, Time: a.config.Now().UTC(), State: OperationRefused,
+				Message: err.Error()}, nil
 		}
 	}
 	operation, err := callLeader[Operation](ctx, a, methodExecute, leaderRequest{Request: request})
@@ -29,8 +30,11 @@ func (a *Agent) Execute(ctx context.Context, request Request) (Operation, error)
 	return operation, err
 }
 
-func (a *Agent) changeBucket(ctx context.Context, kind OperationKind, name string, bucket, expected *clustermap.Bucket) error {
-	request := leaderRequest{Request: Request{ID: NewOperationID(), Kind: kind, Name: name}, Bucket: bucket, ExpectedBucket: expected}
+func (a *Agent) changeBucket(
+	ctx context.Context, kind OperationKind, name string, bucket, expected *clustermap.Bucket,
+) error {
+	request := leaderRequest{Request: Request{ID: NewOperationID(), Kind: kind, Name: name}, Bucket: bucket,
+		ExpectedBucket: expected}
 	_, err := callLeader[Operation](ctx, a, methodExecute, request)
 	if errors.Is(err, ErrOutcomeUnknown) {
 		return fmt.Errorf("%w: %w", ErrUnavailable, err) // S3 clients retry both alike
@@ -111,7 +115,8 @@ func (a *Agent) GetWitnessedCommit(ctx context.Context, set clustermap.SetID) (u
 func (a *Agent) ListWaitingServers(ctx context.Context) []WaitingServer {
 	servers := []WaitingServer{}
 	for _, server := range a.enrollment.discoverServers(ctx, nil) {
-		servers = append(servers, WaitingServer{Name: server.Name, Address: server.Address, DriveCount: len(server.Drives)})
+		servers = append(servers, WaitingServer{Name: server.Name, Address: server.Address,
+			DriveCount: len(server.Drives)})
 	}
 	return servers
 }

@@ -78,7 +78,8 @@ func (c *testCluster) createCluster(poolSizes ...int) {
 		c.addServers(nodeCount)
 		c.requireApplied(request)
 	}
-	require.NoError(c.t, c.getAgent().CreateBucket(c.t.Context(), clustermap.Bucket{Name: bucketName, Versioning: clustermap.VersioningEnabled}))
+	require.NoError(c.t, c.getAgent().CreateBucket(c.t.Context(),
+		clustermap.Bucket{Name: bucketName, Versioning: clustermap.VersioningEnabled}))
 	c.putObjects(20, 100)
 }
 
@@ -113,7 +114,8 @@ func (c *testCluster) addServers(count int) []*server {
 
 func (c *testCluster) startServers(servers ...*server) {
 	for _, s := range servers {
-		config := node.Config{Name: s.name, Rack: s.rack, Network: c.NewHost(s.address), Join: listAddresses(c.servers), Region: "us-east-1", CacheBytes: 1 << 20,
+		config := node.Config{Name: s.name, Rack: s.rack, Network: c.NewHost(s.address),
+			Join: listAddresses(c.servers), Region: "us-east-1", CacheBytes: 1 << 20,
 			TierTransport: &c.tier, LateUploadWindow: lateUploadWindow, Logger: slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("node", s.name)}
 		for index, filesystem := range s.drives {
 			config.Drives = append(config.Drives, node.DriveConfig{Path: fmt.Sprintf("/d%d", index+1), FS: filesystem})

@@ -22,7 +22,8 @@ func (c *mapChanger) gatherInput(ctx context.Context, request Request) (input co
 	case KindPoolAdd:
 		for _, name := range request.Pool.Nodes {
 			if node := m.GetNodeByName(name); node != nil && m.IsMember(node.ID) {
-				return commandInput{err: fmt.Errorf("node %s already belongs to %s", node.Name, m.GetPool(node.Pool).Name)}
+				return commandInput{err: fmt.Errorf("node %s already belongs to %s", node.Name,
+					m.GetPool(node.Pool).Name)}
 			}
 		}
 		input.servers, input.err = c.agent.enrollment.selectServers(ctx, request.Pool)

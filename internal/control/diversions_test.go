@@ -47,7 +47,8 @@ func (c *testCluster) requireRunEndsUnderTraffic(start control.Request) {
 func TestFullPoolIsRebalancedAndRetired(t *testing.T) {
 	runWithSSDs(t, []int{3, 3, 3}, func(t *testing.T, c *testCluster) {
 		c.fillFirstPool()
-		c.requireApplied(control.Request{Kind: control.KindThrottle, Throttle: clustermap.Throttle{BytesPerSecond: 8 << 20}})
+		c.requireApplied(control.Request{Kind: control.KindThrottle,
+			Throttle: clustermap.Throttle{BytesPerSecond: 8 << 20}})
 		c.requireRunEndsUnderTraffic(startRebalance)
 		for _, pool := range c.getStatus().Pools {
 			require.Zero(t, pool.VersionsToMove)
@@ -75,7 +76,8 @@ func TestDecommissionLeavesTheDataOfAnotherFullPool(t *testing.T) {
 func TestDecommissionEndsAlthoughItsTargetFills(t *testing.T) {
 	runWithSSDs(t, []int{3, 3, 3}, func(t *testing.T, c *testCluster) {
 		c.putObjects(200, bodyBytes)
-		c.requireApplied(control.Request{Kind: control.KindThrottle, Throttle: clustermap.Throttle{BytesPerSecond: 2 << 20}})
+		c.requireApplied(control.Request{Kind: control.KindThrottle,
+			Throttle: clustermap.Throttle{BytesPerSecond: 2 << 20}})
 		go func() {
 			time.Sleep(10 * time.Second)
 			for _, s := range c.servers[3:6] {

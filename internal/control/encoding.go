@@ -144,7 +144,9 @@ func writeDocumentFile(filesystem drive.FS, name string, value any) error {
 }
 
 // callNode addresses a node by host:port, because a waiting or wiped node has no ID.
-func callNode[Reply any](ctx context.Context, transport *rpc.Transport, address string, method rpc.Method, request any) (Reply, error) {
+func callNode[Reply any](
+	ctx context.Context, transport *rpc.Transport, address string, method rpc.Method, request any,
+) (Reply, error) {
 	var reply Reply
 	encoded, err := encodeMessage(request)
 	if err == nil {
@@ -156,7 +158,9 @@ func callNode[Reply any](ctx context.Context, transport *rpc.Transport, address 
 	return reply, err
 }
 
-func handleMethod[Request, Reply any](transport *rpc.Transport, method rpc.Method, handler func(context.Context, Request) (Reply, error)) {
+func handleMethod[Request, Reply any](
+	transport *rpc.Transport, method rpc.Method, handler func(context.Context, Request) (Reply, error),
+) {
 	transport.Handle(method, func(ctx context.Context, _ clustermap.NodeID, encoded []byte) ([]byte, error) {
 		var request Request
 		if err := decodeMessage(encoded, &request); err != nil {

@@ -101,13 +101,15 @@ func (e *enrollment) handleAnnounce(ctx context.Context, address string) (bool, 
 func (e *enrollment) handleDescribe(_ context.Context, requested claim) (clustermap.NodeSpec, error) {
 	e.agent.adoptLock.lock()
 	defer e.agent.adoptLock.unlock()
-	spec := clustermap.NodeSpec{Name: e.config.Name, Address: e.config.Address, Endpoint: e.config.Endpoint, Rack: e.config.Rack}
+	spec := clustermap.NodeSpec{Name: e.config.Name, Address: e.config.Address, Endpoint: e.config.Endpoint,
+		Rack: e.config.Rack}
 	spec.Formats = clustermap.GetSupportedFormats()
 	if e.agent.GetNodeID() != 0 {
 		return spec, fmt.Errorf("server %s already belongs to a cluster; erase its drives to reuse it", e.config.Name)
 	}
 	if requested.ClusterID != "" && !e.reservation.reserveFor(requested) {
-		return spec, fmt.Errorf("server %s is being added to another cluster; retry in %s", e.config.Name, reservationLifetime)
+		return spec, fmt.Errorf("server %s is being added to another cluster; retry in %s", e.config.Name,
+			reservationLifetime)
 	}
 	for _, report := range e.agent.reporter.measureDrives() {
 		if report.hasSizes() {
@@ -117,7 +119,9 @@ func (e *enrollment) handleDescribe(_ context.Context, requested claim) (cluster
 	return spec, nil
 }
 
-func (e *enrollment) describeServers(ctx context.Context, addresses []string, requested claim) ([]clustermap.NodeSpec, []error) {
+func (e *enrollment) describeServers(
+	ctx context.Context, addresses []string, requested claim,
+) ([]clustermap.NodeSpec, []error) {
 	ctx, cancel := context.WithTimeout(ctx, describeTimeout+time.Duration(len(addresses))*handshakeTime)
 	defer cancel()
 	return mapConcurrently(addresses, func(address string) (clustermap.NodeSpec, error) {
@@ -130,9 +134,10 @@ func (e *enrollment) discoverServers(ctx context.Context, extraAddresses []strin
 	addresses := slices.Concat(e.waiting.listAddresses(), extraAddresses)
 	if e.agent.GetNodeID() == 0 {
 		listCtx, cancel := context.WithTimeout(ctx, describeTimeout)
-		lists, _ := mapConcurrently(e.config.Join[:min(len(e.config.Join), announceFanOut)], func(address string) ([]string, error) {
-			return callNode[[]string](listCtx, e.config.Transport, address, methodListWaiting, struct{}{})
-		})
+		lists, _ := mapConcurrently(e.config.Join[:min(len(e.config.Join), announceFanOut)],
+			func(address string) ([]string, error) {
+				return callNode[[]string](listCtx, e.config.Transport, address, methodListWaiting, struct{}{})
+			})
 		cancel()
 		addresses = slices.Concat(append(lists, addresses, e.config.Join, []string{e.config.Address})...)
 	}
@@ -142,7 +147,9 @@ func (e *enrollment) discoverServers(ctx context.Context, extraAddresses []strin
 	slices.SortFunc(servers, func(a, b clustermap.NodeSpec) int {
 		return cmp.Or(len(a.Name)-len(b.Name), cmp.Compare(a.Name, b.Name), cmp.Compare(a.Address, b.Address))
 	})
-	return slices.CompactFunc(servers, func(a, b clustermap.NodeSpec) bool { return a.Name == b.Name && a.Address == b.Address })
+	return slices.CompactFunc(servers, func(a, b clustermap.NodeSpec) bool {
+		return a.Name == b.Name && a.Address == b.Address
+	})
 }
 
 // selectServers waits for the servers that request names or counts.
@@ -151,7 +158,9 @@ func (e *enrollment) selectServers(ctx context.Context, request PoolRequest) (cl
 	if len(request.Nodes) == 0 && request.NodeCount == 0 {
 		waitForSignal(ctx, nil, announceInterval*3/2) // every running server announces once
 	}
-	addresses := slices.DeleteFunc(slices.Clone(request.Nodes), func(selector string) bool { return !strings.Contains(selector, ":") })
+	addresses := slices.DeleteFunc(slices.Clone(request.Nodes), func(selector string) bool {
+		return !strings.Contains(selector, ":")
+	})
 	backoff := wait.Backoff{Min: minAnnounceInterval, Max: announceInterval / 2}
 	for deadline := time.Now().Add(discoveryTimeout); ; {
 		var err error
@@ -171,7 +180,8 @@ func filterServers(servers []clustermap.NodeSpec, request PoolRequest) ([]cluste
 			return strings.EqualFold(selector, server.Name) || selector == server.Address
 		}
 		if len(request.Nodes) == 0 || slices.ContainsFunc(request.Nodes, matches) {
-			selected, names, missing = append(selected, server), append(names, server.Name), slices.DeleteFunc(missing, matches)
+			selected, names, missing = append(selected, server), append(names, server.Name), slices.DeleteFunc(missing,
+				matches)
 		}
 	}
 	const advice = "check that each server runs with empty drives, this cluster's secret and --join"
@@ -179,7 +189,8 @@ func filterServers(servers []clustermap.NodeSpec, request PoolRequest) ([]cluste
 		return nil, fmt.Errorf("these servers are not waiting to join: %s; %s", formatList(missing), advice)
 	}
 	if request.NodeCount != 0 && len(selected) != request.NodeCount {
-		return nil, fmt.Errorf("expected %d waiting servers and found %d (%s); %s", request.NodeCount, len(selected), formatList(names), advice)
+		return nil, fmt.Errorf("expected %d waiting servers and found %d (%s); %s", request.NodeCount, len(selected),
+			formatList(names), advice)
 	}
 	return selected, nil
 }

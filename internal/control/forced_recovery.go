@@ -42,7 +42,8 @@ func (a *Agent) ForceRecovery(ctx context.Context, set clustermap.SetID, actor s
 		return err
 	}
 	if a.recoverer.hasLeader(ctx, set, refreshTimeout) {
-		return fmt.Errorf("%s has a leader and a quorum, so there is nothing to recover; nothing was changed", group.name)
+		return fmt.Errorf("%s has a leader and a quorum, so there is nothing to recover; nothing was changed",
+			group.name)
 	}
 	if set == 0 {
 		a.recoverer.prepareControlRecovery(ctx)
@@ -61,7 +62,8 @@ func (a *Agent) ForceRecovery(ctx context.Context, set clustermap.SetID, actor s
 		a.config.Logger.Warn("cannot add the forced recovery to the history", "error", err)
 	}
 	if !isRecovered {
-		return fmt.Errorf("%s has no leader %s after the override; the logs of its nodes say what their replicas wait for",
+		return fmt.Errorf("%s has no leader %s after the override; "+
+			"the logs of its nodes say what their replicas wait for",
 			group.name, forcedRecoveryTimeout)
 	}
 	return nil
@@ -107,7 +109,8 @@ func (r *groupRecoverer) pollReplicas(ctx context.Context, group recoveryGroup) 
 	defer cancel()
 	m := r.agent.GetMap()
 	statuses, _ := mapConcurrently(group.members, func(member clustermap.Member) (*replica.Status, error) {
-		return callNode[*replica.Status](ctx, r.config.Transport, r.agent.addresses.resolveAddress(m.GetNode(member.Node)), methodGetReplicaStatus, group.id)
+		return callNode[*replica.Status](ctx, r.config.Transport,
+			r.agent.addresses.resolveAddress(m.GetNode(member.Node)), methodGetReplicaStatus, group.id)
 	})
 	for _, status := range statuses {
 		if status != nil {

@@ -57,7 +57,8 @@ func listHandoffs(previous, next *clustermap.Map) []handoff {
 	var builder handoffBuilder
 	for _, source := range slices.Sorted(maps.Keys(lost)) {
 		for _, assignment := range lost[source] {
-			builder.addSlots(handoffID{Epoch: next.Epoch, Source: source, Target: assignment.Owner}, assignment.Slots, nil)
+			builder.addSlots(handoffID{Epoch: next.Epoch, Source: source, Target: assignment.Owner}, assignment.Slots,
+				nil)
 		}
 	}
 	return builder.handoffs

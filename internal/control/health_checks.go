@@ -62,7 +62,9 @@ func (h *healthMonitor) checkSetsWithSwappedDrives() {
 	snapshot := h.takeSnapshot(0)
 	var sets []clustermap.SetID
 	for _, set := range snapshot.assessSets() {
-		if set.hasQuorum && slices.ContainsFunc(set.members, func(member memberHealth) bool { return snapshot.findSwappedDrive(member) != nil }) {
+		if set.hasQuorum && slices.ContainsFunc(set.members, func(member memberHealth) bool {
+			return snapshot.findSwappedDrive(member) != nil
+		}) {
 			sets = append(sets, set.id)
 		}
 	}

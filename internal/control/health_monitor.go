@@ -69,7 +69,9 @@ func (h *healthMonitor) pollNodes(ctx context.Context) uint64 {
 	pollNumber := h.requestNodePoll(time.Duration(len(nodes)) * statusPollSpacing)
 	waitForAll := func(timeout time.Duration, isAwaited func(contact) bool) {
 		h.observed.waitUntil(ctx, timeout, func() bool {
-			return !slices.ContainsFunc(nodes, func(node clustermap.Node) bool { return isAwaited(h.getNodeObservation(node.ID).contact) })
+			return !slices.ContainsFunc(nodes, func(node clustermap.Node) bool {
+				return isAwaited(h.getNodeObservation(node.ID).contact)
+			})
 		})
 	}
 	waitForAll(returnTimeout, func(node contact) bool { return node.pollNumber < pollNumber })
@@ -77,7 +79,9 @@ func (h *healthMonitor) pollNodes(ctx context.Context) uint64 {
 	return pollNumber
 }
 
-func (h *healthMonitor) recordNodeReport(node *clustermap.Node, startTime time.Time, pollNumber uint64, report nodeReport, err error) {
+func (h *healthMonitor) recordNodeReport(
+	node *clustermap.Node, startTime time.Time, pollNumber uint64, report nodeReport, err error,
+) {
 	if h.ctx.Err() != nil {
 		return
 	}
@@ -113,14 +117,18 @@ func (h *healthMonitor) getNodeObservation(id clustermap.NodeID) nodeObservation
 }
 
 // waitForNodes returns those of nodes for which isDone did not become true in time.
-func (h *healthMonitor) waitForNodes(nodes []clustermap.Node, timeout time.Duration, isDone func(nodeObservation) bool) []clustermap.Node {
+func (h *healthMonitor) waitForNodes(
+	nodes []clustermap.Node, timeout time.Duration, isDone func(nodeObservation) bool,
+) []clustermap.Node {
 	h.observed.waitUntil(h.ctx, timeout, func() bool {
 		for len(nodes) > 0 && isDone(h.getNodeObservation(nodes[0].ID)) {
 			nodes = nodes[1:]
 		}
 		return len(nodes) == 0
 	})
-	return slices.DeleteFunc(slices.Clone(nodes), func(node clustermap.Node) bool { return isDone(h.getNodeObservation(node.ID)) })
+	return slices.DeleteFunc(slices.Clone(nodes), func(node clustermap.Node) bool {
+		return isDone(h.getNodeObservation(node.ID))
+	})
 }
 
 // waitForDelivery gives the nodes that are up time to receive the current state,
@@ -132,7 +140,9 @@ func (h *healthMonitor) waitForDelivery(timeout time.Duration) {
 	})
 }
 
-func (h *healthMonitor) recordSetSummary(set clustermap.SetID, startTime time.Time, summary clustermap.SetSummary, err error) {
+func (h *healthMonitor) recordSetSummary(
+	set clustermap.SetID, startTime time.Time, summary clustermap.SetSummary, err error,
+) {
 	h.mutex.Lock()
 	observation := h.setObservations[set]
 	if err != nil && !observation.isDown() {
@@ -155,7 +165,9 @@ func (h *healthMonitor) getSetObservation(set clustermap.SetID) setObservation {
 }
 
 // waitForSets returns the live sets for which isDone did not become true in time.
-func (h *healthMonitor) waitForSets(isDone func(clustermap.SetID, setObservation) bool) (lagging []clustermap.SetID, err error) {
+func (h *healthMonitor) waitForSets(
+	isDone func(clustermap.SetID, setObservation) bool,
+) (lagging []clustermap.SetID, err error) {
 	h.observed.waitUntil(h.ctx, setApplyTimeout, func() bool {
 		lagging = slices.DeleteFunc(h.getState().Map.ListLiveSets(), func(set clustermap.SetID) bool {
 			return isDone(set, h.getSetObservation(set))

@@ -146,26 +146,30 @@ func (s *clusterSnapshot) listMemberNames(set *setHealth, matches func(memberHea
 func (s *clusterSnapshot) findSetProblems(set *setHealth) (findings []finding) {
 	addFinding := func(class findingClass, detail string) {
 		class.pool = set.pool.Name
-		findings = append(findings, finding{findingClass: class, subject: fmt.Sprint(set.id), sets: []*setHealth{set}, detail: detail})
+		findings = append(findings, finding{findingClass: class, subject: fmt.Sprint(set.id), sets: []*setHealth{set},
+			detail: detail})
 	}
 	isUnknown := func(member memberHealth) bool { return member.state == HealthUnknown }
 	if set.getState() == Unavailable {
 		addFinding(s.explainUnavailability(set), "")
 	} else if set.check.shardErr != nil || set.countMembers(isUnknown) > 0 {
 		addFinding(findingClass{kind: ProblemSetUnchecked, data: DataUnknown,
-			title:  "sets of " + set.pool.Name + " that have not confirmed their drives' shards",
-			remedy: "wait, and restart no other node of the pool; if it lasts, look for a slow drive in the nodes' logs"}, "")
+			title: "sets of " + set.pool.Name + " that have not confirmed their drives' shards",
+			remedy: "wait, and restart no other node of the pool; " +
+				"if it lasts, look for a slow drive in the nodes' logs"}, "")
 	}
 	if count := set.check.shards.UnrecoverableExtentCount; count > 0 && set.getState() != Unavailable {
 		addFinding(findingClass{kind: ProblemExtentsLost, data: DataLost,
-			title:  "sets of " + set.pool.Name + " with extents that lack more shards than the parity covers",
-			remedy: "bring back the set's original drives if there is any way to; `poolstore scrub status` names the extents"},
+			title: "sets of " + set.pool.Name + " with extents that lack more shards than the parity covers",
+			remedy: "bring back the set's original drives if there is any way to; " +
+				"`poolstore scrub status` names the extents"},
 			fmt.Sprintf("%s in set %d", formatCount(count, "extent"), set.id))
 	}
 	if set.space.IsNearlyFull() {
 		addFinding(findingClass{kind: ProblemSetNearlyFull, title: "nearly full sets of " + set.pool.Name,
 			remedy: s.getFullSetRemedy()}, "")
-	} else if s.Map.Run == nil && len(s.Map.ListKeptSlots(set.id)) > 0 && set.summary != nil && !set.summary.CatalogFull {
+	} else if s.Map.Run == nil && len(s.Map.ListKeptSlots(set.id)) > 0 && set.summary != nil &&
+		!set.summary.CatalogFull {
 		addFinding(findingClass{kind: ProblemSlotsDiverted, isAdvice: true,
 			title:  "sets of " + set.pool.Name + " that were full and still leave their new writes to others",
 			remedy: "run `poolstore rebalance start`"}, "")
@@ -189,14 +193,20 @@ func (s *clusterSnapshot) hasLostCatalog(set *setHealth) bool {
 		return !member.hasEmptyCatalog() && (member.isVoter || member.replica != nil)
 	}
 	hasAcquiredSlots := len(s.Handoffs) == 0 &&
-		slices.ContainsFunc(s.Map.Assignments, func(assignment clustermap.Assignment) bool { return assignment.Owner == set.id })
+		slices.ContainsFunc(s.Map.Assignments, func(assignment clustermap.Assignment) bool {
+			return assignment.Owner == set.id
+		})
 	return (hasAcquiredSlots || s.WitnessedCommits[set.id] > 0) && set.countMembers(mayHoldCatalog) == 0
 }
 
 func (s *clusterSnapshot) explainUnavailability(set *setHealth) findingClass {
 	absent := s.listMemberNames(set, func(member memberHealth) bool { return !member.isWorking() })
-	waiting := s.listMemberNames(set, func(member memberHealth) bool { return member.isVoter && member.isWorking() && !member.isVoting() })
-	emptied := s.listMemberNames(set, func(member memberHealth) bool { return member.isVoter && member.hasEmptyCatalog() })
+	waiting := s.listMemberNames(set, func(member memberHealth) bool {
+		return member.isVoter && member.isWorking() && !member.isVoting()
+	})
+	emptied := s.listMemberNames(set, func(member memberHealth) bool {
+		return member.isVoter && member.hasEmptyCatalog()
+	})
 	presentCount := set.countMembers(func(member memberHealth) bool {
 		return member.isVoter && member.replica != nil && !member.hasEmptyCatalog()
 	})
@@ -210,7 +220,8 @@ func (s *clusterSnapshot) explainUnavailability(set *setHealth) findingClass {
 		class.remedy = "restore those nodes' catalog directories; if they are gone, `poolstore cluster recover SET` " +
 			"continues from the other voters, and loses the writes that only the empty ones held"
 	case len(absent) > 0 && len(waiting) > 0 && !set.hasQuorum:
-		class.title = fmt.Sprintf("the drives of %s are down, and %s cannot vote after a restart until %d other voters confirm the log",
+		class.title = fmt.Sprintf("the drives of %s are down, and %s cannot vote after a restart until %d other "+
+			"voters confirm the log",
 			formatList(absent), formatList(waiting), set.getQuorum())
 		if presentCount >= set.getQuorum() {
 			class.remedy += "; if none can return, run `poolstore cluster recover SET`, which loses nothing " +
@@ -246,7 +257,8 @@ func (s *clusterSnapshot) findMemberProblems(set *setHealth) (findings []finding
 				found.startTime = s.wallTime.Add(observation.downSince.Sub(s.now))
 			}
 		case HealthEvicted:
-			found.kind, found.title, found.subject = ProblemNodeEvicted, "evicted nodes leave their sets short of drives", node.Name
+			found.kind, found.title, found.subject = ProblemNodeEvicted, "evicted nodes leave their sets short of "+
+				"drives", node.Name
 			found.remedy = "run `poolstore node replace`, or decommission " + set.pool.Name
 		case HealthFailed:
 			if slices.ContainsFunc(observation.report.Faults, func(report fault.Report) bool {
@@ -265,7 +277,8 @@ func (s *clusterSnapshot) findMemberProblems(set *setHealth) (findings []finding
 			if member.report.Recovering {
 				found.title = "drives whose replica is catching up"
 			}
-			found.remedy = "wait before you restart other nodes of their sets; `poolstore scrub status` shows the progress"
+			found.remedy = "wait before you restart other nodes of their sets; " +
+				"`poolstore scrub status` shows the progress"
 		default:
 			continue
 		}
@@ -288,7 +301,8 @@ func (s *clusterSnapshot) findNodeFaults(sets []*setHealth) (findings []finding)
 			if !slices.ContainsFunc(report.Drives, func(drive driveReport) bool { return !drive.Failed }) {
 				class.remedy = "follow the advice for their drives; until then no run can start or stop"
 			}
-			findings = append(findings, finding{findingClass: class, subject: node.Name, node: node.Name, detail: report.Problem})
+			findings = append(findings, finding{findingClass: class, subject: node.Name, node: node.Name,
+				detail: report.Problem})
 		}
 		for _, reported := range report.Faults {
 			findings = append(findings, newFaultFinding(node.Name, reported, sets))
@@ -320,7 +334,8 @@ func (s *clusterSnapshot) findControlProblems() (findings []finding) {
 	for _, id := range s.controlVoters {
 		if node := s.Map.GetNode(id); node != nil && s.getNodeState(id) == HealthDown {
 			findings = append(findings, finding{subject: node.Name, node: node.Name, findingClass: findingClass{
-				kind: ProblemControlAtRisk, title: "one more failure would stop commands and `status`; control voters down",
+				kind: ProblemControlAtRisk, title: "one more failure would stop commands and `status`; " +
+					"control voters down",
 				remedy: "start them; after 30 seconds their votes move to any working nodes that have none"}})
 		}
 	}
@@ -332,7 +347,8 @@ func (s *clusterSnapshot) checkSetsAnswer(isAffected func(memberHealth) bool) er
 	for _, set := range s.assessSets() {
 		if !set.hasQuorum && set.countMembers(isAffected) > 0 {
 			class := s.explainUnavailability(set)
-			return fmt.Errorf("set %d cannot confirm that it would keep its data: it is one of the %s; %s", set.id, class.title, class.remedy)
+			return fmt.Errorf("set %d cannot confirm that it would keep its data: it is one of the %s; %s", set.id,
+				class.title, class.remedy)
 		}
 	}
 	return nil
@@ -344,7 +360,8 @@ func (s *clusterSnapshot) findRunProblems(sets []*setHealth) []finding {
 		return nil
 	}
 	isUnfinished := s.Map.Run != nil || slices.ContainsFunc(sets, func(set *setHealth) bool {
-		return set.pool.State == clustermap.PoolDraining || s.run.Kind == clustermap.RunRebalance && set.figures.Sealed.Versions > 0
+		return set.pool.State == clustermap.PoolDraining || s.run.Kind == clustermap.RunRebalance &&
+			set.figures.Sealed.Versions > 0
 	})
 	found := finding{detail: s.run.Message}
 	found.title = fmt.Sprintf("%s run %d has %s", s.run.Kind, s.run.RunID, s.run.State)

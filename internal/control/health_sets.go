@@ -144,7 +144,8 @@ func (s *clusterSnapshot) assessMember(set *setHealth, index int, member cluster
 		return health
 	}
 	health.replica = observation.findReplicaReport(set.id)
-	isChecked := check.members != nil && check.members[index] == member && !check.shardTime.Before(observation.changeTime)
+	isChecked := check.members != nil && check.members[index] == member &&
+		!check.shardTime.Before(observation.changeTime)
 	health.hasAllShards = isChecked && !slices.Contains(check.shards.IncompleteMembers, index)
 	switch {
 	case health.report.Recovering || isChecked && !health.hasAllShards:
@@ -158,7 +159,8 @@ func (s *clusterSnapshot) assessMember(set *setHealth, index int, member cluster
 // findLeaderReport returns the member that reports leading in the highest term, or nil.
 func (s *setHealth) findLeaderReport() (leader *memberHealth) {
 	for index, member := range s.members {
-		if member.replica != nil && member.replica.Summary != nil && (leader == nil || member.replica.Term > leader.replica.Term) {
+		if member.replica != nil && member.replica.Summary != nil &&
+			(leader == nil || member.replica.Term > leader.replica.Term) {
 			leader = &s.members[index]
 		}
 	}
@@ -200,7 +202,8 @@ func (s *clusterSnapshot) assessFigures(set *setHealth) {
 		time time.Time
 	}
 	observation := s.sets[set.id]
-	candidates := []timedSummary{{&observation.summary, observation.summaryTime}, {&set.check.summary, set.check.summaryTime}}
+	candidates := []timedSummary{{&observation.summary, observation.summaryTime},
+		{&set.check.summary, set.check.summaryTime}}
 	isMeasured := false
 	for _, member := range set.members {
 		node := s.nodes[member.Node]

@@ -66,7 +66,8 @@ func (s *clusterSnapshot) describeNodes() []NodeStatus {
 	nodes, voters := make([]NodeStatus, len(s.Map.Nodes)), listVoterNodes(s.Map)
 	for index, node := range s.Map.Nodes {
 		observation := s.nodes[node.ID]
-		status := NodeStatus{ID: node.ID, Name: node.Name, Pool: s.Map.GetPool(node.Pool).Name, State: s.getNodeState(node.ID),
+		status := NodeStatus{ID: node.ID, Name: node.Name, Pool: s.Map.GetPool(node.Pool).Name,
+			State:   s.getNodeState(node.ID),
 			Address: node.Address, Endpoint: node.Endpoint, Rack: node.Rack, Epoch: observation.report.Stamp.MapEpoch,
 			ControlVoter: slices.Contains(voters, node.ID), Build: observation.report.Build}
 		switch {
@@ -100,8 +101,9 @@ func (s *clusterSnapshot) describeDrives(sets []*setHealth) []DriveStatus {
 			age = newAge(s.now.Sub(observation.reportTime))
 		}
 		for _, drive := range drives {
-			status := DriveStatus{ID: drive.ID, Node: node.Name, Path: observation.findDrivePath(s.Map, &drive), Pool: pool,
-				Set: drive.Set, State: nodeState, TotalBytes: drive.TotalBytes}
+			status := DriveStatus{ID: drive.ID, Node: node.Name, Path: observation.findDrivePath(s.Map, &drive),
+				Pool: pool,
+				Set:  drive.Set, State: nodeState, TotalBytes: drive.TotalBytes}
 			if state, isLive := states[drive.ID]; isLive {
 				status.State = state
 			}
@@ -111,9 +113,12 @@ func (s *clusterSnapshot) describeDrives(sets []*setHealth) []DriveStatus {
 			statuses = append(statuses, status)
 		}
 		for _, report := range observation.report.Drives {
-			isAssigned := slices.ContainsFunc(drives, func(drive clustermap.Drive) bool { return drive.UUID == report.UUID })
+			isAssigned := slices.ContainsFunc(drives, func(drive clustermap.Drive) bool {
+				return drive.UUID == report.UUID
+			})
 			if nodeState == HealthUp && report.hasSizes() && !isAssigned {
-				statuses = append(statuses, DriveStatus{Node: node.Name, Path: report.Path, Pool: pool, State: HealthSpare,
+				statuses = append(statuses, DriveStatus{Node: node.Name, Path: report.Path, Pool: pool,
+					State:      HealthSpare,
 					TotalBytes: report.TotalBytes, AvailableBytes: report.AvailableBytes, Age: age})
 			}
 		}

@@ -11,7 +11,8 @@ import (
 )
 
 func newKeyRequest(id string) control.Request {
-	return control.Request{Kind: control.KindKeyCreate, Key: clustermap.AccessKey{ID: id, Secret: "new-secret", Permission: clustermap.PermissionAdmin}}
+	return control.Request{Kind: control.KindKeyCreate,
+		Key: clustermap.AccessKey{ID: id, Secret: "new-secret", Permission: clustermap.PermissionAdmin}}
 }
 
 func TestRevokedSecretStaysInvalidOnAStaleNode(t *testing.T) {

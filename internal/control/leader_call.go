@@ -12,7 +12,9 @@ import (
 
 // handleOnLeader registers a method that the coordinator serves, after confirming
 // that it still leads, so that a deposed leader never answers from old state.
-func handleOnLeader[Request, Reply any](a *Agent, method rpc.Method, handler func(*coordinator, context.Context, Request) (Reply, error)) {
+func handleOnLeader[Request, Reply any](
+	a *Agent, method rpc.Method, handler func(*coordinator, context.Context, Request) (Reply, error),
+) {
 	handleMethod(a.config.Transport, method, func(ctx context.Context, request Request) (reply Reply, err error) {
 		c := a.voterHost.coordinator.Load()
 		if c == nil {
@@ -89,9 +91,11 @@ func (a *Agent) findLeader(ctx context.Context) (string, error) {
 	}
 	if len(unreachable) > 0 {
 		slices.Sort(unreachable)
-		advice = fmt.Sprintf("%d of its %d voters do not answer (%s); start them", len(unreachable), len(m.ControlVoters), formatList(unreachable))
+		advice = fmt.Sprintf("%d of its %d voters do not answer (%s); start them", len(unreachable),
+			len(m.ControlVoters), formatList(unreachable))
 		if recoveringCount > 0 {
-			advice += fmt.Sprintf(", because %d others have restarted and cannot vote until they have caught up", recoveringCount)
+			advice += fmt.Sprintf(", because %d others have restarted and cannot vote until they have caught up",
+				recoveringCount)
 		}
 	}
 	err := fmt.Errorf("node %s finds no leader: %s", a.config.Name, advice)
@@ -130,7 +134,9 @@ func queryLeader[Reply any](ctx context.Context, a *Agent, method rpc.Method, re
 	return retryOnLeader[Reply](ctx, a, method, request, ErrUnavailable)
 }
 
-func retryOnLeader[Reply any](ctx context.Context, a *Agent, method rpc.Method, request any, errIfDelivered error) (reply Reply, err error) {
+func retryOnLeader[Reply any](
+	ctx context.Context, a *Agent, method rpc.Method, request any, errIfDelivered error,
+) (reply Reply, err error) {
 	if !a.hasJoined() {
 		return reply, ErrNotJoined
 	}
@@ -158,7 +164,8 @@ func retryOnLeader[Reply any](ctx context.Context, a *Agent, method rpc.Method, 
 			waitForSignal(ctx, a.ctx.Done(), probeRetryInterval)
 		}
 		if errors.Is(err, rpc.ErrEvicted) {
-			return reply, fmt.Errorf("%w: node %s was evicted or removed from the cluster; use the endpoint of another node", failure, a.config.Name)
+			return reply, fmt.Errorf("%w: node %s was evicted or removed from the cluster; "+
+				"use the endpoint of another node", failure, a.config.Name)
 		}
 		if address = ""; ctx.Err() != nil || a.ctx.Err() != nil || time.Now().After(deadline) {
 			return reply, fmt.Errorf("%w: %s", failure, err.Error())
@@ -168,7 +175,9 @@ func retryOnLeader[Reply any](ctx context.Context, a *Agent, method rpc.Method, 
 
 // callWhileLeading abandons a call when its server ceases to lead. A command may
 // take many seconds, so a fixed timeout could not tell it from a paused leader.
-func callWhileLeading[Reply any](ctx context.Context, a *Agent, address string, method rpc.Method, request any) (Reply, error) {
+func callWhileLeading[Reply any](
+	ctx context.Context, a *Agent, address string, method rpc.Method, request any,
+) (Reply, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go func() {

@@ -8,7 +8,8 @@ import (
 )
 
 func (c *coordinator) handleExecute(ctx context.Context, request leaderRequest) (Operation, error) {
-	operation := Operation{ID: request.ID, Kind: request.Kind, Subject: request.Name, Actor: request.Actor, Time: c.getTime()}
+	operation := Operation{ID: request.ID, Kind: request.Kind, Subject: request.Name, Actor: request.Actor,
+		Time: c.getTime()}
 	if request.Kind == KindScrubStart || request.Kind == KindStagingDrain || request.Kind == kindForcedRecovery ||
 		request.Kind.IsImportCommand() {
 		operation.State = OperationApplied

@@ -31,7 +31,8 @@ func (t *leaderTerm) getTime() time.Time { return t.agent.config.Now().UTC() }
 // might still be applied later, so the coordinator ends and its successor fences it.
 func (t *leaderTerm) commitCommand(entry command) error {
 	if refused := entry.Operation; refused != nil && refused.State == OperationRefused {
-		t.logger.Warn("refused a command", "command", refused.Kind, "operation_id", refused.ID, "reason", refused.Message)
+		t.logger.Warn("refused a command", "command", refused.Kind, "operation_id", refused.ID, "reason",
+			refused.Message)
 	}
 	entry.Coordinator = t.token
 	encoded, err := t.getState().encodeCommand(&entry)
@@ -69,7 +70,8 @@ func (t *leaderTerm) endTerm(ctx context.Context) {
 	}
 	ctx, cancel := context.WithTimeout(t.agent.ctx, logTimeout)
 	defer cancel()
-	t.logger.Warn("resigning, because the control log does not advance", "timeout", logTimeout, "error", t.group.Resign(ctx))
+	t.logger.Warn("resigning, because the control log does not advance", "timeout", logTimeout, "error",
+		t.group.Resign(ctx))
 }
 
 // areVotersSettled reports whether the Raft membership equals m's control voters.

@@ -9,7 +9,8 @@ import (
 	"github.com/poolstore/poolstore/internal/clustermap"
 )
 
-// mapChanger makes one map change at a time: an operator's with every node's acknowledgement, the cluster's own without.
+// mapChanger makes one map change at a time: an operator's with every node's acknowledgement, the cluster's
+// own without.
 type mapChanger struct {
 	*leaderTerm
 	monitor *healthMonitor
@@ -36,7 +37,8 @@ func (c *mapChanger) executeMapChange(ctx context.Context, request Request, oper
 		return Operation{}, err
 	}
 	if len(lagging) > 0 {
-		operation.Message = fmt.Sprintf("not yet applied in %s; that follows when quorum returns", c.monitor.describeSets(c.getState().Map, lagging))
+		operation.Message = fmt.Sprintf("not yet applied in %s; that follows when quorum returns",
+			c.monitor.describeSets(c.getState().Map, lagging))
 	}
 	c.monitor.waitForDelivery(acknowledgementTimeout)
 	return operation, nil
@@ -96,13 +98,15 @@ func (c *mapChanger) waitForHandoffs(next *clustermap.Map) error {
 		return nil
 	}
 	if s.AreHandoffsLost {
-		return errors.New("the recovered control group must first hear from every set; `poolstore status` names those that are unavailable")
+		return errors.New("the recovered control group must first hear from every set; " +
+			"`poolstore status` names those that are unavailable")
 	}
 	blockingSet := s.Handoffs[0].ID.Target
 	if s.Handoffs[0].Output == nil {
 		blockingSet = s.Handoffs[0].ID.Source
 	}
-	return fmt.Errorf("the previous change is still waiting for %s; restore its quorum and try again", c.monitor.describeSets(s.Map, []clustermap.SetID{blockingSet}))
+	return fmt.Errorf("the previous change is still waiting for %s; restore its quorum and try again",
+		c.monitor.describeSets(s.Map, []clustermap.SetID{blockingSet}))
 }
 
 // resumePendingChange decides a change that the previous leader logged, and releases mapLock.

@@ -76,7 +76,9 @@ func describeRackAdvice(m *clustermap.Map, pool clustermap.PoolID) string {
 }
 
 // planRun applies a start request to next, a derived map.
-func planRun(request Request, input commandInput, next *clustermap.Map, now time.Time) (plan clustermap.Plan, err error) {
+func planRun(
+	request Request, input commandInput, next *clustermap.Map, now time.Time,
+) (plan clustermap.Plan, err error) {
 	switch request.Kind {
 	case KindRebalanceStart:
 		plan, err = next.StartRebalance(input.measured, now)
@@ -151,11 +153,13 @@ func formatDriveName(m *clustermap.Map, node clustermap.NodeID, path string) str
 // findDrive resolves a drive ID or NODE:PATH.
 func findDrive(m *clustermap.Map, name string) (clustermap.Drive, error) {
 	for _, drive := range m.Drives {
-		if name == strconv.Itoa(int(drive.ID)) || filepath.Clean(name) == filepath.Clean(formatDriveName(m, drive.Node, drive.Path)) {
+		if name == strconv.Itoa(int(drive.ID)) ||
+			filepath.Clean(name) == filepath.Clean(formatDriveName(m, drive.Node, drive.Path)) {
 			return drive, nil
 		}
 	}
-	return clustermap.Drive{}, fmt.Errorf("drive %q does not exist; use an ID or NODE:PATH from `poolstore drive list`", name)
+	return clustermap.Drive{}, fmt.Errorf("drive %q does not exist; use an ID or NODE:PATH from `poolstore drive "+
+		"list`", name)
 }
 
 func (c *mapCommand) replaceDrive() error {
@@ -164,19 +168,24 @@ func (c *mapCommand) replaceDrive() error {
 	if err != nil {
 		return err
 	}
-	if err := m.CheckSetSurvives(old.Set, func(member clustermap.Member) bool { return member.Drive != old.ID && isHealthy(member) }); err != nil {
+	if err := m.CheckSetSurvives(old.Set, func(member clustermap.Member) bool {
+		return member.Drive != old.ID && isHealthy(member)
+	}); err != nil {
 		return c.explainRefusal(err, m.GetNode(old.Node).Name)
 	}
 	oldName, replacement := formatDriveName(m, old.Node, old.Path), filepath.Clean(c.Replacement)
 	for _, node := range m.ListMemberNodes() {
 		for _, spare := range c.health.listSpareDrives(node.ID) {
 			spareName := node.Name + ":" + spare.Path
-			if replacement == filepath.Clean(spareName) || node.ID == old.Node && (c.Replacement == "" || replacement == filepath.Clean(spare.Path)) {
+			if replacement == filepath.Clean(spareName) || node.ID == old.Node &&
+				(c.Replacement == "" || replacement == filepath.Clean(spare.Path)) {
 				c.change.Operation.Subject = oldName + " with " + spareName
 				return m.ReplaceDrive(old.ID, node.ID, spare.DriveSpec)
 			}
 		}
 	}
-	return fmt.Errorf("no spare drive matches for %s; mount an empty drive at %s, which the server adopts by itself, or restart the server with an additional empty drive and run this again",
+	return fmt.Errorf("no spare drive matches for %s; "+
+		"mount an empty drive at %s, which the server adopts by itself, or restart the server with an additional "+
+		"empty drive and run this again",
 		oldName, old.Path)
 }

@@ -25,7 +25,9 @@ func (h *healthMonitor) measureCluster(ctx context.Context, m *clustermap.Map) (
 		pollNumber = h.requestNodePoll(0)
 	}
 	sets := m.ListLiveSets()
-	usages, errs := mapConcurrently(sets, func(set clustermap.SetID) (clustermap.SetUsage, error) { return h.catalogs.GetUsage(ctx, set) })
+	usages, errs := mapConcurrently(sets, func(set clustermap.SetID) (clustermap.SetUsage, error) {
+		return h.catalogs.GetUsage(ctx, set)
+	})
 	h.waitForNodes(m.ListMemberNodes(), deliveryTimeout, func(observation nodeObservation) bool {
 		return observation.isDown() || observation.err == nil && observation.pollNumber >= pollNumber
 	})
@@ -38,7 +40,8 @@ func (h *healthMonitor) measureCluster(ctx context.Context, m *clustermap.Map) (
 		}
 	}
 	if len(unavailable) > 0 {
-		return measured, fmt.Errorf("no quorum in %s; start the nodes that are down and try again", h.describeSets(m, unavailable))
+		return measured, fmt.Errorf("no quorum in %s; start the nodes that are down and try again",
+			h.describeSets(m, unavailable))
 	}
 	return measured, nil
 }
@@ -97,13 +100,16 @@ func (h *healthMonitor) recordCommits() error {
 	return h.commitCommand(command{Commits: commits})
 }
 
-func collectDriveSpace(m *clustermap.Map, nodes map[clustermap.NodeID]nodeObservation) map[clustermap.DriveID]clustermap.DriveSpace {
+func collectDriveSpace(
+	m *clustermap.Map, nodes map[clustermap.NodeID]nodeObservation,
+) map[clustermap.DriveID]clustermap.DriveSpace {
 	space := make(map[clustermap.DriveID]clustermap.DriveSpace, len(m.Drives))
 	for index := range m.Drives {
 		drive := &m.Drives[index]
 		observation := nodes[drive.Node]
 		if report := observation.findDriveReport(drive); report.hasSizes() {
-			space[drive.ID] = clustermap.DriveSpace{TotalBytes: report.TotalBytes, AvailableBytes: report.AvailableBytes, FilesystemID: report.FilesystemID}
+			space[drive.ID] = clustermap.DriveSpace{TotalBytes: report.TotalBytes,
+				AvailableBytes: report.AvailableBytes, FilesystemID: report.FilesystemID}
 		}
 	}
 	return space
@@ -114,7 +120,8 @@ func (s *clusterSnapshot) measureSpace() clustermap.Measurements {
 	measured := clustermap.Measurements{Space: s.collectDriveSpace(),
 		CatalogSpace: map[clustermap.SetID]int64{}, Unavailable: map[clustermap.SetID]bool{}}
 	for _, set := range s.assessSets() {
-		measured.Unavailable[set.id] = s.sets[set.id].err != nil || set.countMembers(memberHealth.isWorking) < set.pool.DataShards
+		measured.Unavailable[set.id] = s.sets[set.id].err != nil ||
+			set.countMembers(memberHealth.isWorking) < set.pool.DataShards
 		switch summary := set.summary; {
 		case summary == nil:
 		case summary.CatalogFull:

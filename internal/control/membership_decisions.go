@@ -87,7 +87,9 @@ func (s *clusterSnapshot) adoptEmptyDrives(next *clustermap.Map) (names []string
 // moveControlVotes takes votes off draining pools, failed drives, crowded racks and nodes that stay down.
 func (s *clusterSnapshot) moveControlVotes(next *clustermap.Map) (names []string) {
 	// A leader change would delay a handoff that is advancing, and with it client writes.
-	if slices.ContainsFunc(s.Handoffs, func(h handoff) bool { return !s.sets[h.ID.Source].isDown() && !s.sets[h.ID.Target].isDown() }) {
+	if slices.ContainsFunc(s.Handoffs, func(h handoff) bool {
+		return !s.sets[h.ID.Source].isDown() && !s.sets[h.ID.Target].isDown()
+	}) {
 		return nil
 	}
 	isVoting := func(member clustermap.Member) bool {
@@ -123,14 +125,18 @@ func (s *clusterSnapshot) moveCatalogVotes(next *clustermap.Map) (names []string
 			continue // it could not change its membership
 		}
 		timeout := catalogVoterDownTimeout
-		if 2*set.countMembers(func(member memberHealth) bool { return member.isVoter && !member.isWorking() }) > set.pool.ParityShards {
+		if 2*set.countMembers(func(member memberHealth) bool {
+			return member.isVoter && !member.isWorking()
+		}) > set.pool.ParityShards {
 			timeout = voterDownTimeout
 		}
 		presences := map[clustermap.Member]clustermap.Presence{}
 		for _, member := range set.members {
 			presences[member.Member] = s.getPresence(member, timeout)
 		}
-		if next.MoveCatalogVotes(set.id, func(member clustermap.Member) clustermap.Presence { return presences[member] }) {
+		if next.MoveCatalogVotes(set.id, func(member clustermap.Member) clustermap.Presence {
+			return presences[member]
+		}) {
 			names = append(names, fmt.Sprintf("set %d", set.id))
 		}
 	}

@@ -38,12 +38,14 @@ func TestRacingInitsCreateOneCluster(t *testing.T) {
 		outcomes := make(chan control.OperationState, 3)
 		for _, s := range c.addServers(3) {
 			go func() {
-				operation, _ := s.GetAgent().Execute(t.Context(), control.Request{ID: s.name, Kind: control.KindClusterInit,
-					Key: clustermap.AccessKey{ID: accessKey, Secret: secretKey}})
+				operation, _ := s.GetAgent().Execute(t.Context(),
+					control.Request{ID: s.name, Kind: control.KindClusterInit,
+						Key: clustermap.AccessKey{ID: accessKey, Secret: secretKey}})
 				outcomes <- operation.State
 			}()
 		}
-		require.ElementsMatch(t, []control.OperationState{control.OperationApplied, control.OperationRefused, control.OperationRefused},
+		require.ElementsMatch(t, []control.OperationState{control.OperationApplied, control.OperationRefused,
+			control.OperationRefused},
 			[]control.OperationState{<-outcomes, <-outcomes, <-outcomes})
 		c.waitUntilHealthy()
 	})
@@ -65,7 +67,8 @@ func TestNodeReplace(t *testing.T) {
 		dead := c.servers[0]
 		c.crashServers(dead)
 		c.addServers(1)
-		require.Equal(t, "node-1 with node-7", c.requireApplied(control.Request{Kind: control.KindNodeReplace, Name: "node-1"}).Subject)
+		require.Equal(t, "node-1 with node-7",
+			c.requireApplied(control.Request{Kind: control.KindNodeReplace, Name: "node-1"}).Subject)
 		require.Equal(t, control.Degraded, c.getStatus().Health)
 		c.startServers(dead)
 		require.ErrorContains(t, dead.GetAgent().Sync(t.Context()), "evicted")
@@ -82,7 +85,8 @@ func TestEmptiedNodeIsReplacedByItselfOrKeepsItsIdentity(t *testing.T) {
 			wiped.drives[0] = drivetest.NewFS()
 			time.Sleep(5*time.Second + delay)
 			c.startServers(wiped)
-			t.Log(c.executeCommand(control.Request{Kind: control.KindNodeReplace, Name: wiped.name, Replacement: wiped.address}))
+			t.Log(c.executeCommand(control.Request{Kind: control.KindNodeReplace, Name: wiped.name,
+				Replacement: wiped.address}))
 			c.waitUntilHealthy()
 		})
 	}
@@ -98,7 +102,9 @@ func TestDriveReplace(t *testing.T) {
 		c.waitUntilHealthy()
 		owner.drives[0].FailOperations()
 		c.putObjects(5, 100)
-		c.waitUntil("the drive is reported as failed", func() bool { return c.getStatus().Drives[0].State == control.HealthFailed })
+		c.waitUntil("the drive is reported as failed", func() bool {
+			return c.getStatus().Drives[0].State == control.HealthFailed
+		})
 		c.requireApplied(request)
 		c.requireRebuilt(c.servers[1], c.servers[2])
 	})
@@ -121,7 +127,8 @@ func TestPoolWithDeadNodesIsDecommissionedAfterEviction(t *testing.T) {
 		c.crashServers(c.servers[0], c.servers[1])
 		c.requireRefused(startDecommission, "node-1, node-2")
 		c.requireRefused(control.Request{Kind: control.KindNodeEvict, Nodes: []string{"node-1"}}, "node-2")
-		c.requireRefused(control.Request{Kind: control.KindNodeEvict, Nodes: []string{"node-1", "node-2", "node-3"}}, "would lose access to its data")
+		c.requireRefused(control.Request{Kind: control.KindNodeEvict, Nodes: []string{"node-1", "node-2", "node-3"}},
+			"would lose access to its data")
 		c.requireApplied(control.Request{Kind: control.KindNodeEvict, Nodes: []string{"node-1", "node-2"}})
 		c.requireApplied(startDecommission)
 		require.True(t, c.requireRunCompletes().SafeToPowerOff)
@@ -141,7 +148,9 @@ func TestVoterThatStaysDownIsReplaced(t *testing.T) {
 		c.waitUntil("the node loses its vote", func() bool { return !slices.Contains(c.listVoterNames(), voter.name) })
 		require.Len(t, c.listVoterNames(), 5)
 		c.startServers(voter)
-		c.waitUntil("the node deletes its replica", func() bool { return len(voter.drives[0].ListFiles("control/voter")) == 0 })
+		c.waitUntil("the node deletes its replica", func() bool {
+			return len(voter.drives[0].ListFiles("control/voter")) == 0
+		})
 	})
 }
 

@@ -1,6 +1,8 @@
 package control
 
 import (
+	"slices"
+
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/poolstore/poolstore/internal/fault"
@@ -16,94 +18,114 @@ func (metricsCollector) Describe(chan<- *prometheus.Desc) {}
 
 // Collect implements prometheus.Collector.
 func (m metricsCollector) Collect(metrics chan<- prometheus.Metric) {
-	emitGauge := func(name, help string, value float64, labels prometheus.Labels) {
-		metrics <- prometheus.MustNewConstMetric(prometheus.NewDesc("poolstore_"+name, help, nil, labels), prometheus.GaugeValue, value)
-	}
-	held := m.agent.view.Load().stamp
-	emitGauge("map_epoch", "Epoch of this node's cluster map.", float64(held.MapEpoch), nil)
-	emitGauge("settings_revision", "Revision of this node's settings.", float64(held.SettingsRevision), nil)
-	build := m.agent.reporter.describeBuild()
-	emitGauge("build_info", "1, with this node's release and the format versions that it supports.", 1,
-		prometheus.Labels{"version": build.Release, "format_versions": build.Formats.String()})
-	if active := m.agent.GetMap(); active != nil {
-		emitGauge("format_version", "Format version of this node's cluster map.", float64(active.GetFormatVersion()), nil)
-	}
-	faultCounts := map[fault.Kind]float64{"": 0} // so that the metric always exists
-	for _, report := range m.agent.config.Faults.ListReports() {
-		faultCounts[report.Kind]++
-	}
-	for kind, count := range faultCounts {
-		emitGauge("node_faults", "Current faults that this node has detected.", count, prometheus.Labels{"kind": string(kind)})
-	}
-	c := m.agent.voterHost.coordinator.Load()
-	emitGauge("control_leader", "1 if this node leads the control group.", convertBool(c != nil), nil)
+	gauges, c := gaugeWriter(metrics), m.agent.voterHost.coordinator.Load()
+	gauges.writeNode(m.agent)
+	gauges.write("control_leader", "1 if this node leads the control group.", convertBool(c != nil))
 	if c == nil {
 		return
 	}
 	status := c.describeCluster(0)
-	emitHealthGauges(&status, emitGauge)
-	emitStateCounts := func(name, help string, counts map[Health]float64, states ...Health) {
-		for _, state := range states {
-			emitGauge(name, help, counts[state], prometheus.Labels{"state": string(state)})
-		}
-	}
-	emitStateCounts("cluster_nodes", "Nodes by state.", countStates(status.Nodes, func(node NodeStatus) Health { return node.State }),
-		HealthUp, HealthDown, HealthEvicted, HealthRetired)
-	emitStateCounts("cluster_drives", "Drives by state.", countStates(status.Drives, func(drive DriveStatus) Health { return drive.State }),
-		HealthUp, HealthDown, HealthFailed, HealthRecovering, HealthUnknown, HealthSpare, HealthEvicted, HealthRetired)
-	emitStateCounts("cluster_sets", "Erasure sets by state.", countStates(status.Sets, func(set SetStatus) Health { return set.State }),
-		Healthy, Degraded, Unavailable)
+	gauges.writeStates(&status)
+	gauges.writeProblems(&status)
 	for _, pool := range status.Pools {
-		labels := prometheus.Labels{"pool": pool.Name}
-		emitGauge("pool_state", "1 for the pool's current state.", 1, prometheus.Labels{"pool": pool.Name, "state": string(pool.State)})
-		if pool.AgeSeconds == nil {
-			continue // an unknown figure is absent, not zero
-		}
-		emitGauge("pool_figures_age_seconds", "Age of the pool's figures; 0 while its sets answer.", *pool.AgeSeconds, labels)
-		emitGauge("pool_versions", "Versions stored in the pool.", float64(pool.VersionCount), labels)
-		emitGauge("pool_used_bytes", "Bytes stored in the pool, without parity.", float64(pool.UsedBytes), labels)
-		emitGauge("pool_available_bytes", "Free bytes of the pool, without parity.", float64(pool.AvailableBytes), labels)
-		emitGauge("pool_capacity_bytes", "Capacity of the pool, without parity.", float64(pool.CapacityBytes), labels)
+		gauges.writePool(pool, status.Sets)
 	}
-	if run := status.Run; run != nil {
-		for _, state := range []RunState{RunRunning, RunStalled, RunStopped, RunCompleted, RunFailed} {
-			emitGauge("run_state", "1 for the state of the last run.", convertBool(run.State == state), prometheus.Labels{"state": string(state)})
-		}
-		emitGauge("run_sealed_versions", "Versions that the last run has to move.", float64(run.TotalVersions), nil)
-		emitGauge("run_moved_versions", "Versions that the last run has moved.", float64(run.MovedVersions), nil)
-		emitGauge("run_moved_bytes", "Bytes that the last run has moved.", float64(run.MovedBytes), nil)
-		emitGauge("run_failed_versions", "Versions that the last run left on their source.", float64(run.FailedVersions), nil)
-		if run.ETASeconds != nil {
-			emitGauge("run_eta_seconds", "Estimated time until the last run ends.", *run.ETASeconds, nil)
-		}
+	if status.Run != nil {
+		gauges.writeRun(status.Run)
 	}
 }
 
-func emitHealthGauges(status *ClusterStatus, emitGauge func(name, help string, value float64, labels prometheus.Labels)) {
-	type problemClass struct {
-		kind     fault.Kind
-		severity Severity
+type gaugeWriter chan<- prometheus.Metric
+
+// write emits one series. labels holds names and values in turn.
+func (w gaugeWriter) write(name, help string, value float64, labels ...string) {
+	constant := prometheus.Labels{}
+	for index := 0; index < len(labels); index += 2 {
+		constant[labels[index]] = labels[index+1]
 	}
-	problemCounts := map[problemClass]float64{{}: 0} // so that the metric always exists
-	for _, problem := range status.ProblemDetails {
-		problemCounts[problemClass{problem.Kind, problem.Severity}]++
+	description := prometheus.NewDesc("poolstore_"+name, help, nil, constant)
+	w <- prometheus.MustNewConstMetric(description, prometheus.GaugeValue, value)
+}
+
+func (w gaugeWriter) writeNode(a *Agent) {
+	held, build := a.view.Load().stamp, a.reporter.describeBuild()
+	w.write("map_epoch", "Epoch of this node's cluster map.", float64(held.MapEpoch))
+	w.write("settings_revision", "Revision of this node's settings.", float64(held.SettingsRevision))
+	w.write("build_info", "1, with this node's release and the format versions that it supports.", 1,
+		"version", build.Release, "format_versions", build.Formats.String())
+	if active := a.GetMap(); active != nil {
+		w.write("format_version", "Format version of this node's cluster map.", float64(active.GetFormatVersion()))
 	}
-	for class, count := range problemCounts {
-		emitGauge("cluster_problems", "Problems that `poolstore status` shows.", count,
-			prometheus.Labels{"kind": string(class.kind), "severity": string(class.severity)})
+	counts := map[fault.Kind]float64{"": 0} // so that the metric always exists
+	for _, report := range a.config.Faults.ListReports() {
+		counts[report.Kind]++
 	}
-	toleratedByPool := map[string]int{}
-	for _, set := range status.Sets {
-		if tolerated, exists := toleratedByPool[set.Pool]; !exists || set.FailuresTolerated < tolerated {
-			toleratedByPool[set.Pool] = set.FailuresTolerated
+	for kind, count := range counts {
+		w.write("node_faults", "Current faults that this node has detected.", count, "kind", string(kind))
+	}
+}
+
+func (w gaugeWriter) writeStates(status *ClusterStatus) {
+	writeCounts := func(name, help string, counts map[Health]float64, states ...Health) {
+		for _, state := range states {
+			w.write(name, help, counts[state], "state", string(state))
 		}
 	}
-	for pool, tolerated := range toleratedByPool {
-		emitGauge("pool_failures_tolerated", "Further failures that the pool's weakest set can take.",
-			float64(tolerated), prometheus.Labels{"pool": pool})
+	nodes := countStates(status.Nodes, func(node NodeStatus) Health { return node.State })
+	drives := countStates(status.Drives, func(drive DriveStatus) Health { return drive.State })
+	sets := countStates(status.Sets, func(set SetStatus) Health { return set.State })
+	writeCounts("cluster_nodes", "Nodes by state.", nodes, HealthUp, HealthDown, HealthEvicted, HealthRetired)
+	writeCounts("cluster_drives", "Drives by state.", drives,
+		HealthUp, HealthDown, HealthFailed, HealthRecovering, HealthUnknown, HealthSpare, HealthEvicted, HealthRetired)
+	writeCounts("cluster_sets", "Erasure sets by state.", sets, Healthy, Degraded, Unavailable)
+}
+
+func (w gaugeWriter) writeProblems(status *ClusterStatus) {
+	counts := map[[2]string]float64{{}: 0} // so that the metric always exists
+	for _, problem := range status.ProblemDetails {
+		counts[[2]string{string(problem.Kind), string(problem.Severity)}]++
 	}
-	emitGauge("control_failures_tolerated", "Further failures that the control group can take.",
-		float64(status.ControlFailuresTolerated), nil)
+	for class, count := range counts {
+		w.write("cluster_problems", "Problems that `poolstore status` shows.", count,
+			"kind", class[0], "severity", class[1])
+	}
+	w.write("control_failures_tolerated", "Further failures that the control group can take.",
+		float64(status.ControlFailuresTolerated))
+}
+
+func (w gaugeWriter) writePool(pool PoolStatus, sets []SetStatus) {
+	write := func(name, help string, value int64) { w.write(name, help, float64(value), "pool", pool.Name) }
+	w.write("pool_state", "1 for the pool's current state.", 1, "pool", pool.Name, "state", string(pool.State))
+	var tolerated []int64
+	for _, set := range sets {
+		if set.Pool == pool.Name {
+			tolerated = append(tolerated, int64(set.FailuresTolerated))
+		}
+	}
+	if len(tolerated) > 0 {
+		write("pool_failures_tolerated", "Further failures that the pool's weakest set can take.", slices.Min(tolerated))
+	}
+	if pool.AgeSeconds == nil {
+		return // an unknown figure is absent, not zero
+	}
+	write("pool_figures_age_seconds", "Age of the pool's figures; 0 while its sets answer.", int64(*pool.AgeSeconds))
+	write("pool_versions", "Versions stored in the pool.", pool.VersionCount)
+	write("pool_used_bytes", "Bytes stored in the pool, without parity.", pool.UsedBytes)
+	write("pool_available_bytes", "Free bytes of the pool, without parity.", pool.AvailableBytes)
+	write("pool_capacity_bytes", "Capacity of the pool, without parity.", pool.CapacityBytes)
+}
+
+func (w gaugeWriter) writeRun(run *RunStatus) {
+	for _, state := range []RunState{RunRunning, RunStalled, RunStopped, RunCompleted, RunFailed} {
+		w.write("run_state", "1 for the state of the last run.", convertBool(run.State == state), "state", string(state))
+	}
+	w.write("run_sealed_versions", "Versions that the last run has to move.", float64(run.TotalVersions))
+	w.write("run_moved_versions", "Versions that the last run has moved.", float64(run.MovedVersions))
+	w.write("run_moved_bytes", "Bytes that the last run has moved.", float64(run.MovedBytes))
+	w.write("run_failed_versions", "Versions that the last run left on their source.", float64(run.FailedVersions))
+	if run.ETASeconds != nil {
+		w.write("run_eta_seconds", "Estimated time until the last run ends.", *run.ETASeconds)
+	}
 }
 
 func convertBool(value bool) float64 {

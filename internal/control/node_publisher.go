@@ -30,7 +30,8 @@ func (p *nodePublisher) runNodeWorker(id clustermap.NodeID) {
 			return
 		}
 		pollNumber := p.monitor.getPollNumber()
-		if now := time.Now(); pollNumber != attemptedPoll || view.stamp.Version != attemptedVersion || !now.Before(dueTime) {
+		if now := time.Now(); pollNumber != attemptedPoll || view.stamp.Version != attemptedVersion ||
+			!now.Before(dueTime) {
 			attemptedVersion, attemptedPoll = view.stamp.Version, pollNumber
 			report, err := p.publishToNode(node, view, held)
 			if err == nil {
@@ -68,14 +69,17 @@ func (p *nodePublisher) publishToNode(node *clustermap.Node, view *viewState, he
 	transport, address := p.agent.config.Transport, p.agent.addresses.resolveAddress(node)
 	report, err := callNode[nodeReport](ctx, transport, address, methodPublish, p.buildPublication(view, node.ID, held))
 	if err == nil && report.Stamp.Version < view.stamp.Version {
-		return callNode[nodeReport](ctx, transport, address, methodPublish, p.buildPublication(view, node.ID, report.Stamp))
+		return callNode[nodeReport](ctx, transport, address, methodPublish,
+			p.buildPublication(view, node.ID, report.Stamp))
 	}
 	return report, err
 }
 
 func (p *nodePublisher) handleSync(ctx context.Context, request syncRequest) (*publication, error) {
 	version := p.getState().Version
-	if !p.monitor.observed.waitUntil(ctx, refreshTimeout, func() bool { return p.view.Load().stamp.Version >= version }) {
+	if !p.monitor.observed.waitUntil(ctx, refreshTimeout, func() bool {
+		return p.view.Load().stamp.Version >= version
+	}) {
 		return nil, errInterrupted
 	}
 	view := p.view.Load()

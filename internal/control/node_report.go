@@ -51,7 +51,9 @@ type replicaReport struct {
 
 // callDrive bounds the wait for a call that a hung drive blocks for good. Calls
 // with one key share a goroutine, so such a drive does not accumulate them.
-func callDrive[Result any](calls *singleflight.Group, key string, call func() (Result, error)) (result Result, err error) {
+func callDrive[Result any](
+	calls *singleflight.Group, key string, call func() (Result, error),
+) (result Result, err error) {
 	timer := time.NewTimer(driveCallTimeout)
 	defer timer.Stop()
 	select {
@@ -76,15 +78,17 @@ func (r *nodeReporter) buildReport() nodeReport {
 		return report
 	}
 	current := r.agent.voterHost.voter.Load()
-	report.IsVoterStopped = (current == nil || current.group.Err() != nil) && slices.Contains(listVoterNodes(r.agent.GetMap()), r.agent.GetNodeID())
-	report.Replicas, _ = mapConcurrently(r.agent.services.ListReplicas(), func(local LocalReplica) (replicaReport, error) {
-		described := replicaReport{Set: local.Set, Status: local.Status}
-		if local.Status.Role == replica.RoleLeader {
-			described.Summary, _ = callDrive(&r.agent.driveCalls, fmt.Sprint("summary ", local.Set),
-				func() (*clustermap.SetSummary, error) { return new(local.GetSummary()), nil })
-		}
-		return described, nil
-	})
+	report.IsVoterStopped = (current == nil || current.group.Err() != nil) &&
+		slices.Contains(listVoterNodes(r.agent.GetMap()), r.agent.GetNodeID())
+	report.Replicas, _ = mapConcurrently(r.agent.services.ListReplicas(),
+		func(local LocalReplica) (replicaReport, error) {
+			described := replicaReport{Set: local.Set, Status: local.Status}
+			if local.Status.Role == replica.RoleLeader {
+				described.Summary, _ = callDrive(&r.agent.driveCalls, fmt.Sprint("summary ", local.Set),
+					func() (*clustermap.SetSummary, error) { return new(local.GetSummary()), nil })
+			}
+			return described, nil
+		})
 	return report
 }
 
@@ -99,7 +103,9 @@ func (r *nodeReporter) measureDrives() []driveReport {
 		usage, err := callDrive(&r.agent.driveCalls, "usage "+local.UUID, local.FS.GetUsage)
 		report.TotalBytes, report.FilesystemID = usage.TotalBytes, usage.FilesystemID
 		report.AvailableBytes = max(usage.AvailableBytes-format.GetReservedBytes(usage.TotalBytes), 0)
-		if slices.ContainsFunc(faults, func(found fault.Report) bool { return found.Kind == fault.DriveFull && found.Subject == local.Path }) {
+		if slices.ContainsFunc(faults, func(found fault.Report) bool {
+			return found.Kind == fault.DriveFull && found.Subject == local.Path
+		}) {
 			report.AvailableBytes = 0 // a lack of inodes, or a quota, does not show in the bytes
 		}
 		report.IsUnmeasured, report.Failed = err != nil, drive.IsDeviceError(err) || errors.Is(err, fs.ErrNotExist)

@@ -53,7 +53,8 @@ func (o *nodeObservation) recordReport(startTime, now time.Time, pollNumber uint
 		return
 	}
 	isSameDrive := func(a, b driveReport) bool { return a.UUID == b.UUID && a.Failed == b.Failed }
-	if !wasUp || report.Incarnation != o.report.Incarnation || !slices.EqualFunc(report.Drives, o.report.Drives, isSameDrive) {
+	if !wasUp || report.Incarnation != o.report.Incarnation ||
+		!slices.EqualFunc(report.Drives, o.report.Drives, isSameDrive) {
 		o.changeTime = now
 	}
 	if !report.IsVoterStopped || !o.report.IsVoterStopped {
@@ -73,7 +74,9 @@ func (o *nodeObservation) findReplicaReport(set clustermap.SetID) *replicaReport
 
 // findDriveReport returns the node's last report on drive, or nil if the node did not list it or drive is nil.
 func (o *nodeObservation) findDriveReport(drive *clustermap.Drive) *driveReport {
-	index := slices.IndexFunc(o.report.Drives, func(report driveReport) bool { return drive != nil && report.UUID == drive.UUID })
+	index := slices.IndexFunc(o.report.Drives, func(report driveReport) bool {
+		return drive != nil && report.UUID == drive.UUID
+	})
 	if index < 0 {
 		return nil
 	}

@@ -10,7 +10,9 @@ import (
 // listRequiredNodes returns the nodes that are members both before and after the pending map.
 // Joining servers receive only an activated map, so an abort leaves them waiting, unchanged.
 func (s *state) listRequiredNodes() []clustermap.Node {
-	return slices.DeleteFunc(s.Map.ListMemberNodes(), func(node clustermap.Node) bool { return !s.Pending.Map.IsMember(node.ID) })
+	return slices.DeleteFunc(s.Map.ListMemberNodes(), func(node clustermap.Node) bool {
+		return !s.Pending.Map.IsMember(node.ID)
+	})
 }
 
 func (c *mapChange) isAcknowledgedBy(observation nodeObservation) bool {

@@ -92,7 +92,8 @@ func (p Problem) describeImpact(weakest clustermap.SetID) string {
 		DataUnknown:     "Whether the data has its full redundancy is unknown.",
 	}[p.Data]}
 	if p.FailuresTolerated != nil && (p.Data == DataSafe || p.Data == DataAtRisk) {
-		sentences = append(sentences, fmt.Sprintf("Set %d can take %s.", weakest, formatCount(*p.FailuresTolerated, "more failure")))
+		sentences = append(sentences, fmt.Sprintf("Set %d can take %s.", weakest,
+			formatCount(*p.FailuresTolerated, "more failure")))
 	}
 	if p.Run != "" {
 		sentences = append(sentences, fmt.Sprintf("The run %s.", p.Run))

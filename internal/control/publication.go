@@ -88,7 +88,8 @@ func (v *viewState) deriveFromState(s *state) (*viewState, error) {
 
 // deriveFromPublication returns the view that p describes, taking omitted documents from the receiver.
 func (v *viewState) deriveFromPublication(p *publication) (*viewState, error) {
-	next := &viewState{stamp: p.Stamp, active: v.findMap(p.Stamp.MapEpoch), settings: v.findSettings(p.Stamp.SettingsRevision)}
+	next := &viewState{stamp: p.Stamp, active: v.findMap(p.Stamp.MapEpoch),
+		settings: v.findSettings(p.Stamp.SettingsRevision)}
 	err := errors.Join(next.active.fillFromEncoding(p.Map), next.settings.fillFromEncoding(p.Settings))
 	err = cmp.Or(checkFormatSupported(next.active.value), err)
 	if err != nil || p.Stamp.PendingEpoch == 0 {
@@ -114,7 +115,8 @@ func (v *viewState) decideAdoption(id clustermap.NodeID, name string, p *publica
 	if err != nil {
 		return nil, err
 	}
-	if m := next.active.value; id == 0 && (!m.IsMember(p.Recipient) || !strings.EqualFold(m.GetNode(p.Recipient).Name, name)) {
+	if m := next.active.value; id == 0 && (!m.IsMember(p.Recipient) ||
+		!strings.EqualFold(m.GetNode(p.Recipient).Name, name)) {
 		return nil, fmt.Errorf("it is %s and is waiting to join", name)
 	}
 	return next, nil
@@ -124,7 +126,8 @@ func (v *viewState) decideAdoption(id clustermap.NodeID, name string, p *publica
 // with the square of the node count.
 func (v *viewState) encodePendingDelta() (err error) {
 	active, delta := v.active.value, *v.pending.value
-	if slices.Equal(delta.Nodes, active.Nodes) && slices.Equal(delta.Drives, active.Drives) && reflect.DeepEqual(delta.Sets, active.Sets) {
+	if slices.Equal(delta.Nodes, active.Nodes) && slices.Equal(delta.Drives, active.Drives) &&
+		reflect.DeepEqual(delta.Sets, active.Sets) {
 		delta.Nodes, delta.Sets, delta.Drives = nil, nil, nil
 		v.pendingDelta, err = encodeDocument(delta)
 	}

@@ -15,8 +15,9 @@ func buildWidePool(number int) clustermap.PoolSpec {
 	spec := clustermap.PoolSpec{SetSize: 8}
 	for index := range 200 {
 		name := fmt.Sprintf("node-%d-%d", number, index)
-		spec.Nodes = append(spec.Nodes, clustermap.NodeSpec{Name: name, Address: name + ":9001", Endpoint: name + ":9000",
-			Drives: []clustermap.DriveSpec{{UUID: rand.Text(), Path: "/data/" + name, TotalBytes: 1 << 40}}})
+		spec.Nodes = append(spec.Nodes, clustermap.NodeSpec{Name: name, Address: name + ":9001",
+			Endpoint: name + ":9000",
+			Drives:   []clustermap.DriveSpec{{UUID: rand.Text(), Path: "/data/" + name, TotalBytes: 1 << 40}}})
 	}
 	return spec
 }
@@ -44,7 +45,8 @@ func TestStartSendsNoTopologyToAThousandNodes(t *testing.T) {
 		t.Logf("version %d takes %d bytes", current.Version, len(encoded))
 		return len(encoded)
 	}
-	fullBytes := applyAndPublish(command{Propose: &mapChange{Map: m}, Activate: true, Settings: &clustermap.Settings{Revision: 1}})
+	fullBytes := applyAndPublish(command{Propose: &mapChange{Map: m}, Activate: true,
+		Settings: &clustermap.Settings{Revision: 1}})
 	require.Less(t, applyAndPublish(command{Propose: &mapChange{Map: next}}), fullBytes/10)
 	require.Less(t, applyAndPublish(command{Activate: true}), 200)
 	require.Equal(t, next, receiver.active.value)

@@ -13,7 +13,8 @@ import (
 func TestAdminRequestsFailQuicklyWithoutAControlQuorum(t *testing.T) {
 	runWithCluster(t, []int{5, 3}, func(t *testing.T, c *testCluster) {
 		c.crashServers(c.servers[:3]...)
-		for route, expectedStatus := range map[string]int{"status": http.StatusServiceUnavailable, "execute": http.StatusServiceUnavailable, "keys": http.StatusOK} {
+		for route, expectedStatus := range map[string]int{"status": http.StatusServiceUnavailable,
+			"execute": http.StatusServiceUnavailable, "keys": http.StatusOK} {
 			startTime := time.Now() // simulated
 			response := c.getGateway().sendS3Request(http.MethodPost, admin.PathPrefix+"v1/"+route, nil)
 			require.Less(t, time.Since(startTime), time.Second, route)

@@ -22,14 +22,17 @@ func TestRunSurvivesTheLossOfARack(t *testing.T) {
 			c.rackCount = 3
 			c.createCluster(6, 6, 6)
 			c.putObjects(40, 100_000)
-			c.requireApplied(control.Request{Kind: control.KindThrottle, Throttle: clustermap.Throttle{BytesPerSecond: 200_000}})
+			c.requireApplied(control.Request{Kind: control.KindThrottle,
+				Throttle: clustermap.Throttle{BytesPerSecond: 200_000}})
 			c.requireApplied(startDecommission)
 			time.Sleep(8 * time.Second)
 			require.True(t, c.getStatus().Run.IsActive())
 			lost := c.listRackServers(fmt.Sprint("rack-", rackNumber))
 			c.crashServers(lost...)
 			c.putObjects(10, 100_000)
-			c.waitUntil("the run continues", func() bool { return c.waitForProblem(control.ProblemNodeDown).Run == control.RunContinues })
+			c.waitUntil("the run continues", func() bool {
+				return c.waitForProblem(control.ProblemNodeDown).Run == control.RunContinues
+			})
 			require.True(t, c.requireRunCompletes().SafeToPowerOff)
 			c.startServers(lost...)
 			c.waitUntilHealthy()
@@ -67,16 +70,20 @@ func TestPoolAddSaysWhatWouldSurviveARacksLoss(t *testing.T) {
 		c.createCluster(6)
 		c.rackCount = 2
 		c.addServers(6)
-		operation := c.executeCommand(control.Request{Kind: control.KindPoolAdd, Pool: control.PoolRequest{NodeCount: 6}})
+		operation := c.executeCommand(control.Request{Kind: control.KindPoolAdd,
+			Pool: control.PoolRequest{NodeCount: 6}})
 		require.Equal(t, control.OperationApplied, operation.State)
-		require.Contains(t, operation.Message, "3 drives of a set of pool-2, whose parity is 2; spread the pool's nodes evenly over at least 3 racks")
+		require.Contains(t, operation.Message,
+			"3 drives of a set of pool-2, whose parity is 2; spread the pool's nodes evenly over at least 3 racks")
 	})
 }
 
 func TestClusterReturnsAfterEveryAddressHasChanged(t *testing.T) {
 	for name, getAddress := range map[string]func(c *testCluster, index int) string{
-		"new":     func(_ *testCluster, index int) string { return fmt.Sprintf("moved-%d:9001", index) },
-		"rotated": func(c *testCluster, index int) string { return fmt.Sprintf("node-%d:9001", (index+1)%len(c.servers)+1) },
+		"new": func(_ *testCluster, index int) string { return fmt.Sprintf("moved-%d:9001", index) },
+		"rotated": func(c *testCluster, index int) string {
+			return fmt.Sprintf("node-%d:9001", (index+1)%len(c.servers)+1)
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runWithCluster(t, []int{6, 5}, func(_ *testing.T, c *testCluster) {
@@ -87,7 +94,8 @@ func TestClusterReturnsAfterEveryAddressHasChanged(t *testing.T) {
 				c.startServers(c.servers...)
 				c.waitUntilHealthy()
 				c.waitUntil("the map has the new addresses", func() bool {
-					return slices.EqualFunc(c.getStatus().Nodes, c.servers, func(node control.NodeStatus, s *server) bool { return node.Address == s.address })
+					return slices.EqualFunc(c.getStatus().Nodes, c.servers,
+						func(node control.NodeStatus, s *server) bool { return node.Address == s.address })
 				})
 				c.requireApplied(startDecommission)
 				c.requireRunCompletes()

@@ -38,7 +38,8 @@ func (r *groupRecoverer) prepareControlRecovery(ctx context.Context) {
 	defer cancel()
 	view := r.agent.view.Load()
 	mapConcurrently(listVoterNodes(view.active.value), func(id clustermap.NodeID) (struct{}, error) {
-		return callNode[struct{}](ctx, r.config.Transport, r.agent.addresses.resolveAddress(view.active.value.GetNode(id)), methodPrepareRecovery, view.buildPublication(id, stamp{}))
+		return callNode[struct{}](ctx, r.config.Transport,
+			r.agent.addresses.resolveAddress(view.active.value.GetNode(id)), methodPrepareRecovery, view.buildPublication(id, stamp{}))
 	})
 }
 
@@ -46,7 +47,8 @@ func (r *groupRecoverer) prepareControlRecovery(ctx context.Context) {
 func (r *groupRecoverer) fetchViewFromNode(ctx context.Context, node clustermap.Node) {
 	ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
 	defer cancel()
-	p, err := callNode[*publication](ctx, r.config.Transport, r.agent.addresses.resolveAddress(&node), methodGetView, syncRequest{Node: r.agent.GetNodeID(), Held: r.agent.view.Load().stamp})
+	p, err := callNode[*publication](ctx, r.config.Transport, r.agent.addresses.resolveAddress(&node), methodGetView,
+		syncRequest{Node: r.agent.GetNodeID(), Held: r.agent.view.Load().stamp})
 	if err == nil && p != nil {
 		err = r.agent.adoptPublication(p)
 	}
@@ -77,8 +79,10 @@ func (c *coordinator) restoreLostState() error {
 	if c.getState().Version >= max(view.stamp.Version, c.agent.voterHost.minTrustedVersion.Load()) {
 		return nil
 	}
-	c.logger.Warn("restoring the control state from the nodes' map", "logged_version", c.getState().Version, "node_version", view.stamp.Version)
-	return c.commitCommand(command{Restore: &restoration{view.stamp, view.active.value, view.settings.value, c.getTime()}})
+	c.logger.Warn("restoring the control state from the nodes' map", "logged_version", c.getState().Version,
+		"node_version", view.stamp.Version)
+	return c.commitCommand(command{Restore: &restoration{view.stamp, view.active.value, view.settings.value,
+		c.getTime()}})
 }
 
 func (s *state) applyRestoration(r *restoration) {
@@ -125,18 +129,23 @@ type slotHolder struct {
 func (c *mapChanger) rebuildHandoffs() error {
 	s := c.getState()
 	sets := s.Map.ListLiveSets()
-	if !s.AreHandoffsLost || slices.ContainsFunc(sets, func(set clustermap.SetID) bool { return c.monitor.getSetObservation(set).err != nil }) {
+	if !s.AreHandoffsLost || slices.ContainsFunc(sets, func(set clustermap.SetID) bool {
+		return c.monitor.getSetObservation(set).err != nil
+	}) {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(c.ctx, setCallTimeout)
 	defer cancel()
-	tables, errs := mapConcurrently(sets, func(set clustermap.SetID) ([]catalog.SlotState, error) { return c.catalogs.GetSlotStates(ctx, set) })
+	tables, errs := mapConcurrently(sets, func(set clustermap.SetID) ([]catalog.SlotState, error) {
+		return c.catalogs.GetSlotStates(ctx, set)
+	})
 	if err := cmp.Or(errs...); err != nil {
 		return err
 	}
 	c.mapLock.lock()
 	defer c.mapLock.unlock()
-	change := c.newMapChange(Operation{ID: NewOperationID(), Kind: kindForcedRecovery, Actor: ClusterActor, Subject: "slot ownership"})
+	change := c.newMapChange(Operation{ID: NewOperationID(), Kind: kindForcedRecovery, Actor: ClusterActor,
+		Subject: "slot ownership"})
 	handoffs := reassignSlots(change.Map, findSlotHolders(sets, tables))
 	return c.commitCommand(command{Rebuilt: &rebuiltHandoffs{handoffs}, Propose: change, Activate: true})
 }
@@ -146,8 +155,10 @@ func findSlotHolders(sets []clustermap.SetID, tables [][]catalog.SlotState) []sl
 	holders := make([]slotHolder, clustermap.SlotCount)
 	for index, table := range tables {
 		for _, state := range table {
-			for slot := int(state.Slots.First); slot <= int(state.Slots.Last) && state.Status != catalog.SlotAbsent; slot++ {
-				if held := holders[slot].state; held == nil || state.Epoch > held.Epoch || state.Epoch == held.Epoch && state.Status == catalog.SlotOwned {
+			for slot := int(state.Slots.First); slot <= int(state.Slots.Last) &&
+				state.Status != catalog.SlotAbsent; slot++ {
+				if held := holders[slot].state; held == nil || state.Epoch > held.Epoch || state.Epoch == held.Epoch &&
+					state.Status == catalog.SlotOwned {
 					holders[slot] = slotHolder{sets[index], &state}
 				}
 			}
@@ -176,7 +187,8 @@ func reassignSlots(m *clustermap.Map, holders []slotHolder) []handoff {
 			case holder.state == nil:
 				builder.addSlots(id, slots, nil)
 			case holder.state.Status == catalog.SlotSealed:
-				builder.addSlots(id, slots, append([]clustermap.Source{{Set: holder.set, SealEpoch: holder.state.Epoch}}, holder.state.Sources...))
+				builder.addSlots(id, slots, append([]clustermap.Source{{Set: holder.set,
+					SealEpoch: holder.state.Epoch}}, holder.state.Sources...))
 			case holder.set != assignment.Owner:
 				id.Source = holder.set
 				builder.addSlots(id, slots, nil)

@@ -35,7 +35,9 @@ func TestForcedRecoveryFromAnOldLogKeepsTheNewerMapAndSettings(t *testing.T) {
 	runWithCluster(t, []int{5, 5}, func(t *testing.T, c *testCluster) {
 		time.Sleep(5 * time.Second)
 		names := c.listVoterNames()
-		voters := slices.DeleteFunc(slices.Clone(c.servers), func(s *server) bool { return !slices.Contains(names, s.name) })
+		voters := slices.DeleteFunc(slices.Clone(c.servers), func(s *server) bool {
+			return !slices.Contains(names, s.name)
+		})
 		backups := []*drivetest.FS{voters[0].drives[0].CrashClone(nil), voters[1].drives[0].CrashClone(nil)}
 
 		c.setThrottle(1)
@@ -72,7 +74,8 @@ func TestForcedRecoveryFromAnOldLogKeepsTheNewerMapAndSettings(t *testing.T) {
 		c.waitUntilHealthy()
 
 		require.NoError(t, c.getAgent().CreateBucket(t.Context(), clustermap.Bucket{Name: "newest"}))
-		require.Equal(t, http.StatusNotFound, c.getGateway().sendS3Request(http.MethodGet, "/newest/key", nil).Code, "a bucket ID was reused")
+		require.Equal(t, http.StatusNotFound, c.getGateway().sendS3Request(http.MethodGet, "/newest/key", nil).Code,
+			"a bucket ID was reused")
 		c.setThrottle(0)
 		c.requireRunCompletes()
 		c.putObjects(20, 100)

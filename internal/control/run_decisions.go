@@ -48,7 +48,8 @@ func computeRunOutcome(run *RunRecord) runEnd {
 		return runEnd{RunFailed, describeFailures(total) +
 			"; they stay on their source, `poolstore migration failures` names them, and starting again retries them"}
 	case !run.isBalanced():
-		return runEnd{RunFailed, "the accounts of the sources and the targets do not balance; see `poolstore migration report`"}
+		return runEnd{RunFailed, "the accounts of the sources and the targets do not balance; " +
+			"see `poolstore migration report`"}
 	}
 	return runEnd{State: RunCompleted}
 }

@@ -58,10 +58,12 @@ func (r *runSupervisor) handlePlan(ctx context.Context, request Request) (RunPla
 	total := plan.SumFlows()
 	result := RunPlan{TotalVersions: total.Versions, TotalBytes: total.Bytes, Flows: []PlannedFlow{}}
 	for _, flow := range plan.Flows {
-		result.Flows = append(result.Flows, PlannedFlow{s.Map.GetPool(flow.From).Name, s.Map.GetPool(flow.To).Name, Counts(flow.Tally)})
+		result.Flows = append(result.Flows, PlannedFlow{s.Map.GetPool(flow.From).Name, s.Map.GetPool(flow.To).Name,
+			Counts(flow.Tally)})
 	}
 	for _, fill := range plan.Fill {
-		result.Pools = append(result.Pools, PlannedFill{s.Map.GetPool(fill.Pool).Name, fill.CapacityBytes, fill.BeforeBytes, fill.AfterBytes})
+		result.Pools = append(result.Pools, PlannedFill{s.Map.GetPool(fill.Pool).Name, fill.CapacityBytes,
+			fill.BeforeBytes, fill.AfterBytes})
 	}
 	result.EstimatedSeconds, result.EstimateBasis = estimateDuration(s, plan)
 	return result, nil
@@ -89,13 +91,15 @@ func estimateDuration(s *state, plan clustermap.Plan) (seconds float64, basis st
 	for _, run := range slices.Backward(s.Runs) {
 		duration := run.EndTime.Sub(run.StartTime)
 		if run.State == RunCompleted && duration >= minReferenceDuration && run.ModelSeconds > 0 {
-			scale, basis = (duration.Seconds()-modelFixedSeconds)/run.ModelSeconds, fmt.Sprintf("the rate of run %d", run.ID)
+			scale, basis = (duration.Seconds()-modelFixedSeconds)/run.ModelSeconds, fmt.Sprintf("the rate of run %d",
+				run.ID)
 			break
 		}
 	}
 	seconds = modelFixedSeconds + scale*computeModelSeconds(s.Map, plan)
 	total := plan.SumFlows()
-	if limit := float64(s.Settings.Throttle.BytesPerSecond); limit > 0 && float64(total.GetStoredBytes())/limit > seconds {
+	if limit := float64(s.Settings.Throttle.BytesPerSecond); limit > 0 &&
+		float64(total.GetStoredBytes())/limit > seconds {
 		seconds, basis = float64(total.GetStoredBytes())/limit, "the throttle of "+s.Settings.Throttle.String()
 	}
 	return math.Ceil(seconds), basis

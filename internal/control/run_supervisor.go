@@ -57,7 +57,8 @@ func (r *runSupervisor) recordProgress(isDue bool) error {
 
 func (r *runSupervisor) endRunIfFinished() error {
 	if run := r.getState().Map.Run; run != nil && run.Kind == clustermap.RunDecommission {
-		if err := r.maps.applyDecision(membershipDecision{kindVoterChange, (*clusterSnapshot).moveControlVotes}); err != nil {
+		if err := r.maps.applyDecision(membershipDecision{kindVoterChange,
+			(*clusterSnapshot).moveControlVotes}); err != nil {
 			return err
 		}
 	}
@@ -112,7 +113,9 @@ func (r *runSupervisor) findRetirementBlocker(m *clustermap.Map, pool clustermap
 	ctx, cancel := context.WithTimeout(r.ctx, finalScanTimeout)
 	defer cancel()
 	sets := m.ListPoolSets(pool)
-	reasons, errs := mapConcurrently(sets, func(set clustermap.SetID) (string, error) { return r.catalogs.CheckEmpty(ctx, set) })
+	reasons, errs := mapConcurrently(sets, func(set clustermap.SetID) (string, error) {
+		return r.catalogs.CheckEmpty(ctx, set)
+	})
 	for index, set := range sets {
 		if errs[index] != nil {
 			return fmt.Sprintf("the final scan of set %d failed: %v", set, errs[index])

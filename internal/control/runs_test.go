@@ -17,7 +17,8 @@ import (
 )
 
 func (c *testCluster) setThrottle(bytesPerSecond int64) {
-	c.requireApplied(control.Request{Kind: control.KindThrottle, Throttle: clustermap.Throttle{BytesPerSecond: bytesPerSecond}})
+	c.requireApplied(control.Request{Kind: control.KindThrottle,
+		Throttle: clustermap.Throttle{BytesPerSecond: bytesPerSecond}})
 }
 
 // listPathsOwnedBy returns the paths of count keys that set owns.
@@ -200,7 +201,9 @@ func TestDecommissionCompletesWithoutANodeThatWasToBecomeAVoter(t *testing.T) {
 			require.Less(t, c.requireRunCompletes().ElapsedSeconds, 30.0)
 			c.crashServers(c.servers[:5]...)
 			c.startServers(c.servers[7])
-			c.waitUntil("the group has its full size", func() bool { return len(c.listVoterNames()) == min(nodeCount, 5) })
+			c.waitUntil("the group has its full size", func() bool {
+				return len(c.listVoterNames()) == min(nodeCount, 5)
+			})
 			c.waitUntilHealthy()
 		})
 	}

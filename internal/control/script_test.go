@@ -171,7 +171,8 @@ func (c *scriptedCluster) newChange(kind OperationKind) *mapChange {
 }
 
 func (c *scriptedCluster) proposeCommand() {
-	request := Request{Kind: OperationKind(c.data.CmdArgs[0].Key + " " + c.data.CmdArgs[1].Key), Name: c.getString("name")}
+	request := Request{Kind: OperationKind(c.data.CmdArgs[0].Key + " " + c.data.CmdArgs[1].Key),
+		Name: c.getString("name")}
 	change := c.newChange(request.Kind)
 	if err := c.decideMapCommand(request, commandInput{health: &c.clusterSnapshot}, change); err != nil {
 		c.printf("refused: %s", strings.Split(err.Error(), ";")[0])
@@ -211,7 +212,9 @@ func (c *scriptedCluster) pollNode(id clustermap.NodeID) {
 	drive := c.Map.GetDrive(clustermap.DriveID(id))
 	voters := listMemberNodes(c.Map.GetVoters(drive.Set))
 	described := replicaReport{Set: drive.Set, Status: replica.Status{Role: replica.RoleIdle, Voters: voters}}
-	if up := slices.DeleteFunc(slices.Clone(voters), func(voter clustermap.NodeID) bool { return c.isDown[voter] }); slices.Contains(up, id) {
+	if up := slices.DeleteFunc(slices.Clone(voters), func(voter clustermap.NodeID) bool {
+		return c.isDown[voter]
+	}); slices.Contains(up, id) {
 		if described.Role = replica.RoleFollower; up[0] == id && 2*len(up) > len(voters) {
 			described.Role, described.Summary = replica.RoleLeader, c.summaries[drive.Set]
 		}
@@ -265,7 +268,8 @@ func (c *scriptedCluster) stepSet() {
 		if h.Output == nil {
 			entry, verb = command{Sealed: &sealOutcome{h.ID, []catalog.Handoff{{Slots: h.Slots[0]}}}}, "seal"
 		}
-		if c.printf("  %s %v from set %d to set %d at epoch %d", verb, h.Slots, h.ID.Source, h.ID.Target, h.ID.Epoch); err == nil {
+		if c.printf("  %s %v from set %d to set %d at epoch %d", verb, h.Slots, h.ID.Source, h.ID.Target,
+			h.ID.Epoch); err == nil {
 			c.commitEntry(entry)
 		}
 	}

@@ -20,7 +20,9 @@ type settingsChanger struct {
 
 // executeSettingsChange logs a change unless an earlier attempt has, and waits until
 // it is in effect. A refused bucket change is an error and is not recorded.
-func (c *settingsChanger) executeSettingsChange(ctx context.Context, request leaderRequest, operation Operation) (Operation, error) {
+func (c *settingsChanger) executeSettingsChange(
+	ctx context.Context, request leaderRequest, operation Operation,
+) (Operation, error) {
 	if err := c.decideSettingsChange(ctx, request, operation); err != nil {
 		return Operation{}, err
 	}
@@ -42,7 +44,8 @@ func (c *settingsChanger) waitForSettings(needsEverySet bool) error {
 		return observation.summary.SettingsRevision >= revision || !needsEverySet && observation.isDown()
 	})
 	if err == nil && needsEverySet && len(lagging) > 0 {
-		return fmt.Errorf("%w: the change is logged but not yet applied in %s", ErrOutcomeUnknown, c.monitor.describeSets(c.getState().Map, lagging))
+		return fmt.Errorf("%w: the change is logged but not yet applied in %s", ErrOutcomeUnknown,
+			c.monitor.describeSets(c.getState().Map, lagging))
 	}
 	return err
 }
@@ -83,12 +86,15 @@ func (c *settingsChanger) decideSettingsChange(ctx context.Context, request lead
 func checkSettingsSize(settings *clustermap.Settings) error {
 	encoded, err := encodeMessage(settings)
 	if err == nil && len(encoded) > maxSettingsBytes {
-		return fmt.Errorf("%w: those of all buckets, keys and tiers together are limited to %d MiB", ErrSettingsTooLarge, maxSettingsBytes>>20)
+		return fmt.Errorf("%w: those of all buckets, keys and tiers together are limited to %d MiB",
+			ErrSettingsTooLarge, maxSettingsBytes>>20)
 	}
 	return err
 }
 
-func (c *settingsChanger) modifySettings(settings *clustermap.Settings, request leaderRequest, scan tierScan, operation *Operation) error {
+func (c *settingsChanger) modifySettings(
+	settings *clustermap.Settings, request leaderRequest, scan tierScan, operation *Operation,
+) error {
 	switch request.Kind {
 	case kindBucketCreate:
 		return c.createBucket(settings, *request.Bucket)

@@ -34,14 +34,17 @@ func TestNodeFaultReachesTheStatusAndTheMetrics(t *testing.T) {
 	runWithCluster(t, []int{6}, func(t *testing.T, c *testCluster) {
 		c.waitUntilHealthy()
 		for _, s := range c.servers[1:3] {
-			s.GetFaults().SetReport(fault.Report{Kind: "disk_noisy", Subject: "/d1", Set: 1, Cause: "90 dB", Remedy: "oil it"})
+			s.GetFaults().SetReport(fault.Report{Kind: "disk_noisy", Subject: "/d1", Set: 1, Cause: "90 dB",
+				Remedy: "oil it"})
 		}
 		status := c.getStatus()
 		require.Equal(t, control.Degraded, status.Health)
-		require.Equal(t, []string{"disk noisy at /d1: node-2, node-3 (90 dB). Data is safe. Set 1 can take 2 more failures. Next: oil it."}, status.Problems)
+		require.Equal(t, []string{"disk noisy at /d1: node-2, node-3 (90 dB). Data is safe. Set 1 can take 2 more " +
+			"failures. Next: oil it."}, status.Problems)
 		require.Len(t, status.Nodes[1].Faults, 1)
 		require.Contains(t, c.servers[1].scrapeMetrics(), `poolstore_node_faults{kind="disk_noisy"} 1`)
-		require.Contains(t, c.getLeader().scrapeMetrics(), `poolstore_cluster_problems{kind="disk_noisy",severity="warning"} 1`)
+		require.Contains(t, c.getLeader().scrapeMetrics(),
+			`poolstore_cluster_problems{kind="disk_noisy",severity="warning"} 1`)
 		for _, s := range c.servers[1:3] {
 			s.GetFaults().ClearReport("disk_noisy", "/d1")
 		}
@@ -52,7 +55,8 @@ func TestNodeFaultReachesTheStatusAndTheMetrics(t *testing.T) {
 func TestProblemStatesSafetyAndToleratedFailures(t *testing.T) {
 	runWithCluster(t, []int{5, 6}, func(t *testing.T, c *testCluster) {
 		c.waitUntilHealthy()
-		for index, expected := range []control.DataSafety{control.DataSafe, control.DataAtRisk, control.DataUnavailable} {
+		for index, expected := range []control.DataSafety{control.DataSafe, control.DataAtRisk,
+			control.DataUnavailable} {
 			c.crashServers(c.servers[7+index])
 			time.Sleep(5 * time.Second)
 			problem := c.waitForProblem(control.ProblemNodeDown)
@@ -60,7 +64,8 @@ func TestProblemStatesSafetyAndToleratedFailures(t *testing.T) {
 			require.Equal(t, max(1-index, 0), *problem.FailuresTolerated)
 			require.Len(t, problem.Nodes, index+1)
 		}
-		require.Contains(t, c.waitForProblem(control.ProblemSetUnavailable).Remedy, "bring back node-8, node-9, node-10")
+		require.Contains(t, c.waitForProblem(control.ProblemSetUnavailable).Remedy,
+			"bring back node-8, node-9, node-10")
 	})
 }
 
@@ -95,7 +100,8 @@ func TestEmptyDriveIsAdoptedAfterMountPointsAreSwapped(t *testing.T) {
 		c.waitUntil("the empty drive is rebuilt", func() bool {
 			status := c.getStatus()
 			for _, drive := range status.Drives {
-				require.False(t, drive.State == control.HealthFailed && drive.Path == "/d1", "the healthy drive is at /d1")
+				require.False(t, drive.State == control.HealthFailed &&
+					drive.Path == "/d1", "the healthy drive is at /d1")
 			}
 			return status.Health == control.Healthy
 		})
@@ -110,7 +116,8 @@ func TestStatusOfAHealthyClusterAsksNoSetAndIsCurrent(t *testing.T) {
 		synctest.Wait()
 		var setRequestCount atomic.Int64
 		c.SetRequestObserver(func(_ string, method rpc.Method, _ []byte) {
-			if base := method &^ 0xff; base == rpc.MethodBaseCatalog || base == rpc.MethodBaseRepair || base == rpc.MethodBaseExtent {
+			if base := method &^ 0xff; base == rpc.MethodBaseCatalog || base == rpc.MethodBaseRepair ||
+				base == rpc.MethodBaseExtent {
 				setRequestCount.Add(1)
 			}
 		})

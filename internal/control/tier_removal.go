@@ -30,7 +30,8 @@ func (c *settingsChanger) scanTier(ctx context.Context, name string) tierScan {
 	if err != nil {
 		scan.refusal = fmt.Errorf("cannot check whether tier %s holds versions: %w", name, err)
 	} else if isInUse {
-		scan.refusal = fmt.Errorf("tier %s still holds versions or has remote deletes pending; delete those versions first", name)
+		scan.refusal = fmt.Errorf("tier %s still holds versions or has remote deletes pending; "+
+			"delete those versions first", name)
 	}
 	return scan
 }

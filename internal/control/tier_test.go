@@ -40,14 +40,16 @@ func TestUploadThatOutlivesItsIntentLeavesNoRemoteObject(t *testing.T) {
 	for _, isSenderCrashed := range []bool{false, true} {
 		runWithCluster(t, []int{3}, func(t *testing.T, c *testCluster) {
 			setRules := func(rules ...clustermap.LifecycleRule) {
-				require.NoError(t, c.getAgent().UpdateBucket(t.Context(), bucketName, func(bucket *clustermap.Bucket) error {
-					bucket.Lifecycle = rules
-					return nil
-				}))
+				require.NoError(t, c.getAgent().UpdateBucket(t.Context(), bucketName,
+					func(bucket *clustermap.Bucket) error {
+						bucket.Lifecycle = rules
+						return nil
+					}))
 			}
 			c.tier.uploadDelay.Store(int64(2 * time.Minute))
 			c.requireApplied(control.Request{Kind: control.KindTierAdd, Tier: *tiertest.NewConfig("COLD")})
-			setRules(clustermap.LifecycleRule{Enabled: true, Prefix: "key-0", Transitions: []clustermap.LifecycleAction{{Tier: "COLD"}}})
+			setRules(clustermap.LifecycleRule{Enabled: true, Prefix: "key-0",
+				Transitions: []clustermap.LifecycleAction{{Tier: "COLD"}}})
 			time.Sleep(time.Second)
 			setRules()
 			if isSenderCrashed {

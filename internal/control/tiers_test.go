@@ -30,10 +30,12 @@ func TestScanOfATierRemovalDoesNotBlockOtherSettings(t *testing.T) {
 func TestRuleCannotNameATierThatWasRemovedMeanwhile(t *testing.T) {
 	runWithCluster(t, []int{3}, func(t *testing.T, c *testCluster) {
 		c.requireApplied(control.Request{Kind: control.KindTierAdd, Tier: *tiertest.NewConfig(tierName)})
-		require.ErrorContains(t, c.getAgent().UpdateBucket(t.Context(), bucketName, func(bucket *clustermap.Bucket) error {
-			c.requireApplied(control.Request{Kind: control.KindTierRemove, Name: tierName})
-			bucket.Lifecycle = []clustermap.LifecycleRule{{Enabled: true, Transitions: []clustermap.LifecycleAction{{Tier: tierName}}}}
-			return nil
-		}), "tier does not exist")
+		require.ErrorContains(t, c.getAgent().UpdateBucket(t.Context(), bucketName,
+			func(bucket *clustermap.Bucket) error {
+				c.requireApplied(control.Request{Kind: control.KindTierRemove, Name: tierName})
+				bucket.Lifecycle = []clustermap.LifecycleRule{{Enabled: true,
+					Transitions: []clustermap.LifecycleAction{{Tier: tierName}}}}
+				return nil
+			}), "tier does not exist")
 	})
 }

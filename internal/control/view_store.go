@@ -36,7 +36,9 @@ type viewCopy struct {
 
 // storeView returns once a drive holds the view of version, which encode returns. It gives the
 // other drives a moment too, but only the first time. Calls must not overlap.
-func (s *viewStore) storeView(ctx context.Context, drives []LocalDrive, version uint64, encode func() ([]byte, error)) error {
+func (s *viewStore) storeView(
+	ctx context.Context, drives []LocalDrive, version uint64, encode func() ([]byte, error),
+) error {
 	if s.encoded == nil || version != s.version {
 		encoded, err := encode()
 		if err != nil {

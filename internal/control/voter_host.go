@@ -14,7 +14,8 @@ import (
 	"github.com/poolstore/poolstore/internal/replica"
 )
 
-// voterHost runs the node's replica of the control group while the map gives it a vote, and a coordinator while that leads.
+// voterHost runs the node's replica of the control group while the map gives it a vote, and a coordinator
+// while that leads.
 type voterHost struct {
 	agentPart
 	voter        atomic.Pointer[voter]
@@ -87,7 +88,9 @@ func (h *voterHost) reconcileVoter() error {
 		h.closeVoter()
 	}
 	_, errs := mapConcurrently(drives, func(local LocalDrive) ([]string, error) {
-		return callDrive(&h.agent.driveCalls, "list "+local.UUID, func() ([]string, error) { return local.FS.List(voterDirectory) })
+		return callDrive(&h.agent.driveCalls, "list "+local.UUID, func() ([]string, error) {
+			return local.FS.List(voterDirectory)
+		})
 	})
 	storedIndex := slices.Index(errs, nil)
 	assignedIndex := slices.IndexFunc(drives, func(local LocalDrive) bool { return isVoterDrive(m, local) })
@@ -101,7 +104,9 @@ func (h *voterHost) reconcileVoter() error {
 	case h.voter.Load() != nil:
 	case storedIndex >= 0:
 		return h.openVoter(drives[storedIndex])
-	case assignedIndex >= 0 && slices.ContainsFunc(errs, func(err error) bool { return !errors.Is(err, fs.ErrNotExist) }):
+	case assignedIndex >= 0 && slices.ContainsFunc(errs, func(err error) bool {
+		return !errors.Is(err, fs.ErrNotExist)
+	}):
 		return fmt.Errorf("a drive that may hold the replica cannot be listed: %w", errors.Join(errs...))
 	case assignedIndex >= 0:
 		return h.openVoter(drives[assignedIndex])
