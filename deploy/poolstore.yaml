@@ -5,8 +5,11 @@
 drives:
   - /var/lib/poolstore/drive
 
-# A few other servers, as HOST or HOST:PORT. Used only until this node is in a pool.
+# A few other servers, as HOST or HOST:PORT. Used to join, and after the nodes' addresses change.
 join: []
+
+# The rack, so that shards and votes are placed to survive its loss:
+# rack: a1
 
 # The same secret on every node.
 cluster-secret-file: /etc/poolstore/secret

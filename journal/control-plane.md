@@ -75,3 +75,12 @@ about shards is cached, and holds until a member's node restarts, returns or cha
 background check every 5 s or more finds damage that no restart announces.
 
 The replicas' roles also give an unavailable set its true cause: nodes down, a restarted voter that cannot be confirmed, or empty catalogs.
+
+With 1,040 nodes and 4,160 drives, computing a status takes 21 ms, or 30 ms with 3 of 16 racks down, and a round of maintenance 54 and
+146 ms, every 8 s (`BenchmarkLargeCluster`, five iterations on a busy machine).
+
+## The control log stays on the drives
+
+On hard disks its syncs took 15% of a voter's disk during a run, so progress is now logged once a second. Moving the log to `catalog-dir` would
+remove the rest. But the first voters all lie in the first pool, so a wrong or emptied `catalog-dir` there would then take the control
+group too, and with it the `status` that explains the mistake.

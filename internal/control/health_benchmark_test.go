@@ -1,0 +1,74 @@
+package control
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/replica"
+)
+
+// buildLargeSnapshot returns 5 pools of 208 nodes with 4 drives each, in 16 racks, of which downRackCount are down.
+func buildLargeSnapshot(b *testing.B, downRackCount int) *clusterSnapshot {
+	var m *clustermap.Map
+	for pool := range 5 {
+		var spec clustermap.PoolSpec
+		for index := range 208 {
+			node := clustermap.NodeSpec{Name: fmt.Sprintf("node-%d-%d", pool, index), Rack: fmt.Sprint(index % 16)}
+			node.Address = node.Name + ":9001"
+			for drive := range 4 {
+				node.Drives = append(node.Drives, clustermap.DriveSpec{UUID: fmt.Sprint(node.Name, "/", drive),
+					Path: fmt.Sprint("/d", drive), TotalBytes: 1 << 43, FilesystemID: uint64(drive + 1)})
+			}
+			spec.Nodes = append(spec.Nodes, node)
+		}
+		var err error
+		if m == nil {
+			m, err = clustermap.New("cluster", 1, spec)
+		} else {
+			_, err = m.AddPool(spec)
+		}
+		require.NoError(b, err)
+	}
+	s := &clusterSnapshot{state: &state{Map: m, Settings: &clustermap.Settings{}}, now: time.Now(),
+		controlVoters: listVoterNodes(m), nodes: map[clustermap.NodeID]nodeObservation{},
+		checks: map[clustermap.SetID]setCheck{}}
+	for _, set := range m.Sets {
+		s.checks[set.ID] = setCheck{members: set.Members, summaryTime: s.now, shardTime: s.now}
+		for _, member := range set.Members {
+			drive, observation := m.GetDrive(member.Drive), s.nodes[member.Node]
+			observation.report.Drives = append(observation.report.Drives, driveReport{AvailableBytes: 1 << 42,
+				DriveSpec: clustermap.DriveSpec{UUID: drive.UUID, Path: drive.Path, TotalBytes: drive.TotalBytes}})
+			observation.report.Replicas = append(observation.report.Replicas,
+				replicaReport{Set: set.ID, Status: replica.Status{Role: replica.RoleFollower}})
+			if int(member.Node-1)%16 < downRackCount {
+				observation.err = errScriptedFailure
+			}
+			s.nodes[member.Node] = observation
+		}
+	}
+	return s
+}
+
+// BenchmarkLargeCluster times what the leader computes for a status, and for one round of maintenance.
+func BenchmarkLargeCluster(b *testing.B) {
+	for _, downRackCount := range []int{0, 3} {
+		s := buildLargeSnapshot(b, downRackCount)
+		b.Run(fmt.Sprintf("status/%d racks down", downRackCount), func(b *testing.B) {
+			for b.Loop() {
+				s.describeCluster()
+			}
+		})
+		b.Run(fmt.Sprintf("maintenance/%d racks down", downRackCount), func(b *testing.B) {
+			for b.Loop() {
+				s.Map.MayChangeDiversions(s.measureSpace())
+				for _, decision := range listMembershipDecisions() {
+					decision.decide(s, s.Map.Derive(2))
+				}
+			}
+		})
+	}
+}
