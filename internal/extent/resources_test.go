@@ -212,7 +212,7 @@ func TestUploadClaimsItsSpaceBeforeItsFirstByte(t *testing.T) {
 
 func TestUploadsThatNeverArriveHoldLittleSpace(t *testing.T) {
 	runCluster(t, 4, 2, func(t *testing.T, c *testCluster) {
-		const capacity = 100 << 30
+		const capacity = 10 << 30
 		c.drives[0].SetCapacity(capacity)
 		for range 100 {
 			writer := c.writer.NewWriter(t.Context(), testSet, clustermap.SlotRange{}, 1<<30)

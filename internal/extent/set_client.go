@@ -145,11 +145,10 @@ func (s *setClient) recordFailure(member uint8, err error) error {
 	}
 	switch {
 	case errors.Is(err, protocol.ErrNoStaging):
-		s.avoidStaging(member, stagingPenalty)
+		s.health[member].stagingRetryTime.Store(time.Now().Add(stagingPenalty).UnixNano())
 	case errors.Is(err, ErrNoSpace):
 		s.health[member].isFull.Store(true)
 	case errors.Is(err, ErrStagingFull):
-		s.avoidStaging(member, fullJournalPenalty)
 		s.health[member].journalFill.Store(int32(protocol.JournalFull))
 	}
 	return fmt.Errorf("member %d of set %d: %w", member, s.id, err)

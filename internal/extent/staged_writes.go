@@ -18,20 +18,38 @@ const (
 	minJournalHedge = 15 * time.Millisecond
 	// stagingPenalty is how long a member whose SSD has refused a write gets no pieces.
 	stagingPenalty = 5 * time.Second
-	// fullJournalPenalty applies instead if its journal is full. Writers drain one within about that time.
-	fullJournalPenalty = time.Second
 )
 
 // The suffixes of MethodAppendTails. A reader first asks for primary copies alone.
 var primaryCopy, furtherCopy = []byte{0}, []byte{1}
 
-// canStage reports whether member should be sent pieces.
+// canStage reports whether member is up, and its SSD has not refused a write lately.
 func (s *setClient) canStage(member uint8) bool {
-	return s.isWritable(member) && time.Now().UnixNano() >= s.health[member].stagingRetryTime.Load()
+	return !s.isDown(member) && time.Now().UnixNano() >= s.health[member].stagingRetryTime.Load()
 }
 
-func (s *setClient) avoidStaging(member uint8, penalty time.Duration) {
-	s.health[member].stagingRetryTime.Store(time.Now().Add(penalty).UnixNano())
+// hasStagingRoom reports whether member's drive and journal have room, and keeps probing it while they have not.
+func (s *setClient) hasStagingRoom(member uint8) bool {
+	if protocol.JournalFill(s.health[member].journalFill.Load()) == protocol.JournalFull {
+		s.startProbe(member)
+		return false
+	}
+	return s.isWritable(member)
+}
+
+// selectStagingMembers bypasses up to m members that lack room. Beyond that hasRoom
+// is false, and it includes them: fewer members would each have to store more.
+func (s *setClient) selectStagingMembers() (members []uint8, hasRoom bool) {
+	working := slices.DeleteFunc(s.listMembers(), func(member uint8) bool { return !s.canStage(member) })
+	members = slices.DeleteFunc(slices.Clone(working), func(member uint8) bool { return !s.hasStagingRoom(member) })
+	switch {
+	case len(working) <= s.parityShards:
+		return s.listMembers(), false
+	case len(members) < len(working) && !s.isWideEnough(len(members)):
+		return working, false
+	default:
+		return members, true
+	}
 }
 
 // stageFragments returns when the fragments would survive the loss of any m members.
@@ -40,29 +58,19 @@ func (s *setClient) stageFragments(ctx context.Context, id record.ExtentID, frag
 	var noSpaceErr error // It explains more than a journal that the earlier attempts have filled.
 	for failures := 0; failures <= maxFailovers; failures++ {
 		awaitFailoverDelay(ctx, failures)
-		members := s.listStagingMembers()
-		// Fewer members would store more bytes, which is no way to wait for room.
-		if protocol.MatchesAny(err, ErrStagingFull, ErrNoSpace) && !s.isWideEnough(len(members)) {
-			return cmp.Or(noSpaceErr, err)
-		}
-		isLastResort := len(members) <= s.parityShards
-		if isLastResort {
-			members = s.listMembers()
+		members, hasRoom := s.selectStagingMembers()
+		if !hasRoom && err != nil {
+			break
 		}
 		err = s.sendPieces(ctx, id, fragments, members)
 		if errors.Is(err, ErrNoSpace) {
 			noSpaceErr = err
 		}
-		if isLastResort || !protocol.MatchesAny(err, ErrUnavailable, ErrNoSpace) ||
-			errors.Is(err, context.DeadlineExceeded) {
+		if !protocol.MatchesAny(err, ErrUnavailable, ErrNoSpace) || errors.Is(err, context.DeadlineExceeded) {
 			return err
 		}
 	}
-	return err
-}
-
-func (s *setClient) listStagingMembers() []uint8 {
-	return slices.DeleteFunc(s.listMembers(), func(member uint8) bool { return !s.canStage(member) })
+	return cmp.Or(noSpaceErr, err)
 }
 
 func (s *setClient) sendPieces(
@@ -133,7 +141,7 @@ func newTailReplicator(set *setClient) *tailReplicator {
 // replicateBatch returns when m+1 members have synced batch, or too few remain. It returns
 // every member that was sent the batch. The first one has the primary copy.
 func (r *tailReplicator) replicateBatch(ctx context.Context, batch []byte) (recipients []uint8, failure error) {
-	r.demoteMembers(func(member uint8) bool { return !r.set.canStage(member) })
+	r.demoteMembers(func(member uint8) bool { return !r.set.canStage(member) || !r.set.hasStagingRoom(member) })
 	results := make(chan journalResult, len(r.order))
 	outstanding, required := 0, r.set.parityShards+1
 	sendBatch := func(count int) {

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/stretchr/testify/require"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
@@ -346,6 +347,8 @@ func TestEverythingStagedFitsOnTheDrives(t *testing.T) {
 		require.ErrorIs(t, err, ErrNoSpace)
 		require.Greater(t, len(c.bodies), 60, "the bodies fill most of the room")
 		awaitStagedIdleClose()
+		require.Zero(t, testutil.ToFloat64(c.writer.metrics.failovers), "the writer has completed every extent")
+		require.Zero(t, c.requireRepair(RepairEnds)) // It releases the pieces of refused bodies that arrived late.
 		require.Zero(t, sumFileBytes(t, c.ssds, stagingName))
 		c.requireBodiesWithout(0, 1)
 	})

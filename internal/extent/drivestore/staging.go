@@ -126,6 +126,11 @@ func (a *stagingArea) admitBatch(size int) error {
 	a.capacity.Store(capacity)
 	if liveBytes > 0 && liveBytes+int64(size) > capacity {
 		a.refusedLiveBytes.Store(liveBytes)
+		// Waiting is pointless if the drive has room for only a few such batches.
+		const minBatchCount = 4
+		if err := a.store.space.checkAllocation(minBatchCount * int64(size)); err != nil {
+			return err
+		}
 		return fmt.Errorf("%w: %d of %d bytes are in use", protocol.ErrStagingFull, liveBytes, capacity)
 	}
 	a.refusedLiveBytes.Store(math.MaxInt64)

@@ -50,6 +50,9 @@ func (s *store) handleClaimShard(ctx context.Context, request []byte) ([]byte, e
 	if err := s.space.checkAllocation(size); err != nil {
 		return nil, err
 	}
+	if !s.scheduler.IsHardDisk() && s.space.hasAmpleRoom(size) {
+		return nil, nil // Neither contiguity nor room is at stake.
+	}
 	defer s.lockExtent(id)()
 	state, err := s.getAppendState(protocol.WriteRequest{Extent: id})
 	if err != nil || !s.tryHoldSpace(state, size) {
