@@ -32,5 +32,10 @@ takes a slot's writes, and where its data belongs.
 
 ## Measured
 
+A model of one to four pools of three sets, 96% full (`TestFullPoolsOfManySetsAreRebalancedAndRetired`), refuted the guess that a run moves at
+most its plan plus the clients' writes. If a set diverts its slots while data is on its way to it, that data goes to the new owner, and moves
+again with the return. The worst case there is 1.05 times the plan. Giving such slots back to their sources instead would avoid that, but would
+also give a full target's slots back to the sets that the run is emptying.
+
 `go test ./internal/control -run FullPool -v`, in simulated time, three pools of 2+1 with the first at its reserve and one
 256 KiB PUT a second: the rebalance planned 74.2 MB and moved 75.0 MB, the difference being diverted writes.

@@ -8,8 +8,8 @@ import (
 // A full set diverts its slots: other sets become their owners and take the new writes, but its
 // stored versions stay. Invariants:
 //
-//   - Only an operator's command makes stored data move. A diversion never adds work to a run,
-//     so every run ends, having moved what it planned and what clients wrote meanwhile.
+//   - Only an operator's command makes stored data move. A diversion adds no work to a run, and
+//     a return adds only what was bound for that set anyway, so every run ends.
 //   - A set has no Diversion of a slot that it owns.
 //   - A set diverts only to sets with more than twice its room, so slots cannot oscillate.
 
