@@ -51,3 +51,44 @@ after each window.
 | Both | 76 MB/s | 7.7 ms |
 
 The rates count from the node's restart. Under load the first 5 s run at the floor, to measure a baseline. The old duty cycle was not measured this way.
+
+## With large extents and a scheduler
+
+The drives' [schedulers](drive-scheduler.md) replaced the controller on hard disks; it remains for SSDs with clients. Three changes followed:
+
+- Each source reads 8 MB at a time, and the target writes 16 MB. One step of 12+4 then holds 112 MB, so each of the set's nodes runs one.
+- A node repairs up to 256 neighbouring extents or 64 MiB of shards, and commits them together. After the first sync the others find the journal flushed.
+- The queue holds every extent, in bitmaps keyed by their state. It used to hold 65,536, and ordered only those.
+
+`poolbench hdd serve rebuild --pools 1`, 12+4. The first three rows ran on a busy machine, where only the seeks are reliable.
+
+| | Stored | MiB for each seek, all disks | Sustained MB/s |
+|---|---|---|---|
+| Shard files of about 500 KB in four fragments each (`--no-ssd`) | 3 GB | 0.14 | 17 to 22 |
+| Staged bodies; transfers of 2 MB until the drives say that they are hard disks | 6 GB | 2.4 | not measured |
+| Large transfers from the start; mean shard 4.5 MB | 8 GB | 2.0 to 2.4 | 73 to 108 |
+| The same, on a quiet machine | 18 GB | 3.1 | 129 (82%) |
+| With 150 requests a second | 18 GB | 1.4 | 102 (65%) |
+
+I did not measure the changes one by one. In the quiet run the target was busy for 10.5 s, which is 137 MB/s, and the sources about as long.
+The sources seek more than once for each read because their files had 2 to 7 fragments.
+
+Small files stay slow. I expected reading them in ID order to be nearly sequential. On one such disk, 340 files had 1,332 fragments: ID order takes
+1,213 seeks, and physical order 25. Reading 12 drives in their different physical orders needs whole drives' worth of buffers, so I left those
+files to compaction.
+
+## Inventories
+
+A restart or a new leader opened every shard file on every drive: 12 s for a million, warm.
+
+| Option | Why not, or why |
+|---|---|
+| List names and prefixes only | About 10 seeks for each 4,096 extents: seconds at 500,000 extents, but still proportional to what is stored. It is now the background pass. |
+| A watermark: "complete up to this ID" | Shared extents stay open for a day, and one unrecoverable extent would hold it down for good. |
+| A record in the catalog | A rolled-back drive would keep the claim and lose the files. |
+| Verified pages, stored on the drive (chosen) | The claim and the files are lost together. |
+
+The price is that an old file which was deleted from outside is found after the drive counts as complete, not before.
+
+A new leader also closed every open extent, since it could not tell which drives had restarted. Each drive now remembers the next extent ID as of
+its first inventory, so only a real restart closes them.
