@@ -52,8 +52,8 @@ type cluster struct {
 	background         sync.WaitGroup
 }
 
-// newCluster lays out three pools of 2+1 or 3+1 sets or, for every fourth seed, 3+2. A few pools have two sets,
-// and most have an SSD in each machine.
+// newCluster lays out three pools of 2+1 or 3+1 sets or, for every fourth seed, 3+2. Some pools have two sets,
+// on the same machines or on others, and most have an SSD in each machine.
 func newCluster(ctx context.Context, t *testing.T, seed uint64, logger *slog.Logger) *cluster {
 	c := &cluster{
 		test: t, ctx: ctx, logger: logger, random: rand.New(rand.NewPCG(seed, 0x51)),
@@ -69,18 +69,23 @@ func newCluster(ctx context.Context, t *testing.T, seed uint64, logger *slog.Log
 	c.network.SetConditions(rpctest.Conditions{Delay: normalLinkDelay})
 	for pool := range poolCount {
 		setSize, setCount := max(2*c.parityShards+1, 3+c.random.IntN(4)/3), 1
-		if c.setSizes[getPoolName(pool)] = setSize; c.random.IntN(8) == 0 && setSize == 3 {
+		c.setSizes[getPoolName(pool)] = setSize
+		diskCount := 1
+		switch choice := c.random.IntN(8); {
+		case choice == 0 && setSize == 3:
 			setCount = 2
+		case choice == 1 || choice == 2:
+			diskCount = 2
 		}
 		hasSSD := c.random.IntN(4) > 0
 		for range setSize * setCount {
 			s := &server{
 				name: fmt.Sprint("node-", len(c.servers)+1), pool: getPoolName(pool),
-				storage: newStorage(hasSSD), shardAccesses: make(chan struct{}),
+				storage: newStorage(diskCount, hasSSD), shardAccesses: make(chan struct{}),
 			}
 			s.setSyncDelay(c.syncDelay)
 			if seed%11 < 4 {
-				s.diskTiming.seekTime = hardDiskSeekTime
+				s.timings[firstDisk].seekTime, s.timings[secondDisk].seekTime = hardDiskSeekTime, hardDiskSeekTime
 			}
 			c.servers = append(c.servers, s)
 		}
@@ -124,18 +129,22 @@ func (c *cluster) start(servers ...*server) {
 			connections: make(chan net.Conn), stopped: make(chan struct{}), tier: c.tier, tierHang: &c.tierHang, server: s,
 		}
 		var catalogFS drive.FS
-		if s.ssd != nil {
-			catalogFS = serverFS{s.ssd, s, &s.ssdTiming, p.stopped}
+		var drives []node.DriveConfig
+		for index, device := range s.storage {
+			filesystem := serverFS{device, s, &s.timings[index], p.stopped}
+			if device != nil && index == ssdIndex {
+				catalogFS = filesystem
+			} else if device != nil {
+				drives = append(drives, node.DriveConfig{Path: devicePaths[index], FS: filesystem})
+			}
 		}
-		// A start reads and writes the devices, and the test's goroutine must not wait for them.
-		s.diskTiming.hang.open()
-		s.ssdTiming.hang.open()
+		s.endHangs() // A start reads and writes the devices, and the test's goroutine must not wait for them.
 		logger := c.logger.With("server", s.name)
 		var err error
 		p.Node, err = node.Start(node.Config{
 			Name: s.name, Network: c.network.NewHost(s.getAddress()), ListenAddress: s.getAddress(), Endpoint: s.getEndpoint(),
 			Join:      []string{c.servers[0].getAddress(), c.servers[len(c.servers)-1].getAddress()},
-			Drives:    []node.DriveConfig{{Path: "/drive", FS: serverFS{s.disk, s, &s.diskTiming, p.stopped}}},
+			Drives:    drives,
 			CatalogFS: catalogFS,
 			Secret:    "simulation", CacheBytes: 1 << 20, LogBytes: c.logBytes, TierTransport: p, LateUploadWindow: 10 * time.Second, Now: s.readClock, Logger: logger,
 		})

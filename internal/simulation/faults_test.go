@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"cmp"
 	"context"
 	"slices"
 	"strings"
@@ -89,28 +88,23 @@ func (c *cluster) restartGracefully(s *server) {
 
 // replaceDevices restarts s with those devices of replacement that are not nil.
 func (c *cluster) replaceDevices(s *server, replacement storage) {
-	c.logf("replacing the %v of %s", replacement, s.name)
+	c.logf("replacing %v of %s", replacement, s.name)
 	c.crash(s)
-	s.storage = storage{cmp.Or(replacement.disk, s.disk), cmp.Or(replacement.ssd, s.ssd)}
+	s.storage = s.replace(replacement)
 	c.start(s)
 }
 
 // emptyDevices also discards the images of the lost devices, to which nothing can roll back.
 func (c *cluster) emptyDevices(s *server) {
-	empty := newStorage(s.ssd != nil).drawDevices(c.random)
-	s.oldStorage = storage{cmp.Or(empty.disk, s.oldStorage.disk), cmp.Or(empty.ssd, s.oldStorage.ssd)}.cloneAfterPowerLoss(nil)
+	empty := s.createEmpty().drawDevices(c.random)
+	s.oldStorage = s.oldStorage.replace(empty).cloneAfterPowerLoss(nil)
 	c.replaceDevices(s, empty)
 }
 
 func (c *cluster) slowDevices(s *server) {
 	devices, delay := s.drawDevices(c.random), c.drawDuration(4*time.Second)
-	c.logf("a sync takes %v on the %v of %s", delay, devices, s.name)
-	if devices.disk != nil {
-		s.diskTiming.syncDelay.Store(int64(delay))
-	}
-	if devices.ssd != nil {
-		s.ssdTiming.syncDelay.Store(int64(delay))
-	}
+	c.logf("a sync takes %v on %v of %s", delay, devices, s.name)
+	s.forEachTiming(devices, func(timing *deviceTiming) { timing.syncDelay.Store(int64(delay)) })
 }
 
 func (c *cluster) failDevices(s *server) {
@@ -118,7 +112,7 @@ func (c *cluster) failDevices(s *server) {
 		drivetest.OperationRead, drivetest.OperationWrite, drivetest.OperationSync, drivetest.OperationMetadata,
 	}
 	devices, operation := s.drawDevices(c.random), operations[c.random.IntN(len(operations))]
-	c.logf("each %s fails on the %v of %s", operation, devices, s.name)
+	c.logf("each %s fails on %v of %s", operation, devices, s.name)
 	s.hasFailedDevice = true
 	devices.forEach(func(device *drivetest.FS) { device.FailOperations(operation) })
 }
@@ -150,7 +144,7 @@ func (c *cluster) partition(s *server, isSymmetric bool) {
 // flipBits damages files in subdirectories. The root holds the drive's identity, whose loss equals an empty disk.
 func (c *cluster) flipBits(s *server) {
 	devices := s.listDevices()
-	device := devices[c.random.IntN(2)%len(devices)]
+	device := devices[c.random.IntN(6)%len(devices)]
 	names := slices.DeleteFunc(device.ListFiles("."), func(name string) bool { return !strings.Contains(name, "/") })
 	s.hasFlippedBits, c.lastFlipTime = true, time.Now()
 	for range 8 {

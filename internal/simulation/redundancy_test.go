@@ -15,6 +15,7 @@ import (
 	"github.com/poolstore/poolstore/internal/catalog/catalogserver"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/control"
+	"github.com/poolstore/poolstore/internal/drive/drivetest"
 	"github.com/poolstore/poolstore/internal/extent"
 	"github.com/poolstore/poolstore/internal/extent/drivestore"
 	"github.com/poolstore/poolstore/internal/node"
@@ -172,9 +173,13 @@ func (i *setImage) readWithout(lostMembers uint, servers []*drivestore.Server, t
 	return nil
 }
 
+func (i *setImage) getDisk(member int) *drivetest.FS {
+	return i.members[member].getDisk(i.clusterMap.GetDrive(i.set.Members[member].Drive))
+}
+
 func (i *setImage) getDriveConfig(member int) drivestore.DriveConfig {
-	config := drivestore.DriveConfig{Set: i.set.ID, FS: i.members[member].disk}
-	if ssd := i.members[member].ssd; ssd != nil {
+	config := drivestore.DriveConfig{Set: i.set.ID, FS: i.getDisk(member)}
+	if ssd := i.members[member].getSSD(); ssd != nil {
 		name := node.GetStagingDirectory(i.clusterMap.GetDrive(i.set.Members[member].Drive).UUID)
 		config.Staging = &drivestore.StagingDirectory{FS: ssd, Name: name}
 	}
@@ -184,8 +189,8 @@ func (i *setImage) getDriveConfig(member int) drivestore.DriveConfig {
 func (i *setImage) describeExtent(id record.ExtentID) string {
 	descriptor, _, _ := i.GetExtent(context.Background(), i.set.ID, id)
 	sizes := make([]int64, len(i.members))
-	for member, devices := range i.members {
-		disk := devices.disk
+	for member := range i.members {
+		disk := i.getDisk(member)
 		files, _ := disk.GetPebbleFS("")
 		for _, name := range disk.ListFiles(shardDirectory) {
 			if info, err := files.Stat(name); err == nil && info.Name() == fmt.Sprint(id) {

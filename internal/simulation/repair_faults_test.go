@@ -41,7 +41,7 @@ func (o *operator) interruptRepair(seed uint64) {
 	for _, s := range damaged {
 		s.oldStorage = s.cloneAfterPowerLoss(nil)
 		if o.random.IntN(4) == 0 {
-			s.oldStorage = newStorage(s.ssd != nil)
+			s.oldStorage = s.createEmpty()
 		}
 	}
 	o.useMemberEndpoints()
@@ -51,7 +51,7 @@ func (o *operator) interruptRepair(seed uint64) {
 		o.waitUntil("all extents are closed and repaired", o.checkExtentsClosed)
 	}
 	for _, s := range damaged {
-		o.logf("rollback to a disk of %d files: %s", len(s.oldStorage.disk.ListFiles(".")), s.name)
+		o.logf("rollback to a disk of %d files: %s", len(s.oldStorage[firstDisk].ListFiles(".")), s.name)
 		o.replaceDevices(s, s.oldStorage.drawDevices(o.random))
 	}
 	time.Sleep(100 * time.Millisecond)

@@ -33,7 +33,7 @@ func (c *cluster) fillDevices(servers ...*server) {
 	choice, availableBytes := c.random.Uint64(), c.random.Int64N(1<<20)>>(10*c.random.IntN(3))
 	for _, s := range servers {
 		devices := s.drawDevices(newRandom(choice))
-		c.logf("%d bytes are left on the %v of %s", availableBytes, devices, s.name)
+		c.logf("%d bytes are left on %v of %s", availableBytes, devices, s.name)
 		devices.forEach(func(device *drivetest.FS) { setAvailableBytes(device, availableBytes) })
 	}
 }
@@ -41,19 +41,16 @@ func (c *cluster) fillDevices(servers ...*server) {
 func (c *cluster) setPoolFill(pool string, fill float64) {
 	c.logf("the disks of %s are %.1f%% full", pool, 100*fill)
 	for _, s := range c.getPoolServers(pool) {
-		setAvailableBytes(s.disk, int64((1-fill)*deviceBytes))
+		disks := s.storage
+		disks[ssdIndex] = nil
+		disks.forEach(func(disk *drivetest.FS) { setAvailableBytes(disk, int64((1-fill)*deviceBytes)) })
 	}
 }
 
 func (c *cluster) hangDevices(s *server) {
 	devices := s.drawDevices(c.random)
-	c.logf("hanging the %v of %s", devices, s.name)
-	if devices.disk != nil {
-		s.diskTiming.hang.close()
-	}
-	if devices.ssd != nil {
-		s.ssdTiming.hang.close()
-	}
+	c.logf("hanging %v of %s", devices, s.name)
+	s.forEachTiming(devices, func(timing *deviceTiming) { timing.hang.close() })
 }
 
 // exhaustDescriptors fails every open, or a share of them, as when idle connections hold nearly all descriptors.
@@ -78,8 +75,7 @@ func (c *cluster) endResourceFaults() {
 			device.SetCapacity(deviceBytes)
 			device.SetFaultHook(nil)
 		})
-		s.diskTiming.hang.open()
-		s.ssdTiming.hang.open()
+		s.endHangs()
 		s.clientDelay.Store(0)
 	}
 	c.tierHang.open()

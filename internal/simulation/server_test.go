@@ -13,13 +13,13 @@ import (
 	"github.com/poolstore/poolstore/internal/node"
 )
 
-// server is one simulated machine with one drive, and perhaps an SSD.
+// server is one simulated machine with one or two drives, and perhaps an SSD.
 type server struct {
 	name, pool string
 	storage
-	oldStorage            storage // the state to which a rollback returns
-	hasFailedDevice       bool
-	diskTiming, ssdTiming deviceTiming
+	oldStorage      storage // the state to which a rollback returns
+	hasFailedDevice bool
+	timings         [deviceCount]deviceTiming
 	// hasFlippedBits is set from a bit flip, of which the cluster need not know, until the next scrub.
 	hasFlippedBits bool
 	// shardAccesses gets a value for each access to a shard file, if a receiver is waiting.
@@ -43,8 +43,19 @@ func (s *server) readClock() time.Time {
 }
 
 func (s *server) setSyncDelay(delay time.Duration) {
-	s.diskTiming.syncDelay.Store(int64(delay))
-	s.ssdTiming.syncDelay.Store(int64(delay))
+	s.forEachTiming(s.storage, func(timing *deviceTiming) { timing.syncDelay.Store(int64(delay)) })
+}
+
+func (s *server) endHangs() {
+	s.forEachTiming(s.storage, func(timing *deviceTiming) { timing.hang.open() })
+}
+
+func (s *server) forEachTiming(devices storage, action func(*deviceTiming)) {
+	for index, device := range devices {
+		if device != nil {
+			action(&s.timings[index])
+		}
+	}
 }
 
 // waitForSync returns while an fsync is in progress, or after a timeout.

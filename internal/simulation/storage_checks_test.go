@@ -68,15 +68,15 @@ func (c *cluster) checkExtents(current *clustermap.Map, set *catalogserver.Set, 
 	}
 	for _, member := range current.GetSet(set.ID()).Members {
 		s := c.getServer(current.GetNode(member.Node).Name)
-		for _, name := range s.disk.ListFiles(shardDirectory) {
+		for _, name := range s.getDisk(current.GetDrive(member.Drive)).ListFiles(shardDirectory) {
 			if id, err := strconv.ParseUint(path.Base(name), 10, 64); err != nil || scan.referencedBytes[record.ExtentID(id)] == 0 {
 				return fmt.Errorf("%s keeps the unreferenced file %s", s.name, name)
 			}
 		}
-		if s.ssd == nil {
+		if s.getSSD() == nil {
 			continue
 		}
-		if names := s.ssd.ListFiles(node.GetStagingDirectory(current.GetDrive(member.Drive).UUID)); len(names) > 0 {
+		if names := s.getSSD().ListFiles(node.GetStagingDirectory(current.GetDrive(member.Drive).UUID)); len(names) > 0 {
 			return fmt.Errorf("%s keeps the staged segments %v", s.name, names)
 		}
 	}
@@ -139,7 +139,7 @@ func (c *cluster) checkStorage() (total clustermap.Tally, err error) {
 // closeStagedExtents saves the minutes for which the extents of a node with an SSD stay open after their last append.
 func (c *cluster) closeStagedExtents(id clustermap.SetID) {
 	for _, s := range c.servers {
-		if p := s.process.Load(); p != nil && p.GetServices() != nil && s.ssd != nil {
+		if p := s.process.Load(); p != nil && p.GetServices() != nil && s.getSSD() != nil {
 			p.GetServices().Packer.CloseExtents(id, 0, math.MaxInt64)
 		}
 	}

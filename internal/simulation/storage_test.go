@@ -1,15 +1,18 @@
 package simulation
 
 import (
+	"cmp"
 	"errors"
 	"io/fs"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/drive"
 	"github.com/poolstore/poolstore/internal/drive/drivetest"
 )
@@ -17,63 +20,93 @@ import (
 // deviceBytes is the size that every device reports. A fault fills it with other files.
 const deviceBytes = 1 << 40
 
-// storage is the devices of one machine, or an image of them. A fault of either is a fault of the machine's drive.
-type storage struct {
-	disk *drivetest.FS
-	ssd  *drivetest.FS // the catalog directory; nil if the machine has none
-}
+// The devices that a machine may have. Each disk is a drive, and the SSD is their catalog directory.
+const (
+	firstDisk = iota
+	secondDisk
+	ssdIndex
+	deviceCount
+)
 
-func newStorage(hasSSD bool) storage {
-	if hasSSD {
-		return storage{drivetest.NewFS(), drivetest.NewFS()}
-	}
-	return storage{disk: drivetest.NewFS()}
-}
+var devicePaths = [deviceCount]string{"/disk-1", "/disk-2", "/ssd"}
 
-func (s storage) listDevices() []*drivetest.FS {
-	if s.ssd == nil {
-		return []*drivetest.FS{s.disk}
-	}
-	return []*drivetest.FS{s.disk, s.ssd}
-}
+// storage is the devices of one machine, an image of them, or a selection. An absent device is nil.
+// A fault of the SSD is a fault of each drive.
+type storage [deviceCount]*drivetest.FS
 
-// drawDevices returns the disk, the SSD or both. It consumes one random number, with or without an SSD.
-func (s storage) drawDevices(random *rand.Rand) storage {
-	switch choice := random.IntN(3); {
-	case s.ssd == nil || choice == 0:
-		return storage{disk: s.disk}
-	case choice == 1:
-		return storage{ssd: s.ssd}
+func newStorage(diskCount int, hasSSD bool) (s storage) {
+	for index := range s {
+		if index < diskCount || index == ssdIndex && hasSSD {
+			s[index] = drivetest.NewFS()
+		}
 	}
 	return s
 }
 
-// forEach calls action for each device that is not nil.
+func (s storage) getSSD() *drivetest.FS { return s[ssdIndex] }
+
+// getDisk returns the disk of a drive in the map.
+func (s storage) getDisk(drive *clustermap.Drive) *drivetest.FS {
+	return s[slices.Index(devicePaths[:], drive.Path)]
+}
+
+func (s storage) listDevices() []*drivetest.FS {
+	return slices.DeleteFunc(s[:], func(device *drivetest.FS) bool { return device == nil })
+}
+
 func (s storage) forEach(action func(*drivetest.FS)) {
 	for _, device := range s.listDevices() {
-		if device != nil {
-			action(device)
-		}
+		action(device)
 	}
 }
 
-func (s storage) String() string {
-	switch {
-	case s.ssd == nil:
-		return "disk"
-	case s.disk == nil:
-		return "SSD"
+func (s storage) transform(convert func(*drivetest.FS) *drivetest.FS) storage {
+	for index, device := range s {
+		if device != nil {
+			s[index] = convert(device)
+		}
 	}
-	return "disk and SSD"
+	return s
+}
+
+// drawDevices returns one of the devices, or all. It consumes one random number, however many there are.
+func (s storage) drawDevices(random *rand.Rand) storage {
+	devices := s.listDevices()
+	choice := random.IntN(12) % (len(devices) + 1) // 12 is a multiple of each number of choices.
+	return s.transform(func(device *drivetest.FS) *drivetest.FS {
+		if choice < len(devices) && device != devices[choice] {
+			return nil
+		}
+		return device
+	})
+}
+
+// replace returns s with those devices of replacement that are present.
+func (s storage) replace(replacement storage) storage {
+	for index := range s {
+		s[index] = cmp.Or(replacement[index], s[index])
+	}
+	return s
+}
+
+func (s storage) String() string {
+	var paths []string
+	for index, device := range s {
+		if device != nil {
+			paths = append(paths, devicePaths[index])
+		}
+	}
+	return strings.Join(paths, " and ")
 }
 
 // cloneAfterPowerLoss is drivetest.FS.CrashClone for every device.
 func (s storage) cloneAfterPowerLoss(random *rand.Rand) storage {
-	clone := storage{disk: s.disk.CrashClone(random)}
-	if s.ssd != nil {
-		clone.ssd = s.ssd.CrashClone(random)
-	}
-	return clone
+	return s.transform(func(device *drivetest.FS) *drivetest.FS { return device.CrashClone(random) })
+}
+
+// createEmpty returns new devices of the same kinds.
+func (s storage) createEmpty() storage {
+	return s.transform(func(*drivetest.FS) *drivetest.FS { return drivetest.NewFS() })
 }
 
 // setAvailableBytes simulates other files that leave so many bytes of the device free.
