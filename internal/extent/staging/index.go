@@ -20,6 +20,8 @@ type segment struct {
 	name      string
 	size      int64
 	liveBytes atomic.Int64
+	// isUnreadable is set when a device error ends its compaction. It then stays until its pieces are released.
+	isUnreadable bool
 }
 
 // reference locates a piece in the journal. It takes 32 bytes.

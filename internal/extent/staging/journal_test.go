@@ -40,7 +40,7 @@ func (j *testJournal) getConfig() Config {
 		AdmitBatch:  func(int) error { return nil },
 		RunWrite:    func(operation func() error) error { return operation() },
 		FilterError: func(err error) error {
-			if errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.EOF) {
+			if errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.EOF) || errors.Is(err, syscall.EIO) {
 				return nil
 			}
 			return err
@@ -86,6 +86,41 @@ func (j *testJournal) readExtent(id record.ExtentID) []Piece {
 	pieces, err := DecodePieces(encoded)
 	require.NoError(j.test, err)
 	return pieces
+}
+
+func TestReadErrorsDestroyNoPiece(t *testing.T) {
+	for name, runWithErrors := range map[string]func(*testJournal){
+		"presence check": func(*testJournal) { time.Sleep(2 * presenceCheckInterval) },
+		"compaction": func(j *testJournal) {
+			for index := range int64(60) {
+				require.NoError(j.test, j.appendPieces(newCopy(3, index, []byte{1}), newCopy(2, index<<20, make([]byte, 1<<20))))
+				j.Release(2, EndOfExtent)
+			}
+		},
+		"recovery": func(j *testJournal) {
+			j.disk.SetFaultHook(func(operation drivetest.Operation, name string) error {
+				if operation == drivetest.OperationRead && name != testDirectory {
+					return syscall.EIO
+				}
+				return nil
+			})
+			openTestJournal(j.test, j.disk)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				j, piece := openTestJournal(t, drivetest.NewFS()), newCopy(1, 0, []byte("the only copy"))
+				require.NoError(t, j.appendPieces(piece))
+				require.NoError(t, j.appendPieces(newCopy(2, 0, make([]byte, maxSegmentBytes))))
+				j.Release(2, EndOfExtent)
+				j.disk.FailOperations(drivetest.OperationRead)
+				runWithErrors(j)
+				synctest.Wait()
+				j.disk.SyncAll()
+				require.Equal(t, []Piece{piece}, openTestJournal(t, j.disk.CrashClone(nil)).readExtent(1))
+			})
+		})
+	}
 }
 
 func TestAcknowledgedPiecesSurvivePowerLossReuseAndCompaction(t *testing.T) {

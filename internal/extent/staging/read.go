@@ -3,6 +3,8 @@ package staging
 import (
 	"errors"
 	"fmt"
+	"io"
+	"io/fs"
 
 	"github.com/poolstore/poolstore/internal/drive"
 	"github.com/poolstore/poolstore/internal/record"
@@ -23,8 +25,8 @@ func (j *Journal) recoverSegments() error {
 		return err
 	}
 	for _, name := range names {
-		content, err := j.readSegment(name)
-		if err != nil {
+		content, readErr := j.readSegment(name)
+		if err := j.config.FilterError(readErr); err != nil {
 			return err
 		}
 		entries, format, err := decodeSegment(content)
@@ -33,27 +35,35 @@ func (j *Journal) recoverSegments() error {
 		}
 		recovered := &segment{segmentFormat: format, name: name, size: int64(len(content))}
 		j.index.addRecovered(entries, recovered)
-		j.segments = append(j.segments, recovered)
+		// The rest of an unreadable segment may be intact after the next restart, so it is never reused or removed.
+		if readErr == nil {
+			j.segments = append(j.segments, recovered)
+		}
 		drive.ReleaseBuffer(content)
 	}
 	j.index.finishRecovery()
 	return nil
 }
 
-// readSegment returns as much of a segment as is readable, in a pooled buffer.
+// readSegment returns as much of a segment as is readable, in a pooled buffer. An absent one is empty.
 func (j *Journal) readSegment(name string) (content []byte, err error) {
 	file, err := j.config.FS.Open(j.getPath(name), drive.Direct)
-	if err != nil {
-		return nil, j.config.FilterError(err)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
 	}
 	defer func() { _ = file.Close() }() // Nothing was written.
 	size, err := file.Size()
 	if err != nil {
-		return nil, j.config.FilterError(err)
+		return nil, err
 	}
 	content = drive.GetBuffer(int(drive.AlignUp(size)))
 	length, err := file.ReadAt(content, 0)
-	return content[:length], j.config.FilterError(err)
+	if errors.Is(err, io.EOF) {
+		err = nil
+	}
+	return content[:length], err
 }
 
 // ReadPieces returns the intact pieces that overlap a logical span, in wire encoding, in a pooled

@@ -1,6 +1,8 @@
 package staging
 
 import (
+	"errors"
+	"io/fs"
 	"slices"
 
 	"github.com/poolstore/poolstore/internal/drive"
@@ -38,7 +40,7 @@ func (j *Journal) reclaimSegments() {
 			continue
 		}
 		remaining, totalBytes = append(remaining, stored), totalBytes+stored.size
-		if !isCurrent && (sparsest == nil || stored.liveBytes.Load() < sparsest.liveBytes.Load()) {
+		if !isCurrent && !stored.isUnreadable && (sparsest == nil || stored.liveBytes.Load() < sparsest.liveBytes.Load()) {
 			sparsest = stored
 		}
 	}
@@ -71,6 +73,7 @@ func (j *Journal) runRemovals() {
 func (j *Journal) compactSegment(compacted *segment) error {
 	content, err := j.readSegment(compacted.name)
 	if err != nil {
+		compacted.isUnreadable = j.config.FilterError(err) == nil
 		return err
 	}
 	defer drive.ReleaseBuffer(content)
@@ -100,7 +103,7 @@ func (j *Journal) dropMissingSegments() {
 		return
 	}
 	names, err := j.config.FS.List(j.config.Directory)
-	if j.config.FilterError(err) != nil {
+	if err != nil && !errors.Is(err, fs.ErrNotExist) { // A device error does not show that any file is gone.
 		return
 	}
 	slices.Sort(names)
