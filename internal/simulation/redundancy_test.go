@@ -138,7 +138,10 @@ func (i *setImage) checkEveryLoss() (err error) {
 		transport.SetIdentity(i.clusterMap.ClusterID, member.Node, i)
 		server := drivestore.NewServer(drivestore.ServerConfig{Transport: transport})
 		defer server.Close()
-		servers, clientTransport = append(servers, server), transport
+		servers = append(servers, server)
+		if i.clusterMap.IsMember(member.Node) { // The others refuse the calls of an evicted node.
+			clientTransport = transport
+		}
 	}
 	buffer, digests := make([]byte, record.Location(i.ranges).Size()), map[uint64]bool{}
 	for lost := range uint(1) << len(servers) {
