@@ -109,9 +109,18 @@ func (m *Map) MayChangeDiversions(measured Measurements) bool {
 	rooms := m.measureRoom(measured)
 	return slices.ContainsFunc(m.Assignments, func(assignment Assignment) bool {
 		return len(listReceivers(rooms, assignment.Owner)) > 0
-	}) || m.isRebalancing() && slices.ContainsFunc(m.Diversions, func(diversion Diversion) bool {
+	}) || m.MayReturnSlots(measured, nil)
+}
+
+// MayReturnSlots reports whether a set could get its slots back once its drives have released freedBytes more.
+func (m *Map) MayReturnSlots(measured Measurements, freedBytes map[SetID]int64) bool {
+	if !m.isRebalancing() || len(m.Diversions) == 0 {
+		return false
+	}
+	rooms := m.measureRoom(measured)
+	return slices.ContainsFunc(m.Diversions, func(diversion Diversion) bool {
 		room, isAvailable := rooms[diversion.Set]
-		return isAvailable && room.getMargins(0) >= returnRoom
+		return isAvailable && room.getMargins(-float64(freedBytes[diversion.Set])) >= returnRoom
 	})
 }
 

@@ -117,6 +117,7 @@ func TestSetWithAFullCatalogDivertsItsSlots(t *testing.T) {
 			require.NoError(t, errors.Join(filler.Preallocate(0, usage.AvailableBytes), filler.Close()))
 		}
 		c.waitUntil("pool-2 takes the writes", func() bool { return c.getStatus().Pools[0].SlotCount == 0 })
+		require.Contains(t, c.waitForProblem(control.ProblemSetNearlyFull).Cause, "whose catalog is full")
 		c.putObjects(20, 100)
 		refused := c.executeCommand(control.Request{Kind: control.KindDecommissionStart, Name: "pool-2"})
 		require.Contains(t, refused.Message, "in their catalogs")
@@ -141,5 +142,19 @@ func TestSetWithoutInodesDivertsItsSlots(t *testing.T) {
 		}
 		c.putObjects(3, 9<<20)
 		c.requireObjectsReadable()
+	})
+}
+
+func TestRebalanceDoesNotWaitForASetThatWasFilledFromOutside(t *testing.T) {
+	runWithSSDs(t, []int{3, 3}, func(t *testing.T, c *testCluster) {
+		for _, s := range c.servers[:3] {
+			s.drives[0].SetCapacity(1 << 30)
+			filler, err := s.drives[0].Open("filler", drive.Create)
+			require.NoError(t, err)
+			require.NoError(t, errors.Join(filler.Preallocate(0, 930<<20), filler.Close()))
+		}
+		c.waitUntil("pool-2 takes the writes", func() bool { return c.getStatus().Pools[0].SlotCount == 0 })
+		c.requireApplied(startRebalance)
+		require.Less(t, c.requireRunCompletes().ElapsedSeconds, 5.0)
 	})
 }

@@ -168,8 +168,10 @@ func (s *clusterSnapshot) findSetProblems(set *setHealth) (findings []finding) {
 	if set.space.IsNearlyFull() {
 		addFinding(findingClass{kind: ProblemSetNearlyFull, title: "nearly full sets of " + set.pool.Name,
 			remedy: s.getFullSetRemedy()}, "")
-	} else if s.Map.Run == nil && len(s.Map.ListKeptSlots(set.id)) > 0 && set.summary != nil &&
-		!set.summary.CatalogFull {
+	} else if set.summary != nil && set.summary.CatalogFull {
+		addFinding(findingClass{kind: ProblemSetNearlyFull, title: "sets of " + set.pool.Name + " whose catalog is full",
+			remedy: "free space on the filesystem of their catalogs; or " + s.getFullSetRemedy()}, "")
+	} else if s.Map.Run == nil && len(s.Map.ListKeptSlots(set.id)) > 0 {
 		addFinding(findingClass{kind: ProblemSlotsDiverted, isAdvice: true,
 			title:  "sets of " + set.pool.Name + " that were full and still leave their new writes to others",
 			remedy: "run `poolstore rebalance start`"}, "")

@@ -57,8 +57,8 @@ func (r *runSupervisor) recordProgress(isDue bool) error {
 
 func (r *runSupervisor) endRunIfFinished() error {
 	if run := r.getState().Map.Run; run != nil && run.Kind == clustermap.RunDecommission {
-		if err := r.maps.applyDecision(membershipDecision{kindVoterChange,
-			(*clusterSnapshot).moveControlVotes}); err != nil {
+		decision := membershipDecision{kindVoterChange, (*clusterSnapshot).moveControlVotes}
+		if err := r.maps.applyDecision(decision); err != nil {
 			return err
 		}
 	}
@@ -68,7 +68,7 @@ func (r *runSupervisor) endRunIfFinished() error {
 	case runStepWait:
 		return nil
 	case runStepCheckBalance:
-		if r.isAwaitingFreedSpace(s.state) {
+		if r.isAwaitingFreedSpace(s) {
 			return r.diverter.updateDiversions(0)
 		}
 		if err := r.correctRebalance(s.Map); err != nil {
@@ -87,7 +87,8 @@ func (r *runSupervisor) endRunIfFinished() error {
 	return r.maps.changeMapAutomatically(kindRunEnd, func(change *mapChange) bool {
 		change.Map.EndRun(end.State == RunCompleted)
 		change.RunEnd = &end
-		change.Operation.Subject, change.Operation.RunID, change.Operation.Message = run.PoolName, run.ID, cmp.Or(end.Message, string(end.State))
+		change.Operation.Subject, change.Operation.RunID = run.PoolName, run.ID
+		change.Operation.Message = cmp.Or(end.Message, string(end.State))
 		return r.getState().Map == s.Map // otherwise the reports are out of date
 	})
 }
@@ -128,8 +129,12 @@ func (r *runSupervisor) findRetirementBlocker(m *clustermap.Map, pool clustermap
 }
 
 // isAwaitingFreedSpace keeps a finished rebalance active for a moment, because only it returns diverted slots.
-func (r *runSupervisor) isAwaitingFreedSpace(s *state) bool {
-	if len(s.Map.Diversions) == 0 {
+func (r *runSupervisor) isAwaitingFreedSpace(s *clusterSnapshot) bool {
+	movedBytes := map[clustermap.SetID]int64{}
+	for set, report := range s.getLastRun().Reports {
+		movedBytes[set] = report.Moved.Bytes + report.Deleted.Bytes
+	}
+	if !s.Map.MayReturnSlots(s.measureSpace(), movedBytes) {
 		return false
 	}
 	r.mutex.Lock()
