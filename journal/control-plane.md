@@ -76,6 +76,10 @@ background check every 5 s or more finds damage that no restart announces.
 
 The replicas' roles also give an unavailable set its true cause: nodes down, a restarted voter that cannot be confirmed, or empty catalogs.
 
+The planner reads counters for each slot, never records. On one 3+1 set with emulated hard disks (`test/capacity`, one run each on a busy
+machine), at 5,200 and at 52,000 extents of 25 versions: `status` and a dry run cause no seek at either size, and the start and end of an
+empty rebalance 59 and 71.
+
 With 1,040 nodes and 4,160 drives, computing a status takes 21 ms, or 30 ms with 3 of 16 racks down, and a round of maintenance 54 and
 146 ms, every 8 s (`BenchmarkLargeCluster`, five iterations on a busy machine).
 

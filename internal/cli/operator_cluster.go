@@ -16,25 +16,26 @@ import (
 )
 
 func newStatusCommand() *cobra.Command {
-	return newOperatorCommand("status", "Show the cluster's health, pools and current run", func(s *operatorSession) error {
-		status, err := s.client.GetStatus(s.ctx)
-		if err != nil {
-			return err
-		}
-		return s.printResult(status, func() {
-			s.printLine("Cluster %s is %s.", status.ClusterID, status.Health)
-			s.printProblems(status.ProblemDetails)
-			s.printLine("%s\n", display.DescribeCluster(status))
-			s.printDisplayTable(display.TabulatePools(status))
-			if status.Run != nil {
-				s.printLine("")
-				s.printRun(*status.Run)
+	return newOperatorCommand("status", "Show the cluster's health, pools and current run",
+		func(s *operatorSession) error {
+			status, err := s.client.GetStatus(s.ctx)
+			if err != nil {
+				return err
 			}
-			if len(status.WaitingServers) > 0 {
-				s.printLine("\n%s", display.DescribeWaitingServers(status))
-			}
+			return s.printResult(status, func() {
+				s.printLine("Cluster %s is %s.", status.ClusterID, status.Health)
+				s.printProblems(status.ProblemDetails)
+				s.printLine("%s\n", display.DescribeCluster(status))
+				s.printDisplayTable(display.TabulatePools(status))
+				if status.Run != nil {
+					s.printLine("")
+					s.printRun(*status.Run)
+				}
+				if len(status.WaitingServers) > 0 {
+					s.printLine("\n%s", display.DescribeWaitingServers(status))
+				}
+			})
 		})
-	})
 }
 
 func (p *printer) printProblems(problems []control.Problem) {
@@ -52,7 +53,8 @@ func addPoolFlags(command *cobra.Command, pool *admin.PoolRequest) {
 	flags.StringVar(&pool.Name, "name", "", "pool `name` (default pool-N)")
 	flags.IntVar(&pool.NodeCount, "nodes", 0, "wait for exactly this `number` of servers, and refuse any other")
 	flags.IntVar(&pool.SetSize, "set-size", 0, "`drives` per erasure set (default: the largest that fits, up to 16)")
-	flags.IntVar(&pool.Parity, "parity", 0, "parity `drives` per set (default: a quarter of the set, at least 2 where the set allows)")
+	flags.IntVar(&pool.Parity, "parity", 0, "parity `drives` per set (default: a quarter of the set, at least 2 "+
+		"where the set allows)")
 }
 
 func completePoolRequest(s *operatorSession, pool *admin.PoolRequest) error {
@@ -68,13 +70,14 @@ func completePoolRequest(s *operatorSession, pool *admin.PoolRequest) error {
 func newClusterInitCommand() *cobra.Command {
 	var pool admin.PoolRequest
 	var secretFile string
-	command := newUnconnectedCommand("init [SERVER...]", "Create a cluster whose first pool is the waiting servers", func(s *operatorSession) error {
-		secret, err := readSecretInput(secretFile, "cluster-secret-file", "POOLSTORE_CLUSTER_SECRET")
-		if err = errors.Join(err, completePoolRequest(s, &pool)); err != nil {
-			return err
-		}
-		return initCluster(s, secret, pool)
-	})
+	command := newUnconnectedCommand("init [SERVER...]", "Create a cluster whose first pool is the waiting servers",
+		func(s *operatorSession) error {
+			secret, err := readSecretInput(secretFile, "cluster-secret-file", "POOLSTORE_CLUSTER_SECRET")
+			if err = errors.Join(err, completePoolRequest(s, &pool)); err != nil {
+				return err
+			}
+			return initCluster(s, secret, pool)
+		})
 	command.Long = `Create a cluster whose first pool is the waiting servers: all of them, or those named.
 
 The command proves itself with the cluster secret. POOLSTORE_ACCESS_KEY and POOLSTORE_SECRET_KEY
@@ -103,7 +106,8 @@ func initCluster(s *operatorSession, clusterSecret string, pool admin.PoolReques
 	}
 	exports := formatExports(accessKey, secretKey)
 	if result.Operation, err = s.client.InitCluster(s.ctx, clusterSecret, pool); err != nil {
-		if failure, ok := errors.AsType[*admin.Error](err); ok && failure.Code == admin.CodeOutcomeUnknown && result.SecretKey != "" {
+		if failure, ok := errors.AsType[*admin.Error](err); ok && failure.Code == admin.CodeOutcomeUnknown &&
+			result.SecretKey != "" {
 			s.printWarning("if the cluster was created, this is its only admin key:\n" + exports)
 		}
 		return err
@@ -121,25 +125,28 @@ func initCluster(s *operatorSession, clusterSecret string, pool admin.PoolReques
 
 func newClusterCreateKeyCommand() *cobra.Command {
 	var secretFile string
-	command := newUnconnectedCommand("create-key [ACCESS_KEY]", "Create an admin key with the cluster secret", func(s *operatorSession) error {
-		secret, err := readSecretInput(secretFile, "cluster-secret-file", "POOLSTORE_CLUSTER_SECRET")
-		if err != nil {
-			return err
-		}
-		accessKey, secretKey := admin.GenerateCredentials()
-		accessKey = cmp.Or(s.getArgument(0), accessKey)
-		if err := s.createClient(accessKey, secretKey); err != nil {
-			return err
-		}
-		if _, err := s.client.CreateAdminKey(s.ctx, secret); err != nil {
-			return err
-		}
-		return s.printResult(map[string]string{"access_key": accessKey, "secret_key": secretKey}, func() {
-			s.printLine("Created an admin key. Store it now; the secret is not shown again.\n\n%s\n", formatExports(accessKey, secretKey))
-			s.printLine("Next: `poolstore key list`, and `poolstore key revoke` for the key that was lost.")
+	command := newUnconnectedCommand("create-key [ACCESS_KEY]", "Create an admin key with the cluster secret",
+		func(s *operatorSession) error {
+			secret, err := readSecretInput(secretFile, "cluster-secret-file", "POOLSTORE_CLUSTER_SECRET")
+			if err != nil {
+				return err
+			}
+			accessKey, secretKey := admin.GenerateCredentials()
+			accessKey = cmp.Or(s.getArgument(0), accessKey)
+			if err := s.createClient(accessKey, secretKey); err != nil {
+				return err
+			}
+			if _, err := s.client.CreateAdminKey(s.ctx, secret); err != nil {
+				return err
+			}
+			return s.printResult(map[string]string{"access_key": accessKey, "secret_key": secretKey}, func() {
+				s.printLine("Created an admin key. Store it now; the secret is not shown again.\n\n%s\n",
+					formatExports(accessKey, secretKey))
+				s.printLine("Next: `poolstore key list`, and `poolstore key revoke` for the key that was lost.")
+			})
 		})
-	})
-	command.Long = "Create an admin key when every other one is lost. The command proves itself with the cluster secret."
+	command.Long = "Create an admin key when every other one is lost. The command proves itself with the cluster " +
+		"secret."
 	addSecretFlag(command, &secretFile)
 	return command
 }
@@ -161,26 +168,30 @@ func (s *operatorSession) printNewPool(name string) {
 	}
 	for _, pool := range status.Pools {
 		if pool.Name == name {
-			s.printLine("Nodes: %d. Erasure sets: %d, each %d+%d. Usable capacity: %s.", pool.NodeCount, pool.SetCount, pool.DataShards, pool.ParityShards, display.FormatBytes(pool.CapacityBytes))
+			s.printLine("Nodes: %d. Erasure sets: %d, each %d+%d. Usable capacity: %s.", pool.NodeCount, pool.SetCount,
+				pool.DataShards, pool.ParityShards, display.FormatBytes(pool.CapacityBytes))
 		}
 	}
 }
 
 func newClusterRecoverCommand() *cobra.Command {
-	command := newOperatorCommand("recover control|SET", "Restart a group without voters that will never return", func(s *operatorSession) error {
-		group := strings.ToLower(s.getArgument(0))
-		set, err := strconv.ParseUint(group, 10, 32)
-		if group != "control" && (err != nil || set == 0) {
-			return operatorUsageError{fmt.Errorf("group %q is invalid: use control or a set number from `poolstore status`", group)}
-		}
-		if err := s.askConfirmation("Writes that only the absent voters hold will be lost."); err != nil {
-			return err
-		}
-		if err := s.client.ForceRecovery(s.ctx, clustermap.SetID(set)); err != nil {
-			return err
-		}
-		return s.printResult(map[string]string{"recovered": group}, func() { s.printLine("Group %s has a leader again. Next: `poolstore status`.", group) })
-	})
+	command := newOperatorCommand("recover control|SET", "Restart a group without voters that will never return",
+		func(s *operatorSession) error {
+			group := strings.ToLower(s.getArgument(0))
+			set, err := strconv.ParseUint(group, 10, 32)
+			if group != "control" && (err != nil || set == 0) {
+				return operatorUsageError{fmt.Errorf("group %q is invalid: use control or a set number from `poolstore "+
+					"status`", group)}
+			}
+			if err := s.askConfirmation("Writes that only the absent voters hold will be lost."); err != nil {
+				return err
+			}
+			if err := s.client.ForceRecovery(s.ctx, clustermap.SetID(set)); err != nil {
+				return err
+			}
+			return s.printResult(map[string]string{"recovered": group},
+				func() { s.printLine("Group %s has a leader again. Next: `poolstore status`.", group) })
+		})
 	command.Long = `Restart the control group or an erasure set from the best log among its running members.
 
 This is the last resort after more drives than the parity were lost or rolled back. Acknowledged
@@ -200,55 +211,60 @@ func newPoolListCommand() *cobra.Command {
 
 func newPoolAddCommand() *cobra.Command {
 	var pool admin.PoolRequest
-	command := newOperatorCommand("add [SERVER...]", "Create a pool from the waiting servers: all of them, or those named", func(s *operatorSession) error {
-		if err := completePoolRequest(s, &pool); err != nil {
-			return err
-		}
-		operation, err := s.client.AddPool(s.ctx, pool)
-		if err != nil {
-			return err
-		}
-		s.printWarning(operation.Message)
-		return s.printResult(operation, func() {
-			s.printLine("Added %s.", operation.Subject)
-			s.printNewPool(operation.Subject)
-			s.printLine(`It receives no data until you run one of these:
+	command := newOperatorCommand("add [SERVER...]",
+		"Create a pool from the waiting servers: all of them, or those named", func(s *operatorSession) error {
+			if err := completePoolRequest(s, &pool); err != nil {
+				return err
+			}
+			operation, err := s.client.AddPool(s.ctx, pool)
+			if err != nil {
+				return err
+			}
+			s.printWarning(operation.Message)
+			return s.printResult(operation, func() {
+				s.printLine("Added %s.", operation.Subject)
+				s.printNewPool(operation.Subject)
+				s.printLine(`It receives no data until you run one of these:
   poolstore rebalance start --wait           # spread data and new writes over all pools
   poolstore decommission start POOL --wait   # replace an old pool; moves less than rebalancing first
 Add --dry-run to see the plan.`)
+			})
 		})
-	})
 	addPoolFlags(command, &pool)
 	return command
 }
 
 func newPoolRemoveCommand() *cobra.Command {
-	return newOperatorCommand("remove POOL", "Delete a retired pool and its nodes from the cluster map", func(s *operatorSession) error {
-		return s.executeCommand(control.Request{Kind: control.KindPoolRemove, Name: s.getArgument(0)},
-			"Removed {subject}. Erase its drives before you reuse them.")
-	})
+	return newOperatorCommand("remove POOL", "Delete a retired pool and its nodes from the cluster map",
+		func(s *operatorSession) error {
+			return s.executeCommand(control.Request{Kind: control.KindPoolRemove, Name: s.getArgument(0)},
+				"Removed {subject}. Erase its drives before you reuse them.")
+		})
 }
 
 func newOperationCommand() *cobra.Command {
 	return newParentCommand("operation", "Look up the outcome of a command",
-		newOperatorCommand("status ID", "Show the outcome of a command whose reply was lost", func(s *operatorSession) error {
-			id := s.getArgument(0)
-			operations, err := s.client.ListOperations(s.ctx, id)
-			if err != nil {
-				return err
-			}
-			if len(operations) == 0 {
-				return fmt.Errorf("the cluster has no record of operation %q, so it has not been executed; run the command again", id)
-			}
-			if err := s.printResult(operations[0], func() { s.printOperations(operations) }); err != nil {
-				return err
-			}
-			switch operations[0].State {
-			case control.OperationRefused:
-				return errors.New("the operation was refused and changed nothing")
-			case control.OperationPending:
-				return &admin.Error{Code: admin.CodeOutcomeUnknown, Message: "the operation is not decided yet; ask again in a few seconds"}
-			}
-			return nil
-		}))
+		newOperatorCommand("status ID", "Show the outcome of a command whose reply was lost",
+			func(s *operatorSession) error {
+				id := s.getArgument(0)
+				operations, err := s.client.ListOperations(s.ctx, id)
+				if err != nil {
+					return err
+				}
+				if len(operations) == 0 {
+					return fmt.Errorf("the cluster has no record of operation %q, so it has not been executed; "+
+						"run the command again", id)
+				}
+				if err := s.printResult(operations[0], func() { s.printOperations(operations) }); err != nil {
+					return err
+				}
+				switch operations[0].State {
+				case control.OperationRefused:
+					return errors.New("the operation was refused and changed nothing")
+				case control.OperationPending:
+					return &admin.Error{Code: admin.CodeOutcomeUnknown,
+						Message: "the operation is not decided yet; ask again in a few seconds"}
+				}
+				return nil
+			}))
 }

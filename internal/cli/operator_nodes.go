@@ -14,18 +14,21 @@ import (
 )
 
 func newNodeCommand() *cobra.Command {
-	replace := newOperatorCommand("replace NODE [SERVER]", "Give a dead node's positions in its sets to a waiting server", replaceNode)
+	replace := newOperatorCommand("replace NODE [SERVER]",
+		"Give a dead node's positions in its sets to a waiting server", replaceNode)
 	replace.Long = `Evict NODE and give its position in each erasure set to a drive of SERVER.
 
 SERVER is the name or address of a server that was started with --join and with at least as many
 empty drives. It may be left out if exactly one server is waiting. Its drives are rebuilt automatically.
 A machine that returns with the same name, address and drive paths needs no command, even with empty drives.`
-	check := newOperatorCommand("check [NODE...]", "Exit 0 if these nodes can be stopped now without interrupting service", checkNodes)
+	check := newOperatorCommand("check [NODE...]",
+		"Exit 0 if these nodes can be stopped now without interrupting service", checkNodes)
 	check.Flags().StringSlice("rack", nil, "also check every node of these `racks`")
 	return newParentCommand("node", "List, check, evict and replace nodes",
 		newOperatorCommand("list", "List the nodes, and the servers that are waiting to join", listNodes),
 		check,
-		addConfirmationFlag(newOperatorCommand("evict NODE...", "Remove dead nodes permanently, so that runs can start and stop", evictNodes)),
+		addConfirmationFlag(newOperatorCommand("evict NODE...",
+			"Remove dead nodes permanently, so that runs can start and stop", evictNodes)),
 		addConfirmationFlag(replace))
 }
 
@@ -39,16 +42,18 @@ func listNodes(s *operatorSession) error {
 		nodes = append(nodes, control.NodeStatus{Name: server.Name, Address: server.Address, State: "waiting"})
 	}
 	return s.printResult(nodes, func() {
-		printTable(s.printer, "NODE\tPOOL\tSTATE\tRACK\tADDRESS\tENDPOINT\tCONTROL\tVERSION\tFORMATS\tPROBLEM", nodes, func(node control.NodeStatus) []any {
-			role := ""
-			if node.ControlVoter {
-				role = "voter"
-			}
-			if node.Name == status.ControlLeader && node.State == control.HealthUp {
-				role = "leader"
-			}
-			return []any{node.Name, node.Pool, node.State, node.Rack, node.Address, node.Endpoint, role, node.Release, node.Formats, node.Problem}
-		})
+		printTable(s.printer, "NODE\tPOOL\tSTATE\tRACK\tADDRESS\tENDPOINT\tCONTROL\tVERSION\tFORMATS\tPROBLEM", nodes,
+			func(node control.NodeStatus) []any {
+				role := ""
+				if node.ControlVoter {
+					role = "voter"
+				}
+				if node.Name == status.ControlLeader && node.State == control.HealthUp {
+					role = "leader"
+				}
+				return []any{node.Name, node.Pool, node.State, node.Rack, node.Address, node.Endpoint, role, node.Release,
+					node.Formats, node.Problem}
+			})
 	})
 }
 
@@ -79,19 +84,22 @@ func evictNodes(s *operatorSession) error {
 		return err
 	}
 	return s.executeCommand(control.Request{Kind: control.KindNodeEvict, Nodes: splitNames(s.arguments)},
-		"Evicted {subject}. The affected sets have less redundancy.\nNext: `poolstore node replace`, or `poolstore decommission start` for the pool.")
+		"Evicted {subject}. The affected sets have less redundancy.\nNext: `poolstore node replace`, or `poolstore "+
+			"decommission start` for the pool.")
 }
 
 func replaceNode(s *operatorSession) error {
 	if err := s.askConfirmation("The replaced node can never rejoin with its data."); err != nil {
 		return err
 	}
-	return s.executeCommand(control.Request{Kind: control.KindNodeReplace, Name: s.getArgument(0), Replacement: s.getArgument(1)},
+	return s.executeCommand(control.Request{Kind: control.KindNodeReplace, Name: s.getArgument(0),
+		Replacement: s.getArgument(1)},
 		"Replaced {subject}. Its drives are being rebuilt; `poolstore scrub status` shows the progress.")
 }
 
 func newDriveCommand() *cobra.Command {
-	replace := newOperatorCommand("replace DRIVE [SPARE]", "Give a drive's position in its set to a spare drive", replaceDrive)
+	replace := newOperatorCommand("replace DRIVE [SPARE]", "Give a drive's position in its set to a spare drive",
+		replaceDrive)
 	replace.Long = `Give a drive's position in its erasure set to a spare drive, which is then rebuilt.
 
 DRIVE is an ID or NODE:PATH from "poolstore drive list". SPARE is a PATH on the same node, or a
@@ -114,6 +122,7 @@ func replaceDrive(s *operatorSession) error {
 	if err := s.askConfirmation("The replaced drive's data is never read again."); err != nil {
 		return err
 	}
-	return s.executeCommand(control.Request{Kind: control.KindDriveReplace, Name: s.getArgument(0), Replacement: s.getArgument(1)},
+	return s.executeCommand(control.Request{Kind: control.KindDriveReplace, Name: s.getArgument(0),
+		Replacement: s.getArgument(1)},
 		"Replaced {subject}. It is being rebuilt; `poolstore scrub status` shows the progress.")
 }

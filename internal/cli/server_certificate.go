@@ -30,7 +30,9 @@ type serverCertificate struct {
 	current                  atomic.Pointer[tls.Certificate]
 }
 
-func (o *serverOptions) loadCertificate(logger *slog.Logger, registerer prometheus.Registerer) (*serverCertificate, error) {
+func (o *serverOptions) loadCertificate(
+	logger *slog.Logger, registerer prometheus.Registerer,
+) (*serverCertificate, error) {
 	if o.TLSCertificate == "" {
 		return nil, nil
 	}
@@ -39,7 +41,8 @@ func (o *serverOptions) loadCertificate(logger *slog.Logger, registerer promethe
 		return nil, err
 	}
 	promauto.With(registerer).NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "poolstore_tls_certificate_expiry_timestamp_seconds", Help: "Unix time at which the served certificate expires.",
+		Name: "poolstore_tls_certificate_expiry_timestamp_seconds", Help: "Unix time at which the served " +
+			"certificate expires.",
 	}, func() float64 { return float64(c.current.Load().Leaf.NotAfter.Unix()) })
 	return c, nil
 }

@@ -57,6 +57,7 @@ type Node struct {
 	// HasExternalDrives means that Drives are outside the cluster's directory, and do not move with it.
 	HasExternalDrives bool   `json:"external_drives,omitempty"`
 	CatalogDirectory  string `json:"catalog_dir,omitempty"`
+	Rack              string `json:"rack,omitempty"` // takes effect at the next start
 }
 
 // Cluster is the content of cluster.json. It is not safe for concurrent use.

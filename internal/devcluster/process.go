@@ -183,6 +183,9 @@ func (c *Cluster) GetServerArguments(n *Node) []string {
 	}
 	arguments := []string{"server", "--name", n.Name, "--listen", n.Endpoint, "--peer-listen", n.Address,
 		"--drives", strings.Join(n.Drives, ","), "--join", strings.Join(join, ","), "--cluster-secret-file", c.GetSecretPath()}
+	if n.Rack != "" {
+		arguments = append(arguments, "--rack", n.Rack)
+	}
 	if n.CatalogDirectory != "" {
 		arguments = append(arguments, "--catalog-dir", n.CatalogDirectory)
 	}

@@ -14,10 +14,10 @@ import (
 )
 
 // restartInTurn restarts each node after configure, as the runbook's rolling restart does.
-func restartInTurn(t *testing.T, cluster *harness.Cluster, configure func(index int)) {
-	for index, server := range cluster.Nodes {
+func restartInTurn(t *testing.T, cluster *harness.Cluster, configure func()) {
+	for _, server := range cluster.Nodes {
 		require.NoError(t, devcluster.StopNodes(server))
-		configure(index)
+		configure()
 		require.NoError(t, cluster.StartNodes(t.Context(), server))
 		waitUntilHealthy(t, cluster)
 	}
@@ -29,12 +29,13 @@ func TestClusterSecretIsRotatedOneNodeAtATimeAndCreatesAnAdminKey(t *testing.T) 
 	previousPath := filepath.Join(t.TempDir(), "previous")
 	require.NoError(t, os.Rename(cluster.GetSecretPath(), previousPath))
 	require.NoError(t, os.WriteFile(cluster.GetSecretPath(), []byte("the new secret of this cluster\r\n"), 0o600))
-	restartInTurn(t, cluster, func(int) { t.Setenv("POOLSTORE_PREVIOUS_SECRET_FILE", previousPath) })
-	restartInTurn(t, cluster, func(int) { require.NoError(t, os.Unsetenv("POOLSTORE_PREVIOUS_SECRET_FILE")) })
+	restartInTurn(t, cluster, func() { t.Setenv("POOLSTORE_PREVIOUS_SECRET_FILE", previousPath) })
+	restartInTurn(t, cluster, func() { require.NoError(t, os.Unsetenv("POOLSTORE_PREVIOUS_SECRET_FILE")) })
 	cluster.RequireCleanAudit(session)
 
 	createKey := func(secretPath string) harness.Result {
-		return harness.RunCLI(t, nil, "cluster", "create-key", "--json", "--endpoint", cluster.Nodes[0].GetURL(), "--cluster-secret-file", secretPath)
+		return harness.RunCLI(t, nil, "cluster", "create-key", "--json", "--endpoint", cluster.Nodes[0].GetURL(),
+			"--cluster-secret-file", secretPath)
 	}
 	require.Contains(t, createKey(previousPath).Stdout, "AccessDenied")
 	lostKey := cluster.AccessKey
@@ -44,13 +45,40 @@ func TestClusterSecretIsRotatedOneNodeAtATimeAndCreatesAnAdminKey(t *testing.T) 
 	require.Contains(t, cluster.MustRunCLI("migration", "history"), "(cluster secret)")
 }
 
-func TestRacksAreLabelledAndChecked(t *testing.T) {
-	cluster := harness.StartCluster(t, 1, harness.SmallShape)
+// labelRacks restarts the cluster with its nodes in racks, in turn.
+func labelRacks(t *testing.T, cluster *harness.Cluster, racks ...string) {
+	for index, server := range cluster.Nodes {
+		server.Rack = racks[index%len(racks)]
+	}
+	killAndRestart(t, cluster, cluster.Nodes...)
+}
+
+func TestDecommissionSurvivesTheLossOfARack(t *testing.T) {
+	cluster := harness.StartCluster(t, 3, harness.SmallShape)
+	session := cluster.LoadVersions(bench.Mixed(), 1000)
 	require.Contains(t, cluster.RunCLI("node", "check", "--rack", "a").Stderr, "no server was started with --rack")
-	restartInTurn(t, cluster, func(index int) { t.Setenv("POOLSTORE_RACK", []string{"A", " a", "b"}[index]) })
-	require.Eventually(t, func() bool { return cluster.RunCLI("node", "check", "--rack", "B").ExitCode == 0 }, serverWaitTimeout, serverPollInterval)
-	require.Contains(t, cluster.RunCLI("node", "check", "--rack", "a").Stderr, "do not stop node-1, node-2")
+	waitUntilRackMayStop := func(rack string) {
+		isSafe := func() bool { return cluster.RunCLI("node", "check", "--rack", rack).ExitCode == 0 }
+		require.Eventually(t, isSafe, serverWaitTimeout, serverPollInterval)
+	}
+	labelRacks(t, cluster, "A", " a", "b")
+	waitUntilRackMayStop("B")
+	require.Contains(t, cluster.RunCLI("node", "check", "--rack", "a").Stderr, "do not stop node-1, node-2, node-4")
 	require.Contains(t, cluster.MustRunCLI("status"), "advice: losing rack a would take 2 drives of a set of pool-1")
+
+	labelRacks(t, cluster, "a", "b", "c")
+	cluster.MustRunCLI("migration", "throttle", "64KiB/s")
+	cluster.MustRunCLI("decommission", "start", "pool-1")
+	waitUntilRackMayStop("a")
+	require.True(t, getClusterStatus(cluster).Run.IsActive())
+	require.NoError(t, devcluster.KillNodes(cluster.Nodes[0], cluster.Nodes[3], cluster.Nodes[6]))
+	require.NoError(t, session.SetEndpoints(cluster.GetURLs()))
+	traffic := session.StartTraffic(t.Context(), bench.TrafficOptions{Rate: 100})
+	cluster.MustRunCLI("migration", "throttle", "max")
+	cluster.MustRunCLI("decommission", "status", "pool-1", "--wait")
+	require.NoError(t, traffic.Stop().Err())
+	require.NoError(t, devcluster.KillNodes(cluster.GetPoolNodes("pool-1")...))
+	cluster.RequireCleanAudit(session)
 }
 
 func TestClusterReturnsAfterEveryPeerAddressHasChanged(t *testing.T) {

@@ -50,7 +50,8 @@ func TestFullPoolIsRebalancedAndRetiredUnderTraffic(t *testing.T) {
 	a.setRate(32 << 20)
 	a.requireRunMovesItsPlan(session, control.Request{Kind: control.KindRebalanceStart})
 	old, added := a.getPoolStatus(0), a.getPoolStatus(1)
-	require.InDelta(t, float64(old.UsedBytes)/float64(old.CapacityBytes), float64(added.UsedBytes)/float64(added.CapacityBytes), 0.04)
+	require.InDelta(t, float64(old.UsedBytes)/float64(old.CapacityBytes),
+		float64(added.UsedBytes)/float64(added.CapacityBytes), 0.04)
 	require.NotZero(t, old.SlotCount)
 	require.Zero(t, old.VersionsToMove+added.VersionsToMove)
 
