@@ -66,6 +66,7 @@ func listDiskCases() []diskCase {
 		{"archive", (*DiskLoad).measureArchive},
 		{"rebuild", (*DiskLoad).measureRebuild},
 		{"rebuild-loaded", (*DiskLoad).measureLoadedRebuild},
+		{"restart", (*DiskLoad).measureRestart},
 		{"get", (*DiskLoad).measureColdGets},
 		{"stream", newUploadCase(16, bench.Upload{MultipartThreshold: math.MaxInt64})},
 		// The aws CLI's defaults.
@@ -252,6 +253,28 @@ func (d *DiskLoad) measureRebuild(ctx context.Context, name string) (string, err
 }
 
 func (d *DiskLoad) measureLoadedRebuild(ctx context.Context, name string) (string, error) {
+	return d.runUnderLoad(ctx, func() (string, error) { return d.rebuildDrive(ctx, name) })
+}
+
+// measureRestart kills a node after the warm-up, when the set has open extents with staged bodies.
+func (d *DiskLoad) measureRestart(ctx context.Context, name string) (string, error) {
+	return d.runUnderLoad(ctx, func() (string, error) {
+		nodes := d.Cluster.GetNodes()
+		node := nodes[len(nodes)-1].Name
+		if err := cmp.Or(wait.Sleep(ctx, d.WarmUp), d.Cluster.KillNode(node)); err != nil {
+			return "", err
+		}
+		startTime := time.Now()
+		err := d.Cluster.StartNode(ctx, node)
+		if err == nil {
+			err = target.RetryUntil(ctx, diskRebuildTimeout, func() error { return checkHealth(ctx, d.Cluster) })
+		}
+		return fmt.Sprintf("%s: healthy %.1f s after the kill", name, time.Since(startTime).Seconds()), err
+	})
+}
+
+// runUnderLoad calls a case that restarts the last node.
+func (d *DiskLoad) runUnderLoad(ctx context.Context, run func() (string, error)) (string, error) {
 	if err := d.prepareArchive(ctx); err != nil {
 		return "", err
 	}
@@ -261,7 +284,7 @@ func (d *DiskLoad) measureLoadedRebuild(ctx context.Context, name string) (strin
 		return "", err
 	}
 	traffic := d.archive.StartTraffic(ctx, d.getArchiveTraffic())
-	text, err := d.rebuildDrive(ctx, name)
+	text, err := run()
 	result := traffic.Stop()
 	operations := report.FormatOperations(result.Timeline.Summarize(nil), result.End.Sub(result.Start).Seconds())
 	return operations + text, errors.Join(err, result.Err())
