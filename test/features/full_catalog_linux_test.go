@@ -33,6 +33,9 @@ func startWithSmallCatalogDirectory(t *testing.T, mountOptions string) (*archive
 
 // fillFilesystem takes every free block of the filesystem of directory, and every free inode if it has few.
 func fillFilesystem(t *testing.T, directory string) {
+	var filesystem syscall.Statfs_t
+	require.NoError(t, syscall.Statfs(directory, &filesystem))
+	require.Less(t, filesystem.Blocks*uint64(filesystem.Bsize), uint64(1<<30), "%s is not on the test's tmpfs", directory)
 	file, err := os.OpenFile(filepath.Join(directory, "filler"), os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600)
 	require.NoError(t, err)
 	for block := make([]byte, 64<<10); err == nil; {
@@ -120,7 +123,7 @@ func TestCatalogFilledFromOutsideServesAndRestarts(t *testing.T) {
 			var directories []string
 			if location == "drives" {
 				a = startArchive(t)
-				a.moveDrivesToSmallFilesystems("64m,nr_inodes=1000")
+				a.moveDrivesToSmallFilesystems("64m,nr_inodes=1000", a.Nodes...)
 				for _, server := range a.Nodes {
 					directories = append(directories, server.Drives[0])
 				}
