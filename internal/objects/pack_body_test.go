@@ -1,0 +1,76 @@
+package objects_test
+
+import (
+	"bytes"
+	"io"
+	"strings"
+	"syscall"
+	"testing"
+	"testing/synctest"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/catalog/catalogtest"
+	"github.com/poolstore/poolstore/internal/drive/drivetest"
+	"github.com/poolstore/poolstore/internal/extent"
+	"github.com/poolstore/poolstore/internal/objects"
+	"github.com/poolstore/poolstore/internal/record"
+)
+
+// addGatewaySSD gives the gateway an SSD for its temporary files.
+func (c *testCluster) addGatewaySSD() *drivetest.FS {
+	ssd, gateway := drivetest.NewFS(), c.Gateway
+	extents := extent.NewClient(
+		extent.ClientConfig{Transport: gateway.Transport, View: c.View, Registry: gateway.Client, SSD: ssd},
+	)
+	packer := extent.NewPacker(extents)
+	c.t.Cleanup(func() { packer.Close(); extents.Close() })
+	c.Service = objects.New(
+		objects.Config{View: c.View, Catalog: gateway.Client.ObjectClient, Extents: extents, Packer: packer},
+	)
+	return ssd
+}
+
+func TestSpooledBodySharesAnExtentAndSurvivesAHandoff(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, body := newTestCluster(t), generateBody(1, extent.MaxPackedBytes+1000)
+		c.addGatewaySSD()
+		request := newPutRequest("key", body)
+		handOff := endHook(func() { c.HandOff(catalogtest.GetAllSlots(), 2) })
+		request.Body = objects.NewBodyReader(io.MultiReader(bytes.NewReader(body), handOff), record.ChecksumNone)
+		_, err := c.Put(t.Context(), request)
+		require.NoError(t, err)
+		first := c.getVersion("key", catalog.Selector{})
+		require.NotEqualValues(t, 1, first.BodySet, "the body is in the sealed set")
+		require.True(t, bytes.Equal(body, c.readBody(first, 0, first.Size)))
+
+		c.putObject("key", body[:largeBytes])
+		second := c.getVersion("key", catalog.Selector{})
+		require.Equal(t, first.Location[0].Extent, second.Location[0].Extent)
+
+		for _, difference := range []int64{-1, 1} {
+			request = newPutRequest("key", body[:largeBytes])
+			request.Size += difference
+			_, err = c.Put(t.Context(), request)
+			require.ErrorIs(t, err, objects.ErrIncompleteBody)
+		}
+	})
+}
+
+func TestUploadBypassesAFailedSpool(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, body := newTestCluster(t), generateBody(1, largeBytes)
+		c.addGatewaySSD().SetFaultHook(func(operation drivetest.Operation, name string) error {
+			if operation == drivetest.OperationWrite && strings.HasPrefix(name, "spool") {
+				return syscall.EIO
+			}
+			return nil
+		})
+		_, err := c.Put(t.Context(), newPutRequest("key", body))
+		require.ErrorIs(t, err, extent.ErrUnavailable)
+		c.putObject("key", body)
+		version := c.getVersion("key", catalog.Selector{})
+		require.True(t, bytes.Equal(body, c.readBody(version, 0, version.Size)))
+	})
+}
