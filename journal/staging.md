@@ -61,4 +61,7 @@ coded pieces and a writer that reads its tail back.
   for each staged extent, and cells shrink on drives below about 25 GB.
 - A release could overtake a piece that was still queued, which then stayed until repair found it. Releases are now repeated behind the queue.
 - An upload allocated its announced size at once, so clients that never sent their bodies could fill the drives. A drive now holds at most 512 MiB for all of them.
+- On disks slowed to 25 MiB/s, streaming PUTs reached 16% of the disks' rate and wrote every byte twice. A drive that was flushing its cache counted as slow after
+  600 ms, and each failover read its stream back, which made the next drive late. Large uploads now wait 5 s, and time in a hard disk's queue no longer counts.
+- A device error while listing or reading the journal was taken for a missing file, whose segment was then deleted. The simulation found that.
 - The first cold benchmark read almost nothing from the disks: its data was still staged. `poolstore staging drain` came from that.

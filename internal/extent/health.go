@@ -28,7 +28,7 @@ const (
 	// A drive is slow if one write takes minStallTime and stallFactor times as long as the other drives needed.
 	minStallTime = 600 * time.Millisecond
 	stallFactor  = 4
-	// batchStallTime replaces minStallTime where no client waits, because a narrow extent is later written again.
+	// batchStallTime replaces minStallTime for long writes, because a narrow extent is later written again.
 	batchStallTime   = 5 * time.Second
 	minFailoverDelay = 50 * time.Millisecond
 	// slowPenalty is how long a slow drive gets no new extents.
@@ -43,7 +43,7 @@ type memberHealth struct {
 	isFull atomic.Bool
 	// totalBytes is the size of the drive at the last probe.
 	totalBytes atomic.Int64
-	// JournalFill holds the member's last JournalFill.
+	// journalFill holds the member's last JournalFill.
 	journalFill atomic.Int32
 	// stagingRetryTime is when the member may be sent pieces again, in Unix nanoseconds.
 	stagingRetryTime atomic.Int64

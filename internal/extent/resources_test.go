@@ -138,6 +138,7 @@ func TestFullDriveIsWrittenAroundAndNamed(t *testing.T) {
 }
 
 func TestReadsStopWaitingForAHungDrive(t *testing.T) {
+	skipIfShort(t)
 	runCluster(t, 4, 2, func(t *testing.T, c *testCluster) {
 		_, err := c.streamBody(2<<20, nil)
 		require.NoError(t, err)
@@ -186,6 +187,7 @@ func TestOneSetTakesAtMostItsShareOfThePackersMemory(t *testing.T) {
 }
 
 func TestUploadClaimsItsSpaceBeforeItsFirstByte(t *testing.T) {
+	skipIfShort(t)
 	runCluster(t, 4, 2, func(t *testing.T, c *testCluster) {
 		for _, disk := range c.drives {
 			disk.SetCapacity(12 << 20)

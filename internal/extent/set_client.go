@@ -220,8 +220,8 @@ type extentOptions struct {
 	maxCellFrames int
 	// streamBytes is the extent's length if that is known, otherwise 0.
 	streamBytes int64
-	// IsBackground means that no client waits for the extent's stripes.
-	isBackground bool
+	// hasLongWrites means that a busy drive may take seconds for a write, without being slower than the others.
+	hasLongWrites bool
 }
 
 // openExtent opens an extent on the available members, with full parity, and keeps renewing it.
@@ -252,7 +252,7 @@ func (s *setClient) openExtent(
 		s.client.metrics.narrowExtents.Inc()
 	}
 	extent.stallTime = minStallTime
-	if options.isBackground {
+	if options.hasLongWrites {
 		extent.stallTime = batchStallTime
 	}
 	s.addLease(extent)

@@ -251,7 +251,7 @@ func (p *setPacker) openExtent(group clustermap.SlotRange, failovers int) *share
 		}
 		options := extentOptions{
 			maxCellFrames: min(p.policy.maxCellFrames, p.set.getCellFrameLimit()),
-			isBackground:  p.policy.isStaged,
+			hasLongWrites: p.policy.isStaged,
 		}
 		handle, err := p.set.openExtent(p.ctx, group, options)
 		return func() { p.finishOpening(extent, handle, err) }

@@ -179,6 +179,7 @@ func TestFailedSSDIsNamedAndItsDriveStaysInService(t *testing.T) {
 }
 
 func TestStagedBytesRegainFullProtectionWhileAHolderStaysDown(t *testing.T) {
+	skipIfShort(t)
 	runStagedCluster(t, 4, 2, func(t *testing.T, c *testCluster) {
 		c.packMixedBodies()
 		c.Crash(getAddress(0))
@@ -207,6 +208,7 @@ func TestStagedBytesRegainFullProtectionWhileAHolderStaysDown(t *testing.T) {
 }
 
 func TestRolledBackSSDsLoseNothing(t *testing.T) {
+	skipIfShort(t)
 	runStagedCluster(t, 4, 2, func(t *testing.T, c *testCluster) {
 		c.packMixedBodies()
 		earlier := []*drivetest.FS{c.ssds[0].CrashClone(nil), c.ssds[1].CrashClone(nil)}
@@ -241,6 +243,7 @@ func TestJournalOnTheDriveIsServedAfterAnSSDIsAdded(t *testing.T) {
 }
 
 func TestFullStagingDrainsAndThenSlowsWritersDown(t *testing.T) {
+	skipIfShort(t)
 	runStagedCluster(t, 4, 2, func(t *testing.T, c *testCluster) {
 		const capacity = 4 << 20
 		for _, ssd := range c.ssds {
@@ -335,6 +338,7 @@ func TestHardDiskWithoutAnSSDGetsAdvice(t *testing.T) {
 }
 
 func TestEverythingStagedFitsOnTheDrives(t *testing.T) {
+	skipIfShort(t)
 	runStagedCluster(t, 4, 2, func(t *testing.T, c *testCluster) {
 		for _, disk := range c.drives {
 			disk.SetCapacity(8 << 20)
@@ -351,5 +355,20 @@ func TestEverythingStagedFitsOnTheDrives(t *testing.T) {
 		require.Zero(t, c.requireRepair(RepairEnds)) // It releases the pieces of refused bodies that arrived late.
 		require.Zero(t, sumFileBytes(t, c.ssds, stagingName))
 		c.requireBodiesWithout(0, 1)
+	})
+}
+
+func TestLargeUploadWaitsForADriveThatFlushesItsCache(t *testing.T) {
+	skipIfShort(t)
+	runStagedCluster(t, 2, 1, func(t *testing.T, c *testCluster) {
+		c.drives[0].SetFaultHook(func(operation drivetest.Operation, _ string) error {
+			if operation == drivetest.OperationSync {
+				time.Sleep(2 * minStallTime)
+			}
+			return nil
+		})
+		_, err := c.streamBody(MinOwnedBytes+1, nil)
+		require.NoError(t, err)
+		require.Len(t, c.registry.listExtents(), 1)
 	})
 }

@@ -15,7 +15,7 @@ import (
 	"github.com/poolstore/poolstore/internal/extent/format"
 )
 
-// WriteQueued stores data as a stream of a move does, in cells of 64 KiB.
+// writeQueued stores data as a stream of a move does, in cells of 64 KiB.
 func (c *testCluster) writeQueued(data []byte) error {
 	writer := c.writer.NewWriter(drive.WithClass(c.test.Context(), drive.ClassMove), testSet, allSlots,
 		int64(len(data)))

@@ -316,7 +316,7 @@ func (w *Writer) openSegment() error {
 		}
 		segment.syncInterval *= dataShards
 	case w.sizeHint > MinOwnedBytes && w.client.spool.fs != nil:
-		options = extentOptions{maxCellFrames: format.LargeCellFrames, streamBytes: w.sizeHint}
+		options = extentOptions{maxCellFrames: format.LargeCellFrames, streamBytes: w.sizeHint, hasLongWrites: true}
 		segment.syncInterval, segment.flags = largeUploadSyncBytes*dataShards, w.flags|protocol.WriteQueued
 	}
 	segment.extent, err = set.openExtent(w.ctx, w.slots, options)

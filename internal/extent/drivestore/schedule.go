@@ -29,11 +29,12 @@ func (s *store) runScheduled(ctx context.Context, operation func(*drive.Run) err
 	return err
 }
 
-// runScheduledWrite is runWrite within a run. Background work may pause for clients, which says
-// nothing about the drive, so only its transfers count towards the age of the drive's writes.
+// runScheduledWrite is runWrite within a run. Background work may pause for clients, and on a hard disk any write may
+// wait
+// for others. That says nothing about the drive, so then only transfers count towards the age of the drive's writes.
 func (s *store) runScheduledWrite(ctx context.Context, operation func(*drive.Run) error) error {
 	return s.runScheduled(ctx, func(run *drive.Run) error {
-		if !protocol.IsBackground(ctx) {
+		if !protocol.IsBackground(ctx) && !s.scheduler.IsHardDisk() {
 			return s.runWrite(func() error { return operation(run) })
 		}
 		err := operation(run)

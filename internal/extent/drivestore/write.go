@@ -16,7 +16,7 @@ import (
 // appendState is guarded by its extent's lock.
 type appendState struct {
 	size int64
-	// AllocatedBytes is the size up to which the file's space is claimed and allocated. It changes under store.mutex
+	// allocatedBytes is the size up to which the file's space is claimed and allocated. It changes under store.mutex
 	// too.
 	allocatedBytes int64
 	isNameSynced   bool

@@ -40,7 +40,8 @@ func (j *Journal) reclaimSegments() {
 			continue
 		}
 		remaining, totalBytes = append(remaining, stored), totalBytes+stored.size
-		if !isCurrent && !stored.isUnreadable && (sparsest == nil || stored.liveBytes.Load() < sparsest.liveBytes.Load()) {
+		if !isCurrent && !stored.isUnreadable &&
+			(sparsest == nil || stored.liveBytes.Load() < sparsest.liveBytes.Load()) {
 			sparsest = stored
 		}
 	}
