@@ -21,6 +21,7 @@ of writing; [docs/](../docs) describes the current product.
 | [staging](staging.md) | Staging on the SSD: long extents with staged tails against rewriting; cell and write sizes |
 | [extents](extents.md) | The tail journal for small bodies; direct against buffered I/O |
 | [failover](failover.md) | Latency when a node is killed, paused or starved of CPU |
+| [hard-disk-moves](hard-disk-moves.md) | The write queue of a drive, a throttle for CPU and network, and what limits a move on hard disks |
 | [large-bodies](large-bodies.md) | The CPU time of a 64 MiB PUT, and its roofline |
 | [latency-during-moves](latency-during-moves.md) | What a move leaves behind, pacing, source reads and compactions |
 | [listing](listing.md) | Complete listing pages across sets and sources |

@@ -60,3 +60,33 @@ and point deletes otherwise.
 With a comparer that gives all versions of a key one prefix, Pebble moves older versions into separate value
 blocks. The walk reads every version, and a profile showed 11% of its CPU time writing and fetching those blocks.
 Turning them off took the "batch with clients" case above from 9.3 to 6.9 us.
+
+## The CPU time of a small version
+
+A profile of 18 processes with 4+2 (500,000 versions of 1 KiB, on a busy machine) gave 46 us for each version:
+
+| Part | us |
+|---|---|
+| Five voters apply and commit the import | 8.5 |
+| They flush it | 5 |
+| Five voters apply the removal | 8 |
+| TLS and sockets, for 3.3 KB | 9 |
+| Reading, coding, writing and verifying the body | 7 |
+| Scans, receipts, the worker and the scheduler | 8.5 |
+
+Bodies and network alone take 16 us, so 20 us would need the catalogs to handle no record. `BenchmarkWalkEntries` measures one voter:
+
+| Change | Import | Remove | Kept |
+|---|---|---|---|
+| A range of 128 slots, as a set among 20 had | 2.2 us | 3.9 us | |
+| The small records of a partition as one range | 2.1 us | 1.0 us | yes |
+| On a quieter machine: that | 1.79 us | 0.87 us | |
+| and a decoder with an offset and a fast path for short varints | 1.71 us | 0.90 us | no |
+| and a cache of the last counter, and a batch of the right size | 1.69 us | 0.86 us | no |
+
+The first change does nothing for three sets, whose ranges were already whole partitions. With nine voters in a cluster of 20 sets,
+it saves 26 us for each version of a decommission. A rebalance gains less, because the slots that stay are still interleaved.
+
+Not built: a removal that carries its counter changes, so that voters delete the span unread. It must be refused after any relocation
+or overlapping removal, which is a change of the protocol. The 1,024 records of an entry have about 340 different slots, so the counters
+would still cost nearly a record's time. We estimate a gain of 5 us of the 46, and only where a partition moves whole.

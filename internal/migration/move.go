@@ -153,11 +153,11 @@ func (m *mover) commitRecords(ctx context.Context) error {
 		}
 		end := end
 		group.Go(func() error {
+			m.copiedBytes.Add(-size.getBodyBytes()) // before the removal, or both would count these bytes
 			work := throttle.Work{Bytes: size.encodedBytes, Records: size.work.Records}
 			if err := m.requestCommitPermit(ctx, work); err != nil {
 				return err
 			}
-			defer m.copiedBytes.Add(-size.getBodyBytes())
 			return m.commitSpan(ctx, start, end)
 		})
 	}

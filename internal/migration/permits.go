@@ -55,7 +55,7 @@ type worker struct {
 	*Service
 	leader  clustermap.NodeID
 	attempt uint64
-	// copiedBytes counts the bodies whose records are not yet removed: half when written, and half when verified.
+	// copiedBytes counts the bodies whose records are not yet being imported: half when written, and half when verified.
 	copiedBytes atomic.Int64
 	isThrottled atomic.Bool // as of the last permit
 }
@@ -72,7 +72,7 @@ func (w *worker) requestCommitPermit(ctx context.Context, work throttle.Work) er
 
 func (w *worker) sendRequest(ctx context.Context, request permitRequest, costShare float64) error {
 	request.Work.Records = int64(math.Ceil(costShare * float64(request.Work.Records)))
-	request.Attempt, request.CopiedBytes = w.attempt, w.copiedBytes.Load()
+	request.Attempt, request.CopiedBytes = w.attempt, max(w.copiedBytes.Load(), 0)
 	isThrottled, err := rpc.CallJSON[bool](ctx, w.config.Transport, w.leader, rpc.ClassInteractive, methodRequestPermit,
 		request)
 	w.isThrottled.Store(isThrottled)

@@ -34,7 +34,7 @@ const (
 	closePollInterval = 100 * time.Millisecond
 )
 
-// SourceCompactor frees the space of the bodies that one pass of a walk removes from
+// SourceCompactor frees the space of the bodies that a walk removes from
 // Set. RunSet would do so within minutes; this lets a run end with the space free.
 //
 // Extents are packed by slot group, so a walk empties most of them. Only those of a
