@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -85,11 +86,21 @@ func hashKey(typ *abi.MapType, key unsafe.Pointer, seed uintptr) uintptr {
 	return edits
 }
 
-// writeReplayableOverlay returns the name of an overlay with the runtime's edits and further ones.
+// listScaleEdits gives the sets with odd IDs cells of one frame, and writes of two stripes. A seed's few
+// bodies then fill shared extents, which staging writes and releases piece by piece, as it does in production.
+func listScaleEdits() []edit {
+	return []edit{
+		insertAtStart("extent", "setClient", "getCellFrameLimit", "if s.id%2 == 1 { return 1 }"),
+		insertAtStart("extent", "packingPolicy", "getWriteBytes",
+			"if p.isStaged && layout.GetCellFrames() == 1 { return 2 * layout.GetStripeBytes() }"),
+	}
+}
+
+// writeReplayableOverlay returns the name of an overlay with the runtime's edits, the scale edits and further ones.
 func writeReplayableOverlay(t *testing.T, directory string, edits ...edit) string {
 	root, err := exec.CommandContext(t.Context(), "go", "env", "GOROOT").Output()
 	require.NoError(t, err)
-	return writeOverlay(t, directory, append(listRuntimeEdits(strings.TrimSpace(string(root))), edits...))
+	return writeOverlay(t, directory, slices.Concat(listRuntimeEdits(strings.TrimSpace(string(root))), listScaleEdits(), edits))
 }
 
 func buildSimulation(t *testing.T, overlay, binary string) {
