@@ -106,7 +106,7 @@ func (c *client) sendRequest(o *operation, r request) (http.Header, []byte) {
 }
 
 func (c *client) signAndSend(ctx context.Context, endpoint string, r request) (*http.Response, error) {
-	target := url.URL{Path: "/" + r.path, RawQuery: r.query.Encode()}
+	target := url.URL{Path: "/" + r.path, RawPath: "/" + escapePath(r.path), RawQuery: r.query.Encode()}
 	httpRequest, err := http.NewRequestWithContext(ctx, r.method, endpoint+target.String(), bytes.NewReader(r.body))
 	if err != nil {
 		return nil, err

@@ -21,6 +21,9 @@ type options struct {
 	pools           []string
 	spares          []string
 	tierEndpoint    string
+	sourceEndpoint  string
+	changeCount     int
+	shouldChange    bool
 	requiredFaults  []string
 	duration        time.Duration
 	rate            int
@@ -58,7 +61,26 @@ func main() {
 		Use: "wait", Args: cobra.NoArgs, Short: "Return when versions are moving and no stop is due; call it before a fault",
 		RunE: func(*cobra.Command, []string) error { return runRecorded(o, waitForMove) },
 	}
-	for _, command := range []*cobra.Command{record, audit, scrub, wait} {
+	fill := &cobra.Command{
+		Use: "fill", Args: cobra.NoArgs, Short: "Write buckets with every kind of version to the source of an import",
+		RunE: func(*cobra.Command, []string) error { return runFill(o) },
+	}
+	importAll := &cobra.Command{
+		Use: "import", Args: cobra.NoArgs, Short: "Import those buckets while changing them; finish once the file end-import is in the output directory",
+		RunE: func(*cobra.Command, []string) error { return runRecorded(o, runImport) },
+	}
+	compare := &cobra.Command{
+		Use: "compare", Args: cobra.NoArgs, Short: "Compare the imported buckets with their source; exit with 1 on any difference",
+		RunE: func(*cobra.Command, []string) error { return runRecorded(o, runCompare) },
+	}
+	compare.Flags().BoolVar(&o.shouldChange, "change", false, "then change versions by their old IDs in both stores, and compare again")
+	for _, command := range []*cobra.Command{fill, importAll, compare} {
+		command.Flags().StringVar(&o.sourceEndpoint, "source", "", "URL of the store that is imported")
+	}
+	for _, command := range []*cobra.Command{fill, importAll} {
+		command.Flags().IntVar(&o.changeCount, "changes", 4000, "changes that fill each bucket, on a quarter as many keys")
+	}
+	for _, command := range []*cobra.Command{record, audit, scrub, wait, importAll, compare} {
 		command.Flags().StringVar(&o.executable, "poolstore", "poolstore", "the poolstore executable")
 		command.Flags().StringSliceVar(&o.endpoints, "endpoints", nil, "comma-separated URLs of the nodes")
 	}
@@ -67,7 +89,7 @@ func main() {
 		RunE: func(*cobra.Command, []string) error { return runCheck(o.outputDirectory, o.requiredFaults) },
 	}
 	check.Flags().StringSliceVar(&o.requiredFaults, "faults", nil, "faults that must have begun while versions were moving, in every phase")
-	root.AddCommand(record, wait, audit, scrub, check)
+	root.AddCommand(record, wait, audit, scrub, check, fill, importAll, compare)
 	if root.Execute() != nil {
 		os.Exit(1)
 	}

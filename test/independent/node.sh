@@ -7,7 +7,7 @@
 set -euo pipefail
 data_directory=$1 log_directory=$2
 shift 2
-drives=$data_directory/drives snapshot=$data_directory/snapshot pid_file=$log_directory/server.pid
+drives=$data_directory/drives catalog=$data_directory/catalog snapshot=$data_directory/snapshot pid_file=$log_directory/server.pid
 mkdir -p "$data_directory" "$log_directory"
 
 log_outage() {
@@ -30,7 +30,7 @@ for action; do
       if is_running; then
         send_signal CONT
       else
-        poolstore server --drives "$drives/1,$drives/2" >>"$log_directory/server.log" 2>&1 &
+        poolstore server --drives "$drives/1,$drives/2" --catalog-dir "$catalog" >>"$log_directory/server.log" 2>&1 &
         echo $! >"$pid_file"
       fi ;;
     kill) send_signal KILL; wait_for_exit; log_outage kill ;;

@@ -77,8 +77,12 @@ func (c *command) parseOutput() commandOutput {
 	return output
 }
 
-func (c *command) isStart() bool { return strings.Contains(c.Line, " start") && c.Line != scrubStart }
-func (c *command) isStop() bool  { return strings.Contains(c.Line, " stop") }
+func (c *command) isStart() bool { return c.isRunCommand("start") }
+func (c *command) isStop() bool  { return c.isRunCommand("stop") }
+
+func (c *command) isRunCommand(verb string) bool {
+	return strings.HasPrefix(c.Line, "rebalance "+verb) || strings.HasPrefix(c.Line, "decommission "+verb)
+}
 
 // operator runs and records CLI commands.
 type operator struct {

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"os"
@@ -24,28 +25,35 @@ func runCheck(directory string, requiredFaults []string) error {
 		return err
 	}
 	found := checkHistory(h, requiredFaults)
-	if len(found) == 0 {
-		fmt.Println("PASS: no violation")
-		return nil
-	}
 	var evidence []byte
 	byKey, ruleCounts := groupByKey(h.operations), map[string]int64{}
 	for _, v := range found {
 		if ruleCounts[v.rule]++; ruleCounts[v.rule] > examplesPerRule {
 			continue
 		}
-		fmt.Printf("VIOLATION %s %s: %.700s\n", v.rule, v.key, v.detail)
 		evidence = fmt.Appendf(evidence, "\n%s %s: %s\n", v.rule, v.key, v.detail)
 		slices.SortFunc(byKey[v.key], compareStartTimes)
 		for _, o := range byKey[v.key] {
 			evidence = fmt.Appendln(evidence, o)
 		}
 	}
-	printTable("Violations", ruleCounts)
-	if err := os.WriteFile(filepath.Join(directory, "evidence.txt"), evidence, 0o644); err != nil {
-		return err
+	return errors.Join(reportViolations(found), os.WriteFile(filepath.Join(directory, "evidence.txt"), evidence, 0o644))
+}
+
+// reportViolations prints a few examples and the count of each rule. It returns an error if there is any.
+func reportViolations(found violations) error {
+	if len(found) == 0 {
+		fmt.Println("PASS: no violation")
+		return nil
 	}
-	return fmt.Errorf("%d violations; see evidence.txt", len(found))
+	ruleCounts := map[string]int64{}
+	for _, v := range found {
+		if ruleCounts[v.rule]++; ruleCounts[v.rule] <= examplesPerRule {
+			fmt.Printf("VIOLATION %s %s: %.700s\n", v.rule, v.key, v.detail)
+		}
+	}
+	printTable("Violations", ruleCounts)
+	return fmt.Errorf("%d violations", len(found))
 }
 
 func printTable(title string, counts map[string]int64) {
