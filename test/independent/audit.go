@@ -14,9 +14,9 @@ func runAudit(o options, c *client) error {
 		}
 		return nil
 	})
-	for _, bucket := range buckets {
-		c.executeListing(&operation{Kind: kindListLatest, Endpoint: c.chooseEndpoint(), Key: bucket.name + "/", IsAudit: true}, 1000)
-		listing := &operation{Kind: kindListVersions, Endpoint: c.chooseEndpoint(), Key: bucket.name + "/", IsAudit: true}
+	for _, bucket := range listBucketNames() {
+		c.executeListing(&operation{Kind: kindListLatest, Endpoint: c.chooseEndpoint(), Key: bucket + "/", IsAudit: true}, 1000)
+		listing := &operation{Kind: kindListVersions, Endpoint: c.chooseEndpoint(), Key: bucket + "/", IsAudit: true}
 		c.executeListing(listing, 1000)
 		versionIDs := map[string][]string{}
 		for _, listed := range listing.Entries {

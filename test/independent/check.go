@@ -46,7 +46,7 @@ func checkOperations(operations []*operation) violations {
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
 			for keyHistory := range keyHistories {
-				keyViolations := slices.Concat(checkContent(keyHistory), checkTimes(keyHistory), checkListings(keyHistory), checkLinearizability(keyHistory))
+				keyViolations := checkKey(keyHistory)
 				mutex.Lock()
 				found = append(found, keyViolations...)
 				mutex.Unlock()
@@ -59,6 +59,14 @@ func checkOperations(operations []*operation) violations {
 	close(keyHistories)
 	workers.Wait()
 	return found
+}
+
+func checkKey(operations []*operation) violations {
+	found := slices.Concat(checkContent(operations), checkTimes(operations))
+	if len(operations) > 0 && isExpiringKey(operations[0].Key) {
+		return append(found, checkExpiration(operations)...)
+	}
+	return slices.Concat(found, checkListings(operations), checkLinearizability(operations), checkRestores(operations))
 }
 
 // groupByKey returns each key's operations, without failed reads. A listing becomes one
@@ -102,6 +110,8 @@ func checkStatuses(operations []*operation) (found violations) {
 	}
 	for _, o := range operations {
 		isValid := o.isUnknown() || o.isSuccess() && (o.Error == "" || o.Kind == kindGet) || slices.Contains(expectedCodes[o.Status], o.Error)
+		isValid = isValid || o.Kind == kindDeleteVersion && o.Error == "AccessDenied" || // the model decides
+			o.Kind == kindRestore && (o.Error == "InvalidObjectState" || o.Error == "RestoreAlreadyInProgress")
 		if !isValid {
 			found.addf("unexpected-status", o.Key, "%s", o)
 		}
@@ -132,10 +142,10 @@ func checkAudit(operations []*operation) (found violations) {
 			isRead[[2]string{o.Key, o.VersionID}] = true
 		}
 	}
-	for _, bucket := range buckets {
-		listing := listings[bucket.name+"/"]
+	for _, bucket := range listBucketNames() {
+		listing := listings[bucket+"/"]
 		if listing == nil || listing.Start < lastWriteTime {
-			found.addf("audit-missing", "", "bucket %s was not listed after the last write", bucket.name)
+			found.addf("audit-missing", "", "bucket %s was not listed after the last write", bucket)
 			continue
 		}
 		for _, listed := range listing.Entries {

@@ -1,31 +1,63 @@
 package main
 
 import (
-	"math"
+	"maps"
 	"slices"
+	"strings"
 )
 
 // getRecoveryTime returns the microseconds after o.end in which the node may still be catching up or be rebuilt.
 func (o outage) getRecoveryTime() int64 {
-	if slices.Contains([]string{"old-disk", "empty-disk", faultDestroy}, o.fault) {
+	if strings.HasPrefix(o.fault, "old-") || strings.HasPrefix(o.fault, "empty-") || o.fault == faultDestroy {
 		return 30_000_000
 	}
 	return 10_000_000
 }
 
-// checkAvailability requires an answer to every request, unless its own node or more than m nodes had a fault at about that time.
-func checkAvailability(h *history) (found violations) {
-	const markDelay = 3_000_000 // microseconds until an external fault is logged
-	nodeNames, parity := map[string]string{}, math.MaxInt
-	for _, c := range h.commands {
+// erasureSet has every node that was ever a member.
+type erasureSet struct {
+	parity  int
+	members map[string]bool
+}
+
+// parseTopology returns the node names by endpoint, and the sets by ID.
+func parseTopology(commands []*command) (map[string]string, map[int]erasureSet) {
+	nodeNames, parities, sets := map[string]string{}, map[string]int{}, map[int]erasureSet{}
+	for _, c := range commands {
 		output := c.parseOutput()
 		for _, node := range output.Nodes {
 			nodeNames[formatEndpoint(node.Endpoint)] = node.Name
 		}
 		for _, pool := range output.Pools {
-			parity = min(parity, pool.ParityShards)
+			parities[pool.Name] = pool.ParityShards
+		}
+		for _, drive := range output.Drives {
+			if drive.Set == 0 {
+				continue
+			}
+			if _, ok := sets[drive.Set]; !ok {
+				sets[drive.Set] = erasureSet{parities[drive.Pool], map[string]bool{}}
+			}
+			sets[drive.Set].members[drive.Node] = true
 		}
 	}
+	return nodeNames, sets
+}
+
+func (s erasureSet) toleratesFaults(isFaulty map[string]bool) bool {
+	faultyCount := 0
+	for node := range s.members {
+		if isFaulty[node] {
+			faultyCount++
+		}
+	}
+	return faultyCount <= s.parity
+}
+
+// checkAvailability requires an answer to every request, unless its own node or more than m nodes of one set had a fault at about that time.
+func checkAvailability(h *history) (found violations) {
+	const markDelay = 3_000_000 // microseconds until an external fault is logged
+	nodeNames, sets := parseTopology(h.commands)
 	outages := h.listOutages()
 	for _, o := range h.operations {
 		if !o.isFailure() {
@@ -37,8 +69,12 @@ func checkAvailability(h *history) (found violations) {
 				isFaulty[interval.node] = true
 			}
 		}
-		if len(isFaulty) <= parity && !isFaulty[nodeNames[o.Endpoint]] {
-			found.addf("unavailable", o.Key, "with %d faulty nodes: %s", len(isFaulty), o)
+		isExcused := isFaulty[nodeNames[o.Endpoint]]
+		for _, set := range sets {
+			isExcused = isExcused || !set.toleratesFaults(isFaulty)
+		}
+		if !isExcused {
+			found.addf("unavailable", o.Key, "with the faulty nodes %v: %s", slices.Sorted(maps.Keys(isFaulty)), o)
 		}
 	}
 	return found

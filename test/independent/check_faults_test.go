@@ -17,10 +17,12 @@ func TestFailureNeedsAFaultOfItsNodeOrOfMoreNodesThanTheParity(t *testing.T) {
 		{[]string{"b"}, 0, 1},
 		{[]string{"a"}, 0, 0},
 		{[]string{"b", "c"}, 0, 0},
+		{[]string{"b", "d"}, 0, 1},
 		{[]string{"a", "b", "c"}, 20, 1},
 	} {
 		f := &fixture{operation: map[string]*operation{}, command: map[string]*command{}}
-		f.addCommand("", command{Line: "status", Output: `{"pools": [{"parity_shards": 1}], "nodes": [{"name": "a", "endpoint": "a:9000"}]}`})
+		f.addCommand("", command{Line: "status", Output: `{"pools": [{"parity_shards": 1}], "nodes": [{"name": "a", "endpoint": "a:9000"}],
+			"drives": [{"node": "b", "set": 1}, {"node": "c", "set": 1}, {"node": "d", "set": 2}]}`})
 		for _, fault := range []string{"kill", ""} {
 			for _, node := range test.faultyNodes {
 				f.marks = append(f.marks, &outageMark{Node: node, Fault: fault, Time: f.advanceTime()})

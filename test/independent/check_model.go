@@ -75,6 +75,8 @@ func (l versionList) applyOperation(o *operation) (versionList, bool) {
 	switch o.Kind {
 	case kindPut, kindMultipart, kindCopy, kindDelete, kindDeleteVersion:
 		return l.applyWrite(o)
+	case kindRestore:
+		return l, (o.Status != http.StatusNotFound) == slices.ContainsFunc(l, func(v version) bool { return v.ID == o.VersionID })
 	case kindCopySource:
 		return l, o.isSuccess() == slices.ContainsFunc(l, func(v version) bool { return v.ID == o.VersionID })
 	case kindListVersions:
@@ -106,6 +108,8 @@ func (l versionList) applyWrite(o *operation) (versionList, bool) {
 		return l, o.isUnknown() || o.Status == http.StatusNotFound
 	case o.IfMatch != "" && l[0].ETag != o.IfMatch, o.IfNoneMatch && l.hasObject():
 		return l, o.isUnknown() || o.Status == http.StatusPreconditionFailed
+	case slices.ContainsFunc(l, func(v version) bool { return v.isLocked() && o.removesVersion(v.ID) }):
+		return l, o.isUnknown() || o.Status == http.StatusForbidden
 	}
 	next := make(versionList, 0, len(l)+1)
 	if created, ok := o.getCreatedVersion(); ok {
@@ -134,7 +138,7 @@ func (l versionList) applyListing(entries []entry) (versionList, bool) {
 	return l, true
 }
 
-// applyVersionAccess applies a read or a tag change of the latest version or of o.VersionID.
+// applyVersionAccess applies a read or an update of the latest version or of o.VersionID.
 func (l versionList) applyVersionAccess(o *operation) (versionList, bool) {
 	index := slices.IndexFunc(l, func(v version) bool { return o.VersionID == "" || v.ID == o.VersionID })
 	if index < 0 {
@@ -143,7 +147,7 @@ func (l versionList) applyVersionAccess(o *operation) (versionList, bool) {
 	v := l[index]
 	isTagging := o.Kind == kindPutTag || o.Kind == kindGetTag
 	switch {
-	case v.IsMarker && isTagging:
+	case v.IsMarker && (isTagging || o.isUpdate()):
 		return l, !o.isSuccess()
 	case v.IsMarker && o.VersionID != "":
 		return l, o.Status == http.StatusMethodNotAllowed
@@ -152,10 +156,17 @@ func (l versionList) applyVersionAccess(o *operation) (versionList, bool) {
 	case o.Kind == kindPutTag:
 		v.Tag = o.Sent.Tag
 		return l.replaceVersion(index, v), o.mayHaveApplied()
+	case o.Kind == kindPutHold:
+		v.HasHold = o.Sent.HasHold
+		return l.replaceVersion(index, v), o.mayHaveApplied()
+	case o.Kind == kindPutRetention:
+		v.HasRetention = true
+		return l.replaceVersion(index, v), o.mayHaveApplied()
 	case o.Kind == kindGetTag:
 		return l, o.isSuccess() && o.Received.Tag == v.Tag
 	}
 	isCorrect := o.isSuccess() != v.IsMarker && v.matchesListed(o.Received) && v.WriteID == o.Received.WriteID &&
+		v.HasHold == o.Received.HasHold && v.HasRetention == o.Received.HasRetention &&
 		(o.Kind == kindHead || o.HasTag == (v.Tag != ""))
 	v.ID = o.Received.ID
 	return l.replaceVersion(index, v), isCorrect

@@ -102,8 +102,10 @@ func newFixture() *fixture {
 	f.operation["unknown put"].Status = 503
 	f.addOperation("", operation{Kind: kindDelete, Versioning: versioningEnabled, Status: 503}) // never applied
 	f.addOperation("get marker", operation{Kind: kindGet, Status: 404, Received: marker})
-	for _, bucket := range buckets[1:] {
-		f.addOperation("other listing", operation{Kind: kindListVersions, Key: bucket.name + "/", IsAudit: true})
+	for _, bucket := range listBucketNames() {
+		if bucket != buckets[0].name {
+			f.addOperation("other listing", operation{Kind: kindListVersions, Key: bucket + "/", IsAudit: true})
+		}
 	}
 	f.addOperation("listing", buildListing(later, marker, first, newNull))
 	for _, v := range []version{later, first, newNull} {

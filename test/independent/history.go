@@ -27,6 +27,9 @@ const (
 	kindDelete        = "delete"
 	kindDeleteVersion = "delete-version"
 	kindPutTag        = "put-tag"
+	kindPutHold       = "put-hold"
+	kindPutRetention  = "put-retention"
+	kindRestore       = "restore"
 	kindGetTag        = "get-tag"
 	kindGet           = "get"
 	kindHead          = "head"
@@ -51,7 +54,12 @@ type version struct {
 	Size     int64  `json:",omitempty"`
 	WriteID  uint64 `json:",omitempty"` // unique; determines the body and the stored headers
 	Tag      string `json:",omitempty"`
+	// Object Lock. Every retention is in compliance mode and ends at retentionEnd.
+	HasHold      bool `json:",omitempty"`
+	HasRetention bool `json:",omitempty"`
 }
+
+func (v version) isLocked() bool { return v.HasHold || v.HasRetention }
 
 // entry is one element of a listing.
 type entry struct {
@@ -83,6 +91,7 @@ type operation struct {
 	IsUnsent     bool    `json:",omitempty"` // no connection was established
 	Received     version `json:",omitzero"`
 	HasTag       bool    `json:",omitempty"`
+	IsRestored   bool    `json:",omitempty"`
 	Headers      string  `json:",omitempty"`
 	ModifiedTime int64   `json:",omitempty"` // Unix seconds
 	BodyLength   int64   `json:",omitempty"`
@@ -99,7 +108,12 @@ func (o *operation) isUpload() bool {
 }
 func (o *operation) isListing() bool { return o.Kind == kindListVersions || o.Kind == kindListLatest }
 func (o *operation) isWrite() bool {
-	return o.isUpload() || o.Kind == kindDelete || o.Kind == kindDeleteVersion || o.Kind == kindPutTag
+	return o.isUpload() || o.Kind == kindDelete || o.Kind == kindDeleteVersion || o.isUpdate()
+}
+
+// isUpdate reports whether o changes an attribute of an existing version.
+func (o *operation) isUpdate() bool {
+	return o.Kind == kindPutTag || o.Kind == kindPutHold || o.Kind == kindPutRetention
 }
 
 // isFailure reports whether o got no answer or an incomplete one.

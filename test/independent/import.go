@@ -14,8 +14,8 @@ import (
 
 const (
 	keysFileName = "hidden-keys.csv"
-	// The runbook expects two passes after the source's writes have stopped: one that copies and one that finds no difference.
-	frozenPassCount = 2
+	// The runbook expects two passes after the source's writes have stopped. Faults can prevent some from starting.
+	maxFrozenPassCount = 30
 )
 
 // connectToSource returns a client of the imported store. The CLI reads the same variables.
@@ -50,7 +50,7 @@ func runImport(o options, c *client) error {
 		if bucket == hiddenImport {
 			line += " --keys-file " + filepath.Join(o.outputDirectory, keysFileName)
 		}
-		log.Printf("%s: %.600s", bucket, cli.runCommand(line).Output)
+		log.Printf("%s: %.1500s", bucket, cli.runCommand(line).Output)
 	}
 	_ = forEachImport(func(bucket string) error { // a pass may fail while nodes do
 		for ; !fileExists(filepath.Join(o.outputDirectory, "end-import")); time.Sleep(time.Second) {
@@ -61,10 +61,13 @@ func runImport(o options, c *client) error {
 	stopChanges()
 	log.Print("the source is frozen")
 	return errors.Join(changeErr, forEachImport(func(bucket string) error {
-		for range frozenPassCount {
-			runPass(bucket)
+		for range maxFrozenPassCount { // a finish that is accepted too early shows in the comparison
+			if runPass(bucket); cli.runCommand("import finish "+bucket).ExitCode == 0 {
+				return nil
+			}
+			time.Sleep(time.Second)
 		}
-		return cli.requireCommands("import report "+bucket, "import finish "+bucket)
+		return fmt.Errorf("`import finish %s` was refused after %d passes over a frozen source", bucket, maxFrozenPassCount)
 	}))
 }
 

@@ -18,6 +18,11 @@ import (
 	"golang.org/x/sync/errgroup"
 )
 
+const (
+	checksumTypeHeader = "X-Amz-Checksum-Type"
+	bodyCRC64Field     = "body's CRC64NVME"
+)
+
 // comparison finds the differences between an imported store and its source, through S3 alone.
 type comparison struct {
 	source, target *client
@@ -102,7 +107,18 @@ func formatHistories(versions []listedVersion) map[string]string {
 
 // compareVersion compares v, or the latest version of its key if it has no ID.
 func (c *comparison) compareVersion(bucket string, v listedVersion) {
-	c.compareFields(bucket+"/"+v.Key+" "+v.VersionID, describeVersion(c.source, bucket, v), describeVersion(c.target, bucket, v))
+	expected, actual := describeVersion(c.source, bucket, v), describeVersion(c.target, bucket, v)
+	if expected[checksumTypeHeader] == "" { // MinIO does not send it
+		delete(actual, checksumTypeHeader)
+	}
+	if expected["body"] != "" && !hasChecksum(expected) { // like a PUT, the import then adds this one
+		expected["X-Amz-Checksum-Crc64nvme"] = expected[bodyCRC64Field]
+	}
+	c.compareFields(bucket+"/"+v.Key+" "+v.VersionID, expected, actual)
+}
+
+func hasChecksum(fields map[string]string) bool {
+	return slices.ContainsFunc(slices.Collect(maps.Keys(fields)), func(name string) bool { return strings.HasPrefix(name, "X-Amz-Checksum-") })
 }
 
 func (c *comparison) compareHiddenKeys(keysPath string) error {
@@ -130,14 +146,15 @@ func (c *comparison) compareHiddenKeys(keysPath string) error {
 // changeBoth changes a quarter of the versions in both stores, which must accept or refuse each change alike.
 func (c *comparison) changeBoth(bucket string, versions []listedVersion) {
 	for _, v := range versions {
-		if rand.IntN(4) > 0 || strings.HasPrefix(v.Key, hiddenPrefix) {
+		// When MinIO is asked to delete a null marker, it writes a new one.
+		if rand.IntN(4) > 0 || strings.HasPrefix(v.Key, hiddenPrefix) || v.isMarker() && v.VersionID == nullID {
 			continue
 		}
 		r := buildRandomChange(bucket, v)
 		field := r.method + " " + strings.Join(slices.Sorted(maps.Keys(r.query)), " ")
 		describeOutcome := func(store *client) map[string]string {
 			result, err := store.exchange(r)
-			return map[string]string{field: fmt.Sprint("status class ", result.status/100, err)}
+			return map[string]string{fmt.Sprint(field, ": status class ", result.status/100): fmt.Sprint("error: ", err)}
 		}
 		c.compareFields(r.path+" "+v.VersionID, describeOutcome(c.source), describeOutcome(c.target))
 	}
@@ -182,6 +199,7 @@ func describeVersion(store *client, bucket string, v listedVersion) map[string]s
 		return fields
 	}
 	fields["body"], fields["version ID"] = computeChecksum("SHA256", result.body), cmp.Or(result.header.Get("X-Amz-Version-Id"), nullID)
+	fields[bodyCRC64Field] = computeChecksum("CRC64NVME", result.body)
 	for name, values := range result.header {
 		if isStoredHeader(name) {
 			fields[name] = strings.Join(values, "\n")
@@ -199,6 +217,8 @@ func describeVersion(store *client, bucket string, v listedVersion) map[string]s
 			Mode            string
 			RetainUntilDate time.Time
 		}](store, buildRequest("retention"))
+	}
+	if fields["X-Amz-Object-Lock-Legal-Hold"] != "" { // without one, MinIO answers with an error and poolstore with OFF
 		fields["legal hold"] = fetchDocument[struct{ Status string }](store, buildRequest("legal-hold"))
 	}
 	if strings.Contains(v.ETag, "-") {

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"hash"
 	"hash/crc32"
+	"hash/crc64"
 	"math/rand/v2"
 	"net/http"
 	"net/url"
@@ -42,11 +43,14 @@ var unusualKeys = []string{
 	"sort/a-b", "sort/a.b", "sort/a/b", "sort/a0", "star*", "[bracket]", strings.Repeat(strings.Repeat("k", 199)+"/", 4) + "long",
 }
 
+var crc64NVMETable = crc64.MakeTable(0x9a6c9329ac4bc9b5)
+
 var checksumAlgorithms = map[string]func() hash.Hash{
-	"CRC32":  func() hash.Hash { return crc32.NewIEEE() },
-	"CRC32C": func() hash.Hash { return crc32.New(crc32.MakeTable(crc32.Castagnoli)) },
-	"SHA1":   sha1.New,
-	"SHA256": sha256.New,
+	"CRC32":     func() hash.Hash { return crc32.NewIEEE() },
+	"CRC32C":    func() hash.Hash { return crc32.New(crc32.MakeTable(crc32.Castagnoli)) },
+	"CRC64NVME": func() hash.Hash { return crc64.New(crc64NVMETable) },
+	"SHA1":      sha1.New,
+	"SHA256":    sha256.New,
 }
 
 func computeChecksum(algorithm string, body []byte) string {

@@ -107,6 +107,8 @@ func (c *client) executeDeletes(endpoint, bucket string, deletes []*operation) {
 		}
 		if o.isSuccess() && slices.Contains([]string{"ServiceUnavailable", "SlowDown", "InternalError"}, o.Error) {
 			o.Status = http.StatusServiceUnavailable
+		} else if o.isSuccess() && o.Error == "AccessDenied" {
+			o.Status = http.StatusForbidden
 		}
 		c.recorder.appendEvent(event{Operation: o})
 	}

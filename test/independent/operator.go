@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	commandTimeout = 3 * time.Minute
+	commandTimeout = 5 * time.Minute
 	exitRefused    = 1
 	exitUnknown    = 3
 )
@@ -62,7 +62,12 @@ type commandOutput struct {
 	Health           string
 	Run              runStatus
 	Nodes            []struct{ Name, State, Endpoint string }
-	Pools            []struct {
+	Drives           []struct {
+		Node, Pool string
+		Set        int
+	}
+	Pools []struct {
+		Name         string
 		ParityShards int `json:"parity_shards"`
 	}
 	Versions []struct{ Pool string }

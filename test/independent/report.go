@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -75,8 +76,20 @@ func printCounts(h *history) {
 		case o.IsAudit:
 			answered["audit "+o.Kind]++
 			totals["audited bytes"] += o.BodyLength
+			if o.IsRestored {
+				totals["audited restored copies"]++
+			}
 		default:
 			answered[o.Kind]++
+			if o.Kind == kindDeleteVersion && o.Status == http.StatusForbidden {
+				totals["deletes refused by a lock"]++
+			}
+			if o.Kind == kindRestore && o.isSuccess() {
+				totals["accepted restores"]++
+			}
+			if o.isUpload() && isExpiringKey(o.Key) {
+				totals["writes under expiration rules"]++
+			}
 			if o.IsBatched {
 				totals["deletes in batches"]++
 			}

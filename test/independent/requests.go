@@ -5,12 +5,17 @@ import (
 	"encoding/xml"
 	"fmt"
 	"hash/crc32"
+	"maps"
 	"net/http"
 	"net/url"
 	"strconv"
 	"strings"
 	"time"
 )
+
+const retentionMode = "COMPLIANCE"
+
+var retentionEnd = time.Date(2099, time.January, 1, 0, 0, 0, 0, time.UTC)
 
 // recordOperation times send and appends o to the history.
 func (c *client) recordOperation(o *operation, send func()) {
@@ -34,12 +39,20 @@ func (c *client) executeOperation(o *operation) {
 		r.method, r.header, r.body = http.MethodPut, buildUploadHeaders(o.Sent), generateBody(o.Sent.WriteID, o.Sent.Size)
 		o.Sent.ETag = computeETag(r.body)
 		addConditions(r.header, o)
+		if o.Sent.isLocked() {
+			maps.Copy(r.header, buildMD5Header(r.body))
+		}
 	case kindDelete, kindDeleteVersion:
 		r.method = http.MethodDelete
 	case kindPutTag:
-		r.method = http.MethodPut
-		r.query.Set("tagging", "")
-		r.body = fmt.Appendf(nil, "<Tagging><TagSet><Tag><Key>tag</Key><Value>%s</Value></Tag></TagSet></Tagging>", o.Sent.Tag)
+		r = buildVersionRequest(http.MethodPut, o.Key, o.VersionID, "tagging", formatTagging(o.Sent.Tag))
+	case kindPutHold:
+		r = buildVersionRequest(http.MethodPut, o.Key, o.VersionID, "legal-hold", formatLegalHold(o.Sent.HasHold))
+	case kindPutRetention:
+		r = buildVersionRequest(http.MethodPut, o.Key, o.VersionID, "retention", formatRetention(retentionMode, retentionEnd))
+	case kindRestore:
+		days := map[bool]int{true: 1, false: 10000}[isRestoredBriefly(o.VersionID)]
+		r = buildVersionRequest(http.MethodPost, o.Key, o.VersionID, "restore", fmt.Sprintf("<RestoreRequest><Days>%d</Days></RestoreRequest>", days))
 	case kindGetTag:
 		r.query.Set("tagging", "")
 		r.result = &tagging
@@ -63,6 +76,13 @@ func buildUploadHeaders(v version) http.Header {
 	if v.Tag != "" {
 		header.Set("X-Amz-Tagging", "tag="+v.Tag)
 	}
+	if v.HasHold {
+		header.Set("X-Amz-Object-Lock-Legal-Hold", "ON")
+	}
+	if v.HasRetention {
+		header.Set("X-Amz-Object-Lock-Mode", retentionMode)
+		header.Set("X-Amz-Object-Lock-Retain-Until-Date", retentionEnd.Format(time.RFC3339))
+	}
 	return header
 }
 
@@ -85,6 +105,10 @@ func parseObject(o *operation, header http.Header, body []byte) {
 		o.ModifiedTime = modifiedTime.Unix()
 	}
 	o.HasTag = header.Get("X-Amz-Tagging-Count") == "1"
+	o.IsRestored = strings.Contains(header.Get("X-Amz-Restore"), `ongoing-request="false"`)
+	o.Received.HasHold = header.Get("X-Amz-Object-Lock-Legal-Hold") == "ON"
+	until, _ := time.Parse(time.RFC3339, header.Get("X-Amz-Object-Lock-Retain-Until-Date"))
+	o.Received.HasRetention = header.Get("X-Amz-Object-Lock-Mode") == retentionMode && until.Equal(retentionEnd)
 	o.Headers = formatHeaders(header)
 	o.BodyLength, o.BodyCRC = int64(len(body)), crc32.ChecksumIEEE(body)
 }
@@ -105,7 +129,7 @@ func (c *client) executeMultipart(o *operation, delay time.Duration) {
 	document := []byte("<CompleteMultipartUpload>")
 	for index, part := range parts {
 		query := url.Values{"uploadId": {upload.ID}, "partNumber": {strconv.Itoa(index + 1)}}
-		if !c.executeUploadStep(request{method: http.MethodPut, path: o.Key, query: query, body: part}) {
+		if !c.executeUploadStep(request{method: http.MethodPut, path: o.Key, query: query, header: buildMD5Header(part), body: part}) {
 			return
 		}
 		document = fmt.Appendf(document, `<Part><PartNumber>%d</PartNumber><ETag>"%s"</ETag></Part>`, index+1, computeETag(part))

@@ -16,6 +16,7 @@ export POOLSTORE_ENDPOINT
 poolstore cluster init server-{0..2} >/dev/null
 flags=(--output "$output_directory" --source "http://$source_address")
 independent fill "${flags[@]}"
+poolstore migration throttle 6MiB/s >/dev/null # so that the first pass lasts through the faults
 independent import "${flags[@]}" --endpoints "$(list_endpoints 0 1 2)" 2>"$output_directory/import.log" &
 import_pid=$!
 for index in 0 1 2 0 1 2; do
@@ -24,7 +25,10 @@ for index in 0 1 2 0 1 2; do
 done
 for index in 0 1 2; do control_node $index kill; done
 for index in 0 1 2; do control_node $index start; done
-sleep 20
+sleep 10
+poolstore migration throttle max >/dev/null
+for index in 0 1 2; do control_node $index sleep=3 kill sleep=1 start; done
+sleep 5
 touch "$output_directory/end-import"
 wait $import_pid
 

@@ -3,25 +3,9 @@
 #
 #   run-local.sh NEW_OUTPUT_DIRECTORY [BASE_PORT]
 set -euo pipefail
-mkdir "$1"
-output_directory=$(realpath "$1") base_port=${2:-9000}
-cd "$(dirname "$0")"
-CGO_ENABLED=0 go build -o "$output_directory/bin/" . ../../cmd/poolstore
-
-generate_secret() { od -An -N16 -tx1 /dev/urandom | tr -d ' '; }
-POOLSTORE_SECRET_KEY=$(generate_secret) POOLSTORE_CLUSTER_SECRET=$(generate_secret)
-export PATH=$output_directory/bin:$PATH POOLSTORE_ACCESS_KEY=INDEPENDENTCHECK POOLSTORE_SECRET_KEY POOLSTORE_CLUSTER_SECRET
-export POOLSTORE_TIER_ACCESS_KEY=$POOLSTORE_ACCESS_KEY POOLSTORE_TIER_SECRET_KEY=$POOLSTORE_SECRET_KEY AWS_EC2_METADATA_DISABLED=true
+source "$(dirname "$0")/local-cluster.sh"
 
 # Servers 0 to 8 form the pools, 9 is the spare, and 10 to 12 are the tier.
-control_node() {
-  local name=server-$1 port=$((base_port + 2 * $1)) peers=127.0.0.1:$((base_port + 1)),127.0.0.1:$((base_port + 7))
-  if (($1 >= 10)); then peers=127.0.0.1:$((base_port + 21)); fi
-  shift
-  GOMAXPROCS=2 POOLSTORE_NAME=$name POOLSTORE_LISTEN=127.0.0.1:$port POOLSTORE_PEER_LISTEN=127.0.0.1:$((port + 1)) \
-    POOLSTORE_JOIN=$peers ./node.sh "$output_directory/data/$name" "$output_directory/$name" "$@"
-}
-list_endpoints() { for index; do echo "http://127.0.0.1:$((base_port + 2 * index))"; done | paste -sd,; }
 # Calls control_node once the cluster can lose that server and versions are moving.
 inject_fault() {
   until poolstore node check "server-$1" --endpoint "$(list_endpoints 1)" &>/dev/null; do kill -0 "$recorder_pid"; sleep 1; done
@@ -30,12 +14,6 @@ inject_fault() {
 }
 wait_for_log() { until grep -qs "$1" "$output_directory/record.log"; do kill -0 "$recorder_pid"; sleep 0.2; done; }
 end_phase() { touch "$output_directory/end-phase-$1"; wait_for_log "phase $(($1 + 1)):"; }
-stop_cluster() {
-  jobs -pr | xargs -r kill
-  for index in {0..12}; do control_node "$index" kill 2>/dev/null || true; done
-  rm -r "$output_directory/data"
-}
-trap stop_cluster EXIT
 
 for index in {0..12}; do control_node "$index" start; done
 sleep 3
@@ -46,15 +24,19 @@ independent record --output "$output_directory" --endpoints "$(list_endpoints {0
 recorder_pid=$!
 wait_for_log 'preload finished'
 inject_fault 3 pause snapshot sleep=13 start
+inject_fault 0 pause snapshot sleep=3 start
 inject_fault 6 kill empty-disk sleep=2 start
 sleep 12
 inject_fault 3 kill old-disk sleep=2 start
+inject_fault 0 kill old-ssd sleep=2 start
 end_phase 1
+inject_fault 5 kill empty-ssd sleep=2 start
 inject_fault 8 kill
 POOLSTORE_NAME=server-8 ./node.sh "$output_directory/data" "$output_directory" outage=destroy
 sleep 25
 end_phase 2
 inject_fault 0 kill sleep=8 start
+inject_fault 7 kill empty-drives sleep=2 start
 sleep 12
 touch "$output_directory/end-phase-3"
 wait $recorder_pid || tail -n 3 "$output_directory/record.log"

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"log"
-	"os"
 	"path/filepath"
 	"strings"
 	"sync"
@@ -71,13 +70,14 @@ func runScenario(o options, c *client) error {
 		stopPacing := startTask(func(ctx context.Context) { s.paceRuns(ctx, phase.remainingSeconds) })
 		deadline := startTime.Add(o.duration * time.Duration(index+1) / time.Duration(len(phases)))
 		s.cycleRuns(phase.starts, func() bool {
-			_, err := os.Stat(filepath.Join(o.outputDirectory, fmt.Sprint("end-phase-", index+1)))
-			return err == nil || time.Now().After(deadline)
+			return fileExists(filepath.Join(o.outputDirectory, fmt.Sprint("end-phase-", index+1))) || time.Now().After(deadline)
 		})
 		stopPacing()
 	}
 	stopReplacing()
 	err = s.finishDecommission()
+	stopLoad()
+	err = errors.Join(err, s.finishExpiration())
 	s.runCommand("migration failures")
 	s.runCommand("migration history")
 	return err

@@ -2,21 +2,24 @@ package main
 
 import (
 	"context"
-	"fmt"
+	"hash/crc32"
 	"net/http"
-	"net/url"
+	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/time/rate"
 )
 
+const tieredPrefix = "0001"
+
 // lifecycleRules transitions every version under ten prefixes at the next scan. That must change no reply that the checks read.
-const lifecycleRules = `<LifecycleConfiguration><Rule><ID>cold</ID><Status>Enabled</Status><Filter><Prefix>0001</Prefix></Filter>
+const lifecycleRules = `<LifecycleConfiguration><Rule><ID>cold</ID><Status>Enabled</Status><Filter><Prefix>` + tieredPrefix + `</Prefix></Filter>
 <Transition><Days>0</Days><StorageClass>COLD</StorageClass></Transition>
 <NoncurrentVersionTransition><NoncurrentDays>0</NoncurrentDays><StorageClass>COLD</StorageClass></NoncurrentVersionTransition>
 </Rule></LifecycleConfiguration>`
 
-// configureTier adds the store at endpoint as a tier, and gives every bucket lifecycleRules.
+// configureTier adds the store at endpoint as a tier, and gives every bucket its lifecycle rules.
 // The CLI reads the tier's credentials from POOLSTORE_TIER_ACCESS_KEY and POOLSTORE_TIER_SECRET_KEY.
 func (s scenario) configureTier(endpoint string) error {
 	remote := newClient([]string{endpoint}, s.client.credentials.AccessKeyID, s.client.credentials.SecretAccessKey, nil)
@@ -26,12 +29,13 @@ func (s scenario) configureTier(endpoint string) error {
 	if err := s.requireCommands("tier add COLD --bucket cold --url " + endpoint); err != nil {
 		return err
 	}
-	body := []byte(lifecycleRules)
+	rules := map[string]string{expiringBucket: expirationRules}
 	for _, bucket := range buckets {
-		o := &operation{Endpoint: s.client.chooseEndpoint()}
-		s.client.sendRequest(o, request{method: http.MethodPut, path: bucket.name, query: url.Values{"lifecycle": {""}}, header: buildMD5Header(body), body: body})
-		if !o.isSuccess() {
-			return fmt.Errorf("put lifecycle rules of bucket %s: status %d: %s %s", bucket.name, o.Status, o.Error, o.Message)
+		rules[bucket.name] = lifecycleRules
+	}
+	for bucket, document := range rules {
+		if _, err := s.client.requireSuccess(buildVersionRequest(http.MethodPut, bucket, "", "lifecycle", document)); err != nil {
+			return err
 		}
 	}
 	return nil
@@ -42,4 +46,31 @@ func (s scenario) requestScans(ctx context.Context) {
 	for limiter := rate.NewLimiter(rate.Every(7*time.Second), 1); limiter.Wait(ctx) == nil; {
 		s.runCommand("lifecycle scan")
 	}
+}
+
+// restoreVersions asks for local copies of random versions that lifecycleRules selects, until ctx ends.
+func (w *workload) restoreVersions(ctx context.Context) {
+	keys := slices.DeleteFunc(slices.Clone(w.keys), func(key *keyState) bool { return !strings.Contains(key.prefix, "/"+tieredPrefix) })
+	for limiter := rate.NewLimiter(5, 1); len(keys) > 0 && limiter.Wait(ctx) == nil; {
+		if o := w.buildOperation(chooseOne(keys...), kindRestore, w.client.chooseEndpoint()); o.VersionID != nullID {
+			w.client.executeOperation(o)
+		}
+	}
+}
+
+// isRestoredBriefly reports whether every restore of the version asks for one day. The others outlast the run.
+func isRestoredBriefly(versionID string) bool { return crc32.ChecksumIEEE([]byte(versionID))%2 == 0 }
+
+// checkRestores requires that the audit finds a local copy of a version after an accepted long restore, and none after a brief one.
+func checkRestores(operations []*operation) (found violations) {
+	isAccepted := map[string]bool{}
+	for _, o := range operations {
+		if o.Kind == kindRestore && o.isSuccess() {
+			isAccepted[o.VersionID] = true
+		}
+		if o.Kind == kindGet && o.IsAudit && o.isSuccess() && isAccepted[o.VersionID] && o.IsRestored == isRestoredBriefly(o.VersionID) {
+			found.addf("restore", o.Key, "after a restore (brief: %t): %s", isRestoredBriefly(o.VersionID), o)
+		}
+	}
+	return found
 }

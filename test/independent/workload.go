@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"sync"
@@ -17,6 +18,7 @@ const (
 	// A key takes no more writes after this many unknown outcomes, each of which can double the linearizability search.
 	maxUnknownWrites = 8
 	errorBackoff     = 200 * time.Millisecond
+	lockedBucket     = "locked"
 	stageCount       = 3
 )
 
@@ -29,6 +31,16 @@ var buckets = []struct {
 	{"resumed", [...]string{versioningEnabled, versioningSuspended, versioningEnabled}},
 	{"suspended", [...]string{versioningOff, versioningEnabled, versioningSuspended}},
 	{"unversioned", [...]string{versioningOff, versioningOff, versioningOff}},
+	{lockedBucket, [...]string{versioningEnabled, versioningEnabled, versioningEnabled}},
+}
+
+// listBucketNames returns every bucket that the audit reads.
+func listBucketNames() []string {
+	names := []string{expiringBucket}
+	for _, bucket := range buckets {
+		names = append(names, bucket.name)
+	}
+	return names
 }
 
 // operationMix gives the percentage of each kind of operation.
@@ -90,6 +102,9 @@ func chooseSize(weight int) int64 {
 
 // preload creates the buckets and sends writeCount writes while it takes them through their versioning states.
 func (w *workload) preload(writeCount int) error {
+	if err := errors.Join(w.client.createLockedBucket(lockedBucket), w.client.createLockedBucket(expiringBucket)); err != nil {
+		return err
+	}
 	for w.stage = 0; ; w.stage++ {
 		for _, bucket := range buckets {
 			if err := w.client.configureBucket(bucket.name, bucket.versioning[w.stage]); err != nil {
@@ -125,7 +140,7 @@ func (w *workload) preload(writeCount int) error {
 
 // runLoad sends operations until ctx ends. Each node has workers of its own, so a stalled node does not stop the others' load.
 func (w *workload) runLoad(ctx context.Context, operationsPerSecond int) {
-	const workersPerNode, burstWorkerCount, burstWidth, burstLength, multipartWorkerCount = 8, 8, 4, 4, 4
+	const workersPerNode, burstWorkerCount, burstWidth, burstLength, multipartWorkerCount, lifecycleWorkerCount = 8, 8, 4, 4, 4, 4
 	limiter := rate.NewLimiter(rate.Limit(operationsPerSecond), burstWidth*burstLength)
 	var workers sync.WaitGroup
 	startWorkers := func(workerCount, operationCount int, step func()) {
@@ -161,6 +176,10 @@ func (w *workload) runLoad(ctx context.Context, operationsPerSecond int) {
 		key := w.chooseKey()
 		w.executeOperation(key, w.buildOperation(key, kindMultipart, w.client.chooseEndpoint()))
 	})
+	for index := range lifecycleWorkerCount {
+		workers.Go(func() { w.writeExpiringKeys(ctx, index) })
+		workers.Go(func() { w.restoreVersions(ctx) })
+	}
 	workers.Wait()
 }
 
@@ -189,6 +208,10 @@ func (w *workload) buildOperation(key *keyState, kind, endpoint string) *operati
 	key.mutex.Lock()
 	defer key.mutex.Unlock()
 	o := &operation{Kind: kind, Endpoint: endpoint, Key: key.name, Versioning: buckets[key.bucketIndex].versioning[w.stage]}
+	isLockable := buckets[key.bucketIndex].name == lockedBucket
+	if isLockable && kind == kindPutTag {
+		o.Kind = chooseOne(kindPutTag, kindPutHold, kindPutHold, kindPutRetention)
+	}
 	if o.isWrite() && key.unknownCount >= maxUnknownWrites {
 		o.Kind = kindGet
 	}
@@ -199,6 +222,7 @@ func (w *workload) buildOperation(key *keyState, kind, endpoint string) *operati
 	switch o.Kind {
 	case kindPut, kindMultipart:
 		o.Sent = version{WriteID: w.lastWriteID.Add(1), Size: chooseSize(1)}
+		o.Sent.HasHold, o.Sent.HasRetention = isLockable && rand.IntN(4) == 0, isLockable && rand.IntN(8) == 0
 		if o.Kind == kindMultipart {
 			o.Sent.Size += 5<<20 + 2
 		}
@@ -210,8 +234,10 @@ func (w *workload) buildOperation(key *keyState, kind, endpoint string) *operati
 		} else if draw <= 2 {
 			o.IfMatch = newest.ETag
 		}
-	case kindDeleteVersion:
+	case kindDeleteVersion, kindPutRetention, kindRestore:
 		o.VersionID = target.ID
+	case kindPutHold:
+		o.VersionID, o.Sent.HasHold = target.ID, rand.IntN(2) == 0
 	case kindGet, kindHead, kindGetTag, kindPutTag:
 		if rand.IntN(2) == 0 {
 			o.VersionID = target.ID
