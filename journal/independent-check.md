@@ -19,25 +19,51 @@ one. A model that wrote no product code, and did not read that checker, wrote it
 | Failure handling | Dead nodes can be evicted and replaced | `eviction-refused`, `replacement-refused`; the audit needs the replacements' shards |
 | Repair | Every shard is rebuilt without an operator | `damaged-shard`, `scrub-incomplete` |
 | Tiering | A tiered version keeps its ID, ETag, time, metadata, tags and body, and moves with its key | all rules above |
+| Staging | An acknowledged body survives power loss, and the loss or rollback of m SSDs | all rules above; every server has a `catalog-dir` |
+| Racks | A set survives a rack that holds at most m of its drives | `unavailable` |
+| Repair | Up to m full drives are written around | `unavailable` |
+| Object Lock | Holds and retention stay with their version, and only they refuse a delete | `not-linearizable` |
+| Tiering | Expiration spares locked and the newest noncurrent versions, and adds one marker | `expired-too-much`, `not-expired`, `unexpected-version` |
+| Tiering | A restored copy moves with its key, and is freed at its expiry | `restore` |
+| Changelog | Data of 0.1.0 opens as it is, and a run in progress resumes | all rules above |
+| Import | IDs, order, times, ETags, parts, checksums, headers, metadata, tags and locks are kept; every operation takes the old ID | `independent compare` |
 | Runbook | After a start, no version lands on the draining pool | `write-to-draining-pool` |
 | Runbook | A run completes despite failed nodes | `run-failed`, `decommission-incomplete` |
 | CLI | Exit status 0 is applied once, 1 is not applied; progress never decreases | `command-outcome`, `run-regressed` |
 
-`unavailable` exempts a request if its own node, or more than m nodes of the whole cluster, had a fault during it or in the
+`unavailable` exempts a request if its own node, or more than m nodes of one set, had a fault during it or in the
 10 s before (30 s after a lost or old disk). `fault-not-covered` judges the test: a fault counts only if a status showed new moved
 versions at most 5 s before it, and no stop had returned since.
 
-Not covered here: expiration, restores, Object Lock, delimiter listings, bit flips, full disks, the 2 s bound on stalls, leaked space
+Not covered here: governance retention and its bypass, delimiter listings, bit flips, more than m full drives, the 2 s bound on stalls, leaked space
 (local or on the tier), and the half of promise 3 in which a target differs. [docs/guarantees.md](../docs/guarantees.md) and
 [docs/failure-scenarios.md](../docs/failure-scenarios.md) name other tests.
 
 ## Workload
 
-Four buckets (versioned, suspended, resumed and unversioned) get PUTs from 0 bytes to 20 MiB, multipart uploads, markers,
+Five buckets (versioned, suspended, resumed, unversioned and locked) get PUTs from 0 bytes to 20 MiB, multipart uploads, markers,
 version deletes, batch deletes, copies between keys, tag changes, conditional writes, whole and ranged reads, and paged listings. Bursts send one key through four
-random nodes at once. No write is retried. A lifecycle rule moves the versions under ten prefixes to a tier, which is a second cluster.
+random nodes at once. No write is retried. A lifecycle rule moves the versions under ten prefixes to a tier, which is a second cluster or MinIO.
+Some of those are restored. A sixth bucket has expiration rules, with days of 5 s, and one writer for each key.
 The operator stops and starts a run every 5 s, in three phases: a rebalance onto pool-3;
 a decommission of pool-2 that a rebalance reverses each time; a decommission of pool-1, which then completes.
+
+## Import
+
+`independent fill` writes four buckets to MinIO, through every versioning state: bodies of 0 bytes to 20 MiB, multipart uploads with
+unequal parts and gaps in their numbers, four checksum algorithms, every stored header, tags, locks, markers, 33 unusual keys, a history
+of 1,100 versions, and keys that MinIO's listing hides. `independent import` changes them about 100 times a second during the passes.
+
+`run-import.sh` at 39f25fb killed nodes 12 times, three of them at once, and then decommissioned the pool. The comparison found no difference in
+about 9,400 versions and markers, nor after 2,283 changes by their old IDs. Its first run had reported three kinds of difference:
+
+| Difference | Cause | Change in the comparer |
+|---|---|---|
+| A CRC64NVME checksum and `x-amz-checksum-type` that the source lacks | The import adds that checksum, as a PUT does. This MinIO never sends the type. | The added checksum must be that of the source's body. |
+| GetObjectLegalHold gives `OFF` for a version that never had a hold, and MinIO an error | Native versions answer alike. | It compares the header of every version, and this request only where there is a hold. |
+| 5 null markers only at the source, after the same deletes in both stores | Asked to delete a null marker, MinIO writes a new one. Four plain requests reproduce that. | It does not send that delete. |
+
+One pass ended as `failed` because a client overwrote a null version between its listing and its GET. The next pass copied it.
 
 ## The checker can fail
 
