@@ -25,6 +25,8 @@ takes a slot's writes, and where its data belongs.
   `returnSlotsToSources` to undo the handoff, and it stopped at the first owner without a surplus.
 - **The account.** A set learns its kept slots with each epoch, and the walk takes them from the map, which is earlier. Between a
   seal and that epoch the set's total includes them, so the leader does not log that report.
+- **Deletes.** The reclaiming of deleted versions ran only between runs, so a full pool would have freed nothing during another pool's
+  decommission. It now covers the kept slots during a run, and their removal stays out of the run's account.
 - **Margins.** A receiver needed 1% more free space than twice the donor's, which refused writes with 1 TB free in a set of
   100 TB. The difference is now at most 256 MiB; each handoff at least halves the room, so there are at most 14.
 - **One drive filled from outside** made its set, and so the readiness probe of a one-set cluster, report full. Up to m

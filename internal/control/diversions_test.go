@@ -2,6 +2,9 @@ package control_test
 
 import (
 	"errors"
+	"maps"
+	"net/http"
+	"slices"
 	"testing"
 	"time"
 
@@ -156,5 +159,28 @@ func TestRebalanceDoesNotWaitForASetThatWasFilledFromOutside(t *testing.T) {
 		c.waitUntil("pool-2 takes the writes", func() bool { return c.getStatus().Pools[0].SlotCount == 0 })
 		c.requireApplied(startRebalance)
 		require.Less(t, c.requireRunCompletes().ElapsedSeconds, 5.0)
+	})
+}
+
+func TestDeletesFreeADivertedSetDuringAnotherPoolsRun(t *testing.T) {
+	runWithSSDs(t, []int{3, 3, 3}, func(t *testing.T, c *testCluster) {
+		c.fillFirstPool()
+		storedPaths := slices.Collect(maps.Keys(c.objects))
+		c.putObjects(60, bodyBytes)
+		c.requireApplied(control.Request{Kind: control.KindThrottle, Throttle: clustermap.Throttle{BytesPerSecond: 1}})
+		c.requireApplied(control.Request{Kind: control.KindDecommissionStart, Name: "pool-2"})
+		for _, path := range storedPaths {
+			version := c.getGateway().sendS3Request(http.MethodHead, path, nil).Header().Get("X-Amz-Version-Id")
+			response := c.getGateway().sendS3Request(http.MethodDelete, path+"?versionId="+version, nil)
+			require.Equal(t, http.StatusNoContent, response.Code)
+			delete(c.objects, path)
+		}
+		c.waitUntil("pool-1 has room", func() bool {
+			pool := c.getStatus().Pools[0]
+			return pool.VersionCount == 0 && pool.AvailableBytes > pool.CapacityBytes/2
+		})
+		require.True(t, c.getStatus().Run.IsActive())
+		c.requireApplied(control.Request{Kind: control.KindThrottle})
+		require.True(t, c.requireRunCompletes().SafeToPowerOff)
 	})
 }

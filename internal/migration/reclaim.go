@@ -3,15 +3,17 @@ package migration
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/catalog/catalogserver"
+	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/record"
 	"github.com/poolstore/poolstore/internal/wait"
 )
 
-// reclaimer removes, while no run is active, the sealed records that clients have
-// deleted at their owner. It moves only tombstones, whose versions may take space at
+// reclaimer removes the sealed records that clients have deleted at their owner, in the slots
+// that no run is walking. It moves only tombstones, whose versions may take space at
 // the owner, as after a reversed decommission, or on another source.
 type reclaimer struct {
 	*Service
@@ -20,18 +22,42 @@ type reclaimer struct {
 	tombstoneCounts map[catalog.Fence]int64
 }
 
-func newReclaimer(s *Service, set *catalogserver.Set) *reclaimer {
-	return &reclaimer{s, set, map[catalog.Fence]int64{}}
+func (s *Service) runReclaimer(ctx context.Context, set *catalogserver.Set) {
+	r := &reclaimer{s, set, map[catalog.Fence]int64{}}
+	for ctx.Err() == nil {
+		changed := set.StateChanged()
+		if err := r.reclaimDeleted(ctx); err != nil {
+			s.config.Logger.Debug("reclaiming deleted versions failed", "set", set.ID(), "error", err)
+		}
+		select {
+		case <-changed:
+		case <-time.After(reclaimInterval):
+		case <-ctx.Done():
+		}
+	}
+}
+
+// listUnwalkedStates returns the states of all slots or, during a run, of those that the set keeps.
+func (r *reclaimer) listUnwalkedStates(run clustermap.RunID) (states []catalog.SlotState) {
+	table := catalog.SlotTable(r.set.GetSlotStates())
+	if run == 0 {
+		return table
+	}
+	for _, slots := range r.config.View.GetMap().ListKeptSlots(r.set.ID()) {
+		states = append(states, table.GetStates(slots)...)
+	}
+	return states
 }
 
 func (r *reclaimer) reclaimDeleted(ctx context.Context) error {
-	ranges, err := planRanges(r.config.View.GetMap(), r.set.ID(), 0, r.set.GetSlotStates())
+	run := r.set.GetRun()
+	ranges, err := planRanges(r.config.View.GetMap(), r.set.ID(), run, r.listUnwalkedStates(run))
 	if len(ranges) == 0 {
 		clear(r.tombstoneCounts)
 		return err
 	}
 	for _, fence := range ranges {
-		if r.set.GetRun() != 0 {
+		if r.set.GetRun() != run {
 			return nil
 		}
 		count, err := r.config.Catalog.CountTombstones(ctx, fence.Target, fence.Slots)

@@ -122,19 +122,17 @@ func New(config Config) *Service {
 	return s
 }
 
-// RunSet walks the set's sealed slots while a run is active, and otherwise reclaims
-// their deleted versions. ctx must end when the local replica stops leading.
+// RunSet walks the set's sealed slots while a run is active, and reclaims the deleted
+// versions of the others. ctx must end when the local replica stops leading.
 func (s *Service) RunSet(ctx context.Context, set *catalogserver.Set) {
-	reclaimer := newReclaimer(s, set)
+	var reclaimer sync.WaitGroup
+	defer reclaimer.Wait()
+	reclaimer.Go(func() { s.runReclaimer(ctx, set) })
 	for ctx.Err() == nil {
 		changed, delay := set.StateChanged(), reclaimInterval
-		if run := set.GetRun(); run == 0 {
-			if err := reclaimer.reclaimDeleted(ctx); err != nil {
-				s.config.Logger.Debug("reclaiming deleted versions failed", "set", set.ID(), "error", err)
-			}
-		} else if s.config.IsRunEnding(run) {
+		if run := set.GetRun(); run != 0 && s.config.IsRunEnding(run) {
 			delay = walkRestartDelay // the stop may yet be refused
-		} else if !set.GetWalkReport().Finished {
+		} else if run != 0 && !set.GetWalkReport().Finished {
 			if err := s.runWalk(ctx, set, run); err != nil {
 				s.config.Logger.Info("walk was interrupted", "set", set.ID(), "run", run, "cause", err)
 				delay = walkRestartDelay

@@ -102,7 +102,7 @@ const (
 	walkRestartDelay = 250 * time.Millisecond
 )
 
-// The reclaiming of deleted versions while no run is active.
+// The reclaiming of deleted versions from slots that no run is walking.
 const (
 	reclaimInterval = 5 * time.Second
 	// reclaimEntryDelay limits it to about 20,000 records a second.

@@ -55,7 +55,7 @@ func (w *setWorker) runRewrite(ctx context.Context, pending []*rewrite) error {
 
 func (w *setWorker) getCompactionConditions(ctx context.Context) compactionConditions {
 	writableCount, clusterMap := w.drives.CountWritableMembers(ctx), w.service.config.View.GetMap()
-	isRunActive, states := w.set.GetSummary().Run != 0, w.set.GetSlotStates()
+	isRunActive, states := w.set.GetSummary().Run != 0, w.set.GetWalkedSlotStates()
 	groupMask := extent.GetSlotGroup(clusterMap, w.set.ID(), 0).Last
 	queued := w.queue.summarize()
 	return compactionConditions{
@@ -74,7 +74,7 @@ func (w *setWorker) getCompactionConditions(ctx context.Context) compactionCondi
 }
 
 func (w *setWorker) isMoving(slots clustermap.SlotRange) bool {
-	return w.set.GetSummary().Run != 0 && hasSealedSlot(w.set.GetSlotStates(), slots)
+	return w.set.GetSummary().Run != 0 && hasSealedSlot(w.set.GetWalkedSlotStates(), slots)
 }
 
 func hasSealedSlot(states []catalog.SlotState, slots clustermap.SlotRange) bool {

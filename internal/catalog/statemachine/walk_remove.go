@@ -53,12 +53,16 @@ func applyRemove(a *applyContext, command removeCommand) ([]byte, error) {
 	var sourceDigest uint64
 	for i, verdict := range command.verdicts {
 		key, value := entries[i].Key, entries[i].Value
+		tally := value.Tally(key.Kind())
+		if a.state.isKept(value.Slot()) {
+			tally = clustermap.Tally{} // it was never part of the run's total
+		}
 		switch verdict {
 		case catalog.VerdictMoved:
-			moved.Add(value.Tally(key.Kind()))
+			moved.Add(tally)
 			sourceDigest += record.ComputeDigest(key, value)
 		case catalog.VerdictDeleted:
-			deleted.Add(value.Tally(key.Kind()))
+			deleted.Add(tally)
 		default:
 			continue
 		}

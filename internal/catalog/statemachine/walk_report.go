@@ -2,6 +2,7 @@ package statemachine
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/clustermap"
@@ -35,6 +36,16 @@ func (a *applyContext) updateWalkReport(update func(*clustermap.WalkReport)) {
 		update(&report)
 		a.setJSON([]byte{prefixWalk, walkKeyReport}, report)
 	}
+}
+
+func (s *setState) isKept(slot clustermap.Slot) bool {
+	return slices.ContainsFunc(s.KeptSlots, func(slots clustermap.SlotRange) bool { return slots.Contains(slot) })
+}
+
+// GetWalkedSlotStates is GetSlotStates as the active run sees it: the slots that the set keeps count as owned.
+func (s LocalReader) GetWalkedSlotStates() []catalog.SlotState {
+	state := s.store.state.Load()
+	return state.Slots.MarkKeptSlots(state.KeptSlots)
 }
 
 // sumSealed counts what a run has to move.
