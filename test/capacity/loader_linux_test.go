@@ -20,10 +20,9 @@ import (
 	"github.com/poolstore/poolstore/internal/rpc"
 )
 
-const (
-	testSet         clustermap.SetID = 1
-	loadConcurrency                  = 1024
-)
+const testSet clustermap.SetID = 1
+
+const loadConcurrency = 1024
 
 // loader runs in the place of one of the set's nodes, which gives it the clients of the catalog and the extents.
 type loader struct {
