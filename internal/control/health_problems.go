@@ -27,6 +27,7 @@ type findingClass struct {
 	kind          fault.Kind
 	pool          string
 	title, remedy string
+	cause         string     // a detail that all findings of the class share
 	data          DataSafety // if empty, the state of the sets decides
 	isAdvice      bool
 }
@@ -76,8 +77,8 @@ func (s *clusterSnapshot) mergeFindings(findings []finding) Problem {
 	if problem.Cause = first.title; len(subjects) > 0 {
 		problem.Cause += ": " + formatList(subjects)
 	}
-	if first.detail != "" {
-		problem.Cause += " (" + first.detail + ")"
+	if detail := cmp.Or(first.cause, first.detail); detail != "" {
+		problem.Cause += " (" + detail + ")"
 	}
 	weakest := problem.assessSafety(sets)
 	switch problem.Data = cmp.Or(first.data, problem.Data); {
@@ -146,7 +147,8 @@ func (s *clusterSnapshot) listMemberNames(set *setHealth, matches func(memberHea
 func (s *clusterSnapshot) findSetProblems(set *setHealth) (findings []finding) {
 	addFinding := func(class findingClass, detail string) {
 		class.pool = set.pool.Name
-		findings = append(findings, finding{findingClass: class, subject: fmt.Sprint(set.id), sets: []*setHealth{set},
+		findings = append(findings, finding{findingClass: class, subject: fmt.Sprint("set ", set.id),
+			sets: []*setHealth{set},
 			detail: detail})
 	}
 	isUnknown := func(member memberHealth) bool { return member.state == HealthUnknown }
@@ -169,7 +171,8 @@ func (s *clusterSnapshot) findSetProblems(set *setHealth) (findings []finding) {
 		addFinding(findingClass{kind: ProblemSetNearlyFull, title: "nearly full sets of " + set.pool.Name,
 			remedy: s.getFullSetRemedy()}, "")
 	} else if set.summary != nil && set.summary.CatalogFull {
-		addFinding(findingClass{kind: ProblemSetNearlyFull, title: "sets of " + set.pool.Name + " whose catalog is full",
+		addFinding(findingClass{kind: ProblemSetNearlyFull,
+			title: "sets of " + set.pool.Name + " whose catalog is full",
 			remedy: "free space on the filesystem of their catalogs; or " + s.getFullSetRemedy()}, "")
 	} else if s.Map.Run == nil && len(s.Map.ListKeptSlots(set.id)) > 0 {
 		addFinding(findingClass{kind: ProblemSlotsDiverted, isAdvice: true,
@@ -215,14 +218,14 @@ func (s *clusterSnapshot) explainUnavailability(set *setHealth) findingClass {
 	class := findingClass{kind: ProblemSetUnavailable, remedy: "bring back " + formatList(absent)}
 	switch {
 	case s.hasLostCatalog(set):
-		class.kind, class.data, class.title = ProblemCatalogLost, DataLost, "every voter's catalog is empty"
+		class.kind, class.data, class.cause = ProblemCatalogLost, DataLost, "every voter's catalog is empty"
 		class.remedy = restoreCatalogsRemedy
 	case !set.hasQuorum && len(emptied) >= set.getQuorum() && s.WitnessedCommits[set.id] > 0:
-		class.data, class.title = DataUnknown, "the catalogs of "+formatList(emptied)+" are empty"
+		class.data, class.cause = DataUnknown, "the catalogs of "+formatList(emptied)+" are empty"
 		class.remedy = "restore those nodes' catalog directories; if they are gone, `poolstore cluster recover SET` " +
 			"continues from the other voters, and loses the writes that only the empty ones held"
 	case len(absent) > 0 && len(waiting) > 0 && !set.hasQuorum:
-		class.title = fmt.Sprintf("the drives of %s are down, and %s cannot vote after a restart until %d other "+
+		class.cause = fmt.Sprintf("the drives of %s are down, and %s cannot vote after a restart until %d other "+
 			"voters confirm the log",
 			formatList(absent), formatList(waiting), set.getQuorum())
 		if presentCount >= set.getQuorum() {
@@ -230,15 +233,15 @@ func (s *clusterSnapshot) explainUnavailability(set *setHealth) findingClass {
 				"unless a restarted node's disk was rolled back, and then `poolstore node evict`"
 		}
 	case len(absent) > 0:
-		class.title = "the drives of " + formatList(absent) + " are down"
+		class.cause = "the drives of " + formatList(absent) + " are down"
 	case len(waiting) > 0:
-		class.title = "the catalogs of " + formatList(waiting) + " have not caught up after a restart"
+		class.cause = "the catalogs of " + formatList(waiting) + " have not caught up after a restart"
 		class.remedy = "wait; if it lasts, these nodes' logs say what their replicas wait for"
 	default:
-		class.title = "the voters run, but no leader answers"
+		class.cause = "the voters run, but no leader answers"
 		class.remedy = "wait for the election; if it lasts, check the network between the pool's nodes"
 	}
-	class.title = fmt.Sprintf("unavailable sets of %s, because %s", set.pool.Name, class.title)
+	class.title = "unavailable sets of " + set.pool.Name
 	return class
 }
 
@@ -349,8 +352,8 @@ func (s *clusterSnapshot) checkSetsAnswer(isAffected func(memberHealth) bool) er
 	for _, set := range s.assessSets() {
 		if !set.hasQuorum && set.countMembers(isAffected) > 0 {
 			class := s.explainUnavailability(set)
-			return fmt.Errorf("set %d cannot confirm that it would keep its data: it is one of the %s; %s", set.id,
-				class.title, class.remedy)
+			return fmt.Errorf("set %d is unavailable, so it cannot confirm that it would keep its data: %s; %s",
+				set.id, class.cause, class.remedy)
 		}
 	}
 	return nil
