@@ -148,7 +148,7 @@ func (s *clusterSnapshot) findSetProblems(set *setHealth) (findings []finding) {
 	addFinding := func(class findingClass, detail string) {
 		class.pool = set.pool.Name
 		findings = append(findings, finding{findingClass: class, subject: fmt.Sprint("set ", set.id),
-			sets: []*setHealth{set},
+			sets:   []*setHealth{set},
 			detail: detail})
 	}
 	isUnknown := func(member memberHealth) bool { return member.state == HealthUnknown }
@@ -172,7 +172,7 @@ func (s *clusterSnapshot) findSetProblems(set *setHealth) (findings []finding) {
 			remedy: s.getFullSetRemedy()}, "")
 	} else if set.summary != nil && set.summary.CatalogFull {
 		addFinding(findingClass{kind: ProblemSetNearlyFull,
-			title: "sets of " + set.pool.Name + " whose catalog is full",
+			title:  "sets of " + set.pool.Name + " whose catalog is full",
 			remedy: "free space on the filesystem of their catalogs; or " + s.getFullSetRemedy()}, "")
 	} else if s.Map.Run == nil && len(s.Map.ListKeptSlots(set.id)) > 0 {
 		addFinding(findingClass{kind: ProblemSlotsDiverted, isAdvice: true,

@@ -68,7 +68,7 @@ func (c *SourceCompactor) Finish(ctx context.Context, needsSpace bool) error {
 func (c *SourceCompactor) freeBytes(ctx context.Context, movedBytes int64) error {
 	err := c.dropAndRewrite(ctx, movedBytes)
 	isOwner := slices.ContainsFunc(
-		c.Set.GetSlotStates(),
+		c.Set.GetWalkedSlotStates(),
 		func(state catalog.SlotState) bool { return state.Status == catalog.SlotOwned },
 	)
 	// Nobody needs the space of a drained set, so its run does not wait for the grace period.
@@ -143,7 +143,7 @@ func (c *SourceCompactor) dropEmptiedExtents(ctx context.Context) (remaining []e
 	if err != nil {
 		return nil, err
 	}
-	lost := slices.DeleteFunc(slices.Clone(set.GetSlotStates()), func(state catalog.SlotState) bool {
+	lost := slices.DeleteFunc(slices.Clone(set.GetWalkedSlotStates()), func(state catalog.SlotState) bool {
 		return state.Status == catalog.SlotOwned || state.Epoch == 0
 	})
 	var emptied []record.ExtentID
