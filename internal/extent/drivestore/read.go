@@ -104,7 +104,7 @@ func (s *store) readSpans(ctx context.Context, pieces []storedPiece, reply []byt
 	return s.runScheduled(ctx, func(run *drive.Run) error {
 		for len(pieces) > 0 {
 			count, endFrame := findSpan(pieces)
-			if err := s.readSpan(run, pieces[:count], endFrame, reply); err != nil {
+			if err := s.readSpan(run, pieces[:count], endFrame, reply, count == len(pieces)); err != nil {
 				return err
 			}
 			pieces = pieces[count:]
@@ -152,7 +152,7 @@ func findSpan(pieces []storedPiece) (count int, endFrame int64) {
 	return count, endFrame
 }
 
-func (s *store) readSpan(run *drive.Run, pieces []storedPiece, endFrame int64, reply []byte) error {
+func (s *store) readSpan(run *drive.Run, pieces []storedPiece, endFrame int64, reply []byte, endsRun bool) error {
 	shard := format.ShardID{Set: s.set, Extent: pieces[0].extent, Shard: pieces[0].shard}
 	firstFrame, requestedBytes := pieces[0].position/format.PayloadBytes, 0
 	for _, piece := range pieces {
@@ -164,6 +164,9 @@ func (s *store) readSpan(run *drive.Run, pieces []storedPiece, endFrame int64, r
 		return err
 	}
 	defer drive.ReleaseBuffer(frames)
+	if endsRun { // The disk need not wait for the checks and copies.
+		run.End()
+	}
 	checkedFrame := int64(-1)
 	for _, piece := range pieces {
 		dst, position := reply[piece.replyOffset:][:piece.length], piece.position
