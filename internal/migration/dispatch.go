@@ -105,9 +105,9 @@ func (w *walk) chooseBatchLimit(t *target, isStream bool) batchLimit {
 	shareBytes := t.getBytesFromNearerEnd() / int64(w.getTaskLimit(t, isStream))
 	limit := batchLimit{
 		bytes:   min(max(shareBytes, minBatchBytes, maxBytes/4), maxBytes),
-		limiter: w.limiter, duration: w.getBatchDuration(isStream),
+		limiter: w.limiter, duration: w.getBatchDuration(isStream), isStreamRate: w.isStreamRate(isStream),
 	}
-	throttledBytes := max(w.limiter.GetRate()*w.getBatchDuration(true).Seconds(), minBatchBytes)
+	throttledBytes := max(w.limiter.GetRate(w.isStreamRate(true))*w.getBatchDuration(true).Seconds(), minBatchBytes)
 	limit.segmentBytes = int64(min(float64(limit.bytes), throttledBytes))
 	return limit
 }

@@ -47,6 +47,7 @@ func (s *Service) handleRequestPermit(_ context.Context, _ clustermap.NodeID, re
 			return false, err
 		}
 	}
+	request.Work.IsStream = w.isStreamRate(a.task.isStream && request.CommitRecords == 0)
 	return w.isThrottled(), w.limiter.Wait(a.ctx, request.Work)
 }
 
@@ -55,7 +56,8 @@ type worker struct {
 	*Service
 	leader  clustermap.NodeID
 	attempt uint64
-	// copiedBytes counts the bodies whose records are not yet being imported: half when written, and half when verified.
+	// copiedBytes counts the bodies whose records are not yet being imported: half when written, and half when
+	// verified.
 	copiedBytes atomic.Int64
 	isThrottled atomic.Bool // as of the last permit
 }

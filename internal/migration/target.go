@@ -93,6 +93,7 @@ func (w *walk) tryAdmit(next *task) bool {
 	durationLimit := inFlightDurationFactor * w.getBatchDuration(next.isStream) / time.Duration(targetCount)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	t.inFlight.IsStream = w.isStreamRate(next.isStream)
 	if t.taskCount >= taskLimit || t.encodedBytes >= maxInFlightEncodedBytes/int64(targetCount) ||
 		w.limiter.EstimateDuration(t.inFlight) >= durationLimit {
 		return false

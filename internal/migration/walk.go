@@ -163,6 +163,9 @@ func (w *walk) isThrottled() bool {
 	return w.limiter != nil && (w.limiter.IsLimited() || w.limiter.HasClients())
 }
 
+// isStreamRate reports whether the throttle charges a task's bytes at the rate of streams.
+func (w *walk) isStreamRate(isStream bool) bool { return isStream && w.config.HasCatalogDevice }
+
 // pacesCompaction is false for large bodies, whose rewrites mostly use the drives, which schedule them. Paced, the
 // rewrite of one slot group would take longer than the copies of ten.
 func (w *walk) pacesCompaction() bool {

@@ -3,6 +3,7 @@ package migration
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -53,14 +54,17 @@ func (w *walk) callWorker(a *attempt, call func(clustermap.NodeID) error) error 
 		size.work.Bytes >= largeBodyBytes*size.work.Records {
 		set = clusterMap.GetSet(a.task.Target)
 	}
+	// A set's leader is the busiest node that clients wait for. That of a target is usually its first voter.
 	var spared clustermap.NodeID
-	if w.isThrottled() { // the leader is the busiest node that clients wait for
+	if voters := clusterMap.GetVoters(set.ID); w.isThrottled() && set.ID != w.set.ID() && len(voters) > 0 {
+		spared = voters[0].Node
+	} else if w.isThrottled() {
 		spared = w.config.Transport.GetNodeID()
 	}
 	node, startTime := w.workers.acquireWorker(w.config.Extents.ListResponsiveMembers(set), spared), time.Now()
 	err := call(node)
 	var secondsPerByte float64
-	if a.task.isStream && size.work.Bytes >= minBatchBytes/2 && !w.limiter.IsLimited() {
+	if a.task.isStream && size.work.Bytes >= minBatchBytes/2 && math.IsInf(w.limiter.GetRate(w.isStreamRate(true)), 1) {
 		secondsPerByte = time.Since(startTime).Seconds() / float64(size.work.Bytes)
 	}
 	w.workers.releaseWorker(node, secondsPerByte, err)
@@ -91,7 +95,7 @@ func (p *workerPool) acquireWorker(members []clustermap.Member, spared clusterma
 		state := p.workers[node]
 		load := float64(state.activeCount + 1)
 		if node == spared {
-			load++
+			return math.Inf(1)
 		}
 		if now.Before(state.sampleEnd) && state.secondsPerByte >= minSlowness*samples[(len(samples)-1)/2] {
 			load *= state.secondsPerByte / samples[(len(samples)-1)/2]

@@ -105,6 +105,15 @@ func (c *controller) hasBaseline() bool {
 	return false
 }
 
+// getBaselineP99 returns the p99 of the baseline's operations that need no drive, taken together.
+func (c *controller) getBaselineP99() time.Duration {
+	sum := latencies{}
+	for _, h := range c.baseline.withoutDriveOperations() {
+		sum.add(latencies{"": h})
+	}
+	return sum.getHistogram("").getP99()
+}
+
 func (c *controller) hasClients() bool {
 	gapSteps := 1 / (c.requestRate * stepSeconds)
 	return c.requestRate > 0 && float64(c.idleStepCount) < min(max(idleGapFactor*gapSteps, idleSteps), maxIdleSteps)

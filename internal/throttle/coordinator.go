@@ -33,12 +33,13 @@ const (
 
 // coordinator runs the controller while any source asks this node for a rate.
 type coordinator struct {
-	mu         sync.Mutex
-	run        clustermap.RunID
-	controller *controller // nil while no source is active
-	sources    map[clustermap.SetID]sourceState
-	spentCost  float64
-	nodeCount  int
+	mu                          sync.Mutex
+	run                         clustermap.RunID
+	controller                  *controller // nil while no source is active
+	sources                     map[clustermap.SetID]sourceState
+	streams                     *streamController
+	spentCost, spentStreamBytes float64
+	nodeCount                   int
 }
 
 type sourceState struct {
@@ -51,17 +52,17 @@ func (c *coordinator) countSources() int {
 }
 
 type rateRequest struct {
-	Run       clustermap.RunID
-	Source    clustermap.SetID
-	SpentCost float64 // since the previous request
-	Demand    Demand
+	Run                         clustermap.RunID
+	Source                      clustermap.SetID
+	SpentCost, SpentStreamBytes float64 // since the previous request
+	Demand                      Demand
 }
 
 type rateReply struct {
-	RateShare     float64 // of a fixed rate
-	AutomaticRate float64 // zero means unlimited
-	TargetShares  map[clustermap.SetID]float64
-	HasClients    bool
+	RateShare                 float64 // of a fixed rate
+	AutomaticRate, StreamRate float64 // zero means unlimited
+	TargetShares              map[clustermap.SetID]float64
+	HasClients                bool
 	// IsProvisional is set until the controller has its baseline.
 	IsProvisional bool
 }
@@ -93,6 +94,7 @@ func (s *Service) handleGetRate(_ context.Context, _ clustermap.NodeID, request 
 	defer c.mu.Unlock()
 	c.sources[request.Source] = sourceState{time.Now(), request.Demand}
 	c.spentCost += request.SpentCost
+	c.spentStreamBytes += request.SpentStreamBytes
 	if request.Run > c.run {
 		c.run, c.controller, c.nodeCount = request.Run, nil, len(listMembers(s.config.View.GetMap()))
 	}
@@ -115,6 +117,9 @@ func (s *Service) handleGetRate(_ context.Context, _ clustermap.NodeID, request 
 		reply.AutomaticRate = 0
 	}
 	reply.AutomaticRate *= float64(c.countSources()) * reply.RateShare
+	if !reply.IsProvisional && reply.HasClients && !math.IsInf(c.streams.rate, 1) {
+		reply.StreamRate = max(c.streams.rate, float64(c.countSources())*floorRate) * reply.RateShare
+	}
 	return reply, nil
 }
 
@@ -125,9 +130,10 @@ func (s *Service) runCoordinator(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
-		s.coordinator.setController(newControllerAfterIdleTime(s.collectLatencies(ctx, true)))
+		baseline := s.collectLatencies(ctx, true)
+		s.coordinator.setController(newControllerAfterIdleTime(baseline.latencies, baseline.idleTime))
 		for previous := time.Now(); wait.Sleep(ctx, stepInterval) == nil; previous = time.Now() {
-			recent, _ := s.collectLatencies(ctx, false)
+			recent := s.collectLatencies(ctx, false)
 			if !s.coordinator.step(recent, time.Since(previous)) {
 				break
 			}
@@ -138,11 +144,11 @@ func (s *Service) runCoordinator(ctx context.Context) {
 func (c *coordinator) setController(created *controller) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.controller = created
+	c.controller, c.streams = created, newStreamController()
 }
 
 // step advances the controller. It returns false when the controller's run is over.
-func (c *coordinator) step(recent latencies, elapsed time.Duration) bool {
+func (c *coordinator) step(recent collection, elapsed time.Duration) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	maps.DeleteFunc(c.sources, func(_ clustermap.SetID, state sourceState) bool {
@@ -152,36 +158,48 @@ func (c *coordinator) step(recent latencies, elapsed time.Duration) bool {
 		c.controller = nil
 		return false
 	}
-	c.controller.step(recent, c.spentCost/elapsed.Seconds(), c.countSources())
-	c.spentCost = 0
+	c.controller.step(recent.latencies, c.spentCost/elapsed.Seconds(), c.countSources())
+	c.streams.step(recent.roundTrips, c.spentStreamBytes/elapsed.Seconds(), c.controller.getBaselineP99())
+	c.spentCost, c.spentStreamBytes = 0, 0
 	return true
 }
 
-// collectLatencies sums the histograms of the sampled nodes that answer in time.
-// idleTime is the time since the last request to any of them.
-func (s *Service) collectLatencies(ctx context.Context, isBaseline bool) (sum latencies, idleTime time.Duration) {
+// collection is what the sampled nodes that answer in time have reported.
+type collection struct {
+	latencies  latencies
+	idleTime   time.Duration // since the last request to any of them
+	roundTrips []time.Duration
+}
+
+func (s *Service) collectLatencies(ctx context.Context, isBaseline bool) collection {
+	type reply struct {
+		data      []byte
+		roundTrip time.Duration
+	}
 	nodes := selectSampledNodes(s.config.View.GetMap(), maxSampledNodes)
-	replies := make(chan []byte, len(nodes))
+	replies, request := make(chan reply, len(nodes)), codec.AppendBool([]byte{formatVersion}, isBaseline)
 	for _, node := range nodes {
+		startTime := time.Now()
 		s.config.Transport.CallAsync(node, rpc.ClassInteractive, methodCollect,
-			func(reply []byte, _ error) { replies <- reply }, codec.AppendBool([]byte{formatVersion}, isBaseline))
+			func(data []byte, _ error) { replies <- reply{data, time.Since(startTime)} }, request)
 	}
 	ctx, cancel := context.WithTimeout(ctx, collectTimeout)
 	defer cancel()
-	sum, idleTime = latencies{}, time.Hour
+	sum := collection{latencies: latencies{}, idleTime: time.Hour}
 	for range nodes {
 		select {
-		case reply := <-replies:
-			r := codec.NewReader(reply)
-			sum.addEncoded(r)
-			if milliseconds := r.Size(); r.Finish() == nil {
-				idleTime = min(idleTime, time.Duration(milliseconds)*time.Millisecond)
+		case received := <-replies:
+			r := codec.NewReader(received.data)
+			sum.latencies.addEncoded(r)
+			if idleMilliseconds := r.Size(); r.Finish() == nil {
+				sum.idleTime = min(sum.idleTime, time.Duration(idleMilliseconds)*time.Millisecond)
+				sum.roundTrips = append(sum.roundTrips, received.roundTrip)
 			}
 		case <-ctx.Done():
-			return sum, idleTime
+			return sum
 		}
 	}
-	return sum, idleTime
+	return sum
 }
 
 // selectSampledNodes returns at most limit member nodes, evenly spaced.

@@ -41,6 +41,11 @@ func (h *histogram) findTailIndex(tailFraction float64) int {
 	return 0
 }
 
+// getP99 returns the upper bound of the bucket that holds the 99th percentile.
+func (h *histogram) getP99() time.Duration {
+	return time.Duration(float64(minLatency) * math.Exp2(float64(h.findTailIndex(tailFraction)+1)/bucketsPerOctave))
+}
+
 // latencies holds a histogram for each S3 operation.
 type latencies map[string]*histogram
 

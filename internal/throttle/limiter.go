@@ -34,13 +34,15 @@ const (
 type Work struct {
 	Bytes   int64 // of bodies and encoded records
 	Records int64
+	// IsStream puts Bytes under the streamController. Add and Subtract leave it as it is.
+	IsStream bool
 }
 
 // Add adds other to w.
 func (w *Work) Add(other Work) { w.Bytes, w.Records = w.Bytes+other.Bytes, w.Records+other.Records }
 
 // Subtract subtracts other from w.
-func (w *Work) Subtract(other Work) { w.Add(Work{-other.Bytes, -other.Records}) }
+func (w *Work) Subtract(other Work) { w.Add(Work{Bytes: -other.Bytes, Records: -other.Records}) }
 
 // GetCost returns the number of body bytes that load the cluster as much as w.
 func (w *Work) GetCost() float64 { return float64(w.Bytes + recordCost*w.Records) }
@@ -53,11 +55,11 @@ type Limiter struct {
 	service *Service
 	queue   chan struct{} // held by the caller that waits for credit
 
-	mu         sync.Mutex
-	grant      rateReply
-	credit     float64 // tokens of the bucket; negative after work that exceeded them
-	creditTime time.Time
-	spentCost  float64
+	mu                          sync.Mutex
+	grant                       rateReply
+	credit                      float64 // tokens of the bucket; negative after work that exceeded them
+	creditTime                  time.Time
+	spentCost, spentStreamBytes float64
 }
 
 // NewLimiter returns a Limiter that follows the throttle setting until ctx ends.
@@ -96,7 +98,7 @@ func (l *Limiter) renewGrant(ctx context.Context, request rateRequest, getDemand
 		} else {
 			candidate++
 		}
-		request.SpentCost, l.spentCost = l.spentCost, 0
+		request.SpentCost, request.SpentStreamBytes, l.spentCost, l.spentStreamBytes = l.spentCost, l.spentStreamBytes, 0, 0
 		l.mu.Unlock()
 		if err == nil && !grant.IsProvisional {
 			onStarted()
@@ -111,17 +113,33 @@ func (l *Limiter) getCostAndRateLocked(work Work) (cost, rate float64) {
 	switch {
 	case setting.BytesPerSecond > 0:
 		return float64(work.Bytes), float64(setting.BytesPerSecond) * l.grant.RateShare
-	case setting.Unlimited || l.grant.AutomaticRate == 0:
+	case setting.Unlimited || l.grant.AutomaticRate == 0 && l.grant.StreamRate == 0:
 		return 0, math.MaxInt64
 	}
-	return work.GetCost(), l.grant.AutomaticRate
+	// Both kinds of work draw on one bucket, each for the time that it takes at its own rate.
+	rate = cmp.Or(l.grant.AutomaticRate, l.grant.StreamRate)
+	otherCost, streamBytes := work.splitCost()
+	if l.grant.AutomaticRate > 0 {
+		cost = otherCost
+	}
+	if l.grant.StreamRate > 0 {
+		cost += streamBytes * rate / l.grant.StreamRate
+	}
+	return cost, rate
+}
+
+func (w *Work) splitCost() (otherCost, streamBytes float64) {
+	if w.IsStream {
+		streamBytes = float64(w.Bytes)
+	}
+	return w.GetCost() - streamBytes, streamBytes
 }
 
 // GetRate returns the bytes of large bodies that may move in a second. It is +Inf without a limit.
-func (l *Limiter) GetRate() float64 {
+func (l *Limiter) GetRate(isStream bool) float64 {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	cost, rate := l.getCostAndRateLocked(Work{Bytes: 1})
+	cost, rate := l.getCostAndRateLocked(Work{Bytes: 1, IsStream: isStream})
 	return rate / cost
 }
 
@@ -171,7 +189,8 @@ func (l *Limiter) tryCharge(work Work) time.Duration {
 		return time.Duration(min(-l.credit/rate, maxSleep.Seconds())*float64(time.Second)) + time.Microsecond
 	}
 	l.credit -= cost
-	l.spentCost += work.GetCost()
+	otherCost, streamBytes := work.splitCost()
+	l.spentCost, l.spentStreamBytes = l.spentCost+otherCost, l.spentStreamBytes+streamBytes
 	return 0
 }
 

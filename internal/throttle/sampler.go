@@ -2,7 +2,6 @@ package throttle
 
 import (
 	"context"
-	"math"
 	"sync"
 	"time"
 
@@ -31,9 +30,7 @@ func (m *monitor) handleGetTotal(context.Context, clustermap.NodeID, struct{}) (
 // since the previous call, on the nodes that answered both times.
 func (s *Sampler) TakeSample(ctx context.Context) (requestCount int64, p99 time.Duration) {
 	sum := s.collectIncrease(ctx, listMembers(s.config.View.GetMap()), time.Second)
-	return sum.countFrom(
-		0,
-	), time.Duration(float64(minLatency) * math.Exp2(float64(sum.findTailIndex(0.01)+1)/bucketsPerOctave))
+	return sum.countFrom(0), sum.getP99()
 }
 
 // collectIncrease returns the requests since the previous call, on those of nodes that answered both times.
