@@ -51,6 +51,10 @@ coded pieces and a writer that reads its tail back.
 - **No tail in memory.** A set has 32 to 128 open extents with up to 200 MB each. The writer's node has the primary copy of its small bodies, so their reads stay local.
 - **While a member is down, repair stages its fragments again** on the others. That restores full protection at once, without touching a record.
 
+- **Stripes go to one drive at a time, with pauses,** unless the writer is behind. On 80 machines with links of about 200 MB/s, PUT p99 was 156 ms while only the
+  set leaders were busy. A leader writes the stripes of all small bodies, and sent 130 MB over 16 connections at once. That cause is inferred from the sizes, not traced.
+  Another member could do that work, but its link would be filled just the same, and every coded body waits for every member.
+
 ## What failed
 
 - Waiting in place for a full journal deadlocked. The waiting body held an offset, so its extent could not write the last stripe that would have made room.

@@ -30,6 +30,9 @@ const (
 	// maxBacklogBytes is what a setPacker stages beyond one sync's worth for each open extent. It absorbs bursts of a
 	// few seconds.
 	maxBacklogBytes = 512 << 20
+	// maxPacedBacklogBytes is the backlog from which stripes go to all drives at once. Paced, a write takes about two
+	// seconds.
+	maxPacedBacklogBytes = 32 << 20
 	// maxFlushMemoryBytes holds two writes of 12+4, so that one is assembled while the other is sent.
 	maxFlushMemoryBytes = 256 << 20
 	// minDrainedBytes is the shortest tail for which an extent is closed to make room in a journal that is half full.

@@ -277,13 +277,27 @@ func (e *extentHandle) writeChunk(ctx context.Context, data *chunk, flags protoc
 	if flags&protocol.WriteQueued != 0 {
 		method = protocol.MethodQueueWrite
 	}
-	return e.set.runOnShards(ctx, e.Members, e.stallTime, func(ctx context.Context, shard int) error {
+	writeShard := func(ctx context.Context, shard int) error {
 		frames := data.getFrames(shard)
 		if len(frames) == 0 && request.Offset == 0 {
 			return nil
 		}
 		return e.set.callUntilAdmitted(ctx, e.Members[shard], rpc.ClassBulk, method, frames, parameters)
-	})
+	}
+	if !data.isPaced {
+		return e.set.runOnShards(ctx, e.Members, e.stallTime, writeShard)
+	}
+	for shard := range e.Members {
+		startTime := time.Now()
+		err := e.set.runOnShards(ctx, e.Members[shard:shard+1], e.stallTime, func(ctx context.Context, _ int) error {
+			return writeShard(ctx, shard)
+		})
+		if err != nil {
+			return err
+		}
+		pauseAfterTransfer(ctx, startTime)
+	}
+	return nil
 }
 
 // releaseTail tells member that it no longer needs the journaled bytes below end.

@@ -129,9 +129,14 @@ func (p *setPacker) startTask(task func() (finish func())) {
 
 // isBlocked reports whether the drives are so far behind that new bodies must wait for a write of stripes.
 func (p *setPacker) isBlocked() bool {
-	syncBytes := int64(len(p.set.health)-p.set.parityShards) * writesPerSync * stagedIOFactor * ShardReadBytes
-	hasBacklog := p.flushCount > 0 && p.stagedBytes > int64(len(p.open))*syncBytes+maxBacklogBytes
+	hasBacklog := p.flushCount > 0 && p.getBacklogBytes() > maxBacklogBytes
 	return (hasBacklog || p.isWaitingForRoom) && !isDone(p.closing)
+}
+
+// getBacklogBytes returns the staged bytes beyond one sync's worth for each open extent.
+func (p *setPacker) getBacklogBytes() int64 {
+	syncBytes := int64(len(p.set.health)-p.set.parityShards) * writesPerSync * stagedIOFactor * ShardReadBytes
+	return p.stagedBytes - int64(len(p.open))*syncBytes
 }
 
 // requeueRequests moves the requests that an extent could not make durable to a new one, or fails them with cause.
@@ -199,6 +204,7 @@ func (p *setPacker) assignRequest(request *appendRequest) *sharedExtent {
 	group := alignSlot(request.slot, p.groupWidth)
 	extent := p.open[group]
 	if extent != nil && extent.extentHandle != nil && !extent.canAppend(len(request.body)) {
+		extent.isFull = !extent.isRevoked.Load()
 		extent.retire()
 		extent = nil
 	}

@@ -46,6 +46,7 @@ type sharedExtent struct {
 	cancelFlush context.CancelFunc // set while stripes are being written
 	isTouched   bool               // used by setPacker.startBatch
 	isUrgent    bool               // the full stripes are due, however few they are
+	isFull      bool               // it was retired for its size, so nobody waits for its end
 	isRetired   bool               // takes no more appends
 	isComplete  bool               // the last stripe is written
 	isClosed    bool

@@ -3,9 +3,11 @@ package extent
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"github.com/poolstore/poolstore/internal/drive"
 	"github.com/poolstore/poolstore/internal/extent/protocol"
+	"github.com/poolstore/poolstore/internal/wait"
 )
 
 // flush is one write of a shared extent's stripes.
@@ -15,6 +17,14 @@ type flush struct {
 	stagedEnd int64
 	flags     protocol.WriteFlags
 	class     drive.Class
+	isPaced   bool
+}
+
+// pauseAfterTransfer leaves the link idle for as long as a transfer took. The limit keeps a busy drive from slowing a
+// flush twice.
+func pauseAfterTransfer(ctx context.Context, startTime time.Time) {
+	const maxPause = 40 * time.Millisecond                    // 8 MB at 200 MB/s
+	_ = wait.Sleep(ctx, min(time.Since(startTime), maxPause)) // The next request reports a cancellation.
 }
 
 // getFlushTarget returns the offset up to which stripes are due, and whether that ends the extent.
@@ -83,7 +93,10 @@ func (e *sharedExtent) planFlush(target int64, isLast bool) flush {
 	}
 	planned.stagedEnd = min(planned.end, e.acknowledged)
 	if e.set.getJournalFill() == protocol.JournalHasRoom {
+		// The writer of small bodies is the set's leader. A burst of 130 MB would delay its log for as long as that
+		// takes.
 		planned.class = drive.ClassStaging
+		planned.isPaced = (!e.isRetired || e.isFull) && e.packer.getBacklogBytes() < maxPacedBacklogBytes
 	}
 	isNextDue := target-planned.end >= writeBytes || isLast && planned.end < target
 	// A write may be short of writeBytes only if it is urgent or the last.
@@ -105,6 +118,7 @@ func (e *sharedExtent) writeStripes(ctx context.Context, planned flush) error {
 	}
 	stripes := newChunk(e.extentHandle, planned.start, planned.end-planned.start)
 	defer stripes.release()
+	stripes.isPaced = planned.isPaced
 	if err := e.appendStaged(ctx, stripes, planned.stagedEnd); err != nil {
 		return err
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/poolstore/poolstore/internal/extent/staging"
 )
@@ -13,6 +14,9 @@ const (
 	// maxStagedSpanBytes keeps a reply below the transport's limit, even if one member has plain copies of the whole
 	// span.
 	maxStagedSpanBytes = 12 << 20
+	// pacedSpanBytes takes 10 ms on a link of 200 MB/s, and is still above the spans that use the interactive
+	// connection.
+	pacedSpanBytes = 2 << 20
 	// maxStagedGapBytes is the longest unrequested gap that is fetched to save a round of requests.
 	maxStagedGapBytes = 16 << 10
 )
@@ -49,18 +53,19 @@ func (e *extentHandle) visitStaged(ctx context.Context, start, end int64, visit 
 
 // appendStaged fills a chunk up to the logical offset end from the journals.
 func (e *extentHandle) appendStaged(ctx context.Context, dst *chunk, end int64) error {
-	for start := dst.start + dst.length; start < end; start += maxStagedSpanBytes {
-		spanEnd := min(start+maxStagedSpanBytes, end)
-		if !e.visitStaged(
-			ctx,
-			start,
-			spanEnd,
-			func(fragments staging.Fragments) { dst.appendFragments(fragments, spanEnd) },
-		) {
-			return classifyFailure(
-				ctx,
-				fmt.Errorf("the journals that respond lack bytes of %v between %d and %d", e, start, spanEnd),
-			)
+	spanBytes := int64(maxStagedSpanBytes)
+	if dst.isPaced {
+		spanBytes = pacedSpanBytes
+	}
+	for start := dst.start + dst.length; start < end; start += spanBytes {
+		spanEnd, startTime := min(start+spanBytes, end), time.Now()
+		appendSpan := func(fragments staging.Fragments) { dst.appendFragments(fragments, spanEnd) }
+		if !e.visitStaged(ctx, start, spanEnd, appendSpan) {
+			cause := fmt.Errorf("the journals that respond lack bytes of %v between %d and %d", e, start, spanEnd)
+			return classifyFailure(ctx, cause)
+		}
+		if dst.isPaced {
+			pauseAfterTransfer(ctx, startTime)
 		}
 	}
 	return nil

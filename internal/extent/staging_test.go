@@ -372,3 +372,27 @@ func TestLargeUploadWaitsForADriveThatFlushesItsCache(t *testing.T) {
 		require.Len(t, c.registry.listExtents(), 1)
 	})
 }
+
+func TestStagedStripesGoToOneDriveAtATimeUnlessWritersAreAhead(t *testing.T) {
+	skipIfShort(t)
+	runStagedCluster(t, 2, 1, func(t *testing.T, c *testCluster) {
+		var activeCount, overlapCount, writeCount atomic.Int64
+		c.setFaultHooks(func(operation drivetest.Operation, name string) error {
+			if operation == drivetest.OperationWrite && strings.HasPrefix(name, format.ShardsDirectory) {
+				writeCount.Add(1)
+				overlapCount.Add(activeCount.Add(1) - 1)
+				time.Sleep(7 * time.Millisecond)
+				activeCount.Add(-1)
+			}
+			return nil
+		})
+		c.packBodies(20, 1<<20, 1)
+		time.Sleep(time.Second)
+		require.Positive(t, writeCount.Load())
+		require.Zero(t, overlapCount.Load())
+
+		c.packBodies(80, 1<<20, 1)
+		time.Sleep(2 * time.Second)
+		require.Positive(t, overlapCount.Load())
+	})
+}
