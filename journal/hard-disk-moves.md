@@ -39,6 +39,22 @@ also has 1.5 slow requests, and the baseline's p99 rests on nine: the rate was a
   load counted as clients for 40 s. The rewrite of a divided slot group was paced meanwhile, and took 18 s for 340 MB.
 - Deletes by ID pay a round trip to the source at any rate, and held a busy cluster at the floor. The first calibration now comes after 4 s, and keeps the old baseline of PUT.
 
+That was not enough. On 80 machines with capped disks and 10,000 requests a second, a rebalance moved 357 MB/s and a decommission 199 MB/s.
+The decommission was throttled for 172 s of 194, with disks below 25% and ordinary nodes at 10 to 20% of their CPUs. Only the five leaders
+were busy, and p99 stayed high after the move. Client latency cannot say which resource is short. So where the catalogs have their own device,
+bodies now have a second rate that follows the round trips to the nodes, at the 90th percentile so that a few leaders do not count. Without
+such a device the bodies share a queue with the log's syncs, which no round trip shows, and they stay under the latency loop.
+
 ## Measurements
 
 `poolbench hdd move --seed 1` on 32 cores, one run of each. The queue, the staging layout and the scheduler arrived together, so their gains are not separated.
+
+| Build | Stored | Clients | Rebalance, MB/s | While copying | Decommission, MB/s | While copying |
+|---|---|---|---|---|---|---|
+| 9a92114 | 22 GB | none | 449 | 686 | 850 | 895 |
+| 9a92114 | 18 GB | 300 a second | 338 | 440 | 350 | 370 |
+
+- The rebalance kept its target's disks 88% busy while it copied. It then spent 5.4 s of 16.5 on its sources. The planner had moved single heavy
+  slots, each of which left a little garbage in its group's extents, and rewriting those took 28% of the moved bytes. Extents with under a quarter of garbage now stay.
+  Another 2 s was the grace period of the last drops, for which a source with ample space no longer waits.
+- The control log is on the drives, and five progress entries a second kept its voters' disks 15% busier than the others. There is now one a second.

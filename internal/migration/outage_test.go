@@ -94,12 +94,8 @@ func TestOutageOfATargetListsItsVersionsUntilItReturns(t *testing.T) {
 				var waitingKeys []string
 				for _, key := range f.listRangeKeys(90) {
 					if slot, _ := f.client.GetOwner(testBucket, key); slot < 700 {
-						waiting, waitingKeys = append(
-							waiting, f.putLargeVersion(key, bodyBytes, 0),
-						), append(
-							waitingKeys,
-							key,
-						)
+						waiting = append(waiting, f.putLargeVersion(key, bodyBytes, 0))
+						waitingKeys = append(waitingKeys, key)
 					} else {
 						others = append(others, f.putLargeVersion(key, bodyBytes, 0))
 					}

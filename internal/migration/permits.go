@@ -56,8 +56,7 @@ type worker struct {
 	*Service
 	leader  clustermap.NodeID
 	attempt uint64
-	// copiedBytes counts the bodies whose records are not yet being imported: half when written, and half when
-	// verified.
+	// copiedBytes counts the bodies that are not yet being imported: half when written, and half when verified.
 	copiedBytes atomic.Int64
 	isThrottled atomic.Bool // as of the last permit
 }

@@ -137,13 +137,8 @@ func TestTargetDriveLostBeforeVerificationDoesNotFailTheRun(t *testing.T) {
 
 func TestBodyWithWrongChecksumStaysUntilItIsDeleted(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
-		before, damaged, after := f.putVersion(
-			"key", "before",
-		), f.putVersionWithCRC(
-			"key",
-			"damaged",
-			1,
-		), f.putVersion("key", "after")
+		before, damaged := f.putVersion("key", "before"), f.putVersionWithCRC("key", "damaged", 1)
+		after := f.putVersion("key", "after")
 		f.HandOff(catalogtest.GetAllSlots(), 2)
 		f.startRun()
 		report := f.finishWalk(1)

@@ -12,8 +12,7 @@ import (
 	"github.com/poolstore/poolstore/internal/clustermap"
 )
 
-// runStreams returns the mean rate of streams that the disks limit to 1e9, if delayedCount of 80 nodes queue above
-// linkRate.
+// runStreams returns the mean rate, if the disks allow 1e9 and delayedCount of 80 nodes queue above linkRate.
 func runStreams(linkRate float64, delayedCount int) (meanRate float64) {
 	const stepCount = 200
 	c := newStreamController()

@@ -27,11 +27,8 @@ func getProcessTime() time.Duration {
 func generateEntries(count int) (entries []catalog.WalkEntry) {
 	random := rand.New(rand.NewPCG(1, 1))
 	for len(entries) < count {
-		key, slot := fmt.Sprintf(
-			"videos/%03x/%012x", random.IntN(4096), random.Int64N(1<<48),
-		), random.IntN(
-			record.PartitionSlots,
-		)
+		key := fmt.Sprintf("videos/%03x/%012x", random.IntN(4096), random.Int64N(1<<48))
+		slot := random.IntN(record.PartitionSlots)
 		for range 3 {
 			entries = append(entries, newEntry(key, clustermap.Slot(slot), func(r *record.Record) {
 				r.Sequence, r.ModTime = record.Sequence{Epoch: 1, Position: uint64(len(entries))}, random.Int64()
