@@ -42,7 +42,8 @@ func (c *clientFlags) registerWorkload(flags *pflag.FlagSet, name string) {
 
 func (c *clientFlags) buildConfig(progress *log.Logger) (config bench.Config, err error) {
 	config = c.config
-	if config.Workload, err = bench.FindWorkload(cmp.Or(c.workload, "small")); err != nil {
+	config.Workload, err = bench.FindWorkload(cmp.Or(c.workload, "small"))
+	if err != nil {
 		return config, err
 	}
 	if c.mix != nil {
@@ -50,7 +51,8 @@ func (c *clientFlags) buildConfig(progress *log.Logger) (config bench.Config, er
 	}
 	for name, weight := range c.mix {
 		operation := bench.Operation(strings.ToLower(strings.TrimSpace(name)))
-		if config.Workload.Mix[operation], err = strconv.ParseFloat(strings.TrimSpace(weight), 64); err != nil {
+		config.Workload.Mix[operation], err = strconv.ParseFloat(strings.TrimSpace(weight), 64)
+		if err != nil {
 			return config, fmt.Errorf("--mix: weight of %s: %w", name, err)
 		}
 	}
@@ -110,7 +112,8 @@ func (r *remoteFlags) openSession(command *cobra.Command) (*bench.Session, error
 		if err != nil {
 			return nil, fmt.Errorf("--endpoint-file: %w", err)
 		}
-		if r.endpoints = string(content); len(splitEndpoints(r.endpoints)) == 0 {
+		r.endpoints = string(content)
+		if len(splitEndpoints(r.endpoints)) == 0 {
 			return nil, fmt.Errorf("--endpoint-file %s lists no endpoint", r.endpointFile)
 		}
 	}

@@ -65,7 +65,8 @@ func (l *localFlags) registerTier(flags *pflag.FlagSet, enabled bool) {
 
 func createRunDirectory(parent string) (string, error) {
 	parent, err := filepath.Abs(parent)
-	if err = errors.Join(err, os.MkdirAll(parent, 0o755)); err != nil {
+	err = errors.Join(err, os.MkdirAll(parent, 0o755))
+	if err != nil {
 		return "", err
 	}
 	return os.MkdirTemp(parent, "poolbench")

@@ -47,11 +47,13 @@ func newMoveCommand() *moveCommand {
 func (m *moveCommand) runJob(cluster target.Cluster, config bench.Config, progress *log.Logger) (err error) {
 	ctx := m.Context()
 	var hasPools bool
-	if m.move.Cluster, hasPools = cluster.(target.PooledCluster); !hasPools {
+	m.move.Cluster, hasPools = cluster.(target.PooledCluster)
+	if !hasPools {
 		return fmt.Errorf("store %s has no pools to move between", m.local.cluster.Store)
 	}
 	m.move.Log, m.move.Tier, m.move.Disks = progress, m.local.tier, m.local.disks
-	if m.move.Session, err = openLoggedSession(ctx, config, progress); err != nil {
+	m.move.Session, err = openLoggedSession(ctx, config, progress)
+	if err != nil {
 		return err
 	}
 	document, err := m.move.Run(ctx)

@@ -131,7 +131,8 @@ func (s *Session) Audit(ctx context.Context, options AuditOptions) (*Report, err
 		result := check.FindDiscrepancies(append(events, responses...), final, checkOptions)
 		report.LinearizableKeys, report.UndecidedKeys = result.LinearizableKeys, result.UndecidedKeys
 		for _, found := range result.Discrepancies {
-			if report.Discrepancies[found.Kind]++; report.Discrepancies[found.Kind] <= 2 {
+			report.Discrepancies[found.Kind]++
+			if report.Discrepancies[found.Kind] <= 2 {
 				report.Examples = append(report.Examples, fmt.Sprintf("%s: %s version %q: %s", found.Kind, s.formatKey(found.Key), found.VersionID, found.Detail))
 			}
 		}

@@ -31,7 +31,8 @@ func startTamperingProxy(t *testing.T, address string, tamper tampering) string 
 		Rewrite:   func(request *httputil.ProxyRequest) { request.Out.URL.Scheme, request.Out.URL.Host = "http", address },
 		ModifyResponse: func(response *http.Response) error {
 			body, err := io.ReadAll(response.Body)
-			if body = tamper(response, body); len(body) > 0 {
+			body = tamper(response, body)
+			if len(body) > 0 {
 				response.Header.Set("Content-Length", strconv.Itoa(len(body)))
 			}
 			response.Body = io.NopCloser(bytes.NewReader(body))

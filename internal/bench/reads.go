@@ -101,7 +101,8 @@ func (w *worker) compareBody(event *history.Event, response *s3client.Response, 
 		if _, err := io.ReadFull(response, w.actual); err != nil {
 			return fmt.Errorf("read body: %w", err)
 		}
-		if fillBody(w.expected, event.Content, offset); !bytes.Equal(w.actual, w.expected) {
+		fillBody(w.expected, event.Content, offset)
+		if !bytes.Equal(w.actual, w.expected) {
 			event.Flags |= history.BadBody
 		}
 	}
@@ -149,7 +150,8 @@ func (w *worker) readPage(l *listing) error {
 		}
 		entries = append(entries, describeEntry(key, entry))
 	})
-	if err = errors.Join(err, keyErr); err != nil {
+	err = errors.Join(err, keyErr)
+	if err != nil {
 		return err
 	}
 	l.cursor, l.event.Entries, l.event.End = next, entries, w.readClock()

@@ -114,7 +114,8 @@ func (r *run) finish() *Result {
 	r.result.End, r.result.LastResponse = time.Now(), r.result.Start.Add(time.Duration(r.lastResponse.Load()))
 	r.result.Timeline, r.result.TieredCount = r.recorder.GetTimeline(), r.tieredCount.Load()
 	r.result.RequestCount = r.result.Timeline.Summarize(nil).GetTotal().Count
-	if r.result.Failure = r.session.log.Flush(); r.result.Failure == nil {
+	r.result.Failure = r.session.log.Flush()
+	if r.result.Failure == nil {
 		_, r.result.Failure = r.session.updateManifest(func(m *manifest) { m.ActiveRuns-- })
 	}
 	return &r.result

@@ -111,7 +111,8 @@ func (s *schedule) runDispatcher(ctx context.Context) {
 		stopped = wait.Sleep(ctx, delay) != nil
 		s.mutex.Lock()
 		s.stopped = stopped
-		if delay = max(s.dispatchOperations(), minInterval); s.rate == 0 {
+		delay = max(s.dispatchOperations(), minInterval)
+		if s.rate == 0 {
 			delay = time.Hour
 		}
 		s.mutex.Unlock()

@@ -111,7 +111,8 @@ func Open(config Config) (*Session, error) {
 	if err != nil {
 		return nil, err
 	}
-	if s.log, err = history.Open(config.Directory); err != nil {
+	s.log, err = history.Open(config.Directory)
+	if err != nil {
 		return nil, err
 	}
 	return s, s.loadManifest()
@@ -163,7 +164,8 @@ func (s *Session) SetEndpoints(addresses []string) error {
 	endpoints := make([]s3client.Endpoint, len(addresses))
 	for index, address := range addresses {
 		var err error
-		if endpoints[index], err = s3client.ParseEndpoint(address); err != nil {
+		endpoints[index], err = s3client.ParseEndpoint(address)
+		if err != nil {
 			return err
 		}
 		endpoints[index].Dial = s.config.Dial

@@ -61,7 +61,8 @@ func (s *Session) StartTraffic(ctx context.Context, options TrafficOptions) *Tra
 		t.stop = func() *Result { return &Result{Failure: err} }
 		return t
 	}
-	if t.keyCount = t.workload.KeyCount; t.keyCount == 0 {
+	t.keyCount = t.workload.KeyCount
+	if t.keyCount == 0 {
 		t.keyCount = max(t.run.keyCount+t.run.keyCount/4, minTrafficKeyCount)
 	}
 	ctx, t.cancel = context.WithCancel(ctx)

@@ -40,7 +40,8 @@ func (m Mix) Validate() error {
 		if !slices.Contains(known, operation) {
 			return fmt.Errorf("unknown operation %q, expected one of %v", operation, known)
 		}
-		if total += weight; weight < 0 || math.IsNaN(total) || math.IsInf(total, 0) {
+		total += weight
+		if weight < 0 || math.IsNaN(total) || math.IsInf(total, 0) {
 			return fmt.Errorf("operation %s has weight %v, expected a finite number that is not negative", operation, weight)
 		}
 	}

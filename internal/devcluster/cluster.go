@@ -96,7 +96,8 @@ func Load(config Config) (*Cluster, error) {
 }
 
 func newCluster(config Config) (c *Cluster, err error) {
-	if config.Directory, err = filepath.Abs(config.Directory); err == nil && config.Executable == "" {
+	config.Directory, err = filepath.Abs(config.Directory)
+	if err == nil && config.Executable == "" {
 		config.Executable, err = os.Executable()
 	}
 	return &Cluster{config: config, BasePort: config.BasePort}, err
@@ -111,7 +112,8 @@ func Up(ctx context.Context, config Config, poolCount int, shape PoolShape) (*Cl
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
-	if c, err = newCluster(config); err != nil {
+	c, err = newCluster(config)
+	if err != nil {
 		return nil, err
 	}
 	if err := os.MkdirAll(c.config.Directory, 0o700); err != nil {

@@ -150,10 +150,12 @@ func (c *Cluster) findPorts(count int) (first int, err error) {
 	}
 	for range attemptCount {
 		first = randomPortStart + rand.IntN(randomPortCount)
-		if err = c.reservePorts(first, count); err != nil {
+		err = c.reservePorts(first, count)
+		if err != nil {
 			continue
 		}
-		if err = c.checkPorts(first, count); err == nil {
+		err = c.checkPorts(first, count)
+		if err == nil {
 			break
 		}
 	}

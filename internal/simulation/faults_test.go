@@ -134,7 +134,8 @@ func (c *cluster) partition(s *server, isSymmetric bool) {
 	c.logf("blocking from %v to %v", left, right)
 	for _, from := range left {
 		for _, to := range right {
-			if c.network.Block(from, to); isSymmetric {
+			c.network.Block(from, to)
+			if isSymmetric {
 				c.network.Block(to, from)
 			}
 		}
@@ -213,7 +214,8 @@ func (o *operator) injectFaults(roundCount int) {
 				s.waitForSync()
 			}
 			o.logf("%s: %s", next.name, s.name)
-			if next.inject(o.cluster, s); random.IntN(3) == 0 {
+			next.inject(o.cluster, s)
+			if random.IntN(3) == 0 {
 				o.sendRandomCommand()
 			}
 		}

@@ -27,7 +27,8 @@ func (o *operator) waitForRun() (last control.RunStatus) {
 		if err != nil || len(runs) == 0 {
 			return err
 		}
-		if last = runs[0]; last.RunID != first.RunID {
+		last = runs[0]
+		if last.RunID != first.RunID {
 			// The total lacks the sets that have not sealed yet, and the moved count lags behind the catalogs.
 			first, plannedCount = last, max(last.TotalVersions, last.MovedVersions+o.countMisplacedVersions())
 		}

@@ -151,7 +151,8 @@ func (i *setImage) checkEveryLoss() (err error) {
 		if err := i.readWithout(lost, servers, clientTransport, buffer); err != nil {
 			return fmt.Errorf("without the members in mask %b: %w", lost, err)
 		}
-		if digests[xxh3.Hash(buffer)] = true; len(digests) > 1 {
+		digests[xxh3.Hash(buffer)] = true
+		if len(digests) > 1 {
 			return fmt.Errorf("without the members in mask %b, the drives return other bytes", lost)
 		}
 	}

@@ -53,7 +53,8 @@ func TestSeeds(t *testing.T) {
 			log, err := os.Create(filepath.Join(*logDirectoryFlag, fmt.Sprintf("simulation-%d.log", seed)))
 			require.NoError(t, err)
 			defer func() {
-				if require.NoError(t, log.Close()); t.Failed() || *keepLogsFlag {
+				require.NoError(t, log.Close())
+				if t.Failed() || *keepLogsFlag {
 					t.Logf("log of all nodes: %s", log.Name())
 				} else {
 					require.NoError(t, os.RemoveAll(log.Name()))

@@ -120,7 +120,8 @@ func (c *cluster) sendProbe(method, key string, body []byte) error {
 // A nil mix selects every operation.
 func (c *cluster) startTraffic(mix bench.Mix) (stop func()) {
 	workload := bench.Mixed()
-	if workload.LockedShare = 0; mix != nil {
+	workload.LockedShare = 0
+	if mix != nil {
 		workload.Mix = mix
 	}
 	traffic := c.session.StartTraffic(c.t.Context(), bench.TrafficOptions{Rate: trafficRate, Workload: &workload})

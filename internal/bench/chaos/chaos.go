@@ -127,7 +127,8 @@ func (r *runner) prepareNodes(ctx context.Context, nodeCount int) (err error) {
 }
 
 func (r *runner) startCluster(ctx context.Context) (err error) {
-	if r.cli, err = target.NewCLI(r.Cluster.Binary); err != nil {
+	r.cli, err = target.NewCLI(r.Cluster.Binary)
+	if err != nil {
 		return err
 	}
 	if err := r.prepareNodes(ctx, r.Cluster.Pools*r.Cluster.Nodes); err != nil {
@@ -149,7 +150,8 @@ func (r *runner) startCluster(ctx context.Context) (err error) {
 
 func (r *runner) storeVersions(ctx context.Context) (err error) {
 	r.Log.Printf("storing %d versions", r.VersionCount)
-	if r.document.Load, err = target.StoreVersions(ctx, r.session, r.VersionCount, r.cli, r.Tier); err != nil {
+	r.document.Load, err = target.StoreVersions(ctx, r.session, r.VersionCount, r.cli, r.Tier)
+	if err != nil {
 		return err
 	}
 	if slices.ContainsFunc(r.faults, func(kind fault) bool { return kind.name == "slow-clients" }) {
@@ -209,7 +211,8 @@ func (r *runner) runTraffic(ctx context.Context) error {
 		r.Log.Printf("%d faults injected, %d commands correctly without effect; finishing a decommission", len(r.document.Faults), r.refusalCount)
 		err = errors.Join(r.finishMoves(ctx), r.checkProcesses())
 	}
-	if r.document.Traffic = traffic.Stop(); err != nil {
+	r.document.Traffic = traffic.Stop()
+	if err != nil {
 		return err
 	}
 	if err := r.removeRedundancy(ctx); err != nil {
@@ -306,7 +309,8 @@ func (r *runner) prepareRound(ctx context.Context) (clusterState, error) {
 	}
 	for commandCount := r.adaptive.IntN(3); err == nil && (commandCount > 0 || commandCount > -2 && !state.isMoving()); commandCount-- {
 		_ = r.sendCommand(ctx, r.chooseCommand(state)) // It is refused if the run has just ended.
-		if err = wait.Sleep(ctx, time.Duration(r.adaptive.Int64N(int64(time.Second)))); err == nil {
+		err = wait.Sleep(ctx, time.Duration(r.adaptive.Int64N(int64(time.Second))))
+		if err == nil {
 			state, err = r.readState(ctx)
 		}
 		if !state.isMoving() && r.adaptive.IntN(4) == 0 {
@@ -360,7 +364,8 @@ func (r *runner) runRound(ctx context.Context, kind fault) error {
 	end, checkUnchanged := time.Now().Add(duration), func() error { return nil }
 	if timing == 1 && r.Throttle != "" && kind.unreachable && kind.scope != wholeCluster {
 		r.cli.SetCluster(devcluster.ListURLs(r.listOtherNodes(nodes)), r.Session.Credentials)
-		if checkUnchanged, err = r.expectRefusal(ctx, state); err != nil {
+		checkUnchanged, err = r.expectRefusal(ctx, state)
+		if err != nil {
 			return err
 		}
 	}

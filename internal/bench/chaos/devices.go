@@ -67,7 +67,8 @@ func rollBackDevices(ctx context.Context, r *runner, nodes []*devcluster.Node) e
 		return os.CopyFS(directory+".old", os.DirFS(directory))
 	}))
 	err = errors.Join(err, applyToEach(nodes, (*devcluster.Node).Resume), wait.Sleep(ctx, forgottenTime))
-	if err = errors.Join(err, devcluster.KillNodes(nodes...)); err != nil {
+	err = errors.Join(err, devcluster.KillNodes(nodes...))
+	if err != nil {
 		return err
 	}
 	return applyToEachDevice(directories, func(directory string) error {

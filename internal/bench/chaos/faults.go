@@ -143,7 +143,8 @@ func (r *runner) healNetwork() error {
 	if p == nil {
 		return nil
 	}
-	if close(p.healed); p.blockedCount.Load() == 0 {
+	close(p.healed)
+	if p.blockedCount.Load() == 0 {
 		return errors.New("the partition blocked no traffic: the nodes bypass the proxies")
 	}
 	return nil

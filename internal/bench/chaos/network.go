@@ -90,7 +90,8 @@ func (n *network) forwardConnection(client net.Conn, address string) {
 				p.waitIfBlocked(isolated[source], isolated[target])
 			}
 			if link := n.linkFault.Load(); link != nil && slices.Contains(link.addresses, address) {
-				if time.Sleep(rand.N(link.maxDelay + 1)); rand.Float64() < link.resetShare {
+				time.Sleep(rand.N(link.maxDelay + 1))
+				if rand.Float64() < link.resetShare {
 					return
 				}
 			}

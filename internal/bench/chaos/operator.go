@@ -57,7 +57,8 @@ func (r *runner) readState(ctx context.Context) (state clusterState, err error) 
 				state.retired = append(state.retired, current.Name)
 				continue
 			}
-			if state.serving = append(state.serving, current.Name); current.State == "draining" {
+			state.serving = append(state.serving, current.Name)
+			if current.State == "draining" {
 				state.move.Pool = current.Name
 			}
 		}

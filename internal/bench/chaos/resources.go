@@ -154,7 +154,8 @@ func (r *runner) stopSlowClients() error {
 		return nil
 	}
 	result := r.slowTraffic.Stop()
-	if r.slowTraffic = nil; result.Failure != nil || result.RefusalCount > 0 {
+	r.slowTraffic = nil
+	if result.Failure != nil || result.RefusalCount > 0 {
 		return result.Err()
 	}
 	return nil

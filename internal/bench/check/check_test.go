@@ -29,14 +29,16 @@ func newEvent(kind history.Kind, subject version, start, end int64) history.Even
 
 func newListing(start, end int64, entries ...version) history.Event {
 	event := newEvent(history.List, version{}, start, end)
-	if event.LastKey, event.Entries = 9, slices.Clone(entries); len(entries) > 0 {
+	event.LastKey, event.Entries = 9, slices.Clone(entries)
+	if len(entries) > 0 {
 		event.Entries[0].Flags |= history.Latest
 	}
 	return event
 }
 
 func withOutcome(event history.Event, outcome history.Outcome) history.Event {
-	if event.Outcome = outcome; event.Kind == history.Write || event.Kind == history.ReadLatest {
+	event.Outcome = outcome
+	if event.Kind == history.Write || event.Kind == history.ReadLatest {
 		event.VersionID = ""
 	}
 	return event
@@ -139,7 +141,8 @@ func simulateCorrectStore(random *rand.Rand) (events []history.Event, newestFirs
 			if choice > 0 {
 				created.Flags, created.Content, created.ETag, created.Size = 0, uint64(now), uint64(now), now
 			}
-			if event = newEvent(history.Write, created, start, end); !isUnknown {
+			event = newEvent(history.Write, created, start, end)
+			if !isUnknown {
 				acknowledged = append(acknowledged, created)
 			}
 			if !isUnknown || !isDropped {
@@ -147,7 +150,8 @@ func simulateCorrectStore(random *rand.Rand) (events []history.Event, newestFirs
 			}
 		case choice < 6:
 			deleted := acknowledged[random.IntN(len(acknowledged))]
-			if event = newEvent(history.Delete, deleted, start, end); !isUnknown || !isDropped {
+			event = newEvent(history.Delete, deleted, start, end)
+			if !isUnknown || !isDropped {
 				newestFirst = slices.DeleteFunc(newestFirst, func(v version) bool { return v == deleted })
 			}
 		case choice < 7:

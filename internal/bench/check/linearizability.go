@@ -139,7 +139,8 @@ func searchWithEagerReads(operations []porcupine.Operation, deadline time.Time) 
 			}
 		}
 		for _, b := range branches {
-			if applied[b.index] = 1; search(b.next, remainingCount-1) {
+			applied[b.index] = 1
+			if search(b.next, remainingCount-1) {
 				return true
 			}
 			applied[b.index] = 0
@@ -163,7 +164,8 @@ func findExpectedVersions(operations []porcupine.Operation, applied []byte, list
 	uncoveredAt, latestDelete := make(map[*version]int64, len(list)), int64(math.MinInt64)
 	for _, v := range slices.Backward(list) {
 		uncoveredAt[v] = latestDelete
-		if latestDelete = max(latestDelete, v.deleteStart); v.deleteEnd == never {
+		latestDelete = max(latestDelete, v.deleteStart)
+		if v.deleteEnd == never {
 			latestDelete = never
 		}
 	}

@@ -43,14 +43,16 @@ func (c *checker) checkRead(event *history.Event) {
 	var known *version
 	switch {
 	case event.Outcome == history.OK:
-		if known = c.checkPresent(&event.Version, event); known == nil {
+		known = c.checkPresent(&event.Version, event)
+		if known == nil {
 			return
 		}
 		if !event.Flags.Has(history.Marker) {
 			c.checkContent(known, event)
 		}
 	case event.Kind == history.ReadVersion:
-		if known = c.versions[event.Identify()]; known == nil {
+		known = c.versions[event.Identify()]
+		if known == nil {
 			return // The listing that named it has been reported.
 		}
 		c.checkAbsent(known, event, "read")
@@ -88,7 +90,8 @@ func (c *checker) checkTags(event *history.Event) {
 	written, writeEnd := event.Content == initial, int64(0)
 	for _, write := range known.tagWrites {
 		if write.Content == event.Content && write.Start <= event.End {
-			if written, writeEnd = true, write.End; write.Outcome == history.Unknown {
+			written, writeEnd = true, write.End
+			if write.Outcome == history.Unknown {
 				writeEnd = never
 			}
 		}
@@ -148,7 +151,8 @@ func (c *checker) checkListing(event *history.Event) {
 		if earliestEnd < known.start || lowestRank < known.rank {
 			c.reportViolation(WrongOrder, known.getIdentity(), event, "listed after an older version")
 		}
-		if earliestEnd = min(earliestEnd, known.end); known.rank != 0 {
+		earliestEnd = min(earliestEnd, known.end)
+		if known.rank != 0 {
 			lowestRank = known.rank
 		}
 		c.checkListedAttributes(known, entry, event)

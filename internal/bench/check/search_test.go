@@ -58,7 +58,8 @@ func generateHistory(random *rand.Rand) (events []history.Event, final history.E
 		shifted, offset := &events[random.IntN(len(events))], random.Int64N(21)-10
 		shifted.Start, shifted.End = shifted.Start+offset, shifted.End+offset
 	}
-	if slices.Reverse(list); len(list) > 1 && random.IntN(4) == 0 {
+	slices.Reverse(list)
+	if len(list) > 1 && random.IntN(4) == 0 {
 		index := random.IntN(len(list) - 1)
 		list[index], list[index+1] = list[index+1], list[index]
 	}

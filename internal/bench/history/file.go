@@ -59,7 +59,8 @@ func (l *Log) Append(event *Event) {
 
 func (b *partitionBuffer) writeBlock(path string) {
 	block := b.block
-	if b.block = block[:0]; cap(block) > 8*flushThreshold {
+	b.block = block[:0]
+	if cap(block) > 8*flushThreshold {
 		b.block = nil
 	}
 	if len(block) == 0 || b.err != nil {

@@ -60,7 +60,8 @@ func (m *Move) prepareCluster(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	if m.document.Load, err = target.StoreVersions(ctx, m.Session, m.VersionCount, cli, m.Tier); err != nil {
+	m.document.Load, err = target.StoreVersions(ctx, m.Session, m.VersionCount, cli, m.Tier)
+	if err != nil {
 		return err
 	}
 	m.Log.Print("adding a pool")
@@ -82,7 +83,8 @@ func (m *Move) moveUnderTraffic(ctx context.Context) (err error) {
 		traffic := m.Session.StartTraffic(ctx, bench.TrafficOptions{Rate: m.Rate})
 		stopTraffic = func() { m.document.Traffic = traffic.Stop() }
 		defer stopTraffic()
-		if m.baseline, err = measureUsage(m.Cluster, func() error { return wait.Sleep(ctx, report.WarmUp+m.Baseline) }); err != nil {
+		m.baseline, err = measureUsage(m.Cluster, func() error { return wait.Sleep(ctx, report.WarmUp+m.Baseline) })
+		if err != nil {
 			return err
 		}
 	}

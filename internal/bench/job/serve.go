@@ -91,7 +91,8 @@ func ListServeCaseNames() []string {
 
 // Run runs the named cases. A case that fails does not stop the others.
 func (s *Serve) Run(ctx context.Context, names []string) (err error) {
-	if s.small, err = s.openSession(1<<10, s.Session.Connections, 0); err != nil {
+	s.small, err = s.openSession(1<<10, s.Session.Connections, 0)
+	if err != nil {
 		return err
 	}
 	if err := s.small.CreateBucket(ctx); err != nil {
@@ -177,7 +178,8 @@ func (s *Serve) measureLargePut(ctx context.Context) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	if s.large, err = s.openSession(largeSize, largeConnections, 1); err != nil {
+	s.large, err = s.openSession(largeSize, largeConnections, 1)
+	if err != nil {
 		return "", err
 	}
 	used, err := measureUsage(s.Cluster, func() error {

@@ -51,7 +51,8 @@ func (h *Histogram) Merge(other *Histogram) {
 func (h *Histogram) GetQuantile(quantile float64) time.Duration {
 	remaining := int64(math.Ceil(quantile * float64(h.Count)))
 	for _, bucket := range slices.Sorted(maps.Keys(h.Buckets)) {
-		if remaining -= h.Buckets[bucket]; remaining <= 0 {
+		remaining -= h.Buckets[bucket]
+		if remaining <= 0 {
 			return getUpperBound(bucket)
 		}
 	}

@@ -67,15 +67,18 @@ func (r *Response) readHead(source *bufio.Reader, method string) error {
 	if len(line) < 12 || !bytes.HasPrefix(line, []byte("HTTP/1.")) {
 		return fmt.Errorf("malformed status line %q", line)
 	}
-	if r.Status, err = strconv.Atoi(string(line[9:12])); err != nil {
+	r.Status, err = strconv.Atoi(string(line[9:12]))
+	if err != nil {
 		return fmt.Errorf("malformed status line %q", line)
 	}
-	if r.head, err = readFields(source, r.head[:0]); err != nil {
+	r.head, err = readFields(source, r.head[:0])
+	if err != nil {
 		return err
 	}
 	r.ContentLength = -1
 	if value := r.GetHeader("content-length"); value != nil {
-		if r.ContentLength, err = strconv.ParseInt(string(value), 10, 64); err != nil || r.ContentLength < 0 {
+		r.ContentLength, err = strconv.ParseInt(string(value), 10, 64)
+		if err != nil || r.ContentLength < 0 {
 			return fmt.Errorf("malformed Content-Length %q", value)
 		}
 	}
@@ -119,7 +122,8 @@ func readFields(source *bufio.Reader, head []byte) ([]byte, error) {
 func (r *Response) Read(buffer []byte) (count int, err error) {
 	switch {
 	case r.chunks != nil:
-		if count, err = r.chunks.Read(buffer); err == io.EOF {
+		count, err = r.chunks.Read(buffer)
+		if err == io.EOF {
 			r.chunks = nil
 			_, err = readFields(r.source, nil)
 		}

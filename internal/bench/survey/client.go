@@ -27,7 +27,8 @@ func (s *Survey) newClient(ctx context.Context, key string) *client {
 }
 
 func (c *client) attempt(description string, action func() error) {
-	if c.err = cmp.Or(c.err, c.ctx.Err()); c.err != nil {
+	c.err = cmp.Or(c.err, c.ctx.Err())
+	if c.err != nil {
 		return
 	}
 	if err := action(); err != nil {

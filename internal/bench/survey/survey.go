@@ -128,7 +128,8 @@ func timeSamples(steps []step, samples [][]sample) (cells []string, err error) {
 		var milliseconds []float64
 		for _, prepared := range samples[index] {
 			milliseconds = append(milliseconds, measureMilliseconds(prepared.run))
-			if prepared.client.conn.Close(); prepared.client.err != nil {
+			prepared.client.conn.Close()
+			if prepared.client.err != nil {
 				return nil, fmt.Errorf("%s: %w", current.name, prepared.client.err)
 			}
 		}

@@ -100,7 +100,8 @@ func waitUntilWritable(ctx context.Context, cluster Cluster) error {
 			}
 			return nil
 		})
-		if conn.Close(); err != nil {
+		conn.Close()
+		if err != nil {
 			return fmt.Errorf("%s accepts no writes: %w", address, err)
 		}
 	}

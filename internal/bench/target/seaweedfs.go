@@ -31,7 +31,8 @@ func startSeaweedFS(ctx context.Context, config Config) (Cluster, error) {
 		command := exec.Command(cmp.Or(config.Binary, "weed"), append([]string{
 			"-logtostderr", role, "-ip.bind=127.0.0.1", fmt.Sprint("-port=", port), fmt.Sprint("-port.grpc=", port+1),
 		}, arguments...)...)
-		if command.Dir = config.Directory; err == nil {
+		command.Dir = config.Directory
+		if err == nil {
 			err = group.startProcess(node, directory+".log", command)
 		}
 		return fmt.Sprintf("127.0.0.1:%d.%d", port, port+1)

@@ -115,10 +115,12 @@ func ListEndpoints(cluster Cluster, excludedPool string) []string {
 func RunMove(ctx context.Context, mover Mover, move Move) (report.Phase, error) {
 	phase := report.Phase{Interval: report.Interval{Name: move.GetName(), Start: time.Now()}}
 	err := mover.StartMove(ctx, move)
-	if phase.StartLatency = time.Since(phase.Start); err == nil {
+	phase.StartLatency = time.Since(phase.Start)
+	if err == nil {
 		phase.Samples, err = WaitForMove(ctx, mover, move)
 	}
-	if phase.End = time.Now(); err != nil {
+	phase.End = time.Now()
+	if err != nil {
 		phase.Name += " (incomplete)"
 	}
 	return phase, err
@@ -183,7 +185,8 @@ func (g *processGroup) startProcess(node Node, logPath string, command *exec.Cmd
 	}
 	command.Stdout, command.Stderr = log, log
 	command.Env = append(append(os.Environ(), "AWS_EC2_METADATA_DISABLED=true"), command.Env...)
-	if err = command.Start(); err == nil {
+	err = command.Start()
+	if err == nil {
 		node.PID = command.Process.Pid
 		g.nodes, g.commands = append(g.nodes, node), append(g.commands, command)
 	}

@@ -104,7 +104,8 @@ func (f *FS) addLinks(node *inode, delta int) {
 func (f *FS) openFile(name string, flags drive.OpenFlags, replace bool) (*file, error) {
 	opened := &file{fs: f, name: name, direct: flags&drive.Direct != 0}
 	return opened, f.runOperation(OperationOpen, name, func() error {
-		if opened.inode = f.findInode(name); opened.inode != nil && !replace {
+		opened.inode = f.findInode(name)
+		if opened.inode != nil && !replace {
 			return nil
 		}
 		if flags&drive.Create == 0 {

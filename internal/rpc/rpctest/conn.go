@@ -117,7 +117,8 @@ func (c *conn) Read(destination []byte) (int, error) {
 			p.waitForChange(time.Until(p.frames[0].arrival))
 		default:
 			count := copy(destination, p.frames[0].data)
-			if p.frames[0].data = p.frames[0].data[count:]; len(p.frames[0].data) == 0 {
+			p.frames[0].data = p.frames[0].data[count:]
+			if len(p.frames[0].data) == 0 {
 				p.frames = p.frames[1:]
 			}
 			p.queuedBytes -= count
