@@ -16,7 +16,9 @@ func newChaosCommand() *cobra.Command {
 	var output outputFlags
 	var config chaos.Config
 	command := &cobra.Command{
-		Use: "chaos", Short: "Start a local cluster, inject faults under traffic and moves, and check every promise", Args: cobra.NoArgs,
+		Use:   "chaos",
+		Short: "Start a local cluster, inject faults under traffic and moves, and check every promise",
+		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			return local.runInDirectory(command, func(session bench.Config, progress *log.Logger) error {
 				config.Cluster, config.Session, config.Log, config.Tier = local.cluster, session, progress, local.tier
@@ -35,7 +37,8 @@ func newChaosCommand() *cobra.Command {
 	flags.Float64Var(&config.Rate, "rate", 500, "operations per second")
 	flags.DurationVar(&config.Duration, "duration", 3*time.Minute, "how long to inject faults")
 	flags.StringSliceVar(&config.Faults, "faults", chaos.ListFaultNames(), "kinds of fault")
-	flags.StringVar(&config.Throttle, "throttle", "4MiB/s", "migration throttle during the faults, low enough to keep moves running; empty for no moves")
+	flags.StringVar(&config.Throttle, "throttle", "4MiB/s",
+		"migration throttle during the faults, low enough to keep moves running; empty for no moves")
 	flags.BoolVar(&config.AvoidFaultyNodes, "avoid-faulty-nodes", false, "send no request to a node while a fault hits it")
 	return command
 }

@@ -31,12 +31,15 @@ type clientFlags struct {
 
 func (c *clientFlags) registerFlags(flags *pflag.FlagSet, connections int, timeout time.Duration) {
 	flags.Uint64Var(&c.config.Seed, "seed", 0, "seed of all random choices (default: a fresh one, which is printed)")
-	flags.IntVar(&c.config.Connections, "connections", connections, "number of connections, each with one request at a time")
+	flags.IntVar(&c.config.Connections, "connections", connections,
+		"number of connections, each with one request at a time")
 	flags.DurationVar(&c.config.Timeout, "timeout", timeout, "a request fails after making no progress for this long")
 }
 
 func (c *clientFlags) registerWorkload(flags *pflag.FlagSet, name string) {
-	flags.StringVar(&c.workload, "workload", name, "small, archive, archive-full (traffic with the stored sizes), mixed (every kind of version), bodiless (markers and tiered versions) or deep (100,000 versions per key)")
+	flags.StringVar(&c.workload, "workload", name,
+		"small, archive, archive-full (traffic with the stored sizes), mixed (every kind of version), "+
+			"bodiless (markers and tiered versions) or deep (100,000 versions per key)")
 	flags.StringToStringVar(&c.mix, "mix", nil, "replace the workload's traffic, for example put=8,get=2,list=0.01")
 }
 
@@ -79,8 +82,10 @@ machines can share a bucket: give each its own --shard and --record.`
 func (r *remoteFlags) registerFlags(command *cobra.Command) {
 	flags := command.Flags()
 	r.clientFlags.registerFlags(flags, 256, 30*time.Second)
-	flags.StringVar(&r.endpoints, "endpoint", "", "S3 endpoints, separated by commas or white space (default $POOLSTORE_ENDPOINT)")
-	flags.StringVar(&r.endpointFile, "endpoint-file", "", "`file` with the S3 endpoints; changes take effect within a second")
+	flags.StringVar(&r.endpoints, "endpoint", "",
+		"S3 endpoints, separated by commas or white space (default $POOLSTORE_ENDPOINT)")
+	flags.StringVar(&r.endpointFile, "endpoint-file", "",
+		"`file` with the S3 endpoints; changes take effect within a second")
 	command.MarkFlagsMutuallyExclusive("endpoint", "endpoint-file")
 	flags.StringVar(&r.config.Credentials.Region, "region", "us-east-1", "region of the signature")
 	flags.StringVar(&r.config.Bucket, "bucket", "poolbench", "bucket name")
@@ -118,7 +123,9 @@ func (r *remoteFlags) openSession(command *cobra.Command) (*bench.Session, error
 		}
 	}
 	config.Endpoints = splitEndpoints(cmp.Or(r.endpoints, os.Getenv("POOLSTORE_ENDPOINT")))
-	config.Credentials.AccessKey, config.Credentials.SecretKey = os.Getenv("POOLSTORE_ACCESS_KEY"), os.Getenv("POOLSTORE_SECRET_KEY")
+	config.Credentials.AccessKey, config.Credentials.SecretKey = os.Getenv("POOLSTORE_ACCESS_KEY"), os.Getenv(
+		"POOLSTORE_SECRET_KEY",
+	)
 	if len(config.Endpoints) == 0 {
 		return nil, errors.New("no endpoint: pass --endpoint or set POOLSTORE_ENDPOINT")
 	}
@@ -159,7 +166,8 @@ func openLoggedSession(ctx context.Context, config bench.Config, progress *log.L
 	go func() {
 		for previous := int64(0); wait.Sleep(ctx, progressInterval) == nil; {
 			if current := session.GetProgress(); current != previous {
-				progress.Printf("  %d versions and requests so far, %.0f per second", current, float64(current-previous)/progressInterval.Seconds())
+				progress.Printf("  %d versions and requests so far, %.0f per second", current,
+					float64(current-previous)/progressInterval.Seconds())
 				previous = current
 			}
 		}
@@ -168,7 +176,11 @@ func openLoggedSession(ctx context.Context, config bench.Config, progress *log.L
 }
 
 func registerAuditFlags(flags *pflag.FlagSet, options *bench.AuditOptions, sampleShare float64) {
-	flags.Float64Var(&options.SampleShare, "sample", sampleShare, "share, above 0, of the loaded versions whose metadata and body are read back; all are listed, and all written by traffic are read back")
-	flags.BoolVar(&options.Linearizability, "linearizability", false, "also search exhaustively for a valid order of each key's operations")
-	flags.DurationVar(&options.ClockTolerance, "clock-tolerance", 2*time.Second, "largest difference between this machine's clock and the servers'")
+	flags.Float64Var(&options.SampleShare, "sample", sampleShare,
+		"share, above 0, of the loaded versions whose metadata and body are read back; all are listed, and "+
+			"all written by traffic are read back")
+	flags.BoolVar(&options.Linearizability, "linearizability", false,
+		"also search exhaustively for a valid order of each key's operations")
+	flags.DurationVar(&options.ClockTolerance, "clock-tolerance", 2*time.Second,
+		"largest difference between this machine's clock and the servers'")
 }

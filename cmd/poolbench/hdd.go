@@ -81,7 +81,9 @@ func (l *localFlags) registerHardDisks(flags *pflag.FlagSet, addedPoolCount int,
 }
 
 // prepareDisks limits the workload's sizes and, unless the drives are given, mounts emulated disks in directory.
-func (h *hardDiskFlags) prepareDisks(command *cobra.Command, l *localFlags, config *bench.Config, directory string) error {
+func (h *hardDiskFlags) prepareDisks(
+	command *cobra.Command, l *localFlags, config *bench.Config, directory string,
+) error {
 	for _, sizes := range []*bench.Sizes{&config.Workload.StoredSizes, &config.Workload.TrafficSizes} {
 		sizes.Max = min(sizes.Max, int64(h.maxSize))
 	}

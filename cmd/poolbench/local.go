@@ -37,8 +37,10 @@ type localFlags struct {
 }
 
 func (l *localFlags) registerShape(flags *pflag.FlagSet, poolCount int) {
-	flags.StringVar(&l.cluster.Binary, "binary", "", "the store's program (default: poolstore beside poolbench; otherwise found on PATH)")
-	flags.StringVar(&l.parentDirectory, "dir", os.TempDir(), "the run's data goes in a new subdirectory of this `directory`")
+	flags.StringVar(&l.cluster.Binary, "binary", "",
+		"the store's program (default: poolstore beside poolbench; otherwise found on PATH)")
+	flags.StringVar(&l.parentDirectory, "dir", os.TempDir(),
+		"the run's data goes in a new subdirectory of this `directory`")
 	flags.BoolVar(&l.cluster.HasAuditLogs, "audit-log", false, "give each poolstore node an audit log")
 	flags.BoolVar(&l.keep, "keep", false, "keep the data, logs and record")
 	flags.IntVar(&l.cluster.Pools, "pools", poolCount, "number of pools at the start")
@@ -46,7 +48,8 @@ func (l *localFlags) registerShape(flags *pflag.FlagSet, poolCount int) {
 	flags.IntVar(&l.cluster.SetSize, "set-size", 0, "drives per erasure set (default --nodes)")
 	flags.IntVar(&l.cluster.Parity, "parity", 2, "parity shards per set")
 	flags.IntVar(&l.cluster.BasePort, "base-port", 19000, "first loopback port")
-	flags.StringVar(&l.catalogParent, "catalog-dir", "", "the nodes' catalog-dirs go in a new subdirectory of this `directory`")
+	flags.StringVar(&l.catalogParent, "catalog-dir", "",
+		"the nodes' catalog-dirs go in a new subdirectory of this `directory`")
 }
 
 func (l *localFlags) registerDrives(flags *pflag.FlagSet) {
@@ -60,7 +63,8 @@ func (l *localFlags) registerStore(flags *pflag.FlagSet, choices string) {
 }
 
 func (l *localFlags) registerTier(flags *pflag.FlagSet, enabled bool) {
-	flags.BoolVar(&l.useTier, "tier", enabled, "transition the workload's tiered share to a second poolstore cluster first")
+	flags.BoolVar(&l.useTier, "tier", enabled,
+		"transition the workload's tiered share to a second poolstore cluster first")
 }
 
 func createRunDirectory(parent string) (string, error) {
@@ -116,7 +120,8 @@ func (l *localFlags) runInDirectory(command *cobra.Command, action func(bench.Co
 		defer func() { err = errors.Join(err, l.disks.Close()) }()
 	}
 	if l.useTier {
-		l.tier, err = target.StartTier(command.Context(), target.Config{Binary: l.cluster.Binary, Directory: filepath.Join(directory, "tier"), BasePort: l.cluster.BasePort})
+		l.tier, err = target.StartTier(command.Context(),
+			target.Config{Binary: l.cluster.Binary, Directory: filepath.Join(directory, "tier"), BasePort: l.cluster.BasePort})
 		if err != nil {
 			return err
 		}
@@ -128,7 +133,9 @@ func (l *localFlags) runInDirectory(command *cobra.Command, action func(bench.Co
 }
 
 // runOnCluster calls action with a new cluster, and a client configuration that points to it.
-func (l *localFlags) runOnCluster(command *cobra.Command, action func(target.Cluster, bench.Config, *log.Logger) error) error {
+func (l *localFlags) runOnCluster(
+	command *cobra.Command, action func(target.Cluster, bench.Config, *log.Logger) error,
+) error {
 	return l.runInDirectory(command, func(config bench.Config, progress *log.Logger) (err error) {
 		cluster, err := target.Start(command.Context(), l.cluster)
 		if err != nil {
@@ -164,7 +171,8 @@ func newDiskCommand() *cobra.Command {
 		RunE: func(command *cobra.Command, _ []string) error { return local.printRoofline(command, sizeGiB) },
 	}
 	command.Flags().StringVar(&local.parentDirectory, "dir", os.TempDir(), "a `directory` on the disk")
-	command.Flags().Uint16Var(&sizeGiB, "gib", defaultRooflineGiB, "GiB to write; a sustained rate takes more than the cache of the disk or its host holds")
+	command.Flags().Uint16Var(&sizeGiB, "gib", defaultRooflineGiB,
+		"GiB to write; a sustained rate takes more than the cache of the disk or its host holds")
 	command.Flags().IntVar(&local.cluster.SetSize, "set-size", 6, "drives per erasure set")
 	command.Flags().IntVar(&local.cluster.Parity, "parity", 2, "parity shards per set")
 	return command

@@ -48,8 +48,7 @@ func runCommand(ctx context.Context, arguments []string, stdout, stderr io.Write
 	}
 	root.AddCommand(
 		newLoadCommand(), newSnapshotCommand(), newRunCommand(), newAuditCommand(), newPhaseCommand(), newReportCommand(),
-		newMoveCommand().Command, newServeCommand(), newSurveyCommand(), newDiskCommand(), newChaosCommand(), newHDDCommand(),
-	)
+		newMoveCommand().Command, newServeCommand(), newSurveyCommand(), newDiskCommand(), newChaosCommand(), newHDDCommand())
 	root.SetArgs(arguments)
 	root.SetOut(stdout)
 	root.SetErr(stderr)
@@ -76,7 +75,8 @@ func newProgressLog(command *cobra.Command) *log.Logger {
 type outputFlags struct{ documentPath, plotPath string }
 
 func (o *outputFlags) registerFlags(flags *pflag.FlagSet) {
-	flags.StringVar(&o.documentPath, "output", "", "save the results in this JSON `file` (compressed if it ends in .gz), for the report command")
+	flags.StringVar(&o.documentPath, "output", "",
+		"save the results in this JSON `file` (compressed if it ends in .gz), for the report command")
 }
 
 func (o *outputFlags) registerWithPlot(flags *pflag.FlagSet) {

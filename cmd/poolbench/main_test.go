@@ -50,13 +50,18 @@ func getLocalFlags(t *testing.T) string {
 			first = port + 1
 		}
 	}
-	return fmt.Sprintf("--binary %s --dir %s --base-port %d --nodes 3 --parity 1 --seed 1 --connections 32 --versions 1000", executable, t.TempDir(), first)
+	return fmt.Sprintf(
+		"--binary %s --dir %s --base-port %d --nodes 3 --parity 1 --seed 1 --connections 32 --versions 1000",
+		executable, t.TempDir(), first)
 }
 
 func TestMovePrintsBothRatesAndACleanAudit(t *testing.T) {
 	plot := filepath.Join(t.TempDir(), "plot.svg")
-	output := requireExit(t, 0, "move %s --pools 1 --workload mixed --tier --rate 100 --baseline 0s --plot %s", getLocalFlags(t), plot)
-	require.Regexp(t, `audit: 0 discrepancies .* [1-9]\d* tiered.*\nrebalance: [1-9].*versions/s.*\ndecommission: [1-9].*versions/s`, output)
+	output := requireExit(t, 0, "move %s --pools 1 --workload mixed --tier --rate 100 --baseline 0s --plot %s",
+		getLocalFlags(t), plot)
+	require.Regexp(t,
+		`audit: 0 discrepancies .* [1-9]\d* tiered.*\nrebalance: [1-9].*versions/s.*\ndecommission: [1-9].*versions/s`,
+		output)
 	require.FileExists(t, plot)
 }
 

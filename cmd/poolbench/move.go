@@ -23,8 +23,10 @@ type moveCommand struct {
 func newMoveCommand() *moveCommand {
 	m := &moveCommand{}
 	m.Command = &cobra.Command{
-		Use: "move", Short: "Start a local cluster, add a pool, rebalance, decommission the oldest pool, stop its nodes and audit", Args: cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error { return m.local.runOnCluster(command, m.runJob) },
+		Use:   "move",
+		Short: "Start a local cluster, add a pool, rebalance, decommission the oldest pool, stop its nodes and audit",
+		Args:  cobra.NoArgs,
+		RunE:  func(command *cobra.Command, _ []string) error { return m.local.runOnCluster(command, m.runJob) },
 	}
 	flags := m.Flags()
 	m.local.registerFlags(flags, 1024, 30*time.Second)
@@ -37,10 +39,13 @@ func newMoveCommand() *moveCommand {
 	registerAuditFlags(flags, &m.move.Audit, 0.05)
 	flags.Int64Var(&m.move.VersionCount, "versions", 1_000_000, "number of versions stored before the moves")
 	flags.Float64Var(&m.move.Rate, "rate", 5000, "operations per second during the moves; 0 for an idle cluster")
-	flags.DurationVar(&m.move.Baseline, "baseline", 15*time.Second, "duration of the traffic with no move that latency is compared with")
+	flags.DurationVar(&m.move.Baseline, "baseline", 15*time.Second,
+		"duration of the traffic with no move that latency is compared with")
 	flags.BoolVar(&m.move.ColdCache, "cold", false, "evict the cluster's files from the page cache before each move")
-	flags.StringVar(&m.move.Throttle, "throttle", "", "poolstore's migration throttle: auto, max or a rate such as 50MiB/s")
-	flags.StringSliceVar(&m.local.poolParents, "minio-pool-dirs", nil, "a `directory` for each MinIO pool, the added one included; its rebalance needs a filesystem for each")
+	flags.StringVar(&m.move.Throttle, "throttle", "",
+		"poolstore's migration throttle: auto, max or a rate such as 50MiB/s")
+	flags.StringSliceVar(&m.local.poolParents, "minio-pool-dirs", nil,
+		"a `directory` for each MinIO pool, the added one included; its rebalance needs a filesystem for each")
 	return m
 }
 

@@ -33,14 +33,17 @@ func newLoadCommand() *cobra.Command {
 	remote.registerWorkload(command.Flags(), "small")
 	output.registerFlags(command.Flags())
 	command.Flags().Int64Var(&versionCount, "versions", 100_000, "number of versions, delete markers included")
-	command.Flags().StringVar(&remote.config.TierName, "tier", "", "`name` of the tier that a lifecycle rule sends the workload's tiered share to")
+	command.Flags().StringVar(&remote.config.TierName, "tier", "",
+		"`name` of the tier that a lifecycle rule sends the workload's tiered share to")
 	return command
 }
 
 func newSnapshotCommand() *cobra.Command {
 	var remote remoteFlags
 	command := &cobra.Command{
-		Use: "snapshot", Short: "Record a listing of every version, so that the audit requires the same times and order", Args: cobra.NoArgs,
+		Use:   "snapshot",
+		Short: "Record a listing of every version, so that the audit requires the same times and order",
+		Args:  cobra.NoArgs,
 		RunE: remote.bindSession(func(command *cobra.Command, session *bench.Session) error {
 			return session.Snapshot(command.Context())
 		}),
@@ -55,7 +58,9 @@ func newRunCommand() *cobra.Command {
 	var options bench.TrafficOptions
 	var duration time.Duration
 	command := &cobra.Command{
-		Use: "run", Short: "Send and record traffic, until the duration ends or SIGINT or SIGTERM arrives", Args: cobra.NoArgs,
+		Use:   "run",
+		Short: "Send and record traffic, until the duration ends or SIGINT or SIGTERM arrives",
+		Args:  cobra.NoArgs,
 		RunE: remote.bindSession(func(command *cobra.Command, session *bench.Session) error {
 			if err := session.CreateBucket(command.Context()); err != nil {
 				return err
@@ -68,8 +73,10 @@ func newRunCommand() *cobra.Command {
 	remote.registerFlags(command)
 	remote.registerWorkload(command.Flags(), "small")
 	output.registerWithPlot(command.Flags())
-	command.Flags().Float64Var(&options.Rate, "rate", 1000, "operations per second, open loop; 0 sends as fast as the connections allow")
-	command.Flags().BoolVar(&options.IsBalanced, "least-connections", false, "send each request to the endpoint with the fewest in flight, as a load balancer would")
+	command.Flags().Float64Var(&options.Rate, "rate", 1000,
+		"operations per second, open loop; 0 sends as fast as the connections allow")
+	command.Flags().BoolVar(&options.IsBalanced, "least-connections", false,
+		"send each request to the endpoint with the fewest in flight, as a load balancer would")
 	command.Flags().DurationVar(&duration, "duration", time.Minute, "how long to send")
 	return command
 }
@@ -79,7 +86,9 @@ func newAuditCommand() *cobra.Command {
 	var output outputFlags
 	var options bench.AuditOptions
 	command := &cobra.Command{
-		Use: "audit", Short: "Check the store and every recorded response against the recorded writes and deletes", Args: cobra.NoArgs,
+		Use:   "audit",
+		Short: "Check the store and every recorded response against the recorded writes and deletes",
+		Args:  cobra.NoArgs,
 		RunE: remote.bindSession(func(command *cobra.Command, session *bench.Session) error {
 			verdict, err := session.Audit(command.Context(), options)
 			if err != nil {
@@ -134,7 +143,9 @@ func newReportCommand() *cobra.Command {
 	var output outputFlags
 	var faults []string
 	command := &cobra.Command{
-		Use: "report FILE...", Short: "Merge the --output files of any commands and machines, and print the figures", Args: cobra.MinimumNArgs(1),
+		Use:   "report FILE...",
+		Short: "Merge the --output files of any commands and machines, and print the figures",
+		Args:  cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, paths []string) error {
 			var merged report.Document
 			for _, text := range faults {
@@ -155,7 +166,8 @@ func newReportCommand() *cobra.Command {
 		},
 	}
 	output.registerWithPlot(command.Flags())
-	command.Flags().StringArrayVar(&faults, "fault", nil, "an injected fault as `START,END,NAME` with times in Unix seconds; may be repeated")
+	command.Flags().StringArrayVar(&faults, "fault", nil,
+		"an injected fault as `START,END,NAME` with times in Unix seconds; may be repeated")
 	return command
 }
 
@@ -164,7 +176,11 @@ func parseFault(text string) (report.Interval, error) {
 		start, startErr := strconv.ParseFloat(strings.TrimSpace(parts[0]), 64)
 		end, endErr := strconv.ParseFloat(strings.TrimSpace(parts[1]), 64)
 		if startErr == nil && endErr == nil && start <= end {
-			return report.Interval{Name: strings.TrimSpace(parts[2]), Start: time.UnixMilli(int64(start * 1000)), End: time.UnixMilli(int64(end * 1000))}, nil
+			return report.Interval{
+				Name:  strings.TrimSpace(parts[2]),
+				Start: time.UnixMilli(int64(start * 1000)),
+				End:   time.UnixMilli(int64(end * 1000)),
+			}, nil
 		}
 	}
 	return report.Interval{}, fmt.Errorf("--fault %q: expected START,END,NAME with START <= END in Unix seconds", text)

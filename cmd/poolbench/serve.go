@@ -41,7 +41,8 @@ func newServeCommand() *cobra.Command {
 	local.registerDrives(flags)
 	local.registerStore(flags, "poolstore, minio or seaweedfs")
 	flags.DurationVar(&serve.Duration, "duration", 10*time.Second, "duration of each case with 1 KiB objects")
-	flags.Float64Var(&serve.Rate, "rate", 40_000, "writes and deletes per second in the steady cases, and in the fault cases without -peak")
+	flags.Float64Var(&serve.Rate, "rate", 40_000,
+		"writes and deletes per second in the steady cases, and in the fault cases without -peak")
 	flags.Int64Var(&serve.VersionCount, "versions", 500_000, "number of 1 KiB objects stored first")
 	flags.Int64Var(&serve.LargeCount, "large-objects", 48, "number of 64 MiB objects")
 	return command

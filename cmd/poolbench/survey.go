@@ -17,9 +17,12 @@ func newSurveyCommand() *cobra.Command {
 	var job survey.Survey
 	var largeMebibytes int64
 	command := &cobra.Command{
-		Use: "survey", Short: "Start a local cluster and time each S3 operation and operator command, at rest and during a move", Args: cobra.NoArgs,
+		Use:   "survey",
+		Short: "Start a local cluster and time each S3 operation and operator command, at rest and during a move",
+		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			if job.VersionCount == 0 || job.SampleCount == 0 || largeMebibytes == 0 || job.LargeCount == 0 || job.LargeCount > 1000 {
+			if job.VersionCount == 0 || job.SampleCount == 0 || largeMebibytes == 0 || job.LargeCount == 0 ||
+				job.LargeCount > 1000 {
 				return errors.New("--versions, --samples and --large-mib must be above 0, and --large-count from 1 to 1000")
 			}
 			return local.runOnCluster(command, func(cluster target.Cluster, config bench.Config, _ *log.Logger) error {

@@ -53,7 +53,8 @@ func (r *Report) Err() error {
 	if len(r.Discrepancies) == 0 {
 		return nil
 	}
-	return fmt.Errorf("the audit found discrepancies %v, including:\n  %s", r.Discrepancies, strings.Join(r.Examples, "\n  "))
+	return fmt.Errorf("the audit found discrepancies %v, including:\n  %s", r.Discrepancies,
+		strings.Join(r.Examples, "\n  "))
 }
 
 func (r *Report) String() string {
@@ -61,7 +62,9 @@ func (r *Report) String() string {
 	for _, count := range r.Discrepancies {
 		total += count
 	}
-	return fmt.Sprintf("%d discrepancies in %d versions (%d markers, %d tiered, %d read back) and %d recorded operations (%d with unknown outcome)",
+	return fmt.Sprintf(
+		"%d discrepancies in %d versions (%d markers, %d tiered, %d read back) and %d recorded operations "+
+			"(%d with unknown outcome)",
 		total, r.VersionCount, r.MarkerCount, r.TieredCount, r.ReadBackCount, r.EventCount, r.UnknownCount)
 }
 
@@ -133,7 +136,8 @@ func (s *Session) Audit(ctx context.Context, options AuditOptions) (*Report, err
 		for _, found := range result.Discrepancies {
 			report.Discrepancies[found.Kind]++
 			if report.Discrepancies[found.Kind] <= 2 {
-				report.Examples = append(report.Examples, fmt.Sprintf("%s: %s version %q: %s", found.Kind, s.formatKey(found.Key), found.VersionID, found.Detail))
+				report.Examples = append(report.Examples,
+					fmt.Sprintf("%s: %s version %q: %s", found.Kind, s.formatKey(found.Key), found.VersionID, found.Detail))
 			}
 		}
 		return nil
@@ -195,7 +199,9 @@ func scanPartition(ctx context.Context, workers []*worker, partition int, visit 
 // auditRead is a GET or HEAD, or with no method a read of the tags.
 type auditRead = readRequest
 
-func (s *Session) selectReads(events []history.Event, final *history.Event, sampleShare float64, report *Report) []auditRead {
+func (s *Session) selectReads(
+	events []history.Event, final *history.Event, sampleShare float64, report *Report,
+) []auditRead {
 	preloaded := collectIdentities(events, func(event *history.Event) bool { return event.Flags.Has(history.Preloaded) })
 	tagged := collectIdentities(events, func(event *history.Event) bool {
 		return event.Kind == history.WriteTags || event.Flags.Has(history.Tagged)

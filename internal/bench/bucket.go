@@ -17,7 +17,8 @@ func (s *Session) CreateBucket(ctx context.Context) error {
 	w := s.newWorker(0)
 	defer w.close()
 	// Many clients may start at once, and a change of settings is costly in a large cluster.
-	if w.hasSetting("versioning", "Status", "Enabled") && (s.config.TierName == "" || w.hasSetting("lifecycle", "StorageClass", s.config.TierName)) {
+	if w.hasSetting("versioning", "Status", "Enabled") &&
+		(s.config.TierName == "" || w.hasSetting("lifecycle", "StorageClass", s.config.TierName)) {
 		return nil
 	}
 	put := func(subresource, document string, headers ...field) error {
@@ -39,7 +40,8 @@ func (s *Session) CreateBucket(ctx context.Context) error {
 	}
 	err := put("", "", headers...)
 	if err == nil {
-		err = put("versioning", `<VersioningConfiguration xmlns="http://s3.amazonaws.com/doc/2006-03-01/"><Status>Enabled</Status></VersioningConfiguration>`)
+		err = put("versioning",
+			`<VersioningConfiguration xmlns="http://s3.amazonaws.com/doc/2006-03-01/"><Status>Enabled</Status></VersioningConfiguration>`)
 	}
 	if err == nil && s.config.TierName != "" {
 		err = put("lifecycle", fmt.Sprintf(`<LifecycleConfiguration><Rule><ID>poolbench</ID><Status>Enabled</Status>`+
@@ -55,6 +57,7 @@ func (s *Session) CreateBucket(ctx context.Context) error {
 }
 
 func (w *worker) hasSetting(subresource, element, expected string) bool {
-	document, err := w.conn.Exchange(s3client.Request{Method: http.MethodGet, Bucket: w.config.Bucket, Query: []field{{Name: subresource}}}, "")
+	document, err := w.conn.Exchange(
+		s3client.Request{Method: http.MethodGet, Bucket: w.config.Bucket, Query: []field{{Name: subresource}}}, "")
 	return err == nil && s3client.FindText(document, element) == expected
 }

@@ -93,7 +93,10 @@ func hashETag(etag []byte) uint64 { return xxh3.Hash(s3client.TrimETag(etag)) }
 func getDerivedHeaders(content uint64) [2]field {
 	types := [...]string{"video/mp4", "application/mxf", "image/jpeg", "application/octet-stream"}
 	origins := [...]string{"camera a", "Edit-Suite", "scan=4k;hdr", "0"}
-	return [...]field{{Name: "content-type", Value: types[content%4]}, {Name: "x-amz-meta-origin", Value: origins[content/4%4]}}
+	return [...]field{
+		{Name: "content-type", Value: types[content%4]},
+		{Name: "x-amz-meta-origin", Value: origins[content/4%4]},
+	}
 }
 
 // appendVersionHeaders appends the headers that create the version.

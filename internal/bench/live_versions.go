@@ -67,7 +67,8 @@ func (l *liveVersions) restore(log *history.Log) error {
 			events, err := log.Read(partition)
 			deleted := collectIdentities(events, func(event *history.Event) bool { return event.Kind == history.Delete })
 			for index := range events {
-				if event := &events[index]; event.Kind == history.Write && event.Outcome == history.OK && !deleted[event.Identify()] {
+				if event := &events[index]; event.Kind == history.Write && event.Outcome == history.OK &&
+					!deleted[event.Identify()] {
 					l.add(&event.Version)
 				}
 			}

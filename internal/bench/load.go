@@ -77,7 +77,8 @@ func (r *run) storeVersions(ctx context.Context, w *worker, task loadTask) error
 		err := w.retryOperation(ctx, func() error {
 			start, operation, version := time.Now(), PutMarker, history.Version{Key: task.key, Flags: history.Marker}
 			if w.random.Float64() >= workload.MarkerShare {
-				operation, version = Put, w.drawVersion(task.key, workload, workload.StoredSizes, w.random.Float64() < workload.MultipartShare)
+				operation, version = Put, w.drawVersion(task.key, workload, workload.StoredSizes,
+					w.random.Float64() < workload.MultipartShare)
 			}
 			version.Flags |= history.Preloaded
 			err := w.writeVersion(version)

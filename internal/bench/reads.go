@@ -16,7 +16,8 @@ import (
 
 const compareChunkSize = 128 << 10
 
-var errForeignKey = errors.New("the listing has a key outside the requested prefix, or one that poolbench did not write")
+var errForeignKey = errors.New(
+	"the listing has a key outside the requested prefix, or one that poolbench did not write")
 
 // readRequest is a GET or HEAD.
 type readRequest struct {
@@ -35,7 +36,8 @@ func (w *worker) readVersion(read readRequest) (history.Event, error) {
 	}
 	request := w.prepareRequest(read.method, read.Key, read.VersionID)
 	if read.end != 0 {
-		request.Headers = append(request.Headers, field{Name: "range", Value: fmt.Sprintf("bytes=%d-%d", read.offset, read.end-1)})
+		request.Headers = append(request.Headers,
+			field{Name: "range", Value: fmt.Sprintf("bytes=%d-%d", read.offset, read.end-1)})
 	}
 	response, err := w.conn.Do(request)
 	event.End = w.readClock()
@@ -114,7 +116,8 @@ func (w *worker) compareBody(event *history.Event, response *s3client.Response, 
 
 func (w *worker) readTags(identity history.Identity) (history.Event, error) {
 	event := w.beginEvent(history.ReadTags, history.Version{Key: identity.Key, VersionID: identity.VersionID})
-	document, err := w.conn.Exchange(*w.prepareRequest(http.MethodGet, identity.Key, identity.VersionID, field{Name: "tagging"}), "")
+	document, err := w.conn.Exchange(
+		*w.prepareRequest(http.MethodGet, identity.Key, identity.VersionID, field{Name: "tagging"}), "")
 	event.End = w.readClock()
 	if isNotFound(err) {
 		event.Kind, event.Outcome, err = history.ReadVersion, history.NotFound, nil

@@ -106,7 +106,8 @@ func (r *run) recordRequest(operation Operation, due time.Time, units int64, err
 	spaced := time.Since(r.lastExampleAt) > time.Second && len(r.result.ErrorExamples) < maxExampleCount
 	if spaced || isRefusal(err) && r.result.RefusalCount <= 5 {
 		r.lastExampleAt = time.Now()
-		r.result.ErrorExamples = append(r.result.ErrorExamples, fmt.Sprintf("%s %s: %q", due.UTC().Format("15:04:05.000"), operation, err))
+		r.result.ErrorExamples = append(r.result.ErrorExamples,
+			fmt.Sprintf("%s %s: %q", due.UTC().Format("15:04:05.000"), operation, err))
 	}
 }
 

@@ -103,9 +103,15 @@ func Open(config Config) (*Session, error) {
 	case config.Credentials.AccessKey == "" || config.Credentials.SecretKey == "":
 		return nil, errors.New("no access key or no secret key")
 	case config.Connections < 0 || config.Shard < 0 || config.Timeout < 0:
-		return nil, fmt.Errorf("connections (%d), shard (%d) and timeout (%v) must not be negative", config.Connections, config.Shard, config.Timeout)
+		return nil, fmt.Errorf("connections (%d), shard (%d) and timeout (%v) must not be negative", config.Connections,
+			config.Shard, config.Timeout)
 	}
-	s := &Session{config: config, prefix: fmt.Sprintf("%03d/", config.Shard), openedAt: time.Now(), workers: map[*worker]struct{}{}}
+	s := &Session{
+		config:   config,
+		prefix:   fmt.Sprintf("%03d/", config.Shard),
+		openedAt: time.Now(),
+		workers:  map[*worker]struct{}{},
+	}
 	s.restoreLive = sync.OnceValue(func() error { return s.live.restore(s.log) })
 	err := s.SetEndpoints(config.Endpoints)
 	if err != nil {
@@ -134,7 +140,8 @@ func (s *Session) loadManifest() error {
 	case found.Format != manifestFormat:
 		err = fmt.Errorf("format %d, expected %d", found.Format, manifestFormat)
 	case found.Bucket != s.config.Bucket || found.Shard != s.config.Shard:
-		err = fmt.Errorf("it belongs to bucket %q shard %d, not to bucket %q shard %d", found.Bucket, found.Shard, s.config.Bucket, s.config.Shard)
+		err = fmt.Errorf("it belongs to bucket %q shard %d, not to bucket %q shard %d", found.Bucket, found.Shard,
+			s.config.Bucket, s.config.Shard)
 	case found.ActiveRuns != 0:
 		err = errors.New("it is incomplete: the process that writes it is still running, or was killed")
 	default:

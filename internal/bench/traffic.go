@@ -90,7 +90,11 @@ func (t *Traffic) setMix() error {
 }
 
 func (t *Traffic) startWorkers(ctx context.Context, options TrafficOptions) {
-	session, operations := t.run.session, &schedule{start: t.run.result.Start, rate: options.Rate, isBursty: options.IsBursty}
+	session, operations := t.run.session, &schedule{
+		start:    t.run.result.Start,
+		rate:     options.Rate,
+		isBursty: options.IsBursty,
+	}
 	t.group.Go(func() { operations.runDispatcher(ctx) })
 	for index := range session.config.Connections {
 		t.group.Go(func() {

@@ -34,7 +34,20 @@ type Mix map[Operation]float64
 
 // Validate rejects unknown operations and unusable weights.
 func (m Mix) Validate() error {
-	known := []Operation{Put, PutMultipart, PutMarker, DeleteVersion, Copy, PutTags, Get, GetVersion, GetRange, GetTags, Head, List}
+	known := []Operation{
+		Put,
+		PutMultipart,
+		PutMarker,
+		DeleteVersion,
+		Copy,
+		PutTags,
+		Get,
+		GetVersion,
+		GetRange,
+		GetTags,
+		Head,
+		List,
+	}
 	total := 0.0
 	for operation, weight := range m {
 		if !slices.Contains(known, operation) {

@@ -141,8 +141,14 @@ func (w *worker) uploadParts(event *history.Event) error {
 func (w *worker) copyVersion(source *history.Version, key history.Key) error {
 	event := w.beginEvent(history.Write, history.Version{Key: key, Content: source.Content, Size: source.Size})
 	request := w.prepareRequest(http.MethodPut, key, "")
-	request.Headers = append(request.Headers, field{Name: "x-amz-tagging-directive", Value: "REPLACE"},
-		field{Name: "x-amz-copy-source", Value: w.config.Bucket + "/" + w.formatKey(source.Key) + "?versionId=" + source.VersionID})
+	request.Headers = append(
+		request.Headers,
+		field{Name: "x-amz-tagging-directive", Value: "REPLACE"},
+		field{
+			Name:  "x-amz-copy-source",
+			Value: w.config.Bucket + "/" + w.formatKey(source.Key) + "?versionId=" + source.VersionID,
+		},
+	)
 	err := w.commitVersion(&event, request)
 	if w.recordIfAbsent(source, event.Start, err) {
 		return nil
@@ -161,9 +167,11 @@ func (w *worker) deleteVersion(version *history.Version) error {
 }
 
 func (w *worker) writeTags(version *history.Version) error {
-	event := w.beginEvent(history.WriteTags, history.Version{Key: version.Key, VersionID: version.VersionID, Content: w.random.Uint64() | 1})
+	event := w.beginEvent(history.WriteTags,
+		history.Version{Key: version.Key, VersionID: version.VersionID, Content: w.random.Uint64() | 1})
 	request := w.prepareRequest(http.MethodPut, version.Key, version.VersionID, field{Name: "tagging"})
-	_, err := w.conn.Exchange(*request, fmt.Sprintf("<Tagging><TagSet><Tag><Key>revision</Key><Value>%x</Value></Tag></TagSet></Tagging>", event.Content))
+	_, err := w.conn.Exchange(*request,
+		fmt.Sprintf("<Tagging><TagSet><Tag><Key>revision</Key><Value>%x</Value></Tag></TagSet></Tagging>", event.Content))
 	w.recordChange(&event, err)
 	if w.recordIfAbsent(version, event.Start, err) {
 		return nil

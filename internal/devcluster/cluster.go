@@ -189,7 +189,8 @@ func (c *Cluster) GetNode(name string) (*Node, error) {
 			return node, nil
 		}
 	}
-	return nil, fmt.Errorf("no node is named %q; the nodes are %s to %s", name, c.Nodes[0].Name, c.Nodes[len(c.Nodes)-1].Name)
+	return nil, fmt.Errorf("no node is named %q; the nodes are %s to %s", name, c.Nodes[0].Name,
+		c.Nodes[len(c.Nodes)-1].Name)
 }
 
 // GetPoolNodes returns the nodes of the named pools.
@@ -239,7 +240,11 @@ func ListURLs(nodes []*Node) []string {
 
 // GetCLIEnvironment returns the NAME=value settings that point the CLI at the cluster.
 func (c *Cluster) GetCLIEnvironment() []string {
-	return []string{"POOLSTORE_ENDPOINT=" + strings.Join(c.GetURLs(), ","), "POOLSTORE_ACCESS_KEY=" + c.AccessKey, "POOLSTORE_SECRET_KEY=" + c.SecretKey}
+	return []string{
+		"POOLSTORE_ENDPOINT=" + strings.Join(c.GetURLs(), ","),
+		"POOLSTORE_ACCESS_KEY=" + c.AccessKey,
+		"POOLSTORE_SECRET_KEY=" + c.SecretKey,
+	}
 }
 
 // NewAdminClient returns a client of the running nodes with the cluster's admin key.

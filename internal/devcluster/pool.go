@@ -31,9 +31,11 @@ func (s PoolShape) Validate() error {
 	case s.Parity < 1 || s.SetSize < 2*s.Parity+1:
 		return fmt.Errorf("--parity %d must be at least 1 and less than half of --set-size %d", s.Parity, s.SetSize)
 	case s.SetSize > s.NodeCount:
-		return fmt.Errorf("--set-size %d exceeds --nodes %d: each drive of a set must be on a different node", s.SetSize, s.NodeCount)
+		return fmt.Errorf("--set-size %d exceeds --nodes %d: each drive of a set must be on a different node",
+			s.SetSize, s.NodeCount)
 	case s.NodeCount*s.DriveCount%s.SetSize != 0:
-		return fmt.Errorf("--nodes %d times --drives %d must be a multiple of --set-size %d", s.NodeCount, s.DriveCount, s.SetSize)
+		return fmt.Errorf("--nodes %d times --drives %d must be a multiple of --set-size %d", s.NodeCount, s.DriveCount,
+			s.SetSize)
 	}
 	return nil
 }

@@ -160,7 +160,9 @@ func (c *Cluster) launchProcess(n *Node) error {
 	defer func() { _ = log.Close() }()
 	command := exec.Command(c.config.Executable, c.GetServerArguments(n)...)
 	// Later entries win, so the caller's GOMAXPROCS overrides this one.
-	command.Env = append([]string{fmt.Sprint("GOMAXPROCS=", c.chooseThreadCount())}, append(os.Environ(), c.config.Environment...)...)
+	command.Env = append(
+		[]string{fmt.Sprint("GOMAXPROCS=", c.chooseThreadCount())},
+		append(os.Environ(), c.config.Environment...)...)
 	if c.config.HasAuditLogs {
 		command.Env = append(command.Env, "POOLSTORE_AUDIT_LOG="+n.GetAuditLogPath())
 	}
@@ -181,8 +183,21 @@ func (c *Cluster) GetServerArguments(n *Node) []string {
 			join = append(join, peer.Address)
 		}
 	}
-	arguments := []string{"server", "--name", n.Name, "--listen", n.Endpoint, "--peer-listen", n.Address,
-		"--drives", strings.Join(n.Drives, ","), "--join", strings.Join(join, ","), "--cluster-secret-file", c.GetSecretPath()}
+	arguments := []string{
+		"server",
+		"--name",
+		n.Name,
+		"--listen",
+		n.Endpoint,
+		"--peer-listen",
+		n.Address,
+		"--drives",
+		strings.Join(n.Drives, ","),
+		"--join",
+		strings.Join(join, ","),
+		"--cluster-secret-file",
+		c.GetSecretPath(),
+	}
 	if n.Rack != "" {
 		arguments = append(arguments, "--rack", n.Rack)
 	}

@@ -142,11 +142,20 @@ func (c *cluster) start(servers ...*server) {
 		logger := c.logger.With("server", s.name)
 		var err error
 		p.Node, err = node.Start(node.Config{
-			Name: s.name, Network: c.network.NewHost(s.getAddress()), ListenAddress: s.getAddress(), Endpoint: s.getEndpoint(),
-			Join:      []string{c.servers[0].getAddress(), c.servers[len(c.servers)-1].getAddress()},
-			Drives:    drives,
-			CatalogFS: catalogFS,
-			Secret:    "simulation", CacheBytes: 1 << 20, LogBytes: c.logBytes, TierTransport: p, LateUploadWindow: 10 * time.Second, Now: s.readClock, Logger: logger,
+			Name:             s.name,
+			Network:          c.network.NewHost(s.getAddress()),
+			ListenAddress:    s.getAddress(),
+			Endpoint:         s.getEndpoint(),
+			Join:             []string{c.servers[0].getAddress(), c.servers[len(c.servers)-1].getAddress()},
+			Drives:           drives,
+			CatalogFS:        catalogFS,
+			Secret:           "simulation",
+			CacheBytes:       1 << 20,
+			LogBytes:         c.logBytes,
+			TierTransport:    p,
+			LateUploadWindow: 10 * time.Second,
+			Now:              s.readClock,
+			Logger:           logger,
 		})
 		require.NoError(c.test, err, "start %s", s.name)
 		p.httpServer.Handler = http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
@@ -200,7 +209,8 @@ func (c *cluster) findNewestNode(first int) (newest *node.Node) {
 		s := c.servers[(first+i)%len(c.servers)]
 		if p := s.process.Load(); p != nil && s.outageID.Load() == 0 && p.GetServices() != nil {
 			agent := p.GetAgent()
-			if agent.GetMap().IsMember(agent.GetNodeID()) && (newest == nil || agent.GetMap().Epoch > newest.GetAgent().GetMap().Epoch) {
+			if agent.GetMap().IsMember(agent.GetNodeID()) &&
+				(newest == nil || agent.GetMap().Epoch > newest.GetAgent().GetMap().Epoch) {
 				newest = p.Node
 			}
 		}

@@ -37,7 +37,8 @@ func listMachineFaults() []fault {
 		{name: "one-way partition", inject: func(c *cluster, s *server) { c.partition(s, false) }},
 		{name: "connection reset", inject: func(c *cluster, s *server) { c.network.ResetConnections(s.getAddress()) }},
 		{name: "delay and duplication", inject: func(c *cluster, _ *server) {
-			c.network.SetConditions(rpctest.Conditions{Delay: normalLinkDelay, Jitter: c.drawDuration(200 * time.Millisecond), DuplicateMessages: 0.1})
+			c.network.SetConditions(
+				rpctest.Conditions{Delay: normalLinkDelay, Jitter: c.drawDuration(200 * time.Millisecond), DuplicateMessages: 0.1})
 		}},
 		{name: "clock jump", inject: func(c *cluster, s *server) {
 			s.clockOffset.Store(c.random.Int64N(int64(2*maxClockOffset)) - int64(maxClockOffset))

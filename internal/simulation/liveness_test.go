@@ -38,7 +38,9 @@ func (o *operator) waitForRun() (last control.RunStatus) {
 		return o.getAgent().Sync(o.ctx)
 	})
 	// One body is a large share of a seed's bytes, so a correction of the balance may replan every version.
-	plannedCount += int64(countCorrections()) * o.countVersions(func(clustermap.SetID, clustermap.Slot) bool { return true })
+	plannedCount += int64(countCorrections()) * o.countVersions(
+		func(clustermap.SetID, clustermap.Slot) bool { return true },
+	)
 	requestCount := o.session.GetProgress() - requestsBefore
 	require.LessOrEqual(o.test, float64(last.MovedVersions), maxMovedRatio*float64(plannedCount+requestCount),
 		"the run moved more than %d planned versions and %d requests explain: %+v", plannedCount, requestCount, last)
@@ -71,7 +73,8 @@ func (c *cluster) watchCorrections() func() int {
 // countMisplacedVersions counts the versions that are not in the set where they belong.
 func (c *cluster) countMisplacedVersions() int64 {
 	current := c.getMap()
-	return c.countVersions(func(set clustermap.SetID, slot clustermap.Slot) bool { return current.GetAssignment(slot).Owner != set })
+	return c.countVersions(
+		func(set clustermap.SetID, slot clustermap.Slot) bool { return current.GetAssignment(slot).Owner != set })
 }
 
 // countVersions scans the catalogs.

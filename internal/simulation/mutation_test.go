@@ -14,7 +14,8 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-var mutationsFlag = flag.Bool("mutations", false, "build and simulate each mutation, instead of only checking that it applies")
+var mutationsFlag = flag.Bool("mutations", false,
+	"build and simulate each mutation, instead of only checking that it applies")
 
 const maxMutationSeed = 100
 
@@ -38,33 +39,67 @@ func listMutations() []mutation {
 	const unreadable = lacksRedundancy + `|the audit could not read everything|UnrecoverableExtents:\[\d+|` +
 		`lack more shards than the parity covers|get\S*: "HTTP 500`
 	return []mutation{
-		{"dropped marker", []edit{
-			{"catalog/statemachine", `merged, err := record.Merge\(entry.Value, stored\)`, "if entry.Value.IsMarker() { return }\n$0"},
-			insertAtStart("catalog", "Receipt", "CheckCovers",
-				"if source.Value.IsMarker() { r.digest = record.ComputeDigest(source.Key, source.Value); return nil }"),
-		}, discrepancy + "lost"},
+		{
+			"dropped marker",
+			[]edit{
+				{
+					"catalog/statemachine",
+					`merged, err := record.Merge\(entry.Value, stored\)`,
+					"if entry.Value.IsMarker() { return }\n$0",
+				},
+				insertAtStart("catalog", "Receipt", "CheckCovers",
+					"if source.Value.IsMarker() { r.digest = record.ComputeDigest(source.Key, source.Value); return nil }"),
+			},
+			discrepancy + "lost",
+		},
 		{"skipped verification", []edit{insertAtStart("extent", "Writer", "Verify", "return nil")}, unreadable},
-		{"missing ownership fence", []edit{{"catalog/statemachine", `case slot.Status != catalog.SlotOwned:`, "case slot.Status == catalog.SlotAbsent:"}}, discrepancy + `|remains in a slot|unbalanced account`},
+		{
+			"missing ownership fence",
+			[]edit{
+				{"catalog/statemachine", `case slot.Status != catalog.SlotOwned:`, "case slot.Status == catalog.SlotAbsent:"},
+			},
+			discrepancy + `|remains in a slot|unbalanced account`,
+		},
 		{"missing walk fence", []edit{
 			insertAtStart("catalog/statemachine", "setState", "checkRun", "return nil"),
 			insertAtStart("catalog/statemachine", "setState", "checkSlots", "return nil"),
 		}, discrepancy + "(lost|resurrected)"},
-		{"missing log fsync", []edit{{"replica", `w.file.Sync\(\)`, "nil"}}, discrepancy + `lost|has the body "" .* expected "before the power loss"`},
+		{
+			"missing log fsync",
+			[]edit{{"replica", `w.file.Sync\(\)`, "nil"}},
+			discrepancy + `lost|has the body "" .* expected "before the power loss"`,
+		},
 		{"missing shard fsync", []edit{insertAtStart("extent/drivestore", "trackedFile", "Sync", "return nil")}, unreadable},
 		{"missing staging fsync", []edit{{"extent/staging", `j\.file\.Sync\(\)`, "error(nil)"}}, unreadable},
 		{"staging released before its stripes", []edit{
 			{"extent", `return e\.writeChunk\(ctx, stripes, planned\.flags\)`, "e.releaseTails(planned.end); $0"},
 		}, unreadable},
-		{"hole in a rebuilt shard", []edit{insertAtStart("extent/drivestore", "store", "checkFrames", "return nil")}, lacksRedundancy},
-		{"missing acknowledgement", []edit{{"control", `if len\(missing\) == 0`, "if len(missing) <= 1"}}, `without the acknowledgement of \S+`},
-		{"reads from a deposed leader", []edit{
-			insertAtStart("replica", "raftLoop", "requestReadIndex",
-				"if l.leadership != nil { l.confirmRead(raft.ReadState{Index: l.state.commit, RequestCtx: requestContext}); return }"),
-			{"replica", `(?m)^// minReadHedgeDelay is`, "import \"go.etcd.io/raft/v3\"\n$0"},
-			insertAtStart("replica", "raftLoop", "checkQuorum", "return"),
-			{"replica", `CheckQuorum: +true`, "CheckQuorum: false"},
-		}, discrepancy + "stale-read|has the body .*"},
-		{"leaked shards", []edit{insertAtStart("extent", "Maintainer", "DeleteShards", "return")}, `keeps the unreferenced file`},
+		{
+			"hole in a rebuilt shard",
+			[]edit{insertAtStart("extent/drivestore", "store", "checkFrames", "return nil")},
+			lacksRedundancy,
+		},
+		{
+			"missing acknowledgement",
+			[]edit{{"control", `if len\(missing\) == 0`, "if len(missing) <= 1"}},
+			`without the acknowledgement of \S+`,
+		},
+		{
+			"reads from a deposed leader",
+			[]edit{
+				insertAtStart("replica", "raftLoop", "requestReadIndex",
+					"if l.leadership != nil { l.confirmRead(raft.ReadState{Index: l.state.commit, RequestCtx: requestContext}); return }"),
+				{"replica", `(?m)^// minReadHedgeDelay is`, "import \"go.etcd.io/raft/v3\"\n$0"},
+				insertAtStart("replica", "raftLoop", "checkQuorum", "return"),
+				{"replica", `CheckQuorum: +true`, "CheckQuorum: false"},
+			},
+			discrepancy + "stale-read|has the body .*",
+		},
+		{
+			"leaked shards",
+			[]edit{insertAtStart("extent", "Maintainer", "DeleteShards", "return")},
+			`keeps the unreferenced file`,
+		},
 	}
 }
 

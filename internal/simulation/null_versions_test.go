@@ -35,7 +35,8 @@ func (c *cluster) createOverwriters() (overwriters []*overwriter) {
 		bucket := fmt.Sprint("overwritten-", index)
 		require.NoError(c.test, c.getAgent().CreateBucket(c.ctx, clustermap.Bucket{Name: bucket, Versioning: versioning}))
 		for _, key := range []string{"a/", "b//c"} {
-			overwriters = append(overwriters, &overwriter{cluster: c, bucket: bucket, key: key, random: rand.New(rand.NewPCG(c.random.Uint64(), 0))})
+			overwriters = append(overwriters,
+				&overwriter{cluster: c, bucket: bucket, key: key, random: rand.New(rand.NewPCG(c.random.Uint64(), 0))})
 		}
 	}
 	return overwriters
@@ -86,8 +87,10 @@ func (w *overwriter) checkCommonPrefix() {
 func (w *overwriter) checkStaleCondition() {
 	headers := []s3client.Field{{Name: "if-match", Value: fmt.Sprintf(`"%x"`, md5.Sum([]byte(w.overwritten)))}}
 	_, err := w.sendRequest(s3client.Request{Method: http.MethodPut, Key: w.key, Headers: headers}, "conditional")
-	if status := s3client.GetStatus(err); err == nil || status/100 == 4 && status != http.StatusPreconditionFailed && status != http.StatusNotFound {
-		w.test.Errorf("a write of %s/%s conditional on the overwritten body %q returned: %v", w.bucket, w.key, w.overwritten, err)
+	if status := s3client.GetStatus(err); err == nil ||
+		status/100 == 4 && status != http.StatusPreconditionFailed && status != http.StatusNotFound {
+		w.test.Errorf("a write of %s/%s conditional on the overwritten body %q returned: %v", w.bucket, w.key,
+			w.overwritten, err)
 	}
 }
 
@@ -98,7 +101,8 @@ func (w *overwriter) checkBody() error {
 		body, err = nil, nil
 	}
 	if err == nil && string(body) != w.acknowledged && !slices.Contains(w.unknown, string(body)) {
-		w.test.Errorf("%s/%s has the body %q at %v, expected %q or one of %q", w.bucket, w.key, body, time.Now(), w.acknowledged, w.unknown)
+		w.test.Errorf("%s/%s has the body %q at %v, expected %q or one of %q", w.bucket, w.key, body, time.Now(),
+			w.acknowledged, w.unknown)
 	}
 	return err
 }

@@ -219,7 +219,8 @@ func (o *operator) sendCommandWithoutOneNode() {
 	o.pause(paused)
 	time.Sleep(time.Second) // for its groups to elect other leaders
 	o.probeDeposedLeaders()
-	_ = o.execute(control.Request{Kind: control.KindDecommissionStart, Name: paused.pool}) // checkCommands judges the outcome
+	_ = o.execute(
+		control.Request{Kind: control.KindDecommissionStart, Name: paused.pool}) // checkCommands judges the outcome
 	o.endFaults()
 	o.waitUntilHealthy()
 	o.waitForRun()
@@ -239,7 +240,8 @@ func (o *operator) checkCommands() {
 			if run.StartedBy != sent.ID && run.EndedBy != sent.ID {
 				continue
 			}
-			require.NotEqual(o.test, control.OperationRefused, sent.outcome.State, "refused %s changed run %d", sent.ID, run.RunID)
+			require.NotEqual(o.test, control.OperationRefused, sent.outcome.State, "refused %s changed run %d", sent.ID,
+				run.RunID)
 			for _, s := range sent.unreachable {
 				o.test.Errorf("%s changed run %d without the acknowledgement of %s", sent.ID, run.RunID, s.name)
 			}

@@ -42,7 +42,9 @@ type setImage struct {
 func (i *setImage) GetMap() *clustermap.Map { return i.clusterMap }
 func (i *setImage) RequestRefresh()         {}
 
-func (i *setImage) GetExtent(_ context.Context, _ clustermap.SetID, id record.ExtentID) (extent.Descriptor, bool, error) {
+func (i *setImage) GetExtent(
+	_ context.Context, _ clustermap.SetID, id record.ExtentID,
+) (extent.Descriptor, bool, error) {
 	index := slices.IndexFunc(i.descriptors, func(descriptor extent.Descriptor) bool { return descriptor.ID == id })
 	if index < 0 {
 		return extent.Descriptor{}, false, nil
@@ -82,7 +84,8 @@ func (c *cluster) checkRedundancy() {
 		images = append(images, c.captureSet(c.getMap(), id))
 	}
 	for _, image := range images {
-		require.NoError(c.test, image.checkEveryLoss(), "set %d lacks redundancy although the cluster has reported full health", image.set.ID)
+		require.NoError(c.test, image.checkEveryLoss(),
+			"set %d lacks redundancy although the cluster has reported full health", image.set.ID)
 	}
 }
 
@@ -130,7 +133,8 @@ func (i *setImage) checkEveryLoss() (err error) {
 	var servers []*drivestore.Server
 	var clientTransport *rpc.Transport
 	for _, member := range i.set.Members {
-		transport, transportErr := rpc.NewTransport(rpc.Config{Network: network.NewHost(i.clusterMap.GetNode(member.Node).Address)})
+		transport, transportErr := rpc.NewTransport(
+			rpc.Config{Network: network.NewHost(i.clusterMap.GetNode(member.Node).Address)})
 		if transportErr != nil {
 			return transportErr
 		}
@@ -159,7 +163,9 @@ func (i *setImage) checkEveryLoss() (err error) {
 	return nil
 }
 
-func (i *setImage) readWithout(lostMembers uint, servers []*drivestore.Server, transport *rpc.Transport, dst []byte) error {
+func (i *setImage) readWithout(
+	lostMembers uint, servers []*drivestore.Server, transport *rpc.Transport, dst []byte,
+) error {
 	for index, server := range servers {
 		if lostMembers>>index&1 == 1 {
 			server.DetachDrive(i.set.ID)

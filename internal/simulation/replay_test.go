@@ -39,7 +39,8 @@ func bubbleRandom() uint64 { // SplitMix64
 	return value ^ value>>31
 }
 `
-	// Addresses vary between processes, so every pointer gets the same hash. Such a table cannot be split, so it gets room.
+	// Addresses vary between processes, so every pointer gets the same hash. Such a table cannot be split, so
+	// it gets room.
 	const hashKey = `
 func hashKey(typ *abi.MapType, key unsafe.Pointer, seed uintptr) uintptr {
 	if typ.Key.Kind() == abi.Pointer || typ.Key.Kind() == abi.Chan {
@@ -100,7 +101,8 @@ func listScaleEdits() []edit {
 func writeReplayableOverlay(t *testing.T, directory string, edits ...edit) string {
 	root, err := exec.CommandContext(t.Context(), "go", "env", "GOROOT").Output()
 	require.NoError(t, err)
-	return writeOverlay(t, directory, slices.Concat(listRuntimeEdits(strings.TrimSpace(string(root))), listScaleEdits(), edits))
+	return writeOverlay(t, directory,
+		slices.Concat(listRuntimeEdits(strings.TrimSpace(string(root))), listScaleEdits(), edits))
 }
 
 func buildSimulation(t *testing.T, overlay, binary string) {

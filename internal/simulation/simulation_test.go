@@ -153,7 +153,8 @@ func (o *operator) createCluster(seed uint64) {
 	o.executeUntilApplied(control.Request{Kind: control.KindLifecycleScan})
 	require.NoError(t, session.Snapshot(o.ctx))
 	if o.random.IntN(3) > 0 { // a slow walk overlaps more faults and requests
-		o.executeUntilApplied(control.Request{Kind: control.KindThrottle, Throttle: clustermap.Throttle{BytesPerSecond: 100_000}})
+		o.executeUntilApplied(
+			control.Request{Kind: control.KindThrottle, Throttle: clustermap.Throttle{BytesPerSecond: 100_000}})
 	}
 	o.session, o.workload = session, workload
 }
@@ -162,7 +163,11 @@ func (o *operator) createCluster(seed uint64) {
 // its owner. There is no fault, so no client may see an error.
 func (o *operator) finishMoves(seed uint64) {
 	requests := []control.Request{{Kind: control.KindRebalanceStart}}
-	if pools := append(listPools(o.getMap(), clustermap.PoolDraining), listPools(o.getMap(), clustermap.PoolActive)...); len(pools) > 1 {
+	if pools := append(
+		listPools(o.getMap(), clustermap.PoolDraining),
+		listPools(o.getMap(), clustermap.PoolActive)...); len(
+		pools,
+	) > 1 {
 		hasCorruption := seed%3 == 0
 		if hasCorruption { // It would also hit the stripes of the clients' open extents, which nothing reads back.
 			o.waitUntil("all extents are closed and repaired", o.checkExtentsClosed)
@@ -262,9 +267,11 @@ func (o *operator) auditWithoutRedundancy() *bench.Report {
 		o.logf("auditing without %s", servers[index].name)
 		o.crash(servers[index])
 	}
-	report, err := o.session.Audit(o.ctx, bench.AuditOptions{Linearizability: true, ClockTolerance: maxClockOffset + 2*time.Second})
+	report, err := o.session.Audit(o.ctx,
+		bench.AuditOptions{Linearizability: true, ClockTolerance: maxClockOffset + 2*time.Second})
 	require.NoError(o.test, err, "the audit could not read everything")
 	require.NoError(o.test, report.Err())
-	require.Zero(o.test, report.UndecidedKeys, "the linearizability search reached its limit; %d other keys were proven", report.LinearizableKeys)
+	require.Zero(o.test, report.UndecidedKeys,
+		"the linearizability search reached its limit; %d other keys were proven", report.LinearizableKeys)
 	return report
 }

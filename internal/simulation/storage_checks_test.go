@@ -37,7 +37,8 @@ func scanCatalog(current *clustermap.Map, set *catalogserver.Set) (catalogScan, 
 		case current.GetAssignment(value.Slot()).Owner != set.ID():
 			leak = fmt.Errorf("a record of key %q remains in a slot that another set owns", key.ObjectKey())
 		case value.IsTombstone() || kind == record.KindIntent || kind == record.KindPendingDelete:
-			leak = fmt.Errorf("a temporary record of key %q remains: kind %d, tombstone %t", key.ObjectKey(), kind, value.IsTombstone())
+			leak = fmt.Errorf("a temporary record of key %q remains: kind %d, tombstone %t", key.ObjectKey(), kind,
+				value.IsTombstone())
 		}
 		scan.digest = xxh3.HashSeed(value.Bytes(), xxh3.HashSeed(key, scan.digest))
 		scan.tally.Add(value.Tally(key.Kind()))
@@ -69,7 +70,8 @@ func (c *cluster) checkExtents(current *clustermap.Map, set *catalogserver.Set, 
 	for _, member := range current.GetSet(set.ID()).Members {
 		s := c.getServer(current.GetNode(member.Node).Name)
 		for _, name := range s.getDisk(current.GetDrive(member.Drive)).ListFiles(shardDirectory) {
-			if id, err := strconv.ParseUint(path.Base(name), 10, 64); err != nil || scan.referencedBytes[record.ExtentID(id)] == 0 {
+			if id, err := strconv.ParseUint(path.Base(name), 10, 64); err != nil ||
+				scan.referencedBytes[record.ExtentID(id)] == 0 {
 				return fmt.Errorf("%s keeps the unreferenced file %s", s.name, name)
 			}
 		}
@@ -170,7 +172,8 @@ func (c *cluster) scrubSets() {
 		c.waitUntil("a scrub starts", func() error { return service.StartScrub(c.ctx, id) })
 	}
 	c.waitUntil("the scrubs have ended", c.checkExtentsClosed)
-	time.Sleep(time.Until(c.lastFlipTime.Add(control.ScrubInterval * 3 / 2))) // nodes scrub their control files by themselves
+	time.Sleep(
+		time.Until(c.lastFlipTime.Add(control.ScrubInterval * 3 / 2))) // nodes scrub their control files by themselves
 	for _, s := range c.servers {
 		s.hasFlippedBits = false
 	}

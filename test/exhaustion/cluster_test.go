@@ -142,7 +142,8 @@ func (c *cluster) startTraffic(mix bench.Mix) (stop func()) {
 
 func (c *cluster) waitUntil(description string, check func() error) {
 	c.t.Helper()
-	require.NoError(c.t, target.RetryUntil(c.t.Context(), conditionTimeout, check), "timeout waiting until %s", description)
+	require.NoError(c.t, target.RetryUntil(c.t.Context(), conditionTimeout, check), "timeout waiting until %s",
+		description)
 }
 
 // waitForProblem requires `status` to show a problem whose cause and remedy match the patterns.
@@ -194,7 +195,8 @@ func (c *cluster) completeMove(arguments ...string) {
 		return err
 	})
 	requestCount := c.session.GetProgress() - requestsBefore
-	c.t.Logf("%s: planned %d versions, moved %d during %d requests", run.Kind, plan.TotalVersions, run.MovedVersions, requestCount)
+	c.t.Logf("%s: planned %d versions, moved %d during %d requests", run.Kind, plan.TotalVersions, run.MovedVersions,
+		requestCount)
 	require.Equal(c.t, control.RunCompleted, run.State, run.Message)
 	require.Positive(c.t, run.MovedVersions)
 	require.LessOrEqual(c.t, float64(run.MovedVersions), 1.25*float64(plan.TotalVersions+requestCount))

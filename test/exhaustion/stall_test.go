@@ -102,9 +102,11 @@ func (c *cluster) storeTieredObject(key string) {
 	conn := c.connect()
 	defer conn.Close()
 	require.NoError(c.t, sendProbe(conn, http.MethodPut, key, make([]byte, 4<<20)))
-	_, err := conn.Exchange(s3client.Request{Method: http.MethodPut, Bucket: probeBucket, Query: []s3client.Field{{Name: "lifecycle"}}},
+	_, err := conn.Exchange(
+		s3client.Request{Method: http.MethodPut, Bucket: probeBucket, Query: []s3client.Field{{Name: "lifecycle"}}},
 		"<LifecycleConfiguration><Rule><Status>Enabled</Status><Filter></Filter>"+
-			"<Transition><Days>0</Days><StorageClass>COLD</StorageClass></Transition></Rule></LifecycleConfiguration>")
+			"<Transition><Days>0</Days><StorageClass>COLD</StorageClass></Transition></Rule></LifecycleConfiguration>",
+	)
 	require.NoError(c.t, err)
 	c.MustRunCLI("lifecycle", "scan")
 	c.waitUntil("the object is tiered", func() error {

@@ -187,7 +187,8 @@ func (r *runner) directClients(nodes []*devcluster.Node) error {
 }
 
 func (r *runner) listOtherNodes(excluded []*devcluster.Node) []*devcluster.Node {
-	return slices.DeleteFunc(slices.Clone(r.nodes), func(node *devcluster.Node) bool { return slices.Contains(excluded, node) })
+	return slices.DeleteFunc(slices.Clone(r.nodes),
+		func(node *devcluster.Node) bool { return slices.Contains(excluded, node) })
 }
 
 func (r *runner) switchOff(retiredPools []string) error {
@@ -208,7 +209,8 @@ func (r *runner) runTraffic(ctx context.Context) error {
 		err = r.runRound(ctx, faults[round%len(faults)])
 	}
 	if err == nil {
-		r.Log.Printf("%d faults injected, %d commands correctly without effect; finishing a decommission", len(r.document.Faults), r.refusalCount)
+		r.Log.Printf("%d faults injected, %d commands correctly without effect; finishing a decommission",
+			len(r.document.Faults), r.refusalCount)
 		err = errors.Join(r.finishMoves(ctx), r.checkProcesses())
 	}
 	r.document.Traffic = traffic.Stop()
@@ -238,7 +240,8 @@ func (r *runner) removeRedundancy(ctx context.Context) error {
 	namesByPool := map[string][]string{}
 	reliable := r.listOtherNodes(slices.Concat(slices.Collect(maps.Values(r.unreliable))...))
 	for _, node := range slices.Concat(r.flipped, reliable) {
-		if len(namesByPool[node.Pool]) < r.Cluster.Parity && slices.Contains(r.nodes, node) && !slices.Contains(killed, node) {
+		if len(namesByPool[node.Pool]) < r.Cluster.Parity && slices.Contains(r.nodes, node) &&
+			!slices.Contains(killed, node) {
 			killed, namesByPool[node.Pool] = append(killed, node), append(namesByPool[node.Pool], node.Name)
 		}
 	}

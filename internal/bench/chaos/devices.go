@@ -72,7 +72,8 @@ func rollBackDevices(ctx context.Context, r *runner, nodes []*devcluster.Node) e
 		return err
 	}
 	return applyToEachDevice(directories, func(directory string) error {
-		return errors.Join(volume.Empty(directory), os.CopyFS(directory, os.DirFS(directory+".old")), os.RemoveAll(directory+".old"))
+		return errors.Join(volume.Empty(directory), os.CopyFS(directory, os.DirFS(directory+".old")),
+			os.RemoveAll(directory+".old"))
 	})
 }
 

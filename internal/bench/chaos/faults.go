@@ -56,23 +56,36 @@ func listMachineFaults() []fault {
 	kill := onEach((*devcluster.Node).Kill)
 	return []fault{
 		{name: "kill", scope: toleratedNodes, unreachable: true, inject: kill},
-		{name: "restart", scope: toleratedNodes, unreachable: true, inject: onEach(func(node *devcluster.Node) error { return devcluster.StopNodes(node) })},
+		{
+			name:        "restart",
+			scope:       toleratedNodes,
+			unreachable: true,
+			inject:      onEach(func(node *devcluster.Node) error { return devcluster.StopNodes(node) }),
+		},
 		{name: "pause", scope: toleratedNodes, unreachable: true, inject: onEach((*devcluster.Node).Pause)},
 		{name: "partition", scope: toleratedNodes, unreachable: true, inject: newPartitionFault(true, true)},
 		{name: "block-inbound", scope: toleratedNodes, unreachable: true, inject: newPartitionFault(true, false)},
 		{name: "block-outbound", scope: toleratedNodes, unreachable: true, inject: newPartitionFault(false, true)},
 		{name: "delay", scope: toleratedNodes, inject: newLinkFault(linkFault{maxDelay: maxLinkDelay})},
 		{name: "reset", scope: toleratedNodes, inject: newLinkFault(linkFault{resetShare: 0.02})},
-		{name: "write-errors", scope: toleratedNodes, inject: func(_ context.Context, r *runner, nodes []*devcluster.Node) error {
-			r.unwritable = nodes
-			return applyToEach(nodes, failWrites)
-		}},
+		{
+			name:  "write-errors",
+			scope: toleratedNodes,
+			inject: func(_ context.Context, r *runner, nodes []*devcluster.Node) error {
+				r.unwritable = nodes
+				return applyToEach(nodes, failWrites)
+			},
+		},
 		{name: "old-disk", scope: unreliableNodes, unreachable: true, inject: rollBackDevices},
 		{name: "empty-disk", scope: unreliableNodes, unreachable: true, inject: eraseDevices},
-		{name: "bit-flips", scope: unreliableNodes, inject: func(_ context.Context, r *runner, nodes []*devcluster.Node) error {
-			r.flipped = append(r.flipped, nodes...)
-			return applyToEach(nodes, r.flipBits)
-		}},
+		{
+			name:  "bit-flips",
+			scope: unreliableNodes,
+			inject: func(_ context.Context, r *runner, nodes []*devcluster.Node) error {
+				r.flipped = append(r.flipped, nodes...)
+				return applyToEach(nodes, r.flipBits)
+			},
+		},
 		{name: "kill-pool", scope: wholePool, unreachable: true, inject: kill},
 		{name: "partition-pool", scope: wholePool, unreachable: true, inject: newPartitionFault(true, true)},
 		{name: "kill-all", scope: wholeCluster, unreachable: true, inject: kill},
@@ -93,7 +106,8 @@ func ListFaultNames() (names []string) {
 func findFaults(names []string) (found []fault, err error) {
 	faults := listFaults()
 	for _, name := range names {
-		index := slices.IndexFunc(faults, func(kind fault) bool { return strings.EqualFold(kind.name, strings.TrimSpace(name)) })
+		index := slices.IndexFunc(faults,
+			func(kind fault) bool { return strings.EqualFold(kind.name, strings.TrimSpace(name)) })
 		if index < 0 {
 			return nil, fmt.Errorf("unknown fault %q, expected one of %s", name, strings.Join(ListFaultNames(), ", "))
 		}

@@ -34,5 +34,6 @@ func exhaustDescriptors(node *devcluster.Node) (restore func() error, err error)
 		return nil, err
 	}
 	restore = func() error { return unix.Prlimit(process.PID, unix.RLIMIT_NOFILE, &previous, nil) }
-	return restore, unix.Prlimit(process.PID, unix.RLIMIT_NOFILE, &unix.Rlimit{Cur: uint64(openCount), Max: previous.Max}, nil)
+	return restore, unix.Prlimit(process.PID, unix.RLIMIT_NOFILE,
+		&unix.Rlimit{Cur: uint64(openCount), Max: previous.Max}, nil)
 }

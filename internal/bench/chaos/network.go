@@ -79,7 +79,10 @@ func (n *network) forwardConnection(client net.Conn, address string) {
 		_ = client.Close()
 		return
 	}
-	acceptedAt, ports := time.Now(), portPair{client.RemoteAddr().(*net.TCPAddr).Port, client.LocalAddr().(*net.TCPAddr).Port}
+	acceptedAt, ports := time.Now(), portPair{
+		client.RemoteAddr().(*net.TCPAddr).Port,
+		client.LocalAddr().(*net.TCPAddr).Port,
+	}
 	copyStream := func(target, source net.Conn) {
 		defer func() { _ = target.Close() }()
 		buffer := make([]byte, 32<<10)

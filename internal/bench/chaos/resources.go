@@ -66,7 +66,8 @@ func selectNearlyFullPool(_ context.Context, r *runner, nodes []*devcluster.Node
 }
 
 func (r *runner) fillNearlyFullPool() error {
-	return applyToEach(r.nearlyFull, func(node *devcluster.Node) error { return r.volumes[node.Drives[0]].Fill(nearlyFullShare) })
+	return applyToEach(r.nearlyFull,
+		func(node *devcluster.Node) error { return r.volumes[node.Drives[0]].Fill(nearlyFullShare) })
 }
 
 func limitDescriptors(_ context.Context, r *runner, nodes []*devcluster.Node) error {
@@ -123,8 +124,13 @@ func (r *runner) openSlowSession(ctx context.Context) (err error) {
 	config.Directory, config.Shard = filepath.Join(config.Directory, "slow"), config.Shard+1
 	config.Connections, config.Timeout, config.TierName = slowConnectionCount, recoveryTimeout, ""
 	config.Workload = bench.Workload{
-		Name: "slow", VersionsPerKey: 1, Mix: bench.Mix{bench.Put: 2, bench.GetVersion: 4, bench.DeleteVersion: 1},
-		StoredSizes: bench.Sizes{Median: 12 << 20}, TrafficSizes: bench.Sizes{Median: 256 << 10, Sigma: 1.5, Min: 1, Max: 12 << 20},
+		Name:           "slow",
+		VersionsPerKey: 1,
+		Mix:            bench.Mix{bench.Put: 2, bench.GetVersion: 4, bench.DeleteVersion: 1},
+		StoredSizes: bench.Sizes{
+			Median: 12 << 20,
+		},
+		TrafficSizes: bench.Sizes{Median: 256 << 10, Sigma: 1.5, Min: 1, Max: 12 << 20},
 	}
 	config.Dial = func(network, address string) (net.Conn, error) {
 		conn, err := net.Dial(network, address)

@@ -115,7 +115,11 @@ func FindDiscrepancies(events []history.Event, final *history.Event, options Opt
 
 // checkResponses checks each response by itself, and collects what is known about each key.
 func checkResponses(events []history.Event, final *history.Event, options Options) *checker {
-	c := &checker{options: options, keys: map[history.Key]*keyState{}, versions: make(map[history.Identity]*version, len(final.Entries))}
+	c := &checker{
+		options:  options,
+		keys:     map[history.Key]*keyState{},
+		versions: make(map[history.Identity]*version, len(final.Entries)),
+	}
 	for index := range events {
 		if events[index].Kind == history.Write {
 			c.addWrite(&events[index])
@@ -140,7 +144,9 @@ func checkResponses(events []history.Event, final *history.Event, options Option
 	return c
 }
 
-func (c *checker) reportViolation(kind Kind, subject history.Identity, event *history.Event, format string, arguments ...any) {
+func (c *checker) reportViolation(
+	kind Kind, subject history.Identity, event *history.Event, format string, arguments ...any,
+) {
 	detail := fmt.Sprintf(format, arguments...) + "; request " + formatInterval(event.Start, event.End)
 	c.result.Discrepancies = append(c.result.Discrepancies, Discrepancy{kind, subject.Key, subject.VersionID, detail})
 }
@@ -178,7 +184,15 @@ func (c *checker) addWrite(write *history.Event) {
 }
 
 func (c *checker) addVersion(write *history.Event, id string, end int64) *version {
-	added := &version{write: write, id: id, start: write.Start, end: end, deleteStart: never, deleteEnd: never, tieredBy: never}
+	added := &version{
+		write:       write,
+		id:          id,
+		start:       write.Start,
+		end:         end,
+		deleteStart: never,
+		deleteEnd:   never,
+		tieredBy:    never,
+	}
 	state := c.keys[write.Key]
 	state.versions = append(state.versions, added)
 	c.versions[added.getIdentity()] = added

@@ -61,6 +61,7 @@ func isStale(current read, existing newestBound, state *keyState) bool {
 	}
 	// "Not found" without a version ID: some stores omit the ID of a delete marker.
 	return existing != newestBound{} && !slices.ContainsFunc(state.versions, func(v *version) bool {
-		return v.write.Flags.Has(history.Marker) && v.start <= current.End && v.deleteEnd >= current.Start && !existing.supersedes(v)
+		return v.write.Flags.Has(history.Marker) && v.start <= current.End && v.deleteEnd >= current.Start &&
+			!existing.supersedes(v)
 	})
 }

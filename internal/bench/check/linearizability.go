@@ -35,7 +35,8 @@ func (c *checker) checkLinearizability(key history.Key, final *history.Event) {
 	case porcupine.Unknown:
 		c.result.UndecidedKeys++
 	default:
-		c.reportViolation(NotLinearizable, history.Identity{Key: key}, final, "no order explains the key's %d operations", len(operations))
+		c.reportViolation(NotLinearizable, history.Identity{Key: key}, final,
+			"no order explains the key's %d operations", len(operations))
 	}
 }
 
@@ -104,7 +105,8 @@ func searchWithEagerReads(operations []porcupine.Operation, deadline time.Time) 
 		index int
 		next  versionList
 	}
-	operations = slices.SortedFunc(slices.Values(operations), func(a, b porcupine.Operation) int { return cmp.Compare(a.Call, b.Call) })
+	operations = slices.SortedFunc(slices.Values(operations),
+		func(a, b porcupine.Operation) int { return cmp.Compare(a.Call, b.Call) })
 	applied, visited, numbers := make([]byte, len(operations)), map[xxh3.Uint128]bool{}, map[*version]uint16{}
 	isLimitReached := func() bool { return len(visited) > maxSearchSteps || time.Now().After(deadline) }
 	var search func(list versionList, remainingCount int) bool
@@ -159,7 +161,9 @@ func searchWithEagerReads(operations []porcupine.Operation, deadline time.Time) 
 // findExpectedVersions returns the listed versions that remaining reads found to be the latest.
 // The list is not feasible if a remaining read found a version that is already deleted, or
 // found one to be the latest that lies below a version that cannot be deleted before that read ends.
-func findExpectedVersions(operations []porcupine.Operation, applied []byte, list versionList) (expected map[*version]bool, isFeasible bool) {
+func findExpectedVersions(
+	operations []porcupine.Operation, applied []byte, list versionList,
+) (expected map[*version]bool, isFeasible bool) {
 	// uncoveredAt is when all versions above a version can have been deleted.
 	uncoveredAt, latestDelete := make(map[*version]int64, len(list)), int64(math.MinInt64)
 	for _, v := range slices.Backward(list) {

@@ -16,13 +16,24 @@ func (c *checker) checkPresent(observed *history.Version, event *history.Event) 
 		return nil
 	}
 	if known.deleteEnd < event.Start {
-		c.reportViolation(Resurrected, known.getIdentity(), event, "present after its delete %s", formatInterval(known.deleteStart, known.deleteEnd))
+		c.reportViolation(Resurrected, known.getIdentity(), event, "present after its delete %s",
+			formatInterval(known.deleteStart, known.deleteEnd))
 	}
 	known.end = min(known.end, event.End)
 	write := known.write
 	if (observed.Flags ^ write.Flags).Has(history.Marker) || observed.Size != write.Size || observed.ETag != write.ETag {
-		c.reportViolation(WrongAttributes, known.getIdentity(), event, "marker=%t size=%d ETag hash=%x, expected marker=%t size=%d ETag hash=%x",
-			observed.Flags.Has(history.Marker), observed.Size, observed.ETag, write.Flags.Has(history.Marker), write.Size, write.ETag)
+		c.reportViolation(
+			WrongAttributes,
+			known.getIdentity(),
+			event,
+			"marker=%t size=%d ETag hash=%x, expected marker=%t size=%d ETag hash=%x",
+			observed.Flags.Has(history.Marker),
+			observed.Size,
+			observed.ETag,
+			write.Flags.Has(history.Marker),
+			write.Size,
+			write.ETag,
+		)
 	}
 	return known
 }
@@ -64,16 +75,19 @@ func (c *checker) checkRead(event *history.Event) {
 
 func (c *checker) checkContent(known *version, event *history.Event) {
 	if event.Content != known.write.Content || event.Flags.Has(history.BadMetadata) {
-		c.reportViolation(WrongMetadata, known.getIdentity(), event, "headers differ from those written (content %x, expected %x)", event.Content, known.write.Content)
+		c.reportViolation(WrongMetadata, known.getIdentity(), event,
+			"headers differ from those written (content %x, expected %x)", event.Content, known.write.Content)
 	}
 	if event.Flags.Has(history.BadBody) {
 		c.reportViolation(WrongBody, known.getIdentity(), event, "the body differs from the one written, or from its ETag")
 	}
 	if (event.Flags ^ known.write.Flags).Has(history.Locked) {
-		c.reportViolation(WrongLock, known.getIdentity(), event, "retention and legal hold: %t, expected the opposite", event.Flags.Has(history.Locked))
+		c.reportViolation(WrongLock, known.getIdentity(), event, "retention and legal hold: %t, expected the opposite",
+			event.Flags.Has(history.Locked))
 	}
 	if known.modified != 0 && event.Modified/1000 != known.modified/1000 {
-		c.reportViolation(WrongTime, known.getIdentity(), event, "Last-Modified is %d ms, but it was listed as %d ms", event.Modified, known.modified)
+		c.reportViolation(WrongTime, known.getIdentity(), event, "Last-Modified is %d ms, but it was listed as %d ms",
+			event.Modified, known.modified)
 	}
 }
 
@@ -100,7 +114,8 @@ func (c *checker) checkTags(event *history.Event) {
 		return write.Outcome == history.OK && writeEnd < write.Start && write.End < event.Start
 	})
 	if !written || overwritten {
-		c.reportViolation(WrongTags, known.getIdentity(), event, "tag %x: written=%t overwritten=%t", event.Content, written, overwritten)
+		c.reportViolation(WrongTags, known.getIdentity(), event, "tag %x: written=%t overwritten=%t", event.Content,
+			written, overwritten)
 	}
 }
 
@@ -175,7 +190,8 @@ func (c *checker) checkListedAttributes(known *version, entry *history.Version, 
 		known.modified = entry.Modified
 	}
 	if entry.Modified != known.modified {
-		c.reportViolation(WrongTime, known.getIdentity(), event, "listed as modified at %d ms and at %d ms", entry.Modified, known.modified)
+		c.reportViolation(WrongTime, known.getIdentity(), event, "listed as modified at %d ms and at %d ms",
+			entry.Modified, known.modified)
 	}
 	switch tiered := entry.Flags.Has(history.Tiered); {
 	case tiered && !known.write.Flags.Has(history.Tiered):

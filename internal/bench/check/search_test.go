@@ -19,7 +19,12 @@ func generateHistory(random *rand.Rand) (events []history.Event, final history.E
 	var list, acknowledged []history.Version
 	spread := 1 + random.Int64N(5)
 	for instant := range 6 + random.Int64N(7) {
-		event := history.Event{Version: history.Version{Key: 1}, Outcome: history.OK, Start: 20 + instant - random.Int64N(spread), End: 20 + instant + random.Int64N(spread)}
+		event := history.Event{
+			Version: history.Version{Key: 1},
+			Outcome: history.OK,
+			Start:   20 + instant - random.Int64N(spread),
+			End:     20 + instant + random.Int64N(spread),
+		}
 		choice, isUnknown := random.IntN(10), random.IntN(6) == 0
 		takesEffect := !isUnknown || random.IntN(2) == 0
 		switch {
@@ -113,7 +118,8 @@ func hasOrder(events []history.Event, final *history.Event) bool {
 				return true
 			}
 		}
-		return firstEnd == never && slices.EqualFunc(list, final.Entries, func(a, b history.Version) bool { return a.ETag == b.ETag })
+		return firstEnd == never &&
+			slices.EqualFunc(list, final.Entries, func(a, b history.Version) bool { return a.ETag == b.ETag })
 	}
 	return search(0, nil)
 }
@@ -137,8 +143,10 @@ func TestSearchesAgreeWithAnUnprunedSearch(t *testing.T) {
 		} else {
 			searchedIllegalCount++
 		}
-		require.Equal(t, expected, searchWithEagerReads(operations, time.Now().Add(time.Hour)), "pruned search, seed %d", seed)
+		require.Equal(t, expected, searchWithEagerReads(operations, time.Now().Add(time.Hour)),
+			"pruned search, seed %d", seed)
 	}
-	t.Logf("%d legal histories, and %d illegal ones in which no single response is wrong", legalCount, searchedIllegalCount)
+	t.Logf("%d legal histories, and %d illegal ones in which no single response is wrong", legalCount,
+		searchedIllegalCount)
 	require.Greater(t, min(legalCount, searchedIllegalCount), 1000)
 }

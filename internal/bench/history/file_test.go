@@ -9,7 +9,15 @@ import (
 	"github.com/poolstore/poolstore/internal/codec"
 )
 
-var sampleVersion = Version{Key: 0x07000001, Flags: Locked | BadMetadata, VersionID: "id", Content: 1 << 63, ETag: 5, Size: 6, Modified: 7}
+var sampleVersion = Version{
+	Key:       0x07000001,
+	Flags:     Locked | BadMetadata,
+	VersionID: "id",
+	Content:   1 << 63,
+	ETag:      5,
+	Size:      6,
+	Modified:  7,
+}
 
 func TestEventsSurviveReopening(t *testing.T) {
 	directory := t.TempDir()

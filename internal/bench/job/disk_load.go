@@ -212,8 +212,11 @@ func (d *DiskLoad) measureTraffic(
 	return text, errors.Join(err, usageErr, result.Err())
 }
 
-// measureUploads counts the bytes that have reached the disks until their last write, so a short run shows the sustained rate.
-func (d *DiskLoad) measureUploads(ctx context.Context, name string, connections int, upload bench.Upload) (string, error) {
+// measureUploads counts the bytes that have reached the disks until their last write, so a short run shows
+// the sustained rate.
+func (d *DiskLoad) measureUploads(
+	ctx context.Context, name string, connections int, upload bench.Upload,
+) (string, error) {
 	size := min(streamSize, d.ByteCount/int64(connections))
 	count := d.ByteCount / size
 	workload := bench.Workload{Name: "uniform", StoredSizes: bench.Sizes{Median: size}, VersionsPerKey: 1, Upload: upload}
@@ -237,7 +240,8 @@ func (d *DiskLoad) measureUploads(ctx context.Context, name string, connections 
 		return "", err
 	}
 	byteCount, limit := float64(count*size), d.Disks.getWriteLimit(len(used.Disks))
-	writtenBytes := min(byteCount, float64(used.Disks.GetTotal().WriteBytes)*float64(d.Disks.SetSize-d.Disks.Parity)/float64(d.Disks.SetSize))
+	writtenBytes := min(byteCount,
+		float64(used.Disks.GetTotal().WriteBytes)*float64(d.Disks.SetSize-d.Disks.Parity)/float64(d.Disks.SetSize))
 	used.seconds = drainedAt.Sub(result.Start).Seconds()
 	return formatDiskUsage(name, used, float64(count), byteCount) + fmt.Sprintf(
 		"%s: %.0f MB/s acknowledged, %.0f MB/s until the last write, %.1f%% of the roofline of %.0f MB/s", name,

@@ -59,7 +59,8 @@ func MeasureRoofline(ctx context.Context, directory string, byteCount int64) (ro
 
 func transferBlocks(ctx context.Context, path string, blockCount int64, isWrite func(int64) bool) (err error) {
 	// A mapping has the alignment that direct I/O needs.
-	buffer, err := syscall.Mmap(-1, 0, rooflineBlockSize, syscall.PROT_READ|syscall.PROT_WRITE, syscall.MAP_ANON|syscall.MAP_PRIVATE)
+	buffer, err := syscall.Mmap(-1, 0, rooflineBlockSize, syscall.PROT_READ|syscall.PROT_WRITE,
+		syscall.MAP_ANON|syscall.MAP_PRIVATE)
 	if err != nil {
 		return err
 	}
@@ -89,6 +90,9 @@ func (r Roofline) GetMoveLimit(expansion float64) float64 {
 // Format describes the disk and the limits that it sets for an erasure code.
 func (r Roofline) Format(setSize, parity int) string {
 	expansion := float64(setSize) / float64(setSize-parity)
-	return fmt.Sprintf("disk, in MB per second: write %.0f, read %.0f, mixed %.0f; limits with %d+%d: PUT %.0f, GET %.0f, verified move %.0f\n",
-		r.Write/1e6, r.Read/1e6, r.Mixed/1e6, setSize-parity, parity, r.Write/expansion/1e6, r.Read/1e6, r.GetMoveLimit(expansion)/1e6)
+	return fmt.Sprintf(
+		"disk, in MB per second: write %.0f, read %.0f, mixed %.0f; limits with %d+%d: PUT %.0f, GET %.0f, "+
+			"verified move %.0f\n",
+		r.Write/1e6, r.Read/1e6, r.Mixed/1e6, setSize-parity, parity, r.Write/expansion/1e6, r.Read/1e6,
+		r.GetMoveLimit(expansion)/1e6)
 }

@@ -117,7 +117,8 @@ func (s *Serve) Run(ctx context.Context, names []string) (err error) {
 func (s *Serve) openSession(size int64, connections, shard int) (*bench.Session, error) {
 	config := s.Session
 	s.sessionCount++
-	config.Directory, config.Connections, config.Shard = filepath.Join(config.Directory, fmt.Sprint(s.sessionCount)), connections, shard
+	config.Directory, config.Connections, config.Shard = filepath.Join(config.Directory,
+		fmt.Sprint(s.sessionCount)), connections, shard
 	config.Workload = bench.Workload{Name: "uniform", StoredSizes: bench.Sizes{Median: size}, VersionsPerKey: 1}
 	return bench.Open(config)
 }
@@ -126,12 +127,20 @@ func (s *Serve) measureSmall(ctx context.Context, mix bench.Mix, hotShare float6
 	if keyCount == 0 {
 		keyCount = uint32(s.VersionCount)
 	}
-	workload := bench.Workload{TrafficSizes: bench.Sizes{Median: 1 << 10}, Mix: mix, HotShare: hotShare, KeyCount: keyCount}
-	line, _, err := s.measureTraffic(ctx, func() *bench.Traffic { return s.small.StartTraffic(ctx, bench.TrafficOptions{Workload: &workload}) })
+	workload := bench.Workload{
+		TrafficSizes: bench.Sizes{Median: 1 << 10},
+		Mix:          mix,
+		HotShare:     hotShare,
+		KeyCount:     keyCount,
+	}
+	line, _, err := s.measureTraffic(ctx,
+		func() *bench.Traffic { return s.small.StartTraffic(ctx, bench.TrafficOptions{Workload: &workload}) })
 	return line, err
 }
 
-func (s *Serve) measureTraffic(ctx context.Context, startTraffic func() *bench.Traffic) (line string, result *bench.Result, err error) {
+func (s *Serve) measureTraffic(
+	ctx context.Context, startTraffic func() *bench.Traffic,
+) (line string, result *bench.Result, err error) {
 	used, err := measureUsage(s.Cluster, func() error {
 		traffic := startTraffic()
 		err := wait.Sleep(ctx, s.Duration)
@@ -141,9 +150,12 @@ func (s *Serve) measureTraffic(ctx context.Context, startTraffic func() *bench.T
 	// Deletes can run out of versions before the duration ends.
 	total, seconds := result.Timeline.Summarize(nil).GetTotal(), result.LastResponse.Sub(result.Start).Seconds()
 	count := float64(total.Count - total.ErrorCount)
-	line = fmt.Sprintf("%8.0f requests/s, p50 %.2f ms, p99 %.2f ms, max %.0f ms, each: %.0f us server CPU, %.0f us client CPU, %.0f B written, %.2f messages", count/seconds,
-		report.GetMilliseconds(total, 0.5), report.GetMilliseconds(total, 0.99), report.GetMilliseconds(total, 1),
-		used.CPUSeconds*1e6/count, used.clientCPUSeconds*1e6/count, used.DiskWriteBytes/count, used.messageCount/count)
+	line = fmt.Sprintf(
+		"%8.0f requests/s, p50 %.2f ms, p99 %.2f ms, max %.0f ms, each: %.0f us server CPU, %.0f us client "+
+			"CPU, %.0f B written, %.2f messages",
+		count/seconds, report.GetMilliseconds(total, 0.5), report.GetMilliseconds(total, 0.99),
+		report.GetMilliseconds(total, 1), used.CPUSeconds*1e6/count, used.clientCPUSeconds*1e6/count,
+		used.DiskWriteBytes/count, used.messageCount/count)
 	return line, result, err
 }
 
@@ -157,7 +169,8 @@ func (s *Serve) measureTotalSpace() (total float64, err error) {
 
 func (s *Serve) measureSpace(context.Context) (string, error) {
 	total, err := s.measureTotalSpace()
-	return fmt.Sprintf("%8.0f B on disk per 1 KiB version, logs included, with %d stored", total/float64(s.VersionCount), s.VersionCount), err
+	return fmt.Sprintf("%8.0f B on disk per 1 KiB version, logs included, with %d stored",
+		total/float64(s.VersionCount), s.VersionCount), err
 }
 
 func (s *Serve) measureListing(ctx context.Context) (string, error) {
@@ -190,7 +203,11 @@ func (s *Serve) measureLargePut(ctx context.Context) (string, error) {
 		return result.Err()
 	})
 	after, spaceErr := s.measureTotalSpace()
-	return fmt.Sprintf("%s, %.3f B on disk per byte", s.formatBandwidth(used), (after-before)/float64(s.LargeCount*largeSize)), errors.Join(err, spaceErr)
+	return fmt.Sprintf(
+		"%s, %.3f B on disk per byte",
+		s.formatBandwidth(used),
+		(after-before)/float64(s.LargeCount*largeSize),
+	), errors.Join(err, spaceErr)
 }
 
 func (s *Serve) measureLargeGet(ctx context.Context) (string, error) {

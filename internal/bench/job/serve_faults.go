@@ -71,7 +71,9 @@ func (s *Serve) measureFault(ctx context.Context, injected fault) (string, error
 		return "", err
 	}
 	endpoints := target.ListEndpoints(cluster, "")
-	if err := s.small.SetEndpoints(slices.DeleteFunc(slices.Clone(endpoints), func(endpoint string) bool { return endpoint == node.Endpoint })); err != nil {
+	if err := s.small.SetEndpoints(
+		slices.DeleteFunc(slices.Clone(endpoints), func(endpoint string) bool { return endpoint == node.Endpoint }),
+	); err != nil {
 		return "", err
 	}
 	var traffic *bench.Traffic
@@ -89,11 +91,16 @@ func (s *Serve) measureFault(ctx context.Context, injected fault) (string, error
 	defer cancel()
 	restore, err := injected.inject(faultContext, cluster, node)
 	result := traffic.Stop()
-	return formatFaultTimeline(result, faultTime), errors.Join(err, restore(ctx), result.Err(), s.small.SetEndpoints(endpoints))
+	return formatFaultTimeline(
+		result,
+		faultTime,
+	), errors.Join(err, restore(ctx), result.Err(), s.small.SetEndpoints(endpoints))
 }
 
 // selectFaultyNode finds the busiest leader, or the busiest follower in its pool, with a short burst of writes.
-func (s *Serve) selectFaultyNode(ctx context.Context, cluster *target.Poolstore, selectsFollower bool) (target.Node, error) {
+func (s *Serve) selectFaultyNode(
+	ctx context.Context, cluster *target.Poolstore, selectsFollower bool,
+) (target.Node, error) {
 	nodes := cluster.GetNodes()
 	readMetrics := func() (metrics []map[string]float64) {
 		for _, node := range nodes {
@@ -119,7 +126,8 @@ func (s *Serve) selectFaultyNode(ctx context.Context, cluster *target.Poolstore,
 	selected := findBusiest("poolstore_raft_proposals_total", func(target.Node) bool { return true })
 	if leader := selected; selectsFollower {
 		// Writes wait for the followers that journal their bodies, so losing one of those costs the most.
-		selected = findBusiest("poolstore_extent_journal_bytes_total", func(node target.Node) bool { return node.Pool == leader.Pool && node.Name != leader.Name })
+		selected = findBusiest("poolstore_extent_journal_bytes_total",
+			func(node target.Node) bool { return node.Pool == leader.Pool && node.Name != leader.Name })
 	}
 	return selected, err
 }

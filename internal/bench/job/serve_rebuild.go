@@ -38,7 +38,9 @@ func (s *Serve) measureRebuild(ctx context.Context, hasTraffic bool) (line strin
 	if err := syscall.Kill(node.PID, syscall.SIGKILL); err != nil {
 		return "", err
 	}
-	if err := target.RetryUntil(ctx, time.Minute, func() error { return os.RemoveAll(filepath.Join(node.Drives[0], "extents")) }); err != nil {
+	if err := target.RetryUntil(
+		ctx, time.Minute, func() error { return os.RemoveAll(filepath.Join(node.Drives[0], "extents")) },
+	); err != nil {
 		return "", err
 	}
 	repairedBefore := sumRepairedBytes(cluster)
@@ -51,7 +53,8 @@ func (s *Serve) measureRebuild(ctx context.Context, hasTraffic bool) (line strin
 		defer func() {
 			result := traffic.Stop()
 			total := result.Timeline.Summarize(nil).GetTotal()
-			line += fmt.Sprintf(", clients' p50 %.2f ms, p99 %.2f ms", report.GetMilliseconds(total, 0.5), report.GetMilliseconds(total, 0.99))
+			line += fmt.Sprintf(", clients' p50 %.2f ms, p99 %.2f ms", report.GetMilliseconds(total, 0.5),
+				report.GetMilliseconds(total, 0.99))
 			err = errors.Join(err, result.Err())
 		}()
 	}

@@ -18,7 +18,8 @@ func TestBucketsBoundLatencyWithinTwoPercent(t *testing.T) {
 func TestMergedTimelinesGiveQuantilesOfAllRequests(t *testing.T) {
 	var recorders [2]Recorder
 	for index := 1; index <= 1000; index++ {
-		recorders[index%2].Record("put", time.Unix(int64(index-1)/500, 0), time.Duration(index)*time.Millisecond, 2, index == 7)
+		recorders[index%2].Record("put", time.Unix(int64(index-1)/500, 0), time.Duration(index)*time.Millisecond, 2,
+			index == 7)
 	}
 	timeline := recorders[0].GetTimeline()
 	timeline.Merge(recorders[1].GetTimeline())

@@ -46,11 +46,14 @@ func (d *Document) Plot() (string, error) {
 	bottom := marginTop + (len(panels)-1)*panelSpacing + panelHeight
 
 	var svg strings.Builder
-	fmt.Fprintf(&svg, `<svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 %d %d" font-family="sans-serif" font-size="12">`+"\n", plotWidth, bottom+44)
+	fmt.Fprintf(&svg,
+		`<svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 %d %d" font-family="sans-serif" font-size="12">`+"\n",
+		plotWidth, bottom+44)
 	svg.WriteString(`<rect width="100%" height="100%" fill="white"/>` + "\n")
 	drawInterval := func(interval Interval, color string, top int) {
 		left, right := toX(interval.Start.Sub(origin).Seconds()), toX(interval.End.Sub(origin).Seconds())
-		fmt.Fprintf(&svg, `<rect x="%.1f" y="%d" width="%.1f" height="%d" fill="%s" opacity="0.13"/><text x="%.1f" y="%d" fill="%s">%s</text>`+"\n",
+		fmt.Fprintf(&svg,
+			`<rect x="%.1f" y="%d" width="%.1f" height="%d" fill="%s" opacity="0.13"/><text x="%.1f" y="%d" fill="%s">%s</text>`+"\n",
 			left, top, max(right-left, 1), bottom-top, color, left+2, top+11, color, html.EscapeString(interval.Name))
 	}
 	for _, phase := range d.Phases {
@@ -65,7 +68,8 @@ func (d *Document) Plot() (string, error) {
 	for seconds, step := 0.0, chooseTickStep(duration/2); seconds <= duration; seconds += step {
 		fmt.Fprintf(&svg, `<text x="%.1f" y="%d" text-anchor="middle">%.0f</text>`+"\n", toX(seconds), bottom+16, seconds)
 	}
-	fmt.Fprintf(&svg, `<text x="%d" y="%d" text-anchor="middle">seconds since the traffic began</text></svg>`+"\n", marginLeft+panelWidth/2, bottom+36)
+	fmt.Fprintf(&svg, `<text x="%d" y="%d" text-anchor="middle">seconds since the traffic began</text></svg>`+"\n",
+		marginLeft+panelWidth/2, bottom+36)
 	return svg.String(), nil
 }
 
@@ -77,7 +81,9 @@ func (d *Document) buildPanels() []panel {
 		for _, sample := range phase.Samples {
 			elapsed, remaining := sample.Time.Sub(previous.Time), phase.GetMoved().Time.Sub(sample.Time)
 			if elapsed > 0 && (remaining == 0 || min(elapsed, remaining) >= rateWindow) {
-				end, rate := sample.Time.Sub(d.Traffic.Start).Seconds(), float64(sample.Versions-previous.Versions)/elapsed.Seconds()
+				end, rate := sample.Time.Sub(d.Traffic.Start).Seconds(), float64(
+					sample.Versions-previous.Versions,
+				)/elapsed.Seconds()
 				moves.points, previous = append(moves.points, point{end - elapsed.Seconds(), rate}, point{end, rate}), sample
 			}
 		}
@@ -120,7 +126,9 @@ func (p *panel) writeSVG(svg *strings.Builder, top float64, toX func(float64) fl
 		fmt.Fprintf(svg, `<path d="M%d %.1fh%d" stroke="#ccc"/><text x="%d" y="%.1f" text-anchor="end">%s</text>`+"\n",
 			marginLeft, toY(value), panelWidth, marginLeft-6, toY(value)+4, humanize.Comma(int64(label)))
 	}
-	fmt.Fprintf(svg, `<text x="%d" y="%.1f" font-weight="bold">%s</text><polyline fill="none" stroke="#1f5fa8" stroke-width="1.5" points="`, marginLeft, top-6, p.title)
+	fmt.Fprintf(svg,
+		`<text x="%d" y="%.1f" font-weight="bold">%s</text><polyline fill="none" stroke="#1f5fa8" stroke-width="1.5" points="`,
+		marginLeft, top-6, p.title)
 	for _, current := range p.points {
 		fmt.Fprintf(svg, "%.1f,%.1f ", toX(current.x), toY(current.y))
 	}

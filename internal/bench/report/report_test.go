@@ -26,7 +26,15 @@ func newClientDocument() *report.Document {
 		}
 		recorder.Record("put", getTime(second), duration, 0, second == 15)
 	}
-	return &report.Document{Traffic: &bench.Result{Start: getTime(0), End: getTime(20), RequestCount: 2000, ErrorCount: 100, Timeline: recorder.GetTimeline()}}
+	return &report.Document{
+		Traffic: &bench.Result{
+			Start:        getTime(0),
+			End:          getTime(20),
+			RequestCount: 2000,
+			ErrorCount:   100,
+			Timeline:     recorder.GetTimeline(),
+		},
+	}
 }
 
 func TestMergedFilesGiveRatesAndLatencyOutsideFaults(t *testing.T) {

@@ -26,14 +26,21 @@ func TestSignatureEqualsThatOfTheAWSSDK(t *testing.T) {
 	subject := signer{credentials: Credentials{AccessKey: "access", SecretKey: "secret"}}
 	for _, now := range []time.Time{time.Unix(1e9, 0), time.Unix(1e9+1, 0), time.Unix(2e9, 0)} {
 		head := subject.appendSignedHead(nil, &Request{
-			Method: http.MethodGet, Bucket: "bucket", Key: "a b/ü+.txt",
-			Query: []Field{{"tagging", ""}, {"versionId", "x/y z"}}, Headers: []Field{{"x-amz-meta-a", "1"}, {"content-type", "video/mp4"}},
+			Method: http.MethodGet,
+			Bucket: "bucket",
+			Key:    "a b/ü+.txt",
+			Query: []Field{
+				{"tagging", ""},
+				{"versionId", "x/y z"},
+			},
+			Headers: []Field{{"x-amz-meta-a", "1"}, {"content-type", "video/mp4"}},
 		}, "127.0.0.1:9000", now)
 		request, err := http.ReadRequest(bufio.NewReader(bytes.NewReader(head)))
 		require.NoError(t, err)
 		actual := request.Header.Get("Authorization")
 		require.NoError(t, v4.NewSigner(func(options *v4.SignerOptions) { options.DisableURIPathEscaping = true }).SignHTTP(
-			t.Context(), aws.Credentials{AccessKeyID: "access", SecretAccessKey: "secret"}, request, getPayloadHash(&Request{}), "s3", "us-east-1", now))
+			t.Context(), aws.Credentials{AccessKeyID: "access", SecretAccessKey: "secret"}, request,
+			getPayloadHash(&Request{}), "s3", "us-east-1", now))
 		require.Equal(t, request.Header.Get("Authorization"), actual)
 	}
 }
@@ -93,7 +100,8 @@ func TestFailuresAreClassified(t *testing.T) {
 
 func TestParseListing(t *testing.T) {
 	var entries []ListEntry
-	next, err := parseListing([]byte(sampleListing), ListCursor{Prefix: "a"}, func(entry *ListEntry) { entries = append(entries, *entry) })
+	next, err := parseListing([]byte(sampleListing), ListCursor{Prefix: "a"},
+		func(entry *ListEntry) { entries = append(entries, *entry) })
 	require.NoError(t, err)
 	require.Equal(t, ListCursor{Prefix: "a", KeyMarker: "a&b", VersionIDMarker: "v1"}, next)
 	require.Equal(t, []ListEntry{

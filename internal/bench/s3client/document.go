@@ -19,7 +19,8 @@ import (
 func (c *Conn) Exchange(request Request, document string) ([]byte, error) {
 	if document != "" {
 		digest := md5.Sum([]byte(document))
-		request.Headers = append(slices.Clip(request.Headers), Field{"content-md5", base64.StdEncoding.EncodeToString(digest[:])})
+		request.Headers = append(slices.Clip(request.Headers),
+			Field{"content-md5", base64.StdEncoding.EncodeToString(digest[:])})
 		request.Body, request.BodyLength = strings.NewReader(document), int64(len(document))
 	}
 	response, err := c.Do(&request)
@@ -74,7 +75,8 @@ func (c *Conn) ListVersions(bucket string, cursor ListCursor, visit func(*ListEn
 		{"delimiter", cursor.Delimiter}, {"key-marker", cursor.KeyMarker},
 		{"prefix", cursor.Prefix}, {"version-id-marker", cursor.VersionIDMarker},
 	}, func(field Field) bool { return field.Value == "" })
-	document, err := c.Exchange(Request{Method: http.MethodGet, Bucket: bucket, Query: append(query, Field{Name: "versions"})}, "")
+	document, err := c.Exchange(
+		Request{Method: http.MethodGet, Bucket: bucket, Query: append(query, Field{Name: "versions"})}, "")
 	if err != nil {
 		return cursor, err
 	}

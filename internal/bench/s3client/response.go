@@ -172,5 +172,8 @@ func (r *Response) readError() error {
 	if err != nil {
 		return err
 	}
-	return &StatusError{Status: r.Status, Message: cmp.Or(string(document[:min(len(document), 512)]), http.StatusText(r.Status))}
+	return &StatusError{
+		Status:  r.Status,
+		Message: cmp.Or(string(document[:min(len(document), 512)]), http.StatusText(r.Status)),
+	}
 }

@@ -53,7 +53,8 @@ func (s *signer) setTime(now time.Time) {
 // appendSignedHead appends the request line, the headers and the empty line.
 func (s *signer) appendSignedHead(head []byte, request *Request, host string, now time.Time) []byte {
 	s.setTime(now)
-	s.headers = append(s.headers[:0], Field{"host", host}, Field{"x-amz-content-sha256", getPayloadHash(request)}, Field{"x-amz-date", s.timestamp})
+	s.headers = append(s.headers[:0], Field{"host", host}, Field{"x-amz-content-sha256", getPayloadHash(request)},
+		Field{"x-amz-date", s.timestamp})
 	s.headers = append(s.headers, request.Headers...)
 	slices.SortFunc(s.headers, func(a, b Field) int { return strings.Compare(a.Name, b.Name) })
 
@@ -69,7 +70,8 @@ func (s *signer) appendSignedHead(head []byte, request *Request, host string, no
 		head = strconv.AppendInt(append(head, "Content-Length: "...), request.BodyLength, 10)
 		head = append(head, "\r\n"...)
 	}
-	head = appendStrings(head, "Authorization: AWS4-HMAC-SHA256 Credential=", s.credentials.AccessKey, "/", s.scope, ", SignedHeaders=")
+	head = appendStrings(head, "Authorization: AWS4-HMAC-SHA256 Credential=", s.credentials.AccessKey, "/", s.scope,
+		", SignedHeaders=")
 	head = append(s.appendHeaderNames(head), ", Signature="...)
 	return append(hex.AppendEncode(head, s.computeSignature(request)), "\r\n\r\n"...)
 }

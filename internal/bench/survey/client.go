@@ -23,7 +23,14 @@ type client struct {
 
 func (s *Survey) newClient(ctx context.Context, key string) *client {
 	endpoint, err := s3client.ParseEndpoint(s.Session.Endpoints[rand.IntN(len(s.Session.Endpoints))])
-	return &client{ctx, s.Cluster, s3client.NewConn(endpoint, s.Session.Credentials, s.Session.Timeout), "survey", key, err}
+	return &client{
+		ctx,
+		s.Cluster,
+		s3client.NewConn(endpoint, s.Session.Credentials, s.Session.Timeout),
+		"survey",
+		key,
+		err,
+	}
 }
 
 func (c *client) attempt(description string, action func() error) {
@@ -48,7 +55,13 @@ func parseFields(text string) (fields []s3client.Field) {
 // buildRequest parses line, which is "METHOD" or "METHOD QUERY", and headers of the form "name=value".
 func (c *client) buildRequest(line, key string, headers []string) s3client.Request {
 	method, query, _ := strings.Cut(line, " ")
-	return s3client.Request{Method: method, Bucket: c.bucket, Key: key, Query: parseFields(query), Headers: parseFields(strings.Join(headers, "&"))}
+	return s3client.Request{
+		Method:  method,
+		Bucket:  c.bucket,
+		Key:     key,
+		Query:   parseFields(query),
+		Headers: parseFields(strings.Join(headers, "&")),
+	}
 }
 
 // exchangeDocument sends document to key, or to the bucket if key is empty, and returns the response's document.

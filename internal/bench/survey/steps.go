@@ -51,18 +51,28 @@ func newObjectStep(name string, size int64, run func(c *client, versionID string
 
 func (s *Survey) listObjectSteps() (steps []step) {
 	for _, size := range []int64{smallBytes, 1 << 20, s.LargeBytes} {
-		steps = append(steps,
-			step{"PutObject, " + humanize.IBytes(uint64(size)), func(c *client) func() { return func() { c.transferBody("PUT", c.key, size) } }},
+		steps = append(
+			steps,
+			step{
+				"PutObject, " + humanize.IBytes(uint64(size)),
+				func(c *client) func() { return func() { c.transferBody("PUT", c.key, size) } },
+			},
 			newObjectStep("GetObject", size, func(c *client, _ string) { c.transferBody("GET", c.key, 0) }),
-			newObjectStep("CopyObject", size, func(c *client, _ string) { c.exchangeDocument("PUT", c.key+"-copy", "", c.getCopySourceHeader()) }),
-			newObjectStep("DeleteObject by ID", size, func(c *client, id string) { c.exchangeDocument("DELETE versionId="+id, c.key, "") }),
+			newObjectStep("CopyObject", size,
+				func(c *client, _ string) { c.exchangeDocument("PUT", c.key+"-copy", "", c.getCopySourceHeader()) }),
+			newObjectStep("DeleteObject by ID", size,
+				func(c *client, id string) { c.exchangeDocument("DELETE versionId="+id, c.key, "") }),
 		)
 	}
-	steps = append(steps,
-		newObjectStep("GetObject of the last KiB", s.LargeBytes, func(c *client, _ string) { c.transferBody("GET", c.key, 0, "range=bytes=-1024") }),
+	steps = append(
+		steps,
+		newObjectStep("GetObject of the last KiB", s.LargeBytes,
+			func(c *client, _ string) { c.transferBody("GET", c.key, 0, "range=bytes=-1024") }),
 		newObjectStep("HeadObject", smallBytes, func(c *client, _ string) { c.transferBody("HEAD", c.key, 0) }),
-		newObjectStep("PutObject with If-Match", smallBytes, func(c *client, _ string) { c.transferBody("PUT", c.key, smallBytes, "if-match=*") }),
-		newObjectStep("DeleteObject with a marker", smallBytes, func(c *client, _ string) { c.exchangeDocument("DELETE", c.key, "") }),
+		newObjectStep("PutObject with If-Match", smallBytes,
+			func(c *client, _ string) { c.transferBody("PUT", c.key, smallBytes, "if-match=*") }),
+		newObjectStep("DeleteObject with a marker", smallBytes,
+			func(c *client, _ string) { c.exchangeDocument("DELETE", c.key, "") }),
 		newObjectStep("GetObjectAttributes", smallBytes, func(c *client, _ string) {
 			c.exchangeDocument("GET attributes", c.key, "", "x-amz-object-attributes=ETag,ObjectSize")
 		}),
@@ -146,7 +156,10 @@ func listBucketSteps() []step {
 	steps := []step{
 		{"CreateBucket", func(c *client) func() { return func() { c.createBucket(c.key) } }},
 		{"HeadBucket", func(c *client) func() { return func() { c.transferBody("HEAD", "", 0) } }},
-		{"DeleteBucket", func(c *client) func() { c.createBucket(c.key); return func() { c.exchangeDocument("DELETE", "", "") } }},
+		{
+			"DeleteBucket",
+			func(c *client) func() { c.createBucket(c.key); return func() { c.exchangeDocument("DELETE", "", "") } },
+		},
 	}
 	for _, current := range []setting{
 		{"BucketLocation", "location", "", false},
@@ -169,7 +182,8 @@ func (s *Survey) listCommandSteps() (steps []step) {
 		"--version", "status", "pool list", "node list", "node check " + s.Cluster.GetNodes()[0].Name, "drive list",
 		"key list", "key create", "tier list", "migration history", "scrub status",
 	} {
-		steps = append(steps, step{"poolstore " + command, func(c *client) func() { return func() { c.runCommand(command) } }})
+		steps = append(steps,
+			step{"poolstore " + command, func(c *client) func() { return func() { c.runCommand(command) } }})
 	}
 	for _, count := range []int{1, s.LargeCount} {
 		steps = append(steps, step{fmt.Sprintf("poolstore object inspect, %d x 1 KiB", count), func(c *client) func() {

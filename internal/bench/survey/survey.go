@@ -48,7 +48,8 @@ func (s *Survey) Run(ctx context.Context, output io.Writer) error {
 	if err := s.storeVersions(ctx); err != nil {
 		return err
 	}
-	steps := slices.Concat(s.listObjectSteps(), s.listUploadSteps(), s.listListingSteps(), listBucketSteps(), s.listCommandSteps())
+	steps := slices.Concat(s.listObjectSteps(), s.listUploadSteps(), s.listListingSteps(), listBucketSteps(),
+		s.listCommandSteps())
 	atRest, restErr := s.prepareSamples(ctx, steps, "rest")
 	duringMove, moveErr := s.prepareSamples(ctx, steps, "move")
 	if err := errors.Join(restErr, moveErr); err != nil {

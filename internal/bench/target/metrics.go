@@ -20,8 +20,16 @@ func (p *Poolstore) SumNodeMetrics(nodes ...Node) map[string]float64 {
 	var group sync.WaitGroup
 	for _, node := range nodes {
 		group.Go(func() {
-			client := http.Client{Timeout: 10 * time.Second, Transport: &http.Transport{DisableKeepAlives: true, DisableCompression: true}}
-			location := url.URL{Scheme: "http", User: url.UserPassword(credentials.AccessKey, credentials.SecretKey), Host: node.Endpoint, Path: "/_poolstore/metrics"}
+			client := http.Client{
+				Timeout:   10 * time.Second,
+				Transport: &http.Transport{DisableKeepAlives: true, DisableCompression: true},
+			}
+			location := url.URL{
+				Scheme: "http",
+				User:   url.UserPassword(credentials.AccessKey, credentials.SecretKey),
+				Host:   node.Endpoint,
+				Path:   "/_poolstore/metrics",
+			}
 			response, err := client.Get(location.String())
 			if err != nil {
 				return

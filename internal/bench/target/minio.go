@@ -68,16 +68,24 @@ func (m *minIO) restart(ctx context.Context) error {
 		}
 	}
 	path := filepath.Join(m.config.Directory, "config.yaml")
-	if err := errors.Join(m.Close(), os.MkdirAll(m.config.Directory, 0o755), os.WriteFile(path, []byte(settings), 0o600)); err != nil {
+	if err := errors.Join(
+		m.Close(), os.MkdirAll(m.config.Directory, 0o755), os.WriteFile(path, []byte(settings), 0o600),
+	); err != nil {
 		return err
 	}
 	for _, node := range slices.Concat(m.pools...) {
 		command := exec.Command(cmp.Or(m.config.Binary, "minio"), "server", "--config", path, "--address", node.Endpoint,
 			"--certs-dir", filepath.Join(m.config.Directory, "certs"))
 		command.Env = []string{
-			"MINIO_ROOT_USER=" + m.credentials.AccessKey, "MINIO_ROOT_PASSWORD=" + m.credentials.SecretKey,
-			"MINIO_UPDATE=off", "MINIO_BROWSER=off", "MINIO_CI_CD=1", "MINIO_STORAGE_CLASS_STANDARD=EC:" + strconv.Itoa(m.config.Parity),
-			"_MINIO_SERVER_LOCAL=" + node.Endpoint, "_MINIO_DECOMMISSION_WORKERS=128", "_MINIO_REBALANCE_WORKERS=128",
+			"MINIO_ROOT_USER=" + m.credentials.AccessKey,
+			"MINIO_ROOT_PASSWORD=" + m.credentials.SecretKey,
+			"MINIO_UPDATE=off",
+			"MINIO_BROWSER=off",
+			"MINIO_CI_CD=1",
+			"MINIO_STORAGE_CLASS_STANDARD=EC:" + strconv.Itoa(m.config.Parity),
+			"_MINIO_SERVER_LOCAL=" + node.Endpoint,
+			"_MINIO_DECOMMISSION_WORKERS=128",
+			"_MINIO_REBALANCE_WORKERS=128",
 		}
 		if err := m.startProcess(node, filepath.Join(m.config.Directory, node.Name+".log"), command); err != nil {
 			return err
@@ -94,7 +102,9 @@ func waitUntilWritable(ctx context.Context, cluster Cluster) error {
 		err := RetryUntil(ctx, peerStartTimeout, func() error {
 			_, bucketErr := conn.Exchange(s3client.Request{Method: http.MethodPut, Bucket: "readiness"}, "")
 			for range 16 { // Several keys, to reach every pool.
-				if _, err := conn.Exchange(s3client.Request{Method: http.MethodPut, Bucket: "readiness", Key: rand.Text()}, "probe"); err != nil {
+				if _, err := conn.Exchange(
+					s3client.Request{Method: http.MethodPut, Bucket: "readiness", Key: rand.Text()}, "probe",
+				); err != nil {
 					return errors.Join(bucketErr, err)
 				}
 			}
@@ -149,7 +159,8 @@ func (m *minIO) getPool(name string) (minIOPool, error) {
 func (m *minIO) StartMove(_ context.Context, move Move) error {
 	if move.Pool == "" {
 		if len(m.config.PoolDirectories) < len(m.pools) {
-			return fmt.Errorf("MinIO rebalances by free space, so --minio-pool-dirs must name %d filesystems: %w", len(m.pools), errors.ErrUnsupported)
+			return fmt.Errorf("MinIO rebalances by free space, so --minio-pool-dirs must name %d filesystems: %w",
+				len(m.pools), errors.ErrUnsupported)
 		}
 		_, err := m.callAdminAPI(http.MethodPost, "rebalance/start")
 		return err

@@ -51,7 +51,8 @@ func (c *CLI) GetBinary() string { return c.binary }
 
 // SetCluster directs later commands to the given endpoints. A bare host:port means HTTP.
 func (c *CLI) SetCluster(endpoints []string, credentials bench.Credentials) {
-	c.cluster.Store(&admin.ClientConfig{Endpoints: endpoints, AccessKey: credentials.AccessKey, SecretKey: credentials.SecretKey})
+	c.cluster.Store(
+		&admin.ClientConfig{Endpoints: endpoints, AccessKey: credentials.AccessKey, SecretKey: credentials.SecretKey})
 }
 
 // Run runs one command and returns its standard output.

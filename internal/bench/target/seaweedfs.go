@@ -14,7 +14,8 @@ import (
 // Parity+1 copies, one filer and one S3 gateway. Other settings are defaults.
 func startSeaweedFS(ctx context.Context, config Config) (Cluster, error) {
 	group := &processGroup{credentials: generateCredentials()}
-	identities := fmt.Sprintf(`{"identities":[{"name":"poolbench","credentials":[{"accessKey":%q,"secretKey":%q}],"actions":["Admin","Read","Write","List","Tagging"]}]}`,
+	identities := fmt.Sprintf(
+		`{"identities":[{"name":"poolbench","credentials":[{"accessKey":%q,"secretKey":%q}],"actions":["Admin","Read","Write","List","Tagging"]}]}`,
 		group.credentials.AccessKey, group.credentials.SecretKey)
 	identitiesPath := filepath.Join(config.Directory, "s3.json")
 	err := errors.Join(os.MkdirAll(config.Directory, 0o755), os.WriteFile(identitiesPath, []byte(identities), 0o600))
@@ -37,7 +38,8 @@ func startSeaweedFS(ctx context.Context, config Config) (Cluster, error) {
 		}
 		return fmt.Sprintf("127.0.0.1:%d.%d", port, port+1)
 	}
-	master := startServer("master", "-mdir", "-peers=none", "-telemetry=false", "-volumeSizeLimitMB=1024", fmt.Sprint("-defaultReplication=00", config.Parity))
+	master := startServer("master", "-mdir", "-peers=none", "-telemetry=false", "-volumeSizeLimitMB=1024",
+		fmt.Sprint("-defaultReplication=00", config.Parity))
 	for range config.Nodes {
 		startServer("volume", "-dir", "-master="+master, "-max=100")
 	}

@@ -144,7 +144,8 @@ func WaitForMove(ctx context.Context, mover Mover, move Move) ([]report.Progress
 		case "completed":
 			return samples, nil
 		case "failed", "stopped":
-			return samples, fmt.Errorf("%s ended as %s with %d failed versions", move.GetName(), status.State, status.FailedVersions)
+			return samples, fmt.Errorf("%s ended as %s with %d failed versions", move.GetName(), status.State,
+				status.FailedVersions)
 		}
 		if err := wait.Sleep(ctx, pollInterval); err != nil {
 			return samples, fmt.Errorf("%s is %s after %d versions: %w", move.GetName(), status.State, status.MovedVersions, err)

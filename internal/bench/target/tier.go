@@ -33,7 +33,8 @@ func StartTier(ctx context.Context, config Config) (*Tier, error) {
 	if err != nil {
 		return nil, err
 	}
-	conn := s3client.NewConn(s3client.Endpoint{Address: cluster.GetNodes()[0].Endpoint}, cluster.GetCredentials(), time.Minute)
+	conn := s3client.NewConn(s3client.Endpoint{Address: cluster.GetNodes()[0].Endpoint}, cluster.GetCredentials(),
+		time.Minute)
 	defer conn.Close()
 	if _, err := conn.Exchange(s3client.Request{Method: http.MethodPut, Bucket: tierBucket}, ""); err != nil {
 		return nil, errors.Join(fmt.Errorf("create the tier's bucket: %w", err), cluster.Close())
@@ -43,11 +44,19 @@ func StartTier(ctx context.Context, config Config) (*Tier, error) {
 
 // StoreVersions creates the session's bucket, loads it and takes a snapshot. If
 // tier is not nil, it adds the tier through cli and waits for the transitions.
-func StoreVersions(ctx context.Context, session *bench.Session, versionCount int64, cli *CLI, tier *Tier) (*bench.Result, error) {
+func StoreVersions(
+	ctx context.Context, session *bench.Session, versionCount int64, cli *CLI, tier *Tier,
+) (*bench.Result, error) {
 	if tier != nil {
 		credentials := tier.GetCredentials()
-		environment := []string{"POOLSTORE_TIER_ACCESS_KEY=" + credentials.AccessKey, "POOLSTORE_TIER_SECRET_KEY=" + credentials.SecretKey}
-		if _, err := cli.runWithEnvironment(ctx, environment, "tier", "add", TierName, "--url", "http://"+tier.GetNodes()[0].Endpoint, "--bucket", tierBucket); err != nil {
+		environment := []string{
+			"POOLSTORE_TIER_ACCESS_KEY=" + credentials.AccessKey,
+			"POOLSTORE_TIER_SECRET_KEY=" + credentials.SecretKey,
+		}
+		if _, err := cli.runWithEnvironment(
+			ctx, environment, "tier", "add", TierName, "--url", "http://"+tier.GetNodes()[0].Endpoint, "--bucket",
+			tierBucket,
+		); err != nil {
 			return nil, err
 		}
 	}

@@ -59,7 +59,12 @@ func (f *FS) CrashClone(random *rand.Rand) *FS {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	clones := map[*inode]*inode{}
-	clone := &FS{id: f.id, root: f.root.cloneAfterCrash(random, clones), locks: map[string]bool{}, capacityBytes: f.capacityBytes}
+	clone := &FS{
+		id:            f.id,
+		root:          f.root.cloneAfterCrash(random, clones),
+		locks:         map[string]bool{},
+		capacityBytes: f.capacityBytes,
+	}
 	clone.inodeLimit, clone.usedInodes = f.inodeLimit, int64(len(clones)-1)
 	for _, node := range clones {
 		clone.usedBytes += node.getUsedBytes()

@@ -30,7 +30,8 @@ func NewCluster(test testing.TB, nodeCount int) *Cluster {
 	c := &Cluster{Network: NewNetwork(1), test: test, nodes: &clustermap.Map{ClusterID: ClusterID}}
 	for index := range nodeCount {
 		id := clustermap.NodeID(index + 1)
-		c.nodes.Nodes = append(c.nodes.Nodes, clustermap.Node{ID: id, Name: fmt.Sprintf("node-%d", id), Address: GetAddress(id)})
+		c.nodes.Nodes = append(c.nodes.Nodes,
+			clustermap.Node{ID: id, Name: fmt.Sprintf("node-%d", id), Address: GetAddress(id)})
 	}
 	for _, node := range c.nodes.Nodes {
 		c.Transports = append(c.Transports, c.startTransport(node.ID))

@@ -52,7 +52,8 @@ func (p *pipe) queueFrame(kind frame.Kind, data []byte) {
 		conditions = n.conditions
 	}
 	copyCount := 1
-	if draw := n.random.Float64(); kind == frame.Message && draw < conditions.DuplicateMessages || kind == frame.Request && draw < conditions.DuplicateRequests {
+	if draw := n.random.Float64(); kind == frame.Message && draw < conditions.DuplicateMessages ||
+		kind == frame.Request && draw < conditions.DuplicateRequests {
 		copyCount = 2
 	}
 	for range copyCount {
