@@ -16,6 +16,7 @@ import (
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/extent"
 	"github.com/poolstore/poolstore/internal/record"
+	"github.com/poolstore/poolstore/internal/rpc"
 )
 
 // putLargeVersion stores random bytes in an extent of their own. crcError is added to the upload's CRC.
@@ -228,4 +229,13 @@ func TestOverlappingSegmentOfAnEarlierLeaderIsIgnored(t *testing.T) {
 		f.requireReferencedBytes(2, 2_000_000)
 		f.requireStoredIn(2, version)
 	})
+}
+
+func TestLeaderGetsABatchOnlyIfEveryOtherWorkerHasFailed(t *testing.T) {
+	pool, members := newWorkerPool(), []clustermap.Member{{Node: 1}, {Node: 2}}
+	for range 10 {
+		require.EqualValues(t, 2, pool.acquireWorker(members, 1))
+	}
+	pool.releaseWorker(2, 0, rpc.ErrNotSent)
+	require.EqualValues(t, 1, pool.acquireWorker(members, 1))
 }

@@ -4,12 +4,14 @@ import (
 	"math"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/poolstore/poolstore/internal/catalog/catalogtest"
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/rpc/rpctest"
 )
 
 // runStreams returns the mean rate, if the disks allow 1e9 and delayedCount of 80 nodes queue above linkRate.
@@ -45,4 +47,41 @@ func TestStreamBytesAreChargedAtTheirOwnRate(t *testing.T) {
 	require.Equal(t, 1500*time.Millisecond, l.EstimateDuration(work))
 	l.grant.AutomaticRate = 0
 	require.Equal(t, 500*time.Millisecond, l.EstimateDuration(work))
+}
+
+func TestSlowRequestsLimitStreamsOnlyIfTheNetworkQueues(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const nodeCount = 10
+		network, view := rpctest.NewCluster(t, nodeCount), &catalogtest.View{}
+		clusterMap := &clustermap.Map{Pools: []clustermap.Pool{{ID: 1}}, Sets: []clustermap.Set{{ID: 1, Pool: 1}}}
+		for id := range clustermap.NodeID(nodeCount) {
+			clusterMap.Nodes = append(clusterMap.Nodes, clustermap.Node{ID: id + 1, Pool: 1})
+		}
+		view.Publish(clusterMap, &clustermap.Settings{})
+		var service *Service
+		for _, transport := range network.Transports {
+			service = New(Config{Transport: transport, View: view})
+			defer service.Close()
+		}
+		var limiter *Limiter
+		runFor := func(duration, latency time.Duration) {
+			for end := time.Now().Add(duration); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
+				for range 500 {
+					service.ObserveLatency("PutObject", latency)
+				}
+				if limiter != nil {
+					require.NoError(t, limiter.Wait(t.Context(), Work{Bytes: 100e6, IsStream: true}))
+				}
+			}
+		}
+		runFor(20*time.Second, 10*time.Millisecond)
+		limiter = service.NewLimiter(t.Context(), 1, 1, func() Demand { return nil })
+		runFor(5*time.Second, 30*time.Millisecond)
+		require.Less(t, limiter.GetRate(false), 4.0*floorRate)
+		require.True(t, math.IsInf(limiter.GetRate(true), 1))
+
+		network.SetConditions(rpctest.Conditions{Delay: 10 * time.Millisecond})
+		runFor(5*time.Second, 30*time.Millisecond)
+		require.Less(t, limiter.GetRate(true), 500e6)
+	})
 }
