@@ -14,3 +14,11 @@
 | Review | A new pool with a removed pool's name would have been "safe to power off". | Reports were found by name. | The name must still denote the same pool. |
 | Review | `node evict` and `node check` counted a drive under rebuild as a survivor. | Health meant only that the drive answers. | They ask the set's repair service. |
 | Review | A replaced drive could have joined another set with its old shard files. | The map forgot replaced drives. | It remembers them, and accepts one only at its old position. |
+
+## Bucket deletion
+
+- One DeleteBucket in about a thousand got 503 during a drain. When the control leader resigned because its pool was leaving, the
+  handler could return before its own context had noticed, so its error went to the client instead of causing a retry at the new leader
+  (`TestBucketsAreDeletedThroughoutADrain`).
+- With a set down, each DeleteBucket held the settings' lock while it waited for that set, and four of them delayed `migration throttle`
+  by 39 s. The first emptiness check now runs before the lock.

@@ -100,3 +100,24 @@ func TestBucketsAreDeletedThroughoutADrain(t *testing.T) {
 		})
 	}
 }
+
+func TestDeletesThatWaitForASetDelayNoOtherSetting(t *testing.T) {
+	runWithCluster(t, []int{5, 3}, func(t *testing.T, c *testCluster) {
+		c.requireApplied(startRebalance)
+		c.requireRunCompletes()
+		require.NoError(t, c.getAgent().CreateBucket(t.Context(), clustermap.Bucket{Name: "empty"}))
+		c.crashServers(c.servers[5:]...)
+		var clients sync.WaitGroup
+		defer clients.Wait()
+		for range 4 {
+			clients.Go(func() {
+				assert.ErrorIs(t, c.getAgent().DeleteBucket(t.Context(), "empty"),
+					control.ErrUnavailable)
+			})
+		}
+		time.Sleep(time.Second)
+		startTime := time.Now()
+		c.requireApplied(control.Request{Kind: control.KindThrottle})
+		require.Less(t, time.Since(startTime), 10*time.Second)
+	})
+}

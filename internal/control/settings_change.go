@@ -51,9 +51,14 @@ func (c *settingsChanger) waitForSettings(needsEverySet bool) error {
 }
 
 func (c *settingsChanger) decideSettingsChange(ctx context.Context, request leaderRequest, operation Operation) error {
+	// These wait for every set, so they run before the lock is taken.
 	var scan tierScan
-	if request.Kind == KindTierRemove {
+	var deletionErr error
+	switch request.Kind {
+	case KindTierRemove:
 		scan = c.scanTier(ctx, clustermap.NormalizeTierName(request.Name))
+	case kindBucketDelete:
+		deletionErr = c.checkBucketUnused(request.Name)
 	}
 	if !c.settingsLock.lockBefore(ctx) {
 		return errInterrupted
@@ -63,6 +68,9 @@ func (c *settingsChanger) decideSettingsChange(ctx context.Context, request lead
 		return checkSameCommand(previous, request.Kind)
 	}
 	operation.State = OperationApplied
+	if deletionErr != nil {
+		return deletionErr
+	}
 	if request.Kind == kindBucketDelete {
 		return c.deleteBucket(request.Name, operation)
 	}
@@ -152,10 +160,8 @@ func (c *settingsChanger) updateBucket(settings *clustermap.Settings, request le
 	return c.recordTierRules(settings, &updated)
 }
 
-// deleteBucket freezes the bucket in every set, so that no write can follow the
-// emptiness check, and then deletes or unfreezes it. The first check spares a
-// bucket that is in use from the freeze. The caller holds settingsLock.
-func (c *settingsChanger) deleteBucket(name string, operation Operation) error {
+// checkBucketUnused spares a bucket that is in use from the freeze of deleteBucket.
+func (c *settingsChanger) checkBucketUnused(name string) error {
 	bucket := c.getState().Settings.Buckets[name]
 	if bucket == nil {
 		return ErrNoSuchBucket
@@ -163,8 +169,15 @@ func (c *settingsChanger) deleteBucket(name string, operation Operation) error {
 	if err := c.waitForSettings(true); err != nil {
 		return fmt.Errorf("%w: %s", ErrUnavailable, err.Error())
 	}
-	if err := c.checkBucketEmpty(bucket.ID); err != nil {
-		return err
+	return c.checkBucketEmpty(bucket.ID)
+}
+
+// deleteBucket freezes the bucket in every set, so that no write can follow the
+// emptiness check, and then deletes or unfreezes it. The caller holds settingsLock.
+func (c *settingsChanger) deleteBucket(name string, operation Operation) error {
+	bucket := c.getState().Settings.Buckets[name]
+	if bucket == nil {
+		return ErrNoSuchBucket
 	}
 	frozen := c.getState().Settings.Derive()
 	frozen.SetBucketFrozen(name, true)

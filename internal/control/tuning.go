@@ -128,7 +128,7 @@ const (
 	MaxBuckets = 10000
 	// maxSettingsBytes keeps one revision within one log entry.
 	maxSettingsBytes = 8 << 20
-	// emptinessTimeout bounds a scan for a bucket's or a tier's versions, during which no other setting changes.
+	// emptinessTimeout bounds a scan for a bucket's or a tier's versions while its client waits.
 	emptinessTimeout = 20 * time.Second
 )
 
