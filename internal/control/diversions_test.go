@@ -133,6 +133,8 @@ func TestBodyThatIsLargerThanItsSetsRoomGoesToAnotherSet(t *testing.T) {
 		for _, s := range c.servers[:3] {
 			s.drives[0].SetCapacity(40 << 20)
 		}
+		time.Sleep(5 * time.Second) // the drives cache their usage
+		require.NotZero(c.t, c.getStatus().Pools[0].SlotCount)
 		c.putObjects(1, 70<<20)
 		c.requireObjectsReadable()
 	})
