@@ -79,6 +79,9 @@ func (r setRoom) isLow() bool { return r.isRefusing || r.getMargins(0) < 1 }
 // canReceiveFrom also requires an absolute difference, so that two full sets do not trade slots over a few bytes.
 func (r setRoom) canReceiveFrom(donor setRoom) bool {
 	const maxMinDifference = 0.2
+	if donor.isRefusing && !r.isLow() && r.AvailableBytes > 2*donor.AvailableBytes {
+		return true // a body needs bytes, whatever share of the capacity they are
+	}
 	return r.getMargins(0) > 2*donor.getMargins(0)+min(maxMinDifference, minMarginBytes/r.marginBytes)
 }
 
