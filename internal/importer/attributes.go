@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"reflect"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/poolstore/poolstore/internal/importer/source"
 )
 
@@ -26,7 +24,7 @@ func (k *keyReconciler) updateAttributes(kept []versionPair) error {
 	for _, original := range unknown {
 		attributes[original.ID] = &source.Attributes{}
 	}
-	errs := requestConcurrently(len(unknown), func(index int) (err error) {
+	errs := k.requestConcurrently(len(unknown), func(index int) (err error) {
 		id := unknown[index].ID
 		*attributes[id], err = k.source.ReadAttributes(k.ctx, k.target.Key, id)
 		return err
@@ -50,22 +48,4 @@ func (k *keyReconciler) updateAttributes(kept []versionPair) error {
 		}
 	}
 	return nil
-}
-
-// requestConcurrently calls request for each index below count, and returns the errors.
-func requestConcurrently(count int, request func(index int) error) []error {
-	if count == 1 {
-		return []error{request(0)}
-	}
-	errs := make([]error, count)
-	var group errgroup.Group
-	group.SetLimit(maxKeyRequests)
-	for index := range count {
-		group.Go(func() error {
-			errs[index] = request(index)
-			return nil
-		})
-	}
-	_ = group.Wait() // errors are in errs
-	return errs
 }

@@ -1,6 +1,8 @@
 package importer
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -37,40 +39,44 @@ type versionCopy struct {
 	err  error
 }
 
-// copyVersions appends a batch to the key in one entry, without the versions that the source cannot
-// deliver, and counts it. The same entry deletes the stored copies of the versions that it appends.
-func (k *keyReconciler) copyVersions(batch []versionPair) error {
-	var batchBytes int64
-	for _, pair := range batch {
-		batchBytes += pair.original.Size
-	}
-	work := throttle.Work{Records: int64(len(batch)), Bytes: min(batchBytes, maxBatchBytes)}
-	if err := k.limiter.Wait(k.ctx, work); err != nil {
-		return err
-	}
-	weight := min(batchBytes, maxBodyWeight)
-	if err := k.copyBytes.Acquire(k.ctx, weight); err != nil {
-		return err
-	}
-	defer k.copyBytes.Release(weight)
-	copies := make([]versionCopy, len(batch))
-	if batch[0].original.Size > maxBatchedBodyBytes {
-		copies[0].err = k.readChecked(batch[0].original, func() error { return k.streamVersion(batch[0], &copies[0]) })
-	} else if err := k.copySmallVersions(batch, copies); err != nil {
-		return err
-	}
-	for index, pair := range batch {
-		var stored *storedVersion
-		if copies[index].err == nil {
-			stored = newStoredVersion(&copies[index].Record)
-			k.service.copiedCount.Inc()
+// batchCopy appends consecutive versions to a key in one entry, without those that the source
+// cannot deliver. The same entry deletes the stored copies of the versions that it appends.
+type batchCopy struct {
+	*keyReconciler
+	ctx       context.Context
+	pairs     []versionPair
+	byteCount int64
+	// predecessor, if not nil, is the batch before this one. Both transfer at once, and commit in order.
+	predecessor *batchCopy
+
+	done     chan struct{} // closed after the fields below are final, and after the predecessor's done
+	copies   []versionCopy
+	appended record.Sequence // the last sequence of the entry, or zero
+	err      error           // of the cluster, in this batch or an earlier one
+}
+
+func (b *batchCopy) run() {
+	b.copies = make([]versionCopy, len(b.pairs))
+	if len(b.pairs) == 1 && b.byteCount > catalog.MaxSmallBodyBytes { // the write path buffers it where that helps
+		err := b.readChecked(b.pairs[0].original, b.streamVersion)
+		if b.copies[0].err = err; !isSourceError(err) {
+			b.err = err
 		}
-		k.countVersion(pair.original, stored)
-		if err := k.handleSourceError(pair.original, copies[index].err); err != nil {
-			return err
-		}
+	} else {
+		b.err = b.copySmallVersions()
 	}
-	return nil
+	b.err = cmp.Or(b.awaitPredecessor(), b.err)
+	b.predecessor = nil
+}
+
+// awaitPredecessor must be called without a connection to the source, and before the body's
+// last read. After that read, the write path takes buffers that the predecessor may need.
+func (b *batchCopy) awaitPredecessor() error {
+	if b.predecessor == nil {
+		return nil
+	}
+	<-b.predecessor.done
+	return b.predecessor.err
 }
 
 // readChecked calls read if the version can be stored, and again if its bytes may have been damaged on their way.
@@ -96,53 +102,52 @@ func (k *keyReconciler) checkNames(original *source.Version) error {
 	return nil
 }
 
-// streamVersion copies a large version in constant memory.
-func (k *keyReconciler) streamVersion(pair versionPair, copied *versionCopy) error {
-	size := pair.original.Size
-	body, err := k.source.OpenBody(k.ctx, k.target.Key, pair.original)
+// streamVersion copies the batch's only version in constant memory.
+func (b *batchCopy) streamVersion() error {
+	pair, copied := b.pairs[0], &b.copies[0]
+	body, err := b.source.OpenBody(b.ctx, b.target.Key, pair.original)
 	if err != nil {
 		return err
 	}
 	defer body.Close()
-	paced := &pacedReader{reconciler: k, body: body, unpaidBytes: -min(size, maxBatchBytes)}
-	return k.service.config.Objects.StoreVerified(k.ctx, k.target, paced, size,
-		func(stored catalog.Body, crc uint64) error {
-			if copied.Record, err = body.Describe(); err != nil {
-				return err
-			}
-			k.completeVersion(&copied.ForeignVersion, pair, crc)
-			return k.appendVersions([]catalog.ForeignVersion{copied.ForeignVersion}, stored)
-		})
+	paced := &pacedReader{batch: b, body: body, unpaidBytes: -min(b.byteCount, maxBatchBytes)}
+	commit := func(stored catalog.Body, crc uint64) error {
+		if copied.Record, err = body.Describe(); err != nil {
+			return err
+		}
+		b.completeVersion(&copied.ForeignVersion, pair, crc)
+		return b.appendVersions([]catalog.ForeignVersion{copied.ForeignVersion}, stored)
+	}
+	return b.service.config.Objects.StoreVerified(b.ctx, b.target, paced, b.byteCount, commit)
 }
 
 // copySmallVersions reads the bodies concurrently, and stores them as one. It sets the error of each
 // version that it could not read, and returns that of the cluster.
-func (k *keyReconciler) copySmallVersions(batch []versionPair, copies []versionCopy) error {
-	errs := requestConcurrently(len(batch), func(index int) error {
-		return k.readChecked(batch[index].original,
-			func() error { return k.readSmallVersion(batch[index], &copies[index]) })
+func (b *batchCopy) copySmallVersions() error {
+	errs := b.requestConcurrently(len(b.pairs), func(index int) error {
+		pair := b.pairs[index]
+		return b.readChecked(pair.original, func() error { return b.readSmallVersion(pair, &b.copies[index]) })
 	})
-	versions, bodies := make([]catalog.ForeignVersion, 0, len(batch)), make(net.Buffers, 0, len(batch))
+	versions, bodies := make([]catalog.ForeignVersion, 0, len(b.pairs)), make(net.Buffers, 0, len(b.pairs))
 	var bodyBytes int64
-	for index := range copies {
-		if copies[index].err = errs[index]; errs[index] == nil {
-			versions, bodies = append(versions, copies[index].ForeignVersion), append(bodies, copies[index].body)
-			bodyBytes += copies[index].Size
+	for index := range b.copies {
+		copied := &b.copies[index]
+		if copied.err = errs[index]; copied.err == nil {
+			versions, bodies = append(versions, copied.ForeignVersion), append(bodies, copied.body)
+			copied.body, bodyBytes = nil, bodyBytes+copied.Size
 		}
 	}
-	if len(versions) == 0 || k.ctx.Err() != nil {
-		return k.ctx.Err()
+	b.addReceivedBytes(bodyBytes)
+	if err := cmp.Or(b.awaitPredecessor(), b.ctx.Err()); err != nil || len(versions) == 0 {
+		return err
 	}
-	k.addReceivedBytes(bodyBytes)
-	return k.service.config.Objects.StoreVerified(k.ctx, k.target, &bodies, bodyBytes,
-		func(stored catalog.Body, _ uint64) error {
-			return k.appendVersions(versions, stored)
-		})
+	commit := func(stored catalog.Body, _ uint64) error { return b.appendVersions(versions, stored) }
+	return b.service.config.Objects.StoreVerified(b.ctx, b.target, &bodies, bodyBytes, commit)
 }
 
-func (k *keyReconciler) readSmallVersion(pair versionPair, copied *versionCopy) error {
+func (b *batchCopy) readSmallVersion(pair versionPair, copied *versionCopy) error {
 	if copied.Marker = pair.original.IsMarker; !copied.Marker {
-		body, err := k.source.OpenBody(k.ctx, k.target.Key, pair.original)
+		body, err := b.source.OpenBody(b.ctx, b.target.Key, pair.original)
 		if err != nil {
 			return err
 		}
@@ -154,7 +159,7 @@ func (k *keyReconciler) readSmallVersion(pair versionPair, copied *versionCopy) 
 			return err
 		}
 	}
-	k.completeVersion(&copied.ForeignVersion, pair, checksum.ComputeCRC64(copied.body))
+	b.completeVersion(&copied.ForeignVersion, pair, checksum.ComputeCRC64(copied.body))
 	return nil
 }
 
@@ -173,12 +178,15 @@ func (k *keyReconciler) completeVersion(version *catalog.ForeignVersion, pair ve
 	}
 }
 
-func (k *keyReconciler) appendVersions(versions []catalog.ForeignVersion, body catalog.Body) error {
-	request := catalog.ForeignAppend{Target: k.target, Latest: k.latest, Versions: versions, Body: body}
-	result, err := k.service.config.Objects.AppendForeign(k.ctx, &request)
+func (b *batchCopy) appendVersions(versions []catalog.ForeignVersion, body catalog.Body) error {
+	if err := b.awaitPredecessor(); err != nil { // so one batch at a time uses the key's latest sequence
+		return err
+	}
+	request := catalog.ForeignAppend{Target: b.target, Latest: b.latest, Versions: versions, Body: body}
+	result, err := b.service.config.Objects.AppendForeign(b.ctx, &request)
 	if err == nil {
-		k.latest = result.Sequence
-		k.latest.Position += uint64(len(versions) - 1)
+		result.Sequence.Position += uint64(len(versions) - 1)
+		b.latest, b.appended = result.Sequence, result.Sequence
 	}
 	return err
 }
@@ -189,20 +197,24 @@ func (w *worker) addReceivedBytes(count int64) {
 }
 
 // pacedReader reads a body at the throttle's rate, and counts its bytes as progress.
+// It withholds the end of the body until the batch may commit.
 type pacedReader struct {
-	reconciler  *keyReconciler
+	batch       *batchCopy
 	body        io.Reader
 	unpaidBytes int64
 }
 
 func (r *pacedReader) Read(buffer []byte) (int, error) {
-	k := r.reconciler
+	b := r.batch
 	count, err := r.body.Read(buffer)
-	k.addReceivedBytes(int64(count))
+	b.addReceivedBytes(int64(count))
+	if err == io.EOF {
+		return count, cmp.Or(b.awaitPredecessor(), err)
+	}
 	if r.unpaidBytes += int64(count); r.unpaidBytes > 0 && err == nil {
 		paidBytes := max(r.unpaidBytes, pacingBytes)
 		r.unpaidBytes -= paidBytes
-		err = k.limiter.Wait(k.ctx, throttle.Work{Bytes: paidBytes})
+		err = b.limiter.Wait(b.ctx, throttle.Work{Bytes: paidBytes})
 	}
 	return count, err
 }

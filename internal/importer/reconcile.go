@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -59,8 +60,8 @@ type keyReconciler struct {
 	stored       map[string]*storedVersion // by version ID
 	latest       record.Sequence           // of the key in the bucket, or zero
 	keptUnlisted []versionPair
-	// relisted holds the IDs and times of a second listing of the key, once one was needed.
-	relisted map[string]time.Time
+	// relisted holds a second listing of the key, once one was needed.
+	relisted map[string]*source.Version
 }
 
 // reconcileKey repeats its attempt until the cluster has accepted every change. Its error ends the step.
@@ -130,21 +131,31 @@ func (k *keyReconciler) restoreOrder(expected []source.Version) (kept []versionP
 	for index := range slices.Backward(expected) {
 		pairs = append(pairs, versionPair{&expected[index], k.stored[expected[index].ID]})
 	}
+	pipeline := newBatchPipeline(k)
+	defer pipeline.close()
 	for len(pairs) > 0 {
+		if isKept(pairs[0]) { // unless a batch before it appends something
+			appended, err := pipeline.finishBatches(0)
+			if err != nil {
+				return nil, err
+			}
+			previous = cmp.Or(appended, previous)
+		}
 		if isKept(pairs[0]) {
 			k.countVersion(pairs[0].original, pairs[0].stored)
 			kept, previous, pairs = append(kept, pairs[0]), pairs[0].stored.sequence, pairs[1:]
 			continue
 		}
-		batch, latest := cutBatch(pairs, isKept), k.latest
-		if err := k.copyVersions(batch); err != nil {
+		batch := cutBatch(pairs, isKept)
+		pairs = pairs[len(batch):]
+		appended, err := pipeline.startBatch(batch, len(pairs) == 0)
+		if err != nil {
 			return nil, err
 		}
-		if pairs = pairs[len(batch):]; k.latest != latest {
-			previous = k.latest
-		}
+		previous = cmp.Or(appended, previous)
 	}
-	return kept, nil
+	_, err = pipeline.finishBatches(0)
+	return kept, err
 }
 
 // readHistory returns the key's versions in the bucket, newest first.
@@ -267,38 +278,51 @@ func (k *keyReconciler) countVersion(original *source.Version, version *storedVe
 	k.result.Counts.Add(counts)
 }
 
+func isSourceError(err error) bool {
+	return errors.Is(err, source.ErrChanged) || errors.Is(err, source.ErrUnreadable)
+}
+
 // handleSourceError records an error that concerns only one version, and returns any other.
 func (k *keyReconciler) handleSourceError(original *source.Version, err error) error {
-	if errors.Is(err, source.ErrChanged) && !original.IsUnlisted {
-		isStillListed, listErr := k.isStillListed(original)
-		if listErr != nil {
-			return listErr
-		}
-		if !isStillListed { // the next pass sees what became of it
+	if errors.Is(err, source.ErrChanged) {
+		hasChanged, checkErr := k.checkChanged(original)
+		if hasChanged { // the next pass sees what became of it
 			k.result.Counts.SkippedVersions++
 			return nil
 		}
+		if checkErr != nil && !isSourceError(checkErr) {
+			return checkErr
+		}
 	}
-	if errors.Is(err, source.ErrChanged) || errors.Is(err, source.ErrUnreadable) {
+	if isSourceError(err) {
 		k.addFailure(original.ID, clustermap.FailureUnreadable, err)
 		return nil
 	}
 	return err
 }
 
-// isStillListed tells a version that was deleted or replaced meanwhile from one that the source lists and cannot read.
-func (k *keyReconciler) isStillListed(original *source.Version) (bool, error) {
-	// A listing from before the read proves only a removal.
-	if modTime, isListed := k.relisted[original.ID]; k.relisted != nil &&
-		(!isListed || !modTime.Equal(original.ModTime)) {
-		return false, nil
+// checkChanged tells a version that was deleted or replaced meanwhile from one that the source has and cannot read.
+func (k *keyReconciler) checkChanged(original *source.Version) (bool, error) {
+	differs := func(current *source.Version) bool {
+		return current == nil || !current.ModTime.Equal(original.ModTime) || current.ETag != original.ETag ||
+			current.IsMarker != original.IsMarker
+	}
+	if original.IsUnlisted {
+		current, err := k.source.FindVersion(k.ctx, k.target.Key, original.ID)
+		return err == nil && differs(current), err
+	}
+	if k.relisted != nil && differs(k.relisted[original.ID]) { // a listing from before the read proves only a change
+		return true, nil
 	}
 	versions, err := k.source.ListHistory(k.ctx, k.target.Key)
-	k.relisted = make(map[string]time.Time, len(versions))
-	for index := range versions {
-		k.relisted[versions[index].ID] = versions[index].ModTime
+	if err != nil {
+		return false, err
 	}
-	return k.relisted[original.ID].Equal(original.ModTime), err
+	k.relisted = make(map[string]*source.Version, len(versions))
+	for index := range versions {
+		k.relisted[versions[index].ID] = &versions[index]
+	}
+	return differs(k.relisted[original.ID]), nil
 }
 
 func (k *keyReconciler) addFailure(versionID string, kind clustermap.FailureKind, cause error) {

@@ -118,7 +118,7 @@ func (s *Status) findObstacle() string {
 		return fmt.Sprintf("pass %d was stopped; %s", s.Pass, nextPass)
 	case s.FailedVersions > 0:
 		return fmt.Sprintf("pass %d could not import %d versions, which `poolstore import report %s` names; "+
-			"restore or delete them at the source, and %s", s.Pass, s.FailedVersions, s.Bucket, nextPass)
+			"%s, and resolve at the source those that fail again", s.Pass, s.FailedVersions, s.Bucket, nextPass)
 	case s.ChangedVersions > 0:
 		return fmt.Sprintf("pass %d found %d versions to change; stop all writes to the source, and %s "+
 			"until a pass finds none", s.Pass, s.ChangedVersions, nextPass)

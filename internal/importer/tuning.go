@@ -1,6 +1,10 @@
 package importer
 
-import "time"
+import (
+	"time"
+
+	"github.com/poolstore/poolstore/internal/catalog"
+)
 
 const (
 	// DefaultConnectionCount is the whole cluster's limit of connections to a source. At 5 ms a request
@@ -20,10 +24,12 @@ const (
 	maxBodyWeight = 32 << 20
 	// A batch has consecutive versions of one key, each of at most maxBatchedBodyBytes. At these sizes a write's
 	// fixed costs, and not its bytes, set the time that a long history takes.
-	maxBatchedBodyBytes = 256 << 10
-	maxBatchBytes       = 4 << 20
-	// maxKeyRequests bounds the concurrent requests for one key. It is about a node's share of the connections.
-	maxKeyRequests = 32
+	maxBatchedBodyBytes = 4 << 20
+	maxBatchBytes       = 16 << 20
+	// maxKeyBatches transfer at once, so that a history of large versions is not held to the speed of one stream.
+	maxKeyBatches = 6
+	// maxExtraRequests bounds a node's goroutines beyond one for each key. It allows four whole batches.
+	maxExtraRequests = 4 * catalog.MaxForeignVersions
 	// maxStepBytes ends a step, so that its checkpoint and the next split come within seconds.
 	maxStepBytes = 1 << 30
 	// minSplitBytes is the least work that repays the extra listing of a split.

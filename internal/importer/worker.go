@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -17,14 +18,15 @@ import (
 
 // worker holds what a node's steps of one pass share.
 type worker struct {
-	service   *Service
-	id        passID
-	bucket    *clustermap.Bucket
-	source    *source.Client
-	limiter   *throttle.Limiter
-	keySlots  *semaphore.Weighted
-	copyBytes *semaphore.Weighted
-	close     func()
+	service      *Service
+	id           passID
+	bucket       *clustermap.Bucket
+	source       *source.Client
+	limiter      *throttle.Limiter
+	keySlots     *semaphore.Weighted
+	requestSlots *semaphore.Weighted
+	copyBytes    *semaphore.Weighted
+	close        func()
 
 	stepCount     atomic.Int64 // changed only under the service's mutex
 	idleTimer     *time.Timer
@@ -119,6 +121,7 @@ func (s *Service) newWorker(bucket *clustermap.Bucket) (*worker, error) {
 	w := &worker{
 		service: s, id: id, bucket: bucket, source: client, close: cancel,
 		keySlots: semaphore.NewWeighted(maxConcurrentKeys), copyBytes: semaphore.NewWeighted(maxCopyBytes),
+		requestSlots: semaphore.NewWeighted(maxExtraRequests),
 	}
 	// The throttle divides its rate among source sets. Each worker counts as one, under an ID that no set has.
 	throttleID := clustermap.SetID(1<<31 | uint32(id.Bucket)<<16 ^ uint32(s.config.Transport.GetNodeID()))
@@ -142,4 +145,23 @@ func (s *Service) handleGetActivity(_ context.Context, _ clustermap.NodeID, id p
 		reported.Problem = fmt.Sprintf("this cluster refuses its writes: %v", last.err)
 	}
 	return reported, nil
+}
+
+// requestConcurrently calls request for each index below count, and returns the errors. The source's connections
+// are granted in order of arrival, so a long history gets its share only by asking for many at once.
+func (w *worker) requestConcurrently(count int, request func(index int) error) []error {
+	errs := make([]error, count)
+	var requests sync.WaitGroup
+	for index := range count {
+		if index == count-1 || !w.requestSlots.TryAcquire(1) {
+			errs[index] = request(index)
+			continue
+		}
+		requests.Go(func() {
+			defer w.requestSlots.Release(1)
+			errs[index] = request(index)
+		})
+	}
+	requests.Wait()
+	return errs
 }

@@ -12,6 +12,7 @@ import (
 	"net/http/httputil"
 	"net/url"
 	"os"
+	"path"
 	"path/filepath"
 	"regexp"
 	"strings"
@@ -382,7 +383,8 @@ func TestImportNamesUnreadableVersionsAndRestoresTheirOrder(t *testing.T) {
 	source.setVersioning("Enabled")
 	var targets []string
 	for index := range 5 {
-		targets = append(targets, source.putVersion("key", fmt.Sprint("body ", index)))
+		size := []int{10, 10, 5 << 20, 5 << 20, 10}[index] // batches and streams, which overlap
+		targets = append(targets, source.putVersion("key", strings.Repeat("x", size+index)))
 	}
 	isFor := func(request *http.Request, target string) bool {
 		return strings.HasSuffix(request.URL.String(), target)
@@ -463,4 +465,23 @@ func TestImportRefusesBadStarts(t *testing.T) {
 	a.requireBody("key", "body")
 	a.MustRunCLI("import", "finish", bucketName)
 	waitUntil(t, "the lifecycle rule applies", func() bool { return len(a.listVersions("", 10)) == 0 })
+}
+
+func TestNullVersionReplacedDuringItsReadIsNoFailure(t *testing.T) {
+	t.Parallel()
+	source := startSourceProxy(t)
+	source.putVersion("listed", "first")
+	source.putVersion("hidden", "first")
+	source.hideListedVersions("hidden")
+	// A replacement within the listing's second differs only in its ETag.
+	source.setInterceptor(func(_ http.ResponseWriter, request *http.Request) bool {
+		if request.Header.Get("X-Amz-Checksum-Mode") != "" {
+			assert.Equal(t, 200, source.sendRequest("PUT", path.Base(request.URL.Path), "other").status)
+		}
+		return false
+	})
+	a := source.startTarget()
+	status := a.runPass("--keys-file", writeTemporaryFile(t, "hidden"))
+	require.Equal(t, []int64{2, 0}, []int64{status.SkippedVersions, status.CopiedVersions})
+	a.requireRefusal("found 2 versions to change", "import", "finish", bucketName)
 }
