@@ -54,3 +54,23 @@ missing ones are filled in if all parts but the last have one size.
 poolstore listed whole seconds, and the comparison with MinIO failed at once. Imported versions now list milliseconds.
 
 ## Speed
+
+Single runs of `scripts/import/compare.sh`, source and target on one 32-vCPU machine. A PUT costs the target 177 µs and a GET the
+source 129 µs, so with the HTTP client, the listing and the read-back the machine's limit is about 65,000 versions a second.
+
+| Change | Load | Before | After |
+|---|---|---|---|
+| One entry and one stored body for up to 256 versions of a key; concurrent HEADs | 200,000 small versions | 6,600/s; unchanged 25,900/s | 38,400/s; 60,200/s |
+| 1,536 connections instead of 256 | 800,000 small versions | 36,600/s | 46,800/s |
+
+Three times the limit was one key, not the cluster. First its versions were copied one at a time, with the machine 26% busy.
+Then its 32 concurrent requests waited in line with everybody's: an estimated 24,000 versions at 14 ms would explain the 10.7 s of the unchanged pass.
+Then, with large bodies from MinIO, one key held a fifth of the bytes and ran as one stream: 284 MB/s against rclone's 515, with
+the machine 21% busy. rclone needs no order. So a key now asks for a whole batch at once, and six of its batches transfer together
+and commit in order. A batch waits before its last read, not in its commit: there it would hold the write path's buffers, which
+its predecessor may need.
+
+The default stays at 256 connections, because the usual source is a live store on hard disks.
+
+The rest of the profile is flat: applying entries on five voters 21% of the target's CPU, `net/http` 20%, growing new goroutines' stacks 6%,
+XML 6%, signing 5%. The check of a key's latest version is 9%, but much of that is cache misses that the insert would take otherwise.
