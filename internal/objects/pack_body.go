@@ -62,16 +62,6 @@ func receiveBody(source io.Reader, size int64, destination io.Writer) (body stor
 	return body, nil
 }
 
-// retryOnFullSet repeats store for as long as it fails in a full set that has then handed target off.
-func (s *Service) retryOnFullSet(target catalog.Target, store func() error) error {
-	for {
-		_, owner := s.GetOwner(target.Bucket, target.Key)
-		if err := store(); !s.hasLeftFullSet(target, owner, err) {
-			return err
-		}
-	}
-}
-
 func (s *Service) packAndCommit(ctx context.Context, target catalog.Target, parts bodyParts, body storedBody, commit func(storedBody) error) error {
 	hint := extent.RecordHint{Bucket: target.Bucket, Key: target.Key}
 	for attempt := 1; ; attempt++ {

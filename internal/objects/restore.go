@@ -11,7 +11,12 @@ import (
 // Restore requests a temporary local copy of a tiered version. isStarted is false
 // if the copy exists already, in which case only its expiry changes.
 func (s *Service) Restore(ctx context.Context, request *catalog.RestoreRequest) (isStarted bool, err error) {
-	return s.RequestRestore(ctx, request.Target, request.Version, AddDays(s.now(), request.Days, s.dayLength))
+	err = s.retryOnFullSet(request.Target, func() error {
+		expiry := AddDays(s.now(), request.Days, s.dayLength)
+		isStarted, err = s.RequestRestore(ctx, request.Target, request.Version, expiry)
+		return err
+	})
+	return isStarted, err
 }
 
 // FetchRestoredCopy reads a version from its tier, checks it against the CRC taken

@@ -100,16 +100,6 @@ func (s *Service) bufferAndStore(ctx context.Context, target catalog.Target, sou
 	return err
 }
 
-// hasLeftFullSet reports whether err says that owner is full, and the key now has another owner.
-func (s *Service) hasLeftFullSet(target catalog.Target, owner clustermap.SetID, err error) bool {
-	isFull := errors.Is(err, catalog.ErrFull) || errors.Is(err, extent.ErrNoSpace)
-	if !isFull || s.divertFullSets == nil || s.divertFullSets(owner) != nil {
-		return false
-	}
-	_, currentOwner := s.GetOwner(target.Bucket, target.Key)
-	return currentOwner != owner
-}
-
 func (s *Service) streamAndCommit(ctx context.Context, target catalog.Target, source io.Reader, size int64, commit func(storedBody) error) error {
 	_, owner := s.GetOwner(target.Bucket, target.Key)
 	writer, body, err := s.writeExtent(ctx, target, source, size)
