@@ -61,6 +61,12 @@ groups:
         labels: {severity: info}
         annotations:
           summary: "A drive is catching up or being rebuilt. Do not restart other nodes of its set."
+      - alert: PoolstoreCertificateExpiring
+        expr: max(poolstore_cluster_problems{kind="certificate_expiring"}) > 0
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "A node's TLS certificate is about to expire. `poolstore status` names it."
       - alert: PoolstoreRepairBacklog
         expr: max by (set) (poolstore_repair_extents{state="pending"}) > 0
         for: 12h

@@ -10,6 +10,7 @@ import (
 
 	"github.com/poolstore/poolstore/internal/bench/history"
 	"github.com/poolstore/poolstore/internal/bench/s3client"
+	"github.com/poolstore/poolstore/internal/wait"
 )
 
 // Retries back off exponentially, with jitter, as those of the AWS SDKs do.
@@ -85,7 +86,7 @@ func (w *worker) sendOperation(operation func() error) error {
 // kept failing for the session's timeout. Measured traffic never uses it.
 func (w *worker) retryOperation(ctx context.Context, operation func() error) error {
 	var deadline time.Time
-	for delay := minRetryDelay; ctx.Err() == nil; delay = min(2*delay, maxRetryDelay) {
+	for backoff := (wait.Backoff{Min: minRetryDelay, Max: maxRetryDelay}); ctx.Err() == nil; {
 		err := w.sendOperation(operation)
 		if deadline.IsZero() {
 			deadline = time.Now().Add(w.config.Timeout)
@@ -93,7 +94,7 @@ func (w *worker) retryOperation(ctx context.Context, operation func() error) err
 		if err == nil || isRefusal(err) || errors.Is(err, errForeignKey) || time.Now().After(deadline) {
 			return err
 		}
-		time.Sleep(delay/2 + rand.N(delay/2))
+		time.Sleep(backoff.NextDelay())
 	}
 	return context.Cause(ctx)
 }

@@ -111,14 +111,7 @@ func TestOneDriveFilledFromOutsideDoesNotMakeTheClusterFull(t *testing.T) {
 
 func TestSetWithAFullCatalogDivertsItsSlots(t *testing.T) {
 	runWithSSDs(t, []int{3, 3}, func(t *testing.T, c *testCluster) {
-		for _, s := range c.servers[:3] {
-			s.ssd.SetCapacity(1 << 30)
-			usage, err := s.ssd.GetUsage()
-			require.NoError(t, err)
-			filler, err := s.ssd.Open("filler", drive.Create)
-			require.NoError(t, err)
-			require.NoError(t, errors.Join(filler.Preallocate(0, usage.AvailableBytes), filler.Close()))
-		}
+		fillSSDs(t, c.servers[:3])
 		c.waitUntil("pool-2 takes the writes", func() bool { return c.getStatus().Pools[0].SlotCount == 0 })
 		require.Contains(t, c.waitForProblem(control.ProblemSetNearlyFull).Cause, "whose catalog is full")
 		c.putObjects(20, 100)

@@ -10,6 +10,7 @@ import (
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/extent"
 	"github.com/poolstore/poolstore/internal/record"
+	"github.com/poolstore/poolstore/internal/wait"
 )
 
 // rewriteReason says why an extent's live bytes should move to a new extent.
@@ -371,7 +372,7 @@ func (p *compactionPolicy) recordRewrite(plan *rewritePlan, rewriteErr error) {
 			continue
 		}
 		entry := p.deferrals[source.ID]
-		entry.delay = min(max(2*entry.delay, rewriteRetryDelay), maxRetryDelay)
+		entry.delay = wait.DoubleDelay(entry.delay, rewriteRetryDelay, maxRetryDelay)
 		entry.retryTime, entry.needsScan = time.Now().Add(entry.delay), entry.needsScan || rewriteErr == nil
 		p.deferrals[source.ID] = entry
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/poolstore/poolstore/internal/extent"
 	"github.com/poolstore/poolstore/internal/extent/format"
 	"github.com/poolstore/poolstore/internal/record"
+	"github.com/poolstore/poolstore/internal/wait"
 )
 
 const (
@@ -220,7 +221,7 @@ func (q *repairQueue) finishRepair(attempt repairAttempt, err error) {
 		state.retryTime = q.getTimeAfter(postponementDelay)
 	default:
 		state.isUnrecoverable, state.forcedCloseTime = errors.Is(err, extent.ErrUnrecoverable), 0
-		state.retryDelay = min(max(2*state.retryDelay, minRetryDelay), maxRetryDelay)
+		state.retryDelay = wait.DoubleDelay(state.retryDelay, minRetryDelay, maxRetryDelay)
 		state.retryTime = q.getTimeAfter(state.retryDelay)
 	}
 	state.addDamage(added)

@@ -14,9 +14,14 @@ type Backoff struct {
 	limit    time.Duration
 }
 
+// DoubleDelay is the step of a Backoff, for a caller that stores only the previous delay. That is zero at first.
+func DoubleDelay(previous, minDelay, maxDelay time.Duration) time.Duration {
+	return min(max(2*previous, minDelay), maxDelay)
+}
+
 // NextDelay returns the delay before the next attempt.
 func (b *Backoff) NextDelay() time.Duration {
-	b.limit = min(max(2*b.limit, b.Min), b.Max)
+	b.limit = DoubleDelay(b.limit, b.Min, b.Max)
 	return b.limit - rand.N(b.limit/2+1)
 }
 
