@@ -39,6 +39,11 @@ func runCompare(o options, target *client) error {
 	if err != nil {
 		return err
 	}
+	if o.tierEndpoint != "" {
+		if err := (operator{o.executable, target}).tierImports(o.tierEndpoint); err != nil {
+			return err
+		}
+	}
 	c := &comparison{source: source, target: target, counts: map[string]int64{}}
 	err = forEachImport(func(bucket string) error {
 		versions, err := c.compareBucket(bucket)

@@ -74,6 +74,7 @@ func main() {
 		RunE: func(*cobra.Command, []string) error { return runRecorded(o, runCompare) },
 	}
 	compare.Flags().BoolVar(&o.shouldChange, "change", false, "then change versions by their old IDs in both stores, and compare again")
+	compare.Flags().StringVar(&o.tierEndpoint, "tier", "", "first transition some imported versions to the S3 store at this URL")
 	for _, command := range []*cobra.Command{fill, importAll, compare} {
 		command.Flags().StringVar(&o.sourceEndpoint, "source", "", "URL of the store that is imported")
 	}

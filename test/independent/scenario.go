@@ -55,7 +55,7 @@ func runScenario(o options, c *client) error {
 	if err := s.workload.preload(o.preloadCount); err != nil {
 		return err
 	}
-	if err := s.configureTier(o.tierEndpoint); err != nil {
+	if err := s.configureTier(o.tierEndpoint, listWorkloadRules()); err != nil {
 		return err
 	}
 	log.Print("preload finished")

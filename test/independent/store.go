@@ -80,6 +80,7 @@ type listedVersion struct {
 	XMLName      xml.Name
 	Key, ETag    string
 	VersionID    string `xml:"VersionId"`
+	StorageClass string
 	Size         int64
 	IsLatest     bool
 	LastModified time.Time

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"fmt"
 	"hash/crc32"
 	"net/http"
 	"slices"
@@ -13,32 +14,60 @@ import (
 
 const tieredPrefix = "0001"
 
-// lifecycleRules transitions every version under ten prefixes at the next scan. That must change no reply that the checks read.
-const lifecycleRules = `<LifecycleConfiguration><Rule><ID>cold</ID><Status>Enabled</Status><Filter><Prefix>` + tieredPrefix + `</Prefix></Filter>
+// formatTransitionRules transitions every version under prefix at the next scan. That must change no reply that the checks read.
+func formatTransitionRules(prefix string) string {
+	return `<LifecycleConfiguration><Rule><ID>cold</ID><Status>Enabled</Status><Filter><Prefix>` + prefix + `</Prefix></Filter>
 <Transition><Days>0</Days><StorageClass>COLD</StorageClass></Transition>
 <NoncurrentVersionTransition><NoncurrentDays>0</NoncurrentDays><StorageClass>COLD</StorageClass></NoncurrentVersionTransition>
 </Rule></LifecycleConfiguration>`
+}
 
-// configureTier adds the store at endpoint as a tier, and gives every bucket its lifecycle rules.
+// listWorkloadRules returns the lifecycle rules of the workload's buckets, by name.
+func listWorkloadRules() map[string]string {
+	rules := map[string]string{expiringBucket: expirationRules}
+	for _, bucket := range buckets {
+		rules[bucket.name] = formatTransitionRules(tieredPrefix)
+	}
+	return rules
+}
+
+// configureTier adds the store at endpoint as a tier, and gives buckets their lifecycle rules.
 // The CLI reads the tier's credentials from POOLSTORE_TIER_ACCESS_KEY and POOLSTORE_TIER_SECRET_KEY.
-func (s scenario) configureTier(endpoint string) error {
-	remote := newClient([]string{endpoint}, s.client.credentials.AccessKeyID, s.client.credentials.SecretAccessKey, nil)
+func (o operator) configureTier(endpoint string, rules map[string]string) error {
+	remote := newClient([]string{endpoint}, o.client.credentials.AccessKeyID, o.client.credentials.SecretAccessKey, nil)
 	if err := remote.configureBucket("cold", versioningOff); err != nil {
 		return err
 	}
-	if err := s.requireCommands("tier add COLD --bucket cold --url " + endpoint); err != nil {
+	if err := o.requireCommands("tier add COLD --bucket cold --url " + endpoint); err != nil {
 		return err
 	}
-	rules := map[string]string{expiringBucket: expirationRules}
-	for _, bucket := range buckets {
-		rules[bucket.name] = lifecycleRules
-	}
 	for bucket, document := range rules {
-		if _, err := s.client.requireSuccess(buildVersionRequest(http.MethodPut, bucket, "", "lifecycle", document)); err != nil {
+		if _, err := o.client.requireSuccess(buildVersionRequest(http.MethodPut, bucket, "", "lifecycle", document)); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// tierImports transitions about a quarter of the imported versions, and returns when the listings show that.
+func (o operator) tierImports(endpoint string) error {
+	const prefix, timeout = "1", time.Minute
+	rules := map[string]string{}
+	for bucket := range importBuckets {
+		rules[bucket] = formatTransitionRules(prefix)
+	}
+	if err := o.configureTier(endpoint, rules); err != nil {
+		return err
+	}
+	isLocal := func(v listedVersion) bool { return v.Size > 0 && v.StorageClass != "COLD" }
+	return forEachImport(func(bucket string) error {
+		for startTime := time.Now(); time.Since(startTime) < timeout; time.Sleep(time.Second) {
+			if versions, err := o.client.listVersions(bucket, prefix, 1000); err != nil || !slices.ContainsFunc(versions, isLocal) {
+				return err
+			}
+		}
+		return fmt.Errorf("bucket %s has local versions under %q after %s", bucket, prefix, timeout)
+	})
 }
 
 // requestScans starts a lifecycle scan periodically, so that transitions overlap moves and faults.
@@ -48,7 +77,7 @@ func (s scenario) requestScans(ctx context.Context) {
 	}
 }
 
-// restoreVersions asks for local copies of random versions that lifecycleRules selects, until ctx ends.
+// restoreVersions asks for local copies of random versions under tieredPrefix, until ctx ends.
 func (w *workload) restoreVersions(ctx context.Context) {
 	keys := slices.DeleteFunc(slices.Clone(w.keys), func(key *keyState) bool { return !strings.Contains(key.prefix, "/"+tieredPrefix) })
 	for limiter := rate.NewLimiter(5, 1); len(keys) > 0 && limiter.Wait(ctx) == nil; {
