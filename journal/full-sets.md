@@ -41,3 +41,9 @@ also give a full target's slots back to the sets that the run is emptying.
 
 `go test ./internal/control -run FullPool -v`, in simulated time, three pools of 2+1 with the first at its reserve and one
 256 KiB PUT a second: the rebalance planned 74.2 MB and moved 75.0 MB, the difference being diverted writes.
+
+## A diversion that met another change of the map
+
+On real processes, a few PUTs got 507 in two of six runs just as `rebalance start` followed the addition of a pool. The leader had
+decided the diversion on a map that the command then replaced, dropped it, and answered the gateway with success. It now decides again.
+With links of 5 ms, starts between 60 and 80 ms after the gateway's request reproduced it every time.

@@ -9,6 +9,9 @@ import (
 	"github.com/poolstore/poolstore/internal/clustermap"
 )
 
+// maxDiversionAttempts outlasts a command that changes the map meanwhile, and the handoffs that follow it.
+const maxDiversionAttempts = 3
+
 // slotDiverter keeps writes going to sets with room. The rules are those of clustermap.Diversion.
 type slotDiverter struct {
 	*leaderTerm
@@ -39,29 +42,43 @@ func (d *slotDiverter) handleDivertFullSets(_ context.Context, refusing clusterm
 	_, err, _ := d.diversionCalls.Do(fmt.Sprint(refusing), func() (any, error) {
 		waitForSignal(d.ctx, nil, diversionDelay)
 		d.monitor.pollNodes(d.ctx)
-		d.monitor.observed.waitUntil(d.ctx, deliveryTimeout, func() bool { return d.getState().isOwnershipSettled() })
-		return nil, d.updateDiversions(refusing)
+		for attempt := 1; ; attempt++ {
+			isSettled := func() bool { return d.getState().isOwnershipSettled() }
+			d.monitor.observed.waitUntil(d.ctx, deliveryTimeout, isSettled)
+			isStale, err := d.tryUpdateDiversions(refusing)
+			if !isStale || err != nil || attempt == maxDiversionAttempts {
+				return nil, err
+			}
+		}
 	})
 	return struct{}{}, err
 }
 
 // updateDiversions diverts the slots of full sets, or else returns slots to sets that have room again.
 func (d *slotDiverter) updateDiversions(refusing clustermap.SetID) error {
+	_, err := d.tryUpdateDiversions(refusing)
+	return err
+}
+
+// tryUpdateDiversions changes nothing, and reports isStale, if another change of the map is under way.
+func (d *slotDiverter) tryUpdateDiversions(refusing clustermap.SetID) (isStale bool, err error) {
 	snapshot := d.monitor.takeSnapshot(0)
 	measured := snapshot.measureSpace()
 	measured.RefusingSet = refusing
 	if !snapshot.isOwnershipSettled() || !snapshot.Map.MayChangeDiversions(measured) {
-		return nil
+		return !snapshot.isOwnershipSettled(), nil
 	}
 	if snapshot.Map.Run != nil {
 		d.monitor.measureUsage(snapshot.Map, &measured)
 	}
-	return d.maps.changeMapAutomatically(kindFullSetHandoff, func(change *mapChange) bool {
+	err = d.maps.changeMapAutomatically(kindFullSetHandoff, func(change *mapChange) bool {
+		isStale = d.getState().Map != snapshot.Map
 		sets := change.Map.DivertFullSets(measured)
 		if len(sets) == 0 {
 			sets, change.Operation.Kind = change.Map.ReturnDivertedSlots(measured), kindSlotReturn
 		}
 		change.Operation.Subject = d.monitor.describeSets(change.Map, sets)
-		return len(sets) > 0 && d.getState().Map == snapshot.Map
+		return len(sets) > 0 && !isStale
 	})
+	return isStale, err
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/control"
 	"github.com/poolstore/poolstore/internal/drive"
+	"github.com/poolstore/poolstore/internal/rpc/rpctest"
 )
 
 const (
@@ -178,4 +179,26 @@ func TestDeletesFreeADivertedSetDuringAnotherPoolsRun(t *testing.T) {
 		c.requireApplied(control.Request{Kind: control.KindThrottle})
 		require.True(t, c.requireRunCompletes().SafeToPowerOff)
 	})
+}
+
+func TestRefusingSetDivertsAlthoughARunStartsMeanwhile(t *testing.T) {
+	for _, startDelay := range []time.Duration{60, 70, 80} {
+		runWithSSDs(t, []int{3, 3}, func(t *testing.T, c *testCluster) {
+			c.putObjects(10, 100)
+			for _, s := range c.servers[:3] {
+				s.drives[0].SetCapacity(16 << 30)
+			}
+			c.SetConditions(rpctest.Conditions{Delay: 5 * time.Millisecond})
+			started := make(chan struct{})
+			go func() {
+				defer close(started)
+				time.Sleep(startDelay * time.Millisecond) // The leader collects requests for 100 ms.
+				c.executeCommand(startRebalance)
+			}()
+			require.NoError(t, c.getAgent().DivertFullSets(1))
+			isKept := func(assignment clustermap.Assignment) bool { return assignment.Owner == 1 }
+			require.False(t, slices.ContainsFunc(c.getAgent().GetMap().Assignments, isKept), "after %d ms", startDelay)
+			<-started
+		})
+	}
 }
