@@ -40,3 +40,7 @@ had failed. Each target now has its own share.
 The old rate was the removed versions over the last ten minutes, stalls included: 38 to 55 a second while nothing moved, and
 then a remaining time six times too long. A body of 500 GB showed no progress for hours. Now workers report the bytes that
 they have written and verified, and the history leaves out the time and the work of each stall.
+
+A batch's bytes must leave that count shortly before the removal adds them. We first took them out when the batch asked for its
+import, but a throttle holds that request for seconds. If the history began in such a dip, the remaining time was up to 28% too
+short, in 3 of 36 runs of the test. They now leave when the import is admitted: 0.91 to 1.04 of the true time in 48 runs.

@@ -15,7 +15,6 @@ import (
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/codec"
 	"github.com/poolstore/poolstore/internal/record"
-	"github.com/poolstore/poolstore/internal/throttle"
 )
 
 // mover takes one batch through the five steps.
@@ -153,9 +152,7 @@ func (m *mover) commitRecords(ctx context.Context) error {
 		}
 		end := end
 		group.Go(func() error {
-			m.copiedBytes.Add(-size.getBodyBytes()) // before the removal, or both would count these bytes
-			work := throttle.Work{Bytes: size.encodedBytes, Records: size.work.Records}
-			if err := m.requestCommitPermit(ctx, work); err != nil {
+			if err := m.requestCommitPermit(ctx, size); err != nil {
 				return err
 			}
 			return m.commitSpan(ctx, start, end)

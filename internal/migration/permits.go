@@ -25,8 +25,9 @@ type permitRequest struct {
 	Attempt     uint64
 	Work        throttle.Work
 	CopiedBytes int64
-	// CommitRecords is the number of records of an import.
+	// CommitRecords and CommitBytes describe an import. From the permit on, the removal counts its bodies.
 	CommitRecords int
+	CommitBytes   int64
 }
 
 // handleRequestPermit returns when the throttle admits the work. Its error is also how a worker
@@ -38,6 +39,7 @@ func (s *Service) handleRequestPermit(_ context.Context, _ clustermap.NodeID, re
 	}
 	a := found.(*attempt)
 	defer a.walk.tasks.recordRequest(a, request.CopiedBytes)()
+	defer a.walk.tasks.subtractCopiedBytes(a, request.CommitBytes)
 	w := a.walk
 	if request.Work == (throttle.Work{}) {
 		return w.isThrottled(), nil
@@ -67,8 +69,12 @@ func (w *worker) requestPermit(ctx context.Context, work throttle.Work, costShar
 }
 
 // requestCommitPermit is requestPermit for steps 3 to 5.
-func (w *worker) requestCommitPermit(ctx context.Context, work throttle.Work) error {
-	return w.sendRequest(ctx, permitRequest{Work: work, CommitRecords: int(work.Records)}, catalogCostShare)
+func (w *worker) requestCommitPermit(ctx context.Context, size batchSize) error {
+	defer w.copiedBytes.Add(-size.getBodyBytes())
+	return w.sendRequest(ctx, permitRequest{
+		Work:          throttle.Work{Bytes: size.encodedBytes, Records: size.work.Records},
+		CommitRecords: int(size.work.Records), CommitBytes: size.getBodyBytes(),
+	}, catalogCostShare)
 }
 
 func (w *worker) sendRequest(ctx context.Context, request permitRequest, costShare float64) error {

@@ -161,6 +161,12 @@ func (k *taskTracker) recordRequest(a *attempt, copiedBytes int64) (onAnswered f
 	}
 }
 
+func (k *taskTracker) subtractCopiedBytes(a *attempt, byteCount int64) {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	a.copiedBytes = max(a.copiedBytes-byteCount, 0)
+}
+
 func (k *taskTracker) addSegmentBytes(byteCount int64) {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
