@@ -35,3 +35,8 @@ uploads, and 60% of the objects deleted within days or months. Its writer closes
 | 476 GB | 232 GB | 20.3 MiB | 6.6% | 1.8 |
 
 The model gives compaction unlimited time. A set that stores much less than 65 GB has a smaller mean, since each of its 16 slot ranges keeps a few small extents.
+
+## Data of 0.1.0
+
+Six processes of 0.1.0 (4+2) stored 1.9 GB of `archive`, and were upgraded onto emulated hard disks. Twelve minutes later, ten of them the
+merge delay, a drive's 398 files of 1.2 MiB had become 84 of 5.4 MiB, for 64 slot ranges. The audit was clean. One run.
