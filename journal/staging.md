@@ -55,6 +55,31 @@ coded pieces and a writer that reads its tail back.
   set leaders were busy. A leader writes the stripes of all small bodies, and sent 130 MB over 16 connections at once. That cause is inferred from the sizes, not traced.
   Another member could do that work, but its link would be filled just the same, and every coded body waits for every member.
 
+## Results
+
+`poolbench hdd serve CASE` on a 32-vCPU VM that runs all nodes, the emulator and the clients, with one SSD for all. One run each. The first multipart row and the
+stream and GET rows are of 17e13e3, before writes were paced; the others are of 2a57b75 unless stated.
+
+| Case | Flags | Result | Target |
+|---|---|---|---|
+| `archive` | `--size 3GB --max-size 64MB --warm-up 90s` | up to 1 MiB: PUT p99 18.7 ms, GET p99 21.5 ms; disks 7% busy | 25 and 40 ms |
+| `archive`, 17e13e3 | `--size 4GB --max-size 256MB --warm-up 40s` | 27.7 and 22.0 ms | |
+| `bursts` | `--size 3GB --warm-up 125s` | no refusal; PUT p99 30.2 ms; disks 3% busy | 25 ms: missed |
+| `get` | `--pools 1 --size 4GB` | 1,019 a second at 94% busy, 1.47 seeks each | 1,000 |
+| `stream` | `--pools 1 --size 12GB --catalog-dir /dev/shm` | 1,394 MB/s, 74%; 5.4 MiB for each seek | 80%: missed |
+| `multipart` | the same | 740 MB/s, 39%; 7.2 MiB for each seek | 80%: missed |
+| `multipart` | `--size 16GB --mib-per-second 50 --seek 20ms` | acknowledged at 97% of the disks' rate, written at 51%; 7.4 MiB for each seek | |
+
+- `bursts` had only begun to write stripes: 32 extents a set take over two minutes to collect their first 97 MB. Markers, which have no body, had a p99 of 14.6 ms; a PUT adds
+  a journal round, and the 4% above 64 KiB a further hop and nine syncs, all on the one SSD.
+- `stream` ran for 8.5 s with the disks 88% busy, and a seek for each 5.4 MiB costs 16% of their time. Its start and end account for much of the rest.
+- `multipart` used 21 of the 32 vCPUs in the servers alone. Half of that is TLS and TCP between nodes, because a staged byte crosses the network 4.67 times; MD5 is 11%.
+  Filling the next write from memory while an extent grows fast would save one crossing, and was not built.
+- In the slowed `multipart`, paced writes fell behind and drained for 16 s after the last upload. An extent whose next write is already due is no longer paced.
+
+On SSDs without `catalog-dir` (`poolbench serve`, 4+2, two runs each of 0.1.0 and 2a57b75), small PUTs went from 39,700 and 46,000 a second to 45,600 and 49,600, and small GETs from 77,300 and 91,500 to
+71,400 and 87,200. PUTs of 64 MiB went from 1,396 and 1,284 MB/s to 1,205 and 1,001 at equal CPU time; the cause is not known. These builds also differ in their HTTP server.
+
 ## What failed
 
 - Waiting in place for a full journal deadlocked. The waiting body held an offset, so its extent could not write the last stripe that would have made room.
@@ -68,4 +93,5 @@ coded pieces and a writer that reads its tail back.
 - On disks slowed to 25 MiB/s, streaming PUTs reached 16% of the disks' rate and wrote every byte twice. A drive that was flushing its cache counted as slow after
   600 ms, and each failover read its stream back, which made the next drive late. Large uploads now wait 5 s, and time in a hard disk's queue no longer counts.
 - A device error while listing or reading the journal was taken for a missing file, whose segment was then deleted. The simulation found that.
+- Near its reserve, a drive has room for fewer bodies than arrive at once. They refused each other until they expired with SlowDown. After 2.5 s of that the drive now counts as full.
 - The first cold benchmark read almost nothing from the disks: its data was still staged. `poolstore staging drain` came from that.

@@ -92,13 +92,13 @@ func (e *sharedExtent) planFlush(target int64, isLast bool) flush {
 		return planned
 	}
 	planned.stagedEnd = min(planned.end, e.acknowledged)
+	isNextDue := target-planned.end >= writeBytes || isLast && planned.end < target
 	if e.set.getJournalFill() == protocol.JournalHasRoom {
 		// The writer of small bodies is the set's leader. A burst of 130 MB would delay its log for as long as that
 		// takes.
 		planned.class = drive.ClassStaging
-		planned.isPaced = (!e.isRetired || e.isFull) && e.packer.getBacklogBytes() < maxPacedBacklogBytes
+		planned.isPaced = !isNextDue && (!e.isRetired || e.isFull) && e.packer.getBacklogBytes() < maxPacedBacklogBytes
 	}
-	isNextDue := target-planned.end >= writeBytes || isLast && planned.end < target
 	// A write may be short of writeBytes only if it is urgent or the last.
 	writeCount := (planned.end - e.flushed) / writeBytes
 	if isNextDue && writeCount < maxWritesPerSync || !isLast && !e.isUrgent && writeCount < writesPerSync {

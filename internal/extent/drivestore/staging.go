@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/poolstore/poolstore/internal/drive"
 	"github.com/poolstore/poolstore/internal/extent/format"
@@ -47,6 +48,8 @@ type stagingArea struct {
 	// refusedLiveBytes is the live bytes at which the last append was refused, or math.MaxInt64 if it was not.
 	refusedLiveBytes atomic.Int64
 	isFailing        atomic.Bool
+	// These delimit the latest series of refusals. They belong to the journal's commit goroutine.
+	firstRefusalTime, lastRefusalTime time.Time
 }
 
 func openStagingArea(owner *store, directory *StagingDirectory) (*stagingArea, error) {
@@ -126,9 +129,7 @@ func (a *stagingArea) admitBatch(size int) error {
 	a.capacity.Store(capacity)
 	if liveBytes > 0 && liveBytes+int64(size) > capacity {
 		a.refusedLiveBytes.Store(liveBytes)
-		// Waiting is pointless if the drive has room for only a few such batches.
-		const minBatchCount = 4
-		if err := a.store.space.checkAllocation(minBatchCount * int64(size)); err != nil {
+		if err := a.checkRefusal(int64(size)); err != nil {
 			return err
 		}
 		return fmt.Errorf("%w: %d of %d bytes are in use", protocol.ErrStagingFull, liveBytes, capacity)
@@ -138,6 +139,25 @@ func (a *stagingArea) admitBatch(size int) error {
 		return fmt.Errorf("%w: %w", protocol.ErrNoStaging, err)
 	}
 	return nil
+}
+
+// checkRefusal turns the refusal of a batch into ErrNoSpace if waiting is pointless: the drive has room for only
+// a few such batches, or it is close to its reserve and the writers' draining has not ended the refusals.
+func (a *stagingArea) checkRefusal(size int64) error {
+	const (
+		minBatchCount = 4
+		// A writer retries every second, and gives up after five.
+		maxRefusalGap, maxRefusalPeriod = 2 * time.Second, 2500 * time.Millisecond
+	)
+	now, minRoom := time.Now(), minBatchCount*size
+	if now.Sub(a.lastRefusalTime) > maxRefusalGap {
+		a.firstRefusalTime = now
+	}
+	a.lastRefusalTime = now
+	if now.Sub(a.firstRefusalTime) > maxRefusalPeriod {
+		minRoom = max(minRoom, format.GetReservedBytes(a.store.space.getTotalBytes())/2)
+	}
+	return a.store.space.requireRoom(minRoom)
 }
 
 // getDriveRoom returns how many live bytes the drive has room for. An extent's short last stripe may take a cell more
