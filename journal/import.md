@@ -68,7 +68,7 @@ Then its 32 concurrent requests waited in line with everybody's: an estimated 24
 Then, with large bodies from MinIO, one key held a fifth of the bytes and ran as one stream: 284 MB/s against rclone's 515, with
 the machine 21% busy. rclone needs no order. So a key now asks for a whole batch at once, and six of its batches transfer together
 and commit in order. A batch waits before its last read, not in its commit: there it would hold the write path's buffers, which
-its predecessor may need.
+its predecessor may need. These two changes have no timing on a quiet machine yet; on a busy one the overlap took the 4.2 GB from 13 s to 9.8 s.
 
 The default stays at 256 connections, because the usual source is a live store on hard disks.
 
