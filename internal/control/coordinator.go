@@ -37,7 +37,7 @@ func newCoordinator(ctx context.Context, a *Agent, v *voter) *coordinator {
 	c.updater = &setUpdater{leaderTerm: term, monitor: monitor}
 	c.maps = &mapChanger{leaderTerm: term, monitor: monitor, mapLock: newChannelLock()}
 	c.settings = &settingsChanger{leaderTerm: term, monitor: monitor, settingsLock: newChannelLock(),
-		tierRuleRevisions: map[string]uint64{}}
+		decider: newSettingsDecider()}
 	c.diverter = &slotDiverter{leaderTerm: term, monitor: monitor, maps: c.maps}
 	c.runs = &runSupervisor{leaderTerm: term, monitor: monitor, maps: c.maps, diverter: c.diverter,
 		progressLock: newChannelLock()}

@@ -32,6 +32,7 @@ import (
 //	deliver                          apply the log entries that `delay` has held back
 //	crash nodes=(1,2), restart nodes=(1,2), sleep for=30s
 //	maintain                         apply the membership decisions
+//	settings STEP [name=NAME] [delay]   decide one step of a change of the settings; see changeSettings
 func TestScripts(t *testing.T) {
 	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
 		c := &scriptedCluster{t: t, clusterSnapshot: clusterSnapshot{state: &state{}, now: time.Unix(0, 0)}}
@@ -41,6 +42,7 @@ func TestScripts(t *testing.T) {
 			"supervise": c.superviseRun, "take-over": c.takeOver, "deliver": c.deliverEntries,
 			"crash": func() { c.setNodesDown(true) }, "restart": func() { c.setNodesDown(false) },
 			"sleep": c.advanceTime, "maintain": c.maintainMembership,
+			"settings": c.changeSettings,
 		}
 		datadriven.RunTest(t, path, func(_ *testing.T, data *datadriven.TestData) string {
 			require.Contains(t, commands, data.Cmd)
@@ -58,6 +60,8 @@ type scriptedCluster struct {
 	data   *datadriven.TestData
 	output []string
 
+	decider     settingsDecider
+	scan        tierScan
 	leaderCount int
 	delayed     []command
 	savedViews  map[string]*viewState
@@ -121,6 +125,7 @@ func (c *scriptedCluster) createCluster() {
 
 func (c *scriptedCluster) takeOver() {
 	c.leaderCount++
+	c.decider = newSettingsDecider()
 	c.state, _ = c.applyCommand(&command{Coordinator: fmt.Sprint("leader-", c.leaderCount), TakeOver: true})
 	c.nodes, c.sets = map[clustermap.NodeID]nodeObservation{}, map[clustermap.SetID]setObservation{}
 	for _, node := range c.Map.Nodes {

@@ -3,8 +3,6 @@ package control
 import (
 	"context"
 	"fmt"
-
-	"github.com/poolstore/poolstore/internal/clustermap"
 )
 
 // tierScan is the result of asking every set whether a record names a tier. That
@@ -34,26 +32,4 @@ func (c *settingsChanger) scanTier(ctx context.Context, name string) tierScan {
 			"delete those versions first", name)
 	}
 	return scan
-}
-
-// removeTier trusts scan only if no rule has named the tier since it began. The caller holds settingsLock.
-func (c *settingsChanger) removeTier(settings *clustermap.Settings, name string, scan tierScan) error {
-	if err := settings.RemoveTier(name); err != nil {
-		return err
-	}
-	if c.tierRuleRevisions[name] > scan.revision {
-		return fmt.Errorf("a lifecycle rule named tier %s while its use was checked; try again", name)
-	}
-	return scan.refusal
-}
-
-// recordTierRules checks and notes the tiers that bucket's rules name. The caller holds settingsLock.
-func (c *settingsChanger) recordTierRules(settings *clustermap.Settings, bucket *clustermap.Bucket) error {
-	for _, name := range bucket.ListTransitionTiers() {
-		if settings.Tiers[name] == nil {
-			return fmt.Errorf("%w: %s", ErrNoSuchTier, name)
-		}
-		c.tierRuleRevisions[name] = settings.Revision
-	}
-	return nil
 }

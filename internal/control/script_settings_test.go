@@ -1,0 +1,55 @@
+package control
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/poolstore/poolstore/internal/clustermap"
+)
+
+// changeSettings performs one step, and prints the buckets and tiers afterwards:
+//
+//	create-bucket, freeze, delete-empty, keep-in-use   the steps of a bucket's creation and deletion
+//	unfreeze                                           what a new leader does first
+//	add-tier, add-rule tier=NAME, remove-rule          change a tier, or a bucket's rule
+//	scan-tier, remove-tier                             find a tier unused, and remove it on that result
+//	show                                               only print
+func (c *scriptedCluster) changeSettings() {
+	name, operation := c.getString("name"), Operation{ID: fmt.Sprint("operation-", c.Version), State: OperationApplied}
+	request := leaderRequest{Request: Request{Name: name}, Bucket: &clustermap.Bucket{Name: name},
+		ExpectedBucket: c.Settings.Buckets[name]}
+	var entry command
+	var err error
+	switch step := c.data.CmdArgs[0].Key; step {
+	case "freeze":
+		entry, err = decideFreeze(c.state, name)
+	case "delete-empty", "keep-in-use":
+		entry = decideDeletion(c.state, name, step == "delete-empty", operation)
+	case "unfreeze":
+		entry, _ = decideUnfreeze(c.state)
+	case "scan-tier":
+		c.scan = tierScan{revision: c.Settings.Revision}
+	case "show":
+	default:
+		request.Kind = map[string]OperationKind{"create-bucket": kindBucketCreate, "add-tier": KindTierAdd,
+			"add-rule": kindBucketUpdate, "remove-rule": kindBucketUpdate, "remove-tier": KindTierRemove}[step]
+		request.Tier = clustermap.Tier{Name: name, Endpoint: "http://tier.invalid", Bucket: "b", AccessKey: "a", SecretKey: "s"}
+		if tier := c.getString("tier"); tier != "" {
+			request.Bucket.Lifecycle = []clustermap.LifecycleRule{{Transitions: []clustermap.LifecycleAction{{Tier: tier}}}}
+		}
+		entry, err = c.decider.decideChange(c.state, request, c.scan, operation)
+	}
+	switch {
+	case err != nil:
+		c.printf("refused: %v", err)
+	case entry.Settings != nil:
+		c.commitEntry(entry)
+	case entry.Operation != nil:
+		c.printf("refused: %s", entry.Operation.Message)
+	}
+	for _, name := range slices.Sorted(maps.Keys(c.Settings.Buckets)) {
+		c.printf("bucket %s: ID %d, frozen %t", name, c.Settings.Buckets[name].ID, c.Settings.Buckets[name].Frozen)
+	}
+	c.printf("tiers: %v", slices.Sorted(maps.Keys(c.Settings.Tiers)))
+}
