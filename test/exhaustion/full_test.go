@@ -110,7 +110,11 @@ func TestFullPoolIsRebalancedAndRetired(t *testing.T) {
 			c.storeObjects(bodyBytes, 256)
 			c.fillVolumes(c.getDrive, 0.03)
 		}},
-		{"catalogs refuse writes", largeVolumeBytes, smallSSDBytes, func(c *cluster) { c.storeUntilFull(0) }},
+		{"catalogs refuse writes", largeVolumeBytes, smallSSDBytes, func(c *cluster) {
+			// A rebalance equalizes bytes. Among empty objects alone, each written body would displace thousands.
+			c.storeObjects(bodyBytes, 512)
+			c.storeUntilFull(0)
+		}},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			c := startCluster(t, test.driveBytes, test.catalogBytes)
