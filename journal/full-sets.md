@@ -47,3 +47,6 @@ also give a full target's slots back to the sets that the run is emptying.
 On real processes, a few PUTs got 507 in two of six runs just as `rebalance start` followed the addition of a pool. The leader had
 decided the diversion on a map that the command then replaced, dropped it, and answered the gateway with success. It now decides again.
 With links of 5 ms, starts between 60 and 80 ms after the gateway's request reproduced it every time.
+
+With a 128 MiB SSD, a set also refused bodies because its staging had no room, which the measurements do not show. The leader diverted
+its slots and returned them three times in 3 s, and two PUTs that met a return got 507. Slots now stay away for 15 s after a refusal.

@@ -3,6 +3,8 @@ package control
 import (
 	"context"
 	"fmt"
+	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/singleflight"
 
@@ -12,12 +14,17 @@ import (
 // maxDiversionAttempts outlasts a command that changes the map meanwhile, and the handoffs that follow it.
 const maxDiversionAttempts = 3
 
+// returnDelay keeps slots from oscillating when a set refuses for a reason that the measurements do not
+// show, such as a full staging directory. It is longer than the retries of any request.
+const returnDelay = 15 * time.Second
+
 // slotDiverter keeps writes going to sets with room. The rules are those of clustermap.Diversion.
 type slotDiverter struct {
 	*leaderTerm
 	monitor        *healthMonitor
 	maps           *mapChanger
 	diversionCalls singleflight.Group
+	refusalTime    atomic.Pointer[time.Time] // of the last set that refused a write
 }
 
 // DivertFullSets makes the leader measure the drives and divert the slots of full
@@ -40,6 +47,7 @@ func (a *Agent) IsClusterFull() bool { return a.isClusterFull.Load() }
 
 func (d *slotDiverter) handleDivertFullSets(_ context.Context, refusing clustermap.SetID) (struct{}, error) {
 	_, err, _ := d.diversionCalls.Do(fmt.Sprint(refusing), func() (any, error) {
+		d.refusalTime.Store(new(time.Now()))
 		waitForSignal(d.ctx, nil, diversionDelay)
 		d.monitor.pollNodes(d.ctx)
 		for attempt := 1; ; attempt++ {
@@ -74,7 +82,8 @@ func (d *slotDiverter) tryUpdateDiversions(refusing clustermap.SetID) (isStale b
 	err = d.maps.changeMapAutomatically(kindFullSetHandoff, func(change *mapChange) bool {
 		isStale = d.getState().Map != snapshot.Map
 		sets := change.Map.DivertFullSets(measured)
-		if len(sets) == 0 {
+		refusalTime := d.refusalTime.Load()
+		if len(sets) == 0 && (refusalTime == nil || time.Since(*refusalTime) > returnDelay) {
 			sets, change.Operation.Kind = change.Map.ReturnDivertedSlots(measured), kindSlotReturn
 		}
 		change.Operation.Subject = d.monitor.describeSets(change.Map, sets)

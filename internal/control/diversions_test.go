@@ -202,3 +202,18 @@ func TestRefusingSetDivertsAlthoughARunStartsMeanwhile(t *testing.T) {
 		})
 	}
 }
+
+func TestSetThatHasRefusedABodyDoesNotGetItsSlotsBackAtOnce(t *testing.T) {
+	runWithSSDs(t, []int{3, 3}, func(t *testing.T, c *testCluster) {
+		c.putObjects(100, bodyBytes)
+		for _, s := range c.servers[:3] {
+			s.drives[0].SetCapacity(256 << 30)
+		}
+		c.requireApplied(control.Request{Kind: control.KindThrottle, Throttle: clustermap.Throttle{BytesPerSecond: 1000}})
+		c.requireApplied(startRebalance)
+		require.NoError(t, c.getAgent().DivertFullSets(1))
+		time.Sleep(5 * time.Second)
+		require.Zero(t, c.getStatus().Pools[0].SlotCount)
+		c.waitUntil("the slots return", func() bool { return c.getStatus().Pools[0].SlotCount > 0 })
+	})
+}
