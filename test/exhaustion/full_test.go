@@ -112,7 +112,9 @@ func TestFullPoolIsRebalancedAndRetired(t *testing.T) {
 		}},
 		{"catalogs refuse writes", largeVolumeBytes, smallSSDBytes, func(c *cluster) {
 			// A rebalance equalizes bytes. Among empty objects alone, each written body would displace thousands.
-			c.storeObjects(bodyBytes, 512)
+			for range 256 { // One at a time, because this SSD stages only 13 MB.
+				require.NoError(c.t, c.sendProbe(http.MethodPut, generateKey(), make([]byte, bodyBytes)))
+			}
 			c.storeUntilFull(0)
 		}},
 	} {
