@@ -3,6 +3,8 @@ package control
 import (
 	"context"
 	"fmt"
+	"maps"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -48,9 +50,9 @@ func (a *Agent) IsClusterFull() bool { return a.isClusterFull.Load() }
 func (d *slotDiverter) handleDivertFullSets(_ context.Context, refusing clustermap.SetID) (struct{}, error) {
 	_, err, _ := d.diversionCalls.Do(fmt.Sprint(refusing), func() (any, error) {
 		d.refusalTime.Store(new(time.Now()))
-		waitForSignal(d.ctx, nil, diversionDelay)
-		d.monitor.pollNodes(d.ctx)
 		for attempt := 1; ; attempt++ {
+			waitForSignal(d.ctx, nil, diversionDelay)
+			d.monitor.pollNodes(d.ctx)
 			isSettled := func() bool { return d.getState().isOwnershipSettled() }
 			d.monitor.observed.waitUntil(d.ctx, deliveryTimeout, isSettled)
 			isStale, err := d.tryUpdateDiversions(refusing)
@@ -68,13 +70,15 @@ func (d *slotDiverter) updateDiversions(refusing clustermap.SetID) error {
 	return err
 }
 
-// tryUpdateDiversions changes nothing, and reports isStale, if another change of the map is under way.
+// tryUpdateDiversions changes nothing, and reports isStale, if another change of the map is under way,
+// or if a set that did not answer, perhaps during a change of its leader, may make the difference.
 func (d *slotDiverter) tryUpdateDiversions(refusing clustermap.SetID) (isStale bool, err error) {
 	snapshot := d.monitor.takeSnapshot(0)
 	measured := snapshot.measureSpace()
 	measured.RefusingSet = refusing
 	if !snapshot.isOwnershipSettled() || !snapshot.Map.MayChangeDiversions(measured) {
-		return !snapshot.isOwnershipSettled(), nil
+		hasUnavailableSet := slices.Contains(slices.Collect(maps.Values(measured.Unavailable)), true)
+		return !snapshot.isOwnershipSettled() || hasUnavailableSet, nil
 	}
 	if snapshot.Map.Run != nil {
 		d.monitor.measureUsage(snapshot.Map, &measured)
