@@ -108,3 +108,6 @@ Seeds 30,001 to 40,000 then all passed on one build, 6363fb6. That build still h
 |---|---|---|---|
 | 3801, 03635dd | a scrubbed set still had a damaged shard | `scrub start` began with the catalog, whose damage stopped the leader's replica; the extents' scrub then never began, and the command reported success | the checkpoint is stored first, and a start that fails is repeated on the next leader |
 | 4046, 02bcdc9 | acknowledged bodies were lost after a rollback of one node and 2.5 s of read errors on another | the staging journal took a device error on its directory listing for an empty directory, and deleted every segment; recovery and compaction did the same with a segment that they could not read | only an absent file, or one that was read, is ever dropped |
+| 4569, 3615191 | the same, on a node without an SSD | the same | the seed passes on that build with only this fix applied |
+| 4117, 02bcdc9 | a write got 507 while `status` was healthy | the nodes' reports of a full catalog lag behind the leader's verdict | `status` uses the verdict |
+| 5018, not kept | a rebalance failed, because it had moved one marker more than it had sealed | after a correction, the walk learned from the map that a diverted slot was no longer kept before the set's log did | the walk follows the log, and a removal from a kept slot stays out of the account |

@@ -50,3 +50,5 @@ With links of 5 ms, starts between 60 and 80 ms after the gateway's request repr
 
 With a 128 MiB SSD, a set also refused bodies because its staging had no room, which the measurements do not show. The leader diverted
 its slots and returned them three times in 3 s, and two PUTs that met a return got 507. Slots now stay away for 15 s after a refusal.
+One more 507 followed a change of the full set's leader by 0.2 s. The probable cause is that the set was measured as unavailable, so the
+leader now measures up to three times; nine further runs had no error, but no test reproduces that case.
