@@ -53,8 +53,22 @@ such a device the bodies share a queue with the log's syncs, which no round trip
 |---|---|---|---|---|---|---|
 | 9a92114 | 22 GB | none | 449 | 686 | 850 | 895 |
 | 9a92114 | 18 GB | 300 a second | 338 | 440 | 350 | 370 |
+| With the rate of streams | 22 GB | none | 476 | 662 | 729 | 797 |
+| The same, all keys in 8 of the 64 partitions | 22 GB | none | 482 | 718 | 784 | 862 |
+| With the rate of streams | 16 GB | 300 a second | 350 | 621 | 485 | 514 |
 
-- The rebalance kept its target's disks 88% busy while it copied. It then spent 5.4 s of 16.5 on its sources. The planner had moved single heavy
-  slots, each of which left a little garbage in its group's extents, and rewriting those took 28% of the moved bytes. Extents with under a quarter of garbage now stay.
-  Another 2 s was the grace period of the last drops, for which a source with ample space no longer waits.
-- The control log is on the drives, and five progress entries a second kept its voters' disks 15% busier than the others. There is now one a second.
+The rooflines are 944 and 1,887 MB/s. The host withheld CPU time during the last three rows, and a move of 7 GB lasts only 9 to 17 s.
+
+- **The rebalance** kept its target's disks 85 to 90% busy while it copied, and then spent 4 to 5 s rewriting a third of the moved bytes on its sources.
+  We blamed extents with little garbage, and excluded those with under a quarter; the rewrites stayed. The likelier cause is that at this
+  size the planner moves single heavy slots, whose multipart bodies share extents with slots that stay. A source that is under half
+  full now leaves all rewrites to ordinary compaction, and does not wait for the grace period of its last drops. That was not measured.
+- **The decommission** needs about 3 s to fill its pipeline, and then ran at about 1,200 MB/s or more, by the rates in its status. Its busiest source disk was 60 to 77% busy over the
+  whole run. The source read about 1.5 MB for each seek instead of 5: we assume short extents and cold inodes, but eight times fuller ranges did not change it.
+- **Latency** misses the limit of 1.25 times. The p99 of small writes was 5 to 11 times that with no move, and that of small reads 1.9 to 2.5. Second by second, the
+  writes' p99 went from 20 ms to 170 or 220 at the handoff, to 30 to 45 in most seconds of the rebalance, and to 65 to 300 while the decommission started. Their median rose from 6 ms to 8 and 13. They touch
+  no hard disk, so the queue is in the CPUs or the one SSD that 48 nodes share; we did not trace which. Raising the least number of Go processors from 3 to 16, in alternating
+  intervals of one run on a busy machine, was inconclusive.
+- **The remaining time** was within 10% at a fixed rate in simulated time, and 35 s against 34 on real processes after a pause. In these short runs it ignores the final rewrites, and is
+  too long until the pipeline is full.
+- The control log is on the drives, and five progress entries a second kept its voters' disks 15% busier than the others. There is now one a second, which did not end that.

@@ -2,12 +2,14 @@ package migration
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/poolstore/poolstore/internal/catalog/catalogtest"
 	"github.com/poolstore/poolstore/internal/clustermap"
 )
 
@@ -24,6 +26,12 @@ func TestDividedSlotGroupIsCompactedWhileOtherRangesMove(t *testing.T) {
 			}
 		}
 		f.UpdateSettings(func(settings *clustermap.Settings) { settings.Throttle.BytesPerSecond = 5000 })
+		nearlyFull := *f.View.GetMap()
+		nearlyFull.Drives = slices.Clone(nearlyFull.Drives)
+		for index := range catalogtest.SetSize {
+			nearlyFull.Drives[index].TotalBytes = 300_000
+		}
+		f.View.Publish(&nearlyFull, f.View.GetSettings())
 		f.HandOff(moved, 2)
 		f.startRun()
 		defer f.startWalk(1)()

@@ -80,7 +80,8 @@ const (
 const (
 	// minFreeFraction limits a full source's weight to a hundred times an empty one's.
 	minFreeFraction = 0.01
-	// Below lowFreeFraction, which allows for garbage and other files, a walk ends only when the space is free.
+	// Below lowFreeFraction, which allows for garbage and other files, a walk rewrites the extents that it
+	// leaves partly empty, and ends only when the space is free. Above it, ordinary compaction has time for that.
 	lowFreeFraction = 0.5
 )
 

@@ -32,6 +32,7 @@ type walk struct {
 	cancel        context.CancelCauseFunc
 	startTime     time.Time
 	capacityBytes int64 // of the set
+	needsSpace    bool  // see lowFreeFraction
 	goroutines    sync.WaitGroup
 
 	groupSlots        int // see batchHeader
@@ -71,7 +72,7 @@ func (s *Service) runWalk(ctx context.Context, set *catalogserver.Set, run clust
 	}
 	w := &walk{Service: s, set: set, startTime: time.Now(), workers: newWorkerPool()}
 	w.capacityBytes = clusterMap.ComputeSetSpace(nil)[set.ID()].CapacityBytes
-	needsSpace := w.computeFreeFraction() < lowFreeFraction
+	w.needsSpace = w.computeFreeFraction() < lowFreeFraction
 	w.ctx, w.cancel = context.WithCancelCause(ctx)
 	defer w.cancel(nil)
 	w.compactor = &repair.SourceCompactor{
@@ -86,7 +87,7 @@ func (s *Service) runWalk(ctx context.Context, set *catalogserver.Set, run clust
 		return err
 	}
 	moveTime := time.Since(w.startTime)
-	w.logCompactionFailure(w.compactor.Finish(ctx, needsSpace))
+	w.logCompactionFailure(w.compactor.Finish(ctx, w.needsSpace))
 	if len(fences) > 0 {
 		s.config.Logger.Info("walk has ended", "set", set.ID(), "run", run, "move_time", moveTime,
 			"compaction_time", time.Since(w.startTime)-moveTime)
@@ -137,7 +138,7 @@ func (w *walk) moveRanges(run clustermap.RunID) {
 		hasBorder = hasBorder || t.ranges[0].isBorder
 		w.goroutines.Go(func() { w.moveToTarget(t) })
 	}
-	if w.borders.Wait(); hasBorder && w.ctx.Err() == nil {
+	if w.borders.Wait(); hasBorder && w.needsSpace && w.ctx.Err() == nil {
 		w.logCompactionFailure(w.compactor.CompactReleased(w.ctx))
 	}
 }

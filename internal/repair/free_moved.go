@@ -57,10 +57,11 @@ func (c *SourceCompactor) CompactReleased(ctx context.Context) error {
 }
 
 // Finish frees space after the walk. It must not overlap CompactReleased. Unless the set
-// needsSpace, it leaves the extents that are in their grace period to RunSet.
+// needsSpace, it leaves the rewrites, and the extents in their grace period, to RunSet.
 func (c *SourceCompactor) Finish(ctx context.Context, needsSpace bool) error {
 	if !needsSpace {
-		return c.dropAndRewrite(ctx, c.Set.GetWalkReport().Moved.Bytes)
+		_, err := c.dropEmptiedExtents(ctx)
+		return err
 	}
 	return c.freeBytes(ctx, c.Set.GetWalkReport().Moved.Bytes)
 }
