@@ -83,3 +83,20 @@ func TestNodeStartsWithAHungDrive(t *testing.T) {
 		c.waitUntilHealthy()
 	})
 }
+
+func TestLeaderKeepsItsReplicaThroughAHang(t *testing.T) {
+	runWithCluster(t, []int{3}, func(t *testing.T, c *testCluster) {
+		c.waitUntilHealthy()
+		leader := c.listCatalogVoters()[0]
+		require.True(t, leader.GetServices().CatalogServer.GetSet(1).Group().IsLeader())
+		require.Contains(t, leader.drives[0].ListFiles("catalog"), "catalog/founder")
+		thaw := freezeDrive(leader.drives[0])
+		defer thaw()
+		c.waitForProblem(fault.DriveHung)
+		c.putObjects(5, 100)
+		thaw()
+		c.waitUntilHealthy()
+		c.requireObjectsReadable()
+		require.Contains(t, leader.drives[0].ListFiles("catalog"), "catalog/founder", "the replica was deleted")
+	})
+}

@@ -36,6 +36,8 @@ const (
 	obsoleteReplicaDelay = time.Minute
 )
 
+var errObsoleteReplica = errors.New("the replica's vote has moved to another member")
+
 // catalogLocation is the directory of one replica's log and database.
 type catalogLocation struct {
 	filesystem drive.FS
@@ -56,8 +58,11 @@ func (d *localDrive) superviseReplica(ctx context.Context, opened *drive.Drive, 
 		if ctx.Err() != nil {
 			return
 		}
-		if err == nil { // the replica is obsolete
+		if errors.Is(err, errObsoleteReplica) {
 			d.discardReplica(ctx, assigned.Set, location, "an obsolete")
+			continue
+		}
+		if err == nil { // the watchdog has closed it, and its device responds again
 			continue
 		}
 		d.logger.Error("catalog replica stopped", "set", assigned.Set, "error", err)
@@ -78,7 +83,7 @@ func (d *localDrive) superviseReplica(ctx context.Context, opened *drive.Drive, 
 	}
 }
 
-// runReplica returns nil if ctx has ended or the replica is obsolete.
+// runReplica returns nil if ctx has ended or the replica was closed.
 func (d *localDrive) runReplica(
 	ctx context.Context, opened *drive.Drive, assigned clustermap.Drive, location catalogLocation,
 ) error {
@@ -105,22 +110,27 @@ func (d *localDrive) runReplica(
 	}
 	d.replica.Store(set)
 	defer d.replica.Store(nil)
-	d.watchReplica(ctx, set, assigned.Node)
+	isObsolete := d.watchReplica(ctx, set, assigned.Node)
 	if err := set.Close(); err != nil {
 		d.logger.Warn("cannot close the catalog replica", "set", assigned.Set, "error", err)
+	}
+	if isObsolete {
+		return errObsoleteReplica
 	}
 	return set.Group().Err()
 }
 
 // watchReplica keeps the replica's faults current. It returns when ctx ends, the replica stops, or the
 // replica is obsolete: its vote has moved to another member, and the set's leader has confirmed that.
-func (d *localDrive) watchReplica(ctx context.Context, set *catalogserver.Set, node clustermap.NodeID) {
+func (d *localDrive) watchReplica(
+	ctx context.Context, set *catalogserver.Set, node clustermap.NodeID,
+) (isObsolete bool) {
 	for neededTime := time.Now(); time.Since(neededTime) < obsoleteReplicaDelay; {
 		select {
 		case <-ctx.Done():
-			return
+			return false
 		case <-set.Group().Done():
-			return
+			return false
 		case <-time.After(replicaReportInterval):
 		}
 		d.node.faults.ClearReport(fault.KindCatalogStopped, d.Path)
@@ -132,6 +142,7 @@ func (d *localDrive) watchReplica(ctx context.Context, set *catalogserver.Set, n
 			neededTime = time.Now()
 		}
 	}
+	return true
 }
 
 // prepareDirectory reports whether the location holds the drive's first catalog.
