@@ -49,6 +49,7 @@ const (
 	OpStartScrub
 	OpReadCopy
 	OpStorePlaceholder
+	OpSkipExtentIDs
 )
 
 // OpRaiseFormat raises the format version of a set to that of the cluster map.

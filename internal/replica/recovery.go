@@ -172,6 +172,7 @@ func (g *Group) servePoll(ctx context.Context, request pollRequest) ([]byte, err
 	result, err := queryLoop(ctx, g, func(l *raftLoop, reply func(report)) {
 		if request.Override && l.leaderID == 0 {
 			g.logger.Warn("operator override: recovering without the absent voters; acknowledged writes may be lost")
+			g.overrideCount.Add(1)
 			l.recovery.overrideDeadline = l.now.Add(overrideDuration)
 		}
 		l.observeGeneration(request.Generation)

@@ -49,6 +49,7 @@ type Set struct {
 	pins      pinTable
 	nonces    nonceFilter
 	bodyReads bodyReadQueue
+	overrides overrideState
 
 	sourcePositions sync.Map // of *sourcePositions by clustermap.SetID
 
@@ -78,6 +79,7 @@ func (s *Server) OpenSet(config SetConfig) (*Set, error) {
 	if err := held.Refill(set.store.GetSpaceDemand()); err != nil {
 		return nil, errors.Join(fmt.Errorf("fill the reserve of set %d: %w", config.ID, err), set.store.Close())
 	}
+	set.overrides.lock = make(chan struct{}, 1)
 	set.LocalReader = set.store.GetLocalReader()
 	started := make(chan struct{})
 	defer close(started)
@@ -162,7 +164,7 @@ func (s *Set) lead(ctx context.Context, runServices func(context.Context, *Set))
 	defer ticker.Stop()
 	for {
 		viewChanged := s.server.config.View.Changed()
-		if err := s.runMaintenance(ctx); err != nil && ctx.Err() == nil {
+		if err := errors.Join(s.runMaintenance(ctx), s.skipLostExtentIDs(ctx)); err != nil && ctx.Err() == nil {
 			s.logger.Warn("catalog maintenance failed", "error", err)
 		}
 		select {

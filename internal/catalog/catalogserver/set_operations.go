@@ -30,6 +30,8 @@ func getHandler(op catalog.Opcode) (handlerFunc, statemachine.OperationKind) {
 		return newJSONHandler(servePinExtents), statemachine.KindLeaderQuery
 	case catalog.OpListWalkFailures:
 		return newJSONHandler(serveListWalkFailures), statemachine.KindQuery
+	case catalog.OpOpenExtent:
+		return serveOpenExtent, statemachine.KindLeaderQuery
 	case catalog.OpImport:
 		return serveImport, statemachine.KindLeaderQuery
 	}

@@ -131,6 +131,8 @@ func getCoreOperation(op catalog.Opcode) operation {
 		return operation{query: newJSONQuery(serveCheckEmpty)}
 	case catalog.OpOpenExtent:
 		return operation{command: newJSONCommand(applyOpenExtent)}
+	case catalog.OpSkipExtentIDs:
+		return operation{command: newEntryHandler(decodeEmptyPayload, applySkipExtentIDs), minFormat: 2}
 	case catalog.OpCloseExtent:
 		return operation{command: newJSONCommand(applyCloseExtent)}
 	case catalog.OpDropExtents:
