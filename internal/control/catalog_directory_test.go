@@ -1,6 +1,7 @@
 package control_test
 
 import (
+	"net/http"
 	"slices"
 	"testing"
 	"time"
@@ -56,6 +57,37 @@ func TestReplicaWhoseVoteHasMovedIsDeleted(t *testing.T) {
 		require.NotEmpty(t, getLogSegments())
 		time.Sleep(time.Minute)
 		require.Empty(t, getLogSegments())
+		c.requireObjectsReadable()
+	})
+}
+
+func TestRestartWithoutTheCatalogDirectoryServesNoOlderCatalog(t *testing.T) {
+	runWithCluster(t, []int{3}, func(t *testing.T, c *testCluster) {
+		for _, s := range c.servers {
+			c.crashServers(s)
+			s.ssd = drivetest.NewFS()
+			c.startServers(s)
+			time.Sleep(30 * time.Second)
+			c.waitUntilHealthy()
+		}
+		c.putObjects(5, 100_000)
+
+		c.crashServers(c.servers...)
+		ssds := make([]*drivetest.FS, len(c.servers))
+		for index, s := range c.servers {
+			ssds[index], s.ssd = s.ssd, nil
+		}
+		c.startServers(c.servers...)
+		time.Sleep(time.Minute)
+		response := c.getGateway().sendS3Request(http.MethodGet, "/"+bucketName+"/key-24", nil)
+		require.Equal(t, http.StatusServiceUnavailable, response.Code)
+
+		c.crashServers(c.servers...)
+		for index, s := range c.servers {
+			s.ssd = ssds[index]
+		}
+		c.startServers(c.servers...)
+		c.waitUntilHealthy()
 		c.requireObjectsReadable()
 	})
 }

@@ -196,3 +196,24 @@ func TestEmptyBodyGetsTheContinueThatItExpects(t *testing.T) {
 	client.writeText("PUT / HTTP/1.1\r\nHost: node\r\nContent-Length: 0\r\n\r\n")
 	require.Equal(t, http.StatusForbidden, client.readStatus())
 }
+
+func TestShutdownWaitsForActiveRequests(t *testing.T) {
+	started, released := make(chan struct{}), make(chan struct{})
+	server := startServer(t, 10, func(_ http.ResponseWriter, request *http.Request) {
+		if request.URL.Path == "/slow" {
+			close(started)
+			<-released
+		}
+	})
+	idle := sendText(t, server, "GET / HTTP/1.1\r\nHost: node\r\n\r\n")
+	require.Equal(t, http.StatusOK, idle.readStatus())
+	active := sendText(t, server, "GET /slow HTTP/1.1\r\nHost: node\r\n\r\n")
+	<-started
+	stopped := make(chan error, 1)
+	go func() { stopped <- server.Shutdown(t.Context()) }()
+	idle.requireClosed()
+	require.Empty(t, stopped)
+	close(released)
+	require.Equal(t, http.StatusOK, active.readStatus())
+	require.NoError(t, <-stopped)
+}

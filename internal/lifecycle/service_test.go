@@ -16,7 +16,8 @@ func TestRescanDelayIsProportionalToScanDuration(t *testing.T) {
 		require.InDelta(t, 0.75*seconds, backoff.recordScan(time.Millisecond, failure).Seconds(), 0.25*seconds)
 	}
 	require.Zero(t, backoff.recordScan(time.Millisecond, nil))
-	require.LessOrEqual(t, backoff.recordScan(time.Millisecond, failure), minRetryDelay)
+	require.InDelta(t, 0.75*minRetryDelay.Seconds(), backoff.recordScan(time.Millisecond, failure).Seconds(),
+		0.25*minRetryDelay.Seconds())
 	require.Equal(t, time.Hour, backoff.recordScan(time.Millisecond, tier.ErrAccessDenied))
 
 	require.Zero(t, backoff.recordScan(2*time.Minute, nil))

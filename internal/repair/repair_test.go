@@ -195,6 +195,7 @@ func TestDeletesAndAbandonedWritesFreeTheirSpace(t *testing.T) {
 		totals := f.requireHealth()
 		require.EqualValues(t, 20*100_000+75*20_000, totals.LiveBytes)
 		require.Zero(t, totals.DeadBytes)
+		require.Zero(t, totals.Open, "DeadBytes counts only closed extents")
 	})
 }
 
