@@ -11,7 +11,7 @@ and opening it needed a write too. GET and DELETE got 503 until someone enlarged
 |---|---|
 | Refuse writes below a threshold | Needed, but another program can still take the last byte. |
 | One ballast file that an operator deletes | Needs an operator, and gives everything to whatever filled the disk. |
-| 32 preallocated files, released one at a time by the write that fails | Chosen. It also holds inodes, and covers quotas, which `statfs` does not show. |
+| Preallocated files, released one at a time by the write that fails | Chosen. It also holds inodes, and covers quotas, which `statfs` does not show. |
 | Block a write until there is space | Not built. Reads would go on, but a restart cannot wait. |
 
 A reserve for the largest compaction is about as large as a small catalog, which would double its size. So that part is
@@ -24,6 +24,8 @@ held only once the filesystem is half full. A filesystem that goes from half emp
 - **Deletes freed nothing**, because Pebble compacts level 0 only after six flushes. A nearly full replica compacts after it has lost 1/32 of its
   records. The first version did so only while full. After deleting all of 6,400 keys it then took 374 new ones: the first compaction had
   ended the full state, and the later deletes stayed as garbage.
+- **Inodes.** The first reserve had 32 files, and a compaction could use them down to exactly the level at which deletes are refused.
+  With small tables and no free inode, it did. A catalog now holds 128, and compactions leave a third.
 - **Markers** are deletes to a client but records to the catalog. They may use half of the reserve, so deletes by version ID always have the rest.
 
 ## One full voter

@@ -20,9 +20,10 @@ import (
 )
 
 const (
-	// fileCount is the least number of files in a whole reserve: the inodes of a restart, a
-	// flush and a compaction together. It also limits what another program gains from one release.
-	fileCount = 32
+	// minFileCount covers the inodes of a restart. It also limits what another program gains from one release.
+	minFileCount = 32
+	// A reserve holds at most 1/inodeDivisor of a filesystem's inodes, and at least minFileCount.
+	inodeDivisor = 10
 	// The margin is the free space below which new data is refused and the reserve is not refilled. It
 	// absorbs the writes between two measurements, and is a quarter of what bodies leave free on a drive.
 	marginDivisor  = 200
@@ -35,7 +36,8 @@ const (
 	lowMarginFactor = 16
 	// A service whose reserve is exhausted still has finalBytes, for a restart and a few flushes.
 	finalBytes = 4 << 20
-	// Optional writes leave protectedBytes, or a quarter of a smaller reserve.
+	// Optional writes leave protectedBytes, or a quarter of a smaller reserve, and a third of
+	// the files. Both are well above LevelExhausted, so a compaction does not get deletes refused.
 	protectedBytes = 4 * finalBytes
 )
 
@@ -47,6 +49,8 @@ type Demand struct {
 	FlushBytes int64
 	// CompactionBytes replaces FlushBytes, if it is larger, once the filesystem is half full.
 	CompactionBytes int64
+	// InodeCount is held if it exceeds minFileCount.
+	InodeCount int64
 	// TransientBytes is in use now and will be freed without any delete.
 	TransientBytes int64
 }
@@ -57,6 +61,10 @@ func (d Demand) computeTarget(totalBytes, freeBytes int64) int64 {
 		extraBytes = max(extraBytes, d.CompactionBytes)
 	}
 	return min(min(d.BaseBytes, totalBytes/16)+extraBytes, totalBytes/3)
+}
+
+func (d Demand) computeFileCount(totalInodes int64) int64 {
+	return max(minFileCount, min(d.InodeCount, cmp.Or(totalInodes, math.MaxInt32)/inodeDivisor))
 }
 
 // heldFile is named by both fields, because preallocation leaves a file's size at zero.
@@ -78,6 +86,7 @@ type Reserve struct {
 	heldBytes int64
 	// wholeBytes is what was held when the filesystem last had room. The levels above LevelFull are shares of it.
 	wholeBytes int64
+	fileCount  int64 // of a whole reserve
 }
 
 // Open adopts the files in directory, which holds nothing else. It needs no free space.
@@ -99,7 +108,7 @@ func Open(filesystem drive.FS, directory string) (*Reserve, error) {
 		r.files, r.heldBytes = append(r.files, file), r.heldBytes+file.byteCount
 	}
 	slices.SortFunc(r.files, func(a, b heldFile) int { return cmp.Compare(a.number, b.number) })
-	r.wholeBytes = r.heldBytes
+	r.wholeBytes, r.fileCount = r.heldBytes, minFileCount
 	return r, nil
 }
 
@@ -127,6 +136,7 @@ func (r *Reserve) Refill(demand Demand) error {
 		return err
 	}
 	free := measureFreeSpace(usage)
+	r.fileCount = demand.computeFileCount(usage.TotalInodes)
 	target := demand.computeTarget(usage.TotalBytes, free.byteCount+r.heldBytes)
 	for r.heldBytes > 2*target {
 		free.byteCount += r.files[len(r.files)-1].byteCount
@@ -134,8 +144,8 @@ func (r *Reserve) Refill(demand Demand) error {
 			return err
 		}
 	}
-	fileBytes := int64(drive.AlignUp(int(target/fileCount) + 1))
-	for (r.heldBytes < target || len(r.files) < fileCount) && free.hasRoomFor(fileBytes) {
+	fileBytes := int64(drive.AlignUp(int(target/r.fileCount) + 1))
+	for (r.heldBytes < target || int64(len(r.files)) < r.fileCount) && free.hasRoomFor(fileBytes) {
 		err := r.addFile(fileBytes)
 		switch {
 		case IsNoSpace(err): // statfs does not show a quota
@@ -180,11 +190,11 @@ func (r *Reserve) classifySpace(free freeSpace, target int64, demand Demand) Spa
 	}
 	wholeBytes := max(r.wholeBytes, min(demand.BaseBytes, target))
 	switch {
-	case usableBytes < min(finalBytes, wholeBytes/8) || usableInodes < fileCount/4:
+	case usableBytes < min(finalBytes, wholeBytes/8) || usableInodes < r.fileCount/8:
 		return Space{Level: LevelExhausted}
-	case usableBytes+demand.TransientBytes < wholeBytes/2 || usableInodes < fileCount/2:
+	case usableBytes+demand.TransientBytes < wholeBytes/2 || usableInodes < r.fileCount/2:
 		return Space{Level: LevelScarce}
-	case roomBytes < 0 || usableInodes <= fileCount+free.marginInodes:
+	case roomBytes < 0 || usableInodes <= r.fileCount+free.marginInodes:
 		return Space{Level: LevelFull}
 	}
 	r.wholeBytes = r.heldBytes
@@ -233,7 +243,7 @@ func (r *Reserve) releaseFile(isOptional bool) bool {
 	case r.released <- struct{}{}:
 	default:
 	}
-	isProtected := len(r.files) <= fileCount/4 || r.heldBytes <= min(protectedBytes, r.wholeBytes/4)
+	isProtected := int64(len(r.files)) <= r.fileCount/3 || r.heldBytes <= min(protectedBytes, r.wholeBytes/4)
 	if len(r.files) == 0 || isOptional && isProtected {
 		return false
 	}

@@ -109,3 +109,20 @@ func TestCombineVoters(t *testing.T) {
 		require.Equal(t, test.expected, DecodeSpace(CombineVoters(test.voters, 2).Encode()), name)
 	}
 }
+
+func TestCompactionThatTakesEveryInodeItMayLeavesDeletesAdmitted(t *testing.T) {
+	filesystem := newSmallFS()
+	filesystem.SetInodeLimit(1 + 1 + minFileCount + 3) // the directory, its files and the margin
+	r := openFilled(t, filesystem)
+	pebbleFS, _ := r.GetFS().GetPebbleFS(".")
+	for index := 0; ; index++ {
+		if _, err := pebbleFS.Create(fmt.Sprint("table-", index), CompactionCategory); err != nil {
+			break
+		}
+	}
+	for index := range 4 { // log segments and flushes meanwhile
+		require.NoError(t, drive.WriteFile(r.GetFS(), fmt.Sprint("log-", index), 1, nil))
+	}
+	require.NoError(t, r.Refill(testDemand))
+	require.Equal(t, LevelScarce, r.GetSpace().Level)
+}

@@ -18,6 +18,9 @@ import (
 const (
 	// reserveBaseBytes holds the log and the flushes of a replica that only deletes.
 	reserveBaseBytes = 16 << 20
+	// reserveInodeCount holds the tables of level 0, of which a flush writes up to ten, and the output of
+	// their compaction.
+	reserveInodeCount = 128
 	// reserveFlushBytes holds the compressed tables of two full memtables.
 	reserveFlushBytes = 32 << 20
 	// The largest compaction rewrites level 0 and the base level, or about eleven tables
@@ -36,7 +39,7 @@ const (
 // fitToFilesystem shrinks the levels on a small filesystem, so that a compaction fits into its reserve.
 func fitToFilesystem(options *pebble.Options, totalBytes int64) {
 	options.LBaseMaxBytes = max(1<<20, min(options.LBaseMaxBytes, totalBytes/16))
-	options.TargetFileSizes[0] = max(64<<10, min(options.TargetFileSizes[0], totalBytes/256))
+	options.TargetFileSizes[0] = max(64<<10, min(options.TargetFileSizes[0], totalBytes/64))
 }
 
 // GetSpaceDemand returns what the store needs from a reserve to apply deletes and to reclaim their space.
@@ -45,6 +48,7 @@ func (s *Store) GetSpaceDemand() reserve.Demand {
 	storedBytes := metrics.Total().TablesSize + int64(metrics.MemTable.Size)
 	return reserve.Demand{
 		BaseBytes:       reserveBaseBytes,
+		InodeCount:      reserveInodeCount,
 		FlushBytes:      min(storedBytes, reserveFlushBytes),
 		CompactionBytes: min(storedBytes, reserveCompactionBytes+storedBytes/reserveCompactionDivisor),
 		TransientBytes:  metrics.Compact.InProgressBytes + int64(metrics.Table.ObsoleteSize+metrics.Table.ZombieSize),
