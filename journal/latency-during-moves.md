@@ -32,12 +32,38 @@ Three clusters with 2 million versions each ran on the same machines, and took 1
 | Two pools, after a rebalance and a decommission | 22.3 / 42 | 16.1 / 32 | 17.4 / 35 | 42 / 80 | 39, 42, 47, 40, 41 | 7.3 |
 | Three pools, never moved | 22.0 / 54 | 16.3 / 43 | 17.4 / 50 | 44 / 104 | 39, 40, 42, 45, 71 | 9.9 |
 
-- **A move leaves nothing behind at this size.** Lookups, commits, cache misses and compaction writes were alike. The median differs
+- **A move leaves nothing behind at this size**, 100 s after it. Lookups, commits, cache misses and compaction writes were alike. The median differs
   because the first cluster's paced interval was shorter, as its log writes show; the third, which never moved, has the second's median.
 - **A third pool costs a third more CPU for the same traffic**, since each set's rounds cost the same whatever they carry, and each
   gateway's messages share fewer packets. That is no delay where the pool brings its own cores. It is one where all pools share a machine.
   The 71 ms coincided with a rise of the withheld CPU time from 0.9 to 3.0 cores on average.
 - **p99 drifts without any move.** In a run of 160 s with no move, PUT p99 went from 82 to 112 ms between its halves.
+
+## The main job on 80 machines
+
+One run of `9f7a69c`: 80 four-core machines, 12+4, four drives each, 30 million versions, and 50,000 requests a second from 12 machines to every node.
+There was no tier. A leader of the new pool lost its power during the rebalance; all 21 errors were in that fault's 19 s. The audit of 44.1 million versions was clean.
+The load before it, with 37,000 connections, got SlowDown for 0.8% of its requests.
+
+| p99 in ms | Versions a second | PUT | Marker | Version delete | GET | Listing |
+|---|---|---|---|---|---|---|
+| No move | | 53 | 37 | 37 | 48 | 83 |
+| With the fifth pool added | | 52 | 36 | 36 | 48 | 81 |
+| Rebalance | 34,800 | 65 | 45 | 52 | 60 | 126 |
+| After it | | 51 | 35 | 36 | 46 | 88 |
+| Decommission | 71,400 | 67 | 45 | 47 | 60 | 127 |
+| The minute after it | | 62 | 42 | 43 | 57 | 102 |
+
+The worst ratio is 1.53, against 1.96 for 0.1.0, and misses 1.25. The two operations above 1.3 are those that still wait for a source
+in turn: its round trip takes 5 ms on average and 23 ms at p99. The rebalance's rate is about the throttle's floor.
+PUT's 53 ms misses the target of 40. It is two paced stages of 11 and 7 ms on average, on leaders that keep 2 to 2.6 of their 4 cores busy.
+
+Neither the new pool nor the rebalance left anything behind. The decommission's 1.16 has two parts that we did not separate:
+
+- One leader's host withheld 0.6 cores in that minute, and each of its stages took twice as long. The other 14 leaders' stages were as before, on average.
+- Followers of two sets of the new pool logged applies of 250 to 880 ms for a minute, also after the traffic had stopped, while their leaders still proposed 10 to 60 commands a second.
+  The suspect is `Relocate`, which compaction sends: it looks 256 scattered records up on every replica's applying goroutine. Carrying the leader's lookups in
+  the entry, as key writes do, would remove that. It is not built.
 
 ## Pacing
 
