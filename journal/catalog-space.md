@@ -35,3 +35,14 @@ full voter would use up one reserve after another when the set fills evenly. The
 voters: it writes on only if a quorum has 16 times the margin left. Followers report their space in heartbeat responses.
 
 A voter that is written around stops when its reserve is gone, and counts as down until space is freed.
+
+## Open defects
+
+All three are intermittent failures of `test/exhaustion` with catalogs of 128 MiB, on a machine with a load above 100.
+
+- **A follower can use up its reserve on deletes.** It then stops, cannot write a new manifest, and stays down until an operator frees
+  space; the other two voters serve. Keys of 1,000 bytes make a tombstone almost as large as its record, and the compaction that would
+  drop both apparently lacks the space. Possible fixes: refuse or delay deletes while any live voter is at `LevelScarce` and no voter
+  has ample room, or discard the stopped replica's database and restore it from a snapshot.
+- **Some PUTs get 507 in the first seconds of a rebalance** away from a full catalog. Not traced.
+- **`catalog_full` may be absent from the status after a 507.** The level can fall again when the log is truncated. Not traced.

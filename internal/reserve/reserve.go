@@ -37,7 +37,7 @@ const (
 	// A service whose reserve is exhausted still has finalBytes, for a restart and a few flushes.
 	finalBytes = 4 << 20
 	// Optional writes leave protectedBytes, or a quarter of a smaller reserve, and a third of
-	// the files. Both are well above LevelExhausted, so a compaction does not get deletes refused.
+	// the inodes. Both are well above LevelExhausted, so a compaction does not get deletes refused.
 	protectedBytes = 4 * finalBytes
 )
 
@@ -243,11 +243,18 @@ func (r *Reserve) releaseFile(isOptional bool) bool {
 	case r.released <- struct{}{}:
 	default:
 	}
-	isProtected := int64(len(r.files)) <= r.fileCount/3 || r.heldBytes <= min(protectedBytes, r.wholeBytes/4)
-	if len(r.files) == 0 || isOptional && isProtected {
+	if len(r.files) == 0 || isOptional && r.isRemainderProtected() {
 		return false
 	}
 	return r.removeFile(0) == nil
+}
+
+// isRemainderProtected reports whether optional writes must leave the files that are still held. Free inodes
+// count, so that the limit on files does not withhold bytes from a compaction that lacks only bytes.
+func (r *Reserve) isRemainderProtected() bool {
+	usage, err := r.fs.GetUsage()
+	return err != nil || r.heldBytes <= min(protectedBytes, r.wholeBytes/4) ||
+		measureFreeSpace(usage).inodeCount+int64(len(r.files)) <= r.fileCount/3
 }
 
 // retryWrite repeats write, with one more file released each time, while it lacks space.

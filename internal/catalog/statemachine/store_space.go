@@ -39,7 +39,7 @@ const (
 // fitToFilesystem shrinks the levels on a small filesystem, so that a compaction fits into its reserve.
 func fitToFilesystem(options *pebble.Options, totalBytes int64) {
 	options.LBaseMaxBytes = max(1<<20, min(options.LBaseMaxBytes, totalBytes/16))
-	options.TargetFileSizes[0] = max(64<<10, min(options.TargetFileSizes[0], totalBytes/64))
+	options.TargetFileSizes[0] = max(64<<10, min(options.TargetFileSizes[0], totalBytes/256))
 }
 
 // GetSpaceDemand returns what the store needs from a reserve to apply deletes and to reclaim their space.
