@@ -52,6 +52,7 @@ of writing; [docs/](../docs) describes the current product.
 | [new-user-trial](new-user-trial.md) | The runbook, followed from the docs alone |
 | [review-control-and-api](review-control-and-api.md) | Defects found by reading the control plane, lifecycle and the S3 API |
 | [review-final](review-final.md) | The findings that the other reviews left open, corrupt records, and the last commits |
+| [review-staging-and-import](review-staging-and-import.md) | Defects in recovery and the watchdog, and a verdict on each test that 0.2.0 changed |
 | [review-storage](review-storage.md) | Defects found by reading the storage packages |
 | [review-tests-and-libraries](review-tests-and-libraries.md) | Whether corrected tests are as strict as before; the use of Raft and Pebble against their sources |
 
