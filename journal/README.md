@@ -40,6 +40,8 @@ of writing; [docs/](../docs) describes the current product.
 | [tiny-bodies](tiny-bodies.md) | Bodies in extents against bodies in the Raft log |
 | [transport](transport.md) | Thin frames against gRPC |
 | [usage-counters](usage-counters.md) | Usage by bucket, and lifecycle scans that read nothing |
+| [hard-disks-on-80-machines](hard-disks-on-80-machines.md) | The main job with an archive and capped disks |
+| [performance-0.1.0](performance-0.1.0.md) | Every figure of release 0.1.0 |
 | [baseline](baseline.md) | The commit that later versions are measured against |
 | [walk](walk.md) | Key order, batches against ingestion, and range deletes |
 | [walk-retries](walk-retries.md) | Deadlines without progress, segments that survive failures, and the remaining time |

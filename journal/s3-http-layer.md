@@ -119,3 +119,15 @@ That is 12,300 or 9,250 connections a node, past the limit of 8,192 (7,500 since
 The first design reserved 16 MiB for each streamed body, so 64 slow downloads would have taken a node's whole 1 GiB budget. Packages objects and extent
 bound their large buffers themselves and fall back to small ones, so a stream now reserves 1 MiB. With 1,024 stalled large uploads and 7,168 stalled small ones,
 the node had allocated 2.8 GiB and answered further requests with SlowDown (`TestOverloadGivesSlowDownInBoundedMemory`).
+
+## The cost of the whole release
+
+d0991ed against 5033e7e, alternating, medians of three runs of `poolbench serve --connections 2048 --duration 3s --versions 300000`:
+
+| | GET | PUT | Marker | PUT of 64 MiB | GET of 64 MiB | Rebalance | Decommission |
+|---|---|---|---|---|---|---|---|
+| 0.1.0 | 152,000/s, 129 µs | 97,100/s, 159 µs | 172,100/s, 102 µs | 1,430 MB/s | 2,974 MB/s | 159,100/s | 159,300/s |
+| Now | 127,000/s, 167 µs | 88,500/s, 219 µs | 136,500/s, 148 µs | 1,342 MB/s | 2,823 MB/s | 172,300/s | 205,900/s |
+
+The large bodies' ranges overlap. Small requests cost 29 to 45% more CPU, and the three deleted parts, measured one at a time, explain about half of that.
+The rest is not traced. The candidates are validation before each proposal, the usage counters, the budget's shares and the stage metrics.

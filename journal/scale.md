@@ -1,6 +1,6 @@
 # The main job on 80 and 1,000 nodes
 
-Results are in docs/performance.md. Every figure below is from one run. The VMs' network is a user-space tunnel. A
+Results are in [performance-0.1.0](performance-0.1.0.md). Every figure below is from one run. The VMs' network is a user-space tunnel. A
 two-core VM saturates at about 14,000 packets a second, in and out together, so packets were the limit almost everywhere.
 
 ## Small runs first

@@ -136,7 +136,7 @@ What remains in the mix, from a profile after the poller and the governor: the g
 node-to-node messages 22%, apply on five replicas 12% (half in the memtable's skip list, at one cache miss per step), log and
 journal writes 10%, the scheduler 10%, lookups 5% and Raft 4%.
 
-In `docs/performance.md`, the peak rates, the peers and the survey are from `48e19dc`, the 200 s run and the other shapes from
+In [performance-0.1.0](performance-0.1.0.md), the peak rates, the peers and the survey are from `48e19dc`, the 200 s run and the other shapes from
 `5487c17`, and the fault cases from both.
 
 ## Every operation

@@ -34,7 +34,7 @@ fixed floor.
 ## What stops the 1.25 target
 
 The ratios of 1.0 above did not hold. Once serving had a p99 of 21 to 31 ms instead of 139, the same controller gave
-ratios of 2.4 to 3.8 at 23,000 to 30,000 versions a second (f18b582 and d03c28e; docs/performance.md).
+ratios of 2.4 to 3.8 at 23,000 to 30,000 versions a second (f18b582 and d03c28e; performance-0.1.0.md).
 
 To separate the walk from the handoff, we ran a rebalance at 1 MiB/s, about 900 versions a second. The ratio was still 2.0.
 So about half of the increase comes from the state of a move, not from copying. The likely causes, which we did not
@@ -97,7 +97,7 @@ p99 rises from 3 to 7 ms. A PUT waits for two such rounds in turn.
 Even with the walk halted, the table's p90 is 1.2 to 1.5 times that before the move, so the allowance is spent before
 anything is copied. The floor stays at 6 KiB per request: at 5 KiB, the rate fell to 24,000 versions a second and the ratios were still 1.7 to 3.
 
-The final runs (docs/performance.md) had a host that withheld almost nothing. The ratios were 1.5 to 1.6 for the rebalance and
+The final runs (performance-0.1.0.md) had a host that withheld almost nothing. The ratios were 1.5 to 1.6 for the rebalance and
 2.0 to 5.3 for the decommission. The traffic took only 12 cores there, and 17 with the move. Those runs were not traced, so the cause of the 5.3 is unknown.
 
 ## Leaving the floor
