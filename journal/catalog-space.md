@@ -34,15 +34,18 @@ Refusing writes whenever any voter is full would let one stray file stop a set, 
 full voter would use up one reserve after another when the set fills evenly. The leader tells the cases apart by the other
 voters: it writes on only if a quorum has 16 times the margin left. Followers report their space in heartbeat responses.
 
-A voter that is written around stops when its reserve is gone, and counts as down until space is freed.
+A voter that is written around stops when its reserve is gone. It can then neither apply nor compact the deletes that would free
+its space. So if it cannot reopen, and the other voters have a quorum and take writes, it deletes its replica and restores a snapshot.
+That gives up a stale copy, as for a corrupt replica. If the snapshot does not fit, it counts as down until space is freed.
 
-## Open defects
+## A follower that used up its reserve on deletes
 
-All three are intermittent failures of `test/exhaustion` with catalogs of 128 MiB, on a machine with a load above 100.
+`test/exhaustion` deletes 29,000 keys of 1,000 bytes from a full catalog of 128 MiB. On a busy machine, a follower stopped
+in about one run of three. A manual compaction in Pebble rewrites its whole range at once, and the range was a first key byte, which
+is nearly the whole database. It could not fit, used three quarters of the reserve each time, and paused the ordinary compactions,
+while tombstones kept arriving. `ReclaimSpace` now splits the key space at the last level's tables, into ranges of half a base level.
 
-- **A follower can use up its reserve on deletes.** It then stops, cannot write a new manifest, and stays down until an operator frees
-  space; the other two voters serve. Keys of 1,000 bytes make a tombstone almost as large as its record, and the compaction that would
-  drop both apparently lacks the space. Possible fixes: refuse or delay deletes while any live voter is at `LevelScarce` and no voter
-  has ample room, or discard the stopped replica's database and restore it from a snapshot.
-- **Some PUTs get 507 in the first seconds of a rebalance** away from a full catalog. Not traced.
-- **`catalog_full` may be absent from the status after a 507.** The level can fall again when the log is truncated. Not traced.
+Deletes are still not slowed for one voter that falls behind, since that voter may have been filled from outside.
+
+**Open:** once, on a machine with a load above 100, `status` did not show `catalog_full` after a 507. The level can fall again
+when the log is truncated, which may be the cause.

@@ -15,6 +15,7 @@ import (
 	"github.com/poolstore/poolstore/internal/drive"
 	"github.com/poolstore/poolstore/internal/fault"
 	"github.com/poolstore/poolstore/internal/replica"
+	"github.com/poolstore/poolstore/internal/reserve"
 	"github.com/poolstore/poolstore/internal/wait"
 )
 
@@ -34,6 +35,8 @@ const (
 	replicaReportInterval = 2 * time.Second
 	// obsoleteReplicaDelay lets this node learn of a map that gives it the vote back.
 	obsoleteReplicaDelay = time.Minute
+	// fullReplicaDiscardInterval limits the snapshots that are sent to a filesystem on which none fits.
+	fullReplicaDiscardInterval = time.Hour
 )
 
 var errObsoleteReplica = errors.New("the replica's vote has moved to another member")
@@ -52,6 +55,8 @@ func (d *localDrive) superviseReplica(ctx context.Context, opened *drive.Drive, 
 	}
 	defer d.node.faults.ClearReport(fault.KindCatalogFull, d.Path)
 	defer d.node.faults.ClearReport(fault.KindCatalogStopped, d.Path)
+	var lastErr error
+	var fullDiscardTime time.Time
 	for backoff := (wait.Backoff{Min: minReopenDelay, Max: maxReopenDelay}); ; {
 		start := time.Now()
 		err := d.runReplica(ctx, opened, assigned, location)
@@ -74,6 +79,13 @@ func (d *localDrive) superviseReplica(ctx context.Context, opened *drive.Drive, 
 		if errors.Is(err, drive.ErrCorrupt) || pebble.IsCorruptionError(err) {
 			d.discardReplica(ctx, assigned.Set, location, "a corrupt")
 		}
+		// A replica that cannot reopen cannot apply or compact the deletes that would free its space.
+		if reserve.IsNoSpace(err) && reserve.IsNoSpace(lastErr) && time.Since(start) < maxReopenDelay &&
+			time.Since(fullDiscardTime) > fullReplicaDiscardInterval && d.haveOtherVotersSpace(ctx, assigned.Set) {
+			fullDiscardTime = time.Now()
+			d.discardReplica(ctx, assigned.Set, location, "a full")
+		}
+		lastErr = err
 		if time.Since(start) > maxReopenDelay {
 			backoff.Reset()
 		}
@@ -161,7 +173,15 @@ func (l catalogLocation) prepareDirectory(opened *drive.Drive) (isFirst bool, er
 	return err == nil, nil
 }
 
-// discardReplica deletes a corrupt or obsolete replica, which then rejoins empty. It does so
+// haveOtherVotersSpace reports whether the set takes new records while this drive's replica is stopped.
+func (d *localDrive) haveOtherVotersSpace(ctx context.Context, set clustermap.SetID) bool {
+	ctx, cancel := context.WithTimeout(ctx, replicaReportInterval)
+	defer cancel()
+	summary, err := d.node.services.Load().Catalog.GetSummary(ctx, set)
+	return err == nil && !summary.CatalogFull
+}
+
+// discardReplica deletes a corrupt, full or obsolete replica, which then rejoins empty. It does so
 // only if the set has a quorum without this replica.
 func (d *localDrive) discardReplica(
 	ctx context.Context, set clustermap.SetID, location catalogLocation, description string,

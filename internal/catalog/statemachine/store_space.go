@@ -55,23 +55,46 @@ func (s *Store) GetSpaceDemand() reserve.Demand {
 	}
 }
 
-// ReclaimSpace flushes the memtables and compacts the database, one first key byte at a time,
-// so that deleted records stop taking space. It goes on past a range that lacks the space for
-// its output, because each other range may free some.
+// splitKeySpace returns ascending keys between which the last level holds about rangeBytes. A manual
+// compaction rewrites its whole range at once, and frees its input only when the output is complete.
+func (s *Store) splitKeySpace(rangeBytes int64) ([][]byte, error) {
+	levels, err := s.db.SSTables()
+	if err != nil {
+		return nil, err
+	}
+	bounds := [][]byte{{0}}
+	var byteCount int64
+	for _, table := range levels[len(levels)-1] {
+		if byteCount >= rangeBytes {
+			bounds, byteCount = append(bounds, table.Smallest.UserKey), 0
+		}
+		byteCount += int64(table.Size)
+	}
+	return append(bounds, []byte{0xff}), nil
+}
+
+// ReclaimSpace flushes the memtables and compacts the database, one key range at a time, so that
+// deleted records stop taking space. It goes on past a range that lacks the space for its output,
+// because each other range may free some.
 func (s *Store) ReclaimSpace(ctx context.Context) (err error) {
 	if _, err := s.flushMemTables(); err != nil {
+		return err
+	}
+	bounds, err := s.splitKeySpace(s.options.LBaseMaxBytes / 2)
+	if err != nil {
 		return err
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(s.health, cancel)() // a failed store starts no compaction
-	for prefix := 0; prefix < 0xff && ctx.Err() == nil; prefix++ {
+	var lastErr error
+	for index := 1; index < len(bounds) && ctx.Err() == nil; index++ {
 		s.compactions.resume()
-		rangeErr := s.db.Compact(ctx, []byte{byte(prefix)}, []byte{byte(prefix + 1)}, false)
-		if err != nil && rangeErr != nil {
+		rangeErr := s.db.Compact(ctx, bounds[index-1], bounds[index], false)
+		if lastErr != nil && rangeErr != nil {
 			return rangeErr // level 0 spans all ranges, so a second failure probably repeats the first
 		}
-		err = rangeErr
+		lastErr, err = rangeErr, cmp.Or(err, rangeErr)
 	}
 	return cmp.Or(err, ctx.Err())
 }
