@@ -26,8 +26,9 @@ func (m *Map) countSurvivors(members []Member, survives func(Member) bool) (surv
 func (m *Map) CheckSetSurvives(id SetID, survives func(Member) bool) error {
 	pool, voters := m.GetSetPool(id), m.GetVoters(id)
 	if count := m.countSurvivors(m.GetSet(id).Members, survives); count < pool.DataShards {
-		return fmt.Errorf("set %d of %s would lose access to its data: %d working drives would remain and it needs "+
-			"%d; bring back its other nodes, or wait for the rebuild that `poolstore scrub status` shows",
+		return fmt.Errorf("set %d of %s would lose access to its data: %d working drives that are confirmed as "+
+			"complete would remain and it needs %d; bring back its other nodes, or wait for the check or rebuild "+
+			"that `poolstore scrub status` shows",
 			id, pool.Name, count, pool.DataShards)
 	}
 	if count := m.countSurvivors(voters, survives); count <= len(voters)/2 {

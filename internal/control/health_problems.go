@@ -231,6 +231,10 @@ func (s *clusterSnapshot) explainUnavailability(set *setHealth) findingClass {
 		if presentCount >= set.getQuorum() {
 			class.remedy += "; if none can return, run `poolstore cluster recover SET`, which loses nothing " +
 				"unless a restarted node's disk was rolled back, and then `poolstore node evict`"
+			if set.countMembers(func(member memberHealth) bool { return s.findSwappedDrive(member) != nil }) > 0 {
+				class.remedy = "wait, because a restarted set first gives a replaced drive's voter some seconds " +
+					"to return; if it lasts, " + class.remedy
+			}
 		}
 	case len(absent) > 0:
 		class.cause = "the drives of " + formatList(absent) + " are down"
@@ -274,6 +278,10 @@ func (s *clusterSnapshot) findMemberProblems(set *setHealth) (findings []finding
 			}
 			found.kind, found.title = ProblemDriveFailed, "failed drives"
 			found.remedy = "mount an empty drive at the same path, which the server adopts and rebuilds by itself"
+			if s.findSwappedDrive(member) != nil {
+				found.remedy = "wait if the new drive at that path is empty, because the server adopts it once its " +
+					"set has a quorum; otherwise mount the original drive or an empty one there"
+			}
 		case HealthRecovering:
 			if set.getState() == Unavailable {
 				continue // waiting may not help, and explainUnavailability says what does

@@ -1,0 +1,50 @@
+package control_test
+
+import (
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/poolstore/poolstore/internal/control"
+	"github.com/poolstore/poolstore/internal/drive/drivetest"
+	"github.com/poolstore/poolstore/internal/extent/format"
+)
+
+func TestStatusAdvisesWaitingAfterAColdStartWithAnEmptyDrive(t *testing.T) {
+	runWithNetwork(t, func(t *testing.T, c *testCluster) {
+		c.driveCount = 2
+		c.createCluster(3)
+		c.waitUntilHealthy()
+		c.crashServers(c.servers...)
+		c.servers[0].drives[1] = drivetest.NewFS()
+		c.startServers(c.servers...)
+		time.Sleep(5 * time.Second)
+		require.Regexp(t, "^wait.*; if it lasts, bring back node-1",
+			c.waitForProblem(control.ProblemSetUnavailable).Remedy)
+		require.Regexp(t, "^wait if the new drive", c.waitForProblem(control.ProblemDriveFailed).Remedy)
+		c.waitUntilHealthy()
+		c.requireObjectsReadable()
+	})
+}
+
+func TestRefusedEvictionSaysThatUncheckedDrivesAreNotCounted(t *testing.T) {
+	runWithCluster(t, []int{6}, func(t *testing.T, c *testCluster) {
+		c.putObjects(5, 1<<20)
+		c.crashServers(c.servers...)
+		for _, s := range c.servers {
+			s.drives[0].SetFaultHook(func(_ drivetest.Operation, name string) error {
+				if strings.HasPrefix(name, format.ShardsDirectory+"/") {
+					return syscall.EMFILE
+				}
+				return nil
+			})
+		}
+		c.startServers(c.servers[:5]...)
+		time.Sleep(time.Minute)
+		eviction := control.Request{Kind: control.KindNodeEvict, Nodes: []string{c.servers[5].name}}
+		require.Contains(t, c.executeCommand(eviction).Message, "0 working drives that are confirmed as complete")
+	})
+}
