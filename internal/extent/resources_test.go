@@ -60,10 +60,7 @@ func TestExhaustedResourceIsNoVerdictOnData(t *testing.T) {
 					return nil
 				})
 				require.ErrorIs(t, writer.Verify(), ErrUnavailable)
-				for _, body := range c.bodies {
-					_, err = c.reader.ReadBody(t.Context(), testSet, body.location)
-					require.ErrorIs(t, err, ErrUnavailable)
-				}
+				// The scrub closes the cached descriptor of every shard, so the reads below must open them.
 				shardErrors, err := c.maintainer.ScrubExtent(t.Context(), descriptor, skipPause)
 				require.NoError(t, err)
 				for member, shardErr := range shardErrors {
@@ -71,6 +68,10 @@ func TestExhaustedResourceIsNoVerdictOnData(t *testing.T) {
 					require.NotErrorIs(t, shardErr, ErrVerificationFailed)
 					_, err = c.maintainer.ListShards(t.Context(), member, 1, descriptor.ID)
 					require.Error(t, err)
+				}
+				for _, body := range c.bodies {
+					_, err = c.reader.ReadBody(t.Context(), testSet, body.location)
+					require.ErrorIs(t, err, ErrUnavailable)
 				}
 				_, err = c.maintainer.RepairExtent(t.Context(), descriptor, RepairAll, skipRepairPause)
 				require.ErrorIs(t, err, ErrUnavailable)
