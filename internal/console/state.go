@@ -124,8 +124,10 @@ func describeStatus(status control.ClusterStatus) state {
 			if node.Pool != pool.Name {
 				continue
 			}
-			if node.Problem == "" && len(node.Faults) > 0 {
-				node.Problem = node.Faults[0].Cause
+			for _, report := range node.Faults {
+				if node.Problem == "" && !report.IsAdvice {
+					node.Problem = report.Cause
+				}
 			}
 			group.Nodes = append(group.Nodes, nodeState{node.Name, node.Endpoint, node.State, node.Problem})
 		}
