@@ -68,9 +68,51 @@ Then its 32 concurrent requests waited in line with everybody's: an estimated 24
 Then, with large bodies from MinIO, one key held a fifth of the bytes and ran as one stream: 284 MB/s against rclone's 515, with
 the machine 21% busy. rclone needs no order. So a key now asks for a whole batch at once, and six of its batches transfer together
 and commit in order. A batch waits before its last read, not in its commit: there it would hold the write path's buffers, which
-its predecessor may need. These two changes have no timing on a quiet machine yet; on a busy one the overlap took the 4.2 GB from 13 s to 9.8 s.
+its predecessor may need. These two changes were timed on a quiet machine only together (below); on a busy one the overlap took the 4.2 GB from 13 s to 9.8 s.
 
 The default stays at 256 connections, because the usual source is a live store on hard disks.
 
 The rest of the profile is flat: applying entries on five voters 21% of the target's CPU, `net/http` 20%, growing new goroutines' stacks 6%,
 XML 6%, signing 5%. The check of a key's latest version is 9%, but much of that is cache misses that the insert would take otherwise.
+
+### With concurrent requests and overlapped transfers for each key
+
+Six runs of 754c7f1 on one otherwise idle machine with 32 vCPUs (AMD EPYC), with MinIO 2025-01-20 and rclone 1.73.3. poolstore as the
+source had 1,536 connections, and MinIO 256. "Busy" is the whole machine's CPU share during the pass, the source included. "vCPU wait"
+is the time that the vCPUs waited for the host's CPUs, summed over the whole script, so it cannot be assigned to one pass.
+
+| Run | Source and load | First pass | Busy | Unchanged pass | Busy | rclone | GETs alone | A node's peak memory | vCPU wait; script's time |
+|---|---|---|---|---|---|---|---|---|---|
+| 1 | poolstore, 800,000 `small` | 35,016/s, 22.8 s | 67% | 52,581/s | 63% | 4,688/s | 75,788/s | 820 MiB | 372 s; 85 s |
+| 4 | poolstore, 800,000 `small` | 60,412/s, 13.2 s | 76% | 99,169/s | 78% | 8,056/s | 111,542/s | 819 MiB | 1 s; 61 s |
+| 3 | MinIO, 10,762 `small` | 5,186/s, 2.1 s | 33% | 7,021/s | 17% | 5,454/s | 25,939/s | 243 MiB | 2 s; 59 s |
+| 6 | MinIO, 20,000 `small` | 6,119/s, 3.2 s | 49% | 11,732/s | 29% | 5,238/s | 16,726/s | 258 MiB | 2 s; 93 s |
+| 2 | MinIO, 5,000 `archive` | 445 MB/s, 9.4 s | 34% | 2,695/s | 20% | 433 MB/s | 2,659/s | 805 MiB | 46 s; 95 s |
+| 5 | MinIO, 5,000 `archive` | 509 MB/s, 8.2 s | 33% | 3,461/s | 21% | 650 MB/s | 3,251/s | 824 MiB | 3 s; 85 s |
+
+The single runs before the two changes, on another machine of that type, follow. Other commits lie between the two builds as well.
+
+| Source and load | Connections | First pass | Unchanged pass | rclone | GETs alone |
+|---|---|---|---|---|---|
+| poolstore, 800,000 `small` | 256 | 36,600/s | 53,200/s | 5,700/s | 56,900/s |
+| poolstore, 800,000 `small` | 1,536 | 46,800/s | 74,500/s | | 102,300/s |
+| MinIO, 23,700 `small` | 256 | 5,700/s | 10,000/s | 4,400/s | 14,500/s |
+| MinIO, 5,000 `archive` | 256 | 284 MB/s | | 515 MB/s | |
+
+| Target | Result |
+|---|---|
+| 50,000 small versions a second from poolstore | Met in run 4, near the machine's estimated limit of 65,000. Missed in run 1, where the host was contended and rclone slowed by the same factor. Not measured again with 256 connections. |
+| Twice rclone, from poolstore | Met: 7.5 times in both runs, with 1,536 connections against rclone's 256 transfers. |
+| Twice rclone, small versions from MinIO | Missed: 0.95 and 1.17 times, at 20% and 37% of the source's GET rate. |
+| Twice rclone, large bodies from MinIO | Missed: 1.03 and 0.78 times, at about 20% of the source's GET rate in versions a second. |
+
+The bottleneck from MinIO is not traced. The machine was at most half busy, and GETs alone are much faster. An unchanged pass, which
+reads no body, takes 52 to 74% of the time of a first pass over small versions. That points to the listing or to a pass's fixed cost, but
+MinIO's listing was not timed alone, and passes of 2 to 3 s cannot separate the two.
+
+Caveats:
+
+- Run 3 asked for 20,000 versions, and its load ended at 10,762. The script discards the cause. The loads into MinIO counted 599 and 785
+  errors with `small`, and 28 in each run with `archive`. The script expects some, because MinIO adds no marker to an absent key.
+- In runs 2 and 5, rclone's rate times its 18.4 s and 19.3 s is 8.0 GB and 12.5 GB, for a bucket of 4.2 GB. It probably repeated the
+  copy after errors; its log was not kept. Its figure is a transfer rate, not the time of one complete copy.
