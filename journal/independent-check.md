@@ -105,6 +105,8 @@ In another run, 512 KiB of one shard file were zeroed on a node that was off dur
 | 6363fb6 | separate machines | the extended plan, 36 of 36 covered | 1,045,154 | 493,632 | 503 | 126 (14) | 3 `run-failed`, from one batch |
 | ebde34d | separate machines | the extended plan, 34 of 36 covered | 1,077,216 | 507,601 | 539 | 125 (19) | 625 `unavailable` and 2 `fault-not-covered`, from the failed restart above |
 | ebde34d | separate machines | the extended plan with the corrected `node.sh`, 36 of 36 covered | 1,033,062 | 487,727 | 528 | 124 (12) | 0 |
+| 0c80e78 | 18 local processes, 4+2, with `catalog-dir` | most of the plan with racks, with kills for power losses | 211,702 | 88,860 | 1,196 | 113 (7) | 0 |
+| 5033e7e | separate machines, with `catalog-dir` | the plan with racks, 23 of 24 covered | 1,132,410 | 497,452 | 1,479 | 191 (15) | 18 `missing-acknowledgement`, 3 `unavailable` and 1 `fault-not-covered`, all traced to the plan |
 
 ### Separate machines
 
@@ -149,6 +151,33 @@ The later runs had 2 cores per server and 1,500 operations a second:
 | ebde34d, with the failed restart | 567 s | 124,578 (2,245) | all 138,556 | 0 |
 | ebde34d | 528 s | 141,808 (2,815) | all 134,918 | 0 |
 
+### The plan with racks
+
+Each of three racks holds two nodes of every 4+2 pool. The drives and `catalog-dir` of a node are on one filesystem, which drops unsynced
+writes at a power loss. MinIO is the tier and the source of an import, which runs from the first phase into the third. The load is 1,200 operations a second.
+
+The cluster starts on 0.1.0. During a rebalance all nodes lose power, and return on the new release. Each phase then has these faults, with the racks rotated:
+
+| Fault | Nodes |
+|---|---|
+| A pause of several seconds, for a copy of the disks | a rack |
+| Power loss for 14 s | a rack |
+| Return with old SSDs in one pool, empty SSDs in another, and old and empty drives in the third | a rack, once `node check --rack` allows it |
+| A full filesystem for 14 s | a rack |
+| Power loss. Except in phase 2, a rack returns with old or empty disks or SSDs. | all |
+| Two machines of one set are gone for good; spares replace the first two | phases 1 and 3 |
+| A pause of the control leader, and a partition of the target pool | phase 1 |
+
+At 5033e7e, 193,560 versions moved (5,671 tiered), locks refused 4,611 deletes, and 16,399 versions were written under expiration rules. With m nodes of every set gone,
+the audit read all 159,891 bodies, 1,353 of them restored, and the imported buckets equalled their source before and after 4,522 changes by the old IDs.
+The scrub found nothing. No rule about data was broken, but `independent check` failed:
+
+| Reported | Cause |
+|---|---|
+| 18 `missing-acknowledgement` | A node's outage log was copied 0.1 s after it marked a power loss, before it marked its restart, and the machine was then destroyed. With the end set to that node's first answer in a copy of the history, none remains. |
+| 3 `unavailable` | Two members of a set were paused 10 s after a spare had joined, while `status` showed that spare's rebuild and said that the set could take one more failure. That is m+1 faults. The rule counts 30 s from the eviction command, not the rebuild on the spare; it was left as it is. |
+| 1 `fault-not-covered` | The rebalance showed no early progress for 18 s, so its full disks came without a recent move. Runs lasted 5 s and shared their throttle with the import. The cause was not established. |
+
 ## Findings
 
 | Commit | Finding |
@@ -160,6 +189,8 @@ The later runs had 2 cores per server and 1,500 operations a second:
 | 6363fb6 | A decommission reported 272 failed versions after two target nodes had returned with empty disks. See below. |
 | 6363fb6 | With one node's disk limited to 30 IOPS, 81 requests through 17 nodes took over 2 s (at most 3.6 s), and `status` briefly showed one of that node's sets as unavailable. No request failed, so no rule applies. Not fixed: in the last run of ebde34d, it was 115 requests and 4.6 s. |
 | ebde34d | When all nodes lost power and one returned with empty disks, the other five members of its sets logged that they waited for that voter. They elected leaders after 11 s, and some requests got 503. Not changed. |
+| 5033e7e | Just after a restart of all nodes, `node check` refuses correctly, but says that 0 working drives or voters would remain when it only has no figures. |
+| 5033e7e | 5 s after a `node replace`, one `status` called a set unavailable because no leader answered, with no node down. |
 
 ### The unreadable version
 
