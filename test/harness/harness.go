@@ -8,6 +8,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"errors"
+	"net/http"
 	"os"
 	"os/exec"
 	"strings"
@@ -44,6 +45,9 @@ func RunMain(m *testing.M) {
 	if err := errors.Join(append(errs, os.Setenv(childVariable, "1"), os.Setenv("AWS_EC2_METADATA_DISABLED", "true"))...); err != nil {
 		panic(err)
 	}
+	// httptest.Server.Close closes the idle connections of http.DefaultTransport, which fails a request that a
+	// parallel test has just begun on one of them.
+	http.DefaultClient.Transport = http.DefaultTransport.(*http.Transport).Clone()
 	os.Exit(m.Run())
 }
 
