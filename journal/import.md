@@ -106,9 +106,26 @@ The single runs before the two changes, on another machine of that type, follow.
 | Twice rclone, small versions from MinIO | Missed: 0.95 and 1.17 times, at 20% and 37% of the source's GET rate. |
 | Twice rclone, large bodies from MinIO | Missed: 1.03 and 0.78 times, at about 20% of the source's GET rate in versions a second. |
 
-The bottleneck from MinIO is not traced. The machine was at most half busy, and GETs alone are much faster. An unchanged pass, which
-reads no body, takes 52 to 74% of the time of a first pass over small versions. That points to the listing or to a pass's fixed cost, but
-MinIO's listing was not timed alone, and passes of 2 to 3 s cannot separate the two.
+The machine was at most half busy, and GETs alone are much faster. MinIO's own request trace (`mc admin trace`) shows why. These are
+single runs of 7ed3de7 on a shared machine with the data in memory, so the counts are exact and the times rough.
+
+| | 20,000 `small` | 5,000 `archive` |
+|---|---|---|
+| First pass | 4.5 s | 6.3 s |
+| Listing pages that the bucket fills | 20 | 5 |
+| Pages requested, first and unchanged pass | 29 and 47 | 44; not counted |
+| Mean time of a page in the first pass | 845 ms | 307 ms |
+| Time until the first body is requested | 0.8 s | 0.8 s |
+
+- **Small versions wait for MinIO's listing.** Alone, a page of 1,000 costs MinIO 0.4 s of CPU. It lists 9,400 versions a second on one
+  connection and at most 20,400 on 15. A range lists a page, copies it, and only then lists the next, so its GETs pause for each page.
+- **The import lists too much.** A split discards its page, and the last page of a range runs past the range's end. Both costs are
+  for each range, so they weigh most in a small bucket.
+- **Large bodies wait for splits.** `cutByBytes` divides one page, and the rest of the range stays attached to the last part. The keys
+  beyond the first page were first listed after 2.2 s. One narrow range was reached after 4.1 s and three nested splits, and its step
+  took the last 2.2 s.
+
+Not built: handing a split's page to its steps, listing a range's next page during its copies, and a boundary at the end of a divided page.
 
 Caveats:
 
