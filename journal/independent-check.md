@@ -154,7 +154,7 @@ The later runs had 2 cores per server and 1,500 operations a second:
 ### The plan with racks
 
 Each of three racks holds two nodes of every 4+2 pool. The drives and `catalog-dir` of a node are on one filesystem, which drops unsynced
-writes at a power loss. MinIO is the tier and the source of an import, which runs from the first phase into the third. The load is 1,200 operations a second.
+buffered writes at a power loss. MinIO is the tier and the source of an import, which runs from the first phase into the third. The load is 1,200 operations a second.
 
 The cluster starts on 0.1.0. During a rebalance all nodes lose power, and return on the new release. Each phase then has these faults, with the racks rotated:
 
@@ -177,6 +177,17 @@ The scrub found nothing. No rule about data was broken, but `independent check` 
 | 18 `missing-acknowledgement` | A node's outage log was copied 0.1 s after it marked a power loss, before it marked its restart, and the machine was then destroyed. With the end set to that node's first answer in a copy of the history, none remains. |
 | 3 `unavailable` | Two members of a set were paused 10 s after a spare had joined, while `status` showed that spare's rebuild and said that the set could take one more failure. That is m+1 faults. The rule counts 30 s from the eviction command, not the rebuild on the spare; it was left as it is. |
 | 1 `fault-not-covered` | The rebalance showed no early progress for 18 s, so its full disks came without a recent move. Runs lasted 5 s and shared their throttle with the import. The cause was not established. |
+
+### Power loss and direct I/O
+
+These machines keep unsynced direct writes, and the staging journals and Raft logs use direct I/O. So the run above could not have found a
+missing fsync in either. Three short runs, with power losses of all 18 nodes during a rebalance, show that and close the gap:
+
+| Build | Power losses | Result |
+|---|---|---|
+| 5033e7e without the staging journal's fsync | 1 | Not caught: all 20,912 bodies were read. |
+| 462696b with buffered I/O instead of direct I/O | 2 | No violation in 94,911 operations; all 22,218 bodies were read, and the scrub found nothing. |
+| 462696b with buffered I/O, and without that fsync | 2 | The decommission failed with 6,390 unreadable versions: 11 `run-failed`, 466 `unavailable`. |
 
 ## Findings
 
