@@ -122,3 +122,14 @@ So a limiter, a child process or idle priority could gain at most a tenth on mac
 The blocked callback of scale.md's bottleneck 7 is still not identified. Its two groups resumed together, which fits one stalled disk read:
 Pebble makes all readers of a block wait for the first. What made one blocked read hang 60 others is fixed: after 20 ms, another goroutine
 takes over the rest of a barrier's callbacks.
+
+## The 762 ms stall at 40,000 writes a second
+
+The stall of 0.1.0 is neither explained nor shown to be gone. One repeat of its load on 754c7f1, `poolbench serve steady --connections 2048
+--duration 10m` on 32 vCPUs, was inconclusive: steal time was 39%, and the cluster served 29,324 requests a second at 452 µs of CPU each, with no error.
+So the run cannot rule out a CPU regression either.
+
+The longest request took 624 ms from its sending. In that second, the one disk of all 18 nodes wrote 857 MiB, against 145 to 208 MiB in the
+five before, and steal time was low. No node logged a leader change, a slow replica or a write stall. The writer is unknown: simultaneous flushes or
+compactions of the catalogs, or the kernel's writeback of poolbench's record. A repeat should sample `/proc/PID/io`, dirty pages and Pebble's
+counters each second.
