@@ -15,8 +15,10 @@ const (
 	LegacyFormatVersion FormatVersion = 1
 	// BaseFormatVersion is active in a cluster or set that has never recorded a version.
 	BaseFormatVersion FormatVersion = 2
+	// FormatVersion3 must be active before a node stores or sends anything that version 2 does not define.
+	FormatVersion3 FormatVersion = 3
 	// NewestFormatVersion is the highest version that this build can read and write.
-	NewestFormatVersion FormatVersion = 2
+	NewestFormatVersion FormatVersion = 3
 )
 
 // FormatRange is the format versions, inclusive, at which a build can be a member of a cluster.
