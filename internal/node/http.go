@@ -15,6 +15,7 @@ import (
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/console"
 	"github.com/poolstore/poolstore/internal/control"
+	"github.com/poolstore/poolstore/internal/queuewait"
 	"github.com/poolstore/poolstore/internal/throttle"
 )
 
@@ -62,7 +63,7 @@ func (n *Node) newManagementHandler() http.Handler {
 		Agent: n.agent, ClusterSecret: n.config.Secret, GetDataServices: n.getDataServices, Now: n.config.Now, Logger: n.config.Logger,
 		AuditLog: n.auditLog,
 	})
-	n.config.Registry.MustRegister(adminHandler.NewUsageCollector())
+	n.config.Registry.MustRegister(adminHandler.NewUsageCollector(), queuewait.Collector{})
 	sampler := throttle.NewSampler(throttle.Config{Transport: n.transport, View: n.agent})
 	mux := http.NewServeMux()
 	mux.Handle(admin.PathPrefix, adminHandler)
