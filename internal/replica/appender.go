@@ -76,6 +76,7 @@ func (a *appender) performWrite(write *logWrite) (err error) {
 		}
 		write.segment = a.writer.segment
 		a.group.host.metrics.writeSeconds.Observe(time.Since(start).Seconds())
+		logSyncWaits.ObserveSince(start)
 		a.group.logIfSlow("log write", start)
 	}
 	if len(write.released) > 0 {

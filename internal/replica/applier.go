@@ -105,6 +105,9 @@ func (a *applier) runTask(task applyTask) error {
 			callbacks = callbacks[1:]
 		}
 	}
+	for _, batch := range task.batches {
+		applyWaits.ObserveSince(batch.commitTime)
+	}
 	clear(a.commands)
 	clear(a.callbacks)
 	return nil

@@ -95,6 +95,7 @@ func (l *raftLoop) advanceProposals() time.Time {
 		l.processReady()
 		l.group.proposals.recycleBuffer(batch.data) // Raft has copied it
 		batch.data, batch.index, batch.proposeTime = nil, l.storage.getLast().Index, l.now
+		proposalWaits.ObserveSince(batch.queueTime)
 		leadership.proposed = append(leadership.proposed, batch)
 		leadership.proposedBytes += batch.size
 		if len(readers) > 0 {
@@ -205,6 +206,8 @@ func (l *raftLoop) popProposedBatches(index uint64) []*proposalBatch {
 	for ; count < len(leadership.proposed) && leadership.proposed[count].index <= index; count++ {
 		leadership.proposedBytes -= leadership.proposed[count].size
 		l.pacing.entries.RecordRound(l.now.Sub(leadership.proposed[count].proposeTime))
+		commitWaits.Observe(l.now.Sub(leadership.proposed[count].proposeTime))
+		leadership.proposed[count].commitTime = l.now
 	}
 	batches := leadership.proposed[:count:count]
 	leadership.proposed = leadership.proposed[count:]

@@ -24,7 +24,9 @@ type proposalBatch struct {
 	callbacks   []func(any, error)
 	index       uint64
 	size        int
+	queueTime   time.Time
 	proposeTime time.Time
+	commitTime  time.Time
 }
 
 func failBatches(batches []*proposalBatch, err error) {
@@ -59,7 +61,7 @@ func (q *proposalQueue) push(data []byte, done func(any, error)) (isFirst bool, 
 	}
 	isFirst = len(q.batches) == 0 || q.batches[len(q.batches)-1].size >= targetEntryBytes
 	if isFirst {
-		q.batches, q.spareBuffer = append(q.batches, &proposalBatch{data: q.spareBuffer}), nil
+		q.batches, q.spareBuffer = append(q.batches, &proposalBatch{data: q.spareBuffer, queueTime: time.Now()}), nil
 	}
 	batch := q.batches[len(q.batches)-1]
 	batch.data, batch.callbacks = codec.AppendBytes(batch.data, data), append(batch.callbacks, done)

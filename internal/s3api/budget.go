@@ -6,7 +6,11 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/poolstore/poolstore/internal/queuewait"
 )
+
+var admissionQueue = queuewait.NewQueue("s3_admission")
 
 // requestClass groups the requests that the same kind of slow party can delay.
 type requestClass uint8
@@ -82,8 +86,10 @@ func (b *budget) acquireGrant(ctx context.Context, key shareKey, amount int64, t
 	if len(owner.waiters) == 0 && b.fitsClass(key.class, amount) && b.fitsShare(owner, amount) {
 		b.addUsage(owner, amount)
 		b.mutex.Unlock()
+		admissionQueue.Observe(0)
 		return grant{owner, amount}, nil
 	}
+	defer admissionQueue.ObserveSince(time.Now())
 	waiter := &budgetWaiter{amount, make(chan struct{})}
 	owner.waiters = append(owner.waiters, waiter)
 	b.updateShare(owner)

@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/poolstore/poolstore/internal/catalog/statemachine"
+	"github.com/poolstore/poolstore/internal/queuewait"
 )
 
 // stage is a step of a key operation on the leader.
@@ -30,7 +31,7 @@ var stageNames = [stageCount]string{"append_body", "dry_run", "read_source", "co
 // stageSampleDivisor keeps the clock and the histograms under 0.1% of a request's CPU time.
 const stageSampleDivisor = 8
 
-type stageMetrics [stageCount]prometheus.Observer
+type stageMetrics [stageCount]prometheus.ObserverFunc
 
 func newStageMetrics(registerer prometheus.Registerer) (observers stageMetrics) {
 	histograms := promauto.With(registerer).NewHistogramVec(prometheus.HistogramOpts{
@@ -39,7 +40,11 @@ func newStageMetrics(registerer prometheus.Registerer) (observers stageMetrics) 
 		Buckets: prometheus.ExponentialBuckets(0.00025, 2, 13),
 	}, []string{"stage"})
 	for index, name := range stageNames {
-		observers[index] = histograms.WithLabelValues(name)
+		histogram, queue := histograms.WithLabelValues(name), queuewait.NewQueue("leader_"+name)
+		observers[index] = func(seconds float64) {
+			histogram.Observe(seconds)
+			queue.Observe(time.Duration(seconds * float64(time.Second)))
+		}
 	}
 	return observers
 }

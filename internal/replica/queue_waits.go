@@ -1,0 +1,11 @@
+package replica
+
+import "github.com/poolstore/poolstore/internal/queuewait"
+
+// The stages of a write. Each observation is one log entry or one log write, of any class of work.
+var (
+	proposalWaits = queuewait.NewQueue("raft_proposal") // of an entry's oldest command, until it enters the log
+	commitWaits   = queuewait.NewQueue("raft_commit")   // from there until a quorum has it
+	applyWaits    = queuewait.NewQueue("raft_apply")    // from there until its last callback has returned
+	logSyncWaits  = queuewait.NewQueue("raft_log_sync")
+)
