@@ -1,63 +1,36 @@
 package drive
 
-import "context"
+import (
+	"context"
 
-// Class says on whose behalf a drive works. A lower value has the higher priority.
-// The values are part of the extent protocol.
-type Class uint8
-
-// The classes. All but ClassClient are background work.
-const (
-	ClassClient         Class = iota
-	ClassCriticalRepair       // of an extent that has lost all of its parity
-	ClassUrgentRepair         // of an extent that has lost at least half of its parity
-	ClassStaging              // writes staged bytes to their final location
-	ClassRepair
-	ClassMove
-	ClassCompaction
-	ClassScrub
-	// ClassCount is not a class.
-	ClassCount
+	"github.com/poolstore/poolstore/internal/admission"
 )
 
-// guaranteedShares has the fraction of a hard disk's time that each class gets when others could use all of it.
-var guaranteedShares = [ClassCount]float64{
-	ClassCriticalRepair: 0.7,  // One more failure loses data, which is worse than slow requests.
-	ClassUrgentRepair:   0.4,  // Halves the time to full redundancy.
-	ClassStaging:        0.3,  // Full staging would stop the clients' writes.
-	ClassRepair:         0.2,  // Rebuilds 8 TB in 3 days.
-	ClassMove:           0.15, // Empties a pool of 8 TB drives in 4 days.
-	ClassCompaction:     0.05, // Reads or writes 600 GB a day on each drive.
-	ClassScrub:          0.02, // Reads 8 TB in a month.
-}
+// Class is admission.Class.
+type Class = admission.Class
 
-var classNames = [ClassCount]string{
-	"client", "critical_repair", "urgent_repair", "staging", "repair", "move", "compaction", "scrub",
-}
+// The classes of package admission.
+const (
+	ClassClient         = admission.ClassClient
+	ClassCriticalRepair = admission.ClassCriticalRepair
+	ClassUrgentRepair   = admission.ClassUrgentRepair
+	ClassStaging        = admission.ClassStaging
+	ClassRepair         = admission.ClassRepair
+	ClassMove           = admission.ClassMove
+	ClassCompaction     = admission.ClassCompaction
+	ClassScrub          = admission.ClassScrub
+	ClassCount          = admission.ClassCount
+)
 
-func (c Class) String() string { return classNames[c] }
-
-// GetRepairClass returns the class for the repair of an extent that lacks lostShards.
+// GetRepairClass is admission.GetRepairClass.
 func GetRepairClass(lostShards, parityShards int) Class {
-	switch {
-	case lostShards >= parityShards:
-		return ClassCriticalRepair
-	case 2*lostShards >= parityShards:
-		return ClassUrgentRepair
-	default:
-		return ClassRepair
-	}
+	return admission.GetRepairClass(lostShards, parityShards)
 }
 
-type classKey struct{}
-
-// WithClass returns a context whose disk operations, on any node, belong to class.
+// WithClass is admission.WithClass.
 func WithClass(ctx context.Context, class Class) context.Context {
-	return context.WithValue(ctx, classKey{}, class)
+	return admission.WithClass(ctx, class)
 }
 
-// GetClass returns the class of ctx, which is ClassClient by default.
-func GetClass(ctx context.Context) Class {
-	class, _ := ctx.Value(classKey{}).(Class)
-	return class
-}
+// GetClass is admission.GetClass.
+func GetClass(ctx context.Context) Class { return admission.GetClass(ctx) }

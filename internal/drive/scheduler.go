@@ -208,7 +208,7 @@ func (s *Scheduler) selectClass() (selected Class, delay time.Duration) {
 		if len(s.waiting[class]) == 0 {
 			continue
 		}
-		remaining := time.Duration(float64(guaranteedSlice-s.credits[class]) / guaranteedShares[class])
+		remaining := time.Duration(float64(guaranteedSlice-s.credits[class]) / class.GetShare())
 		switch {
 		case remaining < time.Millisecond:
 			return class, 0
@@ -241,7 +241,7 @@ func (s *Scheduler) accountElapsedTime() {
 		s.device.postponeCachedWrites(previous, elapsed)
 	}
 	for class := ClassClient + 1; class < ClassCount; class++ {
-		share, isExclusive := guaranteedShares[class], s.exclusive != nil && s.exclusive.class == class
+		share, isExclusive := class.GetShare(), s.exclusive != nil && s.exclusive.class == class
 		credit := s.credits[class]
 		if isExclusive || len(s.waiting[class]) > 0 {
 			credit += time.Duration(share * float64(elapsed))

@@ -1,0 +1,224 @@
+// Package admission puts clients ahead of background work: moves, repair, staging, compaction and scrubs.
+//
+// Each resource, such as a node's link, a drive or a set's log, has a Gate on the node that owns it. Clients never
+// pass the Gate. Background work passes it in small pieces, which it spaces evenly, and it steers their rate towards
+//
+//	rate = Resource.QueuedCost / the resource's queueing delay.
+//
+// By Little's law the resource's queue then holds QueuedCost of background work, whatever its capacity is. The rate
+// needs no reference latency and no knowledge of other nodes. A resource without clients admits everything at once.
+// See journal/admission.md.
+package admission
+
+import (
+	"context"
+	"math"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// stepInterval is the period of the rate's changes. It holds a few samples of the delay.
+	stepInterval = 100 * time.Millisecond
+	// stepGain is the part of the rate's logarithmic error that one step removes, so noise averages over a second.
+	stepGain = 0.1
+	// The rate falls ten times as fast as it rises, so a resource with a hard limit reaches it in few of the steps.
+	minStepFactor = 0.8
+	maxStepFactor = 1.02
+	// initialRateFactor times the floor is the rate before the first step.
+	initialRateFactor = 2
+	// maxBurst is the longest idle time that a Gate makes up for. It covers the lateness of a timer.
+	maxBurst = 2 * time.Millisecond
+	// A piece that has waited for maxWait goes next whatever its class, so that no connection seems dead.
+	maxWait = time.Second
+	// A resource has clients for one to two times clientInterval after the last one.
+	clientInterval = time.Second
+)
+
+// Resource describes what a Gate protects. Its owner chooses the unit of cost.
+type Resource struct {
+	// QueuedCost is the background work that the resource's queue should hold.
+	QueuedCost float64
+	// MinRate is the floor: the cost per second that is admitted however long the delay is.
+	MinRate float64
+}
+
+// Gate admits the background work of one resource. It is safe for concurrent use, and starts no lasting goroutine.
+type Gate struct {
+	resource Resource
+	// hasNewClient is set by a client, and cleared after each clientInterval while hasClients is set.
+	hasNewClient, hasClients atomic.Bool
+
+	mutex sync.Mutex
+	rate  float64
+	// nextTime is when the admitted work has been paid for.
+	nextTime time.Time
+	timer    *time.Timer
+	// waiters is in the order of arrival. Start-time fair queueing divides the rate among their classes.
+	waiters     []*waiter
+	virtualTime float64
+	finishTags  [ClassCount]float64
+
+	stepStart   time.Time // zero until a piece has waited
+	delaySum    time.Duration
+	sampleCount int
+	statistics  Statistics
+	floorTime   time.Time // the end of the last step at the floor
+}
+
+type waiter struct {
+	cost, startTag float64
+	arrivalTime    time.Time
+	admitted       chan struct{}
+}
+
+// Statistics describes a Gate.
+type Statistics struct {
+	// Rate is the cost per second that is admitted while there are clients.
+	Rate float64
+	// Delay is a moving average of the queueing delay while the Gate held work back.
+	Delay time.Duration
+	// LimitedTime is the total time in which it did.
+	LimitedTime time.Duration
+	// IsAtFloor means that the floor admits more than the delay would, so clients may notice the work.
+	IsAtFloor bool
+}
+
+// NewGate returns the Gate of a resource that has no clients yet.
+func NewGate(resource Resource) *Gate {
+	return &Gate{resource: resource, rate: initialRateFactor * resource.MinRate}
+}
+
+// RecordClient notes that a client uses the resource. It is cheap enough for every request.
+func (g *Gate) RecordClient() {
+	if !g.hasNewClient.Load() {
+		g.hasNewClient.Store(true)
+	}
+	if !g.hasClients.Load() && g.hasClients.CompareAndSwap(false, true) {
+		time.AfterFunc(clientInterval, g.expireClients)
+	}
+}
+
+func (g *Gate) expireClients() {
+	if g.hasNewClient.Swap(false) {
+		time.AfterFunc(clientInterval, g.expireClients)
+	} else {
+		g.hasClients.Store(false)
+	}
+}
+
+// HasClients reports whether a client has used the resource in the last second or two.
+func (g *Gate) HasClients() bool { return g.hasClients.Load() }
+
+// RecordDelay takes a sample of the time that a client's work waits, or would wait, for the resource.
+func (g *Gate) RecordDelay(delay time.Duration) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	// The delay says nothing about a rate that is not being used.
+	if g.endDueStep(time.Now()); !g.stepStart.IsZero() {
+		g.delaySum += max(delay, 0)
+		g.sampleCount++
+	}
+}
+
+// GetStatistics returns the Gate's current state.
+func (g *Gate) GetStatistics() Statistics {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	statistics := g.statistics
+	statistics.Rate, statistics.IsAtFloor = g.rate, time.Since(g.floorTime) < clientInterval
+	return statistics
+}
+
+// Wait returns when a piece of work in the class of ctx may start, which is at once for ClassClient.
+// A piece should take the resource about a millisecond, because a client may have to wait for it.
+func (g *Gate) Wait(ctx context.Context, cost float64) error {
+	class := GetClass(ctx)
+	if class == ClassClient || !g.HasClients() {
+		return nil
+	}
+	w := g.addWaiter(class, cost)
+	select {
+	case <-w.admitted:
+		return nil
+	case <-ctx.Done():
+		g.mutex.Lock()
+		defer g.mutex.Unlock()
+		g.waiters = slices.DeleteFunc(g.waiters, func(other *waiter) bool { return other == w })
+		return context.Cause(ctx)
+	}
+}
+
+func (g *Gate) addWaiter(class Class, cost float64) *waiter {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	w := &waiter{cost, max(g.virtualTime, g.finishTags[class]), time.Now(), make(chan struct{})}
+	g.finishTags[class] = w.startTag + cost/class.GetShare()
+	g.waiters = append(g.waiters, w)
+	g.admitWaiters(w.arrivalTime)
+	return w
+}
+
+func (g *Gate) handleTimer() {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.admitWaiters(time.Now())
+}
+
+// admitWaiters admits the pieces that are due, and sets the timer for the next.
+func (g *Gate) admitWaiters(now time.Time) {
+	g.endDueStep(now)
+	if earliest := now.Add(-maxBurst); g.nextTime.Before(earliest) {
+		g.nextTime = earliest
+	}
+	for len(g.waiters) > 0 && !g.nextTime.After(now) {
+		index := g.selectWaiter(now)
+		w := g.waiters[index]
+		g.waiters = slices.Delete(g.waiters, index, index+1)
+		g.nextTime = g.nextTime.Add(time.Duration(w.cost / g.rate * float64(time.Second)))
+		close(w.admitted)
+	}
+	if len(g.waiters) == 0 {
+		return
+	}
+	if g.stepStart.IsZero() {
+		g.stepStart = now
+	}
+	if g.timer == nil {
+		g.timer = time.AfterFunc(g.nextTime.Sub(now), g.handleTimer)
+	} else {
+		g.timer.Reset(g.nextTime.Sub(now))
+	}
+}
+
+// selectWaiter returns the index of the next piece, and advances the virtual time.
+func (g *Gate) selectWaiter(now time.Time) (selected int) {
+	if now.Sub(g.waiters[0].arrivalTime) >= maxWait {
+		return 0
+	}
+	for index, w := range g.waiters {
+		if w.startTag < g.waiters[selected].startTag {
+			selected = index
+		}
+	}
+	g.virtualTime = g.waiters[selected].startTag
+	return selected
+}
+
+// endDueStep moves the rate towards the one at which the queue holds QueuedCost.
+func (g *Gate) endDueStep(now time.Time) {
+	if g.stepStart.IsZero() || now.Sub(g.stepStart) < stepInterval {
+		return
+	}
+	delay := g.delaySum / time.Duration(max(g.sampleCount, 1))
+	factor := math.Pow(g.rate*delay.Seconds()/g.resource.QueuedCost, -stepGain)
+	g.rate *= min(max(factor, minStepFactor), maxStepFactor)
+	if g.rate < g.resource.MinRate {
+		g.rate, g.floorTime = g.resource.MinRate, g.stepStart.Add(stepInterval)
+	}
+	g.statistics.Delay += time.Duration(stepGain * float64(delay-g.statistics.Delay))
+	g.statistics.LimitedTime += stepInterval
+	g.stepStart, g.delaySum, g.sampleCount = time.Time{}, 0, 0
+}
