@@ -5,8 +5,13 @@ import (
 	"github.com/poolstore/poolstore/internal/record"
 )
 
-// MaxSmallBodyBytes is the size limit of a body that travels with its record.
-const MaxSmallBodyBytes = 64 << 10
+const (
+	// MaxSmallBodyBytes is the protocol's size limit of a body that travels with its record.
+	MaxSmallBodyBytes = 64 << 10
+	// MaxInlineBodyBytes is the size up to which clients' bodies do travel with their records, through the set's
+	// leader. They then share packets, but the leader sends each of them m times. See journal/leaders-and-bodies.md.
+	MaxInlineBodyBytes = 4 << 10
+)
 
 // MaxReadRecordsBytes ends the reply of OpReadRecords, well below the limit of one message.
 const MaxReadRecordsBytes = 4 << 20
@@ -115,7 +120,7 @@ func (r WriteResult) VersionID() string {
 type GetRequest struct {
 	Target
 	Version Selector
-	// WithBody asks for Version.Body if the body is local and at most MaxSmallBodyBytes.
+	// WithBody asks for Version.Body if the body is local and at most MaxInlineBodyBytes.
 	WithBody bool
 	// AllowsPlaceholder asks for what a placeholder has kept of its version, instead of record.ErrCorrupt.
 	AllowsPlaceholder bool

@@ -123,13 +123,13 @@ func (s *setClient) runOnMember(
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	go func() {
-		for wait.Sleep(ctx, watchInterval) == nil {
+	defer time.AfterFunc(watchInterval, func() {
+		for ; ctx.Err() == nil; _ = wait.Sleep(ctx, watchInterval) {
 			if s.startProbe(member); s.isUnresponsive(member) {
 				cancel()
 			}
 		}
-	}()
+	}).Stop()
 	return operation(ctx)
 }
 

@@ -2,6 +2,7 @@ package extent
 
 import (
 	"math/bits"
+	"slices"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
 )
@@ -37,4 +38,23 @@ func (s MemberSet) ListMembers() (members []int) {
 		}
 	}
 	return members
+}
+
+// rotateMembers returns a copy of members that starts at index count modulo their number.
+func rotateMembers(members []uint8, count int) []uint8 {
+	count %= max(len(members), 1)
+	return slices.Concat(members[count:], members[:count])
+}
+
+// moveMembersLast returns a copy of members in which those of last follow all others. The order is otherwise kept.
+func moveMembersLast(members []uint8, last MemberSet) []uint8 {
+	ordered := make([]uint8, 0, len(members))
+	for _, isLast := range []bool{false, true} {
+		for _, member := range members {
+			if last.Contains(int(member)) == isLast {
+				ordered = append(ordered, member)
+			}
+		}
+	}
+	return ordered
 }

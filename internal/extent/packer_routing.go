@@ -22,7 +22,7 @@ func (p *Packer) AppendAtMember(
 	if err != nil {
 		return nil, err
 	}
-	if member, isRemote := p.selectMember(set, body.Slot); isRemote {
+	if member, isRemote := p.selectMember(set, body); isRemote {
 		// A member that is only slow keeps the append: repeating it would double the load of a busy set.
 		err := set.runOnMember(ctx, member, operationTimeout, func(ctx context.Context) (err error) {
 			location, err = p.appendRemotely(ctx, set, member, body)
@@ -35,16 +35,19 @@ func (p *Packer) AppendAtMember(
 	return p.Append(ctx, id, body)
 }
 
-// selectMember gives each slot group one member. Short tails in memory cost
-// little, so without staging a member packs the bodies that it receives itself.
-func (p *Packer) selectMember(set *setClient, slot clustermap.Slot) (member uint8, isRemote bool) {
-	local := set.findLocalMember()
-	if local >= 0 && !p.isStaged {
+// selectMember gives each slot group one member whose node leads no set. Short tails in memory cost
+// little, so without staging such a member packs the large bodies that it receives itself.
+func (p *Packer) selectMember(set *setClient, body Body) (member uint8, isRemote bool) {
+	local, leaders := set.findLocalMember(), set.getAvoidedLeaders()
+	if local >= 0 && !p.isStaged && len(body.Data) > maxSmallBodyBytes && !leaders.Contains(local) {
 		return 0, false
 	}
-	slots, members := GetSlotGroup(p.client.config.View.GetMap(), set.id, slot), set.listMembers()
-	first := int(slots.First) / slots.Len() % len(members)
-	for _, member := range slices.Concat(members[first:], members[:first]) {
+	slots, members := GetSlotGroup(p.client.config.View.GetMap(), set.id, body.Slot), set.listMembers()
+	group := int(slots.First) / slots.Len()
+	// A change of leaders moves only the groups of the old and the new leader, and spreads them over the other members.
+	members = rotateMembers(members, group)
+	members = slices.Concat(members[:1], rotateMembers(members[1:], len(members)/2+group/len(members)))
+	for _, member := range moveMembersLast(members, leaders) {
 		if !set.isUnresponsive(member) {
 			return member, int(member) != local
 		}

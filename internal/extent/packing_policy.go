@@ -101,7 +101,8 @@ func (p *packingPolicy) getWriteBytes(layout *Layout) int64 {
 // getCellFrameLimit keeps the cells of shared extents small on small drives. A short last stripe wastes up to
 // a cell on a drive, which for all open extents together then stays within half of the drive's reserve.
 func (s *setClient) getCellFrameLimit() int {
-	const maxOpenExtents = 2 * clustermap.SlotCount / maxSlotGroupWidth
+	// A slot group has an extent at the leader, and one for each size class at another member.
+	const maxOpenExtents = 3 * clustermap.SlotCount / maxSlotGroupWidth
 	reservedBytes := int64(format.MaxReserveBytes)
 	for member := range s.health {
 		if totalBytes := s.health[member].totalBytes.Load(); totalBytes > 0 {

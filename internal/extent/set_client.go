@@ -35,6 +35,7 @@ type setClient struct {
 	readLatency   [2]latencyEstimate // by rpc.Class
 	lateReads     lateReads
 	hedges        hedgeBudget
+	leaders       atomic.Pointer[cachedLeaders]
 	// pendingAppends is the set's share of the Packer's memory.
 	pendingAppends *semaphore.Weighted
 

@@ -80,9 +80,10 @@ func (s *setClient) sendPieces(
 	members []uint8,
 ) error {
 	dataPieces := staging.ChooseDataPieces(len(fragments[0].Data), len(members)-s.parityShards)
-	// The rotation spreads the pieces of short bodies, and the reads of data pieces, over all members.
-	rotation := int(uint64(fragments[0].Offset+int64(id)) * 0x9e3779b97f4a7c15 >> 32 % uint64(len(members)))
-	members = slices.Concat(members[rotation:], members[:rotation])[:dataPieces+s.parityShards]
+	// The rotation spreads the pieces of short bodies, and the reads of data pieces, over the members. A leader
+	// gets a piece only if the body needs every other member too, and then parity, which is normally never read.
+	rotation := int(uint64(fragments[0].Offset+int64(id)) * 0x9e3779b97f4a7c15 >> 33)
+	members = moveMembersLast(rotateMembers(members, rotation), s.getAvoidedLeaders())[:dataPieces+s.parityShards]
 	buffers, err := staging.EncodePieces(id, fragments, dataPieces, s.parityShards)
 	if err != nil {
 		return err
@@ -120,7 +121,8 @@ func (w *window) restageFragments(ctx context.Context) error {
 // tailReplicator writes batches of plain copies to the journals of m+1 members. Any
 // members will do, because readers and repair ask all of them.
 type tailReplicator struct {
-	set *setClient
+	set         *setClient
+	localMember int // or -1
 	// order lists the members by preference. One that fails or is late moves to the end.
 	order   []uint8
 	latency latencyEstimate
@@ -133,14 +135,15 @@ type journalResult struct {
 }
 
 func newTailReplicator(set *setClient) *tailReplicator {
-	members := set.listMembers()
-	local := max(set.findLocalMember(), 0)
-	return &tailReplicator{set: set, order: slices.Concat(members[local:], members[:local])}
+	local := set.findLocalMember()
+	return &tailReplicator{set: set, localMember: local, order: rotateMembers(set.listMembers(), max(local, 0))}
 }
 
 // replicateBatch returns when m+1 members have synced batch, or too few remain. It returns
 // every member that was sent the batch. The first one has the primary copy.
 func (r *tailReplicator) replicateBatch(ctx context.Context, batch []byte) (recipients []uint8, failure error) {
+	leaders := r.set.getAvoidedLeaders()
+	r.demoteMembers(func(member uint8) bool { return leaders.Contains(int(member)) && int(member) != r.localMember })
 	r.demoteMembers(func(member uint8) bool { return !r.set.canStage(member) || !r.set.hasStagingRoom(member) })
 	results := make(chan journalResult, len(r.order))
 	outstanding, required := 0, r.set.parityShards+1

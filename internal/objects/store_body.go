@@ -39,7 +39,7 @@ type storedBody struct {
 // storeBody reads source to its end, stores it in the set that owns target and
 // calls commit. size is negative if unknown. There are three paths:
 //
-//   - A small body travels with its record to the owner's leader.
+//   - A body of a few KiB travels with its record to the owner's leader.
 //   - A medium body is appended to a shared extent by a member of the set. It is
 //     received into memory, or into a temporary file if it is too large or memory is short.
 //   - A large body streams into an extent of its own, in constant memory.
@@ -88,7 +88,7 @@ func (s *Service) bufferAndStore(ctx context.Context, target catalog.Target, sou
 	data := buffer[:length]
 	body := storedBody{size: int64(length), crc: checksum.ComputeCRC64(data)}
 	err = s.retryOnFullSet(target, func() error {
-		if length > catalog.MaxSmallBodyBytes {
+		if length > catalog.MaxInlineBodyBytes {
 			return s.packAndCommit(ctx, target, func(visit func([]byte) error) error { return visit(data) }, body, commit)
 		}
 		body.Data = data
