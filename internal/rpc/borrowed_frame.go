@@ -78,7 +78,7 @@ func (s *stream) writeBorrowed(written *borrowedFrame) error {
 	chunk := chunkPool.Get().(*[chunkBytes]byte)
 	defer chunkPool.Put(chunk)
 	for length := written.readChunk(chunk[:]); length > 0; length = written.readChunk(chunk[:]) {
-		if _, err := s.conn.Write(chunk[:length]); err != nil {
+		if err := s.writeChunk(chunk[:length]); err != nil {
 			return err
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/poolstore/poolstore/internal/admission"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/rpc/internal/frame"
 )
@@ -18,7 +19,11 @@ type Callback = func(reply []byte, err error)
 // matches ErrNotSent means that the handler did not run; after ErrConnectionLost
 // or the context's error, it may have run or may still run.
 func (t *Transport) Call(ctx context.Context, node clustermap.NodeID, class Class, method Method, parts ...[]byte) ([]byte, error) {
-	client, err := t.connectNode(node, class)
+	target := destination{node: node, class: class}
+	if class == ClassBulk {
+		target.workClass = admission.GetClass(ctx)
+	}
+	client, err := t.connectNode(target)
 	if err != nil {
 		return nil, err
 	}
@@ -191,24 +196,23 @@ func (t *Transport) startLocalCall(ctx context.Context, method Method, callback 
 	})
 }
 
-// connectNode returns the connection to node, or nil if that is this node.
-func (t *Transport) connectNode(node clustermap.NodeID, class Class) (*clientConn, error) {
+// connectNode returns the connection to the node of target, or nil if that is this node.
+func (t *Transport) connectNode(target destination) (client *clientConn, err error) {
 	self := t.identity.Load()
-	if node == self.node && node != 0 {
+	if target.node == self.node && target.node != 0 {
 		return nil, nil
 	}
-	address, err := self.resolveAddress(node)
-	if err != nil {
+	if target.address, err = self.resolveAddress(target.node); err != nil {
 		return nil, err
 	}
-	return t.getClient(destination{address: address, node: node, class: class})
+	return t.getClient(target)
 }
 
 func (t *Transport) connectWithoutWaiting(node clustermap.NodeID, class Class, parts [][]byte) (*clientConn, error) {
 	if err := checkPayloadSize(sumLengths(parts)); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrNotSent, err)
 	}
-	client, err := t.connectNode(node, class)
+	client, err := t.connectNode(destination{node: node, class: class})
 	if client != nil && client.isFull() {
 		return nil, client.wrapError(ErrNotSent, ErrOverloaded)
 	}
@@ -251,7 +255,8 @@ func (t *Transport) replaceClient(target destination) (*clientConn, error) {
 			return nil, failure.err
 		}
 	}
-	client := &clientConn{stream: newStream(t.metrics), transport: t, destination: target, pending: map[uint64]Callback{}}
+	client := &clientConn{stream: newStream(t), transport: t, destination: target, pending: map[uint64]Callback{}}
+	client.setWorkClass(target.workClass)
 	if failure != nil && failure.timedOut {
 		client.unreachable.Store(failure)
 	}

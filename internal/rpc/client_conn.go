@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/poolstore/poolstore/internal/admission"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/rpc/internal/frame"
 )
@@ -19,9 +20,10 @@ var (
 
 // destination identifies an outgoing connection. node is zero for CallAddress.
 type destination struct {
-	address string
-	node    clustermap.NodeID
-	class   Class
+	address   string
+	node      clustermap.NodeID
+	class     Class
+	workClass admission.Class
 }
 
 // clientConn is one attempt to connect and, if that succeeds, the connection.
@@ -38,6 +40,8 @@ type clientConn struct {
 	callMutex  sync.Mutex
 	lastCallID uint64
 	pending    map[uint64]Callback
+
+	minRoundTrip time.Duration // of the Link's probes; belongs to the read loop
 
 	lastReadCount          uint64 // these belong to the monitor
 	silentTicks, idleTicks int
@@ -81,8 +85,9 @@ func (c *clientConn) dialPeer() error {
 		return err
 	}
 	c.attachConn(conn)
+	c.limitSocketBuffers()
 	defer context.AfterFunc(ctx, func() { _ = c.closeWithCause(errPeerSilent) })()
-	if err := c.writeFrame(frame.Hello, c.encodeHello()); err != nil {
+	if err := c.writeFrame(frame.Header{Kind: frame.Hello, WorkClass: uint8(c.destination.workClass)}, c.encodeHello()); err != nil {
 		return err
 	}
 	header, payload, err := c.readFrame()

@@ -40,7 +40,7 @@ type Class uint8
 // The traffic classes.
 const (
 	ClassInteractive Class = iota // consensus and small client requests
-	ClassBulk                     // large bodies, snapshots and background work
+	ClassBulk                     // large transfers; each admission.Class of a caller's context has its own, which the Link paces
 )
 
 // MaxPayloadBytes is the size limit of one request, reply or message.

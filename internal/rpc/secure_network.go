@@ -180,10 +180,9 @@ func (s *batchingSocket) Write(record []byte) (int, error) {
 		return s.Conn.Write(record)
 	}
 	if len(s.batch)+len(record) > cap(s.batch) {
-		if _, err := s.Conn.Write(s.batch); err != nil {
+		if err := s.flushBatchLocked(); err != nil {
 			return 0, err
 		}
-		s.batch = s.batch[:0]
 	}
 	s.batch = append(s.batch, record...)
 	return len(record), nil
@@ -195,10 +194,24 @@ func (s *batchingSocket) beginBatch() {
 	s.batch = GetBuffer(maxSocketBufferBytes)[:0]
 }
 
+func (s *batchingSocket) flushBatch() error {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	return s.flushBatchLocked()
+}
+
+func (s *batchingSocket) flushBatchLocked() (err error) {
+	if len(s.batch) > 0 {
+		_, err = s.Conn.Write(s.batch)
+		s.batch = s.batch[:0]
+	}
+	return err
+}
+
 func (s *batchingSocket) endBatch() error {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
-	_, err := s.Conn.Write(s.batch)
+	err := s.flushBatchLocked()
 	ReleaseBuffer(s.batch)
 	s.batch = nil
 	return err

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/poolstore/poolstore/internal/admission"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/rpc/internal/frame"
 )
@@ -42,7 +43,7 @@ type serverConn struct {
 }
 
 func (t *Transport) serveConn(conn net.Conn, endHandshake func()) {
-	c := &serverConn{stream: newStream(t.metrics), transport: t, cancels: map[uint64]context.CancelFunc{}}
+	c := &serverConn{stream: newStream(t), transport: t, cancels: map[uint64]context.CancelFunc{}}
 	c.attachConn(conn)
 	defer context.AfterFunc(t.ctx, func() { _ = c.closeWithCause(errClosed) })()
 	err := c.acceptHello()
@@ -74,17 +75,19 @@ func (c *serverConn) acceptHello() error {
 	if err != nil {
 		return err
 	}
-	if header.Kind != frame.Hello {
-		return fmt.Errorf("%w: first frame has kind %d", errMalformedFrame, header.Kind)
+	if header.Kind != frame.Hello || admission.Class(header.WorkClass) >= admission.ClassCount {
+		return fmt.Errorf("%w: first frame has kind %d and work class %d", errMalformedFrame, header.Kind, header.WorkClass)
 	}
+	c.setWorkClass(admission.Class(header.WorkClass))
+	c.limitSocketBuffers()
 	if c.peer, err = decodeHello(payload); err == nil {
 		err = c.checkPeer()
 	}
 	if err != nil {
-		_ = c.writeFrame(frame.Refusal, encodeError(err)) // the connection closes in any case
+		_ = c.writeFrame(frame.Header{Kind: frame.Refusal}, encodeError(err)) // the connection closes in any case
 		return err
 	}
-	return c.writeFrame(frame.Reply, nil)
+	return c.writeFrame(frame.Header{Kind: frame.Reply}, nil)
 }
 
 func (c *serverConn) checkPeer() error {

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/poolstore/poolstore/internal/admission"
 	"github.com/poolstore/poolstore/internal/rpc/internal/frame"
 )
 
@@ -21,12 +22,20 @@ const maxQueuedBytes = 32 << 20
 type stream struct {
 	metrics *metrics
 	wakeup  chan struct{} // signals the write loop that the queue is no longer empty
-	closed  chan struct{}
+	closed  <-chan struct{}
 	// wroteLast is true if the last I/O on the connection was a write, and
 	// readCount counts reads. The monitor derives liveness from them.
 	wroteLast atomic.Bool
 	readCount atomic.Uint64
 	header    [frame.HeaderBytes]byte // scratch space of the read loop
+
+	// ctx has the connection's work class, and ends when it closes.
+	ctx          context.Context
+	cancel       context.CancelFunc
+	link         *Link
+	isBackground bool
+	// The read loop and the write loop each hold the rest of the last piece that the link has admitted.
+	readCredit, writeCredit int
 
 	mutex       sync.Mutex
 	conn        net.Conn
@@ -37,8 +46,22 @@ type stream struct {
 	drained     chan struct{} // if not nil, closed after the next write
 }
 
-func newStream(metrics *metrics) *stream {
-	return &stream{metrics: metrics, wakeup: make(chan struct{}, 1), closed: make(chan struct{})}
+func newStream(t *Transport) *stream {
+	ctx, cancel := context.WithCancel(context.Background())
+	return &stream{metrics: t.metrics, link: &t.link, wakeup: make(chan struct{}, 1), closed: ctx.Done(), ctx: ctx, cancel: cancel}
+}
+
+// setWorkClass must precede both loops.
+func (s *stream) setWorkClass(class admission.Class) {
+	s.ctx, s.isBackground = admission.WithClass(s.ctx, class), class != admission.ClassClient
+}
+
+// limitSocketBuffers ignores errors, which the connection's next operation reports.
+func (s *stream) limitSocketBuffers() {
+	if secure, isSecure := s.conn.(*secureConn); isSecure && s.isBackground {
+		socket := secure.socket.Conn.(*net.TCPConn)
+		_, _ = socket.SetReadBuffer(backgroundSocketBytes), socket.SetWriteBuffer(backgroundSocketBytes)
+	}
 }
 
 // attachConn makes the stream the owner of conn.
@@ -57,7 +80,7 @@ func (s *stream) closeWithCause(cause error) error {
 	defer s.mutex.Unlock()
 	if s.closeCause == nil {
 		s.closeCause = cause
-		close(s.closed)
+		s.cancel()
 		s.queue.releaseChunks()
 		if s.conn != nil {
 			_ = s.conn.Close()
@@ -131,9 +154,10 @@ func appendFrame(chunks *chunkList, header frame.Header, parts [][]byte) {
 }
 
 // writeFrame bypasses the queue. Only the handshake uses it.
-func (s *stream) writeFrame(kind frame.Kind, payload []byte) error {
-	header := frame.Header{Kind: kind, Length: len(payload)}.Encode()
-	_, err := s.conn.Write(append(header[:], payload...))
+func (s *stream) writeFrame(header frame.Header, payload []byte) error {
+	header.Length = len(payload)
+	encoded := header.Encode()
+	_, err := s.conn.Write(append(encoded[:], payload...))
 	return err
 }
 
@@ -184,7 +208,7 @@ func (s *stream) writeBatch(chunks chunkList, borrowed *borrowedFrame) (err erro
 		defer func() { err = errors.Join(err, secure.socket.endBatch()) }()
 	}
 	for _, chunk := range chunks {
-		if _, err := s.conn.Write(chunk); err != nil {
+		if err := s.writeChunk(chunk); err != nil {
 			return err
 		}
 	}
@@ -194,9 +218,36 @@ func (s *stream) writeBatch(chunks chunkList, borrowed *borrowedFrame) (err erro
 	return s.writeBorrowed(borrowed)
 }
 
+// writeChunk ends a piece of a background connection when its credit is spent, and waits for the next.
+func (s *stream) writeChunk(chunk []byte) error {
+	if s.isBackground && s.writeCredit < len(chunk) {
+		if secure, isSecure := s.conn.(*secureConn); isSecure && s.link.IsLimited(s.ctx) {
+			if err := secure.socket.flushBatch(); err != nil {
+				return err
+			}
+		}
+		if err := s.link.Admit(s.ctx, pieceBytes); err != nil {
+			return err
+		}
+		s.writeCredit += pieceBytes
+	}
+	s.writeCredit -= len(chunk)
+	_, err := s.conn.Write(chunk)
+	return err
+}
+
 // Read records progress, so that a large frame on a slow link counts as activity.
 func (s *stream) Read(destination []byte) (int, error) {
+	for ; s.isBackground && s.readCredit <= 0; s.readCredit += pieceBytes {
+		if err := s.link.Admit(s.ctx, pieceBytes); err != nil {
+			return 0, err
+		}
+	}
+	if s.isBackground {
+		destination = destination[:min(len(destination), pieceBytes)]
+	}
 	count, err := s.conn.Read(destination)
+	s.readCredit -= count
 	s.readCount.Add(1)
 	s.wroteLast.Store(false)
 	return count, err

@@ -13,6 +13,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/poolstore/poolstore/internal/admission"
 	"github.com/poolstore/poolstore/internal/clustermap"
 )
 
@@ -53,6 +54,7 @@ type Transport struct {
 	address  string
 	logger   *slog.Logger
 	metrics  *metrics
+	link     Link
 
 	identity    atomic.Pointer[identity]
 	handlers    [methodCount]atomic.Pointer[registration]
@@ -98,6 +100,8 @@ func NewTransport(config Config) (*Transport, error) {
 		metrics:  newMetrics(config.Registerer),
 		tasks:    make(chan func()),
 	}
+	t.link.Gate, t.link.transport = admission.NewGate(linkResource), t
+	t.HandleAsync(methodProbe, func(_ clustermap.NodeID, _ []byte, respond func([]byte, error)) { respond(nil, nil) })
 	t.identity.Store(&identity{})
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	t.goroutines.Go(t.acceptConnections)
