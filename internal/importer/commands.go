@@ -91,6 +91,7 @@ func (s *Service) openSource(
 	}
 	client, err := source.NewClient(source.Config{
 		ImportSource: options.Source, ConnectionCount: surveyRanges, MaxAttempts: commandAttempts,
+		Transport: s.config.SourceTransport,
 	})
 	return found.Bucket, options, client, err
 }

@@ -20,6 +20,7 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
+	"net/http"
 	"sync"
 	"time"
 
@@ -52,6 +53,8 @@ type Config struct {
 	Faults        *fault.Registry       // may be nil
 	Logger        *slog.Logger          // may be nil
 	Registerer    prometheus.Registerer // may be nil
+
+	SourceTransport http.RoundTripper // may be nil
 }
 
 // Service is one node's part of all imports.

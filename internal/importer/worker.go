@@ -111,7 +111,7 @@ func (s *Service) newWorker(bucket *clustermap.Bucket) (*worker, error) {
 	connectionCount := cmp.Or(options.ConnectionCount, DefaultConnectionCount) / len(clusterMap.ListMemberNodes())
 	client, err := source.NewClient(source.Config{
 		ImportSource: options.Source, ConnectionCount: max(connectionCount, minNodeConnections),
-		HasOpaqueETags: options.HasOpaqueETags,
+		HasOpaqueETags: options.HasOpaqueETags, Transport: s.config.SourceTransport,
 	})
 	if err != nil {
 		return nil, err

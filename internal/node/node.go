@@ -45,6 +45,7 @@ type Config struct {
 	DayLength        time.Duration        // if not zero, replaces the day of lifecycle rules and restores, for tests
 	LateUploadWindow time.Duration        // as in lifecycle.Config
 	TierTransport    http.RoundTripper    // may be nil
+	ImportTransport  http.RoundTripper    // may be nil
 	Now              func() time.Time     // may be nil
 	Logger           *slog.Logger         // may be nil
 	Registry         *prometheus.Registry // may be nil

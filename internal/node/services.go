@@ -92,6 +92,7 @@ func (n *Node) startServices(id clustermap.NodeID) (control.Services, error) {
 	s.Importer = importer.New(importer.Config{
 		Transport: transport, Agent: view, Objects: s.Objects, Throttle: s.Throttle, IsBucketEmpty: s.Catalog.IsBucketEmpty,
 		AuditLog: n.auditLog, Faults: &n.faults, Logger: logger, Registerer: registry,
+		SourceTransport: config.ImportTransport,
 	})
 	s.leaderTasks = append(s.leaderTasks, walker.RunSet, s.Repair.RunSet, scanner.RunSet)
 	n.services.Store(s)

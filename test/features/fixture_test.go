@@ -6,6 +6,7 @@ import (
 	"crypto/md5"
 	"fmt"
 	"net/http"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -23,6 +24,8 @@ const (
 	bucketName = "archive"
 	oldPool    = "pool-1"
 	partBytes  = 5 << 20
+	// ssdDirectory is relative to the cluster's directory.
+	ssdDirectory = "ssd"
 	// With stalledRate, in bytes a second, a walk moves at most its first batch during a test.
 	stalledRate = 1
 )
@@ -39,7 +42,18 @@ type archive struct {
 
 // startArchive starts one pool and creates an unversioned bucket.
 func startArchive(t *testing.T, environment ...string) *archive {
-	a := &archive{Cluster: harness.StartCluster(t, 1, harness.SmallShape, environment...), t: t}
+	return newArchive(t, harness.StartCluster(t, 1, harness.SmallShape, environment...))
+}
+
+// startArchiveWithSSDs is startArchive with a catalog-dir for each node, below ssdDirectory.
+func startArchiveWithSSDs(t *testing.T) *archive {
+	directory := t.TempDir()
+	config := devcluster.Config{Directory: directory, CatalogDirectory: filepath.Join(directory, ssdDirectory)}
+	return newArchive(t, harness.StartConfiguredCluster(t, config, 1, harness.SmallShape))
+}
+
+func newArchive(t *testing.T, cluster *harness.Cluster) *archive {
+	a := &archive{Cluster: cluster, t: t}
 	a.bucketClient = a.connectNode(0)
 	a.requireSuccess("PUT", "", "")
 	return a

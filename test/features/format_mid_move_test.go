@@ -51,6 +51,7 @@ func checkMidMoveFixture(t *testing.T, f *openedFixture) {
 	status := f.finishRun()
 	require.True(t, status.SafeToPowerOff)
 	require.Zero(t, status.FailedVersions)
+	f.finishImport()
 	for _, retired := range f.GetPoolNodes(oldPool) {
 		f.network.Crash(retired.Address)
 	}
@@ -83,8 +84,10 @@ func TestWriteMidMoveFormatFixture(t *testing.T) {
 	if *formatFixtureName == "" {
 		t.Skip("run by `make format-fixture`")
 	}
-	w := &fixtureWriter{archive: startArchive(t)}
+	w := &fixtureWriter{archive: startArchiveWithSSDs(t)}
 	w.storeVersions()
+	w.MustRunCLI("staging", "drain")
+	w.beginImport(true)
 	for index := range 80 { // keeps the walk busy until the kill
 		w.putVersion(fmt.Sprint("bulk/", index), generateCompressibleBody(index, 400<<10))
 	}
@@ -98,8 +101,8 @@ func TestWriteMidMoveFormatFixture(t *testing.T) {
 	w.manifest.Reads = w.captureReads()
 
 	w.killUnderTraffic()
-	require.Empty(t, w.listDriveFiles("catalog/db/*.sst"))
-	require.NotEmpty(t, w.listDriveFiles("extents/*/journal/*"))
+	require.Empty(t, w.listFiles(tablePattern))
+	require.NotEmpty(t, w.listFiles(journalPattern))
 	w.writeArchive(filepath.Join(midMoveFixtureDirectory, *formatFixtureName+formatFixtureSuffix))
 }
 

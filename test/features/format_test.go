@@ -7,6 +7,7 @@ import (
 	"io"
 	"log/slog"
 	"maps"
+	"net/http"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
@@ -50,16 +51,19 @@ type formatManifest struct {
 	OpenPartETags               []string
 	RemoteObjects               map[string][]byte
 	LiveWrites                  []liveWrite
+	ImportSourceURL             string // empty if the fixture has no import
+	ImportedReads               []capturedRead
 }
 
 // openedFixture runs its nodes in this process. Their drives are real directories, but their
-// network and tier are in memory, because the ports in the stored cluster map may be taken.
+// network and tier are in memory and their import is redirected, because the ports in the stored cluster map may be taken.
 type openedFixture struct {
 	*archive
 	manifest formatManifest
 	network  *rpctest.Network
 	remote   *tiertest.Store
 	servers  []*node.Node
+	source   *openedFixture // of the unfinished import, or nil
 }
 
 func TestFormatFixtures(t *testing.T) {
@@ -90,6 +94,7 @@ func checkFormatFixture(t *testing.T, f *openedFixture) {
 	f.run = f.requireOperation(f.ConnectAdmin().StartRebalance(t.Context()))
 	require.Positive(t, f.finishRun().MovedVersions)
 	f.requireUsageOfListing()
+	f.finishImport()
 	f.requireManifestReads()
 	f.beginDrain(0)
 	require.True(t, f.finishRun().SafeToPowerOff)
@@ -109,14 +114,36 @@ func checkFormatFixture(t *testing.T, f *openedFixture) {
 func openFormatFixture(t *testing.T, path string) *openedFixture {
 	directory := t.TempDir()
 	extractArchive(t, path, directory)
+	var manifest formatManifest
+	encoded, err := os.ReadFile(filepath.Join(directory, manifestName))
+	require.NoError(t, errors.Join(err, json.Unmarshal(encoded, &manifest)))
+	var source *openedFixture
+	if manifest.ImportSourceURL != "" {
+		source = openStoredCluster(t, filepath.Join(directory, importSourceDirectory), formatManifest{}, nil)
+	}
+	return openStoredCluster(t, directory, manifest, source)
+}
+
+// RoundTrip sends a request to the fixture's first node, whatever its URL says.
+func (f *openedFixture) RoundTrip(request *http.Request) (*http.Response, error) {
+	redirected := request.Clone(request.Context())
+	redirected.Host, redirected.URL.Host = request.URL.Host, f.Nodes[0].Endpoint
+	return http.DefaultClient.Transport.RoundTrip(redirected)
+}
+
+func openStoredCluster(t *testing.T, directory string, manifest formatManifest, source *openedFixture) *openedFixture {
 	cluster, err := devcluster.Load(devcluster.Config{Directory: directory})
 	require.NoError(t, err)
-	f := &openedFixture{archive: &archive{Cluster: harness.WrapCluster(t, cluster), t: t}, network: rpctest.NewNetwork(1), remote: tiertest.NewStore()}
-	manifest, err := os.ReadFile(filepath.Join(directory, manifestName))
-	require.NoError(t, errors.Join(err, json.Unmarshal(manifest, &f.manifest)))
+	f := &openedFixture{
+		archive:  &archive{Cluster: harness.WrapCluster(t, cluster), t: t},
+		manifest: manifest, source: source, network: rpctest.NewNetwork(1), remote: tiertest.NewStore(),
+	}
 	f.remote.SetObjects(f.manifest.RemoteObjects)
 	f.remote.IsDown.Store(true)
 	for _, stored := range cluster.Nodes {
+		if stored.CatalogDirectory != "" {
+			stored.CatalogDirectory = filepath.Join(directory, ssdDirectory, stored.Name)
+		}
 		f.startNode(stored)
 	}
 	for _, server := range f.servers {
@@ -132,10 +159,18 @@ func (f *openedFixture) startNode(stored *devcluster.Node) {
 	require.NoError(f.t, err)
 	filesystem, err := drive.NewOSFS(stored.Drives[0])
 	require.NoError(f.t, err)
-	server, err := node.Start(node.Config{
+	config := node.Config{
 		Name: stored.Name, Network: f.network.NewHost(stored.Address), Drives: []node.DriveConfig{{Path: stored.Drives[0], FS: filesystem}},
 		Region: "us-east-1", TierTransport: f.remote, Logger: slog.New(slog.NewTextHandler(log, nil)),
-	})
+	}
+	if stored.CatalogDirectory != "" {
+		config.CatalogFS, err = drive.NewOSFS(stored.CatalogDirectory)
+		require.NoError(f.t, err)
+	}
+	if f.source != nil {
+		config.ImportTransport = f.source
+	}
+	server, err := node.Start(config)
 	require.NoError(f.t, err)
 	endpoint := httptest.NewServer(server)
 	f.t.Cleanup(func() {
@@ -145,13 +180,18 @@ func (f *openedFixture) startNode(stored *devcluster.Node) {
 	stored.Endpoint, f.servers = endpoint.Listener.Addr().String(), append(f.servers, server)
 }
 
-// requireManifestReads allows additional response headers.
 func (f *openedFixture) requireManifestReads() {
 	f.t.Helper()
-	for _, expected := range f.manifest.Reads {
-		actual := f.captureRead(expected.Method, expected.Target, expected.Headers...)
+	f.requireCapturedReads(f.manifest.Reads)
+}
+
+// requireCapturedReads allows additional response headers.
+func (c bucketClient) requireCapturedReads(reads []capturedRead) {
+	c.t.Helper()
+	for _, expected := range reads {
+		actual := c.captureRead(expected.Method, expected.Target, expected.Headers...)
 		maps.DeleteFunc(actual.ReplyHeader, func(name string, _ []string) bool { return expected.ReplyHeader[name] == nil })
-		require.Equal(f.t, expected, actual)
+		require.Equal(c.t, expected, actual)
 	}
 }
 
@@ -170,7 +210,11 @@ func (f *openedFixture) requireEveryKindOfRecord() {
 			}
 		}
 	}
-	require.Len(f.t, kinds, int(record.KindRestore))
+	expectedCount := int(record.KindRestore)
+	if f.source != nil {
+		expectedCount++ // the index of imported version IDs
+	}
+	require.Len(f.t, kinds, expectedCount)
 	require.True(f.t, hasTombstone && hasRevisionWithoutBody, "the stopped run has left no changed version on its source")
 }
 

@@ -25,6 +25,12 @@ import (
 
 var formatFixtureName = flag.String("format-fixture", "", "write the format fixture with this `name`")
 
+const (
+	catalogPattern = ssdDirectory + "/node-*/catalog-*"
+	tablePattern   = catalogPattern + "/db/*.sst"
+	journalPattern = ssdDirectory + "/node-*/staging-*/*"
+)
+
 // fixtureWriter fills a cluster of real processes with every kind of record and file.
 type fixtureWriter struct {
 	*archive
@@ -39,14 +45,17 @@ func TestWriteFormatFixture(t *testing.T) {
 	if *formatFixtureName == "" {
 		t.Skip("run by `make format-fixture`")
 	}
-	w := &fixtureWriter{archive: startArchive(t), remote: tiertest.NewStore()}
+	w := &fixtureWriter{archive: startArchiveWithSSDs(t), remote: tiertest.NewStore()}
 	w.storeVersions()
+	w.MustRunCLI("staging", "drain")
 	w.storeSettings()
 	w.storeTieredVersions()
+	w.beginImport(false)
 	w.flushCatalogs()
 	w.stopRebalanceHalfWay()
 	w.queueTieringTasks()
-	w.putVersion("tail", "a body that is only in the tail journals")
+	w.putVersion("tail", "a body that is only in the journals")
+	w.putVersion("tail-coded", generateCompressibleBody(2, 1<<20+1))
 
 	w.manifest.Reads, w.manifest.Commands = w.captureReads(), map[string]string{}
 	for _, query := range []string{"?versioning", "?object-lock", "?lifecycle", "?tagging", "?cors"} {
@@ -56,8 +65,10 @@ func TestWriteFormatFixture(t *testing.T) {
 		w.manifest.Commands[command] = w.MustRunCLI(strings.Fields(command)...)
 	}
 	require.NoError(t, devcluster.KillNodes(w.Nodes...))
-	for _, pattern := range []string{"control/*", "catalog/log/*", "catalog/db/*.sst", "extents/*/shards/*/*", "extents/*/journal/*"} {
-		require.NotEmpty(t, w.listDriveFiles(pattern), pattern)
+	for _, pattern := range []string{
+		"node-*/drive-*/control/*", "node-*/drive-*/extents/*/shards/*/*", catalogPattern + "/log/*", tablePattern, journalPattern,
+	} {
+		require.NotEmpty(t, w.listFiles(pattern), pattern)
 	}
 	w.writeArchive(filepath.Join(formatFixtureDirectory, *formatFixtureName+formatFixtureSuffix))
 }
@@ -82,7 +93,7 @@ func (w *fixtureWriter) storeVersions() {
 	}
 	w.requireSuccess("DELETE", "clip/1", "")
 	w.putVersion("locked", "body", listAttributeHeaders()...)
-	const streamedBytes = 8<<20 + 1 // gets an extent of its own
+	const streamedBytes = 8<<20 + 1 // passes through the gateway's temporary file
 	master := w.createUpload("master", append(listAttributeHeaders(), "X-Amz-Checksum-Algorithm: SHA256")...)
 	w.completeUpload(w.appendParts(master, generateCompressibleBody(1, streamedBytes), "last part"))
 	open := w.appendParts(w.createUpload("open"), openPartBody)
@@ -127,7 +138,7 @@ func (w *fixtureWriter) flushCatalogs() {
 	for range 2 * segmentBytes / headerBytes {
 		w.requireSuccess("DELETE", w.putVersion("filler", "", "Cache-Control: "+strings.Repeat("x", headerBytes)), "")
 	}
-	waitUntil(w.t, "each replica has a table", func() bool { return len(w.listDriveFiles("catalog/db/*.sst")) >= len(w.Nodes) })
+	waitUntil(w.t, "each replica has a table", func() bool { return len(w.listFiles(tablePattern)) >= len(w.Nodes) })
 }
 
 // stopRebalanceHalfWay leaves slots with sources, and revisions and tombstones at their owner.
@@ -172,10 +183,6 @@ func (w *fixtureWriter) listFiles(pattern string) []string {
 	paths, err := filepath.Glob(filepath.Join(w.getDirectory(), pattern))
 	require.NoError(w.t, err)
 	return paths
-}
-
-func (w *fixtureWriter) listDriveFiles(pattern string) []string {
-	return w.listFiles("node-*/drive-*/" + pattern)
 }
 
 func (w *fixtureWriter) writeArchive(path string) {

@@ -90,8 +90,10 @@ type sourceProxy struct {
 	getCount, headCount, listCount atomic.Int64
 }
 
-func startSourceProxy(t *testing.T) *sourceProxy {
-	s := &sourceProxy{archive: startArchive(t)}
+func startSourceProxy(t *testing.T) *sourceProxy { return newSourceProxy(startArchive(t)) }
+
+func newSourceProxy(source *archive) *sourceProxy {
+	s, t := &sourceProxy{archive: source}, source.t
 	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: s.Nodes[0].Endpoint})
 	proxy.Transport = &http.Transport{DisableCompression: true, MaxIdleConnsPerHost: importer.DefaultConnectionCount}
 	proxy.ErrorLog, proxy.FlushInterval = log.New(io.Discard, "", 0), -1

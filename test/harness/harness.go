@@ -88,6 +88,12 @@ type Cluster struct {
 func StartCluster(t testing.TB, poolCount int, shape devcluster.PoolShape, environment ...string) *Cluster {
 	t.Helper()
 	config := devcluster.Config{Directory: t.TempDir(), Environment: environment, HasAuditLogs: true}
+	return StartConfiguredCluster(t, config, poolCount, shape)
+}
+
+// StartConfiguredCluster is StartCluster with a caller's configuration.
+func StartConfiguredCluster(t testing.TB, config devcluster.Config, poolCount int, shape devcluster.PoolShape) *Cluster {
+	t.Helper()
 	cluster, err := devcluster.Up(t.Context(), config, poolCount, shape)
 	require.NoError(t, err)
 	return WrapCluster(t, cluster)

@@ -55,6 +55,7 @@ type Config struct {
 	HasOpaqueETags  bool
 	// MaxAttempts, unless zero, ends the retries of a request. It is for commands that an operator waits for.
 	MaxAttempts int
+	Transport   http.RoundTripper // may be nil
 }
 
 // Client reads one bucket. It is safe for concurrent use.
@@ -84,7 +85,7 @@ func NewClient(config Config) (*Client, error) {
 	c := &Client{
 		config:      config,
 		signer:      auth.NewSigner(config.AccessKey, config.SecretKey, cmp.Or(config.Region, "us-east-1")),
-		httpClient:  tier.NewHTTPClient(nil, config.CACertificates, config.ConnectionCount),
+		httpClient:  tier.NewHTTPClient(config.Transport, config.CACertificates, config.ConnectionCount),
 		connections: make(chan struct{}, config.ConnectionCount),
 	}
 	for _, text := range config.URLs {
