@@ -25,6 +25,7 @@ of writing; [docs/](../docs) describes the current product.
 | [large-bodies](large-bodies.md) | The CPU time of a 64 MiB PUT, and its roofline |
 | [latency-during-moves](latency-during-moves.md) | What a move leaves behind, pacing, source reads and compactions |
 | [listing](listing.md) | Complete listing pages across sets and sources |
+| [pause](pause.md) | Suspending a run in place, and a daily window without log entries |
 | [planner](planner.md) | Where a rebalance cuts the slots |
 | [poolbench](poolbench.md) | Recording and auditing from many machines |
 | [racks-and-voters](racks-and-voters.md) | Placing and moving votes; changed addresses; rotating the secret |

@@ -35,6 +35,7 @@ type auditedArguments struct {
 	} `json:"source,omitzero"`
 	Tier     struct{ Name, Bucket, Prefix string } `json:"tier,omitzero"`
 	Throttle clustermap.Throttle                   `json:"throttle,omitzero"`
+	Window   clustermap.Window                     `json:"window,omitzero"`
 }
 
 // auditedPermission is decoded from its number and encoded as its name.

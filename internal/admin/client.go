@@ -88,6 +88,22 @@ func (c *Client) SetThrottle(ctx context.Context, throttle clustermap.Throttle) 
 	return c.Execute(ctx, control.Request{Kind: control.KindThrottle, Throttle: throttle})
 }
 
+// PauseMigration suspends the active run, and any later one, until ResumeMigration.
+// The operation's Message names the sets that have not confirmed it.
+func (c *Client) PauseMigration(ctx context.Context) (control.Operation, error) {
+	return c.Execute(ctx, control.Request{Kind: control.KindPause})
+}
+
+// ResumeMigration undoes PauseMigration. The daily window still applies.
+func (c *Client) ResumeMigration(ctx context.Context) (control.Operation, error) {
+	return c.Execute(ctx, control.Request{Kind: control.KindResume})
+}
+
+// SetMigrationWindow limits every run to a part of each day.
+func (c *Client) SetMigrationWindow(ctx context.Context, window clustermap.Window) (control.Operation, error) {
+	return c.Execute(ctx, control.Request{Kind: control.KindWindow, Window: window})
+}
+
 // PlanRun returns what a start request would move.
 func (c *Client) PlanRun(ctx context.Context, request control.Request) (control.RunPlan, error) {
 	return queryRoute[control.RunPlan](ctx, c, routePlan, request)

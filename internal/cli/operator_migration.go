@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -16,8 +17,15 @@ import (
 )
 
 func newMigrationCommand() *cobra.Command {
-	return newParentCommand("migration", "Control the speed of runs and examine their results",
+	return newParentCommand("migration", "Throttle, pause and schedule runs, and examine their results",
 		newOperatorCommand("throttle auto|max|RATE", "Set the speed of runs: by client latency, unlimited, or a rate such as 50MiB/s", setThrottle),
+		newOperatorCommand("pause", "Suspend the moving of data; pools keep their states, and it works while a node is down", func(s *operatorSession) error {
+			return s.executeCommand(control.Request{Kind: control.KindPause}, "Migration is paused. `poolstore migration resume` continues it.")
+		}),
+		newOperatorCommand("resume", "Continue after a pause", func(s *operatorSession) error {
+			return s.executeCommand(control.Request{Kind: control.KindResume}, "Migration is resumed.")
+		}),
+		newOperatorCommand("window HH:MM-HH:MM|always", "Move data only in this part of each day, in UTC", setWindow),
 		newOperatorCommand("failures", "Name each version that the current or last run could not move, with the cause", listFailures),
 		newOperatorCommand("report [RUN|POOL]", "Show the account of a run (default: the last)", showRunReport),
 		newOperatorCommand("history", "Show which key ran which command, and when", func(s *operatorSession) error {
@@ -35,6 +43,15 @@ func setThrottle(s *operatorSession) error {
 		return operatorUsageError{err}
 	}
 	return s.executeCommand(control.Request{Kind: control.KindThrottle, Throttle: throttle}, "The throttle is now {subject}.")
+}
+
+func setWindow(s *operatorSession) error {
+	window, err := clustermap.ParseWindow(s.getArgument(0))
+	if err != nil {
+		return operatorUsageError{err}
+	}
+	return s.executeCommand(control.Request{Kind: control.KindWindow, Window: window},
+		fmt.Sprintf("The migration window is now {subject}. The time is %s UTC.", time.Now().UTC().Format("15:04")))
 }
 
 func (p *printer) printOperations(operations []control.Operation) {

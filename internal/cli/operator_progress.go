@@ -43,7 +43,7 @@ func (s *operatorSession) newProgressDisplay() *progressDisplay {
 // showStatus displays the result of one poll. pollErr is set if the cluster did not answer.
 func (d *progressDisplay) showStatus(run control.RunStatus, pollErr error) {
 	var notice, line string
-	if run.State == control.RunStalled || run.Retrying {
+	if run.State == control.RunStalled || run.State == control.RunPaused || run.Retrying {
 		notice = string(run.State) + ": " + run.Message
 	} else if run.ExtensionCount > 0 {
 		notice = fmt.Sprintf("extension %d: writes during the run unbalanced the pools, so the total has grown", run.ExtensionCount)

@@ -10,6 +10,9 @@ type Settings struct {
 	Keys     map[string]*AccessKey // by access key ID
 	Tiers    map[string]*Tier      // by name, which is also the S3 storage class
 	Throttle Throttle
+	// Runs move data only within Window, and not while Paused is set. Both need format version 3.
+	Paused bool   `json:",omitempty"`
+	Window Window `json:",omitzero"`
 	// An operator starts a lifecycle scan by incrementing its generation.
 	LifecycleScanGeneration uint64
 	// RevokedKeyIDs are never reused. A set checks only a key's ID, so it would

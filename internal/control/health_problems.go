@@ -186,6 +186,8 @@ func (s *clusterSnapshot) getFullSetRemedy() string {
 	switch {
 	case s.Map.Run != nil && s.run.State == RunRunning:
 		return "let the run finish; if the sets are still full then, add a pool or delete data"
+	case s.Map.Run != nil && s.run.State == RunPaused:
+		return "let the paused run continue, with `poolstore migration resume` or a longer `poolstore migration window`"
 	case s.Map.Run != nil:
 		return "if the run waits for space, stop it, add a pool or delete data, and start it again"
 	}

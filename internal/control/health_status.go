@@ -13,6 +13,7 @@ func (s *clusterSnapshot) describeCluster() ClusterStatus {
 	sets := s.assessSets()
 	status := ClusterStatus{ClusterID: s.Map.ClusterID, Epoch: s.Map.Epoch, ControlLeader: s.leaderName, Run: s.run,
 		BucketCount: len(s.Settings.Buckets), Throttle: s.Settings.Throttle.String(), FormatVersion: s.getFormatVersion(),
+		Paused: s.Settings.Paused, Window: s.Settings.Window.String(),
 		AgeSeconds: math.Floor(s.pollAge.Seconds()), ControlFailuresTolerated: s.countToleratedControlFailures(),
 		Nodes: s.describeNodes(), Drives: s.describeDrives(sets), Pools: s.describePools(sets)}
 	for _, set := range sets {

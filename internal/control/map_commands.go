@@ -104,6 +104,7 @@ func (c *mapCommand) startRun() error {
 		change.Run.PoolName = pool.Name
 	}
 	change.Operation.Subject, change.Operation.RunID = change.Run.PoolName, change.Run.ID
+	change.Operation.Message = c.settings.DescribePause(change.Operation.Time)
 	return nil
 }
 

@@ -116,7 +116,7 @@ func (w gaugeWriter) writePool(pool PoolStatus, sets []SetStatus) {
 }
 
 func (w gaugeWriter) writeRun(run *RunStatus) {
-	for _, state := range []RunState{RunRunning, RunStalled, RunStopped, RunCompleted, RunFailed} {
+	for _, state := range []RunState{RunRunning, RunPaused, RunStalled, RunStopped, RunCompleted, RunFailed} {
 		w.write("run_state", "1 for the state of the last run.", convertBool(run.State == state), "state", string(state))
 	}
 	w.write("run_sealed_versions", "Versions that the last run has to move.", float64(run.TotalVersions))

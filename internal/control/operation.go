@@ -34,6 +34,9 @@ const (
 	KindTierAdd       OperationKind = "tier add"
 	KindTierRemove    OperationKind = "tier remove"
 	KindThrottle      OperationKind = "migration throttle"
+	KindPause         OperationKind = "migration pause"
+	KindResume        OperationKind = "migration resume"
+	KindWindow        OperationKind = "migration window"
 	KindLifecycleScan OperationKind = "lifecycle scan"
 	kindSessionEnd    OperationKind = "console sign-out"
 	kindBucketCreate  OperationKind = "bucket create"
@@ -96,6 +99,7 @@ type Request struct {
 	Key         clustermap.AccessKey `json:"key,omitzero"`
 	Tier        clustermap.Tier      `json:"tier,omitzero"`
 	Throttle    clustermap.Throttle  `json:"throttle,omitzero"`
+	Window      clustermap.Window    `json:"window,omitzero"`
 }
 
 // leaderRequest extends Request with the arguments that only gateways may send.

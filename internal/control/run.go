@@ -10,9 +10,10 @@ import (
 // RunState is the state of a rebalance or decommission.
 type RunState string
 
-// The run states. A stalled run is active and continues by itself when its cause ends.
+// The run states. A paused or stalled run is active, and continues by itself when the cause ends.
 const (
 	RunRunning   RunState = "running"
+	RunPaused    RunState = "paused"
 	RunStalled   RunState = "stalled"
 	RunStopped   RunState = "stopped"
 	RunCompleted RunState = "completed"
@@ -20,7 +21,7 @@ const (
 )
 
 // IsActive reports whether the run has neither ended nor reported failure; see RunStatus.Retrying.
-func (s RunState) IsActive() bool { return s == RunRunning || s == RunStalled }
+func (s RunState) IsActive() bool { return s == RunRunning || s == RunPaused || s == RunStalled }
 
 // RunRecord is the durable account of a run. Only logged counters are ever shown,
 // so they do not go backwards when the leader changes or a set is unreachable.

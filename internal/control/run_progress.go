@@ -14,12 +14,13 @@ func getAmount(tally clustermap.Tally) progress.Amount {
 
 // progressTracker holds the leader's recent observations of the last run.
 type progressTracker struct {
-	run          clustermap.RunID
-	throttle     clustermap.Throttle
-	meter        progress.Meter
-	blocker      string // why a finished walk's pool is not retired yet
-	blockedSince time.Time
-	finishTime   time.Time // when the walk was first found finished with slots still diverted
+	run            clustermap.RunID
+	throttle       clustermap.Throttle
+	meter          progress.Meter
+	blocker        string // why a finished walk's pool is not retired yet
+	blockedSince   time.Time
+	lastPausedTime time.Time
+	finishTime     time.Time // when the walk was first found finished with slots still diverted
 }
 
 func (t *progressTracker) setBlocker(blocker string, now time.Time) {
@@ -33,6 +34,7 @@ func (t *progressTracker) setBlocker(blocker string, now time.Time) {
 type runObservation struct {
 	progress.Forecast
 	done            progress.Amount // bodies in flight included
+	pauseReason     string
 	stallReason     string
 	isOverdue       bool
 	waitingVersions int64
@@ -40,10 +42,9 @@ type runObservation struct {
 
 // observeRun adds the sets' last summaries to the history of the active run.
 func (r *runSupervisor) observeRun(s *state, run *RunRecord) runObservation {
-	observed, now := r.observeWalks(s.Map, run), time.Now()
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	tracker := &r.progress
+	tracker, now := &r.progress, time.Now()
 	if tracker.run != run.ID {
 		*tracker = progressTracker{run: run.ID}
 	}
@@ -51,6 +52,13 @@ func (r *runSupervisor) observeRun(s *state, run *RunRecord) runObservation {
 		tracker.throttle = s.Settings.Throttle
 		tracker.meter.ResetHistory()
 	}
+	pauseReason := s.Settings.DescribePause(r.getTime())
+	if tracker.meter.SetPaused(now, pauseReason != ""); pauseReason != "" {
+		forecast := tracker.meter.GetForecast(now, getAmount(run.Total.Sealed))
+		tracker.lastPausedTime = now
+		return runObservation{Forecast: forecast, pauseReason: pauseReason}
+	}
+	observed := r.observeWalks(s.Map, run, now.Sub(tracker.lastPausedTime))
 	isWalkStalled := observed.stallReason != ""
 	if !isWalkStalled && tracker.blocker != "" && now.Sub(tracker.blockedSince) >= stallTimeout {
 		observed.stallReason = tracker.blocker
@@ -63,7 +71,10 @@ func (r *runSupervisor) observeRun(s *state, run *RunRecord) runObservation {
 	return observed
 }
 
-func (r *runSupervisor) observeWalks(m *clustermap.Map, run *RunRecord) (observed runObservation) {
+// observeWalks counts at most timeSincePause of a set's outage towards the deadline.
+func (r *runSupervisor) observeWalks(
+	m *clustermap.Map, run *RunRecord, timeSincePause time.Duration,
+) (observed runObservation) {
 	var unavailable []clustermap.SetID
 	var reasons []string
 	for _, set := range m.ListLiveSets() {
@@ -77,7 +88,8 @@ func (r *runSupervisor) observeWalks(m *clustermap.Map, run *RunRecord) (observe
 			report.Remaining.Bytes)
 		if observation.isDown() && time.Since(observation.downSince) >= stallTimeout {
 			unavailable = append(unavailable, set)
-			if report.Remaining.Versions > 0 && time.Since(observation.downSince) >= clustermap.ProgressDeadline {
+			outageDuration := min(time.Since(observation.downSince), timeSincePause)
+			if report.Remaining.Versions > 0 && outageDuration >= clustermap.ProgressDeadline {
 				observed.isOverdue = true
 				observed.waitingVersions += max(report.Remaining.Versions-report.FailedVersions, 0)
 			}

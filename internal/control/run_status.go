@@ -55,7 +55,7 @@ type RunStatus struct {
 	Progress float64 `json:"progress"`
 	// ExtensionCount is how often an active rebalance has added versions to its total.
 	ExtensionCount int `json:"extension_count,omitempty"`
-	// ETASeconds is nil while an active run has no measurable rate, and zero once it has ended.
+	// ETASeconds excludes pauses. It is nil while an active run has no measurable rate, and zero once it has ended.
 	ETASeconds        *float64   `json:"eta_seconds"`
 	VersionsPerSecond float64    `json:"versions_per_second"` // recent, or the average of an ended run
 	BytesPerSecond    float64    `json:"bytes_per_second"`
@@ -162,6 +162,9 @@ func (s *RunStatus) setObservation(observed runObservation) {
 	s.WaitingVersions = observed.waitingVersions
 	s.FailedVersions += observed.waitingVersions
 	switch {
+	case observed.pauseReason != "":
+		s.State, s.Message, s.ETASeconds = RunPaused, observed.pauseReason, observed.RemainingSeconds
+		s.VersionsPerSecond, s.BytesPerSecond = 0, 0
 	case observed.isOverdue:
 		s.State, s.Retrying = RunFailed, true
 		s.Message = fmt.Sprintf("no progress for %.0f minutes (%s); every version stays readable, retries continue, "+

@@ -28,11 +28,15 @@ func (c *settingsChanger) executeSettingsChange(
 	if operation.State == OperationRefused {
 		return operation, nil
 	}
+	revision := c.getState().Settings.Revision
 	// The owner's copy decides about buckets and revoked keys, so these need every set.
 	if err := c.waitForSettings(request.Kind.isBucketChange() || request.Kind == KindKeyRevoke); err != nil {
 		return Operation{}, err
 	}
 	c.monitor.waitForDelivery(deliveryTimeout)
+	if request.Kind.isPauseChange() {
+		operation.Message = c.describePauseOutcome(request.Kind, revision)
+	}
 	return operation, nil
 }
 

@@ -73,6 +73,8 @@ func (d *settingsDecider) modifySettings(
 			return fmt.Errorf("throttle rate %d must be positive", request.Throttle.BytesPerSecond)
 		}
 		operation.Subject, settings.Throttle = request.Throttle.String(), request.Throttle
+	case KindPause, KindResume, KindWindow:
+		return modifyPause(s, settings, request.Request, operation)
 	case kindSessionEnd:
 		settings.EndSession(request.Name, operation.Time)
 	case KindLifecycleScan:

@@ -120,6 +120,8 @@ type ClusterStatus struct {
 	ControlLeader            string                   `json:"control_leader"`
 	BucketCount              int                      `json:"bucket_count"`
 	Throttle                 string                   `json:"throttle"`
+	Paused                   bool                     `json:"paused"` // by `migration pause`
+	Window                   string                   `json:"window"`
 	Run                      *RunStatus               `json:"run"` // the active run, or else the last
 	Pools                    []PoolStatus             `json:"pools"`
 	Sets                     []SetStatus              `json:"sets"`

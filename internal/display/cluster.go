@@ -13,8 +13,15 @@ import (
 
 // DescribeCluster returns the facts that accompany a cluster's health.
 func DescribeCluster(status control.ClusterStatus) string {
-	return fmt.Sprintf("Map epoch: %d. Format version: %d. Control leader: %s. Buckets: %d. Throttle: %s.",
+	description := fmt.Sprintf("Map epoch: %d. Format version: %d. Control leader: %s. Buckets: %d. Throttle: %s.",
 		status.Epoch, status.FormatVersion, status.ControlLeader, status.BucketCount, status.Throttle)
+	if status.Window != "" && status.Window != (clustermap.Window{}).String() {
+		description += fmt.Sprintf(" Migration window: %s.", status.Window)
+	}
+	if status.Paused {
+		description += " Migration is paused."
+	}
+	return description
 }
 
 // DescribeWaitingServers returns "" unless servers wait to join.

@@ -27,6 +27,9 @@ func FormatETA(run control.RunStatus) string {
 	if run.ETASeconds == nil {
 		return "unknown"
 	}
+	if run.State == control.RunPaused {
+		return FormatSeconds(*run.ETASeconds) + " once resumed"
+	}
 	return FormatSeconds(*run.ETASeconds)
 }
 

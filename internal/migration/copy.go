@@ -60,6 +60,9 @@ func (c *copier) copyAndVerify(ctx context.Context, bodyCount int) error {
 		return err
 	}
 	c.metrics.finishStep(stepCopy, startTime, bodyCount)
+	if err := c.gate.waitUntilResumed(ctx); err != nil {
+		return err
+	}
 
 	copyTime, startTime := time.Since(startTime), time.Now()
 	err := c.writer.Verify()
@@ -128,8 +131,12 @@ func (c *copier) configureWriter() {
 		work.Records = int64(stepRecords)
 		stepBytes = c.ranges.Size() / int64(len(c.ranges)) * work.Records
 	}
-	c.writer.LimitSteps(stepBytes,
-		func(ctx context.Context) error { return c.requestPermit(ctx, work, verifyCostShare) })
+	c.writer.LimitSteps(stepBytes, func(ctx context.Context) error {
+		if err := c.requestPermit(ctx, work, verifyCostShare); err != nil {
+			return err
+		}
+		return c.gate.waitUntilResumed(ctx)
+	})
 	if c.isStream {
 		c.writer.UseLargeIO()
 	}
@@ -151,6 +158,10 @@ func (c *copier) streamBuffers(ctx context.Context) error {
 				cancel(err)
 				return false
 			}
+			if err := c.gate.waitUntilResumed(ctx); err != nil {
+				cancel(err)
+				return false
+			}
 			go c.fillBuffer(ctx, b)
 			buffers <- b
 			return true
@@ -159,7 +170,7 @@ func (c *copier) streamBuffers(ctx context.Context) error {
 	for b := range buffers {
 		<-b.isRead
 		if ctx.Err() == nil {
-			if err := c.writeBuffer(b); err != nil {
+			if err := c.writeBuffer(ctx, b); err != nil {
 				cancel(err)
 			}
 		}
@@ -213,7 +224,10 @@ func (c *copier) fillBuffer(ctx context.Context, b *readBuffer) {
 
 // writeBuffer computes the checksums of a buffer and writes the same memory to the target.
 // An unreadable range is written too, and never referenced.
-func (c *copier) writeBuffer(b *readBuffer) error {
+func (c *copier) writeBuffer(ctx context.Context, b *readBuffer) error {
+	if err := c.gate.waitUntilResumed(ctx); err != nil {
+		return err
+	}
 	data, crcs := b.data, c.crcs[b.firstRange:]
 	for i, span := range b.ranges {
 		if b.errs != nil && b.errs[i] != nil {

@@ -78,7 +78,7 @@ func (w *walk) dispatchInExtentOrder(r *slotRange) error {
 	}
 	for w.ctx.Err() == nil {
 		limit := w.chooseBatchLimit(r.target, true)
-		scanner.pace = repair.NewScanPace(w.isThrottled)
+		scanner.pace = repair.NewScanPace(w.isThrottled, w.gate.waitUntilResumed)
 		b, err := scanner.cutBatch(w.ctx, limit.hasRoom)
 		if b == nil {
 			return err

@@ -163,6 +163,9 @@ func (m *mover) commitRecords(ctx context.Context) error {
 
 // commitSpan imports, verifies and removes the entries in [start, end).
 func (m *mover) commitSpan(ctx context.Context, start, end int) error {
+	if err := m.gate.waitUntilResumed(ctx); err != nil {
+		return err
+	}
 	startTime := time.Now()
 	imported, err := m.config.Catalog.Import(ctx, m.fence, m.relocateEntries(start, end))
 	if err != nil {

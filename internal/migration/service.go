@@ -83,6 +83,7 @@ type Config struct {
 	HasCatalogDevice bool
 	// IsRunEnding reports whether this node has acknowledged the stop of a run. It may be nil.
 	IsRunEnding func(clustermap.RunID) bool
+	Now         func() time.Time      // the clock of the daily window; may be nil
 	Logger      *slog.Logger          // may be nil
 	Registerer  prometheus.Registerer // may be nil
 }
@@ -93,6 +94,7 @@ type Service struct {
 	config     Config
 	metrics    *metrics
 	limits     limits
+	gate       pauseGate
 	batchSlots *semaphore.Weighted
 	copySlots  *semaphore.Weighted
 	attempts   sync.Map // of *attempt by ID: the running attempts of the walks that this node leads
@@ -112,10 +114,14 @@ func New(config Config) *Service {
 	if config.IsRunEnding == nil {
 		config.IsRunEnding = func(clustermap.RunID) bool { return false }
 	}
+	if config.Now == nil {
+		config.Now = time.Now
+	}
 	s := &Service{
 		config:     config,
 		metrics:    newMetrics(config.Registerer),
 		limits:     limits{maxBatchShardBytes, maxScanBytes},
+		gate:       pauseGate{config.View, config.Now},
 		batchSlots: semaphore.NewWeighted(maxBatchesPerNode),
 		copySlots:  semaphore.NewWeighted(maxCopiesPerNode),
 	}
@@ -135,6 +141,8 @@ func (s *Service) RunSet(ctx context.Context, set *catalogserver.Set) {
 		changed, delay := set.StateChanged(), reclaimInterval
 		if run := set.GetRun(); run != 0 && s.config.IsRunEnding(run) {
 			delay = walkRestartDelay // the stop may yet be refused
+		} else if run != 0 && s.gate.isPaused() {
+			delay = walkRestartDelay
 		} else if run != 0 && !set.GetWalkReport().Finished {
 			if err := s.runWalk(ctx, set, run); err != nil {
 				s.config.Logger.Info("walk was interrupted", "set", set.ID(), "run", run, "cause", err)

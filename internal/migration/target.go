@@ -84,7 +84,7 @@ func (w *walk) startTask(group *sync.WaitGroup, next *task, run func() error) er
 		defer t.releaseTask(next.size)
 		return run()
 	})
-	return nil
+	return w.gate.waitUntilResumed(w.ctx) // the caller reads the next batch
 }
 
 func (w *walk) tryAdmit(next *task) bool {

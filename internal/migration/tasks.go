@@ -63,6 +63,9 @@ func (w *walk) runTask(t *task, run func(*attempt) error) error {
 	defer w.tasks.removeTask(t)
 	backoff := wait.Backoff{Min: minRetryDelay, Max: maxRetryDelay}
 	for b, isRetry := t.batch, false; ; isRetry = true {
+		if err := w.gate.waitUntilResumed(w.ctx); err != nil {
+			return err
+		}
 		a := &attempt{id: rand.Uint64(), walk: w, task: t, batch: b, isRetry: isRetry}
 		failure := w.runAttempt(a, run)
 		if w.ctx.Err() != nil || failure == nil {

@@ -42,6 +42,7 @@ type walk struct {
 	recordLimiter     *rate.Limiter // for the imports of streams
 	workers           *workerPool
 	tasks             taskTracker
+	pauseCount        atomic.Int64
 	compactor         *repair.SourceCompactor
 	// borders counts the unfinished ranges that may share extents with slots that stay.
 	borders sync.WaitGroup
@@ -77,17 +78,22 @@ func (s *Service) runWalk(ctx context.Context, set *catalogserver.Set, run clust
 	defer w.cancel(nil)
 	w.compactor = &repair.SourceCompactor{
 		Set: set, Extents: s.config.Extents, IsThrottled: w.pacesCompaction, RewrittenBytes: s.metrics.rewrittenBytes,
+		WaitUntilResumed: s.gate.waitUntilResumed,
 	}
 	if len(fences) > 0 {
 		w.addRanges(fences, states)
 		go w.watchState(run, clusterMap.Assignments)
+		go w.watchPauses()
 		w.moveRanges(run)
 	}
 	if err := context.Cause(w.ctx); err != nil {
 		return err
 	}
 	moveTime := time.Since(w.startTime)
-	w.logCompactionFailure(w.compactor.Finish(ctx, w.needsSpace))
+	if err = w.compactor.Finish(ctx, w.needsSpace); errors.Is(err, errLongPause) {
+		return err
+	}
+	w.logCompactionFailure(err)
 	if len(fences) > 0 {
 		s.config.Logger.Info("walk has ended", "set", set.ID(), "run", run, "move_time", moveTime,
 			"compaction_time", time.Since(w.startTime)-moveTime)

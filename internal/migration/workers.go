@@ -62,9 +62,11 @@ func (w *walk) callWorker(a *attempt, call func(clustermap.NodeID) error) error 
 		spared = w.config.Transport.GetNodeID()
 	}
 	node, startTime := w.workers.acquireWorker(w.config.Extents.ListResponsiveMembers(set), spared), time.Now()
+	pauseCount := w.pauseCount.Load()
 	err := call(node)
 	var secondsPerByte float64
-	if a.task.isStream && size.work.Bytes >= minBatchBytes/2 && math.IsInf(w.limiter.GetRate(w.isStreamRate(true)), 1) {
+	if a.task.isStream && w.pauseCount.Load() == pauseCount &&
+		size.work.Bytes >= minBatchBytes/2 && math.IsInf(w.limiter.GetRate(w.isStreamRate(true)), 1) {
 		secondsPerByte = time.Since(startTime).Seconds() / float64(size.work.Bytes)
 	}
 	w.workers.releaseWorker(node, secondsPerByte, err)

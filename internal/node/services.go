@@ -87,7 +87,7 @@ func (n *Node) startServices(id clustermap.NodeID) (control.Services, error) {
 	})
 	walker := migration.New(migration.Config{
 		Transport: transport, View: view, Catalog: s.Catalog.WalkClient, Extents: s.Extents, Throttle: s.Throttle, IsRunEnding: view.IsRunEnding,
-		HasCatalogDevice: config.CatalogFS != nil, Logger: logger, Registerer: registry,
+		HasCatalogDevice: config.CatalogFS != nil, Now: config.Now, Logger: logger, Registerer: registry,
 	})
 	s.Importer = importer.New(importer.Config{
 		Transport: transport, Agent: view, Objects: s.Objects, Throttle: s.Throttle, IsBucketEmpty: s.Catalog.IsBucketEmpty,

@@ -50,6 +50,9 @@ type Meter struct {
 	hasStalled bool // since the last progress
 	// wasInterrupted keeps a second long gap in the history: the job has then become slower.
 	wasInterrupted bool
+	// pauseTime is the start of the current pause, or zero. pausedDuration is the length of all earlier ones.
+	pauseTime      time.Time
+	pausedDuration time.Duration
 }
 
 // Forecast is a Meter's result.
@@ -59,8 +62,26 @@ type Forecast struct {
 	RemainingSeconds *float64
 }
 
+// SetPaused stops or restarts the meter's clock at now, so that a pause affects no figure.
+func (m *Meter) SetPaused(now time.Time, isPaused bool) {
+	if wasPaused := !m.pauseTime.IsZero(); isPaused && !wasPaused {
+		m.pauseTime = now
+	} else if wasPaused && !isPaused {
+		m.pausedDuration, m.pauseTime = m.pausedDuration+now.Sub(m.pauseTime), time.Time{}
+	}
+}
+
+// subtractPauses converts now to the meter's clock.
+func (m *Meter) subtractPauses(now time.Time) time.Time {
+	if !m.pauseTime.IsZero() {
+		now = m.pauseTime
+	}
+	return now.Add(-m.pausedDuration)
+}
+
 // AddObservation takes the total that is done at now. A lower total than before counts as no progress.
 func (m *Meter) AddObservation(now time.Time, done Amount, isStalled bool) {
+	now = m.subtractPauses(now)
 	m.hasStalled = m.hasStalled || isStalled
 	if len(m.recent) == 0 {
 		m.recent = []sample{{now, done}}
@@ -123,12 +144,12 @@ func (m *Meter) GetIdleTime(now time.Time) time.Duration {
 	if len(m.recent) == 0 {
 		return 0
 	}
-	return now.Sub(m.recent[len(m.recent)-1].time)
+	return m.subtractPauses(now).Sub(m.recent[len(m.recent)-1].time)
 }
 
 // GetForecast returns the figures for a job whose whole size is total.
 func (m *Meter) GetForecast(now time.Time, total Amount) (forecast Forecast) {
-	idleTime := m.GetIdleTime(now)
+	idleTime, now := m.GetIdleTime(now), m.subtractPauses(now)
 	if len(m.recent) == 0 || m.isInterruption(idleTime) {
 		return forecast
 	}

@@ -44,7 +44,7 @@ func (w *setWorker) runCompaction(ctx context.Context) {
 func (w *setWorker) runRewrite(ctx context.Context, pending []*rewrite) error {
 	planned, pace := pending[0], newPace(func() int { return w.getPauseFactor(compactionPauseFactor) })
 	planned.yieldsToClients = w.needsPauses()
-	err := findReferences(ctx, pending, NewScanPace(w.isBusy.Load))
+	err := findReferences(ctx, pending, NewScanPace(w.isBusy.Load, context.Context.Err))
 	if err == nil {
 		err = planned.run(ctx, pace)
 	}

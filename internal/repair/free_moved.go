@@ -45,6 +45,8 @@ type SourceCompactor struct {
 	// While IsThrottled returns true, rewrites yield to clients as compaction does.
 	IsThrottled    func() bool
 	RewrittenBytes prometheus.Counter
+	// WaitUntilResumed precedes each step, and blocks while migration is paused.
+	WaitUntilResumed extent.Pace
 
 	spentBytes int64
 	hasPinned  bool // the last drop had to leave an extent to its readers
@@ -123,14 +125,14 @@ func (c *SourceCompactor) runRewrites(ctx context.Context, rewrites []*rewrite) 
 		group.SetLimit(1)
 	}
 	for index, planned := range rewrites {
-		if err := findReferences(ctx, rewrites[index:], newPace(getPauseFactor)); err != nil {
+		if err := findReferences(ctx, rewrites[index:], newGatedPace(c.WaitUntilResumed, getPauseFactor)); err != nil {
 			return errors.Join(err, group.Wait())
 		}
 		planned.yieldsToClients = c.IsThrottled()
 		c.spentBytes += planned.liveBytes
 		group.Go(func() error {
 			defer func() { c.RewrittenBytes.Add(float64(planned.writtenBytes)) }()
-			return planned.run(ctx, newPace(getPauseFactor))
+			return planned.run(ctx, newGatedPace(c.WaitUntilResumed, getPauseFactor))
 		})
 	}
 	return group.Wait()
@@ -139,6 +141,9 @@ func (c *SourceCompactor) runRewrites(ctx context.Context, rewrites []*rewrite) 
 // dropEmptiedExtents considers the extents that have a slot which set no longer owns.
 // It drops the unreferenced ones that no read is using, and returns those that the walk will not empty.
 func (c *SourceCompactor) dropEmptiedExtents(ctx context.Context) (remaining []extent.Descriptor, err error) {
+	if err := c.WaitUntilResumed(ctx); err != nil {
+		return nil, err
+	}
 	set := c.Set
 	drives, err := c.Extents.NewMaintainer(ctx, set.ID())
 	if err != nil {
@@ -158,12 +163,20 @@ func (c *SourceCompactor) dropEmptiedExtents(ctx context.Context) (remaining []e
 			remaining = append(remaining, descriptor)
 		}
 	})
-	if err == nil {
-		unpinned := set.SelectUnpinned(emptied)
-		c.hasPinned = len(unpinned) < len(emptied)
-		_, err = dropExtents(ctx, set, drives, unpinned, c.IsThrottled())
+	if err != nil {
+		return nil, err
 	}
-	return remaining, err
+	unpinned := set.SelectUnpinned(emptied)
+	c.hasPinned = len(unpinned) < len(emptied)
+	for batch := range slices.Chunk(unpinned, dropBatchSize) {
+		if err := c.WaitUntilResumed(ctx); err != nil {
+			return nil, err
+		}
+		if _, err := dropExtents(ctx, set, drives, batch, c.IsThrottled()); err != nil {
+			return nil, err
+		}
+	}
+	return remaining, nil
 }
 
 // visitExtentsWithGarbage visits the extents that are open, unreferenced or partly so.

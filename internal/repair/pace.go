@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -35,9 +36,19 @@ func newPace(getPauseFactor func() int) extent.Pace {
 	}
 }
 
+// newGatedPace is newPace followed by waitUntilResumed, whose time does not count as a part of the next step.
+func newGatedPace(waitUntilResumed extent.Pace, getPauseFactor func() int) extent.Pace {
+	pace := newPace(getPauseFactor)
+	return func(ctx context.Context) error {
+		err := cmp.Or(pace(ctx), waitUntilResumed(ctx))
+		pace = newPace(getPauseFactor)
+		return err
+	}
+}
+
 // NewScanPace returns a Pace that uses half of a core while isThrottled returns true.
-func NewScanPace(isThrottled func() bool) extent.Pace {
-	return newPace(func() int {
+func NewScanPace(isThrottled func() bool, waitUntilResumed extent.Pace) extent.Pace {
+	return newGatedPace(waitUntilResumed, func() int {
 		if isThrottled() {
 			return 1
 		}

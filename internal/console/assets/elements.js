@@ -7,7 +7,7 @@ const WARNING_FILL_PERCENT = 85;
 const TONES = {
   healthy: "good", up: "good", active: "good", completed: "good",
   running: "busy", rebalancing: "busy", advice: "busy",
-  degraded: "warning", draining: "warning", stalled: "warning", recovering: "warning", unknown: "warning", warning: "warning",
+  degraded: "warning", draining: "warning", paused: "warning", stalled: "warning", recovering: "warning", unknown: "warning", warning: "warning",
   unavailable: "bad", down: "bad", failed: "bad", hung: "bad", critical: "bad",
 };
 

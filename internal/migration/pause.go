@@ -1,0 +1,84 @@
+package migration
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/poolstore/poolstore/internal/clustermap"
+)
+
+const (
+	// maxSuspendDuration is how long a paused walk keeps its scans, buffers and open extents, so that a short pause
+	// repeats no work. After it the walk ends, and the resume starts a new one. It is below attemptTimeout.
+	maxSuspendDuration = time.Minute
+	// windowPollInterval bounds the time to notice that the daily window has opened or closed.
+	windowPollInterval = 500 * time.Millisecond
+)
+
+var errLongPause = fmt.Errorf("migration has been paused for %v", maxSuspendDuration)
+
+// pauseGate blocks the steps of all walks on this node while the operator has paused migration, or the daily window is
+// closed. Leaders and workers each follow their own settings and clock: the gate affects only progress, never safety.
+type pauseGate struct {
+	view clustermap.View
+	now  func() time.Time
+}
+
+func (g pauseGate) isPaused() bool { return g.view.GetSettings().IsPausedAt(g.now()) }
+
+// waitUntilResumed precedes each step that uses a drive, the network or a log.
+// It fails with errLongPause after maxSuspendDuration.
+func (g pauseGate) waitUntilResumed(ctx context.Context) error {
+	if !g.isPaused() {
+		return nil
+	}
+	ctx, cancel := context.WithTimeoutCause(ctx, maxSuspendDuration, errLongPause)
+	defer cancel()
+	return g.waitForState(ctx, false)
+}
+
+// waitForState returns when g.isPaused() equals isPaused.
+func (g pauseGate) waitForState(ctx context.Context, isPaused bool) error {
+	for {
+		changed := g.view.Changed()
+		if g.isPaused() == isPaused {
+			return nil
+		}
+		select {
+		case <-changed:
+		case <-time.After(windowPollInterval):
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+}
+
+// watchPauses ends the walk in a long pause, and keeps a short one from counting towards its deadlines.
+func (w *walk) watchPauses() {
+	for w.ctx.Err() == nil && w.gate.waitForState(w.ctx, true) == nil {
+		startTime := time.Now()
+		w.pauseCount.Add(1)
+		if err := w.gate.waitUntilResumed(w.ctx); err != nil {
+			w.cancel(err)
+		}
+		w.tasks.excludePause(startTime)
+	}
+}
+
+// excludePause postpones each deadline by its part of the time since startTime.
+func (k *taskTracker) excludePause(startTime time.Time) {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	now := time.Now()
+	postpone := func(instant time.Time) time.Time { return now.Add(min(instant.Sub(startTime), 0)) }
+	for t := range k.tasks {
+		t.blockedTime = postpone(t.blockedTime)
+		if t.current != nil {
+			t.current.activityTime = postpone(t.current.activityTime)
+		}
+	}
+	for target, progressTime := range k.progressTimes {
+		k.progressTimes[target] = postpone(progressTime)
+	}
+}
