@@ -87,11 +87,12 @@ func (n *Node) startServices(id clustermap.NodeID) (control.Services, error) {
 	})
 	walker := migration.New(migration.Config{
 		Transport: transport, View: view, Catalog: s.Catalog.WalkClient, Extents: s.Extents, Throttle: s.Throttle, IsRunEnding: view.IsRunEnding,
-		HasCatalogDevice: config.CatalogFS != nil, Logger: logger, Registerer: registry,
+		HasCatalogDevice: config.CatalogFS != nil, Now: config.Now, Logger: logger, Registerer: registry,
 	})
 	s.Importer = importer.New(importer.Config{
 		Transport: transport, Agent: view, Objects: s.Objects, Throttle: s.Throttle, IsBucketEmpty: s.Catalog.IsBucketEmpty,
 		AuditLog: n.auditLog, Faults: &n.faults, Logger: logger, Registerer: registry,
+		SourceTransport: config.ImportTransport,
 	})
 	s.leaderTasks = append(s.leaderTasks, walker.RunSet, s.Repair.RunSet, scanner.RunSet)
 	n.services.Store(s)
