@@ -41,6 +41,18 @@ func (c Class) String() string { return classNames[c] }
 // GetShare returns the guaranteed share of a background class.
 func (c Class) GetShare() float64 { return guaranteedShares[c] }
 
+// getRateFactor returns how many times a Gate's rate the class may use. Redundancy outranks the clients' latency.
+func (c Class) getRateFactor() float64 {
+	switch c {
+	case ClassCriticalRepair:
+		return 8
+	case ClassUrgentRepair:
+		return 3
+	default:
+		return 1
+	}
+}
+
 // GetRepairClass returns the class for the repair of an extent that lacks lostShards.
 func GetRepairClass(lostShards, parityShards int) Class {
 	switch {

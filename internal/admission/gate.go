@@ -6,7 +6,7 @@
 //	rate = Resource.QueuedCost / the resource's queueing delay.
 //
 // By Little's law the resource's queue then holds QueuedCost of background work, whatever its capacity is. The rate
-// needs no reference latency and no knowledge of other nodes. A resource without clients admits everything at once.
+// needs no reference latency and no knowledge of other nodes. A node without clients admits everything at once.
 // See journal/admission.md.
 package admission
 
@@ -15,7 +15,6 @@ import (
 	"math"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 )
 
@@ -33,12 +32,12 @@ const (
 	maxBurst = 2 * time.Millisecond
 	// A piece that has waited for maxWait goes next whatever its class, so that no connection seems dead.
 	maxWait = time.Second
-	// A resource has clients for one to two times clientInterval after the last one.
-	clientInterval = time.Second
 )
 
 // Resource describes what a Gate protects. Its owner chooses the unit of cost.
 type Resource struct {
+	// Name is shown to the operator.
+	Name string
 	// QueuedCost is the background work that the resource's queue should hold.
 	QueuedCost float64
 	// MinRate is the floor: the cost per second that is admitted however long the delay is.
@@ -48,8 +47,7 @@ type Resource struct {
 // Gate admits the background work of one resource. It is safe for concurrent use, and starts no lasting goroutine.
 type Gate struct {
 	resource Resource
-	// hasNewClient is set by a client, and cleared after each clientInterval while hasClients is set.
-	hasNewClient, hasClients atomic.Bool
+	*nodeState
 
 	mutex sync.Mutex
 	rate  float64
@@ -65,7 +63,6 @@ type Gate struct {
 	delaySum    time.Duration
 	sampleCount int
 	statistics  Statistics
-	floorTime   time.Time // the end of the last step at the floor
 }
 
 type waiter struct {
@@ -82,35 +79,19 @@ type Statistics struct {
 	Delay time.Duration
 	// LimitedTime is the total time in which it did.
 	LimitedTime time.Duration
-	// IsAtFloor means that the floor admits more than the delay would, so clients may notice the work.
-	IsAtFloor bool
 }
 
 // NewGate returns the Gate of a resource that has no clients yet.
 func NewGate(resource Resource) *Gate {
-	return &Gate{resource: resource, rate: initialRateFactor * resource.MinRate}
+	return &Gate{resource: resource, nodeState: &nodeState{}, rate: initialRateFactor * resource.MinRate}
 }
 
-// RecordClient notes that a client uses the resource. It is cheap enough for every request.
-func (g *Gate) RecordClient() {
-	if !g.hasNewClient.Load() {
-		g.hasNewClient.Store(true)
-	}
-	if !g.hasClients.Load() && g.hasClients.CompareAndSwap(false, true) {
-		time.AfterFunc(clientInterval, g.expireClients)
-	}
+// NewSibling returns the Gate of another resource of the same node. The two have the same clients.
+func (g *Gate) NewSibling(resource Resource) *Gate {
+	sibling := NewGate(resource)
+	sibling.nodeState = g.nodeState
+	return sibling
 }
-
-func (g *Gate) expireClients() {
-	if g.hasNewClient.Swap(false) {
-		time.AfterFunc(clientInterval, g.expireClients)
-	} else {
-		g.hasClients.Store(false)
-	}
-}
-
-// HasClients reports whether a client has used the resource in the last second or two.
-func (g *Gate) HasClients() bool { return g.hasClients.Load() }
 
 // RecordDelay takes a sample of the time that a client's work waits, or would wait, for the resource.
 func (g *Gate) RecordDelay(delay time.Duration) {
@@ -128,7 +109,7 @@ func (g *Gate) GetStatistics() Statistics {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	statistics := g.statistics
-	statistics.Rate, statistics.IsAtFloor = g.rate, time.Since(g.floorTime) < clientInterval
+	statistics.Rate = g.rate
 	return statistics
 }
 
@@ -136,10 +117,10 @@ func (g *Gate) GetStatistics() Statistics {
 // A piece should take the resource about a millisecond, because a client may have to wait for it.
 func (g *Gate) Wait(ctx context.Context, cost float64) error {
 	class := GetClass(ctx)
-	if class == ClassClient || !g.HasClients() {
+	if !g.IsLimited(class) {
 		return nil
 	}
-	w := g.addWaiter(class, cost)
+	w := g.addWaiter(class, cost/class.getRateFactor())
 	select {
 	case <-w.admitted:
 		return nil
@@ -216,7 +197,8 @@ func (g *Gate) endDueStep(now time.Time) {
 	factor := math.Pow(g.rate*delay.Seconds()/g.resource.QueuedCost, -stepGain)
 	g.rate *= min(max(factor, minStepFactor), maxStepFactor)
 	if g.rate < g.resource.MinRate {
-		g.rate, g.floorTime = g.resource.MinRate, g.stepStart.Add(stepInterval)
+		g.rate = g.resource.MinRate
+		g.lastFloor.Store(&floorEvent{g.resource.Name, g.stepStart.Add(stepInterval)})
 	}
 	g.statistics.Delay += time.Duration(stepGain * float64(delay-g.statistics.Delay))
 	g.statistics.LimitedTime += stepInterval

@@ -11,6 +11,12 @@ const (
 	// TransferBytes is the size of each request of a large transfer, and so what a client waits for at most: 7 ms
 	// on a hard disk. A full MiB would take two operations on a device that accepts maxRequestBytes.
 	TransferBytes = 248 * BlockSize
+	// shortTransferBytes replaces TransferBytes on a hard disk that has had a client within clientMemory, because
+	// a disk cannot interrupt a transfer. It takes 2 ms, and consecutive requests need no seek.
+	shortTransferBytes = TransferBytes / 4
+	clientMemory       = 2 * time.Second
+	// syncRequests is what a sync costs a device: the filesystem's journal, its commit record and a flush.
+	syncRequests = 3
 	// maxRequestBytes is the largest request that a virtio device takes.
 	maxRequestBytes = 254 * BlockSize
 	// writeAheadTime is the work that a background writer leaves in the disk's cache, so that the platter never idles.
@@ -20,9 +26,10 @@ const (
 // Run is the permission to use a drive. It is not safe for concurrent use. Operations through the
 // page cache and on metadata need none of its methods; they only belong between StartRun and End.
 type Run struct {
-	scheduler *Scheduler
-	ctx       context.Context
-	class     Class
+	scheduler   *Scheduler
+	ctx         context.Context
+	class       Class
+	arrivalTime time.Time
 
 	// These are guarded by the scheduler's mutex.
 	isActive  bool
@@ -40,12 +47,13 @@ func (r *Run) Yield() error { return r.scheduler.yield(r) }
 // ReadAt reads from a file that was opened with Direct. The type of file must be comparable.
 func (r *Run) ReadAt(file File, destination []byte, offset int64) (int, error) {
 	return r.splitTransfer(destination, offset, func(request []byte, offset int64) (int, error) {
-		if err := r.prepareOperation(0); err != nil {
+		if err := r.prepareOperation(1, 0); err != nil {
 			return 0, err
 		}
 		startTime := time.Now()
 		count, err := file.ReadAt(request, offset)
 		if count > 0 {
+			r.recordDelay(startTime, count)
 			r.scheduler.updateDevice(func(device *deviceModel) { device.recordRead(file, offset, count, time.Since(startTime)) })
 		}
 		return count, err
@@ -56,16 +64,22 @@ func (r *Run) ReadAt(file File, destination []byte, offset int64) (int, error) {
 func (r *Run) WriteAt(file File, data []byte, offset int64) (int, error) {
 	defer r.scheduler.updateDevice(func(device *deviceModel) { device.hasUnsyncedWrite = true })
 	return r.splitTransfer(data, offset, func(request []byte, offset int64) (int, error) {
-		if err := r.prepareOperation(len(request)); err != nil {
+		if err := r.prepareOperation(1, len(request)); err != nil {
 			return 0, err
 		}
+		defer r.recordDelay(time.Now(), len(request))
 		return file.WriteAt(request, offset)
 	})
 }
 
+// recordDelay takes a transfer of any class that has just ended.
+func (r *Run) recordDelay(startTime time.Time, byteCount int) {
+	r.scheduler.gate.RecordDelay(time.Since(startTime) - fastLatency - getTransferTime(int64(byteCount), fastBytesPerSecond))
+}
+
 // Sync syncs a file.
 func (r *Run) Sync(file File) error {
-	if err := r.prepareOperation(0); err != nil {
+	if err := r.prepareOperation(syncRequests, 0); err != nil {
 		return err
 	}
 	startTime := time.Now()
@@ -86,7 +100,9 @@ func (r *Run) splitTransfer(
 	}
 	for count := 0; err == nil && total < len(buffer); total += count {
 		request := buffer[total:]
-		if len(request) > maxRequestBytes {
+		if len(request) > shortTransferBytes && r.needsShortTransfers() {
+			request = request[:shortTransferBytes]
+		} else if len(request) > maxRequestBytes {
 			request = request[:TransferBytes]
 		}
 		count, err = transfer(request, offset+int64(total))
@@ -94,11 +110,21 @@ func (r *Run) splitTransfer(
 	return total, err
 }
 
-// prepareOperation delays a background operation until the clients and the earlier
+func (r *Run) needsShortTransfers() bool {
+	s := r.scheduler
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.device.isHardDisk && s.gate.IsLimited(r.class) && time.Since(s.lastClientTime) < clientMemory
+}
+
+// prepareOperation delays a background operation until the gate admits it, or the clients and the earlier
 // background writes have left the hard disk. writeBytes is 0 unless the operation is a write.
-func (r *Run) prepareOperation(writeBytes int) error {
+func (r *Run) prepareOperation(requestCount float64, writeBytes int) error {
 	if r.class == ClassClient {
 		return nil
+	}
+	if !r.scheduler.IsHardDisk() {
+		return r.scheduler.gate.Wait(r.ctx, requestCount)
 	}
 	for {
 		if err := r.Yield(); err != nil {

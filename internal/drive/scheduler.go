@@ -5,11 +5,15 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/poolstore/poolstore/internal/admission"
+	"github.com/poolstore/poolstore/internal/queuewait"
 )
 
 const (
-	// maxRuns bounds the threads that one drive can block. An SSD is saturated well below it.
-	maxRuns = 256
+	// maxRuns bounds the threads that clients can block on one drive, and those of background work.
+	// An SSD is saturated well below it.
+	maxRuns = 128
 	// maxHardDiskClients is the depth of a SATA disk's command queue. More clients would only wait in
 	// the kernel, where a guaranteed run could not pass them.
 	maxHardDiskClients = 32
@@ -20,6 +24,18 @@ const (
 	// maxRunTime is how long a run of scattered operations keeps other classes waiting. It exceeds a transfer of 32 MiB.
 	maxRunTime = 250 * time.Millisecond
 )
+
+// deviceResource is a drive that is not a hard disk. Its unit is the request, and its delay is the time by which a
+// request outlasts an SSD's. A volume with a limited rate answers at once until the limit, and then stalls everyone.
+var deviceResource = admission.Resource{
+	Name: "drive",
+	// Requests are stalled for this fraction of the time.
+	QueuedCost: 0.03,
+	// A quarter of the smallest cloud volumes.
+	MinRate: 40,
+}
+
+var driveQueue = queuewait.NewQueue("drive")
 
 // Scheduler orders the work of one drive. A run is a request's consecutive operations on it.
 //
@@ -32,18 +48,21 @@ const (
 //     the disk to itself. With a credit of guaranteedSlice it starts despite the clients, and new clients
 //     wait until the credit is spent. The clients that have waited then go next.
 //
-// On any other device every run starts at once. The Scheduler measures which kind it has (see deviceModel).
+// On any other device every run starts at once, and a gate spaces the requests of background runs evenly.
+// The Scheduler measures which kind it has (see deviceModel).
 //
 // A run must wait for nothing but the disk: take locks before StartRun, and do not nest runs.
 type Scheduler struct {
 	// largeTransferLock keeps the large transfers of clients from interleaving on a hard disk.
 	largeTransferLock chan struct{}
+	gate              *admission.Gate
 
 	mutex           sync.Mutex
 	device          deviceModel
 	waiting         [ClassCount][]*Run
 	clientCount     int
 	backgroundCount int
+	lastClientTime  time.Time
 	// exclusive is the background run that has a hard disk.
 	exclusive *Run
 	// guaranteed is the class that keeps clients waiting while it spends its credit, or ClassClient.
@@ -54,10 +73,16 @@ type Scheduler struct {
 	creditTimer *time.Timer
 }
 
-// NewScheduler returns a Scheduler. It starts no goroutine.
-func NewScheduler() *Scheduler {
-	return &Scheduler{largeTransferLock: make(chan struct{}, 1), device: newDeviceModel(), accountTime: time.Now()}
+// NewScheduler returns the Scheduler of a drive on the node of nodeGate. It starts no goroutine.
+func NewScheduler(nodeGate *admission.Gate) *Scheduler {
+	return &Scheduler{
+		largeTransferLock: make(chan struct{}, 1), gate: nodeGate.NewSibling(deviceResource),
+		device: newDeviceModel(), accountTime: time.Now(),
+	}
 }
+
+// GetAdmission describes the gate of a drive that is not a hard disk.
+func (s *Scheduler) GetAdmission() admission.Statistics { return s.gate.GetStatistics() }
 
 // IsHardDisk reports whether the drive's recent operations took as long as a hard disk's.
 func (s *Scheduler) IsHardDisk() bool {
@@ -75,7 +100,7 @@ func (s *Scheduler) GetUsedTime(class Class) time.Duration {
 
 // StartRun returns when the class of ctx may use the drive. The caller must end the run.
 func (s *Scheduler) StartRun(ctx context.Context) (*Run, error) {
-	run := &Run{scheduler: s, ctx: ctx, class: GetClass(ctx)}
+	run := &Run{scheduler: s, ctx: ctx, class: GetClass(ctx), arrivalTime: time.Now()}
 	s.mutex.Lock()
 	s.accountElapsedTime()
 	s.waiting[run.class] = append(s.waiting[run.class], run)
@@ -135,7 +160,8 @@ func (s *Scheduler) endRun(run *Run) {
 func (s *Scheduler) deactivateRun(run *Run) {
 	run.isActive = false
 	if run.class == ClassClient {
-		s.clientCount--
+		s.clientCount, s.lastClientTime = s.clientCount-1, time.Now()
+		driveQueue.Observe(s.lastClientTime.Sub(run.arrivalTime))
 	} else {
 		s.backgroundCount--
 	}
@@ -166,7 +192,11 @@ func (s *Scheduler) startRuns() {
 	if !s.device.isHardDisk {
 		s.exclusive, s.guaranteed = nil, ClassClient
 		for class := range ClassCount {
-			for len(s.waiting[class]) > 0 && s.clientCount+s.backgroundCount < maxRuns {
+			count := &s.backgroundCount
+			if class == ClassClient {
+				count = &s.clientCount
+			}
+			for len(s.waiting[class]) > 0 && *count < maxRuns {
 				s.activateRun(class)
 			}
 		}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/poolstore/poolstore/internal/admission"
 	"github.com/poolstore/poolstore/internal/drive"
 	"github.com/poolstore/poolstore/internal/wait"
 )
@@ -50,7 +51,7 @@ func (d *testDisk) ReadAt(destination []byte, offset int64) (int, error) {
 type schedulerLoad struct {
 	ctx       context.Context
 	scheduler *drive.Scheduler
-	disk      *testDisk
+	disk      drive.File
 	tasks     sync.WaitGroup
 	byteCount [drive.ClassCount]atomic.Int64
 
@@ -61,7 +62,7 @@ type schedulerLoad struct {
 func runLoad(t *testing.T, isSSD bool, start func(*schedulerLoad)) (load *schedulerLoad) {
 	synctest.Test(t, func(t *testing.T) {
 		load = &schedulerLoad{
-			scheduler: drive.NewScheduler(),
+			scheduler: drive.NewScheduler(admission.NewGate(admission.Resource{})),
 			disk:      &testDisk{isSSD: isSSD, actuator: make(chan struct{}, 1)},
 		}
 		for index := range int64(20) {

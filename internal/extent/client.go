@@ -24,6 +24,8 @@ const (
 	mapRefreshTimeout = 2 * time.Second
 	// operationTimeout bounds one request to a drive or to the registry.
 	operationTimeout = 30 * time.Second
+	// backgroundOperationTimeout replaces it for a transfer that waits for its share of a link at the floor.
+	backgroundOperationTimeout = 80 * time.Second
 	// shutdownTimeout bounds the wait for extents to be closed. Repair closes the rest.
 	shutdownTimeout = time.Second
 )
@@ -95,6 +97,13 @@ func (c *Client) hasSpareBuffers(size int64) bool {
 	}
 	c.streamBuffers.Release(size)
 	return true
+}
+
+func getOperationTimeout(ctx context.Context) time.Duration {
+	if drive.GetClass(ctx) != drive.ClassClient {
+		return backgroundOperationTimeout
+	}
+	return operationTimeout
 }
 
 func isDone(done <-chan struct{}) bool {

@@ -285,7 +285,7 @@ func (s *setClient) runOnShards(
 	stallTime time.Duration,
 	operation func(ctx context.Context, shard int) error,
 ) error {
-	ctx, cancel := context.WithTimeout(parent, operationTimeout)
+	ctx, cancel := context.WithTimeout(parent, getOperationTimeout(parent))
 	defer cancel()
 	results := make(chan shardResult, len(members))
 	outstanding := make(map[int]uint8, len(members))

@@ -274,7 +274,7 @@ func (s *setClient) callBackgroundRead(
 	request []byte,
 	replyBytes int,
 ) (reply []byte) {
-	err := s.runOnMember(ctx, member, operationTimeout, func(ctx context.Context) (err error) {
+	err := s.runOnMember(ctx, member, backgroundOperationTimeout, func(ctx context.Context) (err error) {
 		reply, err = s.callMember(ctx, member, rpc.ClassBulk, protocol.MethodReadPieces, nil, request)
 		return err
 	})

@@ -214,7 +214,7 @@ func (r *pacedReader) Read(buffer []byte) (int, error) {
 	if r.unpaidBytes += int64(count); r.unpaidBytes > 0 && err == nil {
 		paidBytes := max(r.unpaidBytes, pacingBytes)
 		r.unpaidBytes -= paidBytes
-		err = b.limiter.Wait(b.ctx, throttle.Work{Bytes: paidBytes})
+		err = b.limiter.WaitForClients(b.ctx, throttle.Work{Bytes: paidBytes})
 	}
 	return count, err
 }

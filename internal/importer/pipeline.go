@@ -35,7 +35,7 @@ func (p *batchPipeline) startBatch(pairs []versionPair, isLast bool) (appended r
 		batch.byteCount += pair.original.Size
 	}
 	work := throttle.Work{Records: int64(len(pairs)), Bytes: min(batch.byteCount, maxBatchBytes)}
-	if err := k.limiter.Wait(p.ctx, work); err != nil {
+	if err := k.limiter.WaitForClients(p.ctx, work); err != nil {
 		return appended, err
 	}
 	weight := min(batch.byteCount, maxBodyWeight)

@@ -125,7 +125,7 @@ func (s *Service) newWorker(bucket *clustermap.Bucket) (*worker, error) {
 	}
 	// The throttle divides its rate among source sets. Each worker counts as one, under an ID that no set has.
 	throttleID := clustermap.SetID(1<<31 | uint32(id.Bucket)<<16 ^ uint32(s.config.Transport.GetNodeID()))
-	w.limiter = s.config.Throttle.NewLimiter(ctx, clusterMap.LastIDs.Run, throttleID, func() throttle.Demand {
+	w.limiter = s.config.Throttle.NewLimiter(ctx, throttleID, func() throttle.Demand {
 		return throttle.Demand{throttleID: float64(w.stepCount.Load())}
 	})
 	w.idleTimer = time.AfterFunc(workerIdleTimeout, func() { s.closeIdleWorker(w) })

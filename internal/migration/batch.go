@@ -34,11 +34,10 @@ func (s *batchSize) getBodyBytes() int64 { return s.work.Bytes - s.encodedBytes 
 
 // batchLimit says where a batch ends.
 type batchLimit struct {
-	bytes int64
+	bytes, records int64
 	// The batch takes at most duration at the rate of limiter.
-	limiter      *throttle.Limiter
-	duration     time.Duration
-	isStreamRate bool
+	limiter  *throttle.Limiter
+	duration time.Duration
 	// segmentBytes is the size of the segments of a body that is too large for a batch.
 	segmentBytes int64
 }
@@ -50,8 +49,7 @@ func (l batchLimit) needsSegments(bodyBytes int64) bool {
 // hasRoom reports whether a batch of size, which is not empty, takes the next record.
 // A body that needs segments is alone in its batch.
 func (l batchLimit) hasRoom(size batchSize, next recordSize) bool {
-	size.work.IsStream = l.isStreamRate
-	return size.work.Records < maxBatchRecords && size.encodedBytes < maxBatchEncodedBytes &&
+	return size.work.Records < l.records && size.encodedBytes < maxBatchEncodedBytes &&
 		size.work.Bytes+next.bodyBytes/2 < l.bytes && l.limiter.EstimateDuration(size.work) < l.duration &&
 		!l.needsSegments(next.bodyBytes) && !l.needsSegments(size.getBodyBytes())
 }

@@ -110,33 +110,13 @@ func (c *copier) copyRanges(ctx context.Context) (err error) {
 	return nil
 }
 
-// getStepRanges returns the most ranges that one read, write or verification may handle. A stream
-// is limited by bytes alone, because its drives schedule it around the clients.
-func (c *copier) getStepRanges() int {
-	if c.isStream {
-		return math.MaxInt
-	}
-	return c.getStepRecords()
-}
-
 // addHint lists the object of key in the new extent.
 func (c *copier) addHint(key record.Key) {
 	c.writer.AddRecordHint(extent.RecordHint{Bucket: key.Bucket(), Key: key.ObjectKey()})
 }
 
-// configureWriter makes the writer handle about one step's records at a time.
 func (c *copier) configureWriter() {
-	stepBytes, work := int64(math.MaxInt32), throttle.Work{}
-	if stepRecords := c.getStepRanges(); len(c.ranges) > stepRecords {
-		work.Records = int64(stepRecords)
-		stepBytes = c.ranges.Size() / int64(len(c.ranges)) * work.Records
-	}
-	c.writer.LimitSteps(stepBytes, func(ctx context.Context) error {
-		if err := c.requestPermit(ctx, work, verifyCostShare); err != nil {
-			return err
-		}
-		return c.gate.waitUntilResumed(ctx)
-	})
+	c.writer.LimitSteps(math.MaxInt32, func(ctx context.Context) error { return c.requestPermit(ctx, throttle.Work{}) })
 	if c.isStream {
 		c.writer.UseLargeIO()
 	}
@@ -153,12 +133,7 @@ func (c *copier) streamBuffers(ctx context.Context) error {
 	go func() {
 		defer close(buffers)
 		c.cutBuffers(func(b *readBuffer) bool {
-			work := throttle.Work{Bytes: b.size, Records: int64(len(b.ranges))}
-			if err := c.requestPermit(ctx, work, copyCostShare); err != nil {
-				cancel(err)
-				return false
-			}
-			if err := c.gate.waitUntilResumed(ctx); err != nil {
+			if err := c.requestPermit(ctx, throttle.Work{Bytes: b.size}); err != nil {
 				cancel(err)
 				return false
 			}
@@ -203,7 +178,7 @@ func (c *copier) cutBuffers(emit func(*readBuffer) bool) {
 			length := min(span.Length, bufferBytes-b.size)
 			b.ranges = append(b.ranges, record.Range{Extent: span.Extent, Offset: span.Offset, Length: length})
 			span.Offset, span.Length = span.Offset+length, span.Length-length
-			if b.size += length; b.size == bufferBytes || len(b.ranges) >= c.getStepRanges() {
+			if b.size += length; b.size == bufferBytes {
 				if !emit(b) {
 					return
 				}

@@ -12,7 +12,6 @@ import (
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/codec"
 	"github.com/poolstore/poolstore/internal/record"
-	"github.com/poolstore/poolstore/internal/repair"
 	"github.com/poolstore/poolstore/internal/rpc"
 )
 
@@ -73,12 +72,11 @@ func (w *walk) dispatchInExtentOrder(r *slotRange) error {
 		return err
 	}
 	scanner := &extentOrderScanner{
-		set: w.set, fence: r.Fence, lastExtent: nextExtent,
+		set: w.set, fence: r.Fence, lastExtent: nextExtent, pace: w.admitScanStep,
 		limitBytes: w.limits.scanBytes / (rangesPerTarget * max(2, len(w.targets))),
 	}
 	for w.ctx.Err() == nil {
 		limit := w.chooseBatchLimit(r.target, true)
-		scanner.pace = repair.NewScanPace(w.isThrottled, w.gate.waitUntilResumed)
 		b, err := scanner.cutBatch(w.ctx, limit.hasRoom)
 		if b == nil {
 			return err
@@ -105,9 +103,12 @@ func (w *walk) chooseBatchLimit(t *target, isStream bool) batchLimit {
 	shareBytes := t.getBytesFromNearerEnd() / int64(w.getTaskLimit(t, isStream))
 	limit := batchLimit{
 		bytes:   min(max(shareBytes, minBatchBytes, maxBytes/4), maxBytes),
-		limiter: w.limiter, duration: w.getBatchDuration(isStream), isStreamRate: w.isStreamRate(isStream),
+		limiter: w.limiter, duration: w.getBatchDuration(isStream), records: maxBatchRecords,
 	}
-	throttledBytes := max(w.limiter.GetRate(w.isStreamRate(true))*w.getBatchDuration(true).Seconds(), minBatchBytes)
+	if !isStream && w.hasClients() {
+		limit.records = pacedBatchRecords
+	}
+	throttledBytes := max(w.limiter.GetRate()*w.getBatchDuration(true).Seconds(), minBatchBytes)
 	limit.segmentBytes = int64(min(float64(limit.bytes), throttledBytes))
 	return limit
 }

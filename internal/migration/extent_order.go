@@ -12,13 +12,12 @@ import (
 	"github.com/poolstore/poolstore/internal/catalog/catalogserver"
 	"github.com/poolstore/poolstore/internal/extent"
 	"github.com/poolstore/poolstore/internal/record"
+	"github.com/poolstore/poolstore/internal/repair"
 )
 
 const (
 	// scannedRecordOverhead is the size of a scannedRecord without its key.
 	scannedRecordOverhead = 64
-	// recordsPerScanStep takes about two milliseconds, for which a scan holds an iterator.
-	recordsPerScanStep = 4096
 )
 
 // position is where a body starts on the source. It is zero for a record without a body.
@@ -137,16 +136,16 @@ func (s *extentOrderScanner) trimPending(keptBytes int) int {
 
 func (s *extentOrderScanner) scanRange(ctx context.Context, visit func(record.Key, record.Value)) error {
 	partition := record.GetPartition(s.fence.Slots.First).Slots()
-	for after, count := record.Key(nil), recordsPerScanStep; count == recordsPerScanStep; {
+	for after, count := record.Key(nil), repair.RecordsPerScanStep; count == repair.RecordsPerScanStep; {
 		count = 0
 		err := s.set.ScanRecords(partition, after, func(key record.Key, value record.Value) bool {
 			if s.fence.Slots.Contains(value.Slot()) {
 				visit(key, value)
 			}
-			if count++; count == recordsPerScanStep {
+			if count++; count == repair.RecordsPerScanStep {
 				after = bytes.Clone(key)
 			}
-			return count < recordsPerScanStep
+			return count < repair.RecordsPerScanStep
 		})
 		if err == nil {
 			err = s.pace(ctx)

@@ -123,6 +123,7 @@ func TestEveryNodeCopiesAPartOfAHugeBody(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.reduceLimits()
 		version := f.putLargeVersion("huge", 3_000_001, 0)
+		time.Sleep(3 * time.Second) // A leader that has just had a client copies nothing.
 		f.HandOff(catalogtest.GetAllSlots(), 2)
 		f.startRun()
 		require.Zero(t, f.finishWalk(1).FailedVersions)

@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/poolstore/poolstore/internal/admission"
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/codec"
@@ -55,6 +56,7 @@ func (s *Service) newMover(
 
 // handleMoveBatch succeeds if every record is either removed or in one of the returned spans.
 func (s *Service) handleMoveBatch(ctx context.Context, from clustermap.NodeID, request []byte) ([]byte, error) {
+	ctx = admission.WithClass(ctx, admission.ClassMove)
 	r := codec.NewReader(request)
 	r.ExpectVersion("migration batch", formatVersion)
 	attempt := r.Uint64()

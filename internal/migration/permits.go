@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -13,21 +14,27 @@ import (
 	"github.com/poolstore/poolstore/internal/throttle"
 )
 
-// Each step pays its share of a record's cost, so the throttle spaces all steps evenly.
+// Without a fixed rate a permit only reports progress, so a worker asks only
+// after reportInterval, or for a step of at least minReportedBytes.
 const (
-	copyCostShare    = 0.375
-	verifyCostShare  = 0.125
-	catalogCostShare = 0.5
+	reportInterval   = 500 * time.Millisecond
+	minReportedBytes = 16 << 20
 )
 
 // permitRequest asks the source's leader for the permission to do Work, and reports the attempt's progress.
 type permitRequest struct {
 	Attempt     uint64
-	Work        throttle.Work
+	Work        permittedWork
 	CopiedBytes int64
 	// CommitRecords and CommitBytes describe an import. From the permit on, the removal counts its bodies.
 	CommitRecords int
 	CommitBytes   int64
+}
+
+type permittedWork struct {
+	throttle.Work
+	// IsStream is ignored. Workers that support only format version 2 send it.
+	IsStream bool `json:",omitempty"`
 }
 
 // handleRequestPermit returns when the throttle admits the work. Its error is also how a worker
@@ -41,16 +48,10 @@ func (s *Service) handleRequestPermit(_ context.Context, _ clustermap.NodeID, re
 	defer a.walk.tasks.recordRequest(a, request.CopiedBytes)()
 	defer a.walk.tasks.subtractCopiedBytes(a, request.CommitBytes)
 	w := a.walk
-	if request.Work == (throttle.Work{}) {
+	if request.Work.Bytes == 0 {
 		return w.isThrottled(), nil
 	}
-	if request.CommitRecords > 0 && a.task.isStream && w.limiter.HasClients() {
-		if err := w.recordLimiter.WaitN(a.ctx, request.CommitRecords); err != nil {
-			return false, err
-		}
-	}
-	request.Work.IsStream = w.isStreamRate(a.task.isStream && request.CommitRecords == 0)
-	return w.isThrottled(), w.limiter.Wait(a.ctx, request.Work)
+	return w.isThrottled(), w.limiter.Wait(a.ctx, request.Work.Work)
 }
 
 // worker is one node's execution of an attempt.
@@ -60,25 +61,34 @@ type worker struct {
 	attempt uint64
 	// copiedBytes counts the bodies that are not yet being imported: half when written, and half when verified.
 	copiedBytes atomic.Int64
-	isThrottled atomic.Bool // as of the last permit
+	isThrottled atomic.Bool  // as of the last permit
+	reportTime  atomic.Int64 // of the last permit, in Unix nanoseconds
 }
 
-// requestPermit returns when the source's leader admits work.
-func (w *worker) requestPermit(ctx context.Context, work throttle.Work, costShare float64) error {
-	return w.sendRequest(ctx, permitRequest{Work: work}, costShare)
+// requestPermit returns when the source's leader admits work, and migration is not paused.
+func (w *worker) requestPermit(ctx context.Context, work throttle.Work) error {
+	if err := w.sendRequest(ctx, permitRequest{Work: permittedWork{Work: work}}); err != nil {
+		return err
+	}
+	return w.gate.waitUntilResumed(ctx)
 }
 
 // requestCommitPermit is requestPermit for steps 3 to 5.
 func (w *worker) requestCommitPermit(ctx context.Context, size batchSize) error {
 	defer w.copiedBytes.Add(-size.getBodyBytes())
 	return w.sendRequest(ctx, permitRequest{
-		Work:          throttle.Work{Bytes: size.encodedBytes, Records: size.work.Records},
+		Work:          permittedWork{Work: throttle.Work{Bytes: size.encodedBytes, Records: size.work.Records}},
 		CommitRecords: int(size.work.Records), CommitBytes: size.getBodyBytes(),
-	}, catalogCostShare)
+	})
 }
 
-func (w *worker) sendRequest(ctx context.Context, request permitRequest, costShare float64) error {
-	request.Work.Records = int64(math.Ceil(costShare * float64(request.Work.Records)))
+func (w *worker) sendRequest(ctx context.Context, request permitRequest) error {
+	now := time.Now().UnixNano()
+	if w.config.View.GetSettings().Throttle.BytesPerSecond == 0 && request.Work.Bytes+request.CommitBytes < minReportedBytes &&
+		time.Duration(now-w.reportTime.Load()).Abs() < reportInterval {
+		return context.Cause(ctx)
+	}
+	w.reportTime.Store(now)
 	request.Attempt, request.CopiedBytes = w.attempt, max(w.copiedBytes.Load(), 0)
 	isThrottled, err := rpc.CallJSON[bool](ctx, w.config.Transport, w.leader, rpc.ClassInteractive, methodRequestPermit,
 		request)
@@ -87,7 +97,7 @@ func (w *worker) sendRequest(ctx context.Context, request permitRequest, costSha
 }
 
 func (w *worker) reportActivity(ctx context.Context) error {
-	return w.requestPermit(ctx, throttle.Work{}, 0)
+	return w.sendRequest(ctx, permitRequest{})
 }
 
 // getStepRecords returns the most records that one step may handle.

@@ -78,9 +78,6 @@ type Config struct {
 	Catalog   *catalogclient.WalkClient
 	Extents   *extent.Client
 	Throttle  *throttle.Service
-	// HasCatalogDevice means that the nodes' catalogs are not on their drives. Large bodies then delay
-	// no commit, and are throttled only for the CPUs and the network.
-	HasCatalogDevice bool
 	// IsRunEnding reports whether this node has acknowledged the stop of a run. It may be nil.
 	IsRunEnding func(clustermap.RunID) bool
 	Now         func() time.Time      // the clock of the daily window; may be nil

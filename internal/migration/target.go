@@ -59,9 +59,14 @@ func (w *walk) countActiveTargets() int { return max(1, int(w.activeTargetCount.
 
 // getTaskLimit returns the number of batches and segments that may be in flight to t.
 func (w *walk) getTaskLimit(t *target, isStream bool) int {
-	if isStream {
-		share := int(math.Round(maxStreamsPerTarget * w.limiter.GetTargetShare(t.id)))
-		return max(1, min(share, maxStreamsPerSource/w.countActiveTargets()))
+	getShare := func(taskCount float64) int { return int(math.Round(taskCount * w.limiter.GetTargetShare(t.id))) }
+	switch {
+	case isStream && w.hasClients():
+		return max(1, min(getShare(pacedStreamsPerTarget), pacedStreamsPerSource/w.countActiveTargets()))
+	case isStream:
+		return max(1, min(getShare(maxStreamsPerTarget), maxStreamsPerSource/w.countActiveTargets()))
+	case w.hasClients():
+		return max(2, getShare(pacedBatchesPerTarget))
 	}
 	memberCount := len(w.config.View.GetMap().GetSet(w.set.ID()).Members)
 	return max(2, keyOrderBatchesPerMember*memberCount/w.countActiveTargets())
@@ -93,7 +98,6 @@ func (w *walk) tryAdmit(next *task) bool {
 	durationLimit := inFlightDurationFactor * w.getBatchDuration(next.isStream) / time.Duration(targetCount)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.inFlight.IsStream = w.isStreamRate(next.isStream)
 	if t.taskCount >= taskLimit || t.encodedBytes >= maxInFlightEncodedBytes/int64(targetCount) ||
 		w.limiter.EstimateDuration(t.inFlight) >= durationLimit {
 		return false

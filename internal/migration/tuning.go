@@ -33,11 +33,15 @@ const (
 	maxReadBufferBytes = 64 << 20
 )
 
-// While there are clients, the records of streams move no faster than their bytes require, because the bursts of a few
-// dense extents would delay the catalogs. fastestDriveRate is twice a hard disk's, so the bytes never wait.
+// While there are clients, every node's link paces the walk.
 const (
-	fastestDriveRate = 300 << 20
-	minRecordRate    = 2000
+	// A paced worker is slower, so a target needs more streams for the same rate.
+	pacedStreamsPerSource = 2 * maxStreamsPerSource
+	pacedStreamsPerTarget = 2 * maxStreamsPerTarget
+	// The target's log limits small records. These keep about two seconds of them in flight, so that
+	// the copies follow the imports evenly, and do not run far ahead in a burst.
+	pacedBatchRecords     = 8 << 10
+	pacedBatchesPerTarget = 8
 )
 
 // The size of a log entry. Client writes wait behind an entry while it is applied, which takes about a millisecond.

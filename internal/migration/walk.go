@@ -9,8 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/time/rate"
-
+	"github.com/poolstore/poolstore/internal/admission"
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/catalog/catalogserver"
 	"github.com/poolstore/poolstore/internal/clustermap"
@@ -39,7 +38,6 @@ type walk struct {
 	targets           []*target
 	activeTargetCount atomic.Int64 // those with an unfinished range
 	limiter           *throttle.Limiter
-	recordLimiter     *rate.Limiter // for the imports of streams
 	workers           *workerPool
 	tasks             taskTracker
 	pauseCount        atomic.Int64
@@ -63,6 +61,7 @@ func (s *Service) runWalk(ctx context.Context, set *catalogserver.Set, run clust
 	if err := set.BeginWalk(ctx, run); err != nil {
 		return err
 	}
+	ctx = admission.WithClass(ctx, admission.ClassMove)
 	clusterMap := s.config.View.GetMap()
 	// The map names the kept slots before the set's log does.
 	states := catalog.SlotTable(set.GetSlotStates()).MarkKeptSlots(clusterMap.ListKeptSlots(set.ID()))
@@ -77,14 +76,14 @@ func (s *Service) runWalk(ctx context.Context, set *catalogserver.Set, run clust
 	w.ctx, w.cancel = context.WithCancelCause(ctx)
 	defer w.cancel(nil)
 	w.compactor = &repair.SourceCompactor{
-		Set: set, Extents: s.config.Extents, IsThrottled: w.pacesCompaction, RewrittenBytes: s.metrics.rewrittenBytes,
-		WaitUntilResumed: s.gate.waitUntilResumed,
+		Set: set, Extents: s.config.Extents, HasClients: w.hasClients, RewrittenBytes: s.metrics.rewrittenBytes,
+		AdmitStep: w.admitScanStep,
 	}
 	if len(fences) > 0 {
 		w.addRanges(fences, states)
 		go w.watchState(run, clusterMap.Assignments)
 		go w.watchPauses()
-		w.moveRanges(run)
+		w.moveRanges()
 	}
 	if err := context.Cause(w.ctx); err != nil {
 		return err
@@ -122,21 +121,10 @@ func (w *walk) addRanges(fences []catalog.Fence, states []catalog.SlotState) {
 	w.activeTargetCount.Store(int64(len(w.targets)))
 }
 
-// computeRecordRate returns the records a second that keep up with the fastest copying of the bodies.
-func (w *walk) computeRecordRate() rate.Limit {
-	var total throttle.Work
-	for _, t := range w.targets {
-		total.Add(t.getRemainingWork())
-	}
-	byteRate := float64(len(w.config.View.GetMap().GetSet(w.set.ID()).Members)) * fastestDriveRate
-	return rate.Limit(max(byteRate*float64(total.Records)/float64(total.Bytes+1), minRecordRate))
-}
-
-func (w *walk) moveRanges(run clustermap.RunID) {
+func (w *walk) moveRanges() {
 	limiterCtx, stopLimiter := context.WithCancel(w.ctx)
 	defer stopLimiter()
-	w.recordLimiter = rate.NewLimiter(w.computeRecordRate(), maxEntryRecords)
-	w.limiter = w.config.Throttle.NewLimiter(limiterCtx, run, w.set.ID(), w.measureDemand)
+	w.limiter = w.config.Throttle.NewLimiter(limiterCtx, w.set.ID(), w.measureDemand)
 	defer w.set.SetWalkObserver(w)()
 	defer w.goroutines.Wait()
 	hasBorder := false
@@ -165,19 +153,20 @@ func (w *walk) computeFreeFraction() float64 {
 	return max(1-float64(w.set.CountBytes(catalog.GetAllSlots()))/float64(max(w.capacityBytes, 1)), minFreeFraction)
 }
 
+// hasClients reports whether the walk has to yield to clients.
+func (w *walk) hasClients() bool { return w.config.Transport.GetLink().IsLimited(admission.ClassMove) }
+
 // isThrottled reports whether the walk should avoid bursts.
 func (w *walk) isThrottled() bool {
-	return w.limiter != nil && (w.limiter.IsLimited() || w.limiter.HasClients())
+	return w.hasClients() || w.config.View.GetSettings().Throttle.BytesPerSecond > 0
 }
 
-// isStreamRate reports whether the throttle charges a task's bytes at the rate of streams.
-func (w *walk) isStreamRate(isStream bool) bool { return isStream && w.config.HasCatalogDevice }
-
-// pacesCompaction is false for large bodies, whose rewrites mostly use the drives, which schedule them. Paced, the
-// rewrite of one slot group would take longer than the copies of ten.
-func (w *walk) pacesCompaction() bool {
-	hasFixedRate := w.config.View.GetSettings().Throttle.BytesPerSecond > 0
-	return w.isThrottled() && (hasFixedRate || !w.hasLargeBodies(catalog.GetAllSlots()))
+// admitScanStep returns when the next step of a scan or a rewrite may start.
+func (w *walk) admitScanStep(ctx context.Context) error {
+	if err := w.gate.waitUntilResumed(ctx); err != nil {
+		return err
+	}
+	return repair.NewScanPace(w.config.Transport.GetLink())(ctx)
 }
 
 func (w *walk) logCompactionFailure(err error) {

@@ -66,7 +66,7 @@ func (w *walk) callWorker(a *attempt, call func(clustermap.NodeID) error) error 
 	err := call(node)
 	var secondsPerByte float64
 	if a.task.isStream && w.pauseCount.Load() == pauseCount &&
-		size.work.Bytes >= minBatchBytes/2 && math.IsInf(w.limiter.GetRate(w.isStreamRate(true)), 1) {
+		size.work.Bytes >= minBatchBytes/2 && math.IsInf(w.limiter.GetRate(), 1) {
 		secondsPerByte = time.Since(startTime).Seconds() / float64(size.work.Bytes)
 	}
 	w.workers.releaseWorker(node, secondsPerByte, err)

@@ -70,7 +70,7 @@ func (n *Node) startServices(id clustermap.NodeID) (control.Services, error) {
 		View: view, Catalog: s.Catalog.ObjectClient, Extents: s.Extents, Packer: s.Packer, Tiers: s.Tiers,
 		DivertFullSets: view.DivertFullSets, DayLength: config.DayLength, Now: config.Now,
 	})
-	s.Throttle = throttle.New(throttle.Config{Transport: transport, View: view, Registerer: registry})
+	s.Throttle = throttle.New(throttle.Config{Transport: transport, View: view, Faults: &n.faults, Registerer: registry})
 	s.s3 = s3api.NewHandler(s3api.Config{
 		Cluster: view, Objects: s.Objects, Region: config.Region, Domains: config.Domains, Limits: config.S3Limits,
 		AuditLog:       n.auditLog,
@@ -87,7 +87,7 @@ func (n *Node) startServices(id clustermap.NodeID) (control.Services, error) {
 	})
 	walker := migration.New(migration.Config{
 		Transport: transport, View: view, Catalog: s.Catalog.WalkClient, Extents: s.Extents, Throttle: s.Throttle, IsRunEnding: view.IsRunEnding,
-		HasCatalogDevice: config.CatalogFS != nil, Now: config.Now, Logger: logger, Registerer: registry,
+		Now: config.Now, Logger: logger, Registerer: registry,
 	})
 	s.Importer = importer.New(importer.Config{
 		Transport: transport, Agent: view, Objects: s.Objects, Throttle: s.Throttle, IsBucketEmpty: s.Catalog.IsBucketEmpty,

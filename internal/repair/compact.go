@@ -42,9 +42,8 @@ func (w *setWorker) runCompaction(ctx context.Context) {
 
 // runRewrite runs the first of pending.
 func (w *setWorker) runRewrite(ctx context.Context, pending []*rewrite) error {
-	planned, pace := pending[0], newPace(func() int { return w.getPauseFactor(compactionPauseFactor) })
-	planned.yieldsToClients = w.needsPauses()
-	err := findReferences(ctx, pending, NewScanPace(w.isBusy.Load, context.Context.Err))
+	planned, pace := pending[0], NewScanPace(w.service.config.Transport.GetLink())
+	err := findReferences(ctx, pending, pace)
 	if err == nil {
 		err = planned.run(ctx, pace)
 	}

@@ -42,11 +42,11 @@ const (
 type SourceCompactor struct {
 	Set     *catalogserver.Set
 	Extents *extent.Client
-	// While IsThrottled returns true, rewrites yield to clients as compaction does.
-	IsThrottled    func() bool
+	// While HasClients returns true, files are freed gradually.
+	HasClients     func() bool
 	RewrittenBytes prometheus.Counter
-	// WaitUntilResumed precedes each step, and blocks while migration is paused.
-	WaitUntilResumed extent.Pace
+	// AdmitStep precedes each step. It blocks while migration is paused, or the node is busy.
+	AdmitStep extent.Pace
 
 	spentBytes int64
 	hasPinned  bool // the last drop had to leave an extent to its readers
@@ -113,26 +113,16 @@ func getOwnSlot(slot clustermap.Slot) clustermap.SlotRange {
 }
 
 func (c *SourceCompactor) runRewrites(ctx context.Context, rewrites []*rewrite) error {
-	getPauseFactor := func() int {
-		if c.IsThrottled() {
-			return compactionPauseFactor
-		}
-		return 0
-	}
 	var group errgroup.Group
 	group.SetLimit(maxConcurrentRewrites)
-	if c.IsThrottled() {
-		group.SetLimit(1)
-	}
 	for index, planned := range rewrites {
-		if err := findReferences(ctx, rewrites[index:], newGatedPace(c.WaitUntilResumed, getPauseFactor)); err != nil {
+		if err := findReferences(ctx, rewrites[index:], c.AdmitStep); err != nil {
 			return errors.Join(err, group.Wait())
 		}
-		planned.yieldsToClients = c.IsThrottled()
 		c.spentBytes += planned.liveBytes
 		group.Go(func() error {
 			defer func() { c.RewrittenBytes.Add(float64(planned.writtenBytes)) }()
-			return planned.run(ctx, newGatedPace(c.WaitUntilResumed, getPauseFactor))
+			return planned.run(ctx, c.AdmitStep)
 		})
 	}
 	return group.Wait()
@@ -141,7 +131,7 @@ func (c *SourceCompactor) runRewrites(ctx context.Context, rewrites []*rewrite) 
 // dropEmptiedExtents considers the extents that have a slot which set no longer owns.
 // It drops the unreferenced ones that no read is using, and returns those that the walk will not empty.
 func (c *SourceCompactor) dropEmptiedExtents(ctx context.Context) (remaining []extent.Descriptor, err error) {
-	if err := c.WaitUntilResumed(ctx); err != nil {
+	if err := c.AdmitStep(ctx); err != nil {
 		return nil, err
 	}
 	set := c.Set
@@ -169,10 +159,10 @@ func (c *SourceCompactor) dropEmptiedExtents(ctx context.Context) (remaining []e
 	unpinned := set.SelectUnpinned(emptied)
 	c.hasPinned = len(unpinned) < len(emptied)
 	for batch := range slices.Chunk(unpinned, dropBatchSize) {
-		if err := c.WaitUntilResumed(ctx); err != nil {
+		if err := c.AdmitStep(ctx); err != nil {
 			return nil, err
 		}
-		if _, err := dropExtents(ctx, set, drives, batch, c.IsThrottled()); err != nil {
+		if _, err := dropExtents(ctx, set, drives, batch, c.HasClients()); err != nil {
 			return nil, err
 		}
 	}

@@ -103,7 +103,7 @@ func (w *setWorker) addToBatch(ctx context.Context, batch *repairBatch, attempt 
 		w.queue.finishRepair(attempt, err)
 		return err
 	}
-	task := extent.RepairTask{Extent: descriptor, Scope: attempt.scope, UsesLargeIO: !w.needsPauses()}
+	task := extent.RepairTask{Extent: descriptor, Scope: attempt.scope, UsesLargeIO: true}
 	batch.attempts, batch.tasks = append(batch.attempts, attempt), append(batch.tasks, task)
 	batch.shardBytes += descriptor.Layout.GetShardBytes(0, descriptor.Length)
 	return nil

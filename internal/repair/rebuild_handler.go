@@ -8,7 +8,6 @@ import (
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/drive"
 	"github.com/poolstore/poolstore/internal/extent"
-	"github.com/poolstore/poolstore/internal/rpc"
 )
 
 type repairRequest struct {
@@ -38,7 +37,7 @@ func (f *repairFailure) Is(target error) bool {
 
 func (s *Service) handleRepairExtents(
 	ctx context.Context,
-	leader clustermap.NodeID,
+	_ clustermap.NodeID,
 	request repairRequest,
 ) ([]repairReply, error) {
 	drives, err := s.config.Extents.NewMaintainer(ctx, request.Set)
@@ -54,17 +53,7 @@ func (s *Service) handleRepairExtents(
 			request.MapEpoch,
 		)
 	}
-	pace := func(ctx context.Context, shardBytes int64) error {
-		_, err := rpc.CallJSON[struct{}](
-			ctx,
-			s.config.Transport,
-			leader,
-			rpc.ClassInteractive,
-			methodAwaitCredit,
-			creditRequest{request.Set, shardBytes},
-		)
-		return err
-	}
+	pace := func(ctx context.Context, _ int64) error { return ctx.Err() }
 	results, errs := drives.RepairExtents(drive.WithClass(ctx, request.Class), request.Tasks, pace)
 	replies := make([]repairReply, len(results))
 	for index, err := range errs {
@@ -85,14 +74,7 @@ type creditRequest struct {
 	ShardBytes int64
 }
 
-// handleAwaitCredit paces a member's repair by the leader's limiter, while that is needed.
-func (s *Service) handleAwaitCredit(ctx context.Context, _ clustermap.NodeID, request creditRequest) (struct{}, error) {
-	found, isLeader := s.workers.Load(request.Set)
-	if !isLeader {
-		return struct{}{}, errNotLeader
-	}
-	if worker := found.(*setWorker); worker.needsPauses() {
-		return struct{}{}, worker.limiter.Wait(ctx, request.ShardBytes)
-	}
+// handleAwaitCredit answers a member that supports only format version 2, and asks before each step of a repair.
+func (*Service) handleAwaitCredit(context.Context, clustermap.NodeID, creditRequest) (struct{}, error) {
 	return struct{}{}, nil
 }

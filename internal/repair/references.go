@@ -16,10 +16,8 @@ import (
 const (
 	// maxReferenceKeys bounds the keys of one copy, and those held for all later rewrites.
 	maxReferenceKeys = 1 << 17
-	// recordsPerScanStep is the number of records between two calls of a scan's Pace.
-	recordsPerScanStep = 1 << 15
-	// hintsPerStep takes about as long.
-	hintsPerStep = 1 << 12
+	// hintsPerStep takes about as long as RecordsPerScanStep.
+	hintsPerStep = RecordsPerScanStep / 8
 )
 
 // findReferences prepares the first of the pending rewrites to run, from its sources' record lists. Without
@@ -102,7 +100,7 @@ func (s *referenceScan) run(ctx context.Context, pace extent.Pace) error {
 		err := first.set.ScanRecords(s.slots, after, func(key record.Key, value record.Value) bool {
 			s.visitRecord(key, value)
 			visitedCount++
-			if visitedCount == recordsPerScanStep || len(first.keys) >= s.keyLimit {
+			if visitedCount == RecordsPerScanStep || len(first.keys) >= s.keyLimit {
 				first.resumeKey = bytes.Clone(key)
 			}
 			return first.resumeKey == nil

@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"context"
 	"testing"
 	"testing/synctest"
 
@@ -47,7 +48,7 @@ func planTestRewrites(t *testing.T, versionCount int64) (rewrites []*rewrite) {
 func TestOneScanPreparesTheRewritesThatFitTheKeyLimit(t *testing.T) {
 	for keyLimit, expectedCount := range map[int]int{100: 3, 15: 2, 4: 1} {
 		synctest.Test(t, func(t *testing.T) {
-			rewrites, pace := planTestRewrites(t, 10), newPace(func() int { return 0 })
+			rewrites, pace := planTestRewrites(t, 10), context.Cause
 			require.NoError(t, newReferenceScan(rewrites, keyLimit).run(t.Context(), pace))
 			for index, planned := range rewrites {
 				require.Equal(t, index < expectedCount, planned.hasKeys)

@@ -18,9 +18,6 @@ const (
 	relocationBatchSize = 256
 	// rewriteBufferBytes gives each of 12 drives a read of over 2 MiB.
 	rewriteBufferBytes = 32 << 20
-	// Each step of a rewrite that yields to clients stays within these limits.
-	yieldingStepRanges = 256
-	yieldingStepBytes  = 4 << 20
 )
 
 // rewrite moves the live bytes of some extents of one slot range into a new
@@ -37,9 +34,8 @@ type rewrite struct {
 	keys      []record.Key
 	resumeKey record.Key
 
-	pace            extent.Pace
-	yieldsToClients bool
-	writtenBytes    int64
+	pace         extent.Pace
+	writtenBytes int64
 	// readErr is why a range could not be read. Such a range stays where it is.
 	readErr error
 }
@@ -110,11 +106,7 @@ func (r *rewrite) moveRecords(ctx context.Context, relocations []catalog.Relocat
 		writer.AddRecordHint(extent.RecordHint{Bucket: relocation.Key.Bucket(), Key: relocation.Key.ObjectKey()})
 	}
 	writer.AllowReservedSpace()
-	if !r.yieldsToClients {
-		writer.UseLargeIO()
-	} else if len(ranges) > yieldingStepRanges {
-		writer.LimitSteps(ranges.Size()/int64(len(ranges))*yieldingStepRanges, r.pace)
-	}
+	writer.UseLargeIO()
 	offsets, err := r.copyRanges(ctx, ranges, writer)
 	if err != nil {
 		return err
@@ -157,16 +149,12 @@ func (r *rewrite) copyRanges(
 	writer *extent.Writer,
 ) (map[record.Range]int64, error) {
 	offsets := make(map[record.Range]int64, len(ranges))
-	stepRanges, stepBytes := len(ranges), int64(rewriteBufferBytes)
-	if r.yieldsToClients {
-		stepRanges, stepBytes = yieldingStepRanges, yieldingStepBytes
-	}
-	buffer := rpc.GetBuffer(int(min(record.Location(ranges).Size(), stepBytes)))
+	buffer := rpc.GetBuffer(int(min(record.Location(ranges).Size(), rewriteBufferBytes)))
 	defer rpc.ReleaseBuffer(buffer)
 	var streamOffset, consumed int64 // consumed counts the bytes of ranges[0] that were already read
 	for len(ranges) > 0 {
 		var parts, wholes []record.Range
-		for room := int64(len(buffer)); room > 0 && len(ranges) > 0 && len(parts) < stepRanges; {
+		for room := int64(len(buffer)); room > 0 && len(ranges) > 0; {
 			whole := ranges[0]
 			length := min(whole.Length-consumed, room)
 			parts, wholes = append(

@@ -173,12 +173,7 @@ func (s *scrubber) scrubExtent(ctx context.Context, descriptor extent.Descriptor
 	shardErrors, err := s.worker.drives.ScrubExtent(
 		drive.WithClass(ctx, drive.ClassScrub),
 		descriptor,
-		newPace(func() int {
-			if status.IsRequested {
-				return s.worker.getPauseFactor(compactionPauseFactor)
-			}
-			return scrubPauseFactor
-		}),
+		newScrubPace(status),
 	)
 	if err != nil {
 		return err

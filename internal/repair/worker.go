@@ -11,7 +11,6 @@ import (
 	"github.com/poolstore/poolstore/internal/catalog/catalogserver"
 	"github.com/poolstore/poolstore/internal/extent"
 	"github.com/poolstore/poolstore/internal/record"
-	"github.com/poolstore/poolstore/internal/throttle"
 	"github.com/poolstore/poolstore/internal/wait"
 )
 
@@ -20,6 +19,9 @@ const (
 	pollInterval = 2 * time.Second
 	// refreshTimeout lets a status arrive within a second although a drive does not answer.
 	refreshTimeout = 500 * time.Millisecond
+	// minBusyRate is the rate of log entries and reads, per second, at which a set counts as serving clients.
+	// An idle set's own entries and probes stay far below it.
+	minBusyRate = 100
 )
 
 // setWorker maintains one set for one term of leadership.
@@ -30,7 +32,6 @@ type setWorker struct {
 	logger  *slog.Logger
 
 	queue          *repairQueue
-	limiter        *throttle.RepairLimiter
 	scrubber       *scrubber
 	driveRestarted chan struct{}
 
@@ -56,7 +57,6 @@ func (m memberState) needsInventory() bool {
 
 func newSetWorker(service *Service, set *catalogserver.Set, drives *extent.Maintainer) *setWorker {
 	w := &setWorker{service: service, set: set, drives: drives, logger: service.config.Logger.With("set", set.ID())}
-	w.limiter = throttle.NewRepairLimiter(throttle.Config{Transport: service.config.Transport, View: service.config.View})
 	w.driveRestarted = make(chan struct{}, 1)
 	w.members = make([]memberState, drives.CountMembers())
 	w.queue, w.scrubber = newRepairQueue(), newScrubber(w)
@@ -66,7 +66,7 @@ func newSetWorker(service *Service, set *catalogserver.Set, drives *extent.Maint
 func (w *setWorker) run(ctx context.Context) {
 	var loops sync.WaitGroup
 	for _, loop := range []func(context.Context){
-		w.runPolls, w.runCollections, w.runInventories, w.runQueuedRepairs, w.limiter.Run, w.scrubber.run, w.runCompaction,
+		w.runPolls, w.runCollections, w.runInventories, w.runQueuedRepairs, w.scrubber.run, w.runCompaction,
 	} {
 		loops.Go(func() { loop(ctx) })
 	}

@@ -30,6 +30,7 @@ const (
 
 // linkResource is a node's link, in both directions, together with the processors that serve it. Its unit is the byte.
 var linkResource = admission.Resource{
+	Name: "network link",
 	// With 2 ms of delay in a round trip, background work gets 100 MB/s. See journal/admission.md for other values.
 	QueuedCost: 2 * pieceBytes,
 	// At the floor, 16 nodes store 190 MB/s with 12+4, and the largest transfers end within their timeouts.
@@ -43,9 +44,8 @@ var linkResource = admission.Resource{
 // connections over the shortest one. So it includes the queues of the network, the kernel and Go's scheduler.
 type Link struct {
 	*admission.Gate
-	transport       *Transport
-	isMoveUnlimited atomic.Bool
-	isProbeDue      atomic.Bool
+	transport  *Transport
+	isProbeDue atomic.Bool
 
 	mutex       sync.Mutex
 	probedPeers []*clientConn // the rest of the current round
@@ -54,19 +54,10 @@ type Link struct {
 // GetLink returns the node's Link.
 func (t *Transport) GetLink() *Link { return &t.link }
 
-// SetMoveUnlimited exempts the class of moves from admission, or ends that.
-func (l *Link) SetMoveUnlimited(isUnlimited bool) { l.isMoveUnlimited.Store(isUnlimited) }
-
-// IsLimited reports whether the work of ctx has to yield to clients.
-func (l *Link) IsLimited(ctx context.Context) bool {
-	class := admission.GetClass(ctx)
-	return class != admission.ClassClient && l.HasClients() && (class != admission.ClassMove || !l.isMoveUnlimited.Load())
-}
-
 // Admit returns when work in the class of ctx may start that loads the node as much as a transfer of byteCount.
 // The transport calls it for transfers. Other callers pay for their CPU time with it.
 func (l *Link) Admit(ctx context.Context, byteCount int64) error {
-	for ; byteCount > 0 && l.IsLimited(ctx); byteCount -= pieceBytes {
+	for ; byteCount > 0 && l.IsLimited(admission.GetClass(ctx)); byteCount -= pieceBytes {
 		if l.isProbeDue.CompareAndSwap(false, true) {
 			time.AfterFunc(probeInterval, l.sendProbe)
 		}

@@ -42,3 +42,16 @@ func (m *metrics) countMessage(method Method) {
 	}
 	m.messages[index].Inc()
 }
+
+func registerLinkMetrics(registerer prometheus.Registerer, link *Link) {
+	factory := promauto.With(registerer)
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "poolstore_link_admitted_bytes_per_second", Help: "Rate at which the node sends and receives background work while it has clients.",
+	}, func() float64 { return link.GetStatistics().Rate })
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "poolstore_link_queue_delay_seconds", Help: "Recent excess of a round trip to other nodes over the shortest one.",
+	}, func() float64 { return link.GetStatistics().Delay.Seconds() })
+	factory.NewCounterFunc(prometheus.CounterOpts{
+		Name: "poolstore_link_limited_seconds_total", Help: "Time in which the node's link held background work back.",
+	}, func() float64 { return link.GetStatistics().LimitedTime.Seconds() })
+}

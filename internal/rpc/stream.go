@@ -221,7 +221,7 @@ func (s *stream) writeBatch(chunks chunkList, borrowed *borrowedFrame) (err erro
 // writeChunk ends a piece of a background connection when its credit is spent, and waits for the next.
 func (s *stream) writeChunk(chunk []byte) error {
 	if s.isBackground && s.writeCredit < len(chunk) {
-		if secure, isSecure := s.conn.(*secureConn); isSecure && s.link.IsLimited(s.ctx) {
+		if secure, isSecure := s.conn.(*secureConn); isSecure && s.link.IsLimited(admission.GetClass(s.ctx)) {
 			if err := secure.socket.flushBatch(); err != nil {
 				return err
 			}

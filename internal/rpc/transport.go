@@ -101,6 +101,7 @@ func NewTransport(config Config) (*Transport, error) {
 		tasks:    make(chan func()),
 	}
 	t.link.Gate, t.link.transport = admission.NewGate(linkResource), t
+	registerLinkMetrics(config.Registerer, &t.link)
 	t.HandleAsync(methodProbe, func(_ clustermap.NodeID, _ []byte, respond func([]byte, error)) { respond(nil, nil) })
 	t.identity.Store(&identity{})
 	t.ctx, t.cancel = context.WithCancel(context.Background())

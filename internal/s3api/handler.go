@@ -45,7 +45,7 @@ type Config struct {
 	Domains []string
 	Limits  Limits
 	// ObserveLatency receives the duration of every authenticated request.
-	ObserveLatency func(operation string, latency time.Duration)
+	ObserveLatency func(latency time.Duration)
 	AuditLog       *audit.Log
 	Logger         *slog.Logger
 	Registerer     prometheus.Registerer
@@ -67,7 +67,7 @@ type Handler struct {
 	routes         routeTable
 	admission      *admission
 	metrics        *metrics
-	observeLatency func(operation string, latency time.Duration)
+	observeLatency func(time.Duration)
 	lastRequestID  atomic.Uint64
 }
 
@@ -113,7 +113,7 @@ func (h *Handler) ServeHTTP(writer http.ResponseWriter, httpRequest *http.Reques
 	latency := time.Since(startTime)
 	h.metrics.observeRequest(r, latency)
 	if h.observeLatency != nil && r.identity.Key != nil {
-		h.observeLatency(r.route.operation, latency)
+		h.observeLatency(latency)
 	}
 	if err != nil && responseStarted {
 		// Closing the connection is the only way left to tell the client that the body is incomplete.

@@ -1,11 +1,8 @@
 package throttle
 
 import (
-	"maps"
 	"math"
 	"time"
-
-	"github.com/poolstore/poolstore/internal/codec"
 )
 
 // Bucket i starts at minLatency * 2^(i/bucketsPerOctave), so neighbours differ by 4.4%.
@@ -43,70 +40,5 @@ func (h *histogram) findTailIndex(tailFraction float64) int {
 
 // getP99 returns the upper bound of the bucket that holds the 99th percentile.
 func (h *histogram) getP99() time.Duration {
-	return time.Duration(float64(minLatency) * math.Exp2(float64(h.findTailIndex(tailFraction)+1)/bucketsPerOctave))
-}
-
-// latencies holds a histogram for each S3 operation.
-type latencies map[string]*histogram
-
-func (l latencies) getHistogram(operation string) *histogram {
-	if l[operation] == nil {
-		l[operation] = new(histogram)
-	}
-	return l[operation]
-}
-
-func (l latencies) add(other latencies) {
-	for operation, source := range other {
-		sum := l.getHistogram(operation)
-		for index, count := range source {
-			sum[index] += count
-		}
-	}
-}
-
-func (l latencies) countRequests() (count int64) {
-	for _, h := range l {
-		count += h.countFrom(0)
-	}
-	return count
-}
-
-// withoutDriveOperations leaves out the operations that wait for the drives, unless they are nearly all
-// there is. Each drive schedules its own work, and what remains shows the queues of the CPUs and the network.
-func (l latencies) withoutDriveOperations() latencies {
-	const minShare = 0.1
-	others := maps.Clone(l)
-	for _, operation := range []string{"GetObject", "CopyObject", "UploadPartCopy"} {
-		delete(others, operation)
-	}
-	if float64(others.countRequests()) < minShare*float64(l.countRequests()) {
-		return l
-	}
-	return others
-}
-
-// appendTo encodes the buckets that are not empty.
-func (l latencies) appendTo(dst []byte) []byte {
-	dst = codec.AppendUvarint(dst, len(l))
-	for operation, h := range l {
-		dst = codec.AppendString(dst, operation)
-		for index, count := range h {
-			if count > 0 {
-				dst = codec.AppendUvarint(codec.AppendUvarint(dst, count), index)
-			}
-		}
-		dst = append(dst, 0)
-	}
-	return dst
-}
-
-// addEncoded adds what appendTo wrote.
-func (l latencies) addEncoded(r *codec.Reader) {
-	for range r.Count() {
-		h := l.getHistogram(r.String())
-		for count := r.Size(); count > 0; count = r.Size() {
-			h[min(r.Size(), bucketCount-1)] += count
-		}
-	}
+	return time.Duration(float64(minLatency) * math.Exp2(float64(h.findTailIndex(0.01)+1)/bucketsPerOctave))
 }

@@ -19,6 +19,29 @@ type Sampler struct {
 // NewSampler returns a Sampler whose first sample is empty.
 func NewSampler(config Config) *Sampler { return &Sampler{config: config} }
 
+// monitor records the latency of one node's S3 requests.
+type monitor struct {
+	mu              sync.Mutex
+	total           histogram // since the start
+	lastRequestTime time.Time
+}
+
+// ObserveLatency records one S3 request.
+func (s *Service) ObserveLatency(latency time.Duration) {
+	s.config.Transport.GetLink().RecordClient()
+	index, now := getBucketIndex(latency), time.Now()
+	s.monitor.mu.Lock()
+	defer s.monitor.mu.Unlock()
+	s.monitor.total[index]++
+	s.monitor.lastRequestTime = now
+}
+
+func (m *monitor) getIdleTime() time.Duration {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return time.Since(m.lastRequestTime)
+}
+
 // handleGetTotal returns the latencies of all requests since the node started.
 func (m *monitor) handleGetTotal(context.Context, clustermap.NodeID, struct{}) (histogram, error) {
 	m.mu.Lock()
@@ -29,13 +52,8 @@ func (m *monitor) handleGetTotal(context.Context, clustermap.NodeID, struct{}) (
 // TakeSample returns the number and the 99th percentile latency of the requests
 // since the previous call, on the nodes that answered both times.
 func (s *Sampler) TakeSample(ctx context.Context) (requestCount int64, p99 time.Duration) {
-	sum := s.collectIncrease(ctx, listMembers(s.config.View.GetMap()), time.Second)
-	return sum.countFrom(0), sum.getP99()
-}
-
-// collectIncrease returns the requests since the previous call, on those of nodes that answered both times.
-func (s *Sampler) collectIncrease(ctx context.Context, nodes []clustermap.NodeID, timeout time.Duration) *histogram {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
+	nodes := listMembers(s.config.View.GetMap())
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
 	totals := make([]*histogram, len(nodes))
 	var calls sync.WaitGroup
@@ -58,5 +76,5 @@ func (s *Sampler) collectIncrease(ctx context.Context, nodes []clustermap.NodeID
 		}
 	}
 	s.previous = current
-	return &sum
+	return sum.countFrom(0), sum.getP99()
 }

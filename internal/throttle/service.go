@@ -1,66 +1,69 @@
-// Package throttle paces the walk so that it takes the CPU time and the network capacity that
-// clients leave. The time of each drive is divided by its own drive.Scheduler.
+// Package throttle applies the operator's throttle setting, and divides a fixed rate and each target's
+// batches among the sources of a run. With the default setting it limits nothing: package admission does.
 //
-// Every node records the latency of its S3 requests. While a run is active, one
-// node, the coordinator, sums these histograms, compares them with those from before
-// the run, and raises or lowers one rate. Each source set asks it for its share.
-// None of this is durable or needed for safety: if the coordinator fails, the sources
-// keep their last rate and ask the next node.
+// Each source asks one node, the coordinator, for its shares. None of this is durable or needed for
+// safety: if the coordinator fails, the sources keep their last shares and ask the next node.
 package throttle
 
 import (
 	"context"
+	"fmt"
 	"sync"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/fault"
 	"github.com/poolstore/poolstore/internal/rpc"
+	"github.com/poolstore/poolstore/internal/wait"
 )
 
-const formatVersion = 1
+// The two methods below these belong to the coordinator of format version 2, whose sources find one of their own.
+const (
+	methodGetTotal = rpc.MethodBaseMigration + 0x82 + iota
+	methodGetShares
+)
 
 const (
-	methodCollect = rpc.MethodBaseMigration + 0x80 + iota
-	methodGetRate
-	methodGetTotal
+	floorSampleInterval = time.Second
+	// The floor is reported once it has led by floorReportSamples, so that a short overload is not.
+	floorReportSamples = 15
 )
 
 // Config configures a Service.
 type Config struct {
 	Transport  *rpc.Transport
 	View       clustermap.View
+	Faults     *fault.Registry       // may be nil
 	Registerer prometheus.Registerer // may be nil
 }
 
 // Service is one node's part of the throttle.
 type Service struct {
-	config        Config
-	monitor       monitor
-	coordinator   coordinator
-	sourceArrived chan struct{}
-	waitSeconds   prometheus.Counter
+	config      Config
+	monitor     monitor
+	coordinator coordinator
+	waitSeconds prometheus.Counter
 
 	cancel context.CancelFunc
 	loops  sync.WaitGroup
 }
 
-// New registers the package's handlers and starts recording.
+// New registers the package's handlers and starts to follow the setting.
 func New(config Config) *Service {
 	ctx, cancel := context.WithCancel(context.Background())
-	s := &Service{config: config, sourceArrived: make(chan struct{}, 1), cancel: cancel}
-	s.monitor.recent = latencies{}
+	s := &Service{config: config, cancel: cancel}
 	s.coordinator.sources = map[clustermap.SetID]sourceState{}
 	s.waitSeconds = promauto.With(config.Registerer).NewCounter(prometheus.CounterOpts{
 		Name: "poolstore_migration_throttled_seconds_total",
-		Help: "Time for which the throttle held the walks that this node leads.",
+		Help: "Time for which a fixed throttle rate held the walks that this node leads.",
 	})
-	config.Transport.Handle(methodCollect, s.monitor.handleCollect)
-	rpc.HandleJSON(config.Transport, methodGetRate, s.handleGetRate)
+	rpc.HandleJSON(config.Transport, methodGetShares, s.coordinator.handleGetShares)
 	rpc.HandleJSON(config.Transport, methodGetTotal, s.monitor.handleGetTotal)
-	s.loops.Go(func() { s.maintainBaseline(ctx) })
-	s.loops.Go(func() { s.runCoordinator(ctx) })
+	s.loops.Go(func() { s.followSetting(ctx) })
+	s.loops.Go(func() { s.reportFloor(ctx) })
 	return s
 }
 
@@ -68,4 +71,34 @@ func New(config Config) *Service {
 func (s *Service) Close() {
 	s.cancel()
 	s.loops.Wait()
+}
+
+func (s *Service) followSetting(ctx context.Context) {
+	for ctx.Err() == nil {
+		changed := s.config.View.Changed()
+		s.config.Transport.GetLink().SetMoveUnlimited(s.config.View.GetSettings().Throttle.Unlimited)
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// reportFloor tells the operator when clients may notice background work.
+func (s *Service) reportFloor(ctx context.Context) {
+	for count := 0; wait.Sleep(ctx, floorSampleInterval) == nil; {
+		resource := s.config.Transport.GetLink().GetResourceAtFloor()
+		if resource == "" {
+			if count = max(count-1, 0); count == 0 {
+				s.config.Faults.ClearReport(fault.BackgroundAtFloor, "")
+			}
+		} else if count = min(count+1, floorReportSamples); count == floorReportSamples {
+			s.config.Faults.SetReport(fault.Report{
+				Kind: fault.BackgroundAtFloor, IsAdvice: true,
+				Cause: fmt.Sprintf("its %s is congested although background work runs at its minimum rate, "+
+					"so clients may notice that work", resource),
+				Remedy: "Send the node fewer requests, or run `poolstore migration pause` if a move is active.",
+			})
+		}
+	}
 }

@@ -59,6 +59,7 @@ func (s *Server) handleKeyOperation(_ clustermap.NodeID, request []byte, respond
 		respond(nil, err)
 		return
 	}
+	s.config.Transport.GetLink().RecordClient()
 	q := &keyRequest{set: set, kind: statemachine.GetOperationKind(op), respond: respond}
 	q.Op, q.Header, q.oldestEpoch = op, catalog.ReadKeyHeader(r), clustermap.Epoch(r.Uvarint())
 	q.Location, q.data = record.ReadLocation(r), r.Rest()

@@ -71,6 +71,7 @@ func chooseReadMode(requestedBytes, pieceCount int) drive.OpenFlags {
 func (s *store) handleReadPieces(ctx context.Context, request []byte) ([]byte, error) {
 	if !protocol.IsBackground(ctx) {
 		s.readCount.Add(1)
+		s.server.config.Transport.GetLink().RecordClient()
 	}
 	pieces, replyBytes, err := decodePieces(request)
 	if err != nil {

@@ -98,11 +98,19 @@ var busyTimeDescription = prometheus.NewDesc(
 	nil,
 )
 
+var admittedRateDescription = prometheus.NewDesc(
+	"poolstore_drive_admitted_requests_per_second",
+	"Rate at which a drive that is not a hard disk takes background requests while its node has clients.",
+	[]string{"set"},
+	nil,
+)
+
 // schedulerCollector implements prometheus.Collector.
 type schedulerCollector struct{ server *Server }
 
 func (schedulerCollector) Describe(descriptions chan<- *prometheus.Desc) {
 	descriptions <- busyTimeDescription
+	descriptions <- admittedRateDescription
 }
 
 func (c schedulerCollector) Collect(metrics chan<- prometheus.Metric) {
@@ -110,6 +118,8 @@ func (c schedulerCollector) Collect(metrics chan<- prometheus.Metric) {
 	stores := maps.Clone(c.server.stores)
 	c.server.mutex.RUnlock()
 	for set, attached := range stores {
+		metrics <- prometheus.MustNewConstMetric(
+			admittedRateDescription, prometheus.GaugeValue, attached.scheduler.GetAdmission().Rate, fmt.Sprint(set))
 		for class := range drive.ClassCount {
 			seconds := attached.scheduler.GetUsedTime(class).Seconds()
 			metrics <- prometheus.MustNewConstMetric(

@@ -180,6 +180,9 @@ func (s *Server) handleAppendTails(_ clustermap.NodeID, request []byte, respond 
 		respond(nil, err)
 		return
 	}
+	if getRequestClass(request) == drive.ClassClient {
+		s.config.Transport.GetLink().RecordClient()
+	}
 	target.journal.appendPieces(body, func(err error) {
 		respond(nil, err)
 		target.finishRequest(request)

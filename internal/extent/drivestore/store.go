@@ -90,7 +90,7 @@ func openStore(server *Server, config DriveConfig) (*store, error) {
 		synced:            newSyncTable(fs),
 		readBuffers:       semaphore.NewWeighted(maxReadBufferBytes),
 		backgroundBuffers: semaphore.NewWeighted(maxReadBufferBytes),
-		scheduler:         drive.NewScheduler(),
+		scheduler:         drive.NewScheduler(server.config.Transport.GetLink().Gate),
 		appends:           map[record.ExtentID]*appendState{},
 		repairs:           map[record.ExtentID]*repairState{},
 		locks:             map[record.ExtentID]chan struct{}{},

@@ -72,6 +72,8 @@ func (s *Server) handleQueueWrite(_ clustermap.NodeID, encoded []byte, respond f
 		queue, class := target.clientWrites, getRequestClass(encoded)
 		if class != drive.ClassClient {
 			queue = target.backgroundWrites
+		} else {
+			s.config.Transport.GetLink().RecordClient()
 		}
 		err = queue.addWrite(&queuedWrite{request, class, encoded, respond})
 	}

@@ -1,0 +1,65 @@
+package drive_test
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/poolstore/poolstore/internal/admission"
+	"github.com/poolstore/poolstore/internal/drive"
+	"github.com/poolstore/poolstore/internal/wait"
+)
+
+const (
+	capSlice         = 100 * time.Millisecond
+	requestsPerSlice = 15
+)
+
+// cappedVolume is an SSD behind a limit like Linux's io.max: a request beyond a slice's budget waits for the next slice.
+type cappedVolume struct {
+	drive.File
+	mutex     sync.Mutex
+	slice     time.Time
+	usedCount int
+}
+
+func (v *cappedVolume) ReadAt(destination []byte, _ int64) (int, error) {
+	v.mutex.Lock()
+	if current := time.Now().Truncate(capSlice); current.After(v.slice) {
+		v.slice, v.usedCount = current, 0
+	} else if v.usedCount == requestsPerSlice {
+		v.slice, v.usedCount = v.slice.Add(capSlice), 0
+	}
+	v.usedCount++
+	delay := max(time.Until(v.slice), 0)
+	v.mutex.Unlock()
+	time.Sleep(delay + 500*time.Microsecond)
+	return len(destination), nil
+}
+
+func TestBackgroundWorkStaysBelowTheLimitOfACappedVolume(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		nodeGate := admission.NewGate(admission.Resource{})
+		ctx, cancel := context.WithTimeout(t.Context(), testDuration)
+		defer cancel()
+		load := &schedulerLoad{ctx: ctx, scheduler: drive.NewScheduler(nodeGate), disk: &cappedVolume{}}
+		nodeGate.RecordClient()
+		load.startClients(20)
+		load.startStreams(admission.ClassMove, 8)
+		for wait.Sleep(ctx, capSlice) == nil {
+			nodeGate.RecordClient()
+		}
+		load.tasks.Wait()
+		slices.Sort(load.latencies)
+		requestRate := float64(load.byteCount[admission.ClassMove].Load()) / drive.TransferBytes / testDuration.Seconds()
+		t.Log(requestRate, load.latencies[len(load.latencies)*95/100], load.getP99())
+		require.Greater(t, requestRate, 85.0)
+		require.Less(t, load.latencies[len(load.latencies)*95/100], time.Millisecond)
+		require.Less(t, load.getP99(), capSlice/5)
+	})
+}
