@@ -211,9 +211,9 @@ func (c *Client) CheckNodes(ctx context.Context, query NodeQuery) (NodeCheck, er
 	return queryRoute[NodeCheck](ctx, c, routeCheckNodes, query)
 }
 
-// ForceRecovery makes a set, or the control group if set is zero, recover without its absent voters.
-func (c *Client) ForceRecovery(ctx context.Context, set clustermap.SetID) error {
-	_, err := callRoute[recoverRequest](ctx, c, c.signer, routeRecover, recoverRequest{Set: set})
+// ForceRecovery makes a set, or the control group if set is zero, recover without the voters on fencedNodes.
+func (c *Client) ForceRecovery(ctx context.Context, set clustermap.SetID, fencedNodes ...string) error {
+	_, err := callRoute[recoverRequest](ctx, c, c.signer, routeRecover, recoverRequest{Set: set, Fence: fencedNodes})
 	return err
 }
 

@@ -18,7 +18,8 @@ type operationQuery struct {
 }
 
 type recoverRequest struct {
-	Set clustermap.SetID `json:"set"` // zero for the control group
+	Set   clustermap.SetID `json:"set"`             // zero for the control group
+	Fence []string         `json:"fence,omitempty"` // the names of the nodes whose absent voters are given up
 }
 
 func (h *Handler) initCluster(ctx context.Context, _ string, request control.Request) (control.Operation, error) {
@@ -55,7 +56,7 @@ func (h *Handler) executeCommand(
 }
 
 func (h *Handler) forceRecovery(ctx context.Context, actor string, request recoverRequest) (recoverRequest, error) {
-	return request, h.config.Agent.ForceRecovery(ctx, request.Set, actor)
+	return request, h.config.Agent.ForceRecovery(ctx, request.Set, actor, request.Fence...)
 }
 
 func (h *Handler) getStatus(ctx context.Context, _ struct{}) (control.ClusterStatus, error) {

@@ -175,6 +175,7 @@ func (s *operatorSession) printNewPool(name string) {
 }
 
 func newClusterRecoverCommand() *cobra.Command {
+	var fencedNodes []string
 	command := newOperatorCommand("recover control|SET", "Restart a group without voters that will never return",
 		func(s *operatorSession) error {
 			group := strings.ToLower(s.getArgument(0))
@@ -183,10 +184,10 @@ func newClusterRecoverCommand() *cobra.Command {
 				return operatorUsageError{fmt.Errorf("group %q is invalid: use control or a set number from `poolstore "+
 					"status`", group)}
 			}
-			if err := s.askConfirmation("Writes that only the absent voters hold will be lost."); err != nil {
+			if err := s.askConfirmation("Writes that only lost or fenced voters hold will be lost."); err != nil {
 				return err
 			}
-			if err := s.client.ForceRecovery(s.ctx, clustermap.SetID(set)); err != nil {
+			if err := s.client.ForceRecovery(s.ctx, clustermap.SetID(set), fencedNodes...); err != nil {
 				return err
 			}
 			return s.printResult(map[string]string{"recovered": group},
@@ -195,7 +196,12 @@ func newClusterRecoverCommand() *cobra.Command {
 	command.Long = `Restart the control group or an erasure set from the best log among its running members.
 
 This is the last resort after more drives than the parity were lost or rolled back. Acknowledged
-writes that only the absent voters hold are lost. The override is logged and appears in the history.`
+writes that only lost or fenced voters hold are lost. The override is logged and appears in the history.
+
+It is refused while the group has a leader, while a replica is intact but cannot run, as on a full
+filesystem, and while a voter is absent that --fence does not name.`
+	command.Flags().StringSliceVar(&fencedNodes, "fence", nil,
+		"`nodes` whose absent voters can never return; keep them off until the group has recovered")
 	return addConfirmationFlag(command)
 }
 

@@ -53,11 +53,11 @@ func TestStatusNamesTheRemedyForASetWithoutASpareVoter(t *testing.T) {
 		time.Sleep(20 * time.Second)
 		problem := c.waitForProblem(control.ProblemSetUnavailable)
 		require.Contains(t, problem.Cause, "node-3 cannot vote after a restart")
-		require.Contains(t, problem.Remedy, "bring back node-1, node-2; if none can return, run `poolstore cluster "+
-			"recover SET`")
+		require.Contains(t, problem.Remedy, "bring back node-1, node-2; if none can ever return, see")
+		require.ErrorContains(t, c.getAgent().ForceRecovery(t.Context(), 1, "operator"), "--fence node-1,node-2")
 		eviction := control.Request{Kind: control.KindNodeEvict, Nodes: []string{"node-1", "node-2"}}
 		require.Contains(t, c.executeCommand(eviction).Message, problem.Remedy)
-		require.NoError(t, c.getAgent().ForceRecovery(t.Context(), 1, "operator"))
+		require.NoError(t, c.getAgent().ForceRecovery(t.Context(), 1, "operator", eviction.Nodes...))
 		c.requireObjectsReadable()
 		c.requireApplied(eviction)
 	})

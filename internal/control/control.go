@@ -73,6 +73,8 @@ type LocalDrive struct {
 	Path   string   // as configured
 	FS     drive.FS // the agent keeps its files under control/; unused if Failed
 	Failed bool
+	// MayReturn is set if Failed is due to a hang or a lack of resources, so that the files may be intact.
+	MayReturn bool
 	// Recovering is set while the drive's catalog replica is catching up after a restart.
 	Recovering bool
 }

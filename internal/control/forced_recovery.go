@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
@@ -33,7 +34,8 @@ func findRecoveryGroup(m *clustermap.Map, id clustermap.SetID) (recoveryGroup, e
 
 // ForceRecovery makes a group that waits for absent voters go on without them, and returns
 // once it has a leader. Set zero means the control group. It needs no control leader.
-func (a *Agent) ForceRecovery(ctx context.Context, set clustermap.SetID, actor string) error {
+// fencedNodes must name every absent voter that is not evicted.
+func (a *Agent) ForceRecovery(ctx context.Context, set clustermap.SetID, actor string, fencedNodes ...string) error {
 	if !a.hasJoined() {
 		return ErrNotJoined
 	}
@@ -41,9 +43,12 @@ func (a *Agent) ForceRecovery(ctx context.Context, set clustermap.SetID, actor s
 	if err != nil {
 		return err
 	}
+	fenced, err := resolveFencedNodes(a.GetMap(), fencedNodes)
+	if err != nil {
+		return err
+	}
 	if a.recoverer.hasLeader(ctx, set, refreshTimeout) {
-		return fmt.Errorf("%s has a leader and a quorum, so there is nothing to recover; nothing was changed",
-			group.name)
+		return group.explainRefusal(a.GetMap(), replica.ErrHasLeader)
 	}
 	if set == 0 {
 		a.recoverer.prepareControlRecovery(ctx)
@@ -52,10 +57,11 @@ func (a *Agent) ForceRecovery(ctx context.Context, set clustermap.SetID, actor s
 	if err := group.checkRecoverable(a.recoverer.pollReplicas(ctx, group)); err != nil {
 		return err
 	}
-	a.config.Logger.Warn("operator forced a recovery", "group", group.name, "access_key", actor)
-	if err := a.services.Replicas.ForceRecovery(ctx, replica.GroupID(set), listMemberNodes(group.members)); err != nil {
-		return err
+	err = a.services.Replicas.ForceRecovery(ctx, replica.GroupID(set), listMemberNodes(group.members), fenced...)
+	if err != nil {
+		return group.explainRefusal(a.GetMap(), err)
 	}
+	a.config.Logger.Warn("operator forced a recovery", "group", group.name, "access_key", actor, "fenced", fencedNodes)
 	isRecovered := a.recoverer.hasLeader(ctx, set, forcedRecoveryTimeout)
 	request := Request{ID: NewOperationID(), Kind: kindForcedRecovery, Actor: actor, Name: group.name}
 	if _, err := a.Execute(ctx, request); err != nil {
@@ -67,6 +73,49 @@ func (a *Agent) ForceRecovery(ctx context.Context, set clustermap.SetID, actor s
 			group.name, forcedRecoveryTimeout)
 	}
 	return nil
+}
+
+// resolveFencedNodes returns the named nodes, and those that an operator has evicted or removed before.
+func resolveFencedNodes(m *clustermap.Map, names []string) (fenced []clustermap.NodeID, err error) {
+	for _, name := range names {
+		node, err := m.FindNode(name)
+		if err != nil {
+			return nil, err
+		}
+		fenced = append(fenced, node.ID)
+	}
+	for id := clustermap.NodeID(1); id <= m.LastIDs.Node; id++ {
+		if node := m.GetNode(id); node == nil || node.Evicted {
+			fenced = append(fenced, id)
+		}
+	}
+	return fenced, nil
+}
+
+// explainRefusal rewrites an error of replica.Host.ForceRecovery for an operator.
+func (g recoveryGroup) explainRefusal(m *clustermap.Map, err error) error {
+	getNames := func(ids []clustermap.NodeID) (names []string) {
+		for _, id := range ids {
+			if node := m.GetNode(id); node != nil {
+				names = append(names, node.Name)
+			}
+		}
+		return names
+	}
+	absent, hasAbsentVoters := errors.AsType[*replica.AbsentVotersError](err)
+	switch {
+	case hasAbsentVoters && len(absent.Stopped) > 0:
+		err = fmt.Errorf("the replicas on %s are intact but cannot run; their nodes' logs name the cause, "+
+			"such as a full filesystem", formatList(getNames(absent.Stopped)))
+	case hasAbsentVoters:
+		names := getNames(absent.Unfenced)
+		err = fmt.Errorf("the replicas on %s are absent and may hold acknowledged writes; bring them back or, "+
+			"only if they can never return, give those writes up with --fence %s",
+			formatList(names), strings.Join(names, ","))
+	case !errors.Is(err, replica.ErrHasLeader):
+		return err
+	}
+	return fmt.Errorf("%s: %w; nothing was changed", g.name, err)
 }
 
 func (r *groupRecoverer) hasLeader(ctx context.Context, set clustermap.SetID, timeout time.Duration) bool {

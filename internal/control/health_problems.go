@@ -214,29 +214,42 @@ func (s *clusterSnapshot) explainUnavailability(set *setHealth) findingClass {
 	emptied := s.listMemberNames(set, func(member memberHealth) bool {
 		return member.isVoter && member.hasEmptyCatalog()
 	})
-	presentCount := set.countMembers(func(member memberHealth) bool {
-		return member.isVoter && member.replica != nil && !member.hasEmptyCatalog()
+	stopped := s.listMemberNames(set, func(member memberHealth) bool {
+		return member.isVoter && member.isWorking() && member.replica == nil
 	})
+	// A replica's verdict may be older than a voter's disappearance.
+	overrideIndex := slices.IndexFunc(set.members, func(member memberHealth) bool {
+		return member.replica != nil && member.replica.NeedsOverride()
+	})
+	needsOverride := overrideIndex >= 0 && !set.hasQuorum &&
+		set.countMembers(func(member memberHealth) bool { return member.isVoter && !member.isWorking() }) == 0
 	class := findingClass{kind: ProblemSetUnavailable, remedy: "bring back " + formatList(absent)}
 	switch {
 	case s.hasLostCatalog(set):
 		class.kind, class.data, class.cause = ProblemCatalogLost, DataLost, "every voter's catalog is empty"
 		class.remedy = restoreCatalogsRemedy
-	case !set.hasQuorum && len(emptied) >= set.getQuorum() && s.WitnessedCommits[set.id] > 0:
-		class.data, class.cause = DataUnknown, "the catalogs of "+formatList(emptied)+" are empty"
-		class.remedy = "restore those nodes' catalog directories; if they are gone, `poolstore cluster recover SET` " +
-			"continues from the other voters, and loses the writes that only the empty ones held"
+	case needsOverride:
+		class.data, class.cause = DataUnknown, set.members[overrideIndex].replica.WaitReason
+		if len(emptied) >= set.getQuorum() {
+			class.cause = "the catalogs of " + formatList(emptied) + " are empty"
+		}
+		class.remedy = "bring back the voters' current catalog directories; if they are gone, `poolstore cluster " +
+			"recover SET` continues from the best log that is left, and loses the writes that it lacks"
+	case len(stopped) > 0 && !set.hasQuorum:
+		class.cause = "the catalog replicas of " + formatList(stopped) + " are not running"
+		class.remedy = "keep their files, which may hold acknowledged writes; if they do not start within a " +
+			"minute, follow the advice for those nodes"
+		if len(absent) > 0 {
+			class.remedy += "; bring back " + formatList(absent)
+		}
 	case len(absent) > 0 && len(waiting) > 0 && !set.hasQuorum:
 		class.cause = fmt.Sprintf("the drives of %s are down, and %s cannot vote after a restart until %d other "+
 			"voters confirm the log",
 			formatList(absent), formatList(waiting), set.getQuorum())
-		if presentCount >= set.getQuorum() {
-			class.remedy += "; if none can return, run `poolstore cluster recover SET`, which loses nothing " +
-				"unless a restarted node's disk was rolled back, and then `poolstore node evict`"
-			if set.countMembers(func(member memberHealth) bool { return s.findSwappedDrive(member) != nil }) > 0 {
-				class.remedy = "wait, because a restarted set first gives a replaced drive's voter some seconds " +
-					"to return; if it lasts, " + class.remedy
-			}
+		class.remedy += "; if none can ever return, see \"More failures than the parity\" in docs/failure-handling.md"
+		if set.countMembers(func(member memberHealth) bool { return s.findSwappedDrive(member) != nil }) > 0 {
+			class.remedy = "wait, because a restarted set first gives a replaced drive's voter some seconds " +
+				"to return; if it lasts, " + class.remedy
 		}
 	case len(absent) > 0:
 		class.cause = "the drives of " + formatList(absent) + " are down"

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/fault"
 )
 
 // membershipDecision changes next, a copy of the snapshot's map, as the observations require.
@@ -126,13 +127,13 @@ func (s *clusterSnapshot) moveCatalogVotes(next *clustermap.Map) (names []string
 		}
 		timeout := catalogVoterDownTimeout
 		if 2*set.countMembers(func(member memberHealth) bool {
-			return member.isVoter && !member.isWorking()
+			return member.isVoter && (!member.isWorking() || !s.nodes[member.Node].replicaStopTimes[set.id].IsZero())
 		}) > set.pool.ParityShards {
 			timeout = voterDownTimeout
 		}
 		presences := map[clustermap.Member]clustermap.Presence{}
 		for _, member := range set.members {
-			presences[member.Member] = s.getPresence(member, timeout)
+			presences[member.Member] = s.getPresence(set.id, member, timeout)
 		}
 		if next.MoveCatalogVotes(set.id, func(member clustermap.Member) clustermap.Presence {
 			return presences[member]
@@ -143,10 +144,16 @@ func (s *clusterSnapshot) moveCatalogVotes(next *clustermap.Map) (names []string
 	return names
 }
 
-func (s *clusterSnapshot) getPresence(member memberHealth, timeout time.Duration) clustermap.Presence {
+func (s *clusterSnapshot) getPresence(
+	set clustermap.SetID, member memberHealth, timeout time.Duration,
+) clustermap.Presence {
 	observation := s.nodes[member.Node]
+	stopTime, isStopped := observation.replicaStopTimes[set]
 	switch {
-	case member.isWorking() && member.replica != nil:
+	case isStopped && s.now.Sub(stopTime) >= timeout:
+		return clustermap.Gone
+	case member.isWorking() && member.replica != nil && !isStopped &&
+		(member.isVoter || !observation.hasFault(fault.KindCatalogFull, set)):
 		return clustermap.Present
 	case observation.isDown() && s.now.Sub(observation.downSince) >= timeout,
 		member.state == HealthFailed && s.now.Sub(observation.changeTime) >= timeout:

@@ -235,14 +235,15 @@ func TestForcedRecoveryAfterLosingMostControlVoters(t *testing.T) {
 		c.startServers(c.servers[3:]...)
 		_, err := c.getAgent().GetStatus(t.Context())
 		require.ErrorIs(t, err, control.ErrUnavailable)
-		require.NoError(t, c.getAgent().ForceRecovery(t.Context(), 0, "operator"))
+		fenced := []string{"node-1", "node-2", "node-3"}
+		require.NoError(t, c.getAgent().ForceRecovery(t.Context(), 0, "operator", fenced...))
 		history, err := c.getAgent().ListOperations(t.Context(), "")
 		require.NoError(t, err)
 		require.True(t, slices.ContainsFunc(history, func(operation control.Operation) bool {
 			return operation.Kind == "cluster recover" && operation.Actor == "operator"
 		}))
 
-		require.NoError(t, c.getAgent().ForceRecovery(t.Context(), 1, "operator"))
+		require.NoError(t, c.getAgent().ForceRecovery(t.Context(), 1, "operator", fenced...))
 		for _, s := range c.servers[:3] {
 			s.drives[0] = drivetest.NewFS()
 		}

@@ -1,11 +1,13 @@
 package control
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/fault"
 )
 
 var errNotContacted = errors.New("no reply yet")
@@ -44,6 +46,8 @@ type nodeObservation struct {
 	changeTime    time.Time
 	location      nodeLocation // as the node last stated it, or zero
 	voterStopTime time.Time    // since when the reports have IsVoterStopped, if the last one has
+	// replicaStopTimes says since when each stopped catalog replica has been reported. It is replaced, never modified.
+	replicaStopTimes map[clustermap.SetID]time.Time
 }
 
 // recordReport enters the result of a contact that began at startTime.
@@ -60,7 +64,19 @@ func (o *nodeObservation) recordReport(startTime, now time.Time, pollNumber uint
 	if !report.IsVoterStopped || !o.report.IsVoterStopped {
 		o.voterStopTime = now
 	}
-	o.report, o.reportTime = report, startTime
+	stopTimes := map[clustermap.SetID]time.Time{}
+	for _, found := range report.Faults {
+		if set := clustermap.SetID(found.Set); found.Kind == fault.KindCatalogStopped {
+			stopTimes[set] = cmp.Or(o.replicaStopTimes[set], now)
+		}
+	}
+	o.report, o.reportTime, o.replicaStopTimes = report, startTime, stopTimes
+}
+
+func (o *nodeObservation) hasFault(kind fault.Kind, set clustermap.SetID) bool {
+	return slices.ContainsFunc(o.report.Faults, func(found fault.Report) bool {
+		return found.Kind == kind && found.Set == uint32(set)
+	})
 }
 
 // findReplicaReport returns the node's last report on its replica of set, or nil if none was running.

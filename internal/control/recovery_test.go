@@ -63,7 +63,8 @@ func TestForcedRecoveryFromAnOldLogKeepsTheNewerMapAndSettings(t *testing.T) {
 		}
 		c.startServers(voters[:2]...)
 		time.Sleep(5 * time.Second)
-		require.NoError(t, voters[0].GetAgent().ForceRecovery(t.Context(), 0, "operator"))
+		require.NoError(t, voters[0].GetAgent().ForceRecovery(t.Context(), 0, "operator",
+			voters[2].name, voters[3].name, voters[4].name))
 		for _, s := range voters[2:] {
 			require.NoError(t, s.drives[0].RemoveAll("control/voter"))
 		}

@@ -24,6 +24,7 @@ type voterHost struct {
 	settledEpoch atomic.Uint32 // the last epoch at which the leader reported VotersSettled
 	// A replicated state below minTrustedVersion may have lost changes in a forced recovery.
 	minTrustedVersion atomic.Uint64
+	isDriveLost       atomic.Bool // no drive that works, or may return, holds a replica
 }
 
 // voter is the local replica of the control group.
@@ -50,6 +51,9 @@ func (h *voterHost) isVoterRecovering(local LocalDrive) bool {
 	}
 	return role != replica.RoleFollower && role != replica.RoleLeader && isVoterDrive(h.agent.GetMap(), local)
 }
+
+// IsVoterDriveLost reports whether any replica of the control group that the node had is on a failed or missing drive.
+func (a *Agent) IsVoterDriveLost() bool { return a.voterHost.isDriveLost.Load() }
 
 // Resign hands the control leadership to another voter, before a graceful stop.
 func (a *Agent) Resign(ctx context.Context) error {
@@ -82,7 +86,8 @@ func (h *voterHost) runVoterLoop() {
 // voter keeps running until the leader reports that the membership change is done,
 // because the group may need its vote to make that change.
 func (h *voterHost) reconcileVoter() error {
-	m, drives := h.agent.GetMap(), h.agent.listWorkingDrives()
+	m, allDrives := h.agent.GetMap(), h.config.GetDrives()
+	drives := slices.DeleteFunc(slices.Clone(allDrives), func(local LocalDrive) bool { return local.Failed })
 	if current := h.voter.Load(); current != nil && current.group.Err() != nil {
 		h.config.Logger.Error("control replica stopped", "drive", current.drive.Path, "error", current.group.Err())
 		h.closeVoter()
@@ -93,20 +98,26 @@ func (h *voterHost) reconcileVoter() error {
 		})
 	})
 	storedIndex := slices.Index(errs, nil)
+	isListed := !slices.ContainsFunc(errs, func(err error) bool { return err != nil && !errors.Is(err, fs.ErrNotExist) })
+	h.isDriveLost.Store(storedIndex < 0 && isListed &&
+		!slices.ContainsFunc(allDrives, func(local LocalDrive) bool { return local.MayReturn }))
+	if storedIndex < 0 {
+		h.agent.services.Replicas.ClearMark(replica.ControlGroup)
+	}
 	assignedIndex := slices.IndexFunc(drives, func(local LocalDrive) bool { return isVoterDrive(m, local) })
 	isRemoved := !slices.Contains(listVoterNodes(m), h.agent.GetNodeID()) && h.settledEpoch.Load() == uint32(m.Epoch)
 	switch {
 	case isRemoved:
 		h.closeVoter()
 		if storedIndex >= 0 {
-			return drives[storedIndex].FS.RemoveAll(voterDirectory)
+			return h.deleteVoter(drives[storedIndex], replica.Storage.Delete)
 		}
+	case h.voter.Load() != nil && storedIndex >= 0:
+		return h.deleteVoter(drives[storedIndex], replica.Storage.DeleteRemoved)
 	case h.voter.Load() != nil:
 	case storedIndex >= 0:
 		return h.openVoter(drives[storedIndex])
-	case assignedIndex >= 0 && slices.ContainsFunc(errs, func(err error) bool {
-		return !errors.Is(err, fs.ErrNotExist)
-	}):
+	case assignedIndex >= 0 && !isListed:
 		return fmt.Errorf("a drive that may hold the replica cannot be listed: %w", errors.Join(errs...))
 	case assignedIndex >= 0:
 		return h.openVoter(drives[assignedIndex])
@@ -114,15 +125,39 @@ func (h *voterHost) reconcileVoter() error {
 	return nil
 }
 
-func (h *voterHost) openVoter(local LocalDrive) error {
-	machine, err := openStateMachine(local.FS)
-	if errors.Is(err, drive.ErrCorrupt) {
-		// An empty replica catches up from the others before it votes.
-		h.config.Logger.Warn("discarding a damaged control replica", "drive", local.Path, "error", err)
-		if err = local.FS.RemoveAll(voterDirectory); err == nil {
-			machine, err = openStateMachine(local.FS)
-		}
+// deleteVoter calls a method of replica.Storage, which has the proof that the group no longer needs the files.
+func (h *voterHost) deleteVoter(local LocalDrive, deleteFiles func(replica.Storage, context.Context) error) error {
+	voters := listVoterNodes(h.agent.GetMap())
+	err := deleteFiles(replica.Storage{
+		Host: h.agent.services.Replicas, Group: replica.ControlGroup, Node: h.agent.GetNodeID(),
+		FS: local.FS, Directory: voterDirectory, Voters: voters, CopyCount: len(voters)/2 + 1,
+	}, h.ctx)
+	if errors.Is(err, replica.ErrStillNeeded) {
+		h.config.Logger.Info("keeping the files of a stopped control replica", "drive", local.Path, "reason", err)
+		return nil
 	}
+	return err
+}
+
+// openVoter tells the other voters what has become of a replica that does not open.
+func (h *voterHost) openVoter(local LocalDrive) error {
+	host := h.agent.services.Replicas
+	err := h.startVoter(local)
+	if errors.Is(err, drive.ErrCorrupt) {
+		host.MarkCorrupt(replica.ControlGroup)
+		if deleteErr := h.deleteVoter(local, replica.Storage.Delete); deleteErr != nil {
+			return errors.Join(err, deleteErr)
+		}
+		err = h.startVoter(local)
+	}
+	if err != nil && !errors.Is(err, drive.ErrCorrupt) {
+		host.MarkStopped(replica.ControlGroup, local.FS, voterLogDirectory)
+	}
+	return err
+}
+
+func (h *voterHost) startVoter(local LocalDrive) error {
+	machine, err := openStateMachine(local.FS)
 	if err != nil {
 		return err
 	}

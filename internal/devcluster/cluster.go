@@ -148,7 +148,7 @@ func (c *Cluster) createPools(ctx context.Context, poolCount int, shape PoolShap
 }
 
 func (c *Cluster) restartNodes(ctx context.Context) error {
-	if err := c.launchNodes(ctx, c.Nodes); err != nil {
+	if err := c.LaunchNodes(ctx, c.Nodes); err != nil {
 		return err
 	}
 	if c.PendingPool != nil {
@@ -164,7 +164,7 @@ func (c *Cluster) Down() error { return StopNodes(c.Nodes...) }
 
 // StartNodes starts those of nodes that are not running, and returns when they serve.
 func (c *Cluster) StartNodes(ctx context.Context, nodes ...*Node) error {
-	if err := c.launchNodes(ctx, nodes); err != nil {
+	if err := c.LaunchNodes(ctx, nodes); err != nil {
 		return err
 	}
 	hasStoppedPeer := slices.ContainsFunc(nodes, func(node *Node) bool {

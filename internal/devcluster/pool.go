@@ -50,7 +50,7 @@ func (c *Cluster) AddPool(ctx context.Context, shape PoolShape) (string, error) 
 	}
 	pool := c.Nodes[len(c.Nodes)-1].Pool
 	nodes := c.GetPoolNodes(pool)
-	if err := c.launchNodes(ctx, nodes); err != nil {
+	if err := c.LaunchNodes(ctx, nodes); err != nil {
 		return "", err
 	}
 	// A pool that an interrupted call has already added is refused, but ready.

@@ -118,8 +118,8 @@ func (n *Node) ReadLogTail(lineCount int) string {
 	return strings.Join(lines[max(0, len(lines)-lineCount):], "\n")
 }
 
-// launchNodes starts the stopped ones of nodes and waits until all of them listen.
-func (c *Cluster) launchNodes(ctx context.Context, nodes []*Node) error {
+// LaunchNodes starts the stopped ones of nodes and waits until all of them listen.
+func (c *Cluster) LaunchNodes(ctx context.Context, nodes []*Node) error {
 	// The lock keeps concurrent `dev start-node` commands from losing each other's PIDs.
 	directory, err := openLocked(c.config.Directory, os.O_RDONLY)
 	if err != nil {

@@ -15,7 +15,6 @@ import (
 	"github.com/poolstore/poolstore/internal/drive"
 	"github.com/poolstore/poolstore/internal/fault"
 	"github.com/poolstore/poolstore/internal/replica"
-	"github.com/poolstore/poolstore/internal/reserve"
 	"github.com/poolstore/poolstore/internal/wait"
 )
 
@@ -35,8 +34,8 @@ const (
 	replicaReportInterval = 2 * time.Second
 	// obsoleteReplicaDelay lets this node learn of a map that gives it the vote back.
 	obsoleteReplicaDelay = time.Minute
-	// fullReplicaDiscardInterval limits the snapshots that are sent to a filesystem on which none fits.
-	fullReplicaDiscardInterval = time.Hour
+	// corruptRemovalTimeout covers an election, and the new leader's poll and membership change.
+	corruptRemovalTimeout = 10 * time.Second
 )
 
 var errObsoleteReplica = errors.New("the replica's vote has moved to another member")
@@ -55,8 +54,8 @@ func (d *localDrive) superviseReplica(ctx context.Context, opened *drive.Drive, 
 	}
 	defer d.node.faults.ClearReport(fault.KindCatalogFull, d.Path)
 	defer d.node.faults.ClearReport(fault.KindCatalogStopped, d.Path)
-	var lastErr error
-	var fullDiscardTime time.Time
+	host, group := d.node.services.Load().Replicas, replica.GroupID(assigned.Set)
+	defer host.ClearMark(group)
 	for backoff := (wait.Backoff{Min: minReopenDelay, Max: maxReopenDelay}); ; {
 		start := time.Now()
 		err := d.runReplica(ctx, opened, assigned, location)
@@ -64,7 +63,7 @@ func (d *localDrive) superviseReplica(ctx context.Context, opened *drive.Drive, 
 			return
 		}
 		if errors.Is(err, errObsoleteReplica) {
-			d.discardReplica(ctx, assigned.Set, location, "an obsolete")
+			d.deleteReplica(ctx, assigned.Set, location, 0)
 			continue
 		}
 		if err == nil { // the watchdog has closed it, and its device responds again
@@ -77,15 +76,15 @@ func (d *localDrive) superviseReplica(ctx context.Context, opened *drive.Drive, 
 		}
 		d.reportStoppedReplica(assigned.Set, err)
 		if errors.Is(err, drive.ErrCorrupt) || pebble.IsCorruptionError(err) {
-			d.discardReplica(ctx, assigned.Set, location, "a corrupt")
+			host.MarkCorrupt(group)
+			// If the set cannot remove it, it runs again: the damage may be in a part that recovery does not read.
+			d.deleteReplica(ctx, assigned.Set, location, corruptRemovalTimeout)
+		} else {
+			host.MarkStopped(group, location.filesystem, catalogserver.GetLogDirectory(location.directory))
+			if d.node.hasVoteMoved(assigned.Set) {
+				d.deleteReplica(ctx, assigned.Set, location, 0)
+			}
 		}
-		// A replica that cannot reopen cannot apply or compact the deletes that would free its space.
-		if reserve.IsNoSpace(err) && reserve.IsNoSpace(lastErr) && time.Since(start) < maxReopenDelay &&
-			time.Since(fullDiscardTime) > fullReplicaDiscardInterval && d.haveOtherVotersSpace(ctx, assigned.Set) {
-			fullDiscardTime = time.Now()
-			d.discardReplica(ctx, assigned.Set, location, "a full")
-		}
-		lastErr = err
 		if time.Since(start) > maxReopenDelay {
 			backoff.Reset()
 		}
@@ -122,7 +121,7 @@ func (d *localDrive) runReplica(
 	}
 	d.replica.Store(set)
 	defer d.replica.Store(nil)
-	isObsolete := d.watchReplica(ctx, set, assigned.Node)
+	isObsolete := d.watchReplica(ctx, set, location)
 	if err := set.Close(); err != nil {
 		d.logger.Warn("cannot close the catalog replica", "set", assigned.Set, "error", err)
 	}
@@ -135,8 +134,9 @@ func (d *localDrive) runReplica(
 // watchReplica keeps the replica's faults current. It returns when ctx ends, the replica stops, or the
 // replica is obsolete: its vote has moved to another member, and the set's leader has confirmed that.
 func (d *localDrive) watchReplica(
-	ctx context.Context, set *catalogserver.Set, node clustermap.NodeID,
+	ctx context.Context, set *catalogserver.Set, location catalogLocation,
 ) (isObsolete bool) {
+	mayHaveRemovedFiles := true
 	for neededTime := time.Now(); time.Since(neededTime) < obsoleteReplicaDelay; {
 		select {
 		case <-ctx.Done():
@@ -148,9 +148,11 @@ func (d *localDrive) watchReplica(
 		d.node.faults.ClearReport(fault.KindCatalogStopped, d.Path)
 		d.node.faults.ClearReport(fault.KindCatalogDirectoryFailed, d.Path)
 		d.reportCatalogSpace(set.ID(), set.GetLocalSpace().Level)
-		status, voters := set.Group().GetStatus(), catalog.GetVoters(d.node.agent.GetMap(), set.ID())
-		if status.Role != replica.RoleIdle || status.AppliedIndex == 0 || len(voters) == 0 ||
-			slices.Contains(voters, node) {
+		if mayHaveRemovedFiles {
+			mayHaveRemovedFiles = d.node.getReplicaStorage(set.ID(), location).DeleteRemoved(ctx) != nil
+		}
+		status := set.Group().GetStatus()
+		if status.Role != replica.RoleIdle || status.AppliedIndex == 0 || !d.node.hasVoteMoved(set.ID()) {
 			neededTime = time.Now()
 		}
 	}
@@ -173,36 +175,51 @@ func (l catalogLocation) prepareDirectory(opened *drive.Drive) (isFirst bool, er
 	return err == nil, nil
 }
 
-// haveOtherVotersSpace reports whether the set takes new records while this drive's replica is stopped.
-func (d *localDrive) haveOtherVotersSpace(ctx context.Context, set clustermap.SetID) bool {
-	ctx, cancel := context.WithTimeout(ctx, replicaReportInterval)
-	defer cancel()
-	summary, err := d.node.services.Load().Catalog.GetSummary(ctx, set)
-	return err == nil && !summary.CatalogFull
+// hasVoteMoved reports whether the map gives the votes of set to other nodes.
+func (n *Node) hasVoteMoved(set clustermap.SetID) bool {
+	voters := catalog.GetVoters(n.agent.GetMap(), set)
+	return len(voters) > 0 && !slices.Contains(voters, n.agent.GetNodeID())
 }
 
-// discardReplica deletes a corrupt, full or obsolete replica, which then rejoins empty. It does so
-// only if the set has a quorum without this replica.
-func (d *localDrive) discardReplica(
-	ctx context.Context, set clustermap.SetID, location catalogLocation, description string,
+// isReplicaDriveLost implements replica.HostConfig.IsDriveLost.
+func (n *Node) isReplicaDriveLost(group replica.GroupID) bool {
+	if n.services.Load() == nil {
+		return false
+	} else if group == replica.ControlGroup {
+		return n.agent.IsVoterDriveLost()
+	}
+	return !slices.ContainsFunc(n.drives, func(local *localDrive) bool {
+		assigned := local.getAssignment()
+		return assigned == nil && local.mayReturn() || assigned != nil && replica.GroupID(assigned.Set) == group
+	})
+}
+
+func (n *Node) getReplicaStorage(set clustermap.SetID, location catalogLocation) replica.Storage {
+	current := n.agent.GetMap()
+	storage := replica.Storage{
+		Host: n.services.Load().Replicas, Group: replica.GroupID(set), Node: n.agent.GetNodeID(),
+		FS: location.filesystem, Directory: location.directory, Voters: catalog.GetVoters(current, set),
+	}
+	if current.GetSet(set) != nil {
+		storage.CopyCount = current.GetSetPool(set).ParityShards + 1
+	}
+	return storage
+}
+
+// deleteReplica deletes the stopped replica if, within timeout, replica.Storage finds the
+// proof that the set has removed its vote. The replica then reopens empty.
+func (d *localDrive) deleteReplica(
+	ctx context.Context, set clustermap.SetID, location catalogLocation, timeout time.Duration,
 ) {
-	ctx, cancel := context.WithTimeout(ctx, maxReopenDelay)
-	defer cancel()
-	if _, err := d.node.services.Load().Catalog.GetSummary(ctx, set); err != nil {
-		d.logger.Error("keeping "+description+" catalog replica, because its set has no quorum", "set", set, "error",
-			err)
-		return
+	for deadline := time.Now().Add(timeout); ; {
+		err := d.node.getReplicaStorage(set, location).Delete(ctx)
+		if err == nil {
+			d.logger.Warn("deleted a catalog replica whose vote the set has removed", "set", set)
+			return
+		}
+		if !time.Now().Before(deadline) || wait.Sleep(ctx, minReopenDelay) != nil {
+			d.logger.Warn("keeping the files of a stopped catalog replica", "set", set, "reason", err)
+			return
+		}
 	}
-	// The rename makes the deletion atomic, so a crash cannot leave half a replica.
-	filesystem, discarded := location.filesystem, location.directory+".corrupt"
-	err := errors.Join(filesystem.RemoveAll(discarded), filesystem.Rename(location.directory, discarded),
-		filesystem.SyncDirectory("."))
-	if err == nil {
-		err = filesystem.RemoveAll(discarded)
-	}
-	if err != nil {
-		d.logger.Error("cannot delete "+description+" catalog replica", "set", set, "error", err)
-		return
-	}
-	d.logger.Warn("deleted "+description+" catalog replica; a voter copies a new one from the set's leader", "set", set)
 }

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -19,6 +20,7 @@ import (
 	"github.com/poolstore/poolstore/internal/drive"
 	"github.com/poolstore/poolstore/internal/extent/drivestore"
 	"github.com/poolstore/poolstore/internal/replica"
+	"github.com/poolstore/poolstore/internal/reserve"
 )
 
 const driveCheckInterval = 3 * time.Second
@@ -34,9 +36,10 @@ type localDrive struct {
 
 	controlReserve atomic.Pointer[controlReserve]
 
-	ssdWatchdog *drive.Watchdog // shared by the node's drives; nil without a catalog-dir
-	isOpenHung  atomic.Bool     // the first attempt to open the drive has not returned
-	isRefused   bool            // the last replacement was refused and logged; used by superviseDrive only
+	ssdWatchdog   *drive.Watchdog // shared by the node's drives; nil without a catalog-dir
+	isOpenHung    atomic.Bool     // the first attempt to open the drive has not returned
+	isOpenRefused atomic.Bool     // the last attempt to open the drive lacked a resource or timed out
+	isRefused     bool            // the last replacement was refused and logged; used by superviseDrive only
 }
 
 // openDrives succeeds if any drive works, unless another process or release owns one.
@@ -57,6 +60,7 @@ func (n *Node) openDrives() error {
 	}
 	for index, local := range n.drives {
 		opened, err := openings[index]()
+		local.recordOpenResult(err)
 		if err != nil {
 			local.logger.Error("cannot open the drive", "error", err)
 			errs = append(errs, fmt.Errorf("drive %s: %w", local.Path, err))
@@ -72,6 +76,14 @@ func (n *Node) openDrives() error {
 	}
 	return nil
 }
+
+func (d *localDrive) recordOpenResult(err error) {
+	d.isOpenRefused.Store(reserve.IsNoSpace(err) || errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) ||
+		errors.Is(err, syscall.ENOMEM) || errors.Is(err, errOpenTimeout))
+}
+
+// mayReturn reports whether the drive is out of service for a cause that says nothing about its data.
+func (d *localDrive) mayReturn() bool { return d.isOpenRefused.Load() || d.isHung() }
 
 // getWorkingDrive returns nil if the drive is missing or has failed.
 func (d *localDrive) getWorkingDrive() *drive.Drive {
@@ -94,6 +106,7 @@ func (n *Node) describeDrives() []control.LocalDrive {
 			}
 		}
 		described[index].Failed = described[index].Failed || local.isHung()
+		described[index].MayReturn = local.mayReturn()
 		described[index].Recovering = local.isRecovering()
 	}
 	return described
@@ -191,7 +204,9 @@ func (d *localDrive) openReplacement() {
 		}
 		return
 	}
-	if opened, err := drive.Open(d.FS); err == nil {
+	opened, err := drive.Open(d.FS)
+	defer d.recordOpenResult(err)
+	if err == nil {
 		d.logger.Info("opened a replacement drive", "uuid", opened.GetUUID())
 		d.setOpenedDrive(opened)
 	}

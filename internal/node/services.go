@@ -47,7 +47,9 @@ func (n *Node) startServices(id clustermap.NodeID) (control.Services, error) {
 	config, transport, view := n.config, n.transport, n.agent
 	logger, registry := config.Logger, config.Registry
 	s := &Services{}
-	s.Replicas = replica.NewHost(replica.HostConfig{Transport: transport, Logger: logger, Registerer: registry})
+	s.Replicas = replica.NewHost(replica.HostConfig{
+		Transport: transport, Logger: logger, Registerer: registry, IsDriveLost: n.isReplicaDriveLost,
+	})
 	s.Catalog = catalogclient.NewClient(catalogclient.ClientConfig{Transport: transport, View: view, Logger: logger, Registerer: registry})
 	s.ExtentServer = drivestore.NewServer(drivestore.ServerConfig{
 		Transport: transport, OnDriveFailure: n.failSetDrive, DriveCount: len(config.Drives), Faults: &n.faults,

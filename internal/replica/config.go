@@ -45,6 +45,9 @@ type HostConfig struct {
 	Transport  *rpc.Transport
 	Logger     *slog.Logger          // may be nil
 	Registerer prometheus.Registerer // may be nil
+	// IsDriveLost, if set, reports whether the drive of the group's local replica has failed or
+	// is missing. A cold start does not wait for such a replica. It must not block.
+	IsDriveLost func(GroupID) bool
 }
 
 // GroupConfig configures the local replica of one group. Callbacks run on the

@@ -22,8 +22,6 @@ const (
 	methodReadSnapshot
 )
 
-var errNoReplica = rpc.NewError("replica.no_replica", "node has no replica of the group")
-
 // Host routes the Raft traffic of one node to its groups.
 type Host struct {
 	transport  *rpc.Transport
@@ -33,6 +31,9 @@ type Host struct {
 
 	mutex  sync.RWMutex
 	groups map[GroupID]*Group
+
+	stoppedReplies sync.Map // of stoppedReply by GroupID
+	isDriveLost    func(GroupID) bool
 }
 
 type metrics struct {
@@ -60,10 +61,11 @@ func newMetrics(registerer prometheus.Registerer) metrics {
 // NewHost registers the package's handlers on the transport.
 func NewHost(config HostConfig) *Host {
 	h := &Host{
-		transport: config.Transport,
-		logger:    config.Logger,
-		metrics:   newMetrics(config.Registerer),
-		groups:    make(map[GroupID]*Group),
+		transport:   config.Transport,
+		logger:      config.Logger,
+		metrics:     newMetrics(config.Registerer),
+		groups:      make(map[GroupID]*Group),
+		isDriveLost: config.IsDriveLost,
 	}
 	if h.logger == nil {
 		h.logger = slog.New(slog.DiscardHandler)
@@ -87,6 +89,7 @@ func (h *Host) StartGroup(config GroupConfig) (*Group, error) {
 		return nil, fmt.Errorf("group %d already has a replica on this node", config.ID)
 	}
 	h.groups[config.ID] = g
+	h.ClearMark(config.ID)
 	g.start()
 	return g, nil
 }
@@ -129,11 +132,12 @@ func registerHandler[Request any](
 		if err := codec.DecodeJSON(reader.Rest(), &request); err != nil {
 			return nil, err
 		}
-		g := h.getGroup(id)
-		if g == nil || g.Err() != nil {
-			return nil, fmt.Errorf("group %d: %w", id, errNoReplica)
+		if g := h.getGroup(id); g != nil && g.Err() == nil {
+			return serve(g, ctx, request)
+		} else if method == methodPoll {
+			return h.servePollWithoutReplica(id)
 		}
-		return serve(g, ctx, request)
+		return nil, fmt.Errorf("group %d: %w", id, errNotRunning)
 	})
 }
 

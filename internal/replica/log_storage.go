@@ -47,6 +47,11 @@ func openLogStorage(directory logDirectory) (*logStorage, error) {
 	if err := directory.fs.MkdirAll(directory.name); err != nil {
 		return nil, err
 	}
+	return readLogStorage(directory)
+}
+
+// readLogStorage is openLogStorage for a directory that exists. It writes nothing.
+func readLogStorage(directory logDirectory) (*logStorage, error) {
 	segments, err := directory.listSegments()
 	if err != nil {
 		return nil, err

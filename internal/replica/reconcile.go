@@ -37,9 +37,11 @@ func (s *supervisor) reconcileMembership(self report) {
 		return target.currentIDs[node] != 0
 	})
 	if len(silent) > 0 {
-		for node, r := range s.pollPeers(self, silent, 0).reports {
+		p := s.pollPeers(self, silent, 0)
+		for node, r := range p.reports {
 			target.currentIDs[node] = r.ID
 		}
+		target.corruptNodes = p.corruptNodes
 	}
 	if nodes[0] == g.config.Node && len(silent) == 0 && len(self.Membership.Learners) == 0 &&
 		len(self.Membership.Voters) == len(nodes) {
@@ -72,19 +74,21 @@ func (l *raftLoop) getResponsiveMembers(minimumIndex uint64) []uint64 {
 
 // membershipTarget is the desired voters, with the replica ID of each node that has answered.
 type membershipTarget struct {
-	nodes      []clustermap.NodeID
-	currentIDs map[clustermap.NodeID]uint64
+	nodes        []clustermap.NodeID
+	currentIDs   map[clustermap.NodeID]uint64
+	corruptNodes []clustermap.NodeID
 }
 
-// isObsolete reports whether the node of id is not desired or now has another replica.
+// isObsolete reports whether the node of id is not desired or now has another replica, or a corrupt one.
 func (t membershipTarget) isObsolete(id uint64) bool {
 	current := t.currentIDs[getNode(id)]
-	return current != 0 && current != id || !slices.Contains(t.nodes, getNode(id))
+	return current != 0 && current != id || !slices.Contains(t.nodes, getNode(id)) ||
+		slices.Contains(t.corruptNodes, getNode(id))
 }
 
 // planChange returns the next single change; id is zero if there is none.
-// healthy lists the members that answer and are caught up. A voter is removed only
-// if its successor is ready, and no change leaves the group without a healthy quorum.
+// healthy lists the members that answer and are caught up. A voter is removed only if its
+// successor is ready or it is corrupt, and no change leaves the group without a healthy quorum.
 func (t membershipTarget) planChange(
 	members membership, leaderID uint64, healthy []uint64,
 ) (kind raftpb.ConfChangeType, id uint64) {
@@ -111,7 +115,27 @@ func (t membershipTarget) planChange(
 		}
 		kind, id = raftpb.ConfChangeRemoveNode, members.Voters[i] // a node never has two voters
 	}
+	if id == 0 {
+		return raftpb.ConfChangeRemoveNode, t.findCorruptVoter(members, healthy)
+	}
 	return kind, id
+}
+
+// findCorruptVoter returns a corrupt voter without which a healthy quorum of the present size remains,
+// or zero. Its node can start a successor only after the removal. One voter at a time is missing.
+func (t membershipTarget) findCorruptVoter(members membership, healthy []uint64) (found uint64) {
+	healthyCount := 0
+	for _, id := range members.Voters {
+		if slices.Contains(healthy, id) {
+			healthyCount++
+		} else if slices.Contains(t.corruptNodes, getNode(id)) {
+			found = id
+		}
+	}
+	if healthyCount < members.getQuorum() || len(members.Voters) < len(t.nodes) {
+		return 0
+	}
+	return found
 }
 
 // findRemovableVoter returns a voter outside the desired nodes without which a

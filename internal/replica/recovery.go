@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/poolstore/poolstore/internal/clustermap"
 )
 
 // bootstrapIndex is the index, and the term, at which a new group's log starts.
@@ -22,6 +24,7 @@ type recovery struct {
 	floor            recoveryFloor
 	waitReason       string
 	overrideDeadline time.Time
+	fenced           []clustermap.NodeID // the nodes whose voters the last override gives up
 	isIdentitySaved  bool
 }
 
@@ -144,6 +147,7 @@ type pollRequest struct {
 	Generation  uint64 // the highest that the caller knows
 	MinimumTerm uint64 // the replica raises its term to this first
 	Override    bool
+	Fenced      []clustermap.NodeID `json:",omitempty"` // completes the last Override
 }
 
 // report is a replica's answer to a poll.
@@ -156,6 +160,12 @@ type report struct {
 	IsRecovered  bool
 	IsLeader     bool
 	IsOverridden bool
+	// IsRestoring means that Membership comes from a snapshot which the replica has not stored yet.
+	IsRestoring bool `json:",omitempty"`
+	// IsStopped means that the replica does not run. The report is from its log, and its term was not raised.
+	IsStopped bool `json:",omitempty"`
+
+	fenced []clustermap.NodeID // only in the local replica's report
 }
 
 func (l *raftLoop) getReport() report {
@@ -164,7 +174,8 @@ func (l *raftLoop) getReport() report {
 		Commit:      max(l.state.commit, l.group.appliedIndex.Load()),
 		Membership:  l.state.membership,
 		IsRecovered: l.isRecovered(), IsLeader: l.getRole() == RoleLeader,
-		IsOverridden: l.now.Before(l.recovery.overrideDeadline),
+		IsOverridden: l.now.Before(l.recovery.overrideDeadline), fenced: l.recovery.fenced,
+		IsRestoring: l.state.restoring.Index != 0,
 	}
 }
 
@@ -174,6 +185,9 @@ func (g *Group) servePoll(ctx context.Context, request pollRequest) ([]byte, err
 			g.logger.Warn("operator override: recovering without the absent voters; acknowledged writes may be lost")
 			g.overrideCount.Add(1)
 			l.recovery.overrideDeadline = l.now.Add(overrideDuration)
+		}
+		if request.Override || request.Fenced != nil {
+			l.recovery.fenced = request.Fenced
 		}
 		l.observeGeneration(request.Generation)
 		if l.recovery.isIdentitySaved && request.MinimumTerm == 0 {

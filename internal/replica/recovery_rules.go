@@ -1,7 +1,9 @@
 package replica
 
 import (
+	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
@@ -20,6 +22,10 @@ import (
 // terms are raised first, so that no absent leader can commit with their help
 // and a forgotten acknowledgement. Then the best of their logs holds every
 // committed entry, unless a majority is lost, rolled back or absent.
+//
+// Only a lost voter and a failed drive, which count against the fault model, are
+// not waited for. A replica that lacks a resource has lost nothing: it answers
+// from its log if it can read that, and is otherwise absent.
 
 // recoveryFloor bounds what a replica may have promised before its restart. It
 // votes only in terms above term, and only for logs that are not behind last.
@@ -30,16 +36,22 @@ type recoveryFloor struct {
 
 // poll holds the reports that were collected in one round, the local one included.
 type poll struct {
-	self    report
-	reports map[clustermap.NodeID]report
-	// nodesWithoutReplica have answered, but their replica has failed or is gone with the node's identity.
-	nodesWithoutReplica []clustermap.NodeID
+	self           report
+	reports        map[clustermap.NodeID]report // of the replicas that run
+	stoppedReports map[clustermap.NodeID]report
+	corruptNodes   []clustermap.NodeID
+	// nodesWithoutDrive have answered, but their replica's drive has failed or is gone with the node's identity.
+	nodesWithoutDrive []clustermap.NodeID
+}
+
+func (p poll) listAllReports() []report {
+	return slices.AppendSeq(slices.Collect(maps.Values(p.reports)), maps.Values(p.stoppedReports))
 }
 
 // getMembership returns the newest membership that any replica has reported.
 func (p poll) getMembership() membership {
 	newest := p.self.Membership
-	for _, r := range p.reports {
+	for _, r := range p.listAllReports() {
 		if r.Membership.isNewerThan(newest) {
 			newest = r.Membership
 		}
@@ -72,50 +84,74 @@ func (p poll) findConfirmedLeader() (leader report, found bool) {
 // coldStart summarizes the voters' reports for the cold rule.
 type coldStart struct {
 	floor        recoveryFloor
-	bestID       uint64 // the voter whose log is floor.last
+	bestID       uint64 // a running voter whose log is floor.last, or zero
 	commit       uint64 // the highest commit index that any replica has seen
 	quorum       int
-	presentCount int                 // voters that answered with their ID, the local one included
-	absent       []clustermap.NodeID // nodes of voters that did not answer
-	lost         []clustermap.NodeID // nodes of voters that answered with another ID or none
+	runningCount int // voters that run and answered with their ID, the local one included
+	// The nodes of the other voters:
+	stopped []clustermap.NodeID // answered from the log, and cannot run
+	absent  []clustermap.NodeID // did not answer
+	failed  []clustermap.NodeID // answered that the drive has failed or is missing
+	lost    []clustermap.NodeID // answered with another ID, or that the replica is corrupt
 }
 
 func (p poll) summarizeColdStart() coldStart {
 	members := p.getMembership()
 	summary := coldStart{quorum: members.getQuorum()}
-	for _, r := range p.reports {
+	for _, r := range p.listAllReports() {
 		summary.floor.term = max(summary.floor.term, r.Term)
 		// After an override, a replica without a log may hold the state of an earlier generation.
 		if r.Membership.Generation == members.Generation && (r.Last.Index > 0 || members.Generation == 1) {
 			summary.commit = max(summary.commit, r.Commit)
 		}
 	}
+	var bestStopped position
 	for _, id := range members.Voters {
-		switch r, answered := p.reports[getNode(id)]; {
-		case !answered && !slices.Contains(p.nodesWithoutReplica, getNode(id)):
-			summary.absent = append(summary.absent, getNode(id))
-		case r.ID != id:
-			summary.lost = append(summary.lost, getNode(id))
-		default:
-			summary.presentCount++
+		node := getNode(id)
+		switch r, isRunning := p.reports[node]; {
+		case r.ID == id:
+			summary.runningCount++
 			if summary.floor.last.isBehind(r.Last) {
 				summary.floor.last, summary.bestID = r.Last, id
 			}
+		case p.stoppedReports[node].ID == id:
+			summary.stopped = append(summary.stopped, node)
+			if last := p.stoppedReports[node].Last; bestStopped.isBehind(last) {
+				bestStopped = last
+			}
+		case isRunning || p.stoppedReports[node].IsStopped || slices.Contains(p.corruptNodes, node):
+			summary.lost = append(summary.lost, node)
+		case slices.Contains(p.nodesWithoutDrive, node):
+			summary.failed = append(summary.failed, node)
+		default:
+			summary.absent = append(summary.absent, node)
 		}
+	}
+	if summary.floor.last.isBehind(bestStopped) {
+		summary.floor.last, summary.bestID = bestStopped, 0
 	}
 	return summary
 }
 
 // getWaitReason returns why the cold rule is not satisfied, or the empty string.
 func (c coldStart) getWaitReason(isGracePeriodOver bool) string {
+	var awaited string
 	switch {
-	case len(c.absent) > 0 && (!isGracePeriodOver || c.presentCount <= c.quorum):
-		return fmt.Sprintf("waiting for the voters on nodes %v", c.absent)
-	case c.presentCount < c.quorum:
-		return fmt.Sprintf("the voters on nodes %v have lost their state; an override is required", c.lost)
+	case len(c.absent) > 0:
+		awaited = fmt.Sprintf("waiting for the voters on nodes %v", c.absent)
+	case len(c.stopped) > 0:
+		awaited = fmt.Sprintf("waiting for the voters on nodes %v, which are intact but cannot run", c.stopped)
+	case len(c.failed) > 0:
+		awaited = fmt.Sprintf("waiting for the voters on nodes %v, whose drives have failed or are missing", c.failed)
+	}
+	switch {
 	case c.floor.last.Index < c.commit:
-		return fmt.Sprintf("the best log ends at index %d, but index %d was committed; an override is required",
-			c.floor.last.Index, c.commit)
+		return fmt.Sprintf("the best log ends at index %d, but index %d was committed; %s",
+			c.floor.last.Index, c.commit, cmp.Or(awaited, overrideSuffix))
+	case c.runningCount < c.quorum || c.bestID == 0 && len(c.stopped) > 0:
+		return cmp.Or(awaited, fmt.Sprintf("the voters on nodes %v have lost their state; %s", c.lost, overrideSuffix))
+	case len(c.absent) > 0 && (!isGracePeriodOver || c.runningCount+len(c.stopped) <= c.quorum):
+		return awaited
 	}
 	return ""
 }

@@ -131,18 +131,20 @@ func TestColdStartWithAbsentVoters(t *testing.T) {
 		c.start(3, 4, 5)
 		time.Sleep(time.Minute)
 		c.requireRecovering(3, 4, 5)
-		require.NoError(t, c.getReplica(3).host.ForceRecovery(t.Context(), 7, c.getNodes()))
+		require.Equal(t, &AbsentVotersError{Unfenced: []nodeID{2}},
+			c.getReplica(3).host.ForceRecovery(t.Context(), 7, c.getNodes(), 1))
+		require.NoError(t, c.getReplica(3).host.ForceRecovery(t.Context(), 7, c.getNodes(), 1, 2))
 		c.commitCommands(1)
 		c.start(1, 2)
 		c.waitUntilSettled()
 	})
 }
 
-func TestColdStartDoesNotWaitForAReplicaThatCannotBeOpened(t *testing.T) {
+func TestColdStartDoesNotWaitForAFailedDrive(t *testing.T) {
 	runCluster(t, 3, 3, func(t *testing.T, c *testCluster) {
 		c.commitCommands(5)
 		c.crash(1, 2, 3)
-		NewHost(HostConfig{Transport: c.network.RestartNode(1)})
+		NewHost(HostConfig{Transport: c.network.RestartNode(1), IsDriveLost: func(GroupID) bool { return true }})
 		c.start(2, 3)
 		require.Greater(t, c.commitCommands(1), coldStartGracePeriod)
 	})
@@ -177,7 +179,7 @@ func TestDivergedMajorityDiscardsItsLogAfterAnOverride(t *testing.T) {
 		c.mayDiverge.Store(true) // the override gives these commands up, but nodes 1 and 2 replay them
 		c.acknowledgedCount.Store(0)
 		c.start(3)
-		require.NoError(t, c.getReplica(3).host.ForceRecovery(t.Context(), 7, c.getNodes()))
+		require.NoError(t, c.getReplica(3).host.ForceRecovery(t.Context(), 7, c.getNodes(), 1, 2))
 		c.commitCommands(3)
 		expectedHash := c.getReplica(3).machine.getState().Hash
 		c.start(1, 2)

@@ -3,7 +3,7 @@ package replica
 import (
 	"context"
 	"errors"
-	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -104,17 +104,22 @@ func (h *Host) pollNodes(ctx context.Context, group GroupID, nodes []clustermap.
 	defer cancel()
 	var mutex sync.Mutex
 	var calls sync.WaitGroup
-	p := poll{reports: make(map[clustermap.NodeID]report)}
+	p := poll{reports: map[clustermap.NodeID]report{}, stoppedReports: map[clustermap.NodeID]report{}}
 	for _, node := range slices.Compact(slices.Sorted(slices.Values(nodes))) {
 		calls.Go(func() {
 			var r report
 			err := peer{h.transport, group, node}.callJSON(ctx, methodPoll, request, &r)
 			mutex.Lock()
 			defer mutex.Unlock()
-			if err == nil && getNode(r.ID) == node {
+			switch isValid := err == nil && getNode(r.ID) == node; {
+			case isValid && r.IsStopped:
+				p.stoppedReports[node] = r
+			case isValid:
 				p.reports[node] = r
-			} else if errors.Is(err, errNoReplica) || errors.Is(err, rpc.ErrWrongNode) {
-				p.nodesWithoutReplica = append(p.nodesWithoutReplica, node)
+			case errors.Is(err, errCorrupt):
+				p.corruptNodes = append(p.corruptNodes, node)
+			case errors.Is(err, errDriveLost) || errors.Is(err, rpc.ErrWrongNode):
+				p.nodesWithoutDrive = append(p.nodesWithoutDrive, node)
 			}
 		})
 	}
@@ -129,7 +134,7 @@ func (s *supervisor) pollPeers(self report, nodes []clustermap.NodeID, minimumTe
 	p := g.host.pollNodes(g.ctx, g.config.ID, nodes, request)
 	p.self, p.reports[g.config.Node] = self, self
 	if time.Since(s.startTime) < coldStartGracePeriod {
-		p.nodesWithoutReplica = nil // they may still be opening theirs
+		p.nodesWithoutDrive = nil // they may still be opening theirs
 	}
 	return p
 }
@@ -233,7 +238,7 @@ func (s *supervisor) recoverCold(p poll) (waitReason string) {
 	isGracePeriodOver := time.Since(s.startTime) >= coldStartGracePeriod
 	summary := p.summarizeColdStart()
 	var witnessed uint64
-	if summary.getWaitReason(isGracePeriodOver) == "" && len(summary.absent)+len(summary.lost) > 0 {
+	if summary.getWaitReason(isGracePeriodOver) == "" && summary.runningCount < len(p.getMembership().Voters) {
 		var err error
 		if witnessed, err = s.getWitnessedCommit(); err != nil {
 			return "waiting for the control group to confirm the commit index"
@@ -246,7 +251,7 @@ func (s *supervisor) recoverCold(p poll) (waitReason string) {
 	if s.fenceTerm == 0 {
 		s.fenceTerm = summary.floor.term + 1
 	}
-	summary = s.pollVoters(p.self, s.fenceTerm).summarizeColdStart()
+	summary = s.pollFencedVoters(p.self).summarizeColdStart()
 	summary.commit, summary.floor.term = max(summary.commit, witnessed), max(summary.floor.term, s.fenceTerm)
 	waitReason = summary.getWaitReason(isGracePeriodOver)
 	if waitReason == "" {
@@ -255,29 +260,11 @@ func (s *supervisor) recoverCold(p poll) (waitReason string) {
 	return waitReason
 }
 
-// recoverByOverride continues with the voters that answer. If they are no quorum,
-// the one with the best log becomes the only voter, and the others rejoin it.
-func (s *supervisor) recoverByOverride(p poll) {
-	summary := p.summarizeColdStart()
-	if summary.presentCount >= summary.quorum && summary.floor.last.Index >= summary.commit {
-		s.setFloor(p.self, summary.floor)
-	} else if summary.bestID == p.self.ID {
-		s.group.logger.Warn("operator override: this replica becomes the only voter",
-			"lastIndex", summary.floor.last.Index, "absent", summary.absent, "lost", summary.lost)
-		s.update(p.self, func(l *raftLoop) {
-			l.raiseTerm(summary.floor.term)
-			l.startGeneration([]uint64{p.self.ID})
-		})
-	}
-}
-
-// ForceRecovery is the operator's override for a group that cannot recover. The
-// replicas on nodes continue from the best log among those that answer, and log a
-// warning. Acknowledged writes that only absent voters hold are lost. It has no
-// effect on a group with a leader.
-func (h *Host) ForceRecovery(ctx context.Context, group GroupID, nodes []clustermap.NodeID) error {
-	if len(h.pollNodes(ctx, group, nodes, pollRequest{Override: true}).reports) == 0 {
-		return fmt.Errorf("no replica of group %d answered on nodes %v", group, nodes)
-	}
-	return nil
+// pollFencedVoters raises the terms of the running voters. A stopped one cannot raise its own, and
+// could restart and acknowledge an entry just after it has answered. So it is asked again after
+// the others, from whom any later restart learns the term.
+func (s *supervisor) pollFencedVoters(self report) poll {
+	p := s.pollVoters(self, s.fenceTerm)
+	p.stoppedReports = s.pollPeers(self, slices.Collect(maps.Keys(p.stoppedReports)), s.fenceTerm).stoppedReports
+	return p
 }

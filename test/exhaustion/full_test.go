@@ -5,8 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"os"
-	"path/filepath"
 	"strings"
 	"sync"
 	"testing"
@@ -188,27 +186,4 @@ func TestWritesAvoidOneDeviceThatOtherFilesHaveFilled(t *testing.T) {
 			c.RequireCleanAudit(c.session)
 		})
 	}
-}
-
-func TestReplicaWithoutReserveRecoversByDeletesThatItMissed(t *testing.T) {
-	c := startCluster(t, largeVolumeBytes, smallSSDBytes)
-	keys, node := c.storeObjects(0, 16_000), c.Nodes[0]
-	require.NoError(t, node.Kill())
-	// Staged pieces would be freed after the restart, and give the replica space to reopen.
-	for _, pattern := range []string{"catalog-*/reserve", "staging-*/*"} {
-		names, err := filepath.Glob(filepath.Join(node.CatalogDirectory, pattern))
-		require.NoError(t, err)
-		for _, name := range names {
-			require.NoError(t, os.RemoveAll(name))
-		}
-	}
-	ssd := c.getSSD(node)
-	// The freeze commits the journal, before which ext4 does not let Fill take the freed blocks.
-	require.NoError(t, errors.Join(ssd.Freeze(), ssd.Thaw(), ssd.Fill(0)))
-	c.deleteObjects(keys)
-
-	require.NoError(t, c.StartNodes(t.Context(), node))
-	c.waitUntilHealthy()
-	require.NoError(t, c.Nodes[1].Kill()) // The audit then depends on the recovered replica.
-	c.RequireCleanAudit(c.session)
 }

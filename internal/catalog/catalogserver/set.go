@@ -61,6 +61,9 @@ type Set struct {
 	close      func() error
 }
 
+// GetLogDirectory returns the directory of the Raft log within SetConfig.Directory.
+func GetLogDirectory(directory string) string { return path.Join(directory, "log") }
+
 // OpenSet opens and starts the local replica of a set.
 func (s *Server) OpenSet(config SetConfig) (*Set, error) {
 	held, err := openReserve(&config)
@@ -87,7 +90,7 @@ func (s *Server) OpenSet(config SetConfig) (*Set, error) {
 		ID:                 replica.GroupID(config.ID),
 		Node:               config.Node,
 		FS:                 config.FS,
-		Directory:          path.Join(config.Directory, "log"),
+		Directory:          GetLogDirectory(config.Directory),
 		StateMachine:       set.store,
 		GetVoters:          func() []clustermap.NodeID { return catalog.GetVoters(s.config.View.GetMap(), config.ID) },
 		MayBootstrap:       config.MayBootstrap,

@@ -1,0 +1,111 @@
+package replica
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path"
+	"slices"
+	"strings"
+
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/drive"
+)
+
+// removedInfix follows the directory name of a replica that has lost its vote and awaits deletion.
+const removedInfix = ".removed-"
+
+// ErrStillNeeded means that a replica's files were kept, because its group has not shown that it can do without them.
+var ErrStillNeeded = errors.New("the replica may still be needed")
+
+// Storage is the directory that holds the log and the state machine of a local replica.
+// Its methods are the only code that deletes one.
+//
+// That a group answers reads shows only who is reachable, not who has stored the log. The proof
+// is instead a membership without the replica. That is a log entry, so a voter that has stored it
+// has stored every entry that the replica helped to commit, and no later one needs the replica.
+type Storage struct {
+	Host      *Host
+	Group     GroupID
+	Node      clustermap.NodeID // the local node
+	FS        drive.FS
+	Directory string
+	// Voters are the nodes that should vote in the group.
+	Voters []clustermap.NodeID
+	// CopyCount is how many other voters must store the log: one more than the failures to survive.
+	CopyCount int
+}
+
+// Delete vacates Directory, whose replica must not be running, once the group has removed its vote.
+// While fewer than CopyCount voters store that removal, as after an override, the files stay under
+// another name, so that a new replica can become one of the copies. DeleteRemoved then finishes.
+func (s Storage) Delete(ctx context.Context) error {
+	if _, err := s.FS.List(s.Directory); err != nil {
+		return err
+	}
+	if s.Host.getGroup(s.Group) != nil {
+		return fmt.Errorf("%w: it is running", ErrStillNeeded)
+	}
+	if err := s.checkRemovalStored(ctx, 1); err != nil {
+		return err
+	}
+	// The rename also keeps a crash from leaving half a replica.
+	if err := s.FS.Rename(s.Directory, s.Directory+removedInfix+rand.Text()); err != nil {
+		return err
+	}
+	s.Host.ClearMark(s.Group)
+	if err := s.FS.SyncDirectory(path.Dir(s.Directory)); err != nil {
+		return err
+	}
+	if err := s.DeleteRemoved(ctx); !errors.Is(err, ErrStillNeeded) {
+		return err
+	}
+	return nil
+}
+
+// DeleteRemoved deletes the files that Delete has kept. It returns nil once none are left.
+func (s Storage) DeleteRemoved(ctx context.Context) error {
+	parent := path.Dir(s.Directory)
+	names, err := s.FS.List(parent)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	for _, name := range names {
+		if err == nil && strings.HasPrefix(name, path.Base(s.Directory)+removedInfix) {
+			if err = s.checkRemovalStored(ctx, s.CopyCount); err == nil {
+				err = s.FS.RemoveAll(path.Join(parent, name))
+			}
+		}
+	}
+	return err
+}
+
+// checkRemovalStored returns nil if the current membership has no replica of the local node
+// except one that runs, and copyCount of its voters have durably stored it.
+func (s Storage) checkRemovalStored(ctx context.Context, copyCount int) error {
+	p := s.Host.pollNodes(ctx, s.Group, append(slices.Clone(s.Voters), s.Node), pollRequest{})
+	members := p.getMembership()
+	if _, hasLeader := p.findConfirmedLeader(); !hasLeader {
+		return fmt.Errorf("%w: the other voters have no quorum", ErrStillNeeded)
+	}
+	if slices.ContainsFunc(slices.Concat(members.Voters, members.Learners), func(id uint64) bool {
+		return getNode(id) == s.Node && id != p.reports[s.Node].ID
+	}) {
+		return fmt.Errorf("%w: the group has not removed its vote", ErrStillNeeded)
+	}
+	// A poll with a term is answered after the log writes before it. Every voter is past term 1 already.
+	synced := s.Host.pollNodes(ctx, s.Group, getNodes(members.Voters), pollRequest{MinimumTerm: 1})
+	storedCount := 0
+	for _, r := range p.getRecoveredVoters() {
+		later := synced.reports[getNode(r.ID)]
+		if !members.isNewerThan(r.Membership) && !r.IsRestoring && later.ID == r.ID && !later.Last.isBehind(r.Last) {
+			storedCount++
+		}
+	}
+	if storedCount < copyCount {
+		return fmt.Errorf("%w: %d voters have stored its removal, and %d must", ErrStillNeeded, storedCount, copyCount)
+	}
+	return nil
+}

@@ -1,0 +1,80 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/poolstore/poolstore/internal/clustermap"
+)
+
+// overrideSuffix ends the wait reasons that no voter's return can resolve.
+const overrideSuffix = "an override is required"
+
+// ErrHasLeader means that a group needs no override.
+var ErrHasLeader = errors.New("it has a leader and a quorum, so there is nothing to recover")
+
+// AbsentVotersError refuses an override that would give up replicas which may be intact.
+type AbsentVotersError struct {
+	Stopped  []clustermap.NodeID // their replica cannot run, but its log is readable
+	Unfenced []clustermap.NodeID // they, or their drives, do not answer
+}
+
+func (e *AbsentVotersError) Error() string {
+	return fmt.Sprintf("the voters on nodes %v may hold acknowledged writes", slices.Concat(e.Stopped, e.Unfenced))
+}
+
+// NeedsOverride reports whether the replica has heard from every voter, and still cannot recover.
+func (s Status) NeedsOverride() bool { return strings.HasSuffix(s.WaitReason, overrideSuffix) }
+
+// checkFenced returns an *AbsentVotersError unless each voter runs, is proven lost or is in fenced.
+// A voter that answers from its log is proven intact, so it cannot be fenced.
+func (c coldStart) checkFenced(fenced []clustermap.NodeID) error {
+	unfenced := slices.DeleteFunc(slices.Concat(c.absent, c.failed), func(node clustermap.NodeID) bool {
+		return slices.Contains(fenced, node)
+	})
+	if len(c.stopped)+len(unfenced) > 0 {
+		return &AbsentVotersError{Stopped: c.stopped, Unfenced: unfenced}
+	}
+	return nil
+}
+
+// ForceRecovery is the operator's override for a group that cannot recover. The replicas on nodes
+// continue from the best log among those that run. Acknowledged writes that only the voters on the
+// fenced nodes hold are lost. It returns ErrHasLeader or an *AbsentVotersError if it is refused.
+func (h *Host) ForceRecovery(ctx context.Context, group GroupID, nodes []clustermap.NodeID, fenced ...clustermap.NodeID) error {
+	p := h.pollNodes(ctx, group, nodes, pollRequest{})
+	if _, hasLeader := p.findConfirmedLeader(); hasLeader {
+		return ErrHasLeader
+	}
+	if err := p.summarizeColdStart().checkFenced(fenced); err != nil {
+		return err
+	}
+	if len(h.pollNodes(ctx, group, nodes, pollRequest{Override: true}).reports) == 0 {
+		return fmt.Errorf("no replica of group %d answered on nodes %v", group, nodes)
+	}
+	if len(fenced) > 0 { // a request of its own, because a release of format version 2 refuses the field
+		h.pollNodes(ctx, group, nodes, pollRequest{Fenced: fenced})
+	}
+	return nil
+}
+
+// recoverByOverride continues with the voters that run. If they are no quorum,
+// the one with the best log becomes the only voter, and the others rejoin it.
+func (s *supervisor) recoverByOverride(p poll) {
+	summary := p.summarizeColdStart()
+	switch {
+	case summary.checkFenced(p.self.fenced) != nil: // a voter has fallen silent since the operator's command
+	case summary.runningCount >= summary.quorum && summary.floor.last.Index >= summary.commit:
+		s.setFloor(p.self, summary.floor)
+	case summary.bestID == p.self.ID:
+		s.group.logger.Warn("operator override: this replica becomes the only voter",
+			"lastIndex", summary.floor.last.Index, "fenced", p.self.fenced, "lost", summary.lost)
+		s.update(p.self, func(l *raftLoop) {
+			l.raiseTerm(summary.floor.term)
+			l.startGeneration([]uint64{p.self.ID})
+		})
+	}
+}

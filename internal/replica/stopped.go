@@ -1,0 +1,58 @@
+package replica
+
+import (
+	"encoding/json"
+	"fmt"
+
+	"github.com/poolstore/poolstore/internal/drive"
+	"github.com/poolstore/poolstore/internal/rpc"
+)
+
+// The replies to a poll for a replica that does not run. recovery_rules.go says how each one counts.
+var (
+	errNotRunning = rpc.NewError("replica.not_running", "the node's replica of the group is not running")
+	errCorrupt    = rpc.NewError("replica.corrupt", "the node's replica of the group is corrupt")
+	errDriveLost  = rpc.NewError("replica.no_replica", "the drive of the node's replica has failed or is missing")
+)
+
+// stoppedReply is what polls get until the replica runs again: err or, if that is nil, report.
+type stoppedReply struct {
+	report report
+	err    error
+}
+
+// MarkStopped records that the group's replica cannot run, although its files may be intact. Until
+// it starts again, polls are answered from the log in directory, which is read once and not written.
+func (h *Host) MarkStopped(group GroupID, filesystem drive.FS, directory string) {
+	reply := stoppedReply{err: errNotRunning}
+	if storage, err := readLogStorage(logDirectory{filesystem, directory}); err == nil && storage.getLast().Index > 0 {
+		state := storage.state
+		reply = stoppedReply{report: report{
+			ID: state.id, Term: state.term, Last: storage.getLast(), Commit: state.commit,
+			Membership: state.membership, IsStopped: true,
+		}}
+	}
+	h.stoppedReplies.Store(group, reply)
+}
+
+// MarkCorrupt records that the group's replica has stopped because its files are damaged.
+// The leader then removes its vote, after which Storage.Delete succeeds.
+func (h *Host) MarkCorrupt(group GroupID) {
+	h.stoppedReplies.Store(group, stoppedReply{err: errCorrupt})
+}
+
+// ClearMark undoes MarkStopped and MarkCorrupt, for a replica whose files or drive are gone.
+func (h *Host) ClearMark(group GroupID) { h.stoppedReplies.Delete(group) }
+
+func (h *Host) servePollWithoutReplica(group GroupID) ([]byte, error) {
+	reply := stoppedReply{err: errNotRunning}
+	if stored, exists := h.stoppedReplies.Load(group); exists {
+		reply = stored.(stoppedReply)
+	} else if h.isDriveLost != nil && h.isDriveLost(group) {
+		reply.err = errDriveLost
+	}
+	if reply.err != nil {
+		return nil, fmt.Errorf("group %d: %w", group, reply.err)
+	}
+	return json.Marshal(reply.report)
+}
