@@ -22,6 +22,8 @@ type Result struct {
 	ErrorCount   int64     `json:"error_count"`
 	// RefusalCount is the number of errors with a 4xx status, which no fault excuses.
 	RefusalCount int64 `json:"refusal_count"`
+	// SlowDownCount is the number of errors with the code SlowDown.
+	SlowDownCount int64 `json:"slow_down_count,omitempty"`
 	// TieredCount is the number of versions that Load selected for transition.
 	TieredCount   int64            `json:"-"`
 	ErrorExamples []string         `json:"error_examples,omitempty"`
@@ -53,6 +55,7 @@ func (r *Result) Merge(other *Result) {
 	r.RequestCount += other.RequestCount
 	r.ErrorCount += other.ErrorCount
 	r.RefusalCount += other.RefusalCount
+	r.SlowDownCount += other.SlowDownCount
 	r.ErrorExamples = appendExamples(r.ErrorExamples, other.ErrorExamples...)
 	r.Timeline.Merge(other.Timeline)
 }
@@ -101,6 +104,8 @@ func (r *run) recordRequest(operation Operation, due time.Time, units int64, err
 	r.result.ErrorCount++
 	if isRefusal(err) {
 		r.result.RefusalCount++
+	} else if isSlowDown(err) {
+		r.result.SlowDownCount++
 	}
 	// Examples are spaced in time, so that the first fault does not supply them all.
 	spaced := time.Since(r.lastExampleAt) > time.Second && len(r.result.ErrorExamples) < maxExampleCount

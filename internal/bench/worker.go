@@ -17,6 +17,11 @@ import (
 const (
 	minRetryDelay = 100 * time.Millisecond
 	maxRetryDelay = 2 * time.Second
+	// maxSlowDownDelay lets 100,000 connections offer as little as 7,000 requests a second.
+	maxSlowDownDelay = 20 * time.Second
+	// slowDownTimeoutFactor times the session's timeout is how long a store may answer SlowDown while no
+	// worker of the session succeeds.
+	slowDownTimeoutFactor = 4
 )
 
 // worker sends one request at a time on its own connection.
@@ -28,6 +33,8 @@ type worker struct {
 	conn      *s3client.Conn
 	source    rand.PCG
 	random    *rand.Rand
+	// slowDownDelay precedes each attempt of retryOperation. SlowDown doubles it, and any other outcome halves it.
+	slowDownDelay time.Duration
 
 	// Reused between requests.
 	request          s3client.Request
@@ -87,16 +94,45 @@ func (w *worker) sendOperation(operation func() error) error {
 func (w *worker) retryOperation(ctx context.Context, operation func() error) error {
 	var deadline time.Time
 	for backoff := (wait.Backoff{Min: minRetryDelay, Max: maxRetryDelay}); ctx.Err() == nil; {
-		err := w.sendOperation(operation)
+		err := w.sendUntilAdmitted(ctx, operation)
 		if deadline.IsZero() {
 			deadline = time.Now().Add(w.config.Timeout)
 		}
-		if err == nil || isRefusal(err) || errors.Is(err, errForeignKey) || time.Now().After(deadline) {
+		if err == nil || isRefusal(err) || isSlowDown(err) || errors.Is(err, errForeignKey) || time.Now().After(deadline) {
 			return err
 		}
 		time.Sleep(backoff.NextDelay())
 	}
 	return context.Cause(ctx)
+}
+
+// sendUntilAdmitted repeats an operation that gets SlowDown. The delay outlasts the
+// operation, so that the workers together settle at the rate that the store admits.
+func (w *worker) sendUntilAdmitted(ctx context.Context, operation func() error) error {
+	progress, progressTime := w.GetProgress(), time.Now()
+	for {
+		if delay := w.slowDownDelay; delay >= minRetryDelay {
+			if err := wait.Sleep(ctx, delay-rand.N(delay/2)); err != nil {
+				return err
+			}
+		}
+		err := w.sendOperation(operation)
+		if !isSlowDown(err) {
+			w.slowDownDelay /= 2
+			return err
+		}
+		if current := w.GetProgress(); current != progress {
+			progress, progressTime = current, time.Now()
+		} else if time.Since(progressTime) > slowDownTimeoutFactor*w.config.Timeout {
+			return err
+		}
+		w.slowDownDelay = wait.DoubleDelay(w.slowDownDelay, minRetryDelay, maxSlowDownDelay)
+	}
+}
+
+func isSlowDown(err error) bool {
+	refusal, ok := errors.AsType[*s3client.StatusError](err)
+	return ok && refusal.Code == "SlowDown"
 }
 
 // isRefusal reports whether the server answered that it did not execute the request.
