@@ -48,7 +48,7 @@ func runCommand(ctx context.Context, arguments []string, stdout, stderr io.Write
 	}
 	root.AddCommand(
 		newLoadCommand(), newSnapshotCommand(), newRunCommand(), newAuditCommand(), newPhaseCommand(), newReportCommand(),
-		newMoveCommand().Command, newServeCommand(), newSurveyCommand(), newDiskCommand(), newChaosCommand(), newHDDCommand())
+		newWatchCommand(), newMoveCommand().Command, newServeCommand(), newSurveyCommand(), newDiskCommand(), newChaosCommand(), newHDDCommand())
 	root.SetArgs(arguments)
 	root.SetOut(stdout)
 	root.SetErr(stderr)

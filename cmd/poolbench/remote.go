@@ -3,6 +3,7 @@ package main
 import (
 	"errors"
 	"fmt"
+	"regexp"
 	"strconv"
 	"strings"
 	"time"
@@ -110,6 +111,8 @@ func newPhaseCommand() *cobra.Command {
 	var output outputFlags
 	var binary string
 	var move target.Move
+	var alternation target.Alternation
+	var pauseCommand, resumeCommand string
 	command := &cobra.Command{
 		Use:   "phase {rebalance | decommission POOL}",
 		Short: "Start a move on the poolstore cluster at POOLSTORE_ENDPOINT and record its progress",
@@ -127,7 +130,8 @@ func newPhaseCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			phase, err := target.RunMove(command.Context(), cli, move)
+			alternation.PauseCommand, alternation.ResumeCommand = strings.Fields(pauseCommand), strings.Fields(resumeCommand)
+			phase, err := alternation.RunMove(command.Context(), cli, move)
 			if len(phase.Samples) == 0 {
 				return err
 			}
@@ -136,17 +140,27 @@ func newPhaseCommand() *cobra.Command {
 	}
 	output.registerFlags(command.Flags())
 	command.Flags().StringVar(&binary, "binary", "", "the poolstore program (default: beside poolbench, or on PATH)")
+	command.Flags().DurationVar(&alternation.Period, "alternate", 0, "run and pause the move in turn, each for this long")
+	command.Flags().DurationVar(&alternation.Duration, "duration", 0,
+		"stop measuring after this long, and leave the move running (default: wait for its end)")
+	command.Flags().StringVar(&pauseCommand, "pause-command", "migration pause", "poolstore's `arguments` that pause the move")
+	command.Flags().StringVar(&resumeCommand, "resume-command", "migration resume", "poolstore's `arguments` that resume it")
 	return command
 }
 
 func newReportCommand() *cobra.Command {
 	var output outputFlags
 	var faults []string
+	var counters string
 	command := &cobra.Command{
 		Use:   "report FILE...",
 		Short: "Merge the --output files of any commands and machines, and print the figures",
 		Args:  cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, paths []string) error {
+			counterPattern, err := regexp.Compile(counters)
+			if err != nil {
+				return fmt.Errorf("--counters: %w", err)
+			}
 			var merged report.Document
 			for _, text := range faults {
 				fault, err := parseFault(text)
@@ -162,10 +176,14 @@ func newReportCommand() *cobra.Command {
 				}
 				merged.Merge(document)
 			}
+			if counters != "" {
+				command.Print(merged.FormatCounters(counterPattern))
+			}
 			return output.publishReport(command, &merged)
 		},
 	}
 	output.registerWithPlot(command.Flags())
+	command.Flags().StringVar(&counters, "counters", "", "also print the rates of the nodes' counters that match this `regexp`")
 	command.Flags().StringArrayVar(&faults, "fault", nil,
 		"an injected fault as `START,END,NAME` with times in Unix seconds; may be repeated")
 	return command

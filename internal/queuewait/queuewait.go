@@ -12,6 +12,9 @@ import (
 // MetricName is the name of the histogram. Its label "queue" has the queue's name.
 const MetricName = "poolstore_client_queue_wait_seconds"
 
+// BucketFactor is the ratio of adjacent bucket bounds. It resolves a change of a quarter after interpolation.
+const BucketFactor = 1.5
+
 const (
 	metricHelp = "Time that client work waited, by queue."
 	// schedulerQueue is the Go runtime's run queue. The runtime samples goroutines of every class.
@@ -19,8 +22,7 @@ const (
 )
 
 var (
-	// Steps of 1.5 from 0.1 ms to 8.5 s resolve a change of a quarter after interpolation.
-	bucketBounds = prometheus.ExponentialBuckets(0.0001, 1.5, 29)
+	bucketBounds = prometheus.ExponentialBuckets(0.0001, BucketFactor, 29) // 0.1 ms to 8.5 s
 	waits        = prometheus.NewHistogramVec(prometheus.HistogramOpts{Name: MetricName, Help: metricHelp, Buckets: bucketBounds}, []string{"queue"})
 	description  = prometheus.NewDesc(MetricName, metricHelp, []string{"queue"}, nil)
 )

@@ -11,7 +11,7 @@ set -euo pipefail
 fail() { echo "step.sh: $*" >&2; exit 2; }
 [[ $# == 3 ]] || fail "usage: step.sh PLAN HOST STEP"
 host=$2 step=$3
-CATALOG_DIRECTORY='' TRAFFIC_FLAGS=() LOAD_FLAGS=()
+CATALOG_DIRECTORY='' TRAFFIC_FLAGS=() LOAD_FLAGS=() PHASE_FLAGS=() WATCH_FLAGS=()
 set -a
 # shellcheck source=scripts/scale/example.plan
 source <(tr -d '\r' <"$1")
@@ -81,6 +81,14 @@ start_server() {
 start_node() { start_server "node-$1" "$(get_port "$1")" "$(list_addresses 1 2 1 $(((POOL_NODES + 1) / 2)) | paste -sd,)" "$DRIVES"; }
 kill_node() { stop_process "node-$1" KILL; }
 
+print_endpoint() { echo "$host:$(get_port "$1")"; }
+
+start_watch() {
+  local endpoints
+  mapfile -t endpoints < <(for_local_nodes 1 $((POOLS + 1)) print_endpoint)
+  start_process watch poolbench watch "${endpoints[@]}" --disk "$DATA_DIRECTORY" --output "$RESULT_DIRECTORY/watch.json.gz" "${WATCH_FLAGS[@]}"
+}
+
 print_node_usage() {
   is_running "node-$1" || return 0
   local process
@@ -103,7 +111,9 @@ run_server_step() {
   start-new) for_local_nodes $((POOLS + 1)) $((POOLS + 1)) start_node ;;
   stop-retired) for_local_nodes 1 1 kill_node ;;
   usage) for_local_nodes 1 $((POOLS + 1)) print_node_usage | tee -a "$RESULT_DIRECTORY/usage.txt" ;;
-  stop) for_local_nodes 1 $((POOLS + 1)) kill_node ;;
+  watch) start_watch ;;
+  stop-watch) stop_process watch TERM ;;
+  stop) stop_process watch TERM && for_local_nodes 1 $((POOLS + 1)) kill_node ;;
   esac
 }
 
@@ -134,14 +144,14 @@ run_operator_step() {
   init)
     create_pool 1 cluster init
     for ((pool = 2; pool <= POOLS; pool++)); do create_pool "$pool" pool add; done
-    poolstore rebalance start --wait # Nothing moves, but all pools then share the writes.
+    ((POOLS == 1)) || poolstore rebalance start --wait # Nothing moves, but all pools then share the writes.
     ((${#TIER_HOSTS[@]} == 0)) || create_tier
     poolbench load --versions 0 --record "$DATA_DIRECTORY/record" --workload "$WORKLOAD" "${tier_flags[@]}" >/dev/null
     ;;
   transition) poolstore lifecycle scan ;;
   add-pool) create_pool $((POOLS + 1)) pool add ;;
-  rebalance) poolbench phase rebalance --output "$RESULT_DIRECTORY/rebalance.json.gz" ;;
-  decommission) poolbench phase decommission pool-1 --output "$RESULT_DIRECTORY/decommission.json.gz" ;;
+  rebalance) poolbench phase rebalance --output "$RESULT_DIRECTORY/rebalance.json.gz" "${PHASE_FLAGS[@]}" ;;
+  decommission) poolbench phase decommission pool-1 --output "$RESULT_DIRECTORY/decommission.json.gz" "${PHASE_FLAGS[@]}" ;;
   status) poolstore status ;;
   esac
 }
@@ -168,11 +178,11 @@ run_client_step() {
   esac
 }
 
-steps="start init load transition snapshot traffic start-new add-pool route-to-new rebalance decommission route-from-retired stop-retired stop-traffic audit status usage stop"
+steps="start init load transition snapshot watch traffic start-new add-pool route-to-new rebalance decommission route-from-retired stop-retired stop-traffic stop-watch audit status usage stop"
 [[ " $steps " == *" $step "* ]] || fail "unknown step $step, expected one of: $steps"
 tier_flags=()
 ((${#TIER_HOSTS[@]} == 0)) || tier_flags=(--tier COLD)
-POOLSTORE_ENDPOINT=$(list_addresses 2 "$POOLS" 0 "$POOL_NODES" | sed 's|^|http://|' | paste -sd,)
+POOLSTORE_ENDPOINT=$(list_addresses $((POOLS > 1 ? 2 : 1)) "$POOLS" 0 "$POOL_NODES" | sed 's|^|http://|' | paste -sd,)
 export POOLSTORE_ENDPOINT
 
 run_server_step

@@ -9,6 +9,7 @@ import (
 	"github.com/poolstore/poolstore/internal/bench/hdd"
 	"github.com/poolstore/poolstore/internal/bench/report"
 	"github.com/poolstore/poolstore/internal/bench/target"
+	"github.com/poolstore/poolstore/internal/bench/watch"
 	"github.com/poolstore/poolstore/internal/wait"
 )
 
@@ -92,10 +93,10 @@ func (d *Disks) readCounters(cluster target.Cluster) (disks report.Disks, err er
 				disks = append(disks, report.Disk{Pool: node.Pool, Stats: emulated[len(disks)]})
 				continue
 			}
-			device := readDeviceCounters(drive)
+			device := watch.ReadDeviceCounters(drive)
 			disks = append(disks, report.Disk{Pool: node.Pool, Stats: hdd.Stats{
 				Reads: int64(device.ReadIOs), Writes: int64(device.WriteIOs), Flushes: int64(device.FlushRequestsCompleted),
-				ReadBytes: int64(device.ReadSectors) * sectorSize, WriteBytes: int64(device.WriteSectors) * sectorSize,
+				ReadBytes: int64(device.ReadSectors) * watch.SectorSize, WriteBytes: int64(device.WriteSectors) * watch.SectorSize,
 				BusySeconds: float64(device.IOsTotalTicks) / 1000,
 			}})
 		}

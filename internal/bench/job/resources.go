@@ -8,16 +8,12 @@ import (
 	"time"
 
 	"github.com/prometheus/procfs"
-	"github.com/prometheus/procfs/blockdevice"
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sys/unix"
 
 	"github.com/poolstore/poolstore/internal/bench/report"
 	"github.com/poolstore/poolstore/internal/bench/target"
+	"github.com/poolstore/poolstore/internal/bench/watch"
 )
-
-// sectorSize is the unit of st_blocks and of /proc/diskstats.
-const sectorSize = 512
 
 // usage is resource consumption over a number of seconds.
 type usage struct {
@@ -57,7 +53,7 @@ func readUsage(cluster target.Cluster) usage {
 		}
 	}
 	if nodes := cluster.GetNodes(); len(nodes) > 0 && len(nodes[0].Drives) > 0 {
-		device := readDeviceCounters(nodes[0].Drives[0])
+		device := watch.ReadDeviceCounters(nodes[0].Drives[0])
 		total.DiskBusySeconds = float64(device.IOsTotalTicks) / 1000
 		total.DiskQueueSeconds = float64(device.WeightedIOTicks) / 1000
 	}
@@ -67,22 +63,6 @@ func readUsage(cluster target.Cluster) usage {
 		total.RewrittenBytes = metrics["poolstore_migration_rewritten_bytes_total"] + metrics["poolstore_repair_compacted_bytes_total"]
 	}
 	return total
-}
-
-// readDeviceCounters describes the block device that holds path. It returns zeros if there is none.
-func readDeviceCounters(path string) blockdevice.IOStats {
-	var status unix.Stat_t
-	devices, err := blockdevice.NewDefaultFS()
-	if err != nil || unix.Stat(path, &status) != nil {
-		return blockdevice.IOStats{}
-	}
-	counters, _ := devices.ProcDiskstats()
-	for _, device := range counters {
-		if unix.Mkdev(device.MajorNumber, device.MinorNumber) == uint64(status.Dev) {
-			return device.IOStats
-		}
-	}
-	return blockdevice.IOStats{}
 }
 
 // subtract returns u without the counters of other.
@@ -135,7 +115,7 @@ func listDataDirectories(node target.Node) []string {
 
 func measureAllocatedBytes(directories []string) (total int64, err error) {
 	err = visitFiles(directories, func(_ string, info fs.FileInfo) error {
-		total += info.Sys().(*syscall.Stat_t).Blocks * sectorSize
+		total += info.Sys().(*syscall.Stat_t).Blocks * watch.SectorSize
 		return nil
 	})
 	return total, err

@@ -26,6 +26,7 @@ type Document struct {
 	Audit   *bench.Report `json:"audit,omitempty"`
 	Phases  []Phase       `json:"phases,omitempty"`
 	Faults  []Interval    `json:"faults,omitempty"`
+	Nodes   []NodeSample  `json:"nodes,omitempty"`
 }
 
 // Interval is a named span of time.
@@ -52,6 +53,19 @@ type Phase struct {
 	StartLatency time.Duration `json:"start_latency"`
 	Samples      []Progress    `json:"samples"`
 	Cost         *Cost         `json:"cost,omitempty"`
+	Pauses       []Interval    `json:"pauses,omitempty"`
+	HasFailed    bool          `json:"has_failed,omitempty"`
+	// IsUnfinished means that the measurement ended before the move did.
+	IsUnfinished bool `json:"is_unfinished,omitempty"`
+}
+
+// getRunningSeconds returns the phase's duration without its pauses.
+func (p *Phase) getRunningSeconds() float64 {
+	seconds := p.GetSeconds()
+	for _, pause := range p.Pauses {
+		seconds -= pause.GetSeconds()
+	}
+	return seconds
 }
 
 // GetMoved returns the last sample.
@@ -93,6 +107,7 @@ func (d *Document) Merge(other *Document) {
 	mergePart(&d.Traffic, other.Traffic, (*bench.Result).Merge)
 	mergePart(&d.Audit, other.Audit, (*bench.Report).Merge)
 	d.Phases, d.Faults = append(d.Phases, other.Phases...), append(d.Faults, other.Faults...)
+	d.Nodes = append(d.Nodes, other.Nodes...)
 	slices.SortFunc(d.Phases, func(a, b Phase) int { return a.Start.Compare(b.Start) })
 	slices.SortFunc(d.Faults, func(a, b Interval) int { return a.Start.Compare(b.Start) })
 }

@@ -19,10 +19,8 @@ const (
 	WarmUp = 3 * time.Second
 	// recoveryTime is how long after its end a fault may still affect requests.
 	recoveryTime = 2 * time.Second
-	// minRestTime is the least traffic after a phase that serves as a reference.
-	minRestTime = 5 * time.Second
-	// minP99Count is the least number of requests whose p99 is not just their maximum or near it.
-	minP99Count = 500
+	// minQuietSeconds is the least traffic after a phase that is compared with it.
+	minQuietSeconds = 4
 )
 
 func (i Interval) overlaps(second int64) bool {
@@ -42,11 +40,12 @@ func (d *Document) isFaultFree(second int64) bool {
 // requests, and failed requests outside the faults.
 func (d *Document) Err() error {
 	var problems []error
-	for _, result := range []*bench.Result{d.Load, d.Traffic} {
-		if result != nil &&
-			(result.Failure != nil || result.RefusalCount > 0 || result.Timeline.Summarize(d.isFaultFree).GetTotal().ErrorCount > 0) {
-			problems = append(problems, result.Err())
-		}
+	// A load sends as fast as it can, so SlowDown is its flow control.
+	if d.hasUnexcusedErrors(d.Load) && (d.Load.Failure != nil || d.Load.ErrorCount > d.Load.SlowDownCount) {
+		problems = append(problems, d.Load.Err())
+	}
+	if d.hasUnexcusedErrors(d.Traffic) {
+		problems = append(problems, d.Traffic.Err())
 	}
 	if d.Audit != nil {
 		problems = append(problems, d.Audit.Err())
@@ -54,25 +53,37 @@ func (d *Document) Err() error {
 	return errors.Join(problems...)
 }
 
-// String formats the figures, with the move rates last.
+func (d *Document) hasUnexcusedErrors(result *bench.Result) bool {
+	return result != nil &&
+		(result.Failure != nil || result.RefusalCount > 0 || result.Timeline.Summarize(d.isFaultFree).GetTotal().ErrorCount > 0)
+}
+
+// String formats the figures, with the move rates and the verdict last.
 func (d *Document) String() string {
 	var text strings.Builder
 	if d.Load != nil {
 		total, seconds := d.Load.Timeline.Summarize(nil).GetTotal(), d.Load.End.Sub(d.Load.Start).Seconds()
 		stored := total.Count - total.ErrorCount
-		fmt.Fprintf(&text, "load: %d versions, %s in %.1f s (%.0f per second, %.1f MB per second), %d errors\n", stored,
+		fmt.Fprintf(&text, "load: %d versions, %s in %.1f s (%.0f per second, %.1f MB per second), %d errors, %d of them SlowDown\n", stored,
 			humanize.Bytes(uint64(total.Units)), seconds, float64(stored)/seconds, float64(total.Units)/seconds/1e6,
-			total.ErrorCount)
+			total.ErrorCount, d.Load.SlowDownCount)
 	}
 	if d.Traffic != nil {
 		d.formatTraffic(&text)
+	}
+	run := d.divideRun()
+	if states := run.listStates(); len(states) > 0 && len(d.Phases)+len(d.Nodes) > 0 {
+		text.WriteString("\n" + formatLatencies(states) + d.formatNodes(states))
 	}
 	for _, phase := range d.Phases {
 		formatCost(&text, &phase)
 	}
 	var rates strings.Builder
-	for _, phase := range d.Phases {
-		moved, seconds := phase.GetMoved(), phase.GetSeconds()
+	for index, phase := range d.Phases {
+		moved, seconds, comparison := phase.GetMoved(), phase.getRunningSeconds(), ""
+		if d.Traffic != nil {
+			comparison = formatRatios(&text, run.phases[index], run.reference)
+		}
 		fmt.Fprintf(
 			&rates,
 			"%s: %d versions, %s in %.1f s (start acknowledged in %.2f s): %.0f versions/s, %.1f MB/s%s%s\n",
@@ -84,7 +95,7 @@ func (d *Document) String() string {
 			float64(moved.Versions)/seconds,
 			float64(moved.Bytes)/seconds/1e6,
 			formatRooflineShare(&phase),
-			d.compareLatency(&text, &phase),
+			comparison,
 		)
 	}
 	if d.Audit != nil {
@@ -93,6 +104,9 @@ func (d *Document) String() string {
 			fmt.Fprintf(&text, "linearizability: %d keys proven, %d undecided\n", d.Audit.LinearizableKeys,
 				d.Audit.UndecidedKeys)
 		}
+	}
+	if len(run.phases) > 0 {
+		fmt.Fprintf(&rates, "verdict: %v\n", d.judgeRun(run))
 	}
 	return text.String() + rates.String()
 }
@@ -126,51 +140,25 @@ func (d *Document) formatTraffic(text *strings.Builder) {
 	}
 }
 
-// compareLatency writes each operation's p99 during the phase beside its p99 with no
-// move, faults excluded, and returns a summary. The reference is the traffic before the
-// first phase. The traffic after this phase is a second one: it has the same owners.
-func (d *Document) compareLatency(text *strings.Builder, phase *Phase) string {
-	if d.Traffic == nil {
-		return ""
-	}
-	during := d.summarizeSeconds(phase.Start.Unix(), phase.End.Unix()+1)
-	summary := compareP99(text, phase.Name, during,
-		d.summarizeSeconds(d.Traffic.Start.Add(WarmUp).Unix(), d.Phases[0].Start.Unix()), "")
-	restEnd := d.Traffic.End
-	if next := slices.IndexFunc(d.Phases, func(other Phase) bool { return other.Start.After(phase.Start) }); next >= 0 {
-		restEnd = d.Phases[next].Start
-	}
-	if restEnd.Sub(phase.End) >= minRestTime {
-		summary += compareP99(text, phase.Name, during, d.summarizeSeconds(phase.End.Unix()+1, restEnd.Unix()), " afterwards")
-	}
-	return summary
-}
-
-func (d *Document) summarizeSeconds(first, end int64) latency.Summary {
-	return d.Traffic.Timeline.Summarize(
-		func(second int64) bool { return first <= second && second < end && d.isFaultFree(second) })
-}
-
-func compareP99(
-	text *strings.Builder, phaseName string, during, reference latency.Summary, referenceName string,
-) (summary string) {
-	worst := 0.0
-	for _, operation := range slices.Sorted(maps.Keys(during)) {
-		if reference[operation] == nil {
+// formatRatios writes the ratios of each operation's p99 during the move, and returns a summary. The paused
+// move and the traffic afterwards are further references: they have the same owners as the running move.
+func formatRatios(text *strings.Builder, phase phaseStates, noMove *state) (summary string) {
+	for _, reference := range []*state{noMove, phase.paused, phase.quiet} {
+		ratios := compareStates(phase.running, reference)
+		if len(ratios) == 0 || reference == phase.quiet && len(reference.seconds) < minQuietSeconds {
 			continue
 		}
-		base, moving, note := GetMilliseconds(reference[operation], 0.99), GetMilliseconds(during[operation], 0.99), ""
-		if count := min(reference[operation].Count, during[operation].Count); count < minP99Count {
-			note = fmt.Sprintf(" (only %d requests)", count)
-		} else if moving/base > worst {
-			worst = moving / base
-			summary = fmt.Sprintf(", worst p99 ratio %.2f (%s)", worst, operation)
+		var cells []string
+		for _, r := range ratios {
+			cells = append(cells, r.operation+" "+r.formatValue())
 		}
-		fmt.Fprintf(text, "%s p99: %-16s %9.2f ms, with no move%s %9.2f ms, ratio %.2f%s\n", phaseName, operation,
-			moving, referenceName, base, moving/base, note)
-	}
-	if summary != "" && referenceName != "" {
-		summary += " to that" + referenceName
+		fmt.Fprintf(text, "p99 ratios (90%% interval), %s to %s: %s\n", phase.running.name, reference.name, strings.Join(cells, ", "))
+		if worst, found := findWorstRatio(ratios); found {
+			summary += fmt.Sprintf(", worst p99 ratio %.2f (%s)", worst.value, worst.operation)
+			if reference != noMove {
+				summary += " to that " + reference.name
+			}
+		}
 	}
 	return summary
 }

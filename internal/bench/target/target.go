@@ -121,7 +121,7 @@ func RunMove(ctx context.Context, mover Mover, move Move) (report.Phase, error) 
 	}
 	phase.End = time.Now()
 	if err != nil {
-		phase.Name += " (incomplete)"
+		phase.Name, phase.HasFailed = phase.Name+" (incomplete)", true
 	}
 	return phase, err
 }
