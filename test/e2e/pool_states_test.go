@@ -250,3 +250,32 @@ func TestRunSurvivesItsLeadersAndBucketChanges(t *testing.T) {
 	require.Empty(t, listing.Versions)
 	cluster.RequireCleanAudit(session)
 }
+
+func TestPauseWorksWithANodeDownAndSurvivesARestart(t *testing.T) {
+	cluster := harness.StartCluster(t, 2, harness.SmallShape)
+	session := cluster.LoadVersions(bench.Small(), 3000)
+	cluster.MustRunCLI("migration", "throttle", slowThrottle)
+	cluster.MustRunCLI("decommission", "start", "pool-1")
+	require.NoError(t, devcluster.KillNodes(cluster.Nodes[2]))
+	cluster.MustRunCLI("migration", "pause")
+	cluster.MustRunCLI("migration", "throttle", "max")
+	require.NoError(t, cluster.StartNodes(t.Context(), cluster.Nodes[2]))
+	killAndRestart(t, cluster, cluster.Nodes...)
+
+	require.Contains(t, cluster.MustRunCLI("status"), "Migration is paused.")
+	cluster.RequireCleanAudit(session) // an unthrottled run would end meanwhile
+	status := getClusterStatus(cluster)
+	require.Equal(t, control.RunPaused, status.Run.State)
+	require.Less(t, status.Run.MovedVersions, status.Run.TotalVersions)
+	require.Equal(t, clustermap.PoolDraining, status.Pools[0].State)
+
+	require.Equal(t, 2, cluster.RunCLI("migration", "window", "22-6").ExitCode)
+	now := time.Now().UTC()
+	window := now.Add(2*time.Hour).Format("15:04-") + now.Add(3*time.Hour).Format("15:04")
+	require.Contains(t, cluster.MustRunCLI("migration", "window", window), window+" UTC")
+	require.Contains(t, cluster.RunCLI("migration", "resume").Stderr, "outside its window")
+	require.Contains(t, cluster.MustRunCLI("decommission", "status", "pool-1"), "paused outside its window")
+	cluster.MustRunCLI("migration", "window", "always")
+	cluster.MustRunCLI("decommission", "status", "pool-1", "--wait")
+	cluster.RequireCleanAudit(session)
+}
