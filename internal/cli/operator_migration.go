@@ -81,6 +81,10 @@ func (p *printer) printRunReport(run control.RunStatus) {
 	p.printLine("%s\n%s\n", report.Title, strings.Join(report.Times, "\n"))
 	p.printDisplayTable(report.Account)
 	p.printLine("")
+	if report.Runs != nil {
+		p.printDisplayTable(*report.Runs)
+		p.printLine("")
+	}
 	p.printFigures("", report.Figures)
 	p.printLine("")
 	for _, sentence := range report.Verdict {

@@ -94,6 +94,9 @@ func formatProgress(run control.RunStatus) string {
 	if run.FailedVersions > 0 {
 		failures = fmt.Sprintf("  %s failed", humanize.Comma(run.FailedVersions))
 	}
+	if run.WaitingVersions > 0 {
+		failures += fmt.Sprintf("  %s waiting", humanize.Comma(run.WaitingVersions))
+	}
 	return fmt.Sprintf("%6s  %s/%s versions%s  %s/s  ETA %s  %s/s", display.FormatProgress(run.Progress),
 		humanize.Comma(run.MovedVersions+run.DeletedVersions), humanize.Comma(run.TotalVersions), failures,
 		humanize.Comma(int64(run.VersionsPerSecond)), display.FormatETA(run), display.FormatBytes(int64(run.BytesPerSecond)))

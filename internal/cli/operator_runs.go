@@ -27,7 +27,7 @@ func newRebalanceCommand() *cobra.Command {
 func newDecommissionCommand() *cobra.Command {
 	return newParentCommand("decommission", "Move all data off a pool and retire it",
 		newRunStartCommand("start POOL", "Start to drain a pool, or retry after a failure", control.KindDecommissionStart),
-		newOperatorCommand("stop POOL", "Stop draining a pool and make it active again", func(s *operatorSession) error {
+		newOperatorCommand("stop POOL", "Stop draining a pool, which then takes new writes again; `migration pause` keeps it draining", func(s *operatorSession) error {
 			return s.executeCommand(control.Request{Kind: control.KindDecommissionStop, Name: s.getArgument(0)},
 				"Stopped the decommission; {subject} is active and takes writes again.\nVersions that have already moved stay readable; `poolstore rebalance start` moves them back.")
 		}),

@@ -148,7 +148,7 @@ func (c *console) readUsage(ctx context.Context) (shown notedTable) {
 }
 
 func (c *console) readFailures(ctx context.Context, run *control.RunStatus) *notedTable {
-	if run == nil || run.FailedVersions == 0 {
+	if run == nil || run.FailedVersions+run.WaitingVersions == 0 {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, detailTimeout)
@@ -178,8 +178,11 @@ func (c *console) readHistory(ctx context.Context, selectedRun clustermap.RunID,
 	for _, run := range runs {
 		shown.RunIDs = append(shown.RunIDs, run.RunID)
 	}
+	if slices.Index(shown.RunIDs, selectedRun) > 0 { // only the first result of a query includes its earlier runs
+		runs, err = c.ListRuns(ctx, control.RunQuery{ID: selectedRun})
+	}
 	if len(runs) > 0 {
-		shown.Report = new(display.DescribeRunReport(runs[max(slices.Index(shown.RunIDs, selectedRun), 0)]))
+		shown.Report = new(display.DescribeRunReport(runs[0]))
 	}
 	return shown, err
 }

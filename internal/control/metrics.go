@@ -123,6 +123,8 @@ func (w gaugeWriter) writeRun(run *RunStatus) {
 	w.write("run_moved_versions", "Versions that the last run has moved.", float64(run.MovedVersions))
 	w.write("run_moved_bytes", "Bytes that the last run has moved.", float64(run.MovedBytes))
 	w.write("run_failed_versions", "Versions that the last run left on their source.", float64(run.FailedVersions))
+	w.write("run_waiting_versions", "Versions of the active run with no progress for 5 minutes.",
+		float64(run.WaitingVersions))
 	if run.ETASeconds != nil {
 		w.write("run_eta_seconds", "Estimated time until the last run ends.", *run.ETASeconds)
 	}

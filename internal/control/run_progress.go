@@ -33,11 +33,12 @@ func (t *progressTracker) setBlocker(blocker string, now time.Time) {
 // runObservation is the current condition of an active run.
 type runObservation struct {
 	progress.Forecast
-	done            progress.Amount // bodies in flight included
-	pauseReason     string
-	stallReason     string
-	isOverdue       bool
-	waitingVersions int64
+	done              progress.Amount // bodies in flight included
+	pauseReason       string
+	stallReason       string
+	hasUnavailableSet bool
+	isOverdue         bool
+	waitingVersions   int64
 }
 
 // observeRun adds the sets' last summaries to the history of the active run.
@@ -102,6 +103,7 @@ func (r *runSupervisor) observeWalks(
 		}
 	}
 	if observed.stallReason = strings.Join(reasons, "; "); len(unavailable) > 0 {
+		observed.hasUnavailableSet = true
 		observed.stallReason = "waiting for a quorum in " + r.monitor.describeSets(m, unavailable)
 	}
 	return observed

@@ -31,7 +31,8 @@ func TestRunReportsFailureDuringALongOutageAndThenCompletes(t *testing.T) {
 		failed := c.getStatus().Run
 		require.Equal(t, control.RunFailed, failed.State)
 		require.True(t, failed.Retrying)
-		require.Equal(t, failed.TotalVersions-failed.MovedVersions, failed.FailedVersions)
+		require.Equal(t, failed.TotalVersions-failed.MovedVersions, failed.WaitingVersions)
+		require.Zero(t, failed.FailedVersions)
 		require.Contains(t, failed.Message, "waiting for a quorum in set 2")
 		require.Equal(t, []clustermap.SetID{1}, failed.SourceSets)
 
@@ -42,5 +43,24 @@ func TestRunReportsFailureDuringALongOutageAndThenCompletes(t *testing.T) {
 		completed := c.requireRunCompletes()
 		require.Zero(t, completed.FailedVersions)
 		require.InEpsilon(t, completed.ElapsedSeconds-resumed.ElapsedSeconds, *resumed.ETASeconds, 0.2)
+	})
+}
+
+func TestOutageOfASourceIsReportedAsWaitingAndUnavailable(t *testing.T) {
+	runWithCluster(t, []int{5, 3}, func(t *testing.T, c *testCluster) {
+		c.putObjects(200, 10000)
+		c.requireApplied(startRebalance)
+		c.requireRunCompletes()
+		c.setThrottle(10 << 10)
+		c.requireApplied(control.Request{Kind: control.KindDecommissionStart, Name: "pool-2"})
+		time.Sleep(15 * time.Second)
+		c.crashServers(c.servers[5:]...)
+		time.Sleep(clustermap.ProgressDeadline + 30*time.Second)
+		run := c.getStatus().Run
+		require.Equal(t, control.RunFailed, run.State)
+		require.NotContains(t, run.Message, "readable")
+		require.Contains(t, run.Message, "requests fail for the keys")
+		require.Equal(t, run.TotalVersions-run.MovedVersions, run.WaitingVersions)
+		require.Zero(t, run.FailedVersions)
 	})
 }

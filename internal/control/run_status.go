@@ -12,25 +12,6 @@ import (
 	"github.com/poolstore/poolstore/internal/clustermap"
 )
 
-// Counts is a clustermap.Tally as operators see it. Markers and Tiered are included in Versions.
-type Counts struct {
-	Versions int64 `json:"versions"`
-	Markers  int64 `json:"markers"`
-	Tiered   int64 `json:"tiered_versions"`
-	Bytes    int64 `json:"bytes"`
-}
-
-// RunAccount is the proof of a run: Sealed = Moved + Deleted + Remaining, with equal digests.
-type RunAccount struct {
-	Sealed       Counts `json:"sealed"`
-	Moved        Counts `json:"moved"`
-	Deleted      Counts `json:"deleted_by_clients"`
-	Remaining    Counts `json:"remaining"` // failed versions included
-	SourceDigest string `json:"source_digest"`
-	TargetDigest string `json:"target_digest"`
-	Balanced     bool   `json:"balanced"`
-}
-
 // RunStatus describes a run.
 type RunStatus struct {
 	RunID           clustermap.RunID   `json:"run_id"`
@@ -44,9 +25,10 @@ type RunStatus struct {
 	FailedVersions  int64              `json:"failed_versions"`
 	TotalBytes      int64              `json:"total_bytes"`
 	MovedBytes      int64              `json:"moved_bytes"`
-	// UnreadableVersions and WaitingVersions are parts of FailedVersions. The rest differ on their target.
+	// UnreadableVersions is a part of FailedVersions. The rest differ on their target.
 	UnreadableVersions int64 `json:"unreadable_versions"`
-	WaitingVersions    int64 `json:"waiting_versions"`
+	// WaitingVersions have not failed, but have made no progress for clustermap.ProgressDeadline.
+	WaitingVersions int64 `json:"waiting_versions"`
 	// SourceSets still hold versions of the run. It is empty once a later run has started.
 	SourceSets []clustermap.SetID `json:"source_sets,omitempty"`
 	// Retrying is set while the state is failed only because nothing progresses. The run is then still active.
@@ -65,6 +47,8 @@ type RunStatus struct {
 	StartedBy         string     `json:"started_by"`
 	EndedBy           string     `json:"ended_by,omitempty"`
 	Account           RunAccount `json:"account"`
+	// Drain is set only in the first result of a query, if its pool had earlier decommission runs.
+	Drain *DrainAccount `json:"drain,omitempty"`
 	// SafeToPowerOff is set if the account balances and the pool was proven empty and retired.
 	SafeToPowerOff bool `json:"safe_to_power_off"`
 }
@@ -93,6 +77,9 @@ func (r *runSupervisor) handleListRuns(_ context.Context, query RunQuery) ([]Run
 	for _, run := range slices.Backward(s.Runs) {
 		if query.matchesRun(s.Map, &run) && (query.Limit == 0 || len(statuses) < query.Limit) {
 			statuses = append(statuses, r.describeRun(s.Map, &run))
+			if len(statuses) == 1 {
+				statuses[0].Drain = describeDrain(s.Runs, &run, statuses[0].State)
+			}
 		}
 	}
 	if len(statuses) == 0 && query.Pool != "" {
@@ -121,15 +108,7 @@ func (r *runSupervisor) describeRun(m *clustermap.Map, run *RunRecord) RunStatus
 		EndTime:            run.EndTime,
 		StartedBy:          run.StartedBy,
 		EndedBy:            run.EndedBy,
-		Account: RunAccount{
-			Sealed:       Counts(total.Sealed),
-			Moved:        Counts(total.Moved),
-			Deleted:      Counts(total.Deleted),
-			Remaining:    Counts(total.Remaining),
-			SourceDigest: fmt.Sprintf("%016x", total.SourceDigest),
-			TargetDigest: fmt.Sprintf("%016x", total.TargetDigest),
-			Balanced:     run.isBalanced(),
-		},
+		Account:            describeAccount(total, run.isBalanced()),
 		SafeToPowerOff: run.Kind == clustermap.RunDecommission && run.State == RunCompleted && run.isBalanced() &&
 			!run.isPoolNameReused(m),
 	}
@@ -160,15 +139,18 @@ func (r *runSupervisor) describeRun(m *clustermap.Map, run *RunRecord) RunStatus
 func (s *RunStatus) setObservation(observed runObservation) {
 	s.VersionsPerSecond, s.BytesPerSecond = math.Round(observed.VersionsPerSecond), math.Round(observed.BytesPerSecond)
 	s.WaitingVersions = observed.waitingVersions
-	s.FailedVersions += observed.waitingVersions
 	switch {
 	case observed.pauseReason != "":
 		s.State, s.Message, s.ETASeconds = RunPaused, observed.pauseReason, observed.RemainingSeconds
 		s.VersionsPerSecond, s.BytesPerSecond = 0, 0
 	case observed.isOverdue:
 		s.State, s.Retrying = RunFailed, true
-		s.Message = fmt.Sprintf("no progress for %.0f minutes (%s); every version stays readable, retries continue, "+
-			"and the run resumes by itself when the cause ends", clustermap.ProgressDeadline.Minutes(), observed.stallReason)
+		impact := "the waiting versions stay on their source"
+		if observed.hasUnavailableSet {
+			impact = "requests fail for the keys that a set without a quorum owns or still stores"
+		}
+		s.Message = fmt.Sprintf("no progress for %.0f minutes (%s); %s; retries continue, and the run resumes by itself "+
+			"when the cause ends", clustermap.ProgressDeadline.Minutes(), observed.stallReason, impact)
 	case observed.stallReason != "":
 		s.State, s.Message = RunStalled, observed.stallReason
 	default:

@@ -43,17 +43,22 @@ func ListRunFigures(run control.RunStatus) []Figure {
 			humanize.Comma(int64(run.VersionsPerSecond)), FormatBytes(int64(run.BytesPerSecond)))},
 		{"Elapsed", FormatSeconds(run.ElapsedSeconds)},
 	}
+	if run.WaitingVersions > 0 {
+		figures[0].Value += fmt.Sprintf(", %s waiting", humanize.Comma(run.WaitingVersions))
+	}
 	if run.IsActive() {
 		figures = append(figures, Figure{"ETA", FormatETA(run)})
 	}
 	return figures
 }
 
-// RunReport is the account of one run. Its sentences stay true whatever later runs do.
+// RunReport is the account of a run, with the earlier decommission runs of its pool.
+// Its sentences stay true whatever later runs do.
 type RunReport struct {
 	Title   string   `json:"title"`
 	Times   []string `json:"times"`
 	Account Table    `json:"account"`
+	Runs    *Table   `json:"runs"` // nil unless Account sums several runs
 	Figures []Figure `json:"figures"`
 	Verdict []string `json:"verdict"`
 }
@@ -61,6 +66,9 @@ type RunReport struct {
 // DescribeRunReport returns the report of a run.
 func DescribeRunReport(run control.RunStatus) RunReport {
 	account := run.Account
+	if run.Drain != nil {
+		account = run.Drain.RunAccount
+	}
 	report := RunReport{
 		Title: fmt.Sprintf("%s: %s", FormatRunTitle(run), run.State),
 		Times: []string{fmt.Sprintf("Started %s by %s", FormatTime(run.StartTime), run.StartedBy)},
@@ -68,7 +76,7 @@ func DescribeRunReport(run control.RunStatus) RunReport {
 			Column{"Tiered", ColumnNumber}, Column{"Bytes", ColumnNumber}),
 		Figures: []Figure{{"Failed versions", humanize.Comma(run.FailedVersions)},
 			{"Digest by sources", account.SourceDigest}, {"Digest by targets", account.TargetDigest}},
-		Verdict: describeVerdict(run),
+		Verdict: describeVerdict(run, account.Balanced),
 	}
 	if !run.IsActive() {
 		report.Times = append(report.Times, fmt.Sprintf("Ended   %s by %s", FormatTime(run.EndTime), run.EndedBy))
@@ -77,16 +85,40 @@ func DescribeRunReport(run control.RunStatus) RunReport {
 		report.Account.addRow(label, humanize.Comma(counts.Versions), humanize.Comma(counts.Markers),
 			humanize.Comma(counts.Tiered), humanize.Comma(counts.Bytes))
 	}
-	addRow("At the seal", account.Sealed)
+	if run.Drain == nil {
+		addRow("At the seal", account.Sealed)
+	} else {
+		addRow("At the first seal", account.Sealed)
+		addRow("Net change between runs", run.Drain.ChangedBetweenRuns)
+		report.Runs = new(tabulateDrainRuns(run.Drain.Runs))
+		report.Times = append(report.Times, fmt.Sprintf("This report covers the %d runs since %s began to drain at %s",
+			len(run.Drain.Runs), run.Pool, FormatTime(run.Drain.Runs[0].StartTime)))
+	}
 	addRow("Moved and verified", account.Moved)
 	addRow("Deleted by clients", account.Deleted)
 	addRow("Still on the sources", account.Remaining)
 	return report
 }
 
-func describeVerdict(run control.RunStatus) []string {
+func tabulateDrainRuns(runs []control.DrainRun) Table {
+	table := newTable(Column{"Run", ColumnName}, Column{"State", ColumnState}, Column{"Sealed", ColumnNumber},
+		Column{"Moved", ColumnNumber}, Column{"Deleted", ColumnNumber}, Column{"Remaining", ColumnNumber},
+		Column{"Balanced", ColumnName})
+	for _, run := range runs {
+		account, balanced := run.Account, "NO"
+		if account.Balanced {
+			balanced = "yes"
+		}
+		table.addRow(fmt.Sprint(run.RunID), string(run.State), humanize.Comma(account.Sealed.Versions),
+			humanize.Comma(account.Moved.Versions), humanize.Comma(account.Deleted.Versions),
+			humanize.Comma(account.Remaining.Versions), balanced)
+	}
+	return table
+}
+
+func describeVerdict(run control.RunStatus, isBalanced bool) []string {
 	sentences := []string{"The account does NOT balance."}
-	if run.Account.Balanced {
+	if isBalanced {
 		sentences[0] = "The account balances: every sealed version is accounted for, and the digests match."
 	}
 	if run.Message != "" {

@@ -169,6 +169,9 @@ func openLargeConsole(t *testing.T, isLeaderLost *atomic.Bool) *browser {
 			return buildLargeStatus(), nil
 		},
 		ListRuns: func(_ context.Context, query control.RunQuery) (runs []control.RunStatus, _ error) {
+			if query.ID != 0 {
+				return []control.RunStatus{{RunID: query.ID, Kind: clustermap.RunDecommission, Pool: "pool-1", State: control.RunFailed}}, nil
+			}
 			for index := range cmp.Or(query.Limit, 500) {
 				runs = append(runs, control.RunStatus{RunID: clustermap.RunID(500 - index), Kind: clustermap.RunDecommission, Pool: "pool-1", State: control.RunFailed})
 			}

@@ -2,6 +2,7 @@ package e2e_test
 
 import (
 	"encoding/json"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -118,4 +119,35 @@ func TestOperatorCommands(t *testing.T) {
 		require.NotContains(t, output, "\x1b")
 		require.Contains(t, output, "3 of 3 ok")
 	})
+}
+
+func TestReportCoversEveryRunOfADrain(t *testing.T) {
+	cluster := harness.StartCluster(t, 2, harness.SmallShape)
+	cluster.LoadVersions(bench.Small(), 1200)
+	initialCount := getClusterStatus(cluster).Pools[0].VersionCount
+	cluster.MustRunCLI("migration", "throttle", slowThrottle)
+	cluster.MustRunCLI("decommission", "start", "pool-1")
+	require.Eventually(t, func() bool { return getClusterStatus(cluster).Run.MovedVersions > 0 }, time.Minute, 50*time.Millisecond)
+	cluster.MustRunCLI("decommission", "stop", "pool-1")
+
+	stoppedCount := getClusterStatus(cluster).Pools[0].VersionCount
+	client, bucket := cluster.ConnectS3(cluster.Nodes[0]), aws.String("between-runs")
+	_, err := client.CreateBucket(t.Context(), &s3.CreateBucketInput{Bucket: bucket})
+	require.NoError(t, err)
+	for index := range 50 {
+		_, err := client.PutObject(t.Context(), &s3.PutObjectInput{Bucket: bucket, Key: aws.String(fmt.Sprint(index))})
+		require.NoError(t, err)
+	}
+	addedCount := getClusterStatus(cluster).Pools[0].VersionCount - stoppedCount
+	require.Positive(t, addedCount)
+	cluster.MustRunCLI("migration", "throttle", "max")
+	cluster.MustRunCLI("decommission", "start", "pool-1", "--wait")
+
+	report := cluster.MustRunCLI("migration", "report", "pool-1")
+	t.Log(report)
+	require.Regexp(t, fmt.Sprintf(`Moved and verified +%d `, initialCount+addedCount), report)
+	require.Regexp(t, fmt.Sprintf(`At the first seal +%d `, initialCount), report)
+	require.Regexp(t, fmt.Sprintf(`Net change between runs +%d `, addedCount), report)
+	require.Contains(t, report, "The account balances")
+	require.Contains(t, report, "safe to power off")
 }

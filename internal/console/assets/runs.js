@@ -11,13 +11,14 @@ export function renderRun({ run }) {
 }
 
 export const renderFailures = ({ failures }) =>
-  (failures ? [createHeading("Failed versions", createNote(failures.note)), createTable("Failed versions", failures)] : []);
+  (failures ? [createHeading("Failed or waiting versions", createNote(failures.note)), createTable("Failed versions", failures)] : []);
 
 export function renderReport({ history: { report } }) {
   if (!report) return [];
   return [
     createHeading("Report", createNote(report.title)),
     createTable("Account", report.account),
+    report.runs ? createTable("Runs of this drain", report.runs) : "",
     createNotice("neutral", report.verdict.join(" ")),
     ...[...report.times, ...report.figures.map((figure) => `${figure.label}: ${figure.value}`)].map((line) => createElement("p", { class: "muted" }, line)),
   ];

@@ -1,0 +1,90 @@
+package control
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/poolstore/poolstore/internal/clustermap"
+)
+
+// Counts is a clustermap.Tally as operators see it. Markers and Tiered are included in Versions.
+type Counts struct {
+	Versions int64 `json:"versions"`
+	Markers  int64 `json:"markers"`
+	Tiered   int64 `json:"tiered_versions"`
+	Bytes    int64 `json:"bytes"`
+}
+
+// RunAccount is the proof of a run: Sealed = Moved + Deleted + Remaining, with equal digests.
+type RunAccount struct {
+	Sealed       Counts `json:"sealed"`
+	Moved        Counts `json:"moved"`
+	Deleted      Counts `json:"deleted_by_clients"`
+	Remaining    Counts `json:"remaining"` // failed versions included
+	SourceDigest string `json:"source_digest"`
+	TargetDigest string `json:"target_digest"`
+	Balanced     bool   `json:"balanced"`
+}
+
+// DrainAccount sums all decommission runs of a pool: Sealed + ChangedBetweenRuns = Moved + Deleted + Remaining.
+// Sealed is the first run's and Remaining the last one's. It is balanced only if each run's own account is.
+type DrainAccount struct {
+	RunAccount
+	// ChangedBetweenRuns is the net effect of writes, deletes and rebalances while no decommission ran.
+	ChangedBetweenRuns Counts     `json:"changed_between_runs"`
+	Runs               []DrainRun `json:"runs"` // the oldest first
+}
+
+// DrainRun is one run of a DrainAccount.
+type DrainRun struct {
+	RunID     clustermap.RunID `json:"run_id"`
+	State     RunState         `json:"state"`
+	StartTime time.Time        `json:"start_time"`
+	Account   RunAccount       `json:"account"`
+}
+
+func describeAccount(total clustermap.WalkReport, isBalanced bool) RunAccount {
+	return RunAccount{
+		Sealed:       Counts(total.Sealed),
+		Moved:        Counts(total.Moved),
+		Deleted:      Counts(total.Deleted),
+		Remaining:    Counts(total.Remaining),
+		SourceDigest: fmt.Sprintf("%016x", total.SourceDigest),
+		TargetDigest: fmt.Sprintf("%016x", total.TargetDigest),
+		Balanced:     isBalanced,
+	}
+}
+
+// describeDrain returns the account of last and the earlier decommission runs of its pool, or nil if there is
+// no earlier one. lastState replaces the logged state of last, which shows no pause or stall.
+func describeDrain(runs []RunRecord, last *RunRecord, lastState RunState) *DrainAccount {
+	var drain DrainAccount
+	var total clustermap.WalkReport
+	var changed clustermap.Tally
+	isBalanced := true
+	for _, run := range runs {
+		if run.Kind != clustermap.RunDecommission || run.Pool != last.Pool || run.ID > last.ID {
+			continue
+		}
+		if len(drain.Runs) == 0 {
+			total.Sealed = run.Total.Sealed
+		} else {
+			changed.Add(run.Total.Sealed)
+			changed.Subtract(total.Remaining)
+		}
+		total.Moved.Add(run.Total.Moved)
+		total.Deleted.Add(run.Total.Deleted)
+		total.Remaining = run.Total.Remaining
+		total.SourceDigest += run.Total.SourceDigest
+		total.TargetDigest += run.Total.TargetDigest
+		isBalanced = isBalanced && run.isBalanced()
+		drain.Runs = append(drain.Runs,
+			DrainRun{run.ID, run.State, run.StartTime, describeAccount(run.Total, run.isBalanced())})
+	}
+	if len(drain.Runs) < 2 {
+		return nil
+	}
+	drain.Runs[len(drain.Runs)-1].State = lastState
+	drain.RunAccount, drain.ChangedBetweenRuns = describeAccount(total, isBalanced), Counts(changed)
+	return &drain
+}
