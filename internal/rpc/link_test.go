@@ -1,0 +1,79 @@
+package rpc_test
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/poolstore/poolstore/internal/admission"
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/rpc"
+	"github.com/poolstore/poolstore/internal/rpc/rpctest"
+	"github.com/poolstore/poolstore/internal/wait"
+)
+
+// echoInBackground returns the bytes per second that a move echoes while busyNode has clients. It calls onTick meanwhile.
+func echoInBackground(t *testing.T, cluster *rpctest.Cluster, busyNode clustermap.NodeID, onTick func()) float64 {
+	const duration, streamCount = 3 * time.Second, 4
+	link := cluster.GetTransport(busyNode).GetLink()
+	link.RecordClient()
+	ctx, cancel := context.WithTimeout(admission.WithClass(t.Context(), admission.ClassMove), duration)
+	defer cancel()
+	var streams errgroup.Group
+	var byteCounts [streamCount]int
+	for index := range streamCount {
+		streams.Go(func() error {
+			for payload := make([]byte, 512<<10); ; {
+				reply, err := cluster.GetTransport(1).Call(ctx, 2, rpc.ClassBulk, testMethod, payload)
+				if err != nil {
+					return err
+				}
+				byteCounts[index] += len(reply)
+				rpc.ReleaseBuffer(reply)
+			}
+		})
+	}
+	for wait.Sleep(ctx, 100*time.Millisecond) == nil {
+		link.RecordClient()
+		onTick()
+	}
+	require.ErrorIs(t, streams.Wait(), context.DeadlineExceeded)
+	total := 0
+	for _, count := range byteCounts {
+		total += count
+	}
+	return float64(total) / duration.Seconds()
+}
+
+func TestEitherEndPacesBackgroundTransfersAndClientsPassThem(t *testing.T) {
+	for _, busyNode := range []clustermap.NodeID{1, 2} {
+		runWithPair(t, func(t *testing.T, cluster *rpctest.Cluster, _ func() error) {
+			rate := echoInBackground(t, cluster, busyNode, func() {
+				startTime := time.Now()
+				_, err := cluster.GetTransport(1).Call(t.Context(), 2, rpc.ClassBulk, testMethod, make([]byte, 1<<20))
+				require.NoError(t, err)
+				require.Zero(t, time.Since(startTime))
+			})
+			// Both directions count, and without a delay the rate grows from 32 to 58 MiB/s.
+			require.InEpsilon(t, 22<<20, rate, 0.15)
+		})
+	}
+}
+
+func TestJitterLowersTheRateAndAConstantDelayDoesNot(t *testing.T) {
+	for conditions, isCongested := range map[rpctest.Conditions]bool{
+		{Delay: 20 * time.Millisecond}: false, {Jitter: 40 * time.Millisecond}: true,
+	} {
+		runWithPair(t, func(t *testing.T, cluster *rpctest.Cluster, call func() error) {
+			require.NoError(t, call())
+			cluster.Network.SetConditions(conditions)
+			link := cluster.GetTransport(1).GetLink()
+			initialRate := link.GetStatistics().Rate
+			echoInBackground(t, cluster, 1, func() {})
+			require.Equal(t, isCongested, link.GetStatistics().Rate < initialRate)
+		})
+	}
+}
