@@ -47,6 +47,7 @@ type Client struct {
 	repairBuffers *semaphore.Weighted
 	replayBuffers *semaphore.Weighted
 	spool         spool
+	leaders       clustermap.LeaderCache
 	sets          sync.Map // clustermap.SetID to *setClient
 
 	ctx    context.Context

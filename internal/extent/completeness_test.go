@@ -171,7 +171,7 @@ func TestInventoryFindsAStaleLastStripe(t *testing.T) {
 		extent, err := set.openExtent(t.Context(), allSlots, extentOptions{})
 		require.NoError(t, err)
 		data := c.generateData(60_000)
-		_, err = newTailReplicator(
+		_, _, err = newTailReplicator(
 			set,
 		).replicateBatch(t.Context(), staging.AppendCopy(nil, extent.id, staging.Fragment{Data: data[:50_000]}))
 		require.NoError(t, err)

@@ -26,24 +26,16 @@ func (t *memoryTail) discardBelow(end int64) {
 	t.fragments = append(staging.Fragments(nil), t.fragments.SkipBelow(end)...)
 }
 
-// copyToChunk fills dst up to the logical offset end.
-func (t *memoryTail) copyToChunk(dst *chunk, end int64) {
+// listFragments returns the fragments that end above offset.
+func (t *memoryTail) listFragments(offset int64) staging.Fragments {
 	t.mutex.RLock()
-	fragments := slices.Clone(t.fragments.SkipBelow(dst.start))
-	t.mutex.RUnlock()
-	dst.appendFragments(fragments, end)
+	defer t.mutex.RUnlock()
+	return slices.Clone(t.fragments.SkipBelow(offset))
 }
 
 // readSuffix fills the end of dst, as far as the tail has it, and returns the part of dst that is left.
 func (t *memoryTail) readSuffix(dst []byte, offset int64) []byte {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
-	if len(t.fragments) == 0 {
-		return dst
-	}
-	skipped := min(max(t.fragments[0].Offset-offset, 0), int64(len(dst)))
-	if !t.fragments.ReadAt(dst[skipped:], offset+skipped) {
-		return dst
-	}
-	return dst[:skipped]
+	return t.fragments.ReadSuffix(dst, offset)
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/codec"
+	"github.com/poolstore/poolstore/internal/drive"
 	"github.com/poolstore/poolstore/internal/extent/protocol"
 	"github.com/poolstore/poolstore/internal/record"
 	"github.com/poolstore/poolstore/internal/rpc"
@@ -42,10 +43,11 @@ type Packer struct {
 	client   *Client
 	isStaged bool
 	// These bound the bodies that wait, and the stripes that are assembled from the journals.
-	appendMemory, flushMemory *semaphore.Weighted
-	ctx                       context.Context
-	cancel                    context.CancelFunc
-	running                   sync.WaitGroup
+	appendMemory, urgentFlushMemory, backgroundFlushMemory *semaphore.Weighted
+
+	ctx     context.Context
+	cancel  context.CancelFunc
+	running sync.WaitGroup
 
 	afterBatch atomic.Pointer[func(clustermap.SetID)]
 
@@ -76,19 +78,43 @@ type appendRequest struct {
 	// false.
 	flushEnd, journalEnd int64
 	isStaging            bool
+	dataPieces           []holderRun // of a coded body
 }
 
 // NewPacker returns a Packer. It starts a goroutine for each set that it writes to.
 func NewPacker(client *Client) *Packer {
 	p := &Packer{
 		client: client, isStaged: client.config.SSD != nil,
-		appendMemory: semaphore.NewWeighted(maxPendingBytes), flushMemory: semaphore.NewWeighted(maxFlushMemoryBytes),
-		setPackers: map[packerKey]*setPacker{}, closing: make(chan struct{}),
+		appendMemory: semaphore.NewWeighted(maxPendingBytes),
+		// Of two urgent writes, one is assembled while the other is sent.
+		urgentFlushMemory:     semaphore.NewWeighted(2 * maxStripeWriteBytes),
+		backgroundFlushMemory: semaphore.NewWeighted(maxStripeWriteBytes),
+		setPackers:            map[packerKey]*setPacker{}, closing: make(chan struct{}),
 	}
 	p.ctx, p.cancel = context.WithCancel(client.ctx)
 	client.config.Transport.HandleMessage(protocol.MethodRequestClose, p.handleRequestClose)
 	client.config.Transport.Handle(protocol.MethodAppendBody, p.handleAppendBody)
+	p.registerHandler(protocol.MethodLookUpTail, p.handleLookUpTail)
+	p.registerHandler(protocol.MethodWriteStripes, p.handleWriteStripes)
 	return p
+}
+
+// registerHandler serves a method whose requests end as those to a drive do.
+func (p *Packer) registerHandler(
+	method rpc.Method,
+	handle func(context.Context, *setClient, *codec.Reader) ([]byte, error),
+) {
+	p.client.config.Transport.Handle(method, func(ctx context.Context, _ clustermap.NodeID, request []byte) ([]byte, error) {
+		body, id, class, err := protocol.DecodeRequestSuffix(request)
+		if err != nil {
+			return nil, err
+		}
+		set, err := p.client.awaitSet(ctx, id)
+		if err != nil {
+			return nil, err
+		}
+		return handle(drive.WithClass(ctx, class), set, codec.NewReader(body))
+	})
 }
 
 func getAppendCost(body []byte) int64 {

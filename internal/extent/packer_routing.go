@@ -56,24 +56,48 @@ func (p *Packer) selectMember(set *setClient, body Body) (member uint8, isRemote
 	return 0, false
 }
 
+// getAvoidedLeaders returns the members whose nodes lead a set, and so should transfer no bodies. It returns
+// none if they are more than half of the set, because the other members would then be the bottleneck.
+func (s *setClient) getAvoidedLeaders() (leaders MemberSet) {
+	clusterMap := s.client.config.View.GetMap()
+	if set := clusterMap.GetSet(s.id); set != nil {
+		for index, member := range set.Members {
+			if s.client.leaders.IsLeaderNode(clusterMap, member.Node) {
+				leaders.Add(index)
+			}
+		}
+	}
+	if 2*leaders.CountMembers() > len(s.health) {
+		return 0
+	}
+	return leaders
+}
+
 func (p *Packer) appendRemotely(ctx context.Context, set *setClient, member uint8, body Body) (record.Location, error) {
 	header := codec.AppendUint16(codec.AppendUvarint([]byte{protocol.WireVersion}, set.id), uint16(body.Slot))
 	header = codec.AppendString(codec.AppendUvarint(header, body.Hint.Bucket), body.Hint.Key)
-	reply, err := p.client.config.Transport.Call(
-		ctx,
-		set.getNode(member),
-		chooseBodyClass(len(body.Data)),
-		protocol.MethodAppendBody,
-		header,
-		body.Data,
-	)
+	reply, err := set.callPacker(ctx, member, chooseBodyClass(len(body.Data)), protocol.MethodAppendBody, header, body.Data)
 	if err != nil {
-		set.startProbe(member) // The error may be about another member.
 		return nil, err
 	}
 	reader := codec.NewReader(reply)
 	location := record.ReadLocation(reader)
 	return location, reader.Finish()
+}
+
+// callPacker differs from callMember in that an error may be about another member, so only a probe judges this one.
+func (s *setClient) callPacker(
+	ctx context.Context,
+	member uint8,
+	class rpc.Class,
+	method rpc.Method,
+	parts ...[]byte,
+) ([]byte, error) {
+	reply, err := s.client.config.Transport.Call(ctx, s.getNode(member), class, method, parts...)
+	if err != nil {
+		s.startProbe(member)
+	}
+	return reply, err
 }
 
 // chooseBodyClass keeps a body of up to 1 MiB from waiting behind a write of stripes, which is eight times as long.

@@ -33,8 +33,11 @@ const (
 	// maxPacedBacklogBytes is the backlog from which stripes go to all drives at once. Paced, a write takes about two
 	// seconds.
 	maxPacedBacklogBytes = 32 << 20
-	// maxFlushMemoryBytes holds two writes of 12+4, so that one is assembled while the other is sent.
-	maxFlushMemoryBytes = 256 << 20
+	// maxStripeWriteBytes is the memory of one write of 12+4, parity included.
+	maxStripeWriteBytes = 128 << 20
+	// maxBackgroundFlushes is how many extents of a setPacker write stripes at once while no client waits for that.
+	// A seal retires all of them together. With two, the drives do not idle between short tails.
+	maxBackgroundFlushes = 2
 	// minDrainedBytes is the shortest tail for which an extent is closed to make room in a journal that is half full.
 	minDrainedBytes = 1 << 20
 	// maxStagingWait is how long a body waits for room in the journals. It covers the draining of a few extents.
@@ -91,11 +94,13 @@ func (p *packingPolicy) getMaxExtentBytes(layout *Layout) int64 {
 // getWriteBytes returns the most logical bytes that one write of stripes takes.
 func (p *packingPolicy) getWriteBytes(layout *Layout) int64 {
 	if p.isStaged {
-		return layout.GetChunkBytes(
-			min(stagedIOFactor, maxFlushMemoryBytes/2/int64(len(layout.Members)*format.IOBytes)),
-		)
+		return getStagedWriteBytes(layout)
 	}
 	return layout.GetMaxChunkBytes()
+}
+
+func getStagedWriteBytes(layout *Layout) int64 {
+	return layout.GetChunkBytes(min(stagedIOFactor, maxStripeWriteBytes/int64(len(layout.Members)*format.IOBytes)))
 }
 
 // getCellFrameLimit keeps the cells of shared extents small on small drives. A short last stripe wastes up to

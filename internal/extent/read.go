@@ -39,6 +39,7 @@ type piece struct {
 type rangeRead struct {
 	set        *setClient
 	rangeCount int
+	lookups    map[*extentHandle]*tailLookup
 
 	mutex  sync.Mutex
 	staged []piece // probably in the journals alone
@@ -76,7 +77,9 @@ func (c *Client) ReadRanges(ctx context.Context, set clustermap.SetID, ranges []
 		return slices.Repeat([]error{err}, len(ranges))
 	}
 	read := &rangeRead{set: target, rangeCount: len(ranges)}
-	requests := read.planRequests(read.resolveExtents(ctx, ranges), ranges, dst)
+	extents := read.resolveExtents(ctx, ranges)
+	read.lookUpTails(ctx, extents, ranges)
+	requests := read.planRequests(extents, ranges, dst)
 	runConcurrently(len(requests), maxConcurrentRequests, func(index int) { read.fetchPieces(ctx, requests[index]) })
 	if len(read.staged) > 0 {
 		read.readStaged(ctx)
@@ -165,13 +168,18 @@ func (r *rangeRead) planRequests(
 		if dst = dst[requested.Length:]; extent == nil {
 			continue
 		}
-		remaining = extent.tail.readSuffix(remaining, offset)
+		tailStart := int64(protocol.EndOfExtent)
+		if extent.holderIndex != nil {
+			remaining, tailStart = extent.tail.readSuffix(remaining, offset), extent.tailStart.Load()
+		} else if lookup := r.lookups[extent]; lookup != nil {
+			remaining, tailStart = lookup.suffix.ReadSuffix(remaining, offset), lookup.tailStart
+		}
 		for len(remaining) > 0 {
 			shard, _, length := extent.LocateOffset(offset)
 			length = min(length, len(remaining))
 			next := piece{extent, offset, remaining[:length], index}
 			offset, remaining = next.getEnd(), remaining[length:]
-			if stagedFrom := extent.stagedFrom.Load(); stagedFrom > 0 && next.offset >= stagedFrom-1 {
+			if next.offset >= tailStart {
 				r.staged = append(r.staged, next)
 				continue
 			}
@@ -232,9 +240,6 @@ func (r *rangeRead) addMissed(missed, staged []piece) {
 
 // requestPieces returns a well-formed reply, or nil if the member is down, fails or is late.
 func (s *setClient) requestPieces(ctx context.Context, request *pieceRequest) []byte {
-	if s.isDown(request.member) {
-		return nil
-	}
 	encoded := codec.AppendUvarint(make([]byte, 0, pieceOverheadBytes*len(request.pieces)), len(request.pieces))
 	replyBytes := len(request.pieces)
 	for _, requested := range request.pieces {
@@ -244,26 +249,37 @@ func (s *setClient) requestPieces(ctx context.Context, request *pieceRequest) []
 		replyBytes += len(requested.dst)
 	}
 	// Many pieces may mean many seeks, however small they are.
-	class, startTime := chooseClass(request.size+len(request.pieces)*format.FrameBytes), time.Now()
-	if class == rpc.ClassInteractive && s.lateReads.isAvoided(request.member) {
+	class := chooseClass(request.size + len(request.pieces)*format.FrameBytes)
+	if reply := s.callRead(ctx, request.member, class, protocol.MethodReadPieces, encoded); len(reply) == replyBytes {
+		return reply
+	}
+	return nil
+}
+
+// callRead returns nil if member is down, fails or is late.
+func (s *setClient) callRead(ctx context.Context, member uint8, class rpc.Class, method rpc.Method, request []byte) []byte {
+	if s.isDown(member) || class == rpc.ClassInteractive && s.lateReads.isAvoided(member) {
 		return nil
 	}
 	if protocol.IsBackground(ctx) {
-		return s.callBackgroundRead(ctx, request.member, encoded, replyBytes)
+		return s.callBackgroundRead(ctx, member, method, request)
 	}
 	s.hedges.recordRead()
+	startTime := time.Now()
 	readContext, cancel := context.WithTimeout(ctx, operationTimeout)
 	defer cancel()
 	defer time.AfterFunc(min(s.getHedgeDelay(class), watchInterval), func() {
-		s.awaitHedge(readContext, request.member, class, startTime)
+		s.awaitHedge(readContext, member, class, startTime)
 		cancel()
 	}).Stop()
-	reply, err := s.callMember(readContext, request.member, class, protocol.MethodReadPieces, nil, encoded)
-	if err != nil || len(reply) != replyBytes {
-		s.startProbe(request.member)
+	reply, err := s.callMember(readContext, member, class, method, nil, request)
+	if err != nil {
+		s.startProbe(member)
 		return nil
 	}
-	s.readLatency[class].addSample(time.Since(startTime))
+	if method == protocol.MethodReadPieces { // The hedge delay is that of the hard disks.
+		s.readLatency[class].addSample(time.Since(startTime))
+	}
 	return reply
 }
 
@@ -271,16 +287,13 @@ func (s *setClient) requestPieces(ctx context.Context, request *pieceRequest) []
 func (s *setClient) callBackgroundRead(
 	ctx context.Context,
 	member uint8,
+	method rpc.Method,
 	request []byte,
-	replyBytes int,
 ) (reply []byte) {
-	err := s.runOnMember(ctx, member, operationTimeout, func(ctx context.Context) (err error) {
-		reply, err = s.callMember(ctx, member, rpc.ClassBulk, protocol.MethodReadPieces, nil, request)
+	_ = s.runOnMember(ctx, member, operationTimeout, func(ctx context.Context) (err error) { // An error leaves reply nil.
+		reply, err = s.callMember(ctx, member, rpc.ClassBulk, method, nil, request)
 		return err
 	})
-	if err != nil || len(reply) != replyBytes {
-		return nil
-	}
 	return reply
 }
 

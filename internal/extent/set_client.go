@@ -35,7 +35,6 @@ type setClient struct {
 	readLatency   [2]latencyEstimate // by rpc.Class
 	lateReads     lateReads
 	hedges        hedgeBudget
-	leaders       atomic.Pointer[cachedLeaders]
 	// pendingAppends is the set's share of the Packer's memory.
 	pendingAppends *semaphore.Weighted
 
@@ -57,10 +56,11 @@ type extentHandle struct {
 	listBytes int64
 	// tail has the bytes that this node's Packer has not written as stripes yet.
 	tail memoryTail
-	// stagedFrom is 1 more than the offset from which this node's Packer has bytes only in the journals, or 0.
-	stagedFrom atomic.Int64
-	// primaryHolder is 1 more than the member that got this node's last primary copy, or 0.
-	primaryHolder atomic.Int32
+	// tailStart is the offset from which bytes may be only in the journals, as far as this node knows.
+	// It is protocol.EndOfExtent unless a Packer may be writing the extent.
+	tailStart atomic.Int64
+	// holderIndex is nil unless this node's Packer has opened the extent.
+	holderIndex *holderIndex
 	// isRevoked tells this node's Packer to stop appending to the extent.
 	isRevoked atomic.Bool
 }
@@ -96,8 +96,26 @@ func (s *setClient) getNode(member uint8) clustermap.NodeID {
 
 // findLocalMember returns the member that is on this node, or -1.
 func (s *setClient) findLocalMember() int {
-	self := s.client.config.Transport.GetNodeID()
-	return slices.IndexFunc(s.listMembers(), func(member uint8) bool { return s.getNode(member) == self })
+	set, self := s.client.config.View.GetMap().GetSet(s.id), s.client.config.Transport.GetNodeID()
+	if set == nil {
+		return -1
+	}
+	return slices.IndexFunc(set.Members, func(member clustermap.Member) bool { return member.Node == self })
+}
+
+// getLocalMemberSet returns the result of findLocalMember as a set, which may be empty.
+func (s *setClient) getLocalMemberSet() (members MemberSet) {
+	if local := s.findLocalMember(); local >= 0 {
+		members.Add(local)
+	}
+	return members
+}
+
+func (s *setClient) getRequestSuffix(ctx context.Context) []byte {
+	if protocol.IsBackground(ctx) {
+		return protocol.EncodeRequestSuffix(s.id, drive.GetClass(ctx))
+	}
+	return s.requestSuffix
 }
 
 // callMember sends data and parameters to the drive of member, and notes an unreachable drive.
@@ -108,10 +126,7 @@ func (s *setClient) callMember(
 	method rpc.Method,
 	data, parameters []byte,
 ) (reply []byte, err error) {
-	node, suffix := s.getNode(member), s.requestSuffix
-	if protocol.IsBackground(ctx) {
-		suffix = protocol.EncodeRequestSuffix(s.id, drive.GetClass(ctx))
-	}
+	node, suffix := s.getNode(member), s.getRequestSuffix(ctx)
 	if node == 0 {
 		err = fmt.Errorf("%w: its node has left the cluster", protocol.ErrNoDrive)
 	} else if reply, err = s.client.config.Transport.Call(ctx, node, class, method, data, parameters, suffix); err == nil {
@@ -163,7 +178,9 @@ func (s *setClient) newHandle(id record.ExtentID, layout Layout) (*extentHandle,
 	if err != nil {
 		return nil, err
 	}
-	return &extentHandle{Layout: layout, set: s, id: id, code: code}, nil
+	extent := &extentHandle{Layout: layout, set: s, id: id, code: code, stallTime: batchStallTime}
+	extent.tailStart.Store(protocol.EndOfExtent)
+	return extent, nil
 }
 
 func (s *setClient) findCachedExtent(id record.ExtentID) *extentHandle {
@@ -199,6 +216,9 @@ func (s *setClient) getExtent(ctx context.Context, id record.ExtentID) (*extentH
 	if err != nil {
 		return nil, err
 	}
+	if !descriptor.Closed && s.client.canCallPackers() {
+		extent.tailStart.Store(0)
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.cacheExtent(extent)
@@ -223,6 +243,8 @@ type extentOptions struct {
 	streamBytes int64
 	// hasLongWrites means that a busy drive may take seconds for a write, without being slower than the others.
 	hasLongWrites bool
+	// holderIndex is set for an extent of a Packer.
+	holderIndex *holderIndex
 }
 
 // openExtent opens an extent on the available members, with full parity, and keeps renewing it.
@@ -233,11 +255,12 @@ func (s *setClient) openExtent(
 ) (*extentHandle, error) {
 	members := s.selectWritableMembers(ctx)
 	// Rotation spreads the data shards, and so the reads, over all drives.
-	rotation := rand.IntN(len(members))
-	layout := Layout{
-		Slots: slots, DataShards: len(members) - s.parityShards, ParityShards: s.parityShards,
-		Members: slices.Concat(members[rotation:], members[:rotation]),
+	members = rotateMembers(members, rand.IntN(len(members)))
+	if options.holderIndex != nil {
+		// Readers find a Packer as the member of the last shard. That is parity, so they never ask a leader's drive for it.
+		members = moveMembersLast(members, s.getLocalMemberSet())
 	}
+	layout := Layout{Slots: slots, DataShards: len(members) - s.parityShards, ParityShards: s.parityShards, Members: members}
 	layout.CellBytes = layout.ChooseCellBytes(options.maxCellFrames, options.streamBytes)
 	ctx, cancel := context.WithTimeout(ctx, operationTimeout)
 	defer cancel()
@@ -252,9 +275,9 @@ func (s *setClient) openExtent(
 	if len(members) < len(s.health) {
 		s.client.metrics.narrowExtents.Inc()
 	}
-	extent.stallTime = minStallTime
-	if options.hasLongWrites {
-		extent.stallTime = batchStallTime
+	extent.holderIndex = options.holderIndex
+	if !options.hasLongWrites {
+		extent.stallTime = minStallTime
 	}
 	s.addLease(extent)
 	return extent, nil

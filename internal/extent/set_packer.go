@@ -35,11 +35,13 @@ type setPacker struct {
 	queueMutex sync.Mutex
 	queue      []*appendRequest
 
-	pending     []*appendRequest // not yet in an extent
-	groupWidth  int
-	open        map[clustermap.SlotRange]*sharedExtent // the extents that take appends
-	taskCount   int
-	flushCount  int   // of the tasks that write stripes
+	pending    []*appendRequest // not yet in an extent
+	groupWidth int
+	open       map[clustermap.SlotRange]*sharedExtent // the extents that take appends
+	taskCount  int
+	flushCount int // of the tasks that write stripes
+	// deferred has the extents whose stripes are due, and wait for one of the maxBackgroundFlushes.
+	deferred    []*sharedExtent
 	stagedBytes int64 // in extents, and not yet in synced stripes
 	watchTime   time.Time
 	// isWaitingForRoom holds the pending requests back until stripes are synced, or for one maintenanceInterval.
@@ -104,6 +106,7 @@ func (p *setPacker) run() {
 			closing = nil
 			p.retireExtents()
 		}
+		p.startDeferredFlushes()
 		p.drainLongestTail()
 		switch delay := time.Until(p.pacer.GetNextTime(p.pacer.GetLoadInterval(time.Now()))); {
 		case len(p.batched) > 0:
@@ -186,8 +189,8 @@ func (p *setPacker) startBatch() {
 	if len(p.batched) > 0 {
 		p.pacer.RecordBatch(time.Now(), count)
 		p.startTask(func() func() {
-			recipients, err := p.replicator.replicateBatch(p.ctx, p.batch)
-			return func() { p.finishBatch(recipients, err) }
+			recipients, holders, err := p.replicator.replicateBatch(p.ctx, p.batch)
+			return func() { p.finishBatch(NewMemberSet(recipients), NewMemberSet(holders), err) }
 		})
 	}
 	for _, extent := range touched {
@@ -223,14 +226,13 @@ func (p *setPacker) assignRequest(request *appendRequest) *sharedExtent {
 	return extent
 }
 
-func (p *setPacker) finishBatch(recipients []uint8, err error) {
+func (p *setPacker) finishBatch(recipients, holders MemberSet, err error) {
 	p.pacer.RecordRound(time.Since(p.pacer.GetLastTime()))
-	holders := NewMemberSet(recipients)
 	for _, extent := range p.batched {
-		extent.holders |= holders
+		extent.holders |= recipients
 		if err == nil {
 			extent.journaled = extent.journalEnd
-			extent.primaryHolder.Store(int32(recipients[0]) + 1)
+			extent.holderIndex.appendRuns(holderRun{extent.journaled, holders})
 		}
 		extent.recordStagingFailure(err)
 		extent.advance()
@@ -258,6 +260,7 @@ func (p *setPacker) openExtent(group clustermap.SlotRange, failovers int) *share
 		options := extentOptions{
 			maxCellFrames: min(p.policy.maxCellFrames, p.set.getCellFrameLimit()),
 			hasLongWrites: p.policy.isStaged,
+			holderIndex:   &holderIndex{isCoded: p.policy.isStaged && !p.policy.isSmall},
 		}
 		handle, err := p.set.openExtent(p.ctx, group, options)
 		return func() { p.finishOpening(extent, handle, err) }
@@ -276,9 +279,7 @@ func (p *setPacker) finishOpening(extent *sharedExtent, handle *extentHandle, er
 		return
 	}
 	extent.extentHandle, extent.openTime, extent.activeTime = handle, time.Now(), time.Now()
-	if p.policy.isStaged {
-		handle.stagedFrom.Store(1)
-	}
+	handle.tailStart.Store(0)
 	p.pending = append(waiting, p.pending...)
 	if isDone(p.closing) {
 		extent.retire()

@@ -45,6 +45,7 @@ type sharedExtent struct {
 
 	cancelFlush context.CancelFunc // set while stripes are being written
 	isTouched   bool               // used by setPacker.startBatch
+	isDeferred  bool               // it is in setPacker.deferred
 	isUrgent    bool               // the full stripes are due, however few they are
 	isFull      bool               // it was retired for its size, so nobody waits for its end
 	isRetired   bool               // takes no more appends
@@ -155,10 +156,10 @@ func (e *sharedExtent) stageCoded(request *appendRequest) {
 	request.isStaging, e.stagingCount, e.holders = true, e.stagingCount+1, NewMemberSet(e.set.listMembers())
 	fragments := staging.SplitBody(request.offset, request.body)
 	e.packer.startTask(func() func() {
-		err := e.set.stageFragments(e.packer.ctx, e.id, fragments)
+		dataPieces, err := e.set.stageFragments(e.packer.ctx, e.id, fragments)
 		return func() {
 			e.stagingCount--
-			request.isStaging = err != nil
+			request.isStaging, request.dataPieces = err != nil, dataPieces
 			e.recordStagingFailure(err)
 			e.advance()
 		}
@@ -235,6 +236,9 @@ func (e *sharedExtent) acknowledgeRequests() {
 		count++
 		appended := record.Range{Extent: e.id, Offset: request.offset, Length: int64(len(request.body))}
 		e.acknowledged = appended.End()
+		if len(request.dataPieces) > 0 {
+			e.holderIndex.appendRuns(request.dataPieces...)
+		}
 		e.packer.completeRequest(request, record.Location{appended}, nil)
 	}
 	if count > 0 {
@@ -262,6 +266,7 @@ func (e *sharedExtent) abort() {
 func (e *sharedExtent) close(length int64) {
 	e.isClosed = true
 	e.packer.stagedBytes -= e.length - e.flushed
-	e.stagedFrom.Store(0)
+	e.tailStart.Store(protocol.EndOfExtent)
+	e.holderIndex.discardBelow(protocol.EndOfExtent)
 	e.set.closeExtent(e.extentHandle, length, commitGracePeriod-time.Since(e.activeTime))
 }

@@ -2,23 +2,13 @@ package extent
 
 import (
 	"context"
-	"fmt"
+	"slices"
 	"time"
 
 	"github.com/poolstore/poolstore/internal/drive"
 	"github.com/poolstore/poolstore/internal/extent/protocol"
 	"github.com/poolstore/poolstore/internal/wait"
 )
-
-// flush is one write of a shared extent's stripes.
-type flush struct {
-	start, end int64
-	// stagedEnd divides the bytes that come from the journals from those that come from memory.
-	stagedEnd int64
-	flags     protocol.WriteFlags
-	class     drive.Class
-	isPaced   bool
-}
 
 // pauseAfterTransfer leaves the link idle for as long as a transfer took. The limit keeps a busy drive from slowing a
 // flush twice.
@@ -56,8 +46,15 @@ func (e *sharedExtent) startDueFlush() {
 		e.isUrgent = false
 		return
 	}
-	planned := e.planFlush(target, isLast)
-	ctx, cancel := context.WithCancel(drive.WithClass(e.packer.ctx, planned.class))
+	class := e.packer.getFlushClass()
+	if !e.packer.canStartFlush(class) {
+		if !e.isDeferred {
+			e.isDeferred, e.packer.deferred = true, append(e.packer.deferred, e)
+		}
+		return
+	}
+	planned := e.planFlush(target, isLast, class)
+	ctx, cancel := context.WithCancel(drive.WithClass(e.packer.ctx, class))
 	e.cancelFlush = cancel
 	if planned.flags&protocol.WriteSync != 0 {
 		e.isUrgent, e.fragmentCount = false, 0
@@ -65,19 +62,41 @@ func (e *sharedExtent) startDueFlush() {
 	e.packer.flushCount++
 	e.packer.startTask(func() func() {
 		defer cancel()
-		err := e.writeStripes(ctx, planned)
-		return func() { e.finishFlush(planned, err) }
+		err := e.packer.writeOrDelegateStripes(ctx, e.extentHandle, planned)
+		return func() { e.finishFlush(planned, class, err) }
 	})
 }
 
-func (e *sharedExtent) planFlush(target int64, isLast bool) flush {
+// getFlushClass makes the writing of stripes background work, unless clients or a shutdown are about to wait for it.
+func (p *setPacker) getFlushClass() drive.Class {
+	if !p.policy.isStaged || isDone(p.closing) || p.set.getJournalFill() != protocol.JournalHasRoom ||
+		len(p.open) > 0 && p.getBacklogBytes() > maxBacklogBytes/2 {
+		return drive.ClassClient
+	}
+	return drive.ClassStaging
+}
+
+func (p *setPacker) canStartFlush(class drive.Class) bool {
+	return class == drive.ClassClient || p.flushCount < maxBackgroundFlushes
+}
+
+func (p *setPacker) startDeferredFlushes() {
+	for len(p.deferred) > 0 && p.canStartFlush(p.getFlushClass()) {
+		extent := p.deferred[0]
+		extent.isDeferred, p.deferred = false, slices.Delete(p.deferred, 0, 1)
+		extent.advance()
+	}
+}
+
+func (e *sharedExtent) planFlush(target int64, isLast bool, class drive.Class) stripeWrite {
 	policy := &e.packer.policy
 	writeBytes := policy.getWriteBytes(&e.Layout)
-	planned := flush{
+	planned := stripeWrite{
 		start:     e.written,
 		end:       min(target, e.written+writeBytes),
 		stagedEnd: e.written,
 		flags:     protocol.WriteSync,
+		unstaged:  e.tail.listFragments(e.written),
 	}
 	if isLast && planned.end == target {
 		planned.flags |= protocol.WriteFinal
@@ -93,10 +112,7 @@ func (e *sharedExtent) planFlush(target int64, isLast bool) flush {
 	}
 	planned.stagedEnd = min(planned.end, e.acknowledged)
 	isNextDue := target-planned.end >= writeBytes || isLast && planned.end < target
-	if e.set.getJournalFill() == protocol.JournalHasRoom {
-		// The writer of small bodies is the set's leader. A burst of 130 MB would delay its log for as long as that
-		// takes.
-		planned.class = drive.ClassStaging
+	if class == drive.ClassStaging {
 		planned.isPaced = !isNextDue && (!e.isRetired || e.isFull) && e.packer.getBacklogBytes() < maxPacedBacklogBytes
 	}
 	// A write may be short of writeBytes only if it is urgent or the last.
@@ -107,29 +123,7 @@ func (e *sharedExtent) planFlush(target int64, isLast bool) flush {
 	return planned
 }
 
-// writeStripes runs outside the packer's goroutine, and uses only what never changes in e.
-func (e *sharedExtent) writeStripes(ctx context.Context, planned flush) error {
-	if e.packer.policy.isStaged {
-		memoryBytes := e.GetChunkMemory(planned.end - planned.start)
-		if err := e.packer.flushMemory.Acquire(ctx, memoryBytes); err != nil {
-			return errShuttingDown
-		}
-		defer e.packer.flushMemory.Release(memoryBytes)
-	}
-	stripes := newChunk(e.extentHandle, planned.start, planned.end-planned.start)
-	defer stripes.release()
-	stripes.isPaced = planned.isPaced
-	if err := e.appendStaged(ctx, stripes, planned.stagedEnd); err != nil {
-		return err
-	}
-	e.tail.copyToChunk(stripes, planned.end)
-	if stripes.start+stripes.length != planned.end {
-		return fmt.Errorf("%v: assembled %d of the bytes from %d to %d", e, stripes.length, planned.start, planned.end)
-	}
-	return e.writeChunk(ctx, stripes, planned.flags)
-}
-
-func (e *sharedExtent) finishFlush(planned flush, err error) {
+func (e *sharedExtent) finishFlush(planned stripeWrite, class drive.Class, err error) {
 	e.cancelFlush = nil
 	e.packer.flushCount--
 	if err != nil {
@@ -138,9 +132,8 @@ func (e *sharedExtent) finishFlush(planned flush, err error) {
 		return
 	}
 	e.written, e.isComplete = planned.end, planned.flags&protocol.WriteFinal != 0
-	if e.packer.policy.isStaged {
-		e.stagedFrom.Store(e.written + 1)
-	}
+	e.tailStart.Store(e.written)
+	e.holderIndex.discardBelow(e.written)
 	if planned.flags&protocol.WriteSync != 0 && planned.end > e.flushed {
 		e.packer.stagedBytes -= planned.end - e.flushed
 		e.flushed = planned.end
@@ -148,8 +141,9 @@ func (e *sharedExtent) finishFlush(planned flush, err error) {
 		e.releaseTails(e.flushed)
 		e.packer.isWaitingForRoom = false
 	}
-	if planned.class == drive.ClassClient && e.packer.policy.isStaged {
+	if class == drive.ClassClient && e.packer.policy.isStaged {
 		e.set.probeMembers() // The release may have ended the need to drain.
 	}
+	e.packer.startDeferredFlushes() // They precede this extent's next write.
 	e.advance()
 }

@@ -23,36 +23,41 @@ const (
 
 // visitStaged passes the journals' fragments from start to end to visit, and reports whether they cover
 // that span. It reads no shard file. The fragments are valid only during the call.
-func (e *extentHandle) visitStaged(ctx context.Context, start, end int64, visit func(staging.Fragments)) bool {
-	members, spares := slices.DeleteFunc(e.set.listMembers(), e.set.isDown), []uint8(nil)
-	// The first attempt asks for data pieces alone, and gives up when one of them is late.
-	isDataOnly := true
-	if holder := slices.Index(members, uint8(e.primaryHolder.Load()-1)); holder >= 0 {
-		members, spares = []uint8{members[holder]}, slices.Delete(slices.Clone(members), holder, holder+1)
-	}
-	for ; ; isDataOnly, members, spares = false, slices.Concat(members, spares), nil {
-		loaded := newWindow(e, windowSpan{start: start, end: end, isDataOnly: isDataOnly})
-		timeout := operationTimeout
-		if isDataOnly {
-			timeout = e.set.getHedgeDelay(loaded.getClass())
-		}
-		attempt, cancel := context.WithTimeout(ctx, timeout)
-		isCovered := func() bool { return loaded.staged.GetFragments().Covers(start, end) }
-		_ = loaded.loadWithSpares(attempt, members, spares, isCovered) // The caller has other sources, or retries.
-		cancel()
-		wasCovered := isCovered()
-		if wasCovered || !isDataOnly {
-			visit(loaded.staged.GetFragments())
-		}
-		loaded.release()
-		if wasCovered || !isDataOnly {
-			return wasCovered
+func (e *extentHandle) visitStaged(
+	ctx context.Context,
+	start, end int64,
+	source stagedSource,
+	visit func(staging.Fragments),
+) bool {
+	// The first attempt asks for data pieces alone: source, or all members if the holders are unknown.
+	var members, spares []uint8
+	for _, member := range e.set.listMembers() {
+		switch {
+		case e.set.isDown(member):
+		case source.members == 0 || source.members.Contains(int(member)):
+			members = append(members, member)
+			e.set.hedges.recordRead()
+		default:
+			spares = append(spares, member)
 		}
 	}
+	span := windowSpan{start: start, end: end, isDataOnly: source.members == 0 || !source.hasCopies}
+	if span.isDataOnly {
+		spares = append(spares, members...) // They have parity too.
+	}
+	loaded := newWindow(e, span)
+	defer loaded.release()
+	var readable staging.Fragments
+	_ = loaded.loadWithSpares(ctx, members, spares, func() bool { // The caller has other sources, or retries.
+		readable = loaded.staged.GetReadable()
+		return readable.Covers(start, end)
+	})
+	visit(readable)
+	return readable.Covers(start, end)
 }
 
 // appendStaged fills a chunk up to the logical offset end from the journals.
-func (e *extentHandle) appendStaged(ctx context.Context, dst *chunk, end int64) error {
+func (e *extentHandle) appendStaged(ctx context.Context, dst *chunk, end int64, source stagedSource) error {
 	spanBytes := int64(maxStagedSpanBytes)
 	if dst.isPaced {
 		spanBytes = pacedSpanBytes
@@ -60,7 +65,7 @@ func (e *extentHandle) appendStaged(ctx context.Context, dst *chunk, end int64) 
 	for start := dst.start + dst.length; start < end; start += spanBytes {
 		spanEnd, startTime := min(start+spanBytes, end), time.Now()
 		appendSpan := func(fragments staging.Fragments) { dst.appendFragments(fragments, spanEnd) }
-		if !e.visitStaged(ctx, start, spanEnd, appendSpan) {
+		if !e.visitStaged(ctx, start, spanEnd, source, appendSpan) {
 			cause := fmt.Errorf("the journals that respond lack bytes of %v between %d and %d", e, start, spanEnd)
 			return classifyFailure(ctx, cause)
 		}
@@ -88,7 +93,8 @@ func (r *rangeRead) readStaged(ctx context.Context) {
 	}
 	runConcurrently(len(groups), maxConcurrentRequests, func(index int) {
 		pieces := groups[index]
-		pieces[0].extent.visitStaged(ctx, pieces[0].offset, ends[index], func(fragments staging.Fragments) {
+		extent, start, end := pieces[0].extent, pieces[0].offset, ends[index]
+		extent.visitStaged(ctx, start, end, r.findStagedSource(extent, start, end), func(fragments staging.Fragments) {
 			pieces = slices.DeleteFunc(
 				pieces,
 				func(staged piece) bool { return fragments.ReadAt(staged.dst, staged.offset) },
@@ -96,4 +102,14 @@ func (r *rangeRead) readStaged(ctx context.Context) {
 		})
 		r.addMissed(pieces, nil)
 	})
+}
+
+func (r *rangeRead) findStagedSource(extent *extentHandle, start, end int64) (source stagedSource) {
+	if extent.holderIndex != nil {
+		return extent.holderIndex.selectSource(start, end, r.set.getLocalMemberSet())
+	}
+	if lookup := r.lookups[extent]; lookup != nil {
+		source = lookup.source
+	}
+	return source
 }

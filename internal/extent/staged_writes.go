@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/poolstore/poolstore/internal/extent/format"
 	"github.com/poolstore/poolstore/internal/extent/protocol"
 	"github.com/poolstore/poolstore/internal/extent/staging"
 	"github.com/poolstore/poolstore/internal/record"
@@ -53,8 +54,12 @@ func (s *setClient) selectStagingMembers() (members []uint8, hasRoom bool) {
 }
 
 // stageFragments returns when the fragments would survive the loss of any m members.
-// If a member fails, it codes them again for the others.
-func (s *setClient) stageFragments(ctx context.Context, id record.ExtentID, fragments staging.Fragments) (err error) {
+// If a member fails, it codes them again for the others. It returns who has the data pieces.
+func (s *setClient) stageFragments(
+	ctx context.Context,
+	id record.ExtentID,
+	fragments staging.Fragments,
+) (dataPieces []holderRun, err error) {
 	var noSpaceErr error // It explains more than a journal that the earlier attempts have filled.
 	for failures := 0; failures <= maxFailovers; failures++ {
 		awaitFailoverDelay(ctx, failures)
@@ -62,15 +67,15 @@ func (s *setClient) stageFragments(ctx context.Context, id record.ExtentID, frag
 		if !hasRoom && err != nil {
 			break
 		}
-		err = s.sendPieces(ctx, id, fragments, members)
+		dataPieces, err = s.sendPieces(ctx, id, fragments, members)
 		if errors.Is(err, ErrNoSpace) {
 			noSpaceErr = err
 		}
 		if !protocol.MatchesAny(err, ErrUnavailable, ErrNoSpace) || errors.Is(err, context.DeadlineExceeded) {
-			return err
+			return dataPieces, err
 		}
 	}
-	return cmp.Or(noSpaceErr, err)
+	return nil, cmp.Or(noSpaceErr, err)
 }
 
 func (s *setClient) sendPieces(
@@ -78,7 +83,7 @@ func (s *setClient) sendPieces(
 	id record.ExtentID,
 	fragments staging.Fragments,
 	members []uint8,
-) error {
+) ([]holderRun, error) {
 	dataPieces := staging.ChooseDataPieces(len(fragments[0].Data), len(members)-s.parityShards)
 	// The rotation spreads the pieces of short bodies, and the reads of data pieces, over the members. A leader
 	// gets a piece only if the body needs every other member too, and then parity, which is normally never read.
@@ -86,9 +91,16 @@ func (s *setClient) sendPieces(
 	members = moveMembersLast(rotateMembers(members, rotation), s.getAvoidedLeaders())[:dataPieces+s.parityShards]
 	buffers, err := staging.EncodePieces(id, fragments, dataPieces, s.parityShards)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	return s.runOnShards(ctx, members, minStallTime, func(ctx context.Context, index int) error {
+	runs := make([]holderRun, 0, len(fragments)*dataPieces)
+	for _, fragment := range fragments {
+		pieceBytes := format.DivideRoundingUp(len(fragment.Data), dataPieces)
+		for index, member := range members[:dataPieces] {
+			runs = append(runs, holderRun{min(fragment.Offset+int64((index+1)*pieceBytes), fragment.GetEnd()), 1 << member})
+		}
+	}
+	return runs, s.runOnShards(ctx, members, minStallTime, func(ctx context.Context, index int) error {
 		defer rpc.ReleaseBuffer(buffers[index])
 		return s.callUntilAdmitted(
 			ctx,
@@ -110,7 +122,7 @@ func (w *window) restageFragments(ctx context.Context) error {
 		for size := 0; count < len(fragments) && size < maxBatchBytes; count++ {
 			size += len(fragments[count].Data) + staging.MaxWireOverheadBytes
 		}
-		if err := w.extent.set.stageFragments(ctx, w.extent.id, fragments[:count]); err != nil {
+		if _, err := w.extent.set.stageFragments(ctx, w.extent.id, fragments[:count]); err != nil {
 			return err
 		}
 		fragments = fragments[count:]
@@ -122,7 +134,8 @@ func (w *window) restageFragments(ctx context.Context) error {
 // members will do, because readers and repair ask all of them.
 type tailReplicator struct {
 	set         *setClient
-	localMember int // or -1
+	localMember int       // or -1
+	localTime   time.Time // when localMember was last the first in order
 	// order lists the members by preference. One that fails or is late moves to the end.
 	order   []uint8
 	latency latencyEstimate
@@ -140,8 +153,15 @@ func newTailReplicator(set *setClient) *tailReplicator {
 }
 
 // replicateBatch returns when m+1 members have synced batch, or too few remain. It returns
-// every member that was sent the batch. The first one has the primary copy.
-func (r *tailReplicator) replicateBatch(ctx context.Context, batch []byte) (recipients []uint8, failure error) {
+// every member that was sent the batch, and those that have synced it.
+func (r *tailReplicator) replicateBatch(ctx context.Context, batch []byte) (recipients, holders []uint8, failure error) {
+	// A local copy saves a transfer now, and another for each read.
+	if index := slices.Index(r.order, uint8(r.localMember)); index > 0 && time.Since(r.localTime) > stagingPenalty {
+		r.order = slices.Insert(slices.Delete(r.order, index, index+1), 0, uint8(r.localMember))
+	}
+	if int(r.order[0]) == r.localMember {
+		r.localTime = time.Now()
+	}
 	leaders := r.set.getAvoidedLeaders()
 	r.demoteMembers(func(member uint8) bool { return leaders.Contains(int(member)) && int(member) != r.localMember })
 	r.demoteMembers(func(member uint8) bool { return !r.set.canStage(member) || !r.set.hasStagingRoom(member) })
@@ -158,10 +178,9 @@ func (r *tailReplicator) replicateBatch(ctx context.Context, batch []byte) (reci
 	startTime := time.Now()
 	hedge := time.NewTicker(r.latency.getHedgeDelay(minJournalHedge))
 	defer hedge.Stop()
-	var holders []uint8
 	for len(holders) < required {
 		if len(holders)+outstanding < required {
-			return recipients, classifyFailure(ctx, failure)
+			return recipients, holders, classifyFailure(ctx, failure)
 		}
 		select {
 		case result := <-results:
@@ -179,11 +198,11 @@ func (r *tailReplicator) replicateBatch(ctx context.Context, batch []byte) (reci
 			sendBatch(1)
 		case <-hedge.C:
 			if time.Since(startTime) > operationTimeout {
-				return recipients, classifyFailure(ctx, context.DeadlineExceeded)
+				return recipients, holders, classifyFailure(ctx, context.DeadlineExceeded)
 			}
 			sendBatch(required - len(holders))
 		case <-ctx.Done():
-			return recipients, errShuttingDown
+			return recipients, holders, errShuttingDown
 		}
 	}
 	if len(recipients) > required {
@@ -191,7 +210,7 @@ func (r *tailReplicator) replicateBatch(ctx context.Context, batch []byte) (reci
 			return slices.Contains(recipients, member) && !slices.Contains(holders, member)
 		})
 	}
-	return recipients, nil
+	return recipients, holders, nil
 }
 
 func (r *tailReplicator) sendBatch(member uint8, batch []byte, isPrimary bool, results chan<- journalResult) {

@@ -19,7 +19,7 @@ import (
 type windowSpan struct {
 	firstRow, endRow int64
 	start, end       int64
-	// isDataOnly omits the journals' parity pieces and further copies.
+	// isDataOnly omits the journals' parity pieces and further copies. Spares are asked for those too.
 	isDataOnly bool
 }
 
@@ -81,22 +81,24 @@ func (w *window) loadWithSpares(
 	members, spares []uint8,
 	isComplete func() bool,
 ) (unreachable error) {
-	set := w.extent.set
+	// Background work waits for clients, so it is late only at a member that does not respond.
+	set, isBackground := w.extent.set, protocol.IsBackground(ctx)
 	ctx, cancel := context.WithTimeout(ctx, operationTimeout)
 	defer cancel()
 	replies := make(chan windowReply, len(members)+len(spares))
-	outstanding := w.sendRequests(ctx, nil, members, replies)
+	outstanding := w.sendRequests(ctx, nil, members, w.isDataOnly, replies)
 	hedge := time.NewTimer(set.getHedgeDelay(w.getClass()))
 	defer hedge.Stop()
 	ticker := time.NewTicker(probeTimeout)
 	defer ticker.Stop()
 	for isLate := false; len(outstanding)+len(spares) > 0; {
 		if len(outstanding) == 0 || unreachable != nil || isLate {
-			outstanding, spares = w.sendRequests(ctx, outstanding, spares, replies), nil
+			outstanding, spares = w.sendRequests(ctx, outstanding, spares, false, replies), nil
 		}
 		select {
 		case reply := <-replies:
-			outstanding = slices.DeleteFunc(outstanding, func(member uint8) bool { return member == reply.member })
+			index := slices.Index(outstanding, reply.member) // A member that is also a spare has two requests.
+			outstanding = slices.Delete(outstanding, index, index+1)
 			if reply.err == nil {
 				reply.err = w.addReply(reply)
 			}
@@ -106,14 +108,14 @@ func (w *window) loadWithSpares(
 				return unreachable
 			}
 		case <-hedge.C:
-			isLate = len(spares) > 0 && set.hedges.tryHedge()
+			isLate = isLate || !isBackground && len(spares) > 0 && set.hedges.tryHedge()
 		case <-ticker.C:
 			isAnyUp := false
 			for _, member := range outstanding {
 				set.startProbe(member)
-				isAnyUp = isAnyUp || !set.isUnresponsive(member)
+				isUp := !set.isUnresponsive(member)
+				isAnyUp, isLate = isAnyUp || isUp, isLate || !isUp || !isBackground
 			}
-			isLate = true
 			if !isAnyUp && len(spares) == 0 && len(outstanding) <= set.parityShards {
 				return fmt.Errorf("members %v of set %d do not respond", outstanding, set.id)
 			}
@@ -123,7 +125,12 @@ func (w *window) loadWithSpares(
 }
 
 // sendRequests asks members for the window, and appends them to outstanding.
-func (w *window) sendRequests(ctx context.Context, outstanding, members []uint8, replies chan<- windowReply) []uint8 {
+func (w *window) sendRequests(
+	ctx context.Context,
+	outstanding, members []uint8,
+	isDataOnly bool,
+	replies chan<- windowReply,
+) []uint8 {
 	for _, member := range members {
 		rowCount := w.endRow - w.firstRow
 		if !slices.Contains(w.extent.Members, member) {
@@ -131,7 +138,7 @@ func (w *window) sendRequests(ctx context.Context, outstanding, members []uint8,
 		}
 		request := codec.AppendBool(
 			protocol.EncodeIntegers(int64(w.extent.id), w.firstRow, rowCount, w.start, w.end),
-			w.isDataOnly,
+			isDataOnly,
 		)
 		go func() {
 			data, err := w.extent.set.callMember(ctx, member, w.getClass(), protocol.MethodReadWindow, nil, request)

@@ -310,9 +310,9 @@ func (w *Writer) openSegment() error {
 	switch {
 	case w.isBackground():
 		options = extentOptions{
-			int(min(format.LargeCellFrames, w.stepBytes/dataShards/format.PayloadBytes)),
-			w.sizeHint,
-			true,
+			maxCellFrames: int(min(format.LargeCellFrames, w.stepBytes/dataShards/format.PayloadBytes)),
+			streamBytes:   w.sizeHint,
+			hasLongWrites: true,
 		}
 		segment.syncInterval *= dataShards
 	case w.sizeHint > MinOwnedBytes && w.client.spool.fs != nil:

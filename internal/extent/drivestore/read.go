@@ -210,6 +210,7 @@ func (s *store) handleReadWindow(ctx context.Context, request []byte) ([]byte, e
 	defer s.getReadBuffers(ctx).Release(frameCount * format.FrameBytes)
 	// A tail is released after its stripes are written, so reading in this order misses nothing.
 	reply, err := s.journal.readPieces(
+		ctx,
 		id,
 		start,
 		end,

@@ -136,13 +136,8 @@ func (s *Server) Close() {
 
 // admitRequest finds the store that request addresses. The caller must pass request to its finishRequest.
 func (s *Server) admitRequest(request []byte) (target *store, body []byte, err error) {
-	body, reader := protocol.SplitSuffix(request, protocol.RequestSuffixBytes)
-	reader.ExpectVersion("extent request", protocol.WireVersion)
-	set := clustermap.SetID(reader.Uint32())
-	if class := reader.Byte(); drive.Class(class) >= drive.ClassCount {
-		reader.Failf("drive class %d is unknown", class)
-	}
-	if err := reader.Finish(); err != nil {
+	body, set, _, err := protocol.DecodeRequestSuffix(request)
+	if err != nil {
 		return nil, nil, err
 	}
 	s.mutex.RLock()

@@ -1,6 +1,7 @@
 package drivestore
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"math"
@@ -251,16 +252,17 @@ func (a *stagingArea) appendPieces(request []byte, done func(error)) {
 
 // readPieces is Journal.ReadPieces for every journal.
 func (a *stagingArea) readPieces(
+	ctx context.Context,
 	id record.ExtentID,
 	start, end int64,
 	isDataOnly bool,
 	spareBytes int,
 ) ([]byte, error) {
-	encoded, err := a.journals[0].ReadPieces(id, start, end, isDataOnly, spareBytes)
+	encoded, err := a.journals[0].ReadPieces(ctx, id, start, end, isDataOnly, spareBytes)
 	if err != nil || len(a.journals) == 1 {
 		return encoded, err
 	}
-	earlier, err := a.journals[1].ReadPieces(id, start, end, isDataOnly, 0)
+	earlier, err := a.journals[1].ReadPieces(ctx, id, start, end, isDataOnly, 0)
 	return append(encoded, earlier...), err
 }
 

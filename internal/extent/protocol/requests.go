@@ -38,6 +38,12 @@ const (
 	MethodClaimShard
 )
 
+// The methods of a Packer since format version 3.
+const (
+	MethodLookUpTail = rpc.MethodBaseExtent + 128 + iota
+	MethodWriteStripes
+)
+
 // Every request ends with the wire version, the set ID and the drive.Class. Parameters follow the
 // data so that the frames of a write start at an aligned address in the receiver's buffer.
 const (
@@ -51,6 +57,17 @@ const (
 // EncodeRequestSuffix returns the last bytes of a request to the drive of set.
 func EncodeRequestSuffix(set clustermap.SetID, class drive.Class) []byte {
 	return append(codec.AppendUint32([]byte{WireVersion}, uint32(set)), byte(class))
+}
+
+// DecodeRequestSuffix is the inverse of EncodeRequestSuffix. It also returns what precedes the suffix.
+func DecodeRequestSuffix(request []byte) (body []byte, set clustermap.SetID, class drive.Class, err error) {
+	body, reader := SplitSuffix(request, RequestSuffixBytes)
+	reader.ExpectVersion("extent request", WireVersion)
+	set, class = clustermap.SetID(reader.Uint32()), drive.Class(reader.Byte())
+	if class >= drive.ClassCount {
+		reader.Failf("drive class %d is unknown", class)
+	}
+	return body, set, class, reader.Finish()
 }
 
 // SplitSuffix returns what precedes the last length bytes, and a Reader of those.

@@ -1,6 +1,9 @@
 package staging
 
-import "math/bits"
+import (
+	"math/bits"
+	"slices"
+)
 
 // Assembler decodes the fragments of one extent from the pieces that members return.
 type Assembler struct {
@@ -74,10 +77,39 @@ func (a *Assembler) decodeFragment(key codingKey, stored *coding, plainCopy []by
 		}
 	}
 	a.lengths[key.offset] = key.length
-	for index, position := 0, 0; position < key.length; index++ {
-		data := pieces[index][:min(len(pieces[index]), key.length-position)]
-		a.fragments, position = append(a.fragments, Fragment{key.offset + int64(position), data}), position+len(data)
+	a.fragments = key.appendDataPieces(a.fragments, pieces)
+}
+
+// appendDataPieces appends the data pieces that are not nil, without their padding.
+func (k codingKey) appendDataPieces(dst Fragments, pieces [][]byte) Fragments {
+	for index, data := range pieces[:k.dataPieces] {
+		if position := index * len(data); data != nil && position < k.length {
+			dst = append(dst, Fragment{k.offset + int64(position), data[:min(len(data), k.length-position)]})
+		}
 	}
+	return dst
+}
+
+// GetReadable returns GetFragments and the data pieces of the other fragments, so a short range needs few pieces.
+func (a *Assembler) GetReadable() Fragments {
+	if len(a.lengths) == len(a.codings) {
+		return a.fragments
+	}
+	readable := slices.Clone(a.fragments)
+	for key, stored := range a.codings {
+		if a.lengths[key.offset] == 0 {
+			readable = key.appendDataPieces(readable, stored.pieces)
+		}
+	}
+	readable.sortByOffset()
+	// The pieces of two codings of one fragment overlap.
+	trimmed, end := readable[:0], int64(0)
+	for _, fragment := range readable {
+		if start := max(fragment.Offset, end); start < fragment.GetEnd() {
+			trimmed, end = append(trimmed, Fragment{start, fragment.Data[start-fragment.Offset:]}), fragment.GetEnd()
+		}
+	}
+	return trimmed
 }
 
 // GetFragments returns what has been decoded so far.

@@ -7,6 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/poolstore/poolstore/internal/drive"
 	"github.com/poolstore/poolstore/internal/record"
 )
@@ -20,6 +22,8 @@ const (
 	segmentsPerCapacity = 8
 	// maxConcurrentReads bounds the journal's descriptors, and is enough to keep an SSD busy.
 	maxConcurrentReads = 8
+	// maxBackgroundReads are further ones. They read megabytes each, so two keep an SSD busy.
+	maxBackgroundReads = 2
 	// presenceCheckInterval is how soon the journal notices that its files were removed while it runs.
 	presenceCheckInterval = 5 * time.Second
 )
@@ -59,9 +63,11 @@ type queuedRelease struct {
 // A piece is indexed only after its batch and the name of its segment are synced. A segment is reused or
 // removed only while no piece is indexed in it. Releases are not durable: a restart may bring pieces back.
 type Journal struct {
-	config  Config
-	index   index
-	readers chan struct{} // has one element for each read in progress
+	config Config
+	index  index
+	// These bound the reads in progress. Clients never wait for background work.
+	clientReads, backgroundReads *semaphore.Weighted
+
 	wake    chan struct{}
 	closing chan struct{}
 	running sync.WaitGroup
@@ -84,7 +90,8 @@ type Journal struct {
 // Open recovers the pieces in config.Directory. It skips what is damaged, and writes nothing.
 func Open(config Config) (*Journal, error) {
 	j := &Journal{
-		config: config, readers: make(chan struct{}, maxConcurrentReads), wake: make(chan struct{}, 1),
+		config: config, wake: make(chan struct{}, 1),
+		clientReads: semaphore.NewWeighted(maxConcurrentReads), backgroundReads: semaphore.NewWeighted(maxBackgroundReads),
 		closing: make(chan struct{}), isNameSynced: map[string]bool{}, removals: make(chan string, maxQueuedRemovals),
 	}
 	j.index.tails = map[record.ExtentID][]reference{}

@@ -2,6 +2,7 @@ package staging
 
 import (
 	"bytes"
+	"context"
 	"encoding/binary"
 	"errors"
 	"io"
@@ -9,11 +10,13 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/poolstore/poolstore/internal/codec"
@@ -81,7 +84,7 @@ func (j *testJournal) appendPieces(pieces ...Piece) error {
 }
 
 func (j *testJournal) readExtent(id record.ExtentID) []Piece {
-	encoded, err := j.ReadPieces(id, 0, EndOfExtent, false, 0)
+	encoded, err := j.ReadPieces(j.test.Context(), id, 0, EndOfExtent, false, 0)
 	require.NoError(j.test, err)
 	pieces, err := DecodePieces(encoded)
 	require.NoError(j.test, err)
@@ -307,5 +310,36 @@ func TestCompactionEndsAlthoughPaddingKeepsSegmentsSparse(t *testing.T) {
 		}
 		synctest.Wait()
 		require.Equal(t, 20, commitCount)
+	})
+}
+
+func TestClientReadDoesNotWaitForBackgroundReads(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		j := openTestJournal(t, drivetest.NewFS())
+		require.NoError(t, j.appendPieces(newCopy(1, 0, []byte("body"))))
+		var isBlocking atomic.Bool
+		isBlocking.Store(true)
+		unblock := make(chan struct{})
+		j.disk.SetFaultHook(func(operation drivetest.Operation, _ string) error {
+			if operation == drivetest.OperationRead && isBlocking.Load() {
+				<-unblock
+			}
+			return nil
+		})
+		var background sync.WaitGroup
+		for range 4 * maxConcurrentReads {
+			background.Go(func() {
+				_, err := j.ReadPieces(drive.WithClass(t.Context(), drive.ClassMove), 1, 0, EndOfExtent, false, 0)
+				assert.NoError(t, err)
+			})
+		}
+		synctest.Wait()
+		isBlocking.Store(false)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
+		defer cancel()
+		_, err := j.ReadPieces(ctx, 1, 0, EndOfExtent, false, 0)
+		close(unblock)
+		background.Wait()
+		require.NoError(t, err)
 	})
 }

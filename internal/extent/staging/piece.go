@@ -130,3 +130,15 @@ func (f Fragments) ReadAt(dst []byte, offset int64) bool {
 	end := offset + int64(len(dst))
 	return f.Covers(offset, end) && f.VisitSpan(offset, end, func(data []byte) { dst = dst[copy(dst, data):] })
 }
+
+// ReadSuffix fills the end of dst from the first fragment on, if it can, and returns the part of dst that is left.
+func (f Fragments) ReadSuffix(dst []byte, offset int64) []byte {
+	if len(f) == 0 {
+		return dst
+	}
+	skipped := min(max(f[0].Offset-offset, 0), int64(len(dst)))
+	if !f.ReadAt(dst[skipped:], offset+skipped) {
+		return dst
+	}
+	return dst[:skipped]
+}

@@ -1,12 +1,17 @@
 package staging
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
+	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"github.com/poolstore/poolstore/internal/drive"
+	"github.com/poolstore/poolstore/internal/queuewait"
 	"github.com/poolstore/poolstore/internal/record"
 	"github.com/poolstore/poolstore/internal/rpc"
 )
@@ -68,7 +73,13 @@ func (j *Journal) readSegment(name string) (content []byte, err error) {
 
 // ReadPieces returns the intact pieces that overlap a logical span, in wire encoding, in a pooled
 // buffer that has room for spareBytes more. With isDataOnly it omits parity and further copies.
-func (j *Journal) ReadPieces(id record.ExtentID, start, end int64, isDataOnly bool, spareBytes int) ([]byte, error) {
+func (j *Journal) ReadPieces(
+	ctx context.Context,
+	id record.ExtentID,
+	start, end int64,
+	isDataOnly bool,
+	spareBytes int,
+) ([]byte, error) {
 	references := j.index.findReferences(id, start, end, isDataOnly)
 	for _, found := range references {
 		spareBytes += int(found.getEntryBytes())
@@ -77,13 +88,27 @@ func (j *Journal) ReadPieces(id record.ExtentID, start, end int64, isDataOnly bo
 	if len(references) == 0 {
 		return reader.encoded, nil
 	}
-	j.readers <- struct{}{}
-	defer func() { <-j.readers }()
+	reads, err := j.admitRead(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer reads.Release(1)
 	defer reader.closeFile()
 	if err := reader.readReferences(references); err != nil {
 		return nil, err
 	}
 	return reader.encoded, nil
+}
+
+var readQueue = queuewait.NewQueue("journal_read")
+
+// admitRead takes one unit of the semaphore of the class of ctx, and returns that semaphore.
+func (j *Journal) admitRead(ctx context.Context) (*semaphore.Weighted, error) {
+	if drive.GetClass(ctx) != drive.ClassClient {
+		return j.backgroundReads, j.backgroundReads.Acquire(ctx, 1)
+	}
+	defer readQueue.ObserveSince(time.Now())
+	return j.clientReads, j.clientReads.Acquire(ctx, 1)
 }
 
 // An entry is at least as long as its wire encoding, which ReadPieces relies on.

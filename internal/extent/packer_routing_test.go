@@ -1,0 +1,212 @@
+package extent
+
+import (
+	"bytes"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/drive/drivetest"
+	"github.com/poolstore/poolstore/internal/extent/protocol"
+	"github.com/poolstore/poolstore/internal/record"
+	"github.com/poolstore/poolstore/internal/rpc"
+)
+
+const leaderMember = 0
+
+// startMemberPackers runs a Packer on every member until the test ends, and activates a format version.
+func (c *testCluster) startMemberPackers(version clustermap.FormatVersion) (packers []*Packer) {
+	c.view.GetMap().FormatVersion = version
+	for member, ssd := range c.ssds {
+		config := c.writer.config
+		if config.Transport = c.GetTransport(getNodeID(member)); ssd != nil {
+			config.SSD = ssd
+		}
+		client := NewClient(config)
+		packers = append(packers, NewPacker(client))
+		c.test.Cleanup(func() { packers[member].Close(); client.Close() })
+	}
+	return packers
+}
+
+func (c *testCluster) packAtMember(group, size int) storedBody {
+	body := Body{Slot: clustermap.Slot(group * maxSlotGroupWidth), Data: c.generateData(size)}
+	location, err := c.packer.AppendAtMember(c.test.Context(), testSet, body)
+	require.NoError(c.test, err)
+	c.commitBody(body.Data, location)
+	return storedBody{body.Data, location}
+}
+
+// recordRequests returns the address of each request that operation causes between nodes, by method.
+func (c *testCluster) recordRequests(operation func()) map[rpc.Method][]string {
+	addresses := map[rpc.Method][]string{}
+	synctest.Wait()
+	c.SetRequestObserver(func(address string, method rpc.Method, _ []byte) {
+		if method != protocol.MethodProbe {
+			addresses[method] = append(addresses[method], address)
+		}
+	})
+	operation()
+	c.SetRequestObserver(nil)
+	return addresses
+}
+
+// countReadRequests checks a range of body, and returns how many requests reading it took.
+func (c *testCluster) countReadRequests(body storedBody, offset, length int64) (count int) {
+	for _, addresses := range c.recordRequests(func() {
+		actual, err := c.reader.ReadBody(c.test.Context(), testSet, body.location.Slice(offset, length))
+		require.NoError(c.test, err)
+		require.True(c.test, bytes.Equal(body.data[offset:offset+length], actual))
+	}) {
+		count += len(addresses)
+	}
+	return count
+}
+
+func TestBodiesAndTheirCopiesAvoidTheLeader(t *testing.T) {
+	runStagedCluster(t, 12, 4, func(t *testing.T, c *testCluster) {
+		c.startMemberPackers(clustermap.FormatVersion3)
+		requests := c.recordRequests(func() {
+			for group := range 64 {
+				c.countReadRequests(c.packAtMember(group, 10_000), 0, 10_000)
+				c.countReadRequests(c.packAtMember(group, 100_000), 0, 100_000)
+			}
+		})
+		for method, addresses := range requests {
+			require.NotContains(t, addresses, getAddress(leaderMember), "method %#x", method)
+		}
+		bodyCounts := map[string]int{}
+		for _, address := range requests[protocol.MethodAppendBody] {
+			bodyCounts[address]++
+			require.LessOrEqual(t, bodyCounts[address], 2*5, "the leader's four groups must go to four members")
+		}
+	})
+}
+
+func TestStagedReadAsksOnlyTheHoldersOfItsRange(t *testing.T) {
+	runStagedCluster(t, 12, 4, func(t *testing.T, c *testCluster) {
+		c.startMemberPackers(clustermap.FormatVersion3)
+		const pieceBytes = 80_000
+		small, coded := c.packAtMember(1, 20_000), c.packAtMember(1, 12*pieceBytes)
+		c.packAtMember(1, 300_000)
+		require.Equal(t, 1, c.countReadRequests(small, 5, 10_000))
+		require.Equal(t, 1+1, c.countReadRequests(coded, 3*pieceBytes, pieceBytes))
+		require.Equal(t, 1+2, c.countReadRequests(coded, 5*pieceBytes-1, 2))
+		require.Equal(t, 1+12, c.countReadRequests(coded, 0, 12*pieceBytes))
+
+		awaitStagedIdleClose()
+		require.Equal(t, 2, c.countReadRequests(small, 0, 20_000), "the reader learns that the tail is gone")
+		require.Equal(t, 1, c.countReadRequests(small, 0, 20_000))
+	})
+}
+
+func TestStagedReadSurvivesThePauseOfItsPacker(t *testing.T) {
+	runStagedCluster(t, 4, 2, func(t *testing.T, c *testCluster) {
+		c.startMemberPackers(clustermap.FormatVersion3)
+		c.packAtMember(1, 20_000)
+		c.packAtMember(1, 300_000)
+		c.Pause(getAddress(1))
+		defer c.Resume(getAddress(1))
+		startTime := time.Now()
+		c.requireBodies(c.reader)
+		require.Less(t, time.Since(startTime), probeTimeout)
+	})
+}
+
+func TestLeaderDelegatesItsStripesOnceEveryNodeSupportsThat(t *testing.T) {
+	for name, version := range map[string]clustermap.FormatVersion{"2": 2, "3": 3} {
+		t.Run("format "+name, func(t *testing.T) {
+			runStagedCluster(t, 4, 2, func(t *testing.T, c *testCluster) {
+				leader, hint := c.startMemberPackers(version)[leaderMember], RecordHint{1, "key"}
+				for range 300 {
+					data := c.generateData(4000)
+					location, err := leader.Append(t.Context(), testSet, Body{Hint: hint, Data: data})
+					require.NoError(t, err)
+					c.commitBody(data, location)
+				}
+				reads := c.recordRequests(func() { c.requireBodies(c.reader) })
+				requests := c.recordRequests(awaitStagedIdleClose)
+				if version < clustermap.FormatVersion3 {
+					require.Empty(t, requests[protocol.MethodWriteStripes])
+					require.Empty(t, reads[protocol.MethodLookUpTail])
+				} else {
+					require.Len(t, requests[protocol.MethodWriteStripes], 1)
+					require.Contains(t, requests[protocol.MethodWrite], getAddress(leaderMember))
+					require.Empty(t, requests[protocol.MethodReadWindow], "the delegate has a copy")
+				}
+				require.Zero(t, sumFileBytes(t, c.ssds, stagingName))
+				c.requireBodiesWithout(1, 2)
+				hints, err := c.reader.ReadRecordHints(t.Context(), testSet, c.registry.listExtents()[0])
+				require.NoError(t, err)
+				require.Equal(t, []RecordHint{hint}, hints)
+				require.Zero(t, c.requireRepair(RepairEnds))
+			})
+		})
+	}
+}
+
+func TestDelegateThatIsCutOffLosesNothing(t *testing.T) {
+	runStagedCluster(t, 4, 2, func(t *testing.T, c *testCluster) {
+		leader, data := c.startMemberPackers(clustermap.FormatVersion3)[leaderMember], c.generateData(4000)
+		location, err := leader.Append(t.Context(), testSet, Body{Hint: RecordHint{1, "key"}, Data: data})
+		require.NoError(t, err)
+		c.commitBody(data, location)
+		set, err := leader.client.findSet(testSet)
+		require.NoError(t, err)
+		delegate, isFound := set.findCachedExtent(location[0].Extent).selectDelegate(stripeWrite{stagedEnd: 1})
+		require.True(t, isFound)
+		address := getAddress(int(delegate))
+		pauseDelegate := sync.OnceFunc(func() { c.Pause(address) })
+		c.ssds[delegate].SetFaultHook(func(operation drivetest.Operation, name string) error {
+			if operation == drivetest.OperationRead && name != stagingName {
+				pauseDelegate()
+			}
+			return nil
+		})
+		leader.CloseExtents(testSet, 0, location[0].Extent)
+		time.Sleep(4 * time.Second)
+		require.True(t, c.registry.listExtents()[0].Closed)
+		require.NotZero(t, sumFileBytes(t, c.ssds, stagingName), "the journals must keep the tail")
+		c.requireBodies(c.reader)
+
+		c.Resume(address)
+		awaitReconnection()
+		c.requireRepair(RepairEnds)
+		c.requireFullProtection()
+	})
+}
+
+func TestSealFlushesFewTailsAtOnce(t *testing.T) {
+	runStagedCluster(t, 4, 2, func(t *testing.T, c *testCluster) {
+		const groupCount = 12
+		c.packBodies(groupCount, 1024, groupCount)
+		unblock, extents := make(chan struct{}), map[record.ExtentID]bool{}
+		for _, disk := range c.drives {
+			disk.SetFaultHook(func(operation drivetest.Operation, _ string) error {
+				if operation == drivetest.OperationWrite {
+					<-unblock
+				}
+				return nil
+			})
+		}
+		c.SetRequestObserver(func(_ string, method rpc.Method, payload []byte) {
+			body, _, _, _ := protocol.DecodeRequestSuffix(payload)
+			if request, err := protocol.DecodeWriteRequest(body); method == protocol.MethodWrite && err == nil {
+				extents[request.Extent] = true
+			}
+		})
+		c.view.setAssignments(clustermap.Assignment{Slots: allSlots, Owner: testSet + 1})
+		time.Sleep(stragglerInterval)
+		c.SetRequestObserver(nil)
+		close(unblock)
+		require.Len(t, extents, maxBackgroundFlushes)
+
+		time.Sleep(2 * commitGracePeriod)
+		require.Zero(t, sumFileBytes(t, c.ssds, stagingName))
+		c.requireBodies(c.reader)
+	})
+}

@@ -1,0 +1,123 @@
+package extent
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/poolstore/poolstore/internal/codec"
+	"github.com/poolstore/poolstore/internal/extent/protocol"
+	"github.com/poolstore/poolstore/internal/extent/staging"
+	"github.com/poolstore/poolstore/internal/rpc"
+)
+
+// delegatedWriteTimeout only guards against a lost reply. Each request of the delegate has its own timeout.
+const delegatedWriteTimeout = 10 * time.Minute
+
+// stripeWrite is one write of a shared extent's stripes. Any node can execute it.
+type stripeWrite struct {
+	start, end int64
+	// stagedEnd divides the bytes that come from the journals from those that come from unstaged.
+	stagedEnd int64
+	flags     protocol.WriteFlags
+	isPaced   bool
+	source    stagedSource
+	unstaged  staging.Fragments
+}
+
+// writeStripes assembles, encodes and writes stripes on this node.
+func (p *Packer) writeStripes(ctx context.Context, extent *extentHandle, write stripeWrite) error {
+	if write.stagedEnd > write.start {
+		memory, memoryBytes := p.urgentFlushMemory, extent.GetChunkMemory(write.end-write.start)
+		if protocol.IsBackground(ctx) {
+			memory = p.backgroundFlushMemory
+		}
+		if err := memory.Acquire(ctx, memoryBytes); err != nil {
+			return errShuttingDown
+		}
+		defer memory.Release(memoryBytes)
+	}
+	stripes := newChunk(extent, write.start, write.end-write.start)
+	defer stripes.release()
+	stripes.isPaced = write.isPaced
+	if err := extent.appendStaged(ctx, stripes, write.stagedEnd, write.source); err != nil {
+		return err
+	}
+	stripes.appendFragments(write.unstaged, write.end)
+	if stripes.start+stripes.length != write.end {
+		return fmt.Errorf("%v: assembled %d of the bytes from %d to %d", extent, stripes.length, write.start, write.end)
+	}
+	return extent.writeChunk(ctx, stripes, write.flags)
+}
+
+// writeOrDelegateStripes is writeStripes, but a leader's node leaves the work to a member that has the staged bytes.
+// The requests of a delegate that is cut off are as harmless as those of a writer that is: repair fences them out.
+func (p *Packer) writeOrDelegateStripes(ctx context.Context, extent *extentHandle, write stripeWrite) error {
+	set := extent.set
+	if delegate, isFound := extent.selectDelegate(write); isFound {
+		write.source = extent.holderIndex.selectSource(write.start, write.stagedEnd, NewMemberSet([]uint8{delegate}))
+		request := write.appendTo(codec.AppendUvarint(nil, extent.id))
+		err := set.runOnMember(ctx, delegate, delegatedWriteTimeout, func(ctx context.Context) error {
+			_, err := set.callPacker(ctx, delegate, chooseClass(len(request)), protocol.MethodWriteStripes,
+				request, set.getRequestSuffix(ctx))
+			return err
+		})
+		if err != nil {
+			set.probeMembers() // Only the delegate knows which drive has failed.
+		}
+		if !errors.Is(err, rpc.ErrNotSent) {
+			return classifyFailure(ctx, err)
+		}
+	}
+	write.source = extent.holderIndex.selectSource(write.start, write.stagedEnd, set.getLocalMemberSet())
+	return p.writeStripes(ctx, extent, write)
+}
+
+// selectDelegate returns a holder of the staged bytes of write that leads no set, if this node does lead one.
+func (e *extentHandle) selectDelegate(write stripeWrite) (delegate uint8, isFound bool) {
+	leaders := e.set.getAvoidedLeaders()
+	if leaders&e.set.getLocalMemberSet() == 0 || !e.set.client.canCallPackers() {
+		return 0, false
+	}
+	var holders MemberSet
+	e.holderIndex.visitRuns(write.start, write.stagedEnd, func(members MemberSet) { holders |= members &^ leaders })
+	candidates := slices.DeleteFunc(holders.ListMembers(), func(member int) bool { return e.set.isDown(uint8(member)) })
+	if len(candidates) == 0 {
+		return 0, false
+	}
+	return uint8(candidates[uint64(e.id)%uint64(len(candidates))]), true
+}
+
+func (w stripeWrite) appendTo(dst []byte) []byte {
+	dst = append(dst, protocol.EncodeIntegers(w.start, w.stagedEnd-w.start)...)
+	dst = w.source.appendTo(codec.AppendBool(append(dst, byte(w.flags)), w.isPaced))
+	w.unstaged.VisitSpan(w.stagedEnd, w.end, func(data []byte) { dst = append(dst, data...) })
+	return dst
+}
+
+func readStripeWrite(reader *codec.Reader) (write stripeWrite) {
+	write.start = reader.Size()
+	write.stagedEnd = write.start + reader.Size()
+	write.flags, write.isPaced, write.source = protocol.WriteFlags(reader.Byte()), reader.Bool(), readStagedSource(reader)
+	write.unstaged = staging.Fragments{{Offset: write.stagedEnd, Data: reader.Rest()}}
+	write.end = write.unstaged[0].GetEnd()
+	return write
+}
+
+func (p *Packer) handleWriteStripes(ctx context.Context, set *setClient, reader *codec.Reader) ([]byte, error) {
+	id, write := protocol.ReadExtentID(reader), readStripeWrite(reader)
+	if err := reader.Finish(); err != nil {
+		return nil, err
+	}
+	extent, err := set.getExtent(ctx, id)
+	if err != nil {
+		return nil, err
+	}
+	if length := write.end - write.start; write.start != extent.GetStripeStart(write.start) || length <= 0 ||
+		length > getStagedWriteBytes(&extent.Layout) {
+		return nil, fmt.Errorf("%w: stripes of %v from %d to %d", codec.ErrMalformed, extent, write.start, write.end)
+	}
+	return nil, p.writeStripes(ctx, extent, write)
+}
