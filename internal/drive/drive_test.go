@@ -2,6 +2,7 @@ package drive_test
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"io/fs"
@@ -27,7 +28,9 @@ func TestBothFilesystemsBehaveAlike(t *testing.T) {
 		require.NoError(t, err)
 		written, read := drive.AllocateAligned(drive.BlockSize), drive.GetBuffer(drive.BlockSize)
 		copy(written, "content")
-		require.NoError(t, file.Preallocate(0, 1<<20))
+		if err := file.Preallocate(0, 1<<20); err != nil {
+			require.ErrorIs(t, err, errors.ErrUnsupported)
+		}
 		_, err = file.WriteAt(written, drive.BlockSize)
 		require.NoError(t, err)
 		require.NoError(t, file.Sync())

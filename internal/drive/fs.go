@@ -46,7 +46,8 @@ type File interface {
 	Sync() error
 	Size() (int64, error)
 	Truncate(size int64) error
-	// Preallocate reserves blocks without changing the file's size.
+	// Preallocate reserves blocks without changing the file's size. On a
+	// filesystem that cannot, its error matches errors.ErrUnsupported.
 	Preallocate(offset, length int64) error
 }
 

@@ -1,6 +1,10 @@
 package drive
 
-import "golang.org/x/sys/unix"
+import (
+	"errors"
+
+	"golang.org/x/sys/unix"
+)
 
 var deviceErrors = []unix.Errno{unix.EIO, unix.ENODEV, unix.ENXIO, unix.ENODATA, unix.EDEVERR, unix.EROFS}
 
@@ -14,8 +18,8 @@ func openDescriptor(path string, mode int, direct bool) (int, error) {
 	return descriptor, err
 }
 
-// Preallocate does nothing: macOS is supported for development only.
-func (osFile) Preallocate(_, _ int64) error { return nil }
+// Preallocate is not implemented: macOS is supported for development only.
+func (osFile) Preallocate(_, _ int64) error { return errors.ErrUnsupported }
 
 // getBlockBytes returns the unit of the block counts in filesystem.
 func getBlockBytes(filesystem *unix.Statfs_t) int64 { return int64(filesystem.Bsize) }

@@ -45,13 +45,9 @@ func (f osFile) callWithDescriptor(operation string, call func(descriptor int) e
 func (f osFile) Sync() error { return f.callWithDescriptor("fdatasync", unix.Fdatasync) }
 
 func (f osFile) Preallocate(offset, length int64) error {
-	err := f.callWithDescriptor("fallocate", func(descriptor int) error {
+	return f.callWithDescriptor("fallocate", func(descriptor int) error {
 		return unix.Fallocate(descriptor, unix.FALLOC_FL_KEEP_SIZE, offset, length)
 	})
-	if errors.Is(err, errors.ErrUnsupported) {
-		return nil
-	}
-	return err
 }
 
 // getBlockBytes returns the unit of the block counts in filesystem.

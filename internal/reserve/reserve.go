@@ -7,8 +7,10 @@ package reserve
 
 import (
 	"cmp"
+	"crypto/rand"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"math"
 	"path"
@@ -213,7 +215,22 @@ func (r *Reserve) allocateFile(file heldFile) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(opened.Preallocate(0, file.byteCount), opened.Close())
+	if err = opened.Preallocate(0, file.byteCount); errors.Is(err, errors.ErrUnsupported) {
+		err = fillFile(opened, file.byteCount)
+	}
+	return errors.Join(err, opened.Close())
+}
+
+// fillFile extends file to byteCount with random bytes, which a filesystem can neither compress nor deduplicate.
+func fillFile(file drive.File, byteCount int64) error {
+	size, err := file.Size()
+	if err != nil || size >= byteCount {
+		return err
+	}
+	if _, err := io.CopyN(io.NewOffsetWriter(file, size), rand.Reader, byteCount-size); err != nil {
+		return err
+	}
+	return file.Sync()
 }
 
 func (r *Reserve) addFile(byteCount int64) error {

@@ -1,6 +1,7 @@
 package reserve
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -125,4 +126,24 @@ func TestCompactionThatTakesEveryInodeItMayLeavesDeletesAdmitted(t *testing.T) {
 	}
 	require.NoError(t, r.Refill(testDemand))
 	require.Equal(t, LevelScarce, r.GetSpace().Level)
+}
+
+// noPreallocationFS is a filesystem without fallocate.
+type noPreallocationFS struct{ drive.FS }
+
+type noPreallocationFile struct{ drive.File }
+
+func (f noPreallocationFS) Open(name string, flags drive.OpenFlags) (drive.File, error) {
+	file, err := f.FS.Open(name, flags)
+	return noPreallocationFile{file}, err
+}
+
+func (noPreallocationFile) Preallocate(_, _ int64) error { return errors.ErrUnsupported }
+
+func TestReserveHoldsSpaceWithoutPreallocation(t *testing.T) {
+	filesystem := newSmallFS()
+	openFilled(t, noPreallocationFS{filesystem})
+	fillFromOutside(t, filesystem, 0)
+	reopened := openFilled(t, noPreallocationFS{filesystem})
+	require.NoError(t, drive.WriteFile(reopened.GetFS(), "file", 1, make([]byte, 24<<20)))
 }

@@ -64,7 +64,10 @@ func (s *store) handleClaimShard(ctx context.Context, request []byte) ([]byte, e
 			return err
 		}
 		defer s.files.releaseFile(file)
-		return file.Preallocate(0, size)
+		if err := file.Preallocate(0, size); !errors.Is(err, errors.ErrUnsupported) {
+			return err
+		}
+		return nil
 	})
 }
 
