@@ -140,6 +140,14 @@ func (f failStopFile) Sync() error { return f.store.changeDisk(f.File.Sync) }
 
 func (f failStopFile) SyncData() error { return f.store.changeDisk(f.File.SyncData) }
 
+func (f failStopFile) SyncTo(length int64) (isFullSync bool, err error) {
+	err = f.store.changeDisk(func() (err error) {
+		isFullSync, err = f.File.SyncTo(length)
+		return err
+	})
+	return isFullSync, err
+}
+
 // yieldingFile is the only code of this package that a flush or a compaction calls often.
 type yieldingFile struct {
 	vfs.File

@@ -102,18 +102,39 @@ func (s *Store) ReclaimSpace(ctx context.Context) (err error) {
 // compactionFile lets Pebble see a lack of space. It then deletes the output, and the store goes on.
 type compactionFile struct{ failStopFile }
 
-func (f compactionFile) Write(data []byte) (count int, err error) {
+// changeDisk is Store.changeDisk, except that it returns a lack of space.
+func (f compactionFile) changeDisk(change func() error) (err error) {
 	_ = f.store.changeDisk(func() error {
-		_, writeErr := f.File.Write(data)
-		if f.store.compactions.pauseIfNoSpace(writeErr) {
-			err, writeErr = writeErr, nil
+		changeErr := change()
+		if f.store.compactions.pauseIfNoSpace(changeErr) {
+			err, changeErr = changeErr, nil
 		}
-		return writeErr
+		return changeErr
+	})
+	return err
+}
+
+func (f compactionFile) Write(data []byte) (int, error) {
+	err := f.changeDisk(func() error {
+		_, err := f.File.Write(data)
+		return err
 	})
 	if err != nil {
 		return 0, err
 	}
 	return len(data), nil
+}
+
+func (f compactionFile) Sync() error { return f.changeDisk(f.File.Sync) }
+
+func (f compactionFile) SyncData() error { return f.changeDisk(f.File.SyncData) }
+
+func (f compactionFile) SyncTo(length int64) (isFullSync bool, err error) {
+	err = f.changeDisk(func() (err error) {
+		isFullSync, err = f.File.SyncTo(length)
+		return err
+	})
+	return isFullSync, err
 }
 
 // compactionPause delays compactions after one has lacked space, which Pebble would retry in a busy loop.

@@ -8,7 +8,11 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
+
+	"github.com/poolstore/poolstore/internal/reserve"
 )
 
 func TestCompactionWithoutSpaceLeavesTheStoreRunning(t *testing.T) {
@@ -60,4 +64,29 @@ func TestSpaceIsReclaimedWithoutRoomForASecondCopy(t *testing.T) {
 	s.fs.SetCapacity(s.db.Metrics().Total().TablesSize * 7 / 4)
 	require.NoError(t, s.ReclaimSpace(t.Context()))
 	require.Equal(t, keyCount-keyCount/deleteStride, s.requireCountersMatchRecords())
+}
+
+// A filesystem that allocates at writeback reports a lack of space from a sync.
+func TestSyncWithoutSpaceFailsTheStoreUnlessACompactionWrites(t *testing.T) {
+	for _, syncFile := range []func(vfs.File) error{vfs.File.Sync, vfs.File.SyncData, func(file vfs.File) error {
+		_, err := file.SyncTo(1)
+		return err
+	}} {
+		for _, category := range []vfs.DiskWriteCategory{reserve.CompactionCategory, "pebble-memtable-flush"} {
+			s := newOwnerStore(t)
+			file, err := failStopFS{errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+				if op.Kind == errorfs.OpCreate {
+					return nil
+				}
+				return syscall.ENOSPC
+			})), s.Store}.Create("table", category)
+			require.NoError(t, err)
+			reported, hidden := syncFile(file), s.Err()
+			if category != reserve.CompactionCategory {
+				reported, hidden = hidden, reported
+			}
+			require.ErrorIs(t, reported, syscall.ENOSPC, category)
+			require.NoError(t, hidden, category)
+		}
+	}
 }
