@@ -24,11 +24,12 @@ A machine that returns with the same name, address and drive paths needs no comm
 	check := newOperatorCommand("check [NODE...]",
 		"Exit 0 if these nodes can be stopped now without interrupting service", checkNodes)
 	check.Flags().StringSlice("rack", nil, "also check every node of these `racks`")
+	evict := newOperatorCommand("evict NODE...", "Remove dead nodes permanently, so that runs can start and stop", evictNodes)
+	evict.Flags().Bool("force", false, "also evict nodes that are up and have working drives")
 	return newParentCommand("node", "List, check, evict and replace nodes",
 		newOperatorCommand("list", "List the nodes, and the servers that are waiting to join", listNodes),
 		check,
-		addConfirmationFlag(newOperatorCommand("evict NODE...",
-			"Remove dead nodes permanently, so that runs can start and stop", evictNodes)),
+		addConfirmationFlag(evict),
 		addConfirmationFlag(replace))
 }
 
@@ -83,7 +84,11 @@ func evictNodes(s *operatorSession) error {
 	if err := s.askConfirmation("An evicted node can never rejoin with its data."); err != nil {
 		return err
 	}
-	return s.executeCommand(control.Request{Kind: control.KindNodeEvict, Nodes: splitNames(s.arguments)},
+	isForced, err := s.command.Flags().GetBool("force")
+	if err != nil {
+		return err
+	}
+	return s.executeCommand(control.Request{Kind: control.KindNodeEvict, Nodes: splitNames(s.arguments), Force: isForced},
 		"Evicted {subject}. The affected sets have less redundancy.\nNext: `poolstore node replace`, or `poolstore "+
 			"decommission start` for the pool.")
 }

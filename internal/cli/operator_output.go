@@ -118,14 +118,17 @@ func getTerminalWidth(stream any) int {
 }
 
 func addConfirmationFlag(command *cobra.Command) *cobra.Command {
-	command.Flags().BoolP("yes", "y", false, "do not ask for confirmation on a terminal")
+	command.Flags().BoolP("yes", "y", false, "do not ask for confirmation; required without a terminal")
 	return command
 }
 
-// askConfirmation asks before an irreversible step, but only on a terminal.
+// askConfirmation asks before an irreversible step. Without a terminal it requires --yes.
 func (s *operatorSession) askConfirmation(warning string) error {
-	if isConfirmed, err := s.command.Flags().GetBool("yes"); err != nil || isConfirmed || getTerminalWidth(s.command.InOrStdin()) == 0 {
+	if isConfirmed, err := s.command.Flags().GetBool("yes"); err != nil || isConfirmed {
 		return err
+	}
+	if getTerminalWidth(s.command.InOrStdin()) == 0 {
+		return fmt.Errorf("there is no terminal to confirm on, so --yes is required; nothing was changed. %s", warning)
 	}
 	s.command.PrintErrf("%s Continue? [y/N] ", warning)
 	answers := make(chan string, 1)

@@ -124,7 +124,23 @@ func (c *mapCommand) evictNodes() error {
 		return errors.New("name at least one node to evict")
 	}
 	c.change.Operation.Subject = formatList(c.Nodes)
-	return c.explainRefusal(c.change.Map.EvictNodes(c.Nodes, c.health.newSurvivalCheck()), c.Nodes...)
+	if err := c.change.Map.EvictNodes(c.Nodes, c.health.newSurvivalCheck()); err != nil {
+		return c.explainRefusal(err, c.Nodes...)
+	}
+	var workingNodes []string
+	for _, set := range c.health.assessSets() {
+		for _, member := range set.members {
+			if node := c.change.Map.GetNode(member.Node); member.isWorking() && node != nil && node.Evicted {
+				workingNodes = appendNew(workingNodes, node.Name)
+			}
+		}
+	}
+	if slices.Sort(workingNodes); len(workingNodes) > 0 && !c.Force {
+		return fmt.Errorf("these nodes are up and have working drives: %s; an eviction cannot be undone and reduces "+
+			"their sets' redundancy. To take them out of service, use `poolstore node replace` or decommission "+
+			"their pool; to evict them regardless, add --force", formatList(workingNodes))
+	}
+	return nil
 }
 
 // explainRefusal replaces refusal if a set of the named nodes has no quorum. Its drives then

@@ -75,7 +75,8 @@ func TestOperatorCommands(t *testing.T) {
 		for expectedStatus, commands := range [][]string{
 			{"status", "pool list", "node list", "drive list", "key list", "tier list", "scrub status", "lifecycle scan", "migration history", "migration failures"},
 			{"rebalance stop", "rebalance status", "decommission start pool-9", "decommission status pool-9", "decommission stop pool-1", "pool remove pool-1",
-				"migration report", "node evict node-99", "node evict node-1,node-2", "node check node-1 node-2", "drive replace 1", "tier remove cold",
+				"migration report", "node evict node-99 --yes", "node evict node-1,node-2 --force --yes",
+				"node evict node-1 --yes", "node evict node-1 --force", "node check node-1 node-2", "drive replace 1 --yes", "tier remove cold",
 				"key revoke " + cluster.AccessKey, "object inspect absent/key", "operation status absent", "pool add node-1"},
 			{"migration throttle fast", "object inspect bucket", "key create --permission all", "tier add cold", "pool add --parity 0", "cluster recover everything"},
 		} {

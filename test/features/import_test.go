@@ -374,7 +374,7 @@ func TestImportWaitsForAFailingSource(t *testing.T) {
 	a.requireRefusal("NoSuchBucket", a.listStartArguments()...)
 	require.Len(t, a.listVersions("", 1000), 10)
 
-	a.MustRunCLI("import", "abort", bucketName)
+	a.MustRunCLI("import", "abort", bucketName, "--yes")
 	a.requireRefusal("it was aborted", "import", "finish", bucketName)
 	a.putVersion("key", "the bucket takes writes")
 }

@@ -42,7 +42,7 @@ for action; do
     old-ssd) roll_back "$ssd"; log_outage "$action" ;;
     empty-disk) rm -r "$drives" "$ssd"; log_outage "$action" ;;
     empty-drives) rm -r "$drives"; log_outage "$action" ;;
-    empty-ssd) rm -r "$ssd"; log_outage "$action" ;;
+    empty-ssd) rm -r "$ssd"; mkdir "$ssd"; log_outage "$action" ;;
     outage=*) log_outage "${action#*=}" ;; # after an external fault has begun; without a name, before it ends
     degraded=*) log_outage "${action#*=}" true ;; # an external fault during which the node may answer; ends with outage=
     sleep=*) sleep "${action#*=}" ;;

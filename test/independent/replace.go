@@ -32,7 +32,7 @@ func (s scenario) replaceDestroyedNodes(ctx context.Context, directory string, s
 		}
 		evictedNodes = append(evictedNodes, nodes...)
 		for ; len(nodes) > 0 && len(spares) > 0; nodes, spares = nodes[1:], spares[1:] {
-			s.runCommand("node replace " + nodes[0] + " " + spares[0]) // checkReports judges the outcome
+			s.runCommand("node replace " + nodes[0] + " " + spares[0] + " --yes") // checkReports judges the outcome
 		}
 		s.refreshEndpoints()
 	}
@@ -40,7 +40,7 @@ func (s scenario) replaceDestroyedNodes(ctx context.Context, directory string, s
 
 // evictNodes reports whether the eviction was accepted. checkReports counts a refusal as a violation.
 func (s scenario) evictNodes(nodes []string) bool {
-	eviction := s.runCommand("node evict " + strings.Join(nodes, " "))
+	eviction := s.runCommand("node evict " + strings.Join(nodes, " ") + " --yes")
 	s.refreshEndpoints()
 	s.runCommand(scrubStatus)
 	return eviction.ExitCode == 0
