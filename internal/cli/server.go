@@ -107,7 +107,14 @@ func (o *serverOptions) buildNodeConfig(limits serverLimits) (config node.Config
 		return config, err
 	}
 	if o.CatalogDirectory != "" {
-		if config.CatalogFS, err = drive.NewOSFS(o.CatalogDirectory); err != nil {
+		config.CatalogFS = drive.GetOSFS(o.CatalogDirectory)
+		config.CreateCatalogDirectory = func() error {
+			if _, err := drive.NewOSFS(o.CatalogDirectory); err != nil {
+				return fmt.Errorf("catalog-dir: %w", err)
+			}
+			return nil
+		}
+		if config.CatalogMountPoint, err = drive.FindMountPoint(o.CatalogDirectory); err != nil {
 			return config, fmt.Errorf("catalog-dir: %w", err)
 		}
 	}

@@ -1,11 +1,14 @@
 package control
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"slices"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/drive"
+	"github.com/poolstore/poolstore/internal/rpc"
 )
 
 // Build describes the binary of a node. It is zero until the node has answered the leader.
@@ -25,6 +28,36 @@ func checkFormatSupported(m *clustermap.Map) error {
 	}
 	if err := clustermap.GetSupportedFormats().Check("this binary", m.GetFormatVersion()); err != nil {
 		return fmt.Errorf("%w: %w", drive.ErrUnknownVersion, err)
+	}
+	return nil
+}
+
+// CheckPeerProtocols returns an error if a node of the stored map runs release 0.1.0, which
+// cannot talk to this one. It writes nothing, and must be called before Start.
+func (a *Agent) CheckPeerProtocols() error {
+	stored, err := a.loadPublication()
+	if err != nil || stored == nil {
+		return err
+	}
+	view, err := a.view.Load().deriveFromPublication(stored)
+	if err != nil {
+		return fmt.Errorf("load %s: %w", nodeStateFile, err)
+	}
+	ctx, cancel := context.WithTimeout(a.ctx, refreshTimeout)
+	defer cancel()
+	nodes := view.active.value.ListMemberNodes()
+	_, errs := mapConcurrently(nodes, func(node clustermap.Node) (probeReply, error) {
+		return callNode[probeReply](ctx, a.config.Transport, node.Address, methodProbeLeader, struct{}{})
+	})
+	var names []string
+	for index, err := range errs {
+		if errors.Is(err, rpc.ErrProtocolVersion) {
+			names = append(names, nodes[index].Name)
+		}
+	}
+	if len(names) > 0 {
+		return fmt.Errorf("these nodes still run release 0.1.0: %s; stop every node of the cluster before you start "+
+			"this release on any. The drives were not converted, so 0.1.0 can still use them", formatList(names))
 	}
 	return nil
 }

@@ -153,3 +153,41 @@ func TestCorruptReplicasAreKeptUntilTheirGroupsHaveRecovered(t *testing.T) {
 		c.requireObjectsReadable()
 	})
 }
+
+func TestSwappedDrivesLeaveTheSSDOnceTheirSetIsRebuilt(t *testing.T) {
+	runWithSSDs(t, []int{5}, func(t *testing.T, c *testCluster) {
+		s := c.servers[1]
+		listDirectories := func() []string {
+			names, err := s.ssd.List(".")
+			require.NoError(t, err)
+			return names
+		}
+		for range 3 {
+			c.putObjects(3, 100_000)
+			former := listDirectories()
+			c.crashServers(s)
+			s.drives[0] = drivetest.NewFS()
+			c.crashServers(c.servers[2])
+			c.startServers(s)
+			time.Sleep(2 * time.Minute)
+			require.Subset(t, listDirectories(), former)
+			c.startServers(c.servers[2])
+			c.waitUntilHealthy()
+			c.waitUntil("the former drive's directories are deleted", func() bool {
+				return !slices.ContainsFunc(listDirectories(), func(name string) bool { return slices.Contains(former, name) })
+			})
+		}
+		c.crashServers(c.servers[2:4]...)
+		c.requireObjectsReadable()
+	})
+}
+
+func TestEvictionOfAHealthyNodeNeedsForce(t *testing.T) {
+	runWithCluster(t, []int{6}, func(_ *testing.T, c *testCluster) {
+		c.waitUntilHealthy()
+		request := control.Request{Kind: control.KindNodeEvict, Nodes: []string{"node-4", "node-5"}}
+		c.requireRefused(request, "node-4, node-5")
+		request.Force = true
+		c.requireApplied(request)
+	})
+}

@@ -23,6 +23,11 @@ var errReplaced = errors.New("the drive was erased, unmounted or swapped")
 // readIdentity returns the UUID from the first intact file. Its error matches fs.ErrNotExist only for a blank drive.
 func readIdentity(filesystem FS) (string, error) {
 	uuid, err := ReadFile(filesystem, identityName, identityVersion)
+	if errors.Is(err, ErrUnknownVersion) {
+		if uuid, err := ReadFile(filesystem, identityName, legacyIdentityVersion); err == nil {
+			return string(uuid), nil
+		}
+	}
 	if !isDamaged(err) {
 		return string(uuid), err
 	}
@@ -50,19 +55,22 @@ func repairIdentity(filesystem FS, uuid string) error {
 
 func isDamaged(err error) bool { return errors.Is(err, ErrCorrupt) || IsDeviceError(err) }
 
-// upgradeIdentity rewrites the identity file of 0.1.0, before anything else on the drive changes.
-func upgradeIdentity(filesystem FS) error {
-	if uuid, err := ReadFile(filesystem, identityName, legacyIdentityVersion); err == nil {
-		return WriteFile(filesystem, identityName, identityVersion, uuid)
+// IsLegacy reports whether the drive has the identity file of release 0.1.0.
+func (d *Drive) IsLegacy() bool {
+	_, err := ReadFile(d.FS, identityName, legacyIdentityVersion)
+	return err == nil
+}
+
+// UpgradeIdentity makes release 0.1.0 refuse the drive. It must precede every other change to a legacy drive.
+func (d *Drive) UpgradeIdentity() error {
+	if !d.IsLegacy() {
+		return nil
 	}
-	return nil // readIdentity reports every other state
+	return WriteFile(d, identityName, identityVersion, []byte(d.uuid))
 }
 
 // loadOrCreateIdentity gives a blank drive a random UUID.
 func loadOrCreateIdentity(filesystem FS) (string, error) {
-	if err := upgradeIdentity(filesystem); err != nil {
-		return "", err
-	}
 	uuid, err := readIdentity(filesystem)
 	if err == nil {
 		_ = repairIdentity(filesystem, uuid) // A full drive must open. VerifyIdentity tries again.

@@ -22,6 +22,27 @@ func NewOSFS(root string) (FS, error) {
 	return osFS{root}, makeDirectory(root)
 }
 
+// GetOSFS is NewOSFS without the creation of root.
+func GetOSFS(root string) FS { return osFS{filepath.Clean(root)} }
+
+// FindMountPoint returns the topmost directory of path that is on the filesystem which holds, or would hold, path.
+func FindMountPoint(path string) (mountPoint string, err error) {
+	if path, err = filepath.Abs(path); err != nil {
+		return "", err
+	}
+	var first unix.Stat_t
+	for previous := ""; path != previous; previous, path = path, filepath.Dir(path) {
+		var status unix.Stat_t
+		if unix.Stat(path, &status) != nil {
+			continue
+		} else if mountPoint != "" && status.Dev != first.Dev {
+			break
+		}
+		mountPoint, first = path, status
+	}
+	return mountPoint, nil
+}
+
 func (o osFS) joinPath(name string) string { return filepath.Join(o.root, name) }
 
 func (o osFS) Open(name string, flags OpenFlags) (File, error) {

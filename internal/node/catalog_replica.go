@@ -26,6 +26,8 @@ const (
 	createdMarker = "catalog.created"
 	founderMarker = "founder"
 	markerVersion = 1
+	// driveCatalogDirectory holds the replica on its drive if the node has no catalog-dir.
+	driveCatalogDirectory = "catalog"
 
 	minReopenDelay = time.Second
 	maxReopenDelay = 30 * time.Second
@@ -48,9 +50,10 @@ type catalogLocation struct {
 
 // superviseReplica keeps the drive's catalog replica running until ctx ends or the drive fails.
 func (d *localDrive) superviseReplica(ctx context.Context, opened *drive.Drive, assigned clustermap.Drive) {
-	location := catalogLocation{opened, "catalog"}
+	location := catalogLocation{opened, driveCatalogDirectory}
 	if external := d.node.config.CatalogFS; external != nil {
-		location = catalogLocation{external, "catalog-" + opened.GetUUID()}
+		location = catalogLocation{external, getCatalogDirectory(opened.GetUUID())}
+		d.recordCatalogMount(opened)
 	}
 	defer d.node.faults.ClearReport(fault.KindCatalogFull, d.Path)
 	defer d.node.faults.ClearReport(fault.KindCatalogStopped, d.Path)

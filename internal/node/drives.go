@@ -77,6 +77,24 @@ func (n *Node) openDrives() error {
 	return nil
 }
 
+// upgradeLegacyDrives converts the drives of release 0.1.0, which then refuses them. That
+// cannot be undone, so it is refused while the node could not join its cluster afterwards.
+func (n *Node) upgradeLegacyDrives() error {
+	checkPeers := sync.OnceValue(n.agent.CheckPeerProtocols)
+	for _, local := range n.drives {
+		if opened := local.getWorkingDrive(); opened != nil && opened.IsLegacy() {
+			if err := checkPeers(); err != nil {
+				return err
+			}
+			if err := opened.UpgradeIdentity(); err != nil {
+				local.logger.Error("cannot convert the drive from release 0.1.0", "error", err)
+				opened.MarkFailed(err)
+			}
+		}
+	}
+	return nil
+}
+
 func (d *localDrive) recordOpenResult(err error) {
 	d.isOpenRefused.Store(reserve.IsNoSpace(err) || errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) ||
 		errors.Is(err, syscall.ENOMEM) || errors.Is(err, errOpenTimeout))
@@ -206,6 +224,10 @@ func (d *localDrive) openReplacement() {
 	}
 	opened, err := drive.Open(d.FS)
 	defer d.recordOpenResult(err)
+	if err == nil && opened.UpgradeIdentity() != nil {
+		_ = opened.Close() // Nothing has used it.
+		return
+	}
 	if err == nil {
 		d.logger.Info("opened a replacement drive", "uuid", opened.GetUUID())
 		d.setOpenedDrive(opened)

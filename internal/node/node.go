@@ -49,6 +49,11 @@ type Config struct {
 	Now              func() time.Time     // may be nil
 	Logger           *slog.Logger         // may be nil
 	Registry         *prometheus.Registry // may be nil
+
+	// CatalogMountPoint is where the filesystem that holds CatalogFS is mounted. It may be empty.
+	CatalogMountPoint string
+	// CreateCatalogDirectory, if set, creates the root of CatalogFS if that is missing.
+	CreateCatalogDirectory func() error
 }
 
 // DriveConfig is one drive. Path identifies it to the operator.
@@ -99,6 +104,9 @@ func (n *Node) startAgent() (err error) {
 	if err := n.openDrives(); err != nil {
 		return err
 	}
+	if err := n.prepareCatalogDirectory(); err != nil {
+		return err
+	}
 	n.transport, err = rpc.NewTransport(rpc.Config{
 		Network: config.Network, ListenAddress: config.ListenAddress, Address: config.Address,
 		Logger: config.Logger, Registerer: config.Registry,
@@ -112,6 +120,9 @@ func (n *Node) startAgent() (err error) {
 		Now: config.Now, Logger: config.Logger, Registerer: config.Registry,
 	})
 	if err != nil {
+		return err
+	}
+	if err := n.upgradeLegacyDrives(); err != nil {
 		return err
 	}
 	n.management = n.newManagementHandler()

@@ -102,6 +102,7 @@ func (n *Node) startServices(id clustermap.NodeID) (control.Services, error) {
 		n.workers.Go(local.superviseDrive)
 		n.workers.Go(local.refillControlReserve)
 	}
+	n.workers.Go(n.sweepFormerDrives)
 	logger.Info("joined the cluster", "cluster", view.GetMap().ClusterID, "node_id", id)
 	return control.Services{Replicas: s.Replicas, Catalog: s.Catalog.ControlClient, IsBucketEmpty: s.Catalog.IsBucketEmpty, IsTierInUse: s.Catalog.IsTierInUse,
 		GetShardHealth: n.getShardHealth, ListReplicas: n.listReplicas}, nil

@@ -38,6 +38,17 @@ type Storage struct {
 	CopyCount int
 }
 
+// ReadOwner returns the node whose replica wrote the log in directory, or zero if there is no log.
+func ReadOwner(filesystem drive.FS, directory string) (clustermap.NodeID, error) {
+	storage, err := readLogStorage(logDirectory{filesystem, directory})
+	if errors.Is(err, fs.ErrNotExist) {
+		return 0, nil
+	} else if err != nil {
+		return 0, err
+	}
+	return getNode(storage.state.id), nil
+}
+
 // Delete vacates Directory, whose replica must not be running, once the group has removed its vote.
 // While fewer than CopyCount voters store that removal, as after an override, the files stay under
 // another name, so that a new replica can become one of the copies. DeleteRemoved then finishes.
@@ -45,7 +56,7 @@ func (s Storage) Delete(ctx context.Context) error {
 	if _, err := s.FS.List(s.Directory); err != nil {
 		return err
 	}
-	if s.Host.getGroup(s.Group) != nil {
+	if g := s.Host.getGroup(s.Group); g != nil && strings.HasPrefix(g.config.Directory+"/", s.Directory+"/") {
 		return fmt.Errorf("%w: it is running", ErrStillNeeded)
 	}
 	if err := s.checkRemovalStored(ctx, 1); err != nil {

@@ -99,3 +99,18 @@ func TestTwoFullSSDsAreNotOverridden(t *testing.T) {
 	c.fillSSDAndReserve(c.Nodes[2])
 	c.requireRecoveryByFreeingSpace(keys, c.Nodes[1:]...)
 }
+
+func TestNodeWithAnUnmountedSSDDoesNotStart(t *testing.T) {
+	c := startCluster(t, largeVolumeBytes, smallSSDBytes)
+	node := c.Nodes[0]
+	require.NoError(t, errors.Join(node.Kill(), c.getSSD(node).Unmount()))
+	delete(c.volumes, node.CatalogDirectory)
+	require.ErrorContains(t, c.StartNodes(t.Context(), node), "is not mounted")
+	require.NoError(t, os.Remove(node.CatalogDirectory))
+	require.ErrorContains(t, c.StartNodes(t.Context(), node), "does not exist")
+	require.NoDirExists(t, node.CatalogDirectory)
+
+	require.NoError(t, c.volumes.MountNodes(c.config, len(c.Nodes), c.driveBytes, c.catalogBytes)) // a new SSD
+	require.NoError(t, c.StartNodes(t.Context(), node))
+	c.waitUntilHealthy()
+}
