@@ -26,7 +26,8 @@ func (a *Agent) loadPublication() (*publication, error) {
 		stored := &publication{}
 		switch err := readDocumentFile(local.FS, nodeStateFile, stored); {
 		case errors.Is(err, fs.ErrNotExist):
-		case errors.Is(err, drive.ErrUnknownVersion):
+		case errors.Is(err, drive.ErrUnknownVersion) || drive.IsResourceError(err):
+			// Without its identity, the server would offer its drives to `pool add` as empty ones.
 			return nil, fmt.Errorf("drive %s: %w", local.Path, err)
 		case err != nil:
 			a.config.Logger.Warn("ignoring a damaged copy of the cluster map", "drive", local.Path, "error", err)

@@ -13,6 +13,7 @@ import (
 
 	"github.com/poolstore/poolstore/internal/control"
 	"github.com/poolstore/poolstore/internal/drive/drivetest"
+	"github.com/poolstore/poolstore/internal/node"
 )
 
 // denyWrites makes device behave as if another program took every block that is freed, until the next crash.
@@ -189,5 +190,41 @@ func TestEvictionOfAHealthyNodeNeedsForce(t *testing.T) {
 		c.requireRefused(request, "node-4, node-5")
 		request.Force = true
 		c.requireApplied(request)
+	})
+}
+
+func TestMemberThatCannotReadItsMapDoesNotOfferItsDrivesAsEmpty(t *testing.T) {
+	runWithCluster(t, []int{3}, func(t *testing.T, c *testCluster) {
+		s := c.servers[0]
+		c.crashServers(s)
+		s.drives[0].SetFaultHook(func(operation drivetest.Operation, name string) error {
+			if operation == drivetest.OperationOpen && strings.HasPrefix(name, "control/") {
+				return syscall.EMFILE
+			}
+			return nil
+		})
+		var err error
+		s.Node, err = node.Start(node.Config{
+			Name: s.name, Network: c.NewHost(s.address), Drives: []node.DriveConfig{{Path: "/d1", FS: s.drives[0]}},
+		})
+		require.ErrorIs(t, err, syscall.EMFILE)
+	})
+}
+
+func TestStatusSuggestsAnOverrideOnlyIfWaitingCannotHelp(t *testing.T) {
+	runWithSSDs(t, []int{3}, func(t *testing.T, c *testCluster) {
+		isSuggested := func() bool { return strings.Contains(fmt.Sprint(c.getStatus().ProblemDetails), "cluster recover") }
+		c.crashServers(c.servers[:2]...)
+		c.servers[0].ssd = drivetest.NewFS()
+		c.startServers(c.servers[:2]...)
+		c.waitUntil("the cluster is healthy", func() bool {
+			require.False(t, isSuggested())
+			return c.getStatus().Health == control.Healthy
+		})
+
+		c.crashServers(c.servers...)
+		c.servers[0].ssd, c.servers[1].ssd = drivetest.NewFS(), drivetest.NewFS()
+		c.startServers(c.servers...)
+		c.waitUntil("the status suggests an override", isSuggested)
 	})
 }

@@ -88,6 +88,12 @@ func (d *Drive) guardWrite(operation func() error) error {
 	return err
 }
 
+// IsResourceError reports whether err is a lack of space, descriptors or memory, which says nothing about stored data.
+func IsResourceError(err error) bool {
+	errno, _ := errors.AsType[syscall.Errno](err)
+	return slices.Contains([]syscall.Errno{syscall.ENOSPC, syscall.EDQUOT, syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM}, errno)
+}
+
 // IsDeviceError reports whether err comes from failing hardware or from a
 // filesystem that the kernel has shut down.
 func IsDeviceError(err error) bool {

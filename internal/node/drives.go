@@ -8,7 +8,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -20,7 +19,6 @@ import (
 	"github.com/poolstore/poolstore/internal/drive"
 	"github.com/poolstore/poolstore/internal/extent/drivestore"
 	"github.com/poolstore/poolstore/internal/replica"
-	"github.com/poolstore/poolstore/internal/reserve"
 )
 
 const driveCheckInterval = 3 * time.Second
@@ -96,8 +94,7 @@ func (n *Node) upgradeLegacyDrives() error {
 }
 
 func (d *localDrive) recordOpenResult(err error) {
-	d.isOpenRefused.Store(reserve.IsNoSpace(err) || errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) ||
-		errors.Is(err, syscall.ENOMEM) || errors.Is(err, errOpenTimeout))
+	d.isOpenRefused.Store(drive.IsResourceError(err) || errors.Is(err, errOpenTimeout))
 }
 
 // mayReturn reports whether the drive is out of service for a cause that says nothing about its data.

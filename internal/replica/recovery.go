@@ -59,7 +59,9 @@ func (l *raftLoop) reconcileWithStateMachine() {
 	}
 }
 
-// discardLog makes the replica need a snapshot. It must take a new ID as well.
+// discardLog makes the replica need a snapshot. It must take a new ID as well. Callers have proof that
+// the log is unusable: it is damaged, it contradicts a leader below the commit index, or an operator's override
+// has replaced it. Its files and the state machine stay until the snapshot of a leader is durable.
 func (l *raftLoop) discardLog() {
 	l.appendToLog(position{}, nil)
 	l.state.commit, l.storage.appliedIndex, l.dispatchedIndex, l.truncation.flushedIndex = 0, 0, 0, 0

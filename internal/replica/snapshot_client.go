@@ -68,7 +68,8 @@ func (l *raftLoop) adoptMembership(members membership) {
 }
 
 // prepareRestore logs the snapshot's position and membership, so that a restart
-// after Restore can reset the log. It reports whether Restore may begin.
+// after Restore can reset the log. It reports whether Restore may begin. The snapshot is
+// committed state past the local commit index, so it contains all that the state it replaces does.
 func (l *raftLoop) prepareRestore(header snapshotHeader) bool {
 	if header.Position.Index <= l.state.commit || l.truncation.flushing ||
 		header.Membership.Generation < l.state.membership.Generation {

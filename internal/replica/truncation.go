@@ -33,7 +33,8 @@ func (l *raftLoop) recordSegmentWrite(segment uint64) {
 	}
 }
 
-// advanceTruncation evicts cached entries and releases old segments.
+// advanceTruncation evicts cached entries and releases old segments. A release needs no other
+// copy: this replica's state machine holds the segment's entries durably.
 func (l *raftLoop) advanceTruncation() time.Time {
 	storage, t := l.storage, &l.truncation
 	storage.evictEntries(l.getReplicatedIndex(checkQuorumInterval))
@@ -54,7 +55,8 @@ func (l *raftLoop) advanceTruncation() time.Time {
 	case level >= reserve.LevelFull:
 		limit, spareLimit = fullSegmentCount, 0
 	}
-	for len(storage.segments) > limit {
+	// The segments of a discarded log stay until a leader has supplied what replaces them.
+	for len(storage.segments) > limit && storage.getLast().Index > 0 {
 		count, end := len(storage.segments), storage.getSegmentEnd(storage.segments[0])
 		isNeededByFollower := count <= laggingSegmentCount && end > l.getReplicatedIndex(10*time.Minute) ||
 			count <= restoringSegmentCount && l.isNeededAfterSnapshot(end)

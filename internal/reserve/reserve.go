@@ -247,6 +247,7 @@ func (r *Reserve) addFile(byteCount int64) error {
 	return nil
 }
 
+// removeFile needs no other copy: a held file contains no data.
 func (r *Reserve) removeFile(index int) error {
 	file := r.files[index]
 	r.files, r.heldBytes = slices.Delete(r.files, index, index+1), r.heldBytes-file.byteCount

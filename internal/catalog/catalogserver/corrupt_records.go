@@ -3,6 +3,7 @@ package catalogserver
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/poolstore/poolstore/internal/catalog"
@@ -35,13 +36,15 @@ func (s *Set) repairCorruptRecords() {
 	}
 }
 
+// repairCorruptRecord overwrites a record only after every voter has answered with a corrupt copy.
+// That includes a voter whose vote is moving away: its successor may have copied the damage.
 func (s *Set) repairCorruptRecord(report statemachine.CorruptReport) (err error) {
 	config := &s.server.config
 	voters := catalog.GetVoters(config.View.GetMap(), s.ID())
 	if len(voters) == 0 {
 		return fmt.Errorf("the cluster map has no set %d", s.ID())
 	}
-	for _, voter := range voters {
+	for _, voter := range slices.Compact(slices.Sorted(slices.Values(append(voters, s.group.GetStatus().Voters...)))) {
 		other, readErr := config.Client.ReadCopy(s.ctx, s.ID(), voter, report.CopyQuery)
 		isReplaced := other.IsPlaceholder() && !report.Value.IsPlaceholder()
 		if readErr == nil && other.IsIntact() && !isReplaced {

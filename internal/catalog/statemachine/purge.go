@@ -9,6 +9,7 @@ import (
 // them in the log wait for about a millisecond at most.
 const purgeBatchSize = 512
 
+// applyPurgeTombstones deletes only in slots at rest, where no source is left whose version a tombstone hides.
 func applyPurgeTombstones(a *applyContext, slots clustermap.SlotRange) (hasMore bool, err error) {
 	if state := a.state.Slots.GetState(slots.First); !state.IsAtRest() || !state.Slots.Contains(slots.Last) {
 		return false, nil

@@ -117,6 +117,7 @@ func Open(set clustermap.SetID, fs vfs.FS, directory string, resources Resources
 		s.options.Experimental.EnableColumnarBlocks = func() bool { return true }
 	}
 	s.options.Experimental.CompactionScheduler = newFailStopScheduler(s)
+	// The replica has acknowledged nothing for a snapshot that it has not ingested.
 	if err := fs.RemoveAll(s.getRestoreDirectory()); err != nil {
 		return nil, fmt.Errorf("remove the partial snapshot of set %d: %w", set, err)
 	}
