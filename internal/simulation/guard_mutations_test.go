@@ -89,6 +89,21 @@ func listGuardGroups() []guardGroup {
 			{" || version > newest", ""},
 			{"codec.DecodeJSON(body, value)", "func(any) error { return json.Unmarshal(body, value) }(codec.DecodeJSON)"},
 		}},
+		{"replica", "StoppedReplica|CorruptReplica|AbsentVoters", [][2]string{
+			{"p.findConfirmedLeader(); !hasLeader", "p.findConfirmedLeader(); false && !hasLeader"},
+			{"getNode(id) == s.Node && id != p.reports[s.Node].ID", "false"},
+			{"storedCount < copyCount", "false"},
+			{"len(members.Voters) > len(t.nodes)", "true"},
+			{"summary.floor.last.isBehind(bestStopped)", "false"},
+			{"len(c.stopped)+len(unfenced) > 0", "len(unfenced) > 0"},
+			{"len(c.stopped)+len(unfenced) > 0", "len(c.stopped) > 0"},
+			{"summary.checkFenced(p.self.fenced) != nil", "false"},
+			{"limit && storage.getLast().Index > 0", "limit"},
+		}},
+		{"control", "NeedsForce|CannotReadItsMap", [][2]string{
+			{"len(workingNodes) > 0 && !c.Force", "false"},
+			{" || drive.IsResourceError(err)", ""},
+		}},
 		{"record", "Unknown", [][2]string{
 			{"flags&^knownFlags != 0", "false"},
 			{"byte(knownMutableFlags)", "byte(knownMutableFlags|255)"},

@@ -95,6 +95,13 @@ func listMutations() []mutation {
 			},
 			discrepancy + "stale-read|has the body .*",
 		},
+		{"full replica deleted without proof", []edit{
+			insertAtStart("replica", "Storage", "checkRemovalStored", "return nil"),
+			{"node", `if d\.node\.hasVoteMoved\(assigned\.Set\)`, "if true"},
+		}, `expected "before the combined faults"|cluster recover`},
+		{"full replica counted as lost", []edit{
+			insertAtStart("replica", "Host", "MarkStopped", "h.stoppedReplies.Store(group, stoppedReply{err: errDriveLost}); return"),
+		}, `expected "before the combined faults"`},
 		{
 			"leaked shards",
 			[]edit{insertAtStart("extent", "Maintainer", "DeleteShards", "return")},
