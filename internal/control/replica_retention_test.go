@@ -13,6 +13,7 @@ import (
 
 	"github.com/poolstore/poolstore/internal/control"
 	"github.com/poolstore/poolstore/internal/drive/drivetest"
+	"github.com/poolstore/poolstore/internal/node"
 )
 
 // denyWrites makes device behave as if another program took every block that is freed, until the next crash.
@@ -151,5 +152,79 @@ func TestCorruptReplicasAreKeptUntilTheirGroupsHaveRecovered(t *testing.T) {
 		c.crashServers(c.servers[1])
 		c.setThrottle(1)
 		c.requireObjectsReadable()
+	})
+}
+
+func TestSwappedDrivesLeaveTheSSDOnceTheirSetIsRebuilt(t *testing.T) {
+	runWithSSDs(t, []int{5}, func(t *testing.T, c *testCluster) {
+		s := c.servers[1]
+		listDirectories := func() []string {
+			names, err := s.ssd.List(".")
+			require.NoError(t, err)
+			return names
+		}
+		for range 3 {
+			c.putObjects(3, 100_000)
+			former := listDirectories()
+			c.crashServers(s)
+			s.drives[0] = drivetest.NewFS()
+			c.crashServers(c.servers[2])
+			c.startServers(s)
+			time.Sleep(2 * time.Minute)
+			require.Subset(t, listDirectories(), former)
+			c.startServers(c.servers[2])
+			c.waitUntilHealthy()
+			c.waitUntil("the former drive's directories are deleted", func() bool {
+				return !slices.ContainsFunc(listDirectories(), func(name string) bool { return slices.Contains(former, name) })
+			})
+		}
+		c.crashServers(c.servers[2:4]...)
+		c.requireObjectsReadable()
+	})
+}
+
+func TestEvictionOfAHealthyNodeNeedsForce(t *testing.T) {
+	runWithCluster(t, []int{6}, func(_ *testing.T, c *testCluster) {
+		c.waitUntilHealthy()
+		request := control.Request{Kind: control.KindNodeEvict, Nodes: []string{"node-4", "node-5"}}
+		c.requireRefused(request, "node-4, node-5")
+		request.Force = true
+		c.requireApplied(request)
+	})
+}
+
+func TestMemberThatCannotReadItsMapDoesNotOfferItsDrivesAsEmpty(t *testing.T) {
+	runWithCluster(t, []int{3}, func(t *testing.T, c *testCluster) {
+		s := c.servers[0]
+		c.crashServers(s)
+		s.drives[0].SetFaultHook(func(operation drivetest.Operation, name string) error {
+			if operation == drivetest.OperationOpen && strings.HasPrefix(name, "control/") {
+				return syscall.EMFILE
+			}
+			return nil
+		})
+		var err error
+		s.Node, err = node.Start(node.Config{
+			Name: s.name, Network: c.NewHost(s.address), Drives: []node.DriveConfig{{Path: "/d1", FS: s.drives[0]}},
+		})
+		require.ErrorIs(t, err, syscall.EMFILE)
+	})
+}
+
+func TestStatusSuggestsAnOverrideOnlyIfWaitingCannotHelp(t *testing.T) {
+	runWithSSDs(t, []int{3}, func(t *testing.T, c *testCluster) {
+		isSuggested := func() bool { return strings.Contains(fmt.Sprint(c.getStatus().ProblemDetails), "cluster recover") }
+		c.crashServers(c.servers[:2]...)
+		c.servers[0].ssd = drivetest.NewFS()
+		c.startServers(c.servers[:2]...)
+		c.waitUntil("the cluster is healthy", func() bool {
+			require.False(t, isSuggested())
+			return c.getStatus().Health == control.Healthy
+		})
+
+		c.crashServers(c.servers...)
+		c.servers[0].ssd, c.servers[1].ssd = drivetest.NewFS(), drivetest.NewFS()
+		c.startServers(c.servers...)
+		c.waitUntil("the status suggests an override", isSuggested)
 	})
 }
