@@ -18,7 +18,7 @@ import (
 
 func newMigrationCommand() *cobra.Command {
 	return newParentCommand("migration", "Throttle, pause and schedule runs, and examine their results",
-		newOperatorCommand("throttle auto|max|RATE", "Set the speed of runs: by client latency, unlimited, or a rate such as 50MiB/s", setThrottle),
+		newOperatorCommand("throttle auto|max|RATE", "Set the speed of runs: what clients leave, unlimited, or at most a rate such as 50MiB/s", setThrottle),
 		newOperatorCommand("pause", "Suspend the moving of data; pools keep their states, and it works while a node is down", func(s *operatorSession) error {
 			return s.executeCommand(control.Request{Kind: control.KindPause}, "Migration is paused. `poolstore migration resume` continues it.")
 		}),
