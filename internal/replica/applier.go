@@ -58,7 +58,7 @@ func (a *applier) run() {
 	}
 }
 
-// mergeTasks combines adjacent tasks of entries, in place.
+// mergeTasks combines adjacent tasks of entries, in place. A background entry of this leader starts a new task.
 func mergeTasks(tasks []applyTask) []applyTask {
 	merged, mergedBytes := tasks[:0], 0
 	for _, task := range tasks {
@@ -68,7 +68,8 @@ func mergeTasks(tasks []applyTask) []applyTask {
 		}
 		last := len(merged) - 1
 		mergedBytes += taskBytes
-		if last < 0 || mergedBytes > maxMergedBytes || task.exclusive != nil || merged[last].exclusive != nil {
+		if last < 0 || mergedBytes > maxMergedBytes || task.exclusive != nil || merged[last].exclusive != nil ||
+			slices.ContainsFunc(task.batches, (*proposalBatch).isBackground) {
 			merged, mergedBytes = append(merged, task), taskBytes
 			continue
 		}
@@ -90,6 +91,7 @@ func (a *applier) runTask(task applyTask) error {
 	if err := a.decodeCommands(task); err != nil {
 		return err
 	}
+	a.recordClientDelay(task.batches)
 	last := task.entries[len(task.entries)-1]
 	defer a.group.logIfSlow("apply", time.Now())
 	if err := a.group.config.StateMachine.Apply(a.commands, last.GetIndex()); err != nil {
@@ -106,7 +108,9 @@ func (a *applier) runTask(task applyTask) error {
 		}
 	}
 	for _, batch := range task.batches {
-		applyWaits.ObserveSince(batch.commitTime)
+		if !batch.isBackground() {
+			applyWaits.ObserveSince(batch.commitTime)
+		}
 	}
 	clear(a.commands)
 	clear(a.callbacks)

@@ -11,6 +11,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/poolstore/poolstore/internal/admission"
 	"github.com/poolstore/poolstore/internal/clustermap"
 )
 
@@ -43,6 +44,8 @@ type Group struct {
 	events             *queue[func()] // run on the Raft loop
 	queuedMessageBytes atomic.Int64
 	proposals          proposalQueue
+	gate               *admission.Gate
+	payloads           payloadCache
 	readers            readerQueue
 	applier            *applier
 	snapshots          sync.Map // the latest *snapshotSession of each follower, by replica ID
@@ -68,7 +71,7 @@ func newGroup(host *Host, config GroupConfig) (*Group, error) {
 	}
 	g := &Group{host: host, config: config, logger: host.logger.With("group", config.ID), events: newQueue[func()]()}
 	g.ctx, g.cancel = context.WithCancelCause(context.Background())
-	g.loopDone = make(chan struct{})
+	g.loopDone, g.gate = make(chan struct{}), host.transport.GetLink().NewSibling(logResource)
 	g.published.Store(&publishedStatus{changed: make(chan struct{})})
 	g.loop = newRaftLoop(g, storage)
 	g.applier = &applier{
@@ -106,6 +109,9 @@ func (g *Group) logIfSlow(step string, startTime time.Time) {
 func (g *Group) enqueueMessage(message *raftpb.Message, encodedBytes int) {
 	size := int64(encodedBytes) + 256
 	if g.queuedMessageBytes.Load() > maxQueuedMessageBytes {
+		return
+	}
+	if message.GetType() == msgAbbreviatedAppend && !g.payloads.expandAppend(message) {
 		return
 	}
 	g.queuedMessageBytes.Add(size)

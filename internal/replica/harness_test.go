@@ -54,6 +54,9 @@ func (m *chainMachine) getState() chainState {
 func (m *chainMachine) Apply(commands []Command, lastIndex uint64) error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	if observe := m.cluster.observeApply.Load(); observe != nil {
+		(*observe)(commands)
+	}
 	for i, command := range commands {
 		m.state.CommandCount++
 		m.state.Hash = xxh3.HashSeed(command.Data, m.state.Hash)
@@ -122,6 +125,7 @@ type testCluster struct {
 	hashes               sync.Map // command count to hash
 	acknowledgedCount    atomic.Uint64
 	witnessedCommit      atomic.Uint64
+	observeApply         atomic.Pointer[func([]Command)]
 	mayDiverge           atomic.Bool
 	restoreCount         atomic.Int64
 	snapshotPaddingBytes int

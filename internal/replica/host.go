@@ -20,6 +20,7 @@ const (
 	methodPoll
 	methodOpenSnapshot
 	methodReadSnapshot
+	methodCachePayload
 )
 
 // Host routes the Raft traffic of one node to its groups.
@@ -74,6 +75,7 @@ func NewHost(config HostConfig) *Host {
 	registerHandler(h, methodPoll, (*Group).servePoll)
 	registerHandler(h, methodOpenSnapshot, (*Group).serveOpenSnapshot)
 	registerHandler(h, methodReadSnapshot, (*Group).serveReadSnapshot)
+	h.transport.Handle(methodCachePayload, h.handleCachePayload)
 	return h
 }
 

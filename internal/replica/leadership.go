@@ -19,10 +19,13 @@ type leadership struct {
 	nextTickTime    time.Time
 	followers       map[uint64]*follower
 
-	proposed      []*proposalBatch // in the log and not yet with the applier
-	proposedBytes int
-	appends       appendHolder
-	readQuorum    readQuorum
+	proposed          []*proposalBatch // in the log and not yet with the applier
+	proposedBytes     int
+	clientIndex       uint64    // of the last entry that is not a background command
+	backgroundIndexes [2]uint64 // the last index of each of the last two rounds with background commands
+	references        payloadReferences
+	appends           appendHolder
+	readQuorum        readQuorum
 
 	transferTarget   uint64
 	transferStarted  bool
@@ -87,7 +90,8 @@ func (l *raftLoop) updateLeader(state *raft.SoftState) {
 		l.leadership = &leadership{
 			firstIndex:   l.storage.getLast().Index + 1,
 			nextTickTime: l.now,
-			appends:      newAppendHolder(l.transmit),
+			appends:      newAppendHolder(l.transmitAppend),
+			references:   payloadReferences{},
 			followers:    make(map[uint64]*follower),
 		}
 		l.group.proposals.setOpen(true)
@@ -119,6 +123,7 @@ func (l *raftLoop) advanceLeadership() time.Time {
 		if getShare := l.group.config.GetRequestShare; getShare != nil {
 			l.pacing.requestShare = getShare()
 		}
+		s.references.dropExpired(l.now)
 		l.publishVoterSpace()
 		l.checkQuorum()
 		l.raft.Tick()

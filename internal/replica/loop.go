@@ -125,6 +125,7 @@ func (l *raftLoop) runIteration() time.Time {
 		(*raftLoop).advanceProposals, // before the reads, which an entry may confirm
 		(*raftLoop).advanceReads,
 		(*raftLoop).advanceReadHedge,
+		(*raftLoop).advanceBackground,
 		(*raftLoop).advanceHeldAppends,
 		(*raftLoop).advanceTruncation,
 	} {

@@ -8,7 +8,7 @@ import (
 
 const wireFormatVersion = 1
 
-// Two message types extend Raft's; see election.go. These fields, which Raft
+// Three message types extend Raft's; see election.go and distribution.go. These fields, which Raft
 // leaves unused, are used too:
 //
 //	MsgHeartbeat      Index, LogTerm  the last entry that the follower has acknowledged
@@ -21,6 +21,7 @@ const wireFormatVersion = 1
 const (
 	msgConfirmVote raftpb.MessageType = 100 + iota
 	msgConfirmVoteResp
+	msgAbbreviatedAppend // a MsgApp whose Context names the payloads that its entries lack
 )
 
 // encodeMessage returns the parts of a message. They alias the data of its entries.

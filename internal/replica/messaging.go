@@ -63,6 +63,11 @@ func isDialledResponse(m *raftpb.Message) bool {
 	return m.GetType() == raftpb.MsgHeartbeatResp && m.GetCommit() == 1
 }
 
+func (l *raftLoop) transmitAppend(m *raftpb.Message) {
+	l.leadership.references.abbreviateAppend(m)
+	l.transmit(m)
+}
+
 func (l *raftLoop) transmit(m *raftpb.Message) {
 	transport, parts := l.group.host.transport, encodeMessage(l.group.config.ID, m)
 	if kind := m.GetType(); kind == raftpb.MsgAppResp || kind == raftpb.MsgHeartbeatResp && !isDialledResponse(m) {

@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -20,7 +21,8 @@ import (
 //	5  apply    applier    runTask           StateMachine.Apply, then the proposers' callbacks
 //
 // Stage 2 turns all queued commands into one entry. It waits for the last entry to commit and,
-// under load, for pacing. Those are the only deliberate delays on the leader's path.
+// under load, for pacing. Those are the only deliberate delays on the leader's path. background.go adds the
+// commands that no client waits for.
 //
 // Invariants:
 //
@@ -36,6 +38,10 @@ import (
 // Propose replicates data and returns the Result that Apply set for it. If ctx
 // ends first, the error matches both ErrOutcomeUnknown and the context's error.
 func (g *Group) Propose(ctx context.Context, data []byte) (any, error) {
+	return awaitOutcome(ctx, func(done func(any, error)) { g.ProposeAsync(data, done) })
+}
+
+func awaitOutcome(ctx context.Context, propose func(done func(any, error))) (any, error) {
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
@@ -44,7 +50,7 @@ func (g *Group) Propose(ctx context.Context, data []byte) (any, error) {
 		err    error
 	}
 	done := make(chan outcome, 1)
-	g.ProposeAsync(data, func(result any, err error) { done <- outcome{result, err} })
+	propose(func(result any, err error) { done <- outcome{result, err} })
 	select {
 	case outcome := <-done:
 		return outcome.result, outcome.err
@@ -73,7 +79,7 @@ func (g *Group) EndBurst() {
 // advanceProposals moves queued batches into the log.
 func (l *raftLoop) advanceProposals() time.Time {
 	leadership := l.leadership
-	for leadership != nil && leadership.transferTarget == 0 && leadership.proposedBytes < maxProposedBytes {
+	for l.mayPropose() {
 		dueTime := l.getProposalDueTime()
 		batch, hasMore := l.group.proposals.pop(!l.now.Before(dueTime))
 		if batch == nil {
@@ -84,31 +90,64 @@ func (l *raftLoop) advanceProposals() time.Time {
 		}
 		followsBurst := l.group.proposals.hasBurstEnded.Swap(false)
 		readers := l.takeReadersForEntry()
-		if err := l.raft.Propose(batch.data); err != nil {
-			l.notifyReaders(readers, ErrNotLeader)
-			failBatches([]*proposalBatch{batch}, ErrNotLeader)
-			continue
-		}
 		l.pacing.recordEntry(l.now, len(batch.callbacks), followsBurst)
 		leadership.appends.chooseEagerVoters(l.pacing.entries.IsLoaded(), l.state.membership, l.state.id,
 			leadership.getMatchIndex)
-		l.processReady()
-		l.group.proposals.recycleBuffer(batch.data) // Raft has copied it
-		batch.data, batch.index, batch.proposeTime = nil, l.storage.getLast().Index, l.now
+		if !l.appendBatches(append([]*proposalBatch{batch}, l.popBackgroundBatches()...)) {
+			l.notifyReaders(readers, ErrNotLeader)
+			continue
+		}
+		leadership.clientIndex = batch.index
 		proposalWaits.ObserveSince(batch.queueTime)
-		leadership.proposed = append(leadership.proposed, batch)
-		leadership.proposedBytes += batch.size
 		if len(readers) > 0 {
 			l.reads.batches = append(l.reads.batches, readBatch{readers, batch.index, l.now.Add(readTimeout)})
 		}
-		l.group.host.metrics.proposals.Add(float64(len(batch.callbacks)))
 	}
 	return time.Time{}
 }
 
+func (l *raftLoop) mayPropose() bool {
+	return l.leadership != nil && l.leadership.transferTarget == 0 && l.leadership.proposedBytes < maxProposedBytes
+}
+
+// appendBatches makes one entry of each batch, and sends them in one append. If Raft refuses, it fails the batches.
+func (l *raftLoop) appendBatches(batches []*proposalBatch) (isAppended bool) {
+	leadership, entries := l.leadership, make([]*raftpb.Entry, len(batches))
+	for i, batch := range batches {
+		entries[i] = &raftpb.Entry{Data: batch.data}
+	}
+	if l.raft.Step(&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: new(l.state.id), Entries: entries}) != nil {
+		failBatches(batches, ErrNotLeader)
+		return false
+	}
+	// Every change of Raft is followed by processReady, so the entries come directly after those in storage.
+	for i, batch := range batches {
+		batch.index, batch.proposeTime = l.storage.getLast().Index+1+uint64(i), l.now
+		if batch.reference != nil {
+			leadership.references[batch.index], batch.reference.proposeTime = batch.reference, l.now
+		}
+		leadership.proposedBytes += batch.size
+		l.group.host.metrics.proposals.Add(float64(len(batch.callbacks)))
+	}
+	leadership.proposed = append(leadership.proposed, batches...)
+	l.processReady()
+	last := batches[len(batches)-1]
+	if last.index != l.storage.getLast().Index {
+		panic(fmt.Errorf("proposal has index %d, expected %d", l.storage.getLast().Index, last.index))
+	}
+	if last.isBackground() {
+		leadership.backgroundIndexes = [2]uint64{leadership.backgroundIndexes[1], last.index}
+	}
+	for _, batch := range batches {
+		l.group.proposals.recycleBuffer(batch.data) // Raft has copied it
+		batch.data = nil
+	}
+	return true
+}
+
 func (l *raftLoop) getProposalDueTime() time.Time {
 	return l.pacing.getEntryDueTime(l.now, l.group.proposals.hasBurstEnded.Load(),
-		l.state.commit < l.storage.getLast().Index)
+		l.leadership != nil && l.state.commit < l.leadership.clientIndex)
 }
 
 // queueAppend handles MsgStorageAppend. A new commit index alone is not worth a write.
@@ -166,24 +205,52 @@ func (l *raftLoop) deliverResponses(responses []*raftpb.Message) {
 
 // dispatchEntries handles MsgStorageApply.
 func (l *raftLoop) dispatchEntries(m *raftpb.Message) {
-	for _, entry := range m.Entries {
+	if l.dispatchedIndex == l.storage.appliedIndex {
+		l.stalls.applyStartTime = l.now
+	}
+	l.dispatchedIndex = m.Entries[len(m.Entries)-1].GetIndex()
+	for entries := m.Entries; len(entries) > 0; {
+		count := l.countEntriesOfTask(entries)
+		var responses []*raftpb.Message
+		if count == len(entries) {
+			responses = m.Responses
+		}
+		l.dispatchTask(entries[:count], responses)
+		entries = entries[count:]
+	}
+	l.dispatchTime = l.now
+	l.group.host.starvation.requestSample()
+}
+
+// countEntriesOfTask ends a task before a background entry, so that the replies to earlier ones do not wait for it.
+func (l *raftLoop) countEntriesOfTask(entries []*raftpb.Entry) int {
+	if l.leadership == nil {
+		return len(entries)
+	}
+	firstIndex, proposed := entries[0].GetIndex(), l.leadership.proposed
+	next := slices.IndexFunc(proposed, func(b *proposalBatch) bool { return b.index > firstIndex && b.isBackground() })
+	if next < 0 {
+		return len(entries)
+	}
+	return min(len(entries), int(proposed[next].index-firstIndex))
+}
+
+// dispatchTask gives entries to the applier, and delivers responses when they are applied.
+func (l *raftLoop) dispatchTask(entries []*raftpb.Entry, responses []*raftpb.Message) {
+	for _, entry := range entries {
 		if entry.GetType() != raftpb.EntryNormal {
 			l.applyMembershipEntry(entry)
 		}
 	}
-	if l.dispatchedIndex == l.storage.appliedIndex {
-		l.stalls.applyStartTime = l.now
-	}
-	node, lastIndex := l.raft, m.Entries[len(m.Entries)-1].GetIndex()
-	l.dispatchedIndex = lastIndex
+	node, lastIndex := l.raft, entries[len(entries)-1].GetIndex()
 	task := applyTask{
-		entries:    m.Entries,
+		entries:    entries,
 		batches:    l.popProposedBatches(lastIndex),
 		membership: l.state.membership,
 		onApplied: func() {
 			l.storage.appliedIndex, l.stalls.applyStartTime = min(lastIndex, l.dispatchedIndex), l.now
 			if node == l.raft {
-				l.deliverResponses(m.Responses)
+				l.deliverResponses(responses)
 			}
 		},
 	}
@@ -192,8 +259,6 @@ func (l *raftLoop) dispatchEntries(m *raftpb.Message) {
 	} else {
 		l.group.applier.tasks.push(task)
 	}
-	l.dispatchTime = l.now
-	l.group.host.starvation.requestSample()
 }
 
 // popProposedBatches returns this leader's batches up to index.
@@ -204,10 +269,13 @@ func (l *raftLoop) popProposedBatches(index uint64) []*proposalBatch {
 	}
 	count := 0
 	for ; count < len(leadership.proposed) && leadership.proposed[count].index <= index; count++ {
-		leadership.proposedBytes -= leadership.proposed[count].size
-		l.pacing.entries.RecordRound(l.now.Sub(leadership.proposed[count].proposeTime))
-		commitWaits.Observe(l.now.Sub(leadership.proposed[count].proposeTime))
-		leadership.proposed[count].commitTime = l.now
+		batch := leadership.proposed[count]
+		leadership.proposedBytes -= batch.size
+		if round := l.now.Sub(batch.proposeTime); !batch.isBackground() {
+			l.pacing.entries.RecordRound(round)
+			commitWaits.Observe(round)
+			batch.commitTime, batch.commitDelay = l.now, round-l.pacing.entries.GetBaseRound()
+		}
 	}
 	batches := leadership.proposed[:count:count]
 	leadership.proposed = leadership.proposed[count:]

@@ -27,7 +27,14 @@ type proposalBatch struct {
 	queueTime   time.Time
 	proposeTime time.Time
 	commitTime  time.Time
+	commitDelay time.Duration // above an uncontended round
+
+	// These are set only for a background command, which is alone in its batch.
+	backgroundCost int
+	reference      *payloadReference // may be nil
 }
+
+func (b *proposalBatch) isBackground() bool { return b.backgroundCost > 0 }
 
 func failBatches(batches []*proposalBatch, err error) {
 	for _, batch := range batches {
@@ -39,12 +46,14 @@ func failBatches(batches []*proposalBatch, err error) {
 
 // proposalQueue holds commands that are not in the log yet.
 type proposalQueue struct {
-	mutex         sync.Mutex
-	open          bool // the replica leads
-	batches       []*proposalBatch
-	size          int
-	spareBuffer   []byte
-	hasBurstEnded atomic.Bool // since the last entry
+	mutex           sync.Mutex
+	open            bool // the replica leads
+	batches         []*proposalBatch
+	size            int
+	background      []*proposalBatch
+	backgroundBytes int
+	spareBuffer     []byte
+	hasBurstEnded   atomic.Bool // since the last entry
 }
 
 // push reports whether the command has started a new batch.
@@ -82,6 +91,40 @@ func (q *proposalQueue) pop(takePartial bool) (batch *proposalBatch, hasMore boo
 	return batch, len(q.batches) > 0
 }
 
+// pushBackground reports whether batch is the only one of its kind.
+func (q *proposalQueue) pushBackground(batch *proposalBatch) (isFirst bool, err error) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	switch {
+	case !q.open:
+		return false, ErrNotLeader
+	case q.backgroundBytes+batch.size > maxQueuedBytes:
+		return false, ErrOverloaded
+	}
+	q.background = append(q.background, batch)
+	q.backgroundBytes += batch.size
+	return len(q.background) == 1, nil
+}
+
+func (q *proposalQueue) hasBackground() bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return len(q.background) > 0
+}
+
+// popBackground returns the oldest background batch, and further ones up to a total of maxCost.
+func (q *proposalQueue) popBackground(maxCost int) (batches []*proposalBatch) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	for len(q.background) > 0 && (len(batches) == 0 || q.background[0].backgroundCost <= maxCost) {
+		batch := q.background[0]
+		q.background[0], q.background = nil, q.background[1:]
+		batches, maxCost = append(batches, batch), maxCost-batch.backgroundCost
+		q.backgroundBytes -= batch.size
+	}
+	return batches
+}
+
 func (q *proposalQueue) recycleBuffer(buffer []byte) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
@@ -94,7 +137,8 @@ func (q *proposalQueue) recycleBuffer(buffer []byte) {
 func (q *proposalQueue) setOpen(open bool) []*proposalBatch {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	batches := q.batches
+	batches := append(q.batches, q.background...)
+	q.background, q.backgroundBytes = nil, 0
 	q.open, q.batches, q.size, q.spareBuffer = open, nil, 0, nil
 	return batches
 }

@@ -2,7 +2,7 @@ package replica
 
 import "github.com/poolstore/poolstore/internal/queuewait"
 
-// The stages of a write. Each observation is one log entry or one log write, of any class of work.
+// The stages of a write. Each observation is one log write, or one entry that is not a background command.
 var (
 	proposalWaits = queuewait.NewQueue("raft_proposal") // of an entry's oldest command, until it enters the log
 	commitWaits   = queuewait.NewQueue("raft_commit")   // from there until a quorum has it

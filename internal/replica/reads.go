@@ -90,7 +90,9 @@ func (g *Group) ReadBarrierAsync(done func(err error)) {
 func (l *raftLoop) confirmRead(state raft.ReadState) {
 	if r := &l.reads; r.hasUnconfirmedBatch() && codec.NewReader(state.RequestCtx).Uint64() == r.sequence {
 		r.batches[len(r.batches)-1].index = state.Index
-		l.pacing.reads.RecordRound(l.now.Sub(l.pacing.reads.GetLastTime()))
+		round := l.now.Sub(l.pacing.reads.GetLastTime())
+		l.pacing.reads.RecordRound(round)
+		l.group.gate.RecordDelay(round - l.pacing.reads.GetBaseRound())
 		if l.leadership != nil { // a sole voter answers before it has committed in its term
 			r.batches[len(r.batches)-1].index = max(state.Index, l.leadership.firstIndex)
 		} else {

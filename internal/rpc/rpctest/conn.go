@@ -85,6 +85,7 @@ func (c *conn) Write(data []byte) (int, error) {
 	if p.broken || p.finished {
 		return 0, syscall.EPIPE
 	}
+	p.network.sentBytes[p.link.from] += int64(len(data))
 	p.partial = append(p.partial, data...)
 	for len(p.partial) >= frame.HeaderBytes {
 		header := frame.DecodeHeader(p.partial)

@@ -38,6 +38,14 @@ type Network struct {
 	conditions     Conditions
 	linkConditions map[link]Conditions
 	observer       RequestObserver
+	sentBytes      map[string]int64
+}
+
+// CountSentBytes returns the total that the hosts at address have written to their connections.
+func (n *Network) CountSentBytes(address string) int64 {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return n.sentBytes[address]
 }
 
 // RequestObserver sees each request that is sent to an address. It may keep payload, but must not change it or block.
@@ -52,7 +60,7 @@ func (n *Network) SetRequestObserver(observer RequestObserver) {
 func NewNetwork(seed uint64) *Network {
 	return &Network{
 		random: rand.New(rand.NewPCG(seed, 0)),
-		hosts:  map[string]*Host{}, pipes: map[*pipe]struct{}{},
+		hosts:  map[string]*Host{}, pipes: map[*pipe]struct{}{}, sentBytes: map[string]int64{},
 		blocked: map[link]bool{}, paused: map[string]bool{}, linkConditions: map[link]Conditions{},
 	}
 }

@@ -1,0 +1,95 @@
+package replica
+
+import (
+	"context"
+	"time"
+
+	"github.com/poolstore/poolstore/internal/admission"
+	"github.com/poolstore/poolstore/internal/codec"
+)
+
+// Background commands have entries of their own. While clients write, such an entry directly follows one of theirs,
+// in the same append and fsync. It so adds no round, and is applied after their replies, while their next entry commits.
+//
+// The unit of cost is the time to apply one record of a sorted run: 2 to 4 µs. See journal/leaders-only-order.md.
+const (
+	// MaxBackgroundCost is the cost that may follow one entry of the clients. It is applied in less than a commit.
+	MaxBackgroundCost = 512
+	// maxIdleBackgroundCost is the cost of one round without clients. The first client then waits about 10 ms.
+	maxIdleBackgroundCost = 8 * MaxBackgroundCost
+	// clientEntryTimeout is the time after the clients' last entry from which background commands
+	// start rounds of their own. It exceeds the longest pacing interval.
+	clientEntryTimeout = 25 * time.Millisecond
+	// queuedBackgroundCost admits 32,000 records a second when a commit and its apply queue for 4 ms together.
+	queuedBackgroundCost = 128
+	// minBackgroundRate takes about 1% of the applier's time, and empties a set of 500 million records in 35 hours.
+	minBackgroundRate = 4000
+)
+
+// BackgroundCommand is a command that no client waits for.
+type BackgroundCommand struct {
+	Data []byte
+	// Cost should not exceed MaxBackgroundCost.
+	Cost int
+	// Distribution, if set, is the result of DistributePayload for the end of Data.
+	Distribution Distribution
+}
+
+var logResource = admission.Resource{Name: "catalog log", QueuedCost: queuedBackgroundCost, MinRate: minBackgroundRate}
+
+// ProposeBackground is Propose for a command that yields to all others. It first passes the gate, in the class of ctx.
+func (g *Group) ProposeBackground(ctx context.Context, command BackgroundCommand) (any, error) {
+	if len(command.Data) > MaxProposalBytes {
+		return nil, ErrTooLarge
+	}
+	if err := g.gate.Wait(ctx, float64(command.Cost)); err != nil {
+		return nil, err
+	}
+	return awaitOutcome(ctx, func(done func(any, error)) {
+		data := codec.AppendBytes(nil, command.Data)
+		batch := &proposalBatch{
+			data: data, size: len(data), callbacks: []func(any, error){done}, backgroundCost: max(command.Cost, 1),
+			reference: newPayloadReference(command.Distribution, data),
+		}
+		if isFirst, err := g.proposals.pushBackground(batch); err != nil {
+			done(nil, err)
+		} else if isFirst {
+			g.events.wakeConsumer()
+		}
+	})
+}
+
+// popBackgroundBatches returns those of the next round. There are none while those of two rounds are not yet applied.
+func (l *raftLoop) popBackgroundBatches() []*proposalBatch {
+	if l.storage.appliedIndex < l.leadership.backgroundIndexes[0] {
+		return nil
+	}
+	if l.group.gate.HasClients() {
+		return l.group.proposals.popBackground(MaxBackgroundCost)
+	}
+	return l.group.proposals.popBackground(maxIdleBackgroundCost)
+}
+
+// advanceBackground proposes the background commands that have no entry of the clients to follow.
+func (l *raftLoop) advanceBackground() time.Time {
+	for l.mayPropose() && l.group.proposals.hasBackground() {
+		dueTime := l.pacing.entries.GetLastTime().Add(clientEntryTimeout)
+		if l.group.gate.HasClients() && l.now.Before(dueTime) {
+			return dueTime
+		}
+		batches := l.popBackgroundBatches()
+		if len(batches) == 0 || !l.appendBatches(batches) {
+			break
+		}
+	}
+	return time.Time{}
+}
+
+// recordClientDelay gives the gate the time by which a commit exceeded an uncontended one, and its wait for the applier.
+func (a *applier) recordClientDelay(batches []*proposalBatch) {
+	for _, batch := range batches {
+		if !batch.isBackground() {
+			a.group.gate.RecordDelay(batch.commitDelay + time.Since(batch.commitTime))
+		}
+	}
+}
