@@ -94,6 +94,7 @@ type Service struct {
 	gate       pauseGate
 	batchSlots *semaphore.Weighted
 	copySlots  *semaphore.Weighted
+	leaders    clustermap.LeaderCache
 	attempts   sync.Map // of *attempt by ID: the running attempts of the walks that this node leads
 }
 

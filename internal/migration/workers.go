@@ -18,12 +18,15 @@ const (
 	minSlowness = 1.5
 	// speedSampleLifetime gives a slow worker another batch, and so a new sample, once a minute.
 	speedSampleLifetime = time.Minute
+	// drainingLinkWeight is the free capacity of a link in a pool that takes no writes, relative to one that does.
+	drainingLinkWeight = 1.5
 )
 
 // workerPool chooses the node for each attempt of one walk.
 type workerPool struct {
-	mutex   sync.Mutex
-	workers map[clustermap.NodeID]*workerState
+	mutex        sync.Mutex
+	workers      map[clustermap.NodeID]*workerState
+	sourceCredit float64 // see chooseSourceSide
 }
 
 type workerState struct {
@@ -39,9 +42,7 @@ func newWorkerPool() *workerPool {
 	return &workerPool{workers: map[clustermap.NodeID]*workerState{}}
 }
 
-// callWorker runs call for the best node of the side that should do the work of a. A worker
-// receives each body once and sends it with parity, so large bodies go to the side
-// that has more nodes: the sources of a rebalance, or the targets of a decommission.
+// callWorker runs call for the best node to do the work of a.
 func (w *walk) callWorker(a *attempt, call func(clustermap.NodeID) error) error {
 	if a.isRetry { // An empty import fails as the batch's would, without the cost of its copies.
 		if _, err := w.config.Catalog.Import(a.ctx, a.task.Fence, nil); err != nil {
@@ -50,18 +51,16 @@ func (w *walk) callWorker(a *attempt, call func(clustermap.NodeID) error) error 
 	}
 	clusterMap, size := w.config.View.GetMap(), a.task.size
 	set := clusterMap.GetSet(w.set.ID())
-	if clusterMap.GetPool(set.Pool).State == clustermap.PoolDraining &&
-		size.work.Bytes >= largeBodyBytes*size.work.Records {
+	if size.work.Bytes >= largeBodyBytes*size.work.Records &&
+		!w.workers.chooseSourceSide(computeSourceShare(clusterMap, set.ID, a.task.Target)) {
 		set = clusterMap.GetSet(a.task.Target)
 	}
-	// A set's leader is the busiest node that clients wait for. That of a target is usually its first voter.
-	var spared clustermap.NodeID
-	if voters := clusterMap.GetVoters(set.ID); w.isThrottled() && set.ID != w.set.ID() && len(voters) > 0 {
-		spared = voters[0].Node
-	} else if w.isThrottled() {
-		spared = w.config.Transport.GetNodeID()
+	// Leaders are the busiest nodes that clients wait for.
+	members, isAvoided := w.config.Extents.ListResponsiveMembers(set), func(clustermap.NodeID) bool { return false }
+	if w.isThrottled() {
+		isAvoided = w.selectAvoidedNodes(clusterMap, set)
 	}
-	node, startTime := w.workers.acquireWorker(w.config.Extents.ListResponsiveMembers(set), spared), time.Now()
+	node, startTime := w.workers.acquireWorker(members, isAvoided), time.Now()
 	pauseCount := w.pauseCount.Load()
 	err := call(node)
 	var secondsPerByte float64
@@ -78,8 +77,58 @@ func (w *walk) callWorker(a *attempt, call func(clustermap.NodeID) error) error 
 	return nil
 }
 
+// selectAvoidedNodes returns a test for the nodes that lead any set. If those are most of
+// set, the others could not do all the work, and it returns a test for the leader of set.
+func (s *Service) selectAvoidedNodes(clusterMap *clustermap.Map, set *clustermap.Set) func(clustermap.NodeID) bool {
+	leaderCount := 0
+	for _, member := range set.Members {
+		if s.leaders.IsLeaderNode(clusterMap, member.Node) {
+			leaderCount++
+		}
+	}
+	if leader := clusterMap.GetPreferredLeader(set.ID).Node; 2*leaderCount > len(set.Members) {
+		return func(node clustermap.NodeID) bool { return node == leader }
+	}
+	return func(node clustermap.NodeID) bool { return s.leaders.IsLeaderNode(clusterMap, node) }
+}
+
+// computeSourceShare returns the share of the large bodies whose workers should be nodes of source.
+//
+// For each byte, the sources send 1, and the targets receive it with its parity. A worker adds the opposite:
+// it receives 1 and sends the parity too. The share balances what a source sends with what a target receives.
+func computeSourceShare(clusterMap *clustermap.Map, source, target clustermap.SetID) float64 {
+	sourcePool, targetPool := clusterMap.GetSetPool(source), clusterMap.GetSetPool(target)
+	if sourcePool.State != clustermap.PoolDraining {
+		return 1 // a rebalance is limited by its few targets
+	}
+	var sourceLinks, targetLinks float64
+	for _, node := range clusterMap.ListMemberNodes() {
+		if node.Pool == sourcePool.ID {
+			sourceLinks += drainingLinkWeight
+		} else if clusterMap.GetPool(node.Pool).AcceptsSlots() {
+			targetLinks++
+		}
+	}
+	coded := 1 + float64(targetPool.ParityShards)/float64(targetPool.DataShards)
+	// This solves (1 + share*coded) / sourceLinks = (coded + 1 - share) / targetLinks.
+	return min(max(((coded+1)*sourceLinks-targetLinks)/(coded*targetLinks+sourceLinks), 0), 1)
+}
+
+// chooseSourceSide returns true for sourceShare of its calls, evenly spaced.
+func (p *workerPool) chooseSourceSide(sourceShare float64) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.sourceCredit += sourceShare; p.sourceCredit < 0.5 {
+		return false
+	}
+	p.sourceCredit--
+	return true
+}
+
 // acquireWorker picks, among the members that have not failed recently, the one that would finish first.
-func (p *workerPool) acquireWorker(members []clustermap.Member, spared clustermap.NodeID) clustermap.NodeID {
+func (p *workerPool) acquireWorker(
+	members []clustermap.Member, isAvoided func(clustermap.NodeID) bool,
+) clustermap.NodeID {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	now := time.Now()
@@ -96,7 +145,7 @@ func (p *workerPool) acquireWorker(members []clustermap.Member, spared clusterma
 	getLoad := func(node clustermap.NodeID) float64 {
 		state := p.workers[node]
 		load := float64(state.activeCount + 1)
-		if node == spared {
+		if isAvoided(node) {
 			return math.Inf(1)
 		}
 		if now.Before(state.sampleEnd) && state.secondsPerByte >= minSlowness*samples[(len(samples)-1)/2] {
