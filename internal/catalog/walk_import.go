@@ -3,9 +3,13 @@ package catalog
 import (
 	"bytes"
 	"errors"
+	"fmt"
+
+	"github.com/klauspost/compress/s2"
 
 	"github.com/poolstore/poolstore/internal/codec"
 	"github.com/poolstore/poolstore/internal/record"
+	"github.com/poolstore/poolstore/internal/replica"
 )
 
 // WalkEntry is an encoded record or tombstone that the walk moves.
@@ -58,4 +62,20 @@ func DecodeWalkRequest(payload []byte) (Fence, []WalkEntry, error) {
 	fence := ReadFence(r)
 	entries := ReadWalkEntries(r, fence)
 	return fence, entries, r.Finish()
+}
+
+// CompressWalkRequest turns the result of EncodeWalkRequest into the payload of OpImportCompressedRecords.
+func CompressWalkRequest(request []byte) []byte { return s2.Encode(nil, request) }
+
+// DecompressWalkRequest is the inverse of CompressWalkRequest.
+func DecompressWalkRequest(payload []byte) ([]byte, error) {
+	if size, err := s2.DecodedLen(payload); err == nil && size > replica.MaxProposalBytes {
+		return nil, fmt.Errorf("%w: compressed records have %d bytes, more than %d", codec.ErrMalformed, size,
+			replica.MaxProposalBytes)
+	}
+	request, err := s2.Decode(nil, payload)
+	if err != nil {
+		return nil, fmt.Errorf("%w: compressed records: %w", codec.ErrMalformed, err)
+	}
+	return request, nil
 }

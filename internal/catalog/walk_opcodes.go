@@ -17,4 +17,6 @@ const (
 	OpSaveSegment
 	OpListSegments
 	OpDropSegments
+	OpImportCompressed
+	OpImportCompressedRecords
 )

@@ -1,7 +1,10 @@
 package catalog
 
 import (
+	"bytes"
 	"errors"
+
+	"github.com/zeebo/xxh3"
 
 	"github.com/poolstore/poolstore/internal/codec"
 	"github.com/poolstore/poolstore/internal/record"
@@ -14,6 +17,7 @@ const (
 	receiptCorrupt
 	receiptTombstone
 	receiptLive
+	receiptAsSent // only in abbreviated receipts: the owner read back exactly the value of the request
 )
 
 // Receipt describes what an owner read back from its catalog under one key. Only the
@@ -77,4 +81,46 @@ func ReadReceipt(r *codec.Reader) Receipt {
 		return Receipt{status: status}
 	}
 	return Receipt{status, r.Bool(), r.Size(), r.Uint64(), r.Uint64(), record.ReadSequence(r)}
+}
+
+// ReceiptAbbreviator encodes receipts in one byte each where the owner stores what the request holds.
+// A digest of all that was read back follows them. The zero value is empty.
+type ReceiptAbbreviator struct {
+	encoded []byte
+	digest  uint64
+}
+
+// AddReceipt adds the receipt for stored, which the owner holds under the key of sent.
+func (a *ReceiptAbbreviator) AddReceipt(sent *WalkEntry, stored record.Value) {
+	if bytes.Equal(stored.Bytes(), sent.Value.Bytes()) {
+		a.encoded, a.digest = append(a.encoded, byte(receiptAsSent)), extendStoredDigest(a.digest, sent.Key, stored)
+	} else {
+		a.encoded = AppendReceipt(a.encoded, sent.Key, stored)
+	}
+}
+
+// Finish returns the input of ReadAbbreviatedReceipts.
+func (a *ReceiptAbbreviator) Finish() []byte { return codec.AppendUint64(a.encoded, a.digest) }
+
+func extendStoredDigest(digest uint64, key record.Key, value record.Value) uint64 {
+	return xxh3.HashSeed(value.Bytes(), xxh3.HashSeed(key, digest))
+}
+
+// ReadAbbreviatedReceipts returns a receipt for each of sent. It fails r if the owner's digest
+// shows that the values it compared with were not those of sent.
+func ReadAbbreviatedReceipts(r *codec.Reader, sent []WalkEntry) []Receipt {
+	receipts, digest := make([]Receipt, len(sent)), uint64(0)
+	var buffer []byte
+	for i := range sent {
+		if receipts[i] = ReadReceipt(r); receipts[i].status == receiptAsSent {
+			digest = extendStoredDigest(digest, sent[i].Key, sent[i].Value)
+			buffer = AppendReceipt(buffer[:0], sent[i].Key, sent[i].Value)
+			receipts[i] = ReadReceipt(codec.NewReader(buffer))
+		}
+	}
+	if storedDigest := r.Uint64(); storedDigest != digest {
+		r.Failf("the target's records have digest %016x, expected %016x", storedDigest, digest)
+		return nil
+	}
+	return receipts
 }

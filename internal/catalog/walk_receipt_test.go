@@ -45,6 +45,9 @@ func TestReceiptCoversOnlyAnEquivalentRecord(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			entries := []WalkEntry{{key, test.source}}
 			receipts := []Receipt{ReadReceipt(codec.NewReader(AppendReceipt(nil, key, test.target)))}
+			var abbreviator ReceiptAbbreviator
+			abbreviator.AddReceipt(&entries[0], test.target)
+			require.Equal(t, receipts, ReadAbbreviatedReceipts(codec.NewReader(abbreviator.Finish()), entries))
 			if err := receipts[0].CheckCovers(&entries[0]); test.expectedError == "" {
 				require.NoError(t, err)
 			} else {
@@ -55,4 +58,14 @@ func TestReceiptCoversOnlyAnEquivalentRecord(t *testing.T) {
 			require.Equal(t, name == "deleted", EncodeRemove(Fence{}, entries, receipts) != nil)
 		})
 	}
+}
+
+func TestAbbreviatedReceiptOfARecordThatChangedOnItsWayIsRefused(t *testing.T) {
+	key := (&record.Identity{Kind: record.KindVersion, Bucket: 1, Key: "key"}).AppendKey(nil)
+	sent, received := encodeChanged(func(*record.Record) {}), encodeChanged(func(r *record.Record) { r.Location[0].Offset++ })
+	var abbreviator ReceiptAbbreviator
+	abbreviator.AddReceipt(&WalkEntry{key, received}, received)
+	r := codec.NewReader(abbreviator.Finish())
+	require.Empty(t, ReadAbbreviatedReceipts(r, []WalkEntry{{key, sent}}))
+	require.ErrorContains(t, r.Finish(), "records have digest")
 }

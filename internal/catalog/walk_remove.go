@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/codec"
 	"github.com/poolstore/poolstore/internal/record"
 	"github.com/poolstore/poolstore/internal/rpc"
@@ -55,4 +56,25 @@ func AppendKeys(dst []byte, entries []WalkEntry) []byte {
 		dst = codec.AppendBytes(dst, entries[i].Key)
 	}
 	return dst
+}
+
+const (
+	// SeekCost is the time to look a record up and change it, as a multiple of that for one of a sorted run.
+	SeekCost = 4
+	// skippedRecordsPerCost is the number of records that a scan steps over in the time in which it changes one.
+	skippedRecordsPerCost = 4
+)
+
+// EstimateRecordCost returns the replica.BackgroundCommand.Cost of removing one record of slots.
+// Unless its key is listed, the scan also reads the records of the partition's other slots.
+func EstimateRecordCost(slots clustermap.SlotRange, isListed bool) int {
+	if isListed {
+		return SeekCost
+	}
+	return 1 + (record.PartitionSlots-slots.Len())/slots.Len()/skippedRecordsPerCost
+}
+
+// AreSlotsSparse reports whether a Remove in slots costs less if it lists its keys.
+func AreSlotsSparse(slots clustermap.SlotRange) bool {
+	return EstimateRecordCost(slots, false) > SeekCost
 }

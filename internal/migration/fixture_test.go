@@ -39,9 +39,11 @@ type storedVersion struct {
 	body     string
 }
 
-func runWithFixture(t *testing.T, test func(*testing.T, *fixture)) {
+func runWithFixture(t *testing.T, test func(*testing.T, *fixture)) { runWithSets(t, 3, 1, test) }
+
+func runWithSets(t *testing.T, setCount, parityShards int, test func(*testing.T, *fixture)) {
 	synctest.Test(t, func(t *testing.T) {
-		cluster := catalogtest.NewCluster(t, 3)
+		cluster := catalogtest.NewClusterWithParity(t, setCount, parityShards)
 		f := &fixture{
 			Cluster: cluster, t: t, client: cluster.Gateway.Client, services: map[clustermap.NodeID]*Service{},
 		}

@@ -146,8 +146,9 @@ func (m *mover) checkBodies(g *bodyGroup) {
 func (m *mover) commitRecords(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(entryConcurrency)
+	maxRecords := maxEntryRecords / catalog.EstimateRecordCost(m.fence.Slots, m.listsKeys())
 	for end := 0; end < len(m.entries); {
-		start, maxRecords := end, min(maxEntryRecords, m.getStepRecords())
+		start := end
 		var size batchSize
 		for ; end < len(m.entries) && end-start < maxRecords && size.encodedBytes < maxEntryBytes; end++ {
 			size.add(measureRecord(m.entries[end].Key, m.entries[end].Value))
@@ -162,6 +163,9 @@ func (m *mover) commitRecords(ctx context.Context) error {
 	}
 	return group.Wait()
 }
+
+// listsKeys reports whether the removals name their records by key, and not by their position in a span.
+func (m *mover) listsKeys() bool { return m.isScattered || catalog.AreSlotsSparse(m.fence.Slots) }
 
 // commitSpan imports, verifies and removes the entries in [start, end).
 func (m *mover) commitSpan(ctx context.Context, start, end int) error {
@@ -190,7 +194,7 @@ func (m *mover) commitSpan(ctx context.Context, start, end int) error {
 
 	startTime = time.Now()
 	remove := m.config.Catalog.Remove
-	if m.isScattered {
+	if m.listsKeys() {
 		remove = m.config.Catalog.RemoveScattered
 	}
 	if err := remove(ctx, m.fence, m.entries[start:end], receipts); err != nil {

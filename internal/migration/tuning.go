@@ -1,6 +1,10 @@
 package migration
 
-import "time"
+import (
+	"time"
+
+	"github.com/poolstore/poolstore/internal/replica"
+)
 
 // The size of a batch. It ends at the first limit that it reaches. Larger batches read their extents
 // more densely, write longer extents and sync less often; smaller ones repeat less after a failure.
@@ -44,9 +48,9 @@ const (
 	pacedBatchesPerTarget = 8
 )
 
-// The size of a log entry. Client writes wait behind an entry while it is applied, which takes about a millisecond.
+// The size of a log entry. It is applied between two entries of the clients, in about a millisecond.
 const (
-	maxEntryRecords = 1024
+	maxEntryRecords = replica.MaxBackgroundCost
 	maxEntryBytes   = 256 << 10
 	maxEntrySpans   = 256
 	// throttledStepRecords keeps each step of a throttled walk near a millisecond of CPU

@@ -25,6 +25,7 @@ func listGuardGroups() []guardGroup {
 			{"order < 0 || order == 0", "order == 0"},
 			{"r.mutableDigest != source.Value.ComputeMutableDigest()", "false"},
 			{"case !stored.IsIntact():", "case false:"},
+			{"storedDigest != digest", "false"},
 			{"fence.Run != 0 && receipt", "receipt"},
 			{"receipt.CheckCovers(&entries[i]) == nil", "true"},
 		}},

@@ -3,19 +3,52 @@ package catalogclient
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/codec"
+	"github.com/poolstore/poolstore/internal/replica"
 	"github.com/poolstore/poolstore/internal/rpc"
 )
+
+// minDistributedBytes is the size below which a call to a follower costs more CPU time than the leader's copy.
+const minDistributedBytes = 8 << 10
 
 // Import merges entries into the target's catalog in one log entry, and returns a
 // receipt for each. Their locations must be verified ranges of the target's extents.
 func (c *WalkClient) Import(
 	ctx context.Context, fence catalog.Fence, entries []catalog.WalkEntry,
 ) ([]catalog.Receipt, error) {
+	if len(entries) > 0 && c.view.GetMap().GetFormatVersion() >= clustermap.FormatVersion3 {
+		// The target's log may not have reached the map's format version yet.
+		if receipts, err := c.importCompressed(ctx, fence, entries); !errors.Is(err, catalog.ErrStaleSettings) {
+			return receipts, err
+		}
+	}
 	return c.requestReceipts(ctx, catalog.OpImport, fence, entries)
+}
+
+// importCompressed sends the records to the target's followers too, so that its leader need not.
+func (c *WalkClient) importCompressed(
+	ctx context.Context, fence catalog.Fence, entries []catalog.WalkEntry,
+) ([]catalog.Receipt, error) {
+	payload := catalog.CompressWalkRequest(catalog.EncodeWalkRequest(fence, entries))
+	var distribution replica.Distribution
+	if len(payload) >= minDistributedBytes {
+		leader := c.getRoute(fence.Target).leader.Load().node
+		followers := slices.DeleteFunc(catalog.GetVoters(c.view.GetMap(), fence.Target),
+			func(node clustermap.NodeID) bool { return node == leader })
+		distribution = replica.DistributePayload(ctx, c.transport, replica.GroupID(fence.Target), followers, payload)
+	}
+	reply, err := c.callSet(ctx, fence.Target, rpc.ClassBulk, catalog.OpImportCompressed,
+		append(distribution.AppendTo(nil), payload...))
+	if err != nil {
+		return nil, err
+	}
+	r := codec.NewReader(reply)
+	receipts := catalog.ReadAbbreviatedReceipts(r, entries)
+	return receipts, r.Finish()
 }
 
 func (c *WalkClient) requestReceipts(

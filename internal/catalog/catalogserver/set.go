@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/poolstore/poolstore/internal/admission"
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/catalog/statemachine"
 	"github.com/poolstore/poolstore/internal/clustermap"
@@ -146,6 +147,16 @@ func (s *Set) propose(ctx context.Context, op catalog.Opcode, payload []byte) ([
 		return nil, err
 	}
 	return statemachine.UnpackResult(s.group.Propose(ctx, entry))
+}
+
+// proposeBackground is propose for a command that yields to the clients. command.Data is the payload of op.
+func (s *Set) proposeBackground(
+	ctx context.Context, class admission.Class, op catalog.Opcode, command replica.BackgroundCommand,
+) (reply []byte, err error) {
+	if command.Data, err = s.store.EncodeCommand(op, command.Data); err != nil {
+		return nil, err
+	}
+	return statemachine.UnpackResult(s.group.ProposeBackground(admission.WithClass(ctx, class), command))
 }
 
 func proposeJSON[Reply any](ctx context.Context, s *Set, op catalog.Opcode, request any) (Reply, error) {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"sync/atomic"
 
+	"github.com/poolstore/poolstore/internal/admission"
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/catalog/statemachine"
 	"github.com/poolstore/poolstore/internal/clustermap"
@@ -34,6 +35,10 @@ func getHandler(op catalog.Opcode) (handlerFunc, statemachine.OperationKind) {
 		return serveOpenExtent, statemachine.KindLeaderQuery
 	case catalog.OpImport:
 		return serveImport, statemachine.KindLeaderQuery
+	case catalog.OpImportCompressed:
+		return serveCompressedImport, statemachine.KindLeaderQuery
+	case catalog.OpRemove:
+		return serveRemove, statemachine.KindLeaderQuery
 	}
 	return nil, statemachine.GetOperationKind(op)
 }
@@ -84,7 +89,8 @@ func (s *Set) Relocate(ctx context.Context, relocations []catalog.Relocation) ([
 		payload = record.AppendLocation(record.AppendLocation(codec.AppendBytes(payload, relocation.Key),
 			relocation.Old), relocation.New)
 	}
-	reply, err := s.propose(ctx, catalog.OpRelocate, payload)
+	reply, err := s.proposeBackground(ctx, admission.ClassCompaction, catalog.OpRelocate,
+		replica.BackgroundCommand{Data: payload, Cost: catalog.SeekCost * len(relocations)})
 	if err != nil {
 		return nil, err
 	}

@@ -1,11 +1,16 @@
 package catalogserver
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 
+	"github.com/poolstore/poolstore/internal/admission"
 	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/catalog/statemachine"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/codec"
+	"github.com/poolstore/poolstore/internal/replica"
 	"github.com/poolstore/poolstore/internal/reserve"
 )
 
@@ -17,16 +22,49 @@ func (s *Set) RecordFailures(ctx context.Context, run clustermap.RunID, spans []
 }
 
 func serveImport(ctx context.Context, s *Set, payload []byte) ([]byte, error) {
-	if err := s.store.CheckImportFence(catalog.ReadFence(codec.NewReader(payload))); err != nil {
-		return nil, err
-	}
-	if err := s.checkSpace(reserve.LevelFull); err != nil {
-		return nil, err
-	}
-	if _, err := s.propose(ctx, catalog.OpImportRecords, payload); err != nil {
+	r := codec.NewReader(payload)
+	fence := catalog.ReadFence(r)
+	command := replica.BackgroundCommand{Data: payload, Cost: r.Count()}
+	if err := s.proposeImport(ctx, fence, catalog.OpImportRecords, command); err != nil {
 		return nil, err
 	}
 	return s.store.RunQuery(catalog.OpReadReceipts, payload)
+}
+
+// serveCompressedImport takes a replica.Distribution and the compressed records, and returns abbreviated receipts.
+func serveCompressedImport(ctx context.Context, s *Set, request []byte) ([]byte, error) {
+	r := codec.NewReader(request)
+	distribution, payload := replica.ReadDistribution(r), r.Rest()
+	decompressed, decompressErr := catalog.DecompressWalkRequest(payload)
+	fence, entries, err := catalog.DecodeWalkRequest(decompressed)
+	if err := cmp.Or(r.Err(), decompressErr, err); err != nil {
+		return nil, fmt.Errorf("%w: %w", catalog.ErrInvalidRequest, err)
+	}
+	command := replica.BackgroundCommand{Data: payload, Cost: len(entries), Distribution: distribution}
+	if err := s.proposeImport(ctx, fence, catalog.OpImportCompressedRecords, command); err != nil {
+		return nil, err
+	}
+	var receipts catalog.ReceiptAbbreviator
+	err = s.store.VisitImported(fence, entries, receipts.AddReceipt)
+	return receipts.Finish(), err
+}
+
+func (s *Set) proposeImport(
+	ctx context.Context, fence catalog.Fence, op catalog.Opcode, command replica.BackgroundCommand,
+) error {
+	if err := s.store.CheckImportFence(fence); err != nil {
+		return err
+	}
+	if err := s.checkSpace(reserve.LevelFull); err != nil {
+		return err
+	}
+	_, err := s.proposeBackground(ctx, admission.ClassMove, op, command)
+	return err
+}
+
+func serveRemove(ctx context.Context, s *Set, payload []byte) ([]byte, error) {
+	return s.proposeBackground(ctx, admission.ClassMove, catalog.OpRemove,
+		replica.BackgroundCommand{Data: payload, Cost: statemachine.EstimateRemoveCost(payload)})
 }
 
 // ReleaseSlots ends this set's role as a source of the fence's slots, if a scan finds

@@ -22,7 +22,7 @@ import (
 	"github.com/poolstore/poolstore/internal/rpc/rpctest"
 )
 
-// SetSize is the number of nodes of each set, whose erasure code is 2+1.
+// SetSize is the number of nodes of each set of NewCluster, whose erasure code is 2+1.
 const SetSize = 3
 
 // Node is one simulated process.
@@ -47,16 +47,23 @@ type Cluster struct {
 	Gateway *Node
 	Nodes   map[clustermap.NodeID]*Node // those that are running
 
-	test testing.TB
+	test    testing.TB
+	setSize int
 }
 
 // NewCluster starts setCount sets, which are stopped when the test ends.
 func NewCluster(test testing.TB, setCount int) *Cluster {
+	return NewClusterWithParity(test, setCount, 1)
+}
+
+// NewClusterWithParity is NewCluster for sets of 2*parityShards+1 nodes, all of which vote.
+func NewClusterWithParity(test testing.TB, setCount, parityShards int) *Cluster {
+	setSize := 2*parityShards + 1
 	c := &Cluster{
-		Network: rpctest.NewCluster(test, setCount*SetSize+1), View: &View{}, Nodes: map[clustermap.NodeID]*Node{},
-		test: test,
+		Network: rpctest.NewCluster(test, setCount*setSize+1), View: &View{}, Nodes: map[clustermap.NodeID]*Node{},
+		test: test, setSize: setSize,
 	}
-	clusterMap := buildMap(setCount)
+	clusterMap := buildMap(setCount, setSize)
 	c.View.Publish(clusterMap, &clustermap.Settings{
 		Buckets: map[string]*clustermap.Bucket{}, Keys: map[string]*clustermap.AccessKey{},
 		Tiers: map[string]*clustermap.Tier{},
@@ -74,8 +81,9 @@ func NewCluster(test testing.TB, setCount int) *Cluster {
 	return c
 }
 
-func buildMap(setCount int) *clustermap.Map {
+func buildMap(setCount, setSize int) *clustermap.Map {
 	clusterMap := &clustermap.Map{ClusterID: rpctest.ClusterID, Epoch: 1, SlotHashKey: 1}
+	clusterMap.FormatVersion = clustermap.NewestFormatVersion
 	clusterMap.Assignments = []clustermap.Assignment{{Slots: GetAllSlots(), Owner: 1, Epoch: 1}}
 	addNode := func(pool clustermap.PoolID) clustermap.Member {
 		id := clustermap.NodeID(len(clusterMap.Nodes) + 1)
@@ -89,12 +97,12 @@ func buildMap(setCount int) *clustermap.Map {
 	}
 	for index := range setCount {
 		set := clustermap.Set{ID: clustermap.SetID(index + 1), Pool: clustermap.PoolID(index + 1)}
-		for range SetSize {
+		for range setSize {
 			set.Members = append(set.Members, addNode(set.Pool))
 		}
 		clusterMap.Sets = append(clusterMap.Sets, set)
 		clusterMap.Pools = append(clusterMap.Pools, clustermap.Pool{
-			ID: set.Pool, State: clustermap.PoolActive, DataShards: SetSize - 1, ParityShards: 1,
+			ID: set.Pool, State: clustermap.PoolActive, DataShards: setSize/2 + 1, ParityShards: setSize / 2,
 		})
 	}
 	addNode(1)
@@ -121,7 +129,7 @@ func (c *Cluster) StartNode(id clustermap.NodeID, fs *drivetest.FS) *Node {
 		Bodies:    node.Extents,
 	})
 	c.Nodes[id] = node
-	if set := c.View.GetMap().GetSet(clustermap.SetID((id-1)/SetSize + 1)); set != nil {
+	if set := c.View.GetMap().GetSet(clustermap.SetID(int(id-1)/c.setSize + 1)); set != nil {
 		require.NoError(c.test, node.ExtentServer.AttachDrive(set.ID, fs))
 		var err error
 		node.Set, err = node.Server.OpenSet(catalogserver.SetConfig{

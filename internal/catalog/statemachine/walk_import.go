@@ -22,6 +22,14 @@ func decodeImport(payload []byte) (importCommand, error) {
 	return importCommand{fence, entries}, err
 }
 
+func decodeCompressedImport(payload []byte) (importCommand, error) {
+	request, err := catalog.DecompressWalkRequest(payload)
+	if err != nil {
+		return importCommand{}, err
+	}
+	return decodeImport(request)
+}
+
 func applyImport(a *applyContext, command importCommand) ([]byte, error) {
 	fence, entries := command.fence, command.entries
 	if err := a.state.checkTargetFence(fence, entries); err != nil {

@@ -1,11 +1,18 @@
 package statemachine
 
-import "github.com/poolstore/poolstore/internal/catalog"
+import (
+	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/clustermap"
+)
 
 func getWalkOperation(op catalog.Opcode) operation {
 	switch op {
 	case catalog.OpImportRecords:
 		return operation{command: newEntryHandler(decodeImport, applyImport)}
+	case catalog.OpImportCompressedRecords:
+		return operation{
+			command: newEntryHandler(decodeCompressedImport, applyImport), minFormat: clustermap.FormatVersion3,
+		}
 	case catalog.OpReadReceipts:
 		return operation{query: serveReadReceipts}
 	case catalog.OpCountTombstones:

@@ -12,16 +12,23 @@ func serveReadReceipts(s *Store, payload []byte) ([]byte, error) {
 		return nil, err
 	}
 	reply := make([]byte, 0, 24*len(entries))
-	err = s.readView(func(view *reader) error {
+	err = s.VisitImported(fence, entries, func(entry *catalog.WalkEntry, stored record.Value) {
+		reply = catalog.AppendReceipt(reply, entry.Key, stored)
+	})
+	return reply, err
+}
+
+// VisitImported checks fence, and visits each entry with what the set stores under its key, or the zero Value.
+func (s *Store) VisitImported(
+	fence catalog.Fence, entries []catalog.WalkEntry, visit func(entry *catalog.WalkEntry, stored record.Value),
+) error {
+	return s.readView(func(view *reader) error {
 		if err := view.state.checkTargetFence(fence, entries); err != nil {
 			return err
 		}
-		view.joinStored(entries, func(entry *catalog.WalkEntry, stored record.Value) {
-			reply = catalog.AppendReceipt(reply, entry.Key, stored)
-		})
+		view.joinStored(entries, visit)
 		return nil
 	})
-	return reply, err
 }
 
 func serveCountTombstones(s *Store, slots clustermap.SlotRange) (int64, error) {

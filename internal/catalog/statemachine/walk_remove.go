@@ -38,6 +38,15 @@ func decodeRemove(payload []byte) (removeCommand, error) {
 	return command, r.Finish()
 }
 
+// EstimateRemoveCost returns the replica.BackgroundCommand.Cost of a Remove.
+func EstimateRemoveCost(payload []byte) int {
+	command, err := decodeRemove(payload)
+	if err != nil {
+		return 0 // it will be refused
+	}
+	return len(command.verdicts) * catalog.EstimateRecordCost(command.fence.Slots, len(command.keys) > 0)
+}
+
 func applyRemove(a *applyContext, command removeCommand) ([]byte, error) {
 	if err := a.state.checkRun(command.fence.Run); err != nil {
 		return nil, err
