@@ -17,9 +17,6 @@ type chunk struct {
 	start    int64 // logical offset, at a stripe boundary
 	length   int64
 	capacity int64
-	// isPaced divides the chunk's transfers into short ones with pauses, so that they never fill this node's link for
-	// long.
-	isPaced bool
 	// allocatedLength, if not 0, is the logical length up to which the drives allocate their files with this write.
 	allocatedLength int64
 	buffers         [][]byte

@@ -9,9 +9,9 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/poolstore/poolstore/internal/admission"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/codec"
-	"github.com/poolstore/poolstore/internal/drive"
 	"github.com/poolstore/poolstore/internal/extent/protocol"
 	"github.com/poolstore/poolstore/internal/record"
 	"github.com/poolstore/poolstore/internal/rpc"
@@ -113,7 +113,7 @@ func (p *Packer) registerHandler(
 		if err != nil {
 			return nil, err
 		}
-		return handle(drive.WithClass(ctx, class), set, codec.NewReader(body))
+		return handle(admission.WithClass(ctx, class), set, codec.NewReader(body))
 	})
 }
 

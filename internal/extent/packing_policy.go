@@ -27,12 +27,9 @@ const (
 	smallBodyCellFrames = format.IOFrames / 4
 	// maxStagedFragments bounds the journals' index of one extent to 2 MiB, however tiny its bodies are.
 	maxStagedFragments = 1 << 16
-	// maxBacklogBytes is what a setPacker stages beyond one sync's worth for each open extent. It absorbs bursts of a
-	// few seconds.
-	maxBacklogBytes = 512 << 20
-	// maxPacedBacklogBytes is the backlog from which stripes go to all drives at once. Paced, a write takes about two
+	// maxBacklogBytes is what a setPacker stages beyond one write for each open extent. It absorbs bursts of a few
 	// seconds.
-	maxPacedBacklogBytes = 32 << 20
+	maxBacklogBytes = 512 << 20
 	// maxStripeWriteBytes is the memory of one write of 12+4, parity included.
 	maxStripeWriteBytes = 128 << 20
 	// maxBackgroundFlushes is how many extents of a setPacker write stripes at once while no client waits for that.

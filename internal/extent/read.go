@@ -206,6 +206,14 @@ func chooseClass(size int) rpc.Class {
 	return rpc.ClassInteractive
 }
 
+// applyWorkClass puts each transfer of background work on the connections that admission paces.
+func applyWorkClass(ctx context.Context, class rpc.Class) rpc.Class {
+	if protocol.IsBackground(ctx) {
+		return rpc.ClassBulk
+	}
+	return class
+}
+
 // fetchPieces reads pieces from their data shard, and adds to missed those that it does not get in time.
 func (r *rangeRead) fetchPieces(ctx context.Context, request *pieceRequest) {
 	reply := r.set.requestPieces(ctx, request)

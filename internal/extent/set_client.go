@@ -288,6 +288,11 @@ func (e *extentHandle) writeChunk(ctx context.Context, data *chunk, flags protoc
 	if err := data.encode(); err != nil {
 		return err
 	}
+	return e.writeShards(ctx, data, flags, 0, len(e.Members))
+}
+
+// writeShards appends an encoded chunk to the files of the shards from firstShard to before endShard.
+func (e *extentHandle) writeShards(ctx context.Context, data *chunk, flags protocol.WriteFlags, firstShard, endShard int) error {
 	request := protocol.WriteRequest{
 		Extent: e.id,
 		Offset: data.getFirstFrame() * format.FrameBytes,
@@ -301,27 +306,14 @@ func (e *extentHandle) writeChunk(ctx context.Context, data *chunk, flags protoc
 	if flags&protocol.WriteQueued != 0 {
 		method = protocol.MethodQueueWrite
 	}
-	writeShard := func(ctx context.Context, shard int) error {
-		frames := data.getFrames(shard)
+	members := e.Members[firstShard:endShard]
+	return e.set.runOnShards(ctx, members, e.stallTime, func(ctx context.Context, index int) error {
+		frames := data.getFrames(firstShard + index)
 		if len(frames) == 0 && request.Offset == 0 {
 			return nil
 		}
-		return e.set.callUntilAdmitted(ctx, e.Members[shard], rpc.ClassBulk, method, frames, parameters)
-	}
-	if !data.isPaced {
-		return e.set.runOnShards(ctx, e.Members, e.stallTime, writeShard)
-	}
-	for shard := range e.Members {
-		startTime := time.Now()
-		err := e.set.runOnShards(ctx, e.Members[shard:shard+1], e.stallTime, func(ctx context.Context, _ int) error {
-			return writeShard(ctx, shard)
-		})
-		if err != nil {
-			return err
-		}
-		pauseAfterTransfer(ctx, startTime)
-	}
-	return nil
+		return e.set.callUntilAdmitted(ctx, members[index], rpc.ClassBulk, method, frames, parameters)
+	})
 }
 
 // releaseTail tells member that it no longer needs the journaled bytes below end.

@@ -1,6 +1,7 @@
 package extent
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -39,11 +40,13 @@ type setPacker struct {
 	groupWidth int
 	open       map[clustermap.SlotRange]*sharedExtent // the extents that take appends
 	taskCount  int
-	flushCount int // of the tasks that write stripes
+	// flushes has the extents whose stripes are being written, each with the function that promotes that write.
+	flushes map[*sharedExtent]context.CancelFunc
 	// deferred has the extents whose stripes are due, and wait for one of the maxBackgroundFlushes.
-	deferred    []*sharedExtent
-	stagedBytes int64 // in extents, and not yet in synced stripes
-	watchTime   time.Time
+	deferred       []*sharedExtent
+	unwrittenBytes int64 // in extents, and not yet in stripes
+	sealedCount    int   // of the retired extents that have lost slots and are not closed yet
+	watchTime      time.Time
 	// isWaitingForRoom holds the pending requests back until stripes are synced, or for one maintenanceInterval.
 	isWaitingForRoom bool
 	noSpaceErr       error
@@ -61,6 +64,7 @@ func newSetPacker(packer *Packer, set *setClient, isSmall bool) *setPacker {
 		Packer: packer, set: set, policy: choosePackingPolicy(packer.isStaged, isSmall),
 		wake: make(chan struct{}, 1), events: make(chan func(), 16),
 		open:       map[clustermap.SlotRange]*sharedExtent{},
+		flushes:    map[*sharedExtent]context.CancelFunc{},
 		replicator: newTailReplicator(set),
 	}
 }
@@ -106,7 +110,7 @@ func (p *setPacker) run() {
 			closing = nil
 			p.retireExtents()
 		}
-		p.startDeferredFlushes()
+		p.scheduleFlushes()
 		p.drainLongestTail()
 		switch delay := time.Until(p.pacer.GetNextTime(p.pacer.GetLoadInterval(time.Now()))); {
 		case len(p.batched) > 0:
@@ -132,14 +136,15 @@ func (p *setPacker) startTask(task func() (finish func())) {
 
 // isBlocked reports whether the drives are so far behind that new bodies must wait for a write of stripes.
 func (p *setPacker) isBlocked() bool {
-	hasBacklog := p.flushCount > 0 && p.getBacklogBytes() > maxBacklogBytes
+	hasBacklog := len(p.flushes) > 0 && p.getBacklogBytes() > maxBacklogBytes
 	return (hasBacklog || p.isWaitingForRoom) && !isDone(p.closing)
 }
 
-// getBacklogBytes returns the staged bytes beyond one sync's worth for each open extent.
+// getBacklogBytes returns the unwritten bytes beyond one write for each open extent. The tails that a seal has
+// retired count as open, because they do not grow.
 func (p *setPacker) getBacklogBytes() int64 {
-	syncBytes := int64(len(p.set.health)-p.set.parityShards) * writesPerSync * stagedIOFactor * ShardReadBytes
-	return p.stagedBytes - int64(len(p.open))*syncBytes
+	writeBytes := int64(len(p.set.health)-p.set.parityShards) * stagedIOFactor * ShardReadBytes
+	return p.unwrittenBytes - int64(len(p.open)+p.sealedCount)*writeBytes
 }
 
 // requeueRequests moves the requests that an extent could not make durable to a new one, or fails them with cause.
@@ -207,7 +212,6 @@ func (p *setPacker) assignRequest(request *appendRequest) *sharedExtent {
 	group := alignSlot(request.slot, p.groupWidth)
 	extent := p.open[group]
 	if extent != nil && extent.extentHandle != nil && !extent.canAppend(len(request.body)) {
-		extent.isFull = !extent.isRevoked.Load()
 		extent.retire()
 		extent = nil
 	}
@@ -325,7 +329,7 @@ func (p *setPacker) watchMembers() {
 // findDrainedExtent returns the open extent with the longest tail, if a journal needs draining and no write is under
 // way.
 func (p *setPacker) findDrainedExtent() (longest *sharedExtent) {
-	if !p.policy.isStaged || p.flushCount > 0 || p.set.getJournalFill() == protocol.JournalHasRoom {
+	if !p.policy.isStaged || len(p.flushes) > 0 || p.set.getJournalFill() == protocol.JournalHasRoom {
 		return nil
 	}
 	for _, extent := range p.open {

@@ -47,8 +47,8 @@ type sharedExtent struct {
 	isTouched   bool               // used by setPacker.startBatch
 	isDeferred  bool               // it is in setPacker.deferred
 	isUrgent    bool               // the full stripes are due, however few they are
-	isFull      bool               // it was retired for its size, so nobody waits for its end
 	isRetired   bool               // takes no more appends
+	isSealed    bool               // it had lost slots when it was retired
 	isComplete  bool               // the last stripe is written
 	isClosed    bool
 	// failure is that of a write of stripes, or the loss of a member. stagingFailure is that of a waiting request.
@@ -57,6 +57,11 @@ type sharedExtent struct {
 
 func (e *sharedExtent) countOwnedSlots() int {
 	return countOwnedSlots(e.packer.set.client.config.View.GetMap(), e.packer.set.id, e.group)
+}
+
+func (e *sharedExtent) hasLostSlots() bool {
+	owned := e.countOwnedSlots()
+	return owned == 0 || owned < e.ownedSlots
 }
 
 // canAppend reports whether the extent takes a body of size bytes.
@@ -68,7 +73,7 @@ func (e *sharedExtent) canAppend(size int) bool {
 
 // isObsolete reports whether the extent should take no more appends.
 func (e *sharedExtent) isObsolete() bool {
-	if owned := e.countOwnedSlots(); owned == 0 || owned < e.ownedSlots {
+	if e.hasLostSlots() {
 		return true // A move must be able to drop the extent.
 	}
 	for _, member := range e.set.listMembers() {
@@ -96,7 +101,10 @@ func (e *sharedExtent) retire() {
 
 func (e *sharedExtent) stopAppends() {
 	if !e.isRetired {
-		e.isRetired = true
+		e.isRetired, e.isSealed = true, e.hasLostSlots()
+		if e.isSealed {
+			e.packer.sealedCount++
+		}
 		delete(e.packer.open, e.group)
 	}
 }
@@ -133,7 +141,7 @@ func (e *sharedExtent) addBody(request *appendRequest) {
 func (e *sharedExtent) addRequest(request *appendRequest) {
 	request.offset, request.flushEnd, request.journalEnd, request.isStaging = e.length, 0, 0, false
 	e.length += int64(len(request.body))
-	e.packer.stagedBytes += int64(len(request.body))
+	e.packer.unwrittenBytes += int64(len(request.body))
 	e.waiting, e.fragmentCount = append(e.waiting, request), e.fragmentCount+1
 	switch policy := &e.packer.policy; {
 	case policy.isStaged && policy.isSmall:
@@ -222,7 +230,7 @@ func (e *sharedExtent) truncateWaiting() {
 		return
 	}
 	e.packer.requeueRequests(e.waiting, e.stagingFailure)
-	e.packer.stagedBytes -= e.length - e.acknowledged
+	e.packer.unwrittenBytes -= e.length - e.acknowledged
 	e.waiting, e.list, e.length = nil, recordList{}, e.acknowledged
 }
 
@@ -265,7 +273,10 @@ func (e *sharedExtent) abort() {
 
 func (e *sharedExtent) close(length int64) {
 	e.isClosed = true
-	e.packer.stagedBytes -= e.length - e.flushed
+	if e.isSealed {
+		e.packer.sealedCount--
+	}
+	e.packer.unwrittenBytes -= e.length - e.written
 	e.tailStart.Store(protocol.EndOfExtent)
 	e.holderIndex.discardBelow(protocol.EndOfExtent)
 	e.set.closeExtent(e.extentHandle, length, commitGracePeriod-time.Since(e.activeTime))

@@ -3,19 +3,10 @@ package extent
 import (
 	"context"
 	"slices"
-	"time"
 
-	"github.com/poolstore/poolstore/internal/drive"
+	"github.com/poolstore/poolstore/internal/admission"
 	"github.com/poolstore/poolstore/internal/extent/protocol"
-	"github.com/poolstore/poolstore/internal/wait"
 )
-
-// pauseAfterTransfer leaves the link idle for as long as a transfer took. The limit keeps a busy drive from slowing a
-// flush twice.
-func pauseAfterTransfer(ctx context.Context, startTime time.Time) {
-	const maxPause = 40 * time.Millisecond                    // 8 MB at 200 MB/s
-	_ = wait.Sleep(ctx, min(time.Since(startTime), maxPause)) // The next request reports a cancellation.
-}
 
 // getFlushTarget returns the offset up to which stripes are due, and whether that ends the extent.
 func (e *sharedExtent) getFlushTarget() (target int64, isLast bool) {
@@ -24,7 +15,7 @@ func (e *sharedExtent) getFlushTarget() (target int64, isLast bool) {
 		// No caller waits for the list's last block, so it goes straight into the last stripe.
 		if block := e.list.finishBlock(e.length); block != nil {
 			e.tail.appendData(e.length, block)
-			e.length, e.packer.stagedBytes = e.length+int64(len(block)), e.packer.stagedBytes+int64(len(block))
+			e.length, e.packer.unwrittenBytes = e.length+int64(len(block)), e.packer.unwrittenBytes+int64(len(block))
 		}
 		return e.length, true
 	}
@@ -46,49 +37,56 @@ func (e *sharedExtent) startDueFlush() {
 		e.isUrgent = false
 		return
 	}
-	class := e.packer.getFlushClass()
-	if !e.packer.canStartFlush(class) {
+	class := admission.ClassStaging
+	if e.needsPromotion() {
+		class = admission.ClassClient
+	} else if len(e.packer.flushes) >= maxBackgroundFlushes {
 		if !e.isDeferred {
 			e.isDeferred, e.packer.deferred = true, append(e.packer.deferred, e)
 		}
 		return
 	}
-	planned := e.planFlush(target, isLast, class)
-	ctx, cancel := context.WithCancel(drive.WithClass(e.packer.ctx, class))
+	planned := e.planFlush(target, isLast)
+	ctx, cancel := context.WithCancel(admission.WithClass(e.packer.ctx, class))
 	e.cancelFlush = cancel
+	planned.untilPromoted, e.packer.flushes[e] = context.WithCancel(ctx)
 	if planned.flags&protocol.WriteSync != 0 {
 		e.isUrgent, e.fragmentCount = false, 0
 	}
-	e.packer.flushCount++
 	e.packer.startTask(func() func() {
 		defer cancel()
 		err := e.packer.writeOrDelegateStripes(ctx, e.extentHandle, planned)
-		return func() { e.finishFlush(planned, class, err) }
+		return func() { e.finishFlush(planned, err) }
 	})
 }
 
-// getFlushClass makes the writing of stripes background work, unless clients or a shutdown are about to wait for it.
-func (p *setPacker) getFlushClass() drive.Class {
-	if !p.policy.isStaged || isDone(p.closing) || p.set.getJournalFill() != protocol.JournalHasRoom ||
-		len(p.open) > 0 && p.getBacklogBytes() > maxBacklogBytes/2 {
-		return drive.ClassClient
+// needsPromotion reports whether clients or a shutdown are about to wait for any stripes. Until then, writing
+// them is background work.
+func (p *setPacker) needsPromotion() bool {
+	return !p.policy.isStaged || isDone(p.closing) || p.set.getJournalFill() != protocol.JournalHasRoom ||
+		p.getBacklogBytes() > maxBacklogBytes/2
+}
+
+// needsPromotion also reports true for an extent that grows faster than background work writes it.
+func (e *sharedExtent) needsPromotion() bool {
+	return e.packer.needsPromotion() || e.acknowledged-e.written >= 2*e.packer.policy.getWriteBytes(&e.Layout)
+}
+
+// scheduleFlushes promotes the writes of stripes that need it, and starts the deferred ones that may start.
+func (p *setPacker) scheduleFlushes() {
+	for extent, promote := range p.flushes {
+		if extent.needsPromotion() {
+			promote()
+		}
 	}
-	return drive.ClassStaging
-}
-
-func (p *setPacker) canStartFlush(class drive.Class) bool {
-	return class == drive.ClassClient || p.flushCount < maxBackgroundFlushes
-}
-
-func (p *setPacker) startDeferredFlushes() {
-	for len(p.deferred) > 0 && p.canStartFlush(p.getFlushClass()) {
+	for len(p.deferred) > 0 && (len(p.flushes) < maxBackgroundFlushes || p.needsPromotion()) {
 		extent := p.deferred[0]
 		extent.isDeferred, p.deferred = false, slices.Delete(p.deferred, 0, 1)
 		extent.advance()
 	}
 }
 
-func (e *sharedExtent) planFlush(target int64, isLast bool, class drive.Class) stripeWrite {
+func (e *sharedExtent) planFlush(target int64, isLast bool) stripeWrite {
 	policy := &e.packer.policy
 	writeBytes := policy.getWriteBytes(&e.Layout)
 	planned := stripeWrite{
@@ -112,9 +110,6 @@ func (e *sharedExtent) planFlush(target int64, isLast bool, class drive.Class) s
 	}
 	planned.stagedEnd = min(planned.end, e.acknowledged)
 	isNextDue := target-planned.end >= writeBytes || isLast && planned.end < target
-	if class == drive.ClassStaging {
-		planned.isPaced = !isNextDue && (!e.isRetired || e.isFull) && e.packer.getBacklogBytes() < maxPacedBacklogBytes
-	}
 	// A write may be short of writeBytes only if it is urgent or the last.
 	writeCount := (planned.end - e.flushed) / writeBytes
 	if isNextDue && writeCount < maxWritesPerSync || !isLast && !e.isUrgent && writeCount < writesPerSync {
@@ -123,27 +118,27 @@ func (e *sharedExtent) planFlush(target int64, isLast bool, class drive.Class) s
 	return planned
 }
 
-func (e *sharedExtent) finishFlush(planned stripeWrite, class drive.Class, err error) {
+func (e *sharedExtent) finishFlush(planned stripeWrite, err error) {
 	e.cancelFlush = nil
-	e.packer.flushCount--
+	delete(e.packer.flushes, e)
 	if err != nil {
 		e.recordFailure(err)
 		e.advance()
 		return
 	}
+	e.packer.unwrittenBytes -= planned.end - e.written
 	e.written, e.isComplete = planned.end, planned.flags&protocol.WriteFinal != 0
 	e.tailStart.Store(e.written)
 	e.holderIndex.discardBelow(e.written)
 	if planned.flags&protocol.WriteSync != 0 && planned.end > e.flushed {
-		e.packer.stagedBytes -= planned.end - e.flushed
 		e.flushed = planned.end
 		e.tail.discardBelow(e.flushed)
 		e.releaseTails(e.flushed)
 		e.packer.isWaitingForRoom = false
 	}
-	if class == drive.ClassClient && e.packer.policy.isStaged {
+	if e.packer.policy.isStaged && e.set.getJournalFill() != protocol.JournalHasRoom {
 		e.set.probeMembers() // The release may have ended the need to drain.
 	}
-	e.packer.startDeferredFlushes() // They precede this extent's next write.
+	e.packer.scheduleFlushes() // The deferred ones precede this extent's next write.
 	e.advance()
 }

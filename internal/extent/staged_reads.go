@@ -3,9 +3,7 @@ package extent
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"slices"
-	"time"
 
 	"github.com/poolstore/poolstore/internal/extent/staging"
 )
@@ -14,9 +12,6 @@ const (
 	// maxStagedSpanBytes keeps a reply below the transport's limit, even if one member has plain copies of the whole
 	// span.
 	maxStagedSpanBytes = 12 << 20
-	// pacedSpanBytes takes 10 ms on a link of 200 MB/s, and is still above the spans that use the interactive
-	// connection.
-	pacedSpanBytes = 2 << 20
 	// maxStagedGapBytes is the longest unrequested gap that is fetched to save a round of requests.
 	maxStagedGapBytes = 16 << 10
 )
@@ -32,9 +27,9 @@ func (e *extentHandle) visitStaged(
 	// The first attempt asks for data pieces alone: source, or all members if the holders are unknown.
 	var members, spares []uint8
 	for _, member := range e.set.listMembers() {
-		switch {
-		case e.set.isDown(member):
-		case source.members == 0 || source.members.Contains(int(member)):
+		switch isDown := e.set.isDown(member); {
+		case isDown && e.set.isUnresponsive(member):
+		case !isDown && (source.members == 0 || source.members.Contains(int(member))):
 			members = append(members, member)
 			e.set.hedges.recordRead()
 		default:
@@ -54,26 +49,6 @@ func (e *extentHandle) visitStaged(
 	})
 	visit(readable)
 	return readable.Covers(start, end)
-}
-
-// appendStaged fills a chunk up to the logical offset end from the journals.
-func (e *extentHandle) appendStaged(ctx context.Context, dst *chunk, end int64, source stagedSource) error {
-	spanBytes := int64(maxStagedSpanBytes)
-	if dst.isPaced {
-		spanBytes = pacedSpanBytes
-	}
-	for start := dst.start + dst.length; start < end; start += spanBytes {
-		spanEnd, startTime := min(start+spanBytes, end), time.Now()
-		appendSpan := func(fragments staging.Fragments) { dst.appendFragments(fragments, spanEnd) }
-		if !e.visitStaged(ctx, start, spanEnd, source, appendSpan) {
-			cause := fmt.Errorf("the journals that respond lack bytes of %v between %d and %d", e, start, spanEnd)
-			return classifyFailure(ctx, cause)
-		}
-		if dst.isPaced {
-			pauseAfterTransfer(ctx, startTime)
-		}
-	}
-	return nil
 }
 
 // readStaged fills the pieces that are probably still in the journals, and adds the others to missed.

@@ -105,7 +105,7 @@ func (s *setClient) sendPieces(
 		return s.callUntilAdmitted(
 			ctx,
 			members[index],
-			chooseClass(len(buffers[index])),
+			applyWorkClass(ctx, chooseClass(len(buffers[index]))),
 			protocol.MethodAppendTails,
 			buffers[index],
 			primaryCopy,

@@ -7,17 +7,21 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/stretchr/testify/require"
 
+	"github.com/poolstore/poolstore/internal/admission"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/drive/drivetest"
 	"github.com/poolstore/poolstore/internal/extent/drivestore"
 	"github.com/poolstore/poolstore/internal/extent/format"
+	"github.com/poolstore/poolstore/internal/extent/protocol"
 	"github.com/poolstore/poolstore/internal/fault"
 	"github.com/poolstore/poolstore/internal/record"
+	"github.com/poolstore/poolstore/internal/rpc"
 )
 
 func awaitStagedIdleClose() {
@@ -373,26 +377,32 @@ func TestLargeUploadWaitsForADriveThatFlushesItsCache(t *testing.T) {
 	})
 }
 
-func TestStagedStripesGoToOneDriveAtATimeUnlessWritersAreAhead(t *testing.T) {
+func TestStagedStripesAreBackgroundWorkUntilWritersAreAhead(t *testing.T) {
 	skipIfShort(t)
 	runStagedCluster(t, 2, 1, func(t *testing.T, c *testCluster) {
-		var activeCount, overlapCount, writeCount atomic.Int64
+		unblock := make(chan struct{})
 		c.setFaultHooks(func(operation drivetest.Operation, name string) error {
 			if operation == drivetest.OperationWrite && strings.HasPrefix(name, format.ShardsDirectory) {
-				writeCount.Add(1)
-				overlapCount.Add(activeCount.Add(1) - 1)
-				time.Sleep(7 * time.Millisecond)
-				activeCount.Add(-1)
+				<-unblock
 			}
 			return nil
 		})
-		c.packBodies(20, 1<<20, 1)
-		time.Sleep(time.Second)
-		require.Positive(t, writeCount.Load())
-		require.Zero(t, overlapCount.Load())
-
-		c.packBodies(80, 1<<20, 1)
+		var classes []admission.Class
+		c.SetRequestObserver(func(_ string, method rpc.Method, payload []byte) {
+			if _, _, class, _ := protocol.DecodeRequestSuffix(payload); method == protocol.MethodWrite {
+				classes = append(classes, class)
+			}
+		})
+		c.packBodies(20, 1<<20, 1) // One write of 16 MB is due.
 		time.Sleep(2 * time.Second)
-		require.Positive(t, overlapCount.Load())
+		c.packBodies(20, 1<<20, 1)
+		synctest.Wait()
+		close(unblock)
+		time.Sleep(2 * time.Second)
+		c.SetRequestObserver(nil)
+		background, client := admission.ClassStaging, admission.ClassClient
+		// The first write is promoted after two shards. The second is the only one that is due.
+		require.Equal(t, []admission.Class{background, background, client, background, background, background}, classes)
+		c.requireBodies(c.reader)
 	})
 }

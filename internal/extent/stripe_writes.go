@@ -7,14 +7,20 @@ import (
 	"slices"
 	"time"
 
+	"github.com/poolstore/poolstore/internal/admission"
 	"github.com/poolstore/poolstore/internal/codec"
 	"github.com/poolstore/poolstore/internal/extent/protocol"
 	"github.com/poolstore/poolstore/internal/extent/staging"
 	"github.com/poolstore/poolstore/internal/rpc"
 )
 
-// delegatedWriteTimeout only guards against a lost reply. Each request of the delegate has its own timeout.
-const delegatedWriteTimeout = 10 * time.Minute
+const (
+	// delegatedWriteTimeout only guards against a lost reply. Each request of the delegate has its own timeout.
+	delegatedWriteTimeout = 10 * time.Minute
+	// maxBackgroundStepBytes is what a background write sends at once, and so what a promotion has to wait for.
+	// It is two shards, so that one is transferred while the other's disk writes.
+	maxBackgroundStepBytes = 16 << 20
+)
 
 // stripeWrite is one write of a shared extent's stripes. Any node can execute it.
 type stripeWrite struct {
@@ -22,34 +28,69 @@ type stripeWrite struct {
 	// stagedEnd divides the bytes that come from the journals from those that come from unstaged.
 	stagedEnd int64
 	flags     protocol.WriteFlags
-	isPaced   bool
 	source    stagedSource
 	unstaged  staging.Fragments
+	// untilPromoted derives from the write's context, and also ends when clients are about to wait for the write.
+	// Its remaining steps then have their class.
+	untilPromoted context.Context
+}
+
+func (w *stripeWrite) getStepContext(ctx context.Context) context.Context {
+	if w.untilPromoted.Err() != nil {
+		return admission.WithClass(ctx, admission.ClassClient)
+	}
+	return ctx
 }
 
 // writeStripes assembles, encodes and writes stripes on this node.
 func (p *Packer) writeStripes(ctx context.Context, extent *extentHandle, write stripeWrite) error {
 	if write.stagedEnd > write.start {
-		memory, memoryBytes := p.urgentFlushMemory, extent.GetChunkMemory(write.end-write.start)
-		if protocol.IsBackground(ctx) {
-			memory = p.backgroundFlushMemory
-		}
-		if err := memory.Acquire(ctx, memoryBytes); err != nil {
-			return errShuttingDown
+		memory, memoryBytes := p.backgroundFlushMemory, extent.GetChunkMemory(write.end-write.start)
+		if !protocol.IsBackground(ctx) || memory.Acquire(write.untilPromoted, memoryBytes) != nil {
+			if memory = p.urgentFlushMemory; memory.Acquire(ctx, memoryBytes) != nil {
+				return errShuttingDown
+			}
 		}
 		defer memory.Release(memoryBytes)
 	}
 	stripes := newChunk(extent, write.start, write.end-write.start)
 	defer stripes.release()
-	stripes.isPaced = write.isPaced
-	if err := extent.appendStaged(ctx, stripes, write.stagedEnd, write.source); err != nil {
+	if err := write.assembleChunk(ctx, stripes); err != nil {
 		return err
 	}
-	stripes.appendFragments(write.unstaged, write.end)
-	if stripes.start+stripes.length != write.end {
-		return fmt.Errorf("%v: assembled %d of the bytes from %d to %d", extent, stripes.length, write.start, write.end)
+	err := stripes.encode()
+	for first, end := 0, 0; err == nil && first < len(extent.Members); first = end {
+		stepContext := write.getStepContext(ctx)
+		if end = len(extent.Members); protocol.IsBackground(stepContext) {
+			end = min(end, first+max(maxBackgroundStepBytes/max(len(stripes.getFrames(0)), 1), 1))
+		}
+		err = extent.writeShards(stepContext, stripes, write.flags, first, end)
 	}
-	return extent.writeChunk(ctx, stripes, write.flags)
+	return err
+}
+
+func (w *stripeWrite) assembleChunk(ctx context.Context, dst *chunk) error {
+	if err := w.appendStaged(ctx, dst, w.stagedEnd); err != nil {
+		return err
+	}
+	dst.appendFragments(w.unstaged, w.end)
+	if dst.start+dst.length != w.end {
+		return fmt.Errorf("%v: assembled %d of the bytes from %d to %d", dst.extent, dst.length, w.start, w.end)
+	}
+	return nil
+}
+
+// appendStaged fills dst up to the logical offset end from the journals.
+func (w *stripeWrite) appendStaged(ctx context.Context, dst *chunk, end int64) error {
+	for start := dst.start + dst.length; start < end; start += maxStagedSpanBytes {
+		spanEnd := min(start+maxStagedSpanBytes, end)
+		appendSpan := func(fragments staging.Fragments) { dst.appendFragments(fragments, spanEnd) }
+		if !dst.extent.visitStaged(w.getStepContext(ctx), start, spanEnd, w.source, appendSpan) {
+			cause := fmt.Errorf("the journals that respond lack bytes of %v between %d and %d", dst.extent, start, spanEnd)
+			return classifyFailure(ctx, cause)
+		}
+	}
+	return nil
 }
 
 // writeOrDelegateStripes is writeStripes, but a leader's node leaves the work to a member that has the staged bytes.
@@ -92,7 +133,7 @@ func (e *extentHandle) selectDelegate(write stripeWrite) (delegate uint8, isFoun
 
 func (w stripeWrite) appendTo(dst []byte) []byte {
 	dst = append(dst, protocol.EncodeIntegers(w.start, w.stagedEnd-w.start)...)
-	dst = w.source.appendTo(codec.AppendBool(append(dst, byte(w.flags)), w.isPaced))
+	dst = w.source.appendTo(append(dst, byte(w.flags)))
 	w.unstaged.VisitSpan(w.stagedEnd, w.end, func(data []byte) { dst = append(dst, data...) })
 	return dst
 }
@@ -100,7 +141,7 @@ func (w stripeWrite) appendTo(dst []byte) []byte {
 func readStripeWrite(reader *codec.Reader) (write stripeWrite) {
 	write.start = reader.Size()
 	write.stagedEnd = write.start + reader.Size()
-	write.flags, write.isPaced, write.source = protocol.WriteFlags(reader.Byte()), reader.Bool(), readStagedSource(reader)
+	write.flags, write.source = protocol.WriteFlags(reader.Byte()), readStagedSource(reader)
 	write.unstaged = staging.Fragments{{Offset: write.stagedEnd, Data: reader.Rest()}}
 	write.end = write.unstaged[0].GetEnd()
 	return write
@@ -119,5 +160,6 @@ func (p *Packer) handleWriteStripes(ctx context.Context, set *setClient, reader 
 		length > getStagedWriteBytes(&extent.Layout) {
 		return nil, fmt.Errorf("%w: stripes of %v from %d to %d", codec.ErrMalformed, extent, write.start, write.end)
 	}
+	write.untilPromoted = ctx
 	return nil, p.writeStripes(ctx, extent, write)
 }

@@ -83,7 +83,7 @@ func (w *window) loadWithSpares(
 ) (unreachable error) {
 	// Background work waits for clients, so it is late only at a member that does not respond.
 	set, isBackground := w.extent.set, protocol.IsBackground(ctx)
-	ctx, cancel := context.WithTimeout(ctx, operationTimeout)
+	ctx, cancel := context.WithTimeout(ctx, getOperationTimeout(ctx))
 	defer cancel()
 	replies := make(chan windowReply, len(members)+len(spares))
 	outstanding := w.sendRequests(ctx, nil, members, w.isDataOnly, replies)
@@ -141,7 +141,7 @@ func (w *window) sendRequests(
 			isDataOnly,
 		)
 		go func() {
-			data, err := w.extent.set.callMember(ctx, member, w.getClass(), protocol.MethodReadWindow, nil, request)
+			data, err := w.extent.set.callMember(ctx, member, applyWorkClass(ctx, w.getClass()), protocol.MethodReadWindow, nil, request)
 			replies <- windowReply{member, data, err}
 		}()
 	}
