@@ -44,6 +44,7 @@ type Packer struct {
 	isStaged bool
 	// These bound the bodies that wait, and the stripes that are assembled from the journals.
 	appendMemory, urgentFlushMemory, backgroundFlushMemory *semaphore.Weighted
+	cacheMemory                                            *semaphore.Weighted // of all bodyCaches
 
 	ctx     context.Context
 	cancel  context.CancelFunc
@@ -86,6 +87,7 @@ func NewPacker(client *Client) *Packer {
 	p := &Packer{
 		client: client, isStaged: client.config.SSD != nil,
 		appendMemory: semaphore.NewWeighted(maxPendingBytes),
+		cacheMemory:  semaphore.NewWeighted(maxCachedBodyBytes),
 		// Of two urgent writes, one is assembled while the other is sent.
 		urgentFlushMemory:     semaphore.NewWeighted(2 * maxStripeWriteBytes),
 		backgroundFlushMemory: semaphore.NewWeighted(maxStripeWriteBytes),

@@ -248,7 +248,7 @@ func (p *setPacker) finishBatch(recipients, holders MemberSet, err error) {
 }
 
 func (p *setPacker) openExtent(group clustermap.SlotRange, failovers int) *sharedExtent {
-	extent := &sharedExtent{packer: p, group: group}
+	extent := &sharedExtent{packer: p, group: group, cache: bodyCache{memory: p.cacheMemory}}
 	extent.ownedSlots = extent.countOwnedSlots()
 	p.open[group] = extent
 	isFirst := p.policy.isStaged && time.Since(p.watchTime) > 2*memberWatchInterval
@@ -292,6 +292,7 @@ func (p *setPacker) finishOpening(extent *sharedExtent, handle *extentHandle, er
 
 func (p *setPacker) retireExtents() {
 	for _, extent := range p.open {
+		extent.cache.releaseExpired()
 		if extent.extentHandle != nil && (isDone(p.closing) || extent.isObsolete()) {
 			extent.retire()
 		}

@@ -32,6 +32,7 @@ type sharedExtent struct {
 	openTime   time.Time
 	activeTime time.Time
 	list       recordList
+	cache      bodyCache
 
 	flushed, written, acknowledged, length int64
 	// journaled is the end of the plain copies that the journals have synced.
@@ -246,6 +247,7 @@ func (e *sharedExtent) acknowledgeRequests() {
 		e.acknowledged = appended.End()
 		if len(request.dataPieces) > 0 {
 			e.holderIndex.appendRuns(request.dataPieces...)
+			e.cacheBody(request)
 		}
 		e.packer.completeRequest(request, record.Location{appended}, nil)
 	}
@@ -273,6 +275,7 @@ func (e *sharedExtent) abort() {
 
 func (e *sharedExtent) close(length int64) {
 	e.isClosed = true
+	e.cache.releaseAll()
 	if e.isSealed {
 		e.packer.sealedCount--
 	}

@@ -48,13 +48,14 @@ func (e *sharedExtent) startDueFlush() {
 	}
 	planned := e.planFlush(target, isLast)
 	ctx, cancel := context.WithCancel(admission.WithClass(e.packer.ctx, class))
-	e.cancelFlush = cancel
+	e.cancelFlush, planned.cache = cancel, e.cache.takeBelow(planned.stagedEnd)
 	planned.untilPromoted, e.packer.flushes[e] = context.WithCancel(ctx)
 	if planned.flags&protocol.WriteSync != 0 {
 		e.isUrgent, e.fragmentCount = false, 0
 	}
 	e.packer.startTask(func() func() {
 		defer cancel()
+		defer planned.cache.releaseAll()
 		err := e.packer.writeOrDelegateStripes(ctx, e.extentHandle, planned)
 		return func() { e.finishFlush(planned, err) }
 	})

@@ -29,6 +29,7 @@ type stripeWrite struct {
 	stagedEnd int64
 	flags     protocol.WriteFlags
 	source    stagedSource
+	cache     *bodyCache // has some of the staged bytes
 	unstaged  staging.Fragments
 	// untilPromoted derives from the write's context, and also ends when clients are about to wait for the write.
 	// Its remaining steps then have their class.
@@ -70,6 +71,13 @@ func (p *Packer) writeStripes(ctx context.Context, extent *extentHandle, write s
 }
 
 func (w *stripeWrite) assembleChunk(ctx context.Context, dst *chunk) error {
+	for ; len(w.cache.fragments) > 0; w.cache.releaseFirst() {
+		cached := w.cache.fragments[0].Fragment
+		if err := w.appendStaged(ctx, dst, cached.Offset); err != nil {
+			return err
+		}
+		dst.appendFragments(staging.Fragments{cached}, w.stagedEnd)
+	}
 	if err := w.appendStaged(ctx, dst, w.stagedEnd); err != nil {
 		return err
 	}
@@ -160,6 +168,6 @@ func (p *Packer) handleWriteStripes(ctx context.Context, set *setClient, reader 
 		length > getStagedWriteBytes(&extent.Layout) {
 		return nil, fmt.Errorf("%w: stripes of %v from %d to %d", codec.ErrMalformed, extent, write.start, write.end)
 	}
-	write.untilPromoted = ctx
+	write.untilPromoted, write.cache = ctx, &bodyCache{}
 	return nil, p.writeStripes(ctx, extent, write)
 }
