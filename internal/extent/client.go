@@ -12,6 +12,7 @@ import (
 
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/drive"
+	"github.com/poolstore/poolstore/internal/extent/protocol"
 	"github.com/poolstore/poolstore/internal/rpc"
 )
 
@@ -19,7 +20,9 @@ const (
 	// maxStreamBufferBytes bounds the full-size buffers of all Writers and Readers.
 	// Beyond it a stream continues with small buffers, so slow clients never block others.
 	maxStreamBufferBytes = 192 << 20
-	smallBufferBytes     = 128 << 10
+	// maxBackgroundBufferBytes is a further budget of that kind, for background work. It holds four Writers of 12+4.
+	maxBackgroundBufferBytes = 128 << 20
+	smallBufferBytes         = 128 << 10
 
 	mapRefreshTimeout = 2 * time.Second
 	// operationTimeout bounds one request to a drive or to the registry.
@@ -43,14 +46,15 @@ type ClientConfig struct {
 
 // Client reads and writes the extents of any set. A node has one.
 type Client struct {
-	config        ClientConfig
-	metrics       clientMetrics
-	streamBuffers *semaphore.Weighted
-	repairBuffers *semaphore.Weighted
-	replayBuffers *semaphore.Weighted
-	spool         spool
-	leaders       clustermap.LeaderCache
-	sets          sync.Map // clustermap.SetID to *setClient
+	config            ClientConfig
+	metrics           clientMetrics
+	streamBuffers     *semaphore.Weighted
+	backgroundBuffers *semaphore.Weighted
+	repairBuffers     *semaphore.Weighted
+	replayBuffers     *semaphore.Weighted
+	spool             spool
+	leaders           clustermap.LeaderCache
+	sets              sync.Map // clustermap.SetID to *setClient
 
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -66,13 +70,14 @@ func NewClient(config ClientConfig) *Client {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}
 	c := &Client{
-		config:        config,
-		metrics:       newClientMetrics(config.Registerer),
-		streamBuffers: semaphore.NewWeighted(maxStreamBufferBytes),
-		repairBuffers: semaphore.NewWeighted(maxRepairBufferBytes),
-		replayBuffers: semaphore.NewWeighted(maxReplayBytes),
-		spool:         spool{fs: config.SSD},
-		closing:       make(chan struct{}),
+		config:            config,
+		metrics:           newClientMetrics(config.Registerer),
+		streamBuffers:     semaphore.NewWeighted(maxStreamBufferBytes),
+		backgroundBuffers: semaphore.NewWeighted(maxBackgroundBufferBytes),
+		repairBuffers:     semaphore.NewWeighted(maxRepairBufferBytes),
+		replayBuffers:     semaphore.NewWeighted(maxReplayBytes),
+		spool:             spool{fs: config.SSD},
+		closing:           make(chan struct{}),
 	}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	return c
@@ -88,6 +93,14 @@ func (c *Client) Close() {
 	defer c.cancel()
 	defer time.AfterFunc(shutdownTimeout, c.cancel).Stop()
 	c.tasks.Wait()
+}
+
+// getStreamBuffers returns the budget of a Writer or Reader in the class of ctx.
+func (c *Client) getStreamBuffers(ctx context.Context) *semaphore.Weighted {
+	if protocol.IsBackground(ctx) {
+		return c.backgroundBuffers
+	}
+	return c.streamBuffers
 }
 
 // hasSpareBuffers reports whether half of the stream buffers would be free after taking size bytes.

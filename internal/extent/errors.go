@@ -27,6 +27,8 @@ var (
 	// ErrClosed means that the Client, Packer, Writer or Reader was closed.
 	ErrClosed = errors.New("extent client is closed")
 
+	// errPackerBehind refuses a body that has waited for maxAdmissionWait.
+	errPackerBehind = fmt.Errorf("%w: %w: earlier bodies are not written yet", ErrUnavailable, ErrStagingFull)
 	// errShuttingDown fails an append that another node can serve.
 	errShuttingDown = fmt.Errorf("%w: %w", ErrUnavailable, ErrClosed)
 )

@@ -25,14 +25,9 @@ const (
 	// A new extent waits up to staleProbeTimeout for a member last seen down more than staleProbeAge ago.
 	staleProbeAge     = 2 * time.Second
 	staleProbeTimeout = 100 * time.Millisecond
-	// A drive is slow if one write takes minStallTime and stallFactor times as long as the other drives needed.
-	minStallTime = 600 * time.Millisecond
-	stallFactor  = 4
-	// batchStallTime replaces minStallTime for long writes, because a narrow extent is later written again.
-	batchStallTime   = 5 * time.Second
+	// maxProbeTime bounds a probe of a member that answers other requests meanwhile. The transport gives up then too.
+	maxProbeTime     = 5 * time.Second
 	minFailoverDelay = 50 * time.Millisecond
-	// slowPenalty is how long a slow drive gets no new extents.
-	slowPenalty = 10 * time.Second
 )
 
 // memberHealth is one node's opinion of a member and its drive. Reads, writes, the routing of
@@ -49,6 +44,10 @@ type memberHealth struct {
 	stagingRetryTime atomic.Int64
 	// writeAge is the age of the drive's oldest write at the last probe.
 	writeAge atomic.Int64
+	// replyCount counts the member's successful replies to this node.
+	replyCount atomic.Uint64
+	// packerRetryTime is until when its Packer counts as behind, in Unix nanoseconds.
+	packerRetryTime atomic.Int64
 
 	mutex      sync.Mutex
 	probeTime  time.Time     // when the last probe ended
@@ -56,6 +55,10 @@ type memberHealth struct {
 	penaltyEnd time.Time
 	// silenceTime is when the member became unresponsive, or zero while it responds.
 	silenceTime time.Time
+}
+
+func (h *memberHealth) suspendStaging() {
+	h.stagingRetryTime.Store(time.Now().Add(stagingPenalty).UnixNano())
 }
 
 // markDown steers traffic away from a member that is unresponsive, or slow if penalty is positive.
@@ -201,10 +204,33 @@ func (s *setClient) startProbe(member uint8) (done chan struct{}, age time.Durat
 	return health.probeDone, age
 }
 
-func (s *setClient) runProbe(member uint8) {
-	ctx, cancel := context.WithTimeout(s.client.ctx, probeTimeout)
+// callProbe fails after probeTimeout without any reply from member. A member that answers other requests is only busy.
+func (s *setClient) callProbe(member uint8) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(s.client.ctx, maxProbeTime)
 	defer cancel()
+	replyCount := &s.health[member].replyCount
+	previousCount := replyCount.Load()
+	// Counting intervals keeps a pause of this process from counting against every member.
+	defer time.AfterFunc(probeInterval, func() {
+		defer cancel()
+		for silence := probeInterval; ; silence += probeInterval {
+			if count := replyCount.Load(); count != previousCount {
+				previousCount, silence = count, 0
+			}
+			if silence >= probeTimeout || wait.Sleep(ctx, probeInterval) != nil {
+				return
+			}
+		}
+	}).Stop()
 	reply, err := s.callMember(ctx, member, rpc.ClassInteractive, protocol.MethodProbe, nil, nil)
+	if err != nil && ctx.Err() != nil {
+		err = fmt.Errorf("probe of member %d of set %d: %w", member, s.id, context.DeadlineExceeded)
+	}
+	return reply, err
+}
+
+func (s *setClient) runProbe(member uint8) {
+	reply, err := s.callProbe(member)
 	if err != nil && !errors.Is(err, rpc.ErrOverloaded) {
 		s.markDown(member, err, 0)
 	}
@@ -219,6 +245,9 @@ func (s *setClient) runProbe(member uint8) {
 		health.writeAge.Store(writeAge)
 		health.journalFill.Store(int32(reader.Byte()))
 		health.silenceTime = time.Time{}
+		if time.Duration(writeAge) >= stagingPenalty { // The write that began the penalty has still not ended.
+			health.suspendStaging()
+		}
 		if time.Duration(writeAge) < minStallTime && !time.Now().Before(health.penaltyEnd) {
 			health.isDown.Store(false)
 		}
@@ -271,54 +300,6 @@ func (s *setClient) canFailOver(err error) bool {
 	return errors.Is(err, ErrUnavailable) && !errors.Is(err, context.DeadlineExceeded)
 }
 
-type shardResult struct {
-	shard int
-	err   error
-}
-
-// runOnShards runs operation for every shard at once and succeeds if all do. It
-// gives up early when only a few members are outstanding and one is down or slow.
-// Overload slows all members alike, and is waited out.
-func (s *setClient) runOnShards(
-	parent context.Context,
-	members []uint8,
-	stallTime time.Duration,
-	operation func(ctx context.Context, shard int) error,
-) error {
-	ctx, cancel := context.WithTimeout(parent, getOperationTimeout(parent))
-	defer cancel()
-	results := make(chan shardResult, len(members))
-	outstanding := make(map[int]uint8, len(members))
-	for shard, member := range members {
-		outstanding[shard] = member
-		go func() { results <- shardResult{shard, operation(ctx, shard)} }()
-	}
-	ticker := time.NewTicker(stragglerInterval)
-	defer ticker.Stop()
-	startTime := time.Now()
-	var quorumTime time.Duration
-	var failure error
-	for len(outstanding) > 0 {
-		var err error
-		select {
-		case result := <-results:
-			if delete(outstanding, result.shard); len(outstanding) == s.parityShards {
-				quorumTime = time.Since(startTime)
-			}
-			err = result.err
-		case <-ticker.C:
-			if failure == nil && len(outstanding) <= s.parityShards {
-				err = s.checkStragglers(outstanding, time.Since(startTime), max(stallTime, stallFactor*quorumTime))
-			}
-		}
-		if err != nil && failure == nil {
-			failure = err
-			cancel()
-		}
-	}
-	return classifyFailure(parent, failure)
-}
-
 // awaitFailoverDelay spaces repeated failovers out. Otherwise a node that reaches the
 // catalog but too few drives would log new extents as fast as they fail.
 func awaitFailoverDelay(ctx context.Context, failovers int) {
@@ -337,29 +318,6 @@ func classifyFailure(ctx context.Context, err error) error {
 	default:
 		return fmt.Errorf("%w: %w", ErrUnavailable, err)
 	}
-}
-
-func (s *setClient) checkStragglers(outstanding map[int]uint8, elapsed, stallTime time.Duration) (failure error) {
-	for _, member := range outstanding {
-		s.startProbe(member)
-		health := &s.health[member]
-		if writeAge := time.Duration(health.writeAge.Load()); elapsed > stallTime && writeAge > stallTime {
-			failure = fmt.Errorf("member %d of set %d has not finished a write in %v", member, s.id, writeAge)
-			s.markDown(member, failure, slowPenalty)
-		} else if health.isDown.Load() && s.countDownMembers() <= s.parityShards {
-			failure = fmt.Errorf("member %d of set %d does not respond", member, s.id)
-		}
-	}
-	return failure
-}
-
-func (s *setClient) countDownMembers() (count int) {
-	for member := range s.health {
-		if s.health[member].isDown.Load() {
-			count++
-		}
-	}
-	return count
 }
 
 // latencyEstimate is a moving average that rises quickly and falls slowly.

@@ -13,6 +13,7 @@ import (
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/codec"
 	"github.com/poolstore/poolstore/internal/extent/protocol"
+	"github.com/poolstore/poolstore/internal/queuewait"
 	"github.com/poolstore/poolstore/internal/record"
 	"github.com/poolstore/poolstore/internal/rpc"
 )
@@ -28,7 +29,12 @@ const (
 	maxSetPendingBytes = maxPendingBytes / 2
 	// appendOverheadBytes is charged to each pending append for its bookkeeping.
 	appendOverheadBytes = 256
+	// maxAdmissionWait is how long a body waits for earlier ones. It covers several writes of stripes, and leaves
+	// time for the refusal to reach a client whose timeout is 30 s.
+	maxAdmissionWait = 12 * time.Second
 )
+
+var packerQueue = queuewait.NewQueue("packer")
 
 // Body is what a Packer appends.
 type Body struct {
@@ -71,6 +77,7 @@ type appendRequest struct {
 	body        []byte
 	done        func(record.Location, error) // nil for a block of the record list
 	failovers   int
+	arrivalTime time.Time
 	refusalTime time.Time // when the journals first had no room for it
 	isBodyOwned bool      // the extent may keep body after done has run
 
@@ -130,22 +137,19 @@ func (p *Packer) Append(ctx context.Context, set clustermap.SetID, body Body) (r
 	if err != nil {
 		return nil, err
 	}
-	cost := getAppendCost(body.Data)
-	if err := target.pendingAppends.Acquire(ctx, cost); err != nil {
-		return nil, err
-	}
-	if err := p.appendMemory.Acquire(ctx, cost); err != nil {
-		target.pendingAppends.Release(cost)
+	arrivalTime := time.Now()
+	if err := p.reserveMemory(ctx, target, getAppendCost(body.Data)); err != nil {
 		return nil, err
 	}
 	var location record.Location
 	result := make(chan error, 1)
 	p.submitRequest(
 		&appendRequest{
-			set:  target,
-			slot: body.Slot,
-			hint: body.Hint,
-			body: body.Data,
+			set:         target,
+			slot:        body.Slot,
+			hint:        body.Hint,
+			body:        body.Data,
+			arrivalTime: arrivalTime,
 			done: func(appended record.Location, err error) {
 				location = appended
 				result <- err
@@ -171,9 +175,25 @@ func (p *Packer) AppendAsync(set clustermap.SetID, body Body, done func(record.L
 		done(nil, err)
 		return
 	}
-	p.submitRequest(
-		&appendRequest{set: target, slot: body.Slot, hint: body.Hint, body: body.Data, done: done, isBodyOwned: true},
-	)
+	p.submitRequest(&appendRequest{
+		set: target, slot: body.Slot, hint: body.Hint, body: body.Data, done: done, isBodyOwned: true, arrivalTime: time.Now(),
+	})
+}
+
+func (p *Packer) reserveMemory(ctx context.Context, set *setClient, cost int64) error {
+	if p.tryReserveMemory(set, cost) {
+		return nil
+	}
+	ctx, cancel := context.WithTimeoutCause(ctx, maxAdmissionWait, errPackerBehind)
+	defer cancel()
+	if set.pendingAppends.Acquire(ctx, cost) != nil {
+		return context.Cause(ctx)
+	}
+	if p.appendMemory.Acquire(ctx, cost) != nil {
+		set.pendingAppends.Release(cost)
+		return context.Cause(ctx)
+	}
+	return nil
 }
 
 func (p *Packer) tryReserveMemory(set *setClient, cost int64) bool {

@@ -3,12 +3,21 @@ package extent
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/codec"
 	"github.com/poolstore/poolstore/internal/extent/protocol"
 	"github.com/poolstore/poolstore/internal/record"
 	"github.com/poolstore/poolstore/internal/rpc"
+	"github.com/poolstore/poolstore/internal/wait"
+)
+
+const (
+	// A Packer is behind once an append has taken lateAppendTime, which is longer than a write of stripes delays it.
+	lateAppendTime = 2 * time.Second
+	// packerPenalty is how long it then counts as behind. Its queue drains meanwhile.
+	packerPenalty = 3 * time.Second
 )
 
 // AppendAtMember is Append through the Packer of a member of set, so that the
@@ -22,7 +31,11 @@ func (p *Packer) AppendAtMember(
 	if err != nil {
 		return nil, err
 	}
-	if member, isRemote := p.selectMember(set, body); isRemote {
+	member, isFound := p.selectMember(set, body)
+	if isFound {
+		defer set.health[member].watchAppend()()
+	}
+	if isFound && int(member) != set.findLocalMember() {
 		// A member that is only slow keeps the append: repeating it would double the load of a busy set.
 		err := set.runOnMember(ctx, member, operationTimeout, func(ctx context.Context) (err error) {
 			location, err = p.appendRemotely(ctx, set, member, body)
@@ -35,9 +48,28 @@ func (p *Packer) AppendAtMember(
 	return p.Append(ctx, id, body)
 }
 
+// watchAppend marks the member's Packer as behind for as long as an append is late. Call stop when it ends.
+func (h *memberHealth) watchAppend() (stop func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	timer := time.AfterFunc(lateAppendTime, func() {
+		for ; ctx.Err() == nil; _ = wait.Sleep(ctx, watchInterval) {
+			h.packerRetryTime.Store(time.Now().Add(packerPenalty).UnixNano())
+		}
+	})
+	return func() {
+		timer.Stop()
+		cancel()
+	}
+}
+
+func (h *memberHealth) isPackerBehind() bool { return time.Now().UnixNano() < h.packerRetryTime.Load() }
+
 // selectMember gives each slot group one member whose node leads no set. Short tails in memory cost
 // little, so without staging such a member packs the large bodies that it receives itself.
-func (p *Packer) selectMember(set *setClient, body Body) (member uint8, isRemote bool) {
+//
+// A group has a second member for while the first is behind. Otherwise the connections of a bulk upload would
+// all end up waiting for the slowest member.
+func (p *Packer) selectMember(set *setClient, body Body) (member uint8, isFound bool) {
 	local, leaders := set.findLocalMember(), set.getAvoidedLeaders()
 	if local >= 0 && !p.isStaged && len(body.Data) > maxSmallBodyBytes && !leaders.Contains(local) {
 		return 0, false
@@ -47,13 +79,19 @@ func (p *Packer) selectMember(set *setClient, body Body) (member uint8, isRemote
 	// A change of leaders moves only the groups of the old and the new leader, and spreads them over the other members.
 	members = rotateMembers(members, group)
 	members = slices.Concat(members[:1], rotateMembers(members[1:], len(members)/2+group/len(members)))
-	for _, member := range moveMembersLast(members, leaders) {
-		if !set.isUnresponsive(member) {
-			return member, int(member) != local
+	for _, candidate := range moveMembersLast(members, leaders) {
+		switch {
+		case set.isUnresponsive(candidate):
+			set.startProbe(candidate)
+		case !set.health[candidate].isPackerBehind():
+			return candidate, true
+		case isFound:
+			return member, true
+		default:
+			member, isFound = candidate, true
 		}
-		set.startProbe(member)
 	}
-	return 0, false
+	return member, isFound
 }
 
 // getAvoidedLeaders returns the members whose nodes lead a set, and so should transfer no bodies. It returns
@@ -96,8 +134,10 @@ func (s *setClient) callPacker(
 	reply, err := s.client.config.Transport.Call(ctx, s.getNode(member), class, method, parts...)
 	if err != nil {
 		s.startProbe(member)
+		return nil, err
 	}
-	return reply, err
+	s.health[member].replyCount.Add(1)
+	return reply, nil
 }
 
 // chooseBodyClass keeps a body of up to 1 MiB from waiting behind a write of stripes, which is eight times as long.

@@ -168,7 +168,7 @@ func TestDelegateThatIsCutOffLosesNothing(t *testing.T) {
 			return nil
 		})
 		leader.CloseExtents(testSet, 0, location[0].Extent)
-		time.Sleep(4 * time.Second)
+		time.Sleep(maxMemberSilence)
 		require.True(t, c.registry.listExtents()[0].Closed)
 		require.NotZero(t, sumFileBytes(t, c.ssds, stagingName), "the journals must keep the tail")
 		c.requireBodies(c.reader)

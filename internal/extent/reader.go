@@ -34,7 +34,7 @@ type Reader struct {
 type readerBlock struct {
 	buffer        []byte
 	consumed      int
-	reservedBytes int64 // taken from Client.streamBuffers
+	reservedBytes int64 // taken from Client.getStreamBuffers
 	done          chan struct{}
 	err           error
 }
@@ -110,7 +110,7 @@ func (r *Reader) releaseBlock() {
 	block := r.blocks[0]
 	<-block.done
 	rpc.ReleaseBuffer(block.buffer)
-	r.client.streamBuffers.Release(block.reservedBytes)
+	r.client.getStreamBuffers(r.ctx).Release(block.reservedBytes)
 	r.blocks[0], r.blocks = nil, r.blocks[1:]
 }
 
@@ -123,7 +123,7 @@ func (r *Reader) prefetchBlocks() error {
 		dataShards := int64(len(set.health) - set.parityShards)
 		size := min(r.size-r.requested, dataShards*ShardReadBytes, maxBlockBytes)
 		block := &readerBlock{reservedBytes: size, done: make(chan struct{})}
-		if !r.client.streamBuffers.TryAcquire(size) {
+		if !r.client.getStreamBuffers(r.ctx).TryAcquire(size) {
 			if len(r.blocks) > 0 {
 				return nil
 			}

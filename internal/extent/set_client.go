@@ -1,6 +1,7 @@
 package extent
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -50,8 +51,8 @@ type extentHandle struct {
 	set  *setClient
 	id   record.ExtentID
 	code reedsolomon.Encoder
-	// stallTime is how long this node's writer waits for a drive that is slower than the others.
-	stallTime time.Duration
+	// stragglers applies to this node's writes.
+	stragglers stragglerPolicy
 	// listBytes is the size of the record list, once this node's writer has stored all of it.
 	listBytes int64
 	// tail has the bytes that this node's Packer has not written as stripes yet.
@@ -130,6 +131,7 @@ func (s *setClient) callMember(
 	if node == 0 {
 		err = fmt.Errorf("%w: its node has left the cluster", protocol.ErrNoDrive)
 	} else if reply, err = s.client.config.Transport.Call(ctx, node, class, method, data, parameters, suffix); err == nil {
+		s.health[member].replyCount.Add(1)
 		return reply, nil
 	}
 	return nil, s.recordFailure(member, err)
@@ -161,7 +163,7 @@ func (s *setClient) recordFailure(member uint8, err error) error {
 	}
 	switch {
 	case errors.Is(err, protocol.ErrNoStaging):
-		s.health[member].stagingRetryTime.Store(time.Now().Add(stagingPenalty).UnixNano())
+		s.health[member].suspendStaging()
 	case errors.Is(err, ErrNoSpace):
 		s.health[member].isFull.Store(true)
 	case errors.Is(err, ErrStagingFull):
@@ -178,7 +180,7 @@ func (s *setClient) newHandle(id record.ExtentID, layout Layout) (*extentHandle,
 	if err != nil {
 		return nil, err
 	}
-	extent := &extentHandle{Layout: layout, set: s, id: id, code: code, stallTime: batchStallTime}
+	extent := &extentHandle{Layout: layout, set: s, id: id, code: code, stragglers: stagedStripePolicy}
 	extent.tailStart.Store(protocol.EndOfExtent)
 	return extent, nil
 }
@@ -241,8 +243,8 @@ type extentOptions struct {
 	maxCellFrames int
 	// streamBytes is the extent's length if that is known, otherwise 0.
 	streamBytes int64
-	// hasLongWrites means that a busy drive may take seconds for a write, without being slower than the others.
-	hasLongWrites bool
+	// stragglers defaults to shortWritePolicy.
+	stragglers stragglerPolicy
 	// holderIndex is set for an extent of a Packer.
 	holderIndex *holderIndex
 }
@@ -275,10 +277,7 @@ func (s *setClient) openExtent(
 	if len(members) < len(s.health) {
 		s.client.metrics.narrowExtents.Inc()
 	}
-	extent.holderIndex = options.holderIndex
-	if !options.hasLongWrites {
-		extent.stallTime = minStallTime
-	}
+	extent.holderIndex, extent.stragglers = options.holderIndex, cmp.Or(options.stragglers, shortWritePolicy)
 	s.addLease(extent)
 	return extent, nil
 }
@@ -307,7 +306,7 @@ func (e *extentHandle) writeShards(ctx context.Context, data *chunk, flags proto
 		method = protocol.MethodQueueWrite
 	}
 	members := e.Members[firstShard:endShard]
-	return e.set.runOnShards(ctx, members, e.stallTime, func(ctx context.Context, index int) error {
+	return e.set.runOnShards(ctx, members, e.stragglers, func(ctx context.Context, index int) error {
 		frames := data.getFrames(firstShard + index)
 		if len(frames) == 0 && request.Offset == 0 {
 			return nil

@@ -100,6 +100,7 @@ func (p *setPacker) run() {
 			event()
 		case <-maintenance:
 			maintenance, p.isWaitingForRoom = nil, false
+			p.refuseExpiredRequests()
 			p.watchMembers()
 			p.retireExtents()
 		case <-mapChanged:
@@ -170,6 +171,20 @@ func (p *setPacker) requeueRequests(requests []*appendRequest, cause error) {
 	}
 }
 
+// refuseExpiredRequests answers the requests that a backlog has kept out of an extent for maxAdmissionWait.
+func (p *setPacker) refuseExpiredRequests() {
+	if !p.isBlocked() {
+		return
+	}
+	p.pending = slices.DeleteFunc(p.pending, func(request *appendRequest) bool {
+		isExpired := time.Since(request.arrivalTime) > maxAdmissionWait
+		if isExpired {
+			p.completeRequest(request, nil, errPackerBehind)
+		}
+		return isExpired
+	})
+}
+
 func (p *setPacker) startBatch() {
 	p.queueMutex.Lock()
 	p.pending = append(p.pending, p.queue...)
@@ -226,6 +241,9 @@ func (p *setPacker) assignRequest(request *appendRequest) *sharedExtent {
 		extent.waiting = append(extent.waiting, request)
 		return nil
 	}
+	if !request.isBodyOwned { // The catalog server observes the bodies that travel with their records.
+		packerQueue.ObserveSince(request.arrivalTime)
+	}
 	extent.addBody(request)
 	return extent
 }
@@ -263,8 +281,10 @@ func (p *setPacker) openExtent(group clustermap.SlotRange, failovers int) *share
 		}
 		options := extentOptions{
 			maxCellFrames: min(p.policy.maxCellFrames, p.set.getCellFrameLimit()),
-			hasLongWrites: p.policy.isStaged,
 			holderIndex:   &holderIndex{isCoded: p.policy.isStaged && !p.policy.isSmall},
+		}
+		if p.policy.isStaged {
+			options.stragglers = stagedStripePolicy
 		}
 		handle, err := p.set.openExtent(p.ctx, group, options)
 		return func() { p.finishOpening(extent, handle, err) }

@@ -17,16 +17,20 @@ import (
 const (
 	// minJournalHedge is several syncs of an SSD, and less than the latency that clients expect of a small write.
 	minJournalHedge = 15 * time.Millisecond
-	// stagingPenalty is how long a member whose SSD has refused a write gets no pieces.
+	// stagingPenalty is how long a member whose SSD has refused or stalled a write gets no pieces.
 	stagingPenalty = 5 * time.Second
 )
 
 // The suffixes of MethodAppendTails. A reader first asks for primary copies alone.
 var primaryCopy, furtherCopy = []byte{0}, []byte{1}
 
-// canStage reports whether member is up, and its SSD has not refused a write lately.
+// canStage reports whether member is up, and its SSD has not refused or stalled a write lately.
 func (s *setClient) canStage(member uint8) bool {
-	return !s.isDown(member) && time.Now().UnixNano() >= s.health[member].stagingRetryTime.Load()
+	if time.Now().UnixNano() < s.health[member].stagingRetryTime.Load() {
+		s.startProbe(member)
+		return false
+	}
+	return !s.isDown(member)
 }
 
 // hasStagingRoom reports whether member's drive and journal have room, and keeps probing it while they have not.
@@ -100,7 +104,7 @@ func (s *setClient) sendPieces(
 			runs = append(runs, holderRun{min(fragment.Offset+int64((index+1)*pieceBytes), fragment.GetEnd()), 1 << member})
 		}
 	}
-	return runs, s.runOnShards(ctx, members, minStallTime, func(ctx context.Context, index int) error {
+	return runs, s.runOnShards(ctx, members, journalWritePolicy, func(ctx context.Context, index int) error {
 		defer rpc.ReleaseBuffer(buffers[index])
 		return s.callUntilAdmitted(
 			ctx,
@@ -187,6 +191,7 @@ func (r *tailReplicator) replicateBatch(ctx context.Context, batch []byte) (reci
 			outstanding--
 			if result.err == nil {
 				holders = append(holders, result.member)
+				r.set.health[result.member].replyCount.Add(1)
 				r.latency.addSample(result.latency)
 				continue
 			}

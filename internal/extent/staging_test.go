@@ -393,8 +393,9 @@ func TestStagedStripesAreBackgroundWorkUntilWritersAreAhead(t *testing.T) {
 				classes = append(classes, class)
 			}
 		})
+		c.writer.config.Transport.GetLink().RecordClient()
 		c.packBodies(20, 1<<20, 1) // One write of 16 MB is due.
-		time.Sleep(2 * time.Second)
+		time.Sleep(3 * time.Second)
 		c.packBodies(20, 1<<20, 1)
 		synctest.Wait()
 		close(unblock)

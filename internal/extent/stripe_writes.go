@@ -59,10 +59,10 @@ func (p *Packer) writeStripes(ctx context.Context, extent *extentHandle, write s
 	if err := write.assembleChunk(ctx, stripes); err != nil {
 		return err
 	}
-	err := stripes.encode()
+	link, err := p.client.config.Transport.GetLink(), stripes.encode()
 	for first, end := 0, 0; err == nil && first < len(extent.Members); first = end {
 		stepContext := write.getStepContext(ctx)
-		if end = len(extent.Members); protocol.IsBackground(stepContext) {
+		if end = len(extent.Members); link.IsLimited(admission.GetClass(stepContext)) {
 			end = min(end, first+max(maxBackgroundStepBytes/max(len(stripes.getFrames(0)), 1), 1))
 		}
 		err = extent.writeShards(stepContext, stripes, write.flags, first, end)

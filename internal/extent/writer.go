@@ -65,7 +65,7 @@ type writerSegment struct {
 
 type writerChunk struct {
 	*chunk
-	reservedBytes int64 // taken from Client.streamBuffers
+	reservedBytes int64 // taken from Client.getStreamBuffers
 	flags         protocol.WriteFlags
 	result        chan error
 }
@@ -181,7 +181,7 @@ func (w *Writer) verifySegment(s *writerSegment) error {
 		err := extent.set.runOnShards(
 			w.ctx,
 			extent.Members,
-			extent.stallTime,
+			extent.stragglers,
 			func(ctx context.Context, shard int) error {
 				digest, err := extent.verifyFrames(
 					ctx,
@@ -312,11 +312,11 @@ func (w *Writer) openSegment() error {
 		options = extentOptions{
 			maxCellFrames: int(min(format.LargeCellFrames, w.stepBytes/dataShards/format.PayloadBytes)),
 			streamBytes:   w.sizeHint,
-			hasLongWrites: true,
+			stragglers:    longWritePolicy,
 		}
 		segment.syncInterval *= dataShards
 	case w.sizeHint > MinOwnedBytes && w.client.spool.fs != nil:
-		options = extentOptions{maxCellFrames: format.LargeCellFrames, streamBytes: w.sizeHint, hasLongWrites: true}
+		options = extentOptions{maxCellFrames: format.LargeCellFrames, streamBytes: w.sizeHint, stragglers: longWritePolicy}
 		segment.syncInterval, segment.flags = largeUploadSyncBytes*dataShards, w.flags|protocol.WriteQueued
 	}
 	segment.extent, err = set.openExtent(w.ctx, w.slots, options)
@@ -347,7 +347,7 @@ func (w *Writer) startChunk() error {
 	switch {
 	case w.usesLargeIO():
 		reservedBytes = 0
-	case w.client.streamBuffers.TryAcquire(reservedBytes):
+	case w.client.getStreamBuffers(w.ctx).TryAcquire(reservedBytes):
 	case w.isBackground() || w.current.flags&protocol.WriteQueued == 0 || w.failovers > 0:
 		capacity, reservedBytes = min(capacity, smallBufferBytes), 0 // It still takes at least one stripe.
 	case w.inFlight != nil:
@@ -355,7 +355,7 @@ func (w *Writer) startChunk() error {
 	case w.startSpooling(capacity):
 		return nil
 	default:
-		if err := w.client.streamBuffers.Acquire(w.ctx, reservedBytes); err != nil {
+		if err := w.client.getStreamBuffers(w.ctx).Acquire(w.ctx, reservedBytes); err != nil {
 			return err
 		}
 	}
@@ -369,7 +369,7 @@ func (w *Writer) startChunk() error {
 func (w *Writer) releaseChunk(released *writerChunk) {
 	if released != nil {
 		released.release()
-		w.client.streamBuffers.Release(released.reservedBytes)
+		w.client.getStreamBuffers(w.ctx).Release(released.reservedBytes)
 	}
 }
 

@@ -49,7 +49,7 @@ func (w *Writer) ClaimSpace() error {
 }
 
 func (e *extentHandle) claimShards(ctx context.Context, length int64) error {
-	return e.set.runOnShards(ctx, e.Members, e.stallTime, func(ctx context.Context, shard int) error {
+	return e.set.runOnShards(ctx, e.Members, e.stragglers, func(ctx context.Context, shard int) error {
 		shardBytes := e.GetShardBytes(shard, length)
 		if shardBytes == 0 {
 			return nil

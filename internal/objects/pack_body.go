@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/checksum"
@@ -16,6 +17,8 @@ import (
 const (
 	// maxReplayBytes bounds the buffers through which spooled bodies are appended. No client can hold them.
 	maxReplayBytes = 8 * extent.MaxPackedBytes
+	// replayWaitTimeout and the wait at a Packer together stay below the 30 s after which clients give up.
+	replayWaitTimeout = 12 * time.Second
 )
 
 // bodyParts passes a body to visit in parts of up to extent.MaxPackedBytes. It may be called again.
@@ -30,7 +33,7 @@ func (s *Service) spoolAndStore(
 		return err
 	}
 	partBytes := min(size, extent.MaxPackedBytes)
-	if err := s.replayBytes.Acquire(ctx, partBytes); err != nil {
+	if err := s.reserveReplayBuffer(ctx, partBytes); err != nil {
 		return err
 	}
 	defer s.replayBytes.Release(partBytes)
@@ -41,6 +44,15 @@ func (s *Service) spoolAndStore(
 		rpc.ReleaseBuffer(buffer)
 	}
 	return err
+}
+
+func (s *Service) reserveReplayBuffer(ctx context.Context, size int64) error {
+	ctx, cancel := context.WithTimeoutCause(ctx, replayWaitTimeout, catalog.ErrOverloaded)
+	defer cancel()
+	if s.replayBytes.Acquire(ctx, size) != nil {
+		return context.Cause(ctx)
+	}
+	return nil
 }
 
 func receiveBody(source io.Reader, size int64, destination io.Writer) (body storedBody, err error) {
