@@ -63,7 +63,8 @@ func (o *operator) combineDeviceFaults(w *overwriter) {
 	voters := o.listVoterServers(set)
 	lost, full, slow := voters[0], voters[1:][:o.parityShards], voters[1+o.parityShards:]
 	replacement := lost.getCatalogDevices().cloneAfterPowerLoss(nil)
-	if o.random.IntN(2) == 0 {
+	isEmptied := o.random.IntN(2) == 0
+	if isEmptied {
 		replacement = replacement.createEmpty()
 	}
 
@@ -74,8 +75,11 @@ func (o *operator) combineDeviceFaults(w *overwriter) {
 	w.sendWrite(http.MethodPut, "in the write that hangs")
 	time.Sleep(100 * time.Millisecond)
 	w.sendWrite(http.MethodPut, "before the combined faults")
-	o.restartWithoutSpace(full...)
-	if time.Sleep(reopenDuration); o.random.IntN(3) == 0 {
+	if isEmptied { // A rollback follows at once, before anything outside the set records the commit index.
+		o.restartWithoutSpace(full...)
+		time.Sleep(reopenDuration)
+	}
+	if isEmptied && o.random.IntN(3) == 0 {
 		for _, s := range slow {
 			s.endHangs()
 		}

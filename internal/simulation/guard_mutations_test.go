@@ -100,9 +100,13 @@ func listGuardGroups() []guardGroup {
 			{"summary.checkFenced(p.self.fenced) != nil", "false"},
 			{"limit && storage.getLast().Index > 0", "limit"},
 		}},
-		{"control", "NeedsForce|CannotReadItsMap", [][2]string{
+		{"control", "NeedsForce|CannotReadItsMap|LegacyDrive", [][2]string{
+			{"errors.Is(err, rpc.ErrProtocolVersion)", "false && errors.Is(err, rpc.ErrProtocolVersion)"},
 			{"len(workingNodes) > 0 && !c.Force", "false"},
 			{" || drive.IsResourceError(err)", ""},
+		}},
+		{"node", "SwappedDrivesLeave", [][2]string{
+			{"status.IsChecking || len(status.IncompleteMembers)+status.UnrecoverableCount > 0", "false && status.IsChecking"},
 		}},
 		{"record", "Unknown", [][2]string{
 			{"flags&^knownFlags != 0", "false"},
@@ -125,8 +129,12 @@ func TestUnitTestsCatchEachDisabledGuard(t *testing.T) {
 					t.Skip("the mutation applies; -mutations tests it")
 				}
 				t.Parallel()
+				testDirectory := group.directory
+				if testDirectory == "node" { // The tests of control run complete nodes.
+					testDirectory = "control"
+				}
 				output, _ := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-failfast", "-overlay", overlay,
-					"-run", group.tests, "../"+group.directory).CombinedOutput()
+					"-run", group.tests, "../"+testDirectory).CombinedOutput()
 				require.Contains(t, string(output), "--- FAIL", "no test fails with %q", guard[1])
 			})
 		}

@@ -243,8 +243,13 @@ func (m Model) visitPolls(s State, i int, visit visitor) {
 		if next, ok := m.recoverWarm(s, i, subset); ok {
 			visit("recover by the warm rule", next)
 		}
-		if next, ok := m.recoverCold(s, i, subset|1<<i); ok {
-			visit("recover by the cold rule", next)
+		for stopped := range subset + 1 {
+			if stopped&^subset != 0 {
+				continue
+			}
+			if next, ok := m.recoverCold(s, i, subset|1<<i, stopped); ok {
+				visit("recover by the cold rule", next)
+			}
 		}
 	}
 }
@@ -279,8 +284,9 @@ func (m Model) recoverWarm(s State, i, subset int) (State, bool) {
 	return s, hasLeader
 }
 
-func (m Model) recoverCold(s State, i, subset int) (State, bool) {
-	if bits.OnesCount(uint(subset)) <= quorum {
+// recoverCold polls subset. The voters in stopped cannot run, so they answer from their logs and keep their terms.
+func (m Model) recoverCold(s State, i, subset, stopped int) (State, bool) {
+	if bits.OnesCount(uint(subset)) <= quorum || bits.OnesCount(uint(subset&^stopped)) < quorum {
 		return s, false
 	}
 	fenceTerm, bestLog := s.summarize(subset)
@@ -288,10 +294,13 @@ func (m Model) recoverCold(s State, i, subset int) (State, bool) {
 		fenceTerm++
 	}
 	for j := range s.voters {
-		if subset&(1<<j) == 0 {
+		switch {
+		case subset&(1<<j) == 0:
 			s.voters[j][isFaulty] = 1
-		} else {
+		case stopped&(1<<j) == 0:
 			s.voters[j].raiseTerm(fenceTerm)
+		case s.voters[j][isPolling] == 0:
+			return s, false
 		}
 	}
 	m.setFloor(&s.voters[i], fenceTerm, bestLog)

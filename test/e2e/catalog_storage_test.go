@@ -31,7 +31,7 @@ func TestCorruptCatalogIsCopiedFromTheLeader(t *testing.T) {
 				return err
 			}))
 			require.NoError(t, cluster.StartNodes(t.Context(), damaged))
-			waitForLogText(t, damaged, "deleted a corrupt catalog replica")
+			waitForLogText(t, damaged, "deleted a catalog replica whose vote the set has removed")
 			require.Eventually(t, func() bool { return cluster.RunCLI("node", "check", cluster.Nodes[1].Name).ExitCode == 0 }, serverWaitTimeout, serverPollInterval)
 			require.NoError(t, cluster.Nodes[1].Kill())
 			cluster.RequireCleanAudit(session)
