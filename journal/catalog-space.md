@@ -37,6 +37,7 @@ voters: it writes on only if a quorum has 16 times the margin left. Followers re
 A voter that is written around stops when its reserve is gone. It can then neither apply nor compact the deletes that would free
 its space. So if it cannot reopen, and the other voters have a quorum and take writes, it deletes its replica and restores a snapshot.
 That gives up a stale copy, as for a corrupt replica. If the snapshot does not fit, it counts as down until space is freed.
+This was wrong: the copy need not be stale, and writes were lost. See [replica-deletion](replica-deletion.md).
 
 ## A follower that used up its reserve on deletes
 
