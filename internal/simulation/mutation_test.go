@@ -98,7 +98,7 @@ func listMutations() []mutation {
 		{"full replica deleted without proof", []edit{
 			insertAtStart("replica", "Storage", "checkRemovalStored", "return nil"),
 			{"node", `if d\.node\.hasVoteMoved\(assigned\.Set\)`, "if true"},
-		}, `expected "before the combined faults"|cluster recover`},
+		}, `expected "before the combined faults"`},
 		{"full replica counted as lost", []edit{
 			insertAtStart("replica", "Host", "MarkStopped", "h.stoppedReplies.Store(group, stoppedReply{err: errDriveLost}); return"),
 		}, `expected "before the combined faults"`},
