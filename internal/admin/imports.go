@@ -11,10 +11,10 @@ import (
 )
 
 const (
-	routeImportStart  = "import-start"
-	routeImportEnd    = "import-end"
-	routeImportStatus = "import-status"
-	routeImportSurvey = "import-survey"
+	routeImportStart   = "import-start"
+	routeImportEnd     = "import-end"
+	routeImportStatus  = "import-status"
+	routeImportCompare = "import-compare"
 )
 
 // importEndRequest stops, finishes or aborts an import.
@@ -22,6 +22,7 @@ type importEndRequest struct {
 	OperationID string                `json:"operation_id"`
 	Kind        control.OperationKind `json:"command"`
 	Bucket      string                `json:"bucket"`
+	importer.FinishOptions
 }
 
 func (h *Handler) addImportRoutes() {
@@ -32,9 +33,9 @@ func (h *Handler) addImportRoutes() {
 		func(ctx context.Context, query importer.StatusQuery) (importer.Status, error) {
 			return getImporter().GetStatus(ctx, query)
 		})
-	h.routes[routeImportSurvey] = newQueryRoute(
-		func(ctx context.Context, request importer.SurveyRequest) (importer.SurveyPage, error) {
-			return getImporter().SurveySource(ctx, request)
+	h.routes[routeImportCompare] = newQueryRoute(
+		func(ctx context.Context, request importer.CompareRequest) (importer.Comparison, error) {
+			return getImporter().Compare(ctx, request)
 		})
 }
 
@@ -52,8 +53,10 @@ func (h *Handler) startImport(
 func (h *Handler) endImport(ctx context.Context, actor string, request importEndRequest) (importer.Status, error) {
 	service := h.config.GetDataServices().Importer
 	end := map[control.OperationKind]func(context.Context, string) (importer.Status, error){
-		control.KindImportStop: service.Stop, control.KindImportFinish: service.Finish,
-		control.KindImportAbort: service.Abort,
+		control.KindImportStop: service.Stop, control.KindImportAbort: service.Abort,
+		control.KindImportFinish: func(ctx context.Context, bucket string) (importer.Status, error) {
+			return service.Finish(ctx, bucket, request.FinishOptions)
+		},
 	}[request.Kind]
 	if end == nil {
 		return importer.Status{}, fmt.Errorf("command %q is unknown", request.Kind)
@@ -78,10 +81,13 @@ func (c *Client) StartImport(ctx context.Context, request importer.StartRequest)
 	return callRoute[importer.Status](ctx, c, c.signer, routeImportStart, request)
 }
 
-// EndImport stops, finishes or aborts the import of a bucket, as kind says.
-func (c *Client) EndImport(ctx context.Context, kind control.OperationKind, bucket string) (importer.Status, error) {
+// EndImport stops, finishes or aborts the import of a bucket, as kind says. Only finishing has options.
+func (c *Client) EndImport(
+	ctx context.Context, kind control.OperationKind, bucket string, options importer.FinishOptions,
+) (importer.Status, error) {
+	options.Comparison.Differences = nil
 	return callRoute[importer.Status](ctx, c, c.signer, routeImportEnd,
-		importEndRequest{control.NewOperationID(), kind, bucket})
+		importEndRequest{control.NewOperationID(), kind, bucket, options})
 }
 
 // GetImport returns the status of an import.
@@ -111,15 +117,25 @@ func (c *Client) FollowImport(
 	}
 }
 
-// SurveyImport lists the whole source of an import, and changes nothing. onPage receives the totals so far.
-func (c *Client) SurveyImport(
-	ctx context.Context, start importer.StartRequest, onPage func(importer.Survey),
-) (total importer.Survey, err error) {
-	for request := (importer.SurveyRequest{StartRequest: start}); ; onPage(total) {
-		page, err := queryRoute[importer.SurveyPage](ctx, c, routeImportSurvey, request)
-		if total.Add(&page.Survey); err != nil || len(page.Remaining) == 0 {
+// CompareImport continues request.Previous until the whole bucket is compared, and changes nothing.
+// Once it has begun, it waits through any outage of the cluster. onProgress receives the result so far.
+func (c *Client) CompareImport(
+	ctx context.Context, request importer.CompareRequest, onProgress func(importer.Comparison) error,
+) (importer.Comparison, error) {
+	for total := request.Previous; ; {
+		request.Previous = total
+		request.Previous.Differences = nil
+		reply, err := queryRoute[importer.Comparison](ctx, c, routeImportCompare, request)
+		if failure, ok := errors.AsType[*Error](err); ok && failure.isTransient() && total.Subject != "" &&
+			wait.Sleep(ctx, runPollInterval) == nil {
+			continue
+		}
+		if err != nil {
 			return total, err
 		}
-		request.Ranges = page.Remaining
+		total.Advance(reply)
+		if err := onProgress(total); err != nil || total.IsComplete() {
+			return total, err
+		}
 	}
 }

@@ -24,26 +24,27 @@ func newImportCommand() *cobra.Command {
 		newImportStatusCommand(),
 		newOperatorCommand("stop BUCKET", "Stop the current pass; the next start keeps what was copied", stopImport),
 		newOperatorCommand("report BUCKET", "Show the last pass's account, proof and failures", showImportReport),
-		newOperatorCommand("finish BUCKET", "Open the bucket for writes, after a pass without changes", finishImport),
+		newImportCompareCommand(),
+		newImportFinishCommand(),
 		addConfirmationFlag(newOperatorCommand("abort BUCKET", "Give up, and open the bucket as it is", abortImport)))
 }
 
-func stopImport(s *operatorSession) error { return s.endImport(control.KindImportStop) }
-
-func finishImport(s *operatorSession) error { return s.endImport(control.KindImportFinish) }
+func stopImport(s *operatorSession) error {
+	return s.endImport(control.KindImportStop, importer.FinishOptions{})
+}
 
 func abortImport(s *operatorSession) error {
 	if err := s.askConfirmation("The bucket may differ from its source, and gets no further pass."); err != nil {
 		return err
 	}
-	return s.endImport(control.KindImportAbort)
+	return s.endImport(control.KindImportAbort, importer.FinishOptions{})
 }
 
-// importFlags are the arguments of `import start`.
+// importFlags are the arguments of `import start` and `import compare`.
 type importFlags struct {
-	request                            importer.StartRequest
-	urls, secretFile, caFile, keysFile string
-	isDryRun, shouldWait               bool
+	request                                       importer.StartRequest
+	urls, secretFile, tokenFile, caFile, keysFile string
+	isDryRun, shouldWait                          bool
 }
 
 func newImportStartCommand() *cobra.Command {
@@ -53,7 +54,7 @@ func newImportStartCommand() *cobra.Command {
 			return operatorUsageError{err}
 		}
 		if f.isDryRun {
-			return s.surveyImport(f.request)
+			return s.previewPass(f.request)
 		}
 		status, err := s.client.StartImport(s.ctx, f.request)
 		if err != nil {
@@ -74,6 +75,19 @@ The first pass creates BUCKET, which takes no other writes until "poolstore impo
 repeated while the source is in use; each copies only what has changed. Without --url, a pass has the
 source of the previous one. Run the last passes with the source's writes stopped.`
 	flags, options := command.Flags(), &f.request.ImportOptions
+	f.addSourceFlags(command)
+	flags.BoolVar(&options.SkipsAttributes, "listing-only", false,
+		"send no requests to find changed tags and locks; not for the last pass")
+	flags.BoolVar(&options.HasOpaqueETags, "opaque-etags", false,
+		"the source's ETags are no MD5 digests; count such bodies as unchecked")
+	flags.BoolVar(&f.isDryRun, "dry-run", false, "show what the source holds and what the pass would delete; change nothing")
+	flags.BoolVar(&options.IsForced, "force", false, "allow another source, or the deletion of a large share of the bucket")
+	flags.BoolVar(&f.shouldWait, "wait", false, "follow the pass to its end")
+	return command
+}
+
+func (f *importFlags) addSourceFlags(command *cobra.Command) {
+	flags, options := command.Flags(), &f.request.ImportOptions
 	flags.StringVar(&f.urls, "url", "", "`URL` of the source, or several of one store, separated by commas")
 	flags.StringVar(&options.Source.Bucket, "source-bucket", "", "`bucket` of the source (default BUCKET)")
 	flags.StringVar(&options.Source.Region, "region", "us-east-1", "`region` of the source")
@@ -81,6 +95,8 @@ source of the previous one. Run the last passes with the source's writes stopped
 		"the source's access `key` (default $POOLSTORE_SOURCE_ACCESS_KEY)")
 	flags.StringVar(&f.secretFile, "secret-key-file", "",
 		"`file` that holds the source's secret key (default: the value of $POOLSTORE_SOURCE_SECRET_KEY)")
+	flags.StringVar(&f.tokenFile, "session-token-file", "",
+		"`file` that holds the session token of temporary credentials (default: the value of $POOLSTORE_SOURCE_SESSION_TOKEN)")
 	flags.StringVar(&f.caFile, "remote-ca-file", "",
 		"PEM `file` with the certificates to trust instead of the system's")
 	flags.StringVar(&f.keysFile, "keys-file", "",
@@ -88,13 +104,6 @@ source of the previous one. Run the last passes with the source's writes stopped
 	flags.IntVar(&options.ConnectionCount, "connections", 0,
 		fmt.Sprintf("`number` of connections from all nodes to the source (default %d)",
 			importer.DefaultConnectionCount))
-	flags.BoolVar(&options.SkipsAttributes, "listing-only", false,
-		"send no HEAD requests to find changed tags and locks; not for the last pass")
-	flags.BoolVar(&options.HasOpaqueETags, "opaque-etags", false,
-		"the source's ETags are no MD5 digests; count such bodies as unchecked")
-	flags.BoolVar(&f.isDryRun, "dry-run", false, "list the whole source, show what it holds, and change nothing")
-	flags.BoolVar(&f.shouldWait, "wait", false, "follow the pass to its end")
-	return command
 }
 
 func (f *importFlags) completeRequest(s *operatorSession) (err error) {
@@ -106,7 +115,9 @@ func (f *importFlags) completeRequest(s *operatorSession) (err error) {
 		}
 	}
 	if source.URLs = splitNames([]string{f.urls}); len(source.URLs) == 0 {
-		for _, name := range []string{"source-bucket", "region", "access-key", "secret-key-file", "remote-ca-file"} {
+		for _, name := range []string{
+			"source-bucket", "region", "access-key", "secret-key-file", "session-token-file", "remote-ca-file",
+		} {
 			if s.command.Flags().Changed(name) {
 				return fmt.Errorf("--%s needs --url", name)
 			}
@@ -121,6 +132,11 @@ func (f *importFlags) completeRequest(s *operatorSession) (err error) {
 	source.SecretKey, err = readSecretInput(f.secretFile, "secret-key-file", "POOLSTORE_SOURCE_SECRET_KEY")
 	if err != nil {
 		return err
+	}
+	if variable := "POOLSTORE_SOURCE_SESSION_TOKEN"; f.tokenFile != "" || readTrimmedVariable(variable) != "" {
+		if source.SessionToken, err = readSecretInput(f.tokenFile, "session-token-file", variable); err != nil {
+			return err
+		}
 	}
 	source.CACertificates, err = readRemoteCertificates(f.caFile)
 	return err
@@ -222,24 +238,10 @@ func showImportReport(s *operatorSession) error {
 	})
 }
 
-func (s *operatorSession) endImport(kind control.OperationKind) error {
-	status, err := s.client.EndImport(s.ctx, kind, s.getArgument(0))
+func (s *operatorSession) endImport(kind control.OperationKind, options importer.FinishOptions) error {
+	status, err := s.client.EndImport(s.ctx, kind, s.getArgument(0), options)
 	if err != nil {
 		return err
 	}
 	return s.printImport(status)
-}
-
-func (s *operatorSession) surveyImport(request importer.StartRequest) error {
-	progress := s.newProgressDisplay()
-	survey, err := s.client.SurveyImport(s.ctx, request, func(survey importer.Survey) {
-		progress.showLine("", humanize.Comma(survey.Versions)+" versions listed", nil)
-	})
-	if progress.endDisplay(); err != nil {
-		return err
-	}
-	return s.printResult(survey, func() {
-		s.printFigures("", display.ListSurveyFigures(survey))
-		s.printLine("\nThis was a dry run: nothing was changed.")
-	})
 }

@@ -28,6 +28,8 @@ type ImportSource struct {
 	AccessKey      string   `json:"access_key,omitempty"`
 	SecretKey      string   `json:"secret_key,omitempty"`
 	CACertificates string   `json:"ca_certificates,omitempty"` // PEM
+	// SessionToken belongs to temporary credentials. It needs FormatVersion3.
+	SessionToken string `json:"session_token,omitempty"`
 }
 
 // UnlistedVersion names a version that the source's listing omits. An empty VersionID means the key's latest.
@@ -45,6 +47,8 @@ type ImportOptions struct {
 	SkipsAttributes bool `json:"listing_only,omitempty"`
 	// HasOpaqueETags says that the source's ETags are no MD5 digests, although they look like them.
 	HasOpaqueETags bool `json:"opaque_etags,omitempty"`
+	// IsForced lets the pass delete a large share of the bucket. It needs FormatVersion3.
+	IsForced bool `json:"force,omitempty"`
 	// Unlisted is sorted by key. The versions of one key are in the source's order, newest first.
 	Unlisted []UnlistedVersion `json:"unlisted,omitzero"`
 }

@@ -61,6 +61,10 @@ func DescribeImportVerdict(status importer.Status) string {
 		return "The import is finished: its last pass found no difference. The bucket takes writes."
 	case status.State == importer.StateAborted:
 		return "The import was aborted: the bucket takes writes, and may differ from its source."
+	case status.CanFinish && status.UncheckedVersions > 0:
+		return fmt.Sprintf("This pass found no difference, but the copies of %s versions could not be checked. "+
+			"`poolstore import compare %[2]s` names them. If the source took no writes since the pass began, "+
+			"run `poolstore import finish %[2]s --accept-unchecked`.", humanize.Comma(status.UncheckedVersions), status.Bucket)
 	case status.CanFinish:
 		return fmt.Sprintf("This pass found no difference. If the source took no writes since it began, "+
 			"run `poolstore import finish %s`.", status.Bucket)
@@ -75,7 +79,8 @@ func ListImportProof(status importer.Status) []Figure {
 		attributes = fmt.Sprintf("not compared for %s versions", humanize.Comma(status.UncomparedVersions))
 	}
 	return []Figure{
-		{"Bodies", fmt.Sprintf("each was read back after its copy; %s had no ETag or checksum that could be recomputed",
+		{"Bodies", fmt.Sprintf("each was read back after its copy; %s had no ETag or checksum that could be recomputed, "+
+			"or metadata that the source withholds",
 			humanize.Comma(status.UncheckedVersions))},
 		{"Parts", fmt.Sprintf("%s multipart versions have none, because the source does not reveal them",
 			humanize.Comma(status.PartlessVersions))},
@@ -94,14 +99,43 @@ func TabulateImportFailures(failures []clustermap.ImportFailure) Table {
 	return table
 }
 
+// TabulateDifferences has one row for each version that a comparison names.
+func TabulateDifferences(differences []importer.Difference) Table {
+	table := newTable(Column{"Key", ColumnText}, Column{"Version ID", ColumnName}, Column{"Kind", ColumnText},
+		Column{"Cause", ColumnText})
+	for _, difference := range differences {
+		table.addRow(difference.Key, difference.VersionID, string(difference.Kind), difference.Cause)
+	}
+	return table
+}
+
+func describeSource(survey importer.Survey) Figure {
+	return Figure{"Source", fmt.Sprintf("%s keys; %s versions, of which %s markers; %s", humanize.Comma(survey.Keys),
+		humanize.Comma(survey.Versions), humanize.Comma(survey.Markers), FormatBytes(survey.Bytes))}
+}
+
+// ListComparisonFigures returns the counts of a comparison.
+func ListComparisonFigures(found importer.Comparison) []Figure {
+	return []Figure{
+		describeSource(found.Survey),
+		{"Bucket", fmt.Sprintf("%s imported versions, and %s written since the import",
+			humanize.Comma(found.ImportedVersions), humanize.Comma(found.LocalVersions))},
+		{"Differences", fmt.Sprintf("%s missing, %s extra, %s different, %s unverified",
+			humanize.Comma(found.MissingVersions), humanize.Comma(found.ExtraVersions),
+			humanize.Comma(found.DifferentVersions), humanize.Comma(found.UnverifiedVersions))},
+		{"Unchecked", humanize.Comma(found.UncheckedVersions)},
+	}
+}
+
 // ListSurveyFigures returns what a dry run has found.
-func ListSurveyFigures(survey importer.Survey) []Figure {
+func ListSurveyFigures(survey importer.Comparison) []Figure {
 	figures := []Figure{
-		{"Source", fmt.Sprintf("%s keys; %s versions, of which %s markers; %s", humanize.Comma(survey.Keys),
-			humanize.Comma(survey.Versions), humanize.Comma(survey.Markers), FormatBytes(survey.Bytes))},
+		describeSource(survey.Survey),
+		{"Changes", fmt.Sprintf("%s to copy, %s to update, %s to delete", humanize.Comma(survey.MissingVersions),
+			humanize.Comma(survey.DifferentVersions), humanize.Comma(survey.ExtraVersions))},
 		{"Tiered", fmt.Sprintf("%s versions, %s, to be read through the source",
 			humanize.Comma(survey.TieredVersions), FormatBytes(survey.TieredBytes))},
-		{"Later passes", fmt.Sprintf("the listing, and %s HEAD requests for tags and locks",
+		{"Later passes", fmt.Sprintf("the listing, and requests for the tags and locks of %s versions",
 			humanize.Comma(survey.HeadVersions))},
 	}
 	for _, class := range slices.Sorted(maps.Keys(survey.StorageClasses)) {

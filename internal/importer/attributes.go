@@ -26,7 +26,7 @@ func (k *keyReconciler) updateAttributes(kept []versionPair) error {
 	}
 	errs := k.requestConcurrently(len(unknown), func(index int) (err error) {
 		id := unknown[index].ID
-		*attributes[id], err = k.source.ReadAttributes(k.ctx, k.target.Key, id)
+		*attributes[id], err = k.source.ReadAttributes(k.ctx, k.target.Key, id, &k.stored[id].attributes)
 		return err
 	})
 	for index, err := range errs {

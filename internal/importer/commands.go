@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -29,10 +30,6 @@ func resolveOptions(request *StartRequest, bucket *clustermap.Bucket) (options c
 	options = request.ImportOptions
 	if bucket != nil && bucket.Import != nil {
 		previous := &bucket.Import.ImportOptions
-		if !bucket.IsImporting() {
-			return options, fmt.Errorf("the import of bucket %s is %s, which is final", bucket.Name,
-				bucket.Import.State)
-		}
 		if len(options.Source.URLs) == 0 {
 			options.Source = previous.Source
 		}
@@ -45,11 +42,6 @@ func resolveOptions(request *StartRequest, bucket *clustermap.Bucket) (options c
 		options.HasOpaqueETags = options.HasOpaqueETags || previous.HasOpaqueETags
 		if options.Source.Bucket == "" {
 			options.Source.Bucket = previous.Source.Bucket
-		}
-		// A pass against another bucket would delete everything that the earlier ones copied.
-		if options.Source.Bucket != previous.Source.Bucket && bucket.Import.Pass > 0 {
-			return options, fmt.Errorf("bucket %s is being imported from source bucket %s, not %s",
-				bucket.Name, previous.Source.Bucket, options.Source.Bucket)
 		}
 	}
 	if options.Source.Bucket == "" {
@@ -73,30 +65,23 @@ func resolveOptions(request *StartRequest, bucket *clustermap.Bucket) (options c
 	return options, nil
 }
 
-// openSource returns a request's bucket, which may be nil, its options, and a client that gives up soon.
-func (s *Service) openSource(
-	ctx context.Context, request *StartRequest,
-) (*clustermap.Bucket, clustermap.ImportOptions, *source.Client, error) {
-	if !clustermap.IsValidBucketName(request.Bucket) {
-		return nil, request.ImportOptions, nil, fmt.Errorf(
-			"bucket name %q is invalid: use 3 to 63 lowercase letters, digits, dots and hyphens", request.Bucket)
+// findBucket returns a record without a bucket if there is none.
+func (s *Service) findBucket(ctx context.Context, name string) (control.ImportRecord, error) {
+	if !clustermap.IsValidBucketName(name) {
+		return control.ImportRecord{}, fmt.Errorf(
+			"bucket name %q is invalid: use 3 to 63 lowercase letters, digits, dots and hyphens", name)
 	}
-	found, err := s.config.Agent.GetImport(ctx, control.ImportQuery{Bucket: request.Bucket})
-	if err != nil {
-		return nil, request.ImportOptions, nil, err
-	}
-	options, err := resolveOptions(request, found.Bucket)
-	if err != nil {
-		return nil, options, nil, err
-	}
-	client, err := source.NewClient(source.Config{
-		ImportSource: options.Source, ConnectionCount: surveyRanges, MaxAttempts: commandAttempts,
-		Transport: s.config.SourceTransport,
-	})
-	return found.Bucket, options, client, err
+	return s.config.Agent.GetImport(ctx, control.ImportQuery{Bucket: name})
 }
 
-func inspectSource(ctx context.Context, client *source.Client) (source.BucketSettings, error) {
+func (s *Service) inspectSource(ctx context.Context, store clustermap.ImportSource) (source.BucketSettings, error) {
+	client, err := source.NewClient(source.Config{
+		ImportSource: store, ConnectionCount: 1, MaxAttempts: commandAttempts, Transport: s.config.SourceTransport,
+	})
+	if err != nil {
+		return source.BucketSettings{}, err
+	}
+	defer client.Close()
 	ctx, cancel := context.WithTimeout(ctx, commandTimeout)
 	defer cancel()
 	settings, err := client.InspectBucket(ctx)
@@ -108,23 +93,35 @@ func inspectSource(ctx context.Context, client *source.Client) (source.BucketSet
 
 // Start begins the next pass, which fences any earlier one. It creates the bucket if necessary.
 func (s *Service) Start(ctx context.Context, request StartRequest) (Status, error) {
-	bucket, options, client, err := s.openSource(ctx, &request)
+	found, err := s.findBucket(ctx, request.Bucket)
 	if err != nil {
 		return Status{}, err
 	}
-	defer client.Close()
-	settings, err := inspectSource(ctx, client)
-	if err != nil {
+	options, err := resolveOptions(&request, found.Bucket)
+	if err := cmp.Or(err, checkNextPass(found.Bucket, &options.Source, request.IsForced)); err != nil {
 		return Status{}, err
 	}
-	if bucket == nil || bucket.Import == nil || bucket.Import.Pass == 0 {
-		if err := s.claimBucket(ctx, request.Bucket, bucket); err != nil {
-			return Status{}, err
+	if !s.hasFormatVersion3() {
+		if options.IsForced = false; options.Source.SessionToken != "" {
+			return Status{}, fmt.Errorf("a session token needs cluster format version %d; run `poolstore cluster upgrade`",
+				clustermap.FormatVersion3)
 		}
+	}
+	settings, err := s.inspectSource(ctx, options.Source)
+	switch {
+	case err != nil:
+	case !hasEarlierPass(found.Bucket):
+		err = s.claimBucket(ctx, request.Bucket, found.Bucket)
+	case !options.IsForced:
+		err = s.checkDeletions(ctx, found, options)
+	}
+	if err != nil {
+		return Status{}, err
 	}
 	return s.updateImport(ctx, request.Bucket, func(bucket *clustermap.Bucket) error {
 		current := bucket.Import
-		if _, err := resolveOptions(&request, bucket); err != nil { // another command may have come first
+		// Another command may have come first.
+		if err := checkNextPass(bucket, &options.Source, request.IsForced); err != nil {
 			return err
 		}
 		if current.Pass == 0 {
@@ -218,22 +215,53 @@ func (s *Service) Stop(ctx context.Context, name string) (Status, error) {
 	})
 }
 
-// Finish ends an import whose last pass has proven the bucket equal to its source, and opens the bucket for writes.
-func (s *Service) Finish(ctx context.Context, name string) (Status, error) {
-	found, err := s.config.Agent.GetImport(ctx, control.ImportQuery{Bucket: name})
+// FinishOptions are the arguments of Finish.
+type FinishOptions struct {
+	AcceptsUnchecked bool `json:"accept_unchecked,omitempty"`
+	// Comparison is the last reply of Compare for the import's own source. Finish does what remains of it.
+	Comparison Comparison `json:"comparison,omitzero"`
+}
+
+// Finish opens the bucket for writes, if the last pass has changed nothing and a comparison then finds no difference.
+func (s *Service) Finish(ctx context.Context, name string, request FinishOptions) (Status, error) {
+	found, err := s.findBucket(ctx, name)
 	if err != nil {
 		return Status{}, err
 	}
-	return s.updateImport(ctx, name, func(bucket *clustermap.Bucket) error {
-		if found.Bucket == nil || found.Bucket.ID != bucket.ID {
-			return newNoImportError(name)
+	if found.Bucket == nil || found.Bucket.Import == nil {
+		return Status{}, newNoImportError(name)
+	}
+	if obstacle := describeImport(found.Bucket, found.Progress).Obstacle; obstacle != "" {
+		return Status{}, fmt.Errorf("the import of bucket %s cannot be finished: %s", name, obstacle)
+	}
+	if found.Bucket.IsImporting() {
+		if err := s.proveEqual(ctx, found.Bucket, request); err != nil {
+			return Status{}, err
 		}
-		// A checkpoint does not change after its pass has ended, and that of another pass proves nothing.
-		if obstacle := describeImport(bucket, found.Progress).Obstacle; obstacle != "" {
-			return fmt.Errorf("the import of bucket %s cannot be finished: %s", name, obstacle)
+	}
+	return s.updateImport(ctx, name, func(bucket *clustermap.Bucket) error {
+		// After its pass has ended, only another pass can change the bucket.
+		if bucket.ID != found.Bucket.ID || bucket.Import.Pass != found.Bucket.Import.Pass {
+			return fmt.Errorf("the import of bucket %s cannot be finished: another pass has started meanwhile", name)
 		}
 		return endImport(bucket, clustermap.ImportFinished)
 	})
+}
+
+func (s *Service) proveEqual(ctx context.Context, bucket *clustermap.Bucket, request FinishOptions) error {
+	options, comparison := bucket.Import.ImportOptions, request.Comparison
+	options.SkipsAttributes = false
+	c, err := s.newComparer(bucket, &options)
+	if err != nil {
+		return err
+	}
+	defer c.source.Close()
+	for comparison.Subject != c.subject || !comparison.IsComplete() {
+		if comparison, err = c.continueComparison(ctx, comparison); err != nil {
+			return err
+		}
+	}
+	return comparison.CheckProof(bucket.Name, request.AcceptsUnchecked)
 }
 
 // Abort ends an import without proof. The bucket keeps what was copied, and takes writes.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"sync"
 	"time"
 
@@ -114,7 +115,10 @@ func (c *coordinator) startSteps(ctx context.Context) {
 			nodes = append(nodes, node.ID)
 		}
 	}
-	stepCounts := c.queue.countSteps()
+	stepCounts, maxDeletions := c.queue.countSteps(), countAllowedDeletions(&c.checkpoint)
+	if c.bucket.Import.IsForced {
+		maxDeletions = math.MaxInt64
+	}
 	for level := range stepsPerNode {
 		for _, node := range nodes {
 			if stepCounts[node] != level {
@@ -125,7 +129,9 @@ func (c *coordinator) startSteps(ctx context.Context) {
 				return
 			}
 			stepCounts[node]++
-			request := stepRequest{passID: getPassID(c.bucket), Keys: task.keys, SplitCount: task.splitCount}
+			request := stepRequest{
+				passID: getPassID(c.bucket), Keys: task.keys, SplitCount: task.splitCount, MaxDeletions: &maxDeletions,
+			}
 			c.calls.Go(func() {
 				reply, err := rpc.CallJSON[stepReply](ctx, c.service.config.Transport, node, rpc.ClassInteractive,
 					methodStep, request)

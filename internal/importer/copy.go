@@ -79,12 +79,12 @@ func (b *batchCopy) awaitPredecessor() error {
 	return b.predecessor.err
 }
 
-// readChecked calls read if the version can be stored, and again if its bytes may have been damaged on their way.
+// readChecked calls read if the version can be stored, and again if its bytes may have been changed on their way.
 func (k *keyReconciler) readChecked(original *source.Version, read func() error) error {
 	if err := k.checkNames(original); err != nil {
 		return err
 	}
-	if err := read(); !errors.Is(err, source.ErrDigestMismatch) {
+	if err := read(); !errors.Is(err, source.ErrDigestMismatch) && !errors.Is(err, source.ErrTranscoded) {
 		return err
 	}
 	return read()

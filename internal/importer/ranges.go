@@ -4,11 +4,12 @@ import (
 	"slices"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/importer/source"
 )
 
 // rangeTask is an unfinished range of a pass.
 type rangeTask struct {
-	keys       clustermap.KeyRange
+	keys       source.Range
 	node       clustermap.NodeID // that runs its step, or zero
 	splitCount int               // of that step; zero if it reconciles keys
 	// isIndivisible is set after a split that found no boundary, until a step has shortened the range.
@@ -22,14 +23,15 @@ type rangeQueue struct{ tasks []*rangeTask }
 func newRangeQueue(ranges []clustermap.KeyRange) *rangeQueue {
 	q := &rangeQueue{}
 	for _, keys := range ranges {
-		q.tasks = append(q.tasks, &rangeTask{keys: keys})
+		q.tasks = append(q.tasks, &rangeTask{keys: source.Range{KeyRange: keys}})
 	}
 	return q
 }
 
+// listRanges omits the cursors. A new control leader has the source issue new ones.
 func (q *rangeQueue) listRanges() (ranges []clustermap.KeyRange) {
 	for _, task := range q.tasks {
-		ranges = append(ranges, task.keys)
+		ranges = append(ranges, task.keys.KeyRange)
 	}
 	return ranges
 }
@@ -66,7 +68,7 @@ func (q *rangeQueue) assignTask(node clustermap.NodeID, stepLimit int) *rangeTas
 func (q *rangeQueue) releaseTask(task *rangeTask) { task.node, task.splitCount = 0, 0 }
 
 // replaceTask ends a step, which has left the given ranges.
-func (q *rangeQueue) replaceTask(task *rangeTask, remaining []clustermap.KeyRange) {
+func (q *rangeQueue) replaceTask(task *rangeTask, remaining []source.Range) {
 	q.tasks = slices.DeleteFunc(q.tasks, func(other *rangeTask) bool { return other == task })
 	for _, keys := range remaining {
 		q.tasks = append(q.tasks, &rangeTask{keys: keys, isIndivisible: task.splitCount > 0 && len(remaining) == 1})

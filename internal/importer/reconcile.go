@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/poolstore/poolstore/internal/audit"
@@ -27,6 +28,7 @@ type storedVersion struct {
 	hasParts   bool
 	foreign    record.Foreign
 	attributes source.Attributes
+	isOutdated bool // a new copy would have the parts that this one lacks
 }
 
 func newStoredVersion(stored *record.Record) *storedVersion {
@@ -43,6 +45,16 @@ func newStoredVersion(stored *record.Record) *storedVersion {
 	return version
 }
 
+func indexStoredVersions(history []*storedVersion) map[string]*storedVersion {
+	byID := make(map[string]*storedVersion, len(history))
+	for _, version := range history {
+		byID[version.id] = version
+	}
+	return byID
+}
+
+func (v *storedVersion) lacksParts() bool { return !v.hasParts && source.CountParts(v.etag) > 0 }
+
 // isCopyOf compares what cannot change in a version. An ID alone proves nothing, because "null" is reused.
 func (v *storedVersion) isCopyOf(original *source.Version) bool {
 	hasSameTime := v.modTime.Equal(original.ModTime) ||
@@ -56,19 +68,22 @@ type keyReconciler struct {
 	ctx    context.Context
 	target catalog.Target
 	result outcome
+	// allowedDeletions is shared by the keys of one step.
+	allowedDeletions *atomic.Int64
 
-	stored       map[string]*storedVersion // by version ID
-	latest       record.Sequence           // of the key in the bucket, or zero
-	keptUnlisted []versionPair
+	stored map[string]*storedVersion // by version ID
+	latest record.Sequence           // of the key in the bucket, or zero
 	// relisted holds a second listing of the key, once one was needed.
 	relisted map[string]*source.Version
 }
 
 // reconcileKey repeats its attempt until the cluster has accepted every change. Its error ends the step.
-func (w *worker) reconcileKey(ctx context.Context, job *keyJob) (outcome, error) {
+func (w *worker) reconcileKey(ctx context.Context, job *keyJob, allowedDeletions *atomic.Int64) (outcome, error) {
 	var earlier clustermap.ImportCounts // changes that a later attempt cannot see
 	for backoff := (wait.Backoff{Min: minKeyRetryDelay, Max: maxKeyRetryDelay}); ; {
-		k := &keyReconciler{worker: w, ctx: ctx, target: catalog.Target{Bucket: w.id.Bucket, Key: job.Key}}
+		k := &keyReconciler{
+			worker: w, ctx: ctx, target: catalog.Target{Bucket: w.id.Bucket, Key: job.Key}, allowedDeletions: allowedDeletions,
+		}
 		err := k.reconcile(job)
 		switch {
 		case ctx.Err() != nil:
@@ -93,24 +108,53 @@ func (w *worker) reconcileKey(ctx context.Context, job *keyJob) (outcome, error)
 }
 
 func (k *keyReconciler) reconcile(job *keyJob) error {
-	history, err := k.readHistory(job)
+	history, err := k.readHistory(k.ctx, job)
 	if err != nil {
 		return err
 	}
-	expected := job.Versions
-	if len(expected) == 0 {
-		if expected, err = k.findNamedVersions(job.unlistedIDs); err != nil {
+	resolved, err := resolveKey(k.ctx, k.source, job, history)
+	if err != nil {
+		return err
+	}
+	for _, failed := range resolved.errors {
+		if err := k.handleSourceError(&failed.original, failed.err); err != nil {
 			return err
 		}
 	}
-	if expected, err = k.checkOmittedVersions(history, expected); err != nil {
+	if k.stored = indexStoredVersions(history); len(history) > 0 {
+		k.latest = history[0].sequence
+	}
+	if err := k.markOutdatedCopies(resolved.expected); err != nil {
 		return err
 	}
-	kept, err := k.restoreOrder(expected)
+	kept, err := k.restoreOrder(resolved.expected)
 	if err != nil {
 		return err
 	}
-	return k.updateAttributes(append(k.keptUnlisted, kept...))
+	// Only its stored versions make an unlisted key known, so they stay until their successor is stored.
+	if counts := &k.result.Counts; len(job.Versions) > 0 || len(resolved.expected) == 0 ||
+		counts.FailedVersions+counts.SkippedVersions == 0 {
+		if err := k.deleteVersions(resolved.absent); err != nil {
+			return err
+		}
+	}
+	return k.updateAttributes(kept)
+}
+
+// markOutdatedCopies finds the versions that an earlier pass stored without the parts that the source now reveals.
+func (k *keyReconciler) markOutdatedCopies(expected []source.Version) (err error) {
+	for index := range expected {
+		original, version := &expected[index], k.stored[expected[index].ID]
+		if version == nil || !version.lacksParts() || version.foreign.Pass == k.id.Pass ||
+			k.bucket.Import.SkipsAttributes {
+			continue
+		}
+		version.isOutdated, err = k.source.RevealsParts(k.ctx, k.target.Key, original)
+		if err := k.handleSourceError(original, err); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // versionPair is a version of the source with what the bucket has under its ID, which may be nil.
@@ -125,7 +169,8 @@ type versionPair struct {
 func (k *keyReconciler) restoreOrder(expected []source.Version) (kept []versionPair, err error) {
 	var previous record.Sequence
 	isKept := func(pair versionPair) bool {
-		return pair.stored != nil && pair.stored.isCopyOf(pair.original) && pair.stored.sequence.Compare(previous) > 0
+		return pair.stored != nil && pair.stored.isCopyOf(pair.original) && !pair.stored.isOutdated &&
+			pair.stored.sequence.Compare(previous) > 0
 	}
 	pairs := make([]versionPair, 0, len(expected))
 	for index := range slices.Backward(expected) {
@@ -158,80 +203,17 @@ func (k *keyReconciler) restoreOrder(expected []source.Version) (kept []versionP
 	return kept, err
 }
 
-// readHistory returns the key's versions in the bucket, newest first.
-func (k *keyReconciler) readHistory(job *keyJob) (history []*storedVersion, err error) {
-	if !job.isStored {
-		return nil, nil
-	}
-	k.stored = map[string]*storedVersion{}
-	for after := (record.Sequence{}); ; after = history[len(history)-1].sequence {
-		page, isLast, err := k.service.config.Objects.ListHistoryPage(k.ctx, k.target, after, catalogPageVersions)
-		if err != nil {
-			return nil, err
-		}
-		for index := range page {
-			version := newStoredVersion(&page[index].Record)
-			history, k.stored[version.id] = append(history, version), version
-		}
-		if isLast {
-			return history, nil
+// deleteVersions deletes versions for whose IDs the source has answered that they do not exist, up to the pass's limit.
+func (k *keyReconciler) deleteVersions(absent []*storedVersion) error {
+	for _, version := range absent {
+		if k.allowedDeletions.Add(-1) < 0 {
+			k.addFailure(version.id, clustermap.FailureUnverified, errDeletionLimit)
+		} else if err := k.deleteVersion(version); err != nil {
+			k.allowedDeletions.Add(1) // the key's next attempt takes it again
+			return err
 		}
 	}
-}
-
-// findNamedVersions looks up the versions that the operator has named for a key that the listing omits.
-func (k *keyReconciler) findNamedVersions(ids []string) (found []source.Version, err error) {
-	for _, id := range ids {
-		original, err := k.source.FindVersion(k.ctx, k.target.Key, id)
-		if err := k.handleSourceError(&source.Version{ID: id, IsUnlisted: true}, err); err != nil {
-			return nil, err
-		}
-		if original != nil && !slices.ContainsFunc(found,
-			func(other source.Version) bool { return other.ID == original.ID }) {
-			found = append(found, *original)
-		}
-	}
-	return found, nil
-}
-
-// checkOmittedVersions asks the source for each stored version that expected lacks, because a listing
-// can omit keys. It deletes those that are gone, and sets k.latest. It returns expected, with a
-// null version that was replaced unseen.
-func (k *keyReconciler) checkOmittedVersions(
-	history []*storedVersion, expected []source.Version,
-) ([]source.Version, error) {
-	if len(history) == 0 {
-		return expected, nil
-	}
-	isExpected := make(map[string]bool, len(expected))
-	for index := range expected {
-		isExpected[expected[index].ID] = true
-	}
-	for _, version := range history {
-		if !isExpected[version.id] {
-			original, err := k.source.FindVersion(k.ctx, k.target.Key, version.id)
-			switch {
-			case err != nil:
-			case original == nil:
-				if err := k.deleteVersion(version); err != nil {
-					return nil, err
-				}
-				continue
-			case version.isCopyOf(original):
-				k.countVersion(original, version)
-				k.keptUnlisted = append(k.keptUnlisted, versionPair{original, version})
-			default:
-				expected = slices.Concat([]source.Version{*original}, expected)
-			}
-			if err := k.handleSourceError(&source.Version{ID: version.id, IsUnlisted: true}, err); err != nil {
-				return nil, err
-			}
-		}
-		if k.latest.IsZero() {
-			k.latest = version.sequence
-		}
-	}
-	return expected, nil
+	return nil
 }
 
 func (k *keyReconciler) changeVersion(version *storedVersion, mutable *record.Mutable) error {
@@ -273,7 +255,7 @@ func (k *keyReconciler) countVersion(original *source.Version, version *storedVe
 		counts.CopiedVersions = countIf(version.foreign.Pass == k.id.Pass)
 		counts.CopiedBytes = counts.CopiedVersions * version.size
 		counts.UncheckedVersions = countIf(version.foreign.IsUnchecked)
-		counts.PartlessVersions = countIf(source.CountParts(version.etag) > 0 && !version.hasParts)
+		counts.PartlessVersions = countIf(version.lacksParts())
 	}
 	k.result.Counts.Add(counts)
 }
@@ -309,6 +291,9 @@ func (k *keyReconciler) checkChanged(original *source.Version) (bool, error) {
 	}
 	if original.IsUnlisted {
 		current, err := k.source.FindVersion(k.ctx, k.target.Key, original.ID)
+		if current != nil && (current.ModTime.IsZero() || current.ModTime.Unix() == original.ModTime.Unix()) {
+			current.ModTime = original.ModTime // which may have the precision of an earlier listing
+		}
 		return err == nil && differs(current), err
 	}
 	if k.relisted != nil && differs(k.relisted[original.ID]) { // a listing from before the read proves only a change
@@ -318,10 +303,7 @@ func (k *keyReconciler) checkChanged(original *source.Version) (bool, error) {
 	if err != nil {
 		return false, err
 	}
-	k.relisted = make(map[string]*source.Version, len(versions))
-	for index := range versions {
-		k.relisted[versions[index].ID] = &versions[index]
-	}
+	k.relisted = indexVersions(versions)
 	return differs(k.relisted[original.ID]), nil
 }
 

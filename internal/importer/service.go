@@ -13,7 +13,10 @@
 //   - Every write names its pass, and each set refuses all but the bucket's active one. An append
 //     also names the key's latest version. So a late or repeated step cannot undo a later one.
 //   - A range leaves the checkpoint in the same entry that adds its counts and failures.
-//   - An import is finished only after a whole pass has found no difference and no failure.
+//   - Keys are listed only from markers that the source has issued.
+//   - Without --force, a pass has the source of the previous one, and deletes no large share of the bucket.
+//   - An import is finished only after a whole pass has found no difference and no failure,
+//     and a comparison with a listing of its own has then found none.
 package importer
 
 import (

@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"cmp"
 	"context"
 	"sort"
 	"unicode/utf8"
@@ -11,29 +12,40 @@ import (
 
 // splitRange divides keys into at most count ranges that together cover it. It needs no knowledge of
 // the bucket's prefixes. The boundaries affect only the speed, so a failed probe just ends the search.
+// readsBodies makes it divide a page of large bodies too.
 func splitRange(
-	ctx context.Context, client *source.Client, keys clustermap.KeyRange, count int,
-) ([]clustermap.KeyRange, error) {
-	histories, isLast, err := client.ListKeys(ctx, string(keys.After), string(keys.Through))
+	ctx context.Context, client *source.Client, keys source.Range, count int, readsBodies bool,
+) ([]source.Range, error) {
+	page, err := client.ListKeys(ctx, keys)
 	if err != nil {
 		return nil, err
 	}
-	boundaries := cutByBytes(histories, count-1)
-	if len(boundaries) == 0 && !isLast {
+	keys.Cursor = new(page.Start)
+	var boundaries []string
+	if readsBodies {
+		boundaries = cutByBytes(page.Histories, count-1)
+	}
+	cursors := map[string]*source.Cursor{} // of the boundaries beyond the page
+	if len(boundaries) == 0 && !page.IsLast {
+		ctx, cancel := context.WithTimeout(ctx, splitTimeout)
+		defer cancel()
 		findNextKey := func(marker string) string {
-			key, isFound, _ := client.ProbeNextKey(ctx, marker)
+			key, cursor, _ := client.ProbeNextKey(ctx, marker)
 			// The range's last key is often the first of the next branch, and divides nothing.
-			if !isFound || !keys.Contains(key) || key == string(keys.Through) {
+			if !keys.Contains(key) || key == string(keys.Through) {
 				return ""
 			}
+			cursors[key] = &cursor
 			return key
 		}
-		boundaries = findBranches(histories[len(histories)-1].Key, count-1, findNextKey)
+		boundaries = findBranches(page.Histories[len(page.Histories)-1].Key, count-1, findNextKey)
 	}
-	var ranges []clustermap.KeyRange
+	var ranges []source.Range
 	for _, boundary := range boundaries {
 		if bound := clustermap.KeyBound(boundary); bound != keys.Through && keys.Contains(boundary) {
-			ranges, keys.After = append(ranges, clustermap.KeyRange{After: keys.After, Through: bound}), bound
+			first := keys
+			first.Through, first.EndCursor = bound, cmp.Or(cursors[boundary], keys.Cursor)
+			ranges, keys.After, keys.Cursor = append(ranges, first), bound, first.EndCursor
 		}
 	}
 	return append(ranges, keys), nil

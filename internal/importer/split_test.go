@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/importer/source"
 )
 
 func TestBranchesDivideKeysOfAnyShape(t *testing.T) {
@@ -75,7 +76,7 @@ func TestRangeCountIsBoundedByTheSteps(t *testing.T) {
 		if task.splitCount == 0 && len(queue.tasks) > 1 && random.IntN(4) == 0 {
 			queue.replaceTask(task, nil)
 		} else {
-			queue.replaceTask(task, make([]clustermap.KeyRange, max(task.splitCount, 1)))
+			queue.replaceTask(task, make([]source.Range, max(task.splitCount, 1)))
 		}
 		require.LessOrEqual(t, len(queue.tasks), stepLimit)
 	}

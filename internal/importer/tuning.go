@@ -68,7 +68,28 @@ const (
 	// A command gives up on the source after commandAttempts or commandTimeout, because an operator waits.
 	commandAttempts = 3
 	commandTimeout  = 30 * time.Second
-	// A dry run lists surveyRanges ranges at once, and reports after surveyDuration.
-	surveyRanges   = 32
-	surveyDuration = 2 * time.Second
+	// splitTimeout ends the probes of a split, which only affect the speed. It allows 30 of a second each.
+	splitTimeout = 30 * time.Second
+
+	// A comparison lists comparisonRanges ranges at once, which is twice what saturated one MinIO node.
+	comparisonRanges = 32
+	// comparisonInterval is how often a comparison reports its position, and so the work that a failure repeats.
+	comparisonInterval = 2 * time.Second
+	// comparisonPageVersions differs from a pass's page size, so that a source's
+	// error at the end of a page does not affect the same versions in both.
+	comparisonPageVersions = 997
+	// comparisonAttempts lets a request outlast about half a minute of throttling or a restart of the source.
+	comparisonAttempts = 14
+	// maxNamedDifferences of each kind keep a reply within a few megabytes.
+	maxNamedDifferences = 10_000
+
+	// Without --force, a pass deletes at most 1/deletionDivisor of its bucket, or minDeletionLimit versions. Clients
+	// and lifecycle rules remove far less between two passes; a replaced or emptied source lacks far more.
+	deletionDivisor  = 3
+	minDeletionLimit = 10
+	// deletionCheckDuration allows three comparison intervals: one for the first keys, and two for other branches.
+	deletionCheckDuration = 5 * time.Second
+	// assumedBucketVersions stands for a bucket's size until a pass has completed. Smaller
+	// buckets need no limit during the pass, because its start has compared them whole.
+	assumedBucketVersions = 30_000
 )

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -18,15 +17,13 @@ import (
 
 // worker holds what a node's steps of one pass share.
 type worker struct {
-	service      *Service
-	id           passID
-	bucket       *clustermap.Bucket
-	source       *source.Client
-	limiter      *throttle.Limiter
-	keySlots     *semaphore.Weighted
-	requestSlots *semaphore.Weighted
-	copyBytes    *semaphore.Weighted
-	close        func()
+	*keyReader
+	service   *Service
+	id        passID
+	bucket    *clustermap.Bucket
+	limiter   *throttle.Limiter
+	copyBytes *semaphore.Weighted
+	close     func()
 
 	stepCount     atomic.Int64 // changed only under the service's mutex
 	idleTimer     *time.Timer
@@ -111,7 +108,8 @@ func (s *Service) newWorker(bucket *clustermap.Bucket) (*worker, error) {
 	connectionCount := cmp.Or(options.ConnectionCount, DefaultConnectionCount) / len(clusterMap.ListMemberNodes())
 	client, err := source.NewClient(source.Config{
 		ImportSource: options.Source, ConnectionCount: max(connectionCount, minNodeConnections),
-		HasOpaqueETags: options.HasOpaqueETags, Transport: s.config.SourceTransport,
+		HasOpaqueETags: options.HasOpaqueETags, HasObjectLock: bucket.ObjectLock.Enabled,
+		Transport: s.config.SourceTransport,
 	})
 	if err != nil {
 		return nil, err
@@ -119,9 +117,8 @@ func (s *Service) newWorker(bucket *clustermap.Bucket) (*worker, error) {
 	ctx, cancel := context.WithCancel(s.ctx)
 	context.AfterFunc(ctx, client.Close)
 	w := &worker{
-		service: s, id: id, bucket: bucket, source: client, close: cancel,
-		keySlots: semaphore.NewWeighted(maxConcurrentKeys), copyBytes: semaphore.NewWeighted(maxCopyBytes),
-		requestSlots: semaphore.NewWeighted(maxExtraRequests),
+		keyReader: newKeyReader(s.config.Objects, bucket.ID, client, options.Unlisted),
+		service:   s, id: id, bucket: bucket, close: cancel, copyBytes: semaphore.NewWeighted(maxCopyBytes),
 	}
 	// The throttle divides its rate among source sets. Each worker counts as one, under an ID that no set has.
 	throttleID := clustermap.SetID(1<<31 | uint32(id.Bucket)<<16 ^ uint32(s.config.Transport.GetNodeID()))
@@ -145,23 +142,4 @@ func (s *Service) handleGetActivity(_ context.Context, _ clustermap.NodeID, id p
 		reported.Problem = fmt.Sprintf("this cluster refuses its writes: %v", last.err)
 	}
 	return reported, nil
-}
-
-// requestConcurrently calls request for each index below count, and returns the errors. The source's connections
-// are granted in order of arrival, so a long history gets its share only by asking for many at once.
-func (w *worker) requestConcurrently(count int, request func(index int) error) []error {
-	errs := make([]error, count)
-	var requests sync.WaitGroup
-	for index := range count {
-		if index == count-1 || !w.requestSlots.TryAcquire(1) {
-			errs[index] = request(index)
-			continue
-		}
-		requests.Go(func() {
-			defer w.requestSlots.Release(1)
-			errs[index] = request(index)
-		})
-	}
-	requests.Wait()
-	return errs
 }

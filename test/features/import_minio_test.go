@@ -233,7 +233,7 @@ func TestImportFromLiveMinIO(t *testing.T) {
 	source.putVersion("parent", "body")
 	stopClients()
 	a.runPass("--keys-file", writeTemporaryFile(t, "parent/child\n"))
-	a.finishImport()
+	a.finishImport("--accept-unchecked") // the ETag of the SSE-KMS version is no MD5
 	status := a.getImport()
 	require.Equal(t, []int64{1, 0, 1},
 		[]int64{status.UncheckedVersions, status.PartlessVersions, status.UnlistedVersions})

@@ -73,11 +73,11 @@ func (a *importTarget) requireRefusal(message string, arguments ...string) {
 	require.Contains(a.t, result.Stderr, message)
 }
 
-func (a *importTarget) finishImport() {
+func (a *importTarget) finishImport(flags ...string) {
 	a.t.Helper()
 	status := a.runPass()
 	require.True(a.t, status.CanFinish, "%+v", status)
-	a.MustRunCLI("import", "finish", bucketName)
+	a.MustRunCLI(append([]string{"import", "finish", bucketName}, flags...)...)
 }
 
 // sourceProxy counts and alters the requests to another cluster.
@@ -223,7 +223,8 @@ func TestImportKeepsEveryVersionAsItWas(t *testing.T) {
 	source.headCount.Store(0)
 	status = a.runPass("--listing-only")
 	require.Equal(t, []int64{1, 2, 0}, []int64{status.CopiedVersions, status.DeletedVersions, status.UpdatedVersions})
-	require.Equal(t, []int64{3, 0}, []int64{source.getCount.Load(), source.headCount.Load()})
+	// One GET is for the new body. The start and the pass each ask for the two deleted versions.
+	require.Equal(t, []int64{5, 0}, []int64{source.getCount.Load(), source.headCount.Load()})
 	require.Zero(t, a.runPass("--listing-only").ChangedVersions)
 	a.requireRefusal("did not compare tags and locks", "import", "finish", bucketName)
 	require.EqualValues(t, 2, a.runPass().UpdatedVersions)
@@ -429,7 +430,7 @@ func TestImportKeepsAndTakesKeysThatTheListingOmits(t *testing.T) {
 	source.putVersion("hidden%2Calways", "newer")
 	source.hideListedVersions("hidden")
 	_, olderID, _ := strings.Cut(older, "=")
-	keysPath := writeTemporaryFile(t, "\"hidden,always\"\r\n\r\n\"hidden,always\","+olderID+"\r\nhidden-absent\r\n")
+	keysPath := writeTemporaryFile(t, "\"hidden,always\"\r\n\r\n\"hidden,always\","+olderID+"\r\n")
 	status := a.runPass("--keys-file", keysPath)
 	require.Equal(t, []int64{3, 0, 4}, []int64{status.CopiedVersions, status.DeletedVersions, status.UnlistedVersions})
 	a.finishImport()

@@ -1,10 +1,14 @@
 package source
 
 import (
+	"bufio"
+	"bytes"
 	"cmp"
 	"context"
+	"encoding/xml"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"slices"
 	"strconv"
@@ -51,7 +55,8 @@ func newSubresourceRequest(key, versionID, subresource string) *request {
 	return r
 }
 
-// completeAttributes returns the attributes of a version, given the headers of its GET or HEAD.
+// completeAttributes returns the attributes that the headers of a version's GET announce. A proxy may
+// have removed some, which the ReadAttributes of the next pass then finds.
 func (c *Client) completeAttributes(
 	ctx context.Context, key, versionID string, header http.Header,
 ) (Attributes, error) {
@@ -59,15 +64,46 @@ func (c *Client) completeAttributes(
 	if err != nil {
 		return attributes, fmt.Errorf("%w: %w", ErrUnreadable, err)
 	}
-	if cmp.Or(header.Get("X-Amz-Tagging-Count"), "0") == "0" {
-		return attributes, nil
+	if cmp.Or(header.Get("X-Amz-Tagging-Count"), "0") != "0" {
+		attributes.Tags, err = c.readTags(ctx, key, versionID)
 	}
-	document, err := getDocument[taggingDocument](ctx, c, newSubresourceRequest(key, versionID, "tagging"))
+	return attributes, err
+}
+
+func (c *Client) readTags(ctx context.Context, key, versionID string) (tags []clustermap.Pair, err error) {
+	document, err := getSubresource[taggingDocument](ctx, c, newSubresourceRequest(key, versionID, "tagging"), "Tagging")
+	if strings.HasPrefix(getStatusError(err).Code, "NoSuchTagSet") {
+		return nil, nil
+	}
 	for _, tag := range document.Tags {
-		attributes.Tags = append(attributes.Tags, clustermap.Pair{Name: tag.Key, Value: tag.Value})
+		tags = append(tags, clustermap.Pair{Name: tag.Key, Value: tag.Value})
 	}
-	slices.SortFunc(attributes.Tags, comparePairs)
-	return attributes, classifyAbsence(err)
+	slices.SortFunc(tags, comparePairs)
+	return tags, classifyAbsence(err)
+}
+
+// getSubresource returns a version's XML document, whose root element has rootName in its name. A store that
+// does not know the subresource sends the version's body. That is not downloaded, and counts as HTTP 501.
+func getSubresource[Document any](
+	ctx context.Context, c *Client, r *request, rootName string,
+) (document Document, err error) {
+	const maxPrologBytes = 512 // an XML declaration and a root element with its namespace need about 120
+	err = c.call(ctx, r, func(response *http.Response) error {
+		defer func() { _ = response.Body.Close() }() // Nothing was written, so the error carries no information.
+		reader := bufio.NewReaderSize(io.LimitReader(response.Body, maxDocumentBytes), maxPrologBytes)
+		prolog, err := reader.Peek(maxPrologBytes)
+		switch {
+		case err != nil && err != io.EOF:
+			return err
+		case bytes.Contains(prolog, []byte(rootName)):
+			document = *new(Document)
+			return xml.NewDecoder(reader).Decode(&document)
+		case response.Header.Get("ETag") == "" && len(prolog) > 0: // such as a proxy's page
+			return &statusError{status: response.StatusCode, Message: "with no " + rootName + " document"}
+		}
+		return &statusError{status: http.StatusNotImplemented, Message: "its answer is no " + rootName + " document"}
+	})
+	return document, err
 }
 
 // classifyAbsence turns the answer that a listed version is absent or replaced into ErrChanged.
@@ -79,13 +115,75 @@ func classifyAbsence(err error) error {
 	return err
 }
 
-// ReadAttributes returns the tags and locks of a version. It costs a HEAD request, and one more if there are tags.
-func (c *Client) ReadAttributes(ctx context.Context, key, versionID string) (Attributes, error) {
+// ReadAttributes returns the tags and locks of a version whose copy has stored. It asks
+// for each attribute that no header states, because a proxy or a store may omit headers.
+func (c *Client) ReadAttributes(
+	ctx context.Context, key, versionID string, stored *Attributes,
+) (attributes Attributes, err error) {
+	if c.config.HasObjectLock || stored.LegalHold || stored.IsLegalHoldReleased ||
+		stored.RetentionMode != clustermap.RetentionNone {
+		if attributes, err = c.readLocks(ctx, key, versionID, stored); err != nil {
+			return attributes, classifyAbsence(err)
+		}
+	}
+	attributes.Tags, err = c.readTags(ctx, key, versionID)
+	if getStatusError(err).status == http.StatusNotImplemented && len(stored.Tags) == 0 {
+		return attributes, nil
+	}
+	return attributes, err
+}
+
+func (c *Client) readLocks(ctx context.Context, key, versionID string, stored *Attributes) (Attributes, error) {
 	header, err := c.getHeader(ctx, newVersionRequest(http.MethodHead, key, versionID))
 	if err != nil {
-		return Attributes{}, classifyAbsence(err)
+		return Attributes{}, err
 	}
-	return c.completeAttributes(ctx, key, versionID, header)
+	if header.Get("X-Amz-Object-Lock-Mode") == "" {
+		retention, err := c.readLockDocument(ctx, newSubresourceRequest(key, versionID, "retention"), "Retention")
+		if err != nil {
+			return Attributes{}, err
+		}
+		header.Set("X-Amz-Object-Lock-Mode", retention.Mode)
+		header.Set("X-Amz-Object-Lock-Retain-Until-Date", retention.RetainUntilDate)
+	}
+	if header.Get("X-Amz-Object-Lock-Legal-Hold") == "" {
+		hold, err := c.readLockDocument(ctx, newSubresourceRequest(key, versionID, "legal-hold"), "LegalHold")
+		if err != nil {
+			return Attributes{}, err
+		}
+		// Some stores answer OFF for a version that never had a hold.
+		if strings.EqualFold(hold.Status, "ON") || stored.LegalHold || stored.IsLegalHoldReleased {
+			header.Set("X-Amz-Object-Lock-Legal-Hold", hold.Status)
+		}
+	}
+	attributes, err := parseLocks(header)
+	if err != nil {
+		return attributes, fmt.Errorf("%w: %w", ErrUnreadable, err)
+	}
+	return attributes, nil
+}
+
+// lockDocument is a retention or a legal hold. It is zero if the version has none.
+type lockDocument struct{ Mode, RetainUntilDate, Status string }
+
+func (c *Client) readLockDocument(ctx context.Context, r *request, rootName string) (lockDocument, error) {
+	document, err := getSubresource[lockDocument](ctx, c, r, rootName)
+	switch getStatusError(err).Code {
+	case "NoSuchObjectLockConfiguration", "ObjectLockConfigurationNotFoundError", "NoSuchObjectLegalHold":
+		return lockDocument{}, nil
+	}
+	return document, err
+}
+
+// hasMissingMetadata reports whether a version has user metadata that the source cannot send in HTTP headers.
+func hasMissingMetadata(header http.Header) bool {
+	return cmp.Or(header.Get("X-Amz-Missing-Meta"), "0") != "0"
+}
+
+// HasMissingMetadata asks whether the source withholds some of a version's user metadata.
+func (c *Client) HasMissingMetadata(ctx context.Context, key, versionID string) (bool, error) {
+	header, err := c.getHeader(ctx, newVersionRequest(http.MethodHead, key, versionID))
+	return hasMissingMetadata(header), classifyAbsence(err)
 }
 
 // FindVersion looks up a version that the listing omits, or the key's latest if versionID

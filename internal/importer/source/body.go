@@ -1,7 +1,9 @@
 package source
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -12,6 +14,10 @@ import (
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/record"
 )
+
+// ErrTranscoded means that a response has other bytes than the stored ones. Some stores decompress a body
+// that was stored with Content-Encoding: gzip unless the request accepts gzip, as the version's next read does.
+var ErrTranscoded = errors.New("the source may have decompressed the body")
 
 // Body streams one version. After a broken connection it continues at the same offset. Read
 // returns io.EOF only after the bytes have passed the ETag or checksum, where one can be recomputed.
@@ -47,6 +53,9 @@ func (c *Client) OpenBody(ctx context.Context, key string, version *Version) (*B
 // openStream requests the bytes from b.offset on.
 func (b *Body) openStream() (http.Header, error) {
 	r := newVersionRequest(http.MethodGet, b.key, b.version.ID)
+	if b.version.acceptsGzip {
+		r.header.Set("Accept-Encoding", "gzip")
+	}
 	if b.offset == 0 {
 		r.header.Set("X-Amz-Checksum-Mode", "ENABLED")
 	} else {
@@ -72,10 +81,14 @@ func (b *Body) checkResponse(response *http.Response) error {
 	switch id := response.Header.Get("X-Amz-Version-Id"); {
 	case id != "" && id != version.ID:
 		difference = fmt.Sprintf("version ID %q", id)
+	case etag == `W/"`+version.ETag:
+		return b.refuseTranscoded("a weak ETag")
 	case etag != version.ETag:
 		difference = fmt.Sprintf("ETag %q, not %q", etag, version.ETag)
 	case response.ContentLength >= 0 && response.ContentLength != version.Size-b.offset:
-		difference = fmt.Sprintf("%d bytes at offset %d of %d", response.ContentLength, b.offset, version.Size)
+		return b.refuseTranscoded(fmt.Sprintf("%d bytes at offset %d of %d", response.ContentLength, b.offset, version.Size))
+	case b.offset > 0 && !strings.HasPrefix(response.Header.Get("Content-Range"), fmt.Sprintf("bytes %d-", b.offset)):
+		return b.refuseTranscoded(fmt.Sprintf("another range than that from offset %d", b.offset))
 	case version.ID == record.NullVersionID && timeErr == nil && modTime.Sub(version.ModTime).Abs() >= time.Second:
 		difference = fmt.Sprintf("the time %s", modTime.Format(time.RFC3339))
 	default:
@@ -83,6 +96,23 @@ func (b *Body) checkResponse(response *http.Response) error {
 	}
 	b.Close()
 	return fmt.Errorf("%w: its GET returned %s", ErrChanged, difference)
+}
+
+func (b *Body) refuseTranscoded(difference string) error {
+	b.Close()
+	b.version.acceptsGzip = true
+	return fmt.Errorf("%w: its GET returned %s; %w", ErrChanged, difference, ErrTranscoded)
+}
+
+// verifyEnd returns io.EOF if the response ends at the listed size and the body has passed its digests.
+func (b *Body) verifyEnd() error {
+	defer b.Close()
+	if b.stream != nil {
+		if _, err := io.ReadFull(b.stream, make([]byte, 1)); err != io.EOF {
+			return b.refuseTranscoded(fmt.Sprintf("no end after the listed %d bytes", b.version.Size))
+		}
+	}
+	return cmp.Or(b.digests.verify(b.version.ETag, b.client.config.HasOpaqueETags), io.EOF)
 }
 
 // Read implements io.Reader. Its errors match ErrUnreadable or ErrChanged, or are that of the context.
@@ -105,10 +135,7 @@ func (b *Body) Read(buffer []byte) (int, error) {
 		}
 	}
 	if b.result == nil && b.offset == b.version.Size {
-		b.Close()
-		if b.result = b.digests.verify(b.version.ETag, b.client.config.HasOpaqueETags); b.result == nil {
-			b.result = io.EOF
-		}
+		b.result = b.verifyEnd()
 	}
 	return 0, b.result
 }
@@ -142,6 +169,7 @@ func (b *Body) Describe() (described record.Record, err error) {
 		attributes = &read
 	}
 	described.Immutable, described.Mutable = b.digests.describe(b.version), *attributes
+	described.Foreign.IsUnchecked = described.Foreign.IsUnchecked || hasMissingMetadata(b.header)
 	for name, values := range b.header {
 		if record.IsStoredHeader(name) {
 			described.Headers = append(described.Headers,

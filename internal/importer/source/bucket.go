@@ -79,11 +79,7 @@ func (c *Client) checkPermissions(ctx context.Context, hasObjectLock bool) error
 
 // findAnyVersion returns an empty key if the first page of the bucket is empty. It prefers a version to a marker.
 func (c *Client) findAnyVersion(ctx context.Context) (key, versionID string, err error) {
-	var page listingPage
-	err = c.call(ctx, newListingRequest("", "", "", pageVersions), func(response *http.Response) (err error) {
-		page, err = decodeListing(response)
-		return err
-	})
+	page, err := c.listPage(ctx, listingQuery{maxVersions: pageVersions})
 	if err != nil {
 		return "", "", fmt.Errorf("list the versions of source bucket %s: %w", c.config.Bucket, err)
 	}

@@ -53,6 +53,8 @@ type Config struct {
 	clustermap.ImportSource
 	ConnectionCount int
 	HasOpaqueETags  bool
+	HasObjectLock   bool // the bucket has it enabled
+	PageVersions    int  // the size of a listing page; zero is the largest
 	// MaxAttempts, unless zero, ends the retries of a request. It is for commands that an operator waits for.
 	MaxAttempts int
 	Transport   http.RoundTripper // may be nil
@@ -66,6 +68,9 @@ type Client struct {
 	httpClient   *http.Client
 	connections  chan struct{} // has an element for each open response
 	requestCount atomic.Uint64 // selects the next endpoint
+
+	// ignoresAttributes is set once the source has answered GetObjectAttributes with an object's body.
+	ignoresAttributes atomic.Bool
 
 	lastFailure  atomic.Pointer[failure]
 	pendingCount atomic.Int64 // requests and reads that wait for the source
@@ -125,7 +130,7 @@ func (c *Client) endWait() {
 	c.lastActivity.Store(time.Now().UnixNano())
 }
 
-// statusError is an answer with a status of 300 or above.
+// statusError is an answer with a status of 300 or above, or with another document than the requested one.
 type statusError struct {
 	status        int
 	header        http.Header
@@ -141,6 +146,13 @@ func (e *statusError) isAbsent() bool {
 	return e.status == http.StatusNotFound && (e.Code == "NoSuchKey" || e.Code == "NoSuchVersion")
 }
 
+// needsCode reports whether only an error code tells a refused version from throttling or expired
+// credentials. The answer to a HEAD request has none, so the request is then repeated as a GET.
+func (e *statusError) needsCode() bool {
+	return e.status == http.StatusBadRequest || e.status == http.StatusForbidden ||
+		e.status == http.StatusServiceUnavailable
+}
+
 // isVerdict reports whether the answer concerns the requested resource, and a retry would repeat it.
 func (e *statusError) isVerdict() bool {
 	switch e.status {
@@ -151,7 +163,7 @@ func (e *statusError) isVerdict() bool {
 	}
 	concernsEveryRequest := []string{
 		"RequestTimeout", "InvalidAccessKeyId", "SignatureDoesNotMatch", "ExpiredToken", "RequestTimeTooSkewed",
-		"NoSuchBucket", "SlowDown",
+		"NoSuchBucket", "SlowDown", "InvalidToken", "InvalidTokenId", "TokenRefreshRequired",
 	}
 	return e.status < http.StatusInternalServerError && !slices.Contains(concernsEveryRequest, e.Code)
 }
@@ -169,6 +181,8 @@ type request struct {
 	method, key string
 	query       url.Values
 	header      http.Header
+	// returnsBadRequest ends the retries at HTTP 400.
+	returnsBadRequest bool
 }
 
 func newVersionRequest(method, key, versionID string) *request {
@@ -214,6 +228,12 @@ func (c *Client) send(ctx context.Context, r *request) (*http.Response, error) {
 	if outgoing.Header == nil {
 		outgoing.Header = http.Header{}
 	}
+	if outgoing.Header.Get("Accept-Encoding") == "" { // without the header, HTTP allows any encoding
+		outgoing.Header.Set("Accept-Encoding", "identity")
+	}
+	if c.config.SessionToken != "" {
+		outgoing.Header.Set("X-Amz-Security-Token", c.config.SessionToken)
+	}
 	c.signer.Sign(outgoing, auth.UnsignedPayload, time.Now())
 	c.beginWait()
 	response, err := c.httpClient.Transport.RoundTrip(outgoing.WithContext(ctx))
@@ -229,8 +249,11 @@ func (c *Client) send(ctx context.Context, r *request) (*http.Response, error) {
 	answer := &statusError{status: response.StatusCode, header: response.Header}
 	_ = decodeDocument(response, maxErrorBytes, answer) // the answer to a HEAD request, or of a proxy, has no code
 	// Some stores echo the credentials in their messages.
-	answer.Message = strings.NewReplacer(c.config.SecretKey, "[redacted]", c.config.AccessKey,
-		"[redacted]").Replace(answer.Message)
+	for _, secret := range []string{c.config.SessionToken, c.config.SecretKey, c.config.AccessKey} {
+		if secret != "" {
+			answer.Message = strings.ReplaceAll(answer.Message, secret, "[redacted]")
+		}
+	}
 	return nil, answer
 }
 
@@ -280,9 +303,9 @@ func (r *retrier) waitForRetry(ctx context.Context, cause error) error {
 	if err := r.backoff.Sleep(ctx); err != nil {
 		return err
 	}
-	isThrottled := answer.Code == "SlowDown" || answer.status == http.StatusTooManyRequests
+	isThrottled := strings.HasPrefix(answer.Code, "SlowDown") || answer.status == http.StatusTooManyRequests
 	if r.isForVersion && !isThrottled && time.Since(r.startTime) > versionFailureTimeout {
-		_, _, err := r.client.ProbeNextKey(ctx, "")
+		_, err := r.client.sendListing(ctx, newListingRequest(listingQuery{maxVersions: 1}))
 		r.isSourceUp = err == nil
 	}
 	return nil
@@ -292,11 +315,14 @@ func (r *retrier) waitForRetry(ctx context.Context, cause error) error {
 func (c *Client) call(ctx context.Context, r *request, handle func(*http.Response) error) error {
 	for retries := c.newRetrier(r.key != ""); ; {
 		response, err := c.send(ctx, r)
+		if r.method == http.MethodHead && getStatusError(err).needsCode() {
+			response, err = c.send(ctx, &request{method: http.MethodGet, key: r.key, query: r.query, header: r.header})
+		}
 		if err == nil {
 			err = handle(response)
 		}
-		if err == nil {
-			return nil
+		if err == nil || r.returnsBadRequest && getStatusError(err).status == http.StatusBadRequest {
+			return err
 		}
 		if err := retries.waitForRetry(ctx, err); err != nil {
 			return err

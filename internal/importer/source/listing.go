@@ -25,6 +25,7 @@ type Version struct {
 	ID           string // record.NullVersionID for the null version
 	ModTime      time.Time
 	IsMarker     bool
+	IsLatest     bool // according to the listing
 	Size         int64
 	ETag         string // without quotes
 	StorageClass string
@@ -33,9 +34,11 @@ type Version struct {
 	IsUnlisted bool
 	// Attributes is nil unless the listing shows tags and locks, as MinIO's does.
 	Attributes *Attributes
+
+	acceptsGzip bool // an earlier read has found that the source transcodes the body
 }
 
-// History is all versions of one key, newest first.
+// History is all versions of one key in the listing's order, which most stores make newest first.
 type History struct {
 	Key      string
 	Versions []Version
@@ -78,19 +81,86 @@ type listingPage struct {
 	NextVersionIDMarker string `xml:"NextVersionIdMarker"`
 	// Elements keeps versions and markers in one list, in the source's order.
 	Elements []listedVersion `xml:",any"`
+
+	server string // the response's Server header
 }
 
-func newListingRequest(prefix, keyMarker, versionIDMarker string, maxVersions int) *request {
-	// metadata=true is MinIO's extension. Other stores ignore it.
-	query := url.Values{"versions": {""}, "encoding-type": {"url"}, "max-keys": {strconv.Itoa(maxVersions)},
-		"metadata": {"true"}}
-	optional := map[string]string{"prefix": prefix, "key-marker": keyMarker, "version-id-marker": versionIDMarker}
+func (p *listingPage) getNextCursor() Cursor {
+	return Cursor{clustermap.KeyBound(p.NextKeyMarker), p.NextVersionIDMarker}
+}
+
+type listingQuery struct {
+	prefix      string
+	cursor      Cursor
+	maxVersions int
+	mayBeStale  bool // HTTP 400 is returned without a retry, because the caller can find another cursor
+}
+
+func newListingRequest(q listingQuery) *request {
+	query := url.Values{"versions": {""}, "encoding-type": {"url"}, "max-keys": {strconv.Itoa(q.maxVersions)}}
+	optional := map[string]string{
+		"prefix": q.prefix, "key-marker": string(q.cursor.KeyMarker), "version-id-marker": q.cursor.VersionIDMarker,
+	}
 	for name, value := range optional {
 		if value != "" {
 			query.Set(name, value)
 		}
 	}
-	return &request{method: http.MethodGet, query: query}
+	return &request{method: http.MethodGet, query: query, returnsBadRequest: q.mayBeStale}
+}
+
+// listPage returns one page, with its keys and its NextKeyMarker decoded.
+func (c *Client) listPage(ctx context.Context, query listingQuery) (page listingPage, err error) {
+	r := newListingRequest(query)
+	r.query.Set("metadata", "true") // MinIO's extension, which other stores ignore
+	err = c.call(ctx, r, func(response *http.Response) (err error) {
+		page, err = decodeListing(response)
+		// MinIO uses metadata names as element names, even those that XML forbids.
+		if _, isSyntaxError := errors.AsType[*xml.SyntaxError](err); isSyntaxError {
+			page, err = c.sendListing(ctx, newListingRequest(query))
+		}
+		if err != nil || !page.IsTruncated {
+			return err
+		}
+		if page.NextKeyMarker, err = c.decodeMarker(ctx, query, &page); err == nil && page.getNextCursor() == query.cursor {
+			return fmt.Errorf("the source's listing does not advance past key %q", query.cursor.KeyMarker)
+		}
+		return err
+	})
+	return page, err
+}
+
+func (c *Client) sendListing(ctx context.Context, r *request) (listingPage, error) {
+	response, err := c.send(ctx, r)
+	if err != nil {
+		return listingPage{}, err
+	}
+	return decodeListing(response)
+}
+
+// decodeMarker returns the bytes of a page's NextKeyMarker. AWS encodes it like the keys, and Ceph RGW 16 does not.
+// The page's last key nearly always shows which is the case. Otherwise the same page without encoding does.
+func (c *Client) decodeMarker(ctx context.Context, query listingQuery, page *listingPage) (string, error) {
+	raw := page.NextKeyMarker
+	decoded, decodeErr := url.QueryUnescape(raw)
+	if mayBeEncoded := page.EncodingType == "url" && decodeErr == nil && decoded != raw; !mayBeEncoded {
+		return raw, nil
+	}
+	if count := len(page.Elements); count > 0 {
+		switch lastKey := page.Elements[count-1].Key; {
+		case raw == lastKey:
+			return raw, nil
+		case decoded == lastKey || strings.HasPrefix(decoded, lastKey+"["): // MinIO appends its cache's ID
+			return decoded, nil
+		}
+	}
+	r := newListingRequest(query)
+	r.query.Del("encoding-type")
+	unencoded, err := c.sendListing(ctx, r)
+	if marker := unencoded.NextKeyMarker; err != nil || marker == raw || marker == decoded {
+		return marker, err
+	}
+	return decoded, nil // the marker is a token that differs in each answer
 }
 
 // decodeListing leaves only versions and markers in the page's elements, with their keys decoded.
@@ -104,14 +174,9 @@ func decodeListing(response *http.Response) (page listingPage, err error) {
 	page.Elements = slices.DeleteFunc(page.Elements, func(element listedVersion) bool {
 		return element.XMLName.Local != "Version" && element.XMLName.Local != "DeleteMarker"
 	})
-	decodeKey := func(key *string) {
-		if page.EncodingType == "url" && err == nil {
-			*key, err = url.QueryUnescape(*key)
-		}
-	}
-	decodeKey(&page.NextKeyMarker)
-	for index := range page.Elements {
-		decodeKey(&page.Elements[index].Key)
+	page.server = response.Header.Get("Server")
+	for index := 0; index < len(page.Elements) && page.EncodingType == "url" && err == nil; index++ {
+		page.Elements[index].Key, err = url.QueryUnescape(page.Elements[index].Key)
 	}
 	switch {
 	case err != nil:
@@ -127,7 +192,7 @@ func decodeListing(response *http.Response) (page listingPage, err error) {
 }
 
 func (e *listedVersion) convert() Version {
-	version := Version{ID: cmp.Or(e.VersionID, record.NullVersionID), ModTime: e.LastModified}
+	version := Version{ID: cmp.Or(e.VersionID, record.NullVersionID), ModTime: e.LastModified, IsLatest: e.IsLatest}
 	if version.IsMarker = e.XMLName.Local == "DeleteMarker"; version.IsMarker {
 		return version
 	}
@@ -155,97 +220,4 @@ func (e *listedVersion) parseAttributes() *Attributes {
 	}
 	slices.SortFunc(attributes.Tags, comparePairs)
 	return &attributes
-}
-
-// ListKeys returns the whole histories of about one page of the keys after after and up to through,
-// which is unbounded if empty. isLast is set if the range has no further key. Otherwise there is at least one history.
-func (c *Client) ListKeys(ctx context.Context, after, through string) (histories []History, isLast bool, err error) {
-	histories, isLast, err = c.listHistories(ctx, "", after, through)
-	for index := range histories {
-		histories[index].removeRepeats()
-	}
-	return histories, isLast, err
-}
-
-// removeRepeats keeps the newest entry of each ID. A null version that is replaced between two pages is on both.
-func (h *History) removeRepeats() {
-	if len(h.Versions) > 1 {
-		isSeen := make(map[string]bool, len(h.Versions))
-		h.Versions = slices.DeleteFunc(h.Versions, func(version Version) bool {
-			isRepeat := isSeen[version.ID]
-			isSeen[version.ID] = true
-			return isRepeat
-		})
-	}
-}
-
-// ListHistory returns the versions of one key, newest first.
-func (c *Client) ListHistory(ctx context.Context, key string) ([]Version, error) {
-	histories, _, err := c.listHistories(ctx, key, "", key)
-	if len(histories) == 0 {
-		return nil, err
-	}
-	return histories[0].Versions, err
-}
-
-func (c *Client) listHistories(
-	ctx context.Context, prefix, after, through string,
-) (histories []History, isLast bool, err error) {
-	for keyMarker, versionIDMarker := after, ""; ; {
-		var page listingPage
-		err := c.call(ctx, newListingRequest(prefix, keyMarker, versionIDMarker, pageVersions),
-			func(response *http.Response) (err error) {
-				page, err = decodeListing(response)
-				if err == nil && page.IsTruncated && page.NextKeyMarker == keyMarker &&
-					page.NextVersionIDMarker == versionIDMarker {
-					err = fmt.Errorf("the source's listing does not advance past key %q", keyMarker)
-				}
-				return err
-			})
-		if err != nil {
-			return nil, false, err
-		}
-		for index := range page.Elements {
-			element := &page.Elements[index]
-			if through != "" && element.Key > through {
-				return histories, true, nil
-			}
-			if element.Key > after {
-				histories = appendListed(histories, element, index == 0)
-			}
-		}
-		if !page.IsTruncated {
-			return histories, true, nil
-		}
-		// The last key may continue on the next page. It is left to the next call, unless it is the only one.
-		if len(histories) > 1 {
-			return histories[:len(histories)-1], false, nil
-		}
-		keyMarker, versionIDMarker = page.NextKeyMarker, page.NextVersionIDMarker
-	}
-}
-
-func appendListed(histories []History, element *listedVersion, startsPage bool) []History {
-	if len(histories) == 0 || histories[len(histories)-1].Key != element.Key {
-		histories = append(histories, History{Key: element.Key})
-	}
-	last := &histories[len(histories)-1]
-	if startsPage && element.IsLatest { // the marker's version was deleted, and the source has restarted its key
-		last.Versions = nil
-	}
-	last.Versions = append(last.Versions, element.convert())
-	return histories
-}
-
-// ProbeNextKey returns the first key after marker. It makes one attempt.
-func (c *Client) ProbeNextKey(ctx context.Context, marker string) (key string, isFound bool, err error) {
-	response, err := c.send(ctx, newListingRequest("", marker, "", 1))
-	if err != nil {
-		return "", false, err
-	}
-	page, err := decodeListing(response)
-	if err != nil || len(page.Elements) == 0 {
-		return "", false, err
-	}
-	return page.Elements[0].Key, page.Elements[0].Key > marker, nil
 }

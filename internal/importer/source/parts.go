@@ -10,11 +10,16 @@ import (
 	"strconv"
 	"strings"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/poolstore/poolstore/internal/record"
 )
 
 // maxPartNumber is S3's limit.
 const maxPartNumber = 10000
+
+// maxPartRequests HEAD requests of one version run at once. At 5 ms each, 10,000 parts then take 3 s.
+const maxPartRequests = 16
 
 // CountParts returns the part count that an ETag states, or zero.
 func CountParts(etag string) int {
@@ -42,6 +47,17 @@ type attributesDocument struct {
 type layout struct {
 	parts         []record.Part // nil if the version has none, or the source does not reveal them
 	hasPartCRC64s bool
+}
+
+// RevealsParts reports whether a copy of the version would have its parts.
+func (c *Client) RevealsParts(ctx context.Context, key string, version *Version) (bool, error) {
+	// Two requests spare a source that reveals no parts one request for each.
+	listed, _ := c.listParts(ctx, key, version.ID, 1) // readPartRange reports a failing source
+	if _, end, err := c.readPartRange(ctx, key, version, 1); end == 0 && len(listed.parts) == 0 {
+		return false, err
+	}
+	found, err := c.readLayout(ctx, key, version)
+	return found.parts != nil, err
 }
 
 // readLayout finds the numbers and the true sizes of a version's parts.
@@ -81,8 +97,12 @@ func (c *Client) readLayout(ctx context.Context, key string, version *Version) (
 func (c *Client) listParts(ctx context.Context, key, versionID string, count int) (listed layout, err error) {
 	r := newSubresourceRequest(key, versionID, "attributes")
 	r.header.Set("X-Amz-Object-Attributes", "ObjectParts")
-	for len(listed.parts) < count { // MinIO calls a complete list truncated if its numbers have gaps
-		document, err := getDocument[attributesDocument](ctx, c, r)
+	// MinIO calls a complete list truncated if its numbers have gaps.
+	for len(listed.parts) < count && !c.ignoresAttributes.Load() {
+		document, err := getSubresource[attributesDocument](ctx, c, r, "ObjectAttributes")
+		if getStatusError(err).status == http.StatusNotImplemented {
+			c.ignoresAttributes.Store(true)
+		}
 		if err != nil {
 			return layout{}, err
 		}
@@ -102,28 +122,54 @@ func (c *Client) listParts(ctx context.Context, key, versionID string, count int
 // findPartEnds returns the offsets at which parts end, from the ranges that HEAD requests report. Stores
 // differ in whether partNumber is a part's number or its position, so it tries both and uses only the offsets.
 func (c *Client) findPartEnds(ctx context.Context, key string, version *Version, parts []record.Part) ([]int64, error) {
-	isEnd, isAsked := map[int64]bool{version.Size: true}, map[int]bool{}
+	var positions, higherNumbers []int
 	for index, part := range parts {
-		for _, number := range []int{index + 1, int(part.Number)} {
-			if isAsked[number] || len(isEnd) >= len(parts) {
-				continue
-			}
-			isAsked[number] = true
-			r := newVersionRequest(http.MethodHead, key, version.ID)
-			r.query.Set("partNumber", strconv.Itoa(number))
-			header, err := c.getHeader(ctx, r)
-			if err != nil && !errors.Is(err, ErrUnreadable) {
-				return nil, err
-			}
-			var first, last int64
-			_, err = fmt.Sscanf(header.Get("Content-Range"), "bytes %d-%d/", &first, &last)
-			if err == nil && 0 <= first && first <= last && last < version.Size {
-				isEnd[first], isEnd[last+1] = true, true
-				delete(isEnd, 0)
-			}
+		if positions = append(positions, index+1); int(part.Number) > len(parts) {
+			higherNumbers = append(higherNumbers, int(part.Number))
 		}
 	}
+	isEnd := map[int64]bool{version.Size: true}
+	for _, numbers := range [][]int{positions, higherNumbers} {
+		if len(isEnd) >= len(parts) {
+			break
+		}
+		offsets := make([]int64, 2*len(numbers))
+		group, ctx := errgroup.WithContext(ctx)
+		group.SetLimit(maxPartRequests)
+		for index, number := range numbers {
+			group.Go(func() (err error) {
+				offsets[2*index], offsets[2*index+1], err = c.readPartRange(ctx, key, version, number)
+				return err
+			})
+		}
+		if err := group.Wait(); err != nil {
+			return nil, err
+		}
+		for _, offset := range offsets {
+			isEnd[offset] = true
+		}
+		delete(isEnd, 0)
+	}
 	return completeUniformEnds(slices.Sorted(maps.Keys(isEnd)), len(parts)), nil
+}
+
+// readPartRange returns zeros if the source has no such part or does not reveal it. A denied request proves neither.
+func (c *Client) readPartRange(
+	ctx context.Context, key string, version *Version, number int,
+) (start, end int64, err error) {
+	r := newVersionRequest(http.MethodHead, key, version.ID)
+	r.query.Set("partNumber", strconv.Itoa(number))
+	header, err := c.getHeader(ctx, r)
+	status := getStatusError(err).status
+	if err != nil && !errors.Is(err, ErrUnreadable) || status == http.StatusForbidden || status == http.StatusUnauthorized {
+		return 0, 0, err
+	}
+	var last int64
+	fieldCount, _ := fmt.Sscanf(header.Get("Content-Range"), "bytes %d-%d/", &start, &last)
+	if fieldCount != 2 || start < 0 || start > last || last >= version.Size {
+		return 0, 0, nil
+	}
+	return start, last + 1, nil
 }
 
 // completeUniformEnds fills in the ends that the source does not reveal, if all known ones fit parts of

@@ -59,16 +59,16 @@ func TestHistorySpanningPagesHasEachVersionOnce(t *testing.T) {
 	client := newTestClient(t, func(writer http.ResponseWriter, request *http.Request) {
 		_, _ = fmt.Fprint(writer, pages[request.URL.Query().Get("version-id-marker")])
 	})
-	histories, isLast, err := client.ListKeys(t.Context(), "", "")
+	page, err := client.ListKeys(t.Context(), Range{})
 	require.NoError(t, err)
-	require.False(t, isLast)
-	require.Equal(t, []History{{"k", []Version{{ID: "null"}, {ID: "c"}, {ID: "b"}}}}, histories)
+	require.False(t, page.IsLast)
+	require.Equal(t, []History{{"k", []Version{{ID: "null", IsLatest: true}, {ID: "c"}, {ID: "b"}}}}, page.Histories)
 
 	pages[""] = formatPage("", "l+%2B x*", "m y*")
-	histories, isLast, err = client.ListKeys(t.Context(), "", "l +")
+	page, err = client.ListKeys(t.Context(), Range{KeyRange: clustermap.KeyRange{Through: "l +"}})
 	require.NoError(t, err)
-	require.True(t, isLast)
-	require.Equal(t, []History{{"l +", []Version{{ID: "x"}}}}, histories)
+	require.True(t, page.IsLast)
+	require.Equal(t, []History{{"l +", []Version{{ID: "x", IsLatest: true}}}}, page.Histories)
 }
 
 func TestInvalidListingIsNeverAnEmptyBucket(t *testing.T) {
@@ -81,7 +81,7 @@ func TestInvalidListingIsNeverAnEmptyBucket(t *testing.T) {
 				func(writer http.ResponseWriter, _ *http.Request) { _, _ = fmt.Fprint(writer, page) })
 			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 			defer cancel()
-			_, _, err := client.ListKeys(ctx, "", "")
+			_, err := client.ListKeys(ctx, Range{})
 			require.ErrorIs(t, err, context.DeadlineExceeded, page)
 			require.Contains(t, client.DescribeProblem(), "listing", page)
 		})

@@ -1,0 +1,94 @@
+package importer
+
+import (
+	"context"
+	"reflect"
+	"slices"
+
+	"github.com/poolstore/poolstore/internal/importer/source"
+	"github.com/poolstore/poolstore/internal/record"
+)
+
+// compareKey returns the differences between the source's versions of one key and the imported ones.
+func (c *comparer) compareKey(ctx context.Context, job *keyJob) (found Comparison, err error) {
+	history, err := c.readHistory(ctx, job)
+	if err != nil {
+		return found, err
+	}
+	storedCount := len(history)
+	history = slices.DeleteFunc(history, func(version *storedVersion) bool { return version.foreign.Pass == 0 })
+	found.ImportedVersions, found.LocalVersions = int64(len(history)), int64(storedCount-len(history))
+	resolved, err := resolveKey(ctx, c.source, job, history)
+	if err != nil {
+		return found, err
+	}
+	found.addVersions(resolved.expected)
+	for _, failed := range resolved.errors {
+		found.addDifference(job.Key, failed.original.ID, DifferenceUnverified, failed.err.Error())
+	}
+	for _, version := range resolved.absent {
+		found.addDifference(job.Key, version.id, DifferenceExtra, "the source does not have it")
+	}
+	copies := found.compareOrder(job.Key, resolved.expected, indexStoredVersions(history))
+	details := make([]Comparison, len(copies))
+	errs := c.requestConcurrently(len(copies), func(index int) error {
+		return c.compareDetails(ctx, job.Key, copies[index], &details[index])
+	})
+	for index, err := range errs {
+		if found.add(&details[index]); isSourceError(err) {
+			found.addDifference(job.Key, copies[index].original.ID, DifferenceUnverified, err.Error())
+		} else if err != nil {
+			return found, err
+		}
+	}
+	return found, nil
+}
+
+// compareOrder records the versions of expected that are missing, different or out of order, and returns the others.
+func (c *Comparison) compareOrder(
+	key string, expected []source.Version, stored map[string]*storedVersion,
+) (copies []versionPair) {
+	var previous record.Sequence
+	for index := range slices.Backward(expected) {
+		switch original, version := &expected[index], stored[expected[index].ID]; {
+		case version == nil:
+			c.addDifference(key, original.ID, DifferenceMissing, "only the source has it")
+		case !version.isCopyOf(original):
+			c.addDifference(key, original.ID, DifferenceChanged, "its time, size or ETag differs")
+		case version.sequence.Compare(previous) <= 0:
+			c.addDifference(key, original.ID, DifferenceChanged, "it is newer in the source's order of versions")
+		default:
+			copies, previous = append(copies, versionPair{original, version}), version.sequence
+		}
+	}
+	return copies
+}
+
+// compareDetails records whether a copy is unchecked, and whether its tags or locks differ.
+func (c *comparer) compareDetails(ctx context.Context, key string, pair versionPair, found *Comparison) error {
+	id, attributes := pair.original.ID, pair.original.Attributes
+	if pair.stored.foreign.IsUnchecked {
+		cause := "no ETag or checksum could check its body"
+		if !c.skipsAttributes {
+			isIncomplete, err := c.source.HasMissingMetadata(ctx, key, id)
+			if err != nil {
+				return err
+			}
+			if isIncomplete {
+				cause = "the source withholds some of its user metadata (x-amz-missing-meta)"
+			}
+		}
+		found.addDifference(key, id, DifferenceUnchecked, cause)
+	}
+	if attributes == nil && !c.skipsAttributes && !pair.stored.isMarker {
+		read, err := c.source.ReadAttributes(ctx, key, id, &pair.stored.attributes)
+		if err != nil {
+			return err
+		}
+		attributes = &read
+	}
+	if attributes != nil && !reflect.DeepEqual(attributes, &pair.stored.attributes) {
+		found.addDifference(key, id, DifferenceChanged, "its tags or locks differ")
+	}
+	return nil
+}

@@ -1,0 +1,244 @@
+// Package sourcetest is an in-memory S3 bucket with the behaviors of other stores that an import must handle.
+package sourcetest
+
+import (
+	"cmp"
+	"crypto/md5"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"net/http"
+	"net/url"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+)
+
+// Behavior selects deviations from AWS.
+type Behavior struct {
+	// HasOpaqueMarkers makes a listing end early, without an error, unless the store has issued its marker (MinIO).
+	HasOpaqueMarkers bool
+	// HasUnencodedMarkers encodes the keys of a listing, but not its NextKeyMarker (Ceph RGW 16).
+	HasUnencodedMarkers bool
+	// HidesChildren omits "p/child" from listings while "p" has a version (MinIO).
+	HidesChildren bool
+	// ListsNullVersionsLast and ListsMarkersLast put those entries behind the key's other versions.
+	ListsNullVersionsLast, ListsMarkersLast bool
+	// HasInvalidMetadata answers metadata=true with invalid XML (MinIO, with a name such as x-amz-meta-c++).
+	HasInvalidMetadata bool
+	MaxPageVersions    int // 1,000 if zero
+}
+
+// Version is a version or a delete marker.
+type Version struct {
+	Key, ID  string
+	IsMarker bool
+	Body     string
+	ETag     string // the MD5 of Body if empty
+	Tag      string // the value of the tag "tag". No header reveals it.
+	ModTime  time.Time
+	isLatest bool
+}
+
+// Store serves one versioned bucket under any name. It is safe for concurrent use.
+type Store struct {
+	behavior Behavior
+
+	mutex         sync.Mutex
+	histories     map[string][]Version // newest first
+	writeCount    int
+	issuedMarkers map[string]string // the key of each opaque marker
+	intercept     func(http.ResponseWriter, *http.Request) bool
+}
+
+// NewStore returns an empty store.
+func NewStore(behavior Behavior) *Store {
+	return &Store{behavior: behavior, histories: map[string][]Version{}, issuedMarkers: map[string]string{}}
+}
+
+// SetInterceptor sets a function that sees each request first, and returns true if it has answered it.
+func (s *Store) SetInterceptor(intercept func(http.ResponseWriter, *http.Request) bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.intercept = intercept
+}
+
+// PutVersion makes version the latest of its key, and returns its ID, which is generated if it is empty.
+func (s *Store) PutVersion(version Version) string {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.writeCount++
+	version.ID = cmp.Or(version.ID, fmt.Sprint("v", s.writeCount))
+	version.ETag = cmp.Or(version.ETag, fmt.Sprintf("%x", md5.Sum([]byte(version.Body))))
+	version.ModTime = time.Unix(1_700_000_000, 0).Add(time.Duration(s.writeCount) * 1001 * time.Millisecond).UTC()
+	s.removeVersion(version.Key, version.ID)
+	s.histories[version.Key] = slices.Insert(s.histories[version.Key], 0, version)
+	return version.ID
+}
+
+// DeleteVersion removes a version permanently.
+func (s *Store) DeleteVersion(key, id string) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.removeVersion(key, id)
+}
+
+func (s *Store) removeVersion(key, id string) {
+	s.histories[key] = slices.DeleteFunc(s.histories[key], func(version Version) bool { return version.ID == id })
+}
+
+// PutRandomVersions adds count versions and markers. Their keys have siblings such as "a-b/" and "a/", and
+// characters that URL encoding changes. About a fifth of the versions belong to one key.
+func (s *Store) PutRandomVersions(seed uint64, count int) {
+	random := rand.New(rand.NewPCG(seed, 0))
+	segments := []string{"a/", "a-b/", "a.b/", "a b/", "a+b/", "50% off/", "t%3A", "%", "+", " ", "ä", "t1", "z"}
+	for index := range count {
+		var key strings.Builder
+		for range 1 + random.IntN(3) {
+			key.WriteString(segments[random.IntN(len(segments))])
+		}
+		version := Version{Key: fmt.Sprint(key.String(), random.IntN(10)), IsMarker: random.IntN(8) == 0}
+		if random.IntN(5) == 0 {
+			version.Key = "t%3A"
+		}
+		if !version.IsMarker {
+			version.Body = strconv.Itoa(index)
+		}
+		s.PutVersion(version)
+	}
+}
+
+// ListVersions returns every version in the true order, whatever the store's behavior.
+func (s *Store) ListVersions() []Version {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.listEntries(Behavior{})
+}
+
+func (s *Store) listEntries(behavior Behavior) (entries []Version) {
+	for _, key := range slices.Sorted(maps.Keys(s.histories)) {
+		parent, _, hasParent := strings.Cut(key, "/")
+		if behavior.HidesChildren && hasParent && len(s.histories[parent]) > 0 {
+			continue
+		}
+		var last []Version
+		for index, version := range s.histories[key] {
+			version.isLatest = index == 0
+			if behavior.ListsMarkersLast && version.IsMarker || behavior.ListsNullVersionsLast && version.ID == "null" {
+				last = append(last, version)
+			} else {
+				entries = append(entries, version)
+			}
+		}
+		entries = append(entries, last...)
+	}
+	return entries
+}
+
+// ServeHTTP implements http.Handler. It checks no signature.
+func (s *Store) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	s.mutex.Lock()
+	intercept := s.intercept
+	s.mutex.Unlock()
+	if intercept != nil && intercept(writer, request) {
+		return
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	_, key, _ := strings.Cut(request.URL.Path[1:], "/")
+	switch query := request.URL.Query(); {
+	case key != "":
+		s.serveVersion(writer, request, key)
+	case query.Has("versions"):
+		s.serveListing(writer, query)
+	case query.Has("versioning"):
+		_, _ = fmt.Fprint(writer, "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>")
+	default:
+		writeError(writer, http.StatusNotImplemented, "NotImplemented")
+	}
+}
+
+func writeError(writer http.ResponseWriter, status int, code string) {
+	http.Error(writer, "<Error><Code>"+code+"</Code></Error>", status)
+}
+
+func (s *Store) serveVersion(writer http.ResponseWriter, request *http.Request, key string) {
+	query, header := request.URL.Query(), writer.Header()
+	id := query.Get("versionId")
+	index := slices.IndexFunc(s.histories[key], func(version Version) bool { return id == "" || version.ID == id })
+	if index < 0 {
+		writeError(writer, http.StatusNotFound, "NoSuchKey")
+		return
+	}
+	version := s.histories[key][index]
+	header.Set("X-Amz-Version-Id", version.ID)
+	header.Set("X-Amz-Delete-Marker", strconv.FormatBool(version.IsMarker))
+	switch {
+	case version.IsMarker && id == "":
+		writeError(writer, http.StatusNotFound, "NoSuchKey")
+	case version.IsMarker:
+		writeError(writer, http.StatusMethodNotAllowed, "MethodNotAllowed")
+	case query.Has("tagging") && version.Tag == "":
+		_, _ = fmt.Fprint(writer, "<Tagging><TagSet/></Tagging>")
+	case query.Has("tagging"):
+		_, _ = fmt.Fprintf(writer, "<Tagging><TagSet><Tag><Key>tag</Key><Value>%s</Value></Tag></TagSet></Tagging>",
+			version.Tag)
+	default: // also for ?attributes and ?partNumber, as in stores that do not know them
+		header.Set("ETag", strconv.Quote(version.ETag))
+		http.ServeContent(writer, request, "", version.ModTime, strings.NewReader(version.Body))
+	}
+}
+
+func (s *Store) serveListing(writer http.ResponseWriter, query url.Values) {
+	entries, marker := s.listEntries(s.behavior), query.Get("key-marker")
+	markerKey, isIssued := s.issuedMarkers[marker]
+	markerKey = cmp.Or(markerKey, marker)
+	if index := slices.IndexFunc(entries, func(entry Version) bool {
+		return entry.Key == markerKey && entry.ID == query.Get("version-id-marker")
+	}); index >= 0 {
+		entries = entries[index+1:]
+	} else {
+		entries = slices.DeleteFunc(entries, func(entry Version) bool { return entry.Key <= markerKey })
+	}
+	limit, _ := strconv.Atoi(query.Get("max-keys"))
+	limit = min(limit, cmp.Or(s.behavior.MaxPageVersions, 1000))
+	isTruncated := len(entries) > limit
+	// Like MinIO, the store fails only within a directory whose name extends that of a sibling.
+	if s.behavior.HasOpaqueMarkers && !isIssued && strings.Contains(marker, "b/") {
+		limit, isTruncated = limit/2, false
+	}
+	entries = entries[:min(limit, len(entries))]
+	page := fmt.Appendf(nil, "<EncodingType>url</EncodingType><IsTruncated>%v</IsTruncated>", isTruncated)
+	if isTruncated {
+		last := entries[len(entries)-1]
+		page = fmt.Appendf(page, "<NextKeyMarker>%s</NextKeyMarker><NextVersionIdMarker>%s</NextVersionIdMarker>",
+			s.issueMarker(last.Key), last.ID)
+	}
+	for _, entry := range entries {
+		name, metadata := "Version", ""
+		if entry.IsMarker {
+			name = "DeleteMarker"
+		}
+		if s.behavior.HasInvalidMetadata && query.Has("metadata") {
+			metadata = "<UserMetadata><X-Amz-Meta-C++>1</X-Amz-Meta-C++></UserMetadata>"
+		}
+		page = fmt.Appendf(page, "<%s><Key>%s</Key><VersionId>%s</VersionId><IsLatest>%v</IsLatest>"+
+			"<LastModified>%s</LastModified><ETag>%q</ETag><Size>%d</Size>%s</%[1]s>", name, url.QueryEscape(entry.Key),
+			entry.ID, entry.isLatest, entry.ModTime.Format(time.RFC3339Nano), entry.ETag, len(entry.Body), metadata)
+	}
+	_, _ = fmt.Fprintf(writer, "<ListVersionsResult>%s</ListVersionsResult>", page)
+}
+
+func (s *Store) issueMarker(key string) string {
+	marker := key
+	if s.behavior.HasOpaqueMarkers {
+		marker = fmt.Sprintf("%s[cache:%d]", key, len(s.issuedMarkers))
+		s.issuedMarkers[marker] = key
+	}
+	if s.behavior.HasUnencodedMarkers {
+		return marker
+	}
+	return url.QueryEscape(marker)
+}

@@ -1,0 +1,256 @@
+package features_test
+
+import (
+	"crypto/md5"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/stretchr/testify/require"
+
+	"github.com/poolstore/poolstore/internal/importer/sourcetest"
+)
+
+// emulatedImport is the import of one emulated store into its own bucket of a shared cluster.
+type emulatedImport struct {
+	*sourcetest.Store
+	bucketClient
+	target    *importTarget
+	bucket    string
+	sourceURL string
+}
+
+func serveStore(t *testing.T, store *sourcetest.Store) string {
+	server := httptest.NewServer(store)
+	t.Cleanup(server.Close)
+	return server.URL
+}
+
+// runCommand returns the output of `import COMMAND BUCKET`.
+func (e *emulatedImport) runCommand(expectedExitCode int, command string, flags ...string) string {
+	e.t.Helper()
+	arguments := []string{"import", command, e.bucket}
+	if command == "start" || command == "compare" {
+		arguments = append(append(arguments, e.target.sourceFlags...), "--url", e.sourceURL)
+	}
+	result := e.target.RunCLI(append(arguments, flags...)...)
+	require.Equal(e.t, expectedExitCode, result.ExitCode, result.Stdout+result.Stderr)
+	return result.Stdout + result.Stderr
+}
+
+func (e *emulatedImport) runPass(flags ...string) {
+	e.t.Helper()
+	e.runCommand(0, "start", append(flags, "--wait")...)
+}
+
+func (e *emulatedImport) requireSameVersions() {
+	e.t.Helper()
+	var expected []string
+	for _, version := range e.ListVersions() {
+		expected = append(expected, version.Key+"?versionId="+version.ID)
+	}
+	require.Equal(e.t, expected, e.listTargets("", 1000))
+}
+
+// finishImport requires that one pass makes the bucket equal to the store.
+func (e *emulatedImport) finishImport(flags ...string) {
+	e.t.Helper()
+	e.runPass(flags...)
+	e.requireSameVersions()
+	e.runPass()
+	e.runCommand(0, "finish")
+}
+
+func (e *emulatedImport) putBody(key, body string) string {
+	return e.PutVersion(sourcetest.Version{Key: key, Body: body})
+}
+
+func TestImportFromStoresThatDifferFromAWS(t *testing.T) {
+	t.Parallel()
+	target := startImportTarget(t, "", aws.Credentials{AccessKeyID: "access", SecretAccessKey: "secret"})
+	for bucket, test := range map[string]struct {
+		behavior sourcetest.Behavior
+		run      func(*emulatedImport)
+	}{
+		"opaque-markers":    {sourcetest.Behavior{HasOpaqueMarkers: true, MaxPageVersions: 20}, testRandomKeys},
+		"unencoded-markers": {sourcetest.Behavior{HasUnencodedMarkers: true, MaxPageVersions: 20}, testRandomKeys},
+		"invalid-metadata":  {sourcetest.Behavior{HasInvalidMetadata: true}, testRandomKeys},
+		"null-last":         {sourcetest.Behavior{ListsNullVersionsLast: true}, testLatestNullVersion},
+		"markers-last":      {sourcetest.Behavior{ListsMarkersLast: true, MaxPageVersions: 2}, testLatestMarker},
+		"hidden-changes":    {sourcetest.Behavior{HidesChildren: true}, testChangesOfHiddenKeys},
+		"named-versions":    {sourcetest.Behavior{HidesChildren: true}, testNamedVersions},
+		"other-source":      {run: testOtherSource},
+		"emptied-source":    {run: testEmptiedSource},
+		"decompression":     {run: testDecompressedBody},
+		"tags":              {run: testTagsWithoutHeader},
+		"denied-parts":      {run: testDeniedParts},
+		"missing-metadata":  {run: testMissingMetadata},
+		"late-write":        {run: testWriteAfterLastPass},
+	} {
+		t.Run(bucket, func(t *testing.T) {
+			store := sourcetest.NewStore(test.behavior)
+			client := bucketClient{t, strings.TrimSuffix(target.url, bucketName) + bucket, target.credentials}
+			test.run(&emulatedImport{store, client, target, bucket, serveStore(t, store)})
+		})
+	}
+}
+
+func testRandomKeys(e *emulatedImport) {
+	e.PutRandomVersions(1, 600)
+	require.Contains(e.t, e.runCommand(0, "start", "--dry-run"), "600 versions")
+	e.finishImport()
+}
+
+func testLatestNullVersion(e *emulatedImport) {
+	e.putBody("key", "older")
+	e.PutVersion(sourcetest.Version{Key: "key", ID: "null", Body: "newer"})
+	e.finishImport()
+	e.requireBody("key", "newer")
+}
+
+func testLatestMarker(e *emulatedImport) {
+	for range 2 {
+		e.putBody("key", "body")
+		e.PutVersion(sourcetest.Version{Key: "key", IsMarker: true})
+	}
+	e.finishImport()
+	e.requireStatus(404, "GET", "key", "")
+}
+
+func testChangesOfHiddenKeys(e *emulatedImport) {
+	e.putBody("p/overwritten", "older")
+	e.putBody("p/deleted", "body")
+	replacedID := e.putBody("p/replaced", "older")
+	e.runPass()
+	e.putBody("p", "parent")
+	e.runPass()
+	e.runPass()
+	e.putBody("p/overwritten", "newer")
+	require.Contains(e.t, e.runCommand(1, "finish"), "p/overwritten")
+	e.PutVersion(sourcetest.Version{Key: "p/deleted", IsMarker: true})
+	e.DeleteVersion("p/replaced", replacedID)
+	e.putBody("p/replaced", "newer")
+	e.finishImport()
+}
+
+func testNamedVersions(e *emulatedImport) {
+	oldestID, olderID := e.putBody("p/a", "oldest"), e.putBody("p/a", "older")
+	e.putBody("p/a", "latest")
+	e.putBody("p", "parent")
+	e.runCommand(1, "start", "--wait", "--keys-file", writeTemporaryFile(e.t, "p/a\np/absent\np/a,absent-id\n"))
+	report := e.runCommand(0, "report")
+	require.Contains(e.t, report, "p/absent")
+	require.Contains(e.t, report, "absent-id")
+	e.runPass("--keys-file", writeTemporaryFile(e.t, "p/a,"+oldestID))
+	e.requireBody("p/a", "latest")
+	e.finishImport("--keys-file", writeTemporaryFile(e.t, "p/a,"+olderID))
+}
+
+func testOtherSource(e *emulatedImport) {
+	e.putBody("key", "body")
+	e.runPass()
+	otherURL := serveStore(e.t, sourcetest.NewStore(sourcetest.Behavior{}))
+	require.Contains(e.t, e.runCommand(1, "start", "--url", otherURL), "--force")
+	require.Contains(e.t, e.runCommand(0, "start", "--url", otherURL, "--dry-run", "--json"), `"extra_versions": 1`)
+	require.Contains(e.t, e.runCommand(1, "start", "--url", strings.TrimSuffix(e.url, e.bucket), "--access-key",
+		e.target.AccessKey, "--secret-key-file", writeTemporaryFile(e.t, e.target.SecretKey)), "--force")
+	e.sourceURL = serveStore(e.t, e.Store)
+	e.finishImport("--force")
+}
+
+func testEmptiedSource(e *emulatedImport) {
+	e.PutRandomVersions(2, 50)
+	e.runPass()
+	for _, version := range e.ListVersions()[10:] {
+		e.DeleteVersion(version.Key, version.ID)
+	}
+	require.Contains(e.t, e.runCommand(1, "start"), "--force")
+	require.Contains(e.t, e.runCommand(0, "start", "--dry-run"), "40 to delete")
+	require.Len(e.t, e.listTargets("", 1000), 50)
+	e.finishImport("--force")
+}
+
+func testDecompressedBody(e *emulatedImport) {
+	e.PutVersion(sourcetest.Version{Key: "compressed", Body: "stored bytes", ETag: "opaque"})
+	decompressUnless := func(acceptedEncoding string) {
+		e.SetInterceptor(func(writer http.ResponseWriter, request *http.Request) bool {
+			header := request.Header
+			if header.Get("X-Amz-Checksum-Mode") == "" || header.Get("Accept-Encoding") == acceptedEncoding {
+				return false
+			}
+			writer.Header().Set("ETag", `"opaque"`)
+			_, _ = fmt.Fprint(writer, strings.Repeat("decompressed", 500)) // too long for a Content-Length
+			return true
+		})
+	}
+	decompressUnless("no such encoding")
+	e.runCommand(1, "start", "--wait")
+	require.Empty(e.t, e.listTargets("", 1000))
+	decompressUnless("gzip")
+	e.runPass()
+	e.requireBody("compressed", "stored bytes")
+	e.runPass()
+	require.Regexp(e.t, "(?s)compressed.*--accept-unchecked", e.runCommand(1, "finish"))
+	e.runCommand(0, "finish", "--accept-unchecked")
+}
+
+func testTagsWithoutHeader(e *emulatedImport) {
+	e.PutVersion(sourcetest.Version{Key: "key", Tag: "kept"})
+	e.SetInterceptor(func(writer http.ResponseWriter, request *http.Request) bool {
+		if request.Method == http.MethodGet {
+			writer.Header().Set("X-Amz-Tagging-Count", "1")
+		}
+		return false
+	})
+	e.finishImport()
+	require.Contains(e.t, e.requireSuccess("GET", "key?tagging", "").body, "kept")
+}
+
+func testDeniedParts(e *emulatedImport) {
+	first, second := md5.Sum([]byte("aaaa")), md5.Sum([]byte("bbbb"))
+	etag := fmt.Sprintf("%x-2", md5.Sum(append(first[:], second[:]...)))
+	e.PutVersion(sourcetest.Version{Key: "key", Body: "aaaabbbb", ETag: etag})
+	answerPartsWith := func(status int) {
+		e.SetInterceptor(func(writer http.ResponseWriter, request *http.Request) bool {
+			number, err := strconv.Atoi(request.URL.Query().Get("partNumber"))
+			if err == nil {
+				writer.Header().Set("Content-Range", fmt.Sprintf("bytes %d-%d/8", 4*number-4, 4*number-1))
+				writer.WriteHeader(status)
+			}
+			return err == nil
+		})
+	}
+	answerPartsWith(http.StatusForbidden)
+	e.runCommand(1, "start", "--wait")
+	answerPartsWith(http.StatusNotImplemented)
+	e.runPass()
+	answerPartsWith(http.StatusPartialContent)
+	e.finishImport()
+	require.Equal(e.t, "bbbb", e.requireSuccess("GET", "key?partNumber=2", "").body)
+}
+
+func testMissingMetadata(e *emulatedImport) {
+	e.putBody("key", "body")
+	e.SetInterceptor(func(writer http.ResponseWriter, _ *http.Request) bool {
+		writer.Header().Set("X-Amz-Missing-Meta", "1")
+		return false
+	})
+	e.runPass()
+	e.runPass()
+	require.Contains(e.t, e.runCommand(1, "finish"), "x-amz-missing-meta")
+}
+
+func testWriteAfterLastPass(e *emulatedImport) {
+	deletedID := e.putBody("deleted-key", "body")
+	e.runPass()
+	e.runPass()
+	e.putBody("added-key", "body")
+	e.DeleteVersion("deleted-key", deletedID)
+	require.Regexp(e.t, "(?s)added-key.*deleted-key", e.runCommand(1, "finish", "--accept-unchecked"))
+	e.requireStatus(409, "PUT", "key", "body")
+	e.finishImport()
+}
