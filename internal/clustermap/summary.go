@@ -17,6 +17,8 @@ type SetSummary struct {
 	// CatalogAvailableBytes is the least room that a voter has for new records.
 	CatalogAvailableBytes int64
 	WalkActivity          WalkActivity
+	// IsStagingBlocked means that the set refuses new bodies, because too few of its journals take them.
+	IsStagingBlocked bool `json:",omitempty"`
 }
 
 // SlotTally counts the records that one set holds for one slot.

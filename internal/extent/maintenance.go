@@ -3,6 +3,7 @@ package extent
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
@@ -75,6 +76,19 @@ func (m *Maintainer) GetStatuses(ctx context.Context) []DriveStatus {
 func (m *Maintainer) CountWritableMembers(ctx context.Context) int {
 	return len(m.set.selectWritableMembers(ctx))
 }
+
+// CanStage reports whether enough journals take new bodies, by this node's last requests and probes.
+// Drives that are full do not count against that, because their set is reported as full.
+func (m *Maintainer) CanStage() bool {
+	set := m.set
+	_, hasRoom := set.selectStagingMembers()
+	return hasRoom || !slices.ContainsFunc(set.listMembers(), func(member uint8) bool {
+		return set.isWritable(member) && (!set.canStage(member) || !set.hasStagingRoom(member))
+	})
+}
+
+// ProbeMembers brings CanStage up to date in the background.
+func (m *Maintainer) ProbeMembers() { m.set.probeMembers() }
 
 // FindIncompleteMembers returns the members that lack their shard of a closed extent.
 // listings has the result of ListShards for each member. A member with a nil listing is not judged.

@@ -50,6 +50,8 @@ type RepairResult struct {
 	WrittenBytes int64
 	// Incomplete has the members that did not confirm their shard as complete and durable.
 	Incomplete MemberSet
+	// IsRestagingRefused means that the journals did not take the pieces that would protect the tail again.
+	IsRestagingRefused bool `json:",omitempty"`
 }
 
 // rebuild is one call of RepairExtent.
@@ -67,6 +69,8 @@ type rebuild struct {
 	lostErr      error // names a stripe that cannot be recovered
 	hasTails     bool
 	usesLargeIO  bool
+
+	isRestagingRefused bool
 }
 
 type rebuiltShard struct {
@@ -144,6 +148,7 @@ func (m *Maintainer) repairExtent(
 		awaitCommit()
 		err = r.finishShards(ctx)
 	}
+	result.IsRestagingRefused = r.isRestagingRefused
 	for shard, member := range extent.Members {
 		result.WrittenBytes += r.shards[shard].writtenBytes
 		if r.shards[shard].isComplete {
@@ -327,17 +332,12 @@ func (r *rebuild) repairWindow(ctx context.Context, start, end int64) error {
 	r.forEachShard(ctx, func(ctx context.Context, shard int) error {
 		return r.writeDifferences(ctx, shard, stripes, stored.frames[shard], lostStripes)
 	})
-	if count, _ := r.countFailedShards(ctx); count > 0 {
-		// The stripes lack a shard, so the journals keep their pieces. Without room for more, the next repair tries
-		// again.
+	if count, _ := r.countFailedShards(ctx); count > 0 && !r.isRestagingRefused {
+		// The stripes lack a shard, so the journals keep their pieces.
 		if err := stored.restageFragments(ctx); err != nil {
-			extent.set.client.config.Logger.Warn(
-				"cannot restore the protection of staged bytes",
-				"extent",
-				extent,
-				"error",
-				err,
-			)
+			r.isRestagingRefused = true
+			extent.set.client.config.Logger.Warn("cannot protect staged bytes again; they will move to another extent",
+				"extent", extent, "error", err)
 		}
 	}
 	if len(lostStripes) == 0 {

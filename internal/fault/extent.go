@@ -6,6 +6,9 @@ const DriveFull Kind = "drive_full"
 // StagingFull means that the SSD on which a drive stages new bodies has reached its reserve.
 const StagingFull Kind = "staging_full"
 
+// StagingBlocked means that a set has refused new bodies for seconds, because too few of its journals take them.
+const StagingBlocked Kind = "staging_blocked"
+
 // StagingFailed means that the last write to the SSD on which a drive stages new bodies failed.
 const StagingFailed Kind = "staging_failed"
 

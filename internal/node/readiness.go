@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/control"
 )
 
@@ -17,13 +18,16 @@ var errNotMember = errors.New("node was evicted or its pool is retired")
 
 // serveReadiness ignores free space at ServingPath, because a full cluster still reads and deletes.
 func (n *Node) serveReadiness(writer http.ResponseWriter, request *http.Request) {
-	switch err := n.CheckReadiness(request.Context()); {
+	switch blockedSet, err := n.checkSets(request.Context()); {
 	case errors.Is(err, errNotMember):
 		http.Error(writer, err.Error(), http.StatusGone)
 	case err != nil:
 		http.Error(writer, err.Error(), http.StatusServiceUnavailable)
 	case request.URL.Path == ReadinessPath && n.agent.IsClusterFull():
 		http.Error(writer, "the cluster is full and refuses new bodies; delete versions or add a pool", http.StatusServiceUnavailable)
+	case request.URL.Path == ReadinessPath && blockedSet != 0:
+		http.Error(writer, fmt.Sprintf("erasure set %d cannot stage new bodies; see `poolstore status`", blockedSet),
+			http.StatusServiceUnavailable)
 	default:
 		_, _ = io.WriteString(writer, "ready\n")
 	}
@@ -33,15 +37,21 @@ func (n *Node) serveReadiness(writer http.ResponseWriter, request *http.Request)
 // in: it reaches the set's leader, and a quorum confirms that leader. Other sets are
 // not asked, so the cost is constant and one set's outage does not unready every node.
 func (n *Node) CheckReadiness(ctx context.Context) error {
+	_, err := n.checkSets(ctx)
+	return err
+}
+
+// checkSets is CheckReadiness, and also returns one of those sets whose staging is blocked, or zero.
+func (n *Node) checkSets(ctx context.Context) (blockedSet clustermap.SetID, err error) {
 	services := n.services.Load()
 	current, id := n.agent.GetMap(), n.agent.GetNodeID()
 	switch {
 	case n.isStopping.Load():
-		return errors.New("node is stopping")
+		return 0, errors.New("node is stopping")
 	case services == nil:
-		return control.ErrNotJoined
+		return 0, control.ErrNotJoined
 	case !current.IsMember(id):
-		return errNotMember
+		return 0, errNotMember
 	}
 	ctx, cancel := context.WithTimeout(ctx, readinessTimeout)
 	defer cancel()
@@ -49,9 +59,11 @@ func (n *Node) CheckReadiness(ctx context.Context) error {
 		if member.Node != id {
 			continue
 		}
-		if _, err := services.Catalog.GetSummary(ctx, member.Set); err != nil {
-			return fmt.Errorf("erasure set %d has no reachable quorum", member.Set)
+		if summary, err := services.Catalog.GetSummary(ctx, member.Set); err != nil {
+			return 0, fmt.Errorf("erasure set %d has no reachable quorum", member.Set)
+		} else if summary.IsStagingBlocked {
+			blockedSet = member.Set
 		}
 	}
-	return nil
+	return blockedSet, nil
 }

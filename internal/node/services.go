@@ -85,7 +85,8 @@ func (n *Node) startServices(id clustermap.NodeID) (control.Services, error) {
 		Now: config.Now, Logger: logger, Registerer: registry,
 	})
 	s.Repair = repair.NewService(repair.Config{
-		Transport: transport, View: view, Catalog: s.Catalog.ExtentClient, Extents: s.Extents, Now: config.Now, Logger: logger, Registerer: registry,
+		Transport: transport, View: view, Catalog: s.Catalog.ExtentClient, Extents: s.Extents,
+		Faults: &n.faults, Now: config.Now, Logger: logger, Registerer: registry,
 	})
 	walker := migration.New(migration.Config{
 		Transport: transport, View: view, Catalog: s.Catalog.WalkClient, Extents: s.Extents, Throttle: s.Throttle, IsRunEnding: view.IsRunEnding,

@@ -108,6 +108,8 @@ type rewritePlan struct {
 	liveBytes, listBytes int64
 	// needsScan means that some records of the sources can be found only by a scan of their partition.
 	needsScan bool
+	// hasStuckTail exempts the plan from the scanBudget, because the journals wait for it.
+	hasStuckTail bool
 }
 
 func (p *rewritePlan) addSource(descriptor extent.Descriptor) {
@@ -175,6 +177,9 @@ func (p *compactionPolicy) planRewrites(conditions compactionConditions) ([]*rew
 	for _, plan := range plans {
 		plan.needsScan = plan.needsScan ||
 			slices.ContainsFunc(plan.sources, func(d extent.Descriptor) bool { return p.deferrals[d.ID].needsScan })
+		plan.hasStuckTail = slices.ContainsFunc(plan.sources, func(d extent.Descriptor) bool {
+			return slices.Contains(conditions.stuckTails, d.ID)
+		})
 	}
 	return plans, err
 }

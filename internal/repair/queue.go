@@ -22,7 +22,8 @@ const (
 	// The delay of a failed repair doubles from minRetryDelay. A returning drive cancels it.
 	minRetryDelay = 2 * time.Second
 	maxRetryDelay = 30 * time.Minute
-	// stuckTailDelay is reached after 4 minutes of failures, which outlasts the reboot of a node.
+	// stuckTailDelay is reached after 4 minutes of failures, which outlasts the reboot of a node. Meanwhile
+	// the journals protect the tail with room of its own.
 	stuckTailDelay = 256 * time.Second
 	// retryTimeSteps rounds a retry time up by at most an eighth of its delay, so that extents share their state.
 	retryTimeSteps = 8
@@ -48,6 +49,8 @@ type repairState struct {
 	parityShards int
 
 	isUnrecoverable bool
+	// isRestagingRefused is from the last attempt, as in extent.RepairResult.
+	isRestagingRefused bool
 	// isUnreferenced extents are not repaired, but stay queued because a record may still be committed.
 	isUnreferenced bool
 	// forcedCloseTime, if not 0, is when an open extent is closed without its writer.
@@ -263,7 +266,8 @@ func (q *repairQueue) hasPage(page format.Page) bool {
 type queueSummary struct {
 	pendingCount, unrecoverableCount int
 	unrecoverable                    []record.ExtentID // at most maxListedExtents
-	// stuckTails has extents that keep bytes in the journals, because a member has long been unable to take its shard.
+	// stuckTails has extents that keep bytes in the journals because a member cannot take its shard,
+	// if that has lasted long or the journals lack the room.
 	stuckTails []record.ExtentID
 	// incomplete leaves unrecoverable extents out: their drives hold all that can be
 	// restored, and one lost stripe must not block the replacement of drives for good.
@@ -287,7 +291,7 @@ func (s *queueSummary) addExtents(state repairState, ids *roaring64.Bitmap) {
 	if state.isUnrecoverable {
 		s.unrecoverableCount += int(ids.GetCardinality())
 		s.unrecoverable = appendFirstIDs(s.unrecoverable, ids)
-	} else if state.hasTail && state.retryDelay >= stuckTailDelay {
+	} else if state.isRestagingRefused || state.hasTail && state.retryDelay >= stuckTailDelay {
 		s.stuckTails = appendFirstIDs(s.stuckTails, ids)
 	}
 }

@@ -165,7 +165,7 @@ func (w *setWorker) applyReply(attempt *repairAttempt, reply repairReply) error 
 	if reply.Failure == nil {
 		return nil
 	}
-	attempt.members = reply.Incomplete
+	attempt.members, attempt.isRestagingRefused = reply.Incomplete, reply.IsRestagingRefused
 	return reply.Failure
 }
 

@@ -38,15 +38,17 @@ func getScannedSlots(slots clustermap.SlotRange) clustermap.SlotRange {
 
 // admitPlans removes the plans that need a scan of partitions which may not be scanned now.
 func (b *scanBudget) admitPlans(plans []*rewritePlan) []*rewritePlan {
-	gains := map[clustermap.SlotRange]int64{}
+	gains, admitted := map[clustermap.SlotRange]int64{}, map[clustermap.SlotRange]bool{}
 	for _, plan := range plans {
+		if plan.needsScan && plan.hasStuckTail {
+			admitted[getScannedSlots(plan.slots)] = true
+		}
 		for _, descriptor := range plan.sources {
 			if plan.needsScan {
 				gains[getScannedSlots(plan.slots)] += descriptor.GetDeadBytes() + descriptor.LiveBytes/liveBytesPerGain
 			}
 		}
 	}
-	admitted := map[clustermap.SlotRange]bool{}
 	for slots, gain := range gains {
 		recordCount := b.countRecords(slots)
 		if gain >= recordCount*minGainPerRecord ||

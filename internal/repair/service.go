@@ -22,6 +22,7 @@ import (
 	"github.com/poolstore/poolstore/internal/catalog/catalogserver"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/extent"
+	"github.com/poolstore/poolstore/internal/fault"
 	"github.com/poolstore/poolstore/internal/rpc"
 	"github.com/poolstore/poolstore/internal/wait"
 )
@@ -48,6 +49,7 @@ type Config struct {
 	Catalog    *catalogclient.ExtentClient
 	Extents    *extent.Client
 	Now        func() time.Time
+	Faults     *fault.Registry
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
 }

@@ -67,6 +67,7 @@ func (w *setWorker) run(ctx context.Context) {
 	var loops sync.WaitGroup
 	for _, loop := range []func(context.Context){
 		w.runPolls, w.runCollections, w.runInventories, w.runQueuedRepairs, w.limiter.Run, w.scrubber.run, w.runCompaction,
+		w.watchStaging,
 	} {
 		loops.Go(func() { loop(ctx) })
 	}
@@ -146,6 +147,9 @@ func (w *setWorker) runPolls(ctx context.Context) {
 		appliedIndex += operationCount
 		for _, status := range statuses {
 			operationCount += status.ReadCount
+		}
+		if slices.ContainsFunc(statuses, func(status extent.DriveStatus) bool { return len(status.Unfinished) > 0 }) {
+			w.drives.ProbeMembers()
 		}
 		w.isBusy.Store(float64(operationCount) >= minBusyRate*pollInterval.Seconds())
 		w.logFailure(ctx, "handle drive reports", w.handleReports(ctx, statuses))

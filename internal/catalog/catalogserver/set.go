@@ -53,7 +53,8 @@ type Set struct {
 
 	sourcePositions sync.Map // of *sourcePositions by clustermap.SetID
 
-	walkObserver atomic.Pointer[WalkObserver]
+	walkObserver     atomic.Pointer[WalkObserver]
+	isStagingBlocked atomic.Bool
 
 	ctx        context.Context // ends when Close begins
 	requests   *wait.Gate

@@ -117,9 +117,12 @@ func serveGetSummary(_ context.Context, s *Set, _ struct{}) (clustermap.SetSumma
 // GetSummary summarizes the locally applied state.
 func (s *Set) GetSummary() clustermap.SetSummary {
 	summary := s.store.SummarizeState()
-	summary.Leader = s.group.GetLeader()
+	summary.Leader, summary.IsStagingBlocked = s.group.GetLeader(), s.isStagingBlocked.Load()
 	summary.Walk, summary.WalkActivity = s.describeWalk()
 	space := s.group.GetVoterSpace()
 	summary.CatalogFull, summary.CatalogAvailableBytes = space.Level >= reserve.LevelFull, space.AvailableBytes
 	return summary
 }
+
+// SetStagingBlocked sets IsStagingBlocked of the summary.
+func (s *Set) SetStagingBlocked(isBlocked bool) { s.isStagingBlocked.Store(isBlocked) }

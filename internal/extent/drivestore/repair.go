@@ -65,6 +65,7 @@ func (s *store) handleFence(ctx context.Context, request []byte) ([]byte, error)
 	hasExcessBlocks := s.appends[id] != nil && s.appends[id].allocatedBytes > size
 	s.mutex.Unlock()
 	s.forgetExtent(id)
+	s.journal.retainTail(id)
 	if (size > maxSize || hasExcessBlocks) && maxSize > 0 {
 		if err := s.runWrite(func() error { return s.truncateShard(id, min(size, maxSize)) }); err != nil {
 			return nil, err

@@ -24,7 +24,12 @@ const (
 	maxStagedBytes = 8 << 30
 	// stagingDivisor gives the live pieces of all drives an eighth of the SSD. Their files may be three times as large.
 	stagingDivisor = 8
+	// retainedFactor gives the retained extents twice the writers' capacity, in addition. Journals are half full
+	// in a steady state, and coding their tails again without m members takes up to twice as much again, with 2+1.
+	retainedFactor = 2
 )
+
+var errRetentionFull = errors.New("the journal has no room for further pieces of extents that await a drive")
 
 // StagingDirectory is a directory on an SSD that holds one drive's journal.
 type StagingDirectory struct {
@@ -43,9 +48,9 @@ type stagingArea struct {
 	// journals[0] takes the appends. A drive that has an SSD keeps serving the journal that it had without one.
 	journals []*staging.Journal
 	ssd      *spaceAccount // nil without an SSD
-	// capacity is the limit of the live bytes at the last append.
+	// capacity is the limit of getWriterBytes at the last append.
 	capacity atomic.Int64
-	// refusedLiveBytes is the live bytes at which the last append was refused, or math.MaxInt64 if it was not.
+	// refusedLiveBytes is the value of getWriterBytes at which the last append was refused, or math.MaxInt64 if it was not.
 	refusedLiveBytes atomic.Int64
 	isFailing        atomic.Bool
 	// These delimit the latest series of refusals. They belong to the journal's commit goroutine.
@@ -57,7 +62,8 @@ func openStagingArea(owner *store, directory *StagingDirectory) (*stagingArea, e
 	a.capacity.Store(maxStagedBytes)
 	a.refusedLiveBytes.Store(math.MaxInt64)
 	onDrive := a.newJournalConfig(owner.fs, format.JournalDirectory)
-	onDrive.AdmitBatch, onDrive.RunWrite = func(size int) error { return owner.claimSpace(size, false) }, owner.runWrite
+	onDrive.AdmitBatch = func(size int, _ bool) error { return owner.claimSpace(size, false) }
+	onDrive.RunWrite = owner.runWrite
 	configs := []staging.Config{onDrive}
 	if directory != nil {
 		a.ssd = &spaceAccount{fs: directory.FS, faults: owner.space.faults, report: fault.Report{
@@ -112,8 +118,35 @@ func (a *stagingArea) close() {
 	}
 }
 
+// getSSDShare returns the writers' capacity on a drive with enough room.
+func (a *stagingArea) getSSDShare() int64 {
+	return min(maxStagedBytes, a.ssd.getTotalBytes()/stagingDivisor/int64(max(a.store.server.config.DriveCount, 1)))
+}
+
+// getWriterBytes returns the live bytes that count against the writers' capacity.
+func (a *stagingArea) getWriterBytes() int64 {
+	journal := a.journals[0]
+	return max(journal.GetLiveBytes()-min(journal.GetRetainedBytes(), retainedFactor*a.getSSDShare()), 0)
+}
+
+// admitRetained admits the pieces with which repair protects a tail again, unless they could take the
+// writers' room. Repair then moves the tail's bodies to a narrow extent instead.
+func (a *stagingArea) admitRetained(size int64) error {
+	if err := a.ssd.refreshUsage(); err != nil {
+		return a.classifySSDError(err)
+	}
+	share := a.getSSDShare()
+	if a.journals[0].GetRetainedBytes()+size > retainedFactor*share || a.ssd.getRoom() < size+share {
+		return errRetentionFull
+	}
+	return a.claimSSDBytes(size)
+}
+
 // admitBatch stages only what the drive has room for later.
-func (a *stagingArea) admitBatch(size int) error {
+func (a *stagingArea) admitBatch(size int, isRetained bool) error {
+	if isRetained {
+		return a.admitRetained(int64(size))
+	}
 	if err := a.store.claimSpace(0, false); err != nil {
 		return err
 	}
@@ -123,9 +156,7 @@ func (a *stagingArea) admitBatch(size int) error {
 	if err := a.ssd.refreshUsage(); err != nil {
 		return a.classifySSDError(err)
 	}
-	liveBytes := a.journals[0].GetLiveBytes()
-	share := a.ssd.getTotalBytes() / stagingDivisor / int64(max(a.store.server.config.DriveCount, 1))
-	capacity := min(maxStagedBytes, share, a.getDriveRoom())
+	liveBytes, capacity := a.getWriterBytes(), min(a.getSSDShare(), a.getDriveRoom())
 	a.capacity.Store(capacity)
 	if liveBytes > 0 && liveBytes+int64(size) > capacity {
 		a.refusedLiveBytes.Store(liveBytes)
@@ -135,7 +166,11 @@ func (a *stagingArea) admitBatch(size int) error {
 		return fmt.Errorf("%w: %d of %d bytes are in use", protocol.ErrStagingFull, liveBytes, capacity)
 	}
 	a.refusedLiveBytes.Store(math.MaxInt64)
-	if err := a.ssd.claimBytes(int64(size), false); err != nil {
+	return a.claimSSDBytes(int64(size))
+}
+
+func (a *stagingArea) claimSSDBytes(size int64) error {
+	if err := a.ssd.claimBytes(size, false); err != nil {
 		return fmt.Errorf("%w: %w", protocol.ErrNoStaging, err)
 	}
 	return nil
@@ -171,9 +206,12 @@ func (a *stagingArea) getDriveRoom() int64 {
 }
 
 func (a *stagingArea) getFill() protocol.JournalFill {
+	if a.ssd == nil {
+		return protocol.JournalHasRoom
+	}
 	// A move may have taken some of the drive's room since the last append.
-	switch liveBytes, capacity := a.journals[0].GetLiveBytes(), min(a.capacity.Load(), a.getDriveRoom()); {
-	case a.ssd == nil || liveBytes == 0:
+	switch liveBytes, capacity := a.getWriterBytes(), min(a.capacity.Load(), a.getDriveRoom()); {
+	case liveBytes == 0:
 		return protocol.JournalHasRoom
 	case a.ssd.refusesBodies() || liveBytes >= a.refusedLiveBytes.Load():
 		return protocol.JournalFull
@@ -270,6 +308,9 @@ func (a *stagingArea) releaseTail(id record.ExtentID, end int64) {
 		journal.Release(id, end)
 	}
 }
+
+// retainTail is Journal.Retain for the journal that takes appends.
+func (a *stagingArea) retainTail(id record.ExtentID) { a.journals[0].Retain(id) }
 
 // getTailStart returns the offset of an extent's first piece, or EndOfExtent.
 func (a *stagingArea) getTailStart(id record.ExtentID) int64 {

@@ -7,6 +7,7 @@ import (
 	"sort"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/poolstore/poolstore/internal/record"
 )
@@ -55,11 +56,13 @@ func (r reference) getEntryBytes() int64 {
 
 // index lists the pieces that have not been released. Their data stays on disk.
 type index struct {
-	liveBytes atomic.Int64
+	liveBytes, retainedBytes atomic.Int64
 
 	mutex sync.Mutex
 	// tails is sorted by offset. Two references overlap only if they belong to the same fragment.
 	tails map[record.ExtentID][]reference
+	// retainTimes has the last call of Journal.Retain for each extent.
+	retainTimes map[record.ExtentID]time.Time
 }
 
 // countBelow returns how many references end at or below offset.
@@ -80,9 +83,12 @@ func findPiece(references []reference, header Header) (position int, exists bool
 	return position, false
 }
 
-func (x *index) countReference(counted reference, sign int64) {
+func (x *index) countReference(id record.ExtentID, counted reference, sign int64) {
 	counted.segment.liveBytes.Add(sign * counted.getEntryBytes())
 	x.liveBytes.Add(sign * counted.getEntryBytes())
+	if _, isRetained := x.retainTimes[id]; isRetained {
+		x.retainedBytes.Add(sign * counted.getEntryBytes())
+	}
 }
 
 // addEntries indexes entries whose positions are relative to base. A later copy of a piece replaces an earlier one.
@@ -91,10 +97,10 @@ func (x *index) addEntries(entries []entry, stored *segment, base int64) {
 	defer x.mutex.Unlock()
 	for _, piece := range entries {
 		added := newReference(piece, stored, base)
-		x.countReference(added, 1)
+		x.countReference(piece.Extent, added, 1)
 		references := x.tails[piece.Extent]
 		if position, exists := findPiece(references, piece.Header); exists {
-			x.countReference(references[position], -1)
+			x.countReference(piece.Extent, references[position], -1)
 			references[position] = added
 		} else {
 			x.tails[piece.Extent] = slices.Insert(references, position, added)
@@ -122,7 +128,7 @@ func (x *index) finishRecovery() {
 		slices.SortFunc(references, compare)
 		x.tails[id] = slices.CompactFunc(references, func(a, b reference) bool { return compare(a, b) == 0 })
 		for _, recovered := range x.tails[id] {
-			x.countReference(recovered, 1)
+			x.countReference(id, recovered, 1)
 		}
 	}
 }
@@ -155,7 +161,7 @@ func (x *index) removeReferences(id record.ExtentID, matches func(reference) boo
 		if !matches(r) {
 			return false
 		}
-		x.countReference(r, -1)
+		x.countReference(id, r, -1)
 		return true
 	})
 	if len(x.tails[id]) == 0 {

@@ -30,8 +30,8 @@ type Config struct {
 	Directory string
 	// GetCapacity returns the live bytes beyond which AdmitBatch refuses.
 	GetCapacity func() int64
-	// AdmitBatch may refuse a batch of size bytes.
-	AdmitBatch func(size int) error
+	// AdmitBatch may refuse a batch of size bytes. With isRetained, all of its extents are retained.
+	AdmitBatch func(size int, isRetained bool) error
 	// RunWrite runs an operation that modifies FS, and returns the error that appenders get.
 	RunWrite func(operation func() error) error
 	// FilterError returns nil for an error that shows a file to be absent, short or damaged.
@@ -87,7 +87,7 @@ func Open(config Config) (*Journal, error) {
 		config: config, readers: make(chan struct{}, maxConcurrentReads), wake: make(chan struct{}, 1),
 		closing: make(chan struct{}), isNameSynced: map[string]bool{}, removals: make(chan string, maxQueuedRemovals),
 	}
-	j.index.tails = map[record.ExtentID][]reference{}
+	j.index.tails, j.index.retainTimes = map[record.ExtentID][]reference{}, map[record.ExtentID]time.Time{}
 	if err := j.recoverSegments(); err != nil {
 		return nil, err
 	}
@@ -146,12 +146,15 @@ func (j *Journal) runCommits() {
 			return
 		case <-presenceCheck.C:
 			j.dropMissingSegments()
+			j.index.forgetUnusedRetentions()
 		}
 		j.mutex.Lock()
 		queue, releases := j.queue, j.releases
 		j.queue, j.releases = nil, nil
 		j.mutex.Unlock()
-		entries = j.commitQueue(queue, entries)
+		queue, retained := j.index.splitRetained(queue)
+		entries = j.commitQueue(queue, entries, false)
+		entries = j.commitQueue(retained, entries, true)
 		for _, release := range releases {
 			j.index.releaseTail(release.extent, release.end)
 		}
@@ -163,7 +166,7 @@ func (j *Journal) runCommits() {
 }
 
 // commitQueue uses entries as scratch space, and returns it empty.
-func (j *Journal) commitQueue(queue []queuedAppend, entries []entry) []entry {
+func (j *Journal) commitQueue(queue []queuedAppend, entries []entry, isRetained bool) []entry {
 	if len(queue) == 0 {
 		return entries
 	}
@@ -173,7 +176,7 @@ func (j *Journal) commitQueue(queue []queuedAppend, entries []entry) []entry {
 			entries, size = append(entries, entry{Piece: piece}), size+len(piece.Data)
 		}
 	}
-	err := j.config.AdmitBatch(size)
+	err := j.config.AdmitBatch(size, isRetained)
 	if err == nil {
 		err = j.commitBatch(entries)
 	}

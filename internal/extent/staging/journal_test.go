@@ -37,7 +37,7 @@ func (j *testJournal) getConfig() Config {
 	return Config{
 		FS: j.disk, Directory: testDirectory,
 		GetCapacity: func() int64 { return 1 << 30 },
-		AdmitBatch:  func(int) error { return nil },
+		AdmitBatch:  func(int, bool) error { return nil },
 		RunWrite:    func(operation func() error) error { return operation() },
 		FilterError: func(err error) error {
 			if errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.EOF) || errors.Is(err, syscall.EIO) {

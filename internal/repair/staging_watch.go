@@ -1,0 +1,41 @@
+package repair
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/poolstore/poolstore/internal/fault"
+	"github.com/poolstore/poolstore/internal/wait"
+)
+
+const (
+	// stagingSampleInterval is shorter than the pauses between the refusals of journals that do drain.
+	stagingSampleInterval = 500 * time.Millisecond
+	// blockedStagingDelay is how long a body waits for room before its client gets SlowDown.
+	blockedStagingDelay = 5 * time.Second
+)
+
+// watchStaging reports, for `status` and the readiness check, that too few journals take new bodies.
+func (w *setWorker) watchStaging(ctx context.Context) {
+	faults, subject := w.service.config.Faults, fmt.Sprint("set ", w.set.ID())
+	defer faults.ClearReport(fault.StagingBlocked, subject)
+	defer w.set.SetStagingBlocked(false)
+	for acceptingTime := time.Now(); wait.Sleep(ctx, stagingSampleInterval) == nil; {
+		if w.drives.CanStage() {
+			acceptingTime = time.Now()
+		}
+		isBlocked := time.Since(acceptingTime) >= blockedStagingDelay
+		if isBlocked {
+			faults.SetReport(fault.Report{
+				Kind: fault.StagingBlocked, Subject: subject, Set: uint32(w.set.ID()),
+				Cause: "too few journals of the set that this node leads take new bodies, so uploads are refused",
+				Remedy: "Bring back the set's nodes and drives that are down, and follow the advice for full or failed SSDs. " +
+					"If there are none, look for a slow drive in the nodes' logs, or upload more slowly.",
+			})
+		} else {
+			faults.ClearReport(fault.StagingBlocked, subject)
+		}
+		w.set.SetStagingBlocked(isBlocked)
+	}
+}
