@@ -48,6 +48,8 @@ func (h *Handler) executeCommand(
 		err = h.startScrub(ctx)
 	case control.KindStagingDrain:
 		err = h.drainStaging(ctx)
+	case control.KindReleaseExtents:
+		err = h.releaseKeptExtents(ctx, request.Name)
 	}
 	if err != nil {
 		return control.Operation{}, err

@@ -50,6 +50,8 @@ const (
 	OpReadCopy
 	OpStorePlaceholder
 	OpSkipExtentIDs
+	OpKeepExtents
+	OpReleaseKeptExtents
 )
 
 // OpRaiseFormat raises the format version of a set to that of the cluster map.

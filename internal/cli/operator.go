@@ -21,7 +21,8 @@ func newOperatorCommands() []*cobra.Command {
 	return []*cobra.Command{
 		newStatusCommand(),
 		newParentCommand("cluster", "Create, upgrade or recover a cluster",
-			newClusterInitCommand(), newClusterCreateKeyCommand(), newClusterUpgradeCommand(), newClusterRecoverCommand()),
+			newClusterInitCommand(), newClusterCreateKeyCommand(), newClusterUpgradeCommand(), newClusterRecoverCommand(),
+			newReleaseExtentsCommand()),
 		newParentCommand("pool", "List, add and remove pools", newPoolListCommand(), newPoolAddCommand(), newPoolRemoveCommand()),
 		newRebalanceCommand(),
 		newDecommissionCommand(),

@@ -9,8 +9,9 @@ type SetSummary struct {
 	SettingsRevision uint64
 	Leader           NodeID
 	AppliedIndex     uint64
-	Stored           Tally // every record in the set, sealed slots included
-	Sealed           Tally // the part of Stored that is in sealed slots
+	Generation       uint64 `json:",omitempty"` // as in CommitMark
+	Stored           Tally  // every record in the set, sealed slots included
+	Sealed           Tally  // the part of Stored that is in sealed slots
 	Walk             WalkReport
 	// CatalogFull means that the set refuses new records, because its voters' filesystems are full.
 	CatalogFull bool

@@ -137,6 +137,7 @@ func (a *Agent) registerHandlers() {
 	handleOnLeader(a, methodGetStatus, (*coordinator).handleGetStatus)
 	handleOnLeader(a, methodListRuns, (*coordinator).handleListRuns)
 	handleOnLeader(a, methodListOperations, (*coordinator).handleListOperations)
+	handleOnLeader(a, methodGetWitnessedMark, (*coordinator).handleGetWitnessedMark)
 	handleOnLeader(a, methodGetWitnessedCommit, (*coordinator).handleGetWitnessedCommit)
 	handleOnLeader(a, methodDivertFullSets, (*coordinator).handleDivertFullSets)
 }

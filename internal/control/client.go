@@ -106,9 +106,13 @@ func (a *Agent) ListOperations(ctx context.Context, id string) ([]Operation, err
 	return queryLeader[[]Operation](ctx, a, methodListOperations, id)
 }
 
-// GetWitnessedCommit returns a log index that set is known to have committed.
-func (a *Agent) GetWitnessedCommit(ctx context.Context, set clustermap.SetID) (uint64, error) {
-	return queryLeader[uint64](ctx, a, methodGetWitnessedCommit, set)
+// GetWitnessedCommit returns a position that set is known to have committed.
+func (a *Agent) GetWitnessedCommit(ctx context.Context, set clustermap.SetID) (clustermap.CommitMark, error) {
+	if a.GetMap().GetFormatVersion() >= clustermap.FormatVersion3 {
+		return queryLeader[clustermap.CommitMark](ctx, a, methodGetWitnessedMark, set)
+	}
+	index, err := queryLeader[uint64](ctx, a, methodGetWitnessedCommit, set)
+	return clustermap.CommitMark{Index: index}, err
 }
 
 // ListWaitingServers returns the servers that `cluster init` would find from this node.

@@ -47,6 +47,7 @@ const (
 	methodListOperations
 	methodGetWitnessedCommit
 	methodDivertFullSets
+	methodGetWitnessedMark
 )
 
 func stripVersion(encoded []byte, newest clustermap.FormatVersion) ([]byte, error) {

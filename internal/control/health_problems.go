@@ -233,7 +233,8 @@ func (s *clusterSnapshot) explainUnavailability(set *setHealth) findingClass {
 		if len(emptied) >= set.getQuorum() {
 			class.cause = "the catalogs of " + formatList(emptied) + " are empty"
 		}
-		class.remedy = "bring back the voters' current catalog directories; if they are gone, `poolstore cluster " +
+		class.remedy = "stop the pool's nodes and put back all of their original SSDs, or whichever devices last " +
+			"held the catalogs; an older copy cannot replace them. Only if they are gone, `poolstore cluster " +
 			"recover SET` continues from the best log that is left, and loses the writes that it lacks"
 	case len(stopped) > 0 && !set.hasQuorum:
 		class.cause = "the catalog replicas of " + formatList(stopped) + " are not running"
@@ -264,8 +265,9 @@ func (s *clusterSnapshot) explainUnavailability(set *setHealth) findingClass {
 	return class
 }
 
-const restoreCatalogsRemedy = "check each node's --catalog-dir and its mount, and restore the directories; " +
-	"the drives hold only bodies, so `poolstore cluster recover` cannot rebuild a catalog"
+const restoreCatalogsRemedy = "check each node's --catalog-dir and its mount, and put the original SSDs back; " +
+	"an older copy lacks the writes since then and is refused. The drives hold only bodies, so " +
+	"`poolstore cluster recover` cannot rebuild a catalog"
 
 func (s *clusterSnapshot) findMemberProblems(set *setHealth) (findings []finding) {
 	for _, member := range set.members {

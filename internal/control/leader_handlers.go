@@ -11,6 +11,7 @@ func (c *coordinator) handleExecute(ctx context.Context, request leaderRequest) 
 	operation := Operation{ID: request.ID, Kind: request.Kind, Subject: request.Name, Actor: request.Actor,
 		Time: c.getTime()}
 	if request.Kind == KindScrubStart || request.Kind == KindStagingDrain || request.Kind == kindForcedRecovery ||
+		request.Kind == KindReleaseExtents ||
 		request.Kind.IsImportCommand() {
 		operation.State = OperationApplied
 		return operation, c.commitCommand(command{Operation: &operation})
@@ -51,6 +52,11 @@ func (c *coordinator) handleListOperations(_ context.Context, id string) ([]Oper
 	}), nil
 }
 
+func (c *coordinator) handleGetWitnessedMark(_ context.Context, set clustermap.SetID) (clustermap.CommitMark, error) {
+	return c.getState().getWitnessedMark(set), nil
+}
+
+// handleGetWitnessedCommit serves the nodes that are at format version 2.
 func (c *coordinator) handleGetWitnessedCommit(_ context.Context, set clustermap.SetID) (uint64, error) {
 	return c.getState().WitnessedCommits[set], nil
 }

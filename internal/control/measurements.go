@@ -86,18 +86,24 @@ func (h *healthMonitor) recordSetFigures() error {
 	return h.commitCommand(command{Figures: figures})
 }
 
-// recordCommits logs each set's applied index. A set that restarts without some
-// voter compares its best log with it, to detect a rollback of the others.
+// recordCommits logs each set's applied position. A set that restarts compares its best log with it, to detect a rollback.
 func (h *healthMonitor) recordCommits() error {
 	s := h.getState()
-	commits := map[clustermap.SetID]uint64{}
+	commits, generations := map[clustermap.SetID]uint64{}, map[clustermap.SetID]uint64{}
 	for _, set := range s.Map.ListLiveSets() {
-		commits[set] = max(s.WitnessedCommits[set], h.getSetObservation(set).summary.AppliedIndex)
+		summary, mark := h.getSetObservation(set).summary, s.getWitnessedMark(set)
+		if s.Map.GetFormatVersion() < clustermap.FormatVersion3 {
+			summary.Generation = 0
+		}
+		mark.Advance(clustermap.CommitMark{Generation: summary.Generation, Index: summary.AppliedIndex})
+		if commits[set] = mark.Index; mark.Generation > 0 {
+			generations[set] = mark.Generation
+		}
 	}
-	if maps.Equal(commits, s.WitnessedCommits) {
+	if maps.Equal(commits, s.WitnessedCommits) && maps.Equal(generations, s.WitnessedGenerations) {
 		return nil
 	}
-	return h.commitCommand(command{Commits: commits})
+	return h.commitCommand(command{Commits: commits, Generations: generations})
 }
 
 func collectDriveSpace(

@@ -58,6 +58,7 @@ const (
 // The commands that are executed elsewhere, and only added to the history here.
 const (
 	KindStagingDrain   OperationKind = "staging drain"
+	KindReleaseExtents OperationKind = "cluster release-extents"
 	KindImportStart    OperationKind = "import start"
 	KindImportStop     OperationKind = "import stop"
 	KindImportFinish   OperationKind = "import finish"

@@ -37,7 +37,9 @@ type state struct {
 	AreHandoffsLost bool `json:",omitempty"`
 	// WitnessedCommits is a log index that each set is known to have committed.
 	WitnessedCommits map[clustermap.SetID]uint64
-	Imports          map[clustermap.BucketID]clustermap.ImportProgress `json:",omitempty"`
+	// WitnessedGenerations has the generation of each such index, from format version 3 on.
+	WitnessedGenerations map[clustermap.SetID]uint64                       `json:",omitempty"`
+	Imports              map[clustermap.BucketID]clustermap.ImportProgress `json:",omitempty"`
 	// SetFigures lets a new leader show the last known figures of a set that does not answer.
 	SetFigures map[clustermap.SetID]setFigures `json:",omitempty"`
 }
@@ -67,6 +69,7 @@ type command struct {
 	Progress    map[clustermap.SetID]clustermap.WalkReport `json:",omitempty"`
 	Import      *importUpdate                              `json:",omitempty"`
 	Commits     map[clustermap.SetID]uint64                `json:",omitempty"`
+	Generations map[clustermap.SetID]uint64                `json:",omitempty"`
 	Figures     map[clustermap.SetID]setFigures            `json:",omitempty"`
 }
 
@@ -121,12 +124,16 @@ func (s *state) applyCommand(c *command) (*state, bool) {
 		next.applyImportUpdate(c.Import)
 	}
 	if c.Commits != nil {
-		next.WitnessedCommits = maps.Clone(c.Commits)
+		next.WitnessedCommits, next.WitnessedGenerations = maps.Clone(c.Commits), maps.Clone(c.Generations)
 	}
 	if c.Figures != nil {
 		next.SetFigures = maps.Clone(c.Figures)
 	}
 	return &next, true
+}
+
+func (s *state) getWitnessedMark(set clustermap.SetID) clustermap.CommitMark {
+	return clustermap.CommitMark{Generation: s.WitnessedGenerations[set], Index: s.WitnessedCommits[set]}
 }
 
 func (s *state) activatePending() {

@@ -45,6 +45,8 @@ type memberHealth struct {
 	totalBytes atomic.Int64
 	// journalFill holds the member's last JournalFill.
 	journalFill atomic.Int32
+	// isSSDUnusable means that the SSD was full or failing at the last probe.
+	isSSDUnusable atomic.Bool
 	// stagingRetryTime is when the member may be sent pieces again, in Unix nanoseconds.
 	stagingRetryTime atomic.Int64
 	// writeAge is the age of the drive's oldest write at the last probe.
@@ -218,6 +220,7 @@ func (s *setClient) runProbe(member uint8) {
 		health.isFull.Store(reader.Bool())
 		health.writeAge.Store(writeAge)
 		health.journalFill.Store(int32(reader.Byte()))
+		health.isSSDUnusable.Store(reader.Len() > 0 && reader.Bool()) // Format version 2 omits and ignores it.
 		health.silenceTime = time.Time{}
 		if time.Duration(writeAge) < minStallTime && !time.Now().Before(health.penaltyEnd) {
 			health.isDown.Store(false)

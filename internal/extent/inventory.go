@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/codec"
 	"github.com/poolstore/poolstore/internal/extent/format"
 	"github.com/poolstore/poolstore/internal/extent/protocol"
@@ -47,6 +48,31 @@ func (m *Maintainer) GetInventory(
 		protocol.ReadNumberSet[format.Page](reader),
 	}
 	return inventory, reader.Finish()
+}
+
+// FindHighestStoredID returns the highest ID under which a drive of set holds a shard or a piece. Every
+// acknowledged byte is on at least m+1 drives, so it does not wait for the last m. It ignores those that fail.
+func (c *Client) FindHighestStoredID(ctx context.Context, set clustermap.SetID) (highest record.ExtentID, err error) {
+	target, err := c.awaitSet(ctx, set)
+	if err != nil {
+		return 0, err
+	}
+	calls, cancel := context.WithCancel(ctx)
+	defer cancel()
+	drives, replies := &Maintainer{target}, make(chan []byte, len(target.health))
+	for member := range drives.CountMembers() {
+		go func() {
+			reply, _ := drives.callMember(calls, member, operationTimeout, protocol.MethodGetHighestID, nil)
+			replies <- reply
+		}()
+	}
+	for pending, missing := len(target.health), len(target.health); pending > 0 && missing > target.parityShards; pending-- {
+		reader := codec.NewReader(<-replies)
+		if id := protocol.ReadExtentID(reader); reader.Finish() == nil {
+			highest, missing = max(highest, id), missing-1
+		}
+	}
+	return highest, ctx.Err()
 }
 
 // ListShards is QueryShards for the IDs from first to last. It opens every file.

@@ -3,7 +3,6 @@ package extent
 import (
 	"context"
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
@@ -81,10 +80,16 @@ func (m *Maintainer) CountWritableMembers(ctx context.Context) int {
 // Drives that are full do not count against that, because their set is reported as full.
 func (m *Maintainer) CanStage() bool {
 	set := m.set
-	_, hasRoom := set.selectStagingMembers()
-	return hasRoom || !slices.ContainsFunc(set.listMembers(), func(member uint8) bool {
-		return set.isWritable(member) && (!set.canStage(member) || !set.hasStagingRoom(member))
-	})
+	var workingCount, fullCount int
+	for _, member := range set.listMembers() {
+		if set.canStage(member) && !set.health[member].isSSDUnusable.Load() {
+			workingCount++
+			if set.isWritable(member) && !set.hasStagingRoom(member) {
+				fullCount++
+			}
+		}
+	}
+	return workingCount > set.parityShards && (fullCount == 0 || set.isWideEnough(workingCount-fullCount))
 }
 
 // ProbeMembers brings CanStage up to date in the background.
@@ -138,6 +143,13 @@ func (m *Maintainer) DeleteShards(ctx context.Context, ids []record.ExtentID, is
 			m.set.client.config.Logger.Debug("deleting shards failed", "error", err)
 		}
 	})
+}
+
+// ReleaseTails discards the pieces of an extent that the catalog has dropped. The request may be lost.
+func (m *Maintainer) ReleaseTails(id record.ExtentID) {
+	for _, member := range m.set.listMembers() {
+		(&extentHandle{set: m.set, id: id}).releaseTail(member, protocol.EndOfExtent)
+	}
 }
 
 // CountMembers returns the number of drives in the set.

@@ -69,6 +69,7 @@ type rebuild struct {
 	lostErr      error // names a stripe that cannot be recovered
 	hasTails     bool
 	usesLargeIO  bool
+	keepsExcess  bool
 
 	isRestagingRefused bool
 }
@@ -85,6 +86,8 @@ type RepairTask struct {
 	Scope  RepairScope
 	// UsesLargeIO saves a hard disk's seeks. On an SSD, clients would notice its bursts.
 	UsesLargeIO bool
+	// KeepsExcess leaves the stripes past the extent's length, which records that the catalog has lost may reference.
+	KeepsExcess bool `json:",omitempty"`
 }
 
 // RepairExtent fences the writer of a closed extent, and rewrites the missing and
@@ -140,6 +143,7 @@ func (m *Maintainer) repairExtent(
 		storedLength: descriptor.Length,
 		token:        rand.Int64(),
 		usesLargeIO:  task.UsesLargeIO,
+		keepsExcess:  task.KeepsExcess,
 		memberErrors: make([]error, len(m.set.health)),
 		shards:       make([]rebuiltShard, len(extent.Members)),
 	}
@@ -275,13 +279,11 @@ func (r *rebuild) fenceShards(ctx context.Context, limit int64) int64 {
 		starts[member], tailStarts[member] = limit, protocol.EndOfExtent
 		var maxSize int64 // A member without a shard may still hold a tail.
 		shard := slices.Index(extent.Members, uint8(member))
-		if shard >= 0 {
-			maxSize = format.DivideRoundingUp(
-				r.length,
-				extent.GetStripeBytes(),
-			) * int64(
-				extent.GetCellFrames()*format.FrameBytes,
-			)
+		if shard >= 0 && r.keepsExcess {
+			maxSize = protocol.EndOfExtent
+		} else if shard >= 0 {
+			stripeCount := format.DivideRoundingUp(r.length, extent.GetStripeBytes())
+			maxSize = stripeCount * int64(extent.GetCellFrames()*format.FrameBytes)
 		}
 		request := protocol.EncodeIntegers(int64(extent.id), r.token, maxSize, extent.GetShardBytes(0, limit))
 		r.memberErrors[member] = set.runOnMember(ctx, uint8(member), operationTimeout, func(ctx context.Context) error {

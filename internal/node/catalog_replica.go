@@ -109,12 +109,17 @@ func (d *localDrive) runReplica(
 	if err != nil {
 		return err
 	}
+	mark, err := d.loadCommitMark(opened)
+	if err != nil {
+		return err
+	}
 	services, agent := d.node.services.Load(), d.node.agent
 	set, err := services.CatalogServer.OpenSet(catalogserver.SetConfig{
 		ID: assigned.Set, Node: assigned.Node, FS: location.filesystem, Directory: location.directory,
-		LogBytes:     d.node.config.LogBytes,
-		MayBootstrap: assigned.Founder && isFirst,
-		GetWitnessedCommit: func(ctx context.Context) (uint64, error) {
+		LogBytes:        d.node.config.LogBytes,
+		MayBootstrap:    assigned.Founder && isFirst,
+		GetStoredCommit: mark.getMark,
+		GetWitnessedCommit: func(ctx context.Context) (clustermap.CommitMark, error) {
 			return agent.GetWitnessedCommit(ctx, assigned.Set)
 		},
 		Lead: services.leadSet,
@@ -124,7 +129,9 @@ func (d *localDrive) runReplica(
 	}
 	d.replica.Store(set)
 	defer d.replica.Store(nil)
+	stopMarkUpdates := mark.startUpdates(set.Group())
 	isObsolete := d.watchReplica(ctx, set, location)
+	stopMarkUpdates()
 	if err := set.Close(); err != nil {
 		d.logger.Warn("cannot close the catalog replica", "set", assigned.Set, "error", err)
 	}

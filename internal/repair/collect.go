@@ -20,7 +20,9 @@ const (
 	minWastedOpenBytes = 16 << 20
 )
 
-// dropExtents deletes the files of those of ids that the log confirms as dropped.
+// dropExtents deletes the files of those of ids that the log confirms as dropped. It is the only caller of
+// DeleteShards. No other copy is needed: the entry has found the extent closed and without a reference, and
+// no later entry can add one. That proof fails for a catalog that has lost entries, so its kept extents stay.
 func dropExtents(
 	ctx context.Context,
 	set *catalogserver.Set,
@@ -28,13 +30,20 @@ func dropExtents(
 	ids []record.ExtentID,
 	isBusy bool,
 ) (droppedCount int, err error) {
+	ids = slices.DeleteFunc(slices.Clone(ids), set.GetKeptExtents().IsUnknown)
 	for batch := range slices.Chunk(ids, dropBatchSize) {
 		dropped, err := set.DropExtents(ctx, batch)
 		if err != nil {
 			return droppedCount, err
 		}
-		drives.DeleteShards(ctx, dropped, isBusy)
 		droppedCount += len(dropped)
+		kept := set.GetKeptExtents() // at least as new as the entry
+		for _, id := range dropped {
+			if kept.IsUnfinished(id) {
+				drives.ReleaseTails(id)
+			}
+		}
+		drives.DeleteShards(ctx, slices.DeleteFunc(dropped, kept.Contains), isBusy)
 	}
 	return droppedCount, nil
 }

@@ -70,7 +70,8 @@ func (w *setWorker) runInventories(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
-		if w.getMembers(memberState.needsInventory) == 0 && time.Since(lastTime) < minInventoryInterval {
+		if w.getMembers(memberState.needsInventory) == 0 && time.Since(lastTime) < minInventoryInterval &&
+			!w.needsFullListing.Load() {
 			continue
 		}
 		run, err := w.beginInventory(ctx)
@@ -211,6 +212,9 @@ func (i *inventory) checkAllPages(ctx context.Context) error {
 			due.Add(member)
 		}
 	}
+	if i.worker.needsFullListing.Swap(false) {
+		due = i.answering
+	}
 	i.restarted, i.failure = 0, nil
 	for _, page := range i.listPages(func(format.Page) bool { return due != 0 }) {
 		if _, err := i.checkPage(ctx, page, due, due); err != nil {
@@ -267,7 +271,9 @@ func (i *inventory) checkPage(
 		}
 	}
 	i.markPage(ctx, listing, incomplete, isFinal)
-	w.drives.DeleteShards(ctx, slices.Collect(maps.Keys(orphans)), w.isBusy.Load())
+	deletable := slices.DeleteFunc(slices.Sorted(maps.Keys(orphans)), w.set.GetKeptExtents().Contains)
+	_, err = dropExtents(ctx, w.set, w.drives, deletable, w.isBusy.Load())
+	w.logFailure(ctx, "delete the files of dropped extents", err)
 	return isFinal, ctx.Err()
 }
 

@@ -104,6 +104,7 @@ func (w *setWorker) addToBatch(ctx context.Context, batch *repairBatch, attempt 
 		return err
 	}
 	task := extent.RepairTask{Extent: descriptor, Scope: attempt.scope, UsesLargeIO: !w.needsPauses()}
+	task.KeepsExcess = w.set.GetKeptExtents().IsUnfinished(descriptor.ID)
 	batch.attempts, batch.tasks = append(batch.attempts, attempt), append(batch.tasks, task)
 	batch.shardBytes += descriptor.Layout.GetShardBytes(0, descriptor.Length)
 	return nil
@@ -153,7 +154,8 @@ func (w *setWorker) runBatch(ctx context.Context, batch repairBatch, nodeIndex i
 		}
 		w.queue.finishRepair(attempt, errs[index])
 	}
-	w.drives.DeleteShards(ctx, dropped, false) // The repair may have created their files again.
+	_, err := dropExtents(ctx, w.set, w.drives, dropped, false) // The repair may have created their files again.
+	w.logFailure(ctx, "delete the files of dropped extents", err)
 	if err := cmp.Or(errs...); !isDriveOffline(err) || offline == 0 {
 		w.logFailure(ctx, "repair an extent", err)
 	}

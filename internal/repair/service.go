@@ -32,6 +32,7 @@ const (
 	methodStartScrub
 	methodRepairExtents
 	methodAwaitCredit
+	methodReleaseKeptExtents
 )
 
 const (
@@ -77,6 +78,10 @@ func NewService(config Config) *Service {
 	s.handleOnLeader(methodStartScrub, func(ctx context.Context, worker *setWorker) error {
 		return worker.scrubber.start(ctx, true)
 	})
+	s.handleOnLeader(methodReleaseKeptExtents, func(ctx context.Context, worker *setWorker) error {
+		defer worker.needsFullListing.Store(true)
+		return worker.set.ReleaseKeptExtents(ctx)
+	})
 	rpc.HandleJSON(config.Transport, methodRepairExtents, s.handleRepairExtents)
 	rpc.HandleJSON(config.Transport, methodAwaitCredit, s.handleAwaitCredit)
 	return s
@@ -95,6 +100,7 @@ func (s *Service) RunSet(ctx context.Context, set *catalogserver.Set) {
 	s.workers.Store(set.ID(), worker)
 	defer s.workers.CompareAndDelete(set.ID(), worker)
 	defer s.metrics.forgetSet(set.ID())
+	defer s.config.Faults.ClearReport(fault.ExtentsKept, worker.getFaultSubject())
 	worker.run(ctx)
 }
 

@@ -2,7 +2,6 @@ package repair
 
 import (
 	"context"
-	"fmt"
 	"time"
 
 	"github.com/poolstore/poolstore/internal/fault"
@@ -18,10 +17,14 @@ const (
 
 // watchStaging reports, for `status` and the readiness check, that too few journals take new bodies.
 func (w *setWorker) watchStaging(ctx context.Context) {
-	faults, subject := w.service.config.Faults, fmt.Sprint("set ", w.set.ID())
+	faults, subject := w.service.config.Faults, w.getFaultSubject()
 	defer faults.ClearReport(fault.StagingBlocked, subject)
 	defer w.set.SetStagingBlocked(false)
-	for acceptingTime := time.Now(); wait.Sleep(ctx, stagingSampleInterval) == nil; {
+	for acceptingTime, probeTime := time.Now(), time.Now(); wait.Sleep(ctx, stagingSampleInterval) == nil; {
+		if time.Since(probeTime) >= blockedStagingDelay {
+			probeTime = time.Now()
+			w.drives.ProbeMembers()
+		}
 		if w.drives.CanStage() {
 			acceptingTime = time.Now()
 		}

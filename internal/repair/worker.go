@@ -38,6 +38,8 @@ type setWorker struct {
 	hasHardDisks  atomic.Bool
 	hasFullDrive  atomic.Bool
 	repairedBytes atomic.Int64
+	// needsFullListing makes the next inventory list all pages.
+	needsFullListing atomic.Bool
 
 	mutex   sync.Mutex
 	members []memberState
@@ -148,11 +150,9 @@ func (w *setWorker) runPolls(ctx context.Context) {
 		for _, status := range statuses {
 			operationCount += status.ReadCount
 		}
-		if slices.ContainsFunc(statuses, func(status extent.DriveStatus) bool { return len(status.Unfinished) > 0 }) {
-			w.drives.ProbeMembers()
-		}
 		w.isBusy.Store(float64(operationCount) >= minBusyRate*pollInterval.Seconds())
 		w.logFailure(ctx, "handle drive reports", w.handleReports(ctx, statuses))
+		w.reportKeptExtents()
 		w.service.metrics.recordStatus(w.set.ID(), w.getStatus())
 	}
 }

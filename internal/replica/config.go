@@ -69,10 +69,12 @@ type GroupConfig struct {
 	// If GetVoters can later return only new nodes, it must be false on those
 	// nodes, or GetWitnessedCommit must be set.
 	MayBootstrap bool
-	// GetWitnessedCommit, if set, returns the highest commit index of this group
-	// that was recorded outside it. A cold start without some voter waits while
-	// it fails or exceeds the best log.
-	GetWitnessedCommit func(ctx context.Context) (uint64, error)
+	// GetWitnessedCommit, if set, returns the latest commit of this group that another group has recorded.
+	// A cold start waits while that is ahead of the best log and, without some voter, while it fails.
+	GetWitnessedCommit func(ctx context.Context) (clustermap.CommitMark, error)
+	// GetStoredCommit, if set, returns a result of GetCommitMark that the node has stored outside
+	// FS. A cold start waits while that of any replica is ahead of the best log. It must not block.
+	GetStoredCommit func() clustermap.CommitMark
 	// Lead, if set, runs in a new goroutine for each term in which this replica
 	// leads, after all entries of earlier terms are applied. ctx ends with the
 	// leadership. Calls never overlap, and Close waits for the last one.
@@ -109,6 +111,7 @@ type Status struct {
 	Role         Role
 	Leader       clustermap.NodeID // zero if unknown
 	Term         uint64
+	Generation   uint64 `json:",omitempty"` // as in clustermap.CommitMark
 	CommitIndex  uint64
 	AppliedIndex uint64
 	Voters       []clustermap.NodeID // sorted

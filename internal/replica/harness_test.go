@@ -121,6 +121,7 @@ type testCluster struct {
 
 	hashes               sync.Map // command count to hash
 	acknowledgedCount    atomic.Uint64
+	storedCommits        sync.Map // of clustermap.CommitMark by node
 	witnessedCommit      atomic.Uint64
 	mayDiverge           atomic.Bool
 	restoreCount         atomic.Int64
@@ -171,8 +172,14 @@ func (c *testCluster) start(nodes ...nodeID) {
 		group, err := NewHost(config).StartGroup(GroupConfig{
 			ID: 7, Node: node, FS: c.disks[node], Directory: "log", StateMachine: machine,
 			MayBootstrap: int(node) <= c.initialVoterCount, LogBytes: 256 << 10,
-			GetVoters:          func() []nodeID { return *c.voters.Load() },
-			GetWitnessedCommit: func(context.Context) (uint64, error) { return c.witnessedCommit.Load(), nil },
+			GetVoters: func() []nodeID { return *c.voters.Load() },
+			GetWitnessedCommit: func(context.Context) (clustermap.CommitMark, error) {
+				return clustermap.CommitMark{Index: c.witnessedCommit.Load()}, nil
+			},
+			GetStoredCommit: func() clustermap.CommitMark {
+				stored, _ := c.storedCommits.LoadOrStore(node, clustermap.CommitMark{})
+				return stored.(clustermap.CommitMark)
+			},
 		})
 		require.NoError(c.test, err)
 		c.replicas[node].Store(&testReplica{group, machine})

@@ -212,7 +212,7 @@ func (l *raftLoop) publishStatus() {
 	}
 	l.publishedMembership = members
 	g.published.Store(&publishedStatus{changed: make(chan struct{}), Status: Status{
-		Role: role, Leader: getNode(l.leaderID), Term: l.state.term,
+		Role: role, Leader: getNode(l.leaderID), Term: l.state.term, Generation: members.Generation,
 		Voters: getNodes(members.Voters), Learners: getNodes(members.Learners),
 		WaitReason: l.recovery.waitReason,
 	}})

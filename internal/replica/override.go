@@ -61,20 +61,22 @@ func (h *Host) ForceRecovery(ctx context.Context, group GroupID, nodes []cluster
 	return nil
 }
 
-// recoverByOverride continues with the voters that run. If they are no quorum,
-// the one with the best log becomes the only voter, and the others rejoin it.
+// recoverByOverride continues with the voters that run. If they are no quorum or lack committed
+// entries, the one with the best log becomes the only voter of a new generation, and the others rejoin it.
 func (s *supervisor) recoverByOverride(p poll) {
 	summary := p.summarizeColdStart()
+	_ = s.fetchWitnessedCommit() // An override needs no control group.
+	summary.addWitness(s.witnessed, 1)
 	switch {
 	case summary.checkFenced(p.self.fenced) != nil: // a voter has fallen silent since the operator's command
-	case summary.runningCount >= summary.quorum && summary.floor.last.Index >= summary.commit:
+	case summary.runningCount >= summary.quorum && !summary.isRolledBack():
 		s.setFloor(p.self, summary.floor)
 	case summary.bestID == p.self.ID:
 		s.group.logger.Warn("operator override: this replica becomes the only voter",
 			"lastIndex", summary.floor.last.Index, "fenced", p.self.fenced, "lost", summary.lost)
 		s.update(p.self, func(l *raftLoop) {
 			l.raiseTerm(summary.floor.term)
-			l.startGeneration([]uint64{p.self.ID})
+			l.startGeneration([]uint64{p.self.ID}, summary.commit.Generation)
 		})
 	}
 }

@@ -131,14 +131,16 @@ func (l *raftLoop) observeGeneration(generation uint64) {
 	l.saveState()
 }
 
-// startGeneration installs a membership without consensus, at bootstrap or for an override.
-func (l *raftLoop) startGeneration(voters []uint64) {
+// startGeneration installs a membership without consensus, at bootstrap or for an override. Its
+// generation is above markedGeneration too, so that the commit marks of lost entries no longer apply.
+func (l *raftLoop) startGeneration(voters []uint64, markedGeneration uint64) {
 	l.restartRaft(func() {
 		state := l.state
 		if l.storage.getLast().Index == 0 {
 			l.resetLog(position{bootstrapIndex, bootstrapIndex})
 		}
-		state.membership = membership{Generation: state.membership.Generation + 1, Version: 1, Voters: voters}
+		generation := max(state.membership.Generation, markedGeneration) + 1
+		state.membership = membership{Generation: generation, Version: 1, Voters: voters}
 		l.recovery = recovery{isIdentitySaved: true}
 	})
 	l.timer.deadline = l.now
@@ -166,18 +168,24 @@ type report struct {
 	IsRestoring bool `json:",omitempty"`
 	// IsStopped means that the replica does not run. The report is from its log, and its term was not raised.
 	IsStopped bool `json:",omitempty"`
+	// StoredCommit is from GroupConfig.GetStoredCommit.
+	StoredCommit clustermap.CommitMark `json:",omitzero"`
 
 	fenced []clustermap.NodeID // only in the local replica's report
 }
 
 func (l *raftLoop) getReport() report {
+	var stored clustermap.CommitMark
+	if getStored := l.group.config.GetStoredCommit; getStored != nil {
+		stored = getStored()
+	}
 	return report{
 		ID: l.state.id, Term: l.state.term, Last: l.storage.getLast(),
 		Commit:      max(l.state.commit, l.group.appliedIndex.Load()),
 		Membership:  l.state.membership,
 		IsRecovered: l.isRecovered(), IsLeader: l.getRole() == RoleLeader,
 		IsOverridden: l.now.Before(l.recovery.overrideDeadline), fenced: l.recovery.fenced,
-		IsRestoring: l.state.restoring.Index != 0,
+		IsRestoring: l.state.restoring.Index != 0, StoredCommit: stored,
 	}
 }
 

@@ -22,6 +22,7 @@ import (
 // terms are raised first, so that no absent leader can commit with their help
 // and a forgotten acknowledgement. Then the best of their logs holds every
 // committed entry, unless a majority is lost, rolled back or absent.
+// Beyond that, commit_mark.go still detects the loss of all but the last seconds.
 //
 // Only a lost voter and a failed drive, which count against the fault model, are
 // not waited for. A replica that lacks a resource has lost nothing: it answers
@@ -84,8 +85,9 @@ func (p poll) findConfirmedLeader() (leader report, found bool) {
 // coldStart summarizes the voters' reports for the cold rule.
 type coldStart struct {
 	floor        recoveryFloor
-	bestID       uint64 // a running voter whose log is floor.last, or zero
-	commit       uint64 // the highest commit index that any replica has seen
+	bestID       uint64                // a running voter whose log is floor.last, or zero
+	generation   uint64                // of that log
+	commit       clustermap.CommitMark // the latest that any replica or witness has seen
 	quorum       int
 	runningCount int // voters that run and answered with their ID, the local one included
 	// The nodes of the other voters:
@@ -97,13 +99,14 @@ type coldStart struct {
 
 func (p poll) summarizeColdStart() coldStart {
 	members := p.getMembership()
-	summary := coldStart{quorum: members.getQuorum()}
+	summary := coldStart{quorum: members.getQuorum(), generation: members.Generation}
 	for _, r := range p.listAllReports() {
 		summary.floor.term = max(summary.floor.term, r.Term)
 		// After an override, a replica without a log may hold the state of an earlier generation.
 		if r.Membership.Generation == members.Generation && (r.Last.Index > 0 || members.Generation == 1) {
-			summary.commit = max(summary.commit, r.Commit)
+			summary.commit.Advance(clustermap.CommitMark{Generation: members.Generation, Index: r.Commit})
 		}
+		summary.commit.Advance(r.StoredCommit)
 	}
 	var bestStopped position
 	for _, id := range members.Voters {
@@ -145,9 +148,8 @@ func (c coldStart) getWaitReason(isGracePeriodOver bool) string {
 		awaited = fmt.Sprintf("waiting for the voters on nodes %v, whose drives have failed or are missing", c.failed)
 	}
 	switch {
-	case c.floor.last.Index < c.commit:
-		return fmt.Sprintf("the best log ends at index %d, but index %d was committed; %s",
-			c.floor.last.Index, c.commit, cmp.Or(awaited, overrideSuffix))
+	case c.isRolledBack():
+		return c.describeRollback() + "; " + cmp.Or(awaited, overrideSuffix)
 	case c.runningCount < c.quorum || c.bestID == 0 && len(c.stopped) > 0:
 		return cmp.Or(awaited, fmt.Sprintf("the voters on nodes %v have lost their state; %s", c.lost, overrideSuffix))
 	case len(c.absent) > 0 && (!isGracePeriodOver || c.runningCount+len(c.stopped) <= c.quorum):

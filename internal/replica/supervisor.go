@@ -37,6 +37,7 @@ type supervisor struct {
 	// knownVoters are the voters of the newest membership that a poll has shown.
 	knownVoters      []uint64
 	nextTransferTime time.Time
+	witnessed        clustermap.CommitMark
 }
 
 func (s *supervisor) run() {
@@ -158,26 +159,21 @@ func (s *supervisor) tryBootstrap(self report) bool {
 		}
 		voters = append(voters, r.ID)
 	}
-	// The witness protects a group whose voters have all been emptied.
-	if commit, err := s.getWitnessedCommit(); err != nil || commit > 0 && !self.IsOverridden {
+	// The witnesses protect a group whose voters have all been emptied.
+	if s.fetchWitnessedCommit() != nil {
+		return false
+	}
+	marked := p.summarizeColdStart().commit
+	if marked.Advance(s.witnessed); marked.Index > 0 && !self.IsOverridden {
 		return false
 	}
 	slices.Sort(voters)
 	s.update(self, func(l *raftLoop) {
 		if isEmpty(l.getReport()) {
-			l.startGeneration(slices.Compact(voters))
+			l.startGeneration(slices.Compact(voters), marked.Generation)
 		}
 	})
 	return true
-}
-
-func (s *supervisor) getWitnessedCommit() (uint64, error) {
-	if s.group.config.GetWitnessedCommit == nil {
-		return 0, nil
-	}
-	ctx, cancel := context.WithTimeout(s.group.ctx, 2*pollTimeout)
-	defer cancel()
-	return s.group.config.GetWitnessedCommit(ctx)
 }
 
 func (s *supervisor) pollVoters(self report, minimumTerm uint64) poll {
@@ -237,14 +233,15 @@ func (s *supervisor) setWaitReason(self report, reason string) {
 func (s *supervisor) recoverCold(p poll) (waitReason string) {
 	isGracePeriodOver := time.Since(s.startTime) >= coldStartGracePeriod
 	summary := p.summarizeColdStart()
-	var witnessed uint64
-	if summary.getWaitReason(isGracePeriodOver) == "" && summary.runningCount < len(p.getMembership().Voters) {
-		var err error
-		if witnessed, err = s.getWitnessedCommit(); err != nil {
-			return "waiting for the control group to confirm the commit index"
-		}
+	// A witness without a generation may be from before an override. It then outweighs only an incomplete poll.
+	isComplete, assumedGeneration := summary.runningCount == len(p.getMembership().Voters), summary.generation
+	if isComplete {
+		assumedGeneration = 1
 	}
-	summary.commit = max(summary.commit, witnessed)
+	if summary.getWaitReason(isGracePeriodOver) == "" && s.fetchWitnessedCommit() != nil && !isComplete {
+		return "waiting for the control group to confirm the commit index"
+	}
+	summary.addWitness(s.witnessed, assumedGeneration)
 	if reason := summary.getWaitReason(isGracePeriodOver); reason != "" {
 		return reason
 	}
@@ -252,7 +249,8 @@ func (s *supervisor) recoverCold(p poll) (waitReason string) {
 		s.fenceTerm = summary.floor.term + 1
 	}
 	summary = s.pollFencedVoters(p.self).summarizeColdStart()
-	summary.commit, summary.floor.term = max(summary.commit, witnessed), max(summary.floor.term, s.fenceTerm)
+	summary.addWitness(s.witnessed, assumedGeneration)
+	summary.floor.term = max(summary.floor.term, s.fenceTerm)
 	waitReason = summary.getWaitReason(isGracePeriodOver)
 	if waitReason == "" {
 		s.setFloor(p.self, summary.floor)

@@ -100,6 +100,11 @@ func listGuardGroups() []guardGroup {
 			{"summary.checkFenced(p.self.fenced) != nil", "false"},
 			{"limit && storage.getLast().Index > 0", "limit"},
 		}},
+		{"replica", "BehindAWitness|AboveEveryMark", [][2]string{
+			{"summary.commit.Advance(r.StoredCommit)", ""},
+			{"c.commit.Advance(witnessed)", ""},
+			{"max(state.membership.Generation, markedGeneration)", "state.membership.Generation"},
+		}},
 		{"control", "NeedsForce|CannotReadItsMap|LegacyDrive", [][2]string{
 			{"errors.Is(err, rpc.ErrProtocolVersion)", "false && errors.Is(err, rpc.ErrProtocolVersion)"},
 			{"len(workingNodes) > 0 && !c.Force", "false"},

@@ -49,6 +49,7 @@ type ServerConfig struct {
 	Client    *catalogclient.PeerClient
 	Packer    Packer
 	Bodies    BodyReader
+	Drives    Drives
 	// IsSlotUndecided, if set, reports whether the node holds an undecided map, past its
 	// acknowledgement deadline, that takes slot from set. It must not block.
 	IsSlotUndecided func(set clustermap.SetID, slot clustermap.Slot) bool

@@ -29,9 +29,10 @@ type SetConfig struct {
 	Node      clustermap.NodeID
 	FS        drive.FS
 	Directory string // holds the log and the database
-	// MayBootstrap, GetWitnessedCommit and LogBytes are passed to replica.GroupConfig.
+	// MayBootstrap, GetWitnessedCommit, GetStoredCommit and LogBytes are passed to replica.GroupConfig.
 	MayBootstrap       bool
-	GetWitnessedCommit func(ctx context.Context) (uint64, error)
+	GetWitnessedCommit func(ctx context.Context) (clustermap.CommitMark, error)
+	GetStoredCommit    func() clustermap.CommitMark
 	LogBytes           int64
 	// Lead, if set, runs for each term in which this replica leads. ctx ends with the term.
 	Lead func(ctx context.Context, set *Set)
@@ -49,7 +50,7 @@ type Set struct {
 	pins      pinTable
 	nonces    nonceFilter
 	bodyReads bodyReadQueue
-	overrides overrideState
+	idCheck   extentIDCheck
 
 	sourcePositions sync.Map // of *sourcePositions by clustermap.SetID
 
@@ -83,7 +84,7 @@ func (s *Server) OpenSet(config SetConfig) (*Set, error) {
 	if err := held.Refill(set.store.GetSpaceDemand()); err != nil {
 		return nil, errors.Join(fmt.Errorf("fill the reserve of set %d: %w", config.ID, err), set.store.Close())
 	}
-	set.overrides.lock = make(chan struct{}, 1)
+	set.idCheck.lock = make(chan struct{}, 1)
 	set.LocalReader = set.store.GetLocalReader()
 	started := make(chan struct{})
 	defer close(started)
@@ -96,6 +97,7 @@ func (s *Server) OpenSet(config SetConfig) (*Set, error) {
 		GetVoters:          func() []clustermap.NodeID { return catalog.GetVoters(s.config.View.GetMap(), config.ID) },
 		MayBootstrap:       config.MayBootstrap,
 		GetWitnessedCommit: config.GetWitnessedCommit,
+		GetStoredCommit:    config.GetStoredCommit,
 		LogBytes:           config.LogBytes,
 		GetRequestShare: func() float64 {
 			return catalog.SlotTable(set.GetSlotStates()).ComputeShare(catalog.SlotOwned)
@@ -157,18 +159,24 @@ func proposeJSON[Reply any](ctx context.Context, s *Set, op catalog.Opcode, requ
 
 // lead runs the set's maintenance and the node's services for one term.
 func (s *Set) lead(ctx context.Context, runServices func(context.Context, *Set)) {
+	defer s.store.ClearResultIndex()
+	for err := s.checkExtentIDs(ctx); err != nil; err = s.checkExtentIDs(ctx) {
+		if wait.Sleep(ctx, maintenanceInterval) != nil {
+			return
+		}
+		s.logger.Warn("cannot compare the extent IDs with the drives", "error", err)
+	}
 	var services sync.WaitGroup
 	defer services.Wait()
 	if runServices != nil {
 		services.Go(func() { runServices(ctx, s) })
 	}
-	defer s.store.ClearResultIndex()
 	s.leases.findExpired(nil, false)
 	ticker := time.NewTicker(maintenanceInterval)
 	defer ticker.Stop()
 	for {
 		viewChanged := s.server.config.View.Changed()
-		if err := errors.Join(s.runMaintenance(ctx), s.skipLostExtentIDs(ctx)); err != nil && ctx.Err() == nil {
+		if err := s.runMaintenance(ctx); err != nil && ctx.Err() == nil {
 			s.logger.Warn("catalog maintenance failed", "error", err)
 		}
 		select {

@@ -116,7 +116,11 @@ func serveGetSummary(_ context.Context, s *Set, _ struct{}) (clustermap.SetSumma
 
 // GetSummary summarizes the locally applied state.
 func (s *Set) GetSummary() clustermap.SetSummary {
+	status := s.group.GetStatus() // first, so that no index of an earlier generation goes with it
 	summary := s.store.SummarizeState()
+	if status.Role == replica.RoleLeader {
+		summary.Generation = status.Generation
+	}
 	summary.Leader, summary.IsStagingBlocked = s.group.GetLeader(), s.isStagingBlocked.Load()
 	summary.Walk, summary.WalkActivity = s.describeWalk()
 	space := s.group.GetVoterSpace()

@@ -119,6 +119,7 @@ func (c *Cluster) StartNode(id clustermap.NodeID, fs *drivetest.FS) *Node {
 		Client:    node.Client.PeerClient,
 		Packer:    node.Packer,
 		Bodies:    node.Extents,
+		Drives:    node.Extents,
 	})
 	c.Nodes[id] = node
 	if set := c.View.GetMap().GetSet(clustermap.SetID((id-1)/SetSize + 1)); set != nil {

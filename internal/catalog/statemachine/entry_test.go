@@ -85,6 +85,7 @@ func TestUnknownPayloadIsNeverProposedAndStopsTheReplica(t *testing.T) {
 
 func TestEveryOpcodeRejectsAnArbitraryPayload(t *testing.T) {
 	s := newOwnerStore(t)
+	s.formatVersion.Store(uint32(clustermap.NewestFormatVersion))
 	for op := range math.MaxUint8 + 1 {
 		err := s.checkPayload(catalog.Opcode(op), bytes.Repeat([]byte{0xff}, 40))
 		require.ErrorIs(t, err, catalog.ErrInvalidRequest, "opcode %d", op)

@@ -81,15 +81,6 @@ func applyOpenExtent(a *applyContext, layout extent.Layout) (record.ExtentID, er
 	return id, nil
 }
 
-// skippedExtentIDs is what a set opens in weeks at the highest rate. It adds 256 empty pages to an inventory.
-const skippedExtentIDs = 1 << 20
-
-// applySkipExtentIDs makes the next IDs count as dropped, so that repair deletes what the drives hold under them.
-func applySkipExtentIDs(a *applyContext, _ struct{}) ([]byte, error) {
-	a.nextExtent += skippedExtentIDs
-	return nil, nil
-}
-
 func applyCloseExtent(a *applyContext, command catalog.CloseExtentCommand) (extent.Descriptor, error) {
 	descriptor := a.editExtent(command.ID)
 	switch {

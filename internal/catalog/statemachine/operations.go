@@ -133,6 +133,10 @@ func getCoreOperation(op catalog.Opcode) operation {
 		return operation{command: newJSONCommand(applyOpenExtent)}
 	case catalog.OpSkipExtentIDs:
 		return operation{command: newEntryHandler(decodeEmptyPayload, applySkipExtentIDs), minFormat: 2}
+	case catalog.OpKeepExtents:
+		return operation{command: newJSONCommand(applyKeepExtents), minFormat: clustermap.FormatVersion3}
+	case catalog.OpReleaseKeptExtents:
+		return operation{command: newEntryHandler(decodeEmptyPayload, applyReleaseKeptExtents), minFormat: clustermap.FormatVersion3}
 	case catalog.OpCloseExtent:
 		return operation{command: newJSONCommand(applyCloseExtent)}
 	case catalog.OpDropExtents:

@@ -12,6 +12,8 @@ type setState struct {
 	Slots     catalog.SlotTable
 	KeptSlots []clustermap.SlotRange `json:",omitempty"` // as in catalog.EpochCommand
 
+	KeptExtents catalog.KeptExtents `json:",omitzero"`
+
 	settings *catalog.SetSettings
 	// committed is non-nil while the batch that produced this state is being
 	// written, and is closed afterwards.

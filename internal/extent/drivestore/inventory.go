@@ -56,6 +56,19 @@ func (s *store) handleGetStatus(context.Context, []byte) ([]byte, error) {
 	return codec.AppendBool(codec.AppendBool(reply, s.scheduler.IsHardDisk()), s.space.refusesBodies()), nil
 }
 
+// handleGetHighestID replies with the highest ID under which the drive holds a shard or a piece, or 0.
+func (s *store) handleGetHighestID(context.Context, []byte) ([]byte, error) {
+	pages, err := listNumberedNames[format.Page](s.fs, format.ShardsDirectory)
+	var ids []record.ExtentID
+	for index := len(pages) - 1; index >= 0 && len(ids) == 0 && err == nil; index-- {
+		ids, err = listNumberedNames[record.ExtentID](s.fs, format.GetShardDirectory(pages[index].GetFirstID()))
+	}
+	if err != nil {
+		return nil, err
+	}
+	return codec.AppendUvarint(nil, slices.Max(slices.Concat(ids, s.journal.listExtents(), []record.ExtentID{0}))), nil
+}
+
 // handleListShards replies with the ID and synced logical length of each shard file in a span of IDs.
 func (s *store) handleListShards(ctx context.Context, request []byte) (reply []byte, err error) {
 	reader := codec.NewReader(request)

@@ -43,7 +43,7 @@ func (t *ageTracker) getOldestAge() time.Duration {
 }
 
 // handleProbe replies with the age of the oldest write in progress,
-// the drive's size, whether it is full, and its JournalFill.
+// the drive's size, whether it is full, its JournalFill, and whether its SSD is full or failing.
 func (s *store) handleProbe(context.Context, []byte) ([]byte, error) {
 	if age := s.reads.getOldestAge(); age > maxReadAge {
 		return nil, fmt.Errorf("%w: a read has not returned in %v", protocol.ErrNoDrive, age)
@@ -53,5 +53,5 @@ func (s *store) handleProbe(context.Context, []byte) ([]byte, error) {
 		protocol.EncodeIntegers(int64(s.writes.getOldestAge()), s.space.getTotalBytes()),
 		s.space.refusesBodies(),
 	)
-	return append(reply, byte(s.journal.getFill())), nil
+	return codec.AppendBool(append(reply, byte(s.journal.getFill())), s.journal.isSSDUnusable()), nil
 }

@@ -78,6 +78,7 @@ func NewServer(config ServerConfig) *Server {
 		protocol.MethodGetStatus:       (*store).handleGetStatus,
 		protocol.MethodListShards:      (*store).handleListShards,
 		protocol.MethodGetInventory:    (*store).handleGetInventory,
+		protocol.MethodGetHighestID:    (*store).handleGetHighestID,
 		protocol.MethodMarkPage:        (*store).handleMarkPage,
 		protocol.MethodStoreCheckpoint: (*store).handleStoreCheckpoint,
 		protocol.MethodLoadCheckpoint:  (*store).handleLoadCheckpoint,

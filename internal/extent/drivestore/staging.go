@@ -222,6 +222,10 @@ func (a *stagingArea) getFill() protocol.JournalFill {
 	}
 }
 
+func (a *stagingArea) isSSDUnusable() bool {
+	return a.ssd != nil && (a.ssd.refusesBodies() || a.isFailing.Load())
+}
+
 // checkSSD ends the reports of an SSD that has recovered, also while no writer uses it, and advises one for a hard
 // disk.
 func (a *stagingArea) checkSSD() {

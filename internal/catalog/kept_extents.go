@@ -1,0 +1,40 @@
+package catalog
+
+import (
+	"slices"
+
+	"github.com/poolstore/poolstore/internal/record"
+)
+
+// ExtentIDRange is the extent IDs from First to Last, inclusive.
+type ExtentIDRange struct{ First, Last record.ExtentID }
+
+// KeptExtents names the shard files that may hold the bodies of log entries which a set has
+// lost. They are neither deleted nor truncated until an operator releases them.
+type KeptExtents struct {
+	// Unknown has the IDs that the lost entries may have assigned.
+	Unknown []ExtentIDRange
+	// Unfinished has the extents that were open, to which the lost entries may have added bodies. It is sorted.
+	Unfinished []record.ExtentID
+}
+
+// IsUnknown reports whether id is in Unknown.
+func (k KeptExtents) IsUnknown(id record.ExtentID) bool {
+	return slices.ContainsFunc(k.Unknown, func(ids ExtentIDRange) bool { return ids.First <= id && id <= ids.Last })
+}
+
+// IsUnfinished reports whether id is in Unfinished.
+func (k KeptExtents) IsUnfinished(id record.ExtentID) bool {
+	_, isFound := slices.BinarySearch(k.Unfinished, id)
+	return isFound
+}
+
+// Contains reports whether the files of id are kept.
+func (k KeptExtents) Contains(id record.ExtentID) bool { return k.IsUnknown(id) || k.IsUnfinished(id) }
+
+// KeepExtentsCommand adds to a set's KeptExtents, if it is for an override or the set has not assigned HighestStoredID.
+type KeepExtentsCommand struct {
+	// HighestStoredID is the highest ID under which a drive holds a shard or a piece.
+	HighestStoredID record.ExtentID
+	IsOverride      bool
+}

@@ -1,0 +1,41 @@
+package statemachine
+
+import (
+	"slices"
+
+	"github.com/poolstore/poolstore/internal/catalog"
+)
+
+// skippedExtentIDs covers the drives that did not answer. It is what a set opens
+// in weeks at the highest rate, and adds 256 empty pages to an inventory.
+const skippedExtentIDs = 1 << 20
+
+// applySkipExtentIDs follows an override at format version 2. The skipped IDs count as dropped.
+func applySkipExtentIDs(a *applyContext, _ struct{}) ([]byte, error) {
+	a.nextExtent += skippedExtentIDs
+	return nil, nil
+}
+
+func applyKeepExtents(a *applyContext, command catalog.KeepExtentsCommand) (struct{}, error) {
+	if !command.IsOverride && command.HighestStoredID < a.nextExtent {
+		return struct{}{}, nil
+	}
+	unknown := catalog.ExtentIDRange{First: a.nextExtent, Last: max(a.nextExtent, command.HighestStoredID) + skippedExtentIDs}
+	a.nextExtent = unknown.Last + 1
+	unfinished := slices.Concat(a.state.KeptExtents.Unfinished, a.listOpenExtents())
+	slices.Sort(unfinished)
+	a.updateState(func(state *setState) {
+		state.KeptExtents = catalog.KeptExtents{
+			Unknown: append(slices.Clip(state.KeptExtents.Unknown), unknown), Unfinished: slices.Compact(unfinished),
+		}
+	})
+	return struct{}{}, nil
+}
+
+func applyReleaseKeptExtents(a *applyContext, _ struct{}) ([]byte, error) {
+	a.updateState(func(state *setState) { state.KeptExtents = catalog.KeptExtents{} })
+	return nil, nil
+}
+
+// GetKeptExtents returns the locally applied value, which the caller must not change.
+func (s LocalReader) GetKeptExtents() catalog.KeptExtents { return s.store.state.Load().KeptExtents }

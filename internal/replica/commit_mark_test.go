@@ -1,0 +1,81 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/poolstore/poolstore/internal/drive/drivetest"
+)
+
+func (c *testCluster) cloneDisks() map[nodeID]*drivetest.FS {
+	clones := map[nodeID]*drivetest.FS{}
+	for _, node := range c.getNodes() {
+		clones[node] = c.disks[node].CrashClone(nil)
+	}
+	return clones
+}
+
+// swapDisks restarts every node on disks, and returns those that they had.
+func (c *testCluster) swapDisks(disks map[nodeID]*drivetest.FS) map[nodeID]*drivetest.FS {
+	c.crash(c.getNodes()...)
+	previous := c.cloneDisks()
+	for node, disk := range disks {
+		c.disks[node] = disk
+	}
+	c.start(c.getNodes()...)
+	time.Sleep(time.Minute)
+	return previous
+}
+
+func (c *testCluster) storeCommitMark(node nodeID) (generation uint64) {
+	c.waitUntilSettled()
+	mark, err := c.getReplica(node).GetCommitMark(c.test.Context())
+	require.NoError(c.test, err)
+	c.storedCommits.Store(node, mark)
+	return mark.Generation
+}
+
+func TestVotersThatAgreeWaitBehindAWitness(t *testing.T) {
+	for name, recordCommit := range map[string]func(*testCluster){
+		"one drive":     func(c *testCluster) { c.storeCommitMark(3) },
+		"control group": func(c *testCluster) { c.witnessedCommit.Store(c.getReplica(1).GetStatus().CommitIndex) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, 3, 3, func(t *testing.T, c *testCluster) {
+				old := c.cloneDisks()
+				c.commitCommands(5)
+				recordCommit(c)
+				original := c.swapDisks(old)
+				c.requireRecovering(c.getNodes()...)
+				require.True(t, c.getReplica(1).GetStatus().NeedsOverride())
+				c.swapDisks(original)
+				c.waitUntilSettled()
+			})
+		})
+	}
+}
+
+func TestOverrideStartsAGenerationAboveEveryMark(t *testing.T) {
+	runCluster(t, 3, 3, func(t *testing.T, c *testCluster) {
+		c.commitCommands(1)
+		disks := c.cloneDisks()
+		c.commitCommands(50)
+		c.mayDiverge.Store(true)
+		// The second round returns to the longer log of the first generation.
+		for _, expectedGeneration := range []uint64{1, 2} {
+			require.Equal(t, expectedGeneration, c.storeCommitMark(2))
+			disks = c.swapDisks(disks)
+			c.requireRecovering(c.getNodes()...)
+			c.acknowledgedCount.Store(0)
+			require.NoError(t, c.getReplica(1).host.ForceRecovery(t.Context(), 7, c.getNodes()))
+			c.commitCommands(1)
+			c.waitUntilSettled()
+
+			c.swapDisks(nil) // The old mark does not stop the new generation.
+			c.commitCommands(1)
+		}
+		require.EqualValues(t, 3, c.storeCommitMark(2))
+	})
+}
