@@ -9,14 +9,17 @@ type SetSummary struct {
 	SettingsRevision uint64
 	Leader           NodeID
 	AppliedIndex     uint64
-	Stored           Tally // every record in the set, sealed slots included
-	Sealed           Tally // the part of Stored that is in sealed slots
+	Generation       uint64 `json:",omitempty"` // as in CommitMark
+	Stored           Tally  // every record in the set, sealed slots included
+	Sealed           Tally  // the part of Stored that is in sealed slots
 	Walk             WalkReport
 	// CatalogFull means that the set refuses new records, because its voters' filesystems are full.
 	CatalogFull bool
 	// CatalogAvailableBytes is the least room that a voter has for new records.
 	CatalogAvailableBytes int64
 	WalkActivity          WalkActivity
+	// IsStagingBlocked means that the set refuses new bodies, because too few of its journals take them.
+	IsStagingBlocked bool `json:",omitempty"`
 }
 
 // SlotTally counts the records that one set holds for one slot.

@@ -76,6 +76,25 @@ func (m *Maintainer) CountWritableMembers(ctx context.Context) int {
 	return len(m.set.selectWritableMembers(ctx))
 }
 
+// CanStage reports whether enough journals take new bodies, by this node's last requests and probes.
+// Drives that are full do not count against that, because their set is reported as full.
+func (m *Maintainer) CanStage() bool {
+	set := m.set
+	var workingCount, fullCount int
+	for _, member := range set.listMembers() {
+		if set.canStage(member) && !set.health[member].isSSDUnusable.Load() {
+			workingCount++
+			if set.isWritable(member) && !set.hasStagingRoom(member) {
+				fullCount++
+			}
+		}
+	}
+	return workingCount > set.parityShards && (fullCount == 0 || set.isWideEnough(workingCount-fullCount))
+}
+
+// ProbeMembers brings CanStage up to date in the background.
+func (m *Maintainer) ProbeMembers() { m.set.probeMembers() }
+
 // FindIncompleteMembers returns the members that lack their shard of a closed extent.
 // listings has the result of ListShards for each member. A member with a nil listing is not judged.
 func FindIncompleteMembers(descriptor Descriptor, listings []map[record.ExtentID]int64) (incomplete MemberSet) {
@@ -124,6 +143,13 @@ func (m *Maintainer) DeleteShards(ctx context.Context, ids []record.ExtentID, is
 			m.set.client.config.Logger.Debug("deleting shards failed", "error", err)
 		}
 	})
+}
+
+// ReleaseTails discards the pieces of an extent that the catalog has dropped. The request may be lost.
+func (m *Maintainer) ReleaseTails(id record.ExtentID) {
+	for _, member := range m.set.listMembers() {
+		(&extentHandle{set: m.set, id: id}).releaseTail(member, protocol.EndOfExtent)
+	}
 }
 
 // CountMembers returns the number of drives in the set.

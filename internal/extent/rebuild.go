@@ -50,6 +50,8 @@ type RepairResult struct {
 	WrittenBytes int64
 	// Incomplete has the members that did not confirm their shard as complete and durable.
 	Incomplete MemberSet
+	// IsRestagingRefused means that the journals did not take the pieces that would protect the tail again.
+	IsRestagingRefused bool `json:",omitempty"`
 }
 
 // rebuild is one call of RepairExtent.
@@ -67,6 +69,9 @@ type rebuild struct {
 	lostErr      error // names a stripe that cannot be recovered
 	hasTails     bool
 	usesLargeIO  bool
+	keepsExcess  bool
+
+	isRestagingRefused bool
 }
 
 type rebuiltShard struct {
@@ -81,6 +86,8 @@ type RepairTask struct {
 	Scope  RepairScope
 	// UsesLargeIO saves a hard disk's seeks. On an SSD, clients would notice its bursts.
 	UsesLargeIO bool
+	// KeepsExcess leaves the stripes past the extent's length, which records that the catalog has lost may reference.
+	KeepsExcess bool `json:",omitempty"`
 }
 
 // RepairExtent fences the writer of a closed extent, and rewrites the missing and
@@ -136,6 +143,7 @@ func (m *Maintainer) repairExtent(
 		storedLength: descriptor.Length,
 		token:        rand.Int64(),
 		usesLargeIO:  task.UsesLargeIO,
+		keepsExcess:  task.KeepsExcess,
 		memberErrors: make([]error, len(m.set.health)),
 		shards:       make([]rebuiltShard, len(extent.Members)),
 	}
@@ -144,6 +152,7 @@ func (m *Maintainer) repairExtent(
 		awaitCommit()
 		err = r.finishShards(ctx)
 	}
+	result.IsRestagingRefused = r.isRestagingRefused
 	for shard, member := range extent.Members {
 		result.WrittenBytes += r.shards[shard].writtenBytes
 		if r.shards[shard].isComplete {
@@ -270,13 +279,11 @@ func (r *rebuild) fenceShards(ctx context.Context, limit int64) int64 {
 		starts[member], tailStarts[member] = limit, protocol.EndOfExtent
 		var maxSize int64 // A member without a shard may still hold a tail.
 		shard := slices.Index(extent.Members, uint8(member))
-		if shard >= 0 {
-			maxSize = format.DivideRoundingUp(
-				r.length,
-				extent.GetStripeBytes(),
-			) * int64(
-				extent.GetCellFrames()*format.FrameBytes,
-			)
+		if shard >= 0 && r.keepsExcess {
+			maxSize = protocol.EndOfExtent
+		} else if shard >= 0 {
+			stripeCount := format.DivideRoundingUp(r.length, extent.GetStripeBytes())
+			maxSize = stripeCount * int64(extent.GetCellFrames()*format.FrameBytes)
 		}
 		request := protocol.EncodeIntegers(int64(extent.id), r.token, maxSize, extent.GetShardBytes(0, limit))
 		r.memberErrors[member] = set.runOnMember(ctx, uint8(member), operationTimeout, func(ctx context.Context) error {
@@ -327,17 +334,12 @@ func (r *rebuild) repairWindow(ctx context.Context, start, end int64) error {
 	r.forEachShard(ctx, func(ctx context.Context, shard int) error {
 		return r.writeDifferences(ctx, shard, stripes, stored.frames[shard], lostStripes)
 	})
-	if count, _ := r.countFailedShards(ctx); count > 0 {
-		// The stripes lack a shard, so the journals keep their pieces. Without room for more, the next repair tries
-		// again.
+	if count, _ := r.countFailedShards(ctx); count > 0 && !r.isRestagingRefused {
+		// The stripes lack a shard, so the journals keep their pieces.
 		if err := stored.restageFragments(ctx); err != nil {
-			extent.set.client.config.Logger.Warn(
-				"cannot restore the protection of staged bytes",
-				"extent",
-				extent,
-				"error",
-				err,
-			)
+			r.isRestagingRefused = true
+			extent.set.client.config.Logger.Warn("cannot protect staged bytes again; they will move to another extent",
+				"extent", extent, "error", err)
 		}
 	}
 	if len(lostStripes) == 0 {

@@ -62,6 +62,7 @@ func (n *Node) startServices(id clustermap.NodeID) (control.Services, error) {
 	s.Packer = extent.NewPacker(s.Extents)
 	s.CatalogServer = catalogserver.NewServer(catalogserver.ServerConfig{
 		Transport: transport, Host: s.Replicas, View: view, Client: s.Catalog.PeerClient, Packer: s.Packer, Bodies: s.Extents,
+		Drives:          s.Extents,
 		IsSlotUndecided: view.IsSlotUndecided, CacheBytes: config.CacheBytes, DriveCount: len(config.Drives),
 		Now: config.Now, Logger: logger, Registerer: registry,
 	})
@@ -85,7 +86,8 @@ func (n *Node) startServices(id clustermap.NodeID) (control.Services, error) {
 		Now: config.Now, Logger: logger, Registerer: registry,
 	})
 	s.Repair = repair.NewService(repair.Config{
-		Transport: transport, View: view, Catalog: s.Catalog.ExtentClient, Extents: s.Extents, Now: config.Now, Logger: logger, Registerer: registry,
+		Transport: transport, View: view, Catalog: s.Catalog.ExtentClient, Extents: s.Extents,
+		Faults: &n.faults, Now: config.Now, Logger: logger, Registerer: registry,
 	})
 	walker := migration.New(migration.Config{
 		Transport: transport, View: view, Catalog: s.Catalog.WalkClient, Extents: s.Extents, Throttle: s.Throttle, IsRunEnding: view.IsRunEnding,

@@ -22,6 +22,7 @@ import (
 	"github.com/poolstore/poolstore/internal/catalog/catalogserver"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/extent"
+	"github.com/poolstore/poolstore/internal/fault"
 	"github.com/poolstore/poolstore/internal/rpc"
 	"github.com/poolstore/poolstore/internal/wait"
 )
@@ -31,6 +32,7 @@ const (
 	methodStartScrub
 	methodRepairExtents
 	methodAwaitCredit
+	methodReleaseKeptExtents
 )
 
 const (
@@ -48,6 +50,7 @@ type Config struct {
 	Catalog    *catalogclient.ExtentClient
 	Extents    *extent.Client
 	Now        func() time.Time
+	Faults     *fault.Registry
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
 }
@@ -75,6 +78,10 @@ func NewService(config Config) *Service {
 	s.handleOnLeader(methodStartScrub, func(ctx context.Context, worker *setWorker) error {
 		return worker.scrubber.start(ctx, true)
 	})
+	s.handleOnLeader(methodReleaseKeptExtents, func(ctx context.Context, worker *setWorker) error {
+		defer worker.needsFullListing.Store(true)
+		return worker.set.ReleaseKeptExtents(ctx)
+	})
 	rpc.HandleJSON(config.Transport, methodRepairExtents, s.handleRepairExtents)
 	rpc.HandleJSON(config.Transport, methodAwaitCredit, s.handleAwaitCredit)
 	return s
@@ -93,6 +100,7 @@ func (s *Service) RunSet(ctx context.Context, set *catalogserver.Set) {
 	s.workers.Store(set.ID(), worker)
 	defer s.workers.CompareAndDelete(set.ID(), worker)
 	defer s.metrics.forgetSet(set.ID())
+	defer s.config.Faults.ClearReport(fault.ExtentsKept, worker.getFaultSubject())
 	worker.run(ctx)
 }
 

@@ -39,6 +39,8 @@ type setWorker struct {
 	hasHardDisks  atomic.Bool
 	hasFullDrive  atomic.Bool
 	repairedBytes atomic.Int64
+	// needsFullListing makes the next inventory list all pages.
+	needsFullListing atomic.Bool
 
 	mutex   sync.Mutex
 	members []memberState
@@ -67,6 +69,7 @@ func (w *setWorker) run(ctx context.Context) {
 	var loops sync.WaitGroup
 	for _, loop := range []func(context.Context){
 		w.runPolls, w.runCollections, w.runInventories, w.runQueuedRepairs, w.scrubber.run, w.runCompaction,
+		w.watchStaging,
 	} {
 		loops.Go(func() { loop(ctx) })
 	}
@@ -149,6 +152,7 @@ func (w *setWorker) runPolls(ctx context.Context) {
 		}
 		w.isBusy.Store(float64(operationCount) >= minBusyRate*pollInterval.Seconds())
 		w.logFailure(ctx, "handle drive reports", w.handleReports(ctx, statuses))
+		w.reportKeptExtents()
 		w.service.metrics.recordStatus(w.set.ID(), w.getStatus())
 	}
 }
