@@ -23,11 +23,14 @@ const (
 	stepInterval = 100 * time.Millisecond
 	// stepGain is the part of the rate's logarithmic error that one step removes, so noise averages over a second.
 	stepGain = 0.1
-	// The rate falls ten times as fast as it rises, so a resource with a hard limit reaches it in few of the steps.
-	minStepFactor = 0.8
-	maxStepFactor = 1.02
+	// The rate falls fast and rises slowly. After a stall, which is a step that asks for less than stallFactor, its
+	// growth starts again from zero. So a resource with a hard limit reaches that only every five seconds.
+	minStepFactor  = 0.8
+	stallFactor    = 0.88
+	maxStepGrowth  = 0.02
+	growthRecovery = maxStepGrowth / 100
 	// initialRateFactor times the floor is the rate before the first step.
-	initialRateFactor = 2
+	initialRateFactor = 1.5
 	// maxBurst is the longest idle time that a Gate makes up for. It covers the lateness of a timer.
 	maxBurst = 2 * time.Millisecond
 	// A piece that has waited for maxWait goes next whatever its class, so that no connection seems dead.
@@ -49,8 +52,9 @@ type Gate struct {
 	resource Resource
 	*nodeState
 
-	mutex sync.Mutex
-	rate  float64
+	mutex     sync.Mutex
+	rate      float64
+	maxGrowth float64 // of the next step
 	// nextTime is when the admitted work has been paid for.
 	nextTime time.Time
 	timer    *time.Timer
@@ -83,7 +87,7 @@ type Statistics struct {
 
 // NewGate returns the Gate of a resource that has no clients yet.
 func NewGate(resource Resource) *Gate {
-	return &Gate{resource: resource, nodeState: &nodeState{}, rate: initialRateFactor * resource.MinRate}
+	return &Gate{resource: resource, nodeState: &nodeState{}, maxGrowth: maxStepGrowth, rate: initialRateFactor * resource.MinRate}
 }
 
 // NewSibling returns the Gate of another resource of the same node. The two have the same clients.
@@ -195,7 +199,10 @@ func (g *Gate) endDueStep(now time.Time) {
 	}
 	delay := g.delaySum / time.Duration(max(g.sampleCount, 1))
 	factor := math.Pow(g.rate*delay.Seconds()/g.resource.QueuedCost, -stepGain)
-	g.rate *= min(max(factor, minStepFactor), maxStepFactor)
+	if g.maxGrowth = min(g.maxGrowth+growthRecovery, maxStepGrowth); factor < stallFactor {
+		g.maxGrowth = 0
+	}
+	g.rate *= min(max(factor, minStepFactor), 1+g.maxGrowth)
 	if g.rate < g.resource.MinRate {
 		g.rate = g.resource.MinRate
 		g.lastFloor.Store(&floorEvent{g.resource.Name, g.stepStart.Add(stepInterval)})

@@ -3,16 +3,18 @@ package drive
 import "time"
 
 const (
-	// On average no hard disk serves a direct read or a sync within fastLatency, or faster than fastBytesPerSecond:
-	// half a rotation takes 4 ms, and the fastest platters deliver 300 MB/s. Slowness is the ratio to that limit.
+	// A hard disk hardly ever serves a direct read or a sync within fastLatency, or faster than fastBytesPerSecond:
+	// half a rotation takes 4 ms, and the fastest platters deliver 300 MB/s.
 	fastLatency        = 2 * time.Millisecond
 	fastBytesPerSecond = 400e6
-	// The verdict changes when the moving average of slowness crosses one of these values.
-	minHardDiskSlowness = 1.2
-	maxSSDSlowness      = 0.8
-	// With these, a hard disk is recognized after about 10 operations, and an SSD survives 2 long stalls in a row.
-	maxSampleSlowness = 8
-	classifierWeight  = 1.0 / 20
+	// The kind changes when the moving share of slower operations crosses one of these values. A mean would
+	// not do: a volume at its rate limit stalls a few operations for long, and serves the others at once.
+	minHardDiskSlowShare = 0.85
+	maxSSDSlowShare      = 0.6
+	// With these, a hard disk is recognized after 16 operations.
+	initialSlowShare  = maxSSDSlowShare
+	classifierWeight  = 1.0 / 16
+	maxReadAheadBytes = 4 << 20
 
 	// seekTime and initialBytesPerSecond describe a common 7,200 rpm disk.
 	seekTime              = 7 * time.Millisecond
@@ -33,10 +35,11 @@ const (
 // second. The model estimates when the cache will be empty, so that background writes keep it nearly so.
 type deviceModel struct {
 	isHardDisk       bool
-	slowness         float64
+	slowShare        float64
 	lastEndTime      time.Time // of a measured operation
 	lastReadFile     File
 	lastReadEnd      int64
+	fastBytes        int // of the latest consecutive reads that were too fast for a platter
 	hasUnsyncedWrite bool
 
 	bytesPerSecond float64
@@ -46,7 +49,7 @@ type deviceModel struct {
 }
 
 func newDeviceModel() deviceModel {
-	return deviceModel{bytesPerSecond: initialBytesPerSecond, baseSyncTime: 3 * seekTime}
+	return deviceModel{slowShare: initialSlowShare, bytesPerSecond: initialBytesPerSecond, baseSyncTime: 3 * seekTime}
 }
 
 func getTransferTime(byteCount int64, bytesPerSecond float64) time.Duration {
@@ -58,15 +61,27 @@ func (m *deviceModel) classifyOperation(duration time.Duration, byteCount int) {
 	now := time.Now()
 	serviceTime := min(duration, now.Sub(m.lastEndTime))
 	limit := max(fastLatency, getTransferTime(int64(byteCount), fastBytesPerSecond))
-	m.slowness += (min(float64(serviceTime)/float64(limit), maxSampleSlowness) - m.slowness) * classifierWeight
-	m.isHardDisk = m.slowness > minHardDiskSlowness || m.isHardDisk && m.slowness > maxSSDSlowness
+	m.slowShare *= 1 - classifierWeight
+	if serviceTime > limit {
+		m.slowShare += classifierWeight
+	}
+	m.isHardDisk = m.slowShare > minHardDiskSlowShare || m.isHardDisk && m.slowShare > maxSSDSlowShare
 	m.lastEndTime = now
 }
 
-// recordRead ignores a read that continues the last one, which a hard disk may have read ahead.
+// recordRead does not classify a read that continues the last one, which a hard disk may have read ahead.
+// But no hard disk reads maxReadAheadBytes ahead.
 func (m *deviceModel) recordRead(file File, offset int64, byteCount int, duration time.Duration) {
-	if file != m.lastReadFile || offset != m.lastReadEnd {
+	switch {
+	case file != m.lastReadFile || offset != m.lastReadEnd:
 		m.classifyOperation(duration, byteCount)
+		m.fastBytes = 0
+	case time.Since(m.lastEndTime) > getTransferTime(int64(byteCount), fastBytesPerSecond):
+		m.fastBytes = 0
+	case m.fastBytes >= maxReadAheadBytes:
+		m.classifyOperation(duration, byteCount)
+	default:
+		m.fastBytes += byteCount
 	}
 	m.lastReadFile, m.lastReadEnd, m.lastEndTime = file, offset+int64(byteCount), time.Now()
 }

@@ -1,6 +1,7 @@
 package drive
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -15,16 +16,20 @@ const (
 	// a disk cannot interrupt a transfer. It takes 2 ms, and consecutive requests need no seek.
 	shortTransferBytes = TransferBytes / 4
 	clientMemory       = 2 * time.Second
-	// syncRequests is what a sync costs a device: the filesystem's journal, its commit record and a flush.
-	syncRequests = 3
+	// syncRequests is what the syncs of a file and its name cost a volume: the blocks of the
+	// filesystem's journal, its commit record, and flushes.
+	syncRequests = 10
+	// The page cache serves a read within cacheLatency and at cacheBytesPerSecond. So does an SSD that needs no pacing.
+	cacheLatency        = 200 * time.Microsecond
+	cacheBytesPerSecond = 1e9
 	// maxRequestBytes is the largest request that a virtio device takes.
 	maxRequestBytes = 254 * BlockSize
 	// writeAheadTime is the work that a background writer leaves in the disk's cache, so that the platter never idles.
 	writeAheadTime = seekTime
 )
 
-// Run is the permission to use a drive. It is not safe for concurrent use. Operations through the
-// page cache and on metadata need none of its methods; they only belong between StartRun and End.
+// Run is the permission to use a drive. It is not safe for concurrent use. Writes through the
+// page cache and operations on metadata need none of its methods; they only belong between StartRun and End.
 type Run struct {
 	scheduler   *Scheduler
 	ctx         context.Context
@@ -77,10 +82,26 @@ func (r *Run) recordDelay(startTime time.Time, byteCount int) {
 	r.scheduler.gate.RecordDelay(time.Since(startTime) - fastLatency - getTransferTime(int64(byteCount), fastBytesPerSecond))
 }
 
+// ReadCached reads through the page cache. Only afterwards does its duration show whether it has used the device.
+func (r *Run) ReadCached(file File, destination []byte, offset int64) (int, error) {
+	if err := r.Yield(); err != nil {
+		return 0, err
+	}
+	startTime := time.Now()
+	count, err := file.ReadAt(destination, offset)
+	if time.Since(startTime) > cacheLatency+getTransferTime(int64(count), cacheBytesPerSecond) && !r.scheduler.IsHardDisk() {
+		r.recordDelay(startTime, count)
+		err = cmp.Or(r.scheduler.gate.Wait(r.ctx, float64(1+count/TransferBytes)), err)
+	}
+	return count, err
+}
+
 // Sync syncs a file.
 func (r *Run) Sync(file File) error {
-	if err := r.prepareOperation(syncRequests, 0); err != nil {
-		return err
+	for range 2 { // Its requests come at once, so half of their time is left idle before them.
+		if err := r.prepareOperation(syncRequests/2, 0); err != nil {
+			return err
+		}
 	}
 	startTime := time.Now()
 	err := file.Sync()

@@ -31,8 +31,8 @@ var deviceResource = admission.Resource{
 	Name: "drive",
 	// Requests are stalled for this fraction of the time.
 	QueuedCost: 0.03,
-	// A quarter of the smallest cloud volumes.
-	MinRate: 40,
+	// Two fifths of what a hard disk or a small cloud volume serves.
+	MinRate: 60,
 }
 
 var driveQueue = queuewait.NewQueue("drive")

@@ -160,6 +160,9 @@ func (s *store) readSpan(run *drive.Run, pieces []storedPiece, endFrame int64, r
 		requestedBytes += piece.length
 	}
 	mode := chooseReadMode(requestedBytes, len(pieces))
+	if isDense := 2*int64(requestedBytes) >= (endFrame-firstFrame)*format.PayloadBytes; isDense {
+		mode = chooseReadMode(requestedBytes, 1) // Few neighbours are left, and the kernel would read ahead in a burst.
+	}
 	frames, err := s.readFrames(run, shard.Extent, firstFrame, int(endFrame-firstFrame), mode)
 	if err != nil {
 		return err

@@ -85,10 +85,7 @@ func (s *store) readShard(
 	if mode == drive.Direct {
 		return run.ReadAt(trackedFile{file, s}, frames, offset)
 	}
-	if err := run.Yield(); err != nil {
-		return 0, err
-	}
-	return trackedFile{file, s}.ReadAt(frames, offset)
+	return run.ReadCached(trackedFile{file, s}, frames, offset)
 }
 
 var busyTimeDescription = prometheus.NewDesc(
