@@ -138,6 +138,9 @@ type Handoff struct {
 	Slots            clustermap.SlotRange
 	Sources          []clustermap.Source // the sealed set first, then its own sources
 	SettingsRevision uint64              // the new owner must have applied it
+	// FormatVersion, which is zero below 3, must have been reached too. A read that began at the old owner
+	// relies on the sequences in the new owner's receipts.
+	FormatVersion clustermap.FormatVersion `json:",omitempty"`
 }
 
 // SlotStatus is a set's relation to a slot.

@@ -19,4 +19,5 @@ const (
 	OpDropSegments
 	OpImportCompressed
 	OpImportCompressedRecords
+	OpRemoveWithSequence
 )

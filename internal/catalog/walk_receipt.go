@@ -29,6 +29,7 @@ type Receipt struct {
 	digest        uint64
 	mutableDigest uint64
 	revision      record.Sequence
+	sequence      record.Sequence // see ReceiptBound; zero at format version 2
 }
 
 // IsTombstone reports whether a client has permanently deleted the record.
@@ -80,7 +81,25 @@ func ReadReceipt(r *codec.Reader) Receipt {
 	if status != receiptLive {
 		return Receipt{status: status}
 	}
-	return Receipt{status, r.Bool(), r.Size(), r.Uint64(), r.Uint64(), record.ReadSequence(r)}
+	return Receipt{status, r.Bool(), r.Size(), r.Uint64(), r.Uint64(), record.ReadSequence(r), record.Sequence{}}
+}
+
+// AppendReceiptSequence ends a reply of receipts with their sequence, unless that is zero.
+func AppendReceiptSequence(dst []byte, sequence record.Sequence) []byte {
+	if sequence.IsZero() {
+		return dst
+	}
+	return record.AppendSequence(dst, sequence)
+}
+
+// ReadReceiptSequence reads what AppendReceiptSequence wrote into receipts.
+func ReadReceiptSequence(r *codec.Reader, receipts []Receipt) {
+	if r.Len() > 0 {
+		sequence := record.ReadSequence(r)
+		for i := range receipts {
+			receipts[i].sequence = sequence
+		}
+	}
 }
 
 // ReceiptAbbreviator encodes receipts in one byte each where the owner stores what the request holds.

@@ -1,6 +1,8 @@
 package catalog
 
 import (
+	"slices"
+
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/codec"
 	"github.com/poolstore/poolstore/internal/record"
@@ -48,6 +50,15 @@ func EncodeRemove(fence Fence, entries []WalkEntry, receipts []Receipt) []byte {
 	payload := codec.AppendBytes(codec.AppendBytes(fence.AppendTo(nil), entries[0].Key),
 		record.GetSuccessor(entries[len(entries)-1].Key))
 	return codec.AppendUint64(codec.AppendUint64(codec.AppendBytes(payload, verdicts), spanDigest), targetDigest)
+}
+
+// AddReceiptSequence returns the opcode and the payload of a Remove, given the result of EncodeRemove for receipts.
+func AddReceiptSequence(payload []byte, receipts []Receipt) (Opcode, []byte) {
+	highest := slices.MaxFunc(receipts, func(a, b Receipt) int { return a.sequence.Compare(b.sequence) }).sequence
+	if highest.IsZero() {
+		return OpRemove, payload
+	}
+	return OpRemoveWithSequence, append(record.AppendSequence(nil, highest), payload...)
 }
 
 // AppendKeys appends the keys of entries to the payload of a Remove.

@@ -3,19 +3,54 @@ package simulation
 import (
 	"os/exec"
 	"regexp"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 )
 
 // guardGroup lists checks in one package that guard a removal or a decoding, and the tests that must fail without each.
+// If those are in another package, tests starts with its directory and a space.
 type guardGroup struct {
 	directory, tests string
 	guards           [][2]string // the source text of a check, and what disables it
 }
 
 func listGuardGroups() []guardGroup {
+	const sourceReadTests = "catalog/catalogserver DoesNotMiss|Follower|RemovalInItsRange"
 	return []guardGroup{
+		{"catalog", sourceReadTests, [][2]string{
+			{"reached.Compare(receipt) >= 0", "reached.Epoch >= receipt.Epoch"},
+			{"reached.Compare(receipt) >= 0", "receipt.Epoch != math.MaxUint32 && reached.Position >= receipt.Position"},
+			{"if highest.IsZero() {", "if true {"},
+		}},
+		{"catalog", "catalog/statemachine Guards", [][2]string{
+			{"reached.Position != 0 && ", ""},
+			{"added.Sequence.Compare(b[index].Sequence) > 0", "true"},
+		}},
+		{"catalog/listing", sourceReadTests, [][2]string{
+			{"source.round < page.round", "source.round <= page.round"},
+			{" || !page.isSealedAt(state.Slots, source.SealEpoch)", ""},
+			{"read.Status != catalog.SlotSealed || ", ""},
+			{"copy(pageUpper[:1], lower)", ""},
+		}},
+		{"catalog/catalogserver", sourceReadTests, [][2]string{
+			{"!q.set.store.HasReachedReceipts(&q.KeyOperation)", "false"},
+			{"wait.Sleep(ctx, laggingReplyDelay)", "wait.Sleep(ctx, 0)"},
+		}},
+		{"catalog/statemachine", sourceReadTests, [][2]string{
+			{"state.Epoch < request.sealEpoch", "false"},
+			{"state.Status == catalog.SlotSealed && request.sealEpoch", "request.sealEpoch"},
+		}},
+		{"catalog/statemachine", "Guards", [][2]string{
+			{"handoff.FormatVersion > a.formatVersion", "false"},
+			{"; !hasSequences {", "; !hasSequences && false {"},
+			{"bounds: bounds, olderBounds: bounds", "bounds: bounds"},
+			{"history.olderBounds.AddBound(history.recent[0].ReceiptBound)", "nil"},
+			{"a.set(encodeReceiptBoundsKey(), history.bounds.AppendTo(nil))", ""},
+			{"!a.state.hasSlot(partition.Slots(), catalog.SlotOwned)", "true"},
+			{"return a.state.hasSlot(partition.Slots(), catalog.SlotOwned)", "return false"},
+		}},
 		{"catalog", "Receipt", [][2]string{
 			{"case !source.Value.IsIntact():", "case false:"},
 			{"case r.status == receiptCorrupt:", "case false:"},
@@ -126,8 +161,12 @@ func TestUnitTestsCatchEachDisabledGuard(t *testing.T) {
 					t.Skip("the mutation applies; -mutations tests it")
 				}
 				t.Parallel()
+				directory, tests, isOtherPackage := strings.Cut(group.tests, " ")
+				if !isOtherPackage {
+					directory, tests = group.directory, group.tests
+				}
 				output, _ := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-failfast", "-overlay", overlay,
-					"-run", group.tests, "../"+group.directory).CombinedOutput()
+					"-run", tests, "../"+directory).CombinedOutput()
 				require.Contains(t, string(output), "--- FAIL", "no test fails with %q", guard[1])
 			})
 		}

@@ -28,5 +28,16 @@ func (b *Backoff) NextDelay() time.Duration {
 // Sleep waits for NextDelay. It returns the cause of ctx if that ends first.
 func (b *Backoff) Sleep(ctx context.Context) error { return Sleep(ctx, b.NextDelay()) }
 
+// SleepUnless is Sleep that also ends, without an error, when interrupt is closed.
+func (b *Backoff) SleepUnless(ctx context.Context, interrupt <-chan struct{}) error {
+	select {
+	case <-time.After(b.NextDelay()):
+	case <-interrupt:
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+	return nil
+}
+
 // Reset makes the next delay start from Min again. Call it after progress.
 func (b *Backoff) Reset() { b.limit = 0 }

@@ -79,10 +79,14 @@ type router struct {
 	view      clustermap.View
 	logger    *slog.Logger
 	routes    sync.Map // of *route by clustermap.SetID
+	leaders   clustermap.LeaderCache
+
+	keyHedge, listHedge hedgeEstimator // for the sealed reads of one key, and of a page
 
 	retries          prometheus.Counter
 	resolvedRequests prometheus.Counter
 	repeatedReads    prometheus.Counter
+	hedgedReads      prometheus.Counter
 	refusedCalls     prometheus.Counter
 }
 
@@ -101,12 +105,14 @@ func NewClient(config ClientConfig) *Client {
 			"Writes whose outcome was looked up after a lost reply."),
 		repeatedReads: catalog.NewCounter(config.Registerer, "repeated_reads_total",
 			"Reads sent again because a reachable leader had not answered for seconds."),
+		hedgedReads: catalog.NewCounter(config.Registerer, "hedged_reads_total",
+			"Times that a read of sealed records has exceeded its hedge delay."),
 		refusedCalls: catalog.NewCounter(config.Registerer, "refused_calls_total",
 			"Key operations not sent because their set's queueing time was too long."),
 	}
 	objects := &ObjectClient{router: r}
 	objects.Lister = listing.NewLister(listing.Config{
-		View: config.View, QuerySet: r.queryListPage, GetVersion: objects.GetVersion,
+		View: config.View, QuerySet: r.queryListPage, GetVersion: objects.GetVersion, Registerer: config.Registerer,
 	})
 	return &Client{r, objects, &ControlClient{r}, &WalkClient{r}, &ExtentClient{r}, &PeerClient{r}, &ReportClient{r}}
 }
@@ -114,6 +120,9 @@ func NewClient(config ClientConfig) *Client {
 func (c *router) queryListPage(
 	ctx context.Context, set clustermap.SetID, op catalog.Opcode, query []byte,
 ) ([]byte, error) {
+	if op == catalog.OpListSealed && c.view.GetMap().GetFormatVersion() >= clustermap.FormatVersion3 {
+		return c.readSealed(ctx, set, &c.listHedge, op, query)
+	}
 	return c.callSet(ctx, set, rpc.ClassInteractive, op, query)
 }
 
@@ -143,6 +152,8 @@ func isTransient(err error) bool {
 type retryState struct {
 	deadline time.Time
 	delays   wait.Backoff
+	// viewChanged, if not nil, ends a delay early, because the request may have another destination.
+	viewChanged <-chan struct{}
 }
 
 // waitForRetry returns nil when it is time to retry a request that failed with cause.
@@ -157,7 +168,7 @@ func (c *router) waitForRetry(ctx context.Context, b *retryState, set clustermap
 		c.logger.Debug("catalog request failed", "set", set, "error", cause)
 		return fmt.Errorf("%w: set %d: %v", catalog.ErrUnavailable, set, cause)
 	}
-	if err := b.delays.Sleep(ctx); err != nil {
+	if err := b.delays.SleepUnless(ctx, b.viewChanged); err != nil {
 		return fmt.Errorf("%w: set %d: %v: %w", catalog.ErrUnavailable, set, cause, err)
 	}
 	return nil
@@ -193,15 +204,6 @@ func callSetJSON[Reply any](
 ) (Reply, error) {
 	return catalog.ExchangeJSON[Reply](request, func(payload []byte) ([]byte, error) {
 		return c.callSet(ctx, set, rpc.ClassInteractive, op, payload)
-	})
-}
-
-// callAnyReplica runs a replica query. A replica that returns ErrReplicaBehind is skipped.
-func (c *router) callAnyReplica(
-	ctx context.Context, set clustermap.SetID, class rpc.Class, op catalog.Opcode, payload []byte,
-) ([]byte, error) {
-	return c.retryTransient(ctx, set, func() ([]byte, error) {
-		return c.getRoute(set).callAnyReplica(ctx, class, catalog.AppendRequestHeader(nil, op, set), payload)
 	})
 }
 
@@ -251,6 +253,10 @@ func (c *router) callKey(ctx context.Context, call *keyCall) ([]byte, error) {
 		case !isTransient(err) && !matchesAny(err, catalog.ErrRequestExpired, catalog.ErrStaleSettings,
 			catalog.ErrBucketFrozen, catalog.ErrUnavailable):
 			return nil, err
+		}
+		b.viewChanged = c.view.Changed()
+		if errors.Is(err, catalog.ErrNotOwner) && c.view.GetMap().GetAssignment(slot).Owner != owner {
+			continue
 		}
 		if err := c.waitForRetry(ctx, &b, owner, err); err != nil {
 			return nil, err

@@ -34,14 +34,8 @@ func (c *PeerClient) StorePlaceholder(
 }
 
 // ReadSource sends a query for a key's records to any replica of a source that has applied the seal.
-func (c *PeerClient) ReadSource(
-	ctx context.Context, source clustermap.SetID, query []byte,
-) (catalog.SourceReply, error) {
-	reply, err := c.callAnyReplica(ctx, source, rpc.ClassInteractive, catalog.OpReadSource, query)
-	if err != nil {
-		return catalog.SourceReply{}, err
-	}
-	return catalog.DecodeSourceReply(reply)
+func (c *PeerClient) ReadSource(ctx context.Context, source clustermap.SetID, query []byte) ([]byte, error) {
+	return c.readSealed(ctx, source, &c.keyHedge, catalog.OpReadSource, query)
 }
 
 // DropSource removes the fence's source from the source list of its slots at their owner.

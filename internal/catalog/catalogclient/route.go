@@ -58,7 +58,8 @@ type route struct {
 	isWatched       atomic.Bool
 	isSilent        atomic.Bool // the hinted leader did not answer the last probe
 
-	limit callLimit
+	limit        callLimit
+	replicaOrder atomic.Pointer[replicaOrder]
 
 	tickCount, periodReplyCount int64 // these belong to the watchdog
 
@@ -266,40 +267,5 @@ func (r *route) setLeader(previous *leaderHint, node clustermap.NodeID, position
 	r.silentIntervals.Store(0)
 	if node != previous.node {
 		close(r.leader.Swap(&leaderHint{node, make(chan struct{})}).replaced)
-	}
-}
-
-// callAnyReplica asks the leader, which is the least likely to lag, and then one
-// more voter after each failure or hedgeDelay. It returns the first success.
-func (r *route) callAnyReplica(ctx context.Context, class rpc.Class, parts ...[]byte) ([]byte, error) {
-	leader := r.leader.Load().node
-	nodes := slices.DeleteFunc(catalog.GetVoters(r.client.view.GetMap(), r.set), func(node clustermap.NodeID) bool {
-		return node == leader
-	})
-	if r.isSilent.Load() || leader == 0 {
-		r.startProbe()
-		nodes = append(nodes, leader)
-	} else {
-		nodes = slices.Insert(nodes, 0, leader)
-	}
-	results, hedge := make(chan callResult, len(nodes)), time.NewTimer(hedgeDelay)
-	defer hedge.Stop()
-	for sentCount, failedCount := 0, 0; ; {
-		if sentCount < len(nodes) {
-			r.send(results, nodes[sentCount], class, catalog.MethodSetOperation, parts...)
-			hedge.Reset(hedgeDelay << sentCount)
-			sentCount++
-		}
-		select {
-		case result := <-results:
-			failedCount++
-			if result.err == nil || failedCount == len(nodes) || !isTransient(result.err) {
-				return result.reply, result.err
-			}
-		case <-hedge.C:
-		case <-ctx.Done():
-			return nil, ctx.Err()
-		}
-		r.startProbe()
 	}
 }

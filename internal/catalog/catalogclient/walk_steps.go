@@ -48,6 +48,7 @@ func (c *WalkClient) importCompressed(
 	}
 	r := codec.NewReader(reply)
 	receipts := catalog.ReadAbbreviatedReceipts(r, entries)
+	catalog.ReadReceiptSequence(r, receipts)
 	return receipts, r.Finish()
 }
 
@@ -62,6 +63,7 @@ func (c *WalkClient) requestReceipts(
 	for i := range receipts {
 		receipts[i] = catalog.ReadReceipt(r)
 	}
+	catalog.ReadReceiptSequence(r, receipts)
 	return receipts, r.Finish()
 }
 
@@ -88,11 +90,18 @@ func (c *WalkClient) Remove(
 	if payload == nil {
 		return nil
 	}
-	_, err := c.callSet(ctx, fence.Source.Set, rpc.ClassInteractive, catalog.OpRemove, payload)
+	err := c.sendRemove(ctx, fence, payload, receipts)
 	if errors.Is(err, catalog.ErrSpanTooSparse) {
-		_, err = c.callSet(ctx, fence.Source.Set, rpc.ClassInteractive, catalog.OpRemove,
-			catalog.AppendKeys(payload, entries))
+		err = c.sendRemove(ctx, fence, catalog.AppendKeys(payload, entries), receipts)
 	}
+	return err
+}
+
+func (c *WalkClient) sendRemove(
+	ctx context.Context, fence catalog.Fence, payload []byte, receipts []catalog.Receipt,
+) error {
+	op, payload := catalog.AddReceiptSequence(payload, receipts)
+	_, err := c.callSet(ctx, fence.Source.Set, rpc.ClassInteractive, op, payload)
 	return err
 }
 
@@ -101,8 +110,7 @@ func (c *WalkClient) RemoveScattered(
 	ctx context.Context, fence catalog.Fence, entries []catalog.WalkEntry, receipts []catalog.Receipt,
 ) (err error) {
 	if payload := catalog.EncodeRemove(fence, entries, receipts); payload != nil {
-		_, err = c.callSet(ctx, fence.Source.Set, rpc.ClassInteractive, catalog.OpRemove,
-			catalog.AppendKeys(payload, entries))
+		err = c.sendRemove(ctx, fence, catalog.AppendKeys(payload, entries), receipts)
 	}
 	return err
 }

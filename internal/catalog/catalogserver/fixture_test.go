@@ -24,8 +24,12 @@ type fixture struct {
 }
 
 func runWithFixture(t *testing.T, setCount int, test func(*testing.T, *fixture)) {
+	runAtFormat(t, setCount, clustermap.NewestFormatVersion, test)
+}
+
+func runAtFormat(t *testing.T, setCount int, format clustermap.FormatVersion, test func(*testing.T, *fixture)) {
 	synctest.Test(t, func(t *testing.T) {
-		cluster := catalogtest.NewCluster(t, setCount)
+		cluster := catalogtest.NewClusterAtFormat(t, setCount, format)
 		f := &fixture{cluster, t, cluster.Gateway.Client}
 		f.setVersioning(clustermap.VersioningEnabled)
 		test(t, f)

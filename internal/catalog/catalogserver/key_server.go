@@ -4,14 +4,12 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"sync/atomic"
 	"time"
 
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/catalog/statemachine"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/codec"
-	"github.com/poolstore/poolstore/internal/extent"
 	"github.com/poolstore/poolstore/internal/record"
 	"github.com/poolstore/poolstore/internal/replica"
 	"github.com/poolstore/poolstore/internal/reserve"
@@ -22,12 +20,10 @@ const (
 	// state of each, take at most maxAdmittedBytes.
 	maxAdmittedBytes     = 128 << 20
 	requestOverheadBytes = 1 << 10
-	// maxSourceRounds bounds the source reads of one attempt. The client then retries.
-	maxSourceRounds = 256
 )
 
 // keyRequest is a key operation in progress on the owner's leader. Its steps run one
-// after another as callbacks, so it needs a goroutine only to read sources or a body.
+// after another as callbacks, so it needs a goroutine only for a handoff, a dry run or a body.
 //
 //	write: append the body -> [dry run <-> read sources] -> propose
 //	read:  read barrier, beside [dry run <-> read sources] -> evaluate -> read the body
@@ -45,11 +41,6 @@ type keyRequest struct {
 	admittedBytes  int64
 	sourceRounds   int
 	stageStartTime time.Time // zero unless the request is sampled
-
-	// isOverlapped means that an early barrier has started and that it covers all source reads so far.
-	isOverlapped      bool
-	hasOneBranchEnded atomic.Bool // the early barrier, or the source reads
-	earlyBarrierErr   error
 }
 
 func (s *Server) handleKeyOperation(_ clustermap.NodeID, request []byte, respond func([]byte, error)) {
@@ -66,27 +57,39 @@ func (s *Server) handleKeyOperation(_ clustermap.NodeID, request []byte, respond
 	if q.Header.ID.Nonce%stageSampleDivisor == 0 {
 		q.stageStartTime = time.Now()
 	}
+	if 2*len(q.data) < cap(request) { // the Packer would keep the whole request in memory
+		q.data = bytes.Clone(q.data)
+	}
 	if err = r.Err(); err == nil {
-		err = q.admit(len(request))
+		err = q.admitRequest(len(request))
 	}
 	switch {
 	case err != nil:
 		q.finish(nil, err)
-	case len(q.data) > 0:
-		if 2*len(q.data) < cap(request) { // the Packer would keep the whole request in memory
-			q.data = bytes.Clone(q.data)
-		}
-		hint := extent.RecordHint{Bucket: q.Header.Bucket, Key: q.Header.Key}
-		s.config.Packer.AppendAsync(set.ID(), extent.Body{Slot: q.Header.Slot, Hint: hint, Data: q.data},
-			q.handleAppended)
+	// Requests that wait for a stalled handoff must leave memory for those of other slots.
+	case q.isSlotBeingAcquired() && s.admittedBytes.Load() < maxAdmittedBytes/2:
+		go func() {
+			set.waitForHandoff(set.ctx, q.isSlotBeingAcquired)
+			q.startRequest()
+		}()
 	default:
-		q.start()
+		q.startRequest()
 	}
 }
 
-// admit refuses a request that is certain or very likely to fail.
-func (q *keyRequest) admit(requestBytes int) error {
-	config := &q.set.server.config
+func (q *keyRequest) startRequest() {
+	switch err := q.checkSetState(); {
+	case err != nil:
+		q.finish(nil, err)
+	case len(q.data) > 0:
+		q.appendBody()
+	default:
+		q.startOperation()
+	}
+}
+
+// admitRequest reserves the memory of a valid request.
+func (q *keyRequest) admitRequest(requestBytes int) error {
 	switch {
 	case q.kind != statemachine.KindKeyRead && q.kind != statemachine.KindKeyWrite:
 		return catalog.NewOpcodeError(q.Op)
@@ -98,6 +101,12 @@ func (q *keyRequest) admit(requestBytes int) error {
 		q.set.server.refusedRequests.Inc()
 		return catalog.ErrOverloaded
 	}
+	return nil
+}
+
+// checkSetState refuses a request that is certain or very likely to fail.
+func (q *keyRequest) checkSetState() error {
+	config := &q.set.server.config
 	if err := q.set.store.CheckAdmission(&q.KeyOperation); err != nil || q.kind == statemachine.KindKeyRead {
 		return err
 	}
@@ -117,110 +126,23 @@ func (q *keyRequest) reserveBytes(count int64) bool {
 	return q.set.server.admittedBytes.Add(count) <= maxAdmittedBytes
 }
 
-func (q *keyRequest) handleAppended(location record.Location, err error) {
-	q.endStage(stageAppendBody)
+// startOperation begins the steps that end in a read barrier or a proposal.
+func (q *keyRequest) startOperation() {
+	needsDryRun, isRead := q.set.store.NeedsDryRun(&q.KeyOperation, q.oldestEpoch), q.kind == statemachine.KindKeyRead
 	switch {
-	case errors.Is(err, extent.ErrStagingFull):
-		q.finish(nil, fmt.Errorf("%w: %v", catalog.ErrOverloaded, err))
-	case errors.Is(err, extent.ErrNoSpace):
-		q.finish(nil, fmt.Errorf("%w: set %d", catalog.ErrFull, q.set.ID()))
-	case err != nil:
-		q.finish(nil, fmt.Errorf("%w: append the body: %v", catalog.ErrUnavailable, err))
-	default:
-		q.Location = location
-		q.start()
-	}
-}
-
-func (q *keyRequest) start() {
-	if !q.set.store.NeedsDryRun(&q.KeyOperation, q.oldestEpoch) {
-		q.decide()
-		return
-	}
-	if q.kind == statemachine.KindKeyRead {
-		q.startEarlyBarrier()
-	}
-	go q.collectSourceRecords(nil)
-}
-
-// collectSourceRecords reads missing, if it is not nil, and then whatever dry runs ask for.
-func (q *keyRequest) collectSourceRecords(missing *statemachine.MissingSourceError) {
-	for {
-		if missing != nil {
-			if err := q.readSources(missing); err != nil {
-				q.finish(nil, err)
-				return
-			}
-		}
-		// A search that takes several rounds is passing deleted versions. After a barrier,
-		// it may remember them as a gap, which keeps them out of the proposal too.
-		hadPassedGap := q.HasPassedGap()
-		isCurrent := (hadPassedGap || q.sourceRounds > 2) && q.set.group.ReadBarrier(q.set.ctx) == nil
-		_, _, err := q.evaluate(isCurrent)
-		q.endStage(stageDryRun)
-		if errors.Is(err, catalog.ErrNoReplica) { // what a failed store has prefetched must not reach the log
-			q.finish(nil, err)
-			return
-		}
-		var needsMore bool
-		missing, needsMore = errors.AsType[*statemachine.MissingSourceError](err)
-		if !needsMore && q.HasPassedGap() == hadPassedGap {
-			q.decide()
-			return
-		}
-	}
-}
-
-func (q *keyRequest) evaluate(isCurrent bool) (reply []byte, attachedBody catalog.Body, err error) {
-	return q.set.store.Evaluate(&q.KeyOperation, q.set.server.config.Now().UnixNano(), isCurrent)
-}
-
-// decide starts the step that linearizes the operation: a read barrier or a proposal.
-func (q *keyRequest) decide() {
-	if q.isOverlapped {
-		q.joinEarlyBarrier()
-		return
-	}
-	if q.kind == statemachine.KindKeyRead {
+	case isRead && needsDryRun:
+		go q.readWithSources(nil)
+	case isRead:
 		q.set.group.ReadBarrierAsync(q.handleBarrier)
-		return
+	case needsDryRun:
+		go q.writeWithSources(nil)
+	default:
+		q.proposeWrite()
 	}
-	now := q.set.server.config.Now().UnixNano()
-	var buffer [512]byte // stays on the stack, because ProposeAsync copies the command
-	q.set.group.ProposeAsync(q.set.store.EncodeKeyWrite(buffer[:0], &q.KeyOperation, now), q.handleApplied)
 }
 
-func (q *keyRequest) handleApplied(result any, err error) {
-	q.endStage(stageCommit)
-	reply, err := statemachine.UnpackResult(result, err)
-	if len(q.data) > 0 && errors.Is(err, catalog.ErrInvalidLocation) {
-		q.set.server.config.Packer.Abandon(q.set.ID(), q.Location)
-		err = fmt.Errorf("%w: %v", catalog.ErrUnavailable, err)
-	}
-	q.finishOrCollect(reply, err)
-}
-
-func (q *keyRequest) handleBarrier(err error) {
-	if err != nil {
-		q.finish(nil, err)
-		return
-	}
-	q.endStage(stageBarrier)
-	reply, body, err := q.evaluate(true)
-	q.endStage(stageEvaluate)
-	if err != nil || len(body.Location) == 0 || !q.reserveBytes(body.Location.Size()) {
-		q.finishOrCollect(reply, err)
-		return
-	}
-	q.set.queueBodyRead(body.Set, bodyRead{q, reply, body.Location})
-}
-
-func (q *keyRequest) finishOrCollect(reply []byte, err error) {
-	if missing, needsMore := errors.AsType[*statemachine.MissingSourceError](err); needsMore {
-		go q.collectSourceRecords(missing)
-	} else {
-		q.finish(reply, err)
-	}
+func (q *keyRequest) evaluate(isCurrent bool) (statemachine.KeyOutcome, error) {
+	return q.set.store.Evaluate(&q.KeyOperation, q.set.server.config.Now().UnixNano(), isCurrent)
 }
 
 // finish sends the reply, followed by the set's position for the client's next request ID.

@@ -169,6 +169,11 @@ func (s *Server) handleSetOperation(ctx context.Context, _ clustermap.NodeID, re
 		return nil, err
 	}
 	defer set.requests.Leave()
+	if op == catalog.OpReadSource {
+		if err := set.delayIfLagging(ctx); err != nil {
+			return nil, fmt.Errorf("%w: %w", catalog.ErrNoReplica, err)
+		}
+	}
 	if statemachine.GetOperationKind(op) == statemachine.KindReplicaQuery {
 		return set.store.RunQuery(op, r.Rest())
 	}

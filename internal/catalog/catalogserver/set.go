@@ -52,7 +52,7 @@ type Set struct {
 	bodyReads bodyReadQueue
 	overrides overrideState
 
-	sourcePositions sync.Map // of *sourcePositions by clustermap.SetID
+	caughtUpTime atomic.Pointer[time.Time] // the replica has applied all that was committed before it
 
 	walkObserver atomic.Pointer[WalkObserver]
 
@@ -116,6 +116,7 @@ func (s *Server) OpenSet(config SetConfig) (*Set, error) {
 	set.supervisor.Go(set.superviseSpace)
 	set.supervisor.Go(set.reclaimSpace)
 	set.supervisor.Go(set.repairCorruptRecords)
+	set.supervisor.Go(set.checkFollowerLag)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.sets[config.ID] = set

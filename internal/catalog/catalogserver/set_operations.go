@@ -37,8 +37,8 @@ func getHandler(op catalog.Opcode) (handlerFunc, statemachine.OperationKind) {
 		return serveImport, statemachine.KindLeaderQuery
 	case catalog.OpImportCompressed:
 		return serveCompressedImport, statemachine.KindLeaderQuery
-	case catalog.OpRemove:
-		return serveRemove, statemachine.KindLeaderQuery
+	case catalog.OpRemove, catalog.OpRemoveWithSequence:
+		return newRemoveHandler(op), statemachine.KindLeaderQuery
 	}
 	return nil, statemachine.GetOperationKind(op)
 }
@@ -51,6 +51,9 @@ func newJSONHandler[Request, Reply any](serve func(context.Context, *Set, Reques
 }
 
 func (s *Set) serveAsLeader(ctx context.Context, op catalog.Opcode, payload []byte) ([]byte, error) {
+	if op == catalog.OpList && s.group.IsLeader() && s.isAcquiringAnySlot() {
+		s.waitForHandoff(ctx, s.isAcquiringAnySlot)
+	}
 	handler, kind := getHandler(op)
 	switch {
 	case !s.group.IsLeader():

@@ -1,90 +1,58 @@
 package catalogserver
 
 import (
+	"errors"
 	"fmt"
-	"sync/atomic"
 
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/catalog/statemachine"
 	"github.com/poolstore/poolstore/internal/clustermap"
-	"github.com/poolstore/poolstore/internal/codec"
 )
 
-// A read must not miss a record that moves meanwhile. The plain rule is to read the sources first and
-// pass a barrier afterwards: a record is removed from a source only after the owner has committed it.
-// That costs two rounds in turn, so a read starts its barrier at once instead, and proves the same thing:
-//
-//   - Each reply of a source has its position. Once a barrier that began after the reply has passed, that
-//     position is safe: this replica has applied the imports behind every removal up to it.
-//   - A query carries the safe position, and the source says whether it has removed anything in the queried
-//     range since. If it has not, the reply is covered, and the early barrier is enough.
-//   - Otherwise the read passes a second barrier. That happens only where the walk is working right now.
-//
-// models/sourceread checks this.
+const (
+	// maxSourceRounds bounds the source reads of one attempt. The client then retries.
+	maxSourceRounds = 256
+	// A search that needs more than maxRoundsWithoutGap source reads is passing many deleted versions.
+	maxRoundsWithoutGap = 2
+)
 
-// sourcePositions is what a replica knows of one source's log. Any value that safe has had stays valid.
-type sourcePositions struct{ reported, safe atomic.Uint64 }
-
-func (s *Set) getSourcePositions(source clustermap.SetID) *sourcePositions {
-	known, found := s.sourcePositions.Load(source)
-	if !found {
-		known, _ = s.sourcePositions.LoadOrStore(source, &sourcePositions{})
-	}
-	return known.(*sourcePositions)
-}
-
-// startEarlyBarrier starts the barrier of a read that is about to read sources.
-func (q *keyRequest) startEarlyBarrier() {
-	sources := q.set.store.GetSlotState(q.Header.Slot).Sources
-	captured := make([]uint64, len(sources))
-	for index, source := range sources {
-		captured[index] = q.set.getSourcePositions(source.Set).reported.Load()
-	}
-	q.isOverlapped = true
-	q.set.group.ReadBarrierAsync(func(err error) {
-		if err == nil {
-			for index, source := range sources {
-				q.set.getSourcePositions(source.Set).safe.Store(captured[index])
+// collectSourceRecords reads missing, if it is not nil, and then whatever dry runs ask for.
+func (q *keyRequest) collectSourceRecords(missing *statemachine.SourceQuery) error {
+	for {
+		if missing != nil {
+			if err := q.readSources(missing); err != nil {
+				return err
 			}
 		}
-		q.earlyBarrierErr = err
-		if q.hasOneBranchEnded.Swap(true) {
-			q.handleBarrier(err)
+		// After a barrier, a search may remember deleted versions as a gap, which keeps them out of the proposal too.
+		hadPassedGap := q.HasPassedGap()
+		isCurrent := (hadPassedGap || q.sourceRounds > maxRoundsWithoutGap) && q.set.group.ReadBarrier(q.set.ctx) == nil
+		dryRun, err := q.evaluate(isCurrent)
+		q.endStage(stageDryRun)
+		// What a failed store has prefetched must not reach the log. The final evaluation decides other errors.
+		if errors.Is(err, catalog.ErrNoReplica) {
+			return err
 		}
-	})
-}
-
-// joinEarlyBarrier continues a read whose source replies are all covered, now or when its barrier passes.
-func (q *keyRequest) joinEarlyBarrier() {
-	q.isOverlapped = false
-	if set := q.set; q.hasOneBranchEnded.Swap(true) {
-		q.handleBarrier(q.earlyBarrierErr)
-		set.startBodyReads()
+		missing = dryRun.Missing
+		if missing == nil && q.HasPassedGap() == hadPassedGap {
+			return nil
+		}
 	}
 }
 
-func (q *keyRequest) readSources(missing *statemachine.MissingSourceError) error {
-	server, slot := q.set.server, q.set.store.GetSlotState(q.Header.Slot)
+func (q *keyRequest) readSources(missing *statemachine.SourceQuery) error {
 	q.sourceRounds++
 	if q.sourceRounds > maxSourceRounds {
 		return fmt.Errorf("%w: key %q needs more than %d source reads", catalog.ErrUnavailable, q.Header.Key,
 			maxSourceRounds)
 	}
-	if slot.Status != catalog.SlotOwned || len(slot.Sources) == 0 {
-		return nil // the next evaluation sees the new state
-	}
+	server := q.set.server
 	server.sourceReads.Inc()
 	defer q.endStage(stageReadSource)
 	readSource := func(source clustermap.SetID, query []byte) ([]byte, error) {
-		known := q.set.getSourcePositions(source)
-		reply, err := server.config.Client.ReadSource(q.set.ctx, source, codec.AppendUvarint(query, known.safe.Load()))
-		if err == nil {
-			known.reported.Store(reply.Position)
-		}
-		q.isOverlapped = q.isOverlapped && reply.IsCovered
-		return reply.Page, err
+		return server.config.Client.ReadSource(q.set.ctx, source, query)
 	}
-	if err := q.FetchSourceRecords(slot, missing, readSource); err != nil {
+	if err := q.set.store.FetchSourceRecords(&q.KeyOperation, missing, readSource); err != nil {
 		return fmt.Errorf("%w: %v", catalog.ErrUnavailable, err)
 	}
 	return nil

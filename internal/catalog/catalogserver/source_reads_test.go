@@ -8,17 +8,18 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/catalog/catalogserver"
 	"github.com/poolstore/poolstore/internal/catalog/catalogtest"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/record"
 	"github.com/poolstore/poolstore/internal/rpc/rpctest"
 )
 
-// listWalkEntries returns the records that set 1 stores in the slot of key, and the fence of their move to set 2.
+// listWalkEntries returns the records that set 1 stores in the slot of key, and the fence of their move to its owner.
 func (f *fixture) listWalkEntries(key string) (fence catalog.Fence, entries []catalog.WalkEntry) {
-	slot, _ := f.client.GetOwner(testBucket, key)
+	slot, owner := f.client.GetOwner(testBucket, key)
 	fence = catalog.Fence{
-		Run: 1, Source: clustermap.Source{Set: 1, SealEpoch: 2}, Target: 2,
+		Run: 1, Source: clustermap.Source{Set: 1, SealEpoch: 2}, Target: owner,
 		Slots: clustermap.SlotRange{First: slot, Last: slot},
 	}
 	require.NoError(f.t, f.WaitForLeader(1).Set.ScanRecords(fence.Slots, nil,
@@ -29,58 +30,129 @@ func (f *fixture) listWalkEntries(key string) (fence catalog.Fence, entries []ca
 	return fence, entries
 }
 
-func (f *fixture) moveKey(key string) {
+func (f *fixture) moveKey(key string) catalog.Fence {
 	fence, entries := f.listWalkEntries(key)
 	receipts, err := f.client.Import(f.t.Context(), fence, entries)
 	require.NoError(f.t, err)
 	require.NoError(f.t, f.client.Remove(f.t.Context(), fence, entries, receipts))
+	return fence
 }
 
-func TestReadOverlapsItsBarrierUnlessItsKeyHasJustMoved(t *testing.T) {
-	const roundTrip = 20 * time.Millisecond
-	runWithFixture(t, 2, func(t *testing.T, f *fixture) {
+func (f *fixture) releaseSlots(fence catalog.Fence) {
+	require.NoError(f.t, f.WaitForLeader(1).Set.ReleaseSlots(f.t.Context(), fence))
+}
+
+func (f *fixture) delayRequestsToSource(from clustermap.NodeID, delay time.Duration) {
+	for id := range clustermap.NodeID(catalogtest.SetSize) {
+		f.Network.SetLinkConditions(rpctest.GetAddress(from), rpctest.GetAddress(id+1), rpctest.Conditions{Delay: delay})
+	}
+}
+
+func (f *fixture) measureRead(key string) requestCost {
+	return f.measureCost(func() { f.requireBody(key, catalog.Selector{}, "") })
+}
+
+func TestReadAsksOneFollowerOfEachSourceDuringItsBarrier(t *testing.T) {
+	runWithFixture(t, 3, func(t *testing.T, f *fixture) {
 		f.putVersion("moved", "")
 		f.putVersion("waiting", "")
-		f.HandOff(catalogtest.GetAllSlots(), 2)
-		f.SetRun(1)
-		f.requireBody("waiting", catalog.Selector{}, "") // opens the connections
-		f.Network.SetConditions(rpctest.Conditions{Delay: roundTrip / 2})
-		measureRoundTrips := func(key string) int {
-			startTime := time.Now()
-			f.requireBody(key, catalog.Selector{}, "")
-			return int(time.Since(startTime) / roundTrip)
-		}
+		f.startDecommission()
 		f.moveKey("moved")
-		require.Equal(t, 3, measureRoundTrips("moved"))
-		require.Equal(t, 2, measureRoundTrips("waiting"))
-		require.Equal(t, 2, measureRoundTrips("moved"))
+		for sourceCount := 1; sourceCount <= 2; sourceCount++ {
+			for _, key := range []string{"moved", "waiting"} {
+				cost := f.measureRead(key)
+				require.Equal(t, 2, cost.roundTrips)
+				require.Len(t, cost.addresses[catalog.OpReadSource], sourceCount)
+				require.NotContains(t, cost.addresses[catalog.OpReadSource], rpctest.GetAddress(f.WaitForLeader(1).ID))
+			}
+			f.HandOff(catalogtest.GetAllSlots(), 3)
+		}
+	})
+}
+
+func TestReadHedgesAroundAPausedFollowerOnce(t *testing.T) {
+	runWithFixture(t, 2, func(t *testing.T, f *fixture) {
+		f.putVersion("key", "")
+		f.startDecommission()
+		f.Network.Pause(f.measureRead("key").addresses[catalog.OpReadSource][0])
+		hedged, next := f.measureRead("key"), f.measureRead("key")
+		require.Len(t, hedged.addresses[catalog.OpReadSource], 2)
+		require.LessOrEqual(t, hedged.roundTrips, 4)
+		require.Len(t, next.addresses[catalog.OpReadSource], 1)
+		require.Equal(t, 2, next.roundTrips)
+	})
+}
+
+// runWithEachSourceFollower passes test a function that cuts one follower of set 1 off from the rest of its set.
+func runWithEachSourceFollower(t *testing.T, test func(t *testing.T, f *fixture, isolateFollower func())) {
+	for _, follower := range []clustermap.NodeID{2, 3} {
+		runWithFixture(t, 2, func(t *testing.T, f *fixture) {
+			test(t, f, func() {
+				time.Sleep(time.Second)
+				f.Network.Partition([]string{rpctest.GetAddress(follower)},
+					[]string{rpctest.GetAddress(1), rpctest.GetAddress(5 - follower)})
+			})
+		})
+	}
+}
+
+func TestFollowerWithoutTheSealDoesNotHideAVersion(t *testing.T) {
+	runWithEachSourceFollower(t, func(t *testing.T, f *fixture, isolateFollower func()) {
+		isolateFollower()
+		f.putVersion("key", "")
+		f.startDecommission()
+		f.measureListing(catalog.ListRequest{MaxEntries: 9}, "key")
+		f.measureRead("key")
+		for id := range clustermap.NodeID(catalogtest.SetSize) {
+			if f.Nodes[id+1].Set.GetSlotStates()[0].Status == catalog.SlotSealed {
+				f.CrashNode(id + 1)
+			}
+		}
+		_, err := f.getVersion("key", catalog.Selector{})
+		require.ErrorIs(t, err, catalog.ErrUnavailable)
+	})
+}
+
+func TestLaggingFollowerDoesNotNameAReplacedLocation(t *testing.T) {
+	runWithEachSourceFollower(t, func(t *testing.T, f *fixture, isolateFollower func()) {
+		before := f.requireBody("key", f.putVersion("key", "body"), "body")
+		copied := f.requireBody("key", f.putVersion("key", "body"), "body")
+		f.startDecommission()
+		isolateFollower()
+		applied, err := f.WaitForLeader(1).Set.Relocate(t.Context(),
+			[]catalog.Relocation{{Key: before.AppendKey(nil), Old: before.Location, New: copied.Location}})
+		require.NoError(t, err)
+		require.Equal(t, []bool{true}, applied)
+		time.Sleep(catalogserver.DropGracePeriod - catalog.PinInterval)
+		require.Equal(t, copied.Location, f.requireBody("key", catalog.Selector{Sequence: before.Sequence}, "body").Location)
 	})
 }
 
 // The barrier passes, a new leader imports the version, and the source removes it before the old leader's
 // query arrives.
 func TestDeposedLeaderDoesNotMissAVersionThatMovesAfterItsBarrier(t *testing.T) {
-	runWithFixture(t, 2, func(t *testing.T, f *fixture) {
-		f.putVersion("key", "")
-		f.HandOff(catalogtest.GetAllSlots(), 2)
-		f.SetRun(1)
-		deposed := f.WaitForLeader(2)
-		getVersion := func() error {
-			_, err := deposed.Client.GetVersion(t.Context(), &catalog.GetRequest{Target: newTarget("key")})
-			return err
-		}
-		require.NoError(t, getVersion())
-		for id := range clustermap.NodeID(catalogtest.SetSize) {
-			f.Network.SetLinkConditions(rpctest.GetAddress(deposed.ID), rpctest.GetAddress(id+1), rpctest.Conditions{
-				Delay: 3 * time.Second,
+	for _, format := range []clustermap.FormatVersion{clustermap.BaseFormatVersion, clustermap.FormatVersion3} {
+		for _, isReleased := range []bool{false, true} {
+			runAtFormat(t, 2, format, func(t *testing.T, f *fixture) {
+				f.putVersion("key", "")
+				f.startDecommission()
+				deposed := f.WaitForLeader(2)
+				getVersion := func() error {
+					_, err := deposed.Client.GetVersion(t.Context(), &catalog.GetRequest{Target: newTarget("key")})
+					return err
+				}
+				require.NoError(t, getVersion())
+				f.delayRequestsToSource(deposed.ID, 3*time.Second)
+				result := make(chan error)
+				go func() { result <- getVersion() }()
+				time.Sleep(10 * time.Millisecond)
+				f.Network.Partition([]string{rpctest.GetAddress(deposed.ID)},
+					[]string{rpctest.GetAddress(5), rpctest.GetAddress(6)})
+				if fence := f.moveKey("key"); isReleased {
+					f.releaseSlots(fence)
+				}
+				require.ErrorIs(t, <-result, catalog.ErrUnavailable)
 			})
 		}
-		result := make(chan error)
-		go func() { result <- getVersion() }()
-		time.Sleep(10 * time.Millisecond)
-		f.Network.Partition([]string{rpctest.GetAddress(deposed.ID)},
-			[]string{rpctest.GetAddress(5), rpctest.GetAddress(6)})
-		f.moveKey("key")
-		require.ErrorIs(t, <-result, catalog.ErrUnavailable)
-	})
+	}
 }

@@ -110,7 +110,8 @@ func TestLateHandoffCommandsHaveNoEffect(t *testing.T) {
 		handoffs, err := f.client.Seal(t.Context(), 1, 2, allSlots)
 		require.NoError(t, err)
 		require.Equal(t, []catalog.Handoff{{Slots: allSlots[0], Sources: []clustermap.Source{{Set: 1, SealEpoch: 2}},
-			SettingsRevision: 1}}, handoffs)
+			SettingsRevision: 1,
+			FormatVersion:    clustermap.NewestFormatVersion}}, handoffs)
 		f.HandOff(allSlots[0], 1)
 
 		repeated, err := f.client.Seal(t.Context(), 1, 2, allSlots)

@@ -45,8 +45,8 @@ func serveCompressedImport(ctx context.Context, s *Set, request []byte) ([]byte,
 		return nil, err
 	}
 	var receipts catalog.ReceiptAbbreviator
-	err = s.store.VisitImported(fence, entries, receipts.AddReceipt)
-	return receipts.Finish(), err
+	sequence, err := s.store.VisitImported(fence, entries, receipts.AddReceipt)
+	return catalog.AppendReceiptSequence(receipts.Finish(), sequence), err
 }
 
 func (s *Set) proposeImport(
@@ -62,9 +62,11 @@ func (s *Set) proposeImport(
 	return err
 }
 
-func serveRemove(ctx context.Context, s *Set, payload []byte) ([]byte, error) {
-	return s.proposeBackground(ctx, admission.ClassMove, catalog.OpRemove,
-		replica.BackgroundCommand{Data: payload, Cost: statemachine.EstimateRemoveCost(payload)})
+func newRemoveHandler(op catalog.Opcode) handlerFunc {
+	return func(ctx context.Context, s *Set, payload []byte) ([]byte, error) {
+		return s.proposeBackground(ctx, admission.ClassMove, op,
+			replica.BackgroundCommand{Data: payload, Cost: statemachine.EstimateRemoveCost(op, payload)})
+	}
 }
 
 // ReleaseSlots ends this set's role as a source of the fence's slots, if a scan finds

@@ -58,12 +58,21 @@ func NewCluster(test testing.TB, setCount int) *Cluster {
 
 // NewClusterWithParity is NewCluster for sets of 2*parityShards+1 nodes, all of which vote.
 func NewClusterWithParity(test testing.TB, setCount, parityShards int) *Cluster {
-	setSize := 2*parityShards + 1
+	return startCluster(test, setCount, 2*parityShards+1, clustermap.NewestFormatVersion)
+}
+
+// NewClusterAtFormat is NewCluster with the given format version active.
+func NewClusterAtFormat(test testing.TB, setCount int, format clustermap.FormatVersion) *Cluster {
+	return startCluster(test, setCount, SetSize, format)
+}
+
+func startCluster(test testing.TB, setCount, setSize int, format clustermap.FormatVersion) *Cluster {
 	c := &Cluster{
 		Network: rpctest.NewCluster(test, setCount*setSize+1), View: &View{}, Nodes: map[clustermap.NodeID]*Node{},
 		test: test, setSize: setSize,
 	}
 	clusterMap := buildMap(setCount, setSize)
+	clusterMap.FormatVersion = format
 	c.View.Publish(clusterMap, &clustermap.Settings{
 		Buckets: map[string]*clustermap.Bucket{}, Keys: map[string]*clustermap.AccessKey{},
 		Tiers: map[string]*clustermap.Tier{},
@@ -83,7 +92,6 @@ func NewClusterWithParity(test testing.TB, setCount, parityShards int) *Cluster 
 
 func buildMap(setCount, setSize int) *clustermap.Map {
 	clusterMap := &clustermap.Map{ClusterID: rpctest.ClusterID, Epoch: 1, SlotHashKey: 1}
-	clusterMap.FormatVersion = clustermap.NewestFormatVersion
 	clusterMap.Assignments = []clustermap.Assignment{{Slots: GetAllSlots(), Owner: 1, Epoch: 1}}
 	addNode := func(pool clustermap.PoolID) clustermap.Member {
 		id := clustermap.NodeID(len(clusterMap.Nodes) + 1)

@@ -9,19 +9,17 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/clustermap"
-	"github.com/poolstore/poolstore/internal/rpc"
+	"github.com/poolstore/poolstore/internal/record"
 	"github.com/poolstore/poolstore/internal/wait"
 )
 
 const (
 	// listHandoffTimeout is as long as a key operation is retried.
 	listHandoffTimeout = 10 * time.Second
-	// rememberedSourceTimeout covers a failover. After it, the page discovers its sources again.
-	rememberedSourceTimeout = time.Second
+	// maxRoundsPerAttempt allows one round to discover a source, one to read it, and one to read its owner again.
+	maxRoundsPerAttempt = 3
 	// A retry asks every set, so it waits twice as long as that of a key operation.
 	minListRetryDelay = 2 * time.Millisecond
 	maxListRetryDelay = 200 * time.Millisecond
@@ -31,19 +29,20 @@ var errOwnershipChanged = errors.New("slot ownership changed during the listing"
 
 // listPages holds the unconsumed rows of every set during one listing request.
 //
-// The pages are valid if the owners' pages cover every slot exactly once, and every
-// source that an owner lists was read, at that seal epoch, before that owner. A record
+// The pages are valid if the owners' pages cover every slot exactly once, every source that an owner lists
+// was read at that seal epoch, and the owner's page includes what that source had removed. A record
 // that moves meanwhile is then in at least one page. The map only says whom to ask.
 type listPages struct {
 	lister          *Lister
 	owners, sources map[clustermap.SetID]*setPage
+	roundCount      int
 }
 
 // refill discards the rows before query.start and reads again from each set that has few left.
 func (p *listPages) refill(ctx context.Context, query Query) error {
 	var deadline time.Time // starts at the first failure, so that a slow first attempt is retried too
 	for backoff := (wait.Backoff{Min: minListRetryDelay, Max: maxListRetryDelay}); ; {
-		clusterMap := p.lister.config.View.GetMap()
+		viewChanged, clusterMap := p.lister.config.View.Changed(), p.lister.config.View.GetMap()
 		err := p.readPages(ctx, clusterMap, query)
 		// A set of a pool that was retired meanwhile may never answer.
 		isMapReplaced := errors.Is(err, catalog.ErrUnavailable) && p.lister.config.View.GetMap() != clusterMap
@@ -58,77 +57,100 @@ func (p *listPages) refill(ctx context.Context, query Query) error {
 		if !isMapReplaced && time.Now().After(deadline) {
 			return fmt.Errorf("%w: %w", catalog.ErrUnavailable, err)
 		}
-		if err := backoff.Sleep(ctx); err != nil {
+		if err := backoff.SleepUnless(ctx, viewChanged); err != nil {
 			return err
 		}
 	}
 }
 
-// rememberedSources are the sources of the last listing. Reading them first saves the
-// round that discovers them. They affect only the cost: validate checks the result.
+// rememberedSources are the sources of the last listing. They affect only the cost of the next.
 type rememberedSources struct {
-	run  clustermap.RunID
-	sets []clustermap.SetID
+	epoch clustermap.Epoch // of the gateway's map
+	sets  []clustermap.SetID
+}
+
+// predictSources returns the sets that owners probably list. Within a map epoch, those only become fewer.
+func (c *Lister) predictSources(clusterMap *clustermap.Map) (sets []clustermap.SetID) {
+	if remembered := c.listedSources.Load(); remembered != nil {
+		if remembered.epoch == clusterMap.Epoch {
+			return remembered.sets
+		}
+		sets = slices.Clip(remembered.sets)
+	}
+	for _, pool := range clusterMap.Pools {
+		if pool.State == clustermap.PoolDraining {
+			sets = append(sets, clusterMap.ListPoolSets(pool.ID)...)
+		}
+	}
+	return sets
 }
 
 func (p *listPages) readPages(ctx context.Context, clusterMap *clustermap.Map, query Query) error {
-	owners, sources := trimPages(p.owners, &query, catalog.SlotOwned), trimPages(p.sources, &query, catalog.SlotSealed)
-	if p.owners != nil {
-		if err := p.readSourcesThenOwners(ctx, query, sources, owners); err != nil {
+	query.isFormat2 = clusterMap.GetFormatVersion() < clustermap.FormatVersion3
+	plan, cause := roundPlan{}, causeRefill
+	if p.owners == nil {
+		p.owners, p.sources = map[clustermap.SetID]*setPage{}, map[clustermap.SetID]*setPage{}
+		plan, cause = p.lister.planFirstRound(clusterMap, query.isFormat2), causeFirst
+	} else {
+		plan.addRoles(roleOwner, trimPages(p.owners, &query, catalog.SlotOwned)...)
+		plan.addRoles(roleSource, trimPages(p.sources, &query, catalog.SlotSealed)...)
+	}
+	for range maxRoundsPerAttempt {
+		p.lister.rounds.WithLabelValues(cause).Inc()
+		if err := p.readRound(ctx, plan, query); err != nil {
 			return err
 		}
-	} else if err := p.readFirstPages(ctx, clusterMap, query); err != nil {
-		return err
-	}
-	if unread := p.listUnreadSources(); len(unread) > 0 {
-		if err := p.readSourcesThenOwners(ctx, query, unread, nil); err != nil {
+		if err := p.checkOwnership(); err != nil {
 			return err
 		}
+		if plan, cause = p.planRepeatedReads(); len(plan) == 0 {
+			p.lister.listedSources.Store(&rememberedSources{clusterMap.Epoch, p.listSources()})
+			return nil
+		}
 	}
-	listed := p.listSources(func(*catalog.SlotState, clustermap.Source) bool { return true })
-	maps.DeleteFunc(p.sources, func(set clustermap.SetID, _ *setPage) bool { return !slices.Contains(listed, set) })
-	if clusterMap.Run != nil {
-		p.lister.listedSources.Store(&rememberedSources{clusterMap.Run.ID, listed})
-	}
-	return p.validate()
+	return fmt.Errorf("%w: sets %v were not read consistently", errOwnershipChanged, slices.Sorted(maps.Keys(plan)))
 }
 
-func (p *listPages) readFirstPages(ctx context.Context, clusterMap *clustermap.Map, query Query) error {
-	p.owners, p.sources = map[clustermap.SetID]*setPage{}, map[clustermap.SetID]*setPage{}
+func (c *Lister) planFirstRound(clusterMap *clustermap.Map, isFormat2 bool) roundPlan {
+	plan, ownerRoles := roundPlan{}, roleOwner|roleSource
+	if isFormat2 { // each role takes a request of its own
+		ownerRoles = roleOwner
+	}
 	for _, assignment := range clusterMap.Assignments {
-		p.owners[assignment.Owner] = &setPage{}
+		plan.addRoles(ownerRoles, assignment.Owner)
 	}
-	if remembered := p.lister.listedSources.Load(); remembered != nil && clusterMap.Run != nil &&
-		remembered.run == clusterMap.Run.ID {
-		// A set that has been emptied since may be down, which must not fail the listing.
-		sourceContext, cancel := context.WithTimeout(ctx, rememberedSourceTimeout)
-		defer cancel()
-		query.Status = catalog.SlotSealed
-		query.hasReadSources = p.querySets(sourceContext, remembered.sets, query, p.sources) == nil &&
-			len(p.sources) > 0
-	}
-	query.Status = catalog.SlotOwned
-	return p.querySets(ctx, slices.Sorted(maps.Keys(p.owners)), query, p.owners)
+	plan.addRoles(roleSource, c.predictSources(clusterMap)...)
+	return plan
 }
 
-// readSourcesThenOwners also reads each owner that lists one of sources, so that no
-// owner's page is older than that of its source.
-func (p *listPages) readSourcesThenOwners(ctx context.Context, query Query, sources, owners []clustermap.SetID) error {
-	query.Status = catalog.SlotSealed
-	if err := p.querySets(ctx, sources, query, p.sources); err != nil {
-		return err
-	}
-	isRead := func(source clustermap.Source) bool { return slices.Contains(sources, source.Set) }
-	for owner, page := range p.owners {
-		if slices.ContainsFunc(page.slots, func(state catalog.SlotState) bool {
-			return state.Status == catalog.SlotOwned && slices.ContainsFunc(state.Sources, isRead)
-		}) {
-			owners = append(owners, owner)
+// planRepeatedReads returns the sets whose pages are missing or do not match, and the cause.
+func (p *listPages) planRepeatedReads() (plan roundPlan, cause string) {
+	plan, cause = roundPlan{}, causeMovedRecords
+	p.visitSources(func(owner clustermap.SetID, state *catalog.SlotState, source clustermap.Source) {
+		switch page := p.sources[source.Set]; {
+		case page == nil || !page.isSealedAt(state.Slots, source.SealEpoch):
+			plan[source.Set] = setRequest{plan[source.Set].roles | roleSource, state.Slots.First, source.SealEpoch}
+			plan.addRoles(roleOwner, owner)
+			cause = causeUnreadSource
+		case !p.owners[owner].includesRemovals(page, state):
+			plan.addRoles(roleOwner, owner)
 		}
-	}
-	slices.Sort(owners)
-	query.Status, query.hasReadSources = catalog.SlotOwned, true
-	return p.querySets(ctx, slices.Compact(owners), query, p.owners)
+	})
+	return plan, cause
+}
+
+func (page *setPage) isSealedAt(slots clustermap.SlotRange, sealEpoch clustermap.Epoch) bool {
+	return !slices.ContainsFunc(page.slots.GetStates(slots), func(read catalog.SlotState) bool {
+		return read.Status != catalog.SlotSealed || read.Epoch != sealEpoch
+	})
+}
+
+// includesRemovals reports whether an owner's page has every record of state's slots that is missing
+// from the page of source because it has moved.
+func (page *setPage) includesRemovals(source *setPage, state *catalog.SlotState) bool {
+	reached := record.Sequence{Epoch: state.Epoch, Position: page.position}
+	return source.round < page.round ||
+		catalog.HasReachedReceipt(reached, source.receiptBounds.FindHighestSequence(state.Slots))
 }
 
 // trimPages discards the rows before query.start. It returns the sets whose truncated
@@ -146,64 +168,29 @@ func trimPages(pages map[clustermap.SetID]*setPage, query *Query, status catalog
 	return low
 }
 
-// listSources returns the sets that match among the sources that the owners' pages list.
-func (p *listPages) listSources(matches func(*catalog.SlotState, clustermap.Source) bool) (sources []clustermap.SetID) {
-	for _, page := range p.owners {
-		for _, state := range page.slots {
-			for _, source := range state.Sources {
-				if state.Status == catalog.SlotOwned && matches(&state, source) {
-					sources = append(sources, source.Set)
+// visitSources visits each source of each slot range in the owners' pages.
+func (p *listPages) visitSources(visit func(owner clustermap.SetID, _ *catalog.SlotState, _ clustermap.Source)) {
+	for owner, page := range p.owners {
+		for index := range page.slots {
+			if state := &page.slots[index]; state.Status == catalog.SlotOwned {
+				for _, source := range state.Sources {
+					visit(owner, state, source)
 				}
 			}
 		}
 	}
-	slices.Sort(sources)
-	return slices.Compact(sources)
 }
 
-// listUnreadSources returns the sources that have no page at the seal epoch that their owner lists.
-func (p *listPages) listUnreadSources() []clustermap.SetID {
-	return p.listSources(func(state *catalog.SlotState, source clustermap.Source) bool {
-		isOtherState := func(read catalog.SlotState) bool {
-			return read.Status != catalog.SlotSealed || read.Epoch != source.SealEpoch
-		}
-		page := p.sources[source.Set]
-		return page == nil || slices.ContainsFunc(page.slots.GetStates(state.Slots), isOtherState)
+func (p *listPages) listSources() (sets []clustermap.SetID) {
+	p.visitSources(func(_ clustermap.SetID, _ *catalog.SlotState, source clustermap.Source) {
+		sets = append(sets, source.Set)
 	})
+	slices.Sort(sets)
+	return slices.Compact(sets)
 }
 
-func (p *listPages) querySets(
-	ctx context.Context, sets []clustermap.SetID, query Query, pages map[clustermap.SetID]*setPage,
-) error {
-	payload, results := query.encode(), make([]*setPage, len(sets))
-	op := catalog.OpList
-	if query.Status == catalog.SlotSealed {
-		op = catalog.OpListSealed
-	}
-	group, groupCtx := errgroup.WithContext(ctx)
-	for index, set := range sets {
-		group.Go(func() error {
-			reply, err := p.lister.config.QuerySet(groupCtx, set, op, payload)
-			if err == nil {
-				results[index], err = decodeSetPage(reply)
-				rpc.ReleaseBuffer(reply)
-			}
-			return err
-		})
-	}
-	if err := group.Wait(); err != nil {
-		return err
-	}
-	for index, set := range sets {
-		pages[set] = results[index]
-	}
-	return nil
-}
-
-func (p *listPages) validate() error {
-	if unread := p.listUnreadSources(); len(unread) > 0 {
-		return fmt.Errorf("%w: set %d was not read at its seal epoch", errOwnershipChanged, unread[0])
-	}
+// checkOwnership requires that the owners' pages cover every slot exactly once.
+func (p *listPages) checkOwnership() error {
 	var owned []clustermap.SlotRange
 	for _, page := range p.owners {
 		for _, state := range page.slots {

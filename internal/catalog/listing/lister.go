@@ -7,6 +7,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/record"
@@ -19,19 +22,34 @@ const pageGrowth = 8
 // Config connects a Lister to the sets.
 type Config struct {
 	View clustermap.View
-	// QuerySet runs a list query on a set's leader. The reply must come from rpc.GetBuffer.
+	// QuerySet runs a list query on a set. The reply must come from rpc.GetBuffer.
 	QuerySet   func(ctx context.Context, set clustermap.SetID, op catalog.Opcode, query []byte) ([]byte, error)
 	GetVersion func(context.Context, *catalog.GetRequest) (*catalog.Version, error)
+	Registerer prometheus.Registerer // may be nil
 }
+
+// The causes of a round of queries.
+const (
+	causeFirst        = "first"
+	causeRefill       = "refill"
+	causeUnreadSource = "unread_source"
+	causeMovedRecords = "moved_records"
+)
 
 // Lister merges the pages of all sets into the pages of a bucket's listing.
 type Lister struct {
 	config        Config
 	listedSources atomic.Pointer[rememberedSources]
+	rounds        *prometheus.CounterVec
 }
 
 // NewLister returns a Lister.
-func NewLister(config Config) *Lister { return &Lister{config: config} }
+func NewLister(config Config) *Lister {
+	return &Lister{config: config, rounds: promauto.With(config.Registerer).NewCounterVec(prometheus.CounterOpts{
+		Namespace: "poolstore", Subsystem: "catalog", Name: "list_rounds_total",
+		Help: "Rounds of queries that listings have sent to the sets, by cause.",
+	}, []string{"cause"})}
+}
 
 // IsBucketEmpty reports whether a bucket has no version and no marker. Open uploads
 // do not count: they are aborted in the background after the bucket is deleted.

@@ -1,6 +1,7 @@
 package listing
 
 import (
+	"slices"
 	"strings"
 
 	"github.com/poolstore/poolstore/internal/catalog"
@@ -41,40 +42,111 @@ func comparePositions(m catalog.ListMode, a, b *listPosition) int {
 	return compareSequences(m, a.after, b.after)
 }
 
-// Query asks one set for the rows of its owned or of its sealed slots.
+// slotRoles selects the slots whose rows a set returns.
+type slotRoles uint8
+
+const (
+	roleOwner  = slotRoles(catalog.SlotOwned)
+	roleSource = slotRoles(catalog.SlotSealed)
+)
+
+func (r slotRoles) includes(status catalog.SlotStatus) bool { return r&slotRoles(status) != 0 }
+
+// splitIf returns the single roles of r if isSeparate is set, and otherwise r.
+func (r slotRoles) splitIf(isSeparate bool) []slotRoles {
+	if isSeparate && r == roleOwner|roleSource {
+		return []slotRoles{roleOwner, roleSource}
+	}
+	return []slotRoles{r}
+}
+
+// Query asks one set for the rows of its owned slots, its sealed slots, or both.
 type Query struct {
+	setRequest
 	mode              catalog.ListMode
 	Bucket            clustermap.BucketID
 	AccessKey         string
 	SettingsRevision  uint64
 	prefix, delimiter string
 	start             listPosition
-	Status            catalog.SlotStatus
-	// hasReadSources is false in the first round, in which an owner that has sources returns only its slots.
-	hasReadSources bool
-	entryCount     int // entries that the gateway needs from all sets together
-	growth         int // multiplies the set's share of entryCount
+	entryCount        int // entries that the gateway needs from all sets together
+	growth            int // multiplies the set's share of entryCount
+	// isFormat2 selects the messages of format version 2: one role, no seal epoch, and a reply of only a page.
+	isFormat2 bool
+}
+
+// IsForOwner reports whether the query includes owned slots.
+func (q *Query) IsForOwner() bool { return q.roles.includes(catalog.SlotOwned) }
+
+// CheckSeal returns ErrReplicaBehind unless slots has the seal that the query requires.
+func (q *Query) CheckSeal(slots catalog.SlotTable) error {
+	if slots.GetState(q.sealedSlot).Epoch < q.sealEpoch {
+		return catalog.ErrReplicaBehind
+	}
+	return nil
+}
+
+func (q *Query) getOpcode() catalog.Opcode {
+	if q.IsForOwner() {
+		return catalog.OpList
+	}
+	return catalog.OpListSealed
 }
 
 func (q *Query) encode() []byte {
-	dst := codec.AppendUvarint(append(make([]byte, 0, 128), byte(q.mode), byte(q.Status)), q.Bucket)
+	dst := codec.AppendUvarint(append(make([]byte, 0, 128), byte(q.mode), byte(q.roles)), q.Bucket)
 	dst = codec.AppendUvarint(codec.AppendString(dst, q.AccessKey), q.SettingsRevision)
 	dst = q.start.appendTo(codec.AppendString(codec.AppendString(dst, q.prefix), q.delimiter))
-	return codec.AppendUvarint(codec.AppendUvarint(codec.AppendBool(dst, q.hasReadSources), q.entryCount), q.growth)
+	dst = codec.AppendUvarint(codec.AppendUvarint(codec.AppendBool(dst, true), q.entryCount), q.growth)
+	if q.isFormat2 {
+		return dst
+	}
+	return codec.AppendUvarint(codec.AppendUint16(dst, uint16(q.sealedSlot)), q.sealEpoch)
 }
 
 // DecodeQuery decodes the payload of OpList and OpListSealed.
 func DecodeQuery(payload []byte) (Query, error) {
 	r := codec.NewReader(payload)
-	q := Query{
-		mode: catalog.ListMode(r.Byte()), Status: catalog.SlotStatus(r.Byte()),
-		Bucket: clustermap.BucketID(r.Uvarint()),
-	}
-	q.AccessKey, q.SettingsRevision = r.String(), r.Uvarint()
+	var q Query
+	q.mode, q.roles = catalog.ListMode(r.Byte()), codec.ReadEnum(r, "slot roles", roleOwner|roleSource)
+	q.Bucket, q.AccessKey, q.SettingsRevision = clustermap.BucketID(r.Uvarint()), r.String(), r.Uvarint()
 	q.prefix, q.delimiter, q.start = r.String(), r.String(), readListPosition(r)
-	q.hasReadSources, q.entryCount, q.growth = r.Bool(), int(r.Size()), int(r.Size())
+	r.Bool() // if false, the gateway discards the rows of an owner that has sources
+	q.entryCount, q.growth = int(r.Size()), int(r.Size())
+	q.isFormat2 = r.Len() == 0
+	if !q.isFormat2 {
+		q.sealedSlot, q.sealEpoch = clustermap.Slot(r.Uint16()), clustermap.Epoch(r.Uvarint())
+	}
 	return q, r.Finish()
 }
+
+// decodeReply returns one page for each role of q.
+func (q *Query) decodeReply(reply []byte) (pages []*setPage, err error) {
+	r := codec.NewReader(reply)
+	for _, roles := range q.listScannedRoles() {
+		page := readSetPage(r)
+		page.roles = roles
+		if q.isFormat2 {
+			page.receiptBounds = catalog.ReceiptBounds{
+				{Slots: catalog.GetAllSlots(), Sequence: catalog.GetUnknownReceiptSequence()},
+			}
+		} else {
+			page.position, page.receiptBounds = r.Uvarint(), catalog.ReadReceiptBounds(r)
+		}
+		if r.Err() != nil {
+			break
+		}
+		pages = append(pages, page)
+		if roles == roleOwner|roleSource {
+			pages = append(pages, page.extractSealedRows())
+		}
+	}
+	return pages, r.Finish()
+}
+
+// listScannedRoles returns the roles of each page in the reply. Two roles share one scan, unless there is a
+// delimiter: the one row under a common prefix could then stand for only one of them.
+func (q *Query) listScannedRoles() []slotRoles { return q.roles.splitIf(q.delimiter != "") }
 
 func (p *listPosition) appendTo(dst []byte) []byte {
 	return record.AppendSequence(codec.AppendString(dst, p.key), p.after)
@@ -125,6 +197,29 @@ type setPage struct {
 	rows        []listRow
 	isTruncated bool
 	end         listPosition // of a truncated page: no row before it is missing
+
+	roles         slotRoles
+	round         int                   // of the listing in which the page was read
+	position      uint64                // that the set's log had reached before; zero at format version 2
+	receiptBounds catalog.ReceiptBounds // of the removals between the query's start and the page's end
+}
+
+// extractSealedRows turns a page of both roles into that of the owner, and returns that of the source.
+func (page *setPage) extractSealedRows() *setPage {
+	sealed, rows := *page, page.rows
+	sealed.roles, sealed.rows, page.roles = roleSource, nil, roleOwner
+	if page.slots.ComputeShare(catalog.SlotSealed) == 0 {
+		return &sealed
+	}
+	page.rows = rows[:0]
+	for index := range rows {
+		if page.slots.GetState(rows[index].slot).Status == catalog.SlotSealed {
+			sealed.rows = append(sealed.rows, rows[index])
+		} else {
+			page.rows = append(page.rows, rows[index])
+		}
+	}
+	return &sealed
 }
 
 // setPageWriter encodes a setPage. Keys are stored together, so decoding allocates one string.
@@ -172,9 +267,9 @@ func (w *setPageWriter) appendRow(objectKey []byte, sequence record.Sequence, va
 	}
 }
 
-// finish returns the encoded page. end is nil unless the page is truncated.
-func (w *setPageWriter) finish(slots catalog.SlotTable, end *listPosition) []byte {
-	dst := codec.AppendUvarint(make([]byte, 0, 256+len(w.keys)+len(w.rows)), len(slots))
+// appendTo appends the encoded page. end is nil unless the page is truncated.
+func (w *setPageWriter) appendTo(dst []byte, slots catalog.SlotTable, end *listPosition) []byte {
+	dst = codec.AppendUvarint(slices.Grow(dst, 256+len(w.keys)+len(w.rows)), len(slots))
 	for _, state := range slots {
 		dst = append(codec.AppendUint16(dst, uint16(state.Slots.Last)), byte(state.Status))
 		dst = codec.AppendUvarint(codec.AppendUvarint(dst, state.Epoch), len(state.Sources))
@@ -189,8 +284,7 @@ func (w *setPageWriter) finish(slots catalog.SlotTable, end *listPosition) []byt
 	return append(codec.AppendUvarint(codec.AppendBytes(dst, w.keys), w.rowCount), w.rows...)
 }
 
-func decodeSetPage(reply []byte) (*setPage, error) {
-	r := codec.NewReader(reply)
+func readSetPage(r *codec.Reader) *setPage {
 	page := &setPage{slots: readListedSlots(r)}
 	page.isTruncated = r.Bool()
 	if page.isTruncated {
@@ -207,7 +301,7 @@ func decodeSetPage(reply []byte) (*setPage, error) {
 		page.rows[index].key, keys = keys[:keyLength], keys[keyLength:]
 		page.rows[index].readFields(r)
 	}
-	return page, r.Finish()
+	return page
 }
 
 func readListedSlots(r *codec.Reader) (slots catalog.SlotTable) {

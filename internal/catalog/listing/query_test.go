@@ -17,9 +17,11 @@ func FuzzDecodeSetPage(f *testing.F) {
 	writer.appendRow([]byte("b"), record.Sequence{Epoch: 1, Position: 1}, record.NewTombstone(7), rowHasOlder)
 	slots := catalog.SlotTable{{Slots: catalog.GetAllSlots(), Status: catalog.SlotOwned, Epoch: 2,
 		Sources: []clustermap.Source{{Set: 1, SealEpoch: 2}}}}
-	f.Add(writer.finish(slots, &listPosition{key: "c"}))
+	f.Add(append(writer.appendTo(nil, slots, &listPosition{key: "c"}), 1, 0))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if page, err := decodeSetPage(data); err == nil {
+		query := Query{setRequest: setRequest{roles: roleOwner | roleSource}}
+		if pages, err := query.decodeReply(data); err == nil {
+			page := pages[0]
 			require.LessOrEqual(t, len(page.rows), maxSetPageRows)
 			require.Equal(t, catalog.GetAllSlots().Last, page.slots[len(page.slots)-1].Slots.Last)
 		}

@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/codec"
 	"github.com/poolstore/poolstore/internal/record"
 )
 
@@ -30,17 +31,49 @@ type View interface {
 	OpenIterator(lower, upper []byte) *pebble.Iterator
 	CloseIterator(*pebble.Iterator)
 	ParseStored(key record.Key, data []byte) record.Value
+	// GetFirstKey returns a database key below which a partition has no record, or nil.
+	GetFirstKey(record.Partition) []byte
+	// FindReceiptBounds returns bounds for at least the removals whose range of database keys is relevant.
+	FindReceiptBounds(isRelevant func(lower, upper []byte) bool) catalog.ReceiptBounds
 	Err() error
 }
 
-// ScanPage returns a set's encoded answer to query. slots is the slot table of view.
-func ScanPage(view View, slots catalog.SlotTable, query Query) []byte {
-	scan := listScan{Query: query, view: view, slots: slots, delimiterBytes: []byte(query.delimiter)}
-	end := &query.start
-	if query.Status == catalog.SlotSealed || query.hasReadSources || !slots.HasSources() {
-		end = scan.scanRows()
+// ScanPages returns a set's encoded answer to query. slots is the slot table of view, and position
+// is the set's comparable position before view was opened.
+func ScanPages(view View, slots catalog.SlotTable, position uint64, query Query) (reply []byte) {
+	for _, query.roles = range query.listScannedRoles() {
+		scan := listScan{Query: query, view: view, slots: slots, delimiterBytes: []byte(query.delimiter)}
+		end := scan.scanRows()
+		reply = scan.page.appendTo(reply, slots, end)
+		if !query.isFormat2 {
+			reply = scan.findReceiptBounds(end).AppendTo(codec.AppendUvarint(reply, position))
+		}
 	}
-	return scan.page.finish(slots, end)
+	return reply
+}
+
+// findReceiptBounds returns the bounds of the removals that may have taken rows from a page that ends at end.
+func (s *listScan) findReceiptBounds(end *listPosition) catalog.ReceiptBounds {
+	pageLower := s.encodeKeyPrefix(0, max(s.prefix, s.start.key))
+	pageUpper := record.GetPrefixEnd(s.encodeKeyPrefix(0, s.prefix))
+	if end != nil {
+		pageUpper = record.GetPrefixEnd(s.encodeKeyPrefix(0, end.key))
+	}
+	return s.view.FindReceiptBounds(func(lower, upper []byte) bool {
+		// A removal lies in one partition, which is the first byte of its keys.
+		copy(pageLower[:1], lower)
+		copy(pageUpper[:1], lower)
+		return bytes.Compare(lower, pageUpper) < 0 && bytes.Compare(pageLower, upper) < 0
+	})
+}
+
+// encodeKeyPrefix returns the prefix of the listed database keys in partition whose object key starts with objectKey.
+func (s *listScan) encodeKeyPrefix(partition record.Partition, objectKey string) []byte {
+	kind := record.KindVersion
+	if s.mode == catalog.ListUploads {
+		kind = record.KindUpload
+	}
+	return record.AppendEscaped(record.AppendBucketPrefix(nil, partition, kind, s.Bucket), objectKey)
 }
 
 // listScan merges one iterator for each partition. All records of a key are in one partition.
@@ -63,7 +96,10 @@ type listScan struct {
 func (s *listScan) scanRows() (end *listPosition) {
 	// Keys hash uniformly, so a set's part of a page is binomial. With four standard
 	// deviations, a page of 125 sets rarely needs a second round.
-	share := s.slots.ComputeShare(s.Status)
+	share := 0.0
+	for _, role := range s.roles.splitIf(true) {
+		share += s.slots.ComputeShare(catalog.SlotStatus(role))
+	}
 	expected := share * float64(s.entryCount)
 	s.rowLimit = int(min(maxSetPageRows, (expected+4*math.Sqrt(expected*(1-share))+2)*float64(max(1, s.growth))))
 	s.keyRowLimit = int(math.Sqrt(expected)) + 2
@@ -84,20 +120,22 @@ func (s *listScan) scanRows() (end *listPosition) {
 }
 
 func (s *listScan) openIterators() (iterators []*pebble.Iterator) {
-	kind := record.KindVersion
-	if s.mode == catalog.ListUploads {
-		kind = record.KindUpload
-	}
 	next := record.Partition(0)
 	for _, state := range s.slots {
-		if state.Status != s.Status {
+		if !s.roles.includes(state.Status) {
 			continue
 		}
 		for next = max(next, record.GetPartition(state.Slots.First)); next <= record.GetPartition(
 			state.Slots.Last); next++ {
-			lower := record.AppendEscaped(record.AppendBucketPrefix(nil, next, kind, s.Bucket), s.prefix)
-			iterator := s.view.OpenIterator(lower, record.GetPrefixEnd(lower))
-			s.seekObjectKey(iterator, lower, s.start.key)
+			prefix := s.encodeKeyPrefix(next, s.prefix)
+			lower, upper := prefix, record.GetPrefixEnd(prefix)
+			if first := s.view.GetFirstKey(next); bytes.Compare(first, upper) >= 0 {
+				continue
+			} else if bytes.Compare(first, lower) > 0 {
+				lower = first
+			}
+			iterator := s.view.OpenIterator(lower, upper)
+			s.seekObjectKey(iterator, prefix, s.start.key)
 			iterators = append(iterators, iterator)
 		}
 	}
@@ -137,7 +175,7 @@ func (s *listScan) scanKey(iterator *pebble.Iterator) (end *listPosition) {
 		return nil
 	}
 	switch state := s.slots.GetState(value.Slot()); {
-	case state.Status != s.Status:
+	case !s.roles.includes(state.Status):
 	case s.mode == catalog.ListLatest:
 		s.appendNewestRow(iterator, objectKey, value, state)
 	default:

@@ -129,6 +129,7 @@ func (a *applyContext) advancePosition() {
 }
 
 func (a *applyContext) commit(isCheckpoint bool) error {
+	a.store.history.Store(a.history)
 	if err := a.batch.Commit(pebble.NoSync); err != nil {
 		return err
 	}
@@ -156,7 +157,6 @@ func (a *applyContext) set(key, value []byte) {
 
 func (a *applyContext) delete(key []byte) {
 	a.writes.recordWrite(key, a.position)
-	a.logRemoval(key, key)
 	a.check(a.batch.Delete(key, nil))
 }
 

@@ -40,6 +40,10 @@ func applyEpoch(a *applyContext, command catalog.EpochCommand) (struct{}, error)
 
 func applySeal(a *applyContext, command catalog.SealCommand) (handoffs []catalog.Handoff, err error) {
 	table, self := a.state.Slots, clustermap.Source{Set: a.store.set, SealEpoch: command.Epoch}
+	var formatVersion clustermap.FormatVersion
+	if a.formatVersion >= clustermap.FormatVersion3 {
+		formatVersion = a.formatVersion
+	}
 	for _, slots := range command.Slots {
 		if err := catalog.ValidateSlotRange(slots); err != nil {
 			return nil, err
@@ -56,6 +60,7 @@ func applySeal(a *applyContext, command catalog.SealCommand) (handoffs []catalog
 				sources := append([]clustermap.Source{self}, state.Sources...)
 				handoffs = append(handoffs, catalog.Handoff{
 					Slots: state.Slots, Sources: sources, SettingsRevision: a.state.settings.Revision,
+					FormatVersion: formatVersion,
 				})
 			}
 		})
@@ -75,6 +80,10 @@ func applyAcquire(a *applyContext, command catalog.AcquireCommand) (struct{}, er
 		}
 		if err := a.state.settings.CheckRevision(handoff.SettingsRevision); err != nil {
 			return struct{}{}, err
+		}
+		if handoff.FormatVersion > a.formatVersion {
+			return struct{}{}, fmt.Errorf("%w: slots %v were sealed at format version %d, and set %d has version %d",
+				catalog.ErrStaleSettings, handoff.Slots, handoff.FormatVersion, a.store.set, a.formatVersion)
 		}
 		// A set that gets slots back is no longer their source: what it still stores is the owner's.
 		sources := slices.DeleteFunc(handoff.Sources, func(source clustermap.Source) bool {

@@ -1,6 +1,8 @@
 package statemachine
 
 import (
+	"errors"
+
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/record"
@@ -15,6 +17,22 @@ type KeyOperation struct {
 
 	sourceRecords sourceRecords
 	hasPassedGap  bool
+}
+
+// KeyOutcome is the result of evaluating or applying a key operation.
+type KeyOutcome struct {
+	Reply        []byte
+	AttachedBody catalog.Body // that the server appends to Reply, if it can
+	// Missing, if not nil, must be read from the sources before the operation is repeated. It had no effect.
+	Missing *SourceQuery
+}
+
+// NewKeyOutcome returns the outcome of a key operation that has returned reply and err.
+func NewKeyOutcome(reply []byte, err error) (KeyOutcome, error) {
+	if missing, isMissing := errors.AsType[*missingSourceError](err); isMissing {
+		return KeyOutcome{Missing: (*SourceQuery)(missing)}, nil
+	}
+	return KeyOutcome{Reply: reply}, err
 }
 
 // HasPassedGap reports whether an evaluation has stepped over many deleted versions.
@@ -48,10 +66,8 @@ func (s *Store) NeedsDryRun(q *KeyOperation, oldestEpoch clustermap.Epoch) bool 
 }
 
 // Evaluate runs the operation on the locally applied state and discards its writes.
-// isCurrent says that a read barrier has passed since the last source read.
-func (s *Store) Evaluate(
-	q *KeyOperation, now int64, isCurrent bool,
-) (reply []byte, attachedBody catalog.Body, err error) {
+// isCurrent says that a read barrier has passed, and that the state holds all that the sources had removed.
+func (s *Store) Evaluate(q *KeyOperation, now int64, isCurrent bool) (KeyOutcome, error) {
 	operation := getOperation(q.Op)
 	run := operation.keyRead
 	if run == nil {
@@ -62,7 +78,8 @@ func (s *Store) Evaluate(
 	k.gaps = s.readerGaps.get(k.getVersionPrefix())
 	position := s.position.Load()
 	q.sourceRecords.gaps, q.sourceRecords.prefetch = k.gaps, prefetch{position: position}
-	err = s.readView(func(view *reader) (err error) {
+	var reply []byte
+	err := s.readView(func(view *reader) (err error) {
 		if operation.keyWrite != nil {
 			view.prefetch = &q.sourceRecords.prefetch
 		}
@@ -83,5 +100,7 @@ func (s *Store) Evaluate(
 		s.readerGaps.put(k.getVersionPrefix(), k.gaps)
 		q.sourceRecords.gaps = k.gaps
 	}
-	return reply, k.attachedBody, err
+	outcome, err := NewKeyOutcome(reply, err)
+	outcome.AttachedBody = k.attachedBody
+	return outcome, err
 }

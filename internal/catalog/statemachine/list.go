@@ -1,6 +1,9 @@
 package statemachine
 
 import (
+	"cmp"
+	"fmt"
+
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/poolstore/poolstore/internal/catalog"
@@ -8,16 +11,33 @@ import (
 	"github.com/poolstore/poolstore/internal/record"
 )
 
-func serveList(s *Store, payload []byte) (reply []byte, err error) {
+func serveList(s *Store, payload []byte) ([]byte, error) {
 	query, err := listing.DecodeQuery(payload)
 	if err != nil {
 		return nil, err
 	}
+	return s.scanListPages(query)
+}
+
+// serveListSealed needs no barrier, because sealed records are only removed, and the page names its seal epochs.
+func serveListSealed(s *Store, payload []byte) ([]byte, error) {
+	query, err := listing.DecodeQuery(payload)
+	if err != nil {
+		return nil, err
+	}
+	if query.IsForOwner() {
+		return nil, fmt.Errorf("%w: a listing of owned slots needs a read barrier", catalog.ErrInvalidRequest)
+	}
+	return s.scanListPages(query)
+}
+
+func (s *Store) scanListPages(query listing.Query) (reply []byte, err error) {
+	position := s.getComparablePosition()
 	err = s.readView(func(view *reader) error {
-		if err := authorizeList(view.state.settings, &query); err != nil {
+		if err := cmp.Or(authorizeList(view.state.settings, &query), query.CheckSeal(view.state.Slots)); err != nil {
 			return err
 		}
-		reply = listing.ScanPage(listedView{view}, view.state.Slots, query)
+		reply = listing.ScanPages(listedView{view}, view.state.Slots, position, query)
 		return nil
 	})
 	return reply, err
@@ -36,10 +56,18 @@ func (v listedView) ParseStored(key record.Key, data []byte) record.Value {
 	return v.view.parseStored(key, data)
 }
 
+func (v listedView) GetFirstKey(partition record.Partition) []byte {
+	return v.view.history.firstKeys[partition]
+}
+
+func (v listedView) FindReceiptBounds(isRelevant func(lower, upper []byte) bool) catalog.ReceiptBounds {
+	return v.view.history.findBounds(isRelevant)
+}
+
 func (v listedView) Err() error { return v.view.err }
 
 func authorizeList(s *catalog.SetSettings, query *listing.Query) error {
-	if query.Status == catalog.SlotSealed {
+	if !query.IsForOwner() {
 		return nil // the owners decide
 	}
 	if err := s.CheckRevision(query.SettingsRevision); err != nil {

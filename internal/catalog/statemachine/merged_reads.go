@@ -50,7 +50,7 @@ func (k *keyContext) getRecord(key record.Key) (*mergedRecord, error) {
 	if k.mayBeOnSource(key.Sequence()) {
 		page, upper := k.sourceRecords.findPage(key), record.GetSuccessor(key)
 		if page == nil {
-			return nil, &MissingSourceError{lower: key, upper: upper, limit: 1}
+			return nil, &missingSourceError{lower: key, upper: upper, limit: 1}
 		}
 		copies = page.entries[page.findEntry(key):page.findEntry(upper)]
 	}
@@ -67,7 +67,7 @@ func (k *keyContext) scanRecords(lower, upper []byte, expectedCount int, visit f
 	for proceed := true; proceed && bytes.Compare(lower, upper) < 0; {
 		page := k.sourceRecords.findPage(lower)
 		if page == nil {
-			return &MissingSourceError{lower: lower, upper: upper, limit: expectedCount}
+			return &missingSourceError{lower: lower, upper: upper, limit: expectedCount}
 		}
 		end := upper
 		if bytes.Compare(page.upper, end) < 0 {
@@ -183,7 +183,7 @@ func (k *keyContext) findNullVersion() (*mergedRecord, error) {
 	sequence := k.reader.getNullSequence(k.getVersionPrefix())
 	if k.mayBeOnSource(sequence) {
 		if !k.sourceRecords.hasReadNull {
-			return nil, &MissingSourceError{lower: k.getVersionPrefix(), limit: 1, isNullLookup: true}
+			return nil, &missingSourceError{lower: k.getVersionPrefix(), limit: 1, isNullLookup: true}
 		}
 		if k.sourceRecords.nullSequence.Compare(sequence) > 0 {
 			sequence = k.sourceRecords.nullSequence

@@ -6,9 +6,8 @@ func getObjectsOperation(op catalog.Opcode) operation {
 	switch op {
 	case catalog.OpList:
 		return operation{query: serveList}
-	// Needs no barrier, because sealed records are only removed, and the page names its seal epochs.
 	case catalog.OpListSealed:
-		return operation{leaderQuery: serveList}
+		return operation{replicaQuery: serveListSealed}
 	case catalog.OpReadRecords:
 		return operation{keyRead: evaluateReadRecords, ignoresBucket: true}
 	case catalog.OpCreateUpload:

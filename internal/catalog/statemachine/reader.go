@@ -17,9 +17,10 @@ import (
 // Storage errors are sticky. After one, results are meaningless, the store is
 // failed, and the error is returned by close or by Apply.
 type reader struct {
-	store *Store
-	state *setState
-	err   error
+	store   *Store
+	state   *setState
+	history *removalHistory
+	err     error
 
 	batch     *pebble.Batch    // set during Apply
 	base      *pebble.Iterator // set in a view
@@ -49,6 +50,7 @@ func (s *Store) openView() (*reader, error) {
 			s.readers.Leave()
 			return nil, err
 		}
+		view.history = s.history.Load()
 		if s.state.Load() == view.state {
 			return view, nil
 		}

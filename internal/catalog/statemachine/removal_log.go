@@ -3,22 +3,16 @@ package statemachine
 import (
 	"bytes"
 	"slices"
-	"sync"
 
 	"github.com/poolstore/poolstore/internal/record"
 )
 
-// removalLogLength covers about a second of the fastest walk. An owner's safe position is usually one barrier old.
+// removalLogLength covers about a second of the fastest walk. A prefetch is usually one commit old.
 const removalLogLength = 256
 
-// removalLog remembers which ranges of records the latest commands have removed, so that a source can
-// tell an owner that a key has not moved lately (see catalogserver's source_reads.go), and so that
-// a removal invalidates only the prefetched reads in its range.
-//
-// A removal is entered before its batch is committed. Whoever opens a view and then asks therefore
-// hears of every removal that the view shows. The log may name more than was removed, never less.
+// removalLog remembers which ranges of records the latest commands have removed, so that
+// a removal invalidates only the prefetched reads in its range. It belongs to the applying goroutine.
 type removalLog struct {
-	mutex sync.RWMutex
 	// forgottenPosition is the last position whose removals may be missing.
 	forgottenPosition uint64
 	spans             []removedSpan // by ascending position
@@ -31,14 +25,10 @@ type removedSpan struct {
 }
 
 func (l *removalLog) reset(position uint64) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
 	l.forgottenPosition, l.spans = position, nil
 }
 
 func (l *removalLog) addRemoval(position uint64, first, last []byte) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
 	if len(l.spans) == 0 || l.spans[len(l.spans)-1].position != position {
 		if len(l.spans) == removalLogLength {
 			l.forgottenPosition, l.spans = l.spans[0].position, l.spans[1:]
@@ -56,8 +46,6 @@ func (l *removalLog) addRemoval(position uint64, first, last []byte) {
 
 // mayHaveRemoved reports whether a command after position may have removed a key in [lower, upper).
 func (l *removalLog) mayHaveRemoved(position uint64, lower, upper []byte) bool {
-	l.mutex.RLock()
-	defer l.mutex.RUnlock()
 	for _, span := range slices.Backward(l.spans) {
 		if span.position <= position {
 			break
@@ -69,10 +57,9 @@ func (l *removalLog) mayHaveRemoved(position uint64, lower, upper []byte) bool {
 	return position < l.forgottenPosition
 }
 
-// logRemoval must be called for each delete of database keys. A key write needs no entry: it
-// deletes single keys of owned slots, and owners ask only about sealed ones.
+// logRemoval must be called for each range delete.
 func (a *applyContext) logRemoval(first, last []byte) {
-	if isKeyWrite := a.prefetch != nil; !isKeyWrite && first[0] < record.PartitionCount {
+	if first[0] < record.PartitionCount {
 		a.store.removals.addRemoval(a.position, first, last)
 	}
 }

@@ -2,7 +2,6 @@ package statemachine
 
 import (
 	"bytes"
-	"fmt"
 	"slices"
 
 	"github.com/poolstore/poolstore/internal/catalog"
@@ -29,6 +28,8 @@ type sourceRecords struct {
 	// nullSequence is the newest null version on any source, if hasReadNull is set.
 	hasReadNull  bool
 	nullSequence record.Sequence
+	// highestReceipt is the highest catalog.ReceiptBound of the slot that came with a page. No proposal carries it.
+	highestReceipt record.Sequence
 
 	// prefetch holds reads of the owner itself, and has its own rule of validity.
 	prefetch prefetch
@@ -47,14 +48,17 @@ type sourceEntry struct {
 	value record.Value
 }
 
-// MissingSourceError is the error with which a key operation asks for source records.
-type MissingSourceError struct {
+// SourceQuery is a range of source records that a key operation needs.
+type SourceQuery struct {
 	lower, upper []byte
 	limit        int  // the number of records that will probably be enough
 	isNullLookup bool // lower is a version prefix, and only its null version is needed
 }
 
-func (*MissingSourceError) Error() string { return "the slot's sources must be read" }
+// missingSourceError ends an evaluation that lacks source records. NewKeyOutcome turns it into a result.
+type missingSourceError SourceQuery
+
+func (*missingSourceError) Error() string { return "the slot's sources must be read" }
 
 func (e *sourceRecords) isValidFor(slot *catalog.SlotState) bool {
 	return e.epoch == slot.Epoch && e.sourceCount == len(slot.Sources)
@@ -134,41 +138,6 @@ func readSourcePage(r *codec.Reader, set clustermap.SetID) sourcePage {
 	return page
 }
 
-// FetchSourceRecords reads what is missing from every source of a slot and keeps it for later evaluations.
-// read appends a safe position to query and sends it to a replica of source. It returns SourceReply.Page.
-func (q *KeyOperation) FetchSourceRecords(
-	state *catalog.SlotState, missing *MissingSourceError,
-	read func(source clustermap.SetID, query []byte) ([]byte, error),
-) error {
-	e, slot := &q.sourceRecords, q.Header.Slot
-	if !e.isValidFor(state) {
-		*e = sourceRecords{epoch: state.Epoch, sourceCount: len(state.Sources)}
-	}
-	// Pages grow geometrically, so a long scan takes few round trips.
-	limit := min(max(1, missing.limit)<<min(2*len(e.pages), 16), maxSourcePageRecords)
-	pages := make([]sourcePage, len(state.Sources))
-	for i, source := range state.Sources {
-		query := codec.AppendUvarint(codec.AppendUint16(make([]byte, 0, 128), uint16(slot)), source.SealEpoch)
-		query = codec.AppendBytes(codec.AppendBytes(query, missing.lower), missing.upper)
-		query = codec.AppendBool(codec.AppendUvarint(query, limit), missing.isNullLookup)
-		reply, err := read(source.Set, query)
-		if err != nil {
-			return fmt.Errorf("read source set %d: %w", source.Set, err)
-		}
-		r := codec.NewReader(reply)
-		pages[i] = readSourcePage(r, source.Set)
-		if r.Finish() != nil {
-			return r.Err()
-		}
-	}
-	if missing.isNullLookup {
-		e.addNullPages(pages)
-	} else {
-		e.pages = append(e.pages, combinePages(pages))
-	}
-	return nil
-}
-
 func (e *sourceRecords) addNullPages(pages []sourcePage) {
 	e.hasReadNull = true
 	for _, page := range pages {
@@ -203,48 +172,4 @@ func (p *sourcePage) findEntry(key []byte) int {
 		return bytes.Compare(e.key, key)
 	})
 	return index
-}
-
-func serveReadSource(s *Store, payload []byte) (reply []byte, err error) {
-	r := codec.NewReader(payload)
-	slot, sealEpoch := clustermap.Slot(r.Uint16()), clustermap.Epoch(r.Uvarint())
-	query := MissingSourceError{r.Bytes(), r.Bytes(), int(r.Size()), r.Bool()}
-	safePosition := r.Uvarint()
-	if err := r.Finish(); err != nil {
-		return nil, err
-	}
-	err = s.readView(func(view *reader) error {
-		epoch := view.state.Slots.GetState(slot).Epoch
-		if epoch < sealEpoch {
-			return catalog.ErrReplicaBehind
-		}
-		if query.isNullLookup {
-			query.upper = record.GetPrefixEnd(query.lower)
-		}
-		isCovered := epoch == sealEpoch && !s.removals.mayHaveRemoved(safePosition, query.lower, query.upper)
-		if query.isNullLookup {
-			query.lower = record.AppendKeySequence(query.lower, view.getNullSequence(query.lower))
-			query.upper = record.GetSuccessor(query.lower)
-		}
-		page := view.encodeSourcePage(query.lower, query.upper, query.limit)
-		reply = catalog.SourceReply{Page: page, Position: s.position.Load(), IsCovered: isCovered}.Encode()
-		return nil
-	})
-	return reply, err
-}
-
-func (r *reader) encodeSourcePage(lower, upper []byte, limit int) []byte {
-	iterator := r.openIterator(lower, upper)
-	defer r.closeIterator(iterator)
-	var entries []byte
-	for valid := iterator.SeekPrefixGE(lower); valid; valid = iterator.Next() {
-		entries = codec.AppendBytes(codec.AppendBytes(entries, iterator.Key()),
-			r.parseStored(iterator.Key(), iterator.Value()).Bytes())
-		limit--
-		if limit <= 0 || len(entries) >= maxSourcePageBytes {
-			upper = record.GetSuccessor(iterator.Key())
-			break
-		}
-	}
-	return appendSourcePage(nil, lower, upper, countSkippedKeys(iterator), entries)
 }

@@ -50,6 +50,7 @@ type Store struct {
 	formatVersion atomic.Uint32
 	counters      counters
 
+	history       atomic.Pointer[removalHistory]
 	reportedIndex atomic.Uint64 // the last result of Flush
 	readerGaps    gapCache
 	removals      removalLog
@@ -206,10 +207,12 @@ func (s *Store) load() error {
 	s.counters.load(r)
 	r.createUsageCounters()
 	s.applier = newApplyContext(s, loaded, loadCancelledRequests(r))
+	s.applier.history = loadRemovalHistory(r)
 	if err := errors.Join(r.err, r.base.Close()); err != nil {
 		return err
 	}
 	s.readerGaps.clear()
+	s.history.Store(s.applier.history)
 	s.removals.reset(loaded.position)
 	s.appliedIndex.Store(loaded.appliedIndex)
 	s.position.Store(loaded.position)

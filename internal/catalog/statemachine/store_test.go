@@ -259,7 +259,7 @@ func TestTombstonesStayUntilSlotHasNoSources(t *testing.T) {
 		stale := s.applyAll(appendKeyWrite(nil, catalog.OpDeleteVersion, 1, header, nil, &sourceRecords{
 			epoch: 1, sourceCount: 1, pages: []sourcePage{page},
 		}))
-		require.ErrorAs(t, stale[0].err, new(*MissingSourceError))
+		require.ErrorAs(t, stale[0].err, new(*missingSourceError))
 		s.applyAll(appendKeyWrite(nil, catalog.OpDeleteVersion, 1, header, nil, &sourceRecords{
 			epoch: 2, sourceCount: 1, pages: []sourcePage{page},
 		}))

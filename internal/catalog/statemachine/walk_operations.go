@@ -19,6 +19,10 @@ func getWalkOperation(op catalog.Opcode) operation {
 		return operation{leaderQuery: newJSONQuery(serveCountTombstones)}
 	case catalog.OpRemove:
 		return operation{command: newEntryHandler(decodeRemove, applyRemove)}
+	case catalog.OpRemoveWithSequence:
+		return operation{
+			command: newEntryHandler(decodeRemoveWithSequence, applyRemove), minFormat: clustermap.FormatVersion3,
+		}
 	case catalog.OpDropSource:
 		return operation{command: newJSONCommand(applyDropSource)}
 	case catalog.OpRelease:

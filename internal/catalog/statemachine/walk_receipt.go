@@ -12,23 +12,49 @@ func serveReadReceipts(s *Store, payload []byte) ([]byte, error) {
 		return nil, err
 	}
 	reply := make([]byte, 0, 24*len(entries))
-	err = s.VisitImported(fence, entries, func(entry *catalog.WalkEntry, stored record.Value) {
+	sequence, err := s.VisitImported(fence, entries, func(entry *catalog.WalkEntry, stored record.Value) {
 		reply = catalog.AppendReceipt(reply, entry.Key, stored)
 	})
-	return reply, err
+	return catalog.AppendReceiptSequence(reply, sequence), err
 }
 
 // VisitImported checks fence, and visits each entry with what the set stores under its key, or the zero Value.
+// It returns the sequence of the receipts, which is zero at format version 2.
 func (s *Store) VisitImported(
 	fence catalog.Fence, entries []catalog.WalkEntry, visit func(entry *catalog.WalkEntry, stored record.Value),
-) error {
-	return s.readView(func(view *reader) error {
+) (sequence record.Sequence, err error) {
+	err = s.readView(func(view *reader) error {
 		if err := view.state.checkTargetFence(fence, entries); err != nil {
 			return err
 		}
 		view.joinStored(entries, visit)
+		sequence = view.readReceiptSequence(fence.Slots)
 		return nil
 	})
+	return sequence, err
+}
+
+func (r *reader) readReceiptSequence(slots clustermap.SlotRange) record.Sequence {
+	// Store.position is published after the batch, so it may be below that of the view.
+	reached, err := decodeProgress(r.get([]byte{prefixProgress}))
+	r.check(err)
+	if reached.formatVersion < clustermap.FormatVersion3 {
+		return record.Sequence{}
+	}
+	sequence := record.Sequence{Position: reached.position}
+	for _, state := range r.state.Slots.GetStates(slots) {
+		sequence.Epoch = max(sequence.Epoch, state.Epoch)
+	}
+	return sequence
+}
+
+// getComparablePosition returns a position that every later view has reached. It returns zero while the
+// set's format version is 2, because its receipts then have no sequence with which to compare it.
+func (s *Store) getComparablePosition() uint64 {
+	if hasSequences := s.GetFormatVersion() >= clustermap.FormatVersion3; !hasSequences {
+		return 0
+	}
+	return s.position.Load()
 }
 
 func serveCountTombstones(s *Store, slots clustermap.SlotRange) (int64, error) {

@@ -72,4 +72,5 @@ func applyRelease(a *applyContext, fence catalog.Fence) (struct{}, error) {
 func (a *applyContext) updateSlots(slots clustermap.SlotRange, update func(*catalog.SlotState)) {
 	a.updateState(func(state *setState) { state.Slots = state.Slots.UpdateStates(slots, update) })
 	a.dropObsoleteSegments()
+	a.pruneRemovalHistory()
 }

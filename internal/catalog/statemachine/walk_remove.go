@@ -1,6 +1,7 @@
 package statemachine
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -23,12 +24,16 @@ type removeCommand struct {
 	spanDigest   uint64
 	targetDigest uint64 // the sum of the digests in the receipts of the moved records
 	// keys is empty unless the records are scattered, or their span is too sparse to scan.
-	keys []record.Key
+	keys            []record.Key
+	receiptSequence record.Sequence // zero in OpRemove
 }
 
 func decodeRemove(payload []byte) (removeCommand, error) {
 	r := codec.NewReader(payload)
-	command := removeCommand{catalog.ReadFence(r), r.Bytes(), r.Bytes(), r.Bytes(), r.Uint64(), r.Uint64(), nil}
+	command := removeCommand{
+		fence: catalog.ReadFence(r), lower: r.Bytes(), upper: r.Bytes(), verdicts: r.Bytes(),
+		spanDigest: r.Uint64(), targetDigest: r.Uint64(),
+	}
 	for r.Len() > 0 {
 		command.keys = append(command.keys, r.Bytes())
 	}
@@ -38,9 +43,21 @@ func decodeRemove(payload []byte) (removeCommand, error) {
 	return command, r.Finish()
 }
 
+func decodeRemoveWithSequence(payload []byte) (removeCommand, error) {
+	r := codec.NewReader(payload)
+	sequence := record.ReadSequence(r)
+	command, err := decodeRemove(r.Rest())
+	command.receiptSequence = sequence
+	return command, cmp.Or(r.Err(), err)
+}
+
 // EstimateRemoveCost returns the replica.BackgroundCommand.Cost of a Remove.
-func EstimateRemoveCost(payload []byte) int {
-	command, err := decodeRemove(payload)
+func EstimateRemoveCost(op catalog.Opcode, payload []byte) int {
+	decode := decodeRemove
+	if op == catalog.OpRemoveWithSequence {
+		decode = decodeRemoveWithSequence
+	}
+	command, err := decode(payload)
 	if err != nil {
 		return 0 // it will be refused
 	}
@@ -83,6 +100,8 @@ func applyRemove(a *applyContext, command removeCommand) ([]byte, error) {
 	if !hasOtherRecords {
 		a.deleteRange(command.lower, command.upper)
 	}
+	a.recordRemoval(catalog.ReceiptBound{Slots: command.fence.Slots, Sequence: command.receiptSequence},
+		command.lower, command.upper)
 	a.updateWalkReport(func(report *clustermap.WalkReport) {
 		report.Moved.Add(moved)
 		report.Deleted.Add(deleted)

@@ -13,6 +13,7 @@ const (
 	walkKeyReport = iota
 	walkKeyFailure
 	walkKeySegment
+	walkKeyReceiptBounds
 )
 
 func (r *reader) getWalkReport() (report clustermap.WalkReport) {
@@ -71,6 +72,7 @@ func (a *applyContext) beginWalkReport() {
 func (a *applyContext) handOffSlots(table catalog.SlotTable) {
 	a.changeWalkedSlots(func(state *setState) { state.Slots = table })
 	a.dropObsoleteSegments()
+	a.pruneRemovalHistory()
 }
 
 // changeWalkedSlots enters what change adds to the active run, or takes from it, in its account.

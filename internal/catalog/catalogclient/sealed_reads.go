@@ -1,0 +1,127 @@
+package catalogclient
+
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/rpc"
+)
+
+const (
+	// One read in readsPerHedge goes to a second replica. That removes one replica's delays from the 99th percentile.
+	readsPerHedge = 20
+	// hedgeGrowth doubles the delay within four slow reads, so that a burst of them sends few hedges.
+	hedgeGrowth = 0.2
+	// The hedge delay starts at the round trip of a loaded cluster. Timers are not precise below minHedgeDelay,
+	// and above maxHedgeDelay a few dead replicas would delay a read as much as an election.
+	initialHedgeDelay = 8 * time.Millisecond
+	minHedgeDelay     = time.Millisecond
+	maxHedgeDelay     = 30 * time.Millisecond
+	// replicaOrderLifetime is how long a replica that lost against its hedge is not asked first.
+	replicaOrderLifetime = time.Second
+)
+
+// hedgeEstimator follows the latency that one call in readsPerHedge exceeds. The zero value is ready.
+type hedgeEstimator struct{ delay atomic.Int64 }
+
+func (e *hedgeEstimator) getDelay() time.Duration {
+	if delay := e.delay.Load(); delay != 0 {
+		return time.Duration(delay)
+	}
+	return initialHedgeDelay
+}
+
+// recordCall may lose a concurrent update, which only slows the estimate down.
+func (e *hedgeEstimator) recordCall(hasExceededDelay bool) {
+	factor := 1 - hedgeGrowth/readsPerHedge
+	if hasExceededDelay {
+		factor = 1 + hedgeGrowth
+	}
+	e.delay.Store(int64(min(max(time.Duration(float64(e.getDelay())*factor), minHedgeDelay), maxHedgeDelay)))
+}
+
+// replicaOrder is the order in which a node asks a set's replicas for sealed records.
+type replicaOrder struct {
+	nodes      []clustermap.NodeID
+	clusterMap *clustermap.Map
+	expiry     time.Time
+}
+
+// getReplicaOrder puts the nodes that lead no set first, and the set's own leader last. Each caller starts
+// at another follower, which spreads the load, and keeps to it, so that its concurrent reads share packets.
+func (r *route) getReplicaOrder() *replicaOrder {
+	clusterMap := r.client.view.GetMap()
+	if order := r.replicaOrder.Load(); order != nil && order.clusterMap == clusterMap && time.Now().Before(order.expiry) {
+		return order
+	}
+	var followers, leaders []clustermap.NodeID
+	for _, node := range slices.Backward(catalog.GetVoters(clusterMap, r.set)) {
+		if r.client.leaders.IsLeaderNode(clusterMap, node) {
+			leaders = append(leaders, node)
+		} else {
+			followers = append(followers, node)
+		}
+	}
+	first := (int(r.client.transport.GetNodeID()) + int(r.set)) % max(1, len(followers))
+	order := &replicaOrder{
+		slices.Concat(followers[first:], followers[:first], leaders), clusterMap, time.Now().Add(replicaOrderLifetime),
+	}
+	r.replicaOrder.Store(order)
+	return order
+}
+
+// preferReplica replaces order by one that starts at node.
+func (r *route) preferReplica(order *replicaOrder, node clustermap.NodeID) {
+	if index := slices.Index(order.nodes, node); index > 0 {
+		nodes := slices.Concat(order.nodes[index:index+1], order.nodes[:index], order.nodes[index+1:])
+		r.replicaOrder.CompareAndSwap(order, &replicaOrder{nodes, order.clusterMap, order.expiry})
+	}
+}
+
+// readSealed runs a query of sealed records on any replica that does not return ErrReplicaBehind.
+func (c *router) readSealed(
+	ctx context.Context, set clustermap.SetID, estimator *hedgeEstimator, op catalog.Opcode, payload []byte,
+) ([]byte, error) {
+	return c.retryTransient(ctx, set, func() ([]byte, error) {
+		return c.getRoute(set).callAnyReplica(ctx, estimator, catalog.AppendRequestHeader(nil, op, set), payload)
+	})
+}
+
+// callAnyReplica asks one more replica after each failure or hedge delay, and returns the first success.
+func (r *route) callAnyReplica(ctx context.Context, estimator *hedgeEstimator, parts ...[]byte) ([]byte, error) {
+	order, delay := r.getReplicaOrder(), estimator.getDelay()
+	if len(order.nodes) == 0 {
+		r.client.view.RequestRefresh()
+		return nil, catalog.ErrNoReplica
+	}
+	results, hedge := make(chan callResult, len(order.nodes)), time.NewTimer(delay)
+	defer hedge.Stop()
+	for sentCount, failedCount, isHedged := 0, 0, false; ; {
+		if sentCount < len(order.nodes) {
+			r.send(results, order.nodes[sentCount], rpc.ClassInteractive, catalog.MethodSetOperation, parts...)
+			hedge.Reset(delay)
+			sentCount, delay = sentCount+1, min(2*delay, maxHedgeDelay)
+		}
+		select {
+		case result := <-results:
+			if result.err == nil {
+				estimator.recordCall(isHedged)
+				r.preferReplica(order, result.node)
+				return result.reply, nil
+			}
+			failedCount++
+			if failedCount == len(order.nodes) || !isTransient(result.err) {
+				return nil, result.err
+			}
+		case <-hedge.C:
+			isHedged = true
+			r.client.hedgedReads.Inc()
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+}

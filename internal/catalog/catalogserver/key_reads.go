@@ -1,0 +1,68 @@
+package catalogserver
+
+import (
+	"sync/atomic"
+
+	"github.com/poolstore/poolstore/internal/catalog/statemachine"
+)
+
+// barrierFuture is a read barrier whose callback is chosen after it has started. A channel would do, but
+// the callbacks of one barrier run together, and so their bodies are read with one request for each drive.
+type barrierFuture struct {
+	set       *Set
+	err       error
+	callback  func(error)
+	isHalfSet atomic.Bool // err or callback is set; whoever sets the other makes the call
+}
+
+func (s *Set) startBarrier() *barrierFuture {
+	future := &barrierFuture{set: s}
+	s.group.ReadBarrierAsync(func(err error) {
+		future.err = err
+		if future.isHalfSet.Swap(true) {
+			future.callback(err)
+		}
+	})
+	return future
+}
+
+// setCallback calls callback when the barrier has ended, which may be at once.
+func (f *barrierFuture) setCallback(callback func(error)) {
+	f.callback = callback
+	if f.isHalfSet.Swap(true) {
+		callback(f.err)
+		f.set.startBodyReads()
+	}
+}
+
+// readWithSources reads the sources while its barrier is in progress. That barrier suffices if this replica has
+// applied the import of all that the sources had removed, which a leader has unless it was deposed meanwhile.
+func (q *keyRequest) readWithSources(missing *statemachine.SourceQuery) {
+	barrier := q.set.startBarrier()
+	if err := q.collectSourceRecords(missing); err != nil {
+		q.finish(nil, err)
+		return
+	}
+	if q.sourceRounds > 0 && !q.set.store.HasReachedReceipts(&q.KeyOperation) {
+		barrier = q.set.startBarrier()
+	}
+	barrier.setCallback(q.handleBarrier)
+}
+
+func (q *keyRequest) handleBarrier(err error) {
+	if err != nil {
+		q.finish(nil, err)
+		return
+	}
+	q.endStage(stageBarrier)
+	outcome, err := q.evaluate(true)
+	q.endStage(stageEvaluate)
+	switch body := outcome.AttachedBody; {
+	case outcome.Missing != nil:
+		go q.readWithSources(outcome.Missing)
+	case err == nil && len(body.Location) > 0 && q.reserveBytes(body.Location.Size()):
+		q.set.queueBodyRead(body.Set, bodyRead{q, outcome.Reply, body.Location})
+	default:
+		q.finish(outcome.Reply, err)
+	}
+}

@@ -1,0 +1,166 @@
+package statemachine
+
+import (
+	"cmp"
+	"fmt"
+	"sync"
+
+	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/codec"
+	"github.com/poolstore/poolstore/internal/record"
+)
+
+// sourceRequest is the payload of OpReadSource.
+type sourceRequest struct {
+	SourceQuery
+	slot      clustermap.Slot
+	sealEpoch clustermap.Epoch
+	// isFormat2 selects the messages of format version 2, in which the request ends with a position of the source,
+	// and the reply has a position and a flag in place of a sequence. With zeros, the owner passes a second barrier.
+	isFormat2 bool
+}
+
+// sourceReply is the outcome of a sourceRequest.
+type sourceReply struct {
+	page           sourcePage
+	highestReceipt record.Sequence
+	err            error
+}
+
+func (q *sourceRequest) encode() []byte {
+	dst := codec.AppendUvarint(codec.AppendUint16(make([]byte, 0, 128), uint16(q.slot)), q.sealEpoch)
+	dst = codec.AppendUvarint(codec.AppendBytes(codec.AppendBytes(dst, q.lower), q.upper), q.limit)
+	dst = codec.AppendBool(dst, q.isNullLookup)
+	if q.isFormat2 {
+		return append(dst, 0)
+	}
+	return dst
+}
+
+func decodeSourceRequest(payload []byte) (sourceRequest, error) {
+	r := codec.NewReader(payload)
+	q := sourceRequest{slot: clustermap.Slot(r.Uint16()), sealEpoch: clustermap.Epoch(r.Uvarint())}
+	q.SourceQuery = SourceQuery{r.Bytes(), r.Bytes(), int(r.Size()), r.Bool()}
+	q.isFormat2 = r.Len() > 0
+	if q.isFormat2 {
+		r.Uvarint()
+	}
+	return q, r.Finish()
+}
+
+func (q *sourceRequest) encodeReply(page []byte, highestReceipt record.Sequence) []byte {
+	dst := make([]byte, 0, 16+len(page))
+	if q.isFormat2 {
+		return append(append(dst, 0, 0), page...)
+	}
+	return append(record.AppendSequence(dst, highestReceipt), page...)
+}
+
+func (q *sourceRequest) decodeReply(data []byte, source clustermap.SetID) (reply sourceReply) {
+	r := codec.NewReader(data)
+	if q.isFormat2 {
+		_, _, reply.highestReceipt = r.Uvarint(), r.Bool(), catalog.GetUnknownReceiptSequence()
+	} else {
+		reply.highestReceipt = record.ReadSequence(r)
+	}
+	reply.page = readSourcePage(r, source)
+	reply.err = r.Finish()
+	return reply
+}
+
+// FetchSourceRecords reads missing from all sources of the operation's slot at once, and keeps it for
+// later evaluations. read sends an OpReadSource to a replica of source.
+func (s *Store) FetchSourceRecords(
+	q *KeyOperation, missing *SourceQuery, read func(source clustermap.SetID, query []byte) ([]byte, error),
+) error {
+	e, state := &q.sourceRecords, s.GetSlotState(q.Header.Slot)
+	if state.Status != catalog.SlotOwned || len(state.Sources) == 0 {
+		return nil // the next evaluation sees the new state
+	}
+	if !e.isValidFor(state) {
+		*e = sourceRecords{epoch: state.Epoch, sourceCount: len(state.Sources)}
+	}
+	query, isFormat2 := *missing, s.GetFormatVersion() < clustermap.FormatVersion3
+	// Pages grow geometrically, so a long scan takes few round trips.
+	query.limit = min(max(1, query.limit)<<min(2*len(e.pages), 16), maxSourcePageRecords)
+	replies := make([]sourceReply, len(state.Sources))
+	fetchReply := func(index int) {
+		source := state.Sources[index]
+		request := sourceRequest{query, q.Header.Slot, source.SealEpoch, isFormat2}
+		data, err := read(source.Set, request.encode())
+		replies[index] = request.decodeReply(data, source.Set)
+		replies[index].err = cmp.Or(err, replies[index].err)
+	}
+	var others sync.WaitGroup
+	for index := 1; index < len(replies); index++ {
+		others.Go(func() { fetchReply(index) })
+	}
+	fetchReply(0)
+	others.Wait()
+	pages := make([]sourcePage, len(replies))
+	for index, reply := range replies {
+		if reply.err != nil {
+			return fmt.Errorf("read source set %d: %w", state.Sources[index].Set, reply.err)
+		}
+		if reply.highestReceipt.Compare(e.highestReceipt) > 0 {
+			e.highestReceipt = reply.highestReceipt
+		}
+		pages[index] = reply.page
+	}
+	if query.isNullLookup {
+		e.addNullPages(pages)
+	} else {
+		e.pages = append(e.pages, combinePages(pages))
+	}
+	return nil
+}
+
+// HasReachedReceipts reports whether every later view holds the records that the sources had removed
+// when the operation read them.
+func (s *Store) HasReachedReceipts(q *KeyOperation) bool {
+	reached := record.Sequence{Epoch: q.sourceRecords.epoch, Position: s.getComparablePosition()}
+	return catalog.HasReachedReceipt(reached, q.sourceRecords.highestReceipt)
+}
+
+func serveReadSource(s *Store, payload []byte) (reply []byte, err error) {
+	request, err := decodeSourceRequest(payload)
+	if err != nil {
+		return nil, err
+	}
+	err = s.readView(func(view *reader) error {
+		state, highestReceipt := view.state.Slots.GetState(request.slot), catalog.GetUnknownReceiptSequence()
+		if state.Epoch < request.sealEpoch {
+			return catalog.ErrReplicaBehind
+		}
+		// A source that has released or regained the slot no longer has its bound.
+		if isStillSealed := state.Status == catalog.SlotSealed && request.sealEpoch == state.Epoch; isStillSealed {
+			highestReceipt = view.history.bounds.FindHighestSequence(
+				clustermap.SlotRange{First: request.slot, Last: request.slot})
+		}
+		lower, upper := request.lower, request.upper
+		if request.isNullLookup {
+			lower = record.AppendKeySequence(lower, view.getNullSequence(lower))
+			upper = record.GetSuccessor(lower)
+		}
+		reply = request.encodeReply(view.encodeSourcePage(lower, upper, request.limit), highestReceipt)
+		return nil
+	})
+	return reply, err
+}
+
+func (r *reader) encodeSourcePage(lower, upper []byte, limit int) []byte {
+	iterator := r.openIterator(lower, upper)
+	defer r.closeIterator(iterator)
+	var entries []byte
+	for valid := iterator.SeekPrefixGE(lower); valid; valid = iterator.Next() {
+		entries = codec.AppendBytes(codec.AppendBytes(entries, iterator.Key()),
+			r.parseStored(iterator.Key(), iterator.Value()).Bytes())
+		limit--
+		if limit <= 0 || len(entries) >= maxSourcePageBytes {
+			upper = record.GetSuccessor(iterator.Key())
+			break
+		}
+	}
+	return appendSourcePage(nil, lower, upper, countSkippedKeys(iterator), entries)
+}
