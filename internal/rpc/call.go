@@ -196,6 +196,14 @@ func (t *Transport) startLocalCall(ctx context.Context, method Method, callback 
 	})
 }
 
+// NeedsDial reports whether an interactive call to node would have to open a connection.
+func (t *Transport) NeedsDial(node clustermap.NodeID) bool {
+	self := t.identity.Load()
+	address, err := self.resolveAddress(node)
+	client := t.loadClient(destination{address: address, node: node, class: ClassInteractive})
+	return node != self.node && (err != nil || client == nil || client.failure.Load() != nil)
+}
+
 // connectNode returns the connection to the node of target, or nil if that is this node.
 func (t *Transport) connectNode(target destination) (client *clientConn, err error) {
 	self := t.identity.Load()
