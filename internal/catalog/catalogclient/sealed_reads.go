@@ -16,13 +16,15 @@ const (
 	readsPerHedge = 20
 	// hedgeGrowth doubles the delay within four slow reads, so that a burst of them sends few hedges.
 	hedgeGrowth = 0.2
-	// The hedge delay starts at the round trip of a loaded cluster. Timers are not precise below minHedgeDelay,
-	// and above maxHedgeDelay a few dead replicas would delay a read as much as an election.
-	initialHedgeDelay = 8 * time.Millisecond
-	minHedgeDelay     = time.Millisecond
-	maxHedgeDelay     = 30 * time.Millisecond
+	// Timers are not precise below minHedgeDelay, and above maxHedgeDelay a few dead replicas would delay a read
+	// as much as an election. The delay starts at the maximum, because the first reads also open their connections.
+	minHedgeDelay = time.Millisecond
+	maxHedgeDelay = 30 * time.Millisecond
 	// replicaOrderLifetime is how long a replica that lost against its hedge is not asked first.
 	replicaOrderLifetime = time.Second
+	// A node that reads a set less often than every rareReadInterval, as each of a large cluster's gateways does,
+	// asks a replica to which it is connected. Its reads cost a leader less than a dial would cost them.
+	rareReadInterval = 10 * time.Second
 )
 
 // hedgeEstimator follows the latency that one call in readsPerHedge exceeds. The zero value is ready.
@@ -32,7 +34,7 @@ func (e *hedgeEstimator) getDelay() time.Duration {
 	if delay := e.delay.Load(); delay != 0 {
 		return time.Duration(delay)
 	}
-	return initialHedgeDelay
+	return maxHedgeDelay
 }
 
 // recordCall may lose a concurrent update, which only slows the estimate down.
@@ -55,8 +57,9 @@ type replicaOrder struct {
 // at another follower, which spreads the load, and keeps to it, so that its concurrent reads share packets.
 func (r *route) getReplicaOrder() *replicaOrder {
 	clusterMap := r.client.view.GetMap()
-	if order := r.replicaOrder.Load(); order != nil && order.clusterMap == clusterMap && time.Now().Before(order.expiry) {
-		return order
+	previous := r.replicaOrder.Load()
+	if previous != nil && previous.clusterMap == clusterMap && time.Now().Before(previous.expiry) {
+		return previous
 	}
 	var followers, leaders []clustermap.NodeID
 	for _, node := range slices.Backward(catalog.GetVoters(clusterMap, r.set)) {
@@ -67,19 +70,29 @@ func (r *route) getReplicaOrder() *replicaOrder {
 		}
 	}
 	first := (int(r.client.transport.GetNodeID()) + int(r.set)) % max(1, len(followers))
-	order := &replicaOrder{
-		slices.Concat(followers[first:], followers[:first], leaders), clusterMap, time.Now().Add(replicaOrderLifetime),
+	nodes := slices.Concat(followers[first:], followers[:first], leaders)
+	if previous == nil || time.Since(previous.expiry) > rareReadInterval {
+		nodes = moveToFront(nodes, func(node clustermap.NodeID) bool { return !r.client.transport.NeedsDial(node) })
 	}
+	order := &replicaOrder{nodes, clusterMap, time.Now().Add(replicaOrderLifetime)}
 	r.replicaOrder.Store(order)
 	return order
 }
 
 // preferReplica replaces order by one that starts at node.
 func (r *route) preferReplica(order *replicaOrder, node clustermap.NodeID) {
-	if index := slices.Index(order.nodes, node); index > 0 {
-		nodes := slices.Concat(order.nodes[index:index+1], order.nodes[:index], order.nodes[index+1:])
+	if order.nodes[0] != node {
+		nodes := moveToFront(order.nodes, func(other clustermap.NodeID) bool { return other == node })
 		r.replicaOrder.CompareAndSwap(order, &replicaOrder{nodes, order.clusterMap, order.expiry})
 	}
+}
+
+// moveToFront returns nodes with the first match, if any, at index 0. It does not modify nodes.
+func moveToFront(nodes []clustermap.NodeID, matches func(clustermap.NodeID) bool) []clustermap.NodeID {
+	if index := slices.IndexFunc(nodes, matches); index > 0 {
+		return slices.Concat(nodes[index:index+1], nodes[:index], nodes[index+1:])
+	}
+	return nodes
 }
 
 // readSealed runs a query of sealed records on any replica that does not return ErrReplicaBehind.

@@ -130,6 +130,25 @@ func TestListingInADecommissionAsksOneFollowerUntilTheSourceIsDropped(t *testing
 	})
 }
 
+func TestRareListingUsesTheConnectionThatItsGatewayHas(t *testing.T) {
+	runWithFixture(t, 2, func(t *testing.T, f *fixture) {
+		f.putVersion("key", "")
+		f.startDecommission()
+		f.client = f.StartNode(f.Gateway.ID, f.CrashNode(f.Gateway.ID)).Client
+		for _, set := range []clustermap.SetID{1, 2} {
+			_, err := f.client.GetSummary(t.Context(), set)
+			require.NoError(t, err)
+		}
+		leader := []string{rpctest.GetAddress(f.WaitForLeader(1).ID)}
+		cost := f.measureListing(catalog.ListRequest{MaxEntries: 9}, "key")
+		require.Equal(t, 2, cost.roundTrips)
+		require.Equal(t, leader, cost.addresses[catalog.OpListSealed])
+		time.Sleep(2 * time.Second)
+		cost = f.measureListing(catalog.ListRequest{MaxEntries: 9}, "key")
+		require.NotEqual(t, leader, cost.addresses[catalog.OpListSealed], "frequent listings go to a follower")
+	})
+}
+
 func TestListingReadsAnOwnerAgainOnlyForARemovalInItsRange(t *testing.T) {
 	for movedKey, expectedCount := range map[string]int{"a": 1, "m/1": 1, "m/2": 2, "z": 1} {
 		t.Run(movedKey, func(t *testing.T) {

@@ -70,10 +70,29 @@ func TestReadAsksOneFollowerOfEachSourceDuringItsBarrier(t *testing.T) {
 	})
 }
 
+func TestDeletesCostOneSourceReadEachAndLaterReadsNoFurtherOne(t *testing.T) {
+	runWithFixture(t, 2, func(t *testing.T, f *fixture) {
+		var versions []catalog.Selector
+		for range 8 {
+			versions = append(versions, f.putVersion("key", ""))
+		}
+		f.startDecommission()
+		for _, version := range versions[1:] {
+			require.Len(t, f.measureCost(func() { f.deleteVersion("key", version) }).addresses[catalog.OpReadSource], 1)
+		}
+		cost := f.measureRead("key")
+		require.Len(t, cost.addresses[catalog.OpReadSource], 1)
+		require.Equal(t, 2, cost.roundTrips)
+	})
+}
+
 func TestReadHedgesAroundAPausedFollowerOnce(t *testing.T) {
 	runWithFixture(t, 2, func(t *testing.T, f *fixture) {
 		f.putVersion("key", "")
 		f.startDecommission()
+		for range 200 { // the hedge delay approaches the round trip
+			f.measureRead("key")
+		}
 		f.Network.Pause(f.measureRead("key").addresses[catalog.OpReadSource][0])
 		hedged, next := f.measureRead("key"), f.measureRead("key")
 		require.Len(t, hedged.addresses[catalog.OpReadSource], 2)

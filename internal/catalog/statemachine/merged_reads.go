@@ -67,7 +67,7 @@ func (k *keyContext) scanRecords(lower, upper []byte, expectedCount int, visit f
 	for proceed := true; proceed && bytes.Compare(lower, upper) < 0; {
 		page := k.sourceRecords.findPage(lower)
 		if page == nil {
-			return &missingSourceError{lower: lower, upper: upper, limit: expectedCount}
+			return &missingSourceError{lower: lower, upper: upper, limit: expectedCount + k.countTombstones(lower, upper)}
 		}
 		end := upper
 		if bytes.Compare(page.upper, end) < 0 {
@@ -82,6 +82,20 @@ func (k *keyContext) scanRecords(lower, upper []byte, expectedCount int, visit f
 		lower = end
 	}
 	return nil
+}
+
+// countTombstones returns how many of the owner's first records in [lower, upper) are tombstones, up to
+// minGapRecords. Each may hide a source's record, and asking for its successor later would take another round trip.
+func (k *keyContext) countTombstones(lower, upper []byte) (count int) {
+	iterator := k.reader.openIterator(lower, upper)
+	defer k.reader.closeIterator(iterator)
+	for valid := iterator.SeekPrefixGE(lower); valid && count < minGapRecords; valid = iterator.Next() {
+		if !k.reader.parseStored(iterator.Key(), iterator.Value()).IsTombstone() {
+			break
+		}
+		count++
+	}
+	return count
 }
 
 // scanOwnRecords is scanRecords for a range in which no source can hold a record.
