@@ -8,9 +8,11 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/poolstore/poolstore/internal/admission"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/drive/drivetest"
 	"github.com/poolstore/poolstore/internal/extent/protocol"
+	"github.com/poolstore/poolstore/internal/rpc"
 )
 
 func (c *testCluster) getWriterSet() *setClient {
@@ -120,5 +122,28 @@ func TestStalledSSDIsBypassedWithoutNarrowingExtents(t *testing.T) {
 			require.Less(t, time.Since(startTime), stragglerInterval)
 			time.Sleep(watchInterval)
 		}
+	})
+}
+
+func TestSteadyLoadDrainsTheJournalsInTheBackground(t *testing.T) {
+	runStagedCluster(t, 2, 1, func(t *testing.T, c *testCluster) {
+		const capacity = 16 << 20
+		for _, ssd := range c.ssds {
+			ssd.SetCapacity(8 * capacity) // Staging takes an eighth.
+		}
+		classes := map[admission.Class]bool{}
+		c.SetRequestObserver(func(_ string, method rpc.Method, payload []byte) {
+			if _, _, class, _ := protocol.DecodeRequestSuffix(payload); method == protocol.MethodWrite {
+				classes[class] = true
+			}
+		})
+		for range capacity / (4 * 60_000) {
+			c.packBodies(4, 60_000, 4)
+			time.Sleep(time.Second)
+		}
+		c.SetRequestObserver(nil)
+		require.Equal(t, map[admission.Class]bool{admission.ClassStaging: true}, classes)
+		require.Len(t, c.registry.listExtents(), 4, "no extent may be closed early")
+		c.requireBodies(c.reader)
 	})
 }

@@ -40,6 +40,8 @@ type memberHealth struct {
 	totalBytes atomic.Int64
 	// journalFill holds the member's last JournalFill.
 	journalFill atomic.Int32
+	// isJournalFilling means that it is close to JournalHalfFull, or beyond.
+	isJournalFilling atomic.Bool
 	// isSSDUnusable means that the SSD was full or failing at the last probe.
 	isSSDUnusable atomic.Bool
 	// stagingRetryTime is when the member may be sent pieces again, in Unix nanoseconds.
@@ -74,6 +76,7 @@ func (s *setClient) markDown(member uint8, cause error, penalty time.Duration) {
 	} else if health.silenceTime.IsZero() {
 		health.silenceTime = time.Now()
 		health.journalFill.Store(int32(protocol.JournalHasRoom))
+		health.isJournalFilling.Store(false)
 	}
 	if !health.isDown.Swap(true) {
 		s.client.config.Logger.Info("avoiding a drive", "set", s.id, "member", member, "cause", cause)
@@ -165,6 +168,16 @@ func (s *setClient) getJournalFill() (fill protocol.JournalFill) {
 	return fill
 }
 
+func (s *setClient) getFillingMembers() (members MemberSet) {
+	for member := range s.health {
+		if health := &s.health[member]; health.isJournalFilling.Load() ||
+			protocol.JournalFill(health.journalFill.Load()) != protocol.JournalHasRoom {
+			members.Add(member)
+		}
+	}
+	return members
+}
+
 // ListResponsiveMembers returns the members of set that have not failed their last request or probe, or all if none is
 // left.
 func (c *Client) ListResponsiveMembers(set *clustermap.Set) (members []clustermap.Member) {
@@ -247,6 +260,7 @@ func (s *setClient) runProbe(member uint8) {
 		health.writeAge.Store(writeAge)
 		health.journalFill.Store(int32(reader.Byte()))
 		health.isSSDUnusable.Store(reader.Len() > 0 && reader.Bool()) // Format version 2 omits and ignores it.
+		health.isJournalFilling.Store(reader.Len() > 0 && reader.Bool())
 		health.silenceTime = time.Time{}
 		if time.Duration(writeAge) >= stagingPenalty { // The write that began the penalty has still not ended.
 			health.suspendStaging()

@@ -8,6 +8,7 @@ import (
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/codec"
 	"github.com/poolstore/poolstore/internal/extent/protocol"
+	"github.com/poolstore/poolstore/internal/queuewait"
 	"github.com/poolstore/poolstore/internal/record"
 	"github.com/poolstore/poolstore/internal/rpc"
 	"github.com/poolstore/poolstore/internal/wait"
@@ -20,6 +21,8 @@ const (
 	packerPenalty = 3 * time.Second
 )
 
+var memberAppendQueue = queuewait.NewQueue("member_append_body")
+
 // AppendAtMember is Append through the Packer of a member of set, so that the
 // number of open extents does not grow with the number of gateways.
 func (p *Packer) AppendAtMember(
@@ -31,6 +34,7 @@ func (p *Packer) AppendAtMember(
 	if err != nil {
 		return nil, err
 	}
+	defer memberAppendQueue.ObserveSince(time.Now())
 	member, isFound := p.selectMember(set, body)
 	if isFound {
 		defer set.health[member].watchAppend()()

@@ -342,19 +342,24 @@ func (p *setPacker) watchMembers() {
 			extent.retire()
 		}
 	}
-	if longest := p.findDrainedExtent(); longest != nil && longest.acknowledged-longest.flushed >= minDrainedBytes {
+	if longest := p.findDrainedExtent(); longest != nil && longest.acknowledged-longest.flushed >= minDrainedBytes &&
+		p.set.getJournalFill() != protocol.JournalHasRoom {
 		longest.retire()
 	}
 }
 
-// findDrainedExtent returns the open extent with the longest tail, if a journal needs draining and no write is under
-// way.
+// findDrainedExtent returns the open extent with the longest tail in a journal that needs draining, unless a write
+// is in progress.
 func (p *setPacker) findDrainedExtent() (longest *sharedExtent) {
-	if !p.policy.isStaged || len(p.flushes) > 0 || p.set.getJournalFill() == protocol.JournalHasRoom {
+	if !p.policy.isStaged || len(p.flushes) > 0 {
+		return nil
+	}
+	drained := p.set.getFillingMembers()
+	if drained == 0 {
 		return nil
 	}
 	for _, extent := range p.open {
-		if extent.extentHandle != nil &&
+		if extent.holders&drained != 0 &&
 			(longest == nil || extent.acknowledged-extent.flushed > longest.acknowledged-longest.flushed) {
 			longest = extent
 		}

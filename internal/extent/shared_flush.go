@@ -137,7 +137,7 @@ func (e *sharedExtent) finishFlush(planned stripeWrite, err error) {
 		e.releaseTails(e.flushed)
 		e.packer.isWaitingForRoom = false
 	}
-	if e.packer.policy.isStaged && e.set.getJournalFill() != protocol.JournalHasRoom {
+	if e.holders&e.set.getFillingMembers() != 0 {
 		e.set.probeMembers() // The release may have ended the need to drain.
 	}
 	e.packer.scheduleFlushes() // The deferred ones precede this extent's next write.

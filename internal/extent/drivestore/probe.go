@@ -43,7 +43,8 @@ func (t *ageTracker) getOldestAge() time.Duration {
 }
 
 // handleProbe replies with the age of the oldest write in progress,
-// the drive's size, whether it is full, its JournalFill, and whether its SSD is full or failing.
+// the drive's size, whether it is full, its JournalFill, whether its SSD is full or failing, and whether its
+// journal is filling. Builds that support only format version 2 neither send nor read the last two fields.
 func (s *store) handleProbe(context.Context, []byte) ([]byte, error) {
 	if age := s.reads.getOldestAge(); age > maxReadAge {
 		return nil, fmt.Errorf("%w: a read has not returned in %v", protocol.ErrNoDrive, age)
@@ -53,5 +54,6 @@ func (s *store) handleProbe(context.Context, []byte) ([]byte, error) {
 		protocol.EncodeIntegers(int64(s.writes.getOldestAge()), s.space.getTotalBytes()),
 		s.space.refusesBodies(),
 	)
-	return codec.AppendBool(append(reply, byte(s.journal.getFill())), s.journal.isSSDUnusable()), nil
+	reply = codec.AppendBool(append(reply, byte(s.journal.getFill())), s.journal.isSSDUnusable())
+	return codec.AppendBool(reply, s.journal.isFilling()), nil
 }

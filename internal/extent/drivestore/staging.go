@@ -227,6 +227,12 @@ func (a *stagingArea) isSSDUnusable() bool {
 	return a.ssd != nil && (a.ssd.refusesBodies() || a.isFailing.Load())
 }
 
+// isFilling reports whether writers should drain in the background. At a steady load the journal then never
+// becomes half full, where draining takes the priority of clients. The last eighth lasts for many writes of stripes.
+func (a *stagingArea) isFilling() bool {
+	return a.ssd != nil && a.journals[0].GetLiveBytes() > a.capacity.Load()/8*3
+}
+
 // checkSSD ends the reports of an SSD that has recovered, also while no writer uses it, and advises one for a hard
 // disk.
 func (a *stagingArea) checkSSD() {
