@@ -71,7 +71,7 @@ func TestOldLayoutIsRewrittenOnHardDisksOnly(t *testing.T) {
 				return nil
 			})
 		}
-		for range 3 { // The drives learn their kind from the first read of each file.
+		for range 10 { // The drives learn their kind from the first read of each file.
 			f.runScrub()
 		}
 		require.Equal(t, 1, f.requireHealth().Count)

@@ -158,7 +158,11 @@ func (s *store) beginRequest(request []byte) error {
 		return fmt.Errorf("%w: its operations do not return", protocol.ErrNoDrive)
 	}
 	cost := int64(len(request) + requestOverheadBytes)
-	if s.queuedBytes.Add(cost) > maxQueuedBytes && len(request) > protocol.RequestSuffixBytes {
+	limit := int64(maxQueuedBytes)
+	if getRequestClass(request) != drive.ClassClient {
+		limit /= 2 // The other half is for clients.
+	}
+	if s.queuedBytes.Add(cost) > limit && len(request) > protocol.RequestSuffixBytes {
 		s.queuedBytes.Add(-cost)
 		return fmt.Errorf("drive of set %d: %w", s.set, rpc.ErrOverloaded)
 	}

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/drive"
@@ -19,6 +20,8 @@ import (
 const (
 	maxDriveWriteQueueBytes = 64 << 20
 	maxNodeWriteQueueBytes  = 256 << 20
+	// Paced streams never fill the queue, so background writes wait up to maxCollectionTime for a sync or for most of it.
+	maxCollectionTime = time.Second
 )
 
 // writeQueue holds the appends of long streams in memory, and writes those of one file at a time.
@@ -30,6 +33,7 @@ const (
 type writeQueue struct {
 	store      *store
 	limitBytes int
+	arrived    chan struct{} // signals a new write
 
 	mutex      sync.Mutex
 	files      map[record.ExtentID]*queuedFile
@@ -56,7 +60,7 @@ type queuedWrite struct {
 
 func newWriteQueue(s *store, driveCount int) *writeQueue {
 	limitBytes := min(maxDriveWriteQueueBytes, maxNodeWriteQueueBytes/max(driveCount, 1))
-	return &writeQueue{store: s, limitBytes: limitBytes, files: map[record.ExtentID]*queuedFile{}}
+	return &writeQueue{store: s, limitBytes: limitBytes, arrived: make(chan struct{}, 1), files: map[record.ExtentID]*queuedFile{}}
 }
 
 // handleQueueWrite does not block.
@@ -99,6 +103,10 @@ func (q *writeQueue) addWrite(write *queuedWrite) error {
 		q.unacknowledged = append(q.unacknowledged, write)
 		q.acknowledgeLocked()
 	}
+	select {
+	case q.arrived <- struct{}{}:
+	default:
+	}
 	if !q.isFlushing {
 		q.isFlushing = true
 		q.store.requests.Go(q.flushFiles)
@@ -136,9 +144,40 @@ func (q *writeQueue) selectFile() (selected *queuedFile, first *queuedWrite) {
 }
 
 func (q *writeQueue) flushFiles() {
-	for file, first := q.selectFile(); file != nil; file, first = q.selectFile() {
+	for {
+		if q == q.store.backgroundWrites {
+			q.collectWrites()
+		}
+		file, first := q.selectFile()
+		if file == nil {
+			return
+		}
 		q.finishFile(file, q.flushFile(drive.WithClass(q.store.ctx, first.class), file))
 	}
+}
+
+// collectWrites lets the writes of a long run accumulate.
+func (q *writeQueue) collectWrites() {
+	ctx, cancel := context.WithTimeout(q.store.ctx, maxCollectionTime)
+	defer cancel()
+	for ctx.Err() == nil && q.canCollect() {
+		select {
+		case <-q.arrived:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// canCollect reports whether the queue has writes, and no writer waits for them or soon will.
+func (q *writeQueue) canCollect() bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	for _, file := range q.files {
+		if count := len(file.writes); count > 0 && file.writes[count-1].respond != nil {
+			return false
+		}
+	}
+	return q.acknowledgedBytes > 0 && q.acknowledgedBytes < q.limitBytes*3/4
 }
 
 // flushFile writes in one run what the file has queued, including what arrives meanwhile, up to limitBytes.
