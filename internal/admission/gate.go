@@ -29,6 +29,8 @@ const (
 	stallFactor    = 0.88
 	maxStepGrowth  = 0.02
 	growthRecovery = maxStepGrowth / 100
+	// A step that has used less than minUsedShare of the rate does not show that the resource can take more.
+	minUsedShare = 0.5
 	// initialRateFactor times the floor is the rate before the first step.
 	initialRateFactor = 1.5
 	// maxBurst is the longest idle time that a Gate makes up for. It covers the lateness of a timer.
@@ -63,10 +65,11 @@ type Gate struct {
 	virtualTime float64
 	finishTags  [ClassCount]float64
 
-	stepStart   time.Time // zero until a piece has waited
-	delaySum    time.Duration
-	sampleCount int
-	statistics  Statistics
+	stepStart    time.Time // zero until a piece has waited
+	delaySum     time.Duration
+	sampleCount  int
+	admittedCost float64
+	statistics   Statistics
 }
 
 type waiter struct {
@@ -163,13 +166,14 @@ func (g *Gate) admitWaiters(now time.Time) {
 		w := g.waiters[index]
 		g.waiters = slices.Delete(g.waiters, index, index+1)
 		g.nextTime = g.nextTime.Add(time.Duration(w.cost / g.rate * float64(time.Second)))
+		g.admittedCost += w.cost
 		close(w.admitted)
 	}
 	if len(g.waiters) == 0 {
 		return
 	}
 	if g.stepStart.IsZero() {
-		g.stepStart = now
+		g.stepStart, g.admittedCost = now, 0
 	}
 	if g.timer == nil {
 		g.timer = time.AfterFunc(g.nextTime.Sub(now), g.handleTimer)
@@ -201,6 +205,9 @@ func (g *Gate) endDueStep(now time.Time) {
 	factor := math.Pow(g.rate*delay.Seconds()/g.resource.QueuedCost, -stepGain)
 	if g.maxGrowth = min(g.maxGrowth+growthRecovery, maxStepGrowth); factor < stallFactor {
 		g.maxGrowth = 0
+	}
+	if g.admittedCost < minUsedShare*g.rate*stepInterval.Seconds() {
+		factor = min(factor, 1)
 	}
 	g.rate *= min(max(factor, minStepFactor), 1+g.maxGrowth)
 	if g.rate < g.resource.MinRate {

@@ -33,8 +33,8 @@ var linkResource = admission.Resource{
 	Name: "network link",
 	// With 2 ms of delay in a round trip, background work gets 100 MB/s. See journal/admission.md for other values.
 	QueuedCost: 2 * pieceBytes,
-	// At the floor, 16 nodes store 190 MB/s with 12+4, and the largest transfers end within their timeouts.
-	MinRate: 16 << 20,
+	// At the floor, 16 nodes store 400 MB/s with 12+4, and the largest transfers end within their timeouts.
+	MinRate: 32 << 20,
 }
 
 // Link admits a node's background work by the delay that clients' messages meet.
