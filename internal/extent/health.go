@@ -349,7 +349,9 @@ func (e *latencyEstimate) addSample(sample time.Duration) {
 	e.nanoseconds.Store(estimate + (int64(sample)-estimate)/weight)
 }
 
+func (e *latencyEstimate) getEstimate() time.Duration { return time.Duration(e.nanoseconds.Load()) }
+
 // getHedgeDelay returns how long to wait for one drive before involving others.
 func (e *latencyEstimate) getHedgeDelay(minimum time.Duration) time.Duration {
-	return min(max(minimum, 3*time.Duration(e.nanoseconds.Load())), operationTimeout)
+	return min(max(minimum, 3*e.getEstimate()), operationTimeout)
 }

@@ -1,7 +1,8 @@
 package extent
 
 import (
-	"math/bits"
+	"cmp"
+	"slices"
 	"sort"
 	"sync"
 )
@@ -29,6 +30,12 @@ type stagedSource struct {
 	hasCopies bool
 }
 
+// sourcePart is the source of the bytes from the end of the previous part to end.
+type sourcePart struct {
+	end int64
+	stagedSource
+}
+
 func (x *holderIndex) appendRuns(runs ...holderRun) {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
@@ -52,27 +59,46 @@ func (x *holderIndex) discardBelow(end int64) {
 	x.runs = append([]holderRun(nil), x.runs[x.countRunsBelow(end):]...)
 }
 
-// visitRuns passes the holders of each run that overlaps a span to visit.
-func (x *holderIndex) visitRuns(start, end int64, visit func(MemberSet)) {
+// listRuns returns the runs that overlap a span.
+func (x *holderIndex) listRuns(start, end int64) []holderRun {
+	if start >= end {
+		return nil
+	}
 	x.mutex.RLock()
 	defer x.mutex.RUnlock()
-	for index := x.countRunsBelow(start); index < len(x.runs) && start < end; index++ {
-		visit(x.runs[index].holders)
-		start = x.runs[index].end
-	}
+	return slices.Clone(x.runs[x.countRunsBelow(start):min(x.countRunsBelow(end-1)+1, len(x.runs))])
 }
 
-// selectSource returns few members that together have a span. Among copies it prefers those of preferred.
-func (x *holderIndex) selectSource(start, end int64, preferred MemberSet) stagedSource {
+// planSources divides a span into few parts, so that no byte is fetched twice. A part of plain copies has one
+// member: local if it can, and otherwise one that is not among avoided.
+func (x *holderIndex) planSources(start, end int64, local, avoided MemberSet) (parts []sourcePart) {
+	for _, run := range x.listRuns(start, end) {
+		candidates, last := run.holders, len(parts)-1
+		if !x.isCoded {
+			candidates = cmp.Or(candidates&local, candidates&^avoided, candidates)
+		}
+		switch {
+		case last >= 0 && x.isCoded:
+			parts[last].end, parts[last].members = run.end, parts[last].members|candidates
+		case last >= 0 && parts[last].members&candidates != 0:
+			parts[last].end, parts[last].members = run.end, parts[last].members&candidates
+		default:
+			parts = append(parts, sourcePart{run.end, stagedSource{candidates, !x.isCoded}})
+		}
+	}
+	for index, part := range parts {
+		if part.hasCopies {
+			parts[index].members &= -part.members // the lowest one
+		}
+	}
+	return parts
+}
+
+// selectSource returns the members of all parts of planSources.
+func (x *holderIndex) selectSource(start, end int64, local, avoided MemberSet) stagedSource {
 	source := stagedSource{hasCopies: !x.isCoded}
-	x.visitRuns(start, end, func(holders MemberSet) {
-		if holders&source.members != 0 {
-			return
-		}
-		if holders&preferred != 0 {
-			holders &= preferred
-		}
-		source.members.Add(bits.TrailingZeros64(uint64(holders)))
-	})
+	for _, part := range x.planSources(start, end, local, avoided) {
+		source.members |= part.members
+	}
 	return source
 }

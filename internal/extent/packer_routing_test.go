@@ -210,3 +210,40 @@ func TestSealFlushesFewTailsAtOnce(t *testing.T) {
 		c.requireBodies(c.reader)
 	})
 }
+
+func TestBatchBypassesItsLastHolderSoonAndThenAvoidsIt(t *testing.T) {
+	runStagedCluster(t, 4, 2, func(t *testing.T, c *testCluster) {
+		const delay = minJournalHedge - time.Millisecond
+		c.packBodies(1, 1024, 1)
+		c.ssds[2].SetFaultHook(func(operation drivetest.Operation, _ string) error {
+			if operation == drivetest.OperationSync {
+				time.Sleep(delay)
+			}
+			return nil
+		})
+		startTime := time.Now()
+		requests := c.recordRequests(func() {
+			for range 10 {
+				c.packBodies(1, 1024, 1)
+			}
+		})
+		require.Equal(t, minLastCopyHedge, time.Since(startTime), "simulated time")
+		require.Len(t, requests[protocol.MethodAppendTails], 10*3+1)
+		awaitStagedIdleClose()
+		require.Zero(t, sumFileBytes(t, c.ssds, stagingName))
+		c.requireBodies(c.reader)
+	})
+}
+
+func TestCopiesAreFetchedOnceWhenTheirHoldersHaveChanged(t *testing.T) {
+	const leader, first, second, third = MemberSet(1), MemberSet(2), MemberSet(4), MemberSet(8)
+	var index holderIndex
+	index.appendRuns(holderRun{10, leader | first | second}, holderRun{20, leader | second | third},
+		holderRun{30, leader | first | third}, holderRun{40, leader})
+	newPart := func(end int64, member MemberSet) sourcePart { return sourcePart{end, stagedSource{member, true}} }
+	require.Equal(t, []sourcePart{newPart(20, second), newPart(30, first), newPart(40, leader)},
+		index.planSources(0, 40, 0, leader))
+	require.Equal(t, []sourcePart{newPart(10, first), newPart(30, third)}, index.planSources(9, 21, third, leader))
+	require.Equal(t, []sourcePart{newPart(20, leader)}, index.planSources(10, 20, leader, leader))
+	require.Empty(t, index.planSources(40, 50, 0, 0))
+}

@@ -251,7 +251,7 @@ func (p *setPacker) assignRequest(request *appendRequest) *sharedExtent {
 func (p *setPacker) finishBatch(recipients, holders MemberSet, err error) {
 	p.pacer.RecordRound(time.Since(p.pacer.GetLastTime()))
 	for _, extent := range p.batched {
-		extent.holders |= recipients
+		extent.addHolders(recipients, extent.journalEnd)
 		if err == nil {
 			extent.journaled = extent.journalEnd
 			extent.holderIndex.appendRuns(holderRun{extent.journaled, holders})

@@ -3,6 +3,7 @@ package extent
 import (
 	"bytes"
 	"context"
+	"math/bits"
 	"slices"
 	"time"
 
@@ -39,10 +40,11 @@ type sharedExtent struct {
 	journaled int64
 	// flushEnd and journalEnd are what the waiting requests need of flushed and journaled.
 	flushEnd, journalEnd int64
-	waiting              []*appendRequest // in offset order
-	holders              MemberSet        // the members that were sent a piece
-	stagingCount         int              // of the waiting requests whose pieces are being sent
-	fragmentCount        int              // since the last sync of stripes
+	waiting              []*appendRequest             // in offset order
+	holders              MemberSet                    // the members that were sent a piece
+	holderEnds           [clustermap.MaxSetSize]int64 // by member, the end of the last fragment that it was sent
+	stagingCount         int                          // of the waiting requests whose pieces are being sent
+	fragmentCount        int                          // since the last sync of stripes
 
 	cancelFlush context.CancelFunc // set while stripes are being written
 	isTouched   bool               // used by setPacker.startBatch
@@ -162,7 +164,8 @@ func (e *sharedExtent) journalCopy(request *appendRequest, fragment staging.Frag
 
 // stageCoded sends the pieces of one body at once. Each member's journal batches them with others.
 func (e *sharedExtent) stageCoded(request *appendRequest) {
-	request.isStaging, e.stagingCount, e.holders = true, e.stagingCount+1, NewMemberSet(e.set.listMembers())
+	request.isStaging, e.stagingCount = true, e.stagingCount+1
+	e.addHolders(NewMemberSet(e.set.listMembers()), e.length)
 	fragments := staging.SplitBody(request.offset, request.body)
 	e.packer.startTask(func() func() {
 		dataPieces, err := e.set.stageFragments(e.packer.ctx, e.id, fragments)
@@ -217,7 +220,7 @@ func (e *sharedExtent) advance() {
 	case !e.isComplete:
 		e.startDueFlush()
 	case len(e.waiting) == 0:
-		e.releaseTails(protocol.EndOfExtent)
+		e.releaseTails(0, protocol.EndOfExtent)
 		e.listBytes = e.list.storedBytes
 		e.close(e.length)
 	}
@@ -256,9 +259,19 @@ func (e *sharedExtent) acknowledgeRequests() {
 	}
 }
 
-func (e *sharedExtent) releaseTails(end int64) {
+func (e *sharedExtent) addHolders(members MemberSet, end int64) {
+	e.holders |= members
+	for ; members != 0; members &= members - 1 {
+		e.holderEnds[bits.TrailingZeros64(uint64(members))] = end
+	}
+}
+
+// releaseTails releases the bytes below end at the members that were sent any from start on.
+func (e *sharedExtent) releaseTails(start, end int64) {
 	for _, member := range e.holders.ListMembers() {
-		e.releaseTail(uint8(member), end)
+		if e.holderEnds[member] > start {
+			e.releaseTail(uint8(member), end)
+		}
 	}
 }
 

@@ -132,9 +132,9 @@ func (e *sharedExtent) finishFlush(planned stripeWrite, err error) {
 	e.tailStart.Store(e.written)
 	e.holderIndex.discardBelow(e.written)
 	if planned.flags&protocol.WriteSync != 0 && planned.end > e.flushed {
+		e.releaseTails(e.flushed, planned.end)
 		e.flushed = planned.end
 		e.tail.discardBelow(e.flushed)
-		e.releaseTails(e.flushed)
 		e.packer.isWaitingForRoom = false
 	}
 	if e.holders&e.set.getFillingMembers() != 0 {

@@ -81,7 +81,7 @@ func (r *rangeRead) readStaged(ctx context.Context) {
 
 func (r *rangeRead) findStagedSource(extent *extentHandle, start, end int64) (source stagedSource) {
 	if extent.holderIndex != nil {
-		return extent.holderIndex.selectSource(start, end, r.set.getLocalMemberSet())
+		return extent.holderIndex.selectSource(start, end, r.set.getLocalMemberSet(), 0)
 	}
 	if lookup := r.lookups[extent]; lookup != nil {
 		source = lookup.source

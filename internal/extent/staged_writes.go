@@ -17,6 +17,8 @@ import (
 const (
 	// minJournalHedge is several syncs of an SSD, and less than the latency that clients expect of a small write.
 	minJournalHedge = 15 * time.Millisecond
+	// minLastCopyHedge is above the jitter of an idle SSD's sync and of the scheduler.
+	minLastCopyHedge = 4 * time.Millisecond
 	// stagingPenalty is how long a member whose SSD has refused or stalled a write gets no pieces.
 	stagingPenalty = 5 * time.Second
 )
@@ -182,6 +184,7 @@ func (r *tailReplicator) replicateBatch(ctx context.Context, batch []byte) (reci
 	startTime := time.Now()
 	hedge := time.NewTicker(r.latency.getHedgeDelay(minJournalHedge))
 	defer hedge.Stop()
+	var lastCopyHedge <-chan time.Time
 	for len(holders) < required {
 		if len(holders)+outstanding < required {
 			return recipients, holders, classifyFailure(ctx, failure)
@@ -192,7 +195,13 @@ func (r *tailReplicator) replicateBatch(ctx context.Context, batch []byte) (reci
 			if result.err == nil {
 				holders = append(holders, result.member)
 				r.set.health[result.member].replyCount.Add(1)
-				r.latency.addSample(result.latency)
+				if int(result.member) != r.localMember {
+					r.latency.addSample(result.latency)
+				}
+				// Once all others have answered, the delay is not this node's own, and one more request can bypass it.
+				if len(holders) == required-1 && len(recipients) == required {
+					lastCopyHedge = time.After(max(minLastCopyHedge, r.latency.getEstimate()*3/2) - time.Since(startTime))
+				}
 				continue
 			}
 			// Waiting helps against a full journal, and a full drive explains more than an absent one.
@@ -200,6 +209,8 @@ func (r *tailReplicator) replicateBatch(ctx context.Context, batch []byte) (reci
 			if errors.Is(err, ErrStagingFull) || !protocol.MatchesAny(failure, ErrStagingFull, ErrNoSpace) {
 				failure = err
 			}
+			sendBatch(1)
+		case <-lastCopyHedge:
 			sendBatch(1)
 		case <-hedge.C:
 			if time.Since(startTime) > operationTimeout {

@@ -28,7 +28,7 @@ type stripeWrite struct {
 	// stagedEnd divides the bytes that come from the journals from those that come from unstaged.
 	stagedEnd int64
 	flags     protocol.WriteFlags
-	source    stagedSource
+	sources   []sourcePart
 	cache     *bodyCache // has some of the staged bytes
 	unstaged  staging.Fragments
 	// untilPromoted derives from the write's context, and also ends when clients are about to wait for the write.
@@ -90,10 +90,17 @@ func (w *stripeWrite) assembleChunk(ctx context.Context, dst *chunk) error {
 
 // appendStaged fills dst up to the logical offset end from the journals.
 func (w *stripeWrite) appendStaged(ctx context.Context, dst *chunk, end int64) error {
-	for start := dst.start + dst.length; start < end; start += maxStagedSpanBytes {
-		spanEnd := min(start+maxStagedSpanBytes, end)
+	for start := dst.start + dst.length; start < end; start = dst.start + dst.length {
+		for len(w.sources) > 0 && w.sources[0].end <= start {
+			w.sources = w.sources[1:]
+		}
+		source := sourcePart{end: end}
+		if len(w.sources) > 0 {
+			source = w.sources[0]
+		}
+		spanEnd := min(start+maxStagedSpanBytes, end, source.end)
 		appendSpan := func(fragments staging.Fragments) { dst.appendFragments(fragments, spanEnd) }
-		if !dst.extent.visitStaged(w.getStepContext(ctx), start, spanEnd, w.source, appendSpan) {
+		if !dst.extent.visitStaged(w.getStepContext(ctx), start, spanEnd, source.stagedSource, appendSpan) {
 			cause := fmt.Errorf("the journals that respond lack bytes of %v between %d and %d", dst.extent, start, spanEnd)
 			return classifyFailure(ctx, cause)
 		}
@@ -104,9 +111,9 @@ func (w *stripeWrite) appendStaged(ctx context.Context, dst *chunk, end int64) e
 // writeOrDelegateStripes is writeStripes, but a leader's node leaves the work to a member that has the staged bytes.
 // The requests of a delegate that is cut off are as harmless as those of a writer that is: repair fences them out.
 func (p *Packer) writeOrDelegateStripes(ctx context.Context, extent *extentHandle, write stripeWrite) error {
-	set := extent.set
+	set, leaders := extent.set, extent.set.getAvoidedLeaders()
 	if delegate, isFound := extent.selectDelegate(write); isFound {
-		write.source = extent.holderIndex.selectSource(write.start, write.stagedEnd, NewMemberSet([]uint8{delegate}))
+		write.sources = extent.holderIndex.planSources(write.start, write.stagedEnd, 1<<delegate, leaders)
 		request := write.appendTo(codec.AppendUvarint(nil, extent.id))
 		err := set.runOnMember(ctx, delegate, delegatedWriteTimeout, func(ctx context.Context) error {
 			_, err := set.callPacker(ctx, delegate, chooseClass(len(request)), protocol.MethodWriteStripes,
@@ -120,7 +127,7 @@ func (p *Packer) writeOrDelegateStripes(ctx context.Context, extent *extentHandl
 			return classifyFailure(ctx, err)
 		}
 	}
-	write.source = extent.holderIndex.selectSource(write.start, write.stagedEnd, set.getLocalMemberSet())
+	write.sources = extent.holderIndex.planSources(write.start, write.stagedEnd, set.getLocalMemberSet(), leaders)
 	return p.writeStripes(ctx, extent, write)
 }
 
@@ -131,7 +138,9 @@ func (e *extentHandle) selectDelegate(write stripeWrite) (delegate uint8, isFoun
 		return 0, false
 	}
 	var holders MemberSet
-	e.holderIndex.visitRuns(write.start, write.stagedEnd, func(members MemberSet) { holders |= members &^ leaders })
+	for _, run := range e.holderIndex.listRuns(write.start, write.stagedEnd) {
+		holders |= run.holders &^ leaders
+	}
 	candidates := slices.DeleteFunc(holders.ListMembers(), func(member int) bool { return e.set.isDown(uint8(member)) })
 	if len(candidates) == 0 {
 		return 0, false
@@ -141,7 +150,10 @@ func (e *extentHandle) selectDelegate(write stripeWrite) (delegate uint8, isFoun
 
 func (w stripeWrite) appendTo(dst []byte) []byte {
 	dst = append(dst, protocol.EncodeIntegers(w.start, w.stagedEnd-w.start)...)
-	dst = w.source.appendTo(append(dst, byte(w.flags)))
+	dst = codec.AppendUvarint(append(dst, byte(w.flags)), len(w.sources))
+	for _, source := range w.sources {
+		dst = source.appendTo(codec.AppendUvarint(dst, source.end))
+	}
 	w.unstaged.VisitSpan(w.stagedEnd, w.end, func(data []byte) { dst = append(dst, data...) })
 	return dst
 }
@@ -149,7 +161,10 @@ func (w stripeWrite) appendTo(dst []byte) []byte {
 func readStripeWrite(reader *codec.Reader) (write stripeWrite) {
 	write.start = reader.Size()
 	write.stagedEnd = write.start + reader.Size()
-	write.flags, write.source = protocol.WriteFlags(reader.Byte()), readStagedSource(reader)
+	write.flags, write.sources = protocol.WriteFlags(reader.Byte()), make([]sourcePart, reader.Count())
+	for index := range write.sources {
+		write.sources[index] = sourcePart{reader.Size(), readStagedSource(reader)}
+	}
 	write.unstaged = staging.Fragments{{Offset: write.stagedEnd, Data: reader.Rest()}}
 	write.end = write.unstaged[0].GetEnd()
 	return write

@@ -71,10 +71,13 @@ func (p *Packer) handleLookUpTail(ctx context.Context, set *setClient, reader *c
 	if extent := set.findCachedExtent(id); extent != nil && extent.holderIndex != nil {
 		tailStart = extent.tailStart.Load()
 		start = max(start, tailStart)
-		source = extent.holderIndex.selectSource(start, end, local)
+		if end-start > maxInteractiveBytes {
+			local = 0 // The caller fetches a long span itself, and not from a leader.
+		}
+		source = extent.holderIndex.selectSource(start, end, local, set.getAvoidedLeaders())
 	}
 	reply := source.appendTo(codec.AppendUint64(nil, uint64(tailStart)))
-	if source.members == 0 || source.members != local || end-start > maxInteractiveBytes {
+	if source.members == 0 || source.members != local {
 		return reply, nil
 	}
 	withSuffix := slices.Grow(reply, int(end-start))[:len(reply)+int(end-start)]
