@@ -68,10 +68,10 @@ func (m *Map) MoveCatalogVotes(id SetID, getPresence func(Member) Presence) bool
 		if len(candidates) == 0 {
 			continue
 		}
-		votes, _ := m.countCatalogRoles(set.Pool)
+		votes, leaderships := m.countCatalogRoles(set.Pool)
 		voters[index] = slices.MinFunc(candidates, func(a, b Member) int {
 			return cmp.Or(racks[m.getFailureDomain(a.Node)]-racks[m.getFailureDomain(b.Node)],
-				votes[a.Node]-votes[b.Node])
+				weighRoles(votes[a.Node], leaderships[a.Node])-weighRoles(votes[b.Node], leaderships[b.Node]))
 		})
 	}
 	if slices.Equal(voters, before) {
@@ -84,12 +84,38 @@ func (m *Map) MoveCatalogVotes(id SetID, getPresence func(Member) Presence) bool
 		}))
 		voters[0], voters[leader] = voters[leader], voters[0]
 	}
-	set.VoterIndexes = nil
-	for _, voter := range voters {
-		set.VoterIndexes = append(set.VoterIndexes, slices.Index(set.Members, voter))
-	}
+	set.setVoters(voters)
 	return true
 }
+
+func (s *Set) setVoters(voters []Member) {
+	s.VoterIndexes = nil
+	for _, voter := range voters {
+		s.VoterIndexes = append(s.VoterIndexes, slices.Index(s.Members, voter))
+	}
+}
+
+// ChangePreferredLeader gives a set's leadership to the least loaded of the voters in candidates that
+// leads fewer sets than the present leader. It reports whether there was one. The voters stay the same.
+func (m *Map) ChangePreferredLeader(id SetID, candidates []Member) bool {
+	set, voters := m.GetSet(id), m.GetVoters(id)
+	votes, leaderships := m.countCatalogRoles(set.Pool)
+	candidates = slices.DeleteFunc(slices.Clone(candidates), func(member Member) bool {
+		return !slices.Contains(voters, member) || leaderships[member.Node] >= leaderships[voters[0].Node]
+	})
+	if len(candidates) == 0 {
+		return false
+	}
+	leader := slices.Index(voters, slices.MinFunc(candidates, func(a, b Member) int {
+		return cmp.Or(leaderships[a.Node]-leaderships[b.Node], votes[a.Node]-votes[b.Node])
+	}))
+	voters[0], voters[leader] = voters[leader], voters[0]
+	set.setVoters(voters)
+	return true
+}
+
+// weighRoles counts a leader as three voters, because it also serves every request. voteCount includes its vote.
+func weighRoles(voteCount, leaderCount int) int { return voteCount + 2*leaderCount }
 
 // countCatalogRoles returns in how many sets of a pool each node votes, and how many it should lead.
 func (m *Map) countCatalogRoles(pool PoolID) (votes, leaderships map[NodeID]int) {

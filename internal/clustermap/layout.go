@@ -79,20 +79,34 @@ func (m *Map) AddPool(spec PoolSpec) (PoolID, error) {
 		}
 		hosts[hostName].freeDriveCount += len(nodeSpec.Drives)
 		id := m.addNode(pool.ID, nodeSpec)
-		nodes[index] = &nodeLoad{id: id, rack: nodeSpec.Rack, host: hosts[hostName], freeDrives: nodeSpec.Drives}
+		nodes[index] = &nodeLoad{
+			id: id, rack: nodeSpec.Rack, host: hosts[hostName], freeDrives: nodeSpec.Drives,
+			unmappedDrives: nodeSpec.Drives,
+		}
 	}
+	// All leaders are chosen first, so that the other votes can avoid their nodes.
+	var sets [][]*nodeLoad
 	for remainingSets := countDrives(spec.Nodes) / spec.SetSize; remainingSets > 0; remainingSets-- {
-		m.LastIDs.Set++
-		set := Set{ID: m.LastIDs.Set, Pool: pool.ID}
 		chosen := chooseSetNodes(nodes, spec.SetSize, remainingSets)
-		orderByRole(chosen, 2*spec.Parity+1)
+		chooseLeader(chosen)
 		for _, node := range chosen {
-			set.Members = append(set.Members, m.addDrive(set.ID, node.id, node.freeDrives[0], true))
 			node.freeDrives = node.freeDrives[1:]
 			node.host.freeDriveCount--
 		}
+		sets = append(sets, chosen)
+	}
+	for _, chosen := range sets {
+		m.LastIDs.Set++
+		set := Set{ID: m.LastIDs.Set, Pool: pool.ID}
+		chooseFollowers(chosen[1:], 2*spec.Parity)
+		for _, node := range chosen {
+			set.Members = append(set.Members, m.addDrive(set.ID, node.id, node.unmappedDrives[0], true))
+			node.unmappedDrives = node.unmappedDrives[1:]
+		}
 		m.Sets = append(m.Sets, set)
-		m.MoveCatalogVotes(set.ID, func(Member) Presence { return Present })
+	}
+	for _, set := range m.ListPoolSets(pool.ID) {
+		m.MoveCatalogVotes(set, func(Member) Presence { return Present })
 	}
 	return pool.ID, nil
 }
@@ -215,8 +229,7 @@ func (m *Map) validateNewNodes(nodes []NodeSpec) error {
 
 type hostLoad struct{ freeDriveCount, leaderCount, voterCount int }
 
-// getRoleCost weighs a leader as three voters, because it also serves every request.
-func (h *hostLoad) getRoleCost() int { return h.voterCount + 2*h.leaderCount }
+func (h *hostLoad) getRoleCost() int { return weighRoles(h.voterCount, h.leaderCount) }
 
 // countHostRoles returns the leaders and voters that each host has in the
 // existing pools, so that pools which share hosts do not all lead from one.
@@ -244,7 +257,8 @@ type nodeLoad struct {
 	id                      NodeID
 	rack                    string
 	host                    *hostLoad
-	freeDrives              []DriveSpec
+	freeDrives              []DriveSpec // not chosen for a set
+	unmappedDrives          []DriveSpec // not in the map yet
 	leaderCount, voterCount int
 }
 
@@ -276,20 +290,29 @@ func chooseSetNodes(nodes []*nodeLoad, setSize, remainingSets int) []*nodeLoad {
 	return chosen
 }
 
-// orderByRole puts the preferred leader first and the other voters next, giving
-// each role to the nodes and hosts that hold it least often.
-func orderByRole(members []*nodeLoad, voterCount int) {
+// chooseLeader puts first the member whose node and host lead the fewest sets.
+func chooseLeader(members []*nodeLoad) {
 	slices.SortStableFunc(members, func(a, b *nodeLoad) int {
 		return cmp.Or(a.leaderCount-b.leaderCount, a.host.leaderCount-b.host.leaderCount,
 			a.host.voterCount-b.host.voterCount)
 	})
 	members[0].leaderCount++
 	members[0].host.leaderCount++
-	slices.SortStableFunc(members[1:], func(a, b *nodeLoad) int {
-		return cmp.Or(a.voterCount-b.voterCount, a.host.getRoleCost()-b.host.getRoleCost())
+	members[0].addVote()
+}
+
+// chooseFollowers puts first the count members whose nodes and hosts have the lightest roles.
+func chooseFollowers(members []*nodeLoad, count int) {
+	slices.SortStableFunc(members, func(a, b *nodeLoad) int {
+		return cmp.Or(weighRoles(a.voterCount, a.leaderCount)-weighRoles(b.voterCount, b.leaderCount),
+			a.leaderCount-b.leaderCount, a.host.getRoleCost()-b.host.getRoleCost())
 	})
-	for _, voter := range members[:voterCount] {
-		voter.voterCount++
-		voter.host.voterCount++
+	for _, follower := range members[:count] {
+		follower.addVote()
 	}
+}
+
+func (n *nodeLoad) addVote() {
+	n.voterCount++
+	n.host.voterCount++
 }
