@@ -1,6 +1,9 @@
 package clustermap
 
-import "sort"
+import (
+	"sort"
+	"time"
+)
 
 // SetSummary is what a set's leader reports to the control group. Its size is constant.
 type SetSummary struct {
@@ -19,7 +22,15 @@ type SetSummary struct {
 	CatalogAvailableBytes int64
 	WalkActivity          WalkActivity
 	// IsStagingBlocked means that the set refuses new bodies, because too few of its journals take them.
-	IsStagingBlocked bool `json:",omitempty"`
+	IsStagingBlocked bool       `json:",omitempty"`
+	Load             LeaderLoad `json:",omitzero"`
+}
+
+// LeaderLoad describes a leader's key operations in the last half minute. It is zero unless they were continuous.
+type LeaderLoad struct {
+	// MeanLatency is their typical duration on the leader, and MinLatency that of the best few seconds.
+	MeanLatency, MinLatency time.Duration
+	RequestRate             float64 // per second
 }
 
 // SlotTally counts the records that one set holds for one slot.

@@ -11,12 +11,12 @@ import (
 	"github.com/poolstore/poolstore/internal/replica"
 )
 
-// buildLargeSnapshot returns 5 pools of 208 nodes with 4 drives each, in 16 racks, of which downRackCount are down.
-func buildLargeSnapshot(b *testing.B, downRackCount int) *clusterSnapshot {
+// buildSnapshot returns 5 pools of nodeCount nodes with 4 drives each, in 16 racks, of which downRackCount are down.
+func buildSnapshot(test testing.TB, nodeCount, downRackCount int) *clusterSnapshot {
 	var m *clustermap.Map
 	for pool := range 5 {
 		var spec clustermap.PoolSpec
-		for index := range 208 {
+		for index := range nodeCount {
 			node := clustermap.NodeSpec{Name: fmt.Sprintf("node-%d-%d", pool, index), Rack: fmt.Sprint(index % 16)}
 			node.Address = node.Name + ":9001"
 			for drive := range 4 {
@@ -31,7 +31,7 @@ func buildLargeSnapshot(b *testing.B, downRackCount int) *clusterSnapshot {
 		} else {
 			_, err = m.AddPool(spec)
 		}
-		require.NoError(b, err)
+		require.NoError(test, err)
 	}
 	s := &clusterSnapshot{state: &state{Map: m, Settings: &clustermap.Settings{}}, now: time.Now(),
 		controlVoters: listVoterNodes(m), nodes: map[clustermap.NodeID]nodeObservation{},
@@ -56,7 +56,7 @@ func buildLargeSnapshot(b *testing.B, downRackCount int) *clusterSnapshot {
 // BenchmarkLargeCluster times what the leader computes for a status, and for one round of maintenance.
 func BenchmarkLargeCluster(b *testing.B) {
 	for _, downRackCount := range []int{0, 3} {
-		s := buildLargeSnapshot(b, downRackCount)
+		s := buildSnapshot(b, 208, downRackCount)
 		b.Run(fmt.Sprintf("status/%d racks down", downRackCount), func(b *testing.B) {
 			for b.Loop() {
 				s.describeCluster()

@@ -6,7 +6,7 @@ import (
 
 // runMaintenanceLoop makes the map changes that need no operator.
 func (c *coordinator) runMaintenanceLoop() {
-	witnessTime := time.Now()
+	witnessTime, decisions := time.Now(), append(listMembershipDecisions(), newLeaderDecision())
 	for {
 		if !waitForSignal(c.ctx, nil, getMaintenanceInterval(c.getState().Map)) {
 			return
@@ -14,7 +14,7 @@ func (c *coordinator) runMaintenanceLoop() {
 		c.logBackgroundError("rebuild the handoffs", c.maps.rebuildHandoffs())
 		c.logBackgroundError("update diversions", c.diverter.updateDiversions(0))
 		c.monitor.checkSetsWithSwappedDrives()
-		for _, decision := range listMembershipDecisions() {
+		for _, decision := range decisions {
 			c.logBackgroundError(string(decision.kind), c.maps.applyDecision(decision))
 		}
 		m := c.getState().Map

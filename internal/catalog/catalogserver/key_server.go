@@ -40,6 +40,7 @@ type keyRequest struct {
 
 	admittedBytes  int64
 	sourceRounds   int
+	startTime      time.Time // zero unless the request is sampled
 	stageStartTime time.Time // zero unless the request is sampled
 }
 
@@ -56,6 +57,7 @@ func (s *Server) handleKeyOperation(_ clustermap.NodeID, request []byte, respond
 	q.Location, q.data = record.ReadLocation(r), r.Rest()
 	if q.Header.ID.Nonce%stageSampleDivisor == 0 {
 		q.stageStartTime = time.Now()
+		q.startTime = q.stageStartTime
 	}
 	if 2*len(q.data) < cap(request) { // the Packer would keep the whole request in memory
 		q.data = bytes.Clone(q.data)
@@ -154,6 +156,9 @@ func (q *keyRequest) finish(reply []byte, err error) {
 		q.respond(nil, err)
 	} else {
 		q.respond(codec.AppendUint64(reply, q.set.store.GetPosition()), nil)
+	}
+	if !q.startTime.IsZero() && !errors.Is(err, catalog.ErrOverloaded) {
+		q.set.load.recordSample(time.Now(), time.Since(q.startTime))
 	}
 	q.set.server.admittedBytes.Add(-q.admittedBytes)
 	q.set.requests.Leave()

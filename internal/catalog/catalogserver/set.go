@@ -50,6 +50,7 @@ type Set struct {
 	leases    leaseTable
 	pins      pinTable
 	nonces    nonceFilter
+	load      loadMeter
 	bodyReads bodyReadQueue
 	idCheck   extentIDCheck
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"sync/atomic"
+	"time"
 
 	"github.com/poolstore/poolstore/internal/admission"
 	"github.com/poolstore/poolstore/internal/catalog"
@@ -131,6 +132,7 @@ func (s *Set) GetSummary() clustermap.SetSummary {
 		summary.Generation = status.Generation
 	}
 	summary.Leader, summary.IsStagingBlocked = s.group.GetLeader(), s.isStagingBlocked.Load()
+	summary.Load = s.load.summarizeWindows(time.Now())
 	summary.Walk, summary.WalkActivity = s.describeWalk()
 	space := s.group.GetVoterSpace()
 	summary.CatalogFull, summary.CatalogAvailableBytes = space.Level >= reserve.LevelFull, space.AvailableBytes

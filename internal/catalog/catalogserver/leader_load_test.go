@@ -1,0 +1,26 @@
+package catalogserver
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestLeaderLoadShowsOnlyALastingDelay(t *testing.T) {
+	var meter loadMeter
+	now := time.Unix(1000, 0)
+	runLoad := func(duration, latency time.Duration) {
+		for endTime := now.Add(duration); now.Before(endTime); now = now.Add(10 * time.Millisecond) {
+			meter.recordSample(now, latency)
+		}
+	}
+	runLoad(25*time.Second, 10*time.Millisecond)
+	require.Zero(t, meter.summarizeWindows(now))
+	runLoad(25*time.Second, 70*time.Millisecond)
+	load := meter.summarizeWindows(now)
+	require.InEpsilon(t, 10*time.Millisecond, load.MinLatency, 0.01)
+	require.InEpsilon(t, 60*time.Millisecond, load.MeanLatency, 0.01)
+	require.InEpsilon(t, 100*stageSampleDivisor, load.RequestRate, 0.01)
+	require.Zero(t, meter.summarizeWindows(now.Add(loadWindowDuration)), "the leader is idle")
+}
