@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/poolstore/poolstore/internal/reserve"
 )
 
 // maxQueuedResponses bounds the acknowledgements that wait for a stuck disk.
@@ -71,6 +73,7 @@ func (a *appender) performWrite(write *logWrite) (err error) {
 	if write.hasFrame {
 		start := time.Now()
 		a.writer.segmentBytes = a.group.getSegmentBytes()
+		a.writer.isSpaceScarce = a.group.getLocalSpace().Level >= reserve.LevelScarce
 		if write.locations, err = a.writer.writeFrame(&write.frame); err != nil {
 			return err
 		}

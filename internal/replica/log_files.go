@@ -18,7 +18,11 @@ const (
 	maxSpareSegments = 4
 	// maxRetainedBufferBytes holds a few full entries, and keeps one huge proposal from pinning its buffer.
 	maxRetainedBufferBytes = 4 << 20
+	// maxFillBytes takes an SSD half a millisecond, and holds about 60 frames of a busy set.
+	maxFillBytes = 512 << 10
 )
+
+var zeroFill = drive.AllocateAligned(maxFillBytes)
 
 // logDirectory holds the segments of one log, numbered from 1.
 type logDirectory struct {
@@ -70,13 +74,15 @@ func (d logDirectory) readRange(segment uint64, offset int64, length int) (data 
 // and overwritten, because an fsync is cheapest when it changes no metadata. A
 // writer never continues a segment of an earlier process.
 type logWriter struct {
-	directory    logDirectory
-	segmentBytes int64
-	segment      uint64
-	file         drive.File // nil until the first write
-	offset       int64
-	spares       []uint64
-	buffer       []byte
+	directory     logDirectory
+	segmentBytes  int64
+	segment       uint64
+	file          drive.File // nil until the first write
+	offset        int64
+	fileBytes     int64 // as opened or last filled
+	isSpaceScarce bool
+	spares        []uint64
+	buffer        []byte
 }
 
 func (w *logWriter) writeFrame(f *frame) ([]entryLocation, error) {
@@ -97,7 +103,25 @@ func (w *logWriter) writeFrame(f *frame) ([]entryLocation, error) {
 		return nil, err
 	}
 	w.offset += int64(len(encoded))
+	if err := w.fillAhead(); err != nil {
+		return nil, err
+	}
 	return locations, w.file.Sync()
+}
+
+// fillAhead follows a frame that has grown the file with zeros, so that the fsyncs of the next frames
+// change no metadata. A new set would otherwise commit slowly until it has segments to recycle.
+func (w *logWriter) fillAhead() error {
+	if w.offset <= w.fileBytes {
+		return nil
+	}
+	fillBytes := drive.AlignDown(min(w.offset, w.segmentBytes-w.offset, maxFillBytes))
+	if w.isSpaceScarce || fillBytes <= 0 {
+		return nil
+	}
+	w.fileBytes = w.offset + fillBytes
+	_, err := w.file.WriteAt(zeroFill[:fillBytes], w.offset)
+	return err
 }
 
 func (w *logWriter) startSegment() error {
@@ -117,6 +141,9 @@ func (w *logWriter) startSegment() error {
 		return err
 	}
 	w.file = file
+	if w.fileBytes, err = file.Size(); err != nil {
+		return err
+	}
 	return w.directory.fs.SyncDirectory(w.directory.name)
 }
 

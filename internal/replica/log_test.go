@@ -58,6 +58,20 @@ func TestReplayAfterOverwritesRecyclingAndPowerLoss(t *testing.T) {
 	}
 }
 
+func TestFewFramesOfANewSegmentGrowItsFile(t *testing.T) {
+	writer := logWriter{directory: logDirectory{drivetest.NewFS(), "."}, segmentBytes: 8 << 20}
+	fileSizes := map[int64]bool{}
+	for range 1024 {
+		_, err := writer.writeFrame(&frame{entries: []*raftpb.Entry{newEntry(1, 1, 6000)}})
+		require.NoError(t, err)
+		size, err := writer.file.Size()
+		require.NoError(t, err)
+		require.LessOrEqual(t, size, writer.segmentBytes)
+		fileSizes[size] = true
+	}
+	require.Less(t, len(fileSizes), 24)
+}
+
 func TestUnknownLogVersionIsRefused(t *testing.T) {
 	directory := logDirectory{drivetest.NewFS(), "."}
 	writer := logWriter{directory: directory}
