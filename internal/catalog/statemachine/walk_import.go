@@ -7,6 +7,9 @@ import (
 	"github.com/poolstore/poolstore/internal/record"
 )
 
+// maxStepsBeforeSeek steps cost less than one seek, and pass what clients have written between two moved records.
+const maxStepsBeforeSeek = 8
+
 // CheckImportFence returns ErrFenced if the locally applied state refuses any import under fence.
 func (s *Store) CheckImportFence(fence catalog.Fence) error {
 	return s.state.Load().checkTargetFence(fence, nil)
@@ -54,7 +57,7 @@ func applyImport(a *applyContext, command importCommand) ([]byte, error) {
 }
 
 // joinStored visits each entry with what the set stores under its key, or the zero
-// Value. It seeks only where the set has keys between two entries.
+// Value. It seeks only where the set has many keys between two entries.
 func (r *reader) joinStored(entries []catalog.WalkEntry, visit func(entry *catalog.WalkEntry, stored record.Value)) {
 	if len(entries) == 0 {
 		return
@@ -64,8 +67,12 @@ func (r *reader) joinStored(entries []catalog.WalkEntry, visit func(entry *catal
 	valid := iterator.First()
 	for i := range entries {
 		entry := &entries[i]
-		if valid && bytes.Compare(iterator.Key(), entry.Key) < 0 {
-			valid = iterator.SeekGE(entry.Key)
+		for stepCount := 0; valid && bytes.Compare(iterator.Key(), entry.Key) < 0; stepCount++ {
+			if stepCount < maxStepsBeforeSeek {
+				valid = iterator.Next()
+			} else {
+				valid = iterator.SeekGE(entry.Key)
+			}
 		}
 		if valid && bytes.Equal(iterator.Key(), entry.Key) {
 			visit(entry, r.parseStored(iterator.Key(), iterator.Value()))
