@@ -17,17 +17,21 @@ import (
 	"github.com/poolstore/poolstore/internal/wait"
 )
 
+// maxMemTableRangeDeletes delay a read by at most 0.3 ms, and take the fastest walk ten seconds.
+const maxMemTableRangeDeletes = 512
+
 // applyContext is the state machine while it applies a batch. Its reads see the
 // writes of earlier commands in the batch.
 type applyContext struct {
 	reader
 	progress
-	changes     counterChanges
-	requests    []byte            // this batch's entry of the request journal
-	cancelled   map[uint64]uint64 // the last valid position of each cancelled request, by nonce
-	gaps        *gapCache
-	tierChanges []tierChange
-	usage       usageCounters
+	changes          counterChanges
+	requests         []byte            // this batch's entry of the request journal
+	cancelled        map[uint64]uint64 // the last valid position of each cancelled request, by nonce
+	gaps             *gapCache
+	tierChanges      []tierChange
+	usage            usageCounters
+	rangeDeleteCount int // since the last call of flushRangeDeletes that flushed
 
 	// Buffers that are reused between commands.
 	key             keyContext
@@ -138,7 +142,17 @@ func (a *applyContext) commit(isCheckpoint bool) error {
 	a.store.formatVersion.Store(uint32(a.formatVersion))
 	a.store.appliedIndex.Store(a.appliedIndex)
 	a.store.state.Store(a.state)
-	return nil
+	return a.flushRangeDeletes()
+}
+
+// flushRangeDeletes bounds the range deletes in the memtable. The first read after each one sorts them
+// all again, and the memtable of a draining set would take 10,000 before it is full.
+func (a *applyContext) flushRangeDeletes() (err error) {
+	if a.rangeDeleteCount >= maxMemTableRangeDeletes {
+		a.rangeDeleteCount = 0
+		_, err = a.store.db.AsyncFlush()
+	}
+	return err
 }
 
 // updateState changes a copy of the state, makes it current and stores it.
@@ -163,6 +177,7 @@ func (a *applyContext) delete(key []byte) {
 func (a *applyContext) deleteRange(lower, upper []byte) {
 	a.writes.recordRangeDelete(lower, upper, a.position)
 	a.logRemoval(lower, upper)
+	a.rangeDeleteCount++
 	a.check(a.batch.DeleteRange(lower, upper, nil))
 }
 
