@@ -16,6 +16,8 @@ const (
 	// commitNoticeDelay is how long, without load, an append without entries waits to be merged.
 	// A sequential client's next entry usually follows within it.
 	commitNoticeDelay = 10 * time.Millisecond
+	// A commit that needs minEagerCountForSpare followers goes to one more, or it would wait for the slowest of them.
+	minEagerCountForSpare = 3
 )
 
 // appendHolder merges a leader's appends. A commit needs only a quorum, so a loaded leader sends each
@@ -55,7 +57,11 @@ func (h *appendHolder) chooseEagerVoters(
 		}
 	}
 	slices.SortStableFunc(voters, func(a, b uint64) int { return cmp.Compare(getMatchIndex(b), getMatchIndex(a)) })
-	h.eagerVoters = voters[:members.getQuorum()-1]
+	eagerCount := members.getQuorum() - 1
+	if eagerCount >= minEagerCountForSpare {
+		eagerCount++
+	}
+	h.eagerVoters = voters[:eagerCount]
 }
 
 // sendAppend merges an append into the follower's held one, and sends that unless it may wait.
