@@ -11,8 +11,8 @@ import (
 
 const (
 	// A leader is slow if its best latency is slowLeaderFactor times the others' usual one. Healthy
-	// leaders differ by up to a half. Below minSlowLeaderExcess, a transfer costs the clients more than it gains.
-	slowLeaderFactor    = 2
+	// leaders differ by up to a quarter. Below minSlowLeaderExcess, a transfer costs the clients more than it gains.
+	slowLeaderFactor    = 1.5
 	minSlowLeaderExcess = 5 * time.Millisecond
 	// A set that is slow under any leader changes it after 10 and 40 minutes, 3 and 11 hours, and then daily.
 	minLeaderChangeInterval    = 10 * time.Minute
@@ -66,7 +66,8 @@ func (l leaderSample) isSlowAmong(samples []leaderSample) bool {
 	slices.SortFunc(others, func(a, b leaderSample) int { return cmp.Compare(a.MeanLatency, b.MeanLatency) })
 	median := others[len(others)/2]
 	isHotSet := l.RequestRate > slowLeaderFactor*median.RequestRate // it would load the next leader as much
-	return !isHotSet && l.MinLatency > max(slowLeaderFactor*median.MeanLatency, median.MeanLatency+minSlowLeaderExcess)
+	return !isHotSet && l.MinLatency.Seconds() > slowLeaderFactor*median.MeanLatency.Seconds() &&
+		l.MinLatency > median.MeanLatency+minSlowLeaderExcess
 }
 
 // replaceSlowLeader changes the preferred leader of at most one set.
