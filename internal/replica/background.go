@@ -4,6 +4,9 @@ import (
 	"context"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
 	"github.com/poolstore/poolstore/internal/admission"
 	"github.com/poolstore/poolstore/internal/codec"
 )
@@ -92,4 +95,27 @@ func (a *applier) recordClientDelay(batches []*proposalBatch) {
 			a.group.gate.RecordDelay(batch.commitDelay + time.Since(batch.commitTime))
 		}
 	}
+}
+
+// registerGateMetrics exports the state of the gate with the lowest rate among the sets that the node leads.
+func (h *Host) registerGateMetrics(registerer prometheus.Registerer) {
+	getStatistics := func() (lowest admission.Statistics) {
+		h.mutex.RLock()
+		defer h.mutex.RUnlock()
+		for id, g := range h.groups {
+			if s := g.gate.GetStatistics(); id != ControlGroup && g.IsLeader() && (lowest.Rate == 0 || s.Rate < lowest.Rate) {
+				lowest = s
+			}
+		}
+		return lowest
+	}
+	factory := promauto.With(registerer)
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "poolstore_raft_admitted_records_per_second",
+		Help: "Rate at which a set that the node leads admits imports, removals and relocations while it has clients.",
+	}, func() float64 { return getStatistics().Rate })
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "poolstore_raft_queue_delay_seconds",
+		Help: "Recent excess of that set's commits over an uncontended one, while it held background work back.",
+	}, func() float64 { return getStatistics().Delay.Seconds() })
 }

@@ -76,6 +76,7 @@ func NewHost(config HostConfig) *Host {
 	registerHandler(h, methodOpenSnapshot, (*Group).serveOpenSnapshot)
 	registerHandler(h, methodReadSnapshot, (*Group).serveReadSnapshot)
 	h.transport.Handle(methodCachePayload, h.handleCachePayload)
+	h.registerGateMetrics(config.Registerer)
 	return h
 }
 
