@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/extent"
 	"github.com/poolstore/poolstore/internal/record"
 	"github.com/poolstore/poolstore/internal/rpc"
 )
@@ -20,10 +21,10 @@ type bodyRead struct {
 }
 
 // bodyReadQueue collects the reads that passed one read barrier, so that each drive
-// gets one request for all their bodies.
+// gets one request for all their bodies. A read waits only for its own drive.
 type bodyReadQueue struct {
-	mu    sync.Mutex
-	bySet map[clustermap.SetID][]bodyRead
+	mu      sync.Mutex
+	byGroup map[extent.ReadGroup][]bodyRead
 }
 
 // queueBodyRead must be followed by startBodyReads, as a read barrier's callback is.
@@ -32,22 +33,22 @@ func (s *Set) queueBodyRead(bodySet clustermap.SetID, read bodyRead) {
 		go s.readBodies(bodySet, []bodyRead{read})
 		return
 	}
-	queue := &s.bodyReads
+	queue, group := &s.bodyReads, s.server.config.Bodies.GetReadGroup(bodySet, read.location[0])
 	queue.mu.Lock()
 	defer queue.mu.Unlock()
-	if queue.bySet == nil {
-		queue.bySet = map[clustermap.SetID][]bodyRead{}
+	if queue.byGroup == nil {
+		queue.byGroup = map[extent.ReadGroup][]bodyRead{}
 	}
-	queue.bySet[bodySet] = append(queue.bySet[bodySet], read)
+	queue.byGroup[group] = append(queue.byGroup[group], read)
 }
 
 func (s *Set) startBodyReads() {
 	s.bodyReads.mu.Lock()
 	defer s.bodyReads.mu.Unlock()
-	for bodySet, reads := range s.bodyReads.bySet {
-		go s.readBodies(bodySet, reads)
+	for group, reads := range s.bodyReads.byGroup {
+		go s.readBodies(group.Set, reads)
 	}
-	clear(s.bodyReads.bySet)
+	clear(s.bodyReads.byGroup)
 }
 
 // readBodies finishes reads. A reply goes out without its body if that cannot be

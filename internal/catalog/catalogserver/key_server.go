@@ -72,6 +72,7 @@ func (s *Server) handleKeyOperation(_ clustermap.NodeID, request []byte, respond
 	case q.isSlotBeingAcquired() && s.admittedBytes.Load() < maxAdmittedBytes/2:
 		go func() {
 			set.waitForHandoff(set.ctx, q.isSlotBeingAcquired)
+			q.stageStartTime = time.Time{} // the wait has its own queue
 			q.startRequest()
 		}()
 	default:

@@ -39,6 +39,7 @@ type Packer interface {
 // BodyReader reads small bodies. *extent.Client implements it.
 type BodyReader interface {
 	ReadRanges(ctx context.Context, set clustermap.SetID, ranges []record.Range, dst []byte) []error
+	GetReadGroup(set clustermap.SetID, requested record.Range) extent.ReadGroup
 }
 
 // ServerConfig configures a Server.
