@@ -113,6 +113,7 @@ const (
 	OpCountTierRecords
 	OpPinExtents
 	OpListSealed
+	OpPeekExtents
 )
 
 // GetVoters returns the nodes that should vote in a set's catalog, the preferred leader first.

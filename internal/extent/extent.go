@@ -60,6 +60,8 @@ type Registry interface {
 		id record.ExtentID,
 		length, listBytes int64,
 	) (Descriptor, error)
+	// PeekExtent is a faster GetExtent that may return an outdated descriptor, also of a dropped extent.
+	PeekExtent(ctx context.Context, set clustermap.SetID, id record.ExtentID) (Descriptor, bool, error)
 	// GetExtent reads linearizably. found is false for a dropped extent.
 	GetExtent(
 		ctx context.Context,

@@ -141,6 +141,12 @@ func (r *testRegistry) GetExtent(_ context.Context, _ clustermap.SetID, id recor
 	return descriptor, exists, nil
 }
 
+func (r *testRegistry) PeekExtent(
+	ctx context.Context, set clustermap.SetID, id record.ExtentID,
+) (Descriptor, bool, error) {
+	return r.GetExtent(ctx, set, id)
+}
+
 // commitLocation reports whether a record may reference location, and notes the reference.
 func (r *testRegistry) commitLocation(location record.Location) bool {
 	r.mutex.Lock()

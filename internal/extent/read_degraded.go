@@ -90,7 +90,7 @@ func (e *extentHandle) recoverPieces(ctx context.Context, span windowSpan, piece
 		if ctx.Err() != nil {
 			return pieces, ctx.Err()
 		}
-		if _, err := e.set.fetchDescriptor(ctx, e.id); err != nil {
+		if _, err := e.set.fetchDescriptor(ctx, e.id, e.set.client.config.Registry.GetExtent); err != nil {
 			return pieces, err
 		}
 		if errors.Is(unreachable, context.DeadlineExceeded) {

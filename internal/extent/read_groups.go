@@ -1,6 +1,8 @@
 package extent
 
 import (
+	"context"
+
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/record"
 )
@@ -32,4 +34,14 @@ func (c *Client) GetReadGroup(set clustermap.SetID, requested record.Range) Read
 	}
 	shard, _, _ := extent.LocateOffset(requested.Offset)
 	return ReadGroup{set, int(extent.Members[shard])}
+}
+
+// LoadLayout caches the layout of an extent, so that a later read needs no lookup. That read reports any error.
+func (c *Client) LoadLayout(ctx context.Context, set clustermap.SetID, id record.ExtentID) {
+	if target, err := c.findSet(set); err == nil && target.findCachedExtent(id) == nil {
+		// A longer lookup is waiting for a leader, and the read would wait again.
+		ctx, cancel := context.WithTimeout(ctx, minInteractiveHedge)
+		defer cancel()
+		_, _ = target.getExtent(ctx, id)
+	}
 }

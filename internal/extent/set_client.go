@@ -210,7 +210,7 @@ func (s *setClient) getExtent(ctx context.Context, id record.ExtentID) (*extentH
 	if extent := s.findCachedExtent(id); extent != nil {
 		return extent, nil
 	}
-	descriptor, err := s.fetchDescriptor(ctx, id)
+	descriptor, err := s.fetchDescriptor(ctx, id, s.client.config.Registry.PeekExtent)
 	if err != nil {
 		return nil, err
 	}
@@ -227,8 +227,11 @@ func (s *setClient) getExtent(ctx context.Context, id record.ExtentID) (*extentH
 	return extent, nil
 }
 
-func (s *setClient) fetchDescriptor(ctx context.Context, id record.ExtentID) (Descriptor, error) {
-	descriptor, found, err := s.client.config.Registry.GetExtent(ctx, s.id, id)
+func (s *setClient) fetchDescriptor(
+	ctx context.Context, id record.ExtentID,
+	lookUp func(context.Context, clustermap.SetID, record.ExtentID) (Descriptor, bool, error),
+) (Descriptor, error) {
+	descriptor, found, err := lookUp(ctx, s.id, id)
 	if err != nil {
 		return descriptor, fmt.Errorf("%w: look up extent %d of set %d: %w", ErrUnavailable, id, s.id, err)
 	}

@@ -52,6 +52,12 @@ func (i *setImage) GetExtent(
 	return i.descriptors[index], true, nil
 }
 
+func (i *setImage) PeekExtent(
+	ctx context.Context, set clustermap.SetID, id record.ExtentID,
+) (extent.Descriptor, bool, error) {
+	return i.GetExtent(ctx, set, id)
+}
+
 // waitUntilRedundant waits until the cluster reports full health, and fails the test if that report is false.
 func (o *operator) waitUntilRedundant() {
 	o.test.Helper()

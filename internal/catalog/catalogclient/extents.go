@@ -45,6 +45,23 @@ func (c *router) GetExtent(
 	return extents[0], true, nil
 }
 
+// PeekExtent implements extent.Registry. An extent's layout never changes, so only its absence needs a read barrier.
+func (c *router) PeekExtent(
+	ctx context.Context, set clustermap.SetID, id record.ExtentID,
+) (extent.Descriptor, bool, error) {
+	if c.view.GetMap().GetFormatVersion() >= clustermap.FormatVersion3 {
+		query := catalog.ListExtentsQuery{After: id - 1, Last: id, Limit: 1}
+		page, err := callSetJSON[catalog.ExtentPage](ctx, c, set, catalog.OpPeekExtents, query)
+		if err != nil {
+			return extent.Descriptor{}, false, err
+		}
+		if len(page.Extents) == 1 && page.Extents[0].ID == id {
+			return page.Extents[0], true, nil
+		}
+	}
+	return c.GetExtent(ctx, set, id)
+}
+
 // ListExtents is Set.ListExtents, read linearizably. An ID below nextID that is in
 // the listed span and not listed is permanently dropped.
 func (c *ExtentClient) ListExtents(

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/rpc/rpctest"
 )
 
@@ -46,5 +47,27 @@ func TestSmallGetDoesNotWaitForTheDriveOfAnotherInItsBatch(t *testing.T) {
 		alone := measureDelays(1)
 		require.True(t, slices.Contains(alone, true) && slices.Contains(alone, false), "delayed reads: %v", alone)
 		require.Equal(t, alone, measureDelays(len(versions)))
+	})
+}
+
+func TestGetLooksTheExtentOfASourceUpDuringItsBarrier(t *testing.T) {
+	runWithFixture(t, 2, func(t *testing.T, f *fixture) {
+		version := f.putVersion("key", "body")
+		f.WaitForLeader(1).Packer.CloseExtents(1, 0, 1000)
+		time.Sleep(time.Minute)
+		f.startDecommission()
+		readBody := func() {
+			// As under load, the barrier takes longer than one round trip.
+			for _, follower := range []clustermap.NodeID{5, 6} {
+				f.Network.SetLinkConditions(rpctest.GetAddress(follower), rpctest.GetAddress(4),
+					rpctest.Conditions{Delay: roundTrip + roundTrip/2})
+			}
+			f.requireBody("key", version, "body")
+		}
+		first, second := f.measureCost(readBody), f.measureCost(readBody)
+		require.Len(t, first.addresses[catalog.OpPeekExtents], 1)
+		require.Empty(t, first.addresses[catalog.OpListExtents])
+		require.Empty(t, second.addresses[catalog.OpPeekExtents])
+		require.Equal(t, second.roundTrips, first.roundTrips)
 	})
 }

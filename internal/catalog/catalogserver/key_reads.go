@@ -39,12 +39,16 @@ func (f *barrierFuture) setCallback(callback func(error)) {
 // applied the import of all that the sources had removed, which a leader has unless it was deposed meanwhile.
 func (q *keyRequest) readWithSources(missing *statemachine.SourceQuery) {
 	barrier := q.set.startBarrier()
-	if err := q.collectSourceRecords(missing); err != nil {
+	body, err := q.collectSourceRecords(missing)
+	if err != nil {
 		q.finish(nil, err)
 		return
 	}
 	if q.sourceRounds > 0 && !q.set.store.HasReachedReceipts(&q.KeyOperation) {
 		barrier = q.set.startBarrier()
+	}
+	if len(body.Location) > 0 { // a new owner has not read the source's extents before, nor those that the walk writes
+		q.set.server.config.Bodies.LoadLayout(q.set.ctx, body.Set, body.Location[0].Extent)
 	}
 	barrier.setCallback(q.handleBarrier)
 }

@@ -32,7 +32,7 @@ func (q *keyRequest) handleAppended(location record.Location, err error) {
 }
 
 func (q *keyRequest) writeWithSources(missing *statemachine.SourceQuery) {
-	if err := q.collectSourceRecords(missing); err != nil {
+	if _, err := q.collectSourceRecords(missing); err != nil {
 		q.finish(nil, err)
 		return
 	}

@@ -40,6 +40,7 @@ type Packer interface {
 type BodyReader interface {
 	ReadRanges(ctx context.Context, set clustermap.SetID, ranges []record.Range, dst []byte) []error
 	GetReadGroup(set clustermap.SetID, requested record.Range) extent.ReadGroup
+	LoadLayout(ctx context.Context, set clustermap.SetID, id record.ExtentID)
 }
 
 // ServerConfig configures a Server.

@@ -17,11 +17,12 @@ const (
 )
 
 // collectSourceRecords reads missing, if it is not nil, and then whatever dry runs ask for.
-func (q *keyRequest) collectSourceRecords(missing *statemachine.SourceQuery) error {
+// It returns the body that the last dry run has attached.
+func (q *keyRequest) collectSourceRecords(missing *statemachine.SourceQuery) (catalog.Body, error) {
 	for {
 		if missing != nil {
 			if err := q.readSources(missing); err != nil {
-				return err
+				return catalog.Body{}, err
 			}
 		}
 		// After a barrier, a search may remember deleted versions as a gap, which keeps them out of the proposal too.
@@ -31,11 +32,11 @@ func (q *keyRequest) collectSourceRecords(missing *statemachine.SourceQuery) err
 		q.endStage(stageDryRun)
 		// What a failed store has prefetched must not reach the log. The final evaluation decides other errors.
 		if errors.Is(err, catalog.ErrNoReplica) {
-			return err
+			return catalog.Body{}, err
 		}
 		missing = dryRun.Missing
 		if missing == nil && q.HasPassedGap() == hadPassedGap {
-			return nil
+			return dryRun.AttachedBody, nil
 		}
 	}
 }

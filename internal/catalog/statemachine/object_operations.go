@@ -8,6 +8,8 @@ func getObjectsOperation(op catalog.Opcode) operation {
 		return operation{query: serveList}
 	case catalog.OpListSealed:
 		return operation{replicaQuery: serveListSealed}
+	case catalog.OpPeekExtents:
+		return operation{leaderQuery: newJSONQuery(serveListExtents)}
 	case catalog.OpReadRecords:
 		return operation{keyRead: evaluateReadRecords, ignoresBucket: true}
 	case catalog.OpCreateUpload:
