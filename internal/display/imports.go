@@ -116,6 +116,10 @@ func describeSource(survey importer.Survey) Figure {
 
 // ListComparisonFigures returns the counts of a comparison.
 func ListComparisonFigures(found importer.Comparison) []Figure {
+	extent := "its first"
+	if found.ObjectListing.HasEnded {
+		extent = "its"
+	}
 	return []Figure{
 		describeSource(found.Survey),
 		{"Bucket", fmt.Sprintf("%s imported versions, and %s written since the import",
@@ -123,6 +127,8 @@ func ListComparisonFigures(found importer.Comparison) []Figure {
 		{"Differences", fmt.Sprintf("%s missing, %s extra, %s different, %s unverified",
 			humanize.Comma(found.MissingVersions), humanize.Comma(found.ExtraVersions),
 			humanize.Comma(found.DifferentVersions), humanize.Comma(found.UnverifiedVersions))},
+		{"Object listing", fmt.Sprintf("%s of %s %s keys are missing", humanize.Comma(found.MissingObjects), extent,
+			humanize.Comma(found.ObjectListing.KeyCount))},
 		{"Unchecked", humanize.Comma(found.UncheckedVersions)},
 	}
 }

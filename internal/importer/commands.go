@@ -251,7 +251,7 @@ func (s *Service) Finish(ctx context.Context, name string, request FinishOptions
 func (s *Service) proveEqual(ctx context.Context, bucket *clustermap.Bucket, request FinishOptions) error {
 	options, comparison := bucket.Import.ImportOptions, request.Comparison
 	options.SkipsAttributes = false
-	c, err := s.newComparer(bucket, &options)
+	c, err := s.newComparer(bucket, &options, false)
 	if err != nil {
 		return err
 	}

@@ -31,6 +31,7 @@ type comparer struct {
 	*keyReader
 	subject         string
 	skipsAttributes bool
+	isPreview       bool // of a pass, which does not read the object listing
 }
 
 // Compare compares for a few seconds. The reply has the counts so far, and names the differences of this request.
@@ -54,13 +55,12 @@ func (s *Service) Compare(ctx context.Context, request CompareRequest) (Comparis
 	if err := cmp.Or(err, optionsErr); err != nil {
 		return Comparison{}, err
 	}
-	options.SkipsAttributes = options.SkipsAttributes || request.IsDryRun
 	if request.Previous.Subject == "" {
 		if _, err := s.inspectSource(ctx, options.Source); err != nil {
 			return Comparison{}, err
 		}
 	}
-	c, err := s.newComparer(found.Bucket, &options)
+	c, err := s.newComparer(found.Bucket, &options, request.IsDryRun)
 	if err != nil {
 		return Comparison{}, err
 	}
@@ -69,7 +69,9 @@ func (s *Service) Compare(ctx context.Context, request CompareRequest) (Comparis
 }
 
 // newComparer takes a nil bucket for an empty one. The caller closes the comparer's source.
-func (s *Service) newComparer(bucket *clustermap.Bucket, options *clustermap.ImportOptions) (*comparer, error) {
+func (s *Service) newComparer(
+	bucket *clustermap.Bucket, options *clustermap.ImportOptions, isPreview bool,
+) (*comparer, error) {
 	bucket = cmp.Or(bucket, &clustermap.Bucket{})
 	client, err := source.NewClient(source.Config{
 		ImportSource: options.Source, ConnectionCount: cmp.Or(options.ConnectionCount, DefaultConnectionCount),
@@ -80,18 +82,18 @@ func (s *Service) newComparer(bucket *clustermap.Bucket, options *clustermap.Imp
 		return nil, err
 	}
 	current := cmp.Or(bucket.Import, &clustermap.Import{})
-	subject := sha256.Sum256(fmt.Appendf(nil, "%d %d %d %q %q %q %v", bucket.ID, current.SequenceBase, current.Pass,
-		options.Source.URLs, options.Source.Bucket, options.Unlisted, options.SkipsAttributes))
+	subject := sha256.Sum256(fmt.Appendf(nil, "%d %d %d %q %q %q %v %v", bucket.ID, current.SequenceBase, current.Pass,
+		options.Source.URLs, options.Source.Bucket, options.Unlisted, options.SkipsAttributes, isPreview))
 	return &comparer{
 		keyReader: newKeyReader(s.config.Objects, bucket.ID, client, options.Unlisted),
-		subject:   fmt.Sprintf("%x", subject), skipsAttributes: options.SkipsAttributes,
+		subject:   fmt.Sprintf("%x", subject), skipsAttributes: options.SkipsAttributes || isPreview, isPreview: isPreview,
 	}, nil
 }
 
 // continueComparison advances each remaining range of total for about comparisonInterval.
 func (c *comparer) continueComparison(ctx context.Context, total Comparison) (Comparison, error) {
 	if total.Subject != c.subject {
-		total = Comparison{Subject: c.subject, Remaining: []source.Range{{}}}
+		total = Comparison{Subject: c.subject, Remaining: []source.Range{{}}, ObjectListing: ObjectListing{HasEnded: c.isPreview}}
 	}
 	ranges, deadline := total.Remaining, time.Now().Add(comparisonInterval)
 	total.Remaining, total.Differences = nil, nil
@@ -102,6 +104,7 @@ func (c *comparer) continueComparison(ctx context.Context, total Comparison) (Co
 		total.add(found)
 	}
 	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return c.compareObjects(ctx, &total.ObjectListing, deadline, addResult) })
 	for index, keys := range ranges {
 		splitCount := min((comparisonRanges+index)/len(ranges), maxSplitRanges)
 		group.Go(func() error { return c.compareRange(ctx, keys, deadline, splitCount, addResult) })

@@ -32,8 +32,9 @@ type Difference struct {
 // The caller holds it between requests, so a comparison of any length stores nothing in the cluster.
 type Comparison struct {
 	// Subject identifies the bucket, its pass and the options. It is empty before the first request.
-	Subject   string         `json:"subject"`
-	Remaining []source.Range `json:"remaining,omitempty"`
+	Subject       string         `json:"subject"`
+	Remaining     []source.Range `json:"remaining,omitempty"`
+	ObjectListing ObjectListing  `json:"object_listing"`
 
 	Survey                   // of the source
 	ImportedVersions   int64 `json:"imported_versions"`
@@ -43,16 +44,20 @@ type Comparison struct {
 	DifferentVersions  int64 `json:"different_versions"`
 	UnverifiedVersions int64 `json:"unverified_versions"`
 	UncheckedVersions  int64 `json:"unchecked_versions"`
+	// MissingObjects are the keys of ObjectListing that the bucket lacks. MissingVersions may count them too.
+	MissingObjects int64 `json:"missing_objects"`
 	// Differences has up to maxNamedDifferences of each kind.
 	Differences []Difference `json:"differences,omitempty"`
 }
 
 // IsComplete reports whether every key was compared.
-func (c *Comparison) IsComplete() bool { return c.Subject != "" && len(c.Remaining) == 0 }
+func (c *Comparison) IsComplete() bool {
+	return c.Subject != "" && len(c.Remaining) == 0 && c.ObjectListing.isSufficient()
+}
 
 // CountDifferences returns the number of differences that no flag accepts.
 func (c *Comparison) CountDifferences() int64 {
-	return c.MissingVersions + c.ExtraVersions + c.DifferentVersions + c.UnverifiedVersions
+	return max(c.MissingVersions, c.MissingObjects) + c.ExtraVersions + c.DifferentVersions + c.UnverifiedVersions
 }
 
 // Advance replaces c with the reply to a request that had c without its Differences.
@@ -85,6 +90,7 @@ func (c *Comparison) add(other *Comparison) {
 	c.ImportedVersions += other.ImportedVersions
 	c.LocalVersions += other.LocalVersions
 	c.MissingVersions += other.MissingVersions
+	c.MissingObjects += other.MissingObjects
 	c.ExtraVersions += other.ExtraVersions
 	c.DifferentVersions += other.DifferentVersions
 	c.UnverifiedVersions += other.UnverifiedVersions
@@ -95,8 +101,16 @@ func (c *Comparison) add(other *Comparison) {
 // limitDifferences sorts differences by key, and keeps the first maxNamedDifferences of each kind.
 func limitDifferences(differences []Difference) []Difference {
 	slices.SortStableFunc(differences, func(a, b Difference) int { return cmp.Compare(a.Key, b.Key) })
-	counts := map[DifferenceKind]int{}
+	hasMissingVersion, counts := map[string]bool{}, map[DifferenceKind]int{}
+	for _, difference := range differences {
+		if difference.Kind == DifferenceMissing && difference.VersionID != "" {
+			hasMissingVersion[difference.Key] = true
+		}
+	}
 	return slices.DeleteFunc(differences, func(difference Difference) bool {
+		if difference.Kind == DifferenceMissing && difference.VersionID == "" && hasMissingVersion[difference.Key] {
+			return true // both listings have reported the key
+		}
 		counts[difference.Kind]++
 		return counts[difference.Kind] > maxNamedDifferences
 	})
@@ -105,6 +119,10 @@ func limitDifferences(differences []Difference) []Difference {
 // CheckProof returns why a complete comparison does not allow the import to be finished, or nil.
 func (c *Comparison) CheckProof(bucket string, acceptsUnchecked bool) error {
 	switch {
+	case c.MissingObjects > c.MissingVersions:
+		return fmt.Errorf("the import of bucket %[1]s cannot be finished: the source's ListObjectsV2 has keys that its "+
+			"version listing lacks; stop all writes to the source, and run `poolstore import start %[1]s`, with "+
+			"--keys-file for those that remain", bucket)
 	case c.CountDifferences() > 0:
 		return fmt.Errorf("the import of bucket %[1]s cannot be finished: the comparison with its source found %[2]d "+
 			"differences; stop all writes to the source, and run `poolstore import start %[1]s`",

@@ -77,8 +77,8 @@ func (s *Service) checkDeletions(ctx context.Context, found control.ImportRecord
 		return fmt.Errorf("pass %d stopped deleting after %d versions that the source does not have, and there may "+
 			"be more; %s", last.Pass, last.Counts.DeletedVersions, advice)
 	}
-	options.SkipsAttributes, options.Unlisted = true, nil
-	c, err := s.newComparer(found.Bucket, &options)
+	options.Unlisted = nil
+	c, err := s.newComparer(found.Bucket, &options, true)
 	if err != nil {
 		return err
 	}

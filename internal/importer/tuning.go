@@ -80,6 +80,8 @@ const (
 	comparisonPageVersions = 997
 	// comparisonAttempts lets a request outlast about half a minute of throttling or a restart of the source.
 	comparisonAttempts = 14
+	// minListedObjects of ListObjectsV2 are compared in any case: 200 pages, which take a minute or two.
+	minListedObjects = 200_000
 	// maxNamedDifferences of each kind keep a reply within a few megabytes.
 	maxNamedDifferences = 10_000
 

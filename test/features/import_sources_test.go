@@ -5,9 +5,13 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"os"
+	"path/filepath"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/stretchr/testify/require"
@@ -89,7 +93,15 @@ func TestImportFromStoresThatDifferFromAWS(t *testing.T) {
 		"tags":              {run: testTagsWithoutHeader},
 		"denied-parts":      {run: testDeniedParts},
 		"missing-metadata":  {run: testMissingMetadata},
-		"late-write":        {run: testWriteAfterLastPass},
+		"directory-order": {
+			sourcetest.Behavior{FillsPagesByDirectory: true, Server: "SeaweedFS", MaxPageVersions: 200}, testRandomKeys,
+		},
+		"skipped-keys":  {sourcetest.Behavior{FillsPagesByDirectory: true, MaxPageVersions: 20}, testSkippedKeys},
+		"compare":       {run: testCompareAfterFinish},
+		"checkpoint":    {sourcetest.Behavior{MaxPageVersions: 20}, testResumedComparison},
+		"emptied-later": {run: testSourceEmptiedDuringPass},
+		"session-token": {run: testSessionToken},
+		"late-write":    {run: testWriteAfterLastPass},
 	} {
 		t.Run(bucket, func(t *testing.T) {
 			store := sourcetest.NewStore(test.behavior)
@@ -253,4 +265,94 @@ func testWriteAfterLastPass(e *emulatedImport) {
 	require.Regexp(e.t, "(?s)added-key.*deleted-key", e.runCommand(1, "finish", "--accept-unchecked"))
 	e.requireStatus(409, "PUT", "key", "body")
 	e.finishImport()
+}
+
+// The store skips keys at its own markers, and does not say which product it is.
+func testSkippedKeys(e *emulatedImport) {
+	e.putBody("film-2019/skipped", "body")
+	for index := range 60 {
+		e.putBody(fmt.Sprint("film/", index), "body")
+	}
+	e.runPass()
+	e.runPass()
+	require.Contains(e.t, e.runCommand(1, "finish"), "film-2019/skipped")
+}
+
+func testCompareAfterFinish(e *emulatedImport) {
+	e.putBody("key", "body")
+	e.putBody("retagged", "body")
+	e.finishImport()
+	e.putVersion("key", "written after the import")
+	require.Contains(e.t, e.runCommand(0, "compare"), "1 written since")
+	addedID := e.putBody("added", "body")
+	e.requireSuccess("PUT", "retagged?tagging", formatTagging("2"))
+	require.Regexp(e.t, "(?s)1 missing, 0 extra, 1 different.*added +"+addedID+".*retagged.*2 differences",
+		e.runCommand(1, "compare"))
+	require.Len(e.t, e.listTargets("", 1000), 3)
+	require.Contains(e.t, e.target.RunCLI("import", "compare", e.bucket).Stderr, "give --url")
+}
+
+func testResumedComparison(e *emulatedImport) {
+	e.PutRandomVersions(3, 300)
+	e.runPass()
+	e.runPass()
+	path := filepath.Join(e.t.TempDir(), "checkpoint")
+	var firstPageCount atomic.Int64
+	var isRepaired atomic.Bool
+	e.SetInterceptor(func(writer http.ResponseWriter, request *http.Request) bool {
+		query := request.URL.Query()
+		if query.Has("encoding-type") && !query.Has("key-marker") && !query.Has("continuation-token") {
+			firstPageCount.Add(1)
+			time.Sleep(2100 * time.Millisecond) // so that the first request ends after this page
+		}
+		_, err := os.Stat(path)
+		isFailing := err == nil && !isRepaired.Load() && query.Has("continuation-token")
+		if isFailing {
+			_, _ = fmt.Fprintf(writer, "<ListBucketResult><IsTruncated>true</IsTruncated><NextContinuationToken>%s"+
+				"</NextContinuationToken></ListBucketResult>", query.Get("continuation-token"))
+		}
+		return isFailing
+	})
+	require.Contains(e.t, e.runCommand(1, "finish", "--checkpoint-file", path), "does not advance")
+	isRepaired.Store(true)
+	firstPageCount.Store(0)
+	require.Contains(e.t, e.runCommand(0, "finish", "--checkpoint-file", path), "300 imported versions")
+	require.Zero(e.t, firstPageCount.Load())
+	require.NoFileExists(e.t, path)
+}
+
+func testSourceEmptiedDuringPass(e *emulatedImport) {
+	e.PutRandomVersions(4, 60)
+	e.runPass()
+	var isCompared atomic.Bool
+	e.SetInterceptor(func(_ http.ResponseWriter, request *http.Request) bool {
+		// The comparison at the start has smaller pages than the pass that follows it.
+		if pageSize := request.URL.Query().Get("max-keys"); pageSize == "997" {
+			isCompared.Store(true)
+		} else if pageSize == "1000" && isCompared.Load() {
+			for _, version := range e.ListVersions() {
+				e.DeleteVersion(version.Key, version.ID)
+			}
+		}
+		return false
+	})
+	e.runCommand(1, "start", "--wait")
+	require.Contains(e.t, e.runCommand(0, "report"), "--force")
+	require.Contains(e.t, e.runCommand(1, "start"), "stopped deleting after 20 versions")
+	require.Len(e.t, e.listTargets("", 1000), 40)
+}
+
+func testSessionToken(e *emulatedImport) {
+	e.putBody("key", "body")
+	e.SetInterceptor(func(writer http.ResponseWriter, request *http.Request) bool {
+		isSigned := strings.Contains(request.Header.Get("Authorization"), "x-amz-security-token")
+		return (!isSigned || request.Header.Get("X-Amz-Security-Token") != "token") &&
+			writeS3Error(writer, 403, "InvalidAccessKeyId")
+	})
+	e.runCommand(1, "start")
+	for range 2 {
+		e.runPass("--session-token-file", writeTemporaryFile(e.t, "token\r\n"))
+	}
+	e.runCommand(0, "finish")
+	e.requireSameVersions()
 }

@@ -156,7 +156,7 @@ func (e *statusError) needsCode() bool {
 // isVerdict reports whether the answer concerns the requested resource, and a retry would repeat it.
 func (e *statusError) isVerdict() bool {
 	switch e.status {
-	case http.StatusRequestTimeout, http.StatusTooManyRequests:
+	case 0, http.StatusRequestTimeout, http.StatusTooManyRequests:
 		return false
 	case http.StatusNotImplemented:
 		return true
@@ -181,8 +181,8 @@ type request struct {
 	method, key string
 	query       url.Values
 	header      http.Header
-	// returnsBadRequest ends the retries at HTTP 400.
-	returnsBadRequest bool
+	// returnsRefusal ends the retries of a request for the bucket at an answer that a retry would repeat.
+	returnsRefusal bool
 }
 
 func newVersionRequest(method, key, versionID string) *request {
@@ -294,7 +294,7 @@ func (r *retrier) waitForRetry(ctx context.Context, cause error) error {
 	switch {
 	case ctx.Err() != nil:
 		return ctx.Err()
-	case r.isForVersion && (answer.status != 0 && answer.isVerdict() || r.isSourceUp):
+	case r.isForVersion && (answer.isVerdict() || r.isSourceUp):
 		return fmt.Errorf("%w: %w", ErrUnreadable, cause)
 	case r.attemptCount == r.client.config.MaxAttempts:
 		return cause
@@ -321,7 +321,7 @@ func (c *Client) call(ctx context.Context, r *request, handle func(*http.Respons
 		if err == nil {
 			err = handle(response)
 		}
-		if err == nil || r.returnsBadRequest && getStatusError(err).status == http.StatusBadRequest {
+		if err == nil || r.returnsRefusal && getStatusError(err).isVerdict() {
 			return err
 		}
 		if err := retries.waitForRetry(ctx, err); err != nil {

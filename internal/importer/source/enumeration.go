@@ -3,7 +3,6 @@ package source
 import (
 	"cmp"
 	"context"
-	"net/http"
 	"slices"
 	"strings"
 	"unicode/utf8"
@@ -50,7 +49,7 @@ type KeyPage struct {
 func (c *Client) ListKeys(ctx context.Context, keys Range) (KeyPage, error) {
 	if keys.Cursor != nil {
 		page, err := c.listHistories(ctx, listingQuery{cursor: *keys.Cursor, mayBeStale: true}, keys.KeyRange)
-		if getStatusError(err).status != http.StatusBadRequest { // as for a marker whose version was deleted
+		if !getStatusError(err).isVerdict() { // a store may refuse a marker whose version was deleted
 			return page, err
 		}
 	}
@@ -114,7 +113,7 @@ func (c *Client) listHistories(
 		if result.Next = query.cursor; hasNoHistory {
 			result.Start = query.cursor
 		}
-		page, err := c.listPage(ctx, query)
+		page, err := c.listCompletePage(ctx, query)
 		if err != nil {
 			return KeyPage{}, err
 		}

@@ -78,7 +78,8 @@ type listingPage struct {
 	IsTruncated         bool
 	EncodingType        string
 	NextKeyMarker       string
-	NextVersionIDMarker string `xml:"NextVersionIdMarker"`
+	NextVersionIDMarker string   `xml:"NextVersionIdMarker"`
+	CommonPrefixes      []string `xml:"CommonPrefixes>Prefix"`
 	// Elements keeps versions and markers in one list, in the source's order.
 	Elements []listedVersion `xml:",any"`
 
@@ -90,23 +91,25 @@ func (p *listingPage) getNextCursor() Cursor {
 }
 
 type listingQuery struct {
+	delimiter   string
 	prefix      string
 	cursor      Cursor
 	maxVersions int
-	mayBeStale  bool // HTTP 400 is returned without a retry, because the caller can find another cursor
+	mayBeStale  bool // a refusal is returned without a retry, because the caller can find another cursor
 }
 
 func newListingRequest(q listingQuery) *request {
 	query := url.Values{"versions": {""}, "encoding-type": {"url"}, "max-keys": {strconv.Itoa(q.maxVersions)}}
 	optional := map[string]string{
-		"prefix": q.prefix, "key-marker": string(q.cursor.KeyMarker), "version-id-marker": q.cursor.VersionIDMarker,
+		"prefix": q.prefix, "delimiter": q.delimiter,
+		"key-marker": string(q.cursor.KeyMarker), "version-id-marker": q.cursor.VersionIDMarker,
 	}
 	for name, value := range optional {
 		if value != "" {
 			query.Set(name, value)
 		}
 	}
-	return &request{method: http.MethodGet, query: query, returnsBadRequest: q.mayBeStale}
+	return &request{method: http.MethodGet, query: query, returnsRefusal: q.mayBeStale}
 }
 
 // listPage returns one page, with its keys and its NextKeyMarker decoded.
@@ -177,6 +180,9 @@ func decodeListing(response *http.Response) (page listingPage, err error) {
 	page.server = response.Header.Get("Server")
 	for index := 0; index < len(page.Elements) && page.EncodingType == "url" && err == nil; index++ {
 		page.Elements[index].Key, err = url.QueryUnescape(page.Elements[index].Key)
+	}
+	for index := 0; index < len(page.CommonPrefixes) && page.EncodingType == "url" && err == nil; index++ {
+		page.CommonPrefixes[index], err = url.QueryUnescape(page.CommonPrefixes[index])
 	}
 	switch {
 	case err != nil:

@@ -8,7 +8,6 @@ import (
 	"maps"
 	"math/rand/v2"
 	"net/http"
-	"net/url"
 	"slices"
 	"strconv"
 	"strings"
@@ -22,6 +21,9 @@ type Behavior struct {
 	HasOpaqueMarkers bool
 	// HasUnencodedMarkers encodes the keys of a listing, but not its NextKeyMarker (Ceph RGW 16).
 	HasUnencodedMarkers bool
+	// FillsPagesByDirectory selects a page's versions in the order of directory entries, and then sorts them (SeaweedFS).
+	FillsPagesByDirectory bool
+	Server                string // the header
 	// HidesChildren omits "p/child" from listings while "p" has a version (MinIO).
 	HidesChildren bool
 	// ListsNullVersionsLast and ListsMarkersLast put those entries behind the key's other versions.
@@ -33,13 +35,14 @@ type Behavior struct {
 
 // Version is a version or a delete marker.
 type Version struct {
-	Key, ID  string
-	IsMarker bool
-	Body     string
-	ETag     string // the MD5 of Body if empty
-	Tag      string // the value of the tag "tag". No header reveals it.
-	ModTime  time.Time
-	isLatest bool
+	Key, ID        string
+	IsMarker       bool
+	Body           string
+	ETag           string // the MD5 of Body if empty
+	Tag            string // the value of the tag "tag". No header reveals it.
+	ModTime        time.Time
+	isLatest       bool
+	isCommonPrefix bool
 }
 
 // Store serves one versioned bucket under any name. It is safe for concurrent use.
@@ -100,6 +103,9 @@ func (s *Store) PutRandomVersions(seed uint64, count int) {
 			key.WriteString(segments[random.IntN(len(segments))])
 		}
 		version := Version{Key: fmt.Sprint(key.String(), random.IntN(10)), IsMarker: random.IntN(8) == 0}
+		if random.IntN(8) == 0 { // a key with which other keys begin
+			version.Key = strings.TrimSuffix(key.String(), "/")
+		}
 		if random.IntN(5) == 0 {
 			version.Key = "t%3A"
 		}
@@ -147,12 +153,15 @@ func (s *Store) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	writer.Header().Set("Server", s.behavior.Server)
 	_, key, _ := strings.Cut(request.URL.Path[1:], "/")
 	switch query := request.URL.Query(); {
 	case key != "":
 		s.serveVersion(writer, request, key)
 	case query.Has("versions"):
 		s.serveListing(writer, query)
+	case query.Has("list-type"):
+		s.serveObjectListing(writer, query)
 	case query.Has("versioning"):
 		_, _ = fmt.Fprint(writer, "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>")
 	default:
@@ -189,56 +198,4 @@ func (s *Store) serveVersion(writer http.ResponseWriter, request *http.Request, 
 		header.Set("ETag", strconv.Quote(version.ETag))
 		http.ServeContent(writer, request, "", version.ModTime, strings.NewReader(version.Body))
 	}
-}
-
-func (s *Store) serveListing(writer http.ResponseWriter, query url.Values) {
-	entries, marker := s.listEntries(s.behavior), query.Get("key-marker")
-	markerKey, isIssued := s.issuedMarkers[marker]
-	markerKey = cmp.Or(markerKey, marker)
-	if index := slices.IndexFunc(entries, func(entry Version) bool {
-		return entry.Key == markerKey && entry.ID == query.Get("version-id-marker")
-	}); index >= 0 {
-		entries = entries[index+1:]
-	} else {
-		entries = slices.DeleteFunc(entries, func(entry Version) bool { return entry.Key <= markerKey })
-	}
-	limit, _ := strconv.Atoi(query.Get("max-keys"))
-	limit = min(limit, cmp.Or(s.behavior.MaxPageVersions, 1000))
-	isTruncated := len(entries) > limit
-	// Like MinIO, the store fails only within a directory whose name extends that of a sibling.
-	if s.behavior.HasOpaqueMarkers && !isIssued && strings.Contains(marker, "b/") {
-		limit, isTruncated = limit/2, false
-	}
-	entries = entries[:min(limit, len(entries))]
-	page := fmt.Appendf(nil, "<EncodingType>url</EncodingType><IsTruncated>%v</IsTruncated>", isTruncated)
-	if isTruncated {
-		last := entries[len(entries)-1]
-		page = fmt.Appendf(page, "<NextKeyMarker>%s</NextKeyMarker><NextVersionIdMarker>%s</NextVersionIdMarker>",
-			s.issueMarker(last.Key), last.ID)
-	}
-	for _, entry := range entries {
-		name, metadata := "Version", ""
-		if entry.IsMarker {
-			name = "DeleteMarker"
-		}
-		if s.behavior.HasInvalidMetadata && query.Has("metadata") {
-			metadata = "<UserMetadata><X-Amz-Meta-C++>1</X-Amz-Meta-C++></UserMetadata>"
-		}
-		page = fmt.Appendf(page, "<%s><Key>%s</Key><VersionId>%s</VersionId><IsLatest>%v</IsLatest>"+
-			"<LastModified>%s</LastModified><ETag>%q</ETag><Size>%d</Size>%s</%[1]s>", name, url.QueryEscape(entry.Key),
-			entry.ID, entry.isLatest, entry.ModTime.Format(time.RFC3339Nano), entry.ETag, len(entry.Body), metadata)
-	}
-	_, _ = fmt.Fprintf(writer, "<ListVersionsResult>%s</ListVersionsResult>", page)
-}
-
-func (s *Store) issueMarker(key string) string {
-	marker := key
-	if s.behavior.HasOpaqueMarkers {
-		marker = fmt.Sprintf("%s[cache:%d]", key, len(s.issuedMarkers))
-		s.issuedMarkers[marker] = key
-	}
-	if s.behavior.HasUnencodedMarkers {
-		return marker
-	}
-	return url.QueryEscape(marker)
 }

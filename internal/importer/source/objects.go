@@ -1,0 +1,58 @@
+package source
+
+import (
+	"context"
+	"encoding/xml"
+	"fmt"
+	"net/http"
+	"net/url"
+)
+
+// ObjectPage is one page of the keys whose current version is no marker.
+type ObjectPage struct {
+	Keys      []string // in any order
+	NextToken string   // empty on the last page
+	// MaySkipVersions is set for a store whose version listing is known to skip keys.
+	MaySkipVersions bool
+}
+
+type objectListingDocument struct {
+	XMLName               xml.Name `xml:"ListBucketResult"`
+	IsTruncated           bool
+	EncodingType          string
+	NextContinuationToken string
+	Keys                  []string `xml:"Contents>Key"`
+}
+
+// ListObjects returns the page of ListObjectsV2 at token, which is empty for the first. Stores implement it
+// apart from the version listing, so it can reveal keys that the latter skips. The result is
+// empty if the source lacks the request or denies it: the import itself does not need it.
+func (c *Client) ListObjects(ctx context.Context, token string) (page ObjectPage, err error) {
+	r := &request{method: http.MethodGet, query: url.Values{"list-type": {"2"}, "encoding-type": {"url"}}}
+	if r.returnsRefusal = token == ""; token != "" {
+		r.query.Set("continuation-token", token)
+	}
+	var document objectListingDocument
+	err = c.call(ctx, r, func(response *http.Response) error {
+		document, page.MaySkipVersions = objectListingDocument{}, isSeaweedFS(response.Header.Get("Server"))
+		content, err := readBody(response, maxDocumentBytes)
+		if err == nil && xml.Unmarshal(content, &document) != nil {
+			return &statusError{status: response.StatusCode, Message: "with no ListBucketResult document"}
+		}
+		return err
+	})
+	switch {
+	case r.returnsRefusal && getStatusError(err).isVerdict():
+		return ObjectPage{}, nil
+	case err != nil || !document.IsTruncated:
+	case document.NextContinuationToken == token && token != "":
+		err = fmt.Errorf("the source's object listing does not advance past token %q", token)
+	default:
+		page.NextToken = document.NextContinuationToken
+	}
+	page.Keys = document.Keys
+	for index := 0; index < len(page.Keys) && document.EncodingType == "url" && err == nil; index++ {
+		page.Keys[index], err = url.QueryUnescape(page.Keys[index])
+	}
+	return page, err
+}

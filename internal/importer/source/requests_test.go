@@ -1,0 +1,78 @@
+package source
+
+import (
+	"fmt"
+	"net/http"
+	"strconv"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/poolstore/poolstore/internal/clustermap"
+)
+
+func TestThrottledHeadRequestNeverFailsItsVersion(t *testing.T) {
+	for status, code := range map[int]string{503: "SlowDown", 403: "InvalidAccessKeyId", 400: "ExpiredToken"} {
+		synctest.Test(t, func(t *testing.T) {
+			recoveryTime := time.Now().Add(time.Hour)
+			client := newTestClient(t, func(writer http.ResponseWriter, request *http.Request) {
+				if request.URL.Query().Has("versions") && code == "SlowDown" { // credentials fail for listings too
+					_, _ = fmt.Fprint(writer, formatPage("", "k 1*"))
+				} else if time.Now().Before(recoveryTime) {
+					if writer.WriteHeader(status); request.Method == http.MethodGet {
+						_, _ = fmt.Fprintf(writer, "<Error><Code>%s</Code></Error>", code)
+					}
+				}
+			})
+			_, err := client.HasMissingMetadata(t.Context(), "k", "1")
+			require.NoError(t, err, code)
+		})
+	}
+}
+
+func TestLocksWithoutHeadersAreRequested(t *testing.T) {
+	client := newTestClient(t, func(writer http.ResponseWriter, request *http.Request) {
+		for subresource, document := range map[string]string{
+			"retention":  "<Retention><Mode>COMPLIANCE</Mode><RetainUntilDate>1970-01-01T00:00:01Z</RetainUntilDate></Retention>",
+			"legal-hold": "<LegalHold><Status>ON</Status></LegalHold>", "tagging": "<Tagging/>",
+		} {
+			if request.URL.Query().Has(subresource) {
+				_, _ = fmt.Fprint(writer, document)
+			}
+		}
+	})
+	client.config.HasObjectLock = true
+	attributes, err := client.ReadAttributes(t.Context(), "k", "1", &Attributes{})
+	require.NoError(t, err)
+	require.Equal(t, Attributes{LegalHold: true, RetentionMode: clustermap.RetentionCompliance, RetainUntil: 1000},
+		attributes)
+}
+
+func TestPartsOfAStoreThatAnswersAttributesWithTheBody(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const partCount = 10 * maxPartRequests
+		var bodyCount atomic.Int64
+		client := newTestClient(t, func(writer http.ResponseWriter, request *http.Request) {
+			writer.Header().Set("ETag", `"etag"`)
+			if number, err := strconv.Atoi(request.URL.Query().Get("partNumber")); err == nil {
+				time.Sleep(time.Second)
+				writer.Header().Set("Content-Range", fmt.Sprintf("bytes %d-%[1]d/%d", number-1, partCount))
+				return
+			}
+			bodyCount.Add(1)
+			_, _ = writer.Write(make([]byte, partCount))
+		})
+		client.connections = make(chan struct{}, maxPartRequests)
+		for range 2 {
+			startTime := time.Now()
+			found, err := client.readLayout(t.Context(), "k", &Version{ETag: fmt.Sprint("etag-", partCount), Size: partCount})
+			require.NoError(t, err)
+			require.Len(t, found.parts, partCount)
+			require.Equal(t, 10*time.Second, time.Since(startTime))
+		}
+		require.EqualValues(t, 1, bodyCount.Load())
+	})
+}
