@@ -25,6 +25,7 @@ const (
 type NodeSample struct {
 	Interval
 	Counters    map[string]float64 `json:"counters"`
+	Gauges      map[string]float64 `json:"gauges"`
 	Queues      map[string]Waits   `json:"queues"`
 	MemoryBytes float64            `json:"memory_bytes"`
 }

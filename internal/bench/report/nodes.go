@@ -57,6 +57,9 @@ func (d *Document) sumNodes(s *state) []*nodeTotals {
 		for name, value := range sample.Counters {
 			node.counters[name] += value
 		}
+		for name, value := range sample.Gauges {
+			node.counters[name] += value * sample.GetSeconds() // The rate of this integral is the mean.
+		}
 		for name, waits := range sample.Queues {
 			node.queues[name] = node.queues[name].add(waits)
 		}
@@ -84,13 +87,15 @@ func formatTable(title string, states []*state, rows []string, formatCell func(r
 	return text.String() + "\n"
 }
 
-// formatNumber keeps three significant digits, and all digits before the point.
+// formatNumber keeps up to three significant digits, and all digits before the point.
 func formatNumber(value float64) string {
 	switch {
 	case value >= 100:
 		return fmt.Sprintf("%.0f", value)
 	case value >= 10:
 		return fmt.Sprintf("%.1f", value)
+	case value < 0.01:
+		return fmt.Sprintf("%.2g", value)
 	}
 	return fmt.Sprintf("%.2f", value)
 }
@@ -162,11 +167,12 @@ func (d *Document) formatNodes(states []*state) string {
 		fmt.Sprintf("largest resident memory: %.0f MiB on %s\n", largest.MemoryBytes/(1<<20), largest.Name)
 }
 
-// FormatCounters returns the rate per second, in each state, of the nodes' counters that match pattern.
+// FormatCounters returns, for each state, the rate per second of each counter and the mean of each gauge that matches pattern.
 func (d *Document) FormatCounters(pattern *regexp.Regexp) string {
 	counters := map[string]float64{}
 	for _, sample := range d.Nodes {
 		maps.Copy(counters, sample.Counters)
+		maps.Copy(counters, sample.Gauges)
 	}
 	var rows []resource
 	for _, name := range slices.Sorted(maps.Keys(counters)) {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"math"
 	"net/http"
 	"strings"
 	"time"
@@ -40,7 +41,7 @@ func Run(ctx context.Context, config Config) (samples []report.NodeSample, err e
 		for _, endpoint := range config.Endpoints {
 			totals := report.NodeSample{
 				Interval: report.Interval{Name: endpoint, End: now},
-				Counters: maps.Clone(machineCounters), Queues: map[string]report.Waits{},
+				Counters: maps.Clone(machineCounters), Gauges: map[string]float64{}, Queues: map[string]report.Waits{},
 			}
 			if err := scrapeNode(client, config.Credentials, &totals); err != nil {
 				lastErr = err
@@ -102,6 +103,8 @@ func addFamily(totals *report.NodeSample, family *dto.MetricFamily) {
 			totals.Queues[labels] = convertHistogram(metric.GetHistogram())
 		case name == "process_resident_memory_bytes":
 			totals.MemoryBytes = metric.GetGauge().GetValue()
+		case strings.HasPrefix(name, "poolstore_") && isFiniteAndPositive(metric.GetGauge().GetValue()):
+			totals.Gauges[name+"{"+labels+"}"] = metric.GetGauge().GetValue()
 		case family.GetType() == dto.MetricType_COUNTER:
 			totals.Counters[name] += metric.GetCounter().GetValue()
 			if labels != "" {
@@ -110,6 +113,8 @@ func addFamily(totals *report.NodeSample, family *dto.MetricFamily) {
 		}
 	}
 }
+
+func isFiniteAndPositive(value float64) bool { return value > 0 && !math.IsInf(value, 1) }
 
 func convertHistogram(histogram *dto.Histogram) report.Waits {
 	waits := report.Waits{Seconds: histogram.GetSampleSum(), Counts: map[int64]float64{}}
