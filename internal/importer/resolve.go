@@ -36,9 +36,11 @@ type keyResolver struct {
 func resolveKey(ctx context.Context, client *source.Client, job *keyJob, history []*storedVersion) (resolvedKey, error) {
 	r := keyResolver{resolvedKey: resolvedKey{expected: job.Versions}, ctx: ctx, client: client, key: job.Key}
 	omitted, err := r.findOmittedVersions(history)
-	if err != nil || len(r.errors) > 0 ||
-		len(omitted) == 0 && len(job.unlistedIDs) == 0 && startsWithLatest(job.Versions) {
-		return r.resolvedKey, err
+	if err != nil || len(r.errors) > 0 { // nothing is deleted from a key whose state is unknown
+		return resolvedKey{expected: r.expected, errors: r.errors}, err
+	}
+	if len(omitted) == 0 && len(job.unlistedIDs) == 0 && startsWithLatest(job.Versions) {
+		return r.resolvedKey, nil
 	}
 	current, isAnswered, err := r.findVersion("")
 	if !isAnswered {
