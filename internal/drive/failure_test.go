@@ -103,3 +103,16 @@ func TestDriveWithALongQueueIsNotHung(t *testing.T) {
 		time.Sleep(time.Second)
 	})
 }
+
+func TestDriveWithShardsKeepsTheCopyOfItsLostIdentity(t *testing.T) {
+	filesystem := drivetest.NewFS()
+	uuid := openDrive(t, filesystem).GetUUID()
+	require.NoError(t, filesystem.MkdirAll("extents"))
+	require.NoError(t, filesystem.Remove("drive.id"))
+	filesystem.SyncAll()
+	filesystem = filesystem.CrashClone(nil)
+	_, err := drive.Open(filesystem)
+	require.ErrorContains(t, err, "rename drive.id.copy")
+	require.NoError(t, filesystem.Rename("drive.id.copy", "drive.id"))
+	require.Equal(t, uuid, openDrive(t, filesystem).GetUUID())
+}

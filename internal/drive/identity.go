@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 )
 
 // The UUID is stored twice, because nothing else says which set a drive's files belong to.
@@ -78,11 +79,25 @@ func loadOrCreateIdentity(filesystem FS) (string, error) {
 	if !errors.Is(err, fs.ErrNotExist) {
 		return uuid, err
 	}
+	if err := checkBlank(filesystem); err != nil {
+		return "", err
+	}
 	uuid = rand.Text()
 	if err := WriteFile(filesystem, identityCopyName, identityVersion, []byte(uuid)); err != nil {
 		return "", err
 	}
 	return uuid, WriteFile(filesystem, identityName, identityVersion, []byte(uuid))
+}
+
+// checkBlank keeps a new UUID from overwriting the last record of which set a drive's shards belong to.
+func checkBlank(filesystem FS) error {
+	const shardDirectory = "extents"
+	names, err := filesystem.List(".")
+	if slices.Contains(names, identityCopyName) && slices.Contains(names, shardDirectory) {
+		return fmt.Errorf("the drive has shards, but no %s; rename %s to that, or erase the drive to have it rebuilt",
+			identityName, identityCopyName)
+	}
+	return err
 }
 
 // GetUUID returns the identity that the drive received when it was first opened.

@@ -225,7 +225,8 @@ func (r *rebuild) reserveBuffers(ctx context.Context, byteCount int64) (release 
 	return func() { budget.Release(byteCount) }, nil
 }
 
-// finishShards commits the shards, and releases the tails if all are complete.
+// finishShards commits the shards, and releases the tails if all are complete: each of the k+m
+// drives has then itself confirmed that its shard is valid and synced.
 func (r *rebuild) finishShards(ctx context.Context) error {
 	r.commitShards(ctx, r.storedLength)
 	if _, err := r.countFailedShards(ctx); err != nil {
@@ -388,7 +389,8 @@ func (w *window) readStripe(dst []byte, offset int64) bool {
 }
 
 // writeDifferences writes each run of frames in which stored differs from stripes.
-// Intact frames are never overwritten, so a torn write cannot add damage.
+// A stripe that is not lost was decoded from k frames of one version, or from the journals. Those frames equal
+// the expected ones and the pieces stay until finishShards, so a torn write cannot destroy the source.
 func (r *rebuild) writeDifferences(
 	ctx context.Context,
 	shard int,

@@ -242,6 +242,7 @@ func (e *sharedExtent) acknowledgeRequests() {
 	}
 }
 
+// releaseTails takes an offset below which all k+m drives have acknowledged a sync of the stripes.
 func (e *sharedExtent) releaseTails(end int64) {
 	for _, member := range e.holders.ListMembers() {
 		e.releaseTail(uint8(member), end)

@@ -9,7 +9,8 @@ import (
 	"github.com/poolstore/poolstore/internal/record"
 )
 
-// expireVersion deletes a version or adds a marker, and logs that in the audit log.
+// expireVersion deletes a version or adds a marker, and logs that in the audit log. The bucket's
+// rule wants no copy to remain. The entry checks the request's conditions and the version's lock again.
 func (s *Service) expireVersion(ctx context.Context, bucketName string, request *catalog.DeleteRequest) error {
 	result, err := s.config.Objects.DeleteVersion(ctx, request)
 	entry := audit.Entry{Operation: "lifecycle:Expire", Bucket: bucketName, Object: request.Key}
@@ -21,6 +22,7 @@ func (s *Service) expireVersion(ctx context.Context, bucketName string, request 
 	return err
 }
 
+// abortUpload cannot remove a version: a completion and an abort exclude each other in the log.
 func (s *Service) abortUpload(
 	ctx context.Context, bucketName string, target catalog.Target, upload record.Sequence,
 ) error {

@@ -107,6 +107,10 @@ func (s *taskRunner) performDueTasks(ctx context.Context) (readDuration time.Dur
 		var due []*catalog.Task
 		now, startTime := s.config.Now().UnixNano(), time.Now()
 		resume, err = s.set.ScanTasks(resume, func(task *catalog.Task) bool {
+			// Entries that the set has lost may have committed the transition, and dropped the local body.
+			if task.Kind == record.KindIntent && len(s.set.GetKeptExtents().Unknown) > 0 {
+				return true
+			}
 			if (task.Kind == record.KindPendingDelete || task.DueTime <= now) && !s.denials.isDenied(task) {
 				due = append(due, task)
 			}
@@ -145,6 +149,8 @@ func (s *taskRunner) newTaskJob(task *catalog.Task) job {
 	return j
 }
 
+// deleteRemoteObject takes a task that a linearizable read has confirmed. The entry that queued it has
+// removed the only pointer to the object, or has ended its intent, and object names are never reused.
 func (s *taskRunner) deleteRemoteObject(ctx context.Context, task *catalog.Task) error {
 	client, err := s.config.Tiers.GetClient(task.Remote.Tier)
 	if err == nil {

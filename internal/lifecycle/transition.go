@@ -26,6 +26,7 @@ func (s *Service) abandonUpload(ctx context.Context, intent *catalog.Task) error
 }
 
 // transitionVersion logs an intent, uploads and verifies the body, and commits the remote pointer.
+// Only that commit gives up the local body, after the tier has confirmed its copy.
 func (s *Service) transitionVersion(ctx context.Context, transition *catalog.Transition) error {
 	intent, service := &transition.Intent, s.config.Objects
 	client, err := s.config.Tiers.GetClient(intent.Remote.Tier)

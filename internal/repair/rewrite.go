@@ -138,6 +138,7 @@ func (r *rewrite) moveRecords(ctx context.Context, relocations []catalog.Relocat
 			}
 		}
 	}
+	// The sources lose their references only now that every shard of the copy is synced and read back, with full parity.
 	// A record that has changed meanwhile is left alone. If it still references a source, the next rewrite takes it.
 	for batch := range slices.Chunk(relocations, relocationBatchSize) {
 		if _, err := r.set.Relocate(ctx, batch); err != nil {

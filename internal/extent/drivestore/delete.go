@@ -22,7 +22,8 @@ const (
 	maxGradualTime = 3 * time.Second
 )
 
-// handleDelete removes dropped extents. It does not sync: a file that comes back is deleted again.
+// handleDelete removes extents that a committed log entry has dropped, and whose IDs are never assigned again.
+// It does not sync: a file that comes back is deleted again.
 func (s *store) handleDelete(ctx context.Context, request []byte) ([]byte, error) {
 	reader := codec.NewReader(request)
 	isGradual, ids := reader.Bool(), protocol.ReadExtentIDs(reader)

@@ -141,6 +141,7 @@ func (s *store) appendPageListing(
 }
 
 // removeDirectory removes the directory of an extent and its table, unless the directory has a file.
+// The filesystem proves that: it removes only an empty directory.
 func (s *store) removeDirectory(id record.ExtentID) {
 	s.mutex.Lock()
 	delete(s.directories, format.GetShardDirectory(id))

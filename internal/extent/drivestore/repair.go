@@ -45,9 +45,10 @@ func (s *store) handleFence(ctx context.Context, request []byte) ([]byte, error)
 	defer s.lockExtent(id)()
 	// A file or prefix that is damaged counts as empty.
 	var size int64
+	var sizeErr error
 	var recorded syncedPrefix
 	err := s.runScheduled(ctx, func(*drive.Run) error {
-		var sizeErr, prefixErr error
+		var prefixErr error
 		size, sizeErr = s.getShardSize(id)
 		recorded, prefixErr = s.synced.loadPrefix(id)
 		return cmp.Or(filterInconclusive(sizeErr), filterInconclusive(prefixErr))
@@ -66,7 +67,9 @@ func (s *store) handleFence(ctx context.Context, request []byte) ([]byte, error)
 	s.mutex.Unlock()
 	s.forgetExtent(id)
 	s.journal.retainTail(id)
-	if (size > maxSize || hasExcessBlocks) && maxSize > 0 {
+	// No record can reference a stripe past maxSize: the catalog has closed the extent below it, and
+	// refuses longer locations. A size that the device could not tell is not zero.
+	if (size > maxSize || hasExcessBlocks) && maxSize > 0 && sizeErr == nil {
 		if err := s.runWrite(func() error { return s.truncateShard(id, min(size, maxSize)) }); err != nil {
 			return nil, err
 		}
@@ -116,6 +119,7 @@ func (s *store) runRepairStep(id record.ExtentID, token int64, isFinal bool, ste
 }
 
 // handleRewrite takes a write request that is followed by the repair's token.
+// The token shows that nothing has changed the shard since that repair began to compare it.
 func (s *store) handleRewrite(ctx context.Context, encoded []byte) ([]byte, error) {
 	encoded, suffix := protocol.SplitSuffix(encoded, protocol.TokenBytes)
 	token := int64(suffix.Uint64())

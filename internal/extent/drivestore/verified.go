@@ -167,6 +167,7 @@ func (s *store) unverifyDurably(page format.Page) error {
 		return nil
 	}
 	// A full drive must still be repaired. The file is written again when there is room.
+	// Without it the drive claims less, and its shards are compared again.
 	if err := s.fs.Remove(inventoryPath); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}

@@ -112,7 +112,8 @@ func (s *store) recordAppend(request protocol.WriteRequest, state *appendState, 
 	return nil
 }
 
-// getAppendState admits only the append that continues the file, so a file has no holes.
+// getAppendState admits only the append that continues the file, so a file has no holes. It refuses
+// a file that exists from before, so a writer with a reused extent ID overwrites nothing.
 func (s *store) getAppendState(request protocol.WriteRequest) (*appendState, error) {
 	s.mutex.Lock()
 	state := s.appends[request.Extent]

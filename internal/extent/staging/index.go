@@ -21,7 +21,7 @@ type segment struct {
 	name      string
 	size      int64
 	liveBytes atomic.Int64
-	// isUnreadable is set when a device error ends its compaction. It then stays until its pieces are released.
+	// isUnreadable is set when a device error or corruption ends its compaction. It then stays until its pieces are released.
 	isUnreadable bool
 }
 
@@ -140,18 +140,28 @@ func (x *index) releaseTail(id record.ExtentID, end int64) {
 	x.removeReferences(id, func(r reference) bool { return r.getEnd() <= end })
 }
 
-// releaseSegment forgets the pieces that are still in a segment, and returns their extents.
-func (x *index) releaseSegment(released *segment) (ids []record.ExtentID) {
+// listSegmentExtents returns the extents that have a piece in a segment.
+func (x *index) listSegmentExtents(stored *segment) (ids []record.ExtentID) {
+	if stored.liveBytes.Load() == 0 {
+		return nil
+	}
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	for id, references := range x.tails {
-		if released.liveBytes.Load() == 0 {
-			break
-		}
-		x.removeReferences(id, func(r reference) bool { return r.segment == released })
-		if len(x.tails[id]) < len(references) {
+		if slices.ContainsFunc(references, func(r reference) bool { return r.segment == stored }) {
 			ids = append(ids, id)
 		}
+	}
+	return ids
+}
+
+// releaseSegment forgets the pieces that are still in a segment, and returns their extents.
+func (x *index) releaseSegment(released *segment) []record.ExtentID {
+	ids := x.listSegmentExtents(released)
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	for _, id := range ids {
+		x.removeReferences(id, func(r reference) bool { return r.segment == released })
 	}
 	return ids
 }

@@ -124,7 +124,8 @@ func (j *Journal) Append(pieces []Piece, done func(error)) {
 	j.wakeCommitter()
 }
 
-// Release forgets the pieces of an extent that end at or below end.
+// Release forgets the pieces of an extent that end at or below end. The caller must know that their
+// stripes are synced on every drive of the extent, or that the catalog has dropped it.
 func (j *Journal) Release(id record.ExtentID, end int64) {
 	j.index.releaseTail(id, end)
 	j.mutex.Lock()

@@ -24,7 +24,8 @@ const (
 )
 
 // reclaimSegments recycles the segments without live pieces, and compacts one
-// if slowly growing extents keep too many others in use.
+// if slowly growing extents keep too many others in use. A segment has none left only
+// after each piece was released, with its caller's proof, or synced in another segment.
 func (j *Journal) reclaimSegments() {
 	liveBytes := j.GetLiveBytes()
 	if liveBytes == 0 {
@@ -71,6 +72,7 @@ func (j *Journal) runRemovals() {
 }
 
 // compactSegment appends the live pieces of a segment again. After an error, the next release repeats it.
+// A piece leaves the segment only once its new copy is synced.
 func (j *Journal) compactSegment(compacted *segment) error {
 	content, err := j.readSegment(compacted.name)
 	if err != nil {
@@ -88,17 +90,16 @@ func (j *Journal) compactSegment(compacted *segment) error {
 			return err
 		}
 	}
-	j.dropSegment(compacted) // Only corrupt pieces remain in it.
+	// A piece that remains may be intact, behind a corrupt header. Reads still find it, but a restart would not.
+	for _, id := range j.index.listSegmentExtents(compacted) {
+		compacted.isUnreadable = true
+		j.config.OnDamage(id)
+	}
 	return nil
 }
 
-func (j *Journal) dropSegment(dropped *segment) {
-	for _, id := range j.index.releaseSegment(dropped) {
-		j.config.OnDamage(id)
-	}
-}
-
 // dropMissingSegments notices a directory that was emptied or unmounted. The open file would go on accepting appends.
+// A missing segment may return, so its name is neither reused nor removed, and the next restart recovers it.
 func (j *Journal) dropMissingSegments() {
 	if len(j.segments) == 0 {
 		return
@@ -108,12 +109,16 @@ func (j *Journal) dropMissingSegments() {
 		return
 	}
 	slices.Sort(names)
-	for _, stored := range j.segments {
-		if _, exists := slices.BinarySearch(names, stored.name); !exists {
-			j.closeSegment()
-			j.dropSegment(stored)
-			clear(j.isNameSynced)
-			j.needsReclaim = true
+	j.segments = slices.DeleteFunc(j.segments, func(stored *segment) bool {
+		if _, exists := slices.BinarySearch(names, stored.name); exists {
+			return false
 		}
-	}
+		j.closeSegment()
+		for _, id := range j.index.releaseSegment(stored) {
+			j.config.OnDamage(id)
+		}
+		clear(j.isNameSynced)
+		j.needsReclaim = true
+		return true
+	})
 }
