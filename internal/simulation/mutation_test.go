@@ -52,6 +52,8 @@ func listMutations() []mutation {
 			},
 			discrepancy + "lost",
 		},
+		{"retained tails fill the journals", []edit{insertAtStart("extent/staging", "Journal", "Retain", "return")},
+			"an upload failed without parity"},
 		{"skipped verification", []edit{insertAtStart("extent", "Writer", "Verify", "return nil")}, unreadable},
 		{
 			"missing ownership fence",

@@ -28,8 +28,10 @@ type server struct {
 	process     atomic.Pointer[process] // nil while the machine is off
 	clockOffset atomic.Int64            // nanoseconds
 	clientDelay atomic.Int64            // nanoseconds for each slowClientBytes that a client sends or receives
-	openCount   atomic.Int64
-	syncCount   atomic.Int64
+	// smallSSDBytes, if not zero, is the size that the SSD reports. Its free space does not change.
+	smallSSDBytes atomic.Int64
+	openCount     atomic.Int64
+	syncCount     atomic.Int64
 	// outageID is nonzero, and constant, while the machine is off or paused.
 	outageID atomic.Int64
 	// corruptsNewShards makes the disk silently damage all writes to shard files that are created meanwhile.

@@ -81,6 +81,9 @@ func runSeed(t *testing.T, seed uint64, logger *slog.Logger) {
 	if seed%3 == 1 {
 		o.losePowerAfterWrites(overwriters)
 	}
+	if seed%9 == 4 {
+		o.uploadWithoutParity()
+	}
 
 	traffic := o.session.StartTraffic(ctx, bench.TrafficOptions{Rate: requestsPerSecond})
 	defer traffic.Stop()

@@ -173,6 +173,9 @@ func (f serverFS) GetPebbleFS(directory string) (vfs.FS, string) {
 func (f serverFS) GetUsage() (drive.Usage, error) {
 	usage, err := f.FS.GetUsage()
 	usage.TotalBytes = deviceBytes
+	if f.timing == &f.server.timings[ssdIndex] {
+		usage.TotalBytes = cmp.Or(f.server.smallSSDBytes.Load(), deviceBytes)
+	}
 	return usage, err
 }
 

@@ -24,20 +24,7 @@ func listCatalogFiles(t *testing.T, node *devcluster.Node, pattern string) []str
 
 // fillSSDAndReserve leaves the catalog replica of a stopped node no space to open in.
 func (c *cluster) fillSSDAndReserve(node *devcluster.Node) {
-	for _, name := range listCatalogFiles(c.t, node, "reserve") {
-		require.NoError(c.t, os.RemoveAll(name))
-	}
-	// A second link keeps the blocks of the staged pieces that the node deletes after its restart.
-	staged, err := filepath.Glob(filepath.Join(node.CatalogDirectory, "staging-*", "*"))
-	require.NoError(c.t, err)
-	for _, name := range staged {
-		if err := os.Link(name, filepath.Join(node.CatalogDirectory, "link-"+filepath.Base(name))); !os.IsExist(err) {
-			require.NoError(c.t, err)
-		}
-	}
-	ssd := c.getSSD(node)
-	// The freeze commits the journal, before which ext4 does not let Fill take the freed blocks.
-	require.NoError(c.t, errors.Join(ssd.Freeze(), ssd.Thaw(), ssd.Fill(0)))
+	require.NoError(c.t, c.getSSD(node).FillCatalogReserves())
 }
 
 // requireRecoveryByFreeingSpace starts all nodes. Their set must wait, refuse an override, and

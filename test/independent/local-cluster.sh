@@ -25,7 +25,43 @@ list_endpoints() { for index; do echo "http://127.0.0.1:$((base_port + 2 * index
 stop_cluster() {
   local exit_status=$?
   jobs -pr | xargs -r kill
-  for index in {0..12}; do control_node "$index" kill 2>/dev/null || true; done
+  for index in {0..12}; do control_node "$index" kill 2>/dev/null || true; control_node "$index" unmount-ssd; done
   if ((exit_status == 0)); then rm -r "$output_directory/data"; fi
 }
 trap stop_cluster EXIT
+
+# Servers 0 to 8 form the pools, 9 is the spare, and 10 to 12 are the tier.
+wait_until_stoppable() {
+  until poolstore node check "server-$1" --endpoint "$(list_endpoints 1)" &>/dev/null; do kill -0 "$recorder_pid"; sleep 1; done
+}
+# Calls control_node once the cluster can lose that server and versions are moving.
+inject_fault() {
+  wait_until_stoppable "$1"
+  independent wait --output "$output_directory" --endpoints "$(list_endpoints 1)"
+  control_node "$@"
+}
+wait_for_log() { until grep -qs "$1" "$output_directory/record.log"; do kill -0 "$recorder_pid"; sleep 0.2; done; }
+end_phase() { touch "$output_directory/end-phase-$1"; wait_for_log "phase $(($1 + 1)):"; }
+
+start_scenario() {
+  for index in {0..12}; do control_node "$index" start; done
+  sleep 3
+  poolstore cluster init --nodes 3 --endpoint "$(list_endpoints 10)" >/dev/null
+  independent record --output "$output_directory" --endpoints "$(list_endpoints {0..8})" --duration 10m --rate 400 --preload 4000 --prefixes 60 \
+    --spares server-9 --tier "$(list_endpoints 10)" \
+    --pool server-0,server-1,server-2 --pool server-3,server-4,server-5 --pool server-6,server-7,server-8 2>"$output_directory/record.log" &
+  recorder_pid=$!
+  wait_for_log 'preload finished'
+}
+# Takes the servers of pool-2 and pool-3, except server 4.
+finish_scenario() {
+  touch "$output_directory/end-phase-3"
+  wait $recorder_pid || tail -n 3 "$output_directory/record.log"
+
+  # The audit runs without the retired pool and without one node of pool-2.
+  for index in 0 1 2 4; do control_node $index kill; done
+  independent audit --output "$output_directory" --endpoints "$(list_endpoints "$@")"
+  control_node 4 start sleep=3
+  independent scrub --output "$output_directory" --endpoints "$(list_endpoints "$@")"
+  independent check --output "$output_directory"
+}

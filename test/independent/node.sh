@@ -8,6 +8,7 @@ set -euo pipefail
 data_directory=$1 log_directory=$2
 shift 2
 drives=$data_directory/drives ssd=$data_directory/ssd snapshot=$data_directory/snapshot pid_file=$log_directory/server.pid
+frozen_marker=$data_directory/ssd.frozen
 mkdir -p "$data_directory" "$log_directory"
 
 log_outage() {
@@ -19,6 +20,13 @@ is_running() { [[ -f $pid_file ]] && grep -qsF "$drives" "/proc/$(<"$pid_file")/
 # A listing of /proc/PID/task can omit live threads while others exit, so this reads the thread count.
 wait_for_exit() { while grep -qsE '^State:\s+[^ZX[:space:]]|^Threads:\s+([2-9]|[0-9]{2,})$' "/proc/$(<"$pid_file")/status"; do sleep 0.05; done; }
 roll_back() { for directory; do rm -r "$directory"; mv "$snapshot/${directory##*/}" "$directory"; done; rm -r "$snapshot"; }
+# A process cannot exit while it waits for a frozen filesystem.
+thaw_ssd() { if [[ -e $frozen_marker ]]; then fsfreeze --unfreeze "$ssd"; rm "$frozen_marker"; fi; }
+require_mounted_ssd() { mountpoint -q "$ssd" || { echo "$ssd is no filesystem of its own; use mount-ssd first" >&2; exit 1; }; }
+freeze_ssd() { require_mounted_ssd; fsfreeze --freeze "$ssd"; touch "$frozen_marker"; }
+# Takes the catalogs' reserves too. The freeze commits ext4's journal, which frees their blocks. fallocate keeps what it gets.
+fill_ssd() { require_mounted_ssd; rm -rf "$ssd"/catalog-*/reserve; freeze_ssd; thaw_ssd; fallocate --length 1T "$ssd/ballast" 2>/dev/null || true; }
+mount_ssd() { mkdir -p "$ssd"; mkfs.ext4 -q -m 0 -b 4096 "$ssd.image" "$1" >/dev/null; mount -o loop "$ssd.image" "$ssd"; }
 send_signal() {
   is_running || { echo "$POOLSTORE_NAME is not running" >&2; exit 1; }
   kill "-$1" "$(<"$pid_file")"
@@ -34,7 +42,7 @@ for action; do
         POOLSTORE_LIFECYCLE_DAY=5s poolstore server --drives "$drives/1,$drives/2" --catalog-dir "$ssd" >>"$log_directory/server.log" 2>&1 &
         echo $! >"$pid_file"
       fi ;;
-    kill) send_signal KILL; wait_for_exit; log_outage kill ;;
+    kill) send_signal KILL; thaw_ssd; wait_for_exit; log_outage kill ;;
     pause) send_signal STOP; log_outage pause ;;
     snapshot) rm -rf "$snapshot"; mkdir "$snapshot"; cp -a "$drives" "$ssd" "$snapshot"; sync -f "$snapshot" ;; # of a paused or killed server
     old-disk) roll_back "$drives" "$ssd"; log_outage "$action" ;;
@@ -42,7 +50,12 @@ for action; do
     old-ssd) roll_back "$ssd"; log_outage "$action" ;;
     empty-disk) rm -r "$drives" "$ssd"; log_outage "$action" ;;
     empty-drives) rm -r "$drives"; log_outage "$action" ;;
-    empty-ssd) rm -r "$ssd"; mkdir "$ssd"; log_outage "$action" ;;
+    empty-ssd) find "$ssd" -mindepth 1 -delete; log_outage "$action" ;;
+    mount-ssd=*) mount_ssd "${action#*=}" ;; # of that size, before the first start; needs root
+    unmount-ssd) thaw_ssd; if [[ -e $ssd.image ]]; then umount "$ssd"; fi ;;
+    freeze-ssd) freeze_ssd; log_outage frozen-ssd true ;; # until the next kill
+    fill-ssd) fill_ssd ;; # of a killed server
+    release-ssd) rm "$ssd/ballast" ;;
     outage=*) log_outage "${action#*=}" ;; # after an external fault has begun; without a name, before it ends
     degraded=*) log_outage "${action#*=}" true ;; # an external fault during which the node may answer; ends with outage=
     sleep=*) sleep "${action#*=}" ;;

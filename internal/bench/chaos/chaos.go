@@ -74,6 +74,7 @@ type runner struct {
 	nearlyFull         []*devcluster.Node
 	faultEnds          []func() error // of the current resource faults
 	slowSession        *bench.Session // nil without the fault slow-clients
+	uploadSession      *bench.Session // nil until the fault steady-staging
 	slowTraffic        *bench.Traffic
 	areClientsSlow     atomic.Bool
 	refusalCount       int
@@ -115,10 +116,18 @@ func Run(ctx context.Context, config Config) (_ *report.Document, err error) {
 	return &r.document, r.runTraffic(ctx)
 }
 
+func (r *runner) hasFault(name string) bool {
+	return slices.ContainsFunc(r.faults, func(kind fault) bool { return kind.name == name })
+}
+
 // prepareNodes mounts the volumes of the first nodeCount nodes, and adds proxies for their two ports each.
 func (r *runner) prepareNodes(ctx context.Context, nodeCount int) (err error) {
 	if r.volumes != nil {
-		err = r.volumes.MountNodes(r.Cluster.GetDevConfig(r.cli), nodeCount, volumeBytes, volumeBytes)
+		ssdBytes := int64(volumeBytes)
+		if r.hasFault(steadyStagingName) {
+			ssdBytes = smallSSDBytes
+		}
+		err = r.volumes.MountNodes(r.Cluster.GetDevConfig(r.cli), nodeCount, volumeBytes, ssdBytes)
 	}
 	for offset := 0; offset < 2*nodeCount && err == nil; offset++ {
 		err = r.network.addProxy(ctx, fmt.Sprint("127.0.0.1:", r.Cluster.BasePort+offset))
@@ -154,7 +163,7 @@ func (r *runner) storeVersions(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	if slices.ContainsFunc(r.faults, func(kind fault) bool { return kind.name == "slow-clients" }) {
+	if r.hasFault("slow-clients") {
 		if err := r.openSlowSession(ctx); err != nil {
 			return err
 		}
@@ -224,9 +233,11 @@ func (r *runner) runTraffic(ctx context.Context) error {
 	if err == nil {
 		r.document.Audit = verdict
 	}
-	if err == nil && r.slowSession != nil {
-		verdict, err = r.slowSession.Audit(ctx, bench.AuditOptions{Linearizability: true})
-		if err == nil {
+	for _, session := range []*bench.Session{r.slowSession, r.uploadSession} {
+		if err != nil || session == nil {
+			continue
+		}
+		if verdict, err = session.Audit(ctx, bench.AuditOptions{Linearizability: true}); err == nil {
 			r.document.Audit.Merge(verdict)
 		}
 	}
@@ -245,17 +256,26 @@ func (r *runner) removeRedundancy(ctx context.Context) error {
 			killed, namesByPool[node.Pool] = append(killed, node), append(namesByPool[node.Pool], node.Name)
 		}
 	}
-	for _, names := range namesByPool {
-		if err := target.RetryUntil(ctx, completionTimeout, func() error {
-			_, err := r.cli.Run(ctx, append([]string{"node", "check"}, names...)...)
-			return err
-		}); err != nil {
+	for pool := range namesByPool {
+		nodes := slices.DeleteFunc(slices.Clone(killed), func(node *devcluster.Node) bool { return node.Pool != pool })
+		if err := r.waitUntilStoppable(ctx, nodes); err != nil {
 			return err
 		}
 	}
 	r.Log.Printf("auditing without %v", namesByPool)
 	r.nodes = r.listOtherNodes(killed)
 	return errors.Join(r.directClients(r.nodes), devcluster.KillNodes(killed...))
+}
+
+func (r *runner) waitUntilStoppable(ctx context.Context, nodes []*devcluster.Node) error {
+	arguments := []string{"node", "check"}
+	for _, node := range nodes {
+		arguments = append(arguments, node.Name)
+	}
+	return target.RetryUntil(ctx, completionTimeout, func() error {
+		_, err := r.cli.Run(ctx, arguments...)
+		return err
+	})
 }
 
 func (r *runner) checkProcesses() error {
@@ -276,11 +296,16 @@ func (r *runner) chooseNodes(kind fault) []*devcluster.Node {
 		return r.nodes
 	case wholePool:
 		return nodes
-	case unreliableNodes:
+	case unreliableNodes, unreliableNodesFirst:
 		if r.unreliable[pool] == nil {
 			r.unreliable[pool] = nodes[:r.Cluster.Parity]
 		}
-		return r.unreliable[pool][:count]
+		if kind.scope == unreliableNodes {
+			return r.unreliable[pool][:count]
+		}
+		return slices.Concat(r.unreliable[pool], slices.DeleteFunc(slices.Clone(nodes), func(node *devcluster.Node) bool {
+			return slices.Contains(r.unreliable[pool], node)
+		}))
 	default:
 		return nodes[:count]
 	}

@@ -23,6 +23,8 @@ const (
 	// unreliableNodes are among the same parity nodes of each pool for the whole
 	// run, so the damage stays within the fault model however slow repair is.
 	unreliableNodes
+	// unreliableNodesFirst is a whole pool, beginning with its unreliableNodes.
+	unreliableNodesFirst
 	wholePool
 	wholeCluster
 )
@@ -41,7 +43,7 @@ type fault struct {
 }
 
 func listFaults() []fault {
-	faults := listMachineFaults()
+	faults := append(listMachineFaults(), listCombinedFaults()...)
 	for _, kind := range listResourceFaults() {
 		kind.isResource = true
 		faults = append(faults, kind)

@@ -81,8 +81,32 @@ func (v *Volume) Fill(freeShare float64) error {
 	return err
 }
 
+// FillCatalogReserves is Fill for the catalog-dir of a stopped node. It leaves its replicas no space to open in.
+func (v *Volume) FillCatalogReserves() error {
+	reserves, reserveErr := filepath.Glob(filepath.Join(v.Directory, "catalog-*", "reserve"))
+	segments, segmentErr := filepath.Glob(filepath.Join(v.Directory, "staging-*", "*"))
+	err := errors.Join(reserveErr, segmentErr)
+	for _, name := range reserves {
+		err = errors.Join(err, os.RemoveAll(name))
+	}
+	// A second link keeps the blocks of the staged pieces that the node deletes after its restart.
+	for _, name := range segments {
+		if linkErr := os.Link(name, filepath.Join(v.Directory, ballastName+"-"+filepath.Base(name))); !os.IsExist(linkErr) {
+			err = errors.Join(err, linkErr)
+		}
+	}
+	// The freeze commits the journal, before which ext4 does not let Fill take the freed blocks.
+	return errors.Join(err, v.Freeze(), v.Thaw(), v.Fill(0))
+}
+
 // Release gives back the space that Fill has taken.
-func (v *Volume) Release() error { return os.RemoveAll(filepath.Join(v.Directory, ballastName)) }
+func (v *Volume) Release() error {
+	names, err := filepath.Glob(filepath.Join(v.Directory, ballastName+"*"))
+	for _, name := range names {
+		err = errors.Join(err, os.Remove(name))
+	}
+	return err
+}
 
 // Freeze blocks every change to the filesystem until Thaw. A blocked process cannot be killed.
 func (v *Volume) Freeze() error {
