@@ -21,6 +21,8 @@ of writing; [docs/](../docs) describes the current product.
 | [control-plane](control-plane.md) | Map changes, health at 1,000 nodes, the ETA and the control voters |
 | [full-sets](full-sets.md) | Why a full set diverts only its new writes |
 | [staging](staging.md) | Staging on the SSD: long extents with staged tails against rewriting; cell and write sizes |
+| [retained-tails](retained-tails.md) | Room for the tails that wait for a dead drive |
+| [commit-marks](commit-marks.md) | A catalog that is rolled back on every SSD; the proof before each deletion |
 | [extents](extents.md) | The tail journal for small bodies; direct against buffered I/O |
 | [failover](failover.md) | Latency when a node is killed, paused or starved of CPU |
 | [hard-disk-moves](hard-disk-moves.md) | The write queue of a drive, a throttle for CPU and network, and what limits a move on hard disks |
