@@ -267,6 +267,7 @@ func (e *sharedExtent) addHolders(members MemberSet, end int64) {
 }
 
 // releaseTails releases the bytes below end at the members that were sent any from start on.
+// All k+m drives have acknowledged a sync of the stripes below end.
 func (e *sharedExtent) releaseTails(start, end int64) {
 	for _, member := range e.holders.ListMembers() {
 		if e.holderEnds[member] > start {
