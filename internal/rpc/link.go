@@ -22,7 +22,7 @@ const (
 	// probedPeerCount is few enough to know each one's shortest round trip, and enough to outvote a slow one.
 	probedPeerCount = 8
 	// maxDelaySample keeps one paused peer from deciding a step.
-	maxDelaySample = 10 * time.Millisecond
+	maxDelaySample = 20 * time.Millisecond
 
 	// methodProbe has an empty request and reply.
 	methodProbe Method = 1
@@ -31,8 +31,8 @@ const (
 // linkResource is a node's link, in both directions, together with the processors that serve it. Its unit is the byte.
 var linkResource = admission.Resource{
 	Name: "network link",
-	// With 2 ms of delay in a round trip, background work gets 100 MB/s. See journal/admission.md for other values.
-	QueuedCost: 2 * pieceBytes,
+	// With 2 ms of delay in a round trip, background work gets 200 MB/s. See journal/admission.md for other values.
+	QueuedCost: 4 * pieceBytes,
 	// At the floor, 16 nodes store 400 MB/s with 12+4, and the largest transfers end within their timeouts.
 	MinRate: 32 << 20,
 }
