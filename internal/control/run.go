@@ -36,6 +36,8 @@ type RunRecord struct {
 	Progress           float64 // see RunStatus
 	// ModelSeconds is computeModelSeconds of the run's plan, or zero if a fixed throttle decided its duration.
 	ModelSeconds float64 `json:",omitempty"`
+	// RunningSeconds is the duration without pauses and stalls. It is zero before format version 3.
+	RunningSeconds float64 `json:",omitempty"`
 	// Reports holds the last report of each set, until the next run starts.
 	Reports map[clustermap.SetID]clustermap.WalkReport
 }
@@ -74,10 +76,29 @@ func (r *RunRecord) mergeReports(reports map[clustermap.SetID]clustermap.WalkRep
 	}
 }
 
-// advanceProgress waits until all of setCount sets have reported, because the total is too
-// small before. It leaves the last percent to the end of the run, which may extend itself.
-func (r *RunRecord) advanceProgress(setCount int) {
-	const maxActiveProgress = 0.99
+// maxActiveProgress leaves the last percent to the end of a run, which may extend itself.
+const maxActiveProgress = 0.99
+
+// runMeasurement is the part of a RunRecord that only the leader's observations give. It needs format version 3.
+type runMeasurement struct {
+	Run            clustermap.RunID
+	Progress       float64
+	RunningSeconds float64
+	IsThrottled    bool // by a fixed rate
+}
+
+func (r *RunRecord) applyMeasurement(measurement *runMeasurement) {
+	if measurement.Run != r.ID {
+		return
+	}
+	r.Progress, r.RunningSeconds = max(r.Progress, measurement.Progress), measurement.RunningSeconds
+	if measurement.IsThrottled {
+		r.ModelSeconds = 0
+	}
+}
+
+// advanceVersionProgress is how format version 2 sets Progress: by versions alone, once setCount sets have reported.
+func (r *RunRecord) advanceVersionProgress(setCount int) {
 	if total := r.Total; len(r.Reports) >= setCount && total.Sealed.Versions > 0 {
 		fraction := float64(total.Moved.Versions+total.Deleted.Versions) / float64(total.Sealed.Versions)
 		r.Progress = max(r.Progress, min(fraction, maxActiveProgress))

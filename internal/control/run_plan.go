@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -12,10 +13,14 @@ import (
 
 // The model of a run's duration, for hard disks under a moderate load.
 const (
-	// modelDriveRate is the 70% of a hard disk's 150 MiB/s that seeks and clients leave to a run.
-	modelDriveRate = 105 << 20
-	// modelVersionRate is how many small versions the catalog of one set imports or removes in a second.
-	modelVersionRate = 60_000
+	// modelTargetDriveRate is the 70% of a hard disk's 150 MiB/s that seeks and clients leave to a run.
+	modelTargetDriveRate = 105 << 20
+	// modelSourceDriveRate is measured: 16 capped or emulated hard disks drained at 682 and 691 MB/s.
+	modelSourceDriveRate = 41 << 20
+	// The small versions that the catalog of one set imports, or scans and removes, in a second.
+	// Decommissions reached 0.4 and 0.7 of the rate of rebalances.
+	modelTargetVersionRate = 60_000
+	modelSourceVersionRate = 30_000
 	// modelFixedSeconds covers the handoffs at the start, and the last verification and release.
 	modelFixedSeconds = 2
 	// minReferenceDuration is the shortest run that corrects the model. A shorter one is mostly fixed costs.
@@ -51,7 +56,8 @@ func (r *runSupervisor) handlePlan(ctx context.Context, request Request) (RunPla
 	var input commandInput
 	input.measured, input.err = r.monitor.measureCluster(ctx, r.getState().Map)
 	s := r.getState()
-	plan, err := planRun(request, input, s.Map.Derive(s.LastEpoch+1), r.getTime())
+	next := s.Map.Derive(s.LastEpoch + 1)
+	plan, err := planRun(request, input, next, r.getTime())
 	if err != nil {
 		return RunPlan{}, err
 	}
@@ -65,7 +71,7 @@ func (r *runSupervisor) handlePlan(ctx context.Context, request Request) (RunPla
 		result.Pools = append(result.Pools, PlannedFill{s.Map.GetPool(fill.Pool).Name, fill.CapacityBytes,
 			fill.BeforeBytes, fill.AfterBytes})
 	}
-	result.EstimatedSeconds, result.EstimateBasis = estimateDuration(s, plan)
+	result.EstimatedSeconds, result.EstimateBasis = estimateDuration(s, next.Run.Kind, plan)
 	return result, nil
 }
 
@@ -80,27 +86,47 @@ func computeModelSeconds(m *clustermap.Map, plan clustermap.Plan) float64 {
 	}
 	total := plan.SumFlows()
 	sourceDrives, targetDrives := float64(max(plan.SourceDriveCount, 1)), float64(max(plan.TargetDriveCount, 1))
-	driveSeconds := max(float64(total.Bytes)/sourceDrives, targetBytes/targetDrives) / modelDriveRate
-	catalogSeconds := float64(total.Versions) * setSize / min(sourceDrives, targetDrives) / modelVersionRate
+	driveSeconds := max(float64(total.Bytes)/sourceDrives/modelSourceDriveRate,
+		targetBytes/targetDrives/modelTargetDriveRate)
+	catalogSeconds := float64(total.Versions) * setSize /
+		min(sourceDrives*modelSourceVersionRate, targetDrives*modelTargetVersionRate)
 	return max(driveSeconds, catalogSeconds)
 }
 
-// estimateDuration scales the model by its error in the last run that was long enough.
-func estimateDuration(s *state, plan clustermap.Plan) (seconds float64, basis string) {
-	scale, basis := 1.0, "the speed of hard disks"
-	for _, run := range slices.Backward(s.Runs) {
-		duration := run.EndTime.Sub(run.StartTime)
-		if run.State == RunCompleted && duration >= minReferenceDuration && run.ModelSeconds > 0 {
-			scale, basis = (duration.Seconds()-modelFixedSeconds)/run.ModelSeconds, fmt.Sprintf("the rate of run %d",
-				run.ID)
-			break
+// getRunningSeconds returns the duration of an ended run, without pauses and stalls where those are known.
+func (r *RunRecord) getRunningSeconds() float64 {
+	return cmp.Or(r.RunningSeconds, r.EndTime.Sub(r.StartTime).Seconds())
+}
+
+// findReferenceRun returns the last run that shows the model's error, preferably one of kind, or nil.
+func findReferenceRun(runs []RunRecord, kind clustermap.RunKind) (reference *RunRecord) {
+	for _, run := range slices.Backward(runs) {
+		if run.State != RunCompleted || run.getRunningSeconds() < minReferenceDuration.Seconds() || run.ModelSeconds == 0 {
+			continue
 		}
+		if run.Kind == kind {
+			return &run
+		}
+		reference = cmp.Or(reference, &run)
+	}
+	return reference
+}
+
+// estimateDuration scales the model by its error in the reference run.
+func estimateDuration(s *state, kind clustermap.RunKind, plan clustermap.Plan) (seconds float64, basis string) {
+	scale, basis := 1.0, "the speed of hard disks"
+	if run := findReferenceRun(s.Runs, kind); run != nil {
+		scale = (run.getRunningSeconds() - modelFixedSeconds) / run.ModelSeconds
+		basis = fmt.Sprintf("the rate of run %d", run.ID)
 	}
 	seconds = modelFixedSeconds + scale*computeModelSeconds(s.Map, plan)
 	total := plan.SumFlows()
 	if limit := float64(s.Settings.Throttle.BytesPerSecond); limit > 0 &&
 		float64(total.GetStoredBytes())/limit > seconds {
 		seconds, basis = float64(total.GetStoredBytes())/limit, "the throttle of "+s.Settings.Throttle.String()
+	}
+	if s.Settings.Window != (clustermap.Window{}) {
+		basis += ", not counting the time outside the window of " + s.Settings.Window.String()
 	}
 	return math.Ceil(seconds), basis
 }

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"strings"
 	"time"
 
@@ -14,13 +15,16 @@ func getAmount(tally clustermap.Tally) progress.Amount {
 
 // progressTracker holds the leader's recent observations of the last run.
 type progressTracker struct {
-	run            clustermap.RunID
-	throttle       clustermap.Throttle
-	meter          progress.Meter
-	blocker        string // why a finished walk's pool is not retired yet
-	blockedSince   time.Time
-	lastPausedTime time.Time
-	finishTime     time.Time // when the walk was first found finished with slots still diverted
+	run             clustermap.RunID
+	throttle        clustermap.Throttle
+	meter           progress.Meter
+	blocker         string // why a finished walk's pool is not retired yet
+	blockedSince    time.Time
+	lastPausedTime  time.Time
+	observationTime time.Time
+	total           progress.Amount // as of the meter's last observation
+	runningSeconds  float64         // see RunRecord
+	finishTime      time.Time       // when the walk was first found finished with slots still diverted
 }
 
 func (t *progressTracker) setBlocker(blocker string, now time.Time) {
@@ -34,6 +38,7 @@ func (t *progressTracker) setBlocker(blocker string, now time.Time) {
 type runObservation struct {
 	progress.Forecast
 	done              progress.Amount // bodies in flight included
+	sealed            clustermap.Tally
 	pauseReason       string
 	stallReason       string
 	hasUnavailableSet bool
@@ -47,12 +52,17 @@ func (r *runSupervisor) observeRun(s *state, run *RunRecord) runObservation {
 	defer r.mutex.Unlock()
 	tracker, now := &r.progress, time.Now()
 	if tracker.run != run.ID {
-		*tracker = progressTracker{run: run.ID}
+		*tracker = progressTracker{run: run.ID, runningSeconds: run.RunningSeconds}
 	}
 	if tracker.throttle != s.Settings.Throttle {
 		tracker.throttle = s.Settings.Throttle
-		tracker.meter.ResetHistory()
+		tracker.meter.SetLimit(progress.Limit{
+			BytesPerSecond: float64(tracker.throttle.BytesPerSecond),
+			VersionBytes:   float64(clustermap.Tally{Versions: 1}.GetStoredBytes()),
+		})
 	}
+	sinceObservation := now.Sub(cmp.Or(tracker.observationTime, now))
+	tracker.observationTime = now
 	pauseReason := s.Settings.DescribePause(r.getTime())
 	if tracker.meter.SetPaused(now, pauseReason != ""); pauseReason != "" {
 		forecast := tracker.meter.GetForecast(now, getAmount(run.Total.Sealed))
@@ -64,12 +74,33 @@ func (r *runSupervisor) observeRun(s *state, run *RunRecord) runObservation {
 	if !isWalkStalled && tracker.blocker != "" && now.Sub(tracker.blockedSince) >= stallTimeout {
 		observed.stallReason = tracker.blocker
 	}
+	if observed.stallReason == "" {
+		tracker.runningSeconds += sinceObservation.Seconds()
+	}
 	tracker.meter.AddObservation(now, observed.done, observed.stallReason != "")
-	observed.Forecast = tracker.meter.GetForecast(now, getAmount(run.Total.Sealed))
+	tracker.total = getAmount(observed.sealed)
+	observed.Forecast = tracker.meter.GetForecast(now, tracker.total)
 	// A source cannot report its own deadline while it is down, and a new leader's starts again.
 	observed.isOverdue = observed.isOverdue ||
 		isWalkStalled && tracker.meter.GetIdleTime(now) >= clustermap.ProgressDeadline
 	return observed
+}
+
+// measureRun returns what the leader has observed of the active run, or nil if that is logged already.
+func (r *runSupervisor) measureRun(s *state, run *RunRecord) *runMeasurement {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	tracker := &r.progress
+	// Until every set has reported, the total is too small.
+	if s.getFormatVersion() < clustermap.FormatVersion3 || tracker.run != run.ID ||
+		len(run.Reports) < len(s.Map.ListLiveSets()) {
+		return nil
+	}
+	fraction := min(tracker.meter.GetFraction(tracker.total), maxActiveProgress)
+	if fraction <= run.Progress && tracker.runningSeconds == run.RunningSeconds {
+		return nil
+	}
+	return &runMeasurement{run.ID, fraction, tracker.runningSeconds, tracker.meter.IsLimited()}
 }
 
 // observeWalks counts at most timeSincePause of a set's outage towards the deadline.
@@ -84,6 +115,7 @@ func (r *runSupervisor) observeWalks(
 		if report.Run != run.ID {
 			report, activity = run.Reports[set], clustermap.WalkActivity{}
 		}
+		observed.sealed.Add(report.Sealed)
 		observed.done.Versions += report.Moved.Versions + report.Deleted.Versions
 		observed.done.Bytes += report.Moved.Bytes + report.Deleted.Bytes + min(activity.CopiedBytes,
 			report.Remaining.Bytes)

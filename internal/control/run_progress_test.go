@@ -64,3 +64,30 @@ func TestOutageOfASourceIsReportedAsWaitingAndUnavailable(t *testing.T) {
 		require.Zero(t, run.FailedVersions)
 	})
 }
+
+func TestProgressAndETAFollowMixedSizesAcrossPauses(t *testing.T) {
+	runWithCluster(t, []int{3, 3}, func(t *testing.T, c *testCluster) {
+		c.putObjects(1500, 100)
+		c.putObjects(8, 4<<20)
+		c.setThrottle(512 << 10)
+		c.requireApplied(startDecommission)
+		var samples []control.RunStatus // one for each second of running time
+		for run := c.getStatus().Run; run.IsActive(); run = c.getStatus().Run {
+			if samples = append(samples, *run); len(samples) == 20 {
+				c.requireApplied(pauseMigration)
+				time.Sleep(30 * time.Second)
+				c.requireApplied(resumeMigration)
+			}
+			time.Sleep(time.Second)
+		}
+		c.requireRunCompletes()
+		totalSeconds := float64(len(samples))
+		for second := len(samples) / 10; second < len(samples); second++ {
+			run, remainingSeconds := samples[second], totalSeconds-float64(second)
+			// One body is an eighth of the work.
+			require.InDelta(t, float64(second)/totalSeconds, run.Progress, 0.2, "second %d", second)
+			require.NotNil(t, run.ETASeconds, "second %d", second)
+			require.InDelta(t, remainingSeconds, *run.ETASeconds, max(0.2*remainingSeconds, 2), "second %d", second)
+		}
+	})
+}

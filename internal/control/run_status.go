@@ -33,7 +33,8 @@ type RunStatus struct {
 	SourceSets []clustermap.SetID `json:"source_sets,omitempty"`
 	// Retrying is set while the state is failed only because nothing progresses. The run is then still active.
 	Retrying bool `json:"retrying"`
-	// Progress is the fraction of the versions that are done. It never decreases, and is 1 only for a completed run.
+	// Progress is the fraction of the work, by versions and bytes, that is done.
+	// It never decreases, and is 1 only for a completed run.
 	Progress float64 `json:"progress"`
 	// ExtensionCount is how often an active rebalance has added versions to its total.
 	ExtensionCount int `json:"extension_count,omitempty"`

@@ -40,19 +40,21 @@ func (r *runSupervisor) runProgressLoop() {
 	}
 }
 
-// recordProgress logs the reports on the last run that selectChangedReports returns.
+// recordProgress logs the reports on the last run that selectChangedReports returns, and its measurement.
 func (r *runSupervisor) recordProgress(isDue bool) error {
 	r.progressLock.lock()
 	defer r.progressLock.unlock()
-	if changed := r.monitor.takeSnapshot(0).selectChangedReports(isDue); len(changed) > 0 {
-		if err := r.commitCommand(command{Progress: changed}); err != nil {
-			return err
-		}
-	}
+	entry := command{Progress: r.monitor.takeSnapshot(0).selectChangedReports(isDue)}
 	if s := r.getState(); s.Map.Run != nil {
 		r.observeRun(s, s.getLastRun())
+		if isDue || len(entry.Progress) > 0 {
+			entry.Measurement = r.measureRun(s, s.getLastRun())
+		}
 	}
-	return nil
+	if len(entry.Progress) == 0 && entry.Measurement == nil {
+		return nil
+	}
+	return r.commitCommand(entry)
 }
 
 func (r *runSupervisor) endRunIfFinished() error {

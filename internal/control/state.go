@@ -67,6 +67,7 @@ type command struct {
 	Settings    *clustermap.Settings                       `json:",omitempty"`
 	Operation   *Operation                                 `json:",omitempty"`
 	Progress    map[clustermap.SetID]clustermap.WalkReport `json:",omitempty"`
+	Measurement *runMeasurement                            `json:",omitempty"`
 	Import      *importUpdate                              `json:",omitempty"`
 	Commits     map[clustermap.SetID]uint64                `json:",omitempty"`
 	Generations map[clustermap.SetID]uint64                `json:",omitempty"`
@@ -117,8 +118,13 @@ func (s *state) applyCommand(c *command) (*state, bool) {
 	if c.Progress != nil {
 		next.updateLastRun(func(run *RunRecord) {
 			run.mergeReports(c.Progress)
-			run.advanceProgress(len(next.Map.ListLiveSets()))
+			if s.getFormatVersion() < clustermap.FormatVersion3 {
+				run.advanceVersionProgress(len(next.Map.ListLiveSets()))
+			}
 		})
+	}
+	if c.Measurement != nil {
+		next.updateLastRun(func(run *RunRecord) { run.applyMeasurement(c.Measurement) })
 	}
 	if c.Import != nil {
 		next.applyImportUpdate(c.Import)

@@ -24,6 +24,8 @@ type copier struct {
 	ranges   record.Location
 	writer   *extent.Writer
 	isStream bool
+	// fixedRate is the operator's throttle in bytes per second, or zero.
+	fixedRate int64
 
 	location record.Location // of the concatenated ranges on the target
 	crcs     []uint64        // of each range, computed from the buffers that were written
@@ -48,8 +50,9 @@ func (w *worker) newCopier(
 	ctx = drive.WithClass(ctx, drive.ClassMove)
 	return &copier{
 		worker: w, source: fence.Source.Set, ranges: ranges, isStream: isStream,
-		writer: w.config.Extents.NewWriter(ctx, fence.Target, slots, ranges.Size()),
-		crcs:   make([]uint64, len(ranges)), unreadable: map[int]verdict{},
+		fixedRate: w.config.View.GetSettings().Throttle.BytesPerSecond,
+		writer:    w.config.Extents.NewWriter(ctx, fence.Target, slots, ranges.Size()),
+		crcs:      make([]uint64, len(ranges)), unreadable: map[int]verdict{},
 	}
 }
 
@@ -71,7 +74,7 @@ func (c *copier) copyAndVerify(ctx context.Context, bodyCount int) error {
 	} else if err != nil {
 		return fmt.Errorf("verify bodies: %w", err)
 	}
-	c.copiedBytes.Add(c.ranges.Size() / 2)
+	c.copiedBytes.Add(c.ranges.Size() - c.getWriteProgress(c.ranges.Size()))
 	c.config.Logger.Debug("copied and verified bodies", "source", c.source, "bytes", c.ranges.Size(),
 		"ranges", len(c.ranges), "copy_time", copyTime, "verify_time", time.Since(startTime))
 	c.metrics.finishStep(stepVerifyData, startTime, bodyCount)
@@ -194,6 +197,9 @@ func (c *copier) chooseBufferBytes() int64 {
 // cutBuffers divides the ranges into reads, until emit returns false.
 func (c *copier) cutBuffers(emit func(*readBuffer) bool) {
 	bufferBytes := c.chooseBufferBytes()
+	if c.fixedRate > 0 {
+		bufferBytes = min(bufferBytes, max(c.fixedRate/fixedRateReadsPerSecond, minFixedRateReadBytes))
+	}
 	var b *readBuffer
 	for i, span := range c.ranges {
 		for span.Length > 0 {
@@ -242,7 +248,16 @@ func (c *copier) writeBuffer(ctx context.Context, b *readBuffer) error {
 	if _, err := c.writer.Write(b.data); err != nil {
 		return fmt.Errorf("write bodies: %w", err)
 	}
-	c.copiedBytes.Add(b.size / 2)
+	c.copiedBytes.Add(c.getWriteProgress(b.size))
 	c.metrics.copiedBytes.Add(float64(b.size))
 	return nil
+}
+
+// getWriteProgress returns the part of byteCount that counts as done when it is written. The rest counts when it is
+// verified, which takes as long as the writing unless a fixed rate slows that.
+func (c *copier) getWriteProgress(byteCount int64) int64 {
+	if c.fixedRate > 0 {
+		return byteCount
+	}
+	return byteCount / 2
 }

@@ -109,3 +109,10 @@ const (
 	// reclaimEntryDelay limits it to about 20,000 records a second.
 	reclaimEntryDelay = 50 * time.Millisecond
 )
+
+// Under a fixed rate, the cluster reads at least fixedRateReadsPerSecond buffers a second, so that the progress that is
+// logged each second is even. A read of minFixedRateReadBytes still outweighs the request for its permit.
+const (
+	fixedRateReadsPerSecond = 4
+	minFixedRateReadBytes   = 64 << 10
+)

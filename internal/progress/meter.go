@@ -8,8 +8,9 @@ import (
 )
 
 const (
-	// versionCostBytes is how many body bytes take as long to move as one record.
-	versionCostBytes = 4096
+	// versionCostBytes is how many body bytes take as long to move as one record. The same 80 machines
+	// moved 810 MB of an archive, or 100,000 small versions, in a second.
+	versionCostBytes = 8192
 	// rateWindow is the history behind the rate. It spans several batches, and follows a change within a minute.
 	rateWindow = time.Minute
 	// The remaining time rests on the last half of the job, at least on minForecastWindow,
@@ -53,6 +54,7 @@ type Meter struct {
 	// pauseTime is the start of the current pause, or zero. pausedDuration is the length of all earlier ones.
 	pauseTime      time.Time
 	pausedDuration time.Duration
+	limit          limitTracker
 }
 
 // Forecast is a Meter's result.
@@ -85,10 +87,10 @@ func (m *Meter) AddObservation(now time.Time, done Amount, isStalled bool) {
 	m.hasStalled = m.hasStalled || isStalled
 	if len(m.recent) == 0 {
 		m.recent = []sample{{now, done}}
-		return
 	}
 	last := m.recent[len(m.recent)-1]
 	done = Amount{max(done.Versions, last.done.Versions), max(done.Bytes, last.done.Bytes)}
+	m.limit.addSample(sample{now, done}, isStalled)
 	if done == last.done {
 		return
 	}
@@ -103,8 +105,25 @@ func (m *Meter) AddObservation(now time.Time, done Amount, isStalled bool) {
 	m.recent = dropOlderSamples(append(m.recent, sample{now, done}), minInterruption)
 }
 
-// ResetHistory forgets the rate, after a change that makes it predict nothing.
-func (m *Meter) ResetHistory() { m.history, m.usualGap = nil, 0 }
+// SetLimit tells the meter the job's throttle, and forgets the rate that was measured under the previous one.
+func (m *Meter) SetLimit(limit Limit) {
+	m.history, m.usualGap, m.limit = nil, 0, limitTracker{Limit: limit}
+}
+
+// IsLimited reports whether the Limit decides the job's rate.
+func (m *Meter) IsLimited() bool { return m.limit.isLimiting() }
+
+// GetFraction returns the share of total that is done. It weighs versions against bytes by the time that they take.
+func (m *Meter) GetFraction(total Amount) float64 {
+	if len(m.recent) == 0 || total == (Amount{}) {
+		return 0
+	}
+	done := m.recent[len(m.recent)-1].done
+	if m.IsLimited() {
+		return m.limit.getSeconds(done) / m.limit.getSeconds(total)
+	}
+	return done.GetCost() / total.GetCost()
+}
 
 func (m *Meter) isInterruption(gap time.Duration) bool {
 	return gap > max(minInterruption, interruptionFactor*m.usualGap)
@@ -148,7 +167,17 @@ func (m *Meter) GetIdleTime(now time.Time) time.Duration {
 }
 
 // GetForecast returns the figures for a job whose whole size is total.
-func (m *Meter) GetForecast(now time.Time, total Amount) (forecast Forecast) {
+func (m *Meter) GetForecast(now time.Time, total Amount) Forecast {
+	forecast := m.extrapolateHistory(now, total)
+	if m.IsLimited() && !m.hasStalled && !m.limit.last.time.IsZero() {
+		forecast.RemainingSeconds = roundSeconds(m.limit.getRemainingSeconds(total))
+	}
+	return forecast
+}
+
+func roundSeconds(seconds float64) *float64 { return new(math.Round(10*max(seconds, 0)) / 10) }
+
+func (m *Meter) extrapolateHistory(now time.Time, total Amount) (forecast Forecast) {
 	idleTime, now := m.GetIdleTime(now), m.subtractPauses(now)
 	if len(m.recent) == 0 || m.isInterruption(idleTime) {
 		return forecast
@@ -167,7 +196,7 @@ func (m *Meter) GetForecast(now time.Time, total Amount) (forecast Forecast) {
 		newest)
 	if versionsPerSecond, bytesPerSecond := measureRates(m.history[0], newest); versionsPerSecond+bytesPerSecond > 0 {
 		seconds := (total.GetCost()-last.done.GetCost())/(bytesPerSecond+versionCostBytes*versionsPerSecond) - idleTime.Seconds()
-		forecast.RemainingSeconds = new(math.Round(10*max(seconds, 0)) / 10)
+		forecast.RemainingSeconds = roundSeconds(seconds)
 	}
 	return forecast
 }

@@ -59,3 +59,29 @@ func TestHistoryOfALongJobStaysSmall(t *testing.T) {
 	require.Equal(t, Forecast{1, 1000, new(1e6 - 5*86400)}, j.runFor(5*24*time.Hour, 1, false))
 	require.Less(t, len(j.history), historyResolution)
 }
+
+func TestLimitThatTheJobDoesNotReachIsIgnored(t *testing.T) {
+	j := newJob()
+	j.SetLimit(Limit{BytesPerSecond: 500 << 20, VersionBytes: 256})
+	require.Equal(t, Forecast{100, 100_000, new(90.0)}, j.runFor(10*time.Second, 100, false))
+	require.False(t, j.IsLimited())
+	require.InDelta(t, 0.1, j.GetFraction(j.total), 1e-9)
+}
+
+func TestSteadyDeviationFromTheLimitDoesNotAccumulate(t *testing.T) {
+	j := newJob()
+	j.SetLimit(Limit{BytesPerSecond: 108_000})
+	require.InEpsilon(t, 5, *j.runFor(95*time.Second, 100, false).RemainingSeconds, 0.1)
+}
+
+func TestPauseAffectsNoFigure(t *testing.T) {
+	j := newJob()
+	for range 4 {
+		j.runFor(5*time.Second, 100, false)
+		j.SetPaused(j.now, true)
+		j.now = j.now.Add(3 * time.Second)
+		require.Zero(t, j.GetIdleTime(j.now))
+		j.SetPaused(j.now, false)
+	}
+	require.Equal(t, Forecast{100, 100_000, new(80.0)}, j.GetForecast(j.now, j.total))
+}
