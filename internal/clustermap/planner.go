@@ -15,6 +15,8 @@ const (
 	clusterTolerance = 0.002
 	// setTolerance bounds the error of one cut, as a fraction of the average set.
 	setTolerance = 0.03
+	// maxShareError is the fraction of all data by which a further pass of the planner must improve the balance.
+	maxShareError = 0.015
 )
 
 // Measurements is the planner's input besides the map. A missing set counts as empty.
@@ -146,9 +148,9 @@ func (p *planner) limitByCatalogs(space map[SetID]SetSpace) map[SetID]SetSpace {
 	return space
 }
 
-// equalizeFill plans a rebalance. It changes nothing if every pool and set is
-// already as close to its target as a plan would bring it.
-func (p *planner) equalizeFill() {
+// equalizeFill plans a rebalance, and reports whether it improves the balance by more than maxShareError.
+// It changes nothing if every pool and set is already as close to its target as a plan would bring it.
+func (p *planner) equalizeFill() (isImproved bool) {
 	targets := p.computeTargets(p.sets, p.limitByCatalogs(p.m.ComputeSetSpace(p.measured.Space)), nil)
 	owned := p.sumWeightsByOwner()
 	poolErrors := map[PoolID]float64{}
@@ -160,9 +162,29 @@ func (p *planner) equalizeFill() {
 	for _, poolError := range poolErrors {
 		isBalanced = isBalanced && math.Abs(poolError) <= 3*clusterTolerance*p.totalWeight
 	}
-	if !isBalanced {
-		p.moveToTargets(targets)
+	if isBalanced {
+		return false
 	}
+	isImproved = p.improveBalance(targets)
+	// With heavy slots, another pass may find more to move. That belongs in the plan, not in an extension of its run.
+	for {
+		owners := slices.Clone(p.owners)
+		if !p.improveBalance(targets) {
+			p.owners = owners
+			return isImproved
+		}
+	}
+}
+
+// improveBalance calls moveToTargets, and reports whether the sum of the sets' errors fell by more than maxShareError.
+func (p *planner) improveBalance(targets map[SetID]float64) bool {
+	before := p.sumWeightsByOwner()
+	p.moveToTargets(targets)
+	after, gain := p.sumWeightsByOwner(), 0.0
+	for _, set := range p.sets {
+		gain += math.Abs(before[set]-targets[set]) - math.Abs(after[set]-targets[set])
+	}
+	return gain > maxShareError*p.totalWeight
 }
 
 // drainPool plans a decommission: only the pool's own slots move, to the emptiest sets first.

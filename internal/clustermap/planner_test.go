@@ -234,3 +234,18 @@ func TestFullSetsHandOffUntilTheClusterIsFull(t *testing.T) {
 		require.Equal(t, test.expected, m.Derive(9).DivertFullSets(measured), test)
 	}
 }
+
+func TestRebalanceWithoutWritesIsNotExtendedBeyondItsPlan(t *testing.T) {
+	shape := poolShape{3, 1, 3, 1, tebibyte}
+	before := addPool(t, buildBalancedMap(t, shape, shape), shape)
+	for seed := range uint64(30) {
+		slotBytes := generateSlotBytes(seed, 100, 0)
+		for slot, largeBytes := range generateSlotBytes(seed+100, 10, 0) { // each is a tenth of the data
+			slotBytes[slot] += 256 * largeBytes
+		}
+		m := before.Derive(before.Epoch + 1)
+		_, err := m.StartRebalance(measureAtRest(before, slotBytes), time.Time{})
+		require.NoError(t, err)
+		require.False(t, m.Derive(m.Epoch+1).CorrectRebalance(measureAtRest(m, slotBytes)), "seed %d", seed)
+	}
+}

@@ -71,17 +71,18 @@ func (m *Map) StartRebalance(measured Measurements, startTime time.Time) (Plan, 
 		return Plan{}, err
 	}
 	m.startRun(RunRebalance, 0, startTime)
-	return m.equalizeFill(measured), nil
+	plan, _ := m.equalizeFill(measured)
+	return plan, nil
 }
 
 // equalizeFill decides anew where the data of every slot belongs. A diverted slot whose data is
 // to stay where it is remains diverted until that set has room.
-func (m *Map) equalizeFill(measured Measurements) Plan {
+func (m *Map) equalizeFill(measured Measurements) (_ Plan, isImproved bool) {
 	diversions, currentOwners := m.Diversions, m.listOwners()
 	m.Diversions = nil
 	planner := newPlanner(m, measured)
 	planner.startFromLargestHolders(diversions)
-	planner.equalizeFill()
+	isImproved = planner.equalizeFill()
 	plan, owners := planner.describePlan(), planner.owners
 	m.Diversions = filterDiversions(diversions, func(set SetID, slot Slot) bool { return owners[slot] == set })
 	planner = newPlanner(m, measured)
@@ -95,23 +96,25 @@ func (m *Map) equalizeFill(measured Measurements) Plan {
 		m.GetPool(flow.From).State = PoolRebalancing
 		m.GetPool(flow.To).State = PoolRebalancing
 	}
-	return plan
+	return plan, isImproved
 }
 
 // CorrectRebalance extends a rebalance whose walk is finished, if writes to hot keys
 // have meanwhile taken a pool too far from its share. If it returns false, the map
 // must be discarded.
 func (m *Map) CorrectRebalance(measured Measurements) bool {
-	const maxCorrectionCount, maxShareError = 2, 0.015
+	const maxCorrectionCount = 2
 	run := *m.Run
 	run.CorrectionCount++
 	m.Run = &run
 	var totalBytes, largestChange int64
-	for _, fill := range m.equalizeFill(measured).Fill {
+	plan, isImproved := m.equalizeFill(measured)
+	for _, fill := range plan.Fill {
 		totalBytes += fill.BeforeBytes
 		largestChange = max(largestChange, fill.BeforeBytes-fill.AfterBytes, fill.AfterBytes-fill.BeforeBytes)
 	}
-	return run.CorrectionCount <= maxCorrectionCount && float64(largestChange) > maxShareError*float64(totalBytes)
+	return run.CorrectionCount <= maxCorrectionCount && isImproved &&
+		float64(largestChange) > maxShareError*float64(totalBytes)
 }
 
 // StopRebalance halts the walk. Ownership is unchanged, so a later start resumes.
