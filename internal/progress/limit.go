@@ -3,7 +3,7 @@ package progress
 import "math"
 
 const (
-	// maxStepBytes is the most work that a job does between two reports: one read buffer.
+	// maxStepBytes is the work by which a job's reports may lag: one read buffer.
 	maxStepBytes = 64 << 20
 	// limitTolerance is the fraction by which a job that its Limit holds may deviate from it. VersionBytes is
 	// approximate, and a token bucket loses credit while nothing waits.
@@ -12,8 +12,8 @@ const (
 
 // Limit is a fixed throttle of a job. The zero value is none.
 //
-// Under a low limit, a job with large bodies advances in a few steps with long waits between them. Its measured rate
-// then depends on the instant of the measurement, so the limit itself is the better forecast.
+// While a job keeps up with its limit, the limit is a better forecast than the measured rate: it is known
+// from the start, and does not depend on the sizes that happened to come first.
 type Limit struct {
 	BytesPerSecond float64
 	VersionBytes   float64 // what the throttle charges for each version, besides its body
@@ -28,9 +28,6 @@ func (l Limit) getSeconds(amount Amount) float64 {
 type limitTracker struct {
 	Limit
 	last sample
-	// lagSeconds is the time that the job has waited for work that it has not reported yet. It is negative after a step
-	// that the job has not waited for yet. It decays by limitTolerance, so that a steady deviation does not accumulate.
-	lagSeconds float64
 	// These sum the elapsed time and the work's time at the limit, decaying over minForecastWindow.
 	elapsedSeconds, workSeconds float64
 }
@@ -38,16 +35,12 @@ type limitTracker struct {
 func (t *limitTracker) addSample(next sample, isStalled bool) {
 	previous := t.last
 	if t.last = next; t.BytesPerSecond == 0 || previous.time.IsZero() || isStalled {
-		t.lagSeconds = 0
 		return
 	}
 	elapsedSeconds := next.time.Sub(previous.time).Seconds()
 	workSeconds := t.getSeconds(next.done) - t.getSeconds(previous.done)
 	decay := math.Exp(-elapsedSeconds / minForecastWindow.Seconds())
 	t.elapsedSeconds, t.workSeconds = decay*t.elapsedSeconds+elapsedSeconds, decay*t.workSeconds+workSeconds
-	lagSeconds := t.lagSeconds + elapsedSeconds - workSeconds
-	magnitude := max(math.Abs(lagSeconds)-limitTolerance*elapsedSeconds, 0)
-	t.lagSeconds = math.Copysign(min(magnitude, maxStepBytes/t.BytesPerSecond), lagSeconds)
 }
 
 // isLimiting reports whether the job keeps up with a limit.
@@ -56,5 +49,5 @@ func (t *limitTracker) isLimiting() bool {
 }
 
 func (t *limitTracker) getRemainingSeconds(total Amount) float64 {
-	return t.getSeconds(total) - t.getSeconds(t.last.done) - t.lagSeconds
+	return t.getSeconds(total) - t.getSeconds(t.last.done)
 }
