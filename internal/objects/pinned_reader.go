@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/poolstore/poolstore/internal/catalog"
-	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/extent"
 	"github.com/poolstore/poolstore/internal/record"
 	"github.com/poolstore/poolstore/internal/wait"
@@ -19,25 +18,38 @@ type pinnedReader struct {
 	cancel   context.CancelFunc
 }
 
-func (s *Service) openPinnedReader(ctx context.Context, set clustermap.SetID, location record.Location) *pinnedReader {
-	pinCtx, cancel := context.WithCancel(ctx)
-	firstPin := time.AfterFunc(catalog.PinInterval, func() { s.pinUntilDone(pinCtx, set, location) })
-	return &pinnedReader{s.extents.NewReader(ctx, set, location), firstPin, cancel}
+func (r *bodyReader) openPinnedReader() *pinnedReader {
+	version, location := r.version, r.version.Location.Slice(r.offset, r.end-r.offset)
+	pinCtx, cancel := context.WithCancel(r.ctx)
+	firstPin := time.AfterFunc(catalog.PinInterval, func() { r.pinUntilDone(pinCtx, version, location) })
+	return &pinnedReader{r.service.extents.NewReader(r.ctx, version.BodySet, location), firstPin, cancel}
 }
 
-func (s *Service) pinUntilDone(ctx context.Context, set clustermap.SetID, location record.Location) {
+// pinUntilDone follows a version that moves off a draining pool, because a pin there delays the pool's retirement.
+func (r *bodyReader) pinUntilDone(ctx context.Context, version *catalog.Version, location record.Location) {
+	for isReading := true; isReading; isReading = wait.Sleep(ctx, catalog.PinInterval) == nil {
+		_ = r.service.PinExtents(ctx, version.BodySet, listExtentIDs(location)) // if that matters, the read reports it
+		pool := r.service.view.GetMap().GetSetPool(version.BodySet)
+		if pool != nil && pool.AcceptsSlots() || version.Kind == record.KindPart {
+			continue
+		}
+		lookupCtx, cancel := context.WithTimeout(ctx, catalog.PinInterval)
+		current, err := r.service.reloadVersion(lookupCtx, version)
+		if cancel(); err == nil && current.BodySet != version.BodySet && len(current.Location) > 0 {
+			version, location = current, current.Location
+			r.movedVersion.Store(current)
+			_ = r.service.PinExtents(ctx, version.BodySet, listExtentIDs(location))
+		}
+	}
+}
+
+func listExtentIDs(location record.Location) []record.ExtentID {
 	ids := make([]record.ExtentID, len(location))
 	for index, span := range location {
 		ids[index] = span.Extent
 	}
 	slices.Sort(ids)
-	ids = slices.Compact(ids)
-	for {
-		_ = s.PinExtents(ctx, set, ids) // if the failure matters, the read reports it
-		if wait.Sleep(ctx, catalog.PinInterval) != nil {
-			return
-		}
-	}
+	return slices.Compact(ids)
 }
 
 func (r *pinnedReader) Close() error {

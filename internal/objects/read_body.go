@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"sync/atomic"
 
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/checksum"
@@ -35,7 +36,8 @@ type bodyReader struct {
 	service      *Service
 	ctx          context.Context
 	version      *catalog.Version
-	stream       io.ReadCloser // positioned at offset; nil until needed
+	movedVersion atomic.Pointer[catalog.Version] // the pinned copy of version on another pool, or nil
+	stream       io.ReadCloser                   // positioned at offset; nil until needed
 	offset, end  int64
 	isWhole      bool
 	crc          uint64
@@ -123,7 +125,7 @@ func (r *bodyReader) openStream() error {
 		}
 		return err
 	default:
-		r.stream = r.service.openPinnedReader(r.ctx, version.BodySet, version.Location.Slice(r.offset, length))
+		r.stream = r.openPinnedReader()
 	}
 	return nil
 }
@@ -141,12 +143,12 @@ func (r *bodyReader) prepareRetry(cause error) error {
 		return cause
 	}
 	previous := r.version
-	current, err := r.service.GetVersion(r.ctx, &catalog.GetRequest{
-		Target:  catalog.Target{Bucket: previous.Bucket, Key: previous.Key},
-		Version: catalog.Selector{Sequence: previous.Sequence},
-	})
+	current, err := r.service.reloadVersion(r.ctx, previous)
 	if errors.Is(err, catalog.ErrNoSuchVersion) || errors.Is(err, catalog.ErrNoSuchKey) {
 		cause = fmt.Errorf("%w: %w", ErrDeletedDuringRead, cause)
+		if moved := r.movedVersion.Load(); moved != nil {
+			current, err = moved, nil
+		}
 	}
 	if err != nil {
 		// err is not wrapped: "no such version" would be a false answer to a read of the latest version.
@@ -161,6 +163,13 @@ func (r *bodyReader) prepareRetry(cause error) error {
 		return cause
 	}
 	return nil
+}
+
+func (s *Service) reloadVersion(ctx context.Context, version *catalog.Version) (*catalog.Version, error) {
+	return s.GetVersion(ctx, &catalog.GetRequest{
+		Target:  catalog.Target{Bucket: version.Bucket, Key: version.Key},
+		Version: catalog.Selector{Sequence: version.Sequence},
+	})
 }
 
 func classifyTierError(cause error) error {

@@ -12,6 +12,8 @@ import (
 
 	"github.com/minio/crc64nvme"
 	"github.com/stretchr/testify/require"
+
+	"github.com/poolstore/poolstore/internal/control"
 )
 
 var objectMiB = flag.Int64("object-mib", 768, "size of the object in TestLargeObjectUsesFlatMemory")
@@ -32,6 +34,23 @@ func TestSlowReadSurvivesMoveAndOverwrite(t *testing.T) {
 	a.finishDrain()
 	actual := readResponse(reply, nil).body
 	require.True(t, actual == body, "read %d bytes: %.100q", len(actual), actual)
+}
+
+func TestPoolIsNotRetiredWhileADeletedVersionIsRead(t *testing.T) {
+	t.Parallel()
+	a, body := startArchive(t), generateBody(1, streamedBytes)
+	a.putVersion("master", body)
+	a.addPool()
+	reply, err := a.openStream("GET", "master", nil, 0)
+	require.NoError(t, err)
+	a.putVersion("master", "overwritten")
+	a.beginDrain(0)
+	waitUntil(t, "the walk has ended", func() bool { return a.getRunStatus().State != control.RunRunning })
+	run := a.getRunStatus()
+	require.False(t, run.SafeToPowerOff)
+	require.Contains(t, run.Message, "still reading")
+	require.True(t, readResponse(reply, nil).body == body)
+	a.finishDrain()
 }
 
 func TestSlowReadSurvivesOverwriteWithoutVersioning(t *testing.T) {
