@@ -10,8 +10,10 @@ import (
 	"net"
 	"os"
 	"os/signal"
+	"path/filepath"
 	"runtime"
 	"runtime/debug"
+	"slices"
 	"syscall"
 	"time"
 
@@ -125,7 +127,25 @@ func (o *serverOptions) buildNodeConfig(limits serverLimits) (config node.Config
 		}
 		config.Drives = append(config.Drives, node.DriveConfig{Path: path, FS: filesystem})
 	}
-	return config, nil
+	return config, o.checkDirectIO(config.Logger)
+}
+
+func (o *serverOptions) checkDirectIO(logger *slog.Logger) error {
+	directories := slices.Clone(o.Drives)
+	if _, err := os.Stat(o.CatalogDirectory); err == nil {
+		directories = append(directories, o.CatalogDirectory)
+	} else if o.CatalogDirectory != "" { // the node may create it
+		directories = append(directories, filepath.Dir(filepath.Clean(o.CatalogDirectory)))
+	}
+	for _, directory := range directories {
+		if isSupported, err := drive.CheckDirectIO(directory); err != nil {
+			return err
+		} else if !isSupported {
+			logger.Warn("filesystem refuses O_DIRECT; verification evicts the page cache instead, "+
+				"but cannot bypass a cache of the filesystem itself", "directory", directory)
+		}
+	}
+	return nil
 }
 
 func runServer(ctx context.Context, options *serverOptions) error {

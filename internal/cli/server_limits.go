@@ -2,7 +2,12 @@ package cli
 
 import (
 	"fmt"
+	"io/fs"
 	"math"
+	"os"
+	"path"
+	"strconv"
+	"strings"
 	"syscall"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
@@ -39,7 +44,26 @@ func readHostLimits() (hostLimits, error) {
 	if err != nil { // there is no cgroup, or it has no limit
 		memoryBytes = math.MaxUint64
 	}
-	return hostLimits{descriptors.Cur, memoryBytes}, nil
+	return hostLimits{descriptors.Cur, min(memoryBytes, readMemoryHigh(os.DirFS("/")))}, nil
+}
+
+// readMemoryHigh returns the lowest memory.high of the process's cgroup and its ancestors, or math.MaxUint64.
+// The kernel stalls a process above it. Package memlimit reads only memory.max.
+func readMemoryHigh(root fs.FS) uint64 {
+	const mountPoint = "sys/fs/cgroup"
+	lowest := uint64(math.MaxUint64)
+	cgroups, _ := fs.ReadFile(root, "proc/self/cgroup") // a missing file means no limit
+	for line := range strings.Lines(string(cgroups)) {
+		cgroup, isUnified := strings.CutPrefix(strings.TrimSpace(line), "0::")
+		for directory := path.Join(mountPoint, cgroup); isUnified && strings.HasPrefix(directory, mountPoint); {
+			content, _ := fs.ReadFile(root, directory+"/memory.high")
+			if limit, err := strconv.ParseUint(strings.TrimSpace(string(content)), 10, 64); err == nil {
+				lowest = min(lowest, limit)
+			}
+			directory = path.Dir(directory)
+		}
+	}
+	return lowest
 }
 
 // serverLimits divide hostLimits among the parts of a node.

@@ -3,6 +3,7 @@ package cli
 import (
 	"math"
 	"testing"
+	"testing/fstest"
 
 	"github.com/stretchr/testify/require"
 
@@ -29,4 +30,15 @@ func TestLimitsFitTheHost(t *testing.T) {
 		connectionRemedy: "raise the cgroup's memory limit from 560 to at least 1120 MiB, and restart the node",
 		s3:               s3api.Limits{MaxRequests: 512, MaxBufferBytes: 64 << 20},
 	}, littleMemory)
+}
+
+func TestMemoryHighOfAnyAncestorIsALimit(t *testing.T) {
+	require.Equal(t, uint64(math.MaxUint64), readMemoryHigh(fstest.MapFS{}))
+	require.EqualValues(t, 600_000_000, readMemoryHigh(fstest.MapFS{
+		"proc/self/cgroup":                                    {Data: []byte("1:cpu:/other\n0::/a.slice/b.slice/c.service\n")},
+		"sys/fs/cgroup/other/memory.high":                     {Data: []byte("1\n")},
+		"sys/fs/cgroup/a.slice/memory.high":                   {Data: []byte("600000000\n")},
+		"sys/fs/cgroup/a.slice/b.slice/memory.high":           {Data: []byte("max\n")},
+		"sys/fs/cgroup/a.slice/b.slice/c.service/memory.high": {Data: []byte("900000000\n")},
+	}))
 }

@@ -23,3 +23,8 @@ func (osFile) Preallocate(_, _ int64) error { return errors.ErrUnsupported }
 
 // getBlockBytes returns the unit of the block counts in filesystem.
 func getBlockBytes(filesystem *unix.Statfs_t) int64 { return int64(filesystem.Bsize) }
+
+// CheckDirectIO always passes: F_NOCACHE needs no alignment.
+func CheckDirectIO(string) (isSupported bool, err error) { return true, nil }
+
+func (osFile) evictPages() error { return errors.ErrUnsupported }

@@ -23,10 +23,7 @@ var deviceErrors = []unix.Errno{
 
 func openDescriptor(path string, mode int, direct bool) (int, error) {
 	if direct {
-		// tmpfs rejects O_DIRECT with EINVAL: its page cache is its storage.
-		if descriptor, err := unix.Open(path, mode|unix.O_DIRECT, 0o600); !errors.Is(err, unix.EINVAL) {
-			return descriptor, err
-		}
+		mode |= unix.O_DIRECT
 	}
 	return unix.Open(path, mode, 0o600)
 }
