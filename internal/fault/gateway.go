@@ -10,3 +10,6 @@ const (
 
 // AuditLogFailing means that the audit log has recently dropped entries.
 const AuditLogFailing Kind = "audit_log_failing"
+
+// WritesRefused means that the node has recently answered a request with 507 Insufficient Storage.
+const WritesRefused Kind = "writes_refused"

@@ -25,6 +25,8 @@ type Report struct {
 	IsDataLost bool `json:"data_lost,omitempty"`
 	// IsAdvice is set if nothing is impaired yet. The cluster then still counts as healthy.
 	IsAdvice bool `json:"advice,omitempty"`
+
+	expiryTime time.Time // zero unless SetReportFor has set it
 }
 
 type reportKey struct {
@@ -52,11 +54,19 @@ func (r *Registry) SetReport(report Report) {
 	}
 	key := reportKey{report.Kind, report.Subject}
 	report.StartTime = time.Now()
-	if previous, exists := r.reports[key]; exists {
+	if previous, exists := r.reports[key]; exists && !previous.isExpired() {
 		report.StartTime = previous.StartTime
 	}
 	r.reports[key] = report
 }
+
+// SetReportFor is SetReport for an event. The report is cleared lifetime after the last call.
+func (r *Registry) SetReportFor(lifetime time.Duration, report Report) {
+	report.expiryTime = time.Now().Add(lifetime)
+	r.SetReport(report)
+}
+
+func (r Report) isExpired() bool { return !r.expiryTime.IsZero() && !time.Now().Before(r.expiryTime) }
 
 // ClearReport removes the report of a fault that has ended, if there is one.
 func (r *Registry) ClearReport(kind Kind, subject string) {
@@ -75,6 +85,7 @@ func (r *Registry) ListReports() []Report {
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	maps.DeleteFunc(r.reports, func(_ reportKey, report Report) bool { return report.isExpired() })
 	return slices.SortedFunc(maps.Values(r.reports), func(a, b Report) int {
 		return cmp.Or(cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.Subject, b.Subject))
 	})

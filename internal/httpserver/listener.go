@@ -56,8 +56,7 @@ type listener struct {
 	mutex sync.Mutex
 	open  map[*connection]struct{}
 
-	closedCounts *prometheus.CounterVec     // by reason
-	faultTimers  map[fault.Kind]*time.Timer // used only by Accept
+	closedCounts *prometheus.CounterVec // by reason
 }
 
 func newListener(socket *net.TCPListener, config Config) *listener {
@@ -65,7 +64,7 @@ func newListener(socket *net.TCPListener, config Config) *listener {
 		TCPListener: socket, config: config,
 		slots: make(chan struct{}, config.MaxConnections), closed: make(chan struct{}),
 		rotations: rate.NewLimiter(rotationsPerSecond, rotationsPerSecond/10),
-		open:      map[*connection]struct{}{}, faultTimers: map[fault.Kind]*time.Timer{},
+		open:      map[*connection]struct{}{},
 	}
 	factory := promauto.With(config.Registerer)
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
@@ -192,10 +191,5 @@ func (l *listener) releaseSlot(conn *connection) {
 
 // reportFault sets a report that lasts for faultLifetime.
 func (l *listener) reportFault(kind fault.Kind, cause, remedy string) {
-	if timer := l.faultTimers[kind]; timer != nil {
-		timer.Reset(faultLifetime)
-	} else {
-		l.faultTimers[kind] = time.AfterFunc(faultLifetime, func() { l.config.Faults.ClearReport(kind, "") })
-	}
-	l.config.Faults.SetReport(fault.Report{Kind: kind, Cause: cause, Remedy: remedy})
+	l.config.Faults.SetReportFor(faultLifetime, fault.Report{Kind: kind, Cause: cause, Remedy: remedy})
 }

@@ -7,11 +7,13 @@ import (
 	"errors"
 	"log/slog"
 	"net/http"
+	"time"
 
 	"github.com/poolstore/poolstore/internal/auth"
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/control"
 	"github.com/poolstore/poolstore/internal/extent"
+	"github.com/poolstore/poolstore/internal/fault"
 	"github.com/poolstore/poolstore/internal/objects"
 )
 
@@ -96,6 +98,9 @@ func translateError(err error) apiError {
 	return errInternal
 }
 
+// refusalReportLifetime covers the time until the measurements of space show a refusal's cause, if that lasts.
+const refusalReportLifetime = 10 * time.Second
+
 // recordError translates, counts and logs an error of the request.
 func (h *Handler) recordError(r *request, err error) apiError {
 	response := translateError(err)
@@ -106,6 +111,12 @@ func (h *Handler) recordError(r *request, err error) apiError {
 		} else if h.warningLimiter.Allow() {
 			level = slog.LevelWarn
 		}
+	}
+	if response.status == http.StatusInsufficientStorage {
+		h.faults.SetReportFor(refusalReportLifetime, fault.Report{
+			Kind: fault.WritesRefused, Cause: "a request has just been answered with 507: " + err.Error(),
+			Remedy: "delete versions, or add a pool; `poolstore drive list` shows the free space",
+		})
 	}
 	h.metrics.errors.WithLabelValues(response.code).Inc()
 	if h.logger.Enabled(r.Context(), level) {

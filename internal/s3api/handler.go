@@ -21,6 +21,7 @@ import (
 	"github.com/poolstore/poolstore/internal/auth"
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/fault"
 	"github.com/poolstore/poolstore/internal/objects"
 )
 
@@ -47,6 +48,7 @@ type Config struct {
 	// ObserveLatency receives the duration of every authenticated request.
 	ObserveLatency func(operation string, latency time.Duration)
 	AuditLog       *audit.Log
+	Faults         *fault.Registry // may be nil
 	Logger         *slog.Logger
 	Registerer     prometheus.Registerer
 	Now            func() time.Time
@@ -55,6 +57,7 @@ type Config struct {
 // Handler is the S3 endpoint of one node. It must not be placed behind an
 // http.ServeMux, which redirects paths that are legal object keys.
 type Handler struct {
+	faults         *fault.Registry
 	cluster        Cluster
 	objects        *objects.Service
 	region         string
@@ -77,6 +80,7 @@ func NewHandler(config Config) *Handler {
 		config.Now = time.Now
 	}
 	handler := &Handler{
+		faults:         config.Faults,
 		cluster:        config.Cluster,
 		objects:        config.Objects,
 		region:         cmp.Or(config.Region, defaultRegion),

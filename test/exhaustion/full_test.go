@@ -72,6 +72,7 @@ func (c *cluster) storeUntilFull(size int) []string {
 	const maxCount = 1 << 20
 	keys := c.storeObjects(size, maxCount)
 	require.Less(c.t, len(keys), maxCount)
+	require.Contains(c.t, c.MustRunCLI("status"), "answered with 507")
 	c.t.Logf("full after %d objects of %d bytes", len(keys), size)
 	return keys
 }
