@@ -11,9 +11,9 @@ import (
 
 // expireVersion deletes a version or adds a marker, and logs that in the audit log. The bucket's
 // rule wants no copy to remain. The entry checks the request's conditions and the version's lock again.
-func (s *Service) expireVersion(ctx context.Context, bucketName string, request *catalog.DeleteRequest) error {
+func (s *Service) expireVersion(ctx context.Context, bucketName, ruleID string, request *catalog.DeleteRequest) error {
 	result, err := s.config.Objects.DeleteVersion(ctx, request)
-	entry := audit.Entry{Operation: "lifecycle:Expire", Bucket: bucketName, Object: request.Key}
+	entry := audit.Entry{Operation: "lifecycle:Expire", Bucket: bucketName, Object: request.Key, Detail: "rule=" + ruleID}
 	entry.VersionID = request.Conditions.IfSequence.FormatID()
 	if err == nil {
 		entry.VersionID, entry.DeleteMarker = result.VersionID(), result.Marker
@@ -24,12 +24,12 @@ func (s *Service) expireVersion(ctx context.Context, bucketName string, request 
 
 // abortUpload cannot remove a version: a completion and an abort exclude each other in the log.
 func (s *Service) abortUpload(
-	ctx context.Context, bucketName string, target catalog.Target, upload record.Sequence,
+	ctx context.Context, bucketName, ruleID string, target catalog.Target, upload record.Sequence,
 ) error {
 	err := s.config.Objects.AbortUpload(ctx, target, upload)
 	s.auditDeletion(audit.Entry{
 		Operation: "lifecycle:AbortMultipartUpload", Bucket: bucketName, Object: target.Key,
-		Detail: "upload=" + upload.FormatID(),
+		Detail: "upload=" + upload.FormatID() + " rule=" + ruleID,
 	}, err)
 	return err
 }

@@ -147,9 +147,10 @@ func (h *historyScan) applyRules(version *versionState) {
 		selector.Sequence = version.sequence
 	}
 	if due.kind != actionTransition {
+		ruleID := h.policy.findExpirationRule(version, due.kind)
 		h.startJob(job{name: "expire", key: target.Key, run: func(ctx context.Context) error {
 			request := catalog.DeleteRequest{Target: target, Version: selector, Conditions: conditions}
-			return h.expireVersion(ctx, h.bucket.Name, &request)
+			return h.expireVersion(ctx, h.bucket.Name, ruleID, &request)
 		}})
 	} else if !version.isBodyElsewhere {
 		intent := catalog.Task{Target: target, Version: version.sequence, Remote: record.Remote{Tier: due.tier}}

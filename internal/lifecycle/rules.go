@@ -159,10 +159,28 @@ func (p *policy) checkDue(configured *clustermap.LifecycleAction, version *versi
 	return dueTime, configured.Date.IsZero() && configured.Days == 0 || !dueTime.After(p.now)
 }
 
-// isUploadExpired reports whether a rule aborts an upload that was created at modTime.
-func (p *policy) isUploadExpired(key string, modTime int64) bool {
-	return slices.ContainsFunc(p.rules, func(rule clustermap.LifecycleRule) bool {
-		return matchesKey(&rule, key) && rule.AbortUploadDays != nil &&
+// findRule returns the ID of the first rule that matches.
+func (p *policy) findRule(matches func(*clustermap.LifecycleRule) bool) (ruleID string, isFound bool) {
+	for index := range p.rules {
+		if matches(&p.rules[index]) {
+			return p.rules[index].ID, true
+		}
+	}
+	return "", false
+}
+
+// findExpirationRule returns the ID of a rule by which the expiration kind is due for version.
+func (p *policy) findExpirationRule(version *versionState, kind actionKind) string {
+	ruleID, _ := p.findRule(func(rule *clustermap.LifecycleRule) bool {
+		return matchesVersion(rule, version) && p.selectExpiration(rule, version) == kind
+	})
+	return ruleID
+}
+
+// findAbortRule returns the ID of a rule that aborts an upload that was created at modTime.
+func (p *policy) findAbortRule(key string, modTime int64) (ruleID string, isFound bool) {
+	return p.findRule(func(rule *clustermap.LifecycleRule) bool {
+		return matchesKey(rule, key) && rule.AbortUploadDays != nil &&
 			!objects.AddDays(time.Unix(0, modTime), *rule.AbortUploadDays, p.dayLength).After(p.now)
 	})
 }

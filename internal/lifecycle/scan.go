@@ -61,15 +61,18 @@ func (s *Service) newPolicy(bucket *clustermap.Bucket) *policy {
 // visitUpload aborts an upload that a rule has expired or whose bucket is deleted.
 func (s *setScan) visitUpload(upload storedRecord) error {
 	target := catalog.Target{Bucket: upload.key.Bucket(), Key: upload.key.ObjectKey()}
-	isDue, bucketName := !s.set.HasBucket(target.Bucket), ""
+	isDue, bucketName, ruleID := !s.set.HasBucket(target.Bucket), "", ""
 	for _, bucket := range s.config.View.GetSettings().Buckets {
-		if bucket.ID == target.Bucket && s.newPolicy(bucket).isUploadExpired(target.Key, upload.value.DecodeSummary().ModTime) {
-			isDue, bucketName = true, bucket.Name
+		if bucket.ID != target.Bucket {
+			continue
+		}
+		if id, isFound := s.newPolicy(bucket).findAbortRule(target.Key, upload.value.DecodeSummary().ModTime); isFound {
+			isDue, bucketName, ruleID = true, bucket.Name, id
 		}
 	}
 	if isDue {
 		s.startJob(job{name: "abort_upload", key: target.Key, run: func(ctx context.Context) error {
-			return s.abortUpload(ctx, bucketName, target, upload.key.Sequence())
+			return s.abortUpload(ctx, bucketName, ruleID, target, upload.key.Sequence())
 		}})
 	}
 	return nil

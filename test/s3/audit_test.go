@@ -149,7 +149,7 @@ func TestAuditLogHasLifecycleDeletionsAndOptionalReads(t *testing.T) {
 	require.NoError(t, err)
 	f.requireSuccess(f.PutBucketLifecycleConfiguration(t.Context(), &s3.PutBucketLifecycleConfigurationInput{
 		Bucket: bucket, LifecycleConfiguration: &types.BucketLifecycleConfiguration{Rules: []types.LifecycleRule{{
-			Status: types.ExpirationStatusEnabled, Filter: &types.LifecycleRuleFilter{},
+			ID: new("cleanup"), Status: types.ExpirationStatusEnabled, Filter: &types.LifecycleRuleFilter{},
 			NoncurrentVersionExpiration:    &types.NoncurrentVersionExpiration{NoncurrentDays: new(int32(1))},
 			AbortIncompleteMultipartUpload: &types.AbortIncompleteMultipartUpload{DaysAfterInitiation: new(int32(1))},
 		}}},
@@ -157,7 +157,7 @@ func TestAuditLogHasLifecycleDeletionsAndOptionalReads(t *testing.T) {
 	f.waitForAuditEntries(
 		"root GetObject videos/key "+*old.VersionId+" OK",
 		"root PutBucketLifecycleConfiguration videos OK",
-		"lifecycle:Expire videos/key "+*old.VersionId+" OK",
-		"lifecycle:AbortMultipartUpload videos/key OK upload="+*upload.UploadId,
+		"lifecycle:Expire videos/key "+*old.VersionId+" OK rule=cleanup",
+		"lifecycle:AbortMultipartUpload videos/key OK upload="+*upload.UploadId+" rule=cleanup",
 	)
 }
