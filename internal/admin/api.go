@@ -33,6 +33,7 @@ const (
 	routeCreateKey    = "create-key"
 	routeExecute      = "execute"
 	routePlan         = "plan"
+	routePlanPool     = "plan-pool"
 	routeStatus       = "status"
 	routeRuns         = "runs"
 	routeOperations   = "operations"

@@ -63,6 +63,11 @@ func (c *Client) AddPool(ctx context.Context, pool PoolRequest) (control.Operati
 	return c.Execute(ctx, control.Request{Kind: control.KindPoolAdd, Pool: pool})
 }
 
+// PlanPool returns the pool that AddPool would create.
+func (c *Client) PlanPool(ctx context.Context, pool PoolRequest) (control.PoolPlan, error) {
+	return queryRoute[control.PoolPlan](ctx, c, routePlanPool, pool)
+}
+
 // StartRebalance starts a rebalance. The operation's RunID identifies it.
 func (c *Client) StartRebalance(ctx context.Context) (control.Operation, error) {
 	return c.Execute(ctx, control.Request{Kind: control.KindRebalanceStart})

@@ -69,6 +69,7 @@ func NewHandler(config Config) *Handler {
 		routeExecute:      newCommandRoute(h.executeCommand),
 		routeRecover:      newCommandRoute(h.forceRecovery),
 		routePlan:         newQueryRoute(config.Agent.PlanRun),
+		routePlanPool:     newQueryRoute(config.Agent.PlanPool),
 		routeRuns:         newQueryRoute(config.Agent.ListRuns),
 		routeOperations:   newQueryRoute(h.listOperations),
 		routeStatus:       newQueryRoute(h.getStatus),
@@ -148,7 +149,7 @@ func (h *Handler) serveRequest(request *http.Request) (reply any, err error) {
 
 func needsControlLeader(route string) bool {
 	return slices.Contains([]string{routeCreateKey, routeExecute, routePlan, routeRuns, routeOperations, routeStatus,
-		routeCheckNodes}, route)
+		routeCheckNodes, routePlanPool}, route)
 }
 
 // refreshKeys tries to fetch the newest keys. It fails only with control.ErrNotJoined,

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -33,7 +34,6 @@ func (h *Handler) checkShardsComplete(ctx context.Context, set clustermap.SetID)
 	return err
 }
 
-// checkNodes counts only drives that are up and caught up as survivors.
 func (h *Handler) checkNodes(ctx context.Context, query NodeQuery) (NodeCheck, error) {
 	if len(query.Nodes)+len(query.Racks) == 0 {
 		return NodeCheck{}, errors.New("name at least one node or rack to check")
@@ -50,7 +50,7 @@ func (h *Handler) checkNodes(ctx context.Context, query NodeQuery) (NodeCheck, e
 		}
 		query.Nodes = append(query.Nodes, names...)
 	}
-	isStopped, isUp := map[clustermap.NodeID]bool{}, map[clustermap.DriveID]bool{}
+	isStopped := map[clustermap.NodeID]bool{}
 	for _, name := range query.Nodes {
 		node, err := m.FindNode(name)
 		if err != nil {
@@ -60,26 +60,53 @@ func (h *Handler) checkNodes(ctx context.Context, query NodeQuery) (NodeCheck, e
 			isStopped[node.ID], check.Nodes = true, append(check.Nodes, node.Name)
 		}
 	}
+	check.Reasons = append(check.Reasons, h.listStopRefusals(ctx, m, status, isStopped)...)
+	check.Safe = len(check.Reasons) == 0
+	return check, nil
+}
+
+// listStopRefusals counts only drives that are up and caught up as survivors.
+func (h *Handler) listStopRefusals(
+	ctx context.Context, m *clustermap.Map, status control.ClusterStatus, isStopped map[clustermap.NodeID]bool,
+) (reasons []string) {
+	states, isServing := map[clustermap.DriveID]control.Health{}, map[clustermap.SetID]bool{}
 	for _, drive := range status.Drives {
-		isUp[drive.ID] = drive.State == control.HealthUp
+		states[drive.ID] = drive.State
 	}
-	isAffected := func(member clustermap.Member) bool { return isStopped[member.Node] }
-	survives := func(member clustermap.Member) bool { return isUp[member.Drive] && !isStopped[member.Node] }
+	for _, set := range status.Sets {
+		isServing[set.ID] = set.State != control.Unavailable && set.VotersUp > set.VoterCount/2
+	}
+	isNamed := func(member clustermap.Member) bool { return isStopped[member.Node] }
+	isLost := func(member clustermap.Member) bool {
+		return isNamed(member) && states[member.Drive] != control.HealthDown
+	}
+	survives := func(member clustermap.Member) bool {
+		return !isNamed(member) && states[member.Drive] == control.HealthUp
+	}
+	maySurvive := func(member clustermap.Member) bool {
+		return survives(member) || !isNamed(member) && states[member.Drive] == control.HealthUnknown
+	}
 	for _, set := range m.ListLiveSets() {
-		if !slices.ContainsFunc(m.GetSet(set).Members, isAffected) {
+		// A set that serves without the nodes that are down loses nothing if they stay down.
+		members := m.GetSet(set).Members
+		if !slices.ContainsFunc(members, isNamed) || isServing[set] && !slices.ContainsFunc(members, isLost) {
 			continue
 		}
-		err := m.CheckSetSurvives(set, survives)
-		if err == nil {
+		err := m.CheckSetSurvives(set, maySurvive)
+		if err == nil && m.CheckSetSurvives(set, survives) != nil {
+			err = fmt.Errorf("set %d of %s has not reported whether its drives hold all their shards; "+
+				"try again in a few seconds", set, m.GetSetPool(set).Name)
+		} else if err == nil {
 			err = h.checkShardsComplete(ctx, set)
 		}
 		if err != nil {
-			check.Reasons = append(check.Reasons, err.Error())
+			reasons = append(reasons, err.Error())
 		}
 	}
-	if err := m.CheckControlSurvives(survives); err != nil && slices.ContainsFunc(m.ControlVoters, isAffected) {
-		check.Reasons = append(check.Reasons, err.Error())
+	// The control group has just answered, so it has a quorum without the nodes that its leader cannot reach.
+	if slices.ContainsFunc(m.ControlVoters, isLost) && m.CheckControlSurvives(survives) != nil {
+		reasons = append(reasons, cmp.Or(m.CheckControlSurvives(maySurvive),
+			errors.New("the state of the other control voters' drives is unknown; try again in a few seconds")).Error())
 	}
-	check.Safe = len(check.Reasons) == 0
-	return check, nil
+	return reasons
 }

@@ -168,8 +168,7 @@ func (s *operatorSession) printNewPool(name string) {
 	}
 	for _, pool := range status.Pools {
 		if pool.Name == name {
-			s.printLine("Nodes: %d. Erasure sets: %d, each %d+%d. Usable capacity: %s.", pool.NodeCount, pool.SetCount,
-				pool.DataShards, pool.ParityShards, display.FormatBytes(pool.CapacityBytes))
+			s.printPoolLayout(pool.NodeCount, pool.SetCount, pool.DataShards, pool.ParityShards, pool.CapacityBytes)
 		}
 	}
 }
@@ -217,10 +216,14 @@ func newPoolListCommand() *cobra.Command {
 
 func newPoolAddCommand() *cobra.Command {
 	var pool admin.PoolRequest
+	var isDryRun bool
 	command := newOperatorCommand("add [SERVER...]",
 		"Create a pool from the waiting servers: all of them, or those named", func(s *operatorSession) error {
 			if err := completePoolRequest(s, &pool); err != nil {
 				return err
+			}
+			if isDryRun {
+				return s.showPoolPlan(pool)
 			}
 			operation, err := s.client.AddPool(s.ctx, pool)
 			if err != nil {
@@ -237,7 +240,30 @@ Add --dry-run to see the plan.`)
 			})
 		})
 	addPoolFlags(command, &pool)
+	command.Flags().BoolVar(&isDryRun, "dry-run", false, "show the servers, the erasure code and any warning, and change nothing")
 	return command
+}
+
+func (s *operatorSession) showPoolPlan(pool admin.PoolRequest) error {
+	plan, err := s.client.PlanPool(s.ctx, pool)
+	if err != nil {
+		return err
+	}
+	s.printWarning(plan.Warning)
+	return s.printResult(plan, func() {
+		s.printLine("%s would be added.", plan.Name)
+		s.printPoolLayout(len(plan.Servers), plan.SetCount, plan.DataShards, plan.ParityShards, plan.CapacityBytes)
+		s.printLine("")
+		printTable(s.printer, "SERVER\tRACK\tADDRESS\tDRIVES", plan.Servers, func(server control.WaitingServer) []any {
+			return []any{server.Name, server.Rack, server.Address, server.DriveCount}
+		})
+		s.printLine("\nThis was a dry run: nothing was changed. With --nodes %d, the command refuses any other number of servers.", len(plan.Servers))
+	})
+}
+
+func (p *printer) printPoolLayout(nodeCount, setCount, dataShards, parityShards int, capacityBytes int64) {
+	p.printLine("Nodes: %d. Erasure sets: %d, each %d+%d. Usable capacity: %s.", nodeCount, setCount,
+		dataShards, parityShards, display.FormatBytes(capacityBytes))
 }
 
 func newPoolRemoveCommand() *cobra.Command {

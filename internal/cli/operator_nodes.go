@@ -40,7 +40,8 @@ func listNodes(s *operatorSession) error {
 	}
 	nodes := status.Nodes
 	for _, server := range status.WaitingServers {
-		nodes = append(nodes, control.NodeStatus{Name: server.Name, Address: server.Address, State: "waiting"})
+		nodes = append(nodes, control.NodeStatus{Name: server.Name, Address: server.Address, Rack: server.Rack,
+			State: "waiting"})
 	}
 	return s.printResult(nodes, func() {
 		printTable(s.printer, "NODE\tPOOL\tSTATE\tRACK\tADDRESS\tENDPOINT\tCONTROL\tVERSION\tFORMATS\tPROBLEM", nodes,

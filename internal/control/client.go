@@ -91,6 +91,11 @@ func (a *Agent) PlanRun(ctx context.Context, request Request) (RunPlan, error) {
 	return queryLeader[RunPlan](ctx, a, methodPlan, request)
 }
 
+// PlanPool returns the pool that `pool add` would create, without changing anything.
+func (a *Agent) PlanPool(ctx context.Context, pool PoolRequest) (PoolPlan, error) {
+	return queryLeader[PoolPlan](ctx, a, methodPlanPool, pool)
+}
+
 // GetStatus returns the state of every pool, set, node and drive.
 func (a *Agent) GetStatus(ctx context.Context) (ClusterStatus, error) {
 	return queryLeader[ClusterStatus](ctx, a, methodGetStatus, struct{}{})
@@ -117,9 +122,13 @@ func (a *Agent) GetWitnessedCommit(ctx context.Context, set clustermap.SetID) (c
 
 // ListWaitingServers returns the servers that `cluster init` would find from this node.
 func (a *Agent) ListWaitingServers(ctx context.Context) []WaitingServer {
+	return describeWaitingServers(a.enrollment.discoverServers(ctx, nil))
+}
+
+func describeWaitingServers(specs []clustermap.NodeSpec) []WaitingServer {
 	servers := []WaitingServer{}
-	for _, server := range a.enrollment.discoverServers(ctx, nil) {
-		servers = append(servers, WaitingServer{Name: server.Name, Address: server.Address,
+	for _, server := range specs {
+		servers = append(servers, WaitingServer{Name: server.Name, Address: server.Address, Rack: server.Rack,
 			DriveCount: len(server.Drives)})
 	}
 	return servers

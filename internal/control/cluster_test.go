@@ -3,6 +3,7 @@ package control_test
 import (
 	"bytes"
 	"fmt"
+	"io"
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
@@ -35,6 +36,7 @@ type server struct {
 	*node.Node
 	name, address string
 	rack          string
+	log           bytes.Buffer // read it only while the node is stopped
 	drives        []*drivetest.FS
 	ssd           *drivetest.FS // holds the catalogs, unless it is nil
 }
@@ -42,13 +44,14 @@ type server struct {
 // testCluster runs complete nodes in simulated time, on an in-memory network and in-memory drives.
 type testCluster struct {
 	*rpctest.Network
-	t          *testing.T
-	servers    []*server
-	tier       lateTier
-	driveCount int // of each new server
-	rackCount  int // if not zero, new servers go into this many racks in turn
-	hasSSDs    bool
-	objects    map[string][]byte // the acknowledged writes
+	t           *testing.T
+	servers     []*server
+	tier        lateTier
+	driveCount  int // of each new server
+	rackCount   int // if not zero, new servers go into this many racks in turn
+	hasSSDs     bool
+	joinServers []*server         // if not nil, --join names only these
+	objects     map[string][]byte // the acknowledged writes
 }
 
 // runWithCluster runs test on pools of the given node counts, each one set. pool-1
@@ -116,9 +119,12 @@ func (c *testCluster) startServers(servers ...*server) {
 	for _, s := range servers {
 		config := node.Config{Name: s.name, Rack: s.rack, Network: c.NewHost(s.address),
 			Join: listAddresses(c.servers), Region: "us-east-1", CacheBytes: 1 << 20,
-			TierTransport: &c.tier, LateUploadWindow: lateUploadWindow, Logger: slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("node", s.name)}
+			TierTransport: &c.tier, LateUploadWindow: lateUploadWindow, Logger: slog.New(slog.NewTextHandler(io.MultiWriter(c.t.Output(), &s.log), nil)).With("node", s.name)}
 		for index, filesystem := range s.drives {
 			config.Drives = append(config.Drives, node.DriveConfig{Path: fmt.Sprintf("/d%d", index+1), FS: filesystem})
+		}
+		if c.joinServers != nil {
+			config.Join = listAddresses(c.joinServers)
 		}
 		if s.ssd != nil {
 			config.CatalogFS = s.ssd

@@ -20,13 +20,7 @@ func (c *mapChanger) gatherInput(ctx context.Context, request Request) (input co
 	m := c.getState().Map
 	switch request.Kind {
 	case KindPoolAdd:
-		for _, name := range request.Pool.Nodes {
-			if node := m.GetNodeByName(name); node != nil && m.IsMember(node.ID) {
-				return commandInput{err: fmt.Errorf("node %s already belongs to %s", node.Name,
-					m.GetPool(node.Pool).Name)}
-			}
-		}
-		input.servers, input.err = c.agent.enrollment.selectServers(ctx, request.Pool)
+		input.servers, input.err = c.selectPoolServers(ctx, request.Pool)
 	case KindNodeReplace:
 		selection := PoolRequest{NodeCount: 1}
 		if request.Replacement != "" {
@@ -49,4 +43,14 @@ func (c *mapChanger) gatherInput(ctx context.Context, request Request) (input co
 		input.err = c.agent.enrollment.reserveServers(ctx, input.servers.Nodes, claim{m.ClusterID, m.LastIDs.Node + 1})
 	}
 	return input
+}
+
+func (c *mapChanger) selectPoolServers(ctx context.Context, pool PoolRequest) (clustermap.PoolSpec, error) {
+	m := c.getState().Map
+	for _, name := range pool.Nodes {
+		if node := m.GetNodeByName(name); node != nil && m.IsMember(node.ID) {
+			return clustermap.PoolSpec{}, fmt.Errorf("node %s already belongs to %s", node.Name, m.GetPool(node.Pool).Name)
+		}
+	}
+	return c.agent.enrollment.selectServers(ctx, pool)
 }

@@ -48,6 +48,7 @@ const (
 	methodGetWitnessedCommit
 	methodDivertFullSets
 	methodGetWitnessedMark
+	methodPlanPool
 )
 
 func stripVersion(encoded []byte, newest clustermap.FormatVersion) ([]byte, error) {

@@ -16,6 +16,9 @@ import (
 	"github.com/poolstore/poolstore/internal/wait"
 )
 
+// joinWarningInterval outlasts an election, and the start of the other servers of a new cluster.
+const joinWarningInterval = 10 * time.Second
+
 // enrollment brings waiting servers into a cluster: this one, or those that a command names.
 type enrollment struct {
 	agentPart
@@ -58,6 +61,7 @@ func selectJoinAddresses(join []string, round int) (addresses []string) {
 // agent is closed first.
 func (e *enrollment) announceUntilJoined() bool {
 	var memberAddress string
+	warningTime := time.Now().Add(joinWarningInterval)
 	backoff := wait.Backoff{Min: minAnnounceInterval, Max: announceInterval}
 	for round := 0; !e.agent.hasJoined(); round++ {
 		targets := []string{memberAddress}
@@ -79,6 +83,13 @@ func (e *enrollment) announceUntilJoined() bool {
 				e.config.Logger.Error("cannot join: the releases are incompatible", "error", errs[index])
 			}
 		}
+		if memberAddress != "" {
+			warningTime = time.Now().Add(joinWarningInterval)
+		} else if cause := errors.Join(errs...); cause != nil && time.Now().After(warningTime) {
+			warningTime = time.Now().Add(joinWarningInterval)
+			e.config.Logger.Warn("no node of --join has passed this server's announcement to a cluster",
+				"peers", targets, "error", cause)
+		}
 		if !waitForSignal(e.ctx, e.agent.joined, backoff.NextDelay()) {
 			return false
 		}
@@ -89,6 +100,9 @@ func (e *enrollment) announceUntilJoined() bool {
 // handleAnnounce reports whether the announcement reached a control leader. It
 // does not wait for an election, which would delay the caller's own start-up.
 func (e *enrollment) handleAnnounce(ctx context.Context, address string) (bool, error) {
+	if m := e.agent.GetMap(); e.agent.hasJoined() && !m.IsMember(e.agent.GetNodeID()) {
+		return false, fmt.Errorf("node %s is retired or evicted; set --join to nodes of an active pool", e.config.Name)
+	}
 	e.waiting.addAddress(address)
 	leader := e.agent.leaderAddress.Load()
 	if leader == nil {

@@ -295,7 +295,10 @@ func (s *clusterSnapshot) findMemberProblems(set *setHealth) (findings []finding
 			}
 			found.kind, found.title = ProblemDriveFailed, "failed drives"
 			found.remedy = "mount an empty drive at the same path, which the server adopts and rebuilds by itself"
-			if s.findSwappedDrive(member) != nil {
+			if s.findAdoptedDrive(set, member) != nil {
+				found.kind, found.title = ProblemDriveRecovering, "empty drives that are being adopted"
+				found.remedy = "wait; their rebuild starts by itself, and `poolstore scrub status` shows its progress"
+			} else if s.findSwappedDrive(member) != nil {
 				found.remedy = "wait if the new drive at that path is empty, because the server adopts it once its " +
 					"set has a quorum; otherwise mount the original drive or an empty one there"
 			}

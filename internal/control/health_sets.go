@@ -156,6 +156,16 @@ func (s *clusterSnapshot) assessMember(set *setHealth, index int, member cluster
 	return health
 }
 
+// findAdoptedDrive returns the empty drive that is about to replace member by itself, or nil.
+func (s *clusterSnapshot) findAdoptedDrive(set *setHealth, member memberHealth) *driveReport {
+	swapped := s.findSwappedDrive(member)
+	if swapped == nil || !set.hasQuorum ||
+		s.Map.Derive(s.Map.Epoch).ReplaceDrive(member.Drive, member.Node, swapped.DriveSpec) != nil {
+		return nil
+	}
+	return swapped
+}
+
 // findLeaderReport returns the member that reports leading in the highest term, or nil.
 func (s *setHealth) findLeaderReport() (leader *memberHealth) {
 	for index, member := range s.members {

@@ -86,9 +86,13 @@ func (s *clusterSnapshot) describeNodes() []NodeStatus {
 
 func (s *clusterSnapshot) describeDrives(sets []*setHealth) []DriveStatus {
 	states, drivesByNode := map[clustermap.DriveID]Health{}, map[clustermap.NodeID][]clustermap.Drive{}
+	isAdopted := map[string]bool{} // by UUID
 	for _, set := range sets {
 		for _, member := range set.members {
 			states[member.Drive] = member.state
+			if adopted := s.findAdoptedDrive(set, member); adopted != nil {
+				states[member.Drive], isAdopted[adopted.UUID] = HealthRecovering, true
+			}
 		}
 	}
 	for _, drive := range s.Map.Drives {
@@ -117,7 +121,7 @@ func (s *clusterSnapshot) describeDrives(sets []*setHealth) []DriveStatus {
 			isAssigned := slices.ContainsFunc(drives, func(drive clustermap.Drive) bool {
 				return drive.UUID == report.UUID
 			})
-			if nodeState == HealthUp && report.hasSizes() && !isAssigned {
+			if nodeState == HealthUp && report.hasSizes() && !isAssigned && !isAdopted[report.UUID] {
 				statuses = append(statuses, DriveStatus{Node: node.Name, Path: report.Path, Pool: pool,
 					State:      HealthSpare,
 					TotalBytes: report.TotalBytes, AvailableBytes: report.AvailableBytes, Age: age})

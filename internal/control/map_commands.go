@@ -175,6 +175,10 @@ func findDrive(m *clustermap.Map, name string) (clustermap.Drive, error) {
 			return drive, nil
 		}
 	}
+	if id, err := strconv.Atoi(name); err == nil && id > 0 && id <= int(m.LastIDs.Drive) {
+		return clustermap.Drive{}, fmt.Errorf("drive %d has already been replaced, or its pool removed; an empty drive "+
+			"at the same path is adopted under a new ID, which `poolstore drive list` shows", id)
+	}
 	return clustermap.Drive{}, fmt.Errorf("drive %q does not exist; use an ID or NODE:PATH from `poolstore drive "+
 		"list`", name)
 }

@@ -103,3 +103,23 @@ func TestClusterReturnsAfterEveryAddressHasChanged(t *testing.T) {
 		})
 	}
 }
+
+func TestPoolPlanShowsTheLayoutAndRackWarningAndChangesNothing(t *testing.T) {
+	runWithCluster(t, []int{3}, func(t *testing.T, c *testCluster) {
+		c.rackCount = 2
+		c.addServers(7)
+		before := c.getAgent().GetMap()
+		plan, err := c.getAgent().PlanPool(t.Context(), control.PoolRequest{})
+		require.NoError(t, err)
+		require.Equal(t, []int{7, 1, 5, 2}, []int{len(plan.Servers), plan.SetCount, plan.DataShards, plan.ParityShards})
+		require.Contains(t, plan.Warning, "rack")
+		require.Equal(t, "rack-2", plan.Servers[0].Rack)
+		require.Equal(t, plan.Servers, c.getStatus().WaitingServers)
+		_, err = c.getAgent().PlanPool(t.Context(), control.PoolRequest{NodeCount: 8})
+		require.ErrorContains(t, err, "expected 8 waiting servers and found 7")
+		c.requireUnchanged(before)
+
+		require.Equal(t, plan.Warning, c.executeCommand(control.Request{Kind: control.KindPoolAdd}).Message)
+		require.Equal(t, plan.CapacityBytes, c.getStatus().Pools[1].CapacityBytes)
+	})
+}

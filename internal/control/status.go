@@ -102,6 +102,7 @@ type DriveStatus struct {
 type WaitingServer struct {
 	Name       string `json:"name"`
 	Address    string `json:"address"`
+	Rack       string `json:"rack,omitempty"`
 	DriveCount int    `json:"drive_count"`
 }
 

@@ -1,6 +1,7 @@
 package control_test
 
 import (
+	"fmt"
 	"strings"
 	"syscall"
 	"testing"
@@ -46,5 +47,41 @@ func TestRefusedEvictionSaysThatUncheckedDrivesAreNotCounted(t *testing.T) {
 		time.Sleep(time.Minute)
 		eviction := control.Request{Kind: control.KindNodeEvict, Nodes: []string{c.servers[5].name}}
 		require.Contains(t, c.executeCommand(eviction).Message, "0 working drives that are confirmed as complete")
+	})
+}
+
+func TestEmptyDriveIsNeverShownAsFailedBeforeItsAdoption(t *testing.T) {
+	runWithCluster(t, []int{6}, func(t *testing.T, c *testCluster) {
+		c.waitUntilHealthy()
+		swapped, oldDrive := c.servers[4], c.getStatus().Drives[4]
+		c.crashServers(swapped)
+		swapped.drives[0] = drivetest.NewFS()
+		c.startServers(swapped)
+		c.waitUntil("the drive is adopted and rebuilt", func() bool {
+			status := c.getStatus()
+			require.Len(t, status.Drives, 6)
+			for _, drive := range status.Drives {
+				require.NotEqual(t, control.HealthFailed, drive.State)
+			}
+			require.NotContains(t, strings.Join(status.Problems, "\n"), "failed drives")
+			return status.Health == control.Healthy
+		})
+		replacement := control.Request{Kind: control.KindDriveReplace, Name: fmt.Sprint(oldDrive.ID)}
+		require.Contains(t, c.executeCommand(replacement).Message, "has already been replaced")
+	})
+}
+
+func TestServerThatJoinsOnlyRetiredNodesLogsTheCause(t *testing.T) {
+	runWithCluster(t, []int{3, 3}, func(t *testing.T, c *testCluster) {
+		c.requireApplied(startDecommission)
+		c.requireRunCompletes()
+		c.joinServers = c.servers[:3]
+		added := c.addServers(1)[0]
+		time.Sleep(15 * time.Second)
+		c.crashServers(c.joinServers...)
+		time.Sleep(15 * time.Second)
+		c.crashServers(added)
+		require.Regexp(t, "no node of --join.*is retired or evicted", added.log.String())
+		require.Regexp(t, "no node of --join.*connection refused", added.log.String())
 	})
 }

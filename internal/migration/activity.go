@@ -46,7 +46,8 @@ func (k *taskTracker) describeActivity() (activity clustermap.WalkActivity) {
 		if t.current != nil {
 			activity.CopiedBytes += t.current.copiedBytes
 		}
-		if t.isStalled() && (oldest == nil || t.blockedTime.Before(oldest.blockedTime)) {
+		isReported := t.isOverdue() || t.isStalled() && !k.isRecoveringLocked(t)
+		if isReported && (oldest == nil || t.blockedTime.Before(oldest.blockedTime)) {
 			oldest = t
 		}
 	}

@@ -44,6 +44,7 @@ type attempt struct {
 	cancel  context.CancelCauseFunc
 
 	// The remaining fields are guarded by taskTracker.mutex.
+	startTime    time.Time
 	activityTime time.Time
 	waiterCount  int // requests that the throttle holds
 	copiedBytes  int64
@@ -116,6 +117,7 @@ func (k *taskTracker) beginAttempt(a *attempt) {
 		k.recordProgressLocked(t)
 	}
 	k.tasks[t], t.current, t.batch, a.activityTime = struct{}{}, a, a.batch, time.Now()
+	a.startTime = a.activityTime
 }
 
 func (k *taskTracker) removeTask(t *task) {
@@ -196,6 +198,14 @@ func (k *taskTracker) cancelInactiveAttempts() {
 // isStalled ignores a single failure: the next attempt, on another worker, may just be waiting for the throttle.
 func (t *task) isStalled() bool {
 	return t.failureCount >= 2 && time.Since(t.blockedTime) >= stallDelay
+}
+
+// isRecoveringLocked reports whether the current attempt of t has neither failed nor hung for stallDelay.
+// Under a throttle, it may need minutes to get further than the attempts that failed.
+func (k *taskTracker) isRecoveringLocked(t *task) bool {
+	a := t.current
+	return a != nil && time.Since(a.startTime) >= stallDelay &&
+		(a.waiterCount > 0 || time.Since(a.activityTime) < stallDelay || k.progressTimes[t.Target].After(a.startTime))
 }
 
 func (t *task) isOverdue() bool {

@@ -59,3 +59,18 @@ func TestAttemptIsCancelledIfItHangsButNotWhileItIsThrottled(t *testing.T) {
 		require.NoError(t, throttled.ctx.Err())
 	})
 }
+
+func TestStallEndsWhileTheRetryWaitsForTheThrottle(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		tracker, task := &taskTracker{}, newTestTask()
+		for range 2 {
+			tracker.recordFailure(beginTestAttempt(tracker, task), errors.New("target is down"))
+		}
+		retry := beginTestAttempt(tracker, task)
+		time.Sleep(2 * stallDelay)
+		require.NotEmpty(t, tracker.describeActivity().StallReason, "the retry hangs")
+		defer tracker.recordRequest(retry, 0)()
+		time.Sleep(2 * stallDelay)
+		require.Empty(t, tracker.describeActivity().StallReason)
+	})
+}

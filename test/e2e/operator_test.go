@@ -3,6 +3,7 @@ package e2e_test
 import (
 	"encoding/json"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/credentials"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/poolstore/poolstore/internal/admin"
@@ -151,4 +153,30 @@ func TestReportCoversEveryRunOfADrain(t *testing.T) {
 	require.Regexp(t, fmt.Sprintf(`Net change between runs +%d `, addedCount), report)
 	require.Contains(t, report, "The account balances")
 	require.Contains(t, report, "safe to power off")
+}
+
+func TestStatusAndNodeCheckWithAsManyNodesDownAsTheParity(t *testing.T) {
+	config := devcluster.Config{Directory: t.TempDir(), CatalogDirectory: t.TempDir()}
+	cluster := harness.StartConfiguredCluster(t, config, 1, devcluster.DefaultShape)
+	cluster.LoadVersions(bench.Mixed(), 500)
+	status := getClusterStatus(cluster)
+	leaderIndex := slices.IndexFunc(cluster.Nodes, func(node *devcluster.Node) bool { return node.Name == status.Sets[0].Leader })
+	dead := []*devcluster.Node{cluster.Nodes[leaderIndex], cluster.Nodes[(leaderIndex+1)%6]}
+	require.NoError(t, devcluster.KillNodes(dead...))
+	client, bucket := cluster.ConnectS3(cluster.Nodes[(leaderIndex+2)%6]), aws.String("degraded")
+	_, err := client.CreateBucket(t.Context(), &s3.CreateBucketInput{Bucket: bucket})
+	require.NoError(t, err)
+	for index := range 40 {
+		body := strings.NewReader(strings.Repeat("x", 1000*index*index))
+		_, err := client.PutObject(t.Context(), &s3.PutObjectInput{Bucket: bucket, Key: aws.String(fmt.Sprint(index)), Body: body})
+		require.NoError(t, err)
+	}
+	require.EventuallyWithT(t, func(t *assert.CollectT) {
+		status := getClusterStatus(cluster)
+		require.Equal(t, 4, status.Sets[0].DrivesUp, status.Problems)
+		require.Equal(t, control.Degraded, status.Sets[0].State)
+	}, time.Minute, 200*time.Millisecond)
+	cluster.MustRunCLI("node", "check", dead[0].Name, dead[1].Name)
+	refusal := cluster.RunCLI("node", "check", cluster.Nodes[(leaderIndex+2)%6].Name)
+	require.Equal(t, 1, refusal.ExitCode)
 }
