@@ -1,6 +1,7 @@
 package console
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/http"
@@ -60,9 +61,10 @@ type runState struct {
 
 type history struct {
 	display.Table
-	RunIDs   []clustermap.RunID `json:"run_ids"` // of the rows
-	HasOlder bool               `json:"has_older"`
-	Report   *display.RunReport `json:"report"`
+	RunIDs      []clustermap.RunID `json:"run_ids"` // of the rows
+	ReportedRun clustermap.RunID   `json:"reported_run"`
+	HasOlder    bool               `json:"has_older"`
+	Report      *display.RunReport `json:"report"`
 }
 
 // nodeGroup is the nodes of one pool.
@@ -78,7 +80,7 @@ type nodeState struct {
 	Problem  string         `json:"problem,omitempty"`
 }
 
-// serveState takes the query parameters run, which selects the report, and runs=all.
+// serveState takes the query parameters run, which selects the report, runs=all and buckets=size.
 func (c *console) serveState(writer http.ResponseWriter, request *http.Request) {
 	if _, isValid := c.requireSession(writer, request); !isValid {
 		return
@@ -93,7 +95,7 @@ func (c *console) serveState(writer http.ResponseWriter, request *http.Request) 
 	current := describeStatus(status)
 	var readers sync.WaitGroup
 	readers.Go(func() { current.Samples = c.updateTimeline(ctx, status.Run) })
-	readers.Go(func() { current.Usage = c.readUsage(ctx) })
+	readers.Go(func() { current.Usage = c.readUsage(ctx, request.URL.Query().Get("buckets") == "size") })
 	readers.Go(func() { current.Failures = c.readFailures(ctx, status.Run) })
 	selectedRun, _ := strconv.ParseUint(request.FormValue("run"), 10, 64) // zero selects the last run
 	current.History, err = c.readHistory(ctx, clustermap.RunID(selectedRun), request.FormValue("runs") == "all")
@@ -136,10 +138,13 @@ func describeStatus(status control.ClusterStatus) state {
 	return current
 }
 
-func (c *console) readUsage(ctx context.Context) (shown notedTable) {
+func (c *console) readUsage(ctx context.Context, isSortedBySize bool) (shown notedTable) {
 	ctx, cancel := context.WithTimeout(ctx, detailTimeout)
 	defer cancel()
 	usage, err := c.GetUsage(ctx, admin.UsageQuery{})
+	if isSortedBySize {
+		slices.SortStableFunc(usage.Buckets, func(a, b admin.BucketUsage) int { return cmp.Compare(b.Bytes, a.Bytes) })
+	}
 	shown.Table, shown.Note = display.TabulateUsage(usage)
 	if err != nil {
 		shown.Note = err.Error()
@@ -182,7 +187,7 @@ func (c *console) readHistory(ctx context.Context, selectedRun clustermap.RunID,
 		runs, err = c.ListRuns(ctx, control.RunQuery{ID: selectedRun})
 	}
 	if len(runs) > 0 {
-		shown.Report = new(display.DescribeRunReport(runs[0]))
+		shown.ReportedRun, shown.Report = runs[0].RunID, new(display.DescribeRunReport(runs[0]))
 	}
 	return shown, err
 }

@@ -87,7 +87,17 @@ func TabulateDrives(drives []control.DriveStatus) Table {
 	return table
 }
 
-// TabulateUsage has one row for each bucket and storage class, followed by the totals of several buckets.
+func sumTiers(tiers []admin.TierUsage) admin.TierUsage {
+	total := admin.TierUsage{Tier: "(all)"}
+	for _, tier := range tiers {
+		total.Versions += tier.Versions
+		total.Markers += tier.Markers
+		total.Bytes += tier.Bytes
+	}
+	return total
+}
+
+// TabulateUsage has one row for each bucket and storage class, and the totals of several classes and buckets.
 // note is empty if the figures are exact.
 func TabulateUsage(usage admin.Usage) (table Table, note string) {
 	table = newTable(Column{"Bucket", ColumnName}, Column{"Tier", ColumnName}, Column{"Versions", ColumnNumber},
@@ -95,6 +105,8 @@ func TabulateUsage(usage admin.Usage) (table Table, note string) {
 	addRows := func(bucket string, tiers []admin.TierUsage, uploads string) {
 		if len(tiers) == 0 {
 			tiers = []admin.TierUsage{{}}
+		} else if len(tiers) > 1 {
+			tiers = append([]admin.TierUsage{sumTiers(tiers)}, tiers...)
 		}
 		for _, tier := range tiers {
 			table.addRow(bucket, tier.Tier, humanize.Comma(tier.Versions), humanize.Comma(tier.Markers),

@@ -14,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/poolstore/poolstore/internal/admin"
@@ -157,7 +158,7 @@ const markupKey = `<b id="injected">a & b</b><img src=x>`
 
 // openLargeConsole signs in over TLS to a console with buildLargeStatus, 500 runs and 1,000 failures with long keys.
 // While isLeaderLost is true, the status fails as it does without a control quorum.
-func openLargeConsole(t *testing.T, isLeaderLost *atomic.Bool) *browser {
+func openLargeConsole(t *testing.T, isLeaderLost *atomic.Bool, buckets ...admin.BucketUsage) *browser {
 	b := startBrowser(t)
 	settings := &clustermap.Settings{Keys: map[string]*clustermap.AccessKey{"admin": {ID: "admin", Secret: "secret", Permission: clustermap.PermissionAdmin}}}
 	server := httptest.NewTLSServer(console.NewHandler(console.Config{
@@ -178,7 +179,10 @@ func openLargeConsole(t *testing.T, isLeaderLost *atomic.Bool) *browser {
 			return runs, nil
 		},
 		GetUsage: func(context.Context, admin.UsageQuery) (admin.Usage, error) {
-			return admin.Usage{}, errors.New("the usage is unknown")
+			if len(buckets) == 0 {
+				return admin.Usage{}, errors.New("the usage is unknown")
+			}
+			return admin.Usage{Buckets: slices.Clone(buckets), IsExact: true}, nil
 		},
 		SampleLatency: func(context.Context) (int64, time.Duration) { return 0, 0 },
 		Now:           time.Now,
@@ -239,7 +243,7 @@ const leastContrastScript = `
 
 func TestConsoleIsReadableOnAPhoneInBothThemes(t *testing.T) {
 	b := openLargeConsole(t, new(atomic.Bool))
-	b.sendDevToolsCommand("Emulation.setDeviceMetricsOverride", object{"width": 390, "height": 844, "deviceScaleFactor": 1, "mobile": true})
+	b.emulatePhone()
 	require.EqualValues(t, 390, b.runScript("return document.documentElement.scrollWidth"))
 	require.Less(t, b.runScript("return document.body.offsetHeight"), 8000.0)
 	require.Greater(t, b.runScript(`return document.querySelector("#failures td.text").offsetWidth`), 300.0)
@@ -248,4 +252,48 @@ func TestConsoleIsReadableOnAPhoneInBothThemes(t *testing.T) {
 		b.sendDevToolsCommand("Emulation.setEmulatedMedia", object{"features": []object{{"name": "prefers-color-scheme", "value": theme}}})
 		require.GreaterOrEqual(t, b.runScript(leastContrastScript), 4.5, theme)
 	}
+}
+
+func (b *browser) emulatePhone() {
+	b.sendDevToolsCommand("Emulation.setDeviceMetricsOverride", object{"width": 390, "height": 844, "deviceScaleFactor": 1, "mobile": true})
+}
+
+// isOnScreen reports whether the centre of an element is in the viewport, and nothing covers it.
+func (b *browser) isOnScreen(selector string) bool {
+	return b.runScript(`const element = document.querySelector(arguments[0]), box = element.getBoundingClientRect();
+		return element.contains(document.elementFromPoint(box.x + box.width / 2, box.y + box.height / 2))`, selector).(bool)
+}
+
+func TestConsoleKeepsPoolsSelectionFocusAndErrorsVisibleOnAPhone(t *testing.T) {
+	var isLeaderLost atomic.Bool
+	b := openLargeConsole(t, &isLeaderLost)
+	b.emulatePhone()
+	assert.Zero(t, b.runScript(`const box = document.querySelector("#pools .table"); return box.scrollHeight - box.clientHeight`))
+
+	b.runScript(`document.querySelector("#older-runs").focus()`)
+	b.pressKeys(keyEnter)
+	b.waitForText("#history", `\(run 1\)`)
+	assert.Equal(t, "490", b.runScript("return document.activeElement.dataset.run"))
+	b.clickElement(`[data-run="490"]`)
+	b.waitForText("#report", `\(run 490\)`)
+	assert.True(t, b.isOnScreen("#report h2"))
+	assert.Equal(t, 1, b.countElements(`[data-run="490"][aria-current="true"]`))
+
+	isLeaderLost.Store(true)
+	b.waitForText("#summary", "^unknown")
+	assert.True(t, b.isOnScreen("#error"))
+}
+
+func TestConsoleSortsBucketsByTheirSizeInAllTiers(t *testing.T) {
+	newBucket := func(name string, localBytes, coldBytes int64) admin.BucketUsage {
+		return admin.BucketUsage{Bucket: name, Tiers: []admin.TierUsage{
+			{Tier: "STANDARD", UsageCounts: admin.UsageCounts{Bytes: localBytes}},
+			{Tier: "COLD", UsageCounts: admin.UsageCounts{Bytes: coldBytes}},
+		}, UsageCounts: admin.UsageCounts{Bytes: localBytes + coldBytes}}
+	}
+	b := openLargeConsole(t, new(atomic.Bool), newBucket("clips", 300, 100), newBucket("masters", 200, 700))
+	require.Regexp(t, `(?s)clips\s+\(all\)[\s0]+400 B.*masters\s+\(all\)[\s0]+900 B`, b.readText("#usage"))
+	b.clickElement("#bucket-order")
+	b.waitForText("#usage", `(?s)masters.*clips`)
+	b.saveScreenshot("buckets")
 }

@@ -19,6 +19,7 @@ const SECTIONS = {
 const getElement = (id) => document.getElementById(id);
 let state, updateTime, errorMessage, focusedNode, pollTimer;
 let query = {}; // of the next poll
+let onNextUpdate; // scrolls or moves the focus, once the page shows the result of a click
 let pollNumber = 0; // a reply to any earlier poll is ignored
 
 async function callApi(path, options) {
@@ -57,7 +58,7 @@ function renderPage() {
   getElement("dashboard").hidden = !state;
   getElement("dashboard").classList.toggle("stale", isStale());
   renderError();
-  const view = { nodeFilter: getElement("node-filter").value.trim().toLowerCase(), focusedNode, isStale: isStale() };
+  const view = { nodeFilter: getElement("node-filter").value.trim().toLowerCase(), focusedNode, isStale: isStale(), isSortedBySize: query.buckets === "size" };
   for (const [id, render] of Object.entries(SECTIONS)) patchChildren(getElement(id), createElement("div", {}, state ? render(state, view) : []));
 }
 
@@ -88,6 +89,14 @@ async function pollState() {
     return pollState();
   }
   renderPage();
+  onNextUpdate?.();
+  onNextUpdate = undefined;
+}
+
+function changeQuery(parameters, onUpdate) {
+  Object.assign(query, parameters);
+  onNextUpdate = onUpdate;
+  pollState();
 }
 
 getElement("login").addEventListener("submit", async (event) => {
@@ -117,9 +126,12 @@ getElement("sign-out").addEventListener("click", () => {
 getElement("dashboard").addEventListener("click", ({ target: { dataset, id } }) => {
   const filter = getElement("node-filter");
   if (dataset.node) filter.value = filter.value === dataset.node ? "" : dataset.node;
-  if (dataset.run) query.run = dataset.run;
-  if (id === "older-runs") query.runs = "all";
-  if (dataset.run || id === "older-runs") pollState();
+  if (dataset.run) changeQuery({ run: dataset.run }, () => getElement("report").scrollIntoView());
+  if (id === "bucket-order") changeQuery({ buckets: query.buckets === "size" ? "name" : "size" });
+  if (id === "older-runs") {
+    const firstOlderIndex = state.history.rows.length;
+    changeQuery({ runs: "all" }, () => document.querySelectorAll("[data-run]")[firstOlderIndex]?.focus());
+  }
   renderPage();
 });
 

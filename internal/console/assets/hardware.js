@@ -23,8 +23,9 @@ export function renderProblems(state) {
 
 export const renderPools = (state) => [createHeading("Pools"), createTable("Pools", state.pools)];
 
-export const renderUsage = ({ usage }) => [
-  createHeading("Buckets", createNote(usage.note)),
+export const renderUsage = ({ usage }, { isSortedBySize }) => [
+  createHeading("Buckets", createElement("button", { class: "link", id: "bucket-order" }, isSortedBySize ? "Sort by name" : "Sort by size"),
+    createNote(usage.note)),
   usage.rows.length > 0 ? createTable("Buckets", usage) : createNote(usage.note ? "" : "There is no bucket."),
 ];
 

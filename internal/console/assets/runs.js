@@ -26,7 +26,8 @@ export function renderReport({ history: { report } }) {
 
 export function renderHistory({ history }) {
   if (history.rows.length === 0) return [];
-  const createLink = (text, index) => createElement("button", { class: "link", "data-run": history.run_ids[index], title: "Show the report" }, text);
+  const createLink = (text, index) => createElement("button",
+    { class: "link", "data-run": history.run_ids[index], "aria-current": history.run_ids[index] === history.reported_run, title: "Show the report" }, text);
   return [
     createHeading("Runs"),
     createTable("Runs", history, createLink),
