@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/fault"
 )
 
 // RunStatus describes a run.
@@ -50,7 +51,7 @@ type RunStatus struct {
 	Account           RunAccount `json:"account"`
 	// Drain is set only in the first result of a query, if its pool had earlier decommission runs.
 	Drain *DrainAccount `json:"drain,omitempty"`
-	// SafeToPowerOff is set if the account balances and the pool was proven empty and retired.
+	// SafeToPowerOff is set if the account balances, the pool was proven empty and retired, and no GET needs it.
 	SafeToPowerOff bool `json:"safe_to_power_off"`
 }
 
@@ -113,6 +114,11 @@ func (r *runSupervisor) describeRun(m *clustermap.Map, run *RunRecord) RunStatus
 		SafeToPowerOff: run.Kind == clustermap.RunDecommission && run.State == RunCompleted && run.isBalanced() &&
 			!run.isPoolNameReused(m),
 	}
+	if status.SafeToPowerOff && r.isPoolRead(m, run.PoolName) {
+		status.SafeToPowerOff = false
+		status.Message = fmt.Sprintf("%s is empty and retired, but a GET is still reading a deleted version from it; "+
+			"keep its nodes running until that ends", run.PoolName)
+	}
 	for _, set := range slices.Sorted(maps.Keys(run.Reports)) {
 		if report := run.Reports[set]; report.FailedVersions > 0 || report.Remaining != (clustermap.Tally{}) {
 			status.SourceSets = append(status.SourceSets, set)
@@ -135,6 +141,13 @@ func (r *runSupervisor) describeRun(m *clustermap.Map, run *RunRecord) RunStatus
 	status.ElapsedSeconds = max(r.getTime().Sub(run.StartTime).Seconds(), 0)
 	status.setObservation(r.observeRun(r.getState(), run))
 	return status
+}
+
+func (r *runSupervisor) isPoolRead(m *clustermap.Map, pool string) bool {
+	return slices.ContainsFunc(m.ListMemberNodes(), func(node clustermap.Node) bool {
+		observation := r.monitor.getNodeObservation(node.ID)
+		return !observation.isDown() && fault.IsPoolRead(observation.report.Faults, pool)
+	})
 }
 
 func (s *RunStatus) setObservation(observed runObservation) {

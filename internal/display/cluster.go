@@ -9,6 +9,7 @@ import (
 	"github.com/poolstore/poolstore/internal/admin"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/control"
+	"github.com/poolstore/poolstore/internal/fault"
 )
 
 // DescribeCluster returns the facts that accompany a cluster's health.
@@ -64,6 +65,9 @@ func TabulatePools(status control.ClusterStatus) Table {
 func describeRetirement(pool string, nodes []control.NodeStatus) string {
 	var names []string
 	for _, node := range nodes {
+		if fault.IsPoolRead(node.Faults, pool) {
+			return "Keep it running: a GET through " + node.Name + " still reads from it"
+		}
 		if node.Pool == pool && node.State != control.HealthEvicted {
 			names = append(names, node.Name)
 		}

@@ -127,7 +127,7 @@ func describeVerdict(run control.RunStatus, isBalanced bool) []string {
 	switch {
 	case run.SafeToPowerOff:
 		return append(sentences, fmt.Sprintf("A final scan found %s empty. It is safe to power off.", run.Pool))
-	case run.Kind != clustermap.RunDecommission:
+	case run.Kind != clustermap.RunDecommission, run.State == control.RunCompleted && run.Message != "":
 		return sentences
 	case run.IsActive():
 		return append(sentences, fmt.Sprintf("This run has not retired %s yet. Keep its nodes running.", run.Pool))

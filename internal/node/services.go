@@ -71,7 +71,7 @@ func (n *Node) startServices(id clustermap.NodeID) (control.Services, error) {
 	})
 	s.Objects = objects.New(objects.Config{
 		View: view, Catalog: s.Catalog.ObjectClient, Extents: s.Extents, Packer: s.Packer, Tiers: s.Tiers,
-		DivertFullSets: view.DivertFullSets, DayLength: config.DayLength, Now: config.Now,
+		DivertFullSets: view.DivertFullSets, DayLength: config.DayLength, Now: config.Now, Faults: &n.faults,
 	})
 	s.Throttle = throttle.New(throttle.Config{Transport: transport, View: view, Registerer: registry})
 	s.s3 = s3api.NewHandler(s3api.Config{

@@ -144,7 +144,7 @@ func (r *bodyReader) prepareRetry(cause error) error {
 	}
 	previous := r.version
 	current, err := r.service.reloadVersion(r.ctx, previous)
-	if errors.Is(err, catalog.ErrNoSuchVersion) || errors.Is(err, catalog.ErrNoSuchKey) {
+	if isVersionDeleted(err) {
 		cause = fmt.Errorf("%w: %w", ErrDeletedDuringRead, cause)
 		if moved := r.movedVersion.Load(); moved != nil {
 			current, err = moved, nil
@@ -170,6 +170,10 @@ func (s *Service) reloadVersion(ctx context.Context, version *catalog.Version) (
 		Target:  catalog.Target{Bucket: version.Bucket, Key: version.Key},
 		Version: catalog.Selector{Sequence: version.Sequence},
 	})
+}
+
+func isVersionDeleted(lookupErr error) bool {
+	return errors.Is(lookupErr, catalog.ErrNoSuchVersion) || errors.Is(lookupErr, catalog.ErrNoSuchKey)
 }
 
 func classifyTierError(cause error) error {

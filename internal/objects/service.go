@@ -13,6 +13,7 @@ import (
 	"github.com/poolstore/poolstore/internal/catalog/catalogclient"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/extent"
+	"github.com/poolstore/poolstore/internal/fault"
 	"github.com/poolstore/poolstore/internal/tier"
 )
 
@@ -23,6 +24,7 @@ type Config struct {
 	Extents *extent.Client
 	Packer  *extent.Packer
 	Tiers   *tier.Registry
+	Faults  *fault.Registry // may be nil
 	// DivertFullSets, if set, returns once full sets have handed off their slots, where another set has room.
 	DivertFullSets func(refusing clustermap.SetID) error
 	// DayLength replaces the calendar day in restores and lifecycle rules unless zero. It is for tests.
@@ -38,6 +40,7 @@ type Service struct {
 	extents                  *extent.Client
 	packer                   *extent.Packer
 	tiers                    *tier.Registry
+	faults                   *fault.Registry
 	bufferBytes, replayBytes *semaphore.Weighted
 	divertFullSets           func(clustermap.SetID) error
 	dayLength                time.Duration
@@ -56,6 +59,7 @@ func New(config Config) *Service {
 		packer:         config.Packer,
 		replayBytes:    semaphore.NewWeighted(maxReplayBytes),
 		tiers:          config.Tiers,
+		faults:         config.Faults,
 		bufferBytes:    semaphore.NewWeighted(maxBufferedBytes),
 		divertFullSets: config.DivertFullSets,
 		dayLength:      config.DayLength,

@@ -5,15 +5,17 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"regexp"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/minio/crc64nvme"
 	"github.com/stretchr/testify/require"
 
-	"github.com/poolstore/poolstore/internal/control"
+	"github.com/poolstore/poolstore/internal/extent/format"
 )
 
 var objectMiB = flag.Int64("object-mib", 768, "size of the object in TestLargeObjectUsesFlatMemory")
@@ -36,7 +38,7 @@ func TestSlowReadSurvivesMoveAndOverwrite(t *testing.T) {
 	require.True(t, actual == body, "read %d bytes: %.100q", len(actual), actual)
 }
 
-func TestPoolIsNotRetiredWhileADeletedVersionIsRead(t *testing.T) {
+func TestPoolIsNotSafeToPowerOffWhileADeletedVersionIsRead(t *testing.T) {
 	t.Parallel()
 	a, body := startArchive(t), generateBody(1, streamedBytes)
 	a.putVersion("master", body)
@@ -44,24 +46,41 @@ func TestPoolIsNotRetiredWhileADeletedVersionIsRead(t *testing.T) {
 	reply, err := a.openStream("GET", "master", nil, 0)
 	require.NoError(t, err)
 	a.putVersion("master", "overwritten")
+	a.MustRunCLI("migration", "pause")
 	a.beginDrain(0)
-	waitUntil(t, "the walk has ended", func() bool { return a.getRunStatus().State != control.RunRunning })
-	run := a.getRunStatus()
+	waitUntil(t, "the gateway reports its read", func() bool { return strings.Contains(a.MustRunCLI("status"), "pool still read") })
+	a.MustRunCLI("migration", "resume")
+	run := a.finishRun()
 	require.False(t, run.SafeToPowerOff)
 	require.Contains(t, run.Message, "still reading")
+	require.NotRegexp(t, "(?i)safe to power off", a.MustRunCLI("status"))
 	require.True(t, readResponse(reply, nil).body == body)
-	a.finishDrain()
+	waitUntil(t, "the pool is safe to power off", func() bool { return a.getRunStatus().SafeToPowerOff })
+}
+
+// sumShardBytes returns the size of the first drive's shard files.
+func (a *archive) sumShardBytes() (sum int64) {
+	directory := filepath.Join(a.Nodes[0].Drives[0], format.ShardsDirectory)
+	require.NoError(a.t, filepath.Walk(directory, func(_ string, info os.FileInfo, err error) error {
+		if err == nil { // a file may be dropped during the listing
+			sum += info.Size()
+		}
+		return nil
+	}))
+	return sum
 }
 
 func TestSlowReadSurvivesOverwriteWithoutVersioning(t *testing.T) {
 	t.Parallel()
-	const collectionDuration = 6 * time.Second // in which an extent without a reader is dropped
 	a, body := startArchive(t), generateBody(1, streamedBytes)
 	a.putVersion("master", body)
+	shardBytes := a.sumShardBytes()
+	a.putVersion("unread", body)
 	reply, err := a.openStream("GET", "master", nil, 0)
 	require.NoError(t, err)
 	a.putVersion("master", "overwritten")
-	time.Sleep(collectionDuration)
+	a.putVersion("unread", "overwritten")
+	waitUntil(t, "the body without a reader is dropped", func() bool { return a.sumShardBytes() < shardBytes*11/10 })
 	actual := readResponse(reply, nil).body
 	require.True(t, actual == body, "read %d bytes: %.100q", len(actual), actual)
 }

@@ -2,14 +2,11 @@ package catalogserver
 
 import (
 	"context"
-	"encoding/json"
-	"fmt"
 	"maps"
 	"sync"
 	"time"
 
 	"github.com/poolstore/poolstore/internal/catalog"
-	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/record"
 )
 
@@ -28,8 +25,6 @@ type pinTable struct {
 	// Each map has a time before which an extent must not be dropped.
 	graceEnds, pinEnds map[record.ExtentID]time.Time
 	pruneTime          time.Time
-	lastPinTime        time.Time
-	emptyTime          time.Time // since when every check has found the set empty, or zero
 }
 
 // pruneEntries forgets what has long expired. An extent that is referenced again thus gets a new grace period.
@@ -71,32 +66,8 @@ func servePinExtents(_ context.Context, s *Set, ids []record.ExtentID) (struct{}
 	defer s.pins.mutex.Unlock()
 	now := time.Now()
 	s.pins.pruneEntries(now)
-	s.pins.lastPinTime = now
 	for _, id := range ids {
 		s.pins.pinEnds[id] = now.Add(pinDuration)
 	}
 	return struct{}{}, nil
-}
-
-// serveCheckEmpty adds the reads of deleted versions to the reasons for which a set may not be retired.
-// They count only for clustermap.ProgressDeadline, so that no client can keep a run from ending.
-func serveCheckEmpty(_ context.Context, s *Set, _ struct{}) (reason string, err error) {
-	reply, err := s.store.RunQuery(catalog.OpCheckEmpty, []byte("{}"))
-	if err == nil {
-		err = json.Unmarshal(reply, &reason)
-	}
-	s.pins.mutex.Lock()
-	defer s.pins.mutex.Unlock()
-	if err != nil || reason != "" {
-		s.pins.emptyTime = time.Time{}
-		return reason, err
-	}
-	if s.pins.emptyTime.IsZero() {
-		s.pins.emptyTime = time.Now()
-	}
-	if time.Since(s.pins.lastPinTime) < DropGracePeriod && time.Since(s.pins.emptyTime) < clustermap.ProgressDeadline {
-		reason = fmt.Sprintf("a client is still reading a version that has been deleted; the run waits at most %v for it",
-			clustermap.ProgressDeadline)
-	}
-	return reason, nil
 }

@@ -28,8 +28,6 @@ func getHandler(op catalog.Opcode) (handlerFunc, statemachine.OperationKind) {
 		return newJSONHandler(serveRenewExtents), statemachine.KindQuery
 	case catalog.OpPinExtents:
 		return newJSONHandler(servePinExtents), statemachine.KindLeaderQuery
-	case catalog.OpCheckEmpty:
-		return newJSONHandler(serveCheckEmpty), statemachine.KindQuery
 	case catalog.OpListWalkFailures:
 		return newJSONHandler(serveListWalkFailures), statemachine.KindQuery
 	case catalog.OpOpenExtent:
