@@ -5,8 +5,9 @@ GO_TOOL := go tool -modfile=tools/go.mod
 build:
 	CGO_ENABLED=0 go build -trimpath -o bin/ ./cmd/...
 
+# gotestsum ends with the tests that were skipped, and their reasons.
 test:
-	CGO_ENABLED=0 go test -timeout 30m ./...
+	CGO_ENABLED=0 $(GO_TOOL) gotestsum --format pkgname --format-hide-empty-pkg -- -timeout 30m ./...
 
 # The race detector needs a C compiler. In Go 1.26 it crashes in synctest bubbles that
 # run on several processors (go.dev/issue/78156).

@@ -2,12 +2,15 @@ package s3_test
 
 import (
 	"fmt"
+	"net/http"
+	"net/http/httptrace"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	smithyhttp "github.com/aws/smithy-go/transport/http"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
@@ -23,7 +26,20 @@ func TestPausedGatewayRefusesRevokedKey(t *testing.T) {
 	f.cluster.MustRunCLI("key", "revoke", "temporary")
 
 	// The requests wait in the paused node's sockets, so they race with its next settings update.
-	codes := make(chan string)
+	codes, written := make(chan string), make(chan struct{}, 4)
+	trace, setKey := &httptrace.ClientTrace{WroteRequest: func(httptrace.WroteRequestInfo) {
+		select {
+		case written <- struct{}{}:
+		default: // a retry
+		}
+	}}, withKey
+	withKey = func(options *s3.Options) {
+		setKey(options)
+		client := options.HTTPClient
+		options.HTTPClient = smithyhttp.ClientDoFunc(func(request *http.Request) (*http.Response, error) {
+			return client.Do(request.WithContext(httptrace.WithClientTrace(request.Context(), trace)))
+		})
+	}
 	go func() { codes <- getErrorCode(f.putText("key", "after", withKey)) }()
 	go func() {
 		codes <- getErrorCode(f.GetObject(t.Context(), &s3.GetObjectInput{Bucket: bucket, Key: new("key")}, withKey))
@@ -34,7 +50,9 @@ func TestPausedGatewayRefusesRevokedKey(t *testing.T) {
 	go func() {
 		codes <- getErrorCode(f.DeleteBucketCors(t.Context(), &s3.DeleteBucketCorsInput{Bucket: bucket}, withKey))
 	}()
-	time.Sleep(200 * time.Millisecond)
+	for range 4 {
+		<-written
+	}
 	require.NoError(t, f.cluster.Nodes[0].Resume())
 	for range 4 {
 		require.Equal(t, "InvalidAccessKeyId", <-codes)
