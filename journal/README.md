@@ -35,6 +35,7 @@ of writing; [docs/](../docs) describes the current product.
 | [racks-and-voters](racks-and-voters.md) | Placing and moving votes; changed addresses; rotating the secret |
 | [rebuild](rebuild.md) | The rate and pacing of a drive's rebuild |
 | [replica](replica.md) | Raft recovery after a rollback, the log and pacing |
+| [run-progress](run-progress.md) | A percentage and a remaining time that hold with mixed sizes; the dry run |
 | [s3-http-layer](s3-http-layer.md) | Why `net/http` serves alone; shares of the request and buffer budgets |
 | [simulation-replay](simulation-replay.md) | Making a seed repeat exactly |
 | [scale](scale.md) | The bottlenecks met on 80 and 1,000 nodes |

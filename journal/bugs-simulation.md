@@ -111,3 +111,5 @@ Seeds 30,001 to 40,000 then all passed on one build, 6363fb6. That build still h
 | 4569, 3615191 | the same, on a node without an SSD | the same | the seed passes on that build with only this fix applied |
 | 4117, 02bcdc9 | a write got 507 while `status` was healthy | the nodes' reports of a full catalog lag behind the leader's verdict | `status` uses the verdict |
 | 5018, not kept | a rebalance failed, because it had moved one marker more than it had sealed | after a correction, the walk learned from the map that a diverted slot was no longer kept before the set's log did | the walk follows the log, and a removal from a kept slot stays out of the account |
+
+Before c9eed71, seeds 6,000 to 6,959 all passed, in batches on six successive builds.

@@ -8,7 +8,7 @@ the Raft log. Carrying the body in the log entry removes the first round. We exp
 ## Options
 
 - **Extents first** (`c380f11`, kept). The leader appends the body to a shared extent and proposes its location.
-- **In the log** (`cae0075`, branch `experiment/bodies-in-log`). Every replica stores the body in Pebble. Twice a second
+- **In the log** ([tiny-bodies.patch](tiny-bodies.patch)). Every replica stores the body in Pebble. Twice a second
   the leader writes the waiting bodies to an extent and relocates their records. The prototype supports no move.
 
 `poolbench serve`, 3 pools of 6 processes, 4+2, 32 vCPUs running nothing else, three alternating runs each:
@@ -36,4 +36,4 @@ The guess was wrong because it assumed k+m shard fsyncs per PUT. The tail journa
 At the low rate, both designs spend their CPU on fixed costs per batch: about ten messages with their wake-ups, and five
 or eight fsyncs. Spacing batches 10 ms apart would cut that and add latency for every sequential client. It was not tried.
 
-The prototype is also kept as [tiny-bodies.patch](tiny-bodies.patch), which applies to `c380f11`.
+The prototype is kept as [tiny-bodies.patch](tiny-bodies.patch), which applies to `c380f11`.

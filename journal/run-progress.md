@@ -1,0 +1,54 @@
+# The percentage, the remaining time and the dry run
+
+## Problem
+
+With mixed sizes a run showed 0.0% at 30 of 68 MiB, 99% at 60% of its time, and a remaining time that was three times too
+long, near zero or unknown. On 80 machines a dry run said 26 s for a decommission of 78.
+
+Traces of the sets' reports, on nine processes with a fixed throttle, showed four causes:
+
+1. The percentage counted only removed versions.
+2. A worker read 14 MiB at once and then waited 7 s at 2 MiB/s. The meter took those gaps for interruptions.
+3. The meter weighed a version as 4 KiB, but a fixed throttle charges only its record.
+4. With a few large objects, a rebalance with no writes extended itself from 65 to 97 MiB. The planner's result was no fixed
+   point: at the end of the run, a second pass found more to move.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Forecast from the fixed rate, and credit the time since the last step | 1.05 to 1.44 of the true time up to 80% of a run, and the percentage still stood at 0% for half of it. Pauses upset the credit: 1.35 to 2.6. Dropped. |
+| **Forecast from the fixed rate, and read a quarter of a second's bytes at a time** | Chosen; see below. From 256 MiB/s on, the reads are as large as before. |
+| Compute the percentage when an entry is applied, as before | The log has no bytes in flight, and another formula would make the replicas of two releases differ. The leader logs the fraction instead. |
+
+Without a fixed rate, a version now weighs 8 KiB: the same 80 machines moved 810 MB of an archive, or 100,000 small versions, in a second.
+The planner repeats its pass while that lowers the imbalance, and a run extends itself only by the same test.
+
+## Result
+
+The forecast divided by the true remaining time, at each tenth from 10% to 90% of a run. One run each, of 25 to 65 s, on a shared machine.
+
+| Stored | Throttle | Before | After | The percentage's largest distance from the time's, before and after |
+|---|---|---|---|---|
+| 6,000 of `small`, and 10 of 16 MiB | 2 MiB/s | 0 to 8.6, or unknown | 0.98 to 1.03 | 30 and 6 points |
+| 1,500 of `archive` | 10 MiB/s | 0.37 to 4.1 | 1.00 to 1.10 | 28 and 3 |
+| 90,000 of `small`, and 6 of 16 MiB | 2 MiB/s | 0.68 to 3.3, or unknown | 1.12 to 1.31, paused for 5 s in every 10 | 41 and 6 |
+
+The last row is above 1.2 only in its last 9 s. It ran faster than its limit, probably because the permits that wait at the start of a pause are
+granted during it.
+
+With `auto` there is no valid measurement. Two runs of 10 and 13 s on the overloaded machine gave 0.4 to 0.75, and 1.05 to 10.7.
+
+## The dry run
+
+The model let a source drive read at 105 MiB/s, so a decommission seemed 2.7 times as fast as the rebalance that corrected the model.
+Sixteen drives drained at 682 MB/s when capped, and at 691 when emulated: 41 MiB/s each. With that constant, the same inputs give
+65 s for the run of 78, and 10% too long on the emulated disks. That is arithmetic on the two runs that gave the constant, not a new
+measurement. An earlier run of the same kind is now preferred as the reference, without its pauses and stalls.
+
+## "Safe to power off" under a slow GET
+
+A GET continues from a version's new pool, but a version that was deleted before it moved has none. We first let the set's read pins
+delay the retirement for up to 5 minutes. An existing test refused that, rightly: one slow client must not hold a run. Now the run
+completes, and the gateway reports its read as a fault, which withholds only the verdict. A gateway checks once a second, so a run that is
+shorter than that can still miss it.
