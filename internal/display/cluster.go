@@ -9,6 +9,7 @@ import (
 	"github.com/poolstore/poolstore/internal/admin"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/control"
+	"github.com/poolstore/poolstore/internal/fault"
 )
 
 // DescribeCluster returns the facts that accompany a cluster's health.
@@ -64,6 +65,9 @@ func TabulatePools(status control.ClusterStatus) Table {
 func describeRetirement(pool string, nodes []control.NodeStatus) string {
 	var names []string
 	for _, node := range nodes {
+		if fault.IsPoolRead(node.Faults, pool) {
+			return "Keep it running: a GET through " + node.Name + " still reads from it"
+		}
 		if node.Pool == pool && node.State != control.HealthEvicted {
 			names = append(names, node.Name)
 		}
@@ -87,7 +91,17 @@ func TabulateDrives(drives []control.DriveStatus) Table {
 	return table
 }
 
-// TabulateUsage has one row for each bucket and storage class, followed by the totals of several buckets.
+func sumTiers(tiers []admin.TierUsage) admin.TierUsage {
+	total := admin.TierUsage{Tier: "(all)"}
+	for _, tier := range tiers {
+		total.Versions += tier.Versions
+		total.Markers += tier.Markers
+		total.Bytes += tier.Bytes
+	}
+	return total
+}
+
+// TabulateUsage has one row for each bucket and storage class, and the totals of several classes and buckets.
 // note is empty if the figures are exact.
 func TabulateUsage(usage admin.Usage) (table Table, note string) {
 	table = newTable(Column{"Bucket", ColumnName}, Column{"Tier", ColumnName}, Column{"Versions", ColumnNumber},
@@ -95,6 +109,8 @@ func TabulateUsage(usage admin.Usage) (table Table, note string) {
 	addRows := func(bucket string, tiers []admin.TierUsage, uploads string) {
 		if len(tiers) == 0 {
 			tiers = []admin.TierUsage{{}}
+		} else if len(tiers) > 1 {
+			tiers = append([]admin.TierUsage{sumTiers(tiers)}, tiers...)
 		}
 		for _, tier := range tiers {
 			table.addRow(bucket, tier.Tier, humanize.Comma(tier.Versions), humanize.Comma(tier.Markers),

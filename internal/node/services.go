@@ -71,12 +71,12 @@ func (n *Node) startServices(id clustermap.NodeID) (control.Services, error) {
 	})
 	s.Objects = objects.New(objects.Config{
 		View: view, Catalog: s.Catalog.ObjectClient, Extents: s.Extents, Packer: s.Packer, Tiers: s.Tiers,
-		DivertFullSets: view.DivertFullSets, DayLength: config.DayLength, Now: config.Now,
+		DivertFullSets: view.DivertFullSets, DayLength: config.DayLength, Now: config.Now, Faults: &n.faults,
 	})
 	s.Throttle = throttle.New(throttle.Config{Transport: transport, View: view, Faults: &n.faults, Registerer: registry})
 	s.s3 = s3api.NewHandler(s3api.Config{
 		Cluster: view, Objects: s.Objects, Region: config.Region, Domains: config.Domains, Limits: config.S3Limits,
-		AuditLog:       n.auditLog,
+		AuditLog: n.auditLog, Faults: &n.faults,
 		ObserveLatency: s.Throttle.ObserveLatency, Now: config.Now, Logger: logger, Registerer: registry,
 	})
 	scanner := lifecycle.New(lifecycle.Config{
