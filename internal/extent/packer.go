@@ -93,10 +93,9 @@ type appendRequest struct {
 func NewPacker(client *Client) *Packer {
 	p := &Packer{
 		client: client, isStaged: client.config.SSD != nil,
-		appendMemory: semaphore.NewWeighted(maxPendingBytes),
-		cacheMemory:  semaphore.NewWeighted(maxCachedBodyBytes),
-		// Of two urgent writes, one is assembled while the other is sent.
-		urgentFlushMemory:     semaphore.NewWeighted(2 * maxStripeWriteBytes),
+		appendMemory:          semaphore.NewWeighted(maxPendingBytes),
+		cacheMemory:           semaphore.NewWeighted(maxCachedBodyBytes),
+		urgentFlushMemory:     semaphore.NewWeighted(maxStripeWriteBytes),
 		backgroundFlushMemory: semaphore.NewWeighted(maxStripeWriteBytes),
 		setPackers:            map[packerKey]*setPacker{}, closing: make(chan struct{}),
 	}

@@ -30,7 +30,8 @@ const (
 	// maxBacklogBytes is what a setPacker stages beyond one write for each open extent. It absorbs bursts of a few
 	// seconds.
 	maxBacklogBytes = 512 << 20
-	// maxStripeWriteBytes is the memory of one write of 12+4, parity included.
+	// maxStripeWriteBytes is the memory of one write of 12+4, parity included. A node has that much for background
+	// writes, and as much for promoted ones.
 	maxStripeWriteBytes = 128 << 20
 	// maxBackgroundFlushes is how many extents of a setPacker write stripes at once while no client waits for that.
 	// A seal retires all of them together. With two, the drives do not idle between short tails.
