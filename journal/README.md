@@ -20,6 +20,7 @@ of writing; [docs/](../docs) describes the current product.
 | [catalog-space](catalog-space.md) | A held reserve, so that a full catalog still reads, deletes and restarts |
 | [control-plane](control-plane.md) | Map changes, health at 1,000 nodes, the ETA and the control voters |
 | [full-sets](full-sets.md) | Why a full set diverts only its new writes |
+| [source-reads](source-reads.md) | Reading an owner and its sources at the same time; followers, hedges and handoffs |
 | [staging](staging.md) | Staging on the SSD: long extents with staged tails against rewriting; cell and write sizes |
 | [retained-tails](retained-tails.md) | Room for the tails that wait for a dead drive |
 | [commit-marks](commit-marks.md) | A catalog that is rolled back on every SSD; the proof before each deletion |

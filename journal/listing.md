@@ -1,5 +1,7 @@
 # Listing across sets
 
+[source-reads](source-reads.md) has since replaced the sequential rounds below.
+
 ## Problem
 
 Keys hash to sets, so every page of a listing is a merge over all sets (125 at 1,000 nodes), and

@@ -32,6 +32,7 @@ func listGuardGroups() []guardGroup {
 			{"source.round < page.round", "source.round <= page.round"},
 			{" || !page.isSealedAt(state.Slots, source.SealEpoch)", ""},
 			{"read.Status != catalog.SlotSealed || ", ""},
+			{"return call.getCommonPrefix(row.key) != \"\" ||", "return true ||"},
 			{"copy(pageUpper[:1], lower)", ""},
 		}},
 		{"catalog/catalogserver", sourceReadTests, [][2]string{
@@ -43,6 +44,7 @@ func listGuardGroups() []guardGroup {
 			{"state.Status == catalog.SlotSealed && request.sealEpoch", "request.sealEpoch"},
 		}},
 		{"catalog/statemachine", "Guards", [][2]string{
+			{"if query.IsForOwner() {", "if false {"},
 			{"handoff.FormatVersion > a.formatVersion", "false"},
 			{"; !hasSequences {", "; !hasSequences && false {"},
 			{"bounds: bounds, olderBounds: bounds", "bounds: bounds"},

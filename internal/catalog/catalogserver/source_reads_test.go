@@ -132,6 +132,21 @@ func TestFollowerWithoutTheSealDoesNotHideAVersion(t *testing.T) {
 	})
 }
 
+func TestLaggingFollowerDoesNotListAVersionWhoseTombstoneIsPurged(t *testing.T) {
+	runWithEachSourceFollower(t, func(t *testing.T, f *fixture, isolateFollower func()) {
+		f.putVersion("kept", "")
+		deleted := f.putVersion("deleted/key", "")
+		f.startDecommission()
+		isolateFollower()
+		f.deleteVersion("deleted/key", deleted)
+		f.releaseSlots(f.moveKey("deleted/key"))
+		time.Sleep(3 * time.Second)
+		require.Zero(t, f.WaitForLeader(2).Set.CountTombstones(catalog.GetAllSlots()))
+		f.measureListing(catalog.ListRequest{MaxEntries: 9}, "kept")
+		f.measureListing(catalog.ListRequest{MaxEntries: 9, Delimiter: "/"}, "kept")
+	})
+}
+
 func TestLaggingFollowerDoesNotNameAReplacedLocation(t *testing.T) {
 	runWithEachSourceFollower(t, func(t *testing.T, f *fixture, isolateFollower func()) {
 		before := f.requireBody("key", f.putVersion("key", "body"), "body")
