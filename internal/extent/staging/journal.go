@@ -24,6 +24,10 @@ const (
 	maxConcurrentReads = 8
 	// maxBackgroundReads are further ones. They read megabytes each, so two keep an SSD busy.
 	maxBackgroundReads = 2
+	// A batch of up to maxExtendingBatchBytes that grows its file is followed by up to maxExtensionBytes of zeros,
+	// which an SSD writes in a millisecond. The syncs of the next 16 or more batches then commit no metadata.
+	maxExtendingBatchBytes = 64 << 10
+	maxExtensionBytes      = 1 << 20
 	// presenceCheckInterval is how soon the journal notices that its files were removed while it runs.
 	presenceCheckInterval = 5 * time.Second
 )
@@ -78,9 +82,10 @@ type Journal struct {
 	releases []queuedRelease
 
 	// The remaining fields belong to the commit goroutine.
-	segments []*segment // the last one takes appends if file is set
-	file     drive.File
-	spares   []string // names of segments without pieces
+	segments  []*segment // the last one takes appends if file is set
+	file      drive.File
+	fileBytes int64    // its size
+	spares    []string // names of segments without pieces
 	// isNameSynced has the files whose names this process has synced.
 	isNameSynced map[string]bool
 	removals     chan string
@@ -217,6 +222,9 @@ func (j *Journal) writeBatch(entries []entry) error {
 	if _, err := j.file.WriteAt(batch, current.size); err != nil {
 		return err
 	}
+	if len(entries) > 0 && entries[0].DataPieces == 1 { // Coded pieces are most of the bytes, and of the SSD's wear.
+		j.extendFile(current.size, len(batch))
+	}
 	if err := j.file.Sync(); err != nil {
 		return err
 	}
@@ -224,6 +232,21 @@ func (j *Journal) writeBatch(entries []entry) error {
 	j.index.addEntries(entries, current, current.size)
 	current.size += int64(len(batch))
 	return nil
+}
+
+// extendFile writes zeros after a small batch that has grown the file, in proportion to what the segment had before.
+func (j *Journal) extendFile(batchStart int64, batchBytes int) {
+	const growthFactor = 4
+	end := batchStart + int64(batchBytes)
+	count := drive.AlignDown(min(growthFactor*batchStart, maxExtensionBytes, j.getSegmentBytes()-end))
+	if end <= j.fileBytes || batchBytes > maxExtendingBatchBytes || count <= 0 {
+		return
+	}
+	zeros := drive.GetBuffer(int(count))
+	defer drive.ReleaseBuffer(zeros)
+	clear(zeros)
+	_, _ = j.file.WriteAt(zeros, end) // The batch does not need them. Its sync, or the next write, reports a fault.
+	j.fileBytes = end + count
 }
 
 // startSegment prefers a spare file, because syncing an overwrite needs no metadata commit.
@@ -252,7 +275,8 @@ func (j *Journal) startSegment() error {
 		return fmt.Errorf("start a journal segment: %w", err)
 	}
 	j.file = file
-	if flags&drive.Create != 0 {
+	j.fileBytes, err = file.Size()
+	if err == nil && flags&drive.Create != 0 {
 		err = j.config.FS.SyncDirectory(j.config.Directory)
 	}
 	if err == nil {

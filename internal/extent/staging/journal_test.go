@@ -343,3 +343,18 @@ func TestClientReadDoesNotWaitForBackgroundReads(t *testing.T) {
 		require.NoError(t, err)
 	})
 }
+
+func TestFewSmallBatchesGrowTheirFile(t *testing.T) {
+	const batchCount = 200
+	j, sizes := openTestJournal(t, drivetest.NewFS()), map[int64]bool{}
+	for index := range int64(batchCount) {
+		require.NoError(t, j.appendPieces(newCopy(1, index<<14, bytes.Repeat([]byte{1}, 1<<14))))
+		file, err := j.disk.Open(j.disk.ListFiles(testDirectory)[0], 0)
+		require.NoError(t, err)
+		size, err := file.Size()
+		require.NoError(t, errors.Join(err, file.Close()))
+		sizes[size] = true
+	}
+	require.Less(t, len(sizes), 10)
+	require.Len(t, openTestJournal(t, j.disk.CrashClone(nil)).readExtent(1), batchCount)
+}
