@@ -247,3 +247,28 @@ func TestCopiesAreFetchedOnceWhenTheirHoldersHaveChanged(t *testing.T) {
 	require.Equal(t, []sourcePart{newPart(20, leader)}, index.planSources(10, 20, leader, leader))
 	require.Empty(t, index.planSources(40, 50, 0, 0))
 }
+
+func TestHolderThatIsSteadilySlowIsReplaced(t *testing.T) {
+	runStagedCluster(t, 12, 4, func(t *testing.T, c *testCluster) {
+		const fast, slow = 4 * time.Millisecond, 9 * time.Millisecond // A spare cannot overtake the slow one.
+		c.packBodies(1, 1024, 1)
+		for member, ssd := range c.ssds {
+			delay := fast
+			if member == 2 || member == 6 { // a holder, and the next spare
+				delay = slow
+			}
+			ssd.SetFaultHook(func(operation drivetest.Operation, _ string) error {
+				if operation == drivetest.OperationSync {
+					time.Sleep(delay)
+				}
+				return nil
+			})
+		}
+		for range 3 * maxSlowScore {
+			c.packBodies(1, 1024, 1)
+		}
+		startTime := time.Now()
+		c.packBodies(1, 1024, 1)
+		require.Equal(t, fast, time.Since(startTime), "simulated time")
+	})
+}

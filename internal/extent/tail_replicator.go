@@ -1,0 +1,171 @@
+package extent
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/poolstore/poolstore/internal/extent/protocol"
+	"github.com/poolstore/poolstore/internal/rpc"
+)
+
+const (
+	// minJournalHedge is several syncs of an SSD, and less than the latency that clients expect of a small write.
+	minJournalHedge = 15 * time.Millisecond
+	// minLastCopyHedge is above the jitter of an idle SSD's sync and of the scheduler.
+	minLastCopyHedge = 4 * time.Millisecond
+	// A copy is slow if it takes half as long again as the batch's median, and minSlowCopyExcess more than that.
+	minSlowCopyExcess = time.Millisecond
+	// A holder is replaced once its slow copies outnumber its others by maxSlowScore. One that is always slow stays
+	// for a tenth of a second, and one that is slow in every fifth batch for about a minute.
+	maxSlowScore = 6
+)
+
+// tailReplicator writes batches of plain copies to the journals of m+1 members. Any
+// members will do, because readers and repair ask all of them.
+type tailReplicator struct {
+	set         *setClient
+	localMember int       // or -1
+	localTime   time.Time // when localMember was last the first in order
+	// order lists the members by preference. One that fails, is late or is slow moves to the end.
+	order      []uint8
+	latency    latencyEstimate
+	slowScores []int // by member; see maxSlowScore
+}
+
+type journalResult struct {
+	member  uint8
+	latency time.Duration
+	err     error
+}
+
+func newTailReplicator(set *setClient) *tailReplicator {
+	local := set.findLocalMember()
+	return &tailReplicator{
+		set: set, localMember: local, order: rotateMembers(set.listMembers(), max(local, 0)),
+		slowScores: make([]int, len(set.health)),
+	}
+}
+
+// replicateBatch returns when m+1 members have synced batch, or too few remain. It returns
+// every member that was sent the batch, and those that have synced it.
+func (r *tailReplicator) replicateBatch(ctx context.Context, batch []byte) (recipients, holders []uint8, failure error) {
+	// A local copy saves a transfer now, and another for each read.
+	if index := slices.Index(r.order, uint8(r.localMember)); index > 0 && time.Since(r.localTime) > stagingPenalty {
+		r.order = slices.Insert(slices.Delete(r.order, index, index+1), 0, uint8(r.localMember))
+	}
+	if int(r.order[0]) == r.localMember {
+		r.localTime = time.Now()
+	}
+	leaders := r.set.getAvoidedLeaders()
+	r.demoteMembers(func(member uint8) bool { return leaders.Contains(int(member)) && int(member) != r.localMember })
+	r.demoteMembers(func(member uint8) bool { return !r.set.canStage(member) || !r.set.hasStagingRoom(member) })
+	results := make(chan journalResult, len(r.order))
+	outstanding, required := 0, r.set.parityShards+1
+	sendBatch := func(count int) {
+		for ; count > 0 && len(recipients) < len(r.order); count-- {
+			member := r.order[len(recipients)]
+			r.sendBatch(member, batch, len(recipients) == 0, results)
+			recipients, outstanding = append(recipients, member), outstanding+1
+		}
+	}
+	sendBatch(required)
+	startTime := time.Now()
+	hedge := time.NewTicker(r.latency.getHedgeDelay(minJournalHedge))
+	defer hedge.Stop()
+	var remoteResults []journalResult
+	var lastCopyHedge <-chan time.Time
+	for len(holders) < required {
+		if len(holders)+outstanding < required {
+			return recipients, holders, classifyFailure(ctx, failure)
+		}
+		select {
+		case result := <-results:
+			outstanding--
+			if result.err == nil {
+				holders = append(holders, result.member)
+				r.set.health[result.member].replyCount.Add(1)
+				if int(result.member) != r.localMember {
+					r.latency.addSample(result.latency)
+					remoteResults = append(remoteResults, result)
+				}
+				// Once all others have answered, the delay is not this node's own, and one more request can bypass it.
+				if len(holders) == required-1 && len(recipients) == required {
+					lastCopyHedge = time.After(max(minLastCopyHedge, r.latency.getEstimate()*3/2) - time.Since(startTime))
+				}
+				continue
+			}
+			// Waiting helps against a full journal, and a full drive explains more than an absent one.
+			err := r.set.recordFailure(result.member, result.err)
+			if errors.Is(err, ErrStagingFull) || !protocol.MatchesAny(failure, ErrStagingFull, ErrNoSpace) {
+				failure = err
+			}
+			sendBatch(1)
+		case <-lastCopyHedge:
+			sendBatch(1)
+		case <-hedge.C:
+			if time.Since(startTime) > operationTimeout {
+				return recipients, holders, classifyFailure(ctx, context.DeadlineExceeded)
+			}
+			sendBatch(required - len(holders))
+		case <-ctx.Done():
+			return recipients, holders, errShuttingDown
+		}
+	}
+	if len(recipients) > required {
+		r.demoteMembers(func(member uint8) bool {
+			return slices.Contains(recipients, member) && !slices.Contains(holders, member)
+		})
+	}
+	r.demoteSlowHolders(remoteResults)
+	return recipients, holders, nil
+}
+
+// demoteSlowHolders takes a batch's results in the order of their arrival. A holder that is steadily slow
+// raises the hedge delay itself, so no hedge would ever replace it.
+func (r *tailReplicator) demoteSlowHolders(results []journalResult) {
+	for _, result := range results {
+		score := &r.slowScores[result.member]
+		if median := results[(len(results)-1)/2].latency; result.latency <= median*3/2+minSlowCopyExcess {
+			*score = max(*score-1, 0)
+		} else if *score++; *score >= maxSlowScore {
+			*score = 0
+			r.demoteMembers(func(member uint8) bool { return member == result.member })
+		}
+	}
+}
+
+func (r *tailReplicator) sendBatch(member uint8, batch []byte, isPrimary bool, results chan<- journalResult) {
+	node, startTime, copyIndex := r.set.getNode(member), time.Now(), furtherCopy
+	if node == 0 {
+		results <- journalResult{member: member, err: protocol.ErrNoDrive}
+		return
+	}
+	if isPrimary {
+		copyIndex = primaryCopy
+	}
+	r.set.client.config.Transport.CallAsync(
+		node,
+		rpc.ClassInteractive,
+		protocol.MethodAppendTails,
+		func(_ []byte, err error) {
+			results <- journalResult{member, time.Since(startTime), err}
+		},
+		batch,
+		copyIndex,
+		r.set.requestSuffix,
+	)
+}
+
+func (r *tailReplicator) demoteMembers(matches func(member uint8) bool) {
+	var demoted []uint8
+	r.order = slices.DeleteFunc(r.order, func(member uint8) bool {
+		if !matches(member) {
+			return false
+		}
+		demoted = append(demoted, member)
+		return true
+	})
+	r.order = append(r.order, demoted...)
+}
