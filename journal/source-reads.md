@@ -65,6 +65,9 @@ to forward the record would save one of three hops, and needs gateways that know
 - An extent that is not cached took a call and a read barrier to look up, and delayed its whole batch. A new owner has cached neither the source's extents nor those that
   the walk keeps writing. A layout never changes, so the lookup now has no barrier, and runs during the GET's own.
 
+The two were measured only together, and on other machines than the run before. With no move, a body read took 3.0 ms on average and 12.3 at p99,
+against 5.9 and 16.9. A GET's median was 1.9 ms above a HEAD's, against 4.1.
+
 ## Handoffs
 
 A request waits at the new owner, and a gateway's backoff ends when a new map arrives. On 32 machines the wait was 63 ms on average and 145 ms at p99.

@@ -4,10 +4,14 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/queuewait"
 	"github.com/poolstore/poolstore/internal/rpc"
 )
+
+var roundQueue = queuewait.NewQueue("list_round")
 
 // setRequest is the part of a Query that differs between the sets of a round.
 type setRequest struct {
@@ -40,6 +44,7 @@ type setReply struct {
 func (p *listPages) readRound(ctx context.Context, plan roundPlan, query Query) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	defer roundQueue.ObserveSince(time.Now())
 	p.roundCount++
 	ownerReplies, sourceReplies := make(chan setReply, len(plan)), make(chan setReply, len(plan))
 	var owners, sources []clustermap.SetID

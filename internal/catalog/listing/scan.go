@@ -5,11 +5,13 @@ import (
 	"container/heap"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/codec"
+	"github.com/poolstore/poolstore/internal/queuewait"
 	"github.com/poolstore/poolstore/internal/record"
 )
 
@@ -26,6 +28,8 @@ const (
 	stepsBeforeSeek = 8
 )
 
+var scanQueue = queuewait.NewQueue("list_scan")
+
 // View is one consistent state of a set's database. Its errors are sticky.
 type View interface {
 	OpenIterator(lower, upper []byte) *pebble.Iterator
@@ -41,6 +45,7 @@ type View interface {
 // ScanPages returns a set's encoded answer to query. slots is the slot table of view, and position
 // is the set's comparable position before view was opened.
 func ScanPages(view View, slots catalog.SlotTable, position uint64, query Query) (reply []byte) {
+	defer scanQueue.ObserveSince(time.Now())
 	for _, query.roles = range query.listScannedRoles() {
 		scan := listScan{Query: query, view: view, slots: slots, delimiterBytes: []byte(query.delimiter)}
 		end := scan.scanRows()
