@@ -66,7 +66,7 @@ to forward the record would save one of three hops, and needs gateways that know
   the walk keeps writing. A layout never changes, so the lookup now has no barrier, and runs during the GET's own.
 
 The two were measured only together, and on other machines than the run before. With no move, a body read took 3.0 ms on average and 12.3 at p99,
-against 5.9 and 16.9. A GET's median was 1.9 ms above a HEAD's, against 4.1.
+against 5.0 to 5.9 and 16.3 to 16.9 in two earlier runs. A GET's median was 1.9 ms above a HEAD's, against 3.4 and 4.1.
 
 ## Handoffs
 
