@@ -132,6 +132,9 @@ func (n *Node) startAgent() (err error) {
 // GetAgent returns the node's part of the control plane.
 func (n *Node) GetAgent() *control.Agent { return n.agent }
 
+// GetTransport returns the node's endpoint.
+func (n *Node) GetTransport() *rpc.Transport { return n.transport }
+
 // GetFaults returns the faults that the node's services have detected.
 func (n *Node) GetFaults() *fault.Registry { return &n.faults }
 

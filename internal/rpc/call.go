@@ -264,6 +264,9 @@ func (t *Transport) replaceClient(target destination) (*clientConn, error) {
 		}
 	}
 	client := &clientConn{stream: newStream(t), transport: t, destination: target, pending: map[uint64]Callback{}}
+	if target.class == classRelayed {
+		client.writeInterval = relayInterval
+	}
 	client.setWorkClass(target.workClass)
 	if failure != nil && failure.timedOut {
 		client.unreachable.Store(failure)

@@ -33,9 +33,10 @@ type clientConn struct {
 	destination destination
 	// unreachable holds the previous attempt's timeout until this attempt
 	// succeeds. Calls fail at once meanwhile instead of waiting for the dial.
-	unreachable atomic.Pointer[connFailure]
-	failure     atomic.Pointer[connFailure] // set under callMutex; final
-	used        atomic.Bool                 // a frame was queued since the last monitor tick
+	unreachable   atomic.Pointer[connFailure]
+	failure       atomic.Pointer[connFailure] // set under callMutex; final
+	asksForRelays atomic.Bool                 // as of the last reply
+	used          atomic.Bool                 // a frame was queued since the last monitor tick
 
 	callMutex  sync.Mutex
 	lastCallID uint64
@@ -87,7 +88,7 @@ func (c *clientConn) dialPeer() error {
 	c.attachConn(conn)
 	c.limitSocketBuffers()
 	defer context.AfterFunc(ctx, func() { _ = c.closeWithCause(errPeerSilent) })()
-	if err := c.writeFrame(frame.Header{Kind: frame.Hello, WorkClass: uint8(c.destination.workClass)}, c.encodeHello()); err != nil {
+	if err := c.writeFrame(frame.Header{Kind: frame.Hello, Hint: uint8(c.destination.workClass)}, c.encodeHello()); err != nil {
 		return err
 	}
 	header, payload, err := c.readFrame()
@@ -116,6 +117,9 @@ func (c *clientConn) readReplies() error {
 			payload, err = nil, c.wrapError(ErrNotSent, decodeError(payload))
 		default:
 			return fmt.Errorf("%w: kind %d", errMalformedFrame, header.Kind)
+		}
+		if asksForRelays := header.Hint == frame.HintUseRelays; asksForRelays != c.asksForRelays.Load() {
+			c.asksForRelays.Store(asksForRelays)
 		}
 		if callback := c.takeCall(header.CallID); callback != nil {
 			callback(payload, err)

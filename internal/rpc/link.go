@@ -1,11 +1,7 @@
 package rpc
 
 import (
-	"cmp"
 	"context"
-	"slices"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/poolstore/poolstore/internal/admission"
@@ -19,13 +15,6 @@ const (
 	backgroundSocketBytes = 128 << 10
 	// probeInterval gives the gate five samples for each of its steps.
 	probeInterval = 20 * time.Millisecond
-	// probedPeerCount is few enough to know each one's shortest round trip, and enough to outvote a slow one.
-	probedPeerCount = 8
-	// maxDelaySample keeps one paused peer from deciding a step.
-	maxDelaySample = 20 * time.Millisecond
-
-	// methodProbe has an empty request and reply.
-	methodProbe Method = 1
 )
 
 // linkResource is a node's link, in both directions, together with the processors that serve it. Its unit is the byte.
@@ -44,11 +33,8 @@ var linkResource = admission.Resource{
 // connections over the shortest one. So it includes the queues of the network, the kernel and Go's scheduler.
 type Link struct {
 	*admission.Gate
-	transport  *Transport
-	isProbeDue atomic.Bool
-
-	mutex       sync.Mutex
-	probedPeers []*clientConn // the rest of the current round
+	transport *Transport
+	probes
 }
 
 // GetLink returns the node's Link.
@@ -66,46 +52,4 @@ func (l *Link) Admit(ctx context.Context, byteCount int64) error {
 		}
 	}
 	return context.Cause(ctx)
-}
-
-// sendProbe does not count as a use of the connection. A peer of format version 2 refuses it, which is an answer too.
-func (l *Link) sendProbe() {
-	l.isProbeDue.Store(false)
-	peer := l.selectProbedPeer()
-	if peer == nil {
-		return
-	}
-	startTime := time.Now()
-	header, err := peer.registerCall(methodProbe, func([]byte, error) {
-		if peer.failure.Load() == nil {
-			roundTrip := time.Since(startTime)
-			peer.minRoundTrip = min(cmp.Or(peer.minRoundTrip, roundTrip), roundTrip)
-			l.RecordDelay(min(roundTrip-peer.minRoundTrip, maxDelaySample))
-		}
-	})
-	if err == nil {
-		peer.metrics.countMessage(methodProbe)
-		peer.queueFrame(header)
-	}
-}
-
-// selectProbedPeer takes the connected peers with the nearest IDs in turn. They are usually in this node's pool.
-func (l *Link) selectProbedPeer() (peer *clientConn) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	if len(l.probedPeers) == 0 {
-		peers := slices.DeleteFunc(slices.Collect(l.transport.iterateClients), func(c *clientConn) bool {
-			return c.destination.class != ClassInteractive || c.destination.node == 0 || c.readCount.Load() == 0 ||
-				c.failure.Load() != nil
-		})
-		self := l.transport.GetNodeID()
-		slices.SortFunc(peers, func(a, b *clientConn) int {
-			return cmp.Compare((a.destination.node-1)^(self-1), (b.destination.node-1)^(self-1))
-		})
-		l.probedPeers = peers[:min(len(peers), probedPeerCount)]
-	}
-	if len(l.probedPeers) > 0 {
-		peer, l.probedPeers = l.probedPeers[0], l.probedPeers[1:]
-	}
-	return peer
 }

@@ -41,6 +41,7 @@ type Class uint8
 const (
 	ClassInteractive Class = iota // consensus and small client requests
 	ClassBulk                     // large transfers; each admission.Class of a caller's context has its own, which the Link paces
+	classRelayed                  // requests that a relay joins
 )
 
 // MaxPayloadBytes is the size limit of one request, reply or message.

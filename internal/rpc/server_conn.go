@@ -26,8 +26,9 @@ const (
 // serverConn is an accepted connection.
 type serverConn struct {
 	*stream
-	transport   *Transport
-	activeCount atomic.Int64 // requests without a reply
+	transport    *Transport
+	activeCount  atomic.Int64 // requests without a reply
+	hasRelayable atomic.Bool  // such a request has arrived since the last monitor tick
 
 	// The read loop checks the peer again whenever the identity or the map changes.
 	peer            hello
@@ -75,10 +76,10 @@ func (c *serverConn) acceptHello() error {
 	if err != nil {
 		return err
 	}
-	if header.Kind != frame.Hello || admission.Class(header.WorkClass) >= admission.ClassCount {
-		return fmt.Errorf("%w: first frame has kind %d and work class %d", errMalformedFrame, header.Kind, header.WorkClass)
+	if header.Kind != frame.Hello || admission.Class(header.Hint) >= admission.ClassCount {
+		return fmt.Errorf("%w: first frame has kind %d and work class %d", errMalformedFrame, header.Kind, header.Hint)
 	}
-	c.setWorkClass(admission.Class(header.WorkClass))
+	c.setWorkClass(admission.Class(header.Hint))
 	c.limitSocketBuffers()
 	if c.peer, err = decodeHello(payload); err == nil {
 		err = c.checkPeer()
@@ -158,6 +159,10 @@ func (c *serverConn) startRequest(header frame.Header, request []byte) error {
 		return ErrOverloaded
 	}
 	c.activeCount.Add(1)
+	if handler.isRelayable {
+		c.hasRelayable.Store(true)
+		c.transport.fanIn.requestCount.Add(1)
+	}
 	from, id := c.peer.from, header.CallID
 	if handler.async != nil {
 		handler.async(from, request, func(reply []byte, err error) { c.finishRequest(id, cost, reply, err) })
@@ -179,11 +184,14 @@ func (c *serverConn) finishRequest(id uint64, cost int64, reply []byte, err erro
 	if err == nil {
 		err = checkPayloadSize(len(reply))
 	}
+	header := frame.Header{Kind: frame.Reply, CallID: id}
 	if err != nil {
-		c.queueFrame(frame.Header{Kind: frame.Failure, CallID: id}, encodeError(err))
-	} else {
-		c.queueFrame(frame.Header{Kind: frame.Reply, CallID: id}, reply)
+		header.Kind, reply = frame.Failure, encodeError(err)
 	}
+	if c.transport.fanIn.asksForRelays.Load() {
+		header.Hint = frame.HintUseRelays
+	}
+	c.queueFrame(header, reply)
 	c.activeCount.Add(-1)
 	c.transport.activeBytes.Add(-cost)
 }

@@ -9,6 +9,7 @@ import (
 	"runtime"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/poolstore/poolstore/internal/admission"
 	"github.com/poolstore/poolstore/internal/rpc/internal/frame"
@@ -30,10 +31,11 @@ type stream struct {
 	header    [frame.HeaderBytes]byte // scratch space of the read loop
 
 	// ctx has the connection's work class, and ends when it closes.
-	ctx          context.Context
-	cancel       context.CancelFunc
-	link         *Link
-	isBackground bool
+	ctx           context.Context
+	cancel        context.CancelFunc
+	link          *Link
+	writeInterval time.Duration // the pause after each write
+	isBackground  bool
 	// The read loop and the write loop each hold the rest of the last piece that the link has admitted.
 	readCredit, writeCredit int
 
@@ -198,6 +200,7 @@ func (s *stream) runWriteLoop() {
 			s.drained = nil
 		}
 		s.mutex.Unlock()
+		time.Sleep(s.writeInterval)
 	}
 }
 

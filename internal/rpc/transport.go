@@ -55,6 +55,7 @@ type Transport struct {
 	logger   *slog.Logger
 	metrics  *metrics
 	link     Link
+	fanIn    fanIn
 
 	identity    atomic.Pointer[identity]
 	handlers    [methodCount]atomic.Pointer[registration]
@@ -78,11 +79,12 @@ type messageOrigin struct {
 	method Method
 }
 
-// registration has exactly one field set.
+// registration has exactly one handler.
 type registration struct {
-	blocking Handler
-	async    AsyncHandler
-	message  MessageHandler
+	blocking    Handler
+	async       AsyncHandler
+	message     MessageHandler
+	isRelayable bool
 }
 
 // NewTransport starts listening. Handlers may be registered at any time; until
@@ -102,7 +104,8 @@ func NewTransport(config Config) (*Transport, error) {
 	}
 	t.link.Gate, t.link.transport = admission.NewGate(linkResource), t
 	registerLinkMetrics(config.Registerer, &t.link)
-	t.HandleAsync(methodProbe, func(_ clustermap.NodeID, _ []byte, respond func([]byte, error)) { respond(nil, nil) })
+	t.HandleAsync(methodProbe, t.link.handleProbe)
+	t.HandleAsync(methodRelay, t.handleRelay)
 	t.identity.Store(&identity{})
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	t.goroutines.Go(t.acceptConnections)
@@ -233,8 +236,13 @@ func (t *Transport) monitorConnections() {
 				t.clients.CompareAndDelete(client.destination, client)
 			}
 		}
-		for server := range t.servers.Range {
-			server.(*serverConn).checkLiveness()
+		callerCount := 0
+		for key := range t.servers.Range {
+			server := key.(*serverConn)
+			if server.checkLiveness(); server.hasRelayable.Swap(false) {
+				callerCount++
+			}
 		}
+		t.updateFanIn(callerCount)
 	}
 }

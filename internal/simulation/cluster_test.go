@@ -34,6 +34,7 @@ const (
 
 // cluster is the simulated machines. Only the test's goroutine starts and stops them and uses random.
 type cluster struct {
+	usesRelays         bool
 	test               *testing.T
 	ctx                context.Context
 	logger             *slog.Logger
@@ -63,6 +64,7 @@ func newCluster(ctx context.Context, t *testing.T, seed uint64, logger *slog.Log
 	if c.syncDelay = normalSyncDelay; seed%7 < 2 {   // with disks faster than the network, log entries confirm reads
 		c.syncDelay = normalLinkDelay / 10
 	}
+	c.usesRelays = seed%5 < 2
 	if seed%4 == 0 {
 		c.parityShards = 2
 	}
@@ -158,6 +160,9 @@ func (c *cluster) start(servers ...*server) {
 			Logger:           logger,
 		})
 		require.NoError(c.test, err, "start %s", s.name)
+		if c.usesRelays {
+			p.GetTransport().AlwaysAskForRelays()
+		}
 		p.httpServer.Handler = http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 			defer c.reportPanic()
 			p.ServeHTTP(writer, request)

@@ -59,6 +59,7 @@ type route struct {
 	isSilent        atomic.Bool // the hinted leader did not answer the last probe
 
 	limit        callLimit
+	relays       relayState
 	replicaOrder atomic.Pointer[replicaOrder]
 
 	tickCount, periodReplyCount int64 // these belong to the watchdog
@@ -115,7 +116,7 @@ func (r *route) callLeader(ctx context.Context, call leaderCall, parts ...[]byte
 	r.startWatchdog()
 	result := r.awaitReply(ctx, leader, call, parts)
 	r.pendingCalls.Add(-1)
-	if result.err != nil && r.leader.Load().node == leader.node &&
+	if result.err != nil && r.leader.Load().node == leader.node && !errors.Is(result.err, rpc.ErrRelayFailed) &&
 		matchesAny(result.err, replica.ErrNotLeader, replica.ErrOutcomeUnknown, catalog.ErrNoReplica,
 			catalog.ErrRequestExpired, rpc.ErrNotSent, rpc.ErrConnectionLost) {
 		select {
@@ -128,11 +129,15 @@ func (r *route) callLeader(ctx context.Context, call leaderCall, parts ...[]byte
 
 func (r *route) awaitReply(ctx context.Context, hint *leaderHint, call leaderCall, parts [][]byte) callResult {
 	node, results := hint.node, make(chan callResult, 2)
-	r.send(results, node, call.class, call.method, parts...)
+	if call.method != catalog.MethodKeyOperation || !r.sendThroughRelay(results, node, parts) {
+		r.send(results, node, call.class, call.method, parts...)
+	}
 	for periodCount := 1; ; periodCount++ {
 		select {
 		case result := <-results:
-			r.replyCount.Add(1)
+			if !errors.Is(result.err, rpc.ErrRelayFailed) {
+				r.replyCount.Add(1)
+			}
 			return result
 		case <-ctx.Done():
 			return callResult{err: ctx.Err()}

@@ -107,7 +107,7 @@ func NewServer(config ServerConfig) *Server {
 		}
 	})
 	config.Transport.Handle(catalog.MethodSetOperation, s.handleSetOperation)
-	config.Transport.HandleAsync(catalog.MethodKeyOperation, s.handleKeyOperation)
+	config.Transport.HandleRelayable(catalog.MethodKeyOperation, s.handleKeyOperation)
 	config.Transport.Handle(catalog.MethodGetLeader, s.handleGetLeader)
 	return s
 }

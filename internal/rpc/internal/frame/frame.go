@@ -1,6 +1,6 @@
 // Package frame defines the header that precedes every payload on a connection.
 //
-//	| payload length u32 | kind u8 | work class u8 | method u16 | call ID u64 |
+//	| payload length u32 | kind u8 | hint u8 | method u16 | call ID u64 |
 //
 // Integers are little-endian.
 package frame
@@ -25,20 +25,24 @@ const (
 	Keepalive                 // acceptor: it is receiving or working
 )
 
+// HintUseRelays asks the dialler to send the requests that allow it through a relay.
+const HintUseRelays = 1
+
 // Header describes the payload that follows it.
 type Header struct {
 	Length int
 	Kind   Kind
-	// WorkClass is the admission.Class of a connection in its first Hello, and otherwise zero.
-	WorkClass uint8
-	Method    uint16
-	CallID    uint64
+	// Hint affects only timing. In the first Hello it is the connection's admission.Class.
+	// In a Reply or Failure it is HintUseRelays or zero.
+	Hint   uint8
+	Method uint16
+	CallID uint64
 }
 
 // Encode returns the wire form of the header.
 func (h Header) Encode() (encoded [HeaderBytes]byte) {
 	binary.LittleEndian.PutUint32(encoded[:], uint32(h.Length))
-	encoded[4], encoded[5] = byte(h.Kind), h.WorkClass
+	encoded[4], encoded[5] = byte(h.Kind), h.Hint
 	binary.LittleEndian.PutUint16(encoded[6:], h.Method)
 	binary.LittleEndian.PutUint64(encoded[8:], h.CallID)
 	return encoded
@@ -47,10 +51,10 @@ func (h Header) Encode() (encoded [HeaderBytes]byte) {
 // DecodeHeader parses the first HeaderBytes of encoded.
 func DecodeHeader(encoded []byte) Header {
 	return Header{
-		Length:    int(binary.LittleEndian.Uint32(encoded)),
-		Kind:      Kind(encoded[4]),
-		WorkClass: encoded[5],
-		Method:    binary.LittleEndian.Uint16(encoded[6:]),
-		CallID:    binary.LittleEndian.Uint64(encoded[8:]),
+		Length: int(binary.LittleEndian.Uint32(encoded)),
+		Kind:   Kind(encoded[4]),
+		Hint:   encoded[5],
+		Method: binary.LittleEndian.Uint16(encoded[6:]),
+		CallID: binary.LittleEndian.Uint64(encoded[8:]),
 	}
 }

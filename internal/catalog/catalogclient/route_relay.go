@@ -1,0 +1,147 @@
+package catalogclient
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/singleflight"
+
+	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/rpc"
+)
+
+const (
+	// With relayCount relays, each handles about half of the packets that the leader would.
+	relayCount = 3
+	// One call in each directInterval bypasses the relay, and so learns whether the leader still asks for one.
+	directInterval = 2 * time.Second
+	// A relay that has failed or declined is avoided for relayPenalty.
+	relayPenalty = 20 * time.Second
+	// A call that has waited for relayCheckInterval probes its relay, and gives up if that takes as long again.
+	// Giving up costs the leader a log entry, so a slow leader alone must not cause it.
+	relayCheckInterval = 300 * time.Millisecond
+)
+
+var errRelayAbandoned = fmt.Errorf("%w: %w: it does not answer a probe", rpc.ErrConnectionLost, rpc.ErrRelayFailed)
+
+// relay is a member through which a route sends key operations while the leader asks for that.
+type relay struct {
+	node       clustermap.NodeID
+	clusterMap *clustermap.Map // from which it was chosen
+	expiryTime time.Time
+}
+
+// relayState belongs to a route.
+type relayState struct {
+	current atomic.Pointer[relay]
+	probes  singleflight.Group
+
+	mutex       sync.Mutex
+	penaltyEnds map[clustermap.NodeID]time.Time
+}
+
+// sendThroughRelay is send for a key operation. It reports false, and sends nothing, if the call is to be a direct one.
+func (r *route) sendThroughRelay(results chan<- callResult, leader clustermap.NodeID, parts [][]byte) bool {
+	node := r.selectRelay(leader)
+	if node == 0 {
+		return false
+	}
+	var isFinished atomic.Bool
+	finish := func(reply []byte, err error) {
+		if isFinished.Swap(true) {
+			return
+		}
+		if errors.Is(err, rpc.ErrRelayFailed) {
+			r.relays.avoidRelay(node)
+		}
+		results <- callResult{leader, reply, err}
+	}
+	var checkRelay func()
+	checkRelay = func() {
+		switch {
+		case isFinished.Load():
+		case r.isRelayAlive(node):
+			time.AfterFunc(relayCheckInterval, checkRelay)
+		default:
+			finish(nil, errRelayAbandoned)
+		}
+	}
+	timer := time.AfterFunc(relayCheckInterval, checkRelay)
+	r.client.transport.CallThroughRelay(node, leader, catalog.MethodKeyOperation, func(reply []byte, err error) {
+		timer.Stop()
+		finish(reply, err)
+	}, parts...)
+	return true
+}
+
+// isRelayAlive probes node once for all the calls that wait for it.
+func (r *route) isRelayAlive(node clustermap.NodeID) bool {
+	_, err, _ := r.relays.probes.Do(fmt.Sprint(node), func() (any, error) {
+		ctx, cancel := context.WithTimeout(context.Background(), relayCheckInterval)
+		defer cancel()
+		return nil, r.client.transport.Ping(ctx, node)
+	})
+	return err == nil
+}
+
+// selectRelay returns the node through which the next key operation goes to leader, or zero.
+func (r *route) selectRelay(leader clustermap.NodeID) clustermap.NodeID {
+	clusterMap := r.client.view.GetMap()
+	if leader == 0 || clusterMap.GetFormatVersion() < clustermap.FormatVersion3 || !r.client.transport.AsksForRelays(leader) {
+		return 0
+	}
+	if current := r.relays.current.Load(); current != nil && current.clusterMap == clusterMap &&
+		current.node != leader && time.Now().Before(current.expiryTime) {
+		return current.node
+	}
+	r.relays.current.Store(&relay{r.chooseRelay(clusterMap, leader), clusterMap, time.Now().Add(directInterval)})
+	return 0
+}
+
+// chooseRelay gives all gateways the same few relays, and the sets of one pool different ones.
+// The gateways of a relay that is avoided all go on to the same successor.
+func (r *route) chooseRelay(clusterMap *clustermap.Map, leader clustermap.NodeID) clustermap.NodeID {
+	var nodes []clustermap.NodeID
+	if set := clusterMap.GetSet(r.set); set != nil {
+		for _, member := range set.Members {
+			if member.Node != leader && !r.client.leaders.IsLeaderNode(clusterMap, member.Node) {
+				nodes = append(nodes, member.Node)
+			}
+		}
+	}
+	if len(nodes) == 0 {
+		return 0
+	}
+	slices.Sort(nodes)
+	first, self := int(r.set)*relayCount%len(nodes), r.client.transport.GetNodeID()
+	nodes = slices.Concat(nodes[first:], nodes[:first])
+	index := slices.Index(nodes, self)
+	if index < 0 || index >= relayCount {
+		index = int(self) % relayCount
+	}
+	r.relays.mutex.Lock()
+	defer r.relays.mutex.Unlock()
+	for offset := range nodes {
+		if node := nodes[(index+offset)%len(nodes)]; time.Now().After(r.relays.penaltyEnds[node]) {
+			return node
+		}
+	}
+	return 0
+}
+
+// avoidRelay also makes the next call a direct one.
+func (s *relayState) avoidRelay(node clustermap.NodeID) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.penaltyEnds == nil {
+		s.penaltyEnds = map[clustermap.NodeID]time.Time{}
+	}
+	s.penaltyEnds[node] = time.Now().Add(relayPenalty)
+	s.current.Store(nil)
+}

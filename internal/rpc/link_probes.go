@@ -1,0 +1,117 @@
+package rpc
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/poolstore/poolstore/internal/clustermap"
+)
+
+const (
+	// probedPeerCount is few enough to know each one's shortest round trip, and enough to outvote a slow one.
+	probedPeerCount = 8
+	// maxDelaySample keeps one paused peer from deciding a step.
+	maxDelaySample = 20 * time.Millisecond
+	// averagedProbeCount is the memory of the moving averages.
+	averagedProbeCount = 32
+	// A round trip has the delays of both ends, so a node that is twice as slow as its peers measures 1.5 times theirs.
+	minSlownessRatio = 1.5
+	// minSlowDelay is the delay below which a node is never slow.
+	minSlowDelay = 2 * time.Millisecond
+
+	// methodProbe has an empty request. Its reply is the node's mean delay in nanoseconds, as a u64.
+	methodProbe Method = 1
+)
+
+// probes holds what a Link has measured.
+type probes struct {
+	isProbeDue atomic.Bool
+	// meanDelay is this node's, peerDelay that of the peers that have measured theirs.
+	meanDelay, peerDelay, baseRoundTrip movingAverage
+
+	mutex       sync.Mutex
+	probedPeers []*clientConn // the rest of the current round
+}
+
+// movingAverage starts from zero. Concurrent samples may overwrite each other.
+type movingAverage struct{ nanoseconds atomic.Int64 }
+
+func (a *movingAverage) getValue() time.Duration { return time.Duration(a.nanoseconds.Load()) }
+
+func (a *movingAverage) addSample(sample time.Duration) {
+	a.nanoseconds.Add(int64(sample-a.getValue()) / averagedProbeCount)
+}
+
+func (p *probes) getBaseRoundTrip() time.Duration { return p.baseRoundTrip.getValue() }
+
+func (p *probes) isSlowerThanPeers() bool {
+	delay := p.meanDelay.getValue()
+	return delay > minSlowDelay && float64(delay) > minSlownessRatio*float64(p.peerDelay.getValue())
+}
+
+func (p *probes) handleProbe(_ clustermap.NodeID, _ []byte, respond func([]byte, error)) {
+	respond(binary.LittleEndian.AppendUint64(nil, uint64(p.meanDelay.getValue())), nil)
+}
+
+// Ping returns nil when node has answered a probe.
+func (t *Transport) Ping(ctx context.Context, node clustermap.NodeID) error {
+	_, err := t.Call(ctx, node, ClassInteractive, methodProbe)
+	return err
+}
+
+// sendProbe does not count as a use of the connection. A peer of format version 2 refuses it, which is an answer too.
+func (l *Link) sendProbe() {
+	l.isProbeDue.Store(false)
+	peer := l.selectProbedPeer()
+	if peer == nil {
+		return
+	}
+	startTime := time.Now()
+	header, err := peer.registerCall(methodProbe, func(reply []byte, _ error) {
+		if peer.failure.Load() == nil {
+			l.recordProbe(peer, time.Since(startTime), reply)
+		}
+	})
+	if err == nil {
+		peer.metrics.countMessage(methodProbe)
+		peer.queueFrame(header)
+	}
+}
+
+func (l *Link) recordProbe(peer *clientConn, roundTrip time.Duration, reply []byte) {
+	peer.minRoundTrip = min(cmp.Or(peer.minRoundTrip, roundTrip), roundTrip)
+	delay := min(roundTrip-peer.minRoundTrip, maxDelaySample)
+	l.RecordDelay(delay)
+	l.meanDelay.addSample(delay)
+	l.baseRoundTrip.addSample(peer.minRoundTrip)
+	if len(reply) == 8 {
+		delay = cmp.Or(time.Duration(binary.LittleEndian.Uint64(reply)), delay)
+	}
+	l.peerDelay.addSample(delay)
+}
+
+// selectProbedPeer takes the connected peers with the nearest IDs in turn. They are usually in this node's pool.
+func (l *Link) selectProbedPeer() (peer *clientConn) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if len(l.probedPeers) == 0 {
+		peers := slices.DeleteFunc(slices.Collect(l.transport.iterateClients), func(c *clientConn) bool {
+			return c.destination.class != ClassInteractive || c.destination.node == 0 || c.readCount.Load() == 0 ||
+				c.failure.Load() != nil
+		})
+		self := l.transport.GetNodeID()
+		slices.SortFunc(peers, func(a, b *clientConn) int {
+			return cmp.Compare((a.destination.node-1)^(self-1), (b.destination.node-1)^(self-1))
+		})
+		l.probedPeers = peers[:min(len(peers), probedPeerCount)]
+	}
+	if len(l.probedPeers) > 0 {
+		peer, l.probedPeers = l.probedPeers[0], l.probedPeers[1:]
+	}
+	return peer
+}
