@@ -198,7 +198,7 @@ This is the last resort after more drives than the parity were lost or rolled ba
 writes that only lost or fenced voters hold are lost. The override is logged and appears in the history.
 
 It is refused while the group has a leader, while a replica is intact but cannot run, as on a full
-filesystem, and while a voter is absent that --fence does not name.`
+filesystem, and while a node of the group is absent that --fence does not name.`
 	command.Flags().StringSliceVar(&fencedNodes, "fence", nil,
 		"`nodes` whose absent voters can never return; keep them off until the group has recovered")
 	return addConfirmationFlag(command)

@@ -34,7 +34,7 @@ func findRecoveryGroup(m *clustermap.Map, id clustermap.SetID) (recoveryGroup, e
 
 // ForceRecovery makes a group that waits for absent voters go on without them, and returns
 // once it has a leader. Set zero means the control group. It needs no control leader.
-// fencedNodes must name every absent voter that is not evicted.
+// fencedNodes must name every absent member of the group that is not evicted.
 func (a *Agent) ForceRecovery(ctx context.Context, set clustermap.SetID, actor string, fencedNodes ...string) error {
 	if !a.hasJoined() {
 		return ErrNotJoined

@@ -29,10 +29,10 @@ func (e *AbsentVotersError) Error() string {
 // NeedsOverride reports whether the replica has heard from every voter, and still cannot recover.
 func (s Status) NeedsOverride() bool { return strings.HasSuffix(s.WaitReason, overrideSuffix) }
 
-// checkFenced returns an *AbsentVotersError unless each voter runs, is proven lost or is in fenced.
+// checkFenced returns an *AbsentVotersError unless each possible voter runs, is proven lost or is in fenced.
 // A voter that answers from its log is proven intact, so it cannot be fenced.
 func (c coldStart) checkFenced(fenced []clustermap.NodeID) error {
-	unfenced := slices.DeleteFunc(slices.Concat(c.absent, c.failed), func(node clustermap.NodeID) bool {
+	unfenced := slices.DeleteFunc(slices.Concat(c.absent, c.failed, c.unknown), func(node clustermap.NodeID) bool {
 		return slices.Contains(fenced, node)
 	})
 	if len(c.stopped)+len(unfenced) > 0 {
@@ -49,6 +49,7 @@ func (h *Host) ForceRecovery(ctx context.Context, group GroupID, nodes []cluster
 	if _, hasLeader := p.findConfirmedLeader(); hasLeader {
 		return ErrHasLeader
 	}
+	p.possibleVoters = nodes // The logs that are left may be older than a move of a vote.
 	if err := p.summarizeColdStart().checkFenced(fenced); err != nil {
 		return err
 	}

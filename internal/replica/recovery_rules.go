@@ -43,6 +43,8 @@ type poll struct {
 	corruptNodes   []clustermap.NodeID
 	// nodesWithoutDrive have answered, but their replica's drive has failed or is gone with the node's identity.
 	nodesWithoutDrive []clustermap.NodeID
+	// possibleVoters may have been given a vote that no reported membership shows.
+	possibleVoters []clustermap.NodeID
 }
 
 func (p poll) listAllReports() []report {
@@ -95,6 +97,8 @@ type coldStart struct {
 	absent  []clustermap.NodeID // did not answer
 	failed  []clustermap.NodeID // answered that the drive has failed or is missing
 	lost    []clustermap.NodeID // answered with another ID, or that the replica is corrupt
+	// unknown has the poll's other possibleVoters that reported no log. Theirs may be the newest.
+	unknown []clustermap.NodeID
 }
 
 func (p poll) summarizeColdStart() coldStart {
@@ -133,6 +137,10 @@ func (p poll) summarizeColdStart() coldStart {
 	if summary.floor.last.isBehind(bestStopped) {
 		summary.floor.last, summary.bestID = bestStopped, 0
 	}
+	summary.unknown = slices.DeleteFunc(slices.Clone(p.possibleVoters), func(node clustermap.NodeID) bool {
+		return slices.Contains(getNodes(members.Voters), node) || slices.Contains(p.corruptNodes, node) ||
+			p.reports[node].ID != 0 || p.stoppedReports[node].IsStopped
+	})
 	return summary
 }
 
@@ -146,6 +154,8 @@ func (c coldStart) getWaitReason(isGracePeriodOver bool) string {
 		awaited = fmt.Sprintf("waiting for the voters on nodes %v, which are intact but cannot run", c.stopped)
 	case len(c.failed) > 0:
 		awaited = fmt.Sprintf("waiting for the voters on nodes %v, whose drives have failed or are missing", c.failed)
+	case len(c.unknown) > 0:
+		awaited = fmt.Sprintf("waiting for the replicas on nodes %v, which may have become voters", c.unknown)
 	}
 	switch {
 	case c.isRolledBack():

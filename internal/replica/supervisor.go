@@ -182,7 +182,7 @@ func (s *supervisor) pollVoters(self report, minimumTerm uint64) poll {
 		nodes = append(nodes, getNode(sender))
 	}
 	p := s.pollPeers(self, nodes, minimumTerm)
-	s.knownVoters = p.getMembership().Voters
+	s.knownVoters, p.possibleVoters = p.getMembership().Voters, s.group.config.GetVoters()
 	return p
 }
 

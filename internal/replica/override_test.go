@@ -1,0 +1,32 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/poolstore/poolstore/internal/drive/drivetest"
+)
+
+func TestOverrideWaitsForAVoterThatNoSurvivingLogNames(t *testing.T) {
+	runCluster(t, 4, 3, func(t *testing.T, c *testCluster) {
+		c.commitCommands(1)
+		c.crash(3)
+		c.setVoters(1, 2, 4)
+		c.waitUntilSettled()
+		c.commitCommands(50)
+		c.crash(1, 2, 4)
+		c.disks[1], c.disks[2] = drivetest.NewFS(), drivetest.NewFS()
+		c.start(1, 2, 3)
+		time.Sleep(time.Minute)
+		host := c.getReplica(3).host
+		require.Equal(t, &AbsentVotersError{Unfenced: []nodeID{4}}, host.ForceRecovery(t.Context(), 7, c.getNodes()))
+		require.False(t, c.getReplica(3).GetStatus().NeedsOverride())
+
+		c.start(4)
+		c.waitUntil("a demand for an override", func() bool { return c.getReplica(3).GetStatus().NeedsOverride() })
+		require.NoError(t, host.ForceRecovery(t.Context(), 7, c.getNodes()))
+		c.waitUntilSettled()
+	})
+}
