@@ -123,6 +123,7 @@ type testCluster struct {
 	acknowledgedCount    atomic.Uint64
 	storedCommits        sync.Map // of clustermap.CommitMark by node
 	witnessedCommit      atomic.Uint64
+	onWitnessQuery       atomic.Pointer[func(nodeID)]
 	mayDiverge           atomic.Bool
 	restoreCount         atomic.Int64
 	snapshotPaddingBytes int
@@ -174,6 +175,9 @@ func (c *testCluster) start(nodes ...nodeID) {
 			MayBootstrap: int(node) <= c.initialVoterCount, LogBytes: 256 << 10,
 			GetVoters: func() []nodeID { return *c.voters.Load() },
 			GetWitnessedCommit: func(context.Context) (clustermap.CommitMark, error) {
+				if hook := c.onWitnessQuery.Load(); hook != nil {
+					(*hook)(node)
+				}
 				return clustermap.CommitMark{Index: c.witnessedCommit.Load()}, nil
 			},
 			GetStoredCommit: func() clustermap.CommitMark {

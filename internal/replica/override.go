@@ -66,7 +66,6 @@ func (h *Host) ForceRecovery(ctx context.Context, group GroupID, nodes []cluster
 // entries, the one with the best log becomes the only voter of a new generation, and the others rejoin it.
 func (s *supervisor) recoverByOverride(p poll) {
 	summary := p.summarizeColdStart()
-	_ = s.fetchWitnessedCommit() // An override needs no control group.
 	summary.addWitness(s.witnessed, 1)
 	switch {
 	case summary.checkFenced(p.self.fenced) != nil: // a voter has fallen silent since the operator's command

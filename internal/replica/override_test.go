@@ -30,3 +30,25 @@ func TestOverrideWaitsForAVoterThatNoSurvivingLogNames(t *testing.T) {
 		c.waitUntilSettled()
 	})
 }
+
+func TestOverrideDoesNotTakeLaterCommitsForARollback(t *testing.T) {
+	for pausedNode := nodeID(1); pausedNode <= 4; pausedNode++ { // Any of the equal logs may count as the best.
+		runCluster(t, 5, 5, func(t *testing.T, c *testCluster) {
+			c.commitCommands(1)
+			c.crash(c.getNodes()...)
+			c.onWitnessQuery.Store(new(func(node nodeID) {
+				if node == pausedNode {
+					time.Sleep(5 * time.Second)
+				}
+			}))
+			c.start(1, 2, 3, 4)
+			time.Sleep(time.Second)
+			require.NoError(t, c.getReplica(1).host.ForceRecovery(t.Context(), 7, c.getNodes(), 5))
+			c.commitCommands(20)
+			c.witnessedCommit.Store(c.getReplica(c.findLeader()).GetStatus().CommitIndex)
+			time.Sleep(time.Minute)
+			c.start(5)
+			c.waitUntilSettled()
+		})
+	}
+}

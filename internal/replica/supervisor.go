@@ -188,6 +188,10 @@ func (s *supervisor) pollVoters(self report, minimumTerm uint64) poll {
 
 // recover polls the voters for a replica that has restarted or has no leader.
 func (s *supervisor) recover(self report) {
+	if self.IsOverridden {
+		// The witness goes first, or a commit after the poll would pass for a rollback. An override needs no answer.
+		_ = s.fetchWitnessedCommit()
+	}
 	p := s.pollVoters(self, 0)
 	members := p.getMembership()
 	leader, hasLeader := p.findConfirmedLeader()
