@@ -228,3 +228,28 @@ func TestStatusSuggestsAnOverrideOnlyIfWaitingCannotHelp(t *testing.T) {
 		c.waitUntil("the status suggests an override", isSuggested)
 	})
 }
+
+func TestReplicaOfAReplacedNodeStaysUntilItsVoteIsRemoved(t *testing.T) {
+	runWithSSDs(t, []int{3}, func(t *testing.T, c *testCluster) {
+		replaced := c.servers[0]
+		c.crashServers(replaced)
+		logs := listCatalogFiles(replaced, "/log/")
+		successor := c.addServers(1)[0]
+		c.crashServers(successor)
+		// The successor has the same SSD, and its replica cannot take the vote over.
+		successor.ssd = replaced.ssd
+		successor.ssd.SetFaultHook(func(operation drivetest.Operation, name string) error {
+			if operation == drivetest.OperationWrite && strings.Contains(name, "/log/") {
+				return syscall.ENOSPC
+			}
+			return nil
+		})
+		c.startServers(successor)
+		c.requireApplied(control.Request{Kind: control.KindNodeReplace, Name: replaced.name})
+		time.Sleep(3 * time.Minute)
+		require.Subset(t, listCatalogFiles(successor, "/log/"), logs)
+
+		successor.ssd.SetFaultHook(nil)
+		c.waitUntil("the former replica is deleted", func() bool { return len(listCatalogFiles(successor, logs[0])) == 0 })
+	})
+}

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -117,13 +118,15 @@ func (n *Node) deleteFormerDriveFiles(former clustermap.FormerDrive) error {
 	case n.agent.GetMap().GetDriveByUUID(former.UUID) != nil:
 		return errors.New("the drive has returned to its set")
 	}
-	// Several nodes of one machine may share a catalog-dir.
-	if owner, err := replica.ReadOwner(ssd, catalogserver.GetLogDirectory(directory)); err != nil {
+	// Several nodes of one machine may share a catalog-dir, and a replaced node's successor may inherit it.
+	owner, err := replica.ReadOwner(ssd, catalogserver.GetLogDirectory(directory))
+	if err != nil {
 		return err
 	} else if owner != 0 && owner != n.agent.GetNodeID() && n.agent.GetMap().IsMember(owner) {
 		return fmt.Errorf("the replica belongs to node %d", owner)
 	}
 	storage := n.getReplicaStorage(former.Set, catalogLocation{ssd, directory})
+	storage.Node = cmp.Or(owner, storage.Node)
 	if err := storage.Delete(ctx); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}

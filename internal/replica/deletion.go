@@ -29,7 +29,7 @@ var ErrStillNeeded = errors.New("the replica may still be needed")
 type Storage struct {
 	Host      *Host
 	Group     GroupID
-	Node      clustermap.NodeID // the local node
+	Node      clustermap.NodeID // the node whose replica wrote Directory
 	FS        drive.FS
 	Directory string
 	// Voters are the nodes that should vote in the group.
@@ -93,7 +93,7 @@ func (s Storage) DeleteRemoved(ctx context.Context) error {
 	return err
 }
 
-// checkRemovalStored returns nil if the current membership has no replica of the local node
+// checkRemovalStored returns nil if the current membership has no replica of s.Node
 // except one that runs, and copyCount of its voters have durably stored it.
 func (s Storage) checkRemovalStored(ctx context.Context, copyCount int) error {
 	p := s.Host.pollNodes(ctx, s.Group, append(slices.Clone(s.Voters), s.Node), pollRequest{})
