@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -251,5 +252,28 @@ func TestReplicaOfAReplacedNodeStaysUntilItsVoteIsRemoved(t *testing.T) {
 
 		successor.ssd.SetFaultHook(nil)
 		c.waitUntil("the former replica is deleted", func() bool { return len(listCatalogFiles(successor, logs[0])) == 0 })
+	})
+}
+
+func TestRemovedReplicaIsDeletedAlthoughItsSuccessorLacksSpace(t *testing.T) {
+	runWithSSDs(t, []int{3}, func(t *testing.T, c *testCluster) {
+		corrupt := c.servers[0]
+		c.crashServers(corrupt)
+		for _, name := range listCatalogFiles(corrupt, "/db/OPTIONS") {
+			require.True(t, corrupt.ssd.FlipBit(name, 0))
+		}
+		// The first deletion ends after its rename, and only a second one frees space.
+		var removalCount atomic.Int64
+		corrupt.ssd.SetFaultHook(func(operation drivetest.Operation, name string) error {
+			if operation == drivetest.OperationMetadata && strings.Contains(name, ".removed-") && removalCount.Add(1) == 1 ||
+				operation == drivetest.OperationWrite && removalCount.Load() == 1 {
+				return syscall.ENOSPC
+			}
+			return nil
+		})
+		c.startServers(corrupt)
+		time.Sleep(time.Minute)
+		c.waitUntilHealthy()
+		require.Greater(t, removalCount.Load(), int64(1))
 	})
 }

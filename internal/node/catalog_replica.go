@@ -86,6 +86,8 @@ func (d *localDrive) superviseReplica(ctx context.Context, opened *drive.Drive, 
 			host.MarkStopped(group, location.filesystem, catalogserver.GetLogDirectory(location.directory))
 			if d.node.hasVoteMoved(assigned.Set) {
 				d.deleteReplica(ctx, assigned.Set, location, 0)
+			} else if err := d.node.getReplicaStorage(assigned.Set, location).DeleteRemoved(ctx); err != nil {
+				d.logger.Warn("keeping the files of a removed catalog replica", "set", assigned.Set, "reason", err)
 			}
 		}
 		if time.Since(start) > maxReopenDelay {
