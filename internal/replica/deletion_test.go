@@ -1,6 +1,9 @@
 package replica
 
 import (
+	"bytes"
+	"context"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -109,6 +112,29 @@ func TestCorruptReplicaKeepsItsLogFilesUntilItHasASnapshot(t *testing.T) {
 		time.Sleep(2 * idleLogTimeout)
 		require.Subset(t, c.disks[1].ListFiles("log"), segments)
 		c.start(2, 3)
+		c.waitUntilSettled()
+	})
+}
+
+func TestColdStartWaitsForAStoppedReplicaThatRestartsDuringThePoll(t *testing.T) {
+	runCluster(t, 3, 3, func(_ *testing.T, c *testCluster) {
+		c.commitCommands(1)
+		c.waitUntilSettled()
+		c.crash(2, 3)
+		host := c.stopReplica(1, 2).Host
+		// Node 1 is opening its replica right after each reply to a poll that raises the terms.
+		var isOpening [4]atomic.Bool // by caller
+		c.network.RestartNode(1).Handle(methodPoll, func(_ context.Context, caller nodeID, request []byte) ([]byte, error) {
+			if isOpening[caller].Swap(false) {
+				return nil, errNotRunning
+			}
+			isOpening[caller].Store(!bytes.Contains(request, []byte(`"MinimumTerm":0`)))
+			return host.servePollWithoutReplica(7)
+		})
+		c.start(2, 3)
+		time.Sleep(time.Minute)
+		c.requireRecovering(2, 3)
+		c.start(1)
 		c.waitUntilSettled()
 	})
 }

@@ -99,6 +99,11 @@ func listGuardGroups() []guardGroup {
 			{"len(c.stopped)+len(unfenced) > 0", "len(c.stopped) > 0"},
 			{"summary.checkFenced(p.self.fenced) != nil", "false"},
 			{"limit && storage.getLast().Index > 0", "limit"},
+			{"p.stoppedReports = s.pollPeers", "_ = s.pollPeers"},
+		}},
+		{"replica", "NoSurvivingLog", [][2]string{
+			{"c.absent, c.failed, c.unknown", "c.absent, c.failed"},
+			{"len(c.unknown) > 0", "false"},
 		}},
 		{"replica", "BehindAWitness|AboveEveryMark", [][2]string{
 			{"summary.commit.Advance(r.StoredCommit)", ""},
