@@ -52,3 +52,6 @@ With a 128 MiB SSD, a set also refused bodies because its staging had no room, w
 its slots and returned them three times in 3 s, and two PUTs that met a return got 507. Slots now stay away for 15 s after a refusal.
 One more 507 followed a change of the full set's leader by 0.2 s. The probable cause is that the set was measured as unavailable, so the
 leader now measures up to three times; nine further runs had no error, but no test reproduces that case.
+
+**Open:** with a 128 MiB SSD, 32 writers of 400 KB got SlowDown after 1,468 objects on a loaded machine. Their 12.8 MB in flight nearly equal the
+13.6 MB of staging, and some waited 5 s for room. Serving the refused requests first did not help: 994 objects.

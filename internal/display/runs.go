@@ -122,7 +122,7 @@ func describeVerdict(run control.RunStatus, isBalanced bool) []string {
 		sentences[0] = "The account balances: every sealed version is accounted for, and the digests match."
 	}
 	if run.Message != "" {
-		sentences = append(sentences, "Reason: "+run.Message)
+		sentences = append(sentences, "Reason: "+run.Message+".")
 	}
 	switch {
 	case run.SafeToPowerOff:

@@ -65,6 +65,11 @@ func TestConsoleFollowsADecommissionOnARealCluster(t *testing.T) {
 	b.waitForText("#usage", `STANDARD\s+[\d,]+`)
 	require.NotRegexp(t, "NaN|undefined|`", b.readText("body"))
 	b.saveScreenshot("console")
+	cluster.MustRunCLI("migration", "pause")
+	b.waitForText("#run", `(?s)paused.*poolstore migration resume`)
+	b.saveScreenshot("paused")
+	cluster.MustRunCLI("migration", "resume")
+	b.waitForText("#run", "running")
 
 	// Focus survives the polls that change the page around it.
 	b.runScript(`document.querySelector("#node-filter").focus()`)
