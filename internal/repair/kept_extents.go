@@ -5,7 +5,9 @@ import (
 	"fmt"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/extent"
 	"github.com/poolstore/poolstore/internal/fault"
+	"github.com/poolstore/poolstore/internal/record"
 )
 
 // ReleaseKeptExtents lets any set delete the files that it has kept since it lost log entries.
@@ -15,6 +17,28 @@ func (s *Service) ReleaseKeptExtents(ctx context.Context, set clustermap.SetID) 
 	}
 	_, err := s.callLeader(ctx, set, methodReleaseKeptExtents)
 	return err
+}
+
+// keptTail names the pieces of a kept extent in one incarnation of a drive.
+type keptTail struct {
+	member      int
+	incarnation uint64
+	id          record.ExtentID
+}
+
+// retainKeptTails keeps the pieces of unknown extents, which nothing drains, from filling the
+// writers' part of the journals. It adds to retained, and leaves a failed request to the next poll.
+func (w *setWorker) retainKeptTails(ctx context.Context, statuses []extent.DriveStatus, retained map[keptTail]bool) {
+	ctx, cancel := context.WithTimeout(ctx, pollInterval)
+	defer cancel()
+	kept := w.set.GetKeptExtents()
+	for member, status := range statuses {
+		for _, id := range status.Unfinished {
+			if tail := (keptTail{member, status.Incarnation, id}); kept.IsUnknown(id) && !retained[tail] && ctx.Err() == nil {
+				retained[tail] = w.drives.RetainTail(ctx, member, id) == nil
+			}
+		}
+	}
 }
 
 func (w *setWorker) getFaultSubject() string { return fmt.Sprint("set ", w.set.ID()) }
