@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -226,5 +227,53 @@ func TestStatusSuggestsAnOverrideOnlyIfWaitingCannotHelp(t *testing.T) {
 		c.servers[0].ssd, c.servers[1].ssd = drivetest.NewFS(), drivetest.NewFS()
 		c.startServers(c.servers...)
 		c.waitUntil("the status suggests an override", isSuggested)
+	})
+}
+
+func TestReplicaOfAReplacedNodeStaysUntilItsVoteIsRemoved(t *testing.T) {
+	runWithSSDs(t, []int{3}, func(t *testing.T, c *testCluster) {
+		replaced := c.servers[0]
+		c.crashServers(replaced)
+		logs := listCatalogFiles(replaced, "/log/")
+		successor := c.addServers(1)[0]
+		c.crashServers(successor)
+		// The successor has the same SSD, and its replica cannot take the vote over.
+		successor.ssd = replaced.ssd
+		successor.ssd.SetFaultHook(func(operation drivetest.Operation, name string) error {
+			if operation == drivetest.OperationWrite && strings.Contains(name, "/log/") {
+				return syscall.ENOSPC
+			}
+			return nil
+		})
+		c.startServers(successor)
+		c.requireApplied(control.Request{Kind: control.KindNodeReplace, Name: replaced.name})
+		time.Sleep(3 * time.Minute)
+		require.Subset(t, listCatalogFiles(successor, "/log/"), logs)
+
+		successor.ssd.SetFaultHook(nil)
+		c.waitUntil("the former replica is deleted", func() bool { return len(listCatalogFiles(successor, logs[0])) == 0 })
+	})
+}
+
+func TestRemovedReplicaIsDeletedAlthoughItsSuccessorLacksSpace(t *testing.T) {
+	runWithSSDs(t, []int{3}, func(t *testing.T, c *testCluster) {
+		corrupt := c.servers[0]
+		c.crashServers(corrupt)
+		for _, name := range listCatalogFiles(corrupt, "/db/OPTIONS") {
+			require.True(t, corrupt.ssd.FlipBit(name, 0))
+		}
+		// The first deletion ends after its rename, and only a second one frees space.
+		var removalCount atomic.Int64
+		corrupt.ssd.SetFaultHook(func(operation drivetest.Operation, name string) error {
+			if operation == drivetest.OperationMetadata && strings.Contains(name, ".removed-") && removalCount.Add(1) == 1 ||
+				operation == drivetest.OperationWrite && removalCount.Load() == 1 {
+				return syscall.ENOSPC
+			}
+			return nil
+		})
+		c.startServers(corrupt)
+		time.Sleep(time.Minute)
+		c.waitUntilHealthy()
+		require.Greater(t, removalCount.Load(), int64(1))
 	})
 }

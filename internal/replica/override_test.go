@@ -1,0 +1,54 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/poolstore/poolstore/internal/drive/drivetest"
+)
+
+func TestOverrideWaitsForAVoterThatNoSurvivingLogNames(t *testing.T) {
+	runCluster(t, 4, 3, func(t *testing.T, c *testCluster) {
+		c.commitCommands(1)
+		c.crash(3)
+		c.setVoters(1, 2, 4)
+		c.waitUntilSettled()
+		c.commitCommands(50)
+		c.crash(1, 2, 4)
+		c.disks[1], c.disks[2] = drivetest.NewFS(), drivetest.NewFS()
+		c.start(1, 2, 3)
+		time.Sleep(time.Minute)
+		host := c.getReplica(3).host
+		require.Equal(t, &AbsentVotersError{Unfenced: []nodeID{4}}, host.ForceRecovery(t.Context(), 7, c.getNodes()))
+		require.False(t, c.getReplica(3).GetStatus().NeedsOverride())
+
+		c.start(4)
+		c.waitUntil("a demand for an override", func() bool { return c.getReplica(3).GetStatus().NeedsOverride() })
+		require.NoError(t, host.ForceRecovery(t.Context(), 7, c.getNodes()))
+		c.waitUntilSettled()
+	})
+}
+
+func TestOverrideDoesNotTakeLaterCommitsForARollback(t *testing.T) {
+	for pausedNode := nodeID(1); pausedNode <= 4; pausedNode++ { // Any of the equal logs may count as the best.
+		runCluster(t, 5, 5, func(t *testing.T, c *testCluster) {
+			c.commitCommands(1)
+			c.crash(c.getNodes()...)
+			c.onWitnessQuery.Store(new(func(node nodeID) {
+				if node == pausedNode {
+					time.Sleep(5 * time.Second)
+				}
+			}))
+			c.start(1, 2, 3, 4)
+			time.Sleep(time.Second)
+			require.NoError(t, c.getReplica(1).host.ForceRecovery(t.Context(), 7, c.getNodes(), 5))
+			c.commitCommands(20)
+			c.witnessedCommit.Store(c.getReplica(c.findLeader()).GetStatus().CommitIndex)
+			time.Sleep(time.Minute)
+			c.start(5)
+			c.waitUntilSettled()
+		})
+	}
+}
