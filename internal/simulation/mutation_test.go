@@ -74,7 +74,8 @@ func listMutations() []mutation {
 		{"missing shard fsync", []edit{insertAtStart("extent/drivestore", "trackedFile", "Sync", "return nil")}, unreadable},
 		{"missing staging fsync", []edit{{"extent/staging", `j\.file\.Sync\(\)`, "error(nil)"}}, unreadable},
 		{"staging released before its stripes", []edit{
-			{"extent", `return e\.writeChunk\(ctx, stripes, planned\.flags\)`, "e.releaseTails(planned.end); $0"},
+			{"extent", `link, err := .*stripes\.encode\(\)`,
+				"for _, member := range extent.set.listMembers() { extent.releaseTail(member, write.end) }; $0"},
 		}, unreadable},
 		{
 			"hole in a rebuilt shard",
