@@ -15,6 +15,8 @@ import (
 )
 
 const (
+	// membersPerGroup is how many members a body is offered to. Each further one would have an open extent for the group.
+	membersPerGroup = 2
 	// A Packer is behind once an append has taken lateAppendTime, which is longer than a write of stripes delays it.
 	lateAppendTime = 2 * time.Second
 	// packerPenalty is how long it then counts as behind. Its queue drains meanwhile.
@@ -35,19 +37,31 @@ func (p *Packer) AppendAtMember(
 		return nil, err
 	}
 	defer memberAppendQueue.ObserveSince(time.Now())
-	member, isFound := p.selectMember(set, body)
-	if isFound {
-		defer set.health[member].watchAppend()()
-	}
-	if isFound && int(member) != set.findLocalMember() {
+	// An extent of this node is the last resort, because every gateway would open one.
+	for range membersPerGroup {
+		member, isFound := p.selectMember(set, body)
+		if !isFound {
+			break
+		}
+		stopWatching := set.health[member].watchAppend()
+		if int(member) == set.findLocalMember() {
+			location, err = p.Append(ctx, id, body)
+			stopWatching()
+			return location, err
+		}
 		// A member that is only slow keeps the append: repeating it would double the load of a busy set.
-		err := set.runOnMember(ctx, member, operationTimeout, func(ctx context.Context) (err error) {
+		err = set.runOnMember(ctx, member, operationTimeout, func(ctx context.Context) (err error) {
 			location, err = p.appendRemotely(ctx, set, member, body)
 			return err
 		})
+		stopWatching()
 		if err == nil || ctx.Err() != nil || protocol.MatchesAny(err, ErrStagingFull, ErrNoSpace) {
 			return location, err
 		}
+		if !protocol.MatchesAny(err, rpc.ErrNotSent, rpc.ErrConnectionLost, context.Canceled) {
+			break // The member is reachable, so another would probably fail in the same way.
+		}
+		set.health[member].markPackerBehind()
 	}
 	return p.Append(ctx, id, body)
 }
@@ -57,13 +71,17 @@ func (h *memberHealth) watchAppend() (stop func()) {
 	ctx, cancel := context.WithCancel(context.Background())
 	timer := time.AfterFunc(lateAppendTime, func() {
 		for ; ctx.Err() == nil; _ = wait.Sleep(ctx, watchInterval) {
-			h.packerRetryTime.Store(time.Now().Add(packerPenalty).UnixNano())
+			h.markPackerBehind()
 		}
 	})
 	return func() {
 		timer.Stop()
 		cancel()
 	}
+}
+
+func (h *memberHealth) markPackerBehind() {
+	h.packerRetryTime.Store(time.Now().Add(packerPenalty).UnixNano())
 }
 
 func (h *memberHealth) isPackerBehind() bool { return time.Now().UnixNano() < h.packerRetryTime.Load() }

@@ -272,3 +272,16 @@ func TestHolderThatIsSteadilySlowIsReplaced(t *testing.T) {
 		require.Equal(t, fast, time.Since(startTime), "simulated time")
 	})
 }
+
+func TestBodyGoesToTheSecondMemberIfTheFirstIsUnreachable(t *testing.T) {
+	runStagedCluster(t, 4, 2, func(t *testing.T, c *testCluster) {
+		c.startMemberPackers(clustermap.FormatVersion3)
+		c.Crash(getAddress(1))
+		c.Pause(getAddress(2))
+		defer c.Resume(getAddress(2))
+		c.packAtMember(1, 20_000)
+		c.packAtMember(2, 20_000)
+		require.Empty(t, c.packer.setPackers, "the gateway must not open an extent")
+		c.requireBodies(c.reader)
+	})
+}
