@@ -17,6 +17,7 @@ import (
 
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/catalog/catalogclient"
+	"github.com/poolstore/poolstore/internal/catalog/listing"
 	"github.com/poolstore/poolstore/internal/catalog/statemachine"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/codec"
@@ -177,13 +178,15 @@ func (s *Server) handleSetOperation(ctx context.Context, _ clustermap.NodeID, re
 			return nil, fmt.Errorf("%w: %w", catalog.ErrNoReplica, err)
 		}
 	}
-	if statemachine.GetOperationKind(op) == statemachine.KindReplicaQuery {
-		return set.store.RunQuery(op, r.Rest())
+	payload := r.Rest()
+	requiresLeader := op == catalog.OpListSealed && listing.RequiresLeader(payload)
+	if statemachine.GetOperationKind(op) == statemachine.KindReplicaQuery && !requiresLeader {
+		return set.store.RunQuery(op, payload)
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(set.ctx, cancel)()
-	reply, err := set.serveAsLeader(ctx, op, r.Rest())
+	reply, err := set.serveAsLeader(ctx, op, payload)
 	if set.ctx.Err() != nil && errors.Is(err, context.Canceled) {
 		err = fmt.Errorf("%w: %w", catalog.ErrNoReplica, err)
 	}

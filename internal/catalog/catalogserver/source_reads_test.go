@@ -190,3 +190,17 @@ func TestDeposedLeaderDoesNotMissAVersionThatMovesAfterItsBarrier(t *testing.T) 
 		}
 	}
 }
+
+// A query of format version 2 names no seal epoch, and its gateway asks only the node that it takes for the leader.
+func TestFormerLeaderWithoutTheSealDoesNotBlockListings(t *testing.T) {
+	for _, format := range []clustermap.FormatVersion{clustermap.BaseFormatVersion, clustermap.FormatVersion3} {
+		runAtFormat(t, 3, format, func(t *testing.T, f *fixture) {
+			f.putVersion("key", "")
+			f.Network.Partition([]string{rpctest.GetAddress(1)}, []string{rpctest.GetAddress(2), rpctest.GetAddress(3)})
+			time.Sleep(5 * time.Second)
+			f.startDecommission()
+			keys, err := f.listKeys(f.WaitForLeader(3).Client, catalog.ListRequest{MaxEntries: 9})
+			require.NoError(t, checkKeys(keys, err, "key"), "format version %d", format)
+		})
+	}
+}

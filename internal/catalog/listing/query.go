@@ -78,6 +78,13 @@ type Query struct {
 // IsForOwner reports whether the query includes owned slots.
 func (q *Query) IsForOwner() bool { return q.roles.includes(catalog.SlotOwned) }
 
+// RequiresLeader reports whether only a leader may answer the payload of an OpListSealed. A query of format version 2
+// names no seal epoch, so its gateway would keep asking a former leader that has not applied the seal.
+func RequiresLeader(payload []byte) bool {
+	query, err := DecodeQuery(payload)
+	return err == nil && query.isFormat2
+}
+
 // CheckSeal returns ErrReplicaBehind unless slots has the seal that the query requires.
 func (q *Query) CheckSeal(slots catalog.SlotTable) error {
 	if slots.GetState(q.sealedSlot).Epoch < q.sealEpoch {
