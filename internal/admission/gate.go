@@ -35,7 +35,7 @@ const (
 	initialRateFactor = 1.5
 	// maxBurst is the longest idle time that a Gate makes up for. It covers the lateness of a timer.
 	maxBurst = 2 * time.Millisecond
-	// A piece that has waited for maxWait goes next whatever its class, so that no connection seems dead.
+	// Pieces that have waited for maxWait get every second turn whatever their class, so that no connection seems dead.
 	maxWait = time.Second
 )
 
@@ -64,6 +64,7 @@ type Gate struct {
 	waiters     []*waiter
 	virtualTime float64
 	finishTags  [ClassCount]float64
+	wasOverdue  bool // the last piece was selected for having waited for maxWait
 
 	stepStart    time.Time // zero until a piece has waited
 	delaySum     time.Duration
@@ -184,7 +185,7 @@ func (g *Gate) admitWaiters(now time.Time) {
 
 // selectWaiter returns the index of the next piece, and advances the virtual time.
 func (g *Gate) selectWaiter(now time.Time) (selected int) {
-	if now.Sub(g.waiters[0].arrivalTime) >= maxWait {
+	if g.wasOverdue = !g.wasOverdue && now.Sub(g.waiters[0].arrivalTime) >= maxWait; g.wasOverdue {
 		return 0
 	}
 	for index, w := range g.waiters {

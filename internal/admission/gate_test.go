@@ -2,6 +2,7 @@ package admission
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -95,5 +96,14 @@ func TestOnlyBackgroundWorkBesideClientsWaits(t *testing.T) {
 		require.True(t, hasWaited(ClassRepair))
 		time.Sleep(2 * clientInterval)
 		require.False(t, hasWaited(ClassRepair))
+	})
+}
+
+func TestRepairKeepsItsShareBehindALongQueue(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		moves := slices.Repeat([]Class{ClassMove}, int(2*maxWait.Seconds()*testResource.MinRate))
+		rates := runGate(NewGate(testResource), getConstantDelay(time.Second), append(moves, ClassCriticalRepair)...)
+		require.Greater(t, rates[ClassCriticalRepair], ClassCriticalRepair.GetShare()*testResource.MinRate)
+		require.Greater(t, rates[ClassMove], ClassMove.GetShare()*testResource.MinRate)
 	})
 }
