@@ -24,6 +24,10 @@ import (
 
 const (
 	maxQueuedBytes = 256 << 20
+	// maxQueuedBackgroundBytes leaves room for clients.
+	maxQueuedBackgroundBytes = maxQueuedBytes / 2
+	// Only repair may exceed it, by repairReserveBytes: a move repeats a refused write, and a repair fails.
+	repairReserveBytes = maxQueuedBytes / 4
 	// requestOverheadBytes is charged to each queued request for its goroutine.
 	requestOverheadBytes = 8 << 10
 	maxReadBufferBytes   = 64 << 20
@@ -57,6 +61,8 @@ type store struct {
 	queuedBytes atomic.Int64
 	readCount   atomic.Uint64
 	failure     atomic.Pointer[error]
+	// queuedBackgroundBytes is the part of queuedBytes that is not the clients'.
+	queuedBackgroundBytes atomic.Int64
 	// nameRevision orders file creations and directory syncs. See syncName.
 	nameRevision atomic.Uint64
 	nameSyncTurn chan struct{}
@@ -157,21 +163,30 @@ func (s *store) beginRequest(request []byte) error {
 	if s.isHung != nil && s.isHung() {
 		return fmt.Errorf("%w: its operations do not return", protocol.ErrNoDrive)
 	}
-	cost := int64(len(request) + requestOverheadBytes)
-	limit := int64(maxQueuedBytes)
-	if getRequestClass(request) != drive.ClassClient {
-		limit /= 2 // The other half is for clients.
-	}
-	if s.queuedBytes.Add(cost) > limit && len(request) > protocol.RequestSuffixBytes {
-		s.queuedBytes.Add(-cost)
+	class, cost := getRequestClass(request), int64(len(request)+requestOverheadBytes)
+	if !s.addQueuedBytes(class, cost) && len(request) > protocol.RequestSuffixBytes {
+		s.addQueuedBytes(class, -cost)
 		return fmt.Errorf("drive of set %d: %w", s.set, rpc.ErrOverloaded)
 	}
 	s.requests.Add(1)
 	return nil
 }
 
+// addQueuedBytes reports whether the queue is then within the limits for class.
+func (s *store) addQueuedBytes(class drive.Class, byteCount int64) bool {
+	hasRoom := s.queuedBytes.Add(byteCount) <= maxQueuedBytes
+	switch class {
+	case drive.ClassClient:
+		return hasRoom
+	case drive.ClassCriticalRepair, drive.ClassUrgentRepair, drive.ClassRepair:
+		return s.queuedBackgroundBytes.Add(byteCount) <= maxQueuedBackgroundBytes+repairReserveBytes && hasRoom
+	default:
+		return s.queuedBackgroundBytes.Add(byteCount) <= maxQueuedBackgroundBytes && hasRoom
+	}
+}
+
 func (s *store) finishRequest(request []byte) {
-	s.queuedBytes.Add(-int64(len(request) + requestOverheadBytes))
+	s.addQueuedBytes(getRequestClass(request), -int64(len(request)+requestOverheadBytes))
 	rpc.ReleaseBuffer(request)
 	s.requests.Done()
 }

@@ -98,3 +98,26 @@ func FuzzRequests(f *testing.F) {
 		}
 	})
 }
+
+func TestQueueOfOneClassLeavesRoomForOthers(t *testing.T) {
+	const requestBytes = 8 << 20
+	for _, test := range []struct {
+		queued, admitted drive.Class
+		queuedBytes      int
+	}{
+		{drive.ClassMove, drive.ClassClient, maxQueuedBytes},
+		{drive.ClassCriticalRepair, drive.ClassClient, maxQueuedBytes},
+		{drive.ClassMove, drive.ClassRepair, maxQueuedBytes},
+		{drive.ClassClient, drive.ClassCriticalRepair, maxQueuedBytes / 4 * 3},
+		{drive.ClassClient, drive.ClassMove, maxQueuedBytes / 4 * 3},
+	} {
+		t.Run(test.admitted.String()+" behind "+test.queued.String(), func(t *testing.T) {
+			s, body := &store{}, make([]byte, requestBytes)
+			queued := slices.Concat(body, protocol.EncodeRequestSuffix(1, test.queued))
+			for range test.queuedBytes / requestBytes {
+				_ = s.beginRequest(queued) // The last ones may be refused.
+			}
+			require.NoError(t, s.beginRequest(slices.Concat(body, protocol.EncodeRequestSuffix(1, test.admitted))))
+		})
+	}
+}
