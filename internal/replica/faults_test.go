@@ -5,6 +5,7 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -19,7 +20,14 @@ var seedCountFlag = flag.Int("replica.seeds", 24, "number of seeds of TestRandom
 
 // TestRandomFaults checks that replicas never diverge, that no acknowledged
 // command is lost, that barriers are linearizable and that the group always recovers.
-func TestRandomFaults(t *testing.T) {
+func TestRandomFaults(t *testing.T) { runRandomFaults(t, (*testCluster).runClient) }
+
+func TestRandomFaultsWithDistributedPayloads(t *testing.T) {
+	runRandomFaults(t, (*testCluster).runClient, (*testCluster).runPayloadAuthor)
+}
+
+// runRandomFaults runs each of workloads on each node.
+func runRandomFaults(t *testing.T, workloads ...func(*testCluster, context.Context, nodeID)) {
 	for seed := range uint64(*seedCountFlag) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
@@ -30,7 +38,9 @@ func TestRandomFaults(t *testing.T) {
 				defer clients.Wait()
 				defer cancel()
 				for _, node := range c.getNodes() {
-					clients.Go(func() { c.runClient(ctx, node) })
+					for _, runWorkload := range workloads {
+						clients.Go(func() { runWorkload(c, ctx, node) })
+					}
 				}
 				for range 3 {
 					c.injectFaults()
@@ -53,6 +63,28 @@ func (c *testCluster) runClient(ctx context.Context, node nodeID) {
 				c.test.Errorf("node %d read %d commands after %d were acknowledged", node, count, expected)
 				return
 			}
+		}
+	}
+}
+
+// runPayloadAuthor proposes background commands, whose payloads it distributes, while node leads.
+func (c *testCluster) runPayloadAuthor(ctx context.Context, node nodeID) {
+	followers := slices.DeleteFunc(c.getNodes(), func(other nodeID) bool { return other == node })
+	for ; ctx.Err() == nil; time.Sleep(30 * time.Millisecond) {
+		replica := c.getReplica(node)
+		if !replica.IsLeader() {
+			continue
+		}
+		replica.gate.RecordClient()
+		ctx, cancel := context.WithTimeout(ctx, 300*time.Millisecond)
+		payload := fmt.Appendf(nil, "node %d at %v", node, time.Now())
+		result, err := replica.ProposeBackground(ctx, BackgroundCommand{
+			Data:         append([]byte("header"), payload...),
+			Distribution: DistributePayload(ctx, replica.host.transport, replica.config.ID, followers, payload),
+		})
+		cancel()
+		if err == nil {
+			c.recordAcknowledgement(result.(uint64))
 		}
 	}
 }

@@ -249,12 +249,18 @@ func (c *testCluster) proposeAt(node nodeID) error {
 	ctx, cancel := context.WithTimeout(context.Background(), 300*time.Millisecond)
 	defer cancel()
 	result, err := c.getReplica(node).Propose(ctx, binary.AppendUvarint(nil, rand.Uint64()))
-	for err == nil {
-		if old := c.acknowledgedCount.Load(); c.acknowledgedCount.CompareAndSwap(old, max(old, result.(uint64))) {
-			break
-		}
+	if err == nil {
+		c.recordAcknowledgement(result.(uint64))
 	}
 	return err
+}
+
+func (c *testCluster) recordAcknowledgement(commandCount uint64) {
+	for {
+		if old := c.acknowledgedCount.Load(); c.acknowledgedCount.CompareAndSwap(old, max(old, commandCount)) {
+			return
+		}
+	}
 }
 
 // commitCommands commits count commands in turn and returns how long that took.
