@@ -143,6 +143,14 @@ type Handoff struct {
 	FormatVersion clustermap.FormatVersion `json:",omitempty"`
 }
 
+// GetHandoffFormat returns Handoff.FormatVersion for a seal at format version active.
+func GetHandoffFormat(active clustermap.FormatVersion) clustermap.FormatVersion {
+	if active < clustermap.FormatVersion3 {
+		return 0
+	}
+	return active
+}
+
 // SlotStatus is a set's relation to a slot.
 type SlotStatus uint8
 

@@ -66,8 +66,9 @@ func listHandoffs(previous, next *clustermap.Map) []handoff {
 
 // handoffBuilder groups slot ranges by handoff. The zero value is ready.
 type handoffBuilder struct {
-	handoffs []handoff
-	indexes  map[handoffID]int
+	handoffs      []handoff
+	indexes       map[handoffID]int
+	formatVersion clustermap.FormatVersion // of the outputs that no seal returns
 }
 
 // addSlots adds slots to the handoff id. If id has no Source, they are acquired with sources.
@@ -80,7 +81,7 @@ func (b *handoffBuilder) addSlots(id handoffID, slots clustermap.SlotRange, sour
 	}
 	h := &b.handoffs[b.indexes[id]]
 	if h.Slots = append(h.Slots, slots); id.Source == 0 {
-		h.Output = append(h.Output, catalog.Handoff{Slots: slots, Sources: sources})
+		h.Output = append(h.Output, catalog.Handoff{Slots: slots, Sources: sources, FormatVersion: b.formatVersion})
 	}
 }
 

@@ -171,7 +171,7 @@ func findSlotHolders(sets []clustermap.SetID, tables [][]catalog.SlotState) []sl
 // resulting ownership epochs. Slots that no set owns need no seal, so their handoff has
 // no Source and already has its Output.
 func reassignSlots(m *clustermap.Map, holders []slotHolder) []handoff {
-	var builder handoffBuilder
+	builder := handoffBuilder{formatVersion: catalog.GetHandoffFormat(m.GetFormatVersion())}
 	var assignments []clustermap.Assignment
 	for _, assignment := range m.Assignments {
 		for first, end := int(assignment.Slots.First), 0; first <= int(assignment.Slots.Last); first = end {

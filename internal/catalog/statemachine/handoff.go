@@ -40,10 +40,6 @@ func applyEpoch(a *applyContext, command catalog.EpochCommand) (struct{}, error)
 
 func applySeal(a *applyContext, command catalog.SealCommand) (handoffs []catalog.Handoff, err error) {
 	table, self := a.state.Slots, clustermap.Source{Set: a.store.set, SealEpoch: command.Epoch}
-	var formatVersion clustermap.FormatVersion
-	if a.formatVersion >= clustermap.FormatVersion3 {
-		formatVersion = a.formatVersion
-	}
 	for _, slots := range command.Slots {
 		if err := catalog.ValidateSlotRange(slots); err != nil {
 			return nil, err
@@ -60,7 +56,7 @@ func applySeal(a *applyContext, command catalog.SealCommand) (handoffs []catalog
 				sources := append([]clustermap.Source{self}, state.Sources...)
 				handoffs = append(handoffs, catalog.Handoff{
 					Slots: state.Slots, Sources: sources, SettingsRevision: a.state.settings.Revision,
-					FormatVersion: formatVersion,
+					FormatVersion: catalog.GetHandoffFormat(a.formatVersion),
 				})
 			}
 		})
