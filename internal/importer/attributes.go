@@ -11,6 +11,9 @@ import (
 func (k *keyReconciler) updateAttributes(kept []versionPair) error {
 	var unknown []*source.Version
 	for _, pair := range kept {
+		if listed := pair.original.Attributes; listed != nil && len(listed.Tags) == 0 && len(pair.stored.attributes.Tags) > 0 {
+			pair.original.Attributes = nil // a listing may omit tags, so only a request can prove their removal
+		}
 		switch {
 		case pair.stored.isMarker || pair.original.Attributes != nil:
 		case pair.stored.foreign.Pass == k.id.Pass: // an interrupted step of this pass has just read them

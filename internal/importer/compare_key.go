@@ -65,7 +65,7 @@ func (c *Comparison) compareOrder(
 }
 
 // compareDetails records whether a copy is unchecked, and whether its tags or locks differ.
-func (c *comparer) compareDetails(ctx context.Context, key string, pair versionPair, found *Comparison) error {
+func (c *comparer) compareDetails(ctx context.Context, key string, pair versionPair, found *Comparison) (err error) {
 	id, attributes := pair.original.ID, pair.original.Attributes
 	if pair.stored.foreign.IsUnchecked {
 		cause := "no ETag or checksum could check its body"
@@ -86,6 +86,10 @@ func (c *comparer) compareDetails(ctx context.Context, key string, pair versionP
 			return err
 		}
 		attributes = &read
+	} else if attributes != nil && !c.skipsAttributes {
+		if attributes, err = c.source.CompleteTags(ctx, key, id, *attributes); err != nil {
+			return err
+		}
 	}
 	if attributes != nil && !reflect.DeepEqual(attributes, &pair.stored.attributes) {
 		found.addDifference(key, id, DifferenceChanged, "its tags or locks differ")

@@ -102,6 +102,8 @@ func TestImportFromStoresThatDifferFromAWS(t *testing.T) {
 		"emptied-later": {run: testSourceEmptiedDuringPass},
 		"session-token": {run: testSessionToken},
 		"late-write":    {run: testWriteAfterLastPass},
+		"denied-tags":   {sourcetest.Behavior{ListsMetadataWithoutTags: true}, testDeniedTags},
+		"unlisted-tags": {sourcetest.Behavior{ListsMetadataWithoutTags: true}, testTagsWithoutHeader},
 	} {
 		t.Run(bucket, func(t *testing.T) {
 			store := sourcetest.NewStore(test.behavior)
@@ -355,4 +357,17 @@ func testSessionToken(e *emulatedImport) {
 	}
 	e.runCommand(0, "finish")
 	e.requireSameVersions()
+}
+
+// MinIO's listing omits the tags of each key for which a policy denies GetObjectTagging.
+func testDeniedTags(e *emulatedImport) {
+	e.putBody("allowed", "body")
+	e.PutVersion(sourcetest.Version{Key: "restricted", Tag: "kept"})
+	e.SetInterceptor(func(writer http.ResponseWriter, request *http.Request) bool {
+		return request.URL.Query().Has("tagging") && strings.HasSuffix(request.URL.Path, "/restricted") &&
+			writeS3Error(writer, 403, "AccessDenied")
+	})
+	e.runPass()
+	e.runPass()
+	require.Regexp(e.t, "restricted.*AccessDenied", e.runCommand(1, "finish"))
 }

@@ -64,10 +64,23 @@ func (c *Client) completeAttributes(
 	if err != nil {
 		return attributes, fmt.Errorf("%w: %w", ErrUnreadable, err)
 	}
-	if cmp.Or(header.Get("X-Amz-Tagging-Count"), "0") != "0" {
+	if announcesTags(header) {
 		attributes.Tags, err = c.readTags(ctx, key, versionID)
 	}
 	return attributes, err
+}
+
+func announcesTags(header http.Header) bool {
+	return cmp.Or(header.Get("X-Amz-Tagging-Count"), "0") != "0"
+}
+
+// CompleteTags returns the listed attributes, after asking for the tags if the listing has
+// none. MinIO's listing omits them for each key whose GetObjectTagging a policy denies.
+func (c *Client) CompleteTags(ctx context.Context, key, versionID string, listed Attributes) (_ *Attributes, err error) {
+	if len(listed.Tags) == 0 {
+		listed.Tags, err = c.readTags(ctx, key, versionID)
+	}
+	return &listed, err
 }
 
 func (c *Client) readTags(ctx context.Context, key, versionID string) (tags []clustermap.Pair, err error) {

@@ -167,6 +167,10 @@ func (b *Body) Describe() (described record.Record, err error) {
 			return described, err
 		}
 		attributes = &read
+	} else if announcesTags(b.header) {
+		if attributes, err = b.client.CompleteTags(b.ctx, b.key, b.version.ID, *attributes); err != nil {
+			return described, err
+		}
 	}
 	described.Immutable, described.Mutable = b.digests.describe(b.version), *attributes
 	described.Foreign.IsUnchecked = described.Foreign.IsUnchecked || hasMissingMetadata(b.header)

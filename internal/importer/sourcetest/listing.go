@@ -52,6 +52,9 @@ func (s *Store) serveListing(writer http.ResponseWriter, query url.Values) {
 		if entry.IsMarker {
 			name = "DeleteMarker"
 		}
+		if s.behavior.ListsMetadataWithoutTags && query.Has("metadata") {
+			metadata = "<UserMetadata><content-type>text/plain</content-type></UserMetadata>"
+		}
 		if s.behavior.HasInvalidMetadata && query.Has("metadata") {
 			metadata = "<UserMetadata><X-Amz-Meta-C++>1</X-Amz-Meta-C++></UserMetadata>"
 		}

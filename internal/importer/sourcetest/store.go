@@ -28,6 +28,8 @@ type Behavior struct {
 	HidesChildren bool
 	// ListsNullVersionsLast and ListsMarkersLast put those entries behind the key's other versions.
 	ListsNullVersionsLast, ListsMarkersLast bool
+	// ListsMetadataWithoutTags answers metadata=true without tags (MinIO, if a policy denies them).
+	ListsMetadataWithoutTags bool
 	// HasInvalidMetadata answers metadata=true with invalid XML (MinIO, with a name such as x-amz-meta-c++).
 	HasInvalidMetadata bool
 	MaxPageVersions    int // 1,000 if zero
