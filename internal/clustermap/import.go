@@ -1,6 +1,7 @@
 package clustermap
 
 import (
+	"fmt"
 	"net/url"
 	"time"
 )
@@ -70,6 +71,18 @@ type Import struct {
 // IsImporting reports whether an import holds the bucket: it takes no other writes, and its lifecycle rules wait.
 func (b *Bucket) IsImporting() bool {
 	return b.Import != nil && b.Import.State != ImportFinished && b.Import.State != ImportAborted
+}
+
+// ImportIDHeader has the importing bucket's ID in requests to a source. A version listing of that bucket echoes it.
+const ImportIDHeader = "X-Poolstore-Import-Id"
+
+// GetImportID distinguishes an imported bucket from those of any cluster, so that an
+// import can refuse the bucket itself as its source. It is empty for other buckets.
+func (b *Bucket) GetImportID() string {
+	if b.Import == nil {
+		return ""
+	}
+	return fmt.Sprintf("%x-%x", b.CreationTime.UnixNano(), b.Import.SequenceBase/ImportSequenceSpan)
 }
 
 // GetActivePass returns the import pass that may write to the bucket, or zero.

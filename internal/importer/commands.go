@@ -74,9 +74,13 @@ func (s *Service) findBucket(ctx context.Context, name string) (control.ImportRe
 	return s.config.Agent.GetImport(ctx, control.ImportQuery{Bucket: name})
 }
 
-func (s *Service) inspectSource(ctx context.Context, store clustermap.ImportSource) (source.BucketSettings, error) {
+// inspectSource takes a nil target if the importing bucket does not exist yet.
+func (s *Service) inspectSource(
+	ctx context.Context, store clustermap.ImportSource, target *clustermap.Bucket,
+) (source.BucketSettings, error) {
 	client, err := source.NewClient(source.Config{
 		ImportSource: store, ConnectionCount: 1, MaxAttempts: commandAttempts, Transport: s.config.SourceTransport,
+		TargetImportID: cmp.Or(target, &clustermap.Bucket{}).GetImportID(),
 	})
 	if err != nil {
 		return source.BucketSettings{}, err
@@ -107,7 +111,7 @@ func (s *Service) Start(ctx context.Context, request StartRequest) (Status, erro
 				clustermap.FormatVersion3)
 		}
 	}
-	settings, err := s.inspectSource(ctx, options.Source)
+	settings, err := s.inspectSource(ctx, options.Source, found.Bucket)
 	switch {
 	case err != nil:
 	case !hasEarlierPass(found.Bucket):

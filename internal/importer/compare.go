@@ -56,7 +56,7 @@ func (s *Service) Compare(ctx context.Context, request CompareRequest) (Comparis
 		return Comparison{}, err
 	}
 	if request.Previous.Subject == "" {
-		if _, err := s.inspectSource(ctx, options.Source); err != nil {
+		if _, err := s.inspectSource(ctx, options.Source, found.Bucket); err != nil {
 			return Comparison{}, err
 		}
 	}
@@ -76,7 +76,7 @@ func (s *Service) newComparer(
 	client, err := source.NewClient(source.Config{
 		ImportSource: options.Source, ConnectionCount: cmp.Or(options.ConnectionCount, DefaultConnectionCount),
 		HasObjectLock: bucket.ObjectLock.Enabled, PageVersions: comparisonPageVersions,
-		MaxAttempts: comparisonAttempts, Transport: s.config.SourceTransport,
+		TargetImportID: bucket.GetImportID(), MaxAttempts: comparisonAttempts, Transport: s.config.SourceTransport,
 	})
 	if err != nil {
 		return nil, err

@@ -109,7 +109,7 @@ func (s *Service) newWorker(bucket *clustermap.Bucket) (*worker, error) {
 	client, err := source.NewClient(source.Config{
 		ImportSource: options.Source, ConnectionCount: max(connectionCount, minNodeConnections),
 		HasOpaqueETags: options.HasOpaqueETags, HasObjectLock: bucket.ObjectLock.Enabled,
-		Transport: s.config.SourceTransport,
+		TargetImportID: bucket.GetImportID(), Transport: s.config.SourceTransport,
 	})
 	if err != nil {
 		return nil, err

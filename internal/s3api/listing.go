@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/clustermap"
 )
 
 // resumeTokenPrefix marks a continuation token that holds a ResumeKey. No valid key contains this byte.
@@ -160,6 +161,9 @@ func (h *Handler) listObjectVersions(r *request) error {
 	encoder, err := h.startSequenceListing(r, catalog.ListVersions, "ListVersionsResult", "max-keys", "version-id-marker", "VersionIdMarker")
 	if err != nil {
 		return err
+	}
+	if id := r.Header.Get(clustermap.ImportIDHeader); id != "" && id == r.bucket.GetImportID() {
+		r.writer.Header().Set(clustermap.ImportIDHeader, id)
 	}
 	encoder.appendVersions()
 	return encoder.writeResponse(r)

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -104,6 +106,7 @@ func TestImportFromStoresThatDifferFromAWS(t *testing.T) {
 		"late-write":    {run: testWriteAfterLastPass},
 		"denied-tags":   {sourcetest.Behavior{ListsMetadataWithoutTags: true}, testDeniedTags},
 		"unlisted-tags": {sourcetest.Behavior{ListsMetadataWithoutTags: true}, testTagsWithoutHeader},
+		"own-bucket":    {run: testSourceAddressLeadsToOwnBucket},
 	} {
 		t.Run(bucket, func(t *testing.T) {
 			store := sourcetest.NewStore(test.behavior)
@@ -370,4 +373,23 @@ func testDeniedTags(e *emulatedImport) {
 	e.runPass()
 	e.runPass()
 	require.Regexp(e.t, "restricted.*AccessDenied", e.runCommand(1, "finish"))
+}
+
+// At a cutover, the source's host name or load balancer is switched to this cluster.
+func testSourceAddressLeadsToOwnBucket(e *emulatedImport) {
+	flags := []string{"--access-key", e.target.AccessKey, "--secret-key-file", writeTemporaryFile(e.t, e.target.SecretKey)}
+	e.putBody("key", "body")
+	e.runPass(flags...)
+	e.runPass(flags...)
+	e.putBody("newest", "body")
+	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: e.target.Nodes[0].Endpoint})
+	e.SetInterceptor(func(writer http.ResponseWriter, request *http.Request) bool {
+		proxy.ServeHTTP(writer, request)
+		return true
+	})
+	require.Contains(e.t, e.runCommand(1, "finish"), "itself")
+	require.Contains(e.t, e.runCommand(1, "compare", flags...), "itself")
+	require.Contains(e.t, e.runCommand(1, "start", append(flags, "--force")...), "itself")
+	e.SetInterceptor(nil)
+	e.finishImport()
 }

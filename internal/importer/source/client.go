@@ -55,6 +55,8 @@ type Config struct {
 	HasOpaqueETags  bool
 	HasObjectLock   bool // the bucket has it enabled
 	PageVersions    int  // the size of a listing page; zero is the largest
+	// TargetImportID identifies the importing bucket, whose own listings are refused. It may be empty.
+	TargetImportID string
 	// MaxAttempts, unless zero, ends the retries of a request. It is for commands that an operator waits for.
 	MaxAttempts int
 	Transport   http.RoundTripper // may be nil
@@ -235,6 +237,9 @@ func (c *Client) send(ctx context.Context, r *request) (*http.Response, error) {
 		outgoing.Header.Set("X-Amz-Security-Token", c.config.SessionToken)
 	}
 	c.signer.Sign(outgoing, auth.UnsignedPayload, time.Now())
+	if id := c.config.TargetImportID; id != "" { // unsigned, because a proxy may remove it
+		outgoing.Header.Set(clustermap.ImportIDHeader, id)
+	}
 	c.beginWait()
 	response, err := c.httpClient.Transport.RoundTrip(outgoing.WithContext(ctx))
 	c.endWait()
@@ -243,6 +248,10 @@ func (c *Client) send(ctx context.Context, r *request) (*http.Response, error) {
 		return nil, fmt.Errorf("no answer from the source at %s: %w", address.Host, err)
 	}
 	response.Body = &responseBody{ReadCloser: response.Body, client: c}
+	if id := c.config.TargetImportID; id != "" && response.Header.Get(clustermap.ImportIDHeader) == id {
+		return nil, errors.Join(fmt.Errorf("the source address %s leads to the importing bucket itself", address.Host),
+			response.Body.Close())
+	}
 	if response.StatusCode < http.StatusMultipleChoices {
 		return response, nil
 	}
