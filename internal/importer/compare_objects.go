@@ -15,7 +15,7 @@ type ObjectListing struct {
 	Token      string `json:"token,omitempty"`
 	KeyCount   int64  `json:"keys"`
 	HasEnded   bool   `json:"ended"`
-	IsRequired bool   `json:"required,omitempty"` // to its end, because the version listing is known to skip keys
+	IsRequired bool   `json:"required,omitempty"` // to its end, because the version listing may skip keys
 }
 
 // isSufficient allows a large bucket's listing to end early. It cannot be divided, so it is far slower than the ranges.

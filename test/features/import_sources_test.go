@@ -107,6 +107,7 @@ func TestImportFromStoresThatDifferFromAWS(t *testing.T) {
 		"denied-tags":   {sourcetest.Behavior{ListsMetadataWithoutTags: true}, testDeniedTags},
 		"unlisted-tags": {sourcetest.Behavior{ListsMetadataWithoutTags: true}, testTagsWithoutHeader},
 		"own-bucket":    {run: testSourceAddressLeadsToOwnBucket},
+		"denied-list":   {sourcetest.Behavior{FillsPagesByDirectory: true, MaxPageVersions: 20}, testDeniedObjectListing},
 	} {
 		t.Run(bucket, func(t *testing.T) {
 			store := sourcetest.NewStore(test.behavior)
@@ -392,4 +393,12 @@ func testSourceAddressLeadsToOwnBucket(e *emulatedImport) {
 	require.Contains(e.t, e.runCommand(1, "start", append(flags, "--force")...), "itself")
 	e.SetInterceptor(nil)
 	e.finishImport()
+}
+
+func testDeniedObjectListing(e *emulatedImport) {
+	testSkippedKeys(e)
+	e.SetInterceptor(func(writer http.ResponseWriter, request *http.Request) bool {
+		return request.URL.Query().Has("list-type") && writeS3Error(writer, 403, "AccessDenied")
+	})
+	require.Regexp(e.t, "ListObjectsV2.*AccessDenied", e.runCommand(1, "finish"))
 }

@@ -6,13 +6,14 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"strings"
 )
 
 // ObjectPage is one page of the keys whose current version is no marker.
 type ObjectPage struct {
 	Keys      []string // in any order
 	NextToken string   // empty on the last page
-	// MaySkipVersions is set for a store whose version listing is known to skip keys.
+	// MaySkipVersions is set unless the store is one whose version listing is known to have all these keys.
 	MaySkipVersions bool
 }
 
@@ -24,9 +25,14 @@ type objectListingDocument struct {
 	Keys                  []string `xml:"Contents>Key"`
 }
 
+// hasCompleteVersionListing is false for an unknown Server header, which may be that of a proxy in front of SeaweedFS.
+func hasCompleteVersionListing(server string) bool {
+	return server == "AmazonS3" || strings.HasPrefix(server, "MinIO")
+}
+
 // ListObjects returns the page of ListObjectsV2 at token, which is empty for the first. Stores implement it
 // apart from the version listing, so it can reveal keys that the latter skips. The result is
-// empty if the source lacks the request or denies it: the import itself does not need it.
+// empty if the source does not implement the request.
 func (c *Client) ListObjects(ctx context.Context, token string) (page ObjectPage, err error) {
 	r := &request{method: http.MethodGet, query: url.Values{"list-type": {"2"}, "encoding-type": {"url"}}}
 	if r.returnsRefusal = token == ""; token != "" {
@@ -34,7 +40,7 @@ func (c *Client) ListObjects(ctx context.Context, token string) (page ObjectPage
 	}
 	var document objectListingDocument
 	err = c.call(ctx, r, func(response *http.Response) error {
-		document, page.MaySkipVersions = objectListingDocument{}, isSeaweedFS(response.Header.Get("Server"))
+		document, page.MaySkipVersions = objectListingDocument{}, !hasCompleteVersionListing(response.Header.Get("Server"))
 		content, err := readBody(response, maxDocumentBytes)
 		if err == nil && xml.Unmarshal(content, &document) != nil {
 			return &statusError{status: response.StatusCode, Message: "with no ListBucketResult document"}
@@ -42,9 +48,11 @@ func (c *Client) ListObjects(ctx context.Context, token string) (page ObjectPage
 		return err
 	})
 	switch {
-	case r.returnsRefusal && getStatusError(err).isVerdict():
+	case r.returnsRefusal && getStatusError(err).status == http.StatusNotImplemented:
 		return ObjectPage{}, nil
-	case err != nil || !document.IsTruncated:
+	case err != nil:
+		return ObjectPage{}, fmt.Errorf("send ListObjectsV2: %w", err)
+	case !document.IsTruncated:
 	case document.NextContinuationToken == token && token != "":
 		err = fmt.Errorf("the source's object listing does not advance past token %q", token)
 	default:
