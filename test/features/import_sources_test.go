@@ -108,6 +108,8 @@ func TestImportFromStoresThatDifferFromAWS(t *testing.T) {
 		"unlisted-tags": {sourcetest.Behavior{ListsMetadataWithoutTags: true}, testTagsWithoutHeader},
 		"own-bucket":    {run: testSourceAddressLeadsToOwnBucket},
 		"denied-list":   {sourcetest.Behavior{FillsPagesByDirectory: true, MaxPageVersions: 20}, testDeniedObjectListing},
+		"older-marker":  {sourcetest.Behavior{ListsMarkersLast: true}, testNoncurrentMarker},
+		"older-null":    {sourcetest.Behavior{ListsNullVersionsLast: true, Server: "SeaweedFS"}, testNoncurrentNullVersion},
 	} {
 		t.Run(bucket, func(t *testing.T) {
 			store := sourcetest.NewStore(test.behavior)
@@ -401,4 +403,18 @@ func testDeniedObjectListing(e *emulatedImport) {
 		return request.URL.Query().Has("list-type") && writeS3Error(writer, 403, "AccessDenied")
 	})
 	require.Regexp(e.t, "ListObjectsV2.*AccessDenied", e.runCommand(1, "finish"))
+}
+
+func testNoncurrentMarker(e *emulatedImport) {
+	e.putBody("key", "deleted")
+	e.PutVersion(sourcetest.Version{Key: "key", IsMarker: true})
+	e.putBody("key", "latest")
+	e.finishImport()
+}
+
+func testNoncurrentNullVersion(e *emulatedImport) {
+	e.putBody("key", "oldest")
+	e.PutVersion(sourcetest.Version{Key: "key", ID: "null", Body: "older"})
+	e.putBody("key", "latest")
+	e.finishImport()
 }
