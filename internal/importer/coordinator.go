@@ -115,22 +115,21 @@ func (c *coordinator) startSteps(ctx context.Context) {
 			nodes = append(nodes, node.ID)
 		}
 	}
-	stepCounts, maxDeletions := c.queue.countSteps(), countAllowedDeletions(&c.checkpoint)
-	if c.bucket.Import.IsForced {
-		maxDeletions = math.MaxInt64
-	}
+	stepCounts, stepLimit := c.queue.countSteps(), stepsPerNode*len(nodes)
 	for level := range stepsPerNode {
 		for _, node := range nodes {
 			if stepCounts[node] != level {
 				continue
 			}
-			task := c.queue.assignTask(node, stepsPerNode*len(nodes))
+			task := c.queue.assignTask(node, stepLimit)
 			if task == nil {
 				return
 			}
 			stepCounts[node]++
+			maxDeletions, allowsMore := c.grantDeletions(task, stepLimit)
 			request := stepRequest{
 				passID: getPassID(c.bucket), Keys: task.keys, SplitCount: task.splitCount, MaxDeletions: &maxDeletions,
+				DefersDeletions: allowsMore,
 			}
 			c.calls.Go(func() {
 				reply, err := rpc.CallJSON[stepReply](ctx, c.service.config.Transport, node, rpc.ClassInteractive,
@@ -139,6 +138,24 @@ func (c *coordinator) startSteps(ctx context.Context) {
 			})
 		}
 	}
+}
+
+// grantDeletions returns how many versions the step of task may delete, and whether the pass allows more. Each step
+// gets a small share. One that needed more is repeated, and its deferred deletions are then reserved for it.
+func (c *coordinator) grantDeletions(task *rangeTask, stepLimit int) (count int64, allowsMore bool) {
+	if c.bucket.Import.IsForced {
+		return math.MaxInt64, false
+	}
+	available := countAllowedDeletions(&c.checkpoint)
+	for _, other := range c.queue.tasks {
+		if other != task && other.node != 0 {
+			available -= other.deferredDeletions
+		}
+	}
+	if task.deferredDeletions >= available || len(c.queue.tasks) == 1 {
+		return available, false
+	}
+	return task.deferredDeletions + (available-task.deferredDeletions)/int64(deletionShareDivisor*stepLimit), true
 }
 
 func sendUnlessDone[T any](ctx context.Context, channel chan<- T, value T) {
@@ -155,7 +172,12 @@ func (c *coordinator) recordResult(result stepResult) {
 		c.queue.releaseTask(result.task)
 		return
 	}
-	c.queue.replaceTask(result.task, result.reply.Remaining)
+	if deferredCount := result.reply.DeferredDeletions; deferredCount > 0 {
+		result.task.deferredDeletions, result.task.isIndivisible = deferredCount, true
+		c.queue.releaseTask(result.task)
+	} else {
+		c.queue.replaceTask(result.task, result.reply.Remaining)
+	}
 	c.checkpoint.Counts.Add(result.reply.Counts)
 	for _, failure := range result.reply.Failures {
 		if c.failureBytes += measureFailure(failure); c.failureBytes <= maxFailureBytes {

@@ -14,6 +14,8 @@ type rangeTask struct {
 	splitCount int               // of that step; zero if it reconciles keys
 	// isIndivisible is set after a split that found no boundary, until a step has shortened the range.
 	isIndivisible bool
+	// deferredDeletions is the number that the previous step of this range was not granted.
+	deferredDeletions int64
 }
 
 // rangeQueue holds the disjoint ranges that a pass has not finished. Ranges are split only

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/poolstore/poolstore/internal/audit"
@@ -65,11 +64,10 @@ func (v *storedVersion) isCopyOf(original *source.Version) bool {
 // keyReconciler makes one attempt to give a key the source's versions, in the source's order.
 type keyReconciler struct {
 	*worker
-	ctx    context.Context
-	target catalog.Target
-	result outcome
-	// allowedDeletions is shared by the keys of one step.
-	allowedDeletions *atomic.Int64
+	ctx       context.Context
+	target    catalog.Target
+	result    outcome
+	deletions *deletionBudget
 
 	stored map[string]*storedVersion // by version ID
 	latest record.Sequence           // of the key in the bucket, or zero
@@ -78,11 +76,11 @@ type keyReconciler struct {
 }
 
 // reconcileKey repeats its attempt until the cluster has accepted every change. Its error ends the step.
-func (w *worker) reconcileKey(ctx context.Context, job *keyJob, allowedDeletions *atomic.Int64) (outcome, error) {
+func (w *worker) reconcileKey(ctx context.Context, job *keyJob, deletions *deletionBudget) (outcome, error) {
 	var earlier clustermap.ImportCounts // changes that a later attempt cannot see
 	for backoff := (wait.Backoff{Min: minKeyRetryDelay, Max: maxKeyRetryDelay}); ; {
 		k := &keyReconciler{
-			worker: w, ctx: ctx, target: catalog.Target{Bucket: w.id.Bucket, Key: job.Key}, allowedDeletions: allowedDeletions,
+			worker: w, ctx: ctx, target: catalog.Target{Bucket: w.id.Bucket, Key: job.Key}, deletions: deletions,
 		}
 		err := k.reconcile(job)
 		switch {
@@ -206,10 +204,12 @@ func (k *keyReconciler) restoreOrder(expected []source.Version) (kept []versionP
 // deleteVersions deletes versions for whose IDs the source has answered that they do not exist, up to the pass's limit.
 func (k *keyReconciler) deleteVersions(absent []*storedVersion) error {
 	for _, version := range absent {
-		if k.allowedDeletions.Add(-1) < 0 {
-			k.addFailure(version.id, clustermap.FailureUnverified, errDeletionLimit)
+		if k.deletions.remaining.Add(-1) < 0 {
+			if !k.deletions.defersExcess {
+				k.addFailure(version.id, clustermap.FailureUnverified, errDeletionLimit)
+			}
 		} else if err := k.deleteVersion(version); err != nil {
-			k.allowedDeletions.Add(1) // the key's next attempt takes it again
+			k.deletions.remaining.Add(1) // the key's next attempt takes it again
 			return err
 		}
 	}

@@ -19,6 +19,14 @@ type stepRequest struct {
 	// MaxDeletions is nil only from a coordinator of format version 2. Nodes of that release, whose
 	// listings can skip keys, refuse the field, and so leave the steps to the upgraded ones.
 	MaxDeletions *int64
+	// DefersDeletions is set if the pass allows more than MaxDeletions, so that further ones are no failures.
+	DefersDeletions bool `json:",omitempty"`
+}
+
+// deletionBudget is shared by the keys of one step.
+type deletionBudget struct {
+	remaining    atomic.Int64 // if negative, it counts the refused deletions
+	defersExcess bool
 }
 
 // outcome is the account of some keys.
@@ -30,6 +38,8 @@ type outcome struct {
 type stepReply struct {
 	outcome
 	Remaining []source.Range // the part of the request's keys that the outcome does not cover
+	// DeferredDeletions exceeded MaxDeletions. If there are any, Remaining is the whole range of the request.
+	DeferredDeletions int64 `json:",omitempty"`
 }
 
 func (s *Service) handleStep(
@@ -52,12 +62,19 @@ func (s *Service) handleStep(
 		return reply, err
 	}
 	page.limitNewBytes()
-	var allowedDeletions atomic.Int64
-	if allowedDeletions.Store(math.MaxInt64); request.MaxDeletions != nil {
-		allowedDeletions.Store(*request.MaxDeletions)
+	deletions := deletionBudget{defersExcess: request.DefersDeletions}
+	if deletions.remaining.Store(math.MaxInt64); request.MaxDeletions != nil {
+		deletions.remaining.Store(*request.MaxDeletions)
 	}
 	reply.Remaining = page.listRemaining(request.Keys)
-	reply.outcome, err = w.reconcileKeys(ctx, page.jobs, &allowedDeletions)
+	reply.outcome, err = w.reconcileKeys(ctx, page.jobs, &deletions)
+	if excess := -deletions.remaining.Load(); excess > 0 && deletions.defersExcess {
+		// The repeated step counts everything else again.
+		changes := clustermap.ImportCounts{
+			UpdatedVersions: reply.Counts.UpdatedVersions, DeletedVersions: reply.Counts.DeletedVersions,
+		}
+		reply = stepReply{outcome{Counts: changes}, []source.Range{request.Keys}, excess}
+	}
 	return reply, err
 }
 
@@ -76,12 +93,12 @@ func (p *jobPage) limitNewBytes() {
 }
 
 func (w *worker) reconcileKeys(
-	ctx context.Context, jobs []*keyJob, allowedDeletions *atomic.Int64,
+	ctx context.Context, jobs []*keyJob, deletions *deletionBudget,
 ) (total outcome, err error) {
 	var mutex sync.Mutex
 	failureBytes := 0
 	err = w.runJobs(ctx, jobs, func(ctx context.Context, job *keyJob) error {
-		result, err := w.reconcileKey(ctx, job, allowedDeletions)
+		result, err := w.reconcileKey(ctx, job, deletions)
 		mutex.Lock()
 		defer mutex.Unlock()
 		total.Counts.Add(result.Counts)

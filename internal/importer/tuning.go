@@ -89,6 +89,9 @@ const (
 	// and lifecycle rules remove far less between two passes; a replaced or emptied source lacks far more.
 	deletionDivisor  = 3
 	minDeletionLimit = 10
+	// Concurrent steps share 1/deletionShareDivisor of the remaining deletions without a reservation, and so exceed
+	// the limit by at most that. In a large bucket a share covers a whole step, which then need not be repeated.
+	deletionShareDivisor = 10
 	// deletionCheckDuration allows three comparison intervals: one for the first keys, and two for other branches.
 	deletionCheckDuration = 5 * time.Second
 	// assumedBucketVersions stands for a bucket's size until a pass has completed. Smaller

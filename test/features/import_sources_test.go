@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -110,6 +111,7 @@ func TestImportFromStoresThatDifferFromAWS(t *testing.T) {
 		"denied-list":   {sourcetest.Behavior{FillsPagesByDirectory: true, MaxPageVersions: 20}, testDeniedObjectListing},
 		"older-marker":  {sourcetest.Behavior{ListsMarkersLast: true}, testNoncurrentMarker},
 		"older-null":    {sourcetest.Behavior{ListsNullVersionsLast: true, Server: "SeaweedFS"}, testNoncurrentNullVersion},
+		"many-steps":    {sourcetest.Behavior{MaxPageVersions: 5}, testDeletionLimitOfConcurrentSteps},
 	} {
 		t.Run(bucket, func(t *testing.T) {
 			store := sourcetest.NewStore(test.behavior)
@@ -417,4 +419,28 @@ func testNoncurrentNullVersion(e *emulatedImport) {
 	e.PutVersion(sourcetest.Version{Key: "key", ID: "null", Body: "older"})
 	e.putBody("key", "latest")
 	e.finishImport()
+}
+
+func testDeletionLimitOfConcurrentSteps(e *emulatedImport) {
+	for index := range 600 {
+		e.putBody(fmt.Sprintf("%c/%d", 'a'+index%10, index), "body")
+	}
+	e.runPass()
+	deleteVersions := sync.OnceFunc(func() {
+		for _, version := range e.ListVersions() {
+			e.DeleteVersion(version.Key, version.ID)
+		}
+	})
+	e.SetInterceptor(func(_ http.ResponseWriter, request *http.Request) bool {
+		if query := request.URL.Query(); query.Has("tagging") && !strings.Contains(request.URL.Path, "/a/") {
+			deleteVersions() // the pass has divided the bucket
+		} else if query.Has("versionId") && len(query) == 1 {
+			time.Sleep(200 * time.Millisecond) // so that the deleting steps overlap
+		}
+		return false
+	})
+	result := e.target.RunCLI("import", "start", e.bucket, "--wait")
+	require.InDelta(e.t, 390, len(e.listTargets("", 1000)), 10, "a third is deleted, and at most a tenth more")
+	require.Equal(e.t, 1, result.ExitCode)
+	require.Contains(e.t, e.runCommand(1, "start"), "stopped deleting")
 }
