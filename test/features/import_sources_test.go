@@ -5,10 +5,13 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"path/filepath"
 	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -102,6 +105,13 @@ func TestImportFromStoresThatDifferFromAWS(t *testing.T) {
 		"emptied-later": {run: testSourceEmptiedDuringPass},
 		"session-token": {run: testSessionToken},
 		"late-write":    {run: testWriteAfterLastPass},
+		"denied-tags":   {sourcetest.Behavior{ListsMetadataWithoutTags: true}, testDeniedTags},
+		"unlisted-tags": {sourcetest.Behavior{ListsMetadataWithoutTags: true}, testTagsWithoutHeader},
+		"own-bucket":    {run: testSourceAddressLeadsToOwnBucket},
+		"denied-list":   {sourcetest.Behavior{FillsPagesByDirectory: true, MaxPageVersions: 20}, testDeniedObjectListing},
+		"older-marker":  {sourcetest.Behavior{ListsMarkersLast: true}, testNoncurrentMarker},
+		"older-null":    {sourcetest.Behavior{ListsNullVersionsLast: true, Server: "SeaweedFS"}, testNoncurrentNullVersion},
+		"many-steps":    {sourcetest.Behavior{MaxPageVersions: 5}, testDeletionLimitOfConcurrentSteps},
 	} {
 		t.Run(bucket, func(t *testing.T) {
 			store := sourcetest.NewStore(test.behavior)
@@ -355,4 +365,82 @@ func testSessionToken(e *emulatedImport) {
 	}
 	e.runCommand(0, "finish")
 	e.requireSameVersions()
+}
+
+// MinIO's listing omits the tags of each key for which a policy denies GetObjectTagging.
+func testDeniedTags(e *emulatedImport) {
+	e.putBody("allowed", "body")
+	e.PutVersion(sourcetest.Version{Key: "restricted", Tag: "kept"})
+	e.SetInterceptor(func(writer http.ResponseWriter, request *http.Request) bool {
+		return request.URL.Query().Has("tagging") && strings.HasSuffix(request.URL.Path, "/restricted") &&
+			writeS3Error(writer, 403, "AccessDenied")
+	})
+	e.runPass()
+	e.runPass()
+	require.Regexp(e.t, "restricted.*AccessDenied", e.runCommand(1, "finish"))
+}
+
+// At a cutover, the source's host name or load balancer is switched to this cluster.
+func testSourceAddressLeadsToOwnBucket(e *emulatedImport) {
+	flags := []string{"--access-key", e.target.AccessKey, "--secret-key-file", writeTemporaryFile(e.t, e.target.SecretKey)}
+	e.putBody("key", "body")
+	e.runPass(flags...)
+	e.runPass(flags...)
+	e.putBody("newest", "body")
+	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: e.target.Nodes[0].Endpoint})
+	e.SetInterceptor(func(writer http.ResponseWriter, request *http.Request) bool {
+		proxy.ServeHTTP(writer, request)
+		return true
+	})
+	require.Contains(e.t, e.runCommand(1, "finish"), "itself")
+	require.Contains(e.t, e.runCommand(1, "compare", flags...), "itself")
+	require.Contains(e.t, e.runCommand(1, "start", append(flags, "--force")...), "itself")
+	e.SetInterceptor(nil)
+	e.finishImport()
+}
+
+func testDeniedObjectListing(e *emulatedImport) {
+	testSkippedKeys(e)
+	e.SetInterceptor(func(writer http.ResponseWriter, request *http.Request) bool {
+		return request.URL.Query().Has("list-type") && writeS3Error(writer, 403, "AccessDenied")
+	})
+	require.Regexp(e.t, "ListObjectsV2.*AccessDenied", e.runCommand(1, "finish"))
+}
+
+func testNoncurrentMarker(e *emulatedImport) {
+	e.putBody("key", "deleted")
+	e.PutVersion(sourcetest.Version{Key: "key", IsMarker: true})
+	e.putBody("key", "latest")
+	e.finishImport()
+}
+
+func testNoncurrentNullVersion(e *emulatedImport) {
+	e.putBody("key", "oldest")
+	e.PutVersion(sourcetest.Version{Key: "key", ID: "null", Body: "older"})
+	e.putBody("key", "latest")
+	e.finishImport()
+}
+
+func testDeletionLimitOfConcurrentSteps(e *emulatedImport) {
+	for index := range 600 {
+		e.putBody(fmt.Sprintf("%c/%d", 'a'+index%10, index), "body")
+	}
+	e.runPass()
+	deleteVersions := sync.OnceFunc(func() {
+		for _, version := range e.ListVersions() {
+			e.DeleteVersion(version.Key, version.ID)
+		}
+	})
+	e.SetInterceptor(func(_ http.ResponseWriter, request *http.Request) bool {
+		if query := request.URL.Query(); query.Has("tagging") && !strings.Contains(request.URL.Path, "/a/") {
+			deleteVersions() // the pass has divided the bucket
+		} else if query.Has("versionId") && len(query) == 1 {
+			time.Sleep(200 * time.Millisecond) // so that the deleting steps overlap
+		}
+		return false
+	})
+	result := e.target.RunCLI("import", "start", e.bucket, "--wait")
+	require.InDelta(e.t, 390, len(e.listTargets("", 1000)), 10, "a third is deleted, and at most a tenth more")
+	require.Equal(e.t, 1, result.ExitCode)
+	require.Contains(e.t, e.runCommand(1, "start"), "stopped deleting")
 }
