@@ -10,12 +10,13 @@ import (
 	"github.com/poolstore/poolstore/internal/catalog/catalogserver"
 	"github.com/poolstore/poolstore/internal/extent"
 	"github.com/poolstore/poolstore/internal/record"
+	"github.com/poolstore/poolstore/internal/replica"
 	"github.com/poolstore/poolstore/internal/rpc"
 )
 
 const (
-	// relocationBatchSize keeps the apply of one entry, which clients wait behind, near 2 ms.
-	relocationBatchSize = 256
+	// relocationBatchSize lets one entry be applied between two of the clients.
+	relocationBatchSize = replica.MaxBackgroundCost / catalog.SeekCost
 	// rewriteBufferBytes gives each of 12 drives a read of over 2 MiB.
 	rewriteBufferBytes = 32 << 20
 )
