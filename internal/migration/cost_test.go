@@ -3,6 +3,7 @@ package migration
 import (
 	"fmt"
 	"math/rand/v2"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -83,5 +84,22 @@ func TestWalkSendsNoNewRequestAtFormatVersion2(t *testing.T) {
 		})
 		_, targetBytes := f.measureLeaderBytes(1000)
 		require.Greater(t, targetBytes, int64(1000), "the leader must send each follower the records")
+	})
+}
+
+func TestBatchesGrowUnderASlowThrottle(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.fillFirstPartition(3000)
+		f.HandOff(record.GetPartition(0).Slots(), 2)
+		f.setThrottle(2 << 10) // five minutes
+		f.startRun()
+		var batchCount atomic.Int64
+		f.Network.SetRequestObserver(func(_ string, method rpc.Method, _ []byte) {
+			if method == methodMoveBatch {
+				batchCount.Add(1)
+			}
+		})
+		require.EqualValues(t, 3000, f.finishWalk(1).Moved.Versions)
+		require.InDelta(t, 40, batchCount.Load(), 10, "each takes an eighth of the time so far")
 	})
 }

@@ -90,10 +90,11 @@ func (w *walk) dispatchInExtentOrder(r *slotRange) error {
 
 // getBatchDuration returns how long a batch may take at the throttle's rate.
 func (w *walk) getBatchDuration(isStream bool) time.Duration {
-	if !isStream {
-		return minBatchDuration
+	duration := max(time.Since(w.startTime)/8, minBatchDuration)
+	if isStream {
+		return min(duration, maxBatchDuration)
 	}
-	return min(max(time.Since(w.startTime)/8, minBatchDuration), maxBatchDuration)
+	return min(duration, maxKeyOrderBatchDuration)
 }
 
 // chooseBatchLimit starts with small batches, so that a short term of leadership makes progress.

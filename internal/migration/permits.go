@@ -3,7 +3,6 @@ package migration
 import (
 	"context"
 	"errors"
-	"math"
 	"sync/atomic"
 	"time"
 
@@ -61,7 +60,6 @@ type worker struct {
 	attempt uint64
 	// copiedBytes counts the bodies that are not yet being imported: half when written, and half when verified.
 	copiedBytes atomic.Int64
-	isThrottled atomic.Bool  // as of the last permit
 	reportTime  atomic.Int64 // of the last permit, in Unix nanoseconds
 }
 
@@ -90,22 +88,13 @@ func (w *worker) sendRequest(ctx context.Context, request permitRequest) error {
 	}
 	w.reportTime.Store(now)
 	request.Attempt, request.CopiedBytes = w.attempt, max(w.copiedBytes.Load(), 0)
-	isThrottled, err := rpc.CallJSON[bool](ctx, w.config.Transport, w.leader, rpc.ClassInteractive, methodRequestPermit,
+	_, err := rpc.CallJSON[bool](ctx, w.config.Transport, w.leader, rpc.ClassInteractive, methodRequestPermit,
 		request)
-	w.isThrottled.Store(isThrottled)
 	return err
 }
 
 func (w *worker) reportActivity(ctx context.Context) error {
 	return w.sendRequest(ctx, permitRequest{})
-}
-
-// getStepRecords returns the most records that one step may handle.
-func (w *worker) getStepRecords() int {
-	if w.isThrottled.Load() {
-		return throttledStepRecords
-	}
-	return math.MaxInt
 }
 
 // acquireSlots waits for count of the node's slots, and keeps the attempt from timing out meanwhile.

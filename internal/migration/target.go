@@ -95,7 +95,11 @@ func (w *walk) startTask(group *sync.WaitGroup, next *task, run func() error) er
 func (w *walk) tryAdmit(next *task) bool {
 	t, targetCount := next.target, w.countActiveTargets()
 	taskLimit := w.getTaskLimit(t, next.isStream)
-	durationLimit := inFlightDurationFactor * w.getBatchDuration(next.isStream) / time.Duration(targetCount)
+	stepDuration := minBatchDuration // longer batches in key order wait only for the throttle, and need no overlap
+	if next.isStream {
+		stepDuration = w.getBatchDuration(true)
+	}
+	durationLimit := inFlightDurationFactor * stepDuration / time.Duration(targetCount)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.taskCount >= taskLimit || t.encodedBytes >= maxInFlightEncodedBytes/int64(targetCount) ||

@@ -24,6 +24,9 @@ const (
 	// first duration to the second, because their size decides the length of the target's extents.
 	minBatchDuration = time.Second
 	maxBatchDuration = 8 * time.Second
+	// Batches in key order grow further, since each opens, syncs and verifies extents whatever its size. This fills
+	// one at 80 KB/s for each source, and bounds the copies that a stop discards.
+	maxKeyOrderBatchDuration = 2 * time.Minute
 	// maxSegments bounds the ranges in the new location of one body.
 	maxSegments = 1024
 	// largeBodyBytes is the mean body size from which drives and network limit a range, and not the catalogs.
@@ -53,9 +56,6 @@ const (
 	maxEntryRecords = replica.MaxBackgroundCost
 	maxEntryBytes   = 256 << 10
 	maxEntrySpans   = 256
-	// throttledStepRecords keeps each step of a throttled walk near a millisecond of CPU
-	// or drive time. Clients notice the length of a burst more than the mean load.
-	throttledStepRecords = 256
 	// entryConcurrency lets one batch overlap its imports with its removals.
 	entryConcurrency = 4
 )
