@@ -26,9 +26,9 @@ type SetSummary struct {
 	Load             LeaderLoad `json:",omitzero"`
 }
 
-// LeaderLoad describes a leader's key operations in the last half minute. It is zero unless they were continuous.
+// LeaderLoad describes a leader's key operations in the last seconds. It is zero unless it has been busy for a while.
 type LeaderLoad struct {
-	// MeanLatency is their typical duration on the leader, and MinLatency that of the best few seconds.
+	// MeanLatency is their typical duration on the leader, and MinLatency that of the best two seconds.
 	MeanLatency, MinLatency time.Duration
 	RequestRate             float64 // per second
 }

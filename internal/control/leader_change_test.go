@@ -28,7 +28,7 @@ func TestSlowLeaderIsReplacedWithoutAFailedRequest(t *testing.T) {
 		defer stopClients()
 		for client := range 64 {
 			clients.Go(func() {
-				for count := 0; wait.Sleep(ctx, 200*time.Millisecond) == nil; count++ {
+				for count := 0; wait.Sleep(ctx, 100*time.Millisecond) == nil; count++ {
 					response := c.servers[2].sendS3Request(http.MethodHead, fmt.Sprintf("/%s/%d-%d", bucketName, client, count), nil)
 					assert.Equal(t, http.StatusNotFound, response.Code)
 				}

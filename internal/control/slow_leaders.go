@@ -14,10 +14,12 @@ const (
 	// leaders differ by up to a quarter. Below minSlowLeaderExcess, a transfer costs the clients more than it gains.
 	slowLeaderFactor    = 1.5
 	minSlowLeaderExcess = 5 * time.Millisecond
-	// A set that is slow under any leader changes it after 10 and 40 minutes, 3 and 11 hours, and then daily.
-	minLeaderChangeInterval    = 10 * time.Minute
+	// A set that is slow under any leader changes it after 1, 4, 16 and 64 minutes, and in the end daily.
+	minLeaderChangeInterval    = time.Minute
 	maxLeaderChangeInterval    = 24 * time.Hour
 	leaderChangeIntervalFactor = 4
+	// slowNodePenalty is how long a slow node gets no leadership. Contention for its host usually ends sooner.
+	slowNodePenalty = time.Hour
 )
 
 // leaderBalancer takes the leadership of sets from nodes that stay much slower than the other leaders.
@@ -83,7 +85,7 @@ func (b *leaderBalancer) replaceSlowLeader(s *clusterSnapshot, next *clustermap.
 			continue
 		}
 		interval := minLeaderChangeInterval
-		if s.now.Sub(last.time) < 2*maxLeaderChangeInterval {
+		if s.now.Sub(last.time) < leaderChangeIntervalFactor*last.interval { // the last change has not helped for long
 			interval = min(leaderChangeIntervalFactor*last.interval, maxLeaderChangeInterval)
 		}
 		b.changes[sample.set.ID], b.slowTimes[sample.node] = leaderChange{s.now, interval}, s.now
@@ -97,7 +99,7 @@ func (b *leaderBalancer) listCandidates(s *clusterSnapshot, id clustermap.SetID)
 	for _, set := range s.assessSets() {
 		for _, member := range set.members {
 			if set.id == id && member.isVoting() && member.state == HealthUp &&
-				s.now.Sub(b.slowTimes[member.Node]) > maxLeaderChangeInterval {
+				s.now.Sub(b.slowTimes[member.Node]) > slowNodePenalty {
 				candidates = append(candidates, member.Member)
 			}
 		}

@@ -20,7 +20,7 @@ func TestLeadershipLeavesASlowNodeWithoutFlapping(t *testing.T) {
 		expectedCount int
 	}{
 		"slow node":   {slow, func(_ clustermap.Set, leader clustermap.NodeID) bool { return leader == 1 }, 1},
-		"slow set":    {slow, func(set clustermap.Set, _ clustermap.NodeID) bool { return set.ID == 1 }, 4},
+		"slow set":    {slow, func(set clustermap.Set, _ clustermap.NodeID) bool { return set.ID == 1 }, 6},
 		"slow pool":   {slow, func(set clustermap.Set, _ clustermap.NodeID) bool { return set.Pool == 1 }, 0},
 		"brief delay": {brief, func(set clustermap.Set, _ clustermap.NodeID) bool { return set.ID == 1 }, 0},
 		"hot set":     {hot, func(set clustermap.Set, _ clustermap.NodeID) bool { return set.ID == 1 }, 0},

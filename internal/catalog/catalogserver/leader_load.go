@@ -9,9 +9,11 @@ import (
 )
 
 const (
-	// A leader's load is measured over loadWindowCount windows, which together outlast a cold cache or a compaction.
-	loadWindowDuration = 5 * time.Second
-	loadWindowCount    = 6
+	// A leader reports its load after loadWindowCount busy windows, which outlast a cold cache and a handoff.
+	loadWindowDuration = 2 * time.Second
+	loadWindowCount    = 15
+	// reportedWindowCount outlasts a compaction. A transfer takes only about 40 ms, so a longer wait gains little.
+	reportedWindowCount = 3
 	// minWindowSampleCount gives a window's latency to about 15%.
 	minWindowSampleCount = 32
 )
@@ -56,9 +58,12 @@ func (m *loadMeter) summarizeWindows(now time.Time) clustermap.LeaderLoad {
 		if window.sampleCount < minWindowSampleCount {
 			return clustermap.LeaderLoad{}
 		}
+		if age >= reportedWindowCount {
+			continue
+		}
 		latency := time.Duration(math.Exp(window.logSum / float64(window.sampleCount)))
-		load.MinLatency, load.MeanLatency = min(load.MinLatency, latency), load.MeanLatency+latency/loadWindowCount
-		load.RequestRate += float64(window.sampleCount*stageSampleDivisor) / (loadWindowCount * loadWindowDuration).Seconds()
+		load.MinLatency, load.MeanLatency = min(load.MinLatency, latency), load.MeanLatency+latency/reportedWindowCount
+		load.RequestRate += float64(window.sampleCount*stageSampleDivisor) / (reportedWindowCount * loadWindowDuration).Seconds()
 	}
 	return load
 }

@@ -15,12 +15,12 @@ func TestLeaderLoadShowsOnlyALastingDelay(t *testing.T) {
 			meter.recordSample(now, latency)
 		}
 	}
-	runLoad(25*time.Second, 10*time.Millisecond)
+	runLoad(28*time.Second, 10*time.Millisecond)
 	require.Zero(t, meter.summarizeWindows(now))
-	runLoad(25*time.Second, 70*time.Millisecond)
+	runLoad(4*time.Second, 70*time.Millisecond)
 	load := meter.summarizeWindows(now)
 	require.InEpsilon(t, 10*time.Millisecond, load.MinLatency, 0.01)
-	require.InEpsilon(t, 60*time.Millisecond, load.MeanLatency, 0.01)
+	require.InEpsilon(t, 50*time.Millisecond, load.MeanLatency, 0.01)
 	require.InEpsilon(t, 100*stageSampleDivisor, load.RequestRate, 0.01)
 	require.Zero(t, meter.summarizeWindows(now.Add(loadWindowDuration)), "the leader is idle")
 }
