@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 // maxIncompleteHeadBytes holds the TLS handshakes of about 6,000 connections. Parsing multiplies the bytes of
@@ -55,6 +57,26 @@ func (c *connection) isWaitingForClient() bool {
 		count, _, _ = syscall.Recvfrom(int(descriptor), make([]byte, 1), syscall.MSG_PEEK)
 	})
 	return count <= 0 && c.isReading.Load()
+}
+
+// isDisconnected reports whether either side has closed the socket.
+func (c *connection) isDisconnected() bool {
+	raw, err := c.SyscallConn()
+	if err != nil {
+		return true
+	}
+	var readyCount int
+	err = raw.Control(func(descriptor uintptr) {
+		// The caller's next check repeats an interrupted call.
+		readyCount, _ = unix.Poll([]unix.PollFd{{Fd: int32(descriptor), Events: hangupEvent}}, 0)
+	})
+	return err != nil || readyCount > 0
+}
+
+// expectHead is called when a request has ended, and the connection stays open.
+func (c *connection) expectHead() {
+	c.markIdle()
+	c.resetHead(0)
 }
 
 func (c *connection) resetHead(headBytes int64) {

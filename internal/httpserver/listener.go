@@ -3,8 +3,10 @@ package httpserver
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -107,6 +109,12 @@ func (l *listener) addConnection(socket *net.TCPConn) *connection {
 	defer l.mutex.Unlock()
 	l.open[conn] = struct{}{}
 	return conn
+}
+
+func (l *listener) listConnections() []*connection {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return slices.Collect(maps.Keys(l.open))
 }
 
 // Close implements net.Listener.

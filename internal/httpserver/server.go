@@ -1,5 +1,6 @@
 // Package httpserver is net/http's server with limits on what clients can hold before a handler
-// runs: connections, and the memory of request heads. See journal/s3-http-layer.md.
+// runs: connections, and the memory of request heads. A fast path serves small requests in
+// plain syntax under the same limits. See journal/s3-http-layer.md.
 package httpserver
 
 import (
@@ -9,11 +10,13 @@ import (
 	"net"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/poolstore/poolstore/internal/fault"
+	"github.com/poolstore/poolstore/internal/wait"
 )
 
 // These limits are listed in docs/limits.md.
@@ -30,8 +33,12 @@ const (
 	idleTimeout = 5 * time.Minute
 )
 
+// shutdownPollInterval adds no noticeable time to a restart.
+const shutdownPollInterval = 10 * time.Millisecond
+
 // Config configures a Server.
 type Config struct {
+	// Handler must not use a request or its Header map after it has returned. Their strings stay valid.
 	Handler http.Handler
 	TLS     *tls.Config // nil selects plain HTTP
 	// MaxConnections is the number of descriptors that clients may hold.
@@ -48,6 +55,8 @@ type Server struct {
 	standard http.Server
 	config   Config
 	listener *listener
+
+	isShuttingDown atomic.Bool
 }
 
 type connectionKey struct{}
@@ -56,50 +65,61 @@ type connectionKey struct{}
 func New(socket *net.TCPListener, config Config) *Server {
 	s := &Server{config: config, listener: newListener(socket, config)}
 	s.standard = http.Server{
-		Handler:           http.HandlerFunc(s.serveRequest),
+		Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			s.serveRequest(request.Context().Value(connectionKey{}).(*connection), writer, request)
+		}),
 		ReadHeaderTimeout: headTimeout,
 		ReadTimeout:       bodyTimeout,
 		IdleTimeout:       idleTimeout,
 		MaxHeaderBytes:    maxHeadBytes,
 		ErrorLog:          slog.NewLogLogger(config.Logger.Handler(), slog.LevelWarn),
 		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
-			return context.WithValue(ctx, connectionKey{}, unwrapConnection(conn))
+			fast := unwrapConnection(conn)
+			fast.baseContext = context.WithValue(ctx, http.LocalAddrContextKey, conn.LocalAddr())
+			return context.WithValue(ctx, connectionKey{}, fast.socket)
 		},
 		ConnState: func(conn net.Conn, state http.ConnState) {
 			if state == http.StateIdle {
-				idle := unwrapConnection(conn)
-				idle.markIdle()
-				idle.resetHead(0)
+				unwrapConnection(conn).finishStandardRequest()
 			}
 		},
 	}
 	return s
 }
 
-func unwrapConnection(conn net.Conn) *connection {
-	if secure, isTLS := conn.(*tls.Conn); isTLS {
-		conn = secure.NetConn()
+func unwrapConnection(conn net.Conn) *fastConn {
+	if secure, isTLS := conn.(secureConn); isTLS {
+		return secure.fastConn
 	}
-	return conn.(*connection)
+	return conn.(*fastConn)
 }
 
 // Serve is like http.Server.Serve.
-func (s *Server) Serve() error {
-	if s.config.TLS != nil {
-		return s.standard.Serve(tls.NewListener(s.listener, s.config.TLS))
-	}
-	return s.standard.Serve(s.listener)
-}
+func (s *Server) Serve() error { return s.standard.Serve(fastListener{s.listener, s}) }
 
 // Shutdown is like http.Server.Shutdown.
-func (s *Server) Shutdown(ctx context.Context) error { return s.standard.Shutdown(ctx) }
+func (s *Server) Shutdown(ctx context.Context) error {
+	s.isShuttingDown.Store(true)
+	err := s.standard.Shutdown(ctx)
+	// net/http does not wait for the requests of the fast path.
+	for err == nil && len(s.listener.listConnections()) > 0 {
+		err = wait.Sleep(ctx, shutdownPollInterval)
+	}
+	return err
+}
 
 // Close is like http.Server.Close.
-func (s *Server) Close() error { return s.standard.Close() }
+func (s *Server) Close() error {
+	err := s.standard.Close()
+	for _, conn := range s.listener.listConnections() {
+		_ = conn.Close() // its request may have ended meanwhile
+	}
+	return err
+}
 
-func (s *Server) serveRequest(writer http.ResponseWriter, request *http.Request) {
-	// A connection counts as idle while net/http discards a body that the handler did not read.
-	conn := request.Context().Value(connectionKey{}).(*connection)
+// serveRequest is the handler of both net/http and the fast path.
+func (s *Server) serveRequest(conn *connection, writer http.ResponseWriter, request *http.Request) {
+	// A connection counts as idle while a body that the handler did not read is discarded.
 	conn.markActive()
 	defer conn.markIdle()
 	// net/http omits this response for an empty body. botocore then misparses the connection's next one.

@@ -2,6 +2,7 @@ package httpserver
 
 import (
 	"bufio"
+	"crypto/tls"
 	"io"
 	"log/slog"
 	"net"
@@ -24,10 +25,14 @@ const (
 )
 
 func startServer(t *testing.T, maxConnections int, handler http.HandlerFunc) *Server {
+	return startTLSServer(t, nil, maxConnections, handler)
+}
+
+func startTLSServer(t *testing.T, tlsConfig *tls.Config, maxConnections int, handler http.HandlerFunc) *Server {
 	socket, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	require.NoError(t, err)
 	server := New(socket, Config{
-		Handler: handler, MaxConnections: maxConnections, LimitRemedy: "add nodes",
+		Handler: handler, TLS: tlsConfig, MaxConnections: maxConnections, LimitRemedy: "add nodes",
 		Faults: &fault.Registry{}, Logger: slog.New(slog.DiscardHandler),
 	})
 	served := make(chan error)

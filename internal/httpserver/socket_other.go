@@ -2,6 +2,12 @@
 
 package httpserver
 
-import "net"
+import (
+	"net"
+
+	"golang.org/x/sys/unix"
+)
+
+const hangupEvent = unix.POLLHUP
 
 func isBacklogNearlyFull(*net.TCPListener) bool { return false }

@@ -6,6 +6,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// hangupEvent is the poll event of a socket whose peer has closed it, even if unread data precedes the end.
+const hangupEvent = unix.POLLRDHUP
+
 // isBacklogNearlyFull reports whether the kernel will soon drop new connections without an answer.
 func isBacklogNearlyFull(socket *net.TCPListener) (isFull bool) {
 	raw, err := socket.SyscallConn()
