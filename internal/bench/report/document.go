@@ -44,6 +44,17 @@ type Progress struct {
 	Time     time.Time `json:"time"`
 	Versions int64     `json:"versions"`
 	Bytes    int64     `json:"bytes"`
+	Forecast *Forecast `json:"forecast,omitempty"` // nil if the store gives none
+}
+
+// Forecast is what the store's status said about the rest of a move.
+type Forecast struct {
+	RemainingSeconds  *float64 `json:"remaining_seconds"` // nil while the store has no measurable rate
+	Fraction          float64  `json:"fraction"`          // of the work that is done
+	TotalVersions     int64    `json:"total_versions"`
+	TotalBytes        int64    `json:"total_bytes"`
+	VersionsPerSecond float64  `json:"versions_per_second"`
+	BytesPerSecond    float64  `json:"bytes_per_second"`
 }
 
 // Phase is one rebalance or decommission, from the start command to completion.

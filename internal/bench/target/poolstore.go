@@ -13,6 +13,7 @@ import (
 
 	"github.com/poolstore/poolstore/internal/admin"
 	"github.com/poolstore/poolstore/internal/bench"
+	"github.com/poolstore/poolstore/internal/bench/report"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/control"
 	"github.com/poolstore/poolstore/internal/devcluster"
@@ -106,7 +107,15 @@ func (c *CLI) GetMoveStatus(ctx context.Context, move Move) (MoveStatus, error) 
 		query = control.RunQuery{Kind: clustermap.RunDecommission, Pool: move.Pool}
 	}
 	run, err := client.GetRun(ctx, query)
-	status := MoveStatus{string(run.State), run.MovedVersions, run.MovedBytes, run.FailedVersions, run.TotalVersions}
+	status := MoveStatus{
+		State: string(run.State), MovedVersions: run.MovedVersions, MovedBytes: run.MovedBytes,
+		FailedVersions: run.FailedVersions, TotalVersions: run.TotalVersions,
+		Forecast: &report.Forecast{
+			RemainingSeconds: run.ETASeconds, Fraction: run.Progress,
+			TotalVersions: run.TotalVersions, TotalBytes: run.TotalBytes,
+			VersionsPerSecond: run.VersionsPerSecond, BytesPerSecond: run.BytesPerSecond,
+		},
+	}
 	if run.Retrying {
 		status.State = "stalled"
 	}

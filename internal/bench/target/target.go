@@ -70,6 +70,7 @@ type MoveStatus struct {
 	MovedBytes     int64
 	FailedVersions int64
 	TotalVersions  int64 // 0 if the store does not report it
+	Forecast       *report.Forecast
 }
 
 // Mover starts and observes moves. StartMove may return errors.ErrUnsupported.
@@ -139,7 +140,9 @@ func WaitForMove(ctx context.Context, mover Mover, move Move) ([]report.Progress
 		if err != nil {
 			return samples, err
 		}
-		samples = append(samples, report.Progress{Time: time.Now(), Versions: status.MovedVersions, Bytes: status.MovedBytes})
+		samples = append(samples, report.Progress{
+			Time: time.Now(), Versions: status.MovedVersions, Bytes: status.MovedBytes, Forecast: status.Forecast,
+		})
 		switch status.State {
 		case "completed":
 			return samples, nil
