@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"os"
 	"os/exec"
+	"os/signal"
 	"runtime"
 	"strings"
 	"syscall"
@@ -171,8 +172,23 @@ func (c *Cluster) launchProcess(n *Node) error {
 		return fmt.Errorf("start %s: %w", n.Name, err)
 	}
 	n.PID = command.Process.Pid
-	go func() { _ = command.Wait() }() // reaps the process; its log says why it ended
+	go reapProcess(command.Process)
 	return nil
+}
+
+// reapProcess ignores the exit status, because the log says why the process ended. Process.Wait would stay
+// in a system call, for which the governor would give the load generator a processor that it does not need.
+func reapProcess(process *os.Process) {
+	childEvents := make(chan os.Signal, 1)
+	signal.Notify(childEvents, syscall.SIGCHLD)
+	defer signal.Stop(childEvents)
+	for {
+		if reapedPID, err := syscall.Wait4(process.Pid, nil, syscall.WNOHANG, nil); reapedPID != 0 || err != nil {
+			_ = process.Release() // fails only on Windows
+			return
+		}
+		<-childEvents
+	}
 }
 
 // GetServerArguments returns the command line of a node, without the executable.
