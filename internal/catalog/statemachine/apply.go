@@ -34,6 +34,7 @@ type applyContext struct {
 	rangeDeleteCount int // since the last call of flushRangeDeletes that flushed
 
 	// Buffers that are reused between commands.
+	commandReader   codec.Reader
 	key             keyContext
 	carriedPrefetch prefetch
 	ranges          record.Location
@@ -107,7 +108,8 @@ func isUrgent(commands []replica.Command) bool {
 }
 
 func (a *applyContext) applyCommand(data []byte) (reply []byte, err error) {
-	r := codec.NewReader(data)
+	a.commandReader = *codec.NewReader(data)
+	r := &a.commandReader
 	operation, err := readEntryHeader(r, a.formatVersion)
 	if err != nil {
 		a.check(err)
