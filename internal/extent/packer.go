@@ -104,6 +104,7 @@ func NewPacker(client *Client) *Packer {
 	client.config.Transport.Handle(protocol.MethodAppendBody, p.handleAppendBody)
 	p.registerHandler(protocol.MethodLookUpTail, p.handleLookUpTail)
 	p.registerHandler(protocol.MethodWriteStripes, p.handleWriteStripes)
+	p.registerHandler(protocol.MethodPromoteStripes, handlePromoteStripes)
 	return p
 }
 

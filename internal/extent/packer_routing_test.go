@@ -2,6 +2,7 @@ package extent
 
 import (
 	"bytes"
+	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -283,5 +284,39 @@ func TestBodyGoesToTheSecondMemberIfTheFirstIsUnreachable(t *testing.T) {
 		c.packAtMember(2, 20_000)
 		require.Empty(t, c.packer.setPackers, "the gateway must not open an extent")
 		c.requireBodies(c.reader)
+	})
+}
+
+func TestDelegatedWriteIsPromotedWhenItsExtentFallsBehind(t *testing.T) {
+	skipIfShort(t)
+	runStagedCluster(t, 2, 1, func(t *testing.T, c *testCluster) {
+		packers, data := c.startMemberPackers(clustermap.FormatVersion3), c.generateData(maxSmallBodyBytes)
+		for _, packer := range packers {
+			require.True(t, packer.backgroundFlushMemory.TryAcquire(maxStripeWriteBytes))
+		}
+		countWrites := func() int {
+			return len(c.recordRequests(func() {
+				for range 18 << 20 / len(data) { // One write is 16 MB.
+					_, err := packers[leaderMember].Append(t.Context(), testSet, Body{Data: data})
+					require.NoError(t, err)
+				}
+				time.Sleep(time.Second)
+			})[protocol.MethodWrite])
+		}
+		require.Zero(t, countWrites())
+		require.Positive(t, countWrites())
+	})
+}
+
+func TestDeferredTailGoesToRepairWhenAHolderIsLost(t *testing.T) {
+	runStagedCluster(t, 4, 2, func(t *testing.T, c *testCluster) {
+		const groupCount = 6
+		c.packBodies(groupCount, 1024, groupCount)
+		require.True(t, c.packer.backgroundFlushMemory.TryAcquire(maxStripeWriteBytes))
+		c.view.setAssignments(clustermap.Assignment{Slots: allSlots, Owner: testSet + 1})
+		c.Crash(getAddress(1))
+		time.Sleep(2 * maxMemberSilence)
+		open := slices.DeleteFunc(c.registry.listExtents(), func(descriptor Descriptor) bool { return descriptor.Closed })
+		require.Len(t, open, maxBackgroundFlushes)
 	})
 }

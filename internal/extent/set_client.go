@@ -62,6 +62,8 @@ type extentHandle struct {
 	tailStart atomic.Int64
 	// holderIndex is nil unless this node's Packer has opened the extent.
 	holderIndex *holderIndex
+	// promoteDelegated promotes the last write of stripes that the extent's writer has delegated to this node.
+	promoteDelegated atomic.Pointer[context.CancelFunc]
 	// isRevoked tells this node's Packer to stop appending to the extent.
 	isRevoked atomic.Bool
 }

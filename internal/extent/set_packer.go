@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -88,7 +89,7 @@ func (p *setPacker) run() {
 	p.adoptMap(view.GetMap())
 	var maintenance, batchDue <-chan time.Time
 	for closing != nil || p.taskCount > 0 {
-		if maintenance == nil && len(p.open)+len(p.pending) > 0 {
+		if maintenance == nil && len(p.open)+len(p.pending)+len(p.deferred) > 0 {
 			maintenance = time.After(maintenanceInterval)
 		}
 		select {
@@ -332,7 +333,7 @@ func (p *setPacker) watchMembers() {
 		p.set.probeMembers()
 	}
 	isStagingFull := p.set.getJournalFill() == protocol.JournalFull
-	for _, extent := range p.open {
+	for _, extent := range slices.AppendSeq(slices.Clone(p.deferred), maps.Values(p.open)) {
 		switch {
 		case extent.extentHandle == nil:
 		case extent.hasLostMember():

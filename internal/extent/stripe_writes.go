@@ -12,6 +12,7 @@ import (
 	"github.com/poolstore/poolstore/internal/extent/protocol"
 	"github.com/poolstore/poolstore/internal/extent/staging"
 	"github.com/poolstore/poolstore/internal/rpc"
+	"github.com/poolstore/poolstore/internal/wait"
 )
 
 const (
@@ -116,6 +117,7 @@ func (p *Packer) writeOrDelegateStripes(ctx context.Context, extent *extentHandl
 		write.sources = extent.holderIndex.planSources(write.start, write.stagedEnd, 1<<delegate, leaders)
 		request := write.appendTo(codec.AppendUvarint(nil, extent.id))
 		err := set.runOnMember(ctx, delegate, delegatedWriteTimeout, func(ctx context.Context) error {
+			defer context.AfterFunc(write.untilPromoted, func() { extent.forwardPromotion(ctx, delegate) })()
 			_, err := set.callPacker(ctx, delegate, chooseClass(len(request)), protocol.MethodWriteStripes,
 				request, set.getRequestSuffix(ctx))
 			return err
@@ -129,6 +131,23 @@ func (p *Packer) writeOrDelegateStripes(ctx context.Context, extent *extentHandl
 	}
 	write.sources = extent.holderIndex.planSources(write.start, write.stagedEnd, set.getLocalMemberSet(), leaders)
 	return p.writeStripes(ctx, extent, write)
+}
+
+// forwardPromotion repeats its request until the write ends, because the first one may overtake the write.
+func (e *extentHandle) forwardPromotion(ctx context.Context, delegate uint8) {
+	for ; protocol.IsBackground(ctx) && ctx.Err() == nil; _ = wait.Sleep(ctx, watchInterval) {
+		_, _ = e.set.callPacker(ctx, delegate, rpc.ClassInteractive, protocol.MethodPromoteStripes,
+			protocol.EncodeIntegers(int64(e.id)), e.set.requestSuffix)
+	}
+}
+
+func handlePromoteStripes(_ context.Context, set *setClient, reader *codec.Reader) ([]byte, error) {
+	if extent := set.findCachedExtent(protocol.ReadExtentID(reader)); extent != nil {
+		if promote := extent.promoteDelegated.Load(); promote != nil {
+			(*promote)()
+		}
+	}
+	return nil, reader.Finish()
 }
 
 // selectDelegate returns a holder of the staged bytes of write that leads no set, if this node does lead one.
@@ -149,7 +168,7 @@ func (e *extentHandle) selectDelegate(write stripeWrite) (delegate uint8, isFoun
 }
 
 func (w stripeWrite) appendTo(dst []byte) []byte {
-	dst = append(dst, protocol.EncodeIntegers(w.start, w.stagedEnd-w.start)...)
+	dst = append(dst, protocol.EncodeIntegers(w.start, w.stagedEnd-w.start, w.end-w.stagedEnd)...)
 	dst = codec.AppendUvarint(append(dst, byte(w.flags)), len(w.sources))
 	for _, source := range w.sources {
 		dst = source.appendTo(codec.AppendUvarint(dst, source.end))
@@ -161,12 +180,12 @@ func (w stripeWrite) appendTo(dst []byte) []byte {
 func readStripeWrite(reader *codec.Reader) (write stripeWrite) {
 	write.start = reader.Size()
 	write.stagedEnd = write.start + reader.Size()
+	write.end = write.stagedEnd + reader.Size()
 	write.flags, write.sources = protocol.WriteFlags(reader.Byte()), make([]sourcePart, reader.Count())
 	for index := range write.sources {
 		write.sources[index] = sourcePart{reader.Size(), readStagedSource(reader)}
 	}
 	write.unstaged = staging.Fragments{{Offset: write.stagedEnd, Data: reader.Rest()}}
-	write.end = write.unstaged[0].GetEnd()
 	return write
 }
 
@@ -183,6 +202,9 @@ func (p *Packer) handleWriteStripes(ctx context.Context, set *setClient, reader 
 		length > getStagedWriteBytes(&extent.Layout) {
 		return nil, fmt.Errorf("%w: stripes of %v from %d to %d", codec.ErrMalformed, extent, write.start, write.end)
 	}
-	write.untilPromoted, write.cache = ctx, &bodyCache{}
+	untilPromoted, promote := context.WithCancel(ctx)
+	defer promote()
+	extent.promoteDelegated.Store(&promote)
+	write.untilPromoted, write.cache = untilPromoted, &bodyCache{}
 	return nil, p.writeStripes(ctx, extent, write)
 }

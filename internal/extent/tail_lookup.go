@@ -97,7 +97,7 @@ func readStagedSource(reader *codec.Reader) stagedSource {
 	return stagedSource{MemberSet(reader.Uvarint()), reader.Bool()}
 }
 
-// canCallPackers reports whether every node serves MethodLookUpTail and MethodWriteStripes.
+// canCallPackers reports whether every node serves the methods that Packers have since format version 3.
 func (c *Client) canCallPackers() bool {
 	return c.config.View.GetMap().GetFormatVersion() >= clustermap.FormatVersion3
 }

@@ -92,8 +92,8 @@ func (s *Service) packAndCommit(ctx context.Context, target catalog.Target, part
 			if errors.Is(err, catalog.ErrInvalidLocation) {
 				s.packer.AbandonAtMembers(owner, body.Location)
 			}
-		} else if _, currentOwner := s.GetOwner(target.Bucket, target.Key); currentOwner == owner {
-			return err
+		} else if _, currentOwner := s.GetOwner(target.Bucket, target.Key); currentOwner == owner || ctx.Err() != nil {
+			return err // After a cancellation a Packer may still read the part, so parts must not overwrite it.
 		}
 		if attempt == maxStoreAttempts {
 			return fmt.Errorf("%w: %d attempts to store the body failed: %w", catalog.ErrUnavailable, attempt, err)

@@ -42,6 +42,7 @@ const (
 const (
 	MethodLookUpTail = rpc.MethodBaseExtent + 128 + iota
 	MethodWriteStripes
+	MethodPromoteStripes
 )
 
 // Every request ends with the wire version, the set ID and the drive.Class. Parameters follow the
