@@ -5,11 +5,15 @@ import (
 	"strings"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/catalog/catalogtest"
+	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/drive/drivetest"
+	"github.com/poolstore/poolstore/internal/extent/protocol"
 )
 
 // A Packer may still read the buffer of a cancelled append, once for the journals and once for the stripes.
@@ -30,5 +34,18 @@ func TestCancelledPutDoesNotRefillItsBufferAfterAHandoff(t *testing.T) {
 		_, err := c.Put(ctx, newPutRequest("key", generateBody(1, largeBytes)))
 		require.ErrorIs(t, err, context.Canceled)
 		require.Equal(t, 1, readCount)
+	})
+}
+
+func TestBodyThatCannotBeStoredIsRefusedBeforeItsClientGivesUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t)
+		for _, node := range c.Nodes {
+			node.Transport.HandleAsync(protocol.MethodAppendBody, func(clustermap.NodeID, []byte, func([]byte, error)) {})
+		}
+		startTime := time.Now()
+		_, err := c.Put(t.Context(), newPutRequest("key", generateBody(1, 100_000)))
+		require.ErrorIs(t, err, catalog.ErrOverloaded)
+		require.Less(t, time.Since(startTime), 25*time.Second, "simulated time")
 	})
 }

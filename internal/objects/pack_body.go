@@ -17,9 +17,12 @@ import (
 const (
 	// maxReplayBytes bounds the buffers through which spooled bodies are appended. No client can hold them.
 	maxReplayBytes = 8 * extent.MaxPackedBytes
-	// replayWaitTimeout and the wait at a Packer together stay below the 30 s after which clients give up.
-	replayWaitTimeout = 12 * time.Second
+	// packTimeout bounds all waits between a body's last byte and its commit. The client then gets SlowDown
+	// before it gives up, which many do after 30 s.
+	packTimeout = 20 * time.Second
 )
+
+var errPackTimeout = fmt.Errorf("%w: the body was not stored within %v", catalog.ErrOverloaded, packTimeout)
 
 // bodyParts passes a body to visit in parts of up to extent.MaxPackedBytes. It may be called again.
 type bodyParts func(visit func(data []byte) error) error
@@ -33,8 +36,10 @@ func (s *Service) spoolAndStore(
 		return err
 	}
 	partBytes := min(size, extent.MaxPackedBytes)
-	if err := s.reserveReplayBuffer(ctx, partBytes); err != nil {
-		return err
+	ctx, cancel := context.WithTimeoutCause(ctx, packTimeout, errPackTimeout)
+	defer cancel()
+	if s.replayBytes.Acquire(ctx, partBytes) != nil {
+		return context.Cause(ctx)
 	}
 	defer s.replayBytes.Release(partBytes)
 	buffer := rpc.GetBuffer(int(partBytes))
@@ -44,15 +49,6 @@ func (s *Service) spoolAndStore(
 		rpc.ReleaseBuffer(buffer)
 	}
 	return err
-}
-
-func (s *Service) reserveReplayBuffer(ctx context.Context, size int64) error {
-	ctx, cancel := context.WithTimeoutCause(ctx, replayWaitTimeout, catalog.ErrOverloaded)
-	defer cancel()
-	if s.replayBytes.Acquire(ctx, size) != nil {
-		return context.Cause(ctx)
-	}
-	return nil
 }
 
 func receiveBody(source io.Reader, size int64, destination io.Writer) (body storedBody, err error) {
@@ -75,6 +71,8 @@ func receiveBody(source io.Reader, size int64, destination io.Writer) (body stor
 }
 
 func (s *Service) packAndCommit(ctx context.Context, target catalog.Target, parts bodyParts, body storedBody, commit func(storedBody) error) error {
+	ctx, cancel := context.WithTimeoutCause(ctx, packTimeout, errPackTimeout)
+	defer cancel()
 	hint := extent.RecordHint{Bucket: target.Bucket, Key: target.Key}
 	for attempt := 1; ; attempt++ {
 		slot, owner := s.GetOwner(target.Bucket, target.Key)
@@ -92,8 +90,10 @@ func (s *Service) packAndCommit(ctx context.Context, target catalog.Target, part
 			if errors.Is(err, catalog.ErrInvalidLocation) {
 				s.packer.AbandonAtMembers(owner, body.Location)
 			}
-		} else if _, currentOwner := s.GetOwner(target.Bucket, target.Key); currentOwner == owner || ctx.Err() != nil {
-			return err // After a cancellation a Packer may still read the part, so parts must not overwrite it.
+		} else if ctx.Err() != nil {
+			return context.Cause(ctx) // A Packer may still read the part, so no further attempt may overwrite it.
+		} else if _, currentOwner := s.GetOwner(target.Bucket, target.Key); currentOwner == owner {
+			return err
 		}
 		if attempt == maxStoreAttempts {
 			return fmt.Errorf("%w: %d attempts to store the body failed: %w", catalog.ErrUnavailable, attempt, err)
