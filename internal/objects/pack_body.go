@@ -17,12 +17,13 @@ import (
 const (
 	// maxReplayBytes bounds the buffers through which spooled bodies are appended. No client can hold them.
 	maxReplayBytes = 8 * extent.MaxPackedBytes
-	// packTimeout bounds all waits between a body's last byte and its commit. The client then gets SlowDown
-	// before it gives up, which many do after 30 s.
-	packTimeout = 20 * time.Second
+	// After these timeouts, for a replay buffer and for the append of one part, a client gets SlowDown before it
+	// gives up, which many do after 30 s. One timeout for both would, under overload, cancel every body midway.
+	replayWaitTimeout = 8 * time.Second
+	appendTimeout     = 18 * time.Second
 )
 
-var errPackTimeout = fmt.Errorf("%w: the body was not stored within %v", catalog.ErrOverloaded, packTimeout)
+var errPackTimeout = fmt.Errorf("%w: the body was not stored in time", catalog.ErrOverloaded)
 
 // bodyParts passes a body to visit in parts of up to extent.MaxPackedBytes. It may be called again.
 type bodyParts func(visit func(data []byte) error) error
@@ -36,10 +37,10 @@ func (s *Service) spoolAndStore(
 		return err
 	}
 	partBytes := min(size, extent.MaxPackedBytes)
-	ctx, cancel := context.WithTimeoutCause(ctx, packTimeout, errPackTimeout)
+	waitContext, cancel := context.WithTimeoutCause(ctx, replayWaitTimeout, errPackTimeout)
 	defer cancel()
-	if s.replayBytes.Acquire(ctx, partBytes) != nil {
-		return context.Cause(ctx)
+	if s.replayBytes.Acquire(waitContext, partBytes) != nil {
+		return context.Cause(waitContext)
 	}
 	defer s.replayBytes.Release(partBytes)
 	buffer := rpc.GetBuffer(int(partBytes))
@@ -71,13 +72,14 @@ func receiveBody(source io.Reader, size int64, destination io.Writer) (body stor
 }
 
 func (s *Service) packAndCommit(ctx context.Context, target catalog.Target, parts bodyParts, body storedBody, commit func(storedBody) error) error {
-	ctx, cancel := context.WithTimeoutCause(ctx, packTimeout, errPackTimeout)
-	defer cancel()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
 	hint := extent.RecordHint{Bucket: target.Bucket, Key: target.Key}
 	for attempt := 1; ; attempt++ {
 		slot, owner := s.GetOwner(target.Bucket, target.Key)
 		body.Set, body.Location = owner, nil
 		err := parts(func(data []byte) error {
+			defer time.AfterFunc(appendTimeout, func() { cancel(errPackTimeout) }).Stop()
 			location, err := s.packer.AppendAtMember(ctx, owner, extent.Body{Slot: slot, Hint: hint, Data: data})
 			body.Location = joinLocations(body.Location, location)
 			return err
