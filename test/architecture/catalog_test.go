@@ -63,7 +63,7 @@ func TestS3CodeHoldsOnlyTheObjectClient(t *testing.T) {
 	} {
 		for method := range other.Methods() {
 			_, isReachable := service.MethodByName(method.Name)
-			isShared := method.Name == "GetOwner" || method.Name == "GetExtent"
+			isShared := method.Name == "GetOwner" || method.Name == "GetExtent" || method.Name == "PeekExtent"
 			assert.Equal(t, isShared, isReachable, "objects.Service and %s.%s", other, method.Name)
 		}
 	}
