@@ -69,7 +69,7 @@ func TestJitterLowersTheRateAndAConstantDelayDoesNot(t *testing.T) {
 	} {
 		runWithPair(t, func(t *testing.T, cluster *rpctest.Cluster, call func() error) {
 			require.NoError(t, call())
-			cluster.Network.SetConditions(conditions)
+			cluster.SetConditions(conditions)
 			link := cluster.GetTransport(1).GetLink()
 			initialRate := link.GetStatistics().Rate
 			echoInBackground(t, cluster, 1, func() {})

@@ -28,8 +28,10 @@ const (
 	probesPerTick = 8
 
 	// methodRelay has the request | node u32 | method u16 | request |, and the reply of that method.
-	methodRelay      Method = 2
-	relayHeaderBytes        = 6
+	methodRelay Method = 2
+
+	// relayHeaderBytes precede the relayed request.
+	relayHeaderBytes = 6
 )
 
 var (
