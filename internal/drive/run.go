@@ -5,6 +5,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/poolstore/poolstore/internal/admission"
 	"github.com/poolstore/poolstore/internal/wait"
 )
 
@@ -33,7 +34,7 @@ const (
 type Run struct {
 	scheduler   *Scheduler
 	ctx         context.Context
-	class       Class
+	class       admission.Class
 	arrivalTime time.Time
 
 	// These are guarded by the scheduler's mutex.
@@ -115,7 +116,7 @@ func (r *Run) splitTransfer(
 	offset int64,
 	transfer func([]byte, int64) (int, error),
 ) (total int, err error) {
-	if r.class == ClassClient && len(buffer) > maxRequestBytes && r.scheduler.IsHardDisk() {
+	if r.class == admission.ClassClient && len(buffer) > maxRequestBytes && r.scheduler.IsHardDisk() {
 		r.scheduler.largeTransferLock <- struct{}{}
 		defer func() { <-r.scheduler.largeTransferLock }()
 	}
@@ -141,7 +142,7 @@ func (r *Run) needsShortTransfers() bool {
 // prepareOperation delays a background operation until the gate admits it, or the clients and the earlier
 // background writes have left the hard disk. writeBytes is 0 unless the operation is a write.
 func (r *Run) prepareOperation(requestCount float64, writeBytes int) error {
-	if r.class == ClassClient {
+	if r.class == admission.ClassClient {
 		return nil
 	}
 	if !r.scheduler.IsHardDisk() {

@@ -59,16 +59,16 @@ type Scheduler struct {
 
 	mutex           sync.Mutex
 	device          deviceModel
-	waiting         [ClassCount][]*Run
+	waiting         [admission.ClassCount][]*Run
 	clientCount     int
 	backgroundCount int
 	lastClientTime  time.Time
 	// exclusive is the background run that has a hard disk.
 	exclusive *Run
-	// guaranteed is the class that keeps clients waiting while it spends its credit, or ClassClient.
-	guaranteed  Class
-	credits     [ClassCount]time.Duration
-	usedTimes   [ClassCount]time.Duration
+	// guaranteed is the class that keeps clients waiting while it spends its credit, or admission.ClassClient.
+	guaranteed  admission.Class
+	credits     [admission.ClassCount]time.Duration
+	usedTimes   [admission.ClassCount]time.Duration
 	accountTime time.Time
 	creditTimer *time.Timer
 }
@@ -92,7 +92,7 @@ func (s *Scheduler) IsHardDisk() bool {
 }
 
 // GetUsedTime returns how long class has used the drive while that was a hard disk.
-func (s *Scheduler) GetUsedTime(class Class) time.Duration {
+func (s *Scheduler) GetUsedTime(class admission.Class) time.Duration {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.usedTimes[class]
@@ -100,7 +100,7 @@ func (s *Scheduler) GetUsedTime(class Class) time.Duration {
 
 // StartRun returns when the class of ctx may use the drive. The caller must end the run.
 func (s *Scheduler) StartRun(ctx context.Context) (*Run, error) {
-	run := &Run{scheduler: s, ctx: ctx, class: GetClass(ctx), arrivalTime: time.Now()}
+	run := &Run{scheduler: s, ctx: ctx, class: admission.GetClass(ctx), arrivalTime: time.Now()}
 	s.mutex.Lock()
 	s.accountElapsedTime()
 	s.waiting[run.class] = append(s.waiting[run.class], run)
@@ -133,10 +133,10 @@ func (s *Scheduler) awaitStart(run *Run) error {
 func (s *Scheduler) yield(run *Run) error {
 	s.mutex.Lock()
 	s.accountElapsedTime()
-	isContended := s.clientCount+len(s.waiting[ClassClient]) > 0
+	isContended := s.clientCount+len(s.waiting[admission.ClassClient]) > 0
 	mayContinue := s.exclusive == run && run.usedTime < maxRunTime &&
 		(!isContended || s.guaranteed == run.class && s.credits[run.class] > 0)
-	if run.class == ClassClient || !s.device.isHardDisk || mayContinue {
+	if run.class == admission.ClassClient || !s.device.isHardDisk || mayContinue {
 		s.mutex.Unlock()
 		return nil
 	}
@@ -159,7 +159,7 @@ func (s *Scheduler) endRun(run *Run) {
 
 func (s *Scheduler) deactivateRun(run *Run) {
 	run.isActive = false
-	if run.class == ClassClient {
+	if run.class == admission.ClassClient {
 		s.clientCount, s.lastClientTime = s.clientCount-1, time.Now()
 		driveQueue.Observe(s.lastClientTime.Sub(run.arrivalTime))
 	} else {
@@ -171,11 +171,11 @@ func (s *Scheduler) deactivateRun(run *Run) {
 }
 
 // activateRun starts the first waiting run of class.
-func (s *Scheduler) activateRun(class Class) *Run {
+func (s *Scheduler) activateRun(class admission.Class) *Run {
 	run := s.waiting[class][0]
 	s.waiting[class] = slices.Delete(s.waiting[class], 0, 1)
 	run.isActive, run.needsSeek, run.usedTime = true, true, 0
-	if class == ClassClient {
+	if class == admission.ClassClient {
 		s.clientCount++
 	} else {
 		s.backgroundCount++
@@ -190,10 +190,10 @@ func (s *Scheduler) activateRun(class Class) *Run {
 // startRuns starts the waiting runs that may start now.
 func (s *Scheduler) startRuns() {
 	if !s.device.isHardDisk {
-		s.exclusive, s.guaranteed = nil, ClassClient
-		for class := range ClassCount {
+		s.exclusive, s.guaranteed = nil, admission.ClassClient
+		for class := range admission.ClassCount {
 			count := &s.backgroundCount
-			if class == ClassClient {
+			if class == admission.ClassClient {
 				count = &s.clientCount
 			}
 			for len(s.waiting[class]) > 0 && *count < maxRuns {
@@ -202,24 +202,24 @@ func (s *Scheduler) startRuns() {
 		}
 		return
 	}
-	if s.guaranteed != ClassClient {
+	if s.guaranteed != admission.ClassClient {
 		if s.exclusive == nil && len(s.waiting[s.guaranteed]) > 0 && s.credits[s.guaranteed] > 0 {
 			s.exclusive = s.activateRun(s.guaranteed)
 		}
 		if s.exclusive != nil {
 			return
 		}
-		s.guaranteed = ClassClient
+		s.guaranteed = admission.ClassClient
 	}
-	for len(s.waiting[ClassClient]) > 0 && s.clientCount < maxHardDiskClients {
-		s.activateRun(ClassClient)
+	for len(s.waiting[admission.ClassClient]) > 0 && s.clientCount < maxHardDiskClients {
+		s.activateRun(admission.ClassClient)
 	}
 	if s.backgroundCount > 0 {
 		return
 	}
 	class, delay := s.selectClass()
 	switch {
-	case class == ClassClient:
+	case class == admission.ClassClient:
 	case delay <= 0:
 		s.exclusive, s.guaranteed = s.activateRun(class), class
 	case s.clientCount == 0:
@@ -232,9 +232,9 @@ func (s *Scheduler) startRuns() {
 }
 
 // selectClass returns the first waiting background class that has the credit for a slice, or else the first
-// that waits, or else ClassClient. delay is the time until a waiting class has that credit.
-func (s *Scheduler) selectClass() (selected Class, delay time.Duration) {
-	for class := ClassClient + 1; class < ClassCount; class++ {
+// that waits, or else admission.ClassClient. delay is the time until a waiting class has that credit.
+func (s *Scheduler) selectClass() (selected admission.Class, delay time.Duration) {
+	for class := admission.ClassClient + 1; class < admission.ClassCount; class++ {
 		if len(s.waiting[class]) == 0 {
 			continue
 		}
@@ -242,7 +242,7 @@ func (s *Scheduler) selectClass() (selected Class, delay time.Duration) {
 		switch {
 		case remaining < time.Millisecond:
 			return class, 0
-		case selected == ClassClient:
+		case selected == admission.ClassClient:
 			selected, delay = class, remaining
 		default:
 			delay = min(delay, remaining)
@@ -267,10 +267,10 @@ func (s *Scheduler) accountElapsedTime() {
 	s.accountTime = time.Now()
 	elapsed := s.accountTime.Sub(previous)
 	if s.clientCount > 0 {
-		s.usedTimes[ClassClient] += elapsed
+		s.usedTimes[admission.ClassClient] += elapsed
 		s.device.postponeCachedWrites(previous, elapsed)
 	}
-	for class := ClassClient + 1; class < ClassCount; class++ {
+	for class := admission.ClassClient + 1; class < admission.ClassCount; class++ {
 		share, isExclusive := class.GetShare(), s.exclusive != nil && s.exclusive.class == class
 		credit := s.credits[class]
 		if isExclusive || len(s.waiting[class]) > 0 {

@@ -53,7 +53,7 @@ type schedulerLoad struct {
 	scheduler *drive.Scheduler
 	disk      drive.File
 	tasks     sync.WaitGroup
-	byteCount [drive.ClassCount]atomic.Int64
+	byteCount [admission.ClassCount]atomic.Int64
 
 	mutex     sync.Mutex
 	latencies []time.Duration
@@ -82,16 +82,16 @@ func (l *schedulerLoad) read(ctx context.Context, buffer []byte, offset int64) {
 	if run, err := l.scheduler.StartRun(ctx); err == nil {
 		defer run.End()
 		count, _ := run.ReadAt(l.disk, buffer, offset) // It fails only when ctx has ended.
-		l.byteCount[drive.GetClass(ctx)].Add(int64(count))
+		l.byteCount[admission.GetClass(ctx)].Add(int64(count))
 	}
 }
 
-func (l *schedulerLoad) startStreams(class drive.Class, count int) {
+func (l *schedulerLoad) startStreams(class admission.Class, count int) {
 	buffer := make([]byte, testRunBytes)
 	for stream := range count {
 		l.tasks.Go(func() {
 			for offset := int64(int(class)*count+stream) << 40; l.ctx.Err() == nil; offset += testRunBytes {
-				l.read(drive.WithClass(l.ctx, class), buffer, offset)
+				l.read(admission.WithClass(l.ctx, class), buffer, offset)
 			}
 		})
 	}
@@ -115,7 +115,7 @@ func (l *schedulerLoad) startClients(perSecond float64) {
 }
 
 // getShare returns the rate of class as a fraction of the disk's sequential rate.
-func (l *schedulerLoad) getShare(class drive.Class) float64 {
+func (l *schedulerLoad) getShare(class admission.Class) float64 {
 	return float64(l.byteCount[class].Load()) / testBytesPerSecond / testDuration.Seconds()
 }
 
@@ -125,23 +125,23 @@ func (l *schedulerLoad) getP99() time.Duration {
 }
 
 func TestConcurrentStreamsGetTheSequentialRate(t *testing.T) {
-	load := runLoad(t, false, func(l *schedulerLoad) { l.startStreams(drive.ClassMove, 8) })
-	require.Greater(t, load.getShare(drive.ClassMove), 0.93)
+	load := runLoad(t, false, func(l *schedulerLoad) { l.startStreams(admission.ClassMove, 8) })
+	require.Greater(t, load.getShare(admission.ClassMove), 0.93)
 }
 
 func TestClientWaitsForAtMostOneBackgroundTransfer(t *testing.T) {
 	alone := runLoad(t, false, func(l *schedulerLoad) { l.startClients(20) })
 	shared := runLoad(t, false, func(l *schedulerLoad) {
 		l.startClients(20)
-		l.startStreams(drive.ClassRepair, 8)
+		l.startStreams(admission.ClassRepair, 8)
 	})
 	require.LessOrEqual(t, shared.getP99(), alone.getP99()+2*testSeekTime)
-	require.Greater(t, shared.getShare(drive.ClassRepair), 0.65)
+	require.Greater(t, shared.getShare(admission.ClassRepair), 0.65)
 }
 
 func TestClassGetsItsShareOfASaturatedDisk(t *testing.T) {
-	for class, share := range map[drive.Class]float64{
-		drive.ClassCriticalRepair: 0.7, drive.ClassUrgentRepair: 0.4, drive.ClassRepair: 0.2, drive.ClassScrub: 0.02,
+	for class, share := range map[admission.Class]float64{
+		admission.ClassCriticalRepair: 0.7, admission.ClassUrgentRepair: 0.4, admission.ClassRepair: 0.2, admission.ClassScrub: 0.02,
 	} {
 		load := runLoad(t, false, func(l *schedulerLoad) {
 			l.startClients(200)
@@ -150,19 +150,19 @@ func TestClassGetsItsShareOfASaturatedDisk(t *testing.T) {
 		used := load.scheduler.GetUsedTime(class).Seconds() / testDuration.Seconds()
 		require.InEpsilon(t, share, used, 0.1, "%v", class)
 		require.Greater(t, load.getShare(class), 0.75*share, "%v", class)
-		require.Greater(t, load.scheduler.GetUsedTime(drive.ClassClient).Seconds(), (0.95-share)*testDuration.Seconds())
+		require.Greater(t, load.scheduler.GetUsedTime(admission.ClassClient).Seconds(), (0.95-share)*testDuration.Seconds())
 	}
 }
 
 func TestSpareTimeGoesToTheHighestClass(t *testing.T) {
 	load := runLoad(t, false, func(l *schedulerLoad) {
-		for _, class := range []drive.Class{drive.ClassRepair, drive.ClassMove, drive.ClassScrub} {
+		for _, class := range []admission.Class{admission.ClassRepair, admission.ClassMove, admission.ClassScrub} {
 			l.startStreams(class, 2)
 		}
 	})
-	require.Greater(t, load.getShare(drive.ClassRepair), 0.72)
-	require.InDelta(t, 0.15, load.getShare(drive.ClassMove), 0.03)
-	require.InDelta(t, 0.02, load.getShare(drive.ClassScrub), 0.01)
+	require.Greater(t, load.getShare(admission.ClassRepair), 0.72)
+	require.InDelta(t, 0.15, load.getShare(admission.ClassMove), 0.03)
+	require.InDelta(t, 0.02, load.getShare(admission.ClassScrub), 0.01)
 }
 
 func TestNothingWaitsOnAnSSD(t *testing.T) {
@@ -171,8 +171,8 @@ func TestNothingWaitsOnAnSSD(t *testing.T) {
 		l.ctx, cancel = context.WithTimeout(l.ctx, time.Second)
 		l.tasks.Go(func() { <-l.ctx.Done(); cancel() })
 		l.startClients(2000)
-		l.startStreams(drive.ClassScrub, 4)
+		l.startStreams(admission.ClassScrub, 4)
 	})
 	require.Equal(t, 100*time.Microsecond, slices.Max(load.latencies))
-	require.GreaterOrEqual(t, load.byteCount[drive.ClassScrub].Load(), int64(4*10_000*drive.TransferBytes))
+	require.GreaterOrEqual(t, load.byteCount[admission.ClassScrub].Load(), int64(4*10_000*drive.TransferBytes))
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/poolstore/poolstore/internal/admission"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/drive"
 	"github.com/poolstore/poolstore/internal/extent/protocol"
@@ -114,7 +115,7 @@ func (c *Client) hasSpareBuffers(size int64) bool {
 }
 
 func getOperationTimeout(ctx context.Context) time.Duration {
-	if drive.GetClass(ctx) != drive.ClassClient {
+	if admission.GetClass(ctx) != admission.ClassClient {
 		return backgroundOperationTimeout
 	}
 	return operationTimeout

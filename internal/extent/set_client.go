@@ -14,8 +14,8 @@ import (
 	"github.com/klauspost/reedsolomon"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/poolstore/poolstore/internal/admission"
 	"github.com/poolstore/poolstore/internal/clustermap"
-	"github.com/poolstore/poolstore/internal/drive"
 	"github.com/poolstore/poolstore/internal/extent/format"
 	"github.com/poolstore/poolstore/internal/extent/protocol"
 	"github.com/poolstore/poolstore/internal/extent/staging"
@@ -79,7 +79,7 @@ func newSetClient(client *Client, set *clustermap.Set, pool *clustermap.Pool) *s
 		client: client, id: set.ID, parityShards: pool.ParityShards,
 		hedges:         hedgeBudget{cost: int64(readsPerHedgedRead * len(set.Members))},
 		pendingAppends: semaphore.NewWeighted(maxSetPendingBytes),
-		requestSuffix:  protocol.EncodeRequestSuffix(set.ID, drive.ClassClient),
+		requestSuffix:  protocol.EncodeRequestSuffix(set.ID, admission.ClassClient),
 		health:         make([]memberHealth, len(set.Members)),
 		cached:         map[record.ExtentID]*extentHandle{},
 		leased:         map[record.ExtentID]*extentHandle{},
@@ -116,7 +116,7 @@ func (s *setClient) getLocalMemberSet() (members MemberSet) {
 
 func (s *setClient) getRequestSuffix(ctx context.Context) []byte {
 	if protocol.IsBackground(ctx) {
-		return protocol.EncodeRequestSuffix(s.id, drive.GetClass(ctx))
+		return protocol.EncodeRequestSuffix(s.id, admission.GetClass(ctx))
 	}
 	return s.requestSuffix
 }

@@ -10,14 +10,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/poolstore/poolstore/internal/drive"
+	"github.com/poolstore/poolstore/internal/admission"
 	"github.com/poolstore/poolstore/internal/drive/drivetest"
 	"github.com/poolstore/poolstore/internal/extent/format"
 )
 
 // writeQueued stores data as a stream of a move does, in cells of 64 KiB.
 func (c *testCluster) writeQueued(data []byte) error {
-	writer := c.writer.NewWriter(drive.WithClass(c.test.Context(), drive.ClassMove), testSet, allSlots,
+	writer := c.writer.NewWriter(admission.WithClass(c.test.Context(), admission.ClassMove), testSet, allSlots,
 		int64(len(data)))
 	defer writer.Close()
 	writer.UseLargeIO()

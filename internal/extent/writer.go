@@ -72,7 +72,7 @@ type writerChunk struct {
 
 // NewWriter returns a Writer of bodies that belong to slots. It does no I/O.
 // sizeHint is the expected total size, or 0 if that is unknown. A stream of known size is taken for
-// background work, and favours throughput over latency, if ctx has a background drive.Class or it has several slots.
+// background work, and favours throughput over latency, if ctx has a background admission.Class or it has several slots.
 func (c *Client) NewWriter(
 	ctx context.Context,
 	set clustermap.SetID,

@@ -8,6 +8,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/poolstore/poolstore/internal/admission"
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/checksum"
 	"github.com/poolstore/poolstore/internal/clustermap"
@@ -47,7 +48,7 @@ type readBuffer struct {
 func (w *worker) newCopier(
 	ctx context.Context, fence catalog.Fence, slots clustermap.SlotRange, ranges record.Location, isStream bool,
 ) *copier {
-	ctx = drive.WithClass(ctx, drive.ClassMove)
+	ctx = admission.WithClass(ctx, admission.ClassMove)
 	return &copier{
 		worker: w, source: fence.Source.Set, ranges: ranges, isStream: isStream,
 		fixedRate: w.config.View.GetSettings().Throttle.BytesPerSecond,
@@ -200,7 +201,7 @@ func (c *copier) cutBuffers(emit func(*readBuffer) bool) {
 func (c *copier) fillBuffer(ctx context.Context, b *readBuffer) {
 	defer close(b.isRead)
 	b.data = drive.GetBuffer(int(b.size))
-	b.errs = c.config.Extents.ReadRanges(drive.WithClass(ctx, drive.ClassMove), c.source, b.ranges, b.data)
+	b.errs = c.config.Extents.ReadRanges(admission.WithClass(ctx, admission.ClassMove), c.source, b.ranges, b.data)
 }
 
 // writeBuffer computes the checksums of a buffer and writes the same memory to the target.

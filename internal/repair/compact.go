@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/poolstore/poolstore/internal/admission"
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/clustermap"
-	"github.com/poolstore/poolstore/internal/drive"
 	"github.com/poolstore/poolstore/internal/extent"
 	"github.com/poolstore/poolstore/internal/wait"
 )
@@ -22,7 +22,7 @@ const (
 
 // runCompaction rewrites what the policy chooses, one plan at a time.
 func (w *setWorker) runCompaction(ctx context.Context) {
-	ctx = drive.WithClass(ctx, drive.ClassCompaction)
+	ctx = admission.WithClass(ctx, admission.ClassCompaction)
 	policy, scans := newCompactionPolicy(w.set), newScanBudget(w.set.CountRecords)
 	for pause := pollInterval; wait.Sleep(ctx, pause) == nil; {
 		conditions, startTime := w.getCompactionConditions(ctx), time.Now()

@@ -9,10 +9,10 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/poolstore/poolstore/internal/admission"
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/catalog/catalogserver"
 	"github.com/poolstore/poolstore/internal/clustermap"
-	"github.com/poolstore/poolstore/internal/drive"
 	"github.com/poolstore/poolstore/internal/extent"
 	"github.com/poolstore/poolstore/internal/record"
 	"github.com/poolstore/poolstore/internal/wait"
@@ -102,7 +102,7 @@ func (c *SourceCompactor) dropAndRewrite(ctx context.Context, movedBytes int64) 
 	if len(rewrites) == 0 {
 		return nil
 	}
-	rewriteErr := c.runRewrites(drive.WithClass(ctx, drive.ClassMove), rewrites)
+	rewriteErr := c.runRewrites(admission.WithClass(ctx, admission.ClassMove), rewrites)
 	_, err = c.dropEmptiedExtents(ctx)
 	return errors.Join(rewriteErr, err)
 }

@@ -10,7 +10,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/poolstore/poolstore/internal/drive"
+	"github.com/poolstore/poolstore/internal/admission"
 	"github.com/poolstore/poolstore/internal/extent"
 	"github.com/poolstore/poolstore/internal/extent/format"
 	"github.com/poolstore/poolstore/internal/extent/protocol"
@@ -60,7 +60,7 @@ func (w *setWorker) runInventories(ctx context.Context) {
 	defer close(fullListings)
 	background.Go(func() {
 		for run := range fullListings {
-			w.logFailure(ctx, "list all shard files", run.checkAllPages(drive.WithClass(ctx, drive.ClassScrub)))
+			w.logFailure(ctx, "list all shard files", run.checkAllPages(admission.WithClass(ctx, admission.ClassScrub)))
 		}
 	})
 	for lastTime := time.Now(); ; {
@@ -76,9 +76,9 @@ func (w *setWorker) runInventories(ctx context.Context) {
 		}
 		run, err := w.beginInventory(ctx)
 		if err == nil && run.restarted != 0 {
-			err = run.checkRestarted(drive.WithClass(ctx, drive.ClassUrgentRepair), reported)
+			err = run.checkRestarted(admission.WithClass(ctx, admission.ClassUrgentRepair), reported)
 		} else if err == nil {
-			err = run.checkUnverified(drive.WithClass(ctx, drive.ClassRepair), reported)
+			err = run.checkUnverified(admission.WithClass(ctx, admission.ClassRepair), reported)
 		}
 		lastTime = time.Now()
 		w.logFailure(ctx, "list shard files", cmp.Or(err, run.failure))

@@ -9,7 +9,7 @@ import (
 
 	"github.com/RoaringBitmap/roaring/v2/roaring64"
 
-	"github.com/poolstore/poolstore/internal/drive"
+	"github.com/poolstore/poolstore/internal/admission"
 	"github.com/poolstore/poolstore/internal/extent"
 	"github.com/poolstore/poolstore/internal/extent/format"
 	"github.com/poolstore/poolstore/internal/record"
@@ -76,8 +76,8 @@ func (s *repairState) countSpareShards(offline extent.MemberSet) int {
 	return s.parityShards - s.countLostShards(offline)
 }
 
-func (s *repairState) getClass(offline extent.MemberSet) drive.Class {
-	return drive.GetRepairClass(s.countLostShards(offline), s.parityShards)
+func (s *repairState) getClass(offline extent.MemberSet) admission.Class {
+	return admission.GetRepairClass(s.countLostShards(offline), s.parityShards)
 }
 
 // isDue is false for an extent that a repair has completed on all members that are online.

@@ -8,8 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/poolstore/poolstore/internal/admission"
 	"github.com/poolstore/poolstore/internal/catalog/catalogtest"
-	"github.com/poolstore/poolstore/internal/drive"
 	"github.com/poolstore/poolstore/internal/drive/drivetest"
 	"github.com/poolstore/poolstore/internal/extent"
 	"github.com/poolstore/poolstore/internal/record"
@@ -35,7 +35,7 @@ func TestMostEndangeredOfAllExtentsIsRepairedFirst(t *testing.T) {
 		require.Equal(t, id, attempt.id)
 		require.Equal(
 			t,
-			[]drive.Class{drive.ClassCriticalRepair, drive.ClassUrgentRepair, drive.ClassRepair}[min(index, 2)],
+			[]admission.Class{admission.ClassCriticalRepair, admission.ClassUrgentRepair, admission.ClassRepair}[min(index, 2)],
 			attempt.getClass(offline),
 		)
 	}

@@ -5,15 +5,15 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/poolstore/poolstore/internal/admission"
 	"github.com/poolstore/poolstore/internal/clustermap"
-	"github.com/poolstore/poolstore/internal/drive"
 	"github.com/poolstore/poolstore/internal/extent"
 )
 
 type repairRequest struct {
 	Set   clustermap.SetID
 	Tasks []extent.RepairTask
-	Class drive.Class
+	Class admission.Class
 	// MapEpoch keeps a node with an older map from repairing a drive that has been replaced.
 	MapEpoch clustermap.Epoch
 }
@@ -54,7 +54,7 @@ func (s *Service) handleRepairExtents(
 		)
 	}
 	pace := func(ctx context.Context, _ int64) error { return ctx.Err() }
-	results, errs := drives.RepairExtents(drive.WithClass(ctx, request.Class), request.Tasks, pace)
+	results, errs := drives.RepairExtents(admission.WithClass(ctx, request.Class), request.Tasks, pace)
 	replies := make([]repairReply, len(results))
 	for index, err := range errs {
 		replies[index].RepairResult = results[index]

@@ -7,7 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/poolstore/poolstore/internal/drive"
+	"github.com/poolstore/poolstore/internal/admission"
 	"github.com/poolstore/poolstore/internal/extent"
 	"github.com/poolstore/poolstore/internal/record"
 	"github.com/poolstore/poolstore/internal/wait"
@@ -171,7 +171,7 @@ func (s *scrubber) scrubExtent(ctx context.Context, descriptor extent.Descriptor
 		return nil
 	}
 	shardErrors, err := s.worker.drives.ScrubExtent(
-		drive.WithClass(ctx, drive.ClassScrub),
+		admission.WithClass(ctx, admission.ClassScrub),
 		descriptor,
 		newScrubPace(status),
 	)

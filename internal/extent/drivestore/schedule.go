@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/poolstore/poolstore/internal/admission"
 	"github.com/poolstore/poolstore/internal/drive"
 	"github.com/poolstore/poolstore/internal/extent/protocol"
 )
@@ -117,7 +118,7 @@ func (c schedulerCollector) Collect(metrics chan<- prometheus.Metric) {
 	for set, attached := range stores {
 		metrics <- prometheus.MustNewConstMetric(
 			admittedRateDescription, prometheus.GaugeValue, attached.scheduler.GetAdmission().Rate, fmt.Sprint(set))
-		for class := range drive.ClassCount {
+		for class := range admission.ClassCount {
 			seconds := attached.scheduler.GetUsedTime(class).Seconds()
 			metrics <- prometheus.MustNewConstMetric(
 				busyTimeDescription, prometheus.CounterValue, seconds, class.String(), fmt.Sprint(set))

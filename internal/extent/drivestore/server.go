@@ -8,6 +8,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/poolstore/poolstore/internal/admission"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/codec"
 	"github.com/poolstore/poolstore/internal/drive"
@@ -150,7 +151,7 @@ func (s *Server) admitRequest(request []byte) (target *store, body []byte, err e
 }
 
 // getRequestClass takes a request that admitRequest has accepted.
-func getRequestClass(request []byte) drive.Class { return drive.Class(request[len(request)-1]) }
+func getRequestClass(request []byte) admission.Class { return admission.Class(request[len(request)-1]) }
 
 func (s *Server) dispatchRequest(handler storeHandler, request []byte, respond func([]byte, error)) {
 	target, body, err := s.admitRequest(request)
@@ -161,8 +162,8 @@ func (s *Server) dispatchRequest(handler storeHandler, request []byte, respond f
 	go func() {
 		defer target.finishRequest(request)
 		ctx := target.ctx
-		if class := getRequestClass(request); class != drive.ClassClient {
-			ctx = drive.WithClass(ctx, class)
+		if class := getRequestClass(request); class != admission.ClassClient {
+			ctx = admission.WithClass(ctx, class)
 		}
 		reply, err := handler(target, ctx, body)
 		respond(reply, err)
@@ -176,7 +177,7 @@ func (s *Server) handleAppendTails(_ clustermap.NodeID, request []byte, respond 
 		respond(nil, err)
 		return
 	}
-	if getRequestClass(request) == drive.ClassClient {
+	if getRequestClass(request) == admission.ClassClient {
 		s.config.Transport.GetLink().RecordClient()
 	}
 	target.journal.appendPieces(body, func(err error) {

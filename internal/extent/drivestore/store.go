@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/poolstore/poolstore/internal/admission"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/drive"
 	"github.com/poolstore/poolstore/internal/extent/format"
@@ -173,12 +174,12 @@ func (s *store) beginRequest(request []byte) error {
 }
 
 // addQueuedBytes reports whether the queue is then within the limits for class.
-func (s *store) addQueuedBytes(class drive.Class, byteCount int64) bool {
+func (s *store) addQueuedBytes(class admission.Class, byteCount int64) bool {
 	hasRoom := s.queuedBytes.Add(byteCount) <= maxQueuedBytes
 	switch class {
-	case drive.ClassClient:
+	case admission.ClassClient:
 		return hasRoom
-	case drive.ClassCriticalRepair, drive.ClassUrgentRepair, drive.ClassRepair:
+	case admission.ClassCriticalRepair, admission.ClassUrgentRepair, admission.ClassRepair:
 		return s.queuedBackgroundBytes.Add(byteCount) <= maxQueuedBackgroundBytes+repairReserveBytes && hasRoom
 	default:
 		return s.queuedBackgroundBytes.Add(byteCount) <= maxQueuedBackgroundBytes && hasRoom

@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/poolstore/poolstore/internal/admission"
 	"github.com/poolstore/poolstore/internal/drive"
 	"github.com/poolstore/poolstore/internal/drive/drivetest"
 	"github.com/poolstore/poolstore/internal/extent/format"
@@ -102,14 +103,14 @@ func FuzzRequests(f *testing.F) {
 func TestQueueOfOneClassLeavesRoomForOthers(t *testing.T) {
 	const requestBytes = 8 << 20
 	for _, test := range []struct {
-		queued, admitted drive.Class
+		queued, admitted admission.Class
 		queuedBytes      int
 	}{
-		{drive.ClassMove, drive.ClassClient, maxQueuedBytes},
-		{drive.ClassCriticalRepair, drive.ClassClient, maxQueuedBytes},
-		{drive.ClassMove, drive.ClassRepair, maxQueuedBytes},
-		{drive.ClassClient, drive.ClassCriticalRepair, maxQueuedBytes / 4 * 3},
-		{drive.ClassClient, drive.ClassMove, maxQueuedBytes / 4 * 3},
+		{admission.ClassMove, admission.ClassClient, maxQueuedBytes},
+		{admission.ClassCriticalRepair, admission.ClassClient, maxQueuedBytes},
+		{admission.ClassMove, admission.ClassRepair, maxQueuedBytes},
+		{admission.ClassClient, admission.ClassCriticalRepair, maxQueuedBytes / 4 * 3},
+		{admission.ClassClient, admission.ClassMove, maxQueuedBytes / 4 * 3},
 	} {
 		t.Run(test.admitted.String()+" behind "+test.queued.String(), func(t *testing.T) {
 			s, body := &store{}, make([]byte, requestBytes)

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/poolstore/poolstore/internal/admission"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/drive"
 	"github.com/poolstore/poolstore/internal/extent/protocol"
@@ -53,7 +54,7 @@ type queuedFile struct {
 
 type queuedWrite struct {
 	protocol.WriteRequest
-	class   drive.Class
+	class   admission.Class
 	encoded []byte
 	respond func([]byte, error) // nil once it is acknowledged
 }
@@ -74,7 +75,7 @@ func (s *Server) handleQueueWrite(_ clustermap.NodeID, encoded []byte, respond f
 	if err == nil {
 		// Uploads have a queue of their own, because a background run may pause for long.
 		queue, class := target.clientWrites, getRequestClass(encoded)
-		if class != drive.ClassClient {
+		if class != admission.ClassClient {
 			queue = target.backgroundWrites
 		} else {
 			s.config.Transport.GetLink().RecordClient()
@@ -152,7 +153,7 @@ func (q *writeQueue) flushFiles() {
 		if file == nil {
 			return
 		}
-		q.finishFile(file, q.flushFile(drive.WithClass(q.store.ctx, first.class), file))
+		q.finishFile(file, q.flushFile(admission.WithClass(q.store.ctx, first.class), file))
 	}
 }
 

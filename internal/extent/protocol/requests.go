@@ -6,9 +6,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/poolstore/poolstore/internal/admission"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/codec"
-	"github.com/poolstore/poolstore/internal/drive"
 	"github.com/poolstore/poolstore/internal/extent/format"
 	"github.com/poolstore/poolstore/internal/extent/staging"
 	"github.com/poolstore/poolstore/internal/record"
@@ -45,7 +45,7 @@ const (
 	MethodPromoteStripes
 )
 
-// Every request ends with the wire version, the set ID and the drive.Class. Parameters follow the
+// Every request ends with the wire version, the set ID and the admission.Class. Parameters follow the
 // data so that the frames of a write start at an aligned address in the receiver's buffer.
 const (
 	WireVersion        = 2
@@ -56,16 +56,16 @@ const (
 )
 
 // EncodeRequestSuffix returns the last bytes of a request to the drive of set.
-func EncodeRequestSuffix(set clustermap.SetID, class drive.Class) []byte {
+func EncodeRequestSuffix(set clustermap.SetID, class admission.Class) []byte {
 	return append(codec.AppendUint32([]byte{WireVersion}, uint32(set)), byte(class))
 }
 
 // DecodeRequestSuffix is the inverse of EncodeRequestSuffix. It also returns what precedes the suffix.
-func DecodeRequestSuffix(request []byte) (body []byte, set clustermap.SetID, class drive.Class, err error) {
+func DecodeRequestSuffix(request []byte) (body []byte, set clustermap.SetID, class admission.Class, err error) {
 	body, reader := SplitSuffix(request, RequestSuffixBytes)
 	reader.ExpectVersion("extent request", WireVersion)
-	set, class = clustermap.SetID(reader.Uint32()), drive.Class(reader.Byte())
-	if class >= drive.ClassCount {
+	set, class = clustermap.SetID(reader.Uint32()), admission.Class(reader.Byte())
+	if class >= admission.ClassCount {
 		reader.Failf("drive class %d is unknown", class)
 	}
 	return body, set, class, reader.Finish()
@@ -159,8 +159,8 @@ func DecodeWriteRequest(encoded []byte) (WriteRequest, error) {
 // EndOfExtent is above every logical offset.
 const EndOfExtent = staging.EndOfExtent
 
-// IsBackground reports whether ctx has a drive.Class other than that of clients.
-func IsBackground(ctx context.Context) bool { return drive.GetClass(ctx) != drive.ClassClient }
+// IsBackground reports whether ctx has a admission.Class other than that of clients.
+func IsBackground(ctx context.Context) bool { return admission.GetClass(ctx) != admission.ClassClient }
 
 // JournalFill tells writers how urgently a member needs their tails written as stripes.
 type JournalFill int32

@@ -19,6 +19,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/poolstore/poolstore/internal/admission"
 	"github.com/poolstore/poolstore/internal/codec"
 	"github.com/poolstore/poolstore/internal/drive"
 	"github.com/poolstore/poolstore/internal/drive/drivetest"
@@ -329,7 +330,7 @@ func TestClientReadDoesNotWaitForBackgroundReads(t *testing.T) {
 		var background sync.WaitGroup
 		for range 4 * maxConcurrentReads {
 			background.Go(func() {
-				_, err := j.ReadPieces(drive.WithClass(t.Context(), drive.ClassMove), 1, 0, EndOfExtent, false, 0)
+				_, err := j.ReadPieces(admission.WithClass(t.Context(), admission.ClassMove), 1, 0, EndOfExtent, false, 0)
 				assert.NoError(t, err)
 			})
 		}

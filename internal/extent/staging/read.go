@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/poolstore/poolstore/internal/admission"
 	"github.com/poolstore/poolstore/internal/drive"
 	"github.com/poolstore/poolstore/internal/queuewait"
 	"github.com/poolstore/poolstore/internal/record"
@@ -104,7 +105,7 @@ var readQueue = queuewait.NewQueue("journal_read")
 
 // admitRead takes one unit of the semaphore of the class of ctx, and returns that semaphore.
 func (j *Journal) admitRead(ctx context.Context) (*semaphore.Weighted, error) {
-	if drive.GetClass(ctx) != drive.ClassClient {
+	if admission.GetClass(ctx) != admission.ClassClient {
 		return j.backgroundReads, j.backgroundReads.Acquire(ctx, 1)
 	}
 	defer readQueue.ObserveSince(time.Now())
