@@ -18,12 +18,12 @@ const moveStart, moveEnd, trafficEnd = 240, 320, 382
 func isMoving(second int64) bool { return moveStart <= second && second <= moveEnd }
 
 // newRun has an audit, one move, and 50 PUTs in each second. Those take 100 ms, or slowMilliseconds where isSlow.
-func newRun(slowMilliseconds time.Duration, isSlow func(second int64) bool) *report.Document {
+func newRun(slowMilliseconds int, isSlow func(second int64) bool) *report.Document {
 	var recorder latency.Recorder
 	for index := range int64(trafficEnd * 50) {
 		duration := 100 * time.Millisecond
 		if isSlow(index / 50) {
-			duration = slowMilliseconds * time.Millisecond
+			duration = time.Duration(slowMilliseconds) * time.Millisecond
 		}
 		recorder.Record("put", getTime(index/50), duration, 0, false)
 	}
