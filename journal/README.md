@@ -33,6 +33,7 @@ of writing; [docs/](../docs) describes the current product.
 | [pause](pause.md) | Suspending a run in place, and a daily window without log entries |
 | [planner](planner.md) | Where a rebalance cuts the slots |
 | [poolbench](poolbench.md) | Recording and auditing from many machines |
+| [paused-and-running](paused-and-running.md) | Alternating a paused and a running move, queue waits and the verdict; every run made with them |
 | [racks-and-voters](racks-and-voters.md) | Placing and moving votes; changed addresses; rotating the secret |
 | [rebuild](rebuild.md) | The rate and pacing of a drive's rebuild |
 | [replica](replica.md) | Raft recovery after a rollback, the log and pacing |

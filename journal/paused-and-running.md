@@ -1,0 +1,66 @@
+# Measuring a move: alternation, queues and a verdict
+
+## The problem
+
+`poolbench` compared a move's p99 with the minutes before it, and printed one ratio. On virtual machines that p99 drifts by half with no move,
+and a slow reference once made a rebalance that quadrupled the reads' p99 look acceptable. The ratio also named no cause.
+
+## What was built
+
+| Choice | Rejected | Why |
+|---|---|---|
+| A sampler on each server (`poolbench watch`) | Scraping all nodes from one client | Only the machine knows its stolen CPU time, packets and disk operations. Those explained most of the runs below. |
+| One histogram with a label for each queue | Tracing single requests | A queue is instrumented with two lines, and the report finds it by itself. The cost: it shows each queue's slowest 1%, not the path of the slowest requests. |
+| A bootstrap over blocks of 4 s | The binomial interval of a quantile | Slow requests come in bursts, so requests are not independent samples. |
+| The measured ratio decides the verdict | Deciding by the interval's end | The intervals are 0.1 to 1.0 wide here, so nearly every run would be inconclusive. The verdict says when the limit is inside. |
+
+## The shape
+
+32 four-core virtual machines and three for clients, 12+4. One pool holds everything and drains into the other: 32 s with no move, then 20 s running and
+20 s paused in turn. `archive` has one disk capped at 150 operations and 150 MiB a second, the catalog in memory, and 2,500 requests a second. `small` has four drives and
+12,500 requests a second. Listings have four times their usual share, so that each set gets as many as on 80 machines. No run of this shape was audited.
+
+Traffic passes through tunnels that use the machines' cores, processors differ by up to a factor of 2, and the hosts withheld up to 1.7 of a machine's 4 cores.
+Each row is one run. The traffic before the move has other leaders than the traffic in it, so only the ratio to the paused move compares like with like:
+that to no move was 0.69 in one run and 3.2 in another.
+
+### Archive
+
+Runs 1 and 2 share machines, and had their drives on a loop device, which doubled the disk operations for each byte. The others had them on the capped disk itself.
+So the gain from run 2 to run 3 is not the commit's alone.
+
+| Run | Commit and change | MB/s | PUT p99 in ms, paused and running | Range GET | Where the slowest 1% waited |
+|---|---|---|---|---|---|
+| 1 | 8eed776, baseline | 343 | 139, 565 | 79, 209 | `leader_append_body`, 547 ms. The leader sent 72 MB/s. 12 PUTs of the load got no answer. |
+| 2 | 8d84bbd, admission, and bodies around the leader | 145 | 29, 44 | 28, 114 | `drive`, on all targets. The leader sent 12 MB/s. |
+| | link's queue × 0.5 | 159 | 32, 36 | 52, 104 | The scheduler took the capped disks for hard disks, and ran them at the cap. |
+| | × 2 | 258 | 29, 38 | 27, 109 | |
+| 3 | 35659f8, capped disks stay under admission | 132 | 39, 46 | 40, 51 | One starved source's link gate held work back 91% of the time. |
+| | × 0.5 | 143 | 37, 47 | 35, 44 | |
+| 4 | f6fa1d6, paced streams collect in memory | 160 | 30, 36 | 38, 44 | |
+| | × 2, the default since | 504 | 30, 34 | 29, 35 | `member_append_body` 23 ms, `drive` 14 ms |
+
+### Small versions
+
+Runs 1 to 5 share machines.
+
+| Run | Commit and change | Versions a second | PUT p99 in ms, paused and running | Listing | Where the slowest 1% waited |
+|---|---|---|---|---|---|
+| 1 | 8eed776, baseline | 44,900 | 93, 121 | 124, 174 | `leader_append_body` and `raft_commit`. A target's leader sent 32 MB/s. |
+| 2 | 87d52f5, admission, and imports sent to followers | 75,400 | 58, 93 | 96, 117 | The same, 57 to 87% of them on one leader. No node sent over 18 MB/s. |
+| 3 | 35659f8, owners and sources read at once | 87,900 | 51, 80 | 76, 98 | `leader_append_body`, `leader_read_body` |
+| 4 | f6fa1d6, link's queue × 0.5 | 76,800 | 54, 80 | 71, 139 | `leader_append_body`; most of a marker's rise was in no measured queue |
+| | × 0.25, for 8 s only | 70,700 | 50 afterwards, 60 | 78, 87 | |
+| 5 | 5098754, a prototype of relays, capped at 60 MiB/s: off | 31,600 | 145, 67 | 116, 125 | One leader, whose host withheld 1.4 cores during the pause |
+| | on | 54,500 | 46, 69 | 70, 85 | The same leader |
+| | off | 54,400 | 43, 59 | 56, 77 | |
+| | on | 54,600 | 35, 37 | 60, 58 | |
+| 6 | db048e3, zero-filled log segments, one vote on a leader's node; link × 2 | 110,400 | 86, 91 | 102, 127 | One leader, whose host withheld up to 1.7 cores. It was replaced 105 s into the move. |
+| | log's queue × 0.4 | 54,900 | 139, 121 | 130, 154 | The same. Afterwards PUT p99 was 46. |
+
+## What the instruments taught
+
+- **The first setting of a sweep is at a disadvantage.** Its periods hold the handoff and the gates' slow start, and more of its reads need a source.
+- **A ratio to a slow pause proves nothing.** Run 6 has ratios near 1 at twice the latency that it had afterwards.
+- **A new pool's log was slower.** `raft_log_sync` took 1.5 to 1.75 ms on average even while paused, and 1.0 later. With segments filled with zeros ahead it took 1.06, on other machines.
+- **A wrong guess:** that run 4's unexplained rise came from gateways on starved hosts. In runs 5 and 6 no gateway had over 10% of the slowest requests.
