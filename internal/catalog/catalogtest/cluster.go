@@ -30,6 +30,7 @@ type Node struct {
 	ID           clustermap.NodeID
 	FS           *drivetest.FS
 	Transport    *rpc.Transport
+	Replicas     *replica.Host
 	Client       *catalogclient.Client
 	Server       *catalogserver.Server
 	Set          *catalogserver.Set // nil on the gateway
@@ -111,10 +112,11 @@ func (c *Cluster) StartNode(id clustermap.NodeID, fs *drivetest.FS) *Node {
 	node.Extents = extent.NewClient(extent.ClientConfig{Transport: node.Transport, View: c.View, Registry: node.Client})
 	node.ExtentServer = drivestore.NewServer(drivestore.ServerConfig{Transport: node.Transport})
 	node.Packer = extent.NewPacker(node.Extents)
+	node.Replicas = replica.NewHost(replica.HostConfig{Transport: node.Transport})
 	node.Server = catalogserver.NewServer(catalogserver.ServerConfig{
 		Now:       func() time.Time { return time.Now().Add(time.Duration(node.ClockSkew.Load())) },
 		Transport: node.Transport,
-		Host:      replica.NewHost(replica.HostConfig{Transport: node.Transport}),
+		Host:      node.Replicas,
 		View:      c.View,
 		Client:    node.Client.PeerClient,
 		Packer:    node.Packer,
@@ -173,6 +175,13 @@ func (c *Cluster) UpdateSettings(update func(*clustermap.Settings)) {
 		require.NoError(c.test, c.Gateway.Client.ApplySettings(c.test.Context(), set.ID, &settings))
 	}
 	c.View.Publish(c.View.GetMap(), &settings)
+}
+
+// UpgradeFormat publishes a map with the newest format version.
+func (c *Cluster) UpgradeFormat() {
+	next := *c.View.GetMap()
+	next.FormatVersion = clustermap.NewestFormatVersion
+	c.View.Publish(&next, c.View.GetSettings())
 }
 
 // PutBucket creates or replaces a bucket's settings.
