@@ -75,6 +75,9 @@ type GroupConfig struct {
 	// GetStoredCommit, if set, returns a result of GetCommitMark that the node has stored outside
 	// FS. A cold start waits while that of any replica is ahead of the best log. It must not block.
 	GetStoredCommit func() clustermap.CommitMark
+	// RecordOverride, if set, must succeed before the replica accepts an operator's override.
+	// After one, the log may lack entries whose results are in use outside the group.
+	RecordOverride func() error
 	// Lead, if set, runs in a new goroutine for each term in which this replica
 	// leads, after all entries of earlier terms are applied. ctx ends with the
 	// leadership. Calls never overlap, and Close waits for the last one.

@@ -51,7 +51,6 @@ type Group struct {
 	heartbeatSender atomic.Uint64 // the last one while the replica was polling
 	commitIndex     atomic.Uint64
 	appliedIndex    atomic.Uint64
-	overrideCount   atomic.Uint64
 	voterSpace      atomic.Uint64 // an encoded reserve.Space
 }
 
@@ -147,10 +146,6 @@ func (g *Group) GetStatus() Status {
 	status.CommitIndex = max(g.commitIndex.Load(), status.AppliedIndex)
 	return status
 }
-
-// CountOverrides returns how many of an operator's overrides the replica has accepted since it
-// started. After one, the log may lack entries whose results are in use outside the group.
-func (g *Group) CountOverrides() uint64 { return g.overrideCount.Load() }
 
 // Changed returns a channel that is closed when the role, leader, term or membership next changes.
 func (g *Group) Changed() <-chan struct{} { return g.published.Load().changed }

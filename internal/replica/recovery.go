@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -190,10 +191,16 @@ func (l *raftLoop) getReport() report {
 }
 
 func (g *Group) servePoll(ctx context.Context, request pollRequest) ([]byte, error) {
+	isOverride := request.Override && g.GetLeader() == 0
+	if isOverride && g.config.RecordOverride != nil {
+		if err := g.config.RecordOverride(); err != nil {
+			g.logger.Error("refusing an override that cannot be recorded", "error", err)
+			return nil, fmt.Errorf("record the override: %w", err)
+		}
+	}
 	result, err := queryLoop(ctx, g, func(l *raftLoop, reply func(report)) {
-		if request.Override && l.leaderID == 0 {
+		if isOverride && l.leaderID == 0 {
 			g.logger.Warn("operator override: recovering without the absent voters; acknowledged writes may be lost")
-			g.overrideCount.Add(1)
 			l.recovery.overrideDeadline = l.now.Add(overrideDuration)
 		}
 		if request.Override || request.Fenced != nil {

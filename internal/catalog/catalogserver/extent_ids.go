@@ -19,16 +19,16 @@ type Drives interface {
 	FindHighestStoredID(ctx context.Context, set clustermap.SetID) (record.ExtentID, error)
 }
 
-// extentIDCheck records the term and the overrides for which checkExtentIDs has succeeded.
+// extentIDCheck records the term for which checkExtentIDs has succeeded.
 type extentIDCheck struct {
-	lock                chan struct{} // held during a check
-	term, overrideCount atomic.Uint64
+	lock chan struct{} // held during a check
+	term atomic.Uint64
 }
 
 // checkExtentIDs makes the log skip, and keep, the extents that only the drives know.
 func (s *Set) checkExtentIDs(ctx context.Context) error {
-	check, term, overrideCount := &s.idCheck, s.group.GetStatus().Term, s.group.CountOverrides()
-	isDone := func() bool { return check.term.Load() >= term && check.overrideCount.Load() >= overrideCount }
+	check, term := &s.idCheck, s.group.GetStatus().Term
+	isDone := func() bool { return check.term.Load() >= term && !s.override.isPending() }
 	if isDone() {
 		return nil
 	}
@@ -41,36 +41,34 @@ func (s *Set) checkExtentIDs(ctx context.Context) error {
 	if isDone() {
 		return nil
 	}
-	if err := s.skipUnknownExtents(ctx, check.overrideCount.Load() < overrideCount); err != nil {
+	if err := s.logOverride(ctx); err != nil {
+		return err
+	}
+	if err := s.skipUnknownExtents(ctx); err != nil {
 		return err
 	}
 	check.term.Store(term)
-	check.overrideCount.Store(overrideCount)
 	return nil
 }
 
-func (s *Set) skipUnknownExtents(ctx context.Context, isOverride bool) (err error) {
+func (s *Set) skipUnknownExtents(ctx context.Context) error {
 	if err := s.raiseFormatVersion(ctx); err != nil {
 		return err
 	}
 	if s.store.GetFormatVersion() < clustermap.FormatVersion3 {
-		if isOverride {
-			_, err = s.propose(ctx, catalog.OpSkipExtentIDs, nil)
-		}
-		return err
+		return nil
 	}
 	highestID, err := s.server.config.Drives.FindHighestStoredID(ctx, s.ID())
 	if err != nil {
 		return err
 	}
 	totals, err := s.GetExtentTotals()
-	if err != nil || !isOverride && highestID < max(totals.NextID, 1) {
+	if err != nil || highestID < max(totals.NextID, 1) {
 		return err
 	}
-	s.logger.Warn("keeping the extents that the catalog may have lost",
-		"override", isOverride, "next_id", totals.NextID, "highest_stored_id", highestID)
+	s.logger.Warn("keeping the extents that the catalog may have lost", "next_id", totals.NextID, "highest_stored_id", highestID)
 	_, err = proposeJSON[struct{}](ctx, s, catalog.OpKeepExtents,
-		catalog.KeepExtentsCommand{HighestStoredID: highestID, IsOverride: isOverride})
+		catalog.KeepExtentsCommand{HighestStoredID: highestID})
 	return err
 }
 

@@ -51,6 +51,7 @@ type Set struct {
 	nonces    nonceFilter
 	bodyReads bodyReadQueue
 	idCheck   extentIDCheck
+	override  *overrideMarker
 
 	sourcePositions sync.Map // of *sourcePositions by clustermap.SetID
 
@@ -84,7 +85,7 @@ func (s *Server) OpenSet(config SetConfig) (*Set, error) {
 	if err := held.Refill(set.store.GetSpaceDemand()); err != nil {
 		return nil, errors.Join(fmt.Errorf("fill the reserve of set %d: %w", config.ID, err), set.store.Close())
 	}
-	set.idCheck.lock = make(chan struct{}, 1)
+	set.idCheck.lock, set.override = make(chan struct{}, 1), loadOverrideMarker(config)
 	set.LocalReader = set.store.GetLocalReader()
 	started := make(chan struct{})
 	defer close(started)
@@ -98,6 +99,7 @@ func (s *Server) OpenSet(config SetConfig) (*Set, error) {
 		MayBootstrap:       config.MayBootstrap,
 		GetWitnessedCommit: config.GetWitnessedCommit,
 		GetStoredCommit:    config.GetStoredCommit,
+		RecordOverride:     set.override.recordOverride,
 		LogBytes:           config.LogBytes,
 		GetRequestShare: func() float64 {
 			return catalog.SlotTable(set.GetSlotStates()).ComputeShare(catalog.SlotOwned)
@@ -118,6 +120,7 @@ func (s *Server) OpenSet(config SetConfig) (*Set, error) {
 	set.supervisor.Go(set.superviseSpace)
 	set.supervisor.Go(set.reclaimSpace)
 	set.supervisor.Go(set.repairCorruptRecords)
+	set.supervisor.Go(set.watchOverride)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.sets[config.ID] = set

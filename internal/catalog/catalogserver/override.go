@@ -1,0 +1,101 @@
+package catalogserver
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"path"
+	"sync"
+	"sync/atomic"
+
+	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/drive"
+	"github.com/poolstore/poolstore/internal/record"
+	"github.com/poolstore/poolstore/internal/wait"
+)
+
+// The marker is an empty file in SetConfig.Directory.
+const (
+	overrideMarkerName    = "override"
+	overrideMarkerVersion = 1
+)
+
+// overrideMarker remembers an override, across restarts, until the log has the entry that keeps the lost extents.
+type overrideMarker struct {
+	filesystem drive.FS
+	name       string
+	mutex      sync.Mutex // held while the file or a count changes
+	// An override is pending while the counts differ.
+	acceptedCount, loggedCount atomic.Uint64
+}
+
+// loadOverrideMarker takes an unreadable marker for a pending override.
+func loadOverrideMarker(config SetConfig) *overrideMarker {
+	m := &overrideMarker{filesystem: config.FS, name: path.Join(config.Directory, overrideMarkerName)}
+	if _, err := drive.ReadFile(m.filesystem, m.name, overrideMarkerVersion); !errors.Is(err, fs.ErrNotExist) {
+		m.acceptedCount.Store(1)
+	}
+	return m
+}
+
+func (m *overrideMarker) isPending() bool { return m.loggedCount.Load() < m.acceptedCount.Load() }
+
+func (m *overrideMarker) recordOverride() error {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.acceptedCount.Add(1)
+	return drive.WriteFile(m.filesystem, m.name, overrideMarkerVersion, nil)
+}
+
+// markLogged ends the first count overrides.
+func (m *overrideMarker) markLogged(count uint64) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.loggedCount.Store(max(count, m.loggedCount.Load())); !m.isPending() {
+		// A marker that stays only keeps further extents.
+		_ = errors.Join(m.filesystem.Remove(m.name), m.filesystem.SyncDirectory(path.Dir(m.name)))
+	}
+}
+
+// logOverride commits the entry for a pending override. It waits for no drive, so that
+// it precedes the promotion of a replica that knows nothing of the override.
+func (s *Set) logOverride(ctx context.Context) (err error) {
+	count := s.override.acceptedCount.Load()
+	if !s.override.isPending() {
+		return nil
+	}
+	s.logger.Warn("keeping the extents that the catalog may have lost in an override")
+	if s.store.GetFormatVersion() < clustermap.FormatVersion3 {
+		_, err = s.propose(ctx, catalog.OpSkipExtentIDs, nil)
+	} else {
+		_, err = proposeJSON[struct{}](ctx, s, catalog.OpKeepExtents, catalog.KeepExtentsCommand{IsOverride: true})
+	}
+	if err == nil {
+		s.override.markLogged(count)
+	}
+	return err
+}
+
+// watchOverride ends an override that another replica has logged, so that this one does not repeat it as a
+// later leader. The proof is that the next extent ID rises after a read barrier: a leader logs its override first.
+func (s *Set) watchOverride() {
+	var observedCount uint64
+	var observedID record.ExtentID
+	for wait.Sleep(s.ctx, maintenanceInterval) == nil {
+		count := s.override.acceptedCount.Load()
+		if !s.override.isPending() || s.group.GetLeader() == 0 {
+			continue
+		}
+		ctx, cancel := context.WithTimeout(s.ctx, maintenanceInterval)
+		barrierErr := s.group.ReadBarrier(ctx)
+		cancel()
+		switch totals, err := s.GetExtentTotals(); {
+		case barrierErr != nil || err != nil:
+		case count != observedCount:
+			observedCount, observedID = count, totals.NextID
+		case totals.NextID > observedID:
+			s.override.markLogged(count)
+		}
+	}
+}
