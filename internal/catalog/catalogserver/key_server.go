@@ -184,6 +184,10 @@ func (q *keyRequest) decide() {
 		q.set.group.ReadBarrierAsync(q.handleBarrier)
 		return
 	}
+	if err := q.set.checkWriteQuorum(); err != nil {
+		q.handleApplied(nil, err)
+		return
+	}
 	now := q.set.server.config.Now().UnixNano()
 	var buffer [512]byte // stays on the stack, because ProposeAsync copies the command
 	q.set.group.ProposeAsync(q.set.store.EncodeKeyWrite(buffer[:0], &q.KeyOperation, now), q.handleApplied)

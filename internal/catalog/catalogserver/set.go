@@ -147,6 +147,9 @@ func (s *Set) stop() error {
 
 // propose replicates a command and returns its result. The replica must be the leader.
 func (s *Set) propose(ctx context.Context, op catalog.Opcode, payload []byte) ([]byte, error) {
+	if err := s.checkWriteQuorum(); err != nil && needsWriteQuorum(op) {
+		return nil, err
+	}
 	entry, err := s.store.EncodeCommand(op, payload)
 	if err != nil {
 		return nil, err

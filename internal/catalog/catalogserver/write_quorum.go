@@ -1,0 +1,38 @@
+package catalogserver
+
+import (
+	"fmt"
+
+	"github.com/poolstore/poolstore/internal/catalog"
+)
+
+// checkWriteQuorum returns catalog.ErrUnavailable unless a commit needs more voters than the set's
+// parity. A new generation starts with one voter, which answers reads while the others copy its catalog.
+func (s *Set) checkWriteQuorum() error {
+	current := s.server.config.View.GetMap()
+	if current == nil || current.GetSet(s.ID()) == nil {
+		return fmt.Errorf("%w: the cluster map has no set %d", catalog.ErrUnavailable, s.ID())
+	}
+	voterCount, requiredCount := len(s.group.GetStatus().Voters), 2*current.GetSetPool(s.ID()).ParityShards
+	if voterCount < requiredCount { // An eviction gives up redundancy, and may leave fewer members.
+		requiredCount = min(requiredCount, len(current.GetVoters(s.ID())))
+	}
+	// A replica that knows no voter does not lead, and its refusal sends the client to another.
+	if voterCount > 0 && voterCount < requiredCount {
+		return fmt.Errorf("%w: the catalog of set %d has %d voters, and writes need %d",
+			catalog.ErrUnavailable, s.ID(), voterCount, requiredCount)
+	}
+	return nil
+}
+
+// needsWriteQuorum is false for the entries with which a leader starts its term, and for the control group's.
+// That group stores them too, and cannot give the set new drives before they are applied.
+func needsWriteQuorum(op catalog.Opcode) bool {
+	switch op {
+	case catalog.OpSkipExtentIDs, catalog.OpKeepExtents, catalog.OpRaiseFormat,
+		catalog.OpApplySettings, catalog.OpApplyEpoch, catalog.OpSeal, catalog.OpAcquire:
+		return false
+	default:
+		return true
+	}
+}
