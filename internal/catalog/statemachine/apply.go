@@ -134,9 +134,9 @@ func (a *applyContext) commit(isCheckpoint bool) error {
 	}
 	a.store.counters.publish(&a.changes, isCheckpoint)
 	a.store.position.Store(a.position)
-	a.store.formatVersion.Store(uint32(a.formatVersion))
 	a.store.appliedIndex.Store(a.appliedIndex)
 	a.store.state.Store(a.state)
+	a.store.formatVersion.Store(uint32(a.formatVersion)) // after the state, which a new version may have added to
 	return nil
 }
 

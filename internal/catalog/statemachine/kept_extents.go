@@ -2,18 +2,59 @@ package statemachine
 
 import (
 	"slices"
+	"sort"
 
 	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/record"
 )
 
 // skippedExtentIDs covers the drives that did not answer. It is what a set opens
 // in weeks at the highest rate, and adds 256 empty pages to an inventory.
 const skippedExtentIDs = 1 << 20
 
-// applySkipExtentIDs follows an override at format version 2. The skipped IDs count as dropped.
+// applySkipExtentIDs follows an override at format version 2. inferKeptExtents finds the gap that it leaves.
 func applySkipExtentIDs(a *applyContext, _ struct{}) ([]byte, error) {
 	a.nextExtent += skippedExtentIDs
 	return nil, nil
+}
+
+// inferKeptExtents stands in for setState.KeptExtents, which format version 2 cannot store. It takes each gap of
+// skippedExtentIDs in the extent table for an override. A gap may include dropped IDs, which only keeps more.
+func (r *reader) inferKeptExtents(nextID record.ExtentID) (kept catalog.KeptExtents) {
+	findStoredID := func(first record.ExtentID) record.ExtentID {
+		found := nextID
+		r.scan(encodeNumberedKey(prefixExtent, uint64(first)), []byte{prefixExtent + 1}, func(key, _ []byte) bool {
+			found = record.ExtentID(decodeKeyNumber(key))
+			return false
+		})
+		return found
+	}
+	// Every such gap contains one of these probes.
+	for probe := record.ExtentID(skippedExtentIDs); probe < nextID; probe += skippedExtentIDs {
+		end := findStoredID(probe)
+		first := 1 + record.ExtentID(sort.Search(int(probe), func(id int) bool { return findStoredID(record.ExtentID(id+1)) == end }))
+		if end-first >= skippedExtentIDs && first > kept.UnfinishedBelow {
+			kept.Unknown, kept.UnfinishedBelow = append(kept.Unknown, catalog.ExtentIDRange{First: first, Last: end - 1}), first
+		}
+	}
+	return kept
+}
+
+// InferKeptExtents returns what the locally applied state keeps at format version 2.
+func (s *Store) InferKeptExtents() (kept catalog.KeptExtents, err error) {
+	err = s.readView(func(view *reader) error {
+		stored, err := decodeProgress(view.get([]byte{prefixProgress}))
+		kept = view.inferKeptExtents(stored.nextExtent)
+		return err
+	})
+	return kept, err
+}
+
+// storeInferredKeptExtents is part of the entry that raises the format to version 3.
+func (a *applyContext) storeInferredKeptExtents() {
+	if kept := a.inferKeptExtents(a.nextExtent); len(kept.Unknown) > 0 {
+		a.updateState(func(state *setState) { state.KeptExtents = kept })
+	}
 }
 
 func applyKeepExtents(a *applyContext, command catalog.KeepExtentsCommand) (struct{}, error) {

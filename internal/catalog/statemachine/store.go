@@ -213,8 +213,8 @@ func (s *Store) load() error {
 	s.removals.reset(loaded.position)
 	s.appliedIndex.Store(loaded.appliedIndex)
 	s.position.Store(loaded.position)
-	s.formatVersion.Store(uint32(loaded.formatVersion))
 	s.state.Store(state)
+	s.formatVersion.Store(uint32(loaded.formatVersion))
 	return nil
 }
 
