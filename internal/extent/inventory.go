@@ -2,6 +2,7 @@ package extent
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
@@ -51,7 +52,8 @@ func (m *Maintainer) GetInventory(
 }
 
 // FindHighestStoredID returns the highest ID under which a drive of set holds a shard or a piece. Every
-// acknowledged byte is on at least m+1 drives, so it does not wait for the last m. It ignores those that fail.
+// acknowledged byte is on at least m+1 drives, so it does not wait for the last m.
+// It fails if more do not answer, unless all of those have been evicted and can never be read again.
 func (c *Client) FindHighestStoredID(ctx context.Context, set clustermap.SetID) (highest record.ExtentID, err error) {
 	target, err := c.awaitSet(ctx, set)
 	if err != nil {
@@ -60,17 +62,25 @@ func (c *Client) FindHighestStoredID(ctx context.Context, set clustermap.SetID) 
 	calls, cancel := context.WithCancel(ctx)
 	defer cancel()
 	drives, replies := &Maintainer{target}, make(chan []byte, len(target.health))
+	evictedCount, missing := 0, len(target.health)
 	for member := range drives.CountMembers() {
+		if target.getNode(uint8(member)) == 0 {
+			evictedCount++
+		}
 		go func() {
 			reply, _ := drives.callMember(calls, member, operationTimeout, protocol.MethodGetHighestID, nil)
 			replies <- reply
 		}()
 	}
-	for pending, missing := len(target.health), len(target.health); pending > 0 && missing > target.parityShards; pending-- {
+	for pending := len(target.health); pending > 0 && missing > target.parityShards; pending-- {
 		reader := codec.NewReader(<-replies)
 		if id := protocol.ReadExtentID(reader); reader.Finish() == nil {
 			highest, missing = max(highest, id), missing-1
 		}
+	}
+	if missing > max(target.parityShards, evictedCount) && ctx.Err() == nil {
+		return 0, fmt.Errorf("%w: %d drives of set %d did not report their highest extent ID, and its parity is %d",
+			ErrUnavailable, missing, set, target.parityShards)
 	}
 	return highest, ctx.Err()
 }
