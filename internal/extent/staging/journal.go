@@ -153,7 +153,7 @@ func (j *Journal) runCommits() {
 		queue, releases := j.queue, j.releases
 		j.queue, j.releases = nil, nil
 		j.mutex.Unlock()
-		queue, retained := j.index.splitRetained(queue)
+		queue, retained := j.index.splitRetained(j.refuseConflicts(queue))
 		entries = j.commitQueue(queue, entries, false)
 		entries = j.commitQueue(retained, entries, true)
 		for _, release := range releases {
