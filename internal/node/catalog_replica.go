@@ -133,10 +133,10 @@ func (d *localDrive) runReplica(
 	defer d.replica.Store(nil)
 	stopMarkUpdates := mark.startUpdates(set.Group())
 	isObsolete := d.watchReplica(ctx, set, location)
-	stopMarkUpdates()
 	if err := set.Close(); err != nil {
 		d.logger.Warn("cannot close the catalog replica", "set", assigned.Set, "error", err)
 	}
+	stopMarkUpdates() // after Close, so that no commit follows the last mark
 	if isObsolete {
 		return errObsoleteReplica
 	}

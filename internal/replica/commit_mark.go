@@ -10,17 +10,25 @@ import (
 // The voters cannot tell that all of them were rolled back. Two witnesses outside the group's
 // storage can: the mark that each node keeps on another device, and the control group's.
 
-// GetCommitMark returns the replica's commit position, or zero unless the present leader has written
-// that entry. Any other might belong to the log of an earlier generation.
+// GetCommitMark returns the replica's latest commit position that updateCommitMark has accepted, or
+// zero. Once the replica has stopped, that covers every entry that it has acknowledged as the leader.
 func (g *Group) GetCommitMark(ctx context.Context) (clustermap.CommitMark, error) {
-	return queryLoop(ctx, g, func(l *raftLoop, reply func(clustermap.CommitMark)) {
-		var mark clustermap.CommitMark
-		if state := l.state; l.isRecovered() && !l.restoring && state.commit > bootstrapIndex &&
-			l.storage.getPosition(state.commit).Term == state.term {
-			mark = clustermap.CommitMark{Generation: state.membership.Generation, Index: state.commit}
-		}
-		reply(mark)
-	})
+	select {
+	case <-g.loopDone:
+		return g.loop.commitMark, nil
+	default:
+		return queryLoop(ctx, g, func(l *raftLoop, reply func(clustermap.CommitMark)) { reply(l.commitMark) })
+	}
+}
+
+// updateCommitMark takes only an entry that the present leader has written. Any other
+// might belong to the log of an earlier generation.
+func (l *raftLoop) updateCommitMark() {
+	state := l.state
+	if mark := (clustermap.CommitMark{Generation: state.membership.Generation, Index: state.commit}); mark != l.commitMark &&
+		l.isRecovered() && !l.restoring && state.commit > bootstrapIndex && l.storage.getPosition(state.commit).Term == state.term {
+		l.commitMark = mark
+	}
 }
 
 // fetchWitnessedCommit updates s.witnessed, which keeps its value after a failure.

@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/codec"
 )
 
@@ -35,6 +36,7 @@ type raftLoop struct {
 	recovery   recovery
 	reads      readState
 	truncation truncation
+	commitMark clustermap.CommitMark
 
 	pacing pacing
 	timer  electionTimer
@@ -182,6 +184,7 @@ func (l *raftLoop) processReady() {
 		for _, state := range ready.ReadStates {
 			l.confirmRead(state)
 		}
+		l.updateCommitMark()
 	}
 }
 
