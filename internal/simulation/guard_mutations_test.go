@@ -118,6 +118,16 @@ func listGuardGroups() []guardGroup {
 		{"node", "SwappedDrivesLeave", [][2]string{
 			{"status.IsChecking || len(status.IncompleteMembers)+status.UnrecoverableCount > 0", "false && status.IsChecking"},
 		}},
+		{"node", "WithoutItsSSD", [][2]string{
+			{"case isMissing && (", "case false && isMissing && ("},
+			{"len(current.MountPoint) < len(recorded.MountPoint)", "false"},
+		}},
+		{"catalog/catalogserver", "WhoseVoteIsMoving|Override", [][2]string{
+			{"append(voters, s.group.GetStatus().Voters...)", "voters"},
+			{"voterCount > 0 && voterCount < requiredCount", "false"},
+			{"m.acceptedCount.Store(1)", ""},
+			{"totals.NextID > observedID", "totals.NextID < observedID"},
+		}},
 		{"record", "Unknown", [][2]string{
 			{"flags&^knownFlags != 0", "false"},
 			{"byte(knownMutableFlags)", "byte(knownMutableFlags|255)"},
