@@ -18,6 +18,8 @@ Each test failed before its fix. All run in process.
 
 ## Where the code differs from the rule
 
+[Later changes](override-gaps.md) address the open rows.
+
 | Difference | Verdict |
 |---|---|
 | A cold start does not wait for a failed drive. | Sound. It is one of the m failures and cannot acknowledge, so m+1 intact voters answer. |
