@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"fmt"
+	"slices"
 	"sync"
 
 	"github.com/stretchr/testify/require"
@@ -73,8 +74,11 @@ func (c *cluster) watchCorrections() func() int {
 // countMisplacedVersions counts the versions that are not in the set where they belong.
 func (c *cluster) countMisplacedVersions() int64 {
 	current := c.getMap()
-	return c.countVersions(
-		func(set clustermap.SetID, slot clustermap.Slot) bool { return current.GetAssignment(slot).Owner != set })
+	return c.countVersions(func(set clustermap.SetID, slot clustermap.Slot) bool {
+		// The owner of a slot that a full set has diverted holds its versions only until that set has room again.
+		return current.GetAssignment(slot).Owner != set || slices.ContainsFunc(current.Diversions,
+			func(diversion clustermap.Diversion) bool { return diversion.Slots.Contains(slot) })
+	})
 }
 
 // countVersions scans the catalogs.
