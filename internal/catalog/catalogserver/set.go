@@ -53,6 +53,7 @@ type Set struct {
 	load      loadMeter
 	bodyReads bodyReadQueue
 	idCheck   extentIDCheck
+	override  *overrideMarker
 
 	caughtUpTime atomic.Pointer[time.Time] // the replica has applied all that was committed before it
 
@@ -86,7 +87,7 @@ func (s *Server) OpenSet(config SetConfig) (*Set, error) {
 	if err := held.Refill(set.store.GetSpaceDemand()); err != nil {
 		return nil, errors.Join(fmt.Errorf("fill the reserve of set %d: %w", config.ID, err), set.store.Close())
 	}
-	set.idCheck.lock = make(chan struct{}, 1)
+	set.idCheck.lock, set.override = make(chan struct{}, 1), loadOverrideMarker(config)
 	set.LocalReader = set.store.GetLocalReader()
 	started := make(chan struct{})
 	defer close(started)
@@ -100,6 +101,7 @@ func (s *Server) OpenSet(config SetConfig) (*Set, error) {
 		MayBootstrap:       config.MayBootstrap,
 		GetWitnessedCommit: config.GetWitnessedCommit,
 		GetStoredCommit:    config.GetStoredCommit,
+		RecordOverride:     set.override.recordOverride,
 		LogBytes:           config.LogBytes,
 		GetRequestShare: func() float64 {
 			return catalog.SlotTable(set.GetSlotStates()).ComputeShare(catalog.SlotOwned)
@@ -121,6 +123,7 @@ func (s *Server) OpenSet(config SetConfig) (*Set, error) {
 	set.supervisor.Go(set.reclaimSpace)
 	set.supervisor.Go(set.repairCorruptRecords)
 	set.supervisor.Go(set.checkFollowerLag)
+	set.supervisor.Go(set.watchOverride)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.sets[config.ID] = set
@@ -147,6 +150,9 @@ func (s *Set) stop() error {
 
 // propose replicates a command and returns its result. The replica must be the leader.
 func (s *Set) propose(ctx context.Context, op catalog.Opcode, payload []byte) ([]byte, error) {
+	if err := s.checkWriteQuorum(); err != nil && needsWriteQuorum(op) {
+		return nil, err
+	}
 	entry, err := s.store.EncodeCommand(op, payload)
 	if err != nil {
 		return nil, err
@@ -158,6 +164,9 @@ func (s *Set) propose(ctx context.Context, op catalog.Opcode, payload []byte) ([
 func (s *Set) proposeBackground(
 	ctx context.Context, class admission.Class, op catalog.Opcode, command replica.BackgroundCommand,
 ) (reply []byte, err error) {
+	if err := s.checkWriteQuorum(); err != nil {
+		return nil, err
+	}
 	if command.Data, err = s.store.EncodeCommand(op, command.Data); err != nil {
 		return nil, err
 	}
