@@ -65,6 +65,7 @@ of writing; [docs/](../docs) describes the current product.
 |---|---|
 | [independent-check](independent-check.md) | A second client and checker for the promises, and its runs |
 | [new-user-trial](new-user-trial.md) | The runbook, followed from the docs alone |
+| [review-bodies-and-admission](review-bodies-and-admission.md) | A model's review of the body paths, admission and relays: seven fixes, and what stays open |
 | [review-control-and-api](review-control-and-api.md) | Defects found by reading the control plane, lifecycle and the S3 API |
 | [review-final](review-final.md) | The findings that the other reviews left open, corrupt records, and the last commits |
 | [review-staging-and-import](review-staging-and-import.md) | Defects in recovery and the watchdog, and a verdict on each test that 0.2.0 changed |
