@@ -24,9 +24,10 @@ const progressInterval = 10 * time.Second
 
 // clientFlags describe the clients of any command.
 type clientFlags struct {
-	config   bench.Config
-	workload string
-	mix      map[string]string
+	config          bench.Config
+	workload        string
+	mix             map[string]string
+	partConcurrency int
 }
 
 func (c *clientFlags) registerFlags(flags *pflag.FlagSet, connections int, timeout time.Duration) {
@@ -49,6 +50,7 @@ func (c *clientFlags) buildConfig(progress *log.Logger) (config bench.Config, er
 	if err != nil {
 		return config, err
 	}
+	config.Workload.Upload.PartConcurrency = c.partConcurrency
 	if c.mix != nil {
 		config.Workload.Mix = bench.Mix{}
 	}

@@ -34,6 +34,8 @@ func newLoadCommand() *cobra.Command {
 	remote.registerWorkload(command.Flags(), "small")
 	output.registerFlags(command.Flags())
 	command.Flags().Int64Var(&versionCount, "versions", 100_000, "number of versions, delete markers included")
+	// One part at a time, a version of several GiB keeps a whole cluster waiting for minutes. The aws CLI sends 10.
+	command.Flags().IntVar(&remote.partConcurrency, "part-concurrency", 10, "parts of one multipart upload in flight")
 	command.Flags().StringVar(&remote.config.TierName, "tier", "",
 		"`name` of the tier that a lifecycle rule sends the workload's tiered share to")
 	return command
