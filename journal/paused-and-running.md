@@ -58,6 +58,26 @@ Runs 1 to 5 share machines.
 | 6 | db048e3, zero-filled log segments, one vote on a leader's node; link × 2 | 110,400 | 86, 91 | 102, 127 | One leader, whose host withheld up to 1.7 cores. It was replaced 105 s into the move. |
 | | log's queue × 0.4 | 54,900 | 139, 121 | 130, 154 | The same. Afterwards PUT p99 was 46. |
 
+## The main job on 80 machines
+
+### Archive, 2b824c9: not valid
+
+400,000 versions and 308 GB, 10,000 requests a second from 12 machines. A node of the new pool was killed for 5 s in the rebalance, and one of the old pool cut off for 8 s in the
+decommission. All six errors were in the first fault. The audit of 4.8 million versions was clean. In the load, two PUTs got no answer for 30 s, and 60 got SlowDown.
+
+| p99 in ms | MB/s | PUT | Marker | Version delete | Range GET | Listing |
+|---|---|---|---|---|---|---|
+| No move | | 45 | 32 | 33 | 40 | 53 |
+| Rebalance | 370 | 50 | 35 | 37 | 270 | 64 |
+| Afterwards | | 59 | 42 | 43 | 54 | 70 |
+| Decommission | 446 | 62 | 44 | 46 | 69 | 85 |
+| Afterwards | | 55 | 38 | 39 | 50 | 71 |
+
+- The slowest reads waited in `drive` on the sources, nearly all in the rebalance's first 8 s. One drive's gate had risen to 230 requests a second before the move, above the cap.
+- Compaction ran on the leaders in every state, at 85 to 190 MB/s in all, so the busiest sent 50 to 78 MB/s.
+- A slow leader was replaced four times. The last replacement chose a node that had itself been replaced, and it then had 90% of the leaders' slowest waits.
+- A listing's median rose from 26 to 34 ms between the first and the last state with no move.
+
 ## What the instruments taught
 
 - **The first setting of a sweep is at a disadvantage.** Its periods hold the handoff and the gates' slow start, and more of its reads need a source.
