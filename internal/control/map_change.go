@@ -144,6 +144,7 @@ func (c *mapChanger) changeMapAutomatically(kind OperationKind, modify func(*map
 	if !modify(change) {
 		return nil
 	}
-	c.logger.Info("activating a map", "command", kind, "subject", change.Operation.Subject, "epoch", change.Map.Epoch)
+	c.logger.Info("activating a map", "command", change.Operation.Kind, "subject", change.Operation.Subject,
+		"epoch", change.Map.Epoch)
 	return c.commitCommand(command{Propose: change, Activate: true})
 }
