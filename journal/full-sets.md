@@ -34,13 +34,24 @@ takes a slot's writes, and where its data belongs.
 
 ## Measured
 
-A model of one to four pools of three sets, 96% full (`TestFullPoolsOfManySetsAreRebalancedAndRetired`), refuted the guess that a run moves at
-most its plan plus the clients' writes. If a set diverts its slots while data is on its way to it, that data goes to the new owner, and moves
-again with the return. The worst case there is 1.05 times the plan. Giving such slots back to their sources instead would avoid that, but would
-also give a full target's slots back to the sets that the run is emptying.
-
 `go test ./internal/control -run FullPool -v`, in simulated time, three pools of 2+1 with the first at its reserve and one
 256 KiB PUT a second: the rebalance planned 74.2 MB and moved 75.0 MB, the difference being diverted writes.
+
+## Versions that moved twice
+
+If a set diverted its slots while data was on its way to it, that data went to the temporary owner, and moved again with the return. We had
+accepted that, because a model of full pools (`TestFullPoolsOfManySetsAreRebalancedAndRetired`) gave at worst 1.05 times the plan. Then the
+simulation filled a target's SSDs for 3 s, and its run moved 232 versions. With three sources and a target that is briefly full, the model gives 1.94.
+
+| Option | Result |
+|---|---|
+| Give such slots back to their sources | Not built. It sends a full target's writes to the sets that the run is emptying. |
+| Every set keeps every diverted slot | Not built. Nodes of two releases would disagree about what a run has to walk. |
+| **Each source gets a diversion of its own, and a slot returns only to the set that diverted it first** | Chosen. The map's format is unchanged. The model gives 1.000 and 1.001, and the simulation's run moves 162. |
+
+The simulation's check was inexact too: it compared a version's set with the slot's temporary owner, and now compares it with the home.
+That raised its plan for the old code from 166 to 178, which 232 still exceeds by more than the limit of 25%.
+Writes that a temporary owner takes during a run still move once, in addition to the plan. Leaving them would split those slots for good.
 
 ## A diversion that met another change of the map
 

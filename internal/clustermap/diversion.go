@@ -10,6 +10,8 @@ import (
 //
 //   - Only an operator's command makes stored data move. A diversion adds no work to a run, and
 //     a return adds only what was bound for that set anyway, so every run ends.
+//   - In a rebalance, a slot's first Diversion names its home: the set for which the plan has destined it.
+//     Its data moves only to that set, so nothing moves twice. Until it returns there, every source keeps its part.
 //   - A set has no Diversion of a slot that it owns.
 //   - A set diverts only to sets with more than twice its room, so slots cannot oscillate.
 
@@ -24,7 +26,7 @@ const (
 	returnRoom = 2
 )
 
-// Diversion records that Set was too full to own Slots, and keeps what it stores of them.
+// Diversion records that Set keeps what it stores of Slots, because it or their home was too full to own them.
 type Diversion struct {
 	Set   SetID
 	Slots SlotRange
@@ -59,6 +61,41 @@ func appendDivertedSlot(diversions []Diversion, set SetID, slot Slot) []Diversio
 		return diversions
 	}
 	return append(diversions, Diversion{set, SlotRange{slot, slot}})
+}
+
+// listHomes returns the set of each slot's first Diversion, or zero, indexed by slot.
+func (m *Map) listHomes() []SetID {
+	homes := make([]SetID, SlotCount)
+	for _, diversion := range slices.Backward(m.Diversions) {
+		fillSlots(homes, diversion.Slots, diversion.Set)
+	}
+	return homes
+}
+
+// listHomeDiversions returns the first Diversion of each slot.
+func (m *Map) listHomeDiversions() []Diversion {
+	homes := m.listHomes()
+	return filterDiversions(m.Diversions, func(set SetID, slot Slot) bool { return homes[slot] == set })
+}
+
+// keepDivertedSlotsOnSources keeps a rebalance from copying a diverted slot to its temporary owner.
+// It must follow assignOwners, after which m does not share its Diversions with the previous map.
+func (m *Map) keepDivertedSlotsOnSources(measured Measurements) {
+	homes, owners := m.listHomes(), m.listOwners()
+	isKept := make([]bool, SlotCount)
+	for _, source := range m.ListLiveSets() {
+		clear(isKept)
+		for _, slots := range m.ListKeptSlots(source) {
+			fillSlots(isKept, slots, true)
+		}
+		for _, sealed := range measured.Usage[source].Sealed {
+			for slot := int(sealed.First); slot <= int(sealed.Last); slot++ {
+				if homes[slot] != 0 && owners[slot] != source && !isKept[slot] {
+					m.Diversions = appendDivertedSlot(m.Diversions, source, Slot(slot))
+				}
+			}
+		}
+	}
 }
 
 // setRoom is the space of a set in units of the margin below which it diverts its slots.
@@ -121,7 +158,7 @@ func (m *Map) MayReturnSlots(measured Measurements, freedBytes map[SetID]int64) 
 		return false
 	}
 	rooms := m.measureRoom(measured)
-	return slices.ContainsFunc(m.Diversions, func(diversion Diversion) bool {
+	return slices.ContainsFunc(m.listHomeDiversions(), func(diversion Diversion) bool {
 		room, isAvailable := rooms[diversion.Set]
 		return isAvailable && room.getMargins(-float64(freedBytes[diversion.Set])) >= returnRoom
 	})
@@ -170,12 +207,24 @@ func (m *Map) DivertFullSets(measured Measurements) (donors []SetID) {
 		}
 		donors = append(donors, donor)
 	}
+	if !m.isRebalancing() || len(donors) == 0 {
+		m.assignOwners(p.owners)
+		return donors
+	}
+	m.endReturnedDiversions(p.owners) // a temporary owner may have diverted slots to their home
 	m.assignOwners(p.owners)
+	m.keepDivertedSlotsOnSources(measured)
 	return donors
 }
 
+// endReturnedDiversions lets all sets walk the slots that owners assigns to their homes.
+func (m *Map) endReturnedDiversions(owners []SetID) {
+	homes := m.listHomes()
+	m.Diversions = filterDiversions(m.Diversions, func(_ SetID, slot Slot) bool { return owners[slot] != homes[slot] })
+}
+
 // ReturnDivertedSlots gives slots back to the sets for which a rebalance has made room, and
-// returns those sets. The run then moves what clients wrote meanwhile.
+// returns those sets. The run then moves what the sources have kept, and what clients wrote meanwhile.
 func (m *Map) ReturnDivertedSlots(measured Measurements) []SetID {
 	if !m.isRebalancing() {
 		return nil
@@ -188,21 +237,32 @@ func (m *Map) ReturnDivertedSlots(measured Measurements) []SetID {
 
 func (p *planner) returnDivertedSlots() (keepers []SetID) {
 	rooms, inflow := p.m.measureRoom(p.measured), p.sumInflowsByOwner()
-	isReturned := make([]bool, SlotCount)
-	for _, diversion := range p.m.Diversions {
+	for _, diversion := range p.m.listHomeDiversions() {
 		room, canReturn := rooms[diversion.Set]
-		incomingBytes := inflow[diversion.Set]
+		incomingBytes := inflow[diversion.Set] + p.sumBytesOnOtherSets(diversion)
 		for slot := int(diversion.Slots.First); slot <= int(diversion.Slots.Last); slot++ {
-			incomingBytes += p.weights[slot]
-			canReturn = canReturn && !isReturned[slot] && !p.measured.Unavailable[p.owners[slot]]
+			canReturn = canReturn && !p.measured.Unavailable[p.owners[slot]]
 		}
 		if canReturn && room.getMargins(incomingBytes) >= returnRoom {
 			fillSlots(p.owners, diversion.Slots, diversion.Set)
-			fillSlots(isReturned, diversion.Slots, true)
 			inflow[diversion.Set], keepers = incomingBytes, append(keepers, diversion.Set)
 		}
 	}
+	p.m.endReturnedDiversions(p.owners)
 	return slices.Compact(keepers)
+}
+
+// sumBytesOnOtherSets returns what diversion.Set would receive if it got diversion.Slots back.
+func (p *planner) sumBytesOnOtherSets(diversion Diversion) (byteCount float64) {
+	for _, set := range p.sets {
+		if set == diversion.Set {
+			continue
+		}
+		for _, tally := range p.measured.Usage[set].listSlots(diversion.Slots) {
+			byteCount += float64(tally.GetStoredBytes())
+		}
+	}
+	return byteCount
 }
 
 // sumInflowsByOwner returns the bytes that a walk would copy to each set.

@@ -17,6 +17,7 @@ type fillModel struct {
 	*Map
 	t                        *testing.T
 	stored                   map[SetID][]int64
+	catalogSpace             map[SetID]int64
 	movedBytes, writtenBytes int64
 }
 
@@ -28,7 +29,7 @@ func (f *fillModel) getStoredBytes(set SetID) (sum int64) {
 }
 
 func (f *fillModel) measure() Measurements {
-	measured := Measurements{Usage: map[SetID]SetUsage{}, Space: map[DriveID]DriveSpace{}}
+	measured := Measurements{Usage: map[SetID]SetUsage{}, Space: map[DriveID]DriveSpace{}, CatalogSpace: f.catalogSpace}
 	for _, set := range f.ListLiveSets() {
 		if f.stored[set] == nil {
 			f.stored[set] = make([]int64, SlotCount/groupSlots)
@@ -37,6 +38,9 @@ func (f *fillModel) measure() Measurements {
 		for group, byteCount := range f.stored[set] {
 			if byteCount > 0 {
 				usage.Slots = append(usage.Slots, SlotTally{Slot(group * groupSlots), Tally{Bytes: byteCount}})
+			}
+			if byteCount > 0 && f.getOwner(group) != set {
+				usage.Sealed = append(usage.Sealed, SlotRange{Slot(group * groupSlots), Slot((group+1)*groupSlots - 1)})
 			}
 		}
 		measured.Usage[set] = usage
@@ -97,8 +101,7 @@ func (f *fillModel) requireRunEnds(plan Plan, writeBytes int64) {
 	}
 	f.t.Logf("%s: moved %.3f times the plan; %d ranges, %d diversions", f.Run.Kind,
 		float64(f.movedBytes)/float64(plan.SumFlows().Bytes), len(f.Assignments), len(f.Diversions))
-	// What was on its way to a set when it diverted its slots moves a second time when they return.
-	require.LessOrEqual(f.t, float64(f.movedBytes), 1.1*float64(plan.SumFlows().Bytes+f.writtenBytes))
+	require.LessOrEqual(f.t, f.movedBytes, plan.SumFlows().Bytes+f.writtenBytes)
 	f.EndRun(true)
 }
 
@@ -129,5 +132,50 @@ func TestFullPoolsOfManySetsAreRebalancedAndRetired(t *testing.T) {
 		plan, err = f.StartDecommission("pool-1", f.measure(), time.Time{})
 		require.NoError(t, err)
 		f.requireRunEnds(plan, groupBytes/1000)
+	}
+}
+
+// startModelRebalance fills sets 1 to 3 by half, adds set 4, and moves a first part of its share.
+func startModelRebalance(t *testing.T) (*fillModel, Plan) {
+	shape := poolShape{6, 1, 6, 2, tebibyte}
+	f := &fillModel{Map: buildBalancedMap(t, shape, shape, shape), t: t, stored: map[SetID][]int64{}}
+	f.writeBytes(6 * tebibyte / (SlotCount / groupSlots))
+	f.Map = addPool(t, f.Map, shape)
+	plan, err := f.StartRebalance(f.measure(), time.Time{})
+	require.NoError(t, err)
+	f.walkSources(16)
+	return f, plan
+}
+
+// setFullCatalogs makes the catalogs of only these sets full, lets the leader react, and walks to the end.
+func (f *fillModel) setFullCatalogs(sets ...SetID) {
+	f.catalogSpace = map[SetID]int64{}
+	for _, set := range sets {
+		f.catalogSpace[set] = 0
+	}
+	f.writeBytes(0)
+	f.walkSources(SlotCount)
+}
+
+func TestRebalanceMovesNothingTwiceIfItsTargetIsTemporarilyFull(t *testing.T) {
+	for name, whileTargetIsFull := range map[string]func(*fillModel){
+		"no other change": func(*fillModel) {},
+		"a temporary owner is also full": func(f *fillModel) {
+			f.setFullCatalogs(4, 1)
+			f.setFullCatalogs(4)
+		},
+		"a temporary owner diverts to the target": func(f *fillModel) { f.setFullCatalogs(1) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f, plan := startModelRebalance(t)
+			plannedOwners := f.listOwners()
+			f.setFullCatalogs(4)
+			require.NotContains(t, f.listOwners(), SetID(4))
+			whileTargetIsFull(f)
+			f.setFullCatalogs()
+			require.InDelta(t, 1, float64(f.movedBytes)/float64(plan.SumFlows().Bytes), 1e-9)
+			require.Empty(t, f.Diversions)
+			require.True(t, slices.Equal(plannedOwners, f.listOwners()), "the owners differ from the plan")
+		})
 	}
 }

@@ -92,6 +92,7 @@ func (m *Map) equalizeFill(measured Measurements) (_ Plan, isImproved bool) {
 	}
 	planner.returnDivertedSlots()
 	m.assignOwners(owners)
+	m.keepDivertedSlotsOnSources(measured)
 	for _, flow := range plan.Flows {
 		m.GetPool(flow.From).State = PoolRebalancing
 		m.GetPool(flow.To).State = PoolRebalancing
