@@ -2,7 +2,6 @@ package simulation
 
 import (
 	"fmt"
-	"slices"
 	"sync"
 
 	"github.com/stretchr/testify/require"
@@ -72,12 +71,17 @@ func (c *cluster) watchCorrections() func() int {
 }
 
 // countMisplacedVersions counts the versions that are not in the set where they belong.
+// In a rebalance, those of a diverted slot belong in the set that diverted it first, not in its temporary owner.
 func (c *cluster) countMisplacedVersions() int64 {
 	current := c.getMap()
+	isRebalancing := current.Run != nil && current.Run.Kind == clustermap.RunRebalance
 	return c.countVersions(func(set clustermap.SetID, slot clustermap.Slot) bool {
-		// The owner of a slot that a full set has diverted holds its versions only until that set has room again.
-		return current.GetAssignment(slot).Owner != set || slices.ContainsFunc(current.Diversions,
-			func(diversion clustermap.Diversion) bool { return diversion.Slots.Contains(slot) })
+		for _, diversion := range current.Diversions {
+			if isRebalancing && diversion.Slots.Contains(slot) {
+				return diversion.Set != set
+			}
+		}
+		return current.GetAssignment(slot).Owner != set
 	})
 }
 
