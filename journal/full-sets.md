@@ -64,5 +64,11 @@ its slots and returned them three times in 3 s, and two PUTs that met a return g
 One more 507 followed a change of the full set's leader by 0.2 s. The probable cause is that the set was measured as unavailable, so the
 leader now measures up to three times; nine further runs had no error, but no test reproduces that case.
 
-**Open:** with a 128 MiB SSD, 32 writers of 400 KB got SlowDown after 1,468 objects on a loaded machine. Their 12.8 MB in flight nearly equal the
-13.6 MB of staging, and some waited 5 s for room. Serving the refused requests first did not help: 994 objects.
+## SlowDown with a small SSD
+
+With a 128 MiB SSD, 32 writers of 400 KB got SlowDown in three of four runs of 2,048 objects, on a loaded machine. Their 12.8 MB in flight
+nearly equal the 13.6 MB of staging. A refusal voids all later bodies of its extent, and each retry sent all of them at once, so the
+journals filled with pieces that nobody would read. Serving the refused requests first did not help by itself: SlowDown after 994 objects.
+
+A packer now also restarts with one body in flight after a refusal, and allows one more for each that it has staged. In simulated time, with
+64 writers and journals for 40 bodies, ten of ten runs had failed and taken 10 to 24 s. Now none fails, and they take 1.4 to 3 s.

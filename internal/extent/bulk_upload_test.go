@@ -147,3 +147,29 @@ func TestSteadyLoadDrainsTheJournalsInTheBackground(t *testing.T) {
 		c.requireBodies(c.reader)
 	})
 }
+
+func TestWritersWithMoreInFlightThanTheJournalsHoldAreAllServed(t *testing.T) {
+	runStagedCluster(t, 2, 1, func(t *testing.T, c *testCluster) {
+		const writerCount, bodyCount, bodyBytes = 64, 5, 100_000
+		for member, ssd := range c.ssds {
+			ssd.SetCapacity(16 << 20) // The journals hold 40 bodies.
+			c.drives[member].SetFaultHook(func(operation drivetest.Operation, _ string) error {
+				if operation == drivetest.OperationSync {
+					time.Sleep(50 * time.Millisecond)
+				}
+				return nil
+			})
+		}
+		time.Sleep(5 * time.Second) // The SSDs' usage is cached.
+		var writers sync.WaitGroup
+		for range writerCount {
+			writers.Go(func() {
+				for range bodyCount {
+					assert.NoError(t, c.packBody(0, bodyBytes))
+				}
+			})
+		}
+		writers.Wait()
+		c.requireBodies(c.writer)
+	})
+}

@@ -37,10 +37,11 @@ type setPacker struct {
 	queueMutex sync.Mutex
 	queue      []*appendRequest
 
-	pending    []*appendRequest // not yet in an extent
-	groupWidth int
-	open       map[clustermap.SlotRange]*sharedExtent // the extents that take appends
-	taskCount  int
+	pending     []*appendRequest // not yet in an extent
+	hasRequeued bool             // pending is not in the order of arrival
+	groupWidth  int
+	open        map[clustermap.SlotRange]*sharedExtent // the extents that take appends
+	taskCount   int
 	// flushes has the extents whose stripes are being written, each with the function that promotes that write.
 	flushes map[*sharedExtent]context.CancelFunc
 	// deferred has the extents whose stripes are due, and wait for one of the maxBackgroundFlushes.
@@ -50,8 +51,12 @@ type setPacker struct {
 	watchTime      time.Time
 	// isWaitingForRoom holds the pending requests back until stripes are synced, or for one maintenanceInterval.
 	isWaitingForRoom bool
-	noSpaceErr       error
-	noSpaceTime      time.Time
+	// stagingCount is the number of bodies whose pieces are being sent, and stagingWindow its limit, or 0 for none.
+	// The window restarts at 1 when a journal is full, and grows by 1 with each staged body. A refusal voids all later
+	// bodies of its extent, so without a limit their pieces would fill the journals again on every retry.
+	stagingCount, stagingWindow int
+	noSpaceErr                  error
+	noSpaceTime                 time.Time
 
 	// At most one batch of plain copies is in flight. The next one collects meanwhile.
 	replicator *tailReplicator
@@ -136,10 +141,11 @@ func (p *setPacker) startTask(task func() (finish func())) {
 	go func() { p.events <- task() }()
 }
 
-// isBlocked reports whether the drives are so far behind that new bodies must wait for a write of stripes.
+// isBlocked reports whether the drives are so far behind that new bodies must wait for a write of stripes or pieces.
 func (p *setPacker) isBlocked() bool {
 	hasBacklog := len(p.flushes) > 0 && p.getBacklogBytes() > maxBacklogBytes
-	return (hasBacklog || p.isWaitingForRoom) && !isDone(p.closing)
+	isWindowFull := p.stagingWindow > 0 && p.stagingCount >= p.stagingWindow
+	return (hasBacklog || p.isWaitingForRoom || isWindowFull) && !isDone(p.closing)
 }
 
 // getBacklogBytes returns the unwritten bytes beyond one write for each open extent. The tails that a seal has
@@ -155,7 +161,9 @@ func (p *setPacker) requeueRequests(requests []*appendRequest, cause error) {
 	if errors.Is(cause, ErrNoSpace) && !isRetryable {
 		p.noSpaceErr, p.noSpaceTime = cause, time.Now()
 	}
-	p.isWaitingForRoom = p.isWaitingForRoom || isStagingFull
+	if isStagingFull {
+		p.isWaitingForRoom, p.stagingWindow = true, 1
+	}
 	for _, request := range requests {
 		if !isStagingFull {
 			request.failovers++
@@ -165,7 +173,7 @@ func (p *setPacker) requeueRequests(requests []*appendRequest, cause error) {
 		isExpired := request.failovers > maxFailovers ||
 			isStagingFull && time.Since(request.refusalTime) > maxStagingWait
 		if isRetryable && !isExpired && request.done != nil {
-			p.pending = append(p.pending, request)
+			p.pending, p.hasRequeued = append(p.pending, request), true
 		} else {
 			p.completeRequest(request, nil, cause)
 		}
@@ -187,6 +195,10 @@ func (p *setPacker) refuseExpiredRequests() {
 }
 
 func (p *setPacker) startBatch() {
+	if p.hasRequeued {
+		p.hasRequeued = false
+		slices.SortStableFunc(p.pending, func(a, b *appendRequest) int { return a.arrivalTime.Compare(b.arrivalTime) })
+	}
 	p.queueMutex.Lock()
 	p.pending = append(p.pending, p.queue...)
 	clear(p.queue)

@@ -165,12 +165,16 @@ func (e *sharedExtent) journalCopy(request *appendRequest, fragment staging.Frag
 // stageCoded sends the pieces of one body at once. Each member's journal batches them with others.
 func (e *sharedExtent) stageCoded(request *appendRequest) {
 	request.isStaging, e.stagingCount = true, e.stagingCount+1
+	e.packer.stagingCount++
 	e.addHolders(NewMemberSet(e.set.listMembers()), e.length)
 	fragments := staging.SplitBody(request.offset, request.body)
 	e.packer.startTask(func() func() {
 		dataPieces, err := e.set.stageFragments(e.packer.ctx, e.id, fragments)
 		return func() {
 			e.stagingCount--
+			if e.packer.stagingCount--; err == nil && e.packer.stagingWindow > 0 {
+				e.packer.stagingWindow++
+			}
 			request.isStaging, request.dataPieces = err != nil, dataPieces
 			e.recordStagingFailure(err)
 			e.advance()

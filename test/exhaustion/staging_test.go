@@ -84,3 +84,10 @@ func TestBlockedStagingShowsInStatusAndReadiness(t *testing.T) {
 	c.waitUntilHealthy()
 	require.NoError(t, c.sendProbe(http.MethodPut, "afterwards", make([]byte, 1<<20)))
 }
+
+// The writers' 12.8 MB in flight nearly equal the capacity of the journals on such an SSD.
+func TestSmallSSDTakesConcurrentBodiesWithoutSlowDown(t *testing.T) {
+	const objectCount = 2048
+	c := startCluster(t, largeVolumeBytes, smallSSDBytes)
+	require.Len(t, c.storeObjects(bodyBytes, objectCount), objectCount)
+}
