@@ -149,6 +149,14 @@ func (q *repairQueue) findWaiting(id record.ExtentID) (repairState, bool) {
 	return repairState{}, false
 }
 
+// isRetryDelayed reports whether the extent waits for another attempt after an incomplete repair.
+func (q *repairQueue) isRetryDelayed(id record.ExtentID) bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	state, _ := q.findWaiting(id)
+	return state.retryDelay > 0
+}
+
 func (q *repairQueue) addDamage(descriptor extent.Descriptor, found damage) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()

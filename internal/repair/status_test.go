@@ -156,3 +156,21 @@ func TestDeletingTheLostVersionEndsTheUnrecoverableState(t *testing.T) {
 		f.requireHealth()
 	})
 }
+
+// A writer leaves its extents in this state when a member goes down.
+func TestReadOfAJournaledTailLeavesTheDrivesComplete(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		time.Sleep(3 * time.Second) // The first inventory ends.
+		data := f.generateData(20_000)
+		body := extent.Body{Slot: f.View.GetMap().HashSlot(testBucket, "key"), Data: data}
+		location, err := f.Nodes[1].Packer.Append(t.Context(), testSet, body)
+		require.NoError(t, err)
+		f.putObject("key", data, catalog.Body{Set: testSet, Location: location})
+		_, err = f.Gateway.Client.CloseExtent(t.Context(), testSet, location[0].Extent, extent.CloseAtReferencedLength)
+		require.NoError(t, err)
+		f.requireBodies()
+		status := f.getStatusAfter(0)
+		require.Equal(t, 1, status.PendingExtents)
+		require.Empty(t, status.IncompleteMembers)
+	})
+}

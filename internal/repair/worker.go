@@ -226,7 +226,10 @@ func (w *setWorker) queueReports(statuses []extent.DriveStatus) (unknown []recor
 		if !exists {
 			unknown = append(unknown, id)
 		} else if descriptor.Closed && descriptor.LiveBytes > 0 || found.members != 0 {
-			found.members |= absent[id]
+			// No shard has a tail's bytes before the extent's first repair, which also checks the ends of all shards.
+			if !found.hasTail || w.queue.isRetryDelayed(id) {
+				found.members |= absent[id]
+			}
 			w.queue.addDamage(descriptor, found)
 		}
 	}
