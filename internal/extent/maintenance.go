@@ -224,3 +224,6 @@ func (m *Maintainer) callAllMembers(ctx context.Context, method rpc.Method, requ
 func (m *Maintainer) RequestClose(first, last record.ExtentID) {
 	m.set.requestClose(rpc.ClassInteractive, first, last)
 }
+
+// GetAvoidedLeaders returns the members whose nodes should transfer no bodies, because they lead a set.
+func (m *Maintainer) GetAvoidedLeaders() MemberSet { return m.set.getAvoidedLeaders() }

@@ -43,6 +43,7 @@ func (w *setWorker) runCompaction(ctx context.Context) {
 // runRewrite runs the first of pending.
 func (w *setWorker) runRewrite(ctx context.Context, pending []*rewrite) error {
 	planned, pace := pending[0], NewScanPace(w.service.config.Transport.GetLink())
+	planned.delegateCopy = w.delegateCopy
 	err := findReferences(ctx, pending, pace)
 	if err == nil {
 		err = planned.run(ctx, pace)

@@ -1,6 +1,7 @@
 package repair_test
 
 import (
+	"context"
 	"fmt"
 	"strings"
 	"testing"
@@ -13,6 +14,9 @@ import (
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/drive/drivetest"
 	"github.com/poolstore/poolstore/internal/extent"
+	"github.com/poolstore/poolstore/internal/record"
+	"github.com/poolstore/poolstore/internal/rpc"
+	"github.com/poolstore/poolstore/internal/rpc/rpctest"
 )
 
 // putListedObjects is putObjects for an extent whose record list names the objects from firstListed on.
@@ -98,4 +102,45 @@ func TestTailThatADeadDriveKeepsInTheJournalsIsRewrittenNarrow(t *testing.T) {
 		require.Empty(t, f.WaitForLeader(testSet).FS.ListFiles(journalDirectory))
 		f.requireBodies()
 	})
+}
+
+func TestCompactionCopiesOnAnotherMemberUnlessThatFails(t *testing.T) {
+	const methodCopyRanges = rpc.MethodBaseRepair + 5
+	for _, isFailing := range []bool{false, true} {
+		t.Run(fmt.Sprint("failing=", isFailing), func(t *testing.T) {
+			runWithFixture(t, func(t *testing.T, f *fixture) {
+				var addresses []string
+				f.Network.SetRequestObserver(func(address string, method rpc.Method, _ []byte) {
+					if method == methodCopyRanges {
+						addresses = append(addresses, address)
+					}
+				})
+				for _, node := range f.Nodes {
+					if isFailing {
+						node.Transport.Handle(methodCopyRanges, func(context.Context, clustermap.NodeID, []byte) ([]byte, error) {
+							return record.AppendLocation(nil, record.Location{{Extent: 1, Length: 1}}), nil
+						})
+					}
+				}
+				f.putListedObjects("key", 100, 20_000, 0)
+				source := f.getExtent("key99").ID
+				for index := range 100 {
+					if key := fmt.Sprint("key", index); index%3 != 0 {
+						_, err := f.Gateway.Client.DeleteVersion(t.Context(), &catalog.DeleteRequest{Target: newTarget(key)})
+						require.NoError(t, err)
+						delete(f.bodies, key)
+					}
+				}
+				time.Sleep(time.Minute)
+				require.NotEqual(t, source, f.getExtent("key99").ID)
+				hints, err := f.Gateway.Extents.ReadRecordHints(t.Context(), testSet, f.getExtent("key99"))
+				require.NoError(t, err)
+				require.Len(t, hints, 34)
+				f.requireBodies()
+				f.Network.SetRequestObserver(nil)
+				require.NotEmpty(t, addresses)
+				require.NotContains(t, addresses, rpctest.GetAddress(f.WaitForLeader(testSet).ID))
+			})
+		})
+	}
 }

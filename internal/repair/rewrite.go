@@ -3,7 +3,6 @@ package repair
 import (
 	"cmp"
 	"context"
-	"errors"
 	"slices"
 
 	"github.com/poolstore/poolstore/internal/catalog"
@@ -11,7 +10,6 @@ import (
 	"github.com/poolstore/poolstore/internal/extent"
 	"github.com/poolstore/poolstore/internal/record"
 	"github.com/poolstore/poolstore/internal/replica"
-	"github.com/poolstore/poolstore/internal/rpc"
 )
 
 const (
@@ -35,6 +33,8 @@ type rewrite struct {
 	keys      []record.Key
 	resumeKey record.Key
 
+	// delegateCopy, if set, tries to run a copy on another node.
+	delegateCopy func(context.Context, *rangeCopy) bool
 	pace         extent.Pace
 	writtenBytes int64
 	// readErr is why a range could not be read. Such a range stays where it is.
@@ -101,24 +101,19 @@ func (r *rewrite) moveRecords(ctx context.Context, relocations []catalog.Relocat
 		return nil
 	}
 
-	writer := r.extents.NewWriter(ctx, r.set.ID(), r.slots, ranges.Size())
-	defer writer.Close()
+	copied := &rangeCopy{set: r.set.ID(), slots: r.slots, ranges: ranges}
 	for _, relocation := range relocations {
-		writer.AddRecordHint(extent.RecordHint{Bucket: relocation.Key.Bucket(), Key: relocation.Key.ObjectKey()})
+		copied.hints = append(copied.hints, extent.RecordHint{Bucket: relocation.Key.Bucket(), Key: relocation.Key.ObjectKey()})
 	}
-	writer.AllowReservedSpace()
-	writer.UseLargeIO()
-	offsets, err := r.copyRanges(ctx, ranges, writer)
-	if err != nil {
-		return err
+	if r.delegateCopy == nil || !r.delegateCopy(ctx, copied) {
+		writer, err := copied.runLocally(ctx, r.extents, r.pace)
+		defer writer.Close()
+		if err != nil {
+			return err
+		}
 	}
-	written, err := writer.Finish()
-	if err != nil {
-		return err
-	}
-	if err := writer.Verify(); err != nil {
-		return err
-	}
+	written, offsets := copied.written, copied.offsets
+	r.readErr = cmp.Or(copied.readErr, r.readErr)
 	r.writtenBytes += written.Size()
 
 	for index := range relocations {
@@ -142,57 +137,4 @@ func (r *rewrite) moveRecords(ctx context.Context, relocations []catalog.Relocat
 		}
 	}
 	return nil
-}
-
-// copyRanges writes ranges to writer, and returns the stream offset of each one that could be read.
-func (r *rewrite) copyRanges(
-	ctx context.Context,
-	ranges []record.Range,
-	writer *extent.Writer,
-) (map[record.Range]int64, error) {
-	offsets := make(map[record.Range]int64, len(ranges))
-	buffer := rpc.GetBuffer(int(min(record.Location(ranges).Size(), rewriteBufferBytes)))
-	defer rpc.ReleaseBuffer(buffer)
-	var streamOffset, consumed int64 // consumed counts the bytes of ranges[0] that were already read
-	for len(ranges) > 0 {
-		var parts, wholes []record.Range
-		for room := int64(len(buffer)); room > 0 && len(ranges) > 0; {
-			whole := ranges[0]
-			length := min(whole.Length-consumed, room)
-			parts, wholes = append(
-				parts,
-				record.Range{Extent: whole.Extent, Offset: whole.Offset + consumed, Length: length},
-			), append(
-				wholes,
-				whole,
-			)
-			room, consumed = room-length, consumed+length
-			if consumed == whole.Length {
-				ranges, consumed = ranges[1:], 0
-			}
-		}
-		readErrors, data := r.extents.ReadRanges(ctx, r.set.ID(), parts, buffer), buffer
-		for index, part := range parts {
-			if part.Offset == wholes[index].Offset {
-				offsets[wholes[index]] = streamOffset
-			}
-			if readErrors != nil && readErrors[index] != nil {
-				delete(offsets, wholes[index])
-				if !errors.Is(readErrors[index], extent.ErrDropped) {
-					r.readErr = readErrors[index]
-				}
-			}
-			if _, isIntact := offsets[wholes[index]]; isIntact {
-				if _, err := writer.Write(data[:part.Length]); err != nil {
-					return nil, err
-				}
-				streamOffset += part.Length
-			}
-			data = data[part.Length:]
-		}
-		if err := r.pace(ctx); err != nil {
-			return nil, err
-		}
-	}
-	return offsets, nil
 }

@@ -33,6 +33,7 @@ const (
 	methodRepairExtents
 	methodAwaitCredit
 	methodReleaseKeptExtents
+	methodCopyRanges // since format version 3
 )
 
 const (
@@ -84,6 +85,7 @@ func NewService(config Config) *Service {
 	})
 	rpc.HandleJSON(config.Transport, methodRepairExtents, s.handleRepairExtents)
 	rpc.HandleJSON(config.Transport, methodAwaitCredit, s.handleAwaitCredit)
+	config.Transport.Handle(methodCopyRanges, s.handleCopyRanges)
 	return s
 }
 
