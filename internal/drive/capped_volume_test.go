@@ -62,3 +62,26 @@ func TestBackgroundWorkStaysBelowTheLimitOfACappedVolume(t *testing.T) {
 		require.Less(t, load.getP99(), capSlice/4)
 	})
 }
+
+func TestConcurrentReadsThroughThePageCacheDoNotBurstPastTheGate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		nodeGate, volume := admission.NewGate(admission.Resource{}), &cappedVolume{}
+		scheduler := drive.NewScheduler(nodeGate)
+		nodeGate.RecordClient()
+		var readers sync.WaitGroup
+		defer readers.Wait()
+		for range 100 {
+			readers.Go(func() {
+				if run, err := scheduler.StartRun(admission.WithClass(t.Context(), admission.ClassMove)); err == nil {
+					defer run.End()
+					_, _ = run.ReadCached(volume, make([]byte, drive.BlockSize), 0)
+				}
+			})
+		}
+		time.Sleep(capSlice / 2)
+		startTime := time.Now()
+		_, err := volume.ReadAt(nil, 0)
+		require.NoError(t, err)
+		require.Less(t, time.Since(startTime), time.Millisecond)
+	})
+}

@@ -88,6 +88,10 @@ func (r *Run) ReadCached(file File, destination []byte, offset int64) (int, erro
 	if err := r.Yield(); err != nil {
 		return 0, err
 	}
+	if s := r.scheduler; s.gate.IsLimited(r.class) && !s.IsHardDisk() {
+		s.cachedReadLocks[r.class] <- struct{}{}
+		defer func() { <-s.cachedReadLocks[r.class] }()
+	}
 	startTime := time.Now()
 	count, err := file.ReadAt(destination, offset)
 	if time.Since(startTime) > cacheLatency+getTransferTime(int64(count), cacheBytesPerSecond) && !r.scheduler.IsHardDisk() {

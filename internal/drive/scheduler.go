@@ -55,7 +55,9 @@ var driveQueue = queuewait.NewQueue("drive")
 type Scheduler struct {
 	// largeTransferLock keeps the large transfers of clients from interleaving on a hard disk.
 	largeTransferLock chan struct{}
-	gate              *admission.Gate
+	// cachedReadLocks serializes each class's reads through the page cache, which pass the gate only afterwards.
+	cachedReadLocks [admission.ClassCount]chan struct{}
+	gate            *admission.Gate
 
 	mutex           sync.Mutex
 	device          deviceModel
@@ -75,10 +77,14 @@ type Scheduler struct {
 
 // NewScheduler returns the Scheduler of a drive on the node of nodeGate. It starts no goroutine.
 func NewScheduler(nodeGate *admission.Gate) *Scheduler {
-	return &Scheduler{
+	s := &Scheduler{
 		largeTransferLock: make(chan struct{}, 1), gate: nodeGate.NewSibling(deviceResource),
 		device: newDeviceModel(), accountTime: time.Now(),
 	}
+	for class := range s.cachedReadLocks {
+		s.cachedReadLocks[class] = make(chan struct{}, 1)
+	}
+	return s
 }
 
 // GetAdmission describes the gate of a drive that is not a hard disk.
