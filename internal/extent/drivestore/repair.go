@@ -113,6 +113,9 @@ func (s *store) runRepairStep(id record.ExtentID, token int64, isFinal bool, ste
 	if err != nil || isFinal {
 		s.mutex.Lock()
 		delete(s.repairs, id)
+		if err == nil {
+			delete(s.absent, id) // A read may have preceded the repair's writes. The shard is now verified as complete.
+		}
 		s.mutex.Unlock()
 	}
 	return err

@@ -37,3 +37,27 @@ func TestFenceDoesNotTruncateAShardOfUnknownSize(t *testing.T) {
 	require.NoError(t, err)
 	require.EqualValues(t, format.FrameBytes, size)
 }
+
+func TestOnlyACompleteRepairClearsAnAbsenceThatAReadFoundMeanwhile(t *testing.T) {
+	const set, id, token = 1, 1, 1
+	server := NewServer(ServerConfig{Transport: rpctest.NewCluster(t, 1).RestartNode(1)})
+	require.NoError(t, server.AttachDrive(set, drivetest.NewFS()))
+	defer server.Close()
+	s := server.stores[set]
+	commitEmptyShard := func(shard int) error {
+		_, err := s.handleFence(t.Context(), protocol.EncodeIntegers(id, token, format.FrameBytes, 0))
+		require.NoError(t, err)
+		s.reportAbsence(id)
+		request := protocol.CommitRequest{
+			Extent: id, Token: token, Shard: shard, Length: 1, IsFinal: true,
+			Layout: format.Layout{DataShards: 2, CellBytes: format.PayloadBytes},
+		}
+		_, err = s.handleCommitRepair(t.Context(), request.Encode())
+		return err
+	}
+	// An extent of one byte has a frame in shard 0, and none in shard 1.
+	require.ErrorIs(t, commitEmptyShard(0), protocol.ErrVerificationFailed)
+	require.Len(t, s.absent, 1)
+	require.NoError(t, commitEmptyShard(1))
+	require.Empty(t, s.absent)
+}
