@@ -27,6 +27,7 @@ of writing; [docs/](../docs) describes the current product.
 | [staging](staging.md) | Staging on the SSD: long extents with staged tails against rewriting; cell and write sizes |
 | [leaders-and-bodies](leaders-and-bodies.md) | Keeping bodies off the leaders; finding staged bytes; slow journal holders; bulk uploads |
 | [leaders-only-order](leaders-only-order.md) | Imports that bypass the leader's link and yield in its log; slow leaders; the CPU time of a version |
+| [slow-leaders](slow-leaders.md) | Replace a leader by its commits' tail, choose the successor by probe delay, and keep the history in the map. |
 | [retained-tails](retained-tails.md) | Room for the tails that wait for a dead drive |
 | [commit-marks](commit-marks.md) | A catalog that is rolled back on every SSD; the proof before each deletion |
 | [extents](extents.md) | The tail journal for small bodies; direct against buffered I/O |

@@ -60,7 +60,7 @@ and other nodes avoid the *preferred* leader. So the control group compares the 
 
 The first version waited for 30 s of 1.5 times the median. It replaced a leader whose host withheld up to 2 cores: the set's mean commit fell from 22 to 37 ms to 6 or 7.
 The transfer took 36 ms, and the wait had set the p99 of a minute, so the wait is now 6 s. That has been tested only in simulated time.
-Nothing says beforehand whether the successor's machine is better.
+[slow-leaders](slow-leaders.md) has the choice of the successor, and a second rule.
 
 ## The CPU time of a version
 

@@ -3,6 +3,7 @@ package clustermap
 import (
 	"cmp"
 	"slices"
+	"time"
 )
 
 // Presence says whether a member can hold a vote.
@@ -95,9 +96,9 @@ func (s *Set) setVoters(voters []Member) {
 	}
 }
 
-// ChangePreferredLeader gives a set's leadership to the least loaded of the voters in candidates that
-// leads fewer sets than the present leader. It reports whether there was one. The voters stay the same.
-func (m *Map) ChangePreferredLeader(id SetID, candidates []Member) bool {
+// ChangePreferredLeader gives a set's leadership to one of the voters in candidates that leads fewer sets than the present
+// leader: that with the fewest, and then the lowest delay. It reports whether there was one. The voters stay the same.
+func (m *Map) ChangePreferredLeader(id SetID, candidates []Member, delays map[NodeID]time.Duration) bool {
 	set, voters := m.GetSet(id), m.GetVoters(id)
 	votes, leaderships := m.countCatalogRoles(set.Pool)
 	candidates = slices.DeleteFunc(slices.Clone(candidates), func(member Member) bool {
@@ -107,7 +108,8 @@ func (m *Map) ChangePreferredLeader(id SetID, candidates []Member) bool {
 		return false
 	}
 	leader := slices.Index(voters, slices.MinFunc(candidates, func(a, b Member) int {
-		return cmp.Or(leaderships[a.Node]-leaderships[b.Node], votes[a.Node]-votes[b.Node])
+		return cmp.Or(leaderships[a.Node]-leaderships[b.Node], cmp.Compare(delays[a.Node], delays[b.Node]),
+			votes[a.Node]-votes[b.Node])
 	}))
 	voters[0], voters[leader] = voters[leader], voters[0]
 	set.setVoters(voters)

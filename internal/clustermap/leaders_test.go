@@ -16,7 +16,7 @@ func TestLeadersHoldNoOtherVoteWhereThePoolHasEnoughNodes(t *testing.T) {
 		}
 	}
 	next, voters := m.Derive(2), m.GetVoters(1)
-	require.True(t, next.ChangePreferredLeader(1, voters[:2]))
+	require.True(t, next.ChangePreferredLeader(1, voters[:2], nil))
 	require.False(t, leaders.IsLeaderNode(next, voters[0].Node))
 	require.True(t, leaders.IsLeaderNode(next, voters[1].Node))
 }

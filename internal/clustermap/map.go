@@ -59,6 +59,8 @@ type Node struct {
 	Endpoint string // S3 host:port
 	Rack     string `json:",omitempty"` // normalized; empty if unknown
 	Evicted  bool   // the identity is fenced for good
+	// SlowLeaderTime is when the node last lost a leadership because it was slow. It needs format version 3.
+	SlowLeaderTime time.Time `json:",omitzero"`
 }
 
 // Drive binds a formatted drive to a set. A replaced drive leaves the map.
@@ -106,7 +108,14 @@ type Set struct {
 	Pool    PoolID
 	Members []Member
 	// VoterIndexes overrides which members vote in the catalog, by default the first. Use Map.GetVoters.
-	VoterIndexes []int `json:",omitempty"`
+	VoterIndexes []int        `json:",omitempty"`
+	LeaderChange LeaderChange `json:",omitzero"`
+}
+
+// LeaderChange is the last replacement of a set's slow leader. It needs format version 3.
+type LeaderChange struct {
+	Time     time.Time
+	Interval time.Duration // the minimum before the next
 }
 
 // Assignment gives a range of slots to a set from an ownership epoch on.

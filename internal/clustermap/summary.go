@@ -31,6 +31,8 @@ type LeaderLoad struct {
 	// MeanLatency is their typical duration on the leader, and MinLatency that of the best two seconds.
 	MeanLatency, MinLatency time.Duration
 	RequestRate             float64 // per second
+	// CommitTailLatency is the usual 90th percentile of the commits in the last 30 s. It is zero if they are few.
+	CommitTailLatency time.Duration `json:",omitempty"`
 }
 
 // SlotTally counts the records that one set holds for one slot.

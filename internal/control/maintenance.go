@@ -6,7 +6,8 @@ import (
 
 // runMaintenanceLoop makes the map changes that need no operator.
 func (c *coordinator) runMaintenanceLoop() {
-	witnessTime, decisions := time.Now(), append(listMembershipDecisions(), newLeaderDecision())
+	witnessTime, decisions := time.Now(), append(listMembershipDecisions(),
+		membershipDecision{kindCatalogVoterChange, (*clusterSnapshot).replaceSlowLeader})
 	for {
 		if !waitForSignal(c.ctx, nil, getMaintenanceInterval(c.getState().Map)) {
 			return

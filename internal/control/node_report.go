@@ -31,6 +31,8 @@ type nodeReport struct {
 	// IsVoterStopped is set if the node should run a replica of the control group, and does not.
 	IsVoterStopped bool `json:",omitempty"`
 	Build          Build
+	// LinkDelay is the node's rpc.Link.GetLongTermDelay. It is zero below format version 3.
+	LinkDelay time.Duration `json:",omitempty"`
 }
 
 // driveReport is the measured state of one local drive.
@@ -76,6 +78,9 @@ func (r *nodeReporter) buildReport() nodeReport {
 		Faults: r.config.Faults.ListReports(), Build: r.describeBuild()}
 	if !r.agent.hasJoined() {
 		return report
+	}
+	if r.agent.GetMap().GetFormatVersion() >= clustermap.FormatVersion3 {
+		report.LinkDelay = r.config.Transport.GetLink().GetLongTermDelay()
 	}
 	current := r.agent.voterHost.voter.Load()
 	report.IsVoterStopped = (current == nil || current.group.Err() != nil) &&

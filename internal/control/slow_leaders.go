@@ -3,6 +3,7 @@ package control
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -14,6 +15,12 @@ const (
 	// leaders differ by up to a quarter. Below minSlowLeaderExcess, a transfer costs the clients more than it gains.
 	slowLeaderFactor    = 1.5
 	minSlowLeaderExcess = 5 * time.Millisecond
+	// A leader that stalls often has a usual latency, and most of the slowest requests. Its commits' 90th percentile
+	// is 1.7 to 4 times the others'. That of a healthy leader reaches 1.4 times theirs while it imports a move.
+	slowTailFactor    = 1.6
+	minSlowTailExcess = 3 * time.Millisecond
+	// linkDelayTolerance is the noise between equal nodes. A leader with a slow SSD may have the lowest link delay.
+	linkDelayTolerance = 500 * time.Microsecond
 	// A set that is slow under any leader changes it after 1, 4, 16 and 64 minutes, and in the end daily.
 	minLeaderChangeInterval    = time.Minute
 	maxLeaderChangeInterval    = 24 * time.Hour
@@ -21,23 +28,6 @@ const (
 	// slowNodePenalty is how long a slow node gets no leadership. Contention for its host usually ends sooner.
 	slowNodePenalty = time.Hour
 )
-
-// leaderBalancer takes the leadership of sets from nodes that stay much slower than the other leaders.
-// It changes the preferred leader in the map, so all nodes also move their other work off the new one.
-type leaderBalancer struct {
-	changes   map[clustermap.SetID]leaderChange
-	slowTimes map[clustermap.NodeID]time.Time // when each node last lost a leadership
-}
-
-type leaderChange struct {
-	time     time.Time
-	interval time.Duration // before the next
-}
-
-func newLeaderDecision() membershipDecision {
-	b := &leaderBalancer{map[clustermap.SetID]leaderChange{}, map[clustermap.NodeID]time.Time{}}
-	return membershipDecision{kindCatalogVoterChange, b.replaceSlowLeader}
-}
 
 // leaderSample is the load of a set that its preferred leader leads.
 type leaderSample struct {
@@ -67,42 +57,74 @@ func (l leaderSample) isSlowAmong(samples []leaderSample) bool {
 	}
 	slices.SortFunc(others, func(a, b leaderSample) int { return cmp.Compare(a.MeanLatency, b.MeanLatency) })
 	median := others[len(others)/2]
-	isHotSet := l.RequestRate > slowLeaderFactor*median.RequestRate // it would load the next leader as much
-	return !isHotSet && l.MinLatency.Seconds() > slowLeaderFactor*median.MeanLatency.Seconds() &&
-		l.MinLatency > median.MeanLatency+minSlowLeaderExcess
+	if l.RequestRate > slowLeaderFactor*median.RequestRate {
+		return false // a hot set would load the next leader as much
+	}
+	return l.MinLatency.Seconds() > slowLeaderFactor*median.MeanLatency.Seconds() &&
+		l.MinLatency > median.MeanLatency+minSlowLeaderExcess || l.hasSlowTailAmong(others)
 }
 
-// replaceSlowLeader changes the preferred leader of at most one set.
-func (b *leaderBalancer) replaceSlowLeader(s *clusterSnapshot, next *clustermap.Map) (subjects []string) {
-	if len(s.Handoffs) > 0 { // writes wait for them
+func (l leaderSample) hasSlowTailAmong(others []leaderSample) bool {
+	var tails []time.Duration
+	for _, other := range others {
+		if other.CommitTailLatency > 0 {
+			tails = append(tails, other.CommitTailLatency)
+		}
+	}
+	if len(tails) == 0 {
+		return false
+	}
+	slices.Sort(tails)
+	median := tails[len(tails)/2]
+	return l.CommitTailLatency.Seconds() > slowTailFactor*median.Seconds() && l.CommitTailLatency > median+minSlowTailExcess
+}
+
+// replaceSlowLeader takes the leadership of at most one set from a node that stays much slower than the other leaders.
+// It changes the preferred leader in the map, so all nodes also move their other work off the new one.
+// The history of changes is in the map too, so it survives a change of the control leader.
+func (s *clusterSnapshot) replaceSlowLeader(next *clustermap.Map) (subjects []string) {
+	if len(s.Handoffs) > 0 || s.Map.GetFormatVersion() < clustermap.FormatVersion3 { // writes wait for handoffs
 		return nil
 	}
 	samples := s.listLeaderSamples()
 	for _, sample := range samples {
-		last := b.changes[sample.set.ID]
-		if s.now.Sub(last.time) < last.interval || !sample.isSlowAmong(samples) ||
-			!next.ChangePreferredLeader(sample.set.ID, b.listCandidates(s, sample.set.ID)) {
+		last := sample.set.LeaderChange
+		if s.isRecent(last.Time, last.Interval) || !sample.isSlowAmong(samples) {
 			continue
 		}
-		interval := minLeaderChangeInterval
-		if s.now.Sub(last.time) < leaderChangeIntervalFactor*last.interval { // the last change has not helped for long
-			interval = min(leaderChangeIntervalFactor*last.interval, maxLeaderChangeInterval)
+		if candidates, delays := s.listSuccessors(sample); !next.ChangePreferredLeader(sample.set.ID, candidates, delays) {
+			continue
 		}
-		b.changes[sample.set.ID], b.slowTimes[sample.node] = leaderChange{s.now, interval}, s.now
+		change := clustermap.LeaderChange{Time: s.wallTime.UTC(), Interval: minLeaderChangeInterval}
+		if s.isRecent(last.Time, leaderChangeIntervalFactor*last.Interval) { // the last change has not helped for long
+			change.Interval = min(leaderChangeIntervalFactor*last.Interval, maxLeaderChangeInterval)
+		}
+		next.GetSet(sample.set.ID).LeaderChange, next.GetNode(sample.node).SlowLeaderTime = change, change.Time
 		return []string{fmt.Sprintf("set %d, whose leader %s is slow", sample.set.ID, s.Map.GetNode(sample.node).Name)}
 	}
 	return nil
 }
 
-// listCandidates returns the healthy voters of a set that have not been slow lately.
-func (b *leaderBalancer) listCandidates(s *clusterSnapshot, id clustermap.SetID) (candidates []clustermap.Member) {
+// isRecent ignores the sign of the difference, so that a time from a clock that was far ahead blocks nothing.
+func (s *clusterSnapshot) isRecent(loggedTime time.Time, maxAge time.Duration) bool {
+	return s.wallTime.Sub(loggedTime).Abs() < maxAge
+}
+
+// listSuccessors returns the healthy voters that have not been slow leaders lately and are not measurably slower than
+// leader, and their link delays. A node that has measured none ranks last.
+func (s *clusterSnapshot) listSuccessors(leader leaderSample) ([]clustermap.Member, map[clustermap.NodeID]time.Duration) {
+	var candidates []clustermap.Member
+	delays, leaderDelay := map[clustermap.NodeID]time.Duration{}, s.nodes[leader.node].report.LinkDelay
 	for _, set := range s.assessSets() {
 		for _, member := range set.members {
-			if set.id == id && member.isVoting() && member.state == HealthUp &&
-				s.now.Sub(b.slowTimes[member.Node]) > slowNodePenalty {
-				candidates = append(candidates, member.Member)
+			if set.id != leader.set.ID || !member.isVoting() || member.state != HealthUp ||
+				s.isRecent(s.Map.GetNode(member.Node).SlowLeaderTime, slowNodePenalty) {
+				continue
+			}
+			if delay := s.nodes[member.Node].report.LinkDelay; leaderDelay == 0 || delay < leaderDelay+linkDelayTolerance {
+				candidates, delays[member.Node] = append(candidates, member.Member), cmp.Or(delay, math.MaxInt64)
 			}
 		}
 	}
-	return candidates
+	return candidates, delays
 }

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"encoding/json"
 	"testing"
 	"time"
 
@@ -12,6 +13,9 @@ import (
 func TestLeadershipLeavesASlowNodeWithoutFlapping(t *testing.T) {
 	usual := clustermap.LeaderLoad{MinLatency: 10 * time.Millisecond, MeanLatency: 12 * time.Millisecond, RequestRate: 2500}
 	slow := clustermap.LeaderLoad{MinLatency: 40 * time.Millisecond, MeanLatency: 60 * time.Millisecond, RequestRate: 2500}
+	usual.CommitTailLatency = 8 * time.Millisecond
+	stalling, importing := usual, usual
+	stalling.CommitTailLatency, importing.CommitTailLatency = 14*time.Millisecond, 12*time.Millisecond
 	brief, hot := slow, slow
 	brief.MinLatency, hot.RequestRate = usual.MinLatency, 10_000
 	for name, test := range map[string]struct {
@@ -20,14 +24,15 @@ func TestLeadershipLeavesASlowNodeWithoutFlapping(t *testing.T) {
 		expectedCount int
 	}{
 		"slow node":   {slow, func(_ clustermap.Set, leader clustermap.NodeID) bool { return leader == 1 }, 1},
+		"slow tail":   {stalling, func(_ clustermap.Set, leader clustermap.NodeID) bool { return leader == 1 }, 1},
+		"import":      {importing, func(set clustermap.Set, _ clustermap.NodeID) bool { return set.ID == 1 }, 0},
 		"slow set":    {slow, func(set clustermap.Set, _ clustermap.NodeID) bool { return set.ID == 1 }, 6},
 		"slow pool":   {slow, func(set clustermap.Set, _ clustermap.NodeID) bool { return set.Pool == 1 }, 0},
 		"brief delay": {brief, func(set clustermap.Set, _ clustermap.NodeID) bool { return set.ID == 1 }, 0},
 		"hot set":     {hot, func(set clustermap.Set, _ clustermap.NodeID) bool { return set.ID == 1 }, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
-			s, decision, changeCount := buildSnapshot(t, 16, 0), newLeaderDecision(), 0
-			s.sets = map[clustermap.SetID]setObservation{}
+			s, changeCount := buildLeaderSnapshot(t), 0
 			voters := s.Map.GetVoters(1)
 			for range 8 * 60 {
 				leaders := map[clustermap.NodeID]bool{}
@@ -39,14 +44,61 @@ func TestLeadershipLeavesASlowNodeWithoutFlapping(t *testing.T) {
 					s.sets[set.ID], leaders[summary.Leader] = setObservation{summary: summary}, true
 				}
 				require.Len(t, leaders, len(s.Map.Sets), "no node leads two sets")
-				if next := s.Map.Derive(s.Map.Epoch + 1); len(decision.decide(s, next)) > 0 {
+				if next := s.Map.Derive(s.Map.Epoch + 1); len(s.replaceSlowLeader(next)) > 0 {
 					s.Map = next
 					changeCount++
 				}
-				s.now = s.now.Add(time.Minute)
+				s.wallTime = s.wallTime.Add(time.Minute)
 			}
 			require.Equal(t, test.expectedCount, changeCount)
 			require.ElementsMatch(t, voters, s.Map.GetVoters(1))
 		})
 	}
+}
+
+func buildLeaderSnapshot(t *testing.T) *clusterSnapshot {
+	s := buildSnapshot(t, 16, 0)
+	s.sets, s.wallTime, s.Map.FormatVersion = map[clustermap.SetID]setObservation{}, time.Unix(1e9, 0), clustermap.FormatVersion3
+	return s
+}
+
+func TestSuccessorIsTheFastestVoterThatWasNotASlowLeader(t *testing.T) {
+	s := buildLeaderSnapshot(t)
+	voters := s.Map.GetVoters(1)
+	setDelay := func(voter clustermap.Member, delay time.Duration) {
+		observation := s.nodes[voter.Node]
+		observation.report.LinkDelay = delay
+		s.nodes[voter.Node] = observation
+	}
+	// Only the encoded map passes from one decision to the next, as between two control leaders.
+	replaceLeader := func() clustermap.Member {
+		s.wallTime = s.wallTime.Add(5 * time.Minute)
+		for _, set := range s.Map.Sets {
+			load := clustermap.LeaderLoad{RequestRate: 2500, CommitTailLatency: 8 * time.Millisecond}
+			if set.ID == 1 {
+				load.CommitTailLatency *= 2
+			}
+			s.sets[set.ID] = setObservation{summary: clustermap.SetSummary{Leader: s.Map.GetPreferredLeader(set.ID).Node, Load: load}}
+		}
+		next := s.Map.Derive(s.Map.Epoch + 1)
+		s.replaceSlowLeader(next)
+		encoded, err := json.Marshal(next)
+		require.NoError(t, err)
+		s.Map = new(clustermap.Map)
+		require.NoError(t, json.Unmarshal(encoded, s.Map))
+		return s.Map.GetPreferredLeader(1)
+	}
+	for _, voter := range voters {
+		setDelay(voter, 5*time.Millisecond)
+	}
+	setDelay(voters[4], time.Millisecond)
+	setDelay(voters[2], 2*time.Millisecond)
+	s.Map.FormatVersion = clustermap.FormatVersion3 - 1
+	require.Equal(t, voters[0], replaceLeader(), "format version 2 cannot store the change")
+	s.Map.FormatVersion = clustermap.FormatVersion3
+	require.Equal(t, voters[4], replaceLeader())
+	setDelay(voters[0], time.Microsecond)
+	require.Equal(t, voters[4], replaceLeader(), "every other voter is slower, or was a slow leader")
+	setDelay(voters[4], 6*time.Millisecond)
+	require.Equal(t, voters[2], replaceLeader())
 }

@@ -19,6 +19,8 @@ const (
 	maxDelaySample = 20 * time.Millisecond
 	// averagedProbeCount is the memory of the moving averages.
 	averagedProbeCount = 32
+	// longTermProbeCount is at most half a minute of a busy node's probes, which outlasts a burst of load.
+	longTermProbeCount = 256
 	// A round trip has the delays of both ends, so a node that is twice as slow as its peers measures 1.5 times theirs.
 	minSlownessRatio = 1.5
 	// minSlowDelay is the delay below which a node is never slow.
@@ -36,6 +38,8 @@ type probes struct {
 
 	mutex       sync.Mutex
 	probedPeers []*clientConn // the rest of the current round
+
+	longTermDelay, sampleCount atomic.Int64
 }
 
 // movingAverage starts from zero. Concurrent samples may overwrite each other.
@@ -48,6 +52,19 @@ func (a *movingAverage) addSample(sample time.Duration) {
 }
 
 func (p *probes) getBaseRoundTrip() time.Duration { return p.baseRoundTrip.getValue() }
+
+func (p *probes) addLongTermSample(delay time.Duration) {
+	p.longTermDelay.Add((int64(delay) - p.longTermDelay.Load()) / min(p.sampleCount.Add(1), longTermProbeCount))
+}
+
+// GetLongTermDelay returns the mean excess of the node's round trips over the shortest ones.
+// It is zero before averagedProbeCount probes. An idle node sends none, and keeps its last value.
+func (p *probes) GetLongTermDelay() time.Duration {
+	if p.sampleCount.Load() < averagedProbeCount {
+		return 0
+	}
+	return time.Duration(max(1, p.longTermDelay.Load()))
+}
 
 func (p *probes) isSlowerThanPeers() bool {
 	delay := p.meanDelay.getValue()
@@ -88,6 +105,7 @@ func (l *Link) recordProbe(peer *clientConn, roundTrip time.Duration, reply []by
 	delay := min(roundTrip-peer.minRoundTrip, maxDelaySample)
 	l.RecordDelay(delay)
 	l.meanDelay.addSample(delay)
+	l.addLongTermSample(delay)
 	l.baseRoundTrip.addSample(peer.minRoundTrip)
 	if len(reply) == 8 {
 		delay = cmp.Or(time.Duration(binary.LittleEndian.Uint64(reply)), delay)

@@ -24,3 +24,22 @@ func TestLeaderLoadShowsOnlyALastingDelay(t *testing.T) {
 	require.InEpsilon(t, 100*stageSampleDivisor, load.RequestRate, 0.01)
 	require.Zero(t, meter.summarizeWindows(now.Add(loadWindowDuration)), "the leader is idle")
 }
+
+func TestCommitTailShowsFrequentStallsAndIgnoresABurst(t *testing.T) {
+	var meter loadMeter
+	now := time.Unix(1000, 0)
+	runLoad := func(duration, stallPerSecond time.Duration) time.Duration {
+		for endTime := now.Add(duration); now.Before(endTime); now = now.Add(time.Millisecond) {
+			latency := 4 * time.Millisecond
+			if time.Duration(now.Nanosecond()) < stallPerSecond {
+				latency = 30 * time.Millisecond
+			}
+			meter.recordSample(now, latency)
+			meter.recordCommit(now, latency)
+		}
+		return meter.summarizeWindows(now).CommitTailLatency
+	}
+	require.Equal(t, 4*time.Millisecond, runLoad(30*time.Second, 0))
+	require.Equal(t, 4*time.Millisecond, runLoad(14*time.Second, time.Second))
+	require.Equal(t, 30*time.Millisecond, runLoad(30*time.Second, 150*time.Millisecond))
+}

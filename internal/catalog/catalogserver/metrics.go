@@ -54,6 +54,9 @@ func (q *keyRequest) endStage(ended stage) {
 	if !q.stageStartTime.IsZero() {
 		now := time.Now()
 		q.set.server.stageSeconds[ended].Observe(now.Sub(q.stageStartTime).Seconds())
+		if ended == stageCommit {
+			q.set.load.recordCommit(now, now.Sub(q.stageStartTime))
+		}
 		q.stageStartTime = now
 	}
 }

@@ -132,7 +132,9 @@ func (s *Set) GetSummary() clustermap.SetSummary {
 		summary.Generation = status.Generation
 	}
 	summary.Leader, summary.IsStagingBlocked = s.group.GetLeader(), s.isStagingBlocked.Load()
-	summary.Load = s.load.summarizeWindows(time.Now())
+	if s.store.GetFormatVersion() >= clustermap.FormatVersion3 {
+		summary.Load = s.load.summarizeWindows(time.Now())
+	}
 	summary.Walk, summary.WalkActivity = s.describeWalk()
 	space := s.group.GetVoterSpace()
 	summary.CatalogFull, summary.CatalogAvailableBytes = space.Level >= reserve.LevelFull, space.AvailableBytes
