@@ -26,11 +26,13 @@ bytes and leaves half of the PUTs batched. The price is packets: 69,000 a second
 | Before, first pool and then second | 50, 139 | 22, 46 | 2.3, 3.0 | 43, 79 | 59, 72 |
 | After (8d84bbd) | 28, 29 | 17, 16 | 1.62, 1.76 | 32, 28 | 24, 12.5 |
 | f6fa1d6, on slower machines | 49, 30 | 34, 20 | 1.46, 1.55 | 68, 38 | |
+| 2b824c9, 80 machines, 10,000 a second | 45 | 32 | 1.40 | 40 | 57, with compaction |
 
 `TestLeaderSendsAtMostTwoBytesForEachBodyByte` counts 0.87, and 4.27 on c9eed71. It includes the log, one read of each body and all stripes.
 
 - **The leader delegates its stripes** to a member that holds a copy, which reads them locally. By calculation that is a quarter of what the leader still sent for bodies.
   Without an SSD the tail is in the leader's memory and a write is 500 KiB, so it does not delegate. Relaying the copies through a member would add a serial hop to every tiny PUT, and was not built.
+- **Compaction copies on another member.** Only the run on 80 machines had enough garbage to show that it ran on the leaders, at 25 to 60 MB/s each. The gain is not measured.
 - **Where most nodes lead a set, nobody is avoided.** With 12 drives in each of 16 nodes, four nodes would otherwise carry every body.
 - **Leaders keep their data shards.** Leadership changes and layouts do not, and a set would lose a sixteenth of its cold reads.
 
@@ -63,9 +65,15 @@ Reads of small bodies are not hedged sooner. A hedge is k calls, so covering the
 | Narrow extents, and tails left to repair | A piece that was late for 600 ms marked the whole drive as slow, which aborted every write of stripes. The repair read 2.6 GB for 4.8 GB uploaded. | A late piece suspends only staging. Staged stripes wait 5 s. |
 | Clients' disk operations waited 500 ms with no move | Journals are half full in the steady state, where stripes have the clients' priority. | Draining starts in the background at three eighths. |
 
-All bulk uploads since have had no failed request, at 336 to 520 MB/s against 267. The first of them had only the first part of the first change.
+Three bulk uploads on 32 machines then had no failed request, at 336 to 520 MB/s against 267. The first had few of these changes, so they do not prove them.
+On 64 machines, with 768 connections that filled the links at about 2 GB/s, 60 of 400,000 PUTs got SlowDown and two still had no answer for 30 s. Each queue had a timeout, but they added up.
+The gateway now bounds the wait: 8 s for a buffer, and 18 s for each append. That has not been run at that scale. One timeout for both failed in review: under overload every body got its buffer
+just before its deadline, and none of 40 was stored.
 
 A write of stripes no longer paces itself. It is background work, and a writer that falls behind would then wait for it at the link's floor. So it is sent in steps of 16 MB, and can be promoted between them.
 
 A node caches 144 MiB of recent bodies, so that a fast extent's stripes need no read from the journals. That saves one of 4.67 transfers for each byte that it holds.
 With memory for two promoted writes as well, a node reached 997 MiB; with one, 865.
+
+A worker that moved a 768 MiB object reached 497 to 537 MiB. A `sync.Pool` keeps one item for each CPU that no other can take, and these were buffers of 8 and 16 MiB.
+With `bufferpool` it reaches 401 to 453 MiB.

@@ -2,12 +2,13 @@ package drive
 
 import (
 	"math/bits"
-	"sync"
 	"unsafe"
+
+	"github.com/poolstore/poolstore/internal/bufferpool"
 )
 
 // bufferPools is indexed by the base-2 logarithm of the capacity.
-var bufferPools [bits.UintSize]sync.Pool
+var bufferPools [bits.UintSize]bufferpool.Pool
 
 // AlignUp rounds value up to a multiple of BlockSize.
 func AlignUp[T ~int | ~int64](value T) T { return AlignDown(value + BlockSize - 1) }
@@ -34,8 +35,8 @@ func AllocateAligned(size int) []byte {
 // GetBuffer returns a pooled, aligned buffer of size bytes with arbitrary content.
 func GetBuffer(size int) []byte {
 	class := bits.Len(uint(max(size, BlockSize) - 1))
-	if buffer, ok := bufferPools[class].Get().(*[]byte); ok {
-		return (*buffer)[:size]
+	if buffer := bufferPools[class].Get(); buffer != nil {
+		return buffer[:size]
 	}
 	return AllocateAligned(1 << class)[:size]
 }
@@ -43,6 +44,6 @@ func GetBuffer(size int) []byte {
 // ReleaseBuffer recycles a result of GetBuffer that nothing references any more.
 func ReleaseBuffer(buffer []byte) {
 	if whole := buffer[:cap(buffer)]; bits.OnesCount(uint(len(whole))) == 1 && IsAligned(whole) {
-		bufferPools[bits.TrailingZeros(uint(len(whole)))].Put(&whole)
+		bufferPools[bits.TrailingZeros(uint(len(whole)))].Put(whole)
 	}
 }

@@ -3,12 +3,14 @@ package rpc
 import (
 	"math/bits"
 	"sync"
+
+	"github.com/poolstore/poolstore/internal/bufferpool"
 )
 
 const minPooledBytes = 16 << 10
 
 // bufferPools has four size classes for each power of two.
-var bufferPools [4 * 28]sync.Pool
+var bufferPools [4 * 28]bufferpool.Pool
 
 func getSizeClass(size int) (class, capacity int) {
 	shift := bits.Len(uint(size-1)) - 3
@@ -22,8 +24,8 @@ func GetBuffer(size int) []byte {
 		return make([]byte, size)
 	}
 	class, capacity := getSizeClass(size)
-	if buffer, ok := bufferPools[class].Get().(*[]byte); ok {
-		return (*buffer)[:size]
+	if buffer := bufferPools[class].Get(); buffer != nil {
+		return buffer[:size]
 	}
 	return make([]byte, size, capacity)
 }
@@ -36,8 +38,7 @@ func ReleaseBuffer(buffer []byte) {
 		return
 	}
 	if class, capacity := getSizeClass(cap(buffer)); capacity == cap(buffer) {
-		pooled := buffer // a copy, so that the parameter does not escape on the early returns
-		bufferPools[class].Put(&pooled)
+		bufferPools[class].Put(buffer)
 	}
 }
 
