@@ -66,9 +66,8 @@ func applyKeepExtents(a *applyContext, command catalog.KeepExtentsCommand) (stru
 	unfinished := slices.Concat(a.state.KeptExtents.Unfinished, a.listOpenExtents())
 	slices.Sort(unfinished)
 	a.updateState(func(state *setState) {
-		state.KeptExtents = catalog.KeptExtents{
-			Unknown: append(slices.Clip(state.KeptExtents.Unknown), unknown), Unfinished: slices.Compact(unfinished),
-		}
+		kept := &state.KeptExtents
+		kept.Unknown, kept.Unfinished = append(slices.Clip(kept.Unknown), unknown), slices.Compact(unfinished)
 	})
 	return struct{}{}, nil
 }
