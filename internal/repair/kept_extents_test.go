@@ -43,6 +43,14 @@ func TestOverrideAtFormat2KeepsTheExtentsOfLostEntries(t *testing.T) {
 		f.deleteObjects("later", 1)
 		time.Sleep(settleTime)
 		require.ElementsMatch(t, shards, listShards())
+		f.stopRepair()
+		for _, node := range nodes { // The next leader infers the override after repair has seen its boundary extent.
+			f.StartNode(node, f.CrashNode(node))
+		}
+		time.Sleep(settleTime)
+		f.startRepair()
+		time.Sleep(settleTime)
+		require.ElementsMatch(t, shards, listShards())
 		require.ErrorContains(t, f.operator.ReleaseKeptExtents(t.Context(), testSet), "cluster upgrade")
 
 		f.UpgradeFormat()

@@ -2,6 +2,7 @@ package catalogserver
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"io/fs"
 	"path"
@@ -9,8 +10,10 @@ import (
 	"sync/atomic"
 
 	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/catalog/statemachine"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/drive"
+	"github.com/poolstore/poolstore/internal/extent"
 	"github.com/poolstore/poolstore/internal/record"
 	"github.com/poolstore/poolstore/internal/wait"
 )
@@ -67,13 +70,30 @@ func (s *Set) logOverride(ctx context.Context) (err error) {
 	}
 	s.logger.Warn("keeping the extents that the catalog may have lost in an override")
 	if s.store.GetFormatVersion() < clustermap.FormatVersion3 {
-		_, err = s.propose(ctx, catalog.OpSkipExtentIDs, nil)
+		err = s.skipExtentIDs(ctx)
 	} else {
 		_, err = proposeJSON[struct{}](ctx, s, catalog.OpKeepExtents, catalog.KeepExtentsCommand{IsOverride: true})
 	}
 	if err == nil {
 		s.override.markLogged(count)
 	}
+	return err
+}
+
+// skipExtentIDs opens a boundary extent after the skipped IDs, because dropped extents leave gaps too. Its lease expires.
+func (s *Set) skipExtentIDs(ctx context.Context) error {
+	pool, err := s.getPool()
+	if err != nil {
+		return err
+	}
+	payload, err := json.Marshal(extent.NewBoundaryLayout(pool.DataShards, pool.ParityShards))
+	if err != nil {
+		return err
+	}
+	if _, err := s.propose(ctx, catalog.OpSkipExtentIDs, nil); err != nil {
+		return err
+	}
+	_, err = s.proposeWithAnyQuorum(ctx, catalog.OpOpenExtent, payload)
 	return err
 }
 
@@ -94,7 +114,7 @@ func (s *Set) watchOverride() {
 		case barrierErr != nil || err != nil:
 		case count != observedCount:
 			observedCount, observedID = count, totals.NextID
-		case totals.NextID > observedID:
+		case totals.NextID > observedID && (totals.NextID-observedID)%statemachine.SkippedExtentIDs != 0: // not by a skip alone
 			s.override.markLogged(count)
 		}
 	}

@@ -4,18 +4,19 @@ import (
 	"fmt"
 
 	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/clustermap"
 )
 
 // checkWriteQuorum returns catalog.ErrUnavailable unless a commit needs more voters than the set's
 // parity. A new generation starts with one voter, which answers reads while the others copy its catalog.
 func (s *Set) checkWriteQuorum() error {
-	current := s.server.config.View.GetMap()
-	if current == nil || current.GetSet(s.ID()) == nil {
-		return fmt.Errorf("%w: the cluster map has no set %d", catalog.ErrUnavailable, s.ID())
+	pool, err := s.getPool()
+	if err != nil {
+		return err
 	}
-	voterCount, requiredCount := len(s.group.GetStatus().Voters), 2*current.GetSetPool(s.ID()).ParityShards
+	voterCount, requiredCount := len(s.group.GetStatus().Voters), 2*pool.ParityShards
 	if voterCount < requiredCount { // An eviction gives up redundancy, and may leave fewer members.
-		requiredCount = min(requiredCount, len(current.GetVoters(s.ID())))
+		requiredCount = min(requiredCount, len(s.server.config.View.GetMap().GetVoters(s.ID())))
 	}
 	// A replica that knows no voter does not lead, and its refusal sends the client to another.
 	if voterCount > 0 && voterCount < requiredCount {
@@ -23,6 +24,15 @@ func (s *Set) checkWriteQuorum() error {
 			catalog.ErrUnavailable, s.ID(), voterCount, requiredCount)
 	}
 	return nil
+}
+
+func (s *Set) getPool() (*clustermap.Pool, error) {
+	if current := s.server.config.View.GetMap(); current != nil {
+		if pool := current.GetSetPool(s.ID()); pool != nil {
+			return pool, nil
+		}
+	}
+	return nil, fmt.Errorf("%w: the cluster map has no set %d", catalog.ErrUnavailable, s.ID())
 }
 
 // needsWriteQuorum is false for the entries with which a leader starts its term, and for the control group's.

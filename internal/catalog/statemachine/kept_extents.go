@@ -5,21 +5,23 @@ import (
 	"sort"
 
 	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/extent"
 	"github.com/poolstore/poolstore/internal/record"
 )
 
-// skippedExtentIDs covers the drives that did not answer. It is what a set opens
+// SkippedExtentIDs covers the drives that did not answer. It is what a set opens
 // in weeks at the highest rate, and adds 256 empty pages to an inventory.
-const skippedExtentIDs = 1 << 20
+const SkippedExtentIDs = 1 << 20
 
 // applySkipExtentIDs follows an override at format version 2. inferKeptExtents finds the gap that it leaves.
 func applySkipExtentIDs(a *applyContext, _ struct{}) ([]byte, error) {
-	a.nextExtent += skippedExtentIDs
+	a.nextExtent += SkippedExtentIDs
 	return nil, nil
 }
 
-// inferKeptExtents stands in for setState.KeptExtents, which format version 2 cannot store. It takes each gap of
-// skippedExtentIDs in the extent table for an override. A gap may include dropped IDs, which only keeps more.
+// inferKeptExtents stands in for setState.KeptExtents, which format version 2 cannot store. An override leaves a gap of
+// SkippedExtentIDs in the extent table, and then a boundary extent. That one counts as unknown too, so nothing drops it.
+// The gap may include dropped IDs, which only keeps more.
 func (r *reader) inferKeptExtents(nextID record.ExtentID) (kept catalog.KeptExtents) {
 	findStoredID := func(first record.ExtentID) record.ExtentID {
 		found := nextID
@@ -30,11 +32,11 @@ func (r *reader) inferKeptExtents(nextID record.ExtentID) (kept catalog.KeptExte
 		return found
 	}
 	// Every such gap contains one of these probes.
-	for probe := record.ExtentID(skippedExtentIDs); probe < nextID; probe += skippedExtentIDs {
+	for probe := record.ExtentID(SkippedExtentIDs); probe < nextID; probe += SkippedExtentIDs {
 		end := findStoredID(probe)
 		first := 1 + record.ExtentID(sort.Search(int(probe), func(id int) bool { return findStoredID(record.ExtentID(id+1)) == end }))
-		if end-first >= skippedExtentIDs && first > kept.UnfinishedBelow {
-			kept.Unknown, kept.UnfinishedBelow = append(kept.Unknown, catalog.ExtentIDRange{First: first, Last: end - 1}), first
+		if end-first >= SkippedExtentIDs && first > kept.UnfinishedBelow && extent.IsBoundaryLayout(r.getStoredExtent(end).Layout) {
+			kept.Unknown, kept.UnfinishedBelow = append(kept.Unknown, catalog.ExtentIDRange{First: first, Last: end}), first
 		}
 	}
 	return kept
@@ -61,7 +63,7 @@ func applyKeepExtents(a *applyContext, command catalog.KeepExtentsCommand) (stru
 	if !command.IsOverride && command.HighestStoredID < a.nextExtent {
 		return struct{}{}, nil
 	}
-	unknown := catalog.ExtentIDRange{First: a.nextExtent, Last: max(a.nextExtent, command.HighestStoredID) + skippedExtentIDs}
+	unknown := catalog.ExtentIDRange{First: a.nextExtent, Last: max(a.nextExtent, command.HighestStoredID) + SkippedExtentIDs}
 	a.nextExtent = unknown.Last + 1
 	unfinished := slices.Concat(a.state.KeptExtents.Unfinished, a.listOpenExtents())
 	slices.Sort(unfinished)

@@ -29,11 +29,21 @@ func newStoreWithIDGap(t *testing.T, lastLayout extent.Layout) *testStore {
 }
 
 func TestSecondOverrideKeepsTheExtentsOfOneAtFormat2(t *testing.T) {
-	s := newStoreWithIDGap(t, extent.Layout{})
+	s := newStoreWithIDGap(t, extent.NewBoundaryLayout(2, 1))
 	s.raiseFormat()
 	require.True(t, s.GetLocalReader().GetKeptExtents().Contains(1))
 	payload, err := json.Marshal(catalog.KeepExtentsCommand{IsOverride: true})
 	require.NoError(t, err)
 	s.applyAtCurrentFormat(catalog.OpKeepExtents, payload)
 	require.True(t, s.GetLocalReader().GetKeptExtents().Contains(1), "after the second override")
+}
+
+// Dropped extents leave the same table as skipped IDs do.
+func TestGapWithoutAnOverrideKeepsNothing(t *testing.T) {
+	s := newStoreWithIDGap(t, extent.Layout{})
+	kept, err := s.InferKeptExtents()
+	require.NoError(t, err)
+	require.Zero(t, kept)
+	s.raiseFormat()
+	require.Zero(t, s.GetLocalReader().GetKeptExtents())
 }
