@@ -11,7 +11,7 @@ import (
 )
 
 func TestOverrideAtFormat2KeepsTheExtentsOfLostEntries(t *testing.T) {
-	runWithFixture(t, func(t *testing.T, f *fixture) {
+	runWithFixtureAtFormat(t, 2, func(t *testing.T, f *fixture) {
 		nodes := []clustermap.NodeID{1, 2, 3}
 		listShards := func() []string { return f.Nodes[1].FS.ListFiles(shardsDirectory) }
 		f.putObjects("early", 1, 100_000)

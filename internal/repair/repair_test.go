@@ -45,10 +45,14 @@ type fixture struct {
 }
 
 func runWithFixture(t *testing.T, test func(*testing.T, *fixture)) {
+	runWithFixtureAtFormat(t, clustermap.NewestFormatVersion, test)
+}
+
+func runWithFixtureAtFormat(t *testing.T, version clustermap.FormatVersion, test func(*testing.T, *fixture)) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f := &fixture{
-			Cluster: catalogtest.NewCluster(t, 1),
+			Cluster: catalogtest.NewClusterAtFormat(t, 1, version),
 			t:       t,
 			source:  rand.NewChaCha8([32]byte{}),
 			bodies:  map[string][]byte{},
