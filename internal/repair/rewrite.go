@@ -107,10 +107,10 @@ func (r *rewrite) moveRecords(ctx context.Context, relocations []catalog.Relocat
 	}
 	if r.delegateCopy == nil || !r.delegateCopy(ctx, copied) {
 		writer, err := copied.runLocally(ctx, r.extents, r.pace)
-		defer writer.Close()
 		if err != nil {
 			return err
 		}
+		defer writer.Close()
 	}
 	written, offsets := copied.written, copied.offsets
 	r.readErr = cmp.Or(copied.readErr, r.readErr)

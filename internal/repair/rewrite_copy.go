@@ -37,7 +37,7 @@ type rangeCopy struct {
 	readErr error
 }
 
-// runLocally returns a Writer, also after an error. Close it once records reference the copy.
+// runLocally returns a Writer that the caller closes once records reference the copy.
 func (c *rangeCopy) runLocally(ctx context.Context, extents *extent.Client, pace extent.Pace) (*extent.Writer, error) {
 	writer := extents.NewWriter(ctx, c.set, c.slots, c.ranges.Size())
 	for _, hint := range c.hints {
@@ -52,7 +52,11 @@ func (c *rangeCopy) runLocally(ctx context.Context, extents *extent.Client, pace
 	if err == nil {
 		err = writer.Verify()
 	}
-	return writer, err
+	if err != nil {
+		writer.Close()
+		return nil, err
+	}
+	return writer, nil
 }
 
 // runOnNode succeeds only if node has copied and verified every range.
@@ -94,12 +98,12 @@ func (s *Service) handleCopyRanges(ctx context.Context, _ clustermap.NodeID, req
 	}
 	ctx = admission.WithClass(ctx, admission.ClassCompaction)
 	writer, err := c.runLocally(ctx, s.config.Extents, context.Context.Err)
-	if err == nil && len(c.offsets) != len(c.ranges) {
-		err = fmt.Errorf("only %d of %d ranges are readable", len(c.offsets), len(c.ranges))
-	}
 	if err != nil {
-		writer.Close()
 		return nil, err
+	}
+	if len(c.offsets) != len(c.ranges) {
+		writer.Close()
+		return nil, fmt.Errorf("only %d of %d ranges are readable", len(c.offsets), len(c.ranges))
 	}
 	time.AfterFunc(copyGracePeriod, writer.Close)
 	return record.AppendLocation(nil, c.written), nil
