@@ -43,7 +43,8 @@ func (h *history) listOutages() []outage {
 }
 
 func checkCommands(h *history) violations {
-	return slices.Concat(checkAcknowledgements(h), checkOutcomes(h.commands), checkRunStates(h.commands), checkReports(h.commands), checkScrubs(h.commands))
+	return slices.Concat(checkAcknowledgements(h), checkOutcomes(h.commands), checkRunStates(h.commands), checkReports(h.commands),
+		checkScrubs(h.commands), checkPauses(h.commands), checkDrain(h.commands))
 }
 
 // checkAcknowledgements requires that no start or stop succeeds without a node,

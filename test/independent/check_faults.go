@@ -55,6 +55,7 @@ func (s erasureSet) toleratesFaults(isFaulty map[string]bool) bool {
 }
 
 // checkAvailability requires an answer to every request, unless its own node or more than m nodes of one set had a fault at about that time.
+// A stop does not count towards m, because `node check` has promised that the sets serve without that node.
 func checkAvailability(h *history) (found violations) {
 	const markDelay = 3_000_000 // microseconds until an external fault is logged
 	nodeNames, sets := parseTopology(h.commands)
@@ -63,15 +64,16 @@ func checkAvailability(h *history) (found violations) {
 		if !o.isFailure() {
 			continue
 		}
-		isFaulty := map[string]bool{}
+		isFaulty, hasUnplannedFault := map[string]bool{}, map[string]bool{}
 		for _, interval := range outages {
 			if interval.start-markDelay <= o.End && o.Start-interval.getRecoveryTime() <= interval.end {
 				isFaulty[interval.node] = true
+				hasUnplannedFault[interval.node] = hasUnplannedFault[interval.node] || interval.fault != faultStop
 			}
 		}
 		isExcused := isFaulty[nodeNames[o.Endpoint]]
 		for _, set := range sets {
-			isExcused = isExcused || !set.toleratesFaults(isFaulty)
+			isExcused = isExcused || !set.toleratesFaults(hasUnplannedFault)
 		}
 		if !isExcused {
 			found.addf("unavailable", o.Key, "with the faulty nodes %v: %s", slices.Sorted(maps.Keys(isFaulty)), o)

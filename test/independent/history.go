@@ -44,6 +44,7 @@ const (
 	versioningSuspended = "Suspended"
 	nullID              = "null"
 	faultDestroy        = "destroy" // the machine and its disks are gone for good
+	faultStop           = "stop"    // SIGTERM, after `node check` has allowed it
 )
 
 // version is an object version or a delete marker, as written or as observed.

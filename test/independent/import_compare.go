@@ -46,6 +46,7 @@ func runCompare(o options, target *client) error {
 	}
 	c := &comparison{source: source, target: target, counts: map[string]int64{}}
 	err = forEachImport(func(bucket string) error {
+		c.checkCompareCommand(o, bucket, 0)
 		versions, err := c.compareBucket(bucket)
 		if err == nil && o.shouldChange {
 			c.changeBoth(bucket, versions)
@@ -56,8 +57,25 @@ func runCompare(o options, target *client) error {
 	if err := cmp.Or(err, c.compareHiddenKeys(filepath.Join(o.outputDirectory, keysFileName))); err != nil {
 		return err
 	}
+	if o.shouldChange {
+		const key = "only-at-the-source"
+		if _, err := source.requireSuccess(request{method: http.MethodPut, path: hiddenImport + "/" + key}); err != nil {
+			return err
+		}
+		if output := c.checkCompareCommand(o, hiddenImport, exitRefused); !strings.Contains(output, key) {
+			c.found.addf("import: unreported key", key, "%s", output)
+		}
+	}
 	printTable("Compared", c.counts)
 	return reportViolations(c.found)
+}
+
+// checkCompareCommand runs the product's own comparison, and returns its output.
+func (c *comparison) checkCompareCommand(o options, bucket string, expectedExitCode int) string {
+	const field = "exit status of `import compare`"
+	result := operator{o.executable, c.target}.runCommand(fmt.Sprintf("import compare %s --url %s", bucket, o.sourceEndpoint))
+	c.compareFields(bucket, map[string]string{field: fmt.Sprint(expectedExitCode)}, map[string]string{field: fmt.Sprint(result.ExitCode)})
+	return result.Output
 }
 
 // compareFields counts each field, and reports those that differ or that only one store has.

@@ -40,6 +40,14 @@ inject_fault() {
   independent wait --output "$output_directory" --endpoints "$(list_endpoints 1)"
   control_node "$@"
 }
+# require_refusal EXPECTED_TEXT ARGUMENT...
+require_refusal() {
+  local output
+  if output=$(poolstore "${@:2}" --endpoint "$(list_endpoints 1)" 2>&1 </dev/null) || [[ $output != *"$1"* ]]; then
+    echo "poolstore ${*:2}: expected a refusal with '$1', got: $output" >&2
+    return 1
+  fi
+}
 wait_for_log() { until grep -qs "$1" "$output_directory/record.log"; do kill -0 "$recorder_pid"; sleep 0.2; done; }
 end_phase() { touch "$output_directory/end-phase-$1"; wait_for_log "phase $(($1 + 1)):"; }
 

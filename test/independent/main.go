@@ -61,6 +61,10 @@ func main() {
 		Use: "wait", Args: cobra.NoArgs, Short: "Return when versions are moving and no stop is due; call it before a fault",
 		RunE: func(*cobra.Command, []string) error { return runRecorded(o, waitForMove) },
 	}
+	pause := &cobra.Command{
+		Use: "pause", Args: cobra.NoArgs, Short: "Pause and resume the run, then close and open its window; call it while a node is down",
+		RunE: func(*cobra.Command, []string) error { return runRecorded(o, runPause) },
+	}
 	fill := &cobra.Command{
 		Use: "fill", Args: cobra.NoArgs, Short: "Write buckets with every kind of version to the source of an import",
 		RunE: func(*cobra.Command, []string) error { return runFill(o) },
@@ -81,7 +85,7 @@ func main() {
 	for _, command := range []*cobra.Command{fill, importAll} {
 		command.Flags().IntVar(&o.changeCount, "changes", 4000, "changes that fill each bucket, on a quarter as many keys")
 	}
-	for _, command := range []*cobra.Command{record, audit, scrub, wait, importAll, compare} {
+	for _, command := range []*cobra.Command{record, audit, scrub, wait, pause, importAll, compare} {
 		command.Flags().StringVar(&o.executable, "poolstore", "poolstore", "the poolstore executable")
 		command.Flags().StringSliceVar(&o.endpoints, "endpoints", nil, "comma-separated URLs of the nodes")
 	}
@@ -90,7 +94,7 @@ func main() {
 		RunE: func(*cobra.Command, []string) error { return runCheck(o.outputDirectory, o.requiredFaults) },
 	}
 	check.Flags().StringSliceVar(&o.requiredFaults, "faults", nil, "faults that must have begun while versions were moving, in every phase")
-	root.AddCommand(record, wait, audit, scrub, check, fill, importAll, compare)
+	root.AddCommand(record, wait, pause, audit, scrub, check, fill, importAll, compare)
 	if root.Execute() != nil {
 		os.Exit(1)
 	}

@@ -3,12 +3,13 @@
 #
 #   node.sh DATA_DIRECTORY LOG_DIRECTORY ACTION...
 #
-# `poolstore` must be on PATH. POOLSTORE_NAME and the other POOLSTORE_* variables configure it.
+# `poolstore` must be on PATH, unless SERVER_EXECUTABLE names it. POOLSTORE_NAME and the other POOLSTORE_* variables configure it.
 set -euo pipefail
 data_directory=$1 log_directory=$2
 shift 2
 drives=$data_directory/drives ssd=$data_directory/ssd snapshot=$data_directory/snapshot pid_file=$log_directory/server.pid
 frozen_marker=$data_directory/ssd.frozen
+server_command=("${SERVER_EXECUTABLE:-poolstore}" server --drives "$drives/1,$drives/2" --catalog-dir "$ssd")
 mkdir -p "$data_directory" "$log_directory"
 
 log_outage() {
@@ -31,6 +32,12 @@ send_signal() {
   is_running || { echo "$POOLSTORE_NAME is not running" >&2; exit 1; }
   kill "-$1" "$(<"$pid_file")"
 }
+swap_ssd() { mv "$ssd" "$ssd.swapped"; mv "$snapshot/ssd" "$ssd"; mv "$ssd.swapped" "$snapshot/ssd"; }
+require_refused_start() {
+  local output exit_status=0
+  output=$(timeout 20 "${server_command[@]}" 2>&1) || exit_status=$?
+  [[ $exit_status == 1 && $output == *"$1"* ]] || { echo "$POOLSTORE_NAME: expected exit status 1 and '$1', got $exit_status: $output" >&2; exit 1; }
+}
 
 for action; do
   case $action in
@@ -39,15 +46,20 @@ for action; do
       if is_running; then
         send_signal CONT
       else
-        POOLSTORE_LIFECYCLE_DAY=5s poolstore server --drives "$drives/1,$drives/2" --catalog-dir "$ssd" >>"$log_directory/server.log" 2>&1 &
+        POOLSTORE_LIFECYCLE_DAY=5s "${server_command[@]}" >>"$log_directory/server.log" 2>&1 &
         echo $! >"$pid_file"
       fi ;;
     kill) send_signal KILL; thaw_ssd; wait_for_exit; log_outage kill ;;
+    stop) log_outage stop true; send_signal TERM; wait_for_exit; log_outage stop ;; # only after `node check` has allowed it
+    refuse-start=*) require_refused_start "${action#*=}" ;; # the server must exit with an error that has this text
     pause) send_signal STOP; log_outage pause ;;
     snapshot) rm -rf "$snapshot"; mkdir "$snapshot"; cp -a "$drives" "$ssd" "$snapshot"; sync -f "$snapshot" ;; # of a paused or killed server
     old-disk) roll_back "$drives" "$ssd"; log_outage "$action" ;;
     old-drives) roll_back "$drives"; log_outage "$action" ;;
     old-ssd) roll_back "$ssd"; log_outage "$action" ;;
+    swap-ssd) swap_ssd ;; # with the snapshot's; a second swap puts the original back
+    hide-ssd) mv "$ssd" "$ssd.hidden" ;;
+    unhide-ssd) mv -T "$ssd.hidden" "$ssd" ;;
     empty-disk) rm -r "$drives" "$ssd"; log_outage "$action" ;;
     empty-drives) rm -r "$drives"; log_outage "$action" ;;
     empty-ssd) find "$ssd" -mindepth 1 -delete; log_outage "$action" ;;

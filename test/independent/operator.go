@@ -38,12 +38,14 @@ type runStatus struct {
 	MovedVersions  int64   `json:"moved_versions"`
 	FailedVersions int64   `json:"failed_versions"`
 	SafeToPowerOff bool    `json:"safe_to_power_off"`
-	Account        struct {
-		Sealed, Moved, Remaining versionCounts
-		Deleted                  versionCounts `json:"deleted_by_clients"`
-		SourceDigest             string        `json:"source_digest"`
-		TargetDigest             string        `json:"target_digest"`
-	}
+	Account        runAccount
+}
+
+type runAccount struct {
+	Sealed, Moved, Remaining versionCounts
+	Deleted                  versionCounts `json:"deleted_by_clients"`
+	SourceDigest             string        `json:"source_digest"`
+	TargetDigest             string        `json:"target_digest"`
 }
 
 // hasMovedSince reports whether r is active and has moved a version since the status earlier.
@@ -71,6 +73,11 @@ type commandOutput struct {
 		ParityShards int `json:"parity_shards"`
 	}
 	Versions []struct{ Pool string }
+	Drain    struct {
+		runAccount
+		Changed versionCounts `json:"changed_between_runs"`
+		Runs    []runStatus
+	}
 }
 
 // parseOutput returns the zero value if the output is not a JSON object.

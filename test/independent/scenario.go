@@ -140,7 +140,7 @@ func (s scenario) stopRun() bool {
 	if run.State == "failed" {
 		s.runCommand("migration failures")
 	}
-	if run.State == "running" || run.State == "stalled" || run.State == "failed" && run.Pool != "" {
+	if run.State == "running" || run.State == "paused" || run.State == "stalled" || run.State == "failed" && run.Pool != "" {
 		return s.runCommand(strings.TrimSpace(run.Kind+" stop "+run.Pool)).ExitCode == 0
 	}
 	return status.ExitCode == 0
