@@ -61,7 +61,7 @@ start_scenario() {
   recorder_pid=$!
   wait_for_log 'preload finished'
 }
-# Takes the servers of pool-2 and pool-3, except server 4.
+# Takes the servers of pool-2 and pool-3, except server 4. Each of required_faults must have hit a move in every phase.
 finish_scenario() {
   touch "$output_directory/end-phase-3"
   wait $recorder_pid || tail -n 3 "$output_directory/record.log"
@@ -71,5 +71,5 @@ finish_scenario() {
   independent audit --output "$output_directory" --endpoints "$(list_endpoints "$@")"
   control_node 4 start sleep=3
   independent scrub --output "$output_directory" --endpoints "$(list_endpoints "$@")"
-  independent check --output "$output_directory"
+  independent check --output "$output_directory" --faults "${required_faults:-}"
 }
