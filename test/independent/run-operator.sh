@@ -28,7 +28,7 @@ for index in 4 5; do control_node $index kill; done
 control_pool_2 swap-ssd start degraded=old-ssd
 sleep 15
 poolstore status --endpoint "$(list_endpoints 1)" >"$output_directory/old-ssds.txt" || true
-grep -q behind "$output_directory/old-ssds.txt"
+grep -q 'original SSDs' "$output_directory/old-ssds.txt" || { echo 'status does not ask for the original SSDs; see old-ssds.txt' >&2; exit 1; }
 control_pool_2 kill
 control_pool_2 swap-ssd start
 end_phase 2
