@@ -1,6 +1,6 @@
 GO_TOOL := go tool -modfile=tools/go.mod
 
-.PHONY: build test test-race test-clients simulate test-mutations fuzz format-fixture lint dist clean
+.PHONY: build test test-race test-clients test-upgrade simulate test-mutations fuzz format-fixture lint dist clean
 
 build:
 	CGO_ENABLED=0 go build -trimpath -o bin/ ./cmd/...
@@ -18,6 +18,10 @@ test-race:
 test-clients:
 	CGO_ENABLED=0 go test -tags clients -count 1 -timeout 30m ./test/clients
 	CGO_ENABLED=0 go test -tags clients -count 1 ./test/features -run MinIO
+
+# Builds the last release from the repository's history, and upgrades a cluster from it.
+test-upgrade:
+	CGO_ENABLED=0 go test -tags released -count 1 -timeout 30m ./test/upgrade -run LastRelease
 
 # Simulates SEEDS seeds, each in a single-threaded process, in which a seed repeats exactly.
 FIRST_SEED ?= 1

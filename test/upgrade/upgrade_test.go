@@ -72,17 +72,14 @@ func buildNextRelease(t *testing.T) (executable string) {
 // mixedCluster starts its nodes through a symbolic link, which selects the binary.
 type mixedCluster struct {
 	*harness.Cluster
-	t                               *testing.T
-	link, currentBinary, nextBinary string
-	session                         *bench.Session
+	t       *testing.T
+	link    string
+	session *bench.Session
 }
 
-func startMixedCluster(t *testing.T) *mixedCluster {
-	currentBinary, err := os.Executable()
-	require.NoError(t, err)
-	c := &mixedCluster{t: t, link: filepath.Join(t.TempDir(), "poolstore"), currentBinary: currentBinary}
-	c.nextBinary = buildNextRelease(t)
-	c.selectBinary(currentBinary)
+func startMixedCluster(t *testing.T, executable string) *mixedCluster {
+	c := &mixedCluster{t: t, link: filepath.Join(t.TempDir(), "poolstore")}
+	c.selectBinary(executable)
 	cluster, err := devcluster.Up(t.Context(), devcluster.Config{Directory: t.TempDir(), Executable: c.link}, 1,
 		harness.SmallShape)
 	require.NoError(t, err)
@@ -150,24 +147,27 @@ func readMetrics(t *testing.T, c *mixedCluster, node *devcluster.Node) string {
 }
 
 func TestRollingUpgradeAndRollbackDuringAMove(t *testing.T) {
-	c := startMixedCluster(t)
+	nextBinary := buildNextRelease(t)
+	currentBinary, err := os.Executable()
+	require.NoError(t, err)
+	c := startMixedCluster(t, currentBinary)
 	c.session = c.LoadVersions(bench.Mixed(), 3000)
-	_, err := c.AddPool(t.Context(), harness.SmallShape)
+	_, err = c.AddPool(t.Context(), harness.SmallShape)
 	require.NoError(t, err)
 	c.MustRunCLI("migration", "throttle", "64KiB/s")
 	c.MustRunCLI("decommission", "start", "pool-1")
 	traffic := c.session.StartTraffic(t.Context(), bench.TrafficOptions{Rate: 200})
 
 	// Every node, and so every leader, runs the next release. Without the upgrade, each can go back.
-	c.restartNodes(c.nextBinary, c.Nodes...)
+	c.restartNodes(nextBinary, c.Nodes...)
 	require.Equal(t, currentFormat, c.waitForStatus().FormatVersion)
 	require.Equal(t, len(c.Nodes), strings.Count(c.MustRunCLI("node", "list"), nextRelease))
-	c.restartNodes(c.currentBinary, c.Nodes...)
+	c.restartNodes(currentBinary, c.Nodes...)
 	c.waitForStatus()
 	require.Contains(t, c.MustRunCLI("cluster", "upgrade"), fmt.Sprint("format version ", currentFormat))
 
 	first, others := c.Nodes[0], c.Nodes[1:]
-	c.restartNodes(c.nextBinary, others...)
+	c.restartNodes(nextBinary, others...)
 	c.waitForStatus()
 	c.requireRefusal(fmt.Sprintf("support no newer format version than %d: %s;", currentFormat, first.Name), "cluster",
 		"upgrade")
@@ -187,9 +187,9 @@ func TestRollingUpgradeAndRollbackDuringAMove(t *testing.T) {
 	// The old binary is now refused. The new one replays a log with entries of both versions.
 	refusal := fmt.Sprintf("the cluster has format version %d, but this binary supports only", nextFormat)
 	c.stopNode(first)
-	c.selectBinary(c.currentBinary)
+	c.selectBinary(currentBinary)
 	require.ErrorContains(t, c.StartNodes(t.Context(), first), refusal)
-	c.selectBinary(c.nextBinary)
+	c.selectBinary(nextBinary)
 	require.NoError(t, c.StartNodes(t.Context(), first))
 
 	c.MustRunCLI("migration", "throttle", "max")
@@ -199,7 +199,7 @@ func TestRollingUpgradeAndRollbackDuringAMove(t *testing.T) {
 	require.NoError(t, c.StartNodes(t.Context(), c.GetPoolNodes("pool-2")...))
 	c.RequireCleanAudit(c.session)
 
-	c.selectBinary(c.currentBinary)
+	c.selectBinary(currentBinary)
 	_, err = c.AddPool(t.Context(), harness.SmallShape)
 	require.ErrorContains(t, err,
 		fmt.Sprintf("the cluster has format version %d, but server node-7 supports only", nextFormat))

@@ -1,0 +1,103 @@
+//go:build released
+
+package upgrade_test
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/poolstore/poolstore/internal/bench"
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/devcluster"
+	"github.com/poolstore/poolstore/test/harness"
+)
+
+// The last release, from which a rolling upgrade must work.
+const (
+	releasedCommit                          = "c9eed71aebb8e1dc7a31f777de009d69fe80a661"
+	releasedFormat clustermap.FormatVersion = 2
+)
+
+// buildLastRelease builds releasedCommit from the repository's history, which a shallow clone may lack.
+func buildLastRelease(t *testing.T) (executable string) {
+	directory := t.TempDir()
+	archive, executable := filepath.Join(directory, "source.tar"), filepath.Join(directory, "poolstore")
+	for _, arguments := range [][]string{
+		{"git", "-C", "../..", "archive", "--output", archive, releasedCommit},
+		{"tar", "-C", directory, "-xf", archive},
+		{"go", "build", "-C", directory, "-trimpath", "-buildvcs=false", "-o", executable, "./cmd/poolstore"},
+	} {
+		output, err := exec.CommandContext(t.Context(), arguments[0], arguments[1:]...).CombinedOutput()
+		require.NoError(t, err, "%v: %s", arguments, output)
+	}
+	return executable
+}
+
+// waitForMovedVersions sends the clients to every node, and waits until the run has moved more versions.
+func (c *mixedCluster) waitForMovedVersions(stage string, expectedFormat clustermap.FormatVersion) {
+	const versionCount = 200 // several batches under the test's throttle
+	var endpoints []string
+	for _, node := range c.Nodes {
+		endpoints = append(endpoints, node.Endpoint)
+	}
+	before, startTime := c.waitForStatus(), time.Now()
+	require.Equal(c.t, expectedFormat, before.FormatVersion, stage)
+	require.NoError(c.t, c.session.SetEndpoints(endpoints))
+	require.Eventually(c.t, func() bool {
+		status, err := c.ConnectAdmin().GetStatus(c.t.Context())
+		return err == nil && status.Run.MovedVersions >= before.Run.MovedVersions+versionCount
+	}, 2*time.Minute, 100*time.Millisecond, "%s: the run does not advance from %+v", stage, before.Run)
+	c.t.Logf("%s: moved %d versions in %s, after %d of %d", stage, versionCount, time.Since(startTime),
+		before.Run.MovedVersions, before.Run.TotalVersions)
+}
+
+func TestRollingUpgradeFromTheLastRelease(t *testing.T) {
+	oldBinary := buildLastRelease(t)
+	newBinary, err := os.Executable()
+	require.NoError(t, err)
+	c := startMixedCluster(t, oldBinary)
+	workload := bench.Mixed()
+	workload.Mix[bench.List] = 15
+	c.session = c.LoadVersions(workload, 20000)
+	_, err = c.AddPool(t.Context(), harness.SmallShape)
+	require.NoError(t, err)
+	c.MustRunCLI("migration", "throttle", "512KiB/s")
+	traffic := c.session.StartTraffic(t.Context(), bench.TrafficOptions{Rate: 200})
+	var halves [2][]*devcluster.Node // each has a majority of one pool and a minority of the other
+	for index, node := range c.Nodes {
+		halves[index%2] = append(halves[index%2], node)
+	}
+
+	c.restartNodes(newBinary, halves[0]...)
+	c.waitForStatus()
+	c.MustRunCLI("decommission", "start", "pool-1")
+	c.waitForMovedVersions("half upgraded", releasedFormat)
+	c.requireRefusal("support no newer format version", "cluster", "upgrade")
+	c.restartNodes(newBinary, halves[1]...)
+	c.waitForMovedVersions("all nodes upgraded", releasedFormat)
+	c.requireRefusal("cluster upgrade", "migration", "pause")
+	c.restartNodes(oldBinary, halves[0]...)
+	c.waitForMovedVersions("half rolled back", releasedFormat)
+	c.restartNodes(oldBinary, halves[1]...)
+	c.waitForMovedVersions("rolled back", releasedFormat)
+	c.restartNodes(newBinary, c.Nodes...)
+	c.waitForStatus()
+	c.MustRunCLI("cluster", "upgrade")
+	c.waitForMovedVersions("format raised", currentFormat)
+
+	c.MustRunCLI("migration", "throttle", "max")
+	c.MustRunCLI("decommission", "status", "pool-1", "--wait")
+	require.NoError(t, traffic.Stop().Err())
+	require.NoError(t, devcluster.KillNodes(c.Nodes...))
+	remainingNodes := c.GetPoolNodes("pool-2")
+	c.selectBinary(oldBinary)
+	require.ErrorContains(t, c.StartNodes(t.Context(), remainingNodes[0]), "format version")
+	c.selectBinary(newBinary)
+	require.NoError(t, c.StartNodes(t.Context(), remainingNodes...))
+	c.RequireCleanAudit(c.session)
+}
