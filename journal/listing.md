@@ -69,3 +69,36 @@ every source and every owner with a source again, for 8 and then 64 times the ro
 
 With a simulated 20 ms round trip and one long history, a page now takes 3 round trips, and 5 for a gateway's first page in a run. By the code, it
 took 10. The changes were not measured one by one, and not on 1,000 nodes.
+
+## Why listings slowed down during a run
+
+In an `archive` run on 80 machines, a listing's p50 was 26 ms in the reference, and 33 and 34 ms in the two quiet minutes. Its p99 rose by 31%.
+We suspected refills, long histories and levels. Only 11 of 6,500 listings needed a refill. `BenchmarkListVersions`, with four sets, cached blocks and one core of a busy machine, rules out the rest:
+
+| Entries | One set's scan, 1 and 6 overlapping tables | The gateway's merge |
+|---|---|---|
+| 100 | 0.19 and 0.34 ms | 0.1 ms |
+| 1,000 | 0.41 and 0.84 ms | 0.5 to 0.6 ms |
+
+A linear fit of the clients' latencies to their pages' sizes shows two causes.
+
+| | Reference | First quiet minute | Second |
+|---|---|---|---|
+| Mean entries in a page | 347 | 586 | 679 |
+| Each entry | 12.6 µs | 12.6 µs | 11.3 µs |
+| An empty page | 22.5 ms | 27.1 ms | 28.3 ms |
+| p50 / p99 that the reference predicts for these sizes | 25.8 / 52.0 ms | 29.1 / 54.7 ms | 30.4 / 57.0 ms |
+
+**Pages grew.** A listing ends with its prefix, and the traffic multiplied the versions by twelve. That explains half of the rise at p50, and 5 to 10% at p99.
+Scan and merge are a tenth of an entry's cost. Most of the rest is probably the transfer of its XML, which we did not time.
+Compression would help only clients that ask for it, and `poolbench` does not, so it was not built.
+
+**The fixed cost grew.** A page waits for the slowest set's read barrier, and each quiet minute had one slow leader (see [slow-leaders](slow-leaders.md)).
+Under load a barrier first waits for the next paced round, and that interval grows with the leader's delay. A listing's barrier now starts heartbeats at once.
+
+| Five voters, 2,000 writes a second, round trip of 2 ms, simulated time: p50 / p99 | Before | After |
+|---|---|---|
+| A listing's barrier, 10 a second | 3.9 / 6.0 ms | 2.0 / 2.0 ms |
+| Other barriers, 110 a second | 3.64 / 5.96 ms | 3.69 / 5.97 ms |
+
+That is not measured on separate machines, where a barrier took 7 to 8 ms on average and a commit 3.5.

@@ -2,10 +2,13 @@ package replica
 
 import (
 	"context"
+	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/poolstore/poolstore/internal/drive/drivetest"
@@ -75,4 +78,42 @@ func TestUncommittedEntryConfirmsNoRead(t *testing.T) {
 		c.isolate(1)
 		require.ErrorIs(t, leader.ReadBarrier(t.Context()), ErrNotLeader)
 	})
+}
+
+// measureBarriers returns the median latency of 10 barriers a second at random times.
+func measureBarriers(t *testing.T, waitForBarrier func(context.Context) error) time.Duration {
+	var latencies []time.Duration
+	random := rand.New(rand.NewPCG(1, 1))
+	for endTime := time.Now().Add(3 * time.Second); time.Now().Before(endTime); {
+		time.Sleep(time.Duration(random.ExpFloat64() * float64(100*time.Millisecond)))
+		startTime := time.Now()
+		assert.NoError(t, waitForBarrier(t.Context()))
+		latencies = append(latencies, time.Since(startTime))
+	}
+	slices.Sort(latencies)
+	return latencies[len(latencies)/2]
+}
+
+func TestUrgentBarrierTakesOneRoundTripUnderLoadAndNeedsAQuorum(t *testing.T) {
+	runCluster(t, 5, 5, func(t *testing.T, c *testCluster) {
+		c.startLoad(t.Context())
+		leader := c.getReplica(1)
+		pacedMedian := measureBarriers(t, leader.ReadBarrier)
+		urgentMedian := measureBarriers(t, leader.UrgentReadBarrier)
+		require.Greater(t, pacedMedian, 3*time.Millisecond)
+		require.Less(t, urgentMedian, 2500*time.Microsecond)
+		c.isolate(1)
+		require.ErrorIs(t, leader.UrgentReadBarrier(t.Context()), ErrNotLeader)
+	})
+}
+
+func TestUrgentReadRoundsHaveARateLimit(t *testing.T) {
+	var p pacing
+	admittedCount := 0
+	for millisecond := range int64(1000) {
+		if p.admitUrgentRead(time.UnixMilli(millisecond)) {
+			admittedCount++
+		}
+	}
+	require.InDelta(t, maxUrgentReadRate+urgentReadBurst, admittedCount, 1)
 }

@@ -3,6 +3,8 @@ package replica
 import (
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/poolstore/poolstore/internal/wait"
 )
 
@@ -16,6 +18,10 @@ const (
 	minReadInterval = time.Millisecond
 	// After maxEntryReadBatches, heartbeats confirm one batch, which measures their round again.
 	maxEntryReadBatches = 16
+	// maxUrgentReadRate adds at most an eighth to the 200 rounds a second of a loaded leader.
+	maxUrgentReadRate = 25
+	// urgentReadBurst admits over 99% of random arrivals at half that rate.
+	urgentReadBurst = 8
 )
 
 // pacing decides when the next log entry and the next round of read barriers may start.
@@ -27,6 +33,7 @@ type pacing struct {
 	requestShare    float64
 	followsBursts   bool // the last entry followed a call of Group.EndBurst
 	entryBatchCount int  // batches of reads that entries have confirmed since heartbeats last did
+	urgentReads     *rate.Limiter
 }
 
 // endLeadership forgets what was measured as leader.
@@ -68,6 +75,14 @@ func (p *pacing) recordReadRound(now time.Time, readCount int) {
 // writes it is spaced like them. Reads alone keep the short interval: latency limits their clients.
 func (p *pacing) getReadDueTime(now time.Time) time.Time {
 	return p.reads.GetNextTime(max(minReadInterval, p.entries.GetLoadInterval(now)))
+}
+
+// admitUrgentRead reports whether a round of heartbeats may start before it is due.
+func (p *pacing) admitUrgentRead(now time.Time) bool {
+	if p.urgentReads == nil {
+		p.urgentReads = rate.NewLimiter(maxUrgentReadRate, urgentReadBurst)
+	}
+	return p.urgentReads.AllowN(now, 1)
 }
 
 // doEntriesConfirmReads reports whether barriers should wait for the next entry and send no

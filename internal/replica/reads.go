@@ -20,14 +20,15 @@ type readerQueue struct {
 	mutex     sync.Mutex
 	closed    bool
 	callbacks []func(error)
+	isUrgent  bool // one of callbacks is from UrgentReadBarrier
 }
 
 // push returns the new length of the queue, or zero if the queue is closed.
-func (q *readerQueue) push(done func(error)) int {
+func (q *readerQueue) push(done func(error), isUrgent bool) int {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if !q.closed {
-		q.callbacks = append(q.callbacks, done)
+		q.callbacks, q.isUrgent = append(q.callbacks, done), q.isUrgent || isUrgent
 	}
 	return len(q.callbacks)
 }
@@ -38,11 +39,17 @@ func (q *readerQueue) isEmpty() bool {
 	return len(q.callbacks) == 0
 }
 
+func (q *readerQueue) hasUrgentBarrier() bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.isUrgent
+}
+
 func (q *readerQueue) popAll(closeQueue bool) []func(error) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	callbacks := q.callbacks
-	q.callbacks, q.closed = nil, closeQueue
+	q.callbacks, q.closed, q.isUrgent = nil, closeQueue, false
 	return callbacks
 }
 
@@ -64,9 +71,15 @@ func (r *readState) hasUnconfirmedBatch() bool {
 
 // ReadBarrier returns once the local state machine has applied every command
 // that was committed before the call. It works on followers too, and relies on no clock.
-func (g *Group) ReadBarrier(ctx context.Context) error {
+func (g *Group) ReadBarrier(ctx context.Context) error { return g.waitForBarrier(ctx, false) }
+
+// UrgentReadBarrier is ReadBarrier for a request that waits for the slowest of many groups.
+// Up to maxUrgentReadRate times a second, it starts a round of heartbeats without waiting for other requests to share it.
+func (g *Group) UrgentReadBarrier(ctx context.Context) error { return g.waitForBarrier(ctx, true) }
+
+func (g *Group) waitForBarrier(ctx context.Context, isUrgent bool) error {
 	done := make(chan error, 1)
-	g.ReadBarrierAsync(func(err error) { done <- err })
+	g.queueBarrier(func(err error) { done <- err }, isUrgent)
 	select {
 	case err := <-done:
 		return err
@@ -78,11 +91,13 @@ func (g *Group) ReadBarrier(ctx context.Context) error {
 // ReadBarrierAsync is ReadBarrier with a callback, which is called exactly once.
 // The callbacks of a batch run on goroutines of their own, so they may
 // read the state machine. Close waits for them.
-func (g *Group) ReadBarrierAsync(done func(err error)) {
-	switch g.readers.push(done) {
-	case 0:
+func (g *Group) ReadBarrierAsync(done func(err error)) { g.queueBarrier(done, false) }
+
+func (g *Group) queueBarrier(done func(err error), isUrgent bool) {
+	switch length := g.readers.push(done, isUrgent); {
+	case length == 0:
 		done(ErrNotLeader)
-	case 1:
+	case length == 1 || isUrgent:
 		g.events.wakeConsumer()
 	}
 }
@@ -146,7 +161,7 @@ func (l *raftLoop) advanceReads() time.Time {
 		if l.pacing.doEntriesConfirmReads() {
 			dueTime = l.getProposalDueTime()
 		}
-		if l.now.Before(dueTime) {
+		if l.now.Before(dueTime) && (!queue.hasUrgentBarrier() || !l.pacing.admitUrgentRead(l.now)) {
 			return dueTime
 		}
 		callbacks := queue.popAll(false)

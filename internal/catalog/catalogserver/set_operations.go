@@ -62,7 +62,11 @@ func (s *Set) serveAsLeader(ctx context.Context, op catalog.Opcode, payload []by
 	case kind == statemachine.KindCommand:
 		return s.propose(ctx, op, payload)
 	case kind == statemachine.KindQuery:
-		if err := s.group.ReadBarrier(ctx); err != nil {
+		waitForBarrier := s.group.ReadBarrier
+		if op == catalog.OpList {
+			waitForBarrier = s.group.UrgentReadBarrier
+		}
+		if err := waitForBarrier(ctx); err != nil {
 			return nil, err
 		}
 	}
