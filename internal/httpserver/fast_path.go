@@ -192,7 +192,7 @@ func (c *fastConn) serveFastRequest(buffers *exchangeBuffers, bodyPrefix []byte)
 		request.Body = body
 		defer body.detach()
 	}
-	response := newFastResponse(c, buffers)
+	response := newFastResponse(c, buffers, body)
 	c.server.serveRequest(c.socket, response, request)
 	// Closing a socket with unread data would reset it, and the client could lose the response.
 	isComplete := response.finish()

@@ -295,3 +295,12 @@ func TestPlainRequestToATLSPortIsExplained(t *testing.T) {
 	description, _, _ := client.readDescription(getRequest)
 	require.Contains(t, description, "requires HTTPS")
 }
+
+func TestFastResponseFollowsAnUnreadBodyAndAnnouncesItsTruncation(t *testing.T) {
+	text := formatRequest("PUT /", "Content-Length: 9\r\n", "")
+	_, client := startFastRequest(t, text, func(writer http.ResponseWriter, _ *http.Request) { writer.WriteHeader(http.StatusForbidden) })
+	require.NoError(t, client.Conn.(*net.TCPConn).CloseWrite())
+	description, _, isClosed := client.readDescription(text)
+	require.Contains(t, description, "403")
+	require.True(t, isClosed, "the response must have Connection: close")
+}

@@ -17,6 +17,7 @@ const unknownLength = -1
 type fastResponse struct {
 	*exchangeBuffers // nil after finish, so that a late call cannot reach another request's response
 	conn             *fastConn
+	requestBody      *fastBody // may be nil
 
 	isHead bool
 	status int // zero before WriteHeader
@@ -28,9 +29,9 @@ type fastResponse struct {
 	isLast           bool // the connection closes after this response
 }
 
-func newFastResponse(conn *fastConn, buffers *exchangeBuffers) *fastResponse {
+func newFastResponse(conn *fastConn, buffers *exchangeBuffers, requestBody *fastBody) *fastResponse {
 	buffers.writer.Reset(socketWriter{conn})
-	return &fastResponse{exchangeBuffers: buffers, conn: conn, isHead: buffers.request.Method == http.MethodHead}
+	return &fastResponse{exchangeBuffers: buffers, conn: conn, requestBody: requestBody, isHead: buffers.request.Method == http.MethodHead}
 }
 
 func (r *fastResponse) Header() http.Header { return r.header }
@@ -88,6 +89,10 @@ func (r *fastResponse) completeHead(bodyPrefix []byte, isFinished bool) {
 	r.WriteHeader(http.StatusOK)
 	r.isHeadComplete = true
 	head := r.writer.AvailableBuffer()
+	// If a response precedes the end of the request's body, nginx promises its client keep-alive and then disconnects it.
+	if !r.isLast && r.requestBody != nil && !r.requestBody.discardRemainder() {
+		head, r.isLast = appendHeader(head, "Connection", "close"), true
+	}
 	if r.needsContentType && len(bodyPrefix) > 0 {
 		head = appendHeader(head, "Content-Type", http.DetectContentType(bodyPrefix))
 	}
