@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
+	"net"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -25,6 +26,8 @@ const (
 	minSlownessRatio = 1.5
 	// minSlowDelay is the delay below which a node is never slow.
 	minSlowDelay = 2 * time.Millisecond
+	// maxIdleProbeOverhead is twice what two idle processes add to the kernel's round trip.
+	maxIdleProbeOverhead = 200 * time.Microsecond
 
 	// methodProbe has an empty request. Its reply is the node's mean delay in nanoseconds, as a u64.
 	methodProbe Method = 1
@@ -106,11 +109,21 @@ func (l *Link) recordProbe(peer *clientConn, roundTrip time.Duration, reply []by
 	l.RecordDelay(delay)
 	l.meanDelay.addSample(delay)
 	l.addLongTermSample(delay)
-	l.baseRoundTrip.addSample(peer.minRoundTrip)
+	l.baseRoundTrip.addSample(peer.estimateIdleRoundTrip())
 	if len(reply) == 8 {
 		delay = cmp.Or(time.Duration(binary.LittleEndian.Uint64(reply)), delay)
 	}
 	l.peerDelay.addSample(delay)
+}
+
+// estimateIdleRoundTrip also asks the kernel, because on saturated machines even the fastest probe has waited for a CPU.
+func (c *clientConn) estimateIdleRoundTrip() time.Duration {
+	if secure, isSecure := c.conn.(*secureConn); isSecure {
+		if roundTrip, isKnown := readKernelRoundTrip(secure.socket.Conn.(*net.TCPConn)); isKnown {
+			return min(c.minRoundTrip, roundTrip+maxIdleProbeOverhead)
+		}
+	}
+	return c.minRoundTrip
 }
 
 // selectProbedPeer takes the connected peers with the nearest IDs in turn. They are usually in this node's pool.

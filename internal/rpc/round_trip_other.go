@@ -1,0 +1,10 @@
+//go:build !linux
+
+package rpc
+
+import (
+	"net"
+	"time"
+)
+
+func readKernelRoundTrip(*net.TCPConn) (roundTrip time.Duration, isKnown bool) { return 0, false }
