@@ -131,3 +131,4 @@ d0991ed against 5033e7e, alternating, medians of three runs of `poolbench serve 
 
 The large bodies' ranges overlap. Small requests cost 29 to 45% more CPU, and the three deleted parts, measured one at a time, explain about half of that.
 The rest is not traced. The candidates are validation before each proposal, the usage counters, the budget's shares and the stage metrics.
+[request-cost](request-cost.md) traces it, and brings a fast path back.

@@ -155,3 +155,4 @@ On 80 two-core machines, a few reads once got no answer for 30 s during a rebala
 With 7 processors for each node, the governor saves 8.7% of the server's CPU and does not lower the p99. That is below the 10% at which
 a mechanism stays. It is not measured with the 32 or more processors of a storage server, where more threads are idle, so it is not deleted yet.
 Its return of memory by an idle node would need another owner.
+[request-cost](request-cost.md) has that measurement.

@@ -1,6 +1,6 @@
 // Package httpserver is net/http's server with limits on what clients can hold before a handler
 // runs: connections, and the memory of request heads. A fast path serves small requests in
-// plain syntax under the same limits. See journal/s3-http-layer.md.
+// plain syntax under the same limits. See journal/s3-http-layer.md and journal/request-cost.md.
 package httpserver
 
 import (
