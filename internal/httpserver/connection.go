@@ -24,7 +24,8 @@ func readMonotonicClock() int64 { return int64(time.Since(clockOrigin)) }
 // connection is an accepted socket. With TLS, it carries the encrypted bytes.
 type connection struct {
 	*net.TCPConn
-	listener *listener
+	transfers net.Conn // reads and writes TCPConn
+	listener  *listener
 	// idleSince is the readMonotonicClock time since which no handler runs, or math.MaxInt64 while one does.
 	idleSince atomic.Int64
 
@@ -97,13 +98,16 @@ func (c *connection) Read(buffer []byte) (int, error) {
 		}
 	}
 	c.isReading.Store(true)
-	count, err := c.TCPConn.Read(buffer)
+	count, err := c.transfers.Read(buffer)
 	c.isReading.Store(false)
 	if headBytes != noHead {
 		c.headBytes.CompareAndSwap(headBytes, headBytes+int64(count))
 	}
 	return count, err
 }
+
+// Write implements net.Conn.
+func (c *connection) Write(data []byte) (int, error) { return c.transfers.Write(data) }
 
 // Close implements net.Conn. net/http calls it after the last Read, even if the connection was evicted.
 func (c *connection) Close() error {

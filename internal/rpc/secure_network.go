@@ -14,6 +14,8 @@ import (
 	"net"
 	"slices"
 	"sync"
+
+	"github.com/poolstore/poolstore/internal/socket"
 )
 
 // MinSecretLength is the length of the shortest accepted cluster secret.
@@ -108,7 +110,7 @@ func dialWithConfig(ctx context.Context, address string, config *tls.Config) (ne
 	if err != nil {
 		return nil, err
 	}
-	batching := &batchingSocket{Conn: raw}
+	batching := &batchingSocket{Conn: socket.WrapConn(raw.(*net.TCPConn))}
 	conn := &secureConn{Conn: tls.Client(batching, config), socket: batching}
 	if err := conn.HandshakeContext(ctx); err != nil {
 		_ = raw.Close()
@@ -127,7 +129,7 @@ func (l *secureListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	batching := &batchingSocket{Conn: raw}
+	batching := &batchingSocket{Conn: socket.WrapConn(raw.(*net.TCPConn))}
 	return &secureConn{Conn: tls.Server(batching, l.config), socket: batching}, nil
 }
 
