@@ -50,7 +50,9 @@ func Run(ctx context.Context, minProcessors int, releaseCaches func()) {
 		now, cpu := time.Now(), readCPUTime()
 		current.addSample(float64(cpu-previousCPU)/float64(now.Sub(previousTime)), countActiveGoroutines())
 		previousTime, previousCPU = now, cpu
-		runtime.GOMAXPROCS(current.chooseProcessors(runtime.GOMAXPROCS(0)))
+		if os.Getenv("NOGOV") == "" || os.Args[1] != "server" {
+			runtime.GOMAXPROCS(current.chooseProcessors(runtime.GOMAXPROCS(0)))
+		}
 		if percent := current.chooseGCPercent(); percent != gcPercent && !isGCFixed {
 			gcPercent = percent
 			debug.SetGCPercent(percent)

@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"os"
 	"sync"
 	"time"
 )
@@ -96,6 +97,9 @@ func (l fastListener) Accept() (net.Conn, error) {
 		return nil, err
 	}
 	conn := &fastConn{Conn: socket, socket: socket.(*connection), server: l.server, remoteAddress: socket.RemoteAddr().String()}
+	if os.Getenv("NOFAST") != "" {
+		conn.state = standardOnly
+	}
 	if l.config.TLS != nil {
 		conn.Conn = tls.Server(socket, l.config.TLS)
 		return secureConn{conn}, nil

@@ -36,6 +36,9 @@ type direction struct {
 
 // WrapConn returns a connection that behaves like inner, and shares its socket and deadlines.
 func WrapConn(inner *net.TCPConn) net.Conn {
+	if os.Getenv("NORAW") != "" {
+		return inner
+	}
 	raw, _ := inner.SyscallConn() // fails only for a zero TCPConn
 	c := &conn{Conn: inner}
 	// Unlike read and write, these calls skip the kernel's file layer.
