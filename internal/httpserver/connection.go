@@ -3,13 +3,14 @@ package httpserver
 import (
 	"container/list"
 	"math"
-	"net"
 	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/poolstore/poolstore/internal/socket"
 )
 
 // maxIncompleteHeadBytes holds the TLS handshakes of about 6,000 connections. Parsing multiplies the bytes of
@@ -23,9 +24,8 @@ func readMonotonicClock() int64 { return int64(time.Since(clockOrigin)) }
 
 // connection is an accepted socket. With TLS, it carries the encrypted bytes.
 type connection struct {
-	*net.TCPConn
-	transfers net.Conn // reads and writes TCPConn
-	listener  *listener
+	socket.Conn
+	listener *listener
 	// idleSince is the readMonotonicClock time since which no handler runs, or math.MaxInt64 while one does.
 	idleSince atomic.Int64
 
@@ -48,13 +48,9 @@ func (c *connection) markActive() {
 
 // isWaitingForClient is false if a request has arrived that this process has not had the CPU time to serve.
 func (c *connection) isWaitingForClient() bool {
-	raw, err := c.SyscallConn()
-	if err != nil {
-		return true
-	}
 	var count int
 	// A closed socket leaves count at zero. The socket does not block.
-	_ = raw.Control(func(descriptor uintptr) {
+	_ = c.Control(func(descriptor uintptr) {
 		count, _, _ = syscall.Recvfrom(int(descriptor), make([]byte, 1), syscall.MSG_PEEK)
 	})
 	return count <= 0 && c.isReading.Load()
@@ -62,12 +58,8 @@ func (c *connection) isWaitingForClient() bool {
 
 // isDisconnected reports whether either side has closed the socket.
 func (c *connection) isDisconnected() bool {
-	raw, err := c.SyscallConn()
-	if err != nil {
-		return true
-	}
 	var readyCount int
-	err = raw.Control(func(descriptor uintptr) {
+	err := c.Control(func(descriptor uintptr) {
 		// The caller's next check repeats an interrupted call.
 		readyCount, _ = unix.Poll([]unix.PollFd{{Fd: int32(descriptor), Events: hangupEvent}}, 0)
 	})
@@ -98,7 +90,7 @@ func (c *connection) Read(buffer []byte) (int, error) {
 		}
 	}
 	c.isReading.Store(true)
-	count, err := c.transfers.Read(buffer)
+	count, err := c.Conn.Read(buffer)
 	c.isReading.Store(false)
 	if headBytes != noHead {
 		c.headBytes.CompareAndSwap(headBytes, headBytes+int64(count))
@@ -106,12 +98,9 @@ func (c *connection) Read(buffer []byte) (int, error) {
 	return count, err
 }
 
-// Write implements net.Conn.
-func (c *connection) Write(data []byte) (int, error) { return c.transfers.Write(data) }
-
 // Close implements net.Conn. net/http calls it after the last Read, even if the connection was evicted.
 func (c *connection) Close() error {
-	err := c.TCPConn.Close()
+	err := c.Conn.Close()
 	c.listener.heads.releaseCharge(c)
 	c.listener.releaseSlot(c)
 	return err

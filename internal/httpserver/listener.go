@@ -104,7 +104,7 @@ func (l *listener) acceptSocket() (*net.TCPConn, error) {
 }
 
 func (l *listener) addConnection(accepted *net.TCPConn) *connection {
-	conn := &connection{TCPConn: accepted, transfers: socket.WrapConn(accepted), listener: l}
+	conn := &connection{Conn: socket.AdoptConn(accepted), listener: l}
 	conn.markIdle()
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
