@@ -111,6 +111,9 @@ func TestImportFromStoresThatDifferFromAWS(t *testing.T) {
 		"denied-list":   {sourcetest.Behavior{FillsPagesByDirectory: true, MaxPageVersions: 20}, testDeniedObjectListing},
 		"older-marker":  {sourcetest.Behavior{ListsMarkersLast: true}, testNoncurrentMarker},
 		"older-null":    {sourcetest.Behavior{ListsNullVersionsLast: true, Server: "SeaweedFS"}, testNoncurrentNullVersion},
+		"skewed-clocks": {run: testSkewedClocks},
+		"skewed-marker": {sourcetest.Behavior{ListsNullVersionsLast: true, Server: "SeaweedFS"}, testSkewedClocks},
+		"proxied-null":  {sourcetest.Behavior{ListsNullVersionsLast: true}, testNoncurrentNullVersionOfUnknownStore},
 		"many-steps":    {sourcetest.Behavior{MaxPageVersions: 5}, testDeletionLimitOfConcurrentSteps},
 	} {
 		t.Run(bucket, func(t *testing.T) {
@@ -407,7 +410,27 @@ func testDeniedObjectListing(e *emulatedImport) {
 	require.Regexp(e.t, "ListObjectsV2.*AccessDenied", e.runCommand(1, "finish"))
 }
 
+// The oldest version is a marker, from a node whose clock was ahead.
+func testSkewedClocks(e *emulatedImport) {
+	for key, markerTime := range map[string]int64{"before-latest": 25, "after-latest": 35} {
+		e.PutVersion(sourcetest.Version{Key: key, IsMarker: true, ModTime: time.Unix(markerTime, 0)})
+		e.PutVersion(sourcetest.Version{Key: key, Body: "older", ModTime: time.Unix(20, 0)})
+		e.PutVersion(sourcetest.Version{Key: key, Body: "latest", ModTime: time.Unix(30, 0)})
+	}
+	e.putBody("deleted", "body")
+	e.PutVersion(sourcetest.Version{Key: "deleted", IsMarker: true})
+	e.finishImport()
+}
+
+func testNoncurrentNullVersionOfUnknownStore(e *emulatedImport) {
+	e.putBody("other", "older")
+	e.PutVersion(sourcetest.Version{Key: "other", ID: "null"}) // current and listed last, which reveals the store's order
+	testNoncurrentNullVersion(e)
+}
+
 func testNoncurrentMarker(e *emulatedImport) {
+	e.putBody("other", "deleted")
+	e.PutVersion(sourcetest.Version{Key: "other", IsMarker: true}) // current and listed last, which reveals the store's order
 	e.putBody("key", "deleted")
 	e.PutVersion(sourcetest.Version{Key: "key", IsMarker: true})
 	e.putBody("key", "latest")

@@ -73,6 +73,8 @@ type Client struct {
 
 	// ignoresAttributes is set once the source has answered GetObjectAttributes with an object's body.
 	ignoresAttributes atomic.Bool
+	// trailingKinds is nil until a key's times have contradicted its listed order.
+	trailingKinds atomic.Pointer[trailingKinds]
 
 	lastFailure  atomic.Pointer[failure]
 	pendingCount atomic.Int64 // requests and reads that wait for the source

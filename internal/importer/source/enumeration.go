@@ -8,7 +8,6 @@ import (
 	"unicode/utf8"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
-	"github.com/poolstore/poolstore/internal/record"
 )
 
 const (
@@ -103,11 +102,13 @@ func (c *Client) ListHistory(ctx context.Context, key string) ([]Version, error)
 func (c *Client) listHistories(
 	ctx context.Context, query listingQuery, keys clustermap.KeyRange,
 ) (result KeyPage, err error) {
-	listsNullLast := false
+	var server string
 	defer func() {
 		for index := range result.Histories {
 			result.Histories[index].removeRepeats()
-			result.Histories[index].orderTrailingVersions(listsNullLast)
+		}
+		if err == nil {
+			err = c.orderHistories(ctx, result.Histories, server)
 		}
 	}()
 	fullPageVersions, end := cmp.Or(c.config.PageVersions, pageVersions), keys.Through
@@ -120,7 +121,7 @@ func (c *Client) listHistories(
 		if err != nil {
 			return KeyPage{}, err
 		}
-		listsNullLast = isSeaweedFS(page.server)
+		server = page.server
 		for index := range page.Elements {
 			element := &page.Elements[index]
 			if result.GreatestKey = element.Key; end != "" && element.Key > string(end) {
@@ -164,22 +165,5 @@ func (h *History) removeRepeats() {
 			isSeen[version.ID] = true
 			return isRepeat
 		})
-	}
-}
-
-// orderTrailingVersions orders by time the entries that some stores list last whatever their age: markers and,
-// if listsNullLast is set, the null version. It moves none to the front, because a GET decides which is current.
-func (h *History) orderTrailingVersions(listsNullLast bool) {
-	versions, start := h.Versions, len(h.Versions)
-	for start > 0 && (versions[start-1].IsMarker || listsNullLast && versions[start-1].ID == record.NullVersionID) {
-		start--
-	}
-	for ; start < len(versions); start++ {
-		for index := start; index > 1 && versions[index].ModTime.After(versions[index-1].ModTime); index-- {
-			if !listsNullLast && CountParts(versions[index-1].ETag) > 0 {
-				break // its time may be that of the upload's initiation
-			}
-			versions[index-1], versions[index] = versions[index], versions[index-1]
-		}
 	}
 }

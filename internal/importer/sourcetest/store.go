@@ -77,7 +77,8 @@ func (s *Store) PutVersion(version Version) string {
 	s.writeCount++
 	version.ID = cmp.Or(version.ID, fmt.Sprint("v", s.writeCount))
 	version.ETag = cmp.Or(version.ETag, fmt.Sprintf("%x", md5.Sum([]byte(version.Body))))
-	version.ModTime = time.Unix(1_700_000_000, 0).Add(time.Duration(s.writeCount) * 1001 * time.Millisecond).UTC()
+	version.ModTime = cmp.Or(version.ModTime,
+		time.Unix(1_700_000_000, 0).Add(time.Duration(s.writeCount)*1001*time.Millisecond)).UTC()
 	s.removeVersion(version.Key, version.ID)
 	s.histories[version.Key] = slices.Insert(s.histories[version.Key], 0, version)
 	return version.ID
