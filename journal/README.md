@@ -15,6 +15,7 @@ of writing; [docs/](../docs) describes the current product.
 | [drive-scheduler](drive-scheduler.md) | Clients first on a hard disk; telling one from an SSD; hung drives |
 | [import](import.md) | Foreign version IDs, reconciling a live source, splitting its keys, and speed |
 | [import-proof](import-proof.md) | Listings that skip keys, the comparison in `finish`, and results with three real stores |
+| [import-splits](import-splits.md) | MinIO's listing caches, and dividing a bucket by pages |
 | [review-import-proof.md](review-import-proof.md) | A model's review of that proof: five fixes, and its cost with MinIO |
 | [console](console.md) | One text for the CLI and the console; sign-out |
 | [replica-deletion](replica-deletion.md) | The proof before a replica is deleted, and the fence before an override |

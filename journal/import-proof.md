@@ -78,3 +78,11 @@ Also with MinIO:
 
 Not tested on a real store: distributed MinIO, AWS, a store that decompresses bodies, and one that lists markers last. The last two are emulated in
 `TestImportFromStoresThatDifferFromAWS`. The import's speed was not measured again.
+
+## Entries that a store lists last
+
+6e4dbbc ordered trailing markers by time for every source. That reordered the correct listing of a store with skewed clocks, and the comparison agreed.
+One key's listing cannot distinguish the two cases. Only a current marker or null version behind another version proves that a store lists that kind last.
+
+Remembering such evidence from every page would make the order depend on the pages that a node has seen, so passes would undo each other. It is
+taken from the key itself and from the bucket's first page, which are the same for all. A store that shows it only elsewhere keeps its listed order in the other keys.

@@ -27,7 +27,7 @@ b53835c also reads ListObjectsV2 to its end unless the store identifies itself a
   key whose current version is a marker goes unnoticed, as does the order of a null version.
 - The changed test expectations (five GETs, the absent row, `--accept-unchecked`) follow from the new behavior, and weaken no check.
 
-## Speed: an open regression with MinIO
+## Speed: a regression with MinIO
 
 One MinIO node and a 2+1 pool, on loopback and tmpfs. The bucket had 100,000 versions of seeded keys with siblings such as `a-b/` and `a/`, `%`, `+` and spaces.
 One run each on 32 shared cores at a load average of 36 to 68, so the times are rough. boto3 found equal listings, and 200 equal bodies, after the second row.
@@ -42,4 +42,4 @@ Each body still costs one GET. `finish` also sent 89,629 GetObjectTagging reques
 
 After the first two rows, MinIO held 342 listing caches of 1.8 GB in all. The inferred cause is that it starts a background listing
 at each marker from a probe, and that ranges are split again whenever one ends. The experiment was not kept: it leaves a bucket with one large
-branch to one node. A limit on the rate of splits is untried.
+branch to one node. A limit on the rate of splits is untried. [A later trace](import-splits.md) confirmed the cause, and led to the fix.

@@ -122,6 +122,10 @@ func (c *comparer) compareRange(
 ) (err error) {
 	remaining := []source.Range{keys}
 	for isDue := false; !isDue && len(remaining) > 0; isDue = time.Now().After(deadline) {
+		if isCachedTail(remaining[0]) {
+			splitCount = maxSplitRanges
+			break
+		}
 		if remaining, err = c.comparePage(ctx, remaining[0], addResult); err != nil {
 			return err
 		}

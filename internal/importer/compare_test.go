@@ -40,6 +40,7 @@ func TestStepsAndSplitsFindEveryVersion(t *testing.T) {
 	for name, behavior := range map[string]sourcetest.Behavior{
 		"AWS":       {MaxPageVersions: 7},
 		"MinIO":     {MaxPageVersions: 20, HasOpaqueMarkers: true, HasInvalidMetadata: true},
+		"cached":    {MaxPageVersions: 20, HasOpaqueMarkers: true, HasListingCaches: true},
 		"RGW":       {MaxPageVersions: 7, HasUnencodedMarkers: true},
 		"SeaweedFS": {MaxPageVersions: 40, FillsPagesByDirectory: true, Server: "SeaweedFS"},
 	} {
@@ -80,8 +81,17 @@ func TestStepsAndSplitsFindEveryVersion(t *testing.T) {
 }
 
 func TestParallelComparisonCountsEachVersionOnce(t *testing.T) {
+	testParallelComparison(t, sourcetest.NewStore(sourcetest.Behavior{MaxPageVersions: 10, HasOpaqueMarkers: true}))
+}
+
+func TestParallelComparisonSharesListingCache(t *testing.T) {
+	store := sourcetest.NewStore(sourcetest.Behavior{MaxPageVersions: 10, HasOpaqueMarkers: true, HasListingCaches: true})
+	testParallelComparison(t, store)
+	require.LessOrEqual(t, store.CountListingCaches(), 3)
+}
+
+func testParallelComparison(t *testing.T, store *sourcetest.Store) {
 	synctest.Test(t, func(t *testing.T) {
-		store := sourcetest.NewStore(sourcetest.Behavior{MaxPageVersions: 10, HasOpaqueMarkers: true})
 		store.PutRandomVersions(1, 1000)
 		store.SetInterceptor(func(http.ResponseWriter, *http.Request) bool {
 			time.Sleep(comparisonInterval / 4)

@@ -18,8 +18,8 @@ type rangeTask struct {
 	deferredDeletions int64
 }
 
-// rangeQueue holds the disjoint ranges that a pass has not finished. Ranges are split only
-// while there are fewer than steps can run, so their number does not grow with the bucket.
+// rangeQueue holds the disjoint ranges that a pass has not finished. Ranges are split only while there are fewer than
+// steps can run, and a cached tail only after its previous pages have started, so their number does not grow with the bucket.
 type rangeQueue struct{ tasks []*rangeTask }
 
 func newRangeQueue(ranges []clustermap.KeyRange) *rangeQueue {
@@ -60,7 +60,11 @@ func (q *rangeQueue) assignTask(node clustermap.NodeID, stepLimit int) *rangeTas
 		missingCount -= max(task.splitCount, 1)
 	}
 	task := q.tasks[index]
-	if task.node = node; missingCount > 0 && !task.isIndivisible {
+	switch task.node = node; {
+	case task.isIndivisible || task.keys.IsSmall:
+	case isCachedTail(task.keys):
+		task.splitCount = tailSplitPages + 1
+	case missingCount > 0:
 		task.splitCount = min(missingCount+1, maxSplitRanges)
 	}
 	return task

@@ -16,15 +16,19 @@ import (
 func splitRange(
 	ctx context.Context, client *source.Client, keys source.Range, count int, readsBodies bool,
 ) ([]source.Range, error) {
-	page, err := client.ListKeys(ctx, keys)
+	page, err := client.PreviewKeys(ctx, keys)
 	if err != nil {
 		return nil, err
 	}
 	keys.Cursor = new(page.Start)
+	if !page.IsLast && page.Next.IsCached() {
+		return splitByPages(ctx, client, keys, page, count, readsBodies)
+	}
 	var boundaries []string
 	if readsBodies {
 		boundaries = cutByBytes(page.Histories, count-1)
 	}
+	keys.IsSmall = page.IsLast && len(boundaries) == 0
 	cursors := map[string]*source.Cursor{} // of the boundaries beyond the page
 	if len(boundaries) == 0 && !page.IsLast {
 		ctx, cancel := context.WithTimeout(ctx, splitTimeout)
@@ -49,6 +53,32 @@ func splitRange(
 		}
 	}
 	return append(ranges, keys), nil
+}
+
+// splitByPages makes a range of each of the first count-1 pages of keys, starting with page. It sends no probe, so
+// all ranges read one listing cache of the source.
+func splitByPages(
+	ctx context.Context, client *source.Client, keys source.Range, page source.KeyPage, count int, readsBodies bool,
+) (ranges []source.Range, err error) {
+	for !page.IsLast {
+		first := keys
+		first.Through, first.Cursor, first.EndCursor = clustermap.KeyBound(page.GreatestKey), new(page.Start), new(page.Next)
+		first.IsSmall = !readsBodies || len(cutByBytes(page.Histories, maxSplitRanges)) == 0
+		ranges, keys.After, keys.Cursor = append(ranges, first), first.Through, first.EndCursor
+		if len(ranges) >= count-1 {
+			break
+		}
+		if page, err = client.PreviewKeys(ctx, keys); err != nil {
+			return nil, err
+		}
+	}
+	return append(ranges, keys), nil
+}
+
+// isCachedTail reports whether keys is the end of a bucket that is split by pages. All
+// further ranges come from it, so it is split at once instead of processing a page itself.
+func isCachedTail(keys source.Range) bool {
+	return keys.Through == "" && keys.Cursor.IsCached() && !keys.IsSmall
 }
 
 // cutByBytes returns up to limit keys that divide a page with large bodies evenly.

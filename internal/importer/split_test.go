@@ -12,6 +12,7 @@ import (
 
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/importer/source"
+	"github.com/poolstore/poolstore/internal/importer/sourcetest"
 )
 
 func TestBranchesDivideKeysOfAnyShape(t *testing.T) {
@@ -81,4 +82,39 @@ func TestRangeCountIsBoundedByTheSteps(t *testing.T) {
 		require.LessOrEqual(t, len(queue.tasks), stepLimit)
 	}
 	require.Greater(t, len(running), stepLimit/2)
+}
+
+func TestStepsOfSkewedBucketShareListingCache(t *testing.T) {
+	const stepLimit = 12
+	store := sourcetest.NewStore(sourcetest.Behavior{MaxPageVersions: 20, HasOpaqueMarkers: true, HasListingCaches: true})
+	store.PutRandomVersions(1, 300)
+	for index := range 900 {
+		store.PutVersion(sourcetest.Version{Key: fmt.Sprintf("largest/branch/%04d", index)})
+	}
+	reader, queue := newTestComparer(t, store).keyReader, newRangeQueue([]clustermap.KeyRange{{}})
+	versionCount, maxStepCount := 0, 0
+	for len(queue.tasks) > 0 {
+		for queue.countSteps()[1] < stepLimit && queue.assignTask(1, stepLimit) != nil {
+			maxStepCount = max(maxStepCount, queue.countSteps()[1])
+		}
+		require.LessOrEqual(t, len(queue.tasks), stepLimit+tailSplitPages)
+		// A split ends before the steps that copy.
+		task := queue.tasks[max(0, slices.IndexFunc(queue.tasks, func(task *rangeTask) bool { return task.splitCount > 0 }))]
+		if task.splitCount > 0 {
+			ranges, err := splitRange(t.Context(), reader.source, task.keys, task.splitCount, true)
+			require.NoError(t, err)
+			queue.replaceTask(task, ranges)
+			continue
+		}
+		page, err := reader.listJobs(t.Context(), task.keys)
+		require.NoError(t, err)
+		for _, job := range page.jobs {
+			if versionCount += len(job.Versions); job.Key == "largest/branch/0500" {
+				require.GreaterOrEqual(t, len(queue.tasks), stepLimit)
+			}
+		}
+		queue.replaceTask(task, page.listRemaining(task.keys))
+	}
+	require.Equal(t, []int{1200, stepLimit}, []int{versionCount, maxStepCount})
+	require.LessOrEqual(t, store.CountListingCaches(), 3)
 }

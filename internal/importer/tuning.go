@@ -36,6 +36,8 @@ const (
 	minSplitBytes = 32 << 20
 	// maxSplitRanges bounds one split, which costs a listing request for each range.
 	maxSplitRanges = 16
+	// tailSplitPages are listed in sequence before a step can start on any of them. Four amortize the split's round trip.
+	tailSplitPages = 4
 	// maxStoredKeys bounds a step whose keys the source has deleted.
 	maxStoredKeys = 2000
 	// catalogPageVersions is the page size of reads from the bucket itself.

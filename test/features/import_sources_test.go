@@ -84,6 +84,7 @@ func TestImportFromStoresThatDifferFromAWS(t *testing.T) {
 		run      func(*emulatedImport)
 	}{
 		"opaque-markers":    {sourcetest.Behavior{HasOpaqueMarkers: true, MaxPageVersions: 20}, testRandomKeys},
+		"listing-caches":    {sourcetest.Behavior{HasOpaqueMarkers: true, HasListingCaches: true, MaxPageVersions: 20}, testRandomKeys},
 		"unencoded-markers": {sourcetest.Behavior{HasUnencodedMarkers: true, MaxPageVersions: 20}, testRandomKeys},
 		"invalid-metadata":  {sourcetest.Behavior{HasInvalidMetadata: true}, testRandomKeys},
 		"null-last":         {sourcetest.Behavior{ListsNullVersionsLast: true}, testLatestNullVersion},

@@ -16,7 +16,8 @@ const (
 	lookaheadVersions = 16
 	// minIOMarkerSuffix makes MinIO walk its drives without the limit that ends a page early. It also
 	// starts a background listing there, so it is used only for a second attempt.
-	minIOMarkerSuffix = "[minio_cache:v2,return:]"
+	minIOMarkerSuffix = minIOCacheTag + "v2,return:]"
+	minIOCacheTag     = "[minio_cache:"
 )
 
 // Cursor is a pair of markers that the source has issued, byte for byte. The zero value is the start of the bucket.
@@ -26,6 +27,12 @@ type Cursor struct {
 	VersionIDMarker string              `json:"version_id_marker,omitempty"`
 }
 
+// IsCached reports whether the source continues at c from a listing cache. c may be nil.
+// MinIO fills each cache by a walk to the end of the bucket, so a listing from another position is expensive.
+func (c *Cursor) IsCached() bool {
+	return c != nil && strings.Contains(string(c.KeyMarker), minIOCacheTag)
+}
+
 // Range is a range of keys with the position from which they are listed.
 type Range struct {
 	clustermap.KeyRange
@@ -33,6 +40,8 @@ type Range struct {
 	Cursor *Cursor `json:"cursor,omitempty"`
 	// EndCursor is the first Cursor of the range that follows, if that is known.
 	EndCursor *Cursor `json:"end_cursor,omitempty"`
+	// IsSmall is set if a split has listed the whole range, and found too little to divide.
+	IsSmall bool `json:"is_small,omitempty"`
 }
 
 // KeyPage is the whole histories of the first keys of a range.
@@ -47,8 +56,18 @@ type KeyPage struct {
 
 // ListKeys returns about one page of a range.
 func (c *Client) ListKeys(ctx context.Context, keys Range) (KeyPage, error) {
+	return c.listRange(ctx, keys, listingQuery{})
+}
+
+// PreviewKeys is a cheaper ListKeys for choosing boundaries. The page has no attributes, and its last history may be incomplete.
+func (c *Client) PreviewKeys(ctx context.Context, keys Range) (KeyPage, error) {
+	return c.listRange(ctx, keys, listingQuery{isPreview: true})
+}
+
+func (c *Client) listRange(ctx context.Context, keys Range, query listingQuery) (KeyPage, error) {
 	if keys.Cursor != nil {
-		page, err := c.listHistories(ctx, listingQuery{cursor: *keys.Cursor, mayBeStale: true}, keys.KeyRange)
+		query.cursor, query.mayBeStale = *keys.Cursor, true
+		page, err := c.listHistories(ctx, query, keys.KeyRange)
 		if !getStatusError(err).isVerdict() { // a store may refuse a marker whose version was deleted
 			return page, err
 		}
@@ -57,7 +76,8 @@ func (c *Client) ListKeys(ctx context.Context, keys Range) (KeyPage, error) {
 	if err != nil {
 		return KeyPage{}, err
 	}
-	return c.listHistories(ctx, listingQuery{cursor: cursor}, keys.KeyRange)
+	query.cursor, query.mayBeStale = cursor, false
+	return c.listHistories(ctx, query, keys.KeyRange)
 }
 
 // findCursor returns a cursor that precedes every key above after. It probes ever shorter prefixes of after.
@@ -117,6 +137,10 @@ func (c *Client) listHistories(
 		if result.Next = query.cursor; hasNoHistory {
 			result.Start = query.cursor
 		}
+		if strings.HasSuffix(string(query.cursor.KeyMarker), minIOMarkerSuffix) {
+			// Each request at this cursor creates a cache, so few steps may depend on it. The next cursor names that cache.
+			query.maxVersions = lookaheadVersions
+		}
 		page, err := c.listCompletePage(ctx, query)
 		if err != nil {
 			return KeyPage{}, err
@@ -137,6 +161,10 @@ func (c *Client) listHistories(
 		}
 		query.cursor, query.maxVersions = page.getNextCursor(), fullPageVersions
 		if hasNoHistory && len(result.Histories) > 0 {
+			if query.isPreview {
+				result.Next, result.IsLast = query.cursor, result.GreatestKey == string(keys.Through)
+				return result, nil
+			}
 			end, query.maxVersions = clustermap.KeyBound(result.GreatestKey), lookaheadVersions
 		}
 	}

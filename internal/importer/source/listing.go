@@ -96,6 +96,7 @@ type listingQuery struct {
 	cursor      Cursor
 	maxVersions int
 	mayBeStale  bool // a refusal is returned without a retry, because the caller can find another cursor
+	isPreview   bool // the caller needs only keys and sizes
 }
 
 func newListingRequest(q listingQuery) *request {
@@ -115,7 +116,9 @@ func newListingRequest(q listingQuery) *request {
 // listPage returns one page, with its keys and its NextKeyMarker decoded.
 func (c *Client) listPage(ctx context.Context, query listingQuery) (page listingPage, err error) {
 	r := newListingRequest(query)
-	r.query.Set("metadata", "true") // MinIO's extension, which other stores ignore
+	if !query.isPreview {
+		r.query.Set("metadata", "true") // MinIO's extension, which other stores ignore
+	}
 	err = c.call(ctx, r, func(response *http.Response) (err error) {
 		page, err = decodeListing(response)
 		// MinIO uses metadata names as element names, even those that XML forbids.

@@ -11,10 +11,16 @@ import (
 	"time"
 )
 
+// newCacheSuffix ends the marker of a page that no cache has served. Each request at such a marker creates a cache.
+const newCacheSuffix = "[minio_cache:v2,return:]"
+
 func (s *Store) serveListing(writer http.ResponseWriter, query url.Values) {
 	entries, marker := s.listEntries(s.behavior), query.Get("key-marker")
 	markerKey, isIssued := s.issuedMarkers[marker]
 	markerKey = cmp.Or(markerKey, marker)
+	if strings.HasSuffix(marker, newCacheSuffix) {
+		s.cacheCount++
+	}
 	if index := slices.IndexFunc(entries, func(entry Version) bool {
 		return entry.Key == markerKey && entry.ID == query.Get("version-id-marker")
 	}); index >= 0 {
@@ -41,7 +47,7 @@ func (s *Store) serveListing(writer http.ResponseWriter, query url.Values) {
 	if isTruncated {
 		last := entries[len(entries)-1]
 		page = fmt.Appendf(page, "<NextKeyMarker>%s</NextKeyMarker><NextVersionIdMarker>%s</NextVersionIdMarker>",
-			s.issueMarker(last.Key), last.ID)
+			s.issueMarker(last.Key, isIssued), last.ID)
 	}
 	for _, entry := range entries {
 		if entry.isCommonPrefix {
@@ -65,10 +71,15 @@ func (s *Store) serveListing(writer http.ResponseWriter, query url.Values) {
 	_, _ = fmt.Fprintf(writer, "<ListVersionsResult>%s</ListVersionsResult>", page)
 }
 
-func (s *Store) issueMarker(key string) string {
+func (s *Store) issueMarker(key string, isContinuation bool) string {
 	marker := key
 	if s.behavior.HasOpaqueMarkers {
 		marker = fmt.Sprintf("%s[cache:%d]", key, len(s.issuedMarkers))
+		if s.behavior.HasListingCaches {
+			if marker = key + newCacheSuffix; isContinuation {
+				marker = key + "[minio_cache:v2,id:cache]"
+			}
+		}
 		s.issuedMarkers[marker] = key
 	}
 	if s.behavior.HasUnencodedMarkers {

@@ -19,6 +19,8 @@ import (
 type Behavior struct {
 	// HasOpaqueMarkers makes a listing end early, without an error, unless the store has issued its marker (MinIO).
 	HasOpaqueMarkers bool
+	// HasListingCaches gives the opaque markers MinIO's form, in which they create or name a listing cache.
+	HasListingCaches bool
 	// HasUnencodedMarkers encodes the keys of a listing, but not its NextKeyMarker (Ceph RGW 16).
 	HasUnencodedMarkers bool
 	// FillsPagesByDirectory selects a page's versions in the order of directory entries, and then sorts them (SeaweedFS).
@@ -54,6 +56,7 @@ type Store struct {
 	mutex         sync.Mutex
 	histories     map[string][]Version // newest first
 	writeCount    int
+	cacheCount    int
 	issuedMarkers map[string]string // the key of each opaque marker
 	intercept     func(http.ResponseWriter, *http.Request) bool
 }
@@ -68,6 +71,13 @@ func (s *Store) SetInterceptor(intercept func(http.ResponseWriter, *http.Request
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.intercept = intercept
+}
+
+// CountListingCaches returns the number of listing caches that requests have created.
+func (s *Store) CountListingCaches() int {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.cacheCount
 }
 
 // PutVersion makes version the latest of its key, and returns its ID, which is generated if it is empty.
