@@ -89,6 +89,11 @@ func (s *Service) checkDeletions(ctx context.Context, found control.ImportRecord
 			return err
 		}
 	}
+	if index := slices.IndexFunc(sample.Remaining, isCachedTail); index >= 0 { // only the first keys were compared
+		if err := c.estimateDeletions(ctx, sample.Remaining[index].KeyRange, &sample); err != nil {
+			return fmt.Errorf("compare with the source: %w", err)
+		}
+	}
 	isSourceEmpty := sample.IsComplete() && sample.Versions == 0
 	if sample.ExtraVersions > getDeletionLimit(sample.ImportedVersions) || isSourceEmpty && sample.ExtraVersions > 0 {
 		return fmt.Errorf("the pass would delete %d of the %d versions of bucket %s that were compared, because the "+

@@ -96,6 +96,10 @@ const (
 	deletionShareDivisor = 10
 	// deletionCheckDuration allows three comparison intervals: one for the first keys, and two for other branches.
 	deletionCheckDuration = 5 * time.Second
+	// Of sampledPages pages, which outweigh the keys that deletionCheckDuration covers, one version in samplingStride
+	// is looked up at the source: about 2,000. The stride is prime, so that it does not align with equal histories.
+	sampledPages   = 64
+	samplingStride = 31
 	// assumedBucketVersions stands for a bucket's size until a pass has completed. Smaller
 	// buckets need no limit during the pass, because its start has compared them whole.
 	assumedBucketVersions = 30_000

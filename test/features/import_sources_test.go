@@ -115,6 +115,7 @@ func TestImportFromStoresThatDifferFromAWS(t *testing.T) {
 		"skewed-clocks": {run: testSkewedClocks},
 		"skewed-marker": {sourcetest.Behavior{ListsNullVersionsLast: true, Server: "SeaweedFS"}, testSkewedClocks},
 		"proxied-null":  {sourcetest.Behavior{ListsNullVersionsLast: true}, testNoncurrentNullVersionOfUnknownStore},
+		"late-branches": {sourcetest.Behavior{HasOpaqueMarkers: true, HasListingCaches: true, MaxPageVersions: 5}, testEmptiedBranches},
 		"many-steps":    {sourcetest.Behavior{MaxPageVersions: 5}, testDeletionLimitOfConcurrentSteps},
 	} {
 		t.Run(bucket, func(t *testing.T) {
@@ -467,4 +468,24 @@ func testDeletionLimitOfConcurrentSteps(e *emulatedImport) {
 	require.InDelta(e.t, 390, len(e.listTargets("", 1000)), 10, "a third is deleted, and at most a tenth more")
 	require.Equal(e.t, 1, result.ExitCode)
 	require.Contains(e.t, e.runCommand(1, "start"), "stopped deleting")
+}
+
+// The comparison at the start of the pass times out before it reaches the deleted keys.
+func testEmptiedBranches(e *emulatedImport) {
+	for index := range 300 {
+		e.putBody(fmt.Sprintf("%c/%d", 'a'+index%3, index), "body")
+	}
+	e.runPass()
+	for _, version := range e.ListVersions()[100:] {
+		e.DeleteVersion(version.Key, version.ID)
+	}
+	delayFirstPage := sync.OnceFunc(func() { time.Sleep(5 * time.Second) })
+	e.SetInterceptor(func(_ http.ResponseWriter, request *http.Request) bool {
+		if request.URL.Query().Get("max-keys") == "997" {
+			delayFirstPage()
+		}
+		return false
+	})
+	require.Contains(e.t, e.runCommand(1, "start"), "--force")
+	require.Len(e.t, e.listTargets("", 1000), 300)
 }
