@@ -84,6 +84,7 @@ func TestImportFromStoresThatDifferFromAWS(t *testing.T) {
 		run      func(*emulatedImport)
 	}{
 		"opaque-markers":    {sourcetest.Behavior{HasOpaqueMarkers: true, MaxPageVersions: 20}, testRandomKeys},
+		"listing-caches":    {sourcetest.Behavior{HasOpaqueMarkers: true, HasListingCaches: true, MaxPageVersions: 20}, testRandomKeys},
 		"unencoded-markers": {sourcetest.Behavior{HasUnencodedMarkers: true, MaxPageVersions: 20}, testRandomKeys},
 		"invalid-metadata":  {sourcetest.Behavior{HasInvalidMetadata: true}, testRandomKeys},
 		"null-last":         {sourcetest.Behavior{ListsNullVersionsLast: true}, testLatestNullVersion},
@@ -111,6 +112,10 @@ func TestImportFromStoresThatDifferFromAWS(t *testing.T) {
 		"denied-list":   {sourcetest.Behavior{FillsPagesByDirectory: true, MaxPageVersions: 20}, testDeniedObjectListing},
 		"older-marker":  {sourcetest.Behavior{ListsMarkersLast: true}, testNoncurrentMarker},
 		"older-null":    {sourcetest.Behavior{ListsNullVersionsLast: true, Server: "SeaweedFS"}, testNoncurrentNullVersion},
+		"skewed-clocks": {run: testSkewedClocks},
+		"skewed-marker": {sourcetest.Behavior{ListsNullVersionsLast: true, Server: "SeaweedFS"}, testSkewedClocks},
+		"proxied-null":  {sourcetest.Behavior{ListsNullVersionsLast: true}, testNoncurrentNullVersionOfUnknownStore},
+		"late-branches": {sourcetest.Behavior{HasOpaqueMarkers: true, HasListingCaches: true, MaxPageVersions: 5}, testEmptiedBranches},
 		"many-steps":    {sourcetest.Behavior{MaxPageVersions: 5}, testDeletionLimitOfConcurrentSteps},
 	} {
 		t.Run(bucket, func(t *testing.T) {
@@ -407,7 +412,27 @@ func testDeniedObjectListing(e *emulatedImport) {
 	require.Regexp(e.t, "ListObjectsV2.*AccessDenied", e.runCommand(1, "finish"))
 }
 
+// The oldest version is a marker, from a node whose clock was ahead.
+func testSkewedClocks(e *emulatedImport) {
+	for key, markerTime := range map[string]int64{"before-latest": 25, "after-latest": 35} {
+		e.PutVersion(sourcetest.Version{Key: key, IsMarker: true, ModTime: time.Unix(markerTime, 0)})
+		e.PutVersion(sourcetest.Version{Key: key, Body: "older", ModTime: time.Unix(20, 0)})
+		e.PutVersion(sourcetest.Version{Key: key, Body: "latest", ModTime: time.Unix(30, 0)})
+	}
+	e.putBody("deleted", "body")
+	e.PutVersion(sourcetest.Version{Key: "deleted", IsMarker: true})
+	e.finishImport()
+}
+
+func testNoncurrentNullVersionOfUnknownStore(e *emulatedImport) {
+	e.putBody("other", "older")
+	e.PutVersion(sourcetest.Version{Key: "other", ID: "null"}) // current and listed last, which reveals the store's order
+	testNoncurrentNullVersion(e)
+}
+
 func testNoncurrentMarker(e *emulatedImport) {
+	e.putBody("other", "deleted")
+	e.PutVersion(sourcetest.Version{Key: "other", IsMarker: true}) // current and listed last, which reveals the store's order
 	e.putBody("key", "deleted")
 	e.PutVersion(sourcetest.Version{Key: "key", IsMarker: true})
 	e.putBody("key", "latest")
@@ -443,4 +468,24 @@ func testDeletionLimitOfConcurrentSteps(e *emulatedImport) {
 	require.InDelta(e.t, 390, len(e.listTargets("", 1000)), 10, "a third is deleted, and at most a tenth more")
 	require.Equal(e.t, 1, result.ExitCode)
 	require.Contains(e.t, e.runCommand(1, "start"), "stopped deleting")
+}
+
+// The comparison at the start of the pass times out before it reaches the deleted keys.
+func testEmptiedBranches(e *emulatedImport) {
+	for index := range 300 {
+		e.putBody(fmt.Sprintf("%c/%d", 'a'+index%3, index), "body")
+	}
+	e.runPass()
+	for _, version := range e.ListVersions()[100:] {
+		e.DeleteVersion(version.Key, version.ID)
+	}
+	delayFirstPage := sync.OnceFunc(func() { time.Sleep(5 * time.Second) })
+	e.SetInterceptor(func(_ http.ResponseWriter, request *http.Request) bool {
+		if request.URL.Query().Get("max-keys") == "997" {
+			delayFirstPage()
+		}
+		return false
+	})
+	require.Contains(e.t, e.runCommand(1, "start"), "--force")
+	require.Len(e.t, e.listTargets("", 1000), 300)
 }
