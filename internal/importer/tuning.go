@@ -36,6 +36,8 @@ const (
 	minSplitBytes = 32 << 20
 	// maxSplitRanges bounds one split, which costs a listing request for each range.
 	maxSplitRanges = 16
+	// tailSplitPages are listed in sequence before a step can start on any of them. Four amortize the split's round trip.
+	tailSplitPages = 4
 	// maxStoredKeys bounds a step whose keys the source has deleted.
 	maxStoredKeys = 2000
 	// catalogPageVersions is the page size of reads from the bucket itself.
@@ -94,6 +96,10 @@ const (
 	deletionShareDivisor = 10
 	// deletionCheckDuration allows three comparison intervals: one for the first keys, and two for other branches.
 	deletionCheckDuration = 5 * time.Second
+	// Of sampledPages pages, which outweigh the keys that deletionCheckDuration covers, one version in samplingStride
+	// is looked up at the source: about 2,000. The stride is prime, so that it does not align with equal histories.
+	sampledPages   = 64
+	samplingStride = 31
 	// assumedBucketVersions stands for a bucket's size until a pass has completed. Smaller
 	// buckets need no limit during the pass, because its start has compared them whole.
 	assumedBucketVersions = 30_000
