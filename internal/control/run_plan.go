@@ -13,10 +13,12 @@ import (
 
 // The model of a run's duration, for hard disks under a moderate load.
 const (
-	// modelTargetDriveRate is the 70% of a hard disk's 150 MiB/s that seeks and clients leave to a run.
-	modelTargetDriveRate = 105 << 20
-	// modelSourceDriveRate is measured: 16 capped or emulated hard disks drained at 682 and 691 MB/s.
-	modelSourceDriveRate = 41 << 20
+	// The drives' rates are measured with the default throttle, between 10% and 90% of a run's bytes:
+	// 16 capped hard disks received 430 MB/s, and drained at 557.
+	modelTargetDriveRate = 68 << 20
+	modelSourceDriveRate = 33 << 20
+	// modelRampSeconds is what those runs lost to their slow start and end. A shorter run loses up to half of its time.
+	modelRampSeconds = 20
 	// The small versions that the catalog of one set imports, or scans and removes, in a second.
 	// Decommissions reached 0.4 and 0.7 of the rate of rebalances.
 	modelTargetVersionRate = 60_000
@@ -90,7 +92,8 @@ func computeModelSeconds(m *clustermap.Map, plan clustermap.Plan) float64 {
 		targetBytes/targetDrives/modelTargetDriveRate)
 	catalogSeconds := float64(total.Versions) * setSize /
 		min(sourceDrives*modelSourceVersionRate, targetDrives*modelTargetVersionRate)
-	return max(driveSeconds, catalogSeconds)
+	steadySeconds := max(driveSeconds, catalogSeconds)
+	return steadySeconds + min(steadySeconds, modelRampSeconds)
 }
 
 // getRunningSeconds returns the duration of an ended run, without pauses and stalls where those are known.

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
@@ -24,17 +25,40 @@ func TestEstimateFollowsTheNarrowSideAndTheLastRun(t *testing.T) {
 		require.InEpsilon(t, expected, 1e12/seconds, 0.01)
 	}
 	rebalance, decommission := newPlan(64, 16), newPlan(16, 64)
-	requireRate(0.7*943e6, rebalance)
-	requireRate(688e6, decommission)
+	requireRate(424e6, rebalance)
+	requireRate(547e6, decommission)
 
 	run := RunRecord{State: RunCompleted, ModelSeconds: computeModelSeconds(s.Map, rebalance)}
 	run.EndTime = run.StartTime.Add(1e12 / 400e6 * time.Second)
 	s.Runs = []RunRecord{run}
-	requireRate(400e6*688/660, decommission)
+	requireRate(400e6*547/424, decommission)
 
 	// An older run of the same kind is preferred, and its day of pauses does not count.
 	run = RunRecord{State: RunCompleted, ModelSeconds: computeModelSeconds(s.Map, decommission), RunningSeconds: 1000}
 	run.Kind, run.EndTime = clustermap.RunDecommission, run.StartTime.Add(24*time.Hour)
 	s.Runs = []RunRecord{run, s.Runs[0]}
 	requireRate(1e9, decommission)
+}
+
+// These runs had pools of 16 machines with 12+4, under traffic and the default throttle.
+func TestEstimateMatchesMeasuredRuns(t *testing.T) {
+	s := &state{
+		Map:      &clustermap.Map{Pools: []clustermap.Pool{{ID: 1, DataShards: 12, ParityShards: 4}}},
+		Settings: &clustermap.Settings{},
+	}
+	for _, run := range []struct {
+		kind                       clustermap.RunKind
+		moved                      clustermap.Tally
+		sourceDrives, targetDrives int
+		seconds                    float64
+	}{
+		{clustermap.RunRebalance, clustermap.Tally{Versions: 427_784, Bytes: 54.1e9}, 64, 16, 146},
+		{clustermap.RunDecommission, clustermap.Tally{Versions: 639_482, Bytes: 55e9}, 16, 64, 124},
+		{clustermap.RunDecommission, clustermap.Tally{Versions: 6_122_734, Bytes: 5.6e9}, 64, 64, 64},
+	} {
+		seconds, _ := estimateDuration(s, run.kind, clustermap.Plan{
+			Flows: []clustermap.Flow{{To: 1, Tally: run.moved}}, SourceDriveCount: run.sourceDrives, TargetDriveCount: run.targetDrives,
+		})
+		assert.InEpsilon(t, run.seconds, seconds, 0.2, "%+v: estimated %v s", run, seconds)
+	}
 }
