@@ -37,7 +37,27 @@ The forecast divided by the true remaining time, at each tenth from 10% to 90% o
 The last row is above 1.2 only in its last 9 s. It ran faster than its limit, probably because the permits that wait at the start of a pause are
 granted during it.
 
-With `auto` there is no valid measurement. Two runs of 10 and 13 s on the overloaded machine gave 0.4 to 0.75, and 1.05 to 10.7.
+## With `auto`: the goal of 20% is missed
+
+The same ratio on clusters, one run each. The first two rows replay the estimator's formula over the polled versions and the nodes' copied bytes,
+without its handling of stalls; each of those runs had one fault. The last row is what the status said. Its replay gives 5.3, 1.3, 0.77, 0.46 and 0.38.
+
+| Run | 10% | 30% | 50% | 70% | 90% | Seconds within 20% | The same, knowing the run's mean rate |
+|---|---|---|---|---|---|---|---|
+| `archive`, 80 machines, rebalance of 146 s | 1.40 | 2.15 | 1.61 | 0.96 | 0.50 | 17% | 50% |
+| Its decommission, 124 s | 3.85 | 1.65 | 1.06 | 0.61 | 0.49 | 22% | 67% |
+| `small`, 32 machines, decommission of 64 s without its pauses | 3.10 | 1.18 | 0.73 | 0.39 | 0.36 | 23% | 61% |
+
+The rate itself is not steady: it rises for 15 s or more, and falls over the last 20 to 30. No longer run was measured.
+
+| Option, replayed over six runs of 47 to 146 s | Seconds within 20% |
+|---|---|
+| **The mean rate since the first progress**, as before | 24% |
+| The last half of the run, or three quarters | 23%, 24% |
+| Start from a prior rate that counts as 90 s | 44% if it is the true mean, 57% at 1.33 times that, and 11 or 12% at half or twice that |
+| The last half, and 3 s more for the end | 40%, the best of twelve combinations. On the later run of the last row above: 15%, against 19%. Dropped. |
+
+Not tried, because the polls have no series for each set: forecast each source, and take the slowest.
 
 ## The dry run
 
@@ -45,6 +65,10 @@ The model let a source drive read at 105 MiB/s, so a decommission seemed 2.7 tim
 Sixteen drives drained at 682 MB/s when capped, and at 691 when emulated: 41 MiB/s each. With that constant, the same inputs give
 65 s for the run of 78, and 10% too long on the emulated disks. That is arithmetic on the two runs that gave the constant, not a new
 measurement. An earlier run of the same kind is now preferred as the reference, without its pauses and stalls.
+
+With admission by queueing delay, that model said 84 and 82 s for the two `archive` runs above. Between 10% and 90% of their bytes they moved
+430 and 557 MB/s, and each took 20 to 25 s longer than that rate gives. The model now has those rates and 20 s, so it matches these runs by construction.
+It was not fitted to the `small` run of 64 s, for which it says 74.
 
 ## "Safe to power off" under a slow GET
 
