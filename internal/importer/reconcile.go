@@ -37,7 +37,9 @@ func newStoredVersion(stored *record.Record) *storedVersion {
 		size:     stored.Size, hasParts: len(stored.Parts) > 0, foreign: stored.Foreign,
 		attributes: stored.Mutable,
 	}
-	version.attributes.Revision = record.Sequence{}
+	// The source knows nothing of this cluster's revisions and tiers.
+	version.attributes.Revision, version.attributes.Remote = record.Sequence{}, record.Remote{}
+	version.attributes.RestoreOngoing, version.attributes.RestoreExpiry = false, 0
 	if !stored.Marker {
 		version.etag = stored.ETag()
 	}
