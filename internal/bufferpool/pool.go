@@ -28,7 +28,7 @@ func (p *Pool) Get() []byte {
 // Put recycles a buffer that nothing references any more.
 func (p *Pool) Put(buffer []byte) {
 	if cap(buffer) >= minSharedBytes {
-		p.pool.Put(placeholder{})
+		p.pool.Put(&placeholder{})
 	}
 	p.pool.Put(&buffer)
 }
