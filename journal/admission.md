@@ -40,6 +40,9 @@ The first three rows had their drives on a loop device, which doubles the operat
 - **A floor of 16 MiB/s and two pieces.** One source whose host withheld a core was limited 97% of the time, and a stripe needs every member. Halving the constant did not lower the clients' latency, so
   most of the remaining ratio does not come from the bytes.
 - **Pacing shortened the runs of the drives' write queues,** which had relied on a backlog. They now wait up to a second for three quarters of the queue.
+- **Paying after a read through the page cache.** Only its duration shows whether it used the device. On 80 machines a hundred such reads began at once, and stalled each source for 8 s:
+  the rebalance's range GETs had a p99 of 270 ms against 40. Each class now makes one at a time.
+- **Leaving compaction on the leader.** Once its pauses were gone, it took a leader's link from 12 to 50 or 110 MB/s, with or without a move. A member copies now.
 
 ## Deleted
 
