@@ -29,13 +29,21 @@ one. A model that wrote no product code, and did not read that checker, wrote it
 | Import | IDs, order, times, ETags, parts, checksums, headers, metadata, tags and locks are kept; every operation takes the old ID | `independent compare` |
 | Runbook | After a start, no version lands on the draining pool | `write-to-draining-pool` |
 | Runbook | A run completes despite failed nodes | `run-failed`, `decommission-incomplete` |
+| Runbook | A pause or a closed window halts a run, also with a node down, and the run continues afterwards | `not-paused`, `independent pause` |
+| Runbook | The report sums every decommission run of its pool | `incomplete-report`, `unbalanced-account` |
+| Runbook | The sets serve without a node that `node check` allows to stop | `unavailable` |
+| Deployment | An upgrade is rolling, in mid-move too, and can be rolled back until `cluster upgrade` | all rules above, under `run-upgrade.sh` |
+| Failure handling | A pool whose SSDs are all copies waits, and loses nothing once the originals return | all rules above, under `run-operator.sh` |
+| Changelog | Refusals: an eviction without `--yes` or `--force`, an override of a healthy group, a missing `catalog-dir`, an old binary | `run-operator.sh`, `run-upgrade.sh` |
+| Import | `import compare` passes an equal bucket, and names a missing key | `independent compare` |
 | CLI | Exit status 0 is applied once, 1 is not applied; progress never decreases | `command-outcome`, `run-regressed` |
 
 `unavailable` exempts a request if its own node, or more than m nodes of one set, had a fault during it or in the
 10 s before (30 s after a lost or old disk). `fault-not-covered` judges the test: a fault counts only if a status showed new moved
 versions at most 5 s before it, and no stop had returned since.
 
-Not covered here: governance retention and its bypass, delimiter listings, bit flips, more than m full drives, the 2 s bound on stalls, leaked space
+Not covered here: an accepted `cluster recover`, `cluster release-extents`, a window that opens by the clock, a pause of over a minute,
+imports from other stores than MinIO, the refusals of `import start`, governance retention and its bypass, delimiter listings, bit flips, more than m full drives, the 2 s bound on stalls, leaked space
 (local or on the tier), and the half of promise 3 in which a target differs. [docs/guarantees.md](../docs/guarantees.md) and
 [docs/failure-scenarios.md](../docs/failure-scenarios.md) name other tests.
 
@@ -189,6 +197,37 @@ missing fsync in either. Three short runs, with power losses of all 18 nodes dur
 | 462696b with buffered I/O instead of direct I/O | 2 | No violation in 94,911 operations; all 22,218 bodies were read, and the scrub found nothing. |
 | 462696b with buffered I/O, and without that fsync | 2 | The decommission failed with 6,390 unreadable versions: 11 `run-failed`, 466 `unavailable`. |
 
+### Format version 3
+
+These runs shared one machine of 32 cores with other work, at load averages of 50 to 345. The old release is c9eed71.
+
+| Commit | Script | Operations | Acknowledged writes | Unknown writes | Bodies read back | Result |
+|---|---|---|---|---|---|---|
+| 86dee6f | `run-local.sh` | 89,766 | 38,118 | 55 | 12,446 | passed |
+| 86dee6f | `run-devices.sh` | 98,597 | 41,102 | 227 | 13,245 | passed |
+| 86dee6f | `run-import.sh` | | | | 20,764 | passed |
+| 86dee6f | `run-import.sh`, with `import compare` | | | | | **4 violations**: see [Findings](#findings) |
+| 86dee6f | `run-upgrade.sh`, first draft | | | | | aborted (1) |
+| 86dee6f | `run-upgrade.sh` | 156,679 | 66,869 | 17 | 20,632 | passed |
+| 86dee6f | `run-operator.sh`, two drafts | | | | | aborted (2, 3) |
+| 86dee6f | `run-operator.sh` | 88,455 | 37,442 | 124 | 12,481 | passed |
+| 86dee6f | 18 local processes, 4+2 in three racks, buffered I/O | 206,837 | 87,380 | 860 | 31,035 | passed |
+| 634082f | `run-local.sh` from the old release | 87,707 | 37,473 | 59 | 12,323 | passed |
+| 1e0414c | `run-local.sh` | | | | | aborted (4) |
+| 1e0414c | `run-devices.sh` | 109,278 | 45,505 | 188 | 14,657 | passed |
+| 1e0414c | `run-import.sh` | | | | 20,619 | passed |
+| 1e0414c | `run-operator.sh` | 99,895 | 41,732 | 178 | 13,632 | passed |
+| 1e0414c | `run-upgrade.sh` | 158,114 | 66,350 | 45 | 20,590 | passed |
+
+The history of an aborted run was not checked.
+
+| | Cause | Change |
+|---|---|---|
+| 1 | `independent wait` needs a moved version in a run's first 3.5 s. At a load of 147, with every node still on the old release, the first came after 6 s. | The script no longer waits before each of its 27 restarts. `check --faults stop` requires one in mid-move in each phase. |
+| 2 | The script looked for the word "behind" in `status`, which says that the best log ends before a committed index. | It looks for the remedy, the original SSDs. |
+| 3 | A resumed run moved nothing for 20 s. The recorder sent a stop every 6 s, and each halted the move for the 5 s until its refusal. | The file `no-stops` suspends the stops. The other scripts still send them, so they move little while a node is down. |
+| 4 | As 1, at a load of 345: two runs moved their first versions after 5.3 and 3.7 s. | None. |
+
 ## Findings
 
 | Commit | Finding |
@@ -202,6 +241,9 @@ missing fsync in either. Three short runs, with power losses of all 18 nodes dur
 | ebde34d | When all nodes lost power and one returned with empty disks, the other five members of its sets logged that they waited for that voter. They elected leaders after 11 s, and some requests got 503. Not changed. |
 | 5033e7e | Just after a restart of all nodes, `node check` refuses correctly, but says that 0 working drives or voters would remain when it only has no figures. |
 | 5033e7e | 5 s after a `node replace`, one `status` called a set unavailable because no leader answered, with no node down. |
+| 86dee6f | After a lifecycle rule had transitioned 1,810 of 8,993 imported versions, `import compare` reported that their tags or locks differed. They were equal: it compared the remote object too. Fixed in 1e0414c. |
+| 86dee6f | With every SSD of a pool restored from a copy, `status` gave its unavailable sets the severity `warning`, although requests failed. |
+| 86dee6f | A run that kept moving was `stalled` for 2 s, because a target set was "in run 0". |
 
 ### The unreadable version
 
