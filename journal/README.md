@@ -71,6 +71,7 @@ of writing; [docs/](../docs) describes the current product.
 | [review-bodies-and-admission](review-bodies-and-admission.md) | A model's review of the body paths, admission and relays: seven fixes, and what stays open |
 | [review-control-and-api](review-control-and-api.md) | Defects found by reading the control plane, lifecycle and the S3 API |
 | [review-final](review-final.md) | The findings that the other reviews left open, corrupt records, and the last commits |
+| [review-overrides-and-http](review-overrides-and-http.md) | A model's review of the override fixes, the HTTP fast path behind proxies, and splits by pages: three fixes |
 | [review-staging-and-import](review-staging-and-import.md) | Defects in recovery and the watchdog, and a verdict on each test that 0.2.0 changed |
 | [review-storage](review-storage.md) | Defects found by reading the storage packages |
 | [review-stored-state](review-stored-state.md) | Ways around the proofs before a deletion or an override; an upgrade from c9eed71 and a rollback |
