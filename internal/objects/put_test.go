@@ -115,3 +115,20 @@ func TestReadWithholdsCorruptBody(t *testing.T) {
 		require.NoError(t, reader.Close())
 	})
 }
+
+func TestLookupWithholdsCorruptInlineBody(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t)
+		c.putObject("key", generateBody(1, 2000))
+		intact := c.getVersion("key", catalog.Selector{})
+		require.NotEmpty(t, intact.Body)
+		corrupt := catalog.PutRequest{
+			Target: newTarget("key"), Immutable: intact.Immutable, Body: catalog.Body{Set: intact.BodySet, Location: intact.Location},
+		}
+		corrupt.Immutable.BodyCRC++
+		_, err := c.PutVersion(t.Context(), &corrupt)
+		require.NoError(t, err)
+		_, err = c.GetVersion(t.Context(), &catalog.GetRequest{Target: newTarget("key"), WithBody: true})
+		require.ErrorIs(t, err, objects.ErrCorruptBody)
+	})
+}

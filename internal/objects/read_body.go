@@ -21,6 +21,18 @@ const maxReadFailures = 2
 // ErrDeletedDuringRead means that a version was deleted, and its body freed, after its lookup.
 var ErrDeletedDuringRead = errors.New("version was deleted during the read")
 
+// GetVersion is the catalog client's, but fails if a body that comes with the record does not match its CRC.
+func (s *Service) GetVersion(ctx context.Context, request *catalog.GetRequest) (*catalog.Version, error) {
+	version, err := s.ObjectClient.GetVersion(ctx, request)
+	if err != nil || version.Body == nil {
+		return version, err
+	}
+	if err := checkCRC(checksum.UpdateCRC64(0, version.Body), version.BodyCRC); err != nil {
+		return nil, err
+	}
+	return version, nil
+}
+
 // OpenBody streams length bytes of a version's body from offset, from its extents
 // or its tier. If the body is moved, compacted or transitioned meanwhile, the
 // reader looks the version up again and continues at the same offset. A read of the
