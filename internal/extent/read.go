@@ -216,18 +216,21 @@ func applyWorkClass(ctx context.Context, class rpc.Class) rpc.Class {
 
 // fetchPieces reads pieces from their data shard, and adds to missed those that it does not get in time.
 func (r *rangeRead) fetchPieces(ctx context.Context, request *pieceRequest) {
-	reply := r.set.requestPieces(ctx, request)
+	sendsFills := r.set.client.config.View.GetMap().GetFormatVersion() >= clustermap.FormatVersion3
+	reply := r.set.requestPieces(ctx, request, sendsFills)
 	if reply == nil {
 		r.addMissed(request.pieces, nil)
 		return
 	}
 	defer rpc.ReleaseBuffer(reply)
-	var missed, staged []piece
+	var missed, staged, unconfirmed []piece
 	data := reply[len(request.pieces):]
 	for index, requested := range request.pieces {
 		switch reply[index] {
 		case protocol.PieceRead:
-			copy(requested.dst, data)
+			if length := copy(requested.dst, data); !sendsFills && data[length-1] == 0 {
+				unconfirmed = append(unconfirmed, requested) // It may end in padding.
+			}
 		case protocol.PieceAbsent:
 			staged = append(staged, requested)
 		default:
@@ -236,6 +239,25 @@ func (r *rangeRead) fetchPieces(ctx context.Context, request *pieceRequest) {
 		data = data[len(requested.dst):]
 	}
 	r.addMissed(missed, staged)
+	if len(unconfirmed) > 0 {
+		r.confirmFills(ctx, unconfirmed)
+	}
+}
+
+// confirmFills replaces the drive's check of the stripe fill at format version 2.
+// It reads the last frame of each piece, and adds the piece to missed unless that frame's stripe includes it.
+func (r *rangeRead) confirmFills(ctx context.Context, pieces []piece) {
+	runConcurrently(len(pieces), maxConcurrentRequests, func(index int) {
+		extent := pieces[index].extent
+		shard, _, _ := extent.LocateOffset(pieces[index].offset)
+		_, endRow := pieces[index].getRows()
+		loaded := newWindow(extent, windowSpan{firstRow: endRow - 1, endRow: endRow})
+		defer loaded.release()
+		err := loaded.load(ctx, []uint8{extent.Members[shard]}, func() bool { return true })
+		if err != nil || loaded.getFill(shard, endRow-1) < pieces[index].getMinFill() {
+			r.addMissed(pieces[index:index+1], nil)
+		}
+	})
 }
 
 func (r *rangeRead) addMissed(missed, staged []piece) {
@@ -247,7 +269,7 @@ func (r *rangeRead) addMissed(missed, staged []piece) {
 }
 
 // requestPieces returns a well-formed reply, or nil if the member is down, fails or is late.
-func (s *setClient) requestPieces(ctx context.Context, request *pieceRequest) []byte {
+func (s *setClient) requestPieces(ctx context.Context, request *pieceRequest, sendsFills bool) []byte {
 	encoded := codec.AppendUvarint(make([]byte, 0, pieceOverheadBytes*len(request.pieces)), len(request.pieces))
 	replyBytes := len(request.pieces)
 	for _, requested := range request.pieces {
@@ -255,6 +277,11 @@ func (s *setClient) requestPieces(ctx context.Context, request *pieceRequest) []
 		encoded = append(codec.AppendUvarint(encoded, requested.extent.id), byte(shard))
 		encoded = codec.AppendUvarint(codec.AppendUvarint(encoded, position), len(requested.dst))
 		replyBytes += len(requested.dst)
+	}
+	if sendsFills {
+		for _, requested := range request.pieces {
+			encoded = codec.AppendUvarint(encoded, requested.getMinFill())
+		}
 	}
 	// Many pieces may mean many seeks, however small they are.
 	class := chooseClass(request.size + len(request.pieces)*format.FrameBytes)

@@ -22,6 +22,9 @@ const (
 
 func (p piece) getEnd() int64 { return p.offset + int64(len(p.dst)) }
 
+// getMinFill returns the least stripe fill that includes the piece. A shorter stripe has padding there.
+func (p piece) getMinFill() int { return int(p.offset%p.extent.GetStripeBytes()) + len(p.dst) }
+
 // getRows returns the span of frame indexes that holds the piece in its shard.
 func (p piece) getRows() (first, end int64) {
 	_, position, _ := p.extent.LocateOffset(p.offset)
@@ -133,8 +136,7 @@ func (s *setClient) listMembers() []uint8 {
 // fillPiece fills a piece if the window has enough, and reports whether it did.
 func (w *window) fillPiece(missed piece) bool {
 	firstRow, _ := missed.getRows()
-	minFill := int(missed.offset%w.extent.GetStripeBytes()) + len(missed.dst)
-	isFilled := slices.ContainsFunc(w.listFills(firstRow, minFill), func(fill int) bool {
+	isFilled := slices.ContainsFunc(w.listFills(firstRow, missed.getMinFill()), func(fill int) bool {
 		return w.readCell(missed.dst, missed.offset, fill)
 	}) || w.staged.GetFragments().ReadAt(missed.dst, missed.offset)
 	if isFilled {

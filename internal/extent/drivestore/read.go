@@ -31,6 +31,8 @@ type storedPiece struct {
 	length   int
 	// index and replyOffset locate the piece's status byte and data in the reply.
 	index, replyOffset int
+	// minFill is the least stripe fill at which the piece has no padding, or 0 at format version 2.
+	minFill int
 }
 
 func (p storedPiece) getEndFrame() int64 {
@@ -129,12 +131,18 @@ func decodePieces(request []byte) (pieces []storedPiece, replyBytes int, err err
 			int(reader.Size()),
 			index,
 			replyBytes,
+			0,
 		}
 		if replyBytes += piece.length; piece.length == 0 || replyBytes > rpc.MaxPayloadBytes {
 			reader.Failf("piece %d has an invalid length of %d bytes", index, piece.length)
 			break
 		}
 		pieces[index] = piece
+	}
+	if reader.Len() > 0 {
+		for index := range pieces {
+			pieces[index].minFill = int(reader.Size())
+		}
 	}
 	return pieces, replyBytes, reader.Finish()
 }
@@ -171,7 +179,7 @@ func (s *store) readSpan(run *drive.Run, pieces []storedPiece, endFrame int64, r
 	if endsRun { // The disk need not wait for the checks and copies.
 		run.End()
 	}
-	checkedFrame := int64(-1)
+	checkedFrame, fill := int64(-1), 0
 	for _, piece := range pieces {
 		dst, position := reply[piece.replyOffset:][:piece.length], piece.position
 		reply[piece.index] = protocol.PieceRead
@@ -183,12 +191,19 @@ func (s *store) readSpan(run *drive.Run, pieces []storedPiece, endFrame int64, r
 				reply[piece.index] = protocol.PieceAbsent
 				break
 			}
-			if frameIndex != checkedFrame && shard.CheckFrame(frame, frameIndex) == 0 {
+			if frameIndex != checkedFrame {
+				checkedFrame, fill = frameIndex, shard.CheckFrame(frame, frameIndex)
+			}
+			if fill == 0 {
 				s.reportDamage(shard.Extent)
 				reply[piece.index] = protocol.PieceDamaged
 				break
 			}
-			checkedFrame = frameIndex
+			if fill < piece.minFill {
+				s.reportAbsence(shard.Extent)
+				reply[piece.index] = protocol.PieceAbsent
+				break
+			}
 			copied := copy(dst, frame[position%format.PayloadBytes:format.PayloadBytes])
 			dst, position = dst[copied:], position+int64(copied)
 		}

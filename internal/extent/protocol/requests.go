@@ -178,7 +178,7 @@ const (
 const (
 	PieceDamaged = iota
 	PieceRead
-	// PieceAbsent means that the shard file ends before the piece does, so the journals may have it.
+	// PieceAbsent means that the shard file or its stripe ends before the piece does, so the journals may have it.
 	PieceAbsent
 )
 

@@ -1,0 +1,59 @@
+package extent
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/drive/drivetest"
+)
+
+// stageBodies leaves count bodies of one extent in the journals alone.
+func (c *testCluster) stageBodies(count, size int) {
+	for range count {
+		require.NoError(c.test, c.packBody(0, size))
+	}
+	c.Crash(c.getWriterAddress())
+	require.Len(c.test, c.registry.listExtents(), 1)
+}
+
+// repairPrefix repairs the only extent as a catalog does that knows its first bodyCount bodies.
+func (c *testCluster) repairPrefix(bodyCount int, keepsExcess bool) error {
+	task := RepairTask{Extent: c.registry.listExtents()[0], KeepsExcess: keepsExcess}
+	task.Extent.Closed, task.Extent.Length = true, c.bodies[bodyCount-1].location[0].End()
+	_, errs := c.maintainer.RepairExtents(c.test.Context(), []RepairTask{task}, skipRepairPause)
+	return errs[0]
+}
+
+func TestPaddingOfAShortStripeIsNeverReadAsData(t *testing.T) {
+	for index, size := range []int{100, 100, 2000, 2000, 60_000, 60_000} {
+		version := clustermap.FormatVersion(2 + index%2)
+		t.Run(fmt.Sprintf("%d bytes at format %d", size, version), func(t *testing.T) {
+			runStagedCluster(t, 2, 1, func(t *testing.T, c *testCluster) {
+				c.stageBodies(24, size)
+				c.startMemberPackers(version) // They answer the lookups of the open extent's tail.
+				var originals []*drivetest.FS
+				for _, ssd := range c.ssds {
+					originals = append(originals, ssd.CrashClone(nil))
+				}
+				require.NoError(t, c.repairPrefix(21, false))
+				awaitReconnection()
+				excess := c.bodies[21]
+				_, err := c.reader.ReadBody(t.Context(), testSet, excess.location.Slice(0, 1))
+				require.ErrorIs(t, err, ErrUnrecoverable)
+
+				c.ssds = originals
+				for member := range c.drives {
+					c.cutPower(member, nil)
+				}
+				c.startMemberPackers(version)
+				awaitReconnection()
+				c.requireBodies(c.reader)
+				c.requireRepair(RepairEnds)
+				c.requireBodiesWithout(0)
+			})
+		})
+	}
+}
