@@ -145,13 +145,6 @@ func (m *Maintainer) DeleteShards(ctx context.Context, ids []record.ExtentID, is
 	})
 }
 
-// ReleaseTails discards the pieces of an extent that the catalog has dropped. The request may be lost.
-func (m *Maintainer) ReleaseTails(id record.ExtentID) {
-	for _, member := range m.set.listMembers() {
-		(&extentHandle{set: m.set, id: id}).releaseTail(member, protocol.EndOfExtent)
-	}
-}
-
 // RetainTail takes member's pieces of an extent without a writer out of the writers' capacity,
 // until the drive restarts. It sends a fence with maxSize 0, which truncates nothing.
 func (m *Maintainer) RetainTail(ctx context.Context, member int, id record.ExtentID) error {

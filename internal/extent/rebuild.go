@@ -86,7 +86,7 @@ type RepairTask struct {
 	Scope  RepairScope
 	// UsesLargeIO saves a hard disk's seeks. On an SSD, clients would notice its bursts.
 	UsesLargeIO bool
-	// KeepsExcess leaves the stripes past the extent's length, which records that the catalog has lost may reference.
+	// KeepsExcess leaves the stripes and pieces past the extent's length, which the catalog's lost records may reference.
 	KeepsExcess bool `json:",omitempty"`
 }
 
@@ -239,12 +239,31 @@ func (r *rebuild) finishShards(ctx context.Context) error {
 	if shard := slices.IndexFunc(r.shards, func(state rebuiltShard) bool { return !state.isComplete }); shard >= 0 {
 		return fmt.Errorf("%w: shard %d of %v is incomplete after its repair", ErrVerificationFailed, shard, r.extent)
 	}
+	if !r.hasTails {
+		return nil
+	}
+	end := r.findReleaseEnd(ctx)
 	for member, err := range r.memberErrors {
-		if r.hasTails && err == nil {
-			r.extent.releaseTail(uint8(member), protocol.EndOfExtent)
+		if err == nil {
+			r.extent.releaseTail(uint8(member), end)
 		}
 	}
 	return nil
+}
+
+// findReleaseEnd returns the offset up to which the pieces may be released. If kept bytes continue
+// the last stripe, all of its pieces stay, because a repair at a greater length encodes it from them.
+func (r *rebuild) findReleaseEnd(ctx context.Context) int64 {
+	if !r.keepsExcess {
+		return protocol.EndOfExtent
+	}
+	excess := newWindow(r.extent, windowSpan{start: r.storedLength, end: r.storedLength + 1})
+	defer excess.release()
+	isStaged := func() bool { return excess.staged.GetFragments().Covers(excess.start, excess.end) }
+	if unreachable := excess.load(ctx, r.extent.set.listMembers(), isStaged); unreachable != nil || isStaged() {
+		return r.extent.GetStripeStart(r.storedLength)
+	}
+	return r.storedLength
 }
 
 // forEachShard runs operation at once for the shards whose members have not failed.
@@ -326,6 +345,9 @@ func (r *rebuild) repairWindow(ctx context.Context, start, end int64) error {
 		if stored.fills[shard] == nil && r.memberErrors[member] == nil {
 			r.memberErrors[member] = unreachable
 		}
+	}
+	if count, err := r.countFailedShards(ctx); r.keepsExcess && count > extent.ParityShards {
+		return err // A longer version of the last stripe would not decode, and be overwritten from the journals.
 	}
 	lostStripes := stored.decodeStripes(stripes, r.length)
 	r.storedLength = max(r.length, start+stripes.length)

@@ -57,3 +57,21 @@ func TestPaddingOfAShortStripeIsNeverReadAsData(t *testing.T) {
 		})
 	}
 }
+
+func TestRepairThatKeepsExcessReleasesNoPieceOfIt(t *testing.T) {
+	for _, size := range []int{2000, 60_000, 700_000} {
+		t.Run(fmt.Sprint(size), func(t *testing.T) {
+			runStagedCluster(t, 2, 1, func(t *testing.T, c *testCluster) {
+				c.stageBodies(14, size)
+				for range 2 {
+					require.NoError(t, c.repairPrefix(10, true))
+					awaitReconnection()
+					c.requireBodies(c.reader)
+				}
+				require.NoError(t, c.repairPrefix(14, true))
+				require.Zero(t, sumFileBytes(t, c.ssds, stagingName))
+				c.requireBodiesWithout(0)
+			})
+		})
+	}
+}

@@ -38,11 +38,6 @@ func dropExtents(
 		}
 		droppedCount += len(dropped)
 		kept := set.GetKeptExtents() // at least as new as the entry
-		for _, id := range dropped {
-			if kept.IsUnfinished(id) {
-				drives.ReleaseTails(id)
-			}
-		}
 		drives.DeleteShards(ctx, slices.DeleteFunc(dropped, kept.Contains), isBusy)
 	}
 	return droppedCount, nil

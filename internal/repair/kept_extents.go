@@ -26,15 +26,24 @@ type keptTail struct {
 	id          record.ExtentID
 }
 
-// retainKeptTails keeps the pieces of unknown extents, which nothing drains, from filling the
+// isTailKept reports whether an extent's pieces remain only for the records that the catalog may have lost.
+func (w *setWorker) isTailKept(id record.ExtentID) bool {
+	if !w.set.GetKeptExtents().Contains(id) {
+		return false
+	}
+	_, isRepaired := w.repairedKeptIDs.Load(id)
+	_, exists, err := findExtent(w.set, id)
+	return isRepaired || err == nil && !exists
+}
+
+// retainKeptTails keeps the pieces of kept extents, which nothing drains, from filling the
 // writers' part of the journals. It adds to retained, and leaves a failed request to the next poll.
 func (w *setWorker) retainKeptTails(ctx context.Context, statuses []extent.DriveStatus, retained map[keptTail]bool) {
 	ctx, cancel := context.WithTimeout(ctx, pollInterval)
 	defer cancel()
-	kept := w.set.GetKeptExtents()
 	for member, status := range statuses {
 		for _, id := range status.Unfinished {
-			if tail := (keptTail{member, status.Incarnation, id}); kept.IsUnknown(id) && !retained[tail] && ctx.Err() == nil {
+			if tail := (keptTail{member, status.Incarnation, id}); !retained[tail] && w.isTailKept(id) && ctx.Err() == nil {
 				retained[tail] = w.drives.RetainTail(ctx, member, id) == nil
 			}
 		}

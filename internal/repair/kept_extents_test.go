@@ -1,13 +1,17 @@
 package repair_test
 
 import (
+	"bytes"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/drive/drivetest"
+	"github.com/poolstore/poolstore/internal/extent"
+	"github.com/poolstore/poolstore/internal/record"
 )
 
 func TestOverrideAtFormat2KeepsTheExtentsOfLostEntries(t *testing.T) {
@@ -62,5 +66,60 @@ func TestOverrideAtFormat2KeepsTheExtentsOfLostEntries(t *testing.T) {
 		require.NoError(t, f.operator.ReleaseKeptExtents(t.Context(), testSet))
 		time.Sleep(settleTime)
 		require.Empty(t, listShards())
+	})
+}
+
+func TestOverrideKeepsTheStagedBodiesOfLostEntries(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		nodes := []clustermap.NodeID{1, 2, 3}
+		stageBody := func(data []byte) record.Location {
+			body := extent.Body{Slot: f.View.GetMap().HashSlot(testBucket, "early0"), Data: data}
+			location, err := f.Nodes[1].Packer.Append(t.Context(), testSet, body)
+			require.NoError(t, err)
+			return location
+		}
+		f.awaitStatus() // The first inventory would close an extent that is already open.
+		early, lost := f.generateData(2000), f.generateData(2000)
+		earlyLocation, lostLocation := stageBody(early), stageBody(lost)
+		require.Equal(t, earlyLocation[0].Extent, lostLocation[0].Extent)
+		f.putObject("early0", early, catalog.Body{Set: testSet, Location: earlyLocation})
+		time.Sleep(time.Second)
+
+		f.stopRepair()
+		disks := map[clustermap.NodeID]*drivetest.FS{}
+		for _, node := range nodes {
+			disks[node] = f.CrashNode(node)
+		}
+		for _, node := range nodes {
+			require.NoError(t, disks[node].RemoveAll(shardsDirectory)) // Only the journals have the bodies.
+			if node != 3 {
+				require.NoError(t, disks[node].RemoveAll("catalog"))
+			}
+			f.StartNode(node, disks[node])
+		}
+		time.Sleep(settleTime)
+		require.NoError(t, f.Gateway.Replicas.ForceRecovery(t.Context(), 1, nodes))
+		time.Sleep(settleTime)
+		f.startRepair()
+		status := f.awaitStatus()
+		require.Positive(t, status.RepairedBytes)
+		require.Zero(t, status.PendingExtents)
+		actual, err := f.Gateway.Extents.ReadBody(t.Context(), testSet, lostLocation)
+		require.NoError(t, err)
+		require.True(t, bytes.Equal(lost, actual), "the body of the lost entry differs")
+
+		f.deleteObjects("early", 1)
+		require.Zero(t, f.awaitStatus().Extents.Count)
+		countStagedBytes := func() (total int64) {
+			for _, node := range nodes {
+				total += f.Nodes[node].ExtentServer.GetStagedBytes()
+			}
+			return total
+		}
+		require.GreaterOrEqual(t, countStagedBytes(), int64(2*(len(early)+len(lost))))
+
+		require.NoError(t, f.operator.ReleaseKeptExtents(t.Context(), testSet))
+		time.Sleep(settleTime)
+		require.Zero(t, countStagedBytes())
 	})
 }

@@ -152,6 +152,9 @@ func (w *setWorker) runBatch(ctx context.Context, batch repairBatch, nodeIndex i
 		} else if errors.Is(errs[index], extent.ErrUnrecoverable) {
 			w.logger.Error("extent has lost more shards than parity can restore", "extent", attempt.id, "error", errs[index])
 		}
+		if errs[index] == nil && attempt.hasTail && batch.tasks[index].KeepsExcess {
+			w.repairedKeptIDs.Store(attempt.id, true)
+		}
 		w.queue.finishRepair(attempt, errs[index])
 	}
 	_, err := dropExtents(ctx, w.set, w.drives, dropped, false) // The repair may have created their files again.

@@ -41,6 +41,8 @@ type setWorker struct {
 	repairedBytes atomic.Int64
 	// needsFullListing makes the next inventory list all pages.
 	needsFullListing atomic.Bool
+	// repairedKeptIDs has the kept extents whose remaining pieces no record of this catalog needs.
+	repairedKeptIDs sync.Map
 
 	mutex   sync.Mutex
 	members []memberState
@@ -211,7 +213,7 @@ func (w *setWorker) queueReports(statuses []extent.DriveStatus) (unknown []recor
 	}
 	for member, status := range statuses {
 		members := extent.NewMemberSet([]int{member})
-		addReports(status.Unfinished, damage{hasTail: true})
+		addReports(slices.DeleteFunc(slices.Clone(status.Unfinished), w.isTailKept), damage{hasTail: true})
 		addReports(status.Absent, damage{})
 		addReports(status.Damaged, damage{scope: extent.RepairAll, members: members})
 		for _, id := range status.Absent {
@@ -240,7 +242,7 @@ func (w *setWorker) queueReports(statuses []extent.DriveStatus) (unknown []recor
 func (w *setWorker) handleReports(ctx context.Context, statuses []extent.DriveStatus) error {
 	unknown, err := w.queueReports(statuses)
 	if err == nil {
-		_, err = dropExtents(ctx, w.set, w.drives, unknown, false)
+		_, err = dropExtents(ctx, w.set, w.drives, slices.DeleteFunc(unknown, w.set.GetKeptExtents().Contains), false)
 	}
 	return err
 }
