@@ -77,3 +77,20 @@ With memory for two promoted writes as well, a node reached 997 MiB; with one, 8
 
 A worker that moved a 768 MiB object reached 497 to 537 MiB. A `sync.Pool` keeps one item for each CPU that no other can take, and these were buffers of 8 and 16 MiB.
 With `bufferpool` it reaches 401 to 453 MiB.
+
+## Emulated hard disks
+
+`poolbench hdd serve --pools 1 --catalog-dir /dev/shm` on an otherwise idle 32-vCPU machine, three alternating runs of each commit, in MB/s. The second commit has all other changes of the release too.
+
+| Case | c9eed71 | b05dd86 | Median share of the disks' rate |
+|---|---|---|---|
+| `stream --size 17.2GB` | 1,399, 1,567, 1,580 | 1,557, 1,552, 1,589 | 83% for both |
+| `multipart --size 17.2GB`, until the last write | 571, 817, 930 | 1,059, 1,086, 1,130 | 43%, then 58%: short of 80% |
+| The same, as acknowledged | 877, 1,342, 1,443 | 1,468, 1,461, 1,622 | 71%, then 78% |
+| `rebuild --size 9GB --max-size 256MB`, sustained | 128, 124, 129 | 83, 97, 98 | 81%, then 62% |
+
+- Streams did not get faster. The earlier 74% came from a run of 12 GB, whose last round left a quarter of the clients idle.
+- In `multipart` the disks are 65% busy, and the servers use 15 ms of CPU for each MB, as before. Nearly half of that is TLS and TCP between nodes.
+- The rebuild lost a quarter, with 6,000 seeks instead of 3,600. It was not the third extent of each slot group, nor the choice of the rebuilding node. Forcing the drives to count as
+  hard disks restored it, but a trace showed that they were recognized within a second of the rebuild. They had counted as SSDs during the load, where concurrent writes then alternate in transfers of 1 MB.
+  A write of stripes now allocates its range first. One run on a busy machine gave 117 MB/s and 4,150 seeks, against 92 and 6,870 without that.

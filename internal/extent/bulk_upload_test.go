@@ -173,3 +173,19 @@ func TestWritersWithMoreInFlightThanTheJournalsHoldAreAllServed(t *testing.T) {
 		c.requireBodies(c.writer)
 	})
 }
+
+func TestLongWriteOfStripesAllocatesExactlyItsFrames(t *testing.T) {
+	runStagedCluster(t, 2, 1, func(t *testing.T, c *testCluster) {
+		var unallocatedBytes []int64
+		c.SetRequestObserver(func(_ string, method rpc.Method, payload []byte) {
+			body, _, _, _ := protocol.DecodeRequestSuffix(payload)
+			if request, err := protocol.DecodeWriteRequest(body); method == protocol.MethodWrite && err == nil {
+				unallocatedBytes = append(unallocatedBytes, request.Offset+int64(len(request.Frames))-request.AllocatedBytes)
+			}
+		})
+		c.packBodies(1, 5<<20, 1) // Its last stripe is short.
+		awaitStagedIdleClose()
+		c.SetRequestObserver(nil)
+		require.Equal(t, []int64{0, 0, 0}, unallocatedBytes)
+	})
+}

@@ -303,10 +303,7 @@ func (e *extentHandle) writeShards(ctx context.Context, data *chunk, flags proto
 		Length: data.start + data.length,
 		Flags:  flags,
 	}
-	if data.allocatedLength > 0 {
-		request.AllocatedBytes = e.GetShardBytes(0, data.allocatedLength)
-	}
-	parameters, method := request.EncodeSuffix(), protocol.MethodWrite
+	method := protocol.MethodWrite
 	if flags&protocol.WriteQueued != 0 {
 		method = protocol.MethodQueueWrite
 	}
@@ -316,7 +313,9 @@ func (e *extentHandle) writeShards(ctx context.Context, data *chunk, flags proto
 		if len(frames) == 0 && request.Offset == 0 {
 			return nil
 		}
-		return e.set.callUntilAdmitted(ctx, members[index], rpc.ClassBulk, method, frames, parameters)
+		parameters := request
+		parameters.AllocatedBytes = e.GetShardBytes(firstShard+index, data.allocatedLength)
+		return e.set.callUntilAdmitted(ctx, members[index], rpc.ClassBulk, method, frames, parameters.EncodeSuffix())
 	})
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/poolstore/poolstore/internal/admission"
 	"github.com/poolstore/poolstore/internal/codec"
+	"github.com/poolstore/poolstore/internal/extent/format"
 	"github.com/poolstore/poolstore/internal/extent/protocol"
 	"github.com/poolstore/poolstore/internal/extent/staging"
 	"github.com/poolstore/poolstore/internal/rpc"
@@ -57,6 +58,9 @@ func (p *Packer) writeStripes(ctx context.Context, extent *extentHandle, write s
 	}
 	stripes := newChunk(extent, write.start, write.end-write.start)
 	defer stripes.release()
+	if extent.GetShardBytes(0, write.end-write.start) > format.IOBytes {
+		stripes.allocatedLength = write.end // Otherwise the transfers of concurrent writes alternate on the disk.
+	}
 	if err := write.assembleChunk(ctx, stripes); err != nil {
 		return err
 	}
