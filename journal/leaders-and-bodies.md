@@ -28,6 +28,8 @@ bytes and leaves half of the PUTs batched. The price is packets: 69,000 a second
 | f6fa1d6, on slower machines | 49, 30 | 34, 20 | 1.46, 1.55 | 68, 38 | |
 | 2b824c9, 80 machines, 10,000 a second | 45 | 32 | 1.40 | 40 | 57, with compaction |
 
+Neither 1.5 times the load nor a leader's machine at half its speed has been run.
+
 `TestLeaderSendsAtMostTwoBytesForEachBodyByte` counts 0.87, and 4.27 on c9eed71. It includes the log, one read of each body and all stripes.
 
 - **The leader delegates its stripes** to a member that holds a copy, which reads them locally. By calculation that is a quarter of what the leader still sent for bodies.
@@ -53,6 +55,7 @@ A range needs only the data pieces that it overlaps, not k. If the writer is lat
 A batch waits for all m+1 holders. With 1 KiB bodies, a new owner's appends took 20 ms for ten seconds and then 10, and they fell when one holder stopped getting copies.
 My first guess was the pacer, but the rounds themselves were long. A slow holder raised the estimate from which the hedge delay comes, so it stayed. Three changes followed, and were measured only together:
 a holder is compared with the others of its own batches; one spare is asked when only the last copy is late; and a new segment is filled with zeros ahead of its batches.
+The append's p99 was then 19 ms with the move paused and 31 with it running, against 28 and 52, on other machines and with other changes. The ratio hardly moved.
 
 Reads of small bodies are not hedged sooner. A hedge is k calls, so covering the slowest 2% would add a quarter to the read calls of a leader that is limited by packets.
 
@@ -89,8 +92,8 @@ With `bufferpool` it reaches 401 to 453 MiB.
 | The same, as acknowledged | 877, 1,342, 1,443 | 1,468, 1,461, 1,622 | 71%, then 78% |
 | `rebuild --size 9GB --max-size 256MB`, sustained | 128, 124, 129 | 83, 97, 98 | 81%, then 62% |
 
-- Streams did not get faster. The earlier 74% came from a run of 12 GB, whose last round left a quarter of the clients idle.
+- Streams did not get faster. The earlier 74% was one run of 12 GB, and c9eed71 gave that in one of these runs too.
 - In `multipart` the disks are 65% busy, and the servers use 15 ms of CPU for each MB, as before. Nearly half of that is TLS and TCP between nodes.
 - The rebuild lost a quarter, with 6,000 seeks instead of 3,600. It was not the third extent of each slot group, nor the choice of the rebuilding node. Forcing the drives to count as
   hard disks restored it, but a trace showed that they were recognized within a second of the rebuild. They had counted as SSDs during the load, where concurrent writes then alternate in transfers of 1 MB.
-  A write of stripes now allocates its range first. One run on a busy machine gave 117 MB/s and 4,150 seeks, against 92 and 6,870 without that.
+  A write of stripes now allocates its range first. One run on a busy machine gave 121 MB/s and 4,110 seeks, against 92 and 6,870 without that. It took 9.9 s, as c9eed71 does.
