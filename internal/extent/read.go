@@ -228,8 +228,8 @@ func (r *rangeRead) fetchPieces(ctx context.Context, request *pieceRequest) {
 	for index, requested := range request.pieces {
 		switch reply[index] {
 		case protocol.PieceRead:
-			if length := copy(requested.dst, data); !sendsFills && data[length-1] == 0 {
-				unconfirmed = append(unconfirmed, requested) // It may end in padding.
+			if copy(requested.dst, data); !sendsFills {
+				unconfirmed = requested.appendPossiblePadding(unconfirmed)
 			}
 		case protocol.PieceAbsent:
 			staged = append(staged, requested)
@@ -244,19 +244,36 @@ func (r *rangeRead) fetchPieces(ctx context.Context, request *pieceRequest) {
 	}
 }
 
-// confirmFills replaces the drive's check of the stripe fill at format version 2.
-// It reads the last frame of each piece, and adds the piece to missed unless that frame's stripe includes it.
+// appendPossiblePadding appends the parts of a piece in its first and its last frame, if they end in a zero byte.
+// A stripe is cut between two bodies, and frames of its longer version may follow the padded one.
+func (p piece) appendPossiblePadding(parts []piece) []piece {
+	first, last := p, p
+	first.dst = p.dst[:min(len(p.dst), int(format.PayloadBytes-p.offset%format.PayloadBytes))]
+	if first.dst[len(first.dst)-1] == 0 {
+		parts = append(parts, first)
+	}
+	if len(first.dst) < len(p.dst) && p.dst[len(p.dst)-1] == 0 {
+		last.offset = (p.getEnd() - 1) / format.PayloadBytes * format.PayloadBytes
+		last.dst = p.dst[last.offset-p.offset:]
+		parts = append(parts, last)
+	}
+	return parts
+}
+
+// confirmFills replaces the drive's check of the stripe fill at format version 2. It takes pieces of one member
+// that lie in one frame each, reads those frames, and adds a piece to missed unless its frame's stripe includes it.
 func (r *rangeRead) confirmFills(ctx context.Context, pieces []piece) {
-	runConcurrently(len(pieces), maxConcurrentRequests, func(index int) {
-		extent := pieces[index].extent
-		shard, _, _ := extent.LocateOffset(pieces[index].offset)
-		_, endRow := pieces[index].getRows()
-		loaded := newWindow(extent, windowSpan{firstRow: endRow - 1, endRow: endRow})
+	spans, groups := groupByWindow(pieces)
+	runConcurrently(len(groups), maxConcurrentWindows, func(index int) {
+		extent := groups[index][0].extent
+		shard, _, _ := extent.LocateOffset(groups[index][0].offset)
+		loaded := newWindow(extent, windowSpan{firstRow: spans[index].firstRow, endRow: spans[index].endRow})
 		defer loaded.release()
-		err := loaded.load(ctx, []uint8{extent.Members[shard]}, func() bool { return true })
-		if err != nil || loaded.getFill(shard, endRow-1) < pieces[index].getMinFill() {
-			r.addMissed(pieces[index:index+1], nil)
-		}
+		_ = loaded.load(ctx, []uint8{extent.Members[shard]}, func() bool { return true }) // An error leaves every fill 0.
+		r.addMissed(slices.DeleteFunc(groups[index], func(unconfirmed piece) bool {
+			row, _ := unconfirmed.getRows()
+			return loaded.getFill(shard, row) >= unconfirmed.getMinFill()
+		}), nil)
 	})
 }
 

@@ -33,23 +33,27 @@ func (p piece) getRows() (first, end int64) {
 
 // recoverMissed reads the missed pieces from the other shards or the tail journals.
 func (r *rangeRead) recoverMissed(ctx context.Context) {
-	slices.SortFunc(r.missed, func(a, b piece) int {
-		aRow, _ := a.getRows()
-		bRow, _ := b.getRows()
-		return cmp.Or(cmp.Compare(a.extent.id, b.extent.id), cmp.Compare(aRow, bRow))
-	})
-	var spans []windowSpan
-	var groups [][]piece
-	for pieces := r.missed; len(pieces) > 0; {
-		span, count := findWindowSpan(pieces)
-		spans, groups, pieces = append(spans, span), append(groups, pieces[:count]), pieces[count:]
-	}
+	spans, groups := groupByWindow(r.missed)
 	runConcurrently(len(groups), maxConcurrentWindows, func(index int) {
 		failed, err := groups[index][0].extent.recoverPieces(ctx, spans[index], groups[index])
 		for _, lost := range failed {
 			r.failRange(lost.rangeIndex, err)
 		}
 	})
+}
+
+// groupByWindow sorts pieces, and splits them into groups that one window each covers.
+func groupByWindow(pieces []piece) (spans []windowSpan, groups [][]piece) {
+	slices.SortFunc(pieces, func(a, b piece) int {
+		aRow, _ := a.getRows()
+		bRow, _ := b.getRows()
+		return cmp.Or(cmp.Compare(a.extent.id, b.extent.id), cmp.Compare(aRow, bRow))
+	})
+	for len(pieces) > 0 {
+		span, count := findWindowSpan(pieces)
+		spans, groups, pieces = append(spans, span), append(groups, pieces[:count]), pieces[count:]
+	}
+	return spans, groups
 }
 
 // findWindowSpan returns a span that covers the first count of the sorted pieces.

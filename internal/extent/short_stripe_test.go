@@ -8,6 +8,8 @@ import (
 
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/drive/drivetest"
+	"github.com/poolstore/poolstore/internal/extent/format"
+	"github.com/poolstore/poolstore/internal/record"
 )
 
 // stageBodies leaves count bodies of one extent in the journals alone.
@@ -74,4 +76,54 @@ func TestRepairThatKeepsExcessReleasesNoPieceOfIt(t *testing.T) {
 			})
 		})
 	}
+}
+
+// writeExtent stores data in an extent of its own, at format version 2.
+func (c *testCluster) writeExtent(data []byte) record.Location {
+	c.startMemberPackers(2)
+	writer := c.writer.NewWriter(c.test.Context(), testSet, allSlots, int64(len(data)))
+	defer writer.Close()
+	_, err := writer.Write(data)
+	require.NoError(c.test, err)
+	location, err := writer.Finish()
+	require.NoError(c.test, err)
+	return location
+}
+
+func TestPaddingBeforeStaleFramesIsNeverReadAsData(t *testing.T) {
+	runCluster(t, 2, 1, func(t *testing.T, c *testCluster) {
+		const closedLength = 1000
+		data := c.generateData(60_000)
+		location := c.writeExtent(data)
+		descriptor := c.registry.listExtents()[0]
+		extent, err := c.maintainer.set.newHandle(descriptor.ID, descriptor.Layout)
+		require.NoError(t, err)
+
+		// A repair that encodes the stripe from the journals overwrites only the frames of the short version.
+		repair := &rebuild{extent: extent, length: closedLength, memberErrors: make([]error, 3), shards: make([]rebuiltShard, 3)}
+		repair.fenceShards(t.Context(), 0)
+		stripe := newChunk(extent, 0, closedLength)
+		defer stripe.release()
+		stripe.appendData(data[:closedLength])
+		require.NoError(t, stripe.encode())
+		require.NoError(t, repair.writeFrames(t.Context(), 0, 0, stripe.getFrames(0)))
+
+		c.requireSlice(storedBody{data, location}, closedLength, 2*format.PayloadBytes)
+	})
+}
+
+func TestAdjacentBodiesThatEndInZerosShareOneCheckOfTheFill(t *testing.T) {
+	runCluster(t, 2, 1, func(t *testing.T, c *testCluster) {
+		const bodyCount, size = 400, 1000
+		data := make([]byte, bodyCount*size)
+		location := c.writeExtent(data)
+		var ranges []record.Range
+		for index := range int64(bodyCount) {
+			ranges = append(ranges, location.Slice(index*size, size)...)
+		}
+		readCount, actual := c.countShardReads(getZeroLatency), c.generateData(len(data))
+		require.Nil(t, c.reader.ReadRanges(t.Context(), testSet, ranges, actual))
+		require.Equal(t, data, actual)
+		require.LessOrEqual(t, readCount.Load(), int64(4), "two reads of each data shard")
+	})
 }
