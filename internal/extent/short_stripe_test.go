@@ -2,6 +2,9 @@ package extent
 
 import (
 	"fmt"
+	"strings"
+	"sync/atomic"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -125,5 +128,40 @@ func TestAdjacentBodiesThatEndInZerosShareOneCheckOfTheFill(t *testing.T) {
 		require.Nil(t, c.reader.ReadRanges(t.Context(), testSet, ranges, actual))
 		require.Equal(t, data, actual)
 		require.LessOrEqual(t, readCount.Load(), int64(4), "two reads of each data shard")
+	})
+}
+
+func TestRepairThatKeepsExcessStopsIfItCannotReadTheLastStripe(t *testing.T) {
+	runStagedCluster(t, 2, 1, func(t *testing.T, c *testCluster) {
+		for range 6 {
+			require.NoError(t, c.packBody(0, 60_000))
+		}
+		var journals []*drivetest.FS
+		for _, ssd := range c.ssds {
+			journals = append(journals, ssd.CrashClone(nil))
+		}
+		require.NoError(t, c.packBody(0, 60_000)) // Only the stripe will have this body.
+		awaitStagedIdleClose()
+		c.ssds = journals
+		for member := range c.drives {
+			c.cutPower(member, nil)
+		}
+		awaitReconnection()
+
+		var isFailing atomic.Bool
+		isFailing.Store(true)
+		members := c.registry.listExtents()[0].Layout.Members
+		for _, member := range members[1:] {
+			c.drives[member].SetFaultHook(func(operation drivetest.Operation, name string) error {
+				if isFailing.Load() && operation == drivetest.OperationRead && strings.HasPrefix(name, format.ShardsDirectory) {
+					return syscall.ENOMEM
+				}
+				return nil
+			})
+		}
+		require.Error(t, c.repairPrefix(2, true))
+		isFailing.Store(false)
+		awaitReconnection()
+		c.requireBodiesWithout(int(members[1]))
 	})
 }
