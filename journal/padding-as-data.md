@@ -14,7 +14,7 @@ Each test failed before its fix.
 | The repair or the drop of a kept extent released all of its pieces. | Those past the stored length stay until the operator's release, with those of the stripe that they continue. | Writing them as stripes: a dropped extent has no layout. | `TestRepairThatKeepsExcessReleasesNoPieceOfIt`, `TestOverrideKeepsTheStagedBodiesOfLostEntries` |
 
 The repair of a kept extent also stops if more than m drives fail during its read, because it would overwrite a longer
-last stripe that it cannot decode. That check has no test.
+last stripe that it cannot decode. `TestRepairThatKeepsExcessStopsIfItCannotReadTheLastStripe` fails without that check.
 
 A catalog that has lost no entry refuses a location past a closed length, so no record points into padding.
 An upload that reads its rejected location again compares the CRC.
@@ -22,5 +22,21 @@ An upload that reads its rejected location again compares the CRC.
 ## Limits
 
 - At format version 2 a request has no fills, because the previous release would refuse it. The reader
-  checks the last frame of a piece that ends in a zero byte, with one more read. That misses padding which is followed by stale frames of a longer stripe.
+  checks a piece's first and last frame if its bytes there end in a zero, with one more read, which is not hedged. That is at most 1 in 128
+  pieces of random data. It misses a cut in an inner frame that stale frames follow, which needs one range across two bodies.
 - Kept pieces past the stored length are not protected again after the loss of an SSD.
+
+## A model's review
+
+A model that wrote none of the change found two defects, both at format version 2. Each test failed before the fix.
+
+| Defect | Fix | Test |
+|---|---|---|
+| A range that began in padding and ended in a stale frame of the longer stripe was served with zeros. | The first frame is checked too. | `TestPaddingBeforeStaleFramesIsNeverReadAsData` |
+| 400 adjacent bodies that end in zeros took 403 disk reads. | Checks share windows: at most 4 reads. | `TestAdjacentBodiesThatEndInZerosShareOneCheckOfTheFill` |
+
+Checking every frame that ends in a zero was rejected: by calculation it adds two reads to each 2 MB cell of random data.
+
+From the code alone, it found no defect in narrow or 0.1.0 extents, in the CRC check (0.1.0 already stored that CRC, and streamed reads
+compare it), with a map that lags in an upgrade (a drive accepts both requests whatever its map says), or in the release of kept pieces.
+It ran no cluster with the previous release.
