@@ -113,3 +113,11 @@ Seeds 30,001 to 40,000 then all passed on one build, 6363fb6. That build still h
 | 5018, not kept | a rebalance failed, because it had moved one marker more than it had sealed | after a correction, the walk learned from the map that a diverted slot was no longer kept before the set's log did | the walk follows the log, and a removal from a kept slot stays out of the account |
 
 Before c9eed71, seeds 6,000 to 6,959 all passed, in batches on six successive builds.
+
+## SlowDown in the steady-staging phase
+
+Seeds 49, 67 and 130 got SlowDown within 5 s of that phase's start. It shrank the SSDs half a second after a power loss of all nodes, when the dead writers' tails
+held up to 3.9 MB of a journal that now had 1 MiB. No SSD shrinks, so the phase now first lets those leases expire; its load and its assertion are unchanged.
+
+The reachable form of that state remains: if a journal is full when its writers die, uploads are refused until their leases expire, 15 s after the last change of leader.
+Shorter leases for full journals would close live extents during an overload, and were not built.

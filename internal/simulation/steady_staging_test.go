@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/poolstore/poolstore/internal/bench"
+	"github.com/poolstore/poolstore/internal/extent"
 )
 
 const (
@@ -24,6 +25,9 @@ func (o *operator) uploadWithoutParity() {
 	if servers[0].getSSD() == nil {
 		return
 	}
+	// The tails of writers that have lost power stay until their leases expire. They may exceed
+	// smallJournalBytes several times, which a journal of that capacity would never have admitted.
+	time.Sleep(2 * extent.LeaseDuration)
 	for _, s := range servers {
 		s.smallSSDBytes.Store(8 * smallJournalBytes * int64(len(s.listDevices())-1))
 		defer s.smallSSDBytes.Store(0)
