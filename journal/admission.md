@@ -42,6 +42,8 @@ The first three rows had their drives on a loop device, which doubles the operat
 - **Pacing shortened the runs of the drives' write queues,** which had relied on a backlog. They now wait up to a second for three quarters of the queue.
 - **Paying after a read through the page cache.** Only its duration shows whether it used the device. On 80 machines a hundred such reads began at once, and stalled each source for 8 s:
   the rebalance's range GETs had a p99 of 270 ms against 40. Each class now makes one at a time.
+- **A rate without a window.** A volume's burst allowance hid its cap from short compactions, so the sources' rates stood near 270 when a rebalance began. A stall shows only when it ends, and
+  requests queued in the device meanwhile: range GETs had a p99 of 870 ms for 8 s. Each class now has one request of any kind in the device.
 - **Leaving compaction on the leader.** Once its pauses were gone, it took a leader's link from 12 to 50 or 110 MB/s, with or without a move. A member copies now.
 
 ## Deleted

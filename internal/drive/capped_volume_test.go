@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -83,5 +84,33 @@ func TestConcurrentReadsThroughThePageCacheDoNotBurstPastTheGate(t *testing.T) {
 		_, err := volume.ReadAt(nil, 0)
 		require.NoError(t, err)
 		require.Less(t, time.Since(startTime), time.Millisecond)
+	})
+}
+
+// stalledVolume counts the requests that have reached it, and answers them after a second.
+type stalledVolume struct {
+	drive.File
+	requestCount atomic.Int64
+}
+
+func (v *stalledVolume) ReadAt(destination []byte, _ int64) (int, error) {
+	v.requestCount.Add(1)
+	time.Sleep(time.Second)
+	return len(destination), nil
+}
+
+func TestBackgroundRequestsDoNotQueueInAStalledVolume(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		nodeGate, volume := admission.NewGate(admission.Resource{}), &stalledVolume{}
+		load := &schedulerLoad{scheduler: drive.NewScheduler(nodeGate), disk: volume}
+		nodeGate.RecordClient()
+		defer load.tasks.Wait()
+		for index := range int64(50) {
+			load.tasks.Go(func() {
+				load.read(admission.WithClass(t.Context(), admission.ClassMove), make([]byte, drive.BlockSize), index<<30)
+			})
+		}
+		time.Sleep(900 * time.Millisecond)
+		require.EqualValues(t, 1, volume.requestCount.Load())
 	})
 }

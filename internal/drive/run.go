@@ -32,10 +32,11 @@ const (
 // Run is the permission to use a drive. It is not safe for concurrent use. Writes through the
 // page cache and operations on metadata need none of its methods; they only belong between StartRun and End.
 type Run struct {
-	scheduler   *Scheduler
-	ctx         context.Context
-	class       admission.Class
-	arrivalTime time.Time
+	scheduler      *Scheduler
+	ctx            context.Context
+	class          admission.Class
+	arrivalTime    time.Time
+	hasRequestLock bool
 
 	// These are guarded by the scheduler's mutex.
 	isActive  bool
@@ -53,7 +54,8 @@ func (r *Run) Yield() error { return r.scheduler.yield(r) }
 // ReadAt reads from a file that was opened with Direct. The type of file must be comparable.
 func (r *Run) ReadAt(file File, destination []byte, offset int64) (int, error) {
 	return r.splitTransfer(destination, offset, func(request []byte, offset int64) (int, error) {
-		if err := r.prepareOperation(1, 0); err != nil {
+		defer r.endRequest()
+		if err := r.beginRequest(0); err != nil {
 			return 0, err
 		}
 		startTime := time.Now()
@@ -70,12 +72,38 @@ func (r *Run) ReadAt(file File, destination []byte, offset int64) (int, error) {
 func (r *Run) WriteAt(file File, data []byte, offset int64) (int, error) {
 	defer r.scheduler.updateDevice(func(device *deviceModel) { device.hasUnsyncedWrite = true })
 	return r.splitTransfer(data, offset, func(request []byte, offset int64) (int, error) {
-		if err := r.prepareOperation(1, len(request)); err != nil {
+		defer r.endRequest()
+		if err := r.beginRequest(len(request)); err != nil {
 			return 0, err
 		}
 		defer r.recordDelay(time.Now(), len(request))
 		return file.WriteAt(request, offset)
 	})
+}
+
+// lockIfGated takes the request lock of the run's class, and reports true, if the gate applies to the run.
+func (r *Run) lockIfGated() bool {
+	if s := r.scheduler; s.gate.IsLimited(r.class) && !s.IsHardDisk() {
+		s.requestLocks[r.class] <- struct{}{}
+		r.hasRequestLock = true
+	}
+	return r.hasRequestLock
+}
+
+// beginRequest precedes a direct transfer, and endRequest follows it, also after an error. The holder of
+// a lock never yields, even if the drive now counts as a hard disk: the runs that wait for the lock are active.
+func (r *Run) beginRequest(writeBytes int) error {
+	if r.lockIfGated() {
+		return r.scheduler.gate.Wait(r.ctx, 1)
+	}
+	return r.prepareOperation(1, writeBytes)
+}
+
+func (r *Run) endRequest() {
+	if r.hasRequestLock {
+		r.hasRequestLock = false
+		<-r.scheduler.requestLocks[r.class]
+	}
 }
 
 // recordDelay takes a transfer of any class that has just ended.
@@ -88,10 +116,8 @@ func (r *Run) ReadCached(file File, destination []byte, offset int64) (int, erro
 	if err := r.Yield(); err != nil {
 		return 0, err
 	}
-	if s := r.scheduler; s.gate.IsLimited(r.class) && !s.IsHardDisk() {
-		s.cachedReadLocks[r.class] <- struct{}{}
-		defer func() { <-s.cachedReadLocks[r.class] }()
-	}
+	r.lockIfGated()
+	defer r.endRequest()
 	startTime := time.Now()
 	count, err := file.ReadAt(destination, offset)
 	if time.Since(startTime) > cacheLatency+getTransferTime(int64(count), cacheBytesPerSecond) && !r.scheduler.IsHardDisk() {

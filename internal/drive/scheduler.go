@@ -55,9 +55,10 @@ var driveQueue = queuewait.NewQueue("drive")
 type Scheduler struct {
 	// largeTransferLock keeps the large transfers of clients from interleaving on a hard disk.
 	largeTransferLock chan struct{}
-	// cachedReadLocks serializes each class's reads through the page cache, which pass the gate only afterwards.
-	cachedReadLocks [admission.ClassCount]chan struct{}
-	gate            *admission.Gate
+	// requestLocks keeps one request of each gated class in the device. The gate learns of a stall only when it ends,
+	// and of a read through the page cache only afterwards. Without the locks, a second of requests could queue meanwhile.
+	requestLocks [admission.ClassCount]chan struct{}
+	gate         *admission.Gate
 
 	mutex           sync.Mutex
 	device          deviceModel
@@ -81,8 +82,8 @@ func NewScheduler(nodeGate *admission.Gate) *Scheduler {
 		largeTransferLock: make(chan struct{}, 1), gate: nodeGate.NewSibling(deviceResource),
 		device: newDeviceModel(), accountTime: time.Now(),
 	}
-	for class := range s.cachedReadLocks {
-		s.cachedReadLocks[class] = make(chan struct{}, 1)
+	for class := range s.requestLocks {
+		s.requestLocks[class] = make(chan struct{}, 1)
 	}
 	return s
 }
