@@ -42,7 +42,7 @@ So the gain from run 2 to run 3 is not the commit's alone.
 
 ### Small versions
 
-Runs 1 to 5 share machines.
+Runs 1 to 5 share machines, and so do runs 7 to 9. Each row of runs 5, 8 and 9 is a single period of 20 s.
 
 | Run | Commit and change | Versions a second | PUT p99 in ms, paused and running | Listing | Where the slowest 1% waited |
 |---|---|---|---|---|---|
@@ -57,6 +57,14 @@ Runs 1 to 5 share machines.
 | | on | 54,600 | 35, 37 | 60, 58 | |
 | 6 | db048e3, zero-filled log segments, one vote on a leader's node; link × 2 | 110,400 | 86, 91 | 102, 127 | One leader, whose host withheld up to 1.7 cores. It was replaced 105 s into the move. |
 | | log's queue × 0.4 | 54,900 | 139, 121 | 130, 154 | The same. Afterwards PUT p99 was 46. |
+| 7 | 3f13b54, relays | 95,100 | 42, 68 | 55, 83 | No single queue or node: every round was a quarter longer. A leader handled 10,000 packets a second, from 13,500. |
+| 8 | e9fe831, log's queue × 0.25 | 49,800 | 52, 52 | 55, 54 | Afterwards PUT p99 was 43. |
+| | × 0.5 | 108,600 | 47, 52 | 50, 71 | |
+| | × 0.25 | 36,100 | 39, 44 | 47, 53 | The sources were running out of versions. |
+| 9 | cb64676, log's queue × 0.5; pacing up to 15 ms | 72,900 | 44, 54 | 54, 58 | |
+| | up to 5 ms | 111,800 | 36, 45 | 59, 60 | `raft_proposal` 8 ms, `raft_commit` 11 |
+| | up to 15 ms | 125,600 | 35, 44 | 45, 52 | `raft_proposal` 12 ms, `raft_commit` 9 |
+| | up to 5 ms | 69,800 | 37, 44 | 42, 54 | |
 
 ## The main job on 80 machines
 
