@@ -86,6 +86,40 @@ decommission. All six errors were in the first fault. The audit of 4.8 million v
 - A slow leader was replaced four times. The last replacement chose a node that had itself been replaced, and it then had 90% of the leaders' slowest waits.
 - A listing's median rose from 26 to 34 ms between the first and the last state with no move.
 
+### Archive, 7d7589c: not valid
+
+The same plan and faults on other machines, with 296 GB. One error, in the first fault. The audit of 5.2 million versions was clean. In the load, 494 requests got SlowDown and three
+failed otherwise; the two of those that were recorded had no answer for 30 s.
+
+| p99 in ms | MB/s | PUT | Marker | Version delete | Range GET | Listing |
+|---|---|---|---|---|---|---|
+| No move | | 65 | 35 | 36 | 53 | 54 |
+| Rebalance | 381 | 67 | 38 | 39 | 77 | 72 |
+| Afterwards | | 57 | 32 | 32 | 48 | 45 |
+| Decommission | 278 | 51 | 35 | 36 | 51 | 70 |
+| Afterwards | | 44 | 28 | 28 | 38 | 50 |
+
+- The worst ratios were 1.44 (range GET, 1.02 to 7.29) and 1.28 (listing, 0.83 to 1.55). The reference was slow too: hosts withheld up to two cores, and `member_append_body` had a p99 of 58 ms.
+- The burst at the start remained. Two source pools had 12,800 waits of over 50 ms in `drive` in the first 9 s. In every later window of 8 s, range GET p99 was 49 to 70 ms.
+- With no move, no node sent over 15 MB/s.
+
+### Small versions, 7d7589c: valid
+
+30 million versions on four drives in each node, 50,000 requests a second. A leader of the new pool lost its power for 10 s in the rebalance, and all 24 errors were in that fault.
+The audit of 46.6 million versions was clean.
+
+| p99 in ms | Versions a second | PUT | Marker | Version delete | GET | Listing |
+|---|---|---|---|---|---|---|
+| No move | | 43 | 32 | 33 | 37 | 61 |
+| Rebalance | 43,300 | 44 | 33 | 36 | 38 | 71 |
+| Afterwards | | 37 | 28 | 28 | 32 | 55 |
+| Decommission | 87,100 | 41 | 31 | 33 | 36 | 65 |
+| Afterwards | | 37 | 28 | 28 | 32 | 54 |
+
+- The worst ratios were the listing's: 1.15 (1.03 to 1.23) and 1.06 (0.92 to 1.18). The reference was 1.15 to 1.18 times the quiet minutes; against those, the worst were 1.28 and 1.20.
+- The longest wait of a key operation was `leader_append_body`, with a p99 of 19 ms with and without a move.
+- A slow leader was replaced 18 times, nine of them during the load. The largest node used 1,238 MiB.
+
 ## What the instruments taught
 
 - **The first setting of a sweep is at a disadvantage.** Its periods hold the handoff and the gates' slow start, and more of its reads need a source.
