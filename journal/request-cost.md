@@ -53,12 +53,12 @@ The samples include the start of the nodes.
 
 So all four suspects were wrong: together they cost about 2 µs. Pooling the fast path's request, and reusing the reader of log commands, were not measured alone.
 
-Two larger causes were elsewhere:
+Two faults were found on the way:
 
 - **The generator ran on 32 processors instead of 8.** It now starts the nodes itself, and the governor took each goroutine that waited for a node's exit
-  for an active one. With that fixed, it uses 38 µs for a GET instead of 48 to 54. No change in the servers' CPU could be resolved.
+  for an active one. With that fixed, it uses 38 µs for a GET instead of 48 to 54. The two tables above were measured before this fix.
 - **Leaders asked for [relays](relays.md) on one machine.** At saturation every probe waited for a CPU, so the loopback passed for a slow network. A GET took up to
-  1.87 messages instead of 1.07, and 168 to 173 µs instead of 141 to 150. The decision now also uses the kernel's shortest round trip.
+  1.87 messages instead of 1.07. The decision now also uses the kernel's shortest round trip. That restored the count, but no gain in CPU could be resolved.
 
 ## The governor stays
 
@@ -67,3 +67,22 @@ cost 201 and 234 µs, against 162 and 155 as shipped, and a PUT 268 and 293 agai
 
 It does not explain the latency of moves. In a move under 50,000 requests a second, the p99 of the wait for a processor rose from 0.3 to 1.0 ms,
 and that of a log sync from 2.2 to 26 ms. A move without the governor was not measured.
+
+## Result: the target is missed
+
+Three alternating runs, with some contention on the host:
+
+| | GETs a second | µs | PUTs a second | µs | Markers, µs |
+|---|---|---|---|---|---|
+| 0.1.0 | 119,700, 131,000, 133,700 | 165, 133, 134 | 78,000, 82,700, 87,800 | 206, 173, 169 | 124, 119, 118 |
+| bf02ff5 | 112,400, 119,500, 127,700 | 179, 173, 166 | 84,500, 86,400, 95,100 | 214, 212, 201 | 155, 144, 138 |
+
+The gap is wider than in the first table, and that is not traced. One guess is that the generator on 8 processors wakes the servers more often, which only
+the poller would absorb. With that generator, and relays on, a GET cost 181 and 185 µs with `net/http` alone, 162 and 155 with the fast path, and 142 and 152
+with all three parts. So the poller deserves another measurement.
+
+## Open: a stall in a decommission on one disk
+
+In two runs of `poolbench move --versions 8000000 --rate 50000 --connections 2048`, the decommission's PUT p99 was 623 and 590 ms, against 15 with no move.
+In the second, the six worst seconds each discarded 390 to 560 MiB; a second with a p99 under 18 ms discarded 90 on average. The probable cause is that a drive paces a
+deletion of up to 256 extents for 3 s, and then frees the rest at once. Requests of 4 extents are the next thing to try: their one run met a contended host and showed nothing.
