@@ -304,3 +304,10 @@ func TestFastResponseFollowsAnUnreadBodyAndAnnouncesItsTruncation(t *testing.T) 
 	require.Contains(t, description, "403")
 	require.True(t, isClosed, "the response must have Connection: close")
 }
+
+func TestRefusedRequestThatWithholdsItsBodyIsEvicted(t *testing.T) {
+	server, _ := startFastRequest(t, formatRequest("PUT /", "Content-Length: 9\r\n", ""), func(writer http.ResponseWriter, _ *http.Request) {
+		http.Error(writer, "access denied", http.StatusForbidden)
+	})
+	require.Equal(t, http.StatusOK, sendText(t, server, getRequest).readStatus(), "the limit is one connection")
+}

@@ -90,7 +90,7 @@ func (r *fastResponse) completeHead(bodyPrefix []byte, isFinished bool) {
 	r.isHeadComplete = true
 	head := r.writer.AvailableBuffer()
 	// If a response precedes the end of the request's body, nginx promises its client keep-alive and then disconnects it.
-	if !r.isLast && r.requestBody != nil && !r.requestBody.discardRemainder() {
+	if !r.isLast && r.requestBody != nil && !r.discardRequestBody(isFinished) {
 		head, r.isLast = appendHeader(head, "Connection", "close"), true
 	}
 	if r.needsContentType && len(bodyPrefix) > 0 {
@@ -106,6 +106,15 @@ func (r *fastResponse) completeHead(bodyPrefix []byte, isFinished bool) {
 		head, r.remainingBytes, r.isChunked = append(head, "Transfer-Encoding: chunked\r\n"...), 0, true
 	}
 	_, _ = r.writer.Write(append(head, "\r\n"...)) // a bufio.Writer repeats its error in Flush
+}
+
+// discardRequestBody reports whether the whole body has arrived. The connection can be evicted meanwhile.
+func (r *fastResponse) discardRequestBody(isFinished bool) bool {
+	if !isFinished {
+		r.conn.socket.markIdle()
+		defer r.conn.socket.markActive()
+	}
+	return r.requestBody.discardRemainder()
 }
 
 func (r *fastResponse) Write(data []byte) (int, error) {
