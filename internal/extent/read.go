@@ -272,7 +272,9 @@ func (r *rangeRead) confirmFills(ctx context.Context, pieces []piece) {
 		_ = loaded.load(ctx, []uint8{extent.Members[shard]}, func() bool { return true }) // An error leaves every fill 0.
 		r.addMissed(slices.DeleteFunc(groups[index], func(unconfirmed piece) bool {
 			row, _ := unconfirmed.getRows()
-			return loaded.getFill(shard, row) >= unconfirmed.getMinFill()
+			fill := loaded.getFill(shard, row)
+			// The data is copied again, because a repair may have replaced the frame since the first read.
+			return fill >= unconfirmed.getMinFill() && loaded.readCell(unconfirmed.dst, unconfirmed.offset, fill)
 		}), nil)
 	})
 }
