@@ -70,3 +70,15 @@ counted each version once in a pass and in a comparison. Two limits remain:
 | 3e8e51e refits the dry run's rates. | Two of its test's three runs supplied the fit, so they are no independent evidence. |
 
 No defect was found in 997badb, 04b9c1f, 2447e89, 63a3a5e, 9430a2e, dddb8da, 67bb7d5, 8c8f396, 4f584da, 722db4b, e9fe831, b05dd86, 9184f22, 669adef or 1e0414c.
+
+## A review of the reviewers' fixes
+
+Another model read d220b36, 1c9da17, cfd24af, cb64676 and c441581. The first two findings have tests that failed before their fixes.
+
+| Finding | State |
+|---|---|
+| After cb64676, a refused request that withheld its body could not be evicted for 60 s. | Fixed |
+| At format version 2, a repair between a read and the check of its fill left padding in the result. | Fixed |
+| After cfd24af, a leader of the previous release can end the protection of an override's files for good. | Open; no worse than that release. See [replication](../docs/replication.md). |
+| In c441581, a cancelled run waits for its class's request lock, and keeps its buffer meanwhile. | Open |
+| c441581 gives staging a queue depth of 1 on a gated drive, which may lower the PUT rate on slow volumes. | Not measured |
