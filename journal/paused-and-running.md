@@ -120,6 +120,21 @@ The audit of 46.6 million versions was clean.
 - The longest wait of a key operation was `leader_append_body`, with a p99 of 19 ms with and without a move.
 - A slow leader was replaced 18 times, nine of them during the load. The largest node used 1,238 MiB.
 
+## A rebalance on 1,000 nodes, d2b37cd: not valid
+
+200 machines, 6+2, 50,000 requests a second from 32 more. The load was ended after 330 s, at 277 million versions; about 0.1% of its requests got SlowDown, and no client gave up.
+One machine lost its power for 10 s, and another was cut off for 10 s. The run ended with the rebalance, to leave machine time for the archive, so it has **no decommission, no quiet minute and no audit**.
+One client's results were lost, so the latencies and errors are those of the other 31. All six errors were requests through the machine that lost its power.
+
+| p99 in ms | Versions a second | PUT | Marker | Version delete | GET | Listing |
+|---|---|---|---|---|---|---|
+| No move | | 38 | 27 | 28 | 33 | 118 |
+| Rebalance of 56.5 million | 246,500 | 45 | 32 | 35 | 38 | 207 |
+
+- The listing's ratio was 1.76 (1.35 to 2.08), the version delete's 1.25, and the others' at most 1.18. The p99 of `list_round`, which waits for the slowest of all sets, rose from 65 to 143 ms.
+- The rate was about 350,000 a second for the first 95 s, and 93,000 near the end. The cause of that tail is not traced.
+- The largest node used 853 MiB under the traffic. A slow leader was replaced 87 times.
+
 ## What the instruments taught
 
 - **The first setting of a sweep is at a disadvantage.** Its periods hold the handoff and the gates' slow start, and more of its reads need a source.
