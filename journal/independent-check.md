@@ -199,7 +199,8 @@ missing fsync in either. Three short runs, with power losses of all 18 nodes dur
 
 ### Format version 3
 
-These runs shared one machine of 32 cores with other work, at load averages of 50 to 345. The old release is c9eed71.
+These runs shared one machine of 32 cores with other work, at load averages of 8 to 345. The old release is c9eed71.
+They killed processes, which keeps the page cache, so none of them tests an fsync. No run on separate machines has covered this format version.
 
 | Commit | Script | Operations | Acknowledged writes | Unknown writes | Bodies read back | Result |
 |---|---|---|---|---|---|---|
@@ -218,6 +219,13 @@ These runs shared one machine of 32 cores with other work, at load averages of 5
 | 1e0414c | `run-import.sh` | | | | 20,619 | passed |
 | 1e0414c | `run-operator.sh` | 99,895 | 41,732 | 178 | 13,632 | passed |
 | 1e0414c | `run-upgrade.sh` | 158,114 | 66,350 | 45 | 20,590 | passed |
+| aaeb4e6 | `run-local.sh` | 69,810 | 29,864 | 17 | 10,028 | passed |
+| aaeb4e6 | `run-local.sh` from the old release | 88,925 | 37,799 | 51 | 12,507 | passed |
+| aaeb4e6 | `run-devices.sh` | 86,565 | 36,368 | 165 | 11,846 | passed |
+| aaeb4e6 | `run-import.sh` | | | | 21,992 | passed |
+| aaeb4e6 | `run-operator.sh` | 84,534 | 35,978 | 108 | 11,936 | passed |
+| aaeb4e6 | `run-upgrade.sh` | 137,723 | 58,472 | 16 | 18,384 | passed |
+| aaeb4e6 | 18 local processes, 4+2 in three racks, buffered I/O | 202,928 | 86,094 | 861 | 30,252 | passed (5) |
 
 The history of an aborted run was not checked.
 
@@ -227,6 +235,7 @@ The history of an aborted run was not checked.
 | 2 | The script looked for the word "behind" in `status`, which says that the best log ends before a committed index. | It looks for the remedy, the original SSDs. |
 | 3 | A resumed run moved nothing for 20 s. The recorder sent a stop every 6 s, and each halted the move for the 5 s until its refusal. | The file `no-stops` suspends the stops. The other scripts still send them, so they move little while a node is down. |
 | 4 | As 1, at a load of 345: two runs moved their first versions after 5.3 and 3.7 s. | None. |
+| 5 | `independent wait` timed out twice, because throttled runs moved their first versions after 3.8 to 7 s. The plan went on, and the kill of a rack in the first phase does not count as in mid-move. | None. |
 
 ## Findings
 
