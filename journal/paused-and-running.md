@@ -135,6 +135,20 @@ One client's results were lost, so the latencies and errors are those of the oth
 - The rate was about 350,000 a second for the first 95 s, and 93,000 near the end. The cause of that tail is not traced.
 - The largest node used 853 MiB under the traffic. A slow leader was replaced 87 times.
 
+## Emulated hard disks, c9eed71 against c441581: not valid
+
+Medians of three alternating runs on an otherwise idle machine, with 16 GB stored. All 12 audits were clean.
+
+| | c9eed71 | c441581 |
+|---|---|---|
+| No clients: rebalance and decommission, MB/s | 638, 794 | 620, 801 |
+| 300 requests a second | 587, 624 | 492, 613 |
+| GET up to 1 MiB, p99 in ms: no move, rebalance, decommission | 26, 55, 50 | 31, 33, 50 |
+| Its maximum | 63, 162, 199 | 65, 105, 89 |
+| PUT up to 1 MiB, p99 | 18, 82, 137 | 18, 40, 158 |
+
+The loaded rebalance gives up 16% of its rate for that latency. Neither the decommission's slow PUTs nor the slower GETs with no move were traced.
+
 ## What the instruments taught
 
 - **The first setting of a sweep is at a disadvantage.** Its periods hold the handoff and the gates' slow start, and more of its reads need a source.
