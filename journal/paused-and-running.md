@@ -103,6 +103,24 @@ failed otherwise; the two of those that were recorded had no answer for 30 s.
 - The burst at the start remained. Two source pools had 12,800 waits of over 50 ms in `drive` in the first 9 s. In every later window of 8 s, range GET p99 was 49 to 70 ms.
 - With no move, no node sent over 15 MB/s.
 
+### Archive, aaeb4e6: not valid, by its rebalance
+
+The same plan and faults on other machines again, with 297 GB. Two errors, in the first fault. The audit of 4.4 million versions was clean. The load ran at 1,980 MB/s; 19 requests got SlowDown,
+and one had no answer for 30 s. A fault test ran on 22 further machines of the same network during the reference and the first half of the rebalance.
+
+| p99 in ms | MB/s | PUT | Marker | Version delete | Range GET | Listing |
+|---|---|---|---|---|---|---|
+| No move | | 29 | 20 | 21 | 26 | 31 |
+| Rebalance | 457 | 37 | 25 | 28 | 39 | 39 |
+| Afterwards | | 38 | 28 | 29 | 35 | 38 |
+| Decommission | 580 | 32 | 22 | 23 | 32 | 35 |
+| Afterwards | | 31 | 21 | 22 | 28 | 34 |
+
+- The decommission kept the limit: range GET 1.21 (1.12 to 1.79), and the others at most 1.12.
+- The rebalance did not: range GET 1.50 (1.22 to 10.7), version delete 1.38 (1.26 to 1.47), listing 1.27, PUT 1.25.
+- No burst came at the rebalance's start, but one did 15 s later: 8,400 waits of over 50 ms in `drive` on one source pool. Its cause is not traced.
+- The new pool's first leader had about 80% of the slowest waits in `leader_commit` and `leader_append_body`. It was replaced.
+
 ### Small versions, 7d7589c: valid
 
 30 million versions on four drives in each node, 50,000 requests a second. A leader of the new pool lost its power for 10 s in the rebalance, and all 24 errors were in that fault.
