@@ -226,7 +226,9 @@ They killed processes, which keeps the page cache, so none of them tests an fsyn
 | aaeb4e6 | `run-operator.sh` | 84,534 | 35,978 | 108 | 11,936 | passed |
 | aaeb4e6 | `run-upgrade.sh` | 137,723 | 58,472 | 16 | 18,384 | passed |
 | aaeb4e6 | 18 local processes, 4+2 in three racks, buffered I/O | 202,928 | 86,094 | 861 | 30,252 | passed (5) |
+| aaeb4e6 | The same on separate machines, with power losses | 506,691 | 220,827 | 957 | 70,501 | passed |
 
+The last history was checked without a list of required faults. Power losses of a rack and of all servers, partitions and empty SSDs each began during both a rebalance and a decommission.
 The history of an aborted run was not checked.
 
 | | Cause | Change |
