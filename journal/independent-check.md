@@ -199,8 +199,8 @@ missing fsync in either. Three short runs, with power losses of all 18 nodes dur
 
 ### Format version 3
 
-These runs shared one machine of 32 cores with other work, at load averages of 8 to 345. The old release is c9eed71.
-They killed processes, which keeps the page cache, so none of them tests an fsync. No run on separate machines has covered this format version.
+All runs but the last shared one machine of 32 cores with other work, at load averages of 8 to 345. The old release is c9eed71.
+They killed processes, which keeps the page cache, so none of them tests an fsync.
 
 | Commit | Script | Operations | Acknowledged writes | Unknown writes | Bodies read back | Result |
 |---|---|---|---|---|---|---|
