@@ -82,6 +82,9 @@ func (r *run) storeVersions(ctx context.Context, w *worker, task loadTask) error
 			}
 			version.Flags |= history.Preloaded
 			err := w.writeVersion(version)
+			if err != nil {
+				err = fmt.Errorf("%s of %d bytes, after %v: %w", operation, version.Size, time.Since(start).Round(time.Millisecond), err)
+			}
 			if !errors.Is(err, s3client.ErrNotSent) {
 				r.recordRequest(operation, start, version.Size, err)
 			}

@@ -111,7 +111,7 @@ func (w *worker) uploadParts(event *history.Event) error {
 			sender.attachBody(&event.Version, (number-1)*partSize, min(number*partSize, event.Size))
 			response, err := sender.conn.Do(request)
 			if err != nil {
-				return fmt.Errorf("upload part: %w", err)
+				return fmt.Errorf("upload part %d of %d: %w", number, len(parts), err)
 			}
 			parts[number-1] = fmt.Sprintf("<Part><PartNumber>%d</PartNumber><ETag>%s</ETag></Part>",
 				number, response.GetHeader("etag"))

@@ -32,6 +32,8 @@ const (
 	// maxAdmissionWait is how long a body waits for earlier ones. It covers several writes of stripes, and leaves
 	// time for the refusal to reach a client whose timeout is 30 s.
 	maxAdmissionWait = 12 * time.Second
+	// slowAppendTime is from when an append is logged. Bodies up to maxSmallBodyBytes are too many for that.
+	slowAppendTime = 5 * time.Second
 )
 
 var packerQueue = queuewait.NewQueue("packer")
@@ -80,6 +82,8 @@ type appendRequest struct {
 	arrivalTime time.Time
 	refusalTime time.Time // when the journals first had no room for it
 	isBodyOwned bool      // the extent may keep body after done has run
+	// These are the times from arrivalTime until it had its memory, and its last offset.
+	memoryWait, offsetWait time.Duration
 
 	offset int64
 	// The request is durable when its extent is flushed up to flushEnd and journaled up to journalEnd, and isStaging is
@@ -137,25 +141,21 @@ func (p *Packer) Append(ctx context.Context, set clustermap.SetID, body Body) (r
 	if err != nil {
 		return nil, err
 	}
-	arrivalTime := time.Now()
-	if err := p.reserveMemory(ctx, target, getAppendCost(body.Data)); err != nil {
-		return nil, err
-	}
 	var location record.Location
 	result := make(chan error, 1)
-	p.submitRequest(
-		&appendRequest{
-			set:         target,
-			slot:        body.Slot,
-			hint:        body.Hint,
-			body:        body.Data,
-			arrivalTime: arrivalTime,
-			done: func(appended record.Location, err error) {
-				location = appended
-				result <- err
-			},
+	request := &appendRequest{
+		set: target, slot: body.Slot, hint: body.Hint, body: body.Data, arrivalTime: time.Now(),
+		done: func(appended record.Location, err error) {
+			location = appended
+			result <- err
 		},
-	)
+	}
+	if err := p.reserveMemory(ctx, target, getAppendCost(body.Data)); err != nil {
+		request.logIfSlow(err)
+		return nil, err
+	}
+	request.memoryWait = time.Since(request.arrivalTime)
+	p.submitRequest(request)
 	select {
 	case err := <-result:
 		return location, err
@@ -275,7 +275,15 @@ func (p *Packer) completeRequest(request *appendRequest, location record.Locatio
 	}
 	p.appendMemory.Release(getAppendCost(request.body))
 	request.set.pendingAppends.Release(getAppendCost(request.body))
+	request.logIfSlow(err)
 	request.done(location, err)
+}
+
+func (r *appendRequest) logIfSlow(err error) {
+	if total := time.Since(r.arrivalTime); total >= slowAppendTime && len(r.body) > maxSmallBodyBytes {
+		r.set.client.config.Logger.Warn("slow append", "set", r.set.id, "size", len(r.body), "until_memory", r.memoryWait,
+			"until_offset", r.offsetWait, "total", total, "failovers", r.failovers, "journals_were_full", !r.refusalTime.IsZero(), "error", err)
+	}
 }
 
 func (p *Packer) handleRequestClose(_ clustermap.NodeID, request []byte) {

@@ -255,7 +255,8 @@ func (p *setPacker) assignRequest(request *appendRequest) *sharedExtent {
 		return nil
 	}
 	if !request.isBodyOwned { // The catalog server observes the bodies that travel with their records.
-		packerQueue.ObserveSince(request.arrivalTime)
+		request.offsetWait = time.Since(request.arrivalTime)
+		packerQueue.Observe(request.offsetWait)
 	}
 	extent.addBody(request)
 	return extent

@@ -71,7 +71,7 @@ func (n *Node) startServices(id clustermap.NodeID) (control.Services, error) {
 	})
 	s.Objects = objects.New(objects.Config{
 		View: view, Catalog: s.Catalog.ObjectClient, Extents: s.Extents, Packer: s.Packer, Tiers: s.Tiers,
-		DivertFullSets: view.DivertFullSets, DayLength: config.DayLength, Now: config.Now, Faults: &n.faults,
+		DivertFullSets: view.DivertFullSets, DayLength: config.DayLength, Now: config.Now, Faults: &n.faults, Logger: logger,
 	})
 	s.Throttle = throttle.New(throttle.Config{Transport: transport, View: view, Faults: &n.faults, Registerer: registry})
 	s.s3 = s3api.NewHandler(s3api.Config{

@@ -1,6 +1,7 @@
 package objects
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -17,13 +18,11 @@ import (
 const (
 	// maxReplayBytes bounds the buffers through which spooled bodies are appended. No client can hold them.
 	maxReplayBytes = 8 * extent.MaxPackedBytes
-	// After these timeouts, for a replay buffer and for the append of one part, a client gets SlowDown before it
-	// gives up, which many do after 30 s. One timeout for both would, under overload, cancel every body midway.
+	// replayWaitTimeout leaves most of maxUploadWait to the appends. Otherwise overload would cancel every body midway.
 	replayWaitTimeout = 8 * time.Second
-	appendTimeout     = 18 * time.Second
 )
 
-var errPackTimeout = fmt.Errorf("%w: the body was not stored in time", catalog.ErrOverloaded)
+var errNoReplayBuffer = fmt.Errorf("%w: earlier bodies have held all buffers for %v", catalog.ErrOverloaded, replayWaitTimeout)
 
 // bodyParts passes a body to visit in parts of up to extent.MaxPackedBytes. It may be called again.
 type bodyParts func(visit func(data []byte) error) error
@@ -36,11 +35,10 @@ func (s *Service) spoolAndStore(
 	if err != nil {
 		return err
 	}
+	getUploadTimer(ctx).recordProgress(int(size))
 	partBytes := min(size, extent.MaxPackedBytes)
-	waitContext, cancel := context.WithTimeoutCause(ctx, replayWaitTimeout, errPackTimeout)
-	defer cancel()
-	if s.replayBytes.Acquire(waitContext, partBytes) != nil {
-		return context.Cause(waitContext)
+	if !reserveBuffer(ctx, s.replayBytes, partBytes, replayWaitTimeout) {
+		return cmp.Or(context.Cause(ctx), errNoReplayBuffer)
 	}
 	defer s.replayBytes.Release(partBytes)
 	buffer := rpc.GetBuffer(int(partBytes))
@@ -72,14 +70,11 @@ func receiveBody(source io.Reader, size int64, destination io.Writer) (body stor
 }
 
 func (s *Service) packAndCommit(ctx context.Context, target catalog.Target, parts bodyParts, body storedBody, commit func(storedBody) error) error {
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
 	hint := extent.RecordHint{Bucket: target.Bucket, Key: target.Key}
 	for attempt := 1; ; attempt++ {
 		slot, owner := s.GetOwner(target.Bucket, target.Key)
 		body.Set, body.Location = owner, nil
 		err := parts(func(data []byte) error {
-			defer time.AfterFunc(appendTimeout, func() { cancel(errPackTimeout) }).Stop()
 			location, err := s.packer.AppendAtMember(ctx, owner, extent.Body{Slot: slot, Hint: hint, Data: data})
 			body.Location = joinLocations(body.Location, location)
 			return err

@@ -1,12 +1,14 @@
 package objects
 
 import (
+	"cmp"
 	"context"
 	"crypto/md5"
 	"errors"
 	"fmt"
 	"hash"
 	"io"
+	"time"
 
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/checksum"
@@ -15,7 +17,10 @@ import (
 
 // Put stores a body and commits it as a version or a part.
 func (s *Service) Put(ctx context.Context, request *PutRequest) (result catalog.PutResult, err error) {
-	err = s.storeBody(ctx, request.Target, request.Body, request.Size, func(body storedBody) (err error) {
+	ctx, timer, stopTimer := startUploadTimer(ctx, request.Body, cmp.Or(request.ArrivalTime, time.Now()))
+	err = s.storeBody(ctx, request.Target, timer, request.Size, func(body storedBody) (err error) {
+		timer.enterStage(stageCommit)
+		defer timer.enterStage(stageStore)
 		put := catalog.PutRequest{Target: request.Target, Body: body.Body}
 		put.Immutable = record.Immutable{Size: body.size, BodyCRC: body.crc}
 		put.Immutable.MD5, put.Immutable.Checksum = request.Body.GetDigests()
@@ -28,6 +33,11 @@ func (s *Service) Put(ctx context.Context, request *PutRequest) (result catalog.
 		result.WriteResult, err = s.PutVersion(ctx, &put)
 		return err
 	})
+	stopTimer()
+	if err != nil && errors.Is(context.Cause(ctx), errUploadTimeout) && !errors.Is(err, catalog.ErrOutcomeUnknown) {
+		err = errUploadTimeout
+	}
+	timer.logIfSlow(s.logger, request, err)
 	return result, err
 }
 

@@ -3,6 +3,7 @@ package objects
 import (
 	"errors"
 	"io"
+	"time"
 
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/record"
@@ -35,6 +36,8 @@ type PutRequest struct {
 	PartNumber uint16
 	Size       int64 // negative if unknown
 	Body       BodyReader
+	// ArrivalTime, if not zero, is since when the client has been waiting.
+	ArrivalTime time.Time
 }
 
 // Attributes is what a client attaches to a new version.

@@ -6,6 +6,8 @@
 package objects
 
 import (
+	"cmp"
+	"log/slog"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -25,6 +27,7 @@ type Config struct {
 	Packer  *extent.Packer
 	Tiers   *tier.Registry
 	Faults  *fault.Registry // may be nil
+	Logger  *slog.Logger    // may be nil
 	// DivertFullSets, if set, returns once full sets have handed off their slots, where another set has room.
 	DivertFullSets func(refusing clustermap.SetID) error
 	// DayLength replaces the calendar day in restores and lifecycle rules unless zero. It is for tests.
@@ -41,6 +44,7 @@ type Service struct {
 	packer                   *extent.Packer
 	tiers                    *tier.Registry
 	faults                   *fault.Registry
+	logger                   *slog.Logger
 	bufferBytes, replayBytes *semaphore.Weighted
 	divertFullSets           func(clustermap.SetID) error
 	dayLength                time.Duration
@@ -60,6 +64,7 @@ func New(config Config) *Service {
 		replayBytes:    semaphore.NewWeighted(maxReplayBytes),
 		tiers:          config.Tiers,
 		faults:         config.Faults,
+		logger:         cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
 		bufferBytes:    semaphore.NewWeighted(maxBufferedBytes),
 		divertFullSets: config.DivertFullSets,
 		dayLength:      config.DayLength,

@@ -9,6 +9,8 @@ import (
 	"io"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/checksum"
 	"github.com/poolstore/poolstore/internal/clustermap"
@@ -60,17 +62,20 @@ func (s *Service) storeBody(ctx context.Context, target catalog.Target, source i
 			return s.spoolAndStore(ctx, target, source, size, file, commit)
 		}
 	}
-	if !isReserved && (capacity > maxMediumBodyBytes || !s.reserveBuffer(ctx, capacity)) {
+	if !isReserved && (capacity > maxMediumBodyBytes || !reserveBuffer(ctx, s.bufferBytes, capacity, bufferWaitTimeout)) {
 		return s.streamAndCommit(ctx, target, source, size, commit)
 	}
 	defer s.bufferBytes.Release(capacity)
 	return s.bufferAndStore(ctx, target, source, size, capacity, commit)
 }
 
-func (s *Service) reserveBuffer(ctx context.Context, capacity int64) bool {
-	ctx, cancel := context.WithTimeout(ctx, bufferWaitTimeout)
+// reserveBuffer reports whether it has taken byteCount from budget within timeout.
+func reserveBuffer(ctx context.Context, budget *semaphore.Weighted, byteCount int64, timeout time.Duration) bool {
+	getUploadTimer(ctx).enterStage(stageBufferWait)
+	defer getUploadTimer(ctx).enterStage(stageStore)
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	return s.bufferBytes.Acquire(ctx, capacity) == nil
+	return budget.Acquire(ctx, byteCount) == nil
 }
 
 func (s *Service) bufferAndStore(ctx context.Context, target catalog.Target, source io.Reader, size, capacity int64, commit func(storedBody) error) error {
@@ -135,7 +140,7 @@ func (s *Service) writeExtent(ctx context.Context, target catalog.Target, source
 	if err != nil {
 		return writer, body, err
 	}
-	buffer := rpc.GetBuffer(copyBufferBytes)
+	buffer, timer := rpc.GetBuffer(copyBufferBytes), getUploadTimer(ctx)
 	defer rpc.ReleaseBuffer(buffer)
 	for isEnd, checkTime := false, time.Now(); !isEnd; {
 		if time.Since(checkTime) >= ownerCheckInterval {
@@ -154,6 +159,7 @@ func (s *Service) writeExtent(ctx context.Context, target catalog.Target, source
 		if _, err = writer.Write(buffer[:length]); err != nil {
 			return writer, body, err
 		}
+		timer.recordProgress(length)
 	}
 	if size >= 0 && body.size != size {
 		return writer, body, fmt.Errorf("%w of %d bytes", ErrIncompleteBody, size)

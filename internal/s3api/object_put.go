@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"time"
 
 	"github.com/poolstore/poolstore/internal/auth"
 	"github.com/poolstore/poolstore/internal/catalog"
@@ -51,16 +52,16 @@ func (h *Handler) storeRequestBody(r *request, put *objects.PutRequest, algorith
 }
 
 // storeBody stores body as a version or a part, and sets the response headers that describe it.
-func (h *Handler) storeBody(r *request, put *objects.PutRequest, body *requestBody) (catalog.PutResult, error) {
-	if err := h.admission.reserveUpload(r, body.size); err != nil {
-		return catalog.PutResult{}, err
+func (h *Handler) storeBody(r *request, put *objects.PutRequest, body *requestBody) (result catalog.PutResult, err error) {
+	put.Size, put.Body, put.ArrivalTime = body.size, body, time.Now()
+	if err = h.admission.reserveUpload(r, body.size); err != nil {
+		return result, err
 	}
-	put.Size, put.Body = body.size, body
-	result, err := h.objects.Put(r.Context(), put)
+	result, err = h.objects.Put(r.Context(), put)
 	if err == nil {
 		r.setHeader("ETag", quoteETag(result.ETag))
 		r.setChecksumHeaders(result.Checksum, 0)
-	} else if errors.Is(err, extent.ErrNoSpace) || errors.Is(err, catalog.ErrUnavailable) {
+	} else if errors.Is(err, extent.ErrNoSpace) || errors.Is(err, catalog.ErrUnavailable) || errors.Is(err, catalog.ErrOverloaded) {
 		// Closing the connection while the client still sends would reset it and hide the error.
 		_, _ = io.CopyN(io.Discard, &body.connection, maxDiscardedBytes)
 	}
