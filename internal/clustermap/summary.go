@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// SetSummary is what a set's leader reports to the control group. Its size is constant.
+// SetSummary is what a set's leader reports to the control group. Its size does not depend on the stored data.
 type SetSummary struct {
 	Epoch            Epoch // the newest map epoch applied in the set's log
 	Run              RunID // the run applied with that epoch, or zero

@@ -55,6 +55,14 @@ type WalkActivity struct {
 	// IsOverdue is set while a part of the walk has made no progress for ProgressDeadline.
 	IsOverdue       bool
 	WaitingVersions int64 // for that part
+	// Flows has an element for each target of the walk. It is empty while no walk is running.
+	Flows []WalkFlow `json:",omitempty"`
+}
+
+// WalkFlow is the work that a source has left for one target. Bytes leaves out WalkActivity.CopiedBytes.
+type WalkFlow struct {
+	Target         SetID
+	Records, Bytes int64
 }
 
 // FailureKind says which side keeps a version from moving.

@@ -39,6 +39,7 @@ type runObservation struct {
 	progress.Forecast
 	done              progress.Amount // bodies in flight included
 	sealed            clustermap.Tally
+	flows             []FlowStatus
 	pauseReason       string
 	stallReason       string
 	hasUnavailableSet bool
@@ -127,6 +128,9 @@ func (r *runSupervisor) observeWalks(
 				observed.waitingVersions += max(report.Remaining.Versions-report.FailedVersions, 0)
 			}
 			continue
+		}
+		for _, flow := range activity.Flows {
+			observed.flows = append(observed.flows, FlowStatus{set, flow.Target, flow.Records, flow.Bytes})
 		}
 		observed.isOverdue = observed.isOverdue || activity.IsOverdue
 		observed.waitingVersions += activity.WaitingVersions

@@ -32,6 +32,8 @@ type RunStatus struct {
 	WaitingVersions int64 `json:"waiting_versions"`
 	// SourceSets still hold versions of the run. It is empty once a later run has started.
 	SourceSets []clustermap.SetID `json:"source_sets,omitempty"`
+	// Flows is the work that remains in the sources' running walks.
+	Flows []FlowStatus `json:"flows,omitempty"`
 	// Retrying is set while the state is failed only because nothing progresses. The run is then still active.
 	Retrying bool `json:"retrying"`
 	// Progress is the fraction of the work, by versions and bytes, that is done.
@@ -53,6 +55,14 @@ type RunStatus struct {
 	Drain *DrainAccount `json:"drain,omitempty"`
 	// SafeToPowerOff is set if the account balances, the pool was proven empty and retired, and no GET needs it.
 	SafeToPowerOff bool `json:"safe_to_power_off"`
+}
+
+// FlowStatus is the work that one set has left to move to another.
+type FlowStatus struct {
+	SourceSet         clustermap.SetID `json:"source_set"`
+	TargetSet         clustermap.SetID `json:"target_set"`
+	RemainingVersions int64            `json:"remaining_versions"`
+	RemainingBytes    int64            `json:"remaining_bytes"`
 }
 
 // RunQuery selects runs. A zero field matches every run.
@@ -152,7 +162,7 @@ func (r *runSupervisor) isPoolRead(m *clustermap.Map, pool string) bool {
 
 func (s *RunStatus) setObservation(observed runObservation) {
 	s.VersionsPerSecond, s.BytesPerSecond = math.Round(observed.VersionsPerSecond), math.Round(observed.BytesPerSecond)
-	s.WaitingVersions = observed.waitingVersions
+	s.WaitingVersions, s.Flows = observed.waitingVersions, observed.flows
 	switch {
 	case observed.pauseReason != "":
 		s.State, s.Message, s.ETASeconds = RunPaused, observed.pauseReason, observed.RemainingSeconds

@@ -2,6 +2,7 @@ package migration
 
 import (
 	"fmt"
+	"maps"
 	"time"
 
 	"github.com/poolstore/poolstore/internal/catalog"
@@ -37,30 +38,57 @@ func (k *taskTracker) findBlockage() blockage {
 	return found
 }
 
-func (k *taskTracker) describeActivity() (activity clustermap.WalkActivity) {
+// describeStall returns what the walk has waited for longest, or "".
+func (k *taskTracker) describeStall() string {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
 	var oldest *task
-	activity.CopiedBytes = k.segmentBytes
 	for t := range k.tasks {
-		if t.current != nil {
-			activity.CopiedBytes += t.current.copiedBytes
-		}
 		isReported := t.isOverdue() || t.isStalled() && !k.isRecoveringLocked(t)
 		if isReported && (oldest == nil || t.blockedTime.Before(oldest.blockedTime)) {
 			oldest = t
 		}
 	}
-	if oldest != nil {
-		activity.StallReason = fmt.Sprintf("moving to set %d: %v", oldest.Target, oldest.lastError)
+	if oldest == nil {
+		return ""
 	}
-	return activity
+	return fmt.Sprintf("moving to set %d: %v", oldest.Target, oldest.lastError)
+}
+
+// sumCopiedBytes returns the work that is done, for each target, on bodies whose records the source still stores.
+func (k *taskTracker) sumCopiedBytes() map[clustermap.SetID]int64 {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	copiedBytes := maps.Collect(maps.All(k.segmentBytes))
+	for t := range k.tasks {
+		if t.current != nil {
+			copiedBytes[t.Target] += t.current.copiedBytes
+		}
+	}
+	return copiedBytes
+}
+
+// describeFlow leaves out the failed records, which the walk will not move.
+func (w *walk) describeFlow(t *target, copiedBytes int64) clustermap.WalkFlow {
+	flow := clustermap.WalkFlow{Target: t.id}
+	for _, r := range t.ranges {
+		if !r.isFinished.Load() {
+			flow.Records += max(w.set.CountRecords(r.Slots)-r.failedCount.Load(), 0)
+			flow.Bytes += w.set.CountBytes(r.Slots)
+		}
+	}
+	flow.Bytes = max(flow.Bytes-copiedBytes, 0)
+	return flow
 }
 
 // GetActivity implements catalogserver.WalkObserver.
 func (w *walk) GetActivity() clustermap.WalkActivity {
-	activity, blocked := w.tasks.describeActivity(), w.tasks.findBlockage()
-	activity.IsOverdue = blocked.isOverdue
+	blocked, copiedBytes := w.tasks.findBlockage(), w.tasks.sumCopiedBytes()
+	activity := clustermap.WalkActivity{StallReason: w.tasks.describeStall(), IsOverdue: blocked.isOverdue}
+	for _, t := range w.targets {
+		activity.CopiedBytes += copiedBytes[t.id]
+		activity.Flows = append(activity.Flows, w.describeFlow(t, copiedBytes[t.id]))
+	}
 	for _, span := range w.listBlockedSpans(blocked) {
 		activity.WaitingVersions += int64(span.RecordCount)
 	}

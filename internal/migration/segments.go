@@ -78,7 +78,7 @@ func sumLengths(spans []byteSpan) (sum int64) {
 }
 
 func (l *largeBody) setSavedBytes(byteCount int64) {
-	l.tasks.addSegmentBytes(byteCount - l.savedBytes.Swap(byteCount))
+	l.tasks.addSegmentBytes(l.slotRange.Target, byteCount-l.savedBytes.Swap(byteCount))
 }
 
 // commitIfComplete returns the parts of the body that remain to be copied. If there is none, or the

@@ -55,7 +55,7 @@ type taskTracker struct {
 	mutex         sync.Mutex
 	tasks         map[*task]struct{}
 	progressTimes map[clustermap.SetID]time.Time // of the last progress towards each target
-	segmentBytes  int64                          // in the saved segments of unfinished bodies
+	segmentBytes  map[clustermap.SetID]int64     // in the saved segments of unfinished bodies, by target
 }
 
 // runTask calls run until it succeeds, or the source no longer stores any record of the task's batch.
@@ -110,6 +110,7 @@ func (k *taskTracker) beginAttempt(a *attempt) {
 	defer k.mutex.Unlock()
 	if k.tasks == nil {
 		k.tasks, k.progressTimes = map[*task]struct{}{}, map[clustermap.SetID]time.Time{}
+		k.segmentBytes = map[clustermap.SetID]int64{}
 	}
 	t := a.task
 	if a.batch != nil && a.batch.work.Records < t.batch.work.Records {
@@ -172,17 +173,20 @@ func (k *taskTracker) subtractCopiedBytes(a *attempt, byteCount int64) {
 	a.copiedBytes = max(a.copiedBytes-byteCount, 0)
 }
 
-func (k *taskTracker) addSegmentBytes(byteCount int64) {
+func (k *taskTracker) addSegmentBytes(target clustermap.SetID, byteCount int64) {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
-	k.segmentBytes += byteCount
+	if byteCount != 0 { // which follows an attempt, so the map exists
+		k.segmentBytes[target] += byteCount
+	}
 }
 
 // saveSegment moves the bytes of a finished attempt to segmentBytes.
 func (k *taskTracker) saveSegment(a *attempt, byteCount int64) {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
-	k.segmentBytes, a.copiedBytes = k.segmentBytes+byteCount, 0
+	k.segmentBytes[a.task.Target] += byteCount
+	a.copiedBytes = 0
 }
 
 func (k *taskTracker) cancelInactiveAttempts() {

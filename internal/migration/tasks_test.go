@@ -27,9 +27,9 @@ func TestOnlyRepeatedFailuresStallTheWalk(t *testing.T) {
 		tracker, task := &taskTracker{}, newTestTask()
 		tracker.recordFailure(beginTestAttempt(tracker, task), errors.New("worker is down"))
 		time.Sleep(2 * stallDelay)
-		require.Empty(t, tracker.describeActivity().StallReason)
+		require.Empty(t, tracker.describeStall())
 		tracker.recordFailure(beginTestAttempt(tracker, task), errors.New("target is full"))
-		require.Equal(t, "moving to set 2: target is full", tracker.describeActivity().StallReason)
+		require.Equal(t, "moving to set 2: target is full", tracker.describeStall())
 	})
 }
 
@@ -68,9 +68,9 @@ func TestStallEndsWhileTheRetryWaitsForTheThrottle(t *testing.T) {
 		}
 		retry := beginTestAttempt(tracker, task)
 		time.Sleep(2 * stallDelay)
-		require.NotEmpty(t, tracker.describeActivity().StallReason, "the retry hangs")
+		require.NotEmpty(t, tracker.describeStall(), "the retry hangs")
 		defer tracker.recordRequest(retry, 0)()
 		time.Sleep(2 * stallDelay)
-		require.Empty(t, tracker.describeActivity().StallReason)
+		require.Empty(t, tracker.describeStall())
 	})
 }

@@ -45,6 +45,15 @@ type Progress struct {
 	Versions int64     `json:"versions"`
 	Bytes    int64     `json:"bytes"`
 	Forecast *Forecast `json:"forecast,omitempty"` // nil if the store gives none
+	Flows    []Flow    `json:"flows,omitempty"`    // in at most one sample a second
+}
+
+// Flow is the work that one set had left to move to another.
+type Flow struct {
+	Source   int   `json:"source"`
+	Target   int   `json:"target"`
+	Versions int64 `json:"versions"`
+	Bytes    int64 `json:"bytes"`
 }
 
 // Forecast is what the store's status said about the rest of a move.

@@ -116,6 +116,12 @@ func (c *CLI) GetMoveStatus(ctx context.Context, move Move) (MoveStatus, error) 
 			VersionsPerSecond: run.VersionsPerSecond, BytesPerSecond: run.BytesPerSecond,
 		},
 	}
+	for _, flow := range run.Flows {
+		status.Flows = append(status.Flows, report.Flow{
+			Source: int(flow.SourceSet), Target: int(flow.TargetSet),
+			Versions: flow.RemainingVersions, Bytes: flow.RemainingBytes,
+		})
+	}
 	if run.Retrying {
 		status.State = "stalled"
 	}

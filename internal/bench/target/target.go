@@ -71,6 +71,7 @@ type MoveStatus struct {
 	FailedVersions int64
 	TotalVersions  int64 // 0 if the store does not report it
 	Forecast       *report.Forecast
+	Flows          []report.Flow
 }
 
 // Mover starts and observes moves. StartMove may return errors.ErrUnsupported.
@@ -129,7 +130,7 @@ func RunMove(ctx context.Context, mover Mover, move Move) (report.Phase, error) 
 
 // WaitForMove samples a move until it ends, and fails unless it completed.
 func WaitForMove(ctx context.Context, mover Mover, move Move) ([]report.Progress, error) {
-	const pollInterval, statusTimeout = 250 * time.Millisecond, time.Minute
+	const pollInterval, statusTimeout, samplesPerFlows = 250 * time.Millisecond, time.Minute, 4
 	var samples []report.Progress
 	for {
 		var status MoveStatus
@@ -140,8 +141,12 @@ func WaitForMove(ctx context.Context, mover Mover, move Move) ([]report.Progress
 		if err != nil {
 			return samples, err
 		}
+		if len(samples)%samplesPerFlows != 0 { // A large cluster has hundreds of flows.
+			status.Flows = nil
+		}
 		samples = append(samples, report.Progress{
-			Time: time.Now(), Versions: status.MovedVersions, Bytes: status.MovedBytes, Forecast: status.Forecast,
+			Time: time.Now(), Versions: status.MovedVersions, Bytes: status.MovedBytes,
+			Forecast: status.Forecast, Flows: status.Flows,
 		})
 		switch status.State {
 		case "completed":
