@@ -64,7 +64,7 @@ func (s *Set) serveAsLeader(ctx context.Context, op catalog.Opcode, payload []by
 	case kind == statemachine.KindQuery:
 		waitForBarrier := s.group.ReadBarrier
 		if op == catalog.OpList {
-			waitForBarrier = s.group.UrgentReadBarrier
+			waitForBarrier = s.waitForListBarrier
 		}
 		if err := waitForBarrier(ctx); err != nil {
 			return nil, err

@@ -34,11 +34,12 @@ var errOwnershipChanged = errors.New("slot ownership changed during the listing"
 // that moves meanwhile is then in at least one page. The map only says whom to ask.
 type listPages struct {
 	lister          *Lister
+	call            *listCall
 	owners, sources map[clustermap.SetID]*setPage
 	roundCount      int
 }
 
-// refill discards the rows before query.start and reads again from each set that has few left.
+// refill discards the rows before query.start and reads again from each set whose page may end too early.
 func (p *listPages) refill(ctx context.Context, query Query) error {
 	var deadline time.Time // starts at the first failure, so that a slow first attempt is retried too
 	for backoff := (wait.Backoff{Min: minListRetryDelay, Max: maxListRetryDelay}); ; {
@@ -87,17 +88,16 @@ func (c *Lister) predictSources(clusterMap *clustermap.Map) (sets []clustermap.S
 
 func (p *listPages) readPages(ctx context.Context, clusterMap *clustermap.Map, query Query) error {
 	query.isFormat2 = clusterMap.GetFormatVersion() < clustermap.FormatVersion3
-	plan, cause := roundPlan{}, causeRefill
+	var plan roundPlan
+	cause := causeRefill
 	if p.owners == nil {
 		p.owners, p.sources = map[clustermap.SetID]*setPage{}, map[clustermap.SetID]*setPage{}
 		plan, cause = p.lister.planFirstRound(clusterMap, query.isFormat2), causeFirst
 	} else {
-		plan.addRoles(roleOwner, trimPages(p.owners, &query, catalog.SlotOwned)...)
-		plan.addRoles(roleSource, trimPages(p.sources, &query, catalog.SlotSealed)...)
+		plan = p.planRefill(&query)
 	}
 	for range maxRoundsPerAttempt {
-		p.lister.rounds.WithLabelValues(cause).Inc()
-		if err := p.readRound(ctx, plan, query); err != nil {
+		if err := p.readRound(ctx, plan, query, cause); err != nil {
 			return err
 		}
 		if err := p.checkOwnership(); err != nil {
@@ -153,19 +153,32 @@ func (page *setPage) includesRemovals(source *setPage, state *catalog.SlotState)
 		catalog.HasReachedReceipt(reached, source.receiptBounds.FindHighestSequence(state.Slots))
 }
 
-// trimPages discards the rows before query.start. It returns the sets whose truncated
-// pages then hold no more than their share of the needed entries.
-func trimPages(pages map[clustermap.SetID]*setPage, query *Query, status catalog.SlotStatus) (low []clustermap.SetID) {
-	for set, page := range pages {
+// planRefill discards the rows before query.start. It returns the sets whose pages end before the remaining
+// rows give query.entryCount items. The number of rows in one page does not tell: a source may have none.
+func (p *listPages) planRefill(query *Query) roundPlan {
+	p.visitPages(func(_ clustermap.SetID, page *setPage) {
 		for len(page.rows) > 0 && comparePositions(query.mode, &page.rows[0].listPosition, &query.start) <= 0 {
 			page.rows = page.rows[1:]
 		}
-		if page.isTruncated && float64(len(page.rows)) <= page.slots.ComputeShare(status)*float64(query.entryCount) {
-			low = append(low, set)
+	})
+	plan, rows := roundPlan{}, p.mergeRows(nil)
+	for itemCount := 1; itemCount < query.entryCount && len(rows) > 0; itemCount++ {
+		rows = rows[p.call.countGroupRows(rows, p.call.getCommonPrefix(rows[0].key)):]
+	}
+	p.visitPages(func(set clustermap.SetID, page *setPage) {
+		if page.isTruncated && (len(rows) == 0 || comparePositions(query.mode, &page.end, &rows[0].listPosition) < 0) {
+			plan.addRoles(page.roles, set)
+		}
+	})
+	return plan
+}
+
+func (p *listPages) visitPages(visit func(clustermap.SetID, *setPage)) {
+	for _, pages := range []map[clustermap.SetID]*setPage{p.owners, p.sources} {
+		for set, page := range pages {
+			visit(set, page)
 		}
 	}
-	slices.Sort(low)
-	return low
 }
 
 // visitSources visits each source of each slot range in the owners' pages.
@@ -213,18 +226,20 @@ func (p *listPages) checkOwnership() error {
 	return nil
 }
 
-// collectRows returns the sorted rows up to the smallest end of a truncated page,
-// and that end, which is nil if the listing is complete.
-func (p *listPages) collectRows(call *listCall) (rows []*listRow, end *listPosition) {
-	mode, rowCount := call.Mode, 0
-	for _, pages := range []map[clustermap.SetID]*setPage{p.owners, p.sources} {
-		for _, page := range pages {
-			rowCount += len(page.rows)
-			if page.isTruncated && (end == nil || comparePositions(mode, &page.end, end) < 0) {
-				end = &page.end
-			}
+// findEnd returns the smallest end of a truncated page, or nil if the listing is complete.
+func (p *listPages) findEnd() (end *listPosition) {
+	p.visitPages(func(_ clustermap.SetID, page *setPage) {
+		if page.isTruncated && (end == nil || comparePositions(p.call.Mode, &page.end, end) < 0) {
+			end = &page.end
 		}
-	}
+	})
+	return end
+}
+
+// mergeRows returns the sorted rows up to end, or all rows if end is nil.
+func (p *listPages) mergeRows(end *listPosition) (rows []*listRow) {
+	call, mode, rowCount := p.call, p.call.Mode, 0
+	p.visitPages(func(_ clustermap.SetID, page *setPage) { rowCount += len(page.rows) })
 	rows = make([]*listRow, 0, rowCount)
 	appendRows := func(page *setPage, isRelevant func(*listRow) bool) {
 		for index := range page.rows {
@@ -255,5 +270,5 @@ func (p *listPages) collectRows(call *listCall) (rows []*listRow, end *listPosit
 		})
 	}
 	slices.SortFunc(rows, func(a, b *listRow) int { return comparePositions(mode, &a.listPosition, &b.listPosition) })
-	return rows, end
+	return rows
 }

@@ -62,6 +62,7 @@ func (c *Lister) IsBucketEmpty(ctx context.Context, bucket clustermap.BucketID) 
 // List returns one page of a bucket's listing, merged over all sets. It includes
 // every write that was acknowledged before the call.
 func (c *Lister) List(ctx context.Context, request *catalog.ListRequest) (*catalog.ListPage, error) {
+	defer pageQueue.ObserveSince(time.Now())
 	call := listCall{lister: c, ListRequest: *request}
 	start, err := call.findStart(ctx)
 	if err != nil {
@@ -151,7 +152,7 @@ func (l *listCall) getCommonPrefix(key string) string {
 func (l *listCall) collectItems(
 	ctx context.Context, start listPosition, itemCount int,
 ) (items []catalog.ListEntry, resumeKey string, err error) {
-	pages := listPages{lister: l.lister}
+	pages := listPages{lister: l.lister, call: l}
 	query := Query{
 		mode: l.Mode, Bucket: l.Bucket, AccessKey: l.AccessKey,
 		SettingsRevision: l.lister.config.View.GetSettings().Revision,
@@ -162,7 +163,8 @@ func (l *listCall) collectItems(
 		if err := pages.refill(ctx, query); err != nil {
 			return nil, "", err
 		}
-		rows, end := pages.collectRows(l)
+		end := pages.findEnd()
+		rows := pages.mergeRows(end)
 		if items == nil {
 			items = make([]catalog.ListEntry, 0, min(itemCount, len(rows)))
 		}

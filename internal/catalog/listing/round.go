@@ -7,11 +7,8 @@ import (
 	"time"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
-	"github.com/poolstore/poolstore/internal/queuewait"
 	"github.com/poolstore/poolstore/internal/rpc"
 )
-
-var roundQueue = queuewait.NewQueue("list_round")
 
 // setRequest is the part of a Query that differs between the sets of a round.
 type setRequest struct {
@@ -41,10 +38,11 @@ type setReply struct {
 
 // readRound sends all queries of plan at once. It waits for the owners, and for the sources that they list:
 // any other set may have been emptied and switched off.
-func (p *listPages) readRound(ctx context.Context, plan roundPlan, query Query) error {
+func (p *listPages) readRound(ctx context.Context, plan roundPlan, query Query, cause string) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	defer roundQueue.ObserveSince(time.Now())
+	defer selectRoundQueue(cause).ObserveSince(time.Now())
+	p.lister.rounds.WithLabelValues(cause).Inc()
 	p.roundCount++
 	ownerReplies, sourceReplies := make(chan setReply, len(plan)), make(chan setReply, len(plan))
 	var owners, sources []clustermap.SetID
@@ -94,7 +92,9 @@ func (p *listPages) receivePages(replies <-chan setReply, sets []clustermap.SetI
 
 func (c *Lister) querySet(ctx context.Context, set clustermap.SetID, query Query, replies chan<- setReply) {
 	var pages []*setPage
+	startTime := time.Now()
 	reply, err := c.config.QuerySet(ctx, set, query.getOpcode(), query.encode())
+	selectCallQueue(&query).ObserveSince(startTime)
 	if err == nil {
 		pages, err = query.decodeReply(reply)
 		rpc.ReleaseBuffer(reply)

@@ -11,7 +11,6 @@ import (
 
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/codec"
-	"github.com/poolstore/poolstore/internal/queuewait"
 	"github.com/poolstore/poolstore/internal/record"
 )
 
@@ -27,8 +26,6 @@ const (
 	// stepsBeforeSeek is the history length above which a seek is cheaper than steps.
 	stepsBeforeSeek = 8
 )
-
-var scanQueue = queuewait.NewQueue("list_scan")
 
 // View is one consistent state of a set's database. Its errors are sticky.
 type View interface {

@@ -14,10 +14,11 @@ import (
 
 // walkedView is a sealed partition whose first records the walk has removed.
 type walkedView struct {
-	db        *pebble.DB
-	firstKey  []byte
-	stepCount int // of the database's internal iterators
-	err       error
+	db            *pebble.DB
+	firstKey      []byte
+	stepCount     int // of the database's internal iterators
+	iteratorCount int
+	err           error
 }
 
 func (v *walkedView) OpenIterator(lower, upper []byte) (iterator *pebble.Iterator) {
@@ -27,6 +28,7 @@ func (v *walkedView) OpenIterator(lower, upper []byte) (iterator *pebble.Iterato
 
 func (v *walkedView) CloseIterator(iterator *pebble.Iterator) {
 	v.stepCount += int(iterator.Stats().InternalStats.PointCount)
+	v.iteratorCount++
 	v.err = iterator.Close()
 }
 

@@ -1,0 +1,27 @@
+package listing
+
+import "github.com/poolstore/poolstore/internal/queuewait"
+
+// The parts of a listing, from the whole to the smallest. docs/metrics.md describes them.
+var (
+	pageQueue       = queuewait.NewQueue("list_page")
+	firstRoundQueue = queuewait.NewQueue("list_round")
+	laterRoundQueue = queuewait.NewQueue("list_later_round")
+	ownerCallQueue  = queuewait.NewQueue("list_owner_call")
+	sourceCallQueue = queuewait.NewQueue("list_source_call")
+	scanQueue       = queuewait.NewQueue("list_scan")
+)
+
+func selectRoundQueue(cause string) *queuewait.Queue {
+	if cause == causeFirst {
+		return firstRoundQueue
+	}
+	return laterRoundQueue
+}
+
+func selectCallQueue(query *Query) *queuewait.Queue {
+	if query.IsForOwner() {
+		return ownerCallQueue
+	}
+	return sourceCallQueue
+}
