@@ -68,26 +68,15 @@ func (k *taskTracker) sumCopiedBytes() map[clustermap.SetID]int64 {
 	return copiedBytes
 }
 
-// describeFlow leaves out the failed records, which the walk will not move.
-func (w *walk) describeFlow(t *target, copiedBytes int64) clustermap.WalkFlow {
-	flow := clustermap.WalkFlow{Target: t.id}
-	for _, r := range t.ranges {
-		if !r.isFinished.Load() {
-			flow.Records += max(w.set.CountRecords(r.Slots)-r.failedCount.Load(), 0)
-			flow.Bytes += w.set.CountBytes(r.Slots)
-		}
-	}
-	flow.Bytes = max(flow.Bytes-copiedBytes, 0)
-	return flow
-}
-
 // GetActivity implements catalogserver.WalkObserver.
 func (w *walk) GetActivity() clustermap.WalkActivity {
 	blocked, copiedBytes := w.tasks.findBlockage(), w.tasks.sumCopiedBytes()
 	activity := clustermap.WalkActivity{StallReason: w.tasks.describeStall(), IsOverdue: blocked.isOverdue}
 	for _, t := range w.targets {
 		activity.CopiedBytes += copiedBytes[t.id]
-		activity.Flows = append(activity.Flows, w.describeFlow(t, copiedBytes[t.id]))
+		remaining := w.measureRemainingWork(t)
+		activity.Flows = append(activity.Flows,
+			clustermap.WalkFlow{Target: t.id, Records: remaining.Records, Bytes: max(remaining.Bytes-copiedBytes[t.id], 0)})
 	}
 	for _, span := range w.listBlockedSpans(blocked) {
 		activity.WaitingVersions += int64(span.RecordCount)

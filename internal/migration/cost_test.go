@@ -18,14 +18,16 @@ import (
 	"github.com/poolstore/poolstore/internal/rpc/rpctest"
 )
 
-// fillFirstPartition stores count versions with random checksums and metadata, three for each key.
-func (f *fixture) fillFirstPartition(count int) {
+func (f *fixture) fillFirstPartition(count int) { f.fillSlots(record.GetPartition(0).Slots(), count) }
+
+// fillSlots stores count versions with random checksums and metadata, three for each key.
+func (f *fixture) fillSlots(slots clustermap.SlotRange, count int) {
 	random := rand.NewChaCha8([32]byte{})
 	var puts errgroup.Group
 	puts.SetLimit(500)
 	var key string
 	for index := range count {
-		for isNew := index%3 == 0; isNew || f.View.GetMap().HashSlot(testBucket, key) >= record.PartitionSlots; {
+		for isNew := index%3 == 0; isNew || !slots.Contains(f.View.GetMap().HashSlot(testBucket, key)); {
 			key, isNew = fmt.Sprintf("videos/%016x", random.Uint64()), false
 		}
 		body := fmt.Appendf(nil, "%016x", random.Uint64())

@@ -54,9 +54,18 @@ func (w *walk) dispatchInKeyOrder(r *slotRange) error {
 	var after record.Key
 	for unreadCount := w.set.CountRecords(r.Slots); unreadCount > 0 && w.ctx.Err() == nil; {
 		limit := w.chooseBatchLimit(r.target, false)
+		// A whole batch takes a paced worker seconds. The first one is short, and writes one extent, since
+		// each costs the target's drives a sync. A later run may have to rewrite that extent.
+		isFirst := after == nil && r == r.target.ranges[0] && unreadCount > maxBatchRecords && w.hasClients()
+		if isFirst {
+			limit.records = firstBatchRecords
+		}
 		b, err := readBatch(w.set, r.Fence, after, nil, limit.hasRoom)
 		if b == nil {
 			return err
+		}
+		if !isFirst {
+			b.groupSlots = w.groupSlots
 		}
 		after, unreadCount = b.last, unreadCount-b.work.Records
 		if err := w.startBatch(r, b, limit); err != nil {
@@ -81,6 +90,7 @@ func (w *walk) dispatchInExtentOrder(r *slotRange) error {
 		if b == nil {
 			return err
 		}
+		b.groupSlots = w.groupSlots
 		if err := w.startBatch(r, b, limit); err != nil {
 			return err
 		}
@@ -106,9 +116,6 @@ func (w *walk) chooseBatchLimit(t *target, isStream bool) batchLimit {
 		bytes:   min(max(shareBytes, minBatchBytes, maxBytes/4), maxBytes),
 		limiter: w.limiter, duration: w.getBatchDuration(isStream), records: maxBatchRecords,
 	}
-	if !isStream && w.hasClients() {
-		limit.records = pacedBatchRecords
-	}
 	throttledBytes := max(w.limiter.GetRate()*w.getBatchDuration(true).Seconds(), minBatchBytes)
 	limit.segmentBytes = int64(min(float64(limit.bytes), throttledBytes))
 	return limit
@@ -116,7 +123,6 @@ func (w *walk) chooseBatchLimit(t *target, isStream bool) batchLimit {
 
 // startBatch returns when the batch is in flight.
 func (w *walk) startBatch(r *slotRange, b *batch, limit batchLimit) error {
-	b.groupSlots = w.groupSlots
 	if b.work.Records == 1 && limit.needsSegments(b.getBodyBytes()) {
 		w.startLargeBody(r, b)
 		return nil

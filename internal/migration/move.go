@@ -146,11 +146,10 @@ func (m *mover) checkBodies(g *bodyGroup) {
 func (m *mover) commitRecords(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(entryConcurrency)
-	maxRecords := maxEntryRecords / catalog.EstimateRecordCost(m.fence.Slots, m.listsKeys())
 	for end := 0; end < len(m.entries); {
 		start := end
 		var size batchSize
-		for ; end < len(m.entries) && end-start < maxRecords && size.encodedBytes < maxEntryBytes; end++ {
+		for ; end < len(m.entries) && end-start < maxEntryRecords && size.encodedBytes < maxEntryBytes; end++ {
 			size.add(measureRecord(m.entries[end].Key, m.entries[end].Value))
 		}
 		end := end
@@ -193,15 +192,27 @@ func (m *mover) commitSpan(ctx context.Context, start, end int) error {
 	m.metrics.finishStep(stepVerifyRecords, startTime, end-start)
 
 	startTime = time.Now()
-	remove := m.config.Catalog.Remove
-	if m.listsKeys() {
-		remove = m.config.Catalog.RemoveScattered
-	}
-	if err := remove(ctx, m.fence, m.entries[start:end], receipts); err != nil {
+	if err := m.removeRecords(ctx, m.entries[start:end], receipts); err != nil {
 		return fmt.Errorf("remove records: %w", err)
 	}
 	m.metrics.finishStep(stepRemove, startTime, end-start)
 	return nil
+}
+
+// removeRecords may need several log entries for one import, because removing a record can cost more than importing it.
+func (m *mover) removeRecords(ctx context.Context, entries []catalog.WalkEntry, receipts []catalog.Receipt) error {
+	remove := m.config.Catalog.Remove
+	if m.listsKeys() {
+		remove = m.config.Catalog.RemoveScattered
+	}
+	var removals errgroup.Group
+	recordCost := catalog.EstimateRecordCost(m.fence.Slots, m.listsKeys())
+	entryCount := (len(entries)*recordCost + maxEntryRecords - 1) / maxEntryRecords
+	for index := range entryCount {
+		start, end := index*len(entries)/entryCount, (index+1)*len(entries)/entryCount
+		removals.Go(func() error { return remove(ctx, m.fence, entries[start:end], receipts[start:end]) })
+	}
+	return removals.Wait()
 }
 
 // relocateEntries returns the entries in [start, end) that have not failed, with the

@@ -202,7 +202,7 @@ func TestFullerSourceHasTheHigherDemand(t *testing.T) {
 		w.addRanges(fences, w.set.GetSlotStates())
 		measureDemand := func(capacityBytes int64) float64 {
 			w.capacityBytes = capacityBytes
-			return w.measureDemand()[2]
+			return w.updateDemand()[2]
 		}
 		require.InEpsilon(t, 0.515/0.03, measureDemand(1_000_000)/measureDemand(2_000_000), 0.01)
 	})

@@ -26,19 +26,23 @@ type target struct {
 	inFlight        throttle.Work
 	undispatched    throttle.Work // counts only the bytes of bodies
 	dispatchedBytes int64
+	sourceShare     float64 // of the walk's remaining work
 }
 
 func newTarget(id clustermap.SetID) *target {
 	return &target{id: id, admission: make(chan struct{}, 1), released: make(chan struct{}, 1)}
 }
 
-func (t *target) getRemainingWork() throttle.Work {
+func (t *target) getSourceShare() float64 {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return throttle.Work{
-		Bytes:   max(t.undispatched.Bytes, 0) + t.inFlight.Bytes,
-		Records: max(t.undispatched.Records, 0) + t.inFlight.Records,
-	}
+	return t.sourceShare
+}
+
+func (t *target) setSourceShare(share float64) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.sourceShare = share
 }
 
 // getBytesFromNearerEnd returns the distance to the start or the end of the walk.
@@ -57,19 +61,43 @@ func (t *target) skipWork(work throttle.Work) {
 
 func (w *walk) countActiveTargets() int { return max(1, int(w.activeTargetCount.Load())) }
 
+// measureRemainingWork returns what the source stores for t, without the records that have failed.
+func (w *walk) measureRemainingWork(t *target) (work throttle.Work) {
+	for _, r := range t.ranges {
+		if !r.isFinished.Load() {
+			work.Records += max(w.set.CountRecords(r.Slots)-r.failedCount.Load(), 0)
+			work.Bytes += w.set.CountBytes(r.Slots)
+		}
+	}
+	return work
+}
+
+// divideLimits returns the part of a limit on each source, and of one on each target, that the flow to t may use.
+// Both are divided by the remaining work. So a flow that falls behind gets more, and a set's flows end together.
+func (w *walk) divideLimits(t *target, sourceLimit, targetLimit float64) int {
+	return int(math.Round(min(sourceLimit*t.getSourceShare(), targetLimit*w.limiter.GetTargetShare(t.id))))
+}
+
 // getTaskLimit returns the number of batches and segments that may be in flight to t.
 func (w *walk) getTaskLimit(t *target, isStream bool) int {
-	getShare := func(taskCount float64) int { return int(math.Round(taskCount * w.limiter.GetTargetShare(t.id))) }
 	switch {
 	case isStream && w.hasClients():
-		return max(1, min(getShare(pacedStreamsPerTarget), pacedStreamsPerSource/w.countActiveTargets()))
+		return max(1, w.divideLimits(t, pacedStreamsPerSource, pacedStreamsPerTarget))
 	case isStream:
-		return max(1, min(getShare(maxStreamsPerTarget), maxStreamsPerSource/w.countActiveTargets()))
-	case w.hasClients():
-		return max(2, getShare(pacedBatchesPerTarget))
+		return max(1, w.divideLimits(t, maxStreamsPerSource, maxStreamsPerTarget))
 	}
 	memberCount := len(w.config.View.GetMap().GetSet(w.set.ID()).Members)
-	return max(2, keyOrderBatchesPerMember*memberCount/w.countActiveTargets())
+	return max(2, w.divideLimits(t, float64(keyOrderBatchesPerMember*memberCount), math.MaxInt32))
+}
+
+// isWindowFull reports whether the batches in flight to t have enough records left to outlast the copy of another.
+// The window slides with each removal, so those batches do not all copy, and then all import, at the same time.
+func (w *walk) isWindowFull(t *target) bool {
+	windowRecords := max(w.divideLimits(t, pacedWindowRecords, pacedWindowRecords), minWindowRecords)
+	remainingRecords := w.measureRemainingWork(t).Records
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return min(remainingRecords-t.undispatched.Records, t.inFlight.Records) >= int64(windowRecords)
 }
 
 // startTask waits until the target has room for next, and then calls run in the background.
@@ -94,6 +122,9 @@ func (w *walk) startTask(group *sync.WaitGroup, next *task, run func() error) er
 
 func (w *walk) tryAdmit(next *task) bool {
 	t, targetCount := next.target, w.countActiveTargets()
+	if !next.isStream && w.hasClients() && w.isWindowFull(t) {
+		return false
+	}
 	taskLimit := w.getTaskLimit(t, next.isStream)
 	stepDuration := minBatchDuration // longer batches in key order wait only for the throttle, and need no overlap
 	if next.isStream {

@@ -45,10 +45,12 @@ const (
 	// A paced worker is slower, so a target needs more streams for the same rate.
 	pacedStreamsPerSource = 2 * maxStreamsPerSource
 	pacedStreamsPerTarget = 2 * maxStreamsPerTarget
-	// The target's log limits small records. These keep about two seconds of them in flight, so that
-	// the copies follow the imports evenly, and do not run far ahead in a burst.
-	pacedBatchRecords     = 8 << 10
-	pacedBatchesPerTarget = 8
+	// The logs limit small records. A set sends or receives a further batch while fewer than pacedWindowRecords
+	// wait for them, which lasts longer than a copy. Its flows divide that window, down to minWindowRecords.
+	pacedWindowRecords = 4 * maxBatchRecords
+	minWindowRecords   = 2 * firstBatchRecords
+	// firstBatchRecords keeps the logs busy until the first whole batch is copied.
+	firstBatchRecords = 4 << 10
 )
 
 // The size of a log entry. It is applied between two entries of the clients, in about a millisecond.

@@ -88,16 +88,28 @@ func (s *Service) runWalk(ctx context.Context, set *catalogserver.Set, run clust
 	if err := context.Cause(w.ctx); err != nil {
 		return err
 	}
+	return w.finishWalk(ctx, run)
+}
+
+// finishWalk makes the run wait for the space of the moved versions only if the set needs it.
+func (w *walk) finishWalk(ctx context.Context, run clustermap.RunID) error {
 	moveTime := time.Since(w.startTime)
-	if err = w.compactor.Finish(ctx, w.needsSpace); errors.Is(err, errLongPause) {
-		return err
+	if w.needsSpace {
+		err := w.compactor.Finish(ctx, true)
+		if errors.Is(err, errLongPause) {
+			return err
+		}
+		w.logCompactionFailure(err)
 	}
-	w.logCompactionFailure(err)
-	if len(fences) > 0 {
-		s.config.Logger.Info("walk has ended", "set", set.ID(), "run", run, "move_time", moveTime,
+	if len(w.targets) > 0 {
+		w.config.Logger.Info("walk has ended", "set", w.set.ID(), "run", run, "move_time", moveTime,
 			"compaction_time", time.Since(w.startTime)-moveTime)
 	}
-	return set.FinishWalk(ctx, run, w.countFailedSlots())
+	err := w.set.FinishWalk(ctx, run, w.countFailedSlots())
+	if err == nil && !w.needsSpace {
+		w.logCompactionFailure(w.compactor.Finish(ctx, false))
+	}
+	return err
 }
 
 // addRanges puts the borders first, because the extents that they share can be rewritten only afterwards.
@@ -124,7 +136,7 @@ func (w *walk) addRanges(fences []catalog.Fence, states []catalog.SlotState) {
 func (w *walk) moveRanges() {
 	limiterCtx, stopLimiter := context.WithCancel(w.ctx)
 	defer stopLimiter()
-	w.limiter = w.config.Throttle.NewLimiter(limiterCtx, w.set.ID(), w.measureDemand)
+	w.limiter = w.config.Throttle.NewLimiter(limiterCtx, w.set.ID(), w.updateDemand)
 	defer w.set.SetWalkObserver(w)()
 	defer w.goroutines.Wait()
 	hasBorder := false
@@ -137,14 +149,17 @@ func (w *walk) moveRanges() {
 	}
 }
 
-// measureDemand weighs this source against the others, for each target. In proportion to the remaining
-// work, all sources would finish together. Dividing by the free space lets the fullest go first.
-func (w *walk) measureDemand() throttle.Demand {
+// updateDemand weighs the targets against each other, and returns this source's weight against the others for each target.
+// In proportion to the remaining work, all flows would finish together. Dividing by the free space lets the fullest source go first.
+func (w *walk) updateDemand() throttle.Demand {
 	demand, freeFraction := throttle.Demand{}, w.computeFreeFraction()
 	for _, t := range w.targets {
-		if remaining := t.getRemainingWork(); remaining.Records > 0 {
+		if remaining := w.measureRemainingWork(t); remaining.Records > 0 {
 			demand[t.id] = remaining.GetCost() / freeFraction
 		}
+	}
+	for _, t := range w.targets {
+		t.setSourceShare(demand.ComputeShare(t.id))
 	}
 	return demand
 }

@@ -45,10 +45,20 @@ func (c *coordinator) computeShare(source clustermap.SetID, getWeight func(Deman
 			total, count = total+weight, count+1
 		}
 	}
+	return divideByWeight(getWeight(c.sources[source].demand), total, count)
+}
+
+// divideByWeight returns the share of one of count weights whose sum is total.
+func divideByWeight(weight, total, count float64) float64 {
 	if total == 0 {
-		return 1 / count
+		return 1 / max(count, 1)
 	}
-	return evenShare/count + (1-evenShare)*getWeight(c.sources[source].demand)/total
+	return evenShare/count + (1-evenShare)*weight/total
+}
+
+// ComputeShare returns the fraction of the source's capacity that target gets.
+func (d Demand) ComputeShare(target clustermap.SetID) float64 {
+	return divideByWeight(d[target], d.sumWeights(), float64(len(d)))
 }
 
 func (d Demand) sumWeights() (sum float64) {

@@ -1,0 +1,77 @@
+package migration
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/record"
+	"github.com/poolstore/poolstore/internal/rpc/rpctest"
+	"github.com/poolstore/poolstore/internal/wait"
+)
+
+// startClients writes to each of sets over a network whose jitter keeps their logs' gates at the floor, 4,000 records a second.
+func (f *fixture) startClients(sets ...clustermap.SetID) (stop func()) {
+	f.Network.SetConditions(rpctest.Conditions{Delay: time.Millisecond, Jitter: 20 * time.Millisecond})
+	ctx, cancel := context.WithCancel(f.t.Context())
+	var clients sync.WaitGroup
+	for _, set := range sets {
+		target := catalog.Target{Bucket: testBucket}
+		for index, owner := 0, clustermap.SetID(0); owner != set; index++ {
+			target.Key = fmt.Sprint("client-", index)
+			_, owner = f.client.GetOwner(testBucket, target.Key)
+		}
+		for range 4 {
+			clients.Go(func() {
+				for wait.Sleep(ctx, 10*time.Millisecond) == nil {
+					_, _ = f.client.PutVersion(ctx, &catalog.PutRequest{Target: target}) // only its load matters
+				}
+			})
+		}
+	}
+	clients.Go(func() {
+		for wait.Sleep(ctx, 100*time.Millisecond) == nil {
+			for _, node := range f.Nodes {
+				node.Transport.GetLink().RecordClient()
+			}
+		}
+	})
+	time.Sleep(time.Second)
+	return func() { cancel(); clients.Wait() }
+}
+
+func TestSourcesWithUnequalCostsKeepTheirTargetBusyUntilTheEnd(t *testing.T) {
+	runWithSets(t, 4, 1, func(t *testing.T, f *fixture) {
+		const target = 4
+		// Removing a record of the narrow ranges costs their sources 2 and 4 times as much.
+		sources := map[clustermap.SetID]clustermap.SlotRange{
+			1: record.GetPartition(0).Slots(), 2: {First: 2048, Last: 2048 + 127}, 3: {First: 4096, Last: 4096 + 63},
+		}
+		counts := map[clustermap.SetID]int{1: 34_000, 2: 20_000, 3: 14_000}
+		f.HandOff(clustermap.SlotRange{First: 2048, Last: 4095}, 2)
+		f.HandOff(clustermap.SlotRange{First: 4096, Last: 8191}, 3)
+		for set, slots := range sources {
+			f.fillSlots(slots, counts[set])
+			f.HandOff(slots, target)
+		}
+		defer f.startClients(1, 2, 3, target)()
+		f.startRun()
+		for set := range sources {
+			defer f.startWalk(set)()
+		}
+		time.Sleep(19 * time.Second) // the target's log needs 17 s, and that of set 3 needs 14
+		for set := range sources {
+			report := f.getSummary(set).Walk
+			require.True(t, report.Finished, "set %d has %d versions left", set, report.Remaining.Versions)
+		}
+		nextExtent, err := f.WaitForLeader(target).Set.GetNextExtentID()
+		require.NoError(t, err)
+		require.LessOrEqual(t, int(nextExtent), 8, "each extent costs the target's drives a sync")
+	})
+}
