@@ -15,13 +15,12 @@ import (
 	"github.com/poolstore/poolstore/internal/extent/format"
 )
 
-// writeQueued stores data as a stream of a move does, in cells of 64 KiB.
+// writeQueued stores data as a stream of a move does.
 func (c *testCluster) writeQueued(data []byte) error {
 	writer := c.writer.NewWriter(admission.WithClass(c.test.Context(), admission.ClassMove), testSet, allSlots,
 		int64(len(data)))
 	defer writer.Close()
 	writer.UseLargeIO()
-	writer.LimitSteps(4*64<<10, nil)
 	if _, err := writer.Write(data); err != nil {
 		return err
 	}
@@ -38,8 +37,8 @@ func (c *testCluster) writeQueued(data []byte) error {
 }
 
 func TestQueueJoinsTheWritesOfEachStreamWithinItsLimit(t *testing.T) {
-	runCluster(t, 4, 2, func(t *testing.T, c *testCluster) {
-		const streamCount, limitBytes = 4, 1 << 20
+	runCluster(t, 2, 1, func(t *testing.T, c *testCluster) {
+		const streamCount, limitBytes = 3, 32 << 20
 		c.driveCount = 256 << 20 / limitBytes // The drives of a node share 256 MiB.
 		for member, disk := range c.drives {
 			c.restartMember(member, disk)
@@ -58,12 +57,12 @@ func TestQueueJoinsTheWritesOfEachStreamWithinItsLimit(t *testing.T) {
 		})
 		var streams sync.WaitGroup
 		for range streamCount {
-			data := c.generateData(8 << 20)
+			data := c.generateData(32 << 20)
 			streams.Go(func() { require.NoError(t, c.writeQueued(data)) })
 		}
 		streams.Wait()
 		require.Less(t, seekCount, writeCount/4)
-		require.InDelta(t, limitBytes, maxQueuedBytes, 64<<10)
+		require.InDelta(t, limitBytes, maxQueuedBytes, format.LargeCellFrames*format.FrameBytes)
 		require.Zero(t, c.servers[0].GetWriteQueueState(testSet))
 	})
 }
@@ -82,10 +81,10 @@ func TestFailureOfAnAcknowledgedWriteFailsItsStream(t *testing.T) {
 					}
 					return nil
 				})
-				err := c.writeQueued(c.generateData(2 << 20))
+				err := c.writeQueued(c.generateData(24 << 20))
 				require.Error(t, err)
 				require.NotErrorIs(t, err, ErrVerificationFailed)
-				require.NoError(t, c.writeQueued(c.generateData(2<<20)))
+				require.NoError(t, c.writeQueued(c.generateData(24<<20)))
 			})
 		})
 	}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/codec"
@@ -35,9 +34,8 @@ type Writer struct {
 	slots    clustermap.SlotRange
 	sizeHint int64
 	flags    protocol.WriteFlags
-	// stepBytes and paceVerification are set by LimitSteps.
-	stepBytes        int64
-	paceVerification Pace
+
+	paceVerification Pace // may be nil
 
 	list     recordList
 	segments []*writerSegment
@@ -79,18 +77,15 @@ func (c *Client) NewWriter(
 	slots clustermap.SlotRange,
 	sizeHint int64,
 ) *Writer {
-	return &Writer{ctx: ctx, client: c, setID: set, slots: slots, sizeHint: sizeHint, stepBytes: math.MaxInt32}
+	return &Writer{ctx: ctx, client: c, setID: set, slots: slots, sizeHint: sizeHint}
 }
 
 // AllowReservedSpace lets the Writer continue on a nearly full drive. It is for
 // compaction, which frees more than it writes.
 func (w *Writer) AllowReservedSpace() { w.flags |= protocol.WriteReserved }
 
-// LimitSteps divides writing and verification into steps of about stepBytes, so that
-// other requests wait only briefly for a drive. pace follows each step of verification.
-func (w *Writer) LimitSteps(stepBytes int64, pace Pace) {
-	w.stepBytes, w.paceVerification = stepBytes, pace
-}
+// SetVerificationPace makes Verify call pace after each of its steps.
+func (w *Writer) SetVerificationPace(pace Pace) { w.paceVerification = pace }
 
 // UseLargeIO lets the drives queue the writes, and so join many stripes into one run. The Writer then takes up to
 // 64 MiB outside the Client's limit, so the caller must limit the number of such Writers. It also fails with a drive,
@@ -173,11 +168,7 @@ func (w *Writer) Verify() error {
 func (w *Writer) verifySegment(s *writerSegment) error {
 	extent := s.extent
 	digests := make([]uint64, len(extent.Members))
-	stepFrames := min(
-		format.DivideRoundingUp(w.stepBytes, int64(extent.DataShards)*format.PayloadBytes),
-		maxVerifiedFrames,
-	)
-	for firstFrame := int64(0); firstFrame < extent.CountFrames(0, s.synced); firstFrame += stepFrames {
+	for firstFrame := int64(0); firstFrame < extent.CountFrames(0, s.synced); firstFrame += maxVerifiedFrames {
 		err := extent.set.runOnShards(
 			w.ctx,
 			extent.Members,
@@ -187,7 +178,7 @@ func (w *Writer) verifySegment(s *writerSegment) error {
 					ctx,
 					shard,
 					firstFrame,
-					min(extent.CountFrames(shard, s.synced)-firstFrame, stepFrames),
+					min(extent.CountFrames(shard, s.synced)-firstFrame, maxVerifiedFrames),
 					w.getVerificationIOFactor(),
 				)
 				digests[shard] += digest
@@ -310,7 +301,7 @@ func (w *Writer) openSegment() error {
 	switch {
 	case w.isBackground():
 		options = extentOptions{
-			maxCellFrames: int(min(format.LargeCellFrames, w.stepBytes/dataShards/format.PayloadBytes)),
+			maxCellFrames: format.LargeCellFrames,
 			streamBytes:   w.sizeHint,
 			stragglers:    longWritePolicy,
 		}
@@ -335,10 +326,10 @@ func (w *Writer) startChunk() error {
 		return w.openSegment()
 	}
 	extent := w.current.extent
-	capacity := min(extent.GetMaxChunkBytes(), w.stepBytes)
+	capacity := extent.GetMaxChunkBytes()
 	if !w.isBackground() && w.current.submitted >= longUploadBytes &&
 		w.client.hasSpareBuffers(extent.GetChunkMemory(uploadIOFactor*capacity)) {
-		capacity = min(extent.GetChunkBytes(uploadIOFactor), w.stepBytes)
+		capacity = extent.GetChunkBytes(uploadIOFactor)
 	}
 	if remaining := w.sizeHint - w.current.submitted; remaining > 0 {
 		capacity = min(capacity, remaining)

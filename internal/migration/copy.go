@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"time"
 
 	"github.com/poolstore/poolstore/internal/admission"
@@ -120,7 +119,7 @@ func (c *copier) addHint(key record.Key) {
 }
 
 func (c *copier) configureWriter() {
-	c.writer.LimitSteps(math.MaxInt32, func(ctx context.Context) error { return c.requestPermit(ctx, throttle.Work{}) })
+	c.writer.SetVerificationPace(func(ctx context.Context) error { return c.requestPermit(ctx, throttle.Work{}) })
 	if c.isStream {
 		c.writer.UseLargeIO()
 	}

@@ -37,20 +37,20 @@ type permittedWork struct {
 }
 
 // handleRequestPermit returns when the throttle admits the work. Its error is also how a worker
-// learns that its attempt has ended.
-func (s *Service) handleRequestPermit(_ context.Context, _ clustermap.NodeID, request permitRequest) (bool, error) {
+// learns that its attempt has ended. The reply is null, which the Boolean of format version 2 accepts.
+func (s *Service) handleRequestPermit(_ context.Context, _ clustermap.NodeID, request permitRequest) (any, error) {
 	found, isRunning := s.attempts.Load(request.Attempt)
 	if !isRunning {
-		return false, errors.New("attempt of the walk has ended")
+		return nil, errors.New("attempt of the walk has ended")
 	}
 	a := found.(*attempt)
 	defer a.walk.tasks.recordRequest(a, request.CopiedBytes)()
 	defer a.walk.tasks.subtractCopiedBytes(a, request.CommitBytes)
-	w := a.walk
-	if request.Work.Bytes == 0 {
-		return w.isThrottled(), nil
+	var err error
+	if request.Work.Bytes > 0 {
+		err = a.walk.limiter.Wait(a.ctx, request.Work.Work)
 	}
-	return w.isThrottled(), w.limiter.Wait(a.ctx, request.Work.Work)
+	return nil, err
 }
 
 // worker is one node's execution of an attempt.
@@ -88,7 +88,7 @@ func (w *worker) sendRequest(ctx context.Context, request permitRequest) error {
 	}
 	w.reportTime.Store(now)
 	request.Attempt, request.CopiedBytes = w.attempt, max(w.copiedBytes.Load(), 0)
-	_, err := rpc.CallJSON[bool](ctx, w.config.Transport, w.leader, rpc.ClassInteractive, methodRequestPermit,
+	_, err := rpc.CallJSON[any](ctx, w.config.Transport, w.leader, rpc.ClassInteractive, methodRequestPermit,
 		request)
 	return err
 }
