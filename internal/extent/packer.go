@@ -44,6 +44,10 @@ type Body struct {
 	// Hint goes into the extent's record list, unless it is zero.
 	Hint RecordHint
 	Data []byte
+	// WaitStart, if not zero, is since when a client has waited for the body. Long bodies are admitted in that order.
+	WaitStart time.Time
+	// StartDeadline, if not zero, is when a long body that no member has admitted is refused with ErrStagingFull.
+	StartDeadline time.Time
 }
 
 // Packer appends bodies to shared extents, one per slot group. A node has one.
@@ -59,6 +63,8 @@ type Packer struct {
 	running sync.WaitGroup
 
 	afterBatch atomic.Pointer[func(clustermap.SetID)]
+	// grantCallbacks maps the int64 ID of each reservation that this node waits for to a func().
+	grantCallbacks sync.Map
 
 	// mutex is held for reading while a request is queued, so none is queued after Close.
 	mutex      sync.RWMutex
@@ -106,6 +112,8 @@ func NewPacker(client *Client) *Packer {
 	p.ctx, p.cancel = context.WithCancel(client.ctx)
 	client.config.Transport.HandleMessage(protocol.MethodRequestClose, p.handleRequestClose)
 	client.config.Transport.Handle(protocol.MethodAppendBody, p.handleAppendBody)
+	client.config.Transport.Handle(protocol.MethodReserveAppend, p.handleReserveAppend)
+	client.config.Transport.HandleMessage(protocol.MethodGrantAppend, p.handleGrantAppend)
 	p.registerHandler(protocol.MethodLookUpTail, p.handleLookUpTail)
 	p.registerHandler(protocol.MethodWriteStripes, p.handleWriteStripes)
 	p.registerHandler(protocol.MethodPromoteStripes, handlePromoteStripes)
@@ -275,6 +283,9 @@ func (p *Packer) completeRequest(request *appendRequest, location record.Locatio
 	}
 	p.appendMemory.Release(getAppendCost(request.body))
 	request.set.pendingAppends.Release(getAppendCost(request.body))
+	if err == nil && len(request.body) > maxUnreservedBytes {
+		request.set.appendWindow.recordAcknowledged(len(request.body))
+	}
 	request.logIfSlow(err)
 	request.done(location, err)
 }

@@ -37,9 +37,21 @@ func (p *Packer) AppendAtMember(
 		return nil, err
 	}
 	defer memberAppendQueue.ObserveSince(time.Now())
+	var member uint8
+	var isFound bool
+	if p.isStaged && len(body.Data) > maxUnreservedBytes && p.client.canCallPackers() {
+		var release func()
+		member, isFound, release, err = p.reserveAtMember(ctx, set, p.listCandidates(set, body), body)
+		defer release()
+		if err != nil {
+			return nil, err
+		}
+	}
 	// An extent of this node is the last resort, because every gateway would open one.
-	for range membersPerGroup {
-		member, isFound := p.selectMember(set, body)
+	for attempt := range membersPerGroup {
+		if attempt > 0 || !isFound {
+			member, isFound = p.selectMember(set, body)
+		}
 		if !isFound {
 			break
 		}
@@ -86,34 +98,38 @@ func (h *memberHealth) markPackerBehind() {
 
 func (h *memberHealth) isPackerBehind() bool { return time.Now().UnixNano() < h.packerRetryTime.Load() }
 
-// selectMember gives each slot group one member whose node leads no set. Short tails in memory cost
-// little, so without staging such a member packs the large bodies that it receives itself.
+// listCandidates gives each slot group membersPerGroup responsive members, by preference, whose nodes lead no set.
+// Short tails in memory cost little, so without staging such a member packs the large bodies that it receives itself.
 //
-// A group has a second member for while the first is behind. Otherwise the connections of a bulk upload would
-// all end up waiting for the slowest member.
-func (p *Packer) selectMember(set *setClient, body Body) (member uint8, isFound bool) {
+// With one member, the connections of a bulk upload would all end up waiting for the slowest one.
+func (p *Packer) listCandidates(set *setClient, body Body) (candidates []uint8) {
 	local, leaders := set.findLocalMember(), set.getAvoidedLeaders()
 	if local >= 0 && !p.isStaged && len(body.Data) > maxSmallBodyBytes && !leaders.Contains(local) {
-		return 0, false
+		return nil
 	}
 	slots, members := GetSlotGroup(p.client.config.View.GetMap(), set.id, body.Slot), set.listMembers()
 	group := int(slots.First) / slots.Len()
 	// A change of leaders moves only the groups of the old and the new leader, and spreads them over the other members.
 	members = rotateMembers(members, group)
 	members = slices.Concat(members[:1], rotateMembers(members[1:], len(members)/2+group/len(members)))
-	for _, candidate := range moveMembersLast(members, leaders) {
-		switch {
-		case set.isUnresponsive(candidate):
-			set.startProbe(candidate)
-		case !set.health[candidate].isPackerBehind():
-			return candidate, true
-		case isFound:
-			return member, true
-		default:
-			member, isFound = candidate, true
+	for _, member := range moveMembersLast(members, leaders) {
+		if set.isUnresponsive(member) {
+			set.startProbe(member)
+		} else if candidates = append(candidates, member); len(candidates) == membersPerGroup {
+			break
 		}
 	}
-	return member, isFound
+	return candidates
+}
+
+// selectMember returns the first candidate whose Packer is not behind, or else the first.
+func (p *Packer) selectMember(set *setClient, body Body) (member uint8, isFound bool) {
+	candidates := p.listCandidates(set, body)
+	if len(candidates) == 0 {
+		return 0, false
+	}
+	isOnTime := func(candidate uint8) bool { return !set.health[candidate].isPackerBehind() }
+	return candidates[max(slices.IndexFunc(candidates, isOnTime), 0)], true
 }
 
 // getAvoidedLeaders returns the members whose nodes lead a set, and so should transfer no bodies. It returns
@@ -155,7 +171,9 @@ func (s *setClient) callPacker(
 ) ([]byte, error) {
 	reply, err := s.client.config.Transport.Call(ctx, s.getNode(member), class, method, parts...)
 	if err != nil {
-		s.startProbe(member)
+		if method != protocol.MethodReserveAppend || ctx.Err() == nil {
+			s.startProbe(member)
+		}
 		return nil, err
 	}
 	s.health[member].replyCount.Add(1)
@@ -174,7 +192,7 @@ func (p *Packer) handleAppendBody(ctx context.Context, _ clustermap.NodeID, requ
 	reader := codec.NewReader(request)
 	reader.ExpectVersion("append request", protocol.WireVersion)
 	set, slot := clustermap.SetID(reader.Uvarint()), clustermap.Slot(reader.Uint16())
-	body := Body{slot, RecordHint{clustermap.BucketID(reader.Uvarint()), string(reader.Bytes())}, reader.Rest()}
+	body := Body{Slot: slot, Hint: RecordHint{clustermap.BucketID(reader.Uvarint()), string(reader.Bytes())}, Data: reader.Rest()}
 	if err := reader.Finish(); err != nil {
 		return nil, err
 	}

@@ -38,6 +38,7 @@ type setClient struct {
 	hedges        hedgeBudget
 	// pendingAppends is the set's share of the Packer's memory.
 	pendingAppends *semaphore.Weighted
+	appendWindow   appendWindow
 
 	mutex      sync.RWMutex
 	cached     map[record.ExtentID]*extentHandle

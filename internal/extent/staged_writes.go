@@ -104,14 +104,11 @@ func (s *setClient) sendPieces(
 	}
 	return runs, s.runOnShards(ctx, members, journalWritePolicy, func(ctx context.Context, index int) error {
 		defer rpc.ReleaseBuffer(buffers[index])
-		return s.callUntilAdmitted(
-			ctx,
-			members[index],
-			applyWorkClass(ctx, chooseClass(len(buffers[index]))),
-			protocol.MethodAppendTails,
-			buffers[index],
-			primaryCopy,
-		)
+		class := chooseClass(len(buffers[index]))
+		if class == rpc.ClassBulk {
+			class = rpc.ClassPieces
+		}
+		return s.callUntilAdmitted(ctx, members[index], applyWorkClass(ctx, class), protocol.MethodAppendTails, buffers[index], primaryCopy)
 	})
 }
 

@@ -18,11 +18,9 @@ import (
 const (
 	// maxReplayBytes bounds the buffers through which spooled bodies are appended. No client can hold them.
 	maxReplayBytes = 8 * extent.MaxPackedBytes
-	// replayWaitTimeout leaves most of maxUploadWait to the appends. Otherwise overload would cancel every body midway.
-	replayWaitTimeout = 8 * time.Second
 )
 
-var errNoReplayBuffer = fmt.Errorf("%w: earlier bodies have held all buffers for %v", catalog.ErrOverloaded, replayWaitTimeout)
+var errNoReplayBuffer = fmt.Errorf("%w: earlier bodies have held all buffers for %v", catalog.ErrOverloaded, maxStartWait)
 
 // bodyParts passes a body to visit in parts of up to extent.MaxPackedBytes. It may be called again.
 type bodyParts func(visit func(data []byte) error) error
@@ -37,7 +35,7 @@ func (s *Service) spoolAndStore(
 	}
 	getUploadTimer(ctx).recordProgress(int(size))
 	partBytes := min(size, extent.MaxPackedBytes)
-	if !reserveBuffer(ctx, s.replayBytes, partBytes, replayWaitTimeout) {
+	if !reserveBuffer(ctx, s.replayBytes, partBytes, maxStartWait-time.Since(getUploadTimer(ctx).getWaitStart())) {
 		return cmp.Or(context.Cause(ctx), errNoReplayBuffer)
 	}
 	defer s.replayBytes.Release(partBytes)
@@ -70,13 +68,17 @@ func receiveBody(source io.Reader, size int64, destination io.Writer) (body stor
 }
 
 func (s *Service) packAndCommit(ctx context.Context, target catalog.Target, parts bodyParts, body storedBody, commit func(storedBody) error) error {
-	hint := extent.RecordHint{Bucket: target.Bucket, Key: target.Key}
+	waitStart := getUploadTimer(ctx).getWaitStart()
+	part := extent.Body{
+		Hint: extent.RecordHint{Bucket: target.Bucket, Key: target.Key}, WaitStart: waitStart, StartDeadline: waitStart.Add(maxStartWait),
+	}
 	for attempt := 1; ; attempt++ {
 		slot, owner := s.GetOwner(target.Bucket, target.Key)
 		body.Set, body.Location = owner, nil
 		err := parts(func(data []byte) error {
-			location, err := s.packer.AppendAtMember(ctx, owner, extent.Body{Slot: slot, Hint: hint, Data: data})
-			body.Location = joinLocations(body.Location, location)
+			part.Slot, part.Data = slot, data
+			location, err := s.packer.AppendAtMember(ctx, owner, part)
+			body.Location, part.StartDeadline = joinLocations(body.Location, location), time.Time{}
 			return err
 		})
 		if err == nil {

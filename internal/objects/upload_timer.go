@@ -14,6 +14,9 @@ const (
 	// maxUploadWait bounds the sum of an upload's waits in the server, so that a client with a timeout of 30 s gets
 	// SlowDown instead. Each queue has a timeout of its own too, but a body passes several, and some repeatedly.
 	maxUploadWait = 24 * time.Second
+	// maxStartWait is the part of it until a body's first append is admitted. With one timeout for both, overload
+	// would cancel every body midway.
+	maxStartWait = 16 * time.Second
 	// The sum restarts after each progressBytes of the body. Socket buffers hold less, so the client has seen progress.
 	progressBytes = 16 << 20
 	// slowUploadWait is the sum from which an upload is logged.
@@ -83,6 +86,14 @@ func (t *uploadTimer) enterStage(stage uploadStage) {
 	} else {
 		t.timer.Reset(maxUploadWait - t.waitTime)
 	}
+}
+
+// getWaitStart returns the time at which the sum would have been zero if the upload had only waited.
+func (t *uploadTimer) getWaitStart() time.Time {
+	if t == nil {
+		return time.Now()
+	}
+	return t.stageStart.Add(-t.waitTime)
 }
 
 // recordProgress takes the number of bytes that have been passed on to a file or an extent.

@@ -41,6 +41,7 @@ type Class uint8
 const (
 	ClassInteractive Class = iota // consensus and small client requests
 	ClassBulk                     // large transfers; each admission.Class of a caller's context has its own, which the Link paces
+	ClassPieces                   // transfers of up to 2 MB for which a client waits. Behind a bulk transfer on a full link they would take seconds.
 	classRelayed                  // requests that a relay joins
 )
 

@@ -43,6 +43,8 @@ const (
 	MethodLookUpTail = rpc.MethodBaseExtent + 128 + iota
 	MethodWriteStripes
 	MethodPromoteStripes
+	MethodReserveAppend
+	MethodGrantAppend
 )
 
 // Every request ends with the wire version, the set ID and the admission.Class. Parameters follow the
