@@ -70,6 +70,7 @@ func (p *Packer) reserveAtMember(
 			}
 			failureCount++
 		case <-next:
+			set.startProbe(candidates[len(cancels)-1]) // It may be paused, and would then delay every body.
 		case <-deadline:
 			return 0, false, release, errPackerBehind
 		case <-ctx.Done():
