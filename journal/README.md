@@ -8,6 +8,7 @@ of writing; [docs/](../docs) describes the current product.
 | Entry | Subject |
 |---|---|
 | [admission](admission.md) | Background work admitted by each resource's own queueing delay |
+| [freeing-space](freeing-space.md) | Freeing the blocks of deleted files as background work |
 | [relays](relays.md) | Joining the requests of many gateways before they reach a leader |
 | [archive-moves](archive-moves.md) | Repacking against shipping extents, and what limits a move of large bodies |
 | [audit-log](audit-log.md) | A log that never blocks a request, and where append keys are enforced |

@@ -51,7 +51,7 @@ The first three rows had their drives on a loop device, which doubles the operat
 The latency controller, the rate of streams, the repair limiter, the limiter of a stream's records, the pauses of compaction and of staged stripes, the steps of 256 records in copies, and a
 call to the leader for each step. The coordinator remains, to divide a fixed rate and each target's batches among the sources.
 
-Still separate: the hard disks' scheduler, which knows its clients exactly; the gradual freeing of deleted files; `wait.Yielder`, which acts on the kernel's run queue; and
+Still separate: the hard disks' scheduler, which knows its clients exactly; `wait.Yielder`, which acts on the kernel's run queue; and
 `scanBudget`, which decides whether a scan is worth its cost.
 
 ## Not built

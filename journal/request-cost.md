@@ -80,9 +80,3 @@ Three alternating runs, with some contention on the host:
 The gap is wider than in the first table, and that is not traced. One guess is that the generator on 8 processors wakes the servers more often, which only
 the poller would absorb. With that generator, and relays on, a GET cost 181 and 185 µs with `net/http` alone, 162 and 155 with the fast path, and 142 and 152
 with all three parts. So the poller deserves another measurement.
-
-## Open: a stall in a decommission on one disk
-
-In two runs of `poolbench move --versions 8000000 --rate 50000 --connections 2048`, the decommission's PUT p99 was 623 and 590 ms, against 15 with no move.
-In the second, the six worst seconds each discarded 390 to 560 MiB; a second with a p99 under 18 ms discarded 90 on average. The probable cause is that a drive paces a
-deletion of up to 256 extents for 3 s, and then frees the rest at once. Requests of 4 extents are the next thing to try: their one run met a contended host and showed nothing.

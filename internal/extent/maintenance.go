@@ -132,7 +132,7 @@ func FindIncompleteMembers(descriptor Descriptor, listings []map[record.ExtentID
 
 // DeleteShards removes the files and tails of extents that the catalog has dropped.
 // A drive that fails keeps them until ListShards shows them to be orphans.
-// With isGradual, the drives take a few seconds more so that clients do not notice.
+// With isGradual, the drives may free the files' blocks after their reply, as background work.
 func (m *Maintainer) DeleteShards(ctx context.Context, ids []record.ExtentID, isGradual bool) {
 	if len(ids) == 0 {
 		return

@@ -47,8 +47,9 @@ type StagingDirectory struct {
 type stagingArea struct {
 	store *store
 	// journals[0] takes the appends. A drive that has an SSD keeps serving the journal that it had without one.
-	journals []*staging.Journal
-	ssd      *spaceAccount // nil without an SSD
+	journals     []*staging.Journal
+	ssd          *spaceAccount    // nil without an SSD
+	ssdReclaimer *drive.Reclaimer // nil without an SSD
 	// capacity is the limit of getWriterBytes at the last append.
 	capacity atomic.Int64
 	// refusedLiveBytes is the value of getWriterBytes at which the last append was refused, or math.MaxInt64 if it was not.
@@ -62,7 +63,7 @@ func openStagingArea(owner *store, directory *StagingDirectory) (*stagingArea, e
 	a := &stagingArea{store: owner}
 	a.capacity.Store(maxStagedBytes)
 	a.refusedLiveBytes.Store(math.MaxInt64)
-	onDrive := a.newJournalConfig(owner.fs, format.JournalDirectory)
+	onDrive := a.newJournalConfig(owner.fs, format.JournalDirectory, owner.reclaimer)
 	onDrive.AdmitBatch = func(size int, _ bool) error { return owner.claimSpace(size, false) }
 	onDrive.RunWrite = owner.runWrite
 	configs := []staging.Config{onDrive}
@@ -73,7 +74,8 @@ func openStagingArea(owner *store, directory *StagingDirectory) (*stagingArea, e
 			Set:     uint32(owner.set),
 			Remedy:  "New bodies are staged on the set's other nodes. Free space in catalog-dir, or move it to a larger SSD.",
 		}}
-		onSSD := a.newJournalConfig(directory.FS, directory.Name)
+		a.ssdReclaimer = owner.server.newReclaimer(directory.FS, nil)
+		onSSD := a.newJournalConfig(directory.FS, directory.Name, a.ssdReclaimer)
 		onSSD.AdmitBatch, onSSD.RunWrite = a.admitBatch, a.runSSDWrite
 		configs = []staging.Config{onSSD, onDrive}
 	}
@@ -88,7 +90,7 @@ func openStagingArea(owner *store, directory *StagingDirectory) (*stagingArea, e
 	return a, nil
 }
 
-func (a *stagingArea) newJournalConfig(fs drive.FS, directory string) staging.Config {
+func (a *stagingArea) newJournalConfig(fs drive.FS, directory string, reclaimer *drive.Reclaimer) staging.Config {
 	metrics := &a.store.server.metrics
 	return staging.Config{
 		FS:          fs,
@@ -100,12 +102,8 @@ func (a *stagingArea) newJournalConfig(fs drive.FS, directory string) staging.Co
 			metrics.syncs.Inc()
 			metrics.journalBytes.Add(float64(size))
 		},
-		RemoveFile: func(path string, isUrgent bool) {
-			// A segment that remains is recovered at the next start, and released again.
-			if file, err := unlinkFile(fs, path); err == nil {
-				file.free(a.store.ctx, !isUrgent)
-			}
-		},
+		// A segment that remains is recovered at the next start, and released again.
+		RemoveFile: func(path string) { _ = reclaimer.Remove(path) },
 	}
 }
 
@@ -114,6 +112,7 @@ func (a *stagingArea) close() {
 		journal.Close()
 	}
 	if a.ssd != nil {
+		a.ssdReclaimer.Close()
 		a.ssd.faults.ClearReport(fault.StagingFull, a.ssd.report.Subject)
 		a.ssd.faults.ClearReport(fault.StagingFailed, a.ssd.report.Subject)
 	}

@@ -52,6 +52,7 @@ type store struct {
 	synced                         *syncTable
 	inventory                      *inventoryState
 	scheduler                      *drive.Scheduler
+	reclaimer                      *drive.Reclaimer
 	clientWrites, backgroundWrites *writeQueue
 	// Each of these bounds the read buffers of the clients or of the background classes.
 	readBuffers, backgroundBuffers *semaphore.Weighted
@@ -114,9 +115,11 @@ func openStore(server *Server, config DriveConfig) (*store, error) {
 		server.config.DriveCount,
 	)
 	s.ctx, s.cancel = context.WithCancel(context.Background())
+	s.reclaimer = server.newReclaimer(fs, s.scheduler)
 	s.journal, err = openStagingArea(s, config.Staging)
 	if err != nil {
 		s.cancel()
+		s.reclaimer.Close()
 		return nil, err
 	}
 	s.requests.Go(s.runTableSyncs)
@@ -153,6 +156,7 @@ func (s *store) close() {
 	s.requests.Wait()
 	s.journal.close()
 	s.files.closeAll()
+	s.reclaimer.Close()
 	s.space.faults.ClearReport(s.space.report.Kind, s.space.report.Subject)
 }
 

@@ -44,8 +44,8 @@ type Config struct {
 	RunWrite func(operation func() error) error
 	// FilterError returns nil for an error that shows a file to be absent, short or damaged.
 	FilterError func(error) error
-	// RemoveFile removes a segment. With isUrgent, many more are waiting.
-	RemoveFile func(path string, isUrgent bool)
+	// RemoveFile removes a segment.
+	RemoveFile func(path string)
 	// OnCommit is told the size of each synced batch.
 	OnCommit func(size int)
 	// OnDamage is told each extent of which a piece turns out to be lost or corrupt.

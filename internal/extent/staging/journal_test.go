@@ -49,7 +49,7 @@ func (j *testJournal) getConfig() Config {
 			}
 			return err
 		},
-		RemoveFile: func(path string, _ bool) { _ = j.disk.Remove(path) },
+		RemoveFile: func(path string) { _ = j.disk.Remove(path) },
 		OnCommit:   func(int) {},
 		OnDamage: func(id record.ExtentID) {
 			j.mutex.Lock()

@@ -15,8 +15,6 @@ const (
 	maxSpareSegments = 64
 	// maxQueuedRemovals exceeds the segments of a full journal, so that appends never wait for removals.
 	maxQueuedRemovals = 8192
-	// urgentRemovals is the backlog from which removals no longer spare the disk's other users.
-	urgentRemovals = 16
 	// The journal is compacted when it exceeds both this many full segments and maxAmplification times its live bytes.
 	// Extents that fill at equal rates keep it at twice its live bytes, and so cause no rewriting.
 	minCompactedSegments = 8
@@ -67,7 +65,7 @@ func (j *Journal) reclaimSegments() {
 
 func (j *Journal) runRemovals() {
 	for path := range j.removals {
-		j.config.RemoveFile(path, len(j.removals) >= urgentRemovals)
+		j.config.RemoveFile(path)
 	}
 }
 
