@@ -77,12 +77,18 @@ const (
 )
 
 // EstimateRecordCost returns the replica.BackgroundCommand.Cost of removing one record of slots.
-// Unless its key is listed, the scan also reads the records of the partition's other slots.
+// It assumes that the source stores the whole partition, and so is an upper bound.
 func EstimateRecordCost(slots clustermap.SlotRange, isListed bool) int {
 	if isListed {
 		return SeekCost
 	}
-	return 1 + (record.PartitionSlots-slots.Len())/slots.Len()/skippedRecordsPerCost
+	return EstimateScanCost(slots, record.PartitionSlots)
+}
+
+// EstimateScanCost is EstimateRecordCost for a record whose key is not listed, at a source
+// that stores storedSlotCount slots of the partition. The scan reads the records of all of them.
+func EstimateScanCost(slots clustermap.SlotRange, storedSlotCount int) int {
+	return 1 + max(storedSlotCount-slots.Len(), 0)/slots.Len()/skippedRecordsPerCost
 }
 
 // AreSlotsSparse reports whether a Remove in slots costs less if it lists its keys.

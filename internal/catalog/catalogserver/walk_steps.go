@@ -7,7 +7,6 @@ import (
 
 	"github.com/poolstore/poolstore/internal/admission"
 	"github.com/poolstore/poolstore/internal/catalog"
-	"github.com/poolstore/poolstore/internal/catalog/statemachine"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/codec"
 	"github.com/poolstore/poolstore/internal/replica"
@@ -65,7 +64,7 @@ func (s *Set) proposeImport(
 func newRemoveHandler(op catalog.Opcode) handlerFunc {
 	return func(ctx context.Context, s *Set, payload []byte) ([]byte, error) {
 		return s.proposeBackground(ctx, admission.ClassMove, op,
-			replica.BackgroundCommand{Data: payload, Cost: statemachine.EstimateRemoveCost(op, payload)})
+			replica.BackgroundCommand{Data: payload, Cost: s.store.EstimateRemoveCost(op, payload)})
 	}
 }
 

@@ -180,3 +180,22 @@ func TestGuardsOfRetirement(t *testing.T) {
 	s.applyJSON(catalog.OpCloseExtent, catalog.CloseExtentCommand{ID: 1})
 	requireReason(s, "^$")
 }
+
+func TestRemoveCostCountsOnlyTheSlotsThatTheSourceStores(t *testing.T) {
+	s, entry := newStoreInRun(t), newEntry("key", 0, func(*record.Record) {})
+	fence := removeFence
+	fence.Slots = clustermap.SlotRange{Last: 99}
+	payload := encodeRemove(fence, "", entry)
+	require.Equal(t, 3, s.EstimateRemoveCost(catalog.OpRemove, payload))
+
+	released := removeFence
+	released.Slots = clustermap.SlotRange{First: 400, Last: record.PartitionSlots - 1}
+	seal := catalog.SealCommand{Epoch: 3, Slots: []clustermap.SlotRange{released.Slots}}
+	require.NoError(t, s.applyJSON(catalog.OpSeal, seal).err)
+	require.Equal(t, 3, s.EstimateRemoveCost(catalog.OpRemove, payload), "sealed slots still have their records")
+	require.NoError(t, s.applyJSON(catalog.OpRelease, released).err)
+	require.Equal(t, 1, s.EstimateRemoveCost(catalog.OpRemove, payload))
+
+	listed := catalog.AppendKeys(payload, []catalog.WalkEntry{entry})
+	require.Equal(t, catalog.SeekCost, s.EstimateRemoveCost(catalog.OpRemove, listed))
+}

@@ -52,7 +52,7 @@ func decodeRemoveWithSequence(payload []byte) (removeCommand, error) {
 }
 
 // EstimateRemoveCost returns the replica.BackgroundCommand.Cost of a Remove.
-func EstimateRemoveCost(op catalog.Opcode, payload []byte) int {
+func (s *Store) EstimateRemoveCost(op catalog.Opcode, payload []byte) int {
 	decode := decodeRemove
 	if op == catalog.OpRemoveWithSequence {
 		decode = decodeRemoveWithSequence
@@ -61,7 +61,16 @@ func EstimateRemoveCost(op catalog.Opcode, payload []byte) int {
 	if err != nil {
 		return 0 // it will be refused
 	}
-	return len(command.verdicts) * catalog.EstimateRecordCost(command.fence.Slots, len(command.keys) > 0)
+	if len(command.keys) > 0 {
+		return len(command.verdicts) * catalog.SeekCost
+	}
+	storedSlotCount := 0
+	for _, state := range s.state.Load().Slots.GetStates(record.GetPartition(command.fence.Slots.First).Slots()) {
+		if state.Status != catalog.SlotAbsent {
+			storedSlotCount += state.Slots.Len()
+		}
+	}
+	return len(command.verdicts) * catalog.EstimateScanCost(command.fence.Slots, storedSlotCount)
 }
 
 func applyRemove(a *applyContext, command removeCommand) ([]byte, error) {
