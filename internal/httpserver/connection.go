@@ -27,6 +27,7 @@ type connection struct {
 	listener *listener
 	// idleSince is the readMonotonicClock time since which no handler runs, or math.MaxInt64 while one does.
 	idleSince atomic.Int64
+	request   activeRequest
 
 	isReading atomic.Bool
 	// headBytes counts the received bytes of the next request's head. It is noHead until the current request has ended.
@@ -107,6 +108,8 @@ func (c *connection) Read(buffer []byte) (int, error) {
 
 // Close implements net.Conn. net/http calls it after the last Read, even if the connection was evicted.
 func (c *connection) Close() error {
+	c.request.markClosing()
+	c.request.cancelRequest()
 	err := c.TCPConn.Close()
 	c.listener.heads.releaseCharge(c)
 	c.listener.releaseSlot(c)

@@ -1,7 +1,6 @@
 package httpserver
 
 import (
-	"bufio"
 	"context"
 	"crypto/tls"
 	"io"
@@ -15,8 +14,6 @@ const (
 	// maxFastBodyBytes bounds what the fast path discards if a handler leaves a body unread.
 	// With a larger body, net/http's cost for each request is negligible.
 	maxFastBodyBytes = 64 << 10
-	// disconnectPollInterval is far above the duration of a small request, so that few are checked.
-	disconnectPollInterval = 250 * time.Millisecond
 	// deadlineTolerance is how far a socket's deadline may differ from the requested one. Timeouts
 	// are 30 s or more, and within the tolerance a busy connection makes no timer calls.
 	deadlineTolerance = time.Second
@@ -40,7 +37,6 @@ type fastConn struct {
 	net.Conn      // socket, or a *tls.Conn on it
 	socket        *connection
 	server        *Server
-	baseContext   context.Context
 	remoteAddress string
 	tlsState      *tls.ConnectionState
 
@@ -53,33 +49,20 @@ type fastConn struct {
 	// earlyBytes holds the next request's first byte, if it arrived while net/http watched for a disconnect.
 	earlyBytes                  []byte
 	readDeadline, writeDeadline lazyDeadline
-
-	mutex           sync.Mutex
-	cancelRequest   context.CancelFunc // nil unless the fast path serves a request
-	isClosing       bool
-	disconnectTimer *time.Timer // calls checkDisconnect
 }
 
-// exchangeBuffers hold a request and its response. They are pooled, so that an idle
-// connection has none, and a request finds them in the CPU's cache.
-type exchangeBuffers struct {
-	request       http.Request
-	requestHeader http.Header
-	headerValues  [16]string // an SDK sends about 12 fields; more are allocated
-
-	writer      *bufio.Writer
-	header      http.Header
-	date        string
-	dateSeconds int64
+// requestBuffers are pooled, so that an idle connection has none, and a request finds them in the CPU's cache.
+type requestBuffers struct {
+	request      http.Request
+	header       http.Header
+	headerValues [16]string // an SDK sends about 12 fields; more are allocated
 }
 
-var exchangePool = sync.Pool{New: func() any {
-	return &exchangeBuffers{requestHeader: http.Header{}, writer: bufio.NewWriter(nil), header: http.Header{}}
-}}
+var requestPool = sync.Pool{New: func() any { return &requestBuffers{header: http.Header{}} }}
 
-func (b *exchangeBuffers) resetRequest() *http.Request {
-	clear(b.requestHeader)
-	b.request = http.Request{Header: b.requestHeader}
+func (b *requestBuffers) resetRequest() *http.Request {
+	clear(b.header)
+	b.request = http.Request{Header: b.header}
 	return &b.request
 }
 
@@ -145,13 +128,13 @@ func (c *fastConn) serveFastRequests(buffer []byte) (int, error) {
 		earlyCount := c.takeEarlyBytes(buffer)
 		count, err := c.readSocket(buffer[earlyCount:])
 		count += earlyCount
-		buffers := exchangePool.Get().(*exchangeBuffers)
+		buffers := requestPool.Get().(*requestBuffers)
 		request := buffers.resetRequest()
 		headBytes := parseHead(buffer[:count], request, buffers.headerValues[:0])
 		unreadBytes := int64(headBytes-count) + request.ContentLength
 		isFramed := headBytes > 0 && unreadBytes >= 0 && err == nil
 		if !isFramed || !c.isReused || !isFastRequest(request) {
-			exchangePool.Put(buffers)
+			requestPool.Put(buffers)
 			if isFramed {
 				c.state, c.undeliveredBytes = standardRequest, unreadBytes
 			}
@@ -159,7 +142,7 @@ func (c *fastConn) serveFastRequests(buffer []byte) (int, error) {
 			return count, err
 		}
 		isReusable := c.serveFastRequest(buffers, buffer[headBytes:count])
-		exchangePool.Put(buffers)
+		requestPool.Put(buffers)
 		if !isReusable {
 			return 0, io.EOF
 		}
@@ -174,13 +157,14 @@ func isFastRequest(request *http.Request) bool {
 }
 
 // serveFastRequest reports whether the connection can carry another request. net/http recovers a handler's panic.
-func (c *fastConn) serveFastRequest(buffers *exchangeBuffers, bodyPrefix []byte) (isReusable bool) {
-	ctx, cancel := context.WithCancel(c.baseContext)
+func (c *fastConn) serveFastRequest(buffers *requestBuffers, bodyPrefix []byte) (isReusable bool) {
+	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
-	if !c.beginRequest(cancel) {
+	if !c.socket.request.beginRequest(cancel) {
 		return false
 	}
-	defer func() { isReusable = c.endRequest() && isReusable }()
+	c.socket.listener.scheduleDisconnectPoll()
+	defer func() { isReusable = c.socket.request.endRequest() && isReusable }()
 	c.readDeadline.requested, c.writeDeadline.requested = time.Now().Add(bodyTimeout), time.Time{}
 
 	request := &buffers.request
@@ -192,58 +176,16 @@ func (c *fastConn) serveFastRequest(buffers *exchangeBuffers, bodyPrefix []byte)
 		request.Body = body
 		defer body.detach()
 	}
-	response := newFastResponse(c, buffers, body)
+	response := &fastResponse{conn: c, requestBody: body, isHead: request.Method == http.MethodHead}
 	c.server.serveRequest(c.socket, response, request)
 	// Closing a socket with unread data would reset it, and the client could lose the response.
 	isComplete := response.finish()
 	return (body == nil || body.discardRemainder()) && isComplete
 }
 
-// beginRequest returns false if the connection is closed.
-func (c *fastConn) beginRequest(cancel context.CancelFunc) bool {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.isClosing {
-		return false
-	}
-	c.cancelRequest = cancel
-	if c.disconnectTimer == nil {
-		c.disconnectTimer = time.AfterFunc(disconnectPollInterval, c.checkDisconnect)
-	} else {
-		c.disconnectTimer.Reset(disconnectPollInterval)
-	}
-	return true
-}
-
-// endRequest returns false if Close was called during the request.
-func (c *fastConn) endRequest() bool {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.cancelRequest = nil
-	c.disconnectTimer.Stop()
-	return !c.isClosing
-}
-
-// checkDisconnect cancels the current request if its client has left or its socket is closed.
-func (c *fastConn) checkDisconnect() {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.cancelRequest == nil {
-		return
-	}
-	if c.socket.isDisconnected() {
-		c.cancelRequest()
-	}
-	c.disconnectTimer.Reset(disconnectPollInterval)
-}
-
 // Close takes effect after the fast path's current request, because http.Server.Shutdown takes the connection for idle.
 func (c *fastConn) Close() error {
-	c.mutex.Lock()
-	c.isClosing = true
-	isServing := c.cancelRequest != nil
-	c.mutex.Unlock()
-	if isServing {
+	if isActive := c.socket.request.markClosing(); isActive {
 		return nil
 	}
 	return c.Conn.Close()

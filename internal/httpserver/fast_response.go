@@ -1,11 +1,13 @@
 package httpserver
 
 import (
+	"bufio"
 	"net/http"
 	"net/http/httputil"
 	"net/textproto"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"golang.org/x/net/http/httpguts"
@@ -13,9 +15,20 @@ import (
 
 const unknownLength = -1
 
+// responseBuffers are taken when a handler starts its response. So a request that waits
+// for the cluster holds none, and the response is built in memory that is in the CPU's cache.
+type responseBuffers struct {
+	writer      *bufio.Writer
+	header      http.Header
+	date        string
+	dateSeconds int64
+}
+
+var responsePool = sync.Pool{New: func() any { return &responseBuffers{writer: bufio.NewWriter(nil), header: http.Header{}} }}
+
 // fastResponse is the http.ResponseWriter of the fast path. It supports neither interim responses nor trailers.
 type fastResponse struct {
-	*exchangeBuffers // nil after finish, so that a late call cannot reach another request's response
+	*responseBuffers // nil before the first call of Header, and after finish
 	conn             *fastConn
 	requestBody      *fastBody // may be nil
 
@@ -29,26 +42,29 @@ type fastResponse struct {
 	isLast           bool // the connection closes after this response
 }
 
-func newFastResponse(conn *fastConn, buffers *exchangeBuffers, requestBody *fastBody) *fastResponse {
-	buffers.writer.Reset(socketWriter{conn})
-	return &fastResponse{exchangeBuffers: buffers, conn: conn, requestBody: requestBody, isHead: buffers.request.Method == http.MethodHead}
+// Header takes the response's buffers. After finish it panics, so that a late call cannot affect another response.
+func (r *fastResponse) Header() http.Header {
+	if r.responseBuffers == nil && r.status == 0 {
+		r.responseBuffers = responsePool.Get().(*responseBuffers)
+		r.writer.Reset(socketWriter{r.conn})
+	}
+	return r.header
 }
-
-func (r *fastResponse) Header() http.Header { return r.header }
 
 // WriteHeader buffers the status line and the handler's header fields. completeHead adds those that depend on the body.
 func (r *fastResponse) WriteHeader(status int) {
 	if r.status != 0 || status < http.StatusOK {
 		return
 	}
+	header := r.Header()
 	r.status = status
 	r.applyHeaderRules()
 	head := strconv.AppendInt(append(r.writer.AvailableBuffer(), "HTTP/1.1 "...), int64(status), 10)
 	head = append(append(append(head, ' '), http.StatusText(status)...), "\r\n"...)
-	if _, hasDate := r.header["Date"]; !hasDate {
+	if _, hasDate := header["Date"]; !hasDate {
 		head = appendHeader(head, "Date", r.formatDate())
 	}
-	for name, values := range r.header {
+	for name, values := range header {
 		for _, value := range values {
 			head = appendHeader(head, name, value)
 		}
@@ -166,11 +182,12 @@ func (r *fastResponse) finish() bool {
 	err := r.writer.Flush()
 	clear(r.header)
 	r.writer.Reset(nil)
-	r.exchangeBuffers = nil
+	responsePool.Put(r.responseBuffers)
+	r.responseBuffers = nil
 	return err == nil && r.remainingBytes == 0 && !r.isLast
 }
 
-func (b *exchangeBuffers) formatDate() string {
+func (b *responseBuffers) formatDate() string {
 	if now := time.Now(); now.Unix() != b.dateSeconds {
 		b.date, b.dateSeconds = now.UTC().Format(http.TimeFormat), now.Unix()
 	}

@@ -55,6 +55,8 @@ type listener struct {
 	isWaiting atomic.Bool // Accept waits for a slot
 	rotations *rate.Limiter
 
+	isPollScheduled atomic.Bool // see scheduleDisconnectPoll
+
 	mutex sync.Mutex
 	open  map[*connection]struct{}
 

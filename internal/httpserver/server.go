@@ -74,9 +74,7 @@ func New(socket *net.TCPListener, config Config) *Server {
 		MaxHeaderBytes:    maxHeadBytes,
 		ErrorLog:          slog.NewLogLogger(config.Logger.Handler(), slog.LevelWarn),
 		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
-			fast := unwrapConnection(conn)
-			fast.baseContext = context.WithValue(ctx, http.LocalAddrContextKey, conn.LocalAddr())
-			return context.WithValue(ctx, connectionKey{}, fast.socket)
+			return context.WithValue(ctx, connectionKey{}, unwrapConnection(conn).socket)
 		},
 		ConnState: func(conn net.Conn, state http.ConnState) {
 			if state == http.StateIdle {

@@ -16,7 +16,7 @@ func (c secureConn) ConnectionState() tls.ConnectionState {
 	secure := c.Conn.(*tls.Conn)
 	// The handshake and later reads report a closed socket.
 	_ = c.SetDeadline(time.Now().Add(headTimeout))
-	if err := secure.HandshakeContext(c.baseContext); err != nil {
+	if err := secure.Handshake(); err != nil {
 		// Conn is set only if the client's first bytes are not TLS.
 		if header, isHeaderError := errors.AsType[tls.RecordHeaderError](err); isHeaderError && header.Conn != nil {
 			_, _ = io.WriteString(header.Conn, "HTTP/1.0 400 Bad Request\r\n\r\nThis port requires HTTPS.\n")
