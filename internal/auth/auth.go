@@ -108,7 +108,7 @@ func (v *Verifier) ReadSignedRequest(request *http.Request, maxBodyBytes int64) 
 	if identity.Presigned || !isHexDigest(identity.payloadHash) {
 		return nil, nil, fmt.Errorf("%w: this API requires a SigV4 Authorization header with a signed payload", ErrAccessDenied)
 	}
-	body, err := identity.OpenBody(request)
+	body, err := identity.OpenBody(request, request.Body)
 	if err != nil {
 		return nil, nil, err
 	}

@@ -40,9 +40,10 @@ type Body struct {
 	scratch      [sha256.Size]byte
 }
 
-// OpenBody returns the body of the request that produced the identity. It reads nothing.
-func (i *Identity) OpenBody(request *http.Request) (*Body, error) {
-	body := &Body{Size: request.ContentLength, source: request.Body}
+// OpenBody returns the body of the request that produced the identity. source supplies the bytes of request.Body.
+// It reads nothing.
+func (i *Identity) OpenBody(request *http.Request, source io.Reader) (*Body, error) {
+	body := &Body{Size: request.ContentLength, source: source}
 	switch i.payloadHash {
 	case UnsignedPayload:
 	case streamingSigned, streamingSignedTrailer, streamingUnsignedTrailer:
@@ -50,7 +51,7 @@ func (i *Identity) OpenBody(request *http.Request) (*Body, error) {
 		if err != nil {
 			return nil, fmt.Errorf("%w: an aws-chunked body requires a numeric x-amz-decoded-content-length", ErrMissingLength)
 		}
-		body.chunks = newChunkReader(request.Body, *i)
+		body.chunks = newChunkReader(source, *i)
 		body.Size, body.source = int64(size), body.chunks
 	default:
 		if !isHexDigest(i.payloadHash) {

@@ -55,7 +55,7 @@ func (e chunkedExample) openBody(t *testing.T, source io.Reader, size int) *Body
 	copy(identity.signature[:], e.seedSignature)
 	request := httptest.NewRequest(http.MethodPut, "/bucket/key", source)
 	request.Header.Set("X-Amz-Decoded-Content-Length", strconv.Itoa(size))
-	body, err := identity.OpenBody(request)
+	body, err := identity.OpenBody(request, request.Body)
 	require.NoError(t, err)
 	return body
 }

@@ -37,9 +37,8 @@ type requestBody struct {
 // openBody parses the headers that describe the request's body. It reads nothing,
 // so a request that it refuses gets no "100 Continue".
 func openBody(r *request, maxBytes int64) (*requestBody, error) {
-	body := &requestBody{allowedSizes: auth.SizeRange{Max: maxBytes}}
-	r.wrapBody(&body.connection)
-	signedBody, err := r.identity.OpenBody(r.Request)
+	body := &requestBody{connection: newConnectionReader(r), allowedSizes: auth.SizeRange{Max: maxBytes}}
+	signedBody, err := r.identity.OpenBody(r.Request, &body.connection)
 	if err != nil {
 		return nil, err
 	}

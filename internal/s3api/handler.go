@@ -105,7 +105,6 @@ func (h *Handler) ServeHTTP(writer http.ResponseWriter, httpRequest *http.Reques
 	startTime := time.Now()
 	r := &request{Request: httpRequest, original: httpRequest, writer: writer, route: h.routes.unknown}
 	r.id = strconv.FormatUint(h.lastRequestID.Add(1), 16)
-	r.setHeader("X-Amz-Request-Id", r.id)
 
 	err := h.serveRequest(r)
 	responseStarted := !r.canSendError()

@@ -20,8 +20,9 @@ func (h *Handler) postObject(r *request) error {
 	if err := refuseUnsupportedProtections(r.Header); err != nil {
 		return err
 	}
-	body := &requestBody{size: -1}
-	r.wrapBody(&body.connection)
+	body := &requestBody{connection: newConnectionReader(r), size: -1}
+	r.Request = new(*r.Request) // the server and the audit log use the original's body and header
+	r.Body = &body.connection
 	fields, file, err := h.readUnauthenticatedForm(r, &body.connection)
 	if err != nil {
 		return err

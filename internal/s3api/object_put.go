@@ -69,10 +69,10 @@ func (h *Handler) storeBody(r *request, put *objects.PutRequest, body *requestBo
 }
 
 func (r *request) setNewVersionHeaders(result *catalog.PutResult, tags []clustermap.Pair) {
-	if !result.Null {
-		r.setHeader("X-Amz-Version-Id", result.VersionID())
-	}
 	r.notes.versionID = result.VersionID()
+	if !result.Null {
+		r.setHeader("X-Amz-Version-Id", r.notes.versionID)
+	}
 	if len(r.bucket.Lifecycle) > 0 {
 		var version record.Record
 		version.Key, version.Size, version.ModTime, version.Tags = r.key, result.Size, result.ModTime, tags

@@ -64,6 +64,7 @@ func (r *request) setHeader(name, value string) {
 
 func (r *request) startResponse(status int) {
 	r.status = status
+	r.setHeader("X-Amz-Request-Id", r.id)
 	r.extendWriteDeadline()
 	r.writer.WriteHeader(status)
 }

@@ -46,6 +46,10 @@ type connectionReader struct {
 	isDeadlineFixed bool
 }
 
+func newConnectionReader(r *request) connectionReader {
+	return connectionReader{ReadCloser: r.Body, request: r, ended: r.ContentLength == 0}
+}
+
 func (c *connectionReader) Read(buffer []byte) (int, error) {
 	// After the body, a deadline would end net/http's background read and cancel the request.
 	if c.ended {
@@ -66,12 +70,4 @@ func (c *connectionReader) Read(buffer []byte) (int, error) {
 		err = errIncompleteBody.withMessage("The body ended after %d bytes: %v.", c.request.receivedBytes, err)
 	}
 	return count, err
-}
-
-// wrapBody replaces the request's body with reader.
-func (r *request) wrapBody(reader *connectionReader) {
-	*reader = connectionReader{ReadCloser: r.Body, request: r, ended: r.ContentLength == 0}
-	shallowCopy := *r.Request
-	shallowCopy.Body = reader
-	r.Request = &shallowCopy
 }
