@@ -114,6 +114,7 @@ const (
 	OpPinExtents
 	OpListSealed
 	OpPeekExtents
+	OpListWithMajority
 )
 
 // GetVoters returns the nodes that should vote in a set's catalog, the preferred leader first.

@@ -85,6 +85,9 @@ type GroupConfig struct {
 	// AfterReads, if set, runs after each run of ReadBarrierAsync callbacks, on their
 	// goroutine, so that they can batch further work. It must not block.
 	AfterReads func()
+	// HasConflict reports whether command can change the result of a ReadWithMajority that has returned scope.
+	// If it is not set, every command can. It is called concurrently.
+	HasConflict func(scope, command []byte) bool
 	// GetRequestShare, if set, returns the share of the cluster's requests that this group
 	// serves, for wait.Pacer.SetShare. It must not block.
 	GetRequestShare func() float64

@@ -177,7 +177,8 @@ func (c *testCluster) start(nodes ...nodeID) {
 		group, err := NewHost(config).StartGroup(GroupConfig{
 			ID: 7, Node: node, FS: c.disks[node], Directory: "log", StateMachine: machine,
 			MayBootstrap: int(node) <= c.initialVoterCount, LogBytes: 256 << 10,
-			GetVoters: func() []nodeID { return *c.voters.Load() },
+			GetVoters:   func() []nodeID { return *c.voters.Load() },
+			HasConflict: bytes.Equal,
 			GetWitnessedCommit: func(context.Context) (clustermap.CommitMark, error) {
 				if hook := c.onWitnessQuery.Load(); hook != nil {
 					(*hook)(node)

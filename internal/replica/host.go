@@ -21,6 +21,7 @@ const (
 	methodOpenSnapshot
 	methodReadSnapshot
 	methodCachePayload
+	methodConfirmRead
 )
 
 // Host routes the Raft traffic of one node to its groups.
@@ -75,6 +76,7 @@ func NewHost(config HostConfig) *Host {
 	registerHandler(h, methodPoll, (*Group).servePoll)
 	registerHandler(h, methodOpenSnapshot, (*Group).serveOpenSnapshot)
 	registerHandler(h, methodReadSnapshot, (*Group).serveReadSnapshot)
+	registerHandler(h, methodConfirmRead, (*Group).serveConfirmRead)
 	h.transport.Handle(methodCachePayload, h.handleCachePayload)
 	h.registerGateMetrics(config.Registerer)
 	return h
@@ -151,13 +153,25 @@ type peer struct {
 	node      clustermap.NodeID
 }
 
-func (p peer) call(ctx context.Context, class rpc.Class, method rpc.Method, request any) ([]byte, error) {
+func (p peer) encodeRequest(request any) ([]byte, error) {
 	body, err := json.Marshal(request)
+	return append(codec.AppendUint32([]byte{wireFormatVersion}, uint32(p.group)), body...), err
+}
+
+func (p peer) call(ctx context.Context, class rpc.Class, method rpc.Method, request any) ([]byte, error) {
+	data, err := p.encodeRequest(request)
 	if err != nil {
 		return nil, err
 	}
-	return p.transport.Call(ctx, p.node, class, method, codec.AppendUint32([]byte{wireFormatVersion}, uint32(p.group)),
-		body)
+	return p.transport.Call(ctx, p.node, class, method, data)
+}
+
+func (p peer) callAsync(method rpc.Method, request any, callback rpc.Callback) {
+	if data, err := p.encodeRequest(request); err != nil {
+		callback(nil, err)
+	} else {
+		p.transport.CallAsync(p.node, rpc.ClassInteractive, method, callback, data)
+	}
 }
 
 func (p peer) callJSON(ctx context.Context, method rpc.Method, request, reply any) error {

@@ -82,7 +82,7 @@ func (s *logStorage) replaySegment(segment uint64) error {
 		s.state = f.state
 		s.appendEntries(f.previous, f.entries)
 		s.setLocations(f.entries, locations)
-		s.evictEntries(s.getLast().Index)
+		s.evictEntries(s.getLast().Index, 0)
 		offset += drive.AlignUp(frameHeaderBytes + len(body))
 	}
 }
@@ -137,9 +137,13 @@ func (s *logStorage) setLocations(entries []*raftpb.Entry, locations []entryLoca
 }
 
 // evictEntries drops the data of written entries up to index, and further while the cache is too large.
-func (s *logStorage) evictEntries(index uint64) {
-	for last := s.getLast().Index; s.evictedIndex < last &&
-		(s.evictedIndex < index || s.cachedBytes > maxCachedBytes); {
+// It keeps the last retainedCount entries of the log, as far as they fit into retainedBytes.
+func (s *logStorage) evictEntries(index, retainedCount uint64) {
+	for last := s.getLast().Index; s.evictedIndex < last; {
+		isRetained := last-s.evictedIndex <= retainedCount && s.cachedBytes <= retainedBytes
+		if (s.evictedIndex >= index || isRetained) && s.cachedBytes <= maxCachedBytes {
+			return
+		}
 		slot := s.getSlot(s.evictedIndex + 1)
 		if slot.location.segment == 0 {
 			return

@@ -37,7 +37,7 @@ func (l *raftLoop) recordSegmentWrite(segment uint64) {
 // copy: this replica's state machine holds the segment's entries durably.
 func (l *raftLoop) advanceTruncation() time.Time {
 	storage, t := l.storage, &l.truncation
-	storage.evictEntries(l.getReplicatedIndex(checkQuorumInterval))
+	storage.evictEntries(l.getReplicatedIndex(checkQuorumInterval), retainedEntryCount)
 	if len(storage.segments) <= 1 && storage.windows == nil {
 		return time.Time{}
 	}

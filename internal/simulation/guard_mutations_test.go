@@ -34,6 +34,7 @@ func listGuardGroups() []guardGroup {
 			{"read.Status != catalog.SlotSealed || ", ""},
 			{"return call.getCommonPrefix(row.key) != \"\" ||", "return true ||"},
 			{"copy(pageUpper[:1], lower)", ""},
+			{" && !page.mayLackImports", ""},
 		}},
 		{"catalog/catalogserver", sourceReadTests, [][2]string{
 			{"!q.set.store.HasReachedReceipts(&q.KeyOperation)", "false"},
@@ -42,6 +43,14 @@ func listGuardGroups() []guardGroup {
 		{"catalog/statemachine", sourceReadTests, [][2]string{
 			{"state.Epoch < request.sealEpoch", "false"},
 			{"state.Status == catalog.SlotSealed && request.sealEpoch", "request.sealEpoch"},
+			{"listed.Contains(header.Bucket, header.Key)", "false && listed.Contains(header.Bucket, header.Key)"},
+			{" || !isInvisibleToListings(op)", ""},
+		}},
+		{"replica", "MajorityRead", [][2]string{
+			{"missingCount > 0; pendingCount--", "missingCount > 1; pendingCount--"},
+			{"entry.GetType() != raftpb.EntryNormal || g.config.HasConflict == nil {\n\t\treturn true", "entry.GetType() != raftpb.EntryNormal {\nreturn false"},
+			{"return l.isRecovered() && l.state.membership.isVoter(l.state.id) && ", "return "},
+			{"request.Index < max(storage.evictedIndex, storage.base.Index) {", "request.Index = max(request.Index, storage.evictedIndex); false {"},
 		}},
 		{"catalog/statemachine", "Guards", [][2]string{
 			{"if query.IsForOwner() {", "if false {"},

@@ -2,7 +2,8 @@
 //
 // A key has one version. It starts on set 0, which has handed the slot to set 1. One more handoff, to either other
 // set, a delete of the version and all steps of the walk interleave with the read. A source's replica may lag
-// by any amount, which the model expresses as a page that was read before the request began.
+// by any amount, which the model expresses as a page that was read before the request began. An owner's
+// follower may lack all but the deletes and handoffs that preceded the request; see the package majorityread.
 package sourceread
 
 // Rule is a part of the protocol that a test can disable.
@@ -28,6 +29,8 @@ const (
 	RequireUpgrade Rule = "require the owner's format version"
 	// InheritUpgrade lets a set acquire a slot only after it has reached the previous owner's format version.
 	InheritUpgrade Rule = "inherit the format version"
+	// CompareFollowerPosition compares the page of an owner's follower with the receipts even of a source that was read before.
+	CompareFollowerPosition Rule = "compare a follower's position"
 )
 
 const (
@@ -76,6 +79,8 @@ type sourcePage struct {
 type State struct {
 	sets                 [setCount]setState
 	mayDelete, isDeleted bool
+	// followerState is an earlier state of set 1 that a majority would confirm, or the zero value.
+	followerState setState
 
 	hasBegun, wasDeletedBefore bool
 	owner                      uint8
@@ -127,6 +132,14 @@ func (m Model) tryReadSteps(s *State, try tryFunc) {
 			n.sourcePages[index] = sourcePage{true, false, set.status, set.epoch, set.record, set.receipt}
 		})
 	}
+	try("let a follower lag", !s.hasBegun && s.sets[1].status == slotOwned && s.sets[1].isUpgraded,
+		func(n *State) { n.followerState = s.sets[1] })
+	try("read the follower", s.hasBegun && s.followerState.status == slotOwned, func(n *State) {
+		n.owner, n.ownerPage, n.followerState = 1, s.followerState, setState{}
+		for source, page := range s.sourcePages {
+			n.sourcePages[source].isBeforeOwner = page.isRead && m.Disabled == CompareFollowerPosition
+		}
+	})
 	for index, set := range s.sets {
 		try("read the owner", s.hasBegun && set.status == slotOwned, func(n *State) {
 			n.owner, n.ownerPage = uint8(index), set
@@ -143,7 +156,12 @@ func (m Model) tryOwnerSteps(s *State, owner int, try tryFunc) {
 		n.sets[owner].record = record
 		n.sets[owner].position++
 	}
-	try("delete", s.mayDelete && !s.isDeleted, func(n *State) { n.isDeleted = true; store(n, tombstone) })
+	recordConflict := func(n *State) {
+		if !s.hasBegun {
+			n.followerState = setState{}
+		}
+	}
+	try("delete", s.mayDelete && !s.isDeleted, func(n *State) { n.isDeleted = true; store(n, tombstone); recordConflict(n) })
 	try("purge", target.record == tombstone && target.sealEpochs == [setCount]uint8{},
 		func(n *State) { store(n, noRecord) })
 	for index, other := range s.sets {
@@ -162,6 +180,7 @@ func (m Model) tryOwnerSteps(s *State, owner int, try tryFunc) {
 		})
 		mayAcquire := other.isUpgraded || !target.isUpgraded || m.Disabled == InheritUpgrade
 		try("hand off", index != owner && target.epoch < lastEpoch && mayAcquire, func(n *State) {
+			recordConflict(n)
 			previous, next := &n.sets[owner], &n.sets[index]
 			previous.status, previous.epoch = slotSealed, target.epoch+1
 			next.status, next.epoch, next.sealEpochs = slotOwned, previous.epoch, target.sealEpochs

@@ -20,7 +20,7 @@ func TestProtocolIsSafe(t *testing.T) {
 func TestEachRuleIsNecessary(t *testing.T) {
 	for _, rule := range []Rule{
 		ComparePosition, CompareEpoch, SampleBeforeView, RequireSeal, RequireStillSealed, RequireListedSources,
-		IgnoreUnlistedSources, RequireUpgrade, InheritUpgrade,
+		IgnoreUnlistedSources, RequireUpgrade, InheritUpgrade, CompareFollowerPosition,
 	} {
 		t.Run(string(rule), func(t *testing.T) {
 			result := explorer.Explore(Model{Disabled: rule}, NewState(rule == RequireUpgrade || rule == InheritUpgrade))

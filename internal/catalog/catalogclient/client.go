@@ -82,6 +82,7 @@ type router struct {
 	leaders   clustermap.LeaderCache
 
 	keyHedge, listHedge hedgeEstimator // for the sealed reads of one key, and of a page
+	majorityHedge       hedgeEstimator
 
 	retries          prometheus.Counter
 	resolvedRequests prometheus.Counter
@@ -120,6 +121,9 @@ func NewClient(config ClientConfig) *Client {
 func (c *router) queryListPage(
 	ctx context.Context, set clustermap.SetID, op catalog.Opcode, query []byte,
 ) ([]byte, error) {
+	if op == catalog.OpListWithMajority {
+		return c.getRoute(set).callAnyFollower(ctx, &c.majorityHedge, catalog.AppendRequestHeader(nil, op, set), query)
+	}
 	if op == catalog.OpListSealed && c.view.GetMap().GetFormatVersion() >= clustermap.FormatVersion3 {
 		return c.readSealed(ctx, set, &c.listHedge, op, query)
 	}

@@ -100,13 +100,23 @@ func (c *router) readSealed(
 	ctx context.Context, set clustermap.SetID, estimator *hedgeEstimator, op catalog.Opcode, payload []byte,
 ) ([]byte, error) {
 	return c.retryTransient(ctx, set, func() ([]byte, error) {
-		return c.getRoute(set).callAnyReplica(ctx, estimator, catalog.AppendRequestHeader(nil, op, set), payload)
+		route := c.getRoute(set)
+		return route.callAnyReplica(ctx, route.getReplicaOrder(), estimator, catalog.AppendRequestHeader(nil, op, set), payload)
 	})
 }
 
+// callAnyFollower is callAnyReplica without the probable leader.
+func (r *route) callAnyFollower(ctx context.Context, estimator *hedgeEstimator, parts ...[]byte) ([]byte, error) {
+	leader := r.leader.Load().node
+	nodes := slices.DeleteFunc(slices.Clone(r.getReplicaOrder().nodes), func(node clustermap.NodeID) bool { return node == leader })
+	return r.callAnyReplica(ctx, &replicaOrder{nodes: nodes}, estimator, parts...)
+}
+
 // callAnyReplica asks one more replica after each failure or hedge delay, and returns the first success.
-func (r *route) callAnyReplica(ctx context.Context, estimator *hedgeEstimator, parts ...[]byte) ([]byte, error) {
-	order, delay := r.getReplicaOrder(), estimator.getDelay()
+func (r *route) callAnyReplica(
+	ctx context.Context, order *replicaOrder, estimator *hedgeEstimator, parts ...[]byte,
+) ([]byte, error) {
+	delay := estimator.getDelay()
 	if len(order.nodes) == 0 {
 		r.client.view.RequestRefresh()
 		return nil, catalog.ErrNoReplica

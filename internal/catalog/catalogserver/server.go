@@ -179,6 +179,9 @@ func (s *Server) handleSetOperation(ctx context.Context, _ clustermap.NodeID, re
 		}
 	}
 	payload := r.Rest()
+	if op == catalog.OpListWithMajority {
+		return set.serveListWithMajority(ctx, payload)
+	}
 	requiresLeader := op == catalog.OpListSealed && listing.RequiresLeader(payload)
 	if statemachine.GetOperationKind(op) == statemachine.KindReplicaQuery && !requiresLeader {
 		return set.store.RunQuery(op, payload)

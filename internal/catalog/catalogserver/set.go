@@ -106,8 +106,9 @@ func (s *Server) OpenSet(config SetConfig) (*Set, error) {
 		GetRequestShare: func() float64 {
 			return catalog.SlotTable(set.GetSlotStates()).ComputeShare(catalog.SlotOwned)
 		},
-		GetSpace:   held.GetSpace,
-		AfterReads: set.startBodyReads,
+		GetSpace:    held.GetSpace,
+		AfterReads:  set.startBodyReads,
+		HasConflict: statemachine.HasListConflict,
 		Lead: func(ctx context.Context) {
 			<-started
 			set.lead(ctx, config.Lead)

@@ -38,17 +38,25 @@ const (
 
 // Lister merges the pages of all sets into the pages of a bucket's listing.
 type Lister struct {
-	config        Config
-	listedSources atomic.Pointer[rememberedSources]
-	rounds        *prometheus.CounterVec
+	config                 Config
+	listedSources          atomic.Pointer[rememberedSources]
+	rounds                 *prometheus.CounterVec
+	sentHedges, usedHedges prometheus.Counter
 }
 
 // NewLister returns a Lister.
 func NewLister(config Config) *Lister {
-	return &Lister{config: config, rounds: promauto.With(config.Registerer).NewCounterVec(prometheus.CounterOpts{
-		Namespace: "poolstore", Subsystem: "catalog", Name: "list_rounds_total",
-		Help: "Rounds of queries that listings have sent to the sets, by cause.",
-	}, []string{"cause"})}
+	return &Lister{
+		config: config,
+		rounds: promauto.With(config.Registerer).NewCounterVec(prometheus.CounterOpts{
+			Namespace: "poolstore", Subsystem: "catalog", Name: "list_rounds_total",
+			Help: "Rounds of queries that listings have sent to the sets, by cause.",
+		}, []string{"cause"}),
+		sentHedges: catalog.NewCounter(config.Registerer, "list_hedges_total",
+			"Pages requested from a follower because the set's leader was late."),
+		usedHedges: catalog.NewCounter(config.Registerer, "list_used_hedges_total",
+			"Pages that a follower returned before the set's leader did."),
+	}
 }
 
 // IsBucketEmpty reports whether a bucket has no version and no marker. Open uploads

@@ -64,7 +64,8 @@ func (s *testSets) querySet(_ context.Context, set clustermap.SetID, _ catalog.O
 	query, err := DecodeQuery(payload)
 	slots := catalog.SlotTable{{Slots: catalog.GetAllSlots()}}.UpdateStates(s.clusterMap.Assignments[set-1].Slots,
 		func(state *catalog.SlotState) { state.Status = catalog.SlotOwned })
-	return ScanPages(&walkedView{db: s.db}, slots, 1, query), err
+	reply, _ := ScanPages(&walkedView{db: s.db}, slots, 1, query)
+	return reply, err
 }
 
 func BenchmarkListVersions(b *testing.B) {

@@ -93,13 +93,6 @@ func (q *Query) CheckSeal(slots catalog.SlotTable) error {
 	return nil
 }
 
-func (q *Query) getOpcode() catalog.Opcode {
-	if q.IsForOwner() {
-		return catalog.OpList
-	}
-	return catalog.OpListSealed
-}
-
 func (q *Query) encode() []byte {
 	dst := codec.AppendUvarint(append(make([]byte, 0, 128), byte(q.mode), byte(q.roles)), q.Bucket)
 	dst = codec.AppendUvarint(codec.AppendString(dst, q.AccessKey), q.SettingsRevision)
@@ -111,7 +104,7 @@ func (q *Query) encode() []byte {
 	return codec.AppendUvarint(codec.AppendUint16(dst, uint16(q.sealedSlot)), q.sealEpoch)
 }
 
-// DecodeQuery decodes the payload of OpList and OpListSealed.
+// DecodeQuery decodes the payload of OpList, OpListWithMajority and OpListSealed.
 func DecodeQuery(payload []byte) (Query, error) {
 	r := codec.NewReader(payload)
 	var q Query
@@ -205,10 +198,11 @@ type setPage struct {
 	isTruncated bool
 	end         listPosition // of a truncated page: no row before it is missing
 
-	roles         slotRoles
-	round         int                   // of the listing in which the page was read
-	position      uint64                // that the set's log had reached before; zero at format version 2
-	receiptBounds catalog.ReceiptBounds // of the removals between the query's start and the page's end
+	roles          slotRoles
+	round          int                   // of the listing in which the page was read
+	mayLackImports bool                  // the page is from OpListWithMajority, so its round says nothing about the walk
+	position       uint64                // that the set's log had reached before; zero at format version 2
+	receiptBounds  catalog.ReceiptBounds // of the removals between the query's start and the page's end
 }
 
 // extractSealedRows turns a page of both roles into that of the owner, and returns that of the source.

@@ -1,6 +1,9 @@
 package listing
 
-import "github.com/poolstore/poolstore/internal/queuewait"
+import (
+	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/queuewait"
+)
 
 // The parts of a listing, from the whole to the smallest. docs/metrics.md describes them.
 var (
@@ -9,6 +12,7 @@ var (
 	laterRoundQueue = queuewait.NewQueue("list_later_round")
 	ownerCallQueue  = queuewait.NewQueue("list_owner_call")
 	sourceCallQueue = queuewait.NewQueue("list_source_call")
+	hedgeCallQueue  = queuewait.NewQueue("list_hedge_call")
 	scanQueue       = queuewait.NewQueue("list_scan")
 )
 
@@ -19,9 +23,12 @@ func selectRoundQueue(cause string) *queuewait.Queue {
 	return laterRoundQueue
 }
 
-func selectCallQueue(query *Query) *queuewait.Queue {
-	if query.IsForOwner() {
-		return ownerCallQueue
+func selectCallQueue(op catalog.Opcode) *queuewait.Queue {
+	switch op {
+	case catalog.OpListSealed:
+		return sourceCallQueue
+	case catalog.OpListWithMajority:
+		return hedgeCallQueue
 	}
-	return sourceCallQueue
+	return ownerCallQueue
 }

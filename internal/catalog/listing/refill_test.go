@@ -85,10 +85,13 @@ func (c *largeCluster) storeVersions(t *testing.T) {
 	}
 }
 
-func (c *largeCluster) querySet(_ context.Context, set clustermap.SetID, _ catalog.Opcode, payload []byte) ([]byte, error) {
+func (c *largeCluster) querySet(_ context.Context, set clustermap.SetID, op catalog.Opcode, payload []byte) ([]byte, error) {
+	if op == catalog.OpListWithMajority {
+		return nil, catalog.ErrReplicaBehind
+	}
 	query, err := DecodeQuery(payload)
 	view := &walkedView{db: c.databases[set]}
-	reply := ScanPages(view, c.slots[set], 1, query)
+	reply, _ := ScanPages(view, c.slots[set], 1, query)
 	c.queryCount.Add(1)
 	c.iteratorCount.Add(int64(view.iteratorCount))
 	c.stepCount.Add(int64(view.stepCount))

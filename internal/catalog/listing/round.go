@@ -6,8 +6,19 @@ import (
 	"slices"
 	"time"
 
+	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/rpc"
+)
+
+// A round waits for the slowest of all sets, so with 125 sets its 99th percentile would be a set's 99.99th. An
+// owner that is late is therefore asked again, at a follower that does not depend on the leader. "Late" is relative
+// to the round's own median, which covers a slow gateway or an expensive query, and needs no history.
+const (
+	// hedgeDelayFactor times the median leaves the slowest few percent of the sets.
+	hedgeDelayFactor = 2
+	// minHedgeDelay is about what a hedge takes on a fast network, with its dial.
+	minHedgeDelay = 5 * time.Millisecond
 )
 
 // setRequest is the part of a Query that differs between the sets of a round.
@@ -31,9 +42,10 @@ func (p roundPlan) addRoles(roles slotRoles, sets ...clustermap.SetID) {
 
 // setReply is the outcome of one query.
 type setReply struct {
-	set   clustermap.SetID
-	pages []*setPage
-	err   error
+	set     clustermap.SetID
+	isHedge bool
+	pages   []*setPage
+	err     error
 }
 
 // readRound sends all queries of plan at once. It waits for the owners, and for the sources that they list:
@@ -44,60 +56,100 @@ func (p *listPages) readRound(ctx context.Context, plan roundPlan, query Query, 
 	defer selectRoundQueue(cause).ObserveSince(time.Now())
 	p.lister.rounds.WithLabelValues(cause).Inc()
 	p.roundCount++
-	ownerReplies, sourceReplies := make(chan setReply, len(plan)), make(chan setReply, len(plan))
-	var owners, sources []clustermap.SetID
+	ownerReplies, sourceReplies := make(chan setReply, 2*len(plan)), make(chan setReply, len(plan))
+	owners, sources := map[clustermap.SetID]Query{}, []clustermap.SetID(nil)
 	for _, set := range slices.Sorted(maps.Keys(plan)) {
 		query.setRequest = plan[set]
 		for _, query.roles = range plan[set].roles.splitIf(query.isFormat2) {
 			if query.roles == roleSource {
 				sources = append(sources, set)
-				go p.lister.querySet(ctx, set, query, sourceReplies)
+				go p.lister.querySet(ctx, set, catalog.OpListSealed, query, sourceReplies)
 			} else {
-				owners = append(owners, set)
-				go p.lister.querySet(ctx, set, query, ownerReplies)
+				owners[set] = query
+				go p.lister.querySet(ctx, set, catalog.OpList, query, ownerReplies)
 			}
 		}
 	}
-	if err := p.receivePages(ownerReplies, owners); err != nil {
+	if err := p.receiveOwnerPages(ctx, ownerReplies, owners, !query.isFormat2); err != nil {
 		return err
 	}
 	listed := p.listSources()
 	isUnlisted := func(set clustermap.SetID) bool { return !slices.Contains(listed, set) }
 	maps.DeleteFunc(p.sources, func(set clustermap.SetID, _ *setPage) bool { return isUnlisted(set) })
-	return p.receivePages(sourceReplies, slices.DeleteFunc(sources, isUnlisted))
+	return p.receiveSourcePages(sourceReplies, slices.DeleteFunc(sources, isUnlisted))
 }
 
-// receivePages stores the pages of sets, and discards other replies.
-func (p *listPages) receivePages(replies <-chan setReply, sets []clustermap.SetID) error {
-	for pendingCount := len(sets); pendingCount > 0; {
-		reply := <-replies
-		if !slices.Contains(sets, reply.set) {
-			continue
-		}
-		if reply.err != nil {
-			return reply.err
-		}
-		pendingCount--
-		for _, page := range reply.pages {
-			page.round = p.roundCount
-			if page.roles == roleOwner {
-				p.owners[reply.set] = page
-			} else {
-				p.sources[reply.set] = page
+// receiveOwnerPages stores the first answer to each query of pending. Only a leader's error ends the round.
+func (p *listPages) receiveOwnerPages(
+	ctx context.Context, replies chan setReply, pending map[clustermap.SetID]Query, mayHedge bool,
+) error {
+	var hedge <-chan time.Time
+	startTime, ownerCount := time.Now(), len(pending)
+	if mayHedge && ownerCount == 1 && p.hedgeDelay > 0 {
+		hedge = time.After(p.hedgeDelay)
+	}
+	for len(pending) > 0 {
+		select {
+		case <-hedge:
+			for _, set := range slices.Sorted(maps.Keys(pending)) {
+				p.lister.sentHedges.Inc()
+				go p.lister.querySet(ctx, set, catalog.OpListWithMajority, pending[set], replies)
+			}
+		case reply := <-replies:
+			if _, isPending := pending[reply.set]; !isPending || reply.isHedge && reply.err != nil {
+				continue
+			}
+			if err := p.storePages(reply); err != nil {
+				return err
+			}
+			if delete(pending, reply.set); mayHedge && ownerCount > 1 && len(pending) == ownerCount/2 {
+				p.hedgeDelay = max(minHedgeDelay, hedgeDelayFactor*time.Since(startTime))
+				hedge = time.After(time.Until(startTime.Add(p.hedgeDelay)))
 			}
 		}
 	}
 	return nil
 }
 
-func (c *Lister) querySet(ctx context.Context, set clustermap.SetID, query Query, replies chan<- setReply) {
+// receiveSourcePages stores the pages of sets, and discards other replies.
+func (p *listPages) receiveSourcePages(replies <-chan setReply, sets []clustermap.SetID) error {
+	for pendingCount := len(sets); pendingCount > 0; {
+		if reply := <-replies; slices.Contains(sets, reply.set) {
+			if err := p.storePages(reply); err != nil {
+				return err
+			}
+			pendingCount--
+		}
+	}
+	return nil
+}
+
+func (p *listPages) storePages(reply setReply) error {
+	if reply.err != nil {
+		return reply.err
+	}
+	if reply.isHedge {
+		p.lister.usedHedges.Inc()
+	}
+	for _, page := range reply.pages {
+		page.round, page.mayLackImports = p.roundCount, reply.isHedge
+		if page.roles == roleOwner {
+			p.owners[reply.set] = page
+		} else {
+			p.sources[reply.set] = page
+		}
+	}
+	return nil
+}
+
+func (c *Lister) querySet(ctx context.Context, set clustermap.SetID, op catalog.Opcode, query Query, replies chan<- setReply) {
 	var pages []*setPage
 	startTime := time.Now()
-	reply, err := c.config.QuerySet(ctx, set, query.getOpcode(), query.encode())
-	selectCallQueue(&query).ObserveSince(startTime)
+	reply, err := c.config.QuerySet(ctx, set, op, query.encode())
+	selectCallQueue(op).ObserveSince(startTime)
 	if err == nil {
 		pages, err = query.decodeReply(reply)
 		rpc.ReleaseBuffer(reply)
 	}
-	replies <- setReply{set, pages, err}
+	replies <- setReply{set, op == catalog.OpListWithMajority, pages, err}
 }

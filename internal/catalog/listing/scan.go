@@ -39,19 +39,22 @@ type View interface {
 	Err() error
 }
 
-// ScanPages returns a set's encoded answer to query. slots is the slot table of view, and position
-// is the set's comparable position before view was opened.
-func ScanPages(view View, slots catalog.SlotTable, position uint64, query Query) (reply []byte) {
+// ScanPages returns a set's encoded answer to query, and the scope of its owned rows. slots is the slot table
+// of view, and position is the set's comparable position before view was opened.
+func ScanPages(view View, slots catalog.SlotTable, position uint64, query Query) (reply []byte, scope Scope) {
 	defer scanQueue.ObserveSince(time.Now())
 	for _, query.roles = range query.listScannedRoles() {
 		scan := listScan{Query: query, view: view, slots: slots, delimiterBytes: []byte(query.delimiter)}
 		end := scan.scanRows()
+		if query.IsForOwner() {
+			scope = query.getScope(end)
+		}
 		reply = scan.page.appendTo(reply, slots, end)
 		if !query.isFormat2 {
 			reply = scan.findReceiptBounds(end).AppendTo(codec.AppendUvarint(reply, position))
 		}
 	}
-	return reply
+	return reply, scope
 }
 
 // findReceiptBounds returns the bounds of the removals that may have taken rows from a page that ends at end.

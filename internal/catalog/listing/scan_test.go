@@ -59,7 +59,8 @@ func TestPageOverWalkedKeysReadsNoDeletedRecord(t *testing.T) {
 		slots = slots.UpdateStates(record.Partition(0).Slots(),
 			func(state *catalog.SlotState) { state.Status = catalog.SlotSealed })
 		query := Query{setRequest: setRequest{roles: roleSource}, mode: catalog.ListVersions, entryCount: 1000}
-		pages, err := query.decodeReply(ScanPages(view, slots, 1, query))
+		reply, _ := ScanPages(view, slots, 1, query)
+		pages, err := query.decodeReply(reply)
 		require.NoError(t, err)
 		require.Len(t, pages[0].rows, 1)
 		return view.stepCount

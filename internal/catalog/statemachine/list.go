@@ -8,6 +8,7 @@ import (
 
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/catalog/listing"
+	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/record"
 )
 
@@ -16,7 +17,21 @@ func serveList(s *Store, payload []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return s.scanListPages(query)
+	reply, _, err := s.scanListPages(query)
+	return reply, err
+}
+
+// ScanUnconfirmedPages runs an OpList on the locally applied state. It also returns the scope for HasListConflict.
+func (s *Store) ScanUnconfirmedPages(payload []byte) (reply, scope []byte, err error) {
+	query, err := listing.DecodeQuery(payload)
+	if err != nil {
+		return nil, nil, err
+	}
+	if s.GetFormatVersion() < clustermap.FormatVersion3 { // only a position shows that the page lacks an import
+		return nil, nil, fmt.Errorf("%w: set %d has format version %d", catalog.ErrStaleSettings, s.set, s.GetFormatVersion())
+	}
+	reply, listed, err := s.scanListPages(query)
+	return reply, listed.Encode(), err
 }
 
 // serveListSealed needs no barrier, because sealed records are only removed, and the page names its seal epochs.
@@ -28,19 +43,20 @@ func serveListSealed(s *Store, payload []byte) ([]byte, error) {
 	if query.IsForOwner() {
 		return nil, fmt.Errorf("%w: a listing of owned slots needs a read barrier", catalog.ErrInvalidRequest)
 	}
-	return s.scanListPages(query)
+	reply, _, err := s.scanListPages(query)
+	return reply, err
 }
 
-func (s *Store) scanListPages(query listing.Query) (reply []byte, err error) {
+func (s *Store) scanListPages(query listing.Query) (reply []byte, scope listing.Scope, err error) {
 	position := s.getComparablePosition()
 	err = s.readView(func(view *reader) error {
 		if err := cmp.Or(authorizeList(view.state.settings, &query), query.CheckSeal(view.state.Slots)); err != nil {
 			return err
 		}
-		reply = listing.ScanPages(listedView{view}, view.state.Slots, position, query)
+		reply, scope = listing.ScanPages(listedView{view}, view.state.Slots, position, query)
 		return nil
 	})
-	return reply, err
+	return reply, scope, err
 }
 
 // listedView implements listing.View.

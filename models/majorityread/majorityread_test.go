@@ -1,0 +1,28 @@
+package majorityread
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/poolstore/poolstore/models/explorer"
+)
+
+func TestProtocolIsSafe(t *testing.T) {
+	result := explorer.Explore(Model{}, State{})
+	require.Empty(t, result.Violation, "after: %s", strings.Join(result.Trace, ", "))
+	t.Logf("%d states", result.StateCount)
+}
+
+func TestEachRuleIsNecessary(t *testing.T) {
+	for _, rule := range []Rule{
+		RequireMajority, CheckUncommitted, RefuseMembershipChange, RequireEntries, RequireRecovered, CompareReplicaID,
+	} {
+		t.Run(string(rule), func(t *testing.T) {
+			result := explorer.Explore(Model{Disabled: rule}, State{})
+			require.NotEmpty(t, result.Violation)
+			t.Logf("%s after: %s", result.Violation, strings.Join(result.Trace, ", "))
+		})
+	}
+}
