@@ -34,7 +34,6 @@ func listGuardGroups() []guardGroup {
 			{"read.Status != catalog.SlotSealed || ", ""},
 			{"return call.getCommonPrefix(row.key) != \"\" ||", "return true ||"},
 			{"copy(pageUpper[:1], lower)", ""},
-			{" && !page.mayLackImports", ""},
 		}},
 		{"catalog/catalogserver", sourceReadTests, [][2]string{
 			{"!q.set.store.HasReachedReceipts(&q.KeyOperation)", "false"},

@@ -25,6 +25,8 @@ const (
 	// A node that reads a set less often than every rareReadInterval, as each of a large cluster's gateways does,
 	// asks a replica to which it is connected. Its reads cost a leader less than a dial would cost them.
 	rareReadInterval = 10 * time.Second
+	// maxAskedFollowers covers one slow follower. After two refusals, the others probably see the same conflict.
+	maxAskedFollowers = 2
 )
 
 // hedgeEstimator follows the latency that one call in readsPerHedge exceeds. The zero value is ready.
@@ -109,7 +111,7 @@ func (c *router) readSealed(
 func (r *route) callAnyFollower(ctx context.Context, estimator *hedgeEstimator, parts ...[]byte) ([]byte, error) {
 	leader := r.leader.Load().node
 	nodes := slices.DeleteFunc(slices.Clone(r.getReplicaOrder().nodes), func(node clustermap.NodeID) bool { return node == leader })
-	return r.callAnyReplica(ctx, &replicaOrder{nodes: nodes}, estimator, parts...)
+	return r.callAnyReplica(ctx, &replicaOrder{nodes: nodes[:min(len(nodes), maxAskedFollowers)]}, estimator, parts...)
 }
 
 // callAnyReplica asks one more replica after each failure or hedge delay, and returns the first success.

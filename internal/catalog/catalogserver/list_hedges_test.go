@@ -88,6 +88,25 @@ func TestLaggingFollowerDoesNotHideAMovedVersion(t *testing.T) {
 	})
 }
 
+func TestListingRepeatsAReadOnlyAtTheLeaderAfterALaggingFollower(t *testing.T) {
+	runWithFixture(t, 4, func(t *testing.T, f *fixture) {
+		f.putVersion("key", "")
+		f.splitOwnership("key")
+		reader := f.cutOffFollower()
+		f.moveKey("key")
+		from, leader := rpctest.GetAddress(reader.ID), rpctest.GetAddress(f.WaitForLeader(2).ID)
+		f.Network.Unblock(from, leader)
+		f.Network.Unblock(leader, from)
+		cost := f.measureCost(func() {
+			f.Network.SetLinkConditions(from, leader, rpctest.Conditions{Delay: 16 * roundTrip})
+			keys, err := f.listBeforeElection(reader, "k")
+			require.NoError(t, checkKeys(keys, err, "key"))
+		})
+		require.Len(t, cost.addresses[catalog.OpListWithMajority], 2, "the unreachable follower, and then the one that lags")
+		require.Len(t, cost.addresses[catalog.OpList], 3+1, "each owner, and set 2 again")
+	})
+}
+
 func TestLaggingFollowerDoesNotAnswerForSlotsThatItsSetHasSealed(t *testing.T) {
 	runWithFixture(t, 4, func(t *testing.T, f *fixture) {
 		f.splitOwnership("key")

@@ -37,7 +37,6 @@ type listPages struct {
 	call            *listCall
 	owners, sources map[clustermap.SetID]*setPage
 	roundCount      int
-	hedgeDelay      time.Duration // of the last round that had enough owners to measure it
 }
 
 // refill discards the rows before query.start and reads again from each set whose page may end too early.
@@ -150,7 +149,7 @@ func (page *setPage) isSealedAt(slots clustermap.SlotRange, sealEpoch clustermap
 // from the page of source because it has moved.
 func (page *setPage) includesRemovals(source *setPage, state *catalog.SlotState) bool {
 	reached := record.Sequence{Epoch: state.Epoch, Position: page.position}
-	return source.round < page.round && !page.mayLackImports ||
+	return source.round < page.round ||
 		catalog.HasReachedReceipt(reached, source.receiptBounds.FindHighestSequence(state.Slots))
 }
 

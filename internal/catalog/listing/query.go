@@ -198,11 +198,10 @@ type setPage struct {
 	isTruncated bool
 	end         listPosition // of a truncated page: no row before it is missing
 
-	roles          slotRoles
-	round          int                   // of the listing in which the page was read
-	mayLackImports bool                  // the page is from OpListWithMajority, so its round says nothing about the walk
-	position       uint64                // that the set's log had reached before; zero at format version 2
-	receiptBounds  catalog.ReceiptBounds // of the removals between the query's start and the page's end
+	roles         slotRoles
+	round         int                   // of the listing in which the page was read
+	position      uint64                // that the set's log had reached before; zero at format version 2
+	receiptBounds catalog.ReceiptBounds // of the removals between the query's start and the page's end
 }
 
 // extractSealedRows turns a page of both roles into that of the owner, and returns that of the source.

@@ -14,6 +14,9 @@ import (
 // A round waits for the slowest of all sets, so with 125 sets its 99th percentile would be a set's 99.99th. An
 // owner that is late is therefore asked again, at a follower that does not depend on the leader. "Late" is relative
 // to the round's own median, which covers a slow gateway or an expensive query, and needs no history.
+//
+// Only the first round is hedged. A follower's page may lack imports, so it must not count as read after any
+// source's page, and a round that repeats a read would make no progress with it.
 const (
 	// hedgeDelayFactor times the median leaves the slowest few percent of the sets.
 	hedgeDelayFactor = 2
@@ -70,7 +73,8 @@ func (p *listPages) readRound(ctx context.Context, plan roundPlan, query Query, 
 			}
 		}
 	}
-	if err := p.receiveOwnerPages(ctx, ownerReplies, owners, !query.isFormat2); err != nil {
+	mayHedge := cause == causeFirst && len(owners) > 1 && !query.isFormat2
+	if err := p.receiveOwnerPages(ctx, ownerReplies, owners, mayHedge); err != nil {
 		return err
 	}
 	listed := p.listSources()
@@ -85,9 +89,6 @@ func (p *listPages) receiveOwnerPages(
 ) error {
 	var hedge <-chan time.Time
 	startTime, ownerCount := time.Now(), len(pending)
-	if mayHedge && ownerCount == 1 && p.hedgeDelay > 0 {
-		hedge = time.After(p.hedgeDelay)
-	}
 	for len(pending) > 0 {
 		select {
 		case <-hedge:
@@ -102,9 +103,9 @@ func (p *listPages) receiveOwnerPages(
 			if err := p.storePages(reply); err != nil {
 				return err
 			}
-			if delete(pending, reply.set); mayHedge && ownerCount > 1 && len(pending) == ownerCount/2 {
-				p.hedgeDelay = max(minHedgeDelay, hedgeDelayFactor*time.Since(startTime))
-				hedge = time.After(time.Until(startTime.Add(p.hedgeDelay)))
+			if delete(pending, reply.set); mayHedge && len(pending) == ownerCount/2 {
+				median := time.Since(startTime)
+				hedge = time.After(max(minHedgeDelay, hedgeDelayFactor*median) - median)
 			}
 		}
 	}
@@ -132,7 +133,7 @@ func (p *listPages) storePages(reply setReply) error {
 		p.lister.usedHedges.Inc()
 	}
 	for _, page := range reply.pages {
-		page.round, page.mayLackImports = p.roundCount, reply.isHedge
+		page.round = p.roundCount
 		if page.roles == roleOwner {
 			p.owners[reply.set] = page
 		} else {
