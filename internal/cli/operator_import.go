@@ -56,6 +56,11 @@ func newImportStartCommand() *cobra.Command {
 		if f.isDryRun {
 			return s.previewPass(f.request)
 		}
+		if f.request.IsForced {
+			if err := s.askConfirmation("The pass deletes every version that its source lacks, locked ones too."); err != nil {
+				return err
+			}
+		}
 		status, err := s.client.StartImport(s.ctx, f.request)
 		if err != nil {
 			return err
@@ -83,7 +88,7 @@ source of the previous one. Run the last passes with the source's writes stopped
 	flags.BoolVar(&f.isDryRun, "dry-run", false, "show what the source holds and what the pass would delete; change nothing")
 	flags.BoolVar(&options.IsForced, "force", false, "allow another source, or the deletion of a large share of the bucket")
 	flags.BoolVar(&f.shouldWait, "wait", false, "follow the pass to its end")
-	return command
+	return addConfirmationFlag(command)
 }
 
 func (f *importFlags) addSourceFlags(command *cobra.Command) {

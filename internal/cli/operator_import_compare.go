@@ -55,7 +55,7 @@ func newImportFinishCommand() *cobra.Command {
 			return err
 		}
 		if status.CanFinish { // otherwise the cluster answers without a comparison
-			request := importer.CompareRequest{StartRequest: importer.StartRequest{Bucket: bucket}}
+			request := importer.CompareRequest{StartRequest: importer.StartRequest{Bucket: bucket}, IsForFinish: true}
 			if options.Comparison, err = s.compareImport(request, checkpoint); err != nil {
 				return err
 			}
@@ -72,7 +72,7 @@ func newImportFinishCommand() *cobra.Command {
 		"Compare the bucket with its source after a pass without changes, and open it for writes", finish)
 	checkpoint.addFlag(command)
 	command.Flags().BoolVar(&options.AcceptsUnchecked, "accept-unchecked", false,
-		"accept the versions whose copies could not be checked")
+		"accept the versions whose copies or order could not be checked")
 	return command
 }
 
@@ -112,7 +112,7 @@ func (s *operatorSession) printComparison(found importer.Comparison) error {
 
 func (p *printer) printComparisonText(found importer.Comparison) {
 	p.printFigures("", display.ListComparisonFigures(found))
-	p.printDifferences(found.Differences, found.CountDifferences()+found.UncheckedVersions)
+	p.printDifferences(found.Differences, found.CountDifferences()+found.UncheckedVersions+found.UnorderedVersions)
 }
 
 func (p *printer) printDifferences(named []importer.Difference, totalCount int64) {

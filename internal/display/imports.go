@@ -130,6 +130,7 @@ func ListComparisonFigures(found importer.Comparison) []Figure {
 		{"Object listing", fmt.Sprintf("%s of %s %s keys are missing", humanize.Comma(found.MissingObjects), extent,
 			humanize.Comma(found.ObjectListing.KeyCount))},
 		{"Unchecked", humanize.Comma(found.UncheckedVersions)},
+		{"Unordered", humanize.Comma(found.UnorderedVersions)},
 	}
 }
 

@@ -228,15 +228,9 @@ type FinishOptions struct {
 
 // Finish opens the bucket for writes, if the last pass has changed nothing and a comparison then finds no difference.
 func (s *Service) Finish(ctx context.Context, name string, request FinishOptions) (Status, error) {
-	found, err := s.findBucket(ctx, name)
+	found, err := s.fenceCompletedPass(ctx, name)
 	if err != nil {
 		return Status{}, err
-	}
-	if found.Bucket == nil || found.Bucket.Import == nil {
-		return Status{}, newNoImportError(name)
-	}
-	if obstacle := describeImport(found.Bucket, found.Progress).Obstacle; obstacle != "" {
-		return Status{}, fmt.Errorf("the import of bucket %s cannot be finished: %s", name, obstacle)
 	}
 	if found.Bucket.IsImporting() {
 		if err := s.proveEqual(ctx, found.Bucket, request); err != nil {
@@ -244,12 +238,40 @@ func (s *Service) Finish(ctx context.Context, name string, request FinishOptions
 		}
 	}
 	return s.updateImport(ctx, name, func(bucket *clustermap.Bucket) error {
-		// After its pass has ended, only another pass can change the bucket.
+		// After its pass was fenced, only another pass can change the bucket.
 		if bucket.ID != found.Bucket.ID || bucket.Import.Pass != found.Bucket.Import.Pass {
 			return fmt.Errorf("the import of bucket %s cannot be finished: another pass has started meanwhile", name)
 		}
 		return endImport(bucket, clustermap.ImportFinished)
 	})
+}
+
+// fenceCompletedPass fails unless the last pass allows the import to be finished. It stops that pass,
+// because a step that was given up and repeated may still be running, and could write during the comparison.
+func (s *Service) fenceCompletedPass(ctx context.Context, name string) (control.ImportRecord, error) {
+	for {
+		found, err := s.findBucket(ctx, name)
+		if err != nil {
+			return found, err
+		}
+		if found.Bucket == nil || found.Bucket.Import == nil {
+			return found, newNoImportError(name)
+		}
+		if obstacle := describeImport(found.Bucket, found.Progress).Obstacle; obstacle != "" {
+			return found, fmt.Errorf("the import of bucket %s cannot be finished: %s", name, obstacle)
+		}
+		if found.Bucket.GetActivePass() == 0 {
+			return found, nil
+		}
+		if _, err := s.updateImport(ctx, name, func(bucket *clustermap.Bucket) error {
+			if getPassID(bucket) == getPassID(found.Bucket) {
+				bucket.Import.State = clustermap.ImportStopped
+			}
+			return nil
+		}); err != nil {
+			return found, err
+		}
+	}
 }
 
 func (s *Service) proveEqual(ctx context.Context, bucket *clustermap.Bucket, request FinishOptions) error {
@@ -260,6 +282,14 @@ func (s *Service) proveEqual(ctx context.Context, bucket *clustermap.Bucket, req
 		return err
 	}
 	defer c.source.Close()
+	settings, err := c.source.ReadSettings(ctx)
+	if err != nil {
+		return err
+	}
+	if settings != (source.BucketSettings{Versioning: bucket.Versioning, ObjectLock: bucket.ObjectLock}) {
+		return fmt.Errorf("the import of bucket %[1]s cannot be finished: the source's versioning or Object Lock "+
+			"settings differ from the bucket's; run `poolstore import start %[1]s`", bucket.Name)
+	}
 	for comparison.Subject != c.subject || !comparison.IsComplete() {
 		if comparison, err = c.continueComparison(ctx, comparison); err != nil {
 			return err

@@ -5,7 +5,9 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -19,6 +21,8 @@ type CompareRequest struct {
 	StartRequest
 	// IsDryRun asks what a pass with these options would do. The bucket need not exist.
 	IsDryRun bool `json:"dry_run,omitempty"`
+	// IsForFinish fences the bucket's pass, which must have completed. Finish accepts no other comparison.
+	IsForFinish bool `json:"for_finish,omitempty"`
 	// Previous is the last reply, without its differences. If it has another subject, the comparison starts anew.
 	Previous Comparison `json:"previous,omitzero"`
 }
@@ -32,11 +36,17 @@ type comparer struct {
 	subject         string
 	skipsAttributes bool
 	isPreview       bool // of a pass, which does not read the object listing
+
+	hasCheckedResumption atomic.Bool
 }
 
 // Compare compares for a few seconds. The reply has the counts so far, and names the differences of this request.
 func (s *Service) Compare(ctx context.Context, request CompareRequest) (Comparison, error) {
-	found, err := s.findBucket(ctx, request.Bucket)
+	findBucket := s.findBucket
+	if request.IsForFinish {
+		findBucket = s.fenceCompletedPass
+	}
+	found, err := findBucket(ctx, request.Bucket)
 	if err != nil {
 		return Comparison{}, err
 	}
@@ -82,8 +92,8 @@ func (s *Service) newComparer(
 		return nil, err
 	}
 	current := cmp.Or(bucket.Import, &clustermap.Import{})
-	subject := sha256.Sum256(fmt.Appendf(nil, "%d %d %d %q %q %q %v %v", bucket.ID, current.SequenceBase, current.Pass,
-		options.Source.URLs, options.Source.Bucket, options.Unlisted, options.SkipsAttributes, isPreview))
+	subject := sha256.Sum256(fmt.Appendf(nil, "%d %d %d %s %q %q %q %v %v", bucket.ID, current.SequenceBase, current.Pass,
+		current.State, options.Source.URLs, options.Source.Bucket, options.Unlisted, options.SkipsAttributes, isPreview))
 	return &comparer{
 		keyReader: newKeyReader(s.config.Objects, bucket.ID, client, options.Unlisted),
 		subject:   fmt.Sprintf("%x", subject), skipsAttributes: options.SkipsAttributes || isPreview, isPreview: isPreview,
@@ -145,14 +155,17 @@ func (c *comparer) comparePage(
 	if err != nil {
 		return nil, err
 	}
-	err = c.runJobs(ctx, page.jobs, func(ctx context.Context, job *keyJob) error {
-		found, err := c.compareKey(ctx, job)
+	err = runLimited(ctx, c.keySlots, page.jobs, func(ctx context.Context, job *keyJob) error {
+		found, err := c.compareKey(ctx, job, page.listed.IsFromKnownStore)
 		if err != nil {
 			return fmt.Errorf("key %q: %w", job.Key, err)
 		}
 		addResult(&found)
 		return nil
 	})
+	if err == nil {
+		err = c.checkResumption(ctx, &page.listed, addResult)
+	}
 	remaining := page.listRemaining(keys)
 	if err != nil || len(remaining) > 0 || keys.Through == "" {
 		return remaining, err
@@ -160,6 +173,24 @@ func (c *comparer) comparePage(
 	found, err := c.checkOverlap(ctx, keys, page.listed.GreatestKey)
 	addResult(&found)
 	return nil, err
+}
+
+// checkResumption tests once whether the source continues a listing within a key. If it limits
+// its pages to fewer versions than were requested, a pass and a comparison would skip the same ones.
+func (c *comparer) checkResumption(ctx context.Context, page *source.KeyPage, addResult func(*Comparison)) error {
+	index := slices.IndexFunc(page.Histories, func(history source.History) bool { return len(history.Versions) > 1 })
+	if c.isPreview || page.IsFromKnownStore || index < 0 || c.hasCheckedResumption.Swap(true) {
+		return nil
+	}
+	key := page.Histories[index].Key
+	skipsVersions, err := c.source.SkipsRestOfKey(ctx, key)
+	if skipsVersions {
+		var found Comparison
+		found.addDifference(key, "", DifferenceUnverified,
+			"the source's listing does not resume within a key, so it may omit versions at the end of each page")
+		addResult(&found)
+	}
+	return err
 }
 
 // checkOverlap requires that the listing of a range, which has ended at greatestKey,

@@ -10,7 +10,7 @@ import (
 )
 
 // compareKey returns the differences between the source's versions of one key and the imported ones.
-func (c *comparer) compareKey(ctx context.Context, job *keyJob) (found Comparison, err error) {
+func (c *comparer) compareKey(ctx context.Context, job *keyJob, isFromKnownStore bool) (found Comparison, err error) {
 	history, err := c.readHistory(ctx, job)
 	if err != nil {
 		return found, err
@@ -30,6 +30,10 @@ func (c *comparer) compareKey(ctx context.Context, job *keyJob) (found Compariso
 		found.addDifference(job.Key, version.id, DifferenceExtra, "the source does not have it")
 	}
 	copies := found.compareOrder(job.Key, resolved.expected, indexStoredVersions(history))
+	if !c.isPreview {
+		found.checkListingComplete(job, resolved.expected)
+		found.checkPositions(job, copies, isFromKnownStore)
+	}
 	details := make([]Comparison, len(copies))
 	errs := c.requestConcurrently(len(copies), func(index int) error {
 		return c.compareDetails(ctx, job.Key, copies[index], &details[index])
@@ -42,6 +46,17 @@ func (c *comparer) compareKey(ctx context.Context, job *keyJob) (found Compariso
 		}
 	}
 	return found, nil
+}
+
+// checkListingComplete records the versions that a listing of the key omits. It may omit others too, which
+// nothing would find. An operator who names the key in --keys-file vouches for its versions.
+func (c *Comparison) checkListingComplete(job *keyJob, expected []source.Version) {
+	for _, version := range expected {
+		if version.IsUnlisted && len(job.Versions) > 0 && len(job.unlistedIDs) == 0 {
+			c.addDifference(job.Key, version.ID, DifferenceUnverified,
+				"the source has it, and lists the key without it; name all versions of the key in --keys-file")
+		}
+	}
 }
 
 // compareOrder records the versions of expected that are missing, different or out of order, and returns the others.

@@ -23,7 +23,7 @@ func (l *ObjectListing) isSufficient() bool {
 	return l.HasEnded || !l.IsRequired && l.KeyCount >= minListedObjects
 }
 
-// compareObjects continues listing until deadline, and reports the keys of which the bucket has no version.
+// compareObjects continues listing until deadline, and reports the current versions that the bucket lacks.
 func (c *comparer) compareObjects(
 	ctx context.Context, listing *ObjectListing, deadline time.Time, addResult func(*Comparison),
 ) error {
@@ -32,32 +32,37 @@ func (c *comparer) compareObjects(
 		if err != nil {
 			return err
 		}
-		jobs := make([]*keyJob, len(page.Keys))
-		for index, key := range page.Keys {
-			jobs[index] = &keyJob{History: source.History{Key: key}}
-		}
-		if err := c.runJobs(ctx, jobs, func(ctx context.Context, job *keyJob) error {
-			return c.checkObjectStored(ctx, job.Key, addResult)
+		if err := runLimited(ctx, c.keySlots, page.Objects, func(ctx context.Context, object source.Object) error {
+			return c.checkObjectStored(ctx, object, addResult)
 		}); err != nil {
 			return err
 		}
 		*listing = ObjectListing{
-			Token: page.NextToken, KeyCount: listing.KeyCount + int64(len(page.Keys)),
+			Token: page.NextToken, KeyCount: listing.KeyCount + int64(len(page.Objects)),
 			HasEnded: page.NextToken == "", IsRequired: page.MaySkipVersions,
 		}
 	}
 	return nil
 }
 
-func (c *comparer) checkObjectStored(ctx context.Context, key string, addResult func(*Comparison)) error {
-	stored, _, err := c.objects.ListHistoryPage(ctx, catalog.Target{Bucket: c.bucketID, Key: key}, record.Sequence{}, 1)
-	if err != nil || len(stored) > 0 {
+// checkObjectStored requires that object is the latest version of its key, unless a client has written a later one here.
+func (c *comparer) checkObjectStored(ctx context.Context, object source.Object, addResult func(*Comparison)) error {
+	stored, _, err := c.objects.ListHistoryPage(ctx, catalog.Target{Bucket: c.bucketID, Key: object.Key}, record.Sequence{}, 1)
+	if err != nil {
 		return err
 	}
-	current, err := c.source.FindVersion(ctx, key, "") // a store may list a directory that is no object
-	if current != nil || isSourceError(err) {
+	var latest *storedVersion
+	if len(stored) > 0 {
+		latest = newStoredVersion(&stored[0].Record)
+		if latest.foreign.Pass == 0 || !latest.isMarker && latest.etag == object.ETag && latest.size == object.Size {
+			return nil
+		}
+	}
+	// A store may list a directory that is no object, or another form of the ETag.
+	current, err := c.source.FindVersion(ctx, object.Key, "")
+	if isSourceError(err) || current != nil && (latest == nil || latest.id != current.ID || !latest.isCopyOf(current)) {
 		addResult(&Comparison{MissingObjects: 1, Differences: []Difference{
-			{Key: key, Kind: DifferenceMissing, Cause: "the source's ListObjectsV2 has this key"},
+			{Key: object.Key, Kind: DifferenceMissing, Cause: "the source's ListObjectsV2 has a version of this key that is not the latest here"},
 		}})
 		return nil
 	}

@@ -18,6 +18,7 @@ const (
 	DifferenceChanged    DifferenceKind = "different"  // in content, order, tags or locks
 	DifferenceUnverified DifferenceKind = "unverified" // the source refuses an answer, or contradicts itself
 	DifferenceUnchecked  DifferenceKind = "unchecked"  // its copy could not be checked, which an operator may accept
+	DifferenceUnordered  DifferenceKind = "unordered"  // its position could not be checked, which an operator may accept
 )
 
 // Difference names a version that a comparison has not proven equal.
@@ -44,7 +45,8 @@ type Comparison struct {
 	DifferentVersions  int64 `json:"different_versions"`
 	UnverifiedVersions int64 `json:"unverified_versions"`
 	UncheckedVersions  int64 `json:"unchecked_versions"`
-	// MissingObjects are the keys of ObjectListing that the bucket lacks. MissingVersions may count them too.
+	UnorderedVersions  int64 `json:"unordered_versions"`
+	// MissingObjects are the entries of ObjectListing that the bucket lacks. MissingVersions may count them too.
 	MissingObjects int64 `json:"missing_objects"`
 	// Differences has up to maxNamedDifferences of each kind.
 	Differences []Difference `json:"differences,omitempty"`
@@ -80,6 +82,8 @@ func (c *Comparison) addDifference(key, versionID string, kind DifferenceKind, c
 		c.UnverifiedVersions++
 	case DifferenceUnchecked:
 		c.UncheckedVersions++
+	case DifferenceUnordered:
+		c.UnorderedVersions++
 	}
 	c.Differences = append(c.Differences, Difference{key, versionID, kind, fmt.Sprintf("%.500s", cause)})
 }
@@ -95,6 +99,7 @@ func (c *Comparison) add(other *Comparison) {
 	c.DifferentVersions += other.DifferentVersions
 	c.UnverifiedVersions += other.UnverifiedVersions
 	c.UncheckedVersions += other.UncheckedVersions
+	c.UnorderedVersions += other.UnorderedVersions
 	c.Remaining, c.Differences = append(c.Remaining, other.Remaining...), append(c.Differences, other.Differences...)
 }
 
@@ -120,7 +125,7 @@ func limitDifferences(differences []Difference) []Difference {
 func (c *Comparison) CheckProof(bucket string, acceptsUnchecked bool) error {
 	switch {
 	case c.MissingObjects > c.MissingVersions:
-		return fmt.Errorf("the import of bucket %[1]s cannot be finished: the source's ListObjectsV2 has keys that its "+
+		return fmt.Errorf("the import of bucket %[1]s cannot be finished: the source's ListObjectsV2 has objects that its "+
 			"version listing lacks; stop all writes to the source, and run `poolstore import start %[1]s`, with "+
 			"--keys-file for those that remain", bucket)
 	case c.CountDifferences() > 0:
@@ -130,6 +135,9 @@ func (c *Comparison) CheckProof(bucket string, acceptsUnchecked bool) error {
 	case c.UncheckedVersions > 0 && !acceptsUnchecked:
 		return fmt.Errorf("the import of bucket %s cannot be finished: the copies of %d versions could not be "+
 			"checked; --accept-unchecked accepts them", bucket, c.UncheckedVersions)
+	case c.UnorderedVersions > 0 && !acceptsUnchecked:
+		return fmt.Errorf("the import of bucket %s cannot be finished: the source does not prove the order of %d "+
+			"noncurrent markers and null versions; --accept-unchecked accepts them", bucket, c.UnorderedVersions)
 	}
 	return nil
 }

@@ -82,15 +82,15 @@ func (r *keyReader) listJobs(ctx context.Context, keys source.Range) (jobPage, e
 	return jobPage{joinKeys(keys.KeyRange, listed.Histories, storedKeys, r.unlisted), keys.Through, listed}, nil
 }
 
-// runJobs calls run for each job concurrently, until one fails.
-func (r *keyReader) runJobs(ctx context.Context, jobs []*keyJob, run func(context.Context, *keyJob) error) error {
+// runLimited calls run for each job concurrently, each with one unit of slots, until one fails.
+func runLimited[Job any](ctx context.Context, slots *semaphore.Weighted, jobs []Job, run func(context.Context, Job) error) error {
 	group, groupCtx := errgroup.WithContext(ctx)
 	for _, job := range jobs {
-		if r.keySlots.Acquire(groupCtx, 1) != nil {
+		if slots.Acquire(groupCtx, 1) != nil {
 			break
 		}
 		group.Go(func() error {
-			defer r.keySlots.Release(1)
+			defer slots.Release(1)
 			return run(groupCtx, job)
 		})
 	}

@@ -97,7 +97,7 @@ func (w *worker) reconcileKeys(
 ) (total outcome, err error) {
 	var mutex sync.Mutex
 	failureBytes := 0
-	err = w.runJobs(ctx, jobs, func(ctx context.Context, job *keyJob) error {
+	err = runLimited(ctx, w.keySlots, jobs, func(ctx context.Context, job *keyJob) error {
 		result, err := w.reconcileKey(ctx, job, deletions)
 		mutex.Lock()
 		defer mutex.Unlock()

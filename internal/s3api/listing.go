@@ -165,6 +165,7 @@ func (h *Handler) listObjectVersions(r *request) error {
 	if id := r.Header.Get(clustermap.ImportIDHeader); id != "" && id == r.bucket.GetImportID() {
 		r.writer.Header().Set(clustermap.ImportIDHeader, id)
 	}
+	r.writer.Header().Set("Server", "poolstore") // An import then trusts the listing's order.
 	encoder.appendVersions()
 	return encoder.writeResponse(r)
 }

@@ -117,6 +117,15 @@ func TestImportFromStoresThatDifferFromAWS(t *testing.T) {
 		"proxied-null":  {sourcetest.Behavior{ListsNullVersionsLast: true}, testNoncurrentNullVersionOfUnknownStore},
 		"late-branches": {sourcetest.Behavior{HasOpaqueMarkers: true, HasListingCaches: true, MaxPageVersions: 5}, testEmptiedBranches},
 		"many-steps":    {sourcetest.Behavior{MaxPageVersions: 5}, testDeletionLimitOfConcurrentSteps},
+
+		"ignored-id-marker": {run: testIgnoredVersionIDMarker},
+		"small-pages":       {sourcetest.Behavior{MaxPageVersions: 20}, testIgnoredVersionIDMarker},
+		"omitted-version":   {run: testVersionThatTheListingOmits},
+		"stale-versions":    {run: testStaleVersionListing},
+		"tokenless-objects": {sourcetest.Behavior{MaxPageVersions: 20}, testObjectListingWithoutToken},
+		"other-documents":   {run: testOtherSettingsDocuments},
+		"changed-settings":  {run: testSettingsChangedAfterLastPass},
+		"unrevealed-order":  {sourcetest.Behavior{ListsMarkersLast: true, ListsNullVersionsLast: true}, testOrderThatNoListingReveals},
 	} {
 		t.Run(bucket, func(t *testing.T) {
 			store := sourcetest.NewStore(test.behavior)
@@ -144,7 +153,7 @@ func testLatestMarker(e *emulatedImport) {
 		e.putBody("key", "body")
 		e.PutVersion(sourcetest.Version{Key: "key", IsMarker: true})
 	}
-	e.finishImport()
+	e.finishUnorderedImport("key")
 	e.requireStatus(404, "GET", "key", "")
 }
 
@@ -186,7 +195,7 @@ func testOtherSource(e *emulatedImport) {
 	require.Contains(e.t, e.runCommand(1, "start", "--url", strings.TrimSuffix(e.url, e.bucket), "--access-key",
 		e.target.AccessKey, "--secret-key-file", writeTemporaryFile(e.t, e.target.SecretKey)), "--force")
 	e.sourceURL = serveStore(e.t, e.Store)
-	e.finishImport("--force")
+	e.finishImport("--force", "--yes")
 }
 
 func testEmptiedSource(e *emulatedImport) {
@@ -197,8 +206,9 @@ func testEmptiedSource(e *emulatedImport) {
 	}
 	require.Contains(e.t, e.runCommand(1, "start"), "--force")
 	require.Contains(e.t, e.runCommand(0, "start", "--dry-run"), "40 to delete")
+	require.Contains(e.t, e.runCommand(1, "start", "--force"), "--yes is required")
 	require.Len(e.t, e.listTargets("", 1000), 50)
-	e.finishImport("--force")
+	e.finishImport("--force", "--yes")
 }
 
 func testDecompressedBody(e *emulatedImport) {
@@ -316,7 +326,7 @@ func testResumedComparison(e *emulatedImport) {
 	var isRepaired atomic.Bool
 	e.SetInterceptor(func(writer http.ResponseWriter, request *http.Request) bool {
 		query := request.URL.Query()
-		if query.Has("encoding-type") && !query.Has("key-marker") && !query.Has("continuation-token") {
+		if query.Has("encoding-type") && !query.Has("prefix") && !query.Has("key-marker") && !query.Has("continuation-token") {
 			firstPageCount.Add(1)
 			time.Sleep(2100 * time.Millisecond) // so that the first request ends after this page
 		}
@@ -399,7 +409,7 @@ func testSourceAddressLeadsToOwnBucket(e *emulatedImport) {
 	})
 	require.Contains(e.t, e.runCommand(1, "finish"), "itself")
 	require.Contains(e.t, e.runCommand(1, "compare", flags...), "itself")
-	require.Contains(e.t, e.runCommand(1, "start", append(flags, "--force")...), "itself")
+	require.Contains(e.t, e.runCommand(1, "start", append(flags, "--force", "--yes")...), "itself")
 	e.SetInterceptor(nil)
 	e.finishImport()
 }
@@ -421,7 +431,7 @@ func testSkewedClocks(e *emulatedImport) {
 	}
 	e.putBody("deleted", "body")
 	e.PutVersion(sourcetest.Version{Key: "deleted", IsMarker: true})
-	e.finishImport()
+	e.finishUnorderedImport("before-latest")
 }
 
 func testNoncurrentNullVersionOfUnknownStore(e *emulatedImport) {
@@ -436,14 +446,14 @@ func testNoncurrentMarker(e *emulatedImport) {
 	e.putBody("key", "deleted")
 	e.PutVersion(sourcetest.Version{Key: "key", IsMarker: true})
 	e.putBody("key", "latest")
-	e.finishImport()
+	e.finishUnorderedImport("key")
 }
 
 func testNoncurrentNullVersion(e *emulatedImport) {
 	e.putBody("key", "oldest")
 	e.PutVersion(sourcetest.Version{Key: "key", ID: "null", Body: "older"})
 	e.putBody("key", "latest")
-	e.finishImport()
+	e.finishUnorderedImport("key")
 }
 
 func testDeletionLimitOfConcurrentSteps(e *emulatedImport) {

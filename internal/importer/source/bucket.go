@@ -2,6 +2,7 @@ package source
 
 import (
 	"context"
+	"encoding/xml"
 	"fmt"
 	"net/http"
 	"slices"
@@ -15,7 +16,13 @@ type BucketSettings struct {
 	ObjectLock clustermap.ObjectLock
 }
 
+type versioningDocument struct {
+	XMLName xml.Name `xml:"VersioningConfiguration"`
+	Status  string
+}
+
 type objectLockDocument struct {
+	XMLName           xml.Name
 	ObjectLockEnabled string
 	DefaultRetention  struct {
 		Mode        string
@@ -25,8 +32,17 @@ type objectLockDocument struct {
 
 // InspectBucket returns the bucket's settings, after checking that the credentials can read all that
 // an import needs. The client must have MaxAttempts.
-func (c *Client) InspectBucket(ctx context.Context) (settings BucketSettings, err error) {
-	versioning, err := getDocument[struct{ Status string }](ctx, c, newSubresourceRequest("", "", "versioning"))
+func (c *Client) InspectBucket(ctx context.Context) (BucketSettings, error) {
+	settings, err := c.ReadSettings(ctx)
+	if err != nil {
+		return settings, err
+	}
+	return settings, c.checkPermissions(ctx, settings.ObjectLock.Enabled)
+}
+
+// ReadSettings returns the bucket's settings.
+func (c *Client) ReadSettings(ctx context.Context) (settings BucketSettings, err error) {
+	versioning, err := getDocument[versioningDocument](ctx, c, newSubresourceRequest("", "", "versioning"))
 	if err != nil {
 		return settings, fmt.Errorf("read the versioning of source bucket %s: %w", c.config.Bucket, err)
 	}
@@ -38,16 +54,22 @@ func (c *Client) InspectBucket(ctx context.Context) (settings BucketSettings, er
 	if settings.ObjectLock, err = c.readObjectLock(ctx); err != nil {
 		return settings, fmt.Errorf("read the Object Lock configuration of source bucket %s: %w", c.config.Bucket, err)
 	}
-	return settings, c.checkPermissions(ctx, settings.ObjectLock.Enabled)
+	return settings, nil
 }
 
 func (c *Client) readObjectLock(ctx context.Context) (lock clustermap.ObjectLock, err error) {
-	document, err := getDocument[objectLockDocument](ctx, c, newSubresourceRequest("", "", "object-lock"))
-	if status := getStatusError(err).status; status == http.StatusNotFound || status == http.StatusNotImplemented {
+	r := newSubresourceRequest("", "", "object-lock")
+	r.returnsRefusal = true
+	document, err := getDocument[objectLockDocument](ctx, c, r)
+	switch answer := getStatusError(err); {
+	// A 404 without an error code may be a proxy's. A store that ignores the subresource lists the bucket.
+	case answer.status == http.StatusNotFound && answer.Code != "", answer.status == http.StatusNotImplemented,
+		document.XMLName.Local == "ListBucketResult":
 		return lock, nil
-	}
-	if err != nil {
+	case err != nil:
 		return lock, err
+	case document.XMLName.Local != "ObjectLockConfiguration":
+		return lock, fmt.Errorf("the source answered with the document %q", document.XMLName.Local)
 	}
 	rule := document.DefaultRetention
 	lock = clustermap.ObjectLock{Enabled: document.ObjectLockEnabled == "Enabled", DefaultDays: rule.Days,

@@ -52,6 +52,8 @@ type KeyPage struct {
 	Start, Next Cursor
 	// GreatestKey is the last key that was examined. It is the first one beyond the range, if the listing had one.
 	GreatestKey string
+	// IsFromKnownStore is set for AWS, MinIO and poolstore, which list every kind of version in order and resume within a key.
+	IsFromKnownStore bool
 }
 
 // ListKeys returns about one page of a range.
@@ -117,6 +119,19 @@ func (c *Client) ListHistory(ctx context.Context, key string) ([]Version, error)
 	return page.Histories[0].Versions, nil
 }
 
+// SkipsRestOfKey reports whether the source ignores version-id-marker, and so omits the versions
+// of a key that follow the end of a page. key must have several versions.
+func (c *Client) SkipsRestOfKey(ctx context.Context, key string) (bool, error) {
+	query := listingQuery{prefix: key, maxVersions: 1, isPreview: true}
+	first, err := c.listPage(ctx, query)
+	if err != nil || !first.IsTruncated || len(first.Elements) != 1 || first.Elements[0].Key != key {
+		return false, err
+	}
+	query.cursor = first.getNextCursor()
+	second, err := c.listPage(ctx, query)
+	return err == nil && (len(second.Elements) == 0 || second.Elements[0].Key != key), err
+}
+
 // listHistories follows the source's markers to the first page that has a key of the range,
 // and from there until the last key of that page has ended.
 func (c *Client) listHistories(
@@ -145,7 +160,7 @@ func (c *Client) listHistories(
 		if err != nil {
 			return KeyPage{}, err
 		}
-		server = page.server
+		server, result.IsFromKnownStore = page.server, hasCompleteVersionListing(page.server)
 		for index := range page.Elements {
 			element := &page.Elements[index]
 			if result.GreatestKey = element.Key; end != "" && element.Key > string(end) {

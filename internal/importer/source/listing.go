@@ -42,6 +42,8 @@ type Version struct {
 type History struct {
 	Key      string
 	Versions []Version
+	// ListedVersions has the listing's own order if orderHistories has changed that of Versions. Otherwise it is nil.
+	ListedVersions []Version
 }
 
 // CountBytes returns the size of all versions.

@@ -3,15 +3,23 @@ package source
 import (
 	"context"
 	"encoding/xml"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
 	"strings"
 )
 
+// Object is an entry of ListObjectsV2.
+type Object struct {
+	Key  string
+	ETag string // without quotes
+	Size int64
+}
+
 // ObjectPage is one page of the keys whose current version is no marker.
 type ObjectPage struct {
-	Keys      []string // in any order
+	Objects   []Object // in any order
 	NextToken string   // empty on the last page
 	// MaySkipVersions is set unless the store is one whose version listing is known to have all these keys.
 	MaySkipVersions bool
@@ -22,12 +30,12 @@ type objectListingDocument struct {
 	IsTruncated           bool
 	EncodingType          string
 	NextContinuationToken string
-	Keys                  []string `xml:"Contents>Key"`
+	Contents              []Object
 }
 
 // hasCompleteVersionListing is false for an unknown Server header, which may be that of a proxy in front of SeaweedFS.
 func hasCompleteVersionListing(server string) bool {
-	return server == "AmazonS3" || strings.HasPrefix(server, "MinIO")
+	return server == "AmazonS3" || server == "poolstore" || strings.HasPrefix(server, "MinIO")
 }
 
 // ListObjects returns the page of ListObjectsV2 at token, which is empty for the first. Stores implement it
@@ -53,14 +61,19 @@ func (c *Client) ListObjects(ctx context.Context, token string) (page ObjectPage
 	case err != nil:
 		return ObjectPage{}, fmt.Errorf("send ListObjectsV2: %w", err)
 	case !document.IsTruncated:
-	case document.NextContinuationToken == token && token != "":
+	case document.NextContinuationToken == "":
+		err = errors.New("the source's object listing is truncated and has no NextContinuationToken")
+	case document.NextContinuationToken == token:
 		err = fmt.Errorf("the source's object listing does not advance past token %q", token)
 	default:
 		page.NextToken = document.NextContinuationToken
 	}
-	page.Keys = document.Keys
-	for index := 0; index < len(page.Keys) && document.EncodingType == "url" && err == nil; index++ {
-		page.Keys[index], err = url.QueryUnescape(page.Keys[index])
+	page.Objects = document.Contents
+	for index := 0; index < len(page.Objects) && err == nil; index++ {
+		object := &page.Objects[index]
+		if object.ETag = strings.Trim(object.ETag, `"`); document.EncodingType == "url" {
+			object.Key, err = url.QueryUnescape(object.Key)
+		}
 	}
 	return page, err
 }

@@ -48,7 +48,7 @@ func (k trailingKinds) orderVersions(versions []Version) (hasMoved bool) {
 // last in that key or on the bucket's first page. So the result does not depend on which pages a node has seen.
 func (c *Client) orderHistories(ctx context.Context, histories []History, server string) error {
 	allKinds := trailingKinds{hasMarkers: true, hasNullVersion: true}
-	for _, history := range histories {
+	for index, history := range histories {
 		versions := history.Versions
 		if !allKinds.includes(&versions[len(versions)-1]) || !allKinds.orderVersions(slices.Clone(versions)) {
 			continue
@@ -58,6 +58,7 @@ func (c *Client) orderHistories(ctx context.Context, histories []History, server
 			return err
 		}
 		kinds.hasNullVersion = kinds.hasNullVersion || isSeaweedFS(server)
+		histories[index].ListedVersions = slices.Clone(versions)
 		kinds.addEvidence(versions).orderVersions(versions)
 	}
 	return nil

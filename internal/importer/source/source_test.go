@@ -62,13 +62,13 @@ func TestHistorySpanningPagesHasEachVersionOnce(t *testing.T) {
 	page, err := client.ListKeys(t.Context(), Range{})
 	require.NoError(t, err)
 	require.False(t, page.IsLast)
-	require.Equal(t, []History{{"k", []Version{{ID: "null", IsLatest: true}, {ID: "c"}, {ID: "b"}}}}, page.Histories)
+	require.Equal(t, []History{{Key: "k", Versions: []Version{{ID: "null", IsLatest: true}, {ID: "c"}, {ID: "b"}}}}, page.Histories)
 
 	pages[""] = formatPage("", "l+%2B x*", "m y*")
 	page, err = client.ListKeys(t.Context(), Range{KeyRange: clustermap.KeyRange{Through: "l +"}})
 	require.NoError(t, err)
 	require.True(t, page.IsLast)
-	require.Equal(t, []History{{"l +", []Version{{ID: "x", IsLatest: true}}}}, page.Histories)
+	require.Equal(t, []History{{Key: "l +", Versions: []Version{{ID: "x", IsLatest: true}}}}, page.Histories)
 }
 
 func TestInvalidListingIsNeverAnEmptyBucket(t *testing.T) {
