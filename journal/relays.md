@@ -28,3 +28,9 @@ The prototype, on 32 machines with 12,500 requests a second and a move capped at
 | on | 20 / 37 | 18 / 35 | 11,500 |
 
 One leader's host withheld 1.4 cores in the first two rows, so only the last two compare. The leader spends part of what it saves on shorter rounds.
+
+## A relay that cannot reach the leader
+
+A waiting call probed only its relay, which answered. So it waited for the relay's connection to time out, and again after each penalty of 20 s:
+in one simulated minute, three writes took 6.0, 5.0 and 5.0 s. The probe now goes through the relay to the leader, beside a direct one, so that a paused leader
+is not blamed on its relays. A probe, and no longer a client's request, ends the penalty. One write of that minute now takes under a second.

@@ -83,6 +83,13 @@ func (t *Transport) CallThroughRelay(relay, node clustermap.NodeID, method Metho
 	}, append([][]byte{header}, parts...)...)
 }
 
+// PingThroughRelay sends node a probe on the connections that CallThroughRelay uses. The channel receives its result.
+func (t *Transport) PingThroughRelay(relay, node clustermap.NodeID) <-chan error {
+	result := make(chan error, 1)
+	t.CallThroughRelay(relay, node, methodProbe, func(_ []byte, err error) { result <- err })
+	return result
+}
+
 func (t *Transport) handleRelay(from clustermap.NodeID, request []byte, respond func([]byte, error)) {
 	if len(request) < relayHeaderBytes {
 		respond(nil, fmt.Errorf("%w: %w", errNotRelayed, errMalformedFrame))
@@ -90,7 +97,7 @@ func (t *Transport) handleRelay(from clustermap.NodeID, request []byte, respond 
 	}
 	node, method := clustermap.NodeID(binary.LittleEndian.Uint32(request)), Method(binary.LittleEndian.Uint16(request[4:]))
 	t.fanIn.relayedCount.Add(1)
-	if !t.getHandler(method).isRelayable || from != t.GetNodeID() && t.link.isSlowerThanPeers() {
+	if method != methodProbe && (!t.getHandler(method).isRelayable || from != t.GetNodeID() && t.link.isSlowerThanPeers()) {
 		respond(nil, errNotRelayed)
 		return
 	}

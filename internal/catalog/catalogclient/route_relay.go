@@ -21,14 +21,14 @@ const (
 	relayCount = 3
 	// One call in each directInterval bypasses the relay, and so learns whether the leader still asks for one.
 	directInterval = 2 * time.Second
-	// A relay that has failed or declined is avoided for relayPenalty.
+	// A relay that has failed or declined is avoided for relayPenalty, and then until the leader answers a probe through it.
 	relayPenalty = 20 * time.Second
-	// A call that has waited for relayCheckInterval probes its relay, and gives up if that takes as long again.
+	// A call that has waited for relayCheckInterval probes the leader through its relay, and gives up if that takes as long again.
 	// Giving up costs the leader a log entry, so a slow leader alone must not cause it.
 	relayCheckInterval = 300 * time.Millisecond
 )
 
-var errRelayAbandoned = fmt.Errorf("%w: %w: it does not answer a probe", rpc.ErrConnectionLost, rpc.ErrRelayFailed)
+var errRelayAbandoned = fmt.Errorf("%w: %w: only a direct probe has reached the leader", rpc.ErrConnectionLost, rpc.ErrRelayFailed)
 
 // relay is a member through which a route sends key operations while the leader asks for that.
 type relay struct {
@@ -66,7 +66,7 @@ func (r *route) sendThroughRelay(results chan<- callResult, leader clustermap.No
 	checkRelay = func() {
 		switch {
 		case isFinished.Load():
-		case r.isRelayAlive(node):
+		case !r.isRelayBlocking(node, leader):
 			time.AfterFunc(relayCheckInterval, checkRelay)
 		default:
 			finish(nil, errRelayAbandoned)
@@ -80,14 +80,23 @@ func (r *route) sendThroughRelay(results chan<- callResult, leader clustermap.No
 	return true
 }
 
-// isRelayAlive probes node once for all the calls that wait for it.
-func (r *route) isRelayAlive(node clustermap.NodeID) bool {
-	_, err, _ := r.relays.probes.Do(fmt.Sprint(node), func() (any, error) {
+// isRelayBlocking reports whether leader answers a direct probe, and none through node. All waiting calls share the probes.
+func (r *route) isRelayBlocking(node, leader clustermap.NodeID) bool {
+	isBlocking, _, _ := r.relays.probes.Do(fmt.Sprint(node, leader), func() (any, error) {
+		relayedResult := r.client.transport.PingThroughRelay(node, leader)
 		ctx, cancel := context.WithTimeout(context.Background(), relayCheckInterval)
 		defer cancel()
-		return nil, r.client.transport.Ping(ctx, node)
+		if r.client.transport.Ping(ctx, leader) != nil {
+			return false, nil // The route's watchdog looks for another leader.
+		}
+		select {
+		case err := <-relayedResult:
+			return err != nil, nil
+		case <-time.After(relayCheckInterval):
+			return true, nil
+		}
 	})
-	return err == nil
+	return isBlocking.(bool)
 }
 
 // selectRelay returns the node through which the next key operation goes to leader, or zero.
@@ -128,11 +137,26 @@ func (r *route) chooseRelay(clusterMap *clustermap.Map, leader clustermap.NodeID
 	r.relays.mutex.Lock()
 	defer r.relays.mutex.Unlock()
 	for offset := range nodes {
-		if node := nodes[(index+offset)%len(nodes)]; time.Now().After(r.relays.penaltyEnds[node]) {
+		node := nodes[(index+offset)%len(nodes)]
+		penaltyEnd, isAvoided := r.relays.penaltyEnds[node]
+		if !isAvoided {
 			return node
+		}
+		if time.Now().After(penaltyEnd) {
+			r.relays.penaltyEnds[node] = time.Now().Add(relayPenalty)
+			go r.retestRelay(node, leader)
 		}
 	}
 	return 0
+}
+
+// retestRelay stops avoiding node if leader answers a probe through it.
+func (r *route) retestRelay(node, leader clustermap.NodeID) {
+	if <-r.client.transport.PingThroughRelay(node, leader) == nil {
+		r.relays.mutex.Lock()
+		defer r.relays.mutex.Unlock()
+		delete(r.relays.penaltyEnds, node)
+	}
 }
 
 // avoidRelay also makes the next call a direct one.

@@ -9,29 +9,56 @@ import (
 
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/rpc"
+	"github.com/poolstore/poolstore/internal/rpc/rpctest"
 )
+
+// writeThroughRelay stores three versions, and returns the address of the relay that the gateway then uses.
+func (f *fixture) writeThroughRelay() string {
+	f.WaitForLeader(1).Transport.AlwaysAskForRelays()
+	time.Sleep(2 * time.Second)
+	var relayAddress atomic.Value
+	f.Network.SetRequestObserver(func(address string, method rpc.Method, request []byte) {
+		if method < rpc.MethodBaseReplica && len(request) > 0 {
+			relayAddress.Store(address)
+		}
+	})
+	for range 3 {
+		f.putVersion("key", "body")
+	}
+	require.NotNil(f.t, relayAddress.Load())
+	return relayAddress.Load().(string)
+}
 
 func TestWriteThatAPausedRelayHoldsIsAppliedOnce(t *testing.T) {
 	runWithFixture(t, 1, func(t *testing.T, f *fixture) {
-		f.WaitForLeader(1).Transport.AlwaysAskForRelays()
-		time.Sleep(2 * time.Second)
-		var relayAddress atomic.Value
-		f.Network.SetRequestObserver(func(address string, method rpc.Method, request []byte) {
-			if method < rpc.MethodBaseReplica && len(request) > 0 {
-				relayAddress.Store(address)
-			}
-		})
-		for range 3 {
-			f.putVersion("key", "body")
-		}
-		require.NotNil(t, relayAddress.Load())
-
-		f.Network.Pause(relayAddress.Load().(string))
+		relayAddress := f.writeThroughRelay()
+		f.Network.Pause(relayAddress)
 		startTime := time.Now()
 		f.deleteVersion("key", catalog.Selector{})
 		require.Less(t, time.Since(startTime), time.Second)
-		f.Network.Resume(relayAddress.Load().(string))
+		f.Network.Resume(relayAddress)
 		time.Sleep(time.Second)
 		require.EqualValues(t, 4, f.getTally(1).Versions)
+	})
+}
+
+func TestRelayThatCannotReachTheLeaderIsAvoided(t *testing.T) {
+	runWithFixture(t, 1, func(t *testing.T, f *fixture) {
+		leader := f.WaitForLeader(1)
+		relayAddress := f.writeThroughRelay()
+		f.Network.Partition([]string{relayAddress}, []string{rpctest.GetAddress(leader.ID)})
+		const writeCount = 600 // for a minute, in which the relay's penalty ends twice
+		var delays []time.Duration
+		for range writeCount {
+			startTime := time.Now()
+			f.putVersion("key", "body")
+			if delay := time.Since(startTime); delay > 100*time.Millisecond {
+				delays = append(delays, delay)
+			}
+			time.Sleep(100 * time.Millisecond)
+		}
+		require.Len(t, delays, 1)
+		require.Less(t, delays[0], time.Second)
+		require.EqualValues(t, 3+writeCount, f.getTally(1).Versions)
 	})
 }
