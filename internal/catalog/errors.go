@@ -38,6 +38,8 @@ var (
 // Errors that the Client handles by retrying.
 var (
 	ErrNoReplica = rpc.NewError("catalog.no_replica", "node has no running replica of the set")
+	// ErrTooFewVoters accompanies ErrUnavailable while the leader adds voters. The request has had no effect.
+	ErrTooFewVoters = rpc.NewError("catalog.too_few_voters", "its catalog has too few voters for a write")
 	// ErrCorruptCopy means that the replica is being replaced, or its record is becoming a placeholder.
 	ErrCorruptCopy    = rpc.NewError("catalog.corrupt_copy", "replica holds a corrupt copy")
 	ErrReplicaBehind  = rpc.NewError("catalog.replica_behind", "replica has not applied the seal")

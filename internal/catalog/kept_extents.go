@@ -16,8 +16,6 @@ type KeptExtents struct {
 	Unknown []ExtentIDRange
 	// Unfinished has the extents that were open, to which the lost entries may have added bodies. It is sorted.
 	Unfinished []record.ExtentID
-	// Every extent below UnfinishedBelow counts as unfinished. Format version 2 does not record which were open.
-	UnfinishedBelow record.ExtentID `json:",omitempty"`
 }
 
 // IsUnknown reports whether id is in Unknown.
@@ -25,10 +23,10 @@ func (k KeptExtents) IsUnknown(id record.ExtentID) bool {
 	return slices.ContainsFunc(k.Unknown, func(ids ExtentIDRange) bool { return ids.First <= id && id <= ids.Last })
 }
 
-// IsUnfinished reports whether id is in Unfinished or below UnfinishedBelow.
+// IsUnfinished reports whether id is in Unfinished.
 func (k KeptExtents) IsUnfinished(id record.ExtentID) bool {
 	_, isFound := slices.BinarySearch(k.Unfinished, id)
-	return isFound || id < k.UnfinishedBelow
+	return isFound
 }
 
 // Contains reports whether the files of id are kept.

@@ -129,6 +129,9 @@ func (a *Agent) registerHandlers() {
 	handleMethod(transport, methodPrepareRecovery, a.recoverer.handlePrepareRecovery)
 	handleMethod(transport, methodExchangeAddresses, a.addresses.handleExchangeAddresses)
 	handleMethod(transport, methodGetReplicaStatus, a.recoverer.handleGetReplicaStatus)
+	handleMethod(transport, methodDescribeBuild, func(context.Context, struct{}) (Build, error) {
+		return a.reporter.describeBuild(), nil
+	})
 	handleOnLeader(a, methodSync, (*coordinator).handleSync)
 	handleOnLeader(a, methodRegisterWaiting, (*coordinator).handleRegisterWaiting)
 	handleOnLeader(a, methodExecute, (*coordinator).handleExecute)

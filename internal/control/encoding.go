@@ -34,6 +34,7 @@ const (
 	methodPrepareRecovery
 	methodExchangeAddresses
 	methodGetReplicaStatus
+	methodDescribeBuild
 )
 
 // Methods served by the control leader.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/replica"
+	"github.com/poolstore/poolstore/internal/rpc"
 )
 
 // groupRecoverer serves `cluster recover`, which must work without a control leader.
@@ -53,6 +54,8 @@ func (a *Agent) ForceRecovery(ctx context.Context, set clustermap.SetID, actor s
 	if set == 0 {
 		a.recoverer.prepareControlRecovery(ctx)
 		group.members = a.GetMap().ControlVoters
+	} else if err := a.recoverer.checkReleases(ctx, group); err != nil {
+		return err
 	}
 	if err := group.checkRecoverable(a.recoverer.pollReplicas(ctx, group)); err != nil {
 		return err
@@ -167,6 +170,28 @@ func (r *groupRecoverer) pollReplicas(ctx context.Context, group recoveryGroup) 
 		}
 	}
 	return replicas
+}
+
+// checkReleases refuses to override a set on the previous release, whose leader would delete the lost writes' bodies.
+func (r *groupRecoverer) checkReleases(ctx context.Context, group recoveryGroup) error {
+	ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
+	defer cancel()
+	m := r.agent.GetMap()
+	_, errs := mapConcurrently(group.members, func(member clustermap.Member) (Build, error) {
+		return callNode[Build](ctx, r.config.Transport,
+			r.agent.addresses.resolveAddress(m.GetNode(member.Node)), methodDescribeBuild, struct{}{})
+	})
+	var names []string
+	for index, err := range errs {
+		if errors.Is(err, rpc.ErrUnknownMethod) {
+			names = append(names, m.GetNode(group.members[index].Node).Name)
+		}
+	}
+	if len(names) > 0 {
+		return fmt.Errorf("%s: the previous release runs on %s, and would delete the bodies of the writes that an "+
+			"override loses; restart those nodes with this release. Nothing was changed", group.name, formatList(names))
+	}
+	return nil
 }
 
 // handleGetReplicaStatus returns nil if the node runs no replica of the group.

@@ -29,19 +29,6 @@ import (
 // Layout is fixed when an extent is opened.
 type Layout = format.Layout
 
-// NewBoundaryLayout returns the layout of an empty extent that marks the end of the IDs that an override has
-// skipped at format version 2. Its cell is one frame, and no writer chooses fewer than four.
-func NewBoundaryLayout(dataShards, parityShards int) Layout {
-	layout := Layout{DataShards: dataShards, ParityShards: parityShards, CellBytes: format.PayloadBytes}
-	for member := range dataShards + parityShards {
-		layout.Members = append(layout.Members, uint8(member))
-	}
-	return layout
-}
-
-// IsBoundaryLayout reports whether layout is a result of NewBoundaryLayout.
-func IsBoundaryLayout(layout Layout) bool { return layout.CellBytes == format.PayloadBytes }
-
 // Descriptor is the catalog's entry for an extent.
 type Descriptor struct {
 	ID     record.ExtentID

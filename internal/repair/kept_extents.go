@@ -12,9 +12,6 @@ import (
 
 // ReleaseKeptExtents lets any set delete the files that it has kept since it lost log entries.
 func (s *Service) ReleaseKeptExtents(ctx context.Context, set clustermap.SetID) error {
-	if s.config.View.GetMap().GetFormatVersion() < clustermap.FormatVersion3 {
-		return fmt.Errorf("releasing extents needs format version %d; run `poolstore cluster upgrade` first", clustermap.FormatVersion3)
-	}
 	_, err := s.callLeader(ctx, set, methodReleaseKeptExtents)
 	return err
 }

@@ -42,20 +42,10 @@ func TestOverrideAtFormat2KeepsTheExtentsOfLostEntries(t *testing.T) {
 		}
 		time.Sleep(settleTime)
 		f.startRepair()
-		f.deleteObjects("early", 1) // Its extent may have been open at the override.
 		f.putObjects("later", 1, 100_000)
 		f.deleteObjects("later", 1)
 		time.Sleep(settleTime)
 		require.ElementsMatch(t, shards, listShards())
-		f.stopRepair()
-		for _, node := range nodes { // The next leader infers the override after repair has seen its boundary extent.
-			f.StartNode(node, f.CrashNode(node))
-		}
-		time.Sleep(settleTime)
-		f.startRepair()
-		time.Sleep(settleTime)
-		require.ElementsMatch(t, shards, listShards())
-		require.ErrorContains(t, f.operator.ReleaseKeptExtents(t.Context(), testSet), "cluster upgrade")
 
 		f.UpgradeFormat()
 		time.Sleep(settleTime)
@@ -63,6 +53,7 @@ func TestOverrideAtFormat2KeepsTheExtentsOfLostEntries(t *testing.T) {
 		time.Sleep(settleTime)
 		require.ElementsMatch(t, shards, listShards())
 
+		f.deleteObjects("early", 1)
 		require.NoError(t, f.operator.ReleaseKeptExtents(t.Context(), testSet))
 		time.Sleep(settleTime)
 		require.Empty(t, listShards())

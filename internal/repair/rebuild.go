@@ -129,14 +129,11 @@ func (w *setWorker) runBatch(ctx context.Context, batch repairBatch, nodeIndex i
 	}
 	config, offline := w.service.config, w.getOfflineMembers()
 	request := repairRequest{w.set.ID(), batch.tasks, batch.attempts[0].getClass(offline), config.View.GetMap().Epoch}
-	replies, callErr := rpc.CallJSON[[]repairReply](
-		ctx,
-		config.Transport,
-		w.getRepairNode(nodeIndex),
-		rpc.ClassInteractive,
-		methodRepairExtents,
-		request,
-	)
+	node := w.getRepairNode(nodeIndex)
+	if slices.ContainsFunc(batch.tasks, func(task extent.RepairTask) bool { return task.KeepsExcess }) {
+		node = config.Transport.GetNodeID() // A member that runs the previous release would ignore KeepsExcess.
+	}
+	replies, callErr := rpc.CallJSON[[]repairReply](ctx, config.Transport, node, rpc.ClassInteractive, methodRepairExtents, request)
 	if callErr == nil && len(replies) != len(batch.tasks) {
 		callErr = fmt.Errorf("%d replies to the repair of %d extents", len(replies), len(batch.tasks))
 	}

@@ -3,16 +3,23 @@
 package upgrade_test
 
 import (
+	"bytes"
+	"context"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/stretchr/testify/require"
 
 	"github.com/poolstore/poolstore/internal/bench"
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/control"
 	"github.com/poolstore/poolstore/internal/devcluster"
 	"github.com/poolstore/poolstore/test/harness"
 )
@@ -100,4 +107,64 @@ func TestRollingUpgradeFromTheLastRelease(t *testing.T) {
 	c.selectBinary(newBinary)
 	require.NoError(t, c.StartNodes(t.Context(), remainingNodes...))
 	c.RequireCleanAudit(c.session)
+}
+
+// The last release deletes the files that an override keeps, so none of its replicas may run after one.
+func TestLastReleaseCannotEndTheProtectionOfAnOverride(t *testing.T) {
+	oldBinary := buildLastRelease(t)
+	newBinary, err := os.Executable()
+	require.NoError(t, err)
+	c := startMixedCluster(t, oldBinary)
+	startUnreadyNodes := func(executable string, nodes ...*devcluster.Node) {
+		c.selectBinary(executable)
+		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+		defer cancel()
+		require.Error(t, c.StartNodes(ctx, nodes...))
+		require.Error(t, ctx.Err(), "the nodes run, but are not ready")
+	}
+	listShards := func() []string {
+		paths, err := filepath.Glob(filepath.Join(c.Nodes[0].Drives[0], "extents/*/shards/*/*"))
+		require.NoError(t, err)
+		return paths
+	}
+	c.session = c.LoadVersions(bench.Mixed(), 100)
+	require.NoError(t, devcluster.StopNodes(c.Nodes[2]))
+	earlyShards := listShards()
+	_, err = c.ConnectS3(c.Nodes[0]).PutObject(t.Context(), &s3.PutObjectInput{
+		Bucket: new("poolbench"), Key: new("lost"), Body: bytes.NewReader(make([]byte, 70<<20)),
+	})
+	require.NoError(t, err)
+	require.NoError(t, devcluster.StopNodes(c.Nodes[:2]...))
+	lostShards := slices.DeleteFunc(listShards(), func(path string) bool { return slices.Contains(earlyShards, path) })
+	require.NotEmpty(t, lostShards)
+	for _, node := range c.Nodes[:2] {
+		require.NoError(t, os.RemoveAll(filepath.Join(node.Drives[0], "catalog")))
+	}
+
+	startUnreadyNodes(newBinary, c.Nodes[0], c.Nodes[2])
+	startUnreadyNodes(oldBinary, c.Nodes[1])
+	recoverSet := func() harness.Result {
+		environment := append(c.GetCLIEnvironment(), "POOLSTORE_ENDPOINT="+c.Nodes[0].GetURL())
+		return harness.RunCLI(t, environment, "cluster", "recover", "1", "--yes")
+	}
+	require.Contains(t, recoverSet().Stderr, "the previous release runs on "+c.Nodes[1].Name)
+	require.NoError(t, devcluster.StopNodes(c.Nodes[1]))
+	startUnreadyNodes(newBinary, c.Nodes[1])
+	require.Zero(t, recoverSet().ExitCode)
+	waitForKeptExtents := func() {
+		require.Eventually(t, func() bool {
+			status, err := c.ConnectAdmin().GetStatus(t.Context())
+			return err == nil && status.Health == control.Healthy && strings.Contains(fmt.Sprint(status), "release-extents")
+		}, 2*time.Minute, 100*time.Millisecond)
+	}
+	waitForKeptExtents()
+
+	require.NoError(t, devcluster.StopNodes(c.Nodes...))
+	startUnreadyNodes(oldBinary, c.Nodes...)
+	require.NoError(t, devcluster.StopNodes(c.Nodes...))
+	c.selectBinary(newBinary)
+	require.NoError(t, c.StartNodes(t.Context(), c.Nodes...))
+	waitForKeptExtents()
+	require.Equal(t, releasedFormat, c.waitForStatus().FormatVersion)
+	require.Subset(t, listShards(), lostShards)
 }

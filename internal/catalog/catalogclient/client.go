@@ -149,7 +149,7 @@ func isOutcomeUnknown(err error) bool {
 // isTransient reports whether the same request may succeed at the same set soon.
 func isTransient(err error) bool {
 	return isOutcomeUnknown(err) || matchesAny(err, replica.ErrNotLeader, replica.ErrOverloaded, rpc.ErrNotSent,
-		catalog.ErrNoReplica, catalog.ErrReplicaBehind)
+		catalog.ErrNoReplica, catalog.ErrReplicaBehind, catalog.ErrTooFewVoters)
 }
 
 // retryState paces the retries of one request.

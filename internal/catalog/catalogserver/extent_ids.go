@@ -23,8 +23,6 @@ type Drives interface {
 type extentIDCheck struct {
 	lock chan struct{} // held during a check
 	term atomic.Uint64
-	// inferred holds the kept extents at format version 2.
-	inferred atomic.Pointer[catalog.KeptExtents]
 }
 
 // checkExtentIDs makes the log skip, and keep, the extents that only the drives know.
@@ -58,11 +56,7 @@ func (s *Set) skipUnknownExtents(ctx context.Context) error {
 		return err
 	}
 	if s.store.GetFormatVersion() < clustermap.FormatVersion3 {
-		kept, err := s.store.InferKeptExtents()
-		if err == nil {
-			s.idCheck.inferred.Store(&kept)
-		}
-		return err
+		return nil // The drives of the previous release cannot answer.
 	}
 	highestID, err := s.server.config.Drives.FindHighestStoredID(ctx, s.ID())
 	if err != nil {
@@ -76,14 +70,6 @@ func (s *Set) skipUnknownExtents(ctx context.Context) error {
 	_, err = proposeJSON[struct{}](ctx, s, catalog.OpKeepExtents,
 		catalog.KeepExtentsCommand{HighestStoredID: highestID})
 	return err
-}
-
-// GetKeptExtents returns the extents whose files the leader must keep. The caller must not change the value.
-func (s *Set) GetKeptExtents() catalog.KeptExtents {
-	if inferred := s.idCheck.inferred.Load(); inferred != nil && s.store.GetFormatVersion() < clustermap.FormatVersion3 {
-		return *inferred
-	}
-	return s.LocalReader.GetKeptExtents()
 }
 
 // ReleaseKeptExtents lets repair delete the files of GetKeptExtents. The replica must be the leader.

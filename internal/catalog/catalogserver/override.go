@@ -2,7 +2,6 @@ package catalogserver
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"io/fs"
 	"path"
@@ -10,10 +9,7 @@ import (
 	"sync/atomic"
 
 	"github.com/poolstore/poolstore/internal/catalog"
-	"github.com/poolstore/poolstore/internal/catalog/statemachine"
-	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/drive"
-	"github.com/poolstore/poolstore/internal/extent"
 	"github.com/poolstore/poolstore/internal/record"
 	"github.com/poolstore/poolstore/internal/wait"
 )
@@ -63,37 +59,16 @@ func (m *overrideMarker) markLogged(count uint64) {
 
 // logOverride commits the entry for a pending override. It waits for no drive, so that
 // it precedes the promotion of a replica that knows nothing of the override.
-func (s *Set) logOverride(ctx context.Context) (err error) {
+func (s *Set) logOverride(ctx context.Context) error {
 	count := s.override.acceptedCount.Load()
 	if !s.override.isPending() {
 		return nil
 	}
 	s.logger.Warn("keeping the extents that the catalog may have lost in an override")
-	if s.store.GetFormatVersion() < clustermap.FormatVersion3 {
-		err = s.skipExtentIDs(ctx)
-	} else {
-		_, err = proposeJSON[struct{}](ctx, s, catalog.OpKeepExtents, catalog.KeepExtentsCommand{IsOverride: true})
-	}
+	_, err := proposeJSON[struct{}](ctx, s, catalog.OpKeepExtents, catalog.KeepExtentsCommand{IsOverride: true})
 	if err == nil {
 		s.override.markLogged(count)
 	}
-	return err
-}
-
-// skipExtentIDs opens a boundary extent after the skipped IDs, because dropped extents leave gaps too. Its lease expires.
-func (s *Set) skipExtentIDs(ctx context.Context) error {
-	pool, err := s.getPool()
-	if err != nil {
-		return err
-	}
-	payload, err := json.Marshal(extent.NewBoundaryLayout(pool.DataShards, pool.ParityShards))
-	if err != nil {
-		return err
-	}
-	if _, err := s.propose(ctx, catalog.OpSkipExtentIDs, nil); err != nil {
-		return err
-	}
-	_, err = s.proposeWithAnyQuorum(ctx, catalog.OpOpenExtent, payload)
 	return err
 }
 
@@ -114,7 +89,7 @@ func (s *Set) watchOverride() {
 		case barrierErr != nil || err != nil:
 		case count != observedCount:
 			observedCount, observedID = count, totals.NextID
-		case totals.NextID > observedID && (totals.NextID-observedID)%statemachine.SkippedExtentIDs != 0: // not by a skip alone
+		case totals.NextID > observedID:
 			s.override.markLogged(count)
 		}
 	}

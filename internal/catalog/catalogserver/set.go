@@ -154,11 +154,6 @@ func (s *Set) propose(ctx context.Context, op catalog.Opcode, payload []byte) ([
 	if err := s.checkWriteQuorum(); err != nil && needsWriteQuorum(op) {
 		return nil, err
 	}
-	return s.proposeWithAnyQuorum(ctx, op, payload)
-}
-
-// proposeWithAnyQuorum is propose without checkWriteQuorum.
-func (s *Set) proposeWithAnyQuorum(ctx context.Context, op catalog.Opcode, payload []byte) ([]byte, error) {
 	entry, err := s.store.EncodeCommand(op, payload)
 	if err != nil {
 		return nil, err

@@ -20,8 +20,8 @@ func (s *Set) checkWriteQuorum() error {
 	}
 	// A replica that knows no voter does not lead, and its refusal sends the client to another.
 	if voterCount > 0 && voterCount < requiredCount {
-		return fmt.Errorf("%w: the catalog of set %d has %d voters, and writes need %d",
-			catalog.ErrUnavailable, s.ID(), voterCount, requiredCount)
+		return fmt.Errorf("%w: %w: set %d has %d, and needs %d",
+			catalog.ErrUnavailable, catalog.ErrTooFewVoters, s.ID(), voterCount, requiredCount)
 	}
 	return nil
 }
@@ -39,7 +39,7 @@ func (s *Set) getPool() (*clustermap.Pool, error) {
 // That group stores them too, and cannot give the set new drives before they are applied.
 func needsWriteQuorum(op catalog.Opcode) bool {
 	switch op {
-	case catalog.OpSkipExtentIDs, catalog.OpKeepExtents, catalog.OpRaiseFormat,
+	case catalog.OpKeepExtents, catalog.OpRaiseFormat,
 		catalog.OpApplySettings, catalog.OpApplyEpoch, catalog.OpSeal, catalog.OpAcquire:
 		return false
 	default:

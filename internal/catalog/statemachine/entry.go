@@ -135,9 +135,6 @@ func decodeRaiseFormat(payload []byte) (clustermap.FormatVersion, error) {
 }
 
 func applyRaiseFormat(a *applyContext, version clustermap.FormatVersion) ([]byte, error) {
-	if a.formatVersion < clustermap.FormatVersion3 && version >= clustermap.FormatVersion3 {
-		a.storeInferredKeptExtents()
-	}
 	a.formatVersion = max(a.formatVersion, version)
 	return nil, nil
 }

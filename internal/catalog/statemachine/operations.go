@@ -134,9 +134,9 @@ func getCoreOperation(op catalog.Opcode) operation {
 	case catalog.OpSkipExtentIDs:
 		return operation{command: newEntryHandler(decodeEmptyPayload, applySkipExtentIDs), minFormat: 2}
 	case catalog.OpKeepExtents:
-		return operation{command: newJSONCommand(applyKeepExtents), minFormat: clustermap.FormatVersion3}
+		return operation{command: newJSONCommand(applyKeepExtents), minFormat: 2}
 	case catalog.OpReleaseKeptExtents:
-		return operation{command: newEntryHandler(decodeEmptyPayload, applyReleaseKeptExtents), minFormat: clustermap.FormatVersion3}
+		return operation{command: newEntryHandler(decodeEmptyPayload, applyReleaseKeptExtents), minFormat: 2}
 	case catalog.OpCloseExtent:
 		return operation{command: newJSONCommand(applyCloseExtent)}
 	case catalog.OpDropExtents:
