@@ -86,3 +86,21 @@ One key's listing cannot distinguish the two cases. Only a current marker or nul
 
 Remembering such evidence from every page would make the order depend on the pages that a node has seen, so passes would undo each other. It is
 taken from the key itself and from the bucket's first page, which are the same for all. A store that shows it only elsewhere keeps its listed order in the other keys.
+
+## A proof that does not repeat the guess
+
+The comparison ordered each key with the same code as the pass, so a store that lists markers last without revealing it was finished in the wrong order. S3 has no request that returns
+a noncurrent version's rank. The only two witnesses are the raw listing and the times, so the comparison now requires both, and names the rest as `unordered`.
+That also names the right order of a store with skewed clocks, and the corrected order of SeaweedFS, which is why a flag accepts it. Equal times prove nothing about an entry that is listed last.
+poolstore's own times are in whole seconds, so its version listing now names it as the server.
+
+A review found four more ways to finish with a wrong bucket. Each is a subtest of `TestImportFromStoresThatDifferFromAWS` that failed first.
+
+| Source | Result before | Fix |
+|---|---|---|
+| It ignores `version-id-marker`. | 1,000 of 1,500 versions | A listed key with an omitted version is `unverified`. One probe tests the marker, because a page limit below 997 hides the difference. |
+| Its version listing is stale. | A revived key stayed deleted. | ListObjectsV2's ETag and size must be those of the latest version. |
+| It truncates ListObjectsV2 without a token. | 60 of 90 keys | An error. |
+| A proxy answers `?versioning` with a page. | An unversioned bucket | The root element is checked, and `finish` compares the settings. |
+
+`finish` also fences the last pass before it compares, because a step that was given up could still write. That was found by reading, and has no test of its own.

@@ -27,3 +27,32 @@
 
 `poolbench chaos --pools 1 --nodes 16 --parity 4 --faults steady-staging --duration 10s --seed 1 --tier=false --throttle '' --versions 2000 --rate 100`,
 once, before these changes: 77 s of uploads at 20 MiB/s, four nodes killed, and 77 s more. No request failed, and the audit of 19,683 versions was clean.
+
+## Format version 2, again
+
+A leader of c9eed71 dropped the boundary extent and the kept files, and no later leader could restore them.
+
+| Option | Verdict |
+|---|---|
+| Refuse an override until `cluster upgrade` | It strands the user: an upgrade needs every node, and an eviction needs the set's quorum. |
+| Raise only the set's format | Handoffs, receipts and summaries would change for gateways and sets of the old release. |
+| Only refuse while a member runs the old binary | A fenced member can return with it, and a binary can be rolled back. |
+| That refusal, and the format-3 entry at format 2 | Chosen. c9eed71 stops at an unknown opcode, and at the unknown field of the stored state, so it cannot lead. |
+
+This replaced the inference from the gap, the boundary extent and `UnfinishedBelow`, and their two tests. The set now knows which extents were open, and can release
+them before the upgrade. The leader repairs kept extents itself, because an old member would ignore `KeepsExcess`.
+`TestLastReleaseCannotEndTheProtectionOfAnOverride` runs both real binaries. An override that an old node serves, and an old replica wins, is still that release's.
+
+## Found by the next review
+
+| Defect | Fix | Test |
+|---|---|---|
+| Three unmounted drives of a 4+2 set were all replaced by their empty mount points. | Adoption needs k complete drives. `drive replace --force` is the way on. | `TestUnmountedDrivesOfASetWithTooFewShardsAreReplacedOnlyByForce` |
+| `node replace` and `drive replace` took a working drive out of a degraded set. | They need `--force`. | `TestWorkingMemberOfADegradedSetIsReplacedOnlyByForce` |
+| A fenced drive's catalog and journal were deleted once its successor was rebuilt. | They stay until the release. | `TestFilesOfAReplacedDriveStayWhileItsSetKeepsExtents` |
+| An upload that opened an extent while voters were being added got 503. Only key writes were retried. | That refusal is transient for every command. | `TestOnlyVoterAfterAnOverrideAcknowledgesNoWrite` |
+
+## A rollback inside the marks' lag
+
+If the lost seconds opened no extent, their bodies extend open extents. That is exactly what a crash leaves of uploads that were never committed, including a large upload
+that is complete on the drives. Keeping those after every cold start would need an operator's release after each power loss, so they are truncated. The manual now says so.

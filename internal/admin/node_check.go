@@ -71,7 +71,9 @@ func (h *Handler) listStopRefusals(
 ) (reasons []string) {
 	states, isServing := map[clustermap.DriveID]control.Health{}, map[clustermap.SetID]bool{}
 	for _, drive := range status.Drives {
-		states[drive.ID] = drive.State
+		if states[drive.ID] = drive.State; drive.IsUnconfirmed {
+			states[drive.ID] = control.HealthUnknown
+		}
 	}
 	for _, set := range status.Sets {
 		isServing[set.ID] = set.State != control.Unavailable && set.VotersUp > set.VoterCount/2
@@ -94,7 +96,7 @@ func (h *Handler) listStopRefusals(
 		}
 		err := m.CheckSetSurvives(set, maySurvive)
 		if err == nil && m.CheckSetSurvives(set, survives) != nil {
-			err = fmt.Errorf("set %d of %s has not reported whether its drives hold all their shards; "+
+			err = fmt.Errorf("set %d of %s has not confirmed that its drives hold all their shards and votes; "+
 				"try again in a few seconds", set, m.GetSetPool(set).Name)
 		} else if err == nil {
 			err = h.checkShardsComplete(ctx, set)

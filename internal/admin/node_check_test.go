@@ -27,7 +27,7 @@ func listFirstNodeRefusals(t *testing.T, driveStates ...control.Health) []string
 
 func TestNodeCheckDistinguishesUnknownDrivesFromMissingOnes(t *testing.T) {
 	require.Equal(t, []string{
-		"set 1 of pool-1 has not reported whether its drives hold all their shards; try again in a few seconds",
+		"set 1 of pool-1 has not confirmed that its drives hold all their shards and votes; try again in a few seconds",
 		"the state of the other control voters' drives is unknown; try again in a few seconds",
 	}, listFirstNodeRefusals(t, control.HealthUnknown, control.HealthUnknown, control.HealthUnknown))
 

@@ -21,6 +21,7 @@ func newNodeCommand() *cobra.Command {
 SERVER is the name or address of a server that was started with --join and with at least as many
 empty drives. It may be left out if exactly one server is waiting. Its drives are rebuilt automatically.
 A machine that returns with the same name, address and drive paths needs no command, even with empty drives.`
+	replace.Flags().Bool("force", false, "also replace a working node whose sets already lack shards")
 	check := newOperatorCommand("check [NODE...]",
 		"Exit 0 if these nodes can be stopped now without interrupting service", checkNodes)
 	check.Flags().StringSlice("rack", nil, "also check every node of these `racks`")
@@ -81,25 +82,28 @@ func checkNodes(s *operatorSession) error {
 	return err
 }
 
+// executeIrreversibleCommand asks for confirmation with warning, and adds --force to request.
+func (s *operatorSession) executeIrreversibleCommand(request control.Request, warning, successText string) (err error) {
+	if request.Force, err = s.command.Flags().GetBool("force"); err != nil {
+		return err
+	}
+	if err := s.askConfirmation(warning); err != nil {
+		return err
+	}
+	return s.executeCommand(request, successText)
+}
+
 func evictNodes(s *operatorSession) error {
-	if err := s.askConfirmation("An evicted node can never rejoin with its data."); err != nil {
-		return err
-	}
-	isForced, err := s.command.Flags().GetBool("force")
-	if err != nil {
-		return err
-	}
-	return s.executeCommand(control.Request{Kind: control.KindNodeEvict, Nodes: splitNames(s.arguments), Force: isForced},
+	return s.executeIrreversibleCommand(control.Request{Kind: control.KindNodeEvict, Nodes: splitNames(s.arguments)},
+		"An evicted node can never rejoin with its data.",
 		"Evicted {subject}. The affected sets have less redundancy.\nNext: `poolstore node replace`, or `poolstore "+
 			"decommission start` for the pool.")
 }
 
 func replaceNode(s *operatorSession) error {
-	if err := s.askConfirmation("The replaced node can never rejoin with its data."); err != nil {
-		return err
-	}
-	return s.executeCommand(control.Request{Kind: control.KindNodeReplace, Name: s.getArgument(0),
-		Replacement: s.getArgument(1)},
+	return s.executeIrreversibleCommand(
+		control.Request{Kind: control.KindNodeReplace, Name: s.getArgument(0), Replacement: s.getArgument(1)},
+		"The replaced node can never rejoin with its data.",
 		"Replaced {subject}. Its drives are being rebuilt; `poolstore scrub status` shows the progress.")
 }
 
@@ -113,6 +117,8 @@ NODE:PATH in the same pool; the default is any spare of the same node. A spare i
 that was added to a member's configuration.
 
 An empty drive that is mounted at the failed drive's path needs no command and no restart.`
+	replace.Flags().Bool("force", false,
+		"also replace a working drive whose set already lacks shards, or a failed one that its set cannot rebuild")
 	return newParentCommand("drive", "List and replace drives",
 		newOperatorCommand("list", "List the drives", func(s *operatorSession) error {
 			status, err := s.client.GetStatus(s.ctx)
@@ -125,10 +131,8 @@ An empty drive that is mounted at the failed drive's path needs no command and n
 }
 
 func replaceDrive(s *operatorSession) error {
-	if err := s.askConfirmation("The replaced drive's data is never read again."); err != nil {
-		return err
-	}
-	return s.executeCommand(control.Request{Kind: control.KindDriveReplace, Name: s.getArgument(0),
-		Replacement: s.getArgument(1)},
+	return s.executeIrreversibleCommand(
+		control.Request{Kind: control.KindDriveReplace, Name: s.getArgument(0), Replacement: s.getArgument(1)},
+		"The replaced drive's data is never read again.",
 		"Replaced {subject}. It is being rebuilt; `poolstore scrub status` shows the progress.")
 }

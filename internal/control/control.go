@@ -89,6 +89,7 @@ type LocalReplica struct {
 // ShardHealth is what a set's leader knows about the shards on its members.
 type ShardHealth struct {
 	IncompleteMembers        []int // the indexes of the members that may still lack shards
+	UncheckedMembers         []int // those of IncompleteMembers that a new leader has merely not checked yet
 	UnrecoverableExtentCount int
 }
 

@@ -52,7 +52,7 @@ func (h *healthMonitor) checkSet(ctx context.Context, set clustermap.SetID, time
 		check.summary, check.summaryTime = summary, startTime
 	}
 	if shardErr == nil {
-		check.shards, check.members, check.shardTime = shards, current.Members, startTime
+		check.recordShards(startTime, current.Members, shards)
 	}
 	h.setChecks[set] = check
 }
@@ -81,7 +81,7 @@ func (h *healthMonitor) measureHealth(ctx context.Context) *clusterSnapshot {
 		snapshot := h.takeSnapshot(pollNumber)
 		sets = nil
 		for _, set := range snapshot.assessSets() {
-			if !set.hasQuorum || set.check.shardErr != nil || set.countMembers(memberHealth.isCatchingUp) > 0 {
+			if !set.hasQuorum || set.check.shardErr != nil || set.countMembers(memberHealth.isUnconfirmed) > 0 {
 				sets = append(sets, set.id)
 			}
 		}

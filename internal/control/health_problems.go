@@ -81,19 +81,20 @@ func (s *clusterSnapshot) mergeFindings(findings []finding) Problem {
 		problem.Cause += " (" + detail + ")"
 	}
 	weakest := problem.assessSafety(sets)
+	doRequestsFail := problem.Data == DataUnavailable
 	switch problem.Data = cmp.Or(first.data, problem.Data); {
 	case first.isAdvice:
 		problem.Severity = SeverityAdvice
-	case problem.Data != DataSafe && problem.Data != DataUnknown:
+	case doRequestsFail || problem.Data != DataSafe && problem.Data != DataUnknown:
 		problem.Severity = SeverityCritical
 	}
 	if s.Map.Run != nil {
 		problem.Run = RunContinues
-		if s.run.State != RunRunning || problem.Data == DataUnavailable {
+		if s.run.State != RunRunning || doRequestsFail {
 			problem.Run = RunWaits
 		}
 	}
-	problem.Impact = problem.describeImpact(weakest)
+	problem.Impact = problem.describeImpact(weakest, doRequestsFail)
 	return problem
 }
 
@@ -269,6 +270,9 @@ const restoreCatalogsRemedy = "check each node's --catalog-dir and its mount, an
 	"an older copy lacks the writes since then and is refused. The drives hold only bodies, so " +
 	"`poolstore cluster recover` cannot rebuild a catalog"
 
+const unrebuildableDriveRemedy = "mount the original drives, because the set has too few others to rebuild them. " +
+	"Only if they are gone, `poolstore drive replace --force` gives up the bodies that they held"
+
 func (s *clusterSnapshot) findMemberProblems(set *setHealth) (findings []finding) {
 	for _, member := range set.members {
 		node, observation := s.Map.GetNode(member.Node), s.nodes[member.Node]
@@ -298,6 +302,11 @@ func (s *clusterSnapshot) findMemberProblems(set *setHealth) (findings []finding
 			if s.findAdoptedDrive(set, member) != nil {
 				found.kind, found.title = ProblemDriveRecovering, "empty drives that are being adopted"
 				found.remedy = "wait; their rebuild starts by itself, and `poolstore scrub status` shows its progress"
+				if set.countCompleteDrives() < set.pool.DataShards {
+					found.remedy = "wait until the set has checked its other drives; if it lasts, " + unrebuildableDriveRemedy
+				}
+			} else if s.findSwappedDrive(member) != nil && set.hasQuorum && !set.hasWorkingDataShards() {
+				found.remedy = unrebuildableDriveRemedy
 			} else if s.findSwappedDrive(member) != nil {
 				found.remedy = "wait if the new drive at that path is empty, because the server adopts it once its " +
 					"set has a quorum; otherwise mount the original drive or an empty one there"

@@ -32,10 +32,17 @@ type memberHealth struct {
 	replica      *replicaReport // nil unless the node is up and runs the replica
 	isVoter      bool
 	hasAllShards bool
+	isInherited  bool // hasAllShards is from the set's previous leader
 }
 
 func (m memberHealth) isCatchingUp() bool {
 	return m.state == HealthRecovering || m.state == HealthUnknown
+}
+
+// isUnconfirmed reports whether a command must wait before it relies on the drive. A drive is shown
+// as up while a new leader checks it again, and while it takes over a vote.
+func (m memberHealth) isUnconfirmed() bool {
+	return m.isCatchingUp() || m.state == HealthUp && (m.isInherited || m.report.Recovering)
 }
 
 func (m memberHealth) isWorking() bool { return m.state == HealthUp || m.isCatchingUp() }
@@ -79,9 +86,17 @@ func (s *setHealth) countDrivesUp() int {
 
 func (s *setHealth) getQuorum() int { return s.voterCount/2 + 1 }
 
+func (s *setHealth) hasWorkingDataShards() bool {
+	return s.countMembers(memberHealth.isWorking) >= s.pool.DataShards
+}
+
+func (s *setHealth) countCompleteDrives() int {
+	return s.countMembers(func(member memberHealth) bool { return member.hasAllShards })
+}
+
 func (s *setHealth) getState() Health {
 	switch {
-	case !s.hasQuorum || s.countMembers(memberHealth.isWorking) < s.pool.DataShards:
+	case !s.hasQuorum || !s.hasWorkingDataShards():
 		return Unavailable
 	case s.countDrivesUp() < len(s.members) || s.check.shardErr != nil:
 		return Degraded
@@ -94,8 +109,7 @@ func (s *setHealth) countToleratedFailures() int {
 	if s.getState() == Unavailable {
 		return 0
 	}
-	completeCount := s.countMembers(func(member memberHealth) bool { return member.hasAllShards })
-	return max(0, min(completeCount-s.pool.DataShards, s.countMembers(memberHealth.isVoting)-s.getQuorum()))
+	return max(0, min(s.countCompleteDrives()-s.pool.DataShards, s.countMembers(memberHealth.isVoting)-s.getQuorum()))
 }
 
 func (s *clusterSnapshot) getNodeState(id clustermap.NodeID) Health {
@@ -144,11 +158,13 @@ func (s *clusterSnapshot) assessMember(set *setHealth, index int, member cluster
 		return health
 	}
 	health.replica = observation.findReplicaReport(set.id)
-	isChecked := check.members != nil && check.members[index] == member &&
-		!check.shardTime.Before(observation.changeTime)
-	health.hasAllShards = isChecked && !slices.Contains(check.shards.IncompleteMembers, index)
+	shards := check.getShardState(index, member)
+	_, health.isInherited = check.inherited[index]
+	isChecked := !shards.time.IsZero() && !shards.time.Before(observation.changeTime) &&
+		(!health.isInherited || s.now.Sub(shards.time) < inheritedCheckLifetime+getIdleSetPollInterval(s.Map))
+	health.hasAllShards = isChecked && shards.isComplete
 	switch {
-	case health.report.Recovering || isChecked && !health.hasAllShards:
+	case health.report.Recovering && !health.report.IsTakingVote || isChecked && !health.hasAllShards:
 		health.state = HealthRecovering
 	case !isChecked:
 		health.state = HealthUnknown
@@ -159,7 +175,7 @@ func (s *clusterSnapshot) assessMember(set *setHealth, index int, member cluster
 // findAdoptedDrive returns the empty drive that is about to replace member by itself, or nil.
 func (s *clusterSnapshot) findAdoptedDrive(set *setHealth, member memberHealth) *driveReport {
 	swapped := s.findSwappedDrive(member)
-	if swapped == nil || !set.hasQuorum ||
+	if swapped == nil || !set.hasQuorum || !set.hasWorkingDataShards() && !s.isFormerDrive(swapped) ||
 		s.Map.Derive(s.Map.Epoch).ReplaceDrive(member.Drive, member.Node, swapped.DriveSpec) != nil {
 		return nil
 	}
@@ -246,7 +262,7 @@ func (s *clusterSnapshot) newSurvivalCheck() func(clustermap.Member) bool {
 	survivors := map[clustermap.Member]bool{}
 	for _, set := range s.assessSets() {
 		for _, member := range set.members {
-			survivors[member.Member] = member.state == HealthUp && set.check.shardErr == nil
+			survivors[member.Member] = member.state == HealthUp && !member.isUnconfirmed() && set.check.shardErr == nil
 		}
 	}
 	return func(member clustermap.Member) bool { return survivors[member] }
@@ -255,7 +271,7 @@ func (s *clusterSnapshot) newSurvivalCheck() func(clustermap.Member) bool {
 // listUnsettledSets returns the sets that the nodes' reports do not show to be healthy and unchanged.
 func (s *clusterSnapshot) listUnsettledSets() (ids []clustermap.SetID) {
 	for _, set := range s.assessSets() {
-		if set.getState() != Healthy || set.check.shards.UnrecoverableExtentCount > 0 {
+		if set.getState() != Healthy || set.check.shards.UnrecoverableExtentCount > 0 || len(set.check.inherited) > 0 {
 			ids = append(ids, set.id)
 		}
 	}

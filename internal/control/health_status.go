@@ -87,9 +87,10 @@ func (s *clusterSnapshot) describeNodes() []NodeStatus {
 func (s *clusterSnapshot) describeDrives(sets []*setHealth) []DriveStatus {
 	states, drivesByNode := map[clustermap.DriveID]Health{}, map[clustermap.NodeID][]clustermap.Drive{}
 	isAdopted := map[string]bool{} // by UUID
+	isUnconfirmed := map[clustermap.DriveID]bool{}
 	for _, set := range sets {
 		for _, member := range set.members {
-			states[member.Drive] = member.state
+			states[member.Drive], isUnconfirmed[member.Drive] = member.state, member.state == HealthUp && member.isUnconfirmed()
 			if adopted := s.findAdoptedDrive(set, member); adopted != nil {
 				states[member.Drive], isAdopted[adopted.UUID] = HealthRecovering, true
 			}
@@ -110,7 +111,7 @@ func (s *clusterSnapshot) describeDrives(sets []*setHealth) []DriveStatus {
 				Pool: pool,
 				Set:  drive.Set, State: nodeState, TotalBytes: drive.TotalBytes}
 			if state, isLive := states[drive.ID]; isLive {
-				status.State = state
+				status.State, status.IsUnconfirmed = state, isUnconfirmed[drive.ID]
 			}
 			if report := observation.findDriveReport(&drive); report.hasSizes() {
 				status.TotalBytes, status.AvailableBytes, status.Age = report.TotalBytes, report.AvailableBytes, age

@@ -160,7 +160,26 @@ func (c *mapCommand) replaceNode() error {
 		return err
 	}
 	c.change.Operation.Subject = fmt.Sprintf("%s with %s", c.Name, c.servers.Nodes[0].Name)
-	return c.explainRefusal(c.change.Map.ReplaceNode(c.Name, c.servers.Nodes[0], c.health.newSurvivalCheck()), c.Name)
+	if err := c.change.Map.ReplaceNode(c.Name, c.servers.Nodes[0], c.health.newSurvivalCheck()); err != nil {
+		return c.explainRefusal(err, c.Name)
+	}
+	return c.checkRedundancyKept()
+}
+
+// checkRedundancyKept refuses, without Force, a change that takes a working drive out of a set that is already degraded.
+func (c *mapCommand) checkRedundancyKept() error {
+	for _, set := range c.health.assessSets() {
+		isReplaced := func(member memberHealth) bool { return c.change.Map.GetDrive(member.Drive) == nil }
+		incompleteNodes := c.health.listMemberNames(set, func(member memberHealth) bool {
+			return !isReplaced(member) && !member.hasAllShards
+		})
+		if !c.Force && len(incompleteNodes) > 0 &&
+			set.countMembers(func(member memberHealth) bool { return isReplaced(member) && member.hasAllShards }) > 0 {
+			return fmt.Errorf("this would discard a working drive, and set %d already lacks shards on %s; repair those "+
+				"first, or add --force", set.id, formatList(incompleteNodes))
+		}
+	}
+	return nil
 }
 
 func formatDriveName(m *clustermap.Map, node clustermap.NodeID, path string) string {
@@ -184,29 +203,64 @@ func findDrive(m *clustermap.Map, name string) (clustermap.Drive, error) {
 }
 
 func (c *mapCommand) replaceDrive() error {
-	m, isHealthy := c.change.Map, c.health.newSurvivalCheck()
+	m := c.change.Map
 	old, err := findDrive(m, c.Name)
 	if err != nil {
 		return err
 	}
-	if err := m.CheckSetSurvives(old.Set, func(member clustermap.Member) bool {
-		return member.Drive != old.ID && isHealthy(member)
-	}); err != nil {
-		return c.explainRefusal(err, m.GetNode(old.Node).Name)
+	sets := c.health.assessSets()
+	setIndex := slices.IndexFunc(sets, func(set *setHealth) bool { return set.id == old.Set })
+	if setIndex < 0 {
+		return fmt.Errorf("drive %s belongs to a retired pool", c.Name)
 	}
-	oldName, replacement := formatDriveName(m, old.Node, old.Path), filepath.Clean(c.Replacement)
-	for _, node := range m.ListMemberNodes() {
+	set := sets[setIndex]
+	member := set.members[slices.IndexFunc(set.members, func(member memberHealth) bool { return member.Drive == old.ID })]
+	if err := c.checkDriveReplaceable(set, member); err != nil {
+		return err
+	}
+	oldName := formatDriveName(m, old.Node, old.Path)
+	node, spare := c.selectSpareDrive(member)
+	if spare == nil {
+		return fmt.Errorf("no spare drive matches for %s; "+
+			"mount an empty drive at %s, which the server adopts by itself, or restart the server with an additional "+
+			"empty drive and run this again",
+			oldName, old.Path)
+	}
+	c.change.Operation.Subject = oldName + " with " + formatDriveName(m, node, spare.Path)
+	if err := m.ReplaceDrive(old.ID, node, spare.DriveSpec); err != nil {
+		return err
+	}
+	return c.checkRedundancyKept()
+}
+
+// checkDriveReplaceable requires that set can rebuild the drive. Force gives up the shards of one that has failed.
+func (c *mapCommand) checkDriveReplaceable(set *setHealth, old memberHealth) error {
+	isHealthy := c.health.newSurvivalCheck()
+	err := c.change.Map.CheckSetSurvives(set.id, func(member clustermap.Member) bool {
+		return member != old.Member && isHealthy(member)
+	})
+	if err != nil && set.hasQuorum && !old.isWorking() {
+		if c.Force {
+			return nil
+		}
+		return fmt.Errorf("%w. Only if the failed drives are gone for good, --force gives up the bodies that they held", err)
+	}
+	return c.explainRefusal(err, c.change.Map.GetNode(old.Node).Name)
+}
+
+// selectSpareDrive returns the spare that Replacement names. The default is the drive at old's path, or any of its node.
+func (c *mapCommand) selectSpareDrive(old memberHealth) (clustermap.NodeID, *driveReport) {
+	if swapped := c.health.findSwappedDrive(old); swapped != nil && c.Replacement == "" {
+		return old.Node, swapped
+	}
+	replacement := filepath.Clean(c.Replacement)
+	for _, node := range c.change.Map.ListMemberNodes() {
 		for _, spare := range c.health.listSpareDrives(node.ID) {
-			spareName := node.Name + ":" + spare.Path
-			if replacement == filepath.Clean(spareName) || node.ID == old.Node &&
+			if replacement == filepath.Clean(node.Name+":"+spare.Path) || node.ID == old.Node &&
 				(c.Replacement == "" || replacement == filepath.Clean(spare.Path)) {
-				c.change.Operation.Subject = oldName + " with " + spareName
-				return m.ReplaceDrive(old.ID, node.ID, spare.DriveSpec)
+				return node.ID, &spare
 			}
 		}
 	}
-	return fmt.Errorf("no spare drive matches for %s; "+
-		"mount an empty drive at %s, which the server adopts by itself, or restart the server with an additional "+
-		"empty drive and run this again",
-		oldName, old.Path)
+	return 0, nil
 }

@@ -67,13 +67,20 @@ func (s *clusterSnapshot) findSwappedDrive(member memberHealth) *driveReport {
 	return nil
 }
 
-// adoptEmptyDrives leaves a set alone that has not shown a quorum since the swap. Its drives
-// are more likely unmounted than lost, and nothing could rebuild them.
+func (s *clusterSnapshot) isFormerDrive(report *driveReport) bool {
+	return slices.ContainsFunc(s.Map.FormerDrives, func(former clustermap.FormerDrive) bool {
+		return former.UUID == report.UUID
+	})
+}
+
+// adoptEmptyDrives leaves a set alone that has not shown a quorum since the swap, or has too few complete drives to
+// rebuild one. Its drives are more likely unmounted than lost. A former member that returns brings its shards with it.
 func (s *clusterSnapshot) adoptEmptyDrives(next *clustermap.Map) (names []string) {
 	for _, set := range s.assessSets() {
 		for _, member := range set.members {
 			spare := s.findSwappedDrive(member)
-			if spare == nil || !set.hasQuorum || set.check.summaryTime.Before(s.nodes[member.Node].changeTime) {
+			if spare == nil || !set.hasQuorum || set.check.summaryTime.Before(s.nodes[member.Node].changeTime) ||
+				set.countCompleteDrives() < set.pool.DataShards && !s.isFormerDrive(spare) {
 				continue
 			}
 			// A drive that was once another member is refused, and stays a spare.

@@ -248,7 +248,11 @@ func TestForcedRecoveryAfterLosingMostControlVoters(t *testing.T) {
 			s.drives[0] = drivetest.NewFS()
 		}
 		c.startServers(c.servers[:3]...)
-		c.waitUntil("the empty drives have joined", func() bool { return c.getAgent().GetMap().LastIDs.Drive == 13 })
+		time.Sleep(30 * time.Second)
+		for _, name := range fenced {
+			c.requireApplied(control.Request{Kind: control.KindDriveReplace, Name: name + ":/d1", Force: true})
+		}
+		require.EqualValues(t, 13, c.getAgent().GetMap().LastIDs.Drive)
 		time.Sleep(10 * time.Second)
 		c.putObjects(5, 100)
 		c.requireApplied(startDecommission)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/singleflight"
@@ -41,7 +42,9 @@ type driveReport struct {
 	AvailableBytes int64 // for bodies, which leave a reserve to the catalog
 	Failed         bool  `json:",omitempty"`
 	Recovering     bool  `json:",omitempty"`
-	IsUnmeasured   bool  `json:",omitempty"` // the filesystem did not tell its sizes in time
+	// IsTakingVote means that Recovering is only due to a vote that has moved to the drive. It needs format version 3.
+	IsTakingVote bool `json:",omitempty"`
+	IsUnmeasured bool `json:",omitempty"` // the filesystem did not tell its sizes in time
 }
 
 // replicaReport is the state of one of a node's catalog replicas.
@@ -70,6 +73,8 @@ func callDrive[Result any](
 type nodeReporter struct {
 	agentPart
 	incarnation string // random
+	// newVotes has the driveVotes that this process has seen unassigned, and not yet seen in use.
+	newVotes sync.Map
 }
 
 // buildReport never waits long for a drive: the leader would take the whole node for down.
@@ -101,7 +106,8 @@ func (r *nodeReporter) measureDrives() []driveReport {
 	faults := r.config.Faults.ListReports()
 	reports, _ := mapConcurrently(r.config.GetDrives(), func(local LocalDrive) (driveReport, error) {
 		report := driveReport{DriveSpec: clustermap.DriveSpec{UUID: local.UUID, Path: local.Path},
-			Failed: local.Failed, Recovering: local.Recovering || r.agent.voterHost.isVoterRecovering(local)}
+			Failed: local.Failed}
+		report.Recovering, report.IsTakingVote = r.describeVotes(local)
 		if local.Failed {
 			return report, nil
 		}
@@ -117,6 +123,40 @@ func (r *nodeReporter) measureDrives() []driveReport {
 		return report, nil
 	})
 	return reports
+}
+
+// driveVote is a drive's vote in its set, or in the control group.
+type driveVote struct {
+	uuid      string
+	isControl bool
+}
+
+// describeVotes returns driveReport.Recovering and driveReport.IsTakingVote.
+func (r *nodeReporter) describeVotes(local LocalDrive) (isRecovering, isTakingVote bool) {
+	isControlBehind, m := r.agent.voterHost.isVoterRecovering(local), r.agent.GetMap()
+	isRecovering = local.Recovering || isControlBehind
+	if m == nil || m.GetFormatVersion() < clustermap.FormatVersion3 || !r.agent.hasJoined() {
+		return isRecovering, false
+	}
+	assigned := m.GetDriveByUUID(local.UUID)
+	if assigned == nil {
+		return isRecovering, false
+	}
+	hasSetVote := slices.Contains(m.GetVoters(assigned.Set), clustermap.Member{Node: assigned.Node, Drive: assigned.ID})
+	isSetVoteLost := r.updateVote(driveVote{local.UUID, false}, hasSetVote, local.Recovering)
+	isControlVoteLost := r.updateVote(driveVote{local.UUID, true}, isVoterDrive(m, local), isControlBehind)
+	return isRecovering, isRecovering && !isSetVoteLost && !isControlVoteLost
+}
+
+// updateVote reports whether the drive's replica is behind for another reason than that the vote is new.
+func (r *nodeReporter) updateVote(vote driveVote, isAssigned, isBehind bool) bool {
+	if !isAssigned {
+		r.newVotes.Store(vote, true)
+	} else if !isBehind {
+		r.newVotes.Delete(vote)
+	}
+	_, isNew := r.newVotes.Load(vote)
+	return isBehind && !isNew
 }
 
 func (r *driveReport) hasSizes() bool { return r != nil && !r.Failed && !r.IsUnmeasured }

@@ -145,4 +145,30 @@ type setCheck struct {
 	shards    ShardHealth
 	members   []clustermap.Member // to which the indexes of shards refer
 	shardTime time.Time           // the start of the last attempt that read shards
+	inherited map[int]shardState  // of shards.UncheckedMembers; replaced, never modified
+}
+
+// recordShards enters an answer. It keeps what the previous leader said about the members that a new one has not checked.
+func (c *setCheck) recordShards(startTime time.Time, members []clustermap.Member, shards ShardHealth) {
+	inherited := map[int]shardState{}
+	for _, index := range shards.UncheckedMembers {
+		inherited[index] = c.getShardState(index, members[index])
+	}
+	c.shards, c.members, c.shardTime, c.inherited = shards, members, startTime, inherited
+}
+
+// shardState is what a set's leader has said about one member. It is zero if none has.
+type shardState struct {
+	isComplete bool
+	time       time.Time
+}
+
+func (c *setCheck) getShardState(index int, member clustermap.Member) shardState {
+	if c.members == nil || c.members[index] != member {
+		return shardState{}
+	}
+	if state, isInherited := c.inherited[index]; isInherited {
+		return state
+	}
+	return shardState{!slices.Contains(c.shards.IncompleteMembers, index), c.shardTime}
 }

@@ -95,7 +95,7 @@ type Request struct {
 	// Name is the pool, node, drive ID, key ID or tier that the command acts on.
 	Name        string               `json:"name,omitempty"`
 	Nodes       []string             `json:"nodes,omitempty"`       // node evict
-	Force       bool                 `json:"force,omitempty"`       // node evict: accept healthy nodes
+	Force       bool                 `json:"force,omitempty"`       // evict and replace: accept a loss of redundancy or data
 	Replacement string               `json:"replacement,omitempty"` // a waiting server, or [NODE:]PATH of a spare drive
 	Pool        PoolRequest          `json:"pool,omitzero"`
 	Key         clustermap.AccessKey `json:"key,omitzero"`

@@ -83,7 +83,7 @@ func (p Problem) String() string {
 }
 
 // describeImpact puts the verdicts of p into words. weakest is the set with the fewest tolerated failures.
-func (p Problem) describeImpact(weakest clustermap.SetID) string {
+func (p Problem) describeImpact(weakest clustermap.SetID, doRequestsFail bool) string {
 	sentences := []string{map[DataSafety]string{
 		DataSafe:        "Data is safe.",
 		DataAtRisk:      "Data is intact, but has no redundancy left.",
@@ -91,6 +91,9 @@ func (p Problem) describeImpact(weakest clustermap.SetID) string {
 		DataLost:        "Stored data cannot be read.",
 		DataUnknown:     "Whether the data has its full redundancy is unknown.",
 	}[p.Data]}
+	if doRequestsFail && p.Data == DataUnknown {
+		sentences[0] = "Requests for the affected keys fail, and acknowledged writes may be lost."
+	}
 	if p.FailuresTolerated != nil && (p.Data == DataSafe || p.Data == DataAtRisk) {
 		sentences = append(sentences, fmt.Sprintf("Set %d can take %s.", weakest,
 			formatCount(*p.FailuresTolerated, "more failure")))

@@ -87,14 +87,16 @@ type NodeStatus struct {
 
 // DriveStatus describes a drive. A spare has no ID and no set. The byte counts are its filesystem's.
 type DriveStatus struct {
-	ID             clustermap.DriveID `json:"id"`
-	Node           string             `json:"node"`
-	Path           string             `json:"path"`
-	Pool           string             `json:"pool"`
-	Set            clustermap.SetID   `json:"set"`
-	State          Health             `json:"state"`
-	TotalBytes     int64              `json:"total_bytes"`
-	AvailableBytes int64              `json:"available_bytes"`
+	ID    clustermap.DriveID `json:"id"`
+	Node  string             `json:"node"`
+	Path  string             `json:"path"`
+	Pool  string             `json:"pool"`
+	Set   clustermap.SetID   `json:"set"`
+	State Health             `json:"state"`
+	// IsUnconfirmed is set for a drive that is up, while it takes over a vote or its set's new leader checks it.
+	IsUnconfirmed  bool  `json:"unconfirmed,omitempty"`
+	TotalBytes     int64 `json:"total_bytes"`
+	AvailableBytes int64 `json:"available_bytes"`
 	Age
 }
 

@@ -85,3 +85,24 @@ func TestServerThatJoinsOnlyRetiredNodesLogsTheCause(t *testing.T) {
 		require.Regexp(t, "no node of --join.*connection refused", added.log.String())
 	})
 }
+
+func TestSetWithRestoredSSDsIsCritical(t *testing.T) {
+	runWithSSDs(t, []int{3}, func(t *testing.T, c *testCluster) {
+		copies := map[*server]*drivetest.FS{}
+		for _, s := range c.servers {
+			copies[s] = s.ssd.CrashClone(nil)
+		}
+		c.putObjects(5, 100)
+		time.Sleep(time.Minute)
+		c.crashServers(c.servers...)
+		for s, restored := range copies {
+			s.ssd = restored
+		}
+		c.startServers(c.servers...)
+		time.Sleep(time.Minute)
+		problem := c.waitForProblem(control.ProblemSetUnavailable)
+		require.Contains(t, problem.Remedy, "original SSDs")
+		require.Equal(t, control.SeverityCritical, problem.Severity)
+		require.Contains(t, problem.Impact, "Requests for the affected keys fail")
+	})
+}

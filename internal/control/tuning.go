@@ -88,6 +88,8 @@ const (
 	returnTimeout = 100 * time.Millisecond
 	// waitingListTimeout keeps a waiting server that has been paused from delaying a status.
 	waitingListTimeout = time.Second
+	// inheritedCheckLifetime covers a new set leader's first inventory, which takes seconds on hard disks.
+	inheritedCheckLifetime = time.Minute
 	// witnessInterval spaces the log entries with the sets' commit indexes and figures, which each voter syncs.
 	witnessInterval = 10 * time.Second
 )

@@ -115,6 +115,8 @@ func (n *Node) deleteFormerDriveFiles(former clustermap.FormerDrive) error {
 	switch {
 	case status.IsChecking || len(status.IncompleteMembers)+status.UnrecoverableCount > 0:
 		return errors.New("the set is not rebuilt yet")
+	case status.HasKeptExtents:
+		return errors.New("the set has lost log entries, which the drive's catalog and pieces may hold")
 	case n.agent.GetMap().GetDriveByUUID(former.UUID) != nil:
 		return errors.New("the drive has returned to its set")
 	}

@@ -11,6 +11,7 @@ func (n *Node) getShardHealth(ctx context.Context, set clustermap.SetID) (contro
 	status, err := n.services.Load().Repair.GetStatus(ctx, set)
 	return control.ShardHealth{
 		IncompleteMembers:        status.IncompleteMembers,
+		UncheckedMembers:         status.UncheckedMembers,
 		UnrecoverableExtentCount: status.UnrecoverableCount,
 	}, err
 }

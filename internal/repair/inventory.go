@@ -242,6 +242,7 @@ func (i *inventory) checkPage(
 	if err != nil || table.NextID <= page.GetFirstID() {
 		return false, err
 	}
+	hasTail := w.findTails(ctx) // before the listing, because a repair writes the shards before it releases a tail
 	listing := pageListing{page, rand.Int64() | 1, members, make([]map[record.ExtentID]int64, len(i.states))}
 	i.callMembers(members, func(member int) (err error) {
 		query := protocol.ShardQuery{
@@ -266,8 +267,12 @@ func (i *inventory) checkPage(
 		delete(orphans, descriptor.ID)
 		isFinal = isFinal && descriptor.Closed
 		if found := i.findIncompleteMembers(descriptor, listing); found != 0 {
-			w.queue.addDamage(descriptor, damage{members: found})
 			incomplete |= found
+			if hasTail[descriptor.ID] && !w.queue.isRetryDelayed(descriptor.ID) {
+				// No shard has a tail's bytes before the extent's first repair. Only a restart can have lost others.
+				found &= i.listRestartedSince(descriptor.ID)
+			}
+			w.queue.addDamage(descriptor, damage{members: found})
 		}
 	}
 	i.markPage(ctx, listing, incomplete, isFinal)
@@ -277,16 +282,31 @@ func (i *inventory) checkPage(
 	return isFinal, ctx.Err()
 }
 
-func (i *inventory) findIncompleteMembers(
-	descriptor extent.Descriptor,
-	listing pageListing,
-) (members extent.MemberSet) {
+// findTails returns the extents of which a journal holds bytes. A drive that answers late only leaves some out.
+func (w *setWorker) findTails(ctx context.Context) map[record.ExtentID]bool {
+	ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
+	defer cancel()
+	hasTail := map[record.ExtentID]bool{}
+	for _, status := range w.drives.GetStatuses(ctx) {
+		for _, id := range status.Unfinished {
+			hasTail[id] = true
+		}
+	}
+	return hasTail
+}
+
+func (i *inventory) findIncompleteMembers(descriptor extent.Descriptor, listing pageListing) extent.MemberSet {
 	if descriptor.Closed {
 		return extent.FindIncompleteMembers(descriptor, listing.shards)
 	}
 	// A drive may have lost the stripes or the tail of an extent that was open when it restarted.
-	for _, member := range i.restarted.ListMembers() {
-		if descriptor.ID < i.drives[member].FirstNewID {
+	return i.restarted & i.listRestartedSince(descriptor.ID)
+}
+
+// listRestartedSince returns the members whose drives have started after the extent was opened.
+func (i *inventory) listRestartedSince(id record.ExtentID) (members extent.MemberSet) {
+	for member, drive := range i.drives {
+		if id < drive.FirstNewID {
 			members.Add(member)
 		}
 	}

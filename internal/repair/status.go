@@ -20,12 +20,16 @@ type Status struct {
 	// IncompleteMembers holds the indexes of the members that are offline or unchecked, or
 	// that have not recorded their shard of a referenced extent as complete and synced.
 	IncompleteMembers []int
+	// UncheckedMembers are in IncompleteMembers only because this leader has not finished its first inventory of them.
+	UncheckedMembers []int
 	// PendingExtents counts the extents that are known to need repair.
 	PendingExtents int
 	// UnrecoverableExtents lists the first of the UnrecoverableCount extents
 	// with a stripe that has lost more than its parity.
 	UnrecoverableCount   int
 	UnrecoverableExtents []record.ExtentID
+	// HasKeptExtents is set from an override or a rollback until the operator releases its extents.
+	HasKeptExtents bool
 	// RepairedBytes counts the shard bytes rewritten under the current leader.
 	RepairedBytes int64
 	Extents       ExtentTotals

@@ -87,16 +87,18 @@ func (w *setWorker) logFailure(ctx context.Context, step string, err error) {
 
 func (w *setWorker) getStatus() Status {
 	status := Status{RepairedBytes: w.repairedBytes.Load(), Scrub: w.scrubber.getCheckpoint().ScrubStatus}
-	status.Extents = w.getTotals()
+	status.Extents, status.HasKeptExtents = w.getTotals(), len(w.set.GetKeptExtents().Unknown) > 0
 	// An inventory queues a member's damage before it marks the member as checked, so the members are read first.
 	w.mutex.Lock()
-	var incomplete extent.MemberSet
+	var incomplete, unchecked extent.MemberSet
 	for member, state := range w.members {
 		if !state.isOnline {
 			status.OfflineMembers = append(status.OfflineMembers, member)
 		}
 		status.IsChecking = status.IsChecking || state.needsInventory()
-		if !state.isOnline || state.needsInventory() {
+		if state.needsInventory() && state.changeCount == 1 {
+			unchecked.Add(member)
+		} else if !state.isOnline || state.needsInventory() {
 			incomplete.Add(member)
 		}
 	}
@@ -111,7 +113,7 @@ func (w *setWorker) getStatus() Status {
 			incomplete |= members
 		}
 	}
-	status.IncompleteMembers = incomplete.ListMembers()
+	status.IncompleteMembers, status.UncheckedMembers = (incomplete | unchecked).ListMembers(), (unchecked &^ incomplete).ListMembers()
 	return status
 }
 
