@@ -113,7 +113,7 @@ func (n *Node) deleteFormerDriveFiles(former clustermap.FormerDrive) error {
 	}
 	ssd, directory := n.config.CatalogFS, getCatalogDirectory(former.UUID)
 	switch {
-	case status.IsChecking || len(status.IncompleteMembers)+status.UnrecoverableCount > 0:
+	case status.IsChecking || len(status.IncompleteMembers)+status.UnrecoverableCount+status.PendingExtents > 0:
 		return errors.New("the set is not rebuilt yet")
 	case status.HasKeptExtents:
 		return errors.New("the set has lost log entries, which the drive's catalog and pieces may hold")

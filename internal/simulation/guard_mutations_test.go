@@ -162,7 +162,7 @@ func listGuardGroups() []guardGroup {
 			{" || drive.IsResourceError(err)", ""},
 		}},
 		{"node", "SwappedDrivesLeave", [][2]string{
-			{"status.IsChecking || len(status.IncompleteMembers)+status.UnrecoverableCount > 0", "false && status.IsChecking"},
+			{"status.IsChecking || len(status.IncompleteMembers)+status.UnrecoverableCount+status.PendingExtents > 0", "false && status.IsChecking"},
 		}},
 		{"node", "WithoutItsSSD", [][2]string{
 			{"case isMissing && (", "case false && isMissing && ("},

@@ -64,9 +64,9 @@ func testVersionThatTheListingOmits(e *emulatedImport) {
 
 // The version listing lacks the newest versions, and calls the ones before them the latest. ListObjectsV2 is current.
 func testStaleVersionListing(e *emulatedImport) {
-	e.putBody("overwritten", "old")
+	e.putBody("overwritten", "same")
 	e.PutVersion(sourcetest.Version{Key: "revived", IsMarker: true})
-	newestIDs := e.putBody("overwritten", "new") + "|" + e.putBody("revived", "new")
+	newestIDs := e.putBody("overwritten", "same") + "|" + e.putBody("revived", "new")
 	newest := regexp.MustCompile(`<Version><Key>\w+</Key><VersionId>(` + newestIDs + ")<.*?</Version>")
 	e.editResponses(func(url.Values) {}, func(body string) string {
 		return strings.ReplaceAll(newest.ReplaceAllString(body, ""), "<IsLatest>false", "<IsLatest>true")

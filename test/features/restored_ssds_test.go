@@ -73,6 +73,7 @@ func (a *rolledBackArchive) startBehindMark() {
 	defer cancel()
 	require.ErrorContains(a.t, a.StartNodes(ctx, a.Nodes...), "not ready")
 	a.waitForStatusText("original SSDs")
+	require.Contains(a.t, a.RunCLI("status").Stdout, "critical: unavailable sets")
 }
 
 func (a *rolledBackArchive) waitForStatusText(text string) {

@@ -123,12 +123,12 @@ func (c *Client) ListHistory(ctx context.Context, key string) ([]Version, error)
 // of a key that follow the end of a page. key must have several versions.
 func (c *Client) SkipsRestOfKey(ctx context.Context, key string) (bool, error) {
 	query := listingQuery{prefix: key, maxVersions: 1, isPreview: true}
-	first, err := c.listPage(ctx, query)
+	first, err := c.listCompletePage(ctx, query)
 	if err != nil || !first.IsTruncated || len(first.Elements) != 1 || first.Elements[0].Key != key {
 		return false, err
 	}
 	query.cursor = first.getNextCursor()
-	second, err := c.listPage(ctx, query)
+	second, err := c.listCompletePage(ctx, query)
 	return err == nil && (len(second.Elements) == 0 || second.Elements[0].Key != key), err
 }
 

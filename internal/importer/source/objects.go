@@ -8,13 +8,15 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
+	"time"
 )
 
 // Object is an entry of ListObjectsV2.
 type Object struct {
-	Key  string
-	ETag string // without quotes
-	Size int64
+	Key          string
+	ETag         string // without quotes
+	Size         int64
+	LastModified time.Time
 }
 
 // ObjectPage is one page of the keys whose current version is no marker.

@@ -108,8 +108,8 @@ func (s *Store) serveObjectListing(writer http.ResponseWriter, query url.Values)
 	page := fmt.Appendf(nil, "<IsTruncated>%v</IsTruncated><NextContinuationToken>%d</NextContinuationToken>",
 		end < len(entries), end)
 	for _, entry := range entries[min(start, end):end] {
-		page = fmt.Appendf(page, "<Contents><Key>%s</Key><ETag>%q</ETag><Size>%d</Size></Contents>",
-			url.QueryEscape(entry.Key), entry.ETag, len(entry.Body))
+		page = fmt.Appendf(page, "<Contents><Key>%s</Key><ETag>%q</ETag><Size>%d</Size><LastModified>%s</LastModified></Contents>",
+			url.QueryEscape(entry.Key), entry.ETag, len(entry.Body), entry.ModTime.Format(time.RFC3339Nano))
 	}
 	_, _ = fmt.Fprintf(writer, "<ListBucketResult><EncodingType>url</EncodingType>%s</ListBucketResult>", page)
 }
