@@ -18,6 +18,7 @@ type progressTracker struct {
 	run             clustermap.RunID
 	throttle        clustermap.Throttle
 	meter           progress.Meter
+	flowMeter       progress.FlowMeter
 	blocker         string // why a finished walk's pool is not retired yet
 	blockedSince    time.Time
 	lastPausedTime  time.Time
@@ -34,12 +35,34 @@ func (t *progressTracker) setBlocker(blocker string, now time.Time) {
 	t.blocker = blocker
 }
 
+func (t *progressTracker) addFlows(observed runObservation) {
+	remaining := map[progress.Flow]progress.Amount{}
+	for _, flow := range observed.flows {
+		if flow.RemainingVersions > 0 { // otherwise its bytes belong to failed versions
+			remaining[progress.Flow{Source: flow.SourceSet, Target: flow.TargetSet}] =
+				progress.Amount{Versions: flow.RemainingVersions, Bytes: flow.RemainingBytes}
+		}
+	}
+	t.flowMeter.AddObservation(t.runningSeconds, observed.reportingSets, remaining, observed.stallReason != "")
+}
+
+// getForecast prefers the forecast by flows, unless a fixed throttle decides the rate. Nodes
+// that support only format version 2 report no flows.
+func (t *progressTracker) getForecast(s *state, now time.Time) progress.Forecast {
+	forecast := t.meter.GetForecast(now, t.total)
+	if forecast.RemainingSeconds != nil && !t.meter.IsLimited() && s.getFormatVersion() >= clustermap.FormatVersion3 {
+		forecast.RemainingSeconds = cmp.Or(t.flowMeter.GetRemainingSeconds(), forecast.RemainingSeconds)
+	}
+	return forecast
+}
+
 // runObservation is the current condition of an active run.
 type runObservation struct {
 	progress.Forecast
 	done              progress.Amount // bodies in flight included
 	sealed            clustermap.Tally
 	flows             []FlowStatus
+	reportingSets     map[clustermap.SetID]bool // whose flows are all in flows
 	pauseReason       string
 	stallReason       string
 	hasUnavailableSet bool
@@ -56,7 +79,7 @@ func (r *runSupervisor) observeRun(s *state, run *RunRecord) runObservation {
 		*tracker = progressTracker{run: run.ID, runningSeconds: run.RunningSeconds}
 	}
 	if tracker.throttle != s.Settings.Throttle {
-		tracker.throttle = s.Settings.Throttle
+		tracker.throttle, tracker.flowMeter = s.Settings.Throttle, progress.FlowMeter{}
 		tracker.meter.SetLimit(progress.Limit{
 			BytesPerSecond: float64(tracker.throttle.BytesPerSecond),
 			VersionBytes:   float64(clustermap.Tally{Versions: 1}.GetStoredBytes()),
@@ -66,9 +89,8 @@ func (r *runSupervisor) observeRun(s *state, run *RunRecord) runObservation {
 	tracker.observationTime = now
 	pauseReason := s.Settings.DescribePause(r.getTime())
 	if tracker.meter.SetPaused(now, pauseReason != ""); pauseReason != "" {
-		forecast := tracker.meter.GetForecast(now, getAmount(run.Total.Sealed))
 		tracker.lastPausedTime = now
-		return runObservation{Forecast: forecast, pauseReason: pauseReason}
+		return runObservation{Forecast: tracker.getForecast(s, now), pauseReason: pauseReason}
 	}
 	observed := r.observeWalks(s.Map, run, now.Sub(tracker.lastPausedTime))
 	isWalkStalled := observed.stallReason != ""
@@ -80,7 +102,8 @@ func (r *runSupervisor) observeRun(s *state, run *RunRecord) runObservation {
 	}
 	tracker.meter.AddObservation(now, observed.done, observed.stallReason != "")
 	tracker.total = getAmount(observed.sealed)
-	observed.Forecast = tracker.meter.GetForecast(now, tracker.total)
+	tracker.addFlows(observed)
+	observed.Forecast = tracker.getForecast(s, now)
 	// A source cannot report its own deadline while it is down, and a new leader's starts again.
 	observed.isOverdue = observed.isOverdue ||
 		isWalkStalled && tracker.meter.GetIdleTime(now) >= clustermap.ProgressDeadline
@@ -110,6 +133,7 @@ func (r *runSupervisor) observeWalks(
 ) (observed runObservation) {
 	var unavailable []clustermap.SetID
 	var reasons []string
+	observed.reportingSets = map[clustermap.SetID]bool{}
 	for _, set := range m.ListLiveSets() {
 		observation := r.monitor.getSetObservation(set)
 		report, activity := observation.summary.Walk, observation.summary.WalkActivity
@@ -129,6 +153,7 @@ func (r *runSupervisor) observeWalks(
 			}
 			continue
 		}
+		observed.reportingSets[set] = len(activity.Flows) > 0 || report.Remaining.Versions <= report.FailedVersions
 		for _, flow := range activity.Flows {
 			observed.flows = append(observed.flows, FlowStatus{set, flow.Target, flow.Records, flow.Bytes})
 		}

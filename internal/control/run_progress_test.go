@@ -86,6 +86,9 @@ func TestProgressAndETAFollowMixedSizesAcrossPauses(t *testing.T) {
 			run, remainingSeconds := samples[second], totalSeconds-float64(second)
 			// One body is an eighth of the work.
 			require.InDelta(t, float64(second)/totalSeconds, run.Progress, 0.2, "second %d", second)
+			if run.Progress < 0.99 {
+				require.Greater(t, run.Progress, samples[second-3].Progress, "second %d, while a body is copied", second)
+			}
 			require.NotNil(t, run.ETASeconds, "second %d", second)
 			require.InDelta(t, remainingSeconds, *run.ETASeconds, max(0.2*remainingSeconds, 2), "second %d", second)
 		}

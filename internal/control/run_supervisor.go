@@ -27,7 +27,10 @@ type runSupervisor struct {
 func (r *runSupervisor) runProgressLoop() {
 	for dueTime := time.Now(); ; {
 		m := r.getState().Map
-		r.machine.changed.waitUntil(r.ctx, getSetPollInterval(m), func() bool { return r.getState().Map != m })
+		wasWalking := r.isAnySetWalking(m)
+		r.monitor.observed.waitUntil(r.ctx, getSetPollInterval(m), func() bool {
+			return r.getState().Map != m || wasWalking && !r.isAnySetWalking(m)
+		})
 		if r.ctx.Err() != nil {
 			return
 		}
@@ -38,6 +41,13 @@ func (r *runSupervisor) runProgressLoop() {
 		r.logBackgroundError("record progress", r.recordProgress(isDue))
 		r.logBackgroundError("end the run", r.endRunIfFinished())
 	}
+}
+
+func (r *runSupervisor) isAnySetWalking(m *clustermap.Map) bool {
+	return m.Run != nil && slices.ContainsFunc(m.ListLiveSets(), func(set clustermap.SetID) bool {
+		report := r.monitor.getSetObservation(set).summary.Walk
+		return report.Run != m.Run.ID || !report.Finished
+	})
 }
 
 // recordProgress logs the reports on the last run that selectChangedReports returns, and its measurement.

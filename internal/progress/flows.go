@@ -1,0 +1,107 @@
+package progress
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/poolstore/poolstore/internal/clustermap"
+)
+
+const (
+	// forecastWindowShare is the last part of a run that gives the rates. It leaves out the slow start.
+	forecastWindowShare = 0.5
+	// snapshotSpacing times a run's duration separates its snapshots, so that a window has about 35.
+	snapshotSpacing = 0.02
+	// The rate of one set counts as much as the mean rate once it has been measured for noiseSeconds.
+	// The slowest of many sets in a shorter window is mostly slow by chance.
+	noiseSeconds = 10
+	// endSeconds covers the release of the last slots, and the steps that end a run.
+	endSeconds = 1
+)
+
+// Flow is the part of a run that goes from one set to another.
+type Flow struct{ Source, Target clustermap.SetID }
+
+// FlowMeter forecasts the end of a run from its flows. Each set moves at a rate of its own and has
+// a fixed amount of work, so the slowest decides, and the total rate falls as the others finish.
+// Its clock is the run's duration without pauses and stalls. The zero value has seen nothing.
+type FlowMeter struct {
+	startSeconds float64
+	current      flowSnapshot
+	history      []flowSnapshot
+}
+
+type flowSnapshot struct {
+	seconds        float64
+	remainingCosts map[Flow]float64
+}
+
+// AddObservation takes the work that remains after runningSeconds. A flow
+// that is missing has ended if its source is in reportingSets, and otherwise keeps its last value.
+func (m *FlowMeter) AddObservation(
+	runningSeconds float64, reportingSets map[clustermap.SetID]bool, remaining map[Flow]Amount, isStalled bool,
+) {
+	previousCosts, costs := m.current.remainingCosts, map[Flow]float64{}
+	for flow, cost := range previousCosts {
+		if costs[flow] = cost; reportingSets[flow.Source] {
+			costs[flow] = 0
+		}
+	}
+	for flow, amount := range remaining {
+		if costs[flow] = amount.GetCost(); costs[flow] > 0 && previousCosts[flow] == 0 {
+			m.startSeconds, m.history = runningSeconds, nil // the run has begun, or extended itself
+		}
+	}
+	if m.current = (flowSnapshot{runningSeconds, costs}); isStalled {
+		for _, snapshot := range m.history { // The clock stands still, so this work belongs to no rate.
+			for flow, cost := range costs {
+				snapshot.remainingCosts[flow] += cost - previousCosts[flow]
+			}
+		}
+	}
+	duration := runningSeconds - m.startSeconds
+	if count := len(m.history); count == 0 || runningSeconds-m.history[count-1].seconds > snapshotSpacing*duration {
+		m.history = append(m.history, flowSnapshot{runningSeconds, maps.Clone(costs)})
+	}
+	for len(m.history) > 1 && m.history[1].seconds <= runningSeconds-forecastWindowShare*duration {
+		m.history = slices.Delete(m.history, 0, 1)
+	}
+}
+
+// GetRemainingSeconds returns nil while the unfinished sets have no measurable rate.
+func (m *FlowMeter) GetRemainingSeconds() *float64 {
+	if len(m.history) == 0 {
+		return nil
+	}
+	sourceSeconds, hasSourceRate := m.forecastSlowestSet(func(flow Flow) clustermap.SetID { return flow.Source })
+	targetSeconds, hasTargetRate := m.forecastSlowestSet(func(flow Flow) clustermap.SetID { return flow.Target })
+	if !hasSourceRate || !hasTargetRate {
+		return nil
+	}
+	return roundSeconds(max(sourceSeconds, targetSeconds) + endSeconds)
+}
+
+// forecastSlowestSet sums the flows by getSet, since a set's other flows take the capacity that a finished one leaves.
+func (m *FlowMeter) forecastSlowestSet(getSet func(Flow) clustermap.SetID) (seconds float64, hasRate bool) {
+	first := m.history[0]
+	remainingCosts, doneCosts := map[clustermap.SetID]float64{}, map[clustermap.SetID]float64{}
+	for flow, cost := range m.current.remainingCosts {
+		remainingCosts[getSet(flow)] += cost
+		doneCosts[getSet(flow)] += first.remainingCosts[flow] - cost
+	}
+	maps.DeleteFunc(remainingCosts, func(_ clustermap.SetID, cost float64) bool { return cost == 0 })
+	var remainingSum, doneSum float64
+	for set, cost := range remainingCosts {
+		remainingSum, doneSum = remainingSum+cost, doneSum+doneCosts[set]
+	}
+	if doneSum <= 0 {
+		return 0, remainingSum == 0
+	}
+	windowSeconds := m.current.seconds - first.seconds
+	weight := windowSeconds / (windowSeconds + noiseSeconds)
+	for set, cost := range remainingCosts {
+		// Both terms are the fraction of the remaining work that one window takes.
+		seconds = max(seconds, windowSeconds/(weight*max(doneCosts[set], 0)/cost+(1-weight)*doneSum/remainingSum))
+	}
+	return seconds, true
+}
