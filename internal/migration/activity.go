@@ -44,7 +44,7 @@ func (k *taskTracker) describeStall() string {
 	defer k.mutex.Unlock()
 	var oldest *task
 	for t := range k.tasks {
-		isReported := t.isOverdue() || t.isStalled() && !k.isRecoveringLocked(t)
+		isReported := t.isOverdue() || k.isStalledLocked(t)
 		if isReported && (oldest == nil || t.blockedTime.Before(oldest.blockedTime)) {
 			oldest = t
 		}

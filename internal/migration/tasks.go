@@ -30,7 +30,9 @@ type task struct {
 	maxCopied    int64
 	failureCount int       // since the last progress
 	blockedTime  time.Time // the last activity before the first of those failures
-	lastError    error
+	// failingDuration is the time from blockedTime to the last failure.
+	failingDuration time.Duration
+	lastError       error
 }
 
 // attempt is one execution of a task. Its worker reports activity with each request for a permit.
@@ -145,7 +147,7 @@ func (k *taskTracker) recordFailure(a *attempt, cause error) int {
 	if t.failureCount == 0 {
 		t.blockedTime = a.activityTime
 	}
-	t.current, t.lastError = nil, cause
+	t.current, t.lastError, t.failingDuration = nil, cause, time.Since(t.blockedTime)
 	t.failureCount++
 	return t.failureCount
 }
@@ -199,17 +201,16 @@ func (k *taskTracker) cancelInactiveAttempts() {
 	}
 }
 
-// isStalled ignores a single failure: the next attempt, on another worker, may just be waiting for the throttle.
-func (t *task) isStalled() bool {
-	return t.failureCount >= 2 && time.Since(t.blockedTime) >= stallDelay
-}
-
-// isRecoveringLocked reports whether the current attempt of t has neither failed nor hung for stallDelay.
-// Under a throttle, it may need minutes to get further than the attempts that failed.
-func (k *taskTracker) isRecoveringLocked(t *task) bool {
-	a := t.current
-	return a != nil && time.Since(a.startTime) >= stallDelay &&
-		(a.waiterCount > 0 || time.Since(a.activityTime) < stallDelay || k.progressTimes[t.Target].After(a.startTime))
+// isStalledLocked reports whether t has kept failing for stallDelay, or its retry has hung for that long. It ignores
+// a single failure, and a retry that is active: under a throttle, that may need minutes to get further than the others.
+func (k *taskTracker) isStalledLocked(t *task) bool {
+	if t.failureCount < 2 {
+		return false
+	}
+	if a := t.current; a != nil && time.Since(a.startTime) >= stallDelay {
+		return a.waiterCount == 0 && time.Since(a.activityTime) >= stallDelay && !k.progressTimes[t.Target].After(a.startTime)
+	}
+	return t.failingDuration >= stallDelay
 }
 
 func (t *task) isOverdue() bool {

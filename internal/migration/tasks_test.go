@@ -33,6 +33,22 @@ func TestOnlyRepeatedFailuresStallTheWalk(t *testing.T) {
 	})
 }
 
+func TestRetryAfterShortFailuresIsNoStall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		tracker, task := &taskTracker{}, newTestTask()
+		for range 2 {
+			tracker.recordFailure(beginTestAttempt(tracker, task), errors.New("target is in run 0"))
+			time.Sleep(time.Second)
+		}
+		retry := beginTestAttempt(tracker, task)
+		for range 10 {
+			tracker.recordRequest(retry, 0)() // it repeats the copy of the first attempt
+			time.Sleep(time.Second)
+			require.Empty(t, tracker.describeStall())
+		}
+	})
+}
+
 func TestOnlyNewWorkCountsAsProgress(t *testing.T) {
 	for _, gainedBytes := range []int64{0, 1} {
 		synctest.Test(t, func(t *testing.T) {
