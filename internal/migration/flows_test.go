@@ -75,3 +75,22 @@ func TestSourcesWithUnequalCostsKeepTheirTargetBusyUntilTheEnd(t *testing.T) {
 		require.LessOrEqual(t, int(nextExtent), 8, "each extent costs the target's drives a sync")
 	})
 }
+
+func TestTargetWithMoreWorkTakesItFaster(t *testing.T) {
+	runWithSets(t, 4, 1, func(t *testing.T, f *fixture) {
+		f.HandOff(clustermap.SlotRange{First: record.PartitionSlots, Last: 8*record.PartitionSlots - 1}, 2)
+		for index, count := range []int{30_000, 15_000} {
+			slots := record.GetPartition(clustermap.Slot(index * record.PartitionSlots)).Slots()
+			f.fillSlots(slots, count)
+			f.HandOff(slots, clustermap.SetID(3+index))
+		}
+		defer f.startClients(1, 2, 3, 4)()
+		f.startRun()
+		for set := range clustermap.SetID(4) {
+			defer f.startWalk(set + 1)()
+		}
+		time.Sleep(3 * time.Second)
+		t.Log(f.getSummary(1).Walk.Moved.Versions, f.getSummary(2).Walk.Moved.Versions)
+		require.Greater(t, f.getSummary(1).Walk.Moved.Versions, 2*f.getSummary(2).Walk.Moved.Versions)
+	})
+}

@@ -132,9 +132,10 @@ func New(config Config) *Service {
 // RunSet walks the set's sealed slots while a run is active, and reclaims the deleted
 // versions of the others. ctx must end when the local replica stops leading.
 func (s *Service) RunSet(ctx context.Context, set *catalogserver.Set) {
-	var reclaimer sync.WaitGroup
-	defer reclaimer.Wait()
-	reclaimer.Go(func() { s.runReclaimer(ctx, set) })
+	var loops sync.WaitGroup
+	defer loops.Wait()
+	loops.Go(func() { s.runReclaimer(ctx, set) })
+	loops.Go(func() { s.config.Throttle.FollowUrgency(ctx, set.ID(), set.SetMoveUrgency) })
 	for ctx.Err() == nil {
 		changed, delay := set.StateChanged(), reclaimInterval
 		if run := set.GetRun(); run != 0 && s.config.IsRunEnding(run) {

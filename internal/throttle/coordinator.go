@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/rpc"
 )
 
 const (
@@ -14,6 +15,8 @@ const (
 	sourceTimeout = 5 * renewInterval
 	// evenShare is divided without regard to demand, so that no source starves.
 	evenShare = 0.1
+	// A caller returns to the first candidate for coordinator after failbackDelay.
+	failbackDelay = 30 * time.Second
 )
 
 // coordinator holds the demand of the sources that ask this node for their shares.
@@ -68,20 +71,45 @@ func (d Demand) sumWeights() (sum float64) {
 	return sum
 }
 
+func (c *coordinator) removeInactiveSources() {
+	maps.DeleteFunc(c.sources, func(_ clustermap.SetID, state sourceState) bool {
+		return time.Since(state.lastSeen) > sourceTimeout
+	})
+}
+
 func (c *coordinator) handleGetShares(_ context.Context, _ clustermap.NodeID, request sharesRequest) (shares, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	now := time.Now()
-	maps.DeleteFunc(c.sources, func(_ clustermap.SetID, state sourceState) bool {
-		return now.Sub(state.lastSeen) > sourceTimeout
-	})
-	c.sources[request.Source] = sourceState{now, request.Demand}
+	c.removeInactiveSources()
+	c.sources[request.Source] = sourceState{time.Now(), request.Demand}
 	reply := shares{c.computeShare(request.Source, Demand.sumWeights), map[clustermap.SetID]float64{}}
 	for target := range request.Demand {
 		reply.TargetShares[target] = c.computeShare(request.Source,
 			func(demand Demand) float64 { return demand[target] })
 	}
 	return reply, nil
+}
+
+// coordinatorClient finds the coordinator: the newest member node that answers.
+type coordinatorClient struct {
+	config       *Config
+	candidate    int
+	failbackTime time.Time
+}
+
+func callCoordinator[Reply any](ctx context.Context, c *coordinatorClient, method rpc.Method, request any) (Reply, error) {
+	if time.Now().After(c.failbackTime) {
+		c.candidate = 0
+	}
+	nodes := listMembers(c.config.View.GetMap())
+	ctx, cancel := context.WithTimeout(ctx, renewTimeout)
+	defer cancel()
+	reply, err := rpc.CallJSON[Reply](ctx, c.config.Transport, nodes[len(nodes)-1-c.candidate%len(nodes)],
+		rpc.ClassInteractive, method, request)
+	if err != nil {
+		c.candidate, c.failbackTime = c.candidate+1, time.Now().Add(failbackDelay)
+	}
+	return reply, err
 }
 
 // listMembers returns the nodes that are neither evicted nor retired, in ID order.

@@ -9,7 +9,6 @@ import (
 
 	"github.com/poolstore/poolstore/internal/admission"
 	"github.com/poolstore/poolstore/internal/clustermap"
-	"github.com/poolstore/poolstore/internal/rpc"
 	"github.com/poolstore/poolstore/internal/wait"
 )
 
@@ -30,8 +29,6 @@ const (
 	maxBurst = 10 * time.Millisecond
 	// maxSleep bounds the time in which a waiting caller notices a new rate.
 	maxSleep = 100 * time.Millisecond
-	// A source returns to the first candidate for coordinator after failbackRenewals.
-	failbackRenewals = 150
 )
 
 // Work is an amount of migration work.
@@ -75,28 +72,17 @@ func (s *Service) NewLimiter(ctx context.Context, source clustermap.SetID, getDe
 	return l
 }
 
-// renewGrant polls the coordinator: the newest member node that answers.
+// renewGrant polls the coordinator.
 func (l *Limiter) renewGrant(ctx context.Context, source clustermap.SetID, getDemand func() Demand, onStarted func()) {
-	config := &l.service.config
-	for candidate, renewalCount := 0, 1; ctx.Err() == nil; renewalCount++ {
-		if renewalCount%failbackRenewals == 0 {
-			candidate = 0
-		}
-		nodes := listMembers(config.View.GetMap())
-		node := nodes[len(nodes)-1-candidate%len(nodes)]
-		callCtx, cancel := context.WithTimeout(ctx, renewTimeout)
-		grant, err := rpc.CallJSON[shares](callCtx, config.Transport, node, rpc.ClassInteractive, methodGetShares,
-			sharesRequest{source, getDemand()})
-		cancel()
-		l.mu.Lock()
-		if err == nil {
+	client := coordinatorClient{config: &l.service.config}
+	for renewalCount := 1; ctx.Err() == nil; renewalCount++ {
+		if grant, err := callCoordinator[shares](ctx, &client, methodGetShares, sharesRequest{source, getDemand()}); err == nil {
+			l.mu.Lock()
 			l.grant = grant
-		} else {
-			candidate++
-		}
-		l.mu.Unlock()
-		if err == nil && renewalCount > 1 {
-			onStarted()
+			l.mu.Unlock()
+			if renewalCount > 1 {
+				onStarted()
+			}
 		}
 		_ = wait.Sleep(ctx, min(renewInterval, time.Duration(renewalCount)*startInterval))
 	}

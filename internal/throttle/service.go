@@ -1,5 +1,6 @@
 // Package throttle applies the operator's throttle setting, and divides a fixed rate and each target's
-// batches among the sources of a run. With the default setting it limits nothing: package admission does.
+// batches among the sources of a run. With the default setting it limits nothing: package admission does,
+// and this package only tells each set's log how urgent its part of the run is.
 //
 // Each source asks one node, the coordinator, for its shares. None of this is durable or needed for
 // safety: if the coordinator fails, the sources keep their last shares and ask the next node.
@@ -24,6 +25,7 @@ import (
 const (
 	methodGetTotal = rpc.MethodBaseMigration + 0x82 + iota
 	methodGetShares
+	methodGetUrgency
 )
 
 const (
@@ -61,6 +63,7 @@ func New(config Config) *Service {
 		Help: "Time for which a fixed throttle rate held the walks that this node leads.",
 	})
 	rpc.HandleJSON(config.Transport, methodGetShares, s.coordinator.handleGetShares)
+	rpc.HandleJSON(config.Transport, methodGetUrgency, s.coordinator.handleGetUrgency)
 	rpc.HandleJSON(config.Transport, methodGetTotal, s.monitor.handleGetTotal)
 	s.loops.Go(func() { s.followSetting(ctx) })
 	s.loops.Go(func() { s.reportFloor(ctx) })

@@ -58,6 +58,7 @@ type Set struct {
 	caughtUpTime atomic.Pointer[time.Time] // the replica has applied all that was committed before it
 
 	walkObserver     atomic.Pointer[WalkObserver]
+	moveUrgency      atomic.Pointer[float64]
 	isStagingBlocked atomic.Bool
 
 	ctx        context.Context // ends when Close begins
@@ -170,6 +171,9 @@ func (s *Set) proposeBackground(
 	}
 	if command.Data, err = s.store.EncodeCommand(op, command.Data); err != nil {
 		return nil, err
+	}
+	if urgency := s.moveUrgency.Load(); urgency != nil && class == admission.ClassMove {
+		command.Urgency = *urgency
 	}
 	return statemachine.UnpackResult(s.group.ProposeBackground(admission.WithClass(ctx, class), command))
 }
