@@ -19,6 +19,9 @@ const (
 	legacyIdentityVersion = 1
 )
 
+// ExtentsDirectory holds a drive's shards. A drive that has it is not blank.
+const ExtentsDirectory = "extents"
+
 var errReplaced = errors.New("the drive was erased, unmounted or swapped")
 
 // readIdentity returns the UUID from the first intact file. Its error matches fs.ErrNotExist only for a blank drive.
@@ -91,9 +94,8 @@ func loadOrCreateIdentity(filesystem FS) (string, error) {
 
 // checkBlank keeps a new UUID from overwriting the last record of which set a drive's shards belong to.
 func checkBlank(filesystem FS) error {
-	const shardDirectory = "extents"
 	names, err := filesystem.List(".")
-	if slices.Contains(names, identityCopyName) && slices.Contains(names, shardDirectory) {
+	if slices.Contains(names, identityCopyName) && slices.Contains(names, ExtentsDirectory) {
 		return fmt.Errorf("the drive has shards, but no %s; rename %s to that, or erase the drive to have it rebuilt",
 			identityName, identityCopyName)
 	}

@@ -3,12 +3,13 @@ package format
 import (
 	"fmt"
 
+	"github.com/poolstore/poolstore/internal/drive"
 	"github.com/poolstore/poolstore/internal/record"
 )
 
 // The files on a drive.
 const (
-	RootDirectory    = "extents"
+	RootDirectory    = drive.ExtentsDirectory
 	VersionName      = "v1"
 	ShardsDirectory  = RootDirectory + "/" + VersionName + "/shards"
 	JournalDirectory = RootDirectory + "/" + VersionName + "/journal"
