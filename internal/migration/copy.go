@@ -11,7 +11,6 @@ import (
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/checksum"
 	"github.com/poolstore/poolstore/internal/clustermap"
-	"github.com/poolstore/poolstore/internal/drive"
 	"github.com/poolstore/poolstore/internal/extent"
 	"github.com/poolstore/poolstore/internal/record"
 	"github.com/poolstore/poolstore/internal/throttle"
@@ -36,12 +35,8 @@ type copier struct {
 
 // readBuffer is one read of the source.
 type readBuffer struct {
-	ranges     []record.Range
-	firstRange int // ranges[i] is a part of the copier's range firstRange+i
-	size       int64
-	data       []byte
-	errs       []error // nil, or one for each range
-	isRead     chan struct{}
+	*extent.BulkRead
+	isRead chan struct{}
 }
 
 func (w *worker) newCopier(
@@ -126,24 +121,31 @@ func (c *copier) configureWriter() {
 }
 
 func (c *copier) streamBuffers(ctx context.Context) error {
-	ctx, cancel := context.WithCancelCause(ctx)
+	ctx, cancel := context.WithCancelCause(admission.WithClass(ctx, admission.ClassMove))
 	defer cancel(nil)
+	reads, err := c.config.Extents.PlanBulkReads(ctx, c.source, c.ranges, c.chooseBufferBytes())
+	if err != nil {
+		return fmt.Errorf("read source body: %w", err)
+	}
 	// One buffer is read while another is written. Small buffers need a third to hide the latency.
-	buffers := make(chan *readBuffer, 1)
+	buffers := make(chan readBuffer, 1)
 	if c.isStream {
-		buffers = make(chan *readBuffer)
+		buffers = make(chan readBuffer)
 	}
 	go func() {
 		defer close(buffers)
-		c.cutBuffers(func(b *readBuffer) bool {
-			if err := c.requestPermit(ctx, throttle.Work{Bytes: b.size}); err != nil {
+		for _, read := range reads {
+			if err := c.requestPermit(ctx, throttle.Work{Bytes: read.Ranges.Size()}); err != nil {
 				cancel(err)
-				return false
+				return
 			}
-			go c.fillBuffer(ctx, b)
+			b := readBuffer{read, make(chan struct{})}
+			go func() {
+				defer close(b.isRead)
+				b.Fetch(ctx)
+			}()
 			buffers <- b
-			return true
-		})
+		}
 	}()
 	for b := range buffers {
 		<-b.isRead
@@ -152,7 +154,7 @@ func (c *copier) streamBuffers(ctx context.Context) error {
 				cancel(err)
 			}
 		}
-		drive.ReleaseBuffer(b.data)
+		b.Release()
 	}
 	return context.Cause(ctx)
 }
@@ -163,68 +165,40 @@ func (c *copier) chooseBufferBytes() int64 {
 	if pool := c.config.View.GetMap().GetSetPool(c.source); pool != nil {
 		dataShards = int64(pool.DataShards)
 	}
+	bufferBytes := dataShards * extent.ShardReadBytes
 	if c.isStream {
-		return min(dataShards*maxShardReadBytes, maxReadBufferBytes)
+		bufferBytes = min(dataShards*maxShardReadBytes, maxReadBufferBytes)
 	}
-	return dataShards * extent.ShardReadBytes
-}
-
-// cutBuffers divides the ranges into reads, until emit returns false.
-func (c *copier) cutBuffers(emit func(*readBuffer) bool) {
-	bufferBytes := c.chooseBufferBytes()
 	if c.fixedRate > 0 {
-		bufferBytes = min(bufferBytes, max(c.fixedRate/fixedRateReadsPerSecond, minFixedRateReadBytes))
+		return min(bufferBytes, max(c.fixedRate/fixedRateReadsPerSecond, minFixedRateReadBytes))
 	}
-	var b *readBuffer
-	for i, span := range c.ranges {
-		for span.Length > 0 {
-			if b == nil {
-				b = &readBuffer{firstRange: i, isRead: make(chan struct{})}
-			}
-			length := min(span.Length, bufferBytes-b.size)
-			b.ranges = append(b.ranges, record.Range{Extent: span.Extent, Offset: span.Offset, Length: length})
-			span.Offset, span.Length = span.Offset+length, span.Length-length
-			if b.size += length; b.size == bufferBytes {
-				if !emit(b) {
-					return
-				}
-				b = nil
-			}
-		}
-	}
-	if b != nil {
-		emit(b)
-	}
-}
-
-func (c *copier) fillBuffer(ctx context.Context, b *readBuffer) {
-	defer close(b.isRead)
-	b.data = drive.GetBuffer(int(b.size))
-	b.errs = c.config.Extents.ReadRanges(admission.WithClass(ctx, admission.ClassMove), c.source, b.ranges, b.data)
+	return bufferBytes
 }
 
 // writeBuffer computes the checksums of a buffer and writes the same memory to the target.
 // An unreadable range is written too, and never referenced.
-func (c *copier) writeBuffer(ctx context.Context, b *readBuffer) error {
+func (c *copier) writeBuffer(ctx context.Context, b readBuffer) error {
 	if err := c.gate.waitUntilResumed(ctx); err != nil {
 		return err
 	}
-	data, crcs := b.data, c.crcs[b.firstRange:]
-	for i, span := range b.ranges {
-		if b.errs != nil && b.errs[i] != nil {
-			err := fmt.Errorf("read source body: %w", b.errs[i])
-			if !errors.Is(err, extent.ErrUnrecoverable) {
-				return err
-			}
-			c.unreadable[b.firstRange+i] = newVerdict(clustermap.FailureUnreadable, err)
+	for i, err := range b.Errors {
+		if err == nil {
+			continue
 		}
-		crcs[i], data = checksum.UpdateCRC64(crcs[i], data[:span.Length]), data[span.Length:]
+		if err = fmt.Errorf("read source body: %w", err); !errors.Is(err, extent.ErrUnrecoverable) {
+			return err
+		}
+		c.unreadable[b.FirstRange+i] = newVerdict(clustermap.FailureUnreadable, err)
 	}
-	if _, err := c.writer.Write(b.data); err != nil {
-		return fmt.Errorf("write bodies: %w", err)
+	crcs := c.crcs[b.FirstRange:]
+	for i, data := range b.IterateData() {
+		crcs[i] = checksum.UpdateCRC64(crcs[i], data)
+		if _, err := c.writer.Write(data); err != nil {
+			return fmt.Errorf("write bodies: %w", err)
+		}
 	}
-	c.copiedBytes.Add(c.getWriteProgress(b.size))
-	c.metrics.copiedBytes.Add(float64(b.size))
+	c.copiedBytes.Add(c.getWriteProgress(b.Ranges.Size()))
+	c.metrics.copiedBytes.Add(float64(b.Ranges.Size()))
 	return nil
 }
 

@@ -3,6 +3,7 @@ package migration
 import (
 	"time"
 
+	"github.com/poolstore/poolstore/internal/extent"
 	"github.com/poolstore/poolstore/internal/replica"
 )
 
@@ -33,11 +34,11 @@ const (
 	largeBodyBytes = 64 << 10
 )
 
-// A stream reads its source in buffers of these sizes, two at a time. A hard disk seeks a sixth of the time at
-// 5.3 MiB, the share of each of 12 drives. Sources have that to spare, since they read each byte once.
+// A stream reads its source in buffers of these sizes, two at a time. They hold one write of staged
+// stripes, which is contiguous on each disk. A hard disk then seeks an eighth of the time.
 const (
-	maxShardReadBytes  = 7 << 20
-	maxReadBufferBytes = 64 << 20
+	maxShardReadBytes  = 8 * extent.ShardReadBytes
+	maxReadBufferBytes = 12 * maxShardReadBytes
 )
 
 // While there are clients, every node's link paces the walk.

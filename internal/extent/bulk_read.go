@@ -1,0 +1,200 @@
+package extent
+
+import (
+	"context"
+	"iter"
+
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/drive"
+	"github.com/poolstore/poolstore/internal/extent/protocol"
+	"github.com/poolstore/poolstore/internal/record"
+	"github.com/poolstore/poolstore/internal/rpc"
+)
+
+// BulkRead is a read of many ranges whose bytes stay in the drives' replies. It is not safe for concurrent use.
+type BulkRead struct {
+	// Ranges are parts of consecutive ranges of the stream. The first is a part of the range with index FirstRange.
+	Ranges     record.Location
+	FirstRange int
+	// Errors is nil after a Fetch that has read all of Ranges, and otherwise has one error (or nil) for each.
+	Errors []error
+
+	set     *setClient
+	pieces  []piece // in the order of Ranges
+	replies [][]byte
+	// remainderBuffer has the pieces that are not in replies.
+	remainderBuffer []byte
+}
+
+// unfetchedBytes is never accessed. A slice of it gives a piece its length until it has data.
+var unfetchedBytes [protocol.MaxReadRequestBytes]byte
+
+// PlanBulkReads divides a stream of ranges into reads of at most maxBytes, in order.
+//
+// Only the stripes of one write are contiguous on a disk. So a read ends where a write of its extent
+// ended, if it includes such an offset, and then costs each drive one seek for each write that it covers.
+func (c *Client) PlanBulkReads(
+	ctx context.Context, set clustermap.SetID, ranges record.Location, maxBytes int64,
+) ([]*BulkRead, error) {
+	target, err := c.awaitSet(ctx, set)
+	if err != nil {
+		return nil, err
+	}
+	// Fetch repeats a lookup that has failed, and reports its error.
+	extents := (&rangeRead{set: target, rangeCount: len(ranges)}).resolveExtents(ctx, ranges)
+	var reads []*BulkRead
+	for index, offset := 0, int64(0); index < len(ranges); {
+		read := &BulkRead{set: target, FirstRange: index}
+		read.Ranges, index, offset = cutBulkRead(ranges, extents, index, offset, maxBytes)
+		reads = append(reads, read)
+	}
+	return reads, nil
+}
+
+// cutBulkRead returns the parts of the read that starts at offset within ranges[index], and where the next one starts.
+func cutBulkRead(
+	ranges record.Location, extents []*extentHandle, index int, offset, maxBytes int64,
+) (parts record.Location, nextIndex int, nextOffset int64) {
+	var size, alignedSize int64
+	for i, skipped := index, offset; i < len(ranges) && size < maxBytes; i, skipped = i+1, 0 {
+		start, writeBytes := ranges[i].Offset+skipped, maxBytes
+		if extents[i] != nil {
+			writeBytes = getStagedWriteBytes(&extents[i].Layout)
+		}
+		end := min(ranges[i].End(), start+maxBytes-size)
+		size += end - start
+		isLastOfWrite := end == ranges[i].End() && (i+1 == len(ranges) || ranges[i+1].Extent != ranges[i].Extent ||
+			ranges[i+1].Offset/writeBytes != (end-1)/writeBytes)
+		if isLastOfWrite {
+			alignedSize = size
+		} else if excess := end % writeBytes; excess < end-start {
+			alignedSize = size - excess
+		}
+	}
+	if alignedSize > 0 {
+		size = alignedSize
+	}
+	for ; index < len(ranges); index, offset = index+1, 0 {
+		part := ranges[index]
+		part.Offset, part.Length = part.Offset+offset, min(part.Length-offset, size)
+		if size == 0 && ranges[index].Length > 0 {
+			break
+		}
+		parts, size = append(parts, part), size-part.Length
+		if part.End() < ranges[index].End() {
+			return parts, index, offset + part.Length
+		}
+	}
+	return parts, index, 0
+}
+
+// Fetch reads the ranges. The caller must call Release afterwards.
+func (b *BulkRead) Fetch(ctx context.Context) {
+	requests := b.planPieces()
+	isFetched := make([]bool, len(b.pieces))
+	b.replies = make([][]byte, len(requests))
+	runConcurrently(len(requests), maxConcurrentRequests, func(index int) {
+		request := requests[index]
+		reply := b.set.requestPieces(ctx, &request.pieceRequest, true)
+		if b.replies[index] = reply; reply == nil {
+			return
+		}
+		data := reply[len(request.pieces):]
+		for position, pieceIndex := range request.pieceIndexes {
+			fetched := &b.pieces[pieceIndex]
+			fetched.dst, data = data[:len(fetched.dst)], data[len(fetched.dst):]
+			isFetched[pieceIndex] = reply[position] == protocol.PieceRead
+		}
+	})
+	b.readRemainder(ctx, isFetched)
+}
+
+// bulkRequest also has the index in BulkRead.pieces of each of its pieces.
+type bulkRequest struct {
+	pieceRequest
+	pieceIndexes []int
+}
+
+// planPieces fills pieces, and returns the requests for those that their data shards should have.
+func (b *BulkRead) planPieces() (requests []*bulkRequest) {
+	// At format version 2 a drive does not check that a piece has no padding.
+	checksFills := b.set.client.config.View.GetMap().GetFormatVersion() >= clustermap.FormatVersion3
+	latest := make([]*bulkRequest, len(b.set.health))
+	var extent *extentHandle
+	for index, requested := range b.Ranges {
+		if extent == nil || extent.id != requested.Extent {
+			extent = b.set.findCachedExtent(requested.Extent)
+		}
+		isStriped := checksFills && extent != nil && extent.holderIndex == nil && requested.End() <= extent.tailStart.Load()
+		for offset := requested.Offset; offset < requested.End(); {
+			shard, length := 0, len(unfetchedBytes)
+			if isStriped {
+				shard, _, length = extent.LocateOffset(offset)
+			}
+			length = int(min(int64(length), requested.End()-offset, int64(len(unfetchedBytes))))
+			next := piece{extent, offset, unfetchedBytes[:length], index}
+			if b.pieces, offset = append(b.pieces, next), next.getEnd(); !isStriped {
+				continue
+			}
+			member := extent.Members[shard]
+			request := latest[member]
+			if request == nil || request.size+length > protocol.MaxReadRequestBytes {
+				request = &bulkRequest{pieceRequest: pieceRequest{member: member}}
+				latest[member], requests = request, append(requests, request)
+			}
+			request.pieces, request.pieceIndexes = append(request.pieces, next), append(request.pieceIndexes, len(b.pieces)-1)
+			request.size += length + pieceOverheadBytes
+		}
+	}
+	return requests
+}
+
+// readRemainder leaves the pieces that are not fetched to ReadRanges, which has the journals and parity too.
+func (b *BulkRead) readRemainder(ctx context.Context, isFetched []bool) {
+	var ranges record.Location
+	var remainder []*piece
+	for index := range b.pieces {
+		if missed := &b.pieces[index]; !isFetched[index] {
+			ranges = append(ranges, record.Range{
+				Extent: b.Ranges[missed.rangeIndex].Extent, Offset: missed.offset, Length: int64(len(missed.dst)),
+			})
+			remainder = append(remainder, missed)
+		}
+	}
+	if len(remainder) == 0 {
+		return
+	}
+	data := drive.GetBuffer(int(ranges.Size()))
+	b.remainderBuffer = data
+	errs := b.set.client.ReadRanges(ctx, b.set.id, ranges, data)
+	if errs != nil {
+		b.Errors = make([]error, len(b.Ranges))
+	}
+	for index, missed := range remainder {
+		missed.dst, data = data[:len(missed.dst)], data[len(missed.dst):]
+		if errs != nil && errs[index] != nil {
+			b.Errors[missed.rangeIndex] = errs[index]
+		}
+	}
+}
+
+// IterateData yields the bytes of Ranges in order, in parts, each with the index of its range.
+// The bytes of a range that has an error are arbitrary.
+func (b *BulkRead) IterateData() iter.Seq2[int, []byte] {
+	return func(yield func(int, []byte) bool) {
+		for _, fetched := range b.pieces {
+			if !yield(fetched.rangeIndex, fetched.dst) {
+				return
+			}
+		}
+	}
+}
+
+// Release recycles the memory of the data.
+func (b *BulkRead) Release() {
+	for _, buffer := range b.replies {
+		rpc.ReleaseBuffer(buffer)
+	}
+	drive.ReleaseBuffer(b.remainderBuffer)
+	b.pieces, b.replies, b.remainderBuffer = nil, nil, nil
+}
