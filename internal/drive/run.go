@@ -13,7 +13,10 @@ const (
 	// TransferBytes is the size of each request of a large transfer, and so what a client waits for at most: 7 ms
 	// on a hard disk. A full MiB would take two operations on a device that accepts maxRequestBytes.
 	TransferBytes = 248 * BlockSize
-	// shortTransferBytes replaces TransferBytes on a hard disk that has had a client within clientMemory, because
+	// hardDiskTransferBytes replaces it for background work on a hard disk, which has no limit on requests. The kernel
+	// splits a request of over 128 scattered pages for many controllers, and the halves may arrive in either order.
+	hardDiskTransferBytes = TransferBytes / 2
+	// shortTransferBytes replaces that on a hard disk that has had a client within clientMemory, because
 	// a disk cannot interrupt a transfer. It takes 2 ms, and consecutive requests need no seek.
 	shortTransferBytes = TransferBytes / 4
 	clientMemory       = 2 * time.Second
@@ -152,21 +155,25 @@ func (r *Run) splitTransfer(
 	}
 	for count := 0; err == nil && total < len(buffer); total += count {
 		request := buffer[total:]
-		if len(request) > shortTransferBytes && r.needsShortTransfers() {
-			request = request[:shortTransferBytes]
-		} else if len(request) > maxRequestBytes {
-			request = request[:TransferBytes]
+		if limit := r.getRequestLimit(); len(request) > limit {
+			request = request[:min(limit, TransferBytes)]
 		}
 		count, err = transfer(request, offset+int64(total))
 	}
 	return total, err
 }
 
-func (r *Run) needsShortTransfers() bool {
+func (r *Run) getRequestLimit() int {
 	s := r.scheduler
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.device.isHardDisk && s.gate.IsLimited(r.class) && time.Since(s.lastClientTime) < clientMemory
+	switch {
+	case !s.device.isHardDisk || r.class == admission.ClassClient:
+		return maxRequestBytes
+	case s.gate.IsLimited(r.class) && time.Since(s.lastClientTime) < clientMemory:
+		return shortTransferBytes
+	}
+	return hardDiskTransferBytes
 }
 
 // prepareOperation delays a background operation until the gate admits it, or the clients and the earlier
