@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/poolstore/poolstore/internal/admission"
@@ -19,8 +20,11 @@ import (
 // copier takes ranges of the source through steps 1 and 2. The caller closes writer.
 type copier struct {
 	*worker
-	source   clustermap.SetID
-	ranges   record.Location
+	source clustermap.SetID
+	ranges record.Location
+	// order has the indexes of ranges by their position on the source, which is the order of the copy. The
+	// parts of a multipart body lie between other bodies, and each would otherwise cost several drives two seeks.
+	order    []int32
 	writer   *extent.Writer
 	isStream bool
 	// fixedRate is the operator's throttle in bytes per second, or zero.
@@ -44,11 +48,39 @@ func (w *worker) newCopier(
 ) *copier {
 	ctx = admission.WithClass(ctx, admission.ClassMove)
 	return &copier{
-		worker: w, source: fence.Source.Set, ranges: ranges, isStream: isStream,
+		worker: w, source: fence.Source.Set, ranges: ranges, order: sortByPosition(ranges), isStream: isStream,
 		fixedRate: w.config.View.GetSettings().Throttle.BytesPerSecond,
 		writer:    w.config.Extents.NewWriter(ctx, fence.Target, slots, ranges.Size()),
 		crcs:      make([]uint64, len(ranges)), unreadable: map[int]verdict{},
 	}
+}
+
+// sortByPosition returns the indexes of ranges in the order in which the source stores them.
+func sortByPosition(ranges record.Location) []int32 {
+	order := make([]int32, len(ranges))
+	for i := range order {
+		order[i] = int32(i)
+	}
+	slices.SortFunc(order, func(a, b int32) int {
+		return cmp.Or(getPosition(ranges[a:]).compare(getPosition(ranges[b:])), cmp.Compare(a, b))
+	})
+	return order
+}
+
+// restoreOrder takes the location of the ranges in the order of the copy, and returns it for their own order.
+func (c *copier) restoreOrder(written record.Location) (location record.Location) {
+	offsets, offset := make([]int64, len(c.ranges)), int64(0)
+	for _, index := range c.order {
+		offsets[index], offset = offset, offset+c.ranges[index].Length
+	}
+	for index := 0; index < len(c.ranges); {
+		start, end := offsets[index], offsets[index]
+		for ; index < len(c.ranges) && offsets[index] == end; index++ {
+			end += c.ranges[index].Length
+		}
+		location = written.AppendSlice(location, start, end-start)
+	}
+	return location
 }
 
 // copyAndVerify returns an error if the attempt should be repeated. bodyCount is for the metrics.
@@ -89,7 +121,7 @@ func (c *copier) joinResults(start, end int) (crc uint64, failure verdict) {
 	return crc, cmp.Or(failure, c.mismatch)
 }
 
-func (c *copier) copyRanges(ctx context.Context) (err error) {
+func (c *copier) copyRanges(ctx context.Context) error {
 	slotCount := int64(1)
 	if c.isStream {
 		slotCount = copySlotsPerStream
@@ -102,9 +134,11 @@ func (c *copier) copyRanges(ctx context.Context) (err error) {
 	if err := c.streamBuffers(ctx); err != nil {
 		return err
 	}
-	if c.location, err = c.writer.Finish(); err != nil {
+	written, err := c.writer.Finish()
+	if err != nil {
 		return fmt.Errorf("write bodies: %w", err)
 	}
+	c.location = c.restoreOrder(written)
 	return nil
 }
 
@@ -123,7 +157,11 @@ func (c *copier) configureWriter() {
 func (c *copier) streamBuffers(ctx context.Context) error {
 	ctx, cancel := context.WithCancelCause(admission.WithClass(ctx, admission.ClassMove))
 	defer cancel(nil)
-	reads, err := c.config.Extents.PlanBulkReads(ctx, c.source, c.ranges, c.chooseBufferBytes())
+	sorted := make(record.Location, len(c.ranges))
+	for i, index := range c.order {
+		sorted[i] = c.ranges[index]
+	}
+	reads, err := c.config.Extents.PlanBulkReads(ctx, c.source, sorted, c.chooseBufferBytes())
 	if err != nil {
 		return fmt.Errorf("read source body: %w", err)
 	}
@@ -144,7 +182,9 @@ func (c *copier) streamBuffers(ctx context.Context) error {
 				defer close(b.isRead)
 				b.Fetch(ctx)
 			}()
-			buffers <- b
+			if buffers <- b; c.isStream {
+				<-b.isRead // Two reads would share the link, and the writer would wait for both.
+			}
 		}
 	}()
 	for b := range buffers {
@@ -181,6 +221,7 @@ func (c *copier) writeBuffer(ctx context.Context, b readBuffer) error {
 	if err := c.gate.waitUntilResumed(ctx); err != nil {
 		return err
 	}
+	indexes := c.order[b.FirstRange:]
 	for i, err := range b.Errors {
 		if err == nil {
 			continue
@@ -188,11 +229,10 @@ func (c *copier) writeBuffer(ctx context.Context, b readBuffer) error {
 		if err = fmt.Errorf("read source body: %w", err); !errors.Is(err, extent.ErrUnrecoverable) {
 			return err
 		}
-		c.unreadable[b.FirstRange+i] = newVerdict(clustermap.FailureUnreadable, err)
+		c.unreadable[int(indexes[i])] = newVerdict(clustermap.FailureUnreadable, err)
 	}
-	crcs := c.crcs[b.FirstRange:]
 	for i, data := range b.IterateData() {
-		crcs[i] = checksum.UpdateCRC64(crcs[i], data)
+		c.crcs[indexes[i]] = checksum.UpdateCRC64(c.crcs[indexes[i]], data)
 		if _, err := c.writer.Write(data); err != nil {
 			return fmt.Errorf("write bodies: %w", err)
 		}
