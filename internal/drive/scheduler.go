@@ -98,6 +98,20 @@ func (s *Scheduler) IsHardDisk() bool {
 	return s.device.isHardDisk
 }
 
+// IsIdle reports whether no run is using the drive.
+func (s *Scheduler) IsIdle() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.clientCount+s.backgroundCount == 0
+}
+
+// CountWaitingRuns returns how many runs of class wait for the drive.
+func (s *Scheduler) CountWaitingRuns(class admission.Class) int {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return len(s.waiting[class])
+}
+
 // GetUsedTime returns how long class has used the drive while that was a hard disk.
 func (s *Scheduler) GetUsedTime(class admission.Class) time.Duration {
 	s.mutex.Lock()

@@ -84,18 +84,30 @@ func (w *walk) dispatchInExtentOrder(r *slotRange) error {
 		set: w.set, fence: r.Fence, lastExtent: nextExtent, pace: w.admitScanStep,
 		limitBytes: w.limits.scanBytes / (rangesPerTarget * max(2, len(w.targets))),
 	}
-	for w.ctx.Err() == nil {
+	for uncutBytes := w.set.CountBytes(r.Slots); w.ctx.Err() == nil; {
 		limit := w.chooseBatchLimit(r.target, true)
+		// A short last batch would cost the target's disks as many seeks as a long one.
+		if evenBytes := divideEvenly(uncutBytes, limit.bytes); evenBytes < uncutBytes {
+			limit.bytes = evenBytes
+		} else {
+			limit.bytes += limit.bytes / 2
+		}
 		b, err := scanner.cutBatch(w.ctx, limit.hasRoom)
 		if b == nil {
 			return err
 		}
 		b.groupSlots = w.groupSlots
+		uncutBytes -= b.getBodyBytes()
 		if err := w.startBatch(r, b, limit); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// divideEvenly returns the size of equal parts of totalBytes that is nearest to partBytes.
+func divideEvenly(totalBytes, partBytes int64) int64 {
+	return totalBytes / max(1, (totalBytes+partBytes/2)/partBytes)
 }
 
 // getBatchDuration returns how long a batch may take at the throttle's rate.
@@ -112,8 +124,13 @@ func (w *walk) getBatchDuration(isStream bool) time.Duration {
 func (w *walk) chooseBatchLimit(t *target, isStream bool) batchLimit {
 	maxBytes := int64(w.config.View.GetMap().GetSetPool(t.id).DataShards) * w.limits.batchShardBytes
 	shareBytes := t.getBytesFromNearerEnd() / int64(w.getTaskLimit(t, isStream))
+	// Shorter batches cost more seeks, but longer ones would keep a paced worker busy long after the others.
+	minBytes := maxBytes / 2
+	if w.hasClients() {
+		minBytes = maxBytes / 4
+	}
 	limit := batchLimit{
-		bytes:   min(max(shareBytes, minBatchBytes, maxBytes/4), maxBytes),
+		bytes:   min(max(shareBytes, minBatchBytes, minBytes), maxBytes),
 		limiter: w.limiter, duration: w.getBatchDuration(isStream), records: maxBatchRecords,
 	}
 	throttledBytes := max(w.limiter.GetRate()*w.getBatchDuration(true).Seconds(), minBatchBytes)

@@ -136,7 +136,7 @@ func (l *largeBody) startSegments(segments *sync.WaitGroup, gaps []byteSpan) err
 		for gap.length > 0 && l.failure.Load() == nil {
 			segmentBytes := max(l.chooseBatchLimit(l.slotRange.target, true).segmentBytes,
 				l.batch.getBodyBytes()/maxSegments)
-			span := byteSpan{gap.offset, gap.length / max(1, (gap.length+segmentBytes/2)/segmentBytes)}
+			span := byteSpan{gap.offset, divideEvenly(gap.length, segmentBytes)}
 			gap = byteSpan{gap.offset + span.length, gap.length - span.length}
 			t := &task{slotRange: l.slotRange, batch: l.batch, isStream: true}
 			t.size.work.Bytes = span.length

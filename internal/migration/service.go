@@ -55,6 +55,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/poolstore/poolstore/internal/admission"
 	"github.com/poolstore/poolstore/internal/catalog/catalogclient"
 	"github.com/poolstore/poolstore/internal/catalog/catalogserver"
 	"github.com/poolstore/poolstore/internal/clustermap"
@@ -78,6 +79,8 @@ type Config struct {
 	Catalog   *catalogclient.WalkClient
 	Extents   *extent.Client
 	Throttle  *throttle.Service
+	// CountWaitingRuns describes this node's drive of a set. It may be nil.
+	CountWaitingRuns func(clustermap.SetID, admission.Class) (count int, isHardDisk bool)
 	// IsRunEnding reports whether this node has acknowledged the stop of a run. It may be nil.
 	IsRunEnding func(clustermap.RunID) bool
 	Now         func() time.Time      // the clock of the daily window; may be nil
@@ -111,6 +114,9 @@ func New(config Config) *Service {
 	}
 	if config.IsRunEnding == nil {
 		config.IsRunEnding = func(clustermap.RunID) bool { return false }
+	}
+	if config.CountWaitingRuns == nil {
+		config.CountWaitingRuns = func(clustermap.SetID, admission.Class) (int, bool) { return 0, false }
 	}
 	if config.Now == nil {
 		config.Now = time.Now

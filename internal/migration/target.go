@@ -10,8 +10,8 @@ import (
 	"github.com/poolstore/poolstore/internal/throttle"
 )
 
-// admissionInterval is how soon a waiting dispatch notices a higher rate or share.
-const admissionInterval = 100 * time.Millisecond
+// admissionInterval is how soon a waiting dispatch notices a higher rate or share, or a shorter queue.
+const admissionInterval = streamStartInterval
 
 // target holds the ranges that go to one set, and counts their batches and segments in flight.
 type target struct {
@@ -135,6 +135,9 @@ func (w *walk) tryAdmit(next *task) bool {
 	defer t.mutex.Unlock()
 	if t.taskCount >= taskLimit || t.encodedBytes >= maxInFlightEncodedBytes/int64(targetCount) ||
 		w.limiter.EstimateDuration(t.inFlight) >= durationLimit {
+		return false
+	}
+	if next.isStream && !w.sourceQueue.tryStartStream(t.taskCount == 0) {
 		return false
 	}
 	t.taskCount++

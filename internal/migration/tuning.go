@@ -28,7 +28,7 @@ const (
 	// Batches in key order grow further, since each opens, syncs and verifies extents whatever its size. This fills
 	// one at 80 KB/s for each source, and bounds the copies that a stop discards.
 	maxKeyOrderBatchDuration = 2 * time.Minute
-	// maxSegments bounds the ranges in the new location of one body.
+	// maxSegments bounds the ranges that a move adds to the location of one body.
 	maxSegments = 1024
 	// largeBodyBytes is the mean body size from which drives and network limit a range, and not the catalogs.
 	largeBodyBytes = 64 << 10
@@ -41,11 +41,18 @@ const (
 	maxReadBufferBytes = 12 * maxShardReadBytes
 )
 
+// A source on hard disks starts a further stream only while fewer than maxWaitingRuns wait for its leader's
+// disk: a fifth of a second. The reads of a new stream reach that disk within streamStartInterval.
+const (
+	maxWaitingRuns      = 4
+	streamStartInterval = 25 * time.Millisecond
+)
+
 // While there are clients, every node's link paces the walk.
 const (
 	// A paced worker is slower, so a target needs more streams for the same rate.
 	pacedStreamsPerSource = 2 * maxStreamsPerSource
-	pacedStreamsPerTarget = 2 * maxStreamsPerTarget
+	pacedStreamsPerTarget = 3 * maxStreamsPerTarget
 	// The logs limit small records. A set sends or receives a further batch while fewer than pacedWindowRecords
 	// wait for them, which lasts longer than a copy. Its flows divide that window, down to minWindowRecords.
 	pacedWindowRecords = 4 * maxBatchRecords
@@ -70,7 +77,7 @@ const (
 	// A stream is a batch in extent order or a segment. A target needs enough of them to fill its disks from nodes that
 	// send 200 MB/s. More would shorten each run of its write queue. A source's queue stays below two seconds.
 	maxStreamsPerSource = 32
-	maxStreamsPerTarget = 12
+	maxStreamsPerTarget = 8
 	// maxInFlightEncodedBytes bounds the leader's memory for batches.
 	maxInFlightEncodedBytes = 48 << 20
 	// inFlightDurationFactor times a batch's duration is in flight under a throttle: one batch for each

@@ -40,6 +40,7 @@ type walk struct {
 	limiter           *throttle.Limiter
 	workers           *workerPool
 	tasks             taskTracker
+	sourceQueue       sourceQueue
 	pauseCount        atomic.Int64
 	compactor         *repair.SourceCompactor
 	// borders counts the unfinished ranges that may share extents with slots that stay.
@@ -71,6 +72,7 @@ func (s *Service) runWalk(ctx context.Context, set *catalogserver.Set, run clust
 		return err
 	}
 	w := &walk{Service: s, set: set, startTime: time.Now(), workers: newWorkerPool()}
+	w.sourceQueue.countWaitingRuns = func() (int, bool) { return s.config.CountWaitingRuns(set.ID(), admission.ClassMove) }
 	w.capacityBytes = clusterMap.ComputeSetSpace(nil)[set.ID()].CapacityBytes
 	w.needsSpace = w.computeFreeFraction() < lowFreeFraction
 	w.ctx, w.cancel = context.WithCancelCause(ctx)

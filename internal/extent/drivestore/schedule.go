@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/poolstore/poolstore/internal/admission"
+	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/drive"
 	"github.com/poolstore/poolstore/internal/extent/protocol"
 )
@@ -44,6 +45,17 @@ func (s *store) runScheduledWrite(ctx context.Context, operation func(*drive.Run
 		}
 		return s.classifyWriteError(err)
 	})
+}
+
+// CountWaitingRuns returns how many runs of class wait for the drive of set, and whether that is a hard disk.
+func (s *Server) CountWaitingRuns(set clustermap.SetID, class admission.Class) (count int, isHardDisk bool) {
+	s.mutex.RLock()
+	attached := s.stores[set]
+	s.mutex.RUnlock()
+	if attached == nil {
+		return 0, false
+	}
+	return attached.scheduler.CountWaitingRuns(class), attached.scheduler.IsHardDisk()
 }
 
 // getReadBuffers returns the budget of a request's class. Clients never wait for memory that a paused run holds.

@@ -22,6 +22,7 @@ const (
 	maxDriveWriteQueueBytes = 64 << 20
 	maxNodeWriteQueueBytes  = 256 << 20
 	// Paced streams never fill the queue, so background writes wait up to maxCollectionTime for a sync or for most of it.
+	// They do not wait for an idle drive of a node without clients, whose seeks delay nobody.
 	maxCollectionTime = time.Second
 )
 
@@ -161,7 +162,8 @@ func (q *writeQueue) flushFiles() {
 func (q *writeQueue) collectWrites() {
 	ctx, cancel := context.WithTimeout(q.store.ctx, maxCollectionTime)
 	defer cancel()
-	for ctx.Err() == nil && q.canCollect() {
+	link := q.store.server.config.Transport.GetLink()
+	for ctx.Err() == nil && q.canCollect() && (link.HasClients() || !q.store.scheduler.IsIdle()) {
 		select {
 		case <-q.arrived:
 		case <-ctx.Done():
