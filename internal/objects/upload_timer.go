@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"sync"
 	"time"
 
 	"github.com/poolstore/poolstore/internal/catalog"
@@ -19,6 +20,8 @@ const (
 	maxStartWait = 16 * time.Second
 	// The sum restarts after each progressBytes of the body. Socket buffers hold less, so the client has seen progress.
 	progressBytes = 16 << 20
+	// minTimeoutCheckInterval bounds the checks of an upload that waits for its client just before its timeout.
+	minTimeoutCheckInterval = 100 * time.Millisecond
 	// slowUploadWait is the sum from which an upload is logged.
 	slowUploadWait = 10 * time.Second
 )
@@ -42,7 +45,11 @@ var stageNames = [stageCount]string{"admission", "receive", "buffer_wait", "stor
 // It is not safe for concurrent use. A nil uploadTimer does nothing.
 type uploadTimer struct {
 	source io.Reader
-	timer  *time.Timer
+	cancel context.CancelCauseFunc
+	// mutex orders checkTimeout with the changes of timer, stage, stageStart and waitTime.
+	mutex sync.Mutex
+	// timer fires no later than the timeout, which only moves later. So a change of stage does not reset it.
+	timer *time.Timer // nil after the upload
 
 	stage      uploadStage
 	stageStart time.Time
@@ -57,11 +64,32 @@ type uploadTimerKey struct{}
 // startUploadTimer returns a context that has the timer, which reads from source. The caller must call stop.
 func startUploadTimer(ctx context.Context, source io.Reader, arrivalTime time.Time) (_ context.Context, _ *uploadTimer, stop func()) {
 	ctx, cancel := context.WithCancelCause(ctx)
-	t := &uploadTimer{source: source, stageStart: arrivalTime, timer: time.AfterFunc(maxUploadWait, func() { cancel(errUploadTimeout) })}
+	t := &uploadTimer{source: source, stageStart: arrivalTime, cancel: cancel}
 	t.enterStage(stageStore)
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.timer = time.AfterFunc(maxUploadWait-t.waitTime, t.checkTimeout)
 	return context.WithValue(ctx, uploadTimerKey{}, t), t, func() {
 		t.enterStage(stageReceive)
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
+		t.timer.Stop()
+		t.timer = nil
 		cancel(nil)
+	}
+}
+
+func (t *uploadTimer) checkTimeout() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	remaining := maxUploadWait - t.waitTime
+	if t.stage != stageReceive {
+		remaining -= time.Since(t.stageStart)
+	}
+	if remaining <= 0 {
+		t.cancel(errUploadTimeout)
+	} else if t.timer != nil {
+		t.timer.Reset(max(remaining, minTimeoutCheckInterval))
 	}
 }
 
@@ -74,6 +102,8 @@ func (t *uploadTimer) enterStage(stage uploadStage) {
 	if t == nil {
 		return
 	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
 	now := time.Now()
 	elapsed := now.Sub(t.stageStart)
 	t.stageTimes[t.stage] += elapsed
@@ -81,11 +111,7 @@ func (t *uploadTimer) enterStage(stage uploadStage) {
 		t.waitTime += elapsed
 		t.longestWait = max(t.longestWait, t.waitTime)
 	}
-	if t.stage, t.stageStart = stage, now; stage == stageReceive {
-		t.timer.Stop()
-	} else {
-		t.timer.Reset(maxUploadWait - t.waitTime)
-	}
+	t.stage, t.stageStart = stage, now
 }
 
 // getWaitStart returns the time at which the sum would have been zero if the upload had only waited.
@@ -103,8 +129,9 @@ func (t *uploadTimer) recordProgress(byteCount int) {
 	}
 	if t.byteCount += byteCount; t.byteCount >= progressBytes {
 		t.enterStage(t.stage)
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
 		t.waitTime, t.byteCount = 0, 0
-		t.timer.Reset(maxUploadWait)
 	}
 }
 
