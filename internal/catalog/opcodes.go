@@ -52,6 +52,8 @@ const (
 	OpSkipExtentIDs
 	OpKeepExtents
 	OpReleaseKeptExtents
+	OpDeleteByID
+	OpDescribeDeleted
 )
 
 // OpRaiseFormat raises the format version of a set to that of the cluster map.

@@ -45,6 +45,15 @@ func listGuardGroups() []guardGroup {
 			{"listed.Contains(header.Bucket, header.Key)", "false && listed.Contains(header.Bucket, header.Key)"},
 			{" || !isInvisibleToListings(op)", ""},
 		}},
+		{"catalog/statemachine", "catalog/catalogserver UnreadDelete", [][2]string{
+			{" && !k.bucket.ObjectLock.Enabled", ""},
+			{" && !k.reader.state.settings.AppendOnlyKeys[k.AccessKey]", ""},
+			{" && e.highestReceipt.Compare(reply.UnreadSequence) < 0", ""},
+			{"a.queueRemoteDelete(entry.Key, entry.Value, stored)", ""},
+			{"discarded = stored", ""},
+			{"a.advancePosition() // each pending delete", "// each pending delete"},
+		}},
+		{"catalog/catalogclient", "catalog/catalogserver UnreadDelete", [][2]string{{"len(deleted) == 0", "true"}}},
 		{"replica", "MajorityRead", [][2]string{
 			{"missingCount > 0; pendingCount--", "missingCount > 1; pendingCount--"},
 			{"entry.GetType() != raftpb.EntryNormal || g.config.HasConflict == nil {\n\t\treturn true", "entry.GetType() != raftpb.EntryNormal {\nreturn false"},

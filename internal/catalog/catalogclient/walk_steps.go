@@ -67,11 +67,34 @@ func (c *WalkClient) requestReceipts(
 	return receipts, r.Finish()
 }
 
-// ReadReceipts returns the target's receipt for each entry, without importing anything.
+// ReadReceipts returns the target's receipt for each entry. It imports only the tiered versions that have a tombstone
+// there, because the entry that wrote it may not have known of their remote objects.
 func (c *WalkClient) ReadReceipts(
 	ctx context.Context, fence catalog.Fence, entries []catalog.WalkEntry,
 ) ([]catalog.Receipt, error) {
-	return c.requestReceipts(ctx, catalog.OpReadReceipts, fence, entries)
+	receipts, err := c.requestReceipts(ctx, catalog.OpReadReceipts, fence, entries)
+	if err != nil {
+		return nil, err
+	}
+	var deleted []catalog.WalkEntry
+	var deletedIndexes []int
+	for index, entry := range entries {
+		if receipts[index].IsTombstone() && catalog.IsTieredVersion(entry.Key, entry.Value) {
+			entry.Value = entry.Value.WithoutLocation()
+			deleted, deletedIndexes = append(deleted, entry), append(deletedIndexes, index)
+		}
+	}
+	if len(deleted) == 0 {
+		return receipts, nil
+	}
+	if _, err = c.Import(ctx, fence, deleted); errors.Is(err, catalog.ErrFull) {
+		for _, index := range deletedIndexes {
+			receipts[index] = catalog.Receipt{} // the source keeps these, and can still free the space of the others
+		}
+	} else if err != nil {
+		return nil, err
+	}
+	return receipts, nil
 }
 
 // CountTombstones returns the number of tombstones that a set stores in slots.

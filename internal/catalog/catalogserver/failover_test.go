@@ -115,8 +115,13 @@ func TestUnreachableSourceIsAnErrorOnlyWhereItMatters(t *testing.T) {
 
 		f.putVersion("key", "new")
 		f.requireBody("key", catalog.Selector{}, "new")
-		_, err = f.client.DeleteVersion(t.Context(), &catalog.DeleteRequest{Target: newTarget("key"), Version: old})
+		request := &catalog.DeleteRequest{Target: newTarget("key"), Version: old, Conditions: catalog.Conditions{IfMatch: "*"}}
+		_, err = f.client.DeleteVersion(t.Context(), request)
 		require.ErrorIs(t, err, catalog.ErrUnavailable)
+		request.Conditions = catalog.Conditions{}
+		_, err = f.client.DeleteVersion(t.Context(), request)
+		require.ErrorIs(t, err, catalog.ErrOutcomeUnknown, "only the source knows whether the version was a marker")
+		require.Zero(t, f.deleteVersion("key", old).Sequence, "the first delete has taken effect")
 	})
 }
 

@@ -25,8 +25,9 @@ const (
 // keyRequest is a key operation in progress on the owner's leader. Its steps run one
 // after another as callbacks, so it needs a goroutine only for a handoff, a dry run or a body.
 //
-//	write: append the body -> [dry run <-> read sources] -> propose
-//	read:  read barrier, beside [dry run <-> read sources] -> evaluate -> read the body
+//	write:  append the body -> [dry run <-> read sources] -> propose
+//	delete: dry run -> propose, beside [read sources]; or as a write, if the record could refuse it
+//	read:   read barrier, beside [dry run <-> read sources] -> evaluate -> read the body
 //
 // A dry run discovers which source records the operation needs, and prefetches the
 // owner's. If the final evaluation needs more, the request returns to reading sources.
@@ -140,7 +141,7 @@ func (q *keyRequest) startOperation() {
 	case needsDryRun:
 		go q.writeWithSources(nil)
 	default:
-		q.proposeWrite()
+		q.proposeWrite(q.handleApplied)
 	}
 }
 

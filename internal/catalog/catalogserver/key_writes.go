@@ -3,6 +3,7 @@ package catalogserver
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/catalog/statemachine"
@@ -36,17 +37,44 @@ func (q *keyRequest) writeWithSources(missing *statemachine.SourceQuery) {
 		q.finish(nil, err)
 		return
 	}
-	q.proposeWrite()
+	if deferred := q.GetDeferredQuery(); deferred != nil {
+		q.deleteBesideSourceRead(deferred)
+	} else {
+		q.proposeWrite(q.handleApplied)
+	}
 }
 
-func (q *keyRequest) proposeWrite() {
+func (q *keyRequest) proposeWrite(done func(result any, err error)) {
 	if err := q.set.checkWriteQuorum(); err != nil {
-		q.handleApplied(nil, err)
+		done(nil, err)
 		return
 	}
 	now := q.set.server.config.Now().UnixNano()
 	var buffer [512]byte // stays on the stack, because ProposeAsync copies the command
-	q.set.group.ProposeAsync(q.set.store.EncodeKeyWrite(buffer[:0], &q.KeyOperation, now), q.handleApplied)
+	q.set.group.ProposeAsync(q.set.store.EncodeKeyWrite(buffer[:0], &q.KeyOperation, now), done)
+}
+
+// deleteBesideSourceRead commits an OpDeleteByID, and meanwhile reads the source's record for its reply.
+func (q *keyRequest) deleteBesideSourceRead(deferred *statemachine.SourceQuery) {
+	var result any
+	applied := make(chan error, 1)
+	q.proposeWrite(func(appliedResult any, err error) {
+		result = appliedResult
+		applied <- err
+	})
+	readErr := q.readSources(deferred)
+	err := <-applied
+	q.stageStartTime = time.Time{} // the rest of the wait is not that of a commit
+	reply, replyErr := catalog.DecodeDeleteReply(statemachine.UnpackResult(result, err))
+	switch {
+	case replyErr != nil || !reply.IsUnread():
+		q.handleApplied(result, err)
+	case readErr != nil:
+		concluded, err := reply.Conclude(readErr)
+		q.finish(catalog.DeleteReply{WriteResult: concluded}.Encode(), err)
+	default:
+		q.finish(q.CompleteDeleteReply(reply).Encode(), nil)
+	}
 }
 
 func (q *keyRequest) handleApplied(result any, err error) {

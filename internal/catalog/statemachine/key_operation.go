@@ -17,6 +17,7 @@ type KeyOperation struct {
 
 	sourceRecords sourceRecords
 	hasPassedGap  bool
+	deferredQuery *SourceQuery // of the last evaluation
 }
 
 // KeyOutcome is the result of evaluating or applying a key operation.
@@ -37,6 +38,9 @@ func NewKeyOutcome(reply []byte, err error) (KeyOutcome, error) {
 
 // HasPassedGap reports whether an evaluation has stepped over many deleted versions.
 func (q *KeyOperation) HasPassedGap() bool { return q.hasPassedGap }
+
+// GetDeferredQuery returns the source read that CompleteDeleteReply needs according to the last evaluation, or nil.
+func (q *KeyOperation) GetDeferredQuery() *SourceQuery { return q.deferredQuery }
 
 // CheckAdmission returns the error with which the locally applied state would refuse the operation.
 func (s *Store) CheckAdmission(q *KeyOperation) error {
@@ -95,7 +99,7 @@ func (s *Store) Evaluate(q *KeyOperation, now int64, isCurrent bool) (KeyOutcome
 			prefetch: q.sourceRecords.prefetch,
 		}
 	}
-	q.hasPassedGap = q.hasPassedGap || k.hasNewGap
+	q.hasPassedGap, q.deferredQuery = q.hasPassedGap || k.hasNewGap, k.deferredQuery
 	if k.hasNewGap && isCurrent {
 		s.readerGaps.put(k.getVersionPrefix(), k.gaps)
 		q.sourceRecords.gaps = k.gaps

@@ -50,7 +50,7 @@ func (k *keyContext) getRecord(key record.Key) (*mergedRecord, error) {
 	if k.mayBeOnSource(key.Sequence()) {
 		page, upper := k.sourceRecords.findPage(key), record.GetSuccessor(key)
 		if page == nil {
-			return nil, &missingSourceError{lower: key, upper: upper, limit: 1}
+			return nil, (*missingSourceError)(newRecordQuery(key))
 		}
 		copies = page.entries[page.findEntry(key):page.findEntry(upper)]
 	}

@@ -157,6 +157,10 @@ func getCoreOperation(op catalog.Opcode) operation {
 		return operation{keyWrite: newEntryHandler(decodePut, evaluatePut)}
 	case catalog.OpDeleteVersion:
 		return operation{keyWrite: newEntryHandler(decodeDelete, evaluateDelete)}
+	case catalog.OpDeleteByID:
+		return operation{keyWrite: newEntryHandler(decodeDeleteByID, evaluateDeleteByID), minFormat: clustermap.FormatVersion3}
+	case catalog.OpDescribeDeleted:
+		return operation{keyRead: evaluateDescribeDeleted, ignoresBucket: true}
 	case catalog.OpUpdateVersion:
 		return operation{keyWrite: newEntryHandler(decodeUpdate, evaluateUpdate)}
 	}

@@ -19,7 +19,7 @@ const maxRecentRemovals = 256
 // after it has opened its iterator, so it includes every removal that the view shows.
 type removalHistory struct {
 	bounds catalog.ReceiptBounds // of all removals; the only field that is stored in the database
-	// With recent and olderBounds, a listing depends only on the removals in its own key range.
+	// With recent and olderBounds, a read depends only on the removals in its own key range.
 	recent      []recentRemoval
 	olderBounds catalog.ReceiptBounds // of the removals that are not in recent
 	// firstKeys has a lower bound of the records in some partitions without an owned slot. A scan that

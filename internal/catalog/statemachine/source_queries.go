@@ -1,6 +1,7 @@
 package statemachine
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"sync"
@@ -47,6 +48,11 @@ func decodeSourceRequest(payload []byte) (sourceRequest, error) {
 		r.Uvarint()
 	}
 	return q, r.Finish()
+}
+
+// mayOverlap reports whether the answer may depend on a database key in [lower, upper).
+func (q *SourceQuery) mayOverlap(lower, upper []byte) bool {
+	return q.isNullLookup || bytes.Compare(lower, q.upper) < 0 && bytes.Compare(q.lower, upper) < 0
 }
 
 func (q *sourceRequest) encodeReply(page []byte, highestReceipt record.Sequence) []byte {
@@ -135,7 +141,7 @@ func serveReadSource(s *Store, payload []byte) (reply []byte, err error) {
 		}
 		// A source that has released or regained the slot no longer has its bound.
 		if isStillSealed := state.Status == catalog.SlotSealed && request.sealEpoch == state.Epoch; isStillSealed {
-			highestReceipt = view.history.bounds.FindHighestSequence(
+			highestReceipt = view.history.findBounds(request.mayOverlap).FindHighestSequence(
 				clustermap.SlotRange{First: request.slot, Last: request.slot})
 		}
 		lower, upper := request.lower, request.upper

@@ -55,6 +55,10 @@ type SourceQuery struct {
 	isNullLookup bool // lower is a version prefix, and only its null version is needed
 }
 
+func newRecordQuery(key record.Key) *SourceQuery {
+	return &SourceQuery{lower: key, upper: record.GetSuccessor(key), limit: 1}
+}
+
 // missingSourceError ends an evaluation that lacks source records. NewKeyOutcome turns it into a result.
 type missingSourceError SourceQuery
 

@@ -199,7 +199,7 @@ func (s *Store) GetRefusalLevel(q *KeyOperation) reserve.Level {
 			return reserve.LevelScarce // a marker is a new record, but clients and lifecycle rules delete with it
 		}
 		return reserve.LevelExhausted
-	case catalog.OpAbortUpload, catalog.OpCompleteUpload, catalog.OpCommitTransition, catalog.OpAbandonTransition,
+	case catalog.OpDeleteByID, catalog.OpAbortUpload, catalog.OpCompleteUpload, catalog.OpCommitTransition, catalog.OpAbandonTransition,
 		catalog.OpFinishTask:
 		return reserve.LevelExhausted // each removes records
 	case catalog.OpUpdateVersion, catalog.OpBeginTransition:

@@ -37,6 +37,10 @@ func (k *keyContext) deleteVersion(selector catalog.Selector, bypassGovernance b
 	if version == nil {
 		return catalog.WriteResult{Versioning: k.bucket.Versioning}, err
 	}
+	return k.deleteRecord(version, bypassGovernance)
+}
+
+func (k *keyContext) deleteRecord(version *mergedRecord, bypassGovernance bool) (catalog.WriteResult, error) {
 	if k.reader.state.settings.AppendOnlyKeys[k.AccessKey] && !version.value.IsMarker() {
 		return catalog.WriteResult{}, catalog.ErrAppendOnly
 	}

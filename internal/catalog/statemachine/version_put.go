@@ -82,9 +82,13 @@ func (k *keyContext) addDefaultRetention(value record.Value) (record.Value, erro
 
 // describeVersion returns the result of a write that changed or deleted version.
 func (k *keyContext) describeVersion(version *mergedRecord) catalog.WriteResult {
-	value, summary := version.value, version.value.DecodeSummary()
+	return describeRecord(version.key, version.value, k.bucket.Versioning)
+}
+
+func describeRecord(key record.Key, value record.Value, versioning clustermap.Versioning) catalog.WriteResult {
+	summary := value.DecodeSummary()
 	return catalog.WriteResult{
-		Sequence: version.key.Sequence(), Null: value.IsNull(), Marker: value.IsMarker(), ModTime: summary.ModTime,
-		Versioning: k.bucket.Versioning, ForeignID: summary.Foreign.ID,
+		Sequence: key.Sequence(), Null: value.IsNull(), Marker: value.IsMarker(), ModTime: summary.ModTime,
+		Versioning: versioning, ForeignID: summary.Foreign.ID,
 	}
 }

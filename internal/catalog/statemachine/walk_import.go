@@ -52,6 +52,9 @@ func applyImport(a *applyContext, command importCommand) ([]byte, error) {
 		if err == nil && !bytes.Equal(merged.Bytes(), stored.Bytes()) {
 			a.putRecord(entry.Key, stored, merged)
 		}
+		if merged.IsTombstone() {
+			a.queueRemoteDelete(entry.Key, entry.Value, stored)
+		}
 	})
 	return nil, nil
 }

@@ -1,0 +1,177 @@
+package catalogserver_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/catalog/catalogtest"
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/record"
+	"github.com/poolstore/poolstore/internal/rpc/rpctest"
+)
+
+func (f *fixture) putMarker(key string) catalog.Selector {
+	return catalog.Selector{Sequence: f.deleteVersion(key, catalog.Selector{}).Sequence}
+}
+
+func (f *fixture) putTieredVersion(key, remoteObject string) catalog.Selector {
+	result, err := f.client.PutVersion(f.t.Context(), &catalog.PutRequest{
+		Target: newTarget(key), Immutable: record.Immutable{Size: 1},
+		Mutable: record.Mutable{Remote: record.Remote{Tier: "COLD", Object: remoteObject}},
+	})
+	require.NoError(f.t, err)
+	return catalog.Selector{Sequence: result.Sequence}
+}
+
+func (f *fixture) listPendingDeletes(set clustermap.SetID) (remoteObjects []string) {
+	_, err := f.WaitForLeader(set).Set.ScanTasks(nil, func(task *catalog.Task) bool {
+		require.Equal(f.t, record.KindPendingDelete, task.Kind)
+		remoteObjects = append(remoteObjects, task.Remote.Object)
+		return true
+	})
+	require.NoError(f.t, err)
+	return remoteObjects
+}
+
+func (f *fixture) startDelete(key string, version catalog.Selector) func() (catalog.WriteResult, error) {
+	var result catalog.WriteResult
+	done := make(chan error, 1)
+	go func() {
+		var err error
+		result, err = f.client.DeleteVersion(f.t.Context(), &catalog.DeleteRequest{Target: newTarget(key), Version: version})
+		done <- err
+	}()
+	return func() (catalog.WriteResult, error) {
+		err := <-done
+		return result, err
+	}
+}
+
+func TestVersionDeleteTakesNoFurtherRoundTripInAMove(t *testing.T) {
+	runWithFixture(t, 2, func(t *testing.T, f *fixture) {
+		atRest, absent := f.putVersion("at rest", ""), f.putVersion("absent", "")
+		versions := map[string]catalog.Selector{
+			"version": f.putVersion("version", ""), "tiered": f.putTieredVersion("tiered", "object"),
+			"marker": f.putMarker("marker"), "moved marker": f.putMarker("moved marker"), "absent": absent,
+		}
+		f.deleteVersion("absent", absent)
+		f.openConnections()
+		require.Equal(t, 2, f.measureCost(func() { f.deleteVersion("at rest", atRest) }).roundTrips)
+		f.startDecommission()
+		f.moveKey("moved marker")
+		f.putMarker("other") // the gateway learns the position of set 2
+		for key, version := range versions {
+			var result catalog.WriteResult
+			require.Equal(t, 2, f.measureCost(func() { result = f.deleteVersion(key, version) }).roundTrips, key)
+			require.Equal(t, key == "marker" || key == "moved marker", result.Marker, key)
+			require.Equal(t, key == "absent", result.Sequence.IsZero(), key)
+			_, err := f.getVersion(key, version)
+			require.ErrorIs(t, err, catalog.ErrNoSuchVersion, key)
+
+			cost := f.measureCost(func() { require.Zero(t, f.deleteVersion(key, version).Sequence, key) })
+			require.Empty(t, cost.addresses[catalog.OpReadSource], key)
+		}
+	})
+}
+
+func TestUnreadDeleteIsNotUsedWhereTheRecordCanRefuse(t *testing.T) {
+	runWithFixture(t, 2, func(t *testing.T, f *fixture) {
+		const lockedBucket, appendKey = testBucket + 1, "append"
+		f.UpdateSettings(func(settings *clustermap.Settings) {
+			settings.Buckets["locked"] = &clustermap.Bucket{
+				ID: lockedBucket, Versioning: clustermap.VersioningEnabled, ObjectLock: clustermap.ObjectLock{Enabled: true},
+			}
+			settings.Keys[appendKey] = &clustermap.AccessKey{Permission: clustermap.PermissionAppend}
+		})
+		held := &catalog.PutRequest{Target: catalog.Target{Bucket: lockedBucket, Key: "key"}, Mutable: record.Mutable{LegalHold: true}}
+		result, err := f.client.PutVersion(t.Context(), held)
+		require.NoError(t, err)
+		version := f.putVersion("key", "")
+		f.startDecommission()
+		_, err = f.client.DeleteVersion(t.Context(),
+			&catalog.DeleteRequest{Target: held.Target, Version: catalog.Selector{Sequence: result.Sequence}})
+		require.ErrorIs(t, err, catalog.ErrObjectLocked)
+		_, err = f.client.DeleteVersion(t.Context(),
+			&catalog.DeleteRequest{Target: catalog.Target{Bucket: testBucket, Key: "key", AccessKey: appendKey}, Version: version})
+		require.ErrorIs(t, err, catalog.ErrAppendOnly)
+		f.requireBody("key", version, "")
+	})
+}
+
+func TestUnreadDeleteDescribesItsMarkerAfterALostReply(t *testing.T) {
+	runWithFixture(t, 2, func(t *testing.T, f *fixture) {
+		marker := f.putMarker("key")
+		f.startDecommission()
+		f.putMarker("other")
+		leader := f.WaitForLeader(2).ID
+		f.delayRequestsToSource(leader, time.Second)
+		awaitResult := f.startDelete("key", marker)
+		time.Sleep(100 * time.Millisecond)
+		require.EqualValues(t, 1, f.WaitForLeader(2).Set.CountTombstones(catalogtest.GetAllSlots()))
+		f.Network.Pause(rpctest.GetAddress(leader))
+		result, err := awaitResult()
+		require.NoError(t, err)
+		require.True(t, result.Marker)
+	})
+}
+
+func TestUnreadDeleteIsUnknownOnlyIfTheWalkHasOvertakenItsRead(t *testing.T) {
+	for movedKey, expectedErr := range map[string]error{"key": catalog.ErrOutcomeUnknown, "other": nil} {
+		runWithFixture(t, 2, func(t *testing.T, f *fixture) {
+			marker := f.putMarker("key")
+			f.putMarker("other")
+			f.startDecommission()
+			f.putMarker("third")
+			f.delayRequestsToSource(f.WaitForLeader(2).ID, 200*time.Millisecond)
+			awaitResult := f.startDelete("key", marker)
+			time.Sleep(5 * roundTrip)
+			f.moveKey(movedKey)
+			result, err := awaitResult()
+			require.ErrorIs(t, err, expectedErr)
+			require.Equal(t, err == nil, result.Marker)
+		})
+	}
+}
+
+func TestUnreadDeleteLeavesTheRemoteDeletesToTheWalk(t *testing.T) {
+	for name, removeRecords := range map[string]func(*fixture){
+		"by an import": func(f *fixture) { f.moveKey("key") },
+		"by receipts alone": func(f *fixture) {
+			fence, entries := f.listWalkEntries("key")
+			receipts, err := f.client.ReadReceipts(f.t.Context(), fence, entries)
+			require.NoError(f.t, err)
+			require.NoError(f.t, f.client.Remove(f.t.Context(), fence, entries, receipts))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithFixture(t, 2, func(t *testing.T, f *fixture) {
+				first, second := f.putTieredVersion("key", "first"), f.putTieredVersion("key", "second")
+				f.putTieredVersion("key", "live")
+				f.startDecommission()
+				f.deleteVersion("key", first)
+				f.deleteVersion("key", second)
+				require.Empty(t, f.listPendingDeletes(2))
+				removeRecords(f)
+				require.ElementsMatch(t, []string{"first", "second"}, f.listPendingDeletes(2))
+			})
+		})
+	}
+}
+
+func TestUnreadDeleteQueuesItsRemoteDeleteAfterAReversal(t *testing.T) {
+	runWithFixture(t, 2, func(t *testing.T, f *fixture) {
+		version := f.putTieredVersion("key", "object")
+		f.startDecommission()
+		f.deleteVersion("key", version)
+		f.HandOff(catalogtest.GetAllSlots(), 1)
+		fence, entries := f.listWalkEntries("key")
+		fence.Source = clustermap.Source{Set: 2, SealEpoch: f.View.GetMap().Epoch}
+		entries[0].Value = record.NewTombstone(fence.Slots.First)
+		_, err := f.client.Import(t.Context(), fence, entries)
+		require.NoError(t, err)
+		require.Equal(t, []string{"object"}, f.listPendingDeletes(1))
+	})
+}
