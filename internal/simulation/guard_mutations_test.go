@@ -50,8 +50,8 @@ func listGuardGroups() []guardGroup {
 			{" && !k.reader.state.settings.AppendOnlyKeys[k.AccessKey]", ""},
 			{" && e.highestReceipt.Compare(reply.UnreadSequence) < 0", ""},
 			{"a.queueRemoteDelete(entry.Key, entry.Value, stored)", ""},
-			{"discarded = stored", ""},
-			{"a.advancePosition() // each pending delete", "// each pending delete"},
+			{"key.Kind() == record.KindVersion && stored.IsLive()", "false"},
+			{"a.advancePosition()\n\tmutable, err", "mutable, err"},
 		}},
 		{"catalog/catalogclient", "catalog/catalogserver UnreadDelete", [][2]string{{"len(deleted) == 0", "true"}}},
 		{"replica", "MajorityRead", [][2]string{

@@ -110,18 +110,20 @@ func evaluateDescribeDeleted(k *keyContext, payload []byte) ([]byte, error) {
 // queueRemoteDelete follows an import's merge of two copies of a record, if the result is a tombstone. The entry that
 // wrote the tombstone may have queued the remote object too. Deleting it twice is harmless: names are never reused.
 func (a *applyContext) queueRemoteDelete(key record.Key, imported, stored record.Value) {
-	discarded := imported
+	discarded, mayBeTiered := imported, catalog.IsTieredVersion(key, imported)
 	if imported.IsTombstone() {
-		discarded = stored
+		discarded, mayBeTiered = stored, key.Kind() == record.KindVersion && stored.IsLive()
 	}
-	if a.formatVersion < clustermap.FormatVersion3 || !catalog.IsTieredVersion(key, discarded) {
+	if a.formatVersion < clustermap.FormatVersion3 || !mayBeTiered {
 		return
 	}
+	// Each pending delete of one object key needs a sequence of its own. The position must not depend on
+	// the contents of stored, which may be corrupt on one replica.
+	a.advancePosition()
 	mutable, err := discarded.DecodeMutable()
-	if err != nil {
+	if err != nil || !mutable.IsTiered() {
 		return
 	}
-	a.advancePosition() // each pending delete of one object key needs a sequence of its own
 	pending := record.Record{Identity: key.DecodeIdentity(discarded.Slot()), Mutable: record.Mutable{Remote: mutable.Remote}}
 	pending.Kind, pending.ModTime = record.KindPendingDelete, a.lastTime
 	pending.Sequence = record.Sequence{Epoch: a.state.Slots.GetState(pending.Slot).Epoch, Position: a.position}
