@@ -45,8 +45,10 @@ var driveQueue = queuewait.NewQueue("drive")
 //   - One background run has the disk at a time, so its transfers are sequential. It starts only when
 //     no client is using the disk, and pauses between two transfers only while one is.
 //   - A class earns credit at the rate of its guaranteed share while it has work, and spends it while it has
-//     the disk to itself. With a credit of guaranteedSlice it starts despite the clients, and new clients
-//     wait until the credit is spent. The clients that have waited then go next.
+//     the disk to itself. With a credit of guaranteedSlice it goes before the other background classes.
+//   - Background work as a whole earns the shares of those classes in the same way. With a credit of guaranteedSlice
+//     it starts despite the clients, and new clients wait until the credit is spent. The clients that have waited
+//     then go next. So a class that has only waited for another class does not delay clients.
 //
 // On any other device every run starts at once, and a gate spaces the requests of background runs evenly.
 // The Scheduler measures which kind it has (see deviceModel).
@@ -68,12 +70,13 @@ type Scheduler struct {
 	lastClientTime  time.Time
 	// exclusive is the background run that has a hard disk.
 	exclusive *Run
-	// guaranteed is the class that keeps clients waiting while it spends its credit, or admission.ClassClient.
-	guaranteed  admission.Class
-	credits     [admission.ClassCount]time.Duration
-	usedTimes   [admission.ClassCount]time.Duration
-	accountTime time.Time
-	creditTimer *time.Timer
+	// isGuaranteed is set while background work keeps clients waiting and spends totalCredit.
+	isGuaranteed bool
+	totalCredit  time.Duration
+	credits      [admission.ClassCount]time.Duration
+	usedTimes    [admission.ClassCount]time.Duration
+	accountTime  time.Time
+	creditTimer  *time.Timer
 }
 
 // NewScheduler returns the Scheduler of a drive on the node of nodeGate. It starts no goroutine.
@@ -156,7 +159,7 @@ func (s *Scheduler) yield(run *Run) error {
 	s.accountElapsedTime()
 	isContended := s.clientCount+len(s.waiting[admission.ClassClient]) > 0
 	mayContinue := s.exclusive == run && run.usedTime < maxRunTime &&
-		(!isContended || s.guaranteed == run.class && s.credits[run.class] > 0)
+		(!isContended || s.isGuaranteed && s.totalCredit > 0)
 	if run.class == admission.ClassClient || !s.device.isHardDisk || mayContinue {
 		s.mutex.Unlock()
 		return nil
@@ -211,7 +214,7 @@ func (s *Scheduler) activateRun(class admission.Class) *Run {
 // startRuns starts the waiting runs that may start now.
 func (s *Scheduler) startRuns() {
 	if !s.device.isHardDisk {
-		s.exclusive, s.guaranteed = nil, admission.ClassClient
+		s.exclusive, s.isGuaranteed = nil, false
 		for class := range admission.ClassCount {
 			count := &s.backgroundCount
 			if class == admission.ClassClient {
@@ -223,26 +226,25 @@ func (s *Scheduler) startRuns() {
 		}
 		return
 	}
-	if s.guaranteed != admission.ClassClient {
-		if s.exclusive == nil && len(s.waiting[s.guaranteed]) > 0 && s.credits[s.guaranteed] > 0 {
-			s.exclusive = s.activateRun(s.guaranteed)
+	class, totalShare := s.selectClass()
+	if s.isGuaranteed {
+		if s.exclusive == nil && class != admission.ClassClient && s.totalCredit > 0 {
+			s.exclusive = s.activateRun(class)
 		}
 		if s.exclusive != nil {
 			return
 		}
-		s.guaranteed = admission.ClassClient
+		s.isGuaranteed = false
 	}
 	for len(s.waiting[admission.ClassClient]) > 0 && s.clientCount < maxHardDiskClients {
 		s.activateRun(admission.ClassClient)
 	}
-	if s.backgroundCount > 0 {
+	if s.backgroundCount > 0 || class == admission.ClassClient {
 		return
 	}
-	class, delay := s.selectClass()
-	switch {
-	case class == admission.ClassClient:
-	case delay <= 0:
-		s.exclusive, s.guaranteed = s.activateRun(class), class
+	switch delay := time.Duration(float64(guaranteedSlice-s.totalCredit) / totalShare); {
+	case delay < time.Millisecond:
+		s.exclusive, s.isGuaranteed = s.activateRun(class), true
 	case s.clientCount == 0:
 		s.exclusive = s.activateRun(class)
 	case s.creditTimer == nil:
@@ -253,23 +255,17 @@ func (s *Scheduler) startRuns() {
 }
 
 // selectClass returns the first waiting background class that has the credit for a slice, or else the first
-// that waits, or else admission.ClassClient. delay is the time until a waiting class has that credit.
-func (s *Scheduler) selectClass() (selected admission.Class, delay time.Duration) {
-	for class := admission.ClassClient + 1; class < admission.ClassCount; class++ {
+// that waits, or else admission.ClassClient. totalShare is the sum of the shares of those that wait.
+func (s *Scheduler) selectClass() (selected admission.Class, totalShare float64) {
+	for class := admission.ClassCount - 1; class > admission.ClassClient; class-- {
 		if len(s.waiting[class]) == 0 {
 			continue
 		}
-		remaining := time.Duration(float64(guaranteedSlice-s.credits[class]) / class.GetShare())
-		switch {
-		case remaining < time.Millisecond:
-			return class, 0
-		case selected == admission.ClassClient:
-			selected, delay = class, remaining
-		default:
-			delay = min(delay, remaining)
+		if totalShare += class.GetShare(); s.credits[class] >= guaranteedSlice || s.credits[selected] < guaranteedSlice {
+			selected = class
 		}
 	}
-	return selected, delay
+	return selected, totalShare
 }
 
 func (s *Scheduler) checkCredits() {
@@ -291,20 +287,29 @@ func (s *Scheduler) accountElapsedTime() {
 		s.usedTimes[admission.ClassClient] += elapsed
 		s.device.postponeCachedWrites(previous, elapsed)
 	}
+	var totalShare float64
+	var totalUsedTime time.Duration
 	for class := admission.ClassClient + 1; class < admission.ClassCount; class++ {
-		share, isExclusive := class.GetShare(), s.exclusive != nil && s.exclusive.class == class
-		credit := s.credits[class]
-		if isExclusive || len(s.waiting[class]) > 0 {
-			credit += time.Duration(share * float64(elapsed))
+		isExclusive := s.exclusive != nil && s.exclusive.class == class
+		if !isExclusive && len(s.waiting[class]) == 0 {
+			continue
 		}
+		var usedTime time.Duration
 		if isExclusive && s.clientCount == 0 {
-			credit -= elapsed
+			usedTime, totalUsedTime = elapsed, elapsed
 			s.usedTimes[class] += elapsed
 			s.exclusive.usedTime += elapsed
 		}
-		limit := max(time.Duration(share*float64(shareWindow)), 2*guaranteedSlice)
-		s.credits[class] = min(max(credit, -limit), limit)
+		totalShare += class.GetShare()
+		s.credits[class] = updateCredit(s.credits[class], class.GetShare(), elapsed, usedTime)
 	}
+	s.totalCredit = updateCredit(s.totalCredit, totalShare, elapsed, totalUsedTime)
+}
+
+// updateCredit returns credit after its owner has had work for elapsed, and the disk for usedTime.
+func updateCredit(credit time.Duration, share float64, elapsed, usedTime time.Duration) time.Duration {
+	limit := max(time.Duration(share*float64(shareWindow)), 2*guaranteedSlice)
+	return min(max(credit+time.Duration(share*float64(elapsed))-usedTime, -limit), limit)
 }
 
 // updateDevice passes a measurement to the device model.

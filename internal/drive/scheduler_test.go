@@ -176,3 +176,30 @@ func TestNothingWaitsOnAnSSD(t *testing.T) {
 	require.Equal(t, 100*time.Microsecond, slices.Max(load.latencies))
 	require.GreaterOrEqual(t, load.byteCount[admission.ClassScrub].Load(), int64(4*10_000*drive.TransferBytes))
 }
+
+func TestClassThatWaitsForAnotherDoesNotInterruptClients(t *testing.T) {
+	runClasses := func(classes ...admission.Class) *schedulerLoad {
+		return runLoad(t, false, func(l *schedulerLoad) {
+			l.startClients(5)
+			for _, class := range classes {
+				l.startStreams(class, 2)
+			}
+		})
+	}
+	alone, shared := runClasses(), runClasses(admission.ClassStaging, admission.ClassMove, admission.ClassCompaction)
+	require.LessOrEqual(t, shared.getP99(), alone.getP99()+2*testSeekTime)
+	require.InDelta(t, 0.15, shared.getShare(admission.ClassMove), 0.04)
+}
+
+func TestClassesShareASaturatedDisk(t *testing.T) {
+	classes := []admission.Class{admission.ClassStaging, admission.ClassMove, admission.ClassScrub}
+	load := runLoad(t, false, func(l *schedulerLoad) {
+		l.startClients(200)
+		for _, class := range classes {
+			l.startStreams(class, 2)
+		}
+	})
+	for _, class := range classes {
+		require.InEpsilon(t, class.GetShare(), load.scheduler.GetUsedTime(class).Seconds()/testDuration.Seconds(), 0.15, "%v", class)
+	}
+}
