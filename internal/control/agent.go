@@ -15,6 +15,8 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/control/internal/clusterhealth"
+	"github.com/poolstore/poolstore/internal/control/internal/controlstate"
 )
 
 // Agent is one node's part of the control plane. It implements clustermap.View.
@@ -82,7 +84,7 @@ func NewAgent(config Config) (*Agent, error) {
 	a.enrollment = enrollment{agentPart: part}
 	a.refresher = refresher{agentPart: part, wakeup: make(chan struct{}, 1)}
 	a.addresses = addressBook{agentPart: part}
-	a.reporter = nodeReporter{agentPart: part, incarnation: NewOperationID()}
+	a.reporter = nodeReporter{agentPart: part, incarnation: controlstate.NewOperationID()}
 	a.voterHost = voterHost{agentPart: part}
 	a.recoverer = groupRecoverer{part}
 	if config.Registerer != nil {
@@ -129,7 +131,7 @@ func (a *Agent) registerHandlers() {
 	handleMethod(transport, methodPrepareRecovery, a.recoverer.handlePrepareRecovery)
 	handleMethod(transport, methodExchangeAddresses, a.addresses.handleExchangeAddresses)
 	handleMethod(transport, methodGetReplicaStatus, a.recoverer.handleGetReplicaStatus)
-	handleMethod(transport, methodDescribeBuild, func(context.Context, struct{}) (Build, error) {
+	handleMethod(transport, methodDescribeBuild, func(context.Context, struct{}) (clusterhealth.Build, error) {
 		return a.reporter.describeBuild(), nil
 	})
 	handleOnLeader(a, methodSync, (*coordinator).handleSync)
@@ -283,7 +285,7 @@ func (a *Agent) hasJoined() bool {
 	}
 }
 
-func (a *Agent) handlePublish(_ context.Context, p *publication) (nodeReport, error) {
+func (a *Agent) handlePublish(_ context.Context, p *publication) (clusterhealth.NodeReport, error) {
 	err := a.adoptPublication(p)
 	if err == nil && !a.hasJoined() {
 		err = errors.New("the node's services failed to start; see its log")

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/control/internal/controlstate"
 	"github.com/poolstore/poolstore/internal/drive"
 )
 
@@ -61,6 +62,6 @@ func (a *Agent) CheckDriveOwner(filesystem drive.FS) error {
 func (a *Agent) persistView(id clustermap.NodeID) error {
 	view := a.view.Load()
 	return a.store.storeView(a.ctx, a.listWorkingDrives(), view.stamp.Version, func() ([]byte, error) {
-		return encodeDocument(view.buildPublication(id, stamp{}))
+		return encodeDocument(view.buildPublication(id, controlstate.Stamp{}))
 	})
 }

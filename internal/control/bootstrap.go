@@ -9,11 +9,14 @@ import (
 	"fmt"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/control/internal/clusterhealth"
+	"github.com/poolstore/poolstore/internal/control/internal/controlstate"
+	"github.com/poolstore/poolstore/internal/control/internal/policy"
 )
 
 // createCluster installs the first map on the selected servers, whose voters then
 // form the control group. The request's ID becomes the cluster ID, so a retry is recognized.
-func (e *enrollment) createCluster(ctx context.Context, request Request) error {
+func (e *enrollment) createCluster(ctx context.Context, request controlstate.Request) error {
 	if e.agent.GetNodeID() != 0 {
 		if e.agent.GetMap().ClusterID == request.ID {
 			return nil
@@ -38,14 +41,14 @@ func (e *enrollment) createCluster(ctx context.Context, request Request) error {
 		return err
 	}
 	m.FormatVersion = chooseFirstFormat(spec.Nodes)
-	view, err := (&viewState{}).deriveFromState(&state{Map: m, Settings: settings})
+	view, err := (&viewState{}).deriveFromState(&controlstate.State{Map: m, Settings: settings})
 	if err != nil {
 		return err
 	}
 	if m.GetNodeByName(e.config.Name) == nil {
 		return fmt.Errorf("server %s is not in the first pool; send `cluster init` to a server that is", e.config.Name)
 	}
-	if err := checkServerFormats(spec.Nodes, m); err != nil {
+	if err := policy.CheckServerFormats(spec.Nodes, m); err != nil {
 		return err
 	}
 	if err := e.reserveServers(ctx, spec.Nodes, claim{ClusterID: m.ClusterID}); err != nil {
@@ -54,9 +57,9 @@ func (e *enrollment) createCluster(ctx context.Context, request Request) error {
 	// From here on the caller's cancellation is ignored. The leader delivers the map to a server that misses it.
 	ctx, cancel := context.WithTimeout(e.ctx, reservationLifetime)
 	defer cancel()
-	_, errs := mapConcurrently(m.Nodes, func(node clustermap.Node) (nodeReport, error) {
-		return callNode[nodeReport](ctx, e.config.Transport, node.Address, methodPublish,
-			view.buildPublication(node.ID, stamp{}))
+	_, errs := mapConcurrently(m.Nodes, func(node clustermap.Node) (clusterhealth.NodeReport, error) {
+		return callNode[clusterhealth.NodeReport](ctx, e.config.Transport, node.Address, methodPublish,
+			view.buildPublication(node.ID, controlstate.Stamp{}))
 	})
 	if err := cmp.Or(errs...); err != nil {
 		e.config.Logger.Warn("a server did not receive the first map", "error", err)
@@ -73,8 +76,8 @@ func (e *enrollment) deliverFirstMap(ctx context.Context, address string) error 
 	}
 	for _, node := range view.active.value.Nodes {
 		if node.Address == address {
-			_, err := callNode[nodeReport](ctx, e.config.Transport, address, methodPublish,
-				view.buildPublication(node.ID, stamp{}))
+			_, err := callNode[clusterhealth.NodeReport](ctx, e.config.Transport, address, methodPublish,
+				view.buildPublication(node.ID, controlstate.Stamp{}))
 			return err
 		}
 	}
@@ -82,12 +85,12 @@ func (e *enrollment) deliverFirstMap(ctx context.Context, address string) error 
 }
 
 // buildFirstCommand returns the entry that puts the first map and settings into an empty log.
-func (e *enrollment) buildFirstCommand() command {
+func (e *enrollment) buildFirstCommand() controlstate.Command {
 	m, settings := e.agent.GetMap(), e.agent.GetSettings()
-	operation := Operation{ID: m.ClusterID, Kind: KindClusterInit, Subject: m.Pools[0].Name, Time: e.config.Now().UTC(),
-		Message: describeRackAdvice(m, m.Pools[0].ID)}
+	operation := controlstate.Operation{ID: m.ClusterID, Kind: controlstate.KindClusterInit, Subject: m.Pools[0].Name, Time: e.config.Now().UTC(),
+		Message: policy.DescribeRackAdvice(m, m.Pools[0].ID)}
 	for id := range settings.Keys {
 		operation.Actor = id
 	}
-	return command{Propose: &mapChange{Map: m, Operation: operation}, Activate: true, Settings: settings}
+	return controlstate.Command{Propose: &controlstate.MapChange{Map: m, Operation: operation}, Activate: true, Settings: settings}
 }

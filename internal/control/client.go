@@ -6,36 +6,39 @@ import (
 	"fmt"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/control/internal/clusterhealth"
+	"github.com/poolstore/poolstore/internal/control/internal/controlstate"
+	"github.com/poolstore/poolstore/internal/control/internal/policy"
 )
 
 // Execute runs an operator's command. A refusal is an Operation, not an error.
 // The error is ErrOutcomeUnknown if the command may have been executed.
-func (a *Agent) Execute(ctx context.Context, request Request) (Operation, error) {
+func (a *Agent) Execute(ctx context.Context, request controlstate.Request) (controlstate.Operation, error) {
 	if request.ID == "" || len(request.ID) > 64 {
-		return Operation{}, fmt.Errorf("operation_id %q must have 1 to 64 characters", request.ID)
+		return controlstate.Operation{}, fmt.Errorf("operation_id %q must have 1 to 64 characters", request.ID)
 	}
-	if request.Kind.isBucketChange() {
-		return Operation{}, fmt.Errorf("command %q is unknown", request.Kind)
+	if request.Kind.IsBucketChange() {
+		return controlstate.Operation{}, fmt.Errorf("command %q is unknown", request.Kind)
 	}
-	if request.Kind == KindClusterInit {
+	if request.Kind == controlstate.KindClusterInit {
 		if err := a.enrollment.createCluster(ctx, request); err != nil {
-			return Operation{ID: request.ID, Kind: request.Kind, Time: a.config.Now().UTC(), State: OperationRefused,
+			return controlstate.Operation{ID: request.ID, Kind: request.Kind, Time: a.config.Now().UTC(), State: controlstate.OperationRefused,
 				Message: err.Error()}, nil
 		}
 	}
-	operation, err := callLeader[Operation](ctx, a, methodExecute, leaderRequest{Request: request})
-	if err != nil && request.Kind == KindClusterInit { // the servers already hold the first map
+	operation, err := callLeader[controlstate.Operation](ctx, a, methodExecute, controlstate.LeaderRequest{Request: request})
+	if err != nil && request.Kind == controlstate.KindClusterInit { // the servers already hold the first map
 		err = fmt.Errorf("%w: %s", ErrOutcomeUnknown, err.Error())
 	}
 	return operation, err
 }
 
 func (a *Agent) changeBucket(
-	ctx context.Context, kind OperationKind, name string, bucket, expected *clustermap.Bucket,
+	ctx context.Context, kind controlstate.OperationKind, name string, bucket, expected *clustermap.Bucket,
 ) error {
-	request := leaderRequest{Request: Request{ID: NewOperationID(), Kind: kind, Name: name}, Bucket: bucket,
+	request := controlstate.LeaderRequest{Request: controlstate.Request{ID: controlstate.NewOperationID(), Kind: kind, Name: name}, Bucket: bucket,
 		ExpectedBucket: expected}
-	_, err := callLeader[Operation](ctx, a, methodExecute, request)
+	_, err := callLeader[controlstate.Operation](ctx, a, methodExecute, request)
 	if errors.Is(err, ErrOutcomeUnknown) {
 		return fmt.Errorf("%w: %w", ErrUnavailable, err) // S3 clients retry both alike
 	}
@@ -45,7 +48,7 @@ func (a *Agent) changeBucket(
 // CreateBucket creates a bucket, assigning its ID and creation time. Like every
 // bucket change, it returns after every set has applied it.
 func (a *Agent) CreateBucket(ctx context.Context, bucket clustermap.Bucket) error {
-	return a.changeBucket(ctx, kindBucketCreate, bucket.Name, &bucket, nil)
+	return a.changeBucket(ctx, controlstate.KindBucketCreate, bucket.Name, &bucket, nil)
 }
 
 // UpdateBucket changes a bucket atomically. update receives a private copy, and
@@ -57,16 +60,16 @@ func (a *Agent) UpdateBucket(ctx context.Context, name string, update func(*clus
 		}
 		current := a.GetSettings().Buckets[name]
 		if current == nil {
-			return ErrNoSuchBucket
+			return policy.ErrNoSuchBucket
 		}
 		updated, err := cloneBucket(current)
 		if err == nil {
 			err = update(updated)
 		}
 		if err == nil {
-			err = a.changeBucket(ctx, kindBucketUpdate, name, updated, current)
+			err = a.changeBucket(ctx, controlstate.KindBucketUpdate, name, updated, current)
 		}
-		if !errors.Is(err, errBucketChanged) {
+		if !errors.Is(err, policy.ErrBucketChanged) {
 			return err
 		}
 	}
@@ -83,32 +86,32 @@ func cloneBucket(bucket *clustermap.Bucket) (*clustermap.Bucket, error) {
 
 // DeleteBucket deletes a bucket if it is empty.
 func (a *Agent) DeleteBucket(ctx context.Context, name string) error {
-	return a.changeBucket(ctx, kindBucketDelete, name, nil, nil)
+	return a.changeBucket(ctx, controlstate.KindBucketDelete, name, nil, nil)
 }
 
 // PlanRun returns what a start request would move, without changing anything.
-func (a *Agent) PlanRun(ctx context.Context, request Request) (RunPlan, error) {
+func (a *Agent) PlanRun(ctx context.Context, request controlstate.Request) (RunPlan, error) {
 	return queryLeader[RunPlan](ctx, a, methodPlan, request)
 }
 
 // PlanPool returns the pool that `pool add` would create, without changing anything.
-func (a *Agent) PlanPool(ctx context.Context, pool PoolRequest) (PoolPlan, error) {
+func (a *Agent) PlanPool(ctx context.Context, pool controlstate.PoolRequest) (PoolPlan, error) {
 	return queryLeader[PoolPlan](ctx, a, methodPlanPool, pool)
 }
 
 // GetStatus returns the state of every pool, set, node and drive.
-func (a *Agent) GetStatus(ctx context.Context) (ClusterStatus, error) {
-	return queryLeader[ClusterStatus](ctx, a, methodGetStatus, struct{}{})
+func (a *Agent) GetStatus(ctx context.Context) (clusterhealth.ClusterStatus, error) {
+	return queryLeader[clusterhealth.ClusterStatus](ctx, a, methodGetStatus, struct{}{})
 }
 
 // ListRuns returns the runs that match query, newest first.
-func (a *Agent) ListRuns(ctx context.Context, query RunQuery) ([]RunStatus, error) {
-	return queryLeader[[]RunStatus](ctx, a, methodListRuns, query)
+func (a *Agent) ListRuns(ctx context.Context, query RunQuery) ([]controlstate.RunStatus, error) {
+	return queryLeader[[]controlstate.RunStatus](ctx, a, methodListRuns, query)
 }
 
 // ListOperations returns the history, oldest first, or only the operation with a non-empty id.
-func (a *Agent) ListOperations(ctx context.Context, id string) ([]Operation, error) {
-	return queryLeader[[]Operation](ctx, a, methodListOperations, id)
+func (a *Agent) ListOperations(ctx context.Context, id string) ([]controlstate.Operation, error) {
+	return queryLeader[[]controlstate.Operation](ctx, a, methodListOperations, id)
 }
 
 // GetWitnessedCommit returns a position that set is known to have committed.
@@ -121,15 +124,27 @@ func (a *Agent) GetWitnessedCommit(ctx context.Context, set clustermap.SetID) (c
 }
 
 // ListWaitingServers returns the servers that `cluster init` would find from this node.
-func (a *Agent) ListWaitingServers(ctx context.Context) []WaitingServer {
+func (a *Agent) ListWaitingServers(ctx context.Context) []clusterhealth.WaitingServer {
 	return describeWaitingServers(a.enrollment.discoverServers(ctx, nil))
 }
 
-func describeWaitingServers(specs []clustermap.NodeSpec) []WaitingServer {
-	servers := []WaitingServer{}
+func describeWaitingServers(specs []clustermap.NodeSpec) []clusterhealth.WaitingServer {
+	servers := []clusterhealth.WaitingServer{}
 	for _, server := range specs {
-		servers = append(servers, WaitingServer{Name: server.Name, Address: server.Address, Rack: server.Rack,
+		servers = append(servers, clusterhealth.WaitingServer{Name: server.Name, Address: server.Address, Rack: server.Rack,
 			DriveCount: len(server.Drives)})
 	}
 	return servers
 }
+
+// EndSession makes every node refuse a console session of an access key.
+func (a *Agent) EndSession(ctx context.Context, keyID, sessionID string) error {
+	operation, err := a.Execute(ctx, controlstate.Request{ID: controlstate.NewOperationID(), Kind: controlstate.KindSessionEnd, Actor: keyID, Name: sessionID})
+	if err == nil && operation.State != controlstate.OperationApplied {
+		return errors.New(operation.Message)
+	}
+	return err
+}
+
+// IsLeader reports whether this node leads the control group, as far as it knows.
+func (a *Agent) IsLeader() bool { return a.voterHost.coordinator.Load() != nil }

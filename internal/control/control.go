@@ -6,18 +6,16 @@
 // commands to the leader. The leader runs the coordinator, which computes every
 // transition and logs its result.
 //
-// Decisions are pure functions of the replicated state, or of a clusterSnapshot that adds the
-// leader's observations. The parts of the coordinator perform the I/O that they ask for:
+// This package performs the I/O. Below it, in internal/, controlstate is the replicated state, clusterhealth
+// assesses the leader's observations, and policy decides. api.go exports the types of theirs that callers need.
 //
-//	job          decisions                          I/O
-//	map changes  map_commands.go, pending_map.go    mapChanger, nodePublisher
-//	handoffs     set_steps.go                       setUpdater
-//	settings     clustermap's transitions           settingsChanger
-//	runs         run_decisions.go                   runSupervisor, slotDiverter
-//	health       health_{sets,status,problems}.go   healthMonitor
-//	membership   membership_decisions.go            the maintenance loop
-//
-// The scripts in testdata drive the decisions through races, without any I/O.
+//	job          I/O
+//	map changes  mapChanger, nodePublisher
+//	handoffs     setUpdater
+//	settings     settingsChanger
+//	runs         runSupervisor, slotDiverter
+//	health       healthMonitor
+//	membership   the maintenance loop
 //
 // Invariants:
 //
@@ -40,6 +38,7 @@ import (
 
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/control/internal/clusterhealth"
 	"github.com/poolstore/poolstore/internal/drive"
 	"github.com/poolstore/poolstore/internal/fault"
 	"github.com/poolstore/poolstore/internal/replica"
@@ -48,12 +47,7 @@ import (
 
 // Errors of bucket changes and of calls to the control leader.
 var (
-	ErrBucketExists     = rpc.NewError("control.bucket_exists", "bucket already exists")
-	ErrNoSuchBucket     = rpc.NewError("control.no_such_bucket", "bucket does not exist")
-	ErrBucketNotEmpty   = rpc.NewError("control.bucket_not_empty", "bucket is not empty")
-	ErrNoSuchTier       = rpc.NewError("control.no_such_tier", "tier does not exist")
-	ErrSettingsTooLarge = rpc.NewError("control.settings_too_large", "the settings would be too large")
-	ErrTooManyBuckets   = rpc.NewError("control.too_many_buckets", "cluster has the maximum number of buckets")
+	ErrBucketNotEmpty = rpc.NewError("control.bucket_not_empty", "bucket is not empty")
 	// ErrUnavailable means that a request was certainly not executed.
 	ErrUnavailable = rpc.NewError("control.unavailable", "control group is unavailable")
 	// ErrOutcomeUnknown means that a change may have been made, or may still be.
@@ -62,9 +56,8 @@ var (
 	ErrNotJoined = rpc.NewError("control.not_joined",
 		"this server is not in a cluster; run `poolstore cluster init`, or `poolstore pool add` against a member")
 
-	errNotLeader     = rpc.NewError("control.not_leader", "node does not lead the control group")
-	errInterrupted   = rpc.NewError("control.interrupted", "control leader changed during the request")
-	errBucketChanged = rpc.NewError("control.bucket_changed", "bucket was changed concurrently")
+	errNotLeader   = rpc.NewError("control.not_leader", "node does not lead the control group")
+	errInterrupted = rpc.NewError("control.interrupted", "control leader changed during the request")
 )
 
 // LocalDrive is one drive of this node.
@@ -84,13 +77,6 @@ type LocalReplica struct {
 	Set        clustermap.SetID
 	Status     replica.Status
 	GetSummary func() clustermap.SetSummary // may wait for the drive
-}
-
-// ShardHealth is what a set's leader knows about the shards on its members.
-type ShardHealth struct {
-	IncompleteMembers        []int // the indexes of the members that may still lack shards
-	UncheckedMembers         []int // those of IncompleteMembers that a new leader has merely not checked yet
-	UnrecoverableExtentCount int
 }
 
 // SetClient is what the coordinator needs from the sets. *catalogclient.ControlClient implements it.
@@ -115,7 +101,7 @@ type Services struct {
 	// IsTierInUse reports whether any record refers to an object in the named tier.
 	IsTierInUse func(context.Context, string) (bool, error)
 	// GetShardHealth asks the set's leader.
-	GetShardHealth func(context.Context, clustermap.SetID) (ShardHealth, error)
+	GetShardHealth func(context.Context, clustermap.SetID) (clusterhealth.ShardHealth, error)
 	// ListReplicas returns the node's running catalog replicas. It must not block.
 	ListReplicas func() []LocalReplica
 }

@@ -6,6 +6,9 @@ import (
 	"sync"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/control/internal/clusterhealth"
+	"github.com/poolstore/poolstore/internal/control/internal/controlstate"
+	"github.com/poolstore/poolstore/internal/control/internal/policy"
 )
 
 // coordinator runs on the control leader. Commands only log the desired state and
@@ -28,16 +31,16 @@ type coordinator struct {
 
 func newCoordinator(ctx context.Context, a *Agent, v *voter) *coordinator {
 	term := &leaderTerm{agent: a, machine: v.machine, group: v.group, catalogs: a.services.Catalog,
-		logger: a.config.Logger, token: NewOperationID()}
+		logger: a.config.Logger, token: controlstate.NewOperationID()}
 	term.ctx, term.cancel = context.WithCancel(ctx)
-	monitor := &healthMonitor{leaderTerm: term, nodes: map[clustermap.NodeID]nodeObservation{},
-		setObservations: map[clustermap.SetID]setObservation{}, setChecks: map[clustermap.SetID]setCheck{}}
+	monitor := &healthMonitor{leaderTerm: term, nodes: map[clustermap.NodeID]clusterhealth.NodeObservation{},
+		setObservations: map[clustermap.SetID]clusterhealth.SetObservation{}, setChecks: map[clustermap.SetID]clusterhealth.SetCheck{}}
 	c := &coordinator{leaderTerm: term, monitor: monitor}
 	c.publisher = &nodePublisher{leaderTerm: term, monitor: monitor}
 	c.updater = &setUpdater{leaderTerm: term, monitor: monitor}
 	c.maps = &mapChanger{leaderTerm: term, monitor: monitor, mapLock: newChannelLock()}
 	c.settings = &settingsChanger{leaderTerm: term, monitor: monitor, settingsLock: newChannelLock(),
-		decider: newSettingsDecider()}
+		decider: policy.NewSettingsDecider()}
 	c.diverter = &slotDiverter{leaderTerm: term, monitor: monitor, maps: c.maps}
 	c.runs = &runSupervisor{leaderTerm: term, monitor: monitor, maps: c.maps, diverter: c.diverter,
 		progressLock: newChannelLock()}
@@ -61,7 +64,7 @@ func (h *voterHost) leadControlGroup(ctx context.Context, v *voter) {
 }
 
 func (c *coordinator) coordinateCluster() error {
-	if err := c.commitCommand(command{TakeOver: true}); err != nil {
+	if err := c.commitCommand(controlstate.Command{TakeOver: true}); err != nil {
 		return err
 	}
 	if err := c.restoreLostState(); err != nil {

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/control/internal/controlstate"
 )
 
 // maxDiversionAttempts outlasts a command that changes the map meanwhile, and the handoffs that follow it.
@@ -53,7 +54,7 @@ func (d *slotDiverter) handleDivertFullSets(_ context.Context, refusing clusterm
 		for attempt := 1; ; attempt++ {
 			waitForSignal(d.ctx, nil, diversionDelay)
 			d.monitor.pollNodes(d.ctx)
-			isSettled := func() bool { return d.getState().isOwnershipSettled() }
+			isSettled := func() bool { return d.getState().IsOwnershipSettled() }
 			d.monitor.observed.waitUntil(d.ctx, deliveryTimeout, isSettled)
 			isStale, err := d.tryUpdateDiversions(refusing)
 			if !isStale || err != nil || attempt == maxDiversionAttempts {
@@ -74,21 +75,21 @@ func (d *slotDiverter) updateDiversions(refusing clustermap.SetID) error {
 // or if a set that did not answer, perhaps during a change of its leader, may make the difference.
 func (d *slotDiverter) tryUpdateDiversions(refusing clustermap.SetID) (isStale bool, err error) {
 	snapshot := d.monitor.takeSnapshot(0)
-	measured := snapshot.measureSpace()
+	measured := snapshot.MeasureSpace()
 	measured.RefusingSet = refusing
-	if !snapshot.isOwnershipSettled() || !snapshot.Map.MayChangeDiversions(measured) {
+	if !snapshot.IsOwnershipSettled() || !snapshot.Map.MayChangeDiversions(measured) {
 		hasUnavailableSet := slices.Contains(slices.Collect(maps.Values(measured.Unavailable)), true)
-		return !snapshot.isOwnershipSettled() || hasUnavailableSet, nil
+		return !snapshot.IsOwnershipSettled() || hasUnavailableSet, nil
 	}
 	if snapshot.Map.Run != nil {
 		d.monitor.measureUsage(snapshot.Map, &measured)
 	}
-	err = d.maps.changeMapAutomatically(kindFullSetHandoff, func(change *mapChange) bool {
+	err = d.maps.changeMapAutomatically(controlstate.KindFullSetHandoff, func(change *controlstate.MapChange) bool {
 		isStale = d.getState().Map != snapshot.Map
 		sets := change.Map.DivertFullSets(measured)
 		refusalTime := d.refusalTime.Load()
 		if len(sets) == 0 && (refusalTime == nil || time.Since(*refusalTime) > returnDelay) {
-			sets, change.Operation.Kind = change.Map.ReturnDivertedSlots(measured), kindSlotReturn
+			sets, change.Operation.Kind = change.Map.ReturnDivertedSlots(measured), controlstate.KindSlotReturn
 		}
 		change.Operation.Subject = d.monitor.describeSets(change.Map, sets)
 		return len(sets) > 0 && !isStale

@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/control/internal/controlstate"
+	"github.com/poolstore/poolstore/internal/control/internal/phrase"
 	"github.com/poolstore/poolstore/internal/rpc"
 	"github.com/poolstore/poolstore/internal/wait"
 )
@@ -126,7 +128,7 @@ func (e *enrollment) handleDescribe(_ context.Context, requested claim) (cluster
 			reservationLifetime)
 	}
 	for _, report := range e.agent.reporter.measureDrives() {
-		if report.hasSizes() {
+		if report.HasSizes() {
 			spec.Drives = append(spec.Drives, report.DriveSpec)
 		}
 	}
@@ -167,7 +169,7 @@ func (e *enrollment) discoverServers(ctx context.Context, extraAddresses []strin
 }
 
 // selectServers waits for the servers that request names or counts.
-func (e *enrollment) selectServers(ctx context.Context, request PoolRequest) (clustermap.PoolSpec, error) {
+func (e *enrollment) selectServers(ctx context.Context, request controlstate.PoolRequest) (clustermap.PoolSpec, error) {
 	spec := clustermap.PoolSpec{Name: request.Name, SetSize: request.SetSize, Parity: request.Parity}
 	if len(request.Nodes) == 0 && request.NodeCount == 0 {
 		waitForSignal(ctx, nil, announceInterval*3/2) // every running server announces once
@@ -185,7 +187,7 @@ func (e *enrollment) selectServers(ctx context.Context, request PoolRequest) (cl
 	}
 }
 
-func filterServers(servers []clustermap.NodeSpec, request PoolRequest) ([]clustermap.NodeSpec, error) {
+func filterServers(servers []clustermap.NodeSpec, request controlstate.PoolRequest) ([]clustermap.NodeSpec, error) {
 	var selected []clustermap.NodeSpec
 	var names []string
 	missing := slices.Clone(request.Nodes)
@@ -200,11 +202,11 @@ func filterServers(servers []clustermap.NodeSpec, request PoolRequest) ([]cluste
 	}
 	const advice = "check that each server runs with empty drives, this cluster's secret and --join"
 	if len(missing) > 0 {
-		return nil, fmt.Errorf("these servers are not waiting to join: %s; %s", formatList(missing), advice)
+		return nil, fmt.Errorf("these servers are not waiting to join: %s; %s", phrase.FormatList(missing), advice)
 	}
 	if request.NodeCount != 0 && len(selected) != request.NodeCount {
 		return nil, fmt.Errorf("expected %d waiting servers and found %d (%s); %s", request.NodeCount, len(selected),
-			formatList(names), advice)
+			phrase.FormatList(names), advice)
 	}
 	return selected, nil
 }

@@ -9,6 +9,9 @@ import (
 	"time"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/control/internal/clusterhealth"
+	"github.com/poolstore/poolstore/internal/control/internal/controlstate"
+	"github.com/poolstore/poolstore/internal/control/internal/phrase"
 	"github.com/poolstore/poolstore/internal/replica"
 	"github.com/poolstore/poolstore/internal/rpc"
 )
@@ -60,13 +63,13 @@ func (a *Agent) ForceRecovery(ctx context.Context, set clustermap.SetID, actor s
 	if err := group.checkRecoverable(a.recoverer.pollReplicas(ctx, group)); err != nil {
 		return err
 	}
-	err = a.services.Replicas.ForceRecovery(ctx, replica.GroupID(set), listMemberNodes(group.members), fenced...)
+	err = a.services.Replicas.ForceRecovery(ctx, replica.GroupID(set), clusterhealth.ListMemberNodes(group.members), fenced...)
 	if err != nil {
 		return group.explainRefusal(a.GetMap(), err)
 	}
 	a.config.Logger.Warn("operator forced a recovery", "group", group.name, "access_key", actor, "fenced", fencedNodes)
 	isRecovered := a.recoverer.hasLeader(ctx, set, forcedRecoveryTimeout)
-	request := Request{ID: NewOperationID(), Kind: kindForcedRecovery, Actor: actor, Name: group.name}
+	request := controlstate.Request{ID: controlstate.NewOperationID(), Kind: controlstate.KindForcedRecovery, Actor: actor, Name: group.name}
 	if _, err := a.Execute(ctx, request); err != nil {
 		a.config.Logger.Warn("cannot add the forced recovery to the history", "error", err)
 	}
@@ -109,12 +112,12 @@ func (g recoveryGroup) explainRefusal(m *clustermap.Map, err error) error {
 	switch {
 	case hasAbsentVoters && len(absent.Stopped) > 0:
 		err = fmt.Errorf("the replicas on %s are intact but cannot run; their nodes' logs name the cause, "+
-			"such as a full filesystem", formatList(getNames(absent.Stopped)))
+			"such as a full filesystem", phrase.FormatList(getNames(absent.Stopped)))
 	case hasAbsentVoters:
 		names := getNames(absent.Unfenced)
 		err = fmt.Errorf("the replicas on %s are absent and may hold acknowledged writes; bring them back or, "+
 			"only if they can never return, give those writes up with --fence %s",
-			formatList(names), strings.Join(names, ","))
+			phrase.FormatList(names), strings.Join(names, ","))
 	case !errors.Is(err, replica.ErrHasLeader):
 		return err
 	}
@@ -142,17 +145,13 @@ func (g recoveryGroup) checkRecoverable(replicas []replica.Status) error {
 	switch {
 	case len(replicas) == 0:
 		return fmt.Errorf("no replica of %s runs; start at least one of its nodes", g.name)
-	case slices.ContainsFunc(replicas, func(status replica.Status) bool { return !isReplicaEmpty(status) }):
+	case slices.ContainsFunc(replicas, func(status replica.Status) bool { return !clusterhealth.IsReplicaEmpty(status) }):
 		return nil
 	case g.id == 0:
 		return errors.New("every running replica of the control group is empty; start a voter whose drive is intact")
 	}
 	return fmt.Errorf("the catalogs of %s are gone: all %d running replicas are empty, and nothing was changed. "+
-		"Start its other nodes, if any; otherwise %s", g.name, len(replicas), restoreCatalogsRemedy)
-}
-
-func isReplicaEmpty(status replica.Status) bool {
-	return len(status.Voters) == 0 && status.AppliedIndex == 0
+		"Start its other nodes, if any; otherwise %s", g.name, len(replicas), clusterhealth.RestoreCatalogsRemedy)
 }
 
 // pollReplicas returns the status of each replica of the group that runs and answers.
@@ -177,8 +176,8 @@ func (r *groupRecoverer) checkReleases(ctx context.Context, group recoveryGroup)
 	ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
 	defer cancel()
 	m := r.agent.GetMap()
-	_, errs := mapConcurrently(group.members, func(member clustermap.Member) (Build, error) {
-		return callNode[Build](ctx, r.config.Transport,
+	_, errs := mapConcurrently(group.members, func(member clustermap.Member) (clusterhealth.Build, error) {
+		return callNode[clusterhealth.Build](ctx, r.config.Transport,
 			r.agent.addresses.resolveAddress(m.GetNode(member.Node)), methodDescribeBuild, struct{}{})
 	})
 	var names []string
@@ -189,7 +188,7 @@ func (r *groupRecoverer) checkReleases(ctx context.Context, group recoveryGroup)
 	}
 	if len(names) > 0 {
 		return fmt.Errorf("%s: the previous release runs on %s, and would delete the bodies of the writes that an "+
-			"override loses; restart those nodes with this release. Nothing was changed", group.name, formatList(names))
+			"override loses; restart those nodes with this release. Nothing was changed", group.name, phrase.FormatList(names))
 	}
 	return nil
 }

@@ -7,6 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/control/internal/clusterhealth"
+	"github.com/poolstore/poolstore/internal/control/internal/controlstate"
 	"github.com/poolstore/poolstore/internal/drive"
 	"github.com/poolstore/poolstore/internal/replica"
 )
@@ -15,14 +17,14 @@ const unsupportedFormat = clustermap.NewestFormatVersion + 1
 
 func newEmptyStateMachine() *stateMachine {
 	machine := &stateMachine{fileLock: newChannelLock()}
-	machine.current.Store(&checkpoint{State: &state{}})
+	machine.current.Store(&checkpoint{State: &controlstate.State{}})
 	return machine
 }
 
 func TestVoterStopsAtAnEntryThatItCannotApplyExactly(t *testing.T) {
 	const known = `{"TakeOver":true,"Coordinator":"a"}`
-	upgrade, err := (&state{}).encodeCommand(&command{Activate: true,
-		Propose: &mapChange{Map: &clustermap.Map{FormatVersion: unsupportedFormat}}})
+	upgrade, err := encodeCommand((&controlstate.State{}), &controlstate.Command{Activate: true,
+		Propose: &controlstate.MapChange{Map: &clustermap.Map{FormatVersion: unsupportedFormat}}})
 	require.NoError(t, err)
 	for name, entry := range map[string]string{
 		"unknown field":         "\x02" + `{"TakeOver":true,"Quota":1}`,
@@ -46,7 +48,7 @@ func TestVoterStopsAtAnEntryThatItCannotApplyExactly(t *testing.T) {
 func TestSnapshotOfANewerReleaseIsRefused(t *testing.T) {
 	for _, snapshot := range []any{
 		map[string]any{"AppliedIndex": 9, "State": map[string]any{"Quotas": 1}},
-		checkpoint{AppliedIndex: 9, State: &state{Map: &clustermap.Map{FormatVersion: unsupportedFormat}}},
+		checkpoint{AppliedIndex: 9, State: &controlstate.State{Map: &clustermap.Map{FormatVersion: unsupportedFormat}}},
 	} {
 		encoded, err := encodeDocument(snapshot)
 		require.NoError(t, err)
@@ -57,7 +59,7 @@ func TestSnapshotOfANewerReleaseIsRefused(t *testing.T) {
 }
 
 func TestReplyOfANewerReleaseMayReportMore(t *testing.T) {
-	var report nodeReport
+	var report clusterhealth.NodeReport
 	require.NoError(t, decodeReply([]byte("\x02"+`{"Problem":"p","Temperature":40}`), &report))
 	require.Equal(t, "p", report.Problem)
 }

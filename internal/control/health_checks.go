@@ -7,16 +7,17 @@ import (
 	"time"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/control/internal/clusterhealth"
 )
 
 // runSetChecks keeps the check of one set recent, for the metrics and for damage that no restart announces.
 func (h *healthMonitor) runSetChecks(set clustermap.SetID) {
 	for {
 		m := h.getState().Map
-		if !waitForSignal(h.ctx, nil, getIdleSetPollInterval(m)) || !slices.Contains(m.ListLiveSets(), set) {
+		if !waitForSignal(h.ctx, nil, clusterhealth.GetIdleSetPollInterval(m)) || !slices.Contains(m.ListLiveSets(), set) {
 			return
 		}
-		h.checkSet(h.ctx, set, setCallTimeout)
+		h.checkSet(h.ctx, set, clusterhealth.SetCallTimeout)
 	}
 }
 
@@ -35,7 +36,7 @@ func (h *healthMonitor) checkSet(ctx context.Context, set clustermap.SetID, time
 	}
 	callCtx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	var shards ShardHealth
+	var shards clusterhealth.ShardHealth
 	summary, quorumErr := h.catalogs.GetSummary(callCtx, set)
 	shardErr := quorumErr
 	if quorumErr == nil {
@@ -44,15 +45,15 @@ func (h *healthMonitor) checkSet(ctx context.Context, set clustermap.SetID, time
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	check := h.setChecks[set]
-	if ctx.Err() != nil || check.startTime.After(startTime) {
+	if ctx.Err() != nil || check.StartTime.After(startTime) {
 		return
 	}
-	check.startTime, check.quorumErr, check.shardErr = startTime, quorumErr, shardErr
+	check.StartTime, check.QuorumErr, check.ShardErr = startTime, quorumErr, shardErr
 	if quorumErr == nil {
-		check.summary, check.summaryTime = summary, startTime
+		check.Summary, check.SummaryTime = summary, startTime
 	}
 	if shardErr == nil {
-		check.recordShards(startTime, current.Members, shards)
+		check.RecordShards(startTime, current.Members, shards)
 	}
 	h.setChecks[set] = check
 }
@@ -61,11 +62,11 @@ func (h *healthMonitor) checkSet(ctx context.Context, set clustermap.SetID, time
 func (h *healthMonitor) checkSetsWithSwappedDrives() {
 	snapshot := h.takeSnapshot(0)
 	var sets []clustermap.SetID
-	for _, set := range snapshot.assessSets() {
-		if set.hasQuorum && slices.ContainsFunc(set.members, func(member memberHealth) bool {
-			return snapshot.findSwappedDrive(member) != nil
+	for _, set := range snapshot.AssessSets() {
+		if set.HasQuorum && slices.ContainsFunc(set.Members, func(member clusterhealth.MemberHealth) bool {
+			return snapshot.FindSwappedDrive(member) != nil
 		}) {
-			sets = append(sets, set.id)
+			sets = append(sets, set.ID)
 		}
 	}
 	h.checkSets(h.ctx, sets, statusTimeout)
@@ -73,16 +74,16 @@ func (h *healthMonitor) checkSetsWithSwappedDrives() {
 
 // measureHealth returns a snapshot in which every set has answered anew. It allows time for
 // an election, and for the new leader's check of the drives that are up.
-func (h *healthMonitor) measureHealth(ctx context.Context) *clusterSnapshot {
+func (h *healthMonitor) measureHealth(ctx context.Context) *clusterhealth.Snapshot {
 	sets := h.getState().Map.ListLiveSets()
 	for deadline := time.Now().Add(setApplyTimeout); ; {
 		pollNumber := h.pollNodes(ctx)
-		h.checkSets(ctx, sets, setCallTimeout)
+		h.checkSets(ctx, sets, clusterhealth.SetCallTimeout)
 		snapshot := h.takeSnapshot(pollNumber)
 		sets = nil
-		for _, set := range snapshot.assessSets() {
-			if !set.hasQuorum || set.check.shardErr != nil || set.countMembers(memberHealth.isUnconfirmed) > 0 {
-				sets = append(sets, set.id)
+		for _, set := range snapshot.AssessSets() {
+			if !set.HasQuorum || set.Check.ShardErr != nil || set.CountMembers(clusterhealth.MemberHealth.IsUnconfirmed) > 0 {
+				sets = append(sets, set.ID)
 			}
 		}
 		if len(sets) == 0 || time.Now().After(deadline) || !waitForSignal(ctx, nil, setRetryInterval) {

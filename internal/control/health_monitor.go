@@ -9,19 +9,21 @@ import (
 	"time"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/control/internal/clusterhealth"
+	"github.com/poolstore/poolstore/internal/control/internal/phrase"
 )
 
 // healthMonitor holds what the leader has learned from the nodes and sets. Decisions never
-// read it directly: they are pure functions of a clusterSnapshot.
+// read it directly: they are pure functions of a Snapshot.
 type healthMonitor struct {
 	*leaderTerm
 	observed   broadcaster // the state or an observation has changed
 	nodeWakeup broadcaster // the nodes need a publication or a poll
 
 	mutex           sync.Mutex
-	nodes           map[clustermap.NodeID]nodeObservation
-	setObservations map[clustermap.SetID]setObservation
-	setChecks       map[clustermap.SetID]setCheck
+	nodes           map[clustermap.NodeID]clusterhealth.NodeObservation
+	setObservations map[clustermap.SetID]clusterhealth.SetObservation
+	setChecks       map[clustermap.SetID]clusterhealth.SetCheck
 	// Incrementing nodePollNumber makes every worker contact its node again.
 	nodePollNumber uint64
 	nodePollTime   time.Time
@@ -31,15 +33,15 @@ type healthMonitor struct {
 func (h *healthMonitor) addPeers(m *clustermap.Map) (nodes []clustermap.NodeID, sets []clustermap.SetID) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	initial := newContact()
+	initial := clusterhealth.NewContact()
 	for _, node := range m.Nodes {
 		if _, exists := h.nodes[node.ID]; !exists {
-			h.nodes[node.ID], nodes = nodeObservation{contact: initial}, append(nodes, node.ID)
+			h.nodes[node.ID], nodes = clusterhealth.NodeObservation{Contact: initial}, append(nodes, node.ID)
 		}
 	}
 	for _, set := range m.ListLiveSets() {
 		if _, exists := h.setObservations[set]; !exists {
-			h.setObservations[set], sets = setObservation{contact: initial}, append(sets, set)
+			h.setObservations[set], sets = clusterhealth.SetObservation{Contact: initial}, append(sets, set)
 		}
 	}
 	return nodes, sets
@@ -67,28 +69,28 @@ func (h *healthMonitor) requestNodePoll(maxAge time.Duration) uint64 {
 func (h *healthMonitor) pollNodes(ctx context.Context) uint64 {
 	nodes := h.getState().Map.ListMemberNodes()
 	pollNumber := h.requestNodePoll(time.Duration(len(nodes)) * statusPollSpacing)
-	waitForAll := func(timeout time.Duration, isAwaited func(contact) bool) {
+	waitForAll := func(timeout time.Duration, isAwaited func(clusterhealth.Contact) bool) {
 		h.observed.waitUntil(ctx, timeout, func() bool {
 			return !slices.ContainsFunc(nodes, func(node clustermap.Node) bool {
-				return isAwaited(h.getNodeObservation(node.ID).contact)
+				return isAwaited(h.getNodeObservation(node.ID).Contact)
 			})
 		})
 	}
-	waitForAll(returnTimeout, func(node contact) bool { return node.pollNumber < pollNumber })
-	waitForAll(statusTimeout, func(node contact) bool { return node.isAwaited(pollNumber) })
+	waitForAll(returnTimeout, func(node clusterhealth.Contact) bool { return node.PollNumber < pollNumber })
+	waitForAll(statusTimeout, func(node clusterhealth.Contact) bool { return node.IsAwaited(pollNumber) })
 	return pollNumber
 }
 
 func (h *healthMonitor) recordNodeReport(
-	node *clustermap.Node, startTime time.Time, pollNumber uint64, report nodeReport, err error,
+	node *clustermap.Node, startTime time.Time, pollNumber uint64, report clusterhealth.NodeReport, err error,
 ) {
 	if h.ctx.Err() != nil {
 		return
 	}
 	h.mutex.Lock()
 	observation := h.nodes[node.ID]
-	wasUp := observation.err == nil
-	observation.recordReport(startTime, time.Now(), pollNumber, report, err)
+	wasUp := observation.Err == nil
+	observation.RecordReport(startTime, time.Now(), pollNumber, report, err)
 	h.nodes[node.ID] = observation
 	h.mutex.Unlock()
 	if wasUp && err != nil {
@@ -97,28 +99,28 @@ func (h *healthMonitor) recordNodeReport(
 	h.observed.notifyAll()
 }
 
-func (h *healthMonitor) recordLocation(id clustermap.NodeID, location nodeLocation) {
+func (h *healthMonitor) recordLocation(id clustermap.NodeID, location clusterhealth.NodeLocation) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	if observation, exists := h.nodes[id]; exists {
-		observation.location = location
+		observation.Location = location
 		h.nodes[id] = observation
 	}
 }
 
-func (h *healthMonitor) getNodeObservation(id clustermap.NodeID) nodeObservation {
+func (h *healthMonitor) getNodeObservation(id clustermap.NodeID) clusterhealth.NodeObservation {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	observation, exists := h.nodes[id]
 	if !exists {
-		observation.contact = newContact()
+		observation.Contact = clusterhealth.NewContact()
 	}
 	return observation
 }
 
 // waitForNodes returns those of nodes for which isDone did not become true in time.
 func (h *healthMonitor) waitForNodes(
-	nodes []clustermap.Node, timeout time.Duration, isDone func(nodeObservation) bool,
+	nodes []clustermap.Node, timeout time.Duration, isDone func(clusterhealth.NodeObservation) bool,
 ) []clustermap.Node {
 	h.observed.waitUntil(h.ctx, timeout, func() bool {
 		for len(nodes) > 0 && isDone(h.getNodeObservation(nodes[0].ID)) {
@@ -135,8 +137,8 @@ func (h *healthMonitor) waitForNodes(
 // so that a client's next request sees a change through any node. Safety never depends on it.
 func (h *healthMonitor) waitForDelivery(timeout time.Duration) {
 	s := h.getState()
-	h.waitForNodes(s.Map.ListMemberNodes(), timeout, func(observation nodeObservation) bool {
-		return observation.isDown() || observation.report.Stamp.Version >= s.Version
+	h.waitForNodes(s.Map.ListMemberNodes(), timeout, func(observation clusterhealth.NodeObservation) bool {
+		return observation.IsDown() || observation.Report.Stamp.Version >= s.Version
 	})
 }
 
@@ -145,28 +147,28 @@ func (h *healthMonitor) recordSetSummary(
 ) {
 	h.mutex.Lock()
 	observation := h.setObservations[set]
-	if err != nil && !observation.isDown() {
+	if err != nil && !observation.IsDown() {
 		h.logger.Warn("set does not answer", "set", set, "error", err)
 	}
-	observation.recordSummary(startTime, summary, err)
+	observation.RecordSummary(startTime, summary, err)
 	h.setObservations[set] = observation
 	h.mutex.Unlock()
 	h.observed.notifyAll()
 }
 
-func (h *healthMonitor) getSetObservation(set clustermap.SetID) setObservation {
+func (h *healthMonitor) getSetObservation(set clustermap.SetID) clusterhealth.SetObservation {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	observation, exists := h.setObservations[set]
 	if !exists {
-		observation.contact = newContact()
+		observation.Contact = clusterhealth.NewContact()
 	}
 	return observation
 }
 
 // waitForSets returns the live sets for which isDone did not become true in time.
 func (h *healthMonitor) waitForSets(
-	isDone func(clustermap.SetID, setObservation) bool,
+	isDone func(clustermap.SetID, clusterhealth.SetObservation) bool,
 ) (lagging []clustermap.SetID, err error) {
 	h.observed.waitUntil(h.ctx, setApplyTimeout, func() bool {
 		lagging = slices.DeleteFunc(h.getState().Map.ListLiveSets(), func(set clustermap.SetID) bool {
@@ -190,33 +192,33 @@ func (h *healthMonitor) describeSets(m *clustermap.Map, sets []clustermap.SetID)
 			if drive == nil || !m.IsMember(member.Node) {
 				continue
 			}
-			if observation.isDown() {
+			if observation.IsDown() {
 				downNodes = append(downNodes, m.GetNode(member.Node).Name)
-			} else if report := observation.findDriveReport(drive); report != nil && report.Recovering {
+			} else if report := observation.FindDriveReport(drive); report != nil && report.Recovering {
 				recoveringNodes = append(recoveringNodes, m.GetNode(member.Node).Name)
 			}
 		}
 		descriptions[index] = fmt.Sprintf("set %d of %s", set, m.GetSetPool(set).Name)
 		if len(downNodes) > 0 {
-			descriptions[index] += fmt.Sprintf(" (down: %s)", formatList(downNodes))
+			descriptions[index] += fmt.Sprintf(" (down: %s)", phrase.FormatList(downNodes))
 		}
 		if len(recoveringNodes) > 0 {
-			descriptions[index] += fmt.Sprintf(" (restarted and not voting yet: %s)", formatList(recoveringNodes))
+			descriptions[index] += fmt.Sprintf(" (restarted and not voting yet: %s)", phrase.FormatList(recoveringNodes))
 		}
 	}
-	return formatList(descriptions)
+	return phrase.FormatList(descriptions)
 }
 
-// takeSnapshot copies the observations. A node counts as up if it has answered the poll pollNumber.
-func (h *healthMonitor) takeSnapshot(pollNumber uint64) *clusterSnapshot {
-	snapshot := &clusterSnapshot{state: h.getState(), leaderName: h.agent.config.Name, pollNumber: pollNumber,
-		controlVoters: h.group.GetStatus().Voters, now: time.Now(), wallTime: h.getTime()}
+// takeSnapshot copies the observations. A node counts as up if it has answered the poll PollNumber.
+func (h *healthMonitor) takeSnapshot(pollNumber uint64) *clusterhealth.Snapshot {
+	snapshot := &clusterhealth.Snapshot{State: h.getState(), LeaderName: h.agent.config.Name, PollNumber: pollNumber,
+		ControlVoters: h.group.GetStatus().Voters, Now: time.Now(), WallTime: h.getTime()}
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	snapshot.nodes, snapshot.sets = maps.Clone(h.nodes), maps.Clone(h.setObservations)
-	snapshot.checks = maps.Clone(h.setChecks)
+	snapshot.Nodes, snapshot.Sets = maps.Clone(h.nodes), maps.Clone(h.setObservations)
+	snapshot.Checks = maps.Clone(h.setChecks)
 	if len(h.nodes) > largeClusterNodeCount && pollNumber != 0 {
-		snapshot.pollAge = time.Since(h.nodePollTime)
+		snapshot.PollAge = time.Since(h.nodePollTime)
 	}
 	return snapshot
 }

@@ -2,35 +2,13 @@ package control
 
 import (
 	"context"
-	"maps"
-	"slices"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/control/internal/controlstate"
 	"github.com/poolstore/poolstore/internal/rpc"
 )
 
 const methodGetImport = rpc.MethodBaseControl + 0x80
-
-// importUpdate replaces a bucket's checkpoint. Within one pass, its failures are appended.
-type importUpdate struct {
-	Bucket   clustermap.BucketID
-	Progress clustermap.ImportProgress
-}
-
-// applyImportUpdate also drops the checkpoints of deleted buckets.
-func (s *state) applyImportUpdate(update *importUpdate) {
-	previous, progress := s.Imports[update.Bucket], update.Progress
-	if previous.Pass == progress.Pass {
-		progress.Failures = slices.Concat(previous.Failures, progress.Failures)
-	}
-	exists := map[clustermap.BucketID]bool{}
-	for _, bucket := range s.Settings.Buckets {
-		exists[bucket.ID] = true
-	}
-	s.Imports = maps.Collect(maps.All(s.Imports))
-	s.Imports[update.Bucket] = progress
-	maps.DeleteFunc(s.Imports, func(id clustermap.BucketID, _ clustermap.ImportProgress) bool { return !exists[id] })
-}
 
 // ImportLog stores the checkpoints of imports during one term of the control leader.
 type ImportLog struct{ coordinator *coordinator }
@@ -51,7 +29,7 @@ func (l ImportLog) GetProgress(bucket clustermap.BucketID) clustermap.ImportProg
 
 // CommitProgress logs a checkpoint with the failures since the last one. An error ends the term.
 func (l ImportLog) CommitProgress(bucket clustermap.BucketID, progress clustermap.ImportProgress) error {
-	return l.coordinator.commitCommand(command{Import: &importUpdate{bucket, progress}})
+	return l.coordinator.commitCommand(controlstate.Command{Import: &controlstate.ImportUpdate{Bucket: bucket, Progress: progress}})
 }
 
 // ImportQuery asks for a bucket and its import.

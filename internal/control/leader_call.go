@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/poolstore/poolstore/internal/control/internal/phrase"
 	"github.com/poolstore/poolstore/internal/rpc"
 )
 
@@ -92,7 +93,7 @@ func (a *Agent) findLeader(ctx context.Context) (string, error) {
 	if len(unreachable) > 0 {
 		slices.Sort(unreachable)
 		advice = fmt.Sprintf("%d of its %d voters do not answer (%s); start them", len(unreachable),
-			len(m.ControlVoters), formatList(unreachable))
+			len(m.ControlVoters), phrase.FormatList(unreachable))
 		if recoveringCount > 0 {
 			advice += fmt.Sprintf(", because %d others have restarted and cannot vote until they have caught up",
 				recoveringCount)

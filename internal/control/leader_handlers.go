@@ -5,20 +5,23 @@ import (
 	"slices"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/control/internal/clusterhealth"
+	"github.com/poolstore/poolstore/internal/control/internal/controlstate"
+	"github.com/poolstore/poolstore/internal/control/internal/policy"
 )
 
-func (c *coordinator) handleExecute(ctx context.Context, request leaderRequest) (Operation, error) {
-	operation := Operation{ID: request.ID, Kind: request.Kind, Subject: request.Name, Actor: request.Actor,
+func (c *coordinator) handleExecute(ctx context.Context, request controlstate.LeaderRequest) (controlstate.Operation, error) {
+	operation := controlstate.Operation{ID: request.ID, Kind: request.Kind, Subject: request.Name, Actor: request.Actor,
 		Time: c.getTime()}
-	if request.Kind == KindScrubStart || request.Kind == KindStagingDrain || request.Kind == kindForcedRecovery ||
-		request.Kind == KindReleaseExtents ||
+	if request.Kind == controlstate.KindScrubStart || request.Kind == controlstate.KindStagingDrain || request.Kind == controlstate.KindForcedRecovery ||
+		request.Kind == controlstate.KindReleaseExtents ||
 		request.Kind.IsImportCommand() {
-		operation.State = OperationApplied
-		return operation, c.commitCommand(command{Operation: &operation})
+		operation.State = controlstate.OperationApplied
+		return operation, c.commitCommand(controlstate.Command{Operation: &operation})
 	}
-	if findMapTransition(request.Kind) != nil {
+	if policy.FindMapTransition(request.Kind) != nil {
 		outcome, err := c.maps.executeMapChange(ctx, request.Request, operation)
-		if err != nil || outcome.State == OperationRefused {
+		if err != nil || outcome.State == controlstate.OperationRefused {
 			return outcome, err
 		}
 		return outcome, c.runs.recordProgress(true)
@@ -28,9 +31,9 @@ func (c *coordinator) handleExecute(ctx context.Context, request leaderRequest) 
 
 // handleGetStatus polls the nodes, whose replies include the state of their replicas. It asks
 // only the sets that have a problem or have changed, so a healthy set costs it no message.
-func (c *coordinator) handleGetStatus(ctx context.Context, _ struct{}) (ClusterStatus, error) {
+func (c *coordinator) handleGetStatus(ctx context.Context, _ struct{}) (clusterhealth.ClusterStatus, error) {
 	pollNumber := c.monitor.pollNodes(ctx)
-	c.monitor.checkSets(ctx, c.monitor.takeSnapshot(pollNumber).listUnsettledSets(), statusTimeout)
+	c.monitor.checkSets(ctx, c.monitor.takeSnapshot(pollNumber).ListUnsettledSets(), statusTimeout)
 	status := c.describeCluster(pollNumber)
 	ctx, cancel := context.WithTimeout(ctx, waitingListTimeout)
 	defer cancel()
@@ -38,22 +41,22 @@ func (c *coordinator) handleGetStatus(ctx context.Context, _ struct{}) (ClusterS
 	return status, nil
 }
 
-func (c *coordinator) describeCluster(pollNumber uint64) ClusterStatus {
+func (c *coordinator) describeCluster(pollNumber uint64) clusterhealth.ClusterStatus {
 	snapshot := c.monitor.takeSnapshot(pollNumber)
-	if run := snapshot.getLastRun(); run != nil {
-		snapshot.run = new(c.runs.describeRun(snapshot.Map, run))
+	if run := snapshot.GetLastRun(); run != nil {
+		snapshot.Run = new(c.runs.describeRun(snapshot.Map, run))
 	}
-	return snapshot.describeCluster()
+	return snapshot.DescribeCluster()
 }
 
-func (c *coordinator) handleListOperations(_ context.Context, id string) ([]Operation, error) {
-	return slices.DeleteFunc(slices.Clone(c.getState().Operations), func(operation Operation) bool {
+func (c *coordinator) handleListOperations(_ context.Context, id string) ([]controlstate.Operation, error) {
+	return slices.DeleteFunc(slices.Clone(c.getState().Operations), func(operation controlstate.Operation) bool {
 		return id != "" && operation.ID != id
 	}), nil
 }
 
 func (c *coordinator) handleGetWitnessedMark(_ context.Context, set clustermap.SetID) (clustermap.CommitMark, error) {
-	return c.getState().getWitnessedMark(set), nil
+	return c.getState().GetWitnessedMark(set), nil
 }
 
 // handleGetWitnessedCommit serves the nodes that are at format version 2.
@@ -70,11 +73,11 @@ func (c *coordinator) handleSync(ctx context.Context, request syncRequest) (*pub
 	return c.publisher.handleSync(ctx, request)
 }
 
-func (c *coordinator) handlePlan(ctx context.Context, request Request) (RunPlan, error) {
+func (c *coordinator) handlePlan(ctx context.Context, request controlstate.Request) (RunPlan, error) {
 	return c.runs.handlePlan(ctx, request)
 }
 
-func (c *coordinator) handleListRuns(ctx context.Context, query RunQuery) ([]RunStatus, error) {
+func (c *coordinator) handleListRuns(ctx context.Context, query RunQuery) ([]controlstate.RunStatus, error) {
 	return c.runs.handleListRuns(ctx, query)
 }
 

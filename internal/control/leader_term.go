@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/control/internal/clusterhealth"
+	"github.com/poolstore/poolstore/internal/control/internal/controlstate"
 	"github.com/poolstore/poolstore/internal/replica"
 )
 
@@ -23,19 +25,19 @@ type leaderTerm struct {
 	cancel   context.CancelFunc
 }
 
-func (t *leaderTerm) getState() *state { return t.machine.getState() }
+func (t *leaderTerm) getState() *controlstate.State { return t.machine.getState() }
 
 func (t *leaderTerm) getTime() time.Time { return t.agent.config.Now().UTC() }
 
 // commitCommand logs entry and waits until it is applied. If that fails, the entry
 // might still be applied later, so the coordinator ends and its successor fences it.
-func (t *leaderTerm) commitCommand(entry command) error {
-	if refused := entry.Operation; refused != nil && refused.State == OperationRefused {
+func (t *leaderTerm) commitCommand(entry controlstate.Command) error {
+	if refused := entry.Operation; refused != nil && refused.State == controlstate.OperationRefused {
 		t.logger.Warn("refused a command", "command", refused.Kind, "operation_id", refused.ID, "reason",
 			refused.Message)
 	}
 	entry.Coordinator = t.token
-	encoded, err := t.getState().encodeCommand(&entry)
+	encoded, err := encodeCommand(t.getState(), &entry)
 	if err != nil {
 		return err
 	}
@@ -77,7 +79,7 @@ func (t *leaderTerm) endTerm(ctx context.Context) {
 // areVotersSettled reports whether the Raft membership equals m's control voters.
 func (t *leaderTerm) areVotersSettled(m *clustermap.Map) bool {
 	status := t.group.GetStatus()
-	return len(status.Learners) == 0 && slices.Equal(status.Voters, slices.Sorted(slices.Values(listVoterNodes(m))))
+	return len(status.Learners) == 0 && slices.Equal(status.Voters, slices.Sorted(slices.Values(clusterhealth.ListVoterNodes(m))))
 }
 
 func (t *leaderTerm) logBackgroundError(task string, err error) {

@@ -2,12 +2,16 @@ package control
 
 import (
 	"time"
+
+	"github.com/poolstore/poolstore/internal/control/internal/controlstate"
+	"github.com/poolstore/poolstore/internal/control/internal/phrase"
+	"github.com/poolstore/poolstore/internal/control/internal/policy"
 )
 
 // runMaintenanceLoop makes the map changes that need no operator.
 func (c *coordinator) runMaintenanceLoop() {
-	witnessTime, decisions := time.Now(), append(listMembershipDecisions(),
-		membershipDecision{kindCatalogVoterChange, (*clusterSnapshot).replaceSlowLeader})
+	witnessTime, decisions := time.Now(), append(policy.ListMembershipDecisions(),
+		policy.MembershipDecision{Kind: controlstate.KindCatalogVoterChange, Decide: policy.ReplaceSlowLeader})
 	for {
 		if !waitForSignal(c.ctx, nil, getMaintenanceInterval(c.getState().Map)) {
 			return
@@ -16,7 +20,7 @@ func (c *coordinator) runMaintenanceLoop() {
 		c.logBackgroundError("update diversions", c.diverter.updateDiversions(0))
 		c.monitor.checkSetsWithSwappedDrives()
 		for _, decision := range decisions {
-			c.logBackgroundError(string(decision.kind), c.maps.applyDecision(decision))
+			c.logBackgroundError(string(decision.Kind), c.maps.applyDecision(decision))
 		}
 		m := c.getState().Map
 		c.publisher.isClusterFull.Store(m.IsFull(c.monitor.collectDriveSpace(m)))
@@ -28,10 +32,10 @@ func (c *coordinator) runMaintenanceLoop() {
 	}
 }
 
-func (c *mapChanger) applyDecision(decision membershipDecision) error {
-	return c.changeMapAutomatically(decision.kind, func(change *mapChange) bool {
-		subjects := decision.decide(c.monitor.takeSnapshot(0), change.Map)
-		change.Operation.Subject = formatList(subjects)
+func (c *mapChanger) applyDecision(decision policy.MembershipDecision) error {
+	return c.changeMapAutomatically(decision.Kind, func(change *controlstate.MapChange) bool {
+		subjects := decision.Decide(c.monitor.takeSnapshot(0), change.Map)
+		change.Operation.Subject = phrase.FormatList(subjects)
 		return len(subjects) > 0
 	})
 }

@@ -7,6 +7,9 @@ import (
 	"slices"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/control/internal/clusterhealth"
+	"github.com/poolstore/poolstore/internal/control/internal/controlstate"
+	"github.com/poolstore/poolstore/internal/control/internal/policy"
 )
 
 // mapChanger makes one map change at a time: an operator's with every node's acknowledgement, the cluster's
@@ -19,45 +22,45 @@ type mapChanger struct {
 
 // executeMapChange decides a command unless an earlier attempt has, and then
 // waits until the outcome is in effect.
-func (c *mapChanger) executeMapChange(ctx context.Context, request Request, operation Operation) (Operation, error) {
+func (c *mapChanger) executeMapChange(ctx context.Context, request controlstate.Request, operation controlstate.Operation) (controlstate.Operation, error) {
 	if err := c.decideMapChange(ctx, request, operation); err != nil {
-		return Operation{}, err
+		return controlstate.Operation{}, err
 	}
 	s := c.getState()
-	operation, _ = s.findOperation(request.ID)
-	if operation.State == OperationRefused {
+	operation, _ = s.FindOperation(request.ID)
+	if operation.State == controlstate.OperationRefused {
 		c.monitor.waitForDelivery(deliveryTimeout)
 		return operation, nil
 	}
-	lagging, err := c.monitor.waitForSets(func(set clustermap.SetID, observation setObservation) bool {
-		isIncoming := func(h handoff) bool { return h.ID.Target == set && h.ID.Epoch <= s.Map.Epoch }
-		return observation.summary.Epoch >= s.Map.Epoch && !slices.ContainsFunc(c.getState().Handoffs, isIncoming)
+	lagging, err := c.monitor.waitForSets(func(set clustermap.SetID, observation clusterhealth.SetObservation) bool {
+		isIncoming := func(h controlstate.Handoff) bool { return h.ID.Target == set && h.ID.Epoch <= s.Map.Epoch }
+		return observation.Summary.Epoch >= s.Map.Epoch && !slices.ContainsFunc(c.getState().Handoffs, isIncoming)
 	})
 	if err != nil {
-		return Operation{}, err
+		return controlstate.Operation{}, err
 	}
 	if len(lagging) > 0 {
 		operation.Message = fmt.Sprintf("not yet applied in %s; that follows when quorum returns",
 			c.monitor.describeSets(c.getState().Map, lagging))
 	}
-	c.monitor.waitForDelivery(acknowledgementTimeout)
+	c.monitor.waitForDelivery(policy.AcknowledgementTimeout)
 	return operation, nil
 }
 
-func (c *mapChanger) decideMapChange(ctx context.Context, request Request, operation Operation) error {
-	var input commandInput
-	if _, isRetry := c.getState().findOperation(request.ID); !isRetry {
+func (c *mapChanger) decideMapChange(ctx context.Context, request controlstate.Request, operation controlstate.Operation) error {
+	var input policy.CommandInput
+	if _, isRetry := c.getState().FindOperation(request.ID); !isRetry {
 		input = c.gatherInput(ctx, request)
 	}
 	if !c.mapLock.lockBefore(ctx) {
 		return errInterrupted
 	}
 	defer c.mapLock.unlock()
-	if previous, exists := c.getState().findOperation(request.ID); exists {
+	if previous, exists := c.getState().FindOperation(request.ID); exists {
 		return checkSameCommand(previous, request.Kind)
 	}
 	change := c.newMapChange(operation)
-	err := c.getState().decideMapCommand(request, input, change)
+	err := policy.DecideMapCommand(c.getState(), request, input, change)
 	if err == nil {
 		err = c.waitForHandoffs(change.Map)
 	}
@@ -65,15 +68,15 @@ func (c *mapChanger) decideMapChange(ctx context.Context, request Request, opera
 		return errInterrupted
 	}
 	if err != nil {
-		return c.commitCommand(command{Operation: change.Operation.refuse(err)})
+		return c.commitCommand(controlstate.Command{Operation: change.Operation.Refuse(err)})
 	}
-	if err := c.commitCommand(command{Propose: change}); err != nil {
+	if err := c.commitCommand(controlstate.Command{Propose: change}); err != nil {
 		return err
 	}
 	return c.decidePendingChange()
 }
 
-func checkSameCommand(previous Operation, kind OperationKind) error {
+func checkSameCommand(previous controlstate.Operation, kind controlstate.OperationKind) error {
 	if previous.Kind != kind {
 		return fmt.Errorf("operation ID %s was already used for `%s`", previous.ID, previous.Kind)
 	}
@@ -81,19 +84,19 @@ func checkSameCommand(previous Operation, kind OperationKind) error {
 }
 
 // newMapChange returns a change that holds a modifiable copy of the map. The caller holds mapLock.
-func (c *mapChanger) newMapChange(operation Operation) *mapChange {
+func (c *mapChanger) newMapChange(operation controlstate.Operation) *controlstate.MapChange {
 	s := c.getState()
-	operation.State, operation.Time = OperationPending, c.getTime()
-	return &mapChange{Map: s.Map.Derive(s.LastEpoch + 1), Operation: operation}
+	operation.State, operation.Time = controlstate.OperationPending, c.getTime()
+	return &controlstate.MapChange{Map: s.Map.Derive(s.LastEpoch + 1), Operation: operation}
 }
 
 // waitForHandoffs serializes changes of ownership. Other changes need not wait,
 // and must not, since a replacement may be what a handoff is waiting for.
 func (c *mapChanger) waitForHandoffs(next *clustermap.Map) error {
-	var s *state
-	if c.monitor.observed.waitUntil(c.ctx, setCallTimeout, func() bool {
+	var s *controlstate.State
+	if c.monitor.observed.waitUntil(c.ctx, clusterhealth.SetCallTimeout, func() bool {
 		s = c.getState()
-		return s.isOwnershipSettled() || slices.Equal(s.Map.Assignments, next.Assignments)
+		return s.IsOwnershipSettled() || slices.Equal(s.Map.Assignments, next.Assignments)
 	}) {
 		return nil
 	}
@@ -120,11 +123,13 @@ func (c *mapChanger) resumePendingChange() {
 // decidePendingChange waits for the acknowledgements of the pending map, and logs its outcome.
 func (c *mapChanger) decidePendingChange() error {
 	s := c.getState()
-	c.monitor.waitForNodes(s.listRequiredNodes(), acknowledgementTimeout, s.Pending.isAcknowledgedBy)
+	c.monitor.waitForNodes(s.ListRequiredNodes(), policy.AcknowledgementTimeout, func(observation clusterhealth.NodeObservation) bool {
+		return observation.HasAcknowledged(s.Pending)
+	})
 	if c.ctx.Err() != nil {
 		return errInterrupted
 	}
-	outcome := c.monitor.takeSnapshot(0).decidePendingOutcome()
+	outcome := policy.DecidePendingOutcome(c.monitor.takeSnapshot(0))
 	if operation := s.Pending.Operation; outcome.Activate {
 		c.logger.Info("activating a map", "command", operation.Kind, "subject", operation.Subject,
 			"epoch", s.Pending.Map.Epoch, "operation_id", operation.ID)
@@ -134,17 +139,17 @@ func (c *mapChanger) decidePendingChange() error {
 
 // changeMapAutomatically activates the change that modify makes, if it reports one.
 // It waits for no acknowledgement, so a dead node cannot block it.
-func (c *mapChanger) changeMapAutomatically(kind OperationKind, modify func(*mapChange) bool) error {
+func (c *mapChanger) changeMapAutomatically(kind controlstate.OperationKind, modify func(*controlstate.MapChange) bool) error {
 	c.mapLock.lock()
 	defer c.mapLock.unlock()
 	if c.ctx.Err() != nil {
 		return errInterrupted
 	}
-	change := c.newMapChange(Operation{ID: NewOperationID(), Kind: kind, Actor: ClusterActor})
+	change := c.newMapChange(controlstate.Operation{ID: controlstate.NewOperationID(), Kind: kind, Actor: controlstate.ClusterActor})
 	if !modify(change) {
 		return nil
 	}
 	c.logger.Info("activating a map", "command", change.Operation.Kind, "subject", change.Operation.Subject,
 		"epoch", change.Map.Epoch)
-	return c.commitCommand(command{Propose: change, Activate: true})
+	return c.commitCommand(controlstate.Command{Propose: change, Activate: true})
 }

@@ -4,21 +4,15 @@ import (
 	"context"
 	"fmt"
 	"maps"
-	"time"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/control/internal/clusterhealth"
+	"github.com/poolstore/poolstore/internal/control/internal/controlstate"
 )
-
-// setFigures are the measured figures of a set that the control group logs.
-type setFigures struct {
-	Stored, Sealed clustermap.Tally
-	AvailableBytes int64
-	Time           time.Time // by the clock of the leader that measured them
-}
 
 // measureCluster collects the planner's input from every live set and node.
 func (h *healthMonitor) measureCluster(ctx context.Context, m *clustermap.Map) (clustermap.Measurements, error) {
-	ctx, cancel := context.WithTimeout(ctx, setCallTimeout)
+	ctx, cancel := context.WithTimeout(ctx, clusterhealth.SetCallTimeout)
 	defer cancel()
 	var pollNumber uint64 // a large cluster fills slowly, so its periodic measurements suffice
 	if len(m.Nodes) <= largeClusterNodeCount {
@@ -28,10 +22,10 @@ func (h *healthMonitor) measureCluster(ctx context.Context, m *clustermap.Map) (
 	usages, errs := mapConcurrently(sets, func(set clustermap.SetID) (clustermap.SetUsage, error) {
 		return h.catalogs.GetUsage(ctx, set)
 	})
-	h.waitForNodes(m.ListMemberNodes(), deliveryTimeout, func(observation nodeObservation) bool {
-		return observation.isDown() || observation.err == nil && observation.pollNumber >= pollNumber
+	h.waitForNodes(m.ListMemberNodes(), deliveryTimeout, func(observation clusterhealth.NodeObservation) bool {
+		return observation.IsDown() || observation.Err == nil && observation.PollNumber >= pollNumber
 	})
-	measured := h.takeSnapshot(0).measureSpace()
+	measured := h.takeSnapshot(0).MeasureSpace()
 	measured.Usage, measured.Unavailable = map[clustermap.SetID]clustermap.SetUsage{}, nil
 	var unavailable []clustermap.SetID
 	for index, set := range sets {
@@ -63,27 +57,27 @@ func (h *healthMonitor) measureUsage(m *clustermap.Map, measured *clustermap.Mea
 	}
 }
 
-// collectDriveSpace returns the last measurement of every drive that has one.
+// CollectDriveSpace returns the last measurement of every drive that has one.
 func (h *healthMonitor) collectDriveSpace(m *clustermap.Map) map[clustermap.DriveID]clustermap.DriveSpace {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	return collectDriveSpace(m, h.nodes)
+	return clusterhealth.CollectDriveSpace(m, h.nodes)
 }
 
 // recordSetFigures logs the figures of the sets if the versions of one have changed.
 func (h *healthMonitor) recordSetFigures() error {
 	snapshot := h.takeSnapshot(0)
-	figures := map[clustermap.SetID]setFigures{}
-	for _, set := range snapshot.assessSets() {
-		if !set.figures.Time.IsZero() {
-			figures[set.id] = set.figures
+	figures := map[clustermap.SetID]controlstate.SetFigures{}
+	for _, set := range snapshot.AssessSets() {
+		if !set.Figures.Time.IsZero() {
+			figures[set.ID] = set.Figures
 		}
 	}
-	hasSameVersions := func(a, b setFigures) bool { return a.Stored == b.Stored && a.Sealed == b.Sealed }
+	hasSameVersions := func(a, b controlstate.SetFigures) bool { return a.Stored == b.Stored && a.Sealed == b.Sealed }
 	if maps.EqualFunc(figures, snapshot.SetFigures, hasSameVersions) {
 		return nil
 	}
-	return h.commitCommand(command{Figures: figures})
+	return h.commitCommand(controlstate.Command{Figures: figures})
 }
 
 // recordCommits logs each set's applied position. A set that restarts compares its best log with it, to detect a rollback.
@@ -91,7 +85,7 @@ func (h *healthMonitor) recordCommits() error {
 	s := h.getState()
 	commits, generations := map[clustermap.SetID]uint64{}, map[clustermap.SetID]uint64{}
 	for _, set := range s.Map.ListLiveSets() {
-		summary, mark := h.getSetObservation(set).summary, s.getWitnessedMark(set)
+		summary, mark := h.getSetObservation(set).Summary, s.GetWitnessedMark(set)
 		if s.Map.GetFormatVersion() < clustermap.FormatVersion3 {
 			summary.Generation = 0
 		}
@@ -103,38 +97,5 @@ func (h *healthMonitor) recordCommits() error {
 	if maps.Equal(commits, s.WitnessedCommits) && maps.Equal(generations, s.WitnessedGenerations) {
 		return nil
 	}
-	return h.commitCommand(command{Commits: commits, Generations: generations})
-}
-
-func collectDriveSpace(
-	m *clustermap.Map, nodes map[clustermap.NodeID]nodeObservation,
-) map[clustermap.DriveID]clustermap.DriveSpace {
-	space := make(map[clustermap.DriveID]clustermap.DriveSpace, len(m.Drives))
-	for index := range m.Drives {
-		drive := &m.Drives[index]
-		observation := nodes[drive.Node]
-		if report := observation.findDriveReport(drive); report.hasSizes() {
-			space[drive.ID] = clustermap.DriveSpace{TotalBytes: report.TotalBytes,
-				AvailableBytes: report.AvailableBytes, FilesystemID: report.FilesystemID}
-		}
-	}
-	return space
-}
-
-// measureSpace returns the planner's input, except for the usage of the slots.
-func (s *clusterSnapshot) measureSpace() clustermap.Measurements {
-	measured := clustermap.Measurements{Space: s.collectDriveSpace(),
-		CatalogSpace: map[clustermap.SetID]int64{}, Unavailable: map[clustermap.SetID]bool{}}
-	for _, set := range s.assessSets() {
-		measured.Unavailable[set.id] = s.sets[set.id].err != nil ||
-			set.countMembers(memberHealth.isWorking) < set.pool.DataShards
-		switch summary := set.summary; {
-		case summary == nil:
-		case summary.CatalogFull:
-			measured.CatalogSpace[set.id] = 0
-		case summary.CatalogAvailableBytes > 0: // a new leader has not measured it yet
-			measured.CatalogSpace[set.id] = summary.CatalogAvailableBytes
-		}
-	}
-	return measured
+	return h.commitCommand(controlstate.Command{Commits: commits, Generations: generations})
 }

@@ -5,6 +5,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/poolstore/poolstore/internal/control/internal/clusterhealth"
+	"github.com/poolstore/poolstore/internal/control/internal/controlstate"
 	"github.com/poolstore/poolstore/internal/fault"
 )
 
@@ -65,22 +67,22 @@ func (w gaugeWriter) writeNode(a *Agent) {
 	}
 }
 
-func (w gaugeWriter) writeStates(status *ClusterStatus) {
-	writeCounts := func(name, help string, counts map[Health]float64, states ...Health) {
+func (w gaugeWriter) writeStates(status *clusterhealth.ClusterStatus) {
+	writeCounts := func(name, help string, counts map[clusterhealth.Health]float64, states ...clusterhealth.Health) {
 		for _, state := range states {
 			w.write(name, help, counts[state], "state", string(state))
 		}
 	}
-	nodes := countStates(status.Nodes, func(node NodeStatus) Health { return node.State })
-	drives := countStates(status.Drives, func(drive DriveStatus) Health { return drive.State })
-	sets := countStates(status.Sets, func(set SetStatus) Health { return set.State })
-	writeCounts("cluster_nodes", "Nodes by state.", nodes, HealthUp, HealthDown, HealthEvicted, HealthRetired)
+	nodes := countStates(status.Nodes, func(node clusterhealth.NodeStatus) clusterhealth.Health { return node.State })
+	drives := countStates(status.Drives, func(drive clusterhealth.DriveStatus) clusterhealth.Health { return drive.State })
+	sets := countStates(status.Sets, func(set clusterhealth.SetStatus) clusterhealth.Health { return set.State })
+	writeCounts("cluster_nodes", "Nodes by state.", nodes, clusterhealth.HealthUp, clusterhealth.HealthDown, clusterhealth.HealthEvicted, clusterhealth.HealthRetired)
 	writeCounts("cluster_drives", "Drives by state.", drives,
-		HealthUp, HealthDown, HealthFailed, HealthRecovering, HealthUnknown, HealthSpare, HealthEvicted, HealthRetired)
-	writeCounts("cluster_sets", "Erasure sets by state.", sets, Healthy, Degraded, Unavailable)
+		clusterhealth.HealthUp, clusterhealth.HealthDown, clusterhealth.HealthFailed, clusterhealth.HealthRecovering, clusterhealth.HealthUnknown, clusterhealth.HealthSpare, clusterhealth.HealthEvicted, clusterhealth.HealthRetired)
+	writeCounts("cluster_sets", "Erasure sets by state.", sets, clusterhealth.Healthy, clusterhealth.Degraded, clusterhealth.Unavailable)
 }
 
-func (w gaugeWriter) writeProblems(status *ClusterStatus) {
+func (w gaugeWriter) writeProblems(status *clusterhealth.ClusterStatus) {
 	counts := map[[2]string]float64{{}: 0} // so that the metric always exists
 	for _, problem := range status.ProblemDetails {
 		counts[[2]string{string(problem.Kind), string(problem.Severity)}]++
@@ -93,7 +95,7 @@ func (w gaugeWriter) writeProblems(status *ClusterStatus) {
 		float64(status.ControlFailuresTolerated))
 }
 
-func (w gaugeWriter) writePool(pool PoolStatus, sets []SetStatus) {
+func (w gaugeWriter) writePool(pool clusterhealth.PoolStatus, sets []clusterhealth.SetStatus) {
 	write := func(name, help string, value int64) { w.write(name, help, float64(value), "pool", pool.Name) }
 	w.write("pool_state", "1 for the pool's current state.", 1, "pool", pool.Name, "state", string(pool.State))
 	var tolerated []int64
@@ -115,8 +117,8 @@ func (w gaugeWriter) writePool(pool PoolStatus, sets []SetStatus) {
 	write("pool_capacity_bytes", "Capacity of the pool, without parity.", pool.CapacityBytes)
 }
 
-func (w gaugeWriter) writeRun(run *RunStatus) {
-	for _, state := range []RunState{RunRunning, RunPaused, RunStalled, RunStopped, RunCompleted, RunFailed} {
+func (w gaugeWriter) writeRun(run *controlstate.RunStatus) {
+	for _, state := range []controlstate.RunState{controlstate.RunRunning, controlstate.RunPaused, controlstate.RunStalled, controlstate.RunStopped, controlstate.RunCompleted, controlstate.RunFailed} {
 		w.write("run_state", "1 for the state of the last run.", convertBool(run.State == state), "state", string(state))
 	}
 	w.write("run_sealed_versions", "Versions that the last run has to move.", float64(run.TotalVersions))
@@ -137,8 +139,8 @@ func convertBool(value bool) float64 {
 	return 0
 }
 
-func countStates[T any](items []T, getState func(T) Health) map[Health]float64 {
-	counts := map[Health]float64{}
+func countStates[T any](items []T, getState func(T) clusterhealth.Health) map[clusterhealth.Health]float64 {
+	counts := map[clusterhealth.Health]float64{}
 	for _, item := range items {
 		counts[getState(item)]++
 	}

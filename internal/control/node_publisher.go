@@ -7,6 +7,9 @@ import (
 	"time"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/control/internal/clusterhealth"
+	"github.com/poolstore/poolstore/internal/control/internal/controlstate"
+	"github.com/poolstore/poolstore/internal/control/internal/policy"
 )
 
 // nodePublisher brings every node up to date with the map and the settings.
@@ -56,20 +59,20 @@ func (p *nodePublisher) runNodeWorker(id clustermap.NodeID) {
 	}
 }
 
-func (p *nodePublisher) buildPublication(view *viewState, recipient clustermap.NodeID, held stamp) *publication {
+func (p *nodePublisher) buildPublication(view *viewState, recipient clustermap.NodeID, held controlstate.Stamp) *publication {
 	built := view.buildPublication(recipient, held)
 	built.LeaderAddress, built.VotersSettled = p.agent.config.Address, p.areVotersSettled(view.active.value)
 	built.IsClusterFull = p.isClusterFull.Load()
 	return built
 }
 
-func (p *nodePublisher) publishToNode(node *clustermap.Node, view *viewState, held stamp) (nodeReport, error) {
-	ctx, cancel := context.WithTimeout(p.ctx, acknowledgementTimeout)
+func (p *nodePublisher) publishToNode(node *clustermap.Node, view *viewState, held controlstate.Stamp) (clusterhealth.NodeReport, error) {
+	ctx, cancel := context.WithTimeout(p.ctx, policy.AcknowledgementTimeout)
 	defer cancel()
 	transport, address := p.agent.config.Transport, p.agent.addresses.resolveAddress(node)
-	report, err := callNode[nodeReport](ctx, transport, address, methodPublish, p.buildPublication(view, node.ID, held))
+	report, err := callNode[clusterhealth.NodeReport](ctx, transport, address, methodPublish, p.buildPublication(view, node.ID, held))
 	if err == nil && report.Stamp.Version < view.stamp.Version {
-		return callNode[nodeReport](ctx, transport, address, methodPublish,
+		return callNode[clusterhealth.NodeReport](ctx, transport, address, methodPublish,
 			p.buildPublication(view, node.ID, report.Stamp))
 	}
 	return report, err

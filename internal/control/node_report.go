@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/control/internal/clusterhealth"
 	"github.com/poolstore/poolstore/internal/drive"
 	"github.com/poolstore/poolstore/internal/extent/format"
 	"github.com/poolstore/poolstore/internal/fault"
@@ -18,41 +19,6 @@ import (
 )
 
 var errDriveBusy = errors.New("the drive did not answer in time")
-
-// nodeReport is a node's reply to a publication.
-type nodeReport struct {
-	Stamp stamp
-	// Problem says why the node does not acknowledge Stamp. It is empty if Stamp is durable.
-	Problem string `json:",omitempty"`
-	Drives  []driveReport
-	// Incarnation differs after each restart, in which the node's drives may have lost shards.
-	Incarnation string
-	Replicas    []replicaReport `json:",omitempty"`
-	Faults      []fault.Report  `json:",omitempty"`
-	// IsVoterStopped is set if the node should run a replica of the control group, and does not.
-	IsVoterStopped bool `json:",omitempty"`
-	Build          Build
-	// LinkDelay is the node's rpc.Link.GetLongTermDelay. It is zero below format version 3.
-	LinkDelay time.Duration `json:",omitempty"`
-}
-
-// driveReport is the measured state of one local drive.
-type driveReport struct {
-	clustermap.DriveSpec
-	AvailableBytes int64 // for bodies, which leave a reserve to the catalog
-	Failed         bool  `json:",omitempty"`
-	Recovering     bool  `json:",omitempty"`
-	// IsTakingVote means that Recovering is only due to a vote that has moved to the drive. It needs format version 3.
-	IsTakingVote bool `json:",omitempty"`
-	IsUnmeasured bool `json:",omitempty"` // the filesystem did not tell its sizes in time
-}
-
-// replicaReport is the state of one of a node's catalog replicas.
-type replicaReport struct {
-	Set clustermap.SetID
-	replica.Status
-	Summary *clustermap.SetSummary `json:",omitempty"` // only from a leader
-}
 
 // callDrive bounds the wait for a call that a hung drive blocks for good. Calls
 // with one key share a goroutine, so such a drive does not accumulate them.
@@ -78,8 +44,8 @@ type nodeReporter struct {
 }
 
 // buildReport never waits long for a drive: the leader would take the whole node for down.
-func (r *nodeReporter) buildReport() nodeReport {
-	report := nodeReport{Stamp: r.agent.view.Load().stamp, Drives: r.measureDrives(), Incarnation: r.incarnation,
+func (r *nodeReporter) buildReport() clusterhealth.NodeReport {
+	report := clusterhealth.NodeReport{Stamp: r.agent.view.Load().stamp, Drives: r.measureDrives(), Incarnation: r.incarnation,
 		Faults: r.config.Faults.ListReports(), Build: r.describeBuild()}
 	if !r.agent.hasJoined() {
 		return report
@@ -89,10 +55,10 @@ func (r *nodeReporter) buildReport() nodeReport {
 	}
 	current := r.agent.voterHost.voter.Load()
 	report.IsVoterStopped = (current == nil || current.group.Err() != nil) &&
-		slices.Contains(listVoterNodes(r.agent.GetMap()), r.agent.GetNodeID())
+		slices.Contains(clusterhealth.ListVoterNodes(r.agent.GetMap()), r.agent.GetNodeID())
 	report.Replicas, _ = mapConcurrently(r.agent.services.ListReplicas(),
-		func(local LocalReplica) (replicaReport, error) {
-			described := replicaReport{Set: local.Set, Status: local.Status}
+		func(local LocalReplica) (clusterhealth.ReplicaReport, error) {
+			described := clusterhealth.ReplicaReport{Set: local.Set, Status: local.Status}
 			if local.Status.Role == replica.RoleLeader {
 				described.Summary, _ = callDrive(&r.agent.driveCalls, fmt.Sprint("summary ", local.Set),
 					func() (*clustermap.SetSummary, error) { return new(local.GetSummary()), nil })
@@ -102,10 +68,10 @@ func (r *nodeReporter) buildReport() nodeReport {
 	return report
 }
 
-func (r *nodeReporter) measureDrives() []driveReport {
+func (r *nodeReporter) measureDrives() []clusterhealth.DriveReport {
 	faults := r.config.Faults.ListReports()
-	reports, _ := mapConcurrently(r.config.GetDrives(), func(local LocalDrive) (driveReport, error) {
-		report := driveReport{DriveSpec: clustermap.DriveSpec{UUID: local.UUID, Path: local.Path},
+	reports, _ := mapConcurrently(r.config.GetDrives(), func(local LocalDrive) (clusterhealth.DriveReport, error) {
+		report := clusterhealth.DriveReport{DriveSpec: clustermap.DriveSpec{UUID: local.UUID, Path: local.Path},
 			Failed: local.Failed}
 		report.Recovering, report.IsTakingVote = r.describeVotes(local)
 		if local.Failed {
@@ -131,7 +97,7 @@ type driveVote struct {
 	isControl bool
 }
 
-// describeVotes returns driveReport.Recovering and driveReport.IsTakingVote.
+// describeVotes returns DriveReport.Recovering and DriveReport.IsTakingVote.
 func (r *nodeReporter) describeVotes(local LocalDrive) (isRecovering, isTakingVote bool) {
 	isControlBehind, m := r.agent.voterHost.isVoterRecovering(local), r.agent.GetMap()
 	isRecovering = local.Recovering || isControlBehind
@@ -158,5 +124,3 @@ func (r *nodeReporter) updateVote(vote driveVote, isAssigned, isBehind bool) boo
 	_, isNew := r.newVotes.Load(vote)
 	return isBehind && !isNew
 }
-
-func (r *driveReport) hasSizes() bool { return r != nil && !r.Failed && !r.IsUnmeasured }

@@ -9,23 +9,15 @@ import (
 	"strings"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/control/internal/controlstate"
 )
-
-// stamp identifies what a node holds. Epochs and revisions are never reused, so
-// equal numbers mean equal content.
-type stamp struct {
-	Version          uint64
-	MapEpoch         clustermap.Epoch
-	PendingEpoch     clustermap.Epoch // zero if no map is undecided
-	SettingsRevision uint64
-}
 
 // publication carries the control group's state to one node, and is also that
 // node's disk format. On the wire, the documents that the node holds are omitted.
 type publication struct {
 	ClusterID string
 	Recipient clustermap.NodeID
-	Stamp     stamp
+	Stamp     controlstate.Stamp
 	Map       []byte `json:",omitempty"`
 	Pending   []byte `json:",omitempty"`
 	Settings  []byte `json:",omitempty"`
@@ -48,7 +40,7 @@ type document[T any] struct {
 
 // viewState is one immutable version of what nodes hold.
 type viewState struct {
-	stamp           stamp
+	stamp           controlstate.Stamp
 	active, pending document[clustermap.Map]
 	settings        document[clustermap.Settings]
 	pendingDelta    []byte // on the leader, if the pending map keeps the topology
@@ -75,8 +67,8 @@ func (v *viewState) findSettings(revision uint64) document[clustermap.Settings] 
 }
 
 // deriveFromState returns the view of s, reusing the receiver's encodings.
-func (v *viewState) deriveFromState(s *state) (*viewState, error) {
-	next := &viewState{stamp: stamp{Version: s.Version, MapEpoch: s.Map.Epoch, SettingsRevision: s.Settings.Revision},
+func (v *viewState) deriveFromState(s *controlstate.State) (*viewState, error) {
+	next := &viewState{stamp: controlstate.Stamp{Version: s.Version, MapEpoch: s.Map.Epoch, SettingsRevision: s.Settings.Revision},
 		active: v.findMap(s.Map.Epoch), settings: v.findSettings(s.Settings.Revision)}
 	err := errors.Join(next.active.fillFromValue(s.Map), next.settings.fillFromValue(s.Settings))
 	if s.Pending != nil {
@@ -163,7 +155,7 @@ func (d *document[T]) fillFromEncoding(encoded []byte) error {
 }
 
 // buildPublication returns the view for a recipient that holds held.
-func (v *viewState) buildPublication(recipient clustermap.NodeID, held stamp) *publication {
+func (v *viewState) buildPublication(recipient clustermap.NodeID, held controlstate.Stamp) *publication {
 	p := &publication{ClusterID: v.active.value.ClusterID, Recipient: recipient, Stamp: v.stamp}
 	if v.stamp.MapEpoch != held.MapEpoch && v.stamp.MapEpoch != held.PendingEpoch {
 		p.Map = v.active.encoded

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/control/internal/controlstate"
 )
 
 func buildWidePool(number int) clustermap.PoolSpec {
@@ -32,9 +33,9 @@ func TestStartSendsNoTopologyToAThousandNodes(t *testing.T) {
 	_, err = next.StartRebalance(clustermap.Measurements{}, time.Time{})
 	require.NoError(t, err)
 
-	current, leader, receiver := &state{}, &viewState{}, &viewState{}
-	applyAndPublish := func(entry command) (byteCount int) {
-		current, _ = current.applyCommand(&entry)
+	current, leader, receiver := &controlstate.State{}, &viewState{}, &viewState{}
+	applyAndPublish := func(entry controlstate.Command) (byteCount int) {
+		current, _ = current.ApplyCommand(&entry)
 		leader, err = leader.deriveFromState(current)
 		require.NoError(t, err)
 		message := leader.buildPublication(1, receiver.stamp)
@@ -45,20 +46,20 @@ func TestStartSendsNoTopologyToAThousandNodes(t *testing.T) {
 		t.Logf("version %d takes %d bytes", current.Version, len(encoded))
 		return len(encoded)
 	}
-	fullBytes := applyAndPublish(command{Propose: &mapChange{Map: m}, Activate: true,
+	fullBytes := applyAndPublish(controlstate.Command{Propose: &controlstate.MapChange{Map: m}, Activate: true,
 		Settings: &clustermap.Settings{Revision: 1}})
-	require.Less(t, applyAndPublish(command{Propose: &mapChange{Map: next}}), fullBytes/10)
-	require.Less(t, applyAndPublish(command{Activate: true}), 200)
+	require.Less(t, applyAndPublish(controlstate.Command{Propose: &controlstate.MapChange{Map: next}}), fullBytes/10)
+	require.Less(t, applyAndPublish(controlstate.Command{Activate: true}), 200)
 	require.Equal(t, next, receiver.active.value)
-	restarted, err := (&viewState{}).deriveFromPublication(receiver.buildPublication(1, stamp{}))
+	restarted, err := (&viewState{}).deriveFromPublication(receiver.buildPublication(1, controlstate.Stamp{}))
 	require.NoError(t, err)
 	require.Equal(t, next, restarted.active.value)
 }
 
 func TestCommandOfADeposedCoordinatorHasNoEffect(t *testing.T) {
-	current, _ := (&state{}).applyCommand(&command{Coordinator: "old", TakeOver: true})
-	current, _ = current.applyCommand(&command{Coordinator: "new", TakeOver: true})
-	next, isApplied := current.applyCommand(&command{Coordinator: "old", Settings: &clustermap.Settings{}})
+	current, _ := (&controlstate.State{}).ApplyCommand(&controlstate.Command{Coordinator: "old", TakeOver: true})
+	current, _ = current.ApplyCommand(&controlstate.Command{Coordinator: "new", TakeOver: true})
+	next, isApplied := current.ApplyCommand(&controlstate.Command{Coordinator: "old", Settings: &clustermap.Settings{}})
 	require.False(t, isApplied)
 	require.Same(t, current, next)
 }

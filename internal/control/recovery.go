@@ -4,29 +4,16 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"time"
 
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/control/internal/clusterhealth"
+	"github.com/poolstore/poolstore/internal/control/internal/controlstate"
 )
 
 // After a forced recovery, the control group's log may lack changes that nodes and sets
 // have applied. The coordinator then takes the map and the settings from the newest view
 // of any node, and derives the unfinished handoffs from the sets' own slot tables.
-
-// maxUnseenChanges is how far a restoration advances every counter, so that none of its
-// values is reused that only an unreachable node or a set has seen.
-const maxUnseenChanges = 10000
-
-// restoration replaces the map and the settings of a state that has lost changes.
-type restoration struct {
-	Stamp    stamp
-	Map      *clustermap.Map
-	Settings *clustermap.Settings
-	Time     time.Time
-}
-
-type rebuiltHandoffs struct{ Handoffs []handoff }
 
 // prepareControlRecovery gives the control voters the newest view of any reachable node.
 func (r *groupRecoverer) prepareControlRecovery(ctx context.Context) {
@@ -37,9 +24,9 @@ func (r *groupRecoverer) prepareControlRecovery(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
 	defer cancel()
 	view := r.agent.view.Load()
-	mapConcurrently(listVoterNodes(view.active.value), func(id clustermap.NodeID) (struct{}, error) {
+	mapConcurrently(clusterhealth.ListVoterNodes(view.active.value), func(id clustermap.NodeID) (struct{}, error) {
 		return callNode[struct{}](ctx, r.config.Transport,
-			r.agent.addresses.resolveAddress(view.active.value.GetNode(id)), methodPrepareRecovery, view.buildPublication(id, stamp{}))
+			r.agent.addresses.resolveAddress(view.active.value.GetNode(id)), methodPrepareRecovery, view.buildPublication(id, controlstate.Stamp{}))
 	})
 }
 
@@ -60,7 +47,7 @@ func (r *groupRecoverer) fetchViewFromNode(ctx context.Context, node clustermap.
 // handleGetView returns nil unless this node's view is newer than the caller's.
 func (r *groupRecoverer) handleGetView(_ context.Context, request syncRequest) (*publication, error) {
 	if view := r.agent.view.Load(); view.stamp.Version > request.Held.Version {
-		return view.buildPublication(request.Node, stamp{}), nil
+		return view.buildPublication(request.Node, controlstate.Stamp{}), nil
 	}
 	return nil, nil
 }
@@ -81,42 +68,8 @@ func (c *coordinator) restoreLostState() error {
 	}
 	c.logger.Warn("restoring the control state from the nodes' map", "logged_version", c.getState().Version,
 		"node_version", view.stamp.Version)
-	return c.commitCommand(command{Restore: &restoration{view.stamp, view.active.value, view.settings.value,
-		c.getTime()}})
-}
-
-func (s *state) applyRestoration(r *restoration) {
-	const lostMessage = "its outcome was lost with the control group's log; `poolstore status` shows the current state"
-	if s.Pending != nil {
-		operation := s.Pending.Operation
-		if operation.State = OperationApplied; s.Pending.Map.Epoch != r.Map.Epoch {
-			operation.State, operation.Message = OperationRefused, lostMessage
-		}
-		s.recordOperation(operation)
-	}
-	s.LastBucketID += clustermap.BucketID(r.Stamp.Version - s.Version + maxUnseenChanges) // a change creates at most one bucket
-	s.Version = r.Stamp.Version + maxUnseenChanges
-	s.LastEpoch = max(s.LastEpoch, r.Stamp.MapEpoch, r.Stamp.PendingEpoch) + maxUnseenChanges
-	s.Map, s.Settings = r.Map.Derive(s.LastEpoch), r.Settings.Derive()
-	s.Settings.Revision += maxUnseenChanges
-	s.Pending, s.Handoffs, s.AreHandoffsLost = nil, nil, true
-
-	active, last := s.Map.Run, s.getLastRun()
-	if active != nil && last != nil && last.ID == active.ID {
-		return
-	}
-	if last != nil && last.State.IsActive() {
-		s.updateLastRun(func(run *RunRecord) {
-			run.State, run.Message, run.EndTime, run.EndedBy = RunStopped, lostMessage, r.Time, ClusterActor
-		})
-	}
-	if active != nil {
-		run := RunRecord{Run: *active, State: RunRunning, StartedBy: ClusterActor}
-		if pool := s.Map.GetPool(active.Pool); pool != nil {
-			run.PoolName = pool.Name
-		}
-		s.Runs = appendBounded(s.Runs, run, maxRuns)
-	}
+	return c.commitCommand(controlstate.Command{Restore: &controlstate.Restoration{Stamp: view.stamp, Map: view.active.value, Settings: view.settings.value,
+		Time: c.getTime()}})
 }
 
 // slotHolder is the set that last owned a slot.
@@ -130,11 +83,11 @@ func (c *mapChanger) rebuildHandoffs() error {
 	s := c.getState()
 	sets := s.Map.ListLiveSets()
 	if !s.AreHandoffsLost || slices.ContainsFunc(sets, func(set clustermap.SetID) bool {
-		return c.monitor.getSetObservation(set).err != nil
+		return c.monitor.getSetObservation(set).Err != nil
 	}) {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(c.ctx, setCallTimeout)
+	ctx, cancel := context.WithTimeout(c.ctx, clusterhealth.SetCallTimeout)
 	defer cancel()
 	tables, errs := mapConcurrently(sets, func(set clustermap.SetID) ([]catalog.SlotState, error) {
 		return c.catalogs.GetSlotStates(ctx, set)
@@ -144,10 +97,10 @@ func (c *mapChanger) rebuildHandoffs() error {
 	}
 	c.mapLock.lock()
 	defer c.mapLock.unlock()
-	change := c.newMapChange(Operation{ID: NewOperationID(), Kind: kindForcedRecovery, Actor: ClusterActor,
+	change := c.newMapChange(controlstate.Operation{ID: controlstate.NewOperationID(), Kind: controlstate.KindForcedRecovery, Actor: controlstate.ClusterActor,
 		Subject: "slot ownership"})
 	handoffs := reassignSlots(change.Map, findSlotHolders(sets, tables))
-	return c.commitCommand(command{Rebuilt: &rebuiltHandoffs{handoffs}, Propose: change, Activate: true})
+	return c.commitCommand(controlstate.Command{Rebuilt: &controlstate.RebuiltHandoffs{Handoffs: handoffs}, Propose: change, Activate: true})
 }
 
 // findSlotHolders returns the holder of each slot, given the slot table of each of sets.
@@ -170,8 +123,8 @@ func findSlotHolders(sets []clustermap.SetID, tables [][]catalog.SlotState) []sl
 // reassignSlots returns the handoffs that lead from holders to m, and gives m's assignments the
 // resulting ownership epochs. Slots that no set owns need no seal, so their handoff has
 // no Source and already has its Output.
-func reassignSlots(m *clustermap.Map, holders []slotHolder) []handoff {
-	builder := handoffBuilder{formatVersion: catalog.GetHandoffFormat(m.GetFormatVersion())}
+func reassignSlots(m *clustermap.Map, holders []slotHolder) []controlstate.Handoff {
+	builder := controlstate.HandoffBuilder{FormatVersion: catalog.GetHandoffFormat(m.GetFormatVersion())}
 	var assignments []clustermap.Assignment
 	for _, assignment := range m.Assignments {
 		for first, end := int(assignment.Slots.First), 0; first <= int(assignment.Slots.Last); first = end {
@@ -179,19 +132,19 @@ func reassignSlots(m *clustermap.Map, holders []slotHolder) []handoff {
 			for end = first; end <= int(assignment.Slots.Last) && holders[end] == holder; {
 				end++
 			}
-			id := handoffID{Epoch: m.Epoch, Target: assignment.Owner}
+			id := controlstate.HandoffID{Epoch: m.Epoch, Target: assignment.Owner}
 			slots := clustermap.SlotRange{First: clustermap.Slot(first), Last: clustermap.Slot(end - 1)}
 			part := assignment
 			part.Slots, part.Epoch = slots, m.Epoch
 			switch {
 			case holder.state == nil:
-				builder.addSlots(id, slots, nil)
+				builder.AddSlots(id, slots, nil)
 			case holder.state.Status == catalog.SlotSealed:
-				builder.addSlots(id, slots, append([]clustermap.Source{{Set: holder.set,
+				builder.AddSlots(id, slots, append([]clustermap.Source{{Set: holder.set,
 					SealEpoch: holder.state.Epoch}}, holder.state.Sources...))
 			case holder.set != assignment.Owner:
 				id.Source = holder.set
-				builder.addSlots(id, slots, nil)
+				builder.AddSlots(id, slots, nil)
 			default:
 				part.Epoch = holder.state.Epoch
 			}
@@ -199,5 +152,5 @@ func reassignSlots(m *clustermap.Map, holders []slotHolder) []handoff {
 		}
 	}
 	m.Assignments = assignments
-	return builder.handoffs
+	return builder.Handoffs
 }

@@ -8,14 +8,17 @@ import (
 	"sync/atomic"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/control/internal/clusterhealth"
+	"github.com/poolstore/poolstore/internal/control/internal/controlstate"
+	"github.com/poolstore/poolstore/internal/control/internal/policy"
 )
 
 // syncRequest asks the leader for whatever is newer than Held. It also carries the
 // node's location, which may have changed in a restart.
 type syncRequest struct {
 	Node     clustermap.NodeID
-	Location nodeLocation
-	Held     stamp
+	Location clusterhealth.NodeLocation
+	Held     controlstate.Stamp
 }
 
 // refresher coalesces requests for a fetch. A request is served by a fetch that begins after it.
@@ -105,11 +108,11 @@ func (r *refresher) runRefreshLoop() {
 
 func (r *refresher) isLocationCurrent() bool {
 	node := r.agent.GetMap().GetNode(r.agent.GetNodeID())
-	return node == nil || node.Evicted || getNodeLocation(node) == r.getLocation()
+	return node == nil || node.Evicted || policy.GetNodeLocation(node) == r.getLocation()
 }
 
-func (r *refresher) getLocation() nodeLocation {
-	return nodeLocation{r.config.Address, r.config.Endpoint, r.config.Rack}
+func (r *refresher) getLocation() clusterhealth.NodeLocation {
+	return clusterhealth.NodeLocation{Address: r.config.Address, Endpoint: r.config.Endpoint, Rack: r.config.Rack}
 }
 
 func (r *refresher) fetchView() error {

@@ -8,10 +8,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/control/internal/controlstate"
+	"github.com/poolstore/poolstore/internal/control/internal/policy"
 )
 
 func TestEstimateFollowsTheNarrowSideAndTheLastRun(t *testing.T) {
-	s := &state{
+	s := &controlstate.State{
 		Map:      &clustermap.Map{Pools: []clustermap.Pool{{ID: 1, DataShards: 12, ParityShards: 4}}},
 		Settings: &clustermap.Settings{},
 	}
@@ -28,21 +30,21 @@ func TestEstimateFollowsTheNarrowSideAndTheLastRun(t *testing.T) {
 	requireRate(424e6, rebalance)
 	requireRate(547e6, decommission)
 
-	run := RunRecord{State: RunCompleted, ModelSeconds: computeModelSeconds(s.Map, rebalance)}
+	run := controlstate.RunRecord{State: controlstate.RunCompleted, ModelSeconds: policy.ComputeModelSeconds(s.Map, rebalance)}
 	run.EndTime = run.StartTime.Add(1e12 / 400e6 * time.Second)
-	s.Runs = []RunRecord{run}
+	s.Runs = []controlstate.RunRecord{run}
 	requireRate(400e6*547/424, decommission)
 
 	// An older run of the same kind is preferred, and its day of pauses does not count.
-	run = RunRecord{State: RunCompleted, ModelSeconds: computeModelSeconds(s.Map, decommission), RunningSeconds: 1000}
+	run = controlstate.RunRecord{State: controlstate.RunCompleted, ModelSeconds: policy.ComputeModelSeconds(s.Map, decommission), RunningSeconds: 1000}
 	run.Kind, run.EndTime = clustermap.RunDecommission, run.StartTime.Add(24*time.Hour)
-	s.Runs = []RunRecord{run, s.Runs[0]}
+	s.Runs = []controlstate.RunRecord{run, s.Runs[0]}
 	requireRate(1e9, decommission)
 }
 
 // These runs had pools of 16 machines with 12+4, under traffic and the default throttle.
 func TestEstimateMatchesMeasuredRuns(t *testing.T) {
-	s := &state{
+	s := &controlstate.State{
 		Map:      &clustermap.Map{Pools: []clustermap.Pool{{ID: 1, DataShards: 12, ParityShards: 4}}},
 		Settings: &clustermap.Settings{},
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/control/internal/controlstate"
 	"github.com/poolstore/poolstore/internal/progress"
 )
 
@@ -48,9 +49,9 @@ func (t *progressTracker) addFlows(observed runObservation) {
 
 // getForecast prefers the forecast by flows, unless a fixed throttle decides the rate. Nodes
 // that support only format version 2 report no flows.
-func (t *progressTracker) getForecast(s *state, now time.Time) progress.Forecast {
+func (t *progressTracker) getForecast(s *controlstate.State, now time.Time) progress.Forecast {
 	forecast := t.meter.GetForecast(now, t.total)
-	if forecast.RemainingSeconds != nil && !t.meter.IsLimited() && s.getFormatVersion() >= clustermap.FormatVersion3 {
+	if forecast.RemainingSeconds != nil && !t.meter.IsLimited() && s.GetFormatVersion() >= clustermap.FormatVersion3 {
 		forecast.RemainingSeconds = cmp.Or(t.flowMeter.GetRemainingSeconds(), forecast.RemainingSeconds)
 	}
 	return forecast
@@ -61,7 +62,7 @@ type runObservation struct {
 	progress.Forecast
 	done              progress.Amount // bodies in flight included
 	sealed            clustermap.Tally
-	flows             []FlowStatus
+	flows             []controlstate.FlowStatus
 	reportingSets     map[clustermap.SetID]bool // whose flows are all in flows
 	pauseReason       string
 	stallReason       string
@@ -71,7 +72,7 @@ type runObservation struct {
 }
 
 // observeRun adds the sets' last summaries to the history of the active run.
-func (r *runSupervisor) observeRun(s *state, run *RunRecord) runObservation {
+func (r *runSupervisor) observeRun(s *controlstate.State, run *controlstate.RunRecord) runObservation {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	tracker, now := &r.progress, time.Now()
@@ -111,32 +112,32 @@ func (r *runSupervisor) observeRun(s *state, run *RunRecord) runObservation {
 }
 
 // measureRun returns what the leader has observed of the active run, or nil if that is logged already.
-func (r *runSupervisor) measureRun(s *state, run *RunRecord) *runMeasurement {
+func (r *runSupervisor) measureRun(s *controlstate.State, run *controlstate.RunRecord) *controlstate.RunMeasurement {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	tracker := &r.progress
 	// Until every set has reported, the total is too small.
-	if s.getFormatVersion() < clustermap.FormatVersion3 || tracker.run != run.ID ||
+	if s.GetFormatVersion() < clustermap.FormatVersion3 || tracker.run != run.ID ||
 		len(run.Reports) < len(s.Map.ListLiveSets()) {
 		return nil
 	}
-	fraction := min(tracker.meter.GetFraction(tracker.total), maxActiveProgress)
+	fraction := min(tracker.meter.GetFraction(tracker.total), controlstate.MaxActiveProgress)
 	if fraction <= run.Progress && tracker.runningSeconds == run.RunningSeconds {
 		return nil
 	}
-	return &runMeasurement{run.ID, fraction, tracker.runningSeconds, tracker.meter.IsLimited()}
+	return &controlstate.RunMeasurement{Run: run.ID, Progress: fraction, RunningSeconds: tracker.runningSeconds, IsThrottled: tracker.meter.IsLimited()}
 }
 
 // observeWalks counts at most timeSincePause of a set's outage towards the deadline.
 func (r *runSupervisor) observeWalks(
-	m *clustermap.Map, run *RunRecord, timeSincePause time.Duration,
+	m *clustermap.Map, run *controlstate.RunRecord, timeSincePause time.Duration,
 ) (observed runObservation) {
 	var unavailable []clustermap.SetID
 	var reasons []string
 	observed.reportingSets = map[clustermap.SetID]bool{}
 	for _, set := range m.ListLiveSets() {
 		observation := r.monitor.getSetObservation(set)
-		report, activity := observation.summary.Walk, observation.summary.WalkActivity
+		report, activity := observation.Summary.Walk, observation.Summary.WalkActivity
 		if report.Run != run.ID {
 			report, activity = run.Reports[set], clustermap.WalkActivity{}
 		}
@@ -144,9 +145,9 @@ func (r *runSupervisor) observeWalks(
 		observed.done.Versions += report.Moved.Versions + report.Deleted.Versions
 		observed.done.Bytes += report.Moved.Bytes + report.Deleted.Bytes + min(activity.CopiedBytes,
 			report.Remaining.Bytes)
-		if observation.isDown() && time.Since(observation.downSince) >= stallTimeout {
+		if observation.IsDown() && time.Since(observation.DownSince) >= stallTimeout {
 			unavailable = append(unavailable, set)
-			outageDuration := min(time.Since(observation.downSince), timeSincePause)
+			outageDuration := min(time.Since(observation.DownSince), timeSincePause)
 			if report.Remaining.Versions > 0 && outageDuration >= clustermap.ProgressDeadline {
 				observed.isOverdue = true
 				observed.waitingVersions += max(report.Remaining.Versions-report.FailedVersions, 0)
@@ -155,7 +156,7 @@ func (r *runSupervisor) observeWalks(
 		}
 		observed.reportingSets[set] = len(activity.Flows) > 0 || report.Remaining.Versions <= report.FailedVersions
 		for _, flow := range activity.Flows {
-			observed.flows = append(observed.flows, FlowStatus{set, flow.Target, flow.Records, flow.Bytes})
+			observed.flows = append(observed.flows, controlstate.FlowStatus{SourceSet: set, TargetSet: flow.Target, RemainingVersions: flow.Records, RemainingBytes: flow.Bytes})
 		}
 		observed.isOverdue = observed.isOverdue || activity.IsOverdue
 		observed.waitingVersions += activity.WaitingVersions

@@ -9,9 +9,12 @@ import (
 	"time"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/control/internal/clusterhealth"
+	"github.com/poolstore/poolstore/internal/control/internal/controlstate"
+	"github.com/poolstore/poolstore/internal/control/internal/policy"
 )
 
-// runSupervisor logs the progress of a run, describes it, and performs the steps that chooseRunStep names.
+// runSupervisor logs the progress of a run, describes it, and performs the steps that ChooseRunStep names.
 type runSupervisor struct {
 	*leaderTerm
 	monitor      *healthMonitor
@@ -45,20 +48,20 @@ func (r *runSupervisor) runProgressLoop() {
 
 func (r *runSupervisor) isAnySetWalking(m *clustermap.Map) bool {
 	return m.Run != nil && slices.ContainsFunc(m.ListLiveSets(), func(set clustermap.SetID) bool {
-		report := r.monitor.getSetObservation(set).summary.Walk
+		report := r.monitor.getSetObservation(set).Summary.Walk
 		return report.Run != m.Run.ID || !report.Finished
 	})
 }
 
-// recordProgress logs the reports on the last run that selectChangedReports returns, and its measurement.
+// recordProgress logs the reports on the last run that SelectChangedReports returns, and its measurement.
 func (r *runSupervisor) recordProgress(isDue bool) error {
 	r.progressLock.lock()
 	defer r.progressLock.unlock()
-	entry := command{Progress: r.monitor.takeSnapshot(0).selectChangedReports(isDue)}
+	entry := controlstate.Command{Progress: policy.SelectChangedReports(r.monitor.takeSnapshot(0), isDue)}
 	if s := r.getState(); s.Map.Run != nil {
-		r.observeRun(s, s.getLastRun())
+		r.observeRun(s, s.GetLastRun())
 		if isDue || len(entry.Progress) > 0 {
-			entry.Measurement = r.measureRun(s, s.getLastRun())
+			entry.Measurement = r.measureRun(s, s.GetLastRun())
 		}
 	}
 	if len(entry.Progress) == 0 && entry.Measurement == nil {
@@ -69,24 +72,24 @@ func (r *runSupervisor) recordProgress(isDue bool) error {
 
 func (r *runSupervisor) endRunIfFinished() error {
 	if run := r.getState().Map.Run; run != nil && run.Kind == clustermap.RunDecommission {
-		decision := membershipDecision{kindVoterChange, (*clusterSnapshot).moveControlVotes}
+		decision := policy.MembershipDecision{Kind: controlstate.KindVoterChange, Decide: policy.MoveControlVotes}
 		if err := r.maps.applyDecision(decision); err != nil {
 			return err
 		}
 	}
 	s := r.monitor.takeSnapshot(0)
-	step, end := s.chooseRunStep()
+	step, end := policy.ChooseRunStep(s)
 	switch step {
-	case runStepWait:
+	case policy.RunStepWait:
 		return nil
-	case runStepCheckBalance:
+	case policy.RunStepCheckBalance:
 		if r.isAwaitingFreedSpace(s) {
 			return r.diverter.updateDiversions(0)
 		}
 		if err := r.correctRebalance(s.Map); err != nil {
 			return err
 		}
-	case runStepProveEmpty:
+	case policy.RunStepProveEmpty:
 		blocker := r.findRetirementBlocker(s.Map, s.Map.Run.Pool)
 		r.mutex.Lock()
 		r.progress.setBlocker(blocker, time.Now())
@@ -95,9 +98,9 @@ func (r *runSupervisor) endRunIfFinished() error {
 			return nil
 		}
 	}
-	run := s.getLastRun()
-	return r.maps.changeMapAutomatically(kindRunEnd, func(change *mapChange) bool {
-		change.Map.EndRun(end.State == RunCompleted)
+	run := s.GetLastRun()
+	return r.maps.changeMapAutomatically(controlstate.KindRunEnd, func(change *controlstate.MapChange) bool {
+		change.Map.EndRun(end.State == controlstate.RunCompleted)
 		change.RunEnd = &end
 		change.Operation.Subject, change.Operation.RunID = run.PoolName, run.ID
 		change.Operation.Message = cmp.Or(end.Message, string(end.State))
@@ -111,7 +114,7 @@ func (r *runSupervisor) correctRebalance(m *clustermap.Map) error {
 	if err != nil {
 		return err
 	}
-	return r.maps.changeMapAutomatically(kindRebalanceCorrection, func(change *mapChange) bool {
+	return r.maps.changeMapAutomatically(controlstate.KindRebalanceCorrection, func(change *controlstate.MapChange) bool {
 		change.Operation.RunID = m.Run.ID
 		return r.getState().Map == m && change.Map.CorrectRebalance(measured)
 	})
@@ -141,12 +144,12 @@ func (r *runSupervisor) findRetirementBlocker(m *clustermap.Map, pool clustermap
 }
 
 // isAwaitingFreedSpace keeps a finished rebalance active for a moment, because only it returns diverted slots.
-func (r *runSupervisor) isAwaitingFreedSpace(s *clusterSnapshot) bool {
+func (r *runSupervisor) isAwaitingFreedSpace(s *clusterhealth.Snapshot) bool {
 	movedBytes := map[clustermap.SetID]int64{}
-	for set, report := range s.getLastRun().Reports {
+	for set, report := range s.GetLastRun().Reports {
 		movedBytes[set] = report.Moved.Bytes + report.Deleted.Bytes
 	}
-	if !s.Map.MayReturnSlots(s.measureSpace(), movedBytes) {
+	if !s.Map.MayReturnSlots(s.MeasureSpace(), movedBytes) {
 		return false
 	}
 	r.mutex.Lock()

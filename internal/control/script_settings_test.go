@@ -6,6 +6,8 @@ import (
 	"slices"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/control/internal/controlstate"
+	"github.com/poolstore/poolstore/internal/control/internal/policy"
 )
 
 // changeSettings performs one step, and prints the buckets and tiers afterwards:
@@ -16,29 +18,29 @@ import (
 //	scan-tier, remove-tier                             find a tier unused, and remove it on that result
 //	show                                               only print
 func (c *scriptedCluster) changeSettings() {
-	name, operation := c.getString("name"), Operation{ID: fmt.Sprint("operation-", c.Version), State: OperationApplied}
-	request := leaderRequest{Request: Request{Name: name}, Bucket: &clustermap.Bucket{Name: name},
+	name, operation := c.getString("name"), controlstate.Operation{ID: fmt.Sprint("operation-", c.Version), State: controlstate.OperationApplied}
+	request := controlstate.LeaderRequest{Request: controlstate.Request{Name: name}, Bucket: &clustermap.Bucket{Name: name},
 		ExpectedBucket: c.Settings.Buckets[name]}
-	var entry command
+	var entry controlstate.Command
 	var err error
 	switch step := c.data.CmdArgs[0].Key; step {
 	case "freeze":
-		entry, err = decideFreeze(c.state, name)
+		entry, err = policy.DecideFreeze(c.State, name)
 	case "delete-empty", "keep-in-use":
-		entry = decideDeletion(c.state, name, step == "delete-empty", operation)
+		entry = policy.DecideDeletion(c.State, name, step == "delete-empty", operation)
 	case "unfreeze":
-		entry, _ = decideUnfreeze(c.state)
+		entry, _ = policy.DecideUnfreeze(c.State)
 	case "scan-tier":
-		c.scan = tierScan{revision: c.Settings.Revision}
+		c.scan = policy.TierScan{Revision: c.Settings.Revision}
 	case "show":
 	default:
-		request.Kind = map[string]OperationKind{"create-bucket": kindBucketCreate, "add-tier": KindTierAdd,
-			"add-rule": kindBucketUpdate, "remove-rule": kindBucketUpdate, "remove-tier": KindTierRemove}[step]
+		request.Kind = map[string]controlstate.OperationKind{"create-bucket": controlstate.KindBucketCreate, "add-tier": controlstate.KindTierAdd,
+			"add-rule": controlstate.KindBucketUpdate, "remove-rule": controlstate.KindBucketUpdate, "remove-tier": controlstate.KindTierRemove}[step]
 		request.Tier = clustermap.Tier{Name: name, Endpoint: "http://tier.invalid", Bucket: "b", AccessKey: "a", SecretKey: "s"}
 		if tier := c.getString("tier"); tier != "" {
 			request.Bucket.Lifecycle = []clustermap.LifecycleRule{{Transitions: []clustermap.LifecycleAction{{Tier: tier}}}}
 		}
-		entry, err = c.decider.decideChange(c.state, request, c.scan, operation)
+		entry, err = c.decider.DecideChange(c.State, request, c.scan, operation)
 	}
 	switch {
 	case err != nil:

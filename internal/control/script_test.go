@@ -15,6 +15,10 @@ import (
 
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/control/internal/clusterhealth"
+	"github.com/poolstore/poolstore/internal/control/internal/controlstate"
+	"github.com/poolstore/poolstore/internal/control/internal/phrase"
+	"github.com/poolstore/poolstore/internal/control/internal/policy"
 	"github.com/poolstore/poolstore/internal/replica"
 )
 
@@ -35,10 +39,10 @@ import (
 //	settings STEP [name=NAME] [delay]   decide one step of a change of the settings; see changeSettings
 func TestScripts(t *testing.T) {
 	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
-		c := &scriptedCluster{t: t, clusterSnapshot: clusterSnapshot{state: &state{}, now: time.Unix(0, 0)}}
+		c := &scriptedCluster{t: t, Snapshot: clusterhealth.Snapshot{State: &controlstate.State{}, Now: time.Unix(0, 0)}}
 		commands := map[string]func(){
 			"init": c.createCluster, "propose": c.proposeCommand, "publish": c.publishView, "save-view": c.saveView,
-			"decide": func() { c.commitEntry(c.decidePendingOutcome()) }, "step": c.stepSet, "walk": c.setWalkReport,
+			"decide": func() { c.commitEntry(policy.DecidePendingOutcome(&c.Snapshot)) }, "step": c.stepSet, "walk": c.setWalkReport,
 			"supervise": c.superviseRun, "take-over": c.takeOver, "deliver": c.deliverEntries,
 			"crash": func() { c.setNodesDown(true) }, "restart": func() { c.setNodesDown(false) },
 			"sleep": c.advanceTime, "maintain": c.maintainMembership,
@@ -55,15 +59,15 @@ func TestScripts(t *testing.T) {
 
 // scriptedCluster is a leader's snapshot with models of the nodes and sets that it observes.
 type scriptedCluster struct {
-	clusterSnapshot
+	clusterhealth.Snapshot
 	t      *testing.T
 	data   *datadriven.TestData
 	output []string
 
-	decider     settingsDecider
-	scan        tierScan
+	decider     policy.SettingsDecider
+	scan        policy.TierScan
 	leaderCount int
-	delayed     []command
+	delayed     []controlstate.Command
 	savedViews  map[string]*viewState
 	views       map[clustermap.NodeID]*viewState
 	isDown      map[clustermap.NodeID]bool
@@ -108,7 +112,7 @@ func (c *scriptedCluster) createCluster() {
 		}
 		require.NoError(c.t, err)
 	}
-	c.state = &state{Version: 1, Map: m, LastEpoch: m.Epoch, Settings: &clustermap.Settings{Revision: 1}}
+	c.State = &controlstate.State{Version: 1, Map: m, LastEpoch: m.Epoch, Settings: &clustermap.Settings{Revision: 1}}
 	c.savedViews, c.views = map[string]*viewState{}, map[clustermap.NodeID]*viewState{}
 	c.isDown, c.summaries = map[clustermap.NodeID]bool{}, map[clustermap.SetID]*clustermap.SetSummary{}
 	c.takeOver()
@@ -125,20 +129,20 @@ func (c *scriptedCluster) createCluster() {
 
 func (c *scriptedCluster) takeOver() {
 	c.leaderCount++
-	c.decider = newSettingsDecider()
-	c.state, _ = c.applyCommand(&command{Coordinator: fmt.Sprint("leader-", c.leaderCount), TakeOver: true})
-	c.nodes, c.sets = map[clustermap.NodeID]nodeObservation{}, map[clustermap.SetID]setObservation{}
+	c.decider = policy.NewSettingsDecider()
+	c.State, _ = c.ApplyCommand(&controlstate.Command{Coordinator: fmt.Sprint("leader-", c.leaderCount), TakeOver: true})
+	c.Nodes, c.Sets = map[clustermap.NodeID]clusterhealth.NodeObservation{}, map[clustermap.SetID]clusterhealth.SetObservation{}
 	for _, node := range c.Map.Nodes {
-		c.nodes[node.ID] = nodeObservation{contact: contact{downSince: c.now, err: errNotContacted}}
+		c.Nodes[node.ID] = clusterhealth.NodeObservation{Contact: clusterhealth.Contact{DownSince: c.Now, Err: clusterhealth.ErrNotContacted}}
 	}
 	for _, set := range c.Map.ListLiveSets() {
-		c.sets[set] = setObservation{contact: contact{downSince: c.now, err: errNotContacted}}
+		c.Sets[set] = clusterhealth.SetObservation{Contact: clusterhealth.Contact{DownSince: c.Now, Err: clusterhealth.ErrNotContacted}}
 	}
-	c.controlVoters = listVoterNodes(c.Map)
+	c.ControlVoters = clusterhealth.ListVoterNodes(c.Map)
 	c.printf("%s leads", c.Coordinator)
 }
 
-func (c *scriptedCluster) commitEntry(entry command) {
+func (c *scriptedCluster) commitEntry(entry controlstate.Command) {
 	if entry.Coordinator = c.Coordinator; c.data.HasArg("delay") {
 		c.delayed = append(c.delayed, entry)
 		c.printf("the log entry is delayed")
@@ -154,12 +158,12 @@ func (c *scriptedCluster) deliverEntries() {
 	c.delayed = nil
 }
 
-func (c *scriptedCluster) applyAndDescribe(entry command) {
-	encoded, err := c.encodeCommand(&entry)
+func (c *scriptedCluster) applyAndDescribe(entry controlstate.Command) {
+	encoded, err := encodeCommand(c.State, &entry)
 	require.NoError(c.t, err)
-	next, isApplied, err := c.applyEntry(encoded)
+	next, isApplied, err := applyEntry(c.State, encoded)
 	require.NoError(c.t, err)
-	switch c.state = next; {
+	switch c.State = next; {
 	case !isApplied:
 		c.printf("the entry of %s has no effect", entry.Coordinator)
 	case entry.Abort:
@@ -171,23 +175,23 @@ func (c *scriptedCluster) applyAndDescribe(entry command) {
 	}
 }
 
-func (c *scriptedCluster) newChange(kind OperationKind) *mapChange {
-	return &mapChange{Map: c.Map.Derive(c.LastEpoch + 1), Operation: Operation{ID: fmt.Sprint(c.LastEpoch), Kind: kind}}
+func (c *scriptedCluster) newChange(kind controlstate.OperationKind) *controlstate.MapChange {
+	return &controlstate.MapChange{Map: c.Map.Derive(c.LastEpoch + 1), Operation: controlstate.Operation{ID: fmt.Sprint(c.LastEpoch), Kind: kind}}
 }
 
 func (c *scriptedCluster) proposeCommand() {
-	request := Request{Kind: OperationKind(c.data.CmdArgs[0].Key + " " + c.data.CmdArgs[1].Key),
+	request := controlstate.Request{Kind: controlstate.OperationKind(c.data.CmdArgs[0].Key + " " + c.data.CmdArgs[1].Key),
 		Name: c.getString("name")}
 	change := c.newChange(request.Kind)
-	if err := c.decideMapCommand(request, commandInput{health: &c.clusterSnapshot}, change); err != nil {
+	if err := policy.DecideMapCommand(c.State, request, policy.CommandInput{Health: &c.Snapshot}, change); err != nil {
 		c.printf("refused: %s", strings.Split(err.Error(), ";")[0])
 		return
 	}
-	c.commitEntry(command{Propose: change})
+	c.commitEntry(controlstate.Command{Propose: change})
 }
 
 func (c *scriptedCluster) deriveView() *viewState {
-	view, err := (&viewState{}).deriveFromState(c.state)
+	view, err := (&viewState{}).deriveFromState(c.State)
 	require.NoError(c.t, err)
 	return view
 }
@@ -198,7 +202,7 @@ func (c *scriptedCluster) publishView() {
 	view := cmp.Or(c.savedViews[c.getString("view")], c.deriveView())
 	for _, number := range c.getNumbers("nodes") {
 		id := clustermap.NodeID(number)
-		next, err := c.views[id].decideAdoption(id, c.Map.GetNode(id).Name, view.buildPublication(id, stamp{}))
+		next, err := c.views[id].decideAdoption(id, c.Map.GetNode(id).Name, view.buildPublication(id, controlstate.Stamp{}))
 		require.NoError(c.t, err)
 		c.views[id] = next
 		c.pollNode(id)
@@ -215,8 +219,8 @@ func (c *scriptedCluster) pollNodes() {
 // pollNode models a node with one drive, whose set is led by its first voter that is up.
 func (c *scriptedCluster) pollNode(id clustermap.NodeID) {
 	drive := c.Map.GetDrive(clustermap.DriveID(id))
-	voters := listMemberNodes(c.Map.GetVoters(drive.Set))
-	described := replicaReport{Set: drive.Set, Status: replica.Status{Role: replica.RoleIdle, Voters: voters}}
+	voters := clusterhealth.ListMemberNodes(c.Map.GetVoters(drive.Set))
+	described := clusterhealth.ReplicaReport{Set: drive.Set, Status: replica.Status{Role: replica.RoleIdle, Voters: voters}}
 	if up := slices.DeleteFunc(slices.Clone(voters), func(voter clustermap.NodeID) bool {
 		return c.isDown[voter]
 	}); slices.Contains(up, id) {
@@ -224,15 +228,15 @@ func (c *scriptedCluster) pollNode(id clustermap.NodeID) {
 			described.Role, described.Summary = replica.RoleLeader, c.summaries[drive.Set]
 		}
 	}
-	report := nodeReport{Stamp: c.views[id].stamp, Replicas: []replicaReport{described},
-		Drives: []driveReport{{DriveSpec: clustermap.DriveSpec{UUID: drive.UUID, Path: drive.Path}}}}
+	report := clusterhealth.NodeReport{Stamp: c.views[id].stamp, Replicas: []clusterhealth.ReplicaReport{described},
+		Drives: []clusterhealth.DriveReport{{DriveSpec: clustermap.DriveSpec{UUID: drive.UUID, Path: drive.Path}}}}
 	var err error
 	if c.isDown[id] {
 		err = errScriptedFailure
 	}
-	observation := c.nodes[id]
-	observation.recordReport(c.now, c.now, 0, report, err)
-	c.nodes[id] = observation
+	observation := c.Nodes[id]
+	observation.RecordReport(c.Now, c.Now, 0, report, err)
+	c.Nodes[id] = observation
 }
 
 func (c *scriptedCluster) setNodesDown(isDown bool) {
@@ -245,22 +249,22 @@ func (c *scriptedCluster) setNodesDown(isDown bool) {
 func (c *scriptedCluster) advanceTime() {
 	duration, err := time.ParseDuration(c.getString("for"))
 	require.NoError(c.t, err)
-	c.now = c.now.Add(duration)
+	c.Now = c.Now.Add(duration)
 	c.pollNodes()
 }
 
 func (c *scriptedCluster) recordSetContact(set clustermap.SetID, err error) {
-	observation := c.sets[set]
-	observation.recordSummary(c.now, *c.summaries[set], err)
-	c.sets[set] = observation
+	observation := c.Sets[set]
+	observation.RecordSummary(c.Now, *c.summaries[set], err)
+	c.Sets[set] = observation
 }
 
 func (c *scriptedCluster) stepSet() {
 	set := clustermap.SetID(c.getNumbers("set")[0])
-	step := c.chooseSetStep(set, func(id clustermap.SetID) setObservation { return c.sets[id] })
-	c.printf("set %d: %s", set, step.kind)
-	if step.kind == stepApplyEpoch {
-		epoch := c.buildEpochCommand(set)
+	step := policy.ChooseSetStep(c.State, set, func(id clustermap.SetID) clusterhealth.SetObservation { return c.Sets[id] })
+	c.printf("set %d: %s", set, step.Kind)
+	if step.Kind == policy.StepApplyEpoch {
+		epoch := policy.BuildEpochCommand(c.State, set)
 		c.summaries[set].Epoch, c.summaries[set].Run = epoch.Epoch, epoch.Run
 		c.printf("  epoch %d, run %d, kept slots %v", epoch.Epoch, epoch.Run, epoch.KeptSlots)
 	}
@@ -268,10 +272,10 @@ func (c *scriptedCluster) stepSet() {
 	if c.data.HasArg("lose-reply") {
 		err = errScriptedFailure
 	}
-	for _, h := range step.handoffs {
-		entry, verb := command{Acquired: &acquireOutcome{h.ID}}, "acquire"
+	for _, h := range step.Handoffs {
+		entry, verb := controlstate.Command{Acquired: &controlstate.AcquireOutcome{ID: h.ID}}, "acquire"
 		if h.Output == nil {
-			entry, verb = command{Sealed: &sealOutcome{h.ID, []catalog.Handoff{{Slots: h.Slots[0]}}}}, "seal"
+			entry, verb = controlstate.Command{Sealed: &controlstate.SealOutcome{ID: h.ID, Output: []catalog.Handoff{{Slots: h.Slots[0]}}}}, "seal"
 		}
 		if c.printf("  %s %v from set %d to set %d at epoch %d", verb, h.Slots, h.ID.Source, h.ID.Target,
 			h.ID.Epoch); err == nil {
@@ -291,28 +295,28 @@ func (c *scriptedCluster) setWalkReport() {
 }
 
 func (c *scriptedCluster) superviseRun() {
-	if changed := c.selectChangedReports(true); len(changed) > 0 {
-		c.commitEntry(command{Progress: changed})
+	if changed := policy.SelectChangedReports(&c.Snapshot, true); len(changed) > 0 {
+		c.commitEntry(controlstate.Command{Progress: changed})
 	}
-	step, end := c.chooseRunStep()
-	total := c.getLastRun().Total
+	step, end := policy.ChooseRunStep(&c.Snapshot)
+	total := c.GetLastRun().Total
 	c.printf("%d of %d moved; next: %s", total.Moved.Versions, total.Sealed.Versions, step)
-	if step != runStepWait {
+	if step != policy.RunStepWait {
 		c.printf("outcome: %s", end.State)
 	}
 }
 
 func (c *scriptedCluster) maintainMembership() {
-	for _, decision := range listMembershipDecisions() {
-		change := c.newChange(decision.kind)
-		subjects := decision.decide(&c.clusterSnapshot, change.Map)
+	for _, decision := range policy.ListMembershipDecisions() {
+		change := c.newChange(decision.Kind)
+		subjects := decision.Decide(&c.Snapshot, change.Map)
 		if len(subjects) == 0 {
 			continue
 		}
-		c.printf("%s: %s", decision.kind, formatList(subjects))
-		c.commitEntry(command{Propose: change, Activate: true})
-		if c.controlVoters = listVoterNodes(c.Map); decision.kind == kindCatalogVoterChange {
-			c.printf("set 1 has the voters %v", listMemberNodes(c.Map.GetVoters(1)))
+		c.printf("%s: %s", decision.Kind, phrase.FormatList(subjects))
+		c.commitEntry(controlstate.Command{Propose: change, Activate: true})
+		if c.ControlVoters = clusterhealth.ListVoterNodes(c.Map); decision.Kind == controlstate.KindCatalogVoterChange {
+			c.printf("set 1 has the voters %v", clusterhealth.ListMemberNodes(c.Map.GetVoters(1)))
 		}
 	}
 	c.pollNodes()

@@ -1,13 +1,18 @@
 package control
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"time"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/control/internal/clusterhealth"
+	"github.com/poolstore/poolstore/internal/control/internal/controlstate"
+	"github.com/poolstore/poolstore/internal/control/internal/policy"
 )
 
-// setUpdater performs the steps that chooseSetStep names.
+// setUpdater performs the steps that ChooseSetStep names.
 type setUpdater struct {
 	*leaderTerm
 	monitor   *healthMonitor
@@ -22,9 +27,9 @@ func (u *setUpdater) runSetWorker(set clustermap.SetID) {
 			return
 		}
 		observation := u.monitor.getSetObservation(set)
-		step := s.chooseSetStep(set, u.monitor.getSetObservation)
-		untilDue := getSetPollInterval(s.Map) - time.Since(observation.startTime)
-		if step.kind == stepNone && untilDue > 0 {
+		step := policy.ChooseSetStep(s, set, u.monitor.getSetObservation)
+		untilDue := getSetPollInterval(s.Map) - time.Since(observation.StartTime)
+		if step.Kind == policy.StepNone && untilDue > 0 {
 			waitForSignal(u.ctx, wakeup, untilDue)
 		} else if u.contactSet(s, set, step) != nil {
 			u.setWakeup.notifyAll() // the set's sources stop waiting for it
@@ -34,23 +39,23 @@ func (u *setUpdater) runSetWorker(set clustermap.SetID) {
 }
 
 // contactSet performs step, and records the set's summary.
-func (u *setUpdater) contactSet(s *state, set clustermap.SetID, step setStep) (err error) {
+func (u *setUpdater) contactSet(s *controlstate.State, set clustermap.SetID, step policy.SetStep) (err error) {
 	// The catalog client routes by this node's own view, which may not have a new set yet.
-	u.agent.changed.waitUntil(u.ctx, setCallTimeout, func() bool {
+	u.agent.changed.waitUntil(u.ctx, clusterhealth.SetCallTimeout, func() bool {
 		m := u.agent.GetMap()
 		return m.Epoch >= s.Map.Epoch || m.GetSet(set) != nil
 	})
-	ctx, cancel := context.WithTimeout(u.ctx, setCallTimeout)
+	ctx, cancel := context.WithTimeout(u.ctx, clusterhealth.SetCallTimeout)
 	defer cancel()
 	startTime := time.Now()
 	var summary clustermap.SetSummary
-	switch step.kind {
-	case stepApplySettings:
+	switch step.Kind {
+	case policy.StepApplySettings:
 		err = u.catalogs.ApplySettings(ctx, set, s.Settings)
-	case stepAdvanceHandoffs:
-		err = u.advanceHandoffs(ctx, step.handoffs)
-	case stepApplyEpoch:
-		err = u.catalogs.ApplyEpoch(ctx, set, s.buildEpochCommand(set))
+	case policy.StepAdvanceHandoffs:
+		err = u.advanceHandoffs(ctx, step.Handoffs)
+	case policy.StepApplyEpoch:
+		err = u.catalogs.ApplyEpoch(ctx, set, policy.BuildEpochCommand(s, set))
 	}
 	if err == nil {
 		summary, err = u.catalogs.GetSummary(ctx, set)
@@ -60,4 +65,27 @@ func (u *setUpdater) contactSet(s *state, set clustermap.SetID, step setStep) (e
 	}
 	u.monitor.recordSetSummary(set, startTime, summary, err)
 	return err
+}
+
+// advanceHandoffs takes the next step of each handoff at once. Writes to a slot
+// wait between its seal and its acquisition, so no step queues behind another.
+func (u *setUpdater) advanceHandoffs(ctx context.Context, handoffs []controlstate.Handoff) error {
+	_, errs := mapConcurrently(handoffs, func(h controlstate.Handoff) (struct{}, error) {
+		return struct{}{}, u.advanceHandoff(ctx, h)
+	})
+	return cmp.Or(errs...)
+}
+
+func (u *setUpdater) advanceHandoff(ctx context.Context, h controlstate.Handoff) error {
+	if h.Output != nil {
+		if err := u.catalogs.Acquire(ctx, h.ID.Target, h.ID.Epoch, h.Output); err != nil {
+			return fmt.Errorf("acquire slots: %w", err)
+		}
+		return u.commitCommand(controlstate.Command{Acquired: &controlstate.AcquireOutcome{ID: h.ID}})
+	}
+	output, err := u.catalogs.Seal(ctx, h.ID.Source, h.ID.Epoch, h.Slots)
+	if err != nil {
+		return fmt.Errorf("seal slots: %w", err)
+	}
+	return u.commitCommand(controlstate.Command{Sealed: &controlstate.SealOutcome{ID: h.ID, Output: output}})
 }

@@ -4,37 +4,41 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/control/internal/clusterhealth"
+	"github.com/poolstore/poolstore/internal/control/internal/controlstate"
+	"github.com/poolstore/poolstore/internal/control/internal/policy"
 )
 
 // settingsChanger makes one change of the buckets, keys or tiers at a time.
 type settingsChanger struct {
 	*leaderTerm
 	monitor      *healthMonitor
-	settingsLock channelLock     // held from reading the settings until their successor is logged
-	decider      settingsDecider // guarded by settingsLock
+	settingsLock channelLock            // held from reading the settings until their successor is logged
+	decider      policy.SettingsDecider // guarded by settingsLock
 }
 
 // executeSettingsChange logs a change unless an earlier attempt has, and waits until
 // it is in effect. A refused bucket change is an error and is not recorded.
 func (c *settingsChanger) executeSettingsChange(
-	ctx context.Context, request leaderRequest, operation Operation,
-) (Operation, error) {
+	ctx context.Context, request controlstate.LeaderRequest, operation controlstate.Operation,
+) (controlstate.Operation, error) {
 	if err := c.logSettingsChange(ctx, request, operation); err != nil {
-		return Operation{}, err
+		return controlstate.Operation{}, err
 	}
-	operation, _ = c.getState().findOperation(request.ID)
-	if operation.State == OperationRefused {
+	operation, _ = c.getState().FindOperation(request.ID)
+	if operation.State == controlstate.OperationRefused {
 		return operation, nil
 	}
 	revision := c.getState().Settings.Revision
 	// The owner's copy decides about buckets and revoked keys, so these need every set.
-	if err := c.waitForSettings(request.Kind.isBucketChange() || request.Kind == KindKeyRevoke); err != nil {
-		return Operation{}, err
+	if err := c.waitForSettings(request.Kind.IsBucketChange() || request.Kind == controlstate.KindKeyRevoke); err != nil {
+		return controlstate.Operation{}, err
 	}
 	c.monitor.waitForDelivery(deliveryTimeout)
-	if request.Kind.isPauseChange() {
+	if request.Kind.IsPauseChange() {
 		operation.Message = c.describePauseOutcome(request.Kind, revision)
 	}
 	return operation, nil
@@ -42,8 +46,8 @@ func (c *settingsChanger) executeSettingsChange(
 
 func (c *settingsChanger) waitForSettings(needsEverySet bool) error {
 	revision := c.getState().Settings.Revision
-	lagging, err := c.monitor.waitForSets(func(_ clustermap.SetID, observation setObservation) bool {
-		return observation.summary.SettingsRevision >= revision || !needsEverySet && observation.isDown()
+	lagging, err := c.monitor.waitForSets(func(_ clustermap.SetID, observation clusterhealth.SetObservation) bool {
+		return observation.Summary.SettingsRevision >= revision || !needsEverySet && observation.IsDown()
 	})
 	if err == nil && needsEverySet && len(lagging) > 0 {
 		return fmt.Errorf("%w: the change is logged but not yet applied in %s", ErrOutcomeUnknown,
@@ -52,31 +56,31 @@ func (c *settingsChanger) waitForSettings(needsEverySet bool) error {
 	return err
 }
 
-func (c *settingsChanger) logSettingsChange(ctx context.Context, request leaderRequest, operation Operation) error {
+func (c *settingsChanger) logSettingsChange(ctx context.Context, request controlstate.LeaderRequest, operation controlstate.Operation) error {
 	// These wait for every set, so they run before the lock is taken.
-	var scan tierScan
+	var scan policy.TierScan
 	var deletionErr error
 	switch request.Kind {
-	case KindTierRemove:
+	case controlstate.KindTierRemove:
 		scan = c.scanTier(ctx, clustermap.NormalizeTierName(request.Name))
-	case kindBucketDelete:
+	case controlstate.KindBucketDelete:
 		deletionErr = c.checkBucketUnused(request.Name)
 	}
 	if !c.settingsLock.lockBefore(ctx) {
 		return errInterrupted
 	}
 	defer c.settingsLock.unlock()
-	if previous, exists := c.getState().findOperation(request.ID); exists {
+	if previous, exists := c.getState().FindOperation(request.ID); exists {
 		return checkSameCommand(previous, request.Kind)
 	}
-	operation.State = OperationApplied
+	operation.State = controlstate.OperationApplied
 	if deletionErr != nil {
 		return deletionErr
 	}
-	if request.Kind == kindBucketDelete {
+	if request.Kind == controlstate.KindBucketDelete {
 		return c.deleteBucket(request.Name, operation)
 	}
-	entry, err := c.decider.decideChange(c.getState(), request, scan, operation)
+	entry, err := c.decider.DecideChange(c.getState(), request, scan, operation)
 	if err != nil {
 		return err
 	}
@@ -87,7 +91,7 @@ func (c *settingsChanger) logSettingsChange(ctx context.Context, request leaderR
 func (c *settingsChanger) checkBucketUnused(name string) error {
 	bucket := c.getState().Settings.Buckets[name]
 	if bucket == nil {
-		return ErrNoSuchBucket
+		return policy.ErrNoSuchBucket
 	}
 	if err := c.waitForSettings(true); err != nil {
 		return fmt.Errorf("%w: %s", ErrUnavailable, err.Error())
@@ -97,8 +101,8 @@ func (c *settingsChanger) checkBucketUnused(name string) error {
 
 // deleteBucket freezes the bucket in every set, so that no write can follow the
 // emptiness check, and then deletes or unfreezes it. The caller holds settingsLock.
-func (c *settingsChanger) deleteBucket(name string, operation Operation) error {
-	freeze, err := decideFreeze(c.getState(), name)
+func (c *settingsChanger) deleteBucket(name string, operation controlstate.Operation) error {
+	freeze, err := policy.DecideFreeze(c.getState(), name)
 	if err != nil {
 		return err
 	}
@@ -109,7 +113,7 @@ func (c *settingsChanger) deleteBucket(name string, operation Operation) error {
 	if err == nil {
 		err = c.checkBucketEmpty(freeze.Settings.Buckets[name].ID)
 	}
-	commitErr := c.commitCommand(decideDeletion(c.getState(), name, err == nil, operation))
+	commitErr := c.commitCommand(policy.DecideDeletion(c.getState(), name, err == nil, operation))
 	if commitErr != nil || err == nil {
 		return commitErr
 	}
@@ -132,7 +136,48 @@ func (c *settingsChanger) checkBucketEmpty(bucket clustermap.BucketID) error {
 // unfreezeAbandonedBuckets undoes a freeze that the previous leader left, and releases settingsLock.
 func (c *settingsChanger) unfreezeAbandonedBuckets() {
 	defer c.settingsLock.unlock()
-	if entry, isNeeded := decideUnfreeze(c.getState()); isNeeded {
+	if entry, isNeeded := policy.DecideUnfreeze(c.getState()); isNeeded {
 		c.logBackgroundError("unfreeze buckets", c.commitCommand(entry))
 	}
+}
+
+func (c *settingsChanger) scanTier(ctx context.Context, name string) policy.TierScan {
+	settings := c.getState().Settings
+	scan := policy.TierScan{Revision: settings.Revision, Refusal: settings.Derive().RemoveTier(name)}
+	if scan.Refusal != nil {
+		return scan
+	}
+	// A set with older settings could begin a transition behind the scan.
+	isInUse, err := false, c.waitForSettings(true)
+	if err == nil {
+		ctx, cancel := context.WithTimeout(ctx, emptinessTimeout)
+		defer cancel()
+		isInUse, err = c.agent.services.IsTierInUse(ctx, name)
+	}
+	if err != nil {
+		scan.Refusal = fmt.Errorf("cannot check whether tier %s holds versions: %w", name, err)
+	} else if isInUse {
+		scan.Refusal = fmt.Errorf("tier %s still holds versions or has remote deletes pending; "+
+			"delete those versions first", name)
+	}
+	return scan
+}
+
+// describePauseOutcome returns the warning for an applied command of kind, or "". A set has confirmed the
+// command when it has applied revision of the settings, and its leader, which runs its walk, holds that too.
+func (c *settingsChanger) describePauseOutcome(kind controlstate.OperationKind, revision uint64) string {
+	s := c.getState()
+	unconfirmed := slices.DeleteFunc(s.Map.ListLiveSets(), func(set clustermap.SetID) bool {
+		observation := c.monitor.getSetObservation(set)
+		leader := c.monitor.getNodeObservation(observation.Summary.Leader)
+		return min(observation.Summary.SettingsRevision, leader.Report.Stamp.SettingsRevision) >= revision
+	})
+	if len(unconfirmed) > 0 {
+		return fmt.Sprintf("not confirmed by %s; the setting applies there as soon as the cluster reaches them",
+			c.monitor.describeSets(s.Map, unconfirmed))
+	}
+	if kind == controlstate.KindPause {
+		return ""
+	}
+	return s.Settings.DescribePause(c.getTime())
 }

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"sync/atomic"
 
+	"github.com/poolstore/poolstore/internal/control/internal/controlstate"
 	"github.com/poolstore/poolstore/internal/drive"
 	"github.com/poolstore/poolstore/internal/replica"
 )
@@ -20,7 +21,7 @@ const (
 // checkpoint is the state at one log index: the unit of flushes and snapshots.
 type checkpoint struct {
 	AppliedIndex uint64
-	State        *state
+	State        *controlstate.State
 }
 
 // WriteTo implements replica.Snapshot.
@@ -45,7 +46,7 @@ type stateMachine struct {
 }
 
 func openStateMachine(filesystem drive.FS) (*stateMachine, error) {
-	loaded := &checkpoint{State: &state{}}
+	loaded := &checkpoint{State: &controlstate.State{}}
 	if err := readDocumentFile(filesystem, voterStateFile, loaded); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
@@ -57,14 +58,14 @@ func openStateMachine(filesystem drive.FS) (*stateMachine, error) {
 	return machine, nil
 }
 
-func (m *stateMachine) getState() *state { return m.current.Load().State }
+func (m *stateMachine) getState() *controlstate.State { return m.current.Load().State }
 
 // Apply implements replica.StateMachine. A command's result is whether it was applied.
 func (m *stateMachine) Apply(commands []replica.Command, lastIndex uint64) error {
 	next := m.getState()
 	for index := range commands {
 		var err error
-		next, commands[index].Result, err = next.applyEntry(commands[index].Data)
+		next, commands[index].Result, err = applyEntry(next, commands[index].Data)
 		if err != nil {
 			return fmt.Errorf("apply control log entry %d: %w", commands[index].Index, err)
 		}

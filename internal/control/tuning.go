@@ -4,24 +4,22 @@ import (
 	"time"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/control/internal/clusterhealth"
+	"github.com/poolstore/poolstore/internal/control/internal/policy"
 	"github.com/poolstore/poolstore/internal/replica"
 )
 
 // Map changes.
 const (
-	// acknowledgementTimeout is how long every node has to fsync a pending map. It leaves a busy hard disk time.
-	acknowledgementTimeout = 5 * time.Second
 	// undecidedTimeout is how long a node holds a pending map before it blocks writes to
 	// the slots that would move. The margin lets the news of an abort arrive first.
-	undecidedTimeout = acknowledgementTimeout + 2*time.Second
+	undecidedTimeout = policy.AcknowledgementTimeout + 2*time.Second
 	// setApplyTimeout is how long a command waits for a set before it concludes that the set has no quorum.
 	setApplyTimeout = 15 * time.Second
 	// deliveryTimeout is how long a command waits for working nodes to learn its outcome. Safety never needs it.
 	deliveryTimeout = time.Second
 	// pendingRetryInterval gives a node that restarts during a command many chances to acknowledge it.
 	pendingRetryInterval = 200 * time.Millisecond
-	// setCallTimeout covers an election and one log entry of a set.
-	setCallTimeout = 5 * time.Second
 	// setRetryInterval is short, because writes wait between a seal and its acquisition.
 	setRetryInterval = 200 * time.Millisecond
 	// logTimeout is how long the leader waits for its own replica. A healthy one takes milliseconds.
@@ -88,20 +86,12 @@ const (
 	returnTimeout = 100 * time.Millisecond
 	// waitingListTimeout keeps a waiting server that has been paused from delaying a status.
 	waitingListTimeout = time.Second
-	// inheritedCheckLifetime covers a new set leader's first inventory, which takes seconds on hard disks.
-	inheritedCheckLifetime = time.Minute
 	// witnessInterval spaces the log entries with the sets' commit indexes and figures, which each voter syncs.
 	witnessInterval = 10 * time.Second
 )
 
 // Membership.
 const (
-	// voterDownTimeout is how long a voter may be down before it loses its vote, if that is cheap or urgent.
-	// It outlasts the restart of a process.
-	voterDownTimeout = 30 * time.Second
-	// catalogVoterDownTimeout applies while a set has voters to spare. It outlasts the reboot
-	// of a machine, because the new voter needs a copy of the whole catalog.
-	catalogVoterDownTimeout = 10 * time.Minute
 	// announceInterval is how long `pool add` without names waits to hear from every server.
 	announceInterval = time.Second
 	// minAnnounceInterval lets servers that start together find each other at once.
@@ -126,10 +116,6 @@ const (
 
 // Settings.
 const (
-	// MaxBuckets is the largest number of buckets in a cluster, and S3's default quota.
-	MaxBuckets = 10000
-	// maxSettingsBytes keeps one revision within one log entry.
-	maxSettingsBytes = 8 << 20
 	// emptinessTimeout bounds a scan for a bucket's or a tier's versions while its client waits.
 	emptinessTimeout = 20 * time.Second
 )
@@ -155,43 +141,33 @@ const (
 	// When a start succeeds without a set, that set has stopped taking writes for the slots that it lost.
 	_ = uint64(setApplyTimeout - undecidedTimeout - deliveryTimeout)
 	// A node with a hung drive still replies in time: it stores the map, and then measures drives and replicas.
-	_ = uint64(acknowledgementTimeout - firstCopyTimeout - otherCopiesTimeout - 2*driveCallTimeout)
+	_ = uint64(policy.AcknowledgementTimeout - firstCopyTimeout - otherCopiesTimeout - 2*driveCallTimeout)
 	_ = uint64(statusTimeout - otherCopiesTimeout - 2*driveCallTimeout)
 	// A caller outwaits a leader that resigns, and the longest command, `node replace`.
 	_ = uint64(electionTimeout - 2*logTimeout)
-	_ = uint64(leaderCallTimeout - discoveryTimeout - 2*setApplyTimeout - setCallTimeout - 2*acknowledgementTimeout)
-	_ = uint64(reservationLifetime - setCallTimeout - acknowledgementTimeout)
-	_ = uint64(voterDownTimeout - 3*voterRetryInterval)
-	_ = uint64(replica.MaxProposalBytes - 2*maxSettingsBytes)
+	_ = uint64(leaderCallTimeout - discoveryTimeout - 2*setApplyTimeout - clusterhealth.SetCallTimeout - 2*policy.AcknowledgementTimeout)
+	_ = uint64(reservationLifetime - clusterhealth.SetCallTimeout - policy.AcknowledgementTimeout)
+	_ = uint64(policy.VoterDownTimeout - 3*voterRetryInterval)
+	_ = uint64(replica.MaxProposalBytes - 2*policy.MaxSettingsBytes)
 )
 
-// scaleInterval keeps the total rate of a periodic task bounded, however many peers it has.
-func scaleInterval(minimum, spacing time.Duration, peerCount int) time.Duration {
-	return max(minimum, spacing*time.Duration(peerCount))
-}
-
 func getNodePollInterval(m *clustermap.Map) time.Duration {
-	return scaleInterval(minNodePollInterval, nodePollSpacing, len(m.Nodes))
+	return clusterhealth.ScaleInterval(minNodePollInterval, nodePollSpacing, len(m.Nodes))
 }
 
 // getSetPollInterval allows 250 polls a second during a run, whose end they detect.
 func getSetPollInterval(m *clustermap.Map) time.Duration {
 	if m.Run == nil {
-		return getIdleSetPollInterval(m)
+		return clusterhealth.GetIdleSetPollInterval(m)
 	}
-	return scaleInterval(200*time.Millisecond, 4*time.Millisecond, len(m.Sets))
-}
-
-// getIdleSetPollInterval allows 10 polls a second.
-func getIdleSetPollInterval(m *clustermap.Map) time.Duration {
-	return scaleInterval(5*time.Second, 100*time.Millisecond, len(m.Sets))
+	return clusterhealth.ScaleInterval(200*time.Millisecond, 4*time.Millisecond, len(m.Sets))
 }
 
 // getMaintenanceInterval grows with the drives, because each decision looks at all of them.
 func getMaintenanceInterval(m *clustermap.Map) time.Duration {
-	return scaleInterval(minNodePollInterval, 2*time.Millisecond, len(m.Drives))
+	return clusterhealth.ScaleInterval(minNodePollInterval, 2*time.Millisecond, len(m.Drives))
 }
 
 func getAddressExchangeInterval(m *clustermap.Map) time.Duration {
-	return scaleInterval(minNodePollInterval, addressExchangeSpacing, len(m.Nodes))
+	return clusterhealth.ScaleInterval(minNodePollInterval, addressExchangeSpacing, len(m.Nodes))
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/control/internal/clusterhealth"
 	"github.com/poolstore/poolstore/internal/drive"
 	"github.com/poolstore/poolstore/internal/replica"
 )
@@ -33,8 +34,6 @@ type voter struct {
 	machine *stateMachine
 	group   *replica.Group
 }
-
-func listVoterNodes(m *clustermap.Map) []clustermap.NodeID { return listMemberNodes(m.ControlVoters) }
 
 func isVoterDrive(m *clustermap.Map, local LocalDrive) bool {
 	return m != nil && slices.ContainsFunc(m.ControlVoters, func(member clustermap.Member) bool {
@@ -105,7 +104,7 @@ func (h *voterHost) reconcileVoter() error {
 		h.agent.services.Replicas.ClearMark(replica.ControlGroup)
 	}
 	assignedIndex := slices.IndexFunc(drives, func(local LocalDrive) bool { return isVoterDrive(m, local) })
-	isRemoved := !slices.Contains(listVoterNodes(m), h.agent.GetNodeID()) && h.settledEpoch.Load() == uint32(m.Epoch)
+	isRemoved := !slices.Contains(clusterhealth.ListVoterNodes(m), h.agent.GetNodeID()) && h.settledEpoch.Load() == uint32(m.Epoch)
 	switch {
 	case isRemoved:
 		h.closeVoter()
@@ -127,7 +126,7 @@ func (h *voterHost) reconcileVoter() error {
 
 // deleteVoter calls a method of replica.Storage, which has the proof that the group no longer needs the files.
 func (h *voterHost) deleteVoter(local LocalDrive, deleteFiles func(replica.Storage, context.Context) error) error {
-	voters := listVoterNodes(h.agent.GetMap())
+	voters := clusterhealth.ListVoterNodes(h.agent.GetMap())
 	err := deleteFiles(replica.Storage{
 		Host: h.agent.services.Replicas, Group: replica.ControlGroup, Node: h.agent.GetNodeID(),
 		FS: local.FS, Directory: voterDirectory, Voters: voters, CopyCount: len(voters)/2 + 1,
@@ -187,7 +186,7 @@ func (h *voterHost) listDesiredVoters(machine *stateMachine) []clustermap.NodeID
 	if logged := machine.getState().Map; logged != nil && logged.Epoch > m.Epoch {
 		m = logged
 	}
-	nodes := listVoterNodes(m)
+	nodes := clusterhealth.ListVoterNodes(m)
 	if index := slices.Index(nodes, h.agent.GetNodeID()); index > 0 && h.coordinator.Load() != nil {
 		nodes[0], nodes[index] = nodes[index], nodes[0]
 	}

@@ -167,8 +167,12 @@ func listGuardGroups() []guardGroup {
 		}},
 		{"control", "NeedsForce|CannotReadItsMap|LegacyDrive", [][2]string{
 			{"errors.Is(err, rpc.ErrProtocolVersion)", "false && errors.Is(err, rpc.ErrProtocolVersion)"},
-			{"len(workingNodes) > 0 && !c.Force", "false"},
 			{" || drive.IsResourceError(err)", ""},
+		}},
+		{"control/internal/policy", "control NeedsForce|OnlyByForce", [][2]string{
+			{"len(workingNodes) > 0 && !c.Force", "false"},
+			{"set.CountCompleteDrives() < set.Pool.DataShards && ", "false && "},
+			{"!c.Force && len(incompleteNodes) > 0", "false && len(incompleteNodes) > 0"},
 		}},
 		{"node", "SwappedDrivesLeave", [][2]string{
 			{"status.IsChecking || len(status.IncompleteMembers)+status.UnrecoverableCount+status.PendingExtents > 0", "false && status.IsChecking"},

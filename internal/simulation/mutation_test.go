@@ -84,7 +84,7 @@ func listMutations() []mutation {
 		},
 		{
 			"missing acknowledgement",
-			[]edit{{"control", `if len\(missing\) == 0`, "if len(missing) <= 1"}},
+			[]edit{{"control/internal/policy", `if len\(missing\) == 0`, "if len(missing) <= 1"}},
 			`without the acknowledgement of \S+`,
 		},
 		{

@@ -1,4 +1,4 @@
-package control
+package policy
 
 import (
 	"cmp"
@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/control/internal/clusterhealth"
 )
 
 const (
@@ -36,10 +37,10 @@ type leaderSample struct {
 	node clustermap.NodeID
 }
 
-func (s *clusterSnapshot) listLeaderSamples() (samples []leaderSample) {
+func listLeaderSamples(s *clusterhealth.Snapshot) (samples []leaderSample) {
 	for index, set := range s.Map.Sets {
-		observation, node := s.sets[set.ID], s.Map.GetPreferredLeader(set.ID).Node
-		if summary := observation.summary; observation.err == nil && summary.Leader == node && summary.Load.RequestRate > 0 {
+		observation, node := s.Sets[set.ID], s.Map.GetPreferredLeader(set.ID).Node
+		if summary := observation.Summary; observation.Err == nil && summary.Leader == node && summary.Load.RequestRate > 0 {
 			samples = append(samples, leaderSample{summary.Load, &s.Map.Sets[index], node})
 		}
 	}
@@ -79,24 +80,24 @@ func (l leaderSample) hasSlowTailAmong(others []leaderSample) bool {
 	return l.CommitTailLatency.Seconds() > slowTailFactor*median.Seconds() && l.CommitTailLatency > median+minSlowTailExcess
 }
 
-// replaceSlowLeader takes the leadership of at most one set from a node that stays much slower than the other leaders.
+// ReplaceSlowLeader takes the leadership of at most one set from a node that stays much slower than the other leaders.
 // It changes the preferred leader in the map, so all nodes also move their other work off the new one.
 // The history of changes is in the map too, so it survives a change of the control leader.
-func (s *clusterSnapshot) replaceSlowLeader(next *clustermap.Map) (subjects []string) {
+func ReplaceSlowLeader(s *clusterhealth.Snapshot, next *clustermap.Map) (subjects []string) {
 	if len(s.Handoffs) > 0 || s.Map.GetFormatVersion() < clustermap.FormatVersion3 { // writes wait for handoffs
 		return nil
 	}
-	samples := s.listLeaderSamples()
+	samples := listLeaderSamples(s)
 	for _, sample := range samples {
 		last := sample.set.LeaderChange
-		if s.isRecent(last.Time, last.Interval) || !sample.isSlowAmong(samples) {
+		if isRecent(s, last.Time, last.Interval) || !sample.isSlowAmong(samples) {
 			continue
 		}
-		if candidates, delays := s.listSuccessors(sample); !next.ChangePreferredLeader(sample.set.ID, candidates, delays) {
+		if candidates, delays := listSuccessors(s, sample); !next.ChangePreferredLeader(sample.set.ID, candidates, delays) {
 			continue
 		}
-		change := clustermap.LeaderChange{Time: s.wallTime.UTC(), Interval: minLeaderChangeInterval}
-		if s.isRecent(last.Time, leaderChangeIntervalFactor*last.Interval) { // the last change has not helped for long
+		change := clustermap.LeaderChange{Time: s.WallTime.UTC(), Interval: minLeaderChangeInterval}
+		if isRecent(s, last.Time, leaderChangeIntervalFactor*last.Interval) { // the last change has not helped for long
 			change.Interval = min(leaderChangeIntervalFactor*last.Interval, maxLeaderChangeInterval)
 		}
 		next.GetSet(sample.set.ID).LeaderChange, next.GetNode(sample.node).SlowLeaderTime = change, change.Time
@@ -106,22 +107,22 @@ func (s *clusterSnapshot) replaceSlowLeader(next *clustermap.Map) (subjects []st
 }
 
 // isRecent ignores the sign of the difference, so that a time from a clock that was far ahead blocks nothing.
-func (s *clusterSnapshot) isRecent(loggedTime time.Time, maxAge time.Duration) bool {
-	return s.wallTime.Sub(loggedTime).Abs() < maxAge
+func isRecent(s *clusterhealth.Snapshot, loggedTime time.Time, maxAge time.Duration) bool {
+	return s.WallTime.Sub(loggedTime).Abs() < maxAge
 }
 
 // listSuccessors returns the healthy voters that have not been slow leaders lately and are not measurably slower than
 // leader, and their link delays. A node that has measured none ranks last.
-func (s *clusterSnapshot) listSuccessors(leader leaderSample) ([]clustermap.Member, map[clustermap.NodeID]time.Duration) {
+func listSuccessors(s *clusterhealth.Snapshot, leader leaderSample) ([]clustermap.Member, map[clustermap.NodeID]time.Duration) {
 	var candidates []clustermap.Member
-	delays, leaderDelay := map[clustermap.NodeID]time.Duration{}, s.nodes[leader.node].report.LinkDelay
-	for _, set := range s.assessSets() {
-		for _, member := range set.members {
-			if set.id != leader.set.ID || !member.isVoting() || member.state != HealthUp ||
-				s.isRecent(s.Map.GetNode(member.Node).SlowLeaderTime, slowNodePenalty) {
+	delays, leaderDelay := map[clustermap.NodeID]time.Duration{}, s.Nodes[leader.node].Report.LinkDelay
+	for _, set := range s.AssessSets() {
+		for _, member := range set.Members {
+			if set.ID != leader.set.ID || !member.IsVoting() || member.State != clusterhealth.HealthUp ||
+				isRecent(s, s.Map.GetNode(member.Node).SlowLeaderTime, slowNodePenalty) {
 				continue
 			}
-			if delay := s.nodes[member.Node].report.LinkDelay; leaderDelay == 0 || delay < leaderDelay+linkDelayTolerance {
+			if delay := s.Nodes[member.Node].Report.LinkDelay; leaderDelay == 0 || delay < leaderDelay+linkDelayTolerance {
 				candidates, delays[member.Node] = append(candidates, member.Member), cmp.Or(delay, math.MaxInt64)
 			}
 		}

@@ -1,4 +1,4 @@
-package control
+package policy
 
 import (
 	"encoding/json"
@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/control/internal/clusterhealth"
 )
 
 func TestLeadershipLeavesASlowNodeWithoutFlapping(t *testing.T) {
@@ -41,14 +42,14 @@ func TestLeadershipLeavesASlowNodeWithoutFlapping(t *testing.T) {
 					if test.isAffected(set, summary.Leader) {
 						summary.Load = test.load
 					}
-					s.sets[set.ID], leaders[summary.Leader] = setObservation{summary: summary}, true
+					s.Sets[set.ID], leaders[summary.Leader] = clusterhealth.SetObservation{Summary: summary}, true
 				}
 				require.Len(t, leaders, len(s.Map.Sets), "no node leads two sets")
-				if next := s.Map.Derive(s.Map.Epoch + 1); len(s.replaceSlowLeader(next)) > 0 {
+				if next := s.Map.Derive(s.Map.Epoch + 1); len(ReplaceSlowLeader(s, next)) > 0 {
 					s.Map = next
 					changeCount++
 				}
-				s.wallTime = s.wallTime.Add(time.Minute)
+				s.WallTime = s.WallTime.Add(time.Minute)
 			}
 			require.Equal(t, test.expectedCount, changeCount)
 			require.ElementsMatch(t, voters, s.Map.GetVoters(1))
@@ -56,9 +57,9 @@ func TestLeadershipLeavesASlowNodeWithoutFlapping(t *testing.T) {
 	}
 }
 
-func buildLeaderSnapshot(t *testing.T) *clusterSnapshot {
+func buildLeaderSnapshot(t *testing.T) *clusterhealth.Snapshot {
 	s := buildSnapshot(t, 16, 0)
-	s.sets, s.wallTime, s.Map.FormatVersion = map[clustermap.SetID]setObservation{}, time.Unix(1e9, 0), clustermap.FormatVersion3
+	s.Sets, s.WallTime, s.Map.FormatVersion = map[clustermap.SetID]clusterhealth.SetObservation{}, time.Unix(1e9, 0), clustermap.FormatVersion3
 	return s
 }
 
@@ -66,22 +67,22 @@ func TestSuccessorIsTheFastestVoterThatWasNotASlowLeader(t *testing.T) {
 	s := buildLeaderSnapshot(t)
 	voters := s.Map.GetVoters(1)
 	setDelay := func(voter clustermap.Member, delay time.Duration) {
-		observation := s.nodes[voter.Node]
-		observation.report.LinkDelay = delay
-		s.nodes[voter.Node] = observation
+		observation := s.Nodes[voter.Node]
+		observation.Report.LinkDelay = delay
+		s.Nodes[voter.Node] = observation
 	}
 	// Only the encoded map passes from one decision to the next, as between two control leaders.
 	replaceLeader := func() clustermap.Member {
-		s.wallTime = s.wallTime.Add(5 * time.Minute)
+		s.WallTime = s.WallTime.Add(5 * time.Minute)
 		for _, set := range s.Map.Sets {
 			load := clustermap.LeaderLoad{RequestRate: 2500, CommitTailLatency: 8 * time.Millisecond}
 			if set.ID == 1 {
 				load.CommitTailLatency *= 2
 			}
-			s.sets[set.ID] = setObservation{summary: clustermap.SetSummary{Leader: s.Map.GetPreferredLeader(set.ID).Node, Load: load}}
+			s.Sets[set.ID] = clusterhealth.SetObservation{Summary: clustermap.SetSummary{Leader: s.Map.GetPreferredLeader(set.ID).Node, Load: load}}
 		}
 		next := s.Map.Derive(s.Map.Epoch + 1)
-		s.replaceSlowLeader(next)
+		ReplaceSlowLeader(s, next)
 		encoded, err := json.Marshal(next)
 		require.NoError(t, err)
 		s.Map = new(clustermap.Map)

@@ -1,8 +1,7 @@
-package control
+package controlstate
 
 import (
 	"crypto/rand"
-	"fmt"
 	"strings"
 	"time"
 
@@ -38,21 +37,21 @@ const (
 	KindResume        OperationKind = "migration resume"
 	KindWindow        OperationKind = "migration window"
 	KindLifecycleScan OperationKind = "lifecycle scan"
-	kindSessionEnd    OperationKind = "console sign-out"
-	kindBucketCreate  OperationKind = "bucket create"
-	kindBucketUpdate  OperationKind = "bucket update"
-	kindBucketDelete  OperationKind = "bucket delete"
+	KindSessionEnd    OperationKind = "console sign-out"
+	KindBucketCreate  OperationKind = "bucket create"
+	KindBucketUpdate  OperationKind = "bucket update"
+	KindBucketDelete  OperationKind = "bucket delete"
 )
 
 // The map changes that only the cluster itself makes.
 const (
-	kindRunEnd              OperationKind = "run end"
-	kindFullSetHandoff      OperationKind = "full set handoff"
-	kindSlotReturn          OperationKind = "slot return"
-	kindRebalanceCorrection OperationKind = "rebalance correction"
-	kindVoterChange         OperationKind = "control voter change"
-	kindCatalogVoterChange  OperationKind = "catalog voter change"
-	kindAddressChange       OperationKind = "node location change"
+	KindRunEnd              OperationKind = "run end"
+	KindFullSetHandoff      OperationKind = "full set handoff"
+	KindSlotReturn          OperationKind = "slot return"
+	KindRebalanceCorrection OperationKind = "rebalance correction"
+	KindVoterChange         OperationKind = "control voter change"
+	KindCatalogVoterChange  OperationKind = "catalog voter change"
+	KindAddressChange       OperationKind = "node location change"
 )
 
 // The commands that are executed elsewhere, and only added to the history here.
@@ -64,13 +63,14 @@ const (
 	KindImportFinish   OperationKind = "import finish"
 	KindImportAbort    OperationKind = "import abort"
 	KindScrubStart     OperationKind = "scrub start"
-	kindForcedRecovery OperationKind = "cluster recover"
+	KindForcedRecovery OperationKind = "cluster recover"
 )
 
 // IsImportCommand reports whether k is a command of `poolstore import`.
 func (k OperationKind) IsImportCommand() bool { return strings.HasPrefix(string(k), "import ") }
 
-func (k OperationKind) isBucketChange() bool { return strings.HasPrefix(string(k), "bucket ") }
+// IsBucketChange reports whether k comes from an S3 request, and not from an operator.
+func (k OperationKind) IsBucketChange() bool { return strings.HasPrefix(string(k), "bucket ") }
 
 // ClusterActor is the Actor of automatic changes.
 const ClusterActor = "(cluster)"
@@ -104,8 +104,8 @@ type Request struct {
 	Window      clustermap.Window    `json:"window,omitzero"`
 }
 
-// leaderRequest extends Request with the arguments that only gateways may send.
-type leaderRequest struct {
+// LeaderRequest extends Request with the arguments that only gateways may send.
+type LeaderRequest struct {
 	Request
 	Bucket         *clustermap.Bucket `json:",omitempty"`
 	ExpectedBucket *clustermap.Bucket `json:",omitempty"` // an update applies only to this value
@@ -133,8 +133,8 @@ type Operation struct {
 	RunID   clustermap.RunID `json:"run_id,omitempty"`
 }
 
-// refuse returns the record of the operation as refused for reason.
-func (o Operation) refuse(reason error) *Operation {
+// Refuse returns the record of the operation as refused for reason.
+func (o Operation) Refuse(reason error) *Operation {
 	o.State, o.Message, o.RunID = OperationRefused, reason.Error(), 0
 	return &o
 }
@@ -142,15 +142,7 @@ func (o Operation) refuse(reason error) *Operation {
 // NewOperationID returns a random operation ID.
 func NewOperationID() string { return strings.ToLower(rand.Text()[:20]) }
 
-// formatList joins items for a message, abbreviating a long list.
-func formatList[T any](items []T) string {
-	const limit = 20
-	texts := make([]string, 0, limit+1)
-	for _, item := range items[:min(len(items), limit)] {
-		texts = append(texts, fmt.Sprint(item))
-	}
-	if len(items) > limit {
-		texts = append(texts, fmt.Sprintf("and %d more", len(items)-limit))
-	}
-	return strings.Join(texts, ", ")
+// IsPauseChange reports whether k changes when runs may move data.
+func (k OperationKind) IsPauseChange() bool {
+	return k == KindPause || k == KindResume || k == KindWindow
 }

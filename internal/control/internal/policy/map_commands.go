@@ -1,4 +1,4 @@
-package control
+package policy
 
 import (
 	"cmp"
@@ -11,40 +11,52 @@ import (
 	"time"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/control/internal/clusterhealth"
+	"github.com/poolstore/poolstore/internal/control/internal/controlstate"
+	"github.com/poolstore/poolstore/internal/control/internal/phrase"
 )
+
+// CommandInput is what a map command needs from the cluster. Gathering it can take many
+// seconds, so it happens before the map is locked, and a full set can divert its slots meanwhile.
+type CommandInput struct {
+	Servers  clustermap.PoolSpec     // the waiting servers that the command adds
+	Measured clustermap.Measurements // for a start
+	Health   *clusterhealth.Snapshot
+	Err      error // why the input is incomplete
+}
 
 // mapCommand is an operator's request with everything that decides it. Its methods perform no I/O.
 type mapCommand struct {
-	Request
-	commandInput
+	controlstate.Request
+	CommandInput
 	settings *clustermap.Settings
-	change   *mapChange // the result
+	change   *controlstate.MapChange // the result
 }
 
-// findMapTransition returns the function that applies a command to its change, or nil if kind
+// FindMapTransition returns the function that applies a command to its change, or nil if kind
 // does not change the map. The function's error is the reason for a refusal.
-func findMapTransition(kind OperationKind) func(*mapCommand) error {
-	return map[OperationKind]func(*mapCommand) error{
-		KindClusterInit:       (*mapCommand).refuseSecondInit,
-		KindClusterUpgrade:    (*mapCommand).raiseFormatVersion,
-		KindPoolAdd:           (*mapCommand).addPool,
-		KindPoolRemove:        (*mapCommand).removePool,
-		KindRebalanceStart:    (*mapCommand).startRun,
-		KindDecommissionStart: (*mapCommand).startRun,
-		KindRebalanceStop:     (*mapCommand).stopRun,
-		KindDecommissionStop:  (*mapCommand).stopRun,
-		KindNodeEvict:         (*mapCommand).evictNodes,
-		KindNodeReplace:       (*mapCommand).replaceNode,
-		KindDriveReplace:      (*mapCommand).replaceDrive,
+func FindMapTransition(kind controlstate.OperationKind) func(*mapCommand) error {
+	return map[controlstate.OperationKind]func(*mapCommand) error{
+		controlstate.KindClusterInit:       (*mapCommand).refuseSecondInit,
+		controlstate.KindClusterUpgrade:    (*mapCommand).raiseFormatVersion,
+		controlstate.KindPoolAdd:           (*mapCommand).addPool,
+		controlstate.KindPoolRemove:        (*mapCommand).removePool,
+		controlstate.KindRebalanceStart:    (*mapCommand).startRun,
+		controlstate.KindDecommissionStart: (*mapCommand).startRun,
+		controlstate.KindRebalanceStop:     (*mapCommand).stopRun,
+		controlstate.KindDecommissionStop:  (*mapCommand).stopRun,
+		controlstate.KindNodeEvict:         (*mapCommand).evictNodes,
+		controlstate.KindNodeReplace:       (*mapCommand).replaceNode,
+		controlstate.KindDriveReplace:      (*mapCommand).replaceDrive,
 	}[kind]
 }
 
-// decideMapCommand fills in change, a successor of the map of s, or returns why the command is refused.
-func (s *state) decideMapCommand(request Request, input commandInput, change *mapChange) error {
+// DecideMapCommand fills in change, a successor of the map of s, or returns why the command is refused.
+func DecideMapCommand(s *controlstate.State, request controlstate.Request, input CommandInput, change *controlstate.MapChange) error {
 	if err := s.Settings.CheckNotRevoked(request.Actor); err != nil { // the gateway's keys may be stale
 		return err
 	}
-	return findMapTransition(request.Kind)(&mapCommand{request, input, s.Settings, change})
+	return FindMapTransition(request.Kind)(&mapCommand{request, input, s.Settings, change})
 }
 
 func (*mapCommand) refuseSecondInit() error { return errors.New("the cluster is already initialized") }
@@ -53,19 +65,19 @@ func (c *mapCommand) removePool() error { return c.change.Map.RemovePool(c.Name)
 
 func (c *mapCommand) addPool() error {
 	m := c.change.Map
-	if err := cmp.Or(c.err, checkServerFormats(c.servers.Nodes, m)); err != nil {
+	if err := cmp.Or(c.Err, CheckServerFormats(c.Servers.Nodes, m)); err != nil {
 		return err
 	}
-	pool, err := m.AddPool(c.servers)
+	pool, err := m.AddPool(c.Servers)
 	if err != nil {
 		return err
 	}
-	c.change.Operation.Subject, c.change.Operation.Message = m.GetPool(pool).Name, describeRackAdvice(m, pool)
+	c.change.Operation.Subject, c.change.Operation.Message = m.GetPool(pool).Name, DescribeRackAdvice(m, pool)
 	return nil
 }
 
-// describeRackAdvice returns what the operator should know about the racks of a new pool, or "".
-func describeRackAdvice(m *clustermap.Map, pool clustermap.PoolID) string {
+// DescribeRackAdvice returns what the operator should know about the racks of a new pool, or "".
+func DescribeRackAdvice(m *clustermap.Map, pool clustermap.PoolID) string {
 	var sentences []string
 	for _, advice := range m.ListRackAdvice() {
 		if advice.Pool == pool {
@@ -75,30 +87,30 @@ func describeRackAdvice(m *clustermap.Map, pool clustermap.PoolID) string {
 	return strings.Join(sentences, "; also, ")
 }
 
-// planRun applies a start request to next, a derived map.
-func planRun(
-	request Request, input commandInput, next *clustermap.Map, now time.Time,
+// PlanRun applies a start request to next, a derived map.
+func PlanRun(
+	request controlstate.Request, input CommandInput, next *clustermap.Map, now time.Time,
 ) (plan clustermap.Plan, err error) {
 	switch request.Kind {
-	case KindRebalanceStart:
-		plan, err = next.StartRebalance(input.measured, now)
-	case KindDecommissionStart:
-		plan, err = next.StartDecommission(request.Name, input.measured, now)
+	case controlstate.KindRebalanceStart:
+		plan, err = next.StartRebalance(input.Measured, now)
+	case controlstate.KindDecommissionStart:
+		plan, err = next.StartDecommission(request.Name, input.Measured, now)
 	default:
 		err = fmt.Errorf("command %q starts no run", request.Kind)
 	}
-	return plan, cmp.Or(err, input.err)
+	return plan, cmp.Or(err, input.Err)
 }
 
 func (c *mapCommand) startRun() error {
 	change := c.change
-	plan, err := planRun(c.Request, c.commandInput, change.Map, change.Operation.Time)
+	plan, err := PlanRun(c.Request, c.CommandInput, change.Map, change.Operation.Time)
 	if err != nil {
 		return err
 	}
-	change.Run = &RunRecord{Run: *change.Map.Run, State: RunRunning, StartedBy: c.Actor}
+	change.Run = &controlstate.RunRecord{Run: *change.Map.Run, State: controlstate.RunRunning, StartedBy: c.Actor}
 	if c.settings.Throttle.BytesPerSecond == 0 {
-		change.Run.ModelSeconds = computeModelSeconds(change.Map, plan)
+		change.Run.ModelSeconds = ComputeModelSeconds(change.Map, plan)
 	}
 	if pool := change.Map.GetPool(change.Run.Pool); pool != nil {
 		change.Run.PoolName = pool.Name
@@ -111,9 +123,9 @@ func (c *mapCommand) startRun() error {
 func (c *mapCommand) stopRun() error {
 	change := c.change
 	if run := change.Map.Run; run != nil {
-		change.RunEnd, change.Operation.RunID = &runEnd{State: RunStopped}, run.ID
+		change.RunEnd, change.Operation.RunID = &controlstate.RunEnd{State: controlstate.RunStopped}, run.ID
 	}
-	if c.Kind == KindRebalanceStop {
+	if c.Kind == controlstate.KindRebalanceStop {
 		return change.Map.StopRebalance()
 	}
 	return change.Map.StopDecommission(c.Name)
@@ -123,22 +135,22 @@ func (c *mapCommand) evictNodes() error {
 	if len(c.Nodes) == 0 {
 		return errors.New("name at least one node to evict")
 	}
-	c.change.Operation.Subject = formatList(c.Nodes)
-	if err := c.change.Map.EvictNodes(c.Nodes, c.health.newSurvivalCheck()); err != nil {
+	c.change.Operation.Subject = phrase.FormatList(c.Nodes)
+	if err := c.change.Map.EvictNodes(c.Nodes, c.Health.NewSurvivalCheck()); err != nil {
 		return c.explainRefusal(err, c.Nodes...)
 	}
 	var workingNodes []string
-	for _, set := range c.health.assessSets() {
-		for _, member := range set.members {
-			if node := c.change.Map.GetNode(member.Node); member.isWorking() && node != nil && node.Evicted {
-				workingNodes = appendNew(workingNodes, node.Name)
+	for _, set := range c.Health.AssessSets() {
+		for _, member := range set.Members {
+			if node := c.change.Map.GetNode(member.Node); member.IsWorking() && node != nil && node.Evicted {
+				workingNodes = clusterhealth.AppendNew(workingNodes, node.Name)
 			}
 		}
 	}
 	if slices.Sort(workingNodes); len(workingNodes) > 0 && !c.Force {
 		return fmt.Errorf("these nodes are up and have working drives: %s; an eviction cannot be undone and reduces "+
 			"their sets' redundancy. To take them out of service, use `poolstore node replace` or decommission "+
-			"their pool; to evict them regardless, add --force", formatList(workingNodes))
+			"their pool; to evict them regardless, add --force", phrase.FormatList(workingNodes))
 	}
 	return nil
 }
@@ -149,18 +161,18 @@ func (c *mapCommand) explainRefusal(refusal error, nodes ...string) error {
 	if refusal == nil {
 		return nil
 	}
-	return cmp.Or(c.health.checkSetsAnswer(func(member memberHealth) bool {
-		name := c.health.Map.GetNode(member.Node).Name
+	return cmp.Or(c.Health.CheckSetsAnswer(func(member clusterhealth.MemberHealth) bool {
+		name := c.Health.Map.GetNode(member.Node).Name
 		return slices.ContainsFunc(nodes, func(node string) bool { return strings.EqualFold(node, name) })
 	}), refusal)
 }
 
 func (c *mapCommand) replaceNode() error {
-	if err := cmp.Or(c.err, checkServerFormats(c.servers.Nodes, c.change.Map)); err != nil {
+	if err := cmp.Or(c.Err, CheckServerFormats(c.Servers.Nodes, c.change.Map)); err != nil {
 		return err
 	}
-	c.change.Operation.Subject = fmt.Sprintf("%s with %s", c.Name, c.servers.Nodes[0].Name)
-	if err := c.change.Map.ReplaceNode(c.Name, c.servers.Nodes[0], c.health.newSurvivalCheck()); err != nil {
+	c.change.Operation.Subject = fmt.Sprintf("%s with %s", c.Name, c.Servers.Nodes[0].Name)
+	if err := c.change.Map.ReplaceNode(c.Name, c.Servers.Nodes[0], c.Health.NewSurvivalCheck()); err != nil {
 		return c.explainRefusal(err, c.Name)
 	}
 	return c.checkRedundancyKept()
@@ -168,15 +180,15 @@ func (c *mapCommand) replaceNode() error {
 
 // checkRedundancyKept refuses, without Force, a change that takes a working drive out of a set that is already degraded.
 func (c *mapCommand) checkRedundancyKept() error {
-	for _, set := range c.health.assessSets() {
-		isReplaced := func(member memberHealth) bool { return c.change.Map.GetDrive(member.Drive) == nil }
-		incompleteNodes := c.health.listMemberNames(set, func(member memberHealth) bool {
-			return !isReplaced(member) && !member.hasAllShards
+	for _, set := range c.Health.AssessSets() {
+		isReplaced := func(member clusterhealth.MemberHealth) bool { return c.change.Map.GetDrive(member.Drive) == nil }
+		incompleteNodes := c.Health.ListMemberNames(set, func(member clusterhealth.MemberHealth) bool {
+			return !isReplaced(member) && !member.HasAllShards
 		})
 		if !c.Force && len(incompleteNodes) > 0 &&
-			set.countMembers(func(member memberHealth) bool { return isReplaced(member) && member.hasAllShards }) > 0 {
+			set.CountMembers(func(member clusterhealth.MemberHealth) bool { return isReplaced(member) && member.HasAllShards }) > 0 {
 			return fmt.Errorf("this would discard a working drive, and set %d already lacks shards on %s; repair those "+
-				"first, or add --force", set.id, formatList(incompleteNodes))
+				"first, or add --force", set.ID, phrase.FormatList(incompleteNodes))
 		}
 	}
 	return nil
@@ -208,13 +220,13 @@ func (c *mapCommand) replaceDrive() error {
 	if err != nil {
 		return err
 	}
-	sets := c.health.assessSets()
-	setIndex := slices.IndexFunc(sets, func(set *setHealth) bool { return set.id == old.Set })
+	sets := c.Health.AssessSets()
+	setIndex := slices.IndexFunc(sets, func(set *clusterhealth.SetHealth) bool { return set.ID == old.Set })
 	if setIndex < 0 {
 		return fmt.Errorf("drive %s belongs to a retired pool", c.Name)
 	}
 	set := sets[setIndex]
-	member := set.members[slices.IndexFunc(set.members, func(member memberHealth) bool { return member.Drive == old.ID })]
+	member := set.Members[slices.IndexFunc(set.Members, func(member clusterhealth.MemberHealth) bool { return member.Drive == old.ID })]
 	if err := c.checkDriveReplaceable(set, member); err != nil {
 		return err
 	}
@@ -234,12 +246,12 @@ func (c *mapCommand) replaceDrive() error {
 }
 
 // checkDriveReplaceable requires that set can rebuild the drive. Force gives up the shards of one that has failed.
-func (c *mapCommand) checkDriveReplaceable(set *setHealth, old memberHealth) error {
-	isHealthy := c.health.newSurvivalCheck()
-	err := c.change.Map.CheckSetSurvives(set.id, func(member clustermap.Member) bool {
+func (c *mapCommand) checkDriveReplaceable(set *clusterhealth.SetHealth, old clusterhealth.MemberHealth) error {
+	isHealthy := c.Health.NewSurvivalCheck()
+	err := c.change.Map.CheckSetSurvives(set.ID, func(member clustermap.Member) bool {
 		return member != old.Member && isHealthy(member)
 	})
-	if err != nil && set.hasQuorum && !old.isWorking() {
+	if err != nil && set.HasQuorum && !old.IsWorking() {
 		if c.Force {
 			return nil
 		}
@@ -249,13 +261,13 @@ func (c *mapCommand) checkDriveReplaceable(set *setHealth, old memberHealth) err
 }
 
 // selectSpareDrive returns the spare that Replacement names. The default is the drive at old's path, or any of its node.
-func (c *mapCommand) selectSpareDrive(old memberHealth) (clustermap.NodeID, *driveReport) {
-	if swapped := c.health.findSwappedDrive(old); swapped != nil && c.Replacement == "" {
+func (c *mapCommand) selectSpareDrive(old clusterhealth.MemberHealth) (clustermap.NodeID, *clusterhealth.DriveReport) {
+	if swapped := c.Health.FindSwappedDrive(old); swapped != nil && c.Replacement == "" {
 		return old.Node, swapped
 	}
 	replacement := filepath.Clean(c.Replacement)
 	for _, node := range c.change.Map.ListMemberNodes() {
-		for _, spare := range c.health.listSpareDrives(node.ID) {
+		for _, spare := range c.Health.ListSpareDrives(node.ID) {
 			if replacement == filepath.Clean(node.Name+":"+spare.Path) || node.ID == old.Node &&
 				(c.Replacement == "" || replacement == filepath.Clean(spare.Path)) {
 				return node.ID, &spare

@@ -1,4 +1,4 @@
-package control
+package clusterhealth
 
 import (
 	"fmt"
@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/control/internal/phrase"
 	"github.com/poolstore/poolstore/internal/fault"
 )
 
@@ -82,7 +83,7 @@ func (p Problem) String() string {
 	return fmt.Sprintf("%s. %s Next: %s.", p.Cause, p.Impact, p.Remedy)
 }
 
-// describeImpact puts the verdicts of p into words. weakest is the set with the fewest tolerated failures.
+// describeImpact puts the assessments of p into words. weakest is the set with the fewest tolerated failures.
 func (p Problem) describeImpact(weakest clustermap.SetID, doRequestsFail bool) string {
 	sentences := []string{map[DataSafety]string{
 		DataSafe:        "Data is safe.",
@@ -96,20 +97,10 @@ func (p Problem) describeImpact(weakest clustermap.SetID, doRequestsFail bool) s
 	}
 	if p.FailuresTolerated != nil && (p.Data == DataSafe || p.Data == DataAtRisk) {
 		sentences = append(sentences, fmt.Sprintf("Set %d can take %s.", weakest,
-			formatCount(*p.FailuresTolerated, "more failure")))
+			phrase.FormatCount(*p.FailuresTolerated, "more failure")))
 	}
 	if p.Run != "" {
 		sentences = append(sentences, fmt.Sprintf("The run %s.", p.Run))
 	}
 	return strings.Join(sentences, " ")
-}
-
-func formatCount(count int, noun string) string {
-	switch count {
-	case 0:
-		return "no " + noun + "s"
-	case 1:
-		return "1 " + noun
-	}
-	return fmt.Sprintf("%d %ss", count, noun)
 }

@@ -1,4 +1,4 @@
-package control
+package clusterhealth
 
 import (
 	"cmp"
@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/control/internal/controlstate"
+	"github.com/poolstore/poolstore/internal/control/internal/phrase"
 	"github.com/poolstore/poolstore/internal/fault"
 )
 
@@ -17,7 +19,7 @@ type finding struct {
 	findingClass
 	subject   string // a node, a drive or a set, as operators name it
 	node      string
-	sets      []*setHealth
+	sets      []*SetHealth
 	detail    string // follows the subjects; the first finding's stands for its class
 	startTime time.Time
 }
@@ -33,7 +35,7 @@ type findingClass struct {
 }
 
 // listProblems returns every problem, the most severe first.
-func (s *clusterSnapshot) listProblems(sets []*setHealth) []Problem {
+func (s *Snapshot) listProblems(sets []*SetHealth) []Problem {
 	var findings []finding
 	for _, set := range sets {
 		findings = append(append(findings, s.findSetProblems(set)...), s.findMemberProblems(set)...)
@@ -59,23 +61,23 @@ func (s *clusterSnapshot) listProblems(sets []*setHealth) []Problem {
 	return problems
 }
 
-// mergeFindings derives the verdicts, which no finder states for itself.
-func (s *clusterSnapshot) mergeFindings(findings []finding) Problem {
+// mergeFindings derives the severity and the impact, which no finder states for itself.
+func (s *Snapshot) mergeFindings(findings []finding) Problem {
 	first := findings[0]
 	problem := Problem{Kind: first.kind, Pool: first.pool, Remedy: first.remedy, Severity: SeverityWarning}
 	var subjects []string
-	var sets []*setHealth
+	var sets []*SetHealth
 	for _, found := range findings {
-		subjects, problem.Nodes = appendNew(subjects, found.subject), appendNew(problem.Nodes, found.node)
+		subjects, problem.Nodes = AppendNew(subjects, found.subject), AppendNew(problem.Nodes, found.node)
 		for _, set := range found.sets {
-			sets, problem.Sets = appendNew(sets, set), appendNew(problem.Sets, set.id)
+			sets, problem.Sets = AppendNew(sets, set), AppendNew(problem.Sets, set.ID)
 		}
 		if problem.StartTime.IsZero() || !found.startTime.IsZero() && found.startTime.Before(problem.StartTime) {
 			problem.StartTime = found.startTime
 		}
 	}
 	if problem.Cause = first.title; len(subjects) > 0 {
-		problem.Cause += ": " + formatList(subjects)
+		problem.Cause += ": " + phrase.FormatList(subjects)
 	}
 	if detail := cmp.Or(first.cause, first.detail); detail != "" {
 		problem.Cause += " (" + detail + ")"
@@ -90,7 +92,7 @@ func (s *clusterSnapshot) mergeFindings(findings []finding) Problem {
 	}
 	if s.Map.Run != nil {
 		problem.Run = RunContinues
-		if s.run.State != RunRunning || doRequestsFail {
+		if s.Run.State != controlstate.RunRunning || doRequestsFail {
 			problem.Run = RunWaits
 		}
 	}
@@ -99,36 +101,37 @@ func (s *clusterSnapshot) mergeFindings(findings []finding) Problem {
 }
 
 // assessSafety sets Data and FailuresTolerated from the weakest of sets, which it returns.
-func (p *Problem) assessSafety(sets []*setHealth) clustermap.SetID {
+func (p *Problem) assessSafety(sets []*SetHealth) clustermap.SetID {
 	if p.Data = DataSafe; len(sets) == 0 {
 		return 0
 	}
 	order := []DataSafety{DataLost, DataUnavailable, DataAtRisk, DataUnknown, DataSafe}
-	weakest := slices.MinFunc(sets, func(a, b *setHealth) int {
+	weakest := slices.MinFunc(sets, func(a, b *SetHealth) int {
 		return cmp.Or(slices.Index(order, a.getDataSafety())-slices.Index(order, b.getDataSafety()),
 			a.countToleratedFailures()-b.countToleratedFailures())
 	})
 	if p.Data = weakest.getDataSafety(); p.Data != DataUnknown {
 		p.FailuresTolerated = new(weakest.countToleratedFailures())
 	}
-	return weakest.id
+	return weakest.ID
 }
 
-func (s *setHealth) getDataSafety() DataSafety {
+func (s *SetHealth) getDataSafety() DataSafety {
 	switch {
 	case s.getState() == Unavailable:
 		return DataUnavailable
-	case s.check.shards.UnrecoverableExtentCount > 0:
+	case s.Check.shards.UnrecoverableExtentCount > 0:
 		return DataLost
 	case s.countToleratedFailures() > 0:
 		return DataSafe
-	case s.countMembers(memberHealth.isCatchingUp) > 0:
+	case s.CountMembers(MemberHealth.isCatchingUp) > 0:
 		return DataUnknown // a drive that is being checked may well be complete
 	}
 	return DataAtRisk
 }
 
-func appendNew[T comparable](items []T, item T) []T {
+// AppendNew appends item unless it is zero or already in items.
+func AppendNew[T comparable](items []T, item T) []T {
 	var zero T
 	if item == zero || slices.Contains(items, item) {
 		return items
@@ -136,8 +139,9 @@ func appendNew[T comparable](items []T, item T) []T {
 	return append(items, item)
 }
 
-func (s *clusterSnapshot) listMemberNames(set *setHealth, matches func(memberHealth) bool) (names []string) {
-	for _, member := range set.members {
+// ListMemberNames returns the node names of the members that match.
+func (s *Snapshot) ListMemberNames(set *SetHealth, matches func(MemberHealth) bool) (names []string) {
+	for _, member := range set.Members {
 		if matches(member) {
 			names = append(names, s.Map.GetNode(member.Node).Name)
 		}
@@ -145,49 +149,49 @@ func (s *clusterSnapshot) listMemberNames(set *setHealth, matches func(memberHea
 	return names
 }
 
-func (s *clusterSnapshot) findSetProblems(set *setHealth) (findings []finding) {
+func (s *Snapshot) findSetProblems(set *SetHealth) (findings []finding) {
 	addFinding := func(class findingClass, detail string) {
-		class.pool = set.pool.Name
-		findings = append(findings, finding{findingClass: class, subject: fmt.Sprint("set ", set.id),
-			sets:   []*setHealth{set},
+		class.pool = set.Pool.Name
+		findings = append(findings, finding{findingClass: class, subject: fmt.Sprint("set ", set.ID),
+			sets:   []*SetHealth{set},
 			detail: detail})
 	}
-	isUnknown := func(member memberHealth) bool { return member.state == HealthUnknown }
+	isUnknown := func(member MemberHealth) bool { return member.State == HealthUnknown }
 	if set.getState() == Unavailable {
 		addFinding(s.explainUnavailability(set), "")
-	} else if set.check.shardErr != nil || set.countMembers(isUnknown) > 0 {
+	} else if set.Check.ShardErr != nil || set.CountMembers(isUnknown) > 0 {
 		addFinding(findingClass{kind: ProblemSetUnchecked, data: DataUnknown,
-			title: "sets of " + set.pool.Name + " that have not confirmed their drives' shards",
+			title: "sets of " + set.Pool.Name + " that have not confirmed their drives' shards",
 			remedy: "wait, and restart no other node of the pool; " +
 				"if it lasts, look for a slow drive in the nodes' logs"}, "")
 	}
-	if count := set.check.shards.UnrecoverableExtentCount; count > 0 && set.getState() != Unavailable {
+	if count := set.Check.shards.UnrecoverableExtentCount; count > 0 && set.getState() != Unavailable {
 		addFinding(findingClass{kind: ProblemExtentsLost, data: DataLost,
-			title: "sets of " + set.pool.Name + " with extents that lack more shards than the parity covers",
+			title: "sets of " + set.Pool.Name + " with extents that lack more shards than the parity covers",
 			remedy: "bring back the set's original drives if there is any way to; " +
 				"`poolstore scrub status` names the extents"},
-			fmt.Sprintf("%s in set %d", formatCount(count, "extent"), set.id))
+			fmt.Sprintf("%s in set %d", phrase.FormatCount(count, "extent"), set.ID))
 	}
 	if set.space.IsNearlyFull() {
-		addFinding(findingClass{kind: ProblemSetNearlyFull, title: "nearly full sets of " + set.pool.Name,
+		addFinding(findingClass{kind: ProblemSetNearlyFull, title: "nearly full sets of " + set.Pool.Name,
 			remedy: s.getFullSetRemedy()}, "")
 	} else if set.summary != nil && set.summary.CatalogFull {
 		addFinding(findingClass{kind: ProblemSetNearlyFull,
-			title:  "sets of " + set.pool.Name + " whose catalog is full",
+			title:  "sets of " + set.Pool.Name + " whose catalog is full",
 			remedy: "free space on the filesystem of their catalogs; or " + s.getFullSetRemedy()}, "")
-	} else if s.Map.Run == nil && len(s.Map.ListKeptSlots(set.id)) > 0 {
+	} else if s.Map.Run == nil && len(s.Map.ListKeptSlots(set.ID)) > 0 {
 		addFinding(findingClass{kind: ProblemSlotsDiverted, isAdvice: true,
-			title:  "sets of " + set.pool.Name + " that were full and still leave their new writes to others",
+			title:  "sets of " + set.Pool.Name + " that were full and still leave their new writes to others",
 			remedy: "run `poolstore rebalance start`"}, "")
 	}
 	return findings
 }
 
-func (s *clusterSnapshot) getFullSetRemedy() string {
+func (s *Snapshot) getFullSetRemedy() string {
 	switch {
-	case s.Map.Run != nil && s.run.State == RunRunning:
+	case s.Map.Run != nil && s.Run.State == controlstate.RunRunning:
 		return "let the run finish; if the sets are still full then, add a pool or delete data"
-	case s.Map.Run != nil && s.run.State == RunPaused:
+	case s.Map.Run != nil && s.Run.State == controlstate.RunPaused:
 		return "let the paused run continue, with `poolstore migration resume` or a longer `poolstore migration window`"
 	case s.Map.Run != nil:
 		return "if the run waits for space, stop it, add a pool or delete data, and start it again"
@@ -196,102 +200,103 @@ func (s *clusterSnapshot) getFullSetRemedy() string {
 }
 
 // hasLostCatalog reports whether the set has had a catalog, and no member can have it any more.
-func (s *clusterSnapshot) hasLostCatalog(set *setHealth) bool {
-	mayHoldCatalog := func(member memberHealth) bool {
-		return !member.hasEmptyCatalog() && (member.isVoter || member.replica != nil)
+func (s *Snapshot) hasLostCatalog(set *SetHealth) bool {
+	mayHoldCatalog := func(member MemberHealth) bool {
+		return !member.hasEmptyCatalog() && (member.IsVoter || member.Replica != nil)
 	}
 	hasAcquiredSlots := len(s.Handoffs) == 0 &&
 		slices.ContainsFunc(s.Map.Assignments, func(assignment clustermap.Assignment) bool {
-			return assignment.Owner == set.id
+			return assignment.Owner == set.ID
 		})
-	return (hasAcquiredSlots || s.WitnessedCommits[set.id] > 0) && set.countMembers(mayHoldCatalog) == 0
+	return (hasAcquiredSlots || s.WitnessedCommits[set.ID] > 0) && set.CountMembers(mayHoldCatalog) == 0
 }
 
-func (s *clusterSnapshot) explainUnavailability(set *setHealth) findingClass {
-	absent := s.listMemberNames(set, func(member memberHealth) bool { return !member.isWorking() })
-	waiting := s.listMemberNames(set, func(member memberHealth) bool {
-		return member.isVoter && member.isWorking() && !member.isVoting()
+func (s *Snapshot) explainUnavailability(set *SetHealth) findingClass {
+	absent := s.ListMemberNames(set, func(member MemberHealth) bool { return !member.IsWorking() })
+	waiting := s.ListMemberNames(set, func(member MemberHealth) bool {
+		return member.IsVoter && member.IsWorking() && !member.IsVoting()
 	})
-	emptied := s.listMemberNames(set, func(member memberHealth) bool {
-		return member.isVoter && member.hasEmptyCatalog()
+	emptied := s.ListMemberNames(set, func(member MemberHealth) bool {
+		return member.IsVoter && member.hasEmptyCatalog()
 	})
-	stopped := s.listMemberNames(set, func(member memberHealth) bool {
-		return member.isVoter && member.isWorking() && member.replica == nil
+	stopped := s.ListMemberNames(set, func(member MemberHealth) bool {
+		return member.IsVoter && member.IsWorking() && member.Replica == nil
 	})
-	// A replica's verdict may be older than a voter's disappearance.
-	overrideIndex := slices.IndexFunc(set.members, func(member memberHealth) bool {
-		return member.replica != nil && member.replica.NeedsOverride()
+	// A replica's report may be older than a voter's disappearance.
+	overrideIndex := slices.IndexFunc(set.Members, func(member MemberHealth) bool {
+		return member.Replica != nil && member.Replica.NeedsOverride()
 	})
-	needsOverride := overrideIndex >= 0 && !set.hasQuorum &&
-		set.countMembers(func(member memberHealth) bool { return member.isVoter && !member.isWorking() }) == 0
-	class := findingClass{kind: ProblemSetUnavailable, remedy: "bring back " + formatList(absent)}
+	needsOverride := overrideIndex >= 0 && !set.HasQuorum &&
+		set.CountMembers(func(member MemberHealth) bool { return member.IsVoter && !member.IsWorking() }) == 0
+	class := findingClass{kind: ProblemSetUnavailable, remedy: "bring back " + phrase.FormatList(absent)}
 	switch {
 	case s.hasLostCatalog(set):
 		class.kind, class.data, class.cause = ProblemCatalogLost, DataLost, "every voter's catalog is empty"
-		class.remedy = restoreCatalogsRemedy
+		class.remedy = RestoreCatalogsRemedy
 	case needsOverride:
-		class.data, class.cause = DataUnknown, set.members[overrideIndex].replica.WaitReason
+		class.data, class.cause = DataUnknown, set.Members[overrideIndex].Replica.WaitReason
 		if len(emptied) >= set.getQuorum() {
-			class.cause = "the catalogs of " + formatList(emptied) + " are empty"
+			class.cause = "the catalogs of " + phrase.FormatList(emptied) + " are empty"
 		}
 		class.remedy = "stop the pool's nodes and put back all of their original SSDs, or whichever devices last " +
 			"held the catalogs; an older copy cannot replace them. Only if they are gone, `poolstore cluster " +
 			"recover SET` continues from the best log that is left, and loses the writes that it lacks"
-	case len(stopped) > 0 && !set.hasQuorum:
-		class.cause = "the catalog replicas of " + formatList(stopped) + " are not running"
+	case len(stopped) > 0 && !set.HasQuorum:
+		class.cause = "the catalog replicas of " + phrase.FormatList(stopped) + " are not running"
 		class.remedy = "keep their files, which may hold acknowledged writes; if they do not start within a " +
 			"minute, follow the advice for those nodes"
 		if len(absent) > 0 {
-			class.remedy += "; bring back " + formatList(absent)
+			class.remedy += "; bring back " + phrase.FormatList(absent)
 		}
-	case len(absent) > 0 && len(waiting) > 0 && !set.hasQuorum:
+	case len(absent) > 0 && len(waiting) > 0 && !set.HasQuorum:
 		class.cause = fmt.Sprintf("the drives of %s are down, and %s cannot vote after a restart until %d other "+
 			"voters confirm the log",
-			formatList(absent), formatList(waiting), set.getQuorum())
+			phrase.FormatList(absent), phrase.FormatList(waiting), set.getQuorum())
 		class.remedy += "; if none can ever return, see \"More failures than the parity\" in docs/failure-handling.md"
-		if set.countMembers(func(member memberHealth) bool { return s.findSwappedDrive(member) != nil }) > 0 {
+		if set.CountMembers(func(member MemberHealth) bool { return s.FindSwappedDrive(member) != nil }) > 0 {
 			class.remedy = "wait, because a restarted set first gives a replaced drive's voter some seconds " +
 				"to return; if it lasts, " + class.remedy
 		}
 	case len(absent) > 0:
-		class.cause = "the drives of " + formatList(absent) + " are down"
+		class.cause = "the drives of " + phrase.FormatList(absent) + " are down"
 	case len(waiting) > 0:
-		class.cause = "the catalogs of " + formatList(waiting) + " have not caught up after a restart"
+		class.cause = "the catalogs of " + phrase.FormatList(waiting) + " have not caught up after a restart"
 		class.remedy = "wait; if it lasts, these nodes' logs say what their replicas wait for"
 	default:
 		class.cause = "the voters run, but no leader answers"
 		class.remedy = "wait for the election; if it lasts, check the network between the pool's nodes"
 	}
-	class.title = "unavailable sets of " + set.pool.Name
+	class.title = "unavailable sets of " + set.Pool.Name
 	return class
 }
 
-const restoreCatalogsRemedy = "check each node's --catalog-dir and its mount, and put the original SSDs back; " +
+// RestoreCatalogsRemedy is the advice for a set whose catalogs are all empty.
+const RestoreCatalogsRemedy = "check each node's --catalog-dir and its mount, and put the original SSDs back; " +
 	"an older copy lacks the writes since then and is refused. The drives hold only bodies, so " +
 	"`poolstore cluster recover` cannot rebuild a catalog"
 
 const unrebuildableDriveRemedy = "mount the original drives, because the set has too few others to rebuild them. " +
 	"Only if they are gone, `poolstore drive replace --force` gives up the bodies that they held"
 
-func (s *clusterSnapshot) findMemberProblems(set *setHealth) (findings []finding) {
-	for _, member := range set.members {
-		node, observation := s.Map.GetNode(member.Node), s.nodes[member.Node]
-		found := finding{node: node.Name, sets: []*setHealth{set},
+func (s *Snapshot) findMemberProblems(set *SetHealth) (findings []finding) {
+	for _, member := range set.Members {
+		node, observation := s.Map.GetNode(member.Node), s.Nodes[member.Node]
+		found := finding{node: node.Name, sets: []*SetHealth{set},
 			subject: node.Name + ":" + observation.findDrivePath(s.Map, s.Map.GetDrive(member.Drive))}
-		switch member.state {
+		switch member.State {
 		case HealthDown:
 			found.kind, found.title, found.subject = ProblemNodeDown, "nodes down", node.Name
 			found.remedy = "start them; until then no run can start or stop. Only for a node that will never return, " +
 				"use `poolstore node replace` or `poolstore node evict`, which cannot be undone"
-			if observation.isDown() {
-				found.startTime = s.wallTime.Add(observation.downSince.Sub(s.now))
+			if observation.IsDown() {
+				found.startTime = s.WallTime.Add(observation.DownSince.Sub(s.Now))
 			}
 		case HealthEvicted:
 			found.kind, found.title, found.subject = ProblemNodeEvicted, "evicted nodes leave their sets short of "+
 				"drives", node.Name
-			found.remedy = "run `poolstore node replace`, or decommission " + set.pool.Name
+			found.remedy = "run `poolstore node replace`, or decommission " + set.Pool.Name
 		case HealthFailed:
-			if slices.ContainsFunc(observation.report.Faults, func(report fault.Report) bool {
+			if slices.ContainsFunc(observation.Report.Faults, func(report fault.Report) bool {
 				isCause := report.Kind == fault.DriveHung || report.Kind == fault.KindCatalogDirectoryFailed
 				return isCause && node.Name+":"+report.Subject == found.subject
 			}) {
@@ -302,12 +307,12 @@ func (s *clusterSnapshot) findMemberProblems(set *setHealth) (findings []finding
 			if s.findAdoptedDrive(set, member) != nil {
 				found.kind, found.title = ProblemDriveRecovering, "empty drives that are being adopted"
 				found.remedy = "wait; their rebuild starts by itself, and `poolstore scrub status` shows its progress"
-				if set.countCompleteDrives() < set.pool.DataShards {
+				if set.CountCompleteDrives() < set.Pool.DataShards {
 					found.remedy = "wait until the set has checked its other drives; if it lasts, " + unrebuildableDriveRemedy
 				}
-			} else if s.findSwappedDrive(member) != nil && set.hasQuorum && !set.hasWorkingDataShards() {
+			} else if s.FindSwappedDrive(member) != nil && set.HasQuorum && !set.hasWorkingDataShards() {
 				found.remedy = unrebuildableDriveRemedy
-			} else if s.findSwappedDrive(member) != nil {
+			} else if s.FindSwappedDrive(member) != nil {
 				found.remedy = "wait if the new drive at that path is empty, because the server adopts it once its " +
 					"set has a quorum; otherwise mount the original drive or an empty one there"
 			}
@@ -324,23 +329,23 @@ func (s *clusterSnapshot) findMemberProblems(set *setHealth) (findings []finding
 		default:
 			continue
 		}
-		found.pool = set.pool.Name
+		found.pool = set.Pool.Name
 		findings = append(findings, found)
 	}
 	return findings
 }
 
 // findNodeFaults passes on what the nodes have detected themselves.
-func (s *clusterSnapshot) findNodeFaults(sets []*setHealth) (findings []finding) {
+func (s *Snapshot) findNodeFaults(sets []*SetHealth) (findings []finding) {
 	for _, node := range s.Map.Nodes {
-		if s.getNodeState(node.ID) != HealthUp {
+		if s.GetNodeState(node.ID) != HealthUp {
 			continue
 		}
-		report := s.nodes[node.ID].report
+		report := s.Nodes[node.ID].Report
 		if report.Problem != "" {
 			class := findingClass{kind: ProblemMapNotStored, title: "nodes that cannot store the cluster map",
 				remedy: "remove that cause; until then no run can start or stop"}
-			if !slices.ContainsFunc(report.Drives, func(drive driveReport) bool { return !drive.Failed }) {
+			if !slices.ContainsFunc(report.Drives, func(drive DriveReport) bool { return !drive.Failed }) {
 				class.remedy = "follow the advice for their drives; until then no run can start or stop"
 			}
 			findings = append(findings, finding{findingClass: class, subject: node.Name, node: node.Name,
@@ -353,7 +358,7 @@ func (s *clusterSnapshot) findNodeFaults(sets []*setHealth) (findings []finding)
 	return findings
 }
 
-func newFaultFinding(node string, report fault.Report, sets []*setHealth) finding {
+func newFaultFinding(node string, report fault.Report, sets []*SetHealth) finding {
 	found := finding{subject: node, node: node, detail: report.Cause, startTime: report.StartTime}
 	found.kind, found.remedy, found.isAdvice = report.Kind, strings.TrimSuffix(report.Remedy, "."), report.IsAdvice
 	if found.title = strings.ReplaceAll(string(report.Kind), "_", " "); report.Subject != "" {
@@ -362,19 +367,19 @@ func newFaultFinding(node string, report fault.Report, sets []*setHealth) findin
 	if report.IsDataLost {
 		found.data = DataLost
 	}
-	index := slices.IndexFunc(sets, func(set *setHealth) bool { return uint32(set.id) == report.Set })
+	index := slices.IndexFunc(sets, func(set *SetHealth) bool { return uint32(set.ID) == report.Set })
 	if index >= 0 {
-		found.pool, found.sets = sets[index].pool.Name, sets[index:index+1]
+		found.pool, found.sets = sets[index].Pool.Name, sets[index:index+1]
 	}
 	return found
 }
 
-func (s *clusterSnapshot) findControlProblems() (findings []finding) {
+func (s *Snapshot) findControlProblems() (findings []finding) {
 	if s.countToleratedControlFailures() > 0 {
 		return nil
 	}
-	for _, id := range s.controlVoters {
-		if node := s.Map.GetNode(id); node != nil && s.getNodeState(id) == HealthDown {
+	for _, id := range s.ControlVoters {
+		if node := s.Map.GetNode(id); node != nil && s.GetNodeState(id) == HealthDown {
 			findings = append(findings, finding{subject: node.Name, node: node.Name, findingClass: findingClass{
 				kind: ProblemControlAtRisk, title: "one more failure would stop commands and `status`; " +
 					"control voters down",
@@ -384,37 +389,37 @@ func (s *clusterSnapshot) findControlProblems() (findings []finding) {
 	return findings
 }
 
-// checkSetsAnswer returns an error if a set with an affected member has no quorum.
-func (s *clusterSnapshot) checkSetsAnswer(isAffected func(memberHealth) bool) error {
-	for _, set := range s.assessSets() {
-		if !set.hasQuorum && set.countMembers(isAffected) > 0 {
+// CheckSetsAnswer returns an error if a set with an affected member has no quorum.
+func (s *Snapshot) CheckSetsAnswer(isAffected func(MemberHealth) bool) error {
+	for _, set := range s.AssessSets() {
+		if !set.HasQuorum && set.CountMembers(isAffected) > 0 {
 			class := s.explainUnavailability(set)
 			return fmt.Errorf("set %d is unavailable, so it cannot confirm that it would keep its data: %s; %s",
-				set.id, class.cause, class.remedy)
+				set.ID, class.cause, class.remedy)
 		}
 	}
 	return nil
 }
 
 // findRunProblems reports a failed run for as long as it has left something to do.
-func (s *clusterSnapshot) findRunProblems(sets []*setHealth) []finding {
-	if s.run == nil {
+func (s *Snapshot) findRunProblems(sets []*SetHealth) []finding {
+	if s.Run == nil {
 		return nil
 	}
-	isUnfinished := s.Map.Run != nil || slices.ContainsFunc(sets, func(set *setHealth) bool {
-		return set.pool.State == clustermap.PoolDraining || s.run.Kind == clustermap.RunRebalance &&
-			set.figures.Sealed.Versions > 0
+	isUnfinished := s.Map.Run != nil || slices.ContainsFunc(sets, func(set *SetHealth) bool {
+		return set.Pool.State == clustermap.PoolDraining || s.Run.Kind == clustermap.RunRebalance &&
+			set.Figures.Sealed.Versions > 0
 	})
-	found := finding{detail: s.run.Message}
-	found.title = fmt.Sprintf("%s run %d has %s", s.run.Kind, s.run.RunID, s.run.State)
+	found := finding{detail: s.Run.Message}
+	found.title = fmt.Sprintf("%s run %d has %s", s.Run.Kind, s.Run.RunID, s.Run.State)
 	switch {
-	case s.run.State == RunStalled:
+	case s.Run.State == controlstate.RunStalled:
 		found.kind, found.remedy = ProblemRunStalled, "remove that cause, and the run continues by itself"
-	case s.run.Retrying:
+	case s.Run.Retrying:
 		found.kind, found.remedy = ProblemRunFailed, "remove that cause, and the run continues by itself"
-	case s.run.State == RunFailed && isUnfinished:
+	case s.Run.State == controlstate.RunFailed && isUnfinished:
 		found.kind = ProblemRunFailed
-		if s.run.UnreadableVersions > 0 {
+		if s.Run.UnreadableVersions > 0 {
 			found.data = DataLost
 		}
 		found.remedy = "read the causes in `poolstore migration failures`; the failed versions stay on their source"
@@ -424,7 +429,7 @@ func (s *clusterSnapshot) findRunProblems(sets []*setHealth) []finding {
 	return []finding{found}
 }
 
-func (s *clusterSnapshot) findRackProblems() (findings []finding) {
+func (s *Snapshot) findRackProblems() (findings []finding) {
 	for _, advice := range s.Map.ListRackAdvice() {
 		class := findingClass{kind: ProblemRackLayout, title: advice.Cause, remedy: advice.Remedy, isAdvice: true}
 		if pool := s.Map.GetPool(advice.Pool); pool != nil {

@@ -1,7 +1,8 @@
-package control
+package clusterhealth
 
 import (
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/control/internal/controlstate"
 	"github.com/poolstore/poolstore/internal/fault"
 )
 
@@ -125,7 +126,7 @@ type ClusterStatus struct {
 	Throttle                 string                   `json:"throttle"`
 	Paused                   bool                     `json:"paused"` // by `migration pause`
 	Window                   string                   `json:"window"`
-	Run                      *RunStatus               `json:"run"` // the active run, or else the last
+	Run                      *controlstate.RunStatus  `json:"run"` // the active run, or else the last
 	Pools                    []PoolStatus             `json:"pools"`
 	Sets                     []SetStatus              `json:"sets"`
 	Nodes                    []NodeStatus             `json:"nodes"`

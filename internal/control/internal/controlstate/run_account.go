@@ -1,4 +1,4 @@
-package control
+package controlstate
 
 import (
 	"fmt"
@@ -43,7 +43,8 @@ type DrainRun struct {
 	Account   RunAccount       `json:"account"`
 }
 
-func describeAccount(total clustermap.WalkReport, isBalanced bool) RunAccount {
+// DescribeAccount converts the sum of the reports of a run.
+func DescribeAccount(total clustermap.WalkReport, isBalanced bool) RunAccount {
 	return RunAccount{
 		Sealed:       Counts(total.Sealed),
 		Moved:        Counts(total.Moved),
@@ -55,9 +56,9 @@ func describeAccount(total clustermap.WalkReport, isBalanced bool) RunAccount {
 	}
 }
 
-// describeDrain returns the account of last and the earlier decommission runs of its pool, or nil if there is
+// DescribeDrain returns the account of last and the earlier decommission runs of its pool, or nil if there is
 // no earlier one. lastState replaces the logged state of last, which shows no pause or stall.
-func describeDrain(runs []RunRecord, last *RunRecord, lastState RunState) *DrainAccount {
+func DescribeDrain(runs []RunRecord, last *RunRecord, lastState RunState) *DrainAccount {
 	var drain DrainAccount
 	var total clustermap.WalkReport
 	var changed clustermap.Tally
@@ -77,14 +78,14 @@ func describeDrain(runs []RunRecord, last *RunRecord, lastState RunState) *Drain
 		total.Remaining = run.Total.Remaining
 		total.SourceDigest += run.Total.SourceDigest
 		total.TargetDigest += run.Total.TargetDigest
-		isBalanced = isBalanced && run.isBalanced()
+		isBalanced = isBalanced && run.IsBalanced()
 		drain.Runs = append(drain.Runs,
-			DrainRun{run.ID, run.State, run.StartTime, describeAccount(run.Total, run.isBalanced())})
+			DrainRun{run.ID, run.State, run.StartTime, DescribeAccount(run.Total, run.IsBalanced())})
 	}
 	if len(drain.Runs) < 2 {
 		return nil
 	}
 	drain.Runs[len(drain.Runs)-1].State = lastState
-	drain.RunAccount, drain.ChangedBetweenRuns = describeAccount(total, isBalanced), Counts(changed)
+	drain.RunAccount, drain.ChangedBetweenRuns = DescribeAccount(total, isBalanced), Counts(changed)
 	return &drain
 }

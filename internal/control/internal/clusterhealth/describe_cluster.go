@@ -1,4 +1,4 @@
-package control
+package clusterhealth
 
 import (
 	"math"
@@ -8,14 +8,14 @@ import (
 	"github.com/poolstore/poolstore/internal/clustermap"
 )
 
-// describeCluster returns the status without the waiting servers.
-func (s *clusterSnapshot) describeCluster() ClusterStatus {
-	sets := s.assessSets()
-	status := ClusterStatus{ClusterID: s.Map.ClusterID, Epoch: s.Map.Epoch, ControlLeader: s.leaderName, Run: s.run,
-		BucketCount: len(s.Settings.Buckets), Throttle: s.Settings.Throttle.String(), FormatVersion: s.getFormatVersion(),
+// DescribeCluster returns the status without the waiting servers.
+func (s *Snapshot) DescribeCluster() ClusterStatus {
+	sets := s.AssessSets()
+	status := ClusterStatus{ClusterID: s.Map.ClusterID, Epoch: s.Map.Epoch, ControlLeader: s.LeaderName, Run: s.Run,
+		BucketCount: len(s.Settings.Buckets), Throttle: s.Settings.Throttle.String(), FormatVersion: s.GetFormatVersion(),
 		Paused: s.Settings.Paused, Window: s.Settings.Window.String(),
-		AgeSeconds: math.Floor(s.pollAge.Seconds()), ControlFailuresTolerated: s.countToleratedControlFailures(),
-		Nodes: s.describeNodes(), Drives: s.describeDrives(sets), Pools: s.describePools(sets)}
+		AgeSeconds: math.Floor(s.PollAge.Seconds()), ControlFailuresTolerated: s.countToleratedControlFailures(),
+		Nodes: s.DescribeNodes(), Drives: s.describeDrives(sets), Pools: s.describePools(sets)}
 	for _, set := range sets {
 		status.Sets = append(status.Sets, s.describeSet(set))
 	}
@@ -25,7 +25,7 @@ func (s *clusterSnapshot) describeCluster() ClusterStatus {
 			status.Health, status.Problems = Degraded, append(status.Problems, problem.String())
 		}
 	}
-	if slices.ContainsFunc(sets, func(set *setHealth) bool { return set.getState() == Unavailable }) {
+	if slices.ContainsFunc(sets, func(set *SetHealth) bool { return set.getState() == Unavailable }) {
 		status.Health = Unavailable
 	}
 	return status
@@ -43,39 +43,40 @@ func (a Age) getOlder(other Age) Age {
 	return other
 }
 
-func (s *clusterSnapshot) getFigureAge(set *setHealth) Age {
+func (s *Snapshot) getFigureAge(set *SetHealth) Age {
 	switch {
-	case set.figures.Time.IsZero():
+	case set.Figures.Time.IsZero():
 		return Age{}
-	case set.hasQuorum:
+	case set.HasQuorum:
 		return newCurrentAge()
 	}
-	return newAge(s.wallTime.Sub(set.figures.Time))
+	return newAge(s.WallTime.Sub(set.Figures.Time))
 }
 
-func (s *clusterSnapshot) countToleratedControlFailures() int {
+func (s *Snapshot) countToleratedControlFailures() int {
 	upCount := 0
-	for _, id := range s.controlVoters {
-		if s.Map.GetNode(id) != nil && s.getNodeState(id) == HealthUp {
+	for _, id := range s.ControlVoters {
+		if s.Map.GetNode(id) != nil && s.GetNodeState(id) == HealthUp {
 			upCount++
 		}
 	}
-	return max(0, upCount-len(s.controlVoters)/2-1)
+	return max(0, upCount-len(s.ControlVoters)/2-1)
 }
 
-func (s *clusterSnapshot) describeNodes() []NodeStatus {
-	nodes, voters := make([]NodeStatus, len(s.Map.Nodes)), listVoterNodes(s.Map)
+// DescribeNodes returns the status of every node of the map.
+func (s *Snapshot) DescribeNodes() []NodeStatus {
+	nodes, voters := make([]NodeStatus, len(s.Map.Nodes)), ListVoterNodes(s.Map)
 	for index, node := range s.Map.Nodes {
-		observation := s.nodes[node.ID]
+		observation := s.Nodes[node.ID]
 		status := NodeStatus{ID: node.ID, Name: node.Name, Pool: s.Map.GetPool(node.Pool).Name,
-			State:   s.getNodeState(node.ID),
-			Address: node.Address, Endpoint: node.Endpoint, Rack: node.Rack, Epoch: observation.report.Stamp.MapEpoch,
-			ControlVoter: slices.Contains(voters, node.ID), Build: observation.report.Build}
+			State:   s.GetNodeState(node.ID),
+			Address: node.Address, Endpoint: node.Endpoint, Rack: node.Rack, Epoch: observation.Report.Stamp.MapEpoch,
+			ControlVoter: slices.Contains(voters, node.ID), Build: observation.Report.Build}
 		switch {
 		case status.State == HealthUp:
-			status.Problem, status.Faults = observation.report.Problem, observation.report.Faults
-		case status.State == HealthDown && observation.err != nil:
-			status.Problem = observation.err.Error()
+			status.Problem, status.Faults = observation.Report.Problem, observation.Report.Faults
+		case status.State == HealthDown && observation.Err != nil:
+			status.Problem = observation.Err.Error()
 		case status.State == HealthDown:
 			status.Problem = "no reply"
 		}
@@ -84,13 +85,13 @@ func (s *clusterSnapshot) describeNodes() []NodeStatus {
 	return nodes
 }
 
-func (s *clusterSnapshot) describeDrives(sets []*setHealth) []DriveStatus {
+func (s *Snapshot) describeDrives(sets []*SetHealth) []DriveStatus {
 	states, drivesByNode := map[clustermap.DriveID]Health{}, map[clustermap.NodeID][]clustermap.Drive{}
 	isAdopted := map[string]bool{} // by UUID
 	isUnconfirmed := map[clustermap.DriveID]bool{}
 	for _, set := range sets {
-		for _, member := range set.members {
-			states[member.Drive], isUnconfirmed[member.Drive] = member.state, member.state == HealthUp && member.isUnconfirmed()
+		for _, member := range set.Members {
+			states[member.Drive], isUnconfirmed[member.Drive] = member.State, member.State == HealthUp && member.IsUnconfirmed()
 			if adopted := s.findAdoptedDrive(set, member); adopted != nil {
 				states[member.Drive], isAdopted[adopted.UUID] = HealthRecovering, true
 			}
@@ -101,10 +102,10 @@ func (s *clusterSnapshot) describeDrives(sets []*setHealth) []DriveStatus {
 	}
 	var statuses []DriveStatus
 	for _, node := range s.Map.Nodes {
-		observation, drives, nodeState := s.nodes[node.ID], drivesByNode[node.ID], s.getNodeState(node.ID)
+		observation, drives, nodeState := s.Nodes[node.ID], drivesByNode[node.ID], s.GetNodeState(node.ID)
 		pool, age := s.Map.GetPool(node.Pool).Name, newCurrentAge()
 		if nodeState != HealthUp {
-			age = newAge(s.now.Sub(observation.reportTime))
+			age = newAge(s.Now.Sub(observation.reportTime))
 		}
 		for _, drive := range drives {
 			status := DriveStatus{ID: drive.ID, Node: node.Name, Path: observation.findDrivePath(s.Map, &drive),
@@ -113,16 +114,16 @@ func (s *clusterSnapshot) describeDrives(sets []*setHealth) []DriveStatus {
 			if state, isLive := states[drive.ID]; isLive {
 				status.State, status.IsUnconfirmed = state, isUnconfirmed[drive.ID]
 			}
-			if report := observation.findDriveReport(&drive); report.hasSizes() {
+			if report := observation.FindDriveReport(&drive); report.HasSizes() {
 				status.TotalBytes, status.AvailableBytes, status.Age = report.TotalBytes, report.AvailableBytes, age
 			}
 			statuses = append(statuses, status)
 		}
-		for _, report := range observation.report.Drives {
+		for _, report := range observation.Report.Drives {
 			isAssigned := slices.ContainsFunc(drives, func(drive clustermap.Drive) bool {
 				return drive.UUID == report.UUID
 			})
-			if nodeState == HealthUp && report.hasSizes() && !isAssigned && !isAdopted[report.UUID] {
+			if nodeState == HealthUp && report.HasSizes() && !isAssigned && !isAdopted[report.UUID] {
 				statuses = append(statuses, DriveStatus{Node: node.Name, Path: report.Path, Pool: pool,
 					State:      HealthSpare,
 					TotalBytes: report.TotalBytes, AvailableBytes: report.AvailableBytes, Age: age})
@@ -132,7 +133,7 @@ func (s *clusterSnapshot) describeDrives(sets []*setHealth) []DriveStatus {
 	return statuses
 }
 
-func (s *clusterSnapshot) describePools(sets []*setHealth) []PoolStatus {
+func (s *Snapshot) describePools(sets []*SetHealth) []PoolStatus {
 	statuses, pools := make([]PoolStatus, len(s.Map.Pools)), map[clustermap.PoolID]*PoolStatus{}
 	for index, pool := range s.Map.Pools {
 		statuses[index] = PoolStatus{Name: pool.Name, State: pool.State, DataShards: pool.DataShards,
@@ -143,7 +144,7 @@ func (s *clusterSnapshot) describePools(sets []*setHealth) []PoolStatus {
 		if !node.Evicted {
 			pools[node.Pool].NodeCount++
 		}
-		if s.getNodeState(node.ID) == HealthUp {
+		if s.GetNodeState(node.ID) == HealthUp {
 			pools[node.Pool].NodesUp++
 		}
 	}
@@ -151,22 +152,22 @@ func (s *clusterSnapshot) describePools(sets []*setHealth) []PoolStatus {
 		pools[s.Map.GetSet(assignment.Owner).Pool].SlotCount += assignment.Slots.Len()
 	}
 	for _, set := range sets {
-		pool := pools[set.pool.ID]
-		pool.VersionCount += set.figures.Stored.Versions
-		pool.VersionsToMove += set.figures.Sealed.Versions
-		pool.UsedBytes += set.figures.Stored.GetStoredBytes()
+		pool := pools[set.Pool.ID]
+		pool.VersionCount += set.Figures.Stored.Versions
+		pool.VersionsToMove += set.Figures.Sealed.Versions
+		pool.UsedBytes += set.Figures.Stored.GetStoredBytes()
 		pool.CapacityBytes += set.space.CapacityBytes
-		pool.AvailableBytes += set.figures.AvailableBytes
+		pool.AvailableBytes += set.Figures.AvailableBytes
 		pool.Age = pool.getOlder(s.getFigureAge(set))
 	}
 	return statuses
 }
 
-func (s *clusterSnapshot) describeSet(set *setHealth) SetStatus {
-	status := SetStatus{ID: set.id, Pool: set.pool.Name, State: set.getState(), DriveCount: len(set.members),
-		DrivesUp: set.countDrivesUp(), VersionCount: set.figures.Stored.Versions, NearlyFull: set.space.IsNearlyFull(),
+func (s *Snapshot) describeSet(set *SetHealth) SetStatus {
+	status := SetStatus{ID: set.ID, Pool: set.Pool.Name, State: set.getState(), DriveCount: len(set.Members),
+		DrivesUp: set.countDrivesUp(), VersionCount: set.Figures.Stored.Versions, NearlyFull: set.space.IsNearlyFull(),
 		FailuresTolerated: set.countToleratedFailures(), VoterCount: set.voterCount,
-		VotersUp: set.countMembers(memberHealth.isVoting), Age: s.getFigureAge(set)}
+		VotersUp: set.CountMembers(MemberHealth.IsVoting), Age: s.getFigureAge(set)}
 	if leader := s.Map.GetNode(set.leader); leader != nil {
 		status.Leader = leader.Name
 	}

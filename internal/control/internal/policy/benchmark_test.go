@@ -1,6 +1,7 @@
-package control
+package policy
 
 import (
+	"context"
 	"fmt"
 	"testing"
 	"time"
@@ -8,11 +9,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/control/internal/clusterhealth"
+	"github.com/poolstore/poolstore/internal/control/internal/controlstate"
 	"github.com/poolstore/poolstore/internal/replica"
 )
 
 // buildSnapshot returns 5 pools of nodeCount nodes with 4 drives each, in 16 racks, of which downRackCount are down.
-func buildSnapshot(test testing.TB, nodeCount, downRackCount int) *clusterSnapshot {
+func buildSnapshot(test testing.TB, nodeCount, downRackCount int) *clusterhealth.Snapshot {
 	var m *clustermap.Map
 	for pool := range 5 {
 		var spec clustermap.PoolSpec
@@ -33,21 +36,21 @@ func buildSnapshot(test testing.TB, nodeCount, downRackCount int) *clusterSnapsh
 		}
 		require.NoError(test, err)
 	}
-	s := &clusterSnapshot{state: &state{Map: m, Settings: &clustermap.Settings{}}, now: time.Now(),
-		controlVoters: listVoterNodes(m), nodes: map[clustermap.NodeID]nodeObservation{},
-		checks: map[clustermap.SetID]setCheck{}}
+	s := &clusterhealth.Snapshot{State: &controlstate.State{Map: m, Settings: &clustermap.Settings{}}, Now: time.Now(),
+		ControlVoters: clusterhealth.ListVoterNodes(m), Nodes: map[clustermap.NodeID]clusterhealth.NodeObservation{},
+		Checks: map[clustermap.SetID]clusterhealth.SetCheck{}}
 	for _, set := range m.Sets {
-		s.checks[set.ID] = setCheck{members: set.Members, summaryTime: s.now, shardTime: s.now}
+		s.Checks[set.ID] = clusterhealth.SetCheck{Members: set.Members, SummaryTime: s.Now, ShardTime: s.Now}
 		for _, member := range set.Members {
-			drive, observation := m.GetDrive(member.Drive), s.nodes[member.Node]
-			observation.report.Drives = append(observation.report.Drives, driveReport{AvailableBytes: 1 << 42,
+			drive, observation := m.GetDrive(member.Drive), s.Nodes[member.Node]
+			observation.Report.Drives = append(observation.Report.Drives, clusterhealth.DriveReport{AvailableBytes: 1 << 42,
 				DriveSpec: clustermap.DriveSpec{UUID: drive.UUID, Path: drive.Path, TotalBytes: drive.TotalBytes}})
-			observation.report.Replicas = append(observation.report.Replicas,
-				replicaReport{Set: set.ID, Status: replica.Status{Role: replica.RoleFollower}})
+			observation.Report.Replicas = append(observation.Report.Replicas,
+				clusterhealth.ReplicaReport{Set: set.ID, Status: replica.Status{Role: replica.RoleFollower}})
 			if int(member.Node-1)%16 < downRackCount {
-				observation.err = errScriptedFailure
+				observation.Err = context.DeadlineExceeded
 			}
-			s.nodes[member.Node] = observation
+			s.Nodes[member.Node] = observation
 		}
 	}
 	return s
@@ -59,14 +62,14 @@ func BenchmarkLargeCluster(b *testing.B) {
 		s := buildSnapshot(b, 208, downRackCount)
 		b.Run(fmt.Sprintf("status/%d racks down", downRackCount), func(b *testing.B) {
 			for b.Loop() {
-				s.describeCluster()
+				s.DescribeCluster()
 			}
 		})
 		b.Run(fmt.Sprintf("maintenance/%d racks down", downRackCount), func(b *testing.B) {
 			for b.Loop() {
-				s.Map.MayChangeDiversions(s.measureSpace())
-				for _, decision := range listMembershipDecisions() {
-					decision.decide(s, s.Map.Derive(2))
+				s.Map.MayChangeDiversions(s.MeasureSpace())
+				for _, decision := range ListMembershipDecisions() {
+					decision.Decide(s, s.Map.Derive(2))
 				}
 			}
 		})

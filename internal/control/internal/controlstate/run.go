@@ -1,6 +1,7 @@
-package control
+package controlstate
 
 import (
+	"cmp"
 	"maps"
 	"time"
 
@@ -42,8 +43,8 @@ type RunRecord struct {
 	Reports map[clustermap.SetID]clustermap.WalkReport
 }
 
-// runEnd is the outcome that a map change gives to the active run.
-type runEnd struct {
+// RunEnd is the outcome that a map change gives to the active run.
+type RunEnd struct {
 	State   RunState
 	Message string
 }
@@ -76,18 +77,18 @@ func (r *RunRecord) mergeReports(reports map[clustermap.SetID]clustermap.WalkRep
 	}
 }
 
-// maxActiveProgress leaves the last percent to the end of a run, which may extend itself.
-const maxActiveProgress = 0.99
+// MaxActiveProgress leaves the last percent to the end of a run, which may extend itself.
+const MaxActiveProgress = 0.99
 
-// runMeasurement is the part of a RunRecord that only the leader's observations give. It needs format version 3.
-type runMeasurement struct {
+// RunMeasurement is the part of a RunRecord that only the leader's observations give. It needs format version 3.
+type RunMeasurement struct {
 	Run            clustermap.RunID
 	Progress       float64
 	RunningSeconds float64
 	IsThrottled    bool // by a fixed rate
 }
 
-func (r *RunRecord) applyMeasurement(measurement *runMeasurement) {
+func (r *RunRecord) applyMeasurement(measurement *RunMeasurement) {
 	if measurement.Run != r.ID {
 		return
 	}
@@ -101,14 +102,19 @@ func (r *RunRecord) applyMeasurement(measurement *runMeasurement) {
 func (r *RunRecord) advanceVersionProgress(setCount int) {
 	if total := r.Total; len(r.Reports) >= setCount && total.Sealed.Versions > 0 {
 		fraction := float64(total.Moved.Versions+total.Deleted.Versions) / float64(total.Sealed.Versions)
-		r.Progress = max(r.Progress, min(fraction, maxActiveProgress))
+		r.Progress = max(r.Progress, min(fraction, MaxActiveProgress))
 	}
 }
 
-// isBalanced reports whether every sealed version is accounted for and both sides agree on what moved.
-func (r *RunRecord) isBalanced() bool {
+// IsBalanced reports whether every sealed version is accounted for and both sides agree on what moved.
+func (r *RunRecord) IsBalanced() bool {
 	accounted := r.Total.Moved
 	accounted.Add(r.Total.Deleted)
 	accounted.Add(r.Total.Remaining)
 	return accounted == r.Total.Sealed && r.Total.SourceDigest == r.Total.TargetDigest
+}
+
+// GetRunningSeconds returns the duration of an ended run, without pauses and stalls where those are known.
+func (r *RunRecord) GetRunningSeconds() float64 {
+	return cmp.Or(r.RunningSeconds, r.EndTime.Sub(r.StartTime).Seconds())
 }

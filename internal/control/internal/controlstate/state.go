@@ -1,8 +1,9 @@
-package control
+package controlstate
 
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
 )
@@ -13,9 +14,9 @@ const (
 	maxRuns       = 500
 )
 
-// state is the control group's replicated state. A published value is immutable:
+// State is the control group's replicated state. A published value is immutable:
 // applying a command copies whatever it changes.
-type state struct {
+type State struct {
 	// Coordinator is the token of the only coordinator whose commands are applied.
 	// The coordinator computes every transition from the state that it has read, so
 	// a command of a deposed one must have no effect.
@@ -23,9 +24,9 @@ type state struct {
 	// Version increases whenever Map, Pending or Settings changes.
 	Version      uint64
 	Map          *clustermap.Map
-	Pending      *mapChange       // logged, and neither activated nor aborted
+	Pending      *MapChange       // logged, and neither activated nor aborted
 	LastEpoch    clustermap.Epoch // includes aborted epochs, which are never reused
-	Handoffs     []handoff        // unfinished
+	Handoffs     []Handoff        // unfinished
 	Settings     *clustermap.Settings
 	LastBucketID clustermap.BucketID
 	Operations   []Operation // operator commands and automatic changes
@@ -41,41 +42,41 @@ type state struct {
 	WitnessedGenerations map[clustermap.SetID]uint64                       `json:",omitempty"`
 	Imports              map[clustermap.BucketID]clustermap.ImportProgress `json:",omitempty"`
 	// SetFigures lets a new leader show the last known figures of a set that does not answer.
-	SetFigures map[clustermap.SetID]setFigures `json:",omitempty"`
+	SetFigures map[clustermap.SetID]SetFigures `json:",omitempty"`
 }
 
-// mapChange is a new map with everything that its activation records, so that a
+// MapChange is a new map with everything that its activation records, so that a
 // new leader can decide a change that its predecessor logged.
-type mapChange struct {
+type MapChange struct {
 	Map       *clustermap.Map
 	Operation Operation
 	Run       *RunRecord `json:",omitempty"` // the run that starts
-	RunEnd    *runEnd    `json:",omitempty"`
+	RunEnd    *RunEnd    `json:",omitempty"`
 }
 
-// command is one log entry. Every field that is set is applied, atomically.
-type command struct {
+// Command is one log entry. Every field that is set is applied, atomically.
+type Command struct {
 	Coordinator string
 	TakeOver    bool                                       `json:",omitempty"`
-	Restore     *restoration                               `json:",omitempty"`
-	Rebuilt     *rebuiltHandoffs                           `json:",omitempty"`
-	Propose     *mapChange                                 `json:",omitempty"`
+	Restore     *Restoration                               `json:",omitempty"`
+	Rebuilt     *RebuiltHandoffs                           `json:",omitempty"`
+	Propose     *MapChange                                 `json:",omitempty"`
 	Activate    bool                                       `json:",omitempty"`
 	Abort       bool                                       `json:",omitempty"`
-	Sealed      *sealOutcome                               `json:",omitempty"`
-	Acquired    *acquireOutcome                            `json:",omitempty"`
+	Sealed      *SealOutcome                               `json:",omitempty"`
+	Acquired    *AcquireOutcome                            `json:",omitempty"`
 	Settings    *clustermap.Settings                       `json:",omitempty"`
 	Operation   *Operation                                 `json:",omitempty"`
 	Progress    map[clustermap.SetID]clustermap.WalkReport `json:",omitempty"`
-	Measurement *runMeasurement                            `json:",omitempty"`
-	Import      *importUpdate                              `json:",omitempty"`
+	Measurement *RunMeasurement                            `json:",omitempty"`
+	Import      *ImportUpdate                              `json:",omitempty"`
 	Commits     map[clustermap.SetID]uint64                `json:",omitempty"`
 	Generations map[clustermap.SetID]uint64                `json:",omitempty"`
-	Figures     map[clustermap.SetID]setFigures            `json:",omitempty"`
+	Figures     map[clustermap.SetID]SetFigures            `json:",omitempty"`
 }
 
-// applyCommand returns the state after c, and false if c's coordinator is deposed.
-func (s *state) applyCommand(c *command) (*state, bool) {
+// ApplyCommand returns the state after c, and false if c's coordinator is deposed.
+func (s *State) ApplyCommand(c *Command) (*State, bool) {
 	if !c.TakeOver && c.Coordinator != s.Coordinator {
 		return s, false
 	}
@@ -118,7 +119,7 @@ func (s *state) applyCommand(c *command) (*state, bool) {
 	if c.Progress != nil {
 		next.updateLastRun(func(run *RunRecord) {
 			run.mergeReports(c.Progress)
-			if s.getFormatVersion() < clustermap.FormatVersion3 {
+			if s.GetFormatVersion() < clustermap.FormatVersion3 {
 				run.advanceVersionProgress(len(next.Map.ListLiveSets()))
 			}
 		})
@@ -138,11 +139,12 @@ func (s *state) applyCommand(c *command) (*state, bool) {
 	return &next, true
 }
 
-func (s *state) getWitnessedMark(set clustermap.SetID) clustermap.CommitMark {
+// GetWitnessedMark returns the latest position that set is known to have committed.
+func (s *State) GetWitnessedMark(set clustermap.SetID) clustermap.CommitMark {
 	return clustermap.CommitMark{Generation: s.WitnessedGenerations[set], Index: s.WitnessedCommits[set]}
 }
 
-func (s *state) activatePending() {
+func (s *State) activatePending() {
 	change := s.Pending
 	s.Handoffs = slices.Concat(s.Handoffs, listHandoffs(s.Map, change.Map))
 	s.Map, s.Pending = change.Map, nil
@@ -160,30 +162,32 @@ func (s *state) activatePending() {
 	s.recordOperation(operation)
 }
 
-func (s *state) updateLastRun(update func(*RunRecord)) {
+func (s *State) updateLastRun(update func(*RunRecord)) {
 	if len(s.Runs) > 0 {
 		s.Runs = slices.Clone(s.Runs)
 		update(&s.Runs[len(s.Runs)-1])
 	}
 }
 
-func (s *state) getLastRun() *RunRecord {
+// GetLastRun returns the active or last run, or nil.
+func (s *State) GetLastRun() *RunRecord {
 	if len(s.Runs) == 0 {
 		return nil
 	}
 	return &s.Runs[len(s.Runs)-1]
 }
 
-func (s *state) recordOperation(operation Operation) {
+func (s *State) recordOperation(operation Operation) {
 	list := &s.Operations
-	if operation.Kind.isBucketChange() {
+	if operation.Kind.IsBucketChange() {
 		list = &s.BucketOperations
 	}
 	others := slices.DeleteFunc(slices.Clone(*list), func(other Operation) bool { return other.ID == operation.ID })
 	*list = appendBounded(others, operation, maxOperations)
 }
 
-func (s *state) findOperation(id string) (Operation, bool) {
+// FindOperation looks a command up by its ID.
+func (s *State) FindOperation(id string) (Operation, bool) {
 	for _, list := range [][]Operation{s.Operations, s.BucketOperations} {
 		if index := slices.IndexFunc(list, func(operation Operation) bool { return operation.ID == id }); index >= 0 {
 			return list[index], true
@@ -195,4 +199,36 @@ func (s *state) findOperation(id string) (Operation, bool) {
 // appendBounded returns a new slice of the last limit items of list and item.
 func appendBounded[T any](list []T, item T, limit int) []T {
 	return slices.Concat(list[max(0, len(list)+1-limit):], []T{item})
+}
+
+// GetFormatVersion returns the version that the control log has reached.
+func (s *State) GetFormatVersion() clustermap.FormatVersion {
+	if s.Map == nil {
+		return clustermap.BaseFormatVersion
+	}
+	return s.Map.GetFormatVersion()
+}
+
+// ListRequiredNodes returns the nodes that are members both before and after the pending map.
+// Joining servers receive only an activated map, so an abort leaves them waiting, unchanged.
+func (s *State) ListRequiredNodes() []clustermap.Node {
+	return slices.DeleteFunc(s.Map.ListMemberNodes(), func(node clustermap.Node) bool {
+		return !s.Pending.Map.IsMember(node.ID)
+	})
+}
+
+// Stamp identifies what a node holds. Epochs and revisions are never reused, so
+// equal numbers mean equal content.
+type Stamp struct {
+	Version          uint64
+	MapEpoch         clustermap.Epoch
+	PendingEpoch     clustermap.Epoch // zero if no map is undecided
+	SettingsRevision uint64
+}
+
+// SetFigures are the measured figures of a set that the control group logs.
+type SetFigures struct {
+	Stored, Sealed clustermap.Tally
+	AvailableBytes int64
+	Time           time.Time // by the clock of the leader that measured them
 }

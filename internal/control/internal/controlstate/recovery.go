@@ -1,0 +1,56 @@
+package controlstate
+
+import (
+	"time"
+
+	"github.com/poolstore/poolstore/internal/clustermap"
+)
+
+// maxUnseenChanges is how far a restoration advances every counter, so that none of its
+// values is reused that only an unreachable node or a set has seen.
+const maxUnseenChanges = 10000
+
+// Restoration replaces the map and the settings of a state that has lost changes.
+type Restoration struct {
+	Stamp    Stamp
+	Map      *clustermap.Map
+	Settings *clustermap.Settings
+	Time     time.Time
+}
+
+// RebuiltHandoffs logs the handoffs that were derived from the sets after a Restoration.
+type RebuiltHandoffs struct{ Handoffs []Handoff }
+
+func (s *State) applyRestoration(r *Restoration) {
+	const lostMessage = "its outcome was lost with the control group's log; `poolstore status` shows the current state"
+	if s.Pending != nil {
+		operation := s.Pending.Operation
+		if operation.State = OperationApplied; s.Pending.Map.Epoch != r.Map.Epoch {
+			operation.State, operation.Message = OperationRefused, lostMessage
+		}
+		s.recordOperation(operation)
+	}
+	s.LastBucketID += clustermap.BucketID(r.Stamp.Version - s.Version + maxUnseenChanges) // a change creates at most one bucket
+	s.Version = r.Stamp.Version + maxUnseenChanges
+	s.LastEpoch = max(s.LastEpoch, r.Stamp.MapEpoch, r.Stamp.PendingEpoch) + maxUnseenChanges
+	s.Map, s.Settings = r.Map.Derive(s.LastEpoch), r.Settings.Derive()
+	s.Settings.Revision += maxUnseenChanges
+	s.Pending, s.Handoffs, s.AreHandoffsLost = nil, nil, true
+
+	active, last := s.Map.Run, s.GetLastRun()
+	if active != nil && last != nil && last.ID == active.ID {
+		return
+	}
+	if last != nil && last.State.IsActive() {
+		s.updateLastRun(func(run *RunRecord) {
+			run.State, run.Message, run.EndTime, run.EndedBy = RunStopped, lostMessage, r.Time, ClusterActor
+		})
+	}
+	if active != nil {
+		run := RunRecord{Run: *active, State: RunRunning, StartedBy: ClusterActor}
+		if pool := s.Map.GetPool(active.Pool); pool != nil {
+			run.PoolName = pool.Name
+		}
+		s.Runs = appendBounded(s.Runs, run, maxRuns)
+	}
+}

@@ -1,0 +1,83 @@
+package controlstate
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/poolstore/poolstore/internal/clustermap"
+)
+
+// RunStatus describes a run.
+type RunStatus struct {
+	RunID           clustermap.RunID   `json:"run_id"`
+	Kind            clustermap.RunKind `json:"kind"`
+	Pool            string             `json:"pool,omitempty"`
+	State           RunState           `json:"state"`
+	Message         string             `json:"message,omitempty"` // why the run stalls or failed
+	TotalVersions   int64              `json:"total_versions"`
+	MovedVersions   int64              `json:"moved_versions"`
+	DeletedVersions int64              `json:"deleted_versions"` // by clients, before they were moved
+	FailedVersions  int64              `json:"failed_versions"`
+	TotalBytes      int64              `json:"total_bytes"`
+	MovedBytes      int64              `json:"moved_bytes"`
+	// UnreadableVersions is a part of FailedVersions. The rest differ on their target.
+	UnreadableVersions int64 `json:"unreadable_versions"`
+	// WaitingVersions have not failed, but have made no progress for clustermap.ProgressDeadline.
+	WaitingVersions int64 `json:"waiting_versions"`
+	// SourceSets still hold versions of the run. It is empty once a later run has started.
+	SourceSets []clustermap.SetID `json:"source_sets,omitempty"`
+	// Flows is the work that remains in the sources' running walks.
+	Flows []FlowStatus `json:"flows,omitempty"`
+	// Retrying is set while the state is failed only because nothing progresses. The run is then still active.
+	Retrying bool `json:"retrying"`
+	// Progress is the fraction of the work, by versions and bytes, that is done.
+	// It never decreases, and is 1 only for a completed run.
+	Progress float64 `json:"progress"`
+	// ExtensionCount is how often an active rebalance has added versions to its total.
+	ExtensionCount int `json:"extension_count,omitempty"`
+	// ETASeconds excludes pauses. It is nil while an active run has no measurable rate, and zero once it has ended.
+	ETASeconds        *float64   `json:"eta_seconds"`
+	VersionsPerSecond float64    `json:"versions_per_second"` // recent, or the average of an ended run
+	BytesPerSecond    float64    `json:"bytes_per_second"`
+	StartTime         time.Time  `json:"start_time"`
+	EndTime           time.Time  `json:"end_time,omitzero"`
+	ElapsedSeconds    float64    `json:"elapsed_seconds"`
+	StartedBy         string     `json:"started_by"`
+	EndedBy           string     `json:"ended_by,omitempty"`
+	Account           RunAccount `json:"account"`
+	// Drain is set only in the first result of a query, if its pool had earlier decommission runs.
+	Drain *DrainAccount `json:"drain,omitempty"`
+	// SafeToPowerOff is set if the account balances, the pool was proven empty and retired, and no GET needs it.
+	SafeToPowerOff bool `json:"safe_to_power_off"`
+}
+
+// FlowStatus is the work that one set has left to move to another.
+type FlowStatus struct {
+	SourceSet         clustermap.SetID `json:"source_set"`
+	TargetSet         clustermap.SetID `json:"target_set"`
+	RemainingVersions int64            `json:"remaining_versions"`
+	RemainingBytes    int64            `json:"remaining_bytes"`
+}
+
+// IsPoolNameReused reports whether the run's pool was removed and another now has its name.
+func (r *RunRecord) IsPoolNameReused(m *clustermap.Map) bool {
+	pool := m.GetPoolByName(r.PoolName)
+	return pool != nil && pool.ID != r.Pool
+}
+
+// IsActive reports whether the run has not ended.
+func (s RunStatus) IsActive() bool { return s.State.IsActive() || s.Retrying }
+
+// DescribeFailures names the causes of the failed versions of a report.
+func DescribeFailures(total clustermap.WalkReport) string {
+	var causes []string
+	if total.UnreadableVersions > 0 {
+		causes = append(causes,
+			fmt.Sprintf("%d versions are damaged on their source and cannot be read", total.UnreadableVersions))
+	}
+	if count := total.FailedVersions - total.UnreadableVersions; count > 0 {
+		causes = append(causes, fmt.Sprintf("%d versions could not be verified on their target", count))
+	}
+	return strings.Join(causes, ", and ")
+}

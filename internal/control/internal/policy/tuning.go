@@ -1,0 +1,22 @@
+package policy
+
+import (
+	"time"
+)
+
+const (
+	// AcknowledgementTimeout is how long every node has to fsync a pending map. It leaves a busy hard disk time.
+	AcknowledgementTimeout = 5 * time.Second
+
+	// VoterDownTimeout is how long a voter may be down before it loses its vote, if that is cheap or urgent.
+	// It outlasts the restart of a process.
+	VoterDownTimeout = 30 * time.Second
+	// catalogVoterDownTimeout applies while a set has voters to spare. It outlasts the reboot
+	// of a machine, because the new voter needs a copy of the whole catalog.
+	catalogVoterDownTimeout = 10 * time.Minute
+
+	// MaxBuckets is the largest number of buckets in a cluster, and S3's default quota.
+	MaxBuckets = 10000
+	// MaxSettingsBytes keeps one revision within one log entry.
+	MaxSettingsBytes = 8 << 20
+)
