@@ -13,6 +13,7 @@ import (
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/control"
 	"github.com/poolstore/poolstore/internal/drive"
+	"github.com/poolstore/poolstore/internal/node/nodetest"
 	"github.com/poolstore/poolstore/internal/rpc/rpctest"
 )
 
@@ -22,198 +23,198 @@ const (
 )
 
 // fillFirstPool gives every drive the same small size, and writes until pool-1 has diverted its slots.
-func (c *testCluster) fillFirstPool() {
-	for _, s := range c.servers {
-		s.drives[0].SetCapacity(smallDriveBytes)
+func fillFirstPool(c *nodetest.Cluster) {
+	for _, s := range c.Servers {
+		s.Drives[0].SetCapacity(smallDriveBytes)
 	}
-	for c.getStatus().Pools[0].SlotCount > 0 {
-		c.putObjects(8, bodyBytes)
+	for c.GetStatus().Pools[0].SlotCount > 0 {
+		c.PutObjects(8, bodyBytes)
 	}
 }
 
 // requireRunEndsUnderTraffic writes during a run, and bounds what it moves by its plan and those writes.
-func (c *testCluster) requireRunEndsUnderTraffic(start control.Request) {
-	c.t.Helper()
-	plan, err := c.getAgent().PlanRun(c.t.Context(), start)
-	require.NoError(c.t, err)
-	c.requireApplied(start)
+func requireRunEndsUnderTraffic(c *nodetest.Cluster, start control.Request) {
+	c.T.Helper()
+	plan, err := c.GetAgent().PlanRun(c.T.Context(), start)
+	require.NoError(c.T, err)
+	c.RequireApplied(start)
 	explainedBytes := plan.TotalBytes
-	for deadline := time.Now().Add(2 * time.Minute); c.getStatus().Run.IsActive(); time.Sleep(time.Second) {
-		require.True(c.t, time.Now().Before(deadline), "the run does not end: %+v", c.getStatus().Run)
-		c.putObjects(1, bodyBytes)
+	for deadline := time.Now().Add(2 * time.Minute); c.GetStatus().Run.IsActive(); time.Sleep(time.Second) {
+		require.True(c.T, time.Now().Before(deadline), "the run does not end: %+v", c.GetStatus().Run)
+		c.PutObjects(1, bodyBytes)
 		explainedBytes += bodyBytes
 	}
-	run := c.requireRunCompletes()
-	c.t.Logf("planned %d bytes, moved %d, in %.0f s", plan.TotalBytes, run.MovedBytes, run.ElapsedSeconds)
-	require.LessOrEqual(c.t, run.MovedBytes, explainedBytes)
+	run := c.RequireRunCompletes()
+	c.T.Logf("planned %d bytes, moved %d, in %.0f s", plan.TotalBytes, run.MovedBytes, run.ElapsedSeconds)
+	require.LessOrEqual(c.T, run.MovedBytes, explainedBytes)
 }
 
 func TestFullPoolIsRebalancedAndRetired(t *testing.T) {
-	runWithSSDs(t, []int{3, 3, 3}, func(t *testing.T, c *testCluster) {
-		c.fillFirstPool()
-		c.requireApplied(control.Request{Kind: control.KindThrottle,
+	nodetest.RunWithSSDs(t, []int{3, 3, 3}, func(t *testing.T, c *nodetest.Cluster) {
+		fillFirstPool(c)
+		c.RequireApplied(control.Request{Kind: control.KindThrottle,
 			Throttle: clustermap.Throttle{BytesPerSecond: 8 << 20}})
-		c.requireRunEndsUnderTraffic(startRebalance)
-		for _, pool := range c.getStatus().Pools {
+		requireRunEndsUnderTraffic(c, startRebalance)
+		for _, pool := range c.GetStatus().Pools {
 			require.Zero(t, pool.VersionsToMove)
 			require.InEpsilon(t, clustermap.SlotCount/3, pool.SlotCount, 0.2)
 		}
-		require.Empty(t, c.getAgent().GetMap().Diversions)
-		c.requireRunEndsUnderTraffic(startDecommission)
+		require.Empty(t, c.GetAgent().GetMap().Diversions)
+		requireRunEndsUnderTraffic(c, startDecommission)
 	})
 }
 
 func TestDecommissionLeavesTheDataOfAnotherFullPool(t *testing.T) {
-	runWithSSDs(t, []int{3, 3, 3}, func(t *testing.T, c *testCluster) {
-		c.fillFirstPool()
-		c.putObjects(20, bodyBytes)
-		before := c.getStatus().Pools[0].VersionCount
-		c.requireRunEndsUnderTraffic(control.Request{Kind: control.KindDecommissionStart, Name: "pool-2"})
-		require.Equal(t, before, c.getStatus().Pools[0].VersionCount)
-		for _, s := range c.servers[:3] {
-			s.drives[0].SetCapacity(4 * smallDriveBytes)
+	nodetest.RunWithSSDs(t, []int{3, 3, 3}, func(t *testing.T, c *nodetest.Cluster) {
+		fillFirstPool(c)
+		c.PutObjects(20, bodyBytes)
+		before := c.GetStatus().Pools[0].VersionCount
+		requireRunEndsUnderTraffic(c, control.Request{Kind: control.KindDecommissionStart, Name: "pool-2"})
+		require.Equal(t, before, c.GetStatus().Pools[0].VersionCount)
+		for _, s := range c.Servers[:3] {
+			s.Drives[0].SetCapacity(4 * smallDriveBytes)
 		}
-		require.Equal(t, control.SeverityAdvice, c.waitForProblem(control.ProblemSlotsDiverted).Severity)
+		require.Equal(t, control.SeverityAdvice, c.WaitForProblem(control.ProblemSlotsDiverted).Severity)
 	})
 }
 
 func TestDecommissionEndsAlthoughItsTargetFills(t *testing.T) {
-	runWithSSDs(t, []int{3, 3, 3}, func(t *testing.T, c *testCluster) {
-		c.putObjects(200, bodyBytes)
-		c.requireApplied(control.Request{Kind: control.KindThrottle,
+	nodetest.RunWithSSDs(t, []int{3, 3, 3}, func(t *testing.T, c *nodetest.Cluster) {
+		c.PutObjects(200, bodyBytes)
+		c.RequireApplied(control.Request{Kind: control.KindThrottle,
 			Throttle: clustermap.Throttle{BytesPerSecond: 2 << 20}})
 		go func() {
 			time.Sleep(10 * time.Second)
-			for _, s := range c.servers[3:6] {
-				s.drives[0].SetCapacity(s.measureUsedBytes(t) * 4 / 3)
+			for _, s := range c.Servers[3:6] {
+				s.Drives[0].SetCapacity(measureUsedBytes(s, t) * 4 / 3)
 			}
 		}()
-		c.requireRunEndsUnderTraffic(startDecommission)
-		pool := c.getStatus().Pools[1]
+		requireRunEndsUnderTraffic(c, startDecommission)
+		pool := c.GetStatus().Pools[1]
 		require.Zero(t, pool.SlotCount)
 		require.NotZero(t, pool.VersionCount, "what has arrived stays")
 	})
 }
 
-func (s *server) measureUsedBytes(t *testing.T) int64 {
-	usage, err := s.drives[0].GetUsage()
+func measureUsedBytes(s *nodetest.Server, t *testing.T) int64 {
+	usage, err := s.Drives[0].GetUsage()
 	require.NoError(t, err)
 	return usage.TotalBytes - usage.AvailableBytes
 }
 
 func TestOneDriveFilledFromOutsideDoesNotMakeTheClusterFull(t *testing.T) {
-	runWithCluster(t, []int{6}, func(t *testing.T, c *testCluster) {
-		c.servers[5].drives[0].SetCapacity(c.servers[5].measureUsedBytes(t) * 5 / 4)
+	nodetest.RunWithCluster(t, []int{6}, func(t *testing.T, c *nodetest.Cluster) {
+		c.Servers[5].Drives[0].SetCapacity(measureUsedBytes(c.Servers[5], t) * 5 / 4)
 		time.Sleep(5 * time.Second)
-		require.False(t, c.getAgent().IsClusterFull())
-		require.False(t, c.getStatus().Sets[0].NearlyFull)
+		require.False(t, c.GetAgent().IsClusterFull())
+		require.False(t, c.GetStatus().Sets[0].NearlyFull)
 	})
 }
 
 func TestSetWithAFullCatalogDivertsItsSlots(t *testing.T) {
-	runWithSSDs(t, []int{3, 3}, func(t *testing.T, c *testCluster) {
-		fillSSDs(t, c.servers[:3])
-		c.waitUntil("pool-2 takes the writes", func() bool { return c.getStatus().Pools[0].SlotCount == 0 })
-		require.Contains(t, c.waitForProblem(control.ProblemSetNearlyFull).Cause, "whose catalog is full")
-		c.putObjects(20, 100)
-		refused := c.executeCommand(control.Request{Kind: control.KindDecommissionStart, Name: "pool-2"})
+	nodetest.RunWithSSDs(t, []int{3, 3}, func(t *testing.T, c *nodetest.Cluster) {
+		fillSSDs(t, c.Servers[:3])
+		c.WaitUntil("pool-2 takes the writes", func() bool { return c.GetStatus().Pools[0].SlotCount == 0 })
+		require.Contains(t, c.WaitForProblem(control.ProblemSetNearlyFull).Cause, "whose catalog is full")
+		c.PutObjects(20, 100)
+		refused := c.ExecuteCommand(control.Request{Kind: control.KindDecommissionStart, Name: "pool-2"})
 		require.Contains(t, refused.Message, "in their catalogs")
-		c.requireRunEndsUnderTraffic(startDecommission)
+		requireRunEndsUnderTraffic(c, startDecommission)
 	})
 }
 
 func TestBodyThatIsLargerThanItsSetsRoomGoesToAnotherSet(t *testing.T) {
-	runWithSSDs(t, []int{3, 3}, func(_ *testing.T, c *testCluster) {
-		for _, s := range c.servers[:3] {
-			s.drives[0].SetCapacity(40 << 20)
+	nodetest.RunWithSSDs(t, []int{3, 3}, func(_ *testing.T, c *nodetest.Cluster) {
+		for _, s := range c.Servers[:3] {
+			s.Drives[0].SetCapacity(40 << 20)
 		}
 		time.Sleep(5 * time.Second) // the drives cache their usage
-		require.NotZero(c.t, c.getStatus().Pools[0].SlotCount)
-		c.putObjects(1, 70<<20)
-		c.requireObjectsReadable()
+		require.NotZero(c.T, c.GetStatus().Pools[0].SlotCount)
+		c.PutObjects(1, 70<<20)
+		c.RequireObjectsReadable()
 	})
 }
 
 func TestSetWithoutInodesDivertsItsSlots(t *testing.T) {
-	runWithSSDs(t, []int{3, 3}, func(_ *testing.T, c *testCluster) {
-		for _, s := range c.servers[:3] {
-			s.drives[0].SetInodeLimit(int64(len(s.drives[0].ListFiles("."))))
+	nodetest.RunWithSSDs(t, []int{3, 3}, func(_ *testing.T, c *nodetest.Cluster) {
+		for _, s := range c.Servers[:3] {
+			s.Drives[0].SetInodeLimit(int64(len(s.Drives[0].ListFiles("."))))
 		}
-		c.putObjects(3, 9<<20)
-		c.requireObjectsReadable()
+		c.PutObjects(3, 9<<20)
+		c.RequireObjectsReadable()
 	})
 }
 
 func TestRebalanceDoesNotWaitForASetThatWasFilledFromOutside(t *testing.T) {
-	runWithSSDs(t, []int{3, 3}, func(t *testing.T, c *testCluster) {
-		for _, s := range c.servers[:3] {
-			s.drives[0].SetCapacity(1 << 30)
-			filler, err := s.drives[0].Open("filler", drive.Create)
+	nodetest.RunWithSSDs(t, []int{3, 3}, func(t *testing.T, c *nodetest.Cluster) {
+		for _, s := range c.Servers[:3] {
+			s.Drives[0].SetCapacity(1 << 30)
+			filler, err := s.Drives[0].Open("filler", drive.Create)
 			require.NoError(t, err)
 			require.NoError(t, errors.Join(filler.Preallocate(0, 930<<20), filler.Close()))
 		}
-		c.waitUntil("pool-2 takes the writes", func() bool { return c.getStatus().Pools[0].SlotCount == 0 })
-		c.requireApplied(startRebalance)
-		require.Less(t, c.requireRunCompletes().ElapsedSeconds, 5.0)
+		c.WaitUntil("pool-2 takes the writes", func() bool { return c.GetStatus().Pools[0].SlotCount == 0 })
+		c.RequireApplied(startRebalance)
+		require.Less(t, c.RequireRunCompletes().ElapsedSeconds, 5.0)
 	})
 }
 
 func TestDeletesFreeADivertedSetDuringAnotherPoolsRun(t *testing.T) {
-	runWithSSDs(t, []int{3, 3, 3}, func(t *testing.T, c *testCluster) {
-		c.fillFirstPool()
-		storedPaths := slices.Collect(maps.Keys(c.objects))
-		c.putObjects(60, bodyBytes)
-		c.requireApplied(control.Request{Kind: control.KindThrottle, Throttle: clustermap.Throttle{BytesPerSecond: 1}})
-		c.requireApplied(control.Request{Kind: control.KindDecommissionStart, Name: "pool-2"})
+	nodetest.RunWithSSDs(t, []int{3, 3, 3}, func(t *testing.T, c *nodetest.Cluster) {
+		fillFirstPool(c)
+		storedPaths := slices.Collect(maps.Keys(c.Objects))
+		c.PutObjects(60, bodyBytes)
+		c.RequireApplied(control.Request{Kind: control.KindThrottle, Throttle: clustermap.Throttle{BytesPerSecond: 1}})
+		c.RequireApplied(control.Request{Kind: control.KindDecommissionStart, Name: "pool-2"})
 		for _, path := range storedPaths {
-			version := c.getGateway().sendS3Request(http.MethodHead, path, nil).Header().Get("X-Amz-Version-Id")
-			response := c.getGateway().sendS3Request(http.MethodDelete, path+"?versionId="+version, nil)
+			version := c.GetGateway().SendS3Request(http.MethodHead, path, nil).Header().Get("X-Amz-Version-Id")
+			response := c.GetGateway().SendS3Request(http.MethodDelete, path+"?versionId="+version, nil)
 			require.Equal(t, http.StatusNoContent, response.Code)
-			delete(c.objects, path)
+			delete(c.Objects, path)
 		}
-		c.waitUntil("pool-1 has room", func() bool {
-			pool := c.getStatus().Pools[0]
+		c.WaitUntil("pool-1 has room", func() bool {
+			pool := c.GetStatus().Pools[0]
 			return pool.VersionCount == 0 && pool.AvailableBytes > pool.CapacityBytes/2
 		})
-		require.True(t, c.getStatus().Run.IsActive())
-		c.requireApplied(control.Request{Kind: control.KindThrottle})
-		require.True(t, c.requireRunCompletes().SafeToPowerOff)
+		require.True(t, c.GetStatus().Run.IsActive())
+		c.RequireApplied(control.Request{Kind: control.KindThrottle})
+		require.True(t, c.RequireRunCompletes().SafeToPowerOff)
 	})
 }
 
 func TestRefusingSetDivertsAlthoughARunStartsMeanwhile(t *testing.T) {
 	for _, startDelay := range []time.Duration{60, 70, 80} {
-		runWithSSDs(t, []int{3, 3}, func(t *testing.T, c *testCluster) {
-			c.putObjects(10, 100)
-			for _, s := range c.servers[:3] {
-				s.drives[0].SetCapacity(16 << 30)
+		nodetest.RunWithSSDs(t, []int{3, 3}, func(t *testing.T, c *nodetest.Cluster) {
+			c.PutObjects(10, 100)
+			for _, s := range c.Servers[:3] {
+				s.Drives[0].SetCapacity(16 << 30)
 			}
 			c.SetConditions(rpctest.Conditions{Delay: 5 * time.Millisecond})
 			started := make(chan struct{})
 			go func() {
 				defer close(started)
 				time.Sleep(startDelay * time.Millisecond) // The leader collects requests for 100 ms.
-				c.executeCommand(startRebalance)
+				c.ExecuteCommand(startRebalance)
 			}()
-			require.NoError(t, c.getAgent().DivertFullSets(1))
+			require.NoError(t, c.GetAgent().DivertFullSets(1))
 			isKept := func(assignment clustermap.Assignment) bool { return assignment.Owner == 1 }
-			require.False(t, slices.ContainsFunc(c.getAgent().GetMap().Assignments, isKept), "after %d ms", startDelay)
+			require.False(t, slices.ContainsFunc(c.GetAgent().GetMap().Assignments, isKept), "after %d ms", startDelay)
 			<-started
 		})
 	}
 }
 
 func TestSetThatHasRefusedABodyDoesNotGetItsSlotsBackAtOnce(t *testing.T) {
-	runWithSSDs(t, []int{3, 3}, func(t *testing.T, c *testCluster) {
-		c.putObjects(100, bodyBytes)
-		for _, s := range c.servers[:3] {
-			s.drives[0].SetCapacity(256 << 30)
+	nodetest.RunWithSSDs(t, []int{3, 3}, func(t *testing.T, c *nodetest.Cluster) {
+		c.PutObjects(100, bodyBytes)
+		for _, s := range c.Servers[:3] {
+			s.Drives[0].SetCapacity(256 << 30)
 		}
-		c.requireApplied(control.Request{Kind: control.KindThrottle, Throttle: clustermap.Throttle{BytesPerSecond: 1000}})
-		c.requireApplied(startRebalance)
-		require.NoError(t, c.getAgent().DivertFullSets(1))
+		c.RequireApplied(control.Request{Kind: control.KindThrottle, Throttle: clustermap.Throttle{BytesPerSecond: 1000}})
+		c.RequireApplied(startRebalance)
+		require.NoError(t, c.GetAgent().DivertFullSets(1))
 		time.Sleep(5 * time.Second)
-		require.Zero(t, c.getStatus().Pools[0].SlotCount)
-		c.waitUntil("the slots return", func() bool { return c.getStatus().Pools[0].SlotCount > 0 })
+		require.Zero(t, c.GetStatus().Pools[0].SlotCount)
+		c.WaitUntil("the slots return", func() bool { return c.GetStatus().Pools[0].SlotCount > 0 })
 	})
 }

@@ -7,38 +7,40 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/poolstore/poolstore/internal/node/nodetest"
 )
 
 // The journals keep pieces of the extents that only the lost part of the log has opened.
 func TestWritesAfterAForcedRecoveryDoNotReadLostBodies(t *testing.T) {
-	runWithSSDs(t, []int{6}, func(t *testing.T, c *testCluster) {
-		voters := c.listCatalogVoters()
-		c.crashServers(voters[3:]...)
-		surviving := maps.Clone(c.objects)
-		c.putObjects(30, 3000)
-		c.putObjects(30, 103_000)
-		c.objects = surviving
+	nodetest.RunWithSSDs(t, []int{6}, func(t *testing.T, c *nodetest.Cluster) {
+		voters := c.ListCatalogVoters()
+		c.CrashServers(voters[3:]...)
+		surviving := maps.Clone(c.Objects)
+		c.PutObjects(30, 3000)
+		c.PutObjects(30, 103_000)
+		c.Objects = surviving
 
-		c.crashServers(voters[:3]...)
+		c.CrashServers(voters[:3]...)
 		for _, s := range voters[:3] {
-			names, err := s.ssd.List(".")
+			names, err := s.SSD.List(".")
 			require.NoError(t, err)
 			for _, name := range names {
 				if strings.HasPrefix(name, "catalog-") {
-					require.NoError(t, s.ssd.RemoveAll(name))
+					require.NoError(t, s.SSD.RemoveAll(name))
 				}
 			}
 		}
-		c.startServers(voters...)
+		c.StartServers(voters...)
 		time.Sleep(time.Minute)
-		require.NoError(t, c.getAgent().ForceRecovery(t.Context(), 1, accessKey))
+		require.NoError(t, c.GetAgent().ForceRecovery(t.Context(), 1, nodetest.AccessKey))
 
-		c.putObjects(40, 90_000)
-		c.putObjects(40, 2000)
-		c.requireObjectsReadable()
-		require.NoError(t, c.getGateway().GetServices().Repair.CloseSharedExtents(t.Context(), 1))
+		c.PutObjects(40, 90_000)
+		c.PutObjects(40, 2000)
+		c.RequireObjectsReadable()
+		require.NoError(t, c.GetGateway().GetServices().Repair.CloseSharedExtents(t.Context(), 1))
 		time.Sleep(30 * time.Second)
-		c.requireObjectsReadable()
-		c.waitUntilHealthy()
+		c.RequireObjectsReadable()
+		c.WaitUntilHealthy()
 	})
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/control"
+	"github.com/poolstore/poolstore/internal/node/nodetest"
 )
 
 func newKeyRequest(id string) control.Request {
@@ -16,26 +17,26 @@ func newKeyRequest(id string) control.Request {
 }
 
 func TestRevokedSecretStaysInvalidOnAStaleNode(t *testing.T) {
-	runWithCluster(t, []int{6, 3}, func(t *testing.T, c *testCluster) {
-		c.requireApplied(newKeyRequest("second"))
-		leader, stale := c.getLeader(), c.servers[7]
-		c.Partition([]string{leader.address}, []string{stale.address})
-		c.requireApplied(control.Request{Kind: control.KindKeyRevoke, Name: accessKey})
-		recreation := c.executeCommand(newKeyRequest(accessKey))
-		require.NotEqual(t, http.StatusOK, stale.sendS3Request(http.MethodPut, "/archive/key-0", []byte("body")).Code)
+	nodetest.RunWithCluster(t, []int{6, 3}, func(t *testing.T, c *nodetest.Cluster) {
+		c.RequireApplied(newKeyRequest("second"))
+		leader, stale := c.GetLeader(), c.Servers[7]
+		c.Partition([]string{leader.Address}, []string{stale.Address})
+		c.RequireApplied(control.Request{Kind: control.KindKeyRevoke, Name: nodetest.AccessKey})
+		recreation := c.ExecuteCommand(newKeyRequest(nodetest.AccessKey))
+		require.NotEqual(t, http.StatusOK, stale.SendS3Request(http.MethodPut, "/archive/key-0", []byte("body")).Code)
 		require.Contains(t, recreation.Message, "was revoked")
 	})
 }
 
 func TestLeaderRefusesTheCommandOfARevokedKey(t *testing.T) {
-	runWithCluster(t, []int{3, 3}, func(_ *testing.T, c *testCluster) {
-		c.requireApplied(newKeyRequest("second"))
+	nodetest.RunWithCluster(t, []int{3, 3}, func(_ *testing.T, c *nodetest.Cluster) {
+		c.RequireApplied(newKeyRequest("second"))
 		revocation := control.Request{ID: "repeated", Kind: control.KindKeyRevoke, Name: "second", Actor: "second"}
-		c.requireApplied(revocation)
-		c.requireApplied(revocation)
+		c.RequireApplied(revocation)
+		c.RequireApplied(revocation)
 		for _, request := range []control.Request{newKeyRequest("third"), {Kind: control.KindRebalanceStart}} {
 			request.Actor = "second"
-			c.requireRefused(request, "was revoked")
+			c.RequireRefused(request, "was revoked")
 		}
 	})
 }

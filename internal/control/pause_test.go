@@ -8,6 +8,7 @@ import (
 
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/control"
+	"github.com/poolstore/poolstore/internal/node/nodetest"
 )
 
 var (
@@ -16,60 +17,60 @@ var (
 )
 
 func TestPausedRunHasNoDeadlineAndNamesUnconfirmedSets(t *testing.T) {
-	runWithCluster(t, []int{5, 3}, func(t *testing.T, c *testCluster) {
-		c.putObjects(300, 10000)
-		c.setThrottle(100 << 10)
-		c.requireApplied(startRebalance)
+	nodetest.RunWithCluster(t, []int{5, 3}, func(t *testing.T, c *nodetest.Cluster) {
+		c.PutObjects(300, 10000)
+		c.SetThrottle(100 << 10)
+		c.RequireApplied(startRebalance)
 		time.Sleep(3 * time.Second)
-		c.crashServers(c.servers[5:]...)
-		operation := c.executeCommand(pauseMigration)
+		c.CrashServers(c.Servers[5:]...)
+		operation := c.ExecuteCommand(pauseMigration)
 		require.Equal(t, control.OperationApplied, operation.State)
 		require.Contains(t, operation.Message, "not confirmed by set 2 of")
 		require.NotContains(t, operation.Message, "set 1")
 
 		time.Sleep(clustermap.ProgressDeadline + 20*time.Second)
-		paused := c.getStatus().Run
+		paused := c.GetStatus().Run
 		require.Equal(t, control.RunPaused, paused.State)
 		require.Zero(t, paused.FailedVersions+paused.WaitingVersions)
-		c.executeCommand(resumeMigration)
-		require.Equal(t, control.RunStalled, c.getStatus().Run.State, "the pause must not count towards the deadline")
+		c.ExecuteCommand(resumeMigration)
+		require.Equal(t, control.RunStalled, c.GetStatus().Run.State, "the pause must not count towards the deadline")
 
-		c.executeCommand(pauseMigration)
-		c.startServers(c.servers[5:]...)
-		c.waitUntilHealthy()
-		require.Equal(t, paused.MovedVersions, c.getStatus().Run.MovedVersions)
-		c.requireApplied(resumeMigration)
-		c.requireRunCompletes()
+		c.ExecuteCommand(pauseMigration)
+		c.StartServers(c.Servers[5:]...)
+		c.WaitUntilHealthy()
+		require.Equal(t, paused.MovedVersions, c.GetStatus().Run.MovedVersions)
+		c.RequireApplied(resumeMigration)
+		c.RequireRunCompletes()
 	})
 }
 
 func TestRunMovesDataOnlyWithinTheWindow(t *testing.T) {
-	runWithCluster(t, []int{3, 3}, func(t *testing.T, c *testCluster) {
-		c.putObjects(300, 10000)
-		c.setThrottle(20 << 10)
+	nodetest.RunWithCluster(t, []int{3, 3}, func(t *testing.T, c *nodetest.Cluster) {
+		c.PutObjects(300, 10000)
+		c.SetThrottle(20 << 10)
 		openTime := time.Now().UTC().Add(90 * time.Second).Truncate(time.Minute)
 		closeTime := openTime.Add(time.Minute)
 		window, err := clustermap.ParseWindow(openTime.Format("15:04-") + closeTime.Format("15:04"))
 		require.NoError(t, err)
-		c.executeCommand(control.Request{Kind: control.KindWindow, Window: window})
-		require.Contains(t, c.executeCommand(startRebalance).Message, "outside its window of "+window.String())
+		c.ExecuteCommand(control.Request{Kind: control.KindWindow, Window: window})
+		require.Contains(t, c.ExecuteCommand(startRebalance).Message, "outside its window of "+window.String())
 
 		time.Sleep(time.Until(openTime) - 2*time.Second)
-		run := c.getStatus().Run
+		run := c.GetStatus().Run
 		require.Equal(t, control.RunPaused, run.State)
 		require.Positive(t, run.TotalVersions)
 		require.Zero(t, run.MovedVersions)
 		time.Sleep(4 * time.Second)
-		require.Equal(t, control.RunRunning, c.getStatus().Run.State)
+		require.Equal(t, control.RunRunning, c.GetStatus().Run.State)
 
 		time.Sleep(time.Until(closeTime) + 3*time.Second)
-		run = c.getStatus().Run
+		run = c.GetStatus().Run
 		require.Equal(t, control.RunPaused, run.State)
 		require.Positive(t, run.MovedVersions)
 		time.Sleep(10 * time.Second)
-		require.Equal(t, run.MovedVersions, c.getStatus().Run.MovedVersions)
+		require.Equal(t, run.MovedVersions, c.GetStatus().Run.MovedVersions)
 
-		c.requireApplied(control.Request{Kind: control.KindWindow})
-		c.requireRunCompletes()
+		c.RequireApplied(control.Request{Kind: control.KindWindow})
+		c.RequireRunCompletes()
 	})
 }

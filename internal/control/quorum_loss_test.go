@@ -8,15 +8,16 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/poolstore/poolstore/internal/admin"
+	"github.com/poolstore/poolstore/internal/node/nodetest"
 )
 
 func TestAdminRequestsFailQuicklyWithoutAControlQuorum(t *testing.T) {
-	runWithCluster(t, []int{5, 3}, func(t *testing.T, c *testCluster) {
-		c.crashServers(c.servers[:3]...)
+	nodetest.RunWithCluster(t, []int{5, 3}, func(t *testing.T, c *nodetest.Cluster) {
+		c.CrashServers(c.Servers[:3]...)
 		for route, expectedStatus := range map[string]int{"status": http.StatusServiceUnavailable,
 			"execute": http.StatusServiceUnavailable, "keys": http.StatusOK} {
 			startTime := time.Now() // simulated
-			response := c.getGateway().sendS3Request(http.MethodPost, admin.PathPrefix+"v1/"+route, nil)
+			response := c.GetGateway().SendS3Request(http.MethodPost, admin.PathPrefix+"v1/"+route, nil)
 			require.Less(t, time.Since(startTime), time.Second, route)
 			require.Equal(t, expectedStatus, response.Code, response.Body.String())
 			if expectedStatus != http.StatusOK {

@@ -10,67 +10,68 @@ import (
 
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/control"
+	"github.com/poolstore/poolstore/internal/node/nodetest"
 )
 
-func (c *testCluster) listRackServers(rack string) []*server {
-	return slices.DeleteFunc(slices.Clone(c.servers), func(s *server) bool { return s.rack != rack })
+func listRackServers(c *nodetest.Cluster, rack string) []*nodetest.Server {
+	return slices.DeleteFunc(slices.Clone(c.Servers), func(s *nodetest.Server) bool { return s.Rack != rack })
 }
 
 func TestRunSurvivesTheLossOfARack(t *testing.T) {
 	for rackNumber := 1; rackNumber <= 3; rackNumber++ {
-		runWithNetwork(t, func(t *testing.T, c *testCluster) {
-			c.rackCount = 3
-			c.createCluster(6, 6, 6)
-			c.putObjects(40, 100_000)
-			c.requireApplied(control.Request{Kind: control.KindThrottle,
+		nodetest.RunWithNetwork(t, func(t *testing.T, c *nodetest.Cluster) {
+			c.RackCount = 3
+			c.CreateCluster(6, 6, 6)
+			c.PutObjects(40, 100_000)
+			c.RequireApplied(control.Request{Kind: control.KindThrottle,
 				Throttle: clustermap.Throttle{BytesPerSecond: 200_000}})
-			c.requireApplied(startDecommission)
+			c.RequireApplied(startDecommission)
 			time.Sleep(8 * time.Second)
-			require.True(t, c.getStatus().Run.IsActive())
-			lost := c.listRackServers(fmt.Sprint("rack-", rackNumber))
-			c.crashServers(lost...)
-			c.putObjects(10, 100_000)
-			c.waitUntil("the run continues", func() bool {
-				return c.waitForProblem(control.ProblemNodeDown).Run == control.RunContinues
+			require.True(t, c.GetStatus().Run.IsActive())
+			lost := listRackServers(c, fmt.Sprint("rack-", rackNumber))
+			c.CrashServers(lost...)
+			c.PutObjects(10, 100_000)
+			c.WaitUntil("the run continues", func() bool {
+				return c.WaitForProblem(control.ProblemNodeDown).Run == control.RunContinues
 			})
-			require.True(t, c.requireRunCompletes().SafeToPowerOff)
-			c.startServers(lost...)
-			c.waitUntilHealthy()
+			require.True(t, c.RequireRunCompletes().SafeToPowerOff)
+			c.StartServers(lost...)
+			c.WaitUntilHealthy()
 		})
 	}
 }
 
 func TestVotesMoveOnceRacksAreLabelled(t *testing.T) {
-	runWithCluster(t, []int{6, 6}, func(t *testing.T, c *testCluster) {
-		voters := c.listVoterNames()
-		for index, s := range c.servers {
-			c.crashServers(s)
-			if s.rack = fmt.Sprint("Rack-", index%3+2); slices.Contains(voters[:3], s.name) {
-				s.rack = "RACK-1"
+	nodetest.RunWithCluster(t, []int{6, 6}, func(t *testing.T, c *nodetest.Cluster) {
+		voters := listVoterNames(c)
+		for index, s := range c.Servers {
+			c.CrashServers(s)
+			if s.Rack = fmt.Sprint("Rack-", index%3+2); slices.Contains(voters[:3], s.Name) {
+				s.Rack = "RACK-1"
 			}
-			c.startServers(s)
-			c.waitUntilHealthy()
+			c.StartServers(s)
+			c.WaitUntilHealthy()
 		}
 		time.Sleep(10 * time.Second)
-		advice := c.waitForProblem(control.ProblemRackLayout)
+		advice := c.WaitForProblem(control.ProblemRackLayout)
 		require.Equal(t, "losing rack rack-1 would take 3 drives of a set of pool-1, whose parity is 2", advice.Cause)
 		require.Contains(t, advice.Remedy, "at least 3 racks")
-		require.Equal(t, control.Healthy, c.getStatus().Health)
+		require.Equal(t, control.Healthy, c.GetStatus().Health)
 
-		c.crashServers(c.listRackServers("RACK-1")...)
-		c.requireApplied(control.Request{Kind: control.KindThrottle}) // the control group has its quorum
-		_, err := c.getGateway().GetServices().Catalog.GetSummary(t.Context(), 1)
+		c.CrashServers(listRackServers(c, "RACK-1")...)
+		c.RequireApplied(control.Request{Kind: control.KindThrottle}) // the control group has its quorum
+		_, err := c.GetGateway().GetServices().Catalog.GetSummary(t.Context(), 1)
 		require.NoError(t, err, "so has the catalog")
 	})
 }
 
 func TestPoolAddSaysWhatWouldSurviveARacksLoss(t *testing.T) {
-	runWithNetwork(t, func(t *testing.T, c *testCluster) {
-		c.rackCount = 3
-		c.createCluster(6)
-		c.rackCount = 2
-		c.addServers(6)
-		operation := c.executeCommand(control.Request{Kind: control.KindPoolAdd,
+	nodetest.RunWithNetwork(t, func(t *testing.T, c *nodetest.Cluster) {
+		c.RackCount = 3
+		c.CreateCluster(6)
+		c.RackCount = 2
+		c.AddServers(6)
+		operation := c.ExecuteCommand(control.Request{Kind: control.KindPoolAdd,
 			Pool: control.PoolRequest{NodeCount: 6}})
 		require.Equal(t, control.OperationApplied, operation.State)
 		require.Contains(t, operation.Message,
@@ -79,47 +80,47 @@ func TestPoolAddSaysWhatWouldSurviveARacksLoss(t *testing.T) {
 }
 
 func TestClusterReturnsAfterEveryAddressHasChanged(t *testing.T) {
-	for name, getAddress := range map[string]func(c *testCluster, index int) string{
-		"new": func(_ *testCluster, index int) string { return fmt.Sprintf("moved-%d:9001", index) },
-		"rotated": func(c *testCluster, index int) string {
-			return fmt.Sprintf("node-%d:9001", (index+1)%len(c.servers)+1)
+	for name, getAddress := range map[string]func(c *nodetest.Cluster, index int) string{
+		"new": func(_ *nodetest.Cluster, index int) string { return fmt.Sprintf("moved-%d:9001", index) },
+		"rotated": func(c *nodetest.Cluster, index int) string {
+			return fmt.Sprintf("node-%d:9001", (index+1)%len(c.Servers)+1)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			runWithCluster(t, []int{6, 5}, func(_ *testing.T, c *testCluster) {
-				c.crashServers(c.servers...)
-				for index, s := range c.servers {
-					s.address = getAddress(c, index)
+			nodetest.RunWithCluster(t, []int{6, 5}, func(_ *testing.T, c *nodetest.Cluster) {
+				c.CrashServers(c.Servers...)
+				for index, s := range c.Servers {
+					s.Address = getAddress(c, index)
 				}
-				c.startServers(c.servers...)
-				c.waitUntilHealthy()
-				c.waitUntil("the map has the new addresses", func() bool {
-					return slices.EqualFunc(c.getStatus().Nodes, c.servers,
-						func(node control.NodeStatus, s *server) bool { return node.Address == s.address })
+				c.StartServers(c.Servers...)
+				c.WaitUntilHealthy()
+				c.WaitUntil("the map has the new addresses", func() bool {
+					return slices.EqualFunc(c.GetStatus().Nodes, c.Servers,
+						func(node control.NodeStatus, s *nodetest.Server) bool { return node.Address == s.Address })
 				})
-				c.requireApplied(startDecommission)
-				c.requireRunCompletes()
+				c.RequireApplied(startDecommission)
+				c.RequireRunCompletes()
 			})
 		})
 	}
 }
 
 func TestPoolPlanShowsTheLayoutAndRackWarningAndChangesNothing(t *testing.T) {
-	runWithCluster(t, []int{3}, func(t *testing.T, c *testCluster) {
-		c.rackCount = 2
-		c.addServers(7)
-		before := c.getAgent().GetMap()
-		plan, err := c.getAgent().PlanPool(t.Context(), control.PoolRequest{})
+	nodetest.RunWithCluster(t, []int{3}, func(t *testing.T, c *nodetest.Cluster) {
+		c.RackCount = 2
+		c.AddServers(7)
+		before := c.GetAgent().GetMap()
+		plan, err := c.GetAgent().PlanPool(t.Context(), control.PoolRequest{})
 		require.NoError(t, err)
 		require.Equal(t, []int{7, 1, 5, 2}, []int{len(plan.Servers), plan.SetCount, plan.DataShards, plan.ParityShards})
 		require.Contains(t, plan.Warning, "rack")
 		require.Equal(t, "rack-2", plan.Servers[0].Rack)
-		require.Equal(t, plan.Servers, c.getStatus().WaitingServers)
-		_, err = c.getAgent().PlanPool(t.Context(), control.PoolRequest{NodeCount: 8})
+		require.Equal(t, plan.Servers, c.GetStatus().WaitingServers)
+		_, err = c.GetAgent().PlanPool(t.Context(), control.PoolRequest{NodeCount: 8})
 		require.ErrorContains(t, err, "expected 8 waiting servers and found 7")
-		c.requireUnchanged(before)
+		c.RequireUnchanged(before)
 
-		require.Equal(t, plan.Warning, c.executeCommand(control.Request{Kind: control.KindPoolAdd}).Message)
-		require.Equal(t, plan.CapacityBytes, c.getStatus().Pools[1].CapacityBytes)
+		require.Equal(t, plan.Warning, c.ExecuteCommand(control.Request{Kind: control.KindPoolAdd}).Message)
+		require.Equal(t, plan.CapacityBytes, c.GetStatus().Pools[1].CapacityBytes)
 	})
 }

@@ -12,38 +12,39 @@ import (
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/control"
 	"github.com/poolstore/poolstore/internal/drive/drivetest"
+	"github.com/poolstore/poolstore/internal/node/nodetest"
 )
 
 // A 4+2 set keeps its quorum without two voters and the member that has no vote, but not its data.
 func TestUnmountedDrivesOfASetWithTooFewShardsAreReplacedOnlyByForce(t *testing.T) {
-	runWithNetwork(t, func(t *testing.T, c *testCluster) {
-		c.driveCount = 2
-		c.createCluster(6)
-		c.waitUntilHealthy()
-		before := c.getAgent().GetMap()
+	nodetest.RunWithNetwork(t, func(t *testing.T, c *nodetest.Cluster) {
+		c.DriveCount = 2
+		c.CreateCluster(6)
+		c.WaitUntilHealthy()
+		before := c.GetAgent().GetMap()
 		set := before.Sets[1]
 		voters := before.GetVoters(set.ID)
 		members := slices.DeleteFunc(slices.Clone(set.Members), func(member clustermap.Member) bool {
 			return slices.Contains(voters[:3], member)
 		})
 		for _, member := range members {
-			server, path := c.servers[member.Node-1], before.GetDrive(member.Drive).Path
-			c.crashServers(server)
-			server.drives[path[len(path)-1]-'1'] = drivetest.NewFS()
+			server, path := c.Servers[member.Node-1], before.GetDrive(member.Drive).Path
+			c.CrashServers(server)
+			server.Drives[path[len(path)-1]-'1'] = drivetest.NewFS()
 		}
 		for _, member := range members {
-			c.startServers(c.servers[member.Node-1])
+			c.StartServers(c.Servers[member.Node-1])
 		}
 		time.Sleep(time.Minute)
-		require.Equal(t, set.Members, c.getAgent().GetMap().GetSet(set.ID).Members)
-		require.Regexp(t, "^mount the original.*drive replace --force", c.waitForProblem(control.ProblemDriveFailed).Remedy)
+		require.Equal(t, set.Members, c.GetAgent().GetMap().GetSet(set.ID).Members)
+		require.Regexp(t, "^mount the original.*drive replace --force", c.WaitForProblem(control.ProblemDriveFailed).Remedy)
 
 		request := control.Request{Kind: control.KindDriveReplace, Name: fmt.Sprint(members[0].Drive)}
-		c.requireRefused(request, "--force")
+		c.RequireRefused(request, "--force")
 		request.Force = true
-		c.requireApplied(request)
-		c.waitUntil("the other two drives are adopted", func() bool {
-			return !slices.ContainsFunc(c.getStatus().Drives, func(drive control.DriveStatus) bool {
+		c.RequireApplied(request)
+		c.WaitUntil("the other two drives are adopted", func() bool {
+			return !slices.ContainsFunc(c.GetStatus().Drives, func(drive control.DriveStatus) bool {
 				return drive.State != control.HealthUp
 			})
 		})
@@ -54,43 +55,53 @@ func TestWorkingMemberOfADegradedSetIsReplacedOnlyByForce(t *testing.T) {
 	for _, request := range []control.Request{
 		{Kind: control.KindDriveReplace, Name: "node-1:/d1"}, {Kind: control.KindNodeReplace, Name: "node-1"},
 	} {
-		runWithCluster(t, []int{6}, func(_ *testing.T, c *testCluster) {
-			for _, s := range []*server{c.servers[0], c.servers[5]} {
-				c.crashServers(s)
-				s.drives = append(s.drives, drivetest.NewFS())
-				c.startServers(s)
-				c.waitUntilHealthy()
+		nodetest.RunWithCluster(t, []int{6}, func(_ *testing.T, c *nodetest.Cluster) {
+			for _, s := range []*nodetest.Server{c.Servers[0], c.Servers[5]} {
+				c.CrashServers(s)
+				s.Drives = append(s.Drives, drivetest.NewFS())
+				c.StartServers(s)
+				c.WaitUntilHealthy()
 			}
-			c.addServers(1)
-			c.servers[5].drives[0].FailOperations()
-			c.putObjects(5, 1<<20)
-			c.waitForProblem(control.ProblemDriveFailed)
+			c.AddServers(1)
+			c.Servers[5].Drives[0].FailOperations()
+			c.PutObjects(5, 1<<20)
+			c.WaitForProblem(control.ProblemDriveFailed)
 			time.Sleep(time.Minute)
-			c.requireRefused(request, "set 1 already lacks")
+			c.RequireRefused(request, "set 1 already lacks")
 			request.Force = true
-			c.requireApplied(request)
+			c.RequireApplied(request)
 		})
 	}
 }
 
 // The files of the fenced drive may be the only copy of the writes that the override has lost.
 func TestFilesOfAReplacedDriveStayWhileItsSetKeepsExtents(t *testing.T) {
-	runWithSSDs(t, []int{3}, func(t *testing.T, c *testCluster) {
-		fenced, emptied := c.servers[0], c.servers[1]
-		c.crashServers(c.servers...)
-		logs := listCatalogFiles(fenced, "/log/")
-		catalogDirectory, _, _ := strings.Cut(listCatalogFiles(emptied, "/log/")[0], "/")
-		require.NoError(t, emptied.ssd.RemoveAll(catalogDirectory))
-		c.startServers(c.servers[1:]...)
+	nodetest.RunWithSSDs(t, []int{3}, func(t *testing.T, c *nodetest.Cluster) {
+		fenced, emptied := c.Servers[0], c.Servers[1]
+		c.CrashServers(c.Servers...)
+		logs := nodetest.ListCatalogFiles(fenced, "/log/")
+		catalogDirectory, _, _ := strings.Cut(nodetest.ListCatalogFiles(emptied, "/log/")[0], "/")
+		require.NoError(t, emptied.SSD.RemoveAll(catalogDirectory))
+		c.StartServers(c.Servers[1:]...)
 		time.Sleep(time.Minute)
-		require.NoError(t, c.getAgent().ForceRecovery(t.Context(), 1, accessKey, fenced.name))
-		fenced.drives[0] = drivetest.NewFS()
-		c.startServers(fenced)
-		c.waitUntilHealthy()
+		require.NoError(t, c.GetAgent().ForceRecovery(t.Context(), 1, nodetest.AccessKey, fenced.Name))
+		fenced.Drives[0] = drivetest.NewFS()
+		c.StartServers(fenced)
+		c.WaitUntilHealthy()
 		time.Sleep(2 * time.Minute)
-		require.Subset(t, listCatalogFiles(fenced, "/log/"), logs)
+		require.Subset(t, nodetest.ListCatalogFiles(fenced, "/log/"), logs)
 
-		require.NoError(t, c.getGateway().GetServices().Repair.ReleaseKeptExtents(t.Context(), 1))
-		c.waitUntil("the former replica is deleted", func() bool { return len(listCatalogFiles(fenced, logs[0])) == 0 })
+		require.NoError(t, c.GetGateway().GetServices().Repair.ReleaseKeptExtents(t.Context(), 1))
+		c.WaitUntil("the former replica is deleted", func() bool { return len(nodetest.ListCatalogFiles(fenced, logs[0])) == 0 })
+	})
+}
+
+func TestEvictionOfAHealthyNodeNeedsForce(t *testing.T) {
+	nodetest.RunWithCluster(t, []int{6}, func(_ *testing.T, c *nodetest.Cluster) {
+		c.WaitUntilHealthy()
+		request := control.Request{Kind: control.KindNodeEvict, Nodes: []string{"node-4", "node-5"}}
+		c.RequireRefused(request, "node-4, node-5")
+		request.Force = true
+		c.RequireApplied(request)
 	})
 }

@@ -8,27 +8,28 @@ import (
 
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/control"
+	"github.com/poolstore/poolstore/internal/node/nodetest"
 )
 
 func TestRunReportsFailureDuringALongOutageAndThenCompletes(t *testing.T) {
-	runWithCluster(t, []int{5, 3}, func(t *testing.T, c *testCluster) {
-		c.putObjects(1000, 10000)
-		c.setThrottle(100 << 10)
-		c.requireApplied(startRebalance)
+	nodetest.RunWithCluster(t, []int{5, 3}, func(t *testing.T, c *nodetest.Cluster) {
+		c.PutObjects(1000, 10000)
+		c.SetThrottle(100 << 10)
+		c.RequireApplied(startRebalance)
 		time.Sleep(15 * time.Second)
-		before := c.getStatus().Run
+		before := c.GetStatus().Run
 		require.InEpsilon(t, 100<<10, before.BytesPerSecond, 0.2)
 
 		// The control voters are in the first pool.
-		c.crashServers(c.servers[5:]...)
+		c.CrashServers(c.Servers[5:]...)
 		time.Sleep(10 * time.Second)
-		stalled := c.getStatus().Run
+		stalled := c.GetStatus().Run
 		require.Equal(t, control.RunStalled, stalled.State)
 		require.Zero(t, stalled.BytesPerSecond+stalled.VersionsPerSecond)
 		require.Nil(t, stalled.ETASeconds)
 
 		time.Sleep(clustermap.ProgressDeadline + 20*time.Second)
-		failed := c.getStatus().Run
+		failed := c.GetStatus().Run
 		require.Equal(t, control.RunFailed, failed.State)
 		require.True(t, failed.Retrying)
 		require.Equal(t, failed.TotalVersions-failed.MovedVersions, failed.WaitingVersions)
@@ -36,27 +37,27 @@ func TestRunReportsFailureDuringALongOutageAndThenCompletes(t *testing.T) {
 		require.Contains(t, failed.Message, "waiting for a quorum in set 2")
 		require.Equal(t, []clustermap.SetID{1}, failed.SourceSets)
 
-		c.startServers(c.servers[5:]...)
-		c.waitUntil("the run resumes", func() bool { return c.getStatus().Run.ETASeconds != nil })
-		resumed := c.getStatus().Run
+		c.StartServers(c.Servers[5:]...)
+		c.WaitUntil("the run resumes", func() bool { return c.GetStatus().Run.ETASeconds != nil })
+		resumed := c.GetStatus().Run
 		require.InEpsilon(t, before.BytesPerSecond, resumed.BytesPerSecond, 0.2)
-		completed := c.requireRunCompletes()
+		completed := c.RequireRunCompletes()
 		require.Zero(t, completed.FailedVersions)
 		require.InEpsilon(t, completed.ElapsedSeconds-resumed.ElapsedSeconds, *resumed.ETASeconds, 0.2)
 	})
 }
 
 func TestOutageOfASourceIsReportedAsWaitingAndUnavailable(t *testing.T) {
-	runWithCluster(t, []int{5, 3}, func(t *testing.T, c *testCluster) {
-		c.putObjects(200, 10000)
-		c.requireApplied(startRebalance)
-		c.requireRunCompletes()
-		c.setThrottle(10 << 10)
-		c.requireApplied(control.Request{Kind: control.KindDecommissionStart, Name: "pool-2"})
+	nodetest.RunWithCluster(t, []int{5, 3}, func(t *testing.T, c *nodetest.Cluster) {
+		c.PutObjects(200, 10000)
+		c.RequireApplied(startRebalance)
+		c.RequireRunCompletes()
+		c.SetThrottle(10 << 10)
+		c.RequireApplied(control.Request{Kind: control.KindDecommissionStart, Name: "pool-2"})
 		time.Sleep(15 * time.Second)
-		c.crashServers(c.servers[5:]...)
+		c.CrashServers(c.Servers[5:]...)
 		time.Sleep(clustermap.ProgressDeadline + 30*time.Second)
-		run := c.getStatus().Run
+		run := c.GetStatus().Run
 		require.Equal(t, control.RunFailed, run.State)
 		require.NotContains(t, run.Message, "readable")
 		require.Contains(t, run.Message, "requests fail for the keys")
@@ -66,21 +67,21 @@ func TestOutageOfASourceIsReportedAsWaitingAndUnavailable(t *testing.T) {
 }
 
 func TestProgressAndETAFollowMixedSizesAcrossPauses(t *testing.T) {
-	runWithCluster(t, []int{3, 3}, func(t *testing.T, c *testCluster) {
-		c.putObjects(1500, 100)
-		c.putObjects(8, 4<<20)
-		c.setThrottle(512 << 10)
-		c.requireApplied(startDecommission)
+	nodetest.RunWithCluster(t, []int{3, 3}, func(t *testing.T, c *nodetest.Cluster) {
+		c.PutObjects(1500, 100)
+		c.PutObjects(8, 4<<20)
+		c.SetThrottle(512 << 10)
+		c.RequireApplied(startDecommission)
 		var samples []control.RunStatus // one for each second of running time
-		for run := c.getStatus().Run; run.IsActive(); run = c.getStatus().Run {
+		for run := c.GetStatus().Run; run.IsActive(); run = c.GetStatus().Run {
 			if samples = append(samples, *run); len(samples) == 20 {
-				c.requireApplied(pauseMigration)
+				c.RequireApplied(pauseMigration)
 				time.Sleep(30 * time.Second)
-				c.requireApplied(resumeMigration)
+				c.RequireApplied(resumeMigration)
 			}
 			time.Sleep(time.Second)
 		}
-		c.requireRunCompletes()
+		c.RequireRunCompletes()
 		totalSeconds := float64(len(samples))
 		for second := len(samples) / 10; second < len(samples); second++ {
 			run, remainingSeconds := samples[second], totalSeconds-float64(second)

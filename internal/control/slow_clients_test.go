@@ -15,9 +15,10 @@ import (
 	"github.com/poolstore/poolstore/internal/auth"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/control"
+	"github.com/poolstore/poolstore/internal/node/nodetest"
 )
 
-// slowClientBytesPerSecond makes a transfer of slowBodyBytes outlast waitUntil's timeout.
+// slowClientBytesPerSecond makes a transfer of slowBodyBytes outlast WaitUntil's timeout.
 const (
 	slowClientBytesPerSecond = 100_000
 	slowBodyBytes            = 40 << 20
@@ -43,7 +44,7 @@ func (r slowReader) Read(destination []byte) (int, error) {
 }
 
 // startSlowRequest sends and receives at slowClientBytesPerSecond.
-func (s *server) startSlowRequest(method, path string, body []byte) <-chan *httptest.ResponseRecorder {
+func startSlowRequest(s *nodetest.Server, method, path string, body []byte) <-chan *httptest.ResponseRecorder {
 	request, done := httptest.NewRequest(
 		method,
 		path,
@@ -54,7 +55,7 @@ func (s *server) startSlowRequest(method, path string, body []byte) <-chan *http
 	)
 	request.ContentLength = int64(len(body))
 	request.Header.Set("Content-Length", strconv.Itoa(len(body)))
-	auth.NewSigner(accessKey, secretKey, "us-east-1").Sign(request, auth.HashPayload(body), time.Now())
+	auth.NewSigner(nodetest.AccessKey, nodetest.SecretKey, "us-east-1").Sign(request, auth.HashPayload(body), time.Now())
 	go func() {
 		recorder := httptest.NewRecorder()
 		defer func() {
@@ -73,32 +74,32 @@ func generateSlowBody() []byte {
 }
 
 func TestDecommissionDoesNotCutShortTheReadOfAnOverwrittenObject(t *testing.T) {
-	runWithCluster(t, []int{3, 3}, func(t *testing.T, c *testCluster) {
-		require.NoError(t, c.getAgent().CreateBucket(t.Context(), clustermap.Bucket{Name: "unversioned"}))
+	nodetest.RunWithCluster(t, []int{3, 3}, func(t *testing.T, c *nodetest.Cluster) {
+		require.NoError(t, c.GetAgent().CreateBucket(t.Context(), clustermap.Bucket{Name: "unversioned"}))
 		const path = "/unversioned/key"
 		body := generateSlowBody()
-		require.Equal(t, http.StatusOK, c.getGateway().sendS3Request(http.MethodPut, path, body).Code)
-		read := c.getGateway().startSlowRequest(http.MethodGet, path, nil)
+		require.Equal(t, http.StatusOK, c.GetGateway().SendS3Request(http.MethodPut, path, body).Code)
+		read := startSlowRequest(c.GetGateway(), http.MethodGet, path, nil)
 		time.Sleep(5 * time.Second)
-		require.Equal(t, http.StatusOK, c.getGateway().sendS3Request(http.MethodPut, path, []byte("new")).Code)
-		c.requireApplied(control.Request{Kind: control.KindDecommissionStart, Name: "pool-1"})
-		c.requireRunCompletes()
+		require.Equal(t, http.StatusOK, c.GetGateway().SendS3Request(http.MethodPut, path, []byte("new")).Code)
+		c.RequireApplied(control.Request{Kind: control.KindDecommissionStart, Name: "pool-1"})
+		c.RequireRunCompletes()
 		require.True(t, bytes.Equal(body, (<-read).Body.Bytes()), "the response is incomplete")
 	})
 }
 
 func TestSlowUploadDoesNotStallADecommission(t *testing.T) {
-	runWithCluster(t, []int{3, 3}, func(t *testing.T, c *testCluster) {
-		const path = "/" + bucketName + "/slow"
+	nodetest.RunWithCluster(t, []int{3, 3}, func(t *testing.T, c *nodetest.Cluster) {
+		const path = "/" + nodetest.BucketName + "/slow"
 		body := generateSlowBody()
-		upload := c.getGateway().startSlowRequest(http.MethodPut, path, body)
+		upload := startSlowRequest(c.GetGateway(), http.MethodPut, path, body)
 		time.Sleep(30 * time.Second)
-		c.requireApplied(control.Request{Kind: control.KindDecommissionStart, Name: "pool-1"})
-		c.requireRunCompletes()
-		c.crashServers(c.servers[:3]...)
+		c.RequireApplied(control.Request{Kind: control.KindDecommissionStart, Name: "pool-1"})
+		c.RequireRunCompletes()
+		c.CrashServers(c.Servers[:3]...)
 		response := <-upload
 		require.Equal(t, http.StatusOK, response.Code, response.Body.String())
-		c.objects[path] = body
-		c.requireObjectsReadable()
+		c.Objects[path] = body
+		c.RequireObjectsReadable()
 	})
 }

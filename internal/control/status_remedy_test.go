@@ -12,53 +12,54 @@ import (
 	"github.com/poolstore/poolstore/internal/control"
 	"github.com/poolstore/poolstore/internal/drive/drivetest"
 	"github.com/poolstore/poolstore/internal/extent/format"
+	"github.com/poolstore/poolstore/internal/node/nodetest"
 )
 
 func TestStatusAdvisesWaitingAfterAColdStartWithAnEmptyDrive(t *testing.T) {
-	runWithNetwork(t, func(t *testing.T, c *testCluster) {
-		c.driveCount = 2
-		c.createCluster(3)
-		c.waitUntilHealthy()
-		c.crashServers(c.servers...)
-		c.servers[0].drives[1] = drivetest.NewFS()
-		c.startServers(c.servers...)
+	nodetest.RunWithNetwork(t, func(t *testing.T, c *nodetest.Cluster) {
+		c.DriveCount = 2
+		c.CreateCluster(3)
+		c.WaitUntilHealthy()
+		c.CrashServers(c.Servers...)
+		c.Servers[0].Drives[1] = drivetest.NewFS()
+		c.StartServers(c.Servers...)
 		time.Sleep(5 * time.Second)
 		require.Regexp(t, "^wait.*; if it lasts, bring back node-1",
-			c.waitForProblem(control.ProblemSetUnavailable).Remedy)
-		require.Regexp(t, "^wait if the new drive", c.waitForProblem(control.ProblemDriveFailed).Remedy)
-		c.waitUntilHealthy()
-		c.requireObjectsReadable()
+			c.WaitForProblem(control.ProblemSetUnavailable).Remedy)
+		require.Regexp(t, "^wait if the new drive", c.WaitForProblem(control.ProblemDriveFailed).Remedy)
+		c.WaitUntilHealthy()
+		c.RequireObjectsReadable()
 	})
 }
 
 func TestRefusedEvictionSaysThatUncheckedDrivesAreNotCounted(t *testing.T) {
-	runWithCluster(t, []int{6}, func(t *testing.T, c *testCluster) {
-		c.putObjects(5, 1<<20)
-		c.crashServers(c.servers...)
-		for _, s := range c.servers {
-			s.drives[0].SetFaultHook(func(_ drivetest.Operation, name string) error {
+	nodetest.RunWithCluster(t, []int{6}, func(t *testing.T, c *nodetest.Cluster) {
+		c.PutObjects(5, 1<<20)
+		c.CrashServers(c.Servers...)
+		for _, s := range c.Servers {
+			s.Drives[0].SetFaultHook(func(_ drivetest.Operation, name string) error {
 				if strings.HasPrefix(name, format.ShardsDirectory+"/") {
 					return syscall.EMFILE
 				}
 				return nil
 			})
 		}
-		c.startServers(c.servers[:5]...)
+		c.StartServers(c.Servers[:5]...)
 		time.Sleep(time.Minute)
-		eviction := control.Request{Kind: control.KindNodeEvict, Nodes: []string{c.servers[5].name}}
-		require.Contains(t, c.executeCommand(eviction).Message, "0 working drives that are confirmed as complete")
+		eviction := control.Request{Kind: control.KindNodeEvict, Nodes: []string{c.Servers[5].Name}}
+		require.Contains(t, c.ExecuteCommand(eviction).Message, "0 working drives that are confirmed as complete")
 	})
 }
 
 func TestEmptyDriveIsNeverShownAsFailedBeforeItsAdoption(t *testing.T) {
-	runWithCluster(t, []int{6}, func(t *testing.T, c *testCluster) {
-		c.waitUntilHealthy()
-		swapped, oldDrive := c.servers[4], c.getStatus().Drives[4]
-		c.crashServers(swapped)
-		swapped.drives[0] = drivetest.NewFS()
-		c.startServers(swapped)
-		c.waitUntil("the drive is adopted and rebuilt", func() bool {
-			status := c.getStatus()
+	nodetest.RunWithCluster(t, []int{6}, func(t *testing.T, c *nodetest.Cluster) {
+		c.WaitUntilHealthy()
+		swapped, oldDrive := c.Servers[4], c.GetStatus().Drives[4]
+		c.CrashServers(swapped)
+		swapped.Drives[0] = drivetest.NewFS()
+		c.StartServers(swapped)
+		c.WaitUntil("the drive is adopted and rebuilt", func() bool {
+			status := c.GetStatus()
 			require.Len(t, status.Drives, 6)
 			for _, drive := range status.Drives {
 				require.NotEqual(t, control.HealthFailed, drive.State)
@@ -67,40 +68,40 @@ func TestEmptyDriveIsNeverShownAsFailedBeforeItsAdoption(t *testing.T) {
 			return status.Health == control.Healthy
 		})
 		replacement := control.Request{Kind: control.KindDriveReplace, Name: fmt.Sprint(oldDrive.ID)}
-		require.Contains(t, c.executeCommand(replacement).Message, "has already been replaced")
+		require.Contains(t, c.ExecuteCommand(replacement).Message, "has already been replaced")
 	})
 }
 
 func TestServerThatJoinsOnlyRetiredNodesLogsTheCause(t *testing.T) {
-	runWithCluster(t, []int{3, 3}, func(t *testing.T, c *testCluster) {
-		c.requireApplied(startDecommission)
-		c.requireRunCompletes()
-		c.joinServers = c.servers[:3]
-		added := c.addServers(1)[0]
+	nodetest.RunWithCluster(t, []int{3, 3}, func(t *testing.T, c *nodetest.Cluster) {
+		c.RequireApplied(startDecommission)
+		c.RequireRunCompletes()
+		c.JoinServers = c.Servers[:3]
+		added := c.AddServers(1)[0]
 		time.Sleep(15 * time.Second)
-		c.crashServers(c.joinServers...)
+		c.CrashServers(c.JoinServers...)
 		time.Sleep(15 * time.Second)
-		c.crashServers(added)
-		require.Regexp(t, "no node of --join.*is retired or evicted", added.log.String())
-		require.Regexp(t, "no node of --join.*connection refused", added.log.String())
+		c.CrashServers(added)
+		require.Regexp(t, "no node of --join.*is retired or evicted", added.Log.String())
+		require.Regexp(t, "no node of --join.*connection refused", added.Log.String())
 	})
 }
 
 func TestSetWithRestoredSSDsIsCritical(t *testing.T) {
-	runWithSSDs(t, []int{3}, func(t *testing.T, c *testCluster) {
-		copies := map[*server]*drivetest.FS{}
-		for _, s := range c.servers {
-			copies[s] = s.ssd.CrashClone(nil)
+	nodetest.RunWithSSDs(t, []int{3}, func(t *testing.T, c *nodetest.Cluster) {
+		copies := map[*nodetest.Server]*drivetest.FS{}
+		for _, s := range c.Servers {
+			copies[s] = s.SSD.CrashClone(nil)
 		}
-		c.putObjects(5, 100)
+		c.PutObjects(5, 100)
 		time.Sleep(time.Minute)
-		c.crashServers(c.servers...)
+		c.CrashServers(c.Servers...)
 		for s, restored := range copies {
-			s.ssd = restored
+			s.SSD = restored
 		}
-		c.startServers(c.servers...)
+		c.StartServers(c.Servers...)
 		time.Sleep(time.Minute)
-		problem := c.waitForProblem(control.ProblemSetUnavailable)
+		problem := c.WaitForProblem(control.ProblemSetUnavailable)
 		require.Contains(t, problem.Remedy, "original SSDs")
 		require.Equal(t, control.SeverityCritical, problem.Severity)
 		require.Contains(t, problem.Impact, "Requests for the affected keys fail")

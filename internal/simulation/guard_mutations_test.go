@@ -165,7 +165,7 @@ func listGuardGroups() []guardGroup {
 			{"c.commit.Advance(witnessed)", ""},
 			{"max(state.membership.Generation, markedGeneration)", "state.membership.Generation"},
 		}},
-		{"control", "NeedsForce|CannotReadItsMap|LegacyDrive", [][2]string{
+		{"control", "node CannotReadItsMap|LegacyDrive", [][2]string{
 			{"errors.Is(err, rpc.ErrProtocolVersion)", "false && errors.Is(err, rpc.ErrProtocolVersion)"},
 			{" || drive.IsResourceError(err)", ""},
 		}},
@@ -176,6 +176,9 @@ func listGuardGroups() []guardGroup {
 		}},
 		{"node", "SwappedDrivesLeave", [][2]string{
 			{"status.IsChecking || len(status.IncompleteMembers)+status.UnrecoverableCount+status.PendingExtents > 0", "false && status.IsChecking"},
+		}},
+		{"node", "control StayWhileItsSet", [][2]string{
+			{"case status.HasKeptExtents:", "case false:"},
 		}},
 		{"node", "WithoutItsSSD", [][2]string{
 			{"case isMissing && (", "case false && isMissing && ("},
@@ -211,9 +214,6 @@ func TestUnitTestsCatchEachDisabledGuard(t *testing.T) {
 				directory, tests, isOtherPackage := strings.Cut(group.tests, " ")
 				if !isOtherPackage {
 					directory, tests = group.directory, group.tests
-				}
-				if directory == "node" { // The tests of control run complete nodes.
-					directory = "control"
 				}
 				output, _ := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-failfast", "-overlay", overlay,
 					"-run", tests, "../"+directory).CombinedOutput()

@@ -1,4 +1,4 @@
-package control_test
+package node_test
 
 import (
 	"io/fs"
@@ -9,6 +9,7 @@ import (
 	"github.com/poolstore/poolstore/internal/drive"
 	"github.com/poolstore/poolstore/internal/drive/drivetest"
 	"github.com/poolstore/poolstore/internal/node"
+	"github.com/poolstore/poolstore/internal/node/nodetest"
 )
 
 // missingDirectory is a catalog-dir that does not exist.
@@ -17,26 +18,26 @@ type missingDirectory struct{ *drivetest.FS }
 func (missingDirectory) List(string) ([]string, error) { return nil, fs.ErrNotExist }
 
 func TestNodeWithoutItsSSDDoesNotStart(t *testing.T) {
-	runWithSSDs(t, []int{3}, func(t *testing.T, c *testCluster) {
-		s := c.servers[0]
+	nodetest.RunWithSSDs(t, []int{3}, func(t *testing.T, c *nodetest.Cluster) {
+		s := c.Servers[0]
 		restartNode := func(ssd drive.FS, mountPoint string) (err error) {
-			c.crashServers(s)
+			c.CrashServers(s)
 			if ssd == nil {
-				ssd = s.ssd
+				ssd = s.SSD
 			}
 			s.Node, err = node.Start(node.Config{
-				Name: s.name, Network: c.NewHost(s.address), Join: listAddresses(c.servers),
-				CatalogFS: ssd, CatalogMountPoint: mountPoint, Drives: []node.DriveConfig{{Path: "/d1", FS: s.drives[0]}},
+				Name: s.Name, Network: c.NewHost(s.Address), Join: nodetest.ListAddresses(c.Servers),
+				CatalogFS: ssd, CatalogMountPoint: mountPoint, Drives: []node.DriveConfig{{Path: "/d1", FS: s.Drives[0]}},
 			})
 			return err
 		}
 		require.NoError(t, restartNode(nil, "/ssd"))
-		c.waitUntil("the replica runs", func() bool {
+		c.WaitUntil("the replica runs", func() bool {
 			return s.GetServices() != nil && s.GetServices().CatalogServer.GetSet(1) != nil
 		})
 		require.ErrorContains(t, restartNode(drivetest.NewFS(), "/"), "/ssd is not mounted")
 		require.ErrorContains(t, restartNode(missingDirectory{drivetest.NewFS()}, "/ssd"), "does not exist")
 		require.NoError(t, restartNode(drivetest.NewFS(), "/ssd"), "a new SSD")
-		c.waitUntilHealthy()
+		c.WaitUntilHealthy()
 	})
 }

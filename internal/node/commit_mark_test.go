@@ -1,4 +1,4 @@
-package control_test
+package node_test
 
 import (
 	"net/http"
@@ -10,17 +10,18 @@ import (
 	"github.com/poolstore/poolstore/internal/codec"
 	"github.com/poolstore/poolstore/internal/drive"
 	"github.com/poolstore/poolstore/internal/drive/drivetest"
+	"github.com/poolstore/poolstore/internal/node/nodetest"
 )
 
 func TestCleanShutdownLeavesAnExactCommitMark(t *testing.T) {
-	runWithSSDs(t, []int{3}, func(t *testing.T, c *testCluster) {
+	nodetest.RunWithSSDs(t, []int{3}, func(t *testing.T, c *nodetest.Cluster) {
 		time.Sleep(15 * time.Second) // the preferred leader takes over
-		voters := c.listCatalogVoters()
+		voters := c.ListCatalogVoters()
 		leader, gateway := voters[0], voters[1]
-		c.putObjects(1, 0)
+		c.PutObjects(1, 0)
 		// A write arrives while the leader stores its last mark.
 		isStoring, release := make(chan struct{}, 1), make(chan struct{})
-		leader.drives[0].SetFaultHook(func(operation drivetest.Operation, name string) error {
+		leader.Drives[0].SetFaultHook(func(operation drivetest.Operation, name string) error {
 			if operation == drivetest.OperationWrite && name == "catalog.mark.tmp" {
 				isStoring <- struct{}{}
 				<-release
@@ -31,14 +32,14 @@ func TestCleanShutdownLeavesAnExactCommitMark(t *testing.T) {
 		go func() { closed <- leader.Close() }()
 		<-isStoring
 		before := gateway.GetServices().CatalogServer.GetSet(1).Group().GetStatus()
-		require.Equal(t, http.StatusOK, gateway.sendS3Request(http.MethodPut, "/"+bucketName+"/late", nil).Code)
+		require.Equal(t, http.StatusOK, gateway.SendS3Request(http.MethodPut, "/"+nodetest.BucketName+"/late", nil).Code)
 		time.Sleep(200 * time.Millisecond) // the follower learns of the commit
 		after := gateway.GetServices().CatalogServer.GetSet(1).Group().GetStatus()
 		close(release)
 		require.NoError(t, <-closed)
 		leader.Node = nil
 
-		content, err := drive.ReadFile(leader.drives[0], "catalog.mark", 1)
+		content, err := drive.ReadFile(leader.Drives[0], "catalog.mark", 1)
 		require.NoError(t, err)
 		expectedIndex := before.CommitIndex
 		if after.Term == before.Term { // The stopped leader has acknowledged the write.

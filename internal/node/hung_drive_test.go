@@ -1,0 +1,103 @@
+package node_test
+
+import (
+	"fmt"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/poolstore/poolstore/internal/control"
+	"github.com/poolstore/poolstore/internal/drive/drivetest"
+	"github.com/poolstore/poolstore/internal/fault"
+	"github.com/poolstore/poolstore/internal/node/nodetest"
+)
+
+// freezeDrive blocks every change, as fsfreeze does. It leaves out Pebble's
+// files, because Pebble holds mutexes during I/O, which would stop simulated time.
+func freezeDrive(filesystem *drivetest.FS) (thaw func()) {
+	thawed := make(chan struct{})
+	filesystem.SetFaultHook(func(operation drivetest.Operation, name string) error {
+		isRead := operation == drivetest.OperationRead || operation == drivetest.OperationOpen
+		if !isRead && !strings.HasPrefix(name, "catalog/db/") {
+			<-thawed
+		}
+		return nil
+	})
+	return sync.OnceFunc(func() { close(thawed) })
+}
+
+// requireOnlyHungDrive checks that the status names one drive, and that the cluster works without it.
+func requireOnlyHungDrive(c *nodetest.Cluster, s *nodetest.Server, path string) {
+	c.T.Helper()
+	require.Contains(c.T, c.WaitForProblem(fault.DriveHung).Cause, fmt.Sprintf("%s: %s", path, s.Name))
+	time.Sleep(10 * time.Second)
+	status := c.GetStatus()
+	require.Len(c.T, status.Problems, 1)
+	for _, reported := range status.Drives {
+		require.Equal(
+			c.T,
+			reported.Node != s.Name || reported.Path != path,
+			reported.State == control.HealthUp,
+			"%+v",
+			reported,
+		)
+	}
+	c.PutObjects(20, 100_000)
+	c.RequireObjectsReadable()
+}
+
+func TestHungDriveIsNamedAndBlocksNothingElse(t *testing.T) {
+	for index := range 6 { // Some of these drives hold the leader of a set or of the control group.
+		t.Run(fmt.Sprint(index), func(t *testing.T) {
+			nodetest.RunWithNetwork(t, func(_ *testing.T, c *nodetest.Cluster) {
+				c.DriveCount = 2
+				c.CreateCluster(3, 3)
+				c.WaitUntilHealthy()
+				s := c.Servers[index/2]
+				thaw := freezeDrive(s.Drives[index%2])
+				defer thaw()
+				requireOnlyHungDrive(c, s, fmt.Sprint("/d", index%2+1))
+				c.RequireApplied(control.Request{Kind: control.KindRebalanceStart})
+				c.RequireRunCompletes()
+				thaw()
+				c.WaitUntilHealthy()
+			})
+		})
+	}
+}
+
+func TestNodeStartsWithAHungDrive(t *testing.T) {
+	nodetest.RunWithNetwork(t, func(_ *testing.T, c *nodetest.Cluster) {
+		c.DriveCount = 2
+		c.CreateCluster(3)
+		c.WaitUntilHealthy()
+		s := c.Servers[1]
+		c.CrashServers(s)
+		thaw := freezeDrive(s.Drives[0])
+		defer thaw()
+		c.StartServers(s)
+		requireOnlyHungDrive(c, s, "/d1")
+		thaw()
+		c.WaitUntilHealthy()
+	})
+}
+
+func TestLeaderKeepsItsReplicaThroughAHang(t *testing.T) {
+	nodetest.RunWithCluster(t, []int{3}, func(t *testing.T, c *nodetest.Cluster) {
+		c.WaitUntilHealthy()
+		leader := c.ListCatalogVoters()[0]
+		require.True(t, leader.GetServices().CatalogServer.GetSet(1).Group().IsLeader())
+		require.Contains(t, leader.Drives[0].ListFiles("catalog"), "catalog/founder")
+		thaw := freezeDrive(leader.Drives[0])
+		defer thaw()
+		c.WaitForProblem(fault.DriveHung)
+		c.PutObjects(5, 100)
+		thaw()
+		c.WaitUntilHealthy()
+		c.RequireObjectsReadable()
+		require.Contains(t, leader.Drives[0].ListFiles("catalog"), "catalog/founder", "the replica was deleted")
+	})
+}

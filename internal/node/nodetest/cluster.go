@@ -1,0 +1,345 @@
+// Package nodetest runs clusters of complete nodes in one process, for the tests of node and control.
+package nodetest
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/poolstore/poolstore/internal/auth"
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/control"
+	"github.com/poolstore/poolstore/internal/drive/drivetest"
+	"github.com/poolstore/poolstore/internal/fault"
+	"github.com/poolstore/poolstore/internal/node"
+	"github.com/poolstore/poolstore/internal/rpc/rpctest"
+	"github.com/poolstore/poolstore/internal/tier/tiertest"
+)
+
+// The bucket, the root key and the lifecycle setting of every Cluster.
+const (
+	BucketName = "archive"
+	AccessKey  = "root"
+	SecretKey  = "root-secret"
+
+	LateUploadWindow = 5 * time.Minute
+)
+
+// Server is one node with its drives. Node is nil while it is stopped.
+type Server struct {
+	*node.Node
+	Name, Address string
+	Rack          string
+	Log           bytes.Buffer // read it only while the node is stopped
+	Drives        []*drivetest.FS
+	SSD           *drivetest.FS // holds the catalogs, unless it is nil
+}
+
+// Cluster runs complete nodes in simulated time, on an in-memory network and in-memory drives.
+type Cluster struct {
+	*rpctest.Network
+	T           *testing.T
+	Servers     []*Server
+	Tier        lateTier
+	DriveCount  int // of each new server
+	RackCount   int // if not zero, new servers go into this many racks in turn
+	hasSSDs     bool
+	JoinServers []*Server         // if not nil, --join names only these
+	Objects     map[string][]byte // the acknowledged writes
+}
+
+// RunWithCluster runs test on pools of the given node counts, each one set. pool-1
+// owns every slot and holds a bucket with a few objects.
+func RunWithCluster(t *testing.T, poolSizes []int, test func(*testing.T, *Cluster)) {
+	RunWithNetwork(t, func(t *testing.T, c *Cluster) {
+		c.CreateCluster(poolSizes...)
+		test(t, c)
+	})
+}
+
+// RunWithSSDs is RunWithCluster with each node's catalog on a filesystem of its own.
+func RunWithSSDs(t *testing.T, poolSizes []int, test func(*testing.T, *Cluster)) {
+	RunWithNetwork(t, func(t *testing.T, c *Cluster) {
+		c.hasSSDs = true
+		c.CreateCluster(poolSizes...)
+		test(t, c)
+	})
+}
+
+// CreateCluster adds pools of the given node counts, and a bucket with a few objects.
+func (c *Cluster) CreateCluster(poolSizes ...int) {
+	for index, nodeCount := range poolSizes {
+		request := control.Request{Kind: control.KindPoolAdd, Pool: control.PoolRequest{NodeCount: nodeCount}}
+		if index == 0 {
+			request.Kind, request.Key = control.KindClusterInit, clustermap.AccessKey{ID: AccessKey, Secret: SecretKey}
+		}
+		c.AddServers(nodeCount)
+		c.RequireApplied(request)
+	}
+	require.NoError(c.T, c.GetAgent().CreateBucket(c.T.Context(),
+		clustermap.Bucket{Name: BucketName, Versioning: clustermap.VersioningEnabled}))
+	c.PutObjects(20, 100)
+}
+
+// RunWithNetwork runs test on a cluster that has no server yet.
+func RunWithNetwork(t *testing.T, test func(*testing.T, *Cluster)) {
+	synctest.Test(t, func(t *testing.T) {
+		c := &Cluster{Network: rpctest.NewNetwork(1), T: t, DriveCount: 1, Objects: map[string][]byte{}}
+		c.Tier.Store = tiertest.NewStore()
+		defer func() { c.CrashServers(c.Servers...) }()
+		test(t, c)
+	})
+}
+
+// AddServers starts count servers that wait for a pool.
+func (c *Cluster) AddServers(count int) []*Server {
+	for range count {
+		name := fmt.Sprintf("node-%d", len(c.Servers)+1)
+		added := &Server{Name: name, Address: name + ":9001"}
+		for range c.DriveCount {
+			added.Drives = append(added.Drives, drivetest.NewFS())
+		}
+		if c.RackCount > 0 {
+			added.Rack = fmt.Sprint("rack-", len(c.Servers)%c.RackCount+1)
+		}
+		if c.hasSSDs {
+			added.SSD = drivetest.NewFS()
+		}
+		c.Servers = append(c.Servers, added)
+	}
+	added := c.Servers[len(c.Servers)-count:]
+	c.StartServers(added...)
+	return added
+}
+
+// StartServers starts servers on their current drives.
+func (c *Cluster) StartServers(servers ...*Server) {
+	for _, s := range servers {
+		config := node.Config{Name: s.Name, Rack: s.Rack, Network: c.NewHost(s.Address),
+			Join: ListAddresses(c.Servers), Region: "us-east-1", CacheBytes: 1 << 20,
+			TierTransport: &c.Tier, LateUploadWindow: LateUploadWindow, Logger: slog.New(slog.NewTextHandler(io.MultiWriter(c.T.Output(), &s.Log), nil)).With("node", s.Name)}
+		for index, filesystem := range s.Drives {
+			config.Drives = append(config.Drives, node.DriveConfig{Path: fmt.Sprintf("/d%d", index+1), FS: filesystem})
+		}
+		if c.JoinServers != nil {
+			config.Join = ListAddresses(c.JoinServers)
+		}
+		if s.SSD != nil {
+			config.CatalogFS = s.SSD
+		}
+		var err error
+		s.Node, err = node.Start(config)
+		require.NoError(c.T, err)
+	}
+}
+
+// CrashServers cuts the power of the running ones among servers at the same instant.
+func (c *Cluster) CrashServers(servers ...*Server) {
+	servers = slices.DeleteFunc(slices.Clone(servers), func(s *Server) bool { return s.Node == nil })
+	for _, s := range servers {
+		c.Crash(s.Address)
+	}
+	for _, s := range servers {
+		for index, filesystem := range s.Drives {
+			s.Drives[index] = filesystem.CrashClone(nil)
+		}
+		if s.SSD != nil {
+			s.SSD = s.SSD.CrashClone(nil)
+		}
+	}
+	for _, s := range servers {
+		_ = s.Close() // fails if the test has broken a drive
+		s.Node = nil
+	}
+}
+
+// ListAddresses returns the node-to-node address of each server.
+func ListAddresses(servers []*Server) (addresses []string) {
+	for _, s := range servers {
+		addresses = append(addresses, s.Address)
+	}
+	return addresses
+}
+
+// GetGateway returns the last running member, or the first server before there is one.
+func (c *Cluster) GetGateway() *Server {
+	for _, s := range slices.Backward(c.Servers) {
+		if s.Node != nil && s.GetAgent().GetMap() != nil {
+			return s
+		}
+	}
+	return c.Servers[0]
+}
+
+// GetAgent returns the agent of GetGateway.
+func (c *Cluster) GetAgent() *control.Agent { return c.GetGateway().GetAgent() }
+
+// GetStatus waits until the control group answers.
+func (c *Cluster) GetStatus() (status control.ClusterStatus) {
+	c.T.Helper()
+	c.WaitUntil("the control group answers", func() bool {
+		var err error
+		status, err = c.GetAgent().GetStatus(c.T.Context())
+		return err == nil
+	})
+	return status
+}
+
+// GetLeader returns the control leader.
+func (c *Cluster) GetLeader() *Server {
+	name := c.GetStatus().ControlLeader
+	return c.Servers[slices.IndexFunc(c.Servers, func(s *Server) bool { return s.Name == name })]
+}
+
+// WaitUntil fails the test if condition stays false for two minutes.
+func (c *Cluster) WaitUntil(description string, condition func() bool) {
+	c.T.Helper()
+	for deadline := time.Now().Add(2 * time.Minute); !condition(); time.Sleep(100 * time.Millisecond) {
+		require.True(c.T, time.Now().Before(deadline), "timeout while waiting until %s", description)
+	}
+}
+
+// WaitUntilHealthy waits for a status without problems.
+func (c *Cluster) WaitUntilHealthy() {
+	c.T.Helper()
+	c.WaitUntil("the cluster is healthy", func() bool { return c.GetStatus().Health == control.Healthy })
+}
+
+// ExecuteCommand returns the outcome of request, which may be a refusal.
+func (c *Cluster) ExecuteCommand(request control.Request) control.Operation {
+	c.T.Helper()
+	if request.ID == "" {
+		request.ID = control.NewOperationID()
+	}
+	operation, err := c.GetAgent().Execute(c.T.Context(), request)
+	require.NoError(c.T, err)
+	return operation
+}
+
+// RequireApplied executes request, and requires success without a warning.
+func (c *Cluster) RequireApplied(request control.Request) control.Operation {
+	c.T.Helper()
+	operation := c.ExecuteCommand(request)
+	require.Equal(c.T, control.OperationApplied, operation.State, operation.Message)
+	require.Empty(c.T, operation.Message)
+	return operation
+}
+
+// RequireRefused requires that request is refused for reason and changes nothing.
+func (c *Cluster) RequireRefused(request control.Request, reason string) {
+	c.T.Helper()
+	before := c.GetAgent().GetMap()
+	operation := c.ExecuteCommand(request)
+	require.Equal(c.T, control.OperationRefused, operation.State)
+	require.Contains(c.T, operation.Message, reason)
+	c.RequireUnchanged(before)
+}
+
+// RequireUnchanged checks that the map is still before, and that no set has sealed a slot or started a run.
+func (c *Cluster) RequireUnchanged(before *clustermap.Map) {
+	c.T.Helper()
+	require.NoError(c.T, c.GetAgent().Sync(c.T.Context()))
+	require.Equal(c.T, before, c.GetAgent().GetMap())
+	for _, set := range before.ListLiveSets() {
+		sets := c.GetGateway().GetServices().Catalog
+		summary, err := sets.GetSummary(c.T.Context(), set)
+		require.NoError(c.T, err)
+		require.Equal(c.T, before.Epoch, summary.Epoch)
+		usage, err := sets.GetUsage(c.T.Context(), set)
+		require.NoError(c.T, err)
+		require.Empty(c.T, usage.Sealed)
+	}
+}
+
+// RequireRunCompletes waits for the active run, and then reads every object.
+func (c *Cluster) RequireRunCompletes() control.RunStatus {
+	c.T.Helper()
+	c.WaitUntil("the run ends", func() bool { return !c.GetStatus().Run.State.IsActive() })
+	run := *c.GetStatus().Run
+	require.Equal(c.T, control.RunCompleted, run.State, run.Message)
+	c.RequireObjectsReadable()
+	return run
+}
+
+// SendS3Request signs and serves one request.
+func (s *Server) SendS3Request(method, path string, body []byte) *httptest.ResponseRecorder {
+	request, recorder := httptest.NewRequest(method, path, bytes.NewReader(body)), httptest.NewRecorder()
+	request.Header.Set("Content-Length", fmt.Sprint(len(body)))
+	auth.NewSigner(AccessKey, SecretKey, "us-east-1").Sign(request, auth.HashPayload(body), time.Now())
+	s.ServeHTTP(recorder, request)
+	return recorder
+}
+
+// ScrapeMetrics returns the node's metrics as text.
+func (s *Server) ScrapeMetrics() string {
+	request, recorder := httptest.NewRequest(http.MethodGet, node.MetricsPath, nil), httptest.NewRecorder()
+	request.SetBasicAuth(AccessKey, SecretKey)
+	s.ServeHTTP(recorder, request)
+	return recorder.Body.String()
+}
+
+// PutObjects stores count objects of size bytes, and adds them to Objects.
+func (c *Cluster) PutObjects(count, size int) {
+	c.T.Helper()
+	for range count {
+		path := fmt.Sprintf("/%s/key-%d", BucketName, len(c.Objects))
+		c.Objects[path] = bytes.Repeat([]byte{byte(len(c.Objects))}, size)
+		response := c.GetGateway().SendS3Request(http.MethodPut, path, c.Objects[path])
+		require.Equal(c.T, http.StatusOK, response.Code, response.Body.String())
+	}
+}
+
+// RequireObjectsReadable reads back all of Objects.
+func (c *Cluster) RequireObjectsReadable() {
+	c.T.Helper()
+	for path, body := range c.Objects {
+		response := c.GetGateway().SendS3Request(http.MethodGet, path, nil)
+		require.Equal(c.T, http.StatusOK, response.Code, path)
+		require.True(c.T, bytes.Equal(body, response.Body.Bytes()), path)
+	}
+}
+
+// ListCatalogVoters returns the voters of set 1, the preferred leader first.
+func (c *Cluster) ListCatalogVoters() (servers []*Server) {
+	for _, voter := range c.GetAgent().GetMap().GetVoters(1) {
+		servers = append(servers, c.Servers[voter.Node-1])
+	}
+	return servers
+}
+
+// WaitForProblem returns the first problem of a kind, once the status shows one.
+func (c *Cluster) WaitForProblem(kind fault.Kind) (problem control.Problem) {
+	c.T.Helper()
+	c.WaitUntil("the status shows "+string(kind), func() bool {
+		problems := c.GetStatus().ProblemDetails
+		index := slices.IndexFunc(problems, func(problem control.Problem) bool { return problem.Kind == kind })
+		if index >= 0 {
+			problem = problems[index]
+		}
+		return index >= 0
+	})
+	return problem
+}
+
+// ListCatalogFiles returns the files on the server's SSD whose names contain infix.
+func ListCatalogFiles(s *Server, infix string) []string {
+	return slices.DeleteFunc(s.SSD.ListFiles("."), func(name string) bool {
+		return !strings.HasPrefix(name, "catalog-") || !strings.Contains(name, infix)
+	})
+}
+
+// SetThrottle sets a fixed rate for runs.
+func (c *Cluster) SetThrottle(bytesPerSecond int64) {
+	c.RequireApplied(control.Request{Kind: control.KindThrottle,
+		Throttle: clustermap.Throttle{BytesPerSecond: bytesPerSecond}})
+}
