@@ -31,9 +31,9 @@ type cachedFragment struct {
 	addTime          time.Time
 }
 
-// addBody copies the bytes at offset, and reports whether memory sufficed for all of them.
-func (c *bodyCache) addBody(offset int64, body []byte) bool {
-	for _, fragment := range staging.SplitBody(offset, body) {
+// addFragments copies fragments, and reports whether memory sufficed for all of them.
+func (c *bodyCache) addFragments(fragments staging.Fragments) bool {
+	for _, fragment := range fragments {
 		if !c.memory.TryAcquire(int64(len(fragment.Data))) {
 			return false
 		}
@@ -72,9 +72,9 @@ func (c *bodyCache) releaseAll() {
 	}
 }
 
-// cacheBody takes an acknowledged request. If memory is short, it frees that of idle extents for the next one.
-func (e *sharedExtent) cacheBody(request *appendRequest) {
-	if e.cache.addBody(request.offset, request.body) {
+// cacheFragments takes durable ones. If memory is short, it frees that of idle extents for the next one.
+func (e *sharedExtent) cacheFragments(fragments staging.Fragments) {
+	if e.cache.addFragments(fragments) {
 		return
 	}
 	for _, other := range e.packer.open {

@@ -19,8 +19,10 @@ type chunk struct {
 	capacity int64
 	// allocatedLength, if not 0, is the logical length up to which the drives allocate their files with this write.
 	allocatedLength int64
-	buffers         [][]byte
-	shards          [][]byte
+	// cellBytes is the length of the stripes after the chunk that the drives add from their journals.
+	cellBytes int64
+	buffers   [][]byte
+	shards    [][]byte
 }
 
 // newChunk returns an empty chunk whose capacity is rounded up to whole stripes.

@@ -92,11 +92,8 @@ type appendRequest struct {
 	memoryWait, offsetWait time.Duration
 
 	offset int64
-	// The request is durable when its extent is flushed up to flushEnd and journaled up to journalEnd, and isStaging is
-	// false.
-	flushEnd, journalEnd int64
-	isStaging            bool
-	dataPieces           []holderRun // of a coded body
+	// The request is durable when its extent is flushed up to flushEnd, journaled up to journalEnd and staged up to stagedEnd.
+	flushEnd, journalEnd, stagedEnd int64
 }
 
 // NewPacker returns a Packer. It starts a goroutine for each set that it writes to.

@@ -17,10 +17,13 @@ const (
 	// stagedIOFactor makes each write of staged bytes 8 MB a drive. A hard disk then transfers for eight times as long
 	// as it seeks.
 	stagedIOFactor = 8
+	// maxCellWrites is how many writes of staged cells are joined while they are due. They take no memory at the writer.
+	maxCellWrites = 4
 	// writesPerSync amortizes the seeks of a sync: the filesystem's log, the inode and the table of synced prefixes.
 	writesPerSync = 2
-	// maxWritesPerSync applies while further writes are due.
-	maxWritesPerSync = 4
+	// maxWritesPerSync applies while further writes are due, or follow each other within fastWriteInterval.
+	maxWritesPerSync  = 4
+	fastWriteInterval = 2 * time.Second
 	// writesPerStagedExtent gives shard files of 65 MB, which compaction can rewrite in seconds.
 	writesPerStagedExtent = 8
 	// smallBodyCellFrames gives cells of 253 KB, four times the largest small body, and stripes that fill quickly.

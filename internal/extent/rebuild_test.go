@@ -164,35 +164,39 @@ func TestRandomFaultsLoseNoCommittedBody(t *testing.T) {
 				skipIfShort(t)
 			}
 			runTestCluster(t, 3+int(seed%2), 2, isStaged, func(_ *testing.T, c *testCluster) {
-				random := rand.New(rand.NewPCG(seed, 0))
-				c.SetConditions(
-					rpctest.Conditions{Jitter: 20 * time.Millisecond, DuplicateMessages: 0.1, DuplicateRequests: 0.01},
-				)
-				stopWriters := startRandomWriters(c, seed)
-				for range 12 {
-					time.Sleep(time.Duration(random.IntN(300)) * time.Millisecond)
-					injectRandomFault(c, random)
-				}
-				stopWriters()
-				c.Crash(c.getWriterAddress())
-				c.SetConditions(rpctest.Conditions{})
-				for member := range c.drives {
-					c.cutPower(member, random)
-				}
-				for range 2 {
-					for _, member := range random.Perm(len(c.drives))[:2] {
-						c.restartEmpty(member)
-					}
-					awaitReconnection()
-					c.requireSoundInventory()
-					c.requireBodies(c.reader)
-					c.requireRepair(RepairEnds)
-					require.Zero(c.test, c.requireRepair(RepairAll), "a repair of the ends left damage")
-				}
-				require.NotEmpty(c.test, c.bodies)
+				c.runRandomFaults(seed, startRandomWriters)
 			})
 		})
 	}
+}
+
+func (c *testCluster) runRandomFaults(seed uint64, startWriters func(*testCluster, uint64) (stop func())) {
+	random := rand.New(rand.NewPCG(seed, 0))
+	c.SetConditions(
+		rpctest.Conditions{Jitter: 20 * time.Millisecond, DuplicateMessages: 0.1, DuplicateRequests: 0.01},
+	)
+	stopWriters := startWriters(c, seed)
+	for range 12 {
+		time.Sleep(time.Duration(random.IntN(300)) * time.Millisecond)
+		injectRandomFault(c, random)
+	}
+	stopWriters()
+	c.Crash(c.getWriterAddress())
+	c.SetConditions(rpctest.Conditions{})
+	for member := range c.drives {
+		c.cutPower(member, random)
+	}
+	for range 2 {
+		for _, member := range random.Perm(len(c.drives))[:2] {
+			c.restartEmpty(member)
+		}
+		awaitReconnection()
+		c.requireSoundInventory()
+		c.requireBodies(c.reader)
+		c.requireRepair(RepairEnds)
+		require.Zero(c.test, c.requireRepair(RepairAll), "a repair of the ends left damage")
+	}
+	require.NotEmpty(c.test, c.bodies)
 }
 
 func startRandomWriters(c *testCluster, seed uint64) (stop func()) {

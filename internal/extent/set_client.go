@@ -301,7 +301,7 @@ func (e *extentHandle) writeShards(ctx context.Context, data *chunk, flags proto
 	request := protocol.WriteRequest{
 		Extent: e.id,
 		Offset: data.getFirstFrame() * format.FrameBytes,
-		Length: data.start + data.length,
+		Length: data.start + data.length + data.cellBytes,
 		Flags:  flags,
 	}
 	method := protocol.MethodWrite
@@ -311,11 +311,17 @@ func (e *extentHandle) writeShards(ctx context.Context, data *chunk, flags proto
 	members := e.Members[firstShard:endShard]
 	return e.set.runOnShards(ctx, members, e.stragglers, func(ctx context.Context, index int) error {
 		frames := data.getFrames(firstShard + index)
-		if len(frames) == 0 && request.Offset == 0 {
+		if len(frames) == 0 && request.Offset == 0 && data.cellBytes == 0 {
 			return nil
 		}
 		parameters := request
 		parameters.AllocatedBytes = e.GetShardBytes(firstShard+index, data.allocatedLength)
+		if data.cellBytes > 0 {
+			cells := protocol.CellsRequest{
+				WriteRequest: parameters, Layout: e.Layout, Shard: firstShard + index, CellCount: int(data.cellBytes / e.GetStripeBytes()),
+			}
+			return e.set.callUntilAdmitted(ctx, members[index], rpc.ClassBulk, protocol.MethodWriteCells, frames, cells.EncodeSuffix())
+		}
 		return e.set.callUntilAdmitted(ctx, members[index], rpc.ClassBulk, method, frames, parameters.EncodeSuffix())
 	})
 }

@@ -51,12 +51,14 @@ type setPacker struct {
 	watchTime      time.Time
 	// isWaitingForRoom holds the pending requests back until stripes are synced, or for one maintenanceInterval.
 	isWaitingForRoom bool
-	// stagingCount is the number of bodies whose pieces are being sent, and stagingWindow its limit, or 0 for none.
-	// The window restarts at 1 when a journal is full, and grows by 1 with each staged body. A refusal voids all later
+	// stagingCount is the number of spans whose pieces are being sent, and stagingWindow its limit, or 0 for none.
+	// The window restarts at 1 when a journal is full, and grows by 1 with each staged span. A refusal voids all later
 	// bodies of its extent, so without a limit their pieces would fill the journals again on every retry.
 	stagingCount, stagingWindow int
-	noSpaceErr                  error
-	noSpaceTime                 time.Time
+	// stagingTime is the longest time that a recent span took, or 0 before the first.
+	stagingTime time.Duration
+	noSpaceErr  error
+	noSpaceTime time.Time
 
 	// At most one batch of plain copies is in flight. The next one collects meanwhile.
 	replicator *tailReplicator
@@ -99,6 +101,10 @@ func (p *setPacker) run() {
 		}
 		select {
 		case <-p.wake:
+		case <-p.getHoldTimer():
+			for _, extent := range p.open {
+				extent.endHold()
+			}
 		case <-batchDue:
 			batchDue = nil
 		case event := <-p.events:
@@ -127,6 +133,23 @@ func (p *setPacker) run() {
 			batchDue = time.After(delay)
 		}
 	}
+}
+
+// getHoldTimer returns a channel that fires when the first extent stops waiting for further parts, or nil.
+func (p *setPacker) getHoldTimer() <-chan time.Time {
+	if p.policy.isSmall {
+		return nil
+	}
+	var first time.Time
+	for _, extent := range p.open {
+		if !extent.holdEnd.IsZero() && (first.IsZero() || extent.holdEnd.Before(first)) {
+			first = extent.holdEnd
+		}
+	}
+	if first.IsZero() {
+		return nil
+	}
+	return time.After(time.Until(first))
 }
 
 func (p *setPacker) adoptMap(clusterMap *clustermap.Map) {

@@ -32,8 +32,10 @@ type sharedExtent struct {
 	ownedSlots int
 	openTime   time.Time
 	activeTime time.Time
+	writeTime  time.Time // when the last write of stripes ended
 	list       recordList
 	cache      bodyCache
+	codedTail
 
 	flushed, written, acknowledged, length int64
 	// journaled is the end of the plain copies that the journals have synced.
@@ -43,7 +45,7 @@ type sharedExtent struct {
 	waiting              []*appendRequest             // in offset order
 	holders              MemberSet                    // the members that were sent a piece
 	holderEnds           [clustermap.MaxSetSize]int64 // by member, the end of the last fragment that it was sent
-	stagingCount         int                          // of the waiting requests whose pieces are being sent
+	stagingCount         int                          // of the spans whose pieces are being sent
 	fragmentCount        int                          // since the last sync of stripes
 
 	cancelFlush context.CancelFunc // set while stripes are being written
@@ -142,7 +144,7 @@ func (e *sharedExtent) addBody(request *appendRequest) {
 
 // addRequest gives a request its offset, and starts what makes it durable.
 func (e *sharedExtent) addRequest(request *appendRequest) {
-	request.offset, request.flushEnd, request.journalEnd, request.isStaging = e.length, 0, 0, false
+	request.offset, request.flushEnd, request.journalEnd, request.stagedEnd = e.length, 0, 0, 0
 	e.length += int64(len(request.body))
 	e.packer.unwrittenBytes += int64(len(request.body))
 	e.waiting, e.fragmentCount = append(e.waiting, request), e.fragmentCount+1
@@ -160,26 +162,6 @@ func (e *sharedExtent) addRequest(request *appendRequest) {
 func (e *sharedExtent) journalCopy(request *appendRequest, fragment staging.Fragment) {
 	e.packer.batch = staging.AppendCopy(e.packer.batch, e.id, fragment)
 	e.journalEnd, request.journalEnd = e.length, e.length
-}
-
-// stageCoded sends the pieces of one body at once. Each member's journal batches them with others.
-func (e *sharedExtent) stageCoded(request *appendRequest) {
-	request.isStaging, e.stagingCount = true, e.stagingCount+1
-	e.packer.stagingCount++
-	e.addHolders(NewMemberSet(e.set.listMembers()), e.length)
-	fragments := staging.SplitBody(request.offset, request.body)
-	e.packer.startTask(func() func() {
-		dataPieces, err := e.set.stageFragments(e.packer.ctx, e.id, fragments)
-		return func() {
-			e.stagingCount--
-			if e.packer.stagingCount--; err == nil && e.packer.stagingWindow > 0 {
-				e.packer.stagingWindow++
-			}
-			request.isStaging, request.dataPieces = err != nil, dataPieces
-			e.recordStagingFailure(err)
-			e.advance()
-		}
-	})
 }
 
 // bufferBody keeps a body in memory for its stripes, and journals the part whose stripe is not due.
@@ -208,6 +190,8 @@ func (e *sharedExtent) advance() {
 	e.acknowledgeRequests()
 	if e.stagingFailure != nil {
 		e.truncateWaiting()
+	} else if e.isRetired && e.failure == nil && !e.holdEnd.IsZero() {
+		e.sendSpans(false)
 	}
 	switch isFlushing := e.cancelFlush != nil; {
 	case e.failure != nil && isFlushing:
@@ -239,23 +223,20 @@ func (e *sharedExtent) truncateWaiting() {
 	}
 	e.packer.requeueRequests(e.waiting, e.stagingFailure)
 	e.packer.unwrittenBytes -= e.length - e.acknowledged
-	e.waiting, e.list, e.length = nil, recordList{}, e.acknowledged
+	e.waiting, e.spans, e.list, e.length = nil, nil, recordList{}, e.acknowledged
 }
 
 // acknowledgeRequests goes in offset order, so that nothing below a referenced offset can be missing.
 func (e *sharedExtent) acknowledgeRequests() {
+	e.collectDurableSpans()
 	count := 0
 	for _, request := range e.waiting {
-		if request.isStaging || request.flushEnd > e.flushed || request.journalEnd > e.journaled {
+		if request.stagedEnd > e.staged || request.flushEnd > e.flushed || request.journalEnd > e.journaled {
 			break
 		}
 		count++
 		appended := record.Range{Extent: e.id, Offset: request.offset, Length: int64(len(request.body))}
 		e.acknowledged = appended.End()
-		if len(request.dataPieces) > 0 {
-			e.holderIndex.appendRuns(request.dataPieces...)
-			e.cacheBody(request)
-		}
 		e.packer.completeRequest(request, record.Location{appended}, nil)
 	}
 	if count > 0 {

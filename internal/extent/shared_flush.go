@@ -3,6 +3,7 @@ package extent
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/poolstore/poolstore/internal/admission"
 	"github.com/poolstore/poolstore/internal/extent/protocol"
@@ -97,6 +98,10 @@ func (e *sharedExtent) planFlush(target int64, isLast bool) stripeWrite {
 		flags:     protocol.WriteSync,
 		unstaged:  e.tail.listFragments(e.written),
 	}
+	// A cell may reach beyond acknowledged, and so beyond the length at which the extent is closed.
+	if start, end := e.findCellRun(min(e.acknowledged, e.written+maxCellWrites*writeBytes)); start < min(planned.end, end) {
+		planned.end, planned.cellBytes = end, end-start
+	}
 	if isLast && planned.end == target {
 		planned.flags |= protocol.WriteFinal
 	}
@@ -109,11 +114,12 @@ func (e *sharedExtent) planFlush(target int64, isLast bool) stripeWrite {
 		}
 		return planned
 	}
-	planned.stagedEnd = min(planned.end, e.acknowledged)
+	planned.stagedEnd = min(planned.getAssembledEnd(), e.acknowledged)
 	isNextDue := target-planned.end >= writeBytes || isLast && planned.end < target
 	// A write may be short of writeBytes only if it is urgent or the last.
 	writeCount := (planned.end - e.flushed) / writeBytes
-	if isNextDue && writeCount < maxWritesPerSync || !isLast && !e.isUrgent && writeCount < writesPerSync {
+	isSyncDue := writeCount >= maxWritesPerSync || writeCount >= writesPerSync && time.Since(e.writeTime) > fastWriteInterval
+	if isNextDue && writeCount < maxWritesPerSync || !isLast && !e.isUrgent && !isSyncDue {
 		planned.flags &^= protocol.WriteSync
 	}
 	return planned
@@ -129,8 +135,10 @@ func (e *sharedExtent) finishFlush(planned stripeWrite, err error) {
 	}
 	e.packer.unwrittenBytes -= planned.end - e.written
 	e.written, e.isComplete = planned.end, planned.flags&protocol.WriteFinal != 0
+	e.writeTime = time.Now()
 	e.tailStart.Store(e.written)
 	e.holderIndex.discardBelow(e.written)
+	e.cellStripes = slices.DeleteFunc(e.cellStripes, func(offset int64) bool { return offset < e.written })
 	if planned.flags&protocol.WriteSync != 0 && planned.end > e.flushed {
 		e.releaseTails(e.flushed, planned.end)
 		e.flushed = planned.end

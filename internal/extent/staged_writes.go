@@ -102,7 +102,12 @@ func (s *setClient) sendPieces(
 			runs = append(runs, holderRun{min(fragment.Offset+int64((index+1)*pieceBytes), fragment.GetEnd()), 1 << member})
 		}
 	}
-	return runs, s.runOnShards(ctx, members, journalWritePolicy, func(ctx context.Context, index int) error {
+	return runs, s.appendPieces(ctx, members, buffers)
+}
+
+// appendPieces sends each member its pooled buffer, and releases those.
+func (s *setClient) appendPieces(ctx context.Context, members []uint8, buffers [][]byte) error {
+	return s.runOnShards(ctx, members, journalWritePolicy, func(ctx context.Context, index int) error {
 		defer rpc.ReleaseBuffer(buffers[index])
 		class := chooseClass(len(buffers[index]))
 		if class == rpc.ClassBulk {
@@ -110,6 +115,26 @@ func (s *setClient) sendPieces(
 		}
 		return s.callUntilAdmitted(ctx, members[index], applyWorkClass(ctx, class), protocol.MethodAppendTails, buffers[index], primaryCopy)
 	})
+}
+
+// stageStripe is stageFragments for the parts of a whole stripe. hasCells reports that each member of the layout has its own cell.
+func (e *extentHandle) stageStripe(ctx context.Context, parts staging.Fragments) (dataPieces []holderRun, hasCells bool, err error) {
+	buffers, err := staging.EncodeStripe(e.id, parts, e.DataShards, e.ParityShards)
+	if err == nil {
+		err = e.set.appendPieces(ctx, e.Members, buffers)
+	}
+	if protocol.MatchesAny(err, ErrUnavailable, ErrNoSpace) && !errors.Is(err, context.DeadlineExceeded) {
+		// Some journals have the fragment now, and refuse one that overlaps it.
+		stripe := staging.Fragment{Offset: parts[0].Offset, Data: rpc.GetBuffer(int(e.GetStripeBytes()))}
+		defer rpc.ReleaseBuffer(stripe.Data)
+		parts.ReadAt(stripe.Data, stripe.Offset)
+		dataPieces, err = e.set.stageFragments(ctx, e.id, staging.Fragments{stripe})
+		return dataPieces, false, err
+	}
+	for shard, member := range e.Members[:e.DataShards] {
+		dataPieces = append(dataPieces, holderRun{parts[0].Offset + int64((shard+1)*e.CellBytes), 1 << member})
+	}
+	return dataPieces, true, err
 }
 
 // restageFragments restores the protection of the staged fragments that a window has loaded from every reachable

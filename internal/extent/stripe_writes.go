@@ -29,6 +29,8 @@ type stripeWrite struct {
 	start, end int64
 	// stagedEnd divides the bytes that come from the journals from those that come from unstaged.
 	stagedEnd int64
+	// cellBytes at the end are whole stripes that the members copy from their own journals. The rest is assembled.
+	cellBytes int64
 	flags     protocol.WriteFlags
 	sources   []sourcePart
 	cache     *bodyCache // has some of the staged bytes
@@ -37,6 +39,8 @@ type stripeWrite struct {
 	// Its remaining steps then have their class.
 	untilPromoted context.Context
 }
+
+func (w *stripeWrite) getAssembledEnd() int64 { return w.end - w.cellBytes }
 
 func (w *stripeWrite) getStepContext(ctx context.Context) context.Context {
 	if w.untilPromoted.Err() != nil {
@@ -48,7 +52,7 @@ func (w *stripeWrite) getStepContext(ctx context.Context) context.Context {
 // writeStripes assembles, encodes and writes stripes on this node.
 func (p *Packer) writeStripes(ctx context.Context, extent *extentHandle, write stripeWrite) error {
 	if write.stagedEnd > write.start {
-		memory, memoryBytes := p.backgroundFlushMemory, extent.GetChunkMemory(write.end-write.start)
+		memory, memoryBytes := p.backgroundFlushMemory, extent.GetChunkMemory(write.getAssembledEnd()-write.start)
 		if !protocol.IsBackground(ctx) || memory.Acquire(write.untilPromoted, memoryBytes) != nil {
 			if memory = p.urgentFlushMemory; memory.Acquire(ctx, memoryBytes) != nil {
 				return errShuttingDown
@@ -56,8 +60,9 @@ func (p *Packer) writeStripes(ctx context.Context, extent *extentHandle, write s
 		}
 		defer memory.Release(memoryBytes)
 	}
-	stripes := newChunk(extent, write.start, write.end-write.start)
+	stripes := newChunk(extent, write.start, write.getAssembledEnd()-write.start)
 	defer stripes.release()
+	stripes.cellBytes = write.cellBytes
 	if extent.GetShardBytes(0, write.end-write.start) > format.IOBytes {
 		stripes.allocatedLength = write.end // Otherwise the transfers of concurrent writes alternate on the disk.
 	}
@@ -86,9 +91,9 @@ func (w *stripeWrite) assembleChunk(ctx context.Context, dst *chunk) error {
 	if err := w.appendStaged(ctx, dst, w.stagedEnd); err != nil {
 		return err
 	}
-	dst.appendFragments(w.unstaged, w.end)
-	if dst.start+dst.length != w.end {
-		return fmt.Errorf("%v: assembled %d of the bytes from %d to %d", dst.extent, dst.length, w.start, w.end)
+	dst.appendFragments(w.unstaged, w.getAssembledEnd())
+	if dst.start+dst.length != w.getAssembledEnd() {
+		return fmt.Errorf("%v: assembled %d of the bytes from %d to %d", dst.extent, dst.length, w.start, w.getAssembledEnd())
 	}
 	return nil
 }
@@ -157,7 +162,7 @@ func handlePromoteStripes(_ context.Context, set *setClient, reader *codec.Reade
 // selectDelegate returns a holder of the staged bytes of write that leads no set, if this node does lead one.
 func (e *extentHandle) selectDelegate(write stripeWrite) (delegate uint8, isFound bool) {
 	leaders := e.set.getAvoidedLeaders()
-	if leaders&e.set.getLocalMemberSet() == 0 || !e.set.client.canCallPackers() {
+	if leaders&e.set.getLocalMemberSet() == 0 || !e.set.client.canCallPackers() || write.cellBytes > 0 {
 		return 0, false
 	}
 	var holders MemberSet

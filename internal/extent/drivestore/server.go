@@ -67,6 +67,7 @@ func NewServer(config ServerConfig) *Server {
 	s.maxOpenFiles = getDescriptorShare(max(config.DriveCount, 1))
 	for method, handler := range map[rpc.Method]storeHandler{
 		protocol.MethodWrite:           (*store).handleWrite,
+		protocol.MethodWriteCells:      (*store).handleWriteCells,
 		protocol.MethodClaimShard:      (*store).handleClaimShard,
 		protocol.MethodReadPieces:      (*store).handleReadPieces,
 		protocol.MethodReadWindow:      (*store).handleReadWindow,

@@ -56,6 +56,9 @@ type store struct {
 	clientWrites, backgroundWrites *writeQueue
 	// Each of these bounds the read buffers of the clients or of the background classes.
 	readBuffers, backgroundBuffers *semaphore.Weighted
+	// cellBuffers bounds the cells on their way from the journal to the shards, at the size of a writeQueue.
+	cellBuffers *semaphore.Weighted
+	stripeLock  stripeLock
 
 	ctx         context.Context
 	cancel      context.CancelFunc
@@ -114,6 +117,8 @@ func openStore(server *Server, config DriveConfig) (*store, error) {
 		s,
 		server.config.DriveCount,
 	)
+	s.stripeLock.mutex = semaphore.NewWeighted(1)
+	s.cellBuffers = semaphore.NewWeighted(int64(s.clientWrites.limitBytes))
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.reclaimer = server.newReclaimer(fs, s.scheduler)
 	s.journal, err = openStagingArea(s, config.Staging)

@@ -27,13 +27,19 @@ func (s *store) handleWrite(ctx context.Context, encoded []byte) ([]byte, error)
 	if err != nil {
 		return nil, err
 	}
+	return nil, s.appendToShard(ctx, request)
+}
+
+func (s *store) appendToShard(ctx context.Context, request protocol.WriteRequest) error {
 	defer s.lockExtent(request.Extent)()
 	state, err := s.admitAppend(request)
 	if err != nil {
-		return nil, err
+		return err
 	}
+	ctx, unlock := s.stripeLock.lockIfStaged(ctx, request)
+	defer unlock()
 	err = s.runScheduledWrite(ctx, func(run *drive.Run) error { return s.appendFrames(run, request, state) })
-	return nil, s.recordAppend(request, state, err)
+	return s.recordAppend(request, state, err)
 }
 
 // handleClaimShard checks that a shard's final size fits, and allocates it unless

@@ -47,12 +47,16 @@ const (
 	MethodGrantAppend
 )
 
+// MethodWriteCells is a method of a drive since format version 3.
+const MethodWriteCells = rpc.MethodBaseExtent + 160
+
 // Every request ends with the wire version, the set ID and the admission.Class. Parameters follow the
 // data so that the frames of a write start at an aligned address in the receiver's buffer.
 const (
 	WireVersion        = 2
 	RequestSuffixBytes = 6
 	writeSuffixBytes   = 33
+	cellsSuffixBytes   = 8
 	TokenBytes         = 8
 	WindowSuffixBytes  = 4
 )
@@ -154,6 +158,37 @@ func DecodeWriteRequest(encoded []byte) (WriteRequest, error) {
 	}
 	if request.Offset < 0 || request.Offset%format.FrameBytes != 0 || len(frames)%format.FrameBytes != 0 {
 		reader.Failf("write of %d bytes at offset %d is not aligned to frames", len(frames), request.Offset)
+	}
+	return request, reader.Finish()
+}
+
+// CellsRequest is a WriteRequest whose frames are whole cells, and are followed by CellCount more.
+// The drive has each of those in its journal, as piece Shard of a fragment that is the whole stripe.
+type CellsRequest struct {
+	WriteRequest
+	Layout           format.Layout // DataShards and CellBytes only
+	Shard, CellCount int
+}
+
+// EncodeSuffix returns the parameters that follow the frames.
+func (r CellsRequest) EncodeSuffix() []byte {
+	suffix := codec.AppendUint32(r.WriteRequest.EncodeSuffix(), uint32(r.Layout.CellBytes))
+	return append(codec.AppendUint16(suffix, uint16(r.CellCount)), byte(r.Layout.DataShards), byte(r.Shard))
+}
+
+// DecodeCellsRequest takes frames and their suffix. The result refers to encoded.
+func DecodeCellsRequest(encoded []byte) (request CellsRequest, err error) {
+	encoded, reader := SplitSuffix(encoded, cellsSuffixBytes)
+	if request.WriteRequest, err = DecodeWriteRequest(encoded); err != nil {
+		return request, err
+	}
+	request.Layout.CellBytes, request.CellCount = int(reader.Uint32()), int(reader.Uint16())
+	request.Layout.DataShards, request.Shard = int(reader.Byte()), int(reader.Byte())
+	cellBytes := int64(request.Layout.GetCellFrames()) * format.FrameBytes
+	if cellBytes == 0 || request.Layout.CellBytes%format.PayloadBytes != 0 || request.Layout.DataShards < 2 ||
+		(request.Offset+int64(len(request.Frames)))%cellBytes != 0 || int64(request.CellCount)*cellBytes > rpc.MaxPayloadBytes {
+		reader.Failf("%d cells of layout %+v cannot follow %d bytes at offset %d",
+			request.CellCount, request.Layout, len(request.Frames), request.Offset)
 	}
 	return request, reader.Finish()
 }

@@ -95,3 +95,24 @@ func EncodePieces(id record.ExtentID, fragments Fragments, dataPieces, parityPie
 	}
 	return buffers, nil
 }
+
+// EncodeStripe is EncodePieces for one fragment that consists of the adjacent parts. dataPieces must divide its length.
+func EncodeStripe(id record.ExtentID, parts Fragments, dataPieces, parityPieces int) ([][]byte, error) {
+	code, err := GetCode(dataPieces, parityPieces)
+	if err != nil {
+		return nil, err
+	}
+	header := Header{Extent: id, Offset: parts[0].Offset, Length: int(parts.GetEnd() - parts[0].Offset), DataPieces: uint8(dataPieces)}
+	dataBytes := header.getDataBytes()
+	buffers, pieces := make([][]byte, dataPieces+parityPieces), make([][]byte, dataPieces+parityPieces)
+	for index := range buffers {
+		header.Index = uint8(index)
+		prefix := appendHeader(rpc.GetBuffer(MaxWireOverheadBytes + dataBytes)[:0], header)
+		buffers[index] = prefix[:len(prefix)+dataBytes]
+		pieces[index] = buffers[index][len(prefix):]
+		if index < dataPieces && !parts.ReadAt(pieces[index], header.Offset+int64(index*dataBytes)) {
+			return nil, fmt.Errorf("the parts of %+v have a gap", header)
+		}
+	}
+	return buffers, code.Encode(pieces)
+}

@@ -188,6 +188,17 @@ func (x *index) isStoredIn(header Header, stored *segment) bool {
 	return exists && references[position].segment == stored
 }
 
+// findExact returns the reference of a piece, or none.
+func (x *index) findExact(header Header) []reference {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	references := x.tails[header.Extent]
+	if position, exists := findPiece(references, header); exists {
+		return []reference{references[position]}
+	}
+	return nil
+}
+
 // findReferences returns the references that overlap a logical span.
 func (x *index) findReferences(id record.ExtentID, start, end int64, isDataOnly bool) (found []reference) {
 	x.mutex.Lock()

@@ -103,6 +103,9 @@ func (f Fragments) sortByOffset() {
 	slices.SortFunc(f, func(a, b Fragment) int { return cmp.Compare(a.Offset, b.Offset) })
 }
 
+// GetEnd returns the offset after the last fragment, which must exist.
+func (f Fragments) GetEnd() int64 { return f[len(f)-1].GetEnd() }
+
 // SkipBelow returns the fragments that end above offset.
 func (f Fragments) SkipBelow(offset int64) Fragments {
 	return f[sort.Search(len(f), func(index int) bool { return f[index].GetEnd() > offset }):]

@@ -85,20 +85,39 @@ func (j *Journal) ReadPieces(
 	for _, found := range references {
 		spareBytes += int(found.getEntryBytes())
 	}
-	reader := pieceReader{journal: j, id: id, encoded: rpc.GetBuffer(spareBytes)[:0]}
+	encoded := rpc.GetBuffer(spareBytes)[:0]
+	if err := j.visitReferences(ctx, id, references, func(piece Piece) { encoded = AppendPiece(encoded, piece) }); err != nil {
+		return nil, err
+	}
+	return encoded, nil
+}
+
+// VisitPiece passes the data of one piece to visit, once. It fails if that piece is absent or damaged.
+func (j *Journal) VisitPiece(ctx context.Context, header Header, visit func(data []byte)) error {
+	isFound := false
+	err := j.visitReferences(ctx, header.Extent, j.index.findExact(header), func(piece Piece) {
+		isFound = true
+		visit(piece.Data)
+	})
+	if err == nil && !isFound {
+		return fmt.Errorf("the journal has no intact piece %+v", header)
+	}
+	return err
+}
+
+// visitReferences passes the intact pieces to visit. Their data is valid only during the call.
+func (j *Journal) visitReferences(ctx context.Context, id record.ExtentID, references []reference, visit func(Piece)) error {
 	if len(references) == 0 {
-		return reader.encoded, nil
+		return nil
 	}
 	reads, err := j.admitRead(ctx)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer reads.Release(1)
+	reader := pieceReader{journal: j, id: id, visit: visit}
 	defer reader.closeFile()
-	if err := reader.readReferences(references); err != nil {
-		return nil, err
-	}
-	return reader.encoded, nil
+	return reader.readReferences(references)
 }
 
 var readQueue = queuewait.NewQueue("journal_read")
@@ -115,11 +134,11 @@ func (j *Journal) admitRead(ctx context.Context) (*semaphore.Weighted, error) {
 // An entry is at least as long as its wire encoding, which ReadPieces relies on.
 const _ = uint(entryOverheadBytes - MaxWireOverheadBytes)
 
-// pieceReader is one call of ReadPieces. It keeps one file open.
+// pieceReader is one call of visitReferences. It keeps one file open.
 type pieceReader struct {
 	journal *Journal
 	id      record.ExtentID
-	encoded []byte
+	visit   func(Piece)
 
 	file    drive.File
 	segment *segment
@@ -168,7 +187,7 @@ func (r *pieceReader) readAdjacent(references []reference, end int64) error {
 		piece, _, isIntact := stored.decodeEntry(buffer[min(int64(expected.position)-start, int64(length)):length])
 		header := expected.getHeader(r.id)
 		if isIntact && piece.Header == header {
-			r.encoded = AppendPiece(r.encoded, piece)
+			r.visit(piece)
 		} else if r.journal.index.isStoredIn(header, stored) {
 			r.journal.config.OnDamage(r.id)
 		} else if err := r.rereadMoved(header); err != nil {
@@ -179,13 +198,8 @@ func (r *pieceReader) readAdjacent(references []reference, end int64) error {
 }
 
 // rereadMoved reads a piece that compaction has moved during this read. A released one is skipped.
-func (r *pieceReader) rereadMoved(header Header) (err error) {
-	for _, current := range r.journal.index.findReferences(r.id, header.Offset, header.Offset+1, false) {
-		if current.getHeader(r.id) == header {
-			err = errors.Join(err, r.readReferences([]reference{current}))
-		}
-	}
-	return err
+func (r *pieceReader) rereadMoved(header Header) error {
+	return r.readReferences(r.journal.index.findExact(header))
 }
 
 func (r *pieceReader) readBytes(stored *segment, flags drive.OpenFlags, dst []byte, position int64) (int, error) {
