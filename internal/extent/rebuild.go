@@ -29,8 +29,8 @@ const (
 const (
 	// MaxConcurrentRepairs is how many calls of RepairExtents, each on another node, keep an empty drive busy.
 	MaxConcurrentRepairs = 16
-	// A rebuild's transfers to and from each drive are multiples of IOBytes. With large I/O, a hard disk
-	// spends 6% of its time seeking as the target, and 11% as a source.
+	// A rebuild's transfers to and from each drive are multiples of IOBytes. While it appends to an empty drive, a hard disk
+	// spends 6% of its time seeking as the target, and 11% as a source. Other repairs use repairIOFactor.
 	repairIOFactor     = 2
 	largeReadIOFactor  = 8
 	largeWriteIOFactor = 16
@@ -68,7 +68,6 @@ type rebuild struct {
 	shards       []rebuiltShard
 	lostErr      error // names a stripe that cannot be recovered
 	hasTails     bool
-	usesLargeIO  bool
 	keepsExcess  bool
 
 	isRestagingRefused bool
@@ -84,7 +83,7 @@ type rebuiltShard struct {
 type RepairTask struct {
 	Extent Descriptor
 	Scope  RepairScope
-	// UsesLargeIO saves a hard disk's seeks. On an SSD, clients would notice its bursts.
+	// UsesLargeIO is ignored. Nodes of format version 2 send it, and rebuild with short transfers without it.
 	UsesLargeIO bool
 	// KeepsExcess leaves the stripes and pieces past the extent's length, which the catalog's lost records may reference.
 	KeepsExcess bool `json:",omitempty"`
@@ -142,7 +141,6 @@ func (m *Maintainer) repairExtent(
 		length:       descriptor.Length,
 		storedLength: descriptor.Length,
 		token:        rand.Int64(),
-		usesLargeIO:  task.UsesLargeIO,
 		keepsExcess:  task.KeepsExcess,
 		memberErrors: make([]error, len(m.set.health)),
 		shards:       make([]rebuiltShard, len(extent.Members)),
@@ -170,10 +168,7 @@ func (r *rebuild) rewriteShards(ctx context.Context, pace RepairPace) error {
 		start = 0
 	}
 	start = r.fenceShards(ctx, start)
-	step := r.extent.GetChunkBytes(repairIOFactor)
-	if r.usesLargeIO {
-		step = largeWriteIOFactor / largeReadIOFactor * r.extent.GetChunkBytes(largeReadIOFactor)
-	}
+	step := largeWriteIOFactor / largeReadIOFactor * r.extent.GetChunkBytes(largeReadIOFactor)
 	for syncedStart := start; start < r.length; start += step {
 		if count, err := r.countFailedShards(ctx); count > r.extent.ParityShards {
 			return err
