@@ -352,6 +352,8 @@ func (p *setPacker) retireExtents() {
 		extent.cache.releaseExpired()
 		if extent.extentHandle != nil && (isDone(p.closing) || extent.isObsolete()) {
 			extent.retire()
+		} else if extent.hasOldCells() {
+			extent.advance()
 		}
 	}
 	if len(p.open) == 0 && len(p.batched) == 0 {

@@ -25,7 +25,7 @@ func (e *sharedExtent) getFlushTarget() (target int64, isLast bool) {
 		boundary, threshold = e.GetStripeStart(e.acknowledged), policy.getWriteBytes(&e.Layout)
 	}
 	if boundary-e.written >= threshold || e.flushEnd > e.written || e.isUrgent ||
-		e.fragmentCount >= maxStagedFragments {
+		e.fragmentCount >= maxStagedFragments || e.hasOldCells() {
 		return boundary, false
 	}
 	return e.written, false
@@ -116,7 +116,6 @@ func (e *sharedExtent) planFlush(target int64, isLast bool) stripeWrite {
 	}
 	planned.stagedEnd = min(planned.getAssembledEnd(), e.acknowledged)
 	isNextDue := target-planned.end >= writeBytes || isLast && planned.end < target
-	// A write may be short of writeBytes only if it is urgent or the last.
 	writeCount := (planned.end - e.flushed) / writeBytes
 	isSyncDue := writeCount >= maxWritesPerSync || writeCount >= writesPerSync && time.Since(e.writeTime) > fastWriteInterval
 	if isNextDue && writeCount < maxWritesPerSync || !isLast && !e.isUrgent && !isSyncDue {

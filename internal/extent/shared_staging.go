@@ -19,6 +19,8 @@ const (
 	// After maxFailedHolds in a row, the client has too few parts in flight. The next skippedStripes are not waited for.
 	maxFailedHolds = 2
 	skippedStripes = 8
+	// maxCellAge is how long staged cells wait for a full write. A read of any byte fetches a whole cell meanwhile.
+	maxCellAge = 10 * time.Second
 )
 
 // codedTail is the state of a sharedExtent whose bodies are erasure-coded over the journals.
@@ -30,6 +32,7 @@ type codedTail struct {
 	spans        []*stagedSpan
 	// cellStripes has the offsets, from written on, of the stripes whose cells are in their members' journals.
 	cellStripes []int64
+	cellTime    time.Time // when the last of them became durable
 
 	previousBodyBytes int
 	holdEnd           time.Time // zero unless bytes are held
@@ -141,12 +144,16 @@ func (e *sharedExtent) collectDurableSpans() {
 		span := e.spans[0]
 		e.holderIndex.appendRuns(span.dataPieces...)
 		if span.hasCells {
-			e.cellStripes = append(e.cellStripes, e.staged)
+			e.cellStripes, e.cellTime = append(e.cellStripes, e.staged), time.Now()
 		} else {
 			e.cacheFragments(span.fragments)
 		}
 		e.staged = span.fragments.GetEnd()
 	}
+}
+
+func (e *sharedExtent) hasOldCells() bool {
+	return len(e.cellStripes) > 0 && time.Since(e.cellTime) > maxCellAge
 }
 
 // findCellRun returns the first consecutive cellStripes below limit, or an empty span at limit.

@@ -16,7 +16,9 @@ import (
 
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/drive/drivetest"
+	"github.com/poolstore/poolstore/internal/extent/format"
 	"github.com/poolstore/poolstore/internal/extent/protocol"
+	"github.com/poolstore/poolstore/internal/extent/staging"
 	"github.com/poolstore/poolstore/internal/rpc"
 	"github.com/poolstore/poolstore/internal/wait"
 )
@@ -29,6 +31,7 @@ func runCellCluster(t *testing.T, scenario func(*testing.T, *testCluster)) {
 	runStagedCluster(t, 4, 2, func(t *testing.T, c *testCluster) {
 		c.view.GetMap().FormatVersion = clustermap.FormatVersion3
 		for member := range c.ssds {
+			c.restartMember(member, c.drives[member])
 			c.failSSDWrites(member, func() bool { return false })
 		}
 		scenario(t, c)
@@ -151,6 +154,44 @@ func TestCorruptCellIsLeftToRepair(t *testing.T) {
 		require.NotZero(t, c.requireRepair(RepairEnds))
 		require.Zero(t, c.requireRepair(RepairAll))
 		c.requireBodiesWithout(0, 2)
+	})
+}
+
+func TestCellsAreWrittenSoonAfterTheLastPart(t *testing.T) {
+	runCellCluster(t, func(t *testing.T, c *testCluster) {
+		c.uploadParts(6, 6)
+		requests := c.recordRequests(func() { time.Sleep(maxCellAge + 2*maintenanceInterval) })
+		require.Len(t, requests[protocol.MethodWriteCells], 6)
+		require.False(t, c.registry.listExtents()[0].Closed)
+		c.requireBodies(c.reader)
+	})
+}
+
+func TestStripeAfterAShortFragmentIsRestagedAtTheCodeRate(t *testing.T) {
+	runStagedCluster(t, 12, 4, func(t *testing.T, c *testCluster) {
+		skipIfShort(t)
+		set := c.getWriterSet()
+		extent, err := set.openExtent(t.Context(), allSlots, extentOptions{maxCellFrames: format.LargeCellFrames})
+		require.NoError(t, err)
+		stripe := staging.Fragment{Offset: extent.GetStripeBytes(), Data: c.generateData(int(extent.GetStripeBytes()))}
+		short, err := set.stageFragments(t.Context(), extent.id, staging.Fragments{{Offset: stripe.Offset - 1000, Data: c.generateData(1000)}})
+		require.NoError(t, err)
+		_, _, err = extent.stageStripe(t.Context(), staging.Fragments{stripe})
+		require.NoError(t, err)
+		c.Crash(getAddress(short[0].holders.ListMembers()[0]))
+
+		loadTail := func() (*window, int) {
+			loaded := newWindow(extent, windowSpan{start: stripe.Offset - 1, end: stripe.GetEnd()})
+			require.Error(t, loaded.load(t.Context(), set.listMembers(), func() bool { return false }))
+			return loaded, len(loaded.staged.ListUnderprotected())
+		}
+		loaded, count := loadTail()
+		require.Equal(t, 2, count)
+		storedBytes := sumFileBytes(t, c.ssds, stagingName)
+		require.NoError(t, loaded.restageFragments(t.Context()))
+		require.Less(t, sumFileBytes(t, c.ssds, stagingName)-storedBytes, int64(len(stripe.Data))*3/2)
+		_, count = loadTail()
+		require.Zero(t, count)
 	})
 }
 

@@ -142,8 +142,10 @@ func (e *extentHandle) stageStripe(ctx context.Context, parts staging.Fragments)
 func (w *window) restageFragments(ctx context.Context) error {
 	const maxBatchBytes = 8 << 20 // It keeps the request below the transport's limit with any k.
 	for fragments := w.staged.ListUnderprotected(); len(fragments) > 0; {
-		count := 0
-		for size := 0; count < len(fragments) && size < maxBatchBytes; count++ {
+		// A batch is coded with the k of its first fragment, so a whole stripe must not follow a short one.
+		count := 1
+		for size := len(fragments[0].Data); count < len(fragments) && size < maxBatchBytes &&
+			len(fragments[count].Data) <= staging.CodedFragmentBytes; count++ {
 			size += len(fragments[count].Data) + staging.MaxWireOverheadBytes
 		}
 		if _, err := w.extent.set.stageFragments(ctx, w.extent.id, fragments[:count]); err != nil {

@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// codedFragmentBytes bounds the fragments of a large body, and so what a range read fetches beyond its range.
-	codedFragmentBytes = 1 << 20
+	// CodedFragmentBytes bounds the fragments of SplitBody, and so what a range read fetches beyond its range.
+	CodedFragmentBytes = 1 << 20
 	// minPieceBytes is the size below which a further member's request, sync and padding cost more than its share
 	// saves.
 	minPieceBytes = 16 << 10
@@ -36,7 +36,7 @@ func GetCode(dataShards, parityShards int) (reedsolomon.Encoder, error) {
 
 // SplitBody cuts the bytes at offset into fragments of about equal size.
 func SplitBody(offset int64, data []byte) (fragments Fragments) {
-	for count := (len(data) + codedFragmentBytes - 1) / codedFragmentBytes; count > 0; count-- {
+	for count := (len(data) + CodedFragmentBytes - 1) / CodedFragmentBytes; count > 0; count-- {
 		length := len(data) / count
 		fragments, offset, data = append(
 			fragments,
