@@ -99,11 +99,11 @@ func TestUrgentBarrierTakesOneRoundTripUnderLoadAndNeedsAQuorum(t *testing.T) {
 		c.startLoad(t.Context())
 		leader := c.getReplica(1)
 		pacedMedian := measureBarriers(t, leader.ReadBarrier)
-		urgentMedian := measureBarriers(t, leader.UrgentReadBarrier)
+		urgentMedian := measureBarriers(t, leader.passUrgentBarrier)
 		require.Greater(t, pacedMedian, 3*time.Millisecond)
 		require.Less(t, urgentMedian, 2500*time.Microsecond)
 		c.isolate(1)
-		require.ErrorIs(t, leader.UrgentReadBarrier(t.Context()), ErrNotLeader)
+		require.ErrorIs(t, leader.passUrgentBarrier(t.Context()), ErrNotLeader)
 	})
 }
 

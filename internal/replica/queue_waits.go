@@ -9,3 +9,6 @@ var (
 	applyWaits    = queuewait.NewQueue("raft_apply")    // from there until its last callback has returned
 	logSyncWaits  = queuewait.NewQueue("raft_log_sync")
 )
+
+// urgentBarrierWaits has the barriers of ReadDuringBarrier, which only listings use.
+var urgentBarrierWaits = queuewait.NewQueue("list_barrier")

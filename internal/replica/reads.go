@@ -20,7 +20,7 @@ type readerQueue struct {
 	mutex     sync.Mutex
 	closed    bool
 	callbacks []func(error)
-	isUrgent  bool // one of callbacks is from UrgentReadBarrier
+	isUrgent  bool // one of callbacks is from ReadDuringBarrier
 }
 
 // push returns the new length of the queue, or zero if the queue is closed.
@@ -71,15 +71,13 @@ func (r *readState) hasUnconfirmedBatch() bool {
 
 // ReadBarrier returns once the local state machine has applied every command
 // that was committed before the call. It works on followers too, and relies on no clock.
-func (g *Group) ReadBarrier(ctx context.Context) error { return g.waitForBarrier(ctx, false) }
-
-// UrgentReadBarrier is ReadBarrier for a request that waits for the slowest of many groups.
-// Up to maxUrgentReadRate times a second, it starts a round of heartbeats without waiting for other requests to share it.
-func (g *Group) UrgentReadBarrier(ctx context.Context) error { return g.waitForBarrier(ctx, true) }
-
-func (g *Group) waitForBarrier(ctx context.Context, isUrgent bool) error {
+func (g *Group) ReadBarrier(ctx context.Context) error {
 	done := make(chan error, 1)
-	g.queueBarrier(func(err error) { done <- err }, isUrgent)
+	g.queueBarrier(func(err error) { done <- err }, false)
+	return awaitBarrier(ctx, done)
+}
+
+func awaitBarrier(ctx context.Context, done <-chan error) error {
 	select {
 	case err := <-done:
 		return err

@@ -54,6 +54,10 @@ func listGuardGroups() []guardGroup {
 			{"a.advancePosition()\n\tmutable, err", "mutable, err"},
 		}},
 		{"catalog/catalogclient", "catalog/catalogserver UnreadDelete", [][2]string{{"len(deleted) == 0", "true"}}},
+		{"replica", "OverlappedRead", [][2]string{
+			{" && g.published.Load().Term == sample.term", ""},
+			{"index < l.state.commit; index++", "false; index++"},
+		}},
 		{"replica", "MajorityRead", [][2]string{
 			{"missingCount > 0; pendingCount--", "missingCount > 1; pendingCount--"},
 			{"entry.GetType() != raftpb.EntryNormal || g.config.HasConflict == nil {\n\t\treturn true", "entry.GetType() != raftpb.EntryNormal {\nreturn false"},

@@ -6,20 +6,22 @@ import (
 	"time"
 
 	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/queuewait"
 )
 
 // majorityReadTimeout frees the requests that wait for a lost majority. Their gateways have asked other replicas long before.
 const majorityReadTimeout = time.Second
 
-var (
-	listBarrierQueue  = queuewait.NewQueue("list_barrier")
-	listMajorityQueue = queuewait.NewQueue("list_majority")
-)
+var listMajorityQueue = queuewait.NewQueue("list_majority")
 
-func (s *Set) waitForListBarrier(ctx context.Context) error {
-	defer listBarrierQueue.ObserveSince(time.Now())
-	return s.group.UrgentReadBarrier(ctx)
+// serveList scans during its barrier, which hides the deleted records that a source's scan steps over.
+func serveList(ctx context.Context, s *Set, payload []byte) (reply []byte, err error) {
+	err = s.group.ReadDuringBarrier(ctx, func() (scope []byte, err error) {
+		reply, scope, err = s.store.ScanListPages(payload)
+		return scope, err
+	})
+	return reply, err
 }
 
 // serveListWithMajority answers a listing on any voter. Its only error is ErrReplicaBehind: a state that no
@@ -28,11 +30,14 @@ func (s *Set) serveListWithMajority(ctx context.Context, payload []byte) (reply 
 	if s.isAcquiringAnySlot() { // the leader waits for the handoff, and a page without the slots would restart the listing
 		return nil, fmt.Errorf("%w: set %d is acquiring slots", catalog.ErrReplicaBehind, s.ID())
 	}
+	if version := s.store.GetFormatVersion(); version < clustermap.FormatVersion3 { // only a position shows that a page lacks an import
+		return nil, fmt.Errorf("%w: set %d has format version %d", catalog.ErrReplicaBehind, s.ID(), version)
+	}
 	defer listMajorityQueue.ObserveSince(time.Now())
 	ctx, cancel := context.WithTimeout(ctx, majorityReadTimeout)
 	defer cancel()
 	err = s.group.ReadWithMajority(ctx, func() (scope []byte, err error) {
-		reply, scope, err = s.store.ScanUnconfirmedPages(payload)
+		reply, scope, err = s.store.ScanListPages(payload)
 		return scope, err
 	})
 	if err != nil {

@@ -24,6 +24,8 @@ func getHandler(op catalog.Opcode) (handlerFunc, statemachine.OperationKind) {
 	switch op {
 	case catalog.OpResolveRequest:
 		return serveResolveRequest, statemachine.KindLeaderQuery
+	case catalog.OpList:
+		return serveList, statemachine.KindLeaderQuery
 	case catalog.OpGetSummary:
 		return newJSONHandler(serveGetSummary), statemachine.KindQuery
 	case catalog.OpRenewExtents:
@@ -62,11 +64,7 @@ func (s *Set) serveAsLeader(ctx context.Context, op catalog.Opcode, payload []by
 	case kind == statemachine.KindCommand:
 		return s.propose(ctx, op, payload)
 	case kind == statemachine.KindQuery:
-		waitForBarrier := s.group.ReadBarrier
-		if op == catalog.OpList {
-			waitForBarrier = s.waitForListBarrier
-		}
-		if err := waitForBarrier(ctx); err != nil {
+		if err := s.group.ReadBarrier(ctx); err != nil {
 			return nil, err
 		}
 	}

@@ -8,27 +8,14 @@ import (
 
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/catalog/listing"
-	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/record"
 )
 
-func serveList(s *Store, payload []byte) ([]byte, error) {
-	query, err := listing.DecodeQuery(payload)
-	if err != nil {
-		return nil, err
-	}
-	reply, _, err := s.scanListPages(query)
-	return reply, err
-}
-
-// ScanUnconfirmedPages runs an OpList on the locally applied state. It also returns the scope for HasListConflict.
-func (s *Store) ScanUnconfirmedPages(payload []byte) (reply, scope []byte, err error) {
+// ScanListPages runs an OpList on the locally applied state. It also returns the scope for HasListConflict.
+func (s *Store) ScanListPages(payload []byte) (reply, scope []byte, err error) {
 	query, err := listing.DecodeQuery(payload)
 	if err != nil {
 		return nil, nil, err
-	}
-	if s.GetFormatVersion() < clustermap.FormatVersion3 { // only a position shows that the page lacks an import
-		return nil, nil, fmt.Errorf("%w: set %d has format version %d", catalog.ErrStaleSettings, s.set, s.GetFormatVersion())
 	}
 	reply, listed, err := s.scanListPages(query)
 	return reply, listed.Encode(), err

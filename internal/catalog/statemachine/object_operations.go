@@ -4,8 +4,6 @@ import "github.com/poolstore/poolstore/internal/catalog"
 
 func getObjectsOperation(op catalog.Opcode) operation {
 	switch op {
-	case catalog.OpList:
-		return operation{query: serveList}
 	case catalog.OpListSealed:
 		return operation{replicaQuery: serveListSealed}
 	case catalog.OpPeekExtents:

@@ -86,7 +86,7 @@ func TestGuardsOfAListingWithoutABarrier(t *testing.T) {
 	// Bucket 1, no access key, revision, prefix, delimiter or start, and one entry.
 	query := []byte{byte(catalog.ListVersions), byte(catalog.SlotOwned), 1, 0, 0, 0, 0, 0, 0, 0, 1, 1, 1}
 	s := newOwnerStore(t)
-	_, err := s.RunQuery(catalog.OpList, query)
+	_, _, err := s.ScanListPages(query)
 	require.NoError(t, err)
 	_, err = s.RunQuery(catalog.OpListSealed, query)
 	require.ErrorIs(t, err, catalog.ErrInvalidRequest)

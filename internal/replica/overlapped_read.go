@@ -1,0 +1,62 @@
+package replica
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// leaderSample is a leader's state at the start of a read. It is zero if the read must follow its barrier.
+type leaderSample struct {
+	term      uint64
+	unapplied []*raftpb.Entry // that are committed
+}
+
+// ReadDuringBarrier passes a read barrier and calls read, which is as in ReadWithMajority, once or twice. The last call
+// sees every command of its scope that was committed before, and every command that a leader had applied.
+//
+// A leader reads while the barrier is in progress. If the barrier then succeeds in the same term, no other leader had
+// committed anything when the read began, so only this one's unapplied entries can be missing.
+//
+// The caller waits for the slowest of many groups. So up to maxUrgentReadRate times a second, the barrier
+// starts a round of heartbeats without waiting for other requests to share it.
+func (g *Group) ReadDuringBarrier(ctx context.Context, read func() (scope []byte, err error)) error {
+	sample, err := queryLoop(ctx, g, func(l *raftLoop, reply func(leaderSample)) { reply(l.sampleLeader()) })
+	if err != nil {
+		return cmp.Or(ctx.Err(), ErrNotLeader)
+	}
+	done, startTime := make(chan error, 1), time.Now()
+	g.queueBarrier(func(err error) {
+		urgentBarrierWaits.ObserveSince(startTime)
+		done <- err
+	}, true)
+	isCurrent := false
+	if sample.term != 0 {
+		scope, err := read()
+		isCurrent = err == nil && !slices.ContainsFunc(sample.unapplied, func(e *raftpb.Entry) bool { return g.hasConflict(scope, e) })
+	}
+	if err := awaitBarrier(ctx, done); err != nil {
+		return err
+	}
+	// A barrier of a later term takes a further iteration of the Raft loop, before which that term is published.
+	if isCurrent && g.published.Load().Term == sample.term {
+		return nil
+	}
+	_, err = read()
+	return err
+}
+
+func (l *raftLoop) sampleLeader() leaderSample {
+	storage := l.storage
+	if l.getRole() != RoleLeader || storage.appliedIndex < storage.evictedIndex {
+		return leaderSample{}
+	}
+	sample := leaderSample{term: l.state.term}
+	for index := storage.appliedIndex; index < l.state.commit; index++ {
+		sample.unapplied = append(sample.unapplied, storage.getSlot(index+1).cached)
+	}
+	return sample
+}
