@@ -37,6 +37,8 @@ of writing; [docs/](../docs) describes the current product.
 | [hard-disk-moves](hard-disk-moves.md) | The write queue of a drive, a throttle for CPU and network, and what limits a move on hard disks |
 | [large-bodies](large-bodies.md) | The CPU time of a 64 MiB PUT, and its roofline |
 | [latency-during-moves](latency-during-moves.md) | What a move leaves behind, pacing, source reads and compactions |
+| [listing-tail](listing-tail.md) | What a move costs a listing on many sets, and pages that need no leader |
+| [unread-deletes](unread-deletes.md) | A version delete that does not wait for its source |
 | [listing](listing.md) | Complete listing pages across sets and sources |
 | [pause](pause.md) | Suspending a run in place, and a daily window without log entries |
 | [planner](planner.md) | Where a rebalance cuts the slots |

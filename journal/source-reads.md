@@ -55,6 +55,7 @@ With the walk running, every operation's p99 was still 1.3 to 1.6 times that whe
 
 ## Version deletes still take one more round trip
 
+[unread-deletes](unread-deletes.md) has since removed it.
 The entry must carry the source's record. Proposing a tombstone at once, beside the source read, was rejected: the entry that deletes a tiered version must
 also write its pending remote delete, Object Lock must be checked first, and the reply says whether the version was a marker. Letting the gateway ask the source
 to forward the record would save one of three hops, and needs gateways that know the sources.
