@@ -2,25 +2,12 @@ package replica
 
 import (
 	"bytes"
-	"math/rand/v2"
 	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 )
-
-// election is the state of a candidacy.
-//
-// A vote counts only if it is confirmed: after a quorum has voted, each voter is
-// asked whether it has restarted since. All confirmed votes therefore existed at
-// one instant. Otherwise a voter could vote, lose its disk's tail, recover from
-// peers that have not seen the term yet, and go on to serve the old leader.
-type election struct {
-	term          uint64
-	votes         map[uint64]*raftpb.Message
-	confirmations map[uint64][]uint64 // the voters that have answered, by round
-}
 
 // getVoterRank returns the replica's distance from the last leader among the voters.
 func (l *raftLoop) getVoterRank() int {
@@ -83,7 +70,6 @@ func (l *raftLoop) avoidSecondSplitVote(request *raftpb.Message) {
 }
 
 func (l *raftLoop) receiveVote(m *raftpb.Message) {
-	e := &l.election
 	if m.GetReject() || m.GetTerm() != l.state.term {
 		l.step(m)
 		return
@@ -91,43 +77,13 @@ func (l *raftLoop) receiveVote(m *raftpb.Message) {
 	if l.raftState != raft.StateCandidate || !l.state.membership.isVoter(m.GetFrom()) {
 		return
 	}
-	if e.term != l.state.term {
-		e.term, e.votes, e.confirmations = l.state.term, map[uint64]*raftpb.Message{}, map[uint64][]uint64{}
-	}
-	if e.votes[m.GetFrom()] != nil {
-		return
-	}
-	e.votes[m.GetFrom()] = m
-	if len(e.votes)+1 < l.state.membership.getQuorum() {
-		return
-	}
-	round := rand.Uint64()
-	e.confirmations[round] = nil
-	for _, vote := range e.votes {
-		l.transmit(&raftpb.Message{
-			Type: new(msgConfirmVote), To: vote.From, From: vote.To, Term: vote.Term, Index: &round,
-			Context: vote.Context,
-		})
+	for _, request := range l.election.addVote(m, l.state.membership.getQuorum()) {
+		l.transmit(request)
 	}
 }
 
 func (l *raftLoop) confirmVote(m *raftpb.Message) {
 	if bytes.Equal(m.Context, l.bootID) {
 		l.transmit(&raftpb.Message{Type: new(msgConfirmVoteResp), To: m.From, From: m.To, Term: m.Term, Index: m.Index})
-	}
-}
-
-func (l *raftLoop) receiveVoteConfirmation(m *raftpb.Message) {
-	e := &l.election
-	voters, isKnownRound := e.confirmations[m.GetIndex()]
-	if !isKnownRound || e.term != l.state.term || e.votes[m.GetFrom()] == nil || slices.Contains(voters, m.GetFrom()) {
-		return
-	}
-	voters = append(voters, m.GetFrom())
-	e.confirmations[m.GetIndex()] = voters
-	if len(voters)+1 >= l.state.membership.getQuorum() {
-		for _, voter := range voters {
-			l.step(e.votes[voter])
-		}
 	}
 }

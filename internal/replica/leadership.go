@@ -6,8 +6,6 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
-
-	"github.com/poolstore/poolstore/internal/reserve"
 )
 
 // leadership is the state of one term as leader.
@@ -15,9 +13,7 @@ type leadership struct {
 	firstIndex      uint64             // of the term's empty entry
 	cancel          context.CancelFunc // of Lead's context; nil until firstIndex is applied
 	membershipIndex uint64             // of the last membership entry
-	tickCount       int
 	nextTickTime    time.Time
-	followers       map[uint64]*follower
 
 	proposed          []*proposalBatch // in the log and not yet with the applier
 	proposedBytes     int
@@ -32,42 +28,6 @@ type leadership struct {
 	transferDeadline time.Time
 }
 
-type follower struct {
-	matchIndex  uint64
-	isFitToLead bool
-	isStarved   bool
-	space       reserve.Space
-	hasSpace    bool // space has been reported
-	contactTime time.Time
-	contactTick int // the leader's tickCount at the last response that counts for checkQuorum
-	dialledTick int // the same at the last dialled response
-	// snapshotIndex is the index of the last snapshot that was opened for the follower.
-	snapshotIndex uint64
-}
-
-func (s *leadership) getFollower(id uint64) *follower {
-	if s.followers[id] == nil {
-		s.followers[id] = &follower{}
-	}
-	return s.followers[id]
-}
-
-func (s *leadership) getMatchIndex(id uint64) uint64 { return s.getFollower(id).matchIndex }
-
-func (f *follower) recordResponse(m *raftpb.Message, now time.Time, tickCount int) {
-	f.contactTime = now
-	if isDialledResponse(m) {
-		f.dialledTick = tickCount
-	}
-	f.contactTick = min(tickCount, f.dialledTick+1) // a late heartbeat can take the next one's dialled response
-	if m.GetType() == raftpb.MsgHeartbeatResp {
-		f.isFitToLead, f.isStarved = m.GetIndex() == 1, m.GetLogTerm() == 1
-		f.space, f.hasSpace = reserve.DecodeSpace(m.GetRejectHint()), true
-	} else if !m.GetReject() {
-		f.matchIndex = max(f.matchIndex, m.GetIndex())
-	}
-}
-
 // updateLeader handles a change of Raft's role or leader.
 func (l *raftLoop) updateLeader(state *raft.SoftState) {
 	l.leaderID, l.raftState = state.Lead, state.RaftState
@@ -76,7 +36,7 @@ func (l *raftLoop) updateLeader(state *raft.SoftState) {
 		l.timer.failureCount = 0
 	}
 	if old := l.leadership; old != nil {
-		l.leadership = nil
+		l.leadership, l.followers = nil, followerTracker{state: l.state}
 		l.pacing.endLeadership()
 		l.resetElectionTimer(electionTimeout)
 		if old.cancel != nil {
@@ -92,7 +52,6 @@ func (l *raftLoop) updateLeader(state *raft.SoftState) {
 			nextTickTime: l.now,
 			appends:      newAppendHolder(l.transmitAppend),
 			references:   payloadReferences{},
-			followers:    make(map[uint64]*follower),
 		}
 		l.group.proposals.setOpen(true)
 		l.group.host.metrics.elections.Inc()
@@ -114,8 +73,8 @@ func (l *raftLoop) advanceLeadership() time.Time {
 	case mustLeave:
 		l.transferToBestVoter()
 	case (l.wasStarvedWithin(2*heartbeatInterval) || l.group.isLocallyFull()) &&
-		s.tickCount > minTicksBeforeStarvedTransfer:
-		l.startOptionalTransfer(l.findBestVoter())
+		l.followers.tickCount > minTicksBeforeStarvedTransfer:
+		l.startOptionalTransfer(l.followers.findBestVoter(l.now))
 	}
 	l.advanceTransfer()
 	if isTickDue {
@@ -124,7 +83,7 @@ func (l *raftLoop) advanceLeadership() time.Time {
 			l.pacing.requestShare = getShare()
 		}
 		s.references.dropExpired(l.now)
-		l.publishVoterSpace()
+		l.group.voterSpace.Store(l.followers.combineSpace(l.group.getLocalSpace(), l.now).Encode())
 		l.checkQuorum()
 		l.raft.Tick()
 	}
@@ -146,14 +105,7 @@ func (l *raftLoop) advanceHeldAppends() time.Time {
 // Raft's own check takes up to two of its intervals, during which a leader that can
 // send but not receive keeps its followers from campaigning.
 func (l *raftLoop) checkQuorum() {
-	s, activeCount := l.leadership, 0
-	s.tickCount++
-	for _, id := range l.state.membership.Voters {
-		if id == l.state.id || s.tickCount-s.getFollower(id).contactTick <= maxUnansweredHeartbeats {
-			activeCount++
-		}
-	}
-	if activeCount < l.state.membership.getQuorum() {
+	if l.followers.tickCount++; !l.followers.hasActiveQuorum() {
 		l.stepLocal(raftpb.MsgCheckQuorum, 0) // clears Raft's record of activity
 		l.stepLocal(raftpb.MsgCheckQuorum, 0)
 	}
@@ -187,56 +139,23 @@ func (l *raftLoop) isFitToLead() bool {
 		l.state.commit < l.storage.appliedIndex+maxApplyLag/4
 }
 
-// getTransferCandidate returns the state of a voter that could take over now, or nil.
-func (l *raftLoop) getTransferCandidate(id uint64) *follower {
-	if l.leadership == nil || !l.state.membership.isVoter(id) {
-		return nil
-	}
-	f := l.leadership.followers[id]
-	if f == nil || !f.isFitToLead || l.now.Sub(f.contactTime) > 2*heartbeatInterval ||
-		f.matchIndex+maxApplyLag/4 < l.state.commit {
-		return nil
-	}
-	return f
-}
-
 func (l *raftLoop) wasStarvedWithin(period time.Duration) bool {
 	return l.group.host.starvation.wasStarvedSince(l.now.Add(-period))
 }
 
-// isImpaired reports whether the follower lacks CPU time or space.
-func (f *follower) isImpaired() bool { return f.isStarved || f.space.Level >= reserve.LevelFull }
-
-// isBetterSuccessor prefers a follower that is not impaired, then the longer log, then the later response.
-func (f *follower) isBetterSuccessor(other *follower) bool {
-	if f.isImpaired() != other.isImpaired() {
-		return other.isImpaired()
-	}
-	return f.matchIndex > other.matchIndex || f.matchIndex == other.matchIndex && f.contactTime.After(other.contactTime)
+func (l *raftLoop) transferToBestVoter() bool {
+	return l.startTransfer(l.followers.findBestVoter(l.now))
 }
-
-// findBestVoter returns the best of the voters that could take over now, or zero.
-func (l *raftLoop) findBestVoter() (bestID uint64) {
-	var best *follower
-	for _, id := range l.state.membership.Voters {
-		if f := l.getTransferCandidate(id); f != nil && (best == nil || f.isBetterSuccessor(best)) {
-			best, bestID = f, id
-		}
-	}
-	return bestID
-}
-
-func (l *raftLoop) transferToBestVoter() bool { return l.startTransfer(l.findBestVoter()) }
 
 // startOptionalTransfer is startTransfer for a leader that can continue. It skips an impaired voter.
 func (l *raftLoop) startOptionalTransfer(id uint64) {
-	if f := l.getTransferCandidate(id); f != nil && !f.isImpaired() {
+	if f := l.followers.getTransferCandidate(id, l.now); f != nil && !f.isImpaired() {
 		l.startTransfer(id)
 	}
 }
 
 func (l *raftLoop) startTransfer(id uint64) bool {
-	if l.getTransferCandidate(id) == nil {
+	if l.followers.getTransferCandidate(id, l.now) == nil {
 		return false
 	}
 	if s := l.leadership; s.transferTarget == 0 {
@@ -259,31 +178,4 @@ func (l *raftLoop) advanceTransfer() {
 		s.transferStarted = true
 		l.raft.TransferLeader(s.transferTarget)
 	}
-}
-
-// getReplicatedIndex returns the highest index that is applied here and stored by
-// every follower that has answered within timeout.
-func (l *raftLoop) getReplicatedIndex(timeout time.Duration) uint64 {
-	index := l.storage.appliedIndex
-	if l.leadership != nil {
-		for _, f := range l.leadership.followers {
-			if f.matchIndex < index && f.matchIndex >= l.storage.base.Index && l.now.Sub(f.contactTime) < timeout {
-				index = f.matchIndex
-			}
-		}
-	}
-	return index
-}
-
-// isNeededAfterSnapshot reports whether a follower that catches up from a snapshot still needs the entry at index.
-func (l *raftLoop) isNeededAfterSnapshot(index uint64) bool {
-	if l.leadership != nil {
-		for _, f := range l.leadership.followers {
-			if f.snapshotIndex != 0 && index > max(f.snapshotIndex, f.matchIndex) &&
-				l.now.Sub(f.contactTime) < snapshotTimeout {
-				return true
-			}
-		}
-	}
-	return false
 }

@@ -94,7 +94,7 @@ func (l *raftLoop) startDeferredRead() {
 				return
 			}
 			storage.addWindow(window)
-			for _, id := range l.getResponsiveMembers(0)[1:] {
+			for _, id := range l.followers.listResponsiveMembers(0, l.now)[1:] {
 				l.step(&raftpb.Message{Type: new(raftpb.MsgHeartbeatResp), From: &id, Term: new(l.state.term)})
 			}
 		})

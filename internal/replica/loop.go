@@ -30,8 +30,9 @@ type raftLoop struct {
 
 	leaderID   uint64
 	raftState  raft.StateType
-	leadership *leadership   // nil unless this replica leads
-	leadDone   chan struct{} // closed when the last call of Lead has returned
+	leadership *leadership     // nil unless this replica leads
+	followers  followerTracker // empty unless this replica leads
+	leadDone   chan struct{}   // closed when the last call of Lead has returned
 	election   election
 	recovery   recovery
 	reads      readState
@@ -48,12 +49,13 @@ type raftLoop struct {
 
 func newRaftLoop(g *Group, storage *logStorage) *raftLoop {
 	l := &raftLoop{
-		group:    g,
-		storage:  storage,
-		state:    &storage.state,
-		bootID:   codec.AppendUint64(nil, rand.Uint64()),
-		now:      time.Now(),
-		appender: newAppender(g, storage),
+		group:     g,
+		storage:   storage,
+		state:     &storage.state,
+		followers: followerTracker{state: &storage.state},
+		bootID:    codec.AppendUint64(nil, rand.Uint64()),
+		now:       time.Now(),
+		appender:  newAppender(g, storage),
 	}
 	l.reads.sequence = rand.Uint64()
 	l.truncation.lastWriteTime = l.now
@@ -152,7 +154,7 @@ func (l *raftLoop) shutDown() {
 		l.group.Fail(fmt.Errorf("raft: %w", err))
 	}
 	l.updateLeader(&raft.SoftState{})
-	l.notifyReaders(l.group.readers.popAll(true), ErrNotLeader)
+	l.group.notifyReaders(l.group.readers.popAll(true), ErrNotLeader)
 	l.publishStatus()
 }
 

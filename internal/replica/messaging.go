@@ -30,7 +30,7 @@ func (l *raftLoop) sendMessage(m *raftpb.Message) {
 			if !leadership.readQuorum.admitHeartbeat(m) {
 				return
 			}
-			match := l.storage.getPosition(leadership.getFollower(m.GetTo()).matchIndex)
+			match := l.storage.getPosition(l.followers.getFollower(m.GetTo()).matchIndex)
 			m.Index, m.LogTerm = &match.Index, &match.Term
 		}
 	case raftpb.MsgHeartbeatResp:
@@ -89,7 +89,7 @@ func (l *raftLoop) receiveMessage(m *raftpb.Message) {
 		l.receiveLeaderMessage(m)
 	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
 		if l.leadership != nil && m.GetTerm() == l.state.term && l.state.membership.contains(m.GetFrom()) {
-			l.leadership.getFollower(m.GetFrom()).recordResponse(m, l.now, l.leadership.tickCount)
+			l.followers.recordResponse(m, l.now)
 			l.leadership.readQuorum.recordResponse(m, l.state.membership)
 		}
 		l.step(m)
@@ -100,7 +100,9 @@ func (l *raftLoop) receiveMessage(m *raftpb.Message) {
 	case msgConfirmVote:
 		l.confirmVote(m)
 	case msgConfirmVoteResp:
-		l.receiveVoteConfirmation(m)
+		for _, vote := range l.election.addConfirmation(m, l.state.term, l.state.membership.getQuorum()) {
+			l.step(vote)
+		}
 	case raftpb.MsgTimeoutNow:
 		if l.mayCampaign() {
 			l.step(m)

@@ -92,9 +92,9 @@ func (l *raftLoop) advanceProposals() time.Time {
 		readers := l.takeReadersForEntry()
 		l.pacing.recordEntry(l.now, len(batch.callbacks), followsBurst)
 		leadership.appends.chooseEagerVoters(l.pacing.entries.IsLoaded(), l.state.membership, l.state.id,
-			leadership.getMatchIndex)
+			l.followers.getMatchIndex)
 		if !l.appendBatches(append([]*proposalBatch{batch}, l.popBackgroundBatches()...)) {
-			l.notifyReaders(readers, ErrNotLeader)
+			l.group.notifyReaders(readers, ErrNotLeader)
 			continue
 		}
 		leadership.clientIndex = batch.index

@@ -22,9 +22,9 @@ type callbackRun struct {
 	nextIndex atomic.Int64
 }
 
-func (l *raftLoop) notifyReaders(callbacks []func(error), err error) {
+func (g *Group) notifyReaders(callbacks []func(error), err error) {
 	for chunk := range slices.Chunk(callbacks, readersPerGoroutine) {
-		l.group.goroutines.Go((&callbackRun{group: l.group, callbacks: chunk, err: err}).runRemaining)
+		g.goroutines.Go((&callbackRun{group: g, callbacks: chunk, err: err}).runRemaining)
 	}
 }
 

@@ -119,9 +119,9 @@ func (l *raftLoop) completeReads() {
 	for r := &l.reads; len(r.batches) > 0; r.batches = r.batches[1:] {
 		switch batch := r.batches[0]; {
 		case batch.index != 0 && batch.index <= l.storage.appliedIndex:
-			l.notifyReaders(batch.callbacks, nil)
+			l.group.notifyReaders(batch.callbacks, nil)
 		case !l.now.Before(batch.deadline):
-			l.notifyReaders(batch.callbacks, ErrNotLeader)
+			l.group.notifyReaders(batch.callbacks, ErrNotLeader)
 		default:
 			return
 		}
@@ -131,7 +131,7 @@ func (l *raftLoop) completeReads() {
 
 func (l *raftLoop) failReads() {
 	for _, batch := range l.reads.batches {
-		l.notifyReaders(batch.callbacks, ErrNotLeader)
+		l.group.notifyReaders(batch.callbacks, ErrNotLeader)
 	}
 	l.reads.batches = nil
 }
@@ -152,7 +152,7 @@ func (l *raftLoop) advanceReads() time.Time {
 	l.completeReads()
 	if !r.hasUnconfirmedBatch() && !queue.isEmpty() {
 		if l.leaderID == 0 {
-			l.notifyReaders(queue.popAll(false), ErrNotLeader)
+			l.group.notifyReaders(queue.popAll(false), ErrNotLeader)
 			return time.Time{}
 		}
 		dueTime := l.pacing.getReadDueTime(l.now)

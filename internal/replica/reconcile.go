@@ -3,7 +3,6 @@ package replica
 import (
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
@@ -26,7 +25,7 @@ func (s *supervisor) reconcileMembership(self report) {
 		return
 	}
 	target := membershipTarget{nodes: nodes, currentIDs: make(map[clustermap.NodeID]uint64)}
-	responsive, err := queryLoop(g.ctx, g, func(l *raftLoop, reply func([]uint64)) { reply(l.getResponsiveMembers(0)) })
+	responsive, err := queryLoop(g.ctx, g, func(l *raftLoop, reply func([]uint64)) { reply(l.followers.listResponsiveMembers(0, l.now)) })
 	if err != nil {
 		return
 	}
@@ -56,20 +55,6 @@ func (s *supervisor) reconcileMembership(self report) {
 			l.startOptionalTransfer(target.currentIDs[nodes[0]])
 		}
 	})
-}
-
-// getResponsiveMembers returns the leader and the members that answer it and store minimumIndex.
-func (l *raftLoop) getResponsiveMembers(minimumIndex uint64) []uint64 {
-	ids := []uint64{l.state.id}
-	if l.leadership != nil {
-		for id, f := range l.leadership.followers {
-			if l.state.membership.contains(id) && l.now.Sub(f.contactTime) < 2*heartbeatInterval &&
-				f.matchIndex >= minimumIndex {
-				ids = append(ids, id)
-			}
-		}
-	}
-	return ids
 }
 
 // membershipTarget is the desired voters, with the replica ID of each node that has answered.
@@ -168,7 +153,7 @@ func (l *raftLoop) changeMembership(target membershipTarget) bool {
 		return true
 	}
 	minimumIndex := max(s.firstIndex, s.membershipIndex, l.state.commit-min(l.state.commit, maxApplyLag))
-	kind, id := target.planChange(l.state.membership, l.state.id, l.getResponsiveMembers(minimumIndex))
+	kind, id := target.planChange(l.state.membership, l.state.id, l.followers.listResponsiveMembers(minimumIndex, l.now))
 	switch id {
 	case 0:
 		return false
@@ -209,7 +194,5 @@ func (l *raftLoop) applyMembershipEntry(entry *raftpb.Entry) {
 		slices.Concat(previous.Voters, previous.Learners), slices.Concat(next.Voters, next.Learners))
 	l.state.membership = next
 	l.saveState()
-	if l.leadership != nil {
-		maps.DeleteFunc(l.leadership.followers, func(id uint64, _ *follower) bool { return !next.contains(id) })
-	}
+	l.followers.dropFormerMembers()
 }

@@ -95,8 +95,8 @@ func (g *Group) serveOpenSnapshot(ctx context.Context, request openSnapshotReque
 		header := snapshotHeader{g.startSnapshotSession(request.ReplicaID, snapshot), g.applier.applied,
 			g.applier.membership}
 		g.events.push(func() {
-			if leadership := g.loop.leadership; leadership != nil {
-				leadership.getFollower(request.ReplicaID).snapshotIndex = header.Position.Index
+			if l := g.loop; l.leadership != nil {
+				l.followers.getFollower(request.ReplicaID).snapshotIndex = header.Position.Index
 			}
 		})
 		result <- header

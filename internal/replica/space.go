@@ -30,13 +30,3 @@ func (g *Group) getSegmentBytes() int64 {
 	}
 	return segmentBytes
 }
-
-func (l *raftLoop) publishVoterSpace() {
-	spaces := []reserve.Space{l.group.getLocalSpace()}
-	for _, id := range l.state.membership.Voters {
-		if f := l.leadership.followers[id]; f != nil && f.hasSpace && l.now.Sub(f.contactTime) < checkQuorumInterval {
-			spaces = append(spaces, f.space)
-		}
-	}
-	l.group.voterSpace.Store(reserve.CombineVoters(spaces, l.state.membership.getQuorum()).Encode())
-}

@@ -14,6 +14,8 @@ const (
 	// restores a snapshot, which it would otherwise have to do again.
 	laggingSegmentCount   = 4 * targetSegmentCount
 	restoringSegmentCount = 64 * targetSegmentCount
+	// laggingFollowerTimeout outlasts the reboot of a machine, which then needs no snapshot.
+	laggingFollowerTimeout = 10 * time.Minute
 	// After idleLogTimeout without a write, the log is truncated to one segment.
 	idleLogTimeout = 30 * time.Second
 )
@@ -37,7 +39,7 @@ func (l *raftLoop) recordSegmentWrite(segment uint64) {
 // copy: this replica's state machine holds the segment's entries durably.
 func (l *raftLoop) advanceTruncation() time.Time {
 	storage, t := l.storage, &l.truncation
-	storage.evictEntries(l.getReplicatedIndex(checkQuorumInterval), retainedEntryCount)
+	storage.evictEntries(l.followers.getReplicatedIndex(l.storage, l.now.Add(-checkQuorumInterval)), retainedEntryCount)
 	if len(storage.segments) <= 1 && storage.windows == nil {
 		return time.Time{}
 	}
@@ -45,7 +47,7 @@ func (l *raftLoop) advanceTruncation() time.Time {
 		return t.nextCheckTime
 	}
 	t.nextCheckTime = l.now.Add(idleLogTimeout / 4)
-	if l.getReplicatedIndex(checkQuorumInterval) >= storage.evictedIndex {
+	if l.followers.getReplicatedIndex(l.storage, l.now.Add(-checkQuorumInterval)) >= storage.evictedIndex {
 		storage.windows = nil
 	}
 	limit, spareLimit, level := targetSegmentCount, maxSpareSegments, l.group.getLocalSpace().Level
@@ -58,8 +60,8 @@ func (l *raftLoop) advanceTruncation() time.Time {
 	// The segments of a discarded log stay until a leader has supplied what replaces them.
 	for len(storage.segments) > limit && storage.getLast().Index > 0 {
 		count, end := len(storage.segments), storage.getSegmentEnd(storage.segments[0])
-		isNeededByFollower := count <= laggingSegmentCount && end > l.getReplicatedIndex(10*time.Minute) ||
-			count <= restoringSegmentCount && l.isNeededAfterSnapshot(end)
+		isNeededByFollower := count <= laggingSegmentCount && end > l.followers.getReplicatedIndex(l.storage, l.now.Add(-laggingFollowerTimeout)) ||
+			count <= restoringSegmentCount && l.followers.isNeededAfterSnapshot(end, l.now)
 		if end > storage.appliedIndex || isNeededByFollower && level < reserve.LevelScarce {
 			break
 		}
