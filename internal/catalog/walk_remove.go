@@ -18,9 +18,9 @@ var ErrSpanTooSparse = rpc.NewError("catalog.span_too_sparse", "span of a remova
 
 // What a Remove does with each record of its span.
 const (
-	verdictKeep byte = iota
-	VerdictMoved
-	VerdictDeleted
+	outcomeKeep byte = iota
+	OutcomeMoved
+	OutcomeDeleted
 )
 
 // ExtendSpanDigest depends on the order of the records and on all of their bytes
@@ -33,14 +33,14 @@ func ExtendSpanDigest(digest uint64, key record.Key, value record.Value) uint64 
 // EncodeRemove returns nil if no receipt covers its entry.
 func EncodeRemove(fence Fence, entries []WalkEntry, receipts []Receipt) []byte {
 	var spanDigest, targetDigest uint64
-	verdicts, removesAny := make([]byte, len(entries)), false
+	outcomes, removesAny := make([]byte, len(entries)), false
 	for i := range entries {
 		spanDigest = ExtendSpanDigest(spanDigest, entries[i].Key, entries[i].Value)
 		switch receipt := &receipts[i]; {
 		case receipt.IsTombstone():
-			verdicts[i], removesAny = VerdictDeleted, true
+			outcomes[i], removesAny = OutcomeDeleted, true
 		case fence.Run != 0 && receipt.CheckCovers(&entries[i]) == nil:
-			verdicts[i], removesAny = VerdictMoved, true
+			outcomes[i], removesAny = OutcomeMoved, true
 			targetDigest += receipt.digest
 		}
 	}
@@ -49,7 +49,7 @@ func EncodeRemove(fence Fence, entries []WalkEntry, receipts []Receipt) []byte {
 	}
 	payload := codec.AppendBytes(codec.AppendBytes(fence.AppendTo(nil), entries[0].Key),
 		record.GetSuccessor(entries[len(entries)-1].Key))
-	return codec.AppendUint64(codec.AppendUint64(codec.AppendBytes(payload, verdicts), spanDigest), targetDigest)
+	return codec.AppendUint64(codec.AppendUint64(codec.AppendBytes(payload, outcomes), spanDigest), targetDigest)
 }
 
 // AddReceiptSequence returns the opcode and the payload of a Remove, given the result of EncodeRemove for receipts.

@@ -191,7 +191,7 @@ func checkPassCompleted(status importer.Status) error {
 	if status.State == control.RunCompleted || status.State == importer.StateFinished {
 		return nil
 	}
-	return fmt.Errorf("the import of bucket %s did not complete: %s", status.Bucket, status.Obstacle)
+	return fmt.Errorf("the import of bucket %s did not complete: %s", status.Bucket, status.RefusalReason)
 }
 
 func (s *operatorSession) followImport() error {
@@ -218,8 +218,8 @@ func (s *operatorSession) printImport(status importer.Status) error {
 
 func (p *printer) printImportSummary(status importer.Status) {
 	p.printLine("%s: %s", display.FormatImportTitle(status), status.State)
-	p.printFigures("  ", display.ListImportFigures(status))
-	if verdict := display.DescribeImportVerdict(status); verdict != "" {
+	p.printStatistics("  ", display.ListImportStatistics(status))
+	if verdict := display.DescribeImportOutcome(status); verdict != "" {
 		p.printLine("%s", verdict)
 	}
 }
@@ -232,7 +232,7 @@ func showImportReport(s *operatorSession) error {
 	return s.printResult(status, func() {
 		s.printImportSummary(status)
 		s.printLine("\nWhat this rests on:")
-		s.printFigures("  ", display.ListImportProof(status))
+		s.printStatistics("  ", display.ListImportProof(status))
 		if len(status.Failures) > 0 {
 			s.printLine("")
 			s.printDisplayTable(display.TabulateImportFailures(status.Failures))

@@ -86,7 +86,7 @@ func (s *operatorSession) previewPass(request importer.StartRequest) error {
 		return difference.Kind != importer.DifferenceExtra && difference.Kind != importer.DifferenceUnverified
 	})
 	return s.printResult(found, func() {
-		s.printFigures("", display.ListSurveyFigures(found))
+		s.printStatistics("", display.ListSurveyStatistics(found))
 		s.printDifferences(found.Differences, found.ExtraVersions+found.UnverifiedVersions)
 		s.printLine("\nThis was a dry run: nothing was changed.")
 	})
@@ -111,7 +111,7 @@ func (s *operatorSession) printComparison(found importer.Comparison) error {
 }
 
 func (p *printer) printComparisonText(found importer.Comparison) {
-	p.printFigures("", display.ListComparisonFigures(found))
+	p.printStatistics("", display.ListComparisonStatistics(found))
 	p.printDifferences(found.Differences, found.CountDifferences()+found.UncheckedVersions+found.UnorderedVersions)
 }
 

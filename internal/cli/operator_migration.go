@@ -85,7 +85,7 @@ func (p *printer) printRunReport(run control.RunStatus) {
 		p.printDisplayTable(*report.Runs)
 		p.printLine("")
 	}
-	p.printFigures("", report.Figures)
+	p.printStatistics("", report.Statistics)
 	p.printLine("")
 	for _, sentence := range report.Verdict {
 		p.printLine("%s", quoteIfUnprintable(sentence))

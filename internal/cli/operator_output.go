@@ -88,14 +88,14 @@ func (p *printer) printDisplayTable(table display.Table) {
 	})
 }
 
-// printFigures aligns the values of figures.
-func (p *printer) printFigures(indentation string, figures []display.Figure) {
+// printStatistics aligns the values of figures.
+func (p *printer) printStatistics(indentation string, statistics []display.Statistic) {
 	width := 0
-	for _, figure := range figures {
-		width = max(width, len(figure.Label)+1)
+	for _, statistic := range statistics {
+		width = max(width, len(statistic.Label)+1)
 	}
-	for _, figure := range figures {
-		p.printLine("%s%-*s %s", indentation, width, figure.Label+":", quoteIfUnprintable(figure.Value))
+	for _, statistic := range statistics {
+		p.printLine("%s%-*s %s", indentation, width, statistic.Label+":", quoteIfUnprintable(statistic.Value))
 	}
 }
 

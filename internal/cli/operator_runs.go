@@ -102,11 +102,11 @@ func (s *operatorSession) followRun(query control.RunQuery) error {
 
 func (p *printer) printRun(run control.RunStatus) {
 	p.printLine("%s: %s", display.FormatRunTitle(run), run.State)
-	figures := display.ListRunFigures(run)
+	statistics := display.ListRunStatistics(run)
 	if run.Message != "" {
-		figures = append(figures, display.Figure{Label: "Reason", Value: run.Message})
+		statistics = append(statistics, display.Statistic{Label: "Reason", Value: run.Message})
 	}
-	p.printFigures("  ", figures)
+	p.printStatistics("  ", statistics)
 	if run.SafeToPowerOff {
 		p.printLine("%s is empty, retired and safe to power off. `poolstore migration report` shows the proof.", run.Pool)
 	}

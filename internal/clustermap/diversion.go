@@ -22,8 +22,8 @@ const (
 	minMarginBytes = 256 << 20
 	// catalogMarginBytes is the same for its catalog: a second of 40,000 records.
 	catalogMarginBytes = 8 << 20
-	// returnRoom is the room, in margins, that a set must be left with to get its slots back.
-	returnRoom = 2
+	// returnMargins is the room, in margins, that a set must be left with to get its slots back.
+	returnMargins = 2
 )
 
 // Diversion records that Set keeps what it stores of Slots, because it or their home was too full to own them.
@@ -98,8 +98,8 @@ func (m *Map) keepDivertedSlotsOnSources(measured Measurements) {
 	}
 }
 
-// setRoom is the space of a set in units of the margin below which it diverts its slots.
-type setRoom struct {
+// setHeadroom is the space of a set in units of the margin below which it diverts its slots.
+type setHeadroom struct {
 	SetSpace
 	marginBytes    float64
 	catalogMargins float64
@@ -107,14 +107,14 @@ type setRoom struct {
 }
 
 // getMargins returns the room that is left after the set has received incomingBytes.
-func (r setRoom) getMargins(incomingBytes float64) float64 {
+func (r setHeadroom) getMargins(incomingBytes float64) float64 {
 	return min((float64(r.AvailableBytes)-incomingBytes)/r.marginBytes, r.catalogMargins)
 }
 
-func (r setRoom) isLow() bool { return r.isRefusing || r.getMargins(0) < 1 }
+func (r setHeadroom) isLow() bool { return r.isRefusing || r.getMargins(0) < 1 }
 
 // canReceiveFrom also requires an absolute difference, so that two full sets do not trade slots over a few bytes.
-func (r setRoom) canReceiveFrom(donor setRoom) bool {
+func (r setHeadroom) canReceiveFrom(donor setHeadroom) bool {
 	const maxMinDifference = 0.2
 	if donor.isRefusing && !r.isLow() && r.AvailableBytes > 2*donor.AvailableBytes {
 		return true // a body needs bytes, whatever share of the capacity they are
@@ -122,33 +122,33 @@ func (r setRoom) canReceiveFrom(donor setRoom) bool {
 	return r.getMargins(0) > 2*donor.getMargins(0)+min(maxMinDifference, minMarginBytes/r.marginBytes)
 }
 
-// measureRoom returns the room of the available sets that may own slots.
-func (m *Map) measureRoom(measured Measurements) map[SetID]setRoom {
-	rooms := map[SetID]setRoom{}
+// measureHeadroom returns the room of the available sets that may own slots.
+func (m *Map) measureHeadroom(measured Measurements) map[SetID]setHeadroom {
+	headrooms := map[SetID]setHeadroom{}
 	for set, space := range m.ComputeSetSpace(measured.Space) {
 		if measured.Unavailable[set] || !m.GetSetPool(set).AcceptsSlots() {
 			continue
 		}
 		capacity := float64(max(space.CapacityBytes, 1))
-		room := setRoom{SetSpace: space, marginBytes: fullFraction * capacity, catalogMargins: math.Inf(1),
+		headroom := setHeadroom{SetSpace: space, marginBytes: fullFraction * capacity, catalogMargins: math.Inf(1),
 			isRefusing: set == measured.RefusingSet}
 		if m.Run != nil {
-			room.marginBytes = min(room.marginBytes, max(minRunMarginFraction*capacity, minMarginBytes))
+			headroom.marginBytes = min(headroom.marginBytes, max(minRunMarginFraction*capacity, minMarginBytes))
 		}
 		if availableBytes, isMeasured := measured.CatalogSpace[set]; isMeasured {
-			room.catalogMargins = float64(availableBytes) / catalogMarginBytes
+			headroom.catalogMargins = float64(availableBytes) / catalogMarginBytes
 		}
-		rooms[set] = room
+		headrooms[set] = headroom
 	}
-	return rooms
+	return headrooms
 }
 
 // MayChangeDiversions is a cheap test, without measured.Usage, of whether DivertFullSets or
 // ReturnDivertedSlots may change anything.
 func (m *Map) MayChangeDiversions(measured Measurements) bool {
-	rooms := m.measureRoom(measured)
+	headrooms := m.measureHeadroom(measured)
 	return slices.ContainsFunc(m.Assignments, func(assignment Assignment) bool {
-		return len(listReceivers(rooms, assignment.Owner)) > 0
+		return len(listReceivers(headrooms, assignment.Owner)) > 0
 	}) || m.MayReturnSlots(measured, nil)
 }
 
@@ -157,20 +157,20 @@ func (m *Map) MayReturnSlots(measured Measurements, freedBytes map[SetID]int64) 
 	if !m.isRebalancing() || len(m.Diversions) == 0 {
 		return false
 	}
-	rooms := m.measureRoom(measured)
+	headrooms := m.measureHeadroom(measured)
 	return slices.ContainsFunc(m.listHomeDiversions(), func(diversion Diversion) bool {
-		room, isAvailable := rooms[diversion.Set]
-		return isAvailable && room.getMargins(-float64(freedBytes[diversion.Set])) >= returnRoom
+		headroom, isAvailable := headrooms[diversion.Set]
+		return isAvailable && headroom.getMargins(-float64(freedBytes[diversion.Set])) >= returnMargins
 	})
 }
 
 func (m *Map) isRebalancing() bool { return m.Run != nil && m.Run.Kind == RunRebalance }
 
 // listReceivers returns the sets to which donor should divert its slots, if any.
-func listReceivers(rooms map[SetID]setRoom, donor SetID) (receivers []SetID) {
-	if donorRoom, isAvailable := rooms[donor]; isAvailable && donorRoom.isLow() {
-		for set, room := range rooms {
-			if room.canReceiveFrom(donorRoom) {
+func listReceivers(headrooms map[SetID]setHeadroom, donor SetID) (receivers []SetID) {
+	if donorHeadroom, isAvailable := headrooms[donor]; isAvailable && donorHeadroom.isLow() {
+		for set, headroom := range headrooms {
+			if headroom.canReceiveFrom(donorHeadroom) {
 				receivers = append(receivers, set)
 			}
 		}
@@ -183,7 +183,7 @@ func listReceivers(rooms map[SetID]setRoom, donor SetID) (receivers []SetID) {
 // receive writes. It returns the sets that lost their slots.
 func (m *Map) DivertFullSets(measured Measurements) (donors []SetID) {
 	// New writes follow slot counts, so the slots are divided by count and not by what they store.
-	p, rooms := newPlanner(m, Measurements{Space: measured.Space}), m.measureRoom(measured)
+	p, headrooms := newPlanner(m, Measurements{Space: measured.Space}), m.measureHeadroom(measured)
 	slotsByOwner := p.groupSlotsByOwner()
 	var inflow map[SetID]float64
 	if m.Run != nil {
@@ -192,10 +192,10 @@ func (m *Map) DivertFullSets(measured Measurements) (donors []SetID) {
 	m.Diversions = slices.Clone(m.Diversions)
 	for _, donor := range p.sets {
 		var shares []share
-		for _, set := range listReceivers(rooms, donor) {
+		for _, set := range listReceivers(headrooms, donor) {
 			// A set that the run is going to fill gets next to nothing, unless there is no other.
 			const minShareFraction = 0.001
-			availableBytes := float64(rooms[set].AvailableBytes)
+			availableBytes := float64(headrooms[set].AvailableBytes)
 			shares = append(shares, share{set, max(availableBytes-inflow[set], minShareFraction*availableBytes)})
 		}
 		if len(shares) == 0 || len(slotsByOwner[donor]) == 0 {
@@ -236,14 +236,14 @@ func (m *Map) ReturnDivertedSlots(measured Measurements) []SetID {
 }
 
 func (p *planner) returnDivertedSlots() (keepers []SetID) {
-	rooms, inflow := p.m.measureRoom(p.measured), p.sumInflowsByOwner()
+	headrooms, inflow := p.m.measureHeadroom(p.measured), p.sumInflowsByOwner()
 	for _, diversion := range p.m.listHomeDiversions() {
-		room, canReturn := rooms[diversion.Set]
+		headroom, canReturn := headrooms[diversion.Set]
 		incomingBytes := inflow[diversion.Set] + p.sumBytesOnOtherSets(diversion)
 		for slot := int(diversion.Slots.First); slot <= int(diversion.Slots.Last); slot++ {
 			canReturn = canReturn && !p.measured.Unavailable[p.owners[slot]]
 		}
-		if canReturn && room.getMargins(incomingBytes) >= returnRoom {
+		if canReturn && headroom.getMargins(incomingBytes) >= returnMargins {
 			fillSlots(p.owners, diversion.Slots, diversion.Set)
 			inflow[diversion.Set], keepers = incomingBytes, append(keepers, diversion.Set)
 		}

@@ -50,13 +50,13 @@ type notedTable struct {
 }
 
 type runState struct {
-	ID       clustermap.RunID `json:"id"`
-	Title    string           `json:"title"`
-	State    control.RunState `json:"state"`
-	Message  string           `json:"message"`
-	Progress float64          `json:"progress"`
-	Percent  string           `json:"percent"`
-	Figures  []display.Figure `json:"figures"`
+	ID         clustermap.RunID    `json:"id"`
+	Title      string              `json:"title"`
+	State      control.RunState    `json:"state"`
+	Message    string              `json:"message"`
+	Progress   float64             `json:"progress"`
+	Percent    string              `json:"percent"`
+	Statistics []display.Statistic `json:"figures"`
 }
 
 type history struct {
@@ -117,7 +117,7 @@ func describeStatus(status control.ClusterStatus) state {
 	if run := status.Run; run != nil {
 		current.Run = &runState{
 			ID: run.RunID, Title: display.FormatRunTitle(*run), State: run.State, Message: run.Message,
-			Progress: run.Progress, Percent: display.FormatProgress(run.Progress), Figures: display.ListRunFigures(*run),
+			Progress: run.Progress, Percent: display.FormatProgress(run.Progress), Statistics: display.ListRunStatistics(*run),
 		}
 	}
 	for _, pool := range status.Pools {

@@ -27,7 +27,7 @@ func (c *coordinator) runMaintenanceLoop() {
 		if time.Since(witnessTime) >= witnessInterval {
 			witnessTime = time.Now()
 			c.logBackgroundError("record commit indexes", c.monitor.recordCommits())
-			c.logBackgroundError("record the sets' figures", c.monitor.recordSetFigures())
+			c.logBackgroundError("record the sets' figures", c.monitor.recordSetStatistics())
 		}
 	}
 }

@@ -64,20 +64,20 @@ func (h *healthMonitor) collectDriveSpace(m *clustermap.Map) map[clustermap.Driv
 	return clusterhealth.CollectDriveSpace(m, h.nodes)
 }
 
-// recordSetFigures logs the figures of the sets if the versions of one have changed.
-func (h *healthMonitor) recordSetFigures() error {
+// recordSetStatistics logs the figures of the sets if the versions of one have changed.
+func (h *healthMonitor) recordSetStatistics() error {
 	snapshot := h.takeSnapshot(0)
-	figures := map[clustermap.SetID]controlstate.SetFigures{}
+	statistics := map[clustermap.SetID]controlstate.SetStatistics{}
 	for _, set := range snapshot.AssessSets() {
-		if !set.Figures.Time.IsZero() {
-			figures[set.ID] = set.Figures
+		if !set.Statistics.Time.IsZero() {
+			statistics[set.ID] = set.Statistics
 		}
 	}
-	hasSameVersions := func(a, b controlstate.SetFigures) bool { return a.Stored == b.Stored && a.Sealed == b.Sealed }
-	if maps.EqualFunc(figures, snapshot.SetFigures, hasSameVersions) {
+	hasSameVersions := func(a, b controlstate.SetStatistics) bool { return a.Stored == b.Stored && a.Sealed == b.Sealed }
+	if maps.EqualFunc(statistics, snapshot.SetStatistics, hasSameVersions) {
 		return nil
 	}
-	return h.commitCommand(controlstate.Command{Figures: figures})
+	return h.commitCommand(controlstate.Command{Statistics: statistics})
 }
 
 // recordCommits logs each set's applied position. A set that restarts compares its best log with it, to detect a rollback.

@@ -82,7 +82,7 @@ func (a *Agent) Sync(ctx context.Context) error {
 func (r *refresher) runRefreshLoop() {
 	r.agent.RequestRefresh()
 	for {
-		timeout := getNodePollInterval(r.agent.GetMap()) + silenceTimeout
+		timeout := getNodePollInterval(r.agent.GetMap()) + leaderPollTimeout
 		isUrgent := r.agent.undecided.Load() != nil || !r.isLocationCurrent()
 		if isUrgent {
 			timeout = minNodePollInterval

@@ -40,9 +40,9 @@ const (
 	refreshTimeout = 3 * time.Second
 	// refreshSpacing limits one node's fetches, whatever its clients send.
 	refreshSpacing = 20 * time.Millisecond
-	// silenceTimeout is how late the leader's poll may be before a node asks by itself. It is long,
+	// leaderPollTimeout is how late the leader's poll may be before a node asks by itself. It is long,
 	// because all nodes notice together.
-	silenceTimeout = 30 * time.Second
+	leaderPollTimeout = 30 * time.Second
 	// ScrubInterval is the least time between two checks of a node's control files. They hold at
 	// most a few MiB, and nothing else reads them before the next restart.
 	ScrubInterval = 30 * time.Second

@@ -48,8 +48,8 @@ func TabulatePools(status control.ClusterStatus) Table {
 		}
 		table.addRow(pool.Name, string(pool.State), nodesUp, fmt.Sprint(pool.SetCount),
 			fmt.Sprintf("%d+%d", pool.DataShards, pool.ParityShards),
-			FormatFigure(humanize.Comma(pool.VersionCount), pool.Age), FormatFigure(FormatBytes(pool.UsedBytes), pool.Age),
-			FormatBytes(pool.CapacityBytes), FormatFigure(FormatPercent(pool.UsedBytes, pool.CapacityBytes), pool.Age),
+			FormatStatistic(humanize.Comma(pool.VersionCount), pool.Age), FormatStatistic(FormatBytes(pool.UsedBytes), pool.Age),
+			FormatBytes(pool.CapacityBytes), FormatStatistic(FormatPercent(pool.UsedBytes, pool.CapacityBytes), pool.Age),
 			FormatPercent(int64(pool.SlotCount), clustermap.SlotCount))
 	}
 	if len(notes) > 0 {
@@ -86,7 +86,7 @@ func TabulateDrives(drives []control.DriveStatus) Table {
 			id, set = "", ""
 		}
 		table.addRow(id, drive.Node, drive.Path, drive.Pool, set, string(drive.State), FormatBytes(drive.TotalBytes),
-			FormatFigure(FormatBytes(drive.AvailableBytes), drive.Age))
+			FormatStatistic(FormatBytes(drive.AvailableBytes), drive.Age))
 	}
 	return table
 }

@@ -44,8 +44,8 @@ func FormatSeconds(seconds float64) string {
 // FormatTime returns a time in UTC.
 func FormatTime(instant time.Time) string { return instant.UTC().Format(time.RFC3339) }
 
-// FormatFigure marks a figure that is not current.
-func FormatFigure(text string, age control.Age) string {
+// FormatStatistic marks a figure that is not current.
+func FormatStatistic(text string, age control.Age) string {
 	switch {
 	case age.AgeSeconds == nil:
 		return "unknown"

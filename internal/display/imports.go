@@ -29,9 +29,9 @@ func FormatImportProgress(status importer.Status) string {
 	return line
 }
 
-// ListImportFigures returns the figures of an import's newest pass.
-func ListImportFigures(status importer.Status) []Figure {
-	figures := []Figure{
+// ListImportStatistics returns the figures of an import's newest pass.
+func ListImportStatistics(status importer.Status) []Statistic {
+	statistics := []Statistic{
 		{"Source", fmt.Sprintf("%s versions, of which %s markers; %s",
 			humanize.Comma(status.Versions), humanize.Comma(status.Markers), FormatBytes(status.Bytes))},
 		{"Changes", fmt.Sprintf("%s copied (%s), %s with new tags or locks, %s deleted, %s changed while being read",
@@ -44,16 +44,16 @@ func ListImportFigures(status importer.Status) []Figure {
 		{"Elapsed", FormatSeconds(status.ElapsedSeconds)},
 	}
 	if status.ETASeconds != nil {
-		figures = append(figures, Figure{"ETA", FormatSeconds(*status.ETASeconds)})
+		statistics = append(statistics, Statistic{"ETA", FormatSeconds(*status.ETASeconds)})
 	}
 	if status.Message != "" {
-		figures = append(figures, Figure{"Reason", status.Message})
+		statistics = append(statistics, Statistic{"Reason", status.Message})
 	}
-	return figures
+	return statistics
 }
 
-// DescribeImportVerdict says whether an import is proven, and what to do next. It is empty while a pass runs.
-func DescribeImportVerdict(status importer.Status) string {
+// DescribeImportOutcome says whether an import is proven, and what to do next. It is empty while a pass runs.
+func DescribeImportOutcome(status importer.Status) string {
 	switch {
 	case status.IsActive():
 		return ""
@@ -69,16 +69,16 @@ func DescribeImportVerdict(status importer.Status) string {
 		return fmt.Sprintf("This pass found no difference. If the source took no writes since it began, "+
 			"run `poolstore import finish %s`.", status.Bucket)
 	}
-	return fmt.Sprintf("The import cannot be finished yet: %s.", status.Obstacle)
+	return fmt.Sprintf("The import cannot be finished yet: %s.", status.RefusalReason)
 }
 
 // ListImportProof returns what the comparison of a pass rests on.
-func ListImportProof(status importer.Status) []Figure {
+func ListImportProof(status importer.Status) []Statistic {
 	attributes := "compared for every version"
 	if status.UncomparedVersions > 0 {
 		attributes = fmt.Sprintf("not compared for %s versions", humanize.Comma(status.UncomparedVersions))
 	}
-	return []Figure{
+	return []Statistic{
 		{"Bodies", fmt.Sprintf("each was read back after its copy; %s had no ETag or checksum that could be recomputed, "+
 			"or metadata that the source withholds",
 			humanize.Comma(status.UncheckedVersions))},
@@ -109,18 +109,18 @@ func TabulateDifferences(differences []importer.Difference) Table {
 	return table
 }
 
-func describeSource(survey importer.Survey) Figure {
-	return Figure{"Source", fmt.Sprintf("%s keys; %s versions, of which %s markers; %s", humanize.Comma(survey.Keys),
+func describeSource(survey importer.Survey) Statistic {
+	return Statistic{"Source", fmt.Sprintf("%s keys; %s versions, of which %s markers; %s", humanize.Comma(survey.Keys),
 		humanize.Comma(survey.Versions), humanize.Comma(survey.Markers), FormatBytes(survey.Bytes))}
 }
 
-// ListComparisonFigures returns the counts of a comparison.
-func ListComparisonFigures(found importer.Comparison) []Figure {
+// ListComparisonStatistics returns the counts of a comparison.
+func ListComparisonStatistics(found importer.Comparison) []Statistic {
 	extent := "its first"
 	if found.ObjectListing.HasEnded {
 		extent = "its"
 	}
-	return []Figure{
+	return []Statistic{
 		describeSource(found.Survey),
 		{"Bucket", fmt.Sprintf("%s imported versions, and %s written since the import",
 			humanize.Comma(found.ImportedVersions), humanize.Comma(found.LocalVersions))},
@@ -134,9 +134,9 @@ func ListComparisonFigures(found importer.Comparison) []Figure {
 	}
 }
 
-// ListSurveyFigures returns what a dry run has found.
-func ListSurveyFigures(survey importer.Comparison) []Figure {
-	figures := []Figure{
+// ListSurveyStatistics returns what a dry run has found.
+func ListSurveyStatistics(survey importer.Comparison) []Statistic {
+	statistics := []Statistic{
 		describeSource(survey.Survey),
 		{"Changes", fmt.Sprintf("%s to copy, %s to update, %s to delete", humanize.Comma(survey.MissingVersions),
 			humanize.Comma(survey.DifferentVersions), humanize.Comma(survey.ExtraVersions))},
@@ -147,8 +147,8 @@ func ListSurveyFigures(survey importer.Comparison) []Figure {
 	}
 	for _, class := range slices.Sorted(maps.Keys(survey.StorageClasses)) {
 		total := survey.StorageClasses[class]
-		figures = append(figures, Figure{"Storage class",
+		statistics = append(statistics, Statistic{"Storage class",
 			fmt.Sprintf("%s: %s versions, %s", class, humanize.Comma(total.Versions), FormatBytes(total.Bytes))})
 	}
-	return figures
+	return statistics
 }

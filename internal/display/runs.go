@@ -33,9 +33,9 @@ func FormatETA(run control.RunStatus) string {
 	return FormatSeconds(*run.ETASeconds)
 }
 
-// ListRunFigures returns a run's progress.
-func ListRunFigures(run control.RunStatus) []Figure {
-	figures := []Figure{
+// ListRunStatistics returns a run's progress.
+func ListRunStatistics(run control.RunStatus) []Statistic {
+	statistics := []Statistic{
 		{"Versions", fmt.Sprintf("%s of %s moved, %s deleted by clients, %s failed", humanize.Comma(run.MovedVersions),
 			humanize.Comma(run.TotalVersions), humanize.Comma(run.DeletedVersions), humanize.Comma(run.FailedVersions))},
 		{"Bytes", fmt.Sprintf("%s of %s moved", FormatBytes(run.MovedBytes), FormatBytes(run.TotalBytes))},
@@ -44,23 +44,23 @@ func ListRunFigures(run control.RunStatus) []Figure {
 		{"Elapsed", FormatSeconds(run.ElapsedSeconds)},
 	}
 	if run.WaitingVersions > 0 {
-		figures[0].Value += fmt.Sprintf(", %s waiting", humanize.Comma(run.WaitingVersions))
+		statistics[0].Value += fmt.Sprintf(", %s waiting", humanize.Comma(run.WaitingVersions))
 	}
 	if run.IsActive() {
-		figures = append(figures, Figure{"ETA", FormatETA(run)})
+		statistics = append(statistics, Statistic{"ETA", FormatETA(run)})
 	}
-	return figures
+	return statistics
 }
 
 // RunReport is the account of a run, with the earlier decommission runs of its pool.
 // Its sentences stay true whatever later runs do.
 type RunReport struct {
-	Title   string   `json:"title"`
-	Times   []string `json:"times"`
-	Account Table    `json:"account"`
-	Runs    *Table   `json:"runs"` // nil unless Account sums several runs
-	Figures []Figure `json:"figures"`
-	Verdict []string `json:"verdict"`
+	Title      string      `json:"title"`
+	Times      []string    `json:"times"`
+	Account    Table       `json:"account"`
+	Runs       *Table      `json:"runs"` // nil unless Account sums several runs
+	Statistics []Statistic `json:"figures"`
+	Verdict    []string    `json:"verdict"`
 }
 
 // DescribeRunReport returns the report of a run.
@@ -74,9 +74,9 @@ func DescribeRunReport(run control.RunStatus) RunReport {
 		Times: []string{fmt.Sprintf("Started %s by %s", FormatTime(run.StartTime), run.StartedBy)},
 		Account: newTable(Column{"", ColumnName}, Column{"Versions", ColumnNumber}, Column{"Markers", ColumnNumber},
 			Column{"Tiered", ColumnNumber}, Column{"Bytes", ColumnNumber}),
-		Figures: []Figure{{"Failed versions", humanize.Comma(run.FailedVersions)},
+		Statistics: []Statistic{{"Failed versions", humanize.Comma(run.FailedVersions)},
 			{"Digest by sources", account.SourceDigest}, {"Digest by targets", account.TargetDigest}},
-		Verdict: describeVerdict(run, account.Balanced),
+		Verdict: describeOutcome(run, account.Balanced),
 	}
 	if !run.IsActive() {
 		report.Times = append(report.Times, fmt.Sprintf("Ended   %s by %s", FormatTime(run.EndTime), run.EndedBy))
@@ -116,7 +116,7 @@ func tabulateDrainRuns(runs []control.DrainRun) Table {
 	return table
 }
 
-func describeVerdict(run control.RunStatus, isBalanced bool) []string {
+func describeOutcome(run control.RunStatus, isBalanced bool) []string {
 	sentences := []string{"The account does NOT balance."}
 	if isBalanced {
 		sentences[0] = "The account balances: every sealed version is accounted for, and the digests match."

@@ -24,8 +24,8 @@ type Table struct {
 	Rows    [][]string `json:"rows"`
 }
 
-// Figure is one labelled value.
-type Figure struct {
+// Statistic is one labelled value.
+type Statistic struct {
 	Label string `json:"label"`
 	Value string `json:"value"`
 }

@@ -57,8 +57,8 @@ type memberHealth struct {
 	probeTime  time.Time     // when the last probe ended
 	probeDone  chan struct{} // set while a probe runs
 	penaltyEnd time.Time
-	// silenceTime is when the member became unresponsive, or zero while it responds.
-	silenceTime time.Time
+	// unresponsiveSince is when the member became unresponsive, or zero while it responds.
+	unresponsiveSince time.Time
 }
 
 func (h *memberHealth) suspendStaging() {
@@ -73,9 +73,9 @@ func (s *setClient) markDown(member uint8, cause error, penalty time.Duration) {
 	health.probeTime = time.Now()
 	if penalty > 0 {
 		health.penaltyEnd = time.Now().Add(penalty)
-	} else if health.silenceTime.IsZero() {
-		health.silenceTime = time.Now()
-		health.journalFill.Store(int32(protocol.JournalHasRoom))
+	} else if health.unresponsiveSince.IsZero() {
+		health.unresponsiveSince = time.Now()
+		health.journalFill.Store(int32(protocol.JournalHasSpace))
 		health.isJournalFilling.Store(false)
 	}
 	if !health.isDown.Swap(true) {
@@ -146,18 +146,18 @@ func (s *setClient) isUnresponsive(member uint8) bool {
 	health := &s.health[member]
 	health.mutex.Lock()
 	defer health.mutex.Unlock()
-	return !health.silenceTime.IsZero()
+	return !health.unresponsiveSince.IsZero()
 }
 
-// getSilence returns for how long member has been unresponsive.
-func (s *setClient) getSilence(member uint8) time.Duration {
+// getUnresponsiveTime returns for how long member has been unresponsive.
+func (s *setClient) getUnresponsiveTime(member uint8) time.Duration {
 	health := &s.health[member]
 	health.mutex.Lock()
 	defer health.mutex.Unlock()
-	if health.silenceTime.IsZero() {
+	if health.unresponsiveSince.IsZero() {
 		return 0
 	}
-	return time.Since(health.silenceTime)
+	return time.Since(health.unresponsiveSince)
 }
 
 // getJournalFill returns the fill of the fullest member's journal.
@@ -171,7 +171,7 @@ func (s *setClient) getJournalFill() (fill protocol.JournalFill) {
 func (s *setClient) getFillingMembers() (members MemberSet) {
 	for member := range s.health {
 		if health := &s.health[member]; health.isJournalFilling.Load() ||
-			protocol.JournalFill(health.journalFill.Load()) != protocol.JournalHasRoom {
+			protocol.JournalFill(health.journalFill.Load()) != protocol.JournalHasSpace {
 			members.Add(member)
 		}
 	}
@@ -228,11 +228,11 @@ func (s *setClient) callProbe(member uint8) ([]byte, error) {
 	// Counting intervals keeps a pause of this process from counting against every member.
 	defer time.AfterFunc(probeInterval, func() {
 		defer cancel()
-		for silence := probeInterval; ; silence += probeInterval {
+		for unansweredTime := probeInterval; ; unansweredTime += probeInterval {
 			if count := replyCount.Load(); count != previousCount {
-				previousCount, silence = count, 0
+				previousCount, unansweredTime = count, 0
 			}
-			if silence >= probeTimeout || wait.Sleep(ctx, probeInterval) != nil {
+			if unansweredTime >= probeTimeout || wait.Sleep(ctx, probeInterval) != nil {
 				return
 			}
 		}
@@ -261,7 +261,7 @@ func (s *setClient) runProbe(member uint8) {
 		health.journalFill.Store(int32(reader.Byte()))
 		health.isSSDUnusable.Store(reader.Len() > 0 && reader.Bool()) // Format version 2 omits and ignores it.
 		health.isJournalFilling.Store(reader.Len() > 0 && reader.Bool())
-		health.silenceTime = time.Time{}
+		health.unresponsiveSince = time.Time{}
 		if time.Duration(writeAge) >= stagingPenalty { // The write that began the penalty has still not ended.
 			health.suspendStaging()
 		}

@@ -169,7 +169,7 @@ func TestDelegateThatIsCutOffLosesNothing(t *testing.T) {
 			return nil
 		})
 		leader.CloseExtents(testSet, 0, location[0].Extent)
-		time.Sleep(maxMemberSilence)
+		time.Sleep(maxUnresponsiveTime)
 		require.True(t, c.registry.listExtents()[0].Closed)
 		require.NotZero(t, sumFileBytes(t, c.ssds, stagingName), "the journals must keep the tail")
 		c.requireBodies(c.reader)
@@ -315,7 +315,7 @@ func TestDeferredTailGoesToRepairWhenAHolderIsLost(t *testing.T) {
 		require.True(t, c.packer.backgroundFlushMemory.TryAcquire(maxStripeWriteBytes))
 		c.view.setAssignments(clustermap.Assignment{Slots: allSlots, Owner: testSet + 1})
 		c.Crash(getAddress(1))
-		time.Sleep(2 * maxMemberSilence)
+		time.Sleep(2 * maxUnresponsiveTime)
 		open := slices.DeleteFunc(c.registry.listExtents(), func(descriptor Descriptor) bool { return descriptor.Closed })
 		require.Len(t, open, maxBackgroundFlushes)
 	})

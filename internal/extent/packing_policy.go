@@ -43,8 +43,8 @@ const (
 	minDrainedBytes = 1 << 20
 	// maxStagingWait is how long a body waits for room in the journals. It covers the draining of a few extents.
 	maxStagingWait = 5 * time.Second
-	// maxMemberSilence is how long staged bytes wait for an unresponsive member before repair protects them again.
-	maxMemberSilence = 10 * time.Second
+	// maxUnresponsiveTime is how long staged bytes wait for an unresponsive member before repair protects them again.
+	maxUnresponsiveTime = 10 * time.Second
 )
 
 // packingPolicy holds the sizes and times in which the shared extents of one class of bodies differ.

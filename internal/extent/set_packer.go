@@ -375,14 +375,14 @@ func (p *setPacker) watchMembers() {
 		switch {
 		case extent.extentHandle == nil:
 		case extent.hasLostMember():
-			extent.recordFailure(fmt.Errorf("%w: a member has not responded for %v", ErrUnavailable, maxMemberSilence))
+			extent.recordFailure(fmt.Errorf("%w: a member has not responded for %v", ErrUnavailable, maxUnresponsiveTime))
 			extent.advance()
 		case isStagingFull && extent.acknowledged > 0:
 			extent.retire()
 		}
 	}
 	if longest := p.findDrainedExtent(); longest != nil && longest.acknowledged-longest.flushed >= minDrainedBytes &&
-		p.set.getJournalFill() != protocol.JournalHasRoom {
+		p.set.getJournalFill() != protocol.JournalHasSpace {
 		longest.retire()
 	}
 }

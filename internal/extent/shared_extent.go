@@ -93,9 +93,9 @@ func (e *sharedExtent) isObsolete() bool {
 
 // hasLostMember reports whether a member that has a piece or a shard of the extent has stopped responding.
 func (e *sharedExtent) hasLostMember() bool {
-	return time.Since(e.openTime) > maxMemberSilence &&
+	return time.Since(e.openTime) > maxUnresponsiveTime &&
 		slices.ContainsFunc((e.holders|NewMemberSet(e.Members)).ListMembers(), func(member int) bool {
-			return e.set.getSilence(uint8(member)) > maxMemberSilence
+			return e.set.getUnresponsiveTime(uint8(member)) > maxUnresponsiveTime
 		})
 }
 

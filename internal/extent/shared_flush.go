@@ -65,7 +65,7 @@ func (e *sharedExtent) startDueFlush() {
 // needsPromotion reports whether clients or a shutdown are about to wait for any stripes. Until then, writing
 // them is background work.
 func (p *setPacker) needsPromotion() bool {
-	return !p.policy.isStaged || isDone(p.closing) || p.set.getJournalFill() != protocol.JournalHasRoom ||
+	return !p.policy.isStaged || isDone(p.closing) || p.set.getJournalFill() != protocol.JournalHasSpace ||
 		p.getBacklogBytes() > maxBacklogBytes/2
 }
 

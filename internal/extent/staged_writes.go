@@ -40,9 +40,9 @@ func (s *setClient) hasStagingRoom(member uint8) bool {
 	return s.isWritable(member)
 }
 
-// selectStagingMembers bypasses up to m members that lack room. Beyond that hasRoom
+// selectStagingMembers bypasses up to m members that lack room. Beyond that hasSpace
 // is false, and it includes them: fewer members would each have to store more.
-func (s *setClient) selectStagingMembers() (members []uint8, hasRoom bool) {
+func (s *setClient) selectStagingMembers() (members []uint8, hasSpace bool) {
 	working := slices.DeleteFunc(s.listMembers(), func(member uint8) bool { return !s.canStage(member) })
 	members = slices.DeleteFunc(slices.Clone(working), func(member uint8) bool { return !s.hasStagingRoom(member) })
 	switch {
@@ -65,8 +65,8 @@ func (s *setClient) stageFragments(
 	var noSpaceErr error // It explains more than a journal that the earlier attempts have filled.
 	for failures := 0; failures <= maxFailovers; failures++ {
 		awaitFailoverDelay(ctx, failures)
-		members, hasRoom := s.selectStagingMembers()
-		if !hasRoom && err != nil {
+		members, hasSpace := s.selectStagingMembers()
+		if !hasSpace && err != nil {
 			break
 		}
 		dataPieces, err = s.sendPieces(ctx, id, fragments, members)

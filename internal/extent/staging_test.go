@@ -187,7 +187,7 @@ func TestStagedBytesRegainFullProtectionWhileAHolderStaysDown(t *testing.T) {
 	runStagedCluster(t, 4, 2, func(t *testing.T, c *testCluster) {
 		c.packMixedBodies()
 		c.Crash(getAddress(0))
-		time.Sleep(maxMemberSilence + 3*memberWatchInterval)
+		time.Sleep(maxUnresponsiveTime + 3*memberWatchInterval)
 		for _, descriptor := range c.registry.listExtents() {
 			require.True(t, descriptor.Closed, "the writer hands the extent to repair")
 		}

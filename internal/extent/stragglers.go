@@ -21,8 +21,8 @@ const (
 type stragglerPolicy struct {
 	// stallTime is how long a write of its drive may take.
 	stallTime time.Duration
-	// maxSilence, if not 0, is how long it may fail its probes. Otherwise it is given up as soon as it is avoided.
-	maxSilence time.Duration
+	// maxIdleTime, if not 0, is how long it may fail its probes. Otherwise it is given up as soon as it is avoided.
+	maxIdleTime time.Duration
 	// isJournalWrite means that a slow member is avoided only for staging. Its hard disk may be merely busy.
 	isJournalWrite bool
 }
@@ -32,7 +32,7 @@ var (
 	journalWritePolicy = stragglerPolicy{stallTime: minStallTime, isJournalWrite: true}
 	longWritePolicy    = stragglerPolicy{stallTime: longStallTime}
 	// No client waits for staged stripes, and giving up makes repair read and write the whole tail.
-	stagedStripePolicy = stragglerPolicy{stallTime: longStallTime, maxSilence: longStallTime}
+	stagedStripePolicy = stragglerPolicy{stallTime: longStallTime, maxIdleTime: longStallTime}
 )
 
 type shardResult struct {
@@ -99,7 +99,7 @@ func (s *setClient) checkStragglers(
 			} else {
 				s.markDown(member, failure, slowPenalty)
 			}
-		} else if health.isDown.Load() && s.getSilence(member) >= policy.maxSilence &&
+		} else if health.isDown.Load() && s.getUnresponsiveTime(member) >= policy.maxIdleTime &&
 			s.countDownMembers() <= s.parityShards {
 			failure = fmt.Errorf("member %d of set %d does not respond", member, s.id)
 		}

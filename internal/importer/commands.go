@@ -257,8 +257,8 @@ func (s *Service) fenceCompletedPass(ctx context.Context, name string) (control.
 		if found.Bucket == nil || found.Bucket.Import == nil {
 			return found, newNoImportError(name)
 		}
-		if obstacle := describeImport(found.Bucket, found.Progress).Obstacle; obstacle != "" {
-			return found, fmt.Errorf("the import of bucket %s cannot be finished: %s", name, obstacle)
+		if refusalReason := describeImport(found.Bucket, found.Progress).RefusalReason; refusalReason != "" {
+			return found, fmt.Errorf("the import of bucket %s cannot be finished: %s", name, refusalReason)
 		}
 		if found.Bucket.GetActivePass() == 0 {
 			return found, nil

@@ -42,9 +42,9 @@ type Status struct {
 	ElapsedSeconds    float64   `json:"elapsed_seconds"`
 	EndTime           time.Time `json:"end_time,omitzero"` // of the import
 	CanFinish         bool      `json:"can_finish"`
-	// Obstacle says why the import cannot be finished, and what to do.
-	Obstacle string                     `json:"obstacle,omitempty"`
-	Failures []clustermap.ImportFailure `json:"failures,omitempty"`
+	// RefusalReason says why the import cannot be finished, and what to do.
+	RefusalReason string                     `json:"obstacle,omitempty"`
+	Failures      []clustermap.ImportFailure `json:"failures,omitempty"`
 }
 
 // IsActive reports whether the pass is still working.
@@ -100,12 +100,12 @@ func describeImport(bucket *clustermap.Bucket, checkpoint clustermap.ImportProgr
 		status.VersionsPerSecond = float64(status.Versions) / status.ElapsedSeconds
 		status.BytesPerSecond = float64(status.CopiedBytes) / status.ElapsedSeconds
 	}
-	status.Obstacle = status.findObstacle()
-	status.CanFinish = status.Obstacle == "" && status.State == control.RunCompleted
+	status.RefusalReason = status.findRefusalReason()
+	status.CanFinish = status.RefusalReason == "" && status.State == control.RunCompleted
 	return status
 }
 
-func (s *Status) findObstacle() string {
+func (s *Status) findRefusalReason() string {
 	nextPass := fmt.Sprintf("run `poolstore import start %s`", s.Bucket)
 	switch {
 	case s.State == StateFinished:

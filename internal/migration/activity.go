@@ -10,24 +10,24 @@ import (
 	"github.com/poolstore/poolstore/internal/record"
 )
 
-// blockage is what waits because of overdue tasks: all that is left for a target that has taken
+// blockedWork is what waits because of overdue tasks: all that is left for a target that has taken
 // nothing within the deadline, and otherwise only the tasks' own records.
-type blockage struct {
+type blockedWork struct {
 	isOverdue bool
-	targets   map[*target]verdict
-	batches   map[*batch]verdict
+	targets   map[*target]moveFailure
+	batches   map[*batch]moveFailure
 }
 
-func (k *taskTracker) findBlockage() blockage {
+func (k *taskTracker) findBlockedWork() blockedWork {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
-	found := blockage{targets: map[*target]verdict{}, batches: map[*batch]verdict{}}
+	found := blockedWork{targets: map[*target]moveFailure{}, batches: map[*batch]moveFailure{}}
 	for t := range k.tasks {
 		if !t.isOverdue() {
 			continue
 		}
 		found.isOverdue = true
-		cause := newVerdict(clustermap.FailureWaiting,
+		cause := newMoveFailure(clustermap.FailureWaiting,
 			fmt.Errorf("no progress for %v, and retries continue: %w", clustermap.ProgressDeadline, t.lastError))
 		if time.Since(k.progressTimes[t.Target]) >= clustermap.ProgressDeadline {
 			found.targets[t.target] = cause
@@ -70,7 +70,7 @@ func (k *taskTracker) sumCopiedBytes() map[clustermap.SetID]int64 {
 
 // GetActivity implements catalogserver.WalkObserver.
 func (w *walk) GetActivity() clustermap.WalkActivity {
-	blocked, copiedBytes := w.tasks.findBlockage(), w.tasks.sumCopiedBytes()
+	blocked, copiedBytes := w.tasks.findBlockedWork(), w.tasks.sumCopiedBytes()
 	activity := clustermap.WalkActivity{StallReason: w.tasks.describeStall(), IsOverdue: blocked.isOverdue}
 	for _, t := range w.targets {
 		activity.CopiedBytes += copiedBytes[t.id]
@@ -86,10 +86,10 @@ func (w *walk) GetActivity() clustermap.WalkActivity {
 
 // ListWaitingSpans implements catalogserver.WalkObserver.
 func (w *walk) ListWaitingSpans() []catalog.FailedSpan {
-	return w.listBlockedSpans(w.tasks.findBlockage())
+	return w.listBlockedSpans(w.tasks.findBlockedWork())
 }
 
-func (w *walk) listBlockedSpans(blocked blockage) (spans []catalog.FailedSpan) {
+func (w *walk) listBlockedSpans(blocked blockedWork) (spans []catalog.FailedSpan) {
 	for t, cause := range blocked.targets {
 		for _, r := range t.ranges {
 			if count := w.set.CountRecords(r.Slots) - r.failedCount.Load(); count > 0 && !r.isFinished.Load() {

@@ -46,9 +46,9 @@ func (l batchLimit) needsSegments(bodyBytes int64) bool {
 	return bodyBytes > l.segmentBytes+l.segmentBytes/2
 }
 
-// hasRoom reports whether a batch of size, which is not empty, takes the next record.
+// hasSpace reports whether a batch of size, which is not empty, takes the next record.
 // A body that needs segments is alone in its batch.
-func (l batchLimit) hasRoom(size batchSize, next recordSize) bool {
+func (l batchLimit) hasSpace(size batchSize, next recordSize) bool {
 	return size.work.Records < l.records && size.encodedBytes < maxBatchEncodedBytes &&
 		size.work.Bytes+next.bodyBytes/2 < l.bytes && l.limiter.EstimateDuration(size.work) < l.duration &&
 		!l.needsSegments(next.bodyBytes) && !l.needsSegments(size.getBodyBytes())
@@ -90,10 +90,10 @@ func (b *batch) addRecord(key record.Key, value record.Value, size recordSize) {
 	b.add(size)
 }
 
-// readBatch reads the range's records in (after, through] while hasRoom, if not nil, returns true.
+// readBatch reads the range's records in (after, through] while hasSpace, if not nil, returns true.
 // A nil key is no bound. It returns nil if there is no such record.
 func readBatch(
-	set *catalogserver.Set, fence catalog.Fence, after, through record.Key, hasRoom func(batchSize, recordSize) bool,
+	set *catalogserver.Set, fence catalog.Fence, after, through record.Key, hasSpace func(batchSize, recordSize) bool,
 ) (*batch, error) {
 	b := &batch{batchHeader: batchHeader{fence, false, record.PartitionSlots}, after: after}
 	err := set.ScanRecords(fence.Slots, after, func(key record.Key, value record.Value) bool {
@@ -101,7 +101,7 @@ func readBatch(
 			return false
 		}
 		size := measureRecord(key, value)
-		if b.first != nil && hasRoom != nil && !hasRoom(b.batchSize, size) {
+		if b.first != nil && hasSpace != nil && !hasSpace(b.batchSize, size) {
 			return false
 		}
 		b.addRecord(key, value, size)
@@ -161,7 +161,7 @@ func (b *batch) decodeEntries() ([]catalog.WalkEntry, error) {
 }
 
 // listSpans returns the spans that cover exactly the records of b.
-func (b *batch) listSpans(cause verdict) (spans []catalog.FailedSpan) {
+func (b *batch) listSpans(cause moveFailure) (spans []catalog.FailedSpan) {
 	if !b.isScattered {
 		return []catalog.FailedSpan{cause.newSpan(b.fence, b.first, b.last, int(b.work.Records))}
 	}

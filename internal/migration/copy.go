@@ -33,8 +33,8 @@ type copier struct {
 	location record.Location // of the concatenated ranges on the target
 	crcs     []uint64        // of each range, computed from the buffers that were written
 	// The copy of a range must not be referenced if unreadable has its index, or mismatch is set.
-	unreadable map[int]verdict
-	mismatch   verdict
+	unreadable map[int]moveFailure
+	mismatch   moveFailure
 }
 
 // readBuffer is one read of the source.
@@ -51,7 +51,7 @@ func (w *worker) newCopier(
 		worker: w, source: fence.Source.Set, ranges: ranges, order: sortByPosition(ranges), isStream: isStream,
 		fixedRate: w.config.View.GetSettings().Throttle.BytesPerSecond,
 		writer:    w.config.Extents.NewWriter(ctx, fence.Target, slots, ranges.Size()),
-		crcs:      make([]uint64, len(ranges)), unreadable: map[int]verdict{},
+		crcs:      make([]uint64, len(ranges)), unreadable: map[int]moveFailure{},
 	}
 }
 
@@ -97,7 +97,7 @@ func (c *copier) copyAndVerify(ctx context.Context, bodyCount int) error {
 	copyTime, startTime := time.Since(startTime), time.Now()
 	err := c.writer.Verify()
 	if errors.Is(err, extent.ErrVerificationFailed) && !errors.Is(err, extent.ErrShardLost) {
-		c.mismatch = newVerdict(clustermap.FailureUnverified, err)
+		c.mismatch = newMoveFailure(clustermap.FailureUnverified, err)
 	} else if err != nil {
 		return fmt.Errorf("verify bodies: %w", err)
 	}
@@ -109,7 +109,7 @@ func (c *copier) copyAndVerify(ctx context.Context, bodyCount int) error {
 }
 
 // joinResults returns the CRC of the ranges in [start, end), or why their copy must not be referenced.
-func (c *copier) joinResults(start, end int) (crc uint64, failure verdict) {
+func (c *copier) joinResults(start, end int) (crc uint64, failure moveFailure) {
 	for i := start; i < end; i++ {
 		if i == start {
 			crc = c.crcs[i]
@@ -229,7 +229,7 @@ func (c *copier) writeBuffer(ctx context.Context, b readBuffer) error {
 		if err = fmt.Errorf("read source body: %w", err); !errors.Is(err, extent.ErrUnrecoverable) {
 			return err
 		}
-		c.unreadable[int(indexes[i])] = newVerdict(clustermap.FailureUnreadable, err)
+		c.unreadable[int(indexes[i])] = newMoveFailure(clustermap.FailureUnreadable, err)
 	}
 	for i, data := range b.IterateData() {
 		c.crcs[indexes[i]] = checksum.UpdateCRC64(c.crcs[indexes[i]], data)

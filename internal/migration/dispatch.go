@@ -60,7 +60,7 @@ func (w *walk) dispatchInKeyOrder(r *slotRange) error {
 		if isFirst {
 			limit.records = firstBatchRecords
 		}
-		b, err := readBatch(w.set, r.Fence, after, nil, limit.hasRoom)
+		b, err := readBatch(w.set, r.Fence, after, nil, limit.hasSpace)
 		if b == nil {
 			return err
 		}
@@ -92,7 +92,7 @@ func (w *walk) dispatchInExtentOrder(r *slotRange) error {
 		} else {
 			limit.bytes += limit.bytes / 2
 		}
-		b, err := scanner.cutBatch(w.ctx, limit.hasRoom)
+		b, err := scanner.cutBatch(w.ctx, limit.hasSpace)
 		if b == nil {
 			return err
 		}

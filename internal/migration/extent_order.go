@@ -74,9 +74,9 @@ type extentOrderScanner struct {
 	isLast  bool          // no record follows pending
 }
 
-// cutBatch returns the next records, while hasRoom returns true, or nil after the last.
+// cutBatch returns the next records, while hasSpace returns true, or nil after the last.
 func (s *extentOrderScanner) cutBatch(
-	ctx context.Context, hasRoom func(batchSize, recordSize) bool,
+	ctx context.Context, hasSpace func(batchSize, recordSize) bool,
 ) (b *batch, err error) {
 	for b == nil && err == nil {
 		if len(s.pending) == 0 && !s.isLast {
@@ -87,7 +87,7 @@ func (s *extentOrderScanner) cutBatch(
 		}
 		var keys []record.Key
 		var size batchSize
-		for len(s.pending) > 0 && (len(keys) == 0 || hasRoom(size, s.pending[0].size)) {
+		for len(s.pending) > 0 && (len(keys) == 0 || hasSpace(size, s.pending[0].size)) {
 			s.cursor, s.pending = s.pending[0], s.pending[1:]
 			keys = append(keys, s.cursor.key)
 			size.add(s.cursor.size)

@@ -22,8 +22,8 @@ import (
 type mover struct {
 	*worker
 	batchHeader
-	entries  []catalog.WalkEntry
-	verdicts []verdict // for each entry
+	entries      []catalog.WalkEntry
+	moveFailures []moveFailure // for each entry
 	// The verified copy of the body of entry i is at bodyOffsets[i] of copied.
 	copied      record.Location
 	bodyOffsets []int64
@@ -50,7 +50,7 @@ func (s *Service) newMover(
 ) *mover {
 	return &mover{
 		worker: &worker{Service: s, leader: leader, attempt: attempt}, batchHeader: header, entries: entries,
-		verdicts: make([]verdict, len(entries)), bodyOffsets: make([]int64, len(entries)),
+		moveFailures: make([]moveFailure, len(entries)), bodyOffsets: make([]int64, len(entries)),
 	}
 }
 
@@ -99,7 +99,7 @@ func (m *mover) groupBodies() (groups []*bodyGroup) {
 	for i := range m.entries {
 		entry := &m.entries[i]
 		location = entry.Value.AppendRanges(location[:0])
-		if m.verdicts[i] = checkSourceRecord(entry.Value, location); len(location) == 0 || m.verdicts[i].isFailure() {
+		if m.moveFailures[i] = checkSourceRecord(entry.Value, location); len(location) == 0 || m.moveFailures[i].isFailure() {
 			continue
 		}
 		index := int(entry.Value.Slot()) % record.PartitionSlots / m.groupSlots
@@ -137,7 +137,7 @@ func (m *mover) checkBodies(g *bodyGroup) {
 		if !failure.isFailure() {
 			failure = checkBodyCRC(*body.value, crc)
 		}
-		m.verdicts[body.entryIndex], m.bodyOffsets[body.entryIndex] = failure, offset
+		m.moveFailures[body.entryIndex], m.bodyOffsets[body.entryIndex] = failure, offset
 		start, offset = start+int(body.rangeCount), offset+body.value.Size()
 	}
 }
@@ -181,9 +181,9 @@ func (m *mover) commitSpan(ctx context.Context, start, end int) error {
 	startTime = time.Now()
 	receipts := make([]catalog.Receipt, end-start) // an entry that was not imported keeps the zero receipt
 	for i := start; i < end; i++ {
-		if !m.verdicts[i].isFailure() {
+		if !m.moveFailures[i].isFailure() {
 			receipts[i-start], imported = imported[0], imported[1:]
-			m.verdicts[i] = newVerdict(clustermap.FailureUnverified, receipts[i-start].CheckCovers(&m.entries[i]))
+			m.moveFailures[i] = newMoveFailure(clustermap.FailureUnverified, receipts[i-start].CheckCovers(&m.entries[i]))
 		}
 	}
 	if err := m.acceptDeletedFailures(ctx, start, receipts); err != nil {
@@ -222,7 +222,7 @@ func (m *mover) relocateEntries(start, end int) []catalog.WalkEntry {
 	arena := make([]byte, 0, min((end-start)*(len(m.entries[start].Value.Bytes())+32), maxEntryBytes))
 	var location record.Location
 	for i := start; i < end; i++ {
-		if m.verdicts[i].isFailure() {
+		if m.moveFailures[i].isFailure() {
 			continue
 		}
 		entry := m.entries[i]
@@ -238,8 +238,8 @@ func (m *mover) relocateEntries(start, end int) []catalog.WalkEntry {
 // acceptDeletedFailures clears the failure of each entry that a client has deleted,
 // so that deleting an unreadable version lets the next run complete.
 func (m *mover) acceptDeletedFailures(ctx context.Context, start int, receipts []catalog.Receipt) error {
-	verdicts := m.verdicts[start : start+len(receipts)]
-	if !slices.ContainsFunc(verdicts, verdict.isFailure) {
+	moveFailures := m.moveFailures[start : start+len(receipts)]
+	if !slices.ContainsFunc(moveFailures, moveFailure.isFailure) {
 		return nil
 	}
 	current, err := m.config.Catalog.ReadReceipts(ctx, m.fence, m.entries[start:start+len(receipts)])
@@ -248,7 +248,7 @@ func (m *mover) acceptDeletedFailures(ctx context.Context, start int, receipts [
 	}
 	for i := range current {
 		if current[i].IsTombstone() {
-			receipts[i], verdicts[i] = current[i], verdict{}
+			receipts[i], moveFailures[i] = current[i], moveFailure{}
 		}
 	}
 	return nil
@@ -256,10 +256,10 @@ func (m *mover) acceptDeletedFailures(ctx context.Context, start int, receipts [
 
 // listFailedSpans joins neighbouring entries that failed for one cause.
 func (m *mover) listFailedSpans() (spans []catalog.FailedSpan) {
-	for i, cause := range m.verdicts {
+	for i, cause := range m.moveFailures {
 		switch key := m.entries[i].Key; {
 		case !cause.isFailure():
-		case i > 0 && !m.isScattered && m.verdicts[i-1] == cause:
+		case i > 0 && !m.isScattered && m.moveFailures[i-1] == cause:
 			spans[len(spans)-1].Last = key
 			spans[len(spans)-1].RecordCount++
 		default:

@@ -79,11 +79,11 @@ func (r *reclaimer) reclaimDeleted(ctx context.Context) error {
 }
 
 func (r *reclaimer) reclaimRange(ctx context.Context, fence catalog.Fence) error {
-	hasRoom := func(size batchSize, _ recordSize) bool {
+	hasSpace := func(size batchSize, _ recordSize) bool {
 		return size.work.Records < maxEntryRecords && size.encodedBytes < maxEntryBytes
 	}
 	for after := record.Key(nil); ; {
-		b, err := readBatch(r.set, fence, after, nil, hasRoom)
+		b, err := readBatch(r.set, fence, after, nil, hasSpace)
 		if b == nil {
 			return err
 		}

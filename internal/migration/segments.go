@@ -24,7 +24,7 @@ type largeBody struct {
 	*walk
 	slotRange *slotRange
 	batch     *batch
-	failure   atomic.Pointer[verdict] // the first of any segment
+	failure   atomic.Pointer[moveFailure] // the first of any segment
 	// savedBytes is this body's part of taskTracker.segmentBytes.
 	savedBytes atomic.Int64
 }
@@ -94,20 +94,20 @@ func (l *largeBody) commitIfComplete(a *attempt) (gaps []byteSpan, failures []ca
 		return nil, nil, fmt.Errorf("list segments: %w", err)
 	}
 	m := l.newMover(l.config.Transport.GetNodeID(), a.id, a.batch.batchHeader, entries)
-	m.verdicts[0] = checkSourceRecord(value, value.Location())
+	m.moveFailures[0] = checkSourceRecord(value, value.Location())
 	if failure := l.failure.Load(); failure != nil {
-		m.verdicts[0] = *failure
+		m.moveFailures[0] = *failure
 	}
 	if progress.IsDeleted { // the mover confirms that with a receipt
-		m.verdicts[0] = verdict{clustermap.FailureUnverified, "target has no tombstone for a deleted version"}
+		m.moveFailures[0] = moveFailure{clustermap.FailureUnverified, "target has no tombstone for a deleted version"}
 	}
-	if !m.verdicts[0].isFailure() {
+	if !m.moveFailures[0].isFailure() {
 		var crc uint64
 		gaps, m.copied, crc = joinSegments(progress.Segments, value.Size())
 		if l.setSavedBytes(value.Size() - sumLengths(gaps)); len(gaps) > 0 {
 			return gaps, nil, nil
 		}
-		m.verdicts[0] = checkBodyCRC(value, crc)
+		m.moveFailures[0] = checkBodyCRC(value, crc)
 	}
 	if err := m.commitRecords(a.ctx); err != nil {
 		return nil, nil, err
@@ -172,7 +172,7 @@ func (l *largeBody) copySegment(a *attempt, span byteSpan) error {
 		Offset: span.offset, Ranges: entries[0].Value.Location().Slice(span.offset, span.length),
 	}
 	return l.callWorker(a, func(node clustermap.NodeID) error {
-		failure, err := rpc.CallJSON[verdict](a.ctx, l.config.Transport, node, rpc.ClassBulk, methodCopySegment,
+		failure, err := rpc.CallJSON[moveFailure](a.ctx, l.config.Transport, node, rpc.ClassBulk, methodCopySegment,
 			request)
 		if failure.isFailure() {
 			l.failure.CompareAndSwap(nil, &failure)
@@ -186,14 +186,14 @@ func (l *largeBody) copySegment(a *attempt, span byteSpan) error {
 
 func (s *Service) handleCopySegment(
 	ctx context.Context, from clustermap.NodeID, request segmentRequest,
-) (verdict, error) {
+) (moveFailure, error) {
 	w := &worker{Service: s, leader: from, attempt: request.Attempt}
 	c := w.newCopier(ctx, request.Fence, request.Slots, request.Ranges, true)
 	// The extents stay open, and so cannot be dropped, until the segment references them.
 	defer c.writer.Close()
 	c.addHint(request.Body.Key)
 	if err := c.copyAndVerify(ctx, 0); err != nil {
-		return verdict{}, err
+		return moveFailure{}, err
 	}
 	crc, failure := c.joinResults(0, len(request.Ranges))
 	if failure.isFailure() {
@@ -201,7 +201,7 @@ func (s *Service) handleCopySegment(
 	}
 	segment := catalog.Segment{Offset: request.Offset, CRC: crc, Location: c.location}
 	if err := s.config.Catalog.SaveSegment(ctx, request.Fence, request.Body, segment); err != nil {
-		return verdict{}, fmt.Errorf("save segment: %w", err)
+		return moveFailure{}, fmt.Errorf("save segment: %w", err)
 	}
-	return verdict{}, nil
+	return moveFailure{}, nil
 }

@@ -59,7 +59,7 @@ func TestOnlyNewWorkCountsAsProgress(t *testing.T) {
 				tracker.recordRequest(a, 1000+index*gainedBytes)()
 				tracker.recordFailure(a, errors.New("import failed"))
 			}
-			require.Equal(t, gainedBytes == 0, tracker.findBlockage().isOverdue)
+			require.Equal(t, gainedBytes == 0, tracker.findBlockedWork().isOverdue)
 		})
 	}
 }

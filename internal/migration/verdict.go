@@ -11,25 +11,25 @@ import (
 // maxCauseBytes bounds one row of the failure list.
 const maxCauseBytes = 300
 
-// verdict says why a record stays on its source. The zero value means that it may move.
-type verdict struct {
+// moveFailure says why a record stays on its source. The zero value means that it may move.
+type moveFailure struct {
 	Kind  clustermap.FailureKind
 	Cause string
 }
 
-var wrongChecksum = verdict{clustermap.FailureUnreadable, "source body does not match the checksum of its upload"}
+var wrongChecksum = moveFailure{clustermap.FailureUnreadable, "source body does not match the checksum of its upload"}
 
-func newVerdict(kind clustermap.FailureKind, cause error) verdict {
+func newMoveFailure(kind clustermap.FailureKind, cause error) moveFailure {
 	if cause == nil {
-		return verdict{}
+		return moveFailure{}
 	}
 	text := cause.Error()
-	return verdict{kind, text[:min(len(text), maxCauseBytes)]}
+	return moveFailure{kind, text[:min(len(text), maxCauseBytes)]}
 }
 
-func (v verdict) isFailure() bool { return v != verdict{} }
+func (v moveFailure) isFailure() bool { return v != moveFailure{} }
 
-func (v verdict) newSpan(fence catalog.Fence, first, last record.Key, recordCount int) catalog.FailedSpan {
+func (v moveFailure) newSpan(fence catalog.Fence, first, last record.Key, recordCount int) catalog.FailedSpan {
 	return catalog.FailedSpan{
 		Slots: fence.Slots, Target: fence.Target, First: first, Last: last, RecordCount: recordCount,
 		Kind: v.Kind, Cause: v.Cause,
@@ -37,7 +37,7 @@ func (v verdict) newSpan(fence catalog.Fence, first, last record.Key, recordCoun
 }
 
 // checkSourceRecord checks what can be checked without reading the body at location.
-func checkSourceRecord(value record.Value, location record.Location) verdict {
+func checkSourceRecord(value record.Value, location record.Location) moveFailure {
 	var cause error
 	switch {
 	case !value.IsIntact():
@@ -45,13 +45,13 @@ func checkSourceRecord(value record.Value, location record.Location) verdict {
 	case len(location) > 0 && location.Size() != value.Size():
 		cause = fmt.Errorf("source location has %d bytes and the version has %d", location.Size(), value.Size())
 	}
-	return newVerdict(clustermap.FailureUnreadable, cause)
+	return newMoveFailure(clustermap.FailureUnreadable, cause)
 }
 
 // checkBodyCRC compares the CRC of the copied bytes with the one that was computed at the upload.
-func checkBodyCRC(value record.Value, crc uint64) verdict {
+func checkBodyCRC(value record.Value, crc uint64) moveFailure {
 	if crc != value.DecodeSummary().BodyCRC {
 		return wrongChecksum
 	}
-	return verdict{}
+	return moveFailure{}
 }

@@ -118,7 +118,7 @@ func (p *rewritePlan) addSource(descriptor extent.Descriptor) {
 	p.needsScan = p.needsScan || descriptor.ListBytes == 0
 }
 
-func (p *rewritePlan) hasRoomFor(descriptor extent.Descriptor) bool {
+func (p *rewritePlan) hasSpaceFor(descriptor extent.Descriptor) bool {
 	return len(p.sources) == 0 || p.listBytes+descriptor.ListBytes <= extent.MaxMergedListBytes &&
 		p.liveBytes+descriptor.LiveBytes <= maxRewriteShards*int64(descriptor.Layout.DataShards)
 }
@@ -317,7 +317,7 @@ func groupExtents(
 	latest := map[clustermap.SlotRange]*rewritePlan{}
 	for _, descriptor := range required {
 		slots := getSlots(descriptor)
-		if latest[slots] == nil || !latest[slots].hasRoomFor(descriptor) {
+		if latest[slots] == nil || !latest[slots].hasSpaceFor(descriptor) {
 			latest[slots] = &rewritePlan{slots: slots}
 			plans = append(plans, latest[slots])
 		}
@@ -331,7 +331,7 @@ func groupExtents(
 		slots := getSlots(descriptor)
 		// A result that would be small itself takes small extents along, unless that would need a scan.
 		plan := latest[slots]
-		if plan != nil && !plan.isEfficient() && plan.hasRoomFor(descriptor) && (plan.needsScan || descriptor.ListBytes > 0) {
+		if plan != nil && !plan.isEfficient() && plan.hasSpaceFor(descriptor) && (plan.needsScan || descriptor.ListBytes > 0) {
 			plan.addSource(descriptor)
 		} else {
 			bySlots[slots] = append(bySlots[slots], descriptor)
@@ -351,7 +351,7 @@ func planMerges(slots clustermap.SlotRange, small []extent.Descriptor) (plans []
 		var best *rewritePlan
 		plan := rewritePlan{slots: slots}
 		for _, largest := range small {
-			if !plan.hasRoomFor(largest) {
+			if !plan.hasSpaceFor(largest) {
 				break
 			}
 			plan.addSource(largest)

@@ -130,9 +130,9 @@ func (c *rangeCopy) copyRanges(ctx context.Context, extents *extent.Client, writ
 	var streamOffset, consumed int64 // consumed counts the bytes of ranges[0] that were already read
 	for len(ranges) > 0 {
 		var parts, wholes []record.Range
-		for room := int64(len(buffer)); room > 0 && len(ranges) > 0; {
+		for freeBytes := int64(len(buffer)); freeBytes > 0 && len(ranges) > 0; {
 			whole := ranges[0]
-			length := min(whole.Length-consumed, room)
+			length := min(whole.Length-consumed, freeBytes)
 			parts, wholes = append(
 				parts,
 				record.Range{Extent: whole.Extent, Offset: whole.Offset + consumed, Length: length},
@@ -140,7 +140,7 @@ func (c *rangeCopy) copyRanges(ctx context.Context, extents *extent.Client, writ
 				wholes,
 				whole,
 			)
-			room, consumed = room-length, consumed+length
+			freeBytes, consumed = freeBytes-length, consumed+length
 			if consumed == whole.Length {
 				ranges, consumed = ranges[1:], 0
 			}

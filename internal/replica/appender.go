@@ -73,7 +73,7 @@ func (a *appender) performWrite(write *logWrite) (err error) {
 	if write.hasFrame {
 		start := time.Now()
 		a.writer.segmentBytes = a.group.getSegmentBytes()
-		a.writer.isSpaceScarce = a.group.getLocalSpace().Level >= reserve.LevelScarce
+		a.writer.isSpaceCritical = a.group.getLocalSpace().Level >= reserve.LevelCritical
 		if write.locations, err = a.writer.writeFrame(&write.frame); err != nil {
 			return err
 		}

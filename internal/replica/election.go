@@ -52,7 +52,7 @@ func (l *raftLoop) receiveVoteRequest(m *raftpb.Message) {
 		}
 		return
 	}
-	if l.timer.isLeaderSilent(l.now) {
+	if l.timer.isLeaderUnresponsive(l.now) {
 		l.stepLocal(raftpb.MsgForgetLeader, 0)
 	}
 	if m.GetType() == raftpb.MsgVote && m.GetTerm() == l.state.term && l.raftState == raft.StateCandidate {

@@ -74,15 +74,15 @@ func (d logDirectory) readRange(segment uint64, offset int64, length int) (data 
 // and overwritten, because an fsync is cheapest when it changes no metadata. A
 // writer never continues a segment of an earlier process.
 type logWriter struct {
-	directory     logDirectory
-	segmentBytes  int64
-	segment       uint64
-	file          drive.File // nil until the first write
-	offset        int64
-	fileBytes     int64 // as opened or last filled
-	isSpaceScarce bool
-	spares        []uint64
-	buffer        []byte
+	directory       logDirectory
+	segmentBytes    int64
+	segment         uint64
+	file            drive.File // nil until the first write
+	offset          int64
+	fileBytes       int64 // as opened or last filled
+	isSpaceCritical bool
+	spares          []uint64
+	buffer          []byte
 }
 
 func (w *logWriter) writeFrame(f *frame) ([]entryLocation, error) {
@@ -116,7 +116,7 @@ func (w *logWriter) fillAhead() error {
 		return nil
 	}
 	fillBytes := drive.AlignDown(min(w.offset, w.segmentBytes-w.offset, maxFillBytes))
-	if w.isSpaceScarce || fillBytes <= 0 {
+	if w.isSpaceCritical || fillBytes <= 0 {
 		return nil
 	}
 	w.fileBytes = w.offset + fillBytes

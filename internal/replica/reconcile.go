@@ -32,17 +32,17 @@ func (s *supervisor) reconcileMembership(self report) {
 	for _, id := range responsive {
 		target.currentIDs[getNode(id)] = id
 	}
-	silent := slices.DeleteFunc(slices.Clone(nodes), func(node clustermap.NodeID) bool {
+	unresponsive := slices.DeleteFunc(slices.Clone(nodes), func(node clustermap.NodeID) bool {
 		return target.currentIDs[node] != 0
 	})
-	if len(silent) > 0 {
-		p := s.pollPeers(self, silent, 0)
+	if len(unresponsive) > 0 {
+		p := s.pollPeers(self, unresponsive, 0)
 		for node, r := range p.reports {
 			target.currentIDs[node] = r.ID
 		}
 		target.corruptNodes = p.corruptNodes
 	}
-	if nodes[0] == g.config.Node && len(silent) == 0 && len(self.Membership.Learners) == 0 &&
+	if nodes[0] == g.config.Node && len(unresponsive) == 0 && len(self.Membership.Learners) == 0 &&
 		len(self.Membership.Voters) == len(nodes) {
 		return
 	}

@@ -84,8 +84,8 @@ func (t *electionTimer) getTimeout() time.Duration {
 	return electionTimeout
 }
 
-// isLeaderSilent reports whether the replica should listen to candidates.
-func (t *electionTimer) isLeaderSilent(now time.Time) bool {
+// isLeaderUnresponsive reports whether the replica should listen to candidates.
+func (t *electionTimer) isLeaderUnresponsive(now time.Time) bool {
 	return now.Sub(t.leaderContactTime) > t.getTimeout()-candidateMargin
 }
 

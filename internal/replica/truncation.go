@@ -62,7 +62,7 @@ func (l *raftLoop) advanceTruncation() time.Time {
 		count, end := len(storage.segments), storage.getSegmentEnd(storage.segments[0])
 		isNeededByFollower := count <= laggingSegmentCount && end > l.followers.getReplicatedIndex(l.storage, l.now.Add(-laggingFollowerTimeout)) ||
 			count <= restoringSegmentCount && l.followers.isNeededAfterSnapshot(end, l.now)
-		if end > storage.appliedIndex || isNeededByFollower && level < reserve.LevelScarce {
+		if end > storage.appliedIndex || isNeededByFollower && level < reserve.LevelCritical {
 			break
 		}
 		if end > max(t.flushedIndex, bootstrapIndex) {

@@ -147,7 +147,7 @@ func (r *Reserve) Refill(demand Demand) error {
 		}
 	}
 	fileBytes := int64(drive.AlignUp(int(target/r.fileCount) + 1))
-	for (r.heldBytes < target || int64(len(r.files)) < r.fileCount) && free.hasRoomFor(fileBytes) {
+	for (r.heldBytes < target || int64(len(r.files)) < r.fileCount) && free.hasSpaceFor(fileBytes) {
 		err := r.addFile(fileBytes)
 		switch {
 		case IsNoSpace(err): // statfs does not show a quota
@@ -180,30 +180,30 @@ func measureFreeSpace(usage drive.Usage) freeSpace {
 	return free
 }
 
-func (f freeSpace) hasRoomFor(fileBytes int64) bool {
+func (f freeSpace) hasSpaceFor(fileBytes int64) bool {
 	return f.byteCount-fileBytes >= f.marginBytes && f.inodeCount > f.marginInodes
 }
 
 func (r *Reserve) classifySpace(free freeSpace, target int64, demand Demand) Space {
 	usableBytes, usableInodes := free.byteCount+r.heldBytes, free.inodeCount+int64(len(r.files))
-	roomBytes := usableBytes + demand.TransientBytes - target - free.marginBytes
+	spareBytes := usableBytes + demand.TransientBytes - target - free.marginBytes
 	if r.GetSpace().Level >= LevelFull {
-		roomBytes -= free.marginBytes / 2 // hysteresis
+		spareBytes -= free.marginBytes / 2 // hysteresis
 	}
 	wholeBytes := max(r.wholeBytes, min(demand.BaseBytes, target))
 	switch {
 	case usableBytes < min(finalBytes, wholeBytes/8) || usableInodes < r.fileCount/8:
 		return Space{Level: LevelExhausted}
 	case usableBytes+demand.TransientBytes < wholeBytes/2 || usableInodes < r.fileCount/2:
-		return Space{Level: LevelScarce}
-	case roomBytes < 0 || usableInodes <= r.fileCount+free.marginInodes:
+		return Space{Level: LevelCritical}
+	case spareBytes < 0 || usableInodes <= r.fileCount+free.marginInodes:
 		return Space{Level: LevelFull}
 	}
 	r.wholeBytes = r.heldBytes
-	if roomBytes < free.lowBytes || free.inodeCount < 4*free.marginInodes {
-		return Space{LevelLow, roomBytes}
+	if spareBytes < free.lowBytes || free.inodeCount < 4*free.marginInodes {
+		return Space{LevelLow, spareBytes}
 	}
-	return Space{LevelAmple, roomBytes}
+	return Space{LevelNormal, spareBytes}
 }
 
 func (r *Reserve) getPath(file heldFile) string {

@@ -42,7 +42,7 @@ func fillFromOutside(t *testing.T, filesystem drive.FS, freeBytes int64) {
 func TestLevelsFollowTheSpaceThatIsLeft(t *testing.T) {
 	filesystem := newSmallFS()
 	r := openFilled(t, filesystem)
-	require.Equal(t, LevelAmple, r.GetSpace().Level)
+	require.Equal(t, LevelNormal, r.GetSpace().Level)
 	require.InDelta(t, 32<<20, r.heldBytes, 1<<20)
 	fillFromOutside(t, filesystem, 200<<20)
 	require.NoError(t, r.Refill(testDemand))
@@ -56,11 +56,11 @@ func TestLevelsFollowTheSpaceThatIsLeft(t *testing.T) {
 		levels = append(levels, r.GetSpace().Level)
 	}
 	require.GreaterOrEqual(t, len(levels), 79, "writes get the whole reserve")
-	require.Equal(t, []Level{LevelFull, LevelScarce, LevelExhausted}, slices.Compact(levels))
+	require.Equal(t, []Level{LevelFull, LevelCritical, LevelExhausted}, slices.Compact(levels))
 
 	require.NoError(t, filesystem.Remove("filler"))
 	require.NoError(t, r.Refill(testDemand))
-	require.Equal(t, LevelAmple, r.GetSpace().Level)
+	require.Equal(t, LevelNormal, r.GetSpace().Level)
 }
 
 func TestReserveSurvivesARestartWithoutSpaceOrInodes(t *testing.T) {
@@ -93,8 +93,8 @@ func TestCompactionLeavesSpaceForTheLog(t *testing.T) {
 }
 
 func TestCombineVoters(t *testing.T) {
-	ample, low, full := Space{LevelAmple, 9 << 30}, Space{LevelLow, 1 << 30}, Space{Level: LevelFull}
-	scarce, exhausted := Space{Level: LevelScarce}, Space{Level: LevelExhausted}
+	ample, low, full := Space{LevelNormal, 9 << 30}, Space{LevelLow, 1 << 30}, Space{Level: LevelFull}
+	scarce, exhausted := Space{Level: LevelCritical}, Space{Level: LevelExhausted}
 	for name, test := range map[string]struct {
 		voters   []Space
 		expected Space
@@ -125,7 +125,7 @@ func TestCompactionThatTakesEveryInodeItMayLeavesDeletesAdmitted(t *testing.T) {
 		require.NoError(t, drive.WriteFile(r.GetFS(), fmt.Sprint("log-", index), 1, nil))
 	}
 	require.NoError(t, r.Refill(testDemand))
-	require.Equal(t, LevelScarce, r.GetSpace().Level)
+	require.Equal(t, LevelCritical, r.GetSpace().Level)
 }
 
 // noPreallocationFS is a filesystem without fallocate.

@@ -10,14 +10,14 @@ type Level uint8
 
 // The levels.
 const (
-	// LevelAmple admits everything.
-	LevelAmple Level = iota
+	// LevelNormal admits everything.
+	LevelNormal Level = iota
 	// LevelLow admits everything, but the filesystem is close to LevelFull.
 	LevelLow
 	// LevelFull refuses new data. Only the reserve and its margin are left.
 	LevelFull
-	// LevelScarce admits only what frees space. Half of the reserve is gone.
-	LevelScarce
+	// LevelCritical admits only what frees space. Half of the reserve is gone.
+	LevelCritical
 	// LevelExhausted refuses every client write. The rest is for restarts and elections.
 	LevelExhausted
 )
@@ -49,7 +49,7 @@ func CombineVoters(voters []Space, quorum int) Space {
 		return cmp.Or(cmp.Compare(a.Level, b.Level), cmp.Compare(b.AvailableBytes, a.AvailableBytes))
 	})
 	worstOfQuorum, worst := voters[min(quorum, len(voters))-1], voters[len(voters)-1]
-	if worstOfQuorum.Level == LevelAmple && worst.Level >= LevelFull {
+	if worstOfQuorum.Level == LevelNormal && worst.Level >= LevelFull {
 		return worstOfQuorum
 	}
 	return Space{max(worstOfQuorum.Level, min(worst.Level, LevelFull)), worst.AvailableBytes}

@@ -14,8 +14,8 @@ import (
 )
 
 var (
-	errPeerSilent = errors.New("peer stopped responding")
-	errIdle       = errors.New("connection was idle")
+	errPeerUnresponsive = errors.New("peer stopped responding")
+	errIdle             = errors.New("connection was idle")
 )
 
 // destination identifies an outgoing connection. node is zero for CallAddress.
@@ -44,8 +44,8 @@ type clientConn struct {
 
 	minRoundTrip time.Duration // of the Link's probes; belongs to the read loop
 
-	lastReadCount          uint64 // these belong to the monitor
-	silentTicks, idleTicks int
+	lastReadCount              uint64 // these belong to the monitor
+	unansweredTicks, idleTicks int
 }
 
 type connFailure struct {
@@ -87,7 +87,7 @@ func (c *clientConn) dialPeer() error {
 	}
 	c.attachConn(conn)
 	c.limitSocketBuffers()
-	defer context.AfterFunc(ctx, func() { _ = c.closeWithCause(errPeerSilent) })()
+	defer context.AfterFunc(ctx, func() { _ = c.closeWithCause(errPeerUnresponsive) })()
 	if err := c.writeFrame(frame.Header{Kind: frame.Hello, Hint: uint8(c.destination.workClass)}, c.encodeHello()); err != nil {
 		return err
 	}
@@ -203,17 +203,17 @@ func (c *clientConn) takeCall(id uint64) Callback {
 func (c *clientConn) checkLiveness() {
 	c.callMutex.Lock()
 	defer c.callMutex.Unlock()
-	c.silentTicks++
+	c.unansweredTicks++
 	if count := c.readCount.Load(); count != c.lastReadCount || len(c.pending) == 0 && !c.wroteLast.Load() && c.queuedBytes.Load() == 0 {
-		c.lastReadCount, c.silentTicks = count, 0
+		c.lastReadCount, c.unansweredTicks = count, 0
 	}
 	c.idleTicks++
 	if c.used.Swap(false) || len(c.pending) > 0 {
 		c.idleTicks = 0
 	}
 	switch {
-	case c.silentTicks >= maxSilentTicks:
-		_ = c.closeWithCause(errPeerSilent)
+	case c.unansweredTicks >= maxUnansweredTicks:
+		_ = c.closeWithCause(errPeerUnresponsive)
 	case c.idleTicks >= maxIdleTicks:
 		c.failure.Store(&connFailure{err: c.wrapError(ErrNotSent, errIdle), time: time.Now()})
 		_ = c.closeWithCause(errIdle)

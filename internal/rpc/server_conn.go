@@ -71,7 +71,7 @@ func (t *Transport) serveConn(conn net.Conn, endHandshake func()) {
 }
 
 func (c *serverConn) acceptHello() error {
-	defer time.AfterFunc(handshakeTimeout, func() { _ = c.closeWithCause(errPeerSilent) }).Stop()
+	defer time.AfterFunc(handshakeTimeout, func() { _ = c.closeWithCause(errPeerUnresponsive) }).Stop()
 	header, payload, err := c.readFrame()
 	if err != nil {
 		return err

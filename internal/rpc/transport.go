@@ -28,9 +28,9 @@ const (
 
 	// The monitor counts ticks, not time, so a process that resumes from a pause
 	// does not declare its peers dead.
-	monitorInterval = time.Second
-	maxSilentTicks  = 5
-	maxIdleTicks    = 120
+	monitorInterval    = time.Second
+	maxUnansweredTicks = 5
+	maxIdleTicks       = 120
 
 	maxIdleWorkers = 256
 	methodCount    = 16 << 8

@@ -17,14 +17,14 @@ import (
 )
 
 const (
-	// A route looks for another leader after maxSilentIntervals without a reply, which
+	// A route looks for another leader after maxUnansweredIntervals without a reply, which
 	// is just less than an election takes. Probing sooner finds no successor, and in a
 	// large cluster, where a route has one call at a time, it multiplies every slow call.
-	silenceInterval    = 100 * time.Millisecond
-	maxSilentIntervals = 7
+	watchdogInterval       = 100 * time.Millisecond
+	maxUnansweredIntervals = 7
 	// A busy set elects sooner, and one probe is cheap next to minBusyCalls calls.
-	maxBusySilentIntervals = 3
-	minBusyCalls           = 8
+	maxBusyUnansweredIntervals = 3
+	minBusyCalls               = 8
 	// The watchdog updates the call limit and wakes the pending calls once per period.
 	ticksPerPeriod = 10
 	// A read is sent a second time after repeatReadPeriods, because the first may wait behind
@@ -52,11 +52,11 @@ type route struct {
 	leader   atomic.Pointer[leaderHint]
 	position atomic.Uint64 // a position that the set has reached
 
-	pendingCalls    atomic.Int64
-	silentIntervals atomic.Int64 // since the last reply or successful probe
-	replyCount      atomic.Int64 // since the last tick
-	isWatched       atomic.Bool
-	isSilent        atomic.Bool // the hinted leader did not answer the last probe
+	pendingCalls        atomic.Int64
+	unansweredIntervals atomic.Int64 // since the last reply or successful probe
+	replyCount          atomic.Int64 // since the last tick
+	isWatched           atomic.Bool
+	isUnresponsive      atomic.Bool // the hinted leader did not answer the last probe
 
 	limit        callLimit
 	relays       relayState
@@ -157,22 +157,22 @@ func (r *route) awaitReply(ctx context.Context, hint *leaderHint, call leaderCal
 
 func (r *route) startWatchdog() {
 	if !r.isWatched.Load() && r.isWatched.CompareAndSwap(false, true) {
-		time.AfterFunc(silenceInterval, r.checkSilence)
+		time.AfterFunc(watchdogInterval, r.checkReplies)
 	}
 }
 
-func (r *route) getSilenceLimit() int64 {
+func (r *route) getUnansweredLimit() int64 {
 	if r.pendingCalls.Load() >= minBusyCalls {
-		return maxBusySilentIntervals
+		return maxBusyUnansweredIntervals
 	}
-	return maxSilentIntervals
+	return maxUnansweredIntervals
 }
 
-func (r *route) checkSilence() {
+func (r *route) checkReplies() {
 	replyCount := r.replyCount.Swap(0)
 	if replyCount > 0 || r.pendingCalls.Load() == 0 {
-		r.silentIntervals.Store(0)
-	} else if r.silentIntervals.Add(1) >= r.getSilenceLimit() || r.isSilent.Load() {
+		r.unansweredIntervals.Store(0)
+	} else if r.unansweredIntervals.Add(1) >= r.getUnansweredLimit() || r.isUnresponsive.Load() {
 		r.startProbe()
 	}
 	r.periodReplyCount += replyCount
@@ -229,7 +229,7 @@ func (r *route) findLeader() {
 		ask(voters...)
 	}
 	hedge, timeout := time.After(probeHedgeDelay), time.After(probeTimeout)
-	if r.isSilent.Load() || r.pendingCalls.Load() >= minBusyCalls {
+	if r.isUnresponsive.Load() || r.pendingCalls.Load() >= minBusyCalls {
 		hedge = time.After(hedgeDelay)
 	}
 	successor, fullTimeout := clustermap.NodeID(0), timeout
@@ -258,7 +258,7 @@ func (r *route) findLeader() {
 				timeout = time.After(hedgeDelay) // an election is probably in progress
 			}
 		case <-hedge:
-			r.isSilent.Store(true)
+			r.isUnresponsive.Store(true)
 			ask(voters...)
 		case <-timeout:
 			return
@@ -268,8 +268,8 @@ func (r *route) findLeader() {
 
 func (r *route) setLeader(previous *leaderHint, node clustermap.NodeID, position uint64) {
 	r.position.Store(position)
-	r.isSilent.Store(false)
-	r.silentIntervals.Store(0)
+	r.isUnresponsive.Store(false)
+	r.unansweredIntervals.Store(0)
 	if node != previous.node {
 		close(r.leader.Swap(&leaderHint{node, make(chan struct{})}).replaced)
 	}

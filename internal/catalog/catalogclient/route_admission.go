@@ -67,5 +67,5 @@ func (r *route) admitCall(ctx context.Context) error {
 	r.limit.hasRefused.Store(true)
 	r.client.refusedCalls.Inc()
 	return fmt.Errorf("%w: set %d has a queue of more than %v", catalog.ErrOverloaded, r.set,
-		maxQueuePeriods*ticksPerPeriod*silenceInterval)
+		maxQueuePeriods*ticksPerPeriod*watchdogInterval)
 }

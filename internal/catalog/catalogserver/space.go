@@ -71,7 +71,7 @@ func (s *Set) reclaimSpace() {
 	var lastPosition uint64 // of the last compaction
 	for wait.Sleep(s.ctx, spaceInterval) == nil {
 		level := s.GetLocalSpace().Level
-		if level == reserve.LevelAmple {
+		if level == reserve.LevelNormal {
 			continue
 		}
 		recordCount, position := s.CountRecords(catalog.GetAllSlots()), s.store.GetPosition()

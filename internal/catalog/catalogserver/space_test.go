@@ -37,7 +37,7 @@ func TestOneVoterThatIsFilledFromOutsideIsWrittenAround(t *testing.T) {
 			_, err := f.client.PutVersion(t.Context(), request)
 			require.NoError(t, err)
 		}
-		require.GreaterOrEqual(t, f.Nodes[1].Set.GetLocalSpace().Level, reserve.LevelScarce)
+		require.GreaterOrEqual(t, f.Nodes[1].Set.GetLocalSpace().Level, reserve.LevelCritical)
 	})
 }
 

@@ -196,14 +196,14 @@ func (s *Store) GetRefusalLevel(q *KeyOperation) reserve.Level {
 	case catalog.OpDeleteVersion:
 		isVersioned := s.state.Load().settings.Buckets[q.Header.Bucket].Versioning != clustermap.VersioningOff
 		if isVersioned && catalog.ReadSelector(codec.NewReader(q.Header.Payload)).IsLatest() {
-			return reserve.LevelScarce // a marker is a new record, but clients and lifecycle rules delete with it
+			return reserve.LevelCritical // a marker is a new record, but clients and lifecycle rules delete with it
 		}
 		return reserve.LevelExhausted
 	case catalog.OpDeleteByID, catalog.OpAbortUpload, catalog.OpCompleteUpload, catalog.OpCommitTransition, catalog.OpAbandonTransition,
 		catalog.OpFinishTask:
 		return reserve.LevelExhausted // each removes records
 	case catalog.OpUpdateVersion, catalog.OpBeginTransition:
-		return reserve.LevelScarce // a step towards freeing space, such as the release of a legal hold
+		return reserve.LevelCritical // a step towards freeing space, such as the release of a legal hold
 	}
 	return reserve.LevelFull
 }

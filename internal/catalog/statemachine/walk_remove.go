@@ -20,7 +20,7 @@ const maxSkippedRecords = 32 << 10
 type removeCommand struct {
 	fence        catalog.Fence
 	lower, upper []byte
-	verdicts     []byte
+	outcomes     []byte
 	spanDigest   uint64
 	targetDigest uint64 // the sum of the digests in the receipts of the moved records
 	// keys is empty unless the records are scattered, or their span is too sparse to scan.
@@ -31,13 +31,13 @@ type removeCommand struct {
 func decodeRemove(payload []byte) (removeCommand, error) {
 	r := codec.NewReader(payload)
 	command := removeCommand{
-		fence: catalog.ReadFence(r), lower: r.Bytes(), upper: r.Bytes(), verdicts: r.Bytes(),
+		fence: catalog.ReadFence(r), lower: r.Bytes(), upper: r.Bytes(), outcomes: r.Bytes(),
 		spanDigest: r.Uint64(), targetDigest: r.Uint64(),
 	}
 	for r.Len() > 0 {
 		command.keys = append(command.keys, r.Bytes())
 	}
-	if slices.ContainsFunc(command.verdicts, func(verdict byte) bool { return verdict > catalog.VerdictDeleted }) {
+	if slices.ContainsFunc(command.outcomes, func(outcome byte) bool { return outcome > catalog.OutcomeDeleted }) {
 		r.Failf("a verdict is unknown")
 	}
 	return command, r.Finish()
@@ -62,7 +62,7 @@ func (s *Store) EstimateRemoveCost(op catalog.Opcode, payload []byte) int {
 		return 0 // it will be refused
 	}
 	if len(command.keys) > 0 {
-		return len(command.verdicts) * catalog.SeekCost
+		return len(command.outcomes) * catalog.SeekCost
 	}
 	storedSlotCount := 0
 	for _, state := range s.state.Load().Slots.GetStates(record.GetPartition(command.fence.Slots.First).Slots()) {
@@ -70,7 +70,7 @@ func (s *Store) EstimateRemoveCost(op catalog.Opcode, payload []byte) int {
 			storedSlotCount += state.Slots.Len()
 		}
 	}
-	return len(command.verdicts) * catalog.EstimateScanCost(command.fence.Slots, storedSlotCount)
+	return len(command.outcomes) * catalog.EstimateScanCost(command.fence.Slots, storedSlotCount)
 }
 
 func applyRemove(a *applyContext, command removeCommand) ([]byte, error) {
@@ -86,17 +86,17 @@ func applyRemove(a *applyContext, command removeCommand) ([]byte, error) {
 	}
 	var moved, deleted clustermap.Tally
 	var sourceDigest uint64
-	for i, verdict := range command.verdicts {
+	for i, outcome := range command.outcomes {
 		key, value := entries[i].Key, entries[i].Value
 		tally := value.Tally(key.Kind())
 		if a.state.isKept(value.Slot()) {
 			tally = clustermap.Tally{} // it was never part of the run's total
 		}
-		switch verdict {
-		case catalog.VerdictMoved:
+		switch outcome {
+		case catalog.OutcomeMoved:
 			moved.Add(tally)
 			sourceDigest += record.ComputeDigest(key, value)
-		case catalog.VerdictDeleted:
+		case catalog.OutcomeDeleted:
 			deleted.Add(tally)
 		default:
 			continue
@@ -141,7 +141,7 @@ func (a *applyContext) readVerifiedSpan(
 		key = arena[len(arena)-len(key):]
 		arena, value = value.CloneInto(arena)
 		entries = append(entries, catalog.WalkEntry{Key: key, Value: value})
-		return len(entries) <= len(command.verdicts)
+		return len(entries) <= len(command.outcomes)
 	}
 	if len(command.keys) == 0 {
 		a.scanStored(command.lower, command.upper, visit)
@@ -151,13 +151,13 @@ func (a *applyContext) readVerifiedSpan(
 	if skippedCount > maxSkippedRecords {
 		return nil, false, catalog.ErrSpanTooSparse
 	}
-	if len(entries) != len(command.verdicts) || spanDigest != command.spanDigest {
+	if len(entries) != len(command.outcomes) || spanDigest != command.spanDigest {
 		return nil, false, fmt.Errorf("%w: set %d, %d records verified", catalog.ErrSpanChanged, a.store.set,
-			len(command.verdicts))
+			len(command.outcomes))
 	}
 	hasOtherRecords = skippedCount > 0 || len(command.keys) > 0
-	for _, verdict := range command.verdicts {
-		hasOtherRecords = hasOtherRecords || verdict != catalog.VerdictMoved && verdict != catalog.VerdictDeleted
+	for _, outcome := range command.outcomes {
+		hasOtherRecords = hasOtherRecords || outcome != catalog.OutcomeMoved && outcome != catalog.OutcomeDeleted
 	}
 	return entries, hasOtherRecords, nil
 }

@@ -53,7 +53,7 @@ func (a *spaceAccount) refreshUsage() error {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	a.usage, a.usageTime, a.admittedBytes = usage, time.Now(), 0
-	if cause := a.checkRoom(a.refusedBytes, false); cause != nil {
+	if cause := a.checkFreeBytes(a.refusedBytes, false); cause != nil {
 		_ = a.reportFull(cause) // Each write decides for itself.
 	} else if time.Since(a.noSpaceTime) > noSpaceMemory {
 		a.refusedBytes, a.isFull = 0, false
@@ -62,8 +62,8 @@ func (a *spaceAccount) refreshUsage() error {
 	return nil
 }
 
-// checkRoom returns why size bytes do not fit, or nil. The caller holds mutex.
-func (a *spaceAccount) checkRoom(size int64, mayUseReserve bool) error {
+// checkFreeBytes returns why size bytes do not fit, or nil. The caller holds mutex.
+func (a *spaceAccount) checkFreeBytes(size int64, mayUseReserve bool) error {
 	usage := a.usage
 	reservedBytes, reservedInodes := format.GetReservedBytes(
 		usage.TotalBytes,
@@ -97,7 +97,7 @@ func (a *spaceAccount) checkRoom(size int64, mayUseReserve bool) error {
 func (a *spaceAccount) claimBytes(size int64, mayUseReserve bool) error {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	if cause := a.checkRoom(size, mayUseReserve); size > 0 && cause != nil {
+	if cause := a.checkFreeBytes(size, mayUseReserve); size > 0 && cause != nil {
 		a.refusedBytes = size
 		return a.reportFull(cause)
 	}
@@ -109,17 +109,17 @@ func (a *spaceAccount) claimBytes(size int64, mayUseReserve bool) error {
 func (a *spaceAccount) checkAllocation(size int64) error {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	if cause := a.checkRoom(size, false); cause != nil {
+	if cause := a.checkFreeBytes(size, false); cause != nil {
 		return fmt.Errorf("%w: set %d: %d bytes are needed, but %w", protocol.ErrNoSpace, a.report.Set, size, cause)
 	}
 	return nil
 }
 
-// requireRoom is claimBytes for bytes that are written later, and claimed then.
-func (a *spaceAccount) requireRoom(size int64) error {
+// requireFreeBytes is claimBytes for bytes that are written later, and claimed then.
+func (a *spaceAccount) requireFreeBytes(size int64) error {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	if cause := a.checkRoom(size, false); cause != nil {
+	if cause := a.checkFreeBytes(size, false); cause != nil {
 		a.refusedBytes = size
 		return a.reportFull(cause)
 	}
@@ -127,8 +127,8 @@ func (a *spaceAccount) requireRoom(size int64) error {
 	return nil
 }
 
-// getRoom returns how many bytes new bodies may still take.
-func (a *spaceAccount) getRoom() int64 {
+// getFreeBytes returns how many bytes new bodies may still take.
+func (a *spaceAccount) getFreeBytes() int64 {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	return a.usage.AvailableBytes - format.GetReservedBytes(a.usage.TotalBytes)
@@ -140,12 +140,12 @@ func (a *spaceAccount) getTotalBytes() int64 {
 	return a.usage.TotalBytes
 }
 
-// hasAmpleRoom reports whether many writers could each allocate size bytes ahead without reaching the reserve.
-func (a *spaceAccount) hasAmpleRoom(size int64) bool {
+// hasSpareBytes reports whether many writers could each allocate size bytes ahead without reaching the reserve.
+func (a *spaceAccount) hasSpareBytes(size int64) bool {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	const maxConcurrentWriters = 64
-	return a.checkRoom(min(size, a.usage.TotalBytes)*maxConcurrentWriters, false) == nil
+	return a.checkFreeBytes(min(size, a.usage.TotalBytes)*maxConcurrentWriters, false) == nil
 }
 
 // recordNoSpace notes a write that the filesystem has refused, and returns it as ErrNoSpace.

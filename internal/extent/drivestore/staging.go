@@ -136,7 +136,7 @@ func (a *stagingArea) admitRetained(size int64) error {
 		return a.classifySSDError(err)
 	}
 	share := a.getSSDShare()
-	if a.journals[0].GetRetainedBytes()+size > retainedFactor*share || a.ssd.getRoom() < size+share {
+	if a.journals[0].GetRetainedBytes()+size > retainedFactor*share || a.ssd.getFreeBytes() < size+share {
 		return errRetentionFull
 	}
 	return a.claimSSDBytes(size)
@@ -150,13 +150,13 @@ func (a *stagingArea) admitBatch(size int, isRetained bool) error {
 	if err := a.store.claimSpace(0, false); err != nil {
 		return err
 	}
-	if err := a.store.space.requireRoom(int64(size)); err != nil {
+	if err := a.store.space.requireFreeBytes(int64(size)); err != nil {
 		return err
 	}
 	if err := a.ssd.refreshUsage(); err != nil {
 		return a.classifySSDError(err)
 	}
-	liveBytes, capacity := a.getWriterBytes(), min(a.getSSDShare(), a.getDriveRoom())
+	liveBytes, capacity := a.getWriterBytes(), min(a.getSSDShare(), a.getDriveFreeBytes())
 	a.capacity.Store(capacity)
 	if liveBytes > 0 && liveBytes+int64(size) > capacity {
 		a.refusedLiveBytes.Store(liveBytes)
@@ -184,41 +184,41 @@ func (a *stagingArea) checkRefusal(size int64) error {
 		// A writer retries every second, and gives up after five.
 		maxRefusalGap, maxRefusalPeriod = 2 * time.Second, 2500 * time.Millisecond
 	)
-	now, minRoom := time.Now(), minBatchCount*size
+	now, minFreeBytes := time.Now(), minBatchCount*size
 	if now.Sub(a.lastRefusalTime) > maxRefusalGap {
 		a.firstRefusalTime = now
 	}
 	a.lastRefusalTime = now
 	if now.Sub(a.firstRefusalTime) > maxRefusalPeriod {
-		minRoom = max(minRoom, format.GetReservedBytes(a.store.space.getTotalBytes())/2)
+		minFreeBytes = max(minFreeBytes, format.GetReservedBytes(a.store.space.getTotalBytes())/2)
 	}
-	return a.store.space.requireRoom(minRoom)
+	return a.store.space.requireFreeBytes(minFreeBytes)
 }
 
-// getDriveRoom returns how many live bytes the drive has room for. An extent's short last stripe may take a cell more
+// getDriveFreeBytes returns how many live bytes the drive has room for. An extent's short last stripe may take a cell more
 // than its pieces.
-func (a *stagingArea) getDriveRoom() int64 {
-	room := a.store.space.getRoom()
-	if room > 2*maxStagedBytes {
-		return room // The last stripes of thousands of extents would not matter.
+func (a *stagingArea) getDriveFreeBytes() int64 {
+	freeBytes := a.store.space.getFreeBytes()
+	if freeBytes > 2*maxStagedBytes {
+		return freeBytes // The last stripes of thousands of extents would not matter.
 	}
-	return room - a.journals[0].SumTailSpans(format.LargeCellFrames*format.FrameBytes)
+	return freeBytes - a.journals[0].SumTailSpans(format.LargeCellFrames*format.FrameBytes)
 }
 
 func (a *stagingArea) getFill() protocol.JournalFill {
 	if a.ssd == nil {
-		return protocol.JournalHasRoom
+		return protocol.JournalHasSpace
 	}
 	// A move may have taken some of the drive's room since the last append.
-	switch liveBytes, capacity := a.getWriterBytes(), min(a.capacity.Load(), a.getDriveRoom()); {
+	switch liveBytes, capacity := a.getWriterBytes(), min(a.capacity.Load(), a.getDriveFreeBytes()); {
 	case liveBytes == 0:
-		return protocol.JournalHasRoom
+		return protocol.JournalHasSpace
 	case a.ssd.refusesBodies() || liveBytes >= a.refusedLiveBytes.Load():
 		return protocol.JournalFull
 	case liveBytes > capacity/2:
 		return protocol.JournalHalfFull
 	default:
-		return protocol.JournalHasRoom
+		return protocol.JournalHasSpace
 	}
 }
 

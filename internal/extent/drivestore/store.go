@@ -70,7 +70,7 @@ type store struct {
 	queuedBackgroundBytes atomic.Int64
 	// nameRevision orders file creations and directory syncs. See syncName.
 	nameRevision atomic.Uint64
-	nameSyncTurn chan struct{}
+	nameSyncLock chan struct{}
 
 	mutex sync.Mutex
 	// appends has the shards that accept appends. It is not persistent, so a file
@@ -107,7 +107,7 @@ func openStore(server *Server, config DriveConfig) (*store, error) {
 		locks:             map[record.ExtentID]chan struct{}{},
 		absent:            map[record.ExtentID]struct{}{},
 		syncedNames:       map[string]uint64{},
-		nameSyncTurn:      make(chan struct{}, 1),
+		nameSyncLock:      make(chan struct{}, 1),
 		directories:       map[string]bool{},
 	}
 	s.clientWrites, s.backgroundWrites = newWriteQueue(
@@ -184,14 +184,14 @@ func (s *store) beginRequest(request []byte) error {
 
 // addQueuedBytes reports whether the queue is then within the limits for class.
 func (s *store) addQueuedBytes(class admission.Class, byteCount int64) bool {
-	hasRoom := s.queuedBytes.Add(byteCount) <= maxQueuedBytes
+	hasSpace := s.queuedBytes.Add(byteCount) <= maxQueuedBytes
 	switch class {
 	case admission.ClassClient:
-		return hasRoom
+		return hasSpace
 	case admission.ClassCriticalRepair, admission.ClassUrgentRepair, admission.ClassRepair:
-		return s.queuedBackgroundBytes.Add(byteCount) <= maxQueuedBackgroundBytes+repairReserveBytes && hasRoom
+		return s.queuedBackgroundBytes.Add(byteCount) <= maxQueuedBackgroundBytes+repairReserveBytes && hasSpace
 	default:
-		return s.queuedBackgroundBytes.Add(byteCount) <= maxQueuedBackgroundBytes && hasRoom
+		return s.queuedBackgroundBytes.Add(byteCount) <= maxQueuedBackgroundBytes && hasSpace
 	}
 }
 

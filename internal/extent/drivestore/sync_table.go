@@ -33,9 +33,9 @@ type syncedPrefix struct{ length, fileBytes int64 }
 type syncTable struct {
 	fs drive.FS
 
-	// clearingTurn guards isTrusted. A file is trusted if every prefix that reads as cleared is
+	// clearingLock guards isTrusted. A file is trusted if every prefix that reads as cleared is
 	// also cleared on the disk. That is unknown until this process has synced it.
-	clearingTurn chan struct{}
+	clearingLock chan struct{}
 	isTrusted    map[string]bool
 
 	mutex   sync.Mutex
@@ -45,7 +45,7 @@ type syncTable struct {
 func newSyncTable(fs drive.FS) *syncTable {
 	return &syncTable{
 		fs:           fs,
-		clearingTurn: make(chan struct{}, 1),
+		clearingLock: make(chan struct{}, 1),
 		isDirty:      map[string]bool{},
 		isTrusted:    map[string]bool{},
 	}
@@ -116,8 +116,8 @@ func (t *syncTable) clearPrefixAbove(id record.ExtentID, fileOffset int64) error
 	if filterInconclusive(err) != nil {
 		return err
 	}
-	t.clearingTurn <- struct{}{}
-	defer func() { <-t.clearingTurn }()
+	t.clearingLock <- struct{}{}
+	defer func() { <-t.clearingLock }()
 	if err != nil || prefix.fileBytes > fileOffset {
 		t.isTrusted[path], err = false, t.storePrefix(id, syncedPrefix{})
 	}
@@ -130,8 +130,8 @@ func (t *syncTable) clearPrefixAbove(id record.ExtentID, fileOffset int64) error
 
 // removeFile may lose a concurrent update.
 func (t *syncTable) removeFile(path string) {
-	t.clearingTurn <- struct{}{}
-	defer func() { <-t.clearingTurn }()
+	t.clearingLock <- struct{}{}
+	defer func() { <-t.clearingLock }()
 	delete(t.isTrusted, path)
 	t.mutex.Lock()
 	delete(t.isDirty, path)

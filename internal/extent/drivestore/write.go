@@ -56,7 +56,7 @@ func (s *store) handleClaimShard(ctx context.Context, request []byte) ([]byte, e
 	if err := s.space.checkAllocation(size); err != nil {
 		return nil, err
 	}
-	if !s.scheduler.IsHardDisk() && s.space.hasAmpleRoom(size) {
+	if !s.scheduler.IsHardDisk() && s.space.hasSpareBytes(size) {
 		return nil, nil // Neither contiguity nor room is at stake.
 	}
 	defer s.lockExtent(id)()
@@ -197,8 +197,8 @@ func (s *store) appendFrames(run *drive.Run, request protocol.WriteRequest, stat
 func (s *store) syncName(id record.ExtentID, revision uint64) error {
 	directory := format.GetShardDirectory(id)
 	if revision != 0 {
-		s.nameSyncTurn <- struct{}{}
-		defer func() { <-s.nameSyncTurn }()
+		s.nameSyncLock <- struct{}{}
+		defer func() { <-s.nameSyncLock }()
 	}
 	s.mutex.Lock()
 	isSynced := revision != 0 && s.syncedNames[directory] > revision
@@ -231,7 +231,7 @@ func (s *store) writeFrames(run *drive.Run, request protocol.WriteRequest) error
 		return err
 	}
 	defer s.files.releaseFile(file)
-	if size := request.AllocatedBytes - request.Offset; size > 0 && s.space.hasAmpleRoom(size) {
+	if size := request.AllocatedBytes - request.Offset; size > 0 && s.space.hasSpareBytes(size) {
 		_ = file.Preallocate(request.Offset, size) // The write reports any error that matters.
 	}
 	if len(frames) > 0 {

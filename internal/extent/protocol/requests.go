@@ -204,7 +204,7 @@ type JournalFill int32
 
 // The values of JournalFill, from the least urgent.
 const (
-	JournalHasRoom JournalFill = iota
+	JournalHasSpace JournalFill = iota
 	// JournalHalfFull makes writers drain their longest tails, with the priority of clients.
 	JournalHalfFull
 	// JournalFull means that the journal refuses appends. Writers then close all of their extents.

@@ -34,8 +34,8 @@ const (
 	// versionFailureTimeout is how long one version may fail while the source answers listings.
 	// It equals the time after which a move reports a waiting version.
 	versionFailureTimeout = 5 * time.Minute
-	// silenceTimeout is how long requests may go unanswered before that counts as a problem.
-	silenceTimeout = 10 * time.Second
+	// responseTimeout is how long requests may go unanswered before that counts as a problem.
+	responseTimeout = 10 * time.Second
 	// maxDocumentBytes holds 1,000 listed versions with the longest keys, IDs, metadata and tags.
 	maxDocumentBytes = 64 << 20
 	maxErrorBytes    = 16 << 10
@@ -116,9 +116,9 @@ func (c *Client) DescribeProblem() string {
 	if last := c.lastFailure.Load(); last != nil && time.Since(last.time) < 2*maxRetryDelay {
 		return last.err.Error()
 	}
-	silence := time.Since(time.Unix(0, c.lastActivity.Load()))
-	if c.pendingCount.Load() > 0 && silence > silenceTimeout {
-		return fmt.Sprintf("the source has not answered for %s", silence.Round(time.Second))
+	unansweredTime := time.Since(time.Unix(0, c.lastActivity.Load()))
+	if c.pendingCount.Load() > 0 && unansweredTime > responseTimeout {
+		return fmt.Sprintf("the source has not answered for %s", unansweredTime.Round(time.Second))
 	}
 	return ""
 }
@@ -157,8 +157,8 @@ func (e *statusError) needsCode() bool {
 		e.status == http.StatusServiceUnavailable
 }
 
-// isVerdict reports whether the answer concerns the requested resource, and a retry would repeat it.
-func (e *statusError) isVerdict() bool {
+// isPermanent reports whether the answer concerns the requested resource, and a retry would repeat it.
+func (e *statusError) isPermanent() bool {
 	switch e.status {
 	case 0, http.StatusRequestTimeout, http.StatusTooManyRequests:
 		return false
@@ -305,7 +305,7 @@ func (r *retrier) waitForRetry(ctx context.Context, cause error) error {
 	switch {
 	case ctx.Err() != nil:
 		return ctx.Err()
-	case r.isForVersion && (answer.isVerdict() || r.isSourceUp):
+	case r.isForVersion && (answer.isPermanent() || r.isSourceUp):
 		return fmt.Errorf("%w: %w", ErrUnreadable, cause)
 	case r.attemptCount == r.client.config.MaxAttempts:
 		return cause
@@ -332,7 +332,7 @@ func (c *Client) call(ctx context.Context, r *request, handle func(*http.Respons
 		if err == nil {
 			err = handle(response)
 		}
-		if err == nil || r.returnsRefusal && getStatusError(err).isVerdict() {
+		if err == nil || r.returnsRefusal && getStatusError(err).isPermanent() {
 			return err
 		}
 		if err := retries.waitForRetry(ctx, err); err != nil {

@@ -70,7 +70,7 @@ func (c *Client) listRange(ctx context.Context, keys Range, query listingQuery) 
 	if keys.Cursor != nil {
 		query.cursor, query.mayBeStale = *keys.Cursor, true
 		page, err := c.listHistories(ctx, query, keys.KeyRange)
-		if !getStatusError(err).isVerdict() { // a store may refuse a marker whose version was deleted
+		if !getStatusError(err).isPermanent() { // a store may refuse a marker whose version was deleted
 			return page, err
 		}
 	}

@@ -43,14 +43,14 @@ func (a Age) getOlder(other Age) Age {
 	return other
 }
 
-func (s *Snapshot) getFigureAge(set *SetHealth) Age {
+func (s *Snapshot) getStatisticsAge(set *SetHealth) Age {
 	switch {
-	case set.Figures.Time.IsZero():
+	case set.Statistics.Time.IsZero():
 		return Age{}
 	case set.HasQuorum:
 		return newCurrentAge()
 	}
-	return newAge(s.WallTime.Sub(set.Figures.Time))
+	return newAge(s.WallTime.Sub(set.Statistics.Time))
 }
 
 func (s *Snapshot) countToleratedControlFailures() int {
@@ -153,21 +153,21 @@ func (s *Snapshot) describePools(sets []*SetHealth) []PoolStatus {
 	}
 	for _, set := range sets {
 		pool := pools[set.Pool.ID]
-		pool.VersionCount += set.Figures.Stored.Versions
-		pool.VersionsToMove += set.Figures.Sealed.Versions
-		pool.UsedBytes += set.Figures.Stored.GetStoredBytes()
+		pool.VersionCount += set.Statistics.Stored.Versions
+		pool.VersionsToMove += set.Statistics.Sealed.Versions
+		pool.UsedBytes += set.Statistics.Stored.GetStoredBytes()
 		pool.CapacityBytes += set.space.CapacityBytes
-		pool.AvailableBytes += set.Figures.AvailableBytes
-		pool.Age = pool.getOlder(s.getFigureAge(set))
+		pool.AvailableBytes += set.Statistics.AvailableBytes
+		pool.Age = pool.getOlder(s.getStatisticsAge(set))
 	}
 	return statuses
 }
 
 func (s *Snapshot) describeSet(set *SetHealth) SetStatus {
 	status := SetStatus{ID: set.ID, Pool: set.Pool.Name, State: set.getState(), DriveCount: len(set.Members),
-		DrivesUp: set.countDrivesUp(), VersionCount: set.Figures.Stored.Versions, NearlyFull: set.space.IsNearlyFull(),
+		DrivesUp: set.countDrivesUp(), VersionCount: set.Statistics.Stored.Versions, NearlyFull: set.space.IsNearlyFull(),
 		FailuresTolerated: set.countToleratedFailures(), VoterCount: set.voterCount,
-		VotersUp: set.CountMembers(MemberHealth.IsVoting), Age: s.getFigureAge(set)}
+		VotersUp: set.CountMembers(MemberHealth.IsVoting), Age: s.getStatisticsAge(set)}
 	if leader := s.Map.GetNode(set.leader); leader != nil {
 		status.Leader = leader.Name
 	}

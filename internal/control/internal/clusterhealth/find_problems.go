@@ -408,7 +408,7 @@ func (s *Snapshot) findRunProblems(sets []*SetHealth) []finding {
 	}
 	isUnfinished := s.Map.Run != nil || slices.ContainsFunc(sets, func(set *SetHealth) bool {
 		return set.Pool.State == clustermap.PoolDraining || s.Run.Kind == clustermap.RunRebalance &&
-			set.Figures.Sealed.Versions > 0
+			set.Statistics.Sealed.Versions > 0
 	})
 	found := finding{detail: s.Run.Message}
 	found.title = fmt.Sprintf("%s run %d has %s", s.Run.Kind, s.Run.RunID, s.Run.State)

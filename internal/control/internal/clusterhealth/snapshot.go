@@ -69,8 +69,8 @@ type SetHealth struct {
 	HasQuorum  bool
 	leader     clustermap.NodeID // zero without a quorum
 	space      clustermap.SetSpace
-	summary    *clustermap.SetSummary  // the newest, or nil
-	Figures    controlstate.SetFigures // Time is zero if they are unknown
+	summary    *clustermap.SetSummary     // the newest, or nil
+	Statistics controlstate.SetStatistics // Time is zero if they are unknown
 	voterCount int
 }
 
@@ -146,7 +146,7 @@ func (s *Snapshot) AssessSets() []*SetHealth {
 			set.Members = append(set.Members, s.assessMember(set, index, member))
 		}
 		s.assessQuorum(set)
-		s.assessFigures(set)
+		s.assessStatistics(set)
 		sets = append(sets, set)
 	}
 	return sets
@@ -227,8 +227,8 @@ func (s *Snapshot) assessQuorum(set *SetHealth) {
 	}
 }
 
-// assessFigures takes the newest summary, or else what an earlier leader logged.
-func (s *Snapshot) assessFigures(set *SetHealth) {
+// assessStatistics takes the newest summary, or else what an earlier leader logged.
+func (s *Snapshot) assessStatistics(set *SetHealth) {
 	type timedSummary struct {
 		*clustermap.SetSummary
 		time time.Time
@@ -251,14 +251,14 @@ func (s *Snapshot) assessFigures(set *SetHealth) {
 		}
 		return cmp.Or(cmp.Compare(a.AppliedIndex, b.AppliedIndex), a.time.Compare(b.time))
 	})
-	set.Figures = s.SetFigures[set.ID]
+	set.Statistics = s.SetStatistics[set.ID]
 	if !newest.time.IsZero() {
 		set.summary = newest.SetSummary
-		set.Figures.Stored, set.Figures.Sealed = newest.Stored, newest.Sealed
-		set.Figures.Time = s.WallTime.Add(newest.time.Sub(s.Now))
+		set.Statistics.Stored, set.Statistics.Sealed = newest.Stored, newest.Sealed
+		set.Statistics.Time = s.WallTime.Add(newest.time.Sub(s.Now))
 	}
 	if isMeasured {
-		set.Figures.AvailableBytes = set.space.AvailableBytes
+		set.Statistics.AvailableBytes = set.space.AvailableBytes
 	}
 }
 

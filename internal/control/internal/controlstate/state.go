@@ -41,8 +41,8 @@ type State struct {
 	// WitnessedGenerations has the generation of each such index, from format version 3 on.
 	WitnessedGenerations map[clustermap.SetID]uint64                       `json:",omitempty"`
 	Imports              map[clustermap.BucketID]clustermap.ImportProgress `json:",omitempty"`
-	// SetFigures lets a new leader show the last known figures of a set that does not answer.
-	SetFigures map[clustermap.SetID]SetFigures `json:",omitempty"`
+	// SetStatistics lets a new leader show the last known figures of a set that does not answer.
+	SetStatistics map[clustermap.SetID]SetStatistics `json:"SetFigures,omitempty"`
 }
 
 // MapChange is a new map with everything that its activation records, so that a
@@ -72,7 +72,7 @@ type Command struct {
 	Import      *ImportUpdate                              `json:",omitempty"`
 	Commits     map[clustermap.SetID]uint64                `json:",omitempty"`
 	Generations map[clustermap.SetID]uint64                `json:",omitempty"`
-	Figures     map[clustermap.SetID]SetFigures            `json:",omitempty"`
+	Statistics  map[clustermap.SetID]SetStatistics         `json:"Figures,omitempty"`
 }
 
 // ApplyCommand returns the state after c, and false if c's coordinator is deposed.
@@ -133,8 +133,8 @@ func (s *State) ApplyCommand(c *Command) (*State, bool) {
 	if c.Commits != nil {
 		next.WitnessedCommits, next.WitnessedGenerations = maps.Clone(c.Commits), maps.Clone(c.Generations)
 	}
-	if c.Figures != nil {
-		next.SetFigures = maps.Clone(c.Figures)
+	if c.Statistics != nil {
+		next.SetStatistics = maps.Clone(c.Statistics)
 	}
 	return &next, true
 }
@@ -226,8 +226,8 @@ type Stamp struct {
 	SettingsRevision uint64
 }
 
-// SetFigures are the measured figures of a set that the control group logs.
-type SetFigures struct {
+// SetStatistics are the measured figures of a set that the control group logs.
+type SetStatistics struct {
 	Stored, Sealed clustermap.Tally
 	AvailableBytes int64
 	Time           time.Time // by the clock of the leader that measured them

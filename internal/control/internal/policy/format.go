@@ -28,19 +28,19 @@ func (c *mapCommand) raiseFormatVersion() error {
 	})
 	active := change.Map.GetFormatVersion()
 	var ranges []clustermap.FormatRange
-	var silentNodes, outdatedNodes []string
+	var unreachableNodes, outdatedNodes []string
 	for _, node := range nodes {
 		ranges = append(ranges, node.Formats)
 		if node.State != clusterhealth.HealthUp {
-			silentNodes = append(silentNodes, node.Name)
+			unreachableNodes = append(unreachableNodes, node.Name)
 		} else if node.Formats.Newest <= active {
 			outdatedNodes = append(outdatedNodes, node.Name)
 		}
 	}
 	switch {
-	case len(silentNodes) > 0:
+	case len(unreachableNodes) > 0:
 		return fmt.Errorf("these nodes do not answer: %s; bring them back, or remove dead ones with "+
-			"`poolstore node evict`, and try again", phrase.FormatList(silentNodes))
+			"`poolstore node evict`, and try again", phrase.FormatList(unreachableNodes))
 	case len(outdatedNodes) == len(nodes):
 		change.Operation.Message = fmt.Sprintf("no node supports a newer format version than %d", active)
 	case len(outdatedNodes) > 0:
