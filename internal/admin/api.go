@@ -21,7 +21,8 @@ import (
 const PathPrefix = "/_poolstore/admin/"
 
 const (
-	versionedPrefix    = PathPrefix + "v1/"
+	versionedPrefix = PathPrefix + "v1/"
+	// maxRequestBytes holds the largest request, an import with 512 KiB of unlisted keys.
 	maxRequestBytes    = 1 << 20
 	clusterSecretActor = "(cluster secret)" // no access key can have this ID
 	bootstrapAccessKey = "cluster-secret"

@@ -15,6 +15,7 @@ import (
 	"github.com/poolstore/poolstore/internal/wait"
 )
 
+// runPollInterval is the shortest interval at which the leader polls the sets of a run.
 const runPollInterval = 200 * time.Millisecond
 
 // Execute runs a command, giving it an operation ID if it has none. A refusal is an

@@ -19,6 +19,7 @@ import (
 )
 
 const (
+	// pingTimeout covers a lost SYN packet and a TLS handshake. A ping waits for neither a set nor a disk.
 	pingTimeout = 3 * time.Second
 	// pingHedgeDelay is how long one endpoint may be silent before the next is tried as well.
 	pingHedgeDelay = 200 * time.Millisecond

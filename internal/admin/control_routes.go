@@ -11,6 +11,7 @@ import (
 	"github.com/poolstore/poolstore/internal/control"
 )
 
+// tierCheckTimeout allows the check's few requests a retry each, while an operator waits.
 const tierCheckTimeout = 20 * time.Second
 
 type operationQuery struct {

@@ -21,8 +21,11 @@ import (
 )
 
 const (
-	failurePageSize    = 1000
-	setCallTimeout     = 10 * time.Second
+	// failurePageSize keeps a reply to a few megabytes, with two keys of up to 1 KiB in each row.
+	failurePageSize = 1000
+	// setCallTimeout is as long as a gateway retries a set.
+	setCallTimeout = 10 * time.Second
+	// maxConcurrentCalls asks 125 sets in four rounds, without a burst of connections.
 	maxConcurrentCalls = 32
 )
 

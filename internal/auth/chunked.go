@@ -14,8 +14,10 @@ import (
 )
 
 const (
+	// maxChunkLineBytes is ten times a chunk's size with its signature.
 	maxChunkLineBytes = 1024
-	maxTrailerLines   = 16
+	// maxTrailerLines is far above the checksum and the signature that a trailer holds.
+	maxTrailerLines = 16
 )
 
 // chunkReader decodes the aws-chunked encoding:

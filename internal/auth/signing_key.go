@@ -10,10 +10,11 @@ import (
 )
 
 const (
-	algorithmV4          = "AWS4-HMAC-SHA256"
-	timestampLayout      = "20060102T150405Z"
-	dateLength           = len("20060102")
-	scopeSuffix          = "/s3/aws4_request"
+	algorithmV4     = "AWS4-HMAC-SHA256"
+	timestampLayout = "20060102T150405Z"
+	dateLength      = len("20060102")
+	scopeSuffix     = "/s3/aws4_request"
+	// maxCachedSigningKeys bounds the cache at about a megabyte. A key has one entry for each day and region.
 	maxCachedSigningKeys = 4096
 )
 

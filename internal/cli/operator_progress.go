@@ -13,7 +13,8 @@ import (
 )
 
 const (
-	eraseLine   = "\r\x1b[K"
+	eraseLine = "\r\x1b[K"
+	// maxBarWidth leaves half of 80 columns to the text.
 	maxBarWidth = 40
 )
 

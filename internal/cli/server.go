@@ -30,8 +30,10 @@ import (
 )
 
 const (
+	// resignTimeout allows several attempts of a leadership transfer.
 	resignTimeout = 3 * time.Second
-	drainTimeout  = 30 * time.Second
+	// drainTimeout and resignTimeout stay below the 60 s after which the systemd unit kills the process.
+	drainTimeout = 30 * time.Second
 	// heapReserveBytes are allocated and never touched, so they use no physical memory.
 	// They raise the heap goal: a node's live heap is so small that it would
 	// otherwise be collected many times a second under load.

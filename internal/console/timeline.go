@@ -10,6 +10,7 @@ import (
 )
 
 const (
+	// minSampleInterval is just below the page's poll of 2 s, so that several viewers share one sample.
 	minSampleInterval = 1500 * time.Millisecond
 	// After a longer gap, a sample would average over a time in which nobody watched.
 	maxSampleInterval = 90 * time.Second

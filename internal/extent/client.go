@@ -25,6 +25,7 @@ const (
 	maxBackgroundBufferBytes = 128 << 20
 	smallBufferBytes         = 128 << 10
 
+	// mapRefreshTimeout covers an election of the control group.
 	mapRefreshTimeout = 2 * time.Second
 	// operationTimeout bounds one request to a drive or to the registry.
 	operationTimeout = 30 * time.Second

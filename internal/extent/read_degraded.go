@@ -12,6 +12,7 @@ import (
 )
 
 const (
+	// maxConcurrentWindows overlaps the round trips of one degraded read, and bounds its buffers.
 	maxConcurrentWindows = 8
 	// maxWindowGapFrames is small because every shard sends a window's gaps over the network.
 	maxWindowGapFrames = 8

@@ -24,6 +24,7 @@ import (
 	"github.com/poolstore/poolstore/internal/wait"
 )
 
+// maxCachedExtents bounds a set's cache at a few megabytes. A miss costs one read of the catalog.
 const maxCachedExtents = 8192
 
 // setClient is a Client's state for one set. A member is an index into the set's members.

@@ -7,7 +7,9 @@ import (
 )
 
 const (
+	// maxSlotGroupWidth is one partition, the largest range that a walk releases as a whole.
 	maxSlotGroupWidth = 1024
+	// minSlotGroupCount lets a small set give up a sixteenth of its slots without splitting an extent.
 	minSlotGroupCount = 16
 )
 

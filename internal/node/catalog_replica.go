@@ -29,7 +29,9 @@ const (
 	// driveCatalogDirectory holds the replica on its drive if the node has no catalog-dir.
 	driveCatalogDirectory = "catalog"
 
+	// minReopenDelay keeps a replica that fails at once from spinning.
 	minReopenDelay = time.Second
+	// maxReopenDelay is how soon a replica runs again after an operator has freed space.
 	maxReopenDelay = 30 * time.Second
 	// replicaReportInterval is the time between two updates of a replica's faults. A replica
 	// that has run for that long has replayed its log, and no longer counts as stopped.

@@ -21,6 +21,7 @@ import (
 	"github.com/poolstore/poolstore/internal/replica"
 )
 
+// driveCheckInterval is how soon a swapped drive is noticed. A check reads one small file.
 const driveCheckInterval = 3 * time.Second
 
 // localDrive supervises one configured path, through the drives that it holds over time.

@@ -12,6 +12,7 @@ import (
 	"github.com/poolstore/poolstore/internal/control"
 )
 
+// readinessTimeout covers an election, so that one does not take the set's nodes out of a load balancer.
 const readinessTimeout = 2 * time.Second
 
 var errNotMember = errors.New("node was evicted or its pool is retired")

@@ -11,6 +11,7 @@ import (
 )
 
 const (
+	// pullConcurrency overlaps the copies of parts, and bounds their buffers.
 	pullConcurrency = 16
 	// Parts are listed in small pages, so that those which the walk moves meanwhile are not copied again.
 	pullPageParts   = 32

@@ -8,6 +8,7 @@ import (
 	"github.com/poolstore/poolstore/internal/catalog"
 )
 
+// deleteConcurrency ends a request of 1,000 keys in four rounds.
 const deleteConcurrency = 256
 
 // DeleteResult is the outcome of one request of DeleteVersions.

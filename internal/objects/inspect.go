@@ -11,6 +11,7 @@ import (
 	"github.com/poolstore/poolstore/internal/record"
 )
 
+// inspectPageVersions is the size of a listing's page.
 const inspectPageVersions = 1000
 
 // Inspection is one page of a key's versions, newest first, with the extents that hold them.

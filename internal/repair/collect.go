@@ -13,6 +13,7 @@ import (
 )
 
 const (
+	// collectionInterval adds little to the time for which garbage stays. A round reads only an index.
 	collectionInterval = time.Second
 	// dropBatchSize keeps a log entry's apply below a millisecond.
 	dropBatchSize = 256

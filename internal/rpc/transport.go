@@ -18,6 +18,7 @@ import (
 )
 
 const (
+	// handshakeTimeout allows for two lost SYN packets, which TCP repeats after 1 and 3 s.
 	handshakeTimeout = 5 * time.Second
 	// redialDelay is the time for which a failed dial fails further calls.
 	redialDelay = 50 * time.Millisecond
@@ -32,6 +33,7 @@ const (
 	maxUnansweredTicks = 5
 	maxIdleTicks       = 120
 
+	// maxIdleWorkers keeps the grown stacks of a burst of handlers, at a few megabytes.
 	maxIdleWorkers = 256
 	methodCount    = 16 << 8
 )

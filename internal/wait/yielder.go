@@ -2,6 +2,7 @@ package wait
 
 import "time"
 
+// yieldInterval is a small part of a kernel tick, and far above the cost of a yield.
 const yieldInterval = 200 * time.Microsecond
 
 // Yielder lets long background work give its core to the threads that are waiting for it.

@@ -24,6 +24,7 @@ import (
 )
 
 const (
+	// maxQueuedBytes is under two seconds of a hard disk's writes.
 	maxQueuedBytes = 256 << 20
 	// maxQueuedBackgroundBytes leaves room for clients.
 	maxQueuedBackgroundBytes = maxQueuedBytes / 2
@@ -33,6 +34,7 @@ const (
 	requestOverheadBytes = 8 << 10
 	maxReadBufferBytes   = 64 << 20
 
+	// tableSyncInterval makes the table's sync a negligible share of a hard disk's seeks.
 	tableSyncInterval = 5 * time.Second
 )
 
