@@ -13,6 +13,21 @@ import (
 	"github.com/poolstore/poolstore/internal/node/nodetest"
 )
 
+func TestDamagedCommitMarkIsReplaced(t *testing.T) {
+	nodetest.RunWithSSDs(t, []int{3}, func(t *testing.T, c *nodetest.Cluster) {
+		time.Sleep(15 * time.Second)
+		c.CrashServers(c.Servers...)
+		require.True(t, c.Servers[0].Drives[0].FlipBit("catalog.mark", 0))
+		c.StartServers(c.Servers...)
+		c.WaitUntilHealthy()
+		c.WaitUntil("the mark is readable", func() bool {
+			_, err := drive.ReadFile(c.Servers[0].Drives[0], "catalog.mark", 1)
+			return err == nil
+		})
+		c.RequireObjectsReadable()
+	})
+}
+
 func TestCleanShutdownLeavesAnExactCommitMark(t *testing.T) {
 	nodetest.RunWithSSDs(t, []int{3}, func(t *testing.T, c *nodetest.Cluster) {
 		time.Sleep(15 * time.Second) // the preferred leader takes over

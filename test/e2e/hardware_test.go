@@ -16,14 +16,6 @@ import (
 	"github.com/poolstore/poolstore/test/harness"
 )
 
-func waitUntilHealthy(t *testing.T, cluster *harness.Cluster) {
-	require.EventuallyWithT(t, func(collect *assert.CollectT) {
-		status, err := cluster.ConnectAdmin().GetStatus(t.Context())
-		require.NoError(collect, err)
-		require.Equal(collect, control.Healthy, status.Health, status.Problems)
-	}, repairTimeout, 4*serverPollInterval)
-}
-
 func TestFailedDriveLeavesItsNodeServingAndIsReplacedByASpare(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, 1, devcluster.PoolShape{NodeCount: 3, DriveCount: 2, SetSize: 3, Parity: 1})
@@ -51,7 +43,7 @@ func TestFailedDriveLeavesItsNodeServingAndIsReplacedByASpare(t *testing.T) {
 	t.Cleanup(func() { require.NoError(t, affected.Kill()) }) // before its spare is removed
 	require.Eventually(t, func() bool { return strings.Contains(cluster.RunCLI("drive", "list").Stdout, " spare ") }, repairTimeout, 4*serverPollInterval)
 	cluster.MustRunCLI("drive", "replace", fmt.Sprint(failed.ID), affected.Name+":"+affected.Drives[2], "--yes")
-	waitUntilHealthy(t, cluster)
+	cluster.WaitUntilHealthy(repairTimeout)
 	require.NoError(t, cluster.Nodes[1].Kill())
 	cluster.RequireCleanAudit(session)
 }
@@ -67,7 +59,7 @@ func TestDeadNodeIsReplacedByAnotherServer(t *testing.T) {
 		return err == nil && len(status.WaitingServers) == 1 && status.Sets[0].DrivesUp == 2
 	}, repairTimeout, 4*serverPollInterval)
 	cluster.MustRunCLI("node", "replace", cluster.Nodes[0].Name, "spare", "--yes")
-	waitUntilHealthy(t, cluster)
+	cluster.WaitUntilHealthy(repairTimeout)
 	require.NoError(t, cluster.Nodes[1].Kill())
 	cluster.RequireCleanAudit(session)
 }

@@ -44,7 +44,7 @@ func TestLeaderSendsAtMostTwoBytesForEachBodyByte(t *testing.T) {
 	}
 	_, err = clients[0].CreateBucket(t.Context(), &s3.CreateBucketInput{Bucket: bucket})
 	require.NoError(t, err)
-	waitUntilHealthy(t, cluster)
+	cluster.WaitUntilHealthy(repairTimeout)
 	status, err := cluster.ConnectAdmin().GetStatus(t.Context())
 	require.NoError(t, err)
 	leader, err := cluster.GetNode(status.Sets[0].Leader)

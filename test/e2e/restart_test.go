@@ -32,7 +32,8 @@ func TestRollingRestartCausesNoClientError(t *testing.T) {
 		require.Eventually(t, func() bool { return cluster.RunCLI("node", "check", node.Name).ExitCode == 0 }, time.Minute, 100*time.Millisecond)
 		require.NoError(t, devcluster.StopNodes(node))
 		require.Contains(t, node.ReadLogTail(1), "msg=stopped")
-		time.Sleep(300 * time.Millisecond)
+		stoppedCount := session.GetProgress() // Requests run while the node is down.
+		require.Eventually(t, func() bool { return session.GetProgress() >= stoppedCount+100 }, time.Minute, 10*time.Millisecond)
 		require.NoError(t, cluster.StartNodes(t.Context(), node))
 	}
 	require.NoError(t, traffic.Stop().Err())

@@ -19,7 +19,7 @@ func restartInTurn(t *testing.T, cluster *harness.Cluster, configure func()) {
 		require.NoError(t, devcluster.StopNodes(server))
 		configure()
 		require.NoError(t, cluster.StartNodes(t.Context(), server))
-		waitUntilHealthy(t, cluster)
+		cluster.WaitUntilHealthy(repairTimeout)
 	}
 }
 

@@ -19,7 +19,6 @@ import (
 
 	"github.com/poolstore/poolstore/internal/bench"
 	"github.com/poolstore/poolstore/internal/bench/s3client"
-	"github.com/poolstore/poolstore/internal/bench/target"
 	"github.com/poolstore/poolstore/internal/bench/volume"
 	"github.com/poolstore/poolstore/internal/control"
 	"github.com/poolstore/poolstore/internal/devcluster"
@@ -142,8 +141,7 @@ func (c *cluster) startTraffic(mix bench.Mix) (stop func()) {
 
 func (c *cluster) waitUntil(description string, check func() error) {
 	c.t.Helper()
-	require.NoError(c.t, target.RetryUntil(c.t.Context(), conditionTimeout, check), "timeout waiting until %s",
-		description)
+	harness.WaitUntil(c.t, conditionTimeout, description, check)
 }
 
 // waitForProblem requires `status` to show a problem whose cause and remedy match the patterns.
@@ -166,17 +164,6 @@ func (c *cluster) waitForProblem(kind, causePattern, remedyPattern string) (prob
 		require.NotEqual(c.t, control.DataLost, problem.Data, "%v", problem)
 	}
 	return problems
-}
-
-func (c *cluster) waitUntilHealthy() {
-	c.t.Helper()
-	c.waitUntil("the cluster is healthy", func() error {
-		status, err := c.ConnectAdmin().GetStatus(c.t.Context())
-		if err == nil && status.Health != control.Healthy {
-			err = fmt.Errorf("%s: %q", status.Health, status.Problems)
-		}
-		return err
-	})
 }
 
 // completeMove requires the move to complete, and to move at most 1.25 times what its plan and the clients explain.

@@ -41,7 +41,7 @@ func (c *cluster) requireRecoveryByFreeingSpace(keys []string, fullNodes ...*dev
 	for _, node := range fullNodes {
 		require.NoError(c.t, c.getSSD(node).Release())
 	}
-	c.waitUntilHealthy()
+	c.WaitUntilHealthy(conditionTimeout)
 	for _, key := range keys {
 		require.NoError(c.t, c.sendProbe(http.MethodGet, key, nil))
 	}
@@ -50,7 +50,7 @@ func (c *cluster) requireRecoveryByFreeingSpace(keys []string, fullNodes ...*dev
 
 func TestFrozenFullAndLostSSDsLoseNoWrite(t *testing.T) {
 	c := startCluster(t, largeVolumeBytes, smallSSDBytes)
-	c.waitUntilHealthy()
+	c.WaitUntilHealthy(conditionTimeout)
 	status, err := c.ConnectAdmin().GetStatus(t.Context())
 	require.NoError(t, err)
 	leaderIndex := slices.IndexFunc(c.Nodes, func(node *devcluster.Node) bool { return node.Name == status.Sets[0].Leader })
@@ -99,5 +99,5 @@ func TestNodeWithAnUnmountedSSDDoesNotStart(t *testing.T) {
 
 	require.NoError(t, c.volumes.MountNodes(c.config, len(c.Nodes), c.driveBytes, c.catalogBytes)) // a new SSD
 	require.NoError(t, c.StartNodes(t.Context(), node))
-	c.waitUntilHealthy()
+	c.WaitUntilHealthy(conditionTimeout)
 }

@@ -162,7 +162,7 @@ func TestFullClusterServesReadsAndDeletesAndRecoversByDeletes(t *testing.T) {
 			require.NoError(t, errors.Join(devcluster.KillNodes(c.Nodes...), c.StartNodes(t.Context(), c.Nodes...)))
 			stopTraffic = c.startTraffic(readsAndDeletes)
 			c.deleteObjects(keys)
-			c.waitUntilHealthy()
+			c.WaitUntilHealthy(conditionTimeout)
 			stopTraffic()
 			c.startTraffic(nil)()
 			c.RequireCleanAudit(c.session)
@@ -181,7 +181,7 @@ func TestWritesAvoidOneDeviceThatOtherFilesHaveFilled(t *testing.T) {
 			require.Len(t, c.storeObjects(bodyBytes, 2*writerCount), 2*writerCount)
 			c.waitForProblem(kind, fmt.Sprint(full.Directory, "|", c.Nodes[0].Name), `(?i)delete|free|remove`)
 			require.NoError(t, full.Release())
-			c.waitUntilHealthy()
+			c.WaitUntilHealthy(conditionTimeout)
 			stopTraffic()
 			require.NoError(t, c.Nodes[1].Kill()) // The audit then depends on the repair of what was written around.
 			c.RequireCleanAudit(c.session)

@@ -55,7 +55,7 @@ func TestSteadyStagingTakesWritesWithParityNodesDown(t *testing.T) {
 	require.Equal(t, http.StatusOK, c.getProbeStatus(node.ReadinessPath))
 
 	require.NoError(t, c.StartNodes(t.Context(), c.Nodes[0]))
-	c.waitUntilHealthy()
+	c.WaitUntilHealthy(conditionTimeout)
 	require.NoError(t, c.Nodes[1].Kill())
 	c.RequireCleanAudit(c.session)
 }
@@ -81,7 +81,7 @@ func TestBlockedStagingShowsInStatusAndReadiness(t *testing.T) {
 		require.NoError(t, c.getSSD(server).Release())
 	}
 	waitForReadiness(http.StatusOK)
-	c.waitUntilHealthy()
+	c.WaitUntilHealthy(conditionTimeout)
 	require.NoError(t, c.sendProbe(http.MethodPut, "afterwards", make([]byte, 1<<20)))
 }
 

@@ -34,7 +34,7 @@ func TestHungDeviceIsNamedAndDoesNotStopAMove(t *testing.T) {
 			require.NoError(t, hung.Thaw())
 			c.MustRunCLI("migration", "throttle", "max")
 			c.MustRunCLI("decommission", "status", "pool-1", "--wait")
-			c.waitUntilHealthy()
+			c.WaitUntilHealthy(conditionTimeout)
 			stopTraffic()
 			require.NoError(t, devcluster.KillNodes(c.GetPoolNodes("pool-1")...))
 			c.RequireCleanAudit(c.session)
@@ -92,7 +92,7 @@ func TestHungTierIsNamedAndDelaysOnlyItsOwnReads(t *testing.T) {
 		require.ErrorContains(t, <-statuses, "503")
 	}
 	require.NoError(t, remote.Nodes[0].Resume())
-	c.waitUntilHealthy()
+	c.WaitUntilHealthy(conditionTimeout)
 	c.waitUntil("the tiered object is read", func() error { return c.sendProbe(http.MethodGet, "tiered", nil) })
 	stopTraffic()
 }

@@ -8,11 +8,13 @@ import (
 	"bytes"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"net/http"
 	"os"
 	"os/exec"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/credentials"
@@ -22,7 +24,9 @@ import (
 
 	"github.com/poolstore/poolstore/internal/admin"
 	"github.com/poolstore/poolstore/internal/bench"
+	"github.com/poolstore/poolstore/internal/bench/target"
 	"github.com/poolstore/poolstore/internal/cli"
+	"github.com/poolstore/poolstore/internal/control"
 	"github.com/poolstore/poolstore/internal/devcluster"
 )
 
@@ -147,6 +151,24 @@ func (c *Cluster) ConnectAdmin() *admin.Client {
 	client, err := c.NewAdminClient()
 	require.NoError(c.t, err)
 	return client
+}
+
+// WaitUntilHealthy waits for a status without problems.
+func (c *Cluster) WaitUntilHealthy(timeout time.Duration) {
+	c.t.Helper()
+	WaitUntil(c.t, timeout, "the cluster is healthy", func() error {
+		status, err := c.ConnectAdmin().GetStatus(c.t.Context())
+		if err == nil && status.Health != control.Healthy {
+			err = fmt.Errorf("%s: %q", status.Health, status.Problems)
+		}
+		return err
+	})
+}
+
+// WaitUntil repeats check until it returns nil. After timeout, it fails the test with the last error.
+func WaitUntil(t testing.TB, timeout time.Duration, description string, check func() error) {
+	t.Helper()
+	require.NoError(t, target.RetryUntil(t.Context(), timeout, check), "timeout waiting until %s", description)
 }
 
 // ConnectS3 returns an AWS SDK client of one node. It does not retry.

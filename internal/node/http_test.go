@@ -1,0 +1,49 @@
+package node_test
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/poolstore/poolstore/internal/control"
+	"github.com/poolstore/poolstore/internal/node"
+	"github.com/poolstore/poolstore/internal/node/nodetest"
+)
+
+// requireProbes requires the status of the ready and serving probes. The node is live in any case.
+func requireProbes(t *testing.T, s *nodetest.Server, expectedStatus int, expectedText string) {
+	t.Helper()
+	sendProbe := func(path string) *httptest.ResponseRecorder {
+		recorder := httptest.NewRecorder()
+		s.ServeHTTP(recorder, httptest.NewRequest(http.MethodGet, path, nil))
+		return recorder
+	}
+	require.Equal(t, http.StatusOK, sendProbe(node.LivenessPath).Code)
+	for _, path := range []string{node.ReadinessPath, node.ServingPath} {
+		response := sendProbe(path)
+		require.Equal(t, expectedStatus, response.Code, path)
+		require.Contains(t, response.Body.String(), expectedText, path)
+	}
+}
+
+func TestProbesNameWhyANodeIsNotReady(t *testing.T) {
+	nodetest.RunWithCluster(t, []int{3, 3}, func(t *testing.T, c *nodetest.Cluster) {
+		requireProbes(t, c.Servers[0], http.StatusOK, "ready")
+		requireProbes(t, c.AddServers(1)[0], http.StatusServiceUnavailable, "not in a cluster")
+
+		c.RequireApplied(control.Request{Kind: control.KindDecommissionStart, Name: "pool-1"})
+		c.RequireRunCompletes()
+		time.Sleep(5 * time.Second) // The retired nodes learn the map.
+		requireProbes(t, c.Servers[0], http.StatusGone, "retired")
+
+		c.Servers[3].Resign(t.Context())
+		requireProbes(t, c.Servers[3], http.StatusServiceUnavailable, "stopping")
+		requireProbes(t, c.Servers[5], http.StatusOK, "ready")
+
+		c.CrashServers(c.Servers[3], c.Servers[4])
+		requireProbes(t, c.Servers[5], http.StatusServiceUnavailable, "set 2 has no reachable quorum")
+	})
+}
