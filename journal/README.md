@@ -79,6 +79,7 @@ of writing; [docs/](../docs) describes the current product.
 | [review-storage](review-storage.md) | Defects found by reading the storage packages |
 | [review-stored-state](review-stored-state.md) | Ways around the proofs before a deletion or an override; an upgrade from c9eed71 and a rollback |
 | [padding-as-data](padding-as-data.md) | A GET that returned zeros after an override |
+| [package-structure](package-structure.md) | The layers of `control`, and what was not split |
 | [drive-states](drive-states.md) | Why intact drives showed as recovering |
 | [override-gaps](override-gaps.md) | What an override keeps, and when a recovered set takes writes |
 | [review-reads-and-imports](review-reads-and-imports.md) | Concurrent source reads, imports that bypass the leader, and the rolling upgrade |

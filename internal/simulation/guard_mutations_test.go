@@ -99,7 +99,7 @@ func listGuardGroups() []guardGroup {
 				{"skippedCount > 0 || len(command.keys) > 0", "len(command.keys) > 0"},
 				{"skippedCount > 0 || len(command.keys) > 0", "skippedCount > 0"},
 				{
-					"hasOtherRecords || verdict != catalog.VerdictMoved",
+					"hasOtherRecords || outcome != catalog.OutcomeMoved",
 					"hasOtherRecords || false && verdict != catalog.VerdictMoved",
 				},
 				{"s.checkRun(fence.Run)", "nil"},
@@ -126,7 +126,7 @@ func listGuardGroups() []guardGroup {
 			{"case !value.IsIntact():", "case false:"},
 			{"location.Size() != value.Size()", "false"},
 			{"failure = checkBodyCRC(*body.value, crc)", "_ = crc"},
-			{"m.verdicts[0] = checkBodyCRC(value, crc)", "_ = crc"},
+			{"m.moveFailures[0] = checkBodyCRC(value, crc)", "_ = crc"},
 			{"cmp.Or(failure, c.mismatch)", "failure"},
 			{"cmp.Or(failure, c.unreadable[i])", "cmp.Or(failure)"},
 			{"if current[i].IsTombstone() {", "if true {"},
