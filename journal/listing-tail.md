@@ -46,6 +46,6 @@ The hedge starts at twice the round's median. The estimator of sealed reads woul
 With a paused leader, a page takes 6 round trips in place of an election. A page with a key that is being written still waits for the leader.
 
 `models/majorityread` shows six rules necessary. Its first version had an applied and a truncated index for each replica, and took 10 minutes for 90 million states; choosing them
-when a replica answers leaves 412,000. `models/sourceread` found that a follower's page must not count as read after a source's, because it may lack imports.
+when a replica answers leaves 412,000. `models/sourceread` shows that a follower's page must not count as read after a source's, because it may lack imports.
 
 The first version hedged every round. The review showed that a lagging follower could then win the rounds that repeat a read, until the listing timed out. Only the first round is hedged now.

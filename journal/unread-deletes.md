@@ -34,5 +34,5 @@ The review found that an import advanced its position only for an intact stored 
 
 ## Gain
 
-`TestVersionDeleteTakesNoFurtherRoundTripInAMove` counts 2 round trips, as at rest, in place of 3. Object Lock, imported buckets, conditions, append-only keys, null versions and slots with
-several sources keep the third.
+`TestVersionDeleteTakesNoFurtherRoundTripInAMove` counts 2 round trips, as at rest. Object Lock, imported buckets, conditions, append-only keys, null versions and slots with
+several sources still take a third.
