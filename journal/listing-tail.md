@@ -49,3 +49,5 @@ With a paused leader, a page takes 6 round trips in place of an election. A page
 when a replica answers leaves 412,000. `models/sourceread` shows that a follower's page must not count as read after a source's, because it may lack imports.
 
 The first version hedged every round. The review showed that a lagging follower could then win the rounds that repeat a read, until the listing timed out. Only the first round is hedged now.
+
+`poolbench chaos` with 20,000 listings and 25,000 version deletes in 150 s of pauses, partitions, kills and old disks found no discrepancy. A build that ignored conflicting keys had three.
