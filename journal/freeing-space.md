@@ -29,3 +29,9 @@ The step grows with the backlog, so the gate's floor keeps up with any rate of d
 With 1.5 million versions, the decommission's PUT p99 was then 26 ms at 36,000 versions a second, and its worst second 66 ms (one run).
 
 A filesystem with a journal discards when that commits, and not in the truncation. The gate then sees no delay, and only spreads the work. That was not measured.
+
+## The catalog's tables
+
+Pebble deleted obsolete tables whole, at 64 MiB a second for each of a set's five replicas. In four runs with a trace of events, such a deletion overlapped
+1 to 9% of all PUTs, and 15 to 47% of the slowest 1%. Tables now take the same path as shards, and Pebble's pacing is off.
+The scrub opens tables by name, so it had to learn that one without a name may be truncated.

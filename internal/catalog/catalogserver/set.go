@@ -23,6 +23,9 @@ import (
 // maintenanceInterval is well below the shortest lease of an extent.
 const maintenanceInterval = time.Second
 
+// obsoleteTableDivisor gives an eighth of a store's descriptors to obsolete tables: usually 512, or ten large compactions.
+const obsoleteTableDivisor = 8
+
 // SetConfig configures the local replica of one set. Every member opens one; it
 // stays idle on a node that is not a voter.
 type SetConfig struct {
@@ -46,6 +49,7 @@ type Set struct {
 	store     *statemachine.Store
 	group     *replica.Group
 	reserve   *reserve.Reserve
+	reclaimer *drive.Reclaimer // of the store's obsolete tables
 	logger    *slog.Logger
 	leases    leaseTable
 	pins      pinTable
@@ -81,12 +85,11 @@ func (s *Server) OpenSet(config SetConfig) (*Set, error) {
 		return nil, fmt.Errorf("create the catalog directory of set %d: %w", config.ID, err)
 	}
 	set := &Set{server: s, reserve: held, logger: s.config.Logger.With("set", config.ID), requests: wait.NewGate()}
-	fs, directory := config.FS.GetPebbleFS(directory)
-	if set.store, err = statemachine.Open(config.ID, fs, directory, s.getStoreResources(), set.logger); err != nil {
+	if err := set.openStore(config, directory); err != nil {
 		return nil, err
 	}
 	if err := held.Refill(set.store.GetSpaceDemand()); err != nil {
-		return nil, errors.Join(fmt.Errorf("fill the reserve of set %d: %w", config.ID, err), set.store.Close())
+		return nil, errors.Join(fmt.Errorf("fill the reserve of set %d: %w", config.ID, err), set.closeStore())
 	}
 	set.idCheck.lock, set.override = make(chan struct{}, 1), loadOverrideMarker(config)
 	set.LocalReader = set.store.GetLocalReader()
@@ -116,7 +119,7 @@ func (s *Server) OpenSet(config SetConfig) (*Set, error) {
 		},
 	})
 	if err != nil {
-		return nil, errors.Join(err, set.store.Close())
+		return nil, errors.Join(err, set.closeStore())
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	set.ctx, set.close = ctx, sync.OnceValue(func() error { cancel(); return set.stop() })
@@ -147,7 +150,27 @@ func (s *Set) stop() error {
 	err := s.group.Close()
 	s.supervisor.Wait()
 	s.requests.CloseAndWait()
-	return errors.Join(err, s.store.Close())
+	return errors.Join(err, s.closeStore())
+}
+
+func (s *Set) openStore(config SetConfig, directory string) (err error) {
+	resources := s.server.getStoreResources()
+	obsoleteFileCount := resources.MaxOpenFiles / obsoleteTableDivisor
+	s.reclaimer = drive.NewReclaimer(drive.ReclaimerConfig{
+		FS: config.FS, NodeGate: s.server.config.Transport.GetLink().Gate, MaxOpenFiles: obsoleteFileCount,
+	})
+	resources.MaxOpenFiles -= obsoleteFileCount
+	resources.RemoveTable = func(name string) error { return s.reclaimer.Remove(path.Join(directory, name)) }
+	fs, pebbleDirectory := config.FS.GetPebbleFS(directory)
+	if s.store, err = statemachine.Open(config.ID, fs, pebbleDirectory, resources, s.logger); err != nil {
+		s.reclaimer.Close()
+	}
+	return err
+}
+
+func (s *Set) closeStore() error {
+	defer s.reclaimer.Close()
+	return s.store.Close()
 }
 
 // propose replicates a command and returns its result. The replica must be the leader.

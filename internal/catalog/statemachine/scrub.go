@@ -31,9 +31,12 @@ func (s *Store) VerifyTables(ctx context.Context) error {
 	}
 	for _, table := range slices.Concat(levels...) {
 		start := time.Now()
-		if err := s.verifyTable(ctx,
-			s.options.FS.PathJoin(s.directory, table.BackingSSTNum.String()+".sst")); err != nil {
-			return classifyOpenError(err)
+		name := s.options.FS.PathJoin(s.directory, table.BackingSSTNum.String()+".sst")
+		if err := s.verifyTable(ctx, name); err != nil {
+			// A compaction may have read and replaced the table. It is then removed, and may be truncated while it is open.
+			if _, statErr := s.options.FS.Stat(name); !errors.Is(statErr, fs.ErrNotExist) {
+				return classifyOpenError(err)
+			}
 		}
 		if err := wait.Sleep(ctx, ScrubPauseFactor*time.Since(start)); err != nil {
 			return err
@@ -45,9 +48,7 @@ func (s *Store) VerifyTables(ctx context.Context) error {
 // verifyTable reads a table past the block cache.
 func (s *Store) verifyTable(ctx context.Context, name string) error {
 	file, err := s.options.FS.Open(name)
-	if errors.Is(err, fs.ErrNotExist) { // a compaction has read and replaced it
-		return nil
-	} else if err != nil {
+	if err != nil {
 		return err
 	}
 	readable, err := sstable.NewSimpleReadable(file)

@@ -38,6 +38,8 @@ type Store struct {
 	directory string
 	readers   *wait.Gate
 
+	removeTable func(name string) error // may be nil
+
 	// health is cancelled, with its cause, by the first storage error.
 	health context.Context
 	fail   context.CancelCauseFunc
@@ -98,11 +100,15 @@ func decodeProgress(data []byte) (progress, error) {
 type Resources struct {
 	Cache        *pebble.Cache
 	MaxOpenFiles int // zero selects Pebble's 1,000
+	// RemoveTable, if set, removes the obsolete table with this name from the store's directory.
+	// Once the name is gone, it may truncate the file.
+	RemoveTable func(name string) error
 }
 
 // Open opens or creates the database of set in directory.
 func Open(set clustermap.SetID, fs vfs.FS, directory string, resources Resources, logger *slog.Logger) (*Store, error) {
 	s := &Store{set: set, directory: directory, readers: wait.NewGate(), results: newResultIndex()}
+	s.removeTable = resources.RemoveTable
 	s.health, s.fail = context.WithCancelCause(context.Background())
 	s.stateChanged.Store(new(make(chan struct{})))
 	s.scrubRequests, s.corruptReports = make(chan struct{}, 1), make(chan CorruptReport, maxCorruptReports)
@@ -145,7 +151,6 @@ func newPebbleOptions(fs vfs.FS, cache *pebble.Cache, logger pebbleLogger) *pebb
 		MemTableStopWritesThreshold: 4,
 		L0CompactionThreshold:       12, // 6 sublevels, which halves the bytes that compactions write
 		L0StopWritesThreshold:       100,
-		TargetByteDeletionRate:      64 << 20, // a burst of discards stalls the drive
 		LBaseMaxBytes:               baseLevelBytes,
 		CompactionConcurrencyRange:  func() (int, int) { return 1, 3 },
 		EventListener: &pebble.EventListener{

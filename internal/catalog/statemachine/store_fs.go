@@ -106,6 +106,11 @@ func (f failStopFS) Remove(name string) error {
 	if f.store.health.Err() != nil {
 		return nil
 	}
+	// A table of a snapshot is excluded: its name in the restore directory is a second link to a live table.
+	if base := f.PathBase(name); f.store.removeTable != nil && strings.HasSuffix(base, ".sst") &&
+		name == f.PathJoin(f.store.directory, base) {
+		return f.store.removeTable(base)
+	}
 	return f.FS.Remove(name)
 }
 
