@@ -27,6 +27,7 @@ of writing; [docs/](../docs) describes the current product.
 | [full-sets](full-sets.md) | Why a full set diverts only its new writes |
 | [source-reads](source-reads.md) | Reading an owner and its sources at the same time; followers, hedges and handoffs |
 | [staging](staging.md) | Staging on the SSD: long extents with staged tails against rewriting; cell and write sizes |
+| [steady-moves](steady-moves.md) | The slow start and the slow end of a run; windows, batches and the urgency of a set |
 | [leaders-and-bodies](leaders-and-bodies.md) | Keeping bodies off the leaders; finding staged bytes; slow journal holders; bulk uploads |
 | [leaders-only-order](leaders-only-order.md) | Imports that bypass the leader's link and yield in its log; slow leaders; the CPU time of a version |
 | [slow-leaders](slow-leaders.md) | Replace a leader by its commits' tail, choose the successor by probe delay, and keep the history in the map. |
