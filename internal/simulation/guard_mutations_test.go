@@ -100,7 +100,7 @@ func listGuardGroups() []guardGroup {
 				{"skippedCount > 0 || len(command.keys) > 0", "skippedCount > 0"},
 				{
 					"hasOtherRecords || outcome != catalog.OutcomeMoved",
-					"hasOtherRecords || false && verdict != catalog.VerdictMoved",
+					"hasOtherRecords || false && outcome != catalog.OutcomeMoved",
 				},
 				{"s.checkRun(fence.Run)", "nil"},
 				{"state.Status == catalog.SlotOwned && state.Epoch >= fence", "state.Epoch >= fence"},
