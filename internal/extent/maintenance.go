@@ -84,7 +84,7 @@ func (m *Maintainer) CanStage() bool {
 	for _, member := range set.listMembers() {
 		if set.canStage(member) && !set.health[member].isSSDUnusable.Load() {
 			workingCount++
-			if set.isWritable(member) && !set.hasStagingRoom(member) {
+			if set.isWritable(member) && !set.hasStagingSpace(member) {
 				fullCount++
 			}
 		}

@@ -49,8 +49,8 @@ type setPacker struct {
 	unwrittenBytes int64 // in extents, and not yet in stripes
 	sealedCount    int   // of the retired extents that have lost slots and are not closed yet
 	watchTime      time.Time
-	// isWaitingForRoom holds the pending requests back until stripes are synced, or for one maintenanceInterval.
-	isWaitingForRoom bool
+	// isWaitingForSpace holds the pending requests back until stripes are synced, or for one maintenanceInterval.
+	isWaitingForSpace bool
 	// stagingCount is the number of spans whose pieces are being sent, and stagingWindow its limit, or 0 for none.
 	// The window restarts at 1 when a journal is full, and grows by 1 with each staged span. A refusal voids all later
 	// bodies of its extent, so without a limit their pieces would fill the journals again on every retry.
@@ -111,7 +111,7 @@ func (p *setPacker) run() {
 			p.taskCount--
 			event()
 		case <-maintenance:
-			maintenance, p.isWaitingForRoom = nil, false
+			maintenance, p.isWaitingForSpace = nil, false
 			p.refuseExpiredRequests()
 			p.watchMembers()
 			p.retireExtents()
@@ -168,7 +168,7 @@ func (p *setPacker) startTask(task func() (finish func())) {
 func (p *setPacker) isBlocked() bool {
 	hasBacklog := len(p.flushes) > 0 && p.getBacklogBytes() > maxBacklogBytes
 	isWindowFull := p.stagingWindow > 0 && p.stagingCount >= p.stagingWindow
-	return (hasBacklog || p.isWaitingForRoom || isWindowFull) && !isDone(p.closing)
+	return (hasBacklog || p.isWaitingForSpace || isWindowFull) && !isDone(p.closing)
 }
 
 // getBacklogBytes returns the unwritten bytes beyond one write for each open extent. The tails that a seal has
@@ -185,7 +185,7 @@ func (p *setPacker) requeueRequests(requests []*appendRequest, cause error) {
 		p.noSpaceErr, p.noSpaceTime = cause, time.Now()
 	}
 	if isStagingFull {
-		p.isWaitingForRoom, p.stagingWindow = true, 1
+		p.isWaitingForSpace, p.stagingWindow = true, 1
 	}
 	for _, request := range requests {
 		if !isStagingFull {

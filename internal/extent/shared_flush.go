@@ -142,7 +142,7 @@ func (e *sharedExtent) finishFlush(planned stripeWrite, err error) {
 		e.releaseTails(e.flushed, planned.end)
 		e.flushed = planned.end
 		e.tail.discardBelow(e.flushed)
-		e.packer.isWaitingForRoom = false
+		e.packer.isWaitingForSpace = false
 	}
 	if e.holders&e.set.getFillingMembers() != 0 {
 		e.set.probeMembers() // The release may have ended the need to drain.

@@ -99,7 +99,7 @@ func (e *sharedExtent) sendSpans(mayHold bool) {
 // With one data shard, the pieces would be plain copies.
 func (e *sharedExtent) canStageCells() bool {
 	return e.DataShards > 1 && e.set.client.canCallPackers() &&
-		!slices.ContainsFunc(e.Members, func(member uint8) bool { return !e.set.canStage(member) || !e.set.hasStagingRoom(member) })
+		!slices.ContainsFunc(e.Members, func(member uint8) bool { return !e.set.canStage(member) || !e.set.hasStagingSpace(member) })
 }
 
 // listWaitingBytes returns the bytes from start to end, one fragment for each request.

@@ -31,8 +31,8 @@ func (s *setClient) canStage(member uint8) bool {
 	return !s.isDown(member)
 }
 
-// hasStagingRoom reports whether member's drive and journal have room, and keeps probing it while they have not.
-func (s *setClient) hasStagingRoom(member uint8) bool {
+// hasStagingSpace reports whether member's drive and journal have room, and keeps probing it while they have not.
+func (s *setClient) hasStagingSpace(member uint8) bool {
 	if protocol.JournalFill(s.health[member].journalFill.Load()) == protocol.JournalFull {
 		s.startProbe(member)
 		return false
@@ -44,7 +44,7 @@ func (s *setClient) hasStagingRoom(member uint8) bool {
 // is false, and it includes them: fewer members would each have to store more.
 func (s *setClient) selectStagingMembers() (members []uint8, hasSpace bool) {
 	working := slices.DeleteFunc(s.listMembers(), func(member uint8) bool { return !s.canStage(member) })
-	members = slices.DeleteFunc(slices.Clone(working), func(member uint8) bool { return !s.hasStagingRoom(member) })
+	members = slices.DeleteFunc(slices.Clone(working), func(member uint8) bool { return !s.hasStagingSpace(member) })
 	switch {
 	case len(working) <= s.parityShards:
 		return s.listMembers(), false

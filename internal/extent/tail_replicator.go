@@ -60,7 +60,7 @@ func (r *tailReplicator) replicateBatch(ctx context.Context, batch []byte) (reci
 	}
 	leaders := r.set.getAvoidedLeaders()
 	r.demoteMembers(func(member uint8) bool { return leaders.Contains(int(member)) && int(member) != r.localMember })
-	r.demoteMembers(func(member uint8) bool { return !r.set.canStage(member) || !r.set.hasStagingRoom(member) })
+	r.demoteMembers(func(member uint8) bool { return !r.set.canStage(member) || !r.set.hasStagingSpace(member) })
 	results := make(chan journalResult, len(r.order))
 	outstanding, required := 0, r.set.parityShards+1
 	sendBatch := func(count int) {

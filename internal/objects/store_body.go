@@ -19,8 +19,10 @@ import (
 )
 
 const (
+	// maxMediumBodyBytes bounds a body that a gateway holds whole, and so the buffer that one client can occupy.
 	maxMediumBodyBytes = 8 << 20
-	maxBufferedBytes   = 96 << 20
+	// maxBufferedBytes holds twelve of the largest medium bodies.
+	maxBufferedBytes = 96 << 20
 	// After bufferWaitTimeout a medium body is streamed, so slow clients that hold
 	// all buffers cannot block other writes.
 	bufferWaitTimeout = 2 * time.Second

@@ -29,6 +29,7 @@ const (
 )
 
 const (
+	// floorSampleInterval makes the counts of samples below durations in seconds.
 	floorSampleInterval = time.Second
 	// The floor is reported once it has led by floorReportSamples, so that a short overload is not.
 	floorReportSamples = 15
