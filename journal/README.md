@@ -8,6 +8,8 @@ of writing; [docs/](../docs) describes the current product.
 | Entry | Subject |
 |---|---|
 | [admission](admission.md) | Background work admitted by each resource's own queueing delay |
+| [cheaper-versions](cheaper-versions.md) | Prototypes of unread removals and shipped tables: 20 µs for each version is reachable, and not built |
+| [one-machine-moves](one-machine-moves.md) | Why no move of small versions is valid on one SSD |
 | [freeing-space](freeing-space.md) | Freeing the blocks of deleted files as background work |
 | [relays](relays.md) | Joining the requests of many gateways before they reach a leader |
 | [archive-moves](archive-moves.md) | Repacking against shipping extents, and what limits a move of large bodies |

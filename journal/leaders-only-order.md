@@ -77,4 +77,4 @@ The transfer took 36 ms, and the wait had set the p99 of a minute, so the wait i
 | Scheduler, collector, logs, scans, receipts and the rest | 36% | |
 
 A step was to be built only if it gains a fifth. These shares bound each below that, or at it if shipped tables cost nothing, so none was prototyped.
-With nine voters the first three rows weigh more, and shipped tables may then reach it.
+That bound was wrong for shipped tables: see [cheaper-versions](cheaper-versions.md).
