@@ -45,3 +45,24 @@ drives. Removing a file that does not exist finds a frozen filesystem at no disk
 holds a process-wide mutex, so that probe also comes first when a drive is opened.
 
 Failing the drive and reopening it would have been less code. A stall of a whole machine would then restart every replica on it, so a hang is a state that ends.
+
+## Credit against clients
+
+Each class had one credit, which it earned while it waited for anything and spent against everyone. So a class that had waited only for another background class then kept the clients
+waiting for 50 to 150 ms. That happens on every source of a move under load, where the handoff makes staging write its tails. On the modelled disk, with staging, a move, a compaction and five
+reads a second, the reads' p99 was 81 ms, against 12 alone. A class's credit now only orders the background classes, and one more credit, for their sum, decides when clients wait. The p99 is then
+within two seeks of that alone, and on a saturated disk each class still gets its share within 15%.
+
+A second credit for each class, earned only while clients have the disk, was rejected on paper: with several classes on a saturated disk, each would get less than its share.
+
+## The floor of a read's latency
+
+A client waits for the seek and the transfer that are in progress. On the modelled disk, with four reads a second of an archive's sizes up to 1 MB (12,110 reads) beside runs of 8 MB:
+
+| Background transfers | p50, ms | p99, ms | Background share of the sequential rate |
+|---|---|---|---|
+| None | 7.2 | 13.6 | |
+| 500 KB | 9.7 | 18.8 | 84% |
+| 250 KB, as used while a disk has clients | 8.5 | 17.1 | 83% |
+
+So a move adds at least 3.5 ms to the p99, which is 1.26 times at the disk, and about 1.14 times for a whole GET on the emulator. Shorter transfers would not help: the rest is the seek.
