@@ -18,7 +18,15 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fs"
 	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
+)
+
+const (
+	// maxConcurrentMounts overlaps the waits of mkfs.xfs.
+	maxConcurrentMounts = 8
+	// detachTimeout allows for a machine that is overloaded.
+	detachTimeout = 30 * time.Second
 )
 
 // imageFile backs one loop device. Its data is in memory.
@@ -155,23 +163,24 @@ func Serve(ctx context.Context, config Config, output io.Writer) error {
 	}
 	addFile(controlFileName, control)
 
-	var mountPoints []string
-	for index, mountPoint := range config.ListMountPoints() {
+	var mounts errgroup.Group
+	mounts.SetLimit(maxConcurrentMounts)
+	mountPoints := config.ListMountPoints()
+	for index, mountPoint := range mountPoints {
 		name := filepath.Base(mountPoint)
 		file := &imageFile{disk: control.disks[index], isTimingOn: &control.isTimingOn, size: uint64(config.GiB << 30)}
-		file.descriptor, err = unix.MemfdCreate(name, unix.MFD_CLOEXEC)
-		if err == nil {
+		mounts.Go(func() (err error) {
+			if file.descriptor, err = unix.MemfdCreate(name, unix.MFD_CLOEXEC); err != nil {
+				return err
+			}
+			if err := unix.Ftruncate(file.descriptor, config.GiB<<30); err != nil {
+				return err
+			}
 			addFile(name, file)
-			err = unix.Ftruncate(file.descriptor, config.GiB<<30)
-		}
-		if err == nil {
-			err = mountImage(filepath.Join(imageDirectory, name), mountPoint)
-		}
-		if err != nil {
-			break
-		}
-		mountPoints = append(mountPoints, mountPoint)
+			return mountImage(filepath.Join(imageDirectory, name), mountPoint)
+		})
 	}
+	err = mounts.Wait()
 	if err == nil {
 		control.isTimingOn.Store(true)
 		_, err = io.WriteString(output, readyLine)
@@ -181,7 +190,16 @@ func Serve(ctx context.Context, config Config, output io.Writer) error {
 	}
 	control.isTimingOn.Store(false)
 	unmountDisks(mountPoints)
-	return errors.Join(err, server.Unmount())
+	return errors.Join(err, unmountImages(server))
+}
+
+// unmountImages waits for the loop devices, which detach asynchronously.
+func unmountImages(server *fuse.Server) error {
+	for deadline := time.Now().Add(detachTimeout); ; time.Sleep(100 * time.Millisecond) {
+		if err := server.Unmount(); err == nil || time.Now().After(deadline) {
+			return err
+		}
+	}
 }
 
 func unmountDisks(mountPoints []string) {
@@ -196,7 +214,6 @@ func unmountDisks(mountPoints []string) {
 		})
 	}
 	unmounts.Wait()
-	time.Sleep(time.Second) // Loop devices detach asynchronously.
 }
 
 // getProcessAttributes keeps an interrupt of the terminal from the emulator, which must outlive
