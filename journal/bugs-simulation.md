@@ -120,4 +120,5 @@ Seeds 49, 67 and 130 got SlowDown within 5 s of that phase's start. It shrank th
 held up to 3.9 MB of a journal that now had 1 MiB. No SSD shrinks, so the phase now first lets those leases expire; its load and its assertion are unchanged.
 
 The reachable form of that state remains: if a journal is full when its writers die, uploads are refused until their leases expire, 15 s after the last change of leader.
-Shorter leases for full journals would close live extents during an overload, and were not built.
+Shorter leases for full journals would close live extents during an overload, and were not built then. Now the lease of 4 s applies once the leader has reported `staging_blocked`, which takes 5 s of refusals.
+A live writer renews every second, and one that loses its extent all the same stores its bodies again.

@@ -12,7 +12,7 @@ const (
 	// only how soon repair takes over from a failed writer, never safety.
 	LeaseDuration = 15 * time.Second
 	// DrainedLeaseDuration applies in a set that has no slot and no version, where an open extent delays the end of a
-	// run.
+	// run. It also applies while a set's journals refuse all bodies.
 	DrainedLeaseDuration = 4 * time.Second
 	renewInterval        = time.Second
 	renewTimeout         = 6 * time.Second

@@ -31,7 +31,8 @@ func (t *leaseTable) renew(ids []record.ExtentID) {
 
 // findExpired forgets all extents except open, and returns those whose lease is over. The short
 // lease of a drained set starts with the drain, so a writer that was paused until then can still renew.
-func (t *leaseTable) findExpired(open []record.ExtentID, isDrained bool) (expired []record.ExtentID) {
+// With isStagingBlocked the short lease applies too, because only repair can drain the tails of dead writers.
+func (t *leaseTable) findExpired(open []record.ExtentID, isDrained, isStagingBlocked bool) (expired []record.ExtentID) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	now, renewals := time.Now(), make(map[record.ExtentID]time.Time, len(open))
@@ -39,7 +40,7 @@ func (t *leaseTable) findExpired(open []record.ExtentID, isDrained bool) (expire
 		t.lastUseTime = now
 	}
 	duration := extent.LeaseDuration
-	if now.Sub(t.lastUseTime) > extent.DrainedLeaseDuration {
+	if isStagingBlocked || now.Sub(t.lastUseTime) > extent.DrainedLeaseDuration {
 		duration = extent.DrainedLeaseDuration
 	}
 	for _, id := range open {
@@ -68,7 +69,7 @@ func (s *Set) closeExpiredExtents(ctx context.Context) error {
 	}
 	isDrained := s.GetSummary().Stored.Versions == 0 && !slices.ContainsFunc(s.GetSlotStates(),
 		func(state catalog.SlotState) bool { return state.Status == catalog.SlotOwned })
-	for _, id := range s.leases.findExpired(open, isDrained) {
+	for _, id := range s.leases.findExpired(open, isDrained, s.isStagingBlocked.Load()) {
 		s.logger.Info("closing an extent whose lease expired", "extent", id)
 		if _, err := proposeJSON[extent.Descriptor](ctx, s, catalog.OpCloseExtent,
 			catalog.CloseExtentCommand{ID: id, Length: extent.CloseAtReferencedLength}); err != nil {

@@ -221,7 +221,7 @@ func (s *Set) lead(ctx context.Context, runServices func(context.Context, *Set))
 	if runServices != nil {
 		services.Go(func() { runServices(ctx, s) })
 	}
-	s.leases.findExpired(nil, false)
+	s.leases.findExpired(nil, false, false)
 	ticker := time.NewTicker(maintenanceInterval)
 	defer ticker.Stop()
 	for {
