@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// membersPerGroup is how many members a body is offered to. Each further one would have an open extent for the group.
+	// membersPerGroup is how many members a body is sent to without a reservation. Each further one would have an open extent for the group.
 	membersPerGroup = 2
 	// A Packer is behind once an append has taken lateAppendTime, which is longer than a write of stripes delays it.
 	lateAppendTime = 2 * time.Second
@@ -41,7 +41,7 @@ func (p *Packer) AppendAtMember(
 	var isFound bool
 	if p.isStaged && len(body.Data) > maxUnreservedBytes && p.client.canCallPackers() {
 		var release func()
-		member, isFound, release, err = p.reserveAtMember(ctx, set, p.listCandidates(set, body), body)
+		member, isFound, release, err = p.reserveAtMember(ctx, set, p.listCandidates(set, body, maxReservedMembers), body)
 		defer release()
 		if err != nil {
 			return nil, err
@@ -98,11 +98,11 @@ func (h *memberHealth) markPackerBehind() {
 
 func (h *memberHealth) isPackerBehind() bool { return time.Now().UnixNano() < h.packerRetryTime.Load() }
 
-// listCandidates gives each slot group membersPerGroup responsive members, by preference, whose nodes lead no set.
+// listCandidates gives each slot group up to count responsive members, by preference, whose nodes lead no set.
 // Short tails in memory cost little, so without staging such a member packs the large bodies that it receives itself.
 //
 // With one member, the connections of a bulk upload would all end up waiting for the slowest one.
-func (p *Packer) listCandidates(set *setClient, body Body) (candidates []uint8) {
+func (p *Packer) listCandidates(set *setClient, body Body, count int) (candidates []uint8) {
 	local, leaders := set.findLocalMember(), set.getAvoidedLeaders()
 	if local >= 0 && !p.isStaged && len(body.Data) > maxSmallBodyBytes && !leaders.Contains(local) {
 		return nil
@@ -115,7 +115,7 @@ func (p *Packer) listCandidates(set *setClient, body Body) (candidates []uint8) 
 	for _, member := range moveMembersLast(members, leaders) {
 		if set.isUnresponsive(member) {
 			set.startProbe(member)
-		} else if candidates = append(candidates, member); len(candidates) == membersPerGroup {
+		} else if candidates = append(candidates, member); len(candidates) == count {
 			break
 		}
 	}
@@ -124,7 +124,7 @@ func (p *Packer) listCandidates(set *setClient, body Body) (candidates []uint8) 
 
 // selectMember returns the first candidate whose Packer is not behind, or else the first.
 func (p *Packer) selectMember(set *setClient, body Body) (member uint8, isFound bool) {
-	candidates := p.listCandidates(set, body)
+	candidates := p.listCandidates(set, body, membersPerGroup)
 	if len(candidates) == 0 {
 		return 0, false
 	}

@@ -28,8 +28,12 @@ import (
 const (
 	// maxUnreservedBytes is the longest body for which a further round trip would be noticeable.
 	maxUnreservedBytes = 1 << 20
-	// A further member is asked after each nextMemberDelay. Only a sustained queue should open a further extent.
-	nextMemberDelay = windowTime / 2
+	// maxReservedMembers share the uploads to one key when those are more than the slot group's own members can store.
+	maxReservedMembers = 4
+	// The second member is asked after nextMemberDelay, and each further one after memberDelayFactor times as long
+	// again. Only a sustained queue should open a further extent.
+	nextMemberDelay   = windowTime / 2
+	memberDelayFactor = 3
 	// maxReservationTime is how long a paused gateway, or a lost grant, can keep room.
 	maxReservationTime = 5 * windowTime
 )
@@ -54,11 +58,11 @@ func (p *Packer) reserveAtMember(
 		deadline = time.After(time.Until(body.StartDeadline))
 	}
 	waitStart := cmp.Or(body.WaitStart, time.Now())
-	for failureCount := 0; failureCount < len(candidates); {
+	for failureCount, delay := 0, nextMemberDelay; failureCount < len(candidates); {
 		var next <-chan time.Time
 		if index := len(cancels); index < len(candidates) {
 			cancels[candidates[index]] = p.startReservation(ctx, set, candidates[index], len(body.Data), waitStart, results)
-			next = time.After(nextMemberDelay)
+			next, delay = time.After(delay), delay*memberDelayFactor
 		}
 		select {
 		case result := <-results:

@@ -74,7 +74,7 @@ func TestBodyWithoutRoomIsRefusedAtItsDeadlineAndNeverSent(t *testing.T) {
 			require.ErrorIs(t, err, ErrStagingFull)
 		})
 		require.Zero(t, time.Since(body.StartDeadline), "simulated time")
-		require.Len(t, requests[protocol.MethodReserveAppend], membersPerGroup)
+		require.Len(t, requests[protocol.MethodReserveAppend], maxReservedMembers)
 		require.Empty(t, requests[protocol.MethodAppendBody])
 		for _, release := range releases {
 			release()

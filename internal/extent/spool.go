@@ -104,12 +104,14 @@ func (f *SpoolFile) Write(data []byte) (int, error) {
 	return count, f.spool.recordFailure(err)
 }
 
-// Replay passes the file's bytes to visit, in parts of the size of buffer. It
+// Replay passes the file's bytes to visit, in parts that fill each of buffers in turn. It
 // fails before the last part if the bytes differ from those that were written.
-func (f *SpoolFile) Replay(buffer []byte, visit func(data []byte) error) error {
+func (f *SpoolFile) Replay(visit func(data []byte) error, buffers ...[]byte) error {
 	var checksum uint32
-	for offset := int64(0); offset < f.length; offset += int64(len(buffer)) {
-		data := buffer[:min(int64(len(buffer)), f.length-offset)]
+	var data []byte
+	for index, offset := 0, int64(0); offset < f.length; index, offset = index+1, offset+int64(len(data)) {
+		data = buffers[index%len(buffers)]
+		data = data[:min(int64(len(data)), f.length-offset)]
 		_, err := io.ReadFull(io.NewSectionReader(f.file, offset, int64(len(data))), data)
 		checksum = crc32.Update(checksum, format.Castagnoli, data)
 		if offset+int64(len(data)) == f.length && checksum != f.checksum {

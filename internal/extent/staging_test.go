@@ -292,12 +292,12 @@ func TestSpoolFileReplaysItsBytesAndDetectsCorruption(t *testing.T) {
 		require.NoError(t, err)
 		var replayed []byte
 		visit := func(part []byte) error { replayed = append(replayed, part...); return nil }
-		require.NoError(t, file.Replay(make([]byte, 1000), visit))
+		require.NoError(t, file.Replay(visit, make([]byte, 1000), make([]byte, 300)))
 		require.Equal(t, data, replayed)
 
 		_, err = file.file.WriteAt([]byte{^data[5]}, 5)
 		require.NoError(t, err)
-		require.ErrorIs(t, file.Replay(make([]byte, 1000), visit), ErrUnavailable)
+		require.ErrorIs(t, file.Replay(visit, make([]byte, 1000)), ErrUnavailable)
 		require.Nil(t, c.writer.NewSpoolFile(1), "the client's retry bypasses the SSD")
 		require.Nil(t, c.reader.NewSpoolFile(1), "a node without an SSD has no spool")
 	})

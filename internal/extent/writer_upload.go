@@ -84,7 +84,7 @@ func (w *Writer) submitSpooled(flags protocol.WriteFlags) error {
 	w.filling = &writerChunk{chunk: newChunk(extent, w.current.submitted, file.length)}
 	buffer := rpc.GetBuffer(format.IOBytes)
 	defer rpc.ReleaseBuffer(buffer)
-	err := file.Replay(buffer, func(data []byte) error { w.filling.appendData(data); return nil })
+	err := file.Replay(func(data []byte) error { w.filling.appendData(data); return nil }, buffer)
 	if err == nil {
 		err = w.submitChunk(flags)
 	}

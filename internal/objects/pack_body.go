@@ -6,10 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/checksum"
+	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/extent"
 	"github.com/poolstore/poolstore/internal/record"
 	"github.com/poolstore/poolstore/internal/rpc"
@@ -22,7 +24,8 @@ const (
 
 var errNoReplayBuffer = fmt.Errorf("%w: earlier bodies have held all buffers for %v", catalog.ErrOverloaded, maxStartWait)
 
-// bodyParts passes a body to visit in parts of up to extent.MaxPackedBytes. It may be called again.
+// bodyParts passes a body to visit in parts of up to extent.MaxPackedBytes. A part stays valid until the
+// visit of the next one returns. It may be called again.
 type bodyParts func(visit func(data []byte) error) error
 
 // spoolAndStore receives a whole body into file before it appends any of it, so that its commit follows at once.
@@ -34,13 +37,14 @@ func (s *Service) spoolAndStore(
 		return err
 	}
 	getUploadTimer(ctx).recordProgress(int(size))
-	partBytes := min(size, extent.MaxPackedBytes)
-	if !reserveBuffer(ctx, s.replayBytes, partBytes, maxStartWait-time.Since(getUploadTimer(ctx).getWaitStart())) {
+	bufferBytes := min(size, 2*extent.MaxPackedBytes)
+	if !reserveBuffer(ctx, s.replayBytes, bufferBytes, maxStartWait-time.Since(getUploadTimer(ctx).getWaitStart())) {
 		return cmp.Or(context.Cause(ctx), errNoReplayBuffer)
 	}
-	defer s.replayBytes.Release(partBytes)
-	buffer := rpc.GetBuffer(int(partBytes))
-	parts := func(visit func([]byte) error) error { return file.Replay(buffer, visit) }
+	defer s.replayBytes.Release(bufferBytes)
+	buffer := rpc.GetBuffer(int(bufferBytes))
+	buffers := slices.Collect(slices.Chunk(buffer, extent.MaxPackedBytes))
+	parts := func(visit func([]byte) error) error { return file.Replay(visit, buffers...) }
 	err = s.retryOnFullSet(target, func() error { return s.packAndCommit(ctx, target, parts, body, commit) })
 	if err == nil { // after a cancellation, a packer may still read the buffer
 		rpc.ReleaseBuffer(buffer)
@@ -74,13 +78,10 @@ func (s *Service) packAndCommit(ctx context.Context, target catalog.Target, part
 	}
 	for attempt := 1; ; attempt++ {
 		slot, owner := s.GetOwner(target.Bucket, target.Key)
-		body.Set, body.Location = owner, nil
-		err := parts(func(data []byte) error {
-			part.Slot, part.Data = slot, data
-			location, err := s.packer.AppendAtMember(ctx, owner, part)
-			body.Location, part.StartDeadline = joinLocations(body.Location, location), time.Time{}
-			return err
-		})
+		var err error
+		body.Set, part.Slot = owner, slot
+		body.Location, err = s.appendParts(ctx, owner, part, parts, body.size)
+		part.StartDeadline = time.Time{}
 		if err == nil {
 			err = commit(body)
 			if !isBodyRejected(err) {
@@ -98,6 +99,35 @@ func (s *Service) packAndCommit(ctx context.Context, target catalog.Target, part
 			return fmt.Errorf("%w: %d attempts to store the body failed: %w", catalog.ErrUnavailable, attempt, err)
 		}
 	}
+}
+
+// appendParts appends size bytes as bodies like template, two at a time, so that one is sent while the other is staged.
+func (s *Service) appendParts(
+	ctx context.Context, set clustermap.SetID, template extent.Body, parts bodyParts, size int64,
+) (location record.Location, err error) {
+	awaitPrevious := func() error { return nil }
+	err = parts(func(data []byte) (err error) {
+		part := template
+		if part.Data = data; int64(len(data)) == size {
+			location, err = s.packer.AppendAtMember(ctx, set, part)
+			return err
+		}
+		var appended record.Location
+		result := make(chan error, 1)
+		go func() {
+			var err error
+			appended, err = s.packer.AppendAtMember(ctx, set, part)
+			result <- err
+		}()
+		err, awaitPrevious = awaitPrevious(), func() error {
+			err := <-result
+			location, template.StartDeadline = joinLocations(location, appended), time.Time{}
+			return err
+		}
+		return err
+	})
+	err = cmp.Or(err, awaitPrevious())
+	return location, err
 }
 
 // joinLocations appends suffix to location, and merges ranges that are adjacent in their extent.

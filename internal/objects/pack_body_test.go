@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"io"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -12,8 +13,10 @@ import (
 
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/catalog/catalogtest"
+	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/drive/drivetest"
 	"github.com/poolstore/poolstore/internal/extent"
+	"github.com/poolstore/poolstore/internal/extent/protocol"
 	"github.com/poolstore/poolstore/internal/objects"
 	"github.com/poolstore/poolstore/internal/record"
 )
@@ -72,5 +75,25 @@ func TestUploadBypassesAFailedSpool(t *testing.T) {
 		c.putObject("key", body)
 		version := c.getVersion("key", catalog.Selector{})
 		require.True(t, bytes.Equal(body, c.readBody(version, 0, version.Size)))
+	})
+}
+
+func TestPartsOfASpooledBodyAreAppendedTwoAtATime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, body := newTestCluster(t), generateBody(1, 3*extent.MaxPackedBytes+1000)
+		c.addGatewaySSD()
+		c.putObject("key", body)
+		version := c.getVersion("key", catalog.Selector{})
+		require.True(t, bytes.Equal(body, c.readBody(version, 0, version.Size)))
+
+		var unansweredCount atomic.Int64
+		for _, node := range c.Nodes {
+			node.Transport.HandleAsync(protocol.MethodAppendBody, func(clustermap.NodeID, []byte, func([]byte, error)) {
+				unansweredCount.Add(1)
+			})
+		}
+		_, err := c.Put(t.Context(), newPutRequest("key", body))
+		require.ErrorIs(t, err, catalog.ErrOverloaded)
+		require.EqualValues(t, 2, unansweredCount.Load())
 	})
 }
