@@ -3,13 +3,14 @@ package httpserver
 import (
 	"container/list"
 	"math"
-	"net"
 	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/poolstore/poolstore/internal/socket"
 )
 
 // maxIncompleteHeadBytes holds the TLS handshakes of about 6,000 connections. Parsing multiplies the bytes of
@@ -23,7 +24,7 @@ func readMonotonicClock() int64 { return int64(time.Since(clockOrigin)) }
 
 // connection is an accepted socket. With TLS, it carries the encrypted bytes.
 type connection struct {
-	*net.TCPConn
+	*socket.Conn
 	listener *listener
 	// idleSince is the readMonotonicClock time since which no handler runs, or math.MaxInt64 while one does.
 	idleSince atomic.Int64
@@ -98,7 +99,7 @@ func (c *connection) Read(buffer []byte) (int, error) {
 		}
 	}
 	c.isReading.Store(true)
-	count, err := c.TCPConn.Read(buffer)
+	count, err := c.Conn.Read(buffer)
 	c.isReading.Store(false)
 	if headBytes != noHead {
 		c.headBytes.CompareAndSwap(headBytes, headBytes+int64(count))
@@ -110,7 +111,7 @@ func (c *connection) Read(buffer []byte) (int, error) {
 func (c *connection) Close() error {
 	c.request.markClosing()
 	c.request.cancelRequest()
-	err := c.TCPConn.Close()
+	err := c.Conn.Close()
 	c.listener.heads.releaseCharge(c)
 	c.listener.releaseSlot(c)
 	return err

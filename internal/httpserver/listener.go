@@ -17,6 +17,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/poolstore/poolstore/internal/fault"
+	"github.com/poolstore/poolstore/internal/socket"
 )
 
 const (
@@ -104,8 +105,8 @@ func (l *listener) acceptSocket() (*net.TCPConn, error) {
 	return socket, err
 }
 
-func (l *listener) addConnection(socket *net.TCPConn) *connection {
-	conn := &connection{TCPConn: socket, listener: l}
+func (l *listener) addConnection(accepted *net.TCPConn) *connection {
+	conn := &connection{Conn: socket.NewConn(accepted), listener: l}
 	conn.markIdle()
 	l.mutex.Lock()
 	defer l.mutex.Unlock()

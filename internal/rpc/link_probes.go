@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
-	"net"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -119,7 +118,7 @@ func (l *Link) recordProbe(peer *clientConn, roundTrip time.Duration, reply []by
 // estimateIdleRoundTrip also asks the kernel, because on saturated machines even the fastest probe has waited for a CPU.
 func (c *clientConn) estimateIdleRoundTrip() time.Duration {
 	if secure, isSecure := c.conn.(*secureConn); isSecure {
-		if roundTrip, isKnown := readKernelRoundTrip(secure.socket.Conn.(*net.TCPConn)); isKnown {
+		if roundTrip, isKnown := readKernelRoundTrip(secure.socket.TCPConn); isKnown {
 			return min(c.minRoundTrip, roundTrip+maxIdleProbeOverhead)
 		}
 	}

@@ -14,6 +14,8 @@ import (
 	"net"
 	"slices"
 	"sync"
+
+	"github.com/poolstore/poolstore/internal/socket"
 )
 
 // MinSecretLength is the length of the shortest accepted cluster secret.
@@ -108,7 +110,7 @@ func dialWithConfig(ctx context.Context, address string, config *tls.Config) (ne
 	if err != nil {
 		return nil, err
 	}
-	batching := &batchingSocket{Conn: raw}
+	batching := &batchingSocket{Conn: socket.NewConn(raw.(*net.TCPConn))}
 	conn := &secureConn{Conn: tls.Client(batching, config), socket: batching}
 	if err := conn.HandshakeContext(ctx); err != nil {
 		_ = raw.Close()
@@ -127,7 +129,7 @@ func (l *secureListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	batching := &batchingSocket{Conn: raw}
+	batching := &batchingSocket{Conn: socket.NewConn(raw.(*net.TCPConn))}
 	return &secureConn{Conn: tls.Server(batching, l.config), socket: batching}, nil
 }
 
@@ -148,7 +150,7 @@ const (
 // batchingSocket lies below crypto/tls, which by itself makes one system call for
 // each 16 KiB record.
 type batchingSocket struct {
-	net.Conn
+	*socket.Conn
 	readBuffer []byte // grows while reads fill it
 	readFilled bool
 	unread     []byte

@@ -61,7 +61,7 @@ func (s *stream) setWorkClass(class admission.Class) {
 // limitSocketBuffers ignores errors, which the connection's next operation reports.
 func (s *stream) limitSocketBuffers() {
 	if secure, isSecure := s.conn.(*secureConn); isSecure && s.isBackground {
-		socket := secure.socket.Conn.(*net.TCPConn)
+		socket := secure.socket.TCPConn
 		_, _ = socket.SetReadBuffer(backgroundSocketBytes), socket.SetWriteBuffer(backgroundSocketBytes)
 	}
 }
