@@ -267,6 +267,7 @@ func (t *Transport) replaceClient(target destination) (*clientConn, error) {
 	if target.class == classRelayed {
 		client.writeInterval = relayInterval
 	}
+	client.pause.messageQueued = make(chan struct{}, 1)
 	client.setWorkClass(target.workClass)
 	if failure != nil && failure.timedOut {
 		client.unreachable.Store(failure)

@@ -174,6 +174,9 @@ func (c *clientConn) registerCall(method Method, callback Callback) (frame.Heade
 	c.lastCallID++
 	id := c.lastCallID
 	c.pending[id] = callback
+	if c.destination.class == ClassInteractive {
+		c.pause.recordPendingCalls(len(c.pending))
+	}
 	c.callMutex.Unlock()
 	return frame.Header{Kind: frame.Request, Method: uint16(method), CallID: id}, nil
 }
@@ -181,6 +184,9 @@ func (c *clientConn) registerCall(method Method, callback Callback) (frame.Heade
 func (c *clientConn) sendFrame(header frame.Header, parts [][]byte) {
 	c.recordUse(header)
 	c.queueFrame(header, parts...)
+	if header.Kind == frame.Message {
+		c.pause.recordMessage()
+	}
 }
 
 func (c *clientConn) recordUse(header frame.Header) {

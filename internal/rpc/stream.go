@@ -35,6 +35,7 @@ type stream struct {
 	cancel        context.CancelFunc
 	link          *Link
 	writeInterval time.Duration // the pause after each write
+	pause         writePause
 	isBackground  bool
 	// The read loop and the write loop each hold the rest of the last piece that the link has admitted.
 	readCredit, writeCredit int
@@ -201,6 +202,7 @@ func (s *stream) runWriteLoop() {
 		}
 		s.mutex.Unlock()
 		time.Sleep(s.writeInterval)
+		s.pause.waitAfterWrite(size)
 	}
 }
 
