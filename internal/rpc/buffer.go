@@ -7,7 +7,8 @@ import (
 	"github.com/poolstore/poolstore/internal/bufferpool"
 )
 
-const minPooledBytes = 16 << 10
+// From minPooledBytes, a recycled buffer in the CPU's cache saves more than its pool operations cost.
+const minPooledBytes = 1 << 10
 
 // bufferPools has four size classes for each power of two.
 var bufferPools [4 * 28]bufferpool.Pool
@@ -18,7 +19,7 @@ func getSizeClass(size int) (class, capacity int) {
 	return 4*shift + steps, steps << shift
 }
 
-// GetBuffer returns size bytes of arbitrary content. Large buffers come from a pool.
+// GetBuffer returns size bytes of arbitrary content. All but the smallest buffers come from a pool.
 func GetBuffer(size int) []byte {
 	if size < minPooledBytes || size > MaxPayloadBytes {
 		return make([]byte, size)

@@ -61,7 +61,9 @@ func (s *Set) readBodies(bodySet clustermap.SetID, reads []bodyRead) {
 	bodies := rpc.GetBuffer(int(ranges.Size()))
 	defer rpc.ReleaseBuffer(bodies)
 	errs := s.server.config.Bodies.ReadRanges(s.ctx, bodySet, ranges, bodies)
-	var buffer []byte // finish copies the reply, so one buffer serves all
+	// finish appends 8 bytes and copies the reply, so one buffer serves all.
+	buffer := rpc.GetBuffer(len(reads[0].reply) + int(reads[0].location.Size()) + 8)
+	defer rpc.ReleaseBuffer(buffer)
 	for _, read := range reads {
 		size, rangeCount := read.location.Size(), min(len(read.location), len(errs))
 		buffer = append(buffer[:0], read.reply...)
