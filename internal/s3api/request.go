@@ -15,10 +15,6 @@ import (
 // request is the state of one S3 request and its response.
 type request struct {
 	*http.Request
-	original *http.Request // as it was received
-	writer   http.ResponseWriter
-	id       string
-	route    *route
 
 	query      url.Values
 	hostBucket string // bucketName, if the Host header supplied it
@@ -38,9 +34,15 @@ type request struct {
 	// awaitsDocument is set while a keep-alive response has begun, and its root element has not.
 	awaitsDocument bool
 
-	// headerValues backs the response header's value slices, which saves an allocation per header.
-	headerValues [10]string
-	headerCount  int
+	// headerValues is unused space for the response header's value slices, which saves an allocation per header.
+	headerValues []string
+
+	// These are set first, and come last. If the struct ends in a new page, a read before any
+	// write would map the zero page, and the next write would interrupt the process's other CPUs.
+	original *http.Request // as it was received
+	writer   http.ResponseWriter
+	id       string
+	route    *route
 }
 
 // getHeader returns a request header. canonicalName must be in net/http's canonical form.
@@ -53,13 +55,12 @@ func (r *request) getHeader(canonicalName string) string {
 
 // setHeader sets a response header. name is sent in the given letter case.
 func (r *request) setHeader(name, value string) {
-	if r.headerCount == len(r.headerValues) {
-		r.writer.Header()[name] = []string{value}
-		return
+	const usualHeaderCount = 10
+	if len(r.headerValues) == 0 {
+		r.headerValues = make([]string, usualHeaderCount)
 	}
-	r.headerValues[r.headerCount] = value
-	r.headerCount++
-	r.writer.Header()[name] = r.headerValues[r.headerCount-1 : r.headerCount : r.headerCount]
+	r.headerValues[0] = value
+	r.writer.Header()[name], r.headerValues = r.headerValues[:1:1], r.headerValues[1:]
 }
 
 func (r *request) startResponse(status int) {
