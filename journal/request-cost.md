@@ -80,3 +80,5 @@ Three alternating runs, with some contention on the host:
 The gap is wider than in the first table, and that is not traced. One guess is that the generator on 8 processors wakes the servers more often, which only
 the poller would absorb. With that generator, and relays on, a GET cost 181 and 185 µs with `net/http` alone, 162 and 155 with the fast path, and 142 and 152
 with all three parts. So the poller deserves another measurement.
+
+[request-cost-2](request-cost-2.md) continues this entry.

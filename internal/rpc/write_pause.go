@@ -7,7 +7,7 @@ import (
 
 const (
 	// A connection with minBackloggedCalls pending calls has a queue at its peer, in which a new call would wait
-	// anyway. At 50,000 requests a second on 18 nodes it has about 8. See journal/request-cost.md.
+	// anyway. At 50,000 requests a second on 18 nodes it has about 8. See journal/request-cost-2.md.
 	minBackloggedCalls = 24
 	// backlogPause gathers about four calls of such a connection, and is a tenth of their duration.
 	backlogPause = 1500 * time.Microsecond

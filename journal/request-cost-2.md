@@ -1,0 +1,108 @@
+# Winning back the CPU of a request
+
+## Problem
+
+[request-cost](request-cost.md) ended with peak GETs 9% below 0.1.0 (d0991ed), 21 to 29% more CPU for each request, and an untraced gap.
+The target was peak GETs and PUTs within 5%.
+
+Times are from `poolbench serve --connections 2048 --versions 300000` on a 32-vCPU machine that ran nothing else, with today's generator for
+both builds. Its host withheld up to 15 cores at times, and each stolen core adds about 5% to the CPU of a request, so tables give that figure.
+One whole series was unusable for that reason. `git log -- experiments` finds the scripts and a patch with every switch.
+
+## Counts
+
+For each GET, from `perf stat` and heap profiles on a busy machine. Counts that depend on batching vary by a fifth there.
+
+| | 0.1.0 | Before | Now |
+|---|---|---|---|
+| Allocated | 10.4 KB in 53 objects | 11.7 KB in 67 | 8.6 KB in 62 |
+| Socket reads, writes | 1.5 to 1.7, 1.4 to 1.5 | 2.9, 1.8 | 2.6, 1.5 |
+| TLB flushes | 0.06 | 0.28 | 0.09 |
+| Page faults, all three at one time | 1.5 | 2.3 | 1.9 |
+
+"Before" in the last two rows already has changes 2 to 6. Messages (1.1) and context switches (0.6 to 0.7) do not differ.
+
+**A 3 s case runs in a new heap.** A node's heap goal is about 330 MB and its resident memory 130, so most allocated pages fault. That is 3 to 8 µs of a GET,
+and about 24 in a machine's first run, where the host faults too. It was one source of the unexplained differences between series.
+
+## Changes
+
+| | Change | Gain by itself |
+|---|---|---|
+| 1 | The fields of `s3api.request` that are written first come last. The struct often ended in a new page, which was read first, so the kernel mapped the zero page and then interrupted the other CPUs to replace it. | TLB flushes 0.28 to 0.09. The faulting function took 2 µs. |
+| 2 | One timer polls for disconnects, response buffers are taken late, and an upload's request is not copied | 0.7 KB and 5 objects for each GET. Not timed alone. |
+| 3 | An upload's timer is not reset at each stage | Not timed. The timer took 6 µs of a PUT, 1.6 of it in changes of stage. |
+| 4 | Raw socket calls (package `socket`) | 1 to 4% |
+| 5 | A connection with 24 pending calls pauses 1.5 ms after a small write (`rpc/write_pause.go`) | Up to 7% |
+| 6 | Buffers are recycled from 1 KiB, not 16 | 2.3 KB and 3% of a GET; nothing for a PUT. The tests of `extent`, `objects`, `catalog`, `repair`, `migration` and S3 pass if each released buffer is overwritten. |
+
+Server CPU in µs with change 2, in three alternating runs of 2.5 s, and the stolen cores:
+
+| | GET | PUT |
+|---|---|---|
+| 0.1.0 | 160 (4.2), 122 (0.5), 123 (0.1) | 242 (4.0), 161 (0.5), 155 (0) |
+| Nothing more | 173 (5.1), 163 (1.7), 156 (0.1) | 264 (7.5), 204 (0.2), 204 (0.1) |
+| Raw calls | 173 (4.9), 155 (0.1), 155 (0) | 228 (4.6), 205 (0.3), 197 (0.1) |
+| and the paced poller | 160 (4.3), 146 (0.6), 148 (0.2) | 221 (4.5), 193 (0.6), 203 (0.9) |
+| **or the write pause** | 160 (3.6), 144 (0), 154 (0.3) | 210 (0.8), 190 (0), 203 (0.7) |
+| or small buffers | 173 (4.6), 149 (0), 151 (0.1) | 240 (5.0), 202 (0), 206 (0) |
+
+**The poller stays out.** The write pause gains about as much in 45 lines instead of 400, and acts only on a backlog. Consensus shares those connections, so a
+one-way message ends the pause. Changes 4 to 6 are each below the 10% at which a mechanism stays, and were judged together.
+
+Not tried: a smaller heap reserve would remove the page faults from this benchmark, but collect more often in every other case. Pooling `s3api.request`
+would save 0.5 KB, at the risk that a goroutine that outlives its handler sees another request's identity.
+
+## Each part with the AWS SDK for Go
+
+6 nodes with 8 processors each, 3,000 requests a second of 1 KiB in an open loop, 80% PUTs, no TLS, for 5 s. The five clusters ran at the same time on one disk.
+The host was contended in the first of the three runs.
+
+| | Server CPU, µs | p99, ms | The part saves |
+|---|---|---|---|
+| Fast path and governor | 733, 868, 861 | 72, 39, 29 | |
+| Without the fast path | 796, 905, 915 | 71, 34, 26 | 4 to 8% |
+| Without the governor | 811, 968, 942 | 68, 37, 27 | 9 to 10% |
+| With raw calls | 743, 855, 837 | 62, 38, 28 | -1 to 3% |
+| With the poller | 746, 888, 859 | 98, 36, 29 | nothing |
+
+The runtime `linkname` affects only large transfers. At 8 requests of 16 MiB a second, each cost 126, 116 and 116 ms without it, and 131, 114 and 114 with it. It stays out.
+With this client no part clearly reaches 10%, and none lowers the p99. The fast path and raw calls stay for the peak rate, each with a test against the standard library.
+
+## Result
+
+Three alternating runs of 3 s. In the third, the host took one more core from the new build.
+
+| | GETs a second | µs | PUTs a second | µs | Markers a second | µs |
+|---|---|---|---|---|---|---|
+| 0.1.0 | 148,800, 162,500, 142,900 | 141, 126, 140 | 93,800, 95,400, 84,100 | 189, 160, 185 | 161,400, 176,200, 154,800 | 114, 104, 117 |
+| Now | 150,400, 150,100, 124,100 | 148, 139, 168 | 103,900, 97,400, 81,700 | 190, 195, 229 | 167,200, 163,000, 138,500 | 118, 118, 138 |
+| Without 4 to 6 | 156,800, 136,300, 104,200 | 144, 161, 190 | 103,100, 92,000, 71,100 | 189, 207, 251 | | |
+
+PUTs meet the target. GETs meet it by the medians, but the pairs differ by +1, -8 and -13%, so a gap of about 8% is probable. The CPU of a request is still higher.
+This series does not resolve the gain of changes 4 to 6: they lost the first run, and the third had 3 stolen cores without them.
+
+With and without 4 to 6, in the two quiet runs:
+
+| | With | Without |
+|---|---|---|
+| Mix at 50,000 a second: p50, p99 in ms | 7.0, 15.2; 7.6, 16.6 | 7.1, 17.4; 7.7, 20.5 |
+| One sequential client: GETs, PUTs, markers a second | 1,660, 539, 929; 1,476, 475, 821 | 1,390, 533, 964; 1,384, 463, 835 |
+
+In the third run the mix's p99 was 25.9 ms with 2 stolen cores, against 23.0 with 0.4.
+
+## What remains
+
+`perf record -g` of both builds, in µs for each request, by the innermost package. Recording adds about a tenth. The first two columns are from two quiet pairs
+with the poller and change 2, and the last from one pair of the final build.
+
+| Added | GET, poller | PUT, poller | GET, final | Cause |
+|---|---|---|---|---|
+| Sockets, `rpc`, scheduler | 3 to 7 | 0 to 1 | 15 | Without the poller, each request has a failed read and wakes its own thread |
+| `s3api`, `httpserver`, `auth` | 3 to 5 | 3 to 4 | 7 | Shares of the budget, a context for each request, and the fault of change 1 |
+| `objects` | 1 | 6 | 2 | A GET checks its body's CRC, and a PUT has a timer |
+| `extent`, `drive` | 2 to 3 | 5 to 6 | 3 | The drive scheduler and the age of operations; a fifth more bytes written, and the reserve's first files |
+| `catalog`, `record`, `codec` | 1 to 4 | 4 to 5 | 4 | Validation and digests of records |
+
+The causes name the functions that gained; none was switched off to confirm it. Nearly every package is a tenth or more slower in the final pair, `auth` included.
+Colder caches without the poller's bursts would explain that, but the machine has no cache counters, so it is not proved.
