@@ -53,6 +53,7 @@ of writing; [docs/](../docs) describes the current product.
 | [run-progress](run-progress.md) | A percentage and a remaining time that hold with mixed sizes; the dry run |
 | [s3-http-layer](s3-http-layer.md) | The first fast path and its deletion; shares of the request and buffer budgets |
 | [request-cost](request-cost.md) | The CPU that a request gained since 0.1.0; the second fast path; why the governor stays |
+| [request-cost-2](request-cost-2.md) | Raw socket calls, the write pause and page faults against 0.1.0; each part with an SDK; why the poller stays out |
 | [simulation-replay](simulation-replay.md) | Making a seed repeat exactly |
 | [scale](scale.md) | The bottlenecks met on 80 and 1,000 nodes |
 | [serving-speed](serving-speed.md) | The roofline of small requests, and each change's gain |
