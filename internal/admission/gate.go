@@ -23,12 +23,12 @@ const (
 	stepInterval = 100 * time.Millisecond
 	// stepGain is the part of the rate's logarithmic error that one step removes, so noise averages over a second.
 	stepGain = 0.1
-	// The rate falls fast and rises slowly. After a stall, which is a step that asks for less than stallFactor, its
+	// The rate can double within a second. After a stall, which is a step that asks for less than stallFactor, its
 	// growth starts again from zero. So a resource with a hard limit reaches that only every five seconds.
 	minStepFactor  = 0.8
 	stallFactor    = 0.88
-	maxStepGrowth  = 0.02
-	growthRecovery = maxStepGrowth / 100
+	maxStepGrowth  = 0.1
+	growthRecovery = 0.0002
 	// A step that has used less than minUsedShare of the rate does not show that the resource can take more.
 	minUsedShare = 0.5
 	// initialRateFactor times the floor is the rate before the first step.

@@ -22,7 +22,7 @@ const (
 	clientMemory       = 2 * time.Second
 	// syncRequests is what the syncs of a file and its name cost a volume: the blocks of the
 	// filesystem's journal, its commit record, and flushes.
-	syncRequests = 10
+	syncRequests = 6
 	// The page cache serves a read within cacheLatency and at cacheBytesPerSecond. So does an SSD that needs no pacing.
 	cacheLatency        = 200 * time.Microsecond
 	cacheBytesPerSecond = 1e9
@@ -35,11 +35,11 @@ const (
 // Run is the permission to use a drive. It is not safe for concurrent use. Writes through the
 // page cache and operations on metadata need none of its methods; they only belong between StartRun and End.
 type Run struct {
-	scheduler      *Scheduler
-	ctx            context.Context
-	class          admission.Class
-	arrivalTime    time.Time
-	hasRequestLock bool
+	scheduler   *Scheduler
+	ctx         context.Context
+	class       admission.Class
+	arrivalTime time.Time
+	lockedGate  *requestGate // whose lock for class the run holds, or nil
 
 	// These are guarded by the scheduler's mutex.
 	isActive  bool
@@ -58,13 +58,13 @@ func (r *Run) Yield() error { return r.scheduler.yield(r) }
 func (r *Run) ReadAt(file File, destination []byte, offset int64) (int, error) {
 	return r.splitTransfer(destination, offset, func(request []byte, offset int64) (int, error) {
 		defer r.endRequest()
-		if err := r.beginRequest(0); err != nil {
+		if err := r.beginRequest(r.scheduler.readGate, 0); err != nil {
 			return 0, err
 		}
 		startTime := time.Now()
 		count, err := file.ReadAt(request, offset)
 		if count > 0 {
-			r.recordDelay(startTime, count)
+			r.scheduler.readGate.recordRequest(startTime, count)
 			r.scheduler.updateDevice(func(device *deviceModel) { device.recordRead(file, offset, count, time.Since(startTime)) })
 		}
 		return count, err
@@ -76,42 +76,45 @@ func (r *Run) WriteAt(file File, data []byte, offset int64) (int, error) {
 	defer r.scheduler.updateDevice(func(device *deviceModel) { device.hasUnsyncedWrite = true })
 	return r.splitTransfer(data, offset, func(request []byte, offset int64) (int, error) {
 		defer r.endRequest()
-		if err := r.beginRequest(len(request)); err != nil {
+		if err := r.beginRequest(r.scheduler.writeGate, len(request)); err != nil {
 			return 0, err
 		}
-		defer r.recordDelay(time.Now(), len(request))
+		defer r.scheduler.writeGate.recordRequest(time.Now(), len(request))
 		return file.WriteAt(request, offset)
 	})
 }
 
-// lockIfGated takes the request lock of the run's class, and reports true, if the gate applies to the run.
-func (r *Run) lockIfGated() bool {
-	if s := r.scheduler; s.gate.IsLimited(r.class) && !s.IsHardDisk() {
-		s.requestLocks[r.class] <- struct{}{}
-		r.hasRequestLock = true
+// lockIfGated takes gate's lock for the run's class, if gate applies to the run.
+func (r *Run) lockIfGated(gate *requestGate) error {
+	if !gate.IsLimited(r.class) || r.scheduler.IsHardDisk() {
+		return nil
 	}
-	return r.hasRequestLock
+	select {
+	case gate.locks[r.class] <- struct{}{}:
+		r.lockedGate = gate
+		return nil
+	case <-r.ctx.Done():
+		return context.Cause(r.ctx)
+	}
 }
 
 // beginRequest precedes a direct transfer, and endRequest follows it, also after an error. The holder of
 // a lock never yields, even if the drive now counts as a hard disk: the runs that wait for the lock are active.
-func (r *Run) beginRequest(writeBytes int) error {
-	if r.lockIfGated() {
-		return r.scheduler.gate.Wait(r.ctx, 1)
+func (r *Run) beginRequest(gate *requestGate, writeBytes int) error {
+	if err := r.lockIfGated(gate); err != nil {
+		return err
+	}
+	if r.lockedGate != nil {
+		return gate.Wait(r.ctx, 1)
 	}
 	return r.prepareOperation(1, writeBytes)
 }
 
 func (r *Run) endRequest() {
-	if r.hasRequestLock {
-		r.hasRequestLock = false
-		<-r.scheduler.requestLocks[r.class]
+	if r.lockedGate != nil {
+		<-r.lockedGate.locks[r.class]
+		r.lockedGate = nil
 	}
-}
-
-// recordDelay takes a transfer of any class that has just ended.
-func (r *Run) recordDelay(startTime time.Time, byteCount int) {
-	r.scheduler.gate.RecordDelay(time.Since(startTime) - fastLatency - getTransferTime(int64(byteCount), fastBytesPerSecond))
 }
 
 // ReadCached reads through the page cache. Only afterwards does its duration show whether it has used the device.
@@ -119,13 +122,16 @@ func (r *Run) ReadCached(file File, destination []byte, offset int64) (int, erro
 	if err := r.Yield(); err != nil {
 		return 0, err
 	}
-	r.lockIfGated()
+	gate := r.scheduler.readGate
+	if err := r.lockIfGated(gate); err != nil {
+		return 0, err
+	}
 	defer r.endRequest()
 	startTime := time.Now()
 	count, err := file.ReadAt(destination, offset)
 	if time.Since(startTime) > cacheLatency+getTransferTime(int64(count), cacheBytesPerSecond) && !r.scheduler.IsHardDisk() {
-		r.recordDelay(startTime, count)
-		err = cmp.Or(r.scheduler.gate.Wait(r.ctx, float64(1+count/TransferBytes)), err)
+		gate.recordRequest(startTime, count)
+		err = cmp.Or(gate.Wait(r.ctx, float64(1+count/TransferBytes)), err)
 	}
 	return count, err
 }
@@ -170,20 +176,20 @@ func (r *Run) getRequestLimit() int {
 	switch {
 	case !s.device.isHardDisk || r.class == admission.ClassClient:
 		return maxRequestBytes
-	case s.gate.IsLimited(r.class) && time.Since(s.lastClientTime) < clientMemory:
+	case s.readGate.IsLimited(r.class) && time.Since(s.lastClientTime) < clientMemory:
 		return shortTransferBytes
 	}
 	return hardDiskTransferBytes
 }
 
-// prepareOperation delays a background operation until the gate admits it, or the clients and the earlier
+// prepareOperation delays a background operation until the write gate admits it, or the clients and the earlier
 // background writes have left the hard disk. writeBytes is 0 unless the operation is a write.
 func (r *Run) prepareOperation(requestCount float64, writeBytes int) error {
 	if r.class == admission.ClassClient {
 		return nil
 	}
 	if !r.scheduler.IsHardDisk() {
-		return r.scheduler.gate.Wait(r.ctx, requestCount)
+		return r.scheduler.writeGate.Wait(r.ctx, requestCount)
 	}
 	for {
 		if err := r.Yield(); err != nil {

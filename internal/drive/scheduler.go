@@ -25,16 +25,6 @@ const (
 	maxRunTime = 250 * time.Millisecond
 )
 
-// deviceResource is a drive that is not a hard disk. Its unit is the request, and its delay is the time by which a
-// request outlasts an SSD's. A volume with a limited rate answers at once until the limit, and then stalls everyone.
-var deviceResource = admission.Resource{
-	Name: "drive",
-	// Requests are stalled for this fraction of the time.
-	QueuedCost: 0.03,
-	// Two fifths of what a hard disk or a small cloud volume serves.
-	MinRate: 60,
-}
-
 var driveQueue = queuewait.NewQueue("drive")
 
 // Scheduler orders the work of one drive. A run is a request's consecutive operations on it.
@@ -50,17 +40,15 @@ var driveQueue = queuewait.NewQueue("drive")
 //     it starts despite the clients, and new clients wait until the credit is spent. The clients that have waited
 //     then go next. So a class that has only waited for another class does not delay clients.
 //
-// On any other device every run starts at once, and a gate spaces the requests of background runs evenly.
+// On any other device every run starts at once, and a requestGate spaces the requests of background runs evenly.
 // The Scheduler measures which kind it has (see deviceModel).
 //
 // A run must wait for nothing but the disk: take locks before StartRun, and do not nest runs.
 type Scheduler struct {
 	// largeTransferLock keeps the large transfers of clients from interleaving on a hard disk.
 	largeTransferLock chan struct{}
-	// requestLocks keeps one request of each gated class in the device. The gate learns of a stall only when it ends,
-	// and of a read through the page cache only afterwards. Without the locks, a second of requests could queue meanwhile.
-	requestLocks [admission.ClassCount]chan struct{}
-	gate         *admission.Gate
+	readGate          *requestGate
+	writeGate         *requestGate
 
 	mutex           sync.Mutex
 	device          deviceModel
@@ -81,18 +69,16 @@ type Scheduler struct {
 
 // NewScheduler returns the Scheduler of a drive on the node of nodeGate. It starts no goroutine.
 func NewScheduler(nodeGate *admission.Gate) *Scheduler {
-	s := &Scheduler{
-		largeTransferLock: make(chan struct{}, 1), gate: nodeGate.NewSibling(deviceResource),
+	return &Scheduler{
+		largeTransferLock: make(chan struct{}, 1), readGate: newRequestGate(nodeGate), writeGate: newRequestGate(nodeGate),
 		device: newDeviceModel(), accountTime: time.Now(),
 	}
-	for class := range s.requestLocks {
-		s.requestLocks[class] = make(chan struct{}, 1)
-	}
-	return s
 }
 
-// GetAdmission describes the gate of a drive that is not a hard disk.
-func (s *Scheduler) GetAdmission() admission.Statistics { return s.gate.GetStatistics() }
+// GetAdmittedRates returns the background requests per second that a drive admits if it is not a hard disk.
+func (s *Scheduler) GetAdmittedRates() (readRate, writeRate float64) {
+	return s.readGate.GetStatistics().Rate, s.writeGate.GetStatistics().Rate
+}
 
 // IsHardDisk reports whether the drive's recent operations took as long as a hard disk's.
 func (s *Scheduler) IsHardDisk() bool {

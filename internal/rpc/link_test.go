@@ -57,8 +57,8 @@ func TestEitherEndPacesBackgroundTransfersAndClientsPassThem(t *testing.T) {
 				require.NoError(t, err)
 				require.Zero(t, time.Since(startTime))
 			})
-			// Both directions count, and without a delay the rate grows from 48 to 86 MiB/s.
-			require.InEpsilon(t, 33<<20, rate, 0.15)
+			// Both directions count, and without a delay the rate grows from 48 MiB/s by a tenth in each of 30 steps.
+			require.InEpsilon(t, 131<<20, rate, 0.15)
 		})
 	}
 }

@@ -111,7 +111,7 @@ var busyTimeDescription = prometheus.NewDesc(
 var admittedRateDescription = prometheus.NewDesc(
 	"poolstore_drive_admitted_requests_per_second",
 	"Rate at which a drive that is not a hard disk takes background requests while its node has clients.",
-	[]string{"set"},
+	[]string{"direction", "set"},
 	nil,
 )
 
@@ -128,8 +128,10 @@ func (c schedulerCollector) Collect(metrics chan<- prometheus.Metric) {
 	stores := maps.Clone(c.server.stores)
 	c.server.mutex.RUnlock()
 	for set, attached := range stores {
-		metrics <- prometheus.MustNewConstMetric(
-			admittedRateDescription, prometheus.GaugeValue, attached.scheduler.GetAdmission().Rate, fmt.Sprint(set))
+		readRate, writeRate := attached.scheduler.GetAdmittedRates()
+		for direction, rate := range map[string]float64{"read": readRate, "write": writeRate} {
+			metrics <- prometheus.MustNewConstMetric(admittedRateDescription, prometheus.GaugeValue, rate, direction, fmt.Sprint(set))
+		}
 		for class := range admission.ClassCount {
 			seconds := attached.scheduler.GetUsedTime(class).Seconds()
 			metrics <- prometheus.MustNewConstMetric(
