@@ -11,7 +11,8 @@ import (
 // runMaintenanceLoop makes the map changes that need no operator.
 func (c *coordinator) runMaintenanceLoop() {
 	witnessTime, decisions := time.Now(), append(policy.ListMembershipDecisions(),
-		policy.MembershipDecision{Kind: controlstate.KindCatalogVoterChange, Decide: policy.ReplaceSlowLeader})
+		policy.MembershipDecision{Kind: controlstate.KindCatalogVoterChange, Decide: policy.ReplaceSlowLeader},
+		policy.MembershipDecision{Kind: controlstate.KindCatalogVoterChange, Decide: policy.SelectIdleLeaders})
 	for {
 		if !waitForSignal(c.ctx, nil, getMaintenanceInterval(c.getState().Map)) {
 			return

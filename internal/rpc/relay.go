@@ -23,7 +23,7 @@ const (
 	minRelayedRoundTrip = 300 * time.Microsecond
 	// relayInterval is the least time between two writes of a relay to one node.
 	relayInterval = 2 * time.Millisecond
-	// A node that serves or relays minProbedRate such requests measures its link with probesPerTick probes.
+	// A node that has clients, or relays minProbedRate such requests, measures its link with probesPerTick probes.
 	minProbedRate = 100
 	probesPerTick = 8
 
@@ -116,7 +116,7 @@ func (t *Transport) handleRelay(from clustermap.NodeID, request []byte, respond 
 func (t *Transport) updateFanIn(callerCount int) {
 	f := &t.fanIn
 	requestCount, relayedCount := f.requestCount.Swap(0), f.relayedCount.Swap(0)
-	if requestCount+relayedCount >= minProbedRate || t.link.isSlowerThanPeers() {
+	if requestCount+relayedCount >= minProbedRate || t.link.HasClients() || t.link.isSlowerThanPeers() {
 		for index := range time.Duration(probesPerTick) {
 			time.AfterFunc(index*monitorInterval/probesPerTick, t.link.sendProbe)
 		}

@@ -3,6 +3,7 @@ package policy
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -93,17 +94,53 @@ func ReplaceSlowLeader(s *clusterhealth.Snapshot, next *clustermap.Map) (subject
 		if isRecent(s, last.Time, last.Interval) || !sample.isSlowAmong(samples) {
 			continue
 		}
-		if candidates, delays := listSuccessors(s, sample); !next.ChangePreferredLeader(sample.set.ID, candidates, delays) {
-			continue
+		sets := s.AssessSets()
+		index := slices.IndexFunc(sets, func(set *clusterhealth.SetHealth) bool { return set.ID == sample.set.ID })
+		if index >= 0 && changeLeader(s, next, sets[index], linkDelayTolerance) {
+			next.GetNode(sample.node).SlowLeaderTime = s.WallTime.UTC()
+			return []string{fmt.Sprintf("set %d, whose leader %s is slow", sample.set.ID, s.Map.GetNode(sample.node).Name)}
 		}
-		change := clustermap.LeaderChange{Time: s.WallTime.UTC(), Interval: minLeaderChangeInterval}
-		if isRecent(s, last.Time, leaderChangeIntervalFactor*last.Interval) { // the last change has not helped for long
-			change.Interval = min(leaderChangeIntervalFactor*last.Interval, maxLeaderChangeInterval)
-		}
-		next.GetSet(sample.set.ID).LeaderChange, next.GetNode(sample.node).SlowLeaderTime = change, change.Time
-		return []string{fmt.Sprintf("set %d, whose leader %s is slow", sample.set.ID, s.Map.GetNode(sample.node).Name)}
 	}
 	return nil
+}
+
+// SelectIdleLeaders gives each set of a new pool to a voter whose link delay is clearly below its leader's.
+// Until the set owns a slot that costs clients nothing, whereas ReplaceSlowLeader acts only after they have waited.
+func SelectIdleLeaders(s *clusterhealth.Snapshot, next *clustermap.Map) (subjects []string) {
+	if s.Map.Run != nil || len(s.Handoffs) > 0 || s.Map.GetFormatVersion() < clustermap.FormatVersion3 {
+		return nil
+	}
+	isCandidate := map[clustermap.SetID]bool{}
+	for _, set := range s.Map.Sets {
+		isCandidate[set.ID] = s.Map.GetPool(set.Pool).AcceptsSlots() && !isRecent(s, set.LeaderChange.Time, set.LeaderChange.Interval) &&
+			s.Nodes[s.Map.GetPreferredLeader(set.ID).Node].Report.LinkDelay > linkDelayTolerance
+	}
+	for _, assignment := range s.Map.Assignments {
+		delete(isCandidate, assignment.Owner)
+	}
+	if !slices.Contains(slices.Collect(maps.Values(isCandidate)), true) {
+		return nil
+	}
+	for _, set := range s.AssessSets() {
+		if isCandidate[set.ID] && changeLeader(s, next, set, -linkDelayTolerance) {
+			subjects = append(subjects, fmt.Sprintf("set %d, which has a faster voter than its leader", set.ID))
+		}
+	}
+	return subjects
+}
+
+// changeLeader reports whether it has found a successor whose link delay is under maxExcess above the leader's.
+func changeLeader(s *clusterhealth.Snapshot, next *clustermap.Map, set *clusterhealth.SetHealth, maxExcess time.Duration) bool {
+	if candidates, delays := listSuccessors(s, set, maxExcess); !next.ChangePreferredLeader(set.ID, candidates, delays) {
+		return false
+	}
+	last := next.GetSet(set.ID).LeaderChange
+	change := clustermap.LeaderChange{Time: s.WallTime.UTC(), Interval: minLeaderChangeInterval}
+	if isRecent(s, last.Time, leaderChangeIntervalFactor*last.Interval) { // the last change has not helped for long
+		change.Interval = min(leaderChangeIntervalFactor*last.Interval, maxLeaderChangeInterval)
+	}
+	next.GetSet(set.ID).LeaderChange = change
+	return true
 }
 
 // isRecent ignores the sign of the difference, so that a time from a clock that was far ahead blocks nothing.
@@ -111,20 +148,17 @@ func isRecent(s *clusterhealth.Snapshot, loggedTime time.Time, maxAge time.Durat
 	return s.WallTime.Sub(loggedTime).Abs() < maxAge
 }
 
-// listSuccessors returns the healthy voters that have not been slow leaders lately and are not measurably slower than
-// leader, and their link delays. A node that has measured none ranks last.
-func listSuccessors(s *clusterhealth.Snapshot, leader leaderSample) ([]clustermap.Member, map[clustermap.NodeID]time.Duration) {
+// listSuccessors returns the healthy voters that have not been slow leaders lately and whose link delay is under
+// maxExcess above the leader's, and those delays. A node that has measured none ranks last, and is never faster.
+func listSuccessors(s *clusterhealth.Snapshot, set *clusterhealth.SetHealth, maxExcess time.Duration) ([]clustermap.Member, map[clustermap.NodeID]time.Duration) {
 	var candidates []clustermap.Member
-	delays, leaderDelay := map[clustermap.NodeID]time.Duration{}, s.Nodes[leader.node].Report.LinkDelay
-	for _, set := range s.AssessSets() {
-		for _, member := range set.Members {
-			if set.ID != leader.set.ID || !member.IsVoting() || member.State != clusterhealth.HealthUp ||
-				isRecent(s, s.Map.GetNode(member.Node).SlowLeaderTime, slowNodePenalty) {
-				continue
-			}
-			if delay := s.Nodes[member.Node].Report.LinkDelay; leaderDelay == 0 || delay < leaderDelay+linkDelayTolerance {
-				candidates, delays[member.Node] = append(candidates, member.Member), cmp.Or(delay, math.MaxInt64)
-			}
+	delays, leaderDelay := map[clustermap.NodeID]time.Duration{}, s.Nodes[s.Map.GetPreferredLeader(set.ID).Node].Report.LinkDelay
+	for _, member := range set.Members {
+		if !member.IsVoting() || member.State != clusterhealth.HealthUp || isRecent(s, s.Map.GetNode(member.Node).SlowLeaderTime, slowNodePenalty) {
+			continue
+		}
+		if delay := s.Nodes[member.Node].Report.LinkDelay; leaderDelay == 0 || cmp.Or(delay, leaderDelay) < leaderDelay+maxExcess {
+			candidates, delays[member.Node] = append(candidates, member.Member), cmp.Or(delay, math.MaxInt64)
 		}
 	}
 	return candidates, delays

@@ -103,3 +103,31 @@ func TestSuccessorIsTheFastestVoterThatWasNotASlowLeader(t *testing.T) {
 	setDelay(voters[4], 6*time.Millisecond)
 	require.Equal(t, voters[2], replaceLeader())
 }
+
+func TestOnlySetsWithoutSlotsGoToTheirFastestVoter(t *testing.T) {
+	s := buildLeaderSnapshot(t)
+	setDelay := func(node clustermap.NodeID, delay time.Duration) {
+		observation := s.Nodes[node]
+		observation.Report.LinkDelay = delay
+		s.Nodes[node] = observation
+	}
+	owner, idle := s.Map.Assignments[0].Owner, s.Map.Sets[len(s.Map.Sets)-1].ID
+	ownerVoters, idleVoters := s.Map.GetVoters(owner), s.Map.GetVoters(idle)
+	selectLeaders := func() []string {
+		next := s.Map.Derive(s.Map.Epoch + 1)
+		defer func() { s.Map = next }()
+		return SelectIdleLeaders(s, next)
+	}
+	setDelay(ownerVoters[0].Node, 2*time.Millisecond)
+	setDelay(ownerVoters[3].Node, time.Millisecond)
+	setDelay(idleVoters[0].Node, 2*time.Millisecond)
+	require.Empty(t, selectLeaders(), "no other voter has measured a delay")
+	setDelay(idleVoters[2].Node, 1600*time.Microsecond)
+	require.Empty(t, selectLeaders(), "the difference is noise")
+	setDelay(idleVoters[3].Node, time.Millisecond)
+	require.Len(t, selectLeaders(), 1)
+	require.Equal(t, idleVoters[3], s.Map.GetPreferredLeader(idle))
+	require.Equal(t, ownerVoters[0], s.Map.GetPreferredLeader(owner))
+	setDelay(idleVoters[3].Node, 3*time.Millisecond)
+	require.Empty(t, selectLeaders(), "the last change is too recent")
+}
