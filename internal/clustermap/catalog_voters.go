@@ -97,12 +97,16 @@ func (s *Set) setVoters(voters []Member) {
 }
 
 // ChangePreferredLeader gives a set's leadership to one of the voters in candidates that leads fewer sets than the present
-// leader: that with the fewest, and then the lowest delay. It reports whether there was one. The voters stay the same.
+// leader, as does its host if that is another: that with the fewest, and then the lowest delay. So the fastest host does
+// not collect the leaders of all its nodes. It reports whether there was one. The voters stay the same.
 func (m *Map) ChangePreferredLeader(id SetID, candidates []Member, delays map[NodeID]time.Duration) bool {
 	set, voters := m.GetSet(id), m.GetVoters(id)
 	votes, leaderships := m.countCatalogRoles(set.Pool)
+	hosts := m.countHostRoles()
+	getHostLoad := func(voter Member) *hostLoad { return hosts[getHost(m.GetNode(voter.Node).Address)] }
 	candidates = slices.DeleteFunc(slices.Clone(candidates), func(member Member) bool {
-		return !slices.Contains(voters, member) || leaderships[member.Node] >= leaderships[voters[0].Node]
+		return !slices.Contains(voters, member) || leaderships[member.Node] >= leaderships[voters[0].Node] ||
+			getHostLoad(member) != getHostLoad(voters[0]) && getHostLoad(member).leaderCount >= getHostLoad(voters[0]).leaderCount
 	})
 	if len(candidates) == 0 {
 		return false

@@ -24,9 +24,11 @@ const (
 	// clientEntryTimeout is the time after the clients' last entry from which background commands
 	// start rounds of their own. It exceeds the longest pacing interval.
 	clientEntryTimeout = 25 * time.Millisecond
-	// queuedBackgroundCost admits 24,000 records a second when a commit and its apply queue for 2 ms together.
-	// Values from 32 to 64 raised the clients' p99 by about an eighth.
-	queuedBackgroundCost = 48
+	// queuedBackgroundCost admits 28,000 records a second when a commit and its apply queue for 2 ms together.
+	queuedBackgroundCost = 280
+	// unseenDelay is added to each sample, and stands for the CPU time and packets that the records take from clients on
+	// other machines. Without it, quiet machines got a rate that raised p99 by a third, and noisy ones a third of that rate.
+	unseenDelay = 8 * time.Millisecond
 	// minBackgroundRate takes about 1% of the applier's time, and empties a set of 500 million records in 35 hours.
 	minBackgroundRate = 4000
 )
@@ -96,7 +98,7 @@ func (l *raftLoop) advanceBackground() time.Time {
 func (a *applier) recordClientDelay(batches []*proposalBatch) {
 	for _, batch := range batches {
 		if !batch.isBackground() {
-			a.group.gate.RecordDelay(batch.commitDelay + time.Since(batch.commitTime))
+			a.group.gate.RecordDelay(unseenDelay + batch.commitDelay + time.Since(batch.commitTime))
 		}
 	}
 }
@@ -121,5 +123,5 @@ func (h *Host) registerGateMetrics(registerer prometheus.Registerer) {
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "poolstore_raft_queue_delay_seconds",
 		Help: "Recent excess of that set's commits over an uncontended one, while it held background work back.",
-	}, func() float64 { return getStatistics().Delay.Seconds() })
+	}, func() float64 { return max(getStatistics().Delay-unseenDelay, 0).Seconds() })
 }
