@@ -127,7 +127,12 @@ func (c *router) queryListPage(
 	if op == catalog.OpListSealed && c.view.GetMap().GetFormatVersion() >= clustermap.FormatVersion3 {
 		return c.readSealed(ctx, set, &c.listHedge, op, query)
 	}
-	return c.callSet(ctx, set, rpc.ClassInteractive, op, query)
+	startTime := time.Now()
+	reply, err := c.callSet(ctx, set, rpc.ClassInteractive, op, query)
+	if err == nil {
+		c.listHedge.recordOwnerCall(time.Since(startTime))
+	}
+	return reply, err
 }
 
 // GetOwner returns a key's slot and its owner according to the node's map.

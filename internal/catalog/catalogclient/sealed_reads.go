@@ -20,6 +20,10 @@ const (
 	// as much as an election. The delay starts at the maximum, because the first reads also open their connections.
 	minHedgeDelay = time.Millisecond
 	maxHedgeDelay = 30 * time.Millisecond
+	// A source's page is hedged after no less than minPageHedgeDelay, because a second scan costs more than a point read.
+	minPageHedgeDelay = 5 * time.Millisecond
+	// ownerCallWeight lets the owners of two listings on a few sets replace most of the initial delay.
+	ownerCallWeight = 0.25
 	// replicaOrderLifetime is how long a replica that lost against its hedge is not asked first.
 	replicaOrderLifetime = time.Second
 	// A node that reads a set less often than every rareReadInterval, as each of a large cluster's gateways does,
@@ -46,6 +50,13 @@ func (e *hedgeEstimator) recordCall(hasExceededDelay bool) {
 		factor = 1 + hedgeGrowth
 	}
 	e.delay.Store(int64(min(max(time.Duration(float64(e.getDelay())*factor), minHedgeDelay), maxHedgeDelay)))
+}
+
+// recordOwnerCall moves the delay of sealed pages towards the duration of an owner's page. With its barrier, that takes about
+// twice as long. A gateway of a large cluster reads too few sealed pages in one run for recordCall alone to leave the maximum.
+func (e *hedgeEstimator) recordOwnerCall(duration time.Duration) {
+	delay := e.getDelay()
+	e.delay.Store(int64(delay + time.Duration(ownerCallWeight*float64(min(max(duration, minPageHedgeDelay), maxHedgeDelay)-delay))))
 }
 
 // replicaOrder is the order in which a node asks a set's replicas for sealed records.

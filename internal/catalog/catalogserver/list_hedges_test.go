@@ -62,6 +62,24 @@ func TestListingDoesNotWaitForAPausedLeader(t *testing.T) {
 	})
 }
 
+func TestFirstListingsOfADecommissionHedgeASourceAfterAnOwnersTime(t *testing.T) {
+	runWithFixture(t, 2, func(t *testing.T, f *fixture) {
+		f.putVersion("key", "")
+		f.openConnections()
+		request := catalog.ListRequest{MaxEntries: 9}
+		for range 10 {
+			f.measureListing(request, "key")
+		}
+		f.startDecommission()
+		asked := f.measureListing(request, "key").addresses[catalog.OpListSealed]
+		require.Len(t, asked, 1)
+		f.Network.Pause(asked[0])
+		cost := f.measureListing(request, "key")
+		require.Len(t, cost.addresses[catalog.OpListSealed], 2)
+		require.Equal(t, 2+1, cost.roundTrips)
+	})
+}
+
 func TestLaggingFollowerAnswersOnlyListingsThatItsMissingWriteIsOutside(t *testing.T) {
 	runWithFixture(t, 4, func(t *testing.T, f *fixture) {
 		f.putVersion("other", "")
