@@ -51,3 +51,20 @@ when a replica answers leaves 412,000. `models/sourceread` shows that a follower
 The first version hedged every round. The review showed that a lagging follower could then win the rounds that repeat a read, until the listing timed out. Only the first round is hedged now.
 
 `poolbench chaos` with 20,000 listings and 25,000 version deletes in 150 s of pauses, partitions, kills and old disks found no discrepancy. A build that ignored conflicting keys had three.
+
+## On 80 machines
+
+One run of each shape, with all changes above together, so no change's own gain was measured. The runs had other changes too.
+
+| p99 in ms | No move | Rebalance | Decommission |
+|---|---|---|---|
+| Archive: listing | 29 | 34 | 37 |
+| One owner's call, and one source's | 17 | 19 | 19 and 19 |
+| Small: listing | 72 | 85 | 100 |
+| The same at the gateway, without the response | 42 | 61 | 44 |
+| Pages that a hedge returned first, of those requested | about 8% | 25% | 16% |
+
+- **A source's page was hardly ever hedged.** Its p99.9 was 40 ms in the archive's decommission, against 27 for an owner's. The delay starts at 30 ms and falls by 1% with each page, and a
+  gateway reads a dozen in a run. It now follows the time of the owners' calls. That change came after these runs.
+- The small decommission's rise was not in the catalog. In the 40 s that hold it, 11 of the 20 listings above 68 ms came from one of 12 clients, which stayed slow afterwards. We did not find why.
+- On 5 sets, a hedge came first only once in 20.

@@ -36,3 +36,12 @@ The review found that an import advanced its position only for an intact stored 
 
 `TestVersionDeleteTakesNoFurtherRoundTripInAMove` counts 2 round trips, as at rest. Object Lock, imported buckets, conditions, append-only keys, null versions and slots with
 several sources still take a third.
+
+On 80 machines, one run of each shape:
+
+| p50 / p99 in ms | No move | Rebalance | Decommission |
+|---|---|---|---|
+| Archive: version delete | 11.9 / 23.6 | 11.3 / 25.1 | 11.5 / 23.8 |
+| Marker | 11.5 / 23.0 | 10.9 / 24.8 | 11.1 / 23.6 |
+| Small: version delete | 16.4 / 36.4 | 17.7 / 46.1 | 17.2 / 45.6 |
+| Marker | 16.0 / 35.8 | 17.2 / 45.6 | 16.9 / 44.5 |
