@@ -77,3 +77,13 @@ func TestStreamsStartOnlyWhileAHardDiskHasAShortQueue(t *testing.T) {
 		require.True(t, queue.tryStartStream(false))
 	})
 }
+
+func TestPacedStreamsStartGradually(t *testing.T) {
+	isHardDisk := false
+	queue := &sourceQueue{countWaitingRuns: func() (int, bool) { return 0, isHardDisk }}
+	for quarter, expected := range []int{1, 3, 5, 7, 8, 8} {
+		require.Equal(t, expected, queue.limitFirstStreams(8, time.Duration(quarter)*pacedStartDuration/4))
+	}
+	isHardDisk = true
+	require.Equal(t, 8, queue.limitFirstStreams(8, 0))
+}

@@ -123,12 +123,13 @@ func (w *walk) getBatchDuration(isStream bool) time.Duration {
 // It shrinks them again towards the end of the walk, so that all workers finish together.
 func (w *walk) chooseBatchLimit(t *target, isStream bool) batchLimit {
 	maxBytes := int64(w.config.View.GetMap().GetSetPool(t.id).DataShards) * w.limits.batchShardBytes
-	shareBytes := t.getBytesFromNearerEnd() / int64(w.getTaskLimit(t, isStream))
 	// Shorter batches cost more seeks, but longer ones would keep a paced worker busy long after the others.
-	minBytes := maxBytes / 2
+	// It does not get faster when they end, and takes twice as long for a batch of small bodies.
+	minBytes, endFactor := maxBytes/2, int64(1)
 	if w.hasClients() {
-		minBytes = maxBytes / 4
+		minBytes, endFactor = maxBytes/4, 2
 	}
+	shareBytes := t.getBytesFromNearerEnd(endFactor) / int64(w.getTaskLimit(t, isStream))
 	limit := batchLimit{
 		bytes:   min(max(shareBytes, minBatchBytes, minBytes), maxBytes),
 		limiter: w.limiter, duration: w.getBatchDuration(isStream), records: maxBatchRecords,

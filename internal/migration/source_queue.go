@@ -28,3 +28,12 @@ func (q *sourceQueue) tryStartStream(isRequired bool) bool {
 	q.startTime = time.Now()
 	return true
 }
+
+// limitFirstStreams raises the limit of paced streams to streamLimit over pacedStartDuration.
+// On hard disks, tryStartStream spaces them instead.
+func (q *sourceQueue) limitFirstStreams(streamLimit int, walkDuration time.Duration) int {
+	if _, isHardDisk := q.countWaitingRuns(); isHardDisk || walkDuration >= pacedStartDuration {
+		return streamLimit
+	}
+	return 1 + int(time.Duration(streamLimit)*walkDuration/pacedStartDuration)
+}

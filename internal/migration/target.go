@@ -45,11 +45,11 @@ func (t *target) setSourceShare(share float64) {
 	t.sourceShare = share
 }
 
-// getBytesFromNearerEnd returns the distance to the start or the end of the walk.
-func (t *target) getBytesFromNearerEnd() int64 {
+// getBytesFromNearerEnd returns the distance to the start of the walk, or that to its end divided by endFactor.
+func (t *target) getBytesFromNearerEnd(endFactor int64) int64 {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return min(t.dispatchedBytes, t.undispatched.Bytes)
+	return min(t.dispatchedBytes, t.undispatched.Bytes/endFactor)
 }
 
 // skipWork accounts for work that needs no batch or segment.
@@ -126,6 +126,9 @@ func (w *walk) tryAdmit(next *task) bool {
 		return false
 	}
 	taskLimit := w.getTaskLimit(t, next.isStream)
+	if next.isStream && w.hasClients() {
+		taskLimit = w.sourceQueue.limitFirstStreams(taskLimit, time.Since(w.startTime))
+	}
 	stepDuration := minBatchDuration // longer batches in key order wait only for the throttle, and need no overlap
 	if next.isStream {
 		stepDuration = w.getBatchDuration(true)

@@ -31,7 +31,8 @@ const (
 	// maxSegments bounds the ranges that a move adds to the location of one body.
 	maxSegments = 1024
 	// largeBodyBytes is the mean body size from which drives and network limit a range, and not the catalogs.
-	largeBodyBytes = 64 << 10
+	// Key order reads each body by itself: at a mean of 60 KB, capped disks delivered 25 MB/s instead of 500.
+	largeBodyBytes = 16 << 10
 )
 
 // A stream reads its source in buffers of these sizes, two at a time. They hold one write of staged
@@ -53,6 +54,9 @@ const (
 	// A paced worker is slower, so a target needs more streams for the same rate.
 	pacedStreamsPerSource = 2 * maxStreamsPerSource
 	pacedStreamsPerTarget = 3 * maxStreamsPerTarget
+	// A source needs about pacedStartDuration to read the first batch of each stream. Starting them over that
+	// time gives the targets work at once, and keeps the streams from all reading, and then all writing.
+	pacedStartDuration = 4 * time.Second
 	// The logs limit small records. A set sends or receives a further batch while fewer than pacedWindowRecords
 	// wait for them, which lasts longer than a copy. Its flows divide that window, down to minWindowRecords.
 	pacedWindowRecords = 4 * maxBatchRecords
