@@ -2,21 +2,23 @@ package progress
 
 import (
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
 )
 
 const (
-	// forecastWindowShare is the last part of a run that gives the rates. It leaves out the slow start.
-	forecastWindowShare = 0.5
-	// snapshotSpacing times a run's duration separates its snapshots, so that a window has about 35.
+	// forecastWindowShare is the last part of a run that gives the rates. It leaves out the slow
+	// start. With a half or three quarters, passing changes of the rate counted for too much.
+	forecastWindowShare = 0.9
+	// snapshotSpacing times a run's duration separates its snapshots, so that a window has about 115.
 	snapshotSpacing = 0.02
 	// The rate of one set counts as much as the mean rate once it has been measured for noiseSeconds.
 	// The slowest of many sets in a shorter window is mostly slow by chance.
 	noiseSeconds = 10
 	// endSeconds covers the release of the last slots, and the steps that end a run.
-	endSeconds = 1
+	endSeconds = 0.5
 )
 
 // Flow is the part of a run that goes from one set to another.
@@ -73,16 +75,32 @@ func (m *FlowMeter) GetRemainingSeconds() *float64 {
 	if len(m.history) == 0 {
 		return nil
 	}
-	sourceSeconds, hasSourceRate := m.forecastSlowestSet(func(flow Flow) clustermap.SetID { return flow.Source })
-	targetSeconds, hasTargetRate := m.forecastSlowestSet(func(flow Flow) clustermap.SetID { return flow.Target })
-	if !hasSourceRate || !hasTargetRate {
+	sources := m.forecastSide(func(flow Flow) clustermap.SetID { return flow.Source })
+	targets := m.forecastSide(func(flow Flow) clustermap.SetID { return flow.Target })
+	if sources.setCount == 0 {
+		return roundSeconds(endSeconds)
+	}
+	if sources.seconds == 0 || targets.seconds == 0 {
 		return nil
 	}
-	return roundSeconds(max(sourceSeconds, targetSeconds) + endSeconds)
+	// The side with fewer sets limits a run. A set on the other side has spare
+	// capacity, and catches up when the walks give its flows a larger share.
+	narrow, wide := sources, targets
+	if narrow.setCount > wide.setCount {
+		narrow, wide = wide, narrow
+	}
+	wide.seconds *= math.Sqrt(float64(narrow.setCount) / float64(wide.setCount))
+	return roundSeconds(max(narrow.seconds, wide.seconds) + endSeconds)
 }
 
-// forecastSlowestSet sums the flows by getSet, since a set's other flows take the capacity that a finished one leaves.
-func (m *FlowMeter) forecastSlowestSet(getSet func(Flow) clustermap.SetID) (seconds float64, hasRate bool) {
+// sideForecast describes the unfinished sources, or targets.
+type sideForecast struct {
+	setCount int
+	seconds  float64 // that the slowest needs, or zero if they have no rate
+}
+
+// forecastSide sums the flows by getSet, since a set's other flows take the capacity that a finished one leaves.
+func (m *FlowMeter) forecastSide(getSet func(Flow) clustermap.SetID) sideForecast {
 	first := m.history[0]
 	remainingCosts, doneCosts := map[clustermap.SetID]float64{}, map[clustermap.SetID]float64{}
 	for flow, cost := range m.current.remainingCosts {
@@ -94,14 +112,15 @@ func (m *FlowMeter) forecastSlowestSet(getSet func(Flow) clustermap.SetID) (seco
 	for set, cost := range remainingCosts {
 		remainingSum, doneSum = remainingSum+cost, doneSum+doneCosts[set]
 	}
+	side := sideForecast{setCount: len(remainingCosts)}
 	if doneSum <= 0 {
-		return 0, remainingSum == 0
+		return side
 	}
 	windowSeconds := m.current.seconds - first.seconds
 	weight := windowSeconds / (windowSeconds + noiseSeconds)
 	for set, cost := range remainingCosts {
 		// Both terms are the fraction of the remaining work that one window takes.
-		seconds = max(seconds, windowSeconds/(weight*max(doneCosts[set], 0)/cost+(1-weight)*doneSum/remainingSum))
+		side.seconds = max(side.seconds, windowSeconds/(weight*max(doneCosts[set], 0)/cost+(1-weight)*doneSum/remainingSum))
 	}
-	return seconds, true
+	return side
 }

@@ -19,9 +19,14 @@ func simulateRun(isStalled func(second int) bool) (forecasts []*float64) {
 	var meter FlowMeter
 	meter.AddObservation(0, sources, remaining, false)
 	for second := 1; len(remaining) > 0; second++ {
+		targetVersions := map[clustermap.SetID]float64{}
+		for flow, amount := range remaining {
+			targetVersions[flow.Target] += float64(amount.Versions)
+		}
 		for source := range clustermap.SetID(100) {
 			flow := Flow{source, 100 + source/4}
-			rate := (4000 + 333*float64(source/4)) * min(float64(second)/5, 1) * (0.5 + random.Float64())
+			share := float64(remaining[flow].Versions) / max(targetVersions[flow.Target], 1) // as the walks divide a target
+			rate := share * (16_000 + 1333*float64(source/4)) * min(float64(second)/5, 1) * (0.5 + random.Float64())
 			if isStalled(second) && source < 50 {
 				continue
 			}
@@ -68,4 +73,16 @@ func TestExtensionOfARunIsMeasuredAnew(t *testing.T) {
 		meter.AddObservation(float64(second), nil, map[Flow]Amount{{1, 2}: {Bytes: bytes}}, false)
 	}
 	require.Equal(t, 99.0+endSeconds, *meter.GetRemainingSeconds())
+}
+
+func TestLagOfOneSourceCountsLessWhileItsTargetIsTheLimit(t *testing.T) {
+	var meter FlowMeter
+	start, now := map[Flow]Amount{}, map[Flow]Amount{}
+	for source, bytes := range []int64{600, 500, 500, 400} {
+		flow := Flow{clustermap.SetID(source), 9}
+		start[flow], now[flow] = Amount{Bytes: 1000}, Amount{Bytes: bytes}
+	}
+	meter.AddObservation(0, nil, start, false)
+	meter.AddObservation(100, nil, now, false)
+	require.Equal(t, 100+endSeconds, *meter.GetRemainingSeconds())
 }
