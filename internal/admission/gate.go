@@ -45,6 +45,8 @@ type Resource struct {
 	Name string
 	// QueuedCost is the background work that the resource's queue should hold.
 	QueuedCost float64
+	// UnseenDelay is added to the measured delay, for a cost of the work that no sample shows. It so bounds the rate.
+	UnseenDelay time.Duration
 	// MinRate is the floor: the cost per second that is admitted however long the delay is.
 	MinRate float64
 }
@@ -203,7 +205,7 @@ func (g *Gate) endDueStep(now time.Time) {
 		return
 	}
 	delay := g.delaySum / time.Duration(max(g.sampleCount, 1))
-	factor := math.Pow(g.rate*delay.Seconds()/g.resource.QueuedCost, -stepGain)
+	factor := math.Pow(g.rate*(delay+g.resource.UnseenDelay).Seconds()/g.resource.QueuedCost, -stepGain)
 	if g.maxGrowth = min(g.maxGrowth+growthRecovery, maxStepGrowth); factor < stallFactor {
 		g.maxGrowth = 0
 	}

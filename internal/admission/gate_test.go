@@ -51,6 +51,14 @@ func TestRateIsQueuedCostOverDelayAboveTheFloor(t *testing.T) {
 	}
 }
 
+func TestUnseenDelayBoundsTheRateOfAResourceWithoutDelay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		resource := testResource
+		resource.UnseenDelay = 4 * time.Millisecond
+		require.InEpsilon(t, 500, runGate(NewGate(resource), getConstantDelay(0), ClassMove)[ClassMove], 0.02)
+	})
+}
+
 func TestGateFindsTheCapacityAndKeepsTheQueueShort(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const serviceTime = time.Millisecond

@@ -26,8 +26,8 @@ const (
 	clientEntryTimeout = 25 * time.Millisecond
 	// queuedBackgroundCost admits 28,000 records a second when a commit and its apply queue for 2 ms together.
 	queuedBackgroundCost = 280
-	// unseenDelay is added to each sample, and stands for the CPU time and packets that the records take from clients on
-	// other machines. Without it, quiet machines got a rate that raised p99 by a third, and noisy ones a third of that rate.
+	// unseenDelay stands for the CPU time and packets that the records take from clients on other machines. Without it,
+	// quiet machines and draining sets, which have no commits of clients, got rates that raised p99 by a third.
 	unseenDelay = 8 * time.Millisecond
 	// minBackgroundRate takes about 1% of the applier's time, and empties a set of 500 million records in 35 hours.
 	minBackgroundRate = 4000
@@ -44,7 +44,9 @@ type BackgroundCommand struct {
 	Distribution Distribution
 }
 
-var logResource = admission.Resource{Name: "catalog log", QueuedCost: queuedBackgroundCost, MinRate: minBackgroundRate}
+var logResource = admission.Resource{
+	Name: "catalog log", QueuedCost: queuedBackgroundCost, UnseenDelay: unseenDelay, MinRate: minBackgroundRate,
+}
 
 // ProposeBackground is Propose for a command that yields to all others. It first passes the gate, in the class of ctx.
 func (g *Group) ProposeBackground(ctx context.Context, command BackgroundCommand) (any, error) {
@@ -98,7 +100,7 @@ func (l *raftLoop) advanceBackground() time.Time {
 func (a *applier) recordClientDelay(batches []*proposalBatch) {
 	for _, batch := range batches {
 		if !batch.isBackground() {
-			a.group.gate.RecordDelay(unseenDelay + batch.commitDelay + time.Since(batch.commitTime))
+			a.group.gate.RecordDelay(batch.commitDelay + time.Since(batch.commitTime))
 		}
 	}
 }
@@ -123,5 +125,5 @@ func (h *Host) registerGateMetrics(registerer prometheus.Registerer) {
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "poolstore_raft_queue_delay_seconds",
 		Help: "Recent excess of that set's commits over an uncontended one, while it held background work back.",
-	}, func() float64 { return max(getStatistics().Delay-unseenDelay, 0).Seconds() })
+	}, func() float64 { return getStatistics().Delay.Seconds() })
 }
