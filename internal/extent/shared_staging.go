@@ -14,13 +14,14 @@ import (
 
 const (
 	// Parts wait for the next one holdFactor times as long as staging takes, and so hardly at all in an idle set.
-	holdFactor  = 4
+	holdFactor  = 2
 	maxHoldTime = 500 * time.Millisecond
 	// After maxFailedHolds in a row, the client has too few parts in flight. The next skippedStripes are not waited for.
 	maxFailedHolds = 2
 	skippedStripes = 8
-	// maxCellAge is how long staged cells wait for a full write. A read of any byte fetches a whole cell meanwhile.
-	maxCellAge = 10 * time.Second
+	// maxCellAge is how long staged cells wait for a full write. A read of any byte fetches a whole cell meanwhile,
+	// but in a bulk upload the slot group's next object normally comes sooner, and saves the short write.
+	maxCellAge = 30 * time.Second
 )
 
 // codedTail is the state of a sharedExtent whose bodies are erasure-coded over the journals.

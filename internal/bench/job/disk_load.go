@@ -229,6 +229,7 @@ func (d *DiskLoad) measureUploads(
 	}
 	var result *bench.Result
 	var drainedAt time.Time
+	stopSampling := d.startWriteSampling(ctx)
 	used, err := d.Disks.measureUsage(d.Cluster, func() (err error) {
 		result, err = session.Load(ctx, count)
 		if err == nil {
@@ -236,6 +237,7 @@ func (d *DiskLoad) measureUploads(
 		}
 		return err
 	})
+	sustained := stopSampling()
 	if err != nil {
 		return "", err
 	}
@@ -244,9 +246,9 @@ func (d *DiskLoad) measureUploads(
 		float64(used.Disks.GetTotal().WriteBytes)*float64(d.Disks.SetSize-d.Disks.Parity)/float64(d.Disks.SetSize))
 	used.seconds = drainedAt.Sub(result.Start).Seconds()
 	return formatDiskUsage(name, used, float64(count), byteCount) + fmt.Sprintf(
-		"%s: %.0f MB/s acknowledged, %.0f MB/s until the last write, %.1f%% of the roofline of %.0f MB/s", name,
+		"%s: %.0f MB/s acknowledged, %.0f MB/s until the last write, %.1f%% of the roofline of %.0f MB/s; one disk%s", name,
 		byteCount/result.End.Sub(result.Start).Seconds()/1e6, writtenBytes/used.seconds/1e6,
-		100*writtenBytes/used.seconds/limit, limit/1e6), result.Err()
+		100*writtenBytes/used.seconds/limit, limit/1e6, strings.TrimPrefix(sustained, ";")), result.Err()
 }
 
 func (d *DiskLoad) measureRebuild(ctx context.Context, name string) (string, error) {
