@@ -20,7 +20,9 @@ const (
 type appendWindow struct {
 	mutex     sync.Mutex
 	usedBytes int64
-	waiters   []*windowWaiter // by waitStart
+	// isSuspended admits nothing, while the Packer is so far behind with its stripes that short bodies would soon wait.
+	isSuspended bool
+	waiters     []*windowWaiter // by waitStart
 	// recentBytes is the sum of the acknowledged bytes at recentTime, each decayed with the time constant windowTime.
 	recentBytes float64
 	recentTime  time.Time
@@ -67,6 +69,15 @@ func (w *appendWindow) recordAcknowledged(byteCount int) {
 	w.recentBytes, w.recentTime = w.getRecentBytes()+float64(byteCount), time.Now()
 }
 
+func (w *appendWindow) setSuspended(isSuspended bool) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.isSuspended != isSuspended {
+		w.isSuspended = isSuspended
+		w.admitWaiters()
+	}
+}
+
 // The remaining methods need the mutex.
 
 func (w *appendWindow) getRecentBytes() float64 {
@@ -75,7 +86,7 @@ func (w *appendWindow) getRecentBytes() float64 {
 
 func (w *appendWindow) admitWaiters() {
 	limit := min(max(int64(w.getRecentBytes()), minWindowBytes), maxSetPendingBytes)
-	for len(w.waiters) > 0 && w.usedBytes+w.waiters[0].byteCount <= limit {
+	for !w.isSuspended && len(w.waiters) > 0 && w.usedBytes+w.waiters[0].byteCount <= limit {
 		w.usedBytes += w.waiters[0].byteCount
 		close(w.waiters[0].admitted)
 		w.waiters = slices.Delete(w.waiters, 0, 1)

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/drive/drivetest"
 	"github.com/poolstore/poolstore/internal/extent/protocol"
 )
 
@@ -89,7 +90,10 @@ func TestRoomOfAPausedGatewayIsFreed(t *testing.T) {
 		packers, results := c.startMemberPackers(clustermap.FormatVersion3), make(chan reservationResult, 2)
 		defer c.packer.startReservation(t.Context(), c.getWriterSet(), member, MaxPackedBytes, time.Now(), results)()
 		require.NoError(t, (<-results).err)
-		require.EqualValues(t, MaxPackedBytes, c.getWindow(packers[member]).usedBytes)
+		window := c.getWindow(packers[member])
+		window.mutex.Lock()
+		assert.EqualValues(t, MaxPackedBytes, window.usedBytes)
+		window.mutex.Unlock()
 		time.Sleep(maxReservationTime)
 		c.requireEmptyWindows(packers)
 	})
@@ -124,5 +128,36 @@ func TestWindowAdmitsTheOldestBodiesAtTheRateOfAcknowledgements(t *testing.T) {
 		require.Empty(t, finishOne())
 		close(finish)
 		bodies.Wait()
+	})
+}
+
+func TestMemberThatIsBehindWithItsStripesGetsOnlyShortBodies(t *testing.T) {
+	runStagedCluster(t, 4, 2, func(t *testing.T, c *testCluster) {
+		const group = 1
+		packers, unblock := c.startMemberPackers(clustermap.FormatVersion3), make(chan struct{})
+		for _, disk := range c.drives {
+			disk.SetFaultHook(func(operation drivetest.Operation, _ string) error {
+				if operation == drivetest.OperationWrite {
+					<-unblock
+				}
+				return nil
+			})
+		}
+		for range 3 { // One write is due.
+			c.packAtMember(group, 12<<20)
+		}
+		busy := packers[group].setPackers[packerKey{set: testSet}]
+		busy.events <- func() {
+			busy.taskCount++
+			busy.unwrittenBytes += maxBacklogBytes - maxSetPendingBytes // Storing them would take 600 MB.
+		}
+		requests := c.recordRequests(func() { c.packAtMember(group, 100_000) })
+		require.Equal(t, []string{getAddress(group)}, requests[protocol.MethodAppendBody])
+		requests = c.recordRequests(func() { c.packAtMember(group, 2<<20) })
+		require.NotContains(t, requests[protocol.MethodAppendBody], getAddress(group))
+
+		close(unblock)
+		requests = c.recordRequests(func() { c.packAtMember(group, 2<<20) })
+		require.Equal(t, []string{getAddress(group)}, requests[protocol.MethodAppendBody])
 	})
 }

@@ -132,6 +132,9 @@ func (p *setPacker) run() {
 		case batchDue == nil:
 			batchDue = time.After(delay)
 		}
+		if !p.policy.isSmall { // The bodies that the window has admitted still fit.
+			p.set.appendWindow.setSuspended(p.hasBacklog(maxBacklogBytes - maxSetPendingBytes))
+		}
 	}
 }
 
@@ -166,9 +169,12 @@ func (p *setPacker) startTask(task func() (finish func())) {
 
 // isBlocked reports whether the drives are so far behind that new bodies must wait for a write of stripes or pieces.
 func (p *setPacker) isBlocked() bool {
-	hasBacklog := len(p.flushes) > 0 && p.getBacklogBytes() > maxBacklogBytes
 	isWindowFull := p.stagingWindow > 0 && p.stagingCount >= p.stagingWindow
-	return (hasBacklog || p.isWaitingForSpace || isWindowFull) && !isDone(p.closing)
+	return (p.hasBacklog(maxBacklogBytes) || p.isWaitingForSpace || isWindowFull) && !isDone(p.closing)
+}
+
+func (p *setPacker) hasBacklog(limit int64) bool {
+	return len(p.flushes) > 0 && p.getBacklogBytes() > limit
 }
 
 // getBacklogBytes returns the unwritten bytes beyond one write for each open extent. The tails that a seal has

@@ -3,7 +3,6 @@ package extent
 import (
 	"context"
 	"fmt"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -121,7 +120,7 @@ func TestExtentThatEndsWithinAStagedStripeIsCompleted(t *testing.T) {
 		for range 5 {
 			parts.Go(func() { _ = c.packBody(0, testPartBytes) })
 		}
-		for synctest.Wait(); len(c.bodies) < 5; synctest.Wait() {
+		for synctest.Wait(); c.registry.listExtents()[0].Length < 5*testPartBytes; synctest.Wait() {
 			time.Sleep(time.Millisecond)
 		}
 		for member := range c.ssds {
@@ -198,15 +197,23 @@ func TestStripeAfterAShortFragmentIsRestagedAtTheCodeRate(t *testing.T) {
 func TestSequentialPartsAreRarelyHeld(t *testing.T) {
 	runCellCluster(t, func(t *testing.T, c *testCluster) {
 		c.uploadParts(1, 1)
-		var durations []time.Duration // of simulated time
-		for range 30 {
-			startTime := time.Now()
-			c.uploadParts(1, 1)
-			durations = append(durations, time.Since(startTime))
+		var sentBytes atomic.Int64
+		c.SetRequestObserver(func(_ string, method rpc.Method, payload []byte) {
+			if method == protocol.MethodAppendTails {
+				sentBytes.Add(int64(len(payload)))
+			}
+		})
+		heldCount := 0
+		for range 30 { // These fill 11 stripes.
+			var part sync.WaitGroup
+			sentBytes.Store(0)
+			part.Go(func() { c.uploadParts(1, 1) })
+			if synctest.Wait(); sentBytes.Load() < testPartBytes*3/2 {
+				heldCount++
+			}
+			part.Wait()
 		}
-		held := slices.DeleteFunc(durations, func(duration time.Duration) bool { return duration < holdFactor*10*time.Millisecond })
-		require.LessOrEqual(t, len(held), maxFailedHolds+1, "in 11 stripes: %v", held)
-		require.NotEmpty(t, held)
+		require.Equal(t, maxFailedHolds+1, heldCount)
 	})
 }
 
