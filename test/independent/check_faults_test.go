@@ -60,3 +60,26 @@ func TestOnlyFaultsDuringMovesAreCounted(t *testing.T) {
 	require.Equal(t, expected, countFaultsDuringMoves(&f.history))
 	require.Empty(t, checkCoverage(&f.history, []string{"kill"}))
 }
+
+func TestFaultNeedsANewMoveAndTimeBeforeTheStop(t *testing.T) {
+	buildStatus := func(runID, movedCount int64, elapsedSeconds float64) runStatus {
+		return runStatus{
+			RunID: runID, State: "running", MovedVersions: movedCount, ElapsedSeconds: elapsedSeconds,
+			Account: runAccount{Remaining: versionCounts{Versions: 1}},
+		}
+	}
+	for name, test := range map[string]struct {
+		previous, current runStatus
+		isAllowed         bool
+	}{
+		"early move":                 {buildStatus(1, 5, 3), buildStatus(1, 6, 3.4), true},
+		"late first move":            {buildStatus(1, 0, 7), buildStatus(1, 6, 7.2), true},
+		"late further move":          {buildStatus(1, 5, 3.4), buildStatus(1, 6, 3.6), false},
+		"first move of unknown age":  {buildStatus(1, 0, 5), buildStatus(1, 6, 7), false},
+		"late status of another run": {buildStatus(1, 0, 7), buildStatus(2, 6, 7.2), false},
+		"no new move":                {buildStatus(1, 5, 1), buildStatus(1, 5, 1.2), false},
+		"no previous status":         {runStatus{}, buildStatus(1, 5, 1), false},
+	} {
+		require.Equal(t, test.isAllowed, test.current.allowsFault(test.previous), name)
+	}
+}

@@ -8,6 +8,7 @@ set -euo pipefail
 old_executable=${3:+$(realpath "$3")}
 source "$(dirname "$0")/local-cluster.sh"
 
+required_faults=kill
 executable=$output_directory/bin/poolstore
 if [[ $old_executable ]]; then mv "$executable" "$executable.new"; cp "$old_executable" "$executable"; fi
 start_scenario

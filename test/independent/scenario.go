@@ -17,6 +17,11 @@ const (
 	finalStart     = "decommission start pool-1"
 	finalReport    = "migration report pool-1"
 	runDuration    = 5 * time.Second
+	// faultMargin is the least time between the return of waitForMove and the next stop.
+	faultMargin = 1500 * time.Millisecond
+	// moveTimeout bounds the wait for a moved version. Under a fixed rate, a run's first batches can share it for over runDuration.
+	moveTimeout  = 18 * time.Second
+	pollInterval = 100 * time.Millisecond
 )
 
 // phases lists the runs that each phase alternates between, and the time to completion that its throttle maintains.
@@ -116,22 +121,41 @@ func (s scenario) cycleRuns(starts []string, noStopsPath string, hasEnded func()
 			s.probePlacement(pool)
 		}
 		index++
-		time.Sleep(runDuration)
+		stopTime := time.Now().Add(runDuration)
+		s.waitForFirstMove()
+		// The second faultMargin is for waitForMove to see the same status.
+		time.Sleep(max(time.Until(stopTime), 2*faultMargin))
+	}
+}
+
+// waitForFirstMove returns when the run has moved a version or has ended, or after moveTimeout.
+func (s scenario) waitForFirstMove() {
+	for startTime := time.Now(); time.Since(startTime) < moveTimeout; time.Sleep(pollInterval) {
+		if run := s.runCommand("status").parseOutput().Run; run.MovedVersions > 0 || run.State == "completed" || run.State == "failed" {
+			return
+		}
 	}
 }
 
 // waitForMove returns when a run has just moved versions, early enough that a fault can begin before cycleRuns stops it.
 func waitForMove(o options, c *client) error {
-	const timeout, maxElapsed = 18 * time.Second, runDuration - 1500*time.Millisecond
 	var previous runStatus
-	for startTime := time.Now(); time.Since(startTime) < timeout; time.Sleep(100 * time.Millisecond) {
+	for startTime := time.Now(); time.Since(startTime) < moveTimeout; time.Sleep(pollInterval) {
 		run := operator{o.executable, c}.runCommand("status").parseOutput().Run
-		if previous.RunID != 0 && run.hasMovedSince(previous) && run.ElapsedSeconds < maxElapsed.Seconds() {
+		if run.allowsFault(previous) {
 			return nil
 		}
 		previous = run
 	}
-	return fmt.Errorf("no new run moved a version within %s; last status: %+v", timeout, previous)
+	return fmt.Errorf("no new run moved a version within %s; last status: %+v", moveTimeout, previous)
+}
+
+// allowsFault reports whether r has moved a version since the status previous, and cycleRuns sends no stop within faultMargin.
+// That holds early in a run, and just after its first moved version.
+func (r runStatus) allowsFault(previous runStatus) bool {
+	isEarly := r.ElapsedSeconds < (runDuration - faultMargin).Seconds()
+	isFirstMove := previous.RunID == r.RunID && previous.MovedVersions == 0 && r.ElapsedSeconds-previous.ElapsedSeconds < faultMargin.Seconds()
+	return previous.RunID != 0 && r.hasMovedSince(previous) && (isEarly || isFirstMove)
 }
 
 // stopRun reports whether no run is active afterwards.
