@@ -54,7 +54,7 @@ func TestOnlyALockRefusesADelete(t *testing.T) {
 	for _, update := range []operation{{Kind: kindPutHold}, {Kind: kindPutHold, Sent: version{HasHold: true}}, {Kind: kindPutRetention}} {
 		for _, deletion := range []operation{{Status: 204}, {Status: 403, Error: "AccessDenied"}} {
 			f := &fixture{operation: map[string]*operation{}}
-			deletion.Kind, deletion.VersionID = kindDeleteVersion, first.ID
+			deletion.Kind, deletion.VersionID, deletion.Received.ID = kindDeleteVersion, first.ID, first.ID
 			for _, o := range []operation{buildPut(first, versioningEnabled), update, deletion} {
 				f.addOperation("", o)
 			}
@@ -74,5 +74,25 @@ func TestLostLockAndWrongRestoreAreFound(t *testing.T) {
 		require.Equal(t, isRestored != isRestoredBriefly(first.ID), len(listKeyRules(f)) == 0)
 		f.operation["put"].Sent.HasRetention = true
 		require.Contains(t, listKeyRules(f), "not-linearizable")
+	}
+}
+
+func TestEachTieredVersionNeedsExactlyOneRemoteObject(t *testing.T) {
+	a, b, large := listedVersion{ETag: "a"}, listedVersion{ETag: "b"}, listedVersion{ETag: "large", Size: maxAuditedSize}
+	for index, test := range []struct {
+		objects       []listedVersion
+		expectedRules []string
+	}{
+		{[]listedVersion{b, a, a}, nil},
+		{[]listedVersion{a, a, b, large}, nil},
+		{[]listedVersion{a, b}, []string{"missing-remote-object"}},
+		{[]listedVersion{a, a, b, b}, []string{"leaked-remote-object"}},
+		{[]listedVersion{a, b, b}, []string{"missing-remote-object", "leaked-remote-object"}},
+	} {
+		var rules []string
+		for _, v := range compareRemoteObjects([]listedVersion{a, a, b}, test.objects) {
+			rules = append(rules, v.rule)
+		}
+		require.Equal(t, test.expectedRules, rules, "case %d", index)
 	}
 }

@@ -120,7 +120,20 @@ func (l versionList) applyWrite(o *operation) (versionList, bool) {
 			next = append(next, v)
 		}
 	}
-	return next, o.mayHaveApplied()
+	return next, o.mayHaveApplied() && (!o.isSuccess() || l.matchesDeleteReply(o))
+}
+
+// matchesDeleteReply reports whether the reply to o, if it is a delete, says correctly that it has added or removed a marker.
+func (l versionList) matchesDeleteReply(o *operation) bool {
+	switch o.Kind {
+	case kindDelete:
+		return o.Received.IsMarker == (o.Versioning != versioningOff)
+	case kindDeleteVersion:
+		removesMarker := slices.ContainsFunc(l, func(v version) bool { return v.ID == o.VersionID && v.IsMarker })
+		return o.Received.IsMarker == removesMarker && o.Received.ID == o.VersionID
+	default:
+		return true
+	}
 }
 
 func (l versionList) applyListing(entries []entry) (versionList, bool) {

@@ -63,6 +63,10 @@ func buildGet(v version, versionID string) operation {
 	}
 }
 
+func buildDelete(versionID string, removesMarker bool) operation {
+	return operation{Kind: kindDeleteVersion, VersionID: versionID, Received: version{ID: versionID, IsMarker: removesMarker}}
+}
+
 func buildListing(versions ...version) operation {
 	o := operation{Kind: kindListVersions, Key: "versioned/", IsAudit: true}
 	for index, v := range versions {
@@ -90,13 +94,16 @@ func newFixture() *fixture {
 	f.operation["copy"].Kind = kindCopy
 	f.addOperation("get", buildGet(deleted, ""))
 	f.addOperation("conditional put", operation{Kind: kindPut, Versioning: versioningEnabled, IfNoneMatch: true, Status: 412, Error: "PreconditionFailed"})
-	f.addOperation("", operation{Kind: kindDeleteVersion, VersionID: deleted.ID})
+	f.addOperation("delete", buildDelete(deleted.ID, false))
+	f.addOperation("", operation{Kind: kindDelete, Versioning: versioningEnabled, Received: version{ID: "undone", IsMarker: true}})
+	f.addOperation("delete marker", buildDelete("undone", true))
+	f.addOperation("repeated delete", buildDelete("undone", false))
 	f.addOperation("copy source", operation{Kind: kindCopySource, VersionID: first.ID})
 	f.addOperation("latest listing", operation{Kind: kindListLatest, Entries: []entry{{version: first, Key: testKey}}})
 	f.addOperation("", operation{Kind: kindPutTag, Sent: version{Tag: "new"}, Received: first})
 	f.addOperation("get tag", operation{Kind: kindGetTag, Received: version{ID: first.ID, Tag: "new"}})
 	f.addOperation("", operation{Kind: kindPutTag, Received: first})
-	f.addOperation("", operation{Kind: kindDelete, Versioning: versioningEnabled, Received: marker})
+	f.addOperation("add marker", operation{Kind: kindDelete, Versioning: versioningEnabled, Received: marker})
 	f.marks = append(f.marks, &outageMark{Fault: "kill", Time: f.advanceTime()}, &outageMark{Time: f.advanceTime()})
 	f.addOperation("unknown put", buildPut(later, versioningEnabled))
 	f.operation["unknown put"].Status = 503
@@ -184,6 +191,11 @@ func TestEachWrongReplyIsFound(t *testing.T) {
 		{"not-linearizable", "copy source", func(o *operation) { o.Status = 404 }},
 		{"not-linearizable", "copy source", func(o *operation) { o.VersionID = deleted.ID }},
 		{"not-linearizable", "copy", func(o *operation) { o.Sent.WriteID++ }},
+		{"not-linearizable", "delete", func(o *operation) { o.Received.IsMarker = true }},
+		{"not-linearizable", "delete", func(o *operation) { o.Received.ID = "" }},
+		{"not-linearizable", "delete marker", func(o *operation) { o.Received.IsMarker = false }},
+		{"not-linearizable", "repeated delete", func(o *operation) { o.Received.IsMarker = true }},
+		{"not-linearizable", "add marker", func(o *operation) { o.Received.IsMarker = false }},
 		{"unexpected-version", "unknown put", func(o *operation) { o.IsUnsent = true }},
 		{"body", "get", func(o *operation) { o.BodyCRC++ }},
 		{"metadata", "get", func(o *operation) { o.Headers = "" }},
@@ -245,7 +257,7 @@ func TestSecondLatestFlagNeedsADeleteBetweenPages(t *testing.T) {
 			f.addOperation("", buildPut(first, versioningEnabled))
 			f.addOperation("", buildPut(deleted, versioningEnabled))
 			f.addOperation("listing", buildListing(deleted, first))
-			f.addOperation("", operation{Kind: kindDeleteVersion, VersionID: deleted.ID})
+			f.addOperation("", buildDelete(deleted.ID, false))
 			listing := f.operation["listing"]
 			listing.Entries[0].EndsPage, listing.Entries[1].IsLatest = endsPage, true
 			if isDeleteConcurrent {

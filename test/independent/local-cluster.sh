@@ -71,5 +71,8 @@ finish_scenario() {
   independent audit --output "$output_directory" --endpoints "$(list_endpoints "$@")"
   control_node 4 start sleep=3
   independent scrub --output "$output_directory" --endpoints "$(list_endpoints "$@")"
-  independent check --output "$output_directory" --faults "${required_faults:-}"
+  local exit_status=0
+  independent check --output "$output_directory" --faults "${required_faults:-}" || exit_status=$?
+  independent audit-tier --output "$output_directory" --endpoints "$(list_endpoints "$@")" --tier "$(list_endpoints 10)"
+  return $exit_status
 }

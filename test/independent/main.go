@@ -57,6 +57,11 @@ func main() {
 		Use: "scrub", Args: cobra.NoArgs, Short: "Wait for all rebuilds, scrub every set, and add the results to the history",
 		RunE: func(*cobra.Command, []string) error { return runRecorded(o, runScrub) },
 	}
+	auditTier := &cobra.Command{
+		Use: "audit-tier", Args: cobra.NoArgs, Short: "Compare the tier's objects with the tiered versions; exit with 1 if one stays missing or unreferenced",
+		RunE: func(*cobra.Command, []string) error { return runRecorded(o, runTierAudit) },
+	}
+	auditTier.Flags().StringVar(&o.tierEndpoint, "tier", "", "URL of the S3 store that the recorder has used as the tier")
 	wait := &cobra.Command{
 		Use: "wait", Args: cobra.NoArgs, Short: "Return when versions are moving and no stop is due; call it before a fault",
 		RunE: func(*cobra.Command, []string) error { return runRecorded(o, waitForMove) },
@@ -85,7 +90,7 @@ func main() {
 	for _, command := range []*cobra.Command{fill, importAll} {
 		command.Flags().IntVar(&o.changeCount, "changes", 4000, "changes that fill each bucket, on a quarter as many keys")
 	}
-	for _, command := range []*cobra.Command{record, audit, scrub, wait, pause, importAll, compare} {
+	for _, command := range []*cobra.Command{record, audit, auditTier, scrub, wait, pause, importAll, compare} {
 		command.Flags().StringVar(&o.executable, "poolstore", "poolstore", "the poolstore executable")
 		command.Flags().StringSliceVar(&o.endpoints, "endpoints", nil, "comma-separated URLs of the nodes")
 	}
@@ -94,7 +99,7 @@ func main() {
 		RunE: func(*cobra.Command, []string) error { return runCheck(o.outputDirectory, o.requiredFaults) },
 	}
 	check.Flags().StringSliceVar(&o.requiredFaults, "faults", nil, "faults that must have begun while versions were moving, in every phase")
-	root.AddCommand(record, wait, pause, audit, scrub, check, fill, importAll, compare)
+	root.AddCommand(record, wait, pause, audit, auditTier, scrub, check, fill, importAll, compare)
 	if root.Execute() != nil {
 		os.Exit(1)
 	}

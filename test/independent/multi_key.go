@@ -76,6 +76,8 @@ func (w *workload) deleteBatch(first *keyState, endpoint string) {
 // deleteResult is a Deleted or an Error element of a reply to DeleteObjects.
 type deleteResult struct {
 	Key, Code string
+	VersionID string `xml:"VersionId"`
+	IsMarker  bool   `xml:"DeleteMarker"`
 	MarkerID  string `xml:"DeleteMarkerVersionId"`
 }
 
@@ -101,7 +103,11 @@ func (c *client) executeDeletes(endpoint, bucket string, deletes []*operation) {
 		o.Status, o.Error, o.Message, o.IsUnsent = batch.Status, batch.Error, batch.Message, batch.IsUnsent
 		index := slices.IndexFunc(reply.Results, func(r deleteResult) bool { return bucket+"/"+r.Key == o.Key })
 		if index >= 0 {
-			o.Received.ID, o.Error = reply.Results[index].MarkerID, reply.Results[index].Code
+			result := reply.Results[index]
+			o.Received, o.Error = version{ID: result.VersionID, IsMarker: result.IsMarker}, result.Code
+			if result.IsMarker {
+				o.Received.ID = result.MarkerID
+			}
 		} else if o.isSuccess() {
 			o.Error = "the reply omits this key"
 		}

@@ -84,6 +84,9 @@ func printCounts(h *history) {
 			if o.Kind == kindDeleteVersion && o.Status == http.StatusForbidden {
 				totals["deletes refused by a lock"]++
 			}
+			if o.Kind == kindDeleteVersion && o.isSuccess() && o.Received.IsMarker {
+				totals["markers deleted by ID"]++
+			}
 			if o.Kind == kindRestore && o.isSuccess() {
 				totals["accepted restores"]++
 			}

@@ -8,12 +8,17 @@ import (
 	"maps"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 )
 
-const retentionMode = "COMPLIANCE"
+const (
+	retentionMode = "COMPLIANCE"
+	partSize      = 5<<20 + 1
+)
 
 var retentionEnd = time.Date(2099, time.January, 1, 0, 0, 0, 0, time.UTC)
 
@@ -113,10 +118,9 @@ func parseObject(o *operation, header http.Header, body []byte) {
 	o.BodyLength, o.BodyCRC = int64(len(body)), crc32.ChecksumIEEE(body)
 }
 
-// executeMultipart uploads o.Sent in two parts through random nodes. It sleeps for
-// delay after each part, so that the open upload lives through changes of ownership.
-func (c *client) executeMultipart(o *operation, delay time.Duration) {
-	const firstPartSize = 5<<20 + 1
+// executeMultipart uploads o.Sent in partCount parts through random nodes. All but the last have partSize bytes. Each part
+// and the completion follow the previous part's start by delay, so that the open upload lives through changes of ownership.
+func (c *client) executeMultipart(o *operation, partCount int, delay time.Duration) {
 	var upload struct {
 		ID string `xml:"UploadId"`
 	}
@@ -124,16 +128,24 @@ func (c *client) executeMultipart(o *operation, delay time.Duration) {
 		return
 	}
 	body := generateBody(o.Sent.WriteID, o.Sent.Size)
-	parts := [][]byte{body[:firstPartSize], body[firstPartSize:]}
+	lastOffset := (partCount - 1) * partSize
+	parts := append(slices.Collect(slices.Chunk(body[:lastOffset], partSize)), body[lastOffset:])
 	o.Sent.ETag = computeMultipartETag(parts)
 	document := []byte("<CompleteMultipartUpload>")
 	for index, part := range parts {
-		query := url.Values{"uploadId": {upload.ID}, "partNumber": {strconv.Itoa(index + 1)}}
-		if !c.executeUploadStep(request{method: http.MethodPut, path: o.Key, query: query, header: buildMD5Header(part), body: part}) {
-			return
-		}
 		document = fmt.Appendf(document, `<Part><PartNumber>%d</PartNumber><ETag>"%s"</ETag></Part>`, index+1, computeETag(part))
+	}
+	var uploads sync.WaitGroup
+	isUploaded := make([]bool, partCount)
+	for index, part := range parts {
+		query := url.Values{"uploadId": {upload.ID}, "partNumber": {strconv.Itoa(index + 1)}}
+		uploads.Go(func() {
+			isUploaded[index] = c.executeUploadStep(request{method: http.MethodPut, path: o.Key, query: query, header: buildMD5Header(part), body: part})
+		})
 		time.Sleep(delay)
+	}
+	if uploads.Wait(); slices.Contains(isUploaded, false) {
+		return
 	}
 	var completion struct{ ETag string }
 	r := request{

@@ -12,7 +12,10 @@ import (
 	"golang.org/x/time/rate"
 )
 
-const tieredPrefix = "0001"
+const (
+	tieredPrefix = "0001"
+	remoteBucket = "cold"
+)
 
 // formatTransitionRules transitions every version under prefix at the next scan. That must change no reply that the checks read.
 func formatTransitionRules(prefix string) string {
@@ -31,14 +34,17 @@ func listWorkloadRules() map[string]string {
 	return rules
 }
 
+func (c *client) connectToTier(endpoint string) *client {
+	return newClient([]string{endpoint}, c.credentials.AccessKeyID, c.credentials.SecretAccessKey, nil)
+}
+
 // configureTier adds the store at endpoint as a tier, and gives buckets their lifecycle rules.
 // The CLI reads the tier's credentials from POOLSTORE_TIER_ACCESS_KEY and POOLSTORE_TIER_SECRET_KEY.
 func (o operator) configureTier(endpoint string, rules map[string]string) error {
-	remote := newClient([]string{endpoint}, o.client.credentials.AccessKeyID, o.client.credentials.SecretAccessKey, nil)
-	if err := remote.configureBucket("cold", versioningOff); err != nil {
+	if err := o.client.connectToTier(endpoint).configureBucket(remoteBucket, versioningOff); err != nil {
 		return err
 	}
-	if err := o.requireCommands("tier add COLD --bucket cold --url " + endpoint); err != nil {
+	if err := o.requireCommands("tier add COLD --bucket " + remoteBucket + " --url " + endpoint); err != nil {
 		return err
 	}
 	for bucket, document := range rules {

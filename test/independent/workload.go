@@ -141,6 +141,7 @@ func (w *workload) preload(writeCount int) error {
 // runLoad sends operations until ctx ends. Each node has workers of its own, so a stalled node does not stop the others' load.
 func (w *workload) runLoad(ctx context.Context, operationsPerSecond int) {
 	const workersPerNode, burstWorkerCount, burstWidth, burstLength, multipartWorkerCount, lifecycleWorkerCount = 8, 8, 4, 4, 4, 4
+	const deleteWorkerCount, listingWorkerCount = 8, 3
 	limiter := rate.NewLimiter(rate.Limit(operationsPerSecond), burstWidth*burstLength)
 	var workers sync.WaitGroup
 	startWorkers := func(workerCount, operationCount int, step func()) {
@@ -176,6 +177,9 @@ func (w *workload) runLoad(ctx context.Context, operationsPerSecond int) {
 		key := w.chooseKey()
 		w.executeOperation(key, w.buildOperation(key, kindMultipart, w.client.chooseEndpoint()))
 	})
+	startWorkers(deleteWorkerCount, 2, func() { w.raceDeletes(w.chooseKey()) })
+	startWorkers(listingWorkerCount, 1, func() { w.listNeighbours(w.chooseKey()) })
+	workers.Go(func() { w.uploadInParallel(ctx) })
 	for index := range lifecycleWorkerCount {
 		workers.Go(func() { w.writeExpiringKeys(ctx, index) })
 		workers.Go(func() { w.restoreVersions(ctx) })
@@ -190,6 +194,47 @@ func (w *workload) executeSequence(key *keyState, endpoint string, operationCoun
 		if w.executeOperation(key, o); o.isUnknown() {
 			time.Sleep(errorBackoff)
 			return
+		}
+	}
+}
+
+// raceDeletes deletes one version of key by its ID through two nodes at once. It prefers a marker, which only one reply may report.
+func (w *workload) raceDeletes(key *keyState) {
+	o := w.buildOperation(key, kindDeleteVersion, w.client.chooseEndpoint())
+	key.mutex.Lock()
+	for range min(len(key.versions), 3) {
+		if v := chooseOne(key.versions...); v.IsMarker {
+			o.VersionID = v.ID
+		}
+	}
+	key.mutex.Unlock()
+	duplicate := *o
+	duplicate.Endpoint = w.client.chooseEndpoint()
+	var group sync.WaitGroup
+	group.Go(func() { w.executeOperation(key, o) })
+	group.Go(func() { w.executeOperation(key, &duplicate) })
+	group.Wait()
+}
+
+// listNeighbours lists the ten prefixes around key, so that each page merges many keys of every set.
+func (w *workload) listNeighbours(key *keyState) {
+	o := &operation{Kind: chooseOne(kindListVersions, kindListLatest), Endpoint: w.client.chooseEndpoint(), Key: key.prefix[:len(key.prefix)-len("0/")]}
+	w.client.executeListing(o, chooseOne(20, 100, 1000))
+}
+
+// uploadInParallel sends multipart uploads whose equal parts are in flight together, and reads each while it is still staged.
+func (w *workload) uploadInParallel(ctx context.Context) {
+	const partCount, interval = 4, 2 * time.Second
+	for limiter := rate.NewLimiter(rate.Every(interval), 1); limiter.Wait(ctx) == nil; {
+		key := w.chooseKey()
+		o := w.buildOperation(key, kindMultipart, w.client.chooseEndpoint())
+		if o.Kind != kindMultipart {
+			continue
+		}
+		o.Sent.Size = (partCount-1)*partSize + 1 + rand.Int64N(partSize)
+		w.client.executeMultipart(o, partCount, 0)
+		if key.recordOutcome(o); o.isSuccess() {
+			w.client.executeOperation(&operation{Kind: kindGet, Endpoint: w.client.chooseEndpoint(), Key: key.name, VersionID: o.Received.ID})
 		}
 	}
 }
@@ -224,7 +269,7 @@ func (w *workload) buildOperation(key *keyState, kind, endpoint string) *operati
 		o.Sent = version{WriteID: w.lastWriteID.Add(1), Size: chooseSize(1)}
 		o.Sent.HasHold, o.Sent.HasRetention = isLockable && rand.IntN(4) == 0, isLockable && rand.IntN(8) == 0
 		if o.Kind == kindMultipart {
-			o.Sent.Size += 5<<20 + 2
+			o.Sent.Size += partSize + 1
 		}
 		if rand.IntN(4) == 0 {
 			o.Sent.Tag = fmt.Sprint(o.Sent.WriteID)
@@ -261,7 +306,7 @@ func (w *workload) executeOperation(key *keyState, o *operation) {
 	case o.isListing():
 		w.client.executeListing(o, []int{3, 20, 1000}[rand.IntN(3)])
 	case o.Kind == kindMultipart:
-		w.client.executeMultipart(o, rand.N(6*time.Second))
+		w.client.executeMultipart(o, 2, rand.N(6*time.Second))
 	default:
 		w.client.executeOperation(o)
 	}
