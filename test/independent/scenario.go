@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log"
+	"math/rand/v2"
 	"path/filepath"
 	"strings"
 	"sync"
@@ -22,6 +23,9 @@ const (
 	// moveTimeout bounds the wait for a moved version. Under a fixed rate, a run's first batches can share it for over runDuration.
 	moveTimeout  = 18 * time.Second
 	pollInterval = 100 * time.Millisecond
+	// One run in earlyStopOdds is stopped during its first copies, before waitForMove can see a moved version.
+	earlyStopOdds     = 5
+	maxEarlyStopDelay = 300 * time.Millisecond
 )
 
 // phases lists the runs that each phase alternates between, and the time to completion that its throttle maintains.
@@ -121,6 +125,11 @@ func (s scenario) cycleRuns(starts []string, noStopsPath string, hasEnded func()
 			s.probePlacement(pool)
 		}
 		index++
+		if rand.IntN(earlyStopOdds) == 0 {
+			time.Sleep(rand.N(maxEarlyStopDelay))
+			s.stopRun()
+			continue
+		}
 		stopTime := time.Now().Add(runDuration)
 		s.waitForFirstMove()
 		// The second faultMargin is for waitForMove to see the same status.
