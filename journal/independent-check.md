@@ -19,6 +19,8 @@ one. A model that wrote no product code, and did not read that checker, wrote it
 | Failure handling | Dead nodes can be evicted and replaced | `eviction-refused`, `replacement-refused`; the audit needs the replacements' shards |
 | Repair | Every shard is rebuilt without an operator | `damaged-shard`, `scrub-incomplete` |
 | Tiering | A tiered version keeps its ID, ETag, time, metadata, tags and body, and moves with its key | all rules above |
+| Tiering | Deleting a tiered version deletes its remote object, also if it has yet to move | `independent audit-tier`, below 1 MiB |
+| S3 | The reply to a delete names the version, and says whether it is a marker | `not-linearizable` |
 | Staging | An acknowledged body survives power loss, and the loss or rollback of m SSDs | all rules above; every server has a `catalog-dir` |
 | Racks | A set survives a rack that holds at most m of its drives | `unavailable` |
 | Repair | Up to m full drives are written around | `unavailable` |
@@ -43,17 +45,17 @@ one. A model that wrote no product code, and did not read that checker, wrote it
 versions at most 5 s before it, and no stop had returned since.
 
 Not covered here: an accepted `cluster recover`, `cluster release-extents`, a window that opens by the clock, a pause of over a minute,
-imports from other stores than MinIO, the refusals of `import start`, governance retention and its bypass, delimiter listings, bit flips, more than m full drives, the 2 s bound on stalls, leaked space
-(local or on the tier), and the half of promise 3 in which a target differs. [docs/guarantees.md](../docs/guarantees.md) and
+imports from other stores than MinIO, the refusals of `import start`, governance retention and its bypass, delimiter listings, bit flips, more than m full drives, the 2 s bound on stalls, leaked local
+space, bodies above 21 MiB, and the half of promise 3 in which a target differs. [docs/guarantees.md](../docs/guarantees.md) and
 [docs/failure-scenarios.md](../docs/failure-scenarios.md) name other tests.
 
 ## Workload
 
 Five buckets (versioned, suspended, resumed, unversioned and locked) get PUTs from 0 bytes to 20 MiB, multipart uploads, markers,
 version deletes, batch deletes, copies between keys, tag changes, conditional writes, whole and ranged reads, and paged listings. Bursts send one key through four
-random nodes at once. No write is retried. A lifecycle rule moves the versions under ten prefixes to a tier, which is a second cluster or MinIO.
+random nodes at once, and one version ID is deleted through two. Every 2 s, four parts of an upload are sent together and read back at once. No write is retried. A lifecycle rule moves the versions under ten prefixes to a tier, which is a second cluster or MinIO.
 Some of those are restored. A sixth bucket has expiration rules, with days of 5 s, and one writer for each key.
-The operator stops and starts a run every 5 s, in three phases: a rebalance onto pool-3;
+The operator stops and starts a run about every 5 s, one in five during its first copies, in three phases: a rebalance onto pool-3;
 a decommission of pool-2 that a rebalance reverses each time; a decommission of pool-1, which then completes.
 
 ## Import
@@ -84,6 +86,46 @@ Unit tests modify a correct history and expect the matching rule. Two broken bui
 
 In another run, 512 KiB of one shard file were zeroed on a node that was off during the audit. That gave 1 `damaged-shard`.
 
+### Coverage of unread deletes, hedges and cells
+
+The check passed at ed16bc0, but read neither a delete's reply headers nor the tier, and never sent equal parts together.
+With those added, one `run-local.sh` of a build that logs each new path counted:
+
+| Path | Count |
+|---|---|
+| Deletes by ID that commit during the source read (of markers) | 615 (138) |
+| Remote deletes that an import queues, counted on each replica | 1,070 |
+| Listing pages; followers' pages used; refills | 7,878; 386; 60 |
+| Stripes staged as cells (from two bodies); restaged after a fault | 167 (39); 11 |
+| Reservations for uploads | 327 |
+| Pieces of deleted files freed as background work | 1,869 |
+| Ranges walked in key order; in extent order | 1,717; 472 |
+
+Three more runs had these defects, two or more in each:
+
+| Build | Reported |
+|---|---|
+| An unread delete ignores the source's record | 114 `not-linearizable` |
+| An import queues no remote delete | 42 `leaked-remote-object` |
+| A follower's page ignores later writes to its keys | 7 `lost-version`, 3 `unexpected-version`, 5 `not-linearizable` |
+| One byte of each parity cell is wrong when it is copied to the shard | 21 `body`, 18 `unreadable-version`, 4 `run-failed` |
+
+### The wait for a moved version
+
+`independent wait` needed a moved version in a run's first 3.5 s, because every run was stopped at 5 s. No document promises that, and the test's own
+throttle prevents it: three batches of a second each share a fixed rate, so they end together, and a status is up to a second old.
+
+| Commit | Throttle | Runs | First moved version in `status` |
+|---|---|---|---|
+| ed16bc0 | `auto` | 9 | 0.6 to 1.5 s |
+| ed16bc0 | fixed | 39 | 0.5 to 4.2 s |
+| 90f35c8 | fixed | 17 | 0.3 to 3.3 s |
+| 825a4cc, run beside 90f35c8 | fixed | 14 | 0.1 to 1.4 s |
+
+The recorder now keeps a run until 3 s after its first moved version. A fault still needs a newly moved version within 18 s, and 1.5 s before the stop.
+`run-local.sh` now also requires a kill in mid-move in each phase. The new form is weaker in one respect: it accepts a first move after 3.5 to 18 s.
+Another model reviewed the change, and noted that slow starts had covered a stop before the first move by accident. One run in five is now stopped that early.
+
 ## Mistakes in the checker
 
 | Symptom | Cause | Change |
@@ -96,6 +138,7 @@ In another run, 512 KiB of one shard file were zeroed on a node that was off dur
 | 3 `missing-acknowledgement`, 1 `command-outcome` | It took the newly added `scrub start` for the start of a run. | It excludes that command. The same history then passed. |
 | Three servers stayed down | `node.sh` restarted them before the killed processes had released their ports. Later faults then exceeded the fault model, and the run was abandoned unchecked. | It waits for every thread. |
 | 625 `unavailable`, 2 `fault-not-covered` at ebde34d | One restart still failed with `address already in use`, probably because a listing of threads omits live ones while others exit. The server stayed down for 56 s without an outage mark. Stops were correctly refused meanwhile, so two faults found no new run. | It waits for the process's thread count. With the false end mark removed from a copy of that history, no `unavailable` remains. |
+| 2 `missing-acknowledgement` | The shell that had started the script in the background exited during a pause. The kernel then sends SIGHUP and SIGCONT to an orphaned process group's stopped member, and the server's log shows it running 5 s before its mark. | None. The script must stay in the foreground. |
 
 ## Runs
 

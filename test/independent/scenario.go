@@ -125,12 +125,13 @@ func (s scenario) cycleRuns(starts []string, noStopsPath string, hasEnded func()
 			s.probePlacement(pool)
 		}
 		index++
-		if rand.IntN(earlyStopOdds) == 0 {
-			time.Sleep(rand.N(maxEarlyStopDelay))
-			s.stopRun()
-			continue
-		}
 		stopTime := time.Now().Add(runDuration)
+		if rand.IntN(earlyStopOdds) == 0 {
+			if time.Sleep(rand.N(maxEarlyStopDelay)); s.runCommand("status").parseOutput().Run.MovedVersions == 0 {
+				s.stopRun()
+				continue
+			}
+		}
 		s.waitForFirstMove()
 		// The second faultMargin is for waitForMove to see the same status.
 		time.Sleep(max(time.Until(stopTime), 2*faultMargin))
