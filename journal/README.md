@@ -86,6 +86,7 @@ of writing; [docs/](../docs) describes the current product.
 | [package-structure](package-structure.md) | The layers of `control`, and what was not split |
 | [drive-states](drive-states.md) | Why intact drives showed as recovering |
 | [override-gaps](override-gaps.md) | What an override keeps, and when a recovered set takes writes |
+| [review-proofs-and-protocols](review-proofs-and-protocols.md) | Ways around the import's proof and the replacement of drives; hedged listings, unread deletes and staged cells |
 | [review-reads-and-imports](review-reads-and-imports.md) | Concurrent source reads, imports that bypass the leader, and the rolling upgrade |
 | [review-tests-and-libraries](review-tests-and-libraries.md) | Whether corrected tests are as strict as before; the use of Raft and Pebble against their sources |
 
