@@ -27,13 +27,13 @@ func TestEstimateFollowsTheNarrowSideAndTheLastRun(t *testing.T) {
 		require.InEpsilon(t, expected, 1e12/seconds, 0.01)
 	}
 	rebalance, decommission := newPlan(64, 16), newPlan(16, 64)
-	requireRate(424e6, rebalance)
-	requireRate(547e6, decommission)
+	requireRate(675e6, rebalance)
+	requireRate(617e6, decommission)
 
 	run := controlstate.RunRecord{State: controlstate.RunCompleted, ModelSeconds: policy.ComputeModelSeconds(s.Map, rebalance)}
 	run.EndTime = run.StartTime.Add(1e12 / 400e6 * time.Second)
 	s.Runs = []controlstate.RunRecord{run}
-	requireRate(400e6*547/424, decommission)
+	requireRate(400e6*617/675, decommission)
 
 	// An older run of the same kind is preferred, and its day of pauses does not count.
 	run = controlstate.RunRecord{State: controlstate.RunCompleted, ModelSeconds: policy.ComputeModelSeconds(s.Map, decommission), RunningSeconds: 1000}
@@ -54,9 +54,12 @@ func TestEstimateMatchesMeasuredRuns(t *testing.T) {
 		sourceDrives, targetDrives int
 		seconds                    float64
 	}{
-		{clustermap.RunRebalance, clustermap.Tally{Versions: 427_784, Bytes: 54.1e9}, 64, 16, 146},
-		{clustermap.RunDecommission, clustermap.Tally{Versions: 639_482, Bytes: 55e9}, 16, 64, 124},
-		{clustermap.RunDecommission, clustermap.Tally{Versions: 6_122_734, Bytes: 5.6e9}, 64, 64, 64},
+		{clustermap.RunRebalance, clustermap.Tally{Versions: 416_978, Bytes: 52e9}, 64, 16, 82},
+		{clustermap.RunRebalance, clustermap.Tally{Versions: 423_506, Bytes: 55e9}, 64, 16, 95},
+		{clustermap.RunDecommission, clustermap.Tally{Versions: 593_258, Bytes: 52e9}, 16, 64, 84},
+		{clustermap.RunDecommission, clustermap.Tally{Versions: 650_859, Bytes: 55e9}, 16, 64, 105},
+		{clustermap.RunRebalance, clustermap.Tally{Versions: 7_212_594, Bytes: 6.6e9}, 256, 64, 67},
+		{clustermap.RunDecommission, clustermap.Tally{Versions: 7_905_889, Bytes: 7.2e9}, 64, 256, 66},
 	} {
 		seconds, _ := estimateDuration(s, run.kind, clustermap.Plan{
 			Flows: []clustermap.Flow{{To: 1, Tally: run.moved}}, SourceDriveCount: run.sourceDrives, TargetDriveCount: run.targetDrives,

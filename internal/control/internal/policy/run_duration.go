@@ -5,15 +5,14 @@ import (
 )
 
 const (
-	// The drives' rates are measured with the default throttle, between 10% and 90% of a run's bytes:
-	// 16 capped hard disks received 430 MB/s, and drained at 557.
-	modelTargetDriveRate = 68 << 20
-	modelSourceDriveRate = 33 << 20
+	// The constants are fitted to runs on 80 machines, under traffic and with the default throttle:
+	// 16 capped hard disks received 680 MB/s, and drained at 620.
+	modelTargetDriveRate = 108 << 20
+	modelSourceDriveRate = 37 << 20
 	// modelRampSeconds is what those runs lost to their slow start and end. A shorter run loses up to half of its time.
-	modelRampSeconds = 20
-	// The small versions that the catalog of one set imports, or scans and removes, in a second.
-	// Decommissions reached 0.4 and 0.7 of the rate of rebalances.
-	modelTargetVersionRate = 60_000
+	modelRampSeconds = 8
+	// The small versions that the log of one set admits for import, or for removal, in a second.
+	modelTargetVersionRate = 30_000
 	modelSourceVersionRate = 30_000
 )
 
