@@ -37,7 +37,7 @@ The forecast divided by the true remaining time, at each tenth from 10% to 90% o
 The last row is above 1.2 only in its last 9 s. It ran faster than its limit, probably because the permits that wait at the start of a pause are
 granted during it.
 
-## With `auto`: the goal of 20% is missed
+## With `auto`: the mean rate missed the goal of 20%
 
 The same ratio on clusters, one run each. The first two rows replay the estimator's formula over the polled versions and the nodes' copied bytes,
 without its handling of stalls; each of those runs had one fault. The last row is what the status said. Its replay gives 5.3, 1.3, 0.77, 0.46 and 0.38.
@@ -57,7 +57,25 @@ The rate itself is not steady: it rises for 15 s or more, and falls over the las
 | Start from a prior rate that counts as 90 s | 44% if it is the true mean, 57% at 1.33 times that, and 11 or 12% at half or twice that |
 | The last half, and 3 s more for the end | 40%, the best of twelve combinations. On the later run of the last row above: 15%, against 19%. Dropped. |
 
-Not tried, because the polls have no series for each set: forecast each source, and take the slowest.
+## With `auto`: the slowest set
+
+Each source now reports the work left for each target, and [the sets end together](steady-moves.md). The forecast is the time that the slowest set needs, at a blend of
+its own rate and the mean rate. These are the shares of the seconds, from 10% to 90% of a run, in which a replay of each option was within 20%.
+All runs are on 80 machines, and took 37 to 105 s. The options were chosen on the first run of each kind.
+
+| Option | `small`: rebalances | Decommissions | `archive`: rebalances | Decommissions |
+|---|---|---|---|---|
+| The slowest source or target, over the last half of the run | 83, 100 | 22, 84 | 45, 69 | 17, 24 |
+| The mean rate of the last half | 100, 90 | 96, 100 | 16, 51 | 33, 24 |
+| The mean rate of the last nine tenths | 100, 88 | 100, 96 | 23, 52 | 65, 39 |
+| **The slowest over nine tenths, and the side with more sets discounted** | 96, 100 | 96, 88 | 29, 52 | 51, 58 |
+
+- **The first option was our guess, and it was wrong.** The walks correct a set's lag, so its own rate predicts too little. It was up to 1.7 times too long for `small`, and 3.7 for `archive`.
+- Once the sets end together, the mean rate is as good. We keep the slowest for a lag that nothing corrects, such as a set on slow disks. On a build without urgency, a rebalance on 160 nodes gave 78 against 19.
+- **`archive` still misses the goal.** At a tenth of the run, the status was 2.6 to 6.2 times too long, because a stream reports nothing until it writes. All four runs had a fault, and the defects
+  that the other entry names.
+- The status of the chosen option on 12 local processes, under 4,000 or 5,000 requests a second, on a shared machine: 65 to 98% in four runs of 30 to 42 s. It was 0.8 to 3.2 times the truth at a tenth,
+  which is 3 or 4 s, and 0.96 to 1.21 from three tenths on. No local run took a minute.
 
 ## The dry run
 
@@ -69,6 +87,9 @@ measurement. An earlier run of the same kind is now preferred as the reference, 
 With admission by queueing delay, that model said 84 and 82 s for the two `archive` runs above. Between 10% and 90% of their bytes they moved
 430 and 557 MB/s, and each took 20 to 25 s longer than that rate gives. The model now has those rates and 20 s, so it matches these runs by construction.
 It was not fitted to the `small` run of 64 s, for which it says 74.
+
+After the gates' start and the batches changed, it was fitted again: 680 and 620 MB/s, 30,000 versions a second for each set, and 8 s. By arithmetic it is within 16% of seven of
+the eight runs above, again by construction. The eighth is the decommission before a log without clients had a bound.
 
 ## "Safe to power off" under a slow GET
 

@@ -43,6 +43,28 @@ The planner's shares differed by 4% between the targets of that rebalance, and n
 With an exponent of 1, a set's lag must grow without bound to be corrected. With 4, a set that is a third slower settles about 15% behind.
 The cost: the slowest set is usually the one whose clients wait longest, and it gets more, also at its gate's floor. Only the logs have this factor, so a move that drives or links limit is not evened out.
 
+## On 80 machines
+
+`small`, 16 sets and 4, 50,000 requests a second, in thousands of versions a second. One run each. These builds also have the faster gates, so the gains are not ours alone,
+and urgency was never measured by itself on machines. None of these runs kept the latency limit.
+
+| Run | First tenth | The other tenths | Whole run | Before |
+|---|---|---|---|---|
+| Rebalance, 71 s, with a power loss | 53 | 85 to 120 | 102 | 43 |
+| Decommission, 37 s | 27 | 159 to 287 | 215 | 87 |
+| With a bound on a log without clients: rebalance, 67 s, with a power loss | 60 | 97 to 131 | 109 | |
+| Decommission, 66 s | 56 | 113 to 136 | 119 | |
+
+Every source and target still had work at nine tenths of each run.
+
+`archive` was not steady in the same two builds. It moved 52 and 55 GB in 82 and 95 s (rebalance), and in 84 and 105 s (decommission), each with one fault.
+
+| Finding | Change, **not yet measured on machines** |
+|---|---|
+| In both decommissions, one flow moved 25 MB/s for 30 s, and 500 afterwards. Its workers advanced in steps of 12 MB, the buffer of a batch in key order. The traffic's small writes had taken the mean of that flow to 75 KB, so we infer that one range was below 64 KiB. Key order costs a request for each body. | Extent order from a mean of 16 KiB. |
+| All 24 streams of a rebalance read their first batch at once, and then wrote and verified at once. The target's disks were nearly idle for the first 4 s, and again around second 12. | Paced streams start over 4 s. |
+| The last 20 s of a rebalance belonged to a few long batches of one source, each at about 45 MB/s. The newest extents hold the small bodies, so those come last. A target node's restart had also made all batches in flight start again. | Towards the end, a paced batch takes half of its share of what is left. |
+
 ## Progress that seemed to pause
 
 At 512 KiB/s, a tester saw no progress for 12 to 16 s. In simulated time, with bodies of 1 KB to 6 MiB, `moved_versions` stood still for up to 15 s and the percentage for 1 s:

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 	"github.com/poolstore/poolstore/internal/catalog/catalogtest"
 	"github.com/poolstore/poolstore/internal/checksum"
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/codec"
 	"github.com/poolstore/poolstore/internal/extent"
 	"github.com/poolstore/poolstore/internal/record"
 	"github.com/poolstore/poolstore/internal/rpc"
@@ -93,6 +95,27 @@ func TestScansReturnEachRecordOnceInExtentOrder(t *testing.T) {
 			require.True(t, slices.ContainsFunc(actual[20:], isBodiless))
 			require.Equal(t, expected, slices.DeleteFunc(actual, isBodiless))
 		}
+	})
+}
+
+func TestRangeOfMediumBodiesIsMovedInExtentOrder(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		for _, key := range f.listRangeKeys(5) {
+			f.putLargeVersion(key, 30_000, 0)
+		}
+		f.HandOff(catalogtest.GetAllSlots(), 2)
+		f.startRun()
+		var scatteredCount atomic.Int64
+		f.Network.SetRequestObserver(func(_ string, method rpc.Method, payload []byte) {
+			const prefixBytes = 9 // the format version and the attempt
+			if method == methodMoveBatch {
+				if header, entries, err := decodeBatch(codec.NewReader(payload[prefixBytes:])); err == nil && header.isScattered {
+					scatteredCount.Add(int64(len(entries)))
+				}
+			}
+		})
+		f.finishWalk(1)
+		require.EqualValues(t, 5, scatteredCount.Load())
 	})
 }
 
