@@ -61,20 +61,23 @@ The rate itself is not steady: it rises for 15 s or more, and falls over the las
 
 Each source now reports the work left for each target, and [the sets end together](steady-moves.md). The forecast is the time that the slowest set needs, at a blend of
 its own rate and the mean rate. These are the shares of the seconds, from 10% to 90% of a run, in which a replay of each option was within 20%.
-All runs are on 80 machines, and took 37 to 105 s. The options were chosen on the first run of each kind.
+All runs are on 80 machines, and took 37 to 105 s. The last option was chosen on these same runs, and has not run on machines.
 
 | Option | `small`: rebalances | Decommissions | `archive`: rebalances | Decommissions |
 |---|---|---|---|---|
 | The slowest source or target, over the last half of the run | 83, 100 | 22, 84 | 45, 69 | 17, 24 |
 | The mean rate of the last half | 100, 90 | 96, 100 | 16, 51 | 33, 24 |
 | The mean rate of the last nine tenths | 100, 88 | 100, 96 | 23, 52 | 65, 39 |
-| **The slowest over nine tenths, and the side with more sets discounted** | 96, 100 | 96, 88 | 29, 52 | 51, 58 |
+| The slowest over nine tenths, and the side with more sets discounted | 96, 100 | 96, 88 | 29, 52 | 51, 58 |
+| **The same over the last nine tenths of the work done, not of the time** | 100, 100 | 89, 100 | 21, 56 | 21, 41 |
 
 - **The first option was our guess, and it was wrong.** The walks correct a set's lag, so its own rate predicts too little. It was up to 1.7 times too long for `small`, and 3.7 for `archive`.
 - Once the sets end together, the mean rate is as good. We keep the slowest for a lag that nothing corrects, such as a set on slow disks. On a build without urgency, a rebalance on 160 nodes gave 78 against 19.
+- The last option skips the slow start whatever its length. At a tenth of the `archive` runs it gives 5.6, 1.3, 1.3 and 1.3 times the truth, against 31, 1.9, 3.8 and 3.6. Its shares there are mostly lower:
+  those runs slowed down later, which we think made a forecast that was too long right by chance. On the four local runs below it gives 75 to 100%, against 61 to 100.
 - **`archive` still misses the goal.** At a tenth of the run, the status was 2.6 to 6.2 times too long, because a stream reports nothing until it writes. All four runs had a fault, and the defects
   that the other entry names.
-- The status of the chosen option on 12 local processes, under 4,000 or 5,000 requests a second, on a shared machine: 65 to 98% in four runs of 30 to 42 s. It was 0.8 to 3.2 times the truth at a tenth,
+- The status of the option before it on 12 local processes, under 4,000 or 5,000 requests a second, on a shared machine: 65 to 98% in four runs of 30 to 42 s. It was 0.8 to 3.2 times the truth at a tenth,
   which is 3 or 4 s, and 0.96 to 1.21 from three tenths on. No local run took a minute.
 
 ## The dry run

@@ -9,9 +9,9 @@ import (
 )
 
 const (
-	// forecastWindowShare is the last part of a run that gives the rates. It leaves out the slow
-	// start. With a half or three quarters, passing changes of the rate counted for too much.
-	forecastWindowShare = 0.9
+	// The rates leave out the first skippedWorkShare of the work done so far, and
+	// so the slow start. In a shorter window, passing changes would count for too much.
+	skippedWorkShare = 0.1
 	// snapshotSpacing times a run's duration separates its snapshots, so that a window has about 115.
 	snapshotSpacing = 0.02
 	// The rate of one set counts as much as the mean rate once it has been measured for noiseSeconds.
@@ -28,14 +28,21 @@ type Flow struct{ Source, Target clustermap.SetID }
 // a fixed amount of work, so the slowest decides, and the total rate falls as the others finish.
 // Its clock is the run's duration without pauses and stalls. The zero value has seen nothing.
 type FlowMeter struct {
-	startSeconds float64
-	current      flowSnapshot
-	history      []flowSnapshot
+	startSeconds, startCost float64
+	current                 flowSnapshot
+	history                 []flowSnapshot
 }
 
 type flowSnapshot struct {
 	seconds        float64
 	remainingCosts map[Flow]float64
+}
+
+func sumCosts(costs map[Flow]float64) (sum float64) {
+	for _, cost := range costs {
+		sum += cost
+	}
+	return sum
 }
 
 // AddObservation takes the work that remains after runningSeconds. A flow
@@ -54,8 +61,11 @@ func (m *FlowMeter) AddObservation(
 			m.startSeconds, m.history = runningSeconds, nil // the run has begun, or extended itself
 		}
 	}
-	if m.current = (flowSnapshot{runningSeconds, costs}); isStalled {
-		for _, snapshot := range m.history { // The clock stands still, so this work belongs to no rate.
+	if m.current = (flowSnapshot{runningSeconds, costs}); len(m.history) == 0 {
+		m.startCost = sumCosts(costs)
+	} else if isStalled { // The clock stands still, so this work belongs to no rate.
+		m.startCost += sumCosts(costs) - sumCosts(previousCosts)
+		for _, snapshot := range m.history {
 			for flow, cost := range costs {
 				snapshot.remainingCosts[flow] += cost - previousCosts[flow]
 			}
@@ -65,7 +75,8 @@ func (m *FlowMeter) AddObservation(
 	if count := len(m.history); count == 0 || runningSeconds-m.history[count-1].seconds > snapshotSpacing*duration {
 		m.history = append(m.history, flowSnapshot{runningSeconds, maps.Clone(costs)})
 	}
-	for len(m.history) > 1 && m.history[1].seconds <= runningSeconds-forecastWindowShare*duration {
+	windowStartCost := m.startCost - skippedWorkShare*(m.startCost-sumCosts(costs))
+	for len(m.history) > 1 && sumCosts(m.history[1].remainingCosts) >= windowStartCost {
 		m.history = slices.Delete(m.history, 0, 1)
 	}
 }

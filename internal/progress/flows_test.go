@@ -86,3 +86,11 @@ func TestLagOfOneSourceCountsLessWhileItsTargetIsTheLimit(t *testing.T) {
 	meter.AddObservation(100, nil, now, false)
 	require.Equal(t, 100+endSeconds, *meter.GetRemainingSeconds())
 }
+
+func TestSlowStartDoesNotCount(t *testing.T) {
+	var meter FlowMeter
+	for second, bytes := range []int64{1000, 1000, 1000, 1000, 999, 998, 988, 978, 968} {
+		meter.AddObservation(float64(second), nil, map[Flow]Amount{{1, 2}: {Bytes: bytes}}, false)
+	}
+	require.InDelta(t, 96.8+endSeconds, *meter.GetRemainingSeconds(), 0.01)
+}
