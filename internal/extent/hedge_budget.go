@@ -1,12 +1,18 @@
 package extent
 
-import "sync/atomic"
+import (
+	"sync/atomic"
+	"time"
+)
 
 const (
 	// readsPerHedgedRead keeps the reads that hedges cause at 5% of all reads.
 	readsPerHedgedRead = 20
 	// maxHedgeBurst lets reads bypass a paused member until lateReads or a probe identifies it.
 	maxHedgeBurst = 2 * minLateReads
+	// maxCommonStall outlasts the slice of a volume with a limited rate. A stripe stalls all drives of a set at once, and
+	// the bursts of many gateways' budgets would prolong that to seconds. So a single late read waits this long.
+	maxCommonStall = 150 * time.Millisecond
 )
 
 // hedgeBudget is a token bucket that bounds hedged reads. A hedge reads k shards, so

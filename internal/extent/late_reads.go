@@ -37,7 +37,8 @@ func (l *lateReads) isAvoided(member uint8) bool {
 	return avoided != nil && avoided.member == member && time.Now().Before(avoided.endTime)
 }
 
-func (l *lateReads) recordLateRead(member uint8) {
+// recordLateRead reports whether the previous late read was recent and of the same member.
+func (l *lateReads) recordLateRead(member uint8) (isRepeated bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	now := time.Now()
@@ -49,4 +50,5 @@ func (l *lateReads) recordLateRead(member uint8) {
 		l.endTime = now.Add(latePenalty)
 		l.avoided.Store(&avoidedMember{member, l.endTime})
 	}
+	return l.count > 1
 }

@@ -362,14 +362,14 @@ func (s *setClient) getHedgeDelay(class rpc.Class) time.Duration {
 // awaitHedge returns when a read that began at startTime should be given up for a reconstruction, or ctx ends.
 func (s *setClient) awaitHedge(ctx context.Context, member uint8, class rpc.Class, startTime time.Time) {
 	delay := s.getHedgeDelay(class)
-	for isRecorded := false; ctx.Err() == nil; _ = wait.Sleep(ctx, min(delay, watchInterval)) {
+	for isRecorded, isRepeated := false, false; ctx.Err() == nil; _ = wait.Sleep(ctx, min(delay, watchInterval)) {
 		s.startProbe(member)
 		isLate, isSmall := time.Since(startTime) >= delay, class == rpc.ClassInteractive
 		if isLate && isSmall && !isRecorded {
-			s.lateReads.recordLateRead(member)
-			isRecorded = true
+			isRecorded, isRepeated = true, s.lateReads.recordLateRead(member)
 		}
-		if s.isUnresponsive(member) || isSmall && s.lateReads.isAvoided(member) || isLate && s.hedges.tryHedge() {
+		mayHedge := isLate && (isRepeated || time.Since(startTime) >= maxCommonStall)
+		if s.isUnresponsive(member) || isSmall && s.lateReads.isAvoided(member) || mayHedge && s.hedges.tryHedge() {
 			return
 		}
 	}
