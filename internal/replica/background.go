@@ -24,8 +24,9 @@ const (
 	// clientEntryTimeout is the time after the clients' last entry from which background commands
 	// start rounds of their own. It exceeds the longest pacing interval.
 	clientEntryTimeout = 25 * time.Millisecond
-	// queuedBackgroundCost admits 28,000 records a second when a commit and its apply queue for 2 ms together.
-	queuedBackgroundCost = 280
+	// queuedBackgroundCost admits 19,000 records a second when a commit and its apply queue for 2 ms together.
+	// At 27,000, the clients' p99 on 80 machines rose by a third.
+	queuedBackgroundCost = 190
 	// unseenDelay stands for the CPU time and packets that the records take from clients on other machines. Without it,
 	// quiet machines and draining sets, which have no commits of clients, got rates that raised p99 by a third.
 	unseenDelay = 8 * time.Millisecond
