@@ -87,6 +87,15 @@ func TestHedgesAddAtMostFivePercentOfReads(t *testing.T) {
 	})
 }
 
+func TestStallOfAllDrivesCausesNoHedge(t *testing.T) {
+	runCluster(t, 4, 2, func(t *testing.T, c *testCluster) {
+		body := c.writeBulk(1 << 20)
+		readCount := c.countShardReads(func() time.Duration { return 100 * time.Millisecond })
+		c.requireSlice(body, 0, 100)
+		require.EqualValues(t, 1, readCount.Load())
+	})
+}
+
 func TestStripeAboveSixteenMiBIsRebuilt(t *testing.T) {
 	skipIfShort(t)
 	runCluster(t, 12, 4, func(t *testing.T, c *testCluster) {

@@ -11,7 +11,7 @@ const (
 	// maxHedgeBurst lets reads bypass a paused member until lateReads or a probe identifies it.
 	maxHedgeBurst = 2 * minLateReads
 	// maxCommonStall outlasts the slice of a volume with a limited rate. A stripe stalls all drives of a set at once, and
-	// the bursts of many gateways' budgets would prolong that to seconds. So a single late read waits this long.
+	// the bursts of many gateways' budgets would prolong that to seconds. So a single late read of a live node waits this long.
 	maxCommonStall = 150 * time.Millisecond
 )
 

@@ -322,7 +322,7 @@ func (s *setClient) callRead(ctx context.Context, member uint8, class rpc.Class,
 	startTime := time.Now()
 	readContext, cancel := context.WithTimeout(ctx, operationTimeout)
 	defer cancel()
-	defer time.AfterFunc(min(s.getHedgeDelay(class), watchInterval), func() {
+	defer time.AfterFunc(min(s.getHedgeDelay(class)/2, watchInterval), func() {
 		s.awaitHedge(readContext, member, class, startTime)
 		cancel()
 	}).Stop()
@@ -360,15 +360,17 @@ func (s *setClient) getHedgeDelay(class rpc.Class) time.Duration {
 }
 
 // awaitHedge returns when a read that began at startTime should be given up for a reconstruction, or ctx ends.
+// It starts before the read is late, so that a probe can by then tell a paused node from a stalled drive.
 func (s *setClient) awaitHedge(ctx context.Context, member uint8, class rpc.Class, startTime time.Time) {
-	delay := s.getHedgeDelay(class)
-	for isRecorded, isRepeated := false, false; ctx.Err() == nil; _ = wait.Sleep(ctx, min(delay, watchInterval)) {
+	delay, replyCount := s.getHedgeDelay(class), s.health[member].replyCount.Load()
+	for isRecorded, isRepeated := false, false; ctx.Err() == nil; _ = wait.Sleep(ctx, min((delay+1)/2, watchInterval)) {
 		s.startProbe(member)
 		isLate, isSmall := time.Since(startTime) >= delay, class == rpc.ClassInteractive
 		if isLate && isSmall && !isRecorded {
 			isRecorded, isRepeated = true, s.lateReads.recordLateRead(member)
 		}
-		mayHedge := isLate && (isRepeated || time.Since(startTime) >= maxCommonStall)
+		hasReplied := s.health[member].replyCount.Load() != replyCount
+		mayHedge := isLate && (!hasReplied || isRepeated || time.Since(startTime) >= maxCommonStall)
 		if s.isUnresponsive(member) || isSmall && s.lateReads.isAvoided(member) || mayHedge && s.hedges.tryHedge() {
 			return
 		}
