@@ -31,6 +31,8 @@ of writing; [docs/](../docs) describes the current product.
 | [staging](staging.md) | Staging on the SSD: long extents with staged tails against rewriting; cell and write sizes |
 | [steady-moves](steady-moves.md) | The slow start and the slow end of a run; windows, batches and the urgency of a set |
 | [leaders-and-bodies](leaders-and-bodies.md) | Keeping bodies off the leaders; finding staged bytes; slow journal holders; bulk uploads |
+| [bulk-uploads](bulk-uploads.md) | One timeout for an upload; reservations at the packing members |
+| [staged-cells](staged-cells.md) | Coding a multipart upload once, so that each member writes its own cells |
 | [leaders-only-order](leaders-only-order.md) | Imports that bypass the leader's link and yield in its log; slow leaders; the CPU time of a version |
 | [slow-leaders](slow-leaders.md) | Replace a leader by its commits' tail, choose the successor by probe delay, and keep the history in the map. |
 | [retained-tails](retained-tails.md) | Room for the tails that wait for a dead drive |
