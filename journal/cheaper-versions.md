@@ -10,7 +10,7 @@ bounded the steps from a profile. **Two prototypes together reach the goal, in f
 
 ## The prototypes
 
-[cheaper-versions.patch](cheaper-versions.patch) applies to 8d59af1, and has a switch for each.
+[cheaper-versions.patch](cheaper-versions.patch) applies to ca6169f, and has a switch for each.
 
 | Prototype | What it does |
 |---|---|

@@ -5,8 +5,8 @@ The target was `poolbench move --versions 8000000 --rate 50000 --connections 204
 
 ## Short runs
 
-0.6 to 1.5 million versions, a reference of 4 or 5 s and moves of 11 to 30 s. The log's gate had a fixed rate unless stated. Each row is one run; those with a host that withheld CPU time are left out.
-The first five rows are from one machine, the others from another. All have [gradual freeing](freeing-space.md) of shards, and none has that of tables.
+0.6 to 1.5 million versions, a reference of 4 or 5 s and moves of 11 to 30 s. The log's gate had a fixed rate unless stated. Each row is one run; three and a half more, whose host withheld 0.5 to 7 cores, had p99s of 42 to 137 ms and are left out.
+The first five rows are from one machine, the others from another. The first row's reference includes the start of a tracer. All have [gradual freeing](freeing-space.md) of shards, and none has that of tables.
 
 | Variant | Thousand versions a second | PUT p99 in ms: no move, rebalance, decommission | Log sync p99 |
 |---|---|---|---|
@@ -22,7 +22,7 @@ The first five rows are from one machine, the others from another. All have [gra
 
 ## Where the slowest 1% wait
 
-**In the disk's one queue, during `raft_log_sync` and the journals' syncs.** A PUT needs one of each in turn. A sync of over 4 ms overlapped 57 to 96% of the slowest 1% of PUTs in a move, and 7 to 47% of all.
+**In the disk's one queue, during `raft_log_sync` and the journals' syncs.** A PUT needs one of each in turn. Some log's sync of over 4 ms overlapped 56 to 96% of the slowest 1% of PUTs in a move, and 7 to 49% of all.
 The device serves one request at a time. A trace of the block layer divides its time:
 
 | Share of the time | Small writes and flushes | Reads | Large writes | Discards |
@@ -42,6 +42,6 @@ for a core 32% and 40% of the time. A collection on a leader takes 10 to 16 ms, 
 ## Wrong guesses
 
 - **The log's apply.** A leader applies 512 records in 0.9 ms, and 2.3 at p99. One of over 3 ms overlapped under a tenth of the slowest PUTs in most runs.
-- **Large transfers, compactions and discards.** Without all three, a rebalance's ratio was still 1.65.
+- **Large transfers, the rewriting of extents, and discards.** Without all three, a rebalance's ratio was still 1.65.
 
 Not tried: turning off the kernel's read-ahead for shards, which is 8 MiB here, and leaving verified bodies in the page cache. The second would only help a store that fits into memory.
