@@ -27,6 +27,7 @@ So the small steps were wrong too: they cost five times the device time of 4 MiB
 The step grows with the backlog, so the gate's floor keeps up with any rate of deletion within about 100 s.
 
 With 1.5 million versions, the decommission's PUT p99 was then 26 ms at 36,000 versions a second, and its worst second 66 ms (one run).
+**With 8 million it is still 377 ms**, in two runs, and there is no short run from before the change to compare with. See [one-machine-moves](one-machine-moves.md).
 
 A filesystem with a journal discards when that commits, and not in the truncation. The gate then sees no delay, and only spreads the work. That was not measured.
 
@@ -34,4 +35,4 @@ A filesystem with a journal discards when that commits, and not in the truncatio
 
 Pebble deleted obsolete tables whole, at 64 MiB a second for each of a set's five replicas. In four runs with a trace of events, such a deletion overlapped
 1 to 9% of all PUTs, and 15 to 47% of the slowest 1%. Tables now take the same path as shards, and Pebble's pacing is off.
-The scrub opens tables by name, so it had to learn that one without a name may be truncated.
+The scrub opens tables by name, so it had to learn that one without a name may be truncated. The gain of this change was not measured alone.

@@ -3,6 +3,28 @@
 The target was `poolbench move --versions 8000000 --rate 50000 --connections 2048`, valid at 50,000 versions a second: 18 processes and the generator on 32 vCPUs and one SSD.
 **No rate that we tried is valid there, down to 15,000 a second.**
 
+## The full command
+
+be38278, whose log admitted 280 records for each delay plus 8 ms. Two runs on an idle machine with no stolen time. The second was audited: no discrepancy in 14.6 million versions.
+c9eed71 was not run again; it had moved 31,000 a second, with a PUT p99 of 40 to 53 ms in the decommission.
+
+| | No move | Rebalance | Decommission |
+|---|---|---|---|
+| Versions a second | | 30,000 and 30,200 | 32,200 and 32,600 |
+| PUT p99 in ms | 15 and 14 | 26 and 36 | **377 and 377** |
+| That of the median second | 14 and 13 | 22 and 18 | 24 and 22 |
+| That of the worst second | 60 and 33 | 116 and 270 | 614 and 705 |
+| Log sync p99 | 2.3 and 2.0 | 5.6 and 6.1 | 21 and 21 |
+| Discarded MiB a second | 36 and 49 | 172 and 172 | 232 and 224 |
+
+**The decommission's stall is smaller than the 600 ms before, but it remains, and its cause is not traced.** The short runs below did not show it, and we wrongly took it for fixed.
+These runs recorded discards only for whole phases. Two suspects:
+
+- A drive frees its backlog at once when less than a tenth of its filesystem is available. This one reports 252 GB, but only about 90 can be used, so a run that stores 14.6 million versions may cross that limit.
+- Each of the 18 drives and 15 catalogs has its own floor of ten steps a second, and a step took up to 20 ms at p99. Together they can fill the one device.
+
+The next run should record discards, available space and the backlog for each second.
+
 ## Short runs
 
 0.6 to 1.5 million versions, a reference of 4 or 5 s and moves of 11 to 30 s. The log's gate had a fixed rate unless stated. Each row is one run; three and a half more, whose host withheld 0.5 to 7 cores, had p99s of 42 to 137 ms and are left out.
@@ -20,7 +42,7 @@ The first five rows are from one machine, the others from another. The first row
 | Both, and nothing freed | 39 | 14, 23 | 1.9, 4.5 |
 | **A low rate** | 17, 15 | 13, 22, 21 | 1.7, 3.8, 4.9 |
 
-## Where the slowest 1% wait
+## Where the slowest 1% of the short runs wait
 
 **In the disk's one queue, during `raft_log_sync` and the journals' syncs.** A PUT needs one of each in turn. Some log's sync of over 4 ms overlapped 56 to 96% of the slowest 1% of PUTs in a move, and 7 to 49% of all.
 The device serves one request at a time. A trace of the block layer divides its time:
