@@ -282,6 +282,33 @@ The history of an aborted run was not checked.
 | 4 | As 1, at a load of 345: two runs moved their first versions after 5.3 and 3.7 s. | None. |
 | 5 | `independent wait` timed out twice, because throttled runs moved their first versions after 3.8 to 7 s. The plan went on, and the kill of a rack in the first phase does not count as in mid-move. | None. |
 
+### With unread deletes, hedges and cells
+
+Local processes on a shared machine, with kills for crashes, so none tests an fsync. All but the first and the import ended with `audit-tier`.
+
+| Commit | Script | Operations | Acknowledged writes | Unknown writes | Result |
+|---|---|---|---|---|---|
+| ed16bc0 | `run-local.sh`, before the extension | 70,399 | 30,124 | 15 | passed |
+| ed16bc0 | `run-local.sh`, logging each new path | 71,329 | 31,504 | 36 | passed |
+| ed16bc0 | `run-operator.sh`, logging each new path | 89,268 | 39,311 | 126 | passed |
+| ed16bc0 | 18 processes, 4+2: kills of two nodes of every set and of all nodes, and pauses of 0.3 s | 107,608 | 50,340 | 323 | passed |
+| 825a4cc | `run-upgrade.sh` | 120,577 | 53,627 | 21 | passed |
+| 825a4cc | `run-local.sh` | 68,805 | 30,759 | 37 | passed |
+| be38278 | `run-import.sh` | | | | passed |
+| be38278 | 240 further deletes by ID a second, 18 kills of a target node, and a source pool down for 18 s (1) | 251,554 | 153,929 | 812 | passed |
+| 630e7a8 | `run-devices.sh` | 83,268 | 36,155 | 244 | passed |
+| 630e7a8 | `run-local.sh` from the old release | 74,910 | 33,301 | 59 | passed |
+| 630e7a8 | `run-operator.sh` | 79,033 | 34,875 | 142 | passed |
+| 630e7a8 | 18 processes, as above | 100,188 | 47,163 | 240 | passed |
+| 2eca936 | `run-upgrade.sh` | 127,717 | 56,794 | 12 | passed |
+| 2eca936 | `run-local.sh` | 74,417 | 33,120 | 34 | passed (2) |
+
+1. Of the three runs that logged their paths, only this one had unread deletes whose source read failed (47), or whose gateway had to ask what was deleted (3 evaluations).
+2. The tier had one object more than the 1,866 tiered versions. It had at least 1 MiB, so an interrupted transition may leave it for longer than the audit waits. It was not traced.
+
+With `throttle auto` and no faults, pool-2 retired before its reversal. The audit's start then rightly succeeded, and the checker, which expects
+a member to be down, reported 3 `missing-acknowledgement` for retired nodes. That run served only to time first moves.
+
 ## Findings
 
 | Commit | Finding |
