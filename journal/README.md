@@ -40,6 +40,7 @@ of writing; [docs/](../docs) describes the current product.
 | [extents](extents.md) | The tail journal for small bodies; direct against buffered I/O |
 | [failover](failover.md) | Latency when a node is killed, paused or starved of CPU |
 | [hard-disk-moves](hard-disk-moves.md) | The write queue of a drive, a throttle for CPU and network, and what limits a move on hard disks |
+| [hard-disk-pipeline](hard-disk-pipeline.md) | Traces of a move on emulated hard disks: source seeks, the start of streams, and the queue of slow PUTs |
 | [large-bodies](large-bodies.md) | The CPU time of a 64 MiB PUT, and its roofline |
 | [latency-during-moves](latency-during-moves.md) | What a move leaves behind, pacing, source reads and compactions |
 | [listing-tail](listing-tail.md) | What a move costs a listing on many sets, and pages that need no leader |
