@@ -64,6 +64,9 @@ the copy in the source's order, or the split of the Raft loop. The renames kept 
 5cb1569 recycles buffers from 1 KiB, which could expose a use after release. With new and released buffers of up to 64 KiB overwritten,
 the tests of rpc, extent, objects, catalog, migration, repair and s3api passed, and so did 12 seeds of the simulation.
 
+9d90c35 made `TestHedgesAddAtMostFivePercentOfReads` fail in 27 of 60 runs, against none at its parent. Reads in flight to an avoided member
+were hedged outside the budget. Without that condition none of 140 runs failed. Why the commit reached it more often was not traced.
+
 Open, and not measured here:
 
 - A background write that holds a drive's `stripeLock` is not promoted when a client's write waits for it.
@@ -79,3 +82,4 @@ Open, and not measured here:
 | With a dead source, an unconditional delete has an unknown outcome. | As strict: the old assertion remains for a conditional one. |
 | Five imports need `--accept-unchecked`, and a forced recovery needs `drive replace --force`. | They follow the stricter checks. |
 | An override at format version 2 no longer keeps closed extents. | It now equals version 3. |
+| A link test expects 131 MiB/s instead of 33 (b9c1192). | As strict: it follows the faster ramp, with the same tolerance. |
