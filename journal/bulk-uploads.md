@@ -44,7 +44,9 @@ Rejected on paper:
 One load of 400,000 versions on 64 machines, at 1,719 MB/s, with reservations and staged cells: every request was answered, and 3 got SlowDown. 124 uploads took over 10 s.
 
 One member had 354 of the 382 slow appends, and most of those waited for an offset: it acknowledged bodies faster than it wrote their stripes, until its backlog stopped all of them.
-A member now admits no long body from three quarters of that backlog on. A test covers that; its effect on separate machines was not measured here.
+A member now admits no long body from three quarters of that backlog on.
+
+Two later loads, at 1,839 and 2,129 MB/s, had no failed request. Their servers logged 10 and 0 slow uploads, and 182 and 106 slow appends. They ran on other machines and with other changes too.
 
 ## What remains
 

@@ -53,6 +53,22 @@ The two groups ran on different machines, and the second's host was busier.
 - **Old cells were at first written after 10 s.** The tails of the first objects then trickled to the disks for up to 10 s after the last upload. That cost the 71% above about two seconds,
   and gave 43% in two further runs. With 30 s they fall outside this benchmark, which counts only the bytes that it has seen written. Its `sustained` rate does not depend on that.
 
+## Result
+
+Three alternating runs of 17.2 GB on the idle machine, both commits under the same `poolbench`.
+
+| | c9eed71 | 44003e9 |
+|---|---|---|
+| `stream`, share of the disks' rate | 83.9%, 82.9%, 83.6% | 84.0%, 84.0%, 84.0% |
+| `multipart`, until the last write | 48.8%, 46.2%, 49.2% | 71.6%, 77.7%, 78.1%: **short of 80%** |
+| The same, sustained on one disk | 74.8%, 76.1%, 76.1% | 81.3%, 91.0%, 84.6% |
+| The same, MB/s as acknowledged | 1,379, 1,349, 1,370 | 1,685, 1,919, 1,895 |
+| ms of CPU for each MB | 17.3, 17.0, 16.9 | 12.3, 11.5, 11.3 |
+
+The two better runs are limited by neither seeks (24 to 29 MiB for each) nor the intake. Their disks are busy for 81% of 11.2 s, and the last 2.2 s follow the last acknowledgement.
+Part of the idle time is the start: an extent's first write is due after 85 MB. The rest is the pacing of background writes, by the experiment above in which the clients' priority
+raised the busy time from 85% to 90%. I did not time the two separately. In the first run the intake was lower, and the host kept the processors waiting five times as long.
+
 ## Rebuild
 
 `poolbench hdd serve rebuild --pools 1 --size 9GB --max-size 256MB --catalog-dir /dev/shm`, three alternating runs with the same three seeds.
