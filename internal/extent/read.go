@@ -371,7 +371,7 @@ func (s *setClient) awaitHedge(ctx context.Context, member uint8, class rpc.Clas
 		}
 		hasReplied := s.health[member].replyCount.Load() != replyCount
 		mayHedge := isLate && (!hasReplied || isRepeated || time.Since(startTime) >= maxCommonStall)
-		if s.isUnresponsive(member) || isSmall && s.lateReads.isAvoided(member) || mayHedge && s.hedges.tryHedge() {
+		if s.isUnresponsive(member) || mayHedge && s.hedges.tryHedge() {
 			return
 		}
 	}
