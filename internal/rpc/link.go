@@ -20,8 +20,8 @@ const (
 // linkResource is a node's link, in both directions, together with the processors that serve it. Its unit is the byte.
 var linkResource = admission.Resource{
 	Name: "network link",
-	// With 2 ms of delay in a round trip, background work gets 100 MB/s. See journal/admission.md for other values.
-	QueuedCost: 2 * pieceBytes,
+	// With 2 ms of delay in a round trip, background work gets 50 MB/s. See journal/admission.md for other values.
+	QueuedCost: pieceBytes,
 	// At the floor, 16 nodes store 400 MB/s with 12+4, and the largest transfers end within their timeouts.
 	MinRate: 32 << 20,
 }
