@@ -58,8 +58,8 @@ func TestEstimateMatchesMeasuredRuns(t *testing.T) {
 		{clustermap.RunRebalance, clustermap.Tally{Versions: 423_506, Bytes: 55e9}, 64, 16, 95},
 		{clustermap.RunDecommission, clustermap.Tally{Versions: 593_258, Bytes: 52e9}, 16, 64, 84},
 		{clustermap.RunDecommission, clustermap.Tally{Versions: 650_859, Bytes: 55e9}, 16, 64, 105},
-		{clustermap.RunRebalance, clustermap.Tally{Versions: 7_212_594, Bytes: 6.6e9}, 256, 64, 67},
-		{clustermap.RunDecommission, clustermap.Tally{Versions: 7_905_889, Bytes: 7.2e9}, 64, 256, 66},
+		{clustermap.RunRebalance, clustermap.Tally{Versions: 7_200_808, Bytes: 6.6e9}, 256, 64, 87},
+		{clustermap.RunDecommission, clustermap.Tally{Versions: 8_008_079, Bytes: 7.3e9}, 64, 256, 94},
 	} {
 		seconds, _ := estimateDuration(s, run.kind, clustermap.Plan{
 			Flows: []clustermap.Flow{{To: 1, Tally: run.moved}}, SourceDriveCount: run.sourceDrives, TargetDriveCount: run.targetDrives,

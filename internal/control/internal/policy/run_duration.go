@@ -12,8 +12,8 @@ const (
 	// modelRampSeconds is what those runs lost to their slow start and end. A shorter run loses up to half of its time.
 	modelRampSeconds = 8
 	// The small versions that the log of one set admits for import, or for removal, in a second.
-	modelTargetVersionRate = 30_000
-	modelSourceVersionRate = 30_000
+	modelTargetVersionRate = 23_000
+	modelSourceVersionRate = 23_000
 )
 
 // ComputeModelSeconds returns the time that the narrow side of a plan needs. A source
