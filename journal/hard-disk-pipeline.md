@@ -44,11 +44,31 @@ We chose 8 streams, because six fill a target only from nodes that copy 160 MB/s
   lowered the decommission's p99 only from 46 to 34 ms, but from 19 to 8 with no move. So the wake-ups matter too; we did not separate the two further.
 - **Slow GETs** came in the same seconds as slow PUTs. The disk itself adds at least 3.5 ms, and a flaw in the scheduler could add 50 to 150: see [drive-scheduler](drive-scheduler.md).
 
+## Results
+
+Medians and ranges of three alternating runs, with the tracing on for both builds. All 12 audits were clean. The loaded runs are of 3437233 with the gates' faster start, and the others of c610234.
+
+| | c9eed71 | After | Target |
+|---|---|---|---|
+| No clients: rebalance, MB/s | 620 (615 to 650) | 697 (657 to 705) | 700 |
+| Decommission | 759 (743 to 788) | 931 (900 to 996) | 1,400 |
+| Seeks of a source disk for the decommission's large reads | 180 | 135 | |
+| 300 requests a second: rebalance | 586 (584 to 606) | 542 (506 to 546) | 520 |
+| Decommission | 633 (523 to 639) | 604 (555 to 669) | 1,040 |
+| GET up to 1 MiB, p99 in ms: no move, rebalance, decommission | 25, 67, 73 | 23, 52, 52 | 1.25 times |
+| Its maximum | 190 to 274 | 93 to 112 | 250 |
+| PUT up to 1 MiB, p99 | 18, 137, 158 | 17, 61, 120 | |
+
+At this size the targets' disks are busy for about 3.8 s of a decommission, seeks included, which alone limits it to about 1,450 MB/s. They still run at about half their rate for the first 2 s. We have
+no figure for 30 GB: the one run exceeded its timeout. On another machine, one earlier run under load had p99s of 35 and 46 ms for PUTs, and 40 and 35 for GETs. We do not know whether the machine or later commits explain that.
+
 ## What failed, or was not built
 
 - **Four Go processors for each node instead of two** changed nothing: PUT p99 49 and 133 ms. An earlier trial of a higher minimum proved nothing, because a local cluster of 48 caps each node at two.
 - **Paced batches from 72 MB instead of 144,** for a shorter tail: 499 and 614 MB/s against 546 and 604. The seeks of 95 extents cost what the tail gained.
 - **Writing a target's queue at once, always** took its write seeks in a decommission from about 40 to 90 (busy), and delayed the read-backs.
+- **12 paced streams for each target on hard disks instead of 24** should lengthen the target's writes: c9eed71 has 12, and 64 to 100 write seeks in a loaded rebalance against 104 to 126. It is not merged, because its one run exceeded
+  its timeout without a result, while the host withheld CPU time.
 - **Reusing the latest worker** would save most page faults. Rejected on paper: the walks of several sets would keep choosing the same nodes.
 - **Huge pages for buffers** would too. Rejected on paper: a fault may then compact memory, on a machine that is full of page cache, and a long move amortizes the faults.
 - **Reading around the slowest source disks by parity** would even out their queues. It is the next step, with a control log on the SSD.
