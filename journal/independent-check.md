@@ -365,3 +365,18 @@ member index, and the throttle paces it. It therefore reached a new drive, which
 Since ebde34d, a drive reports that it never synced the frame, and the batch is copied again
 (`TestTargetDriveLostBeforeVerificationDoesNotFailTheRun`). Neither run of ebde34d had a failed version, but their logs do not show
 whether they reached that retry.
+
+#### The scrub that waited for an open extent
+
+At cb38d93, on a machine whose load average reached 250, one set's scrub stopped after 2 s at 186 of 455 MB, and was still there when the check gave up after 60 s.
+The other three sets finished within 6 s. No rule about data was broken, and all 22,006 bodies were read back. The tier audit did not run.
+
+| Evidence | Conclusion |
+|---|---|
+| The scrub stored its checkpoint every 30 s, with the cursor at extent 1296. | It was in the loop that asks a writer to close an open extent. That loop has no timeout. |
+| The next extent, 1298, had no shard file. The set always showed at least one open extent, and no lease of 1298 expired. | Its writer kept renewing it, and wrote no stripe. |
+| Its ID falls between a restart of all nodes and the end of the run, in which two runs started and one stopped within 2 s. | It may have been retired by a seal. |
+| On a copy of the disks, the restarted set wrote 1298 from its journals, and the scrub ended within 15 s with no corrupt shard. | Nothing was lost. |
+
+Why the writer did not close it was not traced, because no goroutine dump was taken. It is not fixed, and it is not known whether 90f35c8 has it.
+Repair closes such an extent itself after a delay; the scrub does not.

@@ -173,3 +173,17 @@ The loaded rebalance gives up 16% of its rate for that latency. Neither the deco
 - **A ratio to a slow pause proves nothing.** Run 6 has ratios near 1 at twice the latency that it had afterwards.
 - **A new pool's log was slower.** `raft_log_sync` took 1.5 to 1.75 ms on average even while paused, and 1.0 later. With segments filled with zeros ahead it took 1.06, on other machines.
 - **A wrong guess:** that run 4's unexplained rise came from gateways on starved hosts. In runs 5 and 6 no gateway had over 10% of the slowest requests.
+
+## Seven more runs on 80 machines
+
+Each had faults and a clean audit. None is valid. In the last, only listings missed, and they were 1.28 times the reference after the moves too.
+
+| Workload | Link pieces, log constant | Rebalance | Decommission | Worst ratios |
+|---|---|---|---|---|
+| archive | 4, 280 | 628 MB/s | 625 | 1.22, 1.28 |
+| archive | 2, 280 | 584 | 526 | 1.28, 1.06 |
+| archive | 2, 190 | 712 | 402 | 1.43, 1.42 |
+| archive | 1, 190 | 355 | 274 | 1.29, 1.37; other operations at most 1.14 |
+| small | 4, 280 | 102,400/s | 215,000 | 1.29, 1.40 |
+| small | 2, 280 | 108,500 | 119,400 | 1.49, 1.41 |
+| small | 2, 190 | 82,500 | 85,300 | 1.10, 0.97; inconclusive, because a fault shortened a quiet minute |
