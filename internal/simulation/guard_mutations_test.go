@@ -32,7 +32,7 @@ func listGuardGroups() []guardGroup {
 			{"source.round < page.round", "source.round <= page.round"},
 			{" || !page.isSealedAt(state.Slots, source.SealEpoch)", ""},
 			{"read.Status != catalog.SlotSealed || ", ""},
-			{"return call.getCommonPrefix(row.key) != \"\" ||", "return true ||"},
+			{"return call.getCommonPrefix(row.key) != \"\" ||", "return call.getCommonPrefix(row.key) != \"\" || true ||"},
 			{"copy(pageUpper[:1], lower)", ""},
 		}},
 		{"catalog/catalogserver", sourceReadTests, [][2]string{
