@@ -17,8 +17,10 @@ const (
 	BaseFormatVersion FormatVersion = 2
 	// FormatVersion3 must be active before a node stores or sends anything that version 2 does not define.
 	FormatVersion3 FormatVersion = 3
+	// FormatVersion4 must be active before a node stores or sends anything that version 3 does not define.
+	FormatVersion4 FormatVersion = 4
 	// NewestFormatVersion is the highest version that this build can read and write.
-	NewestFormatVersion FormatVersion = 3
+	NewestFormatVersion FormatVersion = 4
 )
 
 // FormatRange is the format versions, inclusive, at which a build can be a member of a cluster.
