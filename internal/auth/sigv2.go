@@ -6,12 +6,13 @@ import (
 	"crypto/sha1"
 	"encoding/base64"
 	"fmt"
-	"maps"
 	"net/http"
 	"net/url"
 	"slices"
 	"strconv"
 	"strings"
+
+	"golang.org/x/net/http/httpguts"
 )
 
 // subresourcesV2 lists, sorted, the query parameters that a SigV2 signature covers.
@@ -43,7 +44,10 @@ func (v *Verifier) verifyHeaderV2(request *http.Request, query url.Values, hostB
 	if getHeader(request.Header, "X-Amz-Date") != "" {
 		date = ""
 	}
-	return v.verifySignatureV2(keyID, signature, formatStringsToSignV2(request, request.Header, query, hostBucket, date)...)
+	if err := checkQueryV2(query); err != nil {
+		return Identity{}, err
+	}
+	return v.verifySignatureV2(keyID, signature, formatStringsToSignV2(request, query, hostBucket, date)...)
 }
 
 func (v *Verifier) verifyQueryV2(request *http.Request, query url.Values, hostBucket string) (Identity, error) {
@@ -54,23 +58,38 @@ func (v *Verifier) verifyQueryV2(request *http.Request, query url.Values, hostBu
 	if v.config.Now().Unix() > expiry {
 		return Identity{}, ErrExpired
 	}
-	candidates := formatStringsToSignV2(request, MergeQueryHeaders(request.Header, query), query, hostBucket, query.Get("Expires"))
+	if err := checkQueryV2(query); err != nil {
+		return Identity{}, err
+	}
+	candidates := formatStringsToSignV2(request, query, hostBucket, query.Get("Expires"))
 	identity, err := v.verifySignatureV2(query.Get("AWSAccessKeyId"), query.Get("Signature"), candidates...)
 	identity.Presigned = true
 	return identity, err
 }
 
-// MergeQueryHeaders returns a copy of header with the headers that a presigned URL
-// carries as query parameters. The URL's signature covers all of them.
-func MergeQueryHeaders(header http.Header, query url.Values) http.Header {
-	merged := header.Clone()
-	for _, parameter := range slices.Sorted(maps.Keys(query)) {
-		name := http.CanonicalHeaderKey(parameter)
-		if strings.HasPrefix(name, "X-Amz-") || (name == "Content-Type" || name == "Content-Md5") && header[name] == nil {
-			merged[name] = query[parameter]
+// checkQueryV2 refuses a query whose string to sign could also be that of another query. SigV2 joins
+// unescaped values, so the holder of a URL could move a signed parameter into the value that precedes it.
+func checkQueryV2(query url.Values) error {
+	for name, values := range query {
+		isSubresource := slices.Contains(subresourcesV2[:], name)
+		if !isSubresource && strings.HasPrefix(name, "response-") {
+			return fmt.Errorf("%w: a SigV2 signature does not cover the parameter %q", ErrInvalidArgument, name)
+		}
+		for _, value := range values {
+			if isSubresource && containsSubresource(value) ||
+				isHeaderParameter(name) && (!httpguts.ValidHeaderFieldName(name) || strings.Contains(value, "\n")) {
+				return fmt.Errorf("%w: the parameter %q is ambiguous in a SigV2 signature; use SigV4", ErrInvalidArgument, name)
+			}
 		}
 	}
-	return merged
+	return nil
+}
+
+func containsSubresource(value string) bool {
+	return slices.ContainsFunc(strings.Split(value, "&")[1:], func(parameter string) bool {
+		name, _, _ := strings.Cut(parameter, "=")
+		return slices.Contains(subresourcesV2[:], name)
+	})
 }
 
 // verifySignatureV2 accepts a signature of any of the equivalent stringsToSign.
@@ -91,7 +110,8 @@ func (v *Verifier) verifySignatureV2(keyID, signature string, stringsToSign ...s
 
 // formatStringsToSignV2 returns the string to sign. For the path "/bucket" it also
 // returns the one for "/bucket/", which botocore signs in its place.
-func formatStringsToSignV2(request *http.Request, header http.Header, query url.Values, hostBucket, date string) []string {
+func formatStringsToSignV2(request *http.Request, query url.Values, hostBucket, date string) []string {
+	header := MergeQueryHeaders(request.Header, query)
 	prefix := appendLines(nil, request.Method, getHeader(header, "Content-Md5"), getHeader(header, "Content-Type"), date)
 	for _, name := range listAmzHeaders(header) {
 		prefix = appendStrings(prefix, name, ":", strings.Join(header.Values(name), ","), "\n")

@@ -184,7 +184,7 @@ func (h *Handler) authenticateRequest(r *request) error {
 		r.identity, err = h.verifier.Authenticate(r.Request, r.query, r.hostBucket)
 		return err
 	})
-	if err == nil && r.identity.Presigned {
+	if err == nil && auth.HasQueryHeaders(r.query) {
 		r.Request = new(*r.Request) // the server reuses the original
 		r.Header = auth.MergeQueryHeaders(r.Header, r.query)
 	}
@@ -215,10 +215,10 @@ func (h *Handler) authorizeRequest(r *request) (err error) {
 			return auth.ErrUnknownAccessKey
 		}
 	}
-	if err := r.authorizeAction(r.route.action); err != nil || r.bucketName == "" {
+	if err := r.authorizeAction(r.route.action); err != nil {
 		return err
 	}
-	if err := refuseUnsupportedProtections(r.Header); err != nil {
+	if err := r.checkArguments(); err != nil || r.bucketName == "" {
 		return err
 	}
 	if r.route.operation != operationCreateBucket {

@@ -58,7 +58,7 @@ func (g *testGateway) isAllowed(t *testing.T, target targetKind, selected *route
 		switch {
 		case selected.operation == operationPostObject:
 			httpRequest = newFormRequest(t, key.ID, testSecret, "key", routeObjectKey)
-		case isPresigned && selected.method != methodCopy:
+		case isPresigned:
 			signer.Presign(httpRequest, time.Hour, time.Now())
 		default:
 			signer.Sign(httpRequest, auth.UnsignedPayload, time.Now())

@@ -130,7 +130,7 @@ func (t *routeTable) findRoute(r *request) *route {
 	} else if r.key == "" {
 		target = targetBucket
 	}
-	if method == http.MethodPut && r.Header["X-Amz-Copy-Source"] != nil {
+	if method == http.MethodPut && hasCopySource(r) {
 		method = methodCopy
 	}
 	routes := t.byTarget[target]
@@ -145,6 +145,17 @@ func (t *routeTable) findRoute(r *request) *route {
 		}
 	}
 	return t.unknown
+}
+
+// hasCopySource includes the query, whose parameters become headers only after authentication.
+func hasCopySource(r *request) bool {
+	const name = "X-Amz-Copy-Source"
+	for parameter := range r.query {
+		if strings.EqualFold(parameter, name) {
+			return true
+		}
+	}
+	return r.Header[name] != nil
 }
 
 func listSelectors(r *request, routes []route) (selectors []string) {
