@@ -112,10 +112,15 @@ func (s *Service) Start(ctx context.Context, request StartRequest) (Status, erro
 		}
 	}
 	settings, err := s.inspectSource(ctx, options.Source, found.Bucket)
+	checked := found.Bucket
 	switch {
 	case err != nil:
 	case !hasEarlierPass(found.Bucket):
-		err = s.claimBucket(ctx, request.Bucket, found.Bucket)
+		checked, err = s.claimBucket(ctx, request.Bucket, found.Bucket, settings)
+	case !request.IsForced:
+		if err = checkProtectionsKept(found.Bucket, settings); err == nil {
+			err = s.checkDeletions(ctx, found, options)
+		}
 	case !options.IsForced:
 		err = s.checkDeletions(ctx, found, options)
 	}
@@ -124,53 +129,77 @@ func (s *Service) Start(ctx context.Context, request StartRequest) (Status, erro
 	}
 	return s.updateImport(ctx, request.Bucket, func(bucket *clustermap.Bucket) error {
 		current := bucket.Import
-		// Another command may have come first.
-		if err := checkNextPass(bucket, &options.Source, request.IsForced); err != nil {
+		if err := checkNotEnded(bucket); err != nil {
 			return err
+		}
+		if request.OperationID != "" && current.OperationID == request.OperationID {
+			return nil
+		}
+		if !isSamePass(bucket, checked) {
+			return newImportChangedError(bucket.Name)
 		}
 		if current.Pass == 0 {
 			const baseCount = math.MaxInt64 / clustermap.ImportSequenceSpan
 			current.SequenceBase = (1 + rand.Uint64N(baseCount)) * clustermap.ImportSequenceSpan
 		}
-		if request.OperationID == "" || current.OperationID != request.OperationID {
-			current.ImportOptions, current.OperationID = options, request.OperationID
-			current.State, current.Pass, current.StartTime = clustermap.ImportActive, current.Pass+1, time.Now().UTC()
-			bucket.Versioning, bucket.ObjectLock = settings.Versioning, settings.ObjectLock
-		}
+		current.ImportOptions, current.OperationID = options, request.OperationID
+		current.State, current.Pass, current.StartTime = clustermap.ImportActive, current.Pass+1, time.Now().UTC()
+		bucket.Versioning, bucket.ObjectLock = settings.Versioning, settings.ObjectLock
 		return nil
 	})
 }
 
-// claimBucket makes the bucket refuse clients' writes in every set, and then checks that it is empty.
-// existing is nil if the bucket must be created.
-func (s *Service) claimBucket(ctx context.Context, name string, existing *clustermap.Bucket) error {
-	agent, claim := s.config.Agent, &clustermap.Import{State: clustermap.ImportStopped}
+// isSamePass reports whether bucket still has the pass of expected or, before the first pass, its claim.
+func isSamePass(bucket, expected *clustermap.Bucket) bool {
+	return bucket.ID == expected.ID && bucket.Import != nil && bucket.Import.Pass == expected.Import.Pass &&
+		bucket.Import.StartTime.Equal(expected.Import.StartTime)
+}
+
+func newImportChangedError(bucket string) error {
+	return fmt.Errorf("bucket %[1]s or its import was changed by another command meanwhile; "+
+		"check `poolstore import status %[1]s`, and run this one again", bucket)
+}
+
+// claimBucket makes the bucket refuse clients' writes in every set, checks that it is empty, and returns it.
+// existing is nil if the bucket must be created. settings are those of the source.
+func (s *Service) claimBucket(
+	ctx context.Context, name string, existing *clustermap.Bucket, settings source.BucketSettings,
+) (claimed *clustermap.Bucket, err error) {
+	agent, claim := s.config.Agent, &clustermap.Import{State: clustermap.ImportStopped, StartTime: time.Now().UTC()}
 	if existing == nil {
-		return agent.CreateBucket(ctx, clustermap.Bucket{Name: name, Import: claim})
+		if err := agent.CreateBucket(ctx, clustermap.Bucket{Name: name, Import: claim}); err != nil {
+			return nil, err
+		}
+		found, err := s.findBucket(ctx, name)
+		if err == nil && found.Bucket == nil {
+			err = newImportChangedError(name)
+		}
+		if err != nil {
+			return nil, err
+		}
+		return &clustermap.Bucket{ID: found.Bucket.ID, Import: claim}, nil
 	}
 	// The first check spares a bucket that is in use from refusing writes.
 	if existing.Import == nil {
 		if err := s.checkEmpty(ctx, existing); err != nil {
-			return err
+			return nil, err
 		}
 	}
-	err := agent.UpdateBucket(ctx, name, func(bucket *clustermap.Bucket) error {
-		if bucket.ID != existing.ID {
-			return fmt.Errorf("bucket %s was deleted and created again meanwhile", name)
+	err = agent.UpdateBucket(ctx, name, func(bucket *clustermap.Bucket) error {
+		if bucket.ID != existing.ID || hasEarlierPass(bucket) {
+			return newImportChangedError(name)
 		}
-		if bucket.Import == nil {
-			bucket.Import = claim
-		}
-		return nil
+		bucket.Import, claimed = cmp.Or(bucket.Import, claim), bucket
+		return checkProtectionsKept(bucket, settings)
 	})
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if err = s.checkEmpty(ctx, existing); err == nil {
-		return nil
+		return claimed, nil
 	}
-	return errors.Join(err, agent.UpdateBucket(ctx, name, func(bucket *clustermap.Bucket) error {
-		if bucket.Import != nil && bucket.Import.Pass == 0 {
+	return nil, errors.Join(err, agent.UpdateBucket(ctx, name, func(bucket *clustermap.Bucket) error {
+		if isSamePass(bucket, claimed) {
 			bucket.Import = nil
 		}
 		return nil
@@ -239,7 +268,7 @@ func (s *Service) Finish(ctx context.Context, name string, request FinishOptions
 	}
 	return s.updateImport(ctx, name, func(bucket *clustermap.Bucket) error {
 		// After its pass was fenced, only another pass can change the bucket.
-		if bucket.ID != found.Bucket.ID || bucket.Import.Pass != found.Bucket.Import.Pass {
+		if !isSamePass(bucket, found.Bucket) {
 			return fmt.Errorf("the import of bucket %s cannot be finished: another pass has started meanwhile", name)
 		}
 		return endImport(bucket, clustermap.ImportFinished)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/control"
+	"github.com/poolstore/poolstore/internal/importer/source"
 )
 
 // errDeletionLimit is the failure of a version that a pass has kept although the source does not have it.
@@ -52,6 +53,30 @@ func checkNextPass(bucket *clustermap.Bucket, next *clustermap.ImportSource, isF
 		}
 	}
 	return nil
+}
+
+// checkProtectionsKept refuses a pass whose source's settings would replace a protection of bucket. Before the first
+// pass, a client has chosen the bucket's settings. Later they follow the source, in the changes that S3 allows.
+func checkProtectionsKept(bucket *clustermap.Bucket, next source.BucketSettings) error {
+	var protection string
+	switch isFirstPass, lock := !hasEarlierPass(bucket), bucket.ObjectLock; {
+	case lock.Enabled && !next.ObjectLock.Enabled:
+		protection = "Object Lock"
+	case isFirstPass && lock.DefaultMode != clustermap.RetentionNone && lock != next.ObjectLock:
+		protection = "a default retention"
+	case isFirstPass && bucket.Versioning == clustermap.VersioningEnabled && next.Versioning != bucket.Versioning:
+		protection = "versioning enabled"
+	case bucket.Versioning != clustermap.VersioningOff && next.Versioning == clustermap.VersioningOff:
+		protection = "a versioning state"
+	default:
+		return nil
+	}
+	advice := "import into a new bucket, and change its settings after `poolstore import finish`"
+	if hasEarlierPass(bucket) {
+		advice = "check the source, and allow that with --force"
+	}
+	return fmt.Errorf("bucket %s has %s, which the pass would replace by the different setting of its source; %s",
+		bucket.Name, protection, advice)
 }
 
 // listHosts omits invalid URLs, which source.NewClient refuses.

@@ -108,7 +108,19 @@ func (h *Handler) getBucketLocation(r *request) error {
 
 // updateBucket changes the request's bucket and responds with status. update may run more than once.
 func (h *Handler) updateBucket(r *request, status int, update func(*clustermap.Bucket) error) error {
-	if err := h.cluster.UpdateBucket(r.Context(), r.bucketName, update); err != nil {
+	err := h.cluster.UpdateBucket(r.Context(), r.bucketName, func(bucket *clustermap.Bucket) error {
+		if bucket.ID != r.bucket.ID { // the request's bucket was deleted, and its name was used again
+			return errNoSuchBucket
+		}
+		versioning, lock := bucket.Versioning, bucket.ObjectLock
+		err := update(bucket)
+		if err == nil && bucket.IsImporting() && (bucket.Versioning != versioning || bucket.ObjectLock != lock) {
+			return errInvalidBucketState.withMessage("Each pass of the bucket's import copies the source's versioning " +
+				"and Object Lock settings; change them after `poolstore import finish`.")
+		}
+		return err
+	})
+	if err != nil {
 		return err
 	}
 	return r.writeStatus(status)
