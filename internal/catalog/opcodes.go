@@ -54,6 +54,7 @@ const (
 	OpReleaseKeptExtents
 	OpDeleteByID
 	OpDescribeDeleted
+	OpPutSelfCopy
 )
 
 // OpRaiseFormat raises the format version of a set to that of the cluster map.

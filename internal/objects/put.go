@@ -30,6 +30,10 @@ func (s *Service) Put(ctx context.Context, request *PutRequest) (result catalog.
 			return err
 		}
 		put.Immutable.Headers, put.Mutable, put.Conditions = request.Headers, request.Mutable, request.Conditions
+		if request.selfCopySource != nil {
+			result.WriteResult, err = s.PutSelfCopy(ctx, &put, *request.selfCopySource)
+			return err
+		}
 		result.WriteResult, err = s.PutVersion(ctx, &put)
 		return err
 	})
@@ -42,7 +46,8 @@ func (s *Service) Put(ctx context.Context, request *PutRequest) (result catalog.
 }
 
 // Copy is Put with a body read from another version. The new version shares no
-// bytes with its source, because the two keys move independently.
+// bytes with its source, because the two keys move independently. A copy of a key onto
+// itself fails with catalog.ErrSourceChanged if request.Source is outdated at the commit.
 func (s *Service) Copy(ctx context.Context, request *CopyRequest) (catalog.PutResult, error) {
 	source, err := s.OpenBody(ctx, request.Source, request.Offset, request.Size)
 	if err != nil {
@@ -50,6 +55,11 @@ func (s *Service) Copy(ctx context.Context, request *CopyRequest) (catalog.PutRe
 	}
 	put := request.PutRequest
 	put.Body = NewBodyReader(source, request.Algorithm)
+	if version := request.Source; version.Bucket == put.Bucket && version.Key == put.Key {
+		put.selfCopySource = &catalog.SourceCondition{
+			Sequence: version.Sequence, Revision: version.Revision, IsLatest: request.IsSourceLatest,
+		}
+	}
 	result, err := s.Put(ctx, &put)
 	return result, errors.Join(err, source.Close())
 }

@@ -38,6 +38,8 @@ type PutRequest struct {
 	Body       BodyReader
 	// ArrivalTime, if not zero, is since when the client has been waiting.
 	ArrivalTime time.Time
+
+	selfCopySource *catalog.SourceCondition // set by Copy
 }
 
 // Attributes is what a client attaches to a new version.
@@ -47,6 +49,8 @@ type Attributes = catalog.Attributes
 type CopyRequest struct {
 	PutRequest                  // Body is ignored
 	Source     *catalog.Version // from GetVersion
-	Offset     int64
-	Algorithm  record.ChecksumAlgorithm // of the new version or part
+	// IsSourceLatest is set if Source was selected as the latest version of its key, and not by its ID.
+	IsSourceLatest bool
+	Offset         int64
+	Algorithm      record.ChecksumAlgorithm // of the new version or part
 }

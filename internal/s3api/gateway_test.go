@@ -58,6 +58,10 @@ func newTestGateway(config Config) *testGateway {
 // newStorageGateway returns a testGateway that stores objects in a simulated set. It needs a synctest bubble.
 func newStorageGateway(t *testing.T, config Config) (*testGateway, *catalogtest.Cluster) {
 	cluster := catalogtest.NewCluster(t, 1)
+	return newClusterGateway(cluster, config), cluster
+}
+
+func newClusterGateway(cluster *catalogtest.Cluster, config Config) *testGateway {
 	node := cluster.Gateway
 	config.Objects = objects.New(objects.Config{
 		View: cluster.View, Catalog: node.Client.ObjectClient,
@@ -70,7 +74,7 @@ func newStorageGateway(t *testing.T, config Config) (*testGateway, *catalogtest.
 		})
 	}
 	gateway.publish(gateway.GetSettings())
-	return gateway, cluster
+	return gateway
 }
 
 func (g *testGateway) GetSettings() *clustermap.Settings { return g.cached.Load() }

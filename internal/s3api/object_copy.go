@@ -2,14 +2,25 @@ package s3api
 
 import (
 	"cmp"
+	"errors"
 	"net/http"
 	"net/url"
 	"strings"
+	"time"
 
 	"github.com/poolstore/poolstore/internal/auth"
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/objects"
+	"github.com/poolstore/poolstore/internal/wait"
+)
+
+const (
+	// selfCopyRetryDuration lets the last attempt start its response, after keepAliveDelay, before clientTimeout.
+	selfCopyRetryDuration = 5 * time.Second
+	// The delay spreads out concurrent copies of one key, of which each round commits one.
+	minSelfCopyDelay = time.Millisecond
+	maxSelfCopyDelay = 100 * time.Millisecond
 )
 
 type copySource struct {
@@ -28,7 +39,7 @@ type copyResultXML struct {
 
 // parseCopySource parses "[/]BUCKET/KEY[?versionId=ID]", in which the path is percent-encoded.
 func parseCopySource(text string) (source copySource, err error) {
-	escapedPath, versionID, _ := strings.Cut(text, "?versionId=")
+	escapedPath, versionID, hasVersionID := strings.Cut(text, "?versionId=")
 	path, err := url.PathUnescape(escapedPath)
 	source.bucketName, source.key, _ = strings.Cut(strings.TrimPrefix(path, "/"), "/")
 	if err != nil || source.bucketName == "" || source.key == "" {
@@ -36,7 +47,7 @@ func parseCopySource(text string) (source copySource, err error) {
 	}
 	// SDKs differ in whether they escape the ID, in which an imported version may have a plus sign.
 	source.versionID, err = url.PathUnescape(versionID)
-	if err != nil {
+	if err != nil || hasVersionID && versionID == "" {
 		return source, errInvalidArgument.withMessage("The version ID %.64q is invalid.", versionID)
 	}
 	return source, validateKey(source.key)
@@ -83,7 +94,25 @@ func parseDirective(r *request, canonicalName string) (bool, error) {
 	return directive == "REPLACE", nil
 }
 
+// copyObject repeats a copy of a key onto itself whose source has changed before its commit.
 func (h *Handler) copyObject(r *request) error {
+	deadline, delays := time.Now().Add(selfCopyRetryDuration), wait.Backoff{Min: minSelfCopyDelay, Max: maxSelfCopyDelay}
+	for {
+		err := h.attemptCopy(r)
+		if !errors.Is(err, catalog.ErrSourceChanged) {
+			return err
+		}
+		r.writer.Header().Del("X-Amz-Copy-Source-Version-Id")
+		if time.Now().After(deadline) {
+			return errSlowDown.withMessage("Another request changed the key while it was copied onto itself; retry the request.")
+		}
+		if err := delays.Sleep(r.Context()); err != nil {
+			return err
+		}
+	}
+}
+
+func (h *Handler) attemptCopy(r *request) error {
 	source, sourceErr := parseCopySource(r.getHeader("X-Amz-Copy-Source"))
 	replaceMetadata, metadataErr := parseDirective(r, "X-Amz-Metadata-Directive")
 	replaceTags, taggingErr := parseDirective(r, "X-Amz-Tagging-Directive")
@@ -108,7 +137,9 @@ func (h *Handler) copyObject(r *request) error {
 		put.Mutable.Tags = version.Tags
 	}
 	put.Size = version.Size
-	result, err := h.copyBody(r, &objects.CopyRequest{PutRequest: *put, Source: version, Algorithm: algorithm})
+	result, err := h.copyBody(r, &objects.CopyRequest{
+		PutRequest: *put, Source: version, IsSourceLatest: source.versionID == "", Algorithm: algorithm,
+	})
 	if err != nil {
 		return err
 	}

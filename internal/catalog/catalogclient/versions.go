@@ -146,13 +146,17 @@ func (c *ObjectClient) GetVersion(ctx context.Context, request *catalog.GetReque
 
 // PutVersion creates a version.
 func (c *ObjectClient) PutVersion(ctx context.Context, request *catalog.PutRequest) (catalog.WriteResult, error) {
-	version := record.Record{Immutable: request.Immutable, Mutable: request.Mutable}
 	call := keyCall{op: catalog.OpPutVersion, target: request.Target, body: request.Body}
-	call.payload = version.AppendValue(request.Conditions.AppendTo(make([]byte, 0, 192)))
+	call.payload = appendPutPayload(make([]byte, 0, 192), request)
 	if request.Conditions.IsEmpty() {
 		call.oldestEpoch = catalog.ReadsNoVersion
 	}
 	return catalog.DecodeWriteResult(c.callKey(ctx, &call))
+}
+
+func appendPutPayload(dst []byte, request *catalog.PutRequest) []byte {
+	version := record.Record{Immutable: request.Immutable, Mutable: request.Mutable}
+	return version.AppendValue(request.Conditions.AppendTo(dst))
 }
 
 // UpdateVersion changes a version's tags, retention or legal hold. A marker gives ErrDeleteMarker.

@@ -155,6 +155,8 @@ func getCoreOperation(op catalog.Opcode) operation {
 		return operation{keyRead: evaluateGet}
 	case catalog.OpPutVersion:
 		return operation{keyWrite: newEntryHandler(decodePut, evaluatePut)}
+	case catalog.OpPutSelfCopy:
+		return operation{keyWrite: newEntryHandler(decodeSelfCopy, evaluateSelfCopy), minFormat: clustermap.FormatVersion4}
 	case catalog.OpDeleteVersion:
 		return operation{keyWrite: newEntryHandler(decodeDelete, evaluateDelete)}
 	case catalog.OpDeleteByID:
