@@ -1,11 +1,15 @@
 package catalog
 
 import (
+	"errors"
 	"time"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/record"
 )
+
+// ErrUnknownMarker means that ListRequest.AfterVersion is a null or imported version that does not exist.
+var ErrUnknownMarker = errors.New("version-id-marker names a null or imported version that does not exist; continue from NextVersionIdMarker")
 
 // ListMode selects what a listing returns.
 type ListMode uint8

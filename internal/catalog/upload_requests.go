@@ -1,6 +1,9 @@
 package catalog
 
 import (
+	"bytes"
+	"fmt"
+
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/record"
 	"github.com/poolstore/poolstore/internal/rpc"
@@ -44,6 +47,17 @@ type CompleteRequest struct {
 	Checksum   record.Checksum // of the whole object; Algorithm and Value are compared unless zero
 	Size       *int64          // compared unless nil
 	Conditions Conditions
+}
+
+// CheckResult compares the request's Size and Checksum with those of the completed version.
+func (r *CompleteRequest) CheckResult(size int64, checksum record.Checksum) error {
+	if r.Size != nil && *r.Size != size {
+		return fmt.Errorf("%w: %d bytes, expected %d", ErrSizeMismatch, *r.Size, size)
+	}
+	if len(r.Checksum.Value) > 0 && (r.Checksum.Algorithm != checksum.Algorithm || !bytes.Equal(r.Checksum.Value, checksum.Value)) {
+		return ErrChecksumMismatch
+	}
+	return nil
 }
 
 // PutResult describes a new version or part.

@@ -44,7 +44,13 @@ type testCluster struct {
 }
 
 func newTestCluster(t testing.TB) *testCluster {
-	c := &testCluster{Cluster: catalogtest.NewCluster(t, setCount), t: t, remote: tiertest.NewStore(), metrics: prometheus.NewRegistry()}
+	return newTestClusterAtFormat(t, clustermap.NewestFormatVersion)
+}
+
+func newTestClusterAtFormat(t testing.TB, format clustermap.FormatVersion) *testCluster {
+	c := &testCluster{
+		Cluster: catalogtest.NewClusterAtFormat(t, setCount, format), t: t, remote: tiertest.NewStore(), metrics: prometheus.NewRegistry(),
+	}
 	c.bucket = clustermap.Bucket{ID: bucketID, Name: "archive", Versioning: clustermap.VersioningEnabled}
 	c.UpdateSettings(func(settings *clustermap.Settings) { settings.Tiers[tierName] = tiertest.NewConfig(tierName) })
 	c.PutBucket(c.bucket)

@@ -12,6 +12,7 @@ import (
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/catalog/catalogtest"
 	"github.com/poolstore/poolstore/internal/checksum"
+	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/record"
 )
 
@@ -71,6 +72,39 @@ func TestRefusedCompletionKeepsUpload(t *testing.T) {
 		require.EqualValues(t, 2, version.BodySet)
 		require.True(t, bytes.Equal(body, c.readBody(version, 0, version.Size)))
 	})
+}
+
+func TestRepeatedCompletionIsChecked(t *testing.T) {
+	for _, format := range []clustermap.FormatVersion{clustermap.FormatVersion3, clustermap.FormatVersion4} {
+		synctest.Test(t, func(t *testing.T) {
+			c, body := newTestClusterAtFormat(t, format), []byte("body")
+			valid := c.uploadParts("key", body)
+			valid.Checksum = record.Checksum{Algorithm: record.ChecksumCRC32, Value: checksum.Compute(record.ChecksumCRC32, body)}
+			valid.Parts[0].Checksum, valid.Size = valid.Checksum, new(int64(len(body)))
+			first, err := c.CompleteUpload(t.Context(), &valid)
+			require.NoError(t, err)
+			for _, test := range []struct {
+				modify    func(*catalog.CompleteRequest)
+				expected  error
+				minFormat clustermap.FormatVersion
+			}{
+				{func(r *catalog.CompleteRequest) { r.Checksum.Value = []byte("1234") }, catalog.ErrChecksumMismatch, 0},
+				{func(r *catalog.CompleteRequest) { r.Size = new(int64(1)) }, catalog.ErrSizeMismatch, 0},
+				{func(r *catalog.CompleteRequest) { r.Parts[0].Number = 9 }, catalog.ErrInvalidPart, 4},
+				{func(r *catalog.CompleteRequest) { r.Parts[0].Checksum.Value = []byte("1234") }, catalog.ErrInvalidPart, 4},
+			} {
+				request := valid
+				request.Parts = slices.Clone(valid.Parts)
+				test.modify(&request)
+				if _, err := c.CompleteUpload(t.Context(), &request); format >= test.minFormat {
+					require.ErrorIs(t, err, test.expected)
+				}
+			}
+			repeated, err := c.CompleteUpload(t.Context(), &valid)
+			require.NoError(t, err)
+			require.Equal(t, first, repeated)
+		})
+	}
 }
 
 func TestUploadWithMostPartsAndLongestKeyEndsDuringMove(t *testing.T) {

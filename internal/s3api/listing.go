@@ -3,12 +3,14 @@ package s3api
 import (
 	"cmp"
 	"encoding/base64"
+	"errors"
 	"strconv"
 	"strings"
 	"time"
 
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/record"
 )
 
 // resumeTokenPrefix marks a continuation token that holds a ResumeKey. No valid key contains this byte.
@@ -34,6 +36,9 @@ func (h *Handler) startListing(r *request, list *catalog.ListRequest, rootName, 
 	list.Bucket, list.AccessKey = r.bucket.ID, r.identity.Key.ID
 	list.Prefix, list.Delimiter = r.query.Get("prefix"), r.query.Get("delimiter")
 	page, err := h.objects.List(r.Context(), list)
+	if errors.Is(err, catalog.ErrUnknownMarker) {
+		return nil, errInvalidArgument.withMessage("The %v.", err)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -134,8 +139,12 @@ func (h *Handler) startSequenceListing(r *request, mode catalog.ListMode, rootNa
 	list := catalog.ListRequest{Mode: mode, AfterKey: keyMarker}
 	if keyMarker != "" {
 		var ok bool
-		if list.AfterVersion, ok = catalog.ParseBucketSelector(r.bucket, idMarker); !ok ||
-			mode == catalog.ListUploads && list.AfterVersion.ForeignID != "" {
+		if mode == catalog.ListUploads && idMarker != "" { // an upload is never null or imported
+			list.AfterVersion.Sequence, ok = record.ParseID(idMarker)
+		} else {
+			list.AfterVersion, ok = catalog.ParseBucketSelector(r.bucket, idMarker)
+		}
+		if !ok {
 			return nil, errInvalidArgument.withMessage("The %s %q is invalid.", idParameter, idMarker)
 		}
 	} else if idMarker != "" && mode == catalog.ListVersions {

@@ -30,7 +30,11 @@ func (c *ObjectClient) CommitUpload(
 	r := codec.NewReader(reply)
 	result.ETag, result.Size, result.Checksum = r.String(), r.Size(), catalog.ReadChecksum(r)
 	result.WriteResult, err = catalog.DecodeWriteResult(r.Rest(), r.Err())
-	return result, err
+	if err != nil {
+		return result, err
+	}
+	// The owner has made this check unless the request is a repetition, which has no effect.
+	return result, request.CheckResult(result.Size, result.Checksum)
 }
 
 // CreateUpload opens a multipart upload and returns its sequence. checksum has the

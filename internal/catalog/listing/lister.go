@@ -132,15 +132,18 @@ func (l *listCall) findStart(ctx context.Context) (listPosition, error) {
 		return listPosition{l.AfterKey, l.AfterVersion.Sequence}, nil
 	}
 	version, err := l.findVersion(ctx, l.AfterKey, l.AfterVersion)
-	if errors.Is(err, record.ErrCorrupt) {
-		err = nil
+	if err != nil {
+		return listPosition{}, err
 	}
-	if version == nil {
-		// The null or imported version is deleted or unreadable. Repeating the key's versions is safer
-		// than omitting them.
-		return listPosition{key: l.AfterKey}, err
+	if version != nil {
+		return listPosition{l.AfterKey, version.Sequence}, nil
 	}
-	return listPosition{l.AfterKey, version.Sequence}, nil
+	// The position of a deleted null or imported version is unknown, which matters unless its key has no version.
+	latest, err := l.findVersion(ctx, l.AfterKey, catalog.Selector{})
+	if latest != nil {
+		err = catalog.ErrUnknownMarker
+	}
+	return getPositionAfterKey(l.AfterKey), err
 }
 
 // getCommonPrefix returns the common prefix that key rolls up to, or "".

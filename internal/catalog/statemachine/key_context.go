@@ -45,6 +45,8 @@ type keyContext struct {
 	now      int64           // the leader's clock, in Unix nanoseconds
 	location record.Location // the request's body, in this set's extents
 
+	formatVersion clustermap.FormatVersion // that the log has reached
+
 	reader        *reader
 	slotState     *catalog.SlotState
 	sourceRecords sourceRecords
@@ -172,6 +174,7 @@ func (a *applyContext) applyKeyWrite(op operation, r *codec.Reader) ([]byte, err
 	k := &a.key
 	*k = keyContext{
 		Target: header.Target, slot: header.Slot, now: a.advanceTime(now), location: location, writes: k.writes[:0],
+		formatVersion: a.formatVersion,
 	}
 	if err := k.bind(&a.reader, &header, op, a.position, &carried); err != nil {
 		return nil, err

@@ -77,7 +77,7 @@ func (s *Store) Evaluate(q *KeyOperation, now int64, isCurrent bool) (KeyOutcome
 	if run == nil {
 		run = operation.keyWrite.apply
 	}
-	k := &keyContext{Target: q.Header.Target, slot: q.Header.Slot, now: now, location: q.Location}
+	k := &keyContext{Target: q.Header.Target, slot: q.Header.Slot, now: now, location: q.Location, formatVersion: s.GetFormatVersion()}
 	// Neither the gaps nor the position may be newer than the view.
 	k.gaps = s.readerGaps.get(k.getVersionPrefix())
 	position := s.position.Load()

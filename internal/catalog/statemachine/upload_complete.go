@@ -2,11 +2,14 @@ package statemachine
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/checksum"
+	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/codec"
 	"github.com/poolstore/poolstore/internal/record"
 )
@@ -132,24 +135,22 @@ func assembleVersion(version *record.Record, parts []record.Record, request *cat
 	version.MD5, version.Origin = request.ComputeMD5(), request.Upload
 	version.Checksum = checksum.CombineParts(algorithm, isComposite ||
 		!checksum.SupportsFullObject(algorithm), version.Parts)
-	if request.Size != nil && *request.Size != version.Size {
-		return fmt.Errorf("%w: %d bytes, expected %d", catalog.ErrSizeMismatch, *request.Size, version.Size)
-	}
-	if expected := request.Checksum; len(expected.Value) > 0 &&
-		(expected.Algorithm != algorithm || !bytes.Equal(expected.Value, version.Checksum.Value)) {
-		return catalog.ErrChecksumMismatch
-	}
-	return nil
+	return request.CheckResult(version.Size, version.Checksum)
 }
 
 // findCompletedVersion answers a client that repeats its request after losing the reply.
+// The gateway compares the size and the checksum in the reply with the request's, at every format version.
 func (k *keyContext) findCompletedVersion(request *catalog.CompleteRequest) (reply []byte, err error) {
 	remaining, expectedMD5 := completedSearchDepth, request.ComputeMD5()
+	var partsErr error
 	err = k.scanRecords(k.getVersionPrefix(), k.encodeKey(record.KindVersion, request.Upload), 1,
 		func(merged *mergedRecord) bool {
 			if version, err := merged.value.Decode(); err == nil && version.Origin == request.Upload &&
 				version.MD5 == expectedMD5 {
 				reply = encodeCompleted(&version, k.describeVersion(merged))
+				if k.formatVersion >= clustermap.FormatVersion4 {
+					partsErr = checkCompletedParts(&version, request.Parts)
+				}
 			}
 			remaining--
 			return reply == nil && remaining > 0
@@ -157,5 +158,16 @@ func (k *keyContext) findCompletedVersion(request *catalog.CompleteRequest) (rep
 	if reply == nil && err == nil {
 		err = catalog.ErrNoSuchUpload
 	}
-	return reply, err
+	return reply, cmp.Or(err, partsErr)
+}
+
+// checkCompletedParts compares listed with the parts of version, which keeps the checksums of its own algorithm only.
+func checkCompletedParts(version *record.Record, listed []catalog.CompletedPart) error {
+	if !slices.EqualFunc(version.Parts, listed, func(part record.Part, expected catalog.CompletedPart) bool {
+		isComparable := len(expected.Checksum.Value) > 0 && expected.Checksum.Algorithm == version.Checksum.Algorithm
+		return part.Number == expected.Number && (!isComparable || bytes.Equal(part.Checksum, expected.Checksum.Value))
+	}) {
+		return fmt.Errorf("%w: the upload was completed with other part numbers or checksums", catalog.ErrInvalidPart)
+	}
+	return nil
 }
