@@ -210,6 +210,9 @@ func (a *applyContext) accountRecord(key record.Key, previous, value record.Valu
 	a.countRecord(key, value, 1)
 	a.countUsage(key, previous, -1)
 	a.countUsage(key, value, 1)
+	if !value.IsLive() && a.isUncounted(key, previous) {
+		a.delete(encodeUncountedKey(key))
+	}
 	switch {
 	case value.IsTombstone() && !previous.IsTombstone():
 		a.set(encodeTombstoneIndexKey(value.Slot(), key), nil)

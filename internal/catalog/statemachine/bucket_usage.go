@@ -58,11 +58,10 @@ func (a *applyContext) countUsage(key record.Key, value record.Value, sign int64
 		entry.isChanged, a.usage.changed = true, append(a.usage.changed, entry)
 	}
 	entry.ChangePosition = a.position
-	addRecordUsage(&entry.BucketUsage, key.Kind(), value, sign)
+	addRecordUsage(&entry.BucketUsage, key.Kind(), value, a.getTally(key, value), sign)
 }
 
-func addRecordUsage(usage *catalog.BucketUsage, kind record.Kind, value record.Value, sign int64) {
-	tally := value.Tally(kind)
+func addRecordUsage(usage *catalog.BucketUsage, kind record.Kind, value record.Value, tally clustermap.Tally, sign int64) {
 	if kind == record.KindPart {
 		usage.UploadBytes += sign * tally.Bytes
 	}
@@ -148,7 +147,8 @@ func (r *reader) createUsageCounters() {
 		}
 		value, err := record.ParseValue(data)
 		if err == nil { // a request that reads the record reports the damage
-			addRecordUsage(buckets[bucket], record.Key(key).Kind(), value, 1)
+			kind := record.Key(key).Kind()
+			addRecordUsage(buckets[bucket], kind, value, value.Tally(kind), 1)
 		}
 		return true
 	})

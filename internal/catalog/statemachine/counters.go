@@ -181,9 +181,9 @@ func (a *applyContext) countRecord(key record.Key, value record.Value, sign int6
 	case value.IsTombstone():
 		slot.Tombstones += sign
 	case sign > 0:
-		slot.Add(value.Tally(key.Kind()))
+		slot.Add(a.getTally(key, value))
 	default:
-		slot.Subtract(value.Tally(key.Kind()))
+		slot.Subtract(a.getTally(key, value))
 	}
 	a.ranges = value.AppendRanges(a.ranges[:0])
 	a.countReferences(key, a.ranges, sign)

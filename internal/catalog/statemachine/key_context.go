@@ -198,6 +198,7 @@ func (a *applyContext) applyKeyWrite(op operation, r *codec.Reader) ([]byte, err
 	for _, write := range k.writes {
 		if write.value.Exists() {
 			a.putRecord(write.key, write.previous, write.value)
+			a.indexRevision(k, write)
 		} else {
 			a.deleteRecord(write.key, write.previous)
 		}

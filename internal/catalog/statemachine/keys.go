@@ -25,6 +25,7 @@ const (
 	prefixWalk
 	prefixProgress
 	prefixTierCount
+	prefixUncountedIndex
 )
 
 // encodeNumberedKey returns a key that sorts by number within prefix.

@@ -49,6 +49,9 @@ func applyImport(a *applyContext, command importCommand) ([]byte, error) {
 		// that of an earlier attempt. After a conflict, the stored record stays, and its
 		// receipt keeps the source's record from being removed.
 		merged, err := record.Merge(entry.Value, stored)
+		if err == nil && entry.Value.Tally(entry.Key.Kind()).Versions > 0 && a.isUncounted(entry.Key, stored) {
+			a.setUncounted(entry.Key, stored, false)
+		}
 		if err == nil && !bytes.Equal(merged.Bytes(), stored.Bytes()) {
 			a.putRecord(entry.Key, stored, merged)
 		}

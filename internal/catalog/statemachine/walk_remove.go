@@ -88,7 +88,7 @@ func applyRemove(a *applyContext, command removeCommand) ([]byte, error) {
 	var sourceDigest uint64
 	for i, outcome := range command.outcomes {
 		key, value := entries[i].Key, entries[i].Value
-		tally := value.Tally(key.Kind())
+		tally := a.getTally(key, value)
 		if a.state.isKept(value.Slot()) {
 			tally = clustermap.Tally{} // it was never part of the run's total
 		}

@@ -1,0 +1,48 @@
+package statemachine
+
+import (
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/record"
+)
+
+// A version is counted by one set. The owner's revision of a version that is still on a source shows this by its lack of a
+// location, unless the version is empty or tiered. From format version 4, an index lists those revisions until the
+// walk imports the source's record. The index affects only the counters.
+
+func encodeUncountedKey(key record.Key) []byte { return append([]byte{prefixUncountedIndex}, key...) }
+
+// isUncounted reports whether the index lists value, which the set stores under key.
+func (a *applyContext) isUncounted(key record.Key, value record.Value) bool {
+	return a.formatVersion >= clustermap.FormatVersion4 && value.IsLive() && value.Revision().Epoch > key.Sequence().Epoch &&
+		a.get(encodeUncountedKey(key)) != nil
+}
+
+// getTally returns what value, which the set stores under key, adds to its counters.
+func (a *applyContext) getTally(key record.Key, value record.Value) clustermap.Tally {
+	tally := value.Tally(key.Kind())
+	if tally.Versions > 0 && a.isUncounted(key, value) {
+		return clustermap.Tally{Bytes: tally.Bytes}
+	}
+	return tally
+}
+
+// setUncounted adds value, which the set stores under key, to the index or removes it, and corrects the counters.
+func (a *applyContext) setUncounted(key record.Key, value record.Value, isUncounted bool) {
+	a.countRecord(key, value, -1)
+	a.countUsage(key, value, -1)
+	if isUncounted {
+		a.set(encodeUncountedKey(key), []byte{1})
+	} else {
+		a.delete(encodeUncountedKey(key))
+	}
+	a.countRecord(key, value, 1)
+	a.countUsage(key, value, 1)
+}
+
+// indexRevision follows a key operation's write of a record.
+func (a *applyContext) indexRevision(k *keyContext, write stagedWrite) {
+	if kind := write.key.Kind(); a.formatVersion >= clustermap.FormatVersion4 && k.mayBeOnSource(write.key.Sequence()) &&
+		write.value.Tally(kind).Versions > 0 && write.previous.Tally(kind).Versions == 0 {
+		a.setUncounted(write.key, write.value, true)
+	}
+}
