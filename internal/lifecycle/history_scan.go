@@ -19,6 +19,9 @@ type historyScan struct {
 	key       string
 	isSkipped bool          // the key's remaining records need no visit
 	pending   *versionState // the key's last version so far, which may be its oldest
+	// keptVersion is the oldest version of the key so far that this scan does not delete. The age of a
+	// noncurrent version rests on it, and not on the direct successor, which the scan may delete first.
+	keptVersion record.Sequence
 	// isPartial means that other sets may hold records of the key. One set's part can make a
 	// marker look alone and an old version current, so an action that is due only sets needsMerge.
 	isPartial, needsMerge bool
@@ -124,7 +127,13 @@ func (h *historyScan) finishHistory() {
 }
 
 func (h *historyScan) applyRules(version *versionState) {
-	due := h.policy.selectAction(version, h.bucket.Versioning)
+	due, decided := h.policy.selectAction(version, h.bucket.Versioning), decision{bucket: h.bucket}
+	if version.newerCount > 0 {
+		decided.newerVersion = h.keptVersion
+	}
+	if due.kind != actionExpireNoncurrent {
+		h.keptVersion = version.sequence
+	}
 	if due.kind == actionNone {
 		return
 	}
@@ -150,12 +159,12 @@ func (h *historyScan) applyRules(version *versionState) {
 		ruleID := h.policy.findExpirationRule(version, due.kind)
 		h.startJob(job{name: "expire", key: target.Key, run: func(ctx context.Context) error {
 			request := catalog.DeleteRequest{Target: target, Version: selector, Conditions: conditions}
-			return h.expireVersion(ctx, h.bucket.Name, ruleID, &request)
+			return h.expireVersion(ctx, decided, ruleID, &request)
 		}})
 	} else if !version.isBodyElsewhere {
 		intent := catalog.Task{Target: target, Version: version.sequence, Remote: record.Remote{Tier: due.tier}}
 		h.startJob(job{name: "transition", key: target.Key, tier: due.tier, bodyBytes: version.size, run: func(ctx context.Context) error {
-			return h.transitionVersion(ctx, &catalog.Transition{Intent: intent, Selector: selector, Conditions: conditions})
+			return h.transitionVersion(ctx, decided, &catalog.Transition{Intent: intent, Selector: selector, Conditions: conditions})
 		}})
 	}
 }

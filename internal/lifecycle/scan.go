@@ -61,18 +61,19 @@ func (s *Service) newPolicy(bucket *clustermap.Bucket) *policy {
 // visitUpload aborts an upload that a rule has expired or whose bucket is deleted.
 func (s *setScan) visitUpload(upload storedRecord) error {
 	target := catalog.Target{Bucket: upload.key.Bucket(), Key: upload.key.ObjectKey()}
-	isDue, bucketName, ruleID := !s.set.HasBucket(target.Bucket), "", ""
+	var ruleBucket *clustermap.Bucket
+	var ruleID string
 	for _, bucket := range s.config.View.GetSettings().Buckets {
 		if bucket.ID != target.Bucket {
 			continue
 		}
 		if id, isFound := s.newPolicy(bucket).findAbortRule(target.Key, upload.value.DecodeSummary().ModTime); isFound {
-			isDue, bucketName, ruleID = true, bucket.Name, id
+			ruleBucket, ruleID = bucket, id
 		}
 	}
-	if isDue {
+	if ruleBucket != nil || !s.set.HasBucket(target.Bucket) {
 		s.startJob(job{name: "abort_upload", key: target.Key, run: func(ctx context.Context) error {
-			return s.abortUpload(ctx, bucketName, ruleID, target, upload.key.Sequence())
+			return s.abortUpload(ctx, ruleBucket, ruleID, target, upload.key.Sequence())
 		}})
 	}
 	return nil

@@ -2,8 +2,8 @@
 // work that is queued in the catalog: remote deletes, restores and their expiry.
 //
 // Each set's leader finds work among the records that the set stores, owned or
-// sealed. What it reads may be stale, so every action is a conditional write at the
-// key's owner, and two sets that act on one key do no harm.
+// sealed. What it reads may be stale, its settings too, so every action is a conditional
+// write at the key's owner, and two sets that act on one key do no harm.
 package lifecycle
 
 import (
@@ -179,5 +179,5 @@ func selectBuckets(settings, scanned *clustermap.Settings) (buckets []*clusterma
 func hasSameRules(bucket *clustermap.Bucket, settings *clustermap.Settings) bool {
 	other := settings.Buckets[bucket.Name]
 	return other == bucket || other != nil && other.ID == bucket.ID && !other.IsImporting() &&
-		reflect.DeepEqual(other.Lifecycle, bucket.Lifecycle)
+		other.Versioning == bucket.Versioning && reflect.DeepEqual(other.Lifecycle, bucket.Lifecycle)
 }

@@ -5,11 +5,13 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"reflect"
 	"sync"
 	"time"
 
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/catalog/catalogserver"
+	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/objects"
 	"github.com/poolstore/poolstore/internal/record"
 	"github.com/poolstore/poolstore/internal/tier"
@@ -162,7 +164,14 @@ func (s *taskRunner) deleteRemoteObject(ctx context.Context, task *catalog.Task)
 	if err != nil {
 		return err
 	}
-	return s.config.Objects.FinishTask(ctx, task)
+	return s.finishRemoteTask(ctx, task, client.HasLocation)
+}
+
+// finishRemoteTask finishes a task on an answer of its tier, unless the owner has other settings of that tier.
+func (s *Service) finishRemoteTask(ctx context.Context, task *catalog.Task, isSameTier func(*clustermap.Tier) bool) error {
+	return s.writeGuarded(ctx, decision{tier: task.Remote.Tier, isSameTier: isSameTier}, func(guard catalog.Guard) error {
+		return s.config.Objects.FinishRemoteTask(ctx, task, guard)
+	})
 }
 
 func (s *Service) restoreVersion(ctx context.Context, task *catalog.Task) error {
@@ -173,16 +182,18 @@ func (s *Service) restoreVersion(ctx context.Context, task *catalog.Task) error 
 	if err != nil {
 		return err
 	}
+	settings := s.config.View.GetSettings()
 	err = s.config.Objects.FetchRestoredCopy(ctx, task, version)
 	if !tier.IsPermanent(err) && !errors.Is(err, objects.ErrCorruptBody) {
 		return err
 	}
 	// A retry cannot succeed. The version keeps its pointer, so it can be restored once the object is put back.
-	s.config.Logger.Error("cancelling a restore: the remote object is lost, corrupt, archived or denied",
-		"bucket_id", task.Bucket, "key", task.Key, "tier", version.Remote.Tier, "object", version.Remote.Object, "error", err)
 	task.Remote = version.Remote
-	if cancelErr := s.config.Objects.FinishTask(ctx, task); cancelErr != nil {
+	isSameTier := func(config *clustermap.Tier) bool { return reflect.DeepEqual(config, settings.Tiers[task.Remote.Tier]) }
+	if cancelErr := s.finishRemoteTask(ctx, task, isSameTier); cancelErr != nil {
 		return cancelErr
 	}
+	s.config.Logger.Error("cancelling a restore: the remote object is lost, corrupt, archived or denied",
+		"bucket_id", task.Bucket, "key", task.Key, "tier", version.Remote.Tier, "object", version.Remote.Object, "error", err)
 	return err
 }

@@ -27,7 +27,7 @@ func (s *Service) abandonUpload(ctx context.Context, intent *catalog.Task) error
 
 // transitionVersion logs an intent, uploads and verifies the body, and commits the remote pointer.
 // Only that commit gives up the local body, after the tier has confirmed its copy.
-func (s *Service) transitionVersion(ctx context.Context, transition *catalog.Transition) error {
+func (s *Service) transitionVersion(ctx context.Context, d decision, transition *catalog.Transition) error {
 	intent, service := &transition.Intent, s.config.Objects
 	client, err := s.config.Tiers.GetClient(intent.Remote.Tier)
 	if err != nil {
@@ -42,7 +42,9 @@ func (s *Service) transitionVersion(ctx context.Context, transition *catalog.Tra
 	defer cancel()
 	intent.Remote.Object = client.NewObjectName(s.config.View.GetMap().ClusterID, version.Size)
 	intent.DueTime = s.config.Now().Add(timeout + intentGracePeriod).UnixNano()
-	if err := service.BeginTransition(ctx, transition); err != nil {
+	d.tier, d.isSameTier = intent.Remote.Tier, client.HasLocation
+	err = s.writeGuarded(ctx, d, func(guard catalog.Guard) error { return service.BeginTransition(ctx, transition, guard) })
+	if err != nil {
 		return err
 	}
 	err = client.Upload(uploadCtx, intent.Remote.Object, tier.Source{
@@ -54,9 +56,24 @@ func (s *Service) transitionVersion(ctx context.Context, transition *catalog.Tra
 	if err != nil {
 		return errors.Join(err, s.abandonUpload(ctx, intent))
 	}
-	if err = service.CommitTransition(ctx, transition); err == nil {
+	err = s.writeGuarded(ctx, d, func(guard catalog.Guard) error { return service.CommitTransition(ctx, transition, guard) })
+	if err == nil {
 		return nil
 	}
 	// This is safe after a commit with an unknown outcome: the two exclude each other at apply.
-	return errors.Join(err, service.AbandonTransition(ctx, intent, 0))
+	abandonErr := service.AbandonTransition(ctx, intent, 0)
+	if abandonErr == nil && (errors.Is(err, errTierChanged) || errors.Is(err, catalog.ErrSettingsChanged)) {
+		abandonErr = s.deleteAbandonedUpload(uploadCtx, client, intent)
+	}
+	return errors.Join(err, abandonErr)
+}
+
+// deleteAbandonedUpload deletes the object of an abandoned intent through the client that has uploaded it, because
+// the queued delete may go to another URL. No commit can follow the abandonment, so the read that precedes it is final.
+func (s *Service) deleteAbandonedUpload(ctx context.Context, client *tier.Client, intent *catalog.Task) error {
+	version, err := s.config.Objects.GetVersion(ctx, &catalog.GetRequest{Target: intent.Target, Version: catalog.Selector{Sequence: intent.Version}})
+	if err != nil || version.Remote == intent.Remote {
+		return err
+	}
+	return client.Delete(ctx, intent.Remote.Object)
 }

@@ -31,6 +31,9 @@ const (
 	maxActionWeight = 16
 	// maxTierFailures consecutive failures make a pass skip a tier's other actions.
 	maxTierFailures = 16
+	// settingsTimeout is how long a refused action waits for the node to receive its owner's settings,
+	// which the control leader sends to both at once.
+	settingsTimeout = 5 * time.Second
 	// An upload may take uploadBaseTimeout plus its duration at minUploadBytesPerSecond.
 	// After intentGracePeriod more, any leader abandons its intent.
 	uploadBaseTimeout       = 20 * time.Second

@@ -29,7 +29,7 @@ func TestSetThatLostEntriesKeepsTheRemoteObjectOfAnIntent(t *testing.T) {
 		require.NoError(t, c.BeginTransition(t.Context(), &catalog.Transition{Intent: catalog.Task{
 			Target: newTarget("key"), Version: c.getVersion("key", catalog.Selector{}).Sequence,
 			Remote: record.Remote{Tier: tierName, Object: "object"}, DueTime: time.Now().Add(time.Minute).UnixNano(),
-		}}))
+		}}, catalog.Guard{SettingsRevision: c.View.GetSettings().Revision}))
 		c.remote.SetObjects(map[string][]byte{c.View.GetSettings().Tiers[tierName].Prefix + "object": []byte("body")})
 
 		for _, member := range c.View.GetMap().GetSet(1).Members {

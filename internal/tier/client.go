@@ -66,6 +66,11 @@ func newClient(config clustermap.Tier, transport http.RoundTripper) *Client {
 	return &Client{config: config, s3: s3.New(options), httpClient: httpClient, partBytes: minPartBytes}
 }
 
+// HasLocation reports whether config names the objects that the client accesses, with whatever credentials.
+func (c *Client) HasLocation(config *clustermap.Tier) bool {
+	return c.config.Endpoint == config.Endpoint && c.config.Bucket == config.Bucket && c.config.Prefix == config.Prefix
+}
+
 // omitAcceptEncoding keeps the SDK from signing a header that Google Cloud Storage and some
 // proxies rewrite. The transport does not ask for compression either.
 func omitAcceptEncoding(stack *middleware.Stack) error {

@@ -43,11 +43,10 @@ func (c *ObjectClient) FinishTask(ctx context.Context, task *catalog.Task) error
 }
 
 // BeginTransition logs the intent and sets its Kind and Sequence.
-func (c *ObjectClient) BeginTransition(ctx context.Context, transition *catalog.Transition) error {
+func (c *ObjectClient) BeginTransition(ctx context.Context, transition *catalog.Transition, guard catalog.Guard) error {
 	transition.Intent.Kind = record.KindIntent
-	result, err := catalog.DecodeWriteResult(c.callKey(ctx, &keyCall{
-		op: catalog.OpBeginTransition, target: transition.Intent.Target, payload: transition.Encode(),
-	}))
+	result, err := catalog.DecodeWriteResult(
+		c.callGuarded(ctx, catalog.OpGuardedBeginTransition, transition.Intent.Target, guard, transition.Encode()))
 	transition.Intent.Sequence = result.Sequence
 	return err
 }
@@ -55,10 +54,8 @@ func (c *ObjectClient) BeginTransition(ctx context.Context, transition *catalog.
 // CommitTransition points the version to its verified remote object and frees its
 // local body or its object in another tier. It fails with ErrPreconditionFailed if the
 // intent was abandoned or the conditions no longer hold.
-func (c *ObjectClient) CommitTransition(ctx context.Context, transition *catalog.Transition) error {
-	_, err := c.callKey(ctx, &keyCall{
-		op: catalog.OpCommitTransition, target: transition.Intent.Target, payload: transition.Encode(),
-	})
+func (c *ObjectClient) CommitTransition(ctx context.Context, transition *catalog.Transition, guard catalog.Guard) error {
+	_, err := c.callGuarded(ctx, catalog.OpGuardedCommitTransition, transition.Intent.Target, guard, transition.Encode())
 	return err
 }
 

@@ -138,7 +138,7 @@ func (q *keyRequest) startOperation() {
 		go q.readWithSources(nil)
 	case isRead:
 		q.set.group.ReadBarrierAsync(q.handleBarrier)
-	case needsDryRun:
+	case needsDryRun || q.HasGuard():
 		go q.writeWithSources(nil)
 	default:
 		q.proposeWrite(q.handleApplied)

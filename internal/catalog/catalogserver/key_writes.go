@@ -37,9 +37,30 @@ func (q *keyRequest) writeWithSources(missing *statemachine.SourceQuery) {
 		q.finish(nil, err)
 		return
 	}
-	if deferred := q.GetDeferredQuery(); deferred != nil {
+	switch deferred := q.GetDeferredQuery(); {
+	case deferred != nil:
 		q.deleteBesideSourceRead(deferred)
-	} else {
+	case q.set.store.NeedsLeaderCheck(&q.KeyOperation):
+		q.writeAfterLeaderCheck()
+	default:
+		q.proposeWrite(q.handleApplied)
+	}
+}
+
+// writeAfterLeaderCheck checks a guard that the log cannot hold. Only entries that commit between
+// the read barrier and the proposal escape the check.
+func (q *keyRequest) writeAfterLeaderCheck() {
+	var outcome statemachine.KeyOutcome
+	err := q.set.group.ReadBarrier(q.set.ctx)
+	if err == nil {
+		outcome, err = q.evaluate(false)
+	}
+	switch {
+	case err != nil:
+		q.finish(nil, err)
+	case outcome.Missing != nil:
+		q.writeWithSources(outcome.Missing)
+	default:
 		q.proposeWrite(q.handleApplied)
 	}
 }

@@ -60,7 +60,7 @@ func (s *Store) GetFormatVersion() clustermap.FormatVersion {
 // checkPayload returns the reason not to propose a command or key write.
 func (s *Store) checkPayload(op catalog.Opcode, payload []byte) (err error) {
 	switch operation := getOperation(op); {
-	case operation.minFormat > s.GetFormatVersion():
+	case operation.minFormat > s.GetFormatVersion() && catalog.GetUnguardedOpcode(op) == op: // see NeedsLeaderCheck
 		return fmt.Errorf("%w: opcode %d needs format version %d, and set %d has version %d",
 			catalog.ErrStaleSettings, op, operation.minFormat, s.set, s.GetFormatVersion())
 	case operation.keyWrite != nil:
@@ -90,6 +90,9 @@ func (s *Store) EncodeCommand(op catalog.Opcode, payload []byte) ([]byte, error)
 // EncodeKeyWrite returns the log entry of a write that has passed CheckAdmission. It may use
 // buffer, which must be empty. now is the leader's clock, in Unix nanoseconds.
 func (s *Store) EncodeKeyWrite(buffer []byte, q *KeyOperation, now int64) []byte {
+	if s.NeedsLeaderCheck(q) {
+		q = q.removeGuard()
+	}
 	return s.finishEntry(appendKeyWrite(buffer, q.Op, now, &q.Header, q.Location, &q.sourceRecords))
 }
 

@@ -3,6 +3,9 @@ package statemachine
 import "github.com/poolstore/poolstore/internal/catalog"
 
 func getObjectsOperation(op catalog.Opcode) operation {
+	if unguarded := catalog.GetUnguardedOpcode(op); unguarded != op {
+		return newGuardedOperation(buildOperation(unguarded))
+	}
 	switch op {
 	case catalog.OpListSealed:
 		return operation{replicaQuery: serveListSealed}

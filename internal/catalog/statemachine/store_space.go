@@ -192,6 +192,9 @@ func (p *compactionPause) waitUntilResumed() error {
 
 // GetRefusalLevel returns the level of its voters' space from which a set refuses a key write.
 func (s *Store) GetRefusalLevel(q *KeyOperation) reserve.Level {
+	if q.HasGuard() {
+		q = q.removeGuard()
+	}
 	switch q.Op {
 	case catalog.OpDeleteVersion:
 		isVersioned := s.state.Load().settings.Buckets[q.Header.Bucket].Versioning != clustermap.VersioningOff
