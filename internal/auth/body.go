@@ -10,6 +10,8 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
+
+	"golang.org/x/net/http/httpguts"
 )
 
 // Values of the x-amz-content-sha256 header.
@@ -44,26 +46,62 @@ type Body struct {
 // It reads nothing.
 func (i *Identity) OpenBody(request *http.Request, source io.Reader) (*Body, error) {
 	body := &Body{Size: request.ContentLength, source: source}
-	switch i.payloadHash {
+	identity, err := i.resolvePayloadHash(request.Header)
+	if err != nil {
+		return nil, err
+	}
+	switch identity.payloadHash {
 	case UnsignedPayload:
 	case streamingSigned, streamingSignedTrailer, streamingUnsignedTrailer:
 		size, err := strconv.ParseUint(getHeader(request.Header, "X-Amz-Decoded-Content-Length"), 10, 63)
 		if err != nil {
 			return nil, fmt.Errorf("%w: an aws-chunked body requires a numeric x-amz-decoded-content-length", ErrMissingLength)
 		}
-		body.chunks = newChunkReader(source, *i)
+		body.chunks = newChunkReader(source, identity)
 		body.Size, body.source = int64(size), body.chunks
 	default:
-		if !isHexDigest(i.payloadHash) {
+		if !isHexDigest(identity.payloadHash) {
 			return nil, fmt.Errorf("%w: x-amz-content-sha256 must be a SHA-256 digest, %s or a STREAMING-* value", ErrInvalidArgument, UnsignedPayload)
 		}
-		body.digest, body.expectedHash = sha256.New(), strings.ToLower(i.payloadHash)
+		body.digest, body.expectedHash = sha256.New(), strings.ToLower(identity.payloadHash)
+	}
+	if body.chunks == nil && declaresChunks(request) {
+		return nil, fmt.Errorf("%w: Content-Encoding or x-amz-decoded-content-length declares an aws-chunked body, "+
+			"which requires a STREAMING-* value in x-amz-content-sha256", ErrInvalidArgument)
 	}
 	body.remaining = body.Size
 	if body.Size < 0 {
 		body.remaining = math.MaxInt64
 	}
 	return body, nil
+}
+
+// resolvePayloadHash returns a copy of the identity that has the x-amz-content-sha256 of header, even if the
+// signature has no payload hash, as in SigV2 and most presigned URLs.
+func (i *Identity) resolvePayloadHash(header http.Header) (Identity, error) {
+	resolved := *i
+	for _, value := range header["X-Amz-Content-Sha256"] {
+		if value == resolved.payloadHash || value == UnsignedPayload || value == "" {
+			continue
+		}
+		if resolved.payloadHash != UnsignedPayload || value == streamingSigned || value == streamingSignedTrailer {
+			return Identity{}, fmt.Errorf("%w: x-amz-content-sha256 %.64q is not the payload hash of a SigV4 signature", ErrInvalidArgument, value)
+		}
+		resolved.payloadHash = value
+	}
+	return resolved, nil
+}
+
+// declaresChunks reports whether a header other than x-amz-content-sha256 says that the body is aws-chunked.
+func declaresChunks(request *http.Request) bool {
+	decodedLength := getHeader(request.Header, "X-Amz-Decoded-Content-Length")
+	return decodedLength != "" && decodedLength != strconv.FormatInt(request.ContentLength, 10) ||
+		request.ContentLength != 0 && HasChunkedEncoding(request.Header)
+}
+
+// HasChunkedEncoding reports whether Content-Encoding lists aws-chunked.
+func HasChunkedEncoding(header http.Header) bool {
+	return httpguts.HeaderValuesContainsToken(header["Content-Encoding"], "aws-chunked")
 }
 
 // Read implements io.Reader.

@@ -156,7 +156,7 @@ func (r *chunkReader) readTrailers() error {
 		case strings.EqualFold(name, "x-amz-trailer-signature"):
 			r.claimedSignature = strings.TrimSpace(value)
 		default:
-			r.trailers.Set(name, strings.TrimSpace(value))
+			r.trailers.Add(name, strings.TrimSpace(value))
 			if signed {
 				r.digest.Write([]byte(line + "\n"))
 			}

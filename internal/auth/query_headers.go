@@ -8,8 +8,8 @@ import (
 	"strings"
 )
 
-// isHeaderParameter reports whether a query parameter stands for the header of the same name.
-func isHeaderParameter(name string) bool {
+// IsHeaderParameter reports whether a query parameter stands for the header of the same name.
+func IsHeaderParameter(name string) bool {
 	const prefix = "x-amz-"
 	return len(name) >= len(prefix) && strings.EqualFold(name[:len(prefix)], prefix) ||
 		strings.EqualFold(name, "content-type") || strings.EqualFold(name, "content-md5")
@@ -18,7 +18,7 @@ func isHeaderParameter(name string) bool {
 // HasQueryHeaders reports whether MergeQueryHeaders would add a header.
 func HasQueryHeaders(query url.Values) bool {
 	for parameter := range query {
-		if isHeaderParameter(parameter) {
+		if IsHeaderParameter(parameter) {
 			return true
 		}
 	}
@@ -32,7 +32,7 @@ func MergeQueryHeaders(header http.Header, query url.Values) http.Header {
 	merged := header.Clone()
 	for _, parameter := range slices.Sorted(maps.Keys(query)) {
 		name := http.CanonicalHeaderKey(parameter)
-		if isHeaderParameter(name) && !slices.Equal(merged[name], query[parameter]) && (name != "Content-Type" || header[name] == nil) {
+		if IsHeaderParameter(name) && !slices.Equal(merged[name], query[parameter]) && (name != "Content-Type" || header[name] == nil) {
 			merged[name] = append(merged[name], query[parameter]...)
 		}
 	}

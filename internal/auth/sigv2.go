@@ -77,7 +77,7 @@ func checkQueryV2(query url.Values) error {
 		}
 		for _, value := range values {
 			if isSubresource && containsSubresource(value) ||
-				isHeaderParameter(name) && (!httpguts.ValidHeaderFieldName(name) || strings.Contains(value, "\n")) {
+				IsHeaderParameter(name) && (!httpguts.ValidHeaderFieldName(name) || strings.Contains(value, "\n")) {
 				return fmt.Errorf("%w: the parameter %q is ambiguous in a SigV2 signature; use SigV4", ErrInvalidArgument, name)
 			}
 		}

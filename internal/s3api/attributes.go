@@ -68,10 +68,11 @@ func comparePairNames(left, right clustermap.Pair) int { return strings.Compare(
 
 func removeChunkedEncoding(contentEncoding string) string {
 	encodings := splitList(contentEncoding)
-	if !slices.Contains(encodings, "aws-chunked") {
+	isChunked := func(encoding string) bool { return strings.EqualFold(encoding, "aws-chunked") }
+	if !slices.ContainsFunc(encodings, isChunked) {
 		return contentEncoding
 	}
-	return strings.Join(slices.DeleteFunc(encodings, func(encoding string) bool { return encoding == "aws-chunked" }), ", ")
+	return strings.Join(slices.DeleteFunc(encodings, isChunked), ", ")
 }
 
 // setStoredHeaders returns a version's headers, with the overrides of the response-* query parameters.

@@ -23,7 +23,10 @@ func newRouteRequest(target targetKind, selected *route) *http.Request {
 	case "DeleteObjects":
 		body = "<Delete><Object><Key>" + routeObjectKey + "</Key></Object></Delete>"
 	}
-	path += "?prefix=" + routeObjectKey + "&" + selected.selector
+	path += "?" + selected.selector
+	if selected.method == http.MethodGet {
+		path += "&prefix=" + routeObjectKey
+	}
 	if selected.method == methodCopy {
 		return newTestRequest(http.MethodPut, path, "", "X-Amz-Copy-Source", "videos/studio/source")
 	}

@@ -28,10 +28,12 @@ type requestBody struct {
 	md5         [md5.Size]byte
 	expectedMD5 []byte
 
-	checksumDigest   hash.Hash
-	checksum         record.Checksum
-	expectedChecksum string     // base64; empty if the client supplied none
-	trailerSource    *auth.Body // set if a trailer supplies expectedChecksum
+	checksumDigest      hash.Hash
+	checksum            record.Checksum
+	expectedChecksum    string // base64; empty if the client supplied none
+	isChecksumInTrailer bool
+	signedBody          *auth.Body   // nil for a form
+	httpTrailers        *http.Header // net/http sets it when the body ends
 }
 
 // openBody parses the headers that describe the request's body. It reads nothing,
@@ -43,6 +45,7 @@ func openBody(r *request, maxBytes int64) (*requestBody, error) {
 		return nil, err
 	}
 	body.source, body.size = signedBody, signedBody.Size
+	body.signedBody, body.httpTrailers = signedBody, &r.original.Trailer
 	if body.size > maxBytes {
 		return nil, errEntityTooLarge.withMessage("The body has %d bytes; the limit of %s is %d.", body.size, r.route.operation, maxBytes)
 	}
@@ -53,7 +56,7 @@ func openBody(r *request, maxBytes int64) (*requestBody, error) {
 	if r.route.operation == operationCompleteUpload {
 		return body, nil
 	}
-	return body, body.parseChecksumHeaders(r.Header, signedBody)
+	return body, body.parseChecksumHeaders(r.Header)
 }
 
 func (b *requestBody) parseContentMD5(header http.Header) (err error) {
@@ -67,7 +70,7 @@ func (b *requestBody) parseContentMD5(header http.Header) (err error) {
 	return nil
 }
 
-func (b *requestBody) parseChecksumHeaders(header http.Header, signedBody *auth.Body) error {
+func (b *requestBody) parseChecksumHeaders(header http.Header) error {
 	algorithm, expected, err := findChecksumHeader(header)
 	if err != nil {
 		return err
@@ -77,7 +80,7 @@ func (b *requestBody) parseChecksumHeaders(header http.Header, signedBody *auth.
 		if !found || len(trailers) > 1 || algorithm != record.ChecksumNone {
 			return errInvalidRequest.withMessage("x-amz-trailer must name one x-amz-checksum-* trailer, and excludes a checksum header.")
 		}
-		algorithm, b.trailerSource = trailerAlgorithm, signedBody
+		algorithm, b.isChecksumInTrailer = trailerAlgorithm, true
 	}
 	if algorithm == record.ChecksumNone {
 		if algorithm, err = parseAlgorithmHeader(header); err != nil {
@@ -133,18 +136,49 @@ func (b *requestBody) verifyEnd() error {
 	if actual := b.md5Digest.Sum(b.md5[:0]); b.expectedMD5 != nil && !bytes.Equal(actual, b.expectedMD5) {
 		return errBadDigest
 	}
-	if b.checksumDigest == nil {
-		return nil
+	if b.checksumDigest != nil {
+		b.checksum.Value = b.checksumDigest.Sum(nil)
 	}
-	b.checksum.Value = b.checksumDigest.Sum(nil)
-	if b.trailerSource != nil {
-		b.expectedChecksum = b.trailerSource.GetTrailers().Get(checksum.GetHeader(b.checksum.Algorithm))
-		if b.expectedChecksum == "" {
-			return errInvalidRequest.withMessage("The body lacks the trailer that x-amz-trailer declares.")
+	if b.expectedChecksum != "" {
+		if err := b.verifyChecksum(b.expectedChecksum); err != nil {
+			return err
 		}
 	}
-	if b.expectedChecksum != "" && b.expectedChecksum != formatChecksum(b.checksum, 0) {
+	return b.verifyTrailers()
+}
+
+func (b *requestBody) verifyChecksum(expected string) error {
+	if expected != formatChecksum(b.checksum, 0) {
 		return errBadDigest.withMessage("The body does not match its %s checksum.", checksum.GetName(b.checksum.Algorithm))
+	}
+	return nil
+}
+
+// verifyTrailers checks those of aws-chunked and of HTTP's chunked encoding. Only the body's checksum may be among them.
+func (b *requestBody) verifyTrailers() error {
+	var trailerSets [2]http.Header
+	if b.signedBody != nil {
+		trailerSets[0] = b.signedBody.GetTrailers()
+	}
+	if b.httpTrailers != nil {
+		trailerSets[1] = *b.httpTrailers
+	}
+	isMissing := b.isChecksumInTrailer
+	for _, trailers := range trailerSets {
+		for name, values := range trailers {
+			for _, value := range values {
+				if b.checksumDigest == nil || name != checksum.GetHeader(b.checksum.Algorithm) {
+					return errInvalidRequest.withMessage("The body has the trailer %.64q, which x-amz-trailer does not declare.", name)
+				}
+				if err := b.verifyChecksum(value); err != nil {
+					return err
+				}
+				isMissing = false
+			}
+		}
+	}
+	if isMissing {
+		return errInvalidRequest.withMessage("The body lacks the trailer that x-amz-trailer declares.")
 	}
 	return nil
 }

@@ -18,7 +18,7 @@ type readConditions struct {
 // parseReadConditions reads the headers whose canonical names are prefix followed by the standard name.
 func parseReadConditions(r *request, prefix string) readConditions {
 	return readConditions{
-		r.getHeader(prefix + "If-Match"), r.getHeader(prefix + "If-None-Match"),
+		r.getListHeader(prefix + "If-Match"), r.getListHeader(prefix + "If-None-Match"),
 		r.getHeader(prefix + "If-Modified-Since"), r.getHeader(prefix + "If-Unmodified-Since"),
 	}
 }
@@ -34,7 +34,7 @@ func (c readConditions) evaluate(etag string, modTime int64) int {
 		return http.StatusPreconditionFailed
 	}
 	if c.ifNoneMatch != "" {
-		if matchesETag(strings.ReplaceAll(c.ifNoneMatch, `W/"`, `"`), etag) {
+		if matchesETag(removeWeakPrefixes(c.ifNoneMatch), etag) {
 			return http.StatusNotModified
 		}
 	} else if modified, valid := isModifiedSince(c.ifModifiedSince, modTime); valid && !modified {
@@ -42,6 +42,14 @@ func (c readConditions) evaluate(etag string, modTime int64) int {
 	}
 	return http.StatusOK
 }
+
+// getListHeader returns all lines of a header whose value is a comma-separated list.
+func (r *request) getListHeader(canonicalName string) string {
+	return strings.Join(r.Header[canonicalName], ",")
+}
+
+// removeWeakPrefixes turns a strong comparison of entity tags into the weak one of If-None-Match.
+func removeWeakPrefixes(list string) string { return strings.ReplaceAll(list, `W/"`, `"`) }
 
 // matchesETag compares strongly: a weak entity tag never matches.
 func matchesETag(list, etag string) bool {
@@ -60,7 +68,7 @@ func isModifiedSince(date string, modTime int64) (modified, valid bool) {
 
 // parseWriteConditions returns the conditions that the owner of the key decides when it applies a write.
 func parseWriteConditions(r *request) catalog.Conditions {
-	return catalog.Conditions{IfMatch: r.getHeader("If-Match"), IfNoneMatch: r.getHeader("If-None-Match")}
+	return catalog.Conditions{IfMatch: r.getListHeader("If-Match"), IfNoneMatch: removeWeakPrefixes(r.getListHeader("If-None-Match"))}
 }
 
 // parseDeleteConditions parses the conditions of a delete. An empty one is not tested.

@@ -146,9 +146,9 @@ func (r *request) writeError(response apiError) {
 		Code       string
 		Message    string
 		BucketName string `xml:",omitempty"`
-		Key        string `xml:",omitempty"`
+		Key        keyXML `xml:",omitempty"`
 		RequestID  string `xml:"RequestId"`
-	}{response.code, response.message, r.bucketName, r.key, r.id}
+	}{response.code, response.message, r.bucketName, keyXML(r.key), r.id}
 	// A client that cannot receive the error needs no further report.
 	_ = r.writeXMLWithStatus(response.status, xml.Name{Local: "Error"}, document)
 }

@@ -62,12 +62,12 @@ func (h *Handler) createMultipartUpload(r *request) error {
 		r.setHeader("X-Amz-Checksum-Algorithm", checksum.GetName(uploadChecksum.Algorithm))
 		r.setHeader("X-Amz-Checksum-Type", formatChecksumType(uploadChecksum))
 	}
-	return r.writeXML("InitiateMultipartUploadResult", uploadNameXML{r.bucketName, r.key, upload.FormatID()})
+	return r.writeXML("InitiateMultipartUploadResult", uploadNameXML{r.bucketName, keyXML(r.key), upload.FormatID()})
 }
 
 type uploadNameXML struct {
 	Bucket   string
-	Key      string
+	Key      keyXML
 	UploadID string `xml:"UploadId"`
 }
 
@@ -79,6 +79,9 @@ func (h *Handler) parsePartRequest(r *request) (*objects.PutRequest, record.Chec
 		return nil, 0, err
 	}
 	page, err := h.objects.ListParts(r.Context(), &catalog.ListPartsRequest{Target: r.getTarget(), Upload: upload})
+	if err == nil {
+		err = h.checkUploadAttributes(r, &page.Upload)
+	}
 	if err != nil {
 		return nil, 0, err
 	}
@@ -163,7 +166,7 @@ func (h *Handler) listParts(r *request) error {
 		return err
 	}
 	result := listPartsXML{
-		uploadNameXML: uploadNameXML{r.bucketName, r.key, upload.FormatID()},
+		uploadNameXML: uploadNameXML{r.bucketName, keyXML(r.key), upload.FormatID()},
 		Initiator:     newOwnerXML(), Owner: newOwnerXML(), StorageClass: standardStorageClass,
 		ChecksumAlgorithm: checksum.GetName(page.Upload.Checksum.Algorithm), ChecksumType: formatChecksumType(page.Upload.Checksum),
 		PartNumberMarker: marker, MaxParts: maxParts, IsTruncated: page.IsTruncated,
@@ -240,7 +243,7 @@ func (h *Handler) parseCompleteRequest(r *request) (complete *catalog.CompleteRe
 			return nil, err
 		}
 	}
-	return complete, nil
+	return complete, h.checkCompleteHeaders(r, complete)
 }
 
 func (h *Handler) completeMultipartUpload(r *request) error {
@@ -254,12 +257,14 @@ func (h *Handler) completeMultipartUpload(r *request) error {
 	}
 	r.setNewVersionHeaders(&result, h.readTagsForExpiration(r, complete.Target, result.Sequence))
 	return r.writeXML("CompleteMultipartUploadResult", struct {
-		Location, Bucket, Key, ETag string
-		Checksum                    *elementXML
-		ChecksumType                string `xml:",omitempty"`
-		VersionID                   string `xml:"VersionId,omitempty"`
+		Location, Bucket string
+		Key              keyXML
+		ETag             string
+		Checksum         *elementXML
+		ChecksumType     string `xml:",omitempty"`
+		VersionID        string `xml:"VersionId,omitempty"`
 	}{
-		r.formatObjectURL(), r.bucketName, r.key, quoteETag(result.ETag),
+		r.formatObjectURL(), r.bucketName, keyXML(r.key), quoteETag(result.ETag),
 		newChecksumElement(result.Checksum, len(complete.Parts)), formatChecksumType(result.Checksum),
 		r.getLateVersionID(),
 	})

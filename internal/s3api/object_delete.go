@@ -13,11 +13,11 @@ func (h *Handler) deleteObject(r *request) error {
 	selector, selectorErr := r.parseVersionParameter()
 	bypass, bypassErr := parseGovernanceBypass(r)
 	conditions, conditionsErr := parseDeleteConditions(
-		r.getHeader("If-Match"), r.getHeader("X-Amz-If-Match-Size"), r.getHeader("X-Amz-If-Match-Last-Modified-Time"))
+		r.getListHeader("If-Match"), r.getHeader("X-Amz-If-Match-Size"), r.getHeader("X-Amz-If-Match-Last-Modified-Time"))
 	if err := cmp.Or(selectorErr, bypassErr, conditionsErr, r.authorizeDelete(r.key, selector)); err != nil {
 		return err
 	}
-	conditions.IfNoneMatch = r.getHeader("If-None-Match")
+	conditions.IfNoneMatch = parseWriteConditions(r).IfNoneMatch
 	result, err := h.objects.DeleteVersion(r.Context(),
 		&catalog.DeleteRequest{Target: r.getTarget(), Version: selector, Conditions: conditions, BypassGovernance: bypass})
 	if err != nil {

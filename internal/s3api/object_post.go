@@ -17,10 +17,10 @@ import (
 
 // postObject serves an upload from an HTML form, whose fields carry a signed policy and replace the headers.
 func (h *Handler) postObject(r *request) error {
-	if err := refuseUnsupportedProtections(r.Header); err != nil {
+	if err := checkFormRequest(r); err != nil {
 		return err
 	}
-	body := &requestBody{connection: newConnectionReader(r), size: -1}
+	body := &requestBody{connection: newConnectionReader(r), size: -1, httpTrailers: &r.original.Trailer}
 	r.Request = new(*r.Request) // the server and the audit log use the original's body and header
 	r.Body = &body.connection
 	fields, file, err := h.readUnauthenticatedForm(r, &body.connection)
@@ -33,6 +33,9 @@ func (h *Handler) postObject(r *request) error {
 		return errInvalidArgument.withMessage("The form needs the field key before the field file.")
 	}
 	fields.Set("Key", r.key)
+	if name := fields.Get("Bucket"); name != "" && name != r.bucketName {
+		return errAccessDenied.withMessage("The form's field bucket is %.64q, but its URL names %q.", name, r.bucketName)
+	}
 	fields.Set("Bucket", r.bucketName)
 	if err := h.retryUnknownKey(r, func() (err error) {
 		r.identity, body.allowedSizes, err = h.verifier.AuthenticateForm(fields)
@@ -42,7 +45,8 @@ func (h *Handler) postObject(r *request) error {
 	}
 	body.source, body.allowedSizes.Max = file, min(body.allowedSizes.Max, maxPutBytes)
 	r.Header = fields
-	if err := cmp.Or(validateKey(r.key), convertFormFields(fields), body.parseContentMD5(fields), body.parseChecksumHeaders(fields, nil)); err != nil {
+	if err := cmp.Or(validateKey(r.key), convertFormFields(fields), checkFileEncoding(fields, file.part),
+		body.parseContentMD5(fields), body.parseChecksumHeaders(fields)); err != nil {
 		return err
 	}
 	if err := h.admitRequest(r); err != nil {
@@ -92,8 +96,12 @@ func readFormFields(r *request) (http.Header, *formFile, error) {
 			return fields, &formFile{form, part, limited}, nil
 		}
 		var value []byte
-		value, err = io.ReadAll(part)
-		fields.Set(part.FormName(), string(value))
+		if value, err = io.ReadAll(part); err != nil {
+			break
+		}
+		if err := addFormField(fields, part.FormName(), string(value)); err != nil {
+			return nil, nil, err
+		}
 	}
 	if errors.Is(err, errRequestTimeout) {
 		return nil, nil, errRequestTimeout.withMessage("The fields of the form did not arrive within %s.", formFieldsTimeout)
@@ -115,9 +123,11 @@ type formFile struct {
 func (f *formFile) Read(buffer []byte) (int, error) {
 	count, err := f.part.Read(buffer)
 	if err == io.EOF {
-		// The fields after the file are ignored.
 		for f.body.N, err = maxFormFieldBytes, nil; err == nil; {
-			_, err = f.form.NextRawPart()
+			var field *multipart.Part
+			if field, err = f.form.NextRawPart(); err == nil {
+				err = checkLateField(field.FormName())
+			}
 		}
 	}
 	if _, isTranslated := errors.AsType[apiError](err); err != nil && err != io.EOF && !isTranslated {
@@ -130,7 +140,9 @@ func (f *formFile) Read(buffer []byte) (int, error) {
 // convertFormFields adds the headers whose form fields have another name and syntax.
 func convertFormFields(fields http.Header) error {
 	if acl := fields.Get("Acl"); acl != "" {
-		fields.Set("X-Amz-Acl", acl)
+		if err := addFormField(fields, "X-Amz-Acl", acl); err != nil {
+			return err
+		}
 	}
 	if text := fields.Get("Tagging"); text != "" {
 		var document taggingXML
@@ -141,7 +153,7 @@ func convertFormFields(fields http.Header) error {
 		for _, tag := range document.TagSet.Tag {
 			tags.Add(tag.Key, tag.Value)
 		}
-		fields.Set("X-Amz-Tagging", tags.Encode())
+		return addFormField(fields, "X-Amz-Tagging", tags.Encode())
 	}
 	return nil
 }
@@ -160,7 +172,11 @@ func (r *request) writePostResponse(etag string) error {
 	case "200":
 		return r.writeStatus(http.StatusOK)
 	case "201":
-		document := struct{ Location, Bucket, Key, ETag string }{r.formatObjectURL(), r.bucketName, r.key, etag}
+		document := struct {
+			Location, Bucket string
+			Key              keyXML
+			ETag             string
+		}{r.formatObjectURL(), r.bucketName, keyXML(r.key), etag}
 		return r.writeXMLWithStatus(http.StatusCreated, xml.Name{Local: "PostResponse"}, document)
 	}
 	return r.writeStatus(http.StatusNoContent)

@@ -16,9 +16,6 @@ import (
 
 // parsePutRequest returns everything that PutObject, CopyObject and PostObject store, except the body.
 func (h *Handler) parsePutRequest(r *request) (*objects.PutRequest, error) {
-	if r.query.Has("partNumber") || r.query.Has("versionId") {
-		return nil, errInvalidArgument.withMessage("%s accepts neither versionId nor, without uploadId, partNumber.", r.route.operation)
-	}
 	attributes, err := h.parseAttributes(r)
 	return &objects.PutRequest{Target: r.getTarget(), Attributes: attributes, Conditions: parseWriteConditions(r)}, err
 }

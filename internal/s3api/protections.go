@@ -23,6 +23,7 @@ func refuseUnsupportedProtections(header http.Header) error {
 				return err
 			}
 		case feature == "Mfa", feature == "Write-Offset-Bytes", feature == "Security-Token",
+			feature == "Bucket-Namespace" && value != "global",
 			feature == "Object-Ownership" && value != "BucketOwnerEnforced",
 			strings.HasPrefix(feature, "Object-Lock-") && name != lockModeHeader && name != retainUntilHeader && name != legalHoldHeader:
 			return errNotImplemented.withMessage("The header %s is not implemented.", strings.ToLower(name))
@@ -75,9 +76,13 @@ func (h *Handler) getACL(r *request) error {
 
 // putACL succeeds only if the requested ACL equals the one that getACL returns.
 func (h *Handler) putACL(r *request) error {
-	if r.getHeader("X-Amz-Acl") == "" {
+	content, err := h.readDocument(r, maxSmallDocumentBytes)
+	if err != nil {
+		return err
+	}
+	if r.getHeader("X-Amz-Acl") == "" || len(content) > 0 {
 		var policy accessControlPolicyXML
-		if err := h.readXML(r, maxSmallDocumentBytes, "AccessControlPolicy", &policy); err != nil {
+		if err := decodeXML(content, "AccessControlPolicy", &policy); err != nil {
 			return err
 		}
 		grants := policy.AccessControlList.Grant

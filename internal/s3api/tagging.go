@@ -50,7 +50,7 @@ func convertTags(elements []tagXML, maxCount int) ([]clustermap.Pair, error) {
 }
 
 func isValidTagText(text string, maxLength int) bool {
-	return utf8.ValidString(text) && utf8.RuneCountInString(text) <= maxLength && !strings.ContainsFunc(text, unicode.IsControl)
+	return isXMLText(text) && utf8.RuneCountInString(text) <= maxLength && !strings.ContainsFunc(text, unicode.IsControl)
 }
 
 func parseTaggingHeader(text string) ([]clustermap.Pair, error) {

@@ -32,7 +32,7 @@ func TestInvalidHeadersAreRefusedBeforeStorage(t *testing.T) {
 		{"x-amz-copy-source", "videos", "InvalidArgument"},
 		{"content-md5", "YWJj", "InvalidDigest"},
 	} {
-		response := gateway.sendAsAdmin(http.MethodPut, "/videos/key", "body", test.name, test.value)
+		response := gateway.sendAsAdmin(http.MethodPut, "/videos/key", "", test.name, test.value)
 		require.Equal(t, test.expectedCode, getErrorCode(t, response), test.name)
 	}
 }
@@ -82,7 +82,7 @@ func TestBodyWithWrongDigestWithholdsItsEnd(t *testing.T) {
 		header := http.Header{test.name: {test.value}}
 		body := &requestBody{source: strings.NewReader("123456789"), allowedSizes: auth.SizeRange{Max: 9}}
 		require.NoError(t, body.parseContentMD5(header))
-		require.NoError(t, body.parseChecksumHeaders(header, nil))
+		require.NoError(t, body.parseChecksumHeaders(header))
 		_, err := io.ReadAll(body)
 		require.Equal(t, test.isValid, err == nil, test)
 	}

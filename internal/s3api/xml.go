@@ -7,7 +7,9 @@ import (
 	"io"
 	"net/http"
 	"strconv"
+	"strings"
 	"time"
+	"unicode/utf8"
 )
 
 const (
@@ -28,6 +30,25 @@ func newOwnerXML() ownerXML { return ownerXML{ID: ownerID, DisplayName: ownerID}
 type elementXML struct {
 	XMLName xml.Name
 	Value   string `xml:",chardata"`
+}
+
+// keyXML is an object key that a response repeats from its request. Its element is omitted
+// if XML 1.0 cannot hold the key, because encoding/xml would change it into another key.
+type keyXML string
+
+// MarshalXML implements xml.Marshaler.
+func (k keyXML) MarshalXML(encoder *xml.Encoder, start xml.StartElement) error {
+	if !isXMLText(string(k)) {
+		return nil
+	}
+	return encoder.EncodeElement(string(k), start)
+}
+
+// isXMLText reports whether XML 1.0 allows every character of text.
+func isXMLText(text string) bool {
+	return utf8.ValidString(text) && !strings.ContainsFunc(text, func(char rune) bool {
+		return char < ' ' && char != '\t' && char != '\n' && char != '\r' || char == 0xFFFE || char == 0xFFFF
+	})
 }
 
 // formatModTime formats Unix nanoseconds in whole seconds, like the Last-Modified header.

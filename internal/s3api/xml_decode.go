@@ -8,7 +8,10 @@ import (
 	"fmt"
 	"io"
 	"reflect"
+	"regexp"
+	"strconv"
 	"strings"
+	"unicode/utf16"
 )
 
 // decodeXML decodes content, whose root element must be rootName, into the struct that document points to.
@@ -23,7 +26,8 @@ import (
 func decodeXML(content []byte, rootName string, document any) error {
 	root := &elementSchema{children: map[string]*elementSchema{rootName: buildSchema(reflect.TypeOf(document))}}
 	root.children[rootName].isRequired = true
-	checker := schemaChecker{decoder: xml.NewDecoder(bytes.NewReader(bytes.TrimPrefix(content, byteOrderMark)))}
+	content = bytes.TrimPrefix(content, byteOrderMark)
+	checker := schemaChecker{content: content, decoder: xml.NewDecoder(bytes.NewReader(content))}
 	err := checker.checkContent("document", root, 0)
 	if err == nil {
 		err = xml.Unmarshal(content, document)
@@ -80,6 +84,7 @@ func buildSchema(goType reflect.Type) *elementSchema {
 
 // schemaChecker also limits the nesting and the element count, so that the decoded form of a document stays small.
 type schemaChecker struct {
+	content      []byte
 	decoder      *xml.Decoder
 	elementCount int
 }
@@ -88,6 +93,7 @@ type schemaChecker struct {
 func (c *schemaChecker) checkContent(name string, schema *elementSchema, depth int) error {
 	seen, hasText := map[string]bool{}, false
 	for {
+		tokenOffset := c.decoder.InputOffset()
 		token, err := c.decoder.Token()
 		if errors.Is(err, io.EOF) { // the decoder reports an end inside an element as a syntax error
 			return schema.checkEnd(name, seen, hasText)
@@ -96,6 +102,9 @@ func (c *schemaChecker) checkContent(name string, schema *elementSchema, depth i
 		}
 		switch token := token.(type) {
 		case xml.CharData:
+			if reference := findSurrogateReference(c.content[tokenOffset:c.decoder.InputOffset()]); reference != nil {
+				return fmt.Errorf("<%.64s> contains %.32s, which is half of a UTF-16 pair and no character", name, reference)
+			}
 			hasText = hasText || len(bytes.TrimSpace(token)) > 0
 		case xml.EndElement:
 			return schema.checkEnd(name, seen, hasText)
@@ -116,6 +125,29 @@ func (c *schemaChecker) checkContent(name string, schema *elementSchema, depth i
 				return err
 			}
 		}
+	}
+}
+
+var characterReference = regexp.MustCompile(`&#(x?)([0-9a-fA-F]+);`)
+
+// findSurrogateReference searches undecoded text. encoding/xml reads such a reference as U+FFFD, which names another key.
+func findSurrogateReference(text []byte) []byte {
+	if bytes.HasPrefix(text, []byte("<![CDATA[")) {
+		return nil
+	}
+	for {
+		match := characterReference.FindSubmatchIndex(text)
+		if match == nil {
+			return nil
+		}
+		base := 10
+		if match[3] > match[2] {
+			base = 16
+		}
+		if code, err := strconv.ParseInt(string(text[match[4]:match[5]]), base, 32); err == nil && utf16.IsSurrogate(rune(code)) {
+			return text[match[0]:match[1]]
+		}
+		text = text[match[1]:]
 	}
 }
 
