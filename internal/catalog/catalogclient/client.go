@@ -284,7 +284,7 @@ func (c *router) attemptKeyCall(
 	}
 	request := header.AppendTo(catalog.AppendRequestHeader(make([]byte, 0, header.EstimateSize()), call.op, route.set))
 	request = record.AppendLocation(codec.AppendUvarint(request, call.oldestEpoch), call.body.Location)
-	isRead := call.op == catalog.OpGetVersion || call.op == catalog.OpReadRecords || call.op == catalog.OpDescribeDeleted
+	isRead := call.op == catalog.OpGetVersion || call.op == catalog.OpReadRecords
 	reply, err := route.callLeader(ctx, leaderCall{rpc.ClassInteractive, catalog.MethodKeyOperation, isRead}, request,
 		call.body.Data)
 	switch {

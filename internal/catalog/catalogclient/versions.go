@@ -82,10 +82,6 @@ func (c *ObjectClient) PinExtents(ctx context.Context, set clustermap.SetID, ids
 
 // DeleteVersion adds a marker or permanently deletes a version.
 func (c *ObjectClient) DeleteVersion(ctx context.Context, request *catalog.DeleteRequest) (catalog.WriteResult, error) {
-	if version := request.Version; version == (catalog.Selector{Sequence: version.Sequence}) && !version.IsLatest() &&
-		request.Conditions.IsEmpty() && c.view.GetMap().GetFormatVersion() >= clustermap.FormatVersion3 {
-		return c.deleteByID(ctx, request)
-	}
 	call := keyCall{op: catalog.OpDeleteVersion, target: request.Target}
 	call.payload = request.Conditions.AppendTo(request.Version.AppendTo(make([]byte, 0, 32)))
 	call.payload = codec.AppendBool(call.payload, request.BypassGovernance)
@@ -95,24 +91,6 @@ func (c *ObjectClient) DeleteVersion(ctx context.Context, request *catalog.Delet
 		}
 	}
 	return catalog.DecodeWriteResult(c.callKey(ctx, &call))
-}
-
-// deleteByID is DeleteVersion for one sequence without conditions, which in a move need not wait for a source.
-func (c *ObjectClient) deleteByID(ctx context.Context, request *catalog.DeleteRequest) (catalog.WriteResult, error) {
-	version := record.AppendSequence(make([]byte, 0, 24), request.Version.Sequence)
-	call := keyCall{op: catalog.OpDeleteByID, target: request.Target, oldestEpoch: request.Version.Sequence.Epoch}
-	call.payload = codec.AppendBool(version, request.BypassGovernance)
-	reply, err := catalog.DecodeDeleteReply(c.callKey(ctx, &call))
-	if err != nil || !reply.IsUnread() {
-		return reply.WriteResult, err
-	}
-	// This reply is from the request journal, or the leader's read of the source did not tell.
-	call.op, call.payload, call.target.AccessKey = catalog.OpDescribeDeleted, reply.AppendTo(version), ""
-	described, err := catalog.DecodeDeleteReply(c.callKey(ctx, &call))
-	if err != nil {
-		return reply.Conclude(err)
-	}
-	return described.WriteResult, nil
 }
 
 // GetVersion reads a version or a marker linearizably. If there is none, it returns

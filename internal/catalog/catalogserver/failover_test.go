@@ -120,8 +120,8 @@ func TestUnreachableSourceIsAnErrorOnlyWhereItMatters(t *testing.T) {
 		require.ErrorIs(t, err, catalog.ErrUnavailable)
 		request.Conditions = catalog.Conditions{}
 		_, err = f.client.DeleteVersion(t.Context(), request)
-		require.ErrorIs(t, err, catalog.ErrOutcomeUnknown, "only the source knows whether the version was a marker")
-		require.Zero(t, f.deleteVersion("key", old).Sequence, "the first delete has taken effect")
+		require.ErrorIs(t, err, catalog.ErrUnavailable)
+		require.Zero(t, f.WaitForLeader(2).Set.CountTombstones(catalogtest.GetAllSlots()), "a failed delete has no effect")
 	})
 }
 

@@ -1,6 +1,7 @@
 package catalogserver_test
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -9,8 +10,9 @@ import (
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/catalog/catalogtest"
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/codec"
 	"github.com/poolstore/poolstore/internal/record"
-	"github.com/poolstore/poolstore/internal/rpc/rpctest"
+	"github.com/poolstore/poolstore/internal/rpc"
 )
 
 func (f *fixture) putMarker(key string) catalog.Selector {
@@ -36,12 +38,43 @@ func (f *fixture) listPendingDeletes(set clustermap.SetID) (remoteObjects []stri
 	return remoteObjects
 }
 
-func (f *fixture) startDelete(key string, version catalog.Selector) func() (catalog.WriteResult, error) {
+// callOwner sends a key operation once.
+func (f *fixture) callOwner(op catalog.Opcode, target catalog.Target, payload []byte) (catalog.DeleteReply, error) {
+	slot, owner := f.client.GetOwner(target.Bucket, target.Key)
+	header := catalog.KeyHeader{Target: target, Slot: slot, ID: catalog.RequestID{Nonce: rand.Uint64()}, Payload: payload}
+	request := record.AppendLocation(codec.AppendUvarint(header.AppendTo(catalog.AppendRequestHeader(nil, op, owner)), 0), nil)
+	reply, err := f.Gateway.Transport.Call(f.t.Context(), f.WaitForLeader(owner).ID, rpc.ClassInteractive, catalog.MethodKeyOperation, request)
+	const positionBytes = 8
+	return catalog.DecodeDeleteReply(reply[:max(0, len(reply)-positionBytes)], err)
+}
+
+// sendUnreadDelete sends the requests of a gateway of the release with format version 3.
+func (f *fixture) sendUnreadDelete(target catalog.Target, version catalog.Selector) (catalog.WriteResult, error) {
+	reply, err := f.callOwner(catalog.OpDeleteByID, target, codec.AppendBool(record.AppendSequence(nil, version.Sequence), false))
+	if err == nil && reply.IsUnread() {
+		reply, err = f.describeDeleted(target, version, reply)
+	}
+	return reply.WriteResult, err
+}
+
+func (f *fixture) describeDeleted(target catalog.Target, version catalog.Selector, reply catalog.DeleteReply) (catalog.DeleteReply, error) {
+	return f.callOwner(catalog.OpDescribeDeleted, target, reply.AppendTo(record.AppendSequence(nil, version.Sequence)))
+}
+
+func (f *fixture) deleteUnread(key string, version catalog.Selector) catalog.WriteResult {
+	result, err := f.sendUnreadDelete(newTarget(key), version)
+	require.NoError(f.t, err)
+	return result
+}
+
+func startDelete(
+	send func(catalog.Target, catalog.Selector) (catalog.WriteResult, error), key string, version catalog.Selector,
+) func() (catalog.WriteResult, error) {
 	var result catalog.WriteResult
 	done := make(chan error, 1)
 	go func() {
 		var err error
-		result, err = f.client.DeleteVersion(f.t.Context(), &catalog.DeleteRequest{Target: newTarget(key), Version: version})
+		result, err = send(newTarget(key), version)
 		done <- err
 	}()
 	return func() (catalog.WriteResult, error) {
@@ -50,7 +83,7 @@ func (f *fixture) startDelete(key string, version catalog.Selector) func() (cata
 	}
 }
 
-func TestVersionDeleteTakesNoFurtherRoundTripInAMove(t *testing.T) {
+func TestUnreadDeleteTakesNoFurtherRoundTripInAMove(t *testing.T) {
 	runWithFixture(t, 2, func(t *testing.T, f *fixture) {
 		atRest, absent := f.putVersion("at rest", ""), f.putVersion("absent", "")
 		versions := map[string]catalog.Selector{
@@ -65,13 +98,13 @@ func TestVersionDeleteTakesNoFurtherRoundTripInAMove(t *testing.T) {
 		f.putMarker("other") // the gateway learns the position of set 2
 		for key, version := range versions {
 			var result catalog.WriteResult
-			require.Equal(t, 2, f.measureCost(func() { result = f.deleteVersion(key, version) }).roundTrips, key)
+			require.Equal(t, 2, f.measureCost(func() { result = f.deleteUnread(key, version) }).roundTrips, key)
 			require.Equal(t, key == "marker" || key == "moved marker", result.Marker, key)
 			require.Equal(t, key == "absent", result.Sequence.IsZero(), key)
 			_, err := f.getVersion(key, version)
 			require.ErrorIs(t, err, catalog.ErrNoSuchVersion, key)
 
-			cost := f.measureCost(func() { require.Zero(t, f.deleteVersion(key, version).Sequence, key) })
+			cost := f.measureCost(func() { require.Zero(t, f.deleteUnread(key, version).Sequence, key) })
 			require.Empty(t, cost.addresses[catalog.OpReadSource], key)
 		}
 	})
@@ -91,11 +124,9 @@ func TestUnreadDeleteIsNotUsedWhereTheRecordCanRefuse(t *testing.T) {
 		require.NoError(t, err)
 		version := f.putVersion("key", "")
 		f.startDecommission()
-		_, err = f.client.DeleteVersion(t.Context(),
-			&catalog.DeleteRequest{Target: held.Target, Version: catalog.Selector{Sequence: result.Sequence}})
+		_, err = f.sendUnreadDelete(held.Target, catalog.Selector{Sequence: result.Sequence})
 		require.ErrorIs(t, err, catalog.ErrObjectLocked)
-		_, err = f.client.DeleteVersion(t.Context(),
-			&catalog.DeleteRequest{Target: catalog.Target{Bucket: testBucket, Key: "key", AccessKey: appendKey}, Version: version})
+		_, err = f.sendUnreadDelete(catalog.Target{Bucket: testBucket, Key: "key", AccessKey: appendKey}, version)
 		require.ErrorIs(t, err, catalog.ErrAppendOnly)
 		f.requireBody("key", version, "")
 	})
@@ -105,14 +136,10 @@ func TestUnreadDeleteDescribesItsMarkerAfterALostReply(t *testing.T) {
 	runWithFixture(t, 2, func(t *testing.T, f *fixture) {
 		marker := f.putMarker("key")
 		f.startDecommission()
-		f.putMarker("other")
-		leader := f.WaitForLeader(2).ID
-		f.delayRequestsToSource(leader, time.Second)
-		awaitResult := f.startDelete("key", marker)
-		time.Sleep(100 * time.Millisecond)
-		require.EqualValues(t, 1, f.WaitForLeader(2).Set.CountTombstones(catalogtest.GetAllSlots()))
-		f.Network.Pause(rpctest.GetAddress(leader))
-		result, err := awaitResult()
+		journaled := catalog.DeleteReply{UnreadSequence: f.putMarker("other").Sequence}
+		journaled.UnreadSequence.Position++
+		f.deleteUnread("key", marker)
+		result, err := f.describeDeleted(newTarget("key"), marker, journaled)
 		require.NoError(t, err)
 		require.True(t, result.Marker)
 	})
@@ -126,7 +153,7 @@ func TestUnreadDeleteIsUnknownOnlyIfTheWalkHasOvertakenItsRead(t *testing.T) {
 			f.startDecommission()
 			f.putMarker("third")
 			f.delayRequestsToSource(f.WaitForLeader(2).ID, 200*time.Millisecond)
-			awaitResult := f.startDelete("key", marker)
+			awaitResult := startDelete(f.sendUnreadDelete, "key", marker)
 			time.Sleep(5 * roundTrip)
 			f.moveKey(movedKey)
 			result, err := awaitResult()
@@ -151,8 +178,8 @@ func TestUnreadDeleteLeavesTheRemoteDeletesToTheWalk(t *testing.T) {
 				first, second := f.putTieredVersion("key", "first"), f.putTieredVersion("key", "second")
 				f.putTieredVersion("key", "live")
 				f.startDecommission()
-				f.deleteVersion("key", first)
-				f.deleteVersion("key", second)
+				f.deleteUnread("key", first)
+				f.deleteUnread("key", second)
 				require.Empty(t, f.listPendingDeletes(2))
 				removeRecords(f)
 				require.ElementsMatch(t, []string{"first", "second"}, f.listPendingDeletes(2))
@@ -165,7 +192,7 @@ func TestUnreadDeleteQueuesItsRemoteDeleteAfterAReversal(t *testing.T) {
 	runWithFixture(t, 2, func(t *testing.T, f *fixture) {
 		version := f.putTieredVersion("key", "object")
 		f.startDecommission()
-		f.deleteVersion("key", version)
+		f.deleteUnread("key", version)
 		f.HandOff(catalogtest.GetAllSlots(), 1)
 		fence, entries := f.listWalkEntries("key")
 		fence.Source = clustermap.Source{Set: 2, SealEpoch: f.View.GetMap().Epoch}

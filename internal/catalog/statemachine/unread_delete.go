@@ -9,6 +9,9 @@ import (
 	"github.com/poolstore/poolstore/internal/record"
 )
 
+// Only gateways of the release with format version 3 send OpDeleteByID and OpDescribeDeleted. Later ones send
+// OpDeleteVersion, which reads the source first, and so always knows its outcome.
+//
 // A delete that nothing in the record can refuse does not wait for the source: its entry writes the tombstone,
 // and the leader reads the source during the commit. The record matters for two other things.
 //
