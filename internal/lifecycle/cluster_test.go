@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/catalog/catalogserver"
 	"github.com/poolstore/poolstore/internal/catalog/catalogtest"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/objects"
@@ -114,19 +115,29 @@ func (c *testCluster) holdRequests(method, host string) (release func()) {
 	return func() { close(released) }
 }
 
-// startLifecycle runs a Service on the leader of each set until the test ends.
-func (c *testCluster) startLifecycle() {
+type setService interface {
+	RunSet(context.Context, *catalogserver.Set)
+}
+
+// runOnLeaders runs a service on the leader of each set until the test ends.
+func (c *testCluster) runOnLeaders(getService func(leader *catalogtest.Node) setService) {
 	ctx, cancel := context.WithCancel(c.t.Context())
 	var workers sync.WaitGroup
 	c.t.Cleanup(func() { cancel(); workers.Wait() })
 	for _, set := range c.View.GetMap().Sets {
 		leader := c.WaitForLeader(set.ID)
-		service := New(Config{
+		service := getService(leader)
+		workers.Go(func() { service.RunSet(ctx, leader.Set) })
+	}
+}
+
+func (c *testCluster) startLifecycle() {
+	c.runOnLeaders(func(leader *catalogtest.Node) setService {
+		return New(Config{
 			View: c.view, Objects: c.newObjectService(leader), Reports: leader.Client.ReportClient, Tiers: c.tiers,
 			DayLength: testDayLength,
 		})
-		workers.Go(func() { service.RunSet(ctx, leader.Set) })
-	}
+	})
 }
 
 func (c *testCluster) freezeSettings() { c.view.frozen.Store(c.View.GetSettings()) }

@@ -165,13 +165,25 @@ func StartRemoteScrub(ctx context.Context, client *catalogclient.ReportClient, s
 }
 
 // GetRemoteScrubProgress returns the progress of a set's scrub, as of its last checkpoint.
+// A scrub that the set has yet to repeat after a move has not ended.
 func GetRemoteScrubProgress(
 	ctx context.Context, client *catalogclient.ReportClient, set clustermap.SetID,
 ) (RemoteScrubProgress, error) {
+	// A repeat starts before it is marked as started, so this order shows no end between the two.
+	properties, err := client.ListProperties(ctx, set, scrubRepeatPrefix)
+	if err != nil {
+		return RemoteScrubProgress{}, err
+	}
+	repeatEpoch, err := findPendingRepeat(properties)
+	if err != nil {
+		return RemoteScrubProgress{}, err
+	}
 	var state scrubState
-	properties, err := client.ListProperties(ctx, set, scrubProgressProperty)
-	if len(properties) > 0 {
+	if properties, err = client.ListProperties(ctx, set, scrubProgressProperty); len(properties) > 0 {
 		err = codec.DecodeJSON(properties[0].Value, &state)
+	}
+	if repeatEpoch != 0 {
+		state.EndTime = time.Time{}
 	}
 	return state.RemoteScrubProgress, err
 }

@@ -47,12 +47,14 @@ type remoteScrub struct {
 	set                *catalogserver.Set
 	state              scrubState
 	lost               lostList
+	moves              scrubMoves
 	lastCheckpointTime time.Time
+	lastSetCheckTime   time.Time
 }
 
 // runRemoteScrubs scrubs periodically and on request, while any tier is configured.
 func (s *Service) runRemoteScrubs(ctx context.Context, set *catalogserver.Set) {
-	scrub := remoteScrub{Service: s, set: set, lost: lostList{Service: s, set: set}}
+	scrub := remoteScrub{Service: s, set: set, lost: lostList{Service: s, set: set}, moves: scrubMoves{Service: s, set: set}}
 	defer scrub.lost.clearFault()
 	for s.waitForTiers(ctx) == nil && wait.Sleep(ctx, scrubPollInterval) == nil {
 		if err := scrub.advance(ctx); err != nil && ctx.Err() == nil {
@@ -64,18 +66,28 @@ func (s *Service) runRemoteScrubs(ctx context.Context, set *catalogserver.Set) {
 // advance starts a scrub if one is due, and runs the current one to its end.
 func (r *remoteScrub) advance(ctx context.Context) error {
 	var requestID string
-	r.state = scrubState{}
-	err := errors.Join(loadProperty(r.set, scrubProgressProperty, &r.state),
+	r.state, r.lastSetCheckTime = scrubState{}, time.Time{}
+	summary := r.set.GetSummary() // before the request is read, so that no later move counts as an earlier one
+	isRepeatDue, err := r.moves.isRepeatDue(&summary)
+	err = errors.Join(err, loadProperty(r.set, scrubProgressProperty, &r.state),
 		loadProperty(r.set, scrubRequestProperty, &requestID), r.lost.refreshIfDue(ctx))
+	if err == nil && !r.state.isRunning() && requestID == r.state.RequestID {
+		err = r.moves.storeMark(ctx, &summary)
+	}
 	now := r.config.Now()
 	switch {
 	case err != nil:
 		return err
 	case r.state.isRunning():
-	case requestID != r.state.RequestID || !r.state.DueTime.IsZero() && now.After(r.state.DueTime):
+	case requestID != r.state.RequestID || isRepeatDue || !r.state.DueTime.IsZero() && now.After(r.state.DueTime):
 		r.state = scrubState{RemoteScrubProgress: RemoteScrubProgress{StartTime: now}, RequestID: requestID}
 		if err := r.storeCheckpoint(ctx); err != nil {
 			return err
+		}
+		if isRepeatDue {
+			if err := r.storeProperty(ctx, r.set.ID(), scrubRepeatedProperty, summary.Epoch); err != nil {
+				return err
+			}
 		}
 	case r.state.DueTime.IsZero():
 		r.state.DueTime = now.Add(scrubInterval)
@@ -85,6 +97,9 @@ func (r *remoteScrub) advance(ctx context.Context) error {
 	}
 	if err := r.scanTieredBuckets(ctx); err != nil {
 		return err
+	}
+	if err := r.moves.requestRepeats(ctx, new(r.set.GetSummary())); err != nil {
+		return errors.Join(err, r.storeCheckpoint(ctx))
 	}
 	r.state.Cursor, r.state.EndTime, r.state.DueTime = nil, r.config.Now(), r.state.StartTime.Add(scrubInterval)
 	if r.state.SkippedCount > 0 {
@@ -130,7 +145,26 @@ func (r *remoteScrub) scanTieredBuckets(ctx context.Context) error {
 	return nil
 }
 
+// checkSetIfDue interrupts the scrub while the node has older settings than its set, and so may read a tier's old URL.
+// It reports moves without waiting for the scrub's end, by when the pool may be powered off.
+func (r *remoteScrub) checkSetIfDue(ctx context.Context) error {
+	if time.Since(r.lastSetCheckTime) < scrubSetCheckInterval {
+		return nil
+	}
+	r.lastSetCheckTime = time.Now()
+	summary := r.set.GetSummary()
+	if summary.SettingsRevision > r.config.View.GetSettings().Revision {
+		r.config.View.RequestRefresh()
+		return catalog.ErrSettingsChanged
+	}
+	r.moves.requestRepeatsEarly(ctx, &summary)
+	return nil
+}
+
 func (r *remoteScrub) visitRecord(ctx context.Context, stored storedRecord) error {
+	if err := r.checkSetIfDue(ctx); err != nil {
+		return err
+	}
 	mutable, err := stored.value.DecodeMutable()
 	if err == nil && mutable.IsTiered() { // the catalog reports a corrupt record
 		version := LostVersion{
@@ -148,7 +182,7 @@ func (r *remoteScrub) visitRecord(ctx context.Context, stored storedRecord) erro
 }
 
 func (r *remoteScrub) checkVersion(ctx context.Context, version LostVersion, size int64) error {
-	clusterMap := r.config.View.GetMap()
+	clusterMap, settingsRevision := r.config.View.GetMap(), r.config.View.GetSettings().Revision
 	nextTime := time.Now().Add(time.Duration(len(clusterMap.ListLiveSets())) * time.Second / scrubRequestsPerSecond)
 	client, err := r.config.Tiers.GetClient(version.Remote.Tier)
 	if err != nil || client.IsUnresponsive() {
@@ -169,6 +203,10 @@ func (r *remoteScrub) checkVersion(ctx context.Context, version LostVersion, siz
 		r.state.CheckedCount++
 		err = r.lost.removeVersion(ctx, version)
 	case tier.IsPermanent(err):
+		target := catalog.Target{Bucket: version.Bucket, Key: version.Key}
+		if err := r.config.Objects.CheckSettingsRevision(ctx, target, settingsRevision); err != nil {
+			return err
+		}
 		var isLost bool
 		version.Cause, version.FoundTime = err.Error(), r.config.Now()
 		if isLost, err = r.lost.addVersion(ctx, version); isLost {

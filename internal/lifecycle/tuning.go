@@ -67,6 +67,8 @@ const (
 	// scrubCheckpointInterval is the work that a change of leader repeats, and the delay before a
 	// deleted version leaves the list of lost ones.
 	scrubCheckpointInterval = 10 * time.Second
+	// scrubSetCheckInterval is how soon a scrub notices a move or newer settings. A check sums the slots' counters.
+	scrubSetCheckInterval = time.Second
 	// maxLostVersions bounds a set's list to about 1 MiB. Further ones are counted, and named in the log.
 	maxLostVersions = 1000
 )

@@ -54,7 +54,9 @@ type bodyReader struct {
 	isWhole      bool
 	crc          uint64
 	failureCount int
-	err          error // ends the read; no other location can help
+	// settingsRevision is no newer than the settings of the tier from which stream was last opened.
+	settingsRevision uint64
+	err              error // ends the read; no other location can help
 }
 
 func (r *bodyReader) Read(dst []byte) (count int, _ error) {
@@ -131,6 +133,7 @@ func (r *bodyReader) openStream() error {
 	case version.Body != nil:
 		r.stream = io.NopCloser(bytes.NewReader(version.Body[r.offset:r.end]))
 	case r.isRemote():
+		r.settingsRevision = r.service.view.GetSettings().Revision
 		client, err := r.service.tiers.GetClient(version.Remote.Tier)
 		if err == nil {
 			r.stream, err = client.Open(r.ctx, version.Remote.Object, r.offset, length)
@@ -149,7 +152,7 @@ func (r *bodyReader) prepareRetry(cause error) error {
 		cause = fmt.Errorf("body ended at offset %d, expected %d", r.offset, r.end)
 	}
 	if cause = errors.Join(cause, r.Close()); r.isRemote() {
-		cause = classifyTierError(cause)
+		cause = r.classifyTierError(cause)
 	}
 	if r.ctx.Err() != nil || r.version.Kind == record.KindPart {
 		return cause
@@ -169,7 +172,9 @@ func (r *bodyReader) prepareRetry(cause error) error {
 	r.version = current
 	if current.BodySet == previous.BodySet && current.Remote == previous.Remote &&
 		slices.Equal(current.Location, previous.Location) {
-		r.failureCount++
+		if r.failureCount++; errors.Is(cause, tier.ErrUnresponsive) {
+			return cause
+		}
 	}
 	if r.failureCount >= maxReadFailures {
 		return cause
@@ -188,11 +193,26 @@ func isVersionDeleted(lookupErr error) bool {
 	return errors.Is(lookupErr, catalog.ErrNoSuchVersion) || errors.Is(lookupErr, catalog.ErrNoSuchKey)
 }
 
-func classifyTierError(cause error) error {
-	if tier.IsPermanent(cause) {
-		return fmt.Errorf("%w: %w", ErrRemoteObjectUnreadable, cause)
+func (r *bodyReader) classifyTierError(cause error) error {
+	if !tier.IsPermanent(cause) {
+		return fmt.Errorf("%w: %w", ErrTierUnavailable, cause)
 	}
-	return fmt.Errorf("%w: %w", ErrTierUnavailable, cause)
+	if err := r.service.CheckSettingsRevision(r.ctx, catalog.Target{Bucket: r.version.Bucket, Key: r.version.Key}, r.settingsRevision); err != nil {
+		// Neither error is wrapped: the object may be intact at the tier's present URL.
+		return fmt.Errorf("%w: %v; the tier's settings are not confirmed: %v", ErrTierUnavailable, cause, err)
+	}
+	return fmt.Errorf("%w: %w", ErrRemoteObjectUnreadable, cause)
+}
+
+// CheckSettingsRevision returns nil if a key's owner has no settings newer than revision. Only then
+// does a tier's answer that the key's object is missing or denied come from its present URL and credentials.
+func (s *Service) CheckSettingsRevision(ctx context.Context, target catalog.Target, revision uint64) error {
+	applied, err := s.GetSettingsRevision(ctx, target)
+	if err == nil && applied > revision {
+		s.view.RequestRefresh()
+		return fmt.Errorf("%w: it has revision %d, and this node has used revision %d", catalog.ErrSettingsChanged, applied, revision)
+	}
+	return err
 }
 
 type writerFunc func([]byte) (int, error)

@@ -130,7 +130,7 @@ func (c *Client) CheckObject(ctx context.Context, object string, size int64) err
 
 func (c *Client) formatKey(object string) *string { return new(c.config.FormatObjectKey(object)) }
 
-// requestError holds only the text of a failure and its permanent cause, if it has one.
+// requestError holds only the text of a failure and its cause, if that is permanent or ErrUnresponsive.
 type requestError struct {
 	text  string
 	cause error
@@ -159,6 +159,9 @@ func (c *Client) wrapError(action, object string, err error) error {
 		wrapped.cause = ErrObjectLost
 	case hasCode(err, "InvalidObjectState"):
 		wrapped.cause = ErrObjectArchived
+	case errors.Is(err, ErrUnresponsive):
+		wrapped.cause = ErrUnresponsive
+		c.health.needsProbe.Store(true)
 	case hasCode(err, "AccessDenied"):
 		wrapped.cause = ErrAccessDenied
 		fallthrough

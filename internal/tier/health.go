@@ -13,7 +13,8 @@ import (
 // ProbeObjectName names an object, under the cluster's ID, that never exists.
 const ProbeObjectName = "health-probe"
 
-var errUnresponsive = fmt.Errorf("no response within %v", responseTimeout)
+// ErrUnresponsive means that a request has timed out, or was not sent because others have.
+var ErrUnresponsive = fmt.Errorf("no response within %v", responseTimeout)
 
 // health is what one node knows about one tier. A failed request proves nothing by itself, so it only
 // asks for a probe, whose result is the verdict.
@@ -40,14 +41,14 @@ func (h *health) awaitResponse(ctx context.Context, cancel context.CancelFunc, r
 	if h.isUnresponsive.Load() {
 		defer h.trialCount.Add(-1)
 		if h.trialCount.Add(1) > maxTrialRequests {
-			return errUnresponsive
+			return ErrUnresponsive
 		}
 	}
 	timer := time.AfterFunc(responseTimeout, cancel)
 	err := request()
 	if !timer.Stop() {
 		h.isUnresponsive.Store(true)
-		return errUnresponsive
+		return ErrUnresponsive
 	}
 	if ctx.Err() == nil {
 		h.isUnresponsive.Store(false)

@@ -6,7 +6,7 @@ const (
 	// dialTimeout allows two retransmissions of a lost SYN.
 	dialTimeout = 5 * time.Second
 	// responseTimeout bounds the wait for the first byte of a read, retries included. S3 services answer within
-	// a second, and S3 clients give up after 60 s, by which time a read has been attempted twice.
+	// a second, and S3 clients give up after 60 s.
 	responseTimeout = 10 * time.Second
 	// stallTimeout ends a transfer that makes no progress. A transfer has no overall
 	// timeout, because an object may have any size.
