@@ -3,11 +3,13 @@ package admin
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
 	"time"
 
+	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/lifecycle"
 	"github.com/poolstore/poolstore/internal/tier"
@@ -43,12 +45,19 @@ func (h *Handler) checkTier(ctx context.Context, config clustermap.Tier) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, tierCheckTimeout)
 	defer cancel()
-	if err := tier.Check(ctx, config); err != nil {
+	old := settings.Tiers[clustermap.NormalizeTierName(config.Name)]
+	isNewURL := old == nil || old.Endpoint != config.Endpoint
+	var ownBucketErr error
+	err := tier.Check(ctx, config, func(key string) {
+		if bucket := settings.Buckets[config.Bucket]; bucket != nil && isNewURL {
+			ownBucketErr = h.checkNotStored(ctx, bucket, key)
+		}
+	})
+	if err != nil {
 		return fmt.Errorf("the tier is not usable: %w; check its endpoint, bucket and credentials", err)
 	}
-	old := settings.Tiers[clustermap.NormalizeTierName(config.Name)]
-	if old == nil || old.Endpoint == config.Endpoint {
-		return nil
+	if ownBucketErr != nil || old == nil || !isNewURL {
+		return ownBucketErr
 	}
 	clusterID := h.config.Agent.GetMap().ClusterID
 	hasObjects, err := tier.HasObjects(ctx, config, clusterID)
@@ -61,6 +70,19 @@ func (h *Handler) checkTier(ctx context.Context, config clustermap.Tier) error {
 			old.Name, config.Endpoint, config.Bucket, config.FormatObjectKey(clusterID+"/"))
 	}
 	return err
+}
+
+// checkNotStored refuses a tier whose test object, with the given key, has arrived in a bucket of this cluster.
+// That bucket's own rules could expire the bodies of other versions, or transition them again without end.
+func (h *Handler) checkNotStored(ctx context.Context, bucket *clustermap.Bucket, key string) error {
+	_, err := h.config.GetDataServices().Objects.GetVersion(ctx, &catalog.GetRequest{Target: catalog.Target{Bucket: bucket.ID, Key: key}})
+	switch {
+	case err == nil:
+		return fmt.Errorf("the tier's URL leads to bucket %s of this cluster; a tier must be on another store", bucket.Name)
+	case errors.Is(err, catalog.ErrNoSuchKey) || errors.Is(err, catalog.ErrNoSuchBucket):
+		return nil
+	}
+	return fmt.Errorf("cannot check that the tier is not this cluster's own bucket %s: %v", bucket.Name, err)
 }
 
 // LostVersion names a tiered version whose remote object a scrub could not read.

@@ -35,6 +35,9 @@ type Task struct {
 	DueTime  int64 // Unix nanoseconds
 }
 
+// IsRestoreExpiry reports whether the task frees a restored copy, for which it does not contact the tier.
+func (t *Task) IsRestoreExpiry() bool { return t.Kind == record.KindRestore && t.DueTime != 0 }
+
 // Encode returns the encoding of t.
 func (t *Task) Encode() []byte {
 	dst := record.AppendSequence(record.AppendSequence([]byte{byte(t.Kind)}, t.Sequence), t.Version)

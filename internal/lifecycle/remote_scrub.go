@@ -56,7 +56,7 @@ type remoteScrub struct {
 func (s *Service) runRemoteScrubs(ctx context.Context, set *catalogserver.Set) {
 	scrub := remoteScrub{Service: s, set: set, lost: lostList{Service: s, set: set}, moves: scrubMoves{Service: s, set: set}}
 	defer scrub.lost.clearFault()
-	for s.waitForTiers(ctx) == nil && wait.Sleep(ctx, scrubPollInterval) == nil {
+	for s.waitForTier(ctx, "") == nil && wait.Sleep(ctx, scrubPollInterval) == nil {
 		if err := scrub.advance(ctx); err != nil && ctx.Err() == nil {
 			s.config.Logger.Warn("the scrub of remote objects is interrupted", "set", set.ID(), "error", err)
 		}

@@ -6,6 +6,8 @@ import (
 	"errors"
 	"maps"
 	"reflect"
+	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -18,10 +20,13 @@ import (
 	"github.com/poolstore/poolstore/internal/wait"
 )
 
-// taskRunner performs the queued tasks of one set.
+// taskRunner performs the queued tasks of one set that contact one tier. A pass waits for all its jobs,
+// so each tier has a runner of its own, and a slow one delays no other.
 type taskRunner struct {
 	*Service
 	set *catalogserver.Set
+	// tier is empty for the runner of the tasks that contact no tier, or one that the node's settings lack.
+	tier string
 	// resumeIndexes holds, by tier, the index of the first due task that the previous pass skipped after
 	// maxTierFailures. The next pass starts there, so tasks that always fail cannot starve those behind them.
 	resumeIndexes map[string]int
@@ -37,11 +42,17 @@ type denials struct {
 	expiryTime time.Time
 }
 
-// waitForTiers returns nil once any tier is configured.
-func (s *Service) waitForTiers(ctx context.Context) error {
+// hasTier reports whether the named tier is configured or, if name is empty, any.
+func (s *Service) hasTier(name string) bool {
+	tiers := s.config.View.GetSettings().Tiers
+	return tiers[name] != nil || name == "" && len(tiers) > 0
+}
+
+// waitForTier returns nil once hasTier is true.
+func (s *Service) waitForTier(ctx context.Context, name string) error {
 	for ctx.Err() == nil {
 		changed := s.config.View.Changed()
-		if len(s.config.View.GetSettings().Tiers) > 0 {
+		if s.hasTier(name) {
 			return nil
 		}
 		select {
@@ -52,13 +63,36 @@ func (s *Service) waitForTiers(ctx context.Context) error {
 	return ctx.Err()
 }
 
-// runTasks polls for the set's due tasks while any tier is configured.
+// runTasks starts a taskRunner for each tier, as the settings name it.
 func (s *Service) runTasks(ctx context.Context, set *catalogserver.Set) {
-	runner := taskRunner{Service: s, set: set, resumeIndexes: map[string]int{}}
+	var runners sync.WaitGroup
+	defer runners.Wait()
+	for isStarted := map[string]bool{}; ctx.Err() == nil; {
+		changed := s.config.View.Changed()
+		for _, name := range append(slices.Sorted(maps.Keys(s.config.View.GetSettings().Tiers)), "") {
+			if !isStarted[name] {
+				isStarted[name] = true
+				runners.Go(func() {
+					for s.waitForTier(ctx, name) == nil {
+						s.pollTasks(ctx, set, name)
+					}
+				})
+			}
+		}
+		select {
+		case <-ctx.Done():
+		case <-changed:
+		}
+	}
+}
+
+// pollTasks performs the set's due tasks for tierName, which is as in taskRunner, while hasTier is true.
+func (s *Service) pollTasks(ctx context.Context, set *catalogserver.Set, tierName string) {
+	runner := taskRunner{Service: s, set: set, tier: tierName, resumeIndexes: map[string]int{}}
 	backoff := wait.Backoff{Min: minRetryDelay, Max: maxTaskRetryDelay}
-	failures := s.newFailureReporter(set.ID(), "tiering tasks")
+	failures := s.newFailureReporter(set.ID(), strings.TrimSpace(tierName+" tiering tasks"))
 	defer failures.recordResult(nil)
-	for hasFailed := false; s.waitForTiers(ctx) == nil; {
+	for hasFailed := false; s.hasTier(tierName); {
 		runner.denials.clearIfStale(s.config.View.GetSettings().Revision)
 		readDuration, err := runner.performDueTasks(ctx)
 		failures.recordResult(cmp.Or(err, runner.denials.lastErr))
@@ -113,7 +147,7 @@ func (s *taskRunner) performDueTasks(ctx context.Context) (readDuration time.Dur
 			if task.Kind == record.KindIntent && len(s.set.GetKeptExtents().Unknown) > 0 {
 				return true
 			}
-			if (task.Kind == record.KindPendingDelete || task.DueTime <= now) && !s.denials.isDenied(task) {
+			if (task.Kind == record.KindPendingDelete || task.DueTime <= now) && s.isOwnTask(task) && !s.denials.isDenied(task) {
 				due = append(due, task)
 			}
 			return len(due) < chunkRecords
@@ -129,6 +163,13 @@ func (s *taskRunner) performDueTasks(ctx context.Context) (readDuration time.Dur
 		}
 	}
 	return min(readDuration, maxRetryDelay/taskPollIdleRatio), errors.Join(err, jobs.waitForJobs())
+}
+
+func (s *taskRunner) isOwnTask(task *catalog.Task) bool {
+	if task.Kind == record.KindIntent || task.IsRestoreExpiry() || !s.hasTier(task.Remote.Tier) {
+		return s.tier == ""
+	}
+	return s.tier == task.Remote.Tier
 }
 
 func (s *taskRunner) newTaskJob(task *catalog.Task) job {

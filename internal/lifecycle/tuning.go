@@ -45,13 +45,13 @@ const (
 const (
 	// minTaskPollInterval is the delay before a restore begins.
 	minTaskPollInterval = time.Second
-	// With many restored copies, polls are spaced so that they use 1% of a core.
+	// With many restored copies, polls are spaced so that those for one tier use 1% of a core.
 	taskPollIdleRatio = 100
 	// maxTaskRetryDelay bounds how long restores wait after their tier has returned.
 	maxTaskRetryDelay = 8 * time.Second
 	// A denied remote delete is kept, because dropping it would leak the object, and is repeated this rarely.
 	deniedRetryDelay = 24 * time.Hour
-	// maxDeniedTasks bounds the memory of those to about 10 MiB for a set.
+	// maxDeniedTasks bounds the memory of those to about 10 MiB for a set and a tier.
 	maxDeniedTasks = 100_000
 )
 

@@ -15,16 +15,20 @@ import (
 const checkDirectory = "access-check"
 
 // Check writes, reads and deletes a small object and reads a missing one, to prove that config gives the needed access.
-func Check(ctx context.Context, config clustermap.Tier) error {
+// It calls whileStored, unless that is nil, with the key of the small object in the remote bucket.
+func Check(ctx context.Context, config clustermap.Tier, whileStored func(key string)) error {
 	return useTemporaryClient(ctx, config, func(ctx context.Context, client *Client) error {
-		return client.checkAccess(ctx)
+		return client.checkAccess(ctx, whileStored)
 	})
 }
 
-func (c *Client) checkAccess(ctx context.Context) error {
+func (c *Client) checkAccess(ctx context.Context, whileStored func(key string)) error {
 	data := []byte("poolstore access check")
 	object := c.NewObjectName(checkDirectory, int64(len(data)))
 	uploadErr := c.Upload(ctx, object, newBytesSource(data))
+	if uploadErr == nil && whileStored != nil {
+		whileStored(*c.formatKey(object))
+	}
 	deleteErr := c.Delete(ctx, object)
 	if uploadErr != nil {
 		return uploadErr

@@ -96,11 +96,11 @@ func TestPermanentErrorsAreClassified(t *testing.T) {
 	require.NoError(t, client.Upload(t.Context(), "object", newBytesSource(generateBytes(10))))
 	require.NoError(t, client.CheckObject(t.Context(), "object", 10))
 	require.ErrorIs(t, client.CheckObject(t.Context(), "missing", 10), ErrObjectLost)
-	require.NoError(t, client.checkAccess(t.Context()))
+	require.NoError(t, client.checkAccess(t.Context(), nil))
 
 	store.DeniesListing.Store(true)
 	require.ErrorIs(t, client.CheckObject(t.Context(), "missing", 10), ErrAccessDenied)
-	require.ErrorContains(t, client.checkAccess(t.Context()), "s3:ListBucket")
+	require.ErrorContains(t, client.checkAccess(t.Context(), nil), "s3:ListBucket")
 	store.ArchivesObjects.Store(true)
 	require.ErrorIs(t, client.CheckObject(t.Context(), "object", 10), ErrObjectArchived)
 	store.IsDown.Store(true)
@@ -138,5 +138,5 @@ func TestPrivateCAStorageClassAndSignedHeaders(t *testing.T) {
 	require.ErrorContains(t, newClient(config, nil).Upload(t.Context(), "object", newBytesSource(nil)), "certificate")
 
 	config.CACertificates = string(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw}))
-	require.NoError(t, Check(t.Context(), config))
+	require.NoError(t, Check(t.Context(), config, nil))
 }

@@ -221,3 +221,15 @@ func TestVersionsTransitionToASecondTierDuringDrain(t *testing.T) {
 	cold.isDown.Store(true)
 	a.requireBody(targets[1], generateBody(1, 50000))
 }
+
+func TestTierAddRefusesABucketOfTheSameCluster(t *testing.T) {
+	t.Parallel()
+	a := startArchive(t)
+	proxy := httptest.NewServer(httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: a.Nodes[0].Endpoint}))
+	defer proxy.Close()
+	result := harness.RunCLI(t, append(a.GetCLIEnvironment(), "POOLSTORE_TIER_SECRET_KEY="+a.SecretKey),
+		"tier", "add", tierName, "--url", proxy.URL, "--bucket", bucketName, "--access-key", a.AccessKey)
+	require.Equal(t, 1, result.ExitCode)
+	require.Contains(t, result.Stderr, "of this cluster")
+	a.addTier() // another cluster's bucket with the same name
+}

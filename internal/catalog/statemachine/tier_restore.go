@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/codec"
 	"github.com/poolstore/poolstore/internal/record"
 )
@@ -47,10 +48,25 @@ func evaluateRequestRestore(k *keyContext, request restoreRequest) ([]byte, erro
 
 // insertRestoreTask queues the next step of a version's restore: the copy, or else its expiry.
 func (k *keyContext) insertRestoreTask(version *mergedRecord, mutable *record.Mutable) {
-	k.insertTask(&catalog.Task{
+	task := k.newTaskRecord(&catalog.Task{
 		Kind: record.KindRestore, Version: version.key.Sequence(), Remote: mutable.Remote,
 		DueTime: getRestoreDueTime(mutable),
 	})
+	if mutable.RestoreOngoing && k.formatVersion >= clustermap.FormatVersion4 {
+		task.RestoreOngoing, task.RestoreExpiry = true, time.Unix(0, k.now).UnixMilli() // the time of the request
+	}
+	k.insert(task)
+}
+
+// postponeExpiry returns the expiry of a restore whose days count from copyTime instead of requestTime.
+// An expiry at midnight UTC, which is that of calendar days, stays at a midnight. All times are Unix milliseconds.
+func postponeExpiry(expiry, requestTime, copyTime int64) int64 {
+	const dayMilliseconds = 24 * 60 * 60 * 1000
+	delay := copyTime - requestTime
+	if expiry%dayMilliseconds == 0 {
+		delay = ((copyTime-1)/dayMilliseconds - (requestTime-1)/dayMilliseconds) * dayMilliseconds
+	}
+	return expiry + max(delay, 0)
 }
 
 func getRestoreDueTime(mutable *record.Mutable) int64 {
@@ -70,6 +86,15 @@ func evaluateCommitRestore(k *keyContext, task catalog.Task) ([]byte, error) {
 	version, mutable, err := k.findMutable(catalog.Selector{Sequence: task.Version})
 	if err != nil || !mutable.RestoreOngoing {
 		return nil, err
+	}
+	if k.formatVersion >= clustermap.FormatVersion4 {
+		request, err := stored.value.DecodeMutable()
+		if err != nil {
+			return nil, err
+		}
+		if request.RestoreOngoing {
+			mutable.RestoreExpiry = postponeExpiry(mutable.RestoreExpiry, request.RestoreExpiry, time.Unix(0, k.now).UnixMilli())
+		}
 	}
 	mutable.RestoreOngoing = false
 	k.replaceMutable(version, &mutable, k.location)

@@ -72,12 +72,14 @@ func (k *keyContext) findTask(task *catalog.Task) (*mergedRecord, error) {
 }
 
 // insertTask stores a task with k.sequence. An operation may insert one of each kind.
-func (k *keyContext) insertTask(task *catalog.Task) {
-	k.insert(&record.Record{
+func (k *keyContext) insertTask(task *catalog.Task) { k.insert(k.newTaskRecord(task)) }
+
+func (k *keyContext) newTaskRecord(task *catalog.Task) *record.Record {
+	return &record.Record{
 		Identity:  k.getIdentity(task.Kind, k.sequence),
 		Immutable: record.Immutable{ModTime: task.DueTime, Origin: task.Version},
 		Mutable:   record.Mutable{Remote: task.Remote},
-	})
+	}
 }
 
 // findMutable returns the selected version and its mutable part, or nil.

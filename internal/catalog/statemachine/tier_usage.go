@@ -1,8 +1,21 @@
 package statemachine
 
+import "github.com/poolstore/poolstore/internal/record"
+
+// serveCountTierRecords counts the records that need a tier. The expiry of a restored copy names one without
+// needing it, and stays queued although its version is deleted, has moved to another tier or has got another expiry.
 func serveCountTierRecords(s *Store, tier string) (recordCount int64, err error) {
 	err = s.readView(func(view *reader) error {
 		recordCount = view.getTierCount(tier)
+		for partition := byte(0); partition < record.PartitionCount && recordCount > 0; partition++ {
+			prefix := []byte{partition, byte(record.KindRestore)}
+			view.scanStored(prefix, record.GetPrefixEnd(prefix), func(key record.Key, value record.Value) bool {
+				if task := decodeStoredTask(key, value); task != nil && task.IsRestoreExpiry() && task.Remote.Tier == tier {
+					recordCount--
+				}
+				return true
+			})
+		}
 		return nil
 	})
 	return recordCount, err

@@ -1,0 +1,89 @@
+package lifecycle
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/objects"
+)
+
+func TestSilentTierDelaysNoTaskOfAnother(t *testing.T) {
+	runAtEachFormat(t, func(t *testing.T, c *testCluster) {
+		c.putTier("SILENT", newHost)
+		silent, deleted := c.putObject("silent"), c.putObject("working/deleted")
+		c.putObject("working/restored")
+		c.putRules(newTransitionRule("silent", "SILENT"), newTransitionRule("working/", testTier))
+		c.startLifecycle()
+		time.Sleep(testDayLength)
+		require.Len(t, c.stores[newHost].ListKeys(), 1)
+
+		release := c.holdRequests("", newHost)
+		c.deleteVersion("silent", silent)
+		time.Sleep(3 * time.Second)
+		c.deleteVersion("working/deleted", deleted)
+		c.requestRestore("working/restored", 1)
+		time.Sleep(3 * time.Second)
+		require.True(t, c.getLatest("working/restored").IsRestored())
+		require.Len(t, c.stores[oldHost].ListKeys(), 1)
+		time.Sleep(testDayLength + 3*time.Second)
+		require.False(t, c.getLatest("working/restored").IsRestored())
+
+		release()
+		time.Sleep(time.Minute)
+		require.Empty(t, c.stores[newHost].ListKeys())
+	})
+}
+
+func TestExpiryOfADeletedVersionsRestoreDoesNotUseItsTier(t *testing.T) {
+	runAtEachFormat(t, func(t *testing.T, c *testCluster) {
+		isInUse := func() bool {
+			isInUse, err := c.Gateway.Client.IsTierInUse(t.Context(), testTier)
+			require.NoError(t, err)
+			return isInUse
+		}
+		c.startLifecycle()
+		version := c.putTieredObject("key")
+		for _, days := range []int{365, 366} { // each queues an expiry
+			c.requestRestore("key", days)
+			time.Sleep(5 * time.Second)
+		}
+		require.True(t, isInUse())
+		c.stores[oldHost].IsDown.Store(true)
+		c.deleteVersion("key", version)
+		time.Sleep(5 * time.Second)
+		require.True(t, isInUse(), "the remote delete is pending")
+		c.stores[oldHost].IsDown.Store(false)
+		time.Sleep(time.Minute)
+		require.False(t, isInUse())
+	})
+}
+
+func TestRestoreDaysCountFromTheCopy(t *testing.T) {
+	const days = 2
+	for name, dayLength := range map[string]time.Duration{"short days": testDayLength, "calendar days": 0} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				c := newTestCluster(t, clustermap.FormatVersion4)
+				c.startLifecycle()
+				c.putTieredObject("key")
+				c.stores[oldHost].IsDown.Store(true)
+				// The leader's clock skips the outage, which is longer than the days.
+				_, err := c.gateway.RequestRestore(t.Context(), c.getTarget("key"), catalog.Selector{}, objects.AddDays(time.Now(), days, dayLength))
+				require.NoError(t, err)
+				const outage = (days + 1) * 24 * time.Hour
+				c.WaitForLeader(1).ClockSkew.Store(int64(outage))
+				c.stores[oldHost].IsDown.Store(false)
+				time.Sleep(10 * time.Second)
+				version := c.getLatest("key")
+				require.True(t, version.IsRestored())
+				expected, tolerance := objects.AddDays(time.Now().Add(outage), days, dayLength), dayLength/6
+				require.WithinDuration(t, expected, time.UnixMilli(version.RestoreExpiry), tolerance)
+			})
+		})
+	}
+}
