@@ -14,7 +14,7 @@ groups:
         annotations:
           summary: "Set {{ $labels.set }} has extents that lost more shards than their parity."
       - alert: PoolstoreNoControlLeader
-        expr: max(poolstore_control_leader) == 0
+        expr: max(poolstore_control_leader) == 0 or absent(poolstore_control_leader)
         for: 2m
         labels: {severity: critical}
         annotations:

@@ -16,11 +16,14 @@ import (
 // auditedArguments are the arguments of commands that the audit log shows. It lists
 // them, instead of the secret ones, so that a new argument cannot leak.
 type auditedArguments struct {
-	Name        string   `json:"name,omitempty"`
-	Nodes       []string `json:"nodes,omitempty"`
-	Replacement string   `json:"replacement,omitempty"`
-	Set         *uint32  `json:"set,omitempty"`
-	Pool        struct {
+	Name             string   `json:"name,omitempty"`
+	Nodes            []string `json:"nodes,omitempty"`
+	Replacement      string   `json:"replacement,omitempty"`
+	Set              *uint32  `json:"set,omitempty"`
+	Fence            []string `json:"fence,omitempty"`
+	Force            bool     `json:"force,omitempty"`
+	AcceptsUnchecked bool     `json:"accept_unchecked,omitempty"`
+	Pool             struct {
 		Name string `json:"name"`
 	} `json:"pool,omitzero"`
 	Key struct {
@@ -58,8 +61,11 @@ func (u auditedURL) MarshalText() ([]byte, error) {
 	return []byte(parsed.Scheme + "://" + parsed.Host), nil
 }
 
-// auditRequest logs a command or a refused credential. body is nil unless the request was authenticated.
-func (h *Handler) auditRequest(request *http.Request, routeName string, body []byte, reply any, err error) {
+// auditRequest logs a command or a refused credential. key is nil unless the signature
+// was verified, and arguments unless the route has decoded them.
+func (h *Handler) auditRequest(
+	request *http.Request, routeName string, key *clustermap.AccessKey, arguments, reply any, err error,
+) {
 	result := audit.ResultOK
 	operation, _ := reply.(control.Operation)
 	if err != nil {
@@ -80,12 +86,18 @@ func (h *Handler) auditRequest(request *http.Request, routeName string, body []b
 		Bucket string `json:"bucket"`
 		auditedArguments
 	}
-	_ = json.Unmarshal(body, &command) // the route has reported an invalid body
+	// The route's own value is the source: another parse of the body could disagree with it.
+	encoded, _ := json.Marshal(arguments)
+	_ = json.Unmarshal(encoded, &command) // every route's fields have these types
 	entry := audit.NewRequestEntry(request, "admin:"+cmp.Or(command.Kind, routeName))
-	entry.AccessKey = auth.RedactKeyID(h.config.Agent.GetSettings(), auth.ParseClaimedKeyID(request))
+	if key != nil {
+		entry.AccessKey = key.ID
+	} else {
+		entry.AccessKey = auth.RedactKeyID(h.config.Agent.GetSettings(), auth.ParseClaimedKeyID(request))
+	}
 	entry.Bucket, entry.Result, entry.RequestID = command.Bucket, result, command.ID
-	if arguments, _ := json.Marshal(command.auditedArguments); string(arguments) != "{}" {
-		entry.Detail = string(arguments)
+	if detail, _ := json.Marshal(command.auditedArguments); string(detail) != "{}" {
+		entry.Detail = string(detail)
 	}
 	log.WriteEntry(entry)
 }

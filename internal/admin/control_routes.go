@@ -24,21 +24,21 @@ type recoverRequest struct {
 }
 
 func (h *Handler) initCluster(ctx context.Context, _ string, request control.Request) (control.Operation, error) {
-	request.Kind, request.Actor = control.KindClusterInit, request.Key.ID
+	request.Actor = request.Key.ID
 	return h.config.Agent.Execute(ctx, request)
 }
 
 func (h *Handler) createAdminKey(ctx context.Context, _ string, request control.Request) (control.Operation, error) {
-	key := clustermap.AccessKey{ID: request.Key.ID, Secret: request.Key.Secret, Permission: clustermap.PermissionAdmin}
-	return h.config.Agent.Execute(ctx, control.Request{ID: request.ID, Kind: control.KindKeyCreate,
-		Actor: clusterSecretActor, Key: key})
+	request.Actor = clusterSecretActor
+	return h.config.Agent.Execute(ctx, request)
 }
 
 func (h *Handler) executeCommand(
 	ctx context.Context, actor string, request control.Request,
 ) (control.Operation, error) {
 	request.Actor = actor
-	if request.Kind.IsImportCommand() { // it would only be added to the history
+	// These would only be added to the history.
+	if request.Kind.IsImportCommand() || request.Kind == control.KindForcedRecovery {
 		return control.Operation{}, fmt.Errorf("command %q has a route of its own", request.Kind)
 	}
 	var err error

@@ -18,12 +18,16 @@ import (
 	"github.com/poolstore/poolstore/internal/audit"
 	"github.com/poolstore/poolstore/internal/auth"
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/codec"
 	"github.com/poolstore/poolstore/internal/control"
 )
 
-// keyRefreshTimeout bounds the fetch of the newest keys before authentication.
-// Without a control leader, the node's own copy decides.
-const keyRefreshTimeout = 3 * time.Second
+const (
+	// keyRefreshTimeout bounds the fetch of the newest keys before authentication.
+	keyRefreshTimeout = 3 * time.Second
+	// electionTimeout is how long the confirmation of a key waits while a majority of the control voters answers.
+	electionTimeout = 10 * time.Second
+)
 
 // Config configures a Handler. The functions are called only after the node has joined.
 type Config struct {
@@ -38,7 +42,8 @@ type Config struct {
 
 // routeHandler serves an authenticated request.
 type routeHandler struct {
-	serve   func(ctx context.Context, accessKeyID string, body []byte) (any, error)
+	decode  func(body []byte) (arguments any, err error)
+	serve   func(ctx context.Context, accessKeyID string, arguments any) (any, error)
 	isQuery bool // it changes nothing
 }
 
@@ -64,8 +69,8 @@ func NewHandler(config Config) *Handler {
 		}, Now: config.Now}),
 	}
 	h.routes = map[string]routeHandler{
-		routeInit:         newCommandRoute(h.initCluster),
-		routeCreateKey:    newCommandRoute(h.createAdminKey),
+		routeInit:         newBootstrapRoute(control.KindClusterInit, h.initCluster),
+		routeCreateKey:    newBootstrapRoute(control.KindKeyCreate, h.createAdminKey),
 		routeExecute:      newCommandRoute(h.executeCommand),
 		routeRecover:      newCommandRoute(h.forceRecovery),
 		routePlan:         newQueryRoute(config.Agent.PlanRun),
@@ -87,15 +92,33 @@ func NewHandler(config Config) *Handler {
 }
 
 func newCommandRoute[Request, Reply any](serve func(context.Context, string, Request) (Reply, error)) routeHandler {
-	return routeHandler{serve: func(ctx context.Context, actor string, body []byte) (any, error) {
-		var request Request
-		decoder := json.NewDecoder(bytes.NewReader(body))
-		decoder.DisallowUnknownFields()
-		if err := decoder.Decode(&request); err != nil && len(body) > 0 {
-			return nil, &Error{Code: CodeInvalidRequest, Message: "invalid JSON body: " + err.Error()}
-		}
-		return serve(ctx, actor, request)
-	}}
+	return routeHandler{
+		decode: func(body []byte) (any, error) {
+			var request Request
+			if err := codec.DecodeJSON(bytes.TrimSpace(body), &request); err != nil && len(body) > 0 {
+				return nil, &Error{Code: CodeInvalidRequest, Message: "invalid JSON body: " + err.Error()}
+			}
+			return request, nil
+		},
+		serve: func(ctx context.Context, actor string, arguments any) (any, error) {
+			return serve(ctx, actor, arguments.(Request))
+		},
+	}
+}
+
+// newBootstrapRoute returns the route of a command that creates an unscoped admin key, whatever its body says.
+func newBootstrapRoute(
+	kind control.OperationKind, serve func(context.Context, string, control.Request) (control.Operation, error),
+) routeHandler {
+	route := newCommandRoute(serve)
+	decode := route.decode
+	route.decode = func(body []byte) (any, error) {
+		arguments, err := decode(body)
+		request, _ := arguments.(control.Request)
+		return control.Request{ID: request.ID, Kind: kind, Pool: request.Pool, Key: clustermap.AccessKey{
+			ID: request.Key.ID, Secret: request.Key.Secret, Permission: clustermap.PermissionAdmin}}, err
+	}
+	return route
 }
 
 func newQueryRoute[Request, Reply any](serve func(context.Context, Request) (Reply, error)) routeHandler {
@@ -123,8 +146,9 @@ func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 
 func (h *Handler) serveRequest(request *http.Request) (reply any, err error) {
 	name := strings.TrimPrefix(request.URL.Path, versionedPrefix)
-	var body []byte
-	defer func() { h.auditRequest(request, name, body, reply, err) }()
+	var key *clustermap.AccessKey
+	var arguments any
+	defer func() { h.auditRequest(request, name, key, arguments, reply, err) }()
 	var quorumErr error
 	if name != routeInit && request.Header.Get("Authorization") != "" {
 		if quorumErr = h.refreshKeys(request.Context()); errors.Is(quorumErr, control.ErrNotJoined) {
@@ -141,11 +165,27 @@ func (h *Handler) serveRequest(request *http.Request) (reply any, err error) {
 			Message: fmt.Sprintf("%s %q is not a route of version 1 of the admin API", request.Method,
 				request.URL.Path)}
 	}
+	if arguments, err = route.decode(body); err != nil {
+		return nil, err
+	}
 	if quorumErr != nil && needsControlLeader(name) {
 		return nil, quorumErr // instead of waiting for an election that cannot succeed
 	}
-	return route.serve(request.Context(), key.ID, body)
+	// The body may have arrived long after the headers. The cluster secret cannot be revoked, and an override
+	// checks its key by itself.
+	if !isBootstrapRoute(name) && name != routeRecover {
+		timeout := electionTimeout
+		if quorumErr != nil {
+			timeout = keyRefreshTimeout
+		}
+		if err := h.config.Agent.ConfirmKey(request.Context(), key.ID, timeout); err != nil {
+			return nil, err
+		}
+	}
+	return route.serve(control.WithActor(request.Context(), key.ID), key.ID, arguments)
 }
+
+func isBootstrapRoute(route string) bool { return route == routeInit || route == routeCreateKey }
 
 func needsControlLeader(route string) bool {
 	return slices.Contains([]string{routeCreateKey, routeExecute, routePlan, routeRuns, routeOperations, routeStatus,
@@ -169,9 +209,10 @@ func (h *Handler) refreshKeys(ctx context.Context) error {
 	return group.Wait()
 }
 
+// authenticateRequest also returns the key of a correctly signed request that lacks the permission.
 func (h *Handler) authenticateRequest(request *http.Request, route string) (*clustermap.AccessKey, []byte, error) {
 	verifier, advice := h.verifier, "check POOLSTORE_ACCESS_KEY and POOLSTORE_SECRET_KEY"
-	if route == routeInit || route == routeCreateKey {
+	if isBootstrapRoute(route) {
 		verifier, advice = h.bootstrapVerifier, "check that the cluster secret is the one that the servers use"
 	}
 	key, body, err := verifier.ReadSignedRequest(request, maxRequestBytes)
@@ -180,7 +221,7 @@ func (h *Handler) authenticateRequest(request *http.Request, route string) (*clu
 			"buckets or prefixes"
 	}
 	if err != nil {
-		return nil, nil, &Error{Code: CodeAccessDenied, Message: fmt.Sprintf("%v; %s", err, advice)}
+		return key, nil, &Error{Code: CodeAccessDenied, Message: fmt.Sprintf("%v; %s", err, advice)}
 	}
 	return key, body, nil
 }
@@ -189,6 +230,8 @@ func classifyError(err error) *Error {
 	failure := &Error{Code: CodeRefused, Message: err.Error()}
 	switch {
 	case errors.As(err, &failure):
+	case errors.Is(err, control.ErrKeyRevoked):
+		failure.Code = CodeAccessDenied
 	case errors.Is(err, control.ErrOutcomeUnknown):
 		failure.Code = CodeOutcomeUnknown
 	case errors.Is(err, control.ErrUnavailable):

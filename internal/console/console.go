@@ -25,7 +25,10 @@ var embedded embed.FS
 // Config supplies the console's data. GetSettings returns nil before the node has
 // joined; the other functions are not called until then.
 type Config struct {
-	GetSettings  func() *clustermap.Settings
+	GetSettings func() *clustermap.Settings
+	// Sync and ConfirmKey are those of control.Agent.
+	Sync         func(context.Context) error
+	ConfirmKey   func(ctx context.Context, keyID string, timeout time.Duration) error
 	GetStatus    func(context.Context) (control.ClusterStatus, error)
 	ListRuns     func(context.Context, control.RunQuery) ([]control.RunStatus, error)
 	ListFailures func(context.Context, admin.FailureCursor) (admin.FailurePage, error)

@@ -5,12 +5,14 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 
 	"github.com/poolstore/poolstore/internal/audit"
 	"github.com/poolstore/poolstore/internal/auth"
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/control"
 )
 
 // maxLoginBytes is far above the longest key and secret.
@@ -78,12 +80,18 @@ func (c *console) serveLogin(writer http.ResponseWriter, request *http.Request) 
 	}
 	err := json.NewDecoder(http.MaxBytesReader(writer, request.Body, maxLoginBytes)).Decode(&login)
 	key, keyErr := auth.VerifySecret(c.GetSettings(), login.AccessKey, login.SecretKey, c.Now())
+	if err == nil && keyErr == nil {
+		keyErr = c.ConfirmKey(request.Context(), key.ID, control.KeyConfirmationTimeout)
+	}
 	result := "AccessDenied"
 	switch {
 	case err != nil:
 		http.Error(writer, "Invalid request: "+err.Error(), http.StatusBadRequest)
 	case c.GetSettings() == nil:
 		http.Error(writer, "This server has not joined a cluster yet.", http.StatusServiceUnavailable)
+	case errors.Is(keyErr, control.ErrUnavailable):
+		http.Error(writer, keyErr.Error(), http.StatusServiceUnavailable)
+		result = "Unavailable"
 	case keyErr != nil:
 		http.Error(writer, "The access key or the secret key is wrong, or the key has expired.", http.StatusUnauthorized)
 	case !isAdministrator(key):

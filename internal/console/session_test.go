@@ -25,8 +25,11 @@ func TestStateNeedsTheSessionOfAnAdministrator(t *testing.T) {
 		"scoped": {ID: "scoped", Secret: "secret", Permission: clustermap.PermissionAdmin, Buckets: []string{"videos"}},
 	}
 	settings := &clustermap.Settings{Keys: keys}
+	onSync := func() {}
 	handler := NewHandler(Config{
 		GetSettings: func() *clustermap.Settings { return settings },
+		Sync:        func(context.Context) error { onSync(); return nil },
+		ConfirmKey:  func(context.Context, string, time.Duration) error { return nil },
 		GetUsage:    func(context.Context, admin.UsageQuery) (admin.Usage, error) { return admin.Usage{}, nil },
 		EndSession: func(_ context.Context, _, id string) error {
 			settings.EndSession(id, now)
@@ -73,6 +76,7 @@ func TestStateNeedsTheSessionOfAnAdministrator(t *testing.T) {
 	now = now.Add(clustermap.SessionLifetime)
 	require.Equal(t, http.StatusUnauthorized, fetchState(login.Token), "expired")
 	require.Equal(t, http.StatusOK, sendLogin("admin", "secret"))
-	delete(keys, "admin")
+	onSync = func() { delete(keys, "admin") }
+	require.Equal(t, http.StatusUnauthorized, fetchState(login.Token), "revoked, while the node's keys were stale")
 	require.Equal(t, http.StatusUnauthorized, fetchState(login.Token), "revoked")
 }

@@ -88,8 +88,14 @@ func (c *console) serveState(writer http.ResponseWriter, request *http.Request) 
 	ctx, cancel := context.WithTimeout(request.Context(), stateTimeout)
 	defer cancel()
 	status, err := c.GetStatus(ctx)
+	if err == nil {
+		err = c.Sync(ctx)
+	}
 	if err != nil {
 		http.Error(writer, err.Error(), http.StatusServiceUnavailable)
+		return
+	}
+	if _, isValid := c.requireSession(writer, request); !isValid { // the node may have missed its end
 		return
 	}
 	current := describeStatus(status)

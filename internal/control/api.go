@@ -73,6 +73,7 @@ const (
 	KindImportStop        = controlstate.KindImportStop
 	KindImportFinish      = controlstate.KindImportFinish
 	KindImportAbort       = controlstate.KindImportAbort
+	KindForcedRecovery    = controlstate.KindForcedRecovery
 	KindScrubStart        = controlstate.KindScrubStart
 	ClusterActor          = controlstate.ClusterActor
 	OperationPending      = controlstate.OperationPending

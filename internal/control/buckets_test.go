@@ -1,6 +1,7 @@
 package control_test
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/http"
@@ -16,6 +17,11 @@ import (
 	"github.com/poolstore/poolstore/internal/node/nodetest"
 	"github.com/poolstore/poolstore/internal/rpc/rpctest"
 )
+
+// deleteBucket deletes the bucket that agent knows under name.
+func deleteBucket(t *testing.T, agent *control.Agent, name string) error {
+	return agent.DeleteBucket(t.Context(), name, cmp.Or(agent.GetSettings().Buckets[name], &clustermap.Bucket{}).ID)
+}
 
 func TestConcurrentBucketUpdatesAllApply(t *testing.T) {
 	nodetest.RunWithCluster(t, []int{5}, func(t *testing.T, c *nodetest.Cluster) {
@@ -35,7 +41,7 @@ func TestConcurrentBucketUpdatesAllApply(t *testing.T) {
 		}
 		require.ErrorIs(t, c.GetAgent().CreateBucket(t.Context(), clustermap.Bucket{Name: nodetest.BucketName}),
 			control.ErrBucketExists)
-		require.ErrorIs(t, c.GetAgent().DeleteBucket(t.Context(), "absent"), control.ErrNoSuchBucket)
+		require.ErrorIs(t, deleteBucket(t, c.GetAgent(), "absent"), control.ErrNoSuchBucket)
 	})
 }
 
@@ -46,7 +52,7 @@ func TestDeleteBucketAndARacingWriteNeverBothSucceed(t *testing.T) {
 		for round := range 20 {
 			name, deletion := fmt.Sprintf("race-%d", round), make(chan error)
 			require.NoError(t, c.GetAgent().CreateBucket(t.Context(), clustermap.Bucket{Name: name}))
-			go func() { deletion <- c.GetAgent().DeleteBucket(t.Context(), name) }()
+			go func() { deletion <- deleteBucket(t, c.GetAgent(), name) }()
 			time.Sleep(time.Duration(round) * 5 * time.Millisecond)
 			isWritten := c.GetGateway().SendS3Request(http.MethodPut, "/"+name+"/key", nil).Code == http.StatusOK
 			if err := <-deletion; isWritten {
@@ -68,7 +74,7 @@ func TestNewLeaderUnfreezesAnAbandonedBucket(t *testing.T) {
 		leader, deletion := c.GetLeader(), make(chan error, 1)
 		c.SetConditions(rpctest.Conditions{Delay: 5 * time.Millisecond})
 		changed, agent := c.GetAgent().Changed(), leader.GetAgent()
-		go func() { deletion <- agent.DeleteBucket(t.Context(), "empty") }()
+		go func() { deletion <- deleteBucket(t, agent, "empty") }()
 		<-changed
 		require.True(t, c.GetAgent().GetSettings().Buckets["empty"].Frozen)
 		c.CrashServers(leader)
@@ -91,7 +97,7 @@ func TestBucketsAreDeletedThroughoutADrain(t *testing.T) {
 				clients.Go(func() {
 					for ctx.Err() == nil && !t.Failed() {
 						assert.NoError(t, s.GetAgent().CreateBucket(t.Context(), clustermap.Bucket{Name: s.Name}))
-						assert.NoError(t, s.GetAgent().DeleteBucket(t.Context(), s.Name))
+						assert.NoError(t, deleteBucket(t, s.GetAgent(), s.Name))
 					}
 				})
 			}
@@ -112,7 +118,7 @@ func TestDeletesThatWaitForASetDelayNoOtherSetting(t *testing.T) {
 		defer clients.Wait()
 		for range 4 {
 			clients.Go(func() {
-				assert.ErrorIs(t, c.GetAgent().DeleteBucket(t.Context(), "empty"),
+				assert.ErrorIs(t, deleteBucket(t, c.GetAgent(), "empty"),
 					control.ErrUnavailable)
 			})
 		}

@@ -36,8 +36,8 @@ func (a *Agent) Execute(ctx context.Context, request controlstate.Request) (cont
 func (a *Agent) changeBucket(
 	ctx context.Context, kind controlstate.OperationKind, name string, bucket, expected *clustermap.Bucket,
 ) error {
-	request := controlstate.LeaderRequest{Request: controlstate.Request{ID: controlstate.NewOperationID(), Kind: kind, Name: name}, Bucket: bucket,
-		ExpectedBucket: expected}
+	request := controlstate.LeaderRequest{Request: controlstate.Request{ID: controlstate.NewOperationID(), Kind: kind,
+		Actor: getActor(ctx), Name: name}, Bucket: bucket, ExpectedBucket: expected}
 	_, err := callLeader[controlstate.Operation](ctx, a, methodExecute, request)
 	if errors.Is(err, ErrOutcomeUnknown) {
 		return fmt.Errorf("%w: %w", ErrUnavailable, err) // S3 clients retry both alike
@@ -46,7 +46,7 @@ func (a *Agent) changeBucket(
 }
 
 // CreateBucket creates a bucket, assigning its ID and creation time. Like every
-// bucket change, it returns after every set has applied it.
+// bucket change, it returns after every set has applied it, and acts for the key of WithActor.
 func (a *Agent) CreateBucket(ctx context.Context, bucket clustermap.Bucket) error {
 	return a.changeBucket(ctx, controlstate.KindBucketCreate, bucket.Name, &bucket, nil)
 }
@@ -84,9 +84,9 @@ func cloneBucket(bucket *clustermap.Bucket) (*clustermap.Bucket, error) {
 	return clone, decodeMessage(encoded, clone)
 }
 
-// DeleteBucket deletes a bucket if it is empty.
-func (a *Agent) DeleteBucket(ctx context.Context, name string) error {
-	return a.changeBucket(ctx, controlstate.KindBucketDelete, name, nil, nil)
+// DeleteBucket deletes the bucket with the given name and id if it is empty.
+func (a *Agent) DeleteBucket(ctx context.Context, name string, id clustermap.BucketID) error {
+	return a.changeBucket(ctx, controlstate.KindBucketDelete, name, nil, &clustermap.Bucket{ID: id})
 }
 
 // PlanRun returns what a start request would move, without changing anything.

@@ -43,6 +43,11 @@ func (a *Agent) ForceRecovery(ctx context.Context, set clustermap.SetID, actor s
 	if !a.hasJoined() {
 		return ErrNotJoined
 	}
+	// An override must work when no quorum can confirm its key. The newest view of any running node then decides.
+	a.recoverer.fetchNewestView(ctx)
+	if err := a.ConfirmKey(ctx, actor, probeTimeout); errors.Is(err, ErrKeyRevoked) {
+		return err
+	}
 	group, err := findRecoveryGroup(a.GetMap(), set)
 	if err != nil {
 		return err
@@ -56,11 +61,13 @@ func (a *Agent) ForceRecovery(ctx context.Context, set clustermap.SetID, actor s
 	}
 	if set == 0 {
 		a.recoverer.prepareControlRecovery(ctx)
-		group.members = a.GetMap().ControlVoters
 	} else if err := a.recoverer.checkReleases(ctx, group); err != nil {
 		return err
 	}
 	if err := group.checkRecoverable(a.recoverer.pollReplicas(ctx, group)); err != nil {
+		return err
+	}
+	if err := a.checkNotRevoked(actor); err != nil { // the checks above take seconds
 		return err
 	}
 	err = a.services.Replicas.ForceRecovery(ctx, replica.GroupID(set), clusterhealth.ListMemberNodes(group.members), fenced...)

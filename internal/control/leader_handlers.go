@@ -26,7 +26,15 @@ func (c *coordinator) handleExecute(ctx context.Context, request controlstate.Le
 		}
 		return outcome, c.runs.recordProgress(true)
 	}
-	return c.settings.executeSettingsChange(ctx, request, operation)
+	outcome, err := c.settings.executeSettingsChange(ctx, request, operation)
+	if err == nil && request.Kind == controlstate.KindKeyRevoke {
+		// A map change that the key began before its revocation must not be activated after this reply.
+		if !c.maps.mapLock.lockBefore(ctx) {
+			return controlstate.Operation{}, errInterrupted
+		}
+		c.maps.mapLock.unlock()
+	}
+	return outcome, err
 }
 
 // handleGetStatus polls the nodes, whose replies include the state of their replicas. It asks

@@ -15,12 +15,16 @@ import (
 // have applied. The coordinator then takes the map and the settings from the newest view
 // of any node, and derives the unfinished handoffs from the sets' own slot tables.
 
-// prepareControlRecovery gives the control voters the newest view of any reachable node.
-func (r *groupRecoverer) prepareControlRecovery(ctx context.Context) {
+// fetchNewestView adopts the newest view of any reachable node.
+func (r *groupRecoverer) fetchNewestView(ctx context.Context) {
 	mapConcurrently(r.agent.GetMap().ListMemberNodes(), func(node clustermap.Node) (struct{}, error) {
 		r.fetchViewFromNode(ctx, node)
 		return struct{}{}, nil
 	})
+}
+
+// prepareControlRecovery gives this node's view to the control voters, and makes their next leader restore it.
+func (r *groupRecoverer) prepareControlRecovery(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
 	defer cancel()
 	view := r.agent.view.Load()

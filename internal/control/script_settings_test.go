@@ -25,7 +25,7 @@ func (c *scriptedCluster) changeSettings() {
 	var err error
 	switch step := c.data.CmdArgs[0].Key; step {
 	case "freeze":
-		entry, err = policy.DecideFreeze(c.State, name)
+		entry, err = policy.DecideFreeze(c.State, controlstate.LeaderRequest{Request: controlstate.Request{Name: name}})
 	case "delete-empty", "keep-in-use":
 		entry = policy.DecideDeletion(c.State, name, step == "delete-empty", operation)
 	case "unfreeze":

@@ -78,7 +78,7 @@ func (c *settingsChanger) logSettingsChange(ctx context.Context, request control
 		return deletionErr
 	}
 	if request.Kind == controlstate.KindBucketDelete {
-		return c.deleteBucket(request.Name, operation)
+		return c.deleteBucket(request, operation)
 	}
 	entry, err := c.decider.DecideChange(c.getState(), request, scan, operation)
 	if err != nil {
@@ -101,8 +101,9 @@ func (c *settingsChanger) checkBucketUnused(name string) error {
 
 // deleteBucket freezes the bucket in every set, so that no write can follow the
 // emptiness check, and then deletes or unfreezes it. The caller holds settingsLock.
-func (c *settingsChanger) deleteBucket(name string, operation controlstate.Operation) error {
-	freeze, err := policy.DecideFreeze(c.getState(), name)
+func (c *settingsChanger) deleteBucket(request controlstate.LeaderRequest, operation controlstate.Operation) error {
+	name := request.Name
+	freeze, err := policy.DecideFreeze(c.getState(), request)
 	if err != nil {
 		return err
 	}

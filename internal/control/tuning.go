@@ -116,6 +116,12 @@ const (
 
 // Settings.
 const (
+	// KeyConfirmationTimeout covers an election, and is half of the default timeout of a Prometheus scrape.
+	KeyConfirmationTimeout = 5 * time.Second
+	// setSyncDelay is how long the control leader, or a set, may be silent before a key's confirmation asks a further set.
+	setSyncDelay = 100 * time.Millisecond
+	// setSyncSpread is the time within which that confirmation has asked every set of a large cluster.
+	setSyncSpread = time.Second
 	// emptinessTimeout bounds a scan for a bucket's or a tier's versions while its client waits.
 	emptinessTimeout = 20 * time.Second
 )

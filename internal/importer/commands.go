@@ -198,7 +198,8 @@ func (s *Service) claimBucket(
 	if err = s.checkEmpty(ctx, existing); err == nil {
 		return claimed, nil
 	}
-	return nil, errors.Join(err, agent.UpdateBucket(ctx, name, func(bucket *clustermap.Bucket) error {
+	// The claim is withdrawn even if the command's key was revoked meanwhile.
+	return nil, errors.Join(err, agent.UpdateBucket(control.WithActor(ctx, ""), name, func(bucket *clustermap.Bucket) error {
 		if isSamePass(bucket, claimed) {
 			bucket.Import = nil
 		}
@@ -230,7 +231,11 @@ func (s *Service) updateImport(
 	if err != nil {
 		return Status{}, err
 	}
-	return s.GetStatus(ctx, StatusQuery{Bucket: name})
+	status, err := s.GetStatus(ctx, StatusQuery{Bucket: name})
+	if errors.Is(err, control.ErrUnavailable) { // which would mean that nothing was changed
+		err = fmt.Errorf("%w: %s", control.ErrOutcomeUnknown, err.Error())
+	}
+	return status, err
 }
 
 func newNoImportError(bucket string) error {

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -68,6 +69,7 @@ func (n *Node) newManagementHandler() http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle(admin.PathPrefix, adminHandler)
 	mux.Handle(console.PathPrefix, console.NewHandler(console.Config{
+		Sync: n.agent.Sync, ConfirmKey: n.agent.ConfirmKey,
 		GetSettings: n.agent.GetSettings, GetStatus: n.agent.GetStatus, ListRuns: n.agent.ListRuns,
 		ListFailures: adminHandler.ListFailures, GetUsage: adminHandler.GetUsage, EndSession: n.agent.EndSession,
 		SampleLatency: sampler.TakeSample, AuditLog: n.auditLog, Now: n.config.Now,
@@ -87,7 +89,13 @@ func (n *Node) requirePermission(permission clustermap.Permission, handler http.
 		id, secret, hasCredential := request.BasicAuth()
 		settings := n.agent.GetSettings()
 		key, err := auth.VerifySecret(settings, id, secret, n.config.Now())
+		if err == nil {
+			err = n.agent.ConfirmKey(request.Context(), id, control.KeyConfirmationTimeout)
+		}
 		switch {
+		case errors.Is(err, control.ErrUnavailable) || errors.Is(err, control.ErrNotJoined):
+			http.Error(writer, err.Error(), http.StatusServiceUnavailable)
+			return
 		case err != nil:
 			writer.Header().Set("WWW-Authenticate", `Basic realm="poolstore"`)
 			http.Error(writer, "send an access key and its secret with HTTP basic authentication", http.StatusUnauthorized)

@@ -1,6 +1,7 @@
 package s3api
 
 import (
+	"context"
 	"maps"
 	"net/http"
 	"slices"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/poolstore/poolstore/internal/auth"
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/control"
 )
 
 func (h *Handler) listBuckets(r *request) error {
@@ -38,6 +40,11 @@ func (h *Handler) listBuckets(r *request) error {
 	}
 	result.Buckets.Bucket = buckets
 	return r.writeXML("ListAllMyBucketsResult", &result)
+}
+
+// newActorContext returns the context of a bucket change, with which the control leader checks the key again.
+func (r *request) newActorContext() context.Context {
+	return control.WithActor(r.Context(), r.identity.Key.ID)
 }
 
 func (h *Handler) createBucket(r *request) error {
@@ -80,7 +87,7 @@ func (h *Handler) createBucket(r *request) error {
 	if bucket.ObjectLock.Enabled {
 		bucket.Versioning = clustermap.VersioningEnabled
 	}
-	if err := h.cluster.CreateBucket(r.Context(), bucket); err != nil {
+	if err := h.cluster.CreateBucket(r.newActorContext(), bucket); err != nil {
 		return err
 	}
 	r.setHeader("Location", "/"+r.bucketName)
@@ -93,7 +100,7 @@ func (h *Handler) headBucket(r *request) error {
 }
 
 func (h *Handler) deleteBucket(r *request) error {
-	if err := h.cluster.DeleteBucket(r.Context(), r.bucketName); err != nil {
+	if err := h.cluster.DeleteBucket(r.newActorContext(), r.bucketName, r.bucket.ID); err != nil {
 		return err
 	}
 	return r.writeStatus(http.StatusNoContent)
@@ -108,7 +115,7 @@ func (h *Handler) getBucketLocation(r *request) error {
 
 // updateBucket changes the request's bucket and responds with status. update may run more than once.
 func (h *Handler) updateBucket(r *request, status int, update func(*clustermap.Bucket) error) error {
-	err := h.cluster.UpdateBucket(r.Context(), r.bucketName, func(bucket *clustermap.Bucket) error {
+	err := h.cluster.UpdateBucket(r.newActorContext(), r.bucketName, func(bucket *clustermap.Bucket) error {
 		if bucket.ID != r.bucket.ID { // the request's bucket was deleted, and its name was used again
 			return errNoSuchBucket
 		}

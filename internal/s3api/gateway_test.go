@@ -86,6 +86,14 @@ func (g *testGateway) Sync(context.Context) error {
 	return g.syncErr
 }
 
+// ConfirmKey stands for a set that has a quorum, whatever syncErr is.
+func (g *testGateway) ConfirmKey(_ context.Context, keyID string, _ time.Duration) error {
+	if g.committed.Load().Keys[keyID] == nil {
+		return auth.ErrUnknownAccessKey
+	}
+	return nil
+}
+
 // commitChange changes the settings as another node would: the gateway sees it after Sync.
 func (g *testGateway) commitChange(change func(*clustermap.Settings)) {
 	settings := *g.committed.Load()
@@ -110,7 +118,7 @@ func (g *testGateway) UpdateBucket(ctx context.Context, name string, update func
 	return g.CreateBucket(ctx, bucket)
 }
 
-func (g *testGateway) DeleteBucket(_ context.Context, name string) error {
+func (g *testGateway) DeleteBucket(_ context.Context, name string, _ clustermap.BucketID) error {
 	g.commitChange(func(settings *clustermap.Settings) { delete(settings.Buckets, name) })
 	return nil
 }

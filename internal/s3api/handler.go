@@ -32,9 +32,11 @@ type Cluster interface {
 	GetSettings() *clustermap.Settings
 	// Sync returns when GetSettings includes every change acknowledged before the call.
 	Sync(ctx context.Context) error
+	// ConfirmKey fails if keyID was revoked before the call, or if no quorum can tell within timeout.
+	ConfirmKey(ctx context.Context, keyID string, timeout time.Duration) error
 	CreateBucket(ctx context.Context, bucket clustermap.Bucket) error
 	UpdateBucket(ctx context.Context, name string, update func(*clustermap.Bucket) error) error
-	DeleteBucket(ctx context.Context, name string) error
+	DeleteBucket(ctx context.Context, name string, id clustermap.BucketID) error
 }
 
 // Config configures a Handler. Only Cluster and Objects are required.
@@ -205,10 +207,14 @@ func (h *Handler) retryUnknownKey(r *request, authenticate func() error) error {
 // authorizeRequest checks the authenticated key's permission and resolves the bucket.
 func (h *Handler) authorizeRequest(r *request) (err error) {
 	if r.route.consistency != checkedBySets {
-		if r.route.consistency == currentIfAvailable {
-			// The cached settings answer while the control group is down.
-			_ = h.syncSettings(r, optionalSyncTimeout)
-		} else if err := h.syncSettings(r, syncTimeout); err != nil {
+		if r.route.consistency == current {
+			err = h.syncSettings(r, syncTimeout)
+		} else if h.syncSettings(r, optionalSyncTimeout) != nil {
+			// While the control group is down, any set can confirm the key and the buckets.
+			err = h.cluster.ConfirmKey(r.Context(), r.identity.Key.ID, syncTimeout)
+			r.settings = h.cluster.GetSettings()
+		}
+		if err != nil {
 			return err
 		}
 		if r.settings.Keys[r.identity.Key.ID] == nil {

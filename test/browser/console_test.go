@@ -167,6 +167,8 @@ func openLargeConsole(t *testing.T, isLeaderLost *atomic.Bool, buckets ...admin.
 	b := startBrowser(t)
 	settings := &clustermap.Settings{Keys: map[string]*clustermap.AccessKey{"admin": {ID: "admin", Secret: "secret", Permission: clustermap.PermissionAdmin}}}
 	server := httptest.NewTLSServer(console.NewHandler(console.Config{
+		Sync:        func(context.Context) error { return nil },
+		ConfirmKey:  func(context.Context, string, time.Duration) error { return nil },
 		GetSettings: func() *clustermap.Settings { return settings },
 		GetStatus: func(context.Context) (control.ClusterStatus, error) {
 			if isLeaderLost.Load() {

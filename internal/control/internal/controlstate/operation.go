@@ -108,7 +108,7 @@ type Request struct {
 type LeaderRequest struct {
 	Request
 	Bucket         *clustermap.Bucket `json:",omitempty"`
-	ExpectedBucket *clustermap.Bucket `json:",omitempty"` // an update applies only to this value
+	ExpectedBucket *clustermap.Bucket `json:",omitempty"` // an update applies only to this value, a deletion to its ID
 }
 
 // OperationState is the outcome of a command.

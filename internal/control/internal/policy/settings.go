@@ -6,6 +6,7 @@ import (
 	"reflect"
 	"time"
 
+	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/control/internal/controlstate"
 	"github.com/poolstore/poolstore/internal/rpc"
@@ -45,7 +46,7 @@ func (d *SettingsDecider) DecideChange(
 	s *controlstate.State, request controlstate.LeaderRequest, scan TierScan, operation controlstate.Operation,
 ) (controlstate.Command, error) {
 	next := s.Settings.Derive()
-	err := next.CheckNotRevoked(request.Actor)
+	err := checkActor(next, request.Request)
 	if err == nil {
 		err = d.modifySettings(s, next, request, scan, &operation)
 	}
@@ -59,6 +60,15 @@ func (d *SettingsDecider) DecideChange(
 		return controlstate.Command{}, err
 	}
 	return controlstate.Command{Operation: operation.Refuse(err)}, nil
+}
+
+// checkActor refuses the request of a revoked key, which the gateway may have authorized earlier or with stale keys.
+func checkActor(settings *clustermap.Settings, request controlstate.Request) error {
+	err := settings.CheckNotRevoked(request.Actor)
+	if err != nil && request.Kind.IsBucketChange() {
+		return fmt.Errorf("%w: %s", catalog.ErrAccessKeyRevoked, request.Actor)
+	}
+	return err
 }
 
 func checkSettingsSize(settings *clustermap.Settings) error {
@@ -155,12 +165,17 @@ func (d *SettingsDecider) recordTierRules(settings *clustermap.Settings, bucket 
 }
 
 // DecideFreeze returns the entry that stops all writes to a bucket, so that none can follow its emptiness check.
-func DecideFreeze(s *controlstate.State, name string) (controlstate.Command, error) {
-	if s.Settings.Buckets[name] == nil {
+func DecideFreeze(s *controlstate.State, request controlstate.LeaderRequest) (controlstate.Command, error) {
+	if err := checkActor(s.Settings, request.Request); err != nil {
+		return controlstate.Command{}, err
+	}
+	// A gateway of the previous release names no ID.
+	if bucket, expected := s.Settings.Buckets[request.Name], request.ExpectedBucket; bucket == nil ||
+		expected != nil && expected.ID != bucket.ID {
 		return controlstate.Command{}, ErrNoSuchBucket
 	}
 	next := s.Settings.Derive()
-	next.SetBucketFrozen(name, true)
+	next.SetBucketFrozen(request.Name, true)
 	return controlstate.Command{Settings: next}, nil
 }
 

@@ -1,0 +1,121 @@
+package control
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/clustermap"
+)
+
+// ErrKeyRevoked means that the access key of a request was revoked. The sets return the same error.
+var ErrKeyRevoked = catalog.ErrAccessKeyRevoked
+
+type actorContextKey struct{}
+
+// WithActor returns a context whose bucket changes the leader refuses once the access key keyID is revoked.
+// An empty keyID denotes the cluster itself.
+func WithActor(ctx context.Context, keyID string) context.Context {
+	return context.WithValue(ctx, actorContextKey{}, keyID)
+}
+
+func getActor(ctx context.Context) string {
+	keyID, _ := ctx.Value(actorContextKey{}).(string)
+	return keyID
+}
+
+// ConfirmKey returns ErrKeyRevoked if a revocation of keyID has returned before the call. That happens only after
+// every set has applied it, so one set with a quorum can stand in for the control leader. If neither
+// answers within timeout, the error is ErrUnavailable.
+func (a *Agent) ConfirmKey(ctx context.Context, keyID string, timeout time.Duration) error {
+	if !a.hasJoined() {
+		return ErrNotJoined
+	}
+	err := a.syncWithAnyQuorum(ctx, timeout)
+	return cmp.Or(a.checkNotRevoked(keyID), err)
+}
+
+// checkNotRevoked decides by the node's own settings.
+func (a *Agent) checkNotRevoked(keyID string) error {
+	if a.GetSettings().CheckNotRevoked(keyID) != nil {
+		return fmt.Errorf("%w: %s", ErrKeyRevoked, keyID)
+	}
+	return nil
+}
+
+// syncWithAnyQuorum returns once the node's settings include every change that all sets had applied before the call.
+func (a *Agent) syncWithAnyQuorum(ctx context.Context, timeout time.Duration) error {
+	ctx, cancelTimeout := context.WithTimeout(ctx, timeout)
+	defer cancelTimeout()
+	ctx, cancel := context.WithCancelCause(ctx)
+	errSynced := errors.New("synced")
+	var calls sync.WaitGroup
+	leaderErr := fmt.Errorf("%w: no leader answers", ErrUnavailable)
+	calls.Go(func() {
+		for isActive := true; isActive; isActive = waitForSignal(ctx, nil, probeRetryInterval) {
+			if err := a.Sync(ctx); err == nil {
+				cancel(errSynced)
+			} else if ctx.Err() == nil {
+				leaderErr = err
+			}
+		}
+	})
+	if waitForSignal(ctx, nil, setSyncDelay) {
+		sets := a.view.Load().listCurrentSets()
+		for _, index := range rand.Perm(len(sets)) {
+			calls.Go(func() {
+				for isActive := true; isActive; isActive = waitForSignal(ctx, nil, setRetryInterval) {
+					if a.syncWithSet(ctx, sets[index]) {
+						cancel(errSynced)
+					}
+				}
+			})
+			if !waitForSignal(ctx, nil, min(setSyncDelay, setSyncSpread/time.Duration(len(sets)))) {
+				break
+			}
+		}
+	}
+	calls.Wait()
+	if cancel(nil); errors.Is(context.Cause(ctx), errSynced) {
+		return nil
+	}
+	return fmt.Errorf("%w; no set answers either, so node %s cannot tell whether the access key was revoked",
+		leaderErr, a.config.Name)
+}
+
+// listCurrentSets returns the sets that still receive every change of the settings, however old the view is.
+// A retired set does not, but a pool begins to drain only with a map that every node has stored.
+func (v *viewState) listCurrentSets() []clustermap.SetID {
+	return slices.DeleteFunc(v.active.value.ListLiveSets(), func(set clustermap.SetID) bool {
+		return slices.ContainsFunc([]*clustermap.Map{v.active.value, v.pending.value}, func(m *clustermap.Map) bool {
+			return m != nil && m.GetSetPool(set) != nil && m.GetSetPool(set).State == clustermap.PoolDraining
+		})
+	})
+}
+
+// syncWithSet reports whether the node's settings have reached those of set. It takes newer ones from the set's members.
+func (a *Agent) syncWithSet(ctx context.Context, id clustermap.SetID) bool {
+	summary, err := a.services.Catalog.GetSummary(ctx, id)
+	if err != nil {
+		return false
+	}
+	m := a.GetMap()
+	nodes := []clustermap.NodeID{summary.Leader}
+	if set := m.GetSet(id); set != nil {
+		for _, member := range set.Members {
+			nodes = append(nodes, member.Node)
+		}
+	}
+	for _, nodeID := range nodes {
+		if node := m.GetNode(nodeID); node != nil && ctx.Err() == nil && a.GetSettings().Revision < summary.SettingsRevision {
+			a.recoverer.fetchViewFromNode(ctx, *node)
+		}
+	}
+	return a.GetSettings().Revision >= summary.SettingsRevision
+}

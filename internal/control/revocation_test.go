@@ -1,0 +1,227 @@
+package control_test
+
+import (
+	"errors"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/poolstore/poolstore/internal/admin"
+	"github.com/poolstore/poolstore/internal/auth"
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/console"
+	"github.com/poolstore/poolstore/internal/control"
+	"github.com/poolstore/poolstore/internal/knownissue"
+	"github.com/poolstore/poolstore/internal/node"
+	"github.com/poolstore/poolstore/internal/node/nodetest"
+)
+
+const (
+	adminRoutePrefix  = admin.PathPrefix + "v1/"
+	suspendVersioning = "<VersioningConfiguration><Status>Suspended</Status></VersioningConfiguration>"
+)
+
+// delayedBody calls onRead before it returns its first byte.
+type delayedBody struct {
+	io.Reader
+	onRead func()
+}
+
+func (b *delayedBody) Read(buffer []byte) (int, error) {
+	if onRead := b.onRead; onRead != nil {
+		b.onRead = nil
+		onRead()
+	}
+	return b.Reader.Read(buffer)
+}
+
+// sendAsKey signs a request with a key of newKeyRequest. onRead, unless nil, runs between its headers and its body.
+func sendAsKey(s *nodetest.Server, keyID, method, target, body string, onRead func()) *httptest.ResponseRecorder {
+	request, recorder := httptest.NewRequest(method, target, strings.NewReader(body)), httptest.NewRecorder()
+	request.Header.Set("Content-Length", strconv.Itoa(len(body)))
+	request.Body = io.NopCloser(&delayedBody{strings.NewReader(body), onRead})
+	auth.NewSigner(keyID, "new-secret", "us-east-1").Sign(request, auth.HashPayload([]byte(body)), time.Now())
+	s.ServeHTTP(recorder, request)
+	return recorder
+}
+
+func revokeKey(t *testing.T, s *nodetest.Server, keyID string) {
+	operation, err := s.GetAgent().Execute(t.Context(),
+		control.Request{ID: control.NewOperationID(), Kind: control.KindKeyRevoke, Name: keyID})
+	require.NoError(t, err)
+	require.Equal(t, control.OperationApplied, operation.State)
+}
+
+// readWithKey returns the status of each kind of read that a node answers from its own state.
+func readWithKey(s *nodetest.Server, keyID string) map[string]int {
+	statuses := map[string]int{}
+	for _, line := range []string{"GET /", "HEAD /archive", "GET /archive?location", "POST " + adminRoutePrefix + "keys",
+		"POST " + adminRoutePrefix + "tiers", "POST " + adminRoutePrefix + "scrub"} {
+		method, target, _ := strings.Cut(line, " ")
+		statuses[line] = sendAsKey(s, keyID, method, target, "", nil).Code
+	}
+	for _, request := range []*http.Request{
+		httptest.NewRequest(http.MethodGet, node.MetricsPath, nil), httptest.NewRequest(http.MethodGet, node.ProfilePath, nil),
+		httptest.NewRequest(http.MethodPost, console.PathPrefix+"api/session",
+			strings.NewReader(`{"access_key": "`+keyID+`", "secret_key": "new-secret"}`)),
+	} {
+		recorder := httptest.NewRecorder()
+		request.SetBasicAuth(keyID, "new-secret")
+		s.ServeHTTP(recorder, request)
+		statuses[request.URL.Path] = recorder.Code
+	}
+	return statuses
+}
+
+func isolateServer(c *nodetest.Cluster, s *nodetest.Server) {
+	c.Partition([]string{s.Address}, slices.DeleteFunc(nodetest.ListAddresses(c.Servers),
+		func(address string) bool { return address == s.Address }))
+}
+
+func TestRequestWhoseBodyFollowsTheRevocationChangesNothing(t *testing.T) {
+	nodetest.RunWithCluster(t, []int{3}, func(t *testing.T, c *nodetest.Cluster) {
+		require.NoError(t, c.GetAgent().CreateBucket(t.Context(), clustermap.Bucket{Name: "imported",
+			Import: &clustermap.Import{State: clustermap.ImportStopped}}))
+		buckets := c.GetAgent().GetSettings().Buckets
+		for index, request := range [][3]string{
+			{"PUT", "/archive?versioning", suspendVersioning},
+			{"PUT", "/created", "<CreateBucketConfiguration/>"},
+			{"POST", adminRoutePrefix + "import-end", `{"operation_id":"a","command":"import abort","bucket":"imported"}`},
+			{"POST", adminRoutePrefix + "execute", `{"operation_id":"b","command":"cluster release-extents","name":"1"}`},
+			{"POST", adminRoutePrefix + "recover", `{"set":1}`},
+			{"POST", adminRoutePrefix + "keys", `{}`},
+		} {
+			keyID := "key-" + strconv.Itoa(index)
+			c.RequireApplied(newKeyRequest(keyID))
+			response := sendAsKey(c.GetGateway(), keyID, request[0], request[1], request[2], func() { revokeKey(t, c.GetLeader(), keyID) })
+			assert.Equal(t, http.StatusForbidden, response.Code, "%s: %s", request[1], response.Body)
+		}
+		require.Equal(t, buckets, c.GetAgent().GetSettings().Buckets)
+	})
+}
+
+func TestBucketChangeDoesNotReachARecreatedBucket(t *testing.T) {
+	nodetest.RunWithCluster(t, []int{3}, func(t *testing.T, c *nodetest.Cluster) {
+		c.RequireApplied(newKeyRequest("second"))
+		gateway := c.GetGateway()
+		require.Equal(t, http.StatusOK, gateway.SendS3Request("PUT", "/reused", nil).Code)
+		response := sendAsKey(gateway, "second", "PUT", "/reused?versioning", suspendVersioning, func() {
+			require.Equal(t, http.StatusNoContent, gateway.SendS3Request("DELETE", "/reused", nil).Code)
+			require.Equal(t, http.StatusOK, gateway.SendS3Request("PUT", "/reused", nil).Code)
+		})
+		require.Equal(t, http.StatusNotFound, response.Code)
+		require.Zero(t, gateway.GetAgent().GetSettings().Buckets["reused"].Versioning)
+
+		id := gateway.GetAgent().GetSettings().Buckets["reused"].ID
+		require.ErrorIs(t, gateway.GetAgent().DeleteBucket(t.Context(), "reused", id-1), control.ErrNoSuchBucket)
+		revokeKey(t, c.GetLeader(), "second")
+		require.ErrorIs(t, gateway.GetAgent().DeleteBucket(control.WithActor(t.Context(), "second"), "reused", id),
+			control.ErrKeyRevoked)
+	})
+}
+
+func TestRevocationReturnsAfterTheKeysPendingMapChange(t *testing.T) {
+	nodetest.RunWithCluster(t, []int{5, 3}, func(t *testing.T, c *nodetest.Cluster) {
+		c.RequireApplied(newKeyRequest("second"))
+		leader, slow := c.GetLeader(), c.Servers[7]
+		c.Pause(slow.Address)
+		outcome := make(chan control.Operation, 1)
+		go func() {
+			operation, _ := leader.GetAgent().Execute(t.Context(),
+				control.Request{ID: "start", Kind: control.KindRebalanceStart, Actor: "second"})
+			outcome <- operation
+		}()
+		findStart := func() []control.Operation {
+			operations, err := leader.GetAgent().ListOperations(t.Context(), "start")
+			require.NoError(t, err)
+			return operations
+		}
+		c.WaitUntil("the start is logged", func() bool { return len(findStart()) > 0 })
+		revokeKey(t, leader, "second")
+		assert.NotEqual(t, control.OperationPending, findStart()[0].State)
+		c.Resume(slow.Address)
+		<-outcome
+	})
+}
+
+func TestIsolatedNodeRefusesARevokedKey(t *testing.T) {
+	nodetest.RunWithCluster(t, []int{5, 3}, func(t *testing.T, c *nodetest.Cluster) {
+		c.RequireApplied(newKeyRequest("second"))
+		leader, stale := c.GetLeader(), c.Servers[7]
+		isolateServer(c, stale)
+		revokeKey(t, leader, "second")
+		for request, status := range readWithKey(stale, "second") {
+			assert.Equal(t, http.StatusServiceUnavailable, status, request)
+		}
+		for _, line := range []string{"GET /archive?max-keys=0", "GET /archive?versions&max-keys=0", "GET /archive?list-type=2&max-keys=0",
+			"GET /archive?uploads&max-uploads=0", "GET /archive/key-0?acl", "GET /archive/key-0?tagging", "HEAD /archive/key-0"} {
+			method, target, _ := strings.Cut(line, " ")
+			assert.Equal(t, http.StatusServiceUnavailable, sendAsKey(stale, "second", method, target, "", nil).Code, line)
+		}
+	})
+}
+
+func TestSetsConfirmKeysWithoutAControlQuorum(t *testing.T) {
+	nodetest.RunWithCluster(t, []int{5, 3}, func(t *testing.T, c *nodetest.Cluster) {
+		c.RequireApplied(newKeyRequest("revoked"))
+		c.RequireApplied(newKeyRequest("valid"))
+		leader, stale := c.GetLeader(), c.Servers[7]
+		isolateServer(c, stale)
+		revokeKey(t, leader, "revoked")
+		c.CrashServers(c.Servers[:5]...)
+		c.Heal()
+		time.Sleep(10 * time.Second)
+		require.NotNil(t, stale.GetAgent().GetSettings().Keys["revoked"])
+		require.Equal(t, http.StatusForbidden, sendAsKey(stale, "revoked", "GET", "/", "", nil).Code)
+		for request, status := range readWithKey(stale, "revoked") {
+			// S3 asks the control group about a key that the node does not hold, which might be new.
+			assert.Contains(t, []int{http.StatusUnauthorized, http.StatusForbidden, http.StatusServiceUnavailable}, status, request)
+		}
+		for request, status := range readWithKey(stale, "valid") {
+			assert.Equal(t, http.StatusOK, status, request)
+		}
+	})
+}
+
+func TestRecoveryRefusesAKeyWhoseRevocationAnyRunningNodeKnows(t *testing.T) {
+	nodetest.RunWithCluster(t, []int{5, 3}, func(t *testing.T, c *nodetest.Cluster) {
+		c.RequireApplied(newKeyRequest("second"))
+		leader, stale := c.GetLeader(), c.Servers[7]
+		isolateServer(c, stale)
+		revokeKey(t, leader, "second")
+		c.CrashServers(c.Servers[1:7]...)
+		c.Heal()
+		time.Sleep(10 * time.Second)
+		const body = `{"set":0,"fence":["node-2","node-3","node-4","node-5","node-6","node-7"]}`
+		response := sendAsKey(stale, "second", "POST", adminRoutePrefix+"recover", body, nil)
+		require.Equal(t, http.StatusForbidden, response.Code, response.Body)
+		response = stale.SendS3Request("POST", adminRoutePrefix+"recover", []byte(body))
+		require.Equal(t, http.StatusOK, response.Code, response.Body)
+	})
+}
+
+func TestRecoveryRefusesAKeyThatOnlyFencedNodesKnowToBeRevoked(t *testing.T) {
+	nodetest.RunWithCluster(t, []int{3}, func(t *testing.T, c *nodetest.Cluster) {
+		c.RequireApplied(newKeyRequest("second"))
+		leader := c.GetLeader()
+		others := slices.DeleteFunc(slices.Clone(c.Servers), func(s *nodetest.Server) bool { return s == leader })
+		isolateServer(c, others[0])
+		time.Sleep(10 * time.Second)
+		revokeKey(t, leader, "second")
+		c.CrashServers(leader, others[1])
+		var violation error
+		if sendAsKey(others[0], "second", "POST", adminRoutePrefix+"recover",
+			`{"set":0,"fence":["`+leader.Name+`","`+others[1].Name+`"]}`, nil).Code == http.StatusOK {
+			violation = errors.New("a revoked key has overridden the control group")
+		}
+		knownissue.ExpectFailure(t, "bug-revoked-key-on-stale-node.md", violation)
+	})
+}
