@@ -218,5 +218,15 @@ func (m *Maintainer) RequestClose(first, last record.ExtentID) {
 	m.set.requestClose(rpc.ClassInteractive, first, last)
 }
 
+// RequestCloseAtAllNodes is RequestClose for a caller that waits for every extent. A gateway outside the set
+// has an extent too if the members have failed to pack one of its bodies.
+func (m *Maintainer) RequestCloseAtAllNodes(first, last record.ExtentID) {
+	for _, node := range m.set.client.config.View.GetMap().Nodes {
+		if !node.Evicted {
+			m.set.requestCloseAtNode(node.ID, rpc.ClassInteractive, first, last)
+		}
+	}
+}
+
 // GetAvoidedLeaders returns the members whose nodes should transfer no bodies, because they lead a set.
 func (m *Maintainer) GetAvoidedLeaders() MemberSet { return m.set.getAvoidedLeaders() }

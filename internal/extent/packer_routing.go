@@ -219,12 +219,12 @@ func (p *Packer) AbandonAtMembers(id clustermap.SetID, location record.Location)
 func (s *setClient) requestClose(class rpc.Class, first, last record.ExtentID) {
 	for _, member := range s.listMembers() {
 		if node := s.getNode(member); node != 0 {
-			s.client.config.Transport.Send(
-				node,
-				class,
-				protocol.MethodRequestClose,
-				protocol.EncodeIntegers(int64(s.id), int64(first), int64(last)),
-			)
+			s.requestCloseAtNode(node, class, first, last)
 		}
 	}
+}
+
+func (s *setClient) requestCloseAtNode(node clustermap.NodeID, class rpc.Class, first, last record.ExtentID) {
+	request := protocol.EncodeIntegers(int64(s.id), int64(first), int64(last))
+	s.client.config.Transport.Send(node, class, protocol.MethodRequestClose, request)
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/codec"
@@ -405,6 +406,15 @@ func (w *Writer) awaitChunk() error {
 	return nil
 }
 
+// closeEmptySegment closes the extent of an ended segment if it has no synced byte. While an upload's extent is open,
+// a drive that lacks its shard counts as incomplete.
+func (w *Writer) closeEmptySegment(segment *writerSegment) {
+	if segment.synced == 0 {
+		w.segments = slices.DeleteFunc(w.segments, func(other *writerSegment) bool { return other == segment })
+		segment.extent.set.closeExtent(segment.extent, 0, 0)
+	}
+}
+
 // failOver ends the current segment at its synced length, the last point at which
 // it had full parity, and writes everything after that point to a new extent.
 func (w *Writer) failOver(failed *writerChunk, cause error) error {
@@ -418,6 +428,7 @@ func (w *Writer) failOver(failed *writerChunk, cause error) error {
 	segment, filling := w.current, w.filling
 	w.current, w.filling = nil, nil
 	w.sizeHint -= segment.synced
+	defer w.closeEmptySegment(segment)
 	defer w.releaseChunk(filling)
 	if segment.flags&protocol.WriteQueued != 0 && failed.start > segment.synced {
 		segment.extent.awaitQueuedWrites(w.ctx)

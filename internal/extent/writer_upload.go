@@ -39,6 +39,7 @@ func (w *Writer) ClaimSpace() error {
 			w.failovers = 0
 			break
 		}
+		w.closeEmptySegment(w.current)
 		w.current, w.failovers = nil, w.failovers+1
 		if w.failovers > maxFailovers || !extent.set.canFailOver(err) {
 			w.err = err

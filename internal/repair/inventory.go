@@ -300,7 +300,39 @@ func (i *inventory) findIncompleteMembers(descriptor extent.Descriptor, listing 
 		return extent.FindIncompleteMembers(descriptor, listing.shards)
 	}
 	// A drive may have lost the stripes or the tail of an extent that was open when it restarted.
-	return i.restarted & i.listRestartedSince(descriptor.ID)
+	restarted := i.restarted & i.listRestartedSince(descriptor.ID)
+	if isUncommittedUpload(descriptor) {
+		return restarted & listing.findLaggingMembers(descriptor)
+	}
+	return restarted
+}
+
+// isUncommittedUpload reports whether an extent may hold the beginning of a client's body. Closing it would fail that
+// upload, so a drive that lacks its shard stays incomplete until the upload ends. Other writers repeat their bytes.
+func isUncommittedUpload(descriptor extent.Descriptor) bool {
+	return !descriptor.Closed && descriptor.LiveBytes == 0 && descriptor.Layout.Slots.Len() == 1
+}
+
+// findLaggingMembers returns the members that may lack bytes which the writer of an open extent counts as durable.
+// Every member has synced those, so among any m+1 members one still has them.
+func (l pageListing) findLaggingMembers(descriptor extent.Descriptor) (lagging extent.MemberSet) {
+	const absent = -1 // Below the empty prefix, which a file has if a power loss has discarded its slot.
+	lengths, longest := map[int]int64{}, int64(absent)
+	for _, member := range descriptor.Layout.Members {
+		if shards := l.shards[member]; shards != nil {
+			length, exists := shards[descriptor.ID]
+			if !exists {
+				length = absent
+			}
+			lengths[int(member)], longest = length, max(longest, length)
+		}
+	}
+	for member, length := range lengths {
+		if length < longest || len(lengths) <= descriptor.Layout.ParityShards {
+			lagging.Add(member)
+		}
+	}
+	return lagging
 }
 
 // listRestartedSince returns the members whose drives have started after the extent was opened.

@@ -51,9 +51,9 @@ type repairState struct {
 	isUnrecoverable bool
 	// isRestagingRefused is from the last attempt, as in extent.RepairResult.
 	isRestagingRefused bool
-	// isUnreferenced extents are not repaired, but stay queued because a record may still be committed.
+	// isUnreferenced extents count as damaged until they are dropped, because a record may still be committed.
 	isUnreferenced bool
-	// forcedCloseTime, if not 0, is when an open extent is closed without its writer.
+	// forcedCloseTime, if not 0, is when an open extent is closed without its writer, or an unreferenced one is repaired.
 	forcedCloseTime       time.Duration
 	retryTime, retryDelay time.Duration
 }
@@ -281,13 +281,13 @@ type queueSummary struct {
 	// restored, and one lost stripe must not block the replacement of drives for good.
 	incomplete extent.MemberSet
 	// unreferenced has the entries that the other fields do not count.
-	unreferenced map[record.ExtentID]extent.MemberSet
+	unreferenced map[record.ExtentID]repairState
 }
 
 func (s *queueSummary) addExtents(state repairState, ids *roaring64.Bitmap) {
 	if state.isUnreferenced {
 		for id := range roaring64.Values(ids) {
-			s.unreferenced[record.ExtentID(id)] = state.members
+			s.unreferenced[record.ExtentID(id)] = state
 		}
 		return
 	}
@@ -314,7 +314,7 @@ func appendFirstIDs(dst []record.ExtentID, ids *roaring64.Bitmap) []record.Exten
 func (q *repairQueue) summarize() queueSummary {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	summary := queueSummary{unreferenced: map[record.ExtentID]extent.MemberSet{}}
+	summary := queueSummary{unreferenced: map[record.ExtentID]repairState{}}
 	for state, ids := range q.waiting {
 		summary.addExtents(state, ids)
 	}

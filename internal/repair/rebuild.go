@@ -24,7 +24,7 @@ const (
 	maxBatchExtents    = 256
 	// postponementDelay is also how often an empty queue is polled.
 	postponementDelay = 500 * time.Millisecond
-	// forcedCloseDelay is how long a writer has to close a referenced extent on request. A Packer needs up to 2 s.
+	// forcedCloseDelay is how long a writer has to close an extent on request. A Packer needs up to 2 s.
 	forcedCloseDelay = 4 * time.Second
 	// maxFailedBatchDelay keeps a drive that refuses every shard from costing the others all their time.
 	maxFailedBatchDelay = 5 * time.Second
@@ -94,10 +94,14 @@ func (w *setWorker) addToBatch(ctx context.Context, batch *repairBatch, attempt 
 	descriptor, exists, err := findExtent(w.set, attempt.id)
 	attempt.isUnreferenced = exists && descriptor.LiveBytes == 0
 	switch {
-	case attempt.isUnreferenced:
+	case !exists:
+	case isUncommittedUpload(descriptor):
+		w.drives.RequestClose(attempt.id, attempt.id) // Only a Packer obeys.
 		err = errPostponed
-	case exists && !descriptor.Closed:
+	case !descriptor.Closed:
 		descriptor, err = w.closeExtent(ctx, &attempt)
+	case attempt.isUnreferenced && !w.hasWaitedForClose(&attempt):
+		err = errPostponed // It is dropped meanwhile, unless it gets a record or is still being read.
 	}
 	if err != nil || !exists {
 		w.queue.finishRepair(attempt, err)
@@ -112,14 +116,19 @@ func (w *setWorker) addToBatch(ctx context.Context, batch *repairBatch, attempt 
 
 // closeExtent asks an extent's writer to close it, and does so itself after forcedCloseDelay.
 func (w *setWorker) closeExtent(ctx context.Context, attempt *repairAttempt) (extent.Descriptor, error) {
-	if attempt.forcedCloseTime == 0 {
-		attempt.forcedCloseTime = w.queue.getTimeAfter(forcedCloseDelay)
-	}
 	w.drives.RequestClose(attempt.id, attempt.id)
-	if w.queue.getNow() < attempt.forcedCloseTime {
+	if !w.hasWaitedForClose(attempt) {
 		return extent.Descriptor{}, errPostponed
 	}
 	return w.service.config.Catalog.CloseExtent(ctx, w.set.ID(), attempt.id, extent.CloseAtReferencedLength)
+}
+
+// hasWaitedForClose reports whether forcedCloseDelay has passed since its first call for attempt.
+func (w *setWorker) hasWaitedForClose(attempt *repairAttempt) bool {
+	if attempt.forcedCloseTime == 0 {
+		attempt.forcedCloseTime = w.queue.getTimeAfter(forcedCloseDelay)
+	}
+	return w.queue.getNow() >= attempt.forcedCloseTime
 }
 
 // runBatch repairs a batch on one of the online members' nodes, and returns each extent's error.
@@ -146,7 +155,7 @@ func (w *setWorker) runBatch(ctx context.Context, batch repairBatch, nodeIndex i
 		}
 		if _, exists, err := findExtent(w.set, attempt.id); err == nil && !exists {
 			dropped, errs[index] = append(dropped, attempt.id), nil
-		} else if errors.Is(errs[index], extent.ErrUnrecoverable) {
+		} else if errors.Is(errs[index], extent.ErrUnrecoverable) && !attempt.isUnreferenced {
 			w.logger.Error("extent has lost more shards than parity can restore", "extent", attempt.id, "error", errs[index])
 		}
 		if errs[index] == nil && attempt.hasTail && batch.tasks[index].KeepsExcess {

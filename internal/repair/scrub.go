@@ -149,7 +149,7 @@ func (s *scrubber) scrubNextExtent(ctx context.Context) error {
 		s.worker.logger.Info("scrub finished", "extents", progress.CheckedExtents, "corrupt_shards", progress.CorruptShards)
 	case !page[0].Closed && page[0].LiveBytes > 0:
 		// Only a closed extent has a known size on each drive. Its Packer is asked to close it now.
-		s.worker.drives.RequestClose(page[0].ID, progress.LastExtent)
+		s.worker.drives.RequestCloseAtAllNodes(page[0].ID, progress.LastExtent)
 		return wait.Sleep(ctx, pollInterval/4)
 	default:
 		if err := s.scrubExtent(ctx, page[0], &progress.ScrubStatus); err != nil {

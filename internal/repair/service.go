@@ -117,11 +117,11 @@ func (s *Service) StartScrub(ctx context.Context, set clustermap.SetID) error {
 	return err
 }
 
-// CloseSharedExtents asks the members of a set to write their staged bytes as stripes now. It does not wait for that.
+// CloseSharedExtents asks the Packers to write the staged bytes of a set as stripes now. It does not wait for that.
 func (s *Service) CloseSharedExtents(ctx context.Context, set clustermap.SetID) error {
 	drives, err := s.config.Extents.NewMaintainer(ctx, set)
 	if err == nil {
-		drives.RequestClose(0, math.MaxInt64)
+		drives.RequestCloseAtAllNodes(0, math.MaxInt64)
 	}
 	return err
 }

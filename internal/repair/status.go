@@ -18,7 +18,7 @@ type Status struct {
 	// IsChecking is true while the files of a new or restarted drive are being checked and rebuilt.
 	IsChecking bool
 	// IncompleteMembers holds the indexes of the members that are offline or unchecked, or
-	// that have not recorded their shard of a referenced extent as complete and synced.
+	// that have not recorded their shard of an extent as complete and synced, if a record references it or still can.
 	IncompleteMembers []int
 	// UncheckedMembers are in IncompleteMembers only because this leader has not finished its first inventory of them.
 	UncheckedMembers []int

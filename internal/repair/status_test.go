@@ -44,17 +44,10 @@ func TestNewLeaderFindsAnUnrecoverableExtentAgain(t *testing.T) {
 
 func TestDriveEmptiedBetweenAnUploadAndItsCommitIsIncomplete(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
-		time.Sleep(3 * time.Second) // The first inventory ends.
-		data := f.generateData(2 << 20)
-		writer := f.Gateway.Extents.NewWriter(t.Context(), testSet, catalogtest.GetAllSlots(), 0)
-		_, err := writer.Write(data)
-		require.NoError(t, err)
-		location, err := writer.Finish()
-		require.NoError(t, err)
+		body := f.writeUncommitted(false)
 		disk := f.attachFullDrive(2)
-		require.Zero(t, f.getStatusAfter(8*time.Second).PendingExtents)
-		f.putObject("key", data, catalog.Body{Set: testSet, Location: location})
-		writer.Close()
+		require.Equal(t, []int{1}, f.getStatusAfter(8*time.Second).IncompleteMembers)
+		require.NoError(t, f.commitBody(body))
 		require.Equal(t, []int{1}, f.getStatusAfter(0).IncompleteMembers)
 		disk.SetCapacity(1 << 40)
 		require.Empty(t, f.getStatusAfter(5*time.Second).IncompleteMembers)

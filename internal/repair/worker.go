@@ -107,10 +107,12 @@ func (w *setWorker) getStatus() Status {
 	incomplete |= queued.incomplete
 	status.PendingExtents, status.UnrecoverableExtents = queued.pendingCount, queued.unrecoverable
 	status.UnrecoverableCount = queued.unrecoverableCount
-	for id, members := range queued.unreferenced {
-		if descriptor, _, err := findExtent(w.set, id); err != nil || descriptor.LiveBytes > 0 {
+	for id, state := range queued.unreferenced {
+		descriptor, exists, err := findExtent(w.set, id)
+		mayGetRecords := exists && (!descriptor.Closed || descriptor.Length > 0) && !state.isUnrecoverable
+		if err != nil || descriptor.LiveBytes > 0 || mayGetRecords && state.members != 0 {
 			status.PendingExtents++
-			incomplete |= members
+			incomplete |= state.members
 		}
 	}
 	status.IncompleteMembers, status.UncheckedMembers = (incomplete | unchecked).ListMembers(), (unchecked &^ incomplete).ListMembers()
