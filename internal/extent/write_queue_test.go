@@ -89,3 +89,19 @@ func TestFailureOfAnAcknowledgedWriteFailsItsStream(t *testing.T) {
 		})
 	}
 }
+
+// Each restart ends the shard's appends. A drive that acknowledged the next write from memory would never store it.
+func TestLargeUploadSurvivesARollingRestart(t *testing.T) {
+	skipIfShort(t)
+	runStagedCluster(t, 3, 2, func(t *testing.T, c *testCluster) {
+		_, err := c.streamBody(MinOwnedBytes+1, func() {
+			for member := range c.drives {
+				time.Sleep(time.Second)
+				c.restartMember(member, c.drives[member])
+			}
+			awaitReconnection()
+		})
+		require.NoError(t, err)
+		c.requireBodiesWithout(0, 1)
+	})
+}

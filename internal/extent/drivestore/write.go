@@ -140,6 +140,13 @@ func (s *store) getAppendState(request protocol.WriteRequest) (*appendState, err
 	return state, nil
 }
 
+// isAppending reports whether a writer has created the shard since the drive was attached, and may continue it.
+func (s *store) isAppending(id record.ExtentID) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.appends[id] != nil
+}
+
 func (s *store) getShardSize(id record.ExtentID) (int64, error) {
 	file, err := s.fs.Open(format.GetShardPath(id), 0)
 	if err != nil {

@@ -94,11 +94,14 @@ func (q *writeQueue) addWrite(write *queuedWrite) error {
 	defer q.mutex.Unlock()
 	file := q.files[write.Extent]
 	switch {
+	case file != nil && file.err != nil:
+		return file.err
+	case write.Offset > 0 && (file == nil || len(file.writes) == 0) && !q.store.isAppending(write.Extent):
+		// After a restart. Once acknowledged, the bytes would be neither with their writer nor in the file.
+		return fmt.Errorf("%w: extent %d, offset %d", protocol.ErrFenced, write.Extent, write.Offset)
 	case file == nil:
 		file = &queuedFile{id: write.Extent}
 		q.files[write.Extent] = file
-	case file.err != nil:
-		return file.err
 	}
 	file.writes, file.byteCount = append(file.writes, write), file.byteCount+len(write.Frames)
 	if write.Flags&protocol.WriteSync == 0 {
