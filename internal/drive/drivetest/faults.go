@@ -6,6 +6,8 @@ import (
 	"path"
 	"slices"
 	"syscall"
+
+	"github.com/poolstore/poolstore/internal/drive"
 )
 
 // Operation is a kind of filesystem call.
@@ -118,4 +120,17 @@ func (f *FS) FlipBit(name string, offset int64) bool {
 		}
 	}
 	return true
+}
+
+// FailBlock makes every read that overlaps the block at offset fail with EIO, until that block is written.
+func (f *FS) FailBlock(name string, offset int64) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	node := f.findInode(name)
+	node.badOffsets = append(node.badOffsets, int(drive.AlignDown(offset)))
+}
+
+// matchBlocks returns a test of whether the block at an offset overlaps a span.
+func matchBlocks(start, length int) func(offset int) bool {
+	return func(offset int) bool { return offset < start+length && start < offset+drive.BlockSize }
 }

@@ -41,6 +41,9 @@ func (f *file) ReadAt(destination []byte, offset int64) (count int, err error) {
 		if !f.isValidRange(destination, offset) {
 			return syscall.EINVAL
 		}
+		if slices.ContainsFunc(f.inode.badOffsets, matchBlocks(int(offset), len(destination))) {
+			return syscall.EIO
+		}
 		count = f.inode.data.readAt(destination, int(offset))
 		return nil
 	})
@@ -83,6 +86,7 @@ func (f *file) applyWrite(change write) error {
 	}
 	defer f.accountGrowth(f.inode.getUsedBytes())
 	change.applyTo(&f.inode.data)
+	f.inode.badOffsets = slices.DeleteFunc(f.inode.badOffsets, matchBlocks(change.offset, len(change.data)))
 	f.inode.writes = append(f.inode.writes, change)
 	if change.data == nil {
 		f.inode.preallocatedBytes = 0

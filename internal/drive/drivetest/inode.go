@@ -17,6 +17,7 @@ type inode struct {
 	data, durableData content
 	writes            []write
 	preallocatedBytes int
+	badOffsets        []int // of the blocks that cannot be read until they are written
 
 	entries, durableEntries map[string]*inode // nil for a file
 	// Each element is one atomic change of entries. A nil inode removes the name.

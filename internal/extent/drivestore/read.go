@@ -44,6 +44,32 @@ func (p storedPiece) getEndFrame() int64 {
 func (s *store) readFrames(
 	run *drive.Run, id record.ExtentID, firstFrame int64, frameCount int, mode drive.OpenFlags,
 ) ([]byte, error) {
+	frames, err := s.transferFrames(run, id, firstFrame, frameCount, mode)
+	return frames, filterInconclusive(err)
+}
+
+// salvageFrames is readFrames for a decoder, which can use the frames that follow an unreadable one.
+func (s *store) salvageFrames(
+	run *drive.Run, id record.ExtentID, firstFrame int64, frameCount int, mode drive.OpenFlags,
+) ([]byte, error) {
+	frames, err := s.transferFrames(run, id, firstFrame, frameCount, mode)
+	if isDamageError(err) && frames != nil {
+		var length int
+		readFrame := func(frame []byte, position int) (int, error) {
+			stored, err := s.transferFrames(run, id, firstFrame+int64(position/format.FrameBytes), 1, drive.Direct)
+			defer drive.ReleaseBuffer(stored)
+			return copy(frame, stored), err
+		}
+		length, err = drive.ReadPastBadBlocks(frames[:frameCount*format.FrameBytes], len(frames), readFrame, isDamageError)
+		frames = frames[:length]
+	}
+	return frames, filterInconclusive(err)
+}
+
+// transferFrames is readFrames with the device's error.
+func (s *store) transferFrames(
+	run *drive.Run, id record.ExtentID, firstFrame int64, frameCount int, mode drive.OpenFlags,
+) ([]byte, error) {
 	var frames []byte
 	file, err := s.files.acquireFile(id, mode)
 	if err == nil {
@@ -57,7 +83,7 @@ func (s *store) readFrames(
 	if isDamageError(err) {
 		s.reportDamage(id)
 	}
-	return frames, filterInconclusive(err)
+	return frames, err
 }
 
 // chooseReadMode bypasses the page cache for large bodies. Small ones go through
@@ -171,7 +197,7 @@ func (s *store) readSpan(run *drive.Run, pieces []storedPiece, endFrame int64, r
 	if isDense := 2*int64(requestedBytes) >= (endFrame-firstFrame)*format.PayloadBytes; isDense {
 		mode = chooseReadMode(requestedBytes, 1) // Few neighbours are left, and the kernel would read ahead in a burst.
 	}
-	frames, err := s.readFrames(run, shard.Extent, firstFrame, int(endFrame-firstFrame), mode)
+	frames, err := s.salvageFrames(run, shard.Extent, firstFrame, int(endFrame-firstFrame), mode)
 	if err != nil {
 		return err
 	}
@@ -249,7 +275,7 @@ func (s *store) handleReadWindow(ctx context.Context, request []byte) ([]byte, e
 		s.mutex.Unlock()
 		var frames []byte
 		err := s.runScheduled(ctx, func(run *drive.Run) (err error) {
-			frames, err = s.readFrames(run, id, firstFrame, int(frameCount), mode)
+			frames, err = s.salvageFrames(run, id, firstFrame, int(frameCount), mode)
 			return err
 		})
 		if err != nil {

@@ -1,6 +1,7 @@
 package staging
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -65,11 +66,23 @@ func (j *Journal) readSegment(name string) (content []byte, err error) {
 		return nil, err
 	}
 	content = drive.GetBuffer(int(drive.AlignUp(size)))
-	length, err := file.ReadAt(content, 0)
+	length, err := j.readAt(file, content, 0)
 	if errors.Is(err, io.EOF) {
 		err = nil
 	}
 	return content[:length], err
+}
+
+// readAt continues past unreadable blocks, and then still returns their error.
+func (j *Journal) readAt(file drive.File, destination []byte, offset int64) (int, error) {
+	isBadBlock := func(err error) bool { return err != nil && !errors.Is(err, io.EOF) && j.config.FilterError(err) == nil }
+	length, err := file.ReadAt(destination, offset)
+	if !isBadBlock(err) {
+		return length, err
+	}
+	readBlock := func(block []byte, position int) (int, error) { return file.ReadAt(block, offset+int64(position)) }
+	length, otherErr := drive.ReadPastBadBlocks(destination, length, readBlock, isBadBlock)
+	return length, cmp.Or(otherErr, err)
 }
 
 // ReadPieces returns the intact pieces that overlap a logical span, in wire encoding, in a pooled
@@ -211,5 +224,5 @@ func (r *pieceReader) readBytes(stored *segment, flags drive.OpenFlags, dst []by
 		}
 		r.file, r.segment, r.flags = file, stored, flags
 	}
-	return r.file.ReadAt(dst, position)
+	return r.journal.readAt(r.file, dst, position)
 }

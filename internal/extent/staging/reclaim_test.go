@@ -15,7 +15,9 @@ func TestCompactionKeepsAnIntactPieceBehindACorruptHeader(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		j, piece := openTestJournal(t, drivetest.NewFS()), newCopy(1, 0, []byte{1})
 		require.NoError(t, j.appendPieces(piece, newCopy(2, 0, make([]byte, maxSegmentBytes))))
-		require.True(t, j.disk.FlipBit(j.disk.ListFiles(testDirectory)[0], 1))
+		for _, saltOffset := range []int64{7, 8} { // One wrong bit would be corrected.
+			require.True(t, j.disk.FlipBit(j.disk.ListFiles(testDirectory)[0], saltOffset))
+		}
 		for index := range int64(60) {
 			j.Release(2, EndOfExtent)
 			require.NoError(t, j.appendPieces(newCopy(3, index, []byte{1}), newCopy(2, index<<20, make([]byte, 1<<20))))

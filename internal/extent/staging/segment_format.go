@@ -98,30 +98,59 @@ func decodeBatchHeader(header []byte) segmentFormat {
 	return format
 }
 
-// decodeSegment returns the intact entries that have the salt of the first batch.
-// It skips torn and corrupt batches: what was acknowledged is on m other members too.
-func decodeSegment(segment []byte) (entries []entry, format segmentFormat, err error) {
-	if len(segment) < batchHeaderBytes {
-		return nil, format, nil
+// findFormat returns the format of a segment's first batch, or the zero format if it has none.
+func findFormat(segment []byte) segmentFormat {
+	// A header of zeros was never written. A later block may then be the middle of a body, which a client has chosen.
+	if len(segment) < batchHeaderBytes || [batchHeaderBytes]byte(segment) == [batchHeaderBytes]byte{} {
+		return segmentFormat{}
 	}
-	format = decodeBatchHeader(segment)
+	if format := decodeBatchHeader(segment); format.version != 0 {
+		return format
+	}
+	header := [batchHeaderBytes]byte(segment)
+	for bit := range 8 * len(header) {
+		corrected := header
+		corrected[bit/8] ^= 1 << (bit % 8)
+		if format := decodeBatchHeader(corrected[:]); format.version != 0 {
+			return format
+		}
+	}
+	// More than one bit is wrong. The first entry may confirm the salt, and otherwise the next header repeats that.
+	format := segmentFormat{formatVersion, binary.BigEndian.Uint64(segment[1:])}
+	_, _, isIntact := format.decodeEntry(segment[batchHeaderBytes:])
+	for start := drive.BlockSize; start+batchHeaderBytes <= len(segment); start += drive.BlockSize {
+		// Only the low half of the salt seeds the checksums.
+		if next := decodeBatchHeader(segment[start:]); next.version != 0 && (!isIntact || uint32(next.salt) == uint32(format.salt)) {
+			return next
+		}
+	}
+	return format
+}
+
+// decodeSegment returns the intact entries that have the salt of the first batch.
+// It skips torn and corrupt entries: what was acknowledged is on m other members too.
+func decodeSegment(segment []byte) (entries []entry, format segmentFormat, err error) {
+	format = findFormat(segment)
 	if format.version > formatVersion {
 		return nil, format, fmt.Errorf("%w %d of a journal segment; this release reads up to version %d",
 			drive.ErrUnknownVersion, format.version, formatVersion)
 	}
+	decodedEnd := 0
 	for start := 0; format.version != 0 && start+batchHeaderBytes <= len(segment); start += drive.BlockSize {
-		if decodeBatchHeader(segment[start:]) != format {
+		position, end := start+batchHeaderBytes, len(segment)
+		hasHeader := decodeBatchHeader(segment[start:]) == format
+		if hasHeader {
+			end = min(position+int(binary.BigEndian.Uint32(segment[start+9:])), end)
+		} else if start < decodedEnd {
 			continue
 		}
-		position := start + batchHeaderBytes
-		end := min(position+int(binary.BigEndian.Uint32(segment[start+9:])), len(segment))
 		for position < end {
 			piece, size, isIntact := format.decodeEntry(segment[position:end])
-			if size == 0 {
+			if size == 0 || !isIntact && !hasHeader {
 				break
 			}
 			if isIntact {
-				entries = append(entries, entry{piece, int64(position)})
+				entries, decodedEnd = append(entries, entry{piece, int64(position)}), position+size
 			}
 			position += size
 		}
