@@ -19,7 +19,7 @@ test-clients:
 	CGO_ENABLED=0 go test -tags clients -count 1 -timeout 30m ./test/clients
 	CGO_ENABLED=0 go test -tags clients -count 1 ./test/features -run MinIO
 
-# Builds the last release from the repository's history, and upgrades a cluster from it.
+# Builds the releases with format versions 2 and 3 from the repository's history, and upgrades a cluster from each.
 test-upgrade:
 	CGO_ENABLED=0 go test -tags released -count 1 -timeout 30m ./test/upgrade -run LastRelease
 

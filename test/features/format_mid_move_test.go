@@ -11,6 +11,7 @@ import (
 
 	"github.com/poolstore/poolstore/internal/control"
 	"github.com/poolstore/poolstore/internal/devcluster"
+	"github.com/poolstore/poolstore/internal/tier/tiertest"
 )
 
 // A mid-move fixture is a cluster that was killed under traffic during a decommission. No replica has
@@ -18,6 +19,7 @@ import (
 const (
 	midMoveFixtureDirectory = "testdata/mid-move"
 	liveBucketName          = "live"
+	transitionKey           = "in-transition" // also its body
 )
 
 // liveWrite is a version in the bucket that took writes until the kill.
@@ -44,6 +46,7 @@ func TestMidMoveFormatFixtures(t *testing.T) {
 }
 
 func checkMidMoveFixture(t *testing.T, f *openedFixture) {
+	f.remote.IsDown.Store(false)
 	f.requireManifestReads()
 	f.requireLiveWrites()
 	require.NotEqual(t, control.RunStopped, f.getRunStatus().State)
@@ -52,6 +55,7 @@ func checkMidMoveFixture(t *testing.T, f *openedFixture) {
 	require.True(t, status.SafeToPowerOff)
 	require.Zero(t, status.FailedVersions)
 	f.finishImport()
+	f.finishTransition()
 	for _, retired := range f.GetPoolNodes(oldPool) {
 		f.network.Crash(retired.Address)
 	}
@@ -65,6 +69,16 @@ func checkMidMoveFixture(t *testing.T, f *openedFixture) {
 	f.requireLiveWrites()
 	f.completeUpload(&upload{f.manifest.OpenUpload, f.manifest.OpenPartETags})
 	f.requireBody("open", openPartBody)
+}
+
+// finishTransition waits for the transition that was in progress at the kill, if the fixture has a tier.
+func (f *openedFixture) finishTransition() {
+	if len(f.manifest.RemoteObjects) == 0 {
+		return
+	}
+	client := f.connectLiveBucket(len(f.Nodes) - 1)
+	waitUntil(f.t, "the version is tiered", func() bool { return client.listVersions(transitionKey, 1)[0].StorageClass != "STANDARD" })
+	client.requireBody(transitionKey, transitionKey)
 }
 
 func (f *openedFixture) requireLiveWrites() {
@@ -84,9 +98,10 @@ func TestWriteMidMoveFormatFixture(t *testing.T) {
 	if *formatFixtureName == "" {
 		t.Skip("run by `make format-fixture`")
 	}
-	w := &fixtureWriter{archive: startArchiveWithSSDs(t)}
+	w := &fixtureWriter{archive: startArchiveWithSSDs(t), remote: tiertest.NewStore()}
 	w.storeVersions()
 	w.MustRunCLI("staging", "drain")
+	w.storeTieredVersions()
 	w.beginImport(true)
 	for index := range 80 { // keeps the walk busy until the kill
 		w.putVersion(fmt.Sprint("bulk/", index), generateCompressibleBody(index, 400<<10))
@@ -99,6 +114,11 @@ func TestWriteMidMoveFormatFixture(t *testing.T) {
 	w.beginDrain(stalledRate)
 	w.changeClips()
 	w.manifest.Reads = w.captureReads()
+	w.isTierReadOnly.Store(true)
+	live.requireSuccess("PUT", transitionKey, transitionKey)
+	live.setLifecycleRule(transitionKey, transitionAll)
+	waitUntil(t, "the transition has begun", func() bool { return w.blockedRequestCount.Load() > 0 })
+	w.manifest.RemoteObjects = w.remote.GetObjects()
 
 	w.killUnderTraffic()
 	require.Empty(t, w.listFiles(tablePattern))

@@ -24,18 +24,18 @@ import (
 	"github.com/poolstore/poolstore/test/harness"
 )
 
-// The last release, from which a rolling upgrade must work.
-const (
-	releasedCommit                          = "c9eed71aebb8e1dc7a31f777de009d69fe80a661"
-	releasedFormat clustermap.FormatVersion = 2
-)
+// releasedCommits has the releases from which a rolling upgrade must work.
+var releasedCommits = map[clustermap.FormatVersion]string{
+	2: "c9eed71aebb8e1dc7a31f777de009d69fe80a661",
+	3: "c2996e1ed5559738a33e6ed063e7d09609c31b7b",
+}
 
-// buildLastRelease builds releasedCommit from the repository's history, which a shallow clone may lack.
-func buildLastRelease(t *testing.T) (executable string) {
+// buildRelease builds a release from the repository's history, which a shallow clone may lack.
+func buildRelease(t *testing.T, releasedFormat clustermap.FormatVersion) (executable string) {
 	directory := t.TempDir()
 	archive, executable := filepath.Join(directory, "source.tar"), filepath.Join(directory, "poolstore")
 	for _, arguments := range [][]string{
-		{"git", "-C", "../..", "archive", "--output", archive, releasedCommit},
+		{"git", "-C", "../..", "archive", "--output", archive, releasedCommits[releasedFormat]},
 		{"tar", "-C", directory, "-xf", archive},
 		{"go", "build", "-C", directory, "-trimpath", "-buildvcs=false", "-o", executable, "./cmd/poolstore"},
 	} {
@@ -64,7 +64,16 @@ func (c *mixedCluster) waitForMovedVersions(stage string, expectedFormat cluster
 }
 
 func TestRollingUpgradeFromTheLastRelease(t *testing.T) {
-	oldBinary := buildLastRelease(t)
+	for releasedFormat := range releasedCommits {
+		t.Run(fmt.Sprint("format ", releasedFormat), func(t *testing.T) {
+			t.Parallel()
+			checkRollingUpgrade(t, releasedFormat)
+		})
+	}
+}
+
+func checkRollingUpgrade(t *testing.T, releasedFormat clustermap.FormatVersion) {
+	oldBinary := buildRelease(t, releasedFormat)
 	newBinary, err := os.Executable()
 	require.NoError(t, err)
 	c := startMixedCluster(t, oldBinary)
@@ -87,7 +96,9 @@ func TestRollingUpgradeFromTheLastRelease(t *testing.T) {
 	c.requireRefusal("support no newer format version", "cluster", "upgrade")
 	c.restartNodes(newBinary, halves[1]...)
 	c.waitForMovedVersions("all nodes upgraded", releasedFormat)
-	c.requireRefusal("cluster upgrade", "migration", "pause")
+	if releasedFormat < clustermap.FormatVersion3 {
+		c.requireRefusal("cluster upgrade", "migration", "pause")
+	}
 	c.restartNodes(oldBinary, halves[0]...)
 	c.waitForMovedVersions("half rolled back", releasedFormat)
 	c.restartNodes(oldBinary, halves[1]...)
@@ -109,9 +120,10 @@ func TestRollingUpgradeFromTheLastRelease(t *testing.T) {
 	c.RequireCleanAudit(c.session)
 }
 
-// The last release deletes the files that an override keeps, so none of its replicas may run after one.
+// The release with format version 2 deletes the files that an override keeps, so none of its replicas may run after one.
 func TestLastReleaseCannotEndTheProtectionOfAnOverride(t *testing.T) {
-	oldBinary := buildLastRelease(t)
+	const releasedFormat = clustermap.BaseFormatVersion
+	oldBinary := buildRelease(t, releasedFormat)
 	newBinary, err := os.Executable()
 	require.NoError(t, err)
 	c := startMixedCluster(t, oldBinary)
