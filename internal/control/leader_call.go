@@ -9,6 +9,7 @@ import (
 
 	"github.com/poolstore/poolstore/internal/control/internal/phrase"
 	"github.com/poolstore/poolstore/internal/rpc"
+	"github.com/poolstore/poolstore/internal/socket"
 )
 
 // handleOnLeader registers a method that the coordinator serves, after confirming
@@ -153,6 +154,11 @@ func retryOnLeader[Reply any](
 			address, err = a.findLeader(ctx)
 		}
 		if address != "" {
+			if method == methodExecute {
+				if err := socket.CheckClient(ctx); err != nil {
+					return reply, fmt.Errorf("%w: %w", failure, err)
+				}
+			}
 			reply, err = callWhileLeading[Reply](ctx, a, address, method, request)
 			switch {
 			case errors.Is(err, errNotLeader) || errors.Is(err, rpc.ErrNotSent):

@@ -2,6 +2,7 @@ package httpserver
 
 import (
 	"container/list"
+	"errors"
 	"math"
 	"sync"
 	"sync/atomic"
@@ -61,16 +62,17 @@ func (c *connection) isWaitingForClient() bool {
 	return count <= 0 && c.isReading.Load()
 }
 
-// isDisconnected reports whether either side has closed the socket.
-func (c *connection) isDisconnected() bool {
+// IsDisconnected reports whether either side has closed the socket.
+func (c *connection) IsDisconnected() bool {
 	raw, err := c.SyscallConn()
 	if err != nil {
 		return true
 	}
 	var readyCount int
 	err = raw.Control(func(descriptor uintptr) {
-		// The caller's next check repeats an interrupted call.
-		readyCount, _ = unix.Poll([]unix.PollFd{{Fd: int32(descriptor), Events: hangupEvent}}, 0)
+		for pollErr := error(unix.EINTR); errors.Is(pollErr, unix.EINTR); {
+			readyCount, pollErr = unix.Poll([]unix.PollFd{{Fd: int32(descriptor), Events: hangupEvent}}, 0)
+		}
 	})
 	return err != nil || readyCount > 0
 }

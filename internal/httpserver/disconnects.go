@@ -72,7 +72,7 @@ func (l *listener) pollDisconnects() {
 	l.isPollScheduled.Store(false)
 	for _, conn := range l.listConnections() {
 		isActive, isPollDue := conn.request.advanceRound()
-		if isPollDue && conn.isDisconnected() {
+		if isPollDue && conn.IsDisconnected() {
 			conn.request.cancelRequest()
 		}
 		if isActive {

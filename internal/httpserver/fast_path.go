@@ -8,6 +8,8 @@ import (
 	"net/http"
 	"sync"
 	"time"
+
+	"github.com/poolstore/poolstore/internal/socket"
 )
 
 const (
@@ -158,7 +160,7 @@ func isFastRequest(request *http.Request) bool {
 
 // serveFastRequest reports whether the connection can carry another request. net/http recovers a handler's panic.
 func (c *fastConn) serveFastRequest(buffers *requestBuffers, bodyPrefix []byte) (isReusable bool) {
-	ctx, cancel := context.WithCancel(context.Background())
+	ctx, cancel := context.WithCancel(socket.WithClientConn(context.Background(), c.socket))
 	defer cancel()
 	if !c.socket.request.beginRequest(cancel) {
 		return false

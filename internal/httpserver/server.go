@@ -16,6 +16,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/poolstore/poolstore/internal/fault"
+	"github.com/poolstore/poolstore/internal/socket"
 	"github.com/poolstore/poolstore/internal/wait"
 )
 
@@ -61,9 +62,9 @@ type Server struct {
 
 type connectionKey struct{}
 
-// New returns a Server that owns socket, but does not yet accept from it.
-func New(socket *net.TCPListener, config Config) *Server {
-	s := &Server{config: config, listener: newListener(socket, config)}
+// New returns a Server that owns tcpListener, but does not yet accept from it.
+func New(tcpListener *net.TCPListener, config Config) *Server {
+	s := &Server{config: config, listener: newListener(tcpListener, config)}
 	s.standard = http.Server{
 		Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 			s.serveRequest(request.Context().Value(connectionKey{}).(*connection), writer, request)
@@ -74,7 +75,8 @@ func New(socket *net.TCPListener, config Config) *Server {
 		MaxHeaderBytes:    maxHeadBytes,
 		ErrorLog:          slog.NewLogLogger(config.Logger.Handler(), slog.LevelWarn),
 		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
-			return context.WithValue(ctx, connectionKey{}, unwrapConnection(conn).socket)
+			accepted := unwrapConnection(conn).socket
+			return socket.WithClientConn(context.WithValue(ctx, connectionKey{}, accepted), accepted)
 		},
 		ConnState: func(conn net.Conn, state http.ConnState) {
 			if state == http.StateIdle {
@@ -132,5 +134,6 @@ func (s *Server) serveRequest(conn *connection, writer http.ResponseWriter, requ
 		http.Error(writer, "the request has too many header fields", http.StatusRequestHeaderFieldsTooLarge)
 		return
 	}
+	removeImpliedCacheControl(request.Header)
 	s.config.Handler.ServeHTTP(writer, request)
 }

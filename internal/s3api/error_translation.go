@@ -15,6 +15,7 @@ import (
 	"github.com/poolstore/poolstore/internal/extent"
 	"github.com/poolstore/poolstore/internal/fault"
 	"github.com/poolstore/poolstore/internal/objects"
+	"github.com/poolstore/poolstore/internal/socket"
 )
 
 // translations maps the errors of other packages to S3 errors. The first match wins.
@@ -23,6 +24,7 @@ var translations = []struct {
 	cause    error
 	response apiError
 }{
+	{socket.ErrClientDisconnected, errClientDisconnected},
 	{catalog.ErrNoSuchKey, errNoSuchKey},
 	{catalog.ErrNoSuchVersion, apiError{http.StatusNotFound, "NoSuchVersion", "The specified version does not exist."}},
 	{catalog.ErrPreconditionFailed, errPreconditionFailed},

@@ -34,6 +34,13 @@ func newPlainEndpoint(cluster *harness.Cluster, address string) endpoint {
 
 // startProxy runs nginx or haproxy, with its configuration from deploy/proxy, in front of two nodes of cluster.
 func startProxy(t *testing.T, program string, cluster *harness.Cluster) endpoint {
+	target := newPlainEndpoint(cluster, runProxy(t, program, cluster.Nodes[0].Endpoint, cluster.Nodes[1].Endpoint))
+	waitForProbe(t, target, node.ServingPath)
+	return target
+}
+
+// runProxy starts the proxy's process and returns the address on which it will listen.
+func runProxy(t *testing.T, program, firstAddress, secondAddress string) string {
 	reserved, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	address, directory := reserved.Addr().String(), t.TempDir()
@@ -41,7 +48,7 @@ func startProxy(t *testing.T, program string, cluster *harness.Cluster) endpoint
 		example, err := os.ReadFile("../../deploy/proxy/" + name)
 		require.NoError(t, err)
 		writeFile(t, directory, name, []byte(strings.NewReplacer(
-			"node1:9000", cluster.Nodes[0].Endpoint, "node2:9000", cluster.Nodes[1].Endpoint,
+			"node1:9000", firstAddress, "node2:9000", secondAddress,
 			"listen 80;", "listen "+address+";", "bind :80", "bind "+address,
 		).Replace(string(example))))
 		return filepath.Join(directory, name)
@@ -64,9 +71,7 @@ func startProxy(t *testing.T, program string, cluster *harness.Cluster) endpoint
 	require.NoError(t, reserved.Close())
 	require.NoError(t, command.Start())
 	t.Cleanup(func() { require.ErrorContains(t, command.Wait(), "killed") })
-	target := newPlainEndpoint(cluster, address)
-	waitForProbe(t, target, node.ServingPath)
-	return target
+	return address
 }
 
 // runBehindProxies runs test for each proxy at the same time. Unlike t.Parallel, that does not depend on the core
@@ -94,6 +99,7 @@ func TestClientsWorkBehindProxies(t *testing.T) {
 			}
 			script := newBoto3Script(t, target, "boto3-"+program).(boto3Script)
 			script.runCommand("check_empty_puts")
+			script.runCommand("check_refused_puts")
 			script.runCommand("check_unusual_requests")
 		})
 }

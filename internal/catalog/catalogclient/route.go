@@ -14,6 +14,7 @@ import (
 	"github.com/poolstore/poolstore/internal/codec"
 	"github.com/poolstore/poolstore/internal/replica"
 	"github.com/poolstore/poolstore/internal/rpc"
+	"github.com/poolstore/poolstore/internal/socket"
 )
 
 const (
@@ -111,6 +112,11 @@ func (r *route) send(
 // callLeader makes one call to the probable leader. If that node does not lead or
 // does not answer, it looks for the leader before it returns the error.
 func (r *route) callLeader(ctx context.Context, call leaderCall, parts ...[]byte) ([]byte, error) {
+	if call.method == catalog.MethodKeyOperation && !call.isRead {
+		if err := socket.CheckClient(ctx); err != nil {
+			return nil, err
+		}
+	}
 	leader := r.leader.Load()
 	r.pendingCalls.Add(1)
 	r.startWatchdog()

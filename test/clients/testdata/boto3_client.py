@@ -52,6 +52,19 @@ def check_empty_puts():
     assert len(list(bucket.object_versions.filter(Prefix="empty-puts"))) == 4
 
 
+def check_refused_puts():
+    """Follows each refused upload, whose body is never sent, with a valid one on the same client."""
+    client = bucket.meta.client
+    for size in [100, 200_000]:
+        try:
+            client.put_object(Bucket="absent-bucket", Key="refused", Body=bytes(size))
+            raise AssertionError("the upload to an absent bucket succeeded")
+        except client.exceptions.NoSuchBucket:
+            pass
+        response = client.put_object(Bucket=bucket.name, Key="after-refusal", Body=b"valid")
+        assert response["ResponseMetadata"]["RetryAttempts"] == 0, response
+
+
 def check_unusual_requests():
     """Sends what a proxy tends to rewrite or refuse."""
     metadata = {f"field_{index}.x": "a" for index in range(80)}

@@ -1,0 +1,36 @@
+package socket
+
+import (
+	"context"
+	"errors"
+)
+
+// ErrClientDisconnected means that the client has closed the connection on which it sent a request.
+var ErrClientDisconnected = errors.New("the client has closed its connection")
+
+// ClientConn is the connection on which a request has arrived.
+type ClientConn interface {
+	// IsDisconnected asks the kernel, without blocking.
+	IsDisconnected() bool
+}
+
+type clientConnKey struct{}
+
+// WithClientConn returns a context for the requests of conn.
+func WithClientConn(ctx context.Context, conn ClientConn) context.Context {
+	return context.WithValue(ctx, clientConnKey{}, conn)
+}
+
+// CheckClient fails if ctx belongs to a client's request that nobody waits for. Call it before each attempt to
+// commit: the client may have repeated the request elsewhere, and this one would then undo its later writes.
+// The cancellation of ctx is not enough, because after a pause of the process it races with the request.
+func CheckClient(ctx context.Context) error {
+	conn, isClientRequest := ctx.Value(clientConnKey{}).(ClientConn)
+	if !isClientRequest {
+		return nil
+	}
+	if conn.IsDisconnected() {
+		return ErrClientDisconnected
+	}
+	return ctx.Err()
+}
