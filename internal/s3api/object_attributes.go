@@ -68,7 +68,7 @@ func (h *Handler) getObjectAttributes(r *request) error {
 	return r.writeXML("GetObjectAttributesResponse", &result)
 }
 
-// newObjectPartsXML returns nil unless version is multipart. It numbers the parts as selectPart does.
+// newObjectPartsXML returns nil unless version is multipart.
 func newObjectPartsXML(r *request, version *catalog.Version) (page *objectPartsXML, err error) {
 	if len(version.Parts) == 0 {
 		return nil, nil
@@ -80,9 +80,8 @@ func newObjectPartsXML(r *request, version *catalog.Version) (page *objectPartsX
 	if page.PartNumberMarker, err = parseCount("x-amz-part-number-marker", r.getHeader("X-Amz-Part-Number-Marker"), 0); err != nil {
 		return nil, err
 	}
-	for index, part := range version.Parts {
-		number := uint16(index + 1)
-		if int(number) <= page.PartNumberMarker {
+	for _, part := range version.Parts {
+		if int(part.Number) <= page.PartNumberMarker {
 			continue
 		}
 		page.IsTruncated = len(page.Part) == page.MaxParts
@@ -90,8 +89,8 @@ func newObjectPartsXML(r *request, version *catalog.Version) (page *objectPartsX
 			break
 		}
 		value := record.Checksum{Algorithm: version.Checksum.Algorithm, Value: part.Checksum}
-		page.Part = append(page.Part, objectPartXML{number, part.Size, newChecksumElement(value, 0)})
-		page.NextPartNumberMarker = number
+		page.Part = append(page.Part, objectPartXML{part.Number, part.Size, newChecksumElement(value, 0)})
+		page.NextPartNumberMarker = part.Number
 	}
 	return page, nil
 }

@@ -35,10 +35,15 @@ func TestListedPartNumbersSelectTheListedParts(t *testing.T) {
 			require.NoError(t, xml.Unmarshal(response.Body.Bytes(), &page))
 			listed := page.ObjectParts.Part
 			body := gateway.readObject(t, fmt.Sprint("/videos/key?partNumber=", listed.PartNumber))
+			require.Equal(t, uploadedNumber, listed.PartNumber)
 			require.Equal(t, listed.Size, len(body))
 			require.Equal(t, len(bodies[uploadedNumber]), len(body))
 			require.Equal(t, uploadedNumber == 2, page.ObjectParts.IsTruncated)
 			marker = page.ObjectParts.NextPartNumberMarker
 		}
+		for _, number := range []string{"1", "3", "6"} {
+			require.Equal(t, "InvalidPart", getErrorCode(t, gateway.sendAsAdmin(http.MethodGet, "/videos/key?partNumber="+number, "")))
+		}
+		require.Equal(t, "2", gateway.requireSuccess(t, http.MethodHead, "/videos/key?partNumber=1", "").Header().Get("X-Amz-Mp-Parts-Count"))
 	})
 }

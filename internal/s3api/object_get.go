@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -144,21 +145,26 @@ func parseRangeBound(text string) (int64, bool) {
 	return int64(bound), err == nil
 }
 
-// selectPart counts parts from 1 to the parts count, whatever numbers they were uploaded with.
+// selectPart finds a part by the number with which it was uploaded, which GetObjectAttributes lists.
 func selectPart(r *request, version *catalog.Version) (selection, error) {
 	number, err := parsePartNumber(r.query.Get("partNumber"))
 	if err != nil {
 		return selection{}, err
 	}
-	if partCount := max(len(version.Parts), 1); int(number) > partCount {
-		return selection{}, errInvalidPart.withMessage("Part %d does not exist; the version has %d.", number, partCount)
+	index := slices.IndexFunc(version.Parts, func(part record.Part) bool { return part.Number == number })
+	// Part 1 of a version with one part is its whole body. With a HEAD of part 1, clients ask for the parts count.
+	if number == 1 && (len(version.Parts) <= 1 || r.Method == http.MethodHead) {
+		index = 0
+	}
+	if index < 0 {
+		return selection{}, errInvalidPart.withMessage("The version has no part with the number %d; it has %d parts.", number, max(len(version.Parts), 1))
 	}
 	selected := selection{length: version.Size}
 	if len(version.Parts) > 0 {
-		for _, part := range version.Parts[:number-1] {
+		for _, part := range version.Parts[:index] {
 			selected.offset += part.Size
 		}
-		selected.part = &version.Parts[number-1]
+		selected.part = &version.Parts[index]
 		selected.length = selected.part.Size
 	}
 	selected.isPartial = selected.length > 0
