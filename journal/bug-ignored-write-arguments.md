@@ -8,7 +8,7 @@
 - PUT and DELETE ignored an empty `If-Match` and a false `If-Unmodified-Since`. A PUT with `Content-Range` replaced the object with the fragment.
 - `DELETE ?partNumber=2` deleted the object, and `DELETE /bucket/?versionId=null` an empty bucket.
 - Only the first line of a repeated header counted, and `If-None-Match` never matched a weak entity tag.
-- CopyObject ignored a range, a body and a source condition with an invalid date. A complete ignored a lock and a wrong checksum type.
+- CopyObject ignored a range, a body, a redirect location and a source condition with an invalid date. A complete ignored a lock and a wrong checksum type.
 - A form ignored conditions, locks and checksums in its HTTP headers, its URL or after its file.
 - A trailer was ignored unless `x-amz-trailer` declared it, and `x-amz-content-sha256` unless SigV4 signed it.
 
@@ -30,4 +30,5 @@ As the reference says, a copy still ignores metadata and tags unless its directi
 `x-amz-checksum-type` reads its upload once more.
 
 **Tests.** `TestWritesRefuseParametersOfOtherOperations`, `TestWritesRefuseHeadersThatTheyCannotHonor`, `TestWritesHonorEveryValueOfAHeader`,
-`TestUploadRequestsMayRepeatTheUploadsAttributes`, `TestFormRefusesWhatItWouldIgnore`, `TestEveryTrailerIsVerifiedOrRefused`, `TestSigV2HonorsThePayloadHash`.
+`TestUploadRequestsMayRepeatTheUploadsAttributes`, `TestFormRefusesWhatItWouldIgnore`, `TestEveryTrailerIsVerifiedOrRefused`, `TestSigV2HonorsThePayloadHash`,
+`TestCopyTakesItsRedirectLocationFromTheRequest`.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 	"time"
 
@@ -38,9 +39,10 @@ type copyResultXML struct {
 }
 
 // parseCopySource parses "[/]BUCKET/KEY[?versionId=ID]", in which the path is percent-encoded.
+// As on AWS, a plus sign in the path is a space.
 func parseCopySource(text string) (source copySource, err error) {
 	escapedPath, versionID, hasVersionID := strings.Cut(text, "?versionId=")
-	path, err := url.PathUnescape(escapedPath)
+	path, err := url.QueryUnescape(escapedPath)
 	source.bucketName, source.key, _ = strings.Cut(strings.TrimPrefix(path, "/"), "/")
 	if err != nil || source.bucketName == "" || source.key == "" {
 		return source, errInvalidArgument.withMessage("x-amz-copy-source must be the URL-encoded BUCKET/KEY, not %q.", text)
@@ -126,12 +128,13 @@ func (h *Handler) attemptCopy(r *request) error {
 		return err
 	}
 	algorithm = cmp.Or(algorithm, version.Checksum.Algorithm)
-	changesVersion := replaceMetadata || replaceTags || algorithm != version.Checksum.Algorithm || r.getHeader("X-Amz-Storage-Class") != ""
+	changesVersion := replaceMetadata || replaceTags || algorithm != version.Checksum.Algorithm ||
+		r.getHeader("X-Amz-Storage-Class") != "" || r.getHeader("X-Amz-Website-Redirect-Location") != ""
 	if source == (copySource{bucketName: r.bucketName, key: r.key}) && !changesVersion {
 		return errInvalidRequest.withMessage("A copy of an object to itself must change its metadata, tags, checksum algorithm or storage class.")
 	}
 	if !replaceMetadata {
-		put.Headers = version.Headers
+		put.Headers = copyStoredHeaders(version.Headers, put.Headers)
 	}
 	if !replaceTags {
 		put.Mutable.Tags = version.Tags
@@ -145,6 +148,18 @@ func (h *Handler) attemptCopy(r *request) error {
 	}
 	r.setNewVersionHeaders(&result, put.Mutable.Tags)
 	return r.writeCopyResult("CopyObjectResult", &result, formatChecksumType(result.Checksum))
+}
+
+// copyStoredHeaders returns the source's headers with the request's redirect location, which needs no REPLACE directive.
+func copyStoredHeaders(source, requested []clustermap.Pair) []clustermap.Pair {
+	isRedirect := func(pair clustermap.Pair) bool { return pair.Name == "x-amz-website-redirect-location" }
+	index := slices.IndexFunc(requested, isRedirect)
+	if index < 0 {
+		return source
+	}
+	headers := append(slices.DeleteFunc(slices.Clone(source), isRedirect), requested[index])
+	slices.SortFunc(headers, comparePairNames)
+	return headers
 }
 
 func (h *Handler) uploadPartCopy(r *request) error {

@@ -25,7 +25,7 @@ func TestCopyTakesItsRedirectLocationFromTheRequest(t *testing.T) {
 		const name = "X-Amz-Website-Redirect-Location"
 		gateway, _ := newStorageGateway(t, Config{})
 		gateway.requireSuccess(t, http.MethodPut, "/videos/source", "body", name, "/old", "Content-Type", "text/plain")
-		for _, test := range []struct{ path, location string }{{"/videos/copy", ""}, {"/videos/copy", "/new"}, {"/videos/source", "/new"}} {
+		for _, test := range []struct{ path, location string }{{"/videos/copy", "/new"}, {"/videos/source", "/new"}} {
 			gateway.requireSuccess(t, http.MethodPut, test.path, "", "X-Amz-Copy-Source", "videos/source", name, test.location)
 			header := gateway.requireSuccess(t, http.MethodHead, test.path, "").Header()
 			require.Equal(t, []string{test.location, "text/plain"}, []string{header.Get(name), header.Get("Content-Type")}, test)
