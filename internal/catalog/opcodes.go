@@ -55,6 +55,7 @@ const (
 	OpDeleteByID
 	OpDescribeDeleted
 	OpPutSelfCopy
+	OpLeaseExtents
 )
 
 // OpRaiseFormat raises the format version of a set to that of the cluster map.

@@ -104,6 +104,8 @@ type Services struct {
 	GetShardHealth func(context.Context, clustermap.SetID) (clusterhealth.ShardHealth, error)
 	// ListReplicas returns the node's running catalog replicas. It must not block.
 	ListReplicas func() []LocalReplica
+	// ListReadSets returns NodeReport.ReadSets. It must not block.
+	ListReadSets func() []clustermap.SetID
 }
 
 // Config configures an Agent.

@@ -45,8 +45,12 @@ type nodeReporter struct {
 
 // buildReport never waits long for a drive: the leader would take the whole node for down.
 func (r *nodeReporter) buildReport() clusterhealth.NodeReport {
+	var readSets []clustermap.SetID
+	if r.agent.hasJoined() {
+		readSets = r.agent.services.ListReadSets() // before the faults, which a read enters when it leaves this list
+	}
 	report := clusterhealth.NodeReport{Stamp: r.agent.view.Load().stamp, Drives: r.measureDrives(), Incarnation: r.incarnation,
-		Faults: r.config.Faults.ListReports(), Build: r.describeBuild()}
+		Faults: r.config.Faults.ListReports(), Build: r.describeBuild(), ReadSets: readSets}
 	if !r.agent.hasJoined() {
 		return report
 	}

@@ -2,13 +2,16 @@ package control
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"math"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/control/internal/clusterhealth"
 	"github.com/poolstore/poolstore/internal/control/internal/controlstate"
 	"github.com/poolstore/poolstore/internal/fault"
 )
@@ -96,9 +99,14 @@ func (r *runSupervisor) describeRun(m *clustermap.Map, run *controlstate.RunReco
 }
 
 func (r *runSupervisor) isPoolRead(m *clustermap.Map, pool string) bool {
-	return slices.ContainsFunc(m.ListMemberNodes(), func(node clustermap.Node) bool {
+	nodes := m.ListMemberNodes()
+	// A new leader has no reports yet.
+	r.monitor.waitForNodes(nodes, statusTimeout, func(observation clusterhealth.NodeObservation) bool {
+		return !errors.Is(observation.Err, clusterhealth.ErrNotContacted)
+	})
+	return slices.ContainsFunc(nodes, func(node clustermap.Node) bool {
 		observation := r.monitor.getNodeObservation(node.ID)
-		return !observation.IsDown() && fault.IsPoolRead(observation.Report.Faults, pool)
+		return fault.IsPoolRead(observation.ListPoolReads(time.Now()), pool)
 	})
 }
 

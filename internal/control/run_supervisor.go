@@ -140,6 +140,23 @@ func (r *runSupervisor) findRetirementBlocker(m *clustermap.Map, pool clustermap
 			return fmt.Sprintf("set %d is not empty yet: %s", set, reasons[index])
 		}
 	}
+	return r.findUnresolvedRead(m, sets)
+}
+
+// findUnresolvedRead names a node that may read from the empty sets without having followed its version to
+// the new pool or reported its deletion, or returns "". A read does one of these within about a second.
+func (r *runSupervisor) findUnresolvedRead(m *clustermap.Map, sets []clustermap.SetID) string {
+	nodes, pollNumber := m.ListMemberNodes(), r.monitor.requestNodePoll(0)
+	r.monitor.waitForNodes(nodes, statusTimeout, func(observation clusterhealth.NodeObservation) bool {
+		return !observation.IsAwaited(pollNumber)
+	})
+	for _, node := range nodes {
+		observation := r.monitor.getNodeObservation(node.ID)
+		if observation.IsAwaited(pollNumber) || !observation.IsDown() &&
+			slices.ContainsFunc(observation.Report.ReadSets, func(set clustermap.SetID) bool { return slices.Contains(sets, set) }) {
+			return fmt.Sprintf("node %s has not confirmed that its reads have left the pool", node.Name)
+		}
+	}
 	return ""
 }
 

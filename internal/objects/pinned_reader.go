@@ -2,56 +2,128 @@ package objects
 
 import (
 	"context"
+	"io"
+	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/extent"
-	"github.com/poolstore/poolstore/internal/fault"
 	"github.com/poolstore/poolstore/internal/record"
 	"github.com/poolstore/poolstore/internal/wait"
 )
 
-// readReportLifetime outlasts one round of pinUntilDone: a pin, a lookup and the interval.
-const readReportLifetime = 3 * catalog.PinInterval
-
-// pinnedReader keeps its extents from being dropped until it is closed.
+// pinnedReader keeps its extents from being dropped until it is closed. It pins them at the set's leader
+// each second, and leases them at every voter, which covers a pause of this node and a change of leader.
 type pinnedReader struct {
 	*extent.Reader
-	firstPin *time.Timer
+	body     *bodyReader
+	ctx      context.Context // ends with Close
 	cancel   context.CancelFunc
+	firstPin *time.Timer
+	size     int64
+
+	mutex     sync.Mutex
+	isClosed  bool
+	state     readState
+	set       clustermap.SetID // of lease
+	lease     catalog.ReadLease
+	leaseTime time.Time // when lease was last sent, or zero
 }
 
 func (r *bodyReader) openPinnedReader() *pinnedReader {
 	version, location := r.version, r.version.Location.Slice(r.offset, r.end-r.offset)
-	pinCtx, cancel := context.WithCancel(r.ctx)
-	firstPin := time.AfterFunc(catalog.PinInterval, func() { r.pinUntilDone(pinCtx, version, location) })
-	return &pinnedReader{r.service.extents.NewReader(r.ctx, version.BodySet, location), firstPin, cancel}
+	reader := &pinnedReader{
+		Reader: r.service.extents.NewReader(r.ctx, version.BodySet, location), body: r, size: r.end - r.offset,
+	}
+	reader.ctx, reader.cancel = context.WithCancel(r.ctx)
+	reader.setLocation(version.BodySet, location)
+	if version.Kind != record.KindPart {
+		reader.setState(readState{set: version.BodySet})
+	}
+	reader.firstPin = time.AfterFunc(catalog.PinInterval, func() { reader.pinUntilDone(version, location) })
+	return reader
+}
+
+// WriteTo takes the lease before the first byte of a response, unless the first block is the whole of it.
+func (r *pinnedReader) WriteTo(dst io.Writer) (int64, error) {
+	isFirst := true
+	return r.Reader.WriteTo(writerFunc(func(data []byte) (int, error) {
+		if isFirst && int64(len(data)) < r.size {
+			r.renewLease()
+		}
+		isFirst = false
+		return dst.Write(data)
+	}))
 }
 
 // pinUntilDone follows a version that moves off a draining pool, so that the read survives both its deletion and
 // the pool's end. A version that is deleted before it moves has no other copy, and the operator is told.
-func (r *bodyReader) pinUntilDone(ctx context.Context, version *catalog.Version, location record.Location) {
-	for isReading := true; isReading; isReading = wait.Sleep(ctx, catalog.PinInterval) == nil {
-		_ = r.service.PinExtents(ctx, version.BodySet, listExtentIDs(location)) // if that matters, the read reports it
-		pool := r.service.view.GetMap().GetSetPool(version.BodySet)
-		if pool == nil || pool.AcceptsSlots() || version.Kind == record.KindPart {
+func (r *pinnedReader) pinUntilDone(version *catalog.Version, location record.Location) {
+	service := r.body.service
+	for isReading := true; isReading; isReading = wait.Sleep(r.ctx, catalog.PinInterval) == nil {
+		r.renewLease()
+		_ = service.PinExtents(r.ctx, version.BodySet, listExtentIDs(location)) // if that matters, the read reports it
+		if version.Kind == record.KindPart {
 			continue
 		}
-		lookupCtx, cancel := context.WithTimeout(ctx, catalog.PinInterval)
-		current, err := r.service.reloadVersion(lookupCtx, version)
-		if cancel(); err == nil && current.BodySet != version.BodySet && len(current.Location) > 0 {
+		pool := service.view.GetMap().GetSetPool(version.BodySet)
+		if pool == nil || pool.AcceptsSlots() {
+			r.setState(readState{set: version.BodySet})
+			continue
+		}
+		lookupCtx, cancel := context.WithTimeout(r.ctx, catalog.PinInterval)
+		current, err := service.reloadVersion(lookupCtx, version)
+		cancel()
+		switch {
+		case isVersionDeleted(err):
+			r.setState(readState{deletedFromPool: pool.Name})
+		case err != nil:
+		case len(current.Location) == 0: // the read can continue from the tier
+			r.setState(readState{})
+		case current.BodySet != version.BodySet:
 			version, location = current, current.Location
-			r.movedVersion.Store(current)
-			_ = r.service.PinExtents(ctx, version.BodySet, listExtentIDs(location))
-		} else if isVersionDeleted(err) {
-			r.service.faults.SetReportFor(readReportLifetime, fault.Report{
-				Kind: fault.PoolStillRead, Subject: pool.Name, IsAdvice: true,
-				Cause:  "a GET is reading a version that has been deleted since it began",
-				Remedy: "keep the pool's nodes running until this ends, or that GET fails; no stored version depends on it",
-			})
+			r.body.movedVersion.Store(current)
+			r.setLocation(version.BodySet, location)
+			r.renewLease()
+			_ = service.PinExtents(r.ctx, version.BodySet, listExtentIDs(location))
+			r.setState(readState{set: version.BodySet})
 		}
 	}
+}
+
+func (r *pinnedReader) setState(state readState) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if !r.isClosed && state != r.state {
+		r.body.service.changeReadState(r.state, state)
+		r.state = state
+	}
+}
+
+// setLocation releases the lease, and prepares one for location.
+func (r *pinnedReader) setLocation(set clustermap.SetID, location record.Location) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if !r.leaseTime.IsZero() {
+		r.lease.IsReleased = true
+		r.body.service.SendReadLease(r.set, r.lease)
+	}
+	r.set, r.lease, r.leaseTime = set, catalog.ReadLease{ID: rand.Uint64(), Extents: listExtentIDs(location)}, time.Time{}
+}
+
+func (r *pinnedReader) renewLease() {
+	r.mutex.Lock()
+	if r.isClosed || time.Since(r.leaseTime) < catalog.ReadLeaseInterval {
+		r.mutex.Unlock()
+		return
+	}
+	r.leaseTime = time.Now()
+	awaitReplies := r.body.service.SendReadLease(r.set, r.lease)
+	r.mutex.Unlock()
+	awaitReplies(r.ctx)
 }
 
 func listExtentIDs(location record.Location) []record.ExtentID {
@@ -66,5 +138,11 @@ func listExtentIDs(location record.Location) []record.ExtentID {
 func (r *pinnedReader) Close() error {
 	r.firstPin.Stop()
 	r.cancel()
+	r.mutex.Lock()
+	r.isClosed = true
+	r.body.service.changeReadState(r.state, readState{})
+	r.state = readState{}
+	r.mutex.Unlock()
+	r.setLocation(0, nil)
 	return r.Reader.Close()
 }

@@ -151,9 +151,10 @@ func (r *bodyReader) prepareRetry(cause error) error {
 	if cause == nil || cause == io.EOF {
 		cause = fmt.Errorf("body ended at offset %d, expected %d", r.offset, r.end)
 	}
-	if cause = errors.Join(cause, r.Close()); r.isRemote() {
-		cause = r.classifyTierError(cause)
+	if r.isRemote() {
+		cause = r.classifyTierError(errors.Join(cause, r.Close()))
 	}
+	defer func() { _ = r.Close() }() // A pinnedReader keeps its lease during the lookup, and its Close never fails.
 	if r.ctx.Err() != nil || r.version.Kind == record.KindPart {
 		return cause
 	}
@@ -163,6 +164,8 @@ func (r *bodyReader) prepareRetry(cause error) error {
 		cause = fmt.Errorf("%w: %w", ErrDeletedDuringRead, cause)
 		if moved := r.movedVersion.Load(); moved != nil {
 			current, err = moved, nil
+		} else if !r.isRemote() && r.failureCount+1 < maxReadFailures {
+			current, err = previous, nil // its extents are leased, and cause may have passed
 		}
 	}
 	if err != nil {

@@ -49,6 +49,7 @@ type Service struct {
 	divertFullSets           func(clustermap.SetID) error
 	dayLength                time.Duration
 	now                      func() time.Time
+	openReads                openReads
 }
 
 // New returns a Service.

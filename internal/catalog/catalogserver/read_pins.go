@@ -18,19 +18,26 @@ const (
 )
 
 // pinTable delays the drop of unreferenced extents, so that a read can finish after
-// its version is overwritten or deleted. It is in the leader's memory only: a lost
-// pin can fail a read, but never changes the bytes that it returns.
+// its version is overwritten or deleted. It is in memory only: a lost
+// pin or lease can fail a read, but never changes the bytes that it returns.
 type pinTable struct {
 	mutex sync.Mutex
 	// Each map has a time before which an extent must not be dropped.
 	graceEnds, pinEnds map[record.ExtentID]time.Time
+	leases             map[uint64]storedLease // by ID
 	pruneTime          time.Time
+}
+
+type storedLease struct {
+	catalog.ReadLease
+	end time.Time
 }
 
 // pruneEntries forgets what has long expired. An extent that is referenced again thus gets a new grace period.
 func (t *pinTable) pruneEntries(now time.Time) {
 	if t.pinEnds == nil {
 		t.graceEnds, t.pinEnds = map[record.ExtentID]time.Time{}, map[record.ExtentID]time.Time{}
+		t.leases = map[uint64]storedLease{}
 	}
 	if now.Sub(t.pruneTime) < pinDuration {
 		return
@@ -39,6 +46,33 @@ func (t *pinTable) pruneEntries(now time.Time) {
 	for _, ends := range []map[record.ExtentID]time.Time{t.graceEnds, t.pinEnds} {
 		maps.DeleteFunc(ends, func(_ record.ExtentID, end time.Time) bool { return now.Sub(end) > pinDuration })
 	}
+	maps.DeleteFunc(t.leases, func(_ uint64, lease storedLease) bool { return now.After(lease.end) })
+}
+
+// storeLease keeps a released lease for DropGracePeriod, in which a reader that has failed can open the extents again.
+func (t *pinTable) storeLease(lease catalog.ReadLease) (struct{}, error) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	now := time.Now()
+	t.pruneEntries(now)
+	if lease.IsReleased {
+		t.leases[lease.ID] = storedLease{lease, now.Add(DropGracePeriod)}
+	} else if !t.leases[lease.ID].IsReleased {
+		t.leases[lease.ID] = storedLease{lease, now.Add(catalog.ReadLeaseDuration)}
+	}
+	return struct{}{}, nil
+}
+
+func (t *pinTable) listLeasedExtents(now time.Time) map[record.ExtentID]bool {
+	isLeased := map[record.ExtentID]bool{}
+	for _, lease := range t.leases {
+		if now.Before(lease.end) {
+			for _, id := range lease.Extents {
+				isLeased[id] = true
+			}
+		}
+	}
+	return isLeased
 }
 
 // SelectUnpinned returns those of the unreferenced extents that no read is using. Every drop must pass through it.
@@ -46,9 +80,10 @@ func (s *Set) SelectUnpinned(unreferenced []record.ExtentID) (unpinned []record.
 	s.pins.mutex.Lock()
 	defer s.pins.mutex.Unlock()
 	now := time.Now()
+	isLeased := s.pins.listLeasedExtents(now)
 	for _, id := range unreferenced {
 		graceEnd, isKnown := s.pins.graceEnds[id]
-		if isKnown && !now.Before(graceEnd) && !now.Before(s.pins.pinEnds[id]) {
+		if isKnown && !now.Before(graceEnd) && !now.Before(s.pins.pinEnds[id]) && !isLeased[id] {
 			unpinned = append(unpinned, id)
 		}
 	}

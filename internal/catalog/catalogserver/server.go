@@ -182,6 +182,9 @@ func (s *Server) handleSetOperation(ctx context.Context, _ clustermap.NodeID, re
 	if op == catalog.OpListWithMajority {
 		return set.serveListWithMajority(ctx, payload)
 	}
+	if op == catalog.OpLeaseExtents {
+		return catalog.ServeJSON(payload, set.pins.storeLease)
+	}
 	requiresLeader := op == catalog.OpListSealed && listing.RequiresLeader(payload)
 	if statemachine.GetOperationKind(op) == statemachine.KindReplicaQuery && !requiresLeader {
 		return set.store.RunQuery(op, payload)

@@ -76,7 +76,7 @@ func (s *Snapshot) DescribeNodes() []NodeStatus {
 		case status.State == HealthUp:
 			status.Problem, status.Faults = observation.Report.Problem, observation.Report.Faults
 		case status.State == HealthDown && observation.Err != nil:
-			status.Problem = observation.Err.Error()
+			status.Problem, status.Faults = observation.Err.Error(), observation.ListPoolReads(s.Now)
 		case status.State == HealthDown:
 			status.Problem = "no reply"
 		}

@@ -19,6 +19,8 @@ type NodeReport struct {
 	Incarnation string
 	Replicas    []ReplicaReport `json:",omitempty"`
 	Faults      []fault.Report  `json:",omitempty"`
+	// ReadSets are the sets from which the node reads a version without knowing of its move or deletion.
+	ReadSets []clustermap.SetID `json:",omitempty"`
 	// IsVoterStopped is set if the node should run a replica of the control group, and does not.
 	IsVoterStopped bool `json:",omitempty"`
 	Build          Build

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/control/internal/controlstate"
 	"github.com/poolstore/poolstore/internal/fault"
@@ -80,6 +81,15 @@ func (o *NodeObservation) RecordReport(startTime, now time.Time, pollNumber uint
 // HasAcknowledged reports whether the node has stored the pending map of change.
 func (o *NodeObservation) HasAcknowledged(change *controlstate.MapChange) bool {
 	return o.Report.Stamp.PendingEpoch == change.Map.Epoch && o.Report.Problem == ""
+}
+
+// ListPoolReads returns the last report's faults of kind PoolStillRead. A node
+// that is down may only be paused, so its reads count until their leases end.
+func (o *NodeObservation) ListPoolReads(now time.Time) []fault.Report {
+	if o.IsDown() && now.Sub(o.reportTime) > catalog.ReadLeaseDuration {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(o.Report.Faults), func(found fault.Report) bool { return found.Kind != fault.PoolStillRead })
 }
 
 // HasFault reports whether the last report has a fault of kind for set.

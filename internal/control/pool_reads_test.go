@@ -1,0 +1,66 @@
+package control_test
+
+import (
+	"bytes"
+	"net/http"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/control"
+	"github.com/poolstore/poolstore/internal/fault"
+	"github.com/poolstore/poolstore/internal/node/nodetest"
+)
+
+// gatewayIndex is a server that leads no set and no control group.
+const gatewayIndex = 7
+
+func requirePoolRead(t *testing.T, status control.ClusterStatus) {
+	t.Helper()
+	require.False(t, status.Run.SafeToPowerOff)
+	require.True(t, slices.ContainsFunc(status.Nodes, func(node control.NodeStatus) bool { return fault.IsPoolRead(node.Faults, "pool-1") }))
+}
+
+// drainDuringRead ends a decommission just after a node has begun a GET of a version that is then overwritten.
+func drainDuringRead(t *testing.T, c *nodetest.Cluster) (finishRead func()) {
+	gateway := c.Servers[gatewayIndex]
+	require.NoError(t, c.GetAgent().CreateBucket(t.Context(), clustermap.Bucket{Name: "unversioned"}))
+	const path = "/unversioned/key"
+	body := generateSlowBody()[:4<<20]
+	require.Equal(t, http.StatusOK, gateway.SendS3Request(http.MethodPut, path, body).Code)
+	c.RequireApplied(pauseMigration)
+	require.Equal(t, control.OperationApplied, c.ExecuteCommand(startDecommission).State)
+	time.Sleep(time.Minute) // the control votes leave the pool, and its extents are closed
+	read := startSlowRequest(gateway, http.MethodGet, path, nil)
+	time.Sleep(20 * time.Millisecond)
+	require.Equal(t, http.StatusOK, gateway.SendS3Request(http.MethodPut, path, []byte("new")).Code)
+	c.RequireApplied(resumeMigration)
+	for deadline := time.Now().Add(time.Minute); c.GetStatus().Run.State.IsActive(); time.Sleep(10 * time.Millisecond) {
+		require.True(t, time.Now().Before(deadline), "the run has not ended")
+	}
+	return func() { require.True(t, bytes.Equal(body, (<-read).Body.Bytes()), "the response is incomplete") }
+}
+
+func TestPoolIsNotSafeToPowerOffDuringAGetThatHasJustBegun(t *testing.T) {
+	nodetest.RunWithCluster(t, []int{3, 3, 3}, func(t *testing.T, c *nodetest.Cluster) {
+		finishRead := drainDuringRead(t, c)
+		requirePoolRead(t, c.GetStatus())
+		finishRead()
+		c.WaitUntil("the pool is safe to power off", func() bool { return c.GetStatus().Run.SafeToPowerOff })
+	})
+}
+
+func TestPoolIsNotSafeToPowerOffWhileTheGatewayOfAGetIsSilent(t *testing.T) {
+	nodetest.RunWithCluster(t, []int{3, 3, 3}, func(t *testing.T, c *nodetest.Cluster) {
+		finishRead := drainDuringRead(t, c)
+		time.Sleep(5 * time.Second)
+		c.Pause(c.Servers[gatewayIndex].Address)
+		time.Sleep(30 * time.Second)
+		requirePoolRead(t, c.GetStatus())
+		c.Resume(c.Servers[gatewayIndex].Address)
+		finishRead()
+	})
+}

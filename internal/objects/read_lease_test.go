@@ -1,0 +1,100 @@
+package objects_test
+
+import (
+	"bytes"
+	"io"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/catalog/catalogserver"
+	"github.com/poolstore/poolstore/internal/record"
+	"github.com/poolstore/poolstore/internal/rpc/rpctest"
+)
+
+// stalledBodyBytes is twice the read-ahead of three blocks.
+const stalledBodyBytes = 12 << 20
+
+// startStalledRead streams a new version to a client that has received one byte, and deletes the version.
+func (c *testCluster) startStalledRead() (extent record.ExtentID, readUpTo func(offset int)) {
+	body := generateBody(1, stalledBodyBytes)
+	selector := catalog.Selector{Sequence: c.putObject("key", body).Sequence}
+	version := c.getVersion("key", selector)
+	source, err := c.OpenBody(c.t.Context(), version, 0, version.Size)
+	require.NoError(c.t, err)
+	reader, writer := io.Pipe()
+	go func() {
+		_, err := io.Copy(writer, source)
+		_ = source.Close()
+		writer.CloseWithError(err)
+	}()
+	c.t.Cleanup(func() { _ = reader.Close() })
+	_, err = reader.Read(make([]byte, 1))
+	require.NoError(c.t, err)
+	_, err = c.DeleteVersion(c.t.Context(), &catalog.DeleteRequest{Target: newTarget("key"), Version: selector})
+	require.NoError(c.t, err)
+	start := 1
+	return version.Location[0].Extent, func(offset int) {
+		data := make([]byte, offset-start)
+		_, err := io.ReadFull(reader, data)
+		require.NoError(c.t, err)
+		require.True(c.t, bytes.Equal(body[start:offset], data))
+		start = offset
+	}
+}
+
+// mayDropExtent reports whether the leader of set 1 would drop an unreferenced extent after its grace period.
+func (c *testCluster) mayDropExtent(id record.ExtentID) bool {
+	set := c.WaitForLeader(1).Set
+	set.SelectUnpinned([]record.ExtentID{id})
+	time.Sleep(catalogserver.DropGracePeriod)
+	return len(set.SelectUnpinned([]record.ExtentID{id})) > 0
+}
+
+func TestReadKeepsItsExtentWhileItsGatewayIsSilent(t *testing.T) {
+	for _, isLeaderReplaced := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			c := newTestCluster(t)
+			extent, readUpTo := c.startStalledRead()
+			c.Network.Pause(rpctest.GetAddress(c.Gateway.ID))
+			if isLeaderReplaced {
+				c.CrashNode(c.WaitForLeader(1).ID)
+			}
+			time.Sleep(time.Minute)
+			require.False(t, c.mayDropExtent(extent))
+			c.Network.Resume(rpctest.GetAddress(c.Gateway.ID))
+			time.Sleep(5 * time.Minute)
+			require.False(t, c.mayDropExtent(extent))
+			readUpTo(stalledBodyBytes)
+			time.Sleep(10 * time.Second)
+			require.True(t, c.mayDropExtent(extent))
+		})
+	}
+}
+
+func TestReadOfADeletedVersionIsRetried(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t)
+		_, readUpTo := c.startStalledRead()
+		time.Sleep(time.Second) // the read-ahead is complete
+		gateway := rpctest.GetAddress(c.Gateway.ID)
+		c.Network.Pause(gateway)
+		readUpTo(3 << 20) // starts the read of another block, which fails
+		time.Sleep(time.Minute)
+		c.Network.Resume(gateway)
+		readUpTo(stalledBodyBytes)
+	})
+}
+
+func TestReadOfALostGatewayReleasesItsExtent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t)
+		extent, _ := c.startStalledRead()
+		c.Network.Pause(rpctest.GetAddress(c.Gateway.ID))
+		time.Sleep(80 * time.Second)
+		require.True(t, c.mayDropExtent(extent))
+	})
+}
