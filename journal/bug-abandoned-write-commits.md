@@ -3,6 +3,7 @@
 **Found by** a model testing the proxy configurations with a paused node.
 
 **Symptom.** Behind `deploy/proxy/nginx.conf`, a node paused for 62 s. A DELETE got 204, a later PUT 200, and then the key was gone.
+A second model, checking histories, showed that a killed node is enough for nginx to execute a write twice.
 
 **Cause.** After its timeout, nginx resent the DELETE to another node. The first copy waited in the paused node's socket, and the node applied
 it when it resumed. A disconnect cancels a request, but only after 250 to 500 ms on the fast path, in a race on net/http's, and the

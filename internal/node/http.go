@@ -34,7 +34,7 @@ const (
 func (n *Node) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	services := n.services.Load()
 	switch {
-	case strings.HasPrefix(request.URL.Path, managementPrefix+"/") && !isS3Request(request):
+	case strings.HasPrefix(request.URL.Path, managementPrefix+"/") && !isS3Request(request, services):
 		n.management.ServeHTTP(writer, request)
 	case services != nil:
 		services.s3.ServeHTTP(writer, request)
@@ -46,12 +46,15 @@ func (n *Node) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 }
 
 // isS3Request recognizes a virtual-hosted request for a key that starts with "_poolstore/".
-func isS3Request(request *http.Request) bool {
-	const scope = "/s3/aws4_request"
-	if strings.HasPrefix(request.URL.Path, admin.PathPrefix) {
-		return false // the admin API is signed in the same way
+func isS3Request(request *http.Request, services *Services) bool {
+	// The admin API is signed like S3, and a CORS preflight not at all.
+	if strings.HasPrefix(request.URL.Path, admin.PathPrefix) || request.Method == http.MethodOptions {
+		return services != nil && services.s3.IsBucketHost(request.Host)
 	}
-	return strings.Contains(request.Header.Get("Authorization"), scope) || strings.HasSuffix(request.URL.Query().Get("X-Amz-Credential"), scope)
+	const scope = "/s3/aws4_request"
+	authorization, query := request.Header.Get("Authorization"), request.URL.Query()
+	return strings.Contains(authorization, scope) || strings.HasSuffix(query.Get("X-Amz-Credential"), scope) ||
+		strings.HasPrefix(authorization, "AWS ") || query.Has("AWSAccessKeyId")
 }
 
 func (n *Node) newManagementHandler() http.Handler {

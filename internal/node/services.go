@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"net/http"
 	"sync"
 
 	"github.com/poolstore/poolstore/internal/admin"
@@ -37,7 +36,7 @@ type Services struct {
 	Throttle      *throttle.Service
 	Importer      *importer.Service
 
-	s3 http.Handler
+	s3 *s3api.Handler
 	// leaderTasks run for as long as the local replica leads a set.
 	leaderTasks []func(context.Context, *catalogserver.Set)
 }

@@ -2,6 +2,7 @@ package s3api
 
 import (
 	"cmp"
+	"errors"
 	"net/http"
 	"slices"
 
@@ -150,8 +151,15 @@ func (h *Handler) deleteObjects(r *request) error {
 		converted.Bucket, converted.AccessKey, converted.BypassGovernance = r.bucket.ID, r.identity.Key.ID, bypass
 		deletes, names = append(deletes, converted), append(names, name)
 	}
+	var bucketErr error
 	for index, result := range h.objects.DeleteVersions(r.Context(), deletes) {
 		h.addDeleteResult(r, &response, names[index], result.WriteResult, result.Err)
+		if errors.Is(result.Err, catalog.ErrNoSuchBucket) {
+			bucketErr = result.Err
+		}
+	}
+	if bucketErr != nil {
+		return bucketErr // serveRequest checks whether the name has a new bucket
 	}
 	if document.Quiet {
 		response.Deleted = nil

@@ -99,6 +99,12 @@ func (h *Handler) parseHostBucket(host string) string {
 	return ""
 }
 
+// IsBucketHost reports whether host is the virtual host of an existing bucket. A node's own name can have the same form.
+func (h *Handler) IsBucketHost(host string) bool {
+	settings := h.cluster.GetSettings()
+	return settings != nil && settings.Buckets[h.parseHostBucket(host)] != nil
+}
+
 // parseTarget sets the bucket name, key and query. The path is decoded once and never cleaned.
 func (h *Handler) parseTarget(r *request) (err error) {
 	if r.URL.RawQuery != "" {

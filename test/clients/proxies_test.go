@@ -59,8 +59,9 @@ func runProxy(t *testing.T, program, firstAddress, secondAddress string) string 
 		for _, module := range []string{"client_body", "proxy", "fastcgi", "uwsgi", "scgi"} {
 			temporaryPaths += fmt.Sprintf("%s_temp_path %s; ", module, directory)
 		}
+		// Debian's main configuration has "gzip on".
 		writeFile(t, directory, "main.conf", fmt.Appendf(nil,
-			"daemon off; master_process off; pid nginx.pid; events {} http { access_log off; %s include %s; }",
+			"daemon off; master_process off; pid nginx.pid; events {} http { access_log off; gzip on; %s include %s; }",
 			temporaryPaths, writeConfig("nginx.conf")))
 		arguments = []string{"-p", directory, "-c", "main.conf", "-e", "stderr"}
 	} else {
@@ -102,6 +103,25 @@ func TestClientsWorkBehindProxies(t *testing.T) {
 			script.runCommand("check_refused_puts")
 			script.runCommand("check_unusual_requests")
 		})
+}
+
+func TestProxiesLeaveAnHTMLObjectUnchanged(t *testing.T) {
+	t.Parallel()
+	const etag = `"etag"`
+	runWithMockNodes(t, func(t *testing.T, startProxy func(http.HandlerFunc) string) {
+		address := startProxy(func(writer http.ResponseWriter, _ *http.Request) {
+			writer.Header().Set("Content-Type", "text/html")
+			writer.Header().Set("ETag", etag)
+			_, _ = writer.Write(bytes.Repeat([]byte("<p>text</p>"), 100))
+		})
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, address+"/videos/index.html", nil)
+		require.NoError(t, err)
+		request.Header.Set("Accept-Encoding", "gzip")
+		response, err := http.DefaultClient.Do(request)
+		require.NoError(t, err)
+		require.NoError(t, response.Body.Close())
+		require.Equal(t, []string{etag, ""}, []string{response.Header.Get("ETag"), response.Header.Get("Content-Encoding")})
+	})
 }
 
 func TestEmptyPutsStoreOneVersionEach(t *testing.T) {
