@@ -167,9 +167,11 @@ func (c *testCluster) getTarget(key string) catalog.Target {
 }
 
 // putObject stores a version whose body is its key.
-func (c *testCluster) putObject(key string) record.Sequence {
+func (c *testCluster) putObject(key string) record.Sequence { return c.putBody(key, []byte(key)) }
+
+func (c *testCluster) putBody(key string, body []byte) record.Sequence {
 	result, err := c.gateway.Put(c.t.Context(), &objects.PutRequest{
-		Target: c.getTarget(key), Size: int64(len(key)), Body: objects.NewBodyReader(bytes.NewReader([]byte(key)), record.ChecksumCRC32),
+		Target: c.getTarget(key), Size: int64(len(body)), Body: objects.NewBodyReader(bytes.NewReader(body), record.ChecksumCRC32),
 	})
 	require.NoError(c.t, err)
 	return result.Sequence
@@ -202,13 +204,15 @@ func (c *testCluster) listHistory(key string) []catalog.Version {
 func (c *testCluster) getLatest(key string) *catalog.Version { return &c.listHistory(key)[0] }
 
 // readLatest returns nil if the body of the key's latest version is its key.
-func (c *testCluster) readLatest(key string) error {
-	body, err := c.gateway.OpenBody(c.t.Context(), c.getLatest(key), 0, int64(len(key)))
+func (c *testCluster) readLatest(key string) error { return c.readBody(key, []byte(key)) }
+
+func (c *testCluster) readBody(key string, expected []byte) error {
+	body, err := c.gateway.OpenBody(c.t.Context(), c.getLatest(key), 0, int64(len(expected)))
 	require.NoError(c.t, err)
 	defer func() { require.NoError(c.t, body.Close()) }()
 	data, err := io.ReadAll(body)
 	if err == nil {
-		require.Equal(c.t, key, string(data))
+		require.Equal(c.t, expected, data)
 	}
 	return err
 }

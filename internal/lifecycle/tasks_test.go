@@ -1,6 +1,7 @@
 package lifecycle
 
 import (
+	"net/http"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -60,6 +61,28 @@ func TestExpiryOfADeletedVersionsRestoreDoesNotUseItsTier(t *testing.T) {
 		c.stores[oldHost].IsDown.Store(false)
 		time.Sleep(time.Minute)
 		require.False(t, isInUse())
+	})
+}
+
+func TestObjectOfAnInterruptedTransitionStaysUntilItsIntentTimesOut(t *testing.T) {
+	const sizeMiB, intentTimeout = 4, (30 + 4*16) * time.Second
+	runAtEachFormat(t, func(t *testing.T, c *testCluster) {
+		c.putBody("key", make([]byte, sizeMiB<<20))
+		c.beforeRequest.Store(new(func(request *http.Request) {
+			if request.Method == http.MethodGet { // the first transition stops for good at its read-back, as in a crash
+				c.beforeRequest.Store(nil)
+				<-t.Context().Done()
+			}
+		}))
+		c.putRules(newTransitionRule("", testTier))
+		c.startLifecycle()
+		time.Sleep(time.Second)
+		c.startLifecycle() // the successor
+		time.Sleep(intentTimeout - 5*time.Second)
+		require.Len(t, c.stores[oldHost].ListKeys(), 2)
+		time.Sleep(10 * time.Second)
+		require.Len(t, c.stores[oldHost].ListKeys(), 1)
+		require.NoError(t, c.readBody("key", make([]byte, sizeMiB<<20)))
 	})
 }
 

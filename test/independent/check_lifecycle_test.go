@@ -2,7 +2,9 @@ package main
 
 import (
 	"fmt"
+	"math"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -78,21 +80,25 @@ func TestLostLockAndWrongRestoreAreFound(t *testing.T) {
 }
 
 func TestEachTieredVersionNeedsExactlyOneRemoteObject(t *testing.T) {
-	a, b, large := listedVersion{ETag: "a"}, listedVersion{ETag: "b"}, listedVersion{ETag: "large", Size: maxAuditedSize}
+	a, b, large := listedVersion{ETag: "a"}, listedVersion{ETag: "b"}, listedVersion{ETag: "large", Size: 10 << 20}
 	for index, test := range []struct {
-		objects       []listedVersion
-		expectedRules []string
+		objects         []listedVersion
+		expectedRules   []string
+		expectedTimeout time.Duration
 	}{
-		{[]listedVersion{b, a, a}, nil},
-		{[]listedVersion{a, a, b, large}, nil},
-		{[]listedVersion{a, b}, []string{"missing-remote-object"}},
-		{[]listedVersion{a, a, b, b}, []string{"leaked-remote-object"}},
-		{[]listedVersion{a, b, b}, []string{"missing-remote-object", "leaked-remote-object"}},
+		{[]listedVersion{b, a, large, a}, nil, math.MaxInt64},
+		{[]listedVersion{a, a, b}, []string{"missing-remote-object"}, time.Minute},
+		{[]listedVersion{a, a, b, large, large}, []string{"leaked-remote-object"}, time.Minute + 160*time.Second},
+		{[]listedVersion{a, b, large}, []string{"missing-remote-object"}, time.Minute},
+		{[]listedVersion{a, a, b, b, large, large}, []string{"leaked-remote-object", "leaked-remote-object"}, time.Minute},
+		{[]listedVersion{a, b, b, large}, []string{"missing-remote-object", "leaked-remote-object"}, time.Minute},
 	} {
 		var rules []string
-		for _, v := range compareRemoteObjects([]listedVersion{a, a, b}, test.objects) {
+		found, timeout := compareRemoteObjects([]listedVersion{a, a, b, large}, test.objects)
+		for _, v := range found {
 			rules = append(rules, v.rule)
 		}
+		require.Equal(t, test.expectedTimeout, timeout, "case %d", index)
 		require.Equal(t, test.expectedRules, rules, "case %d", index)
 	}
 }

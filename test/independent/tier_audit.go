@@ -1,16 +1,21 @@
 package main
 
 import (
+	"cmp"
+	"crypto/md5"
 	"errors"
 	"fmt"
+	"log"
+	"math"
+	"net/http"
+	"strings"
 	"time"
 )
 
 const (
-	// The object of an interrupted transition may stay for 30 s plus 16 s per MiB.
-	// So only bodies below maxAuditedSize, which are never multipart, must match within tierAuditTimeout.
-	maxAuditedSize   = 1 << 20
-	tierAuditTimeout = time.Minute
+	// The object of an interrupted transition may stay for 30 s plus 16 s per MiB. tierAuditTimeout covers a part of one MiB.
+	tierAuditTimeout    = time.Minute
+	intentTimeoutPerMiB = 16 * time.Second
 )
 
 // runTierAudit requires that, some time after the last write, the tier has exactly one object for each tiered version.
@@ -18,7 +23,7 @@ func runTierAudit(o options, c *client) error {
 	if o.tierEndpoint == "" {
 		return errors.New("--tier is required")
 	}
-	remote := c.connectToTier(o.tierEndpoint)
+	remote, bodyETags := c.connectToTier(o.tierEndpoint), map[string]string{} // by multipart ETag
 	for startTime := time.Now(); ; time.Sleep(2 * time.Second) {
 		var tiered []listedVersion
 		for _, bucket := range buckets {
@@ -27,10 +32,16 @@ func runTierAudit(o options, c *client) error {
 				return err
 			}
 			for _, v := range versions {
-				if v.StorageClass == "COLD" {
-					v.Key = bucket.name + "/" + v.Key
-					tiered = append(tiered, v)
+				if v.StorageClass != "COLD" {
+					continue
 				}
+				if v.Key = bucket.name + "/" + v.Key; strings.Contains(v.ETag, "-") && bodyETags[v.ETag] == "" {
+					if bodyETags[v.ETag], err = c.computeBodyETag(v); err != nil {
+						return err
+					}
+				}
+				v.ETag = cmp.Or(bodyETags[v.ETag], v.ETag)
+				tiered = append(tiered, v)
 			}
 		}
 		objects, err := remote.listVersions(remoteBucket, "", 1000)
@@ -40,27 +51,38 @@ func runTierAudit(o options, c *client) error {
 		if len(tiered) == 0 {
 			return fmt.Errorf("no version under the prefix %s is tiered", tieredPrefix)
 		}
-		if found := compareRemoteObjects(tiered, objects); len(found) == 0 || time.Since(startTime) > tierAuditTimeout {
+		found, timeout := compareRemoteObjects(tiered, objects)
+		if len(found) == 0 || time.Since(startTime) > timeout {
 			printTable("Tier", map[string]int64{"tiered versions": int64(len(tiered)), "remote objects": int64(len(objects))})
 			return reportViolations(found)
 		}
+		log.Printf("waiting for %d differences to end, such as %v", len(found), found[0])
 	}
 }
 
-// compareRemoteObjects pairs versions with objects by ETag, because an object's name is random.
-func compareRemoteObjects(tiered, objects []listedVersion) (found violations) {
-	reportUnpaired := func(rule string, versions, counterparts []listedVersion) {
+// computeBodyETag returns the ETag of a single PUT of a version's body, which its remote object has.
+func (c *client) computeBodyETag(v listedVersion) (string, error) {
+	result, err := c.requireSuccess(buildVersionRequest(http.MethodGet, v.Key, v.VersionID, "", ""))
+	return fmt.Sprintf(`"%x"`, md5.Sum(result.body)), err
+}
+
+// compareRemoteObjects pairs versions with objects by the ETags of their bodies, because an object's name is random.
+// timeout is the time after the last write by which the first of the violations must have ended.
+func compareRemoteObjects(tiered, objects []listedVersion) (found violations, timeout time.Duration) {
+	timeout = math.MaxInt64
+	reportUnpaired := func(rule string, versions, counterparts []listedVersion, timeoutPerMiB time.Duration) {
 		unpairedCounts := map[string]int{}
 		for _, v := range counterparts {
 			unpairedCounts[v.ETag]++
 		}
 		for _, v := range versions {
-			if unpairedCounts[v.ETag]--; unpairedCounts[v.ETag] < 0 && v.Size < maxAuditedSize {
+			if unpairedCounts[v.ETag]--; unpairedCounts[v.ETag] < 0 {
 				found.addf(rule, v.Key, "version %s with ETag %s and %d bytes, written at %s", v.VersionID, v.ETag, v.Size, v.LastModified)
+				timeout = min(timeout, tierAuditTimeout+time.Duration(v.Size>>20)*timeoutPerMiB)
 			}
 		}
 	}
-	reportUnpaired("missing-remote-object", tiered, objects)
-	reportUnpaired("leaked-remote-object", objects, tiered)
-	return found
+	reportUnpaired("missing-remote-object", tiered, objects, 0)
+	reportUnpaired("leaked-remote-object", objects, tiered, intentTimeoutPerMiB)
+	return found, timeout
 }
