@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -44,7 +45,7 @@ func (h *Handler) executeCommand(
 	var err error
 	switch request.Kind {
 	case control.KindTierAdd:
-		err = h.checkTier(ctx, request.Tier)
+		request.Force, err = h.checkTier(ctx, request.Tier)
 	case control.KindScrubStart:
 		err = h.startScrub(ctx)
 	case control.KindStagingDrain:
@@ -70,10 +71,24 @@ func (h *Handler) listOperations(ctx context.Context, query operationQuery) ([]c
 	return h.config.Agent.ListOperations(ctx, query.ID)
 }
 
-func (h *Handler) listKeys(context.Context, struct{}) ([]KeyInfo, error) {
+func (h *Handler) listKeys(ctx context.Context, _ struct{}) ([]KeyInfo, error) {
 	keys, infos := h.config.Agent.GetSettings().Keys, []KeyInfo{}
 	for _, id := range slices.Sorted(maps.Keys(keys)) {
 		infos = append(infos, DescribeKey(keys[id]))
 	}
-	return infos, nil
+	return infos, h.checkNoChangePending(ctx, control.KindKeyRevoke)
+}
+
+// checkNoChangePending fails if a list that was just read may show a change that some set lacks.
+// Without a control leader nobody can tell, and the list is still needed.
+func (h *Handler) checkNoChangePending(ctx context.Context, kind control.OperationKind) error {
+	if ctx.Value(quorumErrorKey{}) != nil {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, control.PendingQueryTimeout)
+	defer cancel()
+	if err := h.config.Agent.ConfirmChanges(ctx, kind, ""); errors.Is(err, control.ErrChangePending) {
+		return err
+	}
+	return nil
 }

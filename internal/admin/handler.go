@@ -182,8 +182,12 @@ func (h *Handler) serveRequest(request *http.Request) (reply any, err error) {
 			return nil, err
 		}
 	}
-	return route.serve(control.WithActor(request.Context(), key.ID), key.ID, arguments)
+	ctx := context.WithValue(control.WithActor(request.Context(), key.ID), quorumErrorKey{}, quorumErr)
+	return route.serve(ctx, key.ID, arguments)
 }
+
+// quorumErrorKey is the context key of the error, or nil, with which a request has found that the control group has no quorum.
+type quorumErrorKey struct{}
 
 func isBootstrapRoute(route string) bool { return route == routeInit || route == routeCreateKey }
 
@@ -234,7 +238,7 @@ func classifyError(err error) *Error {
 		failure.Code = CodeAccessDenied
 	case errors.Is(err, control.ErrOutcomeUnknown):
 		failure.Code = CodeOutcomeUnknown
-	case errors.Is(err, control.ErrUnavailable):
+	case errors.Is(err, control.ErrUnavailable) || errors.Is(err, control.ErrChangePending):
 		failure.Code = CodeUnavailable
 	case errors.Is(err, control.ErrNotJoined):
 		failure.Code = CodeNotJoined

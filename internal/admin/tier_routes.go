@@ -11,6 +11,7 @@ import (
 
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/control"
 	"github.com/poolstore/poolstore/internal/lifecycle"
 	"github.com/poolstore/poolstore/internal/tier"
 )
@@ -26,22 +27,22 @@ type TierInfo struct {
 	StorageClass string `json:"storage_class,omitempty"`
 }
 
-func (h *Handler) listTiers(context.Context, struct{}) ([]TierInfo, error) {
+func (h *Handler) listTiers(ctx context.Context, _ struct{}) ([]TierInfo, error) {
 	tiers, infos := h.config.Agent.GetSettings().Tiers, []TierInfo{}
 	for _, name := range slices.Sorted(maps.Keys(tiers)) {
 		remote := tiers[name]
 		infos = append(infos, TierInfo{Name: name, Endpoint: remote.Endpoint, Region: remote.Region,
 			Bucket: remote.Bucket, Prefix: remote.Prefix, AccessKey: remote.AccessKey, StorageClass: remote.StorageClass})
 	}
-	return infos, nil
+	return infos, h.checkNoChangePending(ctx, control.KindTierAdd)
 }
 
 // checkTier proves that config gives the needed access and, if it changes the URL of a tier in use,
-// that the new URL leads to this cluster's objects.
-func (h *Handler) checkTier(ctx context.Context, config clustermap.Tier) error {
+// that the new URL leads to this cluster's objects. Unless it has seen such objects, the control leader checks the use again.
+func (h *Handler) checkTier(ctx context.Context, config clustermap.Tier) (hasObjects bool, _ error) {
 	settings := h.config.Agent.GetSettings()
 	if err := settings.Derive().AddTier(config); err != nil {
-		return err
+		return false, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, tierCheckTimeout)
 	defer cancel()
@@ -54,22 +55,22 @@ func (h *Handler) checkTier(ctx context.Context, config clustermap.Tier) error {
 		}
 	})
 	if err != nil {
-		return fmt.Errorf("the tier is not usable: %w; check its endpoint, bucket and credentials", err)
+		return false, fmt.Errorf("the tier is not usable: %w; check its endpoint, bucket and credentials", err)
 	}
 	if ownBucketErr != nil || old == nil || !isNewURL {
-		return ownBucketErr
+		return false, ownBucketErr
 	}
 	clusterID := h.config.Agent.GetMap().ClusterID
-	hasObjects, err := tier.HasObjects(ctx, config, clusterID)
+	hasObjects, err = tier.HasObjects(ctx, config, clusterID)
 	if hasObjects || err != nil {
-		return err
+		return hasObjects, err
 	}
 	isInUse, err := h.config.GetDataServices().Catalog.IsTierInUse(ctx, old.Name)
 	if isInUse {
-		return fmt.Errorf("tier %s holds versions, and %s has no object under %s/%s; copy the objects there first",
+		return false, fmt.Errorf("tier %s holds versions, and %s has no object under %s/%s; copy the objects there first",
 			old.Name, config.Endpoint, config.Bucket, config.FormatObjectKey(clusterID+"/"))
 	}
-	return err
+	return false, err
 }
 
 // checkNotStored refuses a tier whose test object, with the given key, has arrived in a bucket of this cluster.

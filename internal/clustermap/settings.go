@@ -51,7 +51,7 @@ type Bucket struct {
 	Name         string
 	CreationTime time.Time
 	Versioning   Versioning
-	Frozen       bool // DeleteBucket is checking emptiness; sets reject writes
+	Frozen       bool // DeleteBucket or `tier add` is checking emptiness; sets reject writes
 	ObjectLock   ObjectLock
 	Tags         []Pair
 	Lifecycle    []LifecycleRule

@@ -86,6 +86,7 @@ func (c *coordinator) coordinateCluster() error {
 	c.settings.settingsLock.lock()
 	c.workers.Go(c.maps.resumePendingChange)
 	c.workers.Go(c.settings.unfreezeAbandonedBuckets)
+	c.workers.Go(c.settings.recordAppliedChanges)
 	c.workers.Go(c.runMaintenanceLoop)
 	c.workers.Go(c.runs.runProgressLoop)
 	c.agent.voterHost.coordinator.Store(c)

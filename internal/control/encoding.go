@@ -50,6 +50,7 @@ const (
 	methodDivertFullSets
 	methodGetWitnessedMark
 	methodPlanPool
+	methodConfirmChanges
 )
 
 func stripVersion(encoded []byte, newest clustermap.FormatVersion) ([]byte, error) {

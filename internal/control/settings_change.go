@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -33,10 +34,15 @@ func (c *settingsChanger) executeSettingsChange(
 		return operation, nil
 	}
 	revision := c.getState().Settings.Revision
-	// The owner's copy decides about buckets and revoked keys, so these need every set.
-	if err := c.waitForSettings(request.Kind.IsBucketChange() || request.Kind == controlstate.KindKeyRevoke); err != nil {
+	// The owner's copy decides about buckets, revoked keys and a tier's URL, so these need every set.
+	isPending := operation.State == controlstate.OperationPending
+	if err := c.waitForSettings(isPending || request.Kind.IsBucketChange() || request.Kind == controlstate.KindKeyRevoke); err != nil {
 		return controlstate.Operation{}, err
 	}
+	if isPending && !c.waitUntilApplied(ctx, request.ID, pendingChangeTimeout) {
+		return controlstate.Operation{}, fmt.Errorf("%w: the change is logged but not yet recorded as applied", ErrOutcomeUnknown)
+	}
+	operation.State = controlstate.OperationApplied
 	c.monitor.waitForDelivery(deliveryTimeout)
 	if request.Kind.IsPauseChange() {
 		operation.Message = c.describePauseOutcome(request.Kind, revision)
@@ -59,12 +65,18 @@ func (c *settingsChanger) waitForSettings(needsEverySet bool) error {
 func (c *settingsChanger) logSettingsChange(ctx context.Context, request controlstate.LeaderRequest, operation controlstate.Operation) error {
 	// These wait for every set, so they run before the lock is taken.
 	var scan policy.TierScan
-	var deletionErr error
+	var checkErr error
 	switch request.Kind {
 	case controlstate.KindTierRemove:
 		scan = c.scanTier(ctx, clustermap.NormalizeTierName(request.Name))
 	case controlstate.KindBucketDelete:
-		deletionErr = c.checkBucketUnused(request.Name)
+		checkErr = c.checkBucketUnused(request.Name)
+	case controlstate.KindKeyRevoke: // a refusal would report the key as absent
+		checkErr = c.confirmChanges(ctx, changeQuery{request.Kind, request.Name})
+	case controlstate.KindTierAdd:
+		if needsUnusedTier(c.getState().Settings, &request) { // spares a tier that is in use from the freeze of relocateUnusedTier
+			scan.Refusal = c.checkTierUnused(ctx, clustermap.NormalizeTierName(request.Tier.Name), relocationAdvice)
+		}
 	}
 	if !c.settingsLock.lockBefore(ctx) {
 		return errInterrupted
@@ -74,17 +86,51 @@ func (c *settingsChanger) logSettingsChange(ctx context.Context, request control
 		return checkSameCommand(previous, request.Kind)
 	}
 	operation.State = controlstate.OperationApplied
-	if deletionErr != nil {
-		return deletionErr
+	s := c.getState()
+	if isEnforcedBySets(s.Settings, &request) {
+		operation.State = controlstate.OperationPending
 	}
-	if request.Kind == controlstate.KindBucketDelete {
+	switch {
+	case checkErr != nil:
+		return checkErr
+	case request.Kind.IsBucketChange() && !s.CanRecordBucketChange():
+		return fmt.Errorf("%w: too many bucket changes wait for a set", ErrUnavailable)
+	case request.Kind == controlstate.KindBucketDelete:
 		return c.deleteBucket(request, operation)
+	case scan.Refusal == nil && needsUnusedTier(s.Settings, &request):
+		return c.relocateUnusedTier(ctx, request, operation)
 	}
+	return c.commitChange(request, scan, operation)
+}
+
+func (c *settingsChanger) commitChange(request controlstate.LeaderRequest, scan policy.TierScan, operation controlstate.Operation) error {
 	entry, err := c.decider.DecideChange(c.getState(), request, scan, operation)
 	if err != nil {
 		return err
 	}
 	return c.commitCommand(entry)
+}
+
+const relocationAdvice = "the new URL has none of them, so copy the objects there first"
+
+// needsUnusedTier reports whether request gives a tier a URL at which the gateway has found none of its objects.
+func needsUnusedTier(settings *clustermap.Settings, request *controlstate.LeaderRequest) bool {
+	old := settings.Tiers[clustermap.NormalizeTierName(request.Tier.Name)]
+	return request.Kind == controlstate.KindTierAdd && !request.Force && old != nil && old.Endpoint != request.Tier.Endpoint
+}
+
+// relocateUnusedTier freezes the buckets that transition to a tier, so that no transition can
+// follow the check that it is unused, until the new URL is logged. The caller holds settingsLock.
+func (c *settingsChanger) relocateUnusedTier(ctx context.Context, request controlstate.LeaderRequest, operation controlstate.Operation) error {
+	name := clustermap.NormalizeTierName(request.Tier.Name)
+	if err := c.commitCommand(policy.DecideTierFreeze(c.getState(), name)); err != nil {
+		return err
+	}
+	err := c.commitChange(request, policy.TierScan{Refusal: c.checkTierUnused(ctx, name, relocationAdvice)}, operation)
+	if entry, isNeeded := policy.DecideUnfreeze(c.getState()); isNeeded {
+		err = cmp.Or(c.commitCommand(entry), err)
+	}
+	return err
 }
 
 // checkBucketUnused spares a bucket that is in use from the freeze of deleteBucket.
@@ -145,9 +191,14 @@ func (c *settingsChanger) unfreezeAbandonedBuckets() {
 func (c *settingsChanger) scanTier(ctx context.Context, name string) policy.TierScan {
 	settings := c.getState().Settings
 	scan := policy.TierScan{Revision: settings.Revision, Refusal: settings.Derive().RemoveTier(name)}
-	if scan.Refusal != nil {
-		return scan
+	if scan.Refusal == nil {
+		scan.Refusal = c.checkTierUnused(ctx, name, "delete those versions first")
 	}
+	return scan
+}
+
+// checkTierUnused returns the reason, which ends with advice, to refuse a command that needs an unused tier.
+func (c *settingsChanger) checkTierUnused(ctx context.Context, name, advice string) error {
 	// A set with older settings could begin a transition behind the scan.
 	isInUse, err := false, c.waitForSettings(true)
 	if err == nil {
@@ -156,12 +207,12 @@ func (c *settingsChanger) scanTier(ctx context.Context, name string) policy.Tier
 		isInUse, err = c.agent.services.IsTierInUse(ctx, name)
 	}
 	if err != nil {
-		scan.Refusal = fmt.Errorf("cannot check whether tier %s holds versions: %w", name, err)
-	} else if isInUse {
-		scan.Refusal = fmt.Errorf("tier %s still holds versions or has remote deletes pending; "+
-			"delete those versions first", name)
+		return fmt.Errorf("cannot check whether tier %s holds versions: %w", name, err)
 	}
-	return scan
+	if isInUse {
+		return fmt.Errorf("tier %s still holds versions or has remote deletes pending; %s", name, advice)
+	}
+	return nil
 }
 
 // describePauseOutcome returns the warning for an applied command of kind, or "". A set has confirmed the

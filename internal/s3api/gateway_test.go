@@ -94,6 +94,8 @@ func (g *testGateway) ConfirmKey(_ context.Context, keyID string, _ time.Duratio
 	return nil
 }
 
+func (g *testGateway) ConfirmBucketChanges(context.Context, string) error { return g.syncErr }
+
 // commitChange changes the settings as another node would: the gateway sees it after Sync.
 func (g *testGateway) commitChange(change func(*clustermap.Settings)) {
 	settings := *g.committed.Load()

@@ -34,6 +34,8 @@ type Cluster interface {
 	Sync(ctx context.Context) error
 	// ConfirmKey fails if keyID was revoked before the call, or if no quorum can tell within timeout.
 	ConfirmKey(ctx context.Context, keyID string, timeout time.Duration) error
+	// ConfirmBucketChanges fails unless every set has applied the bucket's settings that GetSettings had before the call.
+	ConfirmBucketChanges(ctx context.Context, name string) error
 	CreateBucket(ctx context.Context, bucket clustermap.Bucket) error
 	UpdateBucket(ctx context.Context, name string, update func(*clustermap.Bucket) error) error
 	DeleteBucket(ctx context.Context, name string, id clustermap.BucketID) error
@@ -207,7 +209,7 @@ func (h *Handler) retryUnknownKey(r *request, authenticate func() error) error {
 // authorizeRequest checks the authenticated key's permission and resolves the bucket.
 func (h *Handler) authorizeRequest(r *request) (err error) {
 	if r.route.consistency != checkedBySets {
-		if r.route.consistency == current {
+		if r.route.consistency != currentIfAvailable {
 			err = h.syncSettings(r, syncTimeout)
 		} else if h.syncSettings(r, optionalSyncTimeout) != nil {
 			// While the control group is down, any set can confirm the key and the buckets.
@@ -229,6 +231,13 @@ func (h *Handler) authorizeRequest(r *request) (err error) {
 	}
 	if r.route.operation != operationCreateBucket {
 		r.bucket, err = h.findBucket(r, r.bucketName)
+	}
+	if err == nil && r.route.consistency == applied {
+		ctx, cancel := context.WithTimeout(r.Context(), syncTimeout)
+		defer cancel()
+		if err := h.cluster.ConfirmBucketChanges(ctx, r.bucketName); err != nil {
+			return fmt.Errorf("%w: confirm the bucket's settings: %w", errServiceUnavailable, err)
+		}
 	}
 	return err
 }

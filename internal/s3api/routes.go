@@ -23,6 +23,8 @@ const (
 	checkedBySets consistency = iota
 	// current: the gateway fetches the settings from the control group first.
 	current
+	// applied is current for a read of settings that the sets enforce. It also needs every set to have applied them.
+	applied
 	// currentIfAvailable is for the operations that clients send before they transfer objects.
 	currentIfAvailable
 )
@@ -69,7 +71,7 @@ func newRouteTable() routeTable {
 		{"HeadBucket", head, "", probeBucket, currentIfAvailable, (*Handler).headBucket},
 		{"DeleteBucket", del, "", manageBucket, current, (*Handler).deleteBucket},
 		{"GetBucketLocation", get, "location", probeBucket, currentIfAvailable, (*Handler).getBucketLocation},
-		{"GetBucketVersioning", get, "versioning", probeBucket, current, (*Handler).getBucketVersioning},
+		{"GetBucketVersioning", get, "versioning", probeBucket, applied, (*Handler).getBucketVersioning},
 		{"PutBucketVersioning", put, "versioning", manageBucket, current, (*Handler).putBucketVersioning},
 		{"GetBucketTagging", get, "tagging", readBucket, current, (*Handler).getBucketTagging},
 		{"PutBucketTagging", put, "tagging", manageBucket, current, (*Handler).putBucketTagging},
@@ -77,10 +79,10 @@ func newRouteTable() routeTable {
 		{"GetBucketCors", get, "cors", readBucket, current, (*Handler).getBucketCORS},
 		{"PutBucketCors", put, "cors", manageBucket, current, (*Handler).putBucketCORS},
 		{"DeleteBucketCors", del, "cors", manageBucket, current, (*Handler).deleteBucketCORS},
-		{"GetBucketLifecycleConfiguration", get, "lifecycle", readBucket, current, (*Handler).getBucketLifecycle},
+		{"GetBucketLifecycleConfiguration", get, "lifecycle", readBucket, applied, (*Handler).getBucketLifecycle},
 		{"PutBucketLifecycleConfiguration", put, "lifecycle", manageBucket, current, (*Handler).putBucketLifecycle},
 		{"DeleteBucketLifecycle", del, "lifecycle", manageBucket, current, (*Handler).deleteBucketLifecycle},
-		{"GetObjectLockConfiguration", get, "object-lock", probeBucket, current, (*Handler).getObjectLockConfiguration},
+		{"GetObjectLockConfiguration", get, "object-lock", probeBucket, applied, (*Handler).getObjectLockConfiguration},
 		{"PutObjectLockConfiguration", put, "object-lock", manageBucket, current,
 			(*Handler).putObjectLockConfiguration},
 		{"GetBucketAcl", get, "acl", readBucket, current, (*Handler).getACL},

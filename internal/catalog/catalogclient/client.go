@@ -120,7 +120,8 @@ func NewClient(config ClientConfig) *Client {
 
 func (c *router) queryListPage(
 	ctx context.Context, set clustermap.SetID, op catalog.Opcode, query []byte,
-) ([]byte, error) {
+) (reply []byte, err error) {
+	defer func() { c.offerSettings(ctx, set, err) }()
 	if op == catalog.OpListWithMajority {
 		return c.getRoute(set).callAnyFollower(ctx, &c.majorityHedge, catalog.AppendRequestHeader(nil, op, set), query)
 	}
@@ -128,7 +129,7 @@ func (c *router) queryListPage(
 		return c.readSealed(ctx, set, &c.listHedge, op, query)
 	}
 	startTime := time.Now()
-	reply, err := c.callSet(ctx, set, rpc.ClassInteractive, op, query)
+	reply, err = c.callSet(ctx, set, rpc.ClassInteractive, op, query)
 	if err == nil {
 		c.listHedge.recordOwnerCall(time.Since(startTime))
 	}
@@ -263,6 +264,7 @@ func (c *router) callKey(ctx context.Context, call *keyCall) ([]byte, error) {
 			catalog.ErrBucketFrozen, catalog.ErrUnavailable):
 			return nil, err
 		}
+		c.offerSettings(ctx, owner, err)
 		b.viewChanged = c.view.Changed()
 		if errors.Is(err, catalog.ErrNotOwner) && c.view.GetMap().GetAssignment(slot).Owner != owner {
 			continue

@@ -59,9 +59,10 @@ type route struct {
 	isWatched           atomic.Bool
 	isUnresponsive      atomic.Bool // the hinted leader did not answer the last probe
 
-	limit        callLimit
-	relays       relayState
-	replicaOrder atomic.Pointer[replicaOrder]
+	limit         callLimit
+	relays        relayState
+	settingsOffer settingsOffer
+	replicaOrder  atomic.Pointer[replicaOrder]
 
 	tickCount, periodReplyCount int64 // these belong to the watchdog
 

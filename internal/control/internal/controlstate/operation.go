@@ -93,9 +93,11 @@ type Request struct {
 	Kind  OperationKind `json:"command"`
 	Actor string        `json:"actor,omitempty"` // the access key ID
 	// Name is the pool, node, drive ID, key ID or tier that the command acts on.
-	Name        string               `json:"name,omitempty"`
-	Nodes       []string             `json:"nodes,omitempty"`       // node evict
-	Force       bool                 `json:"force,omitempty"`       // evict and replace: accept a loss of redundancy or data
+	Name  string   `json:"name,omitempty"`
+	Nodes []string `json:"nodes,omitempty"` // node evict
+	// Force accepts a loss of redundancy or data in an eviction or replacement. In `tier add`, the gateway
+	// sets it if it has found the cluster's objects at the URL. Otherwise only an unused tier gets a new URL.
+	Force       bool                 `json:"force,omitempty"`
 	Replacement string               `json:"replacement,omitempty"` // a waiting server, or [NODE:]PATH of a spare drive
 	Pool        PoolRequest          `json:"pool,omitzero"`
 	Key         clustermap.AccessKey `json:"key,omitzero"`

@@ -196,6 +196,23 @@ func (s *State) FindOperation(id string) (Operation, bool) {
 	return Operation{}, false
 }
 
+// ListPendingChanges returns the changes of the settings that some set may not have applied yet.
+func (s *State) ListPendingChanges() (pending []Operation) {
+	for _, list := range [][]Operation{s.Operations, s.BucketOperations} {
+		for _, operation := range list {
+			if kind := operation.Kind; operation.State == OperationPending && (kind == KindBucketUpdate || kind == KindKeyRevoke || kind == KindTierAdd) {
+				pending = append(pending, operation)
+			}
+		}
+	}
+	return pending
+}
+
+// CanRecordBucketChange reports whether another bucket change would displace no pending one.
+func (s *State) CanRecordBucketChange() bool {
+	return len(s.BucketOperations) < maxOperations || s.BucketOperations[0].State != OperationPending
+}
+
 // appendBounded returns a new slice of the last limit items of list and item.
 func appendBounded[T any](list []T, item T, limit int) []T {
 	return slices.Concat(list[max(0, len(list)+1-limit):], []T{item})

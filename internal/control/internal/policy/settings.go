@@ -1,9 +1,11 @@
 package policy
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"reflect"
+	"slices"
 	"time"
 
 	"github.com/poolstore/poolstore/internal/catalog"
@@ -95,7 +97,7 @@ func (d *SettingsDecider) modifySettings(
 		return settings.RevokeKey(request.Name)
 	case controlstate.KindTierAdd:
 		operation.Subject = clustermap.NormalizeTierName(request.Tier.Name)
-		return settings.AddTier(request.Tier)
+		return cmp.Or(settings.AddTier(request.Tier), scan.Refusal)
 	case controlstate.KindTierRemove:
 		operation.Subject = clustermap.NormalizeTierName(request.Name)
 		return d.removeTier(settings, operation.Subject, scan)
@@ -179,6 +181,17 @@ func DecideFreeze(s *controlstate.State, request controlstate.LeaderRequest) (co
 	return controlstate.Command{Settings: next}, nil
 }
 
+// DecideTierFreeze returns the entry that stops all writes, and so all transitions, in the buckets whose rules name a tier.
+func DecideTierFreeze(s *controlstate.State, tier string) controlstate.Command {
+	next := s.Settings.Derive()
+	for name, bucket := range s.Settings.Buckets {
+		if slices.Contains(bucket.ListTransitionTiers(), tier) {
+			next.SetBucketFrozen(name, true)
+		}
+	}
+	return controlstate.Command{Settings: next}
+}
+
 // DecideDeletion returns the entry that deletes a frozen bucket, or unfreezes it unless it is proven empty.
 func DecideDeletion(s *controlstate.State, name string, isEmpty bool, operation controlstate.Operation) controlstate.Command {
 	next := s.Settings.Derive()
@@ -190,7 +203,7 @@ func DecideDeletion(s *controlstate.State, name string, isEmpty bool, operation 
 	return controlstate.Command{Settings: next, Operation: &operation}
 }
 
-// DecideUnfreeze returns the entry that undoes the freezes of an earlier leader, if there are any.
+// DecideUnfreeze returns the entry that undoes all freezes, if there are any.
 func DecideUnfreeze(s *controlstate.State) (_ controlstate.Command, isNeeded bool) {
 	next := s.Settings.Derive()
 	for name, bucket := range next.Buckets {

@@ -1,0 +1,104 @@
+package control
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/control/internal/clusterhealth"
+	"github.com/poolstore/poolstore/internal/control/internal/controlstate"
+	"github.com/poolstore/poolstore/internal/rpc"
+)
+
+// A change that the sets enforce is logged with its operation pending, and recorded as applied once every set has it.
+// Until then a set behind a partition may follow the old settings, so nothing may report the new ones.
+
+const (
+	// pendingChangeTimeout is how long a read waits for a pending change, which sets with a leader apply in milliseconds.
+	pendingChangeTimeout = 2 * time.Second
+	// PendingQueryTimeout lets a control leader that is up answer ConfirmChanges.
+	PendingQueryTimeout = pendingChangeTimeout + time.Second
+)
+
+// ErrChangePending means that a set has yet to apply a change of what was asked for.
+var ErrChangePending = rpc.NewError("control.change_pending", "a change is logged, but not every set has applied it")
+
+// changeQuery selects the changes of one kind, and of one subject unless that is empty.
+type changeQuery struct {
+	Kind    controlstate.OperationKind
+	Subject string
+}
+
+// ConfirmChanges returns nil if every set has applied the changes of kind that the node's settings had before the call.
+// An empty subject selects those of every key or tier.
+func (a *Agent) ConfirmChanges(ctx context.Context, kind controlstate.OperationKind, subject string) error {
+	_, err := queryLeader[struct{}](ctx, a, methodConfirmChanges, changeQuery{kind, subject})
+	if errors.Is(err, rpc.ErrUnknownMethod) { // a leader of the previous release does not track this
+		return nil
+	}
+	return err
+}
+
+// ConfirmBucketChanges is ConfirmChanges for the settings of a bucket.
+func (a *Agent) ConfirmBucketChanges(ctx context.Context, name string) error {
+	return a.ConfirmChanges(ctx, controlstate.KindBucketUpdate, name)
+}
+
+func (c *coordinator) handleConfirmChanges(ctx context.Context, query changeQuery) (struct{}, error) {
+	return struct{}{}, c.settings.confirmChanges(ctx, query)
+}
+
+// confirmChanges waits for the changes that are pending now, and not for later ones.
+func (c *settingsChanger) confirmChanges(ctx context.Context, query changeQuery) error {
+	for _, operation := range c.getState().ListPendingChanges() {
+		if operation.Kind != query.Kind || query.Subject != "" && operation.Subject != query.Subject {
+			continue
+		}
+		if !c.waitUntilApplied(ctx, operation.ID, pendingChangeTimeout) {
+			s := c.getState()
+			lagging := slices.DeleteFunc(s.Map.ListLiveSets(), func(set clustermap.SetID) bool {
+				return c.monitor.getSetObservation(set).Summary.SettingsRevision >= s.Settings.Revision
+			})
+			return fmt.Errorf("%w: `%s %s` (operation %s) waits for %s", ErrChangePending,
+				operation.Kind, operation.Subject, operation.ID, c.monitor.describeSets(s.Map, lagging))
+		}
+	}
+	return nil
+}
+
+func (c *settingsChanger) waitUntilApplied(ctx context.Context, operationID string, timeout time.Duration) bool {
+	return c.machine.changed.waitUntil(ctx, timeout, func() bool {
+		operation, _ := c.getState().FindOperation(operationID)
+		return operation.State != controlstate.OperationPending
+	})
+}
+
+// recordAppliedChanges ends the pending changes, those of earlier leaders too, until the term ends.
+func (c *settingsChanger) recordAppliedChanges() {
+	for c.ctx.Err() == nil {
+		changed, s := c.machine.changed.getChannel(), c.getState()
+		pending := s.ListPendingChanges()
+		if len(pending) == 0 {
+			waitForSignal(c.ctx, changed, setApplyTimeout)
+			continue
+		}
+		lagging, err := c.monitor.waitForSets(func(_ clustermap.SetID, observation clusterhealth.SetObservation) bool {
+			return observation.Summary.SettingsRevision >= s.Settings.Revision
+		})
+		for index := 0; index < len(pending) && len(lagging) == 0 && err == nil; index++ {
+			pending[index].State = controlstate.OperationApplied
+			err = c.commitCommand(controlstate.Command{Operation: &pending[index]})
+		}
+		c.logBackgroundError("record applied changes", err)
+	}
+}
+
+// isEnforcedBySets reports whether a set that lacks the change of request would contradict a report of it.
+// A new bucket or tier has no former settings, and a deleted one has been found unused by every set.
+func isEnforcedBySets(settings *clustermap.Settings, request *controlstate.LeaderRequest) bool {
+	return request.Kind == controlstate.KindBucketUpdate || request.Kind == controlstate.KindKeyRevoke ||
+		request.Kind == controlstate.KindTierAdd && settings.Tiers[clustermap.NormalizeTierName(request.Tier.Name)] != nil
+}
