@@ -41,6 +41,7 @@ type cluster struct {
 	random             *rand.Rand
 	network            *rpctest.Network
 	tier               *tiertest.Store
+	tierTransport      http.RoundTripper // leads to tier, and to any other store of a scenario
 	tierHang           gate
 	servers            []*server
 	parityShards       int
@@ -60,6 +61,7 @@ func newCluster(ctx context.Context, t *testing.T, seed uint64, logger *slog.Log
 		test: t, ctx: ctx, logger: logger, random: rand.New(rand.NewPCG(seed, 0x51)),
 		network: rpctest.NewNetwork(seed), tier: tiertest.NewStore(), parityShards: 1, setSizes: map[string]int{},
 	}
+	c.tierTransport = c.tier
 	c.logBytes = 128 << 10 << (2 * c.random.IntN(4)) // short logs make replicas flush and need snapshots
 	if c.syncDelay = normalSyncDelay; seed%7 < 2 {   // with disks faster than the network, log entries confirm reads
 		c.syncDelay = normalLinkDelay / 10
@@ -128,7 +130,7 @@ func (c *cluster) start(servers ...*server) {
 		s.outageID.Store(0)
 		c.network.Resume(s.getAddress())
 		p := &process{
-			connections: make(chan net.Conn), stopped: make(chan struct{}), tier: c.tier, tierHang: &c.tierHang, server: s,
+			connections: make(chan net.Conn), stopped: make(chan struct{}), tier: c.tierTransport, tierHang: &c.tierHang, server: s,
 		}
 		var catalogFS drive.FS
 		var drives []node.DriveConfig
@@ -227,16 +229,19 @@ func (c *cluster) findNewestNode(first int) (newest *node.Node) {
 func (c *cluster) drawServer() *server {
 	first, preferLeader := c.random.IntN(len(c.servers)), c.random.IntN(2) == 0
 	for i := 0; preferLeader && i < len(c.servers); i++ {
-		s := c.servers[(first+i)%len(c.servers)]
-		if p := s.process.Load(); p != nil && p.GetServices() != nil {
-			for _, set := range p.GetAgent().GetMap().Sets {
-				if local := p.GetServices().CatalogServer.GetSet(set.ID); local != nil && local.Group().IsLeader() {
-					return s
-				}
-			}
+		if s := c.servers[(first+i)%len(c.servers)]; s.leadsAnySet() {
+			return s
 		}
 	}
 	return c.servers[first]
+}
+
+func (s *server) leadsAnySet() bool {
+	p := s.process.Load()
+	return p != nil && p.GetServices() != nil && slices.ContainsFunc(p.GetAgent().GetMap().Sets, func(set clustermap.Set) bool {
+		local := p.GetServices().CatalogServer.GetSet(set.ID)
+		return local != nil && local.Group().IsLeader()
+	})
 }
 
 // getAgent and getMap require a running member.

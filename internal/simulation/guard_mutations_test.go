@@ -54,6 +54,15 @@ func listGuardGroups() []guardGroup {
 			{"a.advancePosition()\n\tmutable, err", "mutable, err"},
 		}},
 		{"catalog/catalogclient", "catalog/catalogserver UnreadDelete", [][2]string{{"len(deleted) == 0", "true"}}},
+		{"catalog/statemachine", "GuardsOfLifecycle", [][2]string{
+			{"revision != guard.SettingsRevision", "false"},
+			{"newer == nil && err == nil", "false && newer == nil"},
+		}},
+		{"catalog/catalogserver", "lifecycle DeletedRule", [][2]string{{"q.set.store.NeedsLeaderCheck(&q.KeyOperation)", "false"}}},
+		{"lifecycle", "Undelete|DeletedDuringAnUpload", [][2]string{
+			{"decided.newerVersion = h.keptVersion", ""},
+			{"d.bucket != nil && !hasSameRules", "false && !hasSameRules"},
+		}},
 		{"replica", "OverlappedRead", [][2]string{
 			{" && g.published.Load().Term == sample.term", ""},
 			{"index < l.state.commit; index++", "false; index++"},

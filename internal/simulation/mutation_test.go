@@ -113,6 +113,18 @@ func listMutations() []mutation {
 	}
 }
 
+func listSettingsMutations() []mutation {
+	const unreadable = `is unreadable through \S+ although the tier's present URL got every object`
+	return []mutation{
+		{"unchecked settings revision", []edit{{"catalog/statemachine", `revision != guard\.SettingsRevision`, "false"}},
+			`has expired although its rule was deleted`},
+		{"transition commits to an old URL", []edit{{"lifecycle", `!d\.isSameTier\(config\)`, "false"}}, unreadable},
+		{"stale gateway believes an old URL", []edit{insertAtStart("objects", "Service", "CheckSettingsRevision", "return nil")}, unreadable},
+		{"set accepts a revoked key", []edit{{"catalog/statemachine", `!s\.settings\.AccessKeys\[header\.AccessKey\]`, "false"}},
+			`has served the revoked key`},
+	}
+}
+
 // writeOverlay returns the name of a file for the -overlay flag of go test.
 func writeOverlay(t *testing.T, directory string, edits []edit) string {
 	replacements := map[string]string{}
@@ -143,7 +155,13 @@ func writeOverlay(t *testing.T, directory string, edits []edit) string {
 }
 
 func TestCheckersCatchBrokenBuilds(t *testing.T) {
-	for _, m := range listMutations() {
+	checkMutationsAreCaught(t, "TestSeeds", listMutations())
+	checkMutationsAreCaught(t, "TestSettingsChanges", listSettingsMutations())
+}
+
+// checkMutationsAreCaught requires that a seed of the test named scenario catches each mutation.
+func checkMutationsAreCaught(t *testing.T, scenario string, mutations []mutation) {
+	for _, m := range mutations {
 		t.Run(m.name, func(t *testing.T) {
 			directory := t.TempDir()
 			overlay, binary := writeReplayableOverlay(t, directory, m.edits...), filepath.Join(directory, "simulation.test")
@@ -153,7 +171,7 @@ func TestCheckersCatchBrokenBuilds(t *testing.T) {
 			t.Parallel()
 			buildSimulation(t, overlay, binary)
 			for seed := 1; seed <= maxMutationSeed; seed++ {
-				output, err := simulateSeed(t, binary, directory, seed)
+				output, err := simulateSeed(t, binary, scenario, directory, seed)
 				if symptom := regexp.MustCompile(m.symptom).Find(output); err != nil && symptom != nil {
 					t.Logf("caught by seed %d: %s", seed, symptom)
 					return

@@ -112,8 +112,8 @@ func buildSimulation(t *testing.T, overlay, binary string) {
 }
 
 // simulateSeed runs a replayable binary, which leaves its log in directory.
-func simulateSeed(t *testing.T, binary, directory string, seed int) (output []byte, err error) {
-	command := exec.CommandContext(t.Context(), binary, "-test.run=TestSeeds", "-test.timeout=5m",
+func simulateSeed(t *testing.T, binary, scenario, directory string, seed int) (output []byte, err error) {
+	command := exec.CommandContext(t.Context(), binary, "-test.run="+scenario, "-test.timeout=5m",
 		"-seeds=1", fmt.Sprint("-first-seed=", seed), "-keep-logs", "-log-dir", directory)
 	command.Env = append(os.Environ(), "GOMAXPROCS=1", "TMPDIR="+directory)
 	return command.CombinedOutput()
@@ -130,7 +130,7 @@ func TestBuildReplayable(t *testing.T) {
 	buildSimulation(t, overlay, *replayableFlag)
 	var logs [2][]string
 	for index := range logs {
-		_, _ = simulateSeed(t, *replayableFlag, directory, 1) // A failure must repeat too. TestSeeds reports it.
+		_, _ = simulateSeed(t, *replayableFlag, "TestSeeds", directory, 1) // A failure must repeat too. TestSeeds reports it.
 		log, err := os.ReadFile(filepath.Join(directory, "simulation-1.log"))
 		require.NoError(t, err)
 		logs[index] = strings.Split(string(log), "\n")

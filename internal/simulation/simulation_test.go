@@ -26,8 +26,8 @@ import (
 )
 
 var (
-	firstSeedFlag    = flag.Uint64("first-seed", 1, "first seed of TestSeeds")
-	seedCountFlag    = flag.Uint64("seeds", 4, "number of seeds of TestSeeds")
+	firstSeedFlag    = flag.Uint64("first-seed", 1, "first seed of each scenario")
+	seedCountFlag    = flag.Uint64("seeds", 4, "number of seeds of each scenario")
 	logDirectoryFlag = flag.String("log-dir", os.TempDir(), "directory for the logs of failed seeds")
 	keepLogsFlag     = flag.Bool("keep-logs", false, "write the logs of passing seeds too")
 	faultsFlag       = flag.String("faults", "", "comma-separated names of the only faults to draw from")
@@ -42,15 +42,17 @@ const (
 	faultRoundCount    = 5
 )
 
-// TestSeeds runs one seed at a time. Pebble's row writer keeps channels in a global sync.Pool,
+func TestSeeds(t *testing.T) { runSeeds(t, "simulation", runSeed) }
+
+// runSeeds runs one seed at a time. Pebble's row writer keeps channels in a global sync.Pool,
 // which synctest bubbles cannot share; two garbage collections empty it.
-func TestSeeds(t *testing.T) {
+func runSeeds(t *testing.T, logName string, run func(*testing.T, uint64, *slog.Logger)) {
 	for seed := *firstSeedFlag; seed < *firstSeedFlag+*seedCountFlag; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			cryptotest.SetGlobalRandom(t, seed)
 			runtime.GC()
 			runtime.GC()
-			log, err := os.Create(filepath.Join(*logDirectoryFlag, fmt.Sprintf("simulation-%d.log", seed)))
+			log, err := os.Create(filepath.Join(*logDirectoryFlag, fmt.Sprintf("%s-%d.log", logName, seed)))
 			require.NoError(t, err)
 			defer func() {
 				require.NoError(t, log.Close())
@@ -60,7 +62,7 @@ func TestSeeds(t *testing.T) {
 					require.NoError(t, os.RemoveAll(log.Name()))
 				}
 			}()
-			synctest.Test(t, func(t *testing.T) { runSeed(t, seed, slog.New(slog.NewTextHandler(log, nil))) })
+			synctest.Test(t, func(t *testing.T) { run(t, seed, slog.New(slog.NewTextHandler(log, nil))) })
 		})
 	}
 }
@@ -68,13 +70,7 @@ func TestSeeds(t *testing.T) {
 func runSeed(t *testing.T, seed uint64, logger *slog.Logger) {
 	ctx, cancel := context.WithCancel(t.Context())
 	o := &operator{cluster: newCluster(ctx, t, seed, logger)}
-	defer func() {
-		cancel()
-		o.crash(o.servers...)
-		o.inFlight.Wait()
-		o.background.Wait()
-		time.Sleep(time.Minute) // lets the handlers of closed HTTP connections return
-	}()
+	defer o.shutDown(cancel)
 	o.createCluster(seed)
 	o.network.SetRequestObserver(o.requests.record)
 	overwriters := o.createOverwriters()
@@ -125,6 +121,15 @@ func runSeed(t *testing.T, seed uint64, logger *slog.Logger) {
 	report := o.auditWithoutRedundancy()
 	require.Equal(t, report.VersionCount, stored.Versions, "the catalogs must hold each listed version once")
 	o.logf("passed: %s", report)
+}
+
+// shutDown ends every goroutine of a seed. cancel is that of o.ctx.
+func (o *operator) shutDown(cancel context.CancelFunc) {
+	cancel()
+	o.crash(o.servers...)
+	o.inFlight.Wait()
+	o.background.Wait()
+	time.Sleep(time.Minute) // lets the handlers of closed HTTP connections return
 }
 
 // createCluster stores versions of every kind in the first pool, then adds the others.
