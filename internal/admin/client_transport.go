@@ -10,6 +10,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -96,9 +97,10 @@ func callRoute[Reply any](
 			}
 			c.preferred.Store(int64(index + 1))
 		}
-		if !failure.isTransient() {
+		// An override has no operation ID, and a second one can give up further writes.
+		if !failure.isTransient() || route == routeRecover && failure.Code == CodeOutcomeUnknown {
 			// This says nothing about an earlier attempt, which may even have revoked the signing key.
-			if mayBeExecuted && route == routeExecute {
+			if mayBeExecuted && slices.Contains([]string{routeExecute, routeImportStart, routeImportEnd}, route) {
 				failure.Code = CodeOutcomeUnknown
 			}
 			return reply, failure

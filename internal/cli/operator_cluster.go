@@ -295,7 +295,7 @@ func newOperationCommand() *cobra.Command {
 					return errors.New("the operation was refused and changed nothing")
 				case control.OperationPending:
 					return &admin.Error{Code: admin.CodeOutcomeUnknown,
-						Message: "the operation is not decided yet; ask again in a few seconds"}
+						Message: "the operation is not decided; unless its outcome was lost, ask again in a few seconds"}
 				}
 				return nil
 			}))

@@ -59,20 +59,28 @@ func (a *Agent) ForceRecovery(ctx context.Context, set clustermap.SetID, actor s
 	if a.recoverer.hasLeader(ctx, set, refreshTimeout) {
 		return group.explainRefusal(a.GetMap(), replica.ErrHasLeader)
 	}
-	if set == 0 {
-		a.recoverer.prepareControlRecovery(ctx)
-	} else if err := a.recoverer.checkReleases(ctx, group); err != nil {
-		return err
+	if set != 0 {
+		if err := a.recoverer.checkReleases(ctx, group); err != nil {
+			return err
+		}
 	}
 	if err := group.checkRecoverable(a.recoverer.pollReplicas(ctx, group)); err != nil {
 		return err
 	}
+	replicas, id, nodes := a.services.Replicas, replica.GroupID(set), clusterhealth.ListMemberNodes(group.members)
+	if err := replicas.CheckRecovery(ctx, id, nodes, fenced...); err != nil {
+		return group.explainRefusal(a.GetMap(), err)
+	}
 	if err := a.checkNotRevoked(actor); err != nil { // the checks above take seconds
 		return err
 	}
-	err = a.services.Replicas.ForceRecovery(ctx, replica.GroupID(set), clusterhealth.ListMemberNodes(group.members), fenced...)
-	if err != nil {
-		return group.explainRefusal(a.GetMap(), err)
+	// Each step from here on may take effect, so no later error is a refusal.
+	if set == 0 {
+		a.recoverer.prepareControlRecovery(ctx)
+	}
+	if err := replicas.ForceRecovery(ctx, id, nodes, fenced...); err != nil {
+		return fmt.Errorf("%w: the replicas of %s changed during the override: %s; check `poolstore status`",
+			ErrOutcomeUnknown, group.name, err.Error())
 	}
 	a.config.Logger.Warn("operator forced a recovery", "group", group.name, "access_key", actor, "fenced", fencedNodes)
 	isRecovered := a.recoverer.hasLeader(ctx, set, forcedRecoveryTimeout)
@@ -81,9 +89,9 @@ func (a *Agent) ForceRecovery(ctx context.Context, set clustermap.SetID, actor s
 		a.config.Logger.Warn("cannot add the forced recovery to the history", "error", err)
 	}
 	if !isRecovered {
-		return fmt.Errorf("%s has no leader %s after the override; "+
+		return fmt.Errorf("%w: %s has no leader %s after the override; "+
 			"the logs of its nodes say what their replicas wait for",
-			group.name, forcedRecoveryTimeout)
+			ErrOutcomeUnknown, group.name, forcedRecoveryTimeout)
 	}
 	return nil
 }

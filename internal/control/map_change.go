@@ -28,6 +28,9 @@ func (c *mapChanger) executeMapChange(ctx context.Context, request controlstate.
 	}
 	s := c.getState()
 	operation, _ = s.FindOperation(request.ID)
+	if operation.State == controlstate.OperationPending { // only after a restoration
+		return controlstate.Operation{}, fmt.Errorf("%w: %s", ErrOutcomeUnknown, operation.Message)
+	}
 	if operation.State == controlstate.OperationRefused {
 		c.monitor.waitForDelivery(deliveryTimeout)
 		return operation, nil

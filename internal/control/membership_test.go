@@ -245,6 +245,7 @@ func TestForcedRecoveryAfterLosingMostControlVoters(t *testing.T) {
 		}))
 
 		require.NoError(t, c.GetAgent().ForceRecovery(t.Context(), 1, "operator", fenced...))
+		lastDriveID := c.GetAgent().GetMap().LastIDs.Drive
 		for _, s := range c.Servers[:3] {
 			s.Drives[0] = drivetest.NewFS()
 		}
@@ -253,7 +254,7 @@ func TestForcedRecoveryAfterLosingMostControlVoters(t *testing.T) {
 		for _, name := range fenced {
 			c.RequireApplied(control.Request{Kind: control.KindDriveReplace, Name: name + ":/d1", Force: true})
 		}
-		require.EqualValues(t, 13, c.GetAgent().GetMap().LastIDs.Drive)
+		require.Equal(t, lastDriveID+3, c.GetAgent().GetMap().LastIDs.Drive)
 		time.Sleep(10 * time.Second)
 		c.PutObjects(5, 100)
 		c.RequireApplied(startDecommission)

@@ -72,8 +72,8 @@ func (c *coordinator) restoreLostState() error {
 	}
 	c.logger.Warn("restoring the control state from the nodes' map", "logged_version", c.getState().Version,
 		"node_version", view.stamp.Version)
-	return c.commitCommand(controlstate.Command{Restore: &controlstate.Restoration{Stamp: view.stamp, Map: view.active.value, Settings: view.settings.value,
-		Time: c.getTime()}})
+	return c.commitCommand(c.getState().BuildRestoration(controlstate.Restoration{Stamp: view.stamp, Map: view.active.value,
+		Settings: view.settings.value, Time: c.getTime()}, view.pending.value))
 }
 
 // slotHolder is the set that last owned a slot.

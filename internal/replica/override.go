@@ -41,16 +41,21 @@ func (c coldStart) checkFenced(fenced []clustermap.NodeID) error {
 	return nil
 }
 
-// ForceRecovery is the operator's override for a group that cannot recover. The replicas on nodes
-// continue from the best log among those that run. Acknowledged writes that only the voters on the
-// fenced nodes hold are lost. It returns ErrHasLeader or an *AbsentVotersError if it is refused.
-func (h *Host) ForceRecovery(ctx context.Context, group GroupID, nodes []clustermap.NodeID, fenced ...clustermap.NodeID) error {
+// CheckRecovery returns the error with which ForceRecovery would be refused. It changes nothing.
+func (h *Host) CheckRecovery(ctx context.Context, group GroupID, nodes []clustermap.NodeID, fenced ...clustermap.NodeID) error {
 	p := h.pollNodes(ctx, group, nodes, pollRequest{})
 	if _, hasLeader := p.findConfirmedLeader(); hasLeader {
 		return ErrHasLeader
 	}
 	p.possibleVoters = nodes // The logs that are left may be older than a move of a vote.
-	if err := p.summarizeColdStart().checkFenced(fenced); err != nil {
+	return p.summarizeColdStart().checkFenced(fenced)
+}
+
+// ForceRecovery is the operator's override for a group that cannot recover. The replicas on nodes
+// continue from the best log among those that run. Acknowledged writes that only the voters on the
+// fenced nodes hold are lost. It returns ErrHasLeader or an *AbsentVotersError if it is refused.
+func (h *Host) ForceRecovery(ctx context.Context, group GroupID, nodes []clustermap.NodeID, fenced ...clustermap.NodeID) error {
+	if err := h.CheckRecovery(ctx, group, nodes, fenced...); err != nil {
 		return err
 	}
 	if len(h.pollNodes(ctx, group, nodes, pollRequest{Override: true}).reports) == 0 {

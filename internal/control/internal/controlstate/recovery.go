@@ -10,6 +10,8 @@ import (
 // values is reused that only an unreachable node or a set has seen.
 const maxUnseenChanges = 10000
 
+const lostMessage = "its outcome was lost with the control group's log; `poolstore status` shows the current state"
+
 // Restoration replaces the map and the settings of a state that has lost changes.
 type Restoration struct {
 	Stamp    Stamp
@@ -21,8 +23,33 @@ type Restoration struct {
 // RebuiltHandoffs logs the handoffs that were derived from the sets after a Restoration.
 type RebuiltHandoffs struct{ Handoffs []Handoff }
 
+// BuildRestoration returns the entry that applies r. pending is the undecided map that came with r.Map, or nil.
+func (s *State) BuildRestoration(r Restoration, pending *clustermap.Map) Command {
+	entry, others := Command{Restore: &r}, []*clustermap.Map{s.Map, pending}
+	if s.Pending != nil {
+		others = append(others, s.Pending.Map)
+		if operation := s.Pending.Operation; s.Pending.Map.Epoch != r.Map.Epoch {
+			// The lost entries may have activated it. This replaces the refusal that applyRestoration records.
+			operation.State, operation.Message = OperationPending, lostMessage
+			entry.Operation = &operation
+		}
+	}
+	// Every node stores an operator's change before it is activated, so pending has the IDs that a lost one assigned.
+	r.Map = r.Map.Derive(r.Map.Epoch)
+	ids := &r.Map.LastIDs
+	for _, other := range others {
+		if other != nil {
+			last := other.LastIDs
+			*ids = clustermap.LastIDs{Pool: max(ids.Pool, last.Pool), Node: max(ids.Node, last.Node),
+				Set: max(ids.Set, last.Set), Drive: max(ids.Drive, last.Drive), Run: max(ids.Run, last.Run)}
+		}
+	}
+	// Drives are adopted without acknowledgements, and a set may know a run that a rolled-back node does not.
+	ids.Drive, ids.Run = ids.Drive+maxUnseenChanges, ids.Run+maxUnseenChanges
+	return entry
+}
+
 func (s *State) applyRestoration(r *Restoration) {
-	const lostMessage = "its outcome was lost with the control group's log; `poolstore status` shows the current state"
 	if s.Pending != nil {
 		operation := s.Pending.Operation
 		if operation.State = OperationApplied; s.Pending.Map.Epoch != r.Map.Epoch {
