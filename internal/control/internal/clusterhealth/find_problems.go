@@ -230,6 +230,9 @@ func (s *Snapshot) explainUnavailability(set *SetHealth) findingClass {
 		set.CountMembers(func(member MemberHealth) bool { return member.IsVoter && !member.IsWorking() }) == 0
 	class := findingClass{kind: ProblemSetUnavailable, remedy: "bring back " + phrase.FormatList(absent)}
 	switch {
+	case set.IsUnformed && len(absent) > 0:
+		class.cause = "the new set has not formed, because the drives of " + phrase.FormatList(absent) + " are down"
+		class.remedy += ", mount empty drives in place of failed ones, or run `poolstore node replace`"
 	case s.hasLostCatalog(set):
 		class.kind, class.data, class.cause = ProblemCatalogLost, DataLost, "every voter's catalog is empty"
 		class.remedy = RestoreCatalogsRemedy

@@ -62,11 +62,13 @@ func (m MemberHealth) hasEmptyCatalog() bool {
 
 // SetHealth is the assessment of one set.
 type SetHealth struct {
-	ID         clustermap.SetID
-	Pool       *clustermap.Pool
-	Members    []MemberHealth
-	Check      SetCheck
-	HasQuorum  bool
+	ID        clustermap.SetID
+	Pool      *clustermap.Pool
+	Members   []MemberHealth
+	Check     SetCheck
+	HasQuorum bool
+	// IsUnformed means that the catalog has never committed an entry, so that the set holds nothing.
+	IsUnformed bool
 	leader     clustermap.NodeID // zero without a quorum
 	space      clustermap.SetSpace
 	summary    *clustermap.SetSummary     // the newest, or nil
@@ -147,6 +149,7 @@ func (s *Snapshot) AssessSets() []*SetHealth {
 		}
 		s.assessQuorum(set)
 		s.assessStatistics(set)
+		set.IsUnformed = s.isUnformed(set)
 		sets = append(sets, set)
 	}
 	return sets
@@ -178,10 +181,17 @@ func (s *Snapshot) assessMember(set *SetHealth, index int, member clustermap.Mem
 	return health
 }
 
+// isUnformed requires an empty majority of the voters, and no trace of a catalog anywhere else.
+func (s *Snapshot) isUnformed(set *SetHealth) bool {
+	return !set.HasQuorum && set.Statistics.Time.IsZero() && s.WitnessedCommits[set.ID] == 0 &&
+		set.CountMembers(func(member MemberHealth) bool { return member.IsVoter && member.hasEmptyCatalog() }) >= set.getQuorum() &&
+		set.CountMembers(func(member MemberHealth) bool { return member.Replica != nil && !member.hasEmptyCatalog() }) == 0
+}
+
 // findAdoptedDrive returns the empty drive that is about to replace member by itself, or nil.
 func (s *Snapshot) findAdoptedDrive(set *SetHealth, member MemberHealth) *DriveReport {
 	swapped := s.FindSwappedDrive(member)
-	if swapped == nil || !set.HasQuorum || !set.hasWorkingDataShards() && !s.IsFormerDrive(swapped) ||
+	if swapped == nil || !set.HasQuorum && !set.IsUnformed || !set.hasWorkingDataShards() && !s.IsFormerDrive(swapped) ||
 		s.Map.Derive(s.Map.Epoch).ReplaceDrive(member.Drive, member.Node, swapped.DriveSpec) != nil {
 		return nil
 	}
@@ -263,12 +273,16 @@ func (s *Snapshot) assessStatistics(set *SetHealth) {
 }
 
 // NewSurvivalCheck returns a predicate for whether a drive works and holds all
-// its shards. No drive of a set that does not answer qualifies.
+// its shards. No drive of a set that does not answer qualifies, unless the set is unformed and has no shards.
 func (s *Snapshot) NewSurvivalCheck() func(clustermap.Member) bool {
 	survivors := map[clustermap.Member]bool{}
 	for _, set := range s.AssessSets() {
 		for _, member := range set.Members {
 			survivors[member.Member] = member.State == HealthUp && !member.IsUnconfirmed() && set.Check.ShardErr == nil
+			if set.IsUnformed {
+				survivors[member.Member] = member.IsWorking() &&
+					(!slices.Contains(s.Map.ControlVoters, member.Member) || slices.Contains(s.ControlVoters, member.Node))
+			}
 		}
 	}
 	return func(member clustermap.Member) bool { return survivors[member] }

@@ -175,6 +175,7 @@ func (c *mapCommand) replaceNode() error {
 	if err := c.change.Map.ReplaceNode(c.Name, c.Servers.Nodes[0], c.Health.NewSurvivalCheck()); err != nil {
 		return c.explainRefusal(err, c.Name)
 	}
+	markFounders(c.Health, c.change.Map)
 	return c.checkRedundancyKept()
 }
 
@@ -242,6 +243,7 @@ func (c *mapCommand) replaceDrive() error {
 	if err := m.ReplaceDrive(old.ID, node, spare.DriveSpec); err != nil {
 		return err
 	}
+	markFounders(c.Health, m)
 	return c.checkRedundancyKept()
 }
 

@@ -50,8 +50,8 @@ func adoptEmptyDrives(s *clusterhealth.Snapshot, next *clustermap.Map) (names []
 	for _, set := range s.AssessSets() {
 		for _, member := range set.Members {
 			spare := s.FindSwappedDrive(member)
-			if spare == nil || !set.HasQuorum || set.Check.SummaryTime.Before(s.Nodes[member.Node].ChangeTime) ||
-				set.CountCompleteDrives() < set.Pool.DataShards && !s.IsFormerDrive(spare) {
+			if spare == nil || !set.IsUnformed && (!set.HasQuorum || set.Check.SummaryTime.Before(s.Nodes[member.Node].ChangeTime) ||
+				set.CountCompleteDrives() < set.Pool.DataShards && !s.IsFormerDrive(spare)) {
 				continue
 			}
 			// A drive that was once another member is refused, and stays a spare.
@@ -60,7 +60,21 @@ func adoptEmptyDrives(s *clusterhealth.Snapshot, next *clustermap.Map) (names []
 			}
 		}
 	}
+	if len(names) > 0 {
+		markFounders(s, next)
+	}
 	return names
+}
+
+// markFounders lets the replacements in a set that has not formed create its catalog.
+func markFounders(s *clusterhealth.Snapshot, next *clustermap.Map) {
+	for _, set := range s.AssessSets() {
+		if set.IsUnformed {
+			for _, member := range next.GetSet(set.ID).Members {
+				next.GetDrive(member.Drive).Founder = true
+			}
+		}
+	}
 }
 
 // MoveControlVotes takes votes off draining pools, failed drives, crowded racks and nodes that stay down.
