@@ -50,6 +50,8 @@ const (
 	voterLogBytes = 4 << 20
 	// voterRetryInterval gives a replica that cannot start three attempts before it loses its vote.
 	voterRetryInterval = 10 * time.Second
+	// voterMoveRetryInterval spaces the restarts of a replica that cannot be copied to its assigned drive.
+	voterMoveRetryInterval = 5 * time.Minute
 )
 
 // Calls to the leader.

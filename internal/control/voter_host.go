@@ -26,6 +26,7 @@ type voterHost struct {
 	// A replicated state below minTrustedVersion may have lost changes in a forced recovery.
 	minTrustedVersion atomic.Uint64
 	isDriveLost       atomic.Bool // no drive that works, or may return, holds a replica
+	nextMoveTime      time.Time   // after a failed move of the replica; only runVoterLoop uses it
 }
 
 // voter is the local replica of the control group.
@@ -69,6 +70,7 @@ func (h *voterHost) runVoterLoop() {
 		if err := h.reconcileVoter(); err != nil {
 			h.config.Logger.Error("cannot run the control replica", "error", err)
 		}
+		h.reportMisplacedVoter()
 		if time.Since(scrubTime) >= ScrubInterval {
 			scrubTime = time.Now()
 			if err := h.scrubFiles(); err != nil && h.ctx.Err() == nil {
@@ -96,26 +98,37 @@ func (h *voterHost) reconcileVoter() error {
 			return local.FS.List(voterDirectory)
 		})
 	})
-	storedIndex := slices.Index(errs, nil)
-	isListed := !slices.ContainsFunc(errs, func(err error) bool { return err != nil && !errors.Is(err, fs.ErrNotExist) })
-	h.isDriveLost.Store(storedIndex < 0 && isListed &&
+	var listed, stored []LocalDrive
+	for index, err := range errs {
+		if err == nil {
+			stored = append(stored, drives[index])
+		}
+		if err == nil || errors.Is(err, fs.ErrNotExist) {
+			listed = append(listed, drives[index])
+		}
+	}
+	isListed := len(listed) == len(drives)
+	h.isDriveLost.Store(len(stored) == 0 && isListed &&
 		!slices.ContainsFunc(allDrives, func(local LocalDrive) bool { return local.MayReturn }))
-	if storedIndex < 0 {
+	if len(stored) == 0 {
 		h.agent.services.Replicas.ClearMark(replica.ControlGroup)
 	}
 	assignedIndex := slices.IndexFunc(drives, func(local LocalDrive) bool { return isVoterDrive(m, local) })
 	isRemoved := !slices.Contains(clusterhealth.ListVoterNodes(m), h.agent.GetNodeID()) && h.settledEpoch.Load() == uint32(m.Epoch)
-	switch {
+	switch current := h.voter.Load(); {
 	case isRemoved:
 		h.closeVoter()
-		if storedIndex >= 0 {
-			return h.deleteVoter(drives[storedIndex], replica.Storage.Delete)
-		}
-	case h.voter.Load() != nil && storedIndex >= 0:
-		return h.deleteVoter(drives[storedIndex], replica.Storage.DeleteRemoved)
-	case h.voter.Load() != nil:
-	case storedIndex >= 0:
-		return h.openVoter(drives[storedIndex])
+		_, errs = mapConcurrently(stored, func(local LocalDrive) (struct{}, error) {
+			return struct{}{}, h.deleteVoter(local, replica.Storage.Delete)
+		})
+		return errors.Join(errs...)
+	case current != nil && assignedIndex >= 0 && drives[assignedIndex].UUID != current.drive.UUID &&
+		errors.Is(errs[assignedIndex], fs.ErrNotExist):
+		return h.moveVoter(current, drives[assignedIndex])
+	case current != nil:
+		return h.deleteFormerVoters(current, listed, stored)
+	case len(stored) > 0:
+		return h.openVoter(h.findNewestVoter(stored))
 	case assignedIndex >= 0 && !isListed:
 		return fmt.Errorf("a drive that may hold the replica cannot be listed: %w", errors.Join(errs...))
 	case assignedIndex >= 0:
@@ -126,10 +139,11 @@ func (h *voterHost) reconcileVoter() error {
 
 // deleteVoter calls a method of replica.Storage, which has the proof that the group no longer needs the files.
 func (h *voterHost) deleteVoter(local LocalDrive, deleteFiles func(replica.Storage, context.Context) error) error {
-	voters := clusterhealth.ListVoterNodes(h.agent.GetMap())
+	voters, current := clusterhealth.ListVoterNodes(h.agent.GetMap()), h.voter.Load()
 	err := deleteFiles(replica.Storage{
 		Host: h.agent.services.Replicas, Group: replica.ControlGroup, Node: h.agent.GetNodeID(),
 		FS: local.FS, Directory: voterDirectory, Voters: voters, CopyCount: len(voters)/2 + 1,
+		IsOnOtherDrive: current != nil && current.drive.UUID != local.UUID,
 	}, h.ctx)
 	if errors.Is(err, replica.ErrStillNeeded) {
 		h.config.Logger.Info("keeping the files of a stopped control replica", "drive", local.Path, "reason", err)

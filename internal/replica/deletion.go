@@ -36,6 +36,8 @@ type Storage struct {
 	Voters []clustermap.NodeID
 	// CopyCount is how many other voters must store the log: one more than the failures to survive.
 	CopyCount int
+	// IsOnOtherDrive is set if the node's running replica has the same directory name on another filesystem.
+	IsOnOtherDrive bool
 }
 
 // ReadOwner returns the node whose replica wrote the log in directory, or zero if there is no log.
@@ -56,7 +58,7 @@ func (s Storage) Delete(ctx context.Context) error {
 	if _, err := s.FS.List(s.Directory); err != nil {
 		return err
 	}
-	if g := s.Host.getGroup(s.Group); g != nil && strings.HasPrefix(g.config.Directory+"/", s.Directory+"/") {
+	if g := s.Host.getGroup(s.Group); g != nil && !s.IsOnOtherDrive && strings.HasPrefix(g.config.Directory+"/", s.Directory+"/") {
 		return fmt.Errorf("%w: it is running", ErrStillNeeded)
 	}
 	if err := s.checkRemovalStored(ctx, 1); err != nil {

@@ -56,3 +56,14 @@ func (h *Host) servePollWithoutReplica(group GroupID) ([]byte, error) {
 	}
 	return json.Marshal(reply.report)
 }
+
+// ReadLogRank returns a value by which slices.Compare orders the stopped replicas of one group, the newest last.
+// A log that cannot be read has the rank of an empty one.
+func ReadLogRank(filesystem drive.FS, directory string) []uint64 {
+	storage, err := readLogStorage(logDirectory{filesystem, directory})
+	if err != nil {
+		return make([]uint64, 4)
+	}
+	last := storage.getLast()
+	return []uint64{storage.state.membership.Generation, last.Term, last.Index, storage.state.term}
+}
