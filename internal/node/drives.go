@@ -41,7 +41,7 @@ type localDrive struct {
 	isRefused     bool            // the last replacement was refused and logged; used by superviseDrive only
 }
 
-// openDrives succeeds if any drive works, unless another process or release owns one.
+// openDrives succeeds if any drive works, unless another process or release owns one, or two are copies of each other.
 func (n *Node) openDrives() error {
 	var errs []error
 	ssdWatchdog := n.startSSDWatchdog()
@@ -65,13 +65,29 @@ func (n *Node) openDrives() error {
 			errs = append(errs, fmt.Errorf("drive %s: %w", local.Path, err))
 			continue
 		}
+		if err := local.checkUniqueUUID(opened); err != nil {
+			errs = append(errs, errors.Join(err, opened.Close()))
+			continue
+		}
 		local.setOpenedDrive(opened)
 	}
-	if err := errors.Join(errs...); errors.Is(err, drive.ErrLocked) || errors.Is(err, drive.ErrUnknownVersion) {
+	if err := errors.Join(errs...); errors.Is(err, errDuplicateDrive) || errors.Is(err, drive.ErrLocked) || errors.Is(err, drive.ErrUnknownVersion) {
 		return err
 	}
 	if len(errs) == len(n.drives) {
 		return errors.Join(append(errs, errors.New("the node has no working drive"))...)
+	}
+	return nil
+}
+
+var errDuplicateDrive = errors.New("one is a copy of the other; keep in --drives only the one that the node has used last")
+
+// checkUniqueUUID refuses a copy of a working drive: the node would write to either, and each would lack the other's shards.
+func (d *localDrive) checkUniqueUUID(opened *drive.Drive) error {
+	for _, other := range d.node.drives {
+		if working := other.getWorkingDrive(); other != d && working != nil && working.GetUUID() == opened.GetUUID() {
+			return fmt.Errorf("drives %s and %s have the same UUID %s: %w", other.Path, d.Path, opened.GetUUID(), errDuplicateDrive)
+		}
 	}
 	return nil
 }
@@ -222,14 +238,19 @@ func (d *localDrive) openReplacement() {
 	}
 	opened, err := drive.Open(d.FS)
 	defer d.recordOpenResult(err)
-	if err == nil && opened.UpgradeIdentity() != nil {
+	if err != nil {
+		return
+	}
+	err = d.checkUniqueUUID(opened)
+	if d.isRefused = err != nil; d.isRefused && !wasRefused {
+		d.logger.Error("cannot use the replacement drive", "error", err)
+	}
+	if d.isRefused || opened.UpgradeIdentity() != nil {
 		_ = opened.Close() // Nothing has used it.
 		return
 	}
-	if err == nil {
-		d.logger.Info("opened a replacement drive", "uuid", opened.GetUUID())
-		d.setOpenedDrive(opened)
-	}
+	d.logger.Info("opened a replacement drive", "uuid", opened.GetUUID())
+	d.setOpenedDrive(opened)
 }
 
 // GetStagingDirectory returns the directory within Config.CatalogFS that holds the journal of a drive.
