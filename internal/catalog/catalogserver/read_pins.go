@@ -26,6 +26,7 @@ type pinTable struct {
 	graceEnds, pinEnds map[record.ExtentID]time.Time
 	leases             map[uint64]storedLease // by ID
 	pruneTime          time.Time
+	term               uint64 // in which graceEnds began
 }
 
 type storedLease struct {
@@ -79,6 +80,10 @@ func (t *pinTable) listLeasedExtents(now time.Time) map[record.ExtentID]bool {
 func (s *Set) SelectUnpinned(unreferenced []record.ExtentID) (unpinned []record.ExtentID) {
 	s.pins.mutex.Lock()
 	defer s.pins.mutex.Unlock()
+	if term := s.group.GetStatus().Term; term != s.pins.term {
+		s.pins.term = term
+		clear(s.pins.graceEnds) // since then, the pins have gone to another leader
+	}
 	now := time.Now()
 	isLeased := s.pins.listLeasedExtents(now)
 	for _, id := range unreferenced {
