@@ -123,3 +123,28 @@ func TestUploadWithMostPartsAndLongestKeyEndsDuringMove(t *testing.T) {
 		require.ErrorIs(t, c.AbortUpload(t.Context(), request.Target, request.Upload), catalog.ErrNoSuchUpload)
 	})
 }
+
+func TestUploadWhosePartsWereAllReplacedEndsAfterAReversal(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, key := newTestCluster(t), string(bytes.Repeat([]byte("k"), 1024))
+		request := c.uploadParts(key, make([][]byte, 10000)...)
+		c.HandOff(catalogtest.GetAllSlots(), 2)
+		var group errgroup.Group
+		group.SetLimit(256)
+		for _, part := range request.Parts {
+			put := newPutRequest(key, nil)
+			put.Upload, put.PartNumber = request.Upload, part.Number
+			group.Go(func() error {
+				_, err := c.Put(t.Context(), put)
+				return err
+			})
+		}
+		require.NoError(t, group.Wait())
+		c.HandOff(catalogtest.GetAllSlots(), 1)
+
+		_, err := c.CompleteUpload(t.Context(), &request)
+		require.ErrorIs(t, err, catalog.ErrPartTooSmall)
+		require.NoError(t, c.AbortUpload(t.Context(), request.Target, request.Upload))
+		require.ErrorIs(t, c.AbortUpload(t.Context(), request.Target, request.Upload), catalog.ErrNoSuchUpload)
+	})
+}

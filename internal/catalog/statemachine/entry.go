@@ -93,6 +93,7 @@ func (s *Store) EncodeKeyWrite(buffer []byte, q *KeyOperation, now int64) []byte
 	if s.NeedsLeaderCheck(q) {
 		q = q.removeGuard()
 	}
+	q.sourceRecords.omitsKeyPrefixes = s.GetFormatVersion() >= clustermap.FormatVersion4
 	return s.finishEntry(appendKeyWrite(buffer, q.Op, now, &q.Header, q.Location, &q.sourceRecords))
 }
 

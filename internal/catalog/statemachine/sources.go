@@ -30,6 +30,8 @@ type sourceRecords struct {
 	nullSequence record.Sequence
 	// highestReceipt is the highest catalog.ReceiptBound of the slot that came with a page. No proposal carries it.
 	highestReceipt record.Sequence
+	// omitsKeyPrefixes makes appendTo leave out what all keys of a page start with. It needs format version 4.
+	omitsKeyPrefixes bool
 
 	// prefetch holds reads of the owner itself, and has its own rule of validity.
 	prefetch prefetch
@@ -94,13 +96,17 @@ func (e *sourceRecords) appendTo(dst []byte) []byte {
 	dst = codec.AppendUvarint(dst, len(e.pages))
 	for _, page := range e.pages {
 		var entries []byte
+		omittedBytes := 0
+		if e.omitsKeyPrefixes {
+			omittedBytes = page.countCommonBytes()
+		}
 		for _, entry := range page.entries {
 			if entry.key.Kind() != record.KindVersion || !e.gaps.contains(entry.key.Sequence()) {
-				entries = codec.AppendBytes(codec.AppendBytes(entries, entry.key),
+				entries = codec.AppendBytes(codec.AppendBytes(entries, entry.key[omittedBytes:]),
 					entry.value.WithoutLocation().Bytes())
 			}
 		}
-		dst = appendSourcePage(dst, page.lower, page.upper, 0, entries)
+		dst = appendSourcePage(dst, page.lower, page.upper, omittedBytes, entries)
 	}
 	return dst
 }
@@ -115,20 +121,50 @@ func readSourceRecords(r *codec.Reader) (e sourceRecords) {
 		e.gaps = append(e.gaps, gap{record.ReadSequence(r), record.ReadSequence(r)})
 	}
 	for range r.Count() {
-		e.pages = append(e.pages, readSourcePage(r, 0))
+		e.pages = append(e.pages, readCarriedPage(r))
 	}
 	return e
 }
 
-func appendSourcePage(dst, lower, upper []byte, skippedCount int, entries []byte) []byte {
-	return codec.AppendBytes(codec.AppendUvarint(codec.AppendBytes(codec.AppendBytes(dst, lower), upper),
-		skippedCount), entries)
+// countCommonBytes returns the length of the prefix that p.lower shares with every entry's key.
+func (p *sourcePage) countCommonBytes() int {
+	if len(p.entries) == 0 {
+		return 0
+	}
+	last, count := p.entries[len(p.entries)-1].key, 0 // the others sort between p.lower and last
+	for count < min(len(p.lower), len(last)) && p.lower[count] == last[count] {
+		count++
+	}
+	return count
+}
+
+// appendSourcePage takes as count the skippedCount of a source's reply, or the bytes that a log entry omits from each key.
+func appendSourcePage(dst, lower, upper []byte, count int, entries []byte) []byte {
+	return codec.AppendBytes(codec.AppendUvarint(codec.AppendBytes(codec.AppendBytes(dst, lower), upper), count), entries)
+}
+
+func readCarriedPage(r *codec.Reader) sourcePage {
+	page, omittedBytes := sourcePage{lower: r.Bytes(), upper: r.Bytes()}, r.Size()
+	if omittedBytes > int64(len(page.lower)) {
+		r.Failf("source page omits %d bytes of each key, and its lower bound has %d", omittedBytes, len(page.lower))
+		return page
+	}
+	page.entries = readSourceEntries(r, 0, page.lower[:omittedBytes])
+	return page
 }
 
 func readSourcePage(r *codec.Reader, set clustermap.SetID) sourcePage {
 	page := sourcePage{lower: r.Bytes(), upper: r.Bytes(), skippedCount: int(r.Size())}
+	page.entries = readSourceEntries(r, set, nil)
+	return page
+}
+
+func readSourceEntries(r *codec.Reader, set clustermap.SetID, keyPrefix []byte) (result []sourceEntry) {
 	for entries := codec.NewReader(r.Bytes()); entries.Len() > 0; {
 		key := record.Key(entries.Bytes())
+		if len(keyPrefix) > 0 {
+			key = slices.Concat(keyPrefix, key)
+		}
 		value, err := record.ParseValue(entries.Bytes())
 		if err == nil {
 			err = key.Validate()
@@ -137,9 +173,9 @@ func readSourcePage(r *codec.Reader, set clustermap.SetID) sourcePage {
 			r.Failf("source record: %v", err)
 			break
 		}
-		page.entries = append(page.entries, sourceEntry{set, key, value})
+		result = append(result, sourceEntry{set, key, value})
 	}
-	return page
+	return result
 }
 
 func (e *sourceRecords) addNullPages(pages []sourcePage) {
