@@ -8,8 +8,14 @@ import (
 	"github.com/poolstore/poolstore/internal/catalog"
 )
 
-// deleteConcurrency ends a request of 1,000 keys in four rounds.
-const deleteConcurrency = 256
+const (
+	// deleteConcurrency ends a request of 1,000 keys in four rounds.
+	deleteConcurrency = 256
+	// A request runs ownDeleteSlots deletes whatever the others do, and shares sharedDeleteSlots with them
+	// for the rest. Each delete in progress takes about 10 KiB here, and as much at its set's leader.
+	ownDeleteSlots    = 2
+	sharedDeleteSlots = 16 * deleteConcurrency
+)
 
 // DeleteResult is the outcome of one request of DeleteVersions.
 type DeleteResult struct {
@@ -29,8 +35,16 @@ func (s *Service) DeleteVersions(ctx context.Context, requests []catalog.DeleteR
 	results := make([]DeleteResult, len(requests))
 	var group errgroup.Group
 	group.SetLimit(deleteConcurrency)
+	ownSlots := make(chan struct{}, ownDeleteSlots)
 	startDeletes := func(indexes ...int) {
+		slots := ownSlots
+		select {
+		case ownSlots <- struct{}{}:
+		case s.deleteSlots <- struct{}{}:
+			slots = s.deleteSlots
+		}
 		group.Go(func() error {
+			defer func() { <-slots }()
 			for _, index := range indexes {
 				results[index].WriteResult, results[index].Err = s.DeleteVersion(ctx, &requests[index])
 			}

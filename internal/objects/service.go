@@ -46,6 +46,7 @@ type Service struct {
 	faults                   *fault.Registry
 	logger                   *slog.Logger
 	bufferBytes, replayBytes *semaphore.Weighted
+	deleteSlots              chan struct{}
 	divertFullSets           func(clustermap.SetID) error
 	dayLength                time.Duration
 	now                      func() time.Time
@@ -67,6 +68,7 @@ func New(config Config) *Service {
 		faults:         config.Faults,
 		logger:         cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
 		bufferBytes:    semaphore.NewWeighted(maxBufferedBytes),
+		deleteSlots:    make(chan struct{}, sharedDeleteSlots),
 		divertFullSets: config.DivertFullSets,
 		dayLength:      config.DayLength,
 		now:            config.Now,
