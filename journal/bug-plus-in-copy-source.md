@@ -1,14 +1,18 @@
-# A plus sign in a copy source named another key than on AWS
+# A plus sign in a copy source could name another key than its client meant
 
 **Found by** a model reading the gateway, and reproduced by the test.
 
 **Symptom.** With the keys `a b` and `a+b`, the source `videos/a+b` copied the second. A client that form-encodes the source means the first.
 
-**Cause.** The source was decoded as a URL path. The S3 reference says only "URL-encoded". Reports against AWS show that it does not
+**Cause.** The source is decoded as a URL path. The S3 reference says only "URL-encoded". Reports against AWS show that it does not
 read a plus sign literally: aws-cli issue 614, aws-sdk-php issues 236 and 379, aws-sdk-js issue 1821.
 
-**Fix.** A plus sign in the source's path is a space. In its version ID it stays a plus sign.
+**Fix.** The copy is refused, with a message that names both escapes, if the other reading names an existing version that the key may read.
+A source with `%20` is not form-encoded, and so is not checked.
 
-**Cost.** A program that leaves `+` unescaped must send `%2B`, as it must on AWS.
+The first attempt read the plus sign as a space. That broke `TestClientsWorkAcrossDecommission`, whose Go client uses `url.PathEscape`,
+and would have made such programs copy the wrong key.
 
-**Test.** `TestPlusInACopySourceIsASpace`.
+**Cost.** One more lookup for a source with an unescaped plus sign.
+
+**Test.** `TestPlusInACopySourceIsRefusedIfItIsAmbiguous`.

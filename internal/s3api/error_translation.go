@@ -128,7 +128,8 @@ func (h *Handler) recordError(r *request, err error) apiError {
 	return response
 }
 
-func (r *request) canSendError() bool { return r.status == 0 || r.awaitsDocument }
+// canSendError is false after a keep-alive too: mc takes an error document in a 200 response for a success.
+func (r *request) canSendError() bool { return r.status == 0 }
 
 // reportError records err and sends it, unless the response has started. It returns the S3 error code.
 func (h *Handler) reportError(r *request, err error) string {

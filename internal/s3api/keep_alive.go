@@ -10,7 +10,8 @@ import (
 
 // runWithKeepAlive runs an operation whose duration grows with the object's size. If it is slow, the response
 // starts early with status 200, as on AWS, and whitespace keeps clients and proxies from timing out. The result
-// or the error follows in the body. Interim responses would preserve the headers, but nginx takes one for final.
+// follows in the body, and a failure aborts the connection.
+// Interim responses would preserve the headers, but nginx takes one for final.
 // A lost connection cancels the operation through the request's context.
 func runWithKeepAlive(r *request, operation func() (catalog.PutResult, error)) (catalog.PutResult, error) {
 	finished, stopped := make(chan struct{}), make(chan struct{})

@@ -8,14 +8,19 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestPlusInACopySourceIsASpace(t *testing.T) {
+func TestPlusInACopySourceIsRefusedIfItIsAmbiguous(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		gateway, _ := newStorageGateway(t, Config{})
-		gateway.requireSuccess(t, http.MethodPut, "/videos/a%20b", "space")
-		gateway.requireSuccess(t, http.MethodPut, "/videos/a%2Bb", "plus")
-		for source, expected := range map[string]string{"videos/a+b": "space", "videos/a%20b": "space", "videos/a%2Bb": "plus"} {
-			gateway.requireSuccess(t, http.MethodPut, "/videos/copy", "", "X-Amz-Copy-Source", source)
+		for _, key := range []string{"a%20b", "a%2Bb", "c%2Bd", "e%20f", "g%20h%2Bi", "g%20h%20i"} {
+			gateway.requireSuccess(t, http.MethodPut, "/videos/"+key, key)
+		}
+		for source, expected := range map[string]string{"a%20b": "a%20b", "a%2Bb": "a%2Bb", "c+d": "c%2Bd", "g%20h+i": "g%20h%2Bi"} {
+			gateway.requireSuccess(t, http.MethodPut, "/videos/copy", "", "X-Amz-Copy-Source", "videos/"+source)
 			require.Equal(t, expected, gateway.readObject(t, "/videos/copy"), source)
+		}
+		for _, source := range []string{"videos/a+b", "videos/e+f"} {
+			response := gateway.sendAsAdmin(http.MethodPut, "/videos/copy", "", "X-Amz-Copy-Source", source)
+			require.Equal(t, "InvalidArgument", getErrorCode(t, response), source)
 		}
 	})
 }

@@ -12,7 +12,8 @@ func restartIfDeleted(serve func(*Handler, *request) error) func(*Handler, *requ
 	return func(h *Handler, r *request) error {
 		for restartCount := 0; ; restartCount++ {
 			err := serve(h, r)
-			if !r.canSendError() || restartCount == maxRestarts || !errors.Is(err, objects.ErrDeletedDuringRead) {
+			if hasSentContent := r.status != 0 && !r.awaitsDocument; hasSentContent ||
+				restartCount == maxRestarts || !errors.Is(err, objects.ErrDeletedDuringRead) {
 				return err
 			}
 			for _, name := range []string{"ETag", "Last-Modified", "X-Amz-Version-Id", "X-Amz-Copy-Source-Version-Id"} {
