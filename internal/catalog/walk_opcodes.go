@@ -20,4 +20,6 @@ const (
 	OpImportCompressed
 	OpImportCompressedRecords
 	OpRemoveWithSequence
+	OpResetSlots
+	OpPurgeAbsent
 )

@@ -88,6 +88,8 @@ type SetClient interface {
 	GetSummary(context.Context, clustermap.SetID) (clustermap.SetSummary, error)
 	GetUsage(context.Context, clustermap.SetID) (clustermap.SetUsage, error)
 	GetSlotStates(context.Context, clustermap.SetID) ([]catalog.SlotState, error)
+	ResetSlots(context.Context, clustermap.SetID, catalog.ResetSlotsCommand) error
+	DropReleasedSource(context.Context, catalog.Fence) error
 	// CheckEmpty returns why the set cannot be retired, or "".
 	CheckEmpty(context.Context, clustermap.SetID) (string, error)
 }

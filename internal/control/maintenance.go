@@ -18,6 +18,7 @@ func (c *coordinator) runMaintenanceLoop() {
 			return
 		}
 		c.logBackgroundError("rebuild the handoffs", c.maps.rebuildHandoffs())
+		c.logBackgroundError("align the slots of overridden sets", c.maps.alignOverriddenSets())
 		c.logBackgroundError("update diversions", c.diverter.updateDiversions(0))
 		c.monitor.checkSetsWithSwappedDrives()
 		for _, decision := range decisions {

@@ -18,6 +18,8 @@ type mapChanger struct {
 	*leaderTerm
 	monitor *healthMonitor
 	mapLock channelLock // held from reading the map until its successor is decided
+	// alignedGenerations has the generations of the overridden sets at which alignOverriddenSets last found nothing to do.
+	alignedGenerations map[clustermap.SetID]uint64
 }
 
 // executeMapChange decides a command unless an earlier attempt has, and then

@@ -93,17 +93,27 @@ func (c *mapChanger) rebuildHandoffs() error {
 	}
 	ctx, cancel := context.WithTimeout(c.ctx, clusterhealth.SetCallTimeout)
 	defer cancel()
-	tables, errs := mapConcurrently(sets, func(set clustermap.SetID) ([]catalog.SlotState, error) {
-		return c.catalogs.GetSlotStates(ctx, set)
-	})
-	if err := cmp.Or(errs...); err != nil {
+	tables, err := c.fetchSlotTables(ctx, sets)
+	if err != nil {
 		return err
 	}
 	c.mapLock.lock()
 	defer c.mapLock.unlock()
+	return c.commitRebuiltHandoffs(findSlotHolders(sets, tables))
+}
+
+func (c *mapChanger) fetchSlotTables(ctx context.Context, sets []clustermap.SetID) ([][]catalog.SlotState, error) {
+	tables, errs := mapConcurrently(sets, func(set clustermap.SetID) ([]catalog.SlotState, error) {
+		return c.catalogs.GetSlotStates(ctx, set)
+	})
+	return tables, cmp.Or(errs...)
+}
+
+// commitRebuiltHandoffs replaces the logged handoffs with those that lead from holders to the map. The caller holds mapLock.
+func (c *mapChanger) commitRebuiltHandoffs(holders []slotHolder) error {
 	change := c.newMapChange(controlstate.Operation{ID: controlstate.NewOperationID(), Kind: controlstate.KindForcedRecovery, Actor: controlstate.ClusterActor,
 		Subject: "slot ownership"})
-	handoffs := reassignSlots(change.Map, findSlotHolders(sets, tables))
+	handoffs := reassignSlots(change.Map, holders)
 	return c.commitCommand(controlstate.Command{Rebuilt: &controlstate.RebuiltHandoffs{Handoffs: handoffs}, Propose: change, Activate: true})
 }
 

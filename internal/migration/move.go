@@ -236,7 +236,8 @@ func (m *mover) relocateEntries(start, end int) []catalog.WalkEntry {
 }
 
 // acceptDeletedFailures clears the failure of each entry that a client has deleted,
-// so that deleting an unreadable version lets the next run complete.
+// so that deleting an unreadable version lets the next run complete. It also clears that of an unreadable
+// entry which an earlier attempt has verified and imported, as after an override of the source.
 func (m *mover) acceptDeletedFailures(ctx context.Context, start int, receipts []catalog.Receipt) error {
 	moveFailures := m.moveFailures[start : start+len(receipts)]
 	if !slices.ContainsFunc(moveFailures, moveFailure.isFailure) {
@@ -248,6 +249,8 @@ func (m *mover) acceptDeletedFailures(ctx context.Context, start int, receipts [
 	}
 	for i := range current {
 		if current[i].IsTombstone() {
+			receipts[i], moveFailures[i] = current[i], moveFailure{}
+		} else if moveFailures[i].Kind == clustermap.FailureUnreadable && current[i].CheckCovers(&m.entries[start+i]) == nil {
 			receipts[i], moveFailures[i] = current[i], moveFailure{}
 		}
 	}

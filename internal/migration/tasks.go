@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -77,6 +78,9 @@ func (w *walk) runTask(t *task, run func(*attempt) error) error {
 		w.metrics.retries.Inc()
 		if errors.Is(failure, catalog.ErrFenced) {
 			w.config.View.RequestRefresh()
+			if !w.isSealed(t.Fence) {
+				return errOwnershipChanged
+			}
 		}
 		if failureCount := w.tasks.recordFailure(a, failure); failureCount == 1 {
 			w.config.Logger.Info("step of the walk failed and will be retried", "set", w.set.ID(), "error", failure)
@@ -90,6 +94,14 @@ func (w *walk) runTask(t *task, run func(*attempt) error) error {
 			return err
 		}
 	}
+}
+
+// isSealed reports whether the slots of fence are still sealed at its epoch. After an override they can be
+// reset with no change of the map.
+func (w *walk) isSealed(fence catalog.Fence) bool {
+	return !slices.ContainsFunc(catalog.SlotTable(w.set.GetSlotStates()).GetStates(fence.Slots), func(state catalog.SlotState) bool {
+		return state.Status != catalog.SlotSealed || state.Epoch != fence.Source.SealEpoch
+	})
 }
 
 func (w *walk) runAttempt(a *attempt, run func(*attempt) error) error {

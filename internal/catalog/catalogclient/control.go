@@ -48,6 +48,17 @@ func (c *ControlClient) Acquire(
 	return err
 }
 
+// ResetSlots corrects the slot table of a set after an override. It needs format version 4.
+func (c *ControlClient) ResetSlots(ctx context.Context, set clustermap.SetID, command catalog.ResetSlotsCommand) error {
+	_, err := callSetJSON[struct{}](ctx, c.router, set, catalog.OpResetSlots, command)
+	return err
+}
+
+// DropReleasedSource repeats a PeerClient.DropSource that an override has removed from the owner's log.
+func (c *ControlClient) DropReleasedSource(ctx context.Context, fence catalog.Fence) error {
+	return (&PeerClient{router: c.router}).DropSource(ctx, fence)
+}
+
 // IsTierInUse reports whether any version or task names an object in a tier. The
 // answer false stays true while no lifecycle rule names the tier, because the sets
 // then refuse new transitions to it.

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/record"
 	"github.com/poolstore/poolstore/internal/wait"
 )
 
@@ -27,6 +29,47 @@ func (s *Set) purgeTombstones(ctx context.Context, duration time.Duration) error
 		}
 	}
 	return nil
+}
+
+// purgeAbsentSlots removes, for at most duration, the records that an override has brought back and a reset has discarded.
+func (s *Set) purgeAbsentSlots(ctx context.Context, duration time.Duration) error {
+	if s.store.GetFormatVersion() < clustermap.FormatVersion4 {
+		return nil
+	}
+	for deadline := time.Now().Add(duration); time.Now().Before(deadline); {
+		slot, isFound := s.findDiscardedSlot()
+		if !isFound {
+			break
+		}
+		command := catalog.PurgeAbsentCommand{Slot: slot}
+		if previous := s.purgeCursor.Load(); previous != nil && previous.Slot == slot {
+			command = *previous
+		}
+		var err error
+		if command.Cursor, err = proposeJSON[[]byte](ctx, s, catalog.OpPurgeAbsent, command); err != nil {
+			return err
+		}
+		s.purgeCursor.Store(&command)
+		if err := wait.Sleep(ctx, purgeInterval); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// findDiscardedSlot returns the first slot of the first partition that has a record in an absent slot.
+func (s *Set) findDiscardedSlot() (slot clustermap.Slot, isFound bool) {
+	for _, state := range s.GetSlotStates() {
+		if state.Status != catalog.SlotAbsent || s.CountRecords(state.Slots) <= 0 {
+			continue
+		}
+		for slot := int(state.Slots.First); slot <= int(state.Slots.Last); slot++ {
+			if single := clustermap.Slot(slot); s.CountRecords(clustermap.SlotRange{First: single, Last: single}) > 0 {
+				return record.GetPartition(single).Slots().First, true
+			}
+		}
+	}
+	return 0, false
 }
 
 // raiseFormatVersion follows the map. A map is active only after every node has acknowledged

@@ -64,6 +64,8 @@ type Set struct {
 	walkObserver     atomic.Pointer[WalkObserver]
 	moveUrgency      atomic.Pointer[float64]
 	isStagingBlocked atomic.Bool
+	// purgeCursor is where purgeAbsentSlots continues.
+	purgeCursor atomic.Pointer[catalog.PurgeAbsentCommand]
 
 	ctx        context.Context // ends when Close begins
 	requests   *wait.Gate
@@ -251,5 +253,6 @@ func (s *Set) runMaintenance(ctx context.Context) error {
 			return err
 		}
 	}
-	return errors.Join(s.closeExpiredExtents(ctx), s.purgeTombstones(ctx, maintenanceInterval))
+	return errors.Join(s.closeExpiredExtents(ctx), s.purgeTombstones(ctx, maintenanceInterval),
+		s.purgeAbsentSlots(ctx, maintenanceInterval))
 }

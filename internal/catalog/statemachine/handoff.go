@@ -81,6 +81,9 @@ func applyAcquire(a *applyContext, command catalog.AcquireCommand) (struct{}, er
 			return struct{}{}, fmt.Errorf("%w: slots %v were sealed at format version %d, and set %d has version %d",
 				catalog.ErrStaleSettings, handoff.Slots, handoff.FormatVersion, a.store.set, a.formatVersion)
 		}
+		if err := a.checkAcquirable(command.Epoch, handoff); err != nil {
+			return struct{}{}, err
+		}
 		// A set that gets slots back is no longer their source: what it still stores is the owner's.
 		sources := slices.DeleteFunc(handoff.Sources, func(source clustermap.Source) bool {
 			return source.Set == a.store.set

@@ -27,6 +27,10 @@ func getWalkOperation(op catalog.Opcode) operation {
 		return operation{command: newJSONCommand(applyDropSource)}
 	case catalog.OpRelease:
 		return operation{command: newJSONCommand(applyRelease)}
+	case catalog.OpResetSlots:
+		return operation{command: newJSONCommand(applyResetSlots), minFormat: clustermap.FormatVersion4}
+	case catalog.OpPurgeAbsent:
+		return operation{command: newJSONCommand(applyPurgeAbsent), minFormat: clustermap.FormatVersion4}
 	case catalog.OpBeginWalk:
 		return operation{command: newJSONCommand(applyBeginWalk)}
 	case catalog.OpRecordFailures:

@@ -1,0 +1,157 @@
+package control
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/control/internal/clusterhealth"
+	"github.com/poolstore/poolstore/internal/control/internal/controlstate"
+)
+
+// An override can take handoffs and steps of the walk out of a set's log, while the other ends of those steps remain.
+// For each slot, the state with the highest epoch, that of its holder, is then the truth:
+//
+//   - An overridden set that the holder lists as a source is sealed at that epoch. One that it does not list is absent.
+//   - The holder lists no source that has released the slot.
+//   - If the holder is not the map's owner, the slot is handed off again.
+//
+// A leader repeats these steps until it has found every table in order, under the sets' present generations.
+
+// slotTables has the slot table of each live set.
+type slotTables map[clustermap.SetID]catalog.SlotTable
+
+// alignOverriddenSets runs on the maintenance loop alone. It does nothing in a cluster that has had no override of a set.
+func (c *mapChanger) alignOverriddenSets() error {
+	generations := map[clustermap.SetID]uint64{}
+	for _, set := range c.getState().Map.ListLiveSets() {
+		observation := c.monitor.getSetObservation(set)
+		if observation.Err != nil {
+			return nil
+		}
+		if observation.Summary.Generation > 1 {
+			generations[set] = observation.Summary.Generation
+		}
+	}
+	if maps.Equal(generations, c.alignedGenerations) {
+		return nil
+	}
+	c.mapLock.lock() // No handoff begins meanwhile.
+	defer c.mapLock.unlock()
+	s := c.getState()
+	if s.AreHandoffsLost {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(c.ctx, clusterhealth.SetCallTimeout)
+	defer cancel()
+	sets := s.Map.ListLiveSets()
+	states, err := c.fetchSlotTables(ctx, sets)
+	if err != nil {
+		return err
+	}
+	tables, holders := slotTables{}, findSlotHolders(sets, states)
+	for index, set := range sets {
+		tables[set] = states[index]
+		if slices.ContainsFunc(states[index], func(state catalog.SlotState) bool { return state.Epoch > s.Map.Epoch }) {
+			return fmt.Errorf("set %d has slots of an epoch above the map's %d", set, s.Map.Epoch)
+		}
+	}
+	// A rebuilt handoff carries the holder's sources, so the tables are corrected first. The ownership does not wait
+	// for a reset that fails, as it does until `cluster upgrade`.
+	steps := c.planAlignment(tables, holders, generations)
+	_, errs := mapConcurrently(steps, func(step func(context.Context) error) (struct{}, error) { return struct{}{}, step(ctx) })
+	if tables.needsNewHandoffs(s, holders) {
+		c.logger.Warn("handing slots off again after an override")
+		return c.commitRebuiltHandoffs(holders)
+	}
+	if len(steps) == 0 && len(s.Handoffs) == 0 {
+		c.alignedGenerations = generations
+	}
+	return cmp.Or(errs...)
+}
+
+// planAlignment returns the calls that make the holders' source lists and the overridden sets' tables agree.
+// Each is conditional on the state that was read, so it may arrive late.
+func (c *mapChanger) planAlignment(
+	tables slotTables, holders []slotHolder, generations map[clustermap.SetID]uint64,
+) (steps []func(context.Context) error) {
+	for first, end := 0, 0; first < len(holders); first = end {
+		holder := holders[first]
+		for end = first; end < len(holders) && holders[end] == holder; {
+			end++
+		}
+		if holder.state == nil {
+			continue
+		}
+		slots := clustermap.SlotRange{First: clustermap.Slot(first), Last: clustermap.Slot(end - 1)}
+		for _, set := range slices.Sorted(maps.Keys(generations)) {
+			for _, command := range tables.listResets(set, holder, slots) {
+				steps = append(steps, func(ctx context.Context) error { return c.catalogs.ResetSlots(ctx, set, command) })
+			}
+		}
+		for _, fence := range tables.listReleasedSources(holder, slots) {
+			steps = append(steps, func(ctx context.Context) error { return c.catalogs.DropReleasedSource(ctx, fence) })
+		}
+	}
+	return steps
+}
+
+// listResets returns the commands that bring an overridden set up to date with the holder of slots.
+func (t slotTables) listResets(set clustermap.SetID, holder slotHolder, slots clustermap.SlotRange) (resets []catalog.ResetSlotsCommand) {
+	if set == holder.set || t[set] == nil {
+		return nil
+	}
+	sources := holder.state.Sources
+	index := slices.IndexFunc(sources, func(source clustermap.Source) bool { return source.Set == set })
+	for _, state := range t[set].GetStates(slots) {
+		if index < 0 && state.Status != catalog.SlotAbsent {
+			resets = append(resets, catalog.ResetSlotsCommand{Stale: state})
+		} else if index >= 0 && state.Epoch < sources[index].SealEpoch {
+			resets = append(resets,
+				catalog.ResetSlotsCommand{Stale: state, SealEpoch: sources[index].SealEpoch, Sources: sources[index+1:]})
+		}
+	}
+	return resets
+}
+
+// listReleasedSources returns the sources of an owner that have released slots, or whose pool is retired.
+func (t slotTables) listReleasedSources(holder slotHolder, slots clustermap.SlotRange) (fences []catalog.Fence) {
+	if holder.state.Status != catalog.SlotOwned {
+		return nil
+	}
+	for _, source := range holder.state.Sources {
+		states := []catalog.SlotState{{Slots: slots, Epoch: source.SealEpoch}}
+		if table := t[source.Set]; table != nil {
+			states = table.GetStates(slots)
+		}
+		for _, state := range states {
+			if state.Status == catalog.SlotAbsent && state.Epoch >= source.SealEpoch {
+				fences = append(fences, catalog.Fence{Source: source, Target: holder.set, Slots: state.Slots})
+			}
+		}
+	}
+	return fences
+}
+
+// needsNewHandoffs reports whether a logged handoff cannot be sealed or, with none left, a set lacks slots of the map.
+func (t slotTables) needsNewHandoffs(s *controlstate.State, holders []slotHolder) bool {
+	for _, handoff := range s.Handoffs {
+		isUnsealable := func(state catalog.SlotState) bool {
+			return state.Status != catalog.SlotOwned && state.Epoch < handoff.ID.Epoch
+		}
+		for _, slots := range handoff.Slots {
+			if handoff.Output == nil && slices.ContainsFunc(t[handoff.ID.Source].GetStates(slots), isUnsealable) {
+				return true
+			}
+		}
+	}
+	return len(s.Handoffs) == 0 && slices.ContainsFunc(s.Map.Assignments, func(assignment clustermap.Assignment) bool {
+		return slices.ContainsFunc(holders[assignment.Slots.First:int(assignment.Slots.Last)+1], func(holder slotHolder) bool {
+			return holder.set != assignment.Owner || holder.state.Status != catalog.SlotOwned || holder.state.Epoch != assignment.Epoch
+		})
+	})
+}

@@ -1,0 +1,155 @@
+package features_test
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/poolstore/poolstore/internal/devcluster"
+)
+
+// overriddenArchive has two pools of one set each. The SSDs of one are copied, and later restored from that copy.
+type overriddenArchive struct {
+	*archive
+	set       int
+	directory string // of the copy
+}
+
+func startOverriddenArchive(t *testing.T, set int) *overriddenArchive {
+	a := &overriddenArchive{archive: startArchiveWithSSDs(t), set: set, directory: t.TempDir()}
+	a.setVersioning("Enabled")
+	a.addPool()
+	return a
+}
+
+func (a *overriddenArchive) listRestoredNodes() []*devcluster.Node {
+	return a.GetPoolNodes(fmt.Sprint("pool-", a.set))
+}
+
+func (a *overriddenArchive) copySSDs() {
+	require.NoError(a.t, devcluster.StopNodes(a.listRestoredNodes()...))
+	for _, node := range a.listRestoredNodes() {
+		require.NoError(a.t, os.CopyFS(filepath.Join(a.directory, node.Name), os.DirFS(node.CatalogDirectory)))
+	}
+	require.NoError(a.t, a.StartNodes(a.t.Context(), a.listRestoredNodes()...))
+	a.waitUntilStoppable(a.Nodes[0])
+}
+
+func (a *overriddenArchive) overrideFromCopy() {
+	nodes := a.listRestoredNodes()
+	require.NoError(a.t, devcluster.StopNodes(nodes...))
+	for _, node := range nodes {
+		require.NoError(a.t, os.RemoveAll(node.CatalogDirectory))
+		require.NoError(a.t, os.Rename(filepath.Join(a.directory, node.Name), node.CatalogDirectory))
+	}
+	ctx, cancel := context.WithTimeout(a.t.Context(), 5*time.Second)
+	defer cancel()
+	require.ErrorContains(a.t, a.StartNodes(ctx, nodes...), "not ready")
+	waitUntil(a.t, "the override is accepted", func() bool {
+		return a.RunCLI("cluster", "recover", fmt.Sprint(a.set), "--yes").ExitCode == 0
+	})
+	waitUntil(a.t, "a listing works", func() bool { return a.sendRequest("GET", "?versions", "").status == http.StatusOK })
+}
+
+// padBody returns a body that is long enough for the throttle to pace its move.
+func padBody(key string) string { return key + strings.Repeat(".", 2000) }
+
+// storeVersions returns the key of each new version, by target.
+func (a *overriddenArchive) storeVersions(prefix string, count int) map[string]string {
+	keys := map[string]string{}
+	for index := range count {
+		key := fmt.Sprint(prefix, index)
+		keys[a.putVersion(key, padBody(key))] = key
+	}
+	return keys
+}
+
+// selectIntact returns the versions that the pool which is not restored stores.
+func (a *overriddenArchive) selectIntact(keys map[string]string) map[string]string {
+	intact := map[string]string{}
+	for target, key := range keys {
+		if strings.Contains(a.MustRunCLI("object", "inspect", bucketName+"/"+key), fmt.Sprintf("pool-%d set", 3-a.set)) {
+			intact[target] = key
+		}
+	}
+	require.NotEmpty(a.t, intact)
+	return intact
+}
+
+func (a *overriddenArchive) requireAnswers(stored, deleted map[string]string) {
+	a.t.Helper()
+	for target, key := range stored {
+		a.requireBody(target, padBody(key))
+	}
+	for target := range deleted {
+		a.requireStatus(http.StatusNotFound, "GET", target, "")
+	}
+	for _, version := range a.listVersions("", 1000) {
+		require.NotContains(a.t, deleted, version.getTarget())
+	}
+	for index := range 20 { // The null version of an unversioned key needs every source.
+		a.requireSuccess("DELETE", fmt.Sprintf("absent%d?versionId=null", index), "")
+	}
+}
+
+func TestOverrideFromBeforeARebalanceRepeatsItsHandoffs(t *testing.T) {
+	for name, set := range map[string]int{"source": 1, "target": 2} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			a := startOverriddenArchive(t, set)
+			early := a.storeVersions("early", 30)
+			a.copySSDs()
+			a.run = a.requireOperation(a.ConnectAdmin().StartRebalance(t.Context()))
+			a.finishRun()
+			stored, deleted := a.selectIntact(a.storeVersions("late", 30)), a.selectIntact(early)
+			for target := range deleted {
+				a.requireSuccess("DELETE", target, "")
+			}
+
+			a.overrideFromCopy()
+			a.requireAnswers(stored, deleted)
+			a.storeVersions("afterwards", 30)
+			a.run = a.requireOperation(a.ConnectAdmin().StartDecommission(t.Context(), "pool-2"))
+			require.True(t, a.finishRun().SafeToPowerOff)
+			a.requireAnswers(stored, deleted)
+			a.requireUsageOfListing()
+		})
+	}
+}
+
+func TestOverrideInMidMoveRepeatsTheReleases(t *testing.T) {
+	for name, set := range map[string]int{"source": 1, "target": 2} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			a := startOverriddenArchive(t, set)
+			stored, deleted := a.storeVersions("stored", 30), a.storeVersions("deleted", 30)
+			a.MustRunCLI("migration", "pause")
+			a.beginDrain(stalledRate)
+			a.copySSDs()
+			a.setRate(8 << 10)
+			a.MustRunCLI("migration", "resume")
+			waitUntil(t, "half of the versions have moved", func() bool { return a.getRunStatus().MovedVersions >= 30 })
+			a.MustRunCLI("migration", "pause")
+			require.True(t, a.getRunStatus().State.IsActive())
+			if set == 2 { // It loses what it has imported.
+				stored, deleted = nil, nil
+			}
+			for target := range deleted {
+				a.requireSuccess("DELETE", target, "")
+			}
+
+			a.overrideFromCopy()
+			a.requireAnswers(stored, deleted)
+			a.MustRunCLI("migration", "resume")
+			a.finishDrain()
+			a.requireAnswers(stored, deleted)
+		})
+	}
+}
