@@ -20,8 +20,8 @@ import (
 // An inventory compares the drives' shards with the extent table, one page at a time. That finds
 // orphans, and the shards that an empty, rolled-back or replaced drive lacks. There are three kinds:
 //
-//   - After a drive has restarted, and under a new leader: the pages that the drive has not recorded
-//     as verified, and the newest extents. The drive counts as incomplete until that is done.
+//   - After a drive has restarted: all pages, and the sizes of the newest files. Under a new leader: the pages
+//     that the drive has not recorded as verified. The drive counts as incomplete until that is done.
 //   - Every minInventoryInterval: the pages that are not verified yet.
 //   - In the background, after a restart and then rarely: all pages of one drive. Only that
 //     finds the orphans in verified pages, and files that were removed from outside.
@@ -160,7 +160,7 @@ func (i *inventory) checkRestarted(ctx context.Context, reported map[format.Page
 	isChecked := map[format.Page]bool{}
 	for _, member := range members {
 		for _, page := range i.listPages(func(page format.Page) bool {
-			return !i.drives[member].Verified[page] || sized.Contains(member) && page.GetLastID() >= i.getFirstSized()
+			return !i.drives[member].Verified[page] || sized.Contains(member)
 		}) {
 			if isChecked[page] || !i.answering.Contains(member) {
 				continue

@@ -1,6 +1,7 @@
 package repair_test
 
 import (
+	"errors"
 	"fmt"
 	"path"
 	"slices"
@@ -17,6 +18,7 @@ import (
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/drive/drivetest"
 	"github.com/poolstore/poolstore/internal/extent"
+	"github.com/poolstore/poolstore/internal/knownissue"
 	"github.com/poolstore/poolstore/internal/record"
 )
 
@@ -113,7 +115,7 @@ func blockFirstPage(disk *drivetest.FS) (count *atomic.Int64, release func()) {
 	return count, sync.OnceFunc(func() { close(released) })
 }
 
-func TestRestartAndLeaderChangeCompareOnlyRecentPages(t *testing.T) {
+func TestRestartComparesAllPagesAndALeaderChangeOnlyRecentOnes(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.fillPages(3)
 		count, release := blockFirstPage(f.Nodes[2].FS)
@@ -123,17 +125,36 @@ func TestRestartAndLeaderChangeCompareOnlyRecentPages(t *testing.T) {
 		require.Zero(t, count.Load())
 		release()
 
-		// The full listing that follows a restart finds a file that was removed from outside, but is not waited for.
+		// A check of the filesystem may have removed any file before a restart.
 		disk := f.Nodes[2].FS.CrashClone(nil)
 		require.NoError(t, disk.Remove(getShardPath(f.getExtent("page0-0").ID)))
 		count, release = blockFirstPage(disk)
 		defer release()
 		f.reattachDrive(2, disk)
-		require.Empty(t, f.getStatusAfter(3*time.Second).IncompleteMembers)
+		require.Equal(t, []int{1}, f.getStatusAfter(3*time.Second).IncompleteMembers)
 		require.EqualValues(t, 1, count.Load())
 		release()
-		time.Sleep(3 * time.Second)
+		require.Empty(t, f.getStatusAfter(3*time.Second).IncompleteMembers)
 		require.Len(t, disk.ListFiles(shardsDirectory), 3)
+	})
+}
+
+func TestKnownIssueDriveWithATruncatedOldShardCountsAsComplete(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.fillPages(3)
+		disk, name := f.Nodes[2].FS.CrashClone(nil), getShardPath(f.getExtent("page0-0").ID)
+		file, err := disk.Open(name, 0)
+		require.NoError(t, err)
+		require.NoError(t, file.Truncate(0))
+		f.reattachDrive(2, disk)
+		isComplete := len(f.awaitStatus().IncompleteMembers) == 0
+		size, err := file.Size()
+		require.NoError(t, errors.Join(err, file.Close()))
+		var violation error
+		if isComplete && size == 0 {
+			violation = errors.New("the drive counts as complete with an empty shard file")
+		}
+		knownissue.ExpectFailure(t, "bug-old-shard-files-after-a-restart.md", violation)
 	})
 }
 
