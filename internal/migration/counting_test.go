@@ -72,3 +72,21 @@ func TestDeletingARevisionWithoutABodyLeavesNoCount(t *testing.T) {
 		require.Equal(t, []catalog.TierUsage{{Versions: 1}, {Tier: "COLD", Versions: 1, Bytes: 1}}, usage.Buckets[0].Tiers)
 	})
 }
+
+// The reclaimer runs during a run in the slots that a full set has diverted.
+func TestReclaimerLeavesTheOriginalOfARevisionToTheWalk(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.deleteVersion(f.reviseVersionsWithoutBodies()[0])
+		f.startRun()
+		source := f.WaitForLeader(1)
+		fences, err := planRanges(f.View.GetMap(), 1, f.lastRun, source.Set.GetSlotStates())
+		require.NoError(t, err)
+		for _, fence := range fences {
+			require.NoError(t, (&reclaimer{Service: f.services[source.ID], set: source.Set}).reclaimRange(t.Context(), fence))
+		}
+		expected := clustermap.Tally{Versions: 2, Tiered: 1}
+		require.Equal(t, expected, f.getSummary(1).Stored)
+		f.finishWalk(1)
+		require.Equal(t, expected, f.getSummary(2).Stored)
+	})
+}

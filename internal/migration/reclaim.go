@@ -102,6 +102,12 @@ func (r *reclaimer) reclaimRange(ctx context.Context, fence catalog.Fence) error
 		if err != nil {
 			return err
 		}
+		// The owner's revision of an empty or tiered version covers the source's record, but is counted only once that is imported.
+		for index := range receipts {
+			if !receipts[index].IsTombstone() {
+				receipts[index] = catalog.Receipt{}
+			}
+		}
 		if err := r.config.Catalog.Remove(ctx, fence, entries, receipts); err != nil {
 			return err
 		}
