@@ -51,7 +51,7 @@ func (h *Handler) executeCommand(
 	case control.KindStagingDrain:
 		err = h.drainStaging(ctx)
 	case control.KindReleaseExtents:
-		err = h.releaseKeptExtents(ctx, request.Name)
+		err = h.releaseKeptExtents(ctx, request.Name, actor)
 	}
 	if err != nil {
 		return control.Operation{}, err

@@ -225,3 +225,13 @@ func TestRecoveryRefusesAKeyThatOnlyFencedNodesKnowToBeRevoked(t *testing.T) {
 		knownissue.ExpectFailure(t, "bug-revoked-key-on-stale-node.md", violation)
 	})
 }
+
+func TestSetRefusesTheReleaseOfARevokedKey(t *testing.T) {
+	nodetest.RunWithCluster(t, []int{3}, func(t *testing.T, c *nodetest.Cluster) {
+		c.RequireApplied(newKeyRequest("second"))
+		service := c.GetGateway().GetServices().Repair
+		require.NoError(t, service.ReleaseKeptExtentsForKey(t.Context(), 1, "second"))
+		revokeKey(t, c.GetLeader(), "second")
+		require.ErrorIs(t, service.ReleaseKeptExtentsForKey(t.Context(), 1, "second"), control.ErrKeyRevoked)
+	})
+}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 
+	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/extent"
 	"github.com/poolstore/poolstore/internal/fault"
@@ -14,6 +15,40 @@ import (
 func (s *Service) ReleaseKeptExtents(ctx context.Context, set clustermap.SetID) error {
 	_, err := s.callLeader(ctx, set, methodReleaseKeptExtents)
 	return err
+}
+
+type releaseRequest struct {
+	Set       clustermap.SetID
+	AccessKey string
+}
+
+// ReleaseKeptExtentsForKey is ReleaseKeptExtents for an operator, whose key the set checks from format version 4 on.
+func (s *Service) ReleaseKeptExtentsForKey(ctx context.Context, set clustermap.SetID, accessKey string) error {
+	if s.config.View.GetMap().GetFormatVersion() < clustermap.FormatVersion4 {
+		return s.ReleaseKeptExtents(ctx, set)
+	}
+	_, err := s.sendToLeader(ctx, set, methodReleaseForKey, releaseRequest{set, accessKey})
+	return err
+}
+
+func (s *Service) handleReleaseForKey(ctx context.Context, _ clustermap.NodeID, request releaseRequest) (Status, error) {
+	found, isLeader := s.workers.Load(request.Set)
+	if !isLeader {
+		return Status{}, errNotLeader
+	}
+	worker := found.(*setWorker)
+	if !worker.set.HasAccessKey(request.AccessKey) {
+		return Status{}, catalog.ErrAccessKeyRevoked
+	}
+	if err := releaseKeptExtents(ctx, worker); err != nil {
+		return Status{}, fmt.Errorf("%w: %w", errNotLeader, err)
+	}
+	return Status{}, nil
+}
+
+func releaseKeptExtents(ctx context.Context, worker *setWorker) error {
+	defer worker.needsFullListing.Store(true)
+	return worker.set.ReleaseKeptExtents(ctx)
 }
 
 // keptTail names the pieces of a kept extent in one incarnation of a drive.

@@ -18,6 +18,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/catalog/catalogclient"
 	"github.com/poolstore/poolstore/internal/catalog/catalogserver"
 	"github.com/poolstore/poolstore/internal/clustermap"
@@ -33,7 +34,8 @@ const (
 	methodRepairExtents
 	methodAwaitCredit
 	methodReleaseKeptExtents
-	methodCopyRanges // since format version 3
+	methodCopyRanges    // since format version 3
+	methodReleaseForKey // since format version 4
 )
 
 const (
@@ -79,10 +81,8 @@ func NewService(config Config) *Service {
 	s.handleOnLeader(methodStartScrub, func(ctx context.Context, worker *setWorker) error {
 		return worker.scrubber.start(ctx, true)
 	})
-	s.handleOnLeader(methodReleaseKeptExtents, func(ctx context.Context, worker *setWorker) error {
-		defer worker.needsFullListing.Store(true)
-		return worker.set.ReleaseKeptExtents(ctx)
-	})
+	s.handleOnLeader(methodReleaseKeptExtents, releaseKeptExtents)
+	rpc.HandleJSON(config.Transport, methodReleaseForKey, s.handleReleaseForKey)
 	rpc.HandleJSON(config.Transport, methodRepairExtents, s.handleRepairExtents)
 	rpc.HandleJSON(config.Transport, methodAwaitCredit, s.handleAwaitCredit)
 	config.Transport.Handle(methodCopyRanges, s.handleCopyRanges)
@@ -147,6 +147,11 @@ func (s *Service) handleOnLeader(method rpc.Method, action func(context.Context,
 
 // callLeader asks every member of a set and returns the reply of the one that leads it.
 func (s *Service) callLeader(ctx context.Context, id clustermap.SetID, method rpc.Method) (Status, error) {
+	return s.sendToLeader(ctx, id, method, id)
+}
+
+// sendToLeader is callLeader for a request other than the set's ID.
+func (s *Service) sendToLeader(ctx context.Context, id clustermap.SetID, method rpc.Method, request any) (Status, error) {
 	set := s.config.View.GetMap().GetSet(id)
 	if set == nil {
 		return Status{}, fmt.Errorf("set %d does not exist", id)
@@ -155,13 +160,15 @@ func (s *Service) callLeader(ctx context.Context, id clustermap.SetID, method rp
 	defer calls.Wait()
 	ctx, cancel := context.WithTimeout(ctx, leaderTimeout)
 	defer cancel()
-	replies := make(chan Status, len(set.Members))
+	replies, refusals := make(chan Status, len(set.Members)), make(chan error, len(set.Members))
 	for _, member := range set.Members {
 		calls.Go(func() {
 			for {
-				status, err := rpc.CallJSON[Status](ctx, s.config.Transport, member.Node, rpc.ClassInteractive, method, id)
+				status, err := rpc.CallJSON[Status](ctx, s.config.Transport, member.Node, rpc.ClassInteractive, method, request)
 				if err == nil {
 					replies <- status
+				} else if errors.Is(err, catalog.ErrAccessKeyRevoked) {
+					refusals <- err
 				}
 				if !errors.Is(err, errNotLeader) || wait.Sleep(ctx, leaderRetryInterval) != nil {
 					return
@@ -172,6 +179,8 @@ func (s *Service) callLeader(ctx context.Context, id clustermap.SetID, method rp
 	select {
 	case status := <-replies:
 		return status, nil
+	case err := <-refusals:
+		return Status{}, err
 	case <-ctx.Done():
 		return Status{}, fmt.Errorf("set %d has no reachable leader: %w", id, ctx.Err())
 	}

@@ -40,3 +40,6 @@ func applyReleaseKeptExtents(a *applyContext, _ struct{}) ([]byte, error) {
 
 // GetKeptExtents returns the locally applied value, which the caller must not change.
 func (s LocalReader) GetKeptExtents() catalog.KeptExtents { return s.store.state.Load().KeptExtents }
+
+// HasAccessKey reports whether the locally applied settings have the access key with the given ID.
+func (s LocalReader) HasAccessKey(id string) bool { return s.store.state.Load().settings.AccessKeys[id] }
