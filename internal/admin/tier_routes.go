@@ -31,7 +31,7 @@ func (h *Handler) listTiers(ctx context.Context, _ struct{}) ([]TierInfo, error)
 	tiers, infos := h.config.Agent.GetSettings().Tiers, []TierInfo{}
 	for _, name := range slices.Sorted(maps.Keys(tiers)) {
 		remote := tiers[name]
-		infos = append(infos, TierInfo{Name: name, Endpoint: remote.Endpoint, Region: remote.Region,
+		infos = append(infos, TierInfo{Name: name, Endpoint: remote.GetRedactedEndpoint(), Region: remote.Region,
 			Bucket: remote.Bucket, Prefix: remote.Prefix, AccessKey: remote.AccessKey, StorageClass: remote.StorageClass})
 	}
 	return infos, h.checkNoChangePending(ctx, control.KindTierAdd)

@@ -33,6 +33,16 @@ func (t *Tier) FormatObjectKey(object string) string {
 	return object
 }
 
+// GetRedactedEndpoint returns the URL without the credentials that an earlier release has accepted in it.
+func (t *Tier) GetRedactedEndpoint() string {
+	endpoint, err := url.Parse(t.Endpoint)
+	if err != nil || endpoint.User == nil {
+		return t.Endpoint
+	}
+	endpoint.User = nil
+	return endpoint.String()
+}
+
 // NormalizeTierName returns a tier's name as it appears in S3 storage classes.
 func NormalizeTierName(name string) string { return strings.ToUpper(strings.TrimSpace(name)) }
 
@@ -44,6 +54,8 @@ func ValidateTier(tier Tier) error {
 	case !tierNamePattern.MatchString(name) || name == "STANDARD":
 		return fmt.Errorf("tier name %q is invalid: use up to 64 letters, digits, underscores and hyphens, "+
 			"other than STANDARD", tier.Name)
+	case strings.Contains(tier.Endpoint, "@"):
+		return errors.New("the tier's URL must not hold a user name or password; give its access key and secret key separately")
 	case err != nil || endpoint.Host == "" || endpoint.Scheme != "http" && endpoint.Scheme != "https":
 		return fmt.Errorf("tier endpoint %q is invalid: use an http:// or https:// URL", tier.Endpoint)
 	case tier.Bucket == "" || tier.AccessKey == "" || tier.SecretKey == "":

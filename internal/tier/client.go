@@ -50,7 +50,7 @@ type Client struct {
 func newClient(config clustermap.Tier, transport http.RoundTripper) *Client {
 	httpClient := NewHTTPClient(transport, config.CACertificates, maxIdleConnections)
 	options := s3.Options{
-		BaseEndpoint: aws.String(config.Endpoint),
+		BaseEndpoint: aws.String(config.GetRedactedEndpoint()),
 		Region:       config.Region,
 		Credentials:  credentials.NewStaticCredentialsProvider(config.AccessKey, config.SecretKey, ""),
 		HTTPClient:   httpClient,

@@ -107,7 +107,7 @@ func (r *Registry) reportProbe(client *Client, err error) {
 	}
 	r.config.Faults.SetReport(fault.Report{
 		Kind: fault.KindTierUnavailable, Subject: name, Cause: err.Error(),
-		Remedy: "Restore access to " + client.config.Endpoint + ", or give the tier new credentials or a new URL " +
+		Remedy: "Restore access to " + client.config.GetRedactedEndpoint() + ", or give the tier new credentials or a new URL " +
 			"with `poolstore tier add`. Until then reads of its versions fail, and transitions and remote deletes wait.",
 	})
 }
