@@ -1,8 +1,8 @@
 package control
 
 import (
+	"cmp"
 	"context"
-	"slices"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/control/internal/clusterhealth"
@@ -11,8 +11,18 @@ import (
 )
 
 func (c *coordinator) handleExecute(ctx context.Context, request controlstate.LeaderRequest) (controlstate.Operation, error) {
-	operation := controlstate.Operation{ID: request.ID, Kind: request.Kind, Subject: request.Name, Actor: request.Actor,
-		Time: c.getTime()}
+	operation, err := c.newOperation(request.Request)
+	if err := cmp.Or(err, c.checkOperationID(operation)); err != nil {
+		return controlstate.Operation{}, err
+	}
+	outcome, err := c.executeCommand(ctx, request, operation)
+	// A concurrent command with the same ID may have come first, and outcome is then that one's.
+	return describeOperation(outcome), cmp.Or(err, c.checkOperationID(operation))
+}
+
+func (c *coordinator) executeCommand(
+	ctx context.Context, request controlstate.LeaderRequest, operation controlstate.Operation,
+) (controlstate.Operation, error) {
 	if request.Kind == controlstate.KindScrubStart || request.Kind == controlstate.KindStagingDrain || request.Kind == controlstate.KindForcedRecovery ||
 		request.Kind == controlstate.KindReleaseExtents ||
 		request.Kind.IsImportCommand() {
@@ -58,9 +68,13 @@ func (c *coordinator) describeCluster(pollNumber uint64) clusterhealth.ClusterSt
 }
 
 func (c *coordinator) handleListOperations(_ context.Context, id string) ([]controlstate.Operation, error) {
-	return slices.DeleteFunc(slices.Clone(c.getState().Operations), func(operation controlstate.Operation) bool {
-		return id != "" && operation.ID != id
-	}), nil
+	operations := []controlstate.Operation{}
+	for _, operation := range c.getState().Operations {
+		if id == "" || operation.ID == id {
+			operations = append(operations, describeOperation(operation))
+		}
+	}
+	return operations, nil
 }
 
 func (c *coordinator) handleGetWitnessedMark(_ context.Context, set clustermap.SetID) (clustermap.CommitMark, error) {

@@ -32,6 +32,12 @@ func (t *leaderTerm) getTime() time.Time { return t.agent.config.Now().UTC() }
 // commitCommand logs entry and waits until it is applied. If that fails, the entry
 // might still be applied later, so the coordinator ends and its successor fences it.
 func (t *leaderTerm) commitCommand(entry controlstate.Command) error {
+	if entry.Operation != nil {
+		entry.Operation.Truncate()
+	}
+	if entry.Propose != nil {
+		entry.Propose.Operation.Truncate()
+	}
 	if refused := entry.Operation; refused != nil && refused.State == controlstate.OperationRefused {
 		t.logger.Warn("refused a command", "command", refused.Kind, "operation_id", refused.ID, "reason",
 			refused.Message)

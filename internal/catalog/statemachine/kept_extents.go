@@ -42,4 +42,6 @@ func applyReleaseKeptExtents(a *applyContext, _ struct{}) ([]byte, error) {
 func (s LocalReader) GetKeptExtents() catalog.KeptExtents { return s.store.state.Load().KeptExtents }
 
 // HasAccessKey reports whether the locally applied settings have the access key with the given ID.
-func (s LocalReader) HasAccessKey(id string) bool { return s.store.state.Load().settings.AccessKeys[id] }
+func (s LocalReader) HasAccessKey(id string) bool {
+	return s.store.state.Load().settings.AccessKeys[id]
+}

@@ -2,6 +2,7 @@ package controlstate
 
 import (
 	"crypto/rand"
+	"encoding/json"
 	"strings"
 	"time"
 
@@ -133,6 +134,30 @@ type Operation struct {
 	State   OperationState   `json:"outcome"`
 	Message string           `json:"message,omitempty"` // the reason for a refusal, or a note
 	RunID   clustermap.RunID `json:"run_id,omitempty"`
+	// Digest identifies the command's arguments. It needs format version 4.
+	Digest string `json:"digest,omitempty"`
+}
+
+// The limits of an operation's texts, in bytes of JSON. They keep a full history within one reply of 8 MB.
+const (
+	maxKindBytes    = 64
+	maxSubjectBytes = 512
+	maxMessageBytes = 3072
+)
+
+// Truncate shortens the texts that may repeat a request's arguments.
+func (o *Operation) Truncate() {
+	o.Kind = OperationKind(truncateText(string(o.Kind), maxKindBytes))
+	o.Subject, o.Message = truncateText(o.Subject, maxSubjectBytes), truncateText(o.Message, maxMessageBytes)
+}
+
+func truncateText(text string, maxBytes int) string {
+	for length := maxBytes; ; length /= 2 {
+		if encoded, _ := json.Marshal(text); len(encoded) <= maxBytes { // a string always has an encoding
+			return text
+		}
+		text = strings.ToValidUTF8(text[:min(len(text), length/2)], "") + "..."
+	}
 }
 
 // Refuse returns the record of the operation as refused for reason.

@@ -1,0 +1,55 @@
+package control_test
+
+import (
+	"encoding/json"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/poolstore/poolstore/internal/control"
+	"github.com/poolstore/poolstore/internal/node/nodetest"
+)
+
+func TestHistoryStaysSmallWhateverCommandsName(t *testing.T) {
+	nodetest.RunWithCluster(t, []int{3}, func(t *testing.T, c *nodetest.Cluster) {
+		text := strings.Repeat("<", 100_000) // JSON escapes it with six bytes
+		for _, request := range []control.Request{
+			{Kind: control.KindKeyRevoke, Name: text}, {Kind: control.OperationKind(text)},
+			{Kind: control.KindPoolRemove, Name: text}, {Kind: control.KindScrubStart, Name: text},
+		} {
+			c.ExecuteCommand(request)
+		}
+		history, err := c.GetAgent().ListOperations(t.Context(), "")
+		require.NoError(t, err)
+		for _, operation := range history {
+			encoded, err := json.Marshal(operation)
+			require.NoError(t, err)
+			require.Less(t, len(encoded), 5000)
+		}
+	})
+}
+
+func TestOperationIDOfAnotherCommandIsRefused(t *testing.T) {
+	nodetest.RunWithCluster(t, []int{3}, func(t *testing.T, c *nodetest.Cluster) {
+		c.RequireApplied(newKeyRequest("first"))
+		c.RequireApplied(newKeyRequest("second"))
+		revocation := control.Request{ID: "reused", Kind: control.KindKeyRevoke, Name: "first"}
+		c.RequireApplied(revocation)
+		for _, request := range []control.Request{
+			{ID: "reused", Kind: control.KindKeyRevoke, Name: "second"}, {ID: "reused", Kind: control.KindScrubStart},
+		} {
+			_, err := c.GetAgent().Execute(t.Context(), request)
+			assert.ErrorContains(t, err, "already used", request.Kind)
+		}
+		c.RequireApplied(revocation)
+
+		creation := newKeyRequest("third")
+		creation.ID = "creation"
+		c.RequireApplied(creation)
+		creation.Key.Secret = "another-secret"
+		_, err := c.GetAgent().Execute(t.Context(), creation)
+		require.ErrorContains(t, err, "already used")
+	})
+}
