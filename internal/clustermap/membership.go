@@ -97,6 +97,7 @@ func (m *Map) ReplaceNode(name string, replacement NodeSpec, isHealthy func(Memb
 		return fmt.Errorf("server %s has %d drives and node %s had %d; restart it with at least as many",
 			replacement.Name, len(replacement.Drives), node.Name, len(drives))
 	}
+	previousVoters := m.ControlVoters
 	if !node.Evicted {
 		if err := m.EvictNodes([]string{name}, isHealthy); err != nil {
 			return err
@@ -110,6 +111,12 @@ func (m *Map) ReplaceNode(name string, replacement NodeSpec, isHealthy func(Memb
 		if err := m.ReplaceDrive(drive.ID, newNode, replacement.Drives[index]); err != nil {
 			return err
 		}
+	}
+	if len(m.ControlVoters) < len(previousVoters) { // the eviction has counted one node too few
+		m.ControlVoters = previousVoters
+		m.ControlVoters = m.ChooseControlVoters(func(member Member) bool {
+			return member.Node == newNode || isHealthy(member)
+		}, m.isControlVoter)
 	}
 	return nil
 }

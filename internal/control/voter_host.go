@@ -180,8 +180,9 @@ func (h *voterHost) startVoter(local LocalDrive) error {
 		ID: replica.ControlGroup, Node: h.agent.GetNodeID(), FS: local.FS, Directory: voterLogDirectory,
 		StateMachine: machine, LogBytes: voterLogBytes,
 		// Only the view that `cluster init` installed has version 0.
-		MayBootstrap: h.agent.view.Load().stamp.Version == 0,
-		GetVoters:    func() []clustermap.NodeID { return h.listDesiredVoters(machine) },
+		MayBootstrap:    h.agent.view.Load().stamp.Version == 0,
+		GetVoters:       func() []clustermap.NodeID { return h.listDesiredVoters(machine) },
+		ListFencedNodes: func() []clustermap.NodeID { return h.listEvictedNodes(machine) },
 		Lead: func(ctx context.Context) {
 			<-started
 			h.leadControlGroup(ctx, opened)
@@ -196,15 +197,28 @@ func (h *voterHost) startVoter(local LocalDrive) error {
 // listDesiredVoters puts the current leader first. Any voter leads equally well,
 // and a transfer would interrupt the commands in progress.
 func (h *voterHost) listDesiredVoters(machine *stateMachine) []clustermap.NodeID {
-	m := h.agent.GetMap()
-	if logged := machine.getState().Map; logged != nil && logged.Epoch > m.Epoch {
-		m = logged
-	}
-	nodes := clusterhealth.ListVoterNodes(m)
+	nodes := clusterhealth.ListVoterNodes(h.getNewestMap(machine))
 	if index := slices.Index(nodes, h.agent.GetNodeID()); index > 0 && h.coordinator.Load() != nil {
 		nodes[0], nodes[index] = nodes[index], nodes[0]
 	}
 	return nodes
+}
+
+func (h *voterHost) listEvictedNodes(machine *stateMachine) (nodes []clustermap.NodeID) {
+	for _, node := range h.getNewestMap(machine).Nodes {
+		if node.Evicted {
+			nodes = append(nodes, node.ID)
+		}
+	}
+	return nodes
+}
+
+func (h *voterHost) getNewestMap(machine *stateMachine) *clustermap.Map {
+	m := h.agent.GetMap()
+	if logged := machine.getState().Map; logged != nil && logged.Epoch > m.Epoch {
+		return logged
+	}
+	return m
 }
 
 func (h *voterHost) closeVoter() {

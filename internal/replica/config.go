@@ -64,6 +64,9 @@ type GroupConfig struct {
 	// empty result changes nothing. A replica on any other node stays idle. It
 	// must not block.
 	GetVoters func() []clustermap.NodeID
+	// ListFencedNodes, if set, returns the nodes that the transport refuses or soon will.
+	// Their voters count as unhealthy although they have just answered. It must not block.
+	ListFencedNodes func() []clustermap.NodeID
 	// MayBootstrap lets the first of GetVoters create the group, once every one
 	// of GetVoters reports that it has never held any of the group's state.
 	// If GetVoters can later return only new nodes, it must be false on those

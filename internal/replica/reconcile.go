@@ -25,6 +25,9 @@ func (s *supervisor) reconcileMembership(self report) {
 		return
 	}
 	target := membershipTarget{nodes: nodes, currentIDs: make(map[clustermap.NodeID]uint64)}
+	if g.config.ListFencedNodes != nil {
+		target.fencedNodes = g.config.ListFencedNodes() // after nodes, so that it is no older
+	}
 	responsive, err := queryLoop(g.ctx, g, func(l *raftLoop, reply func([]uint64)) { reply(l.followers.listResponsiveMembers(0, l.now)) })
 	if err != nil {
 		return
@@ -62,6 +65,7 @@ type membershipTarget struct {
 	nodes        []clustermap.NodeID
 	currentIDs   map[clustermap.NodeID]uint64
 	corruptNodes []clustermap.NodeID
+	fencedNodes  []clustermap.NodeID
 }
 
 // isObsolete reports whether the node of id is not desired or now has another replica, or a corrupt one.
@@ -77,6 +81,7 @@ func (t membershipTarget) isObsolete(id uint64) bool {
 func (t membershipTarget) planChange(
 	members membership, leaderID uint64, healthy []uint64,
 ) (kind raftpb.ConfChangeType, id uint64) {
+	healthy = slices.DeleteFunc(slices.Clone(healthy), func(id uint64) bool { return slices.Contains(t.fencedNodes, getNode(id)) })
 	if i := slices.IndexFunc(members.Learners, t.isObsolete); i >= 0 {
 		return raftpb.ConfChangeRemoveNode, members.Learners[i]
 	}
@@ -124,13 +129,13 @@ func (t membershipTarget) findCorruptVoter(members membership, healthy []uint64)
 }
 
 // findRemovableVoter returns a voter outside the desired nodes without which a
-// healthy quorum remains, or zero. An unhealthy voter goes first, and the leader last.
+// healthy quorum remains, or zero. An unhealthy voter goes first, and a healthy leader last.
 func (t membershipTarget) findRemovableVoter(members membership, leaderID uint64, healthy []uint64) uint64 {
 	var found uint64
 	healthyCount := 0
 	for _, id := range members.Voters {
 		isHealthy := slices.Contains(healthy, id)
-		if !slices.Contains(t.nodes, getNode(id)) && (found == 0 || found == leaderID || !isHealthy) {
+		if !slices.Contains(t.nodes, getNode(id)) && (found == 0 || found == leaderID && slices.Contains(healthy, found) || !isHealthy) {
 			found = id
 		}
 		if isHealthy {
