@@ -64,10 +64,16 @@ func (c *mapChanger) decideMapChange(ctx context.Context, request controlstate.R
 	if previous, exists := c.getState().FindOperation(request.ID); exists {
 		return checkSameCommand(previous, request.Kind)
 	}
+	if input.Health != nil && input.Health.Map != c.getState().Map { // another change has had the lock
+		input.Health = c.monitor.measureHealth(ctx)
+	}
 	change := c.newMapChange(operation)
 	err := policy.DecideMapCommand(c.getState(), request, input, change)
 	if err == nil {
 		err = c.waitForHandoffs(change.Map)
+	}
+	if err == nil && c.getState().Map.Run != nil && change.Map.Run == nil {
+		err = c.waitForAbsentNodes()
 	}
 	if ctx.Err() != nil || errors.Is(err, errInterrupted) {
 		return errInterrupted
@@ -115,6 +121,23 @@ func (c *mapChanger) waitForHandoffs(next *clustermap.Map) error {
 	}
 	return fmt.Errorf("the previous change is still waiting for %s; restore its quorum and try again",
 		c.monitor.describeSets(s.Map, []clustermap.SetID{blockingSet}))
+}
+
+// waitForAbsentNodes precedes a stop. A node halts its walks when it acknowledges one, so
+// a stop that cannot succeed is refused before any node sees it. Otherwise retries would starve the run.
+func (c *mapChanger) waitForAbsentNodes() error {
+	nodes := c.getState().Map.ListMemberNodes()
+	isPresent := func(observation clusterhealth.NodeObservation) bool {
+		return !observation.IsDown() && observation.Report.Problem == ""
+	}
+	c.monitor.requestNodePoll(0)
+	if len(c.monitor.waitForNodes(nodes, policy.AcknowledgementTimeout, isPresent)) == 0 {
+		return nil
+	}
+	if c.ctx.Err() != nil {
+		return errInterrupted
+	}
+	return policy.CheckAcknowledgements(c.monitor.takeSnapshot(0), nodes, isPresent)
 }
 
 // resumePendingChange decides a change that the previous leader logged, and releases mapLock.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/control"
@@ -104,4 +105,52 @@ func TestEvictionOfAHealthyNodeNeedsForce(t *testing.T) {
 		request.Force = true
 		c.RequireApplied(request)
 	})
+}
+
+func TestControlGroupSurvivesTheRemovalOfAWorkingNodeOfThree(t *testing.T) {
+	for _, name := range []string{"node-1", "node-2", "node-3"} {
+		for _, request := range []control.Request{
+			{Kind: control.KindNodeReplace, Name: name}, {Kind: control.KindNodeEvict, Nodes: []string{name}, Force: true},
+		} {
+			t.Run(fmt.Sprint(request.Kind, " ", name), func(t *testing.T) {
+				nodetest.RunWithCluster(t, []int{3}, func(t *testing.T, c *nodetest.Cluster) {
+					c.WaitUntilHealthy()
+					gateway := c.Servers[slices.IndexFunc(c.Servers, func(s *nodetest.Server) bool { return s.Name != name })]
+					c.AddServers(1)
+					request.ID = "removal"
+					operation, err := gateway.GetAgent().Execute(t.Context(), request)
+					require.NoError(t, err)
+					require.Equal(t, control.OperationApplied, operation.State, operation.Message)
+					if request.Kind == control.KindNodeReplace {
+						require.Len(t, gateway.GetAgent().GetMap().ControlVoters, 3)
+					}
+					time.Sleep(time.Minute)
+					require.NoError(t, gateway.GetAgent().CreateBucket(t.Context(), clustermap.Bucket{Name: "second"}))
+				})
+			})
+		}
+	}
+}
+
+// The second command names the drive that the first adds, so whichever is decided later must see the other's map.
+func TestConcurrentDriveReplacementsUseTheCurrentMap(t *testing.T) {
+	for range 8 { // either may be first
+		nodetest.RunWithCluster(t, []int{3}, func(t *testing.T, c *nodetest.Cluster) {
+			s := c.Servers[0]
+			c.CrashServers(s)
+			s.Drives = append(s.Drives, drivetest.NewFS())
+			c.StartServers(s)
+			c.WaitUntilHealthy()
+			var commands errgroup.Group
+			for _, name := range []string{"node-1:/d2", "node-1:/d1"} {
+				commands.Go(func() error {
+					_, err := c.GetAgent().Execute(t.Context(), control.Request{ID: name, Kind: control.KindDriveReplace, Name: name})
+					return err
+				})
+			}
+			require.NoError(t, commands.Wait())
+			c.WaitUntilHealthy()
+			c.RequireObjectsReadable()
+		})
+	}
 }

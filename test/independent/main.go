@@ -67,7 +67,7 @@ func main() {
 		RunE: func(*cobra.Command, []string) error { return runRecorded(o, waitForMove) },
 	}
 	pause := &cobra.Command{
-		Use: "pause", Args: cobra.NoArgs, Short: "Pause and resume the run, then close and open its window; the file no-stops must be in the output directory",
+		Use: "pause", Args: cobra.NoArgs, Short: "Pause and resume the run, then close and open its window; call it while a node is down",
 		RunE: func(*cobra.Command, []string) error { return runRecorded(o, runPause) },
 	}
 	fill := &cobra.Command{

@@ -19,6 +19,7 @@ const (
 )
 
 // runPause suspends the active run, first by a pause and then by a closed window, and records its status.
+// A member node must be down meanwhile, so that cycleRuns cannot stop the run.
 func runPause(o options, c *client) error {
 	cli := operator{o.executable, c}
 	now := time.Now().UTC()

@@ -6,16 +6,12 @@
 set -euo pipefail
 source "$(dirname "$0")/local-cluster.sh"
 
-kill_and_pause_run() {
-  inject_fault "$1" kill
-  touch "$output_directory/no-stops"
-  independent pause --output "$output_directory" --endpoints "$(list_endpoints {0..8})"
-  rm "$output_directory/no-stops"
-}
+pause_run() { independent pause --output "$output_directory" --endpoints "$(list_endpoints {0..8})"; }
 control_pool_2() { for index in 3 4 5; do control_node "$index" "$@"; done; }
 
 start_scenario
-kill_and_pause_run 6
+inject_fault 6 kill
+pause_run
 control_node 6 hide-ssd refuse-start=catalog-dir unhide-ssd start
 wait_until_stoppable 7
 require_refusal --yes node evict server-7
@@ -36,7 +32,8 @@ grep -q 'original SSDs' "$output_directory/old-ssds.txt" || { echo 'status does 
 control_pool_2 kill
 control_pool_2 swap-ssd start
 end_phase 2
-kill_and_pause_run 0
+inject_fault 0 kill
+pause_run
 control_node 0 start sleep=10
 inject_fault 0 kill
 for index in {1..8}; do control_node "$index" kill; done

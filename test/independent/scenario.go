@@ -78,7 +78,7 @@ func runScenario(o options, c *client) error {
 		log.Printf("phase %d: %s", index+1, strings.Join(phase.starts, ", "))
 		stopPacing := startTask(func(ctx context.Context) { s.paceRuns(ctx, phase.remainingSeconds) })
 		deadline := startTime.Add(o.duration * time.Duration(index+1) / time.Duration(len(phases)))
-		s.cycleRuns(phase.starts, filepath.Join(o.outputDirectory, "no-stops"), func() bool {
+		s.cycleRuns(phase.starts, func() bool {
 			return fileExists(filepath.Join(o.outputDirectory, fmt.Sprint("end-phase-", index+1))) || time.Now().After(deadline)
 		})
 		stopPacing()
@@ -111,10 +111,9 @@ func (s scenario) paceRuns(ctx context.Context, remainingSeconds int64) {
 }
 
 // cycleRuns stops the current run and starts the next of starts, until hasEnded returns true.
-// It sends no stop while noStopsPath exists: even a stop that is refused halts the move until its refusal.
-func (s scenario) cycleRuns(starts []string, noStopsPath string, hasEnded func() bool) {
+func (s scenario) cycleRuns(starts []string, hasEnded func() bool) {
 	for index := 0; !hasEnded(); time.Sleep(500 * time.Millisecond) {
-		if fileExists(noStopsPath) || !s.stopRun() {
+		if !s.stopRun() {
 			continue
 		}
 		line := starts[index%len(starts)]
