@@ -107,6 +107,16 @@ func (a *Agent) findLeader(ctx context.Context) (string, error) {
 	return "", err
 }
 
+// IsEvicted reports whether a control voter refuses this node as evicted or removed.
+// Such a node cannot fetch the map that says so.
+func (a *Agent) IsEvicted(ctx context.Context) bool {
+	if !a.hasJoined() {
+		return false
+	}
+	_, err := a.findLeader(ctx)
+	return errors.Is(err, rpc.ErrEvicted)
+}
+
 // noQuorumError means that too few voters answer for an election to succeed.
 type noQuorumError struct{ error }
 

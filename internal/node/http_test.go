@@ -47,3 +47,18 @@ func TestProbesNameWhyANodeIsNotReady(t *testing.T) {
 		requireProbes(t, c.Servers[5], http.StatusServiceUnavailable, "set 2 has no reachable quorum")
 	})
 }
+
+// The other nodes refuse an evicted one, so it never receives the map that evicts it.
+func TestProbesOfAnEvictedNodeAnswerGone(t *testing.T) {
+	nodetest.RunWithCluster(t, []int{6}, func(t *testing.T, c *nodetest.Cluster) {
+		c.WaitUntilHealthy()
+		evicted := c.Servers[5]
+		c.CrashServers(evicted)
+		time.Sleep(time.Minute)
+		c.RequireApplied(control.Request{Kind: control.KindNodeEvict, Nodes: []string{evicted.Name}})
+		c.StartServers(evicted)
+		time.Sleep(5 * time.Second)
+		requireProbes(t, evicted, http.StatusGone, "evicted")
+		requireProbes(t, c.Servers[0], http.StatusOK, "ready")
+	})
+}

@@ -20,8 +20,8 @@ var errNotMember = errors.New("node was evicted or its pool is retired")
 // serveReadiness ignores free space at ServingPath, because a full cluster still reads and deletes.
 func (n *Node) serveReadiness(writer http.ResponseWriter, request *http.Request) {
 	switch blockedSet, err := n.checkSets(request.Context()); {
-	case errors.Is(err, errNotMember):
-		http.Error(writer, err.Error(), http.StatusGone)
+	case errors.Is(err, errNotMember), err != nil && !n.isStopping.Load() && n.agent.IsEvicted(request.Context()):
+		http.Error(writer, errNotMember.Error(), http.StatusGone)
 	case err != nil:
 		http.Error(writer, err.Error(), http.StatusServiceUnavailable)
 	case request.URL.Path == ReadinessPath && n.agent.IsClusterFull():
