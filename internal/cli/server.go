@@ -129,22 +129,36 @@ func (o *serverOptions) buildNodeConfig(limits serverLimits) (config node.Config
 		}
 		config.Drives = append(config.Drives, node.DriveConfig{Path: path, FS: filesystem})
 	}
-	return config, o.checkDirectIO(config.Logger)
+	return config, o.checkDirectIO(config.Logger, drive.CheckDirectIO)
 }
 
-func (o *serverOptions) checkDirectIO(logger *slog.Logger) error {
+func (o *serverOptions) checkDirectIO(logger *slog.Logger, check func(directory string) (isSupported bool, err error)) error {
 	directories := slices.Clone(o.Drives)
 	if _, err := os.Stat(o.CatalogDirectory); err == nil {
 		directories = append(directories, o.CatalogDirectory)
 	} else if o.CatalogDirectory != "" { // the node may create it
 		directories = append(directories, filepath.Dir(filepath.Clean(o.CatalogDirectory)))
 	}
+	results := make(chan error, len(directories))
 	for _, directory := range directories {
-		if isSupported, err := drive.CheckDirectIO(directory); err != nil {
-			return err
-		} else if !isSupported {
-			logger.Warn("filesystem refuses O_DIRECT; verification evicts the page cache instead, "+
-				"but cannot bypass a cache of the filesystem itself", "directory", directory)
+		go func() {
+			isSupported, err := check(directory)
+			if err == nil && !isSupported {
+				logger.Warn("filesystem refuses O_DIRECT; verification evicts the page cache instead, "+
+					"but cannot bypass a cache of the filesystem itself", "directory", directory)
+			}
+			results <- err
+		}()
+	}
+	timeout := time.After(drive.HangTimeout)
+	for range directories {
+		select {
+		case err := <-results:
+			if err != nil {
+				return err
+			}
+		case <-timeout:
+			return nil // The node reports the drive as hung, and serves with the others.
 		}
 	}
 	return nil

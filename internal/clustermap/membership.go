@@ -1,8 +1,10 @@
 package clustermap
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 )
 
 // FindNode returns the named node, or an error that says how to list the nodes.
@@ -87,6 +89,7 @@ func (m *Map) ReplaceNode(name string, replacement NodeSpec, isHealthy func(Memb
 	if err != nil {
 		return err
 	}
+	node = cmp.Or(m.findUnreplacedNode(name), node)
 	drives := slices.DeleteFunc(slices.Clone(m.Drives), func(drive Drive) bool { return drive.Node != node.ID })
 	switch {
 	case m.GetPool(node.Pool).State == PoolRetired:
@@ -119,6 +122,14 @@ func (m *Map) ReplaceNode(name string, replacement NodeSpec, isHealthy func(Memb
 		}, m.isControlVoter)
 	}
 	return nil
+}
+
+// findUnreplacedNode returns an evicted node whose sets still lack its drives, or nil. A newer node may have its name.
+func (m *Map) findUnreplacedNode(name string) *Node {
+	return findFirst(m.Nodes, func(node *Node) bool {
+		return node.Evicted && strings.EqualFold(node.Name, name) && m.GetPool(node.Pool).State != PoolRetired &&
+			slices.ContainsFunc(m.Drives, func(drive Drive) bool { return drive.Node == node.ID })
+	})
 }
 
 // ReplaceDrive gives the position of an existing drive in its set to an empty drive on node.

@@ -112,13 +112,22 @@ func (b *addressBook) handleExchangeAddresses(_ context.Context, claims []addres
 	return b.mergeAddresses(claims), nil
 }
 
+// listExchangeAddresses adds the leader to those of --join. A node that has moved may know none of the present voters.
+func (b *addressBook) listExchangeAddresses(round int) []string {
+	addresses := selectJoinAddresses(b.config.Join, round)
+	if leader := b.agent.leaderAddress.Load(); leader != nil && !slices.Contains(addresses, *leader) {
+		addresses = append(addresses, *leader)
+	}
+	return addresses
+}
+
 // runAddressLoop sends nothing while the leader answers and no node has moved.
 func (b *addressBook) runAddressLoop() {
 	for round := 0; ; round++ {
 		interval := getAddressExchangeInterval(b.agent.GetMap())
 		if claims := b.mergeAddresses(nil); len(claims) > 0 || b.agent.refresher.hasFailed.Load() {
 			ctx, cancel := context.WithTimeout(b.ctx, interval)
-			replies, _ := mapConcurrently(selectJoinAddresses(b.config.Join, round),
+			replies, _ := mapConcurrently(b.listExchangeAddresses(round),
 				func(address string) ([]addressClaim, error) {
 					return callNode[[]addressClaim](ctx, b.config.Transport, address, methodExchangeAddresses, claims)
 				})

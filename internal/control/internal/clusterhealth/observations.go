@@ -119,6 +119,12 @@ func (o *NodeObservation) FindDriveReport(drive *clustermap.Drive) *DriveReport 
 	return &o.Report.Drives[index]
 }
 
+// FindDrivePath returns the path that `drive list` shows for drive.
+func (s *Snapshot) FindDrivePath(drive *clustermap.Drive) string {
+	observation := s.Nodes[drive.Node]
+	return observation.findDrivePath(s.Map, drive)
+}
+
 // findDrivePath returns where drive is mounted or, if the node does not have it, where it is missing.
 // Mount points can be swapped, so that is not the map's path if another drive of the map is there now.
 func (o *NodeObservation) findDrivePath(m *clustermap.Map, drive *clustermap.Drive) string {

@@ -199,10 +199,11 @@ func formatDriveName(m *clustermap.Map, node clustermap.NodeID, path string) str
 	return m.GetNode(node).Name + ":" + path
 }
 
-// findDrive resolves a drive ID or NODE:PATH.
-func findDrive(m *clustermap.Map, name string) (clustermap.Drive, error) {
+// findDrive resolves a drive ID or NODE:PATH. The result has the path at which the drive is now.
+func (c *mapCommand) findDrive(name string) (clustermap.Drive, error) {
+	m := c.change.Map
 	for _, drive := range m.Drives {
-		if name == strconv.Itoa(int(drive.ID)) ||
+		if drive.Path = c.Health.FindDrivePath(&drive); name == strconv.Itoa(int(drive.ID)) ||
 			filepath.Clean(name) == filepath.Clean(formatDriveName(m, drive.Node, drive.Path)) {
 			return drive, nil
 		}
@@ -217,7 +218,7 @@ func findDrive(m *clustermap.Map, name string) (clustermap.Drive, error) {
 
 func (c *mapCommand) replaceDrive() error {
 	m := c.change.Map
-	old, err := findDrive(m, c.Name)
+	old, err := c.findDrive(c.Name)
 	if err != nil {
 		return err
 	}
