@@ -24,4 +24,6 @@
 **Limits.** What a restored target had imported since the copy is lost, as the override's documentation says, and the run's account does not show that.
 If the run is stopped before the walk has removed the restored records of a range in progress, their missing bodies win over the target's copies.
 
+A model reading the first fix found that `Acquire` still adopted sealed records, after a stop that preceded the override (`TestStopBeforeAnOverrideRevivesNoVersion`).
+
 **Tests.** `TestOverrideFromBeforeARebalanceRepeatsItsHandoffs` and `TestOverrideInMidMoveRepeatsTheReleases` (all four cases fail on c2996e1), `TestUnreadableSourceIsRemovedIfItsTargetAlreadyHasTheBody`.

@@ -42,7 +42,8 @@ func (a *overriddenArchive) copySSDs() {
 	a.waitUntilStoppable(a.Nodes[0])
 }
 
-func (a *overriddenArchive) overrideFromCopy() {
+// overrideFromCopy runs commands while the restored set waits for its override.
+func (a *overriddenArchive) overrideFromCopy(commands ...string) {
 	nodes := a.listRestoredNodes()
 	require.NoError(a.t, devcluster.StopNodes(nodes...))
 	for _, node := range nodes {
@@ -52,6 +53,9 @@ func (a *overriddenArchive) overrideFromCopy() {
 	ctx, cancel := context.WithTimeout(a.t.Context(), 5*time.Second)
 	defer cancel()
 	require.ErrorContains(a.t, a.StartNodes(ctx, nodes...), "not ready")
+	for _, command := range commands {
+		waitUntil(a.t, command+" is accepted", func() bool { return a.RunCLI(strings.Fields(command)...).ExitCode == 0 })
+	}
 	waitUntil(a.t, "the override is accepted", func() bool {
 		return a.RunCLI("cluster", "recover", fmt.Sprint(a.set), "--yes").ExitCode == 0
 	})
@@ -130,14 +134,7 @@ func TestOverrideInMidMoveRepeatsTheReleases(t *testing.T) {
 			t.Parallel()
 			a := startOverriddenArchive(t, set)
 			stored, deleted := a.storeVersions("stored", 30), a.storeVersions("deleted", 30)
-			a.MustRunCLI("migration", "pause")
-			a.beginDrain(stalledRate)
-			a.copySSDs()
-			a.setRate(8 << 10)
-			a.MustRunCLI("migration", "resume")
-			waitUntil(t, "half of the versions have moved", func() bool { return a.getRunStatus().MovedVersions >= 30 })
-			a.MustRunCLI("migration", "pause")
-			require.True(t, a.getRunStatus().State.IsActive())
+			a.copySSDsAndMoveHalf()
 			if set == 2 { // It loses what it has imported.
 				stored, deleted = nil, nil
 			}
@@ -152,4 +149,28 @@ func TestOverrideInMidMoveRepeatsTheReleases(t *testing.T) {
 			a.requireAnswers(stored, deleted)
 		})
 	}
+}
+
+// copySSDsAndMoveHalf copies the SSDs at the start of a decommission of 60 versions, and pauses it in the middle.
+func (a *overriddenArchive) copySSDsAndMoveHalf() {
+	a.MustRunCLI("migration", "pause")
+	a.beginDrain(stalledRate)
+	a.copySSDs()
+	a.setRate(8 << 10)
+	a.MustRunCLI("migration", "resume")
+	waitUntil(a.t, "half of the versions have moved", func() bool { return a.getRunStatus().MovedVersions >= 30 })
+	a.MustRunCLI("migration", "pause")
+	require.True(a.t, a.getRunStatus().State.IsActive())
+}
+
+func TestStopBeforeAnOverrideRevivesNoVersion(t *testing.T) {
+	t.Parallel()
+	a := startOverriddenArchive(t, 1)
+	deleted := a.storeVersions("deleted", 60)
+	a.copySSDsAndMoveHalf()
+	for target := range deleted {
+		a.requireSuccess("DELETE", target, "")
+	}
+	a.overrideFromCopy("decommission stop " + oldPool)
+	a.requireAnswers(nil, deleted)
 }

@@ -62,7 +62,7 @@ func (a *applyContext) checkAcquirable(epoch clustermap.Epoch, handoff catalog.H
 		return nil
 	}
 	for _, state := range a.state.Slots.GetStates(handoff.Slots) {
-		isStale := state.Status == catalog.SlotOwned || state.Status == catalog.SlotAbsent && a.sumSlots(state.Slots).Records > 0
+		isStale := state.Status == catalog.SlotOwned || a.sumSlots(state.Slots).Records > 0
 		if state.Epoch < epoch && isStale {
 			return fmt.Errorf("%w: set %d still has its state of slots %v from before an override", catalog.ErrFenced,
 				a.store.set, state.Slots)
