@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"log"
+	"math"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -18,6 +19,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/stretchr/testify/assert"
@@ -28,6 +30,7 @@ import (
 	"github.com/poolstore/poolstore/internal/control"
 	"github.com/poolstore/poolstore/internal/devcluster"
 	"github.com/poolstore/poolstore/internal/importer"
+	"github.com/poolstore/poolstore/internal/wait"
 	"github.com/poolstore/poolstore/test/harness"
 )
 
@@ -292,6 +295,22 @@ func TestImportSplitsItsKeysAndSurvivesCrashes(t *testing.T) {
 	require.NoError(t, writers.Wait())
 	a := source.startTarget()
 	a.requireSuccess("PUT", "", "")
+	// The rate alone lets the import end in 13 s, before the faults of a slow machine. So each stage
+	// also has a budget of bodies, and the three together leave a third of the versions to copy.
+	const stageBodyCount = 750
+	var servedCount, bodyLimit atomic.Int64
+	source.setInterceptor(func(_ http.ResponseWriter, request *http.Request) bool {
+		if query := request.URL.Query(); request.Method == http.MethodGet && query.Has("versionId") && len(query) == 1 {
+			for servedCount.Add(1) > bodyLimit.Load() {
+				if servedCount.Add(-1); wait.Sleep(request.Context(), 50*time.Millisecond) != nil {
+					return true
+				}
+			}
+		}
+		return false
+	})
+	defer bodyLimit.Store(math.MaxInt64)
+	bodyLimit.Add(stageBodyCount)
 	a.setRate(1 << 10)
 	a.MustRunCLI(a.listStartArguments()...)
 	waitUntil(t, "the import has begun to copy", func() bool { return source.getCount.Load() > 100 })
@@ -299,6 +318,7 @@ func TestImportSplitsItsKeysAndSurvivesCrashes(t *testing.T) {
 	require.NoError(t, a.StartNodes(t.Context(), a.Nodes...))
 	a.beginDrain(1 << 10)
 	count := source.getCount.Load()
+	bodyLimit.Add(stageBodyCount)
 	waitUntil(t, "the import has resumed", func() bool { return source.getCount.Load() > count+100 })
 
 	// The paused leader's steps are given to other nodes, and it then continues its own.
@@ -312,11 +332,13 @@ func TestImportSplitsItsKeysAndSurvivesCrashes(t *testing.T) {
 		return err == nil && current.ControlLeader != leader.Name
 	})
 	count = source.getCount.Load()
+	bodyLimit.Add(stageBodyCount)
 	waitUntil(t, "the new leader has resumed the import", func() bool { return source.getCount.Load() > count+100 })
 	require.NoError(t, leader.Resume())
 	victim := a.Nodes[len(a.Nodes)-2]
 	a.waitUntilStoppable(victim)
 	require.NoError(t, victim.Kill())
+	bodyLimit.Store(math.MaxInt64)
 	a.setRate(0)
 	require.NoError(t, a.StartNodes(t.Context(), victim))
 
