@@ -49,10 +49,11 @@ func (c *comparer) compareKey(ctx context.Context, job *keyJob, isFromKnownStore
 }
 
 // checkListingComplete records the versions that a listing of the key omits. It may omit others too, which
-// nothing would find. An operator who names the key in --keys-file vouches for its versions.
+// nothing would find. An operator who names each omitted version in --keys-file vouches for the key.
 func (c *Comparison) checkListingComplete(job *keyJob, expected []source.Version) {
-	for _, version := range expected {
-		if version.IsUnlisted && len(job.Versions) > 0 && len(job.unlistedIDs) == 0 {
+	for index, version := range expected {
+		if version.IsUnlisted && len(job.Versions) > 0 && !slices.Contains(job.unlistedIDs, version.ID) &&
+			(index > 0 || !slices.Contains(job.unlistedIDs, "")) {
 			c.addDifference(job.Key, version.ID, DifferenceUnverified,
 				"the source has it, and lists the key without it; name all versions of the key in --keys-file")
 		}
@@ -79,7 +80,7 @@ func (c *Comparison) compareOrder(
 	return copies
 }
 
-// compareDetails records whether a copy is unchecked, and whether its tags or locks differ.
+// compareDetails records whether a copy is unchecked, and whether its tags, locks or headers differ.
 func (c *comparer) compareDetails(ctx context.Context, key string, pair versionPair, found *Comparison) (err error) {
 	id, attributes := pair.original.ID, pair.original.Attributes
 	if pair.stored.foreign.IsUnchecked {
@@ -108,6 +109,14 @@ func (c *comparer) compareDetails(ctx context.Context, key string, pair versionP
 	}
 	if attributes != nil && !reflect.DeepEqual(attributes, &pair.stored.attributes) {
 		found.addDifference(key, id, DifferenceChanged, "its tags or locks differ")
+		return nil
 	}
-	return nil
+	if c.skipsAttributes || pair.stored.isMarker {
+		return nil
+	}
+	name, err := c.source.FindChangedHeader(ctx, key, pair.original, pair.stored.headers)
+	if name != "" {
+		found.addDifference(key, id, DifferenceChanged, "its header "+name+" differs")
+	}
+	return err
 }

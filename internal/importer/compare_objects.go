@@ -15,12 +15,7 @@ type ObjectListing struct {
 	Token      string `json:"token,omitempty"`
 	KeyCount   int64  `json:"keys"`
 	HasEnded   bool   `json:"ended"`
-	IsRequired bool   `json:"required,omitempty"` // to its end, because the version listing may skip keys
-}
-
-// isSufficient allows a large bucket's listing to end early. It cannot be divided, so it is far slower than the ranges.
-func (l *ObjectListing) isSufficient() bool {
-	return l.HasEnded || !l.IsRequired && l.KeyCount >= minListedObjects
+	IsRequired bool   `json:"required,omitempty"` // always set, so that an earlier CLI also continues to the end
 }
 
 // compareObjects continues listing until deadline, and reports the current versions that the bucket lacks.
@@ -39,7 +34,7 @@ func (c *comparer) compareObjects(
 		}
 		*listing = ObjectListing{
 			Token: page.NextToken, KeyCount: listing.KeyCount + int64(len(page.Objects)),
-			HasEnded: page.NextToken == "", IsRequired: page.MaySkipVersions,
+			HasEnded: page.NextToken == "", IsRequired: true,
 		}
 	}
 	return nil

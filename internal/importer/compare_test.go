@@ -135,3 +135,8 @@ func TestRangesThatDoNotOverlapAreUnverified(t *testing.T) {
 		require.EqualValues(t, test.expectedKeys, fmt.Sprint(unverifiedKeys))
 	}
 }
+
+func TestComparisonReadsTheObjectListingToItsEnd(t *testing.T) {
+	comparison := Comparison{Subject: "subject", ObjectListing: ObjectListing{Token: "next", KeyCount: 1 << 30}}
+	require.False(t, comparison.IsComplete())
+}

@@ -15,7 +15,7 @@ type DifferenceKind string
 const (
 	DifferenceMissing    DifferenceKind = "missing"    // only the source has the version
 	DifferenceExtra      DifferenceKind = "extra"      // only the bucket has it, and a pass would delete it
-	DifferenceChanged    DifferenceKind = "different"  // in content, order, tags or locks
+	DifferenceChanged    DifferenceKind = "different"  // in content, order, headers, tags or locks
 	DifferenceUnverified DifferenceKind = "unverified" // the source refuses an answer, or contradicts itself
 	DifferenceUnchecked  DifferenceKind = "unchecked"  // its copy could not be checked, which an operator may accept
 	DifferenceUnordered  DifferenceKind = "unordered"  // its position could not be checked, which an operator may accept
@@ -54,7 +54,7 @@ type Comparison struct {
 
 // IsComplete reports whether every key was compared.
 func (c *Comparison) IsComplete() bool {
-	return c.Subject != "" && len(c.Remaining) == 0 && c.ObjectListing.isSufficient()
+	return c.Subject != "" && len(c.Remaining) == 0 && c.ObjectListing.HasEnded
 }
 
 // CountDifferences returns the number of differences that no flag accepts.

@@ -127,6 +127,7 @@ func (c *coordinator) startSteps(ctx context.Context) {
 			}
 			stepCounts[node]++
 			maxDeletions, allowsMore := c.grantDeletions(task, stepLimit)
+			task.grantedDeletions = maxDeletions
 			request := stepRequest{
 				passID: getPassID(c.bucket), Keys: task.keys, SplitCount: task.splitCount, MaxDeletions: &maxDeletions,
 				DefersDeletions: allowsMore,
@@ -146,14 +147,15 @@ func (c *coordinator) grantDeletions(task *rangeTask, stepLimit int) (count int6
 	if c.bucket.Import.IsForced {
 		return math.MaxInt64, false
 	}
-	available := countAllowedDeletions(&c.checkpoint)
+	var reserved int64
 	for _, other := range c.queue.tasks {
 		if other != task && other.node != 0 {
-			available -= other.deferredDeletions
+			reserved += other.grantedDeletions
 		}
 	}
+	available := max(countAllowedDeletions(&c.checkpoint)-reserved, 0)
 	if task.deferredDeletions >= available || len(c.queue.tasks) == 1 {
-		return available, false
+		return available, reserved > 0 // the other steps may not use their grants
 	}
 	return task.deferredDeletions + (available-task.deferredDeletions)/int64(deletionShareDivisor*stepLimit), true
 }

@@ -16,6 +16,7 @@ type rangeTask struct {
 	isIndivisible bool
 	// deferredDeletions is the number that the previous step of this range was not granted.
 	deferredDeletions int64
+	grantedDeletions  int64 // to the running step
 }
 
 // rangeQueue holds the disjoint ranges that a pass has not finished. Ranges are split only while there are fewer than

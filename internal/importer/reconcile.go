@@ -27,7 +27,8 @@ type storedVersion struct {
 	hasParts   bool
 	foreign    record.Foreign
 	attributes source.Attributes
-	isOutdated bool // a new copy would have the parts that this one lacks
+	headers    []clustermap.Pair
+	isOutdated bool // a new copy would have other headers, or the parts that this one lacks
 }
 
 func newStoredVersion(stored *record.Record) *storedVersion {
@@ -35,7 +36,7 @@ func newStoredVersion(stored *record.Record) *storedVersion {
 		id: stored.VersionID(), sequence: stored.Sequence, modTime: time.Unix(0, stored.ModTime),
 		isMarker: stored.Marker,
 		size:     stored.Size, hasParts: len(stored.Parts) > 0, foreign: stored.Foreign,
-		attributes: stored.Mutable,
+		attributes: stored.Mutable, headers: stored.Headers,
 	}
 	// The source knows nothing of this cluster's revisions and tiers.
 	version.attributes.Revision, version.attributes.Remote = record.Sequence{}, record.Remote{}
@@ -127,6 +128,9 @@ func (k *keyReconciler) reconcile(job *keyJob) error {
 	if err := k.markOutdatedCopies(resolved.expected); err != nil {
 		return err
 	}
+	if err := k.markChangedHeaders(resolved.expected); err != nil {
+		return err
+	}
 	kept, err := k.restoreOrder(resolved.expected)
 	if err != nil {
 		return err
@@ -155,6 +159,22 @@ func (k *keyReconciler) markOutdatedCopies(expected []source.Version) (err error
 		}
 	}
 	return nil
+}
+
+// markChangedHeaders finds the versions that an earlier pass stored with other headers or user metadata than the
+// source has now. It leaves a version that the source refuses to the comparison.
+func (k *keyReconciler) markChangedHeaders(expected []source.Version) error {
+	errs := k.requestConcurrently(len(expected), func(index int) error {
+		original, version := &expected[index], k.stored[expected[index].ID]
+		if version == nil || version.isMarker || !version.isCopyOf(original) || version.isOutdated ||
+			version.foreign.Pass == k.id.Pass || k.bucket.Import.SkipsAttributes {
+			return nil
+		}
+		name, err := k.source.FindChangedHeader(k.ctx, k.target.Key, original, version.headers)
+		version.isOutdated = name != ""
+		return err
+	})
+	return cmp.Or(slices.DeleteFunc(errs, isSourceError)...)
 }
 
 // versionPair is a version of the source with what the bucket has under its ID, which may be nil.

@@ -82,8 +82,6 @@ const (
 	comparisonPageVersions = 997
 	// comparisonAttempts lets a request outlast about half a minute of throttling or a restart of the source.
 	comparisonAttempts = 14
-	// minListedObjects of ListObjectsV2 are compared in any case: 200 pages, which take a minute or two.
-	minListedObjects = 200_000
 	// maxNamedDifferences of each kind keep a reply within a few megabytes.
 	maxNamedDifferences = 10_000
 
@@ -91,8 +89,8 @@ const (
 	// and lifecycle rules remove far less between two passes; a replaced or emptied source lacks far more.
 	deletionDivisor  = 3
 	minDeletionLimit = 10
-	// Concurrent steps share 1/deletionShareDivisor of the remaining deletions without a reservation, and so exceed
-	// the limit by at most that. In a large bucket a share covers a whole step, which then need not be repeated.
+	// Concurrent steps are granted 1/deletionShareDivisor of the remaining deletions before they ask for any.
+	// In a large bucket a share covers a whole step, which then need not be repeated.
 	deletionShareDivisor = 10
 	// deletionCheckDuration allows three comparison intervals: one for the first keys, and two for other branches.
 	deletionCheckDuration = 5 * time.Second

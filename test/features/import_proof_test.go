@@ -1,6 +1,7 @@
 package features_test
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -12,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/poolstore/poolstore/internal/importer/sourcetest"
+	"github.com/poolstore/poolstore/internal/knownissue"
 )
 
 // editResponses passes each request and the store's response body through the given functions.
@@ -127,4 +129,58 @@ func (e *emulatedImport) finishUnorderedImport(key string) {
 	e.requireRefusedFinish(key + " .*unordered")
 	e.requireSameVersions()
 	e.runCommand(0, "finish", "--accept-unchecked")
+}
+
+// The metadata changes in place, or a proxy has removed it from the first pass's answers.
+func testChangedMetadata(e *emulatedImport) {
+	version := sourcetest.Version{Key: "key", ID: "older", Body: "body", ModTime: time.Unix(10, 0)}
+	e.PutVersion(version)
+	e.runPass()
+	e.runPass()
+	version.Metadata = "graded"
+	e.PutVersion(version)
+	require.Regexp(e.t, "key +older +different", e.runCommand(1, "finish"))
+	e.putBody("key", "latest")
+	e.finishImport()
+	require.Equal(e.t, "graded", e.requireSuccess("HEAD", "key?versionId=older", "").header.Get("X-Amz-Meta-Note"))
+}
+
+func testRowOfAnotherVersion(e *emulatedImport) {
+	omittedID := e.putBody("key", "older")
+	latestID := e.putBody("key", "latest")
+	e.runPass()
+	e.replaceInResponses("<Version><Key>key</Key><VersionId>"+omittedID+"<.*?</Version>", "")
+	for _, row := range []string{"key", "key," + latestID} {
+		e.runPass("--keys-file", writeTemporaryFile(e.t, row))
+		e.requireRefusedFinish("key +" + omittedID + " +unverified")
+	}
+}
+
+// A proxy has replaced the Server header of SeaweedFS. ListObjectsV2 does not show a key whose latest version is a marker.
+func testSkippedMarkerOfUnknownStore(e *emulatedImport) {
+	e.putBody("film-2019/skipped", "master")
+	e.PutVersion(sourcetest.Version{Key: "film-2019/skipped", IsMarker: true})
+	for index := range 60 {
+		e.putBody(fmt.Sprint("film/", index), "body")
+	}
+	e.finishImport()
+}
+
+func testKeyThatNoListingShows(e *emulatedImport) {
+	e.putBody("parent", "body")
+	e.putBody("parent/child", "master")
+	e.runPass()
+	e.runPass()
+	var violation error
+	if e.target.RunCLI("import", "finish", e.bucket).ExitCode == 0 && e.sendRequest("GET", "parent/child", "").status == http.StatusNotFound {
+		violation = errors.New("the import has finished without parent/child")
+	}
+	knownissue.ExpectFailure(e.t, "bug-import-finishes-with-differences.md", violation)
+}
+
+// SeaweedFS 4.18 lists an empty null version with an empty ETag.
+func testEmptyVersionListedWithoutETag(e *emulatedImport) {
+	e.PutVersion(sourcetest.Version{Key: "empty", ID: "null"})
+	e.replaceInResponses("d41d8cd98f00b204e9800998ecf8427e", "")
+	e.finishImport()
 }

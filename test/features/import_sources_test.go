@@ -118,6 +118,11 @@ func TestImportFromStoresThatDifferFromAWS(t *testing.T) {
 		"late-branches": {sourcetest.Behavior{HasOpaqueMarkers: true, HasListingCaches: true, MaxPageVersions: 5}, testEmptiedBranches},
 		"many-steps":    {sourcetest.Behavior{MaxPageVersions: 5}, testDeletionLimitOfConcurrentSteps},
 
+		"changed-metadata":  {run: testChangedMetadata},
+		"other-row":         {run: testRowOfAnotherVersion},
+		"proxied-markers":   {sourcetest.Behavior{FillsPagesByDirectory: true, MaxPageVersions: 20}, testSkippedMarkerOfUnknownStore},
+		"always-hidden":     {sourcetest.Behavior{HidesChildren: true}, testKeyThatNoListingShows},
+		"empty-etag":        {run: testEmptyVersionListedWithoutETag},
 		"ignored-id-marker": {run: testIgnoredVersionIDMarker},
 		"small-pages":       {sourcetest.Behavior{MaxPageVersions: 20}, testIgnoredVersionIDMarker},
 		"omitted-version":   {run: testVersionThatTheListingOmits},
@@ -294,6 +299,11 @@ func testWriteAfterLastPass(e *emulatedImport) {
 
 // The store skips keys at its own markers, and does not say which product it is.
 func testSkippedKeys(e *emulatedImport) {
+	// Without listings by prefix, only ListObjectsV2 can reveal the key.
+	e.SetInterceptor(func(writer http.ResponseWriter, request *http.Request) bool {
+		return request.URL.Query().Has("prefix") && request.URL.Query().Has("delimiter") &&
+			writeS3Error(writer, http.StatusNotImplemented, "NotImplemented")
+	})
 	e.putBody("film-2019/skipped", "body")
 	for index := range 60 {
 		e.putBody(fmt.Sprint("film/", index), "body")
@@ -475,7 +485,7 @@ func testDeletionLimitOfConcurrentSteps(e *emulatedImport) {
 		return false
 	})
 	result := e.target.RunCLI("import", "start", e.bucket, "--wait")
-	require.InDelta(e.t, 390, len(e.listTargets("", 1000)), 10, "a third is deleted, and at most a tenth more")
+	require.Len(e.t, e.listTargets("", 1000), 400, "a third is deleted")
 	require.Equal(e.t, 1, result.ExitCode)
 	require.Contains(e.t, e.runCommand(1, "start"), "stopped deleting")
 }

@@ -7,11 +7,9 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"slices"
 	"strings"
 	"time"
 
-	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/record"
 )
 
@@ -174,12 +172,6 @@ func (b *Body) Describe() (described record.Record, err error) {
 	}
 	described.Immutable, described.Mutable = b.digests.describe(b.version), *attributes
 	described.Foreign.IsUnchecked = described.Foreign.IsUnchecked || hasMissingMetadata(b.header)
-	for name, values := range b.header {
-		if record.IsStoredHeader(name) {
-			described.Headers = append(described.Headers,
-				clustermap.Pair{Name: strings.ToLower(name), Value: strings.Join(values, ",")})
-		}
-	}
-	slices.SortFunc(described.Headers, comparePairs)
+	described.Headers = listStoredHeaders(b.header)
 	return described, nil
 }

@@ -20,6 +20,9 @@ import (
 // pageVersions is the largest page that S3 returns.
 const pageVersions = 1000
 
+// emptyBodyETag is the MD5 of no bytes.
+const emptyBodyETag = "d41d8cd98f00b204e9800998ecf8427e"
+
 // Version is a listed version or delete marker.
 type Version struct {
 	ID           string // record.NullVersionID for the null version
@@ -208,6 +211,9 @@ func (e *listedVersion) convert() Version {
 		return version
 	}
 	version.Size, version.ETag = e.Size, strings.Trim(e.ETag, `"`)
+	if e.Size == 0 && e.ETag == `""` { // SeaweedFS 4.18 lists an empty null version so, and GET has this ETag
+		version.ETag = emptyBodyETag
+	}
 	version.StorageClass, version.HasChecksum = e.StorageClass, e.ChecksumAlgorithm != ""
 	if e.UserMetadata != nil {
 		version.Attributes = e.parseAttributes()

@@ -23,8 +23,6 @@ type Object struct {
 type ObjectPage struct {
 	Objects   []Object // in any order
 	NextToken string   // empty on the last page
-	// MaySkipVersions is set unless the store is one whose version listing is known to have all these keys.
-	MaySkipVersions bool
 }
 
 type objectListingDocument struct {
@@ -50,7 +48,7 @@ func (c *Client) ListObjects(ctx context.Context, token string) (page ObjectPage
 	}
 	var document objectListingDocument
 	err = c.call(ctx, r, func(response *http.Response) error {
-		document, page.MaySkipVersions = objectListingDocument{}, !hasCompleteVersionListing(response.Header.Get("Server"))
+		document = objectListingDocument{}
 		content, err := readBody(response, maxDocumentBytes)
 		if err == nil && xml.Unmarshal(content, &document) != nil {
 			return &statusError{status: response.StatusCode, Message: "with no ListBucketResult document"}

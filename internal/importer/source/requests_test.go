@@ -76,15 +76,3 @@ func TestPartsOfAStoreThatAnswersAttributesWithTheBody(t *testing.T) {
 		require.EqualValues(t, 1, bodyCount.Load())
 	})
 }
-
-func TestUnidentifiedStoreMaySkipVersions(t *testing.T) {
-	for server, expected := range map[string]bool{"SeaweedFS 4.18": true, "nginx": true, "": true, "MinIO": false} {
-		client := newTestClient(t, func(writer http.ResponseWriter, _ *http.Request) {
-			writer.Header().Set("Server", server)
-			_, _ = fmt.Fprint(writer, "<ListBucketResult/>")
-		})
-		page, err := client.ListObjects(t.Context(), "")
-		require.NoError(t, err)
-		require.Equal(t, expected, page.MaySkipVersions, server)
-	}
-}

@@ -3,6 +3,7 @@ package source
 import (
 	"context"
 	"fmt"
+	"net/http"
 	"slices"
 	"strings"
 )
@@ -17,11 +18,28 @@ import (
 //
 // So a skipped key equals the page's greatest key up to a byte of at most '/', and there ends or has a byte below '/'.
 // Those keys are listed by prefix, in ascending order, and the page ends with the first that it lacked.
+//
+// A proxy may replace the Server header. So the page of any unknown store whose marker is its greatest key is
+// completed too, unless the store refuses those listings, which SeaweedFS does not.
 func (c *Client) listCompletePage(ctx context.Context, query listingQuery) (listingPage, error) {
 	page, err := c.listPage(ctx, query)
-	if err != nil || !page.IsTruncated || len(page.Elements) == 0 || !isSeaweedFS(page.server) {
+	if err != nil || !page.IsTruncated || len(page.Elements) == 0 {
 		return page, err
 	}
+	if isSeaweedFS(page.server) {
+		return c.completePage(ctx, query, page)
+	}
+	if hasCompleteVersionListing(page.server) || page.NextKeyMarker != page.Elements[len(page.Elements)-1].Key {
+		return page, nil
+	}
+	completed, err := c.completePage(ctx, query, page)
+	if status := getStatusError(err).status; status == http.StatusBadRequest || status == http.StatusNotImplemented {
+		return page, nil
+	}
+	return completed, err
+}
+
+func (c *Client) completePage(ctx context.Context, query listingQuery, page listingPage) (listingPage, error) {
 	greatestKey, marker := page.Elements[len(page.Elements)-1].Key, string(query.cursor.KeyMarker)
 	for length := max(len(query.prefix), 1); length < len(greatestKey); length++ {
 		stem, separator := greatestKey[:length], greatestKey[length:length+1]
@@ -29,7 +47,8 @@ func (c *Client) listCompletePage(ctx context.Context, query listingQuery) (list
 			continue
 		}
 		siblings, err := c.listPage(ctx,
-			listingQuery{prefix: stem, delimiter: separator, cursor: query.cursor, maxVersions: pageVersions})
+			listingQuery{prefix: stem, delimiter: separator, cursor: query.cursor, maxVersions: pageVersions,
+				mayBeStale: !isSeaweedFS(page.server)})
 		if err != nil {
 			return page, err
 		}
@@ -38,7 +57,8 @@ func (c *Client) listCompletePage(ctx context.Context, query listingQuery) (list
 			return page, nil
 		}
 		names := siblings.listNames()
-		if len(versions) == 0 && stem >= marker && siblings.IsTruncated &&
+		// A store that lists in order has already passed the versions of the marker's own key.
+		if len(versions) == 0 && (stem > marker || stem == marker && isSeaweedFS(page.server)) && siblings.IsTruncated &&
 			!slices.ContainsFunc(names, func(name string) bool { return name >= stem+"0" }) {
 			if err := c.checkAbsent(ctx, stem); err != nil {
 				return page, err

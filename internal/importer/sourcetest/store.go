@@ -44,6 +44,7 @@ type Version struct {
 	Body           string
 	ETag           string // the MD5 of Body if empty
 	Tag            string // the value of the tag "tag". No header reveals it.
+	Metadata       string // the value of x-amz-meta-note
 	ModTime        time.Time
 	isLatest       bool
 	isCommonPrefix bool
@@ -209,6 +210,9 @@ func (s *Store) serveVersion(writer http.ResponseWriter, request *http.Request, 
 			version.Tag)
 	default: // also for ?attributes and ?partNumber, as in stores that do not know them
 		header.Set("ETag", strconv.Quote(version.ETag))
+		if version.Metadata != "" {
+			header.Set("X-Amz-Meta-Note", version.Metadata)
+		}
 		http.ServeContent(writer, request, "", version.ModTime, strings.NewReader(version.Body))
 	}
 }

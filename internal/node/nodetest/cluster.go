@@ -48,14 +48,15 @@ type Server struct {
 // Cluster runs complete nodes in simulated time, on an in-memory network and in-memory drives.
 type Cluster struct {
 	*rpctest.Network
-	T           *testing.T
-	Servers     []*Server
-	Tier        lateTier
-	DriveCount  int // of each new server
-	RackCount   int // if not zero, new servers go into this many racks in turn
-	hasSSDs     bool
-	JoinServers []*Server         // if not nil, --join names only these
-	Objects     map[string][]byte // the acknowledged writes
+	T            *testing.T
+	Servers      []*Server
+	Tier         lateTier
+	ImportSource http.RoundTripper // of the servers that start from now on; may be nil
+	DriveCount   int               // of each new server
+	RackCount    int               // if not zero, new servers go into this many racks in turn
+	hasSSDs      bool
+	JoinServers  []*Server         // if not nil, --join names only these
+	Objects      map[string][]byte // the acknowledged writes
 }
 
 // RunWithCluster runs test on pools of the given node counts, each one set. pool-1
@@ -127,7 +128,7 @@ func (c *Cluster) StartServers(servers ...*Server) {
 	for _, s := range servers {
 		config := node.Config{Name: s.Name, Rack: s.Rack, Network: c.NewHost(s.Address),
 			Join: ListAddresses(c.Servers), Region: "us-east-1", CacheBytes: 1 << 20,
-			TierTransport: &c.Tier, LateUploadWindow: LateUploadWindow, Logger: slog.New(slog.NewTextHandler(io.MultiWriter(c.T.Output(), &s.Log), nil)).With("node", s.Name)}
+			ImportTransport: c.ImportSource, TierTransport: &c.Tier, LateUploadWindow: LateUploadWindow, Logger: slog.New(slog.NewTextHandler(io.MultiWriter(c.T.Output(), &s.Log), nil)).With("node", s.Name)}
 		for index, filesystem := range s.Drives {
 			config.Drives = append(config.Drives, node.DriveConfig{Path: fmt.Sprintf("/d%d", index+1), FS: filesystem})
 		}
