@@ -17,3 +17,6 @@ counted: every lost gateway with a GET in progress would otherwise delay the run
 
 **Test:** `TestPoolIsNotSafeToPowerOffDuringAGetThatHasJustBegun` and `TestPoolIsNotSafeToPowerOffWhileTheGatewayOfAGetIsSilent` in
 `internal/control`.
+
+A model that reviewed the fix found that a GET whose bucket was deleted then held up the run, because only a deleted key or version counted
+as a deletion (`TestReadInADeletedBucketDoesNotHoldUpADecommission` in `internal/objects`).

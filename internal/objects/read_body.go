@@ -193,7 +193,8 @@ func (s *Service) reloadVersion(ctx context.Context, version *catalog.Version) (
 }
 
 func isVersionDeleted(lookupErr error) bool {
-	return errors.Is(lookupErr, catalog.ErrNoSuchVersion) || errors.Is(lookupErr, catalog.ErrNoSuchKey)
+	return errors.Is(lookupErr, catalog.ErrNoSuchVersion) || errors.Is(lookupErr, catalog.ErrNoSuchKey) ||
+		errors.Is(lookupErr, catalog.ErrNoSuchBucket)
 }
 
 func (r *bodyReader) classifyTierError(cause error) error {

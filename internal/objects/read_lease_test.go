@@ -3,6 +3,7 @@ package objects_test
 import (
 	"bytes"
 	"io"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/catalog/catalogserver"
+	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/record"
 	"github.com/poolstore/poolstore/internal/rpc/rpctest"
 )
@@ -96,5 +98,21 @@ func TestReadOfALostGatewayReleasesItsExtent(t *testing.T) {
 		c.Network.Pause(rpctest.GetAddress(c.Gateway.ID))
 		time.Sleep(80 * time.Second)
 		require.True(t, c.mayDropExtent(extent))
+	})
+}
+
+func TestReadInADeletedBucketDoesNotHoldUpADecommission(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t)
+		_, readUpTo := c.startStalledRead()
+		c.UpdateSettings(func(settings *clustermap.Settings) { clear(settings.Buckets) })
+		require.Equal(t, []clustermap.SetID{1}, c.ListReadSets())
+		draining := *c.View.GetMap()
+		draining.Pools = slices.Clone(draining.Pools)
+		draining.Pools[0].Name, draining.Pools[0].State = "pool-1", clustermap.PoolDraining
+		c.View.Publish(&draining, c.View.GetSettings())
+		time.Sleep(3 * catalog.PinInterval)
+		require.Empty(t, c.ListReadSets())
+		readUpTo(stalledBodyBytes)
 	})
 }
