@@ -17,3 +17,6 @@ original follows, as they do for every version between its import and its remova
 `cluster upgrade` stay counted twice until their slot has moved.
 
 **Test:** `TestRevisedVersionWithoutABodyIsCountedOnce` in `internal/migration`.
+
+A source can also remove a record against a receipt alone. So the index loses its entries for a slot when that slot loses its last source
+(`TestRevisionIsCountedOnceItsSlotHasNoSource`).

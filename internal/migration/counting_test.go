@@ -90,3 +90,16 @@ func TestReclaimerLeavesTheOriginalOfARevisionToTheWalk(t *testing.T) {
 		require.Equal(t, expected, f.getSummary(2).Stored)
 	})
 }
+
+func TestRevisionIsCountedOnceItsSlotHasNoSource(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		versions := f.reviseVersionsWithoutBodies()
+		f.startRun()
+		fence, entries := f.readEntries(1, versions[0])
+		receipts, err := f.client.ReadReceipts(t.Context(), fence, entries)
+		require.NoError(t, err)
+		require.NoError(t, f.client.Remove(t.Context(), fence, entries, receipts)) // without an import
+		f.finishWalk(1)
+		require.Equal(t, clustermap.Tally{Versions: 3, Tiered: 1}, f.getSummary(2).Stored)
+	})
+}

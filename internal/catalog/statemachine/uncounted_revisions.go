@@ -1,6 +1,8 @@
 package statemachine
 
 import (
+	"bytes"
+
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/record"
 )
@@ -44,5 +46,22 @@ func (a *applyContext) indexRevision(k *keyContext, write stagedWrite) {
 	if kind := write.key.Kind(); a.formatVersion >= clustermap.FormatVersion4 && k.mayBeOnSource(write.key.Sequence()) &&
 		write.value.Tally(kind).Versions > 0 && write.previous.Tally(kind).Versions == 0 {
 		a.setUncounted(write.key, write.value, true)
+	}
+}
+
+// countRevisionsWithoutSources unlists the revisions in those of slots that have lost their last source. The
+// source has then removed its record against a receipt, without an import.
+func (a *applyContext) countRevisionsWithoutSources(slots clustermap.SlotRange) {
+	var keys []record.Key
+	lower, upper := record.GetPartition(slots.First), record.GetPartition(slots.Last)+1
+	a.scan([]byte{prefixUncountedIndex, byte(lower)}, []byte{prefixUncountedIndex, byte(upper)}, func(indexKey, _ []byte) bool {
+		keys = append(keys, bytes.Clone(indexKey[1:]))
+		return true
+	})
+	for _, key := range keys {
+		if value := a.getStored(key); a.isUncounted(key, value) && slots.Contains(value.Slot()) &&
+			len(a.state.Slots.GetState(value.Slot()).Sources) == 0 {
+			a.setUncounted(key, value, false)
+		}
 	}
 }

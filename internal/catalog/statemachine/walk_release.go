@@ -54,6 +54,7 @@ func applyDropSource(a *applyContext, fence catalog.Fence) (struct{}, error) {
 			state.Sources = slices.DeleteFunc(slices.Clone(state.Sources),
 				func(source clustermap.Source) bool { return source == fence.Source })
 		})
+		a.countRevisionsWithoutSources(fence.Slots)
 	}
 	return struct{}{}, err
 }
