@@ -30,8 +30,10 @@ type copier struct {
 	// fixedRate is the operator's throttle in bytes per second, or zero.
 	fixedRate int64
 
-	location record.Location // of the concatenated ranges on the target
-	crcs     []uint64        // of each range, computed from the buffers that were written
+	location    record.Location // of the concatenated ranges on the target
+	written     writtenRanges
+	lastWritten int32    // the index of the range of the last write, or -1
+	crcs        []uint64 // of each range, computed from the buffers that were written
 	// The copy of a range must not be referenced if unreadable has its index, or mismatch is set.
 	unreadable map[int]moveFailure
 	mismatch   moveFailure
@@ -51,7 +53,7 @@ func (w *worker) newCopier(
 		worker: w, source: fence.Source.Set, ranges: ranges, order: sortByPosition(ranges), isStream: isStream,
 		fixedRate: w.config.View.GetSettings().Throttle.BytesPerSecond,
 		writer:    w.config.Extents.NewWriter(ctx, fence.Target, slots, ranges.Size()),
-		crcs:      make([]uint64, len(ranges)), unreadable: map[int]moveFailure{},
+		crcs:      make([]uint64, len(ranges)), unreadable: map[int]moveFailure{}, lastWritten: -1,
 	}
 }
 
@@ -138,7 +140,7 @@ func (c *copier) copyRanges(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("write bodies: %w", err)
 	}
-	c.location = c.restoreOrder(written)
+	c.written.stream, c.location = written, c.restoreOrder(written)
 	return nil
 }
 
@@ -236,6 +238,8 @@ func (c *copier) writeBuffer(ctx context.Context, b readBuffer) error {
 		if _, err := c.writer.Write(data); err != nil {
 			return fmt.Errorf("write bodies: %w", err)
 		}
+		c.written.addData(len(data), c.crcs[indexes[i]], indexes[i] != c.lastWritten)
+		c.lastWritten = indexes[i]
 	}
 	c.copiedBytes.Add(c.getWriteProgress(b.Ranges.Size()))
 	c.metrics.copiedBytes.Add(float64(b.Ranges.Size()))

@@ -27,6 +27,8 @@ type mover struct {
 	// The verified copy of the body of entry i is at bodyOffsets[i] of copied.
 	copied      record.Location
 	bodyOffsets []int64
+	// written has, for each entry, the copy against which its new location is checked.
+	written []*writtenRanges
 }
 
 // body is an entry's part of the ranges that a batch copies.
@@ -51,6 +53,7 @@ func (s *Service) newMover(
 	return &mover{
 		worker: &worker{Service: s, leader: leader, attempt: attempt}, batchHeader: header, entries: entries,
 		moveFailures: make([]moveFailure, len(entries)), bodyOffsets: make([]int64, len(entries)),
+		written: make([]*writtenRanges, len(entries)),
 	}
 }
 
@@ -138,6 +141,7 @@ func (m *mover) checkBodies(g *bodyGroup) {
 			failure = checkBodyCRC(*body.value, crc)
 		}
 		m.moveFailures[body.entryIndex], m.bodyOffsets[body.entryIndex] = failure, offset
+		m.written[body.entryIndex] = &g.copier.written
 		start, offset = start+int(body.rangeCount), offset+body.value.Size()
 	}
 }
@@ -216,7 +220,7 @@ func (m *mover) removeRecords(ctx context.Context, entries []catalog.WalkEntry, 
 }
 
 // relocateEntries returns the entries in [start, end) that have not failed, with the
-// locations of their verified copies.
+// locations of their verified copies. It fails an entry whose new location does not hold its body.
 func (m *mover) relocateEntries(start, end int) []catalog.WalkEntry {
 	relocated := make([]catalog.WalkEntry, 0, end-start)
 	arena := make([]byte, 0, min((end-start)*(len(m.entries[start].Value.Bytes())+32), maxEntryBytes))
@@ -229,6 +233,10 @@ func (m *mover) relocateEntries(start, end int) []catalog.WalkEntry {
 		if entry.Value.HasLocation() {
 			location = m.copied.AppendSlice(location[:0], m.bodyOffsets[i], entry.Value.Size())
 			arena, entry.Value = entry.Value.RelocateInto(arena, location)
+			location = entry.Value.AppendRanges(location[:0])
+			if m.moveFailures[i] = m.written[i].checkLocation(location, entry.Value.DecodeSummary().BodyCRC); m.moveFailures[i].isFailure() {
+				continue
+			}
 		}
 		relocated = append(relocated, entry)
 	}

@@ -107,7 +107,8 @@ func (l *largeBody) commitIfComplete(a *attempt) (gaps []byteSpan, failures []ca
 		if l.setSavedBytes(value.Size() - sumLengths(gaps)); len(gaps) > 0 {
 			return gaps, nil, nil
 		}
-		m.moveFailures[0] = checkBodyCRC(value, crc)
+		m.moveFailures[0], m.written[0] = checkBodyCRC(value, crc), &writtenRanges{stream: m.copied}
+		m.written[0].addData(int(value.Size()), crc, true)
 	}
 	if err := m.commitRecords(a.ctx); err != nil {
 		return nil, nil, err
@@ -196,6 +197,9 @@ func (s *Service) handleCopySegment(
 		return moveFailure{}, err
 	}
 	crc, failure := c.joinResults(0, len(request.Ranges))
+	if !failure.isFailure() {
+		failure = c.written.checkLocation(c.location, crc)
+	}
 	if failure.isFailure() {
 		return failure, nil
 	}
