@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/poolstore/poolstore/internal/catalog/catalogserver"
 	"github.com/poolstore/poolstore/internal/clustermap"
 )
 
@@ -23,9 +24,19 @@ var errLongPause = fmt.Errorf("migration has been paused for %v", maxSuspendDura
 type pauseGate struct {
 	view clustermap.View
 	now  func() time.Time
+	// set, unless nil, is the source that this node leads. Settings that are older than the set's may lack a pause.
+	set *catalogserver.Set
 }
 
-func (g pauseGate) isPaused() bool { return g.view.GetSettings().IsPausedAt(g.now()) }
+func (g pauseGate) forSet(set *catalogserver.Set) pauseGate {
+	g.set = set
+	return g
+}
+
+func (g pauseGate) isPaused() bool {
+	settings := g.view.GetSettings()
+	return settings.IsPausedAt(g.now()) || g.set != nil && settings.Revision < g.set.GetSettingsRevision()
+}
 
 // waitUntilResumed precedes each step that uses a drive, the network or a log.
 // It fails with errLongPause after maxSuspendDuration.

@@ -46,11 +46,16 @@ func (s *Service) handleRequestPermit(_ context.Context, _ clustermap.NodeID, re
 	a := found.(*attempt)
 	defer a.walk.tasks.recordRequest(a, request.CopiedBytes)()
 	defer a.walk.tasks.subtractCopiedBytes(a, request.CommitBytes)
-	var err error
-	if request.Work.Bytes > 0 {
-		err = a.walk.limiter.Wait(a.ctx, request.Work.Work)
+	// The worker may not know of a pause. Permits that were given during one would all be used at its end.
+	for {
+		err := a.walk.gate.waitUntilResumed(a.ctx)
+		if err == nil && request.Work.Bytes > 0 {
+			err = a.walk.limiter.Wait(a.ctx, request.Work.Work)
+		}
+		if err != nil || !a.walk.gate.isPaused() {
+			return nil, err
+		}
 	}
-	return nil, err
 }
 
 // worker is one node's execution of an attempt.

@@ -9,7 +9,8 @@
 //  1. Copy the bodies into the target's extents, checking each against the CRC that
 //     was computed when the client uploaded it.
 //  2. Verify the data: every target drive reads its shards back from the device.
-//  3. Import the records, with the verified locations, in the target's log.
+//  3. Import the records, with the verified locations, in the target's log. The
+//     bytes that were written at each location must have the CRC of its record.
 //  4. Verify the records: the target reads them back and returns receipts.
 //  5. Remove the records that the receipts cover, in the source's log.
 //
@@ -125,7 +126,7 @@ func New(config Config) *Service {
 		config:     config,
 		metrics:    newMetrics(config.Registerer),
 		limits:     limits{maxBatchShardBytes, maxScanBytes},
-		gate:       pauseGate{config.View, config.Now},
+		gate:       pauseGate{view: config.View, now: config.Now},
 		batchSlots: semaphore.NewWeighted(maxBatchesPerNode),
 		copySlots:  semaphore.NewWeighted(maxCopiesPerNode),
 	}
@@ -146,7 +147,7 @@ func (s *Service) RunSet(ctx context.Context, set *catalogserver.Set) {
 		changed, delay := set.StateChanged(), reclaimInterval
 		if run := set.GetRun(); run != 0 && s.config.IsRunEnding(run) {
 			delay = walkRestartDelay // the stop may yet be refused
-		} else if run != 0 && s.gate.isPaused() {
+		} else if run != 0 && s.gate.forSet(set).isPaused() {
 			delay = walkRestartDelay
 		} else if run != 0 && !set.GetWalkReport().Finished {
 			if err := s.runWalk(ctx, set, run); err != nil {

@@ -114,7 +114,7 @@ func (w *walk) startTask(group *sync.WaitGroup, next *task, run func() error) er
 		}
 	}
 	w.runInGroup(group, func() error {
-		defer t.releaseTask(next.size)
+		defer t.releaseTask(next)
 		return run()
 	})
 	return w.gate.waitUntilResumed(w.ctx) // the caller reads the next batch
@@ -151,12 +151,24 @@ func (w *walk) tryAdmit(next *task) bool {
 	return true
 }
 
-func (t *target) releaseTask(size batchSize) {
+// excludeFailedTask lets other tasks start beside failed. Under a slow throttle, its work alone would fill the limit.
+func (t *target) excludeFailedTask(failed *task) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if !failed.hasFailed {
+		failed.hasFailed = true
+		t.inFlight.Subtract(failed.size.work)
+	}
+}
+
+func (t *target) releaseTask(finished *task) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.taskCount--
-	t.encodedBytes -= size.encodedBytes
-	t.inFlight.Subtract(size.work)
+	t.encodedBytes -= finished.size.encodedBytes
+	if !finished.hasFailed {
+		t.inFlight.Subtract(finished.size.work)
+	}
 	select {
 	case t.released <- struct{}{}:
 	default:

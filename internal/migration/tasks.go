@@ -24,6 +24,8 @@ type task struct {
 	*slotRange
 	size     batchSize // what it counts as in flight
 	isStream bool
+	// hasFailed takes size.work out of target.inFlight. It is guarded by target.mutex.
+	hasFailed bool
 
 	// The remaining fields are guarded by taskTracker.mutex.
 	batch        *batch // the records that wait for the task, or nil
@@ -76,6 +78,7 @@ func (w *walk) runTask(t *task, run func(*attempt) error) error {
 			return context.Cause(w.ctx)
 		}
 		w.metrics.retries.Inc()
+		t.target.excludeFailedTask(t)
 		if errors.Is(failure, catalog.ErrFenced) {
 			w.config.View.RequestRefresh()
 			if !w.isSealed(t.Fence) {

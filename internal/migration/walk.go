@@ -27,6 +27,7 @@ var (
 type walk struct {
 	*Service
 	set           *catalogserver.Set
+	gate          pauseGate // for set
 	ctx           context.Context
 	cancel        context.CancelCauseFunc
 	startTime     time.Time
@@ -71,7 +72,7 @@ func (s *Service) runWalk(ctx context.Context, set *catalogserver.Set, run clust
 		s.config.View.RequestRefresh()
 		return err
 	}
-	w := &walk{Service: s, set: set, startTime: time.Now(), workers: newWorkerPool()}
+	w := &walk{Service: s, set: set, gate: s.gate.forSet(set), startTime: time.Now(), workers: newWorkerPool()}
 	w.sourceQueue.countWaitingRuns = func() (int, bool) { return s.config.CountWaitingRuns(set.ID(), admission.ClassMove) }
 	w.capacityBytes = clusterMap.ComputeSetSpace(nil)[set.ID()].CapacityBytes
 	w.needsSpace = w.computeFreeFraction() < lowFreeFraction

@@ -72,6 +72,9 @@ func (s LocalReader) ScanPrefix(
 // HasSources reports whether records may still move into this set.
 func (s LocalReader) HasSources() bool { return s.store.state.Load().Slots.HasSources() }
 
+// GetSettingsRevision returns the revision of the locally applied settings.
+func (s LocalReader) GetSettingsRevision() uint64 { return s.store.GetSettingsRevision() }
+
 // HasBucket reports whether a bucket exists in this replica's settings. Unlike a node's
 // settings, these are never older than a stored record of the bucket.
 func (s LocalReader) HasBucket(id clustermap.BucketID) bool {
