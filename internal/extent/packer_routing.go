@@ -2,6 +2,7 @@ package extent
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -21,6 +22,10 @@ const (
 	lateAppendTime = 2 * time.Second
 	// packerPenalty is how long it then counts as behind. Its queue drains meanwhile.
 	packerPenalty = 3 * time.Second
+	// After cutOffCheckDelay, a member checks whether an append is waiting for nodes that it cannot reach.
+	cutOffCheckDelay = time.Second
+	// lateOpenTime exceeds an election, so a node that waits this long for a new extent probably cannot reach the leader.
+	lateOpenTime = 3 * time.Second
 )
 
 var memberAppendQueue = queuewait.NewQueue("member_append_body")
@@ -70,7 +75,7 @@ func (p *Packer) AppendAtMember(
 		if err == nil || ctx.Err() != nil || protocol.MatchesAny(err, ErrStagingFull, ErrNoSpace) {
 			return location, err
 		}
-		if !protocol.MatchesAny(err, rpc.ErrNotSent, rpc.ErrConnectionLost, context.Canceled) {
+		if !protocol.MatchesAny(err, rpc.ErrNotSent, rpc.ErrConnectionLost, context.Canceled, errPackerCutOff) {
 			break // The member is reachable, so another would probably fail in the same way.
 		}
 		set.health[member].markPackerBehind()
@@ -196,12 +201,50 @@ func (p *Packer) handleAppendBody(ctx context.Context, _ clustermap.NodeID, requ
 	if err := reader.Finish(); err != nil {
 		return nil, err
 	}
-	location, err := p.Append(ctx, set, body)
+	location, err := p.appendUnlessCutOff(ctx, set, body)
 	if err != nil {
 		return nil, err
 	}
 	rpc.ReleaseBuffer(request)
 	return record.AppendLocation(nil, location), nil
+}
+
+// appendUnlessCutOff is Append for another node's body. If only this node's outgoing connections fail,
+// that node's probes succeed, and it would wait for all of this node's retries.
+func (p *Packer) appendUnlessCutOff(ctx context.Context, id clustermap.SetID, body Body) (record.Location, error) {
+	set, err := p.client.awaitSet(ctx, id)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	defer time.AfterFunc(cutOffCheckDelay, func() {
+		for set.probeMembers(); wait.Sleep(ctx, watchInterval) == nil; set.probeMembers() {
+			if set.isCutOff() {
+				cancel(errPackerCutOff)
+			}
+		}
+	}).Stop()
+	location, err := p.Append(ctx, id, body)
+	if err != nil && (errors.Is(context.Cause(ctx), errPackerCutOff) || errors.Is(err, ErrUnavailable) && set.isCutOff()) {
+		return nil, errPackerCutOff
+	}
+	return location, err
+}
+
+// isCutOff reports whether this node reaches too few members for any extent, or gets no answer from the leader.
+func (s *setClient) isCutOff() bool {
+	return s.lateOpenCount.Load() > 0 || !s.isWideEnough(len(slices.DeleteFunc(s.listMembers(), s.isUnresponsive)))
+}
+
+// watchOpen counts the opening of an extent in lateOpenCount while it is late. Call stop when it ends.
+func (s *setClient) watchOpen() (stop func()) {
+	timer := time.AfterFunc(lateOpenTime, func() { s.lateOpenCount.Add(1) })
+	return func() {
+		if !timer.Stop() {
+			s.lateOpenCount.Add(-1)
+		}
+	}
 }
 
 // AbandonAtMembers is Abandon for a result of AppendAtMember. If a request is lost, the next append is rejected too.

@@ -2,6 +2,7 @@ package extent
 
 import (
 	"bytes"
+	"context"
 	"slices"
 	"sync"
 	"testing"
@@ -318,5 +319,42 @@ func TestDeferredTailGoesToRepairWhenAHolderIsLost(t *testing.T) {
 		time.Sleep(2 * maxUnresponsiveTime)
 		open := slices.DeleteFunc(c.registry.listExtents(), func(descriptor Descriptor) bool { return descriptor.Closed })
 		require.Len(t, open, maxBackgroundFlushes)
+	})
+}
+
+func TestBodyLeavesAMemberThatReachesNoOtherMember(t *testing.T) {
+	runStagedCluster(t, 4, 2, func(t *testing.T, c *testCluster) {
+		packers := c.startMemberPackers(clustermap.FormatVersion3)
+		c.packAtMember(1, 20_000)
+		require.NotEmpty(t, packers[1].setPackers)
+		c.Partition([]string{getAddress(1)}, []string{getAddress(0), getAddress(2), getAddress(3), getAddress(4), getAddress(5)})
+		for range 3 {
+			startTime := time.Now()
+			c.packAtMember(1, 20_000)
+			require.Less(t, time.Since(startTime), 3*time.Second)
+			time.Sleep(2 * packerPenalty)
+		}
+		require.Empty(t, c.packer.setPackers, "the gateway must not open an extent")
+		c.Heal()
+		c.requireBodies(c.reader)
+	})
+}
+
+// silentRegistry is that of a node that does not reach its set's leader.
+type silentRegistry struct{ Registry }
+
+func (silentRegistry) OpenExtent(ctx context.Context, _ clustermap.SetID, _ Layout) (record.ExtentID, error) {
+	<-ctx.Done()
+	return 0, ctx.Err()
+}
+
+func TestBodyLeavesAMemberThatCannotOpenAnExtent(t *testing.T) {
+	runStagedCluster(t, 4, 2, func(t *testing.T, c *testCluster) {
+		c.startMemberPackers(clustermap.FormatVersion3)[1].client.config.Registry = silentRegistry{c.registry}
+		startTime := time.Now()
+		c.packAtMember(1, 20_000)
+		require.Less(t, time.Since(startTime), 5*time.Second)
+		require.Empty(t, c.packer.setPackers, "the gateway must not open an extent")
+		c.requireBodies(c.reader)
 	})
 }

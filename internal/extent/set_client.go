@@ -45,6 +45,9 @@ type setClient struct {
 	cached     map[record.ExtentID]*extentHandle
 	leased     map[record.ExtentID]*extentHandle // the extents that this node is writing
 	isRenewing bool
+
+	// lateOpenCount is the number of extents whose opening has waited for the leader for over lateOpenTime.
+	lateOpenCount atomic.Int32
 }
 
 // extentHandle is what a client knows about one extent.
@@ -273,7 +276,9 @@ func (s *setClient) openExtent(
 	layout.CellBytes = layout.ChooseCellBytes(options.maxCellFrames, options.streamBytes)
 	ctx, cancel := context.WithTimeout(ctx, operationTimeout)
 	defer cancel()
+	stopWatching := s.watchOpen()
 	id, err := s.client.config.Registry.OpenExtent(ctx, s.id, layout)
+	stopWatching()
 	if err != nil {
 		return nil, fmt.Errorf("open an extent in set %d: %w", s.id, err)
 	}
