@@ -76,6 +76,9 @@ func (m *Maintainer) CountWritableMembers(ctx context.Context) int {
 	return len(m.set.selectWritableMembers(ctx))
 }
 
+// GetShardLimit returns the size of the largest shard that compaction can rewrite while a drive is full.
+func (m *Maintainer) GetShardLimit() int64 { return m.set.getShardLimit() }
+
 // CanStage reports whether enough journals take new bodies, by this node's last requests and probes.
 // Drives that are full do not count against that, because their set is reported as full.
 func (m *Maintainer) CanStage() bool {

@@ -109,11 +109,27 @@ func getStagedWriteBytes(layout *Layout) int64 {
 func (s *setClient) getCellFrameLimit() int {
 	// A slot group has an extent at the leader, and one for each size class at another member.
 	const maxOpenExtents = 3 * clustermap.SlotCount / maxSlotGroupWidth
+	return int(s.getReservedBytes() / 2 / maxOpenExtents / format.FrameBytes)
+}
+
+// getShardLimit keeps shard files small on small drives. Compaction frees an extent only after it has copied all
+// of its live bytes, and on a full drive it has half of the reserve for that. A quarter of that half is slack.
+func (s *setClient) getShardLimit() int64 {
+	for member := range s.health {
+		if s.health[member].totalBytes.Load() == 0 {
+			s.startProbe(uint8(member))
+		}
+	}
+	return s.getReservedBytes() * 3 / 8
+}
+
+// getReservedBytes returns the smallest reserve of the drives that have answered a probe.
+func (s *setClient) getReservedBytes() int64 {
 	reservedBytes := int64(format.MaxReserveBytes)
 	for member := range s.health {
 		if totalBytes := s.health[member].totalBytes.Load(); totalBytes > 0 {
 			reservedBytes = min(reservedBytes, format.GetReservedBytes(totalBytes))
 		}
 	}
-	return int(reservedBytes / 2 / maxOpenExtents / format.FrameBytes)
+	return reservedBytes
 }

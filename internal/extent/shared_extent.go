@@ -71,9 +71,10 @@ func (e *sharedExtent) hasLostSlots() bool {
 
 // canAppend reports whether the extent takes a body of size bytes.
 func (e *sharedExtent) canAppend(size int) bool {
+	maxBytes := min(e.packer.policy.getMaxExtentBytes(&e.Layout), int64(e.DataShards)*e.set.getShardLimit())
 	// Bodies that are too tiny to fill a stripe with that many fragments end the extent.
 	return !e.isRevoked.Load() && e.fragmentCount < 2*maxStagedFragments &&
-		(e.length == 0 || e.length+int64(size) <= e.packer.policy.getMaxExtentBytes(&e.Layout))
+		(e.length == 0 || e.length+int64(size) <= maxBytes)
 }
 
 // isObsolete reports whether the extent should take no more appends.

@@ -65,6 +65,7 @@ func (w *setWorker) getCompactionConditions(ctx context.Context) compactionCondi
 		hasHardDisks:  w.hasHardDisks.Load(),
 		unrecoverable: queued.unrecoverable,
 		stuckTails:    queued.stuckTails,
+		shardLimit:    w.drives.GetShardLimit(),
 		isFull:        w.hasFullDrive.Load(),
 		isMoving:      func(slots clustermap.SlotRange) bool { return isRunActive && hasSealedSlot(states, slots) },
 		getSlotGroup: func(slot clustermap.Slot) clustermap.SlotRange {

@@ -66,6 +66,8 @@ type compactionConditions struct {
 	// hasHardDisks allows the rewrites that only save seeks. They would merely wear an SSD.
 	hasHardDisks bool
 	isFull       bool
+	// shardLimit, unless it is zero, lowers maxRewriteShards to what a full drive has room for.
+	shardLimit int64
 	// These are as in queueSummary.
 	unrecoverable, stuckTails []record.ExtentID
 	// isMoving reports whether the walk is moving any of slots away, which empties their extents at no extra cost.
@@ -118,9 +120,9 @@ func (p *rewritePlan) addSource(descriptor extent.Descriptor) {
 	p.needsScan = p.needsScan || descriptor.ListBytes == 0
 }
 
-func (p *rewritePlan) hasSpaceFor(descriptor extent.Descriptor) bool {
+func (p *rewritePlan) hasSpaceFor(descriptor extent.Descriptor, maxShardBytes int64) bool {
 	return len(p.sources) == 0 || p.listBytes+descriptor.ListBytes <= extent.MaxMergedListBytes &&
-		p.liveBytes+descriptor.LiveBytes <= maxRewriteShards*int64(descriptor.Layout.DataShards)
+		p.liveBytes+descriptor.LiveBytes <= maxShardBytes*int64(descriptor.Layout.DataShards)
 }
 
 func (p *rewritePlan) isEfficient() bool {
@@ -173,7 +175,7 @@ func (p *compactionPolicy) planRewrites(conditions compactionConditions) ([]*rew
 	if !conditions.isDegraded && !conditions.isRunActive {
 		required, small, err = p.selectInefficient(conditions, required)
 	}
-	plans := groupExtents(required, small, conditions.getSlotGroup)
+	plans := groupExtents(required, small, min(cmp.Or(conditions.shardLimit, maxRewriteShards), maxRewriteShards), conditions.getSlotGroup)
 	for _, plan := range plans {
 		plan.needsScan = plan.needsScan ||
 			slices.ContainsFunc(plan.sources, func(d extent.Descriptor) bool { return p.deferrals[d.ID].needsScan })
@@ -306,6 +308,7 @@ func (p *compactionPolicy) selectInefficient(
 // groupExtents puts each of required into a plan, keeping their order, and those of small whose merge gains enough.
 func groupExtents(
 	required, small []extent.Descriptor,
+	maxShardBytes int64,
 	getSlotGroup func(clustermap.Slot) clustermap.SlotRange,
 ) (plans []*rewritePlan) {
 	getSlots := func(descriptor extent.Descriptor) clustermap.SlotRange {
@@ -317,7 +320,7 @@ func groupExtents(
 	latest := map[clustermap.SlotRange]*rewritePlan{}
 	for _, descriptor := range required {
 		slots := getSlots(descriptor)
-		if latest[slots] == nil || !latest[slots].hasSpaceFor(descriptor) {
+		if latest[slots] == nil || !latest[slots].hasSpaceFor(descriptor, maxShardBytes) {
 			latest[slots] = &rewritePlan{slots: slots}
 			plans = append(plans, latest[slots])
 		}
@@ -331,7 +334,7 @@ func groupExtents(
 		slots := getSlots(descriptor)
 		// A result that would be small itself takes small extents along, unless that would need a scan.
 		plan := latest[slots]
-		if plan != nil && !plan.isEfficient() && plan.hasSpaceFor(descriptor) && (plan.needsScan || descriptor.ListBytes > 0) {
+		if plan != nil && !plan.isEfficient() && plan.hasSpaceFor(descriptor, maxShardBytes) && (plan.needsScan || descriptor.ListBytes > 0) {
 			plan.addSource(descriptor)
 		} else {
 			bySlots[slots] = append(bySlots[slots], descriptor)
@@ -339,19 +342,19 @@ func groupExtents(
 	}
 	compareSlots := func(a, b clustermap.SlotRange) int { return cmp.Compare(a.First, b.First) }
 	for _, slots := range slices.SortedFunc(maps.Keys(bySlots), compareSlots) {
-		plans = append(plans, planMerges(slots, bySlots[slots])...)
+		plans = append(plans, planMerges(slots, bySlots[slots], maxShardBytes)...)
 	}
 	return plans
 }
 
 // planMerges takes extents in ascending size. A merge either gives an efficient extent or grows its
 // largest source by half, so a byte is rewritten a number of times that is logarithmic in the extent's size.
-func planMerges(slots clustermap.SlotRange, small []extent.Descriptor) (plans []*rewritePlan) {
+func planMerges(slots clustermap.SlotRange, small []extent.Descriptor, maxShardBytes int64) (plans []*rewritePlan) {
 	for len(small) > 0 {
 		var best *rewritePlan
 		plan := rewritePlan{slots: slots}
 		for _, largest := range small {
-			if !plan.hasSpaceFor(largest) {
+			if !plan.hasSpaceFor(largest, maxShardBytes) {
 				break
 			}
 			plan.addSource(largest)

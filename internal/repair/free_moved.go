@@ -98,7 +98,7 @@ func (c *SourceCompactor) dropAndRewrite(ctx context.Context, movedBytes int64) 
 	if err != nil {
 		return err
 	}
-	rewrites := newRewrites(c.Set, c.Extents, groupExtents(c.selectRewrites(remaining, movedBytes), nil, getOwnSlot))
+	rewrites := newRewrites(c.Set, c.Extents, groupExtents(c.selectRewrites(remaining, movedBytes), nil, maxRewriteShards, getOwnSlot))
 	if len(rewrites) == 0 {
 		return nil
 	}
