@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/drive/drivetest"
 )
 
@@ -64,8 +65,10 @@ func TestOverrideStartsAGenerationAboveEveryMark(t *testing.T) {
 		c.commitCommands(50)
 		c.mayDiverge.Store(true)
 		// The second round returns to the longer log of the first generation.
-		for _, expectedGeneration := range []uint64{1, 2} {
-			require.Equal(t, expectedGeneration, c.storeCommitMark(2))
+		for range 2 {
+			// The mark is ahead of the clock, as after an override on a node with a wrong one.
+			markedGeneration := max(c.storeCommitMark(2), uint64(time.Now().Add(time.Hour).UnixMilli()))
+			c.storedCommits.Store(nodeID(3), clustermap.CommitMark{Generation: markedGeneration})
 			disks = c.swapDisks(disks)
 			c.requireRecovering(c.getNodes()...)
 			c.acknowledgedCount.Store(0)
@@ -75,7 +78,7 @@ func TestOverrideStartsAGenerationAboveEveryMark(t *testing.T) {
 
 			c.swapDisks(nil) // The old mark does not stop the new generation.
 			c.commitCommands(1)
+			require.Equal(t, markedGeneration+1, c.storeCommitMark(2))
 		}
-		require.EqualValues(t, 3, c.storeCommitMark(2))
 	})
 }

@@ -33,7 +33,7 @@ func (l *raftLoop) updateLeader(state *raft.SoftState) {
 	l.leaderID, l.raftState = state.Lead, state.RaftState
 	l.failReads()
 	if state.Lead != 0 {
-		l.timer.failureCount = 0
+		l.timer.failureCount, l.recovery.waitReason = 0, ""
 	}
 	if old := l.leadership; old != nil {
 		l.leadership, l.followers = nil, followerTracker{state: l.state}

@@ -126,6 +126,7 @@ func (l *raftLoop) runIteration() time.Time {
 	for _, advance := range [...]func(*raftLoop) time.Time{
 		(*raftLoop).advanceElection,
 		(*raftLoop).advanceLeadership,
+		(*raftLoop).advanceGeneration,
 		(*raftLoop).advanceProposals, // before the reads, which an entry may confirm
 		(*raftLoop).advanceReads,
 		(*raftLoop).advanceReadHedge,

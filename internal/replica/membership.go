@@ -38,8 +38,8 @@ func (p position) isBehind(other position) bool {
 // membership is one immutable configuration of a group. A configuration entry
 // carries the whole value, so replaying an old entry is harmless.
 type membership struct {
-	// Generation is 1 from bootstrap on. An override that discards a lost
-	// majority increments it; logs of different generations may diverge.
+	// Generation is 1 from bootstrap on. Each override raises it, as
+	// generation.go says; logs of different generations may diverge.
 	Generation uint64
 	Version    uint64
 	Voters     []uint64 // sorted

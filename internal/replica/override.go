@@ -48,7 +48,27 @@ func (h *Host) CheckRecovery(ctx context.Context, group GroupID, nodes []cluster
 		return ErrHasLeader
 	}
 	p.possibleVoters = nodes // The logs that are left may be older than a move of a vote.
-	return p.summarizeColdStart().checkFenced(fenced)
+	return p.summarizeOverride().checkFenced(fenced)
+}
+
+// summarizeOverride is summarizeColdStart with the logs of learners, which may hold entries that only absent
+// voters have acknowledged. If one is better than every voter's, bestID names the learner.
+func (p poll) summarizeOverride() coldStart {
+	summary, members := p.summarizeColdStart(), p.getMembership()
+	isBestLearner := func(r report, id uint64) bool {
+		return r.ID == id && r.Membership.Generation == members.Generation && summary.floor.last.isBehind(r.Last)
+	}
+	for _, id := range members.Learners {
+		if r := p.reports[getNode(id)]; isBestLearner(r, id) {
+			summary.floor.last, summary.bestID = r.Last, id
+		}
+	}
+	for _, id := range members.Learners {
+		if isBestLearner(p.stoppedReports[getNode(id)], id) {
+			summary.stopped = append(summary.stopped, getNode(id))
+		}
+	}
+	return summary
 }
 
 // ForceRecovery is the operator's override for a group that cannot recover. The replicas on nodes
@@ -67,21 +87,22 @@ func (h *Host) ForceRecovery(ctx context.Context, group GroupID, nodes []cluster
 	return nil
 }
 
-// recoverByOverride continues with the voters that run. If they are no quorum or lack committed
-// entries, the one with the best log becomes the only voter of a new generation, and the others rejoin it.
+// recoverByOverride continues with the voters that run. If they are no quorum, or lack committed entries or a
+// learner's, the replica with the best log becomes the only voter of a new generation, and the others rejoin it.
 func (s *supervisor) recoverByOverride(p poll) {
-	summary := p.summarizeColdStart()
+	summary := p.summarizeOverride()
 	summary.addWitness(s.witnessed, 1)
 	switch {
 	case summary.checkFenced(p.self.fenced) != nil: // a voter has fallen silent since the operator's command
-	case summary.runningCount >= summary.quorum && !summary.isRolledBack():
+	case summary.runningCount >= summary.quorum && !summary.isRolledBack() &&
+		!slices.Contains(p.getMembership().Learners, summary.bestID):
 		s.setFloor(p.self, summary.floor)
 	case summary.bestID == p.self.ID:
 		s.group.logger.Warn("operator override: this replica becomes the only voter",
 			"lastIndex", summary.floor.last.Index, "fenced", p.self.fenced, "lost", summary.lost)
 		s.update(p.self, func(l *raftLoop) {
 			l.raiseTerm(summary.floor.term)
-			l.startGeneration([]uint64{p.self.ID}, summary.commit.Generation)
+			l.becomeOnlyVoter(summary.commit.Generation)
 		})
 	}
 }

@@ -52,3 +52,34 @@ func TestOverrideDoesNotTakeLaterCommitsForARollback(t *testing.T) {
 		})
 	}
 }
+
+func TestRunningVotersDemandAnOverrideWhenAMajorityIsEmptied(t *testing.T) {
+	runCluster(t, 5, 5, func(t *testing.T, c *testCluster) {
+		c.commitCommands(5)
+		c.crash(1, 2, 3)
+		time.Sleep(time.Minute)
+		require.False(t, c.getReplica(4).GetStatus().NeedsOverride(), "the absent voters may return")
+		original := c.cloneDisks()
+		c.disks[1], c.disks[2], c.disks[3] = drivetest.NewFS(), drivetest.NewFS(), drivetest.NewFS()
+		c.start(1, 2, 3)
+		c.waitUntil("a demand for an override", func() bool { return c.getReplica(4).GetStatus().NeedsOverride() })
+
+		c.crash(1, 2, 3)
+		c.waitUntil("the end of the demand", func() bool { return !c.getReplica(4).GetStatus().NeedsOverride() })
+		c.disks[1], c.disks[2], c.disks[3] = original[1], original[2], original[3]
+		c.start(1, 2, 3)
+		c.waitUntilSettled()
+		require.Empty(t, c.getReplica(4).GetStatus().WaitReason)
+	})
+}
+
+func TestColdStartDoesNotWaitForAnEvictedNode(t *testing.T) {
+	runCluster(t, 3, 3, func(_ *testing.T, c *testCluster) {
+		c.commitCommands(5)
+		c.crash(1, 2, 3)
+		c.network.EvictNode(3)
+		c.setVoters(1, 2)
+		c.start(1, 2)
+		c.waitUntilSettled()
+	})
+}

@@ -107,7 +107,8 @@ func (l *raftLoop) advanceProposals() time.Time {
 }
 
 func (l *raftLoop) mayPropose() bool {
-	return l.leadership != nil && l.leadership.transferTarget == 0 && l.leadership.proposedBytes < maxProposedBytes
+	return l.leadership != nil && l.leadership.transferTarget == 0 && l.leadership.proposedBytes < maxProposedBytes &&
+		!l.isGenerationDue()
 }
 
 // appendBatches makes one entry of each batch, and sends them in one append. If Raft refuses, it fails the batches.

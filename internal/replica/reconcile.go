@@ -165,24 +165,37 @@ func (l *raftLoop) changeMembership(target membershipTarget) bool {
 	case l.state.id:
 		return l.startTransfer(target.currentIDs[target.nodes[0]]) || l.transferToBestVoter()
 	}
-	next := appendMembership(nil, l.state.membership.applyChange(kind, id))
-	if err := l.raft.ProposeConfChange(&raftpb.ConfChange{Type: &kind, NodeId: &id, Context: next}); err == nil {
-		l.processReady()
-		s.membershipIndex = l.storage.getLast().Index
+	if l.proposeMembership(kind, id, l.state.membership.applyChange(kind, id)) {
 		l.group.logger.Info("changing the membership", "change", kind.String(), "node", getNode(id))
 	}
 	return true
 }
 
-// applyMembershipEntry switches to the membership in a committed entry, unless it is an old one.
-func (l *raftLoop) applyMembershipEntry(entry *raftpb.Entry) {
+// proposeMembership appends an entry with next. The leader must have applied every earlier membership entry.
+func (l *raftLoop) proposeMembership(kind raftpb.ConfChangeType, id uint64, next membership) (isProposed bool) {
+	s := l.leadership
+	if l.raft.ProposeConfChange(&raftpb.ConfChange{Type: &kind, NodeId: &id, Context: appendMembership(nil, next)}) != nil {
+		return false
+	}
+	l.processReady()
+	s.membershipIndex = l.storage.getLast().Index
+	return true
+}
+
+func decodeMembershipEntry(entry *raftpb.Entry) membership {
 	var change raftpb.ConfChange
 	err := proto.Unmarshal(entry.Data, &change)
 	reader := codec.NewReader(change.Context)
-	previous, next := l.state.membership, readMembership(reader)
+	members := readMembership(reader)
 	if err := errors.Join(err, reader.Finish()); err != nil {
 		panic(fmt.Errorf("decode the membership at index %d: %w", entry.GetIndex(), err))
 	}
+	return members
+}
+
+// applyMembershipEntry switches to the membership in a committed entry, unless it is an old one.
+func (l *raftLoop) applyMembershipEntry(entry *raftpb.Entry) {
+	previous, next := l.state.membership, decodeMembershipEntry(entry)
 	if !next.isNewerThan(previous) {
 		return
 	}

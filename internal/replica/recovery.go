@@ -26,7 +26,9 @@ type recovery struct {
 	waitReason       string
 	overrideDeadline time.Time
 	fenced           []clustermap.NodeID // the nodes whose voters the last override gives up
-	isIdentitySaved  bool
+	// overriddenGeneration is the generation in which the replica has accepted an override, or zero.
+	overriddenGeneration uint64
+	isIdentitySaved      bool
 }
 
 // isRecovered reports whether the log holds all that the replica may ever have acknowledged.
@@ -120,33 +122,6 @@ func (l *raftLoop) setRecoveryFloor(floor recoveryFloor) {
 	l.recovery.polling, l.recovery.floor, l.recovery.waitReason = false, floor, ""
 }
 
-// observeGeneration discards a log that an override has left behind.
-func (l *raftLoop) observeGeneration(generation uint64) {
-	if generation <= l.state.membership.Generation {
-		return
-	}
-	if l.storage.getLast().Index > 0 {
-		l.rejoin("an override has replaced the membership", false)
-	}
-	l.state.membership.Generation = generation
-	l.saveState()
-}
-
-// startGeneration installs a membership without consensus, at bootstrap or for an override. Its
-// generation is above markedGeneration too, so that the commit marks of lost entries no longer apply.
-func (l *raftLoop) startGeneration(voters []uint64, markedGeneration uint64) {
-	l.restartRaft(func() {
-		state := l.state
-		if l.storage.getLast().Index == 0 {
-			l.resetLog(position{bootstrapIndex, bootstrapIndex})
-		}
-		generation := max(state.membership.Generation, markedGeneration) + 1
-		state.membership = membership{Generation: generation, Version: 1, Voters: voters}
-		l.recovery = recovery{isIdentitySaved: true}
-	})
-	l.timer.deadline = l.now
-}
-
 // pollRequest asks a replica for its report.
 type pollRequest struct {
 	Generation  uint64 // the highest that the caller knows
@@ -200,6 +175,7 @@ func (g *Group) servePoll(ctx context.Context, request pollRequest) ([]byte, err
 	}
 	result, err := queryLoop(ctx, g, func(l *raftLoop, reply func(report)) {
 		if isOverride && l.leaderID == 0 {
+			l.recovery.overriddenGeneration = l.state.membership.Generation
 			g.logger.Warn("operator override: recovering without the absent voters; acknowledged writes may be lost")
 			l.recovery.overrideDeadline = l.now.Add(overrideDuration)
 		}

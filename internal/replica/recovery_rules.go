@@ -24,7 +24,7 @@ import (
 // committed entry, unless a majority is lost, rolled back or absent.
 // Beyond that, commit_mark.go still detects the loss of all but the last seconds.
 //
-// Only a lost voter and a failed drive, which count against the fault model, are
+// Only a lost voter, a failed drive and an evicted node, which count against the fault model, are
 // not waited for. A replica that lacks a resource has lost nothing: it answers
 // from its log if it can read that, and is otherwise absent.
 
@@ -42,6 +42,7 @@ type poll struct {
 	stoppedReports map[clustermap.NodeID]report
 	corruptNodes   []clustermap.NodeID
 	// nodesWithoutDrive have answered, but their replica's drive has failed or is gone with the node's identity.
+	// Evicted and removed nodes are among them.
 	nodesWithoutDrive []clustermap.NodeID
 	// possibleVoters may have been given a vote that no reported membership shows.
 	possibleVoters []clustermap.NodeID
@@ -142,6 +143,14 @@ func (p poll) summarizeColdStart() coldStart {
 			p.reports[node].ID != 0 || p.stoppedReports[node].IsStopped
 	})
 	return summary
+}
+
+// getLostQuorumReason is getWaitReason for a recovered replica, which waits only if Raft itself has no quorum.
+func (c coldStart) getLostQuorumReason() string {
+	if c.runningCount >= c.quorum {
+		return ""
+	}
+	return c.getWaitReason(true)
 }
 
 // getWaitReason returns why the cold rule is not satisfied, or the empty string.

@@ -119,7 +119,7 @@ func (h *Host) pollNodes(ctx context.Context, group GroupID, nodes []clustermap.
 				p.reports[node] = r
 			case errors.Is(err, errCorrupt):
 				p.corruptNodes = append(p.corruptNodes, node)
-			case errors.Is(err, errDriveLost) || errors.Is(err, rpc.ErrWrongNode):
+			case errors.Is(err, errDriveLost) || errors.Is(err, rpc.ErrWrongNode) || errors.Is(err, rpc.ErrPeerEvicted):
 				p.nodesWithoutDrive = append(p.nodesWithoutDrive, node)
 			}
 		})
@@ -128,6 +128,7 @@ func (h *Host) pollNodes(ctx context.Context, group GroupID, nodes []clustermap.
 	return p
 }
 
+// pollPeers also makes the replica join a higher generation that a report shows.
 func (s *supervisor) pollPeers(self report, nodes []clustermap.NodeID, minimumTerm uint64) poll {
 	g := s.group
 	nodes = slices.DeleteFunc(slices.Clone(nodes), func(node clustermap.NodeID) bool { return node == g.config.Node })
@@ -136,6 +137,9 @@ func (s *supervisor) pollPeers(self report, nodes []clustermap.NodeID, minimumTe
 	p.self, p.reports[g.config.Node] = self, self
 	if time.Since(s.startTime) < coldStartGracePeriod {
 		p.nodesWithoutDrive = nil // they may still be opening theirs
+	}
+	if generation := p.getMembership().Generation; generation > self.Membership.Generation {
+		s.update(self, func(l *raftLoop) { l.observeGeneration(generation) })
 	}
 	return p
 }
@@ -147,8 +151,7 @@ func (s *supervisor) tryBootstrap(self report) bool {
 		return false
 	}
 	p := s.pollPeers(self, nodes, 0)
-	if generation := p.getMembership().Generation; generation > 0 {
-		s.update(self, func(l *raftLoop) { l.observeGeneration(generation) })
+	if p.getMembership().Generation > 0 {
 		return false
 	}
 	var voters []uint64
@@ -170,7 +173,7 @@ func (s *supervisor) tryBootstrap(self report) bool {
 	slices.Sort(voters)
 	s.update(self, func(l *raftLoop) {
 		if isEmpty(l.getReport()) {
-			l.startGeneration(slices.Compact(voters), marked.Generation)
+			l.bootstrap(slices.Compact(voters), marked.Generation)
 		}
 	})
 	return true
@@ -180,6 +183,9 @@ func (s *supervisor) pollVoters(self report, minimumTerm uint64) poll {
 	nodes := slices.Concat(s.group.config.GetVoters(), getNodes(self.Membership.Voters), getNodes(s.knownVoters))
 	if sender := s.group.heartbeatSender.Load(); sender != 0 { // a new learner may know no present voter
 		nodes = append(nodes, getNode(sender))
+	}
+	if self.IsOverridden {
+		nodes = append(nodes, getNodes(self.Membership.Learners)...)
 	}
 	p := s.pollPeers(self, nodes, minimumTerm)
 	s.knownVoters, p.possibleVoters = p.getMembership().Voters, s.group.config.GetVoters()
@@ -196,8 +202,7 @@ func (s *supervisor) recover(self report) {
 	members := p.getMembership()
 	leader, hasLeader := p.findConfirmedLeader()
 	switch {
-	case members.Generation > self.Membership.Generation:
-		s.update(self, func(l *raftLoop) { l.observeGeneration(members.Generation) })
+	case members.Generation > self.Membership.Generation: // self is outdated
 	case hasLeader && !members.contains(self.ID):
 		s.update(self, func(l *raftLoop) { l.rejoin("it is not a member", true) })
 	case hasLeader:
@@ -207,6 +212,7 @@ func (s *supervisor) recover(self report) {
 	case self.IsOverridden:
 		s.recoverByOverride(p)
 	case self.IsRecovered:
+		s.setWaitReason(self, p.summarizeColdStart().getLostQuorumReason())
 	case len(p.getRecoveredVoters()) >= members.getQuorum() && time.Since(s.startTime) < coldStartGracePeriod:
 		s.setWaitReason(self, "waiting for the other voters to elect a leader")
 	default:
@@ -226,7 +232,7 @@ func (s *supervisor) setFloor(self report, floor recoveryFloor) {
 
 func (s *supervisor) setWaitReason(self report, reason string) {
 	s.update(self, func(l *raftLoop) {
-		if l.recovery.polling && l.recovery.waitReason != reason {
+		if (l.recovery.polling || self.IsRecovered && l.leaderID == 0) && l.recovery.waitReason != reason {
 			l.recovery.waitReason = reason
 			l.group.logger.Info("replica is recovering", "state", reason)
 		}

@@ -14,7 +14,9 @@ var (
 	ErrProtocolVersion = NewError("rpc.protocol_version", "unsupported protocol version")
 	ErrForeignCluster  = NewError("rpc.foreign_cluster", "nodes belong to different clusters")
 	// ErrEvicted means that the peer's map no longer has the calling node as a member.
-	ErrEvicted       = NewError("rpc.evicted", "calling node was evicted or removed from the cluster")
+	ErrEvicted = NewError("rpc.evicted", "calling node was evicted or removed from the cluster")
+	// ErrPeerEvicted means that the caller's map no longer has the called node as a member.
+	ErrPeerEvicted   = NewError("rpc.peer_evicted", "called node was evicted or removed from the cluster")
 	ErrWrongNode     = NewError("rpc.wrong_node", "another node listens on this address")
 	ErrUnknownMethod = NewError("rpc.unknown_method", "no handler is registered")
 	ErrOverloaded    = NewError("rpc.overloaded", "request queue is full")

@@ -130,13 +130,13 @@ func (i *identity) resolveAddress(id clustermap.NodeID) (string, error) {
 	if current == nil {
 		return "", fmt.Errorf("%w: this node has not joined a cluster", ErrNotSent)
 	}
+	if isFenced(current, id) {
+		return "", fmt.Errorf("%w: %w: node %d", ErrNotSent, ErrPeerEvicted, id)
+	}
 	node := current.GetNode(id)
 	if node == nil {
 		i.directory.RequestRefresh()
 		return "", fmt.Errorf("%w: node %d is not in the cluster map of epoch %d", ErrNotSent, id, current.Epoch)
-	}
-	if node.Evicted {
-		return "", fmt.Errorf("%w: node %s is evicted", ErrNotSent, node.Name)
 	}
 	return node.Address, nil
 }

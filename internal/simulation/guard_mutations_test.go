@@ -176,7 +176,7 @@ func listGuardGroups() []guardGroup {
 		{"replica", "BehindAWitness|AboveEveryMark", [][2]string{
 			{"summary.commit.Advance(r.StoredCommit)", ""},
 			{"c.commit.Advance(witnessed)", ""},
-			{"max(state.membership.Generation, markedGeneration)", "state.membership.Generation"},
+			{"max(l.state.membership.Generation, markedGeneration)", "l.state.membership.Generation"},
 		}},
 		{"control", "node CannotReadItsMap|LegacyDrive", [][2]string{
 			{"errors.Is(err, rpc.ErrProtocolVersion)", "false && errors.Is(err, rpc.ErrProtocolVersion)"},

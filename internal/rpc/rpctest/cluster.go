@@ -2,6 +2,7 @@ package rpctest
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -54,6 +55,12 @@ func (c *Cluster) GetTransport(node clustermap.NodeID) *rpc.Transport { return c
 func (c *Cluster) RestartNode(node clustermap.NodeID) *rpc.Transport {
 	c.Transports[node-1] = c.startTransport(node)
 	return c.Transports[node-1]
+}
+
+// EvictNode marks node as evicted in the map of the transports that start afterwards.
+func (c *Cluster) EvictNode(node clustermap.NodeID) {
+	c.nodes = &clustermap.Map{ClusterID: ClusterID, Nodes: slices.Clone(c.nodes.Nodes)}
+	c.nodes.Nodes[node-1].Evicted = true
 }
 
 type staticDirectory struct{ nodes *clustermap.Map }

@@ -1,0 +1,106 @@
+package replica
+
+import (
+	"fmt"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// Every override starts a generation, and a replica that meets a higher generation discards its log.
+// The survivors of two overrides may share no replica and no witness, so the clock orders the generations.
+
+// getNextGeneration returns the generation of an override. It is above markedGeneration too, so
+// that the commit marks of lost entries no longer apply.
+func (l *raftLoop) getNextGeneration(markedGeneration uint64) uint64 {
+	return max(max(l.state.membership.Generation, markedGeneration)+1, uint64(max(l.now.UnixMilli(), 0)))
+}
+
+// startGeneration installs a membership without consensus. It may be called only within restartRaft.
+func (l *raftLoop) startGeneration(generation uint64, voters []uint64) {
+	if l.storage.getLast().Index == 0 {
+		l.resetLog(position{bootstrapIndex, bootstrapIndex})
+	}
+	l.state.membership = membership{Generation: generation, Version: 1, Voters: voters}
+	l.recovery = recovery{isIdentitySaved: true}
+}
+
+// bootstrap creates the group with voters, which are all empty.
+func (l *raftLoop) bootstrap(voters []uint64, markedGeneration uint64) {
+	generation := markedGeneration + 1
+	if l.now.Before(l.recovery.overrideDeadline) {
+		generation = l.getNextGeneration(markedGeneration)
+	}
+	l.restartRaft(func() { l.startGeneration(generation, voters) })
+	l.timer.deadline = l.now
+}
+
+// becomeOnlyVoter takes a new ID, so that no message of an earlier generation's leader reaches the replica.
+func (l *raftLoop) becomeOnlyVoter(markedGeneration uint64) {
+	l.restartRaft(func() {
+		l.replaceIdentity("it starts a generation")
+		l.startGeneration(l.getNextGeneration(markedGeneration), []uint64{l.state.id})
+	})
+	l.timer.deadline = l.now
+}
+
+// isGenerationDue reports whether the replica has accepted an override that has started no generation yet.
+// As a leader it then proposes no command.
+func (l *raftLoop) isGenerationDue() bool {
+	return l.recovery.overriddenGeneration != 0 && l.recovery.overriddenGeneration == l.state.membership.Generation
+}
+
+// advanceGeneration starts the generation of an override that has kept a quorum. That
+// happens through the log, so the voters that store the entry keep their logs.
+func (l *raftLoop) advanceGeneration() time.Time {
+	switch s := l.leadership; {
+	case !l.isGenerationDue():
+	case s == nil:
+		if l.leaderID != 0 && l.now.After(l.recovery.overrideDeadline) &&
+			l.storage.getPosition(l.state.commit).Term == l.state.term {
+			l.recovery.overriddenGeneration = 0 // The leader has taken no part in the override.
+		}
+	case l.storage.appliedIndex >= max(s.firstIndex, s.membershipIndex):
+		next := l.state.membership
+		next.Generation = l.getNextGeneration(0)
+		next.Version++
+		if l.proposeMembership(raftpb.ConfChangeUpdateNode, l.state.id, next) {
+			l.group.logger.Info("starting a generation with the same voters", "generation", next.Generation)
+		}
+	}
+	return time.Time{}
+}
+
+// observeGeneration discards a log that an override has left behind.
+func (l *raftLoop) observeGeneration(generation uint64) {
+	if generation <= l.state.membership.Generation {
+		return
+	}
+	if logged, isFound := l.findUnappliedGeneration(generation); isFound {
+		l.restartRaft(func() { l.adoptMembership(logged) })
+		return
+	}
+	if l.storage.getLast().Index > 0 {
+		l.rejoin("an override has replaced the membership", false)
+	}
+	l.state.membership.Generation = generation
+	l.saveState()
+}
+
+// findUnappliedGeneration returns the membership of the first unapplied entry with at least minimumGeneration.
+// Such an entry is from advanceGeneration. It repeats committed voters, so it can be adopted before it commits.
+func (l *raftLoop) findUnappliedGeneration(minimumGeneration uint64) (logged membership, isFound bool) {
+	for index := max(l.dispatchedIndex, l.storage.base.Index) + 1; index <= l.storage.getLast().Index; index++ {
+		if l.storage.getSlot(index).kind == raftpb.EntryNormal {
+			continue
+		}
+		entries, err := l.storage.Entries(index, index+1, 0)
+		if err != nil {
+			panic(fmt.Errorf("read the membership at index %d: %w", index, err))
+		}
+		if logged = decodeMembershipEntry(entries[0]); logged.Generation >= minimumGeneration {
+			return logged, true
+		}
+	}
+	return membership{}, false
+}
