@@ -38,3 +38,6 @@ type KeepExtentsCommand struct {
 	HighestStoredID record.ExtentID
 	IsOverride      bool
 }
+
+// SkipPositionsCommand advances a set's position past those of lost entries, whose version IDs clients may hold.
+type SkipPositionsCommand struct{ Count uint64 }

@@ -56,6 +56,7 @@ const (
 	OpDescribeDeleted
 	OpPutSelfCopy
 	OpLeaseExtents
+	OpSkipPositions
 )
 
 // OpRaiseFormat raises the format version of a set to that of the cluster map.

@@ -67,6 +67,9 @@ func (s *Set) skipUnknownExtents(ctx context.Context) error {
 		return err
 	}
 	s.logger.Warn("keeping the extents that the catalog may have lost", "next_id", totals.NextID, "highest_stored_id", highestID)
+	if err := s.skipLostPositions(ctx); err != nil {
+		return err
+	}
 	_, err = proposeJSON[struct{}](ctx, s, catalog.OpKeepExtents,
 		catalog.KeepExtentsCommand{HighestStoredID: highestID})
 	return err

@@ -1,6 +1,7 @@
 package catalogserver
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -66,7 +67,7 @@ func (q *keyRequest) writeAfterLeaderCheck() {
 }
 
 func (q *keyRequest) proposeWrite(done func(result any, err error)) {
-	if err := q.set.checkWriteQuorum(); err != nil {
+	if err := cmp.Or(q.set.checkWriteQuorum(), q.set.checkOverrideLogged()); err != nil {
 		done(nil, err)
 		return
 	}

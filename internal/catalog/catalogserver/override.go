@@ -3,14 +3,18 @@ package catalogserver
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
+	"math/rand/v2"
 	"path"
 	"sync"
 	"sync/atomic"
 
 	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/drive"
 	"github.com/poolstore/poolstore/internal/record"
+	"github.com/poolstore/poolstore/internal/replica"
 	"github.com/poolstore/poolstore/internal/wait"
 )
 
@@ -18,6 +22,12 @@ import (
 const (
 	overrideMarkerName    = "override"
 	overrideMarkerVersion = 1
+)
+
+// An override skips more positions than it can have lost. The random part separates two overrides from one log.
+const (
+	minSkippedPositions   = 1 << 34
+	skippedPositionsRange = 1 << 36
 )
 
 // overrideMarker remembers an override, across restarts, until the log has the entry that keeps the lost extents.
@@ -65,11 +75,35 @@ func (s *Set) logOverride(ctx context.Context) error {
 		return nil
 	}
 	s.logger.Warn("keeping the extents that the catalog may have lost in an override")
+	if err := s.skipLostPositions(ctx); err != nil {
+		return err
+	}
 	_, err := proposeJSON[struct{}](ctx, s, catalog.OpKeepExtents, catalog.KeepExtentsCommand{IsOverride: true})
 	if err == nil {
 		s.override.markLogged(count)
 	}
 	return err
+}
+
+// skipLostPositions keeps the set from assigning the version IDs of lost entries again.
+func (s *Set) skipLostPositions(ctx context.Context) error {
+	if err := s.raiseFormatVersion(ctx); err != nil || s.store.GetFormatVersion() < clustermap.FormatVersion4 {
+		return err
+	}
+	command := catalog.SkipPositionsCommand{Count: minSkippedPositions + rand.Uint64N(skippedPositionsRange)}
+	_, err := proposeJSON[struct{}](ctx, s, catalog.OpSkipPositions, command)
+	return err
+}
+
+// checkOverrideLogged refuses a key write that could precede the entries of logOverride.
+func (s *Set) checkOverrideLogged() error {
+	switch {
+	case !s.override.isPending():
+		return nil
+	case !s.group.IsLeader():
+		return replica.ErrNotLeader
+	}
+	return fmt.Errorf("%w: set %d has not logged its override yet", catalog.ErrUnavailable, s.ID())
 }
 
 // watchOverride ends an override that another replica has logged, so that this one does not repeat it as a

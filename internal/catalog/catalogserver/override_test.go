@@ -8,6 +8,7 @@ import (
 
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/drive/drivetest"
+	"github.com/poolstore/poolstore/internal/record"
 )
 
 // overrideWithoutThirdVoter returns as soon as nodes 1 and 2 have accepted the override.
@@ -51,5 +52,35 @@ func TestLaterLeadersDoNotRepeatAnOverride(t *testing.T) {
 		time.Sleep(time.Minute)
 		require.EqualValues(t, 2, f.WaitForLeader(1).ID)
 		require.Zero(t, f.Nodes[2].Set.GetKeptExtents())
+	})
+}
+
+func TestOverridesAssignNoVersionIDTwice(t *testing.T) {
+	runWithFixture(t, 1, func(t *testing.T, f *fixture) {
+		nodes := []clustermap.NodeID{1, 2, 3}
+		assigned := map[record.Sequence]bool{}
+		putMarkers := func() {
+			for range 30 {
+				sequence := f.putMarker("key").Sequence
+				require.False(t, assigned[sequence], "version ID %s was assigned twice", sequence.FormatID())
+				assigned[sequence] = true
+			}
+		}
+		putMarkers()
+		time.Sleep(time.Second)
+		oldDisk := f.CrashNode(1)
+		putMarkers()
+		for range 2 { // Each override continues from the same log.
+			f.CrashNode(2)
+			f.CrashNode(3)
+			f.StartNode(1, oldDisk.CrashClone(nil))
+			f.StartNode(2, drivetest.NewFS())
+			f.StartNode(3, drivetest.NewFS())
+			time.Sleep(time.Minute)
+			require.NoError(t, f.Gateway.Replicas.ForceRecovery(t.Context(), 1, nodes))
+			f.WaitForLeader(1)
+			putMarkers()
+			f.CrashNode(1)
+		}
 	})
 }

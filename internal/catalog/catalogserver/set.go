@@ -242,6 +242,9 @@ func (s *Set) lead(ctx context.Context, runServices func(context.Context, *Set))
 }
 
 func (s *Set) runMaintenance(ctx context.Context) error {
+	if err := s.checkExtentIDs(ctx); err != nil { // for an override that arrived during the election
+		return err
+	}
 	if err := s.raiseFormatVersion(ctx); err != nil {
 		return err
 	}

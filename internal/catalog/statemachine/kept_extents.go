@@ -1,9 +1,11 @@
 package statemachine
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/clustermap"
 )
 
 // skippedExtentIDs covers the drives that did not answer. It is what a set opens
@@ -30,6 +32,16 @@ func applyKeepExtents(a *applyContext, command catalog.KeepExtentsCommand) (stru
 		kept := &state.KeptExtents
 		kept.Unknown, kept.Unfinished = append(slices.Clip(kept.Unknown), unknown), slices.Compact(unfinished)
 	})
+	return struct{}{}, nil
+}
+
+// applySkipPositions also expires every request ID. The outcome of a request from before lost entries is unknown.
+func applySkipPositions(a *applyContext, command catalog.SkipPositionsCommand) (struct{}, error) {
+	if command.Count >= clustermap.ImportSequenceSpan-min(a.position, clustermap.ImportSequenceSpan) {
+		return struct{}{}, fmt.Errorf("%w: cannot skip %d positions at position %d", catalog.ErrInvalidRequest, command.Count, a.position)
+	}
+	a.position += command.Count
+	a.pruneRequests()
 	return struct{}{}, nil
 }
 
