@@ -19,7 +19,8 @@
 - `Acquire` is refused while a set has such records, so a run that starts in between cannot adopt them.
 - The walk restarts after a reset. It removes a record whose body is gone from the source if the target's receipt covers it.
 
-**Cost.** Both entries and the refusal need format version 4. Before `cluster upgrade` only the sources and owners are corrected.
+**Cost.** Both entries and the refusal need format version 4. Before `cluster upgrade` only the sources and owners are corrected. If a reset is due, `status` asks for the upgrade, and starts and stops are refused
+(`TestOverrideAtTheFormatOfTheLastReleaseAsksForTheUpgrade`). A stop that precedes the override is not protected then.
 
 **Limits.** What a restored target had imported since the copy is lost, as the override's documentation says, and the run's account does not show that.
 If the run is stopped before the walk has removed the restored records of a range in progress, their missing bodies win over the target's copies.

@@ -13,9 +13,10 @@ func TestHungDriveDoesNotBlockTheChecksAtStartUp(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		options, errSectorSize := serverOptions{}, errors.New("sector size")
 		check := func(directory string) (bool, error) {
-			if directory == "hung" {
+			switch directory {
+			case "hung":
 				<-t.Context().Done()
-			} else if directory == "refused" {
+			case "refused":
 				return false, errSectorSize
 			}
 			return true, nil

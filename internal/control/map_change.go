@@ -20,6 +20,7 @@ type mapChanger struct {
 	mapLock channelLock // held from reading the map until its successor is decided
 	// alignedGenerations has the generations of the overridden sets at which alignOverriddenSets last found nothing to do.
 	alignedGenerations map[clustermap.SetID]uint64
+	isUpgradeNeeded    bool // see setUpgradeNeeded
 }
 
 // executeMapChange decides a command unless an earlier attempt has, and then
@@ -104,6 +105,9 @@ func (c *mapChanger) newMapChange(operation controlstate.Operation) *controlstat
 // waitForHandoffs serializes changes of ownership. Other changes need not wait,
 // and must not, since a replacement may be what a handoff is waiting for.
 func (c *mapChanger) waitForHandoffs(next *clustermap.Map) error {
+	if c.isUpgradeNeeded && !slices.Equal(c.getState().Map.Assignments, next.Assignments) {
+		return errors.New("an overridden set still has slots that have moved away; run `poolstore cluster upgrade` first")
+	}
 	var s *controlstate.State
 	if c.monitor.observed.waitUntil(c.ctx, clusterhealth.SetCallTimeout, func() bool {
 		s = c.getState()

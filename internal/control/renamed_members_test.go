@@ -49,7 +49,7 @@ func TestNodeReplacePrefersAnEvictedNamesakeThatStillHasDrives(t *testing.T) {
 }
 
 func TestNodeAtANewAddressReachesALeaderThatItsMapLacks(t *testing.T) {
-	nodetest.RunWithCluster(t, []int{12}, func(t *testing.T, c *nodetest.Cluster) {
+	nodetest.RunWithCluster(t, []int{12}, func(_ *testing.T, c *nodetest.Cluster) {
 		c.WaitUntilHealthy()
 		wasVoter := map[*nodetest.Server]bool{}
 		for _, voter := range c.GetAgent().GetMap().ControlVoters {

@@ -6,11 +6,13 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/control/internal/clusterhealth"
 	"github.com/poolstore/poolstore/internal/control/internal/controlstate"
+	"github.com/poolstore/poolstore/internal/fault"
 )
 
 // An override can take handoffs and steps of the walk out of a set's log, while the other ends of those steps remain.
@@ -21,6 +23,9 @@ import (
 //   - If the holder is not the map's owner, the slot is handed off again.
 //
 // A leader repeats these steps until it has found every table in order, under the sets' present generations.
+
+// upgradeReportLifetime outlasts a round of the maintenance loop, and ends the report of a leader that has been deposed.
+const upgradeReportLifetime = 30 * time.Second
 
 // slotTables has the slot table of each live set.
 type slotTables map[clustermap.SetID]catalog.SlotTable
@@ -60,9 +65,9 @@ func (c *mapChanger) alignOverriddenSets() error {
 			return fmt.Errorf("set %d has slots of an epoch above the map's %d", set, s.Map.Epoch)
 		}
 	}
-	// A rebuilt handoff carries the holder's sources, so the tables are corrected first. The ownership does not wait
-	// for a reset that fails, as it does until `cluster upgrade`.
-	steps := c.planAlignment(tables, holders, generations)
+	// The ownership does not wait for a reset that fails, as each does until `cluster upgrade`.
+	steps, hasResets := c.planAlignment(tables, holders, generations)
+	c.setUpgradeNeeded(hasResets && s.Map.GetFormatVersion() < clustermap.FormatVersion4)
 	_, errs := mapConcurrently(steps, func(step func(context.Context) error) (struct{}, error) { return struct{}{}, step(ctx) })
 	if tables.needsNewHandoffs(s, holders) {
 		c.logger.Warn("handing slots off again after an override")
@@ -74,11 +79,21 @@ func (c *mapChanger) alignOverriddenSets() error {
 	return cmp.Or(errs...)
 }
 
+// setUpgradeNeeded keeps commands from giving slots back to a set that would adopt its outdated records. The caller holds mapLock.
+func (c *mapChanger) setUpgradeNeeded(isNeeded bool) {
+	if c.isUpgradeNeeded = isNeeded; isNeeded {
+		c.agent.config.Faults.SetReportFor(upgradeReportLifetime, fault.Report{Kind: fault.OverrideNeedsUpgrade,
+			Cause: "an overridden set still has slots that have moved away, so listings or a run fail", Remedy: "run `poolstore cluster upgrade`"})
+	} else {
+		c.agent.config.Faults.ClearReport(fault.OverrideNeedsUpgrade, "")
+	}
+}
+
 // planAlignment returns the calls that make the holders' source lists and the overridden sets' tables agree.
 // Each is conditional on the state that was read, so it may arrive late.
 func (c *mapChanger) planAlignment(
 	tables slotTables, holders []slotHolder, generations map[clustermap.SetID]uint64,
-) (steps []func(context.Context) error) {
+) (steps []func(context.Context) error, hasResets bool) {
 	for first, end := 0, 0; first < len(holders); first = end {
 		holder := holders[first]
 		for end = first; end < len(holders) && holders[end] == holder; {
@@ -91,13 +106,14 @@ func (c *mapChanger) planAlignment(
 		for _, set := range slices.Sorted(maps.Keys(generations)) {
 			for _, command := range tables.listResets(set, holder, slots) {
 				steps = append(steps, func(ctx context.Context) error { return c.catalogs.ResetSlots(ctx, set, command) })
+				hasResets = true
 			}
 		}
 		for _, fence := range tables.listReleasedSources(holder, slots) {
 			steps = append(steps, func(ctx context.Context) error { return c.catalogs.DropReleasedSource(ctx, fence) })
 		}
 	}
-	return steps
+	return steps, hasResets
 }
 
 // listResets returns the commands that bring an overridden set up to date with the holder of slots.
