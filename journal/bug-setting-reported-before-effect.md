@@ -7,12 +7,13 @@
 
 **Cause.** Only the changing request waited for the sets. Every read showed the control group's log.
 
-**Fix.** A bucket update, a revocation or a change of an existing tier is logged with its operation `pending`. The leader logs it as `applied` once every set has it,
+**Fix.** A bucket update, a revocation or a change of an existing tier is logged with a mark on its operation, which operators see as `pending`. The leader removes the mark once every set has it,
 and only then replies. The reads of a bucket's versioning, Object Lock and lifecycle rules, `key list`, `tier list` and a repeated `key revoke` first
 take their answer, and then wait up to 2 s for the pending changes of their subject. The state is in the log, so a new leader knows it, and no format changes.
 Comparing revisions instead would have refused the reads of every bucket after any unrelated change while a set is down.
 
 **Cost.** One more entry in the control log for each such change, and one call to the leader for each such read. Those reads fail while a change of their subject waits for a set.
-Without a control leader, `key list` and `tier list` answer from the node's copy, as before. A leader of the previous release tracks nothing, and leaves an operation `pending` that it inherits.
+Without a control leader, `key list` and `tier list` answer from the node's copy, as before. A leader of the previous release tracks nothing. The mark is a message and not the state `pending`,
+which such a leader kept for good in the first fix, as a model testing it showed.
 
-**Test.** `TestChangeIsReportedOnlyOnceEverySetHasAppliedIt` in `internal/control`.
+**Tests.** `TestChangeIsReportedOnlyOnceEverySetHasAppliedIt` and `TestUnconfirmedChangeIsLoggedAsApplied` in `internal/control`.

@@ -8,9 +8,12 @@ Separately, the gateway alone checked that a tier was unused before it accepted 
 **Cause.** The command did not wait for sets that seemed down, and nothing repeated the gateway's check.
 
 **Fix.** A change of an existing tier is [pending](bug-setting-reported-before-effect.md) until every set has applied it. Unless the gateway has seen the cluster's objects at the
-new URL, the leader checks again that the tier is unused. It freezes the buckets whose rules name the tier for that check, as DeleteBucket does, so that no transition can follow it.
+new URL, the leader checks again that the tier is unused. It suspends the transitions to the tier for that check, so that none can follow it. That needs format version 4.
 
-**Cost.** While a set is down, the command exits with 3, also for new credentials, or is refused for an empty URL. A new URL for an unused tier delays the writes to those buckets
-by a few commits, or by up to 35 s if a set fails just then. In a rolling upgrade, a gateway of the previous release cannot give a tier that is in use a new URL once the control leader is upgraded.
+The first fix froze the buckets whose rules name the tier, at any format version. A model testing it showed that a loss of the control quorum at that moment stopped all their
+writes, and that the leader refused every new URL from a gateway of the previous release, which does not say what it has seen.
 
-**Tests.** `TestChangeIsReportedOnlyOnceEverySetHasAppliedIt` and `TestLeaderRefusesAnEmptyURLForATierThatGotItsFirstVersion` in `internal/control`.
+**Cost.** While a set is down, the command exits with 3, also for new credentials, or is refused for an empty URL.
+Before `cluster upgrade` only the gateway checks the use. A first version that transitions during the command is then at the old URL, until the operator's second copy.
+
+**Tests.** `TestChangeIsReportedOnlyOnceEverySetHasAppliedIt` and `TestLeaderRefusesAnEmptyURLForATierThatGotItsFirstVersion`, and `TestLeaderRechecksANewTierURLOnlyFromFormatVersion4`, in `internal/control`.

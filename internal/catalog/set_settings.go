@@ -69,11 +69,12 @@ func (s *SetSettings) CheckRevision(required uint64) error {
 	return nil
 }
 
-// listTransitionTiers returns the tiers that any lifecycle rule names.
+// listTransitionTiers returns the tiers that any lifecycle rule names, unless they are suspended.
 func listTransitionTiers(settings *clustermap.Settings) (tiers []string) {
 	for _, bucket := range settings.Buckets {
 		tiers = append(tiers, bucket.ListTransitionTiers()...)
 	}
+	tiers = slices.DeleteFunc(tiers, func(tier string) bool { return tier == settings.SuspendedTier })
 	slices.Sort(tiers)
 	return slices.Compact(tiers)
 }

@@ -13,6 +13,8 @@ type Settings struct {
 	// Runs move data only within Window, and not while Paused is set. Both need format version 3.
 	Paused bool   `json:",omitempty"`
 	Window Window `json:",omitzero"`
+	// No transition to SuspendedTier begins, while `tier add` checks that it is unused. It needs format version 4.
+	SuspendedTier string `json:",omitempty"`
 	// An operator starts a lifecycle scan by incrementing its generation.
 	LifecycleScanGeneration uint64
 	// RevokedKeyIDs are never reused. A set checks only a key's ID, so it would
@@ -51,7 +53,7 @@ type Bucket struct {
 	Name         string
 	CreationTime time.Time
 	Versioning   Versioning
-	Frozen       bool // DeleteBucket or `tier add` is checking emptiness; sets reject writes
+	Frozen       bool // DeleteBucket is checking emptiness; sets reject writes
 	ObjectLock   ObjectLock
 	Tags         []Pair
 	Lifecycle    []LifecycleRule

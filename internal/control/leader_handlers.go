@@ -71,6 +71,9 @@ func (c *coordinator) handleListOperations(_ context.Context, id string) ([]cont
 	operations := []controlstate.Operation{}
 	for _, operation := range c.getState().Operations {
 		if id == "" || operation.ID == id {
+			if operation.IsUnconfirmed() {
+				operation.State = controlstate.OperationPending
+			}
 			operations = append(operations, describeOperation(operation))
 		}
 	}

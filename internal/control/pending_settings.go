@@ -13,7 +13,7 @@ import (
 	"github.com/poolstore/poolstore/internal/rpc"
 )
 
-// A change that the sets enforce is logged with its operation pending, and recorded as applied once every set has it.
+// A change that the sets enforce is logged with its operation unconfirmed, which is recorded again once every set has it.
 // Until then a set behind a partition may follow the old settings, so nothing may report the new ones.
 
 const (
@@ -72,7 +72,7 @@ func (c *settingsChanger) confirmChanges(ctx context.Context, query changeQuery)
 func (c *settingsChanger) waitUntilApplied(ctx context.Context, operationID string, timeout time.Duration) bool {
 	return c.machine.changed.waitUntil(ctx, timeout, func() bool {
 		operation, _ := c.getState().FindOperation(operationID)
-		return operation.State != controlstate.OperationPending
+		return !operation.IsUnconfirmed()
 	})
 }
 
@@ -89,7 +89,7 @@ func (c *settingsChanger) recordAppliedChanges() {
 			return observation.Summary.SettingsRevision >= s.Settings.Revision
 		})
 		for index := 0; index < len(pending) && len(lagging) == 0 && err == nil; index++ {
-			pending[index].State = controlstate.OperationApplied
+			pending[index].Message = ""
 			err = c.commitCommand(controlstate.Command{Operation: &pending[index]})
 		}
 		c.logBackgroundError("record applied changes", err)

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/control"
 	"github.com/poolstore/poolstore/internal/node/nodetest"
@@ -83,12 +84,25 @@ func TestLeaderRefusesAnEmptyURLForATierThatGotItsFirstVersion(t *testing.T) {
 			bucket.Lifecycle = []clustermap.LifecycleRule{{Enabled: true, Prefix: "cold", Transitions: []clustermap.LifecycleAction{{Tier: tierName}}}}
 			return nil
 		}))
-		c.RequireApplied(newTierRequest("http://second.invalid"))
+		// A loss of the control quorum would make any of these revisions last, so none may stop the clients' writes.
+		agent, hasSuspended := c.GetLeader().GetAgent(), false
+		outcome := executeInBackground(c, newTierRequest("http://second.invalid"))
+		for changed := agent.Changed(); len(outcome) == 0; changed = agent.Changed() {
+			settings := agent.GetSettings()
+			require.False(t, settings.Buckets[nodetest.BucketName].Frozen)
+			hasSuspended = hasSuspended || len(catalog.NewSetSettings(settings).TransitionTiers) == 0
+			select {
+			case <-changed:
+			case <-time.After(time.Second):
+			}
+		}
+		require.Equal(t, control.OperationApplied, (<-outcome).State)
+		require.True(t, hasSuspended, "no transition may begin behind the check")
 		require.Equal(t, http.StatusOK, c.GetGateway().SendS3Request(http.MethodPut, "/"+nodetest.BucketName+"/cold", []byte("body")).Code)
 		c.RequireApplied(control.Request{Kind: control.KindLifecycleScan})
 		c.WaitUntil("the version is tiered", func() bool { return len(c.Tier.ListKeys()) == 1 })
 
-		c.RequireRefused(newTierRequest("http://third.invalid"), "copy the objects there first")
+		c.RequireRefused(newTierRequest("http://third.invalid"), "copy its objects there first")
 		c.PutObjects(1, 1)
 		copied := newTierRequest("http://third.invalid")
 		copied.Force = true

@@ -35,14 +35,14 @@ func (c *settingsChanger) executeSettingsChange(
 	}
 	revision := c.getState().Settings.Revision
 	// The owner's copy decides about buckets, revoked keys and a tier's URL, so these need every set.
-	isPending := operation.State == controlstate.OperationPending
+	isPending := operation.IsUnconfirmed()
 	if err := c.waitForSettings(isPending || request.Kind.IsBucketChange() || request.Kind == controlstate.KindKeyRevoke); err != nil {
 		return controlstate.Operation{}, err
 	}
 	if isPending && !c.waitUntilApplied(ctx, request.ID, pendingChangeTimeout) {
 		return controlstate.Operation{}, fmt.Errorf("%w: the change is logged but not yet recorded as applied", ErrOutcomeUnknown)
 	}
-	operation.State = controlstate.OperationApplied
+	operation.Message = ""
 	c.monitor.waitForDelivery(deliveryTimeout)
 	if request.Kind.IsPauseChange() {
 		operation.Message = c.describePauseOutcome(request.Kind, revision)
@@ -74,7 +74,7 @@ func (c *settingsChanger) logSettingsChange(ctx context.Context, request control
 	case controlstate.KindKeyRevoke: // a refusal would report the key as absent
 		checkErr = c.confirmChanges(ctx, changeQuery{request.Kind, request.Name})
 	case controlstate.KindTierAdd:
-		if needsUnusedTier(c.getState().Settings, &request) { // spares a tier that is in use from the freeze of relocateUnusedTier
+		if needsUnusedTier(c.getState(), &request) { // spares a tier that is in use from the suspension
 			scan.Refusal = c.checkTierUnused(ctx, clustermap.NormalizeTierName(request.Tier.Name), relocationAdvice)
 		}
 	}
@@ -88,7 +88,7 @@ func (c *settingsChanger) logSettingsChange(ctx context.Context, request control
 	operation.State = controlstate.OperationApplied
 	s := c.getState()
 	if isEnforcedBySets(s.Settings, &request) {
-		operation.State = controlstate.OperationPending
+		operation.MarkUnconfirmed()
 	}
 	switch {
 	case checkErr != nil:
@@ -97,7 +97,7 @@ func (c *settingsChanger) logSettingsChange(ctx context.Context, request control
 		return fmt.Errorf("%w: too many bucket changes wait for a set", ErrUnavailable)
 	case request.Kind == controlstate.KindBucketDelete:
 		return c.deleteBucket(request, operation)
-	case scan.Refusal == nil && needsUnusedTier(s.Settings, &request):
+	case scan.Refusal == nil && needsUnusedTier(s, &request):
 		return c.relocateUnusedTier(ctx, request, operation)
 	}
 	return c.commitChange(request, scan, operation)
@@ -111,26 +111,26 @@ func (c *settingsChanger) commitChange(request controlstate.LeaderRequest, scan 
 	return c.commitCommand(entry)
 }
 
-const relocationAdvice = "the new URL has none of them, so copy the objects there first"
+const relocationAdvice = "none of them was found at the new URL, so copy its objects there first, and run the command again"
 
 // needsUnusedTier reports whether request gives a tier a URL at which the gateway has found none of its objects.
-func needsUnusedTier(settings *clustermap.Settings, request *controlstate.LeaderRequest) bool {
-	old := settings.Tiers[clustermap.NormalizeTierName(request.Tier.Name)]
-	return request.Kind == controlstate.KindTierAdd && !request.Force && old != nil && old.Endpoint != request.Tier.Endpoint
+// Before format version 4, a gateway may not say whether it has.
+func needsUnusedTier(s *controlstate.State, request *controlstate.LeaderRequest) bool {
+	old := s.Settings.Tiers[clustermap.NormalizeTierName(request.Tier.Name)]
+	return request.Kind == controlstate.KindTierAdd && !request.Force && old != nil && old.Endpoint != request.Tier.Endpoint &&
+		s.GetFormatVersion() >= clustermap.FormatVersion4
 }
 
-// relocateUnusedTier freezes the buckets that transition to a tier, so that no transition can
+// relocateUnusedTier suspends the transitions to a tier, so that none can
 // follow the check that it is unused, until the new URL is logged. The caller holds settingsLock.
 func (c *settingsChanger) relocateUnusedTier(ctx context.Context, request controlstate.LeaderRequest, operation controlstate.Operation) error {
 	name := clustermap.NormalizeTierName(request.Tier.Name)
-	if err := c.commitCommand(policy.DecideTierFreeze(c.getState(), name)); err != nil {
+	if err := c.commitCommand(policy.DecideTierSuspension(c.getState(), name)); err != nil {
 		return err
 	}
 	err := c.commitChange(request, policy.TierScan{Refusal: c.checkTierUnused(ctx, name, relocationAdvice)}, operation)
-	if entry, isNeeded := policy.DecideUnfreeze(c.getState()); isNeeded {
-		err = cmp.Or(c.commitCommand(entry), err)
-	}
-	return err
+	resumption, _ := policy.DecideUnfreeze(c.getState())
+	return cmp.Or(c.commitCommand(resumption), err)
 }
 
 // checkBucketUnused spares a bucket that is in use from the freeze of deleteBucket.
@@ -180,7 +180,7 @@ func (c *settingsChanger) checkBucketEmpty(bucket clustermap.BucketID) error {
 	return nil
 }
 
-// unfreezeAbandonedBuckets undoes a freeze that the previous leader left, and releases settingsLock.
+// unfreezeAbandonedBuckets undoes a freeze or a suspension that the previous leader left, and releases settingsLock.
 func (c *settingsChanger) unfreezeAbandonedBuckets() {
 	defer c.settingsLock.unlock()
 	if entry, isNeeded := policy.DecideUnfreeze(c.getState()); isNeeded {

@@ -3,6 +3,7 @@ package lifecycle
 import (
 	"fmt"
 	"net/http"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -123,6 +124,31 @@ func TestScrubThatOverlapsAMoveChecksEveryVersion(t *testing.T) {
 		time.Sleep(time.Minute)
 		c.SetRun(0)
 		time.Sleep(time.Minute)
+	})
+}
+
+func TestChangeOfTheMapWithoutAMoveRepeatsNoScrub(t *testing.T) {
+	runAtEachFormat(t, func(t *testing.T, c *testCluster) {
+		c.HandOff(clustermap.SlotRange{Last: clustermap.SlotCount / 2}, 2)
+		c.startLifecycle()
+		const keyCount = 20
+		for index := range keyCount - 1 {
+			c.putObject(fmt.Sprint(index))
+		}
+		c.putTieredObject("last")
+		var readCount atomic.Int64
+		c.beforeRequest.Store(new(func(*http.Request) {
+			readCount.Add(1)
+			time.Sleep(time.Second)
+		}))
+		c.startScrub()
+		for range 12 {
+			time.Sleep(5 * time.Second)
+			c.SetRun(0) // a new epoch, as for a replaced drive
+		}
+		_, hasEnded := c.getScrubResult()
+		require.True(t, hasEnded)
+		require.EqualValues(t, keyCount, readCount.Load())
 	})
 }
 

@@ -67,12 +67,12 @@ func (s *Service) runRemoteScrubs(ctx context.Context, set *catalogserver.Set) {
 func (r *remoteScrub) advance(ctx context.Context) error {
 	var requestID string
 	r.state, r.lastSetCheckTime = scrubState{}, time.Time{}
-	summary := r.set.GetSummary() // before the request is read, so that no later move counts as an earlier one
-	isRepeatDue, err := r.moves.isRepeatDue(&summary)
+	summary := getSetProgress(r.set) // before the request is read, so that no later move counts as an earlier one
+	isRepeatDue, err := r.moves.isRepeatDue(summary)
 	err = errors.Join(err, loadProperty(r.set, scrubProgressProperty, &r.state),
 		loadProperty(r.set, scrubRequestProperty, &requestID), r.lost.refreshIfDue(ctx))
 	if err == nil && !r.state.isRunning() && requestID == r.state.RequestID {
-		err = r.moves.storeMark(ctx, &summary)
+		err = r.moves.storeMark(ctx, summary)
 	}
 	now := r.config.Now()
 	switch {
@@ -98,7 +98,7 @@ func (r *remoteScrub) advance(ctx context.Context) error {
 	if err := r.scanTieredBuckets(ctx); err != nil {
 		return err
 	}
-	if err := r.moves.requestRepeats(ctx, new(r.set.GetSummary())); err != nil {
+	if err := r.moves.requestRepeats(ctx, getSetProgress(r.set)); err != nil {
 		return errors.Join(err, r.storeCheckpoint(ctx))
 	}
 	r.state.Cursor, r.state.EndTime, r.state.DueTime = nil, r.config.Now(), r.state.StartTime.Add(scrubInterval)
@@ -152,12 +152,12 @@ func (r *remoteScrub) checkSetIfDue(ctx context.Context) error {
 		return nil
 	}
 	r.lastSetCheckTime = time.Now()
-	summary := r.set.GetSummary()
+	summary := getSetProgress(r.set)
 	if summary.SettingsRevision > r.config.View.GetSettings().Revision {
 		r.config.View.RequestRefresh()
 		return catalog.ErrSettingsChanged
 	}
-	r.moves.requestRepeatsEarly(ctx, &summary)
+	r.moves.requestRepeatsEarly(ctx, summary)
 	return nil
 }
 

@@ -19,14 +19,29 @@ const (
 	scrubRepeatedProperty = scrubRepeatPrefix + "started"
 )
 
-// moveMark changes whenever a tiered version leaves a set. The count is that of the epoch's run.
+// moveMark changes when tiered versions leave a set, and with no change of the map that moves nothing.
+// The end of a run resets Run and TieredCount, so SealEpoch shows a run that began and ended between two marks.
 type moveMark struct {
-	Epoch       clustermap.Epoch `json:"epoch"`
+	SealEpoch   clustermap.Epoch `json:"epoch"`
+	Run         clustermap.RunID `json:"run"`
 	TieredCount int64            `json:"tiered"`
 }
 
-func getMoveMark(summary *clustermap.SetSummary) moveMark {
-	return moveMark{summary.Epoch, summary.Walk.Moved.Tiered}
+// setProgress is a set's summary, with the moveMark of the same moment.
+type setProgress struct {
+	clustermap.SetSummary
+	mark moveMark
+}
+
+func getSetProgress(set *catalogserver.Set) *setProgress {
+	summary := set.GetSummary()
+	mark := moveMark{Run: summary.Run, TieredCount: summary.Walk.Moved.Tiered}
+	for _, state := range set.GetSlotStates() {
+		if state.Status != catalog.SlotOwned {
+			mark.SealEpoch = max(mark.SealEpoch, state.Epoch)
+		}
+	}
+	return &setProgress{summary, mark}
 }
 
 // scrubMoves makes the other sets repeat their scrubs if versions may have left this set during its own.
@@ -38,22 +53,22 @@ type scrubMoves struct {
 	requestedEpoch, attemptedEpoch clustermap.Epoch
 }
 
-func (m *scrubMoves) hasMarkChanged(summary *clustermap.SetSummary) (bool, error) {
+func (m *scrubMoves) hasMarkChanged(summary *setProgress) (bool, error) {
 	var stored moveMark
 	err := loadProperty(m.set, scrubMoveMarkProperty, &stored)
-	return stored != getMoveMark(summary), err
+	return stored != summary.mark, err
 }
 
 // storeMark records that the moves up to summary overlap no scrub of this set, or have been reported.
-func (m *scrubMoves) storeMark(ctx context.Context, summary *clustermap.SetSummary) error {
+func (m *scrubMoves) storeMark(ctx context.Context, summary *setProgress) error {
 	if hasChanged, err := m.hasMarkChanged(summary); err != nil || !hasChanged {
 		return err
 	}
-	return m.storeProperty(ctx, m.set.ID(), scrubMoveMarkProperty, getMoveMark(summary))
+	return m.storeProperty(ctx, m.set.ID(), scrubMoveMarkProperty, summary.mark)
 }
 
 // requestRepeats must succeed before a scrub ends.
-func (m *scrubMoves) requestRepeats(ctx context.Context, summary *clustermap.SetSummary) error {
+func (m *scrubMoves) requestRepeats(ctx context.Context, summary *setProgress) error {
 	if hasChanged, err := m.hasMarkChanged(summary); err != nil || !hasChanged || summary.Epoch == m.requestedEpoch {
 		return err
 	}
@@ -71,7 +86,7 @@ func (m *scrubMoves) requestRepeats(ctx context.Context, summary *clustermap.Set
 }
 
 // requestRepeatsEarly makes one attempt in each epoch, so that a set that is down does not stall the scrub.
-func (m *scrubMoves) requestRepeatsEarly(ctx context.Context, summary *clustermap.SetSummary) {
+func (m *scrubMoves) requestRepeatsEarly(ctx context.Context, summary *setProgress) {
 	if summary.Epoch == m.attemptedEpoch {
 		return
 	}
@@ -81,7 +96,7 @@ func (m *scrubMoves) requestRepeatsEarly(ctx context.Context, summary *clusterma
 }
 
 // isRepeatDue reports whether another set has asked for a repeat, and the run of that epoch has ended.
-func (m *scrubMoves) isRepeatDue(summary *clustermap.SetSummary) (bool, error) {
+func (m *scrubMoves) isRepeatDue(summary *setProgress) (bool, error) {
 	properties, err := m.set.ListProperties(scrubRepeatPrefix)
 	if err != nil {
 		return false, err

@@ -166,6 +166,16 @@ func (o Operation) Refuse(reason error) *Operation {
 	return &o
 }
 
+// unconfirmedMessage marks a pending change of the settings. Its State is not OperationPending, which
+// a leader of a release without such changes would never end.
+const unconfirmedMessage = "not every set had confirmed it when this was recorded"
+
+// MarkUnconfirmed records a change of the settings that some set may not have applied yet.
+func (o *Operation) MarkUnconfirmed() { o.State, o.Message = OperationApplied, unconfirmedMessage }
+
+// IsUnconfirmed reports whether the record is that of MarkUnconfirmed. Operators see it as pending.
+func (o *Operation) IsUnconfirmed() bool { return o.Message == unconfirmedMessage }
+
 // NewOperationID returns a random operation ID.
 func NewOperationID() string { return strings.ToLower(rand.Text()[:20]) }
 

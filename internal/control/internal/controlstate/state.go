@@ -200,7 +200,7 @@ func (s *State) FindOperation(id string) (Operation, bool) {
 func (s *State) ListPendingChanges() (pending []Operation) {
 	for _, list := range [][]Operation{s.Operations, s.BucketOperations} {
 		for _, operation := range list {
-			if kind := operation.Kind; operation.State == OperationPending && (kind == KindBucketUpdate || kind == KindKeyRevoke || kind == KindTierAdd) {
+			if operation.IsUnconfirmed() {
 				pending = append(pending, operation)
 			}
 		}
@@ -210,7 +210,7 @@ func (s *State) ListPendingChanges() (pending []Operation) {
 
 // CanRecordBucketChange reports whether another bucket change would displace no pending one.
 func (s *State) CanRecordBucketChange() bool {
-	return len(s.BucketOperations) < maxOperations || s.BucketOperations[0].State != OperationPending
+	return len(s.BucketOperations) < maxOperations || !s.BucketOperations[0].IsUnconfirmed()
 }
 
 // appendBounded returns a new slice of the last limit items of list and item.

@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"reflect"
-	"slices"
 	"time"
 
 	"github.com/poolstore/poolstore/internal/catalog"
@@ -181,14 +180,10 @@ func DecideFreeze(s *controlstate.State, request controlstate.LeaderRequest) (co
 	return controlstate.Command{Settings: next}, nil
 }
 
-// DecideTierFreeze returns the entry that stops all writes, and so all transitions, in the buckets whose rules name a tier.
-func DecideTierFreeze(s *controlstate.State, tier string) controlstate.Command {
+// DecideTierSuspension returns the entry after which no transition to a tier begins, until that of DecideUnfreeze.
+func DecideTierSuspension(s *controlstate.State, tier string) controlstate.Command {
 	next := s.Settings.Derive()
-	for name, bucket := range s.Settings.Buckets {
-		if slices.Contains(bucket.ListTransitionTiers(), tier) {
-			next.SetBucketFrozen(name, true)
-		}
-	}
+	next.SuspendedTier = tier
 	return controlstate.Command{Settings: next}
 }
 
@@ -203,9 +198,13 @@ func DecideDeletion(s *controlstate.State, name string, isEmpty bool, operation 
 	return controlstate.Command{Settings: next, Operation: &operation}
 }
 
-// DecideUnfreeze returns the entry that undoes all freezes, if there are any.
+// DecideUnfreeze returns the entry that undoes all freezes and the suspension of a tier, if there are any.
 func DecideUnfreeze(s *controlstate.State) (_ controlstate.Command, isNeeded bool) {
 	next := s.Settings.Derive()
+	if isNeeded = next.SuspendedTier != ""; isNeeded {
+		next.SuspendedTier = ""
+		next.LifecycleScanGeneration++ // for the transitions that were refused
+	}
 	for name, bucket := range next.Buckets {
 		if bucket.Frozen {
 			next.SetBucketFrozen(name, false)
