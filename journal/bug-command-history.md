@@ -10,4 +10,7 @@ answered `applied` and revoked nothing. `scrub start` with such an ID overwrote 
 **Fix.** The leader truncates a record's kind, subject and message before it logs it, and again when it lists records, which repairs an existing history. From format version 4 a
 record has a digest of its request, and another request under its ID is refused. Before that, the kind and a revocation's key are compared. The cost is 43 bytes a record.
 
+A review found that the digest of `tier add` covered a field that the gateway derives, so that the CLI's own retry was refused. It is left out
+(`TestRetryOfATierAdditionIsTheSameCommand`).
+
 **Tests.** `TestHistoryStaysSmallWhateverCommandsName` and `TestOperationIDOfAnotherCommandIsRefused` in `internal/control`.

@@ -18,6 +18,9 @@ func (c *coordinator) newOperation(request controlstate.Request) (controlstate.O
 		return operation, nil
 	}
 	request.Actor = "" // another key may repeat the command
+	if request.Kind == controlstate.KindTierAdd { // these hold the gateway's findings, which differ in a retry
+		request.Force, request.Replacement = false, ""
+	}
 	encoded, err := json.Marshal(request)
 	digest := sha256.Sum256(encoded)
 	operation.Digest = hex.EncodeToString(digest[:16])

@@ -10,6 +10,7 @@ import (
 
 	"github.com/poolstore/poolstore/internal/control"
 	"github.com/poolstore/poolstore/internal/node/nodetest"
+	"github.com/poolstore/poolstore/internal/tier/tiertest"
 )
 
 func TestHistoryStaysSmallWhateverCommandsName(t *testing.T) {
@@ -51,5 +52,15 @@ func TestOperationIDOfAnotherCommandIsRefused(t *testing.T) {
 		creation.Key.Secret = "another-secret"
 		_, err := c.GetAgent().Execute(t.Context(), creation)
 		require.ErrorContains(t, err, "already used")
+	})
+}
+
+// The gateway sets Force from the tier's current URL, which the first attempt has changed.
+func TestRetryOfATierAdditionIsTheSameCommand(t *testing.T) {
+	nodetest.RunWithCluster(t, []int{3}, func(_ *testing.T, c *nodetest.Cluster) {
+		for _, isForced := range []bool{true, false} {
+			c.RequireApplied(control.Request{ID: "addition", Kind: control.KindTierAdd, Tier: *tiertest.NewConfig(tierName),
+				Force: isForced})
+		}
 	})
 }
