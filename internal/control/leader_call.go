@@ -160,7 +160,8 @@ func retryOnLeader[Reply any](
 		address = *hint
 	}
 	for {
-		if address == "" {
+		isProbed := address == "" // the node of a hint may be starting, and have no handlers yet
+		if isProbed {
 			address, err = a.findLeader(ctx)
 		}
 		if address != "" {
@@ -171,6 +172,9 @@ func retryOnLeader[Reply any](
 			}
 			reply, err = callWhileLeading[Reply](ctx, a, address, method, request)
 			switch {
+			case isProbed && errors.Is(err, rpc.ErrUnknownMethod):
+				return reply, fmt.Errorf("the control leader runs an earlier release, which lacks this request; "+
+					"install this release on every node: %w", rpc.ErrUnknownMethod)
 			case errors.Is(err, errNotLeader) || errors.Is(err, rpc.ErrNotSent):
 			case errors.Is(err, errInterrupted) || errors.Is(err, rpc.ErrConnectionLost):
 				failure, deadline = errIfDelivered, time.Now().Add(electionTimeout)
