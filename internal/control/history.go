@@ -17,7 +17,7 @@ func (c *coordinator) newOperation(request controlstate.Request) (controlstate.O
 	if request.Kind.IsBucketChange() || c.getState().GetFormatVersion() < clustermap.FormatVersion4 {
 		return operation, nil
 	}
-	request.Actor = "" // another key may repeat the command
+	request.Actor = ""                            // another key may repeat the command
 	if request.Kind == controlstate.KindTierAdd { // these hold the gateway's findings, which differ in a retry
 		request.Force, request.Replacement = false, ""
 	}
