@@ -57,7 +57,9 @@ func TestFullPoolIsRebalancedAndRetired(t *testing.T) {
 		requireRunEndsUnderTraffic(c, startRebalance)
 		for _, pool := range c.GetStatus().Pools {
 			require.Zero(t, pool.VersionsToMove)
-			require.InEpsilon(t, clustermap.SlotCount/3, pool.SlotCount, 0.2)
+			require.InEpsilon(t, len(c.Objects)/3, pool.VersionCount, 0.2)
+			// The slots that hold a third of 260 randomly hashed keys vary by up to a quarter.
+			require.InEpsilon(t, clustermap.SlotCount/3, pool.SlotCount, 0.45)
 		}
 		require.Empty(t, c.GetAgent().GetMap().Diversions)
 		requireRunEndsUnderTraffic(c, startDecommission)
