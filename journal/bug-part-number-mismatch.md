@@ -4,15 +4,19 @@
 
 **Symptom.** After an upload of parts 1, 3 and 5, GetObjectAttributes listed those numbers, and `GET ?partNumber=3` returned part 5.
 
-**Cause.** GET took the number for a position.
+**Cause.** GET took the number for a position, and the listing showed the numbers of the upload.
 
-**Fix.** GET and HEAD find the part by its number, and any other number gets `InvalidPart`. `HEAD ?partNumber=1` always describes the first
-part, as on MinIO, because clients ask for the parts count that way. A GET does not: with parts 2 and 3, a client that downloads parts 1
-and 2 would receive the first twice.
+**Fix.** Both use `getPartNumber`. It counts from 1, except that an imported version keeps the numbers of its source.
+The S3 reference does not say what AWS does with gaps. Two simpler rules failed:
 
-The first attempt renumbered the listing instead. `TestImportFromLiveMinIO` refuted it: an import keeps the part numbers of its source.
-The S3 reference does not say what AWS does with gaps.
+| Rule | Refuted by |
+|---|---|
+| Positions for every version | `TestImportFromLiveMinIO`: an import keeps its source's part numbers. |
+| The upload's numbers for every version | A model reviewing the fix: the transfer manager of aws-sdk-go-v2 downloads parts 1 to `x-amz-mp-parts-count`, and failed. |
 
-**Cost.** A client that downloads parts 1 to `x-amz-mp-parts-count` gets an error on a version with gaps, and must use ranges.
+For an imported version, `HEAD ?partNumber=1` always describes the first part, as on MinIO, because clients ask for the parts count that way.
+A GET does not: with parts 2 and 3, a client that downloads parts 1 and 2 would receive the first twice.
 
-**Test.** `TestListedPartNumbersSelectTheListedParts`.
+**Cost.** A version no longer shows the numbers of its upload. A download by parts of an imported version with gaps fails, and must use ranges.
+
+**Tests.** `TestListedPartNumbersSelectTheListedParts`, `TestImportedVersionKeepsThePartNumbersOfItsSource`.

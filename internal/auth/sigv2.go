@@ -112,7 +112,8 @@ func (v *Verifier) verifySignatureV2(keyID, signature string, stringsToSign ...s
 // returns the one for "/bucket/", which botocore signs in its place.
 func formatStringsToSignV2(request *http.Request, query url.Values, hostBucket, date string) []string {
 	header := MergeQueryHeaders(request.Header, query)
-	prefix := appendLines(nil, request.Method, getHeader(header, "Content-Md5"), getHeader(header, "Content-Type"), date)
+	// A version stores all values of Content-Type, and a browser uses the last.
+	prefix := appendLines(nil, request.Method, getHeader(header, "Content-Md5"), strings.Join(header["Content-Type"], ","), date)
 	for _, name := range listAmzHeaders(header) {
 		prefix = appendStrings(prefix, name, ":", strings.Join(header.Values(name), ","), "\n")
 	}

@@ -80,8 +80,9 @@ func newObjectPartsXML(r *request, version *catalog.Version) (page *objectPartsX
 	if page.PartNumberMarker, err = parseCount("x-amz-part-number-marker", r.getHeader("X-Amz-Part-Number-Marker"), 0); err != nil {
 		return nil, err
 	}
-	for _, part := range version.Parts {
-		if int(part.Number) <= page.PartNumberMarker {
+	for index, part := range version.Parts {
+		number := getPartNumber(version, index)
+		if int(number) <= page.PartNumberMarker {
 			continue
 		}
 		page.IsTruncated = len(page.Part) == page.MaxParts
@@ -89,8 +90,8 @@ func newObjectPartsXML(r *request, version *catalog.Version) (page *objectPartsX
 			break
 		}
 		value := record.Checksum{Algorithm: version.Checksum.Algorithm, Value: part.Checksum}
-		page.Part = append(page.Part, objectPartXML{part.Number, part.Size, newChecksumElement(value, 0)})
-		page.NextPartNumberMarker = part.Number
+		page.Part = append(page.Part, objectPartXML{number, part.Size, newChecksumElement(value, 0)})
+		page.NextPartNumberMarker = number
 	}
 	return page, nil
 }

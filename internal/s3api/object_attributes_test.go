@@ -4,12 +4,16 @@ import (
 	"encoding/xml"
 	"fmt"
 	"net/http"
+	"net/url"
 	"strconv"
 	"strings"
 	"testing"
 	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/record"
 )
 
 func TestListedPartNumbersSelectTheListedParts(t *testing.T) {
@@ -22,7 +26,7 @@ func TestListedPartNumbersSelectTheListedParts(t *testing.T) {
 		}
 		gateway.requireSuccess(t, http.MethodPost, upload, formatCompleteDocument(bodies, 2, 5))
 		marker := 0
-		for _, uploadedNumber := range []int{2, 5} {
+		for index, uploadedNumber := range []int{2, 5} {
 			var page struct {
 				ObjectParts struct {
 					NextPartNumberMarker int
@@ -35,15 +39,33 @@ func TestListedPartNumbersSelectTheListedParts(t *testing.T) {
 			require.NoError(t, xml.Unmarshal(response.Body.Bytes(), &page))
 			listed := page.ObjectParts.Part
 			body := gateway.readObject(t, fmt.Sprint("/videos/key?partNumber=", listed.PartNumber))
-			require.Equal(t, uploadedNumber, listed.PartNumber)
+			require.Equal(t, index+1, listed.PartNumber, "SDKs download the parts from 1 to their count")
 			require.Equal(t, listed.Size, len(body))
 			require.Equal(t, len(bodies[uploadedNumber]), len(body))
 			require.Equal(t, uploadedNumber == 2, page.ObjectParts.IsTruncated)
 			marker = page.ObjectParts.NextPartNumberMarker
 		}
-		for _, number := range []string{"1", "3", "6"} {
-			require.Equal(t, "InvalidPart", getErrorCode(t, gateway.sendAsAdmin(http.MethodGet, "/videos/key?partNumber="+number, "")))
-		}
-		require.Equal(t, "2", gateway.requireSuccess(t, http.MethodHead, "/videos/key?partNumber=1", "").Header().Get("X-Amz-Mp-Parts-Count"))
+		require.Equal(t, "InvalidPart", getErrorCode(t, gateway.sendAsAdmin(http.MethodGet, "/videos/key?partNumber=5", "")))
 	})
+}
+
+func TestImportedVersionKeepsThePartNumbersOfItsSource(t *testing.T) {
+	version := &catalog.Version{}
+	version.Foreign.ID, version.Size = "source-id", 30
+	version.Parts = []record.Part{{Number: 2, Size: 10}, {Number: 5, Size: 20}}
+	read := func(method, number string) (selection, error) {
+		return selectPart(&request{Request: &http.Request{Method: method}, query: url.Values{"partNumber": {number}}}, version)
+	}
+	page, err := newObjectPartsXML(&request{Request: &http.Request{}}, version)
+	require.NoError(t, err)
+	for index, listed := range page.Part {
+		require.Equal(t, version.Parts[index].Number, listed.PartNumber)
+		selected, err := read(http.MethodGet, fmt.Sprint(listed.PartNumber))
+		require.NoError(t, err)
+		require.Equal(t, listed.Size, selected.length)
+	}
+	_, err = read(http.MethodGet, "1")
+	require.ErrorContains(t, err, "InvalidPart")
+	_, err = read(http.MethodHead, "1")
+	require.NoError(t, err)
 }

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -145,13 +144,24 @@ func parseRangeBound(text string) (int64, bool) {
 	return int64(bound), err == nil
 }
 
-// selectPart finds a part by the number with which it was uploaded, which GetObjectAttributes lists.
+// getPartNumber returns the number that reads use for a part. SDKs download the parts from 1 to their count, so
+// it closes the gaps between the numbers of the upload. An imported version keeps the numbers of its source.
+func getPartNumber(version *catalog.Version, index int) uint16 {
+	if version.Foreign != (record.Foreign{}) {
+		return version.Parts[index].Number
+	}
+	return uint16(index + 1)
+}
+
 func selectPart(r *request, version *catalog.Version) (selection, error) {
 	number, err := parsePartNumber(r.query.Get("partNumber"))
 	if err != nil {
 		return selection{}, err
 	}
-	index := slices.IndexFunc(version.Parts, func(part record.Part) bool { return part.Number == number })
+	index := len(version.Parts) - 1
+	for index >= 0 && getPartNumber(version, index) != number {
+		index--
+	}
 	// Part 1 of a version with one part is its whole body. With a HEAD of part 1, clients ask for the parts count.
 	if number == 1 && (len(version.Parts) <= 1 || r.Method == http.MethodHead) {
 		index = 0

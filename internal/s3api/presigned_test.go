@@ -111,3 +111,20 @@ func TestSigV2URLCannotBeRegrouped(t *testing.T) {
 		require.Equal(t, "InvalidArgument", getErrorCode(t, gateway.sendRequest(newTestRequest(http.MethodPut, altered, "forged"))))
 	})
 }
+
+func TestSigV2SignsEveryContentType(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		gateway, _ := newStorageGateway(t, Config{})
+		date := formatHTTPTime(time.Now())
+		send := func(query string, contentTypes ...string) string {
+			httpRequest := newTestRequest(http.MethodPut, "/videos/key"+query, "body", "Date", date,
+				"Authorization", "AWS admin:"+signV2("PUT\n\nimage/png\n"+date+"\n/videos/key"))
+			httpRequest.Header["Content-Type"] = contentTypes
+			return getErrorCode(t, gateway.sendRequest(httpRequest))
+		}
+		require.Empty(t, send("", "image/png"))
+		require.Equal(t, "SignatureDoesNotMatch", send("", "image/png", "text/html"))
+		require.Equal(t, "SignatureDoesNotMatch", send("?content-type=image/png&Content-Type=text/html"))
+		require.Equal(t, "SignatureDoesNotMatch", send("?Content-Type=image/png&content-type=text/html"))
+	})
+}
