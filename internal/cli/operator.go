@@ -80,7 +80,8 @@ func newOperatorCommand(usage, summary string, run func(*operatorSession) error)
 
 func newUnconnectedCommand(usage, summary string, run func(*operatorSession) error) *cobra.Command {
 	s := &operatorSession{printer: &printer{}}
-	command := &cobra.Command{Use: usage, Short: summary, Args: validateArguments}
+	command := &cobra.Command{Use: usage, Short: summary, Args: validateArguments,
+		Annotations: map[string]string{operatorAnnotation: "true"}}
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
 		s.ctx, s.command, s.arguments, s.output = command.Context(), command, arguments, command.OutOrStdout()
 		err := run(s)

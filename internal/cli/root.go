@@ -8,16 +8,22 @@ import (
 	"os"
 	"os/signal"
 	"runtime/debug"
+	"slices"
 	"strings"
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"github.com/poolstore/poolstore/internal/admin"
 )
 
 const (
 	exitStatusFailed = 1
 	exitStatusUsage  = 2
 )
+
+// operatorAnnotation marks the commands whose --json also covers errors.
+const operatorAnnotation = "operator"
 
 // version is set by `make dist`. Other builds report the module version.
 var version string
@@ -35,9 +41,7 @@ func Run(arguments []string) int {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	context.AfterFunc(ctx, stop)
-	root := newRootCommand()
-	root.SetArgs(arguments)
-	return executeRoot(ctx, root)
+	return executeRoot(ctx, newRootCommand(), arguments)
 }
 
 func newRootCommand() *cobra.Command {
@@ -63,12 +67,19 @@ func addCommandGroup(root *cobra.Command, title string, commands ...*cobra.Comma
 
 // executeRoot treats every error that precedes a command's RunE as a usage error.
 // An error with an ExitCode method chooses its own status.
-func executeRoot(ctx context.Context, root *cobra.Command) int {
+func executeRoot(ctx context.Context, root *cobra.Command, arguments []string) int {
+	root.SetArgs(arguments)
 	status := exitStatusUsage
 	instrumentCommands(root, func() { status = exitStatusFailed })
 	command, err := root.ExecuteContextC(ctx)
 	if err == nil {
 		return 0
+	}
+	// A flag error ends the parsing, so the flag's own value may be unset.
+	if status == exitStatusUsage && command.Annotations[operatorAnnotation] != "" &&
+		(slices.Contains(arguments, "--json") || slices.Contains(arguments, "--json=true")) {
+		(&printer{isJSON: true, output: command.OutOrStdout()}).printJSONError(
+			&admin.Error{Code: admin.CodeInvalidRequest, Message: err.Error()})
 	}
 	var coded interface{ ExitCode() int }
 	if errors.As(err, &coded) && coded.ExitCode() > 0 {

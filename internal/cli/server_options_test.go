@@ -15,8 +15,7 @@ func runRootCommand(t *testing.T, arguments ...string) (output string, status in
 	root := newRootCommand()
 	root.SetOut(&buffer)
 	root.SetErr(&buffer)
-	root.SetArgs(arguments)
-	status = executeRoot(t.Context(), root)
+	status = executeRoot(t.Context(), root, arguments)
 	return buffer.String(), status
 }
 
