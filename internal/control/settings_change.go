@@ -64,6 +64,9 @@ func (c *settingsChanger) waitForSettings(needsEverySet bool) error {
 
 func (c *settingsChanger) logSettingsChange(ctx context.Context, request controlstate.LeaderRequest, operation controlstate.Operation) error {
 	// These wait for every set, so they run before the lock is taken.
+	if err := c.checkNotRolledBack(ctx); err != nil {
+		return err
+	}
 	var scan policy.TierScan
 	var checkErr error
 	switch request.Kind {

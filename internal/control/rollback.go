@@ -1,0 +1,46 @@
+package control
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/control/internal/clusterhealth"
+	"github.com/poolstore/poolstore/internal/fault"
+)
+
+const rollbackRemedy = "put the original drives back. Only if they are gone, stop a majority of the control voters and run " +
+	"`poolstore cluster recover control --fence` with their names, which gives up the lost buckets and keys"
+
+// checkRevisionLogged returns an error if set has applied a revision of the settings that the control log lacks.
+// That happens if the drives of all nodes were restored from a copy, and their catalogs were not.
+func (t *leaderTerm) checkRevisionLogged(ctx context.Context, set clustermap.SetID, revision uint64) error {
+	if revision <= t.getState().Settings.Revision {
+		return nil
+	}
+	if !t.confirmLeadership(ctx) { // a successor may have logged it
+		return errInterrupted
+	}
+	s := t.getState()
+	cause := fmt.Sprintf("set %d has revision %d of the settings, and the control group only %d", set, revision,
+		s.Settings.Revision)
+	t.agent.config.Faults.SetReportFor(2*getSetPollInterval(s.Map)+clusterhealth.SetCallTimeout,
+		fault.Report{Kind: fault.ControlRolledBack, Cause: cause, Remedy: rollbackRemedy})
+	return fmt.Errorf("%w: it was rolled back: %s; %s", ErrUnavailable, cause, rollbackRemedy)
+}
+
+// checkNotRolledBack must precede a change of the settings. After a rollback, the
+// sets would ignore it, and a new bucket would get the ID and the objects of a lost one.
+func (c *settingsChanger) checkNotRolledBack(ctx context.Context) error {
+	if _, err := c.monitor.waitForSets(func(_ clustermap.SetID, observation clusterhealth.SetObservation) bool {
+		return observation.Err == nil || observation.IsDown()
+	}); err != nil {
+		return err
+	}
+	for _, set := range c.getState().Map.ListLiveSets() {
+		if err := c.checkRevisionLogged(ctx, set, c.monitor.getSetObservation(set).Summary.SettingsRevision); err != nil {
+			return err
+		}
+	}
+	return nil
+}

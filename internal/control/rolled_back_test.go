@@ -1,0 +1,41 @@
+package control_test
+
+import (
+	"fmt"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/poolstore/poolstore/internal/drive/drivetest"
+	"github.com/poolstore/poolstore/internal/node/nodetest"
+)
+
+func TestRolledBackControlGroupReusesNoBucketID(t *testing.T) {
+	nodetest.RunWithSSDs(t, []int{3}, func(t *testing.T, c *nodetest.Cluster) {
+		backups := map[*nodetest.Server]*drivetest.FS{}
+		time.Sleep(time.Second)
+		for _, s := range c.Servers {
+			backups[s] = s.Drives[0].CrashClone(nil)
+		}
+		for _, path := range []string{"/private", "/private/key"} {
+			require.Equal(t, http.StatusOK, c.GetGateway().SendS3Request(http.MethodPut, path, nil).Code)
+		}
+		c.CrashServers(c.Servers...)
+		for s, backup := range backups {
+			s.Drives[0] = backup
+		}
+		c.StartServers(c.Servers...)
+		c.GetStatus()
+		require.Equal(t, http.StatusServiceUnavailable, c.GetGateway().SendS3Request(http.MethodPut, "/fresh", nil).Code)
+		require.Contains(t, fmt.Sprint(c.WaitForProblem("control_rolled_back")), "cluster recover control")
+
+		c.CrashServers(c.Servers[:2]...)
+		require.NoError(t, c.GetAgent().ForceRecovery(t.Context(), 0, "operator", "node-1", "node-2"))
+		c.StartServers(c.Servers[:2]...)
+		c.WaitUntilHealthy()
+		require.Equal(t, http.StatusOK, c.GetGateway().SendS3Request(http.MethodPut, "/fresh", nil).Code)
+		require.Equal(t, http.StatusNotFound, c.GetGateway().SendS3Request(http.MethodGet, "/fresh/key", nil).Code)
+	})
+}
