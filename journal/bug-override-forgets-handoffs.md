@@ -26,5 +26,6 @@
 If the run is stopped before the walk has removed the restored records of a range in progress, their missing bodies win over the target's copies.
 
 A model reading the first fix found that `Acquire` still adopted sealed records, after a stop that preceded the override (`TestStopBeforeAnOverrideRevivesNoVersion`).
+It then found that the refusal made the set count as silent, which delayed the reset by 7 to over 90 s. That test shows the delay only when it exceeds a minute.
 
 **Tests.** `TestOverrideFromBeforeARebalanceRepeatsItsHandoffs` and `TestOverrideInMidMoveRepeatsTheReleases` (all four cases fail on c2996e1), `TestUnreadableSourceIsRemovedIfItsTargetAlreadyHasTheBody`.

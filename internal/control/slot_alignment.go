@@ -3,6 +3,7 @@ package control
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -35,6 +36,11 @@ func (c *mapChanger) alignOverriddenSets() error {
 	generations := map[clustermap.SetID]uint64{}
 	for _, set := range c.getState().Map.ListLiveSets() {
 		observation := c.monitor.getSetObservation(set)
+		if errors.Is(observation.Err, catalog.ErrFenced) { // It answers, and refuses an acquisition until it has been reset.
+			ctx, cancel := context.WithTimeout(c.ctx, clusterhealth.SetCallTimeout)
+			observation.Summary, observation.Err = c.catalogs.GetSummary(ctx, set)
+			cancel()
+		}
 		if observation.Err != nil {
 			return nil
 		}
