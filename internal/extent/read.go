@@ -244,18 +244,16 @@ func (r *rangeRead) fetchPieces(ctx context.Context, request *pieceRequest) {
 	}
 }
 
-// appendPossiblePadding appends the parts of a piece in its first and its last frame, if they end in a zero byte.
+// appendPossiblePadding appends each part of a piece that lies in one frame and ends in a zero byte.
 // A stripe is cut between two bodies, and frames of its longer version may follow the padded one.
 func (p piece) appendPossiblePadding(parts []piece) []piece {
-	first, last := p, p
-	first.dst = p.dst[:min(len(p.dst), int(format.PayloadBytes-p.offset%format.PayloadBytes))]
-	if first.dst[len(first.dst)-1] == 0 {
-		parts = append(parts, first)
-	}
-	if len(first.dst) < len(p.dst) && p.dst[len(p.dst)-1] == 0 {
-		last.offset = (p.getEnd() - 1) / format.PayloadBytes * format.PayloadBytes
-		last.dst = p.dst[last.offset-p.offset:]
-		parts = append(parts, last)
+	for rest := p; len(rest.dst) > 0; {
+		part := rest
+		part.dst = rest.dst[:min(len(rest.dst), int(format.PayloadBytes-rest.offset%format.PayloadBytes))]
+		if part.dst[len(part.dst)-1] == 0 {
+			parts = append(parts, part)
+		}
+		rest.offset, rest.dst = part.getEnd(), rest.dst[len(part.dst):]
 	}
 	return parts
 }

@@ -94,8 +94,13 @@ func (c *testCluster) writeExtent(data []byte) record.Location {
 }
 
 func TestPaddingBeforeStaleFramesIsNeverReadAsData(t *testing.T) {
+	t.Run("first frame", func(t *testing.T) { requirePaddingIsNotRead(t, 1000, 1000) })
+	t.Run("inner frame", func(t *testing.T) { requirePaddingIsNotRead(t, format.PayloadBytes+1000, 0) })
+}
+
+// requirePaddingIsNotRead reads three frames from start, after a repair has cut the stripe at closedLength.
+func requirePaddingIsNotRead(t *testing.T, closedLength, start int64) {
 	runCluster(t, 2, 1, func(t *testing.T, c *testCluster) {
-		const closedLength = 1000
 		data := c.generateData(60_000)
 		location := c.writeExtent(data)
 		descriptor := c.registry.listExtents()[0]
@@ -111,7 +116,7 @@ func TestPaddingBeforeStaleFramesIsNeverReadAsData(t *testing.T) {
 		require.NoError(t, stripe.encode())
 		require.NoError(t, repair.writeFrames(t.Context(), 0, 0, stripe.getFrames(0)))
 
-		c.requireSlice(storedBody{data, location}, closedLength, 2*format.PayloadBytes)
+		c.requireSlice(storedBody{data, location}, int(start), 3*format.PayloadBytes)
 	})
 }
 
