@@ -148,13 +148,6 @@ func (m *Maintainer) DeleteShards(ctx context.Context, ids []record.ExtentID, is
 	})
 }
 
-// RetainTail takes member's pieces of an extent without a writer out of the writers' capacity,
-// until the drive restarts. It sends a fence with maxSize 0, which truncates nothing.
-func (m *Maintainer) RetainTail(ctx context.Context, member int, id record.ExtentID) error {
-	_, err := m.callMember(ctx, member, operationTimeout, protocol.MethodFence, protocol.EncodeIntegers(int64(id), 0, 0, 0))
-	return err
-}
-
 // CountMembers returns the number of drives in the set.
 func (m *Maintainer) CountMembers() int { return len(m.set.health) }
 

@@ -3,7 +3,10 @@ package repair
 import (
 	"context"
 	"fmt"
+	"slices"
+	"time"
 
+	"github.com/poolstore/poolstore/internal/admission"
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/extent"
@@ -80,6 +83,48 @@ func (w *setWorker) retainKeptTails(ctx context.Context, statuses []extent.Drive
 			}
 		}
 	}
+}
+
+// tailProtectionTimeout bounds an attempt of protectKeptTail, and is the delay before the next after a failure.
+const tailProtectionTimeout = time.Minute
+
+// tailProtection is the last attempt to protect the pieces of a kept extent.
+type tailProtection struct {
+	incarnations []uint64  // of the members; zero for one that was offline
+	retryTime    time.Time // zero after a success
+}
+
+// protectKeptTail restores the redundancy of one kept extent's pieces, if a drive has stopped or restarted
+// since its entry in protections. No repair writes those pieces as stripes.
+func (w *setWorker) protectKeptTail(ctx context.Context, statuses []extent.DriveStatus, protections map[record.ExtentID]tailProtection) error {
+	if len(w.set.GetKeptExtents().Unknown) == 0 {
+		return nil
+	}
+	var attempt tailProtection
+	var online []uint8
+	var ids []record.ExtentID
+	for member, status := range statuses {
+		attempt.incarnations, ids = append(attempt.incarnations, status.Incarnation), append(ids, status.Unfinished...)
+		if status.Incarnation != 0 {
+			online = append(online, uint8(member))
+		}
+	}
+	index := slices.IndexFunc(ids, func(id record.ExtentID) bool {
+		last := protections[id]
+		isRetryDue := !last.retryTime.IsZero() && time.Now().After(last.retryTime)
+		return (isRetryDue || !slices.Equal(last.incarnations, attempt.incarnations)) && w.isTailKept(id)
+	})
+	if index < 0 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(admission.WithClass(ctx, admission.ClassUrgentRepair), tailProtectionTimeout)
+	defer cancel()
+	err := w.drives.ProtectTail(ctx, online, ids[index])
+	if err != nil {
+		attempt.retryTime = time.Now().Add(tailProtectionTimeout)
+	}
+	protections[ids[index]] = attempt
+	return err
 }
 
 func (w *setWorker) getFaultSubject() string { return fmt.Sprint("set ", w.set.ID()) }

@@ -2,6 +2,8 @@ package repair_test
 
 import (
 	"bytes"
+	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -112,5 +114,41 @@ func TestOverrideKeepsTheStagedBodiesOfLostEntries(t *testing.T) {
 		require.NoError(t, f.operator.ReleaseKeptExtents(t.Context(), testSet))
 		time.Sleep(settleTime)
 		require.Zero(t, countStagedBytes())
+	})
+}
+
+func TestKeptPiecesAreProtectedAgainAfterTheLossOfAJournal(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		nodes := []clustermap.NodeID{1, 2, 3}
+		time.Sleep(time.Second)
+		f.stopRepair()
+		disks := map[clustermap.NodeID]*drivetest.FS{3: f.CrashNode(3)}
+		time.Sleep(settleTime)
+		lost := f.generateData(2000)
+		location, err := f.Nodes[1].Packer.Append(t.Context(), testSet, extent.Body{Data: lost})
+		require.NoError(t, err)
+		for _, node := range nodes[:2] {
+			disks[node] = f.CrashNode(node)
+			require.NoError(t, errors.Join(disks[node].RemoveAll("catalog"), disks[node].RemoveAll(shardsDirectory)))
+		}
+		for _, node := range nodes {
+			f.StartNode(node, disks[node])
+		}
+		time.Sleep(settleTime)
+		require.NoError(t, f.Gateway.Replicas.ForceRecovery(t.Context(), 1, nodes))
+		time.Sleep(settleTime)
+
+		for _, node := range nodes {
+			f.stopRepair()
+			f.CrashNode(node)
+			f.StartNode(node, drivetest.NewFS())
+			time.Sleep(settleTime)
+			f.startRepair()
+			time.Sleep(settleTime)
+			holders := slices.DeleteFunc(slices.Clone(nodes), func(node clustermap.NodeID) bool {
+				return f.Nodes[node].ExtentServer.GetStagedBytes() < int64(len(lost))
+			})
+			require.GreaterOrEqual(t, len(holders), 2, "the journals with %v after the loss of node %d", location, node)
+		}
 	})
 }

@@ -149,6 +149,7 @@ func (w *setWorker) getOfflineMembers() extent.MemberSet {
 // runPolls collects the drives' reports.
 func (w *setWorker) runPolls(ctx context.Context) {
 	appliedIndex, retained := w.set.GetSummary().AppliedIndex, map[keptTail]bool{}
+	protections := map[record.ExtentID]tailProtection{}
 	for isRunning := true; isRunning; isRunning = wait.Sleep(ctx, pollInterval) == nil {
 		statuses := w.pollDrives(ctx, pollInterval)
 		operationCount := w.set.GetSummary().AppliedIndex - appliedIndex
@@ -159,6 +160,7 @@ func (w *setWorker) runPolls(ctx context.Context) {
 		w.isBusy.Store(float64(operationCount) >= minBusyRate*pollInterval.Seconds())
 		w.logFailure(ctx, "handle drive reports", w.handleReports(ctx, statuses))
 		w.retainKeptTails(ctx, statuses, retained)
+		w.logFailure(ctx, "protect kept pieces", w.protectKeptTail(ctx, statuses, protections))
 		w.reportKeptExtents()
 		w.service.metrics.recordStatus(w.set.ID(), w.getStatus())
 	}
