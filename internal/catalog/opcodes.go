@@ -57,6 +57,7 @@ const (
 	OpPutSelfCopy
 	OpLeaseExtents
 	OpSkipPositions
+	OpSkipUnconfirmedExtentIDs
 )
 
 // OpRaiseFormat raises the format version of a set to that of the cluster map.

@@ -52,6 +52,7 @@ type Group struct {
 
 	published       atomic.Pointer[publishedStatus]
 	heartbeatSender atomic.Uint64 // the last one while the replica was polling
+	hasColdStarted  atomic.Bool
 	commitIndex     atomic.Uint64
 	appliedIndex    atomic.Uint64
 	voterSpace      atomic.Uint64 // an encoded reserve.Space
@@ -144,6 +145,9 @@ func (g *Group) GetLeader() clustermap.NodeID { return g.published.Load().Leader
 // IsLeader reports whether this replica leads and has applied all earlier terms.
 // A deposed leader may not know it yet: only ReadBarrier makes a read linearizable.
 func (g *Group) IsLeader() bool { return g.published.Load().Role == RoleLeader }
+
+// HasColdStarted reports whether the replica has recovered by the cold rule, which a rollback of every voter can pass.
+func (g *Group) HasColdStarted() bool { return g.hasColdStarted.Load() }
 
 // GetStatus returns the replica's status.
 func (g *Group) GetStatus() Status {

@@ -263,6 +263,7 @@ func (s *supervisor) recoverCold(p poll) (waitReason string) {
 	summary.floor.term = max(summary.floor.term, s.fenceTerm)
 	waitReason = summary.getWaitReason(isGracePeriodOver)
 	if waitReason == "" {
+		s.group.hasColdStarted.Store(true)
 		s.setFloor(p.self, summary.floor)
 	}
 	return waitReason

@@ -47,6 +47,9 @@ func (s *Set) checkExtentIDs(ctx context.Context) error {
 	if err := s.skipUnknownExtents(ctx); err != nil {
 		return err
 	}
+	if err := s.skipUnconfirmedExtentIDs(ctx); err != nil {
+		return err
+	}
 	check.term.Store(term)
 	return nil
 }
@@ -72,6 +75,16 @@ func (s *Set) skipUnknownExtents(ctx context.Context) error {
 	}
 	_, err = proposeJSON[struct{}](ctx, s, catalog.OpKeepExtents,
 		catalog.KeepExtentsCommand{HighestStoredID: highestID})
+	return err
+}
+
+// skipUnconfirmedExtentIDs runs after skipUnknownExtents, in the first term that a replica leads after a cold start.
+// That check omits m drives, which may hold unacknowledged pieces under IDs that a rollback of every voter has lost.
+func (s *Set) skipUnconfirmedExtentIDs(ctx context.Context) error {
+	if s.idCheck.term.Load() != 0 || !s.group.HasColdStarted() || s.store.GetFormatVersion() < clustermap.FormatVersion4 {
+		return nil
+	}
+	_, err := s.propose(ctx, catalog.OpSkipUnconfirmedExtentIDs, nil)
 	return err
 }
 

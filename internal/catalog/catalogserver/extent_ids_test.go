@@ -3,8 +3,13 @@ package catalogserver_test
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/drive/drivetest"
+	"github.com/poolstore/poolstore/internal/extent"
 )
 
 func TestExtentIDCheckNeedsAllButParityDrives(t *testing.T) {
@@ -32,5 +37,29 @@ func TestExtentIDCheckNeedsAllButParityDrives(t *testing.T) {
 		f.View.Publish(&both, f.View.GetSettings())
 		_, err = f.Gateway.Extents.FindHighestStoredID(t.Context(), 1)
 		require.NoError(t, err, "every drive that can still be read has answered")
+	})
+}
+
+// A drive that misses the check may hold the pieces of an unacknowledged upload under a lost ID.
+func TestColdStartReusesNoExtentIDThatTheDrivesDoNotReport(t *testing.T) {
+	runWithFixture(t, 1, func(t *testing.T, f *fixture) {
+		f.putVersion("key", "body")
+		time.Sleep(time.Second)
+		copies := map[clustermap.NodeID]*drivetest.FS{}
+		for id := clustermap.NodeID(1); id <= 3; id++ {
+			copies[id] = f.Nodes[id].FS.CrashClone(nil)
+		}
+		layout := extent.Layout{DataShards: 2, ParityShards: 1, CellBytes: 4088, Members: []uint8{0, 1, 2}}
+		lostID, err := f.Gateway.Client.OpenExtent(t.Context(), 1, layout)
+		require.NoError(t, err)
+		for id := range copies {
+			f.CrashNode(id)
+		}
+		for id, disk := range copies {
+			f.StartNode(id, disk)
+		}
+		nextID, err := f.Gateway.Client.OpenExtent(t.Context(), 1, layout)
+		require.NoError(t, err)
+		require.Greater(t, nextID, lostID)
 	})
 }

@@ -39,7 +39,7 @@ func (s *Set) getPool() (*clustermap.Pool, error) {
 // That group stores them too, and cannot give the set new drives before they are applied.
 func needsWriteQuorum(op catalog.Opcode) bool {
 	switch op {
-	case catalog.OpKeepExtents, catalog.OpSkipPositions, catalog.OpRaiseFormat,
+	case catalog.OpKeepExtents, catalog.OpSkipPositions, catalog.OpSkipUnconfirmedExtentIDs, catalog.OpRaiseFormat,
 		catalog.OpApplySettings, catalog.OpApplyEpoch, catalog.OpSeal, catalog.OpAcquire:
 		return false
 	default:

@@ -18,6 +18,14 @@ func applySkipExtentIDs(a *applyContext, _ struct{}) ([]byte, error) {
 	return nil, nil
 }
 
+// unconfirmedExtentIDs exceeds the extents that a set opens before any of them has an acknowledged byte.
+const unconfirmedExtentIDs = 1 << 14
+
+func applySkipUnconfirmedExtentIDs(a *applyContext, _ struct{}) ([]byte, error) {
+	a.nextExtent += unconfirmedExtentIDs
+	return nil, nil
+}
+
 // applyKeepExtents is also used at format version 2, although the previous release knows neither its opcode nor
 // setState.KeptExtents. A replica of that release stops at both, so it can never lead and delete the kept files.
 func applyKeepExtents(a *applyContext, command catalog.KeepExtentsCommand) (struct{}, error) {

@@ -137,6 +137,8 @@ func getCoreOperation(op catalog.Opcode) operation {
 		return operation{command: newJSONCommand(applyKeepExtents), minFormat: 2}
 	case catalog.OpSkipPositions:
 		return operation{command: newJSONCommand(applySkipPositions), minFormat: clustermap.FormatVersion4}
+	case catalog.OpSkipUnconfirmedExtentIDs:
+		return operation{command: newEntryHandler(decodeEmptyPayload, applySkipUnconfirmedExtentIDs), minFormat: clustermap.FormatVersion4}
 	case catalog.OpReleaseKeptExtents:
 		return operation{command: newEntryHandler(decodeEmptyPayload, applyReleaseKeptExtents), minFormat: 2}
 	case catalog.OpCloseExtent:
