@@ -47,6 +47,7 @@ type Group struct {
 	gate               *admission.Gate
 	payloads           payloadCache
 	readers            readerQueue
+	callbacks          callbackMonitor
 	applier            *applier
 	snapshots          sync.Map // the latest *snapshotSession of each follower, by replica ID
 
