@@ -1,0 +1,63 @@
+package replica
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/poolstore/poolstore/internal/knownissue"
+)
+
+// checkCommitAfterMinute returns an error unless the group commits a command a minute from now.
+func (c *testCluster) checkCommitAfterMinute() error {
+	time.Sleep(time.Minute)
+	leader := c.findLeader()
+	if leader == 0 {
+		return fmt.Errorf("the group has no leader: %s", c.getReplica(2).GetStatus().WaitReason)
+	}
+	return c.proposeAt(leader)
+}
+
+func TestIntactMajorityCommitsAfterOneOfItRestarts(t *testing.T) {
+	runCluster(t, 3, 3, func(t *testing.T, c *testCluster) {
+		c.crash(3)
+		c.commitCommands(5)
+		c.crash(2)
+		c.start(2)
+		knownissue.ExpectFailure(t, "bug-restart-stops-bare-majority.md", c.checkCommitAfterMinute())
+	})
+}
+
+func TestColdStartProceedsWhileTheBestLogIsOnAFullFilesystem(t *testing.T) {
+	runCluster(t, 3, 3, func(t *testing.T, c *testCluster) {
+		c.commitCommands(5)
+		c.waitUntilSettled()
+		require.EqualValues(t, 1, c.findLeader())
+		c.crash(2, 3)
+		require.ErrorIs(t, c.proposeAt(1), ErrOutcomeUnknown) // Only node 1 has this entry.
+		c.stopReplica(1, 2)
+		c.start(2, 3)
+		knownissue.ExpectFailure(t, "bug-restart-stops-bare-majority.md", c.checkCommitAfterMinute())
+	})
+}
+
+func TestFencedMajorityBehindAPartitionAcknowledgesNothing(t *testing.T) {
+	runCluster(t, 3, 3, func(t *testing.T, c *testCluster) {
+		c.commitCommands(5)
+		c.isolate(1)
+		time.Sleep(10 * time.Second)
+		c.mayDiverge.Store(true)
+		require.NoError(t, c.getReplica(1).host.ForceRecovery(t.Context(), 7, c.getNodes(), 2, 3))
+		c.waitUntil("a commit on node 1", func() bool { return c.proposeAt(1) == nil })
+		time.Sleep(time.Minute)
+		var violation error
+		for _, node := range []nodeID{2, 3} {
+			if c.proposeAt(node) == nil {
+				violation = fmt.Errorf("the fenced node %d has acknowledged a command", node)
+			}
+		}
+		knownissue.ExpectFailure(t, "bug-fenced-majority-acknowledges.md", violation)
+	})
+}
