@@ -9,4 +9,5 @@ A slow log write or apply made a leader hand over, but a blocked read did not, s
 
 **Cost.** Two atomic additions for each run of up to 64 callbacks.
 
-**Test.** `TestLeaderWithABlockedReadHandsOverUntilItReturns`. It injects the blocked callback, so it does not show the original cause.
+**Tests.** `TestLeaderWithABlockedReadHandsOverUntilItReturns` and `TestReadThatBlocksOnTheLeaderIsAnsweredByTheNext`. They inject the blocked callback, so they do not show the original cause.
+`TestReadThatALiveLeaderNeverAnswersFailsInTime` required that read to fail. Its followers now decline the leadership, and its assertions are unchanged.

@@ -43,11 +43,25 @@ func TestBlockedReadIsRepeatedAndDelaysNoOther(t *testing.T) {
 func TestReadThatALiveLeaderNeverAnswersFailsInTime(t *testing.T) {
 	runWithFixture(t, 1, func(t *testing.T, f *fixture) {
 		f.putVersion("key", "body")
-		f.WaitForLeader(1).Server.BlockEvaluations(t.Context(), 1, 2)
+		leader := f.WaitForLeader(1)
+		for _, node := range f.Nodes {
+			if node.Set != nil && node != leader {
+				require.NoError(t, node.Set.Group().Resign(t.Context())) // so that the leader cannot hand over
+			}
+		}
+		leader.Server.BlockEvaluations(t.Context(), 1, 2)
 		startTime := time.Now()
 		_, err := f.getVersion("key", catalog.Selector{})
 		require.ErrorIs(t, err, catalog.ErrUnavailable)
 		require.Less(t, time.Since(startTime), 15*time.Second)
+		f.requireBody("key", catalog.Selector{}, "body")
+	})
+}
+
+func TestReadThatBlocksOnTheLeaderIsAnsweredByTheNext(t *testing.T) {
+	runWithFixture(t, 1, func(t *testing.T, f *fixture) {
+		f.putVersion("key", "body")
+		f.WaitForLeader(1).Server.BlockEvaluations(t.Context(), 1, 2)
 		f.requireBody("key", catalog.Selector{}, "body")
 	})
 }
