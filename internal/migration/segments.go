@@ -107,7 +107,8 @@ func (l *largeBody) commitIfComplete(a *attempt) (gaps []byteSpan, failures []ca
 		if l.setSavedBytes(value.Size() - sumLengths(gaps)); len(gaps) > 0 {
 			return gaps, nil, nil
 		}
-		m.moveFailures[0], m.written[0] = checkBodyCRC(value, crc), &writtenRanges{stream: m.copied}
+		m.moveFailures[0] = checkBodyCRC(value, crc)
+		m.written[0] = &writtenRanges{stream: m.copied}
 		m.written[0].addData(int(value.Size()), crc, true)
 	}
 	if err := m.commitRecords(a.ctx); err != nil {
