@@ -14,3 +14,6 @@ deleted version, for ever. `NextVersionIdMarker` always encodes a sequence, and 
 **Cost:** A client that builds its marker from a page's last entry, and deletes that null or imported version first, gets an error.
 
 **Test:** `TestMarkerWithoutAPositionDoesNotRestartItsKey` in `internal/s3api`.
+
+A model that reviewed the fix found that the refusal told a key with `--prefix` whether an object outside that prefix exists. A marker outside the
+listing's prefix is now not looked up.

@@ -50,6 +50,7 @@ func TestMarkerWithoutAPositionDoesNotRestartItsKey(t *testing.T) {
 			require.Equal(t, "InvalidArgument", getErrorCode(t, gateway.sendAsAdmin(http.MethodGet, target+"&key-marker=key", "")))
 			page := gateway.requireSuccess(t, http.MethodGet, target+"&key-marker=deleted", "").Body.String()
 			require.Contains(t, page, "<Key>key</Key>", "the position in a key without versions does not matter")
+			gateway.requireSuccess(t, http.MethodGet, target+"&key-marker=key&prefix=other/", "") // which must reveal nothing of key
 		}
 	})
 }

@@ -126,7 +126,7 @@ func (l *listCall) findStart(ctx context.Context) (listPosition, error) {
 		return listPosition{}, nil
 	case commonPrefix != "":
 		return getPositionAfterPrefix(commonPrefix), nil
-	case l.AfterVersion.IsLatest() || l.Mode == catalog.ListLatest:
+	case l.AfterVersion.IsLatest() || l.Mode == catalog.ListLatest || !strings.HasPrefix(l.AfterKey, l.Prefix):
 		return getPositionAfterKey(l.AfterKey), nil
 	case !l.AfterVersion.Sequence.IsZero():
 		return listPosition{l.AfterKey, l.AfterVersion.Sequence}, nil
