@@ -9,6 +9,7 @@
 **Fix.** The leader refuses every change of the settings while a set has a higher revision than its log, and `status` shows `control_rolled_back`. The original drives end that without loss. An override of the control
 group also does, and skips the lost IDs. Advancing the counters automatically was rejected: the sets would drop the lost buckets, which the original drives can still bring back.
 
-**Cost.** A new leader's first change waits until each set has answered or counts as down. A set that is down at that moment proves nothing, so a rollback is detected only by the others.
+**Cost.** A new leader's first change waits until each set has answered or counts as down. A set that is down proves nothing, as during a cold start, so CreateBucket gets 503, and is not logged, until every set has answered this leader once.
+Other changes are accepted meanwhile, and enough of them can bring the revision level and hide the rollback.
 
 **Test.** `TestRolledBackControlGroupReusesNoBucketID` in `internal/control`.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/control/internal/clusterhealth"
+	"github.com/poolstore/poolstore/internal/control/internal/controlstate"
 	"github.com/poolstore/poolstore/internal/fault"
 )
 
@@ -31,11 +32,18 @@ func (t *leaderTerm) checkRevisionLogged(ctx context.Context, set clustermap.Set
 
 // checkNotRolledBack must precede a change of the settings. After a rollback, the
 // sets would ignore it, and a new bucket would get the ID and the objects of a lost one.
-func (c *settingsChanger) checkNotRolledBack(ctx context.Context) error {
-	if _, err := c.monitor.waitForSets(func(_ clustermap.SetID, observation clusterhealth.SetObservation) bool {
-		return observation.Err == nil || observation.IsDown()
-	}); err != nil {
+// So a new bucket needs an answer of every set in this term.
+func (c *settingsChanger) checkNotRolledBack(ctx context.Context, request controlstate.Request) error {
+	_, isLogged := c.getState().FindOperation(request.ID)
+	needsEverySet := request.Kind == controlstate.KindBucketCreate && !isLogged
+	silent, err := c.monitor.waitForSets(func(_ clustermap.SetID, observation clusterhealth.SetObservation) bool {
+		return observation.Err == nil || observation.Summary.Leader != 0 || !needsEverySet && observation.IsDown()
+	})
+	if err != nil {
 		return err
+	}
+	if needsEverySet && len(silent) > 0 {
+		return fmt.Errorf("%w: no answer from %s", ErrUnavailable, c.monitor.describeSets(c.getState().Map, silent))
 	}
 	for _, set := range c.getState().Map.ListLiveSets() {
 		if err := c.checkRevisionLogged(ctx, set, c.monitor.getSetObservation(set).Summary.SettingsRevision); err != nil {

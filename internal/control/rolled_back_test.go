@@ -26,8 +26,24 @@ func TestRolledBackControlGroupReusesNoBucketID(t *testing.T) {
 		for s, backup := range backups {
 			s.Drives[0] = backup
 		}
+		catalogs := map[*nodetest.Server]*drivetest.FS{}
+		for _, s := range c.Servers[1:] { // The set cannot answer at first.
+			catalogs[s], s.SSD = s.SSD, drivetest.NewFS()
+		}
 		c.StartServers(c.Servers...)
 		c.GetStatus()
+		for index := range 3 { // Logged, they would take the lost bucket's ID and bring the revision level.
+			response := c.GetGateway().SendS3Request(http.MethodPut, fmt.Sprint("/early-", index), nil)
+			require.Equal(t, http.StatusServiceUnavailable, response.Code)
+		}
+		c.CrashServers(c.Servers...)
+		for s, original := range catalogs {
+			s.SSD = original
+		}
+		c.StartServers(c.Servers...)
+		c.GetStatus()
+		time.Sleep(time.Minute)
+		require.Equal(t, http.StatusNotFound, c.GetGateway().SendS3Request(http.MethodGet, "/early-0/key", nil).Code)
 		require.Equal(t, http.StatusServiceUnavailable, c.GetGateway().SendS3Request(http.MethodPut, "/fresh", nil).Code)
 		require.Contains(t, fmt.Sprint(c.WaitForProblem("control_rolled_back")), "cluster recover control")
 

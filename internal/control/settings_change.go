@@ -64,7 +64,7 @@ func (c *settingsChanger) waitForSettings(needsEverySet bool) error {
 
 func (c *settingsChanger) logSettingsChange(ctx context.Context, request controlstate.LeaderRequest, operation controlstate.Operation) error {
 	// These wait for every set, so they run before the lock is taken.
-	if err := c.checkNotRolledBack(ctx); err != nil {
+	if err := c.checkNotRolledBack(ctx, request.Request); err != nil {
 		return err
 	}
 	var scan policy.TierScan
