@@ -157,6 +157,11 @@ func (m *Map) ReplaceDrive(id DriveID, node NodeID, replacement DriveSpec) error
 		FormerDrive{UUID: m.GetDrive(id).UUID, Set: set.ID, MemberIndex: index})
 	m.Drives = slices.DeleteFunc(m.Drives, func(drive Drive) bool { return drive.ID == id })
 	set.Members[index] = m.addDrive(set.ID, node, replacement, false)
+	// A vote that stays on its node moves in this map, so that the new drive is recovering until it votes.
+	if voterIndex := slices.Index(m.ControlVoters, Member{Node: node, Drive: id}); voterIndex >= 0 {
+		m.ControlVoters = slices.Clone(m.ControlVoters)
+		m.ControlVoters[voterIndex] = set.Members[index]
+	}
 	return nil
 }
 

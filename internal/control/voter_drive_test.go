@@ -2,6 +2,8 @@ package control_test
 
 import (
 	"fmt"
+	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -62,5 +64,32 @@ func TestNodeOpensItsNewestControlReplica(t *testing.T) {
 		for _, stale := range staleDrives {
 			c.WaitUntil("the stale replica is deleted", func() bool { return len(stale.ListFiles("control/voter")) == 0 })
 		}
+	})
+}
+
+func TestStatusIsNotHealthyBeforeASwappedVoterVotes(t *testing.T) {
+	nodetest.RunWithCluster(t, []int{3}, func(t *testing.T, c *nodetest.Cluster) {
+		c.WaitUntilHealthy()
+		leader := c.GetLeader()
+		s := c.Servers[leader.GetAgent().GetNodeID()%3]
+		c.CrashServers(s)
+		s.Drives[0] = drivetest.NewFS()
+		s.Drives[0].SetFaultHook(func(_ drivetest.Operation, name string) error {
+			if strings.HasPrefix(name, "control/voter/") {
+				return syscall.ENOSPC
+			}
+			return nil
+		})
+		before, changed := leader.GetAgent().GetMap().LastIDs.Drive, leader.GetAgent().Changed()
+		c.StartServers(s)
+		for ; leader.GetAgent().GetMap().LastIDs.Drive == before; changed = leader.GetAgent().Changed() {
+			<-changed
+		}
+		for range 200 {
+			require.NotEqual(t, control.Healthy, c.GetStatus().Health)
+			time.Sleep(100 * time.Millisecond)
+		}
+		s.Drives[0].SetFaultHook(nil)
+		c.WaitUntilHealthy()
 	})
 }
