@@ -74,9 +74,10 @@ type LocalDrive struct {
 
 // LocalReplica is one catalog replica of this node.
 type LocalReplica struct {
-	Set        clustermap.SetID
-	Status     replica.Status
-	GetSummary func() clustermap.SetSummary // may wait for the drive
+	Set          clustermap.SetID
+	Status       replica.Status
+	GetSummary   func() clustermap.SetSummary // may wait for the drive
+	LeaseHolders []clustermap.NodeID          // as in ReplicaReport
 }
 
 // SetClient is what the coordinator needs from the sets. *catalogclient.ControlClient implements it.

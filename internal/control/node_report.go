@@ -62,7 +62,7 @@ func (r *nodeReporter) buildReport() clusterhealth.NodeReport {
 		slices.Contains(clusterhealth.ListVoterNodes(r.agent.GetMap()), r.agent.GetNodeID())
 	report.Replicas, _ = mapConcurrently(r.agent.services.ListReplicas(),
 		func(local LocalReplica) (clusterhealth.ReplicaReport, error) {
-			described := clusterhealth.ReplicaReport{Set: local.Set, Status: local.Status}
+			described := clusterhealth.ReplicaReport{Set: local.Set, Status: local.Status, LeaseHolders: local.LeaseHolders}
 			if local.Status.Role == replica.RoleLeader {
 				described.Summary, _ = callDrive(&r.agent.driveCalls, fmt.Sprint("summary ", local.Set),
 					func() (*clustermap.SetSummary, error) { return new(local.GetSummary()), nil })

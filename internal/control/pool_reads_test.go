@@ -26,6 +26,15 @@ func requirePoolRead(t *testing.T, status control.ClusterStatus) {
 
 // drainDuringRead ends a decommission just after a node has begun a GET of a version that is then overwritten.
 func drainDuringRead(t *testing.T, c *nodetest.Cluster) (finishRead func()) {
+	finishRead = readInPausedDecommission(t, c)
+	c.RequireApplied(resumeMigration)
+	for deadline := time.Now().Add(time.Minute); c.GetStatus().Run.State.IsActive(); time.Sleep(10 * time.Millisecond) {
+		require.True(t, time.Now().Before(deadline), "the run has not ended")
+	}
+	return finishRead
+}
+
+func readInPausedDecommission(t *testing.T, c *nodetest.Cluster) (finishRead func()) {
 	gateway := c.Servers[gatewayIndex]
 	require.NoError(t, c.GetAgent().CreateBucket(t.Context(), clustermap.Bucket{Name: "unversioned"}))
 	const path = "/unversioned/key"
@@ -37,10 +46,6 @@ func drainDuringRead(t *testing.T, c *nodetest.Cluster) (finishRead func()) {
 	read := startSlowRequest(gateway, http.MethodGet, path, nil)
 	time.Sleep(20 * time.Millisecond)
 	require.Equal(t, http.StatusOK, gateway.SendS3Request(http.MethodPut, path, []byte("new")).Code)
-	c.RequireApplied(resumeMigration)
-	for deadline := time.Now().Add(time.Minute); c.GetStatus().Run.State.IsActive(); time.Sleep(10 * time.Millisecond) {
-		require.True(t, time.Now().Before(deadline), "the run has not ended")
-	}
 	return func() { require.True(t, bytes.Equal(body, (<-read).Body.Bytes()), "the response is incomplete") }
 }
 
@@ -62,5 +67,18 @@ func TestPoolIsNotSafeToPowerOffWhileTheGatewayOfAGetIsSilent(t *testing.T) {
 		requirePoolRead(t, c.GetStatus())
 		c.Resume(c.Servers[gatewayIndex].Address)
 		finishRead()
+	})
+}
+
+func TestDecommissionWaitsForTheReadLeaseOfASilentGateway(t *testing.T) {
+	nodetest.RunWithCluster(t, []int{3, 3, 3}, func(t *testing.T, c *nodetest.Cluster) {
+		finishRead := readInPausedDecommission(t, c)
+		c.Pause(c.Servers[gatewayIndex].Address) // before it has learned of the deletion
+		c.ExecuteCommand(resumeMigration)
+		time.Sleep(30 * time.Second)
+		isSafe := c.GetStatus().Run.SafeToPowerOff
+		finishRead()
+		require.False(t, isSafe)
+		c.WaitUntil("the lease has ended", func() bool { return c.GetStatus().Run.SafeToPowerOff })
 	})
 }

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/control/internal/clusterhealth"
 	"github.com/poolstore/poolstore/internal/control/internal/controlstate"
@@ -156,8 +157,26 @@ func (r *runSupervisor) findUnresolvedRead(m *clustermap.Map, sets []clustermap.
 			slices.ContainsFunc(observation.Report.ReadSets, func(set clustermap.SetID) bool { return slices.Contains(sets, set) }) {
 			return fmt.Sprintf("node %s has not confirmed that its reads have left the pool", node.Name)
 		}
+		if holder := r.findSilentLeaseHolder(m, observation, sets); holder != nil {
+			return fmt.Sprintf("node %s does not answer, and its GET may still read the pool; its lease ends within %v",
+				holder.Name, catalog.ReadLeaseDuration)
+		}
 	}
 	return ""
+}
+
+// findSilentLeaseHolder returns a node that is down and has a lease at one of voter's replicas of sets, or nil.
+func (r *runSupervisor) findSilentLeaseHolder(
+	m *clustermap.Map, voter clusterhealth.NodeObservation, sets []clustermap.SetID,
+) *clustermap.Node {
+	for _, described := range voter.Report.Replicas {
+		for _, holder := range described.LeaseHolders {
+			if !voter.IsDown() && slices.Contains(sets, described.Set) && m.IsMember(holder) && r.monitor.getNodeObservation(holder).IsDown() {
+				return m.GetNode(holder)
+			}
+		}
+	}
+	return nil
 }
 
 // isAwaitingFreedSpace keeps a finished rebalance active for a moment, because only it returns diverted slots.

@@ -3,10 +3,12 @@ package catalogserver
 import (
 	"context"
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/record"
 )
 
@@ -31,7 +33,8 @@ type pinTable struct {
 
 type storedLease struct {
 	catalog.ReadLease
-	end time.Time
+	holder clustermap.NodeID
+	end    time.Time
 }
 
 // pruneEntries forgets what has long expired. An extent that is referenced again thus gets a new grace period.
@@ -51,17 +54,30 @@ func (t *pinTable) pruneEntries(now time.Time) {
 }
 
 // storeLease keeps a released lease for DropGracePeriod, in which a reader that has failed can open the extents again.
-func (t *pinTable) storeLease(lease catalog.ReadLease) (struct{}, error) {
+func (t *pinTable) storeLease(lease catalog.ReadLease, holder clustermap.NodeID) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	now := time.Now()
 	t.pruneEntries(now)
 	if lease.IsReleased {
-		t.leases[lease.ID] = storedLease{lease, now.Add(DropGracePeriod)}
+		t.leases[lease.ID] = storedLease{lease, holder, now.Add(DropGracePeriod)}
 	} else if !t.leases[lease.ID].IsReleased {
-		t.leases[lease.ID] = storedLease{lease, now.Add(catalog.ReadLeaseDuration)}
+		t.leases[lease.ID] = storedLease{lease, holder, now.Add(catalog.ReadLeaseDuration)}
 	}
-	return struct{}{}, nil
+}
+
+// ListLeaseHolders returns the nodes whose reads have a lease at this replica.
+func (s *Set) ListLeaseHolders() (holders []clustermap.NodeID) {
+	s.pins.mutex.Lock()
+	defer s.pins.mutex.Unlock()
+	now := time.Now()
+	for _, lease := range s.pins.leases {
+		if !lease.IsReleased && now.Before(lease.end) {
+			holders = append(holders, lease.holder)
+		}
+	}
+	slices.Sort(holders)
+	return slices.Compact(holders)
 }
 
 func (t *pinTable) listLeasedExtents(now time.Time) map[record.ExtentID]bool {

@@ -166,7 +166,7 @@ func (s *Server) enterSet(r *codec.Reader) (*Set, catalog.Opcode, error) {
 	return set, op, nil
 }
 
-func (s *Server) handleSetOperation(ctx context.Context, _ clustermap.NodeID, request []byte) ([]byte, error) {
+func (s *Server) handleSetOperation(ctx context.Context, from clustermap.NodeID, request []byte) ([]byte, error) {
 	r := codec.NewReader(request)
 	set, op, err := s.enterSet(r)
 	if err != nil {
@@ -183,7 +183,10 @@ func (s *Server) handleSetOperation(ctx context.Context, _ clustermap.NodeID, re
 		return set.serveListWithMajority(ctx, payload)
 	}
 	if op == catalog.OpLeaseExtents {
-		return catalog.ServeJSON(payload, set.pins.storeLease)
+		return catalog.ServeJSON(payload, func(lease catalog.ReadLease) (struct{}, error) {
+			set.pins.storeLease(lease, from)
+			return struct{}{}, nil
+		})
 	}
 	requiresLeader := op == catalog.OpListSealed && listing.RequiresLeader(payload)
 	if statemachine.GetOperationKind(op) == statemachine.KindReplicaQuery && !requiresLeader {

@@ -44,6 +44,8 @@ type ReplicaReport struct {
 	Set clustermap.SetID
 	replica.Status
 	Summary *clustermap.SetSummary `json:",omitempty"` // only from a leader
+	// LeaseHolders are the nodes whose reads have a lease at the replica.
+	LeaseHolders []clustermap.NodeID `json:",omitempty"`
 }
 
 // HasSizes reports whether the drive works and was measured. r may be nil.
