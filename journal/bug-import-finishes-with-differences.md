@@ -13,6 +13,8 @@
 
 The names in lower case are subtests of `TestImportFromStoresThatDifferFromAWS`. `skipped-keys` now refuses the listings by prefix, so that it still depends on ListObjectsV2.
 
+A review found that the completion stalled a pass if a proxy refused one of its prefixes. For an unidentified store, a 400, 403 or 501 now leaves the page as it was listed (`refused-prefix`).
+
 **Cost.** One HEAD for each version in every later pass and comparison, where a pass from MinIO needed only listings; `--listing-only` omits them. A comparison takes one
 sequential request for every 1,000 keys. An unidentified store gets a few more listings for each page.
 

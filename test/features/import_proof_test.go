@@ -8,6 +8,7 @@ import (
 	"net/url"
 	"regexp"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -183,4 +184,23 @@ func testEmptyVersionListedWithoutETag(e *emulatedImport) {
 	e.PutVersion(sourcetest.Version{Key: "empty", ID: "null"})
 	e.replaceInResponses("d41d8cd98f00b204e9800998ecf8427e", "")
 	e.finishImport()
+}
+
+// A firewall in front of a store that lists in order refuses the prefixes with which pages are completed.
+func testRefusedPrefix(e *emulatedImport) {
+	for index := range 60 {
+		e.putBody(fmt.Sprint("film1/", index), "body")
+		e.putBody(fmt.Sprintf("film1%d/key", index), "body")
+	}
+	var refusalCount atomic.Int64
+	e.SetInterceptor(func(writer http.ResponseWriter, request *http.Request) bool {
+		isRefused := strings.Contains(request.URL.Query().Get("prefix"), "\x01")
+		if isRefused {
+			refusalCount.Add(1)
+		}
+		return isRefused && writeS3Error(writer, http.StatusForbidden, "AccessDenied")
+	})
+	e.runCommand(0, "start", "--dry-run")
+	e.finishImport()
+	require.Positive(e.t, refusalCount.Load())
 }

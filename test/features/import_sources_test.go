@@ -123,6 +123,7 @@ func TestImportFromStoresThatDifferFromAWS(t *testing.T) {
 		"proxied-markers":   {sourcetest.Behavior{FillsPagesByDirectory: true, MaxPageVersions: 20}, testSkippedMarkerOfUnknownStore},
 		"always-hidden":     {sourcetest.Behavior{HidesChildren: true}, testKeyThatNoListingShows},
 		"empty-etag":        {run: testEmptyVersionListedWithoutETag},
+		"refused-prefix":    {sourcetest.Behavior{MaxPageVersions: 20}, testRefusedPrefix},
 		"ignored-id-marker": {run: testIgnoredVersionIDMarker},
 		"small-pages":       {sourcetest.Behavior{MaxPageVersions: 20}, testIgnoredVersionIDMarker},
 		"omitted-version":   {run: testVersionThatTheListingOmits},

@@ -33,7 +33,8 @@ func (c *Client) listCompletePage(ctx context.Context, query listingQuery) (list
 		return page, nil
 	}
 	completed, err := c.completePage(ctx, query, page)
-	if status := getStatusError(err).status; status == http.StatusBadRequest || status == http.StatusNotImplemented {
+	if answer := getStatusError(err); answer.isPermanent() &&
+		slices.Contains([]int{http.StatusBadRequest, http.StatusForbidden, http.StatusNotImplemented}, answer.status) {
 		return page, nil
 	}
 	return completed, err
@@ -66,7 +67,7 @@ func (c *Client) completePage(ctx context.Context, query listingQuery, page list
 		}
 		for next := byte(1); next < '/' && separator == "/"; next++ {
 			branch := query
-			branch.prefix = stem + string(next)
+			branch.prefix, branch.mayBeStale = stem+string(next), query.mayBeStale || !isSeaweedFS(page.server)
 			if !siblings.IsTruncated && !strings.HasPrefix(marker, branch.prefix) &&
 				!slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, branch.prefix) }) {
 				continue
