@@ -13,4 +13,7 @@ record has a digest of its request, and another request under its ID is refused.
 A review found that the digest of `tier add` covered a field that the gateway derives, so that the CLI's own retry was refused. It is left out
 (`TestRetryOfATierAdditionIsTheSameCommand`).
 
+A tester also found that `scrub start`, `staging drain` and `cluster release-extents` acted before their ID was validated or looked up, so a refused or repeated request had an effect.
+The gateway now does both first (`TestCommandOfTheGatewayChecksItsOperationIDBeforeItActs`). A repetition that arrives before the first attempt is recorded still acts again.
+
 **Tests.** `TestHistoryStaysSmallWhateverCommandsName` and `TestOperationIDOfAnotherCommandIsRefused` in `internal/control`.

@@ -42,7 +42,23 @@ func (h *Handler) executeCommand(
 	if request.Kind.IsImportCommand() || request.Kind == control.KindForcedRecovery {
 		return control.Operation{}, fmt.Errorf("command %q has a route of its own", request.Kind)
 	}
-	var err error
+	err := control.ValidateOperationID(request.ID)
+	if err != nil {
+		return control.Operation{}, err
+	}
+	// These act here, before the leader could recognize a repetition.
+	if slices.Contains([]control.OperationKind{control.KindScrubStart, control.KindStagingDrain, control.KindReleaseExtents},
+		request.Kind) {
+		switch previous, err := h.config.Agent.ListOperations(ctx, request.ID); {
+		case err != nil:
+			return control.Operation{}, err
+		case len(previous) == 0:
+		case previous[0].Kind != request.Kind || previous[0].Subject != request.Name:
+			return control.Operation{}, fmt.Errorf("operation ID %s was already used for another command", request.ID)
+		default:
+			return previous[0], nil
+		}
+	}
 	switch request.Kind {
 	case control.KindTierAdd:
 		request.Force, err = h.checkTier(ctx, request.Tier)

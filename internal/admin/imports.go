@@ -70,6 +70,9 @@ func (h *Handler) endImport(ctx context.Context, actor string, request importEnd
 }
 
 func (h *Handler) recordImportCommand(ctx context.Context, request control.Request) {
+	if control.ValidateOperationID(request.ID) != nil { // the import's routes do not require one
+		request.ID = control.NewOperationID()
+	}
 	if _, err := h.config.Agent.Execute(ctx, request); err != nil {
 		h.config.Logger.Warn("cannot add a command to the history", "command", request.Kind, "error", err)
 	}

@@ -11,11 +11,19 @@ import (
 	"github.com/poolstore/poolstore/internal/control/internal/policy"
 )
 
+// ValidateOperationID returns an error unless Execute accepts id.
+func ValidateOperationID(id string) error {
+	if id == "" || len(id) > 64 {
+		return fmt.Errorf("operation_id %q must have 1 to 64 characters", id)
+	}
+	return nil
+}
+
 // Execute runs an operator's command. A refusal is an Operation, not an error.
 // The error is ErrOutcomeUnknown if the command may have been executed.
 func (a *Agent) Execute(ctx context.Context, request controlstate.Request) (controlstate.Operation, error) {
-	if request.ID == "" || len(request.ID) > 64 {
-		return controlstate.Operation{}, fmt.Errorf("operation_id %q must have 1 to 64 characters", request.ID)
+	if err := ValidateOperationID(request.ID); err != nil {
+		return controlstate.Operation{}, err
 	}
 	if request.Kind.IsBucketChange() {
 		return controlstate.Operation{}, fmt.Errorf("command %q is unknown", request.Kind)

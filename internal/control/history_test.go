@@ -2,8 +2,10 @@ package control_test
 
 import (
 	"encoding/json"
+	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -62,5 +64,24 @@ func TestRetryOfATierAdditionIsTheSameCommand(t *testing.T) {
 			c.RequireApplied(control.Request{ID: "addition", Kind: control.KindTierAdd, Tier: *tiertest.NewConfig(tierName),
 				Force: isForced})
 		}
+	})
+}
+
+func TestCommandOfTheGatewayChecksItsOperationIDBeforeItActs(t *testing.T) {
+	nodetest.RunWithCluster(t, []int{3}, func(t *testing.T, c *nodetest.Cluster) {
+		c.WaitUntilHealthy()
+		startScrub := func(id string, expectedStatus int) time.Time {
+			response := c.GetGateway().SendS3Request(http.MethodPost, adminRoutePrefix+"execute",
+				[]byte(`{"command": "scrub start", "operation_id": "`+id+`"}`))
+			require.Equal(t, expectedStatus, response.Code, response.Body)
+			time.Sleep(time.Minute)
+			status, err := c.GetGateway().GetServices().Repair.GetStatus(t.Context(), 1)
+			require.NoError(t, err)
+			return status.Scrub.StartTime
+		}
+		first := startScrub("first", http.StatusOK)
+		assert.Equal(t, first, startScrub("first", http.StatusOK))
+		assert.Equal(t, first, startScrub("", http.StatusConflict))
+		assert.NotEqual(t, first, startScrub("second", http.StatusOK))
 	})
 }
