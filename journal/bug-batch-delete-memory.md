@@ -12,3 +12,7 @@ at about 600 MiB, and every request succeeds.
 **Cost:** While more than 16 large requests are in progress on a node, a further one runs fewer deletes at once.
 
 **Test:** `TestConcurrentBatchDeletesShareABoundedNumberOfGoroutines` in `internal/objects`.
+
+A model that tested the fix found that deletes for a set without a quorum each held a shared slot for 10 s, so that 200 requests got no reply
+within a minute. Once a delete has found its sets unavailable, the request's unstarted deletes that need the same sets now fail at once
+(`TestBatchDeleteWaitsOnceForAnUnavailableSet`).

@@ -2,10 +2,13 @@ package objects
 
 import (
 	"context"
+	"errors"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/clustermap"
 )
 
 const (
@@ -35,6 +38,7 @@ func (s *Service) DeleteVersions(ctx context.Context, requests []catalog.DeleteR
 	results := make([]DeleteResult, len(requests))
 	var group errgroup.Group
 	group.SetLimit(deleteConcurrency)
+	var failures sync.Map
 	ownSlots := make(chan struct{}, ownDeleteSlots)
 	startDeletes := func(indexes ...int) {
 		slots := ownSlots
@@ -46,7 +50,7 @@ func (s *Service) DeleteVersions(ctx context.Context, requests []catalog.DeleteR
 		group.Go(func() error {
 			defer func() { <-slots }()
 			for _, index := range indexes {
-				results[index].WriteResult, results[index].Err = s.DeleteVersion(ctx, &requests[index])
+				results[index].WriteResult, results[index].Err = s.deleteUnlessUnavailable(ctx, &requests[index], &failures)
 			}
 			return nil
 		})
@@ -63,4 +67,30 @@ func (s *Service) DeleteVersions(ctx context.Context, requests []catalog.DeleteR
 	}
 	_ = group.Wait() // errors are in results
 	return results
+}
+
+// deleteRoute is equal for deletes that need the same sets: the owner, and its sources unless the delete reads no version of theirs.
+type deleteRoute struct {
+	owner                   clustermap.SetID
+	slotEpoch, versionEpoch clustermap.Epoch
+	isLatest, isConditional bool
+}
+
+// deleteUnlessUnavailable returns at once if failures, which holds errors by deleteRoute, has one for request.
+// Each further delete would hold its slot for a whole timeout, and delay those of working sets.
+func (s *Service) deleteUnlessUnavailable(
+	ctx context.Context, request *catalog.DeleteRequest, failures *sync.Map,
+) (catalog.WriteResult, error) {
+	slot, owner := s.GetOwner(request.Bucket, request.Key)
+	route := deleteRoute{
+		owner, s.view.GetMap().GetAssignment(slot).Epoch, request.Version.Sequence.Epoch, request.Version.IsLatest(), !request.Conditions.IsEmpty(),
+	}
+	if failure, hasFailed := failures.Load(route); hasFailed {
+		return catalog.WriteResult{}, failure.(error)
+	}
+	result, err := s.DeleteVersion(ctx, request)
+	if errors.Is(err, catalog.ErrUnavailable) {
+		failures.Store(route, err)
+	}
+	return result, err
 }

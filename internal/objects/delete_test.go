@@ -6,11 +6,13 @@ import (
 	"sync"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/rpc/rpctest"
 )
 
@@ -38,5 +40,25 @@ func TestConcurrentBatchDeletesShareABoundedNumberOfGoroutines(t *testing.T) {
 		c.Network.Resume(rpctest.GetAddress(c.Gateway.ID))
 		batches.Wait()
 		require.Less(t, addedCount, 5000)
+	})
+}
+
+func TestBatchDeleteWaitsOnceForAnUnavailableSet(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t)
+		c.HandOff(clustermap.SlotRange{Last: clustermap.SlotCount / 2}, 2)
+		for _, member := range c.View.GetMap().GetSet(2).Members {
+			c.Network.Pause(rpctest.GetAddress(member.Node))
+		}
+		requests := make([]catalog.DeleteRequest, 3000)
+		for index := range requests {
+			requests[index].Target = newTarget(fmt.Sprint("key-", index))
+		}
+		startTime := time.Now()
+		for index, result := range c.DeleteVersions(t.Context(), requests) {
+			_, owner := c.GetOwner(bucketID, requests[index].Key)
+			require.Equal(t, owner == 1, result.Err == nil, result.Err)
+		}
+		require.Less(t, time.Since(startTime), 35*time.Second, "simulated time")
 	})
 }
