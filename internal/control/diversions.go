@@ -17,6 +17,9 @@ import (
 // maxDiversionAttempts outlasts a command that changes the map meanwhile, and the handoffs that follow it.
 const maxDiversionAttempts = 3
 
+// diversionTimeout covers an election, and the new leader's polls of a node that has stopped answering.
+const diversionTimeout = electionTimeout
+
 // returnDelay keeps slots from oscillating when a set refuses for a reason that the measurements do not
 // show, such as a full staging directory. It is longer than the retries of any request.
 const returnDelay = 15 * time.Second
@@ -35,7 +38,7 @@ type slotDiverter struct {
 // refusing has no room for a body. Concurrent calls share one request.
 func (a *Agent) DivertFullSets(refusing clustermap.SetID) error {
 	_, err, _ := a.diversionCalls.Do(fmt.Sprint(refusing), func() (any, error) {
-		ctx, cancel := context.WithTimeout(a.ctx, refreshTimeout)
+		ctx, cancel := context.WithTimeout(a.ctx, diversionTimeout)
 		defer cancel()
 		if _, err := queryLeader[struct{}](ctx, a, methodDivertFullSets, refusing); err != nil {
 			return nil, err

@@ -22,6 +22,21 @@ func (h *healthMonitor) runSetChecks(set clustermap.SetID) {
 }
 
 func (h *healthMonitor) checkSets(ctx context.Context, sets []clustermap.SetID, timeout time.Duration) {
+	if len(sets) == 0 {
+		return
+	}
+	h.checkSetsOnce(ctx, sets, timeout)
+	// A check that has waited for an election is outranked by any report from during that election.
+	var outranked []clustermap.SetID
+	for _, set := range h.takeSnapshot(0).AssessSets() {
+		if !set.HasQuorum && set.Check.QuorumErr == nil && slices.Contains(sets, set.ID) {
+			outranked = append(outranked, set.ID)
+		}
+	}
+	h.checkSetsOnce(ctx, outranked, timeout)
+}
+
+func (h *healthMonitor) checkSetsOnce(ctx context.Context, sets []clustermap.SetID, timeout time.Duration) {
 	var calls sync.WaitGroup
 	for _, set := range sets {
 		calls.Go(func() { h.checkSet(ctx, set, timeout) })
