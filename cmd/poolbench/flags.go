@@ -46,6 +46,7 @@ func (c *clientFlags) registerWorkload(flags *pflag.FlagSet, name string) {
 
 func (c *clientFlags) buildConfig(progress *log.Logger) (config bench.Config, err error) {
 	config = c.config
+	config.BacksOffOnSlowDown = true
 	config.Workload, err = bench.FindWorkload(cmp.Or(c.workload, "small"))
 	if err != nil {
 		return config, err

@@ -15,7 +15,7 @@ import (
 )
 
 // loadFromOverloadedStore loads 20 versions, with a timeout of 1 s, into a store that answers SlowDown for overloadTime.
-func loadFromOverloadedStore(t *testing.T, overloadTime time.Duration) (*bench.Result, error) {
+func loadFromOverloadedStore(t *testing.T, overloadTime time.Duration, backsOff bool) (*bench.Result, error) {
 	getFirstRequestTime := sync.OnceValue(time.Now)
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		_, _ = io.Copy(io.Discard, r.Body)
@@ -28,6 +28,7 @@ func loadFromOverloadedStore(t *testing.T, overloadTime time.Duration) (*bench.R
 	session, err := bench.Open(bench.Config{
 		Endpoints: []string{server.URL}, Credentials: bench.Credentials{AccessKey: "access", SecretKey: "secret"},
 		Bucket: "bucket", Directory: t.TempDir(), Workload: bench.Small(), Seed: 1, Connections: 20, Timeout: time.Second,
+		BacksOffOnSlowDown: backsOff,
 	})
 	require.NoError(t, err)
 	return session.Load(t.Context(), 20)
@@ -35,7 +36,7 @@ func loadFromOverloadedStore(t *testing.T, overloadTime time.Duration) (*bench.R
 
 func TestLoadBacksOffOnSlowDownBeyondItsTimeout(t *testing.T) {
 	t.Parallel()
-	result, err := loadFromOverloadedStore(t, 2500*time.Millisecond)
+	result, err := loadFromOverloadedStore(t, 2500*time.Millisecond, true)
 	require.NoError(t, err)
 	require.NoError(t, (&report.Document{Load: result}).Err())
 	require.EqualValues(t, 20, result.RequestCount-result.SlowDownCount)
@@ -45,6 +46,12 @@ func TestLoadBacksOffOnSlowDownBeyondItsTimeout(t *testing.T) {
 
 func TestLoadFailsIfTheStoreAdmitsNothing(t *testing.T) {
 	t.Parallel()
-	_, err := loadFromOverloadedStore(t, time.Hour)
+	_, err := loadFromOverloadedStore(t, time.Hour, true)
 	require.ErrorContains(t, err, "SlowDown")
+}
+
+func TestSlowDownInvalidatesTheLoadOfAFaultTest(t *testing.T) {
+	t.Parallel()
+	result, _ := loadFromOverloadedStore(t, 2500*time.Millisecond, false)
+	require.ErrorContains(t, (&report.Document{Load: result}).Err(), "SlowDown")
 }

@@ -22,7 +22,7 @@ type Result struct {
 	ErrorCount   int64     `json:"error_count"`
 	// RefusalCount is the number of errors with a 4xx status, which no fault excuses.
 	RefusalCount int64 `json:"refusal_count"`
-	// SlowDownCount is the number of errors with the code SlowDown.
+	// SlowDownCount is the number of errors with the code SlowDown, under Config.BacksOffOnSlowDown.
 	SlowDownCount int64 `json:"slow_down_count,omitempty"`
 	// TieredCount is the number of versions that Load selected for transition.
 	TieredCount   int64            `json:"-"`
@@ -104,7 +104,7 @@ func (r *run) recordRequest(operation Operation, due time.Time, units int64, err
 	r.result.ErrorCount++
 	if isRefusal(err) {
 		r.result.RefusalCount++
-	} else if isSlowDown(err) {
+	} else if r.session.isFlowControl(err) {
 		r.result.SlowDownCount++
 	}
 	// Examples are spaced in time, so that the first fault does not supply them all.

@@ -51,6 +51,9 @@ type Config struct {
 	// LoadConnections, if not 0, limits the connections that Load uses.
 	LoadConnections int
 	Timeout         time.Duration // for a request that makes no progress; default 30 s
+	// BacksOffOnSlowDown makes loads and audits take SlowDown as flow control, which a benchmark needs.
+	// A fault test leaves it unset, so that SlowDown is an error like any other and Timeout bounds its retries.
+	BacksOffOnSlowDown bool
 	// TierName, if set, makes CreateBucket add a lifecycle rule that transitions
 	// the workload's TieredShare of versions to that tier at the next scan.
 	TierName string

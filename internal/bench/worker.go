@@ -98,7 +98,7 @@ func (w *worker) retryOperation(ctx context.Context, operation func() error) err
 		if deadline.IsZero() {
 			deadline = time.Now().Add(w.config.Timeout)
 		}
-		if err == nil || isRefusal(err) || isSlowDown(err) || errors.Is(err, errForeignKey) || time.Now().After(deadline) {
+		if err == nil || isRefusal(err) || w.isFlowControl(err) || errors.Is(err, errForeignKey) || time.Now().After(deadline) {
 			return err
 		}
 		time.Sleep(backoff.NextDelay())
@@ -117,7 +117,7 @@ func (w *worker) sendUntilAdmitted(ctx context.Context, operation func() error) 
 			}
 		}
 		err := w.sendOperation(operation)
-		if !isSlowDown(err) {
+		if !w.isFlowControl(err) {
 			w.slowDownDelay /= 2
 			return err
 		}
@@ -130,9 +130,10 @@ func (w *worker) sendUntilAdmitted(ctx context.Context, operation func() error) 
 	}
 }
 
-func isSlowDown(err error) bool {
+// isFlowControl reports whether err is SlowDown, and Config.BacksOffOnSlowDown is set.
+func (s *Session) isFlowControl(err error) bool {
 	refusal, ok := errors.AsType[*s3client.StatusError](err)
-	return ok && refusal.Code == "SlowDown"
+	return ok && refusal.Code == "SlowDown" && s.config.BacksOffOnSlowDown
 }
 
 // isRefusal reports whether the server answered that it did not execute the request.

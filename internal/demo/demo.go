@@ -122,6 +122,7 @@ func (d *demo) runCommands(ctx context.Context, lines ...string) error {
 func (d *demo) createBucket(ctx context.Context, cluster *devcluster.Cluster, config bench.Config) (*bench.Session, error) {
 	config.Endpoints, config.Credentials = cluster.GetURLs(), bench.Credentials{AccessKey: cluster.AccessKey, SecretKey: cluster.SecretKey}
 	config.Directory, config.Seed = filepath.Join(d.directory, "record-"+config.Bucket), rand.Uint64()
+	config.BacksOffOnSlowDown = true
 	session, err := bench.Open(config)
 	if err != nil {
 		return nil, err

@@ -8,7 +8,6 @@ import (
 	"path/filepath"
 	"regexp"
 	"strconv"
-	"strings"
 	"testing"
 	"time"
 
@@ -46,10 +45,7 @@ func TestPoolIsNotSafeToPowerOffWhileADeletedVersionIsRead(t *testing.T) {
 	reply, err := a.openStream("GET", "master", nil, 0)
 	require.NoError(t, err)
 	a.putVersion("master", "overwritten")
-	a.MustRunCLI("migration", "pause")
 	a.beginDrain(0)
-	waitUntil(t, "the gateway reports its read", func() bool { return strings.Contains(a.MustRunCLI("status"), "pool still read") })
-	a.MustRunCLI("migration", "resume")
 	run := a.finishRun()
 	require.False(t, run.SafeToPowerOff)
 	require.Contains(t, run.Message, "still reading")

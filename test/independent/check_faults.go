@@ -2,7 +2,9 @@ package main
 
 import (
 	"maps"
+	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 )
 
@@ -54,7 +56,20 @@ func (s erasureSet) toleratesFaults(isFaulty map[string]bool) bool {
 	return faultyCount <= s.parity
 }
 
+var setNamePattern = regexp.MustCompile(`\bset (\d+)`)
+
+// listBlamedSets returns the IDs of the sets that the error message of o names.
+func (o *operation) listBlamedSets() (ids []int) {
+	for _, match := range setNamePattern.FindAllStringSubmatch(o.Message, -1) {
+		if id, err := strconv.Atoi(match[1]); err == nil {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
+
 // checkAvailability requires an answer to every request, unless its own node or more than m nodes of one set had a fault at about that time.
+// If the error names sets, that set must be among them.
 // A stop does not count towards m, because `node check` has promised that the sets serve without that node.
 func checkAvailability(h *history) (found violations) {
 	const markDelay = 3_000_000 // microseconds until an external fault is logged
@@ -71,9 +86,9 @@ func checkAvailability(h *history) (found violations) {
 				hasUnplannedFault[interval.node] = hasUnplannedFault[interval.node] || interval.fault != faultStop
 			}
 		}
-		isExcused := isFaulty[nodeNames[o.Endpoint]]
-		for _, set := range sets {
-			isExcused = isExcused || !set.toleratesFaults(hasUnplannedFault)
+		isExcused, blamedSets := isFaulty[nodeNames[o.Endpoint]], o.listBlamedSets()
+		for id, set := range sets {
+			isExcused = isExcused || !set.toleratesFaults(hasUnplannedFault) && (len(blamedSets) == 0 || slices.Contains(blamedSets, id))
 		}
 		if !isExcused {
 			found.addf("unavailable", o.Key, "with the faulty nodes %v: %s", slices.Sorted(maps.Keys(isFaulty)), o)

@@ -11,14 +11,17 @@ func TestFailureNeedsAFaultOfItsNodeOrOfMoreNodesThanTheParity(t *testing.T) {
 	for index, test := range []struct {
 		faultyNodes            []string
 		secondsSinceRecovery   int64
+		message                string
 		expectedViolationCount int
 	}{
-		{nil, 0, 1},
-		{[]string{"b"}, 0, 1},
-		{[]string{"a"}, 0, 0},
-		{[]string{"b", "c"}, 0, 0},
-		{[]string{"b", "d"}, 0, 1},
-		{[]string{"a", "b", "c"}, 20, 1},
+		{nil, 0, "", 1},
+		{[]string{"b"}, 0, "", 1},
+		{[]string{"a"}, 0, "", 0},
+		{[]string{"b", "c"}, 0, "", 0},
+		{[]string{"b", "d"}, 0, "", 1},
+		{[]string{"a", "b", "c"}, 20, "", 1},
+		{[]string{"b", "c"}, 0, "erasure set is unavailable: set 2: set 1: timeout", 0},
+		{[]string{"b", "c"}, 0, "erasure set is unavailable: set 2: timeout at offset 1", 1},
 	} {
 		f := &fixture{operation: map[string]*operation{}, command: map[string]*command{}}
 		f.addCommand("", command{Line: "status", Output: `{"pools": [{"parity_shards": 1}], "nodes": [{"name": "a", "endpoint": "a:9000"}],
@@ -29,7 +32,7 @@ func TestFailureNeedsAFaultOfItsNodeOrOfMoreNodesThanTheParity(t *testing.T) {
 			}
 		}
 		f.time += test.secondsSinceRecovery * 1_000_000
-		f.addOperation("", operation{Kind: kindGet, Endpoint: "http://a:9000", Status: 503})
+		f.addOperation("", operation{Kind: kindGet, Endpoint: "http://a:9000", Status: 503, Message: test.message})
 		require.Len(t, checkAvailability(&f.history), test.expectedViolationCount, "case %d", index)
 	}
 }

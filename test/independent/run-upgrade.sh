@@ -8,7 +8,7 @@ old_executable=$(realpath "$3")
 source "$(dirname "$0")/local-cluster.sh"
 
 run_with_old_release() { SERVER_EXECUTABLE=$old_executable "$@"; }
-restart_nodes() { for index; do wait_until_stoppable "$index"; control_node "$index" stop start sleep=3; done; }
+restart_nodes() { for index; do inject_fault "$index" stop start sleep=2; done; }
 required_faults=stop
 
 run_with_old_release start_scenario
@@ -26,6 +26,7 @@ restart_nodes 0 3 6 1 4 7 2 5
 require_refusal server-8 cluster upgrade
 restart_nodes 8
 wait_until_stoppable 7
+independent wait --output "$output_directory" --endpoints "$(list_endpoints 1)"
 poolstore cluster upgrade --endpoint "$(list_endpoints 1)"
 sleep 10
 inject_fault 6 kill

@@ -83,6 +83,7 @@ type runner struct {
 
 // Run returns what was measured, also after a failure. The caller must check Document.Err.
 func Run(ctx context.Context, config Config) (_ *report.Document, err error) {
+	config.Session.BacksOffOnSlowDown = false
 	r := &runner{
 		Config: config, network: network{proxies: map[string]bool{}}, unreliable: map[string][]*devcluster.Node{},
 		schedule: rand.New(rand.NewPCG(config.Session.Seed, 1)), adaptive: rand.New(rand.NewPCG(config.Session.Seed, 2)),
@@ -215,7 +216,9 @@ func (r *runner) runTraffic(ctx context.Context) error {
 		if round%len(faults) == 0 {
 			r.schedule.Shuffle(len(faults), func(i, j int) { faults[i], faults[j] = faults[j], faults[i] })
 		}
-		err = r.runRound(ctx, faults[round%len(faults)])
+		if err = r.runRound(ctx, faults[round%len(faults)]); err == nil {
+			err = r.checkRunHasNotFailed(ctx)
+		}
 	}
 	if err == nil {
 		r.Log.Printf("%d faults injected, %d commands correctly without effect; finishing a decommission",

@@ -8,8 +8,8 @@ import (
 	"os/exec"
 	"slices"
 
-	"github.com/poolstore/poolstore/internal/bench/report"
 	"github.com/poolstore/poolstore/internal/bench/target"
+	"github.com/poolstore/poolstore/internal/control"
 )
 
 // minServingPools is how many pools remain when a decommission completes.
@@ -125,42 +125,47 @@ func (r *runner) expectRefusal(ctx context.Context, before clusterState) (checkU
 	}, nil
 }
 
-// completeMove starts the move unless it is running, and starts it once more if
-// it fails: versions that were unreadable during a fault fail a run.
-func (r *runner) completeMove(ctx context.Context, move target.Move) (err error) {
+// checkRunHasNotFailed precedes the next start, which would hide a failed run. No injected fault may fail one.
+func (r *runner) checkRunHasNotFailed(ctx context.Context) error {
+	var status control.ClusterStatus
+	err := target.RetryUntil(ctx, recoveryTimeout, func() (err error) {
+		status, err = r.cli.GetStatus(ctx)
+		return err
+	})
+	if err == nil && status.Run != nil && status.Run.State == control.RunFailed {
+		return fmt.Errorf("the %s has failed: %s", status.Run.Kind, status.Run.Message)
+	}
+	return err
+}
+
+// completeMove starts the move unless it is running, and requires that it completes.
+func (r *runner) completeMove(ctx context.Context, move target.Move) error {
 	ctx, cancel := context.WithTimeout(ctx, completionTimeout)
 	defer cancel()
-	for range 2 {
-		plannedCount, requestsBefore := int64(0), r.session.GetProgress()
-		err = target.RetryUntil(ctx, recoveryTimeout, func() error {
-			state, err := r.readState(ctx)
-			if err == nil && slices.Contains(state.retired, move.Pool) {
-				state.status, err = r.cli.GetMoveStatus(ctx, move)
-			}
-			plannedCount = state.status.TotalVersions
-			if err != nil || state.isMoving() || slices.Contains(state.retired, move.Pool) {
-				return err
-			}
-			plannedCount, err = r.cli.CountPlannedVersions(ctx, move)
-			if err != nil {
-				return err
-			}
-			return r.sendCommand(ctx, command{move: move, start: true})
-		})
+	plannedCount, requestsBefore := int64(0), r.session.GetProgress()
+	err := target.RetryUntil(ctx, recoveryTimeout, func() error {
+		state, err := r.readState(ctx)
+		if err == nil && slices.Contains(state.retired, move.Pool) {
+			state.status, err = r.cli.GetMoveStatus(ctx, move)
+		}
+		plannedCount = state.status.TotalVersions
+		if err != nil || state.isMoving() || slices.Contains(state.retired, move.Pool) {
+			return err
+		}
+		plannedCount, err = r.cli.CountPlannedVersions(ctx, move)
 		if err != nil {
 			return err
 		}
-		var samples []report.Progress
-		samples, err = target.WaitForMove(ctx, r.cli, move)
-		if err == nil {
-			return checkMovedCount(move, samples[len(samples)-1].Versions, plannedCount, r.session.GetProgress()-requestsBefore)
-		}
-		if ctx.Err() != nil {
-			return err
-		}
-		r.Log.Printf("  %v", err)
+		return r.sendCommand(ctx, command{move: move, start: true})
+	})
+	if err != nil {
+		return err
 	}
-	return err
+	samples, err := target.WaitForMove(ctx, r.cli, move)
+	if err != nil {
+		return err
+	}
+	return checkMovedCount(move, samples[len(samples)-1].Versions, plannedCount, r.session.GetProgress()-requestsBefore)
 }
 
 func checkMovedCount(move target.Move, movedCount, plannedCount, requestCount int64) error {

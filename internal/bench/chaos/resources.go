@@ -182,7 +182,7 @@ func (r *runner) waitForResources(ctx context.Context) error {
 		status, err := r.cli.GetStatus(ctx)
 		for _, problem := range status.ProblemDetails {
 			switch problem.Kind {
-			case control.ProblemDriveRecovering, control.ProblemSetUnchecked, control.ProblemRunFailed,
+			case control.ProblemDriveRecovering, control.ProblemSetUnchecked,
 				control.ProblemRunStalled, control.ProblemSetNearlyFull, faultkind.DescriptorsExhausted:
 			default:
 				if problem.Severity != control.SeverityAdvice {

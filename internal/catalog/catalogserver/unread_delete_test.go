@@ -1,6 +1,7 @@
 package catalogserver_test
 
 import (
+	"errors"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"github.com/poolstore/poolstore/internal/codec"
 	"github.com/poolstore/poolstore/internal/record"
 	"github.com/poolstore/poolstore/internal/rpc"
+	"github.com/poolstore/poolstore/internal/rpc/rpctest"
 )
 
 func (f *fixture) putMarker(key string) catalog.Selector {
@@ -38,27 +40,42 @@ func (f *fixture) listPendingDeletes(set clustermap.SetID) (remoteObjects []stri
 	return remoteObjects
 }
 
-// callOwner sends a key operation once.
-func (f *fixture) callOwner(op catalog.Opcode, target catalog.Target, payload []byte) (catalog.DeleteReply, error) {
+// callOwner sends a key operation on version as a gateway of the release with format version 3 does.
+// If the reply is lost, it asks the owner's next leader for the outcome.
+func (f *fixture) callOwner(op catalog.Opcode, target catalog.Target, version catalog.Selector, payload []byte) (catalog.DeleteReply, error) {
 	slot, owner := f.client.GetOwner(target.Bucket, target.Key)
-	header := catalog.KeyHeader{Target: target, Slot: slot, ID: catalog.RequestID{Nonce: rand.Uint64()}, Payload: payload}
-	request := record.AppendLocation(codec.AppendUvarint(header.AppendTo(catalog.AppendRequestHeader(nil, op, owner)), 0), nil)
-	reply, err := f.Gateway.Transport.Call(f.t.Context(), f.WaitForLeader(owner).ID, rpc.ClassInteractive, catalog.MethodKeyOperation, request)
+	header := catalog.KeyHeader{
+		Target: target, Slot: slot, SettingsRevision: f.View.GetSettings().Revision, ID: catalog.RequestID{Nonce: rand.Uint64()}, Payload: payload,
+	}
+	request := codec.AppendUvarint(header.AppendTo(catalog.AppendRequestHeader(nil, op, owner)), version.Sequence.Epoch)
+	leader := f.WaitForLeader(owner).ID
+	reply, err := f.Gateway.Transport.Call(f.t.Context(), leader, rpc.ClassInteractive, catalog.MethodKeyOperation, record.AppendLocation(request, nil))
+	if errors.Is(err, rpc.ErrConnectionLost) {
+		return f.resolveLostReply(owner, header.ID)
+	}
 	const positionBytes = 8
 	return catalog.DecodeDeleteReply(reply[:max(0, len(reply)-positionBytes)], err)
 }
 
-// sendUnreadDelete sends the requests of a gateway of the release with format version 3.
-func (f *fixture) sendUnreadDelete(target catalog.Target, version catalog.Selector) (catalog.WriteResult, error) {
-	reply, err := f.callOwner(catalog.OpDeleteByID, target, codec.AppendBool(record.AppendSequence(nil, version.Sequence), false))
-	if err == nil && reply.IsUnread() {
-		reply, err = f.describeDeleted(target, version, reply)
+func (f *fixture) resolveLostReply(owner clustermap.SetID, id catalog.RequestID) (catalog.DeleteReply, error) {
+	reply, err := f.Gateway.Transport.Call(f.t.Context(), f.WaitForLeader(owner).ID, rpc.ClassInteractive, catalog.MethodSetOperation,
+		catalog.AppendRequestHeader(nil, catalog.OpResolveRequest, owner), id.AppendTo(nil))
+	r := codec.NewReader(reply)
+	if err == nil && !r.Bool() {
+		err = catalog.ErrRequestExpired
 	}
-	return reply.WriteResult, err
+	return catalog.DecodeDeleteReply(r.Rest(), err)
 }
 
-func (f *fixture) describeDeleted(target catalog.Target, version catalog.Selector, reply catalog.DeleteReply) (catalog.DeleteReply, error) {
-	return f.callOwner(catalog.OpDescribeDeleted, target, reply.AppendTo(record.AppendSequence(nil, version.Sequence)))
+// sendUnreadDelete sends the requests of a gateway of the release with format version 3.
+func (f *fixture) sendUnreadDelete(target catalog.Target, version catalog.Selector) (catalog.WriteResult, error) {
+	sequence := record.AppendSequence(nil, version.Sequence)
+	reply, err := f.callOwner(catalog.OpDeleteByID, target, version, codec.AppendBool(sequence, false))
+	if err == nil && reply.IsUnread() {
+		target.AccessKey = ""
+		reply, err = f.callOwner(catalog.OpDescribeDeleted, target, version, reply.AppendTo(sequence))
+	}
+	return reply.WriteResult, err
 }
 
 func (f *fixture) deleteUnread(key string, version catalog.Selector) catalog.WriteResult {
@@ -136,10 +153,15 @@ func TestUnreadDeleteDescribesItsMarkerAfterALostReply(t *testing.T) {
 	runWithFixture(t, 2, func(t *testing.T, f *fixture) {
 		marker := f.putMarker("key")
 		f.startDecommission()
-		journaled := catalog.DeleteReply{UnreadSequence: f.putMarker("other").Sequence}
-		journaled.UnreadSequence.Position++
-		f.deleteUnread("key", marker)
-		result, err := f.describeDeleted(newTarget("key"), marker, journaled)
+		f.putMarker("other")
+		leader := f.WaitForLeader(2).ID
+		f.delayRequestsToSource(leader, time.Second)
+		awaitResult := startDelete(f.sendUnreadDelete, "key", marker)
+		time.Sleep(100 * time.Millisecond)
+		require.EqualValues(t, 1, f.WaitForLeader(2).Set.CountTombstones(catalogtest.GetAllSlots()))
+		f.Network.Pause(rpctest.GetAddress(leader))
+		result, err := awaitResult()
+		require.NotEqual(t, leader, f.WaitForLeader(2).ID)
 		require.NoError(t, err)
 		require.True(t, result.Marker)
 	})
