@@ -12,10 +12,13 @@ const (
 	// only how soon repair takes over from a failed writer, never safety.
 	LeaseDuration = 15 * time.Second
 	// DrainedLeaseDuration applies in a set that has no slot and no version, where an open extent delays the end of a
-	// run. It also applies while a set's journals refuse all bodies.
+	// run.
 	DrainedLeaseDuration = 4 * time.Second
-	renewInterval        = time.Second
-	renewTimeout         = 6 * time.Second
+	// FullStagingLeaseDuration applies while a set's journals refuse all bodies. The leader checks leases once a second,
+	// so repair drains a dead writer's tail before a body has waited for maxStagingWait.
+	FullStagingLeaseDuration = 2500 * time.Millisecond
+	renewInterval            = time.Second
+	renewTimeout             = 6 * time.Second
 )
 
 func (s *setClient) addLease(extent *extentHandle) {

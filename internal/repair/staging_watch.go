@@ -20,12 +20,14 @@ func (w *setWorker) watchStaging(ctx context.Context) {
 	faults, subject := w.service.config.Faults, w.getFaultSubject()
 	defer faults.ClearReport(fault.StagingBlocked, subject)
 	defer w.set.SetStagingBlocked(false)
+	defer w.set.SetStagingFull(false)
 	for acceptingTime, probeTime := time.Now(), time.Now(); wait.Sleep(ctx, stagingSampleInterval) == nil; {
 		if time.Since(probeTime) >= blockedStagingDelay {
 			probeTime = time.Now()
 			w.drives.ProbeMembers()
 		}
-		if w.drives.CanStage() {
+		canStage := w.drives.CanStage()
+		if w.set.SetStagingFull(!canStage); canStage {
 			acceptingTime = time.Now()
 		}
 		isBlocked := time.Since(acceptingTime) >= blockedStagingDelay

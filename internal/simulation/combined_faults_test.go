@@ -1,8 +1,11 @@
 package simulation
 
 import (
+	"context"
+	"log/slog"
 	"net/http"
 	"syscall"
+	"testing"
 	"time"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
@@ -17,6 +20,18 @@ const (
 	// coldStartDuration outlasts the grace period for which a cold start waits for every voter.
 	coldStartDuration = 15 * time.Second
 )
+
+// TestRollbackAfterFullReplicas is the case of combineDeviceFaults that TestSeeds leaves out.
+func TestRollbackAfterFullReplicas(t *testing.T) {
+	runSeeds(t, "simulation-rollback", func(t *testing.T, seed uint64, logger *slog.Logger) {
+		ctx, cancel := context.WithCancel(t.Context())
+		o := &operator{cluster: newCluster(ctx, t, seed, logger)}
+		defer o.shutDown(cancel)
+		o.createCluster(seed)
+		o.combineDeviceFaults(o.createOverwriters()[0], true)
+		o.auditWithoutRedundancy()
+	})
+}
 
 // getCatalogDevices returns the devices that hold the catalog replicas.
 func (s storage) getCatalogDevices() storage {
@@ -57,13 +72,15 @@ func (c *cluster) listVoterServers(set clustermap.SetID) (servers []*server) {
 // combineDeviceFaults acknowledges a write while m voters of its set are too slow to store it. The m others
 // that have stored it, besides the leader, then run out of space. After a power loss the leader's device is empty
 // or rolled back. Only one device has lost data, so the write must survive without an override.
-func (o *operator) combineDeviceFaults(w *overwriter) {
+//
+// With delaysRollback, the device is always rolled back, and only after the full replicas have tried to reopen.
+func (o *operator) combineDeviceFaults(w *overwriter, delaysRollback bool) {
 	entry := o.findNewestNode(0)
 	_, set := entry.GetServices().Catalog.GetOwner(entry.GetAgent().GetSettings().Buckets[w.bucket].ID, w.key)
 	voters := o.listVoterServers(set)
 	lost, full, slow := voters[0], voters[1:][:o.parityShards], voters[1+o.parityShards:]
 	replacement := lost.getCatalogDevices().cloneAfterPowerLoss(nil)
-	isEmptied := o.random.IntN(2) == 0
+	isEmptied := o.random.IntN(2) == 0 && !delaysRollback
 	if isEmptied {
 		replacement = replacement.createEmpty()
 	}
@@ -75,11 +92,11 @@ func (o *operator) combineDeviceFaults(w *overwriter) {
 	w.sendWrite(http.MethodPut, "in the write that hangs")
 	time.Sleep(100 * time.Millisecond)
 	w.sendWrite(http.MethodPut, "before the combined faults")
-	if isEmptied { // A rollback follows at once, before anything outside the set records the commit index.
+	if isEmptied || delaysRollback { // Otherwise a rollback follows at once, before anything outside the set records the commit index.
 		o.restartWithoutSpace(full...)
 		time.Sleep(reopenDuration)
 	}
-	if isEmptied && o.random.IntN(3) == 0 {
+	if (isEmptied || delaysRollback) && o.random.IntN(3) == 0 {
 		for _, s := range slow {
 			s.endHangs()
 		}

@@ -100,7 +100,7 @@ func runSeed(t *testing.T, seed uint64, logger *slog.Logger) {
 	time.Sleep(time.Second) // followers verify their tables in the background
 	o.waitUntilRedundant()  // a damaged replica is copied again before m more nodes may fail
 	if seed%3 == 2 {
-		o.combineDeviceFaults(overwriters[0])
+		o.combineDeviceFaults(overwriters[0], false)
 	}
 	o.interruptRepair(seed)
 	o.finishMoves(seed)

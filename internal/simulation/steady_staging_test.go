@@ -1,7 +1,10 @@
 package simulation
 
 import (
+	"context"
+	"log/slog"
 	"slices"
+	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -25,22 +28,10 @@ func (o *operator) uploadWithoutParity() {
 	if servers[0].getSSD() == nil {
 		return
 	}
-	// The tails of writers that have lost power stay until their leases expire. They may exceed
-	// smallJournalBytes several times, which a journal of that capacity would never have admitted.
-	time.Sleep(2 * extent.LeaseDuration)
-	for _, s := range servers {
-		s.smallSSDBytes.Store(8 * smallJournalBytes * int64(len(s.listDevices())-1))
-		defer s.smallSSDBytes.Store(0)
-	}
+	defer shrinkJournals(servers)()
 	o.random.Shuffle(len(servers), func(i, j int) { servers[i], servers[j] = servers[j], servers[i] })
 	victims := servers[:o.parityShards]
-	var endpoints []string
-	for _, s := range o.servers {
-		if !slices.Contains(victims, s) {
-			endpoints = append(endpoints, s.getEndpoint())
-		}
-	}
-	require.NoError(o.test, o.session.SetEndpoints(endpoints))
+	o.avoidEndpoints(victims)
 
 	o.uploadBodies("with all servers")
 	o.crash(victims...)
@@ -50,12 +41,76 @@ func (o *operator) uploadWithoutParity() {
 	o.useMemberEndpoints()
 }
 
-func (o *operator) uploadBodies(description string) {
-	o.logf("uploading %s", description)
+// shrinkJournals gives the servers' journals smallJournalBytes, until restore is called.
+func shrinkJournals(servers []*server) (restore func()) {
+	// The tails of writers that have lost power stay until their leases expire. They may exceed
+	// smallJournalBytes several times, which a journal of that capacity would never have admitted.
+	time.Sleep(2 * extent.LeaseDuration)
+	for _, s := range servers {
+		s.smallSSDBytes.Store(8 * smallJournalBytes * int64(len(s.listDevices())-1))
+	}
+	return func() {
+		for _, s := range servers {
+			s.smallSSDBytes.Store(0)
+		}
+	}
+}
+
+func (o *operator) avoidEndpoints(victims []*server) {
+	var endpoints []string
+	for _, s := range o.servers {
+		if !slices.Contains(victims, s) {
+			endpoints = append(endpoints, s.getEndpoint())
+		}
+	}
+	require.NoError(o.test, o.session.SetEndpoints(endpoints))
+}
+
+// TestUploadsFollowACrashWithFullJournals fills the journals behind slow disks. One node dies as the disks recover,
+// and no later upload may fail, although only repair can drain that node's tails.
+func TestUploadsFollowACrashWithFullJournals(t *testing.T) {
+	runSeeds(t, "simulation-full-journals", func(t *testing.T, seed uint64, logger *slog.Logger) {
+		ctx, cancel := context.WithCancel(t.Context())
+		o := &operator{cluster: newCluster(ctx, t, seed, logger)}
+		defer o.shutDown(cancel)
+		o.createCluster(seed)
+		if servers := o.getPoolServers(getPoolName(0)); servers[0].getSSD() != nil {
+			defer shrinkJournals(servers)()
+			o.uploadBodies("with all servers")
+			o.crashWithFullJournals(servers)
+			o.uploadBodies("after a crash with full journals")
+		}
+	})
+}
+
+func (o *operator) crashWithFullJournals(servers []*server) {
+	victims := servers[o.random.IntN(len(servers)):][:1]
+	o.avoidEndpoints(victims)
+	setDiskDelay := func(delay time.Duration) {
+		for _, s := range servers {
+			disks := s.storage
+			disks[ssdIndex] = nil
+			s.forEachTiming(disks, func(timing *deviceTiming) { timing.syncDelay.Store(int64(delay)) })
+		}
+	}
+	setDiskDelay(2 * time.Second)
+	burst := o.startUploads(100)
+	time.Sleep(4 * time.Second)
+	setDiskDelay(o.syncDelay)
+	o.crash(victims...)
+	o.background.Go(func() { burst.Stop() }) // its uploads exceeded the disks' rate, and may get SlowDown
+}
+
+func (o *operator) startUploads(rate float64) *bench.Traffic {
 	workload := o.workload
 	workload.Mix, workload.TieredShare = bench.Mix{bench.Put: 1}, 0
 	workload.TrafficSizes = bench.Sizes{Median: 40 << 10, Sigma: 0.7, Min: 1, Max: 128 << 10}
-	traffic := o.session.StartTraffic(o.ctx, bench.TrafficOptions{Rate: uploadRate, Workload: &workload})
+	return o.session.StartTraffic(o.ctx, bench.TrafficOptions{Rate: rate, Workload: &workload})
+}
+
+func (o *operator) uploadBodies(description string) {
+	o.logf("uploading %s", description)
+	traffic := o.startUploads(uploadRate)
 	time.Sleep(uploadDuration)
 	require.NoError(o.test, traffic.Stop().Err(), "an upload failed %s", description)
 	o.collectGarbage()

@@ -31,8 +31,8 @@ func (t *leaseTable) renew(ids []record.ExtentID) {
 
 // findExpired forgets all extents except open, and returns those whose lease is over. The short
 // lease of a drained set starts with the drain, so a writer that was paused until then can still renew.
-// With isStagingBlocked the short lease applies too, because only repair can drain the tails of dead writers.
-func (t *leaseTable) findExpired(open []record.ExtentID, isDrained, isStagingBlocked bool) (expired []record.ExtentID) {
+// With isStagingFull the shortest lease applies, because only repair can drain the tails of dead writers.
+func (t *leaseTable) findExpired(open []record.ExtentID, isDrained, isStagingFull bool) (expired []record.ExtentID) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	now, renewals := time.Now(), make(map[record.ExtentID]time.Time, len(open))
@@ -40,7 +40,9 @@ func (t *leaseTable) findExpired(open []record.ExtentID, isDrained, isStagingBlo
 		t.lastUseTime = now
 	}
 	duration := extent.LeaseDuration
-	if isStagingBlocked || now.Sub(t.lastUseTime) > extent.DrainedLeaseDuration {
+	if isStagingFull {
+		duration = extent.FullStagingLeaseDuration
+	} else if now.Sub(t.lastUseTime) > extent.DrainedLeaseDuration {
 		duration = extent.DrainedLeaseDuration
 	}
 	for _, id := range open {
@@ -69,7 +71,7 @@ func (s *Set) closeExpiredExtents(ctx context.Context) error {
 	}
 	isDrained := s.GetSummary().Stored.Versions == 0 && !slices.ContainsFunc(s.GetSlotStates(),
 		func(state catalog.SlotState) bool { return state.Status == catalog.SlotOwned })
-	for _, id := range s.leases.findExpired(open, isDrained, s.isStagingBlocked.Load()) {
+	for _, id := range s.leases.findExpired(open, isDrained, s.isStagingFull.Load()) {
 		s.logger.Info("closing an extent whose lease expired", "extent", id)
 		if _, err := proposeJSON[extent.Descriptor](ctx, s, catalog.OpCloseExtent,
 			catalog.CloseExtentCommand{ID: id, Length: extent.CloseAtReferencedLength}); err != nil {

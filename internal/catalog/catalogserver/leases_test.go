@@ -55,7 +55,7 @@ func TestSetWithBlockedStagingClosesOnlyTheExtentsOfDeadWritersEarly(t *testing.
 		}
 		time.Sleep(extent.DrainedLeaseDuration + 3*time.Second)
 		require.Empty(t, listClosed())
-		cluster.WaitForLeader(1).Set.SetStagingBlocked(true)
+		cluster.WaitForLeader(1).Set.SetStagingFull(true)
 		time.Sleep(3 * time.Second)
 		require.Equal(t, []record.ExtentID{dead}, listClosed())
 	})

@@ -64,6 +64,7 @@ type Set struct {
 	walkObserver     atomic.Pointer[WalkObserver]
 	moveUrgency      atomic.Pointer[float64]
 	isStagingBlocked atomic.Bool
+	isStagingFull    atomic.Bool
 	// purgeCursor is where purgeAbsentSlots continues.
 	purgeCursor atomic.Pointer[catalog.PurgeAbsentCommand]
 

@@ -143,5 +143,8 @@ func (s *Set) GetSummary() clustermap.SetSummary {
 	return summary
 }
 
+// SetStagingFull says whether too few journals take new bodies right now, which shortens the extents' leases.
+func (s *Set) SetStagingFull(isFull bool) { s.isStagingFull.Store(isFull) }
+
 // SetStagingBlocked sets IsStagingBlocked of the summary.
 func (s *Set) SetStagingBlocked(isBlocked bool) { s.isStagingBlocked.Store(isBlocked) }

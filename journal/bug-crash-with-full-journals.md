@@ -1,0 +1,16 @@
+# Uploads got SlowDown after one node died with full journals
+
+**Found by** the simulation, whose phase then got a sleep (bugs-simulation.md), and by a model that reviewed that change.
+
+**The review.** Without the sleep, 3 of 33 seeds still failed. They shrink an SSD below what its journal holds, which no device does, so the sleep stays.
+It also hid a state that can be reached, which `TestUploadsFollowACrashWithFullJournals` now covers: slow disks fill the journals, and one node dies as they recover.
+Later uploads got `503 SlowDown` in 2 of 40 seeds, and in none without the crash.
+
+**Cause.** Only repair drains a dead writer's tails, once its lease has ended. The short lease of 4 s applied only after 5 s of refusals, and a body waits for 5 s.
+
+**Fix.** The lease is 2.5 s from the moment at which the leader sees the journals full. With 4 s from that moment, 1 of 200 seeds still failed, because leases are checked once a second.
+
+**Cost.** While the journals are full, a writer that misses two renewals loses its extent. A packer stores its bodies again; a large upload fails, and its client retries.
+
+**What remains.** After a power loss of all nodes with full journals, which exceeds m faults, some uploads got SlowDown in 9 of 60 seeds of a trial scenario. With the fix,
+none of 60 did, but 2 of 9 other seeds that had failed with the lease of 4 s still did. In one, the new leader's maintenance was still waiting for the drives; the other was not traced. That scenario was not kept.
