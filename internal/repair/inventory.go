@@ -42,6 +42,7 @@ type inventory struct {
 	// answering has the members that are online and have not failed a request. restarted are those that await a check.
 	answering, restarted extent.MemberSet
 	failure              error
+	sizedCount           int // of the extents whose files have been opened
 }
 
 // pageListing is what one page's comparison has read.
@@ -132,8 +133,13 @@ func (i *inventory) callMembers(members extent.MemberSet, call func(member int) 
 	}
 }
 
-func (i *inventory) getFirstSized() record.ExtentID {
-	return i.nextID - min(i.nextID, sizedExtentCount)
+// takeSizedExtents returns the first ID of a page whose file is opened. It counts extents, because many IDs are unused.
+func (i *inventory) takeSizedExtents(page format.Page, extents []extent.Descriptor) record.ExtentID {
+	count := min(len(extents), sizedExtentCount-i.sizedCount)
+	if i.sizedCount += count; count == 0 {
+		return page.GetLastID() + 1
+	}
+	return extents[len(extents)-count].ID
 }
 
 // listPages returns the pages that match, newest first: recent changes are what a drive most often lacks.
@@ -215,7 +221,7 @@ func (i *inventory) checkAllPages(ctx context.Context) error {
 	if i.worker.needsFullListing.Swap(false) {
 		due = i.answering
 	}
-	i.restarted, i.failure = 0, nil
+	i.restarted, i.failure, i.sizedCount = 0, nil, 0
 	for _, page := range i.listPages(func(format.Page) bool { return due != 0 }) {
 		if _, err := i.checkPage(ctx, page, due, due); err != nil {
 			return err
@@ -244,6 +250,7 @@ func (i *inventory) checkPage(
 	}
 	hasTail := w.findTails(ctx) // before the listing, because a repair writes the shards before it releases a tail
 	listing := pageListing{page, rand.Int64() | 1, members, make([]map[record.ExtentID]int64, len(i.states))}
+	firstSized := i.takeSizedExtents(page, table.Extents)
 	i.callMembers(members, func(member int) (err error) {
 		query := protocol.ShardQuery{
 			First: page.GetFirstID(),
@@ -252,7 +259,7 @@ func (i *inventory) checkPage(
 		}
 		query.FirstSized = query.Last + 1
 		if sized.Contains(member) {
-			query.FirstSized = i.getFirstSized()
+			query.FirstSized = firstSized
 		}
 		listing.shards[member], err = w.drives.QueryShards(ctx, member, query)
 		return err

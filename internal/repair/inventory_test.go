@@ -102,6 +102,15 @@ func (f *fixture) fillPages(pageCount int) {
 	time.Sleep(settleTime)
 }
 
+// writeOpenExtents opens extents that stay in the table until the test ends.
+func (f *fixture) writeOpenExtents(count int) {
+	for slot := range clustermap.Slot(count) {
+		writer := f.Gateway.Extents.NewWriter(f.t.Context(), testSet, clustermap.SlotRange{First: slot, Last: slot}, 1)
+		require.NoError(f.t, writer.ClaimSpace())
+		f.t.Cleanup(writer.Close)
+	}
+}
+
 // blockFirstPage makes every access to the first page's shards wait for release, and counts them.
 func blockFirstPage(disk *drivetest.FS) (count *atomic.Int64, release func()) {
 	count, released := new(atomic.Int64), make(chan struct{})
@@ -139,9 +148,26 @@ func TestRestartComparesAllPagesAndALeaderChangeOnlyRecentOnes(t *testing.T) {
 	})
 }
 
-func TestKnownIssueDriveWithATruncatedOldShardCountsAsComplete(t *testing.T) {
+// A cold start and an override skip more IDs than there are files whose sizes are checked.
+func TestNewestFileIsSizedAlthoughManyLaterIDsAreUnused(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.fillPages(3)
+		disk, name := f.Nodes[2].FS.CrashClone(nil), getShardPath(f.getExtent("page0-0").ID)
+		file, err := disk.Open(name, 0)
+		require.NoError(t, err)
+		require.NoError(t, file.Truncate(0))
+		f.reattachDrive(2, disk)
+		require.Empty(t, f.getStatusAfter(10*time.Second).IncompleteMembers)
+		size, err := file.Size()
+		require.NoError(t, errors.Join(err, file.Close()))
+		require.Positive(t, size)
+	})
+}
+
+func TestKnownIssueDriveWithATruncatedOldShardCountsAsComplete(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.fillPages(1)
+		f.writeOpenExtents(4096)
 		disk, name := f.Nodes[2].FS.CrashClone(nil), getShardPath(f.getExtent("page0-0").ID)
 		file, err := disk.Open(name, 0)
 		require.NoError(t, err)
