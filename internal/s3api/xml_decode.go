@@ -94,6 +94,9 @@ func (c *schemaChecker) checkContent(name string, schema *elementSchema, depth i
 	seen, hasText := map[string]bool{}, false
 	for {
 		tokenOffset := c.decoder.InputOffset()
+		if isOverlongStartTag(c.content[tokenOffset:]) {
+			return fmt.Errorf("a start tag exceeds %d bytes", maxStartTagBytes)
+		}
 		token, err := c.decoder.Token()
 		if errors.Is(err, io.EOF) { // the decoder reports an end inside an element as a syntax error
 			return schema.checkEnd(name, seen, hasText)
@@ -126,6 +129,29 @@ func (c *schemaChecker) checkContent(name string, schema *elementSchema, depth i
 			}
 		}
 	}
+}
+
+// maxStartTagBytes leaves room for many namespace declarations, which are the only attributes that S3 defines.
+const maxStartTagBytes = 4 << 10
+
+// isOverlongStartTag inspects the next token before the decoder does, which would build all of its attributes.
+func isOverlongStartTag(rest []byte) bool {
+	if len(rest) <= maxStartTagBytes || rest[0] != '<' || strings.IndexByte("!?/", rest[1]) >= 0 {
+		return false
+	}
+	var quote byte
+	for _, character := range rest[:maxStartTagBytes] {
+		switch {
+		case quote != 0 && character == quote:
+			quote = 0
+		case quote != 0:
+		case character == '"' || character == '\'':
+			quote = character
+		case character == '>':
+			return false
+		}
+	}
+	return true
 }
 
 var characterReference = regexp.MustCompile(`&#(x?)([0-9a-fA-F]+);`)
