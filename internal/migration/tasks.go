@@ -78,7 +78,9 @@ func (w *walk) runTask(t *task, run func(*attempt) error) error {
 			return context.Cause(w.ctx)
 		}
 		w.metrics.retries.Inc()
-		t.target.excludeFailedTask(t)
+		if !errors.Is(failure, catalog.ErrUnavailable) && !errors.Is(failure, catalog.ErrOutcomeUnknown) {
+			t.target.excludeFailedTask(t) // Without a catalog, each further task would fail too, and all would resume at once.
+		}
 		if errors.Is(failure, catalog.ErrFenced) {
 			w.config.View.RequestRefresh()
 			if !w.isSealed(t.Fence) {
