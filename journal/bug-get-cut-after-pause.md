@@ -17,3 +17,5 @@ minute after which clients give up.
 extents that it was reading are freed up to 75 s later.
 
 **Test:** `TestReadKeepsItsExtentWhileItsGatewayIsSilent` and `TestReadOfADeletedVersionIsRetried` in `internal/objects`.
+
+**Still open:** a gateway that is silent for over 65 s loses the GET. `TestKnownIssueReadLosesItsExtentAfterALongPauseOfItsGateway` is expected to fail.

@@ -2,6 +2,7 @@ package objects_test
 
 import (
 	"bytes"
+	"errors"
 	"io"
 	"slices"
 	"testing"
@@ -13,6 +14,7 @@ import (
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/catalog/catalogserver"
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/knownissue"
 	"github.com/poolstore/poolstore/internal/record"
 	"github.com/poolstore/poolstore/internal/rpc/rpctest"
 )
@@ -75,6 +77,20 @@ func TestReadKeepsItsExtentWhileItsGatewayIsSilent(t *testing.T) {
 			require.True(t, c.mayDropExtent(extent))
 		})
 	}
+}
+
+func TestKnownIssueReadLosesItsExtentAfterALongPauseOfItsGateway(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t)
+		extent, _ := c.startStalledRead()
+		c.Network.Pause(rpctest.GetAddress(c.Gateway.ID))
+		time.Sleep(2 * time.Minute)
+		var violation error
+		if c.mayDropExtent(extent) {
+			violation = errors.New("the extent of a GET that has begun may be dropped")
+		}
+		knownissue.ExpectFailure(t, "bug-get-cut-after-pause.md", violation)
+	})
 }
 
 func TestReadOfADeletedVersionIsRetried(t *testing.T) {

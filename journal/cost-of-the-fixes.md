@@ -1,0 +1,19 @@
+# What the fixes of format version 4 cost
+
+Commit c2996e1 against commit 4272ba9, which has the fixes on the request and move paths. Three alternating runs each on an otherwise idle 32-vCPU AMD EPYC machine:
+
+```sh
+poolbench serve get put marker --connections 2048 --duration 3s --versions 300000
+poolbench move --versions 1500000 --rate 0 --connections 2048
+```
+
+| Thousands a second, median (range) | c2996e1 | 4272ba9 |
+|---|---|---|
+| GET | 144 (135 to 153) | 155 (134 to 158) |
+| PUT | 96 (88 to 97) | 94 (80 to 98) |
+| Delete marker | 156 (150 to 157) | 157 (141 to 158) |
+| Rebalance, versions | 171 (158 to 188) | 171 (156 to 191) |
+| Decommission, versions | 220 (204 to 221) | 211 (198 to 229) |
+
+No difference exceeds the spread, which is up to a fifth. The moves last 2 to 3 s. Large bodies, moves under load, deletes by ID during a move, imports and restarts were not measured;
+each bug's file names the cost that its fix should have.
