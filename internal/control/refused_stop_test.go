@@ -1,6 +1,7 @@
 package control_test
 
 import (
+	"sync"
 	"testing"
 	"time"
 
@@ -26,5 +27,23 @@ func TestRefusedStopsDoNotHaltTheRun(t *testing.T) {
 
 		time.AfterFunc(time.Second, func() { c.StartServers(down) })
 		require.Equal(t, control.OperationApplied, c.ExecuteCommand(stop).State, "a node that returns in time acknowledges")
+	})
+}
+
+func TestProgressOfADecommissionAdvancesWhileAStopWaitsForANode(t *testing.T) {
+	nodetest.RunWithCluster(t, []int{3, 3}, func(t *testing.T, c *nodetest.Cluster) {
+		c.PutObjects(400, 10000)
+		c.SetThrottle(100 << 10)
+		c.RequireApplied(startDecommission)
+		time.Sleep(5 * time.Second) // the control votes leave the pool
+		c.CrashServers(c.Servers[2])
+		time.Sleep(5 * time.Second)
+		var stop sync.WaitGroup
+		defer stop.Wait()
+		stop.Go(func() { c.ExecuteCommand(control.Request{Kind: control.KindDecommissionStop, Name: "pool-1"}) })
+		time.Sleep(1500 * time.Millisecond)
+		before := c.GetStatus().Run.MovedVersions
+		time.Sleep(3 * time.Second)
+		require.Greater(t, c.GetStatus().Run.MovedVersions, before)
 	})
 }

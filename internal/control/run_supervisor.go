@@ -71,12 +71,18 @@ func (r *runSupervisor) recordProgress(isDue bool) error {
 	return r.commitCommand(entry)
 }
 
+// moveVotesOffDrainingPool takes mapLock only for a change. A command can hold it for seconds, in which no progress would be logged.
+func (r *runSupervisor) moveVotesOffDrainingPool() error {
+	s := r.monitor.takeSnapshot(0)
+	if s.Map.Run == nil || s.Map.Run.Kind != clustermap.RunDecommission || len(policy.MoveControlVotes(s, new(*s.Map))) == 0 {
+		return nil
+	}
+	return r.maps.applyDecision(policy.MembershipDecision{Kind: controlstate.KindVoterChange, Decide: policy.MoveControlVotes})
+}
+
 func (r *runSupervisor) endRunIfFinished() error {
-	if run := r.getState().Map.Run; run != nil && run.Kind == clustermap.RunDecommission {
-		decision := policy.MembershipDecision{Kind: controlstate.KindVoterChange, Decide: policy.MoveControlVotes}
-		if err := r.maps.applyDecision(decision); err != nil {
-			return err
-		}
+	if err := r.moveVotesOffDrainingPool(); err != nil {
+		return err
 	}
 	s := r.monitor.takeSnapshot(0)
 	step, end := policy.ChooseRunStep(s)
