@@ -8,6 +8,7 @@ import (
 	"encoding/json"
 	"io/fs"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"github.com/poolstore/poolstore/internal/admin"
@@ -44,6 +45,8 @@ type Config struct {
 type console struct {
 	Config
 	timeline timeline
+	// pendingLoginCount counts the sign-ins in progress.
+	pendingLoginCount atomic.Int64
 }
 
 // NewHandler returns the handler of every path under PathPrefix.

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"time"
 
 	"github.com/poolstore/poolstore/internal/audit"
 	"github.com/poolstore/poolstore/internal/auth"
@@ -73,7 +74,22 @@ func (c *console) auditRequest(request *http.Request, operation, keyID, result s
 	c.AuditLog.WriteEntry(entry)
 }
 
+// A sign-in needs no credential, so slow ones must not take the connections of S3 clients.
+const (
+	maxPendingLogins = 32
+	loginReadTimeout = 10 * time.Second
+)
+
 func (c *console) serveLogin(writer http.ResponseWriter, request *http.Request) {
+	controller := http.NewResponseController(writer) // A writer without deadlines has no connection to hold.
+	defer c.pendingLoginCount.Add(-1)
+	if c.pendingLoginCount.Add(1) > maxPendingLogins {
+		_ = controller.SetReadDeadline(time.Now())
+		writer.Header().Set("Connection", "close")
+		http.Error(writer, "Too many sign-ins are in progress; try again.", http.StatusServiceUnavailable)
+		return
+	}
+	_ = controller.SetReadDeadline(time.Now().Add(loginReadTimeout))
 	var login struct {
 		AccessKey string `json:"access_key"`
 		SecretKey string `json:"secret_key"`

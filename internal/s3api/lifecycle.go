@@ -290,7 +290,7 @@ func (c *ruleConverter) convertAction(element lifecycleActionXML, noncurrent boo
 		return action
 	}
 	date, err := time.Parse(time.RFC3339, element.Date)
-	c.require(err == nil && date.Unix() > 0 && date.Truncate(24*time.Hour).Equal(date), errInvalidArgument, "Date must be an ISO 8601 time at midnight UTC, not %q", element.Date)
+	c.require(err == nil && date.Unix() > 0 && date.UnixMilli() <= maxDateMilliseconds && date.Truncate(24*time.Hour).Equal(date), errInvalidArgument, "Date must be an ISO 8601 time at midnight UTC, not %q", element.Date)
 	action.Date = date.UTC()
 	return action
 }

@@ -49,6 +49,9 @@ func parseRetentionMode(name string, errSyntax apiError) (clustermap.RetentionMo
 	return clustermap.RetentionMode(index), nil
 }
 
+// maxDateMilliseconds is the end of the year 9999 in UTC. Clients cannot parse a later date.
+const maxDateMilliseconds = 253_402_300_799_999
+
 // parseRetention returns the zero Retention if both mode and date are empty.
 func (h *Handler) parseRetention(mode, date string, errSyntax apiError) (retention catalog.Retention, err error) {
 	if mode == "" && date == "" {
@@ -64,6 +67,9 @@ func (h *Handler) parseRetention(mode, date string, errSyntax apiError) (retenti
 	if !retainUntil.After(h.now()) {
 		return retention, errInvalidArgument.withMessage("The retain-until date %s is not in the future.", date)
 	}
+	if retainUntil.UnixMilli() > maxDateMilliseconds {
+		return retention, errInvalidArgument.withMessage("The retain-until date %s is after the year 9999 in UTC.", date)
+	}
 	retention.RetainUntil = retainUntil.UnixMilli()
 	return retention, nil
 }
@@ -76,7 +82,7 @@ func parseLegalHold(status string, errSyntax apiError) (bool, error) {
 }
 
 func formatRetainUntil(milliseconds int64) string {
-	return time.UnixMilli(milliseconds).UTC().Format(xmlTimeLayout)
+	return time.UnixMilli(min(milliseconds, maxDateMilliseconds)).UTC().Format(xmlTimeLayout)
 }
 
 func (h *Handler) parseLockHeaders(r *request, mutable *record.Mutable) error {
