@@ -13,4 +13,5 @@ Later uploads got `503 SlowDown` in 2 of 40 seeds, and in none without the crash
 **Cost.** While the journals are full, a writer that misses two renewals loses its extent. A packer stores its bodies again; a large upload fails, and its client retries.
 
 **What remains.** After a power loss of all nodes with full journals, which exceeds m faults, some uploads got SlowDown in 9 of 60 seeds of a trial scenario. With the fix,
-none of 60 did, but 2 of 9 other seeds that had failed with the lease of 4 s still did. In one, the new leader's maintenance was still waiting for the drives; the other was not traced. That scenario was not kept.
+none of 60 did, but 2 of 9 other seeds that had failed with the lease of 4 s still did. In one, the new leader's maintenance was still waiting for the drives; the other was not traced.
+`TestUploadsFollowAPowerLossWithFullJournals`, an expected failure, uploads at once after the restart: 5 of 11 seeds with SSDs got SlowDown, for 1 to 6 of 120 uploads, on one thread. In 30 runs on more threads, the first such seed was between 1 and 34.

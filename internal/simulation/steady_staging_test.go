@@ -2,15 +2,20 @@ package simulation
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
+	"runtime"
 	"slices"
+	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/poolstore/poolstore/internal/bench"
 	"github.com/poolstore/poolstore/internal/extent"
+	"github.com/poolstore/poolstore/internal/knownissue"
 )
 
 const (
@@ -83,9 +88,48 @@ func TestUploadsFollowACrashWithFullJournals(t *testing.T) {
 	})
 }
 
+// TestUploadsFollowAPowerLossWithFullJournals tries seeds until an upload gets SlowDown, as in about one seed of twelve.
+func TestUploadsFollowAPowerLossWithFullJournals(t *testing.T) {
+	const maxSeed = 200
+	var violation error
+	for seed := uint64(1); seed <= maxSeed && violation == nil; seed++ {
+		// Two collections empty the pools in which Pebble keeps channels of the previous bubble.
+		runtime.GC()
+		runtime.GC()
+		synctest.Test(t, func(t *testing.T) {
+			ctx, cancel := context.WithCancel(t.Context())
+			o := &operator{cluster: newCluster(ctx, t, seed, slog.New(slog.DiscardHandler))}
+			defer o.shutDown(cancel)
+			o.createCluster(seed)
+			servers := o.getPoolServers(getPoolName(0))
+			if servers[0].getSSD() == nil {
+				return
+			}
+			defer shrinkJournals(servers)()
+			burst := o.fillJournals(servers)
+			o.crash(servers...)
+			burst.Stop()
+			o.start(servers...)
+			traffic := o.startUploads(10)
+			time.Sleep(12 * time.Second)
+			if err := traffic.Stop().Err(); err != nil && strings.Contains(err.Error(), "SlowDown") {
+				violation = fmt.Errorf("seed %d: %w", seed, err)
+			}
+		})
+	}
+	knownissue.ExpectFailure(t, "bug-crash-with-full-journals.md", violation)
+}
+
 func (o *operator) crashWithFullJournals(servers []*server) {
 	victims := servers[o.random.IntN(len(servers)):][:1]
 	o.avoidEndpoints(victims)
+	burst := o.fillJournals(servers)
+	o.crash(victims...)
+	o.background.Go(func() { burst.Stop() }) // its uploads exceeded the disks' rate, and may get SlowDown
+}
+
+// fillJournals uploads to slow disks, and returns that traffic just after the disks have recovered.
+func (o *operator) fillJournals(servers []*server) *bench.Traffic {
 	setDiskDelay := func(delay time.Duration) {
 		for _, s := range servers {
 			disks := s.storage
@@ -97,8 +141,7 @@ func (o *operator) crashWithFullJournals(servers []*server) {
 	burst := o.startUploads(100)
 	time.Sleep(4 * time.Second)
 	setDiskDelay(o.syncDelay)
-	o.crash(victims...)
-	o.background.Go(func() { burst.Stop() }) // its uploads exceeded the disks' rate, and may get SlowDown
+	return burst
 }
 
 func (o *operator) startUploads(rate float64) *bench.Traffic {
