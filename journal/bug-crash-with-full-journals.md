@@ -8,10 +8,16 @@ Later uploads got `503 SlowDown` in 2 of 40 seeds, and in none without the crash
 
 **Cause.** Only repair drains a dead writer's tails, once its lease has ended. The short lease of 4 s applied only after 5 s of refusals, and a body waits for 5 s.
 
-**Fix.** The lease is 2.5 s from the moment at which the leader sees the journals full. With 4 s from that moment, 1 of 200 seeds still failed, because leases are checked once a second.
+**Fix.** While a member is down, a body waits for 19 s, which outlasts a whole lease. The lease of 4 s applies from the moment at which the leader sees the journals full.
 
-**Cost.** While the journals are full, a writer that misses two renewals loses its extent. A packer stores its bodies again; a large upload fails, and its client retries.
+| Tried | Failures, on several threads of a loaded machine |
+|---|---|
+| A lease of 2.5 s, and a wait of 5 s | 1 of 96 runs. A live writer that missed two renewals also lost its large upload. |
+| A lease of 4 s, and a wait of 12 s | 1 of 516. In both logs the leader saw enough journals with room, so the leases lasted 15 s. |
+| A lease of 4 s, and a wait of 19 s | 0 of 600 |
 
-**What remains.** After a power loss of all nodes with full journals, which exceeds m faults, some uploads got SlowDown in 9 of 60 seeds of a trial scenario. With the fix,
+**Cost.** An overloaded set with a member down answers `SlowDown` later. While the journals are full, a writer that is silent for 4 s loses its extent: a packer stores its bodies again, and a large upload fails.
+
+**What remains.** After a power loss of all nodes with full journals, which exceeds m faults, some uploads got SlowDown in 9 of 60 seeds of a trial scenario. With the lease of 2.5 s,
 none of 60 did, but 2 of 9 other seeds that had failed with the lease of 4 s still did. In one, the new leader's maintenance was still waiting for the drives; the other was not traced.
 `TestUploadsFollowAPowerLossWithFullJournals`, an expected failure, uploads at once after the restart: 5 of 11 seeds with SSDs got SlowDown, for 1 to 6 of 120 uploads, on one thread. In 30 runs on more threads, the first such seed was between 1 and 34.

@@ -14,9 +14,8 @@ const (
 	// DrainedLeaseDuration applies in a set that has no slot and no version, where an open extent delays the end of a
 	// run.
 	DrainedLeaseDuration = 4 * time.Second
-	// FullStagingLeaseDuration applies while a set's journals refuse all bodies. The leader checks leases once a second,
-	// so repair drains a dead writer's tail before a body has waited for maxStagingWait.
-	FullStagingLeaseDuration = 2500 * time.Millisecond
+	// FullStagingLeaseDuration applies while a set's journals refuse all bodies, because only repair drains a dead writer's tail.
+	FullStagingLeaseDuration = 4 * time.Second
 	renewInterval            = time.Second
 	renewTimeout             = 6 * time.Second
 )

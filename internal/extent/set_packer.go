@@ -200,13 +200,22 @@ func (p *setPacker) requeueRequests(requests []*appendRequest, cause error) {
 			request.refusalTime = time.Now()
 		}
 		isExpired := request.failovers > maxFailovers ||
-			isStagingFull && time.Since(request.refusalTime) > maxStagingWait
+			isStagingFull && time.Since(request.refusalTime) > p.getStagingWait()
 		if isRetryable && !isExpired && request.done != nil {
 			p.pending, p.hasRequeued = append(p.pending, request), true
 		} else {
 			p.completeRequest(request, nil, cause)
 		}
 	}
+}
+
+// getStagingWait returns how long a body waits for room in the journals. A member that is down may have left tails
+// in them, which only repair drains, after an election and the end of their leases.
+func (p *setPacker) getStagingWait() time.Duration {
+	if p.set.countDownMembers() > 0 {
+		return degradedStagingWait
+	}
+	return maxStagingWait
 }
 
 // refuseExpiredRequests answers the requests that a backlog has kept out of an extent for maxAdmissionWait.
