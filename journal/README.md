@@ -95,6 +95,9 @@ of writing; [docs/](../docs) describes the current product.
 
 ## Bugs and their causes
 
+Each bug since commit c2996e1 has a file `bug-SUBJECT.md`, as has each suspicion that was ruled out. The README's [known issues](../README.md#known-issues) are those still open.
+[cost-of-the-fixes](cost-of-the-fixes.md) has their measured cost. Earlier bugs are grouped:
+
 | Entry | Subject |
 |---|---|
 | [bugs-control](bugs-control.md) | The control plane |
