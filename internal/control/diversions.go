@@ -17,6 +17,9 @@ import (
 // maxDiversionAttempts outlasts a command that changes the map meanwhile, and the handoffs that follow it.
 const maxDiversionAttempts = 3
 
+// minDiversionWait extends those attempts, so that they also outlast the election of a set that has room.
+const minDiversionWait = 3 * time.Second
+
 // diversionTimeout covers an election, and the new leader's polls of a node that has stopped answering.
 const diversionTimeout = electionTimeout
 
@@ -54,13 +57,13 @@ func (a *Agent) IsClusterFull() bool { return a.isClusterFull.Load() }
 func (d *slotDiverter) handleDivertFullSets(_ context.Context, refusing clustermap.SetID) (struct{}, error) {
 	_, err, _ := d.diversionCalls.Do(fmt.Sprint(refusing), func() (any, error) {
 		d.refusalTime.Store(new(time.Now()))
-		for attempt := 1; ; attempt++ {
+		for attempt, startTime := 1, time.Now(); ; attempt++ {
 			waitForSignal(d.ctx, nil, diversionDelay)
 			d.monitor.pollNodes(d.ctx)
 			isSettled := func() bool { return d.getState().IsOwnershipSettled() }
 			d.monitor.observed.waitUntil(d.ctx, deliveryTimeout, isSettled)
 			isStale, err := d.tryUpdateDiversions(refusing)
-			if !isStale || err != nil || attempt == maxDiversionAttempts {
+			if !isStale || err != nil || attempt >= maxDiversionAttempts && time.Since(startTime) >= minDiversionWait {
 				return nil, err
 			}
 		}

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -41,6 +42,24 @@ func TestFullSetDivertsAWriteWhileTheControlLeaderIsReplaced(t *testing.T) {
 			require.Equal(t, http.StatusOK, response.Code, response.Body.String())
 		})
 	}
+}
+
+func TestFullSetDivertsAWriteToASetThatIsBrieflyUnavailable(t *testing.T) {
+	nodetest.RunWithSSDs(t, []int{5, 3}, func(t *testing.T, c *nodetest.Cluster) {
+		c.CrashServers(c.Servers[5:]...)
+		for _, s := range c.Servers[:5] {
+			s.Drives[0].SetCapacity(20 << 20)
+		}
+		time.Sleep(10 * time.Second) // the drives cache their usage
+		var restart sync.WaitGroup
+		defer restart.Wait()
+		restart.Go(func() {
+			time.Sleep(time.Second)
+			c.StartServers(c.Servers[5:]...)
+		})
+		response := c.Servers[0].SendS3Request(http.MethodPut, largePath, make([]byte, 70<<20))
+		require.Equal(t, http.StatusOK, response.Code, response.Body.String())
+	})
 }
 
 // callbackReader is an empty reader that calls itself when it is read.
