@@ -41,6 +41,9 @@ const (
 	// Optional writes leave protectedBytes, or a quarter of a smaller reserve, and a third of
 	// the inodes. Both are well above LevelExhausted, so a compaction does not get deletes refused.
 	protectedBytes = 4 * finalBytes
+	// A backlog above 1/backlogDivisor of the usable space sets Space.HasBacklog. Its compaction
+	// also rewrites the next level, runs beside others, and must leave protectedBytes.
+	backlogDivisor = 5
 )
 
 // Demand is what a service needs from its reserve.
@@ -55,6 +58,8 @@ type Demand struct {
 	InodeCount int64
 	// TransientBytes is in use now and will be freed without any delete.
 	TransientBytes int64
+	// BacklogBytes is the input that waits for the compactions in progress. Writes and deletes add to it.
+	BacklogBytes int64
 }
 
 func (d Demand) computeTarget(totalBytes, freeBytes int64) int64 {
@@ -158,7 +163,10 @@ func (r *Reserve) Refill(demand Demand) error {
 			free.byteCount, free.inodeCount = free.byteCount-fileBytes, free.inodeCount-1
 		}
 	}
-	r.space.Store(r.classifySpace(free, target, demand).Encode())
+	space := r.classifySpace(free, target, demand)
+	space.HasBacklog = space.Level > LevelNormal &&
+		demand.BacklogBytes > (free.byteCount+r.heldBytes+demand.TransientBytes)/backlogDivisor
+	r.space.Store(space.Encode())
 	return nil
 }
 
@@ -201,9 +209,9 @@ func (r *Reserve) classifySpace(free freeSpace, target int64, demand Demand) Spa
 	}
 	r.wholeBytes = r.heldBytes
 	if spareBytes < free.lowBytes || free.inodeCount < 4*free.marginInodes {
-		return Space{LevelLow, spareBytes}
+		return Space{Level: LevelLow, AvailableBytes: spareBytes}
 	}
-	return Space{LevelNormal, spareBytes}
+	return Space{Level: LevelNormal, AvailableBytes: spareBytes}
 }
 
 func (r *Reserve) getPath(file heldFile) string {

@@ -93,18 +93,21 @@ func TestCompactionLeavesSpaceForTheLog(t *testing.T) {
 }
 
 func TestCombineVoters(t *testing.T) {
-	ample, low, full := Space{LevelNormal, 9 << 30}, Space{LevelLow, 1 << 30}, Space{Level: LevelFull}
+	ample, low, full := Space{LevelNormal, 9 << 30, false}, Space{LevelLow, 1 << 30, false}, Space{Level: LevelFull}
 	scarce, exhausted := Space{Level: LevelCritical}, Space{Level: LevelExhausted}
+	backlogged := Space{Level: LevelFull, HasBacklog: true}
 	for name, test := range map[string]struct {
 		voters   []Space
 		expected Space
 	}{
-		"the least room counts":             {[]Space{ample, low, ample}, Space{LevelLow, 1 << 30}},
+		"the least room counts":             {[]Space{ample, low, ample}, Space{LevelLow, 1 << 30, false}},
 		"the first of all to fill":          {[]Space{low, full, low}, full},
 		"one filled from outside":           {[]Space{exhausted, ample, ample}, ample},
 		"a majority filled from outside":    {[]Space{full, ample, full}, full},
 		"deletes need only a quorum":        {[]Space{exhausted, full, scarce}, scarce},
 		"no quorum can delete":              {[]Space{exhausted, full, exhausted}, exhausted},
+		"one backlog slows the group":       {[]Space{low, backlogged, low}, backlogged},
+		"a backlog is written around":       {[]Space{ample, backlogged, ample}, ample},
 		"fewer voters than a quorum answer": {[]Space{low}, low},
 	} {
 		require.Equal(t, test.expected, DecodeSpace(CombineVoters(test.voters, 2).Encode()), name)
@@ -146,4 +149,25 @@ func TestReserveHoldsSpaceWithoutPreallocation(t *testing.T) {
 	fillFromOutside(t, filesystem, 0)
 	reopened := openFilled(t, noPreallocationFS{filesystem})
 	require.NoError(t, drive.WriteFile(reopened.GetFS(), "file", 1, make([]byte, 24<<20)))
+}
+
+func TestBacklogIsReportedOnlyOnANearlyFullFilesystem(t *testing.T) {
+	const capacityBytes = 128 << 20
+	filesystem := drivetest.NewFS()
+	filesystem.SetCapacity(capacityBytes)
+	r, err := Open(filesystem, "reserve")
+	require.NoError(t, err)
+	hasBacklog := func(backlogBytes int64) bool {
+		require.NoError(t, r.Refill(Demand{BaseBytes: 8 << 20, BacklogBytes: backlogBytes}))
+		return r.GetSpace().HasBacklog
+	}
+	require.False(t, hasBacklog(capacityBytes/2))
+
+	filler, err := filesystem.Open("filler", drive.Create)
+	require.NoError(t, err)
+	require.NoError(t, filler.Preallocate(0, capacityBytes-40<<20))
+	require.False(t, hasBacklog(4<<20))
+	require.True(t, hasBacklog(17<<20))
+	require.Less(t, r.GetSpace().AvailableBytes, int64(40<<20))
+	require.False(t, hasBacklog(0))
 }

@@ -27,16 +27,29 @@ type Space struct {
 	Level Level
 	// AvailableBytes is the room for new data above the reserve, rounded down to a MiB.
 	AvailableBytes int64
+	// HasBacklog means that writes and deletes must slow down, or their compaction will not fit.
+	HasBacklog bool
 }
 
-const levelBits = 3
+const (
+	levelBits = 3
+	// backlogBit is shifted out when AvailableBytes is decoded, so builds without HasBacklog ignore it.
+	backlogBit = 1 << 63
+)
 
 // Encode packs s into one integer.
-func (s Space) Encode() uint64 { return uint64(s.AvailableBytes>>20)<<levelBits | uint64(s.Level) }
+func (s Space) Encode() uint64 {
+	encoded := uint64(s.AvailableBytes>>20)<<levelBits | uint64(s.Level)
+	if s.HasBacklog {
+		encoded |= backlogBit
+	}
+	return encoded
+}
 
 // DecodeSpace reads what Space.Encode returned.
 func DecodeSpace(encoded uint64) Space {
-	return Space{min(Level(encoded%(1<<levelBits)), LevelExhausted), int64(encoded>>levelBits) << 20}
+	level := min(Level(encoded%(1<<levelBits)), LevelExhausted)
+	return Space{level, int64(encoded>>levelBits) << 20, encoded&backlogBit != 0}
 }
 
 // CombineVoters returns the space of a group from that of its live voters, which it sorts.
@@ -52,5 +65,6 @@ func CombineVoters(voters []Space, quorum int) Space {
 	if worstOfQuorum.Level == LevelNormal && worst.Level >= LevelFull {
 		return worstOfQuorum
 	}
-	return Space{max(worstOfQuorum.Level, min(worst.Level, LevelFull)), worst.AvailableBytes}
+	hasBacklog := worstOfQuorum.Level > LevelNormal && slices.ContainsFunc(voters, func(s Space) bool { return s.HasBacklog })
+	return Space{max(worstOfQuorum.Level, min(worst.Level, LevelFull)), worst.AvailableBytes, hasBacklog}
 }

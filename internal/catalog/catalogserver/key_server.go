@@ -76,6 +76,12 @@ func (s *Server) handleKeyOperation(_ clustermap.NodeID, request []byte, respond
 			q.stageStartTime = time.Time{} // the wait has its own queue
 			q.startRequest()
 		}()
+	case q.mustWaitForCompaction() && s.admittedBytes.Load() < maxAdmittedBytes/2:
+		go func() {
+			set.waitForCompaction()
+			q.stageStartTime = time.Time{} // the wait is not that of a stage
+			q.startRequest()
+		}()
 	default:
 		q.startRequest()
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/catalog/statemachine"
 	"github.com/poolstore/poolstore/internal/drive"
 	"github.com/poolstore/poolstore/internal/replica"
 	"github.com/poolstore/poolstore/internal/reserve"
@@ -21,6 +22,9 @@ const (
 	reclaimDivisor = 32
 	// The log takes at most 1/logDivisor of a small filesystem.
 	logDivisor = 32
+	// maxBacklogWait bounds the delay of one write, so that a stalled voter causes no timeout.
+	maxBacklogWait      = 500 * time.Millisecond
+	backlogPollInterval = 50 * time.Millisecond
 )
 
 // openReserve returns the replica's reserve, and changes config so that all writes may use it.
@@ -44,6 +48,23 @@ func (s *Set) checkSpace(refusalLevel reserve.Level) error {
 		return fmt.Errorf("%w: the filesystem of a catalog replica of set %d is full", catalog.ErrFull, s.ID())
 	}
 	return nil
+}
+
+// mustWaitForCompaction reports whether the request is a write that the set admits while a voter's
+// compactions are behind. Even a delete takes space until it is compacted, and a voter that has none left stops.
+func (q *keyRequest) mustWaitForCompaction() bool {
+	space := q.set.group.GetVoterSpace()
+	return space.HasBacklog && q.kind == statemachine.KindKeyWrite &&
+		space.Level < q.set.store.GetRefusalLevel(&q.KeyOperation)
+}
+
+// waitForCompaction waits until no voter has a backlog, for at most maxBacklogWait.
+func (s *Set) waitForCompaction() {
+	for range maxBacklogWait / backlogPollInterval {
+		if wait.Sleep(s.ctx, backlogPollInterval) != nil || !s.group.GetVoterSpace().HasBacklog {
+			return
+		}
+	}
 }
 
 // superviseSpace keeps the reserve filled and its level current.

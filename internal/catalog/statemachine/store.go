@@ -62,7 +62,8 @@ type Store struct {
 	metadataChecksums sync.Map // of fileChecksum by file name
 	corruptReports    chan CorruptReport
 
-	compactions compactionPause
+	compactions  compactionPause
+	isReclaiming atomic.Bool // ReclaimSpace is running
 
 	// applier belongs to the goroutine that calls Apply and Restore.
 	applier applyContext

@@ -52,7 +52,23 @@ func (s *Store) GetSpaceDemand() reserve.Demand {
 		FlushBytes:      min(storedBytes, reserveFlushBytes),
 		CompactionBytes: min(storedBytes, reserveCompactionBytes+storedBytes/reserveCompactionDivisor),
 		TransientBytes:  metrics.Compact.InProgressBytes + int64(metrics.Table.ObsoleteSize+metrics.Table.ZombieSize),
+		BacklogBytes:    s.computeBacklogBytes(metrics),
 	}
+}
+
+// computeBacklogBytes returns the size of level 0, plus the excess of the base level. It returns
+// zero while nothing compacts them, because a delay of writes would then gain nothing.
+func (s *Store) computeBacklogBytes(metrics *pebble.Metrics) int64 {
+	if !s.isReclaiming.Load() && (metrics.Compact.NumInProgress == 0 || s.compactions.isPaused()) {
+		return 0
+	}
+	backlogBytes := metrics.Levels[0].TablesSize
+	for level := 1; level < len(metrics.Levels)-1; level++ {
+		if levelBytes := metrics.Levels[level].TablesSize; levelBytes > 0 {
+			return backlogBytes + max(0, levelBytes-s.options.LBaseMaxBytes)
+		}
+	}
+	return backlogBytes
 }
 
 // splitKeySpace returns ascending keys between which the last level holds about rangeBytes. A manual
@@ -77,6 +93,8 @@ func (s *Store) splitKeySpace(rangeBytes int64) ([][]byte, error) {
 // deleted records stop taking space. It goes on past a range that lacks the space for its output,
 // because each other range may free some.
 func (s *Store) ReclaimSpace(ctx context.Context) (err error) {
+	s.isReclaiming.Store(true)
+	defer s.isReclaiming.Store(false)
 	if _, err := s.flushMemTables(); err != nil {
 		return err
 	}
@@ -163,6 +181,12 @@ func (p *compactionPause) pauseIfNoSpace(err error) bool {
 	defer p.mutex.Unlock()
 	p.endTime = time.Now().Add(p.backoff.NextDelay())
 	return true
+}
+
+func (p *compactionPause) isPaused() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return time.Now().Before(p.endTime)
 }
 
 func (p *compactionPause) resume() {
