@@ -95,7 +95,7 @@ of writing; [docs/](../docs) describes the current product.
 
 ## Bugs and their causes
 
-Each bug since commit c2996e1 has a file `bug-SUBJECT.md`, as has each suspicion that was ruled out. The README's [known issues](../README.md#known-issues) are those still open.
+Each bug since commit c2996e1 has a file `bug-SUBJECT.md`. Suspicions that were ruled out have one too, most of them `lead-SUBJECT.md`. The README's [known issues](../README.md#known-issues) are those still open.
 [cost-of-the-fixes](cost-of-the-fixes.md) has their measured cost. Earlier bugs are grouped:
 
 | Entry | Subject |

@@ -8,6 +8,6 @@
 
 **Fix.** It keeps trying for 3 s.
 
-**Cost.** If a set is unavailable and no other has room, a refusal takes 3 s.
+**Cost.** If a set is unavailable and no other has room, a refusal takes 3 s, or 6 s for a body that asks twice.
 
 **Test.** `TestFullSetDivertsAWriteToASetThatIsBrieflyUnavailable`. Its election takes a random time: it failed in one of two runs without the fix, and in none of 20 with it.
