@@ -101,11 +101,14 @@ func TestRestoreDaysCountFromTheCopy(t *testing.T) {
 				const outage = (days + 1) * 24 * time.Hour
 				c.WaitForLeader(1).ClockSkew.Store(int64(outage))
 				c.stores[oldHost].IsDown.Store(false)
+				// An expiry is stored in whole milliseconds.
+				getExpiry := func() int64 { return objects.AddDays(time.Now().Add(outage), days, dayLength).UnixMilli() }
+				earliestExpiry := getExpiry()
 				time.Sleep(10 * time.Second)
 				version := c.getLatest("key")
 				require.True(t, version.IsRestored())
-				expected, tolerance := objects.AddDays(time.Now().Add(outage), days, dayLength), dayLength/6
-				require.WithinDuration(t, expected, time.UnixMilli(version.RestoreExpiry), tolerance)
+				require.GreaterOrEqual(t, version.RestoreExpiry, earliestExpiry)
+				require.LessOrEqual(t, version.RestoreExpiry, getExpiry())
 			})
 		})
 	}
