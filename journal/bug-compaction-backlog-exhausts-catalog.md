@@ -28,5 +28,3 @@ in a heartbeat response. Older builds shift that bit out, so it needs no format 
   follower. At 1 ms it failed 3 of 3 runs without the fix. With the fix, 14 of 19 passed, 2 ran out of space, and 3 timed out for an
   unknown reason. At 2 ms and 4 ms most runs failed. The test is not deterministic, so it is not committed. Delaying writes even when
   a quorum has ample space did not help at 4 ms. A voter that has run out needs space freed by hand.
-- `status` did not show `catalog_full` after the 507 in 1 of the 100 runs, and in 1 of the 8 traced runs before the fix.
-  See [lead-status-after-507](lead-status-after-507.md).

@@ -7,6 +7,13 @@ current version. Bodies up to 3 MiB, requests without a body, HAProxy and direct
 
 **Cause.** Inferred: with `proxy_request_buffering off`, nginx stops reading from the client while the node's socket is full. It later forwards the rest, and keeps its connection to the node open.
 
-**Not fixed.** `proxy_request_buffering on` passed in one run. It spools every upload, authenticated or not, on the proxy's disk before the node sees its first byte, and has not been tried with large bodies or the real clients.
+**Tried.** `proxy_request_buffering on` passed in one run, and causes two bugs that need no fault. Each was run once with and once without it, on three nodes:
+
+| Request | Buffering off | Buffering on |
+|---|---|---|
+| A presigned PUT that starts before its URL expires, and ends after | 200 | 403, because the node sees the signature only after the last byte. By the same cause, any PUT that takes over 15 minutes would fail. |
+| 300 MiB of a PUT without credentials | nothing stored | 311 MB on the proxy's disk |
+
+A shorter `proxy_send_timeout` would protect only clients whose timeout is longer, as the default of 60 s does, and would end uploads that wait for a buffer or a restarting node.
 
 **Test.** `TestKnownIssueNginxHidesTheDisconnectOfAnAbandonedPut`, an expected failure.

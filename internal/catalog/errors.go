@@ -16,6 +16,8 @@ var (
 	ErrObjectLocked       = rpc.NewError("catalog.object_locked", "version is protected by Object Lock")
 	ErrObjectLockDisabled = rpc.NewError("catalog.object_lock_disabled", "bucket does not have Object Lock enabled")
 	ErrFull               = rpc.NewError("catalog.full", "erasure set has no space for new data")
+	// ErrFilesystemFull accompanies ErrFull if the space is missing for the catalog, and not for bodies.
+	ErrFilesystemFull = rpc.NewError("catalog.filesystem_full", "the filesystem of a catalog replica is full")
 	// ErrBodyInWrongSet means that Body.Set no longer owns the key. The caller
 	// copies the body to the set that Client.GetOwner now returns and tries again.
 	ErrBodyInWrongSet = rpc.NewError("catalog.body_in_wrong_set", "body is not in the set that owns the key")

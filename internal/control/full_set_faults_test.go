@@ -124,7 +124,11 @@ func TestStatusShowsARefusalAfterTheCatalogHasRoomAgain(t *testing.T) {
 			require.NoError(t, s.SSD.Remove("filler"))
 		}
 		c.WaitUntil("a write succeeds", func() bool { return c.GetGateway().SendS3Request(http.MethodPut, largePath, nil).Code == http.StatusOK })
+		time.Sleep(4 * time.Second) // Every replica measures and reports its space again.
 		problems := c.GetStatus().ProblemDetails
-		require.True(t, slices.ContainsFunc(problems, func(problem control.Problem) bool { return problem.Kind == fault.WritesRefused }), problems)
+		for _, kind := range []fault.Kind{fault.WritesRefused, fault.KindCatalogFull} {
+			require.True(t, slices.ContainsFunc(problems, func(problem control.Problem) bool { return problem.Kind == kind }),
+				"%s is not among %v", kind, problems)
+		}
 	})
 }

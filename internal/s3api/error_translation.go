@@ -120,6 +120,13 @@ func (h *Handler) recordError(r *request, err error) apiError {
 			Remedy: "delete versions, or add a pool; `poolstore drive list` shows the free space",
 		})
 	}
+	// The replicas report only their current space, and a compaction can have freed some by now.
+	if errors.Is(err, catalog.ErrFilesystemFull) {
+		h.faults.SetReportFor(refusalReportLifetime, fault.Report{
+			Kind: fault.KindCatalogFull, Cause: "a request to this node has just been refused: " + err.Error(),
+			Remedy: "delete versions, add a pool and rebalance, or free space on the filesystems of that set's catalogs",
+		})
+	}
 	h.metrics.errors.WithLabelValues(response.code).Inc()
 	if h.logger.Enabled(r.Context(), level) {
 		h.logger.Log(r.Context(), level, "S3 request failed", "request_id", r.id, "operation", r.route.operation,

@@ -45,7 +45,7 @@ func (s *Set) GetLocalSpace() reserve.Space { return s.reserve.GetSpace() }
 // checkSpace returns catalog.ErrFull if the voters' space is at refusalLevel or worse.
 func (s *Set) checkSpace(refusalLevel reserve.Level) error {
 	if s.group.GetVoterSpace().Level >= refusalLevel {
-		return fmt.Errorf("%w: the filesystem of a catalog replica of set %d is full", catalog.ErrFull, s.ID())
+		return fmt.Errorf("%w: %w in set %d", catalog.ErrFull, catalog.ErrFilesystemFull, s.ID())
 	}
 	return nil
 }
