@@ -165,9 +165,13 @@ func (c *testCluster) getNodes() []nodeID {
 func (c *testCluster) setVoters(nodes ...nodeID)           { c.voters.Store(&nodes) }
 func (c *testCluster) getReplica(node nodeID) *testReplica { return c.replicas[node].Load() }
 
+// start makes all nodes listen before any replica dials, because a refused dial also fails the calls that follow it.
 func (c *testCluster) start(nodes ...nodeID) {
 	for _, node := range nodes {
-		config := HostConfig{Transport: c.network.RestartNode(node)}
+		c.network.RestartNode(node)
+	}
+	for _, node := range nodes {
+		config := HostConfig{Transport: c.network.GetTransport(node)}
 		if *logFlag {
 			config.Logger = slog.New(slog.NewTextHandler(c.test.Output(),
 				&slog.HandlerOptions{Level: slog.LevelDebug})).With("node", node)
