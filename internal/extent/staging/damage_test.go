@@ -2,6 +2,8 @@ package staging
 
 import (
 	"bytes"
+	"math"
+	"slices"
 	"testing"
 	"testing/synctest"
 
@@ -49,7 +51,29 @@ func TestBadSectorLosesOnlyItsOwnPieces(t *testing.T) {
 
 // A power loss can store a later block of a new segment without the first. That block may be a client's body.
 func TestBodyIsNotTakenForABatchIfTheFirstBlockWasNeverWritten(t *testing.T) {
-	entries, _, err := decodeSegment(append(make([]byte, drive.BlockSize), encodeTestBatch(5, []byte("forged"))...))
+	entries, _, err := decodeSegment("1", append(make([]byte, drive.BlockSize), encodeTestBatch(5, []byte("forged"))...))
 	require.NoError(t, err)
 	require.Empty(t, entries)
+}
+
+// A body may be a copy of another journal's segment, or a client may have chosen it to look like one.
+func TestBodyIsNotTakenForABatchBehindABadFirstBlock(t *testing.T) {
+	for _, salt := range []uint64{5, math.MaxUint64} { // The second is what an unreadable header reads as.
+		for _, later := range [][]Piece{nil, {newCopy(3, 0, []byte("later"))}} {
+			synctest.Test(t, func(t *testing.T) {
+				j := openTestJournal(t, drivetest.NewFS())
+				padding := make([]byte, drive.BlockSize-batchHeaderBytes-entryHeaderBytes)
+				require.NoError(t, j.appendPieces(newCopy(2, 0, slices.Concat(padding, encodeTestBatch(salt, []byte("forged"))))))
+				for _, piece := range later {
+					require.NoError(t, j.appendPieces(piece))
+				}
+				j.disk.SyncAll()
+				disk := j.disk.CrashClone(nil)
+				disk.FailBlock(disk.ListFiles(testDirectory)[0], 0)
+				recovered := openTestJournal(t, disk)
+				require.Empty(t, recovered.readExtent(1))
+				require.Equal(t, later, recovered.readExtent(3))
+			})
+		}
+	}
 }

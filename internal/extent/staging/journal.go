@@ -252,13 +252,11 @@ func (j *Journal) extendFile(batchStart int64, batchBytes int) {
 // startSegment prefers a spare file, because syncing an overwrite needs no metadata commit.
 // A new name is random, so that it cannot be that of a file which recovery was unable to list.
 func (j *Journal) startSegment() error {
-	started := &segment{
-		segmentFormat: segmentFormat{formatVersion, rand.Uint64()},
-		name:          strconv.FormatUint(rand.Uint64(), 10),
-	}
+	started := &segment{name: strconv.FormatUint(rand.Uint64(), 10)}
 	if count := len(j.spares); count > 0 {
 		started.name, j.spares = j.spares[count-1], j.spares[:count-1]
 	}
+	started.segmentFormat = newSegmentFormat(started.name)
 	flags := drive.Direct
 	if !j.isNameSynced[started.name] {
 		flags |= drive.Create

@@ -198,7 +198,7 @@ func encodeTestBatch(salt uint64, data []byte) []byte {
 func TestSegmentSkipsCorruptBatchesAndEarlierUses(t *testing.T) {
 	corrupt := encodeTestBatch(5, []byte("corrupt"))
 	corrupt[batchHeaderBytes+entryHeaderBytes] ^= 1
-	entries, _, err := decodeSegment(slices.Concat(
+	entries, _, err := decodeSegment("1", slices.Concat(
 		encodeTestBatch(
 			5,
 			[]byte("first"),
@@ -266,7 +266,7 @@ func TestAnyKPiecesOfOneCodingRestoreTheBody(t *testing.T) {
 func FuzzSegment(f *testing.F) {
 	f.Add(encodeTestBatch(5, []byte("body"))[:64])
 	f.Fuzz(func(t *testing.T, segment []byte) {
-		entries, format, _ := decodeSegment(segment)
+		entries, format, _ := decodeSegment("1", segment)
 		for _, stored := range entries {
 			piece, _, isIntact := format.decodeEntry(segment[stored.position:])
 			require.True(t, isIntact)

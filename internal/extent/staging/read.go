@@ -36,7 +36,7 @@ func (j *Journal) recoverSegments() error {
 		if err := j.config.FilterError(readErr); err != nil {
 			return err
 		}
-		entries, format, err := decodeSegment(content)
+		entries, format, err := decodeSegment(name, content)
 		if err != nil {
 			return fmt.Errorf("%s: %w", j.getPath(name), err)
 		}

@@ -78,7 +78,7 @@ func (j *Journal) compactSegment(compacted *segment) error {
 		return err
 	}
 	defer drive.ReleaseBuffer(content)
-	entries, _, _ := decodeSegment(content) // Recovery has checked the version.
+	entries, _, _ := decodeSegment(compacted.name, content) // Recovery has checked the version.
 	entries = slices.DeleteFunc(
 		entries,
 		func(stored entry) bool { return !j.index.isStoredIn(stored.Header, compacted) },

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
+	"math/rand/v2"
 
 	"github.com/poolstore/poolstore/internal/codec"
 	"github.com/poolstore/poolstore/internal/drive"
@@ -15,9 +16,10 @@ import (
 //	batch: | format version (1) | salt (8) | length of entries (4) | CRC32C (4) | entries |
 //	entry: | extent (8) | offset (8) | length (4) | data pieces (1) | index (1) | data | CRC32C (4) |
 //
-// An entry of version 1 is a plain copy, and lacks the two one-byte fields. The salt is random for each
+// An entry of version 1 is a plain copy, and lacks the two one-byte fields. The salt's low half is random for each
 // use of a segment file and seeds every checksum, so that the remains of an earlier use,
-// bodies included, are never taken for a batch.
+// bodies included, are never taken for a batch. Its high half is the checksum of the file's
+// random name, which tells a header from a body if the first header is lost.
 const (
 	formatVersion      = 2
 	copiesOnlyVersion  = 1
@@ -39,6 +41,13 @@ type segmentFormat struct {
 type entry struct {
 	Piece
 	position int64
+}
+
+func hashSegmentName(name string) uint64 { return uint64(crc32.Checksum([]byte(name), castagnoli)) }
+
+// newSegmentFormat returns the format for a new use of the segment file name.
+func newSegmentFormat(name string) segmentFormat {
+	return segmentFormat{formatVersion, hashSegmentName(name)<<32 | uint64(rand.Uint32())}
 }
 
 func appendChecksum(dst []byte, start int, salt uint64) []byte {
@@ -99,7 +108,7 @@ func decodeBatchHeader(header []byte) segmentFormat {
 }
 
 // findFormat returns the format of a segment's first batch, or the zero format if it has none.
-func findFormat(segment []byte) segmentFormat {
+func findFormat(name string, segment []byte) segmentFormat {
 	// A header of zeros was never written. A later block may then be the middle of a body, which a client has chosen.
 	if len(segment) < batchHeaderBytes || [batchHeaderBytes]byte(segment) == [batchHeaderBytes]byte{} {
 		return segmentFormat{}
@@ -119,18 +128,25 @@ func findFormat(segment []byte) segmentFormat {
 	format := segmentFormat{formatVersion, binary.BigEndian.Uint64(segment[1:])}
 	_, _, isIntact := format.decodeEntry(segment[batchHeaderBytes:])
 	for start := drive.BlockSize; start+batchHeaderBytes <= len(segment); start += drive.BlockSize {
-		// Only the low half of the salt seeds the checksums.
-		if next := decodeBatchHeader(segment[start:]); next.version != 0 && (!isIntact || uint32(next.salt) == uint32(format.salt)) {
+		next := decodeBatchHeader(segment[start:])
+		isOwnHeader := next.salt>>32 == hashSegmentName(name)
+		if isIntact { // Only the low half of the salt seeds the checksums.
+			isOwnHeader = uint32(next.salt) == uint32(format.salt)
+		}
+		if next.version != 0 && isOwnHeader {
 			return next
 		}
+	}
+	if !isIntact {
+		return segmentFormat{} // A client can predict the salt of an unreadable header.
 	}
 	return format
 }
 
 // decodeSegment returns the intact entries that have the salt of the first batch.
 // It skips torn and corrupt entries: what was acknowledged is on m other members too.
-func decodeSegment(segment []byte) (entries []entry, format segmentFormat, err error) {
-	format = findFormat(segment)
+func decodeSegment(name string, segment []byte) (entries []entry, format segmentFormat, err error) {
+	format = findFormat(name, segment)
 	if format.version > formatVersion {
 		return nil, format, fmt.Errorf("%w %d of a journal segment; this release reads up to version %d",
 			drive.ErrUnknownVersion, format.version, formatVersion)
