@@ -3,6 +3,7 @@ package repair_test
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -143,4 +144,25 @@ func TestCompactionCopiesOnAnotherMemberUnlessThatFails(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The old and new locations of these versions exceed replica.MaxProposalBytes together.
+func TestCompactionRelocatesManyVersionsOfTenThousandParts(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		const versionCount, partCount, partBytes = 128, 10_000, 128
+		f.putObjects("dense", 1, 4<<20)
+		f.putObjects("sparse", 1, 1<<20)
+		dense, sparse := f.getExtent("dense0").ID, f.getExtent("sparse0").ID
+		location := slices.Repeat(record.Location{{Extent: dense, Offset: 3 << 20, Length: partBytes}}, partCount)
+		location[0] = record.Range{Extent: sparse, Length: partBytes}
+		data := make([]byte, location.Size())
+		for index := range versionCount {
+			f.putObject(fmt.Sprint("key", index), data, catalog.Body{Set: testSet, Location: location})
+		}
+		f.deleteObjects("sparse", 1)
+		time.Sleep(settleTime)
+		_, exists, err := f.Gateway.Client.GetExtent(t.Context(), testSet, sparse)
+		require.NoError(t, err)
+		require.False(t, exists)
+	})
 }

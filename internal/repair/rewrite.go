@@ -15,6 +15,8 @@ import (
 const (
 	// relocationBatchSize lets one entry be applied between two of the clients.
 	relocationBatchSize = replica.MaxBackgroundCost / catalog.SeekCost
+	// relocationBatchRanges old and new ranges take at most 2 MiB, far below replica.MaxProposalBytes.
+	relocationBatchRanges = 1 << 16
 	// rewriteBufferBytes gives each of 12 drives a read of over 2 MiB.
 	rewriteBufferBytes = 32 << 20
 )
@@ -128,7 +130,9 @@ func (r *rewrite) moveRecords(ctx context.Context, relocations []catalog.Relocat
 	}
 	// The sources lose their references only now that every shard of the copy is synced and read back, with full parity.
 	// A record that has changed meanwhile is left alone. If it still references a source, the next rewrite takes it.
-	for batch := range slices.Chunk(relocations, relocationBatchSize) {
+	for len(relocations) > 0 {
+		var batch []catalog.Relocation
+		batch, relocations = cutRelocationBatch(relocations)
 		if _, err := r.set.Relocate(ctx, batch); err != nil {
 			return err
 		}
@@ -137,4 +141,13 @@ func (r *rewrite) moveRecords(ctx context.Context, relocations []catalog.Relocat
 		}
 	}
 	return nil
+}
+
+// cutRelocationBatch returns the relocations of one log entry, at least one, and the others.
+func cutRelocationBatch(relocations []catalog.Relocation) (batch, remaining []catalog.Relocation) {
+	count := 0
+	for rangeCount := 0; count < min(len(relocations), relocationBatchSize) && rangeCount < relocationBatchRanges; count++ {
+		rangeCount += len(relocations[count].Old) + len(relocations[count].New)
+	}
+	return relocations[:count], relocations[count:]
 }
