@@ -225,3 +225,24 @@ func TestListingRemovesTheTableOfAnEmptyDirectory(t *testing.T) {
 		c.requireFullProtection()
 	})
 }
+
+// The parity of a writer's longer last stripe decodes the referenced bytes only together with the frames past them.
+func TestScrubChecksALastStripeThatExceedsTheClosedLength(t *testing.T) {
+	runCluster(t, 4, 2, func(t *testing.T, c *testCluster) {
+		set, err := c.writer.findSet(testSet)
+		require.NoError(t, err)
+		extent, err := set.openExtent(t.Context(), allSlots, extentOptions{})
+		require.NoError(t, err)
+		data, stripe := c.generateData(int(extent.GetStripeBytes())), newChunk(extent, 0, extent.GetStripeBytes())
+		stripe.appendData(data)
+		require.NoError(t, extent.writeChunk(t.Context(), stripe, protocol.WriteSync))
+		c.commitBody(data[:1000], record.Location{{Extent: extent.id, Length: 1000}})
+		c.requireCompleteAfterRepair()
+
+		require.True(t, c.drives[extent.Members[3]].FlipBit(format.GetShardPath(extent.id), 100))
+		shardErrors, err := c.maintainer.ScrubExtent(t.Context(), c.registry.listExtents()[0], skipPause)
+		require.NoError(t, err)
+		require.ErrorIs(t, shardErrors[3], ErrVerificationFailed)
+		require.EqualValues(t, format.FrameBytes, c.requireRepair(RepairAll))
+	})
+}

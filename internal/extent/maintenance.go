@@ -1,8 +1,10 @@
 package extent
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
@@ -98,11 +100,15 @@ func (m *Maintainer) CanStage() bool {
 // ProbeMembers brings CanStage up to date in the background.
 func (m *Maintainer) ProbeMembers() { m.set.probeMembers() }
 
+func getLastStripeEnd(descriptor Descriptor) int64 {
+	return descriptor.Layout.GetStripeStart(descriptor.Length + descriptor.Layout.GetStripeBytes() - 1)
+}
+
 // FindIncompleteMembers returns the members that lack their shard of a closed extent.
 // listings has the result of ListShards for each member. A member with a nil listing is not judged.
 func FindIncompleteMembers(descriptor Descriptor, listings []map[record.ExtentID]int64) (incomplete MemberSet) {
 	layout := &descriptor.Layout
-	stripeEnd := layout.GetStripeStart(descriptor.Length + layout.GetStripeBytes() - 1)
+	stripeEnd := getLastStripeEnd(descriptor)
 	getLength := func(member uint8) int64 { return min(listings[member][descriptor.ID], stripeEnd) }
 	// Only shards with the same version of the last stripe protect each other. The most frequent one counts.
 	storedLength, storedCount := descriptor.Length, 0
@@ -159,8 +165,12 @@ func (m *Maintainer) ScrubExtent(ctx context.Context, descriptor Descriptor, pac
 	if err != nil {
 		return nil, err
 	}
-	shardErrors := make([]error, len(extent.Members))
-	for firstFrame := int64(0); firstFrame < extent.CountFrames(0, descriptor.Length); firstFrame += protocol.ScrubFrames {
+	shardCount := len(extent.Members)
+	frameCounts, countErrors, shardErrors := make([]int64, shardCount), make([]error, shardCount), make([]error, shardCount)
+	runConcurrently(shardCount, shardCount, func(shard int) {
+		frameCounts[shard], countErrors[shard] = m.countStoredFrames(ctx, descriptor, shard)
+	})
+	for firstFrame := int64(0); firstFrame < slices.Max(frameCounts); firstFrame += protocol.ScrubFrames {
 		runConcurrently(len(shardErrors), len(shardErrors), func(shard int) {
 			if shardErrors[shard] == nil {
 				shardErrors[shard] = m.set.runOnMember(
@@ -172,7 +182,7 @@ func (m *Maintainer) ScrubExtent(ctx context.Context, descriptor Descriptor, pac
 							ctx,
 							shard,
 							firstFrame,
-							min(extent.CountFrames(shard, descriptor.Length)-firstFrame, protocol.ScrubFrames),
+							min(frameCounts[shard]-firstFrame, protocol.ScrubFrames),
 							1,
 						)
 						return err
@@ -184,7 +194,18 @@ func (m *Maintainer) ScrubExtent(ctx context.Context, descriptor Descriptor, pac
 			return nil, err
 		}
 	}
+	for shard, err := range countErrors {
+		shardErrors[shard] = cmp.Or(shardErrors[shard], err)
+	}
 	return shardErrors, nil
+}
+
+// countStoredFrames returns how many frames a shard of a closed extent must have. If its drive has synced a longer
+// version of the last stripe, decoding needs the frames past descriptor.Length too. With an error it omits those.
+func (m *Maintainer) countStoredFrames(ctx context.Context, descriptor Descriptor, shard int) (int64, error) {
+	layout := &descriptor.Layout
+	lengths, err := m.ListShards(ctx, int(layout.Members[shard]), descriptor.ID, descriptor.ID)
+	return layout.CountFrames(shard, max(min(lengths[descriptor.ID], getLastStripeEnd(descriptor)), descriptor.Length)), err
 }
 
 // StoreCheckpoint saves the scrubber's state on the drives that respond. Losing it only repeats work.
