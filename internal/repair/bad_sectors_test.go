@@ -20,3 +20,15 @@ func TestBadSectorsInDifferentStripesLoseNothing(t *testing.T) {
 		require.Zero(t, f.requireHealth().Narrow)
 	})
 }
+
+func TestBadSectorInTheTableOfSyncedPrefixesIsRewritten(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.putObjects("early", 1, 1<<20)
+		f.Nodes[2].FS.FailBlock("extents/v1/synced/0", 0)
+		f.putObjects("late", 1, 1<<20)
+		require.Empty(t, f.awaitStatus().IncompleteMembers)
+		f.Nodes[2].FS.FailBlock("extents/v1/synced/0", 0) // This time a repair is the first to write to it.
+		require.Empty(t, f.awaitStatus().IncompleteMembers)
+		f.requireHealth()
+	})
+}

@@ -122,7 +122,7 @@ func (f *FS) FlipBit(name string, offset int64) bool {
 	return true
 }
 
-// FailBlock makes every read that overlaps the block at offset fail with EIO, until that block is written.
+// FailBlock makes every read and partial write of the block at offset fail with EIO, until the whole block is written.
 func (f *FS) FailBlock(name string, offset int64) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()

@@ -61,6 +61,12 @@ func (f *file) WriteAt(data []byte, offset int64) (int, error) {
 		if !f.isValidRange(data, offset) {
 			return syscall.EINVAL
 		}
+		// The page cache reads a block before it changes a part of it.
+		for _, edge := range []int64{offset, offset + int64(len(data))} {
+			if edge%drive.BlockSize != 0 && slices.Contains(f.inode.badOffsets, int(drive.AlignDown(edge))) {
+				return syscall.EIO
+			}
+		}
 		return f.applyWrite(write{int(offset), slices.Clone(data)})
 	})
 	if err != nil {

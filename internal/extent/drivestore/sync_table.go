@@ -105,8 +105,23 @@ func (t *syncTable) writePrefix(id record.ExtentID, prefix syncedPrefix) error {
 	if err != nil {
 		return err
 	}
-	_, err = table.WriteAt(encodePrefix(id, prefix), getSlotOffset(id))
-	return errors.Join(err, table.Close())
+	return errors.Join(writeSlot(table, encodePrefix(id, prefix), getSlotOffset(id)), table.Close())
+}
+
+// writeSlot replaces an unreadable block whole, because the kernel fails a write to a part of it. The block's other
+// prefixes already count as empty. One that is raised concurrently may be lost. The sync keeps the file trusted.
+func writeSlot(table drive.File, slot []byte, offset int64) error {
+	blockOffset := drive.AlignDown(offset)
+	if _, err := table.ReadAt(make([]byte, 1), blockOffset); !isDamageError(err) {
+		_, err = table.WriteAt(slot, offset)
+		return err
+	}
+	block := make([]byte, drive.BlockSize)
+	copy(block[offset-blockOffset:], slot)
+	if _, err := table.WriteAt(block, blockOffset); err != nil {
+		return err
+	}
+	return table.Sync()
 }
 
 // clearPrefixAbove durably clears a prefix that extends past fileOffset. The caller holds the extent's lock.
