@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -117,27 +118,33 @@ func TestOverrideKeepsTheStagedBodiesOfLostEntries(t *testing.T) {
 	})
 }
 
+// stageKeptBody stages a body whose extent an override then loses. It leaves repair stopped.
+func (f *fixture) stageKeptBody(lost []byte) record.Location {
+	nodes := []clustermap.NodeID{1, 2, 3}
+	time.Sleep(time.Second)
+	f.stopRepair()
+	disks := map[clustermap.NodeID]*drivetest.FS{3: f.CrashNode(3)}
+	time.Sleep(settleTime)
+	location, err := f.Nodes[1].Packer.Append(f.t.Context(), testSet, extent.Body{Data: lost})
+	require.NoError(f.t, err)
+	for _, node := range nodes[:2] {
+		disks[node] = f.CrashNode(node)
+		require.NoError(f.t, errors.Join(disks[node].RemoveAll("catalog"), disks[node].RemoveAll(shardsDirectory)))
+	}
+	for _, node := range nodes {
+		f.StartNode(node, disks[node])
+	}
+	time.Sleep(settleTime)
+	require.NoError(f.t, f.Gateway.Replicas.ForceRecovery(f.t.Context(), 1, nodes))
+	time.Sleep(settleTime)
+	return location
+}
+
 func TestKeptPiecesAreProtectedAgainAfterTheLossOfAJournal(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		nodes := []clustermap.NodeID{1, 2, 3}
-		time.Sleep(time.Second)
-		f.stopRepair()
-		disks := map[clustermap.NodeID]*drivetest.FS{3: f.CrashNode(3)}
-		time.Sleep(settleTime)
 		lost := f.generateData(2000)
-		location, err := f.Nodes[1].Packer.Append(t.Context(), testSet, extent.Body{Data: lost})
-		require.NoError(t, err)
-		for _, node := range nodes[:2] {
-			disks[node] = f.CrashNode(node)
-			require.NoError(t, errors.Join(disks[node].RemoveAll("catalog"), disks[node].RemoveAll(shardsDirectory)))
-		}
-		for _, node := range nodes {
-			f.StartNode(node, disks[node])
-		}
-		time.Sleep(settleTime)
-		require.NoError(t, f.Gateway.Replicas.ForceRecovery(t.Context(), 1, nodes))
-		time.Sleep(settleTime)
-
+		location := f.stageKeptBody(lost)
 		for _, node := range nodes {
 			f.stopRepair()
 			f.CrashNode(node)
@@ -150,5 +157,25 @@ func TestKeptPiecesAreProtectedAgainAfterTheLossOfAJournal(t *testing.T) {
 			})
 			require.GreaterOrEqual(t, len(holders), 2, "the journals with %v after the loss of node %d", location, node)
 		}
+	})
+}
+
+func TestSlowProtectionOfKeptPiecesDelaysNoRepair(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.stageKeptBody(f.generateData(2000))
+		f.putObjects("key", 1, 1<<20)
+		released := make(chan struct{})
+		defer close(released)
+		f.Nodes[1].FS.SetFaultHook(func(operation drivetest.Operation, name string) error {
+			if operation == drivetest.OperationRead && strings.HasPrefix(name, journalDirectory) {
+				<-released
+			}
+			return nil
+		})
+		f.startRepair()
+		repairedBytes := f.getStatusAfter(5 * time.Second).RepairedBytes
+		f.corruptFirstShard("key0")
+		f.requireBodies()
+		require.Equal(t, repairedBytes+4096, f.getStatusAfter(5*time.Second).RepairedBytes)
 	})
 }

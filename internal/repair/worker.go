@@ -34,6 +34,7 @@ type setWorker struct {
 	queue          *repairQueue
 	scrubber       *scrubber
 	driveRestarted chan struct{}
+	polledStatuses chan []extent.DriveStatus // from runPolls to runTailProtections, while that is idle
 
 	isBusy        atomic.Bool
 	hasHardDisks  atomic.Bool
@@ -61,7 +62,7 @@ func (m memberState) needsInventory() bool {
 
 func newSetWorker(service *Service, set *catalogserver.Set, drives *extent.Maintainer) *setWorker {
 	w := &setWorker{service: service, set: set, drives: drives, logger: service.config.Logger.With("set", set.ID())}
-	w.driveRestarted = make(chan struct{}, 1)
+	w.driveRestarted, w.polledStatuses = make(chan struct{}, 1), make(chan []extent.DriveStatus)
 	w.members = make([]memberState, drives.CountMembers())
 	w.queue, w.scrubber = newRepairQueue(), newScrubber(w)
 	return w
@@ -71,7 +72,7 @@ func (w *setWorker) run(ctx context.Context) {
 	var loops sync.WaitGroup
 	for _, loop := range []func(context.Context){
 		w.runPolls, w.runCollections, w.runInventories, w.runQueuedRepairs, w.scrubber.run, w.runCompaction,
-		w.watchStaging,
+		w.watchStaging, w.runTailProtections,
 	} {
 		loops.Go(func() { loop(ctx) })
 	}
@@ -149,7 +150,6 @@ func (w *setWorker) getOfflineMembers() extent.MemberSet {
 // runPolls collects the drives' reports.
 func (w *setWorker) runPolls(ctx context.Context) {
 	appliedIndex, retained := w.set.GetSummary().AppliedIndex, map[keptTail]bool{}
-	protections := map[record.ExtentID]tailProtection{}
 	for isRunning := true; isRunning; isRunning = wait.Sleep(ctx, pollInterval) == nil {
 		statuses := w.pollDrives(ctx, pollInterval)
 		operationCount := w.set.GetSummary().AppliedIndex - appliedIndex
@@ -160,9 +160,25 @@ func (w *setWorker) runPolls(ctx context.Context) {
 		w.isBusy.Store(float64(operationCount) >= minBusyRate*pollInterval.Seconds())
 		w.logFailure(ctx, "handle drive reports", w.handleReports(ctx, statuses))
 		w.retainKeptTails(ctx, statuses, retained)
-		w.logFailure(ctx, "protect kept pieces", w.protectKeptTail(ctx, statuses, protections))
+		select {
+		case w.polledStatuses <- statuses:
+		default:
+		}
 		w.reportKeptExtents()
 		w.service.metrics.recordStatus(w.set.ID(), w.getStatus())
+	}
+}
+
+// runTailProtections is separate from runPolls, because one attempt can take tailProtectionTimeout.
+func (w *setWorker) runTailProtections(ctx context.Context) {
+	protections := map[record.ExtentID]tailProtection{}
+	for {
+		select {
+		case statuses := <-w.polledStatuses:
+			w.logFailure(ctx, "protect kept pieces", w.protectKeptTail(ctx, statuses, protections))
+		case <-ctx.Done():
+			return
+		}
 	}
 }
 
