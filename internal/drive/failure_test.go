@@ -42,6 +42,18 @@ func TestDamagedIdentityIsRestoredFromItsCopy(t *testing.T) {
 	require.True(t, running.IsReplaced())
 }
 
+func TestUnreadableIdentityIsNoReasonToEraseTheDrive(t *testing.T) {
+	filesystem := drivetest.NewFS()
+	uuid := openDrive(t, filesystem).GetUUID()
+	filesystem = filesystem.CrashClone(nil)
+	filesystem.FailOperations(drivetest.OperationRead)
+	_, err := drive.Open(filesystem)
+	require.ErrorIs(t, err, syscall.EIO)
+	require.NotContains(t, err.Error(), "erase")
+	filesystem.SetFaultHook(nil)
+	require.Equal(t, uuid, openDrive(t, filesystem).GetUUID())
+}
+
 func TestOnlyDeviceErrorsFailTheDrive(t *testing.T) {
 	for errno, isDeviceError := range map[syscall.Errno]bool{
 		syscall.EIO: true, syscall.ENODATA: true, syscall.EROFS: true,

@@ -37,7 +37,11 @@ func readIdentity(filesystem FS) (string, error) {
 	}
 	uuid, copyErr := ReadFile(filesystem, identityCopyName, identityVersion)
 	if copyErr != nil {
-		return "", fmt.Errorf("%w, and its copy is unusable (%v); erase the drive to have it rebuilt", err, copyErr)
+		remedy := "erase the drive to have it rebuilt"
+		if !errors.Is(err, ErrCorrupt) || !errors.Is(copyErr, ErrCorrupt) && !errors.Is(copyErr, fs.ErrNotExist) {
+			remedy = "its data may be intact, so check the kernel log, the cabling and the mount before you replace the drive"
+		}
+		return "", fmt.Errorf("%w, and its copy is unusable (%v); %s", err, copyErr, remedy)
 	}
 	return string(uuid), nil
 }
