@@ -349,22 +349,59 @@ func (r *rebuild) repairWindow(ctx context.Context, start, end int64) error {
 	if err := stripes.encode(); err != nil {
 		return err
 	}
+	protectPieces := sync.OnceFunc(func() { r.protectPieces(ctx, stored) })
+	if end == r.length && r.hasTails && stored.hasLongerStripe(r.storedLength) {
+		if err := r.prepareShortening(ctx, protectPieces); err != nil {
+			return err
+		}
+	}
 	r.forEachShard(ctx, func(ctx context.Context, shard int) error {
 		return r.writeDifferences(ctx, shard, stripes, stored.frames[shard], lostStripes)
 	})
-	if count, _ := r.countFailedShards(ctx); count > 0 && !r.isRestagingRefused {
-		// The stripes lack a shard, so the journals keep their pieces.
-		if err := stored.restageFragments(ctx); err != nil {
-			r.isRestagingRefused = true
-			extent.set.client.config.Logger.Warn("cannot protect staged bytes again; they will move to another extent",
-				"extent", extent, "error", err)
-		}
+	if count, _ := r.countFailedShards(ctx); count > 0 {
+		protectPieces() // The stripes lack a shard, so the journals keep their pieces.
 	}
 	if len(lostStripes) == 0 {
 		return nil
 	}
 	offset := start + int64(lostStripes[0])*extent.GetStripeBytes()
 	return fmt.Errorf("%w: %v at offset %d", ErrUnrecoverable, extent, offset)
+}
+
+func (r *rebuild) protectPieces(ctx context.Context, stored *window) {
+	if r.isRestagingRefused {
+		return
+	}
+	if err := stored.restageFragments(ctx); err != nil {
+		r.isRestagingRefused = true
+		r.extent.set.client.config.Logger.Warn("cannot protect staged bytes again; they will move to another extent",
+			"extent", r.extent, "error", err)
+	}
+}
+
+// hasLongerStripe reports whether a shard has a longer version of the stripe that ends at the logical offset end.
+func (w *window) hasLongerStripe(end int64) bool {
+	start := w.extent.GetStripeStart(end)
+	return start < end && len(w.listFills(w.extent.CountFrames(0, start), int(end-start)+1)) > 0
+}
+
+// prepareShortening must succeed before the writer's version of the last stripe is overwritten. Until k drives
+// have the shorter one, only the journals may have its bytes. So the pieces must have their full protection, and the
+// writer must never complete its version, after which it would release them. A fence ends when its drive
+// restarts, but a file that exists refuses the writer for good. An empty, synced rewrite creates that file.
+func (r *rebuild) prepareShortening(ctx context.Context, protectPieces func()) error {
+	r.forEachShard(ctx, func(ctx context.Context, shard int) error {
+		fileEnd := format.DivideRoundingUp(r.shards[shard].fileBytes, format.FrameBytes) * format.FrameBytes
+		return r.sendRewrite(ctx, shard, protocol.WriteRequest{Extent: r.extent.id, Offset: fileEnd, Flags: protocol.WriteSync})
+	})
+	count, err := r.countFailedShards(ctx)
+	if count == 0 {
+		return nil
+	}
+	if protectPieces(); r.isRestagingRefused || count > r.extent.ParityShards {
+		return err
+	}
+	return nil
 }
 
 // decodeStripes fills dst with the logical bytes of an extent of the given length.
@@ -443,7 +480,7 @@ func (r *rebuild) writeDifferences(
 }
 
 func (r *rebuild) writeFrames(ctx context.Context, shard int, offset int64, frames []byte) error {
-	request := protocol.WriteRequest{Extent: r.extent.id, Offset: offset}
+	request := protocol.WriteRequest{Extent: r.extent.id, Offset: offset, Frames: frames}
 	// A new file that takes several writes is allocated at once, so that it is contiguous.
 	if size := r.extent.GetShardBytes(
 		shard,
@@ -452,20 +489,18 @@ func (r *rebuild) writeFrames(ctx context.Context, shard int, offset int64, fram
 		size > int64(len(frames)) {
 		request.AllocatedBytes = size
 	}
-	parameters := codec.AppendUint64(request.EncodeSuffix(), uint64(r.token))
-	if _, err := r.extent.set.callMember(
-		ctx,
-		r.extent.Members[shard],
-		rpc.ClassBulk,
-		protocol.MethodRewrite,
-		frames,
-		parameters,
-	); err != nil {
+	if err := r.sendRewrite(ctx, shard, request); err != nil {
 		return err
 	}
 	r.shards[shard].writtenBytes += int64(len(frames))
 	r.extent.set.client.metrics.repairedBytes.Add(float64(len(frames)))
 	return nil
+}
+
+func (r *rebuild) sendRewrite(ctx context.Context, shard int, request protocol.WriteRequest) error {
+	parameters := codec.AppendUint64(request.EncodeSuffix(), uint64(r.token))
+	_, err := r.extent.set.callMember(ctx, r.extent.Members[shard], rpc.ClassBulk, protocol.MethodRewrite, request.Frames, parameters)
+	return err
 }
 
 // commitShards has the drives record their shards as synced up to length. Before the

@@ -123,6 +123,7 @@ func (s *store) runRepairStep(id record.ExtentID, token int64, isFinal bool, ste
 
 // handleRewrite takes a write request that is followed by the repair's token.
 // The token shows that nothing has changed the shard since that repair began to compare it.
+// With WriteSync the file's name is synced too, after which no restart admits a writer.
 func (s *store) handleRewrite(ctx context.Context, encoded []byte) ([]byte, error) {
 	encoded, suffix := protocol.SplitSuffix(encoded, protocol.TokenBytes)
 	token := int64(suffix.Uint64())
@@ -145,7 +146,10 @@ func (s *store) handleRewrite(ctx context.Context, encoded []byte) ([]byte, erro
 			if state.nameRevision == 0 {
 				state.nameRevision = s.nameRevision.Add(1)
 			}
-			return err
+			if err != nil || request.Flags&protocol.WriteSync == 0 {
+				return err
+			}
+			return s.syncName(request.Extent, state.nameRevision)
 		})
 	})
 }

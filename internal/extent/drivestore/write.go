@@ -119,12 +119,13 @@ func (s *store) recordAppend(request protocol.WriteRequest, state *appendState, 
 }
 
 // getAppendState admits only the append that continues the file, so a file has no holes. It refuses
-// a file that exists from before, so a writer with a reused extent ID overwrites nothing.
+// a file that exists from before, so a writer with a reused extent ID overwrites nothing. It also refuses to
+// create a file that a repair has fenced, because that repair's token vouches for an unchanged shard.
 func (s *store) getAppendState(request protocol.WriteRequest) (*appendState, error) {
 	s.mutex.Lock()
-	state := s.appends[request.Extent]
+	state, isFenced := s.appends[request.Extent], s.repairs[request.Extent] != nil
 	s.mutex.Unlock()
-	if state == nil && request.Offset == 0 {
+	if state == nil && request.Offset == 0 && !isFenced {
 		if _, err := s.getShardSize(request.Extent); errors.Is(err, fs.ErrNotExist) {
 			state = &appendState{}
 			s.mutex.Lock()
