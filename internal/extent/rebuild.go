@@ -195,6 +195,9 @@ func (r *rebuild) repairSpan(ctx context.Context, start, end int64) error {
 		return nil
 	}
 	step := r.extent.GetChunkBytes(repairIOFactor)
+	if r.hasTails {
+		step = min(step, max(r.extent.GetStripeStart(maxStagedSpanBytes), r.extent.GetStripeBytes()))
+	}
 	// A window has every shard twice: as it is stored, and as it should be.
 	release, err := r.reserveBuffers(ctx, 2*r.extent.GetChunkMemory(min(step, end-start)))
 	if err != nil {

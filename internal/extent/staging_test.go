@@ -407,3 +407,18 @@ func TestStagedStripesAreBackgroundWorkUntilWritersAreAhead(t *testing.T) {
 		c.requireBodies(c.reader)
 	})
 }
+
+// One journal has plain copies of more bytes than a reply can carry.
+func TestLongTailOfSmallBodiesInAWideSetIsReadAndRepaired(t *testing.T) {
+	skipIfShort(t)
+	runStagedCluster(t, 30, 2, func(t *testing.T, c *testCluster) {
+		c.packBodies(640, 64<<10, 1)
+		c.Crash(c.getWriterAddress())
+		_, err := c.registry.CloseExtent(t.Context(), testSet, c.registry.listExtents()[0].ID, CloseAtReferencedLength)
+		require.NoError(t, err)
+		c.requireBodies(c.reader)
+		c.requireRepair(RepairEnds)
+		require.Zero(t, sumFileBytes(t, c.ssds, stagingName))
+		c.requireBodiesWithout(0, 1)
+	})
+}
