@@ -11,7 +11,10 @@
 A model reading the later fix that skips IDs after a cold start found that "the newest 4,096 files" meant 4,096 IDs, all of which had just been skipped. The comparison now counts extents
 (`TestNewestFileIsSizedAlthoughManyLaterIDsAreUnused`).
 
-**Still open.** Sizes are compared only for the newest 4,096 files. An older file that was truncated is found by the next read or scrub, like a corrupt one.
-Its size costs a seek: over an hour for the 520,000 extents of a full hard disk, for each restart of a rolling upgrade. Reading the sizes in the background would shorten the exposure, but not end it.
+**Truncated files.** An older file that was truncated still passed. We had assumed a seek for each size, or over an hour for 520,000 extents. That was wrong, because a directory's inodes
+are neighbours: on an emulated hard disk with a new XFS it took 5,290 seeks. So the limit is gone, and with it a second way to miss a file, in which another drive's old pages used it up.
+That comparison now also counts as the drive's full listing; otherwise a change of leader repeated it, for 11 s. Drives that have not restarted are compared first.
 
-**Tests.** `TestRestartComparesAllPagesAndALeaderChangeOnlyRecentOnes`, which had asserted that the drive did not wait. `TestKnownIssueDriveWithATruncatedOldShardCountsAsComplete` is expected to fail.
+**Cost.** A full hard disk is `recovering` for about 60 s after a restart with cold caches, instead of 2 s, and a rolling restart waits that long for each node. An aged filesystem was not measured.
+
+**Tests.** `TestRestartComparesAllPagesAndALeaderChangeOnlyRecentOnes`, which had asserted that the drive did not wait; `TestDriveWithATruncatedOldShardIsRebuiltBeforeItCountsAsComplete`; `TestComparisonOfARestartedDriveDelaysNoOtherDrive`.

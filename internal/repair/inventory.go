@@ -20,17 +20,15 @@ import (
 // An inventory compares the drives' shards with the extent table, one page at a time. That finds
 // orphans, and the shards that an empty, rolled-back or replaced drive lacks. There are three kinds:
 //
-//   - After a drive has restarted: all pages, and the sizes of the newest files. Under a new leader: the pages
+//   - After a drive has restarted: all pages, with the size of every file. Under a new leader: the pages
 //     that the drive has not recorded as verified. The drive counts as incomplete until that is done.
 //   - Every minInventoryInterval: the pages that are not verified yet.
-//   - In the background, after a restart and then rarely: all pages of one drive. Only that
-//     finds the orphans in verified pages, and files that were removed from outside.
+//   - Rarely, in the background: all pages of one drive. Only that
+//     finds the orphans in verified pages, and files that were removed or truncated while the drive ran.
 const (
 	minInventoryInterval = 30 * time.Second
 	// fullListingIntervalPerExtent lists 500,000 extents, which takes a hard disk seconds, every 7 hours.
 	fullListingIntervalPerExtent = 50 * time.Millisecond
-	// sizedExtentCount is how many of the newest files are opened to check their size: about a second on a cold hard disk.
-	sizedExtentCount = 4096
 )
 
 // inventory is one comparison.
@@ -42,7 +40,6 @@ type inventory struct {
 	// answering has the members that are online and have not failed a request. restarted are those that await a check.
 	answering, restarted extent.MemberSet
 	failure              error
-	sizedCount           int // of the extents whose files have been opened
 }
 
 // pageListing is what one page's comparison has read.
@@ -133,15 +130,6 @@ func (i *inventory) callMembers(members extent.MemberSet, call func(member int) 
 	}
 }
 
-// takeSizedExtents returns the first ID of a page whose file is opened. It counts extents, because many IDs are unused.
-func (i *inventory) takeSizedExtents(page format.Page, extents []extent.Descriptor) record.ExtentID {
-	count := min(len(extents), sizedExtentCount-i.sizedCount)
-	if i.sizedCount += count; count == 0 {
-		return page.GetLastID() + 1
-	}
-	return extents[len(extents)-count].ID
-}
-
 // listPages returns the pages that match, newest first: recent changes are what a drive most often lacks.
 func (i *inventory) listPages(matches func(format.Page) bool) (pages []format.Page) {
 	for page := range format.GetPage(i.nextID) + 1 {
@@ -153,16 +141,19 @@ func (i *inventory) listPages(matches func(format.Page) bool) (pages []format.Pa
 	return pages
 }
 
-// checkRestarted begins with the member that needs the fewest pages, so that an empty drive does not delay the others.
+// checkRestarted begins with the member that needs the fewest pages, so that a restarted drive does not delay the others.
 func (i *inventory) checkRestarted(ctx context.Context, reported map[format.Page]bool) error {
 	w, members := i.worker, (i.restarted & i.answering).ListMembers()
-	slices.SortFunc(members, func(a, b int) int { return len(i.drives[b].Verified) - len(i.drives[a].Verified) })
 	var sized extent.MemberSet
+	skippedPageCounts := make([]int, len(i.drives))
 	for _, member := range members {
 		if i.drives[member].FullListingAge == protocol.NeverListed {
 			sized.Add(member)
+		} else {
+			skippedPageCounts[member] = len(i.drives[member].Verified)
 		}
 	}
+	slices.SortFunc(members, func(a, b int) int { return skippedPageCounts[b] - skippedPageCounts[a] })
 	isChecked := map[format.Page]bool{}
 	for _, member := range members {
 		for _, page := range i.listPages(func(page format.Page) bool {
@@ -177,6 +168,7 @@ func (i *inventory) checkRestarted(ctx context.Context, reported map[format.Page
 			}
 			isChecked[page], reported[page] = true, isFinal
 		}
+		i.markFullyListed(ctx, sized&extent.NewMemberSet([]int{member}))
 		if i.answering.Contains(member) {
 			w.mutex.Lock()
 			w.members[member].checkedCount = i.states[member].changeCount
@@ -221,22 +213,26 @@ func (i *inventory) checkAllPages(ctx context.Context) error {
 	if i.worker.needsFullListing.Swap(false) {
 		due = i.answering
 	}
-	i.restarted, i.failure, i.sizedCount = 0, nil, 0
+	i.restarted, i.failure = 0, nil
 	for _, page := range i.listPages(func(format.Page) bool { return due != 0 }) {
 		if _, err := i.checkPage(ctx, page, due, due); err != nil {
 			return err
 		}
 	}
-	i.callMembers(due, func(member int) error {
+	i.markFullyListed(ctx, due)
+	return i.failure
+}
+
+func (i *inventory) markFullyListed(ctx context.Context, members extent.MemberSet) {
+	i.callMembers(members, func(member int) error {
 		query := protocol.InventoryQuery{Incarnation: i.states[member].incarnation, NextID: i.nextID, IsFullyListed: true}
 		_, err := i.worker.drives.GetInventory(ctx, member, query)
 		return err
 	})
-	return i.failure
 }
 
 // checkPage queues the damage of members in one page, and deletes their orphans. It checks
-// the sizes of sized's newest files. isFinal means that the page can get no open extent.
+// the sizes of sized's files. isFinal means that the page can get no open extent.
 func (i *inventory) checkPage(
 	ctx context.Context,
 	page format.Page,
@@ -250,16 +246,14 @@ func (i *inventory) checkPage(
 	}
 	hasTail := w.findTails(ctx) // before the listing, because a repair writes the shards before it releases a tail
 	listing := pageListing{page, rand.Int64() | 1, members, make([]map[record.ExtentID]int64, len(i.states))}
-	firstSized := i.takeSizedExtents(page, table.Extents)
 	i.callMembers(members, func(member int) (err error) {
 		query := protocol.ShardQuery{
 			First: page.GetFirstID(),
 			Last:  min(page.GetLastID(), table.NextID-1),
 			Token: listing.token,
 		}
-		query.FirstSized = query.Last + 1
-		if sized.Contains(member) {
-			query.FirstSized = firstSized
+		if !sized.Contains(member) {
+			query.FirstSized = query.Last + 1
 		}
 		listing.shards[member], err = w.drives.QueryShards(ctx, member, query)
 		return err

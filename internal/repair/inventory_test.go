@@ -18,7 +18,6 @@ import (
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/drive/drivetest"
 	"github.com/poolstore/poolstore/internal/extent"
-	"github.com/poolstore/poolstore/internal/knownissue"
 	"github.com/poolstore/poolstore/internal/record"
 )
 
@@ -148,39 +147,46 @@ func TestRestartComparesAllPagesAndALeaderChangeOnlyRecentOnes(t *testing.T) {
 	})
 }
 
-// A cold start and an override skip more IDs than there are files whose sizes are checked.
+// requireTruncatedShardIsRebuilt restarts node 2's drive with an empty shard file of key's extent.
+func (f *fixture) requireTruncatedShardIsRebuilt(key string) {
+	disk := f.Nodes[2].FS.CrashClone(nil)
+	file, err := disk.Open(getShardPath(f.getExtent(key).ID), 0)
+	require.NoError(f.t, err)
+	require.NoError(f.t, file.Truncate(0))
+	f.reattachDrive(2, disk)
+	require.Empty(f.t, f.getStatusAfter(10*time.Second).IncompleteMembers)
+	size, err := file.Size()
+	require.NoError(f.t, errors.Join(err, file.Close()))
+	require.Positive(f.t, size)
+}
+
+// A cold start and an override skip more than a page of IDs.
 func TestNewestFileIsSizedAlthoughManyLaterIDsAreUnused(t *testing.T) {
-	runWithFixture(t, func(t *testing.T, f *fixture) {
+	runWithFixture(t, func(_ *testing.T, f *fixture) {
 		f.fillPages(3)
-		disk, name := f.Nodes[2].FS.CrashClone(nil), getShardPath(f.getExtent("page0-0").ID)
-		file, err := disk.Open(name, 0)
-		require.NoError(t, err)
-		require.NoError(t, file.Truncate(0))
-		f.reattachDrive(2, disk)
-		require.Empty(t, f.getStatusAfter(10*time.Second).IncompleteMembers)
-		size, err := file.Size()
-		require.NoError(t, errors.Join(err, file.Close()))
-		require.Positive(t, size)
+		f.requireTruncatedShardIsRebuilt("page0-0")
 	})
 }
 
-func TestKnownIssueDriveWithATruncatedOldShardCountsAsComplete(t *testing.T) {
-	runWithFixture(t, func(t *testing.T, f *fixture) {
+func TestDriveWithATruncatedOldShardIsRebuiltBeforeItCountsAsComplete(t *testing.T) {
+	runWithFixture(t, func(_ *testing.T, f *fixture) {
 		f.fillPages(1)
 		f.writeOpenExtents(4096)
-		disk, name := f.Nodes[2].FS.CrashClone(nil), getShardPath(f.getExtent("page0-0").ID)
-		file, err := disk.Open(name, 0)
-		require.NoError(t, err)
-		require.NoError(t, file.Truncate(0))
-		f.reattachDrive(2, disk)
-		isComplete := len(f.awaitStatus().IncompleteMembers) == 0
-		size, err := file.Size()
-		require.NoError(t, errors.Join(err, file.Close()))
-		var violation error
-		if isComplete && size == 0 {
-			violation = errors.New("the drive counts as complete with an empty shard file")
-		}
-		knownissue.ExpectFailure(t, "bug-old-shard-files-after-a-restart.md", violation)
+		f.requireTruncatedShardIsRebuilt("page0-0")
+	})
+}
+
+// A restart of the leader's node also changes the leader.
+func TestComparisonOfARestartedDriveDelaysNoOtherDrive(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.fillPages(3)
+		f.stopRepair()
+		disk := f.Nodes[1].FS.CrashClone(nil)
+		_, release := blockFirstPage(disk)
+		defer release()
+		f.reattachDrive(1, disk)
+		f.restartRepair()
+		require.Equal(t, []int{0}, f.getStatusAfter(3*time.Second).IncompleteMembers)
 	})
 }
 
