@@ -14,9 +14,9 @@ The S3 reference does not say what AWS does with gaps. Two simpler rules failed:
 | Positions for every version | `TestImportFromLiveMinIO`: an import keeps its source's part numbers. |
 | The upload's numbers for every version | A model reviewing the fix: the transfer manager of aws-sdk-go-v2 downloads parts 1 to `x-amz-mp-parts-count`, and failed. |
 
-For an imported version, `HEAD ?partNumber=1` always describes the first part, as on MinIO, because clients ask for the parts count that way.
-A GET does not: with parts 2 and 3, a client that downloads parts 1 and 2 would receive the first twice.
+For an imported version, number 1 always selects the first part, as on MinIO. A first fix refused that GET if no part had the number, and `test/independent/run-import.sh` reported the difference.
+With parts 2 and 3, a client that downloads parts 1 and 2 would then receive the first twice, so number 2 is refused there.
 
 **Cost.** A version no longer shows the numbers of its upload. A download by parts of an imported version with gaps fails, and must use ranges.
 
-**Tests.** `TestListedPartNumbersSelectTheListedParts`, `TestImportedVersionKeepsThePartNumbersOfItsSource`.
+**Tests.** `TestListedPartNumbersSelectTheListedParts`, `TestImportedVersionKeepsThePartNumbersOfItsSource`, `TestNoPartOfAnImportedVersionIsTakenForAnother`.

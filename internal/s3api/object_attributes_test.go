@@ -52,7 +52,7 @@ func TestListedPartNumbersSelectTheListedParts(t *testing.T) {
 func TestImportedVersionKeepsThePartNumbersOfItsSource(t *testing.T) {
 	version := &catalog.Version{}
 	version.Foreign.ID, version.Size = "source-id", 30
-	version.Parts = []record.Part{{Number: 2, Size: 10}, {Number: 5, Size: 20}}
+	version.Parts = []record.Part{{Number: 3, Size: 10}, {Number: 5, Size: 20}}
 	read := func(method, number string) (selection, error) {
 		return selectPart(&request{Request: &http.Request{Method: method}, query: url.Values{"partNumber": {number}}}, version)
 	}
@@ -64,8 +64,38 @@ func TestImportedVersionKeepsThePartNumbersOfItsSource(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, listed.Size, selected.length)
 	}
-	_, err = read(http.MethodGet, "1")
-	require.ErrorContains(t, err, "InvalidPart")
-	_, err = read(http.MethodHead, "1")
-	require.NoError(t, err)
+	for _, method := range []string{http.MethodGet, http.MethodHead} {
+		selected, err := read(method, "1")
+		require.NoError(t, err)
+		require.Equal(t, &version.Parts[0], selected.part)
+	}
+}
+
+// Each subset of the numbers 1 to 6 is one version.
+func TestNoPartOfAnImportedVersionIsTakenForAnother(t *testing.T) {
+	for subset := 1; subset < 1<<6; subset++ {
+		version := &catalog.Version{}
+		version.Foreign.ID = "source-id"
+		for bit := range uint16(6) {
+			if subset>>bit&1 == 1 {
+				version.Parts = append(version.Parts, record.Part{Number: bit + 1, Size: 1})
+			}
+		}
+		selectNumber := func(number int) (selection, error) {
+			return selectPart(&request{Request: &http.Request{Method: http.MethodGet}, query: url.Values{"partNumber": {fmt.Sprint(number)}}}, version)
+		}
+		hasDownloadFailed, isDownloadCorrect := false, true // by the numbers from 1 to the parts count
+		for index, part := range version.Parts {
+			selected, err := selectNumber(int(part.Number))
+			if index == 0 && part.Number == 2 && len(version.Parts) > 1 {
+				require.ErrorContains(t, err, "InvalidPart")
+			} else {
+				require.NoError(t, err)
+				require.EqualValues(t, index, selected.offset)
+			}
+			selected, err = selectNumber(index + 1)
+			hasDownloadFailed, isDownloadCorrect = hasDownloadFailed || err != nil, isDownloadCorrect && selected.offset == int64(index)
+		}
+		require.True(t, hasDownloadFailed || isDownloadCorrect, "parts %v", version.Parts)
+	}
 }

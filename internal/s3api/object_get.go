@@ -162,9 +162,11 @@ func selectPart(r *request, version *catalog.Version) (selection, error) {
 	for index >= 0 && getPartNumber(version, index) != number {
 		index--
 	}
-	// Part 1 of a version with one part is its whole body. With a HEAD of part 1, clients ask for the parts count.
-	if number == 1 && (len(version.Parts) <= 1 || r.Method == http.MethodHead) {
+	// Number 1 always selects the first part. A client that counts from 1 must not receive that part again as number 2.
+	if number == 1 {
 		index = 0
+	} else if number == 2 && index == 0 && len(version.Parts) > 1 {
+		return selection{}, errInvalidPart.withMessage("Part number 2 is ambiguous, because it is the version's first part. Request it as number 1.")
 	}
 	if index < 0 {
 		return selection{}, errInvalidPart.withMessage("The version has no part with the number %d; it has %d parts.", number, max(len(version.Parts), 1))
