@@ -1,8 +1,11 @@
 package tier
 
 import (
+	"fmt"
 	"io"
 	"math/rand/v2"
+	"net/http"
+	"net/http/httptest"
 	"strconv"
 	"testing"
 
@@ -70,4 +73,33 @@ func TestErrorsOmitCredentials(t *testing.T) {
 	err := client.Delete(t.Context(), "object")
 	require.ErrorContains(t, err, "Credential=[redacted]")
 	require.NotContains(t, err.Error(), client.config.AccessKey)
+}
+
+// suspendedBucket holds the version IDs of one key. Like MinIO, it does not report the null marker that a delete adds.
+type suspendedBucket map[string]bool
+
+func (b suspendedBucket) RoundTrip(request *http.Request) (*http.Response, error) {
+	recorder, query := httptest.NewRecorder(), request.URL.Query()
+	switch {
+	case query.Has("versionId"):
+		delete(b, query.Get("versionId"))
+	case request.Method == http.MethodDelete:
+		b["null"] = true
+	case request.Method == http.MethodHead:
+		recorder.Header().Set("X-Amz-Delete-Marker", strconv.FormatBool(b["null"]))
+		recorder.WriteHeader(http.StatusNotFound)
+	default:
+		document := ""
+		for id := range b {
+			document += fmt.Sprintf("<Version><Key>%s</Key><VersionId>%s</VersionId></Version>", query.Get("prefix"), id)
+		}
+		recorder.Body.WriteString("<Result>" + document + "</Result>")
+	}
+	return recorder.Result(), nil
+}
+
+func TestDeleteRemovesTheVersionsBelowAnUnreportedMarker(t *testing.T) {
+	bucket := suspendedBucket{"version-1": true}
+	require.NoError(t, newClient(*tiertest.NewConfig("COLD"), bucket).Delete(t.Context(), "object"))
+	require.Empty(t, bucket)
 }

@@ -2,10 +2,13 @@ package tier
 
 import (
 	"context"
+	"errors"
+	"net/http"
 	"strings"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
+	smithyhttp "github.com/aws/smithy-go/transport/http"
 )
 
 // Delete frees all storage of an object: its unfinished uploads and, in a versioned
@@ -18,10 +21,26 @@ func (c *Client) Delete(ctx context.Context, object string) error {
 		}
 	}
 	output, err := c.s3.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: &c.config.Bucket, Key: key})
-	if err == nil && aws.ToBool(output.DeleteMarker) {
+	hasMarker := err == nil && aws.ToBool(output.DeleteMarker)
+	if err == nil && !hasMarker { // MinIO does not report the marker that it adds while versioning is suspended.
+		hasMarker, err = c.hasDeleteMarker(ctx, key)
+	}
+	if hasMarker {
 		err = c.deleteVersions(ctx, key)
 	}
 	return c.wrapError("delete", object, ignoreCode(err, "NoSuchKey"))
+}
+
+// hasDeleteMarker accepts status 403, which S3 returns for a missing key without s3:ListBucket.
+func (c *Client) hasDeleteMarker(ctx context.Context, key *string) (bool, error) {
+	_, err := c.s3.HeadObject(ctx, &s3.HeadObjectInput{Bucket: &c.config.Bucket, Key: key})
+	if failure, ok := errors.AsType[*smithyhttp.ResponseError](err); ok {
+		hasMarker := failure.Response.Header.Get("X-Amz-Delete-Marker") == "true"
+		if hasMarker || hasStatus(err, http.StatusNotFound) || hasStatus(err, http.StatusForbidden) {
+			return hasMarker, nil
+		}
+	}
+	return false, err
 }
 
 func (c *Client) abortUploads(ctx context.Context, key *string) error {
