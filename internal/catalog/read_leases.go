@@ -18,6 +18,8 @@ const (
 type ReadLease struct {
 	ID      uint64 // random
 	Extents []record.ExtentID
+	// RemoteObject names the object of a tier that no leader deletes meanwhile. Extents is then empty.
+	RemoteObject string `json:",omitempty"`
 	// IsReleased ends the lease. It also outranks a renewal that arrives later.
 	IsReleased bool `json:",omitempty"`
 }

@@ -153,7 +153,11 @@ func (s *taskRunner) performDueTasks(ctx context.Context) (readDuration time.Dur
 			return len(due) < chunkRecords
 		})
 		readDuration += time.Since(startTime)
+		isLeased := s.set.ListLeasedRemoteObjects()
 		for _, task := range due {
+			if task.Kind == record.KindPendingDelete && isLeased[task.Remote.Object] {
+				continue
+			}
 			j := s.newTaskJob(task)
 			index := taskCounts[j.tier]
 			taskCounts[j.tier]++

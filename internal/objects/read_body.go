@@ -56,7 +56,8 @@ type bodyReader struct {
 	failureCount int
 	// settingsRevision is no newer than the settings of the tier from which stream was last opened.
 	settingsRevision uint64
-	err              error // ends the read; no other location can help
+	endRemoteLease   context.CancelFunc // nil without a lease
+	err              error              // ends the read; no other location can help
 }
 
 func (r *bodyReader) Read(dst []byte) (count int, _ error) {
@@ -100,6 +101,17 @@ func (r *bodyReader) WriteTo(dst io.Writer) (written int64, _ error) {
 }
 
 func (r *bodyReader) Close() error {
+	r.releaseRemoteLease()
+	return r.closeStream()
+}
+
+func (r *bodyReader) releaseRemoteLease() {
+	if r.endRemoteLease != nil {
+		r.endRemoteLease()
+	}
+}
+
+func (r *bodyReader) closeStream() error {
 	stream := r.stream
 	if r.stream = nil; stream == nil {
 		return nil
@@ -133,6 +145,12 @@ func (r *bodyReader) openStream() error {
 	case version.Body != nil:
 		r.stream = io.NopCloser(bytes.NewReader(version.Body[r.offset:r.end]))
 	case r.isRemote():
+		if length > maxUnleasedRemoteBytes {
+			leaseCtx, endLease := context.WithCancel(r.ctx)
+			r.service.leaseRemoteObject(leaseCtx, version)
+			r.releaseRemoteLease()
+			r.endRemoteLease = endLease
+		}
 		r.settingsRevision = r.service.view.GetSettings().Revision
 		client, err := r.service.tiers.GetClient(version.Remote.Tier)
 		if err == nil {
@@ -152,9 +170,9 @@ func (r *bodyReader) prepareRetry(cause error) error {
 		cause = fmt.Errorf("body ended at offset %d, expected %d", r.offset, r.end)
 	}
 	if r.isRemote() {
-		cause = r.classifyTierError(errors.Join(cause, r.Close()))
+		cause = r.classifyTierError(errors.Join(cause, r.closeStream()))
 	}
-	defer func() { _ = r.Close() }() // A pinnedReader keeps its lease during the lookup, and its Close never fails.
+	defer func() { _ = r.closeStream() }() // A pinnedReader keeps its lease during the lookup, and its Close never fails.
 	if r.ctx.Err() != nil || r.version.Kind == record.KindPart {
 		return cause
 	}
@@ -164,8 +182,8 @@ func (r *bodyReader) prepareRetry(cause error) error {
 		cause = fmt.Errorf("%w: %w", ErrDeletedDuringRead, cause)
 		if moved := r.movedVersion.Load(); moved != nil {
 			current, err = moved, nil
-		} else if !r.isRemote() && r.failureCount+1 < maxReadFailures {
-			current, err = previous, nil // its extents are leased, and cause may have passed
+		} else if !errors.Is(cause, ErrRemoteObjectUnreadable) && r.failureCount+1 < maxReadFailures {
+			current, err = previous, nil // its body is leased, and cause may have passed
 		}
 	}
 	if err != nil {

@@ -66,18 +66,31 @@ func (t *pinTable) storeLease(lease catalog.ReadLease, holder clustermap.NodeID)
 	}
 }
 
-// ListLeaseHolders returns the nodes whose reads have a lease at this replica.
+// ListLeaseHolders returns the nodes whose reads have a lease on extents at this replica.
 func (s *Set) ListLeaseHolders() (holders []clustermap.NodeID) {
 	s.pins.mutex.Lock()
 	defer s.pins.mutex.Unlock()
 	now := time.Now()
 	for _, lease := range s.pins.leases {
-		if !lease.IsReleased && now.Before(lease.end) {
+		if len(lease.Extents) > 0 && !lease.IsReleased && now.Before(lease.end) {
 			holders = append(holders, lease.holder)
 		}
 	}
 	slices.Sort(holders)
 	return slices.Compact(holders)
+}
+
+// ListLeasedRemoteObjects returns the objects of tiers that reads have leased at this replica.
+func (s *Set) ListLeasedRemoteObjects() map[string]bool {
+	s.pins.mutex.Lock()
+	defer s.pins.mutex.Unlock()
+	now, isLeased := time.Now(), map[string]bool{}
+	for _, lease := range s.pins.leases {
+		if lease.RemoteObject != "" && now.Before(lease.end) {
+			isLeased[lease.RemoteObject] = true
+		}
+	}
+	return isLeased
 }
 
 func (t *pinTable) listLeasedExtents(now time.Time) map[record.ExtentID]bool {

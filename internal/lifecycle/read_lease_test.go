@@ -1,0 +1,58 @@
+package lifecycle
+
+import (
+	"bytes"
+	"io"
+	"net/http"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/tier"
+)
+
+// truncatingTransport ends its first response after limitBytes, as a tier does that closes an idle connection.
+type truncatingTransport struct {
+	http.RoundTripper
+	limitBytes   int64
+	hasTruncated atomic.Bool
+}
+
+func (t *truncatingTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	response, err := t.RoundTripper.RoundTrip(request)
+	if err == nil && response.ContentLength > t.limitBytes && !t.hasTruncated.Swap(true) {
+		response.Body = io.NopCloser(io.LimitReader(response.Body, t.limitBytes))
+	}
+	return response, err
+}
+
+func TestRemoteDeleteWaitsForAReadOfTheDeletedVersion(t *testing.T) {
+	runAtEachFormat(t, func(t *testing.T, c *testCluster) {
+		c.startLifecycle()
+		expected := bytes.Repeat([]byte("master"), 1<<18)
+		sequence := c.putBody("key", expected)
+		c.putRules(newTransitionRule("", testTier))
+		time.Sleep(testDayLength)
+		require.True(t, c.getLatest("key").IsTiered())
+
+		c.tiers = tier.NewRegistry(tier.Config{View: c.view, Transport: &truncatingTransport{RoundTripper: c, limitBytes: 1000}})
+		defer c.tiers.Close()
+		body, err := c.newObjectService(c.Gateway).OpenBody(t.Context(), c.getLatest("key"), 0, int64(len(expected)))
+		require.NoError(t, err)
+		actual := make([]byte, len(expected))
+		_, err = io.ReadFull(body, actual[:1])
+		require.NoError(t, err)
+		c.deleteVersion("key", sequence)
+		time.Sleep(2 * catalog.ReadLeaseDuration)
+		_, err = io.ReadFull(body, actual[1:])
+		require.NoError(t, body.Close())
+		require.NoError(t, err)
+		require.True(t, bytes.Equal(expected, actual))
+
+		time.Sleep(catalog.ReadLeaseInterval)
+		require.Empty(t, c.stores[oldHost].ListKeys())
+	})
+}
