@@ -105,13 +105,20 @@ func (c *Client) ListLostVersions(ctx context.Context) ([]LostVersion, error) {
 func (h *Handler) listLostVersions(ctx context.Context, _ struct{}) ([]LostVersion, error) {
 	sets := h.config.Agent.GetMap().ListLiveSets()
 	lists := make([][]lifecycle.LostVersion, len(sets))
-	err := callEverySet(ctx, sets, func(ctx context.Context, index int, set clustermap.SetID) (err error) {
-		lists[index], err = lifecycle.ListLostVersions(ctx, h.config.GetDataServices().Reports, set)
+	readList := func(ctx context.Context, index int, set clustermap.SetID) error {
+		list, err := lifecycle.ListLostVersions(ctx, h.config.GetDataServices().Reports, set)
 		if err != nil {
 			return fmt.Errorf("cannot read the lost versions of set %d: %w", set, err)
 		}
+		lists[index] = append(lists[index], list...)
 		return nil
-	})
+	}
+	// An entry that follows its key between the reads of the two sets is at the new owner in the second round.
+	for range 2 {
+		if err := callEverySet(ctx, sets, readList); err != nil {
+			return nil, err
+		}
+	}
 	versions, bucketNames, tiers := []LostVersion{}, h.listBucketNames(), h.config.Agent.GetSettings().Tiers
 	for _, lost := range slices.Concat(lists...) {
 		versions = append(versions, LostVersion{
@@ -124,6 +131,5 @@ func (h *Handler) listLostVersions(ctx context.Context, _ struct{}) ([]LostVersi
 		return cmp.Or(cmp.Compare(a.Bucket, b.Bucket), cmp.Compare(a.Key, b.Key), cmp.Compare(a.VersionID, b.VersionID))
 	}
 	slices.SortFunc(versions, compare)
-	// An entry is in two sets while it follows its key.
-	return slices.CompactFunc(versions, func(a, b LostVersion) bool { return compare(a, b) == 0 }), err
+	return slices.CompactFunc(versions, func(a, b LostVersion) bool { return compare(a, b) == 0 }), nil
 }

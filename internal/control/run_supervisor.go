@@ -137,7 +137,10 @@ func (r *runSupervisor) findRetirementBlocker(m *clustermap.Map, pool clustermap
 	defer cancel()
 	sets := m.ListPoolSets(pool)
 	reasons, errs := mapConcurrently(sets, func(set clustermap.SetID) (string, error) {
-		return r.catalogs.CheckEmpty(ctx, set)
+		if reason, err := r.catalogs.CheckEmpty(ctx, set); reason != "" || err != nil {
+			return reason, err
+		}
+		return r.agent.services.FindScrubBlocker(ctx, set)
 	})
 	for index, set := range sets {
 		if errs[index] != nil {

@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/poolstore/poolstore/internal/catalog"
@@ -186,4 +187,29 @@ func GetRemoteScrubProgress(
 		state.EndTime = time.Time{}
 	}
 	return state.RemoteScrubProgress, err
+}
+
+// FindRetirementBlocker returns what a drained set has yet to pass on to other sets, or "".
+func (s *Service) FindRetirementBlocker(ctx context.Context, set clustermap.SetID) (string, error) {
+	if !s.hasTier("") { // no version is tiered, and no scrub advances
+		return "", nil
+	}
+	// One read, so that a scrub cannot add an entry and end between two.
+	properties, err := s.config.Reports.ListProperties(ctx, set, scrubPropertyPrefix)
+	var requestID string
+	var state scrubState
+	for _, property := range properties {
+		switch {
+		case strings.HasPrefix(property.Name, lostPropertyPrefix):
+			return "its entries of `poolstore tier lost` have not reached the new owners", nil
+		case property.Name == scrubRequestProperty:
+			err = errors.Join(err, codec.DecodeJSON(property.Value, &requestID))
+		case property.Name == scrubProgressProperty:
+			err = errors.Join(err, codec.DecodeJSON(property.Value, &state))
+		}
+	}
+	if err == nil && (state.isRunning() || requestID != state.RequestID) {
+		return "its scrub of remote objects has not ended", nil
+	}
+	return "", err
 }

@@ -16,10 +16,14 @@ import (
 
 // The properties of the scrub of remote objects.
 const (
-	scrubRequestProperty  = "tier-scrub/v1/request"
-	scrubProgressProperty = "tier-scrub/v1/progress"
-	lostPropertyPrefix    = "tier-scrub/v1/lost/"
+	scrubPropertyPrefix   = "tier-scrub/v1/"
+	scrubRequestProperty  = scrubPropertyPrefix + "request"
+	scrubProgressProperty = scrubPropertyPrefix + "progress"
+	lostPropertyPrefix    = scrubPropertyPrefix + "lost/"
 )
+
+// errSetEmpty ends a scan whose remaining records have all left the set, because a decommission waits for it.
+var errSetEmpty = errors.New("the set stores no version")
 
 // RemoteScrubProgress describes a set's running or last scrub of remote objects.
 type RemoteScrubProgress struct {
@@ -95,7 +99,7 @@ func (r *remoteScrub) advance(ctx context.Context) error {
 	default:
 		return nil
 	}
-	if err := r.scanTieredBuckets(ctx); err != nil {
+	if err := r.scanTieredBuckets(ctx); err != nil && !errors.Is(err, errSetEmpty) {
 		return err
 	}
 	if err := r.moves.requestRepeats(ctx, getSetProgress(r.set)); err != nil {
@@ -156,6 +160,9 @@ func (r *remoteScrub) checkSetIfDue(ctx context.Context) error {
 	if summary.SettingsRevision > r.config.View.GetSettings().Revision {
 		r.config.View.RequestRefresh()
 		return catalog.ErrSettingsChanged
+	}
+	if summary.Stored.Versions == 0 {
+		return errSetEmpty
 	}
 	r.moves.requestRepeatsEarly(ctx, summary)
 	return nil

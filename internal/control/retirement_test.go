@@ -1,0 +1,96 @@
+package control_test
+
+import (
+	"encoding/json"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/poolstore/poolstore/internal/admin"
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/control"
+	"github.com/poolstore/poolstore/internal/node/nodetest"
+	"github.com/poolstore/poolstore/internal/rpc/rpctest"
+	"github.com/poolstore/poolstore/internal/tier/tiertest"
+)
+
+const lostVersionCount = 300
+
+// loseRemoteObjects transitions lostVersionCount versions, and empties their tier.
+func loseRemoteObjects(t *testing.T, c *nodetest.Cluster) {
+	for range lostVersionCount - len(c.Objects) { // a scrub reads the versions of one key in one chunk
+		require.Equal(t, http.StatusOK, c.GetGateway().SendS3Request(http.MethodPut, "/archive/key", []byte("body")).Code)
+	}
+	transitions := []clustermap.LifecycleAction{{Tier: tierName}}
+	c.RequireApplied(control.Request{Kind: control.KindTierAdd, Tier: *tiertest.NewConfig(tierName)})
+	require.NoError(t, c.GetAgent().UpdateBucket(t.Context(), nodetest.BucketName, func(bucket *clustermap.Bucket) error {
+		bucket.Lifecycle = []clustermap.LifecycleRule{{Enabled: true, Transitions: transitions, NoncurrentTransitions: transitions}}
+		return nil
+	}))
+	c.WaitUntil("every version is uploaded", func() bool { return len(c.Tier.ListKeys()) == lostVersionCount })
+	time.Sleep(time.Minute)
+	c.Tier.SetObjects(map[string][]byte{})
+}
+
+func startScrub(t *testing.T, c *nodetest.Cluster) {
+	response := c.GetGateway().SendS3Request(http.MethodPost, adminRoutePrefix+"execute",
+		[]byte(`{"operation_id":"scrub","command":"scrub start"}`))
+	require.Equal(t, http.StatusOK, response.Code, response.Body)
+}
+
+func countLostVersions(t *testing.T, c *nodetest.Cluster) int {
+	response := c.GetGateway().SendS3Request(http.MethodPost, adminRoutePrefix+"lost-versions", nil)
+	require.Equal(t, http.StatusOK, response.Code, response.Body)
+	var versions []admin.LostVersion
+	require.NoError(t, json.Unmarshal(response.Body.Bytes(), &versions))
+	return len(versions)
+}
+
+// retireFirstPool cuts the power of pool-1 as soon as its decommission allows that.
+func retireFirstPool(c *nodetest.Cluster) {
+	c.WaitUntil("the pool is safe to power off", func() bool { return c.GetStatus().Run.SafeToPowerOff })
+	c.CrashServers(c.Servers[:3]...)
+}
+
+func TestRetiredPoolHasHandedOverItsLostVersions(t *testing.T) {
+	nodetest.RunWithCluster(t, []int{3, 3}, func(t *testing.T, c *nodetest.Cluster) {
+		loseRemoteObjects(t, c)
+		startScrub(t, c)
+		c.WaitUntil("the scrub has found every version", func() bool { return countLostVersions(t, c) == lostVersionCount })
+		time.Sleep(time.Minute)
+		c.SetConditions(rpctest.Conditions{Delay: 5 * time.Millisecond})
+		c.RequireApplied(startDecommission)
+		retireFirstPool(c)
+		require.Equal(t, lostVersionCount, countLostVersions(t, c))
+	})
+}
+
+func TestScrubThatADecommissionOvertakesChecksEveryVersion(t *testing.T) {
+	nodetest.RunWithCluster(t, []int{3, 3}, func(t *testing.T, c *nodetest.Cluster) {
+		loseRemoteObjects(t, c)
+		c.RequireApplied(pauseMigration)
+		require.Equal(t, control.OperationApplied, c.ExecuteCommand(startDecommission).State)
+		time.Sleep(time.Minute)
+		startScrub(t, c)
+		c.WaitUntil("the scrub has read the largest chunk", func() bool { return countLostVersions(t, c) > len(c.Objects) })
+		c.RequireApplied(resumeMigration)
+		retireFirstPool(c)
+		c.WaitUntil("the scrub has found every version", func() bool { return countLostVersions(t, c) == lostVersionCount })
+	})
+}
+
+func TestListOfLostVersionsIsCompleteDuringItsHandover(t *testing.T) {
+	nodetest.RunWithCluster(t, []int{3, 3}, func(t *testing.T, c *nodetest.Cluster) {
+		loseRemoteObjects(t, c)
+		startScrub(t, c)
+		time.Sleep(time.Minute)
+		c.SetConditions(rpctest.Conditions{Delay: 5 * time.Millisecond})
+		c.RequireApplied(startDecommission)
+		// The gateway reads the target at once, and the source only after entries have left it.
+		c.Partition([]string{c.GetGateway().Address}, nodetest.ListAddresses(c.Servers[:3]))
+		time.AfterFunc(6*time.Second, c.Heal)
+		require.Equal(t, lostVersionCount, countLostVersions(t, c))
+	})
+}
