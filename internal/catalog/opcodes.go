@@ -58,6 +58,7 @@ const (
 	OpLeaseExtents
 	OpSkipPositions
 	OpSkipUnconfirmedExtentIDs
+	OpReleaseKeptExtentsForKey
 )
 
 // OpRaiseFormat raises the format version of a set to that of the cluster map.

@@ -22,6 +22,7 @@ import (
 	"github.com/poolstore/poolstore/internal/knownissue"
 	"github.com/poolstore/poolstore/internal/node"
 	"github.com/poolstore/poolstore/internal/node/nodetest"
+	"github.com/poolstore/poolstore/internal/rpc/rpctest"
 )
 
 const (
@@ -233,5 +234,51 @@ func TestSetRefusesTheReleaseOfARevokedKey(t *testing.T) {
 		require.NoError(t, service.ReleaseKeptExtentsForKey(t.Context(), 1, "second"))
 		revokeKey(t, c.GetLeader(), "second")
 		require.ErrorIs(t, service.ReleaseKeptExtentsForKey(t.Context(), 1, "second"), control.ErrKeyRevoked)
+	})
+}
+
+func TestStaleNodeStartsNothingForARevokedKey(t *testing.T) {
+	nodetest.RunWithCluster(t, []int{5, 3}, func(t *testing.T, c *nodetest.Cluster) {
+		c.RequireApplied(newKeyRequest("second"))
+		leader, stale := c.GetLeader(), c.Servers[7]
+		c.Partition([]string{stale.Address}, []string{leader.Address})
+		revokeKey(t, leader, "second")
+		require.NotNil(t, stale.GetAgent().GetSettings().Keys["second"])
+		for _, kind := range []control.OperationKind{control.KindScrubStart, control.KindStagingDrain} {
+			response := sendAsKey(stale, "second", "POST", adminRoutePrefix+"execute",
+				`{"operation_id":"a","command":"`+string(kind)+`"}`, nil)
+			require.Equal(t, http.StatusForbidden, response.Code, response.Body)
+		}
+		status, err := leader.GetServices().Repair.GetStatus(t.Context(), 2)
+		require.NoError(t, err)
+		require.Zero(t, status.Scrub.StartTime)
+	})
+}
+
+func TestReleaseThatFollowsARevocationInTheLogIsRefused(t *testing.T) {
+	nodetest.RunWithCluster(t, []int{3}, func(t *testing.T, c *nodetest.Cluster) {
+		c.RequireApplied(newKeyRequest("second"))
+		c.CrashServers(c.Servers[:2]...)
+		require.NoError(t, c.GetAgent().ForceRecovery(t.Context(), 1, nodetest.AccessKey, "node-1", "node-2"))
+		c.StartServers(c.Servers[:2]...)
+		c.WaitUntilHealthy()
+		time.Sleep(time.Minute)
+		c.PutObjects(1, 100) // the gateway finds the set's leader
+		services, revoked := c.GetGateway().GetServices(), c.GetAgent().GetSettings().Derive()
+		require.NoError(t, revoked.RevokeKey("second"))
+		c.SetConditions(rpctest.Conditions{Delay: 20 * time.Millisecond})
+		revocation := make(chan error, 1)
+		go func() { revocation <- services.Catalog.ApplySettings(t.Context(), 1, revoked) }()
+		time.Sleep(20 * time.Millisecond) // the release arrives while the leader replicates the revocation
+		assert.ErrorIs(t, services.Repair.ReleaseKeptExtentsForKey(t.Context(), 1, "second"), control.ErrKeyRevoked)
+		require.NoError(t, <-revocation)
+		hasKeptExtents := func() bool {
+			status, err := services.Repair.GetStatus(t.Context(), 1)
+			require.NoError(t, err)
+			return status.HasKeptExtents
+		}
+		require.True(t, hasKeptExtents())
+		require.NoError(t, services.Repair.ReleaseKeptExtentsForKey(t.Context(), 1, nodetest.AccessKey))
+		require.False(t, hasKeptExtents())
 	})
 }

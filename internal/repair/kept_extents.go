@@ -2,6 +2,7 @@ package repair
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -40,13 +41,12 @@ func (s *Service) handleReleaseForKey(ctx context.Context, _ clustermap.NodeID, 
 		return Status{}, errNotLeader
 	}
 	worker := found.(*setWorker)
-	if !worker.set.HasAccessKey(request.AccessKey) {
-		return Status{}, catalog.ErrAccessKeyRevoked
+	defer worker.needsFullListing.Store(true)
+	err := worker.set.ReleaseKeptExtentsForKey(ctx, request.AccessKey)
+	if err != nil && !errors.Is(err, catalog.ErrAccessKeyRevoked) {
+		err = fmt.Errorf("%w: %w", errNotLeader, err)
 	}
-	if err := releaseKeptExtents(ctx, worker); err != nil {
-		return Status{}, fmt.Errorf("%w: %w", errNotLeader, err)
-	}
-	return Status{}, nil
+	return Status{}, err
 }
 
 func releaseKeptExtents(ctx context.Context, worker *setWorker) error {

@@ -97,6 +97,18 @@ func (s *Set) ReleaseKeptExtents(ctx context.Context) error {
 	return err
 }
 
+// ReleaseKeptExtentsForKey is ReleaseKeptExtents unless accessKey is revoked. From format version 4, the log entry checks that.
+func (s *Set) ReleaseKeptExtentsForKey(ctx context.Context, accessKey string) error {
+	if !s.HasAccessKey(accessKey) {
+		return catalog.ErrAccessKeyRevoked
+	}
+	if len(s.GetKeptExtents().Unknown) == 0 || s.store.GetFormatVersion() < clustermap.FormatVersion4 {
+		return s.ReleaseKeptExtents(ctx)
+	}
+	_, err := proposeJSON[struct{}](ctx, s, catalog.OpReleaseKeptExtentsForKey, accessKey)
+	return err
+}
+
 func serveOpenExtent(ctx context.Context, s *Set, payload []byte) ([]byte, error) {
 	if err := s.checkExtentIDs(ctx); err != nil {
 		return nil, err

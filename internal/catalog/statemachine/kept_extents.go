@@ -58,6 +58,14 @@ func applyReleaseKeptExtents(a *applyContext, _ struct{}) ([]byte, error) {
 	return nil, nil
 }
 
+func applyReleaseKeptExtentsForKey(a *applyContext, accessKey string) (struct{}, error) {
+	if !a.state.settings.AccessKeys[accessKey] {
+		return struct{}{}, catalog.ErrAccessKeyRevoked
+	}
+	_, err := applyReleaseKeptExtents(a, struct{}{})
+	return struct{}{}, err
+}
+
 // GetKeptExtents returns the locally applied value, which the caller must not change.
 func (s LocalReader) GetKeptExtents() catalog.KeptExtents { return s.store.state.Load().KeptExtents }
 

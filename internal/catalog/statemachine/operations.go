@@ -141,6 +141,8 @@ func getCoreOperation(op catalog.Opcode) operation {
 		return operation{command: newEntryHandler(decodeEmptyPayload, applySkipUnconfirmedExtentIDs), minFormat: clustermap.FormatVersion4}
 	case catalog.OpReleaseKeptExtents:
 		return operation{command: newEntryHandler(decodeEmptyPayload, applyReleaseKeptExtents), minFormat: 2}
+	case catalog.OpReleaseKeptExtentsForKey:
+		return operation{command: newJSONCommand(applyReleaseKeptExtentsForKey), minFormat: clustermap.FormatVersion4}
 	case catalog.OpCloseExtent:
 		return operation{command: newJSONCommand(applyCloseExtent)}
 	case catalog.OpDropExtents:
