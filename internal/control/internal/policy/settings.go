@@ -52,7 +52,7 @@ func (d *SettingsDecider) DecideChange(
 		err = d.modifySettings(s, next, request, scan, &operation)
 	}
 	if err == nil {
-		err = checkSettingsSize(next)
+		err = checkSettingsSize(s.Settings, next, request)
 	}
 	switch {
 	case err == nil:
@@ -72,11 +72,27 @@ func checkActor(settings *clustermap.Settings, request controlstate.Request) err
 	return err
 }
 
-func checkSettingsSize(settings *clustermap.Settings) error {
-	encoded, err := json.Marshal(settings)
-	if err == nil && len(encoded) >= MaxSettingsBytes {
+// checkSettingsSize refuses a request that makes next larger than both current and the limit for its kind.
+func checkSettingsSize(current, next *clustermap.Settings, request controlstate.LeaderRequest) error {
+	limitBytes := MaxSettingsBytes + operatorReserveBytes
+	switch request.Kind {
+	case controlstate.KindBucketCreate, controlstate.KindBucketUpdate:
+		// Only the admin API changes an import.
+		if reflect.DeepEqual(request.Bucket.Import, cmp.Or(request.ExpectedBucket, &clustermap.Bucket{}).Import) {
+			limitBytes = MaxSettingsBytes
+		}
+	case controlstate.KindKeyCreate, controlstate.KindTierAdd, controlstate.KindSessionEnd:
+	default: // however often they are repeated, the others add only a few bytes
+		return nil
+	}
+	encoded, err := json.Marshal(next)
+	if err != nil || len(encoded) < limitBytes {
+		return err
+	}
+	unchanged, err := json.Marshal(current.Derive())
+	if err == nil && len(encoded) > len(unchanged) {
 		return fmt.Errorf("%w: those of all buckets, keys and tiers together are limited to %d MiB",
-			ErrSettingsTooLarge, MaxSettingsBytes>>20)
+			ErrSettingsTooLarge, limitBytes>>20)
 	}
 	return err
 }

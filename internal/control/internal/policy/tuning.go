@@ -19,4 +19,6 @@ const (
 	MaxBuckets = 10000
 	// MaxSettingsBytes keeps one revision within one log entry.
 	MaxSettingsBytes = 8 << 20
+	// operatorReserveBytes lies beyond MaxSettingsBytes, so that S3 requests cannot take the room for keys, tiers and imports.
+	operatorReserveBytes = 1 << 20
 )
