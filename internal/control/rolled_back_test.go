@@ -8,7 +8,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/poolstore/poolstore/internal/control"
 	"github.com/poolstore/poolstore/internal/drive/drivetest"
+	"github.com/poolstore/poolstore/internal/fault"
 	"github.com/poolstore/poolstore/internal/node/nodetest"
 )
 
@@ -53,5 +55,35 @@ func TestRolledBackControlGroupReusesNoBucketID(t *testing.T) {
 		c.WaitUntilHealthy()
 		require.Equal(t, http.StatusOK, c.GetGateway().SendS3Request(http.MethodPut, "/fresh", nil).Code)
 		require.Equal(t, http.StatusNotFound, c.GetGateway().SendS3Request(http.MethodGet, "/fresh/key", nil).Code)
+	})
+}
+
+func TestRunWaitsForARolledBackControlGroupAndNamesIt(t *testing.T) {
+	nodetest.RunWithSSDs(t, []int{3, 3}, func(t *testing.T, c *nodetest.Cluster) {
+		c.PutObjects(40, 100_000)
+		c.SetThrottle(10_000)
+		c.RequireApplied(startDecommission)
+		time.Sleep(10 * time.Second) // the control votes leave pool-1
+		backups := map[*nodetest.Server]*drivetest.FS{}
+		for _, s := range c.Servers {
+			backups[s] = s.Drives[0].CrashClone(nil)
+		}
+		c.RequireApplied(pauseMigration)
+		c.CrashServers(c.Servers...)
+		for s, backup := range backups {
+			s.Drives[0] = backup
+		}
+		c.StartServers(c.Servers...)
+		c.WaitForProblem(fault.ControlRolledBack)
+		time.Sleep(time.Minute)
+		run := c.GetStatus().Run
+		require.Equal(t, control.RunStalled, run.State)
+		require.Contains(t, run.Message, "rolled back")
+
+		c.CrashServers(c.Servers[3:5]...)
+		require.NoError(t, c.GetAgent().ForceRecovery(t.Context(), 0, nodetest.AccessKey, "node-4", "node-5"))
+		c.StartServers(c.Servers[3:5]...)
+		c.SetThrottle(0)
+		c.RequireRunCompletes()
 	})
 }

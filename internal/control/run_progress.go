@@ -160,6 +160,10 @@ func (r *runSupervisor) observeWalks(
 		}
 		observed.isOverdue = observed.isOverdue || activity.IsOverdue
 		observed.waitingVersions += activity.WaitingVersions
+		if observation.Summary.SettingsRevision > r.getState().Settings.Revision { // a lost revision may be a pause
+			activity.StallReason = "its settings are newer than those of the control group, which was rolled back; " +
+				"`poolstore status` names the remedy"
+		}
 		if activity.StallReason != "" && len(reasons) < maxStallReasons {
 			reasons = append(reasons, r.monitor.describeSets(m, []clustermap.SetID{set})+": "+activity.StallReason)
 		}
