@@ -59,7 +59,8 @@ func newVoterChoice(m *Map, isHealthy, isVoting func(Member) bool) *voterChoice 
 			c.voterCount = max(c.voterCount, 2*pool.ParityShards+1)
 		}
 	}
-	c.voterCount = min(c.voterCount, (len(nodes)-1)|1)
+	// An even count tolerates no more failures than the odd one below it, but an override needs a second copy of the state.
+	c.voterCount = min(c.voterCount, max((len(nodes)-1)|1, min(len(nodes), 2)))
 	return c
 }
 
