@@ -21,7 +21,7 @@ func newNodeCommand() *cobra.Command {
 SERVER is the name or address of a server that was started with --join and with at least as many
 empty drives. It may be left out if exactly one server is waiting. Its drives are rebuilt automatically.
 A machine that returns with the same name, address and drive paths needs no command, even with empty drives.`
-	replace.Flags().Bool("force", false, "also replace a working node whose sets already lack shards")
+	replace.Flags().Bool("force", false, "also replace a working node whose sets already lack shards, or use drives that are too small")
 	check := newOperatorCommand("check [NODE...]",
 		"Exit 0 if these nodes can be stopped now without interrupting service", checkNodes)
 	check.Flags().StringSlice("rack", nil, "also check every node of these `racks`")
@@ -118,7 +118,7 @@ that was added to a member's configuration.
 
 An empty drive that is mounted at the failed drive's path needs no command and no restart.`
 	replace.Flags().Bool("force", false,
-		"also replace a working drive whose set already lacks shards, or a failed one that its set cannot rebuild")
+		"also replace a working drive whose set already lacks shards, or a failed one that its set cannot rebuild, or use a spare that is too small")
 	return newParentCommand("drive", "List and replace drives",
 		newOperatorCommand("list", "List the drives", func(s *operatorSession) error {
 			status, err := s.client.GetStatus(s.ctx)

@@ -154,3 +154,25 @@ func TestConcurrentDriveReplacementsUseTheCurrentMap(t *testing.T) {
 		})
 	}
 }
+
+func TestReplacementThatCannotHoldTheShardsNeedsForce(t *testing.T) {
+	for _, request := range []control.Request{
+		{Kind: control.KindDriveReplace, Name: "node-1:/d1"}, {Kind: control.KindNodeReplace, Name: "node-1"},
+	} {
+		nodetest.RunWithCluster(t, []int{3}, func(_ *testing.T, c *nodetest.Cluster) {
+			c.PutObjects(10, 4<<20) // 20 MiB on each drive
+			s := c.Servers[0]
+			c.CrashServers(s)
+			s.Drives = append(s.Drives, drivetest.NewFS())
+			c.StartServers(s)
+			for _, small := range []*drivetest.FS{s.Drives[1], c.AddServers(1)[0].Drives[0]} {
+				small.SetCapacity(16 << 20)
+			}
+			c.WaitUntilHealthy()
+			time.Sleep(time.Minute)
+			c.RequireRefused(request, "has 16 MiB, and each drive of set 1 holds at least 20 MiB")
+			request.Force = true
+			c.RequireApplied(request)
+		})
+	}
+}

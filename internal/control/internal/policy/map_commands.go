@@ -10,6 +10,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/dustin/go-humanize"
+
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/control/internal/clusterhealth"
 	"github.com/poolstore/poolstore/internal/control/internal/controlstate"
@@ -176,7 +178,24 @@ func (c *mapCommand) replaceNode() error {
 		return c.explainRefusal(err, c.Name)
 	}
 	markFounders(c.Health, c.change.Map)
-	return c.checkRedundancyKept()
+	return cmp.Or(c.checkReplacementSizes(), c.checkRedundancyKept())
+}
+
+// checkReplacementSizes refuses, without Force, a new drive that is smaller than both the old one and its shards.
+func (c *mapCommand) checkReplacementSizes() error {
+	m := c.change.Map
+	for _, set := range c.Health.AssessSets() {
+		shardBytes := set.Statistics.Stored.Bytes / int64(set.Pool.DataShards)
+		for index, member := range set.Members {
+			old, added := c.Health.Map.GetDrive(member.Drive), m.GetDrive(m.GetSet(set.ID).Members[index].Drive)
+			if !c.Force && added.TotalBytes < min(old.TotalBytes, shardBytes+shardBytes/20) {
+				return fmt.Errorf("drive %s has %s, and each drive of set %d holds at least %s, so its rebuild could not end; "+
+					"use a drive with room for that plus 5%%, or add --force", formatDriveName(m, added.Node, added.Path),
+					humanize.IBytes(uint64(added.TotalBytes)), set.ID, humanize.IBytes(uint64(shardBytes)))
+			}
+		}
+	}
+	return nil
 }
 
 // checkRedundancyKept refuses, without Force, a change that takes a working drive out of a set that is already degraded.
@@ -245,7 +264,7 @@ func (c *mapCommand) replaceDrive() error {
 		return err
 	}
 	markFounders(c.Health, m)
-	return c.checkRedundancyKept()
+	return cmp.Or(c.checkReplacementSizes(), c.checkRedundancyKept())
 }
 
 // checkDriveReplaceable requires that set can rebuild the drive. Force gives up the shards of one that has failed.
