@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/control/internal/clusterhealth"
@@ -29,6 +30,11 @@ func (e *enrollment) createCluster(ctx context.Context, request controlstate.Req
 		CreationTime: e.config.Now().UTC()}
 	if err := settings.AddKey(key); err != nil {
 		return err
+	}
+	isMember, _ := e.announceServer(ctx, e.config.Join)
+	if index := slices.Index(isMember, true); index >= 0 {
+		return fmt.Errorf("server %s is waiting to join the running cluster of %s; send `poolstore pool add` to a node of that "+
+			"cluster or, for a separate one, restart the servers without its nodes in --join", e.config.Name, e.config.Join[index])
 	}
 	spec, err := e.selectServers(ctx, request.Pool)
 	if err != nil {

@@ -70,11 +70,7 @@ func (e *enrollment) announceUntilJoined() bool {
 		if memberAddress == "" {
 			targets = selectJoinAddresses(e.config.Join, round)
 		}
-		ctx, cancel := context.WithTimeout(e.ctx, announceInterval)
-		isMember, errs := mapConcurrently(targets, func(address string) (bool, error) {
-			return callNode[bool](ctx, e.config.Transport, address, methodAnnounce, e.config.Address)
-		})
-		cancel()
+		isMember, errs := e.announceServer(e.ctx, targets)
 		memberAddress = ""
 		for index, address := range targets {
 			if isMember[index] {
@@ -97,6 +93,15 @@ func (e *enrollment) announceUntilJoined() bool {
 		}
 	}
 	return true
+}
+
+// announceServer reports for each of addresses whether it has passed the announcement to a control leader.
+func (e *enrollment) announceServer(ctx context.Context, addresses []string) ([]bool, []error) {
+	ctx, cancel := context.WithTimeout(ctx, announceInterval)
+	defer cancel()
+	return mapConcurrently(addresses, func(address string) (bool, error) {
+		return callNode[bool](ctx, e.config.Transport, address, methodAnnounce, e.config.Address)
+	})
 }
 
 // handleAnnounce reports whether the announcement reached a control leader. It
@@ -200,7 +205,8 @@ func filterServers(servers []clustermap.NodeSpec, request controlstate.PoolReque
 				matches)
 		}
 	}
-	const advice = "check that each server runs with empty drives, this cluster's secret and --join"
+	const advice = "check that each server runs with empty drives, this cluster's secret and --join; " +
+		"if a `cluster init` has made them a second cluster by mistake, copy off any data that it holds and erase their drives"
 	if len(missing) > 0 {
 		return nil, fmt.Errorf("these servers are not waiting to join: %s; %s", phrase.FormatList(missing), advice)
 	}
