@@ -101,3 +101,30 @@ func TestLeaderKeepsItsReplicaThroughAHang(t *testing.T) {
 		require.Contains(t, leader.Drives[0].ListFiles("catalog"), "catalog/founder", "the replica was deleted")
 	})
 }
+
+func TestSpareReplacesAHungDriveOfItsNodeAfterARestart(t *testing.T) {
+	nodetest.RunWithCluster(t, []int{3}, func(t *testing.T, c *nodetest.Cluster) {
+		s := c.Servers[0]
+		c.CrashServers(s)
+		s.Drives = append(s.Drives, drivetest.NewFS())
+		c.StartServers(s)
+		c.WaitUntilHealthy()
+		thaw := freezeDrive(s.Drives[0])
+		defer thaw()
+		c.WaitForProblem(fault.DriveHung)
+		time.Sleep(time.Minute)
+		c.RequireApplied(control.Request{Kind: control.KindDriveReplace, Name: "node-1:/d1"})
+		time.Sleep(time.Minute)
+		require.Contains(t, c.WaitForProblem(fault.DriveHung).Remedy, "restart the node")
+		require.NotEqual(t, control.Healthy, c.GetStatus().Health)
+
+		time.AfterFunc(time.Second, thaw) // only the crashed node's goroutines still use that filesystem
+		c.CrashServers(s)
+		defer freezeDrive(s.Drives[0])()
+		c.StartServers(s)
+		time.Sleep(time.Minute)
+		c.CrashServers(c.Servers[1])
+		c.GetStatus() // needs the vote on the spare
+		c.RequireObjectsReadable()
+	})
+}
