@@ -212,3 +212,24 @@ func TestLeaderWithABlockedLogIsReplaced(t *testing.T) {
 		require.Less(t, time.Since(startTime), 10*time.Second)
 	})
 }
+
+func TestUndecidedMapBlocksWritesAfterARestart(t *testing.T) {
+	nodetest.RunWithCluster(t, []int{5, 3, 3}, func(t *testing.T, c *nodetest.Cluster) {
+		c.RequireApplied(startRebalance)
+		c.RequireRunCompletes()
+		draining, late, path := c.Servers[5:8], c.Servers[8], listPathsOwnedBy(c, 2, 1)[0]
+		c.Pause(late.Address)
+		outcome := executeInBackground(c, control.Request{Kind: control.KindDecommissionStart, Name: "pool-2"})
+		time.Sleep(4 * time.Second)
+		c.Partition(nodetest.ListAddresses(draining), nodetest.ListAddresses(slices.Concat(c.Servers[:5], c.Servers[8:])))
+		c.Resume(late.Address)
+		require.Equal(t, control.OperationApplied, (<-outcome).State)
+		c.CrashServers(draining...)
+		c.StartServers(draining...)
+		require.Equal(t, http.StatusServiceUnavailable, draining[0].SendS3Request(http.MethodPut, path, []byte("body")).Code)
+
+		c.Heal()
+		c.RequireRunCompletes()
+		require.Equal(t, http.StatusOK, draining[0].SendS3Request(http.MethodPut, path, []byte("body")).Code)
+	})
+}

@@ -207,6 +207,9 @@ func (a *Agent) adoptStored(stored *publication) error {
 			node.Name, a.config.Name)
 	}
 	a.installView(view)
+	if view.stamp.PendingEpoch != 0 { // undecidedTimeout may have passed before the restart
+		a.markUndecided(view)
+	}
 	return a.assumeIdentity(stored.Recipient)
 }
 
@@ -252,8 +255,7 @@ func (a *Agent) installView(next *viewState) {
 		a.undecided.Store(nil)
 		if next.stamp.PendingEpoch != 0 {
 			a.undecidedTimer = time.AfterFunc(undecidedTimeout, func() {
-				a.undecided.Store(&undecidedSlots{next.stamp.PendingEpoch,
-					next.active.value.ListLostSlots(next.pending.value)})
+				a.markUndecided(next)
 				a.RequestRefresh()
 			})
 		}
@@ -262,6 +264,10 @@ func (a *Agent) installView(next *viewState) {
 		a.changed.notifyAll()
 		a.voterHost.voterWakeup.notifyAll()
 	}
+}
+
+func (a *Agent) markUndecided(view *viewState) {
+	a.undecided.Store(&undecidedSlots{view.stamp.PendingEpoch, view.active.value.ListLostSlots(view.pending.value)})
 }
 
 func (a *Agent) assumeIdentity(id clustermap.NodeID) error {
