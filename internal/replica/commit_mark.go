@@ -3,8 +3,10 @@ package replica
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/wait"
 )
 
 // The voters cannot tell that all of them were rolled back. Two witnesses outside the group's
@@ -43,6 +45,40 @@ func (s *supervisor) fetchWitnessedCommit() error {
 		s.witnessed = witnessed
 	}
 	return err
+}
+
+// verifyColdStart stops the replica if the witness, once it answers, shows that the group's log lacks committed entries.
+// A quorum has started without the witness and so stops, and its next cold start waits. s must be a supervisor of its own.
+func (s *supervisor) verifyColdStart() {
+	g := s.group
+	for wait.Sleep(g.ctx, maxPollInterval) == nil {
+		// The witness goes first, or a commit after the poll would pass for a rollback.
+		if s.fetchWitnessedCommit() != nil {
+			continue
+		}
+		self, err := queryLoop(g.ctx, g, func(l *raftLoop, reply func(report)) { reply(l.getReport()) })
+		if err != nil {
+			return
+		}
+		// The best log of a quorum of recovered voters has every committed entry.
+		p := s.pollVoters(self, 0)
+		if members := p.getMembership(); self.IsRecovered && self.Membership.Generation == members.Generation &&
+			slices.Contains(members.Voters, self.ID) && len(p.getRecoveredVoters())+1 >= members.getQuorum() {
+			summary := coldStart{generation: members.Generation, floor: p.summarizeColdStart().floor}
+			if summary.addWitness(s.witnessed, 1); summary.isRolledBack() {
+				g.host.missingCommits.Store(g.config.ID, s.witnessed)
+				g.Fail(fmt.Errorf("every voter was rolled back: %s", summary.describeRollback()))
+			}
+			return
+		}
+	}
+}
+
+// compareWithWitness needs a report that is newer than s.witnessed.
+func (s *supervisor) compareWithWitness(leader report) coldStart {
+	summary := coldStart{generation: leader.Membership.Generation, floor: recoveryFloor{last: leader.Last}}
+	summary.addWitness(s.witnessed, 1)
+	return summary
 }
 
 // addWitness takes a mark that has no generation, as at format version 2, for one of assumedGeneration.

@@ -36,6 +36,9 @@ type Host struct {
 
 	stoppedReplies sync.Map // of stoppedReply by GroupID
 	isDriveLost    func(GroupID) bool
+	// missingCommits has, by GroupID, the CommitMark that verifyColdStart has found the leader to lack.
+	// It keeps the reopened replica from rejoining the voters that have yet to hear the witness.
+	missingCommits sync.Map
 }
 
 type metrics struct {

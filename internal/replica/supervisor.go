@@ -42,6 +42,9 @@ type supervisor struct {
 
 func (s *supervisor) run() {
 	g := s.group
+	if mark, exists := g.host.missingCommits.Load(g.config.ID); exists {
+		s.witnessed = mark.(clustermap.CommitMark)
+	}
 	var previous Status
 	backoff := wait.Backoff{Min: minPollInterval, Max: maxPollInterval}
 	for g.ctx.Err() == nil {
@@ -203,6 +206,8 @@ func (s *supervisor) recover(self report) {
 	leader, hasLeader := p.findConfirmedLeader()
 	switch {
 	case members.Generation > self.Membership.Generation: // self is outdated
+	case hasLeader && s.compareWithWitness(leader).isRolledBack():
+		s.setWaitReason(self, s.compareWithWitness(leader).describeRollback())
 	case hasLeader && !members.contains(self.ID):
 		s.update(self, func(l *raftLoop) { l.rejoin("it is not a member", true) })
 	case hasLeader:
@@ -248,7 +253,8 @@ func (s *supervisor) recoverCold(p poll) (waitReason string) {
 	if isComplete {
 		assumedGeneration = 1
 	}
-	if summary.getWaitReason(isGracePeriodOver) == "" && s.fetchWitnessedCommit() != nil && !isComplete {
+	isWitnessSilent := summary.getWaitReason(isGracePeriodOver) == "" && s.fetchWitnessedCommit() != nil
+	if isWitnessSilent && !isComplete {
 		return "waiting for the control group to confirm the commit index"
 	}
 	summary.addWitness(s.witnessed, assumedGeneration)
@@ -263,7 +269,9 @@ func (s *supervisor) recoverCold(p poll) (waitReason string) {
 	summary.floor.term = max(summary.floor.term, s.fenceTerm)
 	waitReason = summary.getWaitReason(isGracePeriodOver)
 	if waitReason == "" {
-		s.group.hasColdStarted.Store(true)
+		if !s.group.hasColdStarted.Swap(true) && isWitnessSilent {
+			s.group.goroutines.Go((&supervisor{group: s.group, startTime: s.startTime}).verifyColdStart)
+		}
 		s.setFloor(p.self, summary.floor)
 	}
 	return waitReason

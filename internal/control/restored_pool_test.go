@@ -1,0 +1,80 @@
+package control_test
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/poolstore/poolstore/internal/drive/drivetest"
+	"github.com/poolstore/poolstore/internal/knownissue"
+	"github.com/poolstore/poolstore/internal/node/nodetest"
+)
+
+// startRestoredPool stops the cluster, and starts only pool-2, which has no control voter, from a copy of its drives.
+// It returns the path of an object that the copy lacks, and a function that restarts the pool on the original drives.
+func startRestoredPool(t *testing.T, c *nodetest.Cluster) (path string, swapDrives func()) {
+	c.RequireApplied(startRebalance)
+	c.RequireRunCompletes()
+	time.Sleep(time.Minute)
+	pool, unmounted := c.Servers[5:], map[*nodetest.Server]*drivetest.FS{}
+	for _, s := range pool {
+		unmounted[s] = s.Drives[0].CrashClone(nil)
+	}
+	for _, path = range listPathsOwnedBy(c, 2, 50) {
+		require.Equal(t, http.StatusOK, c.GetGateway().SendS3Request(http.MethodPut, path, []byte("body")).Code)
+	}
+	time.Sleep(time.Minute)
+	swapDrives = func() {
+		c.CrashServers(pool...)
+		for _, s := range pool {
+			s.Drives[0], unmounted[s] = unmounted[s], s.Drives[0]
+		}
+		c.StartServers(pool...)
+	}
+	c.CrashServers(c.Servers...)
+	swapDrives()
+	time.Sleep(20 * time.Second)
+	return path, swapDrives
+}
+
+func TestRestoredPoolStopsWhenTheControlGroupReturns(t *testing.T) {
+	for _, nodeCount := range []int{3, 6} {
+		nodetest.RunWithCluster(t, []int{5, nodeCount}, func(t *testing.T, c *nodetest.Cluster) {
+			path, swapDrives := startRestoredPool(t, c)
+			c.StartServers(c.Servers[:5]...)
+			time.Sleep(30 * time.Second)
+			require.Equal(t, http.StatusServiceUnavailable, c.GetGateway().SendS3Request(http.MethodGet, path, nil).Code)
+			require.Contains(t, fmt.Sprint(c.GetStatus().ProblemDetails), "an override is required")
+			swapDrives()
+			c.WaitUntilHealthy()
+			require.Equal(t, http.StatusOK, c.GetGateway().SendS3Request(http.MethodGet, path, nil).Code)
+		})
+	}
+}
+
+func TestIntactPoolContinuesWhenTheControlGroupReturns(t *testing.T) {
+	nodetest.RunWithCluster(t, []int{5, 3}, func(t *testing.T, c *nodetest.Cluster) {
+		path, swapDrives := startRestoredPool(t, c)
+		swapDrives()
+		require.Equal(t, http.StatusOK, c.GetGateway().SendS3Request(http.MethodGet, path, nil).Code)
+		group := c.GetGateway().GetServices().CatalogServer.GetSet(2).Group()
+		c.StartServers(c.Servers[:5]...)
+		time.Sleep(time.Minute)
+		require.NoError(t, group.Err())
+	})
+}
+
+func TestKnownIssueRestoredPoolAnswersWithoutTheControlGroup(t *testing.T) {
+	nodetest.RunWithCluster(t, []int{5, 3}, func(t *testing.T, c *nodetest.Cluster) {
+		path, _ := startRestoredPool(t, c)
+		var violation error
+		if c.GetGateway().SendS3Request(http.MethodGet, path, nil).Code == http.StatusNotFound {
+			violation = errors.New("an acknowledged version gets 404")
+		}
+		knownissue.ExpectFailure(t, "bug-restored-pool-starts-first.md", violation)
+	})
+}

@@ -1,0 +1,18 @@
+# A restored pool served its old catalog if it started before the control group
+
+**Found by** a model testing restores on real processes. It is beyond the fault model, because every device of a set is rolled back.
+
+**How it showed.** A pool's machines were restored from a copy, and started 6 s before the control voters. `status` was healthy, 202 of 1,013 acknowledged versions got 404, and 85 deleted ones 200.
+
+**Cause.** The marks on the drives went back with the catalogs. A cold start with every voter waits only 2 s for the control group's mark, and nothing compared it later.
+
+**Fix.** A replica that has started without that mark keeps asking for it. If a quorum's best log is behind it, the replica stops and does not rejoin that log.
+The set then waits as after any detected rollback.
+
+**Cost.** Such a replica keeps calling the control group for as long as that is down.
+
+**Open.** The set answers from the copy until the control group is up, and goes unnoticed if it has by then logged as many entries as it lost. It cannot tell the copy from a
+power loss at the time of the copy. So the only complete fix is that no set starts without a control quorum, which would stop every request after an ordinary power loss until that returns.
+
+**Tests.** `TestRestoredPoolStopsWhenTheControlGroupReturns` and `TestIntactPoolContinuesWhenTheControlGroupReturns` in `internal/control`.
+`TestKnownIssueRestoredPoolAnswersWithoutTheControlGroup` is expected to fail.
