@@ -15,3 +15,5 @@ stops during its pauses again.
 **Cost:** A stop that waits for one node while another fails is refused after up to 10 s.
 
 **Test:** `TestRefusedStopsDoNotHaltTheRun` in `internal/control`.
+
+`test/independent/run-devices.sh` depended on this bug. Its decommission of pool-2, which it means to reverse, now completed during the 45 s in which its stops are refused. The scenario now slows a run that lasts so long.

@@ -101,11 +101,12 @@ func startTask(task func(context.Context)) (stop func()) {
 }
 
 // paceRuns samples the status and sets the throttle in proportion to the remaining bytes,
-// so that a run is always moving data and does not complete.
+// so that a run is always moving data and does not complete. A run whose stops are refused for long is slowed further.
 func (s scenario) paceRuns(ctx context.Context, remainingSeconds int64) {
 	for ; ctx.Err() == nil; time.Sleep(2 * time.Second) {
 		if run := s.runCommand("status").parseOutput().Run; run.State == "running" && run.TotalBytes > 0 {
-			s.runCommand(fmt.Sprintf("migration throttle %dKiB/s", max(64, run.Account.Remaining.Bytes/remainingSeconds>>10)))
+			seconds := max(remainingSeconds, int64(2*run.ElapsedSeconds))
+			s.runCommand(fmt.Sprintf("migration throttle %dKiB/s", max(64, run.Account.Remaining.Bytes/seconds>>10)))
 		}
 	}
 }
