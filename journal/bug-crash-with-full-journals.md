@@ -18,6 +18,6 @@ Later uploads got `503 SlowDown` in 2 of 40 seeds, and in none without the crash
 
 **Cost.** An overloaded set with a member down answers `SlowDown` later. While the journals are full, a writer that is silent for 4 s loses its extent: a packer stores its bodies again, and a large upload fails.
 
-**What remains.** After a power loss of all nodes with full journals, which exceeds m faults, some uploads got SlowDown in 9 of 60 seeds of a trial scenario. With the lease of 2.5 s,
-none of 60 did, but 2 of 9 other seeds that had failed with the lease of 4 s still did. In one, the new leader's maintenance was still waiting for the drives; the other was not traced.
-`TestUploadsFollowAPowerLossWithFullJournals`, an expected failure, uploads at once after the restart: 5 of 11 seeds with SSDs got SlowDown, for 1 to 6 of 120 uploads, on one thread. In 30 runs on more threads, the first such seed was between 1 and 34.
+**After a power loss.** When all nodes restart, the journals hold only dead writers' tails, but no member is down, so a body waited for 5 s. A lease of 2.5 s did not end that.
+The wait of 19 s now also applies to a body that is refused within 19 s of its packer's start, or of a member's return.
+`TestUploadsFollowAPowerLossWithFullJournals` got SlowDown in 29 of 60 seeds on one thread. It now does in none of those, and in none of 228 runs on several threads.

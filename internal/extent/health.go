@@ -261,6 +261,9 @@ func (s *setClient) runProbe(member uint8) {
 		health.journalFill.Store(int32(reader.Byte()))
 		health.isSSDUnusable.Store(reader.Len() > 0 && reader.Bool()) // Format version 2 omits and ignores it.
 		health.isJournalFilling.Store(reader.Len() > 0 && reader.Bool())
+		if !health.unresponsiveSince.IsZero() {
+			s.memberReturnTime.Store(time.Now().UnixNano())
+		}
 		health.unresponsiveSince = time.Time{}
 		if time.Duration(writeAge) >= stagingPenalty { // The write that began the penalty has still not ended.
 			health.suspendStaging()

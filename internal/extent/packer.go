@@ -62,6 +62,7 @@ type Packer struct {
 	cancel  context.CancelFunc
 	running sync.WaitGroup
 
+	startTime  time.Time
 	afterBatch atomic.Pointer[func(clustermap.SetID)]
 	// grantCallbacks maps the int64 ID of each reservation that this node waits for to a func().
 	grantCallbacks sync.Map
@@ -99,7 +100,7 @@ type appendRequest struct {
 // NewPacker returns a Packer. It starts a goroutine for each set that it writes to.
 func NewPacker(client *Client) *Packer {
 	p := &Packer{
-		client: client, isStaged: client.config.SSD != nil,
+		client: client, isStaged: client.config.SSD != nil, startTime: time.Now(),
 		appendMemory:          semaphore.NewWeighted(maxPendingBytes),
 		cacheMemory:           semaphore.NewWeighted(maxCachedBodyBytes),
 		urgentFlushMemory:     semaphore.NewWeighted(maxStripeWriteBytes),

@@ -43,7 +43,7 @@ const (
 	minDrainedBytes = 1 << 20
 	// maxStagingWait is how long a body waits for room in the journals. It covers the draining of a few extents.
 	maxStagingWait = 5 * time.Second
-	// degradedStagingWait replaces it while a member is down. It covers an election, a lease and the repair of a tail.
+	// degradedStagingWait replaces it while a member is down or has just restarted. It covers an election, a lease and the repair of a tail.
 	degradedStagingWait = LeaseDuration + 4*time.Second
 	// maxUnresponsiveTime is how long staged bytes wait for an unresponsive member before repair protects them again.
 	maxUnresponsiveTime = 10 * time.Second

@@ -48,6 +48,8 @@ type setClient struct {
 
 	// lateOpenCount is the number of extents whose opening has waited for the leader for over lateOpenTime.
 	lateOpenCount atomic.Int32
+	// memberReturnTime is when an unresponsive member last responded again, in Unix nanoseconds.
+	memberReturnTime atomic.Int64
 }
 
 // extentHandle is what a client knows about one extent.

@@ -200,7 +200,7 @@ func (p *setPacker) requeueRequests(requests []*appendRequest, cause error) {
 			request.refusalTime = time.Now()
 		}
 		isExpired := request.failovers > maxFailovers ||
-			isStagingFull && time.Since(request.refusalTime) > p.getStagingWait()
+			isStagingFull && time.Since(request.refusalTime) > p.getStagingWait(request.refusalTime)
 		if isRetryable && !isExpired && request.done != nil {
 			p.pending, p.hasRequeued = append(p.pending, request), true
 		} else {
@@ -209,10 +209,11 @@ func (p *setPacker) requeueRequests(requests []*appendRequest, cause error) {
 	}
 }
 
-// getStagingWait returns how long a body waits for room in the journals. A member that is down may have left tails
-// in them, which only repair drains, after an election and the end of their leases.
-func (p *setPacker) getStagingWait() time.Duration {
-	if p.set.countDownMembers() > 0 {
+// getStagingWait returns how long a body waits for room in the journals. A member that is down or has just restarted, this
+// node included, may have left tails in them, which only repair drains, after an election and the end of their leases.
+func (p *setPacker) getStagingWait(refusalTime time.Time) time.Duration {
+	restartTime := time.Unix(0, max(p.startTime.UnixNano(), p.set.memberReturnTime.Load()))
+	if p.set.countDownMembers() > 0 || refusalTime.Sub(restartTime) < degradedStagingWait {
 		return degradedStagingWait
 	}
 	return maxStagingWait

@@ -4,18 +4,14 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"runtime"
 	"slices"
-	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/poolstore/poolstore/internal/bench"
 	"github.com/poolstore/poolstore/internal/extent"
-	"github.com/poolstore/poolstore/internal/knownissue"
 )
 
 const (
@@ -88,23 +84,14 @@ func TestUploadsFollowACrashWithFullJournals(t *testing.T) {
 	})
 }
 
-// TestUploadsFollowAPowerLossWithFullJournals tries seeds until an upload gets SlowDown, as in about one seed of twelve.
+// TestUploadsFollowAPowerLossWithFullJournals uploads while the journals hold only the tails of dead writers.
 func TestUploadsFollowAPowerLossWithFullJournals(t *testing.T) {
-	const maxSeed = 200
-	var violation error
-	for seed := uint64(1); seed <= maxSeed && violation == nil; seed++ {
-		// Two collections empty the pools in which Pebble keeps channels of the previous bubble.
-		runtime.GC()
-		runtime.GC()
-		synctest.Test(t, func(t *testing.T) {
-			ctx, cancel := context.WithCancel(t.Context())
-			o := &operator{cluster: newCluster(ctx, t, seed, slog.New(slog.DiscardHandler))}
-			defer o.shutDown(cancel)
-			o.createCluster(seed)
-			servers := o.getPoolServers(getPoolName(0))
-			if servers[0].getSSD() == nil {
-				return
-			}
+	runSeeds(t, "simulation-power-loss-full-journals", func(t *testing.T, seed uint64, logger *slog.Logger) {
+		ctx, cancel := context.WithCancel(t.Context())
+		o := &operator{cluster: newCluster(ctx, t, seed, logger)}
+		defer o.shutDown(cancel)
+		o.createCluster(seed)
+		if servers := o.getPoolServers(getPoolName(0)); servers[0].getSSD() != nil {
 			defer shrinkJournals(servers)()
 			burst := o.fillJournals(servers)
 			o.crash(servers...)
@@ -112,12 +99,9 @@ func TestUploadsFollowAPowerLossWithFullJournals(t *testing.T) {
 			o.start(servers...)
 			traffic := o.startUploads(10)
 			time.Sleep(12 * time.Second)
-			if err := traffic.Stop().Err(); err != nil && strings.Contains(err.Error(), "SlowDown") {
-				violation = fmt.Errorf("seed %d: %w", seed, err)
-			}
-		})
-	}
-	knownissue.ExpectFailure(t, "bug-crash-with-full-journals.md", violation)
+			require.NotContains(t, fmt.Sprint(traffic.Stop().Err()), "SlowDown")
+		}
+	})
 }
 
 func (o *operator) crashWithFullJournals(servers []*server) {
