@@ -52,6 +52,11 @@ func (m *Map) ListMemberNodes() []Node {
 	return slices.DeleteFunc(slices.Clone(m.Nodes), func(node Node) bool { return !m.IsMember(node.ID) })
 }
 
+// ListGatewayNodes returns the nodes that may serve S3 requests, which includes those of retired pools.
+func (m *Map) ListGatewayNodes() []Node {
+	return slices.DeleteFunc(slices.Clone(m.Nodes), func(node Node) bool { return node.Evicted })
+}
+
 // ListLiveSets returns the sets of every pool that is not retired.
 func (m *Map) ListLiveSets() []SetID {
 	var ids []SetID

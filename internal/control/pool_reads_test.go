@@ -25,8 +25,8 @@ func requirePoolRead(t *testing.T, status control.ClusterStatus) {
 }
 
 // drainDuringRead ends a decommission just after a node has begun a GET of a version that is then overwritten.
-func drainDuringRead(t *testing.T, c *nodetest.Cluster) (finishRead func()) {
-	finishRead = readInPausedDecommission(t, c)
+func drainDuringRead(t *testing.T, c *nodetest.Cluster, gateway *nodetest.Server) (finishRead func()) {
+	finishRead = readInPausedDecommission(t, c, gateway)
 	c.RequireApplied(resumeMigration)
 	for deadline := time.Now().Add(time.Minute); c.GetStatus().Run.State.IsActive(); time.Sleep(10 * time.Millisecond) {
 		require.True(t, time.Now().Before(deadline), "the run has not ended")
@@ -34,8 +34,7 @@ func drainDuringRead(t *testing.T, c *nodetest.Cluster) (finishRead func()) {
 	return finishRead
 }
 
-func readInPausedDecommission(t *testing.T, c *nodetest.Cluster) (finishRead func()) {
-	gateway := c.Servers[gatewayIndex]
+func readInPausedDecommission(t *testing.T, c *nodetest.Cluster, gateway *nodetest.Server) (finishRead func()) {
 	require.NoError(t, c.GetAgent().CreateBucket(t.Context(), clustermap.Bucket{Name: "unversioned"}))
 	const path = "/unversioned/key"
 	body := generateSlowBody()[:4<<20]
@@ -51,7 +50,7 @@ func readInPausedDecommission(t *testing.T, c *nodetest.Cluster) (finishRead fun
 
 func TestPoolIsNotSafeToPowerOffDuringAGetThatHasJustBegun(t *testing.T) {
 	nodetest.RunWithCluster(t, []int{3, 3, 3}, func(t *testing.T, c *nodetest.Cluster) {
-		finishRead := drainDuringRead(t, c)
+		finishRead := drainDuringRead(t, c, c.Servers[gatewayIndex])
 		requirePoolRead(t, c.GetStatus())
 		finishRead()
 		c.WaitUntil("the pool is safe to power off", func() bool { return c.GetStatus().Run.SafeToPowerOff })
@@ -60,7 +59,7 @@ func TestPoolIsNotSafeToPowerOffDuringAGetThatHasJustBegun(t *testing.T) {
 
 func TestPoolIsNotSafeToPowerOffWhileTheGatewayOfAGetIsSilent(t *testing.T) {
 	nodetest.RunWithCluster(t, []int{3, 3, 3}, func(t *testing.T, c *nodetest.Cluster) {
-		finishRead := drainDuringRead(t, c)
+		finishRead := drainDuringRead(t, c, c.Servers[gatewayIndex])
 		time.Sleep(5 * time.Second)
 		c.Pause(c.Servers[gatewayIndex].Address)
 		time.Sleep(30 * time.Second)
@@ -72,7 +71,7 @@ func TestPoolIsNotSafeToPowerOffWhileTheGatewayOfAGetIsSilent(t *testing.T) {
 
 func TestDecommissionWaitsForTheReadLeaseOfASilentGateway(t *testing.T) {
 	nodetest.RunWithCluster(t, []int{3, 3, 3}, func(t *testing.T, c *nodetest.Cluster) {
-		finishRead := readInPausedDecommission(t, c)
+		finishRead := readInPausedDecommission(t, c, c.Servers[gatewayIndex])
 		c.Pause(c.Servers[gatewayIndex].Address) // before it has learned of the deletion
 		c.ExecuteCommand(resumeMigration)
 		time.Sleep(30 * time.Second)
@@ -81,4 +80,17 @@ func TestDecommissionWaitsForTheReadLeaseOfASilentGateway(t *testing.T) {
 		require.False(t, isSafe)
 		c.WaitUntil("the lease has ended", func() bool { return c.GetStatus().Run.SafeToPowerOff })
 	})
+}
+
+func TestPoolIsNotSafeToPowerOffDuringAGetThroughARetiredNode(t *testing.T) {
+	for _, index := range []int{2, gatewayIndex} { // a node of pool-1 itself, and one of a pool that was retired before
+		nodetest.RunWithCluster(t, []int{3, 3, 3}, func(t *testing.T, c *nodetest.Cluster) {
+			c.RequireApplied(control.Request{Kind: control.KindDecommissionStart, Name: "pool-3"})
+			c.RequireRunCompletes()
+			finishRead := drainDuringRead(t, c, c.Servers[index])
+			requirePoolRead(t, c.GetStatus())
+			finishRead()
+			c.WaitUntil("the pool is safe to power off", func() bool { return c.GetStatus().Run.SafeToPowerOff })
+		})
+	}
 }

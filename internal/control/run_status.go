@@ -99,7 +99,7 @@ func (r *runSupervisor) describeRun(m *clustermap.Map, run *controlstate.RunReco
 }
 
 func (r *runSupervisor) isPoolRead(m *clustermap.Map, pool string) bool {
-	nodes := m.ListMemberNodes()
+	nodes := m.ListGatewayNodes()
 	// A new leader has no reports yet.
 	r.monitor.waitForNodes(nodes, statusTimeout, func(observation clusterhealth.NodeObservation) bool {
 		return !errors.Is(observation.Err, clusterhealth.ErrNotContacted)

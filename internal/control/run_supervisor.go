@@ -156,7 +156,7 @@ func (r *runSupervisor) findRetirementBlocker(m *clustermap.Map, pool clustermap
 // findUnresolvedRead names a node that may read from the empty sets without having followed its version to
 // the new pool or reported its deletion, or returns "". A read does one of these within about a second.
 func (r *runSupervisor) findUnresolvedRead(m *clustermap.Map, sets []clustermap.SetID) string {
-	nodes, pollNumber := m.ListMemberNodes(), r.monitor.requestNodePoll(0)
+	nodes, pollNumber := m.ListGatewayNodes(), r.monitor.requestNodePoll(0)
 	r.monitor.waitForNodes(nodes, statusTimeout, func(observation clusterhealth.NodeObservation) bool {
 		return !observation.IsAwaited(pollNumber)
 	})
@@ -180,8 +180,9 @@ func (r *runSupervisor) findSilentLeaseHolder(
 ) *clustermap.Node {
 	for _, described := range voter.Report.Replicas {
 		for _, holder := range described.LeaseHolders {
-			if !voter.IsDown() && slices.Contains(sets, described.Set) && m.IsMember(holder) && r.monitor.getNodeObservation(holder).IsDown() {
-				return m.GetNode(holder)
+			if node := m.GetNode(holder); node != nil && !node.Evicted && !voter.IsDown() &&
+				slices.Contains(sets, described.Set) && r.monitor.getNodeObservation(holder).IsDown() {
+				return node
 			}
 		}
 	}

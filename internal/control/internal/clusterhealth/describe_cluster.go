@@ -79,6 +79,8 @@ func (s *Snapshot) DescribeNodes() []NodeStatus {
 			status.Problem, status.Faults = observation.Err.Error(), observation.ListPoolReads(s.Now)
 		case status.State == HealthDown:
 			status.Problem = "no reply"
+		case status.State == HealthRetired:
+			status.Faults = observation.ListPoolReads(s.Now)
 		}
 		nodes[index] = status
 	}
