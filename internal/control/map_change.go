@@ -65,6 +65,9 @@ func (c *mapChanger) decideMapChange(ctx context.Context, request controlstate.R
 	if previous, exists := c.getState().FindOperation(request.ID); exists {
 		return checkSameCommand(previous, request.Kind)
 	}
+	if err := c.monitor.checkSummariesLogged(ctx); err != nil {
+		return err
+	}
 	if input.Health != nil && input.Health.Map != c.getState().Map { // another change has had the lock
 		input.Health = c.monitor.measureHealth(ctx)
 	}
@@ -180,6 +183,9 @@ func (c *mapChanger) changeMapAutomatically(kind controlstate.OperationKind, mod
 	change := c.newMapChange(controlstate.Operation{ID: controlstate.NewOperationID(), Kind: kind, Actor: controlstate.ClusterActor})
 	if !modify(change) {
 		return nil
+	}
+	if err := c.monitor.checkSummariesLogged(c.ctx); err != nil {
+		return err
 	}
 	c.logger.Info("activating a map", "command", change.Operation.Kind, "subject", change.Operation.Subject,
 		"epoch", change.Map.Epoch)

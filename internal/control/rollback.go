@@ -11,20 +11,25 @@ import (
 )
 
 const rollbackRemedy = "put the original drives back. Only if they are gone, stop a majority of the control voters and run " +
-	"`poolstore cluster recover control --fence` with their names, which gives up the lost buckets and keys"
+	"`poolstore cluster recover control --fence` with their names, which gives up the lost buckets, keys and pool states"
 
-// checkRevisionLogged returns an error if set has applied a revision of the settings that the control log lacks.
+// checkSummaryLogged returns an error if set has applied settings or a map that the control log lacks.
 // That happens if the drives of all nodes were restored from a copy, and their catalogs were not.
-func (t *leaderTerm) checkRevisionLogged(ctx context.Context, set clustermap.SetID, revision uint64) error {
-	if revision <= t.getState().Settings.Revision {
+func (t *leaderTerm) checkSummaryLogged(ctx context.Context, set clustermap.SetID, summary clustermap.SetSummary) error {
+	var cause string
+	s := t.getState()
+	switch {
+	case summary.SettingsRevision > s.Settings.Revision:
+		cause = fmt.Sprintf("set %d has revision %d of the settings, and the control group only %d", set,
+			summary.SettingsRevision, s.Settings.Revision)
+	case summary.Epoch > s.LastEpoch:
+		cause = fmt.Sprintf("set %d has epoch %d of the map, and the control group only %d", set, summary.Epoch, s.LastEpoch)
+	default:
 		return nil
 	}
 	if !t.confirmLeadership(ctx) { // a successor may have logged it
 		return errInterrupted
 	}
-	s := t.getState()
-	cause := fmt.Sprintf("set %d has revision %d of the settings, and the control group only %d", set, revision,
-		s.Settings.Revision)
 	t.agent.config.Faults.SetReportFor(2*getSetPollInterval(s.Map)+clusterhealth.SetCallTimeout,
 		fault.Report{Kind: fault.ControlRolledBack, Cause: cause, Remedy: rollbackRemedy})
 	return fmt.Errorf("%w: it was rolled back: %s; %s", ErrUnavailable, cause, rollbackRemedy)
@@ -45,8 +50,13 @@ func (c *settingsChanger) checkNotRolledBack(ctx context.Context, request contro
 	if needsEverySet && len(silent) > 0 {
 		return fmt.Errorf("%w: no answer from %s", ErrUnavailable, c.monitor.describeSets(c.getState().Map, silent))
 	}
-	for _, set := range c.getState().Map.ListLiveSets() {
-		if err := c.checkRevisionLogged(ctx, set, c.monitor.getSetObservation(set).Summary.SettingsRevision); err != nil {
+	return c.monitor.checkSummariesLogged(ctx)
+}
+
+// checkSummariesLogged must precede a change of the map, which would reuse a lost epoch and hide the rollback.
+func (h *healthMonitor) checkSummariesLogged(ctx context.Context) error {
+	for _, set := range h.getState().Map.ListLiveSets() {
+		if err := h.checkSummaryLogged(ctx, set, h.getSetObservation(set).Summary); err != nil {
 			return err
 		}
 	}

@@ -87,3 +87,40 @@ func TestRunWaitsForARolledBackControlGroupAndNamesIt(t *testing.T) {
 		c.RequireRunCompletes()
 	})
 }
+
+// copyDrives returns a function that restarts every server on a copy of its drive, or back on the original.
+func copyDrives(c *nodetest.Cluster) (swapDrives func()) {
+	time.Sleep(time.Minute)
+	unmounted := map[*nodetest.Server]*drivetest.FS{}
+	for _, s := range c.Servers {
+		unmounted[s] = s.Drives[0].CrashClone(nil)
+	}
+	return func() {
+		c.CrashServers(c.Servers...)
+		for _, s := range c.Servers {
+			s.Drives[0], unmounted[s] = unmounted[s], s.Drives[0]
+		}
+		c.StartServers(c.Servers...)
+	}
+}
+
+func TestRollbackOfTheMapAloneIsDetected(t *testing.T) {
+	nodetest.RunWithSSDs(t, []int{5, 3}, func(t *testing.T, c *nodetest.Cluster) {
+		c.RequireApplied(pauseMigration)
+		require.NoError(t, c.GetGateway().GetServices().Repair.CloseSharedExtents(t.Context(), 1)) // the copy gets every body
+		swapDrives := copyDrives(c)
+		require.Equal(t, control.OperationApplied, c.ExecuteCommand(startRebalance).State)
+		time.Sleep(time.Minute)
+		swapDrives()
+		require.Equal(t, control.SeverityCritical, c.WaitForProblem(fault.ControlRolledBack).Severity)
+		// It would reuse the lost map's epoch and run ID.
+		_, err := c.GetAgent().Execute(t.Context(), control.Request{ID: "second", Kind: control.KindDecommissionStart, Name: "pool-1"})
+		require.ErrorContains(t, err, "rolled back")
+
+		c.CrashServers(c.Servers[:3]...)
+		require.NoError(t, c.GetAgent().ForceRecovery(t.Context(), 0, nodetest.AccessKey, "node-1", "node-2", "node-3"))
+		c.StartServers(c.Servers[:3]...)
+		c.WaitUntilHealthy()
+		c.RequireObjectsReadable()
+	})
+}

@@ -64,7 +64,7 @@ func (u *setUpdater) contactSet(s *controlstate.State, set clustermap.SetID, ste
 		return errInterrupted
 	}
 	u.monitor.recordSetSummary(set, startTime, summary, err)
-	_ = u.checkRevisionLogged(ctx, set, summary.SettingsRevision) // it reports to `status` by itself
+	_ = u.checkSummaryLogged(ctx, set, summary) // it reports to `status` by itself
 	return err
 }
 

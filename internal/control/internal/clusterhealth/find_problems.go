@@ -369,6 +369,8 @@ func newFaultFinding(node string, report fault.Report, sets []*SetHealth) findin
 	}
 	if report.IsDataLost {
 		found.data = DataLost
+	} else if report.Kind == fault.ControlRolledBack { // the nodes route by an old map, and lack the lost buckets
+		found.data = DataUnavailable
 	}
 	index := slices.IndexFunc(sets, func(set *SetHealth) bool { return uint32(set.ID) == report.Set })
 	if index >= 0 {
