@@ -109,6 +109,20 @@ func (h *Handler) listStopRefusals(
 	if slices.ContainsFunc(m.ControlVoters, isLost) && m.CheckControlSurvives(survives) != nil {
 		reasons = append(reasons, cmp.Or(m.CheckControlSurvives(maySurvive),
 			errors.New("the state of the other control voters' drives is unknown; try again in a few seconds")).Error())
+	} else if stopsVoterDuringChange(m, status, isStopped) {
+		reasons = append(reasons, "the control group is changing its voters, and may still need these; try again in a few seconds")
 	}
 	return reasons
+}
+
+// stopsVoterDuringChange reports whether a running control voter would stop while the voters are not those of m.
+func stopsVoterDuringChange(m *clustermap.Map, status control.ClusterStatus, isStopped map[clustermap.NodeID]bool) bool {
+	var isChanging, stopsVoter bool
+	for _, node := range status.Nodes {
+		isVoting := node.ControlVoter != node.IsControlVoteMoving
+		isAssigned := slices.ContainsFunc(m.ControlVoters, func(voter clustermap.Member) bool { return voter.Node == node.ID })
+		isChanging = isChanging || node.IsControlVoteMoving || isVoting != isAssigned
+		stopsVoter = stopsVoter || isVoting && isStopped[node.ID] && node.State == control.HealthUp
+	}
+	return isChanging && stopsVoter
 }

@@ -72,6 +72,7 @@ func (s *Snapshot) DescribeNodes() []NodeStatus {
 			State:   s.GetNodeState(node.ID),
 			Address: node.Address, Endpoint: node.Endpoint, Rack: node.Rack, Epoch: observation.Report.Stamp.MapEpoch,
 			ControlVoter: slices.Contains(voters, node.ID), Build: observation.Report.Build}
+		status.IsControlVoteMoving = status.ControlVoter != slices.Contains(s.ControlVoters, node.ID)
 		switch {
 		case status.State == HealthUp:
 			status.Problem, status.Faults = observation.Report.Problem, observation.Report.Faults

@@ -81,9 +81,11 @@ type NodeStatus struct {
 	Endpoint     string            `json:"endpoint"`
 	Epoch        clustermap.Epoch  `json:"epoch"` // of the map that the node last reported
 	ControlVoter bool              `json:"control_voter"`
-	Problem      string            `json:"problem,omitempty"`
-	Faults       []fault.Report    `json:"faults,omitempty"` // that the node's own services have detected
-	Build                          // as the node last reported it
+	// IsControlVoteMoving means that the control group has yet to add or remove the node as ControlVoter says.
+	IsControlVoteMoving bool           `json:"control_vote_moving,omitempty"`
+	Problem             string         `json:"problem,omitempty"`
+	Faults              []fault.Report `json:"faults,omitempty"` // that the node's own services have detected
+	Build                              // as the node last reported it
 }
 
 // DriveStatus describes a drive. A spare has no ID and no set. The byte counts are its filesystem's.

@@ -1,0 +1,63 @@
+package control_test
+
+import (
+	"net/http"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/poolstore/poolstore/internal/drive/drivetest"
+	"github.com/poolstore/poolstore/internal/knownissue"
+	"github.com/poolstore/poolstore/internal/node/nodetest"
+)
+
+// blockControlReplicas keeps servers from taking a control vote, until their drives' fault hooks are cleared.
+func blockControlReplicas(servers ...*nodetest.Server) {
+	for _, s := range servers {
+		s.Drives[0].SetFaultHook(func(_ drivetest.Operation, name string) error {
+			if strings.HasPrefix(name, "control/voter/") {
+				return syscall.ENOSPC
+			}
+			return nil
+		})
+	}
+}
+
+func TestNodeCheckRefusesAControlVoterWhoseSuccessorsDoNotVoteYet(t *testing.T) {
+	nodetest.RunWithCluster(t, []int{3, 3}, func(t *testing.T, c *nodetest.Cluster) {
+		checkNodes := func() string {
+			response := c.GetGateway().SendS3Request(http.MethodPost, adminRoutePrefix+"check-nodes", []byte(`{"nodes":["node-1","node-2"]}`))
+			require.Equal(t, http.StatusOK, response.Code, response.Body)
+			return response.Body.String()
+		}
+		blockControlReplicas(c.Servers[3:]...)
+		c.RequireApplied(startDecommission)
+		time.Sleep(5 * time.Second)
+		require.Contains(t, checkNodes(), "control group")
+		for _, s := range c.Servers[3:] {
+			s.Drives[0].SetFaultHook(nil)
+		}
+		c.RequireRunCompletes()
+		require.NotContains(t, checkNodes(), "control group")
+	})
+}
+
+func TestKnownIssueRetirementLeavesTooFewControlVoters(t *testing.T) {
+	nodetest.RunWithCluster(t, []int{5, 5}, func(t *testing.T, c *nodetest.Cluster) {
+		target := c.Servers[5:]
+		blockControlReplicas(target[4])
+		c.RequireApplied(startDecommission)
+		c.CrashServers(target[4])
+		c.RequireRunCompletes()
+		c.CrashServers(c.Servers...)
+		for _, emptied := range target[:2] {
+			emptied.Drives[0] = drivetest.NewFS()
+		}
+		c.StartServers(target...)
+		time.Sleep(time.Minute)
+		knownissue.ExpectFailure(t, "bug-retirement-leaves-few-control-voters.md", target[2].GetAgent().Sync(t.Context()))
+	})
+}

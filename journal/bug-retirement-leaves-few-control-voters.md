@@ -1,0 +1,19 @@
+# A decommission can leave the control group a voter short
+
+**Found by** a model testing decommissions on real processes. **Open.**
+
+**How it showed.** One node of a 3+2 target died just after the start, before it had a control vote. The run completed with four voters. After a power loss all five nodes returned, two voters with empty drives.
+The control group had no quorum, and the set's cold start waited for it, until `cluster recover control`. No version was lost.
+
+**Cause.** A node that is down cannot take a vote, and the draining pool gives up all of its own. Four voters survive one loss.
+
+| Option | Why not |
+|---|---|
+| The pool retires only once the group is complete | A run would no longer complete without a node that fails meanwhile, which is the more common fault. |
+| A retired node keeps its vote | The operator switches it off, and the group is as short. |
+| The absent node becomes a voter without a log | It counts as lost in a cold start, and must. |
+| Two of four voters recover by themselves | They do hold every committed entry. But it needs a change of the membership without a quorum, which so far only an override makes. Not attempted. |
+
+The group completes itself within seconds once the node returns or is replaced. Until then `status` shows that node as down.
+
+**Test.** `TestKnownIssueRetirementLeavesTooFewControlVoters` in `internal/control` is expected to fail.
