@@ -47,6 +47,9 @@ func (s *Set) checkExtentIDs(ctx context.Context) error {
 	if err := s.skipUnknownExtents(ctx); err != nil {
 		return err
 	}
+	if err := s.checkDrivesNotRestored(ctx); err != nil {
+		return err
+	}
 	if err := s.skipUnconfirmedExtentIDs(ctx); err != nil {
 		return err
 	}
@@ -81,11 +84,15 @@ func (s *Set) skipUnknownExtents(ctx context.Context) error {
 // skipUnconfirmedExtentIDs runs after skipUnknownExtents, in the first term that a replica leads after a cold start.
 // That check omits m drives, which may hold unacknowledged pieces under IDs that a rollback of every voter has lost.
 func (s *Set) skipUnconfirmedExtentIDs(ctx context.Context) error {
-	if s.idCheck.term.Load() != 0 || !s.group.HasColdStarted() || s.store.GetFormatVersion() < clustermap.FormatVersion4 {
+	if !s.isFirstTermAfterColdStart() || s.store.GetFormatVersion() < clustermap.FormatVersion4 {
 		return nil
 	}
 	_, err := s.propose(ctx, catalog.OpSkipUnconfirmedExtentIDs, nil)
 	return err
+}
+
+func (s *Set) isFirstTermAfterColdStart() bool {
+	return s.idCheck.term.Load() == 0 && s.group.HasColdStarted()
 }
 
 // ReleaseKeptExtents lets repair delete the files of GetKeptExtents. The replica must be the leader.

@@ -53,6 +53,8 @@ type ServerConfig struct {
 	Packer    Packer
 	Bodies    BodyReader
 	Drives    Drives
+	// SyncView, if set, returns once View has every change that the control group had committed.
+	SyncView func(context.Context) error
 	// IsSlotUndecided, if set, reports whether the node holds an undecided map, past its
 	// acknowledgement deadline, that takes slot from set. It must not block.
 	IsSlotUndecided func(set clustermap.SetID, slot clustermap.Slot) bool

@@ -1,0 +1,34 @@
+package catalogserver
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/poolstore/poolstore/internal/catalog"
+)
+
+// viewSyncTimeout is how long a new leader with a stale view delays its first extent while the control group is down.
+const viewSyncTimeout = 2 * time.Second
+
+// checkDrivesNotRestored fails if the catalog has applied a map or settings that the control group has lost. The drives,
+// which hold the control log, are then copies, and a body written to them is lost when the originals return.
+//
+// A view may also be merely stale, which only the control group can tell. Without its answer the
+// set proceeds, except in the first term after a cold start, which follows every restore.
+func (s *Set) checkDrivesNotRestored(ctx context.Context) error {
+	config, applied := &s.server.config, s.store.SummarizeState()
+	isViewBehind := func() bool {
+		return config.View.GetMap().Epoch < applied.Epoch || config.View.GetSettings().Revision < applied.SettingsRevision
+	}
+	if config.SyncView == nil || !isViewBehind() {
+		return nil
+	}
+	syncContext, cancel := context.WithTimeout(ctx, viewSyncTimeout)
+	defer cancel()
+	if config.SyncView(syncContext) != nil && !s.isFirstTermAfterColdStart() || !isViewBehind() {
+		return ctx.Err()
+	}
+	return fmt.Errorf("%w: set %d has map epoch %d and settings revision %d, which the control group has not confirmed",
+		catalog.ErrUnavailable, s.ID(), applied.Epoch, applied.SettingsRevision)
+}

@@ -1,0 +1,55 @@
+package control_test
+
+import (
+	"fmt"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/poolstore/poolstore/internal/fault"
+	"github.com/poolstore/poolstore/internal/knownissue"
+	"github.com/poolstore/poolstore/internal/node/nodetest"
+)
+
+// waitForJournalRelease gives repair its time, and makes the removal of journal files durable.
+func waitForJournalRelease(c *nodetest.Cluster) {
+	time.Sleep(2 * time.Minute)
+	for _, s := range c.Servers {
+		s.SSD.SyncAll()
+	}
+}
+
+func TestSetWritesNoBodyToRestoredDrivesWhileTheControlGroupIsRolledBack(t *testing.T) {
+	nodetest.RunWithSSDs(t, []int{3}, func(t *testing.T, c *nodetest.Cluster) {
+		swapDrives := copyDrives(c)
+		require.Equal(t, http.StatusOK, c.GetGateway().SendS3Request(http.MethodPut, "/later", nil).Code)
+		c.PutObjects(10, 50_000)
+		swapDrives()
+		c.WaitForProblem(fault.ControlRolledBack)
+		waitForJournalRelease(c)
+		c.RequireObjectsReadable()
+		response := c.GetGateway().SendS3Request(http.MethodPut, largePath, make([]byte, 50_000))
+		swapDrives()
+		c.WaitUntilHealthy()
+		c.RequireObjectsReadable()
+		require.Equal(t, http.StatusServiceUnavailable, response.Code)
+	})
+}
+
+func TestKnownIssueUndetectedRestoreOfAllDrivesTakesTheStagedBodies(t *testing.T) {
+	nodetest.RunWithSSDs(t, []int{3}, func(t *testing.T, c *nodetest.Cluster) {
+		swapDrives := copyDrives(c)
+		require.Equal(t, http.StatusOK, c.GetGateway().SendS3Request(http.MethodPut, largePath, make([]byte, 50_000)).Code)
+		for range 2 {
+			swapDrives()
+			waitForJournalRelease(c)
+		}
+		var violation error
+		if code := c.GetGateway().SendS3Request(http.MethodGet, largePath, nil).Code; code != http.StatusOK {
+			violation = fmt.Errorf("an acknowledged version gets status %d on the original drives", code)
+		}
+		knownissue.ExpectFailure(t, "bug-bodies-written-to-restored-drives.md", violation)
+	})
+}
