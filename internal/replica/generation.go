@@ -2,18 +2,25 @@ package replica
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/poolstore/poolstore/internal/clustermap"
 )
 
 // Every override starts a generation, and a replica that meets a higher generation discards its log.
 // The survivors of two overrides may share no replica and no witness, so the clock orders the generations.
 
 // getNextGeneration returns the generation of an override. It is above markedGeneration too, so
-// that the commit marks of lost entries no longer apply.
+// that the commit marks of lost entries no longer apply, and above those in the log, which an absent voter may have applied.
 func (l *raftLoop) getNextGeneration(markedGeneration uint64) uint64 {
-	return max(max(l.state.membership.Generation, markedGeneration)+1, uint64(max(l.now.UnixMilli(), 0)))
+	highest := max(l.state.membership.Generation, markedGeneration)
+	for _, logged := range l.listUnappliedMemberships() {
+		highest = max(highest, logged.Generation)
+	}
+	return max(highest+1, uint64(max(l.now.UnixMilli(), 0)))
 }
 
 // startGeneration installs a membership without consensus. It may be called only within restartRaft.
@@ -71,25 +78,46 @@ func (l *raftLoop) advanceGeneration() time.Time {
 	return time.Time{}
 }
 
-// observeGeneration discards a log that an override has left behind.
-func (l *raftLoop) observeGeneration(generation uint64) {
+// observeGeneration discards a log that an override has left behind, and reports whether the replica has reached generation.
+//
+// An unapplied entry may start a higher one. If it never committed, adopting it would make a live group discard its
+// logs. If it did, its voters need this log. So the replica stays silent until p shows that they have no quorum left.
+func (l *raftLoop) observeGeneration(generation uint64, p poll) (isReached bool) {
 	if generation <= l.state.membership.Generation {
-		return
+		return true
 	}
-	if logged, isFound := l.findUnappliedGeneration(generation); isFound {
-		l.restartRaft(func() { l.adoptMembership(logged) })
-		return
+	for _, logged := range l.listUnappliedMemberships() {
+		if logged.Generation == generation { // from advanceGeneration, so it repeats committed voters
+			l.restartRaft(func() { l.adoptMembership(logged) })
+			return true
+		}
+		if logged.Generation > generation && p.mayFormQuorum(logged) {
+			if !l.recovery.polling {
+				l.restartRaft(func() { l.recovery.polling = true })
+			}
+			l.recovery.waitReason = fmt.Sprintf("waiting for the voters on nodes %v, which may have started generation %d",
+				getNodes(logged.Voters), logged.Generation)
+			return false
+		}
 	}
 	if l.storage.getLast().Index > 0 {
 		l.rejoin("an override has replaced the membership", false)
 	}
 	l.state.membership.Generation = generation
 	l.saveState()
+	return true
 }
 
-// findUnappliedGeneration returns the membership of the first unapplied entry with at least minimumGeneration.
-// Such an entry is from advanceGeneration. It repeats committed voters, so it can be adopted before it commits.
-func (l *raftLoop) findUnappliedGeneration(minimumGeneration uint64) (logged membership, isFound bool) {
+// mayFormQuorum reports whether a quorum of logged has neither been lost nor joined another override's generation.
+func (p poll) mayFormQuorum(logged membership) bool {
+	remaining := slices.DeleteFunc(getNodes(logged.Voters), func(node clustermap.NodeID) bool {
+		return p.reports[node].Membership.Generation > p.self.Membership.Generation || slices.Contains(p.nodesWithoutDrive, node)
+	})
+	return len(remaining) >= logged.getQuorum()
+}
+
+// listUnappliedMemberships returns the memberships of the entries that are not applied yet, in log order.
+func (l *raftLoop) listUnappliedMemberships() (logged []membership) {
 	for index := max(l.dispatchedIndex, l.storage.base.Index) + 1; index <= l.storage.getLast().Index; index++ {
 		if l.storage.getSlot(index).kind == raftpb.EntryNormal {
 			continue
@@ -98,9 +126,7 @@ func (l *raftLoop) findUnappliedGeneration(minimumGeneration uint64) (logged mem
 		if err != nil {
 			panic(fmt.Errorf("read the membership at index %d: %w", index, err))
 		}
-		if logged = decodeMembershipEntry(entries[0]); logged.Generation >= minimumGeneration {
-			return logged, true
-		}
+		logged = append(logged, decodeMembershipEntry(entries[0]))
 	}
-	return membership{}, false
+	return logged
 }

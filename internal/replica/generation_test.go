@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
 )
 
 // overrideAndCommit overrides the group through node, and commits count commands. It returns the leader's state.
@@ -72,6 +73,89 @@ func TestVoterThatHasNotAppliedTheNewGenerationKeepsItsLog(t *testing.T) {
 			c.waitUntilSettled()
 		})
 	}
+}
+
+// logGeneration makes the leader append the entry of advanceGeneration, as with a clock that is an hour ahead.
+func (c *testCluster) logGeneration(leader nodeID) (generation uint64) {
+	generation = uint64(time.Now().Add(time.Hour).UnixMilli())
+	isProposed, err := queryLoop(c.test.Context(), c.getReplica(leader).Group, func(l *raftLoop, reply func(bool)) {
+		next := l.state.membership
+		next.Generation, next.Version = generation, next.Version+1
+		reply(l.proposeMembership(raftpb.ConfChangeUpdateNode, l.state.id, next))
+	})
+	require.NoError(c.test, err)
+	require.True(c.test, isProposed)
+	return generation
+}
+
+func TestUncommittedGenerationDoesNotOutrankALiveOne(t *testing.T) {
+	for name, survivors := range map[string][]nodeID{"quorum": {2, 3}, "only voter": {2}} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, 3, 3, func(_ *testing.T, c *testCluster) {
+				c.commitCommands(5)
+				c.waitUntilSettled()
+				c.isolate(1)
+				c.logGeneration(1)
+				time.Sleep(100 * time.Millisecond)
+				c.crash(1, 2, 3)
+				c.network.Heal()
+
+				c.start(survivors...)
+				expected := c.overrideAndCommit(2, 7, 1, 3)
+				if len(survivors) == 1 {
+					c.start(3)
+				}
+				time.Sleep(10 * time.Second)
+				c.start(1)
+				c.requireCommands(expected)
+			})
+		})
+	}
+}
+
+// commitGenerationOnLeaderOnly crashes nodes 1 and 2 once both have stored a generation, and only node 1 has applied it.
+func (c *testCluster) commitGenerationOnLeaderOnly() (generation uint64) {
+	time.Sleep(time.Second)
+	generation = c.logGeneration(1)
+	for deadline := time.Now().Add(time.Second); c.getReplica(1).GetStatus().Generation != generation; {
+		require.True(c.test, time.Now().Before(deadline), "node 1 has not applied generation %d", generation)
+		time.Sleep(10 * time.Microsecond)
+	}
+	require.EqualValues(c.test, 1, c.getReplica(2).GetStatus().Generation)
+	c.crash(1, 2)
+	return generation
+}
+
+func TestVoterKeepsAGenerationThatAnAbsentVoterMayHaveApplied(t *testing.T) {
+	runCluster(t, 3, 3, func(_ *testing.T, c *testCluster) {
+		c.commitCommands(5)
+		c.waitUntilSettled()
+		c.crash(3)
+		c.commitCommands(5)
+		expected := c.getReplica(1).machine.getState()
+		c.commitGenerationOnLeaderOnly()
+
+		c.start(3)
+		c.overrideAndCommit(3, 1, 1, 2) // a lower generation
+		c.start(2)
+		time.Sleep(time.Minute)
+		c.start(1)
+		c.requireCommands(expected)
+	})
+}
+
+func TestOverrideStartsAGenerationAboveAnUnappliedOne(t *testing.T) {
+	runCluster(t, 3, 3, func(t *testing.T, c *testCluster) {
+		c.commitCommands(5)
+		c.crash(3)
+		logged := c.commitGenerationOnLeaderOnly()
+
+		c.start(2)
+		expected := c.overrideAndCommit(2, 7, 1, 3)
+		require.Greater(t, c.getReplica(2).GetStatus().Generation, logged)
+		c.start(1, 3)
+		c.requireCommands(expected)
+	})
 }
 
 func TestFencedMajorityCannotChangeTheNewGenerationAfterAPartition(t *testing.T) {

@@ -182,7 +182,10 @@ func (g *Group) servePoll(ctx context.Context, request pollRequest) ([]byte, err
 		if request.Override || request.Fenced != nil {
 			l.recovery.fenced = request.Fenced
 		}
-		l.observeGeneration(request.Generation)
+		if !l.observeGeneration(request.Generation, poll{}) {
+			reply(report{}) // Without an ID it counts as absent, so the caller cannot add its log to another generation.
+			return
+		}
 		if l.recovery.isIdentitySaved && request.MinimumTerm == 0 {
 			reply(l.getReport())
 			return

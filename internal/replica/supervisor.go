@@ -142,7 +142,7 @@ func (s *supervisor) pollPeers(self report, nodes []clustermap.NodeID, minimumTe
 		p.nodesWithoutDrive = nil // they may still be opening theirs
 	}
 	if generation := p.getMembership().Generation; generation > self.Membership.Generation {
-		s.update(self, func(l *raftLoop) { l.observeGeneration(generation) })
+		s.update(self, func(l *raftLoop) { l.observeGeneration(generation, p) })
 	}
 	return p
 }
