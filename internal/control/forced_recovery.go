@@ -124,7 +124,11 @@ func (g recoveryGroup) explainRefusal(m *clustermap.Map, err error) error {
 		return names
 	}
 	absent, hasAbsentVoters := errors.AsType[*replica.AbsentVotersError](err)
+	outdated, hasOutdatedLearner := errors.AsType[*replica.OutdatedLearnerError](err)
 	switch {
+	case hasOutdatedLearner:
+		err = fmt.Errorf("the replica on %s has the best log, but its release cannot continue from a replica without a vote; "+
+			"restart that node with this release", phrase.FormatList(getNames([]clustermap.NodeID{outdated.Node})))
 	case hasAbsentVoters && len(absent.Stopped) > 0:
 		err = fmt.Errorf("the replicas on %s are intact but cannot run; their nodes' logs name the cause, "+
 			"such as a full filesystem", phrase.FormatList(getNames(absent.Stopped)))

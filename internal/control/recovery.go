@@ -23,14 +23,16 @@ func (r *groupRecoverer) fetchNewestView(ctx context.Context) {
 	})
 }
 
-// prepareControlRecovery gives this node's view to the control voters, and makes their next leader restore it.
+// prepareControlRecovery gives this node's view to the others, and makes the next control leader restore it.
+// That may be any node, because the group's membership lags behind the map.
 func (r *groupRecoverer) prepareControlRecovery(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
 	defer cancel()
 	view := r.agent.view.Load()
-	mapConcurrently(clusterhealth.ListVoterNodes(view.active.value), func(id clustermap.NodeID) (struct{}, error) {
+	nodes := slices.DeleteFunc(slices.Clone(view.active.value.Nodes), func(node clustermap.Node) bool { return node.Evicted })
+	mapConcurrently(nodes, func(node clustermap.Node) (struct{}, error) {
 		return callNode[struct{}](ctx, r.config.Transport,
-			r.agent.addresses.resolveAddress(view.active.value.GetNode(id)), methodPrepareRecovery, view.buildPublication(id, controlstate.Stamp{}))
+			r.agent.addresses.resolveAddress(&node), methodPrepareRecovery, view.buildPublication(node.ID, controlstate.Stamp{}))
 	})
 }
 

@@ -54,6 +54,10 @@ func (m membership) isVoter(id uint64) bool  { return slices.Contains(m.Voters, 
 func (m membership) contains(id uint64) bool { return m.isVoter(id) || slices.Contains(m.Learners, id) }
 func (m membership) getQuorum() int          { return len(m.Voters)/2 + 1 }
 
+func (m membership) listNodes() []clustermap.NodeID {
+	return getNodes(slices.Concat(m.Voters, m.Learners))
+}
+
 // applyChange returns the next version, in which id is a voter, a learner or absent.
 func (m membership) applyChange(kind raftpb.ConfChangeType, id uint64) membership {
 	update := func(ids []uint64, include bool) []uint64 {

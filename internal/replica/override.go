@@ -26,6 +26,13 @@ func (e *AbsentVotersError) Error() string {
 	return fmt.Sprintf("the voters on nodes %v may hold acknowledged writes", slices.Concat(e.Stopped, e.Unfenced))
 }
 
+// OutdatedLearnerError refuses an override whose best log is on a learner that runs a release which cannot continue from it.
+type OutdatedLearnerError struct{ Node clustermap.NodeID }
+
+func (e *OutdatedLearnerError) Error() string {
+	return fmt.Sprintf("the learner on node %d has the best log, but runs the previous release", e.Node)
+}
+
 // NeedsOverride reports whether the replica has heard from every voter, and still cannot recover.
 func (s Status) NeedsOverride() bool { return strings.HasSuffix(s.WaitReason, overrideSuffix) }
 
@@ -43,12 +50,30 @@ func (c coldStart) checkFenced(fenced []clustermap.NodeID) error {
 
 // CheckRecovery returns the error with which ForceRecovery would be refused. It changes nothing.
 func (h *Host) CheckRecovery(ctx context.Context, group GroupID, nodes []clustermap.NodeID, fenced ...clustermap.NodeID) error {
+	return h.pollMembers(ctx, group, nodes).checkOverride(fenced)
+}
+
+// pollMembers polls nodes, and every other member that their logs name.
+func (h *Host) pollMembers(ctx context.Context, group GroupID, nodes []clustermap.NodeID) poll {
 	p := h.pollNodes(ctx, group, nodes, pollRequest{})
+	members := p.getMembership().listNodes()
+	if slices.ContainsFunc(members, func(node clustermap.NodeID) bool { return !slices.Contains(nodes, node) }) {
+		p = h.pollNodes(ctx, group, slices.Concat(nodes, members), pollRequest{})
+	}
+	p.possibleVoters = nodes // The logs that are left may be older than a move of a vote.
+	return p
+}
+
+func (p poll) checkOverride(fenced []clustermap.NodeID) error {
 	if _, hasLeader := p.findConfirmedLeader(); hasLeader {
 		return ErrHasLeader
 	}
-	p.possibleVoters = nodes // The logs that are left may be older than a move of a vote.
-	return p.summarizeOverride().checkFenced(fenced)
+	summary := p.summarizeOverride()
+	if node := getNode(summary.bestID); slices.Contains(p.getMembership().Learners, summary.bestID) &&
+		!p.reports[node].MayRecoverAsLearner {
+		return &OutdatedLearnerError{Node: node}
+	}
+	return summary.checkFenced(fenced)
 }
 
 // summarizeOverride is summarizeColdStart with the logs of learners, which may hold entries that only absent
@@ -75,9 +100,11 @@ func (p poll) summarizeOverride() coldStart {
 // continue from the best log among those that run. Acknowledged writes that only the voters on the
 // fenced nodes hold are lost. It returns ErrHasLeader or an *AbsentVotersError if it is refused.
 func (h *Host) ForceRecovery(ctx context.Context, group GroupID, nodes []clustermap.NodeID, fenced ...clustermap.NodeID) error {
-	if err := h.CheckRecovery(ctx, group, nodes, fenced...); err != nil {
+	p := h.pollMembers(ctx, group, nodes)
+	if err := p.checkOverride(fenced); err != nil {
 		return err
 	}
+	nodes = slices.Concat(nodes, p.getMembership().listNodes())
 	if len(h.pollNodes(ctx, group, nodes, pollRequest{Override: true}).reports) == 0 {
 		return fmt.Errorf("no replica of group %d answered on nodes %v", group, nodes)
 	}

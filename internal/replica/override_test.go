@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"bytes"
+	"context"
 	"testing"
 	"time"
 
@@ -81,5 +83,47 @@ func TestColdStartDoesNotWaitForAnEvictedNode(t *testing.T) {
 		c.setVoters(1, 2)
 		c.start(1, 2)
 		c.waitUntilSettled()
+	})
+}
+
+// leaveBestLogOnLearner restarts only the voter on node 3, which lacks 20 commands, and the learner on node 4.
+func (c *testCluster) leaveBestLogOnLearner() {
+	c.addLearner(4)
+	c.commitCommands(5)
+	time.Sleep(time.Second)
+	c.crash(3)
+	c.commitCommands(20)
+	time.Sleep(time.Second)
+	c.crash(1, 2, 4)
+	c.setVoters(1, 2, 3)
+	c.start(3, 4)
+	time.Sleep(time.Second)
+}
+
+func TestOverrideReachesALearnerThatIsNoDesiredVoter(t *testing.T) {
+	runCluster(t, 4, 3, func(t *testing.T, c *testCluster) {
+		c.leaveBestLogOnLearner()
+		require.NoError(t, c.getReplica(3).host.ForceRecovery(t.Context(), 7, []nodeID{1, 2, 3}, 1, 2))
+		c.commitCommands(1)
+		require.EqualValues(t, 26, c.acknowledgedCount.Load())
+		c.start(1, 2)
+		c.waitUntilSettled()
+	})
+}
+
+func TestOverrideIsRefusedIfTheBestLogIsOnALearnerOfThePreviousRelease(t *testing.T) {
+	runCluster(t, 4, 3, func(t *testing.T, c *testCluster) {
+		c.leaveBestLogOnLearner()
+		registerHandler(c.getReplica(4).host, methodPoll, func(g *Group, ctx context.Context, request pollRequest) ([]byte, error) {
+			reply, err := g.servePoll(ctx, request)
+			return bytes.ReplaceAll(reply, []byte(`,"MayRecoverAsLearner":true`), nil), err
+		})
+		require.Equal(t, &OutdatedLearnerError{Node: 4}, c.getReplica(3).host.ForceRecovery(t.Context(), 7, c.getNodes(), 1, 2))
+
+		c.crash(4)
+		c.start(4)
+		time.Sleep(time.Second)
+		c.overrideAndCommit(3, 1, 1, 2)
+		require.EqualValues(t, 26, c.acknowledgedCount.Load())
 	})
 }

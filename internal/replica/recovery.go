@@ -144,6 +144,8 @@ type report struct {
 	IsRestoring bool `json:",omitempty"`
 	// IsStopped means that the replica does not run. The report is from its log, and its term was not raised.
 	IsStopped bool `json:",omitempty"`
+	// MayRecoverAsLearner is unset in releases whose learners never become the only voter of an override.
+	MayRecoverAsLearner bool `json:",omitempty"`
 	// StoredCommit is from GroupConfig.GetStoredCommit.
 	StoredCommit clustermap.CommitMark `json:",omitzero"`
 
@@ -161,7 +163,7 @@ func (l *raftLoop) getReport() report {
 		Membership:  l.state.membership,
 		IsRecovered: l.isRecovered(), IsLeader: l.getRole() == RoleLeader,
 		IsOverridden: l.now.Before(l.recovery.overrideDeadline), fenced: l.recovery.fenced,
-		IsRestoring: l.state.restoring.Index != 0, StoredCommit: stored,
+		IsRestoring: l.state.restoring.Index != 0, StoredCommit: stored, MayRecoverAsLearner: true,
 	}
 }
 
