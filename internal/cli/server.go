@@ -210,6 +210,7 @@ func runServer(ctx context.Context, options *serverOptions) error {
 	config.Logger.Info("listening", "node", config.Name, "endpoint", config.Endpoint, "peer_address", config.Address, "tls", options.TLSKey != "", "version", getVersion())
 	select {
 	case err = <-served:
+	case err = <-started.Failed():
 	case <-ctx.Done():
 	}
 	config.Logger.Info("stopping")

@@ -19,6 +19,8 @@ type addressBook struct {
 	mutex   sync.Mutex
 	entries map[clustermap.NodeID]addressEntry
 	routes  atomic.Pointer[routedMap] // nil while there are no entries
+
+	vacatedAddress atomic.Pointer[string] // see mayClaimAddress
 }
 
 type addressEntry struct {
@@ -101,8 +103,11 @@ func (b *addressBook) resolveAddress(node *clustermap.Node) string {
 }
 
 func (b *addressBook) mergeAddresses(claims []addressClaim) []addressClaim {
-	return b.mergeClaims(b.agent.GetMap(), append(claims,
-		addressClaim{Node: b.agent.GetNodeID(), Address: b.config.Address}), time.Now())
+	m := b.agent.GetMap()
+	if b.mayClaimAddress(m) {
+		claims = append(claims, addressClaim{Node: b.agent.GetNodeID(), Address: b.config.Address})
+	}
+	return b.mergeClaims(m, claims, time.Now())
 }
 
 func (b *addressBook) handleExchangeAddresses(_ context.Context, claims []addressClaim) ([]addressClaim, error) {

@@ -206,6 +206,9 @@ func (a *Agent) adoptStored(stored *publication) error {
 		return fmt.Errorf("these drives belong to node %s, but the server is named %s; restart it with --name %[1]s",
 			node.Name, a.config.Name)
 	}
+	if err := a.addresses.checkAddressVacated(view.active.value, stored.Recipient); err != nil {
+		return err
+	}
 	a.installView(view)
 	if view.stamp.PendingEpoch != 0 { // undecidedTimeout may have passed before the restart
 		a.markUndecided(view)

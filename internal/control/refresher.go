@@ -14,7 +14,7 @@ import (
 )
 
 // syncRequest asks the leader for whatever is newer than Held. It also carries the
-// node's location, which may have changed in a restart.
+// node's location if that differs from the one in the node's map.
 type syncRequest struct {
 	Node     clustermap.NodeID
 	Location clusterhealth.NodeLocation
@@ -83,7 +83,7 @@ func (r *refresher) runRefreshLoop() {
 	r.agent.RequestRefresh()
 	for {
 		timeout := getNodePollInterval(r.agent.GetMap()) + leaderPollTimeout
-		isUrgent := r.agent.undecided.Load() != nil || !r.isLocationCurrent()
+		isUrgent := r.agent.undecided.Load() != nil || !r.isLocationCurrent(r.agent.GetMap())
 		if isUrgent {
 			timeout = minNodePollInterval
 		}
@@ -101,13 +101,18 @@ func (r *refresher) runRefreshLoop() {
 			scheduled.err = r.fetchView()
 			r.hasFailed.Store(scheduled.err != nil)
 			close(scheduled.done)
+			if errors.Is(scheduled.err, ErrDuplicateNode) {
+				r.config.OnDuplicate(scheduled.err)
+				r.agent.cancel()
+				return
+			}
 			waitForSignal(r.ctx, nil, refreshSpacing)
 		}
 	}
 }
 
-func (r *refresher) isLocationCurrent() bool {
-	node := r.agent.GetMap().GetNode(r.agent.GetNodeID())
+func (r *refresher) isLocationCurrent(m *clustermap.Map) bool {
+	node := m.GetNode(r.agent.GetNodeID())
 	return node == nil || node.Evicted || policy.GetNodeLocation(node) == r.getLocation()
 }
 
@@ -116,9 +121,17 @@ func (r *refresher) getLocation() clusterhealth.NodeLocation {
 }
 
 func (r *refresher) fetchView() error {
+	view := r.agent.view.Load()
+	request := syncRequest{Node: r.agent.GetNodeID(), Held: view.stamp}
+	if err := r.agent.addresses.checkAddressVacated(view.active.value, request.Node); err != nil {
+		return err
+	}
+	// A location that an outdated map confirms must not replace that of a process which has succeeded this one.
+	if !r.isLocationCurrent(view.active.value) {
+		request.Location = r.getLocation()
+	}
 	ctx, cancel := context.WithTimeout(r.ctx, refreshTimeout)
 	defer cancel()
-	request := syncRequest{Node: r.agent.GetNodeID(), Location: r.getLocation(), Held: r.agent.view.Load().stamp}
 	p, err := queryLeader[*publication](ctx, r.agent, methodSync, request)
 	if err != nil {
 		return err

@@ -73,6 +73,7 @@ type Node struct {
 	management  http.Handler
 	services    atomic.Pointer[Services] // nil until the node joins a cluster
 	isStopping  atomic.Bool
+	failed      chan error
 	attachLocks sync.Map // by SetID, a channel that holds a value while a drive serves that set
 
 	ctx     context.Context // ends on Close
@@ -87,7 +88,7 @@ func Start(config Config) (*Node, error) {
 	if config.Now == nil {
 		config.Now = time.Now
 	}
-	n := &Node{config: config}
+	n := &Node{config: config, failed: make(chan error, 1)}
 	n.ctx, n.cancel = context.WithCancel(context.Background())
 	if err := n.startAgent(); err != nil {
 		return nil, errors.Join(err, n.Close())
@@ -116,8 +117,8 @@ func (n *Node) startAgent() (err error) {
 	}
 	n.agent, err = control.NewAgent(control.Config{
 		Name: config.Name, Rack: config.Rack, Endpoint: config.Endpoint, Join: config.Join, Transport: n.transport,
-		Release: config.Release, GetDrives: n.describeDrives, OnJoin: n.startServices, Faults: &n.faults,
-		Now: config.Now, Logger: config.Logger, Registerer: config.Registry,
+		Release: config.Release, GetDrives: n.describeDrives, OnJoin: n.startServices, OnDuplicate: n.stopDuplicate,
+		Faults: &n.faults, Now: config.Now, Logger: config.Logger, Registerer: config.Registry,
 	})
 	if err != nil {
 		return err
@@ -128,6 +129,20 @@ func (n *Node) startAgent() (err error) {
 	n.management = n.newManagementHandler()
 	return n.agent.Start()
 }
+
+// stopDuplicate disconnects the node at once, so that its replicas vote no more while its owner closes it.
+func (n *Node) stopDuplicate(cause error) {
+	n.isStopping.Store(true)
+	n.workers.Go(func() {
+		if err := n.transport.Close(); err != nil {
+			n.config.Logger.Warn("cannot close the node-to-node listener", "error", err)
+		}
+	})
+	n.failed <- cause
+}
+
+// Failed returns a channel that receives the reason why the node has stopped serving. The caller must then Close it.
+func (n *Node) Failed() <-chan error { return n.failed }
 
 // GetAgent returns the node's part of the control plane.
 func (n *Node) GetAgent() *control.Agent { return n.agent }

@@ -126,22 +126,26 @@ func (c *Cluster) AddServers(count int) []*Server {
 // StartServers starts servers on their current drives.
 func (c *Cluster) StartServers(servers ...*Server) {
 	for _, s := range servers {
-		config := node.Config{Name: s.Name, Rack: s.Rack, Network: c.NewHost(s.Address),
-			Join: ListAddresses(c.Servers), Region: "us-east-1", CacheBytes: 1 << 20,
-			ImportTransport: c.ImportSource, TierTransport: &c.Tier, LateUploadWindow: LateUploadWindow, Logger: slog.New(slog.NewTextHandler(io.MultiWriter(c.T.Output(), &s.Log), nil)).With("node", s.Name)}
-		for index, filesystem := range s.Drives {
-			config.Drives = append(config.Drives, node.DriveConfig{Path: fmt.Sprintf("/d%d", index+1), FS: filesystem})
-		}
-		if c.JoinServers != nil {
-			config.Join = ListAddresses(c.JoinServers)
-		}
-		if s.SSD != nil {
-			config.CatalogFS = s.SSD
-		}
-		var err error
-		s.Node, err = node.Start(config)
-		require.NoError(c.T, err)
+		require.NoError(c.T, c.StartServer(s))
 	}
+}
+
+// StartServer returns the error with which s refuses to start.
+func (c *Cluster) StartServer(s *Server) (err error) {
+	config := node.Config{Name: s.Name, Rack: s.Rack, Network: c.NewHost(s.Address),
+		Join: ListAddresses(c.Servers), Region: "us-east-1", CacheBytes: 1 << 20,
+		ImportTransport: c.ImportSource, TierTransport: &c.Tier, LateUploadWindow: LateUploadWindow, Logger: slog.New(slog.NewTextHandler(io.MultiWriter(c.T.Output(), &s.Log), nil)).With("node", s.Name)}
+	for index, filesystem := range s.Drives {
+		config.Drives = append(config.Drives, node.DriveConfig{Path: fmt.Sprintf("/d%d", index+1), FS: filesystem})
+	}
+	if c.JoinServers != nil {
+		config.Join = ListAddresses(c.JoinServers)
+	}
+	if s.SSD != nil {
+		config.CatalogFS = s.SSD
+	}
+	s.Node, err = node.Start(config)
+	return err
 }
 
 // CrashServers cuts the power of the running ones among servers at the same instant.

@@ -1,0 +1,117 @@
+package node_test
+
+import (
+	"fmt"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/poolstore/poolstore/internal/control"
+	"github.com/poolstore/poolstore/internal/drive/drivetest"
+	"github.com/poolstore/poolstore/internal/knownissue"
+	"github.com/poolstore/poolstore/internal/node/nodetest"
+	"github.com/poolstore/poolstore/internal/rpc/rpctest"
+)
+
+// addClone returns a stopped server at another address, with a copy of the original's drive.
+func addClone(c *nodetest.Cluster, original *nodetest.Server) *nodetest.Server {
+	clone := &nodetest.Server{Name: original.Name, Address: "clone:9001", Drives: []*drivetest.FS{original.Drives[0].CrashClone(nil)}}
+	c.Servers = append(c.Servers, clone)
+	return clone
+}
+
+func requireStopsAsDuplicate(c *nodetest.Cluster, s *nodetest.Server) {
+	c.T.Helper()
+	c.WaitUntil("the duplicate stops", func() bool { return len(s.Failed()) > 0 })
+	require.ErrorIs(c.T, <-s.Failed(), control.ErrDuplicateNode)
+	c.CrashServers(s)
+}
+
+func TestCloneOfARunningNodeDoesNotStart(t *testing.T) {
+	nodetest.RunWithCluster(t, []int{3}, func(t *testing.T, c *nodetest.Cluster) {
+		original := c.Servers[2]
+		clone := addClone(c, original)
+		require.ErrorContains(t, c.StartServer(clone), "node node-3 is running at node-3:9001")
+
+		c.CrashServers(original)
+		c.StartServers(clone)
+		c.WaitUntil("the map has the clone", func() bool { return c.GetStatus().Nodes[2].Address == clone.Address })
+		c.WaitUntilHealthy()
+		c.RequireObjectsReadable()
+	})
+}
+
+func TestOriginalThatRestartsAfterItsCloneStops(t *testing.T) {
+	nodetest.RunWithCluster(t, []int{3}, func(t *testing.T, c *nodetest.Cluster) {
+		original := c.Servers[2]
+		c.CrashServers(original)
+		clone := addClone(c, original)
+		c.StartServers(clone)
+		c.WaitUntil("the map has the clone", func() bool { return c.GetStatus().Nodes[2].Address == clone.Address })
+		c.WaitUntilHealthy()
+		c.PutObjects(5, 100)
+
+		c.StartServers(original)
+		requireStopsAsDuplicate(c, original)
+		require.ErrorIs(t, c.StartServer(original), control.ErrDuplicateNode)
+		require.Equal(t, clone.Address, c.GetStatus().Nodes[2].Address)
+		require.Empty(t, clone.Failed())
+		c.RequireObjectsReadable()
+	})
+}
+
+func TestOriginalThatWasPausedWhileItsCloneStartedStops(t *testing.T) {
+	nodetest.RunWithCluster(t, []int{3}, func(t *testing.T, c *nodetest.Cluster) {
+		original := c.Servers[2]
+		c.Pause(original.Address)
+		time.Sleep(time.Second)
+		clone := addClone(c, original)
+		c.StartServers(clone)
+		c.WaitUntil("the map has the clone", func() bool { return c.GetStatus().Nodes[2].Address == clone.Address })
+		c.Resume(original.Address)
+		requireStopsAsDuplicate(c, original)
+		c.WaitUntilHealthy()
+		require.Empty(t, clone.Failed())
+		c.RequireObjectsReadable()
+	})
+}
+
+func TestAnotherServerAtTheFormerAddressIsNoDuplicate(t *testing.T) {
+	nodetest.RunWithCluster(t, []int{3}, func(t *testing.T, c *nodetest.Cluster) {
+		first, second, third := c.Servers[0], c.Servers[1], c.Servers[2]
+		c.CrashServers(c.Servers...)
+		clone := addClone(c, third)
+		third.Drives[0] = drivetest.NewFS()
+		c.StartServers(third, clone)
+		require.Zero(t, third.GetAgent().GetNodeID())
+		c.CrashServers(third)
+
+		first.Address, second.Address = second.Address, first.Address
+		c.StartServers(first, second)
+		c.WaitUntilHealthy()
+		c.RequireObjectsReadable()
+	})
+}
+
+func TestKnownIssueCloneThatCannotReachItsOriginalVotesBesideIt(t *testing.T) {
+	nodetest.RunWithCluster(t, []int{3}, func(t *testing.T, c *nodetest.Cluster) {
+		time.Sleep(10 * time.Second) // the preferred leader takes over
+		voters := c.ListCatalogVoters()
+		leader, follower, original := voters[0], voters[1], voters[2]
+		c.SetConditions(rpctest.Conditions{Delay: 5 * time.Millisecond})
+		clone := addClone(c, original)
+		c.Partition([]string{original.Address}, []string{clone.Address})
+		c.StartServers(clone)
+		time.Sleep(25 * time.Millisecond) // The clone has polled the voters, but the map does not have its address yet.
+		c.Partition([]string{leader.Address, original.Address}, []string{follower.Address, clone.Address})
+		time.Sleep(time.Minute)
+		var violation error
+		if leader.SendS3Request(http.MethodPut, "/archive/first", nil).Code == http.StatusOK &&
+			follower.SendS3Request(http.MethodPut, "/archive/second", nil).Code == http.StatusOK {
+			violation = fmt.Errorf("both %s and %s have acknowledged a write with the vote of %s", leader.Name, follower.Name, original.Name)
+		}
+		knownissue.ExpectFailure(t, "bug-cloned-node.md", violation)
+	})
+}
