@@ -20,7 +20,7 @@ in a heartbeat response. Older builds shift that bit out, so it needs no format 
 
 **Cost.** Slower writes and deletes on a nearly full set, while a voter is behind.
 
-**Tests.** `TestBacklogIsReportedOnlyOnANearlyFullFilesystem` and `TestCombineVoters` cover the report. Only the exhaustion test covers the delay.
+**Tests.** `TestBacklogIsReportedOnlyOnANearlyFullFilesystem` and `TestCombineVoters` cover the report. `TestDeleteWaitsForTheBacklogOfANearlyFullFollower` fails without the delay.
 
 **Still open.**
 
@@ -28,3 +28,5 @@ in a heartbeat response. Older builds shift that bit out, so it needs no format 
   follower. At 1 ms it failed 3 of 3 runs without the fix. With the fix, 14 of 19 passed, 2 ran out of space, and 3 timed out for an
   unknown reason. At 2 ms and 4 ms most runs failed. The test is not deterministic, so it is not committed. Delaying writes even when
   a quorum has ample space did not help at 4 ms. A voter that has run out needs space freed by hand.
+  `TestKnownIssueReplicaThatDeletesHaveExhaustedStaysStopped`, an expected failure, starts from that state and shows that a new copy would fit.
+  The replica does not make one by itself: it would have to be deleted, although intact, before a successor votes, which [replica-deletion](replica-deletion.md) rules out.

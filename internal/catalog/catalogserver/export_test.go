@@ -30,6 +30,13 @@ func (s *Set) RestoreOwnSnapshot() error {
 // GetTestHooks returns the hooks of the replica's store.
 func (s *Set) GetTestHooks() statemachine.TestHooks { return s.store.GetTestHooks() }
 
+// MeasureSpaceWithBacklog makes the replica count backlogBytes as uncompacted until its next measurement.
+func (s *Set) MeasureSpaceWithBacklog(backlogBytes int64) error {
+	demand := s.store.GetSpaceDemand()
+	demand.BacklogBytes = backlogBytes
+	return s.reserve.Refill(demand)
+}
+
 // LimitKeyOperationRate queues key operations before the server sees them, as a saturated machine's sockets do.
 func (s *Server) LimitKeyOperationRate(perSecond rate.Limit) {
 	limiter := rate.NewLimiter(perSecond, 1)

@@ -1,0 +1,51 @@
+package node_test
+
+import (
+	"fmt"
+	"net/http"
+	"path"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/poolstore/poolstore/internal/control"
+	"github.com/poolstore/poolstore/internal/fault"
+	"github.com/poolstore/poolstore/internal/knownissue"
+	"github.com/poolstore/poolstore/internal/node/nodetest"
+)
+
+// Whether a slow voter uses up its reserve depends on the timing of compactions, so the test starts from that state.
+func TestKnownIssueReplicaThatDeletesHaveExhaustedStaysStopped(t *testing.T) {
+	nodetest.RunWithSSDs(t, []int{3}, func(t *testing.T, c *nodetest.Cluster) {
+		for index := range 1000 {
+			key := fmt.Sprintf("/%s/deleted-%d", nodetest.BucketName, index)
+			response := c.GetGateway().SendS3Request(http.MethodPut, key, nil)
+			require.Equal(t, http.StatusOK, response.Code)
+			response = c.GetGateway().SendS3Request(http.MethodDelete, key+"?versionId="+response.Header().Get("X-Amz-Version-Id"), nil)
+			require.Equal(t, http.StatusNoContent, response.Code)
+		}
+		exhausted := c.ListCatalogVoters()[2]
+		c.CrashServers(exhausted)
+		directory := path.Dir(path.Dir(nodetest.ListCatalogFiles(exhausted, "/log/")[0]))
+		require.NoError(t, exhausted.SSD.RemoveAll(directory+"/reserve"))
+		usage, err := exhausted.SSD.GetUsage()
+		require.NoError(t, err)
+		exhausted.SSD.SetCapacity(usage.TotalBytes - usage.AvailableBytes)
+		c.StartServers(exhausted)
+		c.WaitForProblem(fault.KindCatalogStopped)
+		time.Sleep(5 * time.Minute)
+		var violation error
+		if status := c.GetStatus(); status.Health != control.Healthy {
+			violation = fmt.Errorf("the replica has not recovered: %v", status.ProblemDetails)
+		}
+		c.RequireObjectsReadable()
+
+		c.CrashServers(exhausted) // A new copy fits into the same capacity.
+		require.NoError(t, exhausted.SSD.RemoveAll(directory))
+		exhausted.SSD.SetCapacity(usage.TotalBytes - usage.AvailableBytes)
+		c.StartServers(exhausted)
+		c.WaitUntilHealthy()
+		knownissue.ExpectFailure(t, "bug-compaction-backlog-exhausts-catalog.md", violation)
+	})
+}
