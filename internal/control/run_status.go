@@ -13,6 +13,7 @@ import (
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/control/internal/clusterhealth"
 	"github.com/poolstore/poolstore/internal/control/internal/controlstate"
+	"github.com/poolstore/poolstore/internal/control/internal/phrase"
 	"github.com/poolstore/poolstore/internal/fault"
 )
 
@@ -86,6 +87,10 @@ func (r *runSupervisor) describeRun(m *clustermap.Map, run *controlstate.RunReco
 		status.ExtensionCount = m.Run.CorrectionCount
 	}
 	if !run.State.IsActive() {
+		if sets := listOverriddenSets(r.getState(), run); len(sets) > 0 {
+			status.Message = strings.TrimPrefix(fmt.Sprintf("%s; an override of %s during this run may have lost moved versions, or "+
+				"their count, so the account does not prove that they exist", status.Message, phrase.FormatList(sets)), "; ")
+		}
 		status.ETASeconds, status.ElapsedSeconds = new(float64), max(run.EndTime.Sub(run.StartTime).Seconds(), 0)
 		if seconds := status.ElapsedSeconds; seconds > 0 {
 			status.VersionsPerSecond = math.Round(float64(total.Moved.Versions) / seconds)
@@ -96,6 +101,17 @@ func (r *runSupervisor) describeRun(m *clustermap.Map, run *controlstate.RunReco
 	status.ElapsedSeconds = max(r.getTime().Sub(run.StartTime).Seconds(), 0)
 	applyObservation(&status, r.observeRun(r.getState(), run))
 	return status
+}
+
+// listOverriddenSets returns the subjects of the history's overrides of sets during an ended run.
+func listOverriddenSets(s *controlstate.State, run *controlstate.RunRecord) (sets []string) {
+	for _, operation := range s.Operations {
+		if operation.Kind == controlstate.KindForcedRecovery && strings.HasPrefix(operation.Subject, "set ") &&
+			operation.Time.After(run.StartTime) && operation.Time.Before(run.EndTime) {
+			sets = clusterhealth.AppendNew(sets, operation.Subject)
+		}
+	}
+	return sets
 }
 
 func (r *runSupervisor) isPoolRead(m *clustermap.Map, pool string) bool {

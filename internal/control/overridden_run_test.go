@@ -1,0 +1,64 @@
+package control_test
+
+import (
+	"fmt"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/poolstore/poolstore/internal/control"
+	"github.com/poolstore/poolstore/internal/drive/drivetest"
+	"github.com/poolstore/poolstore/internal/knownissue"
+	"github.com/poolstore/poolstore/internal/node/nodetest"
+)
+
+// drainOntoOverriddenSet completes a decommission whose target loses some moved versions in an override.
+func drainOntoOverriddenSet(t *testing.T, c *nodetest.Cluster) control.RunStatus {
+	c.PutObjects(40, 100_000)
+	time.Sleep(time.Minute)
+	target, backups := c.Servers[3:], map[*nodetest.Server]*drivetest.FS{}
+	for _, s := range target {
+		backups[s] = s.SSD.CrashClone(nil)
+	}
+	c.SetThrottle(20_000)
+	c.RequireApplied(startDecommission)
+	c.WaitUntil("a version has moved", func() bool { return c.GetStatus().Run.MovedVersions > 0 })
+	c.RequireApplied(pauseMigration)
+	time.Sleep(time.Minute)
+	c.CrashServers(target...)
+	for s, backup := range backups {
+		s.SSD = backup
+	}
+	c.StartServers(target...)
+	time.Sleep(time.Minute)
+	require.NoError(t, c.GetAgent().ForceRecovery(t.Context(), 2, nodetest.AccessKey))
+	time.Sleep(time.Minute) // the other voters rejoin
+	c.SetThrottle(0)
+	c.RequireApplied(resumeMigration)
+	c.WaitUntil("the run completes", func() bool { return c.GetStatus().Run.State == control.RunCompleted })
+	return *c.GetStatus().Run
+}
+
+func TestReportNamesASetThatWasOverriddenDuringTheRun(t *testing.T) {
+	nodetest.RunWithSSDs(t, []int{3, 3}, func(t *testing.T, c *nodetest.Cluster) {
+		require.Contains(t, drainOntoOverriddenSet(t, c).Message, "override of set 2")
+	})
+}
+
+func TestKnownIssueReportCountsMovedVersionsThatAnOverrideHasLost(t *testing.T) {
+	nodetest.RunWithSSDs(t, []int{3, 3}, func(t *testing.T, c *nodetest.Cluster) {
+		run, storedCount := drainOntoOverriddenSet(t, c), int64(0)
+		for path := range c.Objects {
+			if c.GetGateway().SendS3Request(http.MethodHead, path, nil).Code == http.StatusOK {
+				storedCount++
+			}
+		}
+		var violation error
+		if run.Account.Balanced && run.MovedVersions > storedCount {
+			violation = fmt.Errorf("a balanced account has %d moved versions, of which %d exist", run.MovedVersions, storedCount)
+		}
+		knownissue.ExpectFailure(t, "bug-report-after-an-override.md", violation)
+	})
+}
