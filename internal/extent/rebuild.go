@@ -70,6 +70,9 @@ type rebuild struct {
 	hasTails     bool
 	keepsExcess  bool
 
+	// fencedMembers answered the fence. tailStart is the offset of their first piece.
+	fencedMembers      []uint8
+	tailStart          int64
 	isRestagingRefused bool
 }
 
@@ -150,6 +153,7 @@ func (m *Maintainer) repairExtent(
 		awaitCommit()
 		err = r.finishShards(ctx)
 	}
+	r.protectTailAfterFailure(ctx)
 	result.IsRestagingRefused = r.isRestagingRefused
 	for shard, member := range extent.Members {
 		result.WrittenBytes += r.shards[shard].writtenBytes
@@ -318,8 +322,13 @@ func (r *rebuild) fenceShards(ctx context.Context, limit int64) int64 {
 			return reader.Finish()
 		})
 	})
-	r.hasTails = slices.Min(tailStarts) != protocol.EndOfExtent
-	return extent.GetStripeStart(min(slices.Min(starts), slices.Min(tailStarts)))
+	r.fencedMembers, r.tailStart = r.listWorkingMembers(), slices.Min(tailStarts)
+	r.hasTails = r.tailStart != protocol.EndOfExtent
+	return extent.GetStripeStart(min(slices.Min(starts), r.tailStart))
+}
+
+func (r *rebuild) listWorkingMembers() []uint8 {
+	return slices.DeleteFunc(r.extent.set.listMembers(), func(member uint8) bool { return r.memberErrors[member] != nil })
 }
 
 // repairWindow returns ErrUnrecoverable if the members that respond cannot restore one of the stripes.
@@ -334,11 +343,7 @@ func (r *rebuild) repairWindow(ctx context.Context, start, end int64) error {
 		end:      end,
 	})
 	defer stored.release()
-	members := slices.DeleteFunc(
-		extent.set.listMembers(),
-		func(member uint8) bool { return r.memberErrors[member] != nil },
-	)
-	unreachable := stored.load(ctx, members, func() bool { return false })
+	unreachable := stored.load(ctx, r.listWorkingMembers(), func() bool { return false })
 	for shard, member := range extent.Members {
 		if stored.fills[shard] == nil && r.memberErrors[member] == nil {
 			r.memberErrors[member] = unreachable
@@ -379,6 +384,21 @@ func (r *rebuild) protectPieces(ctx context.Context, stored *window) {
 		r.isRestagingRefused = true
 		r.extent.set.client.config.Logger.Warn("cannot protect staged bytes again; they will move to another extent",
 			"extent", r.extent, "error", err)
+	}
+}
+
+// protectTailAfterFailure protects the whole tail if a member has failed since its fence, as a full drive does.
+// repairWindow has then missed the spans that came earlier, that appendSpan took, or that the repair did not reach.
+func (r *rebuild) protectTailAfterFailure(ctx context.Context) {
+	if len(r.listWorkingMembers()) == len(r.fencedMembers) {
+		return
+	}
+	for start := r.tailStart; start < r.length && !r.isRestagingRefused && ctx.Err() == nil; start += maxStagedSpanBytes {
+		stored := newWindow(r.extent, windowSpan{start: start, end: min(start+maxStagedSpanBytes, r.length)})
+		members := slices.DeleteFunc(slices.Clone(r.fencedMembers), r.extent.set.isUnresponsive)
+		_ = stored.load(ctx, members, func() bool { return false }) // The pieces of a member that fails count as lost.
+		r.protectPieces(ctx, stored)
+		stored.release()
 	}
 }
 

@@ -422,3 +422,36 @@ func TestLongTailOfSmallBodiesInAWideSetIsReadAndRepaired(t *testing.T) {
 		c.requireBodiesWithout(0, 1)
 	})
 }
+
+func TestTailIsStagedAgainWhileDrivesAreFull(t *testing.T) {
+	skipIfShort(t)
+	for fullCount, bodyCount := range map[int]int{1: 20, 3: 320} {
+		t.Run(fmt.Sprint(fullCount), func(t *testing.T) {
+			runStagedCluster(t, 4, 2, func(t *testing.T, c *testCluster) {
+				const bodyBytes = 60_000
+				c.packBodies(bodyCount, bodyBytes, 1)
+				c.Crash(c.getWriterAddress())
+				repairWithFullDrives := func() {
+					for member := range fullCount {
+						c.failShardOperations(member, drivetest.OperationWrite)
+					}
+					_, err := c.repairExtents(RepairEnds)
+					require.ErrorIs(t, err, ErrNoSpace)
+				}
+				repairWithFullDrives()
+				for member := range c.ssds {
+					c.ssds[member] = drivetest.NewFS()
+					c.restartMember(member, c.drives[member])
+					awaitReconnection()
+					repairWithFullDrives()
+					var stagedBytes int64
+					for _, server := range c.servers {
+						stagedBytes += server.GetStagedBytes()
+					}
+					require.GreaterOrEqual(t, stagedBytes, int64(bodyCount*bodyBytes*6/4), "after the loss of SSD %d", member)
+				}
+				c.requireFullProtection()
+			})
+		})
+	}
+}
