@@ -78,12 +78,7 @@ func TestReclaimerLeavesTheOriginalOfARevisionToTheWalk(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.deleteVersion(f.reviseVersionsWithoutBodies()[0])
 		f.startRun()
-		source := f.WaitForLeader(1)
-		fences, err := planRanges(f.View.GetMap(), 1, f.lastRun, source.Set.GetSlotStates())
-		require.NoError(t, err)
-		for _, fence := range fences {
-			require.NoError(t, (&reclaimer{Service: f.services[source.ID], set: source.Set}).reclaimRange(t.Context(), fence))
-		}
+		f.reclaimSealedRanges(1)
 		expected := clustermap.Tally{Versions: 2, Tiered: 1}
 		require.Equal(t, expected, f.getSummary(1).Stored)
 		f.finishWalk(1)

@@ -106,6 +106,8 @@ func (r *reclaimer) reclaimRange(ctx context.Context, fence catalog.Fence) error
 		for index := range receipts {
 			if !receipts[index].IsTombstone() {
 				receipts[index] = catalog.Receipt{}
+			} else if err := r.dropSegments(ctx, fence, entries[index]); err != nil {
+				return err
 			}
 		}
 		if err := r.config.Catalog.Remove(ctx, fence, entries, receipts); err != nil {
@@ -116,4 +118,13 @@ func (r *reclaimer) reclaimRange(ctx context.Context, fence catalog.Fence) error
 		}
 		after = b.last
 	}
+}
+
+// dropSegments frees what a stopped run has copied of a deleted version. It precedes the removal
+// of the record, after which nothing names those segments. A body that fits any batch has none.
+func (r *reclaimer) dropSegments(ctx context.Context, fence catalog.Fence, deleted catalog.WalkEntry) error {
+	if deleted.Value.Location().Size() <= min(r.limits.batchShardBytes, minBatchBytes) {
+		return nil
+	}
+	return r.config.Catalog.DropSegments(ctx, fence, catalog.GetBodyID(deleted))
 }
