@@ -66,7 +66,7 @@ func (l *lostList) refreshIfDue(ctx context.Context) error {
 			err = l.storeProperty(ctx, owner, version.getPropertyName(), version)
 		}
 		if err == nil && (!isCurrent || owner != l.set.ID()) {
-			err = l.removeVersion(ctx, version)
+			err = l.removeLocalEntry(ctx, version)
 		}
 		if err != nil {
 			return err
@@ -105,7 +105,21 @@ func (l *lostList) addVersion(ctx context.Context, version LostVersion) (isLost 
 	return true, nil
 }
 
+// removeVersion also removes the entry of the key's owner, whose scrub does not visit a record that is still on this set.
 func (l *lostList) removeVersion(ctx context.Context, version LostVersion) error {
+	if _, owner := l.config.Objects.GetOwner(version.Bucket, version.Key); owner != l.set.ID() {
+		entries, err := l.config.Reports.ListProperties(ctx, owner, version.getPropertyName())
+		if len(entries) > 0 {
+			err = l.deleteProperty(ctx, owner, version.getPropertyName())
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return l.removeLocalEntry(ctx, version)
+}
+
+func (l *lostList) removeLocalEntry(ctx context.Context, version LostVersion) error {
 	if !l.names[version.getPropertyName()] {
 		return nil
 	}
