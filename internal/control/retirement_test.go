@@ -2,15 +2,19 @@ package control_test
 
 import (
 	"encoding/json"
+	"fmt"
 	"net/http"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/poolstore/poolstore/internal/admin"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/control"
+	"github.com/poolstore/poolstore/internal/display"
+	"github.com/poolstore/poolstore/internal/drive/drivetest"
 	"github.com/poolstore/poolstore/internal/node/nodetest"
 	"github.com/poolstore/poolstore/internal/rpc/rpctest"
 	"github.com/poolstore/poolstore/internal/tier/tiertest"
@@ -92,5 +96,21 @@ func TestListOfLostVersionsIsCompleteDuringItsHandover(t *testing.T) {
 		c.Partition([]string{c.GetGateway().Address}, nodetest.ListAddresses(c.Servers[:3]))
 		time.AfterFunc(6*time.Second, c.Heal)
 		require.Equal(t, lostVersionCount, countLostVersions(t, c))
+	})
+}
+
+func TestReusedMachinesAreNotTakenForTheirRetiredNodes(t *testing.T) {
+	nodetest.RunWithCluster(t, []int{3, 3}, func(t *testing.T, c *nodetest.Cluster) {
+		c.RequireApplied(startDecommission)
+		retireFirstPool(c)
+		require.Contains(t, fmt.Sprint(display.TabulatePools(c.GetStatus())), "Safe to power off: node-1")
+		for _, s := range c.Servers[:3] {
+			s.Drives[0] = drivetest.NewFS()
+		}
+		c.StartServers(c.Servers[:3]...)
+		c.RequireApplied(control.Request{Kind: control.KindPoolAdd, Pool: control.PoolRequest{NodeCount: 3}})
+		c.WaitUntilHealthy()
+		assert.NotContains(t, fmt.Sprint(display.TabulatePools(c.GetStatus())), "Safe to power off")
+		c.RequireRefused(control.Request{Kind: control.KindDriveReplace, Name: "node-1:/d1"}, "no spare drive")
 	})
 }

@@ -2,6 +2,7 @@ package display
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/dustin/go-humanize"
@@ -68,9 +69,15 @@ func describeRetirement(pool string, nodes []control.NodeStatus) string {
 		if fault.IsPoolRead(node.Faults, pool) {
 			return "Keep it running: a GET through " + node.Name + " still reads from it"
 		}
-		if node.Pool == pool && node.State != control.HealthEvicted {
+		isSuccessor := func(other control.NodeStatus) bool {
+			return other.ID > node.ID && (strings.EqualFold(other.Name, node.Name) || other.Address == node.Address)
+		}
+		if node.Pool == pool && node.State != control.HealthEvicted && !slices.ContainsFunc(nodes, isSuccessor) {
 			names = append(names, node.Name)
 		}
+	}
+	if len(names) == 0 {
+		return "Its machines have joined another pool"
 	}
 	return "Safe to power off: " + strings.Join(names, ", ")
 }

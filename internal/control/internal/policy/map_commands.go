@@ -221,7 +221,7 @@ func formatDriveName(m *clustermap.Map, node clustermap.NodeID, path string) str
 // findDrive resolves a drive ID or NODE:PATH. The result has the path at which the drive is now.
 func (c *mapCommand) findDrive(name string) (clustermap.Drive, error) {
 	m := c.change.Map
-	for _, drive := range m.Drives {
+	for _, drive := range slices.Backward(m.Drives) { // a member may have the name of an older, retired or evicted node
 		if drive.Path = c.Health.FindDrivePath(&drive); name == strconv.Itoa(int(drive.ID)) ||
 			filepath.Clean(name) == filepath.Clean(formatDriveName(m, drive.Node, drive.Path)) {
 			return drive, nil
