@@ -3,7 +3,9 @@ package objects
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -18,6 +20,8 @@ const (
 	// for the rest. Each delete in progress takes about 10 KiB here, and as much at its set's leader.
 	ownDeleteSlots    = 2
 	sharedDeleteSlots = 16 * deleteConcurrency
+	// slotTableTimeout is enough for a working owner. Each request waits this long once for one that is unavailable.
+	slotTableTimeout = 2 * time.Second
 )
 
 // DeleteResult is the outcome of one request of DeleteVersions.
@@ -38,7 +42,7 @@ func (s *Service) DeleteVersions(ctx context.Context, requests []catalog.DeleteR
 	results := make([]DeleteResult, len(requests))
 	var group errgroup.Group
 	group.SetLimit(deleteConcurrency)
-	var failures sync.Map
+	var failures deleteFailures
 	ownSlots := make(chan struct{}, ownDeleteSlots)
 	startDeletes := func(indexes ...int) {
 		slots := ownSlots
@@ -72,25 +76,64 @@ func (s *Service) DeleteVersions(ctx context.Context, requests []catalog.DeleteR
 // deleteRoute is equal for deletes that need the same sets: the owner, and its sources unless the delete reads no version of theirs.
 type deleteRoute struct {
 	owner                   clustermap.SetID
+	sources                 string // empty if the owner has not answered
 	slotEpoch, versionEpoch clustermap.Epoch
 	isLatest, isConditional bool
 }
 
-// deleteUnlessUnavailable returns at once if failures, which holds errors by deleteRoute, has one for request.
+// deleteFailures remembers which deletes of one batch have failed with ErrUnavailable.
+type deleteFailures struct {
+	errors     sync.Map // by deleteRoute
+	slotTables sync.Map // of *slotTableFetch, for each owner of a failed delete
+}
+
+// slotTableFetch is a read of an owner's slot table. Only an owner knows the sources of its slots.
+type slotTableFetch struct {
+	done  chan struct{}
+	table catalog.SlotTable // nil if the owner has not answered
+}
+
+func (f *slotTableFetch) formatSources(slot clustermap.Slot) string {
+	if <-f.done; f.table == nil {
+		return ""
+	}
+	return fmt.Sprint(f.table.GetState(slot).Sources)
+}
+
+// deleteUnlessUnavailable returns at once if failures has an error for the route of request.
 // Each further delete would hold its slot for a whole timeout, and delay those of working sets.
 func (s *Service) deleteUnlessUnavailable(
-	ctx context.Context, request *catalog.DeleteRequest, failures *sync.Map,
+	ctx context.Context, request *catalog.DeleteRequest, failures *deleteFailures,
 ) (catalog.WriteResult, error) {
 	slot, owner := s.GetOwner(request.Bucket, request.Key)
 	route := deleteRoute{
-		owner, s.view.GetMap().GetAssignment(slot).Epoch, request.Version.Sequence.Epoch, request.Version.IsLatest(), !request.Conditions.IsEmpty(),
+		owner: owner, slotEpoch: s.view.GetMap().GetAssignment(slot).Epoch, versionEpoch: request.Version.Sequence.Epoch,
+		isLatest: request.Version.IsLatest(), isConditional: !request.Conditions.IsEmpty(),
 	}
-	if failure, hasFailed := failures.Load(route); hasFailed {
-		return catalog.WriteResult{}, failure.(error)
+	if fetch, hasOwnerFailed := failures.slotTables.Load(owner); hasOwnerFailed {
+		route.sources = fetch.(*slotTableFetch).formatSources(slot)
+		if failure, hasFailed := failures.errors.Load(route); hasFailed {
+			return catalog.WriteResult{}, failure.(error)
+		}
 	}
 	result, err := s.DeleteVersion(ctx, request)
 	if errors.Is(err, catalog.ErrUnavailable) {
-		failures.Store(route, err)
+		route.sources = s.fetchSlotTableOnce(ctx, owner, failures).formatSources(slot)
+		failures.errors.Store(route, err)
 	}
 	return result, err
+}
+
+func (s *Service) fetchSlotTableOnce(ctx context.Context, owner clustermap.SetID, failures *deleteFailures) *slotTableFetch {
+	fetch := &slotTableFetch{done: make(chan struct{})}
+	if earlier, isStarted := failures.slotTables.LoadOrStore(owner, fetch); isStarted {
+		return earlier.(*slotTableFetch)
+	}
+	defer close(fetch.done)
+	ctx, cancel := context.WithTimeout(ctx, slotTableTimeout)
+	defer cancel()
+	if table, err := s.GetOwnerSlots(ctx, owner); err == nil {
+		fetch.table = table
+	}
+	return fetch
 }

@@ -62,3 +62,25 @@ func TestBatchDeleteWaitsOnceForAnUnavailableSet(t *testing.T) {
 		require.Less(t, time.Since(startTime), 35*time.Second, "simulated time")
 	})
 }
+
+func TestBatchDeleteFailsOnlyTheKeysOfAnUnavailableSource(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t)
+		unavailable := clustermap.SlotRange{Last: clustermap.SlotCount / 2}
+		c.HandOff(unavailable, 2)
+		c.HandOff(catalog.GetAllSlots(), 3)
+		for _, member := range c.View.GetMap().GetSet(2).Members {
+			c.Network.Pause(rpctest.GetAddress(member.Node))
+		}
+		requests := make([]catalog.DeleteRequest, 3000)
+		for index := range requests {
+			requests[index] = catalog.DeleteRequest{Target: newTarget(fmt.Sprint("key-", index)), Version: catalog.Selector{Null: true}}
+		}
+		startTime := time.Now()
+		for index, result := range c.DeleteVersions(t.Context(), requests) {
+			slot, _ := c.GetOwner(bucketID, requests[index].Key)
+			require.Equal(t, unavailable.Contains(slot), result.Err != nil, result.Err)
+		}
+		require.Less(t, time.Since(startTime), 35*time.Second, "simulated time")
+	})
+}

@@ -95,7 +95,16 @@ func (c *ControlClient) GetSummary(ctx context.Context, set clustermap.SetID) (c
 
 // GetSlotStates reads a set's slot table linearizably.
 func (c *ControlClient) GetSlotStates(ctx context.Context, set clustermap.SetID) ([]catalog.SlotState, error) {
-	return callSetJSON[[]catalog.SlotState](ctx, c.router, set, catalog.OpGetSlotStates, struct{}{})
+	return c.getSlotStates(ctx, set)
+}
+
+// GetOwnerSlots is GetSlotStates for a gateway, which learns from it on which sources its keys depend.
+func (c *ObjectClient) GetOwnerSlots(ctx context.Context, owner clustermap.SetID) (catalog.SlotTable, error) {
+	return c.getSlotStates(ctx, owner)
+}
+
+func (c *router) getSlotStates(ctx context.Context, set clustermap.SetID) ([]catalog.SlotState, error) {
+	return callSetJSON[[]catalog.SlotState](ctx, c, set, catalog.OpGetSlotStates, struct{}{})
 }
 
 // GetUsage reads a set's input to the planner.
