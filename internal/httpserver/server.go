@@ -23,6 +23,7 @@ import (
 // These limits are listed in docs/limits.md.
 const (
 	// maxHeadBytes is twice the limit of AWS, and fits the largest metadata with a long key and copy source.
+	// net/http adds 4 KiB to it, and does not count up to 4 KiB that it has read while the connection was idle.
 	maxHeadBytes = 16 << 10
 	// maxHeaderCount bounds a parsed head, in which the shortest field still takes about 100 bytes.
 	maxHeaderCount = 512

@@ -222,3 +222,19 @@ func TestShutdownWaitsForActiveRequests(t *testing.T) {
 	require.Equal(t, http.StatusOK, active.readStatus())
 	require.NoError(t, <-stopped)
 }
+
+func TestHeadLimitsAreThoseOfTheManual(t *testing.T) {
+	server := startServer(t, 8, func(http.ResponseWriter, *http.Request) {})
+	const start, end = "GET / HTTP/1.1\r\nHost: node\r\nPadding: ", "\r\n\r\n"
+	const chunkedRequest = "PUT / HTTP/1.1\r\nHost: node\r\nTransfer-Encoding: chunked\r\n\r\n0\r\n\r\n"
+	for headBytes, expectedStatus := range map[int]int{20 << 10: http.StatusOK, 24<<10 + 1: http.StatusRequestHeaderFieldsTooLarge} {
+		for _, previousRequest := range []string{"", getRequest, chunkedRequest} {
+			client := sendText(t, server, previousRequest)
+			if previousRequest != "" {
+				require.Equal(t, http.StatusOK, client.readStatus())
+			}
+			client.writeText(start + strings.Repeat("a", headBytes-len(start)-len(end)) + end)
+			require.Equal(t, expectedStatus, client.readStatus(), "%d bytes after %q", headBytes, previousRequest)
+		}
+	}
+}
