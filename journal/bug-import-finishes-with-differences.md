@@ -20,4 +20,3 @@ sequential request for every 1,000 keys. An unidentified store gets a few more l
 
 **Open.** A MinIO key below a parent key (`p/child` beside `p`) is missing unless `--keys-file` names it. On real MinIO, none of 18 listings (versions, V1 and V2, with and without prefixes
 and delimiters) showed such a key, although a GET returned it. So no request can reveal it. The subtest `always-hidden` is expected to fail.
-The deletions of a step whose reply is lost are still not counted against the limit. Each is of a version that the source has denied having.

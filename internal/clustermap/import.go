@@ -173,6 +173,8 @@ type ImportProgress struct {
 	UpdateTime time.Time       // which is the pass's end once Ranges is empty
 	// ExpectedVersions is what the last complete pass found, or zero.
 	ExpectedVersions int64
+	// UnconfirmedDeletions were granted to steps that have not replied. It is logged from format version 4.
+	UnconfirmedDeletions int64 `json:",omitempty"`
 
 	VersionsPerSecond, BytesPerSecond float64
 	RemainingSeconds                  *float64 `json:",omitempty"`

@@ -3,6 +3,7 @@ package importer
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"sync"
@@ -83,7 +84,9 @@ func (c *coordinator) runSteps(ctx context.Context) error {
 	ticker := time.NewTicker(checkpointInterval)
 	defer ticker.Stop()
 	for len(c.queue.tasks) > 0 {
-		c.startSteps(ctx)
+		if err := c.startSteps(ctx); err != nil {
+			return err
+		}
 		isDue := false
 		select {
 		case result := <-c.results:
@@ -107,8 +110,22 @@ func (c *coordinator) runSteps(ctx context.Context) error {
 	return nil
 }
 
-// startSteps gives the idle ranges to the nodes that run the fewest steps.
-func (c *coordinator) startSteps(ctx context.Context) {
+// startSteps logs the grants of deferred deletions before their steps begin, so that a new control leader counts them.
+func (c *coordinator) startSteps(ctx context.Context) error {
+	steps, hasLargeGrant := c.assignSteps(ctx)
+	if hasLargeGrant {
+		if err := c.commitCheckpoint(); err != nil {
+			return err
+		}
+	}
+	for _, step := range steps {
+		c.calls.Go(step)
+	}
+	return nil
+}
+
+// assignSteps gives the idle ranges to the nodes that run the fewest steps.
+func (c *coordinator) assignSteps(ctx context.Context) (steps []func(), hasLargeGrant bool) {
 	var nodes []clustermap.NodeID
 	for _, node := range c.service.config.Agent.GetMap().ListMemberNodes() {
 		if time.Now().After(c.retryTimes[node.ID]) {
@@ -123,22 +140,26 @@ func (c *coordinator) startSteps(ctx context.Context) {
 			}
 			task := c.queue.assignTask(node, stepLimit)
 			if task == nil {
-				return
+				return steps, hasLargeGrant
 			}
 			stepCounts[node]++
 			maxDeletions, allowsMore := c.grantDeletions(task, stepLimit)
-			task.grantedDeletions = maxDeletions
+			if task.grantedDeletions = 0; task.splitCount == 0 && !c.bucket.Import.IsForced {
+				task.grantedDeletions = maxDeletions
+			}
 			request := stepRequest{
 				passID: getPassID(c.bucket), Keys: task.keys, SplitCount: task.splitCount, MaxDeletions: &maxDeletions,
 				DefersDeletions: allowsMore,
 			}
-			c.calls.Go(func() {
+			hasLargeGrant = hasLargeGrant || task.deferredDeletions > 0
+			steps = append(steps, func() {
 				reply, err := rpc.CallJSON[stepReply](ctx, c.service.config.Transport, node, rpc.ClassInteractive,
 					methodStep, request)
 				sendUnlessDone(ctx, c.results, stepResult{task, reply, err})
 			})
 		}
 	}
+	return steps, hasLargeGrant
 }
 
 // grantDeletions returns how many versions the step of task may delete, and whether the pass allows more. Each step
@@ -147,17 +168,26 @@ func (c *coordinator) grantDeletions(task *rangeTask, stepLimit int) (count int6
 	if c.bucket.Import.IsForced {
 		return math.MaxInt64, false
 	}
-	var reserved int64
-	for _, other := range c.queue.tasks {
-		if other != task && other.node != 0 {
-			reserved += other.grantedDeletions
-		}
-	}
+	reserved := c.sumRunningGrants(task)
 	available := max(countAllowedDeletions(&c.checkpoint)-reserved, 0)
-	if task.deferredDeletions >= available || len(c.queue.tasks) == 1 {
+	expectedCount := task.deferredDeletions
+	if len(c.queue.tasks) == 1 { // a few deletions in a small bucket need no second step
+		expectedCount += minDeletionLimit
+	}
+	if expectedCount >= available {
 		return available, reserved > 0 // the other steps may not use their grants
 	}
-	return task.deferredDeletions + (available-task.deferredDeletions)/int64(deletionShareDivisor*stepLimit), true
+	return expectedCount + (available-expectedCount)/int64(deletionShareDivisor*stepLimit), true
+}
+
+// sumRunningGrants returns how many versions the running steps may delete, except that of excluded, which may be nil.
+func (c *coordinator) sumRunningGrants(excluded *rangeTask) (count int64) {
+	for _, task := range c.queue.tasks {
+		if task != excluded && task.node != 0 {
+			count += task.grantedDeletions
+		}
+	}
+	return count
 }
 
 func sendUnlessDone[T any](ctx context.Context, channel chan<- T, value T) {
@@ -169,6 +199,10 @@ func sendUnlessDone[T any](ctx context.Context, channel chan<- T, value T) {
 
 func (c *coordinator) recordResult(result stepResult) {
 	if result.err != nil {
+		if !errors.Is(result.err, rpc.ErrNotSent) {
+			c.checkpoint.UnconfirmedDeletions += result.task.grantedDeletions
+			result.task.deferredDeletions = 0 // the next step counts those that remain
+		}
 		c.retryTimes[result.task.node] = time.Now().Add(nodeRetryDelay)
 		c.problem = cmp.Or(c.problem, fmt.Sprintf("a step failed: %v", result.err))
 		c.queue.releaseTask(result.task)
@@ -222,6 +256,9 @@ func (c *coordinator) commitCheckpoint() error {
 	}
 	logged := *checkpoint
 	logged.Ranges, logged.UpdateTime = c.queue.listRanges(), now.UTC()
+	if logged.UnconfirmedDeletions += c.sumRunningGrants(nil); c.service.config.Agent.GetMap().GetFormatVersion() < clustermap.FormatVersion4 {
+		logged.UnconfirmedDeletions = 0
+	}
 	c.problem, checkpoint.Failures = "", nil
 	c.reportFault()
 	return c.log.CommitProgress(c.bucket.ID, logged)

@@ -133,7 +133,7 @@ func countAllowedDeletions(checkpoint *clustermap.ImportProgress) int64 {
 	if versionCount == 0 {
 		versionCount = max(checkpoint.Counts.Versions, assumedBucketVersions)
 	}
-	return getDeletionLimit(versionCount) - checkpoint.Counts.DeletedVersions
+	return getDeletionLimit(versionCount) - checkpoint.Counts.DeletedVersions - checkpoint.UnconfirmedDeletions
 }
 
 func (s *Service) hasFormatVersion3() bool {
